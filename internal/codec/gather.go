@@ -1,0 +1,47 @@
+package codec
+
+// minSharedBytes is the payload size from which one more element in a vectored
+// write costs less than a copy.
+const minSharedBytes = 4 << 10
+
+// Gather builds the input of a vectored write. It references large payloads
+// instead of copying them. The zero value is empty.
+type Gather struct {
+	// Tail is the end of the sequence. Callers append small fields to it directly.
+	Tail []byte
+
+	parts     [][]byte // the sequence before Tail
+	partBytes int
+}
+
+// AppendShared appends payload, which must not change afterwards.
+func (g *Gather) AppendShared(payload []byte) {
+	if len(payload) < minSharedBytes {
+		g.Tail = append(g.Tail, payload...)
+		return
+	}
+	g.closeTail()
+	g.parts = append(g.parts, payload)
+	g.partBytes += len(payload)
+}
+
+// Len returns the number of bytes in the sequence.
+func (g *Gather) Len() int { return g.partBytes + len(g.Tail) }
+
+// TakeBuffers returns the sequence and leaves g empty. Later appends do not
+// overwrite the returned bytes.
+func (g *Gather) TakeBuffers() [][]byte {
+	g.closeTail()
+	buffers := g.parts
+	g.parts, g.partBytes = nil, 0
+	return buffers
+}
+
+// closeTail moves Tail to parts and keeps its unused capacity.
+func (g *Gather) closeTail() {
+	if size := len(g.Tail); size > 0 {
+		g.parts = append(g.parts, g.Tail[:size:size])
+		g.partBytes += size
+		g.Tail = g.Tail[size:]
+	}
+}

@@ -1,0 +1,69 @@
+// Package sched is the source of time and concurrency for the core of a node.
+//
+// Core packages start no goroutine and read no clock. They post tasks to serial
+// queues and receive results as callbacks. System runs each queue on its own
+// goroutine. Package schedtest runs the queues of a whole cluster on one
+// goroutine, in an order that a seed determines.
+//
+// One queue per node, its event loop, owns all consensus state and never
+// blocks. Tasks on other queues may block on the file system, but never on
+// another task.
+package sched
+
+import (
+	"context"
+	"time"
+)
+
+// Clock reports the current time. It is safe for concurrent use.
+type Clock interface {
+	Now() time.Time
+}
+
+// Scheduler creates the queues of one process.
+type Scheduler interface {
+	Clock
+	// NewQueue returns a running queue. The name labels it in profiles.
+	NewQueue(name string) Queue
+}
+
+// Queue runs tasks one at a time, in the order in which they were posted. It
+// has no bound of its own: each producer bounds the work that it has queued.
+type Queue interface {
+	Clock
+	// Post appends task to the queue. It never blocks and is safe for concurrent
+	// use. A task that is posted after Close is dropped.
+	Post(task func())
+	// PostAfter appends task to the queue after delay. It is safe for concurrent use.
+	PostAfter(delay time.Duration, task func()) Timer
+	// Close returns after the tasks that are already queued have run. It must not
+	// be called from a task of the same queue.
+	Close()
+}
+
+// Timer is a task that waits for its delay to pass.
+type Timer interface {
+	// Stop cancels the task if it has not run. It must be called on the timer's queue.
+	Stop()
+}
+
+// Await runs start on queue and blocks until the operation calls done or ctx
+// ends. It is the bridge from goroutines outside the core, such as request
+// handlers, to callback interfaces. The operation calls done at most once.
+func Await[T any](ctx context.Context, queue Queue, start func(done func(T, error))) (T, error) {
+	type outcome struct {
+		value T
+		err   error
+	}
+	finished := make(chan outcome, 1)
+	queue.Post(func() {
+		start(func(value T, err error) { finished <- outcome{value, err} })
+	})
+	select {
+	case result := <-finished:
+		return result.value, result.err
+	case <-ctx.Done():
+		var zero T
+		return zero, context.Cause(ctx)
+	}
+}

@@ -1,0 +1,82 @@
+// Package statemachine defines what a Raft group replicates.
+//
+// The state of a machine is a small encoded value, which checkpoints store, and
+// any number of files in the replica's directory. The files are append-only, and
+// their names and contents are a function of the applied commands, so they are
+// identical on all replicas. Three things follow:
+//
+//   - A restart truncates nothing. Bytes beyond the checkpoint's sizes are never
+//     read, and replay overwrites them.
+//   - Catch-up copies byte ranges from any replica without interpreting them.
+//   - Catch-up may write to the directory while the machine is open, because both
+//     write the same bytes at the same positions. A machine therefore never
+//     truncates a file, and accepts that a file it creates already exists.
+package statemachine
+
+import "time"
+
+// Kind selects the implementation of a group's machine. Its values are stored.
+type Kind uint8
+
+// The kinds of machine.
+const (
+	KindMetadata  Kind = 1
+	KindPartition Kind = 2
+)
+
+// Result is the outcome of one command, and is equal on all replicas.
+type Result struct {
+	// Value depends on the command, such as the base offset of an append.
+	Value uint64
+	// Err is why the machine refused the command.
+	Err error
+}
+
+// Machine is one replica's copy of a group's state. Except for ReadFile, its
+// methods are called on the event loop and must not block.
+type Machine interface {
+	// Apply executes a command that was committed in an entry of the given Raft
+	// term. It must not modify or retain command.
+	Apply(term uint64, command []byte) Result
+	// PlanCommand returns a command that the leader should propose on the machine's
+	// behalf, such as a retention step, or nil. It is called about once a second,
+	// and not while an earlier planned command is pending.
+	PlanCommand(now time.Time) []byte
+	// TakeSnapshot captures the state after the last applied command.
+	TakeSnapshot() Snapshot
+	// Restore replaces the state with that of a later snapshot, whose files are
+	// already durable in the directory. After an error the state is unchanged.
+	Restore(state []byte) error
+	// ReadFile fills buffer from a file of any snapshot taken so far, starting at
+	// offset. It may block and is safe for concurrent use. The error wraps
+	// fs.ErrNotExist if the file is obsolete, and codec.ErrCorruption if the bytes
+	// fail their checksum.
+	ReadFile(name string, offset int64, buffer []byte) error
+	// SizeBytes returns the total size of the files.
+	SizeBytes() int64
+	// IsSealed reports whether the machine has applied its final command, after
+	// which it refuses all others and its group can be deleted.
+	IsSealed() bool
+	// Close releases buffers and descriptors. It syncs nothing.
+	Close()
+}
+
+// File is the prefix of a file that belongs to a snapshot.
+type File struct {
+	Name      string `cbor:"1,keyasint"`
+	SizeBytes int64  `cbor:"2,keyasint"`
+}
+
+// Snapshot is the immutable state of a Machine at one applied index. It pins no
+// resource and needs no release.
+type Snapshot interface {
+	// State returns the value that Restore accepts.
+	State() []byte
+	// Files lists the files that State refers to, oldest first.
+	Files() []File
+	// Sync makes every byte of Files, and their names, durable. It blocks.
+	Sync() error
+	// DeleteObsoleteFiles unlinks the files that precede Files. It is called only
+	// after a checkpoint of this snapshot is durable. It blocks.
+	DeleteObsoleteFiles() error
+}
