@@ -1,0 +1,20 @@
+GOLANGCI_LINT_VERSION := v2.15.0
+GOLANGCI_LINT := bin/tools/$(GOLANGCI_LINT_VERSION)/golangci-lint
+
+.PHONY: build test race lint
+
+build:
+	CGO_ENABLED=0 go build -o bin/churnlog ./cmd/churnlog
+
+test:
+	go test -timeout 30m ./...
+
+# The race detector needs a C compiler, so it is not part of `test`.
+race:
+	go test -race -timeout 30m ./internal/...
+
+lint: $(GOLANGCI_LINT)
+	$(GOLANGCI_LINT) run ./...
+
+$(GOLANGCI_LINT):
+	GOBIN=$(abspath $(@D)) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)
