@@ -1,0 +1,144 @@
+package network
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/sched"
+)
+
+const (
+	resolveTimeout = 5 * time.Second
+	// acceptRetryDelay follows a failed accept, typically for lack of descriptors.
+	acceptRetryDelay = 50 * time.Millisecond
+)
+
+// TCP is the Network of a real process. Each connection has one goroutine that
+// reads and one that writes, so system calls and checksums stay off the loop.
+//
+// Sockets are created only in Listen and Dial. Everything else uses them as a
+// net.Conn, so a layer such as TLS can wrap them there.
+type TCP struct {
+	loop       sched.Queue
+	ctx        context.Context // ends at Close
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+}
+
+// NewTCP returns a Network whose callbacks run on loop.
+func NewTCP(loop sched.Queue) *TCP {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &TCP{loop: loop, ctx: ctx, cancel: cancel}
+}
+
+// Close closes all sockets and returns when their goroutines have ended. Any
+// goroutine may call it, once the loop makes no more calls to t.
+func (t *TCP) Close() {
+	t.cancel()
+	t.goroutines.Wait()
+}
+
+// Dial implements Network.
+func (t *TCP) Dial(address string, handler Handler) Conn {
+	conn := newTCPConn(t)
+	conn.handler = handler
+	t.goroutines.Go(func() {
+		socket, err := new(net.Dialer).DialContext(conn.ctx, "tcp", address)
+		if err != nil {
+			conn.reportFailure(err)
+			return
+		}
+		conn.serveSocket(socket)
+	})
+	return conn
+}
+
+// Listen implements Network.
+func (t *TCP) Listen(address string, accept func(Conn) Handler) (io.Closer, error) {
+	socket, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	listener := &tcpListener{network: t, socket: socket, accept: accept}
+	t.goroutines.Go(listener.acceptSockets)
+	return listener, nil
+}
+
+// Resolve implements Network.
+func (t *TCP) Resolve(address string, done func([]string, error)) {
+	t.goroutines.Go(func() {
+		addresses, err := t.lookUpAddresses(address)
+		if err != nil {
+			err = fmt.Errorf("resolve %q: %w", address, err)
+		}
+		t.loop.Post(func() { done(addresses, err) })
+	})
+}
+
+func (t *TCP) lookUpAddresses(address string) ([]string, error) {
+	host, port, err := net.SplitHostPort(address)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(t.ctx, resolveTimeout)
+	defer cancel()
+	addresses, err := net.DefaultResolver.LookupHost(ctx, host)
+	if err != nil {
+		return nil, err
+	}
+	for index, ipAddress := range addresses {
+		addresses[index] = net.JoinHostPort(ipAddress, port)
+	}
+	slices.Sort(addresses)
+	return slices.Compact(addresses), nil
+}
+
+type tcpListener struct {
+	network *TCP
+	socket  net.Listener
+	accept  func(Conn) Handler // loop only; nil after Close
+}
+
+func (l *tcpListener) Close() error {
+	l.accept = nil
+	return l.socket.Close()
+}
+
+func (l *tcpListener) acceptSockets() {
+	defer context.AfterFunc(l.network.ctx, func() { l.socket.Close() })()
+	for {
+		switch socket, err := l.socket.Accept(); {
+		case err == nil:
+			l.startConn(socket)
+		case errors.Is(err, net.ErrClosed):
+			return
+		default:
+			time.Sleep(acceptRetryDelay)
+		}
+	}
+}
+
+// startConn waits for the loop, so connections that the loop has not seen stay
+// in the kernel's bounded backlog.
+func (l *tcpListener) startConn(socket net.Conn) {
+	conn, err := sched.Await(l.network.ctx, l.network.loop, func(done func(*tcpConn, error)) {
+		if l.accept == nil || l.network.ctx.Err() != nil {
+			done(nil, net.ErrClosed)
+			return
+		}
+		conn := newTCPConn(l.network)
+		conn.handler = l.accept(conn)
+		done(conn, nil)
+	})
+	if err != nil {
+		socket.Close()
+		return
+	}
+	l.network.goroutines.Go(func() { conn.serveSocket(socket) })
+}

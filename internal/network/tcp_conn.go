@@ -1,0 +1,96 @@
+package network
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"time"
+)
+
+// lingerTimeout is how long a closed connection keeps writing its queued frames.
+const lingerTimeout = time.Second
+
+// tcpConn implements Conn. Its two directions are in tcp_send.go and tcp_receive.go.
+type tcpConn struct {
+	network *TCP
+	ctx     context.Context // ends when the connection closes or fails
+	cancel  context.CancelFunc
+
+	handler  Handler // loop only
+	isClosed bool    // loop only
+
+	outbound sendQueue
+	inbound  receiveQueue
+}
+
+func newTCPConn(network *TCP) *tcpConn {
+	conn := &tcpConn{network: network}
+	conn.ctx, conn.cancel = context.WithCancel(network.ctx)
+	conn.outbound.filled = newSignal()
+	conn.inbound.drained = newSignal()
+	conn.inbound.deliver = conn.deliverFrames
+	conn.inbound.frameLimit.Store(InitialFrameLimit)
+	return conn
+}
+
+func (c *tcpConn) Close() {
+	c.isClosed = true
+	c.cancel()
+}
+
+// serveSocket returns when the connection has ended and socket is closed.
+func (c *tcpConn) serveSocket(socket net.Conn) {
+	defer socket.Close()
+	defer context.AfterFunc(c.network.ctx, func() { socket.Close() })()
+	defer context.AfterFunc(c.ctx, func() { setLingerDeadline(socket) })()
+
+	// Only the reader reports a failure, so HandleClose follows the last frame.
+	// After a write error, closing the socket makes the reader fail too.
+	c.network.goroutines.Go(func() {
+		c.reportFailure(fmt.Errorf("receive from %s: %w", socket.RemoteAddr(), c.readFrames(socket)))
+	})
+	writer := frameWriter{conn: c, socket: socket}
+	for c.outbound.filled.wait(c.ctx) == nil {
+		if writer.writeQueuedFrames() != nil {
+			return
+		}
+	}
+	setLingerDeadline(socket)
+	_ = writer.writeQueuedFrames() // no handler is left to receive the error
+}
+
+func setLingerDeadline(socket net.Conn) {
+	_ = socket.SetWriteDeadline(time.Now().Add(lingerTimeout)) // fails only on a closed socket
+}
+
+// reportFailure may be called on any goroutine.
+func (c *tcpConn) reportFailure(err error) {
+	c.cancel()
+	c.network.loop.Post(func() {
+		if !c.isClosed {
+			c.isClosed = true
+			c.handler.HandleClose(err)
+		}
+	})
+}
+
+// signal wakes one goroutine. Notifications that precede a wait coalesce.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) notify() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+func (s signal) wait(ctx context.Context) error {
+	select {
+	case <-s:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

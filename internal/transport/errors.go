@@ -1,0 +1,35 @@
+package transport
+
+import (
+	"errors"
+
+	"github.com/churnlog/churnlog/internal/errcode"
+)
+
+// Reasons to refuse a handshake. The error of a call that one of them prevented
+// wraps both errcode.ErrUnavailable and the reason.
+var (
+	// ErrProtocolVersion marks a peer that uses another version of the peer protocol.
+	ErrProtocolVersion = errcode.New("protocol_version", "unsupported peer protocol version")
+	// ErrClusterMismatch marks a peer with another ClusterID.
+	ErrClusterMismatch = errcode.New("cluster_mismatch", "nodes belong to different clusters")
+	// ErrNodeMismatch marks an address that does not belong to the dialed NodeID.
+	ErrNodeMismatch = errcode.NewRetryable("node_mismatch", "address belongs to another node")
+	// ErrRetired marks a connection from a retired NodeID.
+	ErrRetired = errcode.New("peer_retired", "node is retired")
+)
+
+// ErrUnknownMethod marks a call for which the peer has no handler.
+var ErrUnknownMethod = errcode.New("unknown_method", "unknown method")
+
+// Local reasons to end a connection or a call.
+var (
+	errClosed     = errors.New("transport is closed")
+	errIdle       = errors.New("link is unused")
+	errNoAddress  = errors.New("peer address is unknown")
+	errNotPeer    = errors.New("node is not a current peer")
+	errQueueFull  = errors.New("send queue is full")
+	errSilent     = errors.New("silence timeout expired")
+	errSuperseded = errors.New("superseded by another connection")
+	errTimeout    = errors.New("timeout expired")
+)

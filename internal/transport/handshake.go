@@ -1,0 +1,129 @@
+package transport
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/churnlog/churnlog/internal/codec"
+	"github.com/churnlog/churnlog/internal/errcode"
+	"github.com/churnlog/churnlog/internal/identity"
+	"github.com/churnlog/churnlog/internal/network"
+)
+
+const (
+	protocolMagic = "churnlog"
+	// protocolVersion covers everything on the peer port, including the payloads
+	// that other packages define.
+	protocolVersion uint32 = 1
+)
+
+// purpose is what a connection carries after its handshake.
+type purpose uint8
+
+const (
+	purposeLink   purpose = 1
+	purposeCall   purpose = 2
+	purposeStream purpose = 3
+)
+
+// hello is the first frame in each direction. The dialer sends it first.
+type hello struct {
+	Purpose purpose `cbor:"1,keyasint"`
+	// ClusterID and NodeID are zero if the sender is not a member yet.
+	ClusterID identity.ClusterID `cbor:"2,keyasint"`
+	NodeID    identity.NodeID    `cbor:"3,keyasint"`
+	BootID    identity.BootID    `cbor:"4,keyasint"`
+	Addresses network.Addresses  `cbor:"5,keyasint"`
+	// Destination is the node that the sender expects. A call by address ignores it.
+	Destination identity.NodeID `cbor:"6,keyasint"`
+	// Refusal is set in the reply of an acceptor that closes the connection.
+	Refusal *errcode.Error `cbor:"7,keyasint,omitempty"`
+}
+
+func (t *Transport) buildHello(use purpose, destination identity.NodeID) hello {
+	return hello{
+		Purpose:     use,
+		ClusterID:   t.clusterID,
+		NodeID:      t.nodeID,
+		BootID:      t.config.BootID,
+		Addresses:   t.config.Addresses,
+		Destination: destination,
+	}
+}
+
+func encodeHello(message hello) []byte {
+	prefix := binary.LittleEndian.AppendUint32([]byte(protocolMagic), protocolVersion)
+	return append(prefix, codec.Marshal(message)...)
+}
+
+func decodeHello(payload []byte) (hello, error) {
+	reader := codec.NewReader(payload)
+	magic, version := reader.ReadFixed(len(protocolMagic)), reader.ReadUint32()
+	if string(magic) != protocolMagic {
+		return hello{}, fmt.Errorf("expected magic %q, actual %q: %w", protocolMagic, magic, codec.ErrMalformed)
+	}
+	if version != protocolVersion {
+		return hello{}, fmt.Errorf("expected version %d, actual %d: %w", protocolVersion, version, ErrProtocolVersion)
+	}
+	return codec.Unmarshal[hello](reader.ReadFixed(reader.Len()))
+}
+
+// checkHello decides, for dialer and acceptor alike, whether the identities of
+// the two ends allow the connection.
+func (t *Transport) checkHello(remote hello) error {
+	switch {
+	case remote.Purpose < purposeLink || remote.Purpose > purposeStream || remote.BootID == 0:
+		return fmt.Errorf("hello with purpose %d and boot ID %d: %w", remote.Purpose, remote.BootID, codec.ErrMalformed)
+	case !t.clusterID.IsZero() && !remote.ClusterID.IsZero() && remote.ClusterID != t.clusterID:
+		return fmt.Errorf("cluster IDs %s and %s: %w", t.clusterID, remote.ClusterID, ErrClusterMismatch)
+	case t.isMember(remote) && t.directory.IsRetired(remote.NodeID):
+		return fmt.Errorf("node ID %d: %w", remote.NodeID, ErrRetired)
+	case remote.Purpose == purposeCall:
+		return nil
+	case !t.isMember(remote) || remote.Destination != t.nodeID || remote.NodeID == t.nodeID:
+		return fmt.Errorf("node %d expected node %d, actual %d: %w",
+			remote.NodeID, remote.Destination, t.nodeID, ErrNodeMismatch)
+	default:
+		return nil
+	}
+}
+
+// isMember reports whether both ends have a NodeID in the same cluster.
+func (t *Transport) isMember(remote hello) bool {
+	return t.nodeID != 0 && remote.NodeID != 0 && remote.ClusterID == t.clusterID
+}
+
+// answerHello is the acceptor's half of the handshake.
+func (c *connection) answerHello(payload []byte) error {
+	t := c.transport
+	remote, err := decodeHello(payload)
+	if err == nil {
+		err = t.checkHello(remote)
+	}
+	reply := t.buildHello(remote.Purpose, remote.NodeID)
+	if err != nil {
+		t.stats.RefusedHandshakeCount++
+		reply.Refusal = errcode.From(err)
+	}
+	c.Send(encodeHello(reply))
+	c.remote = remote
+	return err
+}
+
+// checkReply is the dialer's half of the handshake.
+func (c *connection) checkReply(payload []byte) error {
+	t := c.transport
+	remote, err := decodeHello(payload)
+	if err != nil {
+		return err
+	}
+	if remote.Refusal != nil {
+		if remote.Refusal.Is(ErrRetired) && t.isMember(remote) && !t.isRetired {
+			t.isRetired = true
+			t.directory.HandleRetirement()
+		}
+		return fmt.Errorf("refused by peer: %w", remote.Refusal)
+	}
+	c.remote = remote
+	return t.checkHello(remote)
+}
