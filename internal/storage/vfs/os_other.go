@@ -1,0 +1,7 @@
+//go:build !linux
+
+package vfs
+
+// StartWriteback does nothing, because only Linux has the system call. Sync is
+// that of os.File, which uses F_FULLFSYNC on macOS.
+func (osFile) StartWriteback(_, _ int64) error { return nil }
