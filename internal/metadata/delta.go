@@ -1,0 +1,70 @@
+package metadata
+
+import (
+	"fmt"
+
+	"github.com/churnlog/churnlog/internal/identity"
+)
+
+// Delta is the difference between two consecutive versions of the metadata. It is
+// immutable, and is a document that package codec encodes.
+type Delta struct {
+	FormatVersion uint32             `cbor:"1,keyasint"`
+	ClusterID     identity.ClusterID `cbor:"2,keyasint"`
+	// Version is that of the resulting view.
+	Version  uint64   `cbor:"3,keyasint"`
+	Counters Counters `cbor:"4,keyasint"`
+
+	// Rows that are new or changed.
+	Nodes  []Node  `cbor:"5,keyasint,omitempty"`
+	Topics []Topic `cbor:"6,keyasint,omitempty"`
+	Groups []Group `cbor:"7,keyasint,omitempty"`
+
+	DeletedNodes  []identity.NodeID  `cbor:"8,keyasint,omitempty"`
+	DeletedTopics []identity.Token   `cbor:"9,keyasint,omitempty"`
+	DeletedGroups []identity.GroupID `cbor:"10,keyasint,omitempty"`
+}
+
+// CountRows returns the number of changed and deleted rows.
+func (d *Delta) CountRows() int {
+	return len(d.Nodes) + len(d.Topics) + len(d.Groups) + len(d.DeletedNodes) + len(d.DeletedTopics) + len(d.DeletedGroups)
+}
+
+// ApplyDelta returns the successor of v. The error wraps ErrVersionGap unless delta
+// belongs to the same cluster and has the next version.
+func (v *View) ApplyDelta(delta *Delta) (*View, error) {
+	if err := checkFormatVersion(delta.FormatVersion); err != nil {
+		return nil, err
+	}
+	if delta.ClusterID != v.ClusterID || delta.Version != v.Version+1 {
+		return nil, fmt.Errorf("apply delta %d of cluster %v to view %d of cluster %v: %w",
+			delta.Version, delta.ClusterID, v.Version, v.ClusterID, ErrVersionGap)
+	}
+	next := v.newSuccessor()
+	next.loadDelta(delta)
+	return next, nil
+}
+
+// loadDelta deletes before it inserts, because a new topic may have the name of a
+// deleted one.
+func (v *View) loadDelta(delta *Delta) {
+	v.Version, v.Counters = delta.Version, delta.Counters
+	for _, id := range delta.DeletedGroups {
+		v.dropGroup(id)
+	}
+	for _, id := range delta.DeletedTopics {
+		v.dropTopic(id)
+	}
+	for _, id := range delta.DeletedNodes {
+		v.dropNode(id)
+	}
+	for _, node := range delta.Nodes {
+		v.putNode(node)
+	}
+	for _, topic := range delta.Topics {
+		v.putTopic(topic)
+	}
+	for _, group := range delta.Groups {
+		v.putGroup(group)
+	}
+}

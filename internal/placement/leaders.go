@@ -1,0 +1,74 @@
+package placement
+
+import "github.com/churnlog/churnlog/internal/metadata"
+
+// chooseLeader returns the member of g that leads the least, or nil if none can lead.
+func chooseLeader(g *group) *node {
+	var best *node
+	for _, n := range g.members {
+		if g.canBeLedBy(n) &&
+			(best == nil || n.leaderCount < best.leaderCount || n.leaderCount == best.leaderCount && n.leaderLoad < best.leaderLoad) {
+			best = n
+		}
+	}
+	return best
+}
+
+// evacuateLeaders takes leadership off the replicas that are going away, whether or
+// not their moves have started. A node that is only restarting stays preferred.
+func (p *planner) evacuateLeaders() {
+	for _, g := range p.groups {
+		if g.isTransferable && (g.leader.isLeaving || !g.hasMember(g.leader)) {
+			if leader := chooseLeader(g); leader != nil {
+				g.setLeader(leader)
+			}
+		}
+	}
+}
+
+// canRebalanceLeader excludes internal groups, whose leaders rebuild soft state.
+func canRebalanceLeader(g *group) bool {
+	return g.isTransferable && !g.isInternal && g.quorumMargin >= 0 && g.leader.isInService()
+}
+
+// balanceLeaderCounts transfers leadership until no leader's node leads two more
+// groups than another voter's. Nodes above the mean give first, so that few nodes
+// both lose and gain a group.
+func (p *planner) balanceLeaderCounts() {
+	totalCount := 0
+	for _, n := range p.nodes {
+		totalCount += n.leaderCount
+	}
+	meanCount := totalCount / max(1, p.stayingNodeCount)
+	p.transferExcessLeaders(meanCount + 1)
+	p.transferExcessLeaders(meanCount)
+	for hasChanged := true; hasChanged; {
+		hasChanged = p.transferExcessLeaders(0)
+	}
+}
+
+// transferExcessLeaders makes one pass over the groups whose leader's node leads more
+// than keptCount, and reports whether it changed any.
+func (p *planner) transferExcessLeaders(keptCount int) (hasChanged bool) {
+	for _, g := range p.groups {
+		if !canRebalanceLeader(g) || g.leader.leaderCount <= keptCount {
+			continue
+		}
+		if leader := chooseLeader(g); leader != nil && leader.leaderCount+2 <= g.leader.leaderCount {
+			g.setLeader(leader)
+			hasChanged = true
+		}
+	}
+	return hasChanged
+}
+
+// emitLeaders emits the net effect of the leader passes.
+func (p *planner) emitLeaders() {
+	for _, g := range p.groups {
+		if g.isTransferable && g.leader.id != g.row.PreferredLeader {
+			p.emitOperation(metadata.Operation{
+				SetPreferredLeader: &metadata.SetPreferredLeader{GroupID: g.row.ID, NodeID: g.leader.id},
+			})
+		}
+	}
+}

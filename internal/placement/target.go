@@ -1,0 +1,114 @@
+package placement
+
+import "math"
+
+// targetSampleSize is the number of least-loaded nodes that compete for a replica,
+// in addition to the peers of the group's members.
+const targetSampleSize = 4
+
+// chooseTarget returns the best node for a replica of g that replaces the one on
+// source, or that is added if source is nil. It returns nil if no node is eligible.
+//
+// The result may be at its move limit. The caller then waits, because a replica that
+// goes to a worse node would have to move again.
+func (p *planner) chooseTarget(g *group, source *node) *node {
+	first := p.findLeastLoadedTarget(g, source)
+	if first == nil {
+		return nil
+	}
+	zoneCount, maxReplicaCount := g.countInZone(first.zone, source), len(first.groups)+p.slack
+	var choice selection[*node]
+	offerIfEligible := func(n *node) bool {
+		if len(n.groups) > maxReplicaCount || g.hasMember(n) || g.countInZone(n.zone, source) > zoneCount || !p.hasSpace(n, g) {
+			return false
+		}
+		excessPeerCount, sharedCount := p.measureAffinity(g, source, n)
+		choice.offerCandidate(n, rank{penalizeIf(!p.canReceive(n)), excessPeerCount, int64(len(n.groups)), -sharedCount, n.sizeBytes})
+		return true
+	}
+	sampleCount := 0
+	for _, n := range p.nodesByCount[first.countIndex:p.countNodesBelow(maxReplicaCount+1)] {
+		if offerIfEligible(n) {
+			if sampleCount++; sampleCount == targetSampleSize {
+				break
+			}
+		}
+	}
+	p.visitPeers(g, source, func(peer *node) { offerIfEligible(peer) })
+	return choice.best
+}
+
+// visitPeers calls visit once for each peer of the members of g other than source.
+func (p *planner) visitPeers(g *group, source *node, visit func(*node)) {
+	p.visitCount++
+	for _, member := range g.members {
+		if member == source {
+			continue
+		}
+		p.loadPeers(member)
+		for _, peer := range member.peers {
+			if peer.lastVisit != p.visitCount {
+				peer.lastVisit = p.visitCount
+				visit(peer)
+			}
+		}
+	}
+}
+
+// findLeastLoadedTarget returns, of the eligible nodes that give g the best zone
+// spread, the first in p.nodesByCount.
+func (p *planner) findLeastLoadedTarget(g *group, source *node) *node {
+	var best *node
+	bestZoneCount, lowerBound := math.MaxInt, p.findMinZoneCount(g, source)
+	for _, n := range p.nodesByCount {
+		if bestZoneCount == lowerBound {
+			break
+		}
+		if zoneCount := g.countInZone(n.zone, source); zoneCount < bestZoneCount && !g.hasMember(n) && p.hasSpace(n, g) {
+			best, bestZoneCount = n, zoneCount
+		}
+	}
+	return best
+}
+
+// findMinZoneCount returns the lowest number of members other than source in any
+// zone that has a target outside g, or math.MaxInt if no zone has one.
+func (p *planner) findMinZoneCount(g *group, source *node) int {
+	minCount := math.MaxInt
+	for _, z := range p.zones {
+		freeCount := z.targetCount
+		for _, member := range g.members {
+			if member.zone == z && member.isTarget {
+				freeCount--
+			}
+		}
+		if freeCount > 0 {
+			minCount = min(minCount, g.countInZone(z, source))
+		}
+		if minCount == 0 {
+			break
+		}
+	}
+	return minCount
+}
+
+// measureAffinity relates n to the members of g other than source. It returns the
+// number of peers beyond the soft limit that they and n would gain if n joined, and
+// the number of groups that they share with n, summed over the members.
+func (p *planner) measureAffinity(g *group, source, n *node) (excessPeerCount, sharedCount int64) {
+	p.loadPeers(n)
+	peerCount := len(n.peers)
+	for _, member := range g.members {
+		if member == source {
+			continue
+		}
+		if count := n.sharedCounts[member.index]; count > 0 {
+			sharedCount += int64(count)
+			continue
+		}
+		p.loadPeers(member)
+		excessPeerCount += penalizeIf(peerCount >= p.limits.SoftPeerLimit) + penalizeIf(len(member.peers) >= p.limits.SoftPeerLimit)
+		peerCount++
+	}
+	return excessPeerCount, sharedCount
+}
