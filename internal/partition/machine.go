@@ -1,0 +1,160 @@
+// Package partition is the state machine of a Kafka partition.
+//
+// It assigns offsets to committed record batches, deduplicates those of idempotent
+// producers, and decides when segments roll and expire. Apply depends on nothing
+// but the commands: settings and the clock enter only through commands that the
+// leader proposes, so all replicas return the same results and write the same files.
+package partition
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/churnlog/churnlog/internal/codec"
+	"github.com/churnlog/churnlog/internal/errcode"
+	"github.com/churnlog/churnlog/internal/recordbatch"
+	"github.com/churnlog/churnlog/internal/statemachine"
+	"github.com/churnlog/churnlog/internal/storage/segment"
+)
+
+// Reasons for which Apply refuses a batch.
+var (
+	// ErrOutOfOrderSequence marks a batch that neither follows nor repeats its producer's latest ones.
+	ErrOutOfOrderSequence = errcode.New("out_of_order_sequence", "out of order sequence number")
+	// ErrStaleProducerEpoch marks a batch from an earlier epoch of its producer.
+	ErrStaleProducerEpoch = errcode.New("stale_producer_epoch", "stale producer epoch")
+	// ErrSealed marks a command for a partition whose topic is being deleted.
+	ErrSealed = errcode.New("partition_sealed", "partition is sealed")
+)
+
+// Errors of reads.
+var (
+	// ErrOffsetOutOfRange marks a read before the start offset or after the end offset.
+	ErrOffsetOutOfRange = segment.ErrOffsetOutOfRange
+	// ErrClosed marks a read of a closed machine.
+	ErrClosed = segment.ErrClosed
+)
+
+// Offsets is the range of retained records.
+type Offsets = segment.Offsets
+
+// Config holds the dependencies of a Machine.
+type Config struct {
+	Segments *segment.Store
+	// Directory is created by the first write. Its parent must already be durable.
+	Directory string
+	// GetPolicy returns the topic's current settings. Only PlanCommand calls it.
+	GetPolicy func() Policy
+}
+
+// Machine implements statemachine.Machine. GetOffsets, Read, FindOffsetByTime and
+// ReadFile are safe for concurrent use. The other methods run on the event loop.
+type Machine struct {
+	getPolicy func() Policy
+
+	attributes attributes
+	producers  producerTable
+	log        *segment.Log
+}
+
+var _ statemachine.Machine = (*Machine)(nil)
+
+// attributes is the replicated state besides producers and segments.
+type attributes struct {
+	// clockMillis is replicated time: the highest time in any applied command.
+	clockMillis int64
+	// segmentBytes bounds the batches of a segment, unless it has only one.
+	segmentBytes int64
+	isSealed     bool
+}
+
+// NewMachine returns an empty partition. It does no I/O.
+func NewMachine(config Config) *Machine {
+	return &Machine{
+		getPolicy: config.GetPolicy,
+		// Until the leader has replicated a size, segments suit the lowest retention.
+		attributes: attributes{segmentBytes: minSegmentBytes},
+		producers:  newProducerTable(noProducerID),
+		log:        config.Segments.NewLog(config.Directory),
+	}
+}
+
+// Apply implements statemachine.Machine.
+func (m *Machine) Apply(term uint64, command []byte) statemachine.Result {
+	if m.attributes.isSealed {
+		return statemachine.Result{Err: ErrSealed}
+	}
+	reader := codec.NewReader(command)
+	kind, timeMillis := commandKind(reader.ReadUint8()), int64(reader.ReadUint64())
+	body := reader.ReadFixed(reader.Len())
+	switch {
+	case kind == commandAppend && len(body) >= recordbatch.HeaderBytes && recordbatch.Header(body).GetSizeBytes() == len(body):
+		m.advanceClock(timeMillis)
+		baseOffset, err := m.appendBatch(body, int32(min(term, math.MaxInt32)))
+		return statemachine.Result{Value: uint64(baseOffset), Err: err}
+	case kind == commandMaintain:
+		step, err := codec.Unmarshal[maintenance](body)
+		if err == nil {
+			m.advanceClock(timeMillis)
+			m.applyMaintenance(step)
+		}
+		return statemachine.Result{Err: err}
+	default:
+		return statemachine.Result{Err: fmt.Errorf("partition command of kind %d and %d bytes: %w", kind, len(command), codec.ErrMalformed)}
+	}
+}
+
+func (m *Machine) advanceClock(timeMillis int64) {
+	if timeMillis > m.attributes.clockMillis {
+		m.attributes.clockMillis = timeMillis
+		m.producers.evictExpired(timeMillis)
+	}
+}
+
+func (m *Machine) appendBatch(batch recordbatch.Header, leaderEpoch int32) (baseOffset int64, err error) {
+	if !batch.IsIdempotent() {
+		return m.storeBatch(batch, leaderEpoch), nil
+	}
+	if originalOffset, isDuplicate, err := m.producers.checkBatch(batch); isDuplicate || err != nil {
+		return originalOffset, err
+	}
+	baseOffset = m.storeBatch(batch, leaderEpoch)
+	m.producers.recordBatch(batch, baseOffset, m.attributes.clockMillis)
+	return baseOffset, nil
+}
+
+func (m *Machine) storeBatch(batch []byte, leaderEpoch int32) (baseOffset int64) {
+	if m.log.GetActiveBytes()+int64(len(batch)) > m.attributes.segmentBytes {
+		m.log.Roll()
+	}
+	return m.log.Append(batch, leaderEpoch, m.attributes.clockMillis)
+}
+
+// GetOffsets returns the range of retained records.
+func (m *Machine) GetOffsets() Offsets { return m.log.GetOffsets() }
+
+// Read appends whole batches in wire format to destination; see segment.Log.Read.
+// It may block.
+func (m *Machine) Read(destination []byte, offset, endOffset int64, maxBytes int, allowOversizedBatch bool) ([]byte, error) {
+	return m.log.Read(destination, offset, endOffset, maxBytes, allowOversizedBatch)
+}
+
+// FindOffsetByTime returns the offset and timestamp of the first retained record
+// whose timestamp is at least timestampMillis, or -1 twice. It may block.
+func (m *Machine) FindOffsetByTime(timestampMillis int64) (offset, foundMillis int64, err error) {
+	return m.log.FindOffsetByTime(timestampMillis)
+}
+
+// ReadFile implements statemachine.Machine.
+func (m *Machine) ReadFile(name string, offset int64, buffer []byte) error {
+	return m.log.ReadFile(name, offset, buffer)
+}
+
+// SizeBytes implements statemachine.Machine.
+func (m *Machine) SizeBytes() int64 { return m.log.GetFileBytes() }
+
+// IsSealed implements statemachine.Machine.
+func (m *Machine) IsSealed() bool { return m.attributes.isSealed }
+
+// Close implements statemachine.Machine. Snapshots stay usable.
+func (m *Machine) Close() { m.log.Close() }

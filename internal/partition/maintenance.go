@@ -1,0 +1,93 @@
+package partition
+
+import (
+	"time"
+
+	"github.com/churnlog/churnlog/internal/codec"
+)
+
+const (
+	// Retention by bytes may keep 25% or 1 MiB too much. It deletes whole segments, so
+	// they get half of that, and the rest is left for appends between two steps.
+	minSegmentBytes           = 512 << 10
+	segmentsPerRetentionBytes = 8
+	// maxSegmentBytes bounds the active segment's index, which every checkpoint stores.
+	maxSegmentBytes = 64 << 20
+	// segmentsPerRetentionTime makes a record outlive its retention time by at most 25%.
+	segmentsPerRetentionTime = 4
+)
+
+// Policy holds the settings of a topic that its partitions enforce.
+type Policy struct {
+	// RetentionTime is how long a record is kept after its append. Record timestamps
+	// have no effect on it. 0 is unlimited.
+	RetentionTime time.Duration
+	// RetentionBytes is the size of the latest batches beyond which older ones are
+	// deleted. 0 is unlimited.
+	RetentionBytes int64
+	// IsDeleting makes the partition seal itself.
+	IsDeleting bool
+}
+
+func (p Policy) getSegmentBytes() int64 {
+	if p.RetentionBytes <= 0 {
+		return maxSegmentBytes
+	}
+	return min(max(p.RetentionBytes/segmentsPerRetentionBytes, minSegmentBytes), maxSegmentBytes)
+}
+
+// maintenance is the body of a planned command. Zero fields change nothing. Each
+// field stays safe if appends commit between planning and applying.
+type maintenance struct {
+	SegmentBytes int64 `cbor:"1,keyasint,omitempty"`
+	StartOffset  int64 `cbor:"2,keyasint,omitempty"`
+	RollsSegment bool  `cbor:"3,keyasint,omitempty"`
+	Seals        bool  `cbor:"4,keyasint,omitempty"`
+}
+
+// PlanCommand implements statemachine.Machine.
+func (m *Machine) PlanCommand(now time.Time) []byte {
+	if m.attributes.isSealed {
+		return nil
+	}
+	step := m.planMaintenance(m.getPolicy(), now)
+	// An empty step still advances replicated time, which evicts idle producers.
+	if step == (maintenance{}) && !m.producers.hasExpired(now.UnixMilli()) {
+		return nil
+	}
+	return encodeCommand(commandMaintain, now, codec.Marshal(step))
+}
+
+func (m *Machine) planMaintenance(policy Policy, now time.Time) maintenance {
+	if policy.IsDeleting {
+		return maintenance{Seals: true}
+	}
+	var step maintenance
+	// The size has no effect on a nearly empty partition, which thus needs no command.
+	segmentBytes := policy.getSegmentBytes()
+	if segmentBytes < m.attributes.segmentBytes || (segmentBytes > m.attributes.segmentBytes && m.SizeBytes() >= minSegmentBytes/2) {
+		step.SegmentBytes = segmentBytes
+	}
+	if policy.RetentionBytes > 0 {
+		step.StartOffset = m.log.FindOffsetBySize(policy.RetentionBytes, segmentBytes)
+	}
+	if policy.RetentionTime > 0 {
+		step.StartOffset = max(step.StartOffset, m.log.FindOffsetByAge(now.Add(-policy.RetentionTime).UnixMilli()))
+		step.RollsSegment = m.log.HasActiveAppendBefore(now.Add(-policy.RetentionTime / segmentsPerRetentionTime).UnixMilli())
+	}
+	if step.StartOffset <= m.GetOffsets().Start {
+		step.StartOffset = 0
+	}
+	return step
+}
+
+func (m *Machine) applyMaintenance(step maintenance) {
+	if step.SegmentBytes > 0 {
+		m.attributes.segmentBytes = step.SegmentBytes
+	}
+	m.log.TrimBefore(step.StartOffset)
+	if step.RollsSegment {
+		m.log.Roll()
+	}
+	m.attributes.isSealed = step.Seals
+}

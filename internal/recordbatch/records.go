@@ -1,0 +1,93 @@
+package recordbatch
+
+import (
+	"encoding/binary"
+	"fmt"
+)
+
+// nullLength is the length of an absent key or value.
+const nullLength = -1
+
+// VisitRecords calls visit with the offset and timestamp of each record of batch,
+// until visit returns false. The header of batch must be valid. The error wraps
+// ErrInvalidRecord or ErrTooLarge.
+func VisitRecords(batch []byte, visit func(offset, timestampMillis int64) bool) error {
+	header, records := Header(batch), batch[HeaderBytes:]
+	if compression := header.GetCompression(); compression != CompressionNone {
+		decompressor := acquireDecompressor()
+		defer decompressor.release()
+		var err error
+		if records, err = decompressor.decompress(compression, records); err != nil {
+			return err
+		}
+	}
+	baseOffset, baseTimestamp := header.GetBaseOffset(), header.getInt64(baseTimestampPosition)
+	reader := fieldReader{input: records}
+	for index := range int64(header.GetRecordCount()) {
+		offsetDelta, timestampDelta, isValid := parseRecord(reader.readFixed(reader.readVarint()))
+		if !isValid {
+			return fmt.Errorf("record %d of %d has inconsistent field lengths: %w", index, header.GetRecordCount(), ErrInvalidRecord)
+		}
+		if offsetDelta != index {
+			return fmt.Errorf("expected offset delta %d, actual %d: %w", index, offsetDelta, ErrInvalidRecord)
+		}
+		if !visit(baseOffset+index, baseTimestamp+timestampDelta) {
+			return nil
+		}
+	}
+	if len(reader.input) > 0 {
+		return fmt.Errorf("%d bytes follow the last record: %w", len(reader.input), ErrInvalidRecord)
+	}
+	return nil
+}
+
+// parseRecord decodes the bytes that follow a record's length field.
+func parseRecord(record []byte) (offsetDelta, timestampDelta int64, isValid bool) {
+	reader := fieldReader{input: record}
+	reader.readFixed(1) // attributes
+	timestampDelta = reader.readBoundedVarint(binary.MaxVarintLen64)
+	offsetDelta = reader.readVarint()
+	reader.skipNullableBytes() // key
+	reader.skipNullableBytes() // value
+	headerCount := reader.readVarint()
+	for index := int64(0); index < headerCount && !reader.hasFailed; index++ {
+		reader.readFixed(reader.readVarint()) // header key
+		reader.skipNullableBytes()            // header value
+	}
+	return offsetDelta, timestampDelta, !reader.hasFailed && headerCount >= 0 && len(reader.input) == 0
+}
+
+// fieldReader decodes record fields. Unlike codec.Reader it limits a 32-bit varint
+// to 5 bytes, as consumers do. After a failure every method returns a zero value.
+type fieldReader struct {
+	input     []byte
+	hasFailed bool
+}
+
+func (r *fieldReader) readVarint() int64 { return r.readBoundedVarint(binary.MaxVarintLen32) }
+
+func (r *fieldReader) readBoundedVarint(maxBytes int) int64 {
+	value, sizeBytes := binary.Varint(r.input)
+	if sizeBytes <= 0 || sizeBytes > maxBytes {
+		*r = fieldReader{hasFailed: true}
+		return 0
+	}
+	r.input = r.input[sizeBytes:]
+	return value
+}
+
+func (r *fieldReader) readFixed(sizeBytes int64) []byte {
+	if sizeBytes < 0 || sizeBytes > int64(len(r.input)) {
+		*r = fieldReader{hasFailed: true}
+		return nil
+	}
+	field := r.input[:sizeBytes]
+	r.input = r.input[sizeBytes:]
+	return field
+}
+
+func (r *fieldReader) skipNullableBytes() {
+	if sizeBytes := r.readVarint(); sizeBytes != nullLength {
+		r.readFixed(sizeBytes)
+	}
+}

@@ -1,0 +1,114 @@
+package recordbatch
+
+import (
+	"errors"
+	"fmt"
+	"math"
+)
+
+// Every error of Split and Validate wraps one of these. Each comment names the
+// matching Kafka error.
+var (
+	// ErrCorrupt marks a wrong batch length or checksum: CORRUPT_MESSAGE.
+	ErrCorrupt = errors.New("corrupt record batch")
+	// ErrUnsupportedMagic marks another format version: UNSUPPORTED_FOR_MESSAGE_FORMAT.
+	ErrUnsupportedMagic = errors.New("unsupported record batch format")
+	// ErrUnsupportedCompression marks an unknown codec: UNSUPPORTED_COMPRESSION_TYPE.
+	ErrUnsupportedCompression = errors.New("unsupported compression codec")
+	// ErrTransactional marks a transactional or control batch: INVALID_RECORD.
+	ErrTransactional = errors.New("transactions are not supported")
+	// ErrInvalidRecord marks a batch that arrived intact but was encoded wrongly: INVALID_RECORD.
+	ErrInvalidRecord = errors.New("invalid record")
+	// ErrTooLarge marks records above MaxDecompressedBytes: MESSAGE_TOO_LARGE.
+	ErrTooLarge = fmt.Errorf("records exceed %d bytes after decompression", MaxDecompressedBytes)
+)
+
+// Split returns the batches that records concatenates. They alias records. It
+// checks only their magic and length.
+func Split(records []byte) ([][]byte, error) {
+	var batches [][]byte
+	for len(records) > 0 {
+		sizeBytes, err := measureBatch(records)
+		if err != nil {
+			return nil, fmt.Errorf("batch %d: %w", len(batches), err)
+		}
+		batches = append(batches, records[:sizeBytes:sizeBytes])
+		records = records[sizeBytes:]
+	}
+	return batches, nil
+}
+
+// Validate checks that batch is exactly one batch that a producer may append and
+// that every consumer can decode.
+//
+// Time lookups depend on the header's maximum timestamp, which some producers
+// leave unset. If it disagrees with the records, Validate corrects it and the
+// checksum in place. It changes no other byte.
+func Validate(batch []byte) error {
+	if err := validateFraming(batch); err != nil {
+		return err
+	}
+	header := Header(batch)
+	if err := validateHeader(header); err != nil {
+		return err
+	}
+	maxTimestamp := int64(math.MinInt64)
+	err := VisitRecords(batch, func(_, timestampMillis int64) bool {
+		maxTimestamp = max(maxTimestamp, timestampMillis)
+		return true
+	})
+	if err == nil && maxTimestamp != header.GetMaxTimestamp() {
+		header.setMaxTimestamp(maxTimestamp)
+		header.SetChecksum(ComputeChecksum(batch))
+	}
+	return err
+}
+
+// measureBatch returns the size of the first batch of input.
+func measureBatch(input []byte) (int, error) {
+	// Older formats have the magic at the same position, and a shorter header.
+	if len(input) > magicPosition && input[magicPosition] != supportedMagic {
+		return 0, fmt.Errorf("expected magic %d, actual %d: %w", supportedMagic, input[magicPosition], ErrUnsupportedMagic)
+	}
+	if len(input) < HeaderBytes {
+		return 0, fmt.Errorf("expected a header of %d bytes, actual %d: %w", HeaderBytes, len(input), ErrCorrupt)
+	}
+	sizeBytes := Header(input).GetSizeBytes()
+	if sizeBytes < HeaderBytes || sizeBytes > len(input) {
+		return 0, fmt.Errorf("expected a size of %d to %d bytes, actual %d: %w", HeaderBytes, len(input), sizeBytes, ErrCorrupt)
+	}
+	return sizeBytes, nil
+}
+
+func validateFraming(batch []byte) error {
+	sizeBytes, err := measureBatch(batch)
+	if err != nil {
+		return err
+	}
+	if sizeBytes < len(batch) {
+		return fmt.Errorf("%d bytes follow the batch: %w", len(batch)-sizeBytes, ErrCorrupt)
+	}
+	if expected, actual := Header(batch).GetChecksum(), ComputeChecksum(batch); expected != actual {
+		return fmt.Errorf("expected checksum %08x, actual %08x: %w", expected, actual, ErrCorrupt)
+	}
+	return nil
+}
+
+func validateHeader(header Header) error {
+	attributes := header.getAttributes()
+	recordCount, lastOffsetDelta := header.GetRecordCount(), header.getInt32(lastOffsetDeltaPosition)
+	switch {
+	case attributes&(transactionalFlag|controlFlag) != 0:
+		return fmt.Errorf("attributes %#04x mark a transactional or control batch: %w", attributes, ErrTransactional)
+	case attributes&logAppendTimeFlag != 0:
+		return fmt.Errorf("attributes %#04x select log append time, which only a broker may: %w", attributes, ErrInvalidRecord)
+	case header.GetCompression() > CompressionZstd:
+		return fmt.Errorf("codec %d: %w", header.GetCompression(), ErrUnsupportedCompression)
+	case recordCount < 1 || lastOffsetDelta != recordCount-1:
+		return fmt.Errorf("record count %d with last offset delta %d: %w", recordCount, lastOffsetDelta, ErrInvalidRecord)
+	case header.IsIdempotent() && (header.GetProducerEpoch() < 0 || header.GetBaseSequence() < 0):
+		return fmt.Errorf("producer %d has a negative epoch (%d) or base sequence (%d): %w",
+			header.GetProducerID(), header.GetProducerEpoch(), header.GetBaseSequence(), ErrInvalidRecord)
+	}
+	return nil
+}

@@ -1,0 +1,129 @@
+package segment
+
+import (
+	"container/list"
+	"sync"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/sched"
+	"github.com/churnlog/churnlog/internal/storage/vfs"
+)
+
+const (
+	// maxCachedDescriptors bounds the descriptors that no operation is using. Each
+	// running read, write or sync holds one more.
+	maxCachedDescriptors = 512
+	// An unused descriptor is closed after one to two times descriptorIdleTimeout.
+	descriptorIdleTimeout = 5 * time.Second
+)
+
+// fileID identifies a segment file within a node.
+type fileID struct {
+	files      *fileSet
+	baseOffset int64
+}
+
+type cachedDescriptor struct {
+	id     fileID
+	file   vfs.File
+	usedAt time.Time
+}
+
+// descriptorCache keeps at most one unused descriptor per file. An operation takes
+// the descriptor out and puts it back, so eviction never closes one that is in use.
+// It is safe for concurrent use.
+type descriptorCache struct {
+	queue sched.Queue
+
+	mutex             sync.Mutex
+	order             list.List // of cachedDescriptor, least recently used first
+	elements          map[fileID]*list.Element
+	isExpiryScheduled bool
+}
+
+func newDescriptorCache(queue sched.Queue) *descriptorCache {
+	return &descriptorCache{queue: queue, elements: make(map[fileID]*list.Element)}
+}
+
+func (c *descriptorCache) countDescriptors() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.order.Len()
+}
+
+// take removes and returns the descriptor of id, or returns nil.
+func (c *descriptorCache) take(id fileID) vfs.File {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if element := c.elements[id]; element != nil {
+		return c.removeLocked(element)
+	}
+	return nil
+}
+
+// put caches or closes file.
+func (c *descriptorCache) put(id fileID, file vfs.File) {
+	if evicted := c.insert(id, file); evicted != nil {
+		closeDescriptor(evicted)
+	}
+}
+
+func (c *descriptorCache) insert(id fileID, file vfs.File) (evicted vfs.File) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.elements[id] != nil || id.files.isObsolete(id.baseOffset) {
+		return file
+	}
+	c.elements[id] = c.order.PushBack(cachedDescriptor{id: id, file: file, usedAt: c.queue.Now()})
+	c.scheduleExpiryLocked()
+	if c.order.Len() > maxCachedDescriptors {
+		return c.removeLocked(c.order.Front())
+	}
+	return nil
+}
+
+// closeObsolete closes the descriptors of deleted files and closed logs.
+func (c *descriptorCache) closeObsolete() {
+	c.closeMatching(func(cached cachedDescriptor) bool { return cached.id.files.isObsolete(cached.id.baseOffset) })
+}
+
+func (c *descriptorCache) closeIdle() {
+	now := c.queue.Now()
+	c.closeMatching(func(cached cachedDescriptor) bool { return now.Sub(cached.usedAt) >= descriptorIdleTimeout })
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isExpiryScheduled = false
+	c.scheduleExpiryLocked()
+}
+
+func (c *descriptorCache) closeMatching(matches func(cachedDescriptor) bool) {
+	var evicted []vfs.File
+	c.mutex.Lock()
+	for element := c.order.Front(); element != nil; {
+		next := element.Next()
+		if matches(element.Value.(cachedDescriptor)) {
+			evicted = append(evicted, c.removeLocked(element))
+		}
+		element = next
+	}
+	c.mutex.Unlock()
+	for _, file := range evicted {
+		closeDescriptor(file)
+	}
+}
+
+func (c *descriptorCache) scheduleExpiryLocked() {
+	if !c.isExpiryScheduled && c.order.Len() > 0 {
+		c.isExpiryScheduled = true
+		c.queue.PostAfter(descriptorIdleTimeout, c.closeIdle)
+	}
+}
+
+func (c *descriptorCache) removeLocked(element *list.Element) vfs.File {
+	cached := c.order.Remove(element).(cachedDescriptor)
+	delete(c.elements, cached.id)
+	return cached.file
+}
+
+// closeDescriptor ignores the error, because durability rests on Sync alone.
+func closeDescriptor(file vfs.File) { _ = file.Close() }

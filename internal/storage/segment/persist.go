@@ -1,0 +1,201 @@
+package segment
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+
+	"github.com/churnlog/churnlog/internal/storage/vfs"
+)
+
+const (
+	// maxWriteBytes bounds one write call, and the buffer that gathers its pages.
+	maxWriteBytes = 1 << 20
+	// writebackUnitBytes is the alignment of the ranges whose writeback starts early.
+	// A sync finds less than this that the kernel has not begun to write, and no page
+	// is modified again after its writeback started.
+	writebackUnitBytes = 256 << 10
+)
+
+// flush runs on FileQueue. It frees the pages that were written earlier and writes
+// the others, which stay in memory for tailing readers until the next flush.
+func (f *fileSet) flush() {
+	f.mutex.Lock()
+	f.isFlushPosted = false
+	f.mutex.Unlock()
+	if !f.isOpen() {
+		return
+	}
+	f.releaseWrittenPages()
+	if err := f.writeTails(); err != nil {
+		f.store.config.OnFailure(err)
+	}
+}
+
+// writeTails writes everything that was appended before the call.
+func (f *fileSet) writeTails() error {
+	f.writeMutex.Lock()
+	defer f.writeMutex.Unlock()
+	for _, pending := range f.selectTails(func(tail *fileTail) bool { return tail.writtenEnd < tail.end }) {
+		if f.failure != nil {
+			break
+		}
+		baseOffset := pending.tail.baseOffset
+		err := f.useFile(baseOffset, f.openOrCreate, func(file vfs.File) error { return f.writeTail(file, pending) })
+		if err != nil {
+			f.failure = fmt.Errorf("write segment %q: %w", f.getPath(baseOffset), err)
+		}
+	}
+	return f.failure
+}
+
+// tailPrefix is the part of a tail that had been appended at some instant.
+type tailPrefix struct {
+	tail *fileTail
+	end  int64
+}
+
+func (f *fileSet) selectTails(matches func(*fileTail) bool) []tailPrefix {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	var selected []tailPrefix
+	for _, tail := range f.tails {
+		if matches(tail) {
+			selected = append(selected, tailPrefix{tail: tail, end: tail.end})
+		}
+	}
+	return selected
+}
+
+// writeTail requires writeMutex, without which writtenEnd and writebackEnd never change.
+func (f *fileSet) writeTail(file vfs.File, pending tailPrefix) error {
+	tail, buffer := pending.tail, acquireScratch()
+	defer buffer.release()
+	for tail.writtenEnd < pending.end {
+		data := buffer.resize(min(pending.end-tail.writtenEnd, maxWriteBytes))
+		f.gatherUnwritten(tail, data)
+		if _, err := file.WriteAt(data, tail.writtenEnd); err != nil {
+			return err
+		}
+		f.store.writeCount.Add(1)
+		f.store.writtenBytes.Add(uint64(len(data)))
+		f.mutex.Lock()
+		f.updateTailLocked(tail, func() { tail.writtenEnd += int64(len(data)) })
+		f.mutex.Unlock()
+	}
+	start, end := tail.writebackEnd, pending.end-pending.end%writebackUnitBytes
+	if end <= start {
+		return nil
+	}
+	tail.writebackEnd = end
+	return file.StartWriteback(start, end-start)
+}
+
+func (f *fileSet) gatherUnwritten(tail *fileTail, destination []byte) {
+	for gatheredBytes := 0; gatheredBytes < len(destination); {
+		f.mutex.Lock()
+		copiedBytes, _ := tail.copyBuffered(destination[gatheredBytes:], tail.writtenEnd+int64(gatheredBytes))
+		f.mutex.Unlock()
+		gatheredBytes += copiedBytes
+	}
+}
+
+// syncRange makes the files from firstBaseOffset to lastBaseOffset durable, the
+// last one up to lastSizeBytes.
+func (f *fileSet) syncRange(firstBaseOffset, lastBaseOffset, lastSizeBytes int64) error {
+	f.syncMutex.Lock()
+	defer f.syncMutex.Unlock()
+	unsynced := f.selectTails(func(tail *fileTail) bool {
+		if tail.baseOffset == lastBaseOffset {
+			return tail.syncedEnd < min(tail.end, lastSizeBytes)
+		}
+		return firstBaseOffset <= tail.baseOffset && tail.baseOffset < lastBaseOffset && tail.syncedEnd < tail.end
+	})
+	if len(unsynced) == 0 {
+		return nil
+	}
+	if err := f.writeTails(); err != nil {
+		return err
+	}
+	if err := f.syncTails(unsynced); err != nil {
+		f.writeMutex.Lock()
+		defer f.writeMutex.Unlock()
+		f.failure = fmt.Errorf("sync segments in %q: %w", f.directory, err)
+		return f.failure
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, synced := range unsynced {
+		synced.tail.syncedEnd = synced.end
+	}
+	f.tails = slices.DeleteFunc(f.tails, (*fileTail).isFinished)
+	return nil
+}
+
+// syncTails requires syncMutex, without which syncedEnd never changes.
+func (f *fileSet) syncTails(unsynced []tailPrefix) error {
+	hasNewFile := false
+	for _, pending := range unsynced {
+		f.store.syncCount.Add(1)
+		if err := f.useFile(pending.tail.baseOffset, f.store.config.FS.Open, vfs.File.Sync); err != nil {
+			return err
+		}
+		hasNewFile = hasNewFile || pending.tail.syncedEnd == 0
+	}
+	if !hasNewFile {
+		return nil
+	}
+	if !f.isDirectoryDurable {
+		if err := f.store.config.FS.SyncDirectory(filepath.Dir(f.directory)); err != nil {
+			return err
+		}
+		f.isDirectoryDurable = true
+	}
+	return f.store.config.FS.SyncDirectory(f.directory)
+}
+
+// deleteBelow unlinks the files whose base offset is below limit. It lists the
+// directory, because an earlier process or a catch-up may have left such files. It
+// syncs nothing: a file that returns after a power loss is deleted again.
+func (f *fileSet) deleteBelow(limit int64) error {
+	f.syncMutex.Lock()
+	defer f.syncMutex.Unlock()
+	if limit <= f.deletedBelow.Load() {
+		return nil
+	}
+	f.discardTailsBelow(limit)
+	f.store.descriptors.closeObsolete()
+	names, err := f.store.config.FS.List(f.directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("list segments: %w", err)
+	}
+	for _, name := range names {
+		if baseOffset, isSegment := parseFileName(name); isSegment && baseOffset < limit {
+			if err := f.store.config.FS.Remove(f.getPath(baseOffset)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return fmt.Errorf("delete segment: %w", err)
+			}
+		}
+	}
+	return nil
+}
+
+// discardTailsBelow ensures that no later write creates a deleted file again.
+func (f *fileSet) discardTailsBelow(limit int64) {
+	f.writeMutex.Lock()
+	defer f.writeMutex.Unlock()
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.deletedBelow.Store(limit)
+	f.tails = slices.DeleteFunc(f.tails, func(tail *fileTail) bool {
+		if tail.baseOffset >= limit {
+			return false
+		}
+		f.updateTailLocked(tail, func() {
+			tail.writtenEnd = tail.end
+			tail.releaseWrittenPages()
+		})
+		return true
+	})
+}
