@@ -1,0 +1,273 @@
+package storage
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/google/btree"
+
+	"github.com/churnlog/churnlog/internal/raft"
+	"github.com/churnlog/churnlog/internal/sched"
+	"github.com/churnlog/churnlog/internal/statemachine"
+	"github.com/churnlog/churnlog/internal/storage/wal"
+)
+
+const (
+	// maxRunningCheckpoints bounds the captured snapshots, and syncQueueCount those
+	// that sync at the same time.
+	maxRunningCheckpoints = 32
+	syncQueueCount        = 4
+
+	// A replica that has itself appended 1/replicaBudgetDivisor of the budget is due,
+	// which bounds its unsynced files and the entries that replay holds for it.
+	replicaBudgetDivisor = 8
+
+	// The WAL is idle after minIdleIntervals maintenance intervals that each append
+	// less than 1/idleRateDivisor of a file. It then checkpoints 1/idleShrinkIntervals
+	// of the replicas per interval, until it retains about one file.
+	minIdleIntervals    = 10
+	idleRateDivisor     = 64
+	idleShrinkIntervals = 16
+
+	btreeDegree = 16
+)
+
+// pin is a recordBase, from which on the WAL must keep a replica's records.
+type pin struct {
+	position wal.Position
+	// appendedBytes is the checkpointer's clock when the record was appended.
+	appendedBytes int64
+}
+
+// checkpointState is the checkpointer's part of a Replica. The fields pin and dueAt
+// are B-tree keys, so they change only while the replica is outside that tree.
+type checkpointState struct {
+	pin             pin
+	dueAt           int64
+	uncapturedBytes int64 // appended since the last capture
+	isPinned        bool
+	isRunning       bool
+	isRequested     bool // during the running checkpoint, which was captured too early
+}
+
+// checkpointer moves the replicas' pins forward, which keeps the WAL within its budget.
+//
+// A checkpoint has four steps:
+//
+//  1. Capture the state, and append its hard state and unapplied entries as a recordBase.
+//  2. Sync the snapshot's files in the background.
+//  3. Append the recordCheckpoint.
+//  4. When that is durable, move the pin to the recordBase and unlink obsolete files.
+type checkpointer struct {
+	store      *Store
+	trigger    *sched.Trigger
+	syncQueues [syncQueueCount]sched.Queue
+
+	// appendedBytes is the clock by which checkpoints become due. It omits the
+	// records of checkpoints, so that these cannot cause each other without end.
+	appendedBytes int64
+	byPin         *btree.BTreeG[*Replica] // all pinned replicas
+	byDueTime     *btree.BTreeG[*Replica] // those without a running checkpoint
+
+	runningCount   int
+	startedCount   int64
+	completedCount int64
+
+	intervalStartBytes int64
+	idleIntervalCount  int
+}
+
+func newCheckpointer(store *Store) *checkpointer {
+	c := &checkpointer{
+		store: store,
+		byPin: btree.NewG(btreeDegree, func(left, right *Replica) bool {
+			return left.checkpoint.pin.position < right.checkpoint.pin.position
+		}),
+		byDueTime: btree.NewG(btreeDegree, func(left, right *Replica) bool {
+			return cmp.Or(cmp.Compare(left.checkpoint.dueAt, right.checkpoint.dueAt), cmp.Compare(left.id, right.id)) < 0
+		}),
+	}
+	c.trigger = sched.NewTrigger(store.config.Loop, c.startDueCheckpoints)
+	for index := range c.syncQueues {
+		c.syncQueues[index] = store.config.Scheduler.NewQueue("storage-checkpoint")
+	}
+	return c
+}
+
+func (c *checkpointer) close() {
+	for _, queue := range c.syncQueues {
+		queue.Close()
+	}
+}
+
+func (c *checkpointer) startClock(appendedBytes int64) {
+	c.appendedBytes, c.intervalStartBytes = appendedBytes, appendedBytes
+}
+
+func (c *checkpointer) recordAppend(replica *Replica, byteCount int64) {
+	c.appendedBytes += byteCount
+	replica.checkpoint.uncapturedBytes += byteCount
+	if replica.checkpoint.uncapturedBytes > c.store.config.WALBudgetBytes/replicaBudgetDivisor {
+		c.requestCheckpoint(replica)
+	}
+	c.scheduleIfDue()
+}
+
+// setPin also sets the next due time. That is random within the second half of the
+// budget, so that replicas which were created together do not sync together.
+func (c *checkpointer) setPin(replica *Replica, newPin pin) {
+	state := &replica.checkpoint
+	if state.isPinned {
+		c.byPin.Delete(replica)
+	}
+	state.pin, state.isPinned = newPin, true
+	c.byPin.ReplaceOrInsert(replica)
+	budgetBytes := c.store.config.WALBudgetBytes
+	c.setDueTime(replica, newPin.appendedBytes+budgetBytes-c.store.config.Random.Int64N(budgetBytes/2+1))
+}
+
+func (c *checkpointer) setDueTime(replica *Replica, dueAt int64) {
+	c.byDueTime.Delete(replica)
+	replica.checkpoint.dueAt = dueAt
+	c.byDueTime.ReplaceOrInsert(replica)
+}
+
+func (c *checkpointer) releasePin(replica *Replica) {
+	if replica.checkpoint.isPinned {
+		replica.checkpoint.isPinned = false
+		c.byPin.Delete(replica)
+		c.byDueTime.Delete(replica)
+		c.store.log.Release(c.getReplayStart())
+	}
+}
+
+func (c *checkpointer) getReplayStart() wal.Position {
+	if oldest, exists := c.byPin.Min(); exists {
+		return oldest.checkpoint.pin.position
+	}
+	return c.store.log.GetEnd()
+}
+
+func (c *checkpointer) requestCheckpoint(replica *Replica) {
+	switch state := &replica.checkpoint; {
+	case state.isRunning:
+		state.isRequested = true
+	case state.isPinned:
+		c.setDueTime(replica, min(state.dueAt, c.appendedBytes))
+		c.scheduleIfDue()
+	}
+}
+
+// shrinkIdleWAL trades disk time that nothing else needs for a small WAL and a short replay.
+func (c *checkpointer) shrinkIdleWAL() {
+	fileBytes := c.store.config.WALFileBytes
+	c.idleIntervalCount++
+	if c.appendedBytes-c.intervalStartBytes > fileBytes/idleRateDivisor {
+		c.idleIntervalCount = 0
+	}
+	c.intervalStartBytes = c.appendedBytes
+	if c.idleIntervalCount < minIdleIntervals {
+		return
+	}
+	c.store.log.RemoveSpareFile()
+	remainingCount := c.byPin.Len()/idleShrinkIntervals + 1
+	c.byPin.Ascend(func(replica *Replica) bool {
+		if remainingCount == 0 || c.appendedBytes-replica.checkpoint.pin.appendedBytes <= fileBytes {
+			return false
+		}
+		remainingCount--
+		c.requestCheckpoint(replica)
+		return true
+	})
+}
+
+func (c *checkpointer) scheduleIfDue() {
+	if c.findDueReplica() != nil {
+		c.trigger.Schedule()
+	}
+}
+
+// findDueReplica returns the replica whose checkpoint should start now, or nil.
+func (c *checkpointer) findDueReplica() *Replica {
+	next, exists := c.byDueTime.Min()
+	if !exists || next.checkpoint.dueAt > c.appendedBytes || c.runningCount >= maxRunningCheckpoints || !c.store.isRunning() {
+		return nil
+	}
+	return next
+}
+
+func (c *checkpointer) startDueCheckpoints() {
+	for replica := c.findDueReplica(); replica != nil; replica = c.findDueReplica() {
+		c.startCheckpoint(replica)
+	}
+	c.store.log.Flush()
+}
+
+// checkpointRun is one checkpoint between its first and last step.
+type checkpointRun struct {
+	replica    *Replica
+	base       pin
+	checkpoint raft.Checkpoint
+	snapshot   statemachine.Snapshot
+}
+
+func (c *checkpointer) startCheckpoint(replica *Replica) {
+	c.byDueTime.Delete(replica)
+	replica.checkpoint.isRunning = true
+	c.runningCount++
+	c.startedCount++
+
+	state, snapshot := replica.owner.CaptureCheckpoint()
+	replica.checkpoint.isRequested, replica.checkpoint.uncapturedBytes = false, 0
+	if state.Checkpoint.Position.Index == 0 {
+		snapshot = durableSnapshot(nil)
+	}
+	run := &checkpointRun{replica: replica, base: c.appendBase(replica, &state), checkpoint: state.Checkpoint, snapshot: snapshot}
+	c.syncQueues[c.startedCount%syncQueueCount].Post(func() {
+		machineState, err := snapshot.State(), snapshot.Sync()
+		c.store.postToLoop(func() { c.appendCheckpoint(run, machineState, err) })
+	})
+}
+
+func (c *checkpointer) appendBase(replica *Replica, state *raft.State) pin {
+	base := pin{position: c.store.log.GetEnd(), appendedBytes: c.appendedBytes}
+	appendRecord(c.store.log.GetBuffer(), newBaseRecord(replica.id, state))
+	return base
+}
+
+func (c *checkpointer) appendCheckpoint(run *checkpointRun, machineState []byte, syncErr error) {
+	switch log := c.store.log; {
+	case run.replica.isDeleted:
+		// The machine was closed during the sync, so an error says nothing about the disk.
+		c.finishCheckpoint(run)
+	case syncErr != nil:
+		c.store.Fail(fmt.Errorf("sync files of replica %d at index %d: %w", run.replica.id, run.checkpoint.Position.Index, syncErr))
+	default:
+		appendRecord(log.GetBuffer(), &record{
+			kind:         recordCheckpoint,
+			replicaID:    run.replica.id,
+			machineState: machineState,
+			write:        raft.Write{Checkpoint: &run.checkpoint},
+		})
+		c.store.commits.waiters.PushBack(commitWaiter{end: log.GetEnd(), done: func() { c.finishCheckpoint(run) }})
+		log.Flush()
+	}
+}
+
+func (c *checkpointer) finishCheckpoint(run *checkpointRun) {
+	defer c.scheduleIfDue()
+	replica := run.replica
+	replica.checkpoint.isRunning = false
+	c.runningCount--
+	if replica.isDeleted {
+		replica.removeDirectory()
+		return
+	}
+	c.completedCount++
+	c.setPin(replica, run.base)
+	c.store.log.Release(c.getReplayStart())
+	c.store.runCleanup(run.snapshot.DeleteObsoleteFiles)
+	if replica.checkpoint.isRequested {
+		c.requestCheckpoint(replica)
+	}
+}

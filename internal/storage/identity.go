@@ -1,0 +1,99 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+
+	"github.com/churnlog/churnlog/internal/identity"
+	"github.com/churnlog/churnlog/internal/storage/vfs"
+)
+
+// identityVersion is the format version of the identity file, and also that of the
+// directory layout and of the WAL's records.
+const identityVersion = 1
+
+// Errors of Open that need an operator.
+var (
+	ErrIdentityMissing    = errors.New("the directory has content but no identity file")
+	ErrIdentityUnreadable = errors.New("the identity file is unreadable")
+	ErrNameMismatch       = errors.New("the directory belongs to a node with another name")
+)
+
+const rejoinAdvice = "start with an empty --data-dir to join as a new node"
+
+// Identity says whose data directory this is.
+type Identity struct {
+	Name string `cbor:"1,keyasint"`
+	// JoinToken is durable before the first join request, which it deduplicates.
+	JoinToken identity.Token `cbor:"2,keyasint"`
+	// ClusterID and NodeID are zero until the node has joined.
+	ClusterID identity.ClusterID `cbor:"3,keyasint"`
+	NodeID    identity.NodeID    `cbor:"4,keyasint"`
+}
+
+// GetIdentity returns the durable identity.
+func (s *Store) GetIdentity() Identity { return s.identity }
+
+// SaveIdentity records the result of a join. It calls done once the identity is
+// durable and the marker exists.
+func (s *Store) SaveIdentity(clusterID identity.ClusterID, nodeID identity.NodeID, done func()) {
+	joined := s.identity
+	joined.ClusterID, joined.NodeID = clusterID, nodeID
+	s.documentQueue.Post(func() {
+		// The marker comes first, so that no kill leaves a joined node without one.
+		markerNodeIDs, err := s.marker.create(joined)
+		if err == nil {
+			err = s.writeIdentity(joined)
+		}
+		if err != nil {
+			s.Fail(fmt.Errorf("save identity of node %d: %w", nodeID, err))
+			return
+		}
+		s.postToLoop(func() {
+			s.identity, s.markerNodeIDs = joined, markerNodeIDs
+			done()
+		})
+	})
+}
+
+func (s *Store) writeIdentity(document Identity) error {
+	return vfs.WriteDocument(s.config.FS, s.config.getPath(identityFileName), identityVersion, document)
+}
+
+func (s *Store) loadIdentity() (err error) {
+	s.identity, err = vfs.ReadDocument[Identity](s.config.FS, s.config.getPath(identityFileName), identityVersion)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		s.identity = Identity{Name: s.config.Name, JoinToken: identity.NewToken(s.config.Random)}
+		return s.writeIdentity(s.identity)
+	case errors.Is(err, vfs.ErrUnsupportedVersion):
+		return err
+	case err != nil:
+		return fmt.Errorf("%w: %w; repair or restore that file, or %s", ErrIdentityUnreadable, err, rejoinAdvice)
+	case s.identity.Name != s.config.Name:
+		return fmt.Errorf("%w: expected --name %q, actual %q; use that name, or %s",
+			ErrNameMismatch, s.identity.Name, s.config.Name, rejoinAdvice)
+	}
+	return nil
+}
+
+// checkDirectoryContent refuses a directory that is neither empty nor a node's. It
+// has lost its identity or belongs to another program.
+func checkDirectoryContent(config *Config) error {
+	names, err := config.FS.List(config.DataDirectory)
+	if err != nil || slices.Contains(names, identityFileName) {
+		return err
+	}
+	for _, name := range names {
+		isIgnored := name == lockFileName || name == identityFileName+vfs.TemporarySuffix || name == "lost+found" ||
+			config.getPath(name) == filepath.Clean(config.RuntimeDirectory)
+		if !isIgnored {
+			return fmt.Errorf("%w: found %q; restore the file %q, or %s",
+				ErrIdentityMissing, name, identityFileName, rejoinAdvice)
+		}
+	}
+	return nil
+}

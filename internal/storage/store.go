@@ -1,0 +1,152 @@
+// Package storage owns a node's data directory: its identity, its metadata view, and
+// the Raft state and checkpoints of all its replicas, which share one WAL.
+//
+// The store guarantees that a replica comes back from a restart either with every
+// write that HandleDurable reported, or with HardState.IsRecovering set. It decides
+// the order of syncs, checkpoints and unlinks. Which replicas exist is not its
+// decision: the caller opens and deletes them from the persisted view.
+//
+// Methods run on the event loop and do not block, unless their comments say otherwise.
+package storage
+
+import (
+	"errors"
+	"io"
+	"sync/atomic"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/identity"
+	"github.com/churnlog/churnlog/internal/sched"
+	"github.com/churnlog/churnlog/internal/storage/vfs"
+	"github.com/churnlog/churnlog/internal/storage/wal"
+)
+
+// maintenanceInterval is how often the store reads the disk usage and checks
+// whether the WAL is idle.
+const maintenanceInterval = time.Second
+
+// Stats holds the counters and gauges of a Store.
+type Stats struct {
+	WAL wal.Stats
+	// RetainedBytes is the part of the WAL that a restart would replay.
+	RetainedBytes   int64
+	QueuedBytes     int64
+	CheckpointCount int64
+	// ReplicaCount includes replicas that are stored but not open.
+	ReplicaCount int
+}
+
+// Store is an open data directory.
+type Store struct {
+	config Config
+	lock   io.Closer
+	log    *wal.Log
+	marker *marker
+	// documentQueue writes the identity and the view. It is separate from
+	// cleanupQueue, where one unlink can take seconds.
+	documentQueue sched.Queue
+	cleanupQueue  sched.Queue
+
+	usage     atomic.Pointer[vfs.Usage]
+	hasFailed atomic.Bool
+	isClosed  atomic.Bool
+
+	identity    Identity
+	view        viewFile
+	replicas    map[identity.ReplicaID]*Replica
+	commits     commitTracker
+	checkpoints *checkpointer
+	// markerNodeIDs lists the other nodes of the cluster that had a marker in the
+	// runtime directory when this node created its own.
+	markerNodeIDs []identity.NodeID
+}
+
+// Flush hands everything that has been appended to the WAL writer. One sync covers
+// all flushes that the writer has not started on.
+func (s *Store) Flush() { s.log.Flush() }
+
+// GetQueuedBytes returns how many appended bytes are not durable yet. The caller
+// bounds them by refusing new work.
+func (s *Store) GetQueuedBytes() int64 { return int64(s.log.GetEnd() - s.commits.durableEnd) }
+
+// GetUsage returns a recent usage of the data volume. It is safe for concurrent use.
+func (s *Store) GetUsage() vfs.Usage { return *s.usage.Load() }
+
+// GetStats returns the counters and gauges.
+func (s *Store) GetStats() Stats {
+	return Stats{
+		WAL:             s.log.GetStats(),
+		RetainedBytes:   int64(s.log.GetEnd() - s.checkpoints.getReplayStart()),
+		QueuedBytes:     s.GetQueuedBytes(),
+		CheckpointCount: s.checkpoints.completedCount,
+		ReplicaCount:    len(s.replicas),
+	}
+}
+
+// Fail stops the store because a write or sync in the data directory has failed. The
+// page cache may now differ from the disk, so Fail deletes the marker before it
+// reports err through OnFailure. It is safe for concurrent use.
+func (s *Store) Fail(err error) {
+	if s.hasFailed.Swap(true) {
+		return
+	}
+	err = errors.Join(err, s.marker.invalidate())
+	s.config.Loop.Post(func() { s.config.OnFailure(err) })
+}
+
+// Close waits for running disk operations and unlocks the directory. The loop must
+// have stopped. The next Open finishes pending deletions through DeleteRetired.
+func (s *Store) Close() error {
+	if s.isClosed.Swap(true) {
+		return nil
+	}
+	var logErr error
+	if s.log != nil {
+		logErr = s.log.Close()
+	}
+	s.checkpoints.close()
+	s.documentQueue.Close()
+	s.cleanupQueue.Close()
+	return errors.Join(logErr, s.marker.close(), s.lock.Close())
+}
+
+// postToLoop runs task on the loop, unless the store has failed or closed by then.
+// It is safe for concurrent use.
+func (s *Store) postToLoop(task func()) {
+	s.config.Loop.Post(func() {
+		if s.isRunning() {
+			task()
+		}
+	})
+}
+
+func (s *Store) isRunning() bool { return !s.hasFailed.Load() && !s.isClosed.Load() }
+
+// runCleanup runs an unlink in the background. A failure only wastes space.
+func (s *Store) runCleanup(unlink func() error) {
+	s.cleanupQueue.Post(func() {
+		if err := unlink(); err != nil {
+			s.config.Logger.Warn("cannot delete obsolete files", "error", err)
+		}
+	})
+}
+
+// scheduleMaintenance starts a cycle that ends when the store stops running.
+func (s *Store) scheduleMaintenance() {
+	s.documentQueue.PostAfter(maintenanceInterval, func() {
+		// The last known usage stays in effect after an error.
+		_ = s.refreshUsage()
+		s.postToLoop(func() {
+			s.checkpoints.shrinkIdleWAL()
+			s.scheduleMaintenance()
+		})
+	})
+}
+
+func (s *Store) refreshUsage() error {
+	usage, err := s.config.FS.GetUsage(s.config.DataDirectory)
+	if err == nil {
+		s.usage.Store(&usage)
+	}
+	return err
+}
