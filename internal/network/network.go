@@ -26,12 +26,19 @@ var ErrFrameTooLarge = errors.New("frame too large")
 type Network interface {
 	// Listen calls accept for each connection to address until the result is
 	// closed. accept may close the connection and return nil.
-	Listen(address string, accept func(Conn) Handler) (io.Closer, error)
+	Listen(address string, accept func(Conn) Handler) (Listener, error)
 	// Dial starts to connect to address. Frames may be sent at once. A failure is
 	// reported to handler, and the caller applies its own timeout.
 	Dial(address string, handler Handler) Conn
 	// Resolve calls done with one address for each IP address of the host, sorted.
 	Resolve(address string, done func([]string, error))
+}
+
+// Listener is an open listening socket.
+type Listener interface {
+	io.Closer
+	// GetAddress returns the bound address, with the actual port if 0 was requested.
+	GetAddress() string
 }
 
 // Handler receives the events of one connection.

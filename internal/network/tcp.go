@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"slices"
 	"sync"
@@ -60,7 +59,7 @@ func (t *TCP) Dial(address string, handler Handler) Conn {
 }
 
 // Listen implements Network.
-func (t *TCP) Listen(address string, accept func(Conn) Handler) (io.Closer, error) {
+func (t *TCP) Listen(address string, accept func(Conn) Handler) (Listener, error) {
 	socket, err := net.Listen("tcp", address)
 	if err != nil {
 		return nil, err
@@ -104,6 +103,8 @@ type tcpListener struct {
 	socket  net.Listener
 	accept  func(Conn) Handler // loop only; nil after Close
 }
+
+func (l *tcpListener) GetAddress() string { return l.socket.Addr().String() }
 
 func (l *tcpListener) Close() error {
 	l.accept = nil

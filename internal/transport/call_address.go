@@ -46,19 +46,23 @@ func (c callClient) handleFrame(payload []byte) error {
 func (c callClient) handleFailure(err error) { c.call.fail(err) }
 
 // callServer is the acceptor's session of a call by address.
-type callServer struct{ *connection }
+type callServer struct {
+	*connection
+	hasRequest bool
+}
 
-func (s callServer) start() {
+func (s *callServer) start() {
 	s.SetFrameLimit(maxAddressRequestBytes)
 	s.setDeadline(addressCallTimeout)
 	s.reportAddresses()
 }
 
-func (s callServer) handleFrame(payload []byte) error {
+func (s *callServer) handleFrame(payload []byte) error {
 	kind, body := splitFrame(payload)
-	if kind != frameRequest {
+	if kind != frameRequest || s.hasRequest {
 		return newFrameKindError(kind)
 	}
+	s.hasRequest = true
 	var from identity.NodeID
 	if s.transport.isMember(s.remote) {
 		from = s.remote.NodeID
@@ -69,7 +73,7 @@ func (s callServer) handleFrame(payload []byte) error {
 	})
 }
 
-func (callServer) handleFailure(error) {}
+func (*callServer) handleFailure(error) {}
 
 // reportAddresses passes the addresses of another member to the Directory. This
 // is how nodes that all have new addresses find each other.

@@ -104,7 +104,7 @@ func (c *connection) attachSession() {
 	case purposeStream:
 		c.transport.ensurePeer(c.remote.NodeID).attachStream(c, nil)
 	case purposeCall:
-		c.session = callServer{c}
+		c.session = &callServer{connection: c}
 	}
 }
 

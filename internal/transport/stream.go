@@ -30,7 +30,7 @@ func (t *Transport) OpenStream(to identity.NodeID, handler network.Handler) (net
 func (t *Transport) HandleStreams(accept func(network.Conn) network.Handler) { t.acceptStream = accept }
 
 // stream is the session of a connection whose frames another package defines. It
-// is also the network.Conn that this package uses.
+// is also the network.Conn that the other package gets.
 type stream struct {
 	*connection
 	peer    *peer

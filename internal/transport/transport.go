@@ -15,7 +15,6 @@ package transport
 import (
 	"cmp"
 	"fmt"
-	"io"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -110,7 +109,7 @@ type Transport struct {
 	handlers     map[string]requestHandler // by method name
 	acceptStream func(network.Conn) network.Handler
 
-	listener    io.Closer
+	listener    network.Listener
 	peers       map[identity.NodeID]*peer
 	peerList    []*peer       // the values of peers, in creation order
 	unflushed   []*peer       // those with isUnflushed set
@@ -152,6 +151,9 @@ func (t *Transport) Listen() error {
 	t.listener = listener
 	return nil
 }
+
+// GetListenAddress returns the address that Listen bound, with the actual port.
+func (t *Transport) GetListenAddress() string { return t.listener.GetAddress() }
 
 // SetIdentity makes the node a member. Until then it has no links, and takes
 // part only in calls by address. The identity of a process never changes.

@@ -2,7 +2,6 @@ package networktest
 
 import (
 	"fmt"
-	"io"
 	"net"
 	"slices"
 	"syscall"
@@ -60,7 +59,7 @@ func (h *Host) ResetConnections() {
 func (h *Host) CountConnections() int { return len(h.conns) }
 
 // Listen implements network.Network. It uses only the port of address.
-func (h *Host) Listen(address string, accept func(network.Conn) network.Handler) (io.Closer, error) {
+func (h *Host) Listen(address string, accept func(network.Conn) network.Handler) (network.Listener, error) {
 	_, port, err := net.SplitHostPort(address)
 	if err != nil {
 		return nil, err
@@ -127,6 +126,8 @@ type listener struct {
 	port   string
 	accept func(network.Conn) network.Handler
 }
+
+func (l *listener) GetAddress() string { return net.JoinHostPort(l.host.name, l.port) }
 
 func (l *listener) Close() error {
 	delete(l.host.listeners, l.port)
