@@ -16,7 +16,7 @@ const (
 	// before the reader stops. The last frame that was read may exceed it.
 	maxUnhandledBytes = 2 << 20
 	// maxSparePayloads bounds the recycled payloads of one connection.
-	maxSparePayloads = 8
+	maxSparePayloads = 32
 )
 
 // receiveQueue passes frames from the reading goroutine to the loop.

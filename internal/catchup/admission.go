@@ -1,0 +1,106 @@
+package catchup
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/identity"
+	"github.com/churnlog/churnlog/internal/sched"
+)
+
+const (
+	// smallGapChunks is the largest gap that needs no admission.
+	smallGapChunks = 4
+	// A chunk is in flight from its request until it is written. These two bound the
+	// chunks in flight, and so the receiver's memory.
+	transferWindowChunks = 8
+	nodeWindowChunks     = 32
+	// maxBurstTime is how much unused time the rate limit saves up, to absorb late timers.
+	maxBurstTime = 10 * time.Millisecond
+)
+
+// admission is the node-wide state that decides which transfer requests the next chunk.
+type admission struct {
+	trigger       *sched.Trigger // runs admitTransfers
+	inFlightBytes int64
+	nextRequestAt time.Time // when the rate limit allows the next chunk
+}
+
+// priority orders transfers; a lower value goes first.
+type priority int
+
+const (
+	priorityController priority = iota
+	prioritySmallGap            // delays the others by almost nothing, and may be a final round
+	priorityUrgent
+	priorityNormal
+)
+
+func (t *Transfer) getPriority() priority {
+	switch {
+	case t.request.GroupID == identity.ControllerGroupID:
+		return priorityController
+	case !t.hasLargeGap:
+		return prioritySmallGap
+	case t.request.Target.IsUrgent:
+		return priorityUrgent
+	default:
+		return priorityNormal
+	}
+}
+
+func compareTransfers(left, right *Transfer) int {
+	return cmp.Or(
+		cmp.Compare(left.getPriority(), right.getPriority()),
+		cmp.Compare(left.getRemainingBytes(), right.getRemainingBytes()))
+}
+
+// admitTransfers hands out window space in priority order. Admission is derived
+// from that order on every run, so an urgent transfer preempts a running one
+// between two chunks, and no slot has to be released.
+func (s *Service) admitTransfers() {
+	slices.SortStableFunc(s.transfers, compareTransfers)
+	now, activeCount := s.config.Loop.Now(), 0
+	for _, t := range s.transfers {
+		if t.hasLargeGap {
+			if activeCount == s.config.MaxActiveTransfers {
+				return
+			}
+			activeCount++
+		}
+		for t.getRemainingBytes() > 0 && t.round.inFlightCount < transferWindowChunks {
+			if !s.canRequestChunk(now) {
+				return
+			}
+			s.chargeChunk(t.round.requestChunk(), now)
+		}
+	}
+}
+
+// canRequestChunk schedules another run if only the rate limit prevents a request.
+func (s *Service) canRequestChunk(now time.Time) bool {
+	a := &s.admission
+	if a.inFlightBytes >= nodeWindowChunks*s.config.ChunkBytes {
+		return false
+	}
+	if a.nextRequestAt.After(now) {
+		a.trigger.ScheduleAfter(a.nextRequestAt.Sub(now))
+		return false
+	}
+	return true
+}
+
+func (s *Service) chargeChunk(sizeBytes int64, now time.Time) {
+	a := &s.admission
+	a.inFlightBytes += sizeBytes
+	if earliest := now.Add(-maxBurstTime); a.nextRequestAt.Before(earliest) {
+		a.nextRequestAt = earliest
+	}
+	a.nextRequestAt = a.nextRequestAt.Add(time.Duration(sizeBytes * int64(time.Second) / s.config.MaxBytesPerSecond))
+}
+
+func (s *Service) releaseChunk(sizeBytes int64) {
+	s.admission.inFlightBytes -= sizeBytes
+	s.admission.trigger.Schedule()
+}

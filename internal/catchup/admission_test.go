@@ -1,0 +1,84 @@
+package catchup
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/churnlog/churnlog/internal/codec"
+	"github.com/churnlog/churnlog/internal/identity"
+)
+
+func TestTransfersFinishInPriorityOrder(t *testing.T) {
+	runSeeds(t, 3, func(t *testing.T, c *testCluster) {
+		c.receiver.config.MaxActiveTransfers = 1
+		largest := c.addGroup(2, 400*testChunkBytes).startTransfer()
+		c.waitForChunks(10)
+		urgent := c.addGroup(3, 150*testChunkBytes)
+		urgent.target.IsUrgent = true
+		expected := []*testGroup{
+			c.addGroup(identity.ControllerGroupID, 200*testChunkBytes),
+			urgent,
+			c.addGroup(4, 50*testChunkBytes),
+			c.addGroup(5, 100*testChunkBytes),
+		}
+		for _, g := range slices.Backward(expected) {
+			g.startTransfer()
+		}
+		c.waitForChunks(100)
+		require.Equal(t, len(expected), c.receiver.GetStats().WaitingTransferCount)
+
+		for _, g := range append(expected, largest) {
+			require.False(t, g.isDone(), "group %d finished early", g.id)
+			g.requireDone(testTimeout)
+		}
+		c.requireNoResources()
+	})
+}
+
+func TestSmallGapBypassesAdmission(t *testing.T) {
+	runSeeds(t, 3, func(t *testing.T, c *testCluster) {
+		c.receiver.config.MaxActiveTransfers, c.receiver.config.MaxBytesPerSecond = 1, 1<<40
+		admitted, waiting := c.addGroup(2, 2000*testChunkBytes), c.addGroup(3, (smallGapChunks+1)*testChunkBytes)
+		admitted.target.IsUrgent = true
+		admitted.startTransfer()
+		c.waitForChunks(1)
+		waiting.startTransfer()
+		c.addGroup(4, smallGapChunks*testChunkBytes).startTransfer().requireDone(20 * time.Millisecond)
+		c.waitForChunks(500)
+		require.Equal(t, waiting.log.end, waiting.getRemainingBytes())
+	})
+}
+
+func TestFailingTransferHoldsNoAdmission(t *testing.T) {
+	runSeeds(t, 1, func(_ *testing.T, c *testCluster) {
+		c.receiver.config.MaxActiveTransfers = 1
+		failing := c.addGroup(2, 10*testChunkBytes)
+		for _, machine := range failing.machines {
+			machine.readFault = func(string, int64) error { return codec.ErrCorruption }
+		}
+		failing.startTransfer()
+		c.addGroup(3, testBytesPerSecond).startTransfer().requireDone(2 * time.Second)
+	})
+}
+
+func TestHundredsOfSmallTransfersFinishQuicklyWithinTheMemoryBounds(t *testing.T) {
+	runSeeds(t, 1, func(t *testing.T, c *testCluster) {
+		const groupCount = 600
+		c.receiver.config.MaxBytesPerSecond = 1 << 40
+		for index := range groupCount {
+			c.addGroup(identity.GroupID(2+index), int64(index%3*testChunkBytes)).startTransfer()
+		}
+		c.waitUntil(200*time.Millisecond, func() bool {
+			require.LessOrEqual(t, c.receiver.admission.inFlightBytes, int64(nodeWindowChunks*testChunkBytes))
+			require.Less(t, c.nodes[firstFollowerID].server.unsentBytes, int64((sessionUnsentChunks+readQueueCount+1)*testChunkBytes))
+			return c.receiver.stats.CompletedTransferCount == groupCount
+		})
+		require.EqualValues(t, groupCount, c.receiver.stats.RoundCount)
+		require.InEpsilon(t, c.nodes[firstFollowerID].stats.SentBytes, c.nodes[secondFollowerID].stats.SentBytes, 0.2)
+		require.Zero(t, c.nodes[leaderID].stats.SentBytes)
+		c.requireNoResources()
+	})
+}

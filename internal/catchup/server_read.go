@@ -1,0 +1,89 @@
+package catchup
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/churnlog/churnlog/internal/codec"
+	"github.com/churnlog/churnlog/internal/statemachine"
+)
+
+// serveManifest captures the snapshot only now, when it can be sent at once. The
+// replica's durable checkpoint would not do: under load it is always older than
+// the leader's log. The snapshot need not be durable here, because it is committed.
+func (s *session) serveManifest(request sourceRequest) {
+	capture, err := s.server.config.Replicas.CaptureSnapshot(request.GroupID, request.ReplicaID)
+	if err != nil {
+		s.sendResponse(response{requestID: request.ID, err: err})
+		return
+	}
+	s.respondFromDisk(request, func() ([]byte, error) {
+		return codec.Marshal(manifest{capture.Checkpoint, capture.Snapshot.Files(), capture.Snapshot.State()}), nil
+	})
+}
+
+func (s *session) serveRange(request sourceRequest) {
+	owner := s.server
+	machine, err := owner.config.Replicas.GetMachine(request.GroupID, request.ReplicaID)
+	if err == nil {
+		err = request.Range.validate()
+	}
+	if err != nil {
+		s.sendResponse(response{requestID: request.ID, err: err})
+		return
+	}
+	buffer := owner.takeSpareBuffer(request.Range.SizeBytes)
+	s.respondFromDisk(request, func() ([]byte, error) {
+		if buffer == nil {
+			buffer = make([]byte, request.Range.SizeBytes)
+		}
+		return buffer, owner.readRange(machine, request, buffer)
+	})
+}
+
+func (s *session) respondFromDisk(request sourceRequest, readBody func() ([]byte, error)) {
+	var body []byte
+	s.server.readers.submit(diskTask{
+		run: func() (err error) {
+			body, err = readBody()
+			return err
+		},
+		done: func(err error) {
+			if err == nil && request.Range != nil {
+				s.server.stats.SentBytes += uint64(len(body))
+			}
+			s.sendResponse(response{requestID: request.ID, body: body, err: err})
+			s.server.serveRequests()
+		},
+	})
+}
+
+// readRange blocks. The machine verifies its checksums, so damage stays local.
+func (s *server) readRange(machine statemachine.Machine, request sourceRequest, buffer []byte) error {
+	err := machine.ReadFile(request.Range.Name, request.Range.Offset, buffer)
+	switch {
+	case errors.Is(err, codec.ErrCorruption):
+		s.config.Logger.Error("catch-up found a damaged local file", "group_id", request.GroupID, "error", err)
+	case errors.Is(err, fs.ErrNotExist):
+		return fmt.Errorf("%w: %w", errMissingFile, err)
+	}
+	return err
+}
+
+// takeSpareBuffer returns nil if no spare buffer has sizeBytes.
+func (s *server) takeSpareBuffer(sizeBytes int64) []byte {
+	lastIndex := len(s.spareBuffers) - 1
+	if lastIndex < 0 || sizeBytes != s.config.ChunkBytes {
+		return nil
+	}
+	buffer := s.spareBuffers[lastIndex]
+	s.spareBuffers = s.spareBuffers[:lastIndex]
+	return buffer
+}
+
+func (s *server) recycleBuffer(buffer []byte) {
+	if int64(len(buffer)) == s.config.ChunkBytes && len(s.spareBuffers) < serverUnsentChunks {
+		s.spareBuffers = append(s.spareBuffers, buffer)
+	}
+}
