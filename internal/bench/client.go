@@ -1,0 +1,38 @@
+package bench
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kgo"
+)
+
+// The tuned client follows a leader change within tens of milliseconds.
+const (
+	tunedRetryBackoff   = 10 * time.Millisecond
+	tunedMetadataMinAge = 50 * time.Millisecond
+)
+
+func newClient(config *Config, options ...kgo.Opt) (*kgo.Client, error) {
+	options = append(options, kgo.SeedBrokers(config.Brokers...), kgo.ClientID("churnlog-bench"))
+	if !config.UsesClientDefaults {
+		options = append(options,
+			kgo.ProducerLinger(0),
+			kgo.RetryBackoffFn(func(int) time.Duration { return tunedRetryBackoff }),
+			kgo.MetadataMinAge(tunedMetadataMinAge))
+	}
+	client, err := kgo.NewClient(options...)
+	if err != nil {
+		return nil, fmt.Errorf("create a client for brokers %q: %w", config.Brokers, err)
+	}
+	return client, nil
+}
+
+// isRetriable accepts what a leader change or a stopped broker causes.
+func isRetriable(err error) bool {
+	_, isNetworkError := errors.AsType[net.Error](err)
+	return isNetworkError || kerr.IsRetriable(err) || kgo.IsRetryableBrokerErr(err)
+}

@@ -1,0 +1,150 @@
+package bench
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/errcode"
+)
+
+// Limits of a Config.
+const (
+	maxRecordsPerSecond = 10_000_000
+	maxValueBytes       = 1_000_000 - 1024 // franz-go's default batch limit, less framing and key
+	maxClientCount      = 1024
+	maxDuration         = 30 * 24 * time.Hour
+)
+
+// Config describes one run. Start from DefaultConfig: no zero field is replaced
+// by a default.
+type Config struct {
+	// Brokers are the Kafka addresses, as HOST:PORT, that clients bootstrap from.
+	Brokers []string
+	// Topic may also hold records of earlier or concurrent runs, or of other
+	// producers. It must not be compacted or transactional.
+	Topic string
+	// CreatesTopic creates Topic with PartitionCount, ReplicaCount and
+	// RetentionTime, unless it exists. Otherwise those three fields are ignored.
+	CreatesTopic   bool
+	PartitionCount int
+	// ReplicaCount is the replication factor. 0 selects the cluster's default.
+	ReplicaCount int
+	// RetentionTime is the topic's retention. 0 selects the cluster's default.
+	RetentionTime time.Duration
+
+	// RecordsPerSecond is the offered rate of all producers together.
+	RecordsPerSecond int
+	// ValueBytes is the size of each value, at least 24.
+	ValueBytes int
+	// Seed determines the keys and the random bytes of the values.
+	Seed uint64
+	// ProducerCount is the number of idempotent producers, each its own client.
+	ProducerCount int
+	// ProducerBufferBytes bounds each producer's unacknowledged keys and values.
+	// At the bound, records wait for their turn, and that counts as latency.
+	ProducerBufferBytes int
+	// ReaderCount is the number of tailing readers. Each reads every record. With
+	// no reader at all, only the acknowledgements are checked.
+	ReaderCount int
+	// HasBacklogReader adds a reader that starts after the warm-up at the oldest
+	// retained record, replays at full speed and then follows the tail. It is
+	// checked like the others, but its latency is not reported.
+	HasBacklogReader bool
+	// UsesClientDefaults leaves franz-go's options at their defaults. Otherwise
+	// clients have no linger, a 10 ms retry backoff and a MetadataMinAge of 50 ms.
+	UsesClientDefaults bool
+
+	// WarmUp precedes Duration. Its records are checked but not measured.
+	WarmUp time.Duration
+	// Duration is the length of the measurement. 0 means until Stop is closed.
+	Duration time.Duration
+	// Stop, if not nil, ends the measurement when it is closed. The run then
+	// completes normally.
+	Stop <-chan struct{}
+	// Timeout bounds each administrative step, and how long the run waits without
+	// progress for the last acknowledgements and reads.
+	Timeout time.Duration
+
+	// OnProgress, if not nil, is called four times a second and at the start of
+	// each Phase, on the goroutine that called Run.
+	OnProgress func(Progress)
+}
+
+// DefaultConfig returns a light load for a cluster on this machine.
+func DefaultConfig() Config {
+	return Config{
+		Brokers:             []string{"127.0.0.1:9092"},
+		Topic:               "bench",
+		PartitionCount:      400,
+		RecordsPerSecond:    5000,
+		ValueBytes:          1024,
+		Seed:                1,
+		ProducerCount:       16,
+		ProducerBufferBytes: 16 << 20,
+		ReaderCount:         3,
+		WarmUp:              3 * time.Second,
+		Duration:            15 * time.Second,
+		Timeout:             30 * time.Second,
+	}
+}
+
+// Validate returns an error that wraps errcode.ErrInvalidArgument and names
+// every field that is outside its limits.
+func (c *Config) Validate() error {
+	errs := []error{
+		checkRange("broker count", len(c.Brokers), 1, math.MaxInt16),
+		checkRange("topic name length", len(c.Topic), 1, math.MaxInt16),
+		checkRange("records per second", c.RecordsPerSecond, 1, maxRecordsPerSecond),
+		checkRange("value bytes", c.ValueBytes, headerBytes, maxValueBytes),
+		checkRange("producer count", c.ProducerCount, 1, maxClientCount),
+		checkRange("producer buffer bytes", c.ProducerBufferBytes, c.ValueBytes+maxKeyBytes, math.MaxInt32),
+		checkRange("reader count", c.ReaderCount, 0, maxClientCount),
+		checkRange("warm-up", c.WarmUp, 0, maxDuration),
+		checkRange("timeout", c.Timeout, time.Millisecond, maxDuration),
+	}
+	if c.Duration != 0 || c.Stop == nil {
+		errs = append(errs, checkRange("duration", c.Duration, time.Millisecond, maxDuration))
+	}
+	if c.CreatesTopic {
+		errs = append(errs,
+			checkRange("partition count", c.PartitionCount, 1, math.MaxInt32),
+			checkRange("replica count", c.ReplicaCount, 0, math.MaxInt16),
+			checkRange("retention time", c.RetentionTime, 0, math.MaxInt64))
+	}
+	return errors.Join(errs...)
+}
+
+func checkRange[T cmp.Ordered](name string, value, minimum, maximum T) error {
+	if value < minimum || value > maximum {
+		return fmt.Errorf("%s is %v, expected %v to %v: %w", name, value, minimum, maximum, errcode.ErrInvalidArgument)
+	}
+	return nil
+}
+
+// Phase is a stage of a run. Its value is suitable for display.
+type Phase string
+
+// The phases, in order.
+const (
+	PhaseWarmUp    Phase = "warming up"
+	PhaseMeasuring Phase = "measuring"
+	// PhaseChecking waits for the last acknowledgements and reads.
+	PhaseChecking Phase = "checking"
+)
+
+// Progress is the state of a run so far. Elapsed and the counts include the warm-up.
+type Progress struct {
+	Phase             Phase
+	Elapsed           time.Duration
+	SentCount         int64
+	AcknowledgedCount int64
+	// ReadCount is the number of this run's records that the slowest tailing reader has read.
+	ReadCount int64
+	// ViolationCount includes failed sends and fetch errors.
+	ViolationCount int64
+	// MaxAppendLatency excludes the warm-up.
+	MaxAppendLatency time.Duration
+}

@@ -1,0 +1,104 @@
+package bench
+
+import (
+	"fmt"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+)
+
+// workload is what all parts of a run share. Its fields are immutable.
+type workload struct {
+	schedule
+	runID          uint64
+	partitionCount int
+	producerCount  int
+	violations     *violationLog
+}
+
+func (w *workload) getProducerIndex(sequence int64) int {
+	return int(sequence % int64(w.producerCount))
+}
+
+// history is a digest of the records that were acknowledged, or that one reader
+// received. Its size is independent of their number.
+//
+// It checks the order within each stream as records arrive. Two histories that
+// pass this check and have equal digests hold the same bytes at the same offsets,
+// except with probability 2^-64 per stream.
+type history struct {
+	workload    *workload
+	name        string
+	recordCount int64
+	streams     []stream // by partition, then producer
+}
+
+// stream covers the records of one producer in one partition.
+type stream struct {
+	// nextSequence and nextOffset are lower bounds for the next record.
+	nextSequence, nextOffset int64
+	all, measured            digest
+}
+
+// digest identifies a set of records and their offsets.
+type digest struct {
+	recordCount int64
+	hashSum     uint64
+}
+
+func (d *digest) addHash(hash uint64) {
+	d.recordCount++
+	d.hashSum += hash
+}
+
+func newHistory(workload *workload, name string) history {
+	return history{workload: workload, name: name, streams: make([]stream, workload.partitionCount*workload.producerCount)}
+}
+
+// addRecord takes an intact record of this run.
+func (h *history) addRecord(record *kgo.Record) {
+	sequence := getSequence(record)
+	streamIndex := int(record.Partition)*h.workload.producerCount + h.workload.getProducerIndex(sequence)
+	current := &h.streams[streamIndex]
+	if sequence == current.nextSequence-1 {
+		h.addViolation(DuplicateRecord, 1, streamIndex, "record %d is at offsets %d and %d",
+			sequence, current.nextOffset-1, record.Offset)
+		return
+	}
+	if sequence < current.nextSequence || record.Offset < current.nextOffset {
+		h.addViolation(OutOfOrderRecord, 1, streamIndex, "record %d at offset %d follows record %d at offset %d",
+			sequence, record.Offset, current.nextSequence-1, current.nextOffset-1)
+	}
+	current.nextSequence, current.nextOffset = sequence+1, record.Offset+1
+
+	h.recordCount++
+	hash := hashPair(getStoredChecksum(record), uint64(record.Offset))
+	current.all.addHash(hash)
+	if h.workload.isMeasured(sequence) {
+		current.measured.addHash(hash)
+	}
+}
+
+// compareWith adds a violation for each stream in which h, a reader's history, differs from acknowledged.
+func (h *history) compareWith(acknowledged *history, ignoresWarmUp bool) {
+	for index := range h.streams {
+		expected, actual := acknowledged.streams[index].all, h.streams[index].all
+		if ignoresWarmUp {
+			expected, actual = acknowledged.streams[index].measured, h.streams[index].measured
+		}
+		const countFormat = "%d records were acknowledged, %d were read"
+		switch excess := actual.recordCount - expected.recordCount; {
+		case excess < 0:
+			h.addViolation(MissingRecord, -excess, index, countFormat, expected.recordCount, actual.recordCount)
+		case excess > 0:
+			h.addViolation(UnknownRecord, excess, index, countFormat, expected.recordCount, actual.recordCount)
+		case actual != expected:
+			h.addViolation(OffsetMismatch, 1, index, "not all of %d records are at their acknowledged offsets", actual.recordCount)
+		}
+	}
+}
+
+func (h *history) addViolation(kind ViolationKind, count int64, streamIndex int, format string, arguments ...any) {
+	partition, producerIndex := streamIndex/h.workload.producerCount, streamIndex%h.workload.producerCount
+	h.workload.violations.add(kind, count, "%s, partition %d, producer %d: %s",
+		h.name, partition, producerIndex, fmt.Sprintf(format, arguments...))
+}

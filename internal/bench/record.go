@@ -1,0 +1,85 @@
+package bench
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"strconv"
+	"sync"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/twmb/franz-go/pkg/kgo"
+)
+
+// The distribution of keys. The most frequent key has 12% of the records.
+const (
+	keyCount     = 1_000_000
+	zipfExponent = 1.1
+	keyPrefix    = "key-"
+	maxKeyBytes  = len(keyPrefix + "999999")
+)
+
+// A value is three little-endian uint64 fields, followed by random bytes.
+const (
+	checksumPosition = 0  // covers the key and the rest of the value
+	runIDPosition    = 8  // distinguishes this run's records from all others
+	sequencePosition = 16 // the record's index in the schedule
+	headerBytes      = 24
+)
+
+// generator builds the records of one run. Only recycleRecord is safe for concurrent use.
+type generator struct {
+	runID  uint64
+	source *rand.PCG
+	keys   *rand.Zipf
+	pool   sync.Pool // of *kgo.Record
+}
+
+func newGenerator(runID, seed uint64, valueBytes int) *generator {
+	source := rand.NewPCG(seed, 0)
+	return &generator{
+		runID:  runID,
+		source: source,
+		keys:   rand.NewZipf(rand.New(source), zipfExponent, 1, keyCount-1),
+		pool:   sync.Pool{New: func() any { return &kgo.Record{Value: make([]byte, valueBytes)} }},
+	}
+}
+
+func (g *generator) buildRecord(sequence int64) *kgo.Record {
+	record := g.pool.Get().(*kgo.Record)
+	key := strconv.AppendUint(append(record.Key[:0], keyPrefix...), g.keys.Uint64(), 10)
+	*record = kgo.Record{Key: key, Value: record.Value}
+	// Filling from the end lets the last word overlap the header when the size is not a multiple of 8.
+	for end := len(record.Value); end > headerBytes; end -= 8 {
+		binary.LittleEndian.PutUint64(record.Value[end-8:], g.source.Uint64())
+	}
+	binary.LittleEndian.PutUint64(record.Value[runIDPosition:], g.runID)
+	binary.LittleEndian.PutUint64(record.Value[sequencePosition:], uint64(sequence))
+	binary.LittleEndian.PutUint64(record.Value[checksumPosition:], computeChecksum(record))
+	return record
+}
+
+// recycleRecord takes back a record that its client no longer references.
+func (g *generator) recycleRecord(record *kgo.Record) { g.pool.Put(record) }
+
+func belongsToRun(record *kgo.Record, runID uint64) bool {
+	return len(record.Value) >= headerBytes && binary.LittleEndian.Uint64(record.Value[runIDPosition:]) == runID
+}
+
+func getSequence(record *kgo.Record) int64 {
+	return int64(binary.LittleEndian.Uint64(record.Value[sequencePosition:]))
+}
+
+func getStoredChecksum(record *kgo.Record) uint64 {
+	return binary.LittleEndian.Uint64(record.Value[checksumPosition:])
+}
+
+func computeChecksum(record *kgo.Record) uint64 {
+	return hashPair(xxhash.Sum64(record.Key), xxhash.Sum64(record.Value[runIDPosition:]))
+}
+
+func hashPair(first, second uint64) uint64 {
+	var input [16]byte
+	binary.LittleEndian.PutUint64(input[:8], first)
+	binary.LittleEndian.PutUint64(input[8:], second)
+	return xxhash.Sum64(input[:])
+}

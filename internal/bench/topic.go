@@ -1,0 +1,108 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kerr"
+)
+
+const (
+	adminRetryInterval = 100 * time.Millisecond
+	// defaultReplicaCount asks CreateTopics for the cluster's default.
+	defaultReplicaCount = -1
+)
+
+// prepareTopic reports a missing topic at once. Later requests retry that error,
+// because a broker that has just joined may not know the topic yet.
+func prepareTopic(ctx context.Context, config *Config) error {
+	if config.CreatesTopic {
+		return createTopic(ctx, config)
+	}
+	var topics kadm.TopicDetails
+	err := retryAdminRequest(ctx, config, "describe", func(ctx context.Context, admin *kadm.Client) (err error) {
+		topics, err = admin.ListTopics(ctx, config.Topic)
+		return err
+	})
+	if errors.Is(topics.Error(), kerr.UnknownTopicOrPartition) {
+		return fmt.Errorf("topic %q does not exist: %w", config.Topic, topics.Error())
+	}
+	return err
+}
+
+func createTopic(ctx context.Context, config *Config) error {
+	settings := map[string]*string{}
+	if config.RetentionTime > 0 {
+		settings["retention.ms"] = new(strconv.FormatInt(config.RetentionTime.Milliseconds(), 10))
+	}
+	replicaCount := int16(cmp.Or(config.ReplicaCount, defaultReplicaCount))
+	return retryAdminRequest(ctx, config, "create", func(ctx context.Context, admin *kadm.Client) error {
+		response, err := admin.CreateTopic(ctx, int32(config.PartitionCount), replicaCount, settings, config.Topic)
+		switch {
+		case errors.Is(err, kerr.TopicAlreadyExists):
+			return nil
+		case err != nil && response.ErrMessage != "":
+			return fmt.Errorf("%s: %w", response.ErrMessage, err)
+		default:
+			return err
+		}
+	})
+}
+
+// offsetQuery is (*kadm.Client).ListStartOffsets or (*kadm.Client).ListEndOffsets.
+type offsetQuery func(*kadm.Client, context.Context, ...string) (kadm.ListedOffsets, error)
+
+// listOffsets returns an offset for every partition of the topic.
+func listOffsets(ctx context.Context, config *Config, query offsetQuery) ([]int64, error) {
+	var offsets []int64
+	err := retryAdminRequest(ctx, config, "list the offsets of", func(ctx context.Context, admin *kadm.Client) error {
+		listed, err := query(admin, ctx, config.Topic)
+		if err = cmp.Or(err, listed.Error()); err != nil {
+			return err
+		}
+		offsets = make([]int64, max(len(listed[config.Topic]), 1))
+		for partition := range offsets {
+			result, ok := listed.Lookup(config.Topic, int32(partition))
+			if !ok {
+				return fmt.Errorf("the response omits partition %d", partition)
+			}
+			offsets[partition] = result.Offset
+		}
+		return nil
+	})
+	return offsets, err
+}
+
+// retryAdminRequest repeats request until it succeeds, a broker refuses it
+// permanently, or config.Timeout has passed.
+func retryAdminRequest(ctx context.Context, config *Config, operation string, request func(context.Context, *kadm.Client) error) error {
+	client, err := newClient(config)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(ctx, config.Timeout)
+	defer cancel()
+
+	var lastErr error
+	for ctx.Err() == nil {
+		err := request(ctx, kadm.NewClient(client))
+		if err == nil {
+			return nil
+		}
+		if refusal, ok := errors.AsType[*kerr.Error](err); ok && !refusal.Retriable {
+			return fmt.Errorf("%s topic %q: %w", operation, config.Topic, err)
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(adminRetryInterval):
+			lastErr = err
+		}
+	}
+	return fmt.Errorf("%s topic %q within %s: %w", operation, config.Topic, config.Timeout, cmp.Or(lastErr, ctx.Err()))
+}
