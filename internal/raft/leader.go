@@ -1,0 +1,155 @@
+package raft
+
+import (
+	"slices"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/identity"
+)
+
+// leadership is the state of a leader. It lasts for at most one term.
+type leadership struct {
+	// followers are the other members of the latest configuration, in its order.
+	followers []*follower
+	// firstIndex is the no-op that starts the term.
+	firstIndex Index
+	// commitDeadline is set while some follower has not been sent the commit index.
+	commitDeadline time.Time
+	reads          readRounds
+	transfer       transfer
+}
+
+// findFollower returns nil if replicaID is no other member, or if l is nil.
+func (l *leadership) findFollower(replicaID identity.ReplicaID) *follower {
+	if l == nil {
+		return nil
+	}
+	for _, f := range l.followers {
+		if f.member.ReplicaID == replicaID {
+			return f
+		}
+	}
+	return nil
+}
+
+func (l *leadership) getDeadline() time.Time {
+	deadline := getEarlier(l.commitDeadline, l.transfer.deadline)
+	for _, f := range l.followers {
+		deadline = getEarlier(deadline, getEarlier(f.retryDeadline, f.pauseDeadline))
+	}
+	return deadline
+}
+
+func (l *leadership) expireTimers(now time.Time) {
+	if isDue(l.transfer.deadline, now) {
+		l.transfer = transfer{}
+	}
+	for _, f := range l.followers {
+		if isDue(f.pauseDeadline, now) {
+			f.pauseDeadline, f.isMessageDue = time.Time{}, true
+		}
+		if isDue(f.retryDeadline, now) {
+			f.retryDeadline, f.isMessageDue = time.Time{}, true
+			f.retryCount++
+			f.unansweredCount++
+		}
+	}
+}
+
+func (g *Group) becomeLeader() {
+	g.leader, g.candidacy, g.election = g.config.Self, nil, electionTimer{}
+	g.leadership = &leadership{firstIndex: g.log.getLastIndex() + 1}
+	g.deriveFollowers()
+	g.appendEntry(EntryNoOp, nil)
+}
+
+// Propose appends command, which must not change afterwards. It fails unless the
+// replica is the leader and no transfer is in progress. The command took effect if
+// and only if the returned position, term included, is committed.
+func (g *Group) Propose(command []byte) (Position, bool) {
+	if g.leadership == nil || g.IsTransferring() {
+		return Position{}, false
+	}
+	return g.appendEntry(EntryCommand, command), true
+}
+
+func (g *Group) appendEntry(kind EntryKind, data []byte) Position {
+	entry := Entry{Index: g.log.getLastIndex() + 1, Term: g.hardState.Term, Kind: kind, Data: data}
+	g.log.appendEntry(entry)
+	return entry.getPosition()
+}
+
+// advanceLeader takes all of a leader's decisions. Each depends only on the current
+// state and not on the input that led to it, so no order of inputs can skip one.
+func (g *Group) advanceLeader(now time.Time, output *Output) {
+	l := g.leadership
+	g.advanceCommitIndex(now)
+	if g.hardState.IsRecovering && min(g.commitIndex, g.writes.durableIndex) >= l.firstIndex {
+		g.endRecovery()
+		g.advanceCommitIndex(now)
+	}
+	if !g.hasQuorumWith(g.getConfiguration(), (*follower).isResponsive) {
+		g.stepDown(now)
+		return
+	}
+	if g.IsTransferring() && !l.transfer.target.isHealthy() {
+		l.transfer = transfer{}
+	}
+	if !g.IsTransferring() {
+		g.advanceMove()
+		g.appendRecoveryEntry()
+	}
+
+	isNewReadRound := g.advanceReadRounds()
+	output.ConfirmedReadRound = l.reads.confirmedRound
+	isCommitDue := isDue(l.commitDeadline, now)
+	for _, f := range l.followers {
+		f.isMessageDue = f.isMessageDue || isCommitDue && g.isCommitIndexUnsent(f)
+		g.replicateTo(f, isNewReadRound, now, output)
+	}
+	switch {
+	case !slices.ContainsFunc(l.followers, g.isCommitIndexUnsent):
+		l.commitDeadline = time.Time{}
+	case l.commitDeadline.IsZero():
+		l.commitDeadline = now.Add(g.config.Limits.CommitDelay)
+	}
+}
+
+func (g *Group) isCommitIndexUnsent(f *follower) bool {
+	return f.sentCommitIndex < g.commitIndex && f.hasResponded && !f.isCatchingUp
+}
+
+func (g *Group) advanceCommitIndex(now time.Time) {
+	if g.commitIndex == g.log.getLastIndex() {
+		return
+	}
+	l, latest := g.leadership, g.log.getLatestConfiguration()
+	index := computeQuorumValue(&latest.Configuration, func(replicaID identity.ReplicaID) (Index, bool) {
+		if replicaID == g.config.Self.ReplicaID {
+			return g.writes.durableIndex, g.hardState.IsRecovering
+		}
+		f := l.findFollower(replicaID)
+		return f.matchIndex, f.isRecovering
+	})
+	// A quorum commits only entries of this term. It also commits nothing before the
+	// entry that defines it, so every commit is on a quorum of the committed configuration.
+	if index <= g.commitIndex || index < l.firstIndex || index < latest.index {
+		return
+	}
+	if g.commitIndex < latest.index {
+		l.commitDeadline = now
+	}
+	g.commitIndex = index
+}
+
+// hasQuorumWith reports whether the leader and the followers for which isCounted
+// holds are a quorum of configuration, whose voters must all be current members.
+func (g *Group) hasQuorumWith(configuration *Configuration, isCounted func(*follower) bool) bool {
+	return hasQuorum(configuration, func(replicaID identity.ReplicaID) (bool, bool) {
+		if replicaID == g.config.Self.ReplicaID {
+			return true, g.hardState.IsRecovering
+		}
+		f := g.leadership.findFollower(replicaID)
+		return isCounted(f), f.isRecovering
+	})
+}

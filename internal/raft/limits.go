@@ -1,0 +1,69 @@
+package raft
+
+import "time"
+
+// Limits holds the timeouts and windows that all groups of a node share.
+// Safety depends on none of them.
+type Limits struct {
+	// MaxMessageBytes bounds the entries of one message. A larger entry travels alone.
+	MaxMessageBytes int64
+	// MaxInflightBytes is the amount of unacknowledged entries at which a leader
+	// stops sending to a follower.
+	MaxInflightBytes int64
+	// MaxLagBytes is how far behind the commit index a replica may be when it
+	// becomes a voter or the target of a leader transfer.
+	MaxLagBytes int64
+
+	// CommitDelay is how long a new commit index waits for an append to carry it.
+	CommitDelay time.Duration
+	// Retry spaces retransmissions, pre-votes, and appends after repeated rejections.
+	Retry Backoff
+	// Election is the minimum time for a candidate to win. It grows with each
+	// election that produces no leader.
+	Election Backoff
+	// ElectionStagger separates the first pre-votes of consecutive voters.
+	ElectionStagger time.Duration
+	// StartupDelay is how long a new Group waits for a leader to contact it.
+	StartupDelay time.Duration
+	// TransferTimeout bounds how long a leader transfer refuses proposals.
+	TransferTimeout time.Duration
+}
+
+// DefaultLimits returns limits for round trips and fsyncs of a few milliseconds.
+func DefaultLimits() *Limits {
+	return &Limits{
+		MaxMessageBytes:  1 << 20,
+		MaxInflightBytes: 8 << 20,
+		MaxLagBytes:      4 << 20,
+		CommitDelay:      20 * time.Millisecond,
+		Retry:            Backoff{Initial: 50 * time.Millisecond, Max: time.Second},
+		Election:         Backoff{Initial: 200 * time.Millisecond, Max: 4 * time.Second},
+		ElectionStagger:  25 * time.Millisecond,
+		StartupDelay:     300 * time.Millisecond,
+		TransferTimeout:  500 * time.Millisecond,
+	}
+}
+
+// Backoff is a delay that doubles with each failure, from Initial up to Max.
+type Backoff struct {
+	Initial, Max time.Duration
+}
+
+func (b Backoff) getDelay(failureCount int) time.Duration {
+	delay := b.Initial
+	for ; failureCount > 0 && delay < b.Max; failureCount-- {
+		delay *= 2
+	}
+	return min(delay, b.Max)
+}
+
+// isDue reports whether deadline is set and not after now.
+func isDue(deadline, now time.Time) bool { return !deadline.IsZero() && !deadline.After(now) }
+
+// getEarlier returns the earlier of two deadlines. Zero means no deadline.
+func getEarlier(first, second time.Time) time.Time {
+	if first.IsZero() || isDue(second, first) {
+		return second
+	}
+	return first
+}

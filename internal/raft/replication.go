@@ -1,0 +1,93 @@
+package raft
+
+import "time"
+
+// replicateTo sends f whatever is due and maintains its retry timer.
+func (g *Group) replicateTo(f *follower, isNewReadRound bool, now time.Time, output *Output) {
+	// A learner gets no entry before this term has a commit. Otherwise it could hold the
+	// only entry of the term, and refuse every candidate that needs a unanimous vote.
+	if f.bootID == 0 || !f.isVoter && !g.IsServing() {
+		return
+	}
+	if f.nextIndex <= g.log.base.Index && !f.isCatchingUp {
+		f.isCatchingUp, f.hasReachedTail, f.isMessageDue = true, false, true
+	}
+
+	messageCount := len(output.Messages)
+	switch {
+	case f.isCatchingUp && f.isMessageDue:
+		g.sendCatchUp(f, output)
+	case g.isTimeoutNowDue(f):
+		g.sendAppend(MessageTimeoutNow, f, output)
+		g.leadership.transfer.hasSentTimeoutNow = true
+	case !f.isCatchingUp && f.pauseDeadline.IsZero():
+		g.sendEntries(f, output)
+	}
+	// An empty append is also the only retransmission. If an earlier append was lost
+	// the follower rejects it, so entries that wait for a slow disk are not sent twice.
+	if len(output.Messages) == messageCount &&
+		(f.isMessageDue || f.isVoter && isNewReadRound || g.canEndRecovery(f) && !f.hasSentRecoveryEnd) {
+		g.sendAppend(MessageAppend, f, output)
+	}
+
+	switch {
+	case !g.isWaitingFor(f):
+		f.resetRetryTimer()
+	case f.retryDeadline.IsZero():
+		f.retryDeadline = now.Add(g.config.Limits.Retry.getDelay(f.retryCount))
+	}
+}
+
+// isWaitingFor reports whether f has yet to report something. The leader is idle
+// only when this holds for no follower whose link is up.
+func (g *Group) isWaitingFor(f *follower) bool {
+	l := g.leadership
+	return f.matchIndex < g.log.getLastIndex() ||
+		f.commitIndex < g.commitIndex ||
+		f.unansweredCount > 0 ||
+		g.canEndRecovery(f) ||
+		f.isVoter && max(f.readRound, l.reads.confirmedRound) < l.reads.startedRound ||
+		l.transfer.target == f
+}
+
+// sendEntries fills the flow control window of f.
+func (g *Group) sendEntries(f *follower, output *Output) {
+	limits := g.config.Limits
+	for f.nextIndex <= g.log.getLastIndex() &&
+		g.log.countBytes(max(f.matchIndex, f.rewindIndex), f.nextIndex-1) < limits.MaxInflightBytes {
+		message := g.sendAppend(MessageAppend, f, output)
+		message.Entries = g.log.getBatch(f.nextIndex-1, limits.MaxMessageBytes)
+		f.nextIndex += Index(len(message.Entries))
+	}
+}
+
+// sendAppend adds an append without entries to output and returns it for completion.
+func (g *Group) sendAppend(kind MessageKind, f *follower, output *Output) *Message {
+	output.Messages = append(output.Messages, g.newMessage(kind, f.member, f.bootID, f.sessionID))
+	message := &output.Messages[len(output.Messages)-1]
+	message.Position = g.log.getPosition(max(f.nextIndex-1, g.log.base.Index))
+	message.CommitIndex = g.commitIndex
+	message.RewindCount = f.rewindCount
+	message.EndsRecovery = g.canEndRecovery(f)
+	if f.isVoter {
+		message.ReadRound = g.leadership.reads.startedRound
+	}
+	f.sentCommitIndex, f.hasSentRecoveryEnd, f.isMessageDue = g.commitIndex, message.EndsRecovery, false
+	return message
+}
+
+// canEndRecovery reports whether f has synced its recovery entry and that entry is
+// committed. A quorum then holds an entry that is newer than anything f forgot, so f
+// has every entry that it acknowledged and none of its forgotten votes can win.
+func (g *Group) canEndRecovery(f *follower) bool {
+	return f.isRecovering && min(f.matchIndex, g.commitIndex) >= f.recoveryIndex
+}
+
+// appendRecoveryEntry appends a no-op if a recovering follower has no recovery entry yet.
+func (g *Group) appendRecoveryEntry() {
+	for _, f := range g.leadership.followers {
+		if f.isRecovering && f.recoveryIndex > g.log.getLastIndex() {
+			g.appendEntry(EntryNoOp, nil)
+		}
+	}
+}

@@ -1,0 +1,122 @@
+package raft
+
+import (
+	"slices"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/identity"
+)
+
+// upstream is a follower's side of replication. It lasts for one term.
+type upstream struct {
+	// The leader's latest session.
+	bootID    identity.BootID
+	sessionID identity.SessionID
+	readRound uint64
+
+	// acceptedIndex ends the prefix that is committed or known to match the leader's
+	// log. The commit index never passes it, since later entries may be from other leaders.
+	acceptedIndex      Index
+	reportedMatchIndex Index
+
+	// What the next output holds.
+	isResponseDue bool
+	isRejected    bool
+	possibleMatch Position
+	rewindCount   uint64
+	catchUp       *CatchUp
+}
+
+// handleAppend handles the three kinds of message that a leader sends.
+func (g *Group) handleAppend(message *Message, now time.Time) {
+	if message.Term < g.hardState.Term {
+		g.outbox = append(g.outbox, g.newResponse(MessageAppendResponse, message, true))
+		return
+	}
+	if g.leadership != nil {
+		return // a term has one leader, so no correct replica sent this
+	}
+	g.followLeader(message)
+
+	u := &g.upstream
+	isAccepted := g.acceptEntries(message.Position, message.Entries)
+	if !isAccepted {
+		u.isRejected, u.possibleMatch, u.rewindCount = true, g.log.findPossibleMatch(message.Position), message.RewindCount
+	}
+	// The response to accepted entries waits until they are durable.
+	u.isResponseDue = u.isResponseDue || !isAccepted || len(message.Entries) == 0 || message.ReadRound > u.readRound
+	u.readRound = max(u.readRound, message.ReadRound)
+	g.commitIndex = max(g.commitIndex, min(message.CommitIndex, u.acceptedIndex))
+	if message.EndsRecovery && g.hardState.IsRecovering {
+		g.endRecovery()
+		u.isResponseDue = true
+	}
+
+	switch {
+	case message.Kind == MessageCatchUp && !isAccepted:
+		u.catchUp = &CatchUp{Sources: slices.Clone(message.Sources), MinIndex: message.Position.Index, IsUrgent: message.IsUrgent}
+	case message.Kind == MessageTimeoutNow && isAccepted && g.isVoter():
+		g.startElection(now)
+	}
+}
+
+// followLeader adopts the sender of message as the leader of the current term.
+func (g *Group) followLeader(message *Message) {
+	g.leader, g.candidacy, g.election = message.From, nil, electionTimer{}
+	if u := &g.upstream; u.sessionID != message.SessionID {
+		u.bootID, u.sessionID = message.FromBootID, message.SessionID
+		u.isRejected, u.isResponseDue = false, true
+	}
+}
+
+// acceptEntries adds entries to the log if it contains previous, the entry before them.
+func (g *Group) acceptEntries(previous Position, entries []Entry) bool {
+	lastIndex := previous.Index + Index(len(entries))
+	if lastIndex < g.commitIndex {
+		g.upstream.acceptedIndex = max(g.upstream.acceptedIndex, g.commitIndex)
+		return true
+	}
+	if previous.Index < g.commitIndex {
+		// Committed entries may be compacted and are never replaced.
+		skippedCount := g.commitIndex - previous.Index
+		previous, entries = entries[skippedCount-1].getPosition(), entries[skippedCount:]
+	}
+	if !g.log.hasPosition(previous) {
+		return false
+	}
+	for len(entries) > 0 && g.log.hasPosition(entries[0].getPosition()) {
+		entries = entries[1:]
+	}
+	if len(entries) > 0 && entries[0].Index <= g.log.getLastIndex() {
+		g.truncateLog(entries[0].Index - 1)
+	}
+	for _, entry := range entries {
+		g.log.appendEntry(entry)
+	}
+	g.upstream.acceptedIndex = max(g.upstream.acceptedIndex, lastIndex)
+	return true
+}
+
+func (g *Group) truncateLog(lastIndex Index) {
+	g.log.truncateAfter(lastIndex)
+	g.writes.invalidateAfter(lastIndex)
+	g.upstream.acceptedIndex = min(g.upstream.acceptedIndex, lastIndex)
+}
+
+// reportToLeader answers all appends since the last output with at most one response.
+func (g *Group) reportToLeader(output *Output) {
+	u := &g.upstream
+	output.CatchUp, u.catchUp = u.catchUp, nil
+	matchIndex := min(u.acceptedIndex, g.writes.durableIndex)
+	if g.leader.IsZero() || !u.isResponseDue && matchIndex == u.reportedMatchIndex {
+		return
+	}
+	response := g.newMessage(MessageAppendResponse, g.leader, u.bootID, u.sessionID)
+	response.AcceptedIndex, response.MatchIndex = u.acceptedIndex, matchIndex
+	response.CommitIndex, response.ReadRound = g.commitIndex, u.readRound
+	if u.isRejected {
+		response.IsRejected, response.Position, response.RewindCount = true, u.possibleMatch, u.rewindCount
+	}
+	output.Messages = append(output.Messages, response)
+	u.reportedMatchIndex, u.isResponseDue, u.isRejected = matchIndex, false, false
+}
