@@ -1,0 +1,138 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/controller"
+	"github.com/churnlog/churnlog/internal/errcode"
+	"github.com/churnlog/churnlog/internal/identity"
+	"github.com/churnlog/churnlog/internal/metadata"
+	"github.com/churnlog/churnlog/internal/transport"
+)
+
+const (
+	// leaderSearchTimeout is how long a call looks for the controller leader. It covers
+	// a leadership transfer and the election after a crash.
+	leaderSearchTimeout  = 500 * time.Millisecond
+	leaderSearchInterval = 20 * time.Millisecond
+)
+
+var (
+	errStopped            = fmt.Errorf("this node is stopping or was removed: %w", errcode.ErrUnavailable)
+	errNoControllerLeader = fmt.Errorf("no controller leader is known: %w", errcode.ErrUnavailable)
+)
+
+// SyncView calls done with a view that is at least as new as the controller's was at
+// the call. Concurrent calls share a request.
+func (a *Agent) SyncView(done func(*metadata.View, error)) { a.viewSync.call(done) }
+
+func (a *Agent) fetchLatestView(done func(*metadata.View, error)) {
+	callController(a, readViewMethod, a.getViewVersion(), a.newViewReceiver(done))
+}
+
+// Submit sends request to the controller, and calls done once the change is committed
+// and in the local view. The caller may repeat it after a retryable error.
+func (a *Agent) Submit(request controller.Request, done func(*metadata.View, error)) {
+	callController(a, submitMethod, submission{Request: request, ViewVersion: a.getViewVersion()}, a.newViewReceiver(done))
+}
+
+func (a *Agent) newViewReceiver(done func(*metadata.View, error)) func(viewUpdate, error) {
+	finish := func(err error) {
+		if err == nil {
+			err = a.checkRunning() // the view of a stopped Agent does not advance
+		}
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		done(a.GetView(), nil)
+	}
+	return func(update viewUpdate, err error) {
+		if err != nil {
+			finish(err)
+			return
+		}
+		a.applyViewUpdate(update, finish)
+	}
+}
+
+// GetClusterStatus calls done with a status that the controller leader collected
+// after the call. If no leader answers, the status describes what this node knows.
+// It fails only on a node that is not a current member.
+func (a *Agent) GetClusterStatus(done func(controller.Status, error)) {
+	callController(a, statusMethod, struct{}{}, func(status controller.Status, err error) {
+		if err != nil && a.checkMember() == nil {
+			status, err = controller.EstimateStatus(a.GetView(), a, err), nil
+		}
+		done(status, err)
+	})
+}
+
+func (a *Agent) checkRunning() error {
+	if a.isStopped {
+		return errStopped
+	}
+	return nil
+}
+
+func (a *Agent) checkMember() error {
+	if a.GetView() == nil {
+		return errNoCluster
+	}
+	return a.checkRunning()
+}
+
+// callController invokes method on the controller leader. It repeats only attempts
+// that had no effect, for leaderSearchTimeout, and only if there was a leader
+// recently, so that a long outage delays no caller.
+func callController[Request, Response any](
+	a *Agent, method transport.Method[Request, Response], request Request, done func(Response, error),
+) {
+	var noResponse Response
+	if err := a.checkMember(); err != nil {
+		done(noResponse, err)
+		return
+	}
+	deadline := a.now().Add(leaderSearchTimeout)
+	var attempt func()
+	finishAttempt := func(response Response, err error) {
+		hadNoEffect := errors.Is(err, errcode.ErrNotLeader) || errors.Is(err, errcode.ErrUnavailable)
+		if hadNoEffect && !a.isStopped && a.watcher.hasContact() && a.now().Before(deadline) {
+			a.config.Loop.PostAfter(leaderSearchInterval, attempt)
+			return
+		}
+		done(response, err)
+	}
+	attempt = func() {
+		a.RefreshLeaders([]identity.GroupID{identity.ControllerGroupID}, func() {
+			if leaderID := a.GetLeader(identity.ControllerGroupID).NodeID; leaderID != 0 && a.IsLive(leaderID) {
+				callMember(a, method, leaderID, request, finishAttempt)
+			} else {
+				finishAttempt(noResponse, errNoControllerLeader)
+			}
+		})
+	}
+	attempt()
+}
+
+// callMember invokes method once the link to nodeID is up. A silent node then costs
+// dialTimeout, and a slow operation still gets linkCallTimeout.
+func callMember[Request, Response any](
+	a *Agent, method transport.Method[Request, Response], nodeID identity.NodeID, request Request, done func(Response, error),
+) {
+	t := a.config.Transport
+	if nodeID == a.GetNodeID() || a.soft.links[nodeID] {
+		method.Call(t, nodeID, request, linkCallTimeout, done)
+		return
+	}
+	probeMethod.Call(t, nodeID, a.describePresence(), dialTimeout, func(_ probeResponse, err error) {
+		if err != nil {
+			var noResponse Response
+			done(noResponse, err)
+			return
+		}
+		method.Call(t, nodeID, request, linkCallTimeout, done)
+	})
+}

@@ -1,0 +1,109 @@
+package cluster
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/controller"
+	"github.com/churnlog/churnlog/internal/errcode"
+	"github.com/churnlog/churnlog/internal/identity"
+	"github.com/churnlog/churnlog/internal/metadata"
+	"github.com/churnlog/churnlog/internal/placement"
+	"github.com/churnlog/churnlog/internal/replica"
+	"github.com/churnlog/churnlog/internal/transport"
+)
+
+// minStatusInterval bounds how often the controller leader polls all nodes.
+const minStatusInterval = 50 * time.Millisecond
+
+var errNotControllerLeader = fmt.Errorf("controller group: %w", errcode.ErrNotLeader)
+
+// The methods that only the controller leader serves.
+var (
+	admitMethod  = transport.Method[metadata.Join, identity.NodeID]{Name: "controller.admit"}
+	submitMethod = transport.Method[submission, viewUpdate]{Name: "controller.submit"}
+	// The request of readViewMethod is the caller's view version.
+	readViewMethod = transport.Method[uint64, viewUpdate]{Name: "controller.read_view"}
+	reportMethod   = transport.Method[controller.Report, struct{}]{Name: "controller.report"}
+	statusMethod   = transport.Method[struct{}, controller.Status]{Name: "controller.status"}
+)
+
+type submission struct {
+	Request     controller.Request `cbor:"1,keyasint"`
+	ViewVersion uint64             `cbor:"2,keyasint"`
+}
+
+// updateController runs one Controller for each term in which status, that of the local
+// controller replica, is serving.
+func (a *Agent) updateController(status replica.Status) {
+	if a.controller != nil && (!status.IsServing || status.Term != a.controller.GetTerm()) {
+		a.controller.Close()
+		a.controller = nil
+	}
+	if a.controller == nil && status.IsServing {
+		a.controller = controller.Start(controller.Config{
+			Loop:      a.config.Loop,
+			WorkQueue: a.workQueue,
+			Logger:    a.config.Logger,
+			Transport: a.config.Transport,
+			Host:      a.config.Host,
+			SoftState: a,
+			NodeID:    a.GetNodeID(),
+			Term:      status.Term,
+			Limits:    placement.DefaultLimits(a.config.DeadNodeTimeout),
+		}, a.GetView())
+		a.watcher.tick()
+	}
+	a.watcher.step.Schedule()
+}
+
+func (a *Agent) registerControllerMethods() {
+	handleAsLeader(a, admitMethod, func(_ identity.NodeID, join metadata.Join, respond func(identity.NodeID, error)) {
+		a.controller.AdmitNode(join, respond)
+	})
+	handleAsLeader(a, submitMethod, func(_ identity.NodeID, request submission, respond func(viewUpdate, error)) {
+		a.controller.Submit(request.Request, a.newViewResponder(request.ViewVersion, respond))
+	})
+	handleAsLeader(a, readViewMethod, func(_ identity.NodeID, viewVersion uint64, respond func(viewUpdate, error)) {
+		a.controller.ConfirmLeadership(a.newViewResponder(viewVersion, respond))
+	})
+	handleAsLeader(a, reportMethod, func(from identity.NodeID, report controller.Report, respond func(struct{}, error)) {
+		a.controller.HandleReport(from, report)
+		respond(struct{}{}, nil)
+	})
+	handleAsLeader(a, statusMethod, func(_ identity.NodeID, _ struct{}, respond func(controller.Status, error)) {
+		a.statusPoll.call(respond)
+	})
+}
+
+// handleAsLeader registers a handler that runs only while a.controller is not nil.
+func handleAsLeader[Request, Response any](
+	a *Agent, method transport.Method[Request, Response], handler func(identity.NodeID, Request, func(Response, error)),
+) {
+	method.Handle(a.config.Transport, func(from identity.NodeID, request Request, respond func(Response, error)) {
+		if a.controller == nil {
+			var noResponse Response
+			respond(noResponse, errNotControllerLeader)
+			return
+		}
+		handler(from, request, respond)
+	})
+}
+
+func (a *Agent) newViewResponder(sinceVersion uint64, respond func(viewUpdate, error)) func(error) {
+	return func(err error) {
+		if err != nil {
+			respond(viewUpdate{}, err)
+			return
+		}
+		a.buildViewUpdate(sinceVersion, func(update viewUpdate) { respond(update, nil) })
+	}
+}
+
+func (a *Agent) collectStatus(done func(controller.Status, error)) {
+	if a.controller == nil {
+		done(controller.Status{}, errNotControllerLeader)
+		return
+	}
+	a.controller.CollectStatus(done)
+}

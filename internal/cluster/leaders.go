@@ -1,0 +1,110 @@
+package cluster
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/identity"
+	"github.com/churnlog/churnlog/internal/metadata"
+	"github.com/churnlog/churnlog/internal/replica"
+	"github.com/churnlog/churnlog/internal/transport"
+)
+
+const (
+	leaderQueryTimeout     = 250 * time.Millisecond
+	minLeaderQueryInterval = 10 * time.Millisecond
+	// leaderQueryMemberCount is the number of members that are asked about one group.
+	leaderQueryMemberCount = 2
+)
+
+var findLeadersMethod = transport.Method[[]identity.GroupID, softUpdate]{Name: "cluster.find_leaders"}
+
+// GetLeader returns the last known leader of a group, whose term never decreases.
+// It is safe for concurrent use.
+func (a *Agent) GetLeader(groupID identity.GroupID) replica.Leader { return a.soft.getLeader(groupID) }
+
+// RefreshLeaders asks the members of those groups whose leader is unknown, not live
+// or no longer a member. If there is no such group it calls done before it returns.
+// It needs no controller.
+func (a *Agent) RefreshLeaders(groupIDs []identity.GroupID, done func()) {
+	f, view, needsQuery := a.leaderFinder, a.GetView(), false
+	if view != nil && !a.isStopped {
+		for _, groupID := range groupIDs {
+			if group, exists := view.GetGroup(groupID); exists && !a.hasPlausibleLeader(group) {
+				f.pendingGroupIDs[groupID], needsQuery = true, true
+			}
+		}
+	}
+	if !needsQuery {
+		done()
+		return
+	}
+	f.round.call(func(struct{}, error) { done() })
+}
+
+func (a *Agent) hasPlausibleLeader(group metadata.Group) bool {
+	leaderID := a.GetLeader(group.ID).NodeID
+	_, isMember := group.FindMember(leaderID)
+	return isMember && a.IsLive(leaderID)
+}
+
+// leaderFinder batches the queries of RefreshLeaders into one call per node and round.
+type leaderFinder struct {
+	agent           *Agent
+	pendingGroupIDs map[identity.GroupID]bool // of the next round
+	round           *sharedCall[struct{}]
+}
+
+func newLeaderFinder(a *Agent) *leaderFinder {
+	f := &leaderFinder{agent: a, pendingGroupIDs: map[identity.GroupID]bool{}}
+	f.round = newSharedCall(a.config.Loop, minLeaderQueryInterval, f.queryMembers)
+	findLeadersMethod.Handle(a.config.Transport, f.handleQuery)
+	return f
+}
+
+func (f *leaderFinder) queryMembers(done func(struct{}, error)) {
+	a := f.agent
+	queries := map[identity.NodeID][]identity.GroupID{}
+	for _, groupID := range slices.Sorted(maps.Keys(f.pendingGroupIDs)) {
+		for _, nodeID := range f.chooseMembers(groupID) {
+			queries[nodeID] = append(queries[nodeID], groupID)
+		}
+	}
+	f.pendingGroupIDs = map[identity.GroupID]bool{}
+
+	pending := newCountdown(func() { done(struct{}{}, nil) })
+	defer pending.finish()
+	for _, nodeID := range slices.Sorted(maps.Keys(queries)) {
+		pending.add()
+		findLeadersMethod.Call(a.config.Transport, nodeID, queries[nodeID], leaderQueryTimeout, func(update softUpdate, err error) {
+			defer pending.finish()
+			if err != nil {
+				a.suspectNode(nodeID)
+				return
+			}
+			a.mergeSoftUpdate(update, nodeID)
+		})
+	}
+}
+
+func (f *leaderFinder) chooseMembers(groupID identity.GroupID) []identity.NodeID {
+	a := f.agent
+	group, _ := a.GetView().GetGroup(groupID)
+	var nodeIDs []identity.NodeID
+	for member := range group.Members() {
+		if member.NodeID != a.GetNodeID() && a.IsLive(member.NodeID) {
+			nodeIDs = append(nodeIDs, member.NodeID)
+		}
+	}
+	shuffleList(a.config.Random, nodeIDs)
+	return nodeIDs[:min(len(nodeIDs), leaderQueryMemberCount)]
+}
+
+func (f *leaderFinder) handleQuery(_ identity.NodeID, groupIDs []identity.GroupID, respond func(softUpdate, error)) {
+	hints := make([]leaderHint, len(groupIDs))
+	for index, groupID := range groupIDs {
+		hints[index] = leaderHint{GroupID: groupID, Leader: f.agent.GetLeader(groupID)}
+	}
+	respond(softUpdate{Leaders: hints}, nil)
+}

@@ -1,0 +1,148 @@
+package cluster
+
+import (
+	"slices"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/identity"
+	"github.com/churnlog/churnlog/internal/transport"
+)
+
+const (
+	// probeTimeout allows for a path with seconds of delay.
+	probeTimeout = 15 * time.Second
+	// reprobeInterval is how long an unanswered probe delays the next to its address.
+	reprobeInterval = time.Second
+)
+
+// probeMethod asks any node, member or not, what it knows. Two members also exchange
+// their own presences.
+var probeMethod = transport.Method[softUpdate, probeResponse]{Name: "cluster.probe"}
+
+type probeResponse struct {
+	// Epoch identifies the process, so that a node recognizes its own address.
+	Epoch identity.Token `cbor:"1,keyasint"`
+	// ClusterID and NodeID are zero unless the node is a member.
+	ClusterID identity.ClusterID `cbor:"2,keyasint"`
+	NodeID    identity.NodeID    `cbor:"3,keyasint"`
+	// IsEnrolling is set while the node creates or joins a cluster.
+	IsEnrolling bool       `cbor:"4,keyasint"`
+	ViewVersion uint64     `cbor:"5,keyasint"`
+	HasContact  bool       `cbor:"6,keyasint"`
+	Soft        softUpdate `cbor:"7,keyasint"`
+}
+
+func (a *Agent) handleProbe(from identity.NodeID, update softUpdate, respond func(probeResponse, error)) {
+	if from != 0 {
+		a.mergeSoftUpdate(update, from)
+	}
+	respond(probeResponse{
+		Epoch:       a.soft.cursor.Epoch,
+		ClusterID:   a.enrollment.clusterID,
+		NodeID:      a.GetNodeID(),
+		IsEnrolling: a.enrollment.isBusy,
+		ViewVersion: a.getViewVersion(),
+		HasContact:  a.watcher.hasContact(),
+		Soft:        a.describePresence(),
+	}, a.checkRunning())
+}
+
+// describePresence returns this node's own presence, or nothing until it is a member.
+func (a *Agent) describePresence() softUpdate {
+	if entry, exists := a.soft.presences[a.GetNodeID()]; exists {
+		return softUpdate{Presences: []presence{entry}}
+	}
+	return softUpdate{}
+}
+
+// seed is one element of Config.JoinAddresses.
+type seed struct {
+	name        string
+	addresses   []string // of the last successful resolution; at first the name itself
+	isResolving bool
+}
+
+// seedProber probes the join addresses in random rotation. Neither a slow name
+// server nor a silent address delays the others.
+type seedProber struct {
+	agent *Agent
+	seeds []*seed
+	// rotation holds the addresses that have not had their turn in this cycle.
+	rotation []string
+	// probedAt has the start of the newest unanswered probe per address.
+	probedAt map[string]time.Time
+}
+
+func newSeedProber(a *Agent) *seedProber {
+	p := &seedProber{agent: a, probedAt: map[string]time.Time{}}
+	for _, name := range a.config.JoinAddresses {
+		p.seeds = append(p.seeds, &seed{name: name, addresses: []string{name}})
+	}
+	probeMethod.Handle(a.config.Transport, a.handleProbe)
+	return p
+}
+
+// probeSome probes at most maxCount addresses and calls handle with each outcome.
+func (p *seedProber) probeSome(maxCount int, handle func(address string, response probeResponse, err error)) {
+	a, now := p.agent, p.agent.now()
+	if len(p.rotation) == 0 {
+		p.startCycle()
+	}
+	addresses := p.rotation[:min(maxCount, len(p.rotation))]
+	p.rotation = p.rotation[len(addresses):]
+	for _, address := range addresses {
+		if now.Sub(p.probedAt[address]) < reprobeInterval {
+			continue
+		}
+		p.probedAt[address] = now
+		probeMethod.CallAddress(a.config.Transport, address, a.describePresence(), probeTimeout, func(response probeResponse, err error) {
+			if p.probedAt[address].Equal(now) {
+				delete(p.probedAt, address)
+			}
+			handle(address, response, err)
+		})
+	}
+}
+
+// startCycle refills the rotation, and resolves the names again for the next cycle.
+func (p *seedProber) startCycle() {
+	for _, s := range p.seeds {
+		p.rotation = append(p.rotation, s.addresses...)
+		if s.isResolving {
+			continue
+		}
+		s.isResolving = true
+		p.agent.config.Transport.Resolve(s.name, func(addresses []string, err error) {
+			s.isResolving = false
+			if err == nil {
+				s.addresses = addresses
+			}
+		})
+	}
+	slices.Sort(p.rotation)
+	p.rotation = slices.Compact(p.rotation)
+	shuffleList(p.agent.config.Random, p.rotation)
+}
+
+// probeAll probes every address of every seed. It calls handle for each response,
+// and then done.
+func (p *seedProber) probeAll(timeout time.Duration, handle func(address string, response probeResponse), done func()) {
+	t := p.agent.config.Transport
+	pending := newCountdown(done)
+	defer pending.finish()
+	for _, s := range p.seeds {
+		pending.add()
+		t.Resolve(s.name, func(addresses []string, _ error) {
+			defer pending.finish()
+			for _, address := range addresses {
+				pending.add()
+				probeMethod.CallAddress(t, address, softUpdate{}, timeout, func(response probeResponse, err error) {
+					defer pending.finish()
+					if err == nil {
+						handle(address, response)
+					}
+				})
+			}
+		})
+	}
+}

@@ -1,0 +1,140 @@
+package cluster
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/identity"
+	"github.com/churnlog/churnlog/internal/metadata"
+	"github.com/churnlog/churnlog/internal/replica"
+	"github.com/churnlog/churnlog/internal/sched"
+)
+
+// lazySaveDelay is how long a view that changes none of the node's replicas stays unsaved.
+const lazySaveDelay = 2 * time.Second
+
+// reconciler stores the view and passes the node's assignments to the host.
+//
+// Invariant: a replica is created or deleted only by a durable view. Otherwise a
+// restart could ignore a replica that has voted, or re-create a deleted one.
+type reconciler struct {
+	agent          *Agent
+	reconciliation *sched.Trigger
+	save           *sched.Trigger
+
+	durableView        *metadata.View // nil until one is loaded or saved
+	durableAssignments []replica.Assignment
+	isSaving           bool
+
+	// What the host has, and the version of the view from which it came.
+	assignments     []replica.Assignment // sorted by GroupID
+	peerIDs         []identity.NodeID    // the sorted members of those groups
+	assignedVersion uint64
+}
+
+func newReconciler(a *Agent) *reconciler {
+	r := &reconciler{agent: a}
+	r.reconciliation, r.save = a.newTrigger(r.reconcile), a.newTrigger(r.saveView)
+	return r
+}
+
+func (r *reconciler) handleViewChange(delta *metadata.Delta) {
+	r.save.ScheduleAfter(lazySaveDelay)
+	if delta == nil || !r.agent.IsReady() || r.isAffectedBy(delta) {
+		r.reconciliation.Schedule()
+	}
+}
+
+func (r *reconciler) isAffectedBy(delta *metadata.Delta) bool {
+	return slices.ContainsFunc(delta.DeletedGroups, r.isAssigned) ||
+		slices.ContainsFunc(delta.Groups, func(group metadata.Group) bool {
+			_, isMember := group.FindMember(r.agent.GetNodeID())
+			return isMember || r.isAssigned(group.ID)
+		})
+}
+
+func (r *reconciler) isAssigned(groupID identity.GroupID) bool {
+	_, isFound := slices.BinarySearchFunc(r.assignments, groupID, func(assignment replica.Assignment, id identity.GroupID) int {
+		return cmp.Compare(assignment.GroupID, id)
+	})
+	return isFound
+}
+
+func (r *reconciler) reconcile() {
+	view := r.agent.GetView()
+	assignments := listAssignments(view, r.agent.GetNodeID())
+	if r.durableView != nil && slices.EqualFunc(assignments, r.durableAssignments, isEqualAfterRestart) {
+		r.assignReplicas(view, assignments)
+	} else {
+		r.saveView()
+	}
+}
+
+// isEqualAfterRestart also compares the creation state, because a group that is
+// still creating after a restart serves no client until a newer view arrives.
+func isEqualAfterRestart(left, right replica.Assignment) bool {
+	return left.ReplicaID == right.ReplicaID && len(left.InitialVoters) == len(right.InitialVoters)
+}
+
+func (r *reconciler) saveView() {
+	a, view := r.agent, r.agent.GetView()
+	if r.isSaving || view == r.durableView {
+		return
+	}
+	r.isSaving = true
+	a.config.Store.SaveView(view.Encode, func() {
+		r.isSaving = false
+		r.adoptDurableView(view)
+		a.config.Store.DeleteRetiredMarkers(view.IsNodeRetired)
+		if a.GetView() != view {
+			r.handleViewChange(nil)
+		}
+	})
+}
+
+func (r *reconciler) adoptDurableView(view *metadata.View) {
+	r.durableView, r.durableAssignments = view, listAssignments(view, r.agent.GetNodeID())
+	r.assignReplicas(view, r.durableAssignments)
+}
+
+func (r *reconciler) assignReplicas(view *metadata.View, assignments []replica.Assignment) {
+	a := r.agent
+	if a.isStopped || view.Version < r.assignedVersion {
+		return
+	}
+	r.assignments, r.peerIDs, r.assignedVersion = assignments, listPeers(view, a.GetNodeID()), view.Version
+	a.config.Host.Reconcile(a.GetNodeID(), assignments, r.durableView.IsReplicaRetired)
+	_, isMember := view.GetNode(a.GetNodeID())
+	a.isReady.Store(isMember)
+}
+
+func listAssignments(view *metadata.View, nodeID identity.NodeID) []replica.Assignment {
+	assignments := make([]replica.Assignment, 0, view.CountReplicas(nodeID))
+	for group := range view.GroupsOnNode(nodeID) {
+		member, _ := group.FindMember(nodeID)
+		assignment := replica.Assignment{
+			GroupID: group.ID, ReplicaID: member.ReplicaID, Kind: group.Kind,
+			Move: group.Move, PreferredLeader: group.PreferredLeader,
+		}
+		if group.IsCreating {
+			assignment.InitialVoters = group.Voters
+			if group.ID == identity.ControllerGroupID {
+				assignment.InitialState = view.Encode()
+			}
+		}
+		assignments = append(assignments, assignment)
+	}
+	return assignments
+}
+
+func listPeers(view *metadata.View, nodeID identity.NodeID) []identity.NodeID {
+	peerIDs := map[identity.NodeID]bool{}
+	for group := range view.GroupsOnNode(nodeID) {
+		for member := range group.Members() {
+			peerIDs[member.NodeID] = true
+		}
+	}
+	return slices.Sorted(maps.Keys(peerIDs))
+}

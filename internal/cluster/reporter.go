@@ -1,0 +1,157 @@
+package cluster
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/controller"
+	"github.com/churnlog/churnlog/internal/identity"
+	"github.com/churnlog/churnlog/internal/metadata"
+	"github.com/churnlog/churnlog/internal/replica"
+	"github.com/churnlog/churnlog/internal/sched"
+)
+
+const (
+	loadSampleInterval  = 5 * time.Second
+	minReportRetryDelay = 5 * time.Millisecond
+	maxReportRetryDelay = time.Second
+)
+
+// reporter tells the controller leader about the disk and the groups that this node
+// leads. A leader keeps a report until the metadata reflects it, so each change is
+// sent once, and everything again after a failure or to a new leader.
+type reporter struct {
+	agent      *Agent
+	send       *sched.Trigger
+	isSending  bool
+	retryDelay time.Duration
+
+	recipient replica.Leader
+	// sentGroups is what recipient has. While it is nil, a complete report is due.
+	sentGroups      map[identity.GroupID]controller.GroupReport
+	sentDisk        controller.DiskUsage
+	changedGroupIDs map[identity.GroupID]bool
+	// rates covers followers too, so that a group's rate survives a change of leader.
+	rates map[identity.GroupID]rateEstimator
+}
+
+func newReporter(a *Agent) *reporter {
+	r := &reporter{agent: a, changedGroupIDs: map[identity.GroupID]bool{}, rates: map[identity.GroupID]rateEstimator{}}
+	r.send = a.newTrigger(r.sendReport)
+	controller.PollMethod.Handle(a.config.Transport, r.handlePoll)
+	return r
+}
+
+func (r *reporter) markChanged(groupID identity.GroupID) {
+	status, exists := r.agent.config.Host.GetStatus(groupID)
+	if !exists {
+		delete(r.rates, groupID)
+	}
+	if !status.IsServing {
+		delete(r.sentGroups, groupID)
+		delete(r.changedGroupIDs, groupID)
+		return
+	}
+	r.changedGroupIDs[groupID] = true
+	r.send.ScheduleAfter(r.retryDelay)
+}
+
+func (r *reporter) followControllerLeader() {
+	if leader := r.agent.GetLeader(identity.ControllerGroupID); leader != r.recipient {
+		r.recipient, r.sentGroups, r.isSending, r.retryDelay = leader, nil, false, 0
+		r.send.Schedule()
+	}
+}
+
+func (r *reporter) sampleLoad() {
+	a, now := r.agent, r.agent.now()
+	for _, assignment := range a.reconciler.assignments {
+		status, exists := a.config.Host.GetStatus(assignment.GroupID)
+		if !exists {
+			continue
+		}
+		r.rates[status.GroupID] = r.rates[status.GroupID].addSample(status.AppliedBytes, now)
+		if status.IsServing && r.describeGroup(&status) != r.sentGroups[status.GroupID] {
+			r.changedGroupIDs[status.GroupID] = true
+		}
+	}
+	r.send.ScheduleAfter(r.retryDelay)
+}
+
+func (r *reporter) sendReport() {
+	a, recipient := r.agent, r.recipient
+	if r.isSending || recipient.NodeID == 0 {
+		return
+	}
+	usage := a.config.Store.GetUsage()
+	report := controller.Report{
+		IsComplete: r.sentGroups == nil,
+		Disk:       controller.DiskUsage{UsedBytes: usage.TotalBytes - usage.AvailableBytes, TotalBytes: usage.TotalBytes},
+	}
+	report.Groups = r.takeChangedGroups()
+	if !report.IsComplete && len(report.Groups) == 0 && report.Disk == r.sentDisk {
+		return
+	}
+	r.isSending, r.sentDisk = true, report.Disk
+	reportMethod.Call(a.config.Transport, recipient.NodeID, report, linkCallTimeout, func(_ struct{}, err error) {
+		if r.recipient == recipient {
+			r.finishReport(err)
+		}
+	})
+}
+
+func (r *reporter) finishReport(err error) {
+	r.isSending = false
+	if err != nil {
+		r.sentGroups = nil
+		r.retryDelay = min(max(2*r.retryDelay, minReportRetryDelay), maxReportRetryDelay)
+	} else {
+		r.retryDelay = 0
+	}
+	r.send.ScheduleAfter(r.retryDelay)
+}
+
+func (r *reporter) takeChangedGroups() []controller.GroupReport {
+	if r.sentGroups == nil {
+		r.sentGroups = map[identity.GroupID]controller.GroupReport{}
+		for _, assignment := range r.agent.reconciler.assignments {
+			r.changedGroupIDs[assignment.GroupID] = true
+		}
+	}
+	var reports []controller.GroupReport
+	for _, groupID := range slices.Sorted(maps.Keys(r.changedGroupIDs)) {
+		status, _ := r.agent.config.Host.GetStatus(groupID)
+		if report := r.describeGroup(&status); status.IsServing && report != r.sentGroups[groupID] {
+			r.sentGroups[groupID] = report
+			reports = append(reports, report)
+		}
+	}
+	r.changedGroupIDs = map[identity.GroupID]bool{}
+	return reports
+}
+
+func (r *reporter) describeGroup(status *replica.Status) controller.GroupReport {
+	bytesPerSecond, hasRate := r.rates[status.GroupID].getRate()
+	return controller.GroupReport{
+		Committed: metadata.ReportGroup{
+			GroupID:     status.GroupID,
+			MoveVersion: status.CommittedConfiguration.MoveVersion,
+			MoveOutcome: status.CommittedConfiguration.MoveOutcome,
+			IsSealed:    status.IsSealed,
+		},
+		SizeBytes:      status.SizeBytes,
+		BytesPerSecond: bytesPerSecond,
+		HasRate:        hasRate,
+	}
+}
+
+func (r *reporter) handlePoll(_ identity.NodeID, _ struct{}, respond func([]controller.GroupHealth, error)) {
+	var groups []controller.GroupHealth
+	for _, assignment := range r.agent.reconciler.assignments {
+		if status, _ := r.agent.config.Host.GetStatus(assignment.GroupID); status.IsServing {
+			groups = append(groups, controller.GroupHealth{GroupID: status.GroupID, Term: status.Term, HealthyVoterCount: status.HealthyVoterCount})
+		}
+	}
+	respond(groups, nil)
+}

@@ -1,0 +1,128 @@
+package cluster
+
+import (
+	"github.com/gammazero/deque"
+
+	"github.com/churnlog/churnlog/internal/metadata"
+)
+
+// maxHistoryRows bounds the rows of the retained deltas. A peer that is further
+// behind receives the whole view.
+const maxHistoryRows = 2048
+
+// deltaHistory holds consecutive deltas, the last of which leads to the current view.
+type deltaHistory struct {
+	deltas   deque.Deque[*metadata.Delta]
+	rowCount int
+}
+
+// append keeps the newest delta whatever its size, since it is never larger than a view.
+func (h *deltaHistory) append(delta *metadata.Delta) {
+	h.deltas.PushBack(delta)
+	h.rowCount += delta.CountRows()
+	for h.rowCount > maxHistoryRows && h.deltas.Len() > 1 {
+		h.rowCount -= h.deltas.PopFront().CountRows()
+	}
+}
+
+// listNewest returns the last count deltas, or nil if fewer are retained.
+func (h *deltaHistory) listNewest(count uint64) []*metadata.Delta {
+	if count > uint64(h.deltas.Len()) {
+		return nil
+	}
+	deltas := make([]*metadata.Delta, count)
+	for index := range deltas {
+		deltas[index] = h.deltas.At(h.deltas.Len() - len(deltas) + index)
+	}
+	return deltas
+}
+
+// viewUpdate advances its recipient's view. At most one field is set.
+type viewUpdate struct {
+	Deltas      []*metadata.Delta `cbor:"1,keyasint,omitempty"`
+	EncodedView []byte            `cbor:"2,keyasint,omitempty"`
+}
+
+func (a *Agent) getViewVersion() uint64 {
+	if view := a.GetView(); view != nil {
+		return view.Version
+	}
+	return 0
+}
+
+// advanceView is the only function that replaces the view. It ignores one that is
+// not newer, such as that of a controller replica that replays its log. delta leads
+// to view and may be nil.
+func (a *Agent) advanceView(view *metadata.View, delta *metadata.Delta) {
+	previousVersion := a.getViewVersion()
+	if a.isStopped || view.Version <= previousVersion {
+		return
+	}
+	if delta != nil && view.Version == previousVersion+1 {
+		a.history.append(delta)
+	} else {
+		a.history, delta = deltaHistory{}, nil
+	}
+	a.view.Store(view)
+	if view.IsNodeRetired(a.GetNodeID()) {
+		a.retire()
+		return
+	}
+	a.soft.dropRetired(view, delta)
+	a.reconciler.handleViewChange(delta)
+	a.watchServer.scheduleFlush()
+	a.watcher.step.Schedule()
+	if delta == nil || len(delta.Nodes) > 0 || len(delta.DeletedNodes) > 0 {
+		a.config.Transport.RefreshPeers()
+	}
+	if a.controller != nil {
+		a.controller.HandleViewChange(view, delta)
+	}
+}
+
+// buildViewUpdate calls done with what takes a peer from sinceVersion to the current view.
+func (a *Agent) buildViewUpdate(sinceVersion uint64, done func(viewUpdate)) {
+	view := a.GetView()
+	if sinceVersion >= a.getViewVersion() {
+		done(viewUpdate{})
+	} else if deltas := a.history.listNewest(view.Version - sinceVersion); deltas != nil {
+		done(viewUpdate{Deltas: deltas})
+	} else {
+		a.workQueue.Post(func() {
+			update := viewUpdate{EncodedView: view.Encode()}
+			a.config.Loop.Post(func() { done(update) })
+		})
+	}
+}
+
+// applyViewUpdate applies an update that was built for the current or an earlier version.
+func (a *Agent) applyViewUpdate(update viewUpdate, done func(error)) {
+	if update.EncodedView == nil {
+		done(a.applyDeltas(update.Deltas))
+		return
+	}
+	a.stats.ReceivedFullViewCount++
+	a.workQueue.Post(func() {
+		view, err := metadata.DecodeView(update.EncodedView)
+		a.config.Loop.Post(func() {
+			if err == nil {
+				a.advanceView(view, nil)
+			}
+			done(err)
+		})
+	})
+}
+
+func (a *Agent) applyDeltas(deltas []*metadata.Delta) error {
+	for _, delta := range deltas {
+		if a.isStopped || delta.Version <= a.getViewVersion() {
+			continue
+		}
+		view, err := a.GetView().ApplyDelta(delta)
+		if err != nil {
+			return err
+		}
+		a.advanceView(view, delta)
+	}
+	return nil
+}

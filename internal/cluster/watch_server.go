@@ -1,0 +1,110 @@
+package cluster
+
+import (
+	"slices"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/identity"
+	"github.com/churnlog/churnlog/internal/sched"
+	"github.com/churnlog/churnlog/internal/transport"
+)
+
+const (
+	// watchHoldTime is how long a watch waits for a change before it is answered anyway.
+	watchHoldTime = 2 * time.Second
+	// minFlushInterval batches a burst of changes. A single change is not delayed.
+	minFlushInterval = 4 * time.Millisecond
+)
+
+var (
+	// watchMethod is a long poll that carries changes from a source to its watcher.
+	watchMethod = transport.Method[watchRequest, watchResponse]{Name: "cluster.watch"}
+	// publishMethod carries soft state from a watcher to its source.
+	publishMethod = transport.Method[softUpdate, struct{}]{Name: "cluster.publish"}
+)
+
+// watchRequest says what the watcher already has.
+type watchRequest struct {
+	ViewVersion uint64     `cbor:"1,keyasint"`
+	Cursor      softCursor `cbor:"2,keyasint"`
+	Heartbeat   heartbeat  `cbor:"3,keyasint"`
+}
+
+type watchResponse struct {
+	View   viewUpdate `cbor:"1,keyasint"`
+	Soft   softUpdate `cbor:"2,keyasint"`
+	Cursor softCursor `cbor:"3,keyasint"`
+	// Heartbeat is zero unless the source has recent contact with the controller leader.
+	Heartbeat heartbeat `cbor:"4,keyasint"`
+}
+
+type pendingWatch struct {
+	nodeID   identity.NodeID
+	request  watchRequest
+	deadline time.Time
+	respond  func(watchResponse, error)
+}
+
+// watchServer serves the nodes that have this one as their source. It keeps
+// nothing for a watcher between two requests.
+type watchServer struct {
+	agent       *Agent
+	watches     []pendingWatch // at most one per node, by ascending deadline
+	flush       *sched.Trigger
+	nextFlushAt time.Time
+}
+
+func newWatchServer(a *Agent) *watchServer {
+	s := &watchServer{agent: a}
+	s.flush = a.newTrigger(s.answerWatches)
+	watchMethod.Handle(a.config.Transport, s.handleWatch)
+	publishMethod.Handle(a.config.Transport, func(from identity.NodeID, update softUpdate, respond func(struct{}, error)) {
+		a.mergeSoftUpdate(update, from)
+		respond(struct{}{}, nil)
+	})
+	return s
+}
+
+func (s *watchServer) handleWatch(from identity.NodeID, request watchRequest, respond func(watchResponse, error)) {
+	s.watches = slices.DeleteFunc(s.watches, func(abandoned pendingWatch) bool { return abandoned.nodeID == from })
+	watch := pendingWatch{nodeID: from, request: request, deadline: s.agent.now().Add(watchHoldTime), respond: respond}
+	if !s.tryAnswer(watch) {
+		s.watches = append(s.watches, watch)
+		s.flush.ScheduleAfter(watchHoldTime)
+	}
+}
+
+func (s *watchServer) scheduleFlush() {
+	if len(s.watches) > 0 {
+		s.flush.ScheduleAfter(s.nextFlushAt.Sub(s.agent.now()))
+	}
+}
+
+func (s *watchServer) answerWatches() {
+	now := s.agent.now()
+	s.nextFlushAt = now.Add(minFlushInterval)
+	s.watches = slices.DeleteFunc(s.watches, s.tryAnswer)
+	if len(s.watches) > 0 {
+		s.flush.ScheduleAfter(s.watches[0].deadline.Sub(now))
+	}
+}
+
+// tryAnswer responds if the watcher lacks something or its deadline has passed.
+func (s *watchServer) tryAnswer(watch pendingWatch) bool {
+	a := s.agent
+	response := watchResponse{
+		Soft:      a.soft.buildUpdate(watch.request.Cursor, watch.nodeID),
+		Cursor:    a.soft.cursor,
+		Heartbeat: a.watcher.getRecentHeartbeat(),
+	}
+	hasChanges := a.getViewVersion() > watch.request.ViewVersion ||
+		!response.Soft.isEmpty() || response.Heartbeat.isAfter(watch.request.Heartbeat)
+	if !hasChanges && a.now().Before(watch.deadline) {
+		return false
+	}
+	a.buildViewUpdate(watch.request.ViewVersion, func(update viewUpdate) {
+		response.View = update
+		watch.respond(response, nil)
+	})
+	return true
+}

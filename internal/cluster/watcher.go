@@ -1,0 +1,185 @@
+package cluster
+
+import (
+	"time"
+
+	"github.com/churnlog/churnlog/internal/identity"
+	"github.com/churnlog/churnlog/internal/raft"
+	"github.com/churnlog/churnlog/internal/sched"
+)
+
+const (
+	heartbeatInterval = time.Second
+	// contactTimeout is how long after a new heartbeat a node counts as in contact
+	// with the controller leader.
+	contactTimeout = 5 * heartbeatInterval / 2
+	// linkCallTimeout is generous because a call also fails as soon as its link does.
+	linkCallTimeout = 20 * time.Second
+	// sourceRetryDelay separates the failure of one source from the choice of the next.
+	sourceRetryDelay = 20 * time.Millisecond
+)
+
+// heartbeat is a counter that the controller leader increments. It is passed on
+// instead of an age or a flag, which a cycle of watchers could keep fresh forever.
+type heartbeat struct {
+	Term  raft.Term `cbor:"1,keyasint"`
+	Count uint64    `cbor:"2,keyasint"`
+}
+
+func (h heartbeat) isAfter(other heartbeat) bool {
+	return h.Term > other.Term || h.Term == other.Term && h.Count > other.Count
+}
+
+// subscription is the state of the exchange with one source.
+type subscription struct {
+	sourceID  identity.NodeID
+	startedAt time.Time
+	// isFallback marks a source that was not chosen by rank, and is temporary.
+	isFallback      bool
+	receivedCursor  softCursor // in the source's change log; zero until it has answered
+	publishedCursor softCursor // in the local change log
+	isPublishing    bool
+}
+
+func (s *subscription) isEstablished() bool { return s != nil && s.receivedCursor != softCursor{} }
+
+// watcher follows one source, and sends it the soft state that this node learns elsewhere.
+type watcher struct {
+	agent *Agent
+	step  *sched.Trigger
+	// subscription is nil on the controller leader and between two sources. A response
+	// that belongs to an earlier subscription is ignored.
+	subscription    *subscription
+	nextSubscribeAt time.Time
+
+	heartbeat       heartbeat
+	contactDeadline time.Time
+
+	discovery      *sched.Trigger
+	discoveryDelay time.Duration
+}
+
+func newWatcher(a *Agent) *watcher {
+	w := &watcher{agent: a}
+	w.step, w.discovery = a.newTrigger(w.runStep), a.newTrigger(w.runDiscovery)
+	return w
+}
+
+func (w *watcher) start() {
+	w.agent.repeatTask(heartbeatInterval, w.tick)
+	w.step.Schedule()
+	if w.agent.GetView() == nil {
+		w.discovery.Schedule()
+	} else {
+		w.discovery.ScheduleAfter(minDiscoveryDelay)
+	}
+}
+
+func (w *watcher) tick() {
+	if leader := w.agent.controller; leader != nil {
+		w.observeHeartbeat(heartbeat{Term: leader.GetTerm(), Count: w.heartbeat.Count + 1})
+	}
+	w.step.Schedule()
+}
+
+func (w *watcher) observeHeartbeat(received heartbeat) {
+	if received.isAfter(w.heartbeat) {
+		w.heartbeat, w.contactDeadline = received, w.agent.now().Add(contactTimeout)
+		w.agent.watchServer.scheduleFlush()
+	}
+}
+
+func (w *watcher) hasContact() bool { return w.agent.now().Before(w.contactDeadline) }
+
+func (w *watcher) getRecentHeartbeat() heartbeat {
+	if !w.hasContact() {
+		return heartbeat{}
+	}
+	return w.heartbeat
+}
+
+func (w *watcher) runStep() {
+	w.reviewSource()
+	if w.subscription != nil {
+		w.publishChanges(w.subscription)
+	}
+}
+
+// subscribe makes sourceID the source.
+func (w *watcher) subscribe(sourceID identity.NodeID, isFallback bool) {
+	a := w.agent
+	if w.subscription == nil || w.subscription.sourceID != sourceID {
+		a.config.Logger.Debug("changed the metadata source", "source_node_id", sourceID, "is_fallback", isFallback)
+		a.stats.SourceChangeCount++
+		w.subscription = &subscription{sourceID: sourceID}
+		w.requestChanges(w.subscription)
+		w.publishChanges(w.subscription)
+	}
+	w.subscription.startedAt, w.subscription.isFallback = a.now(), isFallback
+}
+
+func (w *watcher) isCurrent(s *subscription) bool { return w.subscription == s && !w.agent.isStopped }
+
+func (w *watcher) requestChanges(s *subscription) {
+	a := w.agent
+	request := watchRequest{ViewVersion: a.getViewVersion(), Cursor: s.receivedCursor, Heartbeat: w.heartbeat}
+	watchMethod.Call(a.config.Transport, s.sourceID, request, linkCallTimeout, func(response watchResponse, err error) {
+		switch {
+		case !w.isCurrent(s):
+		case err != nil:
+			w.abandonSource(sourceRetryDelay)
+		default:
+			w.applyChanges(s, response)
+		}
+	})
+}
+
+func (w *watcher) applyChanges(s *subscription, response watchResponse) {
+	a := w.agent
+	if s.isEstablished() && response.Cursor.Epoch != s.receivedCursor.Epoch {
+		w.abandonSource(0) // it has restarted and lost what was published
+		return
+	}
+	a.mergeSoftUpdate(response.Soft, s.sourceID)
+	a.applyViewUpdate(response.View, func(err error) {
+		switch {
+		case !w.isCurrent(s):
+		case err != nil:
+			a.config.Logger.Error("cannot apply a metadata update", "source_node_id", s.sourceID, "error", err)
+			w.abandonSource(heartbeatInterval)
+		default:
+			s.receivedCursor = response.Cursor
+			w.observeHeartbeat(response.Heartbeat)
+			w.requestChanges(s)
+		}
+	})
+}
+
+func (w *watcher) publishChanges(s *subscription) {
+	a := w.agent
+	if s.isPublishing {
+		return
+	}
+	update := a.soft.buildUpdate(s.publishedCursor, s.sourceID)
+	s.publishedCursor = a.soft.cursor
+	if update.isEmpty() {
+		return
+	}
+	s.isPublishing = true
+	publishMethod.Call(a.config.Transport, s.sourceID, update, linkCallTimeout, func(_ struct{}, err error) {
+		s.isPublishing = false
+		switch {
+		case !w.isCurrent(s):
+		case err != nil:
+			w.abandonSource(sourceRetryDelay)
+		default:
+			w.publishChanges(s)
+		}
+	})
+}
+
+func (w *watcher) abandonSource(retryDelay time.Duration) {
+	w.agent.suspectNode(w.subscription.sourceID)
+	w.subscription, w.nextSubscribeAt = nil, w.agent.now().Add(retryDelay)
+	w.step.Schedule()
+}

@@ -1,0 +1,158 @@
+// Package controller makes the decisions of a cluster: it admits nodes, executes
+// requests, records what groups report, and proposes what placement plans.
+//
+// A Controller belongs to one term of the controller group's leader, and holds only
+// observations that its successor collects again. Safety does not depend on it: the
+// metadata state machine validates every operation when it applies it.
+//
+// All methods are called on the event loop, and all callbacks run there.
+package controller
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"maps"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/errcode"
+	"github.com/churnlog/churnlog/internal/identity"
+	"github.com/churnlog/churnlog/internal/metadata"
+	"github.com/churnlog/churnlog/internal/network"
+	"github.com/churnlog/churnlog/internal/placement"
+	"github.com/churnlog/churnlog/internal/raft"
+	"github.com/churnlog/churnlog/internal/replica"
+	"github.com/churnlog/churnlog/internal/sched"
+	"github.com/churnlog/churnlog/internal/transport"
+)
+
+// quorumTimeout bounds a proposal and a confirmation of leadership.
+const quorumTimeout = 8 * time.Second
+
+var errTermEnded = fmt.Errorf("the controller leader's term has ended: %w", errcode.ErrNotLeader)
+
+// SoftState is what a node knows without the controller. It may be out of date.
+type SoftState interface {
+	GetAddresses(identity.NodeID) network.Addresses
+	IsLive(identity.NodeID) bool
+	GetLeader(identity.GroupID) replica.Leader
+}
+
+// Config holds the dependencies of a Controller.
+type Config struct {
+	Loop sched.Queue
+	// WorkQueue runs placement, whose cost grows with the cluster, off the loop.
+	WorkQueue sched.Queue
+	Logger    *slog.Logger
+	Transport *transport.Transport
+	Host      *replica.Host
+	SoftState SoftState
+	// NodeID is the local node, which leads the controller group in Term.
+	NodeID identity.NodeID
+	Term   raft.Term
+	Limits placement.Limits
+}
+
+// Controller is the active controller of a cluster.
+type Controller struct {
+	config   Config
+	view     *metadata.View
+	isClosed bool
+
+	// Invariant: members has exactly the nodes of view, and retains a link to each.
+	members map[identity.NodeID]*member
+	// loads and unappliedReports have entries only for groups of view.
+	loads            map[identity.GroupID]placement.GroupLoad
+	unappliedReports map[identity.GroupID]metadata.ReportGroup
+
+	reportCommit       *sched.Trigger
+	isCommittingReport bool
+
+	planning   *sched.Trigger
+	isPlanning bool      // from the capture of the input until its plan is applied
+	needsPlan  bool      // the input has changed since its capture
+	nextPlanAt time.Time // the earliest start of the next plan
+}
+
+// Start returns a running Controller. view includes every command of earlier terms.
+func Start(config Config, view *metadata.View) *Controller {
+	c := &Controller{
+		config:           config,
+		members:          map[identity.NodeID]*member{},
+		loads:            map[identity.GroupID]placement.GroupLoad{},
+		unappliedReports: map[identity.GroupID]metadata.ReportGroup{},
+	}
+	c.reportCommit = sched.NewTrigger(config.Loop, c.commitReports)
+	c.planning = sched.NewTrigger(config.Loop, c.startPlan)
+	config.Logger.Info("became the controller leader", "term", config.Term, "view_version", view.Version)
+	c.HandleViewChange(view, nil)
+	return c
+}
+
+// GetTerm returns the term to which c belongs.
+func (c *Controller) GetTerm() raft.Term { return c.config.Term }
+
+// Close ends the term. Operations that are in progress still call their callbacks.
+func (c *Controller) Close() {
+	c.isClosed = true
+	c.reportCommit.Stop()
+	c.planning.Stop()
+	for node := range c.view.Nodes() {
+		c.config.Transport.Release(node.ID)
+	}
+}
+
+// HandleViewChange receives each newer view, with the delta from the last one or nil.
+func (c *Controller) HandleViewChange(view *metadata.View, delta *metadata.Delta) {
+	c.view = view
+	if delta == nil || len(delta.Nodes) > 0 || len(delta.DeletedNodes) > 0 {
+		c.updateMembers()
+	}
+	if delta == nil || len(delta.DeletedGroups) > 0 {
+		maps.DeleteFunc(c.loads, func(groupID identity.GroupID, _ placement.GroupLoad) bool {
+			_, exists := view.GetGroup(groupID)
+			return !exists
+		})
+	}
+	maps.DeleteFunc(c.unappliedReports, func(_ identity.GroupID, report metadata.ReportGroup) bool {
+		return !view.NeedsReport(report)
+	})
+	c.requestPlan()
+}
+
+// ConfirmLeadership calls done with nil once the local view includes every command
+// that was committed before the call.
+func (c *Controller) ConfirmLeadership(done func(error)) {
+	c.runConfirmed(done, func() { done(nil) })
+}
+
+// runConfirmed calls either fail or, after a confirmation of leadership, proceed.
+func (c *Controller) runConfirmed(fail func(error), proceed func()) {
+	reads := []replica.Read{{GroupID: identity.ControllerGroupID}}
+	c.config.Host.ConfirmReads(reads, quorumTimeout, func() {
+		switch {
+		case reads[0].Err != nil:
+			fail(fmt.Errorf("confirm the controller leader: %w", reads[0].Err))
+		case c.isClosed:
+			fail(errTermEnded)
+		default:
+			proceed()
+		}
+	})
+}
+
+func (c *Controller) proposeOperation(operation metadata.Operation, done func(error)) {
+	c.proposeCommand(c.view.NewCommand(operation), done)
+}
+
+// proposeCommand calls done with the failure to commit, or else the first refusal.
+func (c *Controller) proposeCommand(command metadata.Command, done func(error)) {
+	if c.isClosed {
+		done(errTermEnded)
+		return
+	}
+	proposal := &replica.Proposal{GroupID: identity.ControllerGroupID, Command: command.Encode()}
+	c.config.Host.Propose([]*replica.Proposal{proposal}, quorumTimeout, func() {
+		done(cmp.Or(proposal.Err, proposal.Result.Err))
+	})
+}

@@ -1,0 +1,105 @@
+package controller
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/errcode"
+	"github.com/churnlog/churnlog/internal/identity"
+	"github.com/churnlog/churnlog/internal/metadata"
+)
+
+const (
+	// firstContactTimeout is how long a new controller leader, or the leader of a new
+	// member, waits for the first link before it regards the node as unreachable.
+	firstContactTimeout = 3 * time.Second
+	// replacementDowntime is how long the holder of a name must be unreachable before
+	// a newcomer replaces it. It exceeds the time to redial a reset connection.
+	replacementDowntime = 400 * time.Millisecond
+)
+
+// member is what this term has observed of one node. A node is live while its link
+// to the controller leader is up.
+type member struct {
+	isLive    bool
+	wasLinked bool // at some time in this term
+	// downSince is never before the start of the term, so every timeout starts anew
+	// under a new leader.
+	downSince time.Time
+	disk      DiskUsage
+}
+
+// updateMembers restores the invariant of c.members.
+func (c *Controller) updateMembers() {
+	for _, nodeID := range slices.Sorted(maps.Keys(c.members)) {
+		if c.view.IsNodeRetired(nodeID) {
+			c.config.Logger.Info("retired a node", "retired_node_id", nodeID)
+			c.config.Transport.Release(nodeID)
+			delete(c.members, nodeID)
+		}
+	}
+	for node := range c.view.Nodes() {
+		if c.members[node.ID] == nil {
+			isLive := node.ID == c.config.NodeID || c.config.Transport.GetBootID(node.ID) != 0
+			c.members[node.ID] = &member{isLive: isLive, wasLinked: isLive, downSince: c.config.Loop.Now()}
+			c.config.Transport.Retain(node.ID)
+		}
+	}
+}
+
+// HandleLinkChange receives the state changes of the transport's links.
+func (c *Controller) HandleLinkChange(nodeID identity.NodeID, isUp bool) {
+	if m := c.members[nodeID]; m != nil {
+		m.isLive, m.wasLinked, m.downSince = isUp, true, c.config.Loop.Now()
+		c.requestPlan()
+	}
+}
+
+func (c *Controller) getDowntime(nodeID identity.NodeID) time.Duration {
+	if m := c.members[nodeID]; !m.isLive {
+		return c.config.Loop.Now().Sub(m.downSince)
+	}
+	return 0
+}
+
+// isAwaitingContact reports whether it is too early to tell that a node is down.
+func (c *Controller) isAwaitingContact(nodeID identity.NodeID) bool {
+	return !c.members[nodeID].wasLinked && c.getDowntime(nodeID) < firstContactTimeout && c.config.SoftState.IsLive(nodeID)
+}
+
+// AdmitNode calls done with the NodeID of the joining node, which replaces an
+// unreachable holder of its name. While the holder is live, the error wraps
+// metadata.ErrNodeNameInUse.
+func (c *Controller) AdmitNode(join metadata.Join, done func(identity.NodeID, error)) {
+	_, hasJoined := c.view.FindJoinedNode(join.Name, join.Token)
+	if holders := c.view.FindNodes(join.Name); len(holders) > 0 && !hasJoined {
+		holderID := holders[0].ID
+		if c.isAwaitingContact(holderID) || c.getDowntime(holderID) < replacementDowntime {
+			done(0, fmt.Errorf("join as %q: %w by the live member with node ID %d at %s; stop that node or choose another --name",
+				join.Name, metadata.ErrNodeNameInUse, holderID, c.config.SoftState.GetAddresses(holderID).Peer))
+			return
+		}
+		join.Replaces = holderID
+	}
+	c.proposeOperation(metadata.Operation{Join: &join}, func(err error) {
+		node, exists := c.view.FindJoinedNode(join.Name, join.Token)
+		if err == nil && !exists { // the term ended before the command was applied
+			err = fmt.Errorf("join as %q: %w", join.Name, errcode.ErrUnknownOutcome)
+		}
+		done(node.ID, err)
+	})
+}
+
+// listAddressChanges returns the operations that store new addresses, so that a node
+// that restarts finds its peers without a join address.
+func (c *Controller) listAddressChanges() []metadata.Operation {
+	var operations []metadata.Operation
+	for node := range c.view.Nodes() {
+		if addresses := c.config.SoftState.GetAddresses(node.ID); c.members[node.ID].isLive && addresses != node.Addresses {
+			operations = append(operations, metadata.Operation{SetAddresses: &metadata.SetAddresses{NodeID: node.ID, Addresses: addresses}})
+		}
+	}
+	return operations
+}

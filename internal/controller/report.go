@@ -1,0 +1,97 @@
+package controller
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/identity"
+	"github.com/churnlog/churnlog/internal/metadata"
+)
+
+const (
+	// maxReportsPerCommand bounds the time for which one command occupies the loop.
+	maxReportsPerCommand = 512
+	// proposalRetryDelay follows a proposal that failed or changed nothing.
+	proposalRetryDelay = 100 * time.Millisecond
+)
+
+// Report is what a node tells the controller leader without being asked.
+type Report struct {
+	// IsComplete means that Groups has all groups that the node leads, not only changes.
+	IsComplete bool          `cbor:"1,keyasint"`
+	Groups     []GroupReport `cbor:"2,keyasint"`
+	Disk       DiskUsage     `cbor:"3,keyasint"`
+}
+
+// DiskUsage describes the file system of a node's data directory.
+type DiskUsage struct {
+	UsedBytes  int64 `cbor:"1,keyasint"`
+	TotalBytes int64 `cbor:"2,keyasint"`
+}
+
+// GroupReport is the state of one group according to its leader.
+type GroupReport struct {
+	Committed metadata.ReportGroup `cbor:"1,keyasint"`
+	SizeBytes int64                `cbor:"2,keyasint"`
+	// BytesPerSecond is the append rate, if the replica is old enough for HasRate.
+	BytesPerSecond int64 `cbor:"3,keyasint"`
+	HasRate        bool  `cbor:"4,keyasint"`
+}
+
+// HandleReport records a report, and proposes its committed facts until the metadata
+// reflects them or the term ends.
+func (c *Controller) HandleReport(from identity.NodeID, report Report) {
+	sender := c.members[from]
+	if sender == nil {
+		return
+	}
+	sender.disk = report.Disk
+	for _, group := range report.Groups {
+		if _, exists := c.view.GetGroup(group.Committed.GroupID); exists {
+			c.recordGroupReport(group)
+		}
+	}
+	if report.IsComplete {
+		c.requestPlan()
+	} else {
+		c.planning.ScheduleAfter(loadPlanDelay)
+	}
+}
+
+func (c *Controller) recordGroupReport(report GroupReport) {
+	groupID := report.Committed.GroupID
+	load := c.loads[groupID]
+	load.SizeBytes = report.SizeBytes
+	if report.HasRate {
+		load.BytesPerSecond = float64(report.BytesPerSecond)
+	}
+	c.loads[groupID] = load
+
+	// A seal is final, so the late report of an earlier leader must not displace it.
+	if c.view.NeedsReport(report.Committed) && !c.unappliedReports[groupID].IsSealed {
+		c.unappliedReports[groupID] = report.Committed
+		c.reportCommit.Schedule()
+	}
+}
+
+// commitReports keeps one command in flight, so batches grow with the report rate.
+func (c *Controller) commitReports() {
+	if c.isCommittingReport || len(c.unappliedReports) == 0 {
+		return
+	}
+	groupIDs := slices.Sorted(maps.Keys(c.unappliedReports))
+	operations := make([]metadata.Operation, min(len(groupIDs), maxReportsPerCommand))
+	for index := range operations {
+		operations[index].ReportGroup = new(c.unappliedReports[groupIDs[index]])
+	}
+	c.isCommittingReport = true
+	c.proposeCommand(c.view.NewCommand(operations...), func(err error) {
+		c.isCommittingReport = false
+		if err != nil {
+			c.reportCommit.ScheduleAfter(proposalRetryDelay)
+		} else {
+			c.reportCommit.Schedule()
+		}
+	})
+}

@@ -1,0 +1,105 @@
+package controller
+
+import (
+	"fmt"
+
+	"github.com/churnlog/churnlog/internal/errcode"
+	"github.com/churnlog/churnlog/internal/identity"
+	"github.com/churnlog/churnlog/internal/metadata"
+	"github.com/churnlog/churnlog/internal/placement"
+)
+
+// Request is one change that a client or an operator asks for. Exactly one field
+// is set. Every request is idempotent, so a caller retries after an unknown outcome.
+type Request struct {
+	CreateTopic *CreateTopic `cbor:"1,keyasint,omitempty"`
+	AlterTopic  *AlterTopic  `cbor:"2,keyasint,omitempty"`
+	DeleteTopic *DeleteTopic `cbor:"3,keyasint,omitempty"`
+	DrainNode   *DrainNode   `cbor:"4,keyasint,omitempty"`
+	UndrainNode *UndrainNode `cbor:"5,keyasint,omitempty"`
+	RemoveNode  *RemoveNode  `cbor:"6,keyasint,omitempty"`
+}
+
+// CreateTopic adds a topic. The topic is usable once none of its groups IsCreating.
+type CreateTopic struct {
+	// ID is a random token of the caller and becomes the topic's ID. A retry with
+	// the same ID succeeds where another caller gets metadata.ErrTopicExists.
+	ID             identity.Token `cbor:"1,keyasint"`
+	Name           string         `cbor:"2,keyasint"`
+	PartitionCount int            `cbor:"3,keyasint"`
+	// Settings selects the default with a zero ReplicaCount or MaxBatchBytes.
+	Settings metadata.TopicSettings `cbor:"4,keyasint"`
+	// ValidateOnly returns the outcome without creating the topic.
+	ValidateOnly bool `cbor:"5,keyasint,omitempty"`
+}
+
+// AlterTopic changes the settings whose fields are not nil.
+type AlterTopic = metadata.AlterTopic
+
+// DeleteTopic marks a topic IsDeleting. The topic leaves the view, and its name is
+// released, after each of its groups has committed its final entry.
+type DeleteTopic = metadata.DeleteTopic
+
+// DrainNode moves every leader and replica off a node, which stays a member.
+type DrainNode struct {
+	NodeID identity.NodeID `cbor:"1,keyasint"`
+}
+
+// UndrainNode cancels DrainNode.
+type UndrainNode struct {
+	NodeID identity.NodeID `cbor:"1,keyasint"`
+}
+
+// RemoveNode drains a node and then retires it. It succeeds for a retired node.
+type RemoveNode struct {
+	NodeID identity.NodeID `cbor:"1,keyasint"`
+}
+
+// Submit calls done once request is committed and applied, or has failed.
+func (c *Controller) Submit(request Request, done func(error)) {
+	switch {
+	case request.CreateTopic != nil:
+		// A refusal is computed from the view, without a proposal, so the view must be current.
+		c.runConfirmed(done, func() { c.createTopic(request.CreateTopic, done) })
+	case request.AlterTopic != nil:
+		c.proposeOperation(metadata.Operation{AlterTopic: request.AlterTopic}, done)
+	case request.DeleteTopic != nil:
+		c.proposeOperation(metadata.Operation{DeleteTopic: request.DeleteTopic}, done)
+	case request.DrainNode != nil:
+		c.setNodeState(request.DrainNode.NodeID, metadata.NodeDraining, done)
+	case request.UndrainNode != nil:
+		c.setNodeState(request.UndrainNode.NodeID, metadata.NodeActive, done)
+	case request.RemoveNode != nil:
+		c.setNodeState(request.RemoveNode.NodeID, metadata.NodeRemoving, done)
+	default:
+		done(fmt.Errorf("%w: controller request has no known field", errcode.ErrInvalidArgument))
+	}
+}
+
+func (c *Controller) setNodeState(nodeID identity.NodeID, state metadata.NodeState, done func(error)) {
+	c.proposeOperation(metadata.Operation{SetNodeState: &metadata.SetNodeState{NodeID: nodeID, State: state}}, done)
+}
+
+func (c *Controller) createTopic(request *CreateTopic, done func(error)) {
+	if topic, exists := c.view.GetTopicByID(request.ID); exists && topic.Name == request.Name {
+		done(nil)
+		return
+	}
+	settings := c.view.ApplyDefaults(request.Settings)
+	if err := c.view.ValidateNewTopic(request.Name, request.PartitionCount, settings); err != nil {
+		done(err)
+		return
+	}
+	input := c.capturePlacementInput()
+	c.config.WorkQueue.Post(func() {
+		placements, err := placement.PlaceGroups(input, request.PartitionCount, settings.ReplicaCount)
+		c.config.Loop.Post(func() {
+			if err != nil || request.ValidateOnly {
+				done(err)
+				return
+			}
+			creation := &metadata.CreateTopic{ID: request.ID, Name: request.Name, Settings: settings, Placements: placements}
+			c.proposeCommand(input.View.NewCommand(metadata.Operation{CreateTopic: creation}), done)
+		})
+	})
+}

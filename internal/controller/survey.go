@@ -1,0 +1,185 @@
+package controller
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/churnlog/churnlog/internal/identity"
+	"github.com/churnlog/churnlog/internal/metadata"
+	"github.com/churnlog/churnlog/internal/placement"
+)
+
+// maxExamples bounds the names in one sentence of Status.Blockers, and the sentences
+// that placement contributes.
+const maxExamples = 8
+
+// survey turns observations of nodes and leaders into a Status.
+type survey struct {
+	view    *metadata.View
+	nodes   map[identity.NodeID]*surveyedNode // exactly the nodes of view
+	leaders map[identity.GroupID]surveyedLeader
+
+	leaderless, underReplicated, reconfiguring, misplacedLeaders findings
+	unreachableNodes, unconfirmedNodes, retiringNodes            findings
+}
+
+type surveyedNode struct {
+	NodeStatus
+	// isConfirmed means that the node's replicas count as live.
+	isConfirmed bool
+}
+
+type surveyedLeader struct {
+	GroupHealth
+	nodeID identity.NodeID
+}
+
+// findings counts the groups or nodes that share one problem, and names the first few.
+type findings struct {
+	count    int
+	examples []string
+}
+
+func (f *findings) add(format string, arguments ...any) {
+	if f.count++; f.count <= maxExamples {
+		f.examples = append(f.examples, fmt.Sprintf(format, arguments...))
+	}
+}
+
+// describe returns one sentence, or none if nothing was found.
+func (f *findings) describe(subject string) []string {
+	if f.count == 0 {
+		return nil
+	}
+	sentence := fmt.Sprintf("%s: %s", subject, strings.Join(f.examples, ", "))
+	if omittedCount := f.count - len(f.examples); omittedCount > 0 {
+		sentence += fmt.Sprintf(" and %d more", omittedCount)
+	}
+	return []string{sentence}
+}
+
+func newSurvey(view *metadata.View, soft SoftState) *survey {
+	s := &survey{view: view, nodes: map[identity.NodeID]*surveyedNode{}, leaders: map[identity.GroupID]surveyedLeader{}}
+	for node := range view.Nodes() {
+		status := NodeStatus{
+			ID: node.ID, Name: node.Name, Zone: node.Zone, BrokerID: node.BrokerID, State: node.State.String(),
+			ReplicaCount: view.CountReplicas(node.ID), Addresses: soft.GetAddresses(node.ID),
+		}
+		if node.State == metadata.NodeDraining && status.ReplicaCount == 0 {
+			status.State = "drained"
+		}
+		s.nodes[node.ID] = &surveyedNode{NodeStatus: status}
+	}
+	return s
+}
+
+// recordLeader keeps, of the confirmed nodes that claim a group, the one with the highest term.
+func (s *survey) recordLeader(nodeID identity.NodeID, group GroupHealth) {
+	if node := s.nodes[nodeID]; node != nil && node.isConfirmed && group.Term > s.leaders[group.GroupID].Term {
+		s.leaders[group.GroupID] = surveyedLeader{GroupHealth: group, nodeID: nodeID}
+	}
+}
+
+// summarize counts what plan would start as in progress. Otherwise the cluster would
+// look healthy between a request and its first move, and between two moves.
+func (s *survey) summarize(plan placement.Plan) Status {
+	plannedMoves, plannedLeaders := map[identity.GroupID]bool{}, map[identity.GroupID]bool{}
+	for _, operation := range plan.Operations {
+		switch {
+		case operation.OpenMove != nil:
+			plannedMoves[operation.OpenMove.GroupID] = true
+		case operation.SetPreferredLeader != nil:
+			plannedLeaders[operation.SetPreferredLeader.GroupID] = true
+		case operation.RetireNode != nil:
+			s.nodes[operation.RetireNode.NodeID].addTo(&s.retiringNodes)
+		}
+	}
+	for group := range s.view.Groups() {
+		s.inspectGroup(group, plan.InternalReplicaCount, plannedMoves[group.ID], plannedLeaders[group.ID])
+	}
+	status := Status{
+		ClusterID:                 s.view.ClusterID,
+		ViewVersion:               s.view.Version,
+		GroupCount:                s.view.CountGroups(),
+		LeaderlessGroupCount:      s.leaderless.count,
+		UnderReplicatedGroupCount: s.underReplicated.count,
+		ReconfiguringGroupCount:   s.reconfiguring.count,
+		Nodes:                     s.inspectNodes(),
+	}
+	s.evaluateConditions(&status, plan)
+	return status
+}
+
+func (s *survey) inspectGroup(group metadata.Group, internalReplicaCount int, isMovePlanned, isLeaderPlanned bool) {
+	topic, _ := s.view.GetTopicByID(group.TopicID)
+	addTo := func(list *findings) { list.add("%s/%d", topic.Name, group.Partition) }
+	targetCount := topic.Settings.ReplicaCount
+	if topic.IsInternal() {
+		targetCount = internalReplicaCount
+	}
+	healthyCount := 0
+	for _, voter := range group.Voters {
+		if s.nodes[voter.NodeID].isConfirmed {
+			healthyCount++
+		}
+	}
+	// A leader that has lost its quorum may not have noticed yet. During a move its
+	// voters may already differ from those of the view.
+	leader, hasLeader := s.leaders[group.ID]
+	if hasLeader && (group.IsMoving() || 2*healthyCount > len(group.Voters)) {
+		s.nodes[leader.nodeID].LeaderCount++
+		healthyCount = min(healthyCount, leader.HealthyVoterCount)
+	} else {
+		addTo(&s.leaderless)
+	}
+	if healthyCount < max(targetCount, len(group.Voters)) {
+		addTo(&s.underReplicated)
+	}
+	if group.IsCreating || group.IsMoving() || topic.IsDeleting || isMovePlanned {
+		addTo(&s.reconfiguring)
+	}
+	if leader.nodeID != group.PreferredLeader || isLeaderPlanned {
+		addTo(&s.misplacedLeaders)
+	}
+}
+
+func (n *surveyedNode) addTo(list *findings) { list.add("%s (ID %d)", n.Name, n.ID) }
+
+func (s *survey) inspectNodes() []NodeStatus {
+	statuses := make([]NodeStatus, 0, len(s.nodes))
+	for row := range s.view.Nodes() {
+		node := s.nodes[row.ID]
+		switch {
+		case node.IsLive && !node.isConfirmed:
+			node.addTo(&s.unconfirmedNodes)
+		case !node.IsLive && node.ReplicaCount > 0:
+			node.addTo(&s.unreachableNodes)
+		}
+		statuses = append(statuses, node.NodeStatus)
+	}
+	slices.SortFunc(statuses, func(left, right NodeStatus) int {
+		return cmp.Or(cmp.Compare(left.Name, right.Name), cmp.Compare(right.ID, left.ID))
+	})
+	return statuses
+}
+
+func (s *survey) evaluateConditions(status *Status, plan placement.Plan) {
+	status.Blockers = slices.Concat(
+		s.unreachableNodes.describe("unreachable nodes that hold replicas"),
+		s.unconfirmedNodes.describe("nodes that have not answered yet"),
+		s.leaderless.describe("groups without a leader"),
+		s.underReplicated.describe("groups with too few live, caught-up voters"),
+		s.reconfiguring.describe("groups that are being created, moved or deleted"),
+		s.retiringNodes.describe("nodes that are being retired"),
+	)
+	status.IsAvailable, status.IsHealthy = s.leaderless.count == 0, len(status.Blockers) == 0
+	for _, blocker := range plan.Blockers[:min(len(plan.Blockers), maxExamples)] {
+		status.Blockers = append(status.Blockers, blocker.String())
+	}
+	if status.IsHealthy {
+		status.Blockers = append(status.Blockers, s.misplacedLeaders.describe("groups whose leadership has yet to move")...)
+	}
+	status.IsBalanced = len(status.Blockers) == 0
+}
