@@ -1,0 +1,210 @@
+// Package core assembles the deterministic part of a node: storage, transport,
+// replicas, catch-up and the control plane. It has no client interface and touches
+// the outside world only through its Environment, so the same code runs in a real
+// process (package node) and in a simulation (package coretest).
+package core
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/catchup"
+	"github.com/churnlog/churnlog/internal/cluster"
+	"github.com/churnlog/churnlog/internal/identity"
+	"github.com/churnlog/churnlog/internal/network"
+	"github.com/churnlog/churnlog/internal/partition"
+	"github.com/churnlog/churnlog/internal/replica"
+	"github.com/churnlog/churnlog/internal/sched"
+	"github.com/churnlog/churnlog/internal/statemachine"
+	"github.com/churnlog/churnlog/internal/storage"
+	"github.com/churnlog/churnlog/internal/storage/segment"
+	"github.com/churnlog/churnlog/internal/storage/vfs"
+	"github.com/churnlog/churnlog/internal/transport"
+)
+
+// Environment is everything through which a Core affects or observes the world.
+type Environment struct {
+	Scheduler sched.Scheduler
+	// Loop is the event loop, on which Network delivers its callbacks.
+	Loop    sched.Queue
+	Network network.Network
+	FS      vfs.FS
+	Random  *rand.Rand
+	Logger  *slog.Logger
+	// OnRetired is called on the loop when the node learns that it was removed or replaced.
+	OnRetired func()
+	// OnFailure is called on the loop with an error after which the node must stop.
+	OnFailure func(error)
+}
+
+// Config holds the settings of a node.
+type Config struct {
+	Name             string
+	Zone             string
+	DataDirectory    string
+	RuntimeDirectory string
+
+	PeerListenAddress   string
+	AdvertisedAddresses network.Addresses
+	JoinAddresses       []string
+	// ExpectedClusterID, unless zero, is the only cluster that the node joins.
+	ExpectedClusterID identity.ClusterID
+	DeadNodeTimeout   time.Duration
+
+	// Zero selects the default of each size. A simulation lowers them to reach file
+	// recycling and long transfers with little data.
+	WALFileBytes      int64
+	WALBudgetBytes    int64
+	CatchUpChunkBytes int64
+}
+
+// Core is one node without its client interfaces.
+type Core struct {
+	Store    *storage.Store
+	Segments *segment.Store
+
+	// These are nil until Start.
+	Transport *transport.Transport
+	Host      *replica.Host
+	CatchUp   *catchup.Service
+	Agent     *cluster.Agent
+
+	environment Environment
+	config      Config
+	bootID      identity.BootID
+	fileQueue   sched.Queue
+}
+
+// Open loads the data directory. It blocks, so it must not be called on the loop.
+// The life of a Core is Open, Start, Stop, Close.
+func Open(environment Environment, config Config) (*Core, error) {
+	bootID := identity.NewBootID(environment.Random)
+	fileQueue := environment.Scheduler.NewQueue("files")
+	store, err := storage.Open(storage.Config{
+		FS:               environment.FS,
+		DataDirectory:    config.DataDirectory,
+		RuntimeDirectory: config.RuntimeDirectory,
+		Name:             config.Name,
+		BootID:           bootID,
+		Random:           environment.Random,
+		Scheduler:        environment.Scheduler,
+		Loop:             environment.Loop,
+		FileQueue:        fileQueue,
+		Logger:           environment.Logger,
+		OnFailure:        environment.OnFailure,
+		WALFileBytes:     config.WALFileBytes,
+		WALBudgetBytes:   config.WALBudgetBytes,
+	})
+	if err != nil {
+		fileQueue.Close()
+		return nil, err
+	}
+	segments := segment.NewStore(segment.Config{
+		FS:        environment.FS,
+		FileQueue: fileQueue,
+		OnFailure: store.Fail,
+		Logger:    environment.Logger,
+	})
+	return &Core{Store: store, Segments: segments, environment: environment, config: config, bootID: bootID, fileQueue: fileQueue}, nil
+}
+
+// Start creates the components that live on the loop, listens for peers, and joins
+// or resumes the cluster. It runs on the loop. The caller must call Stop even if it fails.
+func (c *Core) Start() error {
+	environment, config := c.environment, c.config
+	c.Transport = transport.New(transport.Config{
+		Loop:          environment.Loop,
+		Network:       environment.Network,
+		Random:        environment.Random,
+		Logger:        environment.Logger,
+		BootID:        c.bootID,
+		ListenAddress: config.PeerListenAddress,
+		Addresses:     config.AdvertisedAddresses,
+	})
+	c.Host = replica.NewHost(replica.Config{
+		BootID:            c.bootID,
+		Loop:              environment.Loop,
+		Random:            environment.Random,
+		Logger:            environment.Logger,
+		Store:             c.Store,
+		Transport:         c.Transport,
+		NewMachine:        c.newMachine,
+		GetUnwrittenBytes: c.Segments.GetUnwrittenBytes,
+		StartTransfer:     func(request catchup.Request) *catchup.Transfer { return c.CatchUp.Start(request) },
+		OnFailure:         environment.OnFailure,
+	})
+	c.CatchUp = catchup.NewService(catchup.Config{
+		Loop:       environment.Loop,
+		Scheduler:  environment.Scheduler,
+		FS:         environment.FS,
+		Transport:  c.Transport,
+		Replicas:   c.Host,
+		Random:     environment.Random,
+		Logger:     environment.Logger,
+		OnFailure:  c.Store.Fail,
+		ChunkBytes: config.CatchUpChunkBytes,
+	})
+	c.Agent = cluster.NewAgent(cluster.Config{
+		Loop:              environment.Loop,
+		Scheduler:         environment.Scheduler,
+		Random:            environment.Random,
+		Logger:            environment.Logger,
+		Store:             c.Store,
+		Transport:         c.Transport,
+		Host:              c.Host,
+		Zone:              config.Zone,
+		Addresses:         config.AdvertisedAddresses,
+		JoinAddresses:     config.JoinAddresses,
+		ExpectedClusterID: config.ExpectedClusterID,
+		DeadNodeTimeout:   config.DeadNodeTimeout,
+		OnRetired:         environment.OnRetired,
+		OnFailure:         environment.OnFailure,
+	})
+	if err := c.Transport.Listen(); err != nil {
+		return err
+	}
+	c.Agent.Start()
+	return nil
+}
+
+// Stop ends all activity on the loop, where it runs.
+func (c *Core) Stop() {
+	c.Agent.Close()
+	// Closing the service first keeps the cursors of transfers for the next process.
+	c.CatchUp.Close()
+	c.Host.Close()
+	c.Transport.Close()
+}
+
+// Close releases the data directory. The loop must have ended.
+func (c *Core) Close() error {
+	err := c.Store.Close()
+	c.fileQueue.Close()
+	c.Segments.Close()
+	return err
+}
+
+func (c *Core) newMachine(assignment replica.Assignment, directory string) statemachine.Machine {
+	if assignment.Kind == statemachine.KindMetadata {
+		return c.Agent.NewMetadataMachine()
+	}
+	groupID := assignment.GroupID
+	return partition.NewMachine(partition.Config{
+		Segments:  c.Segments,
+		Directory: directory,
+		GetPolicy: func() partition.Policy { return c.getPolicy(groupID) },
+	})
+}
+
+// getPolicy returns the zero Policy, which deletes nothing, for a group that has left the view.
+func (c *Core) getPolicy(groupID identity.GroupID) partition.Policy {
+	view := c.Agent.GetView()
+	group, _ := view.GetGroup(groupID)
+	topic, _ := view.GetTopicByID(group.TopicID)
+	return partition.Policy{
+		RetentionTime:  topic.Settings.RetentionTime,
+		RetentionBytes: topic.Settings.RetentionBytes,
+		IsDeleting:     topic.IsDeleting,
+	}
+}

@@ -1,0 +1,143 @@
+package replica
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/catchup"
+	"github.com/churnlog/churnlog/internal/errcode"
+	"github.com/churnlog/churnlog/internal/identity"
+	"github.com/churnlog/churnlog/internal/raft"
+	"github.com/churnlog/churnlog/internal/statemachine"
+)
+
+// When a catch-up ends behind the leader's log, producers are outrunning it. The
+// leader then limits the group's append rate, and halves the limit at each miss.
+const (
+	maxThrottledBytesPerSecond = 64 << 20
+	minThrottledBytesPerSecond = 1 << 20
+)
+
+type catchUpState struct {
+	transfer *catchup.Transfer // nil unless a transfer runs
+	minIndex raft.Index        // the index that transfer must reach
+	// isStopping is set while a canceled transfer may still write to the directory.
+	isStopping bool
+	onStopped  func()
+}
+
+// updateCatchUp starts or redirects the transfer if the leader sent a target, and
+// cancels it if ordinary appends have made it unnecessary.
+func (r *replica) updateCatchUp(target *raft.CatchUp) {
+	state := &r.catchUp
+	switch {
+	case state.isStopping: // the leader repeats its target
+	case target == nil:
+		if r.appliedIndex >= state.minIndex {
+			r.cancelCatchUp()
+		}
+	case state.transfer != nil:
+		state.minIndex = target.MinIndex
+		state.transfer.Update(*target)
+	default:
+		state.minIndex = target.MinIndex
+		state.transfer = r.host.config.StartTransfer(catchup.Request{
+			GroupID:   r.assignment.GroupID,
+			Directory: r.storage.Directory(),
+			Machine:   r.machine,
+			Target:    *target,
+			Done:      r.finishCatchUp,
+		})
+	}
+}
+
+func (r *replica) finishCatchUp(checkpoint raft.Checkpoint, machineState []byte) {
+	r.catchUp.transfer = nil
+	if err := r.installCheckpoint(checkpoint, machineState, r.host.config.Loop.Now()); err != nil {
+		r.host.config.Logger.Error("discarded a transferred checkpoint", "error", err)
+	}
+}
+
+// installCheckpoint advances the replica to checkpoint, unless it has passed it.
+func (r *replica) installCheckpoint(checkpoint raft.Checkpoint, machineState []byte, now time.Time) error {
+	r.markReady()
+	// Entries that are already committed belong to the machine's current state.
+	r.handleOutput(now, nil)
+	if !r.group.CanInstall(checkpoint) {
+		return nil
+	}
+	r.hasObsoleteFiles = r.hasObsoleteFiles || r.sizeBytes > 0
+	if err := r.restoreMachine(checkpoint.Position.Index, machineState); err != nil {
+		return err
+	}
+	r.group.Install(checkpoint, now)
+	r.abandonRequests(errcode.ErrNotLeader)
+	r.handleOutput(now, machineState)
+	return nil
+}
+
+func (r *replica) cancelCatchUp() {
+	state := &r.catchUp
+	transfer := state.transfer
+	if transfer == nil {
+		return
+	}
+	state.transfer, state.isStopping = nil, true
+	transfer.Cancel(func() {
+		state.isStopping = false
+		if state.onStopped != nil {
+			state.onStopped()
+		}
+	})
+}
+
+// runAfterCatchUpStops calls action once no canceled transfer writes to the directory.
+func (r *replica) runAfterCatchUpStops(action func()) {
+	if r.catchUp.isStopping {
+		r.catchUp.onStopped = action
+	} else {
+		action()
+	}
+}
+
+// getThrottleTime returns how long the leader must pause after it appended sizeBytes.
+func (r *replica) getThrottleTime(sizeBytes int) time.Duration {
+	missCount := 0
+	for follower := range r.group.Followers() {
+		if follower.IsCatchingUp && r.host.isReachable(follower.Member.NodeID) {
+			missCount = max(missCount, follower.CatchUpMissCount)
+		}
+	}
+	if missCount == 0 {
+		return 0
+	}
+	bytesPerSecond := max(maxThrottledBytesPerSecond>>(missCount-1), minThrottledBytesPerSecond)
+	return time.Duration(sizeBytes) * time.Second / time.Duration(bytesPerSecond)
+}
+
+// CaptureSnapshot returns the state of a replica at its applied index.
+func (h *Host) CaptureSnapshot(groupID identity.GroupID, replicaID identity.ReplicaID) (catchup.Capture, error) {
+	r, err := h.getInitializedReplica(groupID, replicaID)
+	if err != nil {
+		return catchup.Capture{}, err
+	}
+	return catchup.Capture{Checkpoint: r.group.CaptureState().Checkpoint, Snapshot: r.machine.TakeSnapshot()}, nil
+}
+
+// GetMachine returns the machine of a replica, for reading its files.
+func (h *Host) GetMachine(groupID identity.GroupID, replicaID identity.ReplicaID) (statemachine.Machine, error) {
+	r, err := h.getInitializedReplica(groupID, replicaID)
+	if err != nil {
+		return nil, err
+	}
+	return r.machine, nil
+}
+
+func (h *Host) getInitializedReplica(groupID identity.GroupID, replicaID identity.ReplicaID) (*replica, error) {
+	r := h.replicas[groupID]
+	if r == nil || r.assignment.ReplicaID != replicaID || r.appliedIndex == 0 {
+		return nil, fmt.Errorf("node %d has no state for replica %d of group %d: %w",
+			h.nodeID, replicaID, groupID, errcode.ErrUnavailable)
+	}
+	return r, nil
+}

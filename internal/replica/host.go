@@ -1,0 +1,174 @@
+// Package replica runs all Raft groups of one node on its event loop.
+//
+// Inputs (messages, proposals, completed writes, timers) only change memory and
+// mark a replica as ready. One iteration then takes the output of every ready
+// replica, and ends with one WAL commit and one frame per peer, so batches grow
+// with load. A replica that is idle is never visited, except by a maintenance
+// pass once a second.
+//
+// Unless a method says otherwise it must be called on the event loop, where all
+// callbacks run too.
+package replica
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/catchup"
+	"github.com/churnlog/churnlog/internal/identity"
+	"github.com/churnlog/churnlog/internal/raft"
+	"github.com/churnlog/churnlog/internal/sched"
+	"github.com/churnlog/churnlog/internal/statemachine"
+	"github.com/churnlog/churnlog/internal/storage"
+	"github.com/churnlog/churnlog/internal/transport"
+)
+
+const (
+	maintenanceInterval = time.Second
+	// maxDiskBacklogBytes bounds the bytes that wait for the disk. Above it leaders
+	// hold proposals, and followers drop entries, which their leaders send again.
+	maxDiskBacklogBytes = 128 << 20
+)
+
+// Config holds the dependencies of a Host.
+type Config struct {
+	BootID    identity.BootID
+	Loop      sched.Queue
+	Random    *rand.Rand
+	Logger    *slog.Logger
+	Store     *storage.Store
+	Transport *transport.Transport
+	// NewMachine returns an empty state machine whose files belong in directory.
+	NewMachine func(assignment Assignment, directory string) statemachine.Machine
+	// GetUnwrittenBytes returns the bytes that machines have applied but not written.
+	GetUnwrittenBytes func() int64
+	// StartTransfer starts a catch-up.
+	StartTransfer func(catchup.Request) *catchup.Transfer
+	// OnFailure receives an error after which the node must stop.
+	OnFailure func(error)
+}
+
+// Host owns the replicas of one node.
+type Host struct {
+	config Config
+	limits *raft.Limits
+	nodeID identity.NodeID
+
+	// Invariant: sortedReplicas holds the values of replicas, ordered by GroupID.
+	replicas       map[identity.GroupID]*replica
+	sortedReplicas []*replica
+	// Invariant: peers has exactly the nodes that some replica lists in its peerIDs.
+	peers     map[identity.NodeID]*peer
+	isRetired func(identity.ReplicaID) bool
+	observers []func(identity.GroupID)
+
+	iteration      *sched.Trigger
+	reconciliation *reconciliation // waits for the next iteration
+	readyReplicas  []*replica
+	// callbacks run at the end of the iteration, when it is safe for them to call the Host.
+	callbacks []func()
+
+	timers      *timerHeap
+	readPacer   *readPacer
+	tail        tail
+	maintenance sched.Timer
+
+	isStopping    bool
+	isDiskStalled bool
+	unsyncedSince time.Time // of the first write after the last WAL commit; zero if none
+	stats         Stats
+
+	// Scratch space that is reused for every replica and message.
+	output  raft.Output
+	message raft.Message
+}
+
+// NewHost returns a Host without replicas and registers it with the transport.
+func NewHost(config Config) *Host {
+	host := &Host{
+		config:    config,
+		limits:    raft.DefaultLimits(),
+		replicas:  make(map[identity.GroupID]*replica),
+		peers:     make(map[identity.NodeID]*peer),
+		isRetired: func(identity.ReplicaID) bool { return false },
+		timers:    newTimerHeap(config.Loop),
+		readPacer: newReadPacer(config.Loop),
+	}
+	host.iteration = sched.NewTrigger(config.Loop, host.runIteration)
+	host.maintenance = sched.Repeat(config.Loop, maintenanceInterval, host.runMaintenance)
+	config.Transport.SetReceiver(host)
+	config.Transport.AddObserver(host)
+	return host
+}
+
+// Close fails the pending requests and closes the machines. Stored state remains.
+func (h *Host) Close() {
+	h.iteration.Stop()
+	h.maintenance.Stop()
+	h.timers.trigger.Stop()
+	h.readPacer.trigger.Stop()
+	for _, r := range h.sortedReplicas {
+		r.close()
+	}
+	h.sortedReplicas = nil
+	h.runCallbacks()
+}
+
+func (h *Host) runIteration() {
+	now := h.config.Loop.Now()
+	if pending := h.reconciliation; pending != nil {
+		h.reconciliation = nil
+		h.applyAssignments(pending, now)
+	}
+	// Processing a replica can make it ready again, which extends the list.
+	for index := 0; index < len(h.readyReplicas); index++ {
+		r := h.readyReplicas[index]
+		h.readyReplicas[index], r.isReady = nil, false
+		if !r.isClosed {
+			r.process(now)
+		}
+	}
+	h.readyReplicas = h.readyReplicas[:0]
+	h.config.Transport.Flush()
+	h.config.Store.Flush()
+	h.runCallbacks()
+	h.tail.evictEntries(now)
+}
+
+// deferCallback runs callback at the end of the current or next iteration.
+func (h *Host) deferCallback(callback func()) {
+	h.callbacks = append(h.callbacks, callback)
+}
+
+func (h *Host) runCallbacks() {
+	// A callback can defer another, which extends the list.
+	for index := 0; index < len(h.callbacks); index++ {
+		callback := h.callbacks[index]
+		h.callbacks[index] = nil
+		callback()
+	}
+	h.callbacks = h.callbacks[:0]
+}
+
+func (h *Host) runMaintenance() {
+	now := h.config.Loop.Now()
+	h.isDiskStalled = !h.unsyncedSince.IsZero() && now.Sub(h.unsyncedSince) > diskStallTimeout
+	for _, r := range h.sortedReplicas {
+		if r.hasObsoleteFiles {
+			r.hasObsoleteFiles = false
+			r.storage.RequestCheckpoint()
+		}
+		if r.observed.isServing {
+			r.proposePlannedCommand(now)
+			if r.isLeadershipMisplaced() {
+				r.markReady()
+			}
+		}
+	}
+	h.iteration.Schedule()
+}
+
+func (h *Host) isDiskBacklogged() bool {
+	return h.config.Store.GetQueuedBytes()+h.config.GetUnwrittenBytes() > maxDiskBacklogBytes
+}

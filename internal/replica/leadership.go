@@ -1,0 +1,110 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/identity"
+	"github.com/churnlog/churnlog/internal/raft"
+)
+
+const (
+	// diskStallTimeout is how long a WAL commit may take before the node gives up its leaders.
+	diskStallTimeout = 2 * time.Second
+	// minLeadershipTime is how long a leader serves before it yields to the preferred
+	// one. It keeps two nodes whose metadata differs from passing a group back and forth.
+	minLeadershipTime = time.Second
+	// transferRetryInterval separates two attempts to transfer the same leadership.
+	transferRetryInterval = 2 * time.Second
+	handoverPollInterval  = 5 * time.Millisecond
+)
+
+// leadershipTimes belong to one term of a leader.
+type leadershipTimes struct {
+	servingSince   time.Time
+	nextTransferAt time.Time
+}
+
+// HandOverLeadership makes the node decline leadership from now on. It calls done
+// once the node leads no group that another node could take. The caller sets a deadline.
+func (h *Host) HandOverLeadership(done func()) {
+	h.isStopping = true
+	h.config.Transport.SendHeartbeats()
+	for _, r := range h.sortedReplicas {
+		if r.isLeader() {
+			r.markReady()
+		}
+	}
+	h.awaitHandover(done)
+}
+
+func (h *Host) awaitHandover(done func()) {
+	if slices.ContainsFunc(h.sortedReplicas, (*replica).isHandingOver) {
+		h.config.Loop.PostAfter(handoverPollInterval, func() { h.awaitHandover(done) })
+		return
+	}
+	done()
+}
+
+// isHandingOver reports whether the replica has yet to transfer its leadership, or to
+// learn the result of an election, which it passes on to clients.
+func (r *replica) isHandingOver() bool {
+	return r.holdDeadline.After(r.host.config.Loop.Now()) || (r.isLeader() && r.chooseSuccessor() != 0)
+}
+
+func (h *Host) declinesLeadership() bool { return h.isStopping || h.isDiskStalled }
+
+// isLeaving reports whether the open move or the configuration removes member.
+func (r *replica) isLeaving(member identity.Member) bool {
+	move := r.assignment.Move
+	return (move.Remove == member && !move.IsAborting) || !slices.Contains(r.observed.configuration.Voters, member)
+}
+
+// mustYield reports whether any other healthy voter would be a better leader.
+func (r *replica) mustYield() bool {
+	self := identity.Member{ReplicaID: r.assignment.ReplicaID, NodeID: r.host.nodeID}
+	return r.host.declinesLeadership() || r.isLeaving(self)
+}
+
+func (r *replica) isLeadershipMisplaced() bool {
+	return r.assignment.PreferredLeader != r.host.nodeID || r.mustYield()
+}
+
+func (r *replica) transferMisplacedLeadership(now time.Time) {
+	if !r.canServe() || !r.isLeadershipMisplaced() || now.Before(r.leadership.nextTransferAt) {
+		return
+	}
+	if !r.mustYield() && now.Sub(r.leadership.servingSince) < minLeadershipTime {
+		return
+	}
+	if successor := r.chooseSuccessor(); successor != 0 && r.group.TransferLeadership(successor, now) {
+		r.leadership.nextTransferAt = now.Add(transferRetryInterval)
+		r.host.stats.LeaderTransferCount++
+	}
+}
+
+// chooseSuccessor returns the preferred leader if it can lead. Otherwise, if the
+// leader must yield, it returns any voter that can, and else 0.
+func (r *replica) chooseSuccessor() identity.ReplicaID {
+	mustYield := r.mustYield()
+	var alternatives []identity.ReplicaID
+	for follower := range r.group.Followers() {
+		switch {
+		case !r.canLead(follower):
+		case follower.Member.NodeID == r.assignment.PreferredLeader:
+			return follower.Member.ReplicaID
+		case mustYield:
+			alternatives = append(alternatives, follower.Member.ReplicaID)
+		}
+	}
+	if len(alternatives) == 0 {
+		return 0
+	}
+	// A random choice spreads the groups of this node over its peers.
+	return alternatives[r.host.config.Random.IntN(len(alternatives))]
+}
+
+func (r *replica) canLead(follower raft.FollowerStatus) bool {
+	p := r.host.peers[follower.Member.NodeID]
+	return follower.IsVoter && follower.IsHealthy && !r.isLeaving(follower.Member) && p != nil && !p.declinesLeadership
+}

@@ -1,0 +1,162 @@
+package replica
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/errcode"
+	"github.com/churnlog/churnlog/internal/identity"
+	"github.com/churnlog/churnlog/internal/raft"
+	"github.com/churnlog/churnlog/internal/statemachine"
+)
+
+// Assignment is what committed metadata says about one replica of this node.
+type Assignment struct {
+	GroupID   identity.GroupID
+	ReplicaID identity.ReplicaID
+	Kind      statemachine.Kind
+	// Move is the group's open move, or zero.
+	Move raft.Move
+	// PreferredLeader receives the leadership whenever it is a healthy voter.
+	PreferredLeader identity.NodeID
+	// InitialVoters is the configuration of a group that is being created. A replica
+	// that is added later has none, and starts with a catch-up.
+	InitialVoters []identity.Member
+	// InitialState is the machine's state at InitialVoters; nil is an empty machine.
+	InitialState []byte
+}
+
+type reconciliation struct {
+	assignments []Assignment
+	isRetired   func(identity.ReplicaID) bool
+}
+
+// Reconcile makes the node's replicas equal to assignments in the next iteration.
+// It is the only way to create or delete a replica: no message does either.
+//
+// The metadata that adds or omits a ReplicaID must already be durable, so that a
+// restart never finds an assignment whose state was deleted.
+func (h *Host) Reconcile(self identity.NodeID, assignments []Assignment, isRetired func(identity.ReplicaID) bool) {
+	h.nodeID = self
+	h.reconciliation = &reconciliation{assignments: slices.Clone(assignments), isRetired: isRetired}
+	h.iteration.Schedule()
+}
+
+func (h *Host) applyAssignments(target *reconciliation, now time.Time) {
+	h.isRetired = target.isRetired
+	isAssigned := make(map[identity.ReplicaID]bool, len(target.assignments))
+	for _, assignment := range target.assignments {
+		isAssigned[assignment.ReplicaID] = true
+	}
+	for _, r := range h.sortedReplicas {
+		if !isAssigned[r.assignment.ReplicaID] {
+			r.delete()
+		}
+	}
+	h.sortedReplicas = make([]*replica, 0, len(target.assignments))
+	for _, assignment := range target.assignments {
+		r := h.replicas[assignment.GroupID]
+		if r == nil {
+			r = h.openReplica(assignment, now)
+		}
+		r.updateAssignment(assignment, now)
+		h.sortedReplicas = append(h.sortedReplicas, r)
+	}
+	slices.SortFunc(h.sortedReplicas, compareReplicas)
+	h.config.Store.DeleteRetired(target.isRetired)
+}
+
+func compareReplicas(left, right *replica) int {
+	return cmp.Compare(left.assignment.GroupID, right.assignment.GroupID)
+}
+
+func (h *Host) openReplica(assignment Assignment, now time.Time) *replica {
+	r := &replica{
+		host:       h,
+		assignment: Assignment{GroupID: assignment.GroupID, ReplicaID: assignment.ReplicaID, Kind: assignment.Kind},
+	}
+	h.replicas[assignment.GroupID] = r
+	replicaStorage, stored := h.config.Store.OpenReplica(assignment.ReplicaID, r)
+	r.storage = replicaStorage
+	r.machine = h.config.NewMachine(assignment, replicaStorage.Directory())
+	r.group = raft.NewGroup(raft.Config{
+		GroupID: assignment.GroupID,
+		Self:    identity.Member{ReplicaID: assignment.ReplicaID, NodeID: h.nodeID},
+		BootID:  h.config.BootID,
+		Peers:   h.config.Transport,
+		Random:  h.config.Random,
+		Limits:  h.limits,
+	}, stored.State, now)
+	h.tail.addEntries(r, stored.State.Entries, now)
+	r.markReady()
+
+	var err error
+	switch checkpointIndex := stored.State.Checkpoint.Position.Index; {
+	case checkpointIndex > 0:
+		err = r.restoreMachine(checkpointIndex, stored.MachineState)
+	case len(assignment.InitialVoters) > 0:
+		err = r.bootstrap(assignment, now)
+	}
+	if err != nil {
+		r.close()
+		h.config.OnFailure(err)
+	}
+	return r
+}
+
+// bootstrap gives an initial member the state at which its group starts.
+func (r *replica) bootstrap(assignment Assignment, now time.Time) error {
+	state := assignment.InitialState
+	if state == nil {
+		state = r.machine.TakeSnapshot().State()
+	}
+	if err := r.installCheckpoint(raft.NewInitialCheckpoint(assignment.InitialVoters), state, now); err != nil {
+		return err
+	}
+	if assignment.PreferredLeader == r.host.nodeID {
+		r.group.Campaign(now)
+	}
+	return nil
+}
+
+func (r *replica) restoreMachine(index raft.Index, state []byte) error {
+	if err := r.machine.Restore(state); err != nil {
+		return fmt.Errorf("restore group %d at index %d: %w", r.assignment.GroupID, index, err)
+	}
+	r.appliedIndex, r.sizeBytes = index, r.machine.SizeBytes()
+	return nil
+}
+
+func (r *replica) updateAssignment(assignment Assignment, now time.Time) {
+	if assignment.Move == r.assignment.Move && assignment.PreferredLeader == r.assignment.PreferredLeader {
+		return
+	}
+	r.assignment.Move, r.assignment.PreferredLeader = assignment.Move, assignment.PreferredLeader
+	r.group.SetMove(assignment.Move, now)
+	r.markReady()
+}
+
+// close ends everything that the replica owns in memory.
+func (r *replica) close() {
+	if r.isClosed {
+		return
+	}
+	r.isClosed = true
+	delete(r.host.replicas, r.assignment.GroupID)
+	r.host.timers.cancel(r)
+	r.abandonRequests(errcode.ErrNotLeader)
+	r.endWatches()
+	r.cancelCatchUp()
+	r.setObservation(observation{})
+	r.setLogBytes(0)
+	r.machine.Close()
+}
+
+// delete closes the replica and then removes its stored state.
+func (r *replica) delete() {
+	r.close()
+	r.runAfterCatchUpStops(r.storage.Delete)
+	r.notifyObservers()
+}

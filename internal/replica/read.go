@@ -1,0 +1,158 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/gammazero/deque"
+
+	"github.com/churnlog/churnlog/internal/errcode"
+	"github.com/churnlog/churnlog/internal/identity"
+	"github.com/churnlog/churnlog/internal/raft"
+	"github.com/churnlog/churnlog/internal/sched"
+	"github.com/churnlog/churnlog/internal/statemachine"
+)
+
+// readRoundSpacing is the pause that each confirmation round adds before the
+// node's next batch of rounds. It caps the share of the event loop that tailing
+// readers take, and does not delay a read on a node that has few.
+const readRoundSpacing = 40 * time.Microsecond
+
+// Read asks for a linearizable read of one group. ConfirmReads sets all fields but GroupID.
+type Read struct {
+	GroupID identity.GroupID
+	// Machine reflects every write that was acknowledged before ConfirmReads was
+	// called. It and AppliedIndex are valid if Err is nil.
+	Machine      statemachine.Machine
+	AppliedIndex raft.Index
+	// Leader is the group's leader as this node knew it when the read finished.
+	Leader Leader
+	// Err is errcode.ErrNotLeader or errcode.ErrUnavailable.
+	Err error
+}
+
+type readWaiter struct {
+	read    *Read
+	request *request
+	// round is the confirmation round that started after the read arrived, in the
+	// current term, or 0.
+	round uint64
+}
+
+type readQueue struct {
+	// Invariant: waiters with a round come first, in the order of their rounds.
+	waiters deque.Deque[readWaiter]
+	isPaced bool // listed in the host's readPacer
+}
+
+// forgetRounds makes every waiter need a new round, as a change of leader requires.
+func (q *readQueue) forgetRounds() {
+	for index := range q.waiters.Len() {
+		q.setRound(index, 0)
+	}
+}
+
+func (q *readQueue) setRound(index int, round uint64) {
+	waiter := q.waiters.At(index)
+	waiter.round = round
+	q.waiters.Set(index, waiter)
+}
+
+// ConfirmReads confirms with a quorum that this node leads each group, and calls
+// done when every element of reads has its outcome, which takes at most timeout.
+func (h *Host) ConfirmReads(reads []Read, timeout time.Duration, done func()) {
+	parent := h.newRequest(len(reads), timeout, done)
+	for index := range reads {
+		read := &reads[index]
+		r := h.replicas[read.GroupID]
+		if r == nil {
+			*read = Read{GroupID: read.GroupID, Err: errcode.ErrNotLeader}
+			h.finishPart(parent)
+			continue
+		}
+		r.reads.waiters.PushBack(readWaiter{read: read, request: parent})
+		r.trackDeadline(parent)
+		if r.observed.isServing {
+			r.requestReadRound()
+		} else {
+			r.markReady()
+		}
+	}
+}
+
+func (r *replica) requestReadRound() {
+	if !r.reads.isPaced && r.reads.waiters.Len() > 0 {
+		r.reads.isPaced = true
+		r.host.readPacer.add(r)
+	}
+}
+
+func (r *replica) startReadRound(now time.Time) {
+	queue := &r.reads
+	queue.isPaced = false
+	if queue.waiters.Len() == 0 {
+		return
+	}
+	r.markReady()
+	round, isStarted := r.group.StartRead(now)
+	if !isStarted {
+		return
+	}
+	r.host.stats.ReadRoundCount++
+	for index := queue.waiters.Len() - 1; index >= 0 && queue.waiters.At(index).round == 0; index-- {
+		queue.setRound(index, round)
+	}
+}
+
+func (r *replica) finishConfirmedReads(confirmedRound uint64) {
+	for waiters := &r.reads.waiters; waiters.Len() > 0; {
+		if round := waiters.Front().round; round == 0 || round > confirmedRound {
+			return
+		}
+		r.finishFirstRead(Read{Machine: r.machine, AppliedIndex: r.appliedIndex})
+	}
+}
+
+func (r *replica) failReads(err error) {
+	for r.reads.waiters.Len() > 0 {
+		r.finishFirstRead(Read{Err: err})
+	}
+}
+
+func (r *replica) finishFirstRead(outcome Read) {
+	waiter := r.reads.waiters.PopFront()
+	outcome.GroupID, outcome.Leader = r.assignment.GroupID, r.observed.leader
+	*waiter.read = outcome
+	r.host.finishPart(waiter.request)
+}
+
+// readPacer starts the confirmation rounds of all replicas together, so that they
+// share frames, and so that reads which arrive in between share rounds.
+type readPacer struct {
+	clock       sched.Clock
+	trigger     *sched.Trigger
+	replicas    []*replica
+	pausedUntil time.Time
+}
+
+func newReadPacer(loop sched.Queue) *readPacer {
+	pacer := &readPacer{clock: loop}
+	pacer.trigger = sched.NewTrigger(loop, pacer.startRounds)
+	return pacer
+}
+
+func (p *readPacer) add(r *replica) {
+	if len(p.replicas) == 0 {
+		p.trigger.ScheduleAfter(p.pausedUntil.Sub(p.clock.Now()))
+	}
+	p.replicas = append(p.replicas, r)
+}
+
+func (p *readPacer) startRounds() {
+	now := p.clock.Now()
+	for _, r := range p.replicas {
+		r.startReadRound(now)
+	}
+	p.pausedUntil = now.Add(time.Duration(len(p.replicas)) * readRoundSpacing)
+	clear(p.replicas)
+	p.replicas = p.replicas[:0]
+}

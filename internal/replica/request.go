@@ -1,0 +1,100 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/churnlog/churnlog/internal/errcode"
+)
+
+// maxHoldTime bounds how long after the start of an election or leader transfer
+// requests wait for its result. Waiting lets the refusal name the new leader, which
+// saves a client its backoff. The bound matters because responses on a connection
+// are ordered, so a group without a leader would delay the others.
+const maxHoldTime = 400 * time.Millisecond
+
+// request is one call of Propose or ConfirmReads, which may span many groups.
+type request struct {
+	pendingCount int
+	deadline     time.Time
+	done         func()
+}
+
+// newRequest returns a request of partCount parts, which may be zero.
+func (h *Host) newRequest(partCount int, timeout time.Duration, done func()) *request {
+	h.iteration.Schedule()
+	if partCount == 0 {
+		h.deferCallback(done)
+	}
+	return &request{pendingCount: partCount, deadline: h.config.Loop.Now().Add(timeout), done: done}
+}
+
+func (h *Host) finishPart(parent *request) {
+	parent.pendingCount--
+	if parent.pendingCount == 0 {
+		h.deferCallback(parent.done)
+	}
+}
+
+func (r *replica) hasRequests() bool {
+	return r.proposals.held.Len()+r.proposals.appended.Len()+r.reads.waiters.Len() > 0
+}
+
+func (r *replica) canServe() bool { return r.observed.isServing && !r.group.IsTransferring() }
+
+// updateHoldDeadline starts the hold when requests can be neither served nor
+// redirected. That includes a former leader's proposals, until it learns their outcome.
+func (r *replica) updateHoldDeadline(now time.Time) {
+	switch {
+	case r.canServe(), r.isFollowingLeader() && r.proposals.appended.Len() == 0:
+		r.holdDeadline = time.Time{}
+	case r.holdDeadline.IsZero():
+		r.holdDeadline = now.Add(maxHoldTime)
+	}
+}
+
+// refuseUnservableRequests fails the requests that should wait no longer.
+//
+// A deadline fails all requests of the replica, not only the late one. They wait
+// for the same commit, and a proposal must not outlive a refused one ahead of it.
+func (r *replica) refuseUnservableRequests(now time.Time) {
+	switch {
+	case !r.hasRequests():
+	case isDue(r.holdDeadline, now):
+		r.abandonRequests(errcode.ErrNotLeader)
+	case r.hasExpiredRequest(now):
+		r.abandonRequests(errcode.ErrUnavailable)
+	case r.isFollowingLeader():
+		r.failProposals(&r.proposals.held, errcode.ErrNotLeader)
+		r.failReads(errcode.ErrNotLeader)
+	}
+}
+
+func (r *replica) hasExpiredRequest(now time.Time) bool {
+	if !isDue(r.requestDeadline, now) {
+		return false
+	}
+	// The request that set the deadline has usually finished.
+	r.requestDeadline = time.Time{}
+	for proposal := range r.proposals.held.Iter() {
+		r.trackDeadline(proposal.request)
+	}
+	for proposal := range r.proposals.appended.Iter() {
+		r.trackDeadline(proposal.request)
+	}
+	for waiter := range r.reads.waiters.Iter() {
+		r.trackDeadline(waiter.request)
+	}
+	return isDue(r.requestDeadline, now)
+}
+
+func (r *replica) trackDeadline(pending *request) {
+	r.requestDeadline = getEarlier(r.requestDeadline, pending.deadline)
+}
+
+// abandonRequests fails every request: with err if it had no effect, and with
+// ErrUnknownOutcome if it is in the log.
+func (r *replica) abandonRequests(err error) {
+	r.failProposals(&r.proposals.appended, errcode.ErrUnknownOutcome)
+	r.failProposals(&r.proposals.held, err)
+	r.failReads(err)
+}
