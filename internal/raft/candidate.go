@@ -13,6 +13,8 @@ type candidacy struct {
 	sessionID identity.SessionID
 	// ballots has one element per voter, this replica included.
 	ballots []ballot
+	// isDeferred keeps a pre-vote from starting an election until its next attempt.
+	isDeferred bool
 }
 
 type ballot struct {
@@ -55,6 +57,7 @@ func (g *Group) startPreVote(now time.Time) {
 	if g.GetRole() != RolePreCandidate {
 		g.candidacy = &candidacy{kind: MessagePreVote, sessionID: g.issueSessionID()}
 	}
+	g.candidacy.isDeferred = false
 	g.scheduleElection(now.Add(g.addJitter(g.config.Limits.Retry.getDelay(g.election.preVoteCount))))
 	g.election.preVoteCount++
 	g.requestVotes(now)
@@ -119,7 +122,7 @@ func (g *Group) countBallots(now time.Time) {
 	isWon := g.hasBallotQuorum(false)
 	switch {
 	case g.candidacy.kind == MessagePreVote:
-		if isWon {
+		if isWon && !g.candidacy.isDeferred {
 			g.startElection(now)
 		}
 	case isWon && g.writes.isHardStateDurable():

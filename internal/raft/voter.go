@@ -13,11 +13,22 @@ func (g *Group) handlePreVote(request *Message, now time.Time) {
 		g.stepDown(now)
 	}
 	isGranted := g.leader.IsZero() && request.Term >= g.hardState.Term && request.Position.isAtLeast(g.log.getLastPosition())
-	// Two simultaneous candidates would split the vote.
-	if deadline := now.Add(g.config.Limits.ElectionStagger); isGranted && g.election.deadline.Before(deadline) {
-		g.scheduleElection(deadline.Add(g.getStagger(request.From.ReplicaID)))
+	if isGranted {
+		g.deferElection(request, now)
 	}
 	g.outbox = append(g.outbox, g.newResponse(MessagePreVoteResponse, request, !isGranted))
+}
+
+// deferElection lets the sender of preVote go first, because two simultaneous candidates
+// would split the vote. Between equal logs, the lower ReplicaID keeps its pre-vote.
+func (g *Group) deferElection(preVote *Message, now time.Time) {
+	hasPrecedence := preVote.Position != g.log.getLastPosition() || preVote.From.ReplicaID < g.config.Self.ReplicaID
+	if hasPrecedence && g.GetRole() == RolePreCandidate {
+		g.candidacy.isDeferred = true
+	}
+	if deadline := now.Add(g.config.Limits.ElectionStagger); g.election.deadline.Before(deadline) {
+		g.scheduleElection(deadline.Add(g.getStagger(preVote.From.ReplicaID)))
+	}
 }
 
 // hasLeaderStopped reports whether the follower's leader sent preVote after its

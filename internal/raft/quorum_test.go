@@ -1,0 +1,44 @@
+package raft
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/churnlog/churnlog/internal/identity"
+)
+
+func TestComputeQuorumValue(t *testing.T) {
+	// The voters are letters, and A has value 1, B has value 2, and so on.
+	parseVoters := func(letters string) (voters []identity.Member) {
+		for _, letter := range letters {
+			voters = append(voters, identity.Member{ReplicaID: identity.ReplicaID(letter - 'A' + 1)})
+		}
+		return voters
+	}
+	for _, test := range []struct {
+		voters, outgoing, recovering string
+		expected                     uint64
+	}{
+		{voters: "", expected: 0},
+		{voters: "C", expected: 3},
+		{voters: "C", recovering: "C", expected: 3},
+		{voters: "BC", expected: 2},
+		{voters: "ABCD", expected: 2},
+		{voters: "EACBD", expected: 3},
+		{voters: "ABCDE", recovering: "A", expected: 3},
+		{voters: "ABCDE", recovering: "E", expected: 2},
+		{voters: "ABCDE", recovering: "DE", expected: 1},
+		{voters: "ABCDE", recovering: "ABC", expected: 1},
+		{voters: "ABCDEFGHIJK", expected: 6},
+		{voters: "BCD", outgoing: "ABC", expected: 2},
+		{voters: "ABC", outgoing: "BCD", expected: 2},
+		{voters: "BCD", outgoing: "ABC", recovering: "C", expected: 1},
+	} {
+		configuration := Configuration{Voters: parseVoters(test.voters), OutgoingVoters: parseVoters(test.outgoing), Learners: parseVoters("Z")}
+		actual := computeQuorumValue(&configuration, func(replicaID identity.ReplicaID) (uint64, bool) {
+			return uint64(replicaID), isListed(test.recovering, identity.NodeID(replicaID))
+		})
+		require.Equal(t, test.expected, actual, "%+v", test)
+	}
+}
