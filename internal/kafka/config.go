@@ -1,0 +1,73 @@
+package kafka
+
+import (
+	"cmp"
+	"log/slog"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/controller"
+	"github.com/churnlog/churnlog/internal/identity"
+	"github.com/churnlog/churnlog/internal/metadata"
+	"github.com/churnlog/churnlog/internal/network"
+	"github.com/churnlog/churnlog/internal/replica"
+	"github.com/churnlog/churnlog/internal/sched"
+)
+
+// Replicas is the part of *replica.Host that the server uses. Its methods are
+// called on the loop.
+type Replicas interface {
+	Propose(proposals []*replica.Proposal, timeout time.Duration, done func())
+	ConfirmReads(reads []replica.Read, timeout time.Duration, done func())
+	Watch(reads []replica.Read, notify func()) *replica.Watch
+}
+
+// Cluster is the part of *cluster.Agent that the server uses. Methods that take
+// a callback are called on the loop, and the others on any goroutine.
+type Cluster interface {
+	GetNodeID() identity.NodeID
+	GetView() *metadata.View
+	GetLeader(identity.GroupID) replica.Leader
+	GetAddresses(identity.NodeID) network.Addresses
+	IsLive(identity.NodeID) bool
+
+	SyncView(done func(*metadata.View, error))
+	RefreshLeaders(groupIDs []identity.GroupID, done func())
+	Submit(request controller.Request, done func(*metadata.View, error))
+}
+
+// Config holds the dependencies and limits of a Server. Every dependency is
+// required, and a zero limit selects the default.
+type Config struct {
+	Loop     sched.Queue
+	Replicas Replicas
+	Cluster  Cluster
+	// IsDiskFull reports whether appends must be refused. It is called once per
+	// Produce request, on any goroutine.
+	IsDiskFull func() bool
+	Logger     *slog.Logger
+
+	// MaxConnectionCount is the number of connections above which new ones are
+	// closed. The default is 16,384.
+	MaxConnectionCount int
+	// RequestMemoryBytes bounds the requests that are being received or await their
+	// response. The default is 192 MiB.
+	RequestMemoryBytes int
+	// ResponseMemoryBytes bounds the Fetch and Metadata responses that are being
+	// built or written. The default is 96 MiB.
+	ResponseMemoryBytes int
+	// StallTimeout is how long a client may take to send or receive 256 KiB of a
+	// request or response. The default is 30 s. While other connections wait for
+	// memory, the limit is at most 1 s.
+	StallTimeout time.Duration
+	// IdleTimeout is how long a connection may last without a request. The default
+	// is 10 min.
+	IdleTimeout time.Duration
+}
+
+func (c *Config) applyDefaults() {
+	c.MaxConnectionCount = cmp.Or(c.MaxConnectionCount, 16_384)
+	c.RequestMemoryBytes = cmp.Or(c.RequestMemoryBytes, 192<<20)
+	c.ResponseMemoryBytes = cmp.Or(c.ResponseMemoryBytes, 96<<20)
+	c.StallTimeout = cmp.Or(c.StallTimeout, 30*time.Second)
+	c.IdleTimeout = cmp.Or(c.IdleTimeout, 10*time.Minute)
+}

@@ -1,0 +1,143 @@
+package kafka
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"time"
+)
+
+// lingerTimeout is how long a closing connection waits for the client to close.
+const lingerTimeout = 100 * time.Millisecond
+
+// connection is one client's socket.
+type connection struct {
+	server   *Server
+	socket   net.Conn
+	pipeline *pipeline
+
+	// readContext ends when no further request will be read: the client has closed
+	// its side or violated the protocol, or the server is shutting down. Optional
+	// waits, such as long polls, end with it. It is a child of closeContext, whose end
+	// abandons the unanswered requests.
+	readContext  context.Context
+	stopReading  context.CancelFunc
+	closeContext context.Context
+	close        context.CancelFunc
+
+	readStall      stopwatch
+	idleTime       stopwatch
+	longPollSignal signal
+	proposals      unansweredProposals
+
+	// Only the reader uses input.
+	input *bufio.Reader
+
+	// Only the writer uses output and previousFetch.
+	output        responseWriter
+	previousFetch fetchSummary
+}
+
+func newConnection(server *Server, socket net.Conn) *connection {
+	c := &connection{
+		server:         server,
+		socket:         socket,
+		pipeline:       newPipeline(),
+		longPollSignal: newSignal(),
+		input:          bufio.NewReaderSize(socket, readBufferBytes),
+		output:         responseWriter{socket: socket},
+	}
+	c.closeContext, c.close = context.WithCancel(server.closeContext)
+	c.readContext, c.stopReading = context.WithCancel(c.closeContext)
+	return c
+}
+
+// serve runs the reader and the writer, and returns when both have ended and the
+// connection holds no memory.
+func (c *connection) serve() {
+	defer c.close()
+	defer c.socket.Close()
+	cancelStop := context.AfterFunc(c.server.acceptContext, c.stopReading)
+	defer cancelStop()
+	context.AfterFunc(c.closeContext, func() { c.socket.Close() })
+
+	var tasks sync.WaitGroup
+	tasks.Add(1)
+	context.AfterFunc(c.readContext, func() {
+		defer tasks.Done()
+		_ = c.socket.SetReadDeadline(time.Now()) // fails only if the socket is closed
+	})
+	tasks.Go(func() {
+		if err := c.writeResponses(); err != nil {
+			c.server.config.Logger.Debug("closing a Kafka connection", "error", err)
+			c.close()
+		}
+	})
+
+	if err := c.readRequests(); errors.Is(err, errMalformedRequest) {
+		c.server.counters.malformedRequestCount.Add(1)
+		c.server.logWarning("closing a Kafka connection", "client_address", c.socket.RemoteAddr().String(), "error", err)
+	}
+	c.stopReading()
+	c.pipeline.close()
+	tasks.Wait()
+	c.discardCalls()
+	c.awaitClientClose()
+}
+
+// writeResponses answers calls in order until the pipeline is finished. Responses
+// that are ready together share one write.
+func (c *connection) writeResponses() error {
+	for c.closeContext.Err() == nil {
+		ready, isFinished := c.pipeline.getFirstReady()
+		if ready != nil {
+			if err := ready.respond(); err != nil {
+				return errors.Join(err, c.output.flush())
+			}
+			c.pipeline.removeFirst()
+			continue
+		}
+		if err := c.output.flush(); err != nil || isFinished {
+			return err
+		}
+		c.pipeline.writerSignal.wait(c.closeContext)
+	}
+	return c.closeContext.Err()
+}
+
+// discardCalls releases the calls that the writer has not answered. It waits for their
+// proposals, or a client could exceed the memory budget by reconnecting.
+func (c *connection) discardCalls() {
+	shutdownContext := c.server.closeContext
+	for {
+		switch ready, isFinished := c.pipeline.getFirstReady(); {
+		case isFinished:
+			return
+		case ready != nil || shutdownContext.Err() != nil:
+			c.pipeline.removeFirst()
+		default:
+			c.pipeline.writerSignal.wait(shutdownContext)
+		}
+	}
+}
+
+// awaitClientClose ends the output and discards input for at most lingerTimeout.
+// Closing a socket that has unread input sends a reset, which can discard
+// responses that the client has not yet received.
+func (c *connection) awaitClientClose() {
+	socket, ok := c.socket.(interface{ CloseWrite() error })
+	if ok && socket.CloseWrite() == nil && c.socket.SetReadDeadline(time.Now().Add(lingerTimeout)) == nil {
+		_, _ = io.Copy(io.Discard, c.input) // the socket is closed whatever the result
+	}
+}
+
+// mustEndLongPoll reports whether a long poll would delay more than its own client:
+// the requests behind it hold memory that others wait for, or they fill the
+// pipeline, so that the reader cannot detect a disconnect.
+func (c *connection) mustEndLongPoll() bool {
+	callCount, _ := c.pipeline.getSize()
+	return callCount == maxPipelinedRequestCount || (callCount > 1 && c.server.pendingMemory.hasWaiters())
+}

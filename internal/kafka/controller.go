@@ -1,0 +1,76 @@
+package kafka
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/churnlog/churnlog/internal/controller"
+	"github.com/churnlog/churnlog/internal/errcode"
+	"github.com/churnlog/churnlog/internal/metadata"
+	"github.com/churnlog/churnlog/internal/sched"
+)
+
+const (
+	// defaultAdminTimeout applies to a request whose timeout is not positive.
+	defaultAdminTimeout = 5 * time.Second
+	maxAdminTimeout     = 2 * time.Minute
+	adminRetryDelay     = 50 * time.Millisecond
+	viewPollInterval    = 10 * time.Millisecond
+	// maxConcurrentSubmissionCount bounds the controller requests of one Kafka request.
+	maxConcurrentSubmissionCount = 8
+)
+
+// newAdminContext returns the context of a request that changes cluster metadata.
+func (c *connection) newAdminContext(timeoutMillis int32) (context.Context, context.CancelFunc) {
+	if timeoutMillis <= 0 {
+		return context.WithTimeout(c.readContext, defaultAdminTimeout)
+	}
+	return context.WithTimeout(c.readContext, clampMillis(timeoutMillis, 0, maxAdminTimeout))
+}
+
+// callController repeats attempt on the loop until it has a final outcome or ctx ends.
+func (s *Server) callController(ctx context.Context, attempt func(done func(*metadata.View, error))) (*metadata.View, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	for {
+		view, err := sched.Await(ctx, s.config.Loop, attempt)
+		if !errcode.IsRetryable(err) || !sleep(ctx, adminRetryDelay) {
+			return view, err
+		}
+	}
+}
+
+func (s *Server) submitRequest(ctx context.Context, request controller.Request) (*metadata.View, error) {
+	return s.callController(ctx, func(done func(*metadata.View, error)) { s.config.Cluster.Submit(request, done) })
+}
+
+// waitForView reports whether the local view satisfied condition before ctx ended.
+func (s *Server) waitForView(ctx context.Context, condition func(*metadata.View) bool) bool {
+	var checked *metadata.View
+	for {
+		view := s.config.Cluster.GetView()
+		if view != checked && condition(view) {
+			return true
+		}
+		checked = view
+		if !sleep(ctx, viewPollInterval) {
+			return false
+		}
+	}
+}
+
+// submitConcurrently calls submit for each index below count, and waits for all calls.
+func submitConcurrently(count int, submit func(index int)) {
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentSubmissionCount)
+	for index := range count {
+		group.Go(func() error {
+			submit(index)
+			return nil
+		})
+	}
+	_ = group.Wait() // no task returns an error
+}

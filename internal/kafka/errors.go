@@ -1,0 +1,81 @@
+package kafka
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"github.com/churnlog/churnlog/internal/errcode"
+	"github.com/churnlog/churnlog/internal/metadata"
+	"github.com/churnlog/churnlog/internal/partition"
+	"github.com/churnlog/churnlog/internal/placement"
+	"github.com/churnlog/churnlog/internal/recordbatch"
+)
+
+// refusal is a Kafka error code and an optional message. The zero value is success.
+type refusal struct {
+	code    int16
+	message *string
+}
+
+func newRefusal(kind *kerr.Error, format string, arguments ...any) refusal {
+	return refusal{code: kind.Code, message: new(fmt.Sprintf(format, arguments...))}
+}
+
+var duplicateTopicRefusal = newRefusal(kerr.InvalidRequest, "the request names the topic more than once")
+
+type errorMapping struct {
+	sentinel error
+	kind     *kerr.Error
+}
+
+var (
+	batchErrorCodes = []errorMapping{
+		{recordbatch.ErrCorrupt, kerr.CorruptMessage},
+		{recordbatch.ErrUnsupportedMagic, kerr.UnsupportedForMessageFormat},
+		{recordbatch.ErrUnsupportedCompression, kerr.UnsupportedCompressionType},
+		{recordbatch.ErrTooLarge, kerr.MessageTooLarge},
+	}
+	appendErrorCodes = []errorMapping{
+		{partition.ErrOutOfOrderSequence, kerr.OutOfOrderSequenceNumber},
+		{partition.ErrStaleProducerEpoch, kerr.InvalidProducerEpoch},
+		{partition.ErrSealed, kerr.NotLeaderForPartition}, // the name may belong to a new topic
+	}
+	controllerErrorCodes = []errorMapping{
+		{metadata.ErrTopicExists, kerr.TopicAlreadyExists},
+		{metadata.ErrTopicNotFound, kerr.UnknownTopicOrPartition},
+		{metadata.ErrInvalidTopicName, kerr.InvalidTopicException},
+		{metadata.ErrInvalidPartitionCount, kerr.InvalidPartitions},
+		{metadata.ErrInvalidReplicaCount, kerr.InvalidReplicationFactor},
+		{placement.ErrInsufficientNodes, kerr.InvalidReplicationFactor},
+		{metadata.ErrInvalidTopicSettings, kerr.InvalidConfig},
+		{errcode.ErrInvalidArgument, kerr.InvalidRequest},
+		{context.DeadlineExceeded, kerr.RequestTimedOut},
+		{context.Canceled, kerr.RequestTimedOut},
+	}
+)
+
+// translateError returns the refusal of the first mapping that err matches. The message
+// is truncated, because it may quote a request.
+func translateError(err error, mappings []errorMapping, defaultKind *kerr.Error) refusal {
+	if err == nil {
+		return refusal{}
+	}
+	kind := defaultKind
+	for _, mapping := range mappings {
+		if errors.Is(err, mapping.sentinel) {
+			kind = mapping.kind
+			break
+		}
+	}
+	return newRefusal(kind, "%.400s", err.Error())
+}
+
+func translateControllerError(err error) refusal {
+	if errcode.IsRetryable(err) {
+		return translateError(err, controllerErrorCodes, kerr.RequestTimedOut)
+	}
+	return translateError(err, controllerErrorCodes, kerr.UnknownServerError)
+}

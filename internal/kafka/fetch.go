@@ -1,0 +1,180 @@
+package kafka
+
+import (
+	"context"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/churnlog/churnlog/internal/partition"
+	"github.com/churnlog/churnlog/internal/replica"
+	"github.com/churnlog/churnlog/internal/sched"
+)
+
+const (
+	minFetchTopicIDVersion = 13
+	maxFetchWait           = 30 * time.Second
+	// A long poll that has fewer than its minimum bytes reads them again at each check.
+	// Between checks it pauses for this fraction of its age, so their number is
+	// logarithmic in the wait.
+	recheckPauseDivisor = 8
+	minRecheckPause     = time.Millisecond
+)
+
+// fetch is a Fetch request in progress.
+type fetch struct {
+	readSet
+	connection *connection
+	call       *call
+	request    *kmsg.FetchRequest
+	startTime  time.Time
+	partitions []fetchedPartition // parallel to targets
+
+	// The result of the last readRecords.
+	records     recordBuffer
+	recordBytes int
+	// hasMoreRecords means that a limit excluded records from the response.
+	hasMoreRecords bool
+}
+
+type fetchedPartition struct {
+	offset   int64
+	maxBytes int
+	offsets  partition.Offsets
+	batches  []byte // in fetch.records
+}
+
+func (c *connection) serveFetch(current *call, request *kmsg.FetchRequest) error {
+	f := &fetch{connection: c, call: current, request: request, startTime: time.Now()}
+	c.server.lastRequestUnixNanos.Store(f.startTime.UnixNano())
+	if request.SessionEpoch > 0 { // an incremental fetch, although no response opens a session
+		response := &kmsg.FetchResponse{Version: request.Version, ErrorCode: kerr.FetchSessionIDNotFound.Code}
+		return c.output.writeResponse(current.header, response)
+	}
+	f.listPartitions()
+	c.resolveTargets(f.targets)
+
+	defer f.records.release()
+	if err := f.collectRecords(); err != nil {
+		return err
+	}
+	c.server.counters.fetchedBytes.Add(uint64(f.recordBytes))
+	return f.writeResponse()
+}
+
+func (f *fetch) listPartitions() {
+	partitionCount := 0
+	for _, topic := range f.request.Topics {
+		partitionCount += len(topic.Partitions)
+	}
+	f.targets = make([]target, 0, partitionCount)
+	f.sources = make([]readSource, 0, partitionCount)
+	f.partitions = make([]fetchedPartition, 0, partitionCount)
+	for _, topic := range f.request.Topics {
+		for _, requested := range topic.Partitions {
+			f.addPartition(topicKey{name: topic.Topic, id: topic.TopicID}, requested.Partition, requested.CurrentLeaderEpoch)
+			f.partitions = append(f.partitions, fetchedPartition{
+				offset:   requested.FetchOffset,
+				maxBytes: int(requested.PartitionMaxBytes),
+				offsets:  partition.Offsets{Start: noValue, End: noValue},
+			})
+		}
+	}
+}
+
+// collectRecords returns when the response is complete or its wait is over.
+func (f *fetch) collectRecords() error {
+	for {
+		if err := f.connection.confirmReads(&f.readSet); err != nil {
+			return err
+		}
+		f.refreshOffsets()
+		if err := f.readRecords(); err != nil || f.isComplete() || !f.reserveLongPoll() {
+			return err
+		}
+		if needsConfirmation, err := f.pollRecords(); err != nil || !needsConfirmation {
+			return err
+		}
+	}
+}
+
+// refreshOffsets loads the offsets of each partition and reports whether any end moved.
+func (f *fetch) refreshOffsets() (hasAdvanced bool) {
+	for index := range f.partitions {
+		t, fetched := &f.targets[index], &f.partitions[index]
+		if t.errorCode != 0 {
+			continue
+		}
+		offsets := f.sources[index].machine.GetOffsets()
+		hasAdvanced = hasAdvanced || offsets.End != fetched.offsets.End
+		fetched.offsets = offsets
+		if fetched.offset < offsets.Start || fetched.offset > offsets.End {
+			t.errorCode = kerr.OffsetOutOfRange.Code
+		}
+	}
+	return hasAdvanced
+}
+
+func (f *fetch) isComplete() bool {
+	return f.recordBytes >= int(f.request.MinBytes) || f.hasMoreRecords || len(f.targets) == 0 ||
+		f.hasError() || !time.Now().Before(f.getDeadline()) || f.connection.readContext.Err() != nil ||
+		f.connection.mustEndLongPoll()
+}
+
+func (f *fetch) getDeadline() time.Time {
+	return f.startTime.Add(clampMillis(f.request.MaxWaitMillis, 0, maxFetchWait))
+}
+
+// reserveLongPoll moves the call's memory to the pool for long polls, and reports
+// whether that pool had the capacity.
+func (f *fetch) reserveLongPoll() bool {
+	pool := f.connection.server.longPollMemory
+	if f.call.memory.pool == pool {
+		return true
+	}
+	memory, ok := pool.tryReserve(f.call.memory.sizeBytes)
+	if ok {
+		f.call.memory.release()
+		f.call.memory = memory
+	}
+	return ok
+}
+
+// pollRecords waits until the response is complete, or until something other than an
+// append happens to a partition, such as a leader change or a seal.
+//
+// New records need no new confirmation: they are committed, and the first confirmation
+// covers all that was acknowledged before the request.
+func (f *fetch) pollRecords() (needsConfirmation bool, err error) {
+	c, config := f.connection, &f.connection.server.config
+	// Watch and Stop are posted in this order, so the watch is stopped even if the
+	// connection closes before Await returns it.
+	var started *replica.Watch
+	defer config.Loop.Post(func() { started.Stop() })
+	watch, err := sched.Await(c.closeContext, config.Loop, func(done func(*replica.Watch, error)) {
+		c.longPollSignal.clear() // the previous request's watch has stopped by now
+		started = config.Replicas.Watch(f.reads, c.longPollSignal.notify)
+		done(started, nil)
+	})
+	if err != nil {
+		return false, err
+	}
+
+	ctx, cancel := context.WithDeadline(c.readContext, f.getDeadline())
+	defer cancel()
+	for !f.isComplete() {
+		f.records.release() // a waiting request holds no response memory
+		if f.recordBytes > 0 {
+			sleep(ctx, max(time.Since(f.startTime)/recheckPauseDivisor, minRecheckPause))
+		}
+		c.longPollSignal.wait(ctx)
+		if hasAdvanced := f.refreshOffsets(); watch.HasLostLeadership() || (!hasAdvanced && ctx.Err() == nil) {
+			return true, nil
+		}
+		if err := f.readRecords(); err != nil {
+			return false, err
+		}
+	}
+	return false, nil
+}

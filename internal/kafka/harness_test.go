@@ -1,0 +1,155 @@
+package kafka
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
+	"go.uber.org/goleak"
+
+	"github.com/churnlog/churnlog/internal/controller"
+	"github.com/churnlog/churnlog/internal/identity"
+	"github.com/churnlog/churnlog/internal/metadata"
+	"github.com/churnlog/churnlog/internal/partition"
+	"github.com/churnlog/churnlog/internal/sched"
+	"github.com/churnlog/churnlog/internal/storage/segment"
+	"github.com/churnlog/churnlog/internal/storage/vfs/vfstest"
+)
+
+// testTimeout bounds every wait. It is below maxFetchWait and the default stall
+// timeout, so a test fails if it depends on either.
+const testTimeout = 20 * time.Second
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+// harness is a server on a loopback port.
+type harness struct {
+	t          testing.TB
+	server     *Server
+	address    string
+	loop       sched.Queue
+	cluster    *fakeCluster
+	replicas   *fakeReplicas
+	isDiskFull atomic.Bool
+}
+
+// newHarness starts a server with the limits of config. Its cleanup checks that the
+// server shuts down gracefully and has released all memory.
+func newHarness(t testing.TB, config Config) *harness {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	loop, fileQueue := sched.System{}.NewQueue("loop"), sched.System{}.NewQueue("file")
+	logger := slog.New(slog.DiscardHandler)
+	segments := segment.NewStore(segment.Config{
+		FS: vfstest.New(), FileQueue: fileQueue, OnFailure: func(err error) { t.Error(err) }, Logger: logger,
+	})
+	h := &harness{
+		t: t, address: listener.Addr().String(), loop: loop, cluster: newFakeCluster(listener.Addr().String()),
+		replicas: &fakeReplicas{loop: loop, segments: segments, groups: map[identity.GroupID]*fakeGroup{}},
+	}
+	config.Loop, config.Cluster, config.IsDiskFull, config.Logger = loop, h.cluster, h.isDiskFull.Load, logger
+	if config.Replicas == nil {
+		config.Replicas = h.replicas
+	}
+	h.server = NewServer(config)
+	served := make(chan error, 1)
+	go func() { served <- h.server.Serve(listener) }()
+
+	t.Cleanup(func() {
+		ctx, cancel := context.WithTimeout(context.Background(), testTimeout)
+		defer cancel()
+		require.NoError(t, h.server.Shutdown(ctx))
+		require.NoError(t, <-served)
+		loop.Close()
+		for _, group := range h.replicas.groups {
+			group.machine.Close()
+		}
+		fileQueue.Close()
+		segments.Close()
+		stats := h.server.GetStats()
+		require.Zero(t, stats.RequestMemoryBytes)
+		require.Zero(t, stats.ResponseMemoryBytes)
+	})
+	return h
+}
+
+func (h *harness) createTopic(name string, partitionCount int) (topic metadata.Topic) {
+	h.cluster.updateState(func(state *clusterState) {
+		id := identity.Token{0: 0xff, 1: byte(state.committedView.Version), 2: byte(state.committedView.Version >> 8)}
+		require.NoError(h.t, state.createTopic(controller.CreateTopic{ID: id, Name: name, PartitionCount: partitionCount}))
+		topic, _ = state.committedView.GetTopic(name)
+	})
+	return topic
+}
+
+func (h *harness) setMaxBatchBytes(topic metadata.Topic, maxBatchBytes int) {
+	h.cluster.updateState(func(state *clusterState) {
+		state.mustCommit(metadata.Operation{AlterTopic: &metadata.AlterTopic{ID: topic.ID, MaxBatchBytes: &maxBatchBytes}})
+	})
+}
+
+func (h *harness) runOnLoop(task func()) {
+	finished := make(chan struct{})
+	h.loop.Post(func() {
+		defer close(finished)
+		task()
+	})
+	<-finished
+}
+
+func (h *harness) updateGroup(id identity.GroupID, update func(*fakeGroup)) {
+	h.runOnLoop(func() { update(h.replicas.getGroup(id)) })
+}
+
+// appendBatches commits count copies of batch without a Produce request.
+func (h *harness) appendBatches(id identity.GroupID, batch []byte, count int) {
+	command := partition.EncodeAppend(batch, time.Now())
+	h.updateGroup(id, func(group *fakeGroup) {
+		for range count {
+			group.applyCommand(command)
+		}
+	})
+}
+
+// waitUntil evaluates condition on the loop until it holds.
+func (h *harness) waitUntil(description string, condition func() bool) {
+	h.t.Helper()
+	require.Eventually(h.t, func() (holds bool) {
+		h.runOnLoop(func() { holds = condition() })
+		return holds
+	}, testTimeout, time.Millisecond, description)
+}
+
+func (h *harness) waitForLongPolls(count int) {
+	h.t.Helper()
+	h.waitUntil("long polls have started", func() bool { return h.replicas.watchCount >= count })
+}
+
+func (h *harness) newClient(options ...kgo.Opt) *kgo.Client {
+	client, err := kgo.NewClient(append(options, kgo.SeedBrokers(h.address))...)
+	require.NoError(h.t, err)
+	h.t.Cleanup(client.Close)
+	return client
+}
+
+func newTestContext(t testing.TB) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+// listVersions returns every advertised version of an API.
+func listVersions(key kmsg.Key) []int16 {
+	api := (&Server{apis: listAPIs()}).findAPI(key)
+	var versions []int16
+	for version := api.minVersion; version <= api.maxVersion; version++ {
+		versions = append(versions, version)
+	}
+	return versions
+}

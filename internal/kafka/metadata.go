@@ -1,0 +1,212 @@
+package kafka
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/churnlog/churnlog/internal/identity"
+	"github.com/churnlog/churnlog/internal/metadata"
+	"github.com/churnlog/churnlog/internal/sched"
+)
+
+const leaderRefreshTimeout = 250 * time.Millisecond
+
+func (c *connection) serveMetadata(current *call, request *kmsg.MetadataRequest) error {
+	server := c.server
+	view, keys, isCurrent := c.selectTopics(request)
+	var groupIDs []identity.GroupID
+	for _, key := range keys {
+		if topic, ok := key.findServedTopic(view); ok {
+			groupIDs = append(groupIDs, topic.Groups...)
+		}
+	}
+	c.refreshLeaders(groupIDs)
+
+	sizeBytes := (view.CountNodes() + len(keys) + len(groupIDs)) * elementBytes
+	memory, err := server.responseMemory.selectPool(sizeBytes).reserve(c.closeContext, sizeBytes)
+	if err != nil {
+		return err
+	}
+	defer memory.release()
+
+	builder := newMetadataBuilder(server.config.Cluster, view, isCurrent)
+	response := request.ResponseKind().(*kmsg.MetadataResponse)
+	response.ClusterID = new(view.ClusterID.String())
+	for _, key := range keys {
+		response.Topics = append(response.Topics, builder.describeTopic(key))
+	}
+	response.Brokers, response.ControllerID = builder.listBrokers()
+	return c.output.writeResponse(current.header, response)
+}
+
+// selectTopics returns the distinct topics that request asks for, and the view from
+// which to describe them. It consults the controller if the answer would state that
+// a topic does not exist, as a list of all topics implicitly does.
+func (c *connection) selectTopics(request *kmsg.MetadataRequest) (view *metadata.View, keys []topicKey, isCurrent bool) {
+	if request.Topics == nil || (request.Version == 0 && len(request.Topics) == 0) {
+		view, isCurrent = c.server.views.syncView(c.closeContext)
+		for topic := range view.Topics() {
+			if !topic.IsInternal() && !topic.IsDeleting {
+				keys = append(keys, topicKey{name: topic.Name})
+			}
+		}
+		return view, keys, isCurrent
+	}
+
+	isSelected := make(map[topicKey]bool)
+	for _, topic := range request.Topics {
+		if key := newTopicKey(topic.Topic, topic.TopicID); !isSelected[key] {
+			isSelected[key] = true
+			keys = append(keys, key)
+		}
+	}
+	view = c.server.config.Cluster.GetView()
+	if slices.ContainsFunc(keys, func(key topicKey) bool { return !isTopicUsable(view, key) }) {
+		view, isCurrent = c.server.views.syncView(c.closeContext)
+	}
+	return view, keys, isCurrent
+}
+
+func isTopicUsable(view *metadata.View, key topicKey) bool {
+	topic, ok := key.findServedTopic(view)
+	return ok && !slices.ContainsFunc(topic.Groups, func(id identity.GroupID) bool { return !isGroupUsable(view, id) })
+}
+
+func (c *connection) refreshLeaders(groupIDs []identity.GroupID) {
+	ctx, cancel := context.WithTimeout(c.closeContext, leaderRefreshTimeout)
+	defer cancel()
+	// After a timeout, the response reports the last known leaders.
+	_, _ = sched.Await(ctx, c.server.config.Loop, func(done func(struct{}, error)) {
+		c.server.config.Cluster.RefreshLeaders(groupIDs, func() { done(struct{}{}, nil) })
+	})
+}
+
+// metadataBuilder describes topics and then the brokers that a client needs.
+type metadataBuilder struct {
+	cluster       Cluster
+	view          *metadata.View
+	isViewCurrent bool
+	brokers       map[identity.NodeID]*brokerState // one per node of view
+}
+
+type brokerState struct {
+	id          int32
+	endpoint    kmsg.MetadataResponseBroker
+	hasEndpoint bool
+	isLive      bool
+	isLeader    bool // of a partition in the response
+}
+
+func newMetadataBuilder(cluster Cluster, view *metadata.View, isViewCurrent bool) *metadataBuilder {
+	brokers := make(map[identity.NodeID]*brokerState, view.CountNodes())
+	for node := range view.Nodes() {
+		broker := &brokerState{id: int32(node.BrokerID), isLive: node.ID == cluster.GetNodeID() || cluster.IsLive(node.ID)}
+		broker.endpoint, broker.hasEndpoint = describeBroker(cluster, node)
+		brokers[node.ID] = broker
+	}
+	return &metadataBuilder{cluster: cluster, view: view, isViewCurrent: isViewCurrent, brokers: brokers}
+}
+
+func (b *metadataBuilder) describeTopic(key topicKey) kmsg.MetadataResponseTopic {
+	described := kmsg.NewMetadataResponseTopic()
+	described.Topic, described.TopicID = new(key.name), key.id
+	switch topic, ok := key.findServedTopic(b.view); {
+	case ok:
+		described.Topic, described.TopicID = new(topic.Name), topic.ID
+		described.Partitions = make([]kmsg.MetadataResponseTopicPartition, len(topic.Groups))
+		for index, groupID := range topic.Groups {
+			group, _ := b.view.GetGroup(groupID) // only a deleting topic has retired groups
+			described.Partitions[index] = b.describePartition(group)
+		}
+	case b.isViewCurrent:
+		described.ErrorCode = key.getUnknownCode()
+	default:
+		described.ErrorCode = kerr.LeaderNotAvailable.Code
+	}
+	return described
+}
+
+// describePartition names the last known leader even if its node is down, because an
+// error for one partition makes kafkajs reject the whole response.
+func (b *metadataBuilder) describePartition(group metadata.Group) kmsg.MetadataResponseTopicPartition {
+	described := kmsg.MetadataResponseTopicPartition{
+		Partition: group.Partition,
+		Replicas:  make([]int32, 0, len(group.Voters)),
+		ISR:       make([]int32, 0, len(group.Voters)),
+	}
+	// A creating group reports epoch 0: its replacement would start at a lower term.
+	var leader *brokerState
+	if !group.IsCreating {
+		known := b.cluster.GetLeader(group.ID)
+		leader, described.LeaderEpoch = b.brokers[known.NodeID], getLeaderEpoch(known)
+	}
+	if leader != nil && leader.hasEndpoint {
+		described.Leader, leader.isLeader = leader.id, true
+	} else {
+		described.Leader, described.ErrorCode = noValue, kerr.LeaderNotAvailable.Code
+	}
+	for member := range group.Members() {
+		broker := b.brokers[member.NodeID]
+		described.Replicas = append(described.Replicas, broker.id)
+		switch {
+		case broker == leader || (broker.isLive && member != group.Move.Add):
+			described.ISR = append(described.ISR, broker.id)
+		case !broker.isLive:
+			described.OfflineReplicas = append(described.OfflineReplicas, broker.id)
+		}
+	}
+	return described
+}
+
+// listBrokers returns the brokers to advertise, and a live one as the controller.
+// Any broker serves the requests that clients address to the controller.
+func (b *metadataBuilder) listBrokers() (endpoints []kmsg.MetadataResponseBroker, controllerID int32) {
+	controllerNodeID := b.cluster.GetLeader(identity.ControllerGroupID).NodeID
+	self := b.brokers[b.cluster.GetNodeID()] // nil once this node is retired
+	controllerID = noValue
+	for node := range b.view.Nodes() {
+		broker := b.brokers[node.ID]
+		if !b.isAdvertised(node) {
+			continue
+		}
+		endpoints = append(endpoints, broker.endpoint)
+		if broker.isLive && (controllerID == noValue || node.ID == controllerNodeID) {
+			controllerID = broker.id
+		}
+	}
+	if controllerID == noValue && self != nil && self.hasEndpoint {
+		return append(endpoints, self.endpoint), self.id
+	}
+	return endpoints, controllerID
+}
+
+// isAdvertised reports whether clients should know node. They disconnect from a broker
+// that a response omits, so a departing node stays listed while it leads a partition
+// of any topic.
+func (b *metadataBuilder) isAdvertised(node metadata.Node) bool {
+	switch broker := b.brokers[node.ID]; {
+	case broker.isLeader:
+		return true
+	case !broker.isLive || !broker.hasEndpoint:
+		return false
+	case node.State == metadata.NodeDraining:
+		return b.view.CountReplicas(node.ID) > 0
+	case node.State == metadata.NodeRemoving:
+		return b.leadsAnyPartition(node.ID)
+	default:
+		return true
+	}
+}
+
+func (b *metadataBuilder) leadsAnyPartition(nodeID identity.NodeID) bool {
+	for group := range b.view.GroupsOnNode(nodeID) {
+		if group.ID != identity.ControllerGroupID && b.cluster.GetLeader(group.ID).NodeID == nodeID {
+			return true
+		}
+	}
+	return false
+}

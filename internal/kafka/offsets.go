@@ -1,0 +1,98 @@
+package kafka
+
+import (
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+)
+
+// The special timestamps of ListOffsets.
+const (
+	latestTimestamp   = -1
+	earliestTimestamp = -2
+)
+
+func (c *connection) serveListOffsets(current *call, request *kmsg.ListOffsetsRequest) error {
+	var set readSet
+	for _, topic := range request.Topics {
+		for _, requested := range topic.Partitions {
+			set.addPartition(topicKey{name: topic.Topic}, requested.Partition, requested.CurrentLeaderEpoch)
+		}
+	}
+	c.resolveTargets(set.targets)
+	if err := c.confirmReads(&set); err != nil {
+		return err
+	}
+
+	response := request.ResponseKind().(*kmsg.ListOffsetsResponse)
+	index := 0
+	for _, topic := range request.Topics {
+		listed := kmsg.ListOffsetsResponseTopic{Topic: topic.Topic}
+		for _, requested := range topic.Partitions {
+			listed.Partitions = append(listed.Partitions, c.server.findOffset(&set.targets[index], set.sources[index], requested.Timestamp))
+			index++
+		}
+		response.Topics = append(response.Topics, listed)
+	}
+	return c.output.writeResponse(current.header, response)
+}
+
+// findOffset reports a leader epoch only for the latest offset. The current epoch would
+// be wrong for an earlier record, and clients order their positions by epoch.
+func (s *Server) findOffset(t *target, source readSource, timestampMillis int64) kmsg.ListOffsetsResponseTopicPartition {
+	result := kmsg.NewListOffsetsResponseTopicPartition()
+	result.Partition, result.ErrorCode = t.partitionIndex, t.errorCode
+	switch {
+	case t.errorCode != 0:
+	case timestampMillis == latestTimestamp:
+		result.Offset, result.LeaderEpoch = source.machine.GetOffsets().End, getLeaderEpoch(source.leader)
+	case timestampMillis == earliestTimestamp:
+		result.Offset = source.machine.GetOffsets().Start
+	case timestampMillis < 0: // a special timestamp of a later version
+		result.ErrorCode = kerr.UnsupportedVersion.Code
+	default:
+		offset, foundMillis, err := source.machine.FindOffsetByTime(timestampMillis)
+		if err != nil {
+			result.ErrorCode = s.translateReadError(t, err)
+		} else if offset != noValue {
+			result.Offset, result.Timestamp = offset, foundMillis
+		}
+	}
+	return result
+}
+
+func (c *connection) serveOffsetForLeaderEpoch(current *call, request *kmsg.OffsetForLeaderEpochRequest) error {
+	var set readSet
+	for _, topic := range request.Topics {
+		for _, requested := range topic.Partitions {
+			set.addPartition(topicKey{name: topic.Topic}, requested.Partition, requested.CurrentLeaderEpoch)
+		}
+	}
+	c.resolveTargets(set.targets)
+	if err := c.confirmReads(&set); err != nil {
+		return err
+	}
+
+	response := request.ResponseKind().(*kmsg.OffsetForLeaderEpochResponse)
+	index := 0
+	for _, topic := range request.Topics {
+		listed := kmsg.OffsetForLeaderEpochResponseTopic{Topic: topic.Topic}
+		for _, requested := range topic.Partitions {
+			listed.Partitions = append(listed.Partitions, findEpochEnd(&set.targets[index], set.sources[index], requested.LeaderEpoch))
+			index++
+		}
+		response.Topics = append(response.Topics, listed)
+	}
+	return c.output.writeResponse(current.header, response)
+}
+
+// findEpochEnd returns the high watermark as the end of every epoch so far. Clients ask
+// only to detect truncation, which never affects committed records, so the partition
+// needs no epoch table that would grow with each election.
+func findEpochEnd(t *target, source readSource, epoch int32) kmsg.OffsetForLeaderEpochResponseTopicPartition {
+	result := kmsg.NewOffsetForLeaderEpochResponseTopicPartition()
+	result.Partition, result.ErrorCode = t.partitionIndex, t.errorCode
+	if t.errorCode == 0 && epoch >= 0 && epoch <= getLeaderEpoch(source.leader) {
+		result.LeaderEpoch, result.EndOffset = epoch, source.machine.GetOffsets().End
+	}
+	return result
+}

@@ -1,0 +1,180 @@
+package kafka
+
+import (
+	"encoding/binary"
+	"io"
+	"net"
+	"os"
+	"reflect"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"github.com/twmb/franz-go/pkg/kbin"
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+)
+
+// clientIDIndex is where the client ID starts in a request without its size prefix.
+const clientIDIndex = 8
+
+func encodeMessage(request kmsg.Request) []byte { return encodeRequest(request, 0)[sizePrefixBytes:] }
+
+func addSizePrefix(message []byte) []byte {
+	return append(binary.BigEndian.AppendUint32(nil, uint32(len(message))), message...)
+}
+
+// populateFields gives every string a value, every array two elements, and every struct a tag.
+func populateFields(value reflect.Value) {
+	switch value.Kind() {
+	case reflect.String:
+		value.SetString("events")
+	case reflect.Pointer:
+		value.Set(reflect.New(value.Type().Elem()))
+		populateFields(value.Elem())
+	case reflect.Slice:
+		value.Set(reflect.MakeSlice(value.Type(), 2, 2))
+		populateFields(value.Index(0))
+		populateFields(value.Index(1))
+	case reflect.Struct:
+		if tags, ok := value.Addr().Interface().(*kmsg.Tags); ok {
+			tags.Set(100, []byte("tag"))
+			return
+		}
+		for _, field := range value.Fields() {
+			populateFields(field)
+		}
+	default:
+	}
+}
+
+// listPopulatedRequests returns a request of every advertised API and version.
+func listPopulatedRequests() []kmsg.Request {
+	var requests []kmsg.Request
+	for _, api := range listAPIs() {
+		for _, version := range listVersions(api.key) {
+			request := api.key.Request()
+			populateFields(reflect.ValueOf(request).Elem())
+			request.SetVersion(version)
+			requests = append(requests, request)
+		}
+	}
+	return requests
+}
+
+func TestLayoutsMatchCodecInEveryVersion(t *testing.T) {
+	server := &Server{apis: listAPIs()}
+	for _, request := range listPopulatedRequests() {
+		scanner := layoutScanner{reader: kbin.Reader{Src: encodeMessage(request)[clientIDIndex:]}}
+		body, err := scanner.scanRequest(request, server.findAPI(kmsg.Key(request.Key())).scanLayout)
+		require.NoError(t, err, "%T version %d", request, request.GetVersion())
+		require.Empty(t, scanner.reader.Src, "%T version %d", request, request.GetVersion())
+		require.Equal(t, string(request.AppendTo(nil)), string(body))
+	}
+}
+
+func TestAPIVersionsNegotiatesUnknownVersion(t *testing.T) {
+	client := newHarness(t, Config{}).connect()
+	client.sendRequest(&kmsg.ApiVersionsRequest{Version: 5})
+	response := client.receiveResponse(&kmsg.ApiVersionsRequest{Version: 0}).(*kmsg.ApiVersionsResponse)
+	requireCode(t, kerr.UnsupportedVersion, response.ErrorCode)
+	require.Equal(t, []kmsg.ApiVersionsResponseApiKey{{ApiKey: 18, MaxVersion: 4}}, response.ApiKeys)
+
+	for _, version := range listVersions(kmsg.ApiVersions) {
+		response := client.callAPI(&kmsg.ApiVersionsRequest{Version: version}).(*kmsg.ApiVersionsResponse)
+		requireCode(t, nil, response.ErrorCode)
+		require.Len(t, response.ApiKeys, len(listAPIs()))
+	}
+}
+
+func TestFindCoordinatorRefusesGroupsInEveryVersion(t *testing.T) {
+	client := newHarness(t, Config{}).connect()
+	for _, version := range listVersions(kmsg.FindCoordinator) {
+		request := &kmsg.FindCoordinatorRequest{Version: version, CoordinatorKey: "group", CoordinatorKeys: []string{"group"}}
+		response := client.callAPI(request).(*kmsg.FindCoordinatorResponse)
+		if version >= 4 {
+			response.ErrorCode = response.Coordinators[0].ErrorCode
+			require.Contains(t, *response.Coordinators[0].ErrorMessage, "consumer groups")
+		}
+		requireCode(t, kerr.UnsupportedVersion, response.ErrorCode)
+	}
+}
+
+func measureAllocatedBytes(task func()) int {
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	task()
+	runtime.ReadMemStats(&after)
+	return int(after.TotalAlloc - before.TotalAlloc)
+}
+
+func TestMalformedRequestClosesOnlyItsConnection(t *testing.T) {
+	h := newHarness(t, Config{})
+	h.createTopic("events", 1)
+	other, valid := h.connect(), newProduceRequest("events", newSizedBatch(1))
+	empty := encodeMessage(&kmsg.ProduceRequest{Version: 3})
+	beforeTopics := slices.Clip(empty[:len(empty)-int32Bytes])
+	manyTags := &kmsg.MetadataRequest{Version: 12}
+	for tag := range uint32(maxElementCount + 1) {
+		manyTags.UnknownTags.Set(tag, nil)
+	}
+	frames := map[string][]byte{
+		"empty":           addSizePrefix(nil),
+		"negative size":   {0xff, 0xff, 0xff, 0xff},
+		"oversized":       binary.BigEndian.AppendUint32(nil, maxRequestBytes+1),
+		"HTTP":            []byte("GET / HTTP/1.1\r\n\r\n"),
+		"unknown API":     encodeRequest(kmsg.NewPtrEndTxnRequest(), 0),
+		"old version":     encodeRequest(&kmsg.FetchRequest{Version: 3}, 0),
+		"new version":     encodeRequest(&kmsg.ProduceRequest{Version: 12}, 0),
+		"truncated":       addSizePrefix(encodeMessage(valid)[:40]),
+		"declared length": addSizePrefix(kbin.AppendInt32(beforeTopics, 1<<31-1)),
+		"many topics":     encodeRequest(&kmsg.ProduceRequest{Version: 9, Topics: make([]kmsg.ProduceRequestTopic, 300_000)}, 0),
+		"many tags":       encodeRequest(manyTags, 0),
+	}
+	for name, frame := range frames {
+		allocatedBytes := measureAllocatedBytes(func() {
+			client := h.connect()
+			client.sendRequest(valid)
+			client.sendBytes(frame)
+			requireCode(t, nil, client.receiveProduceResults(valid)[0].ErrorCode, name)
+			client.requireClosed()
+		})
+		require.Less(t, allocatedBytes, 3<<20, name)
+	}
+	require.EqualValues(t, len(frames), h.server.GetStats().MalformedRequestCount)
+	require.EqualValues(t, len(frames), other.produceBatch("events", newSizedBatch(1)).BaseOffset)
+}
+
+// FuzzRequest checks that any request ends in a response or a disconnect, and that its
+// connection releases all memory.
+func FuzzRequest(f *testing.F) {
+	h := newHarness(f, Config{})
+	topic := h.createTopic("events", 2)
+	// Without a controller, no input can change the topics that later inputs see.
+	h.cluster.updateState(func(state *clusterState) { state.controllerErr = os.ErrInvalid })
+	for _, request := range append(listPopulatedRequests(), newProduceRequest("events", newSizedBatch(10)), newFetchRequest(topic, 0, 0)) {
+		f.Add(encodeMessage(request))
+	}
+	f.Fuzz(func(t *testing.T, message []byte) {
+		dialed, err := net.Dial("tcp", h.address)
+		require.NoError(t, err)
+		socket := dialed.(*net.TCPConn)
+		defer socket.Close()
+		require.NoError(t, socket.SetDeadline(time.Now().Add(testTimeout)))
+		_, err = socket.Write(addSizePrefix(message))
+		require.NoError(t, err)
+		require.NoError(t, socket.CloseWrite())
+
+		response, err := io.ReadAll(socket)
+		require.NoError(t, err)
+		if len(response) > 0 {
+			require.Equal(t, addSizePrefix(response[sizePrefixBytes:]), response)
+		}
+		require.Eventually(t, func() bool {
+			stats := h.server.GetStats()
+			return stats.RequestMemoryBytes+stats.ResponseMemoryBytes == 0
+		}, testTimeout, time.Millisecond)
+	})
+}

@@ -1,0 +1,159 @@
+// Package kafka serves the Kafka wire protocol on top of a node's replicas.
+//
+// Each connection has two goroutines. The reader receives requests and starts
+// them in order: it validates a Produce request and posts it to the loop without
+// waiting for earlier ones. The writer answers requests in the same order, and
+// executes every API other than Produce when its turn comes, so a request
+// observes the appends that precede it on its connection.
+//
+// Memory is reserved before it is allocated, from server-wide budgets that are
+// always acquired in this order, which excludes deadlock:
+//
+//	receive   the bytes of a request, until it is decoded and started
+//	pending   a started request, until it is answered or becomes a long poll
+//	response  fetched records and metadata, until they are written
+//
+// A connection that waits for memory does not read its socket. A client that
+// holds memory without making progress is disconnected.
+//
+// To add an API, add a row to the table in api.go and its layout to layout.go.
+package kafka
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+const (
+	acceptRetryDelay = 50 * time.Millisecond
+	// minWarningInterval limits how often clients can cause a log line.
+	minWarningInterval = time.Second
+)
+
+// Server answers Kafka clients. Its methods are safe for concurrent use.
+type Server struct {
+	config Config
+	apis   []*api
+	views  viewSynchronizer
+
+	receiveMemory  *budget
+	pendingMemory  *budget
+	responseMemory *budget
+	// longPollMemory is never waited for, so idle consumers cannot delay requests.
+	longPollMemory *memoryPool
+
+	counters             counters
+	lastRequestUnixNanos atomic.Int64
+	warnings             rate.Sometimes
+
+	// acceptContext ends when Shutdown starts, and closeContext when it stops
+	// waiting for responses. The first is a child of the second.
+	acceptContext    context.Context
+	stopAccepting    context.CancelFunc
+	closeContext     context.Context
+	closeConnections context.CancelFunc
+	connectionGroup  sync.WaitGroup
+	monitorGroup     sync.WaitGroup
+
+	mutex       sync.Mutex
+	connections map[*connection]struct{}
+}
+
+// NewServer returns a server without a listener. The caller must call Shutdown.
+func NewServer(config Config) *Server {
+	config.applyDefaults()
+	s := &Server{
+		config:         config,
+		apis:           listAPIs(),
+		views:          viewSynchronizer{loop: config.Loop, cluster: config.Cluster},
+		receiveMemory:  newBudget(config.RequestMemoryBytes / 8 * 3),
+		pendingMemory:  newBudget(config.RequestMemoryBytes / 8 * 3),
+		longPollMemory: newMemoryPool(config.RequestMemoryBytes / 8 * 2),
+		responseMemory: newBudget(config.ResponseMemoryBytes),
+		warnings:       rate.Sometimes{Interval: minWarningInterval},
+		connections:    make(map[*connection]struct{}),
+	}
+	s.closeContext, s.closeConnections = context.WithCancel(context.Background())
+	s.acceptContext, s.stopAccepting = context.WithCancel(s.closeContext)
+	s.monitorGroup.Go(s.monitorConnections)
+	return s
+}
+
+// Serve accepts connections until Shutdown, which closes listener and makes Serve
+// return nil. It returns an error if something else closes listener.
+func (s *Server) Serve(listener net.Listener) error {
+	cancelClose := context.AfterFunc(s.acceptContext, func() { listener.Close() })
+	defer cancelClose()
+	for {
+		socket, err := listener.Accept()
+		switch {
+		case err == nil:
+			s.startConnection(socket)
+		case s.acceptContext.Err() != nil:
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return fmt.Errorf("accept Kafka connection on %s: %w", listener.Addr(), err)
+		default: // for example, the process has no free file descriptor
+			s.logWarning("accepting a Kafka connection failed", "error", err)
+			sleep(s.acceptContext, acceptRetryDelay)
+		}
+	}
+}
+
+func (s *Server) startConnection(socket net.Conn) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.acceptContext.Err() != nil || len(s.connections) >= s.config.MaxConnectionCount {
+		s.counters.refusedConnectionCount.Add(1)
+		socket.Close()
+		return
+	}
+	c := newConnection(s, socket)
+	s.connections[c] = struct{}{}
+	s.connectionGroup.Go(func() {
+		c.serve()
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		delete(s.connections, c)
+	})
+}
+
+// Shutdown stops accepting connections and requests, ends long polls, answers the
+// requests that have started, and closes each connection. If ctx ends first, it
+// closes the remaining connections at once and returns the cause. No goroutine of
+// a connection is left when it returns.
+func (s *Server) Shutdown(ctx context.Context) error {
+	s.mutex.Lock()
+	s.stopAccepting()
+	s.mutex.Unlock()
+
+	cancelClose := context.AfterFunc(ctx, s.closeConnections)
+	s.connectionGroup.Wait()
+	isGraceful := cancelClose()
+	s.closeConnections()
+	s.monitorGroup.Wait()
+	if !isGraceful {
+		return fmt.Errorf("shut down Kafka server: %w", context.Cause(ctx))
+	}
+	return nil
+}
+
+// GetLastRequestTime returns when the last Produce or Fetch request started, or
+// the zero time if there was none.
+func (s *Server) GetLastRequestTime() time.Time {
+	if unixNanos := s.lastRequestUnixNanos.Load(); unixNanos != 0 {
+		return time.Unix(0, unixNanos)
+	}
+	return time.Time{}
+}
+
+func (s *Server) logWarning(message string, attributes ...any) {
+	s.warnings.Do(func() { s.config.Logger.Warn(message, attributes...) })
+}

@@ -1,0 +1,162 @@
+package kafka
+
+import (
+	"context"
+	"encoding/binary"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"github.com/twmb/franz-go/pkg/kmsg"
+	"golang.org/x/sync/errgroup"
+)
+
+// newPartialFrame returns the first sentBytes of a request that declares sizeBytes.
+func newPartialFrame(sizeBytes, sentBytes int) []byte {
+	return append(binary.BigEndian.AppendUint32(nil, uint32(sizeBytes)), make([]byte, sentBytes)...)
+}
+
+func TestDeclaredSizeIsNotAllocated(t *testing.T) {
+	h := newHarness(t, Config{})
+	h.createTopic("events", 1)
+	allocatedBytes := measureAllocatedBytes(func() {
+		for range 20 {
+			h.connect().sendBytes(newPartialFrame(maxRequestBytes, 0))
+			h.connect().sendBytes(newPartialFrame(maxRequestBytes, readBufferBytes))
+		}
+		h.waitUntil("the requests wait for memory", func() bool { return h.server.receiveMemory.large.waiterCount.Load() >= 15 })
+	})
+	require.Less(t, allocatedBytes, maxRequestBytes/4)
+
+	client := h.connect()
+	requireCode(t, nil, client.produceBatch("events", newSizedBatch(1)).ErrorCode)
+	requireCode(t, nil, client.produceBatch("events", newSizedBatch(900<<10)).ErrorCode)
+	require.True(t, h.server.receiveMemory.hasWaiters(), "smaller requests must overtake the stalled ones")
+}
+
+func TestStalledSenderLosesMemoryThatOthersNeed(t *testing.T) {
+	h := newHarness(t, Config{RequestMemoryBytes: 8 << 20})
+	h.createTopic("events", 1)
+	stalled := h.connect()
+	stalled.sendBytes(newPartialFrame(1<<20, 100_000))
+	h.waitUntil("the request holds memory", func() bool { return h.server.GetStats().RequestMemoryBytes >= 1<<20 })
+
+	requireCode(t, nil, h.connect().produceBatch("events", newSizedBatch(900<<10)).ErrorCode)
+	stalled.requireClosed()
+	require.EqualValues(t, 1, h.server.GetStats().StalledConnectionCount)
+}
+
+func TestStalledReaderLosesMemoryThatOthersNeed(t *testing.T) {
+	h := newHarness(t, Config{ResponseMemoryBytes: 3 << 20})
+	large, small := h.createTopic("large", 1), h.createTopic("small", 1)
+	h.appendBatches(large.Groups[0], newSizedBatch(15<<20), 1) // more than the socket buffers hold
+	h.appendBatches(small.Groups[0], newSizedBatch(1), 1)
+	stalled := h.connect()
+	stalled.sendRequest(newFetchRequest(large, 0))
+	h.waitUntil("the response holds memory", func() bool { return h.server.GetStats().ResponseMemoryBytes > 15<<20 })
+
+	client := h.connect()
+	require.NotEmpty(t, client.fetchPartitions(newFetchRequest(small, 0))[0].RecordBatches)
+	require.Zero(t, h.server.GetStats().StalledConnectionCount, "a small response must not wait for a large one")
+	require.NotEmpty(t, client.fetchPartitions(newFetchRequest(large, 0))[0].RecordBatches)
+	require.EqualValues(t, 1, h.server.GetStats().StalledConnectionCount)
+}
+
+func TestOverloadAppliesBackpressureAndLosesNothing(t *testing.T) {
+	const memoryBytes, clientCount, requestCount = 4 << 20, 4, 50
+	h := newHarness(t, Config{RequestMemoryBytes: memoryBytes})
+	h.createTopic("events", 1)
+	h.runOnLoop(func() { h.replicas.areResultsHeld = true })
+	request := newProduceRequest("events", newSizedBatch(100_000))
+	var senders errgroup.Group
+	var clients []*rawClient
+	for range clientCount {
+		client := h.connect()
+		clients = append(clients, client)
+		senders.Go(func() (err error) {
+			for index := int32(0); index < requestCount && err == nil; index++ {
+				_, err = client.socket.Write(encodeRequest(request, index))
+			}
+			return err
+		})
+	}
+	h.waitUntil("every reader waits for memory", func() bool { return h.server.pendingMemory.medium.waiterCount.Load() == clientCount })
+	require.LessOrEqual(t, h.server.GetStats().RequestMemoryBytes, int64(memoryBytes))
+
+	h.runOnLoop(h.replicas.releaseResults)
+	offsets := map[int64]bool{}
+	for _, client := range clients {
+		for range requestCount {
+			offsets[client.receiveProduceResults(request)[0].BaseOffset] = true
+		}
+	}
+	require.NoError(t, senders.Wait())
+	require.Len(t, offsets, clientCount*requestCount)
+}
+
+func TestStalledAndIdleConnectionsTimeOut(t *testing.T) {
+	h := newHarness(t, Config{StallTimeout: time.Millisecond, IdleTimeout: 2 * monitorInterval})
+	stalled, idle := h.connect(), h.connect()
+	stalled.sendBytes(newPartialFrame(1<<20, 100_000))
+	stalled.requireClosed()
+	idle.requireClosed()
+}
+
+func TestConnectionsAboveLimitAreClosed(t *testing.T) {
+	h := newHarness(t, Config{MaxConnectionCount: 1})
+	first := h.connect()
+	h.connect().requireClosed()
+	first.callAPI(kmsg.NewPtrApiVersionsRequest())
+	require.EqualValues(t, 1, h.server.GetStats().RefusedConnectionCount)
+}
+
+func TestShutdownAnswersStartedRequests(t *testing.T) {
+	h := newHarness(t, Config{})
+	h.createTopic("events", 1)
+	idle, producer, consumer := h.connect(), h.connect(), h.connect()
+	produceRequest, fetchRequest := newProduceRequest("events", newSizedBatch(1)), newFetchRequest(h.createTopic("other", 1), 0)
+	h.runOnLoop(func() { h.replicas.areResultsHeld = true })
+	producer.sendRequest(produceRequest)
+	consumer.sendRequest(fetchRequest)
+	h.waitUntil("both requests have started", func() bool { return len(h.replicas.heldResults) == 1 && h.replicas.watchCount == 1 })
+
+	var shutdown errgroup.Group
+	ctx := newTestContext(t)
+	shutdown.Go(func() error { return h.server.Shutdown(ctx) })
+	idle.requireClosed()
+	requireCode(t, nil, consumer.receiveFetchResults(fetchRequest)[0].ErrorCode)
+	consumer.requireClosed()
+	h.runOnLoop(h.replicas.releaseResults)
+	requireCode(t, nil, producer.receiveProduceResults(produceRequest)[0].ErrorCode)
+	producer.requireClosed()
+	require.NoError(t, shutdown.Wait())
+}
+
+func TestShutdownAbandonsRequestsWhenItsContextEnds(t *testing.T) {
+	h := newHarness(t, Config{})
+	h.createTopic("events", 1)
+	h.runOnLoop(func() { h.replicas.areResultsHeld = true })
+	client := h.connect()
+	client.sendRequest(newProduceRequest("events", newSizedBatch(1)))
+	h.waitUntil("the request has started", func() bool { return len(h.replicas.heldResults) == 1 })
+
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	require.ErrorIs(t, h.server.Shutdown(ctx), context.Canceled)
+	client.requireClosed()
+	h.runOnLoop(h.replicas.releaseResults)
+}
+
+func TestProposalsHoldMemoryAfterTheirConnectionCloses(t *testing.T) {
+	h := newHarness(t, Config{StallTimeout: time.Millisecond})
+	h.createTopic("events", 1)
+	h.runOnLoop(func() { h.replicas.areResultsHeld = true })
+	client := h.connect()
+	client.sendRequest(newProduceRequest("events", newSizedBatch(5000)))
+	client.sendBytes(newPartialFrame(1<<20, 100_000))
+	client.requireClosed()
+	h.waitUntil("the partial request is released", func() bool { return h.server.receiveMemory.getReservedBytes() == 0 })
+	h.connect().callAPI(kmsg.NewPtrApiVersionsRequest())
+	require.Greater(t, h.server.GetStats().RequestMemoryBytes, int64(5000))
+	h.runOnLoop(h.replicas.releaseResults)
+}

@@ -1,0 +1,60 @@
+package kafka
+
+import "sync/atomic"
+
+// Stats is a snapshot of a server's gauges and counters.
+type Stats struct {
+	// ConnectionCount, RequestMemoryBytes and ResponseMemoryBytes are gauges.
+	ConnectionCount     int
+	RequestMemoryBytes  int64
+	ResponseMemoryBytes int64
+
+	// RequestCounts has one counter per API name, such as "Produce".
+	RequestCounts map[string]uint64
+	// ProducedBytes and FetchedBytes count record batches in their wire format.
+	ProducedBytes uint64
+	FetchedBytes  uint64
+	// ProduceErrorCount and FetchErrorCount count partitions answered with an error.
+	ProduceErrorCount uint64
+	FetchErrorCount   uint64
+	// MalformedRequestCount counts requests that closed their connection.
+	MalformedRequestCount uint64
+	// StalledConnectionCount counts connections closed for lack of progress.
+	StalledConnectionCount uint64
+	// RefusedConnectionCount counts connections above MaxConnectionCount.
+	RefusedConnectionCount uint64
+}
+
+type counters struct {
+	producedBytes          atomic.Uint64
+	fetchedBytes           atomic.Uint64
+	produceErrorCount      atomic.Uint64
+	fetchErrorCount        atomic.Uint64
+	malformedRequestCount  atomic.Uint64
+	stalledConnectionCount atomic.Uint64
+	refusedConnectionCount atomic.Uint64
+}
+
+// GetStats returns the current gauges and counters.
+func (s *Server) GetStats() Stats {
+	requestCounts := make(map[string]uint64, len(s.apis))
+	for _, api := range s.apis {
+		requestCounts[api.key.Name()] = api.requestCount.Load()
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return Stats{
+		ConnectionCount: len(s.connections),
+		RequestMemoryBytes: s.receiveMemory.getReservedBytes() + s.pendingMemory.getReservedBytes() +
+			s.longPollMemory.reservedBytes.Load(),
+		ResponseMemoryBytes:    s.responseMemory.getReservedBytes(),
+		RequestCounts:          requestCounts,
+		ProducedBytes:          s.counters.producedBytes.Load(),
+		FetchedBytes:           s.counters.fetchedBytes.Load(),
+		ProduceErrorCount:      s.counters.produceErrorCount.Load(),
+		FetchErrorCount:        s.counters.fetchErrorCount.Load(),
+		MalformedRequestCount:  s.counters.malformedRequestCount.Load(),
+		StalledConnectionCount: s.counters.stalledConnectionCount.Load(),
+		RefusedConnectionCount: s.counters.refusedConnectionCount.Load(),
+	}
+}
