@@ -238,7 +238,7 @@ func (c *checkpointer) appendBase(replica *Replica, state *raft.State) pin {
 func (c *checkpointer) appendCheckpoint(run *checkpointRun, machineState []byte, syncErr error) {
 	switch log := c.store.log; {
 	case run.replica.isDeleted:
-		// The machine was closed during the sync, so an error says nothing about the disk.
+		// Nothing depends on these files any more, so syncErr is irrelevant.
 		c.finishCheckpoint(run)
 	case syncErr != nil:
 		c.store.Fail(fmt.Errorf("sync files of replica %d at index %d: %w", run.replica.id, run.checkpoint.Position.Index, syncErr))

@@ -19,13 +19,6 @@ import (
 	"github.com/churnlog/churnlog/internal/storage/vfs"
 )
 
-// Consecutive flushes share one allocation of bufferBytes, until it has less than
-// minFreeBufferBytes left.
-const (
-	bufferBytes        = 128 << 10
-	minFreeBufferBytes = 16 << 10
-)
-
 // Position is an offset in the stream. It does not count frame headers.
 type Position uint64
 
@@ -64,10 +57,9 @@ type Stats struct {
 // Log is the appending side of an open log. Its methods never block, except for
 // Close, and must be called from one queue.
 type Log struct {
-	writer          *writer
-	allocator       *allocator
-	buffer          codec.Gather
-	flushedPosition Position
+	writer    *writer
+	allocator *allocator
+	buffer    appendBuffer
 }
 
 // Open continues the log that history describes. It blocks until everything that
@@ -80,25 +72,25 @@ func Open(config Config, history *History, startRecords []byte) (*Log, error) {
 	if err := writer.writeStartFrame(history, startRecords); err != nil {
 		return nil, errors.Join(err, log.Close())
 	}
-	log.flushedPosition = writer.end
+	log.buffer.gatherStart = writer.getEnd()
 	return log, nil
 }
 
-// GetBuffer returns the buffer to which the caller appends whole records.
-func (l *Log) GetBuffer() *codec.Gather { return &l.buffer }
+// GetBuffer returns the buffer to which the caller appends one whole record.
+func (l *Log) GetBuffer() *codec.Gather {
+	if l.buffer.isChunkFull() {
+		l.buffer.switchChunk(l.writer.getEnd())
+	}
+	return &l.buffer.gather
+}
 
 // GetEnd returns the position of the next byte to be appended.
-func (l *Log) GetEnd() Position { return l.flushedPosition + Position(l.buffer.Len()) }
+func (l *Log) GetEnd() Position { return l.buffer.getEnd() }
 
-// Flush hands the buffer to the writer, which commits it as soon as it is idle.
+// Flush hands the appended records to the writer, which commits them as soon as it is idle.
 func (l *Log) Flush() {
-	if l.buffer.Len() == 0 {
-		return
-	}
-	l.flushedPosition = l.GetEnd()
-	l.writer.queueBuffers(l.buffer.TakeBuffers())
-	if cap(l.buffer.Tail) < minFreeBufferBytes {
-		l.buffer.Tail = make([]byte, 0, bufferBytes)
+	if parts := l.buffer.takeParts(); len(parts) > 0 {
+		l.writer.queueBuffers(parts)
 	}
 }
 

@@ -24,13 +24,13 @@ type writer struct {
 	fullFiles       []usedFile // unreleased files before file, oldest first
 	file            *logFile
 	output          *bufio.Writer
-	end             Position
 	isNextRequested bool
 	hasFailed       bool
 
 	mutex         sync.Mutex
 	queuedBuffers [][]byte // the caller bounds them, from GetEnd and OnDurable
 	replayStart   Position
+	end           Position // durable; only the queue changes it
 	isScheduled   bool
 	stats         Stats
 }
@@ -40,7 +40,7 @@ func newWriter(config Config, history *History, allocator *allocator) *writer {
 		config:      config,
 		queue:       config.Scheduler.NewQueue("wal-writer"),
 		allocator:   allocator,
-		output:      bufio.NewWriterSize(nil, outputBytes),
+		output:      bufio.NewWriterSize(nil, int(min(outputBytes, config.FileBytes))),
 		end:         history.GetEnd(),
 		replayStart: history.lastFrame.replayStart,
 	}
@@ -153,10 +153,10 @@ func (w *writer) writeFrame(payload [][]byte, replayStart Position) error {
 	if err := w.file.appendFrame(w.output, header, payload); err != nil {
 		return err
 	}
-	w.end = header.getEnd()
 
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	w.end = header.getEnd()
 	w.stats.SyncCount++
 	w.stats.SyncDuration += w.queue.Now().Sub(startTime)
 	w.stats.WrittenBytes += header.getFrameBytes()
@@ -177,6 +177,12 @@ func (w *writer) switchFile() error {
 	w.fullFiles = append(w.fullFiles, usedFile{id: previous.id, end: w.end})
 	w.file, w.isNextRequested = next, false
 	return previous.Close()
+}
+
+func (w *writer) getEnd() Position {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.end
 }
 
 func (w *writer) getStats() Stats {
