@@ -75,7 +75,7 @@ func listNodeIDs(g *group) []identity.NodeID {
 // replaceCreatingGroups replaces each creating group that has an unreachable member.
 // New replicas are recovering, so the first election needs all of them.
 func (p *planner) replaceCreatingGroups() {
-	targetCount := p.countNewGroupTargets()
+	eligibleNodeCount := p.countNewGroupTargets()
 	for _, g := range p.groups {
 		if !g.row.IsCreating || g.row.ID == identity.ControllerGroupID || p.isPlanFull() {
 			continue
@@ -83,9 +83,13 @@ func (p *planner) replaceCreatingGroups() {
 		downIndex := slices.IndexFunc(g.members, func(n *node) bool {
 			return n.isDownFor(p.limits.CreationTimeout) || !n.IsLive && n.state == metadata.NodeRemoving
 		})
-		if downIndex >= 0 && targetCount < g.targetCount {
-			p.addBlocker(p.explainMissingTarget(g), g.members[downIndex], g)
-		} else if downIndex >= 0 {
+		switch {
+		case downIndex < 0:
+		case len(p.nodesByCount) < g.targetVoterCount:
+			p.addBlocker(CauseNoTarget, g.members[downIndex], g)
+		case eligibleNodeCount < g.targetVoterCount:
+			p.addBlocker(CauseDiskFull, g.members[downIndex], g)
+		default:
 			p.replaceGroup(g)
 		}
 	}
@@ -96,7 +100,7 @@ func (p *planner) replaceGroup(g *group) {
 	for len(g.members) > 0 {
 		p.removeMember(g, g.members[0])
 	}
-	replacement := p.placeNewGroup(g.targetCount)
+	replacement := p.placeNewGroup(g.targetVoterCount)
 	replacement.setLeader(chooseLeader(replacement))
 	replacement.isMovable, replacement.isTransferable = false, false
 	p.plannedMoveCount++

@@ -1,6 +1,10 @@
 package placement
 
-import "github.com/churnlog/churnlog/internal/metadata"
+import (
+	"math"
+
+	"github.com/churnlog/churnlog/internal/metadata"
+)
 
 // chooseLeader returns the member of g that leads the least, or nil if none can lead.
 func chooseLeader(g *group) *node {
@@ -32,29 +36,30 @@ func canRebalanceLeader(g *group) bool {
 }
 
 // balanceLeaderCounts transfers leadership until no leader's node leads two more
-// groups than another voter's. Nodes above the mean give first, so that few nodes
-// both lose and gain a group.
+// groups than another voter's. Transfers across the mean come first, so that few
+// nodes both lose and gain a group.
 func (p *planner) balanceLeaderCounts() {
 	totalCount := 0
 	for _, n := range p.nodes {
 		totalCount += n.leaderCount
 	}
 	meanCount := totalCount / max(1, p.stayingNodeCount)
-	p.transferExcessLeaders(meanCount + 1)
-	p.transferExcessLeaders(meanCount)
-	for hasChanged := true; hasChanged; {
-		hasChanged = p.transferExcessLeaders(0)
+	p.transferExcessLeaders(meanCount+1, meanCount)
+	p.transferExcessLeaders(meanCount, meanCount+1)
+	// While moves are open, their targets will soon offer better choices.
+	for hasChanged := p.openMoveCount == 0; hasChanged; {
+		hasChanged = p.transferExcessLeaders(0, math.MaxInt)
 	}
 }
 
-// transferExcessLeaders makes one pass over the groups whose leader's node leads more
-// than keptCount, and reports whether it changed any.
-func (p *planner) transferExcessLeaders(keptCount int) (hasChanged bool) {
+// transferExcessLeaders makes one pass over the groups and reports whether it changed
+// any. It takes no node below minCount leaders, and none above maxCount.
+func (p *planner) transferExcessLeaders(minCount, maxCount int) (hasChanged bool) {
 	for _, g := range p.groups {
-		if !canRebalanceLeader(g) || g.leader.leaderCount <= keptCount {
+		if !canRebalanceLeader(g) || g.leader.leaderCount <= minCount {
 			continue
 		}
-		if leader := chooseLeader(g); leader != nil && leader.leaderCount+2 <= g.leader.leaderCount {
+		if leader := chooseLeader(g); leader != nil && leader.leaderCount < min(maxCount, g.leader.leaderCount-1) {
 			g.setLeader(leader)
 			hasChanged = true
 		}

@@ -15,7 +15,7 @@ const (
 	// settledRatio is the multiple of the mean down to which an overloaded node is relieved.
 	settledRatio = 1.1
 	// maxGapFraction bounds an exchange relative to the difference between its nodes.
-	// At 1 the nodes would trade roles, and noise could reverse the exchange.
+	// At 1 the nodes would swap totals, and noise could reverse the exchange.
 	maxGapFraction = 0.75
 	// partnerSampleSize is the number of emptiest nodes that may exchange replicas with
 	// an overloaded node, in addition to its peers.

@@ -14,9 +14,9 @@ import (
 type zone struct {
 	// targetCount is the number of nodes that are targets.
 	targetCount int
-	// isUselessDonor caches, by node index, that zone spread lets no replica of the
-	// node move into this zone. It is allocated on demand.
-	isUselessDonor []bool
+	// isExhaustedDonor caches, by node index, that no replica of the node can move
+	// into this zone. It is allocated on demand.
+	isExhaustedDonor []bool
 }
 
 type node struct {
@@ -91,9 +91,9 @@ type group struct {
 	// leader can be preferred.
 	isMovable, isTransferable bool
 	// isNew marks a group that is not in the view yet, so that moving it is free.
-	isNew       bool
-	isInternal  bool
-	targetCount int
+	isNew            bool
+	isInternal       bool
+	targetVoterCount int
 	// quorumMargin is the number of live voters beyond a majority.
 	quorumMargin int
 	GroupLoad

@@ -36,9 +36,9 @@ func (p *planner) hasTargetFailed(target *node) bool {
 func hasReasonEnded(g *group, source *node) bool {
 	switch {
 	case source == nil:
-		return len(g.row.Voters) >= g.targetCount
+		return len(g.row.Voters) >= g.targetVoterCount
 	case g.row.Move.Add.IsZero():
-		return len(g.row.Voters) <= g.targetCount
+		return len(g.row.Voters) <= g.targetVoterCount
 	default:
 		return g.row.MoveReason != metadata.ReasonRebalance && source.isInService()
 	}

@@ -141,11 +141,11 @@ func (p *planner) loadGroups(getLoad func(identity.GroupID) GroupLoad) {
 			continue // sealing needs the same quorum as a move, and frees all replicas
 		}
 		groups = append(groups, group{
-			isInternal: topic.IsInternal(), targetCount: topic.Settings.ReplicaCount, GroupLoad: getLoad(row.ID), row: row,
+			isInternal: topic.IsInternal(), targetVoterCount: topic.Settings.ReplicaCount, GroupLoad: getLoad(row.ID), row: row,
 		})
 		g := &groups[len(groups)-1]
 		if g.isInternal {
-			g.targetCount = p.plan.InternalReplicaCount
+			g.targetVoterCount = p.plan.InternalReplicaCount
 		}
 		p.hasUnknownLoad = p.hasUnknownLoad || g.IsUnknown && !row.IsCreating
 		p.loadMembers(g)

@@ -14,28 +14,24 @@ func (p *planner) spreadZones() {
 	if len(p.zones) == 1 {
 		return
 	}
+	postponedCount := 0
 	for _, g := range p.groups {
-		if !g.isMovable {
-			continue
+		if p.isPlanFull() || postponedCount == maxMovesPerPlan {
+			return
 		}
 		source := p.findCollocatedMember(g)
-		if source == nil {
+		if source == nil || !g.isMovable {
 			continue
 		}
-		if !p.canSend(source) {
+		switch target := p.chooseTarget(g, source); {
+		case target == nil || g.countInZone(target.zone, source) >= g.countInZone(source.zone, source):
+			// The better zones lack disk space.
+		case p.canSend(source) && p.canReceive(target):
+			p.openMove(g, source, target, metadata.ReasonRebalance)
+		default:
 			p.hasBacklog = true
-			continue
+			postponedCount++
 		}
-		// The least-loaded target decides whether to wait, because it is cheap to find.
-		first := p.findLeastLoadedTarget(g, source)
-		if first == nil || g.countInZone(first.zone, source) >= g.countInZone(source.zone, source) {
-			continue
-		}
-		if !p.canReceive(first) {
-			p.hasBacklog = true
-			continue
-		}
-		p.openMove(g, source, p.chooseTarget(g, source), metadata.ReasonRebalance)
 	}
 }
 
@@ -102,13 +98,13 @@ func (p *planner) pullReplica(receiver *node) bool {
 
 func (p *planner) offerDonations(choice *selection[donation], donor, receiver *node) {
 	z := receiver.zone
-	if z.isUselessDonor == nil {
-		z.isUselessDonor = make([]bool, len(p.nodes))
+	if z.isExhaustedDonor == nil {
+		z.isExhaustedDonor = make([]bool, len(p.nodes))
 	}
-	if z.isUselessDonor[donor.index] {
+	if z.isExhaustedDonor[donor.index] {
 		return
 	}
-	isUseless, sampleCount := true, 0
+	isExhausted, sampleCount := true, 0
 	// A start index that jumps with each move gives receiver groups of all topics.
 	const stride = 7919
 	startIndex := (len(receiver.groups) + receiver.index) * stride
@@ -117,7 +113,7 @@ func (p *planner) offerDonations(choice *selection[donation], donor, receiver *n
 		if !g.isMovable || !g.keepsSpread(donor, z) {
 			continue
 		}
-		isUseless = false
+		isExhausted = false
 		if g.hasMember(receiver) || !p.hasSpace(receiver, g) {
 			continue
 		}
@@ -129,5 +125,5 @@ func (p *planner) offerDonations(choice *selection[donation], donor, receiver *n
 			penalizeIf(g.leader == donor || g.isInternal), lostSharedCount - gainedSharedCount,
 		})
 	}
-	z.isUselessDonor[donor.index] = isUseless
+	z.isExhaustedDonor[donor.index] = isExhausted
 }

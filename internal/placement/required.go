@@ -13,7 +13,7 @@ func (p *planner) planRequiredMoves() {
 	var pending []*group
 	for _, g := range p.groups {
 		if !g.row.IsCreating && !g.row.IsMoving() &&
-			(len(g.members) != g.targetCount || slices.ContainsFunc(g.members, func(n *node) bool { return n.isLeaving })) {
+			(len(g.members) != g.targetVoterCount || slices.ContainsFunc(g.members, func(n *node) bool { return n.isLeaving })) {
 			pending = append(pending, g)
 		}
 	}
@@ -29,7 +29,7 @@ func (p *planner) planRequiredMoves() {
 		g.isMovable = false // an optional move would delay the required one
 		source := p.chooseSource(g, isOutage)
 		if cause := p.planRequiredMove(g, source, isOutage); cause != "" {
-			p.hasBacklog = p.hasBacklog || cause == CauseMoveLimit
+			p.hasBacklog = p.hasBacklog || cause == CauseMoveLimit || cause == CauseOutage && p.openRepairCount > 0
 			p.addBlocker(cause, source, g)
 		}
 	}
@@ -39,7 +39,7 @@ func (p *planner) planRequiredMoves() {
 func (p *planner) chooseSource(g *group, isOutage bool) *node {
 	var choice selection[*node]
 	for _, n := range g.members {
-		if n.isLeaving || len(g.members) > g.targetCount {
+		if n.isLeaving || len(g.members) > g.targetVoterCount {
 			choice.offerCandidate(n, rank{
 				penalizeIf(!n.isLeaving), penalizeIf(isOutage && p.isRepairDeferred(n)), penalizeIf(n.IsLive),
 				-int64(g.countInZone(n.zone, nil)), -int64(len(n.groups)),
@@ -51,7 +51,7 @@ func (p *planner) chooseSource(g *group, isOutage bool) *node {
 
 // planRequiredMove opens the next move of g, or returns what prevents it.
 func (p *planner) planRequiredMove(g *group, source *node, isOutage bool) Cause {
-	isOversized := len(g.members) > g.targetCount
+	isOversized := len(g.members) > g.targetVoterCount
 	switch {
 	case g.quorumMargin < 0:
 		return CauseNoQuorum
