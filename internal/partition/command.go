@@ -22,7 +22,9 @@ const (
 //
 // The command's Result.Value is the base offset, for a duplicate the original one.
 // Result.Err wraps ErrOutOfOrderSequence, ErrStaleProducerEpoch or ErrSealed.
-func EncodeAppend(batch []byte, now time.Time) []byte { return encodeCommand(commandAppend, now, batch) }
+func EncodeAppend(batch []byte, now time.Time) []byte {
+	return encodeCommand(commandAppend, now, batch)
+}
 
 func encodeCommand(kind commandKind, now time.Time, body []byte) []byte {
 	header := [commandHeaderBytes]byte{byte(kind)}

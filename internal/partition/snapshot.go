@@ -57,7 +57,9 @@ func (m *Machine) Restore(state []byte) error {
 
 // GetMetadataBytes returns the size of the encoded state without the producers and
 // the segment list.
-func (m *Machine) GetMetadataBytes() int { return len(m.attributes.encode()) + m.log.GetMetadataBytes() }
+func (m *Machine) GetMetadataBytes() int {
+	return len(m.attributes.encode()) + m.log.GetMetadataBytes()
+}
 
 func (a attributes) encode() []byte {
 	encoded := binary.LittleEndian.AppendUint32(nil, stateVersion)

@@ -1,0 +1,165 @@
+package segment
+
+import (
+	"fmt"
+	"io/fs"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/churnlog/churnlog/internal/storage/vfs"
+	"github.com/churnlog/churnlog/internal/storage/vfs/vfstest"
+)
+
+func TestWritesAreCoalescedAndStartWriteback(t *testing.T) {
+	f := newFixture()
+	counts := f.countOperations(func() {
+		for range 1000 {
+			f.appendBatches(1, 1000)
+			f.simulator.RunFor(200 * time.Microsecond)
+			require.Less(t, f.store.GetUnwrittenBytes(), int64(flushThresholdBytes))
+		}
+	})
+	require.Equal(t, 4, counts[vfstest.OperationWrite])
+	require.Equal(t, 4, counts[vfstest.OperationWriteback])
+	require.Zero(t, counts[vfstest.OperationSync]+counts[vfstest.OperationSyncDirectory])
+}
+
+func TestSyncDoesOnlyNecessaryIO(t *testing.T) {
+	f := newFixture()
+	countSync := func(snapshot *Snapshot) operationCounts {
+		return f.countOperations(func() {
+			require.NoError(t, snapshot.Sync())
+			require.NoError(t, snapshot.DeleteObsoleteFiles())
+		})
+	}
+	require.Empty(t, countSync(f.log.TakeSnapshot()), "empty log")
+
+	f.appendBatches(3, 100)
+	first := f.log.TakeSnapshot()
+	require.Equal(t, 2, countSync(first)[vfstest.OperationSyncDirectory], "new directory")
+	require.Empty(t, countSync(f.log.TakeSnapshot()), "unchanged log")
+
+	f.appendBatches(3, 100)
+	require.Empty(t, countSync(first), "earlier snapshot")
+	require.Equal(t, operationCounts{vfstest.OperationWrite: 1, vfstest.OperationSync: 1}, countSync(f.log.TakeSnapshot()))
+
+	f.log.Roll()
+	f.appendBatches(3, 100)
+	require.Equal(t,
+		operationCounts{vfstest.OperationCreate: 1, vfstest.OperationWrite: 2, vfstest.OperationSync: 2, vfstest.OperationSyncDirectory: 1},
+		countSync(f.log.TakeSnapshot()))
+}
+
+func TestIdleLogHoldsNoBufferOrDescriptor(t *testing.T) {
+	f := newFixture()
+	for range 2 {
+		f.appendBatches(100, 1000)
+		f.waitUntilUnbuffered(t)
+		require.Equal(t, f.log.GetFileBytes(), f.fileSystem.CountBytes(logDirectory))
+		f.simulator.RunFor(2 * descriptorIdleTimeout)
+		require.Zero(t, f.fileSystem.CountOpenFiles())
+		require.Empty(t, f.store.flushes)
+	}
+}
+
+func TestManyLogsStayWithinNodeBounds(t *testing.T) {
+	f := newFixture()
+	batch := encodeBatch(maxBufferedBytes / (maxCachedDescriptors + 50))
+	for index := range maxCachedDescriptors + 60 {
+		f.store.NewLog(fmt.Sprintf("/log-%d", index)).Append(batch, 1, 0)
+		f.simulator.RunFor(200 * time.Microsecond)
+		require.LessOrEqual(t, f.store.GetStats().BufferedBytes, int64(maxBufferedBytes))
+	}
+	require.Equal(t, maxCachedDescriptors, f.fileSystem.CountOpenFiles())
+	f.store.Close()
+	f.simulator.RunFor(time.Second)
+	require.Zero(t, f.fileSystem.CountOpenFiles())
+}
+
+func TestClosedLogCreatesNoFileAndHoldsNothing(t *testing.T) {
+	f := newFixture()
+	f.appendBatches(1, 100)
+	f.waitUntilUnbuffered(t)
+	f.log.Roll()
+	f.appendBatches(300, 1000)
+	f.log.Close()
+	require.NoError(t, f.fileSystem.RemoveAll(logDirectory))
+
+	require.Empty(t, f.countOperations(func() { f.simulator.RunFor(time.Second) }))
+	require.Zero(t, f.fileSystem.CountOpenFiles())
+	require.Zero(t, f.store.GetStats().BufferedBytes)
+	require.Zero(t, f.store.GetUnwrittenBytes())
+	require.Empty(t, f.store.flushes)
+	_, err := f.readFrom(0)
+	require.ErrorIs(t, err, ErrClosed)
+}
+
+func TestSyncAfterCloseIsDurable(t *testing.T) {
+	f := newFixture()
+	f.appendBatches(3, 100)
+	snapshot := f.log.TakeSnapshot()
+	f.log.Close()
+	f.store.Close()
+	f.simulator.RunFor(time.Second)
+	require.NoError(t, snapshot.Sync())
+	require.Zero(t, f.fileSystem.CountOpenFiles())
+	require.Zero(t, f.store.GetUnwrittenBytes())
+	f.fileSystem.LosePower(nil)
+	require.Equal(t, snapshot.Files()[0].SizeBytes, f.fileSystem.CountBytes(logDirectory))
+}
+
+func TestDeleteObsoleteFilesRemovesOnlyEarlierSegments(t *testing.T) {
+	f := newFixture()
+	f.appendBatches(2, 100) // written, with a cached descriptor
+	f.log.Roll()
+	f.waitUntilUnbuffered(t)
+	f.appendBatches(2, 100) // only in memory
+	f.log.Roll()
+	f.appendBatches(2, 100)
+	for _, name := range []string{formatFileName(1), "1.segment", "other"} {
+		require.NoError(t, vfs.ReplaceFile(f.fileSystem, logDirectory+"/"+name, nil))
+	}
+	f.log.TrimBefore(5)
+	require.NoError(t, f.log.TakeSnapshot().DeleteObsoleteFiles())
+	require.Zero(t, f.fileSystem.CountOpenFiles())
+
+	f.waitUntilUnbuffered(t)
+	names, err := f.fileSystem.List(logDirectory)
+	require.NoError(t, err)
+	require.Equal(t, []string{formatFileName(4), "1.segment", "other"}, names)
+	require.ErrorIs(t, f.log.ReadFile(formatFileName(0), 0, make([]byte, 1)), fs.ErrNotExist)
+}
+
+func TestFailedWriteStopsTheNode(t *testing.T) {
+	f := newFixture()
+	f.appendBatches(1, 100)
+	f.failOperation(vfstest.OperationWrite, syscall.ENOSPC)
+	require.True(t, f.simulator.RunUntil(time.Second, func() bool { return len(f.failures) > 0 }))
+	require.ErrorIs(t, f.failures[0], syscall.ENOSPC)
+}
+
+func TestFailedSyncIsNeverRetried(t *testing.T) {
+	for _, operation := range []vfstest.Operation{vfstest.OperationWrite, vfstest.OperationSync, vfstest.OperationSyncDirectory} {
+		f := newFixture()
+		f.appendBatches(1, 100)
+		f.failOperation(operation, syscall.EIO)
+		require.ErrorIs(t, f.log.TakeSnapshot().Sync(), syscall.EIO, operation)
+		f.fileSystem.SetFault(nil)
+		require.ErrorIs(t, f.log.TakeSnapshot().Sync(), syscall.EIO, operation)
+	}
+}
+
+func TestRestoreDoesNoIOAndRefusesNewerFormat(t *testing.T) {
+	source, f := newFixture(), newFixture()
+	source.appendBatches(3, 100)
+	source.log.Roll()
+	source.appendBatches(3, 100)
+	state := source.log.TakeSnapshot().State()
+	require.Empty(t, f.countOperations(func() { require.NoError(t, f.log.Restore(state)) }))
+	require.Equal(t, Offsets{End: 6}, f.log.GetOffsets())
+	state[0]++
+	require.ErrorIs(t, f.log.Restore(state), vfs.ErrUnsupportedVersion)
+}
