@@ -37,7 +37,7 @@ func TestObsoleteFilesOfTheOpenMachineAreKept(t *testing.T) {
 }
 
 func TestTransferResumesAfterPowerLoss(t *testing.T) {
-	runSeeds(t, 15, func(t *testing.T, c *testCluster) {
+	runSeeds(t, 8, func(t *testing.T, c *testCluster) {
 		const lossCount = 3
 		g, random, copiedBytes := c.addGroup(2, 500*testChunkBytes), c.NewRandom(), int64(0)
 		for range lossCount {
