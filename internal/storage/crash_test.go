@@ -1,7 +1,9 @@
 package storage
 
 import (
+	"bytes"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +12,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/raft"
+	"github.com/churnlog/churnlog/internal/storage/vfs"
 	"github.com/churnlog/churnlog/internal/storage/vfs/vfstest"
 )
 
@@ -17,7 +20,8 @@ import (
 // operation it checks what a process crash and a power loss at that point would leave.
 type crashTest struct {
 	*testNode
-	lastReplicaID identity.ReplicaID
+	lastReplicaID   identity.ReplicaID
+	hasRecycledFile bool
 	// acknowledgedIdentity is zero until the first Open has returned.
 	acknowledgedIdentity Identity
 	// A view is a slice of zeros, and its length is its version.
@@ -34,12 +38,11 @@ func TestCrashAtEveryOperationKeepsAcknowledgedState(t *testing.T) {
 			test.acknowledgedIdentity = test.store.GetIdentity()
 			test.joinCluster(testNodeID)
 			test.acknowledgedIdentity = test.store.GetIdentity()
-			firstFile := test.listPaths(walDirectory)[0]
 			for range 300 {
 				test.runRandomStep()
 			}
 			require.Empty(t, test.failures)
-			require.NotContains(t, test.listPaths(walDirectory), firstFile, "the workload must recycle a file")
+			require.True(t, test.hasRecycledFile, "the workload must recycle a file that has frames")
 		})
 	}
 }
@@ -101,13 +104,18 @@ func (c *crashTest) restartNode() {
 	c.store.DeleteRetired(func(identity.ReplicaID) bool { return true })
 }
 
-func (c *crashTest) checkCrashPoint(operation vfstest.Operation, _ string) error {
+func (c *crashTest) checkCrashPoint(operation vfstest.Operation, path string) error {
 	switch operation {
 	case vfstest.OperationOpen, vfstest.OperationRead, vfstest.OperationSize, vfstest.OperationList:
 		return nil // the disk is the same before the next operation
 	default:
 	}
 	afterCrash, afterPowerLoss := c.fileSystem.Clone(), c.fileSystem.Clone()
+	if operation == vfstest.OperationRename && filepath.Dir(path) == walDirectory {
+		content, err := vfs.ReadFile(afterCrash, path)
+		require.NoError(c.t, err)
+		c.hasRecycledFile = c.hasRecycledFile || len(bytes.Trim(content, "\x00")) > 0
+	}
 	afterPowerLoss.LosePower(c.random)
 	c.checkRecovery(afterPowerLoss, false)
 
