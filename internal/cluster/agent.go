@@ -156,7 +156,7 @@ func (a *Agent) handleGroupChange(groupID identity.GroupID) {
 		return
 	}
 	status, _ := a.config.Host.GetStatus(groupID)
-	a.soft.mergeLeader(leaderHint{GroupID: groupID, Leader: status.Leader}, 0)
+	a.mergeLeaderHint(leaderHint{GroupID: groupID, Leader: status.Leader}, 0)
 	a.reporter.markChanged(groupID)
 	if groupID == identity.ControllerGroupID {
 		a.updateController(status)

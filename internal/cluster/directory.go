@@ -72,11 +72,16 @@ func (a *Agent) mergeSoftUpdate(update softUpdate, origin identity.NodeID) {
 			a.config.Transport.RefreshPeers()
 		}
 	}
-	view := a.GetView()
 	for _, hint := range update.Leaders {
-		if view == nil || !isGroupRetired(view, hint.GroupID) {
-			a.soft.mergeLeader(hint, origin)
-		}
+		a.mergeLeaderHint(hint, origin)
+	}
+}
+
+// mergeLeaderHint ignores a retired group, whose hint nothing would delete. Even a
+// local replica outlives its group until the view is durable.
+func (a *Agent) mergeLeaderHint(hint leaderHint, origin identity.NodeID) {
+	if view := a.GetView(); view == nil || !isGroupRetired(view, hint.GroupID) {
+		a.soft.mergeLeader(hint, origin)
 	}
 }
 

@@ -74,6 +74,10 @@ func (e *enrollment) start() {
 		a.config.Logger.Warn("the stored cluster metadata is missing or damaged; fetching it from a peer")
 		e.assumeIdentity(stored.ClusterID, stored.NodeID, nil)
 	default:
+		if node, exists := view.GetNode(stored.NodeID); exists && node.Zone != a.config.Zone {
+			a.config.Logger.Warn("--zone is ignored, because a member keeps the zone with which it joined",
+				"zone", node.Zone, "ignored_zone", a.config.Zone)
+		}
 		e.assumeIdentity(stored.ClusterID, stored.NodeID, view)
 	}
 }

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -122,7 +123,7 @@ func (w *watcher) chooseSource(view *metadata.View, ranks ranking) {
 // heartbeat arrives. It finds a way around a source that is cut off, and it is how
 // nodes that all have new addresses find each other.
 func (w *watcher) runDiscovery() {
-	a, view := w.agent, w.agent.GetView()
+	a := w.agent
 	if w.hasContact() {
 		w.discoveryDelay = 0
 		w.discovery.ScheduleAfter(w.contactDeadline.Sub(a.now()))
@@ -136,14 +137,26 @@ func (w *watcher) runDiscovery() {
 		seedCount = joinProbeCount
 	}
 	a.seeds.probeSome(seedCount, func(_ string, response probeResponse, err error) { w.considerSource(response, err) })
+	peerIDs := w.listKnownPeers()
+	shuffleList(a.config.Random, peerIDs)
+	for _, nodeID := range peerIDs[:min(len(peerIDs), discoveryProbeCount)] {
+		probeMethod.Call(a.config.Transport, nodeID, a.describePresence(), probeTimeout, w.considerSource)
+	}
+}
+
+// listKnownPeers returns the other members or, without a view, those that have dialed this node.
+func (w *watcher) listKnownPeers() []identity.NodeID {
+	a, view := w.agent, w.agent.GetView()
 	if view == nil {
-		return
+		return slices.Sorted(maps.Keys(a.soft.links))
 	}
-	nodes := slices.DeleteFunc(slices.Collect(view.Nodes()), func(node metadata.Node) bool { return node.ID == a.GetNodeID() })
-	shuffleList(a.config.Random, nodes)
-	for _, node := range nodes[:min(len(nodes), discoveryProbeCount)] {
-		probeMethod.Call(a.config.Transport, node.ID, a.describePresence(), probeTimeout, w.considerSource)
+	var peerIDs []identity.NodeID
+	for node := range view.Nodes() {
+		if node.ID != a.GetNodeID() {
+			peerIDs = append(peerIDs, node.ID)
+		}
 	}
+	return peerIDs
 }
 
 // considerSource subscribes to a probed member that has something this node lacks.

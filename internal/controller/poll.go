@@ -71,6 +71,11 @@ func (c *Controller) summarizePoll(responses pollResponses, done func(Status, er
 				s.recordLeader(nodeID, group)
 			}
 		}
+		for group := range input.View.Groups() {
+			if input.GetGroupLoad(group.ID).IsUnknown {
+				s.addGroup(&s.unreported, group)
+			}
+		}
 		plan := placement.PlanChanges(input)
 		status := s.summarize(plan)
 		status.ControllerLeader = s.nodes[c.config.NodeID].Name

@@ -21,8 +21,8 @@ type survey struct {
 	nodes   map[identity.NodeID]*surveyedNode // exactly the nodes of view
 	leaders map[identity.GroupID]surveyedLeader
 
-	leaderless, underReplicated, reconfiguring, misplacedLeaders findings
-	unreachableNodes, unconfirmedNodes, retiringNodes            findings
+	leaderless, underReplicated, reconfiguring, misplacedLeaders, unreported findings
+	unreachableNodes, unconfirmedNodes, retiringNodes                        findings
 }
 
 type surveyedNode struct {
@@ -93,7 +93,7 @@ func (s *survey) summarize(plan placement.Plan) Status {
 		case operation.SetPreferredLeader != nil:
 			plannedLeaders[operation.SetPreferredLeader.GroupID] = true
 		case operation.RetireNode != nil:
-			s.nodes[operation.RetireNode.NodeID].addTo(&s.retiringNodes)
+			s.addNode(&s.retiringNodes, operation.RetireNode.NodeID)
 		}
 	}
 	for group := range s.view.Groups() {
@@ -114,7 +114,6 @@ func (s *survey) summarize(plan placement.Plan) Status {
 
 func (s *survey) inspectGroup(group metadata.Group, internalReplicaCount int, isMovePlanned, isLeaderPlanned bool) {
 	topic, _ := s.view.GetTopicByID(group.TopicID)
-	addTo := func(list *findings) { list.add("%s/%d", topic.Name, group.Partition) }
 	targetCount := topic.Settings.ReplicaCount
 	if topic.IsInternal() {
 		targetCount = internalReplicaCount
@@ -132,20 +131,27 @@ func (s *survey) inspectGroup(group metadata.Group, internalReplicaCount int, is
 		s.nodes[leader.nodeID].LeaderCount++
 		healthyCount = min(healthyCount, leader.HealthyVoterCount)
 	} else {
-		addTo(&s.leaderless)
+		s.addGroup(&s.leaderless, group)
 	}
 	if healthyCount < max(targetCount, len(group.Voters)) {
-		addTo(&s.underReplicated)
+		s.addGroup(&s.underReplicated, group)
 	}
 	if group.IsCreating || group.IsMoving() || topic.IsDeleting || isMovePlanned {
-		addTo(&s.reconfiguring)
+		s.addGroup(&s.reconfiguring, group)
 	}
 	if leader.nodeID != group.PreferredLeader || isLeaderPlanned {
-		addTo(&s.misplacedLeaders)
+		s.addGroup(&s.misplacedLeaders, group)
 	}
 }
 
-func (n *surveyedNode) addTo(list *findings) { list.add("%s (ID %d)", n.Name, n.ID) }
+func (s *survey) addGroup(list *findings, group metadata.Group) {
+	topic, _ := s.view.GetTopicByID(group.TopicID)
+	list.add("%s/%d", topic.Name, group.Partition)
+}
+
+func (s *survey) addNode(list *findings, nodeID identity.NodeID) {
+	list.add("%s (ID %d)", s.nodes[nodeID].Name, nodeID)
+}
 
 func (s *survey) inspectNodes() []NodeStatus {
 	statuses := make([]NodeStatus, 0, len(s.nodes))
@@ -153,9 +159,9 @@ func (s *survey) inspectNodes() []NodeStatus {
 		node := s.nodes[row.ID]
 		switch {
 		case node.IsLive && !node.isConfirmed:
-			node.addTo(&s.unconfirmedNodes)
+			s.addNode(&s.unconfirmedNodes, row.ID)
 		case !node.IsLive && node.ReplicaCount > 0:
-			node.addTo(&s.unreachableNodes)
+			s.addNode(&s.unreachableNodes, row.ID)
 		}
 		statuses = append(statuses, node.NodeStatus)
 	}
@@ -179,7 +185,9 @@ func (s *survey) evaluateConditions(status *Status, plan placement.Plan) {
 		status.Blockers = append(status.Blockers, blocker.String())
 	}
 	if status.IsHealthy {
-		status.Blockers = append(status.Blockers, s.misplacedLeaders.describe("groups whose leadership has yet to move")...)
+		status.Blockers = slices.Concat(status.Blockers,
+			s.misplacedLeaders.describe("groups whose leadership has yet to move"),
+			s.unreported.describe("groups whose size and load have yet to be reported"))
 	}
 	status.IsBalanced = len(status.Blockers) == 0
 }
