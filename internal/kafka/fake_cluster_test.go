@@ -26,7 +26,7 @@ type fakeCluster struct {
 }
 
 type clusterState struct {
-	localAddress             string
+	addresses                []string // by NodeID - 1
 	committedView, localView *metadata.View
 	leaders                  map[identity.GroupID]replica.Leader
 	isDead                   map[identity.NodeID]bool
@@ -45,13 +45,13 @@ type clusterState struct {
 	syncCount       int
 }
 
-func newFakeCluster(localAddress string) *fakeCluster {
+func newFakeCluster(addresses []string) *fakeCluster {
 	view, err := metadata.NewInitialView(identity.ClusterID{1}, metadata.Join{Token: identity.Token{1}, Name: "host-1"})
 	if err != nil {
 		panic(err)
 	}
 	cluster := &fakeCluster{clusterState: clusterState{
-		localAddress: localAddress, committedView: view,
+		addresses: addresses, committedView: view,
 		leaders: map[identity.GroupID]replica.Leader{}, isDead: map[identity.NodeID]bool{},
 	}}
 	for number := 2; number <= testNodeCount; number++ {
@@ -130,9 +130,10 @@ func (c *fakeCluster) GetLeader(groupID identity.GroupID) replica.Leader {
 	return replica.Leader{NodeID: localNodeID, Term: initialTerm}
 }
 
-// GetAddresses gives every node the test server's address, so that a client dials nothing else.
-func (c *fakeCluster) GetAddresses(identity.NodeID) network.Addresses {
-	return network.Addresses{Kafka: c.localAddress}
+func (c *fakeCluster) GetAddresses(nodeID identity.NodeID) network.Addresses {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return network.Addresses{Kafka: c.addresses[nodeID-1]}
 }
 
 func (c *fakeCluster) IsLive(nodeID identity.NodeID) bool {

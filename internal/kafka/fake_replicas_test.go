@@ -3,6 +3,7 @@ package kafka
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/churnlog/churnlog/internal/errcode"
@@ -96,8 +97,8 @@ func (r *fakeReplicas) Propose(proposals []*replica.Proposal, _ time.Duration, d
 
 // releaseResults finishes the held proposals in reverse order.
 func (r *fakeReplicas) releaseResults() {
-	for index := len(r.heldResults) - 1; index >= 0; index-- {
-		r.heldResults[index]()
+	for _, done := range slices.Backward(r.heldResults) {
+		done()
 	}
 	r.areResultsHeld, r.heldResults = false, nil
 }

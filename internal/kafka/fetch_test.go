@@ -212,6 +212,18 @@ func TestSealedPartitionIsNotRead(t *testing.T) {
 	requireCode(t, kerr.NotLeaderForPartition, client.fetchPartitions(newFetchRequest(topic, 5))[0].ErrorCode)
 }
 
+func TestFailedReadIsRetriableAndAffectsOnlyItsPartition(t *testing.T) {
+	h := newHarness(t, Config{})
+	topic := h.createTopic("events", 2)
+	for _, groupID := range topic.Groups {
+		h.appendBatches(groupID, recordbatchtest.EncodeValues("value"), 1)
+	}
+	h.updateGroup(topic.Groups[0], func(group *fakeGroup) { group.machine.Close() })
+	results := h.connect().fetchPartitions(newFetchRequest(topic, 0, 0))
+	requireCode(t, kerr.NotLeaderForPartition, results[0].ErrorCode)
+	require.Equal(t, []string{"value"}, decodeValues(t, results[1].RecordBatches))
+}
+
 func TestFetchServesOlderEpochAndRefusesNewerOne(t *testing.T) {
 	h := newHarness(t, Config{})
 	request := newFetchRequest(h.createTopic("events", 2), 0, 0)

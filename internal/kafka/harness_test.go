@@ -12,6 +12,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 	"go.uber.org/goleak"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/churnlog/churnlog/internal/controller"
 	"github.com/churnlog/churnlog/internal/identity"
@@ -28,7 +29,8 @@ const testTimeout = 20 * time.Second
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
-// harness is a server on a loopback port.
+// harness is one server that listens on the loopback ports of all nodes, so a client
+// reaches it through any advertised broker.
 type harness struct {
 	t          testing.TB
 	server     *Server
@@ -42,15 +44,14 @@ type harness struct {
 // newHarness starts a server with the limits of config. Its cleanup checks that the
 // server shuts down gracefully and has released all memory.
 func newHarness(t testing.TB, config Config) *harness {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
+	listeners, addresses := openListeners(t)
 	loop, fileQueue := sched.System{}.NewQueue("loop"), sched.System{}.NewQueue("file")
 	logger := slog.New(slog.DiscardHandler)
 	segments := segment.NewStore(segment.Config{
 		FS: vfstest.New(), FileQueue: fileQueue, OnFailure: func(err error) { t.Error(err) }, Logger: logger,
 	})
 	h := &harness{
-		t: t, address: listener.Addr().String(), loop: loop, cluster: newFakeCluster(listener.Addr().String()),
+		t: t, address: addresses[0], loop: loop, cluster: newFakeCluster(addresses),
 		replicas: &fakeReplicas{loop: loop, segments: segments, groups: map[identity.GroupID]*fakeGroup{}},
 	}
 	config.Loop, config.Cluster, config.IsDiskFull, config.Logger = loop, h.cluster, h.isDiskFull.Load, logger
@@ -58,14 +59,16 @@ func newHarness(t testing.TB, config Config) *harness {
 		config.Replicas = h.replicas
 	}
 	h.server = NewServer(config)
-	served := make(chan error, 1)
-	go func() { served <- h.server.Serve(listener) }()
+	var serving errgroup.Group
+	for _, listener := range listeners {
+		serving.Go(func() error { return h.server.Serve(listener) })
+	}
 
 	t.Cleanup(func() {
 		ctx, cancel := context.WithTimeout(context.Background(), testTimeout)
 		defer cancel()
 		require.NoError(t, h.server.Shutdown(ctx))
-		require.NoError(t, <-served)
+		require.NoError(t, serving.Wait())
 		loop.Close()
 		for _, group := range h.replicas.groups {
 			group.machine.Close()
@@ -77,6 +80,15 @@ func newHarness(t testing.TB, config Config) *harness {
 		require.Zero(t, stats.ResponseMemoryBytes)
 	})
 	return h
+}
+
+func openListeners(t testing.TB) (listeners []net.Listener, addresses []string) {
+	for range testNodeCount {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		listeners, addresses = append(listeners, listener), append(addresses, listener.Addr().String())
+	}
+	return listeners, addresses
 }
 
 func (h *harness) createTopic(name string, partitionCount int) (topic metadata.Topic) {

@@ -103,12 +103,37 @@ type brokerState struct {
 
 func newMetadataBuilder(cluster Cluster, view *metadata.View, isViewCurrent bool) *metadataBuilder {
 	brokers := make(map[identity.NodeID]*brokerState, view.CountNodes())
+	owners := make(endpointOwners, view.CountNodes())
 	for node := range view.Nodes() {
 		broker := &brokerState{id: int32(node.BrokerID), isLive: node.ID == cluster.GetNodeID() || cluster.IsLive(node.ID)}
 		broker.endpoint, broker.hasEndpoint = describeBroker(cluster, node)
 		brokers[node.ID] = broker
+		owners.claimEndpoint(broker)
 	}
 	return &metadataBuilder{cluster: cluster, view: view, isViewCurrent: isViewCurrent, brokers: brokers}
+}
+
+type endpointKey struct {
+	host string
+	port int32
+}
+
+// endpointOwners keeps each endpoint with one broker. A rebuilt node can have the address
+// of its earlier incarnation, and librdkafka 2.0 merges brokers that share an address,
+// after which it finds no leader for their partitions.
+type endpointOwners map[endpointKey]*brokerState
+
+// claimEndpoint must be called in NodeID order. It prefers a live node, then a newer one.
+func (o endpointOwners) claimEndpoint(broker *brokerState) {
+	key := endpointKey{broker.endpoint.Host, broker.endpoint.Port}
+	if owner := o[key]; owner != nil {
+		if owner.isLive && !broker.isLive {
+			broker.hasEndpoint = false
+			return
+		}
+		owner.hasEndpoint = false
+	}
+	o[key] = broker
 }
 
 func (b *metadataBuilder) describeTopic(key topicKey) kmsg.MetadataResponseTopic {

@@ -104,6 +104,20 @@ func TestMetadataReportsLastLeaderAndLiveController(t *testing.T) {
 	require.Equal(t, []int32{2}, partitions[1].OfflineReplicas)
 }
 
+func TestMetadataListsOneBrokerPerAddress(t *testing.T) {
+	h := newHarness(t, Config{})
+	topic := h.createTopic("events", 2)
+	h.cluster.updateState(func(state *clusterState) {
+		state.addresses[5-1], state.addresses[3-1] = state.addresses[2-1], h.address
+		state.isDead[2], state.isDead[3] = true, true
+		state.leaders[topic.Groups[0]] = replica.Leader{NodeID: 2, Term: 5}
+		state.leaders[topic.Groups[1]] = replica.Leader{NodeID: 3, Term: 5}
+	})
+	response := h.connect().getMetadata(12, "events")
+	require.Equal(t, []int32{1, 4, 5}, listBrokerIDs(response))
+	requireCode(t, kerr.LeaderNotAvailable, response.Topics[0].Partitions[0].ErrorCode)
+}
+
 func TestCreatingGroupIsNotServed(t *testing.T) {
 	h := newHarness(t, Config{})
 	h.cluster.updateState(func(state *clusterState) { state.areReportsHeld = true })

@@ -117,7 +117,7 @@ func TestProduceDistinguishesRefusalFromUnknownOutcome(t *testing.T) {
 	require.Equal(t, kmsg.ProduceResponseTopicPartitionCurrentLeader{LeaderID: 2, LeaderEpoch: 7}, results[0].CurrentLeader)
 	require.Equal(t, kmsg.ProduceResponseTopicPartitionCurrentLeader{LeaderID: 3, LeaderEpoch: 9}, results[1].CurrentLeader)
 	require.EqualValues(t, 2, response.Brokers[0].NodeID)
-	require.Equal(t, h.address, response.Brokers[0].Host+":"+strconv.Itoa(int(response.Brokers[0].Port)))
+	require.Equal(t, h.cluster.GetAddresses(2).Kafka, response.Brokers[0].Host+":"+strconv.Itoa(int(response.Brokers[0].Port)))
 }
 
 func TestPipelinedRequestsAreProposedAtOnceAndAnsweredInOrder(t *testing.T) {

@@ -39,7 +39,7 @@ func populateFields(value reflect.Value) {
 		populateFields(value.Index(0))
 		populateFields(value.Index(1))
 	case reflect.Struct:
-		if tags, ok := value.Addr().Interface().(*kmsg.Tags); ok {
+		if tags, ok := reflect.TypeAssert[*kmsg.Tags](value.Addr()); ok {
 			tags.Set(100, []byte("tag"))
 			return
 		}

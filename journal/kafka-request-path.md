@@ -1,0 +1,32 @@
+# The Kafka server's request path
+
+## Problem
+
+Producers without linger send many small requests, so system calls and goroutine wakeups cost more than bytes. Readers of a backlog are limited by copies. The protocol requires responses in request order.
+
+## Choice
+
+A connection has a reader and a writer. The reader validates Produce requests and posts each to the loop once. The writer is woken only when the oldest request is ready, and writes all ready responses together. Other APIs run on the writer. A goroutine per request would not answer them earlier, and would let a Fetch miss the Produce before it.
+
+The Fetch response has its own encoder, because kmsg's copies the records. Batches of 4 KiB or more go from the read buffer to `writev`. Tests require that kmsg decodes each response and encodes it to the same bytes.
+
+Three alternating runs of the package's benchmarks, on two cores of a busy machine:
+
+| Benchmark | Variant | Time per request |
+| --- | --- | --- |
+| Produce 1 KiB, 32 in flight | One write per response | 18.6, 19.3, 20.2 µs |
+| | **Coalesced writes** | 9.3, 9.3, 8.2 µs |
+| Fetch 1,000 batches of 1 KiB | Copy into a pooled response buffer | 1,527, 1,248, 1,563 µs |
+| | **Vectored write** | 1,315, 1,026, 1,032 µs |
+
+A Produce request still makes 15 allocations, and one more per further partition. Only the command, which the log retains, is necessary. Reusing the rest has not been tried.
+
+## Long polls
+
+Leadership is confirmed once, when the request arrives. A record that commits during the wait is returned without another round trip, since the response only has to cover appends that were acknowledged before the request. A wakeup without new records confirms again, which detects leader changes and deleted topics.
+
+## What failed
+
+The first test cluster advertised one address for five brokers. franz-go worked, but kcat (librdkafka 2.0.2) read nothing: it matches brokers by address, renamed its one connection to each ID in turn, and then had no broker for the leader's ID. A real cluster reaches that state when a rebuilt node takes the address of a dead one that is still a partition's last known leader. Metadata therefore lists one broker per address.
+
+Two batches in one partition of a Produce request first failed the length check as CORRUPT_MESSAGE. That code is retriable, although the request can never succeed, so they now get INVALID_RECORD.
