@@ -1,0 +1,79 @@
+package replica_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/churnlog/churnlog/internal/errcode"
+	"github.com/churnlog/churnlog/internal/identity"
+)
+
+func TestHandoverCommitsAppendedProposalsAndRedirectsLaterOnes(t *testing.T) {
+	runWithFixture(t, 5, func(t *testing.T, f *fixture) {
+		early := f.startAppend(f.leader, "early", nil)
+		f.leader.Host.HandOverLeadership(func() {})
+		f.Simulator.RunUntil(time.Second, func() bool { return early.isDone })
+		late := f.startAppend(f.leader, "late", nil)
+
+		require.NoError(t, f.waitForOutcome(early))
+		require.ErrorIs(t, f.waitForOutcome(late), errcode.ErrNotLeader)
+		newLeader := f.waitForNewLeader()
+		require.Equal(t, f.getStatus(newLeader).Leader, late.Leader)
+		require.Equal(t, []string{"early"}, f.readValues(newLeader))
+
+		// The stopping node is still the preferred leader, and must not get the group back.
+		f.Simulator.RunFor(10 * time.Second)
+		require.Equal(t, late.Leader, f.getStatus(newLeader).Leader)
+	})
+}
+
+func TestHandoverEndsWhenEveryNodeIsStopping(t *testing.T) {
+	runWithFixture(t, 5, func(t *testing.T, f *fixture) {
+		finishedCount := 0
+		for _, node := range f.Nodes {
+			node.Host.HandOverLeadership(func() { finishedCount++ })
+		}
+		elapsed := f.WaitUntil("every handover ends", func() bool { return finishedCount == len(f.Nodes) })
+		require.Less(t, elapsed, 100*time.Millisecond)
+	})
+}
+
+func TestLeadershipReturnsToRestartedPreferredLeader(t *testing.T) {
+	runWithFixture(t, 5, func(t *testing.T, f *fixture) {
+		f.leader.Kill()
+		require.NoError(t, f.waitForNewLeader().Append(f.groupID, "value").Err)
+		f.leader.Start()
+		elapsed := f.WaitUntil("the preferred leader leads", func() bool { return f.FindLeader(f.groupID) == f.leader })
+		require.Less(t, elapsed, 3*time.Second)
+		require.Equal(t, []string{"value"}, f.readValues(f.leader))
+	})
+}
+
+func TestIdleFollowersElectWhenALiveNodeStopsLeading(t *testing.T) {
+	runWithFixture(t, 5, func(t *testing.T, f *fixture) {
+		// The replica vanishes without a message, while its node keeps sending heartbeats.
+		f.leader.Host.Reconcile(f.leader.Agent.GetNodeID(), nil, func(identity.ReplicaID) bool { return false })
+		expectedLossCount, startTime := f.leader.Transport.GetStats().LinkLossCount, f.Simulator.Now()
+		f.leader.Agent.Close()
+		f.waitForNewLeader()
+		require.Less(t, f.Simulator.Now().Sub(startTime), time.Second)
+		require.Equal(t, expectedLossCount, f.leader.Transport.GetStats().LinkLossCount)
+	})
+}
+
+func TestIdleGroupsSendNoMessagesAndKeepNoEntries(t *testing.T) {
+	runWithFixture(t, 5, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.leader.Append(f.groupID, "value").Err)
+		require.Positive(t, f.leader.Host.GetStats().LogBytes)
+		f.Simulator.RunFor(time.Second)
+		for _, node := range f.Nodes {
+			interceptMessages(node, func(from identity.NodeID, _ []byte) { t.Errorf("node %d sent a Raft message", from) })
+		}
+		f.Simulator.RunFor(15 * time.Second)
+		for _, node := range f.Nodes {
+			require.Zero(t, node.Host.GetStats().LogBytes)
+		}
+	})
+}
