@@ -44,7 +44,7 @@ type Config struct {
 	// ProducerCount is the number of idempotent producers, each its own client.
 	ProducerCount int
 	// ProducerBufferBytes bounds each producer's unacknowledged keys and values.
-	// At the bound, records wait for their turn, and that counts as latency.
+	// At the bound the sender blocks, and that time counts as latency.
 	ProducerBufferBytes int
 	// ReaderCount is the number of tailing readers. Each reads every record. With
 	// no reader at all, only the acknowledgements are checked.
@@ -57,7 +57,9 @@ type Config struct {
 	// clients have no linger, a 10 ms retry backoff and a MetadataMinAge of 50 ms.
 	UsesClientDefaults bool
 
-	// WarmUp precedes Duration. Its records are checked but not measured.
+	// WarmUp precedes Duration. Its records are checked but not measured. A
+	// reader's first fetch may cover only some partitions and then wait up to 5 s
+	// for a record, so at low rates a shorter warm-up can inflate read latency.
 	WarmUp time.Duration
 	// Duration is the length of the measurement. 0 means until Stop is closed.
 	Duration time.Duration
@@ -85,7 +87,7 @@ func DefaultConfig() Config {
 		ProducerCount:       16,
 		ProducerBufferBytes: 16 << 20,
 		ReaderCount:         3,
-		WarmUp:              3 * time.Second,
+		WarmUp:              5 * time.Second,
 		Duration:            15 * time.Second,
 		Timeout:             30 * time.Second,
 	}
