@@ -41,8 +41,8 @@ was 8-12 ms even beside empty transfers, so only large differences mean anything
 | As chosen, with 2 active transfers instead of 4 | 159-269 | 8.1-12 | 343-525 | 8-15 |
 
 The one-group figures of the last row run the same code as the chosen row, so they show the noise. Syncing every MiB
-misses the required rate for one group. Starting writeback early lowered the probe's p99 in all six pairs of runs. The
-choice should be measured again on a quiet machine, against append latency.
+missed the required rate for one group in two of three runs. Starting writeback early lowered the probe's p99 in all six
+pairs of runs. The choice should be measured again on a quiet machine, against append latency.
 
 One group is limited by the page cache: `pwrite` is 46% of all CPU samples, against 18% for socket calls and 8% for
 checksums. `dd conv=fdatasync` on the same disk gave 177-192 MB/s on a first run and 1.1-1.3 GB/s on later ones, which
