@@ -214,6 +214,10 @@ func (s *scenario) runFaultCommand(n *node, name string, arguments []string) {
 		if n.group != nil {
 			n.syncWrites(math.MaxUint64)
 		}
+	case "sync-write":
+		sequence := n.unsyncedWrites[0].Sequence
+		n.storeFirstWrite()
+		n.group.AcknowledgeWrite(sequence, s.Now())
 	case "stop":
 		n.stop()
 	case "power-off":

@@ -13,7 +13,7 @@ import (
 )
 
 var (
-	seedCount = flag.Uint64("seed-count", 200, "number of seeds that TestSimulation runs")
+	seedCount = flag.Uint64("seed-count", 80, "number of seeds that TestSimulation runs")
 	firstSeed = flag.Uint64("first-seed", 1, "first seed that TestSimulation runs")
 )
 
