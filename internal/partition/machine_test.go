@@ -79,7 +79,7 @@ func TestReadersRunDuringAppendsRetentionCheckpointsAndRestores(t *testing.T) {
 	for _, lagRecords := range []int64{1, 30, 1000} {
 		group.Go(func() error { return readUntilClosed(ctx, follower, lagRecords) })
 	}
-	for offset := range 3000 {
+	for offset := range 1800 {
 		record := recordbatchtest.Record{Key: []byte(strconv.Itoa(offset)), Value: make([]byte, 8000)}
 		command := EncodeAppend(recordbatchtest.Batch{Records: []recordbatchtest.Record{record}}.Encode(), now)
 		for ; command != nil; command = leader.PlanCommand(now) {

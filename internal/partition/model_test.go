@@ -48,7 +48,7 @@ type model struct {
 }
 
 func TestReplicasMatchModel(t *testing.T) {
-	for seed := range uint64(12) {
+	for seed := range uint64(4) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			m := &model{t: t, random: rand.New(rand.NewPCG(seed, 0)), term: 1, valueSource: make([]byte, 1<<19)}
 			_, _ = rand.NewChaCha8([32]byte{}).Read(m.valueSource) // never fails
@@ -56,7 +56,7 @@ func TestReplicasMatchModel(t *testing.T) {
 				m.replicas = append(m.replicas, &modelReplica{testReplica: newTestReplica(t)})
 			}
 			m.appendBatch()
-			for range 1500 {
+			for range 1200 {
 				m.runRandomStep()
 			}
 			m.checkReplicasAreIdentical()

@@ -95,8 +95,7 @@ func TestLeastRecentlyUsedProducerIsEvicted(t *testing.T) {
 	for id := range maxProducerCount {
 		replica.requireOffset(id, encodeIdempotentBatch(int64(id), 0, 0, 1))
 	}
-	metadataBytes := replica.machine.GetMetadataBytes()
-	require.Less(t, metadataBytes, 64)
+	require.Less(t, replica.machine.GetMetadataBytes(), 64)
 	replica.requireOffset(maxProducerCount, encodeIdempotentBatch(0, 0, 1, 1))
 	replica.restartAfterCheckpoint()
 	for id := maxProducerCount; id < maxProducerCount+3; id++ { // these evict 1, 2 and 3
