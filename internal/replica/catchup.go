@@ -20,7 +20,9 @@ const (
 
 type catchUpState struct {
 	transfer *catchup.Transfer // nil unless a transfer runs
-	minIndex raft.Index        // the index that transfer must reach
+	// minIndex is the index that transfer must reach. It stays fixed although the
+	// leader's log moves on: only an installation tells the leader about a miss.
+	minIndex raft.Index
 	// isStopping is set while a canceled transfer may still write to the directory.
 	isStopping bool
 	onStopped  func()
@@ -37,8 +39,7 @@ func (r *replica) updateCatchUp(target *raft.CatchUp) {
 			r.cancelCatchUp()
 		}
 	case state.transfer != nil:
-		state.minIndex = target.MinIndex
-		state.transfer.Update(*target)
+		state.transfer.Update(raft.CatchUp{Sources: target.Sources, MinIndex: state.minIndex, IsUrgent: target.IsUrgent})
 	default:
 		state.minIndex = target.MinIndex
 		state.transfer = r.host.config.StartTransfer(catchup.Request{
@@ -52,7 +53,8 @@ func (r *replica) updateCatchUp(target *raft.CatchUp) {
 }
 
 func (r *replica) finishCatchUp(checkpoint raft.Checkpoint, machineState []byte) {
-	r.catchUp.transfer = nil
+	// Retention may have passed files of the replica, or files of an early round.
+	r.catchUp.transfer, r.hasObsoleteFiles = nil, true
 	if err := r.installCheckpoint(checkpoint, machineState, r.host.config.Loop.Now()); err != nil {
 		r.host.config.Logger.Error("discarded a transferred checkpoint", "error", err)
 	}
@@ -66,7 +68,6 @@ func (r *replica) installCheckpoint(checkpoint raft.Checkpoint, machineState []b
 	if !r.group.CanInstall(checkpoint) {
 		return nil
 	}
-	r.hasObsoleteFiles = r.hasObsoleteFiles || r.sizeBytes > 0
 	if err := r.restoreMachine(checkpoint.Position.Index, machineState); err != nil {
 		return err
 	}
