@@ -21,6 +21,7 @@ import (
 	"github.com/churnlog/churnlog/internal/storage/segment"
 	"github.com/churnlog/churnlog/internal/storage/vfs"
 	"github.com/churnlog/churnlog/internal/transport"
+	"github.com/churnlog/churnlog/internal/verify"
 )
 
 // Environment is everything through which a Core affects or observes the world.
@@ -69,6 +70,7 @@ type Core struct {
 	Host      *replica.Host
 	CatchUp   *catchup.Service
 	Agent     *cluster.Agent
+	Verifier  *verify.Service
 
 	environment Environment
 	config      Config
@@ -161,6 +163,13 @@ func (c *Core) Start() error {
 		OnRetired:         environment.OnRetired,
 		OnFailure:         environment.OnFailure,
 	})
+	c.Verifier = verify.NewService(verify.Config{
+		Loop:      environment.Loop,
+		Scheduler: environment.Scheduler,
+		Transport: c.Transport,
+		Host:      c.Host,
+		Agent:     c.Agent,
+	})
 	if err := c.Transport.Listen(); err != nil {
 		return err
 	}
@@ -174,6 +183,8 @@ func (c *Core) Stop() {
 	// Closing the service first keeps the cursors of transfers for the next process.
 	c.CatchUp.Close()
 	c.Host.Close()
+	// The machines are closed, so the reads for which the verifier waits fail at once.
+	c.Verifier.Close()
 	c.Transport.Close()
 }
 
