@@ -75,8 +75,8 @@ func (r *Run) isAborted() bool { return r.isCanceled || r.service.isClosed }
 func (r *Run) selectGroups(view *metadata.View) error {
 	for topic := range view.Topics() {
 		if r.request.Topic == "" || r.request.Topic == topic.Name {
-			for partition := range topic.Groups {
-				r.groups = append(r.groups, newGroupCheck(r, topic, partition))
+			for partition, groupID := range topic.Groups {
+				r.groups = append(r.groups, &groupCheck{run: r, groupID: groupID, topic: topic.Name, partition: int32(partition)})
 			}
 		}
 	}
