@@ -1,0 +1,131 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/dustin/go-humanize/english"
+
+	"github.com/churnlog/churnlog/internal/identity"
+	"github.com/churnlog/churnlog/internal/metadata"
+)
+
+// replacementTimeout is how long a rebuilt node that was just started may need to take
+// over the name of its predecessor.
+const replacementTimeout = 2 * time.Second
+
+// String returns a phrase such as `node "host-1" (ID 17)`.
+func (s NodeSelector) String() string {
+	switch {
+	case s.NodeID == 0:
+		return fmt.Sprintf("node %q", s.Name)
+	case s.Name == "":
+		return fmt.Sprintf("node ID %d", s.NodeID)
+	default:
+		return fmt.Sprintf("node %q (ID %d)", s.Name, s.NodeID)
+	}
+}
+
+// FindNode returns the node with selector.NodeID or, if that is 0, the newest
+// incarnation of selector.Name.
+func (c Cluster) FindNode(selector NodeSelector) (Node, bool) {
+	for _, node := range c.Nodes {
+		if node.NodeID == selector.NodeID || (selector.NodeID == 0 && node.Name == selector.Name) {
+			return node, true
+		}
+	}
+	return Node{}, false
+}
+
+// DrainNode starts to move every leader and replica off a node. See WaitUntilDrained.
+func (c *Client) DrainNode(ctx context.Context, selector NodeSelector) (NodeResult, error) {
+	return c.changeNode(ctx, "/v1/nodes/drain", selector, replacementTimeout)
+}
+
+// UndrainNode cancels DrainNode.
+func (c *Client) UndrainNode(ctx context.Context, selector NodeSelector) (NodeResult, error) {
+	return c.changeNode(ctx, "/v1/nodes/undrain", selector, replacementTimeout)
+}
+
+// RemoveNode starts to drain and retire a node. See WaitUntilRemoved. The name of a
+// dead node selects that node at once, never a replacement that joins later.
+func (c *Client) RemoveNode(ctx context.Context, selector NodeSelector) (NodeResult, error) {
+	return c.changeNode(ctx, "/v1/nodes/remove", selector, 0)
+}
+
+// changeNode resolves the name before the first attempt, so that no retry can act on
+// a later incarnation.
+func (c *Client) changeNode(ctx context.Context, path string, selector NodeSelector, replacementTimeout time.Duration) (NodeResult, error) {
+	var err error
+	if selector.NodeID == 0 {
+		selector.NodeID, err = c.resolveName(ctx, selector, replacementTimeout)
+	} else {
+		_, err = c.GetCluster(ctx) // learns other addresses, since a removal may end the node in use
+	}
+	if err != nil {
+		return NodeResult{}, err
+	}
+	var result NodeResult
+	err = c.Call(ctx, Request{Method: http.MethodPost, Path: path, Body: selector}, &result)
+	return result, err
+}
+
+// resolveName returns the newest incarnation of selector.Name. It waits up to joinTimeout
+// for one to exist, and up to replacementTimeout for one that is live and not removing.
+func (c *Client) resolveName(ctx context.Context, selector NodeSelector, replacementTimeout time.Duration) (identity.NodeID, error) {
+	var nodeID identity.NodeID
+	joinWait, replacementWait := gracePeriod{duration: joinTimeout}, gracePeriod{duration: replacementTimeout}
+	err := c.retry(ctx, func() error {
+		cluster, err := c.pollCluster(ctx)
+		if err != nil {
+			return err
+		}
+		node, exists := cluster.FindNode(selector)
+		switch {
+		case !exists && joinWait.isActive(ctx):
+			return &pendingError{Progress{Summary: fmt.Sprintf("waiting for %s to join", selector)}}
+		case !exists:
+			return fmt.Errorf("%s: %w", selector, metadata.ErrNodeNotFound)
+		case (!node.IsLive || node.State == NodeRemoving) && replacementWait.isActive(ctx):
+			return &pendingError{Progress{Summary: fmt.Sprintf("checking whether %s is being replaced", selector)}}
+		}
+		nodeID = node.NodeID
+		return nil
+	})
+	return nodeID, err
+}
+
+// WaitUntilDrained returns once a node holds no replica, or is retired. It fails if the
+// drain is canceled.
+func (c *Client) WaitUntilDrained(ctx context.Context, nodeID identity.NodeID) error {
+	return c.waitForNode(ctx, nodeID, func(node Node) bool { return node.ReplicaCount == 0 })
+}
+
+// WaitUntilRemoved returns once a node is retired.
+func (c *Client) WaitUntilRemoved(ctx context.Context, nodeID identity.NodeID) error {
+	return c.waitForNode(ctx, nodeID, func(Node) bool { return false })
+}
+
+// waitForNode polls a node that is being drained until it is retired or isFinished.
+func (c *Client) waitForNode(ctx context.Context, nodeID identity.NodeID, isFinished func(Node) bool) error {
+	var steps stepCounter
+	return c.retry(ctx, func() error {
+		cluster, err := c.pollCluster(ctx)
+		if err != nil {
+			return err
+		}
+		node, exists := cluster.FindNode(NodeSelector{NodeID: nodeID})
+		selector := NodeSelector{Name: node.Name, NodeID: nodeID}
+		switch {
+		case node.State == NodeActive:
+			return fmt.Errorf("%s is active: its drain was canceled", selector)
+		case !exists || isFinished(node):
+			return nil
+		}
+		summary := fmt.Sprintf("%s still has %s and %s",
+			selector, english.Plural(node.ReplicaCount, "replica", ""), english.Plural(node.LeaderCount, "leader", ""))
+		return steps.reportPending(node.ReplicaCount, summary, cluster.Blockers)
+	})
+}

@@ -1,0 +1,145 @@
+// Package admin is the HTTP and JSON interface for operators: its server, its
+// documents and its client.
+//
+// The server makes one bounded attempt per request and keeps no state. The Client
+// adds retries, failover between nodes, and waits. docs/admin-api.md lists the routes.
+package admin
+
+import (
+	"context"
+	_ "embed"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/pprof"
+	"strings"
+
+	"github.com/churnlog/churnlog/internal/controller"
+	"github.com/churnlog/churnlog/internal/core"
+	"github.com/churnlog/churnlog/internal/errcode"
+	"github.com/churnlog/churnlog/internal/metadata"
+	"github.com/churnlog/churnlog/internal/sched"
+)
+
+//go:embed index.html
+var indexPage []byte
+
+// Config holds the dependencies of the server.
+type Config struct {
+	// Name is the name of this node.
+	Name string
+	Loop sched.Queue
+	// Core must have started.
+	Core    *core.Core
+	Metrics http.Handler
+	Logger  *slog.Logger
+}
+
+type server struct {
+	Config
+	mux *http.ServeMux
+}
+
+// NewHandler returns the handler of all routes.
+func NewHandler(config Config) http.Handler {
+	s := &server{Config: config, mux: http.NewServeMux()}
+	for pattern, handler := range map[string]http.HandlerFunc{
+		"GET /{$}":     serveIndex,
+		"GET /healthz": serveJSON(getLiveness),
+		"GET /readyz":  serveJSON(s.getReadiness),
+		"GET /metrics": config.Metrics.ServeHTTP,
+
+		"GET /debug/pprof/":        pprof.Index,
+		"GET /debug/pprof/cmdline": pprof.Cmdline,
+		"GET /debug/pprof/profile": pprof.Profile,
+		"GET /debug/pprof/symbol":  pprof.Symbol,
+		"GET /debug/pprof/trace":   pprof.Trace,
+
+		"GET /v1/cluster":          serveJSON(s.getCluster),
+		"POST /v1/cluster/init":    serveJSON(s.initCluster),
+		"GET /v1/nodes":            serveJSON(s.listNodes),
+		"POST /v1/nodes/drain":     serveJSON(s.drainNode),
+		"POST /v1/nodes/undrain":   serveJSON(s.undrainNode),
+		"POST /v1/nodes/remove":    serveJSON(s.removeNode),
+		"GET /v1/topics":           serveJSON(s.listTopics),
+		"POST /v1/topics":          serveJSON(s.createTopic),
+		"GET /v1/topics/{name}":    serveJSON(s.getTopic),
+		"PATCH /v1/topics/{name}":  serveJSON(s.alterTopic),
+		"DELETE /v1/topics/{name}": serveJSON(s.deleteTopic),
+		"GET /v1/local/replicas":   serveJSON(s.getLocalReplicas),
+	} {
+		s.mux.Handle(pattern, handler)
+	}
+	return s
+}
+
+func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	writer.Header().Set("X-Content-Type-Options", "nosniff")
+	if err := s.checkRequest(request); err != nil {
+		writeError(writer, err)
+		return
+	}
+	if !s.hasRoute(request, request.Method) {
+		s.refuseRoute(writer, request)
+		return
+	}
+	request.Body = http.MaxBytesReader(writer, request.Body, maxRequestBytes)
+	s.mux.ServeHTTP(writer, request)
+}
+
+func (s *server) hasRoute(request *http.Request, method string) bool {
+	_, pattern := s.mux.Handler(&http.Request{Method: method, Host: request.Host, URL: request.URL})
+	return pattern != ""
+}
+
+// refuseRoute replaces the plain-text responses of http.ServeMux with error bodies.
+func (s *server) refuseRoute(writer http.ResponseWriter, request *http.Request) {
+	var allowedMethods []string
+	for _, method := range []string{http.MethodGet, http.MethodHead, http.MethodPost, http.MethodPatch, http.MethodDelete} {
+		if s.hasRoute(request, method) {
+			allowedMethods = append(allowedMethods, method)
+		}
+	}
+	if len(allowedMethods) == 0 {
+		writeError(writer, fmt.Errorf("%w: %q", errRouteNotFound, request.URL.Path))
+		return
+	}
+	allowed := strings.Join(allowedMethods, ", ")
+	writer.Header().Set("Allow", allowed)
+	writeError(writer, fmt.Errorf("%w: %q accepts %s, not %s", errMethodNotAllowed, request.URL.Path, allowed, request.Method))
+}
+
+func serveIndex(writer http.ResponseWriter, _ *http.Request) {
+	writer.Header().Set("Content-Type", "text/html; charset=utf-8")
+	_, _ = writer.Write(indexPage) // fails only if the client has disconnected
+}
+
+type probeResult struct {
+	Status string `json:"status"`
+}
+
+func getLiveness(*http.Request) (probeResult, error) { return probeResult{Status: "ok"}, nil }
+
+func (s *server) getReadiness(*http.Request) (probeResult, error) {
+	if !s.Core.Agent.IsReady() {
+		return probeResult{}, fmt.Errorf("node %q is not a serving member of a cluster: %w", s.Name, errcode.ErrUnavailable)
+	}
+	return probeResult{Status: "ok"}, nil
+}
+
+// syncView returns a view with every change that was committed before the call.
+func (s *server) syncView(ctx context.Context) (*metadata.View, error) {
+	return sched.Await(ctx, s.Loop, s.Core.Agent.SyncView)
+}
+
+// submitChange commits change, logs it with the given attributes, and returns a view
+// that includes it.
+func (s *server) submitChange(request *http.Request, change controller.Request, attributes ...any) (*metadata.View, error) {
+	view, err := sched.Await(request.Context(), s.Loop, func(done func(*metadata.View, error)) {
+		s.Core.Agent.Submit(change, done)
+	})
+	if err == nil {
+		s.Logger.With("route", request.Pattern, "client_address", request.RemoteAddr).Info("committed an admin request", attributes...)
+	}
+	return view, err
+}

@@ -1,0 +1,81 @@
+package admin
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+
+	"github.com/churnlog/churnlog/internal/controller"
+	"github.com/churnlog/churnlog/internal/errcode"
+	"github.com/churnlog/churnlog/internal/identity"
+	"github.com/churnlog/churnlog/internal/metadata"
+)
+
+func (s *server) listNodes(request *http.Request) (NodeList, error) {
+	cluster, err := s.getCluster(request)
+	return NodeList{Nodes: cluster.Nodes}, err
+}
+
+func (s *server) drainNode(request *http.Request) (NodeResult, error) {
+	return s.changeNode(request, func(nodeID identity.NodeID) controller.Request {
+		return controller.Request{DrainNode: &controller.DrainNode{NodeID: nodeID}}
+	})
+}
+
+func (s *server) undrainNode(request *http.Request) (NodeResult, error) {
+	return s.changeNode(request, func(nodeID identity.NodeID) controller.Request {
+		return controller.Request{UndrainNode: &controller.UndrainNode{NodeID: nodeID}}
+	})
+}
+
+func (s *server) removeNode(request *http.Request) (NodeResult, error) {
+	return s.changeNode(request, func(nodeID identity.NodeID) controller.Request {
+		return controller.Request{RemoveNode: &controller.RemoveNode{NodeID: nodeID}}
+	})
+}
+
+// changeNode succeeds without a change if the selected incarnation is retired.
+func (s *server) changeNode(request *http.Request, newChange func(identity.NodeID) controller.Request) (NodeResult, error) {
+	selector, err := decodeBody[NodeSelector](request)
+	if err != nil {
+		return NodeResult{}, err
+	}
+	if selector == (NodeSelector{}) {
+		return NodeResult{}, fmt.Errorf("%w: name or node_id is required", errcode.ErrInvalidArgument)
+	}
+	view, err := s.syncView(request.Context())
+	if err != nil {
+		return NodeResult{}, err
+	}
+	if selector.NodeID != 0 && view.IsNodeRetired(selector.NodeID) {
+		return NodeResult{NodeSelector: selector, IsRetired: true}, nil
+	}
+	node, err := selectNode(view, selector)
+	if err != nil {
+		return NodeResult{}, err
+	}
+	view, err = s.submitChange(request, newChange(node.ID), "target_name", node.Name, "target_node_id", node.ID)
+	wasRetiredConcurrently := errors.Is(err, metadata.ErrNodeNotFound)
+	if err != nil && !wasRetiredConcurrently {
+		return NodeResult{}, err
+	}
+	return NodeResult{
+		NodeSelector: NodeSelector{Name: node.Name, NodeID: node.ID},
+		IsRetired:    wasRetiredConcurrently || view.IsNodeRetired(node.ID),
+	}, nil
+}
+
+func selectNode(view *metadata.View, selector NodeSelector) (metadata.Node, error) {
+	if incarnations := view.FindNodes(selector.Name); selector.NodeID == 0 && len(incarnations) > 0 {
+		return incarnations[0], nil
+	}
+	node, exists := view.GetNode(selector.NodeID)
+	switch {
+	case !exists:
+		return node, fmt.Errorf("%s: %w", selector, metadata.ErrNodeNotFound)
+	case selector.Name != "" && selector.Name != node.Name:
+		return node, fmt.Errorf("%w: node ID %d belongs to %q, not to %q", errcode.ErrInvalidArgument, node.ID, node.Name, selector.Name)
+	default:
+		return node, nil
+	}
+}

@@ -1,0 +1,72 @@
+package cli
+
+import (
+	"context"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/churnlog/churnlog/internal/admin"
+)
+
+const (
+	defaultKafkaAddress = "127.0.0.1:9092"
+	defaultPeerAddress  = "127.0.0.1:9093"
+	defaultAdminAddress = "127.0.0.1:9094"
+
+	defaultTimeout = 30 * time.Second
+	// defaultWaitTimeout applies to commands whose duration depends on the amount of data.
+	defaultWaitTimeout = time.Hour
+)
+
+// clientOptions holds the flags of every command that uses the admin API.
+type clientOptions struct {
+	addresses []string
+	timeout   time.Duration
+	isJSON    bool
+	// isWaiting selects defaultWaitTimeout if --timeout is absent.
+	isWaiting bool
+}
+
+// addClientFlags adds --admin, --timeout and --json to command.
+func addClientFlags(command *cobra.Command) *clientOptions {
+	options := &clientOptions{addresses: []string{defaultAdminAddress}, timeout: defaultTimeout}
+	flags := command.Flags()
+	flags.Var(newAddressListValue(&options.addresses), "admin", "comma-separated admin addresses of any nodes")
+	flags.Var(newDurationValue(&options.timeout), "timeout", "limit on the whole command, including retries and waits")
+	flags.BoolVar(&options.isJSON, "json", false, "print the result as JSON")
+	return options
+}
+
+// callCluster runs operation under --timeout, and shows its progress on standard error.
+func callCluster[Result any](
+	command *cobra.Command, options *clientOptions, operation func(context.Context, *admin.Client) (Result, error),
+) (Result, error) {
+	var noResult Result
+	timeout := options.timeout
+	switch {
+	case len(options.addresses) == 0:
+		return noResult, newUsageError("--admin needs at least one address")
+	case timeout == 0:
+		return noResult, newUsageError("--timeout must be positive")
+	case options.isWaiting && !command.Flags().Changed("timeout"):
+		timeout = defaultWaitTimeout
+	}
+	ctx, cancel := context.WithTimeout(command.Context(), timeout)
+	defer cancel()
+	display := newProgressDisplay(command.ErrOrStderr())
+	defer display.Close()
+	client := admin.NewClient(admin.ClientConfig{Addresses: options.addresses, OnProgress: display.Update})
+	defer client.Close()
+	return operation(ctx, client)
+}
+
+// printResult prints document if --json is set, and otherwise text.
+func (o *clientOptions) printResult(command *cobra.Command, document any, text string) error {
+	if o.isJSON {
+		return writeJSON(command.OutOrStdout(), document)
+	}
+	_, err := io.WriteString(command.OutOrStdout(), text)
+	return err
+}

@@ -1,0 +1,65 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/churnlog/churnlog/internal/admin"
+	"github.com/churnlog/churnlog/internal/cluster"
+	"github.com/churnlog/churnlog/internal/metadata"
+	"github.com/churnlog/churnlog/internal/placement"
+)
+
+// usageError marks a command line that is invalid in any state of the cluster.
+type usageError struct{ error }
+
+func newUsageError(format string, arguments ...any) error {
+	return usageError{fmt.Errorf(format, arguments...)}
+}
+
+// errorHints suggests the next step after a failure. The first match applies.
+var errorHints = []struct {
+	cause error
+	hint  string
+}{
+	{admin.ErrUnreachable, "Check that a node is running and that --admin is its admin address. `churnlog dev` starts a local cluster."},
+	{cluster.ErrAlreadyInitialized, "Run `churnlog status` to see the cluster. Further nodes enter it with `churnlog serve --join`."},
+	{metadata.ErrNodeNotFound, "Run `churnlog node list` to see the nodes."},
+	{metadata.ErrNodeRemoving, "To add the machine again, run `churnlog serve` with an empty --data-dir after the removal."},
+	{metadata.ErrLastNode, "Add a node first, with `churnlog serve --join`."},
+	{metadata.ErrTopicNotFound, "Run `churnlog topic list` to see the topics."},
+	{metadata.ErrTopicExists, "Run `churnlog topic describe NAME` to see it, or `churnlog topic alter NAME` to change it."},
+	{metadata.ErrInvalidReplicaCount, "Lower --replicas, or add nodes with `churnlog serve --join`."},
+	{placement.ErrInsufficientNodes, "Run `churnlog node list` to see which nodes are live and active."},
+	{syscall.EADDRINUSE, "Another process listens on that port. Stop it or choose another port."},
+	{context.DeadlineExceeded, "Raise --timeout to wait longer. A timeout cancels no change in the cluster."},
+}
+
+// reportError prints err with a suggestion for the next step, and returns the exit status.
+func reportError(command *cobra.Command, err error) int {
+	message, blockers := err.Error(), []string(nil)
+	if incomplete, isIncomplete := errors.AsType[*admin.IncompleteError](err); isIncomplete {
+		blockers = incomplete.Progress.Blockers
+		message = strings.TrimSuffix(message, "; "+strings.Join(blockers, "; "))
+	}
+	command.PrintErrf("%s: %s\n", command.CommandPath(), escapeText(message))
+	for _, blocker := range blockers {
+		command.PrintErrf("  - %s\n", escapeText(blocker))
+	}
+	if _, isUsageError := errors.AsType[usageError](err); isUsageError {
+		command.PrintErrf("Run `%s --help` for usage.\n", command.CommandPath())
+		return exitUsage
+	}
+	for _, entry := range errorHints {
+		if errors.Is(err, entry.cause) {
+			command.PrintErrln(entry.hint)
+			break
+		}
+	}
+	return exitFailure
+}

@@ -1,0 +1,71 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+)
+
+const environmentPrefix = "CHURNLOG_"
+
+// applyEnvironment sets each flag that the command line omits from its environment
+// variable, unless that is empty.
+func applyEnvironment(flags *pflag.FlagSet, getenv func(string) string) error {
+	var firstErr error
+	flags.VisitAll(func(flag *pflag.Flag) {
+		// Deployments often set CHURNLOG_VERSION for purposes of their own.
+		if _, isBuiltIn := flag.Annotations[cobra.FlagSetByCobraAnnotation]; isBuiltIn || flag.Changed {
+			return
+		}
+		name := environmentPrefix + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
+		if text := trimInput(getenv(name)); text != "" {
+			if err := flags.Set(flag.Name, text); err != nil {
+				firstErr = cmp.Or(firstErr, fmt.Errorf("environment variable %s: %w", name, err))
+			}
+		}
+	})
+	return firstErr
+}
+
+// trimInput removes a byte order mark and surrounding white space, which values
+// acquire in files and command substitutions.
+func trimInput(text string) string { return strings.TrimSpace(strings.TrimPrefix(text, "\ufeff")) }
+
+// normalizeFlags makes every flag of command and its descendants a normalizedValue.
+func normalizeFlags(command *cobra.Command) {
+	command.Flags().SortFlags = false
+	command.Flags().VisitAll(func(flag *pflag.Flag) { flag.Value = normalizedValue{flag.Value} })
+	for _, subcommand := range command.Commands() {
+		normalizeFlags(subcommand)
+	}
+}
+
+// normalizedValue trims its input, reads integers as decimal even with a leading zero,
+// and reads Booleans in any letter case.
+type normalizedValue struct{ pflag.Value }
+
+func (v normalizedValue) Set(text string) error {
+	text = trimInput(text)
+	switch v.Type() {
+	case "bool":
+		if v.Value.Set(strings.ToLower(text)) != nil {
+			return errors.New("expected true or false")
+		}
+	case "int", "int32", "int64", "uint", "uint64":
+		number, err := strconv.ParseInt(text, 10, 64)
+		if errors.Is(err, strconv.ErrSyntax) {
+			return errors.New("expected a decimal integer")
+		}
+		if err != nil || v.Value.Set(strconv.FormatInt(number, 10)) != nil {
+			return errors.New("the number is out of range")
+		}
+	default:
+		return v.Value.Set(text)
+	}
+	return nil
+}

@@ -1,0 +1,88 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"github.com/vbauerster/mpb/v8"
+	"github.com/vbauerster/mpb/v8/decor"
+	"golang.org/x/term"
+
+	"github.com/churnlog/churnlog/internal/admin"
+)
+
+const (
+	firstProgressLineDelay = time.Second
+	progressLineInterval   = 5 * time.Second
+	progressBarWidth       = 20
+)
+
+// progressDisplay shows the state of a wait. It is not safe for concurrent use, and
+// nothing else may write to its output before Close.
+type progressDisplay interface {
+	Update(admin.Progress)
+	Close()
+}
+
+// newProgressDisplay returns a bar if output is a terminal, and otherwise occasional lines.
+func newProgressDisplay(output io.Writer) progressDisplay {
+	startTime := time.Now()
+	if file, isFile := output.(*os.File); isFile && term.IsTerminal(int(file.Fd())) {
+		return &progressBar{output: output, startTime: startTime}
+	}
+	return &progressLines{output: output, startTime: startTime, nextLineTime: startTime.Add(firstProgressLineDelay)}
+}
+
+func formatElapsedTime(startTime time.Time) string {
+	return time.Since(startTime).Truncate(time.Second).String()
+}
+
+type progressLines struct {
+	output                  io.Writer
+	startTime, nextLineTime time.Time
+}
+
+func (p *progressLines) Update(progress admin.Progress) {
+	if now := time.Now(); !now.Before(p.nextLineTime) {
+		p.nextLineTime = now.Add(progressLineInterval)
+		fmt.Fprintf(p.output, "[%s] %s\n", formatElapsedTime(p.startTime), escapeText(progress.Summary))
+	}
+}
+
+func (*progressLines) Close() {}
+
+// progressBar appears at the first Update, and Close erases it.
+type progressBar struct {
+	output    io.Writer
+	startTime time.Time
+	summary   atomic.Pointer[string] // read by the rendering goroutine
+	container *mpb.Progress
+	bar       *mpb.Bar
+}
+
+func (p *progressBar) Update(progress admin.Progress) {
+	p.summary.Store(new(escapeText(progress.Summary)))
+	if p.bar == nil {
+		p.container = mpb.New(mpb.WithOutput(p.output))
+		p.bar = p.container.AddBar(0,
+			mpb.BarWidth(progressBarWidth),
+			mpb.PrependDecorators(decor.Any(func(decor.Statistics) string { return formatElapsedTime(p.startTime) })),
+			mpb.AppendDecorators(decor.Any(func(statistics decor.Statistics) string {
+				// A long summary is truncated, because it would displace the bar and its padding.
+				return fmt.Sprintf("%.*s", max(statistics.AvailableWidth-progressBarWidth-2, 0), *p.summary.Load())
+			})),
+		)
+	}
+	p.bar.SetTotal(int64(progress.TotalCount), false)
+	p.bar.SetCurrent(int64(progress.CompletedCount))
+}
+
+func (p *progressBar) Close() {
+	if p.bar != nil {
+		p.bar.Abort(true)
+		p.container.Wait()
+	}
+}

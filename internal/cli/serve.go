@@ -1,0 +1,99 @@
+package cli
+
+import (
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"runtime"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/churnlog/churnlog/internal/core"
+	"github.com/churnlog/churnlog/internal/identity"
+	"github.com/churnlog/churnlog/internal/node"
+)
+
+func newServeCommand() *cobra.Command {
+	config, logLevel := newDefaultNodeConfig(), slog.LevelInfo
+	command := &cobra.Command{
+		Use:   "serve --data-dir DIR",
+		Short: "Run one node",
+		Long: `Run one node.
+
+The same command line serves the first start, a restart and a rebuild. A node with an
+empty --data-dir joins the cluster of a --join node as a new incarnation, or waits for
+"churnlog init". On SIGTERM or SIGINT it hands over its leaderships and exits with
+status 0, as it does after it was removed or replaced.`,
+		Example: `  # One node on loopback
+  churnlog serve --data-dir data &
+  churnlog init
+
+  # One of many machines on a trusted network
+  churnlog serve --data-dir /var/lib/churnlog --zone a --insecure \
+    --kafka-listen :9092 --peer-listen :9093 --admin-listen :9094 \
+    --join host-1:9093,host-2:9093,host-3:9093`,
+		Args: requireArguments(),
+		RunE: func(command *cobra.Command, _ []string) error {
+			if err := config.Validate(); err != nil {
+				return usageError{err}
+			}
+			config.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: logLevel}))
+			return node.Run(command.Context(), config)
+		},
+	}
+	addServeFlags(command.Flags(), &config)
+	command.Flags().TextVar(&logLevel, "log-level", logLevel, "lowest `level` to log: debug, info, warn or error")
+	return command
+}
+
+func newDefaultNodeConfig() node.Config {
+	hostName, _ := os.Hostname() // without one, validation asks for a name
+	runtimeParent := os.TempDir()
+	if runtime.GOOS == "linux" {
+		runtimeParent = "/dev/shm"
+	}
+	return node.Config{
+		Config: core.Config{
+			Name:              hostName,
+			RuntimeDirectory:  filepath.Join(runtimeParent, fmt.Sprintf("churnlog-%d", os.Getuid())),
+			PeerListenAddress: defaultPeerAddress,
+			DeadNodeTimeout:   5 * time.Minute,
+		},
+		KafkaListenAddress: defaultKafkaAddress,
+		AdminListenAddress: defaultAdminAddress,
+		ShutdownTimeout:    8 * time.Second,
+		RemovalGrace:       30 * time.Second,
+	}
+}
+
+func addServeFlags(flags *pflag.FlagSet, config *node.Config) {
+	addString := func(target *string, name, usage string) { flags.StringVar(target, name, *target, usage) }
+	addString(&config.Name, "name", "`label` for operators, reused across incarnations")
+	addString(&config.DataDirectory, "data-dir", "`directory` of all persistent state (required)")
+	addString(&config.RuntimeDirectory, "runtime-dir", "`directory` that survives a restart but not a reboot, and is never backed up")
+	addString(&config.KafkaListenAddress, "kafka-listen", "listen `address` for Kafka clients")
+	addString(&config.PeerListenAddress, "peer-listen", "listen `address` for other nodes")
+	addString(&config.AdminListenAddress, "admin-listen", "listen `address` of the admin API")
+	addString(&config.AdvertisedAddresses.Kafka, "kafka-advertise", "`address` that Kafka clients dial (default: from --kafka-listen)")
+	addString(&config.AdvertisedAddresses.Peer, "peer-advertise", "`address` that other nodes dial (default: from --peer-listen)")
+	addString(&config.AdvertisedAddresses.Admin, "admin-advertise", "`address` that commands dial (default: from --admin-listen)")
+	flags.Var(newAddressListValue(&config.JoinAddresses), "join", "comma-separated peer addresses of any nodes")
+	flags.Var(newClusterIDValue(&config.ExpectedClusterID), "cluster-id", "refuse to join any other cluster")
+	addString(&config.Zone, "zone", "`label` of the node's failure domain, for placement")
+	flags.Var(newDurationValue(&config.DeadNodeTimeout), "dead-node-timeout", "how long a node is unreachable before its replicas are rebuilt elsewhere")
+	flags.Var(newDurationValue(&config.ShutdownTimeout), "shutdown-timeout", "limit on leader handover and client migration after SIGTERM")
+	flags.Var(newDurationValue(&config.RemovalGrace), "removal-grace", "limit on how long a removed node answers clients that have not moved")
+	flags.BoolVar(&config.IsInsecure, "insecure", false, "allow non-loopback listeners, which have no authentication or encryption")
+}
+
+func newClusterIDValue(target *identity.ClusterID) pflag.Value {
+	return parsedValue[identity.ClusterID]{target, "id", identity.ParseClusterID, func(clusterID identity.ClusterID) string {
+		if clusterID.IsZero() {
+			return ""
+		}
+		return clusterID.String()
+	}}
+}

@@ -1,0 +1,137 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"net"
+	"net/url"
+	"regexp"
+	"strconv"
+	"strings"
+	"time"
+	"unicode"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/pflag"
+)
+
+const hoursPerDay = 24
+
+var (
+	dayPattern = regexp.MustCompile(`^([0-9.]+)d([0-9].*)?$`)
+	// monthPattern matches what could mean months as well as minutes.
+	monthPattern = regexp.MustCompile(`^[0-9.]+ *M$`)
+	// unitPattern matches a unit with the spaces around it.
+	unitPattern = regexp.MustCompile(` *(\pL+) *`)
+)
+
+// parsedValue is a flag whose type is defined by a pair of functions.
+type parsedValue[T any] struct {
+	target   *T
+	typeName string
+	parse    func(string) (T, error)
+	format   func(T) string
+}
+
+func (v parsedValue[T]) Type() string   { return v.typeName }
+func (v parsedValue[T]) String() string { return v.format(*v.target) }
+
+func (v parsedValue[T]) Set(text string) (err error) {
+	*v.target, err = v.parse(text)
+	return err
+}
+
+// newDurationValue returns a flag for a duration such as 1m30s or 7d. As with the other
+// flag types, the default is the current value of target.
+func newDurationValue(target *time.Duration) pflag.Value {
+	return parsedValue[time.Duration]{target, "duration", parseDuration, formatDuration}
+}
+
+// newSizeValue returns a flag for a number of bytes such as 1048576, 10GB or 10GiB.
+func newSizeValue[T int | int64](target *T) pflag.Value {
+	return parsedValue[T]{target, "size", parseSize[T], formatSize[T]}
+}
+
+// newAddressListValue returns a flag for comma-separated HOST:PORT addresses. Its first
+// use replaces the default, and each further use extends the list.
+func newAddressListValue(target *[]string) pflag.Value {
+	var accumulated []string
+	parse := func(text string) ([]string, error) {
+		addresses, err := parseAddressList(text)
+		accumulated = append(accumulated, addresses...)
+		return accumulated, err
+	}
+	return parsedValue[[]string]{target, "addresses", parse, func(addresses []string) string { return strings.Join(addresses, ",") }}
+}
+
+func parseDuration(text string) (time.Duration, error) {
+	if monthPattern.MatchString(text) {
+		return 0, errors.New(`the unit "M" is ambiguous; use "m" for minutes or "d" for days`)
+	}
+	dayText, remainderText := "0", unitPattern.ReplaceAllString(strings.ToLower(text), "$1")
+	if match := dayPattern.FindStringSubmatch(remainderText); match != nil {
+		dayText, remainderText = match[1], "0s"+match[2]
+	}
+	hourPerDay, dayErr := time.ParseDuration(dayText + "h")
+	remainder, remainderErr := time.ParseDuration(remainderText)
+	switch {
+	case dayErr != nil || remainderErr != nil:
+		return 0, errors.New("expected a duration with a unit, such as 500ms, 1m30s or 7d")
+	case remainder < 0:
+		return 0, errors.New("a duration must not be negative")
+	case hourPerDay > (math.MaxInt64-remainder)/hoursPerDay:
+		return 0, errors.New("a duration must not exceed 292 years")
+	}
+	return hourPerDay*hoursPerDay + remainder, nil
+}
+
+// formatDuration returns a short, exact form that parseDuration accepts.
+func formatDuration(duration time.Duration) string {
+	switch day := hoursPerDay * time.Hour; {
+	case duration == 0:
+		return "0"
+	case duration%day == 0:
+		return fmt.Sprintf("%dd", duration/day)
+	case duration%time.Hour == 0:
+		return fmt.Sprintf("%dh", duration/time.Hour)
+	case duration%time.Minute == 0:
+		return fmt.Sprintf("%dm", duration/time.Minute)
+	default:
+		return duration.String()
+	}
+}
+
+func parseSize[T int | int64](text string) (T, error) {
+	if strings.Contains(text, ",") {
+		return 0, errors.New("a comma in a size is ambiguous; write 1500MB or 1.5GB")
+	}
+	sizeBytes, err := humanize.ParseBytes(text)
+	if err != nil || T(sizeBytes) < 0 || uint64(T(sizeBytes)) != sizeBytes {
+		return 0, errors.New("expected a size below 8EiB, such as 1048576, 10GB or 10GiB")
+	}
+	return T(sizeBytes), nil
+}
+
+// formatSize returns a short, exact form that parseSize accepts.
+func formatSize[T int | int64](sizeBytes T) string {
+	for _, text := range []string{humanize.IBytes(uint64(sizeBytes)), humanize.Bytes(uint64(sizeBytes))} {
+		if parsed, _ := parseSize[T](text); parsed == sizeBytes && sizeBytes != 0 {
+			return strings.ReplaceAll(text, " ", "")
+		}
+	}
+	return strconv.FormatInt(int64(sizeBytes), 10)
+}
+
+func parseAddressList(text string) ([]string, error) {
+	addresses := strings.FieldsFunc(text, func(character rune) bool { return character == ',' || unicode.IsSpace(character) })
+	for _, address := range addresses {
+		_, port, splitErr := net.SplitHostPort(address)
+		portNumber, portErr := strconv.ParseUint(port, 10, 16)
+		parsed, urlErr := url.Parse("//" + address)
+		if errors.Join(splitErr, portErr, urlErr) != nil || portNumber == 0 || parsed.Host != address {
+			return nil, fmt.Errorf("address %q is not HOST:PORT, without a scheme and with a port from 1 to 65535", address)
+		}
+	}
+	return addresses, nil
+}

@@ -1,0 +1,197 @@
+package node
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/churnlog/churnlog/internal/catchup"
+	"github.com/churnlog/churnlog/internal/cluster"
+	"github.com/churnlog/churnlog/internal/kafka"
+	"github.com/churnlog/churnlog/internal/replica"
+	"github.com/churnlog/churnlog/internal/sched"
+	"github.com/churnlog/churnlog/internal/storage"
+	"github.com/churnlog/churnlog/internal/storage/segment"
+	"github.com/churnlog/churnlog/internal/storage/vfs"
+	"github.com/churnlog/churnlog/internal/transport"
+)
+
+const (
+	metricPrefix   = "churnlog_"
+	collectTimeout = 5 * time.Second
+)
+
+func (n *node) newMetricsHandler() http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(
+		collectors.NewGoCollector(),
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
+		collector{n},
+	)
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
+}
+
+// collector reads the components' counters at each scrape. No series has a label
+// for a peer or a group, so their number is constant under churn.
+type collector struct{ node *node }
+
+// Describe implements prometheus.Collector. It declares nothing in advance.
+func (collector) Describe(chan<- *prometheus.Desc) {}
+
+// Collect implements prometheus.Collector.
+func (c collector) Collect(output chan<- prometheus.Metric) {
+	ctx, cancel := context.WithTimeout(context.Background(), collectTimeout)
+	defer cancel()
+	components := c.node.core
+	samples, err := sched.Await(ctx, c.node.loop, func(done func(sampleList, error)) {
+		var samples sampleList
+		samples.addReplicas(components.Host.GetStats())
+		samples.addStorage(components.Store.GetStats(), components.Store.GetUsage())
+		samples.addSegments(components.Segments.GetStats())
+		samples.addTransport(components.Transport.GetStats())
+		samples.addCatchUp(components.CatchUp.GetStats())
+		samples.addCluster(components.Agent.GetStats())
+		done(samples, nil)
+	})
+	if err != nil {
+		output <- prometheus.NewInvalidMetric(prometheus.NewInvalidDesc(err), err)
+		return
+	}
+	samples.addKafka(c.node.kafka.GetStats())
+	for _, s := range samples {
+		output <- prometheus.MustNewConstMetric(prometheus.NewDesc(metricPrefix+s.name, s.help, nil, s.labels), s.valueType, s.value)
+	}
+}
+
+type sample struct {
+	name, help string
+	labels     prometheus.Labels
+	valueType  prometheus.ValueType
+	value      float64
+}
+
+type sampleList []sample
+
+type number interface{ int | int64 | uint64 | float64 }
+
+func newGauge[T number](name string, value T, help string) sample {
+	return sample{name: name, help: help, valueType: prometheus.GaugeValue, value: float64(value)}
+}
+
+func newCounter[T number](name string, value T, help string) sample {
+	return sample{name: name, help: help, valueType: prometheus.CounterValue, value: float64(value)}
+}
+
+func newFlag(name string, isSet bool, help string) sample {
+	if isSet {
+		return newGauge(name, 1, help)
+	}
+	return newGauge(name, 0, help)
+}
+
+func (l *sampleList) addReplicas(stats replica.Stats) {
+	*l = append(*l,
+		newGauge("replicas", stats.ReplicaCount, "Replicas on this node."),
+		newGauge("leaders", stats.LeaderCount, "Groups that this node leads."),
+		newGauge("raft_log_bytes", stats.LogBytes, "Size of the Raft entries in memory."),
+		newCounter("raft_proposals_total", stats.ProposalCount, "Commands proposed on this node."),
+		newCounter("raft_failed_proposals_total", stats.FailedProposalCount, "Proposals that were refused or whose outcome is unknown."),
+		newCounter("raft_applied_entries_total", stats.AppliedEntryCount, "Entries applied by this node's replicas."),
+		newCounter("raft_read_rounds_total", stats.ReadRoundCount, "Rounds that confirmed a leadership for reads."),
+		newCounter("raft_elections_won_total", stats.ElectionWinCount, "Terms in which a replica began to serve as leader."),
+		newCounter("raft_leader_transfers_total", stats.LeaderTransferCount, "Leader transfers that this node started."),
+		newCounter("raft_stale_messages_total", stats.StaleMessageCount, "Messages dropped because they name an earlier incarnation or session."),
+		newCounter("raft_dropped_messages_total", stats.DroppedMessageCount, "Messages dropped for lack of a link, buffer space or a replica."),
+	)
+}
+
+func (l *sampleList) addStorage(stats storage.Stats, usage vfs.Usage) {
+	*l = append(*l,
+		newGauge("disk_size_bytes", usage.TotalBytes, "Size of the data volume."),
+		newGauge("disk_available_bytes", usage.AvailableBytes, "Free space on the data volume."),
+		newGauge("wal_retained_bytes", stats.RetainedBytes, "Part of the WAL that a restart would replay."),
+		newGauge("wal_queued_bytes", stats.QueuedBytes, "WAL bytes that are not durable yet."),
+		newCounter("wal_syncs_total", stats.WAL.SyncCount, "Group commits."),
+		newCounter("wal_allocating_syncs_total", stats.WAL.AllocatingSyncCount, "Group commits beyond preallocated space."),
+		newCounter("wal_sync_seconds_total", stats.WAL.SyncDuration.Seconds(), "Time spent in group commits."),
+		newCounter("wal_written_bytes_total", stats.WAL.WrittenBytes, "Bytes written by group commits."),
+		newCounter("checkpoints_total", stats.CheckpointCount, "Checkpoints of replicas."),
+	)
+}
+
+func (l *sampleList) addSegments(stats segment.Stats) {
+	*l = append(*l,
+		newGauge("segment_unwritten_bytes", stats.UnwrittenBytes, "Applied bytes that only memory and the WAL hold."),
+		newGauge("segment_buffered_bytes", stats.BufferedBytes, "Memory of the segment write buffers."),
+		newGauge("segment_open_files", stats.OpenFileCount, "Cached descriptors of segment files."),
+		newCounter("segment_writes_total", stats.WriteCount, "Writes to segment files."),
+		newCounter("segment_written_bytes_total", stats.WrittenBytes, "Bytes written to segment files."),
+		newCounter("segment_syncs_total", stats.SyncCount, "Syncs of segment files."),
+		newCounter("segment_corruptions_total", stats.CorruptionCount, "Reads that found a damaged segment."),
+	)
+}
+
+func (l *sampleList) addTransport(stats transport.Stats) {
+	*l = append(*l,
+		newGauge("peers", stats.PeerCount, "Nodes for which the transport holds state."),
+		newGauge("peer_links", stats.LinkCount, "Links that are up."),
+		newGauge("peer_connections", stats.ConnectionCount, "Peer connections of all kinds."),
+		newGauge("peer_queued_bytes", stats.QueuedBytes, "Bytes that wait for a link."),
+		newCounter("peer_sent_frames_total", stats.SentFrameCount, "Frames sent on links."),
+		newCounter("peer_sent_bytes_total", stats.SentBytes, "Bytes sent on links."),
+		newCounter("peer_received_frames_total", stats.ReceivedFrameCount, "Frames received on links."),
+		newCounter("peer_received_bytes_total", stats.ReceivedBytes, "Bytes received on links."),
+		newCounter("peer_overflowed_messages_total", stats.DroppedMessageCount, "Messages dropped because a link was over its byte bound."),
+		newCounter("peer_dials_total", stats.DialCount, "Attempts to connect to a peer."),
+		newCounter("peer_link_losses_total", stats.LinkLossCount, "Links that went down."),
+		newCounter("peer_refused_handshakes_total", stats.RefusedHandshakeCount, "Handshakes that were refused."),
+	)
+}
+
+func (l *sampleList) addCatchUp(stats catchup.Stats) {
+	*l = append(*l,
+		newGauge("catchup_transfers", stats.TransferCount, "Replicas of this node that are catching up."),
+		newGauge("catchup_waiting_transfers", stats.WaitingTransferCount, "Transfers that wait for admission."),
+		newGauge("catchup_remaining_bytes", stats.RemainingBytes, "Bytes that the current rounds have yet to request."),
+		newCounter("catchup_completed_transfers_total", stats.CompletedTransferCount, "Transfers that ended with a checkpoint."),
+		newCounter("catchup_rounds_total", stats.RoundCount, "Rounds of transfers."),
+		newCounter("catchup_failed_rounds_total", stats.FailedRoundCount, "Rounds that failed and were retried."),
+		newCounter("catchup_received_bytes_total", stats.ReceivedBytes, "File bytes copied to this node."),
+		newCounter("catchup_sent_bytes_total", stats.SentBytes, "File bytes copied from this node."),
+	)
+}
+
+func (l *sampleList) addCluster(stats cluster.Stats) {
+	*l = append(*l,
+		newGauge("metadata_version", stats.ViewVersion, "Version of this node's metadata view."),
+		newGauge("metadata_watchers", stats.WatcherCount, "Nodes that get their metadata from this one."),
+		newCounter("metadata_source_changes_total", stats.SourceChangeCount, "Changes of this node's metadata source."),
+		newCounter("metadata_full_views_total", stats.ReceivedFullViewCount, "Views received whole instead of as deltas."),
+		newFlag("controller_leader", stats.IsControllerLeader, "1 if this node leads the controller group."),
+		newFlag("controller_contact", stats.HasControllerContact, "1 if this node has recent news from the controller leader."),
+	)
+}
+
+func (l *sampleList) addKafka(stats kafka.Stats) {
+	*l = append(*l,
+		newGauge("kafka_connections", stats.ConnectionCount, "Client connections."),
+		newGauge("kafka_request_memory_bytes", stats.RequestMemoryBytes, "Memory reserved for requests."),
+		newGauge("kafka_response_memory_bytes", stats.ResponseMemoryBytes, "Memory reserved for responses."),
+		newCounter("kafka_produced_bytes_total", stats.ProducedBytes, "Bytes of appended record batches."),
+		newCounter("kafka_fetched_bytes_total", stats.FetchedBytes, "Bytes of fetched record batches."),
+		newCounter("kafka_produce_errors_total", stats.ProduceErrorCount, "Partitions of Produce requests answered with an error."),
+		newCounter("kafka_fetch_errors_total", stats.FetchErrorCount, "Partitions of Fetch requests answered with an error."),
+		newCounter("kafka_malformed_requests_total", stats.MalformedRequestCount, "Requests that closed their connection."),
+		newCounter("kafka_stalled_connections_total", stats.StalledConnectionCount, "Connections closed for lack of progress."),
+		newCounter("kafka_refused_connections_total", stats.RefusedConnectionCount, "Connections above the limit."),
+	)
+	for apiName, requestCount := range stats.RequestCounts {
+		requests := newCounter("kafka_requests_total", requestCount, "Requests by API.")
+		requests.labels = prometheus.Labels{"api": apiName}
+		*l = append(*l, requests)
+	}
+}

@@ -1,0 +1,161 @@
+// Package node runs a core.Core in a real process, with its Kafka and admin listeners.
+package node
+
+import (
+	"context"
+	cryptorand "crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/admin"
+	"github.com/churnlog/churnlog/internal/core"
+	"github.com/churnlog/churnlog/internal/kafka"
+	"github.com/churnlog/churnlog/internal/network"
+	"github.com/churnlog/churnlog/internal/sched"
+	"github.com/churnlog/churnlog/internal/storage/vfs"
+)
+
+const (
+	// maxDiskUsedFraction is the disk usage from which appends are refused.
+	maxDiskUsedFraction = 0.95
+	// closeTimeout limits the wait for the responses in progress when a listener closes.
+	closeTimeout       = time.Second
+	adminHeaderTimeout = 10 * time.Second
+	adminIdleTimeout   = 2 * time.Minute
+)
+
+type node struct {
+	config Config
+	loop   sched.Queue
+	core   *core.Core
+	kafka  *kafka.Server
+
+	retired  chan struct{} // closed on retirement
+	failures chan error    // holds the first fatal error
+}
+
+// Run runs a node until ctx ends, the node is retired, or a fatal error occurs. It
+// returns nil in the first two cases, after clients have had time to move elsewhere.
+func Run(ctx context.Context, config Config) (err error) {
+	if err := config.Validate(); err != nil {
+		return err
+	}
+	if err := config.deriveAdvertisedAddresses(); err != nil {
+		return err
+	}
+	n := &node{
+		config:   config,
+		loop:     sched.System{}.NewQueue("loop"),
+		retired:  make(chan struct{}),
+		failures: make(chan error, 1),
+	}
+	tcp := network.NewTCP(n.loop)
+	defer tcp.Close()
+	n.core, err = core.Open(core.Environment{
+		Scheduler: sched.System{},
+		Loop:      n.loop,
+		Network:   tcp,
+		FS:        vfs.OS,
+		Random:    newRandom(),
+		Logger:    config.Logger,
+		OnRetired: sync.OnceFunc(func() { close(n.retired) }),
+		OnFailure: n.reportFailure,
+	}, config.Config)
+	if err != nil {
+		n.loop.Close()
+		return err
+	}
+	defer func() {
+		n.loop.Post(n.core.Stop)
+		n.loop.Close()
+		err = errors.Join(err, n.core.Close())
+	}()
+	started := make(chan error)
+	n.loop.Post(func() { started <- n.core.Start() })
+	if err := <-started; err != nil {
+		return err
+	}
+	return n.serveClients(ctx)
+}
+
+// serveClients runs the Kafka and admin listeners until the node has to exit.
+func (n *node) serveClients(ctx context.Context) error {
+	kafkaListener, err := net.Listen("tcp", n.config.KafkaListenAddress)
+	if err != nil {
+		return fmt.Errorf("--kafka-listen: %w", err)
+	}
+	defer kafkaListener.Close()
+	adminListener, err := net.Listen("tcp", n.config.AdminListenAddress)
+	if err != nil {
+		return fmt.Errorf("--admin-listen: %w", err)
+	}
+	defer adminListener.Close()
+
+	n.kafka = n.newKafkaServer()
+	adminServer := n.newAdminServer()
+	var servers sync.WaitGroup
+	defer servers.Wait()
+	servers.Go(func() { n.reportFailure(n.kafka.Serve(kafkaListener)) })
+	servers.Go(func() { n.reportFailure(adminServer.Serve(adminListener)) })
+	addresses := n.config.AdvertisedAddresses
+	n.config.Logger.Info("node started", "name", n.config.Name,
+		"kafka_address", addresses.Kafka, "peer_address", addresses.Peer, "admin_address", addresses.Admin)
+
+	err = n.awaitExit(ctx)
+
+	closeCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), closeTimeout)
+	defer cancel()
+	if err := n.kafka.Shutdown(closeCtx); err != nil {
+		n.config.Logger.Warn("closed Kafka connections that had requests in progress", "error", err)
+	}
+	// Admin requests are idempotent, and their clients retry through another node.
+	return errors.Join(err, adminServer.Close())
+}
+
+func (n *node) newKafkaServer() *kafka.Server {
+	return kafka.NewServer(kafka.Config{
+		Loop:       n.loop,
+		Replicas:   n.core.Host,
+		Cluster:    n.core.Agent,
+		IsDiskFull: func() bool { return n.core.Store.GetUsage().GetUsedFraction() >= maxDiskUsedFraction },
+		Logger:     n.config.Logger,
+	})
+}
+
+func (n *node) newAdminServer() *http.Server {
+	return &http.Server{
+		Handler: admin.NewHandler(admin.Config{
+			Name:    n.config.Name,
+			Loop:    n.loop,
+			Core:    n.core,
+			Metrics: n.newMetricsHandler(),
+			Logger:  n.config.Logger,
+		}),
+		ReadHeaderTimeout: adminHeaderTimeout,
+		IdleTimeout:       adminIdleTimeout,
+		ErrorLog:          slog.NewLogLogger(n.config.Logger.Handler(), slog.LevelWarn),
+	}
+}
+
+// reportFailure makes the node exit, unless err is nil. It is safe for concurrent use.
+func (n *node) reportFailure(err error) {
+	if err == nil {
+		return
+	}
+	select {
+	case n.failures <- err:
+	default:
+	}
+}
+
+func newRandom() *rand.Rand {
+	var seed [32]byte
+	cryptorand.Read(seed[:])
+	return rand.New(rand.NewChaCha8(seed))
+}
