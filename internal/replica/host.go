@@ -11,6 +11,7 @@
 package replica
 
 import (
+	"cmp"
 	"log/slog"
 	"math/rand/v2"
 	"time"
@@ -47,6 +48,8 @@ type Config struct {
 	StartTransfer func(catchup.Request) *catchup.Transfer
 	// OnFailure receives an error after which the node must stop.
 	OnFailure func(error)
+
+	Instrumentation
 }
 
 // Host owns the replicas of one node.
@@ -88,12 +91,13 @@ type Host struct {
 func NewHost(config Config) *Host {
 	host := &Host{
 		config:    config,
-		limits:    raft.DefaultLimits(),
+		limits:    cmp.Or(config.RaftLimits, raft.DefaultLimits()),
 		replicas:  make(map[identity.GroupID]*replica),
 		peers:     make(map[identity.NodeID]*peer),
 		isRetired: func(identity.ReplicaID) bool { return false },
 		timers:    newTimerHeap(config.Loop),
 		readPacer: newReadPacer(config.Loop),
+		tail:      tail{maxAge: cmp.Or(config.MaxTailAge, defaultMaxTailAge)},
 	}
 	host.iteration = sched.NewTrigger(config.Loop, host.runIteration)
 	host.maintenance = sched.Repeat(config.Loop, maintenanceInterval, host.runMaintenance)

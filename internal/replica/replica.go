@@ -68,6 +68,7 @@ func (r *replica) process(now time.Time) {
 func (r *replica) handleOutput(now time.Time, machineState []byte) {
 	host, output := r.host, &r.host.output
 	r.group.TakeOutput(now, output)
+	r.traceOutput(output)
 	if output.Write.Sequence != 0 {
 		r.storage.Append(&output.Write, machineState)
 		host.tail.addEntries(r, output.Write.Entries, now)

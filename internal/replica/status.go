@@ -43,6 +43,8 @@ type Status struct {
 type Stats struct {
 	ReplicaCount int
 	LeaderCount  int
+	// PeerCount is the number of other nodes with which the node shares a group.
+	PeerCount int
 	// LogBytes is the size of the Raft entries in memory.
 	LogBytes int64
 
@@ -112,7 +114,7 @@ func (h *Host) GetMetadataBytes(groupID identity.GroupID) int {
 // GetStats returns the current totals.
 func (h *Host) GetStats() Stats {
 	stats := h.stats
-	stats.ReplicaCount, stats.LogBytes = len(h.sortedReplicas), h.tail.logBytes
+	stats.ReplicaCount, stats.PeerCount, stats.LogBytes = len(h.sortedReplicas), len(h.peers), h.tail.logBytes
 	for _, r := range h.sortedReplicas {
 		if r.isLeader() {
 			stats.LeaderCount++

@@ -11,8 +11,8 @@ import (
 const (
 	// The tail keeps applied entries in memory, so that a follower that is briefly
 	// behind needs no catch-up. These limits are for all groups of the node together.
-	maxTailBytes = 48 << 20
-	maxTailAge   = 10 * time.Second
+	maxTailBytes      = 48 << 20
+	defaultMaxTailAge = 10 * time.Second
 	// maxPinnedLogBytes is the total log size up to which leaders keep evicted entries
 	// for their reachable followers.
 	maxPinnedLogBytes = 2 * maxTailBytes
@@ -27,6 +27,7 @@ const (
 // whatever their group, because entries of many groups share the buffer of the frame
 // in which they arrived, and that buffer is freed only with the last of them.
 type tail struct {
+	maxAge    time.Duration
 	spans     deque.Deque[tailSpan]
 	spanBytes int64
 	// logBytes is the sum of log.sizeBytes over the open replicas.
@@ -52,7 +53,7 @@ func (t *tail) addEntries(r *replica, entries []raft.Entry, now time.Time) {
 	if len(entries) == 0 {
 		return
 	}
-	span := tailSpan{replica: r, lastIndex: entries[len(entries)-1].Index, expiresAt: now.Add(maxTailAge)}
+	span := tailSpan{replica: r, lastIndex: entries[len(entries)-1].Index, expiresAt: now.Add(t.maxAge)}
 	for index := range entries {
 		span.sizeBytes += int64(len(entries[index].Data)) + entryOverheadBytes
 	}

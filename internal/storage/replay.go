@@ -72,7 +72,7 @@ func (states replayer) applyRecord(position wal.Position, r *record) {
 func (states replayer) listComplete() iter.Seq2[identity.ReplicaID, *replayedState] {
 	return func(yield func(identity.ReplicaID, *replayedState) bool) {
 		for _, id := range slices.Sorted(maps.Keys(states)) {
-			if state := states[id]; state.Checkpoint.Position.Index == state.baseIndex && !yield(id, state) {
+			if state := states[id]; state.isComplete() && !yield(id, state) {
 				return
 			}
 		}
@@ -115,6 +115,8 @@ func (s *replayedState) applyWrite(write *raft.Write) bool {
 	s.CommitIndex = max(s.CommitIndex, write.CommitIndex, s.baseIndex)
 	return true
 }
+
+func (s *replayedState) isComplete() bool { return s.Checkpoint.Position.Index == s.baseIndex }
 
 func (s *replayedState) hasIndex(index raft.Index) bool {
 	return index >= s.baseIndex && index-s.baseIndex <= raft.Index(len(s.Entries))

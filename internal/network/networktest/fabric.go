@@ -60,6 +60,12 @@ func (f *Fabric) SetDelay(from, to string, delay time.Duration) { f.delays[route
 // Block loses what host from sends to host to. The other direction is unaffected.
 func (f *Fabric) Block(from, to string) { f.blocked[route{from, to}] = true }
 
+// Unblock reverts Block.
+func (f *Fabric) Unblock(from, to string) {
+	delete(f.blocked, route{from, to})
+	f.retransmitStalled()
+}
+
 // Partition blocks both directions between each host of left and each host of right.
 func (f *Fabric) Partition(left, right []string) {
 	for _, leftName := range left {

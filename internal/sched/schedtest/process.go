@@ -12,24 +12,40 @@ const maxWakeUpDelay = 100 * time.Microsecond
 
 // Process is the sched.Scheduler of one simulated process.
 type Process struct {
-	simulator *Simulator
-	isKilled  bool
+	simulator   *Simulator
+	clockOffset time.Duration
+	getDelay    func(queueName string) time.Duration // may be nil
+	isKilled    bool
 }
 
 // NewProcess returns a running process without queues.
 func (s *Simulator) NewProcess() *Process { return &Process{simulator: s} }
 
 // Now implements sched.Clock.
-func (p *Process) Now() time.Time { return p.simulator.now }
+func (p *Process) Now() time.Time { return p.simulator.now.Add(p.clockOffset) }
 
 // NewQueue implements sched.Scheduler.
-func (p *Process) NewQueue(string) sched.Queue { return &queue{process: p} }
+func (p *Process) NewQueue(name string) sched.Queue {
+	q := &queue{process: p, name: name}
+	q.wakeUp = q.runTasks
+	return q
+}
+
+// SetClockOffset sets how far the clock of the process is ahead of the simulator's.
+// It must precede the first task, because the clock of a process is monotonic.
+func (p *Process) SetClockOffset(offset time.Duration) { p.clockOffset = offset }
+
+// SetDelay makes an idle queue wait for the result of getDelay before it runs a newly
+// posted task. That simulates a slow or stalled disk, or a paused process.
+func (p *Process) SetDelay(getDelay func(queueName string) time.Duration) { p.getDelay = getDelay }
 
 // Kill drops the queued and future tasks of the process, as SIGKILL would.
 func (p *Process) Kill() { p.isKilled = true }
 
 type queue struct {
 	process  *Process
+	name     string
+	wakeUp   func() // q.runTasks, allocated once
 	tasks    []func()
 	isClosed bool
 }
@@ -42,7 +58,11 @@ func (q *queue) Post(task func()) {
 	}
 	if len(q.tasks) == 0 {
 		simulator := q.process.simulator
-		simulator.Schedule(time.Duration(simulator.random.Int64N(int64(maxWakeUpDelay))), q.runTasks)
+		delay := time.Duration(simulator.random.Int64N(int64(maxWakeUpDelay)))
+		if q.process.getDelay != nil {
+			delay += q.process.getDelay(q.name)
+		}
+		simulator.Schedule(delay, q.wakeUp)
 	}
 	q.tasks = append(q.tasks, task)
 }

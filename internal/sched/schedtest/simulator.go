@@ -3,16 +3,18 @@
 package schedtest
 
 import (
-	"container/heap"
 	"math/rand/v2"
 	"time"
 )
+
+var startTime = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 // Simulator owns the simulated clock and the pending events. It is not safe for
 // concurrent use.
 type Simulator struct {
 	random     *rand.Rand
-	now        time.Time
+	now        time.Time // startTime plus elapsed
+	elapsed    time.Duration
 	events     eventHeap
 	eventCount uint64
 }
@@ -21,12 +23,18 @@ type Simulator struct {
 func NewSimulator(seed uint64) *Simulator {
 	return &Simulator{
 		random: rand.New(rand.NewPCG(seed, 0)),
-		now:    time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC),
+		now:    startTime,
 	}
 }
 
 // Now returns the simulated time.
 func (s *Simulator) Now() time.Time { return s.now }
+
+// GetElapsed returns the simulated time since NewSimulator.
+func (s *Simulator) GetElapsed() time.Duration { return s.elapsed }
+
+// CountEvents returns the number of events that have been scheduled.
+func (s *Simulator) CountEvents() uint64 { return s.eventCount }
 
 // NewRandom returns a random source that is derived from the seed.
 func (s *Simulator) NewRandom() *rand.Rand {
@@ -37,7 +45,7 @@ func (s *Simulator) NewRandom() *rand.Rand {
 // at the same time run in the order in which they were scheduled.
 func (s *Simulator) Schedule(delay time.Duration, action func()) {
 	s.eventCount++
-	heap.Push(&s.events, event{dueAt: s.now.Add(max(delay, 0)), sequence: s.eventCount, action: action})
+	s.events.push(event{dueAt: s.elapsed + max(delay, 0), sequence: s.eventCount, action: action})
 }
 
 // RunFor runs events until the clock has advanced by duration.
@@ -49,44 +57,19 @@ func (s *Simulator) RunFor(duration time.Duration) {
 // timeout, and reports whether condition holds. It evaluates condition after
 // every event.
 func (s *Simulator) RunUntil(timeout time.Duration, condition func() bool) bool {
-	deadline := s.now.Add(timeout)
+	deadline := s.elapsed + timeout
 	for !condition() {
-		if len(s.events) == 0 || s.events[0].dueAt.After(deadline) {
-			s.now = deadline
+		if len(s.events) == 0 || s.events[0].dueAt > deadline {
+			s.setElapsed(deadline)
 			return condition()
 		}
-		next := heap.Pop(&s.events).(event)
-		s.now = next.dueAt
+		next := s.events.pop()
+		s.setElapsed(next.dueAt)
 		next.action()
 	}
 	return true
 }
 
-type event struct {
-	dueAt    time.Time
-	sequence uint64
-	action   func()
-}
-
-// eventHeap implements heap.Interface, earliest event first.
-type eventHeap []event
-
-func (h *eventHeap) Len() int       { return len(*h) }
-func (h *eventHeap) Swap(i, j int)  { (*h)[i], (*h)[j] = (*h)[j], (*h)[i] }
-func (h *eventHeap) Push(value any) { *h = append(*h, value.(event)) }
-
-func (h *eventHeap) Less(i, j int) bool {
-	left, right := &(*h)[i], &(*h)[j]
-	if order := left.dueAt.Compare(right.dueAt); order != 0 {
-		return order < 0
-	}
-	return left.sequence < right.sequence
-}
-
-func (h *eventHeap) Pop() any {
-	lastIndex := len(*h) - 1
-	last := (*h)[lastIndex]
-	(*h)[lastIndex] = event{}
-	*h = (*h)[:lastIndex]
-	return last
+func (s *Simulator) setElapsed(elapsed time.Duration) {
+	s.elapsed, s.now = elapsed, startTime.Add(elapsed)
 }

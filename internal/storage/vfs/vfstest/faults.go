@@ -122,6 +122,17 @@ func (f *FS) FlipBit(path string, offset int64) error {
 	return nil
 }
 
+// AbandonWrites does to the file at path, if it exists, what Linux does when an fsync
+// fails. The unsynced bytes stay readable, but a later sync makes them durable only
+// if they have been written again.
+func (f *FS) AbandonWrites(path string) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if node, err := f.findFile(path); err == nil {
+		node.abandonContent()
+	}
+}
+
 // CountOpenFiles returns the number of open files, locks and mappings.
 func (f *FS) CountOpenFiles() int {
 	f.mutex.Lock()

@@ -16,7 +16,10 @@ type inode struct {
 	// syncedSectors holds the immutable synced content of each sector below
 	// syncedBytes that has changed since, by sector index.
 	syncedSectors map[int][]byte
-	lockHolder    *handle
+	// abandonedSectors holds the immutable disk content of each sector whose write
+	// failed. No sync writes such a sector unless it changes again.
+	abandonedSectors map[int][]byte
+	lockHolder       *handle
 
 	entries         map[string]*inode // nil for a file
 	syncedEntries   map[string]*inode
@@ -91,6 +94,10 @@ func (n *inode) saveSectors(start, end int) {
 		if n.syncedSectors == nil {
 			n.syncedSectors = map[int][]byte{}
 		}
+		if stored, isAbandoned := n.abandonedSectors[index]; isAbandoned {
+			n.syncedSectors[index] = stored
+			delete(n.abandonedSectors, index)
+		}
 		if n.syncedSectors[index] == nil {
 			n.syncedSectors[index] = slices.Clone(n.content[index*sectorBytes : min((index+1)*sectorBytes, n.syncedBytes)])
 		}
@@ -99,8 +106,40 @@ func (n *inode) saveSectors(start, end int) {
 
 func (n *inode) syncContent() { n.syncedBytes, n.syncedSectors = len(n.content), nil }
 
+// abandonContent marks the changed sectors as clean without writing them.
+func (n *inode) abandonContent() {
+	if n.abandonedSectors == nil {
+		n.abandonedSectors = map[int][]byte{}
+	}
+	for index := 0; index*sectorBytes < len(n.content); index++ {
+		if synced, isChanged := n.syncedSectors[index]; isChanged {
+			n.abandonedSectors[index] = synced
+		} else if index*sectorBytes >= n.syncedBytes {
+			n.abandonedSectors[index] = []byte{}
+		}
+	}
+	n.syncContent()
+}
+
+// readSynced fills buffer with the synced bytes at offset, which must exist.
+func (n *inode) readSynced(buffer []byte, offset int) {
+	for len(buffer) > 0 {
+		index := offset / sectorBytes
+		sector, isChanged := n.syncedSectors[index]
+		if !isChanged {
+			if sector, isChanged = n.abandonedSectors[index]; !isChanged {
+				sector = n.content[index*sectorBytes:]
+			}
+		}
+		part := buffer[:min(len(buffer), sectorBytes-offset%sectorBytes)]
+		clear(part[copy(part, sector[min(offset%sectorBytes, len(sector)):]):])
+		buffer, offset = buffer[len(part):], offset+len(part)
+	}
+}
+
 // syncTree syncs n and everything below it.
 func (n *inode) syncTree() {
+	n.abandonedSectors = nil
 	n.syncContent()
 	n.syncEntries()
 	for _, child := range n.entries {
@@ -121,6 +160,7 @@ func (n *inode) cloneTree(clones map[*inode]*inode) *inode {
 		return entries
 	}
 	clone := &inode{content: slices.Clone(n.content), syncedBytes: n.syncedBytes, syncedSectors: maps.Clone(n.syncedSectors)}
+	clone.abandonedSectors = maps.Clone(n.abandonedSectors)
 	clones[n] = clone
 	clone.entries, clone.syncedEntries = cloneEntries(n.entries), cloneEntries(n.syncedEntries)
 	for _, change := range n.unsyncedChanges {
@@ -169,11 +209,14 @@ func (n *inode) dropUnsyncedContent(random *rand.Rand) {
 	}
 	for offset := 0; offset < len(n.content); offset += sectorBytes {
 		synced, isChanged := n.syncedSectors[offset/sectorBytes]
-		if (isChanged || offset >= n.syncedBytes) && !isKept() {
-			sector := n.content[offset:min(offset+sectorBytes, len(n.content))]
+		sector := n.content[offset:min(offset+sectorBytes, len(n.content))]
+		if stored, isAbandoned := n.abandonedSectors[offset/sectorBytes]; isAbandoned {
+			clear(sector[copy(sector, stored):])
+		} else if (isChanged || offset >= n.syncedBytes) && !isKept() {
 			clear(sector[copy(sector, synced):])
 		}
 	}
+	n.abandonedSectors = nil
 	n.syncContent()
 }
 
