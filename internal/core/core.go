@@ -14,7 +14,6 @@ import (
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/network"
 	"github.com/churnlog/churnlog/internal/partition"
-	"github.com/churnlog/churnlog/internal/repair"
 	"github.com/churnlog/churnlog/internal/replica"
 	"github.com/churnlog/churnlog/internal/sched"
 	"github.com/churnlog/churnlog/internal/statemachine"
@@ -58,10 +57,7 @@ type Config struct {
 	// recycling and long transfers with little data.
 	WALFileBytes      int64
 	WALBudgetBytes    int64
-	CatchUpChunkBytes int64 // also limits the chunks of repairs
-	// Zero selects the defaults of package repair.
-	ScrubInterval       time.Duration
-	ScrubBytesPerSecond int64
+	CatchUpChunkBytes int64
 }
 
 // Core is one node without its client interfaces.
@@ -73,7 +69,6 @@ type Core struct {
 	Transport *transport.Transport
 	Host      *replica.Host
 	CatchUp   *catchup.Service
-	Repair    *repair.Service
 	Agent     *cluster.Agent
 	Verifier  *verify.Service
 
@@ -152,18 +147,6 @@ func (c *Core) Start() error {
 		OnFailure:  c.Store.Fail,
 		ChunkBytes: config.CatchUpChunkBytes,
 	})
-	c.Repair = repair.NewService(repair.Config{
-		Loop:                environment.Loop,
-		Scheduler:           environment.Scheduler,
-		FS:                  environment.FS,
-		DataDirectory:       config.DataDirectory,
-		Transport:           c.Transport,
-		Host:                c.Host,
-		Logger:              environment.Logger,
-		ChunkBytes:          config.CatchUpChunkBytes,
-		ScrubInterval:       config.ScrubInterval,
-		ScrubBytesPerSecond: config.ScrubBytesPerSecond,
-	})
 	c.Agent = cluster.NewAgent(cluster.Config{
 		Loop:              environment.Loop,
 		Scheduler:         environment.Scheduler,
@@ -200,9 +183,8 @@ func (c *Core) Stop() {
 	// Closing the service first keeps the cursors of transfers for the next process.
 	c.CatchUp.Close()
 	c.Host.Close()
-	// The machines are closed, so the reads for which these two wait fail at once.
+	// The machines are closed, so the reads for which the verifier waits fail at once.
 	c.Verifier.Close()
-	c.Repair.Close()
 	c.Transport.Close()
 }
 
@@ -223,7 +205,6 @@ func (c *Core) newMachine(assignment replica.Assignment, directory string) state
 		Segments:  c.Segments,
 		Directory: directory,
 		GetPolicy: func() partition.Policy { return c.getPolicy(groupID) },
-		OnDamage:  func(fileName string) { c.Repair.ReportDamage(groupID, fileName) },
 	})
 }
 
