@@ -67,6 +67,7 @@ func NewHandler(config Config) http.Handler {
 		"PATCH /v1/topics/{name}":  serveJSON(s.alterTopic),
 		"DELETE /v1/topics/{name}": serveJSON(s.deleteTopic),
 		"GET /v1/local/replicas":   serveJSON(s.getLocalReplicas),
+		"POST /v1/verify":          s.serveVerify,
 	} {
 		s.mux.Handle(pattern, handler)
 	}

@@ -65,6 +65,12 @@ func newRootCommand() *cobra.Command {
 		newStatusCommand(),
 		newNodeCommand(),
 		newTopicCommand(),
+		newAppendCommand(),
+		newReadCommand(),
+		newVerifyCommand(),
+		newBenchCommand(),
+		newDevCommand(),
+		newDemoCommand(),
 	)
 	root.Long = root.Short + `.
 

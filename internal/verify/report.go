@@ -3,6 +3,9 @@ package verify
 import (
 	"fmt"
 
+	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
+
 	"github.com/churnlog/churnlog/internal/identity"
 )
 
@@ -65,6 +68,25 @@ func (r *Report) CountFindings(kind Kind) int {
 		}
 	}
 	return count
+}
+
+// Check returns nil if the run has passed, and otherwise an error with the numbers of findings.
+func (r *Report) Check() error {
+	if r.HasPassed {
+		return nil
+	}
+	return fmt.Errorf("verification failed: %d diverged, %d damaged, %d unverified",
+		r.CountFindings(KindDiverged), r.CountFindings(KindDamaged), r.CountFindings(KindUnverified))
+}
+
+// FormatSummary returns the result as one line of text, without the findings.
+func (r *Report) FormatSummary() string {
+	result := "FAILED"
+	if r.HasPassed {
+		result = "passed"
+	}
+	return fmt.Sprintf("%s: %s of %s verified, %s, %s read", result, english.Plural(r.VerifiedReplicaCount, "replica", ""),
+		english.Plural(r.GroupCount, "group", ""), english.Plural(len(r.Findings), "finding", ""), humanize.IBytes(uint64(r.ReadBytes)))
 }
 
 // Progress is the state of a Run so far.

@@ -1,0 +1,136 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"github.com/churnlog/churnlog/internal/admin"
+	"github.com/churnlog/churnlog/internal/errcode"
+	"github.com/churnlog/churnlog/internal/metadata"
+)
+
+// brokerRetryDelay lets a client follow a leader change quickly.
+const brokerRetryDelay = 50 * time.Millisecond
+
+var errInterrupted = errors.New("interrupted")
+
+// brokerOptions holds the argument and flags that append and read share.
+type brokerOptions struct {
+	topic        string
+	partition    int32
+	hasPartition bool
+	keySeparator string
+	addresses    []string
+	timeout      time.Duration
+}
+
+// addBrokerFlags adds --brokers and --timeout. The commands describe the other flags.
+func (o *brokerOptions) addBrokerFlags(flags *pflag.FlagSet) {
+	o.addresses, o.timeout = []string{defaultKafkaAddress}, defaultTimeout
+	flags.Var(newAddressListValue(&o.addresses), "brokers", "comma-separated Kafka addresses of any nodes")
+	flags.Var(newDurationValue(&o.timeout), "timeout", "limit on each wait without progress")
+}
+
+// newSeparatorValue returns a flag for a separator. Flag values are trimmed, so white
+// space has names.
+func newSeparatorValue(target *string) pflag.Value {
+	parse := func(text string) (string, error) {
+		switch strings.ToLower(text) {
+		case "":
+			return "", errors.New(`expected visible characters, or the word "tab" or "space"`)
+		case "tab", `\t`:
+			return "\t", nil
+		case "space":
+			return " ", nil
+		default:
+			return text, nil
+		}
+	}
+	return parsedValue[string]{target, "string", parse, func(text string) string { return text }}
+}
+
+// connectToTopic returns a client once it has found the topic and the selected partition.
+func (o *brokerOptions) connectToTopic(command *cobra.Command, topic string, options ...kgo.Opt) (*kgo.Client, error) {
+	o.topic, o.hasPartition = topic, command.Flags().Changed("partition")
+	switch err := metadata.ValidateTopicName(topic); {
+	case err != nil:
+		return nil, usageError{err}
+	case len(o.addresses) == 0:
+		return nil, newUsageError("--brokers needs at least one address")
+	case o.timeout == 0:
+		return nil, newUsageError("--timeout must be positive")
+	case o.partition < 0:
+		return nil, newUsageError("--partition is %d and must not be negative", o.partition)
+	}
+	client, err := kgo.NewClient(append(options,
+		kgo.SeedBrokers(o.addresses...),
+		kgo.ClientID("churnlog-"+command.Name()),
+		kgo.RetryBackoffFn(func(int) time.Duration { return brokerRetryDelay }),
+		kgo.MetadataMinAge(brokerRetryDelay))...)
+	if err != nil {
+		return nil, err
+	}
+	err = o.retryRequest(command, func(ctx context.Context) error { return o.checkTopic(ctx, client) })
+	if err != nil {
+		client.Close()
+		return nil, err
+	}
+	return client, nil
+}
+
+func (o *brokerOptions) checkTopic(ctx context.Context, client *kgo.Client) error {
+	topics, err := kadm.NewClient(client).ListTopics(ctx, o.topic)
+	partitionCount := len(topics[o.topic].Partitions)
+	switch err := cmp.Or(err, topics.Error()); {
+	case errors.Is(err, kerr.UnknownTopicOrPartition):
+		return fmt.Errorf("topic %q: %w", o.topic, metadata.ErrTopicNotFound)
+	case err == nil && int(o.partition) >= partitionCount:
+		return fmt.Errorf("%w: --partition is %d, and topic %q has partitions 0 to %d",
+			errcode.ErrInvalidArgument, o.partition, o.topic, partitionCount-1)
+	default:
+		return err
+	}
+}
+
+// retryRequest repeats request until it succeeds, is refused permanently, or --timeout passes.
+func (o *brokerOptions) retryRequest(command *cobra.Command, request func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(command.Context(), o.timeout)
+	defer cancel()
+	display := newProgressDisplay(command.ErrOrStderr())
+	defer display.Close()
+	lastErr := errors.New("no response")
+	for {
+		err := request(ctx)
+		if err == nil || isPermanentRefusal(err) {
+			return err
+		}
+		if ctx.Err() == nil {
+			lastErr = err
+			display.Update(admin.Progress{Summary: err.Error()})
+		}
+		select {
+		case <-time.After(brokerRetryDelay):
+		case <-ctx.Done():
+			if command.Context().Err() != nil {
+				return errInterrupted
+			}
+			return fmt.Errorf("topic %q is unavailable through --brokers %s after %s: %w", o.topic, strings.Join(o.addresses, ","), o.timeout, lastErr)
+		}
+	}
+}
+
+func isPermanentRefusal(err error) bool {
+	kafkaErr, isKafkaError := errors.AsType[*kerr.Error](err)
+	codedErr, hasCode := errors.AsType[*errcode.Error](err)
+	return (isKafkaError && !kafkaErr.Retriable) || (hasCode && !codedErr.Retryable)
+}

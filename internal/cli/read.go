@@ -1,0 +1,214 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"github.com/churnlog/churnlog/internal/metadata"
+)
+
+const (
+	// readFetchWait bounds how long a partition whose leader changed waits for a long poll to end.
+	readFetchWait = 250 * time.Millisecond
+	// readIdleInterval is the time without records after which read checks the topic again.
+	readIdleInterval = time.Second
+)
+
+type readOptions struct {
+	brokerOptions
+	isFollowing bool
+	isJSON      bool
+}
+
+func newReadCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "read TOPIC",
+		Short: "Print the records of a topic, one per line",
+		Long: `Print the records of a topic, one per line, from its start to its current end.
+
+The records of a partition keep their order, and partitions are interleaved. A pipe or
+file receives the exact bytes of each value. On a terminal, control characters are escaped.`,
+		Example: `  churnlog read events
+  churnlog read events --follow
+  churnlog read events --partition 3 --json`,
+		Args: requireArguments("TOPIC"),
+	}
+	options := &readOptions{}
+	flags := command.Flags()
+	flags.BoolVarP(&options.isFollowing, "follow", "f", false, "keep printing new records until interrupted")
+	flags.Int32Var(&options.partition, "partition", 0, "read only this partition")
+	flags.Var(newSeparatorValue(&options.keySeparator), "key-separator", `print the key and this text, or "tab" or "space", before each value`)
+	flags.BoolVar(&options.isJSON, "json", false, "print each record as a JSON object, with its partition, offset and key")
+	options.addBrokerFlags(flags)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		err := runRead(command, arguments[0], options)
+		if options.isFollowing && errors.Is(err, errInterrupted) {
+			return nil
+		}
+		return err
+	}
+	return command
+}
+
+func runRead(command *cobra.Command, topic string, options *readOptions) error {
+	client, err := options.connectToTopic(command, topic, kgo.FetchMaxWait(readFetchWait), kgo.ConsumeResetOffset(kgo.NewOffset().AtStart()))
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	reader := &topicReader{
+		readOptions: options,
+		command:     command,
+		client:      client,
+		printer:     newRecordPrinter(command.OutOrStdout(), options),
+		unread:      map[int32]offsetRange{},
+	}
+	if err := reader.assignPartitions(); err != nil {
+		return err
+	}
+	return reader.printRecords()
+}
+
+type offsetRange struct{ start, end int64 }
+
+type topicReader struct {
+	*readOptions
+	command *cobra.Command
+	client  *kgo.Client
+	printer *recordPrinter
+	// unread has the partitions with offsets left to print.
+	unread map[int32]offsetRange
+}
+
+func (r *topicReader) listOffsets(query func(*kadm.Client, context.Context, ...string) (kadm.ListedOffsets, error)) (map[int32]kadm.ListedOffset, error) {
+	var listed kadm.ListedOffsets
+	err := r.retryRequest(r.command, func(ctx context.Context) (err error) {
+		listed, err = query(kadm.NewClient(r.client), ctx, r.topic)
+		if errors.Is(cmp.Or(err, listed.Error()), kerr.UnknownTopicOrPartition) {
+			return fmt.Errorf("topic %q: %w", r.topic, metadata.ErrTopicNotFound)
+		}
+		if selected, exists := listed.Lookup(r.topic, r.partition); r.hasPartition && exists {
+			// The other partitions need not be available.
+			listed[r.topic] = map[int32]kadm.ListedOffset{r.partition: selected}
+			return selected.Err
+		}
+		return cmp.Or(err, listed.Error())
+	})
+	return listed[r.topic], err
+}
+
+func (r *topicReader) assignPartitions() error {
+	ends, err := r.listOffsets((*kadm.Client).ListEndOffsets)
+	if err != nil {
+		return err
+	}
+	starts, err := r.listOffsets((*kadm.Client).ListStartOffsets)
+	if err != nil {
+		return err
+	}
+	assigned := map[int32]kgo.Offset{}
+	for partition, end := range ends {
+		unread := offsetRange{start: starts[partition].Offset, end: end.Offset}
+		if r.isFollowing {
+			unread.end = math.MaxInt64
+		}
+		if unread.start < unread.end {
+			r.unread[partition], assigned[partition] = unread, kgo.NewOffset().At(unread.start)
+		}
+	}
+	r.client.AddConsumePartitions(map[string]map[int32]kgo.Offset{r.topic: assigned})
+	return nil
+}
+
+func (r *topicReader) printRecords() error {
+	for lastProgressTime := time.Now(); len(r.unread) > 0; {
+		ctx, cancel := context.WithTimeout(r.command.Context(), readIdleInterval)
+		fetches := r.client.PollFetches(ctx)
+		cancel()
+		fetches.EachPartition(func(fetched kgo.FetchTopicPartition) { r.printPartition(fetched.Partition, fetched.Records) })
+		if err := cmp.Or(r.printer.flush(), r.checkFetches(fetches)); err != nil {
+			return err
+		}
+		if fetches.NumRecords() > 0 {
+			lastProgressTime = time.Now()
+			continue
+		}
+		if err := r.skipDeletedRecords(); err != nil {
+			return err
+		}
+		if !r.isFollowing && len(r.unread) > 0 && time.Since(lastProgressTime) >= r.timeout {
+			return fmt.Errorf("timed out: partitions %v of topic %q returned no record for %s", slices.Sorted(maps.Keys(r.unread)), r.topic, r.timeout)
+		}
+	}
+	return nil
+}
+
+// checkFetches ignores the errors from which the client recovers by itself.
+func (r *topicReader) checkFetches(fetches kgo.Fetches) error {
+	if r.command.Context().Err() != nil {
+		return errInterrupted
+	}
+	for _, failure := range fetches.Errors() {
+		// An unknown ID means that the topic was deleted, even if its name is in use again.
+		if isPermanentRefusal(failure.Err) || errors.Is(failure.Err, kerr.UnknownTopicID) {
+			return fmt.Errorf("read partition %d of topic %q: %w", failure.Partition, r.topic, failure.Err)
+		}
+	}
+	return nil
+}
+
+func (r *topicReader) printPartition(partition int32, records []*kgo.Record) {
+	if len(records) == 0 {
+		return
+	}
+	r.skipToOffset(partition, records[0].Offset)
+	endOffset := r.unread[partition].end
+	for _, record := range records {
+		if record.Offset < endOffset {
+			r.printer.printRecord(record)
+		}
+	}
+	r.advanceToOffset(partition, records[len(records)-1].Offset+1)
+}
+
+// skipDeletedRecords finishes the partitions that retention has emptied, for which no fetch returns.
+func (r *topicReader) skipDeletedRecords() error {
+	starts, err := r.listOffsets((*kadm.Client).ListStartOffsets)
+	if err != nil {
+		return err
+	}
+	for partition, unread := range r.unread {
+		if starts[partition].Offset >= unread.end {
+			r.skipToOffset(partition, unread.end)
+		}
+	}
+	return nil
+}
+
+// skipToOffset reports the unread records before offset. Offsets are dense, so they were deleted.
+func (r *topicReader) skipToOffset(partition int32, offset int64) {
+	if unread, exists := r.unread[partition]; exists && offset > unread.start {
+		r.command.PrintErrf("partition %d: retention deleted offsets %d to %d before they were read\n", partition, unread.start, min(offset, unread.end)-1)
+		r.advanceToOffset(partition, offset)
+	}
+}
+
+func (r *topicReader) advanceToOffset(partition int32, offset int64) {
+	if end := r.unread[partition].end; offset < end {
+		r.unread[partition] = offsetRange{start: offset, end: end}
+		return
+	}
+	delete(r.unread, partition)
+	r.client.PauseFetchPartitions(map[string][]int32{r.topic: {partition}})
+}

@@ -1,0 +1,65 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/churnlog/churnlog/internal/admin"
+	"github.com/churnlog/churnlog/internal/verify"
+)
+
+func newVerifyCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "verify [TOPIC]",
+		Short: "Compare the committed contents of all replicas of each partition",
+		Long: `Compare the committed contents of all replicas of each partition.
+
+Every replica reads and checksums all that it retains, while appends and moves continue.
+Without TOPIC, all topics and the cluster metadata are compared. The command lasts up to
+1h unless --timeout is set. It names each replica that is not shown to equal the others:
+
+  diverged    Its contents differ from those of the other replicas.
+  damaged     One of its files is missing, truncated or fails a checksum.
+  unverified  It is a voter and could not be compared, for example on a dead node.
+  skipped     It is still being copied, has left its group, or its topic was deleted.
+
+The exit status is 1 for any of these but skipped.`,
+		Example: "  churnlog verify\n  churnlog verify events --json",
+		Args:    cobra.MaximumNArgs(1),
+	}
+	retryTimeout := admin.DefaultVerifyRetryTimeout
+	command.Flags().Var(newDurationValue(&retryTimeout), "retry-timeout", "how long to retry unverified replicas, at most half of --timeout")
+	options := addClientFlags(command)
+	options.isWaiting = true
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		var request admin.VerifyRequest
+		if len(arguments) == 1 {
+			if request.Topic = arguments[0]; request.Topic == "" {
+				return newUsageError("the argument TOPIC is empty")
+			}
+		}
+		report, err := callCluster(command, options, func(ctx context.Context, client *admin.Client) (verify.Report, error) {
+			// The report, unlike a timeout, names the unverified replicas.
+			deadline, _ := ctx.Deadline()
+			request.RetryTimeoutMillis = new(min(retryTimeout, time.Until(deadline)/2).Milliseconds())
+			return client.Verify(ctx, request)
+		})
+		if err != nil {
+			return err
+		}
+		return cmp.Or(options.printResult(command, report, formatFindings(report.Findings)+report.FormatSummary()+"\n"), report.Check())
+	}
+	return command
+}
+
+func formatFindings(findings []verify.Finding) string {
+	var text strings.Builder
+	for _, finding := range findings {
+		text.WriteString(escapeText(finding.String()) + "\n")
+	}
+	return text.String()
+}
