@@ -38,7 +38,7 @@ func (s *session) serveRange(request sourceRequest) {
 		if buffer == nil {
 			buffer = make([]byte, request.Range.SizeBytes)
 		}
-		return buffer, owner.readRange(machine, request, buffer)
+		return buffer, readRange(machine, request, buffer)
 	})
 }
 
@@ -59,13 +59,11 @@ func (s *session) respondFromDisk(request sourceRequest, readBody func() ([]byte
 	})
 }
 
-// readRange blocks. The machine verifies its checksums, so damage stays local.
-func (s *server) readRange(machine statemachine.Machine, request sourceRequest, buffer []byte) error {
+// readRange blocks. The machine verifies its checksums, so damage stays local, and
+// reports it for repair.
+func readRange(machine statemachine.Machine, request sourceRequest, buffer []byte) error {
 	err := machine.ReadFile(request.Range.Name, request.Range.Offset, buffer)
-	switch {
-	case errors.Is(err, codec.ErrCorruption):
-		s.config.Logger.Error("catch-up found a damaged local file", "group_id", request.GroupID, "error", err)
-	case errors.Is(err, fs.ErrNotExist):
+	if errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%w: %w", errMissingFile, err)
 	}
 	return err

@@ -14,6 +14,7 @@ import (
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/network"
 	"github.com/churnlog/churnlog/internal/partition"
+	"github.com/churnlog/churnlog/internal/repair"
 	"github.com/churnlog/churnlog/internal/replica"
 	"github.com/churnlog/churnlog/internal/sched"
 	"github.com/churnlog/churnlog/internal/statemachine"
@@ -57,7 +58,10 @@ type Config struct {
 	// recycling and long transfers with little data.
 	WALFileBytes      int64
 	WALBudgetBytes    int64
-	CatchUpChunkBytes int64
+	CatchUpChunkBytes int64 // also limits the chunks of repairs
+	// Zero selects the defaults of package repair.
+	ScrubInterval       time.Duration
+	ScrubBytesPerSecond int64
 }
 
 // Core is one node without its client interfaces.
@@ -69,6 +73,7 @@ type Core struct {
 	Transport *transport.Transport
 	Host      *replica.Host
 	CatchUp   *catchup.Service
+	Repair    *repair.Service
 	Agent     *cluster.Agent
 	Verifier  *verify.Service
 
@@ -147,6 +152,18 @@ func (c *Core) Start() error {
 		OnFailure:  c.Store.Fail,
 		ChunkBytes: config.CatchUpChunkBytes,
 	})
+	c.Repair = repair.NewService(repair.Config{
+		Loop:                environment.Loop,
+		Scheduler:           environment.Scheduler,
+		FS:                  environment.FS,
+		DataDirectory:       config.DataDirectory,
+		Transport:           c.Transport,
+		Host:                c.Host,
+		Logger:              environment.Logger,
+		ChunkBytes:          config.CatchUpChunkBytes,
+		ScrubInterval:       config.ScrubInterval,
+		ScrubBytesPerSecond: config.ScrubBytesPerSecond,
+	})
 	c.Agent = cluster.NewAgent(cluster.Config{
 		Loop:              environment.Loop,
 		Scheduler:         environment.Scheduler,
@@ -183,8 +200,9 @@ func (c *Core) Stop() {
 	// Closing the service first keeps the cursors of transfers for the next process.
 	c.CatchUp.Close()
 	c.Host.Close()
-	// The machines are closed, so the reads for which the verifier waits fail at once.
+	// The machines are closed, so the reads for which these two wait fail at once.
 	c.Verifier.Close()
+	c.Repair.Close()
 	c.Transport.Close()
 }
 
@@ -205,6 +223,7 @@ func (c *Core) newMachine(assignment replica.Assignment, directory string) state
 		Segments:  c.Segments,
 		Directory: directory,
 		GetPolicy: func() partition.Policy { return c.getPolicy(groupID) },
+		OnDamage:  func(fileName string) { c.Repair.ReportDamage(groupID, fileName) },
 	})
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/churnlog/churnlog/internal/catchup"
 	"github.com/churnlog/churnlog/internal/cluster"
 	"github.com/churnlog/churnlog/internal/kafka"
+	"github.com/churnlog/churnlog/internal/repair"
 	"github.com/churnlog/churnlog/internal/replica"
 	"github.com/churnlog/churnlog/internal/sched"
 	"github.com/churnlog/churnlog/internal/storage"
@@ -54,6 +55,7 @@ func (c collector) Collect(output chan<- prometheus.Metric) {
 		samples.addSegments(components.Segments.GetStats())
 		samples.addTransport(components.Transport.GetStats())
 		samples.addCatchUp(components.CatchUp.GetStats())
+		samples.addRepair(components.Repair.GetStats())
 		samples.addCluster(components.Agent.GetStats())
 		done(samples, nil)
 	})
@@ -162,6 +164,18 @@ func (l *sampleList) addCatchUp(stats catchup.Stats) {
 		newCounter("catchup_failed_rounds_total", stats.FailedRoundCount, "Rounds that failed and were retried."),
 		newCounter("catchup_received_bytes_total", stats.ReceivedBytes, "File bytes copied to this node."),
 		newCounter("catchup_sent_bytes_total", stats.SentBytes, "File bytes copied from this node."),
+	)
+}
+
+func (l *sampleList) addRepair(stats repair.Stats) {
+	*l = append(*l,
+		newGauge("repair_damaged_files", stats.DamagedFileCount, "Files that are known to be damaged and are not repaired yet."),
+		newCounter("repair_files_total", stats.RepairedFileCount, "Files that were repaired from other replicas."),
+		newCounter("repair_bytes_total", stats.RepairedBytes, "Bytes that repairs fetched and wrote."),
+		newCounter("repair_failed_chunks_total", stats.FailedChunkCount, "Attempts that found no intact copy of a chunk or could not write it."),
+		newCounter("scrub_bytes_total", stats.ScrubbedBytes, "Bytes that the background scrub read."),
+		newCounter("scrub_passes_total", stats.ScrubPassCount, "Scrub passes that this process completed."),
+		newGauge("scrub_last_pass_timestamp_seconds", max(stats.LastScrubTime.Unix(), 0), "Unix time at which a scrub pass last ended, or 0."),
 	)
 }
 

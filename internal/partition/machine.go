@@ -45,10 +45,13 @@ type Config struct {
 	Directory string
 	// GetPolicy returns the topic's current settings. Only PlanCommand calls it.
 	GetPolicy func() Policy
+	// OnDamage, if set, is called on any goroutine whenever a file is found damaged.
+	OnDamage func(fileName string)
 }
 
-// Machine implements statemachine.Machine. GetOffsets, Read, FindOffsetByTime and
-// ReadFile are safe for concurrent use. The other methods run on the event loop.
+// Machine implements statemachine.Machine. GetOffsets, Read, FindOffsetByTime, ReadFile
+// and the methods of statemachine.FileEditor are safe for concurrent use. The other
+// methods run on the event loop.
 type Machine struct {
 	getPolicy func() Policy
 
@@ -57,7 +60,10 @@ type Machine struct {
 	log        *segment.Log
 }
 
-var _ statemachine.Machine = (*Machine)(nil)
+var (
+	_ statemachine.Machine    = (*Machine)(nil)
+	_ statemachine.FileEditor = (*Machine)(nil)
+)
 
 // attributes is the replicated state besides producers and segments.
 type attributes struct {
@@ -70,12 +76,14 @@ type attributes struct {
 
 // NewMachine returns an empty partition. It does no I/O.
 func NewMachine(config Config) *Machine {
+	log := config.Segments.NewLog(config.Directory)
+	log.SetDamageHandler(config.OnDamage)
 	return &Machine{
 		getPolicy: config.GetPolicy,
 		// Until the leader has replicated a size, segments suit the lowest retention.
 		attributes: attributes{segmentBytes: minSegmentBytes},
 		producers:  newProducerTable(noProducerID),
-		log:        config.Segments.NewLog(config.Directory),
+		log:        log,
 	}
 }
 
@@ -148,6 +156,11 @@ func (m *Machine) FindOffsetByTime(timestampMillis int64) (offset, foundMillis i
 // ReadFile implements statemachine.Machine.
 func (m *Machine) ReadFile(name string, offset int64, buffer []byte) error {
 	return m.log.ReadFile(name, offset, buffer)
+}
+
+// RepairFile implements statemachine.FileEditor.
+func (m *Machine) RepairFile(name string, offset int64, data []byte) error {
+	return m.log.RepairFile(name, offset, data)
 }
 
 // SizeBytes implements statemachine.Machine.

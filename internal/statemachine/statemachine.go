@@ -61,6 +61,15 @@ type Machine interface {
 	Close()
 }
 
+// FileEditor is implemented by a Machine that has files. Its methods block and are
+// safe for concurrent use.
+type FileEditor interface {
+	// RepairFile durably overwrites a range of a file with what ReadFile returned on
+	// another replica. It creates a missing file. The error wraps fs.ErrNotExist if
+	// the file is obsolete.
+	RepairFile(name string, offset int64, data []byte) error
+}
+
 // File is the prefix of a file that belongs to a snapshot.
 type File struct {
 	Name      string `cbor:"1,keyasint"`

@@ -150,13 +150,13 @@ func TestReadErrorIsReported(t *testing.T) {
 	f := newIdleFixture(t, 3)
 	f.Nodes[1].FS.SetFault(func(operation vfstest.Operation, path string) error {
 		if operation == vfstest.OperationRead && strings.HasSuffix(path, ".segment") {
-			return syscall.EIO
+			return syscall.ENOMEM
 		}
 		return nil
 	})
 	report := f.verifyTopic()
 	requireFailure(t, report, verify.KindUnverified, f.Nodes[1])
-	require.Contains(t, report.Findings[0].Reason, syscall.EIO.Error())
+	require.Contains(t, report.Findings[0].Reason, syscall.ENOMEM.Error())
 }
 
 func TestGroupWithoutLeaderIsReported(t *testing.T) {

@@ -21,6 +21,13 @@ const (
 type fileID struct {
 	files      *fileSet
 	baseOffset int64
+	generation uint64 // of files, before the descriptor was opened
+}
+
+// isObsolete reports whether a descriptor must be closed after use.
+func (id fileID) isObsolete() bool {
+	files := id.files
+	return !files.isOpen() || files.isDeleted(id.baseOffset) || id.generation != files.generation.Load()
 }
 
 type cachedDescriptor struct {
@@ -71,7 +78,7 @@ func (c *descriptorCache) put(id fileID, file vfs.File) {
 func (c *descriptorCache) insert(id fileID, file vfs.File) (evicted vfs.File) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.elements[id] != nil || id.files.isObsolete(id.baseOffset) {
+	if c.elements[id] != nil || id.isObsolete() {
 		return file
 	}
 	c.elements[id] = c.order.PushBack(cachedDescriptor{id: id, file: file, usedAt: c.queue.Now()})
@@ -82,9 +89,9 @@ func (c *descriptorCache) insert(id fileID, file vfs.File) (evicted vfs.File) {
 	return nil
 }
 
-// closeObsolete closes the descriptors of deleted files and closed logs.
+// closeObsolete closes the descriptors of deleted files, and of closed or damaged logs.
 func (c *descriptorCache) closeObsolete() {
-	c.closeMatching(func(cached cachedDescriptor) bool { return cached.id.files.isObsolete(cached.id.baseOffset) })
+	c.closeMatching(func(cached cachedDescriptor) bool { return cached.id.isObsolete() })
 }
 
 func (c *descriptorCache) closeIdle() {

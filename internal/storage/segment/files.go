@@ -17,7 +17,14 @@ import (
 type fileSet struct {
 	store     *Store
 	directory string
-	flushTask func() // f.flush, allocated once
+	flushTask func()                // f.flush, allocated once
+	onDamage  func(fileName string) // may be nil
+
+	// generation increases when damage is found. A cached descriptor may then belong
+	// to a file that something else has unlinked or replaced.
+	generation atomic.Uint64
+	// hasLoggedDamage is set until the next repair, because clients repeat a failed read.
+	hasLoggedDamage atomic.Bool
 
 	// The mutexes are acquired in the order of their declarations.
 
@@ -108,16 +115,21 @@ func (f *fileSet) close() {
 	defer f.mutex.Unlock()
 	if !f.isClosed.Swap(true) {
 		f.store.addUsage(f.usage.negate())
-		f.store.config.FileQueue.Post(f.store.descriptors.closeObsolete)
+		f.store.config.FileQueue.Post(f.finishClose)
 	}
+}
+
+// finishClose waits for a repair's write, so that none can create the directory
+// again after a later task of FileQueue has had it removed.
+func (f *fileSet) finishClose() {
+	f.writeMutex.Lock()
+	defer f.writeMutex.Unlock()
+	f.store.descriptors.closeObsolete()
 }
 
 func (f *fileSet) isOpen() bool { return !f.isClosed.Load() && !f.store.isClosed.Load() }
 
-// isObsolete reports whether the descriptors of a file must be closed after use.
-func (f *fileSet) isObsolete(baseOffset int64) bool {
-	return !f.isOpen() || baseOffset < f.deletedBelow.Load()
-}
+func (f *fileSet) isDeleted(baseOffset int64) bool { return baseOffset < f.deletedBelow.Load() }
 
 // renewSchedule reports whether the set needs another periodic flush. If not, the
 // next append schedules one.
@@ -166,7 +178,7 @@ func (f *fileSet) getPath(baseOffset int64) string {
 
 // useFile runs operation with a cached descriptor, or with one from open.
 func (f *fileSet) useFile(baseOffset int64, open func(path string) (vfs.File, error), operation func(vfs.File) error) error {
-	id := fileID{files: f, baseOffset: baseOffset}
+	id := fileID{files: f, baseOffset: baseOffset, generation: f.generation.Load()}
 	file := f.store.descriptors.take(id)
 	if file == nil {
 		var err error

@@ -27,7 +27,8 @@ type Offsets struct {
 
 // Log is the sequence of batches of one partition replica.
 //
-// GetOffsets, Read, FindOffsetByTime and ReadFile are safe for concurrent use. The
+// GetOffsets, Read, FindOffsetByTime, ReadFile and the methods of
+// statemachine.FileEditor are safe for concurrent use. The
 // other methods are called on the event loop, and do no I/O.
 type Log struct {
 	files *fileSet
@@ -44,7 +45,6 @@ type Log struct {
 	// trimming; see FindOffsetBySize.
 	retentionIndex          atomic.Pointer[blockIndex]
 	isRetentionIndexLoading atomic.Bool
-	hasLoggedCorruption     atomic.Bool
 }
 
 // NewLog returns an empty log. The first write creates directory, whose parent

@@ -120,10 +120,7 @@ func (f *fileSet) syncRange(firstBaseOffset, lastBaseOffset, lastSizeBytes int64
 		return err
 	}
 	if err := f.syncTails(unsynced); err != nil {
-		f.writeMutex.Lock()
-		defer f.writeMutex.Unlock()
-		f.failure = fmt.Errorf("sync segments in %q: %w", f.directory, err)
-		return f.failure
+		return f.recordSyncFailure(err)
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -134,12 +131,18 @@ func (f *fileSet) syncRange(firstBaseOffset, lastBaseOffset, lastSizeBytes int64
 	return nil
 }
 
+func (f *fileSet) recordSyncFailure(err error) error {
+	f.writeMutex.Lock()
+	defer f.writeMutex.Unlock()
+	f.failure = fmt.Errorf("sync segments in %q: %w", f.directory, err)
+	return f.failure
+}
+
 // syncTails requires syncMutex, without which syncedEnd never changes.
 func (f *fileSet) syncTails(unsynced []tailPrefix) error {
 	hasNewFile := false
 	for _, pending := range unsynced {
-		f.store.syncCount.Add(1)
-		if err := f.useFile(pending.tail.baseOffset, f.store.config.FS.Open, vfs.File.Sync); err != nil {
+		if err := f.syncFile(pending.tail.baseOffset); err != nil {
 			return err
 		}
 		hasNewFile = hasNewFile || pending.tail.syncedEnd == 0
@@ -147,13 +150,34 @@ func (f *fileSet) syncTails(unsynced []tailPrefix) error {
 	if !hasNewFile {
 		return nil
 	}
-	if !f.isDirectoryDurable {
-		if err := f.store.config.FS.SyncDirectory(filepath.Dir(f.directory)); err != nil {
+	return f.syncNames()
+}
+
+// syncFile treats a file that has vanished as if it had vanished right after the
+// sync: as damage, and not as a reason to stop the node.
+func (f *fileSet) syncFile(baseOffset int64) error {
+	f.store.syncCount.Add(1)
+	err := f.useFile(baseOffset, f.store.config.FS.Open, vfs.File.Sync)
+	if errors.Is(err, fs.ErrNotExist) {
+		f.reportDamage(baseOffset, err)
+		return nil
+	}
+	return err
+}
+
+// syncNames requires syncMutex. Like syncFile, it accepts a directory that has vanished.
+func (f *fileSet) syncNames() error {
+	directories := []string{filepath.Dir(f.directory), f.directory}
+	if f.isDirectoryDurable {
+		directories = directories[1:]
+	}
+	for _, directory := range directories {
+		if err := f.store.config.FS.SyncDirectory(directory); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
-		f.isDirectoryDurable = true
 	}
-	return f.store.config.FS.SyncDirectory(f.directory)
+	f.isDirectoryDurable = true
+	return nil
 }
 
 // deleteBelow unlinks the files whose base offset is below limit. It lists the

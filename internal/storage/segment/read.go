@@ -9,6 +9,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/codec"
 	"github.com/churnlog/churnlog/internal/recordbatch"
+	"github.com/churnlog/churnlog/internal/storage/vfs"
 )
 
 // batchRead is the progress of one call to Read.
@@ -182,13 +183,12 @@ func (l *Log) classifyError(segment segmentInfo, err, errDeleted error) error {
 		err = fmt.Errorf("file is missing: %w", codec.ErrCorruption)
 	case errors.Is(err, io.EOF):
 		err = fmt.Errorf("file has fewer than %d bytes: %w", segment.getFileBytes(), codec.ErrCorruption)
+	case vfs.IsUnreadable(err):
+		err = fmt.Errorf("%w: %w", err, codec.ErrCorruption)
 	}
 	err = fmt.Errorf("read segment %q: %w", l.files.getPath(segment.baseOffset), err)
 	if errors.Is(err, codec.ErrCorruption) {
-		l.files.store.corruptionCount.Add(1)
-		if !l.hasLoggedCorruption.Swap(true) { // clients retry the same read indefinitely
-			l.files.store.config.Logger.Error("segment is damaged", "error", err)
-		}
+		l.files.reportDamage(segment.baseOffset, err)
 	}
 	return err
 }

@@ -15,21 +15,30 @@ import (
 // wraps fs.ErrNotExist if the log has no such segment, and codec.ErrCorruption
 // if the file is damaged.
 func (l *Log) ReadFile(name string, position int64, buffer []byte) error {
-	if !l.files.isOpen() {
-		return fmt.Errorf("read segment %q: %w", name, ErrClosed)
+	view, requested := l.copyLayout(), fileRange{position, buffer}
+	segment, err := l.resolveRange(&view, name, requested)
+	if err != nil {
+		return fmt.Errorf("read segment %q: %w", name, err)
 	}
-	view := l.copyLayout()
+	return l.classifyError(segment, l.readVerified(&view, segment, requested), fs.ErrNotExist)
+}
+
+// resolveRange returns the segment that has name and contains requested.
+func (l *Log) resolveRange(view *layout, name string, requested fileRange) (segmentInfo, error) {
+	if !l.files.isOpen() {
+		return segmentInfo{}, ErrClosed
+	}
 	baseOffset, isSegment := parseFileName(name)
 	index := view.findSegment(baseOffset)
 	if !isSegment || index == view.countSegments() || view.getSegment(index).baseOffset != baseOffset {
-		return fmt.Errorf("read segment %q: %w", name, fs.ErrNotExist)
+		return segmentInfo{}, fs.ErrNotExist
 	}
 	segment := view.getSegment(index)
-	if position < 0 || int64(len(buffer)) > segment.getFileBytes()-position {
-		return fmt.Errorf("read %d bytes at position %d of segment %q, which has %d: %w",
-			len(buffer), position, name, segment.getFileBytes(), errcode.ErrInvalidArgument)
+	if requested.start < 0 || int64(len(requested.buffer)) > segment.getFileBytes()-requested.start {
+		return segmentInfo{}, fmt.Errorf("%d bytes at position %d exceed the size of %d: %w",
+			len(requested.buffer), requested.start, segment.getFileBytes(), errcode.ErrInvalidArgument)
 	}
-	return l.classifyError(segment, l.readVerified(&view, segment, fileRange{position, buffer}), fs.ErrNotExist)
+	return segment, nil
 }
 
 // fileRange is a buffer for the bytes of a file from start on.
