@@ -15,9 +15,10 @@ import (
 )
 
 const (
-	firstProgressLineDelay = time.Second
-	progressLineInterval   = 5 * time.Second
-	progressBarWidth       = 20
+	// progressDelay hides the waits and retries of a command that finishes quickly.
+	progressDelay        = time.Second
+	progressLineInterval = 5 * time.Second
+	progressBarWidth     = 14
 )
 
 // progressDisplay shows the state of a wait. It is not safe for concurrent use, and
@@ -33,7 +34,7 @@ func newProgressDisplay(output io.Writer) progressDisplay {
 	if file, isFile := output.(*os.File); isFile && term.IsTerminal(int(file.Fd())) {
 		return &progressBar{output: output, startTime: startTime}
 	}
-	return &progressLines{output: output, startTime: startTime, nextLineTime: startTime.Add(firstProgressLineDelay)}
+	return &progressLines{output: output, startTime: startTime, nextLineTime: startTime.Add(progressDelay)}
 }
 
 func formatElapsedTime(startTime time.Time) string {
@@ -54,7 +55,7 @@ func (p *progressLines) Update(progress admin.Progress) {
 
 func (*progressLines) Close() {}
 
-// progressBar appears at the first Update, and Close erases it.
+// progressBar appears at the first Update after progressDelay, and Close erases it.
 type progressBar struct {
 	output    io.Writer
 	startTime time.Time
@@ -64,6 +65,9 @@ type progressBar struct {
 }
 
 func (p *progressBar) Update(progress admin.Progress) {
+	if time.Since(p.startTime) < progressDelay {
+		return
+	}
 	p.summary.Store(new(escapeText(progress.Summary)))
 	if p.bar == nil {
 		p.container = mpb.New(mpb.WithOutput(p.output))

@@ -73,17 +73,17 @@ func parseDuration(text string) (time.Duration, error) {
 	if match := dayPattern.FindStringSubmatch(remainderText); match != nil {
 		dayText, remainderText = match[1], "0s"+match[2]
 	}
-	hourPerDay, dayErr := time.ParseDuration(dayText + "h")
+	daysAsHours, dayErr := time.ParseDuration(dayText + "h")
 	remainder, remainderErr := time.ParseDuration(remainderText)
 	switch {
 	case dayErr != nil || remainderErr != nil:
 		return 0, errors.New("expected a duration with a unit, such as 500ms, 1m30s or 7d")
 	case remainder < 0:
 		return 0, errors.New("a duration must not be negative")
-	case hourPerDay > (math.MaxInt64-remainder)/hoursPerDay:
+	case daysAsHours > (math.MaxInt64-remainder)/hoursPerDay:
 		return 0, errors.New("a duration must not exceed 292 years")
 	}
-	return hourPerDay*hoursPerDay + remainder, nil
+	return daysAsHours*hoursPerDay + remainder, nil
 }
 
 // formatDuration returns a short, exact form that parseDuration accepts.
@@ -109,6 +109,9 @@ func parseSize[T int | int64](text string) (T, error) {
 	sizeBytes, err := humanize.ParseBytes(text)
 	if err != nil || T(sizeBytes) < 0 || uint64(T(sizeBytes)) != sizeBytes {
 		return 0, errors.New("expected a size below 8EiB, such as 1048576, 10GB or 10GiB")
+	}
+	if sizeBytes == 0 && strings.ContainsAny(text, "123456789") {
+		return 0, errors.New("a size must be 0 or at least one byte")
 	}
 	return T(sizeBytes), nil
 }

@@ -1,0 +1,25 @@
+package cli
+
+import (
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/churnlog/churnlog/internal/admin"
+)
+
+func TestProgressWithoutTerminalIsOccasionalLines(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var output strings.Builder
+		display := newProgressDisplay(&output)
+		for range 100 {
+			display.Update(admin.Progress{Summary: "waiting\x1b"})
+			time.Sleep(100 * time.Millisecond) // simulated time
+		}
+		display.Close()
+		require.Equal(t, "[1s] waiting\\x1b\n[6s] waiting\\x1b\n", output.String())
+	})
+}

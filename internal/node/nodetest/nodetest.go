@@ -1,0 +1,130 @@
+// Package nodetest runs real nodes inside a test's process, on free loopback ports.
+package nodetest
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/churnlog/churnlog/internal/admin"
+	"github.com/churnlog/churnlog/internal/core"
+	"github.com/churnlog/churnlog/internal/node"
+)
+
+// Timeout limits each wait of a test. Only a failing test reaches it.
+const Timeout = 2 * time.Minute
+
+// NewContext returns a context that ends after Timeout or with the test.
+func NewContext(t *testing.T) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), Timeout)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+// FindFreeAddresses returns distinct loopback addresses on which nothing listens.
+func FindFreeAddresses(t *testing.T, count int) []string {
+	addresses := make([]string, count)
+	for index := range addresses {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		defer listener.Close()
+		addresses[index] = listener.Addr().String()
+	}
+	return addresses
+}
+
+// NewConfig returns a valid configuration with free ports and empty directories.
+func NewConfig(t *testing.T, name string) node.Config {
+	addresses := FindFreeAddresses(t, 3)
+	return node.Config{
+		Config: core.Config{
+			Name:              name,
+			DataDirectory:     t.TempDir(),
+			RuntimeDirectory:  t.TempDir(),
+			PeerListenAddress: addresses[0],
+			DeadNodeTimeout:   time.Hour,
+		},
+		KafkaListenAddress: addresses[1],
+		AdminListenAddress: addresses[2],
+		ShutdownTimeout:    time.Second,
+		RemovalGrace:       time.Second,
+		Logger:             slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", name),
+	}
+}
+
+// Node is one call of node.Run.
+type Node struct {
+	node.Config
+
+	t      *testing.T
+	cancel context.CancelFunc
+	exited chan struct{}
+	err    error // valid once exited is closed
+}
+
+// StartNode returns before the node listens. The node is stopped when the test ends.
+func StartNode(t *testing.T, config node.Config) *Node {
+	ctx, cancel := context.WithCancel(t.Context())
+	n := &Node{Config: config, t: t, cancel: cancel, exited: make(chan struct{})}
+	go func() {
+		defer close(n.exited)
+		n.err = node.Run(ctx, config)
+		t.Logf("node %s exited with error %v", config.Name, n.err)
+	}()
+	t.Cleanup(func() { <-n.exited })
+	return n
+}
+
+// Stop acts as SIGTERM does, and requires a clean exit.
+func (n *Node) Stop() {
+	n.cancel()
+	require.NoError(n.t, n.WaitForExit())
+}
+
+// WaitForExit returns the result of node.Run.
+func (n *Node) WaitForExit() error {
+	select {
+	case <-n.exited:
+	case <-time.After(Timeout):
+		n.t.Fatalf("node %s did not exit within %s", n.Name, Timeout)
+	}
+	return n.err
+}
+
+// NewClient returns a client whose only configured address is that of n.
+func (n *Node) NewClient() *admin.Client { return NewClient(n.t, n.AdminListenAddress) }
+
+// NewClient returns a client that is closed when the test ends.
+func NewClient(t *testing.T, addresses ...string) *admin.Client {
+	client := admin.NewClient(admin.ClientConfig{Addresses: addresses})
+	t.Cleanup(client.Close)
+	return client
+}
+
+// StartPeer starts an empty node that joins through n, and does not wait for it.
+func (n *Node) StartPeer(name string) *Node {
+	config := NewConfig(n.t, name)
+	config.JoinAddresses = []string{n.PeerListenAddress}
+	return StartNode(n.t, config)
+}
+
+// StartCluster returns the nodes of a healthy cluster. Node i is named "host-i".
+func StartCluster(t *testing.T, nodeCount int) []*Node {
+	ctx, founder := NewContext(t), StartNode(t, NewConfig(t, "host-0"))
+	client, nodes := founder.NewClient(), []*Node{founder}
+	_, err := client.Init(ctx)
+	require.NoError(t, err)
+	for len(nodes) < nodeCount {
+		peer := founder.StartPeer(fmt.Sprintf("host-%d", len(nodes)))
+		require.NoError(t, client.WaitUntilReady(ctx, peer.AdminListenAddress))
+		nodes = append(nodes, peer)
+	}
+	_, err = client.WaitForCondition(ctx, admin.Healthy)
+	require.NoError(t, err)
+	return nodes
+}
