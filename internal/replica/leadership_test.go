@@ -11,7 +11,7 @@ import (
 )
 
 func TestHandoverCommitsAppendedProposalsAndRedirectsLaterOnes(t *testing.T) {
-	runWithFixture(t, 5, func(t *testing.T, f *fixture) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
 		early := f.startAppend(f.leader, "early", nil)
 		f.leader.Host.HandOverLeadership(func() {})
 		f.Simulator.RunUntil(time.Second, func() bool { return early.isDone })
@@ -30,7 +30,7 @@ func TestHandoverCommitsAppendedProposalsAndRedirectsLaterOnes(t *testing.T) {
 }
 
 func TestHandoverEndsWhenEveryNodeIsStopping(t *testing.T) {
-	runWithFixture(t, 5, func(t *testing.T, f *fixture) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
 		finishedCount := 0
 		for _, node := range f.Nodes {
 			node.Host.HandOverLeadership(func() { finishedCount++ })
@@ -41,7 +41,7 @@ func TestHandoverEndsWhenEveryNodeIsStopping(t *testing.T) {
 }
 
 func TestLeadershipReturnsToRestartedPreferredLeader(t *testing.T) {
-	runWithFixture(t, 5, func(t *testing.T, f *fixture) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.leader.Kill()
 		require.NoError(t, f.waitForNewLeader().Append(f.groupID, "value").Err)
 		f.leader.Start()
@@ -52,7 +52,7 @@ func TestLeadershipReturnsToRestartedPreferredLeader(t *testing.T) {
 }
 
 func TestIdleFollowersElectWhenALiveNodeStopsLeading(t *testing.T) {
-	runWithFixture(t, 5, func(t *testing.T, f *fixture) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
 		// The replica vanishes without a message, while its node keeps sending heartbeats.
 		f.leader.Host.Reconcile(f.leader.Agent.GetNodeID(), nil, func(identity.ReplicaID) bool { return false })
 		expectedLossCount, startTime := f.leader.Transport.GetStats().LinkLossCount, f.Simulator.Now()
@@ -64,7 +64,7 @@ func TestIdleFollowersElectWhenALiveNodeStopsLeading(t *testing.T) {
 }
 
 func TestIdleGroupsSendNoMessagesAndKeepNoEntries(t *testing.T) {
-	runWithFixture(t, 5, func(t *testing.T, f *fixture) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
 		require.NoError(t, f.leader.Append(f.groupID, "value").Err)
 		require.Positive(t, f.leader.Host.GetStats().LogBytes)
 		f.Simulator.RunFor(time.Second)

@@ -13,7 +13,7 @@ import (
 // earlier incarnation are 2 to 5 seconds late. They arrive on the new incarnation's
 // link, as they would on a transport that routes by name, and in the same term.
 func TestLateAcknowledgementsOfAnEarlierIncarnationAreDropped(t *testing.T) {
-	runWithFixture(t, 5, func(t *testing.T, f *fixture) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
 		rebuilt := f.followers[0]
 		if rebuilt == f.FindLeader(identity.ControllerGroupID) {
 			rebuilt = f.followers[1]

@@ -12,7 +12,7 @@ import (
 )
 
 func TestFollowerRefusesRequestsAndNamesTheLeader(t *testing.T) {
-	runWithFixture(t, 5, func(t *testing.T, f *fixture) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
 		expected := f.getStatus(f.leader).Leader
 		proposal := f.followers[0].Append(f.groupID, "refused")
 		require.ErrorIs(t, proposal.Err, errcode.ErrNotLeader)
@@ -27,7 +27,7 @@ func TestFollowerRefusesRequestsAndNamesTheLeader(t *testing.T) {
 }
 
 func TestProposalIsNotAcknowledgedByAnotherLeadersEntryAtItsIndex(t *testing.T) {
-	runWithFixture(t, 5, func(t *testing.T, f *fixture) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
 		newLeader := f.deposeLeader()
 		first, second := f.startAppend(f.leader, "lost 1", nil), f.startAppend(f.leader, "lost 2", nil)
 		require.NoError(t, newLeader.Append(f.groupID, "committed").Err)
@@ -43,7 +43,7 @@ func TestProposalIsNotAcknowledgedByAnotherLeadersEntryAtItsIndex(t *testing.T) 
 }
 
 func TestDeposedLeaderConfirmsNoRead(t *testing.T) {
-	runWithFixture(t, 5, func(t *testing.T, f *fixture) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
 		require.NoError(t, f.leader.ConfirmRead(f.groupID).Err)
 		require.NoError(t, f.deposeLeader().Append(f.groupID, "committed").Err)
 		require.True(t, f.getStatus(f.leader).IsServing)
@@ -52,7 +52,7 @@ func TestDeposedLeaderConfirmsNoRead(t *testing.T) {
 }
 
 func TestAppendedProposalThatTimesOutHasUnknownOutcome(t *testing.T) {
-	runWithFixture(t, 5, func(t *testing.T, f *fixture) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
 		const timeout = 100 * time.Millisecond
 		dropMessages(f.leader)
 		proposal, isDone := f.NewAppend(f.groupID, recordbatchtest.EncodeValues("late")), false
@@ -69,7 +69,7 @@ func TestAppendedProposalThatTimesOutHasUnknownOutcome(t *testing.T) {
 }
 
 func TestGroupWithoutQuorumHoldsRequestsOnlyBriefly(t *testing.T) {
-	runWithFixture(t, 5, func(t *testing.T, f *fixture) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.leader.Kill()
 		f.followers[0].Kill()
 		f.followers[1].Kill()
@@ -85,7 +85,7 @@ func TestGroupWithoutQuorumHoldsRequestsOnlyBriefly(t *testing.T) {
 }
 
 func TestWatchReportsAppendsAndLostLeadership(t *testing.T) {
-	runWithFixture(t, 5, func(t *testing.T, f *fixture) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
 		reads := []replica.Read{f.leader.ConfirmRead(f.groupID)}
 		var notifyCount, stoppedNotifyCount, lateNotifyCount int
 		watch := f.leader.Host.Watch(reads, func() { notifyCount++ })
