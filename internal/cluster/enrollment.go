@@ -123,7 +123,8 @@ func (e *enrollment) findCluster() {
 }
 
 func (e *enrollment) handleProbeResponse(address string, response probeResponse, err error) {
-	if a := e.agent; e.isBusy || a.isStopped || a.GetNodeID() != 0 {
+	a := e.agent
+	if isSelf := response.Epoch == a.soft.cursor.Epoch; isSelf || e.isBusy || a.isStopped || a.GetNodeID() != 0 {
 		return
 	}
 	if err == nil && response.NodeID == 0 {

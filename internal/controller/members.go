@@ -77,7 +77,7 @@ func (c *Controller) AdmitNode(join metadata.Join, done func(identity.NodeID, er
 	if holders := c.view.FindNodes(join.Name); len(holders) > 0 && !hasJoined {
 		holderID := holders[0].ID
 		if c.isAwaitingContact(holderID) || c.getDowntime(holderID) < replacementDowntime {
-			done(0, fmt.Errorf("join as %q: %w by the live member with node ID %d at %s; stop that node or choose another --name",
+			done(0, fmt.Errorf("join as %q: %w by node ID %d at %s, which is replaced only once it is no longer live",
 				join.Name, metadata.ErrNodeNameInUse, holderID, c.config.SoftState.GetAddresses(holderID).Peer))
 			return
 		}
