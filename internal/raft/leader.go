@@ -32,6 +32,19 @@ func (l *leadership) findFollower(replicaID identity.ReplicaID) *follower {
 	return nil
 }
 
+// getMinUnanimousIndex returns the first index that is newer than the processes of all
+// recovering voters. An earlier entry could collect its acknowledgements from one old
+// disk after another, with a recovery under a later leader in between.
+func (l *leadership) getMinUnanimousIndex() Index {
+	var index Index
+	for _, f := range l.followers {
+		if f.isVoter && f.isRecovering {
+			index = max(index, f.recoveryIndex)
+		}
+	}
+	return index
+}
+
 func (l *leadership) getDeadline() time.Time {
 	deadline := getEarlier(l.commitDeadline, l.transfer.deadline)
 	for _, f := range l.followers {
@@ -124,7 +137,7 @@ func (g *Group) advanceCommitIndex(now time.Time) {
 		return
 	}
 	l, latest := g.leadership, g.log.getLatestConfiguration()
-	index := computeQuorumValue(&latest.Configuration, func(replicaID identity.ReplicaID) (Index, bool) {
+	index := computeQuorumValue(&latest.Configuration, l.getMinUnanimousIndex(), func(replicaID identity.ReplicaID) (Index, bool) {
 		if replicaID == g.config.Self.ReplicaID {
 			return g.writes.durableIndex, g.hardState.IsRecovering
 		}

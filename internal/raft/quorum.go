@@ -15,9 +15,11 @@ const stackVoterCount = 9
 // In each half of the configuration, a quorum is a majority that consists of voters
 // that are not recovering, or else all voters. A recovering voter may have forgotten
 // its part in an earlier quorum, so it must never be the only voter that two quorums
-// share. All voters include one that remembers, because only a minority loses state.
+// share. All voters include one that remembers if the processes that answer ran at the
+// same time, because only a minority has lost state at any time. The caller ensures
+// that for minUnanimousValue and above. Lower values need the majority.
 func computeQuorumValue[Value ~uint64](
-	configuration *Configuration, getValue func(identity.ReplicaID) (value Value, isRecovering bool),
+	configuration *Configuration, minUnanimousValue Value, getValue func(identity.ReplicaID) (value Value, isRecovering bool),
 ) Value {
 	computeHalf := func(voters []identity.Member) Value {
 		trustedValues := make([]Value, 0, stackVoterCount)
@@ -29,12 +31,15 @@ func computeQuorumValue[Value ~uint64](
 				trustedValues = append(trustedValues, value)
 			}
 		}
-		majorityCount := len(voters)/2 + 1
-		if len(trustedValues) < majorityCount {
+		switch majorityCount := len(voters)/2 + 1; {
+		case len(trustedValues) >= majorityCount:
+			slices.Sort(trustedValues)
+			return trustedValues[len(trustedValues)-majorityCount]
+		case unanimousValue >= minUnanimousValue:
 			return unanimousValue
+		default:
+			return 0
 		}
-		slices.Sort(trustedValues)
-		return trustedValues[len(trustedValues)-majorityCount]
 	}
 	switch {
 	case len(configuration.Voters) == 0:
@@ -48,7 +53,7 @@ func computeQuorumValue[Value ~uint64](
 
 // hasQuorum reports whether the voters that getAnswer counts are a quorum of configuration.
 func hasQuorum(configuration *Configuration, getAnswer func(identity.ReplicaID) (isCounted, isRecovering bool)) bool {
-	return computeQuorumValue(configuration, func(replicaID identity.ReplicaID) (uint64, bool) {
+	return computeQuorumValue(configuration, 0, func(replicaID identity.ReplicaID) (uint64, bool) {
 		isCounted, isRecovering := getAnswer(replicaID)
 		if isCounted {
 			return 1, isRecovering

@@ -18,7 +18,7 @@ func TestComputeQuorumValue(t *testing.T) {
 	}
 	for _, test := range []struct {
 		voters, outgoing, recovering string
-		expected                     uint64
+		minUnanimousValue, expected  uint64
 	}{
 		{voters: "", expected: 0},
 		{voters: "C", expected: 3},
@@ -30,13 +30,16 @@ func TestComputeQuorumValue(t *testing.T) {
 		{voters: "ABCDE", recovering: "E", expected: 2},
 		{voters: "ABCDE", recovering: "DE", expected: 1},
 		{voters: "ABCDE", recovering: "ABC", expected: 1},
+		{voters: "BCDEF", recovering: "BCD", minUnanimousValue: 2, expected: 2},
+		{voters: "BCDEF", recovering: "BCD", minUnanimousValue: 3, expected: 0},
+		{voters: "BCDEF", recovering: "EF", minUnanimousValue: 3, expected: 2},
 		{voters: "ABCDEFGHIJK", expected: 6},
 		{voters: "BCD", outgoing: "ABC", expected: 2},
 		{voters: "ABC", outgoing: "BCD", expected: 2},
 		{voters: "BCD", outgoing: "ABC", recovering: "C", expected: 1},
 	} {
 		configuration := Configuration{Voters: parseVoters(test.voters), OutgoingVoters: parseVoters(test.outgoing), Learners: parseVoters("Z")}
-		actual := computeQuorumValue(&configuration, func(replicaID identity.ReplicaID) (uint64, bool) {
+		actual := computeQuorumValue(&configuration, test.minUnanimousValue, func(replicaID identity.ReplicaID) (uint64, bool) {
 			return uint64(replicaID), isListed(test.recovering, identity.NodeID(replicaID))
 		})
 		require.Equal(t, test.expected, actual, "%+v", test)

@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"math"
 	"time"
 
 	"github.com/churnlog/churnlog/internal/identity"
@@ -34,7 +35,8 @@ func (g *Group) advanceReadRounds() (isNewRound bool) {
 		reads.startedRound, reads.isRequested = g.lastReadRound, false
 	}
 	if reads.confirmedRound < reads.startedRound {
-		round := computeQuorumValue(g.getConfiguration(), func(replicaID identity.ReplicaID) (uint64, bool) {
+		// A round may be older than the process of a recovering voter, so only a majority confirms it.
+		round := computeQuorumValue(g.getConfiguration(), math.MaxUint64, func(replicaID identity.ReplicaID) (uint64, bool) {
 			if replicaID == g.config.Self.ReplicaID {
 				return reads.startedRound, g.hardState.IsRecovering
 			}
