@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
@@ -19,6 +20,8 @@ const (
 	// maxBurstTime is how much unused time the rate limit saves up, to absorb late timers.
 	maxBurstTime = 10 * time.Millisecond
 )
+
+var errDiskExhausted = errors.New("the disk is exhausted")
 
 // admission is the node-wide state that decides which transfer requests the next chunk.
 type admission struct {
@@ -63,6 +66,10 @@ func (s *Service) admitTransfers() {
 	slices.SortStableFunc(s.transfers, compareTransfers)
 	now, activeCount := s.config.Loop.Now(), 0
 	for _, t := range s.transfers {
+		if !t.hasDiskSpace() {
+			t.scheduleRetry(errDiskExhausted)
+			continue
+		}
 		if t.hasLargeGap {
 			if activeCount == s.config.MaxActiveTransfers {
 				return
@@ -76,6 +83,14 @@ func (s *Service) admitTransfers() {
 			s.chargeChunk(t.round.requestChunk(), now)
 		}
 	}
+}
+
+// hasDiskSpace reports whether the round may continue. An exhausted disk takes only
+// what a group cannot do without, and gives it at most half of its space.
+func (t *Transfer) hasDiskSpace() bool {
+	volume, remainingBytes := t.service.config.Volume, t.getRemainingBytes()
+	return remainingBytes == 0 || !volume.IsExhausted() ||
+		t.request.Target.IsUrgent && remainingBytes <= volume.GetUsage().AvailableBytes/2
 }
 
 // canRequestChunk schedules another run if only the rate limit prevents a request.
@@ -94,6 +109,7 @@ func (s *Service) canRequestChunk(now time.Time) bool {
 func (s *Service) chargeChunk(sizeBytes int64, now time.Time) {
 	a := &s.admission
 	a.inFlightBytes += sizeBytes
+	s.config.Volume.RecordGrowth(sizeBytes)
 	if earliest := now.Add(-maxBurstTime); a.nextRequestAt.Before(earliest) {
 		a.nextRequestAt = earliest
 	}

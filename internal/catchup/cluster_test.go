@@ -113,7 +113,7 @@ func (c *testCluster) startProcess(nodeID identity.NodeID) {
 	loop := node.process.NewQueue("loop")
 	node.host = c.NewHost(getHostName(nodeID), loop)
 	service, err := startService(Config{
-		Loop: loop, Scheduler: node.process, FS: node.disk, Replicas: node.replicas, Random: c.NewRandom(),
+		Loop: loop, Scheduler: node.process, FS: node.disk, Volume: unlimitedVolume{}, Replicas: node.replicas, Random: c.NewRandom(),
 		OnFailure:  func(err error) { node.failure = err },
 		ChunkBytes: testChunkBytes, MaxBytesPerSecond: testBytesPerSecond,
 	}, nodeID, node.host, getAddress(nodeID), getAddress)

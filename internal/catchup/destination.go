@@ -51,7 +51,9 @@ func newDestination(config *Config, directory string) *destination {
 
 // prepare finds the durable prefixes that the machine and earlier transfers wrote.
 func (d *destination) prepare(local statemachine.Snapshot) error {
-	if err := local.Sync(); err != nil {
+	if err := local.Sync(); vfs.IsNoSpace(err) {
+		return err
+	} else if err != nil {
 		return d.recordSyncResult(err)
 	}
 	if err := d.loadCursor(); err != nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/churnlog/churnlog/internal/errcode"
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/sched"
+	"github.com/churnlog/churnlog/internal/statemachine"
 )
 
 // round copies one snapshot from one source. Its steps are: request the manifest,
@@ -102,8 +103,16 @@ func (r *round) acceptManifest(result response) (err error) {
 func (r *round) planRanges() {
 	t := r.transfer
 	local := t.request.Machine.TakeSnapshot()
+	editor, hasEditor := t.request.Machine.(statemachine.FileEditor)
+	needsSpace := t.service.config.Volume.IsExhausted()
 	var missingRanges []fileRange
 	t.runOnDisk(func() error {
+		// The files that retention has passed may be all that keeps the copy from fitting.
+		if hasEditor && needsSpace {
+			if err := editor.DiscardFiles(r.manifest.MachineState); err != nil {
+				return err
+			}
+		}
 		t.destination.observeLocalFiles(local.Files())
 		missingRanges = t.destination.listMissingRanges(r.manifest.Files)
 		return t.destination.deleteObsoleteFiles(r.manifest)

@@ -48,11 +48,20 @@ type Replicas interface {
 	GetMachine(identity.GroupID, identity.ReplicaID) (statemachine.Machine, error)
 }
 
+// Volume is the space accounting of the local disk. *storage.Store implements it.
+type Volume interface {
+	GetUsage() vfs.Usage
+	IsExhausted() bool
+	RecordGrowth(sizeBytes int64)
+	ReportNoSpace()
+}
+
 // Config holds the dependencies and limits of a Service.
 type Config struct {
 	Loop      sched.Queue
 	Scheduler sched.Scheduler
 	FS        vfs.FS
+	Volume    Volume
 	Transport *transport.Transport
 	Replicas  Replicas
 	Random    *rand.Rand

@@ -68,7 +68,7 @@ func startSystemService(t testing.TB, nodeID identity.NodeID, replicas testRepli
 	tcp := network.NewTCP(loop)
 	service, err := sched.Await(t.Context(), loop, func(done func(*Service, error)) {
 		done(startService(Config{
-			Loop: loop, Scheduler: sched.System{}, FS: vfs.OS, Replicas: replicas, Random: rand.New(rand.NewPCG(1, 1)),
+			Loop: loop, Scheduler: sched.System{}, FS: vfs.OS, Volume: unlimitedVolume{}, Replicas: replicas, Random: rand.New(rand.NewPCG(1, 1)),
 			OnFailure: func(err error) { t.Error(err) }, MaxBytesPerSecond: 1 << 40,
 		}, nodeID, tcp, "127.0.0.1:0", func(identity.NodeID) string { return peerAddress }))
 	})
@@ -172,3 +172,10 @@ func (p *syncProbe) measureDuring(action func()) {
 	defer isStopped.Store(true)
 	action()
 }
+
+type unlimitedVolume struct{}
+
+func (unlimitedVolume) GetUsage() vfs.Usage { return vfs.Usage{} }
+func (unlimitedVolume) IsExhausted() bool   { return false }
+func (unlimitedVolume) RecordGrowth(int64)  {}
+func (unlimitedVolume) ReportNoSpace()      {}

@@ -14,6 +14,7 @@ import (
 	"github.com/churnlog/churnlog/internal/raft"
 	"github.com/churnlog/churnlog/internal/sched"
 	"github.com/churnlog/churnlog/internal/statemachine"
+	"github.com/churnlog/churnlog/internal/storage/vfs"
 )
 
 const (
@@ -180,6 +181,9 @@ func (t *Transfer) checkDiskResult(r *round, err error) bool {
 		t.service.config.OnFailure(fmt.Errorf("catch up group %d: %w", t.request.GroupID, err))
 	case t.isStopped || t.round != r:
 	case err != nil:
+		if vfs.IsNoSpace(err) {
+			t.service.config.Volume.ReportNoSpace()
+		}
 		t.scheduleRetry(err)
 	default:
 		return true

@@ -62,6 +62,8 @@ type Config struct {
 	// Zero selects the defaults of package repair.
 	ScrubInterval       time.Duration
 	ScrubBytesPerSecond int64
+
+	Instrumentation replica.Instrumentation
 }
 
 // Core is one node without its client interfaces.
@@ -111,6 +113,7 @@ func Open(environment Environment, config Config) (*Core, error) {
 		FS:        environment.FS,
 		FileQueue: fileQueue,
 		OnFailure: store.Fail,
+		OnNoSpace: store.ReportNoSpace,
 		Logger:    environment.Logger,
 	})
 	return &Core{Store: store, Segments: segments, environment: environment, config: config, bootID: bootID, fileQueue: fileQueue}, nil
@@ -140,12 +143,14 @@ func (c *Core) Start() error {
 		GetUnwrittenBytes: c.Segments.GetUnwrittenBytes,
 		StartTransfer:     func(request catchup.Request) *catchup.Transfer { return c.CatchUp.Start(request) },
 		OnFailure:         environment.OnFailure,
+		Instrumentation:   config.Instrumentation,
 	})
 	c.CatchUp = catchup.NewService(catchup.Config{
 		Loop:       environment.Loop,
 		Scheduler:  environment.Scheduler,
 		FS:         environment.FS,
 		Transport:  c.Transport,
+		Volume:     c.Store,
 		Replicas:   c.Host,
 		Random:     environment.Random,
 		Logger:     environment.Logger,

@@ -41,10 +41,7 @@ type Config struct {
 	Loop     sched.Queue
 	Replicas Replicas
 	Cluster  Cluster
-	// IsDiskFull reports whether appends must be refused. It is called once per
-	// Produce request, on any goroutine.
-	IsDiskFull func() bool
-	Logger     *slog.Logger
+	Logger   *slog.Logger
 
 	// MaxConnectionCount is the number of connections above which new ones are
 	// closed. The default is 16,384.

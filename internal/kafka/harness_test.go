@@ -4,7 +4,6 @@ import (
 	"context"
 	"log/slog"
 	"net"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -32,13 +31,12 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 // harness is one server that listens on the loopback ports of all nodes, so a client
 // reaches it through any advertised broker.
 type harness struct {
-	t          testing.TB
-	server     *Server
-	address    string
-	loop       sched.Queue
-	cluster    *fakeCluster
-	replicas   *fakeReplicas
-	isDiskFull atomic.Bool
+	t        testing.TB
+	server   *Server
+	address  string
+	loop     sched.Queue
+	cluster  *fakeCluster
+	replicas *fakeReplicas
 }
 
 // newHarness starts a server with the limits of config. Its cleanup checks that the
@@ -54,7 +52,7 @@ func newHarness(t testing.TB, config Config) *harness {
 		t: t, address: addresses[0], loop: loop, cluster: newFakeCluster(addresses),
 		replicas: &fakeReplicas{loop: loop, segments: segments, groups: map[identity.GroupID]*fakeGroup{}},
 	}
-	config.Loop, config.Cluster, config.IsDiskFull, config.Logger = loop, h.cluster, h.isDiskFull.Load, logger
+	config.Loop, config.Cluster, config.Logger = loop, h.cluster, logger
 	if config.Replicas == nil {
 		config.Replicas = h.replicas
 	}

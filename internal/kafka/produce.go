@@ -81,7 +81,7 @@ func (p *produce) prepareProposals(request *kmsg.ProduceRequest, now time.Time) 
 	c := p.connection
 	targets := appendProduceTargets(make([]target, 0, 16), request) // on the stack for most requests
 	c.resolveTargets(targets)
-	requestRefusal := checkProduceRequest(request, c.server.config.IsDiskFull())
+	requestRefusal := checkProduceRequest(request)
 
 	p.response.Version = request.Version
 	p.response.Topics = make([]kmsg.ProduceResponseTopic, len(request.Topics))
@@ -105,7 +105,7 @@ func (p *produce) prepareProposals(request *kmsg.ProduceRequest, now time.Time) 
 				batch.proposal = replica.Proposal{GroupID: t.groupID, Command: partition.EncodeAppend(requested.Records, now)}
 				batch.proposal.Previous = c.proposals.replaceLast(&batch.proposal)
 				proposals = append(proposals, &batch.proposal)
-			case kerr.NotLeaderForPartition.Code, kerr.NotEnoughReplicas.Code:
+			case kerr.NotLeaderForPartition.Code:
 				// The client will retry, so the batches behind this one must not overtake it.
 				batch.proposal = replica.Proposal{GroupID: t.groupID, Err: errcode.ErrUnavailable}
 				c.proposals.replaceLast(&batch.proposal)
@@ -116,7 +116,7 @@ func (p *produce) prepareProposals(request *kmsg.ProduceRequest, now time.Time) 
 }
 
 // checkProduceRequest returns the refusal that applies to all batches of request.
-func checkProduceRequest(request *kmsg.ProduceRequest, isDiskFull bool) refusal {
+func checkProduceRequest(request *kmsg.ProduceRequest) refusal {
 	switch {
 	case request.Version < minRecordBatchVersion:
 		return newRefusal(kerr.UnsupportedVersion, "Produce version %d is below %d", request.Version, minRecordBatchVersion)
@@ -124,9 +124,6 @@ func checkProduceRequest(request *kmsg.ProduceRequest, isDiskFull bool) refusal 
 		return newRefusal(kerr.InvalidRequiredAcks, "acks is %d: expected -1, 0 or 1", request.Acks)
 	case isTransactional(request.TransactionID):
 		return transactionRefusal
-	case isDiskFull:
-		// kafka-python does not retry KAFKA_STORAGE_ERROR.
-		return newRefusal(kerr.NotEnoughReplicas, "the broker's disk is full")
 	default:
 		return refusal{}
 	}
@@ -195,6 +192,9 @@ func (b *producedBatch) completeResult(hints *leaderHints) {
 	case proposal.Err == nil:
 		refused := translateError(proposal.Result.Err, appendErrorCodes, kerr.InvalidRecord)
 		result.ErrorCode, result.ErrorMessage = refused.code, refused.message
+	case errors.Is(proposal.Err, replica.ErrDiskFull):
+		// kafka-python does not retry KAFKA_STORAGE_ERROR.
+		result.ErrorCode, result.ErrorMessage = kerr.NotEnoughReplicas.Code, new(proposal.Err.Error())
 	case errors.Is(proposal.Err, errcode.ErrNotLeader), errors.Is(proposal.Err, errcode.ErrUnavailable):
 		// Clients conclude from this code that the batch was not appended.
 		result.ErrorCode = kerr.NotLeaderForPartition.Code

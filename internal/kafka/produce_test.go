@@ -150,19 +150,18 @@ func TestBatchBehindRefusedBatchIsRefused(t *testing.T) {
 	client.sendRequest(newProduceRequest("slow", batch)) // keeps the refusal unanswered
 	h.waitUntil("the first request is proposed", func() bool { return len(h.replicas.heldResults) == 1 })
 
-	request, marker := newProduceRequest("events", batch), kmsg.NewPtrApiVersionsRequest()
-	h.isDiskFull.Store(true)
+	request := newProduceRequest("events", batch)
+	topic, _ := h.cluster.GetView().GetTopic("events")
+	h.runOnLoop(func() { h.replicas.getGroup(topic.Groups[0]).err = replica.ErrDiskFull })
 	client.sendRequest(request)
-	client.sendRequest(marker)
-	h.waitUntil("the second request is refused", func() bool { return h.server.GetStats().RequestCounts["ApiVersions"] == 1 })
-	h.isDiskFull.Store(false)
+	h.waitUntil("the second request is refused", func() bool { return len(h.replicas.heldResults) == 2 })
+	h.runOnLoop(func() { h.replicas.getGroup(topic.Groups[0]).err = nil })
 	client.sendRequest(request)
-	h.waitUntil("the third request is proposed", func() bool { return len(h.replicas.heldResults) == 2 })
+	h.waitUntil("the third request is proposed", func() bool { return len(h.replicas.heldResults) == 3 })
 	h.runOnLoop(h.replicas.releaseResults)
 
 	requireCode(t, nil, client.receiveProduceResults(request)[0].ErrorCode)
 	requireCode(t, kerr.NotEnoughReplicas, client.receiveProduceResults(request)[0].ErrorCode)
-	client.receiveResponse(marker)
 	requireCode(t, kerr.NotLeaderForPartition, client.receiveProduceResults(request)[0].ErrorCode)
 	require.Zero(t, client.produceBatch("events", batch).BaseOffset, "offset of the retry")
 }

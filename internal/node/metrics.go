@@ -115,6 +115,7 @@ func (l *sampleList) addStorage(stats storage.Stats, usage vfs.Usage) {
 	*l = append(*l,
 		newGauge("disk_size_bytes", usage.TotalBytes, "Size of the data volume."),
 		newGauge("disk_available_bytes", usage.AvailableBytes, "Free space on the data volume."),
+		newGauge("disk_level", int(stats.DiskLevel), "0 with free space, 1 if the data volume is full, 2 if it is exhausted."),
 		newGauge("wal_retained_bytes", stats.RetainedBytes, "Part of the WAL that a restart would replay."),
 		newGauge("wal_queued_bytes", stats.QueuedBytes, "WAL bytes that are not durable yet."),
 		newCounter("wal_syncs_total", stats.WAL.SyncCount, "Group commits."),

@@ -22,8 +22,8 @@ import (
 )
 
 const (
-	// maxDiskUsedFraction is the disk usage from which appends are refused.
-	maxDiskUsedFraction = 0.95
+	// openRetryInterval separates the attempts to start on a disk without any free space.
+	openRetryInterval = 2 * time.Second
 	// closeTimeout limits the wait for the responses in progress when a listener closes.
 	closeTimeout       = time.Second
 	adminHeaderTimeout = 10 * time.Second
@@ -57,7 +57,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	tcp := network.NewTCP(n.loop)
 	defer tcp.Close()
-	n.core, err = core.Open(core.Environment{
+	n.core, err = openCore(ctx, core.Environment{
 		Scheduler: sched.System{},
 		Loop:      n.loop,
 		Network:   tcp,
@@ -67,7 +67,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		OnRetired: sync.OnceFunc(func() { close(n.retired) }),
 		OnFailure: n.reportFailure,
 	}, config.Config)
-	if err != nil {
+	if n.core == nil {
 		n.loop.Close()
 		return err
 	}
@@ -82,6 +82,23 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	return n.serveClients(ctx)
+}
+
+// openCore waits for disk space if necessary, because an exit would only cause a
+// restart loop. It returns nil twice if ctx ends first.
+func openCore(ctx context.Context, environment core.Environment, config core.Config) (*core.Core, error) {
+	for {
+		opened, err := core.Open(environment, config)
+		if !vfs.IsNoSpace(err) {
+			return opened, err
+		}
+		environment.Logger.Warn("waiting for free disk space", "error", err)
+		select {
+		case <-ctx.Done():
+			return nil, nil
+		case <-time.After(openRetryInterval):
+		}
+	}
 }
 
 // serveClients runs the Kafka and admin listeners until the node has to exit.
@@ -120,11 +137,10 @@ func (n *node) serveClients(ctx context.Context) error {
 
 func (n *node) newKafkaServer() *kafka.Server {
 	return kafka.NewServer(kafka.Config{
-		Loop:       n.loop,
-		Replicas:   n.core.Host,
-		Cluster:    n.core.Agent,
-		IsDiskFull: func() bool { return n.core.Store.GetUsage().GetUsedFraction() >= maxDiskUsedFraction },
-		Logger:     n.config.Logger,
+		Loop:     n.loop,
+		Replicas: n.core.Host,
+		Cluster:  n.core.Agent,
+		Logger:   n.config.Logger,
 	})
 }
 

@@ -31,28 +31,49 @@ func (s *snapshot) State() []byte {
 	return codec.AppendBytes(codec.AppendBytes(s.attributes.encode(), s.producers.encode()), s.Snapshot.State())
 }
 
-// Restore implements statemachine.Machine. It does no I/O.
-func (m *Machine) Restore(state []byte) error {
+// stateParts is a state whose producers and log are still encoded.
+type stateParts struct {
+	attributes     attributes
+	producers, log []byte
+}
+
+func splitState(state []byte) (stateParts, error) {
 	reader := codec.NewReader(state)
 	if version := reader.ReadUint32(); reader.Err() == nil {
 		if err := vfs.CheckVersion("partition state", version, stateVersion); err != nil {
-			return err
+			return stateParts{}, err
 		}
 	}
-	restored := attributes{clockMillis: reader.ReadVarint(), segmentBytes: reader.ReadVarint(), isSealed: reader.ReadBool()}
-	producerState, logState := reader.ReadBytes(), reader.ReadBytes()
-	if err := reader.Finish(); err != nil {
+	var parts stateParts
+	parts.attributes = attributes{clockMillis: reader.ReadVarint(), segmentBytes: reader.ReadVarint(), isSealed: reader.ReadBool()}
+	parts.producers, parts.log = reader.ReadBytes(), reader.ReadBytes()
+	return parts, reader.Finish()
+}
+
+// Restore implements statemachine.Machine. It does no I/O.
+func (m *Machine) Restore(state []byte) error {
+	parts, err := splitState(state)
+	if err != nil {
 		return fmt.Errorf("restore partition state: %w", err)
 	}
-	producers, err := decodeProducers(producerState)
+	producers, err := decodeProducers(parts.producers)
 	if err != nil {
 		return fmt.Errorf("restore producer state: %w", err)
 	}
-	if err := m.log.Restore(logState); err != nil {
+	if err := m.log.Restore(parts.log); err != nil {
 		return err
 	}
-	m.attributes, m.producers = restored, producers
+	m.attributes, m.producers = parts.attributes, producers
 	return nil
+}
+
+// DiscardFiles implements statemachine.FileEditor.
+func (m *Machine) DiscardFiles(laterState []byte) error {
+	parts, err := splitState(laterState)
+	if err != nil {
+		return fmt.Errorf("decode partition state: %w", err)
+	}
+	return m.log.DiscardFiles(parts.log)
 }
 
 // GetMetadataBytes returns the size of the encoded state without the producers and

@@ -81,6 +81,13 @@ func (g *Group) CountHealthyVoters() int {
 	return count
 }
 
+// HasHealthyQuorum reports whether the replica leads and forms a quorum with its
+// healthy followers on the nodes for which isEligible holds.
+func (g *Group) HasHealthyQuorum(isEligible func(identity.NodeID) bool) bool {
+	return g.leadership != nil &&
+		g.hasQuorumWith(g.getConfiguration(), func(f *follower) bool { return f.isHealthy() && isEligible(f.member.NodeID) })
+}
+
 // FollowerStatus is what a leader knows about another member in the current session.
 type FollowerStatus struct {
 	Member  identity.Member

@@ -8,6 +8,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/codec"
 	"github.com/churnlog/churnlog/internal/identity"
+	"github.com/churnlog/churnlog/internal/storage"
 )
 
 // heartbeat replaces the heartbeats of all groups on one link. A live link proves
@@ -22,7 +23,8 @@ type heartbeat struct {
 	HasHashes bool     `cbor:"3,keyasint,omitempty"`
 	Hashes    []uint64 `cbor:"4,keyasint,omitempty"`
 	// DeclinesLeadership says that the sender is stopping or that its disk is stalled.
-	DeclinesLeadership bool `cbor:"5,keyasint,omitempty"`
+	DeclinesLeadership bool              `cbor:"5,keyasint,omitempty"`
+	DiskLevel          storage.DiskLevel `cbor:"6,keyasint,omitempty"`
 }
 
 // heartbeatState is what a node keeps per peer for heartbeats.
@@ -35,6 +37,7 @@ type heartbeatState struct {
 	hasDigestMismatch  bool
 	requestsHashes     bool
 	declinesLeadership bool
+	diskLevel          storage.DiskLevel
 }
 
 // hashLeadership identifies the observed (group, term) pair.
@@ -60,7 +63,7 @@ func (r *replica) toggleDigests() {
 // BuildHeartbeat implements transport.Receiver.
 func (h *Host) BuildHeartbeat(to identity.NodeID) []byte {
 	// A node that shares no group with the receiver leads none of its groups.
-	message := heartbeat{HasHashes: true, DeclinesLeadership: h.declinesLeadership()}
+	message := heartbeat{HasHashes: true, DeclinesLeadership: h.declinesLeadership(), DiskLevel: h.config.Store.GetDiskLevel()}
 	if p := h.peers[to]; p != nil {
 		message.Digest, message.RequestsHashes, message.HasHashes = p.ledDigest, p.hasDigestMismatch, p.requestsHashes
 		if message.HasHashes {
@@ -94,6 +97,7 @@ func (h *Host) HandleHeartbeat(from identity.NodeID, payload []byte) {
 	}
 	p.hasDigestMismatch = message.Digest != p.followedDigest
 	p.requestsHashes, p.declinesLeadership = message.RequestsHashes, message.DeclinesLeadership
+	h.setPeerDiskLevel(p, message.DiskLevel)
 	if !p.hasDigestMismatch || !message.HasHashes {
 		return
 	}

@@ -62,9 +62,11 @@ type Host struct {
 	replicas       map[identity.GroupID]*replica
 	sortedReplicas []*replica
 	// Invariant: peers has exactly the nodes that some replica lists in its peerIDs.
-	peers     map[identity.NodeID]*peer
-	isRetired func(identity.ReplicaID) bool
-	observers []func(identity.GroupID)
+	peers map[identity.NodeID]*peer
+	// fullPeerCount is the number of peers whose disk level is at least DiskFull.
+	fullPeerCount int
+	isRetired     func(identity.ReplicaID) bool
+	observers     []func(identity.GroupID)
 
 	iteration      *sched.Trigger
 	reconciliation *reconciliation // waits for the next iteration

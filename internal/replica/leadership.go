@@ -6,6 +6,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/raft"
+	"github.com/churnlog/churnlog/internal/storage"
 )
 
 const (
@@ -67,7 +68,7 @@ func (r *replica) mustYield() bool {
 }
 
 func (r *replica) isLeadershipMisplaced() bool {
-	return r.assignment.PreferredLeader != r.host.nodeID || r.mustYield()
+	return r.assignment.PreferredLeader != r.host.nodeID || r.mustYield() || r.isLocalDiskFull()
 }
 
 func (r *replica) transferMisplacedLeadership(now time.Time) {
@@ -83,28 +84,45 @@ func (r *replica) transferMisplacedLeadership(now time.Time) {
 	}
 }
 
-// chooseSuccessor returns the preferred leader if it can lead. Otherwise, if the
-// leader must yield, it returns any voter that can, and else 0.
+// chooseSuccessor returns one of the best voters that can lead, or 0 if there is none
+// or the leader is as good and need not yield.
 func (r *replica) chooseSuccessor() identity.ReplicaID {
-	mustYield := r.mustYield()
-	var alternatives []identity.ReplicaID
-	for follower := range r.group.Followers() {
-		switch {
-		case !r.canLead(follower):
-		case follower.Member.NodeID == r.assignment.PreferredLeader:
-			return follower.Member.ReplicaID
-		case mustYield:
-			alternatives = append(alternatives, follower.Member.ReplicaID)
-		}
+	minRank := 0
+	if !r.mustYield() {
+		minRank = r.rankLeader(r.host.nodeID, r.host.config.Store.GetDiskLevel()) + 1
 	}
-	if len(alternatives) == 0 {
+	var candidates []identity.ReplicaID
+	for follower := range r.group.Followers() {
+		rank := r.rankLeader(follower.Member.NodeID, r.host.getPeerDiskLevel(follower.Member.NodeID))
+		if rank < minRank || !r.canLead(follower) {
+			continue
+		}
+		if rank > minRank {
+			minRank, candidates = rank, candidates[:0]
+		}
+		candidates = append(candidates, follower.Member.ReplicaID)
+	}
+	if len(candidates) == 0 {
 		return 0
 	}
 	// A random choice spreads the groups of this node over its peers.
-	return alternatives[r.host.config.Random.IntN(len(alternatives))]
+	return candidates[r.host.config.Random.IntN(len(candidates))]
+}
+
+// rankLeader puts free disk space, without which a leader takes no appends, before the controller's preference.
+func (r *replica) rankLeader(nodeID identity.NodeID, diskLevel storage.DiskLevel) int {
+	rank := 0
+	if diskLevel == storage.DiskNormal || !r.isDiskLimited() {
+		rank += 2
+	}
+	if nodeID == r.assignment.PreferredLeader {
+		rank++
+	}
+	return rank
 }
 
 func (r *replica) canLead(follower raft.FollowerStatus) bool {
 	p := r.host.peers[follower.Member.NodeID]
-	return follower.IsVoter && follower.IsHealthy && !r.isLeaving(follower.Member) && p != nil && !p.declinesLeadership
+	return follower.IsVoter && follower.IsHealthy && !r.isLeaving(follower.Member) && p != nil && !p.declinesLeadership &&
+		!r.isWithholdingFrom(follower.Member.NodeID)
 }

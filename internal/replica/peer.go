@@ -7,6 +7,7 @@ import (
 	"github.com/churnlog/churnlog/internal/codec"
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/raft"
+	"github.com/churnlog/churnlog/internal/storage"
 )
 
 // peer is another node with which this one shares groups. It exists, and retains
@@ -56,6 +57,7 @@ func (h *Host) detachPeer(nodeID identity.NodeID, r *replica) {
 	index, _ := slices.BinarySearchFunc(p.replicas, r, compareReplicas)
 	p.replicas = slices.Delete(p.replicas, index, index+1)
 	if len(p.replicas) == 0 {
+		h.setPeerDiskLevel(p, storage.DiskNormal)
 		delete(h.peers, nodeID)
 		h.config.Transport.Release(nodeID)
 	}
@@ -114,10 +116,13 @@ func (h *Host) HandleMessages(from identity.NodeID, payload []byte) {
 	}
 }
 
-func (h *Host) sendMessage(message *raft.Message) {
-	outbox := h.config.Transport.GetOutbox(message.To.NodeID)
+func (r *replica) sendMessage(message *raft.Message) {
+	var outbox *codec.Gather
+	if !r.isWithheld(message) {
+		outbox = r.host.config.Transport.GetOutbox(message.To.NodeID)
+	}
 	if outbox == nil {
-		h.stats.DroppedMessageCount++
+		r.host.stats.DroppedMessageCount++
 		return
 	}
 	raft.AppendMessage(outbox, message)

@@ -27,11 +27,13 @@ type Proposal struct {
 	// before this one, if any. If it has failed, this one is refused too, so that the
 	// client's retries keep their order. Propose clears the field.
 	Previous *Proposal
+	// IgnoresDiskLimit exempts a small command that may free space from ErrDiskFull.
+	IgnoresDiskLimit bool
 
 	// Result is what the machine returned. It is valid if Err is nil.
 	Result statemachine.Result
-	// Err is errcode.ErrNotLeader or errcode.ErrUnavailable if the command can never
-	// commit, and errcode.ErrUnknownOutcome if it may.
+	// Err is errcode.ErrNotLeader, errcode.ErrUnavailable or ErrDiskFull if the command
+	// can never commit, and errcode.ErrUnknownOutcome if it may.
 	Err error
 	// Leader is the group's leader as this node knew it when the proposal finished.
 	Leader Leader
@@ -67,8 +69,8 @@ func (h *Host) Propose(proposals []*Proposal, timeout time.Duration, done func()
 			r.proposals.held.PushBack(proposal)
 			r.trackDeadline(parent)
 			r.markReady()
-		case errors.Is(previous.Err, errcode.ErrNotLeader):
-			h.finishProposal(proposal, r.observed.leader, errcode.ErrNotLeader)
+		case errors.Is(previous.Err, errcode.ErrNotLeader), errors.Is(previous.Err, ErrDiskFull):
+			h.finishProposal(proposal, r.observed.leader, previous.Err)
 		default:
 			h.finishProposal(proposal, r.observed.leader, errcode.ErrUnavailable)
 		}
@@ -95,6 +97,9 @@ func (r *replica) appendHeldProposals(now time.Time) {
 	if queue.held.Len() == 0 || !r.canServe() || r.group.GetTerm() != r.observed.leader.Term || now.Before(queue.pausedUntil) {
 		return
 	}
+	if r.isOutOfSpace() {
+		r.refuseLimitedProposals()
+	}
 	if r.host.isDiskBacklogged() || r.isLogFull() {
 		queue.pausedUntil = now.Add(overloadPause)
 		return
@@ -111,6 +116,17 @@ func (r *replica) appendHeldProposals(now time.Time) {
 		queue.appended.PushBack(queue.held.PopFront())
 	}
 	queue.pausedUntil = now.Add(r.getThrottleTime(appendedBytes))
+}
+
+func (r *replica) refuseLimitedProposals() {
+	held := &r.proposals.held
+	for range held.Len() {
+		if proposal := held.PopFront(); proposal.IgnoresDiskLimit {
+			held.PushBack(proposal)
+		} else {
+			r.host.finishProposal(proposal, r.observed.leader, ErrDiskFull)
+		}
+	}
 }
 
 // finishAppendedProposals finishes the proposals whose outcome the applied entry decides.
@@ -139,6 +155,6 @@ func (r *replica) proposePlannedCommand(now time.Time) {
 		return
 	}
 	r.proposals.hasPlannedCommand = true
-	proposal := &Proposal{GroupID: r.assignment.GroupID, Command: command}
+	proposal := &Proposal{GroupID: r.assignment.GroupID, Command: command, IgnoresDiskLimit: true}
 	r.host.Propose([]*Proposal{proposal}, plannedCommandTimeout, func() { r.proposals.hasPlannedCommand = false })
 }

@@ -77,7 +77,7 @@ func (r *replica) handleOutput(now time.Time, machineState []byte) {
 		}
 	}
 	for index := range output.Messages {
-		host.sendMessage(&output.Messages[index])
+		r.sendMessage(&output.Messages[index])
 	}
 	if len(output.Committed) > 0 {
 		r.applyEntries(output.Committed)

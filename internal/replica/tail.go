@@ -77,7 +77,7 @@ func (r *replica) compactLog() {
 	index := min(r.log.evictedIndex, r.appliedIndex)
 	if index > r.log.compactedIndex && r.host.tail.logBytes <= maxPinnedLogBytes {
 		for follower := range r.group.Followers() {
-			if follower.MatchIndex < index && r.host.isReachable(follower.Member.NodeID) {
+			if nodeID := follower.Member.NodeID; follower.MatchIndex < index && r.host.isReachable(nodeID) && !r.isWithholdingFrom(nodeID) {
 				index = follower.MatchIndex
 			}
 		}

@@ -68,6 +68,10 @@ type FileEditor interface {
 	// another replica. It creates a missing file. The error wraps fs.ErrNotExist if
 	// the file is obsolete.
 	RepairFile(name string, offset int64, data []byte) error
+	// DiscardFiles unlinks the files that precede those of laterState, the State of a
+	// snapshot of any replica. It makes room for a catch-up to that snapshot. The
+	// machine may still list them, but serves no client before it has applied their deletion.
+	DiscardFiles(laterState []byte) error
 }
 
 // File is the prefix of a file that belongs to a snapshot.
@@ -86,6 +90,7 @@ type Snapshot interface {
 	// Sync makes every byte of Files, and their names, durable. It blocks.
 	Sync() error
 	// DeleteObsoleteFiles unlinks the files that precede Files. It is called only
-	// after a checkpoint of this snapshot is durable. It blocks.
+	// after a checkpoint of this snapshot is durable, or has failed for lack of disk
+	// space. It blocks.
 	DeleteObsoleteFiles() error
 }

@@ -3,12 +3,14 @@ package storage
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/google/btree"
 
 	"github.com/churnlog/churnlog/internal/raft"
 	"github.com/churnlog/churnlog/internal/sched"
 	"github.com/churnlog/churnlog/internal/statemachine"
+	"github.com/churnlog/churnlog/internal/storage/vfs"
 	"github.com/churnlog/churnlog/internal/storage/wal"
 )
 
@@ -67,7 +69,9 @@ type checkpointer struct {
 	// records of checkpoints, so that these cannot cause each other without end.
 	appendedBytes int64
 	byPin         *btree.BTreeG[*Replica] // all pinned replicas
-	byDueTime     *btree.BTreeG[*Replica] // those without a running checkpoint
+	byDueTime     *btree.BTreeG[*Replica] // those without a running or deferred checkpoint
+	// deferred holds the replicas whose last checkpoint found no space for their files.
+	deferred []*Replica
 
 	runningCount   int
 	startedCount   int64
@@ -137,6 +141,7 @@ func (c *checkpointer) releasePin(replica *Replica) {
 		replica.checkpoint.isPinned = false
 		c.byPin.Delete(replica)
 		c.byDueTime.Delete(replica)
+		c.cancelDeferral(replica)
 		c.store.log.Release(c.getReplayStart())
 	}
 }
@@ -153,6 +158,7 @@ func (c *checkpointer) requestCheckpoint(replica *Replica) {
 	case state.isRunning:
 		state.isRequested = true
 	case state.isPinned:
+		c.cancelDeferral(replica)
 		c.setDueTime(replica, min(state.dueAt, c.appendedBytes))
 		c.scheduleIfDue()
 	}
@@ -162,7 +168,7 @@ func (c *checkpointer) requestCheckpoint(replica *Replica) {
 func (c *checkpointer) shrinkIdleWAL() {
 	fileBytes := c.store.config.WALFileBytes
 	c.idleIntervalCount++
-	if c.appendedBytes-c.intervalStartBytes > fileBytes/idleRateDivisor {
+	if c.appendedBytes-c.intervalStartBytes > fileBytes/idleRateDivisor || len(c.deferred) > 0 {
 		c.idleIntervalCount = 0
 	}
 	c.intervalStartBytes = c.appendedBytes
@@ -240,6 +246,8 @@ func (c *checkpointer) appendCheckpoint(run *checkpointRun, machineState []byte,
 	case run.replica.isDeleted:
 		// Nothing depends on these files any more, so syncErr is irrelevant.
 		c.finishCheckpoint(run)
+	case vfs.IsNoSpace(syncErr):
+		c.deferCheckpoint(run)
 	case syncErr != nil:
 		c.store.Fail(fmt.Errorf("sync files of replica %d at index %d: %w", run.replica.id, run.checkpoint.Position.Index, syncErr))
 	default:
@@ -254,11 +262,41 @@ func (c *checkpointer) appendCheckpoint(run *checkpointRun, machineState []byte,
 	}
 }
 
+// deferCheckpoint abandons run, as a crash would, but unlinks the obsolete files
+// anyway: retention could otherwise never free a disk without space. Their deletion is
+// committed, so a replica that restarts from its earlier checkpoint applies it again
+// before it serves a read.
+func (c *checkpointer) deferCheckpoint(run *checkpointRun) {
+	defer c.scheduleIfDue()
+	c.endRun(run)
+	c.store.ReportNoSpace()
+	c.store.runCleanup(run.snapshot.DeleteObsoleteFiles)
+	c.deferred = append(c.deferred, run.replica)
+	if run.replica.checkpoint.isRequested {
+		c.requestCheckpoint(run.replica)
+	}
+}
+
+func (c *checkpointer) cancelDeferral(replica *Replica) {
+	c.deferred = slices.DeleteFunc(c.deferred, func(other *Replica) bool { return other == replica })
+}
+
+// resumeDeferred waits until no write has failed for a while, because each attempt takes WAL space.
+func (c *checkpointer) resumeDeferred() {
+	for len(c.deferred) > 0 && !c.store.hasRecentNoSpace() {
+		c.requestCheckpoint(c.deferred[0])
+	}
+}
+
+func (c *checkpointer) endRun(run *checkpointRun) {
+	run.replica.checkpoint.isRunning = false
+	c.runningCount--
+}
+
 func (c *checkpointer) finishCheckpoint(run *checkpointRun) {
 	defer c.scheduleIfDue()
+	c.endRun(run)
 	replica := run.replica
-	replica.checkpoint.isRunning = false
-	c.runningCount--
 	if replica.isDeleted {
 		replica.removeDirectory()
 		return

@@ -21,6 +21,7 @@ const (
 	lockFileName            = "lock"
 	identityFileName        = "identity"
 	viewFileName            = "view"
+	reserveFileName         = "reserve"
 	walDirectoryName        = "wal"
 	damagedWALDirectoryName = "wal.damaged"
 	replicasDirectoryName   = "replicas"
@@ -44,7 +45,8 @@ type Config struct {
 	FileQueue sched.Queue
 	Logger    *slog.Logger
 	// OnFailure runs on the loop, at most once, after a write or sync has failed.
-	// The store acknowledges nothing afterwards, so the node must exit.
+	// The store acknowledges nothing afterwards, so the node must exit. A write that
+	// only lacks space is repeated instead.
 	OnFailure func(error)
 
 	// WALFileBytes is the size of a preallocated WAL file. The default is 16 MiB.

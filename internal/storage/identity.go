@@ -42,17 +42,16 @@ func (s *Store) GetIdentity() Identity { return s.identity }
 func (s *Store) SaveIdentity(clusterID identity.ClusterID, nodeID identity.NodeID, done func()) {
 	joined := s.identity
 	joined.ClusterID, joined.NodeID = clusterID, nodeID
-	s.documentQueue.Post(func() {
+	var markerNodeIDs []identity.NodeID
+	write := func() (err error) {
 		// The marker comes first, so that no kill leaves a joined node without one.
-		markerNodeIDs, err := s.marker.create(joined)
-		if err == nil {
-			err = s.writeIdentity(joined)
+		if markerNodeIDs, err = s.marker.create(joined); err != nil {
+			return err
 		}
-		if err != nil {
-			s.Fail(fmt.Errorf("save identity of node %d: %w", nodeID, err))
-			return
-		}
-		s.postToLoop(func() {
+		return s.writeIdentity(joined)
+	}
+	s.documentQueue.Post(func() {
+		s.saveDocument(fmt.Sprintf("identity of node %d", nodeID), write, func() {
 			s.identity, s.markerNodeIDs = joined, markerNodeIDs
 			done()
 		})

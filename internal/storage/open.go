@@ -15,10 +15,15 @@ import (
 
 // Open locks the data directory, creates or loads its identity, and replays the WAL.
 // Unless the marker proves that the WAL is current, it durably sets IsRecovering on
-// every replica. It blocks, and must return before the loop uses config.Random.
+// every replica. It blocks, and must return before the loop uses config.Random. If
+// vfs.IsNoSpace holds for the error, nothing is lost and a later call may succeed.
 func Open(config Config) (*Store, error) {
 	config.applyDefaults()
 	store, err := openStore(config)
+	if vfs.IsNoSpace(err) {
+		// The retry is left to the caller, because it needs a new BootID.
+		(&reserveFile{config: &config}).release()
+	}
 	if err != nil {
 		return nil, fmt.Errorf("open data directory %q: %w", config.DataDirectory, err)
 	}
@@ -38,7 +43,7 @@ func openStore(config Config) (*Store, error) {
 		cleanupQueue:  config.Scheduler.NewQueue("storage-cleanup"),
 		replicas:      map[identity.ReplicaID]*Replica{},
 	}
-	store.checkpoints = newCheckpointer(store)
+	store.checkpoints, store.reserve.config = newCheckpointer(store), &store.config
 	for _, runStep := range []func() error{
 		store.loadIdentity,
 		store.createDirectories,
@@ -51,6 +56,7 @@ func openStore(config Config) (*Store, error) {
 			return nil, errors.Join(err, store.Close())
 		}
 	}
+	store.updateDiskLevel()
 	store.scheduleMaintenance()
 	return store, nil
 }
@@ -119,7 +125,11 @@ func (s *Store) openWAL() error {
 		MaxSpareFileCount: int(s.config.WALBudgetBytes / s.config.WALFileBytes),
 		OnDurable:         s.handleSync,
 		OnFailure:         s.Fail,
+		ReclaimSpace:      s.reclaimSpace,
 	}, history, startRecords)
+	if vfs.IsNoSpace(err) {
+		return err
+	}
 	if err != nil {
 		return errors.Join(err, s.marker.invalidate())
 	}

@@ -105,7 +105,9 @@ func (r *Replica) Append(write *raft.Write, machineState []byte) {
 	}
 	appendRecord(log.GetBuffer(), &record{kind: recordWrite, replicaID: r.id, machineState: copyBytes(machineState), write: *write})
 	r.store.commits.waiters.PushBack(commitWaiter{end: log.GetEnd(), replica: r, sequence: write.Sequence})
-	checkpoints.recordAppend(r, int64(log.GetEnd()-start))
+	sizeBytes := int64(log.GetEnd() - start)
+	checkpoints.recordAppend(r, sizeBytes)
+	r.store.RecordGrowth(sizeBytes)
 }
 
 // RequestCheckpoint causes a checkpoint that is captured after this call, and that

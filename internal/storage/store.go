@@ -34,14 +34,16 @@ type Stats struct {
 	CheckpointCount int64
 	// ReplicaCount includes replicas that are stored but not open.
 	ReplicaCount int
+	DiskLevel    DiskLevel
 }
 
 // Store is an open data directory.
 type Store struct {
-	config Config
-	lock   io.Closer
-	log    *wal.Log
-	marker *marker
+	config  Config
+	lock    io.Closer
+	log     *wal.Log
+	marker  *marker
+	reserve reserveFile
 	// documentQueue writes the identity and the view. It is separate from
 	// cleanupQueue, where one unlink can take seconds.
 	documentQueue sched.Queue
@@ -53,6 +55,7 @@ type Store struct {
 
 	identity    Identity
 	view        viewFile
+	space       spaceState
 	replicas    map[identity.ReplicaID]*Replica
 	commits     commitTracker
 	checkpoints *checkpointer
@@ -80,6 +83,7 @@ func (s *Store) GetStats() Stats {
 		QueuedBytes:     s.GetQueuedBytes(),
 		CheckpointCount: s.checkpoints.completedCount,
 		ReplicaCount:    len(s.replicas),
+		DiskLevel:       s.space.level,
 	}
 }
 
@@ -136,7 +140,12 @@ func (s *Store) scheduleMaintenance() {
 	s.documentQueue.PostAfter(maintenanceInterval, func() {
 		// The last known usage stays in effect after an error.
 		_ = s.refreshUsage()
+		if s.GetUsage().GetUsedFraction() < exhaustedFraction {
+			s.reserve.allocate()
+		}
 		s.postToLoop(func() {
+			s.updateDiskLevel()
+			s.checkpoints.resumeDeferred()
 			s.checkpoints.shrinkIdleWAL()
 			s.scheduleMaintenance()
 		})

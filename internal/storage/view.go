@@ -2,7 +2,6 @@ package storage
 
 import (
 	"errors"
-	"fmt"
 	"io/fs"
 
 	"github.com/churnlog/churnlog/internal/codec"
@@ -43,11 +42,9 @@ func (s *Store) writeNextView() {
 	}
 	s.view.isWriting, s.view.encodeNext, s.view.callbacks = true, nil, nil
 	s.documentQueue.Post(func() {
-		if err := vfs.WriteDocument(s.config.FS, s.config.getPath(viewFileName), viewVersion, encode()); err != nil {
-			s.Fail(fmt.Errorf("save metadata view: %w", err))
-			return
-		}
-		s.postToLoop(func() {
+		view := encode()
+		write := func() error { return vfs.WriteDocument(s.config.FS, s.config.getPath(viewFileName), viewVersion, view) }
+		s.saveDocument("metadata view", write, func() {
 			for _, done := range callbacks {
 				done()
 			}

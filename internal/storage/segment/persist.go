@@ -29,8 +29,12 @@ func (f *fileSet) flush() {
 		return
 	}
 	f.releaseWrittenPages()
-	if err := f.writeTails(); err != nil {
+	switch err := f.writeTails(); {
+	case err == nil:
+	case !vfs.IsNoSpace(err):
 		f.store.config.OnFailure(err)
+	case f.store.config.OnNoSpace != nil:
+		f.store.config.OnNoSpace()
 	}
 }
 
@@ -44,6 +48,9 @@ func (f *fileSet) writeTails() error {
 		}
 		baseOffset := pending.tail.baseOffset
 		err := f.useFile(baseOffset, f.openOrCreate, func(file vfs.File) error { return f.writeTail(file, pending) })
+		if vfs.IsNoSpace(err) {
+			return err
+		}
 		if err != nil {
 			f.failure = fmt.Errorf("write segment %q: %w", f.getPath(baseOffset), err)
 		}

@@ -177,7 +177,7 @@ func (l *Log) classifyError(segment segmentInfo, err, errDeleted error) error {
 		return nil
 	case !l.files.isOpen():
 		err = ErrClosed
-	case segment.end.offset <= l.GetOffsets().Start:
+	case segment.end.offset <= l.GetOffsets().Start || l.files.isDeleted(segment.baseOffset):
 		err = errDeleted
 	case errors.Is(err, fs.ErrNotExist):
 		err = fmt.Errorf("file is missing: %w", codec.ErrCorruption)

@@ -1,6 +1,10 @@
 package segment
 
-import "github.com/churnlog/churnlog/internal/statemachine"
+import (
+	"fmt"
+
+	"github.com/churnlog/churnlog/internal/statemachine"
+)
 
 // Snapshot is the immutable state of a Log. It implements statemachine.Snapshot, is
 // safe for concurrent use, and stays usable after the log is closed.
@@ -26,13 +30,23 @@ func (s *Snapshot) Files() []statemachine.File {
 }
 
 // Sync makes Files durable. It syncs each file that has grown since its last sync,
-// and the directory only if a file is new.
+// and the directory only if a file is new. It may be repeated after an error for which
+// vfs.IsNoSpace holds.
 func (s *Snapshot) Sync() error {
 	if s.layout.countSegments() == 0 {
 		return nil
 	}
 	last := s.layout.getSegment(s.layout.countSegments() - 1)
 	return s.files.syncRange(s.layout.getFirstBaseOffset(), last.baseOffset, last.getFileBytes())
+}
+
+// DiscardFiles implements statemachine.FileEditor.
+func (l *Log) DiscardFiles(laterState []byte) error {
+	later, err := decodeLayout(laterState)
+	if err != nil {
+		return fmt.Errorf("discard segments of %q: %w", l.files.directory, err)
+	}
+	return l.files.deleteBelow(later.getFirstBaseOffset())
 }
 
 // DeleteObsoleteFiles unlinks the segment files that precede Files.

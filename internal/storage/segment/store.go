@@ -38,6 +38,9 @@ type Config struct {
 	// OnFailure is called, on any goroutine, when a write on FileQueue fails. The
 	// node must then stop.
 	OnFailure func(error)
+	// OnNoSpace, if set, is called instead when the write only lacks disk space. Its
+	// bytes stay readable in memory, and every later flush repeats it.
+	OnNoSpace func()
 	Logger    *slog.Logger
 }
 

@@ -136,9 +136,31 @@ func TestDeleteObsoleteFilesRemovesOnlyEarlierSegments(t *testing.T) {
 func TestFailedWriteStopsTheNode(t *testing.T) {
 	f := newFixture()
 	f.appendBatches(1, 100)
-	f.failOperation(vfstest.OperationWrite, syscall.ENOSPC)
+	f.failOperation(vfstest.OperationWrite, syscall.EIO)
 	require.True(t, f.simulator.RunUntil(time.Second, func() bool { return len(f.failures) > 0 }))
-	require.ErrorIs(t, f.failures[0], syscall.ENOSPC)
+	require.ErrorIs(t, f.failures[0], syscall.EIO)
+}
+
+func TestWriteWithoutSpaceIsRepeatedAndStaysReadable(t *testing.T) {
+	f := newFixture()
+	f.fileSystem.LimitCapacity(150)
+	f.appendBatches(3, 100)
+	expected, err := f.readFrom(0)
+	require.NoError(t, err)
+	requireReadable := func() {
+		actual, err := f.readFrom(0)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+	}
+	f.simulator.RunFor(time.Minute)
+	require.True(t, vfs.IsNoSpace(f.log.TakeSnapshot().Sync()))
+	requireReadable()
+
+	f.fileSystem.LimitCapacity(1 << 20)
+	f.waitUntilUnbuffered(t)
+	require.NoError(t, f.log.TakeSnapshot().Sync())
+	requireReadable()
+	require.Empty(t, f.failures)
 }
 
 func TestFailedSyncIsNeverRetried(t *testing.T) {

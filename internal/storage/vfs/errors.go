@@ -2,8 +2,28 @@ package vfs
 
 import (
 	"errors"
+	"io/fs"
+	"os"
+	"slices"
 	"syscall"
 )
+
+// allocatingOperations are the values of fs.PathError.Op that lose nothing when they fail.
+var allocatingOperations = []string{"open", "create", "mkdir", "rename", "write", "truncate"}
+
+// IsNoSpace reports whether an operation failed for lack of space or quota, and may be
+// repeated. That never holds for a sync, after which the kernel may have dropped pages.
+func IsNoSpace(err error) bool {
+	if pathErr, isPathErr := errors.AsType[*fs.PathError](err); isPathErr {
+		return slices.Contains(allocatingOperations, pathErr.Op) && isNoSpaceCode(pathErr)
+	}
+	renameErr, isRenameErr := errors.AsType[*os.LinkError](err)
+	return isRenameErr && isNoSpaceCode(renameErr)
+}
+
+func isNoSpaceCode(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
 
 // IsUnreadable reports whether a read failed because the device or the file system
 // has lost the data, as with a bad sector or a failed checksum of its own.

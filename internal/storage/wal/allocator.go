@@ -2,15 +2,14 @@ package wal
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/churnlog/churnlog/internal/sched"
+	"github.com/churnlog/churnlog/internal/storage/vfs"
 )
 
 const (
@@ -25,7 +24,7 @@ const (
 	fillStepBytes = 1 << 20
 	fillStepDelay = time.Millisecond
 
-	fullDiskRetryDelay = time.Second
+	fullDiskRetryDelay = 250 * time.Millisecond
 )
 
 // allocator prepares the writer's next file on its own queue, from a released file
@@ -33,7 +32,7 @@ const (
 type allocator struct {
 	config Config
 	queue  sched.Queue
-	// readyFile has a durable name and size, and no frame.
+	// readyFile has a durable name and no frame.
 	readyFile atomic.Pointer[logFile]
 
 	// The queue owns these fields.
@@ -99,7 +98,10 @@ func (a *allocator) removeSpareFile() {
 func (a *allocator) prepareFile(sizeBytes int64) {
 	resume := func() { a.prepareFile(sizeBytes) }
 	switch isReady, err := a.runPreparationStep(sizeBytes); {
-	case errors.Is(err, syscall.ENOSPC):
+	case vfs.IsNoSpace(err) && a.pendingFile != nil && a.pendingFile.sizeBytes >= pageBytes && a.pendingFile.sizeBytes < sizeBytes:
+		// The file has taken the last free space, which the writer must be able to use.
+		a.prepareFile(a.pendingFile.sizeBytes)
+	case vfs.IsNoSpace(err):
 		// The writer still has space, and retention may free more in time.
 		a.queue.PostAfter(fullDiskRetryDelay, resume)
 	case err != nil:

@@ -53,6 +53,8 @@ type logFile struct {
 	id        fileID
 	sizeBytes int64
 	offset    int64 // of the next frame
+	// hasFailedFrame means that a failed write may have left some or all of a frame at offset.
+	hasFailedFrame bool
 }
 
 func openLogFile(fileSystem vfs.FS, directory string, id fileID) (*logFile, error) {
@@ -73,10 +75,9 @@ func (f *logFile) hasSpace(frameBytes int64) bool { return f.offset+frameBytes <
 // appendZeros durably extends the file by at most fillStepBytes toward targetBytes.
 func (f *logFile) appendZeros(targetBytes int64) error {
 	byteCount, err := f.WriteAt(zeros[:min(targetBytes-f.sizeBytes, fillStepBytes)], f.sizeBytes)
-	if err != nil {
+	if f.sizeBytes += int64(byteCount); err != nil {
 		return err
 	}
-	f.sizeBytes += int64(byteCount)
 	return f.Sync()
 }
 
@@ -97,14 +98,16 @@ func (f *logFile) appendFrame(output *bufio.Writer, header frameHeader, payload 
 	for _, part := range payload {
 		_, _ = output.Write(part)
 	}
-	f.offset += header.getFrameBytes()
-	f.sizeBytes = max(f.sizeBytes, f.offset)
+	end := f.offset + header.getFrameBytes()
+	sizeBytes := max(f.sizeBytes, end)
 	// A write that ends inside an uncached page makes the kernel read that page
 	// first. The next frame overwrites the padding.
-	_, _ = output.Write(zeros[:min(-f.offset&(pageBytes-1), f.sizeBytes-f.offset)])
+	_, _ = output.Write(zeros[:min(-end&(pageBytes-1), sizeBytes-end)])
 	if err := output.Flush(); err != nil {
+		f.hasFailedFrame = true
 		return err
 	}
+	f.offset, f.sizeBytes, f.hasFailedFrame = end, sizeBytes, false
 	return f.Sync()
 }
 

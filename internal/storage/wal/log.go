@@ -42,6 +42,9 @@ type Config struct {
 	// OnFailure runs on any queue after an I/O error. The log writes nothing more
 	// once a commit has failed.
 	OnFailure func(error)
+	// ReclaimSpace, if set, runs on the writer's queue when a commit lacks disk space,
+	// and reports whether it freed some. The commit is repeated in either case.
+	ReclaimSpace func() bool
 }
 
 // Stats holds the counters of a Log.

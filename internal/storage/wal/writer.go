@@ -2,12 +2,14 @@ package wal
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
 
 	"github.com/churnlog/churnlog/internal/codec"
 	"github.com/churnlog/churnlog/internal/sched"
+	"github.com/churnlog/churnlog/internal/storage/vfs"
 )
 
 // outputBytes is the largest frame that takes a single write system call.
@@ -113,7 +115,10 @@ func (w *writer) commitQueued() {
 	if w.hasFailed || (len(payload) == 0 && !w.canRecycleFile(replayStart)) {
 		return
 	}
-	if err := w.writeFrame(payload, replayStart); err != nil {
+	if err := w.writeFrame(payload, replayStart); vfs.IsNoSpace(err) {
+		w.retryCommit(payload)
+		return
+	} else if err != nil {
 		w.hasFailed = true
 		w.config.OnFailure(fmt.Errorf("commit WAL frame at position %d: %w", w.end, err))
 		return
@@ -127,6 +132,22 @@ func (w *writer) commitQueued() {
 	if !w.isNextRequested && w.file.offset >= w.file.sizeBytes/4 {
 		w.isNextRequested = true
 		w.allocator.requestFile(min(w.file.sizeBytes*fileGrowthFactor, w.config.FileBytes))
+	}
+}
+
+// retryCommit puts payload back at the front of the queue. The next frame has the same
+// position and is no shorter, so it covers whatever the failed write has left.
+func (w *writer) retryCommit(payload [][]byte) {
+	delay := fullDiskRetryDelay
+	if w.config.ReclaimSpace != nil && w.config.ReclaimSpace() {
+		delay = 0
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.queuedBuffers = slices.Concat(payload, w.queuedBuffers)
+	if !w.isScheduled {
+		w.isScheduled = true
+		w.queue.PostAfter(delay, w.commitTask)
 	}
 }
 
@@ -176,6 +197,13 @@ func (w *writer) switchFile() error {
 	previous := w.file
 	w.fullFiles = append(w.fullFiles, usedFile{id: previous.id, end: w.end})
 	w.file, w.isNextRequested = next, false
+	if previous.hasFailedFrame {
+		// Replay would otherwise find two frames for one position. The cause is not
+		// wrapped, because no retry may skip this step.
+		if err := previous.shrinkTo(previous.offset); err != nil {
+			return errors.Join(errors.New("discard a failed frame: "+err.Error()), previous.Close())
+		}
+	}
 	return previous.Close()
 }
 

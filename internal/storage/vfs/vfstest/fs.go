@@ -28,10 +28,11 @@ const defaultCapacityBytes = 1 << 40
 type FS struct {
 	fault atomic.Pointer[Fault]
 
-	mutex         sync.Mutex
-	root          *inode
-	handles       map[*handle]struct{} // open files, locks and mappings
-	capacityBytes int64
+	mutex              sync.Mutex
+	root               *inode
+	handles            map[*handle]struct{} // open files, locks and mappings
+	capacityBytes      int64
+	isCapacityEnforced bool
 }
 
 var _ vfs.FS = (*FS)(nil)

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"io"
 	"io/fs"
+	"syscall"
 )
 
 // handle is an open file, lock or mapping. It is open while FS.handles contains it.
@@ -31,9 +32,12 @@ func (h *handle) ReadAt(buffer []byte, offset int64) (byteCount int, err error) 
 
 func (h *handle) WriteAt(data []byte, offset int64) (byteCount int, err error) {
 	err = h.runOperation(OperationWrite, offset, func() {
-		h.node.writeContent(data, int(offset))
-		byteCount = len(data)
+		byteCount = h.countWritableBytes(offset, len(data))
+		h.node.writeContent(data[:byteCount], int(offset))
 	})
+	if err == nil && byteCount < len(data) {
+		err = &fs.PathError{Op: string(OperationWrite), Path: h.path, Err: syscall.ENOSPC}
+	}
 	return byteCount, err
 }
 
