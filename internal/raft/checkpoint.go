@@ -63,7 +63,7 @@ func (g *Group) Compact(index Index) {
 // index. The result does not alias the log.
 func (g *Group) CaptureState() State {
 	return State{
-		HardState: g.hardState,
+		HardState: g.getStoredHardState(),
 		Checkpoint: Checkpoint{
 			Position:      g.log.getPosition(g.appliedIndex),
 			Configuration: g.log.getConfigurationAt(g.appliedIndex),

@@ -11,6 +11,8 @@ type writeTracker struct {
 	lastSequence, durableSequence uint64
 	// hardStateSequence is the write that holds, or will hold, the latest hard state.
 	hardStateSequence uint64
+	// recoveryEndSequence is the unacknowledged write that clears IsRecovering, or 0.
+	recoveryEndSequence uint64
 
 	// Both indexes describe the log as it is now: replacing an entry lowers them.
 	writtenIndex, durableIndex Index
@@ -43,7 +45,7 @@ func (g *Group) takeWrite(write *Write) {
 		return
 	}
 	if hasHardStateChanged || w.lastSequence == 0 {
-		write.HardState, write.HasHardState = g.hardState, true
+		write.HardState, write.HasHardState = g.getStoredHardState(), true
 	}
 	w.lastSequence++
 	write.Sequence = w.lastSequence
@@ -53,6 +55,13 @@ func (g *Group) takeWrite(write *Write) {
 
 	w.checkpoint, w.discardsLog, w.writtenIndex = nil, false, lastIndex
 	w.unacknowledged = append(w.unacknowledged, lastIndex)
+}
+
+// getStoredHardState returns the hard state that belongs on disk.
+func (g *Group) getStoredHardState() HardState {
+	stored := g.hardState
+	stored.IsRecovering = stored.IsRecovering && g.writes.recoveryEndSequence == 0
+	return stored
 }
 
 // AcknowledgeWrite reports that the writes up to sequence are durable.
@@ -65,6 +74,9 @@ func (g *Group) AcknowledgeWrite(sequence uint64, now time.Time) {
 	w.durableSequence, w.durableIndex = sequence, w.unacknowledged[count-1]
 	w.unacknowledged = slices.Delete(w.unacknowledged, 0, count)
 
+	if w.recoveryEndSequence != 0 && w.recoveryEndSequence <= sequence {
+		w.recoveryEndSequence, g.hardState.IsRecovering, g.upstream.isResponseDue = 0, false, true
+	}
 	g.releaseVote()
 	if g.GetRole() == RoleCandidate {
 		g.countBallots(now)

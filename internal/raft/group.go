@@ -170,9 +170,13 @@ func (g *Group) stepDown(now time.Time) {
 	g.scheduleElection(now.Add(g.addJitter(g.config.Limits.Retry.Initial)))
 }
 
+// endRecovery clears the flag on disk, and in memory once that is durable. Otherwise a
+// process crash could bring the flag back after a promotion has relied on its absence.
 func (g *Group) endRecovery() {
-	g.hardState.IsRecovering = false
-	g.writes.markHardStateChanged()
+	if w := &g.writes; w.recoveryEndSequence == 0 {
+		w.markHardStateChanged()
+		w.recoveryEndSequence = w.hardStateSequence
+	}
 }
 
 func (g *Group) issueSessionID() identity.SessionID {

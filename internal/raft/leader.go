@@ -99,7 +99,6 @@ func (g *Group) advanceLeader(now time.Time, output *Output) {
 	g.advanceCommitIndex(now)
 	if g.hardState.IsRecovering && min(g.commitIndex, g.writes.durableIndex) >= l.firstIndex {
 		g.endRecovery()
-		g.advanceCommitIndex(now)
 	}
 	if !g.hasQuorumWith(g.getConfiguration(), (*follower).isResponsive) {
 		g.stepDown(now)

@@ -49,7 +49,6 @@ func (g *Group) handleAppend(message *Message, now time.Time) {
 	g.commitIndex = max(g.commitIndex, min(message.CommitIndex, u.acceptedIndex))
 	if message.EndsRecovery && g.hardState.IsRecovering {
 		g.endRecovery()
-		u.isResponseDue = true
 	}
 
 	switch {
