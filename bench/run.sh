@@ -18,6 +18,6 @@ exec "$repository/bin/churnlog" demo --figures \
 	--nodes 8 --partitions 400 --replicas 5 \
 	--rate 10000 --value-size 1KiB --seed 1 \
 	--client tuned --producers 16 --readers 3 --backlog-reader \
-	--preload 1GB --retention-time 4m \
-	--warm-up 5s --duration 20s --rebuilds 10 \
+	--preload 1GB --retention-time 3m \
+	--warm-up 5s --duration 20s --rebuilds 8 \
 	"$@"

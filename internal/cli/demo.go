@@ -36,7 +36,7 @@ a node crashes.`,
 	// The servers and clients of this load fit on two cores.
 	load := &config.Load
 	load.Topic, load.PartitionCount, load.ReplicaCount = devTopicName, 24, 5
-	load.RecordsPerSecond, load.ProducerCount, load.ReaderCount, load.Duration = 500, 4, 2, 10*time.Second
+	load.RecordsPerSecond, load.ProducerCount, load.ReaderCount, load.Duration = 200, 4, 2, 10*time.Second
 
 	flags := command.Flags()
 	flags.IntVar(&config.Cluster.NodeCount, "nodes", 6, "number of nodes, more than --replicas")

@@ -38,7 +38,8 @@ Without it, all data is deleted on exit.`,
 		Example: "  churnlog dev\n  churnlog dev --nodes 3 --data-dir ./cluster --base-port 19092",
 		Args:    requireArguments(),
 	}
-	var config devcluster.Config
+	// All nodes stop together, so leaders and clients have no node to move to.
+	config := devcluster.Config{ServeArguments: []string{"--shutdown-timeout", "2s"}}
 	flags := command.Flags()
 	flags.IntVar(&config.NodeCount, "nodes", 6, "number of nodes")
 	flags.StringVar(&config.Directory, "data-dir", "", "directory for the data and logs of all nodes (default: a temporary one)")
@@ -88,10 +89,14 @@ func runDevCluster(command *cobra.Command, config devcluster.Config) (err error)
 		return err
 	}
 	reportNodeExits(command, cluster)
-	if ctx.Err() == nil {
+	switch {
+	case ctx.Err() == nil:
 		return errors.New("every node has exited")
+	case config.Directory == "":
+		return nil // no data is kept, so Close may kill the nodes
+	default:
+		return cluster.Stop()
 	}
-	return cluster.Stop()
 }
 
 func startDevCluster(ctx context.Context, cluster *devcluster.Cluster) error {

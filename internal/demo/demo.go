@@ -58,7 +58,10 @@ func Run(ctx context.Context, config Config) (report Report, err error) {
 	if err != nil {
 		return Report{}, err
 	}
-	defer func() { err = errors.Join(err, cluster.Close()) }()
+	defer func() {
+		config.Observer.ReportEvent("stopping the cluster")
+		err = errors.Join(err, cluster.Close())
+	}()
 	client := admin.NewClient(admin.ClientConfig{Addresses: cluster.ListAdminAddresses(), OnProgress: config.Observer.ReportProgress})
 	defer client.Close()
 	ctx, abort := context.WithCancelCause(ctx)
@@ -71,7 +74,9 @@ func Run(ctx context.Context, config Config) (report Report, err error) {
 		r.startCluster, r.preloadTopic, r.measureWithoutChurn, r.measureWithChurn, r.verifyReplicas,
 	} {
 		err := step(ctx)
-		r.checkProcesses()
+		if err == nil {
+			r.checkProcesses()
+		}
 		if err := cmp.Or(context.Cause(ctx), err); err != nil {
 			return r.report, err
 		}
@@ -83,6 +88,7 @@ func Run(ctx context.Context, config Config) (report Report, err error) {
 // checkProcesses aborts the run if a node has crashed. Its peers would hide that from clients.
 func (r *run) checkProcesses() {
 	for _, node := range r.cluster.Nodes {
+		// A rebuild may begin or end during the check.
 		wasRemoved := node == r.removedNode.Load()
 		if err := node.CheckRunning(); err != nil && !wasRemoved && node != r.removedNode.Load() {
 			r.abort(err)

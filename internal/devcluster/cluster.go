@@ -131,10 +131,14 @@ func (c *Cluster) Stop() error {
 
 // Close kills all nodes, releases their ports and removes a temporary directory.
 func (c *Cluster) Close() error {
+	var killing sync.WaitGroup
 	for _, node := range c.Nodes {
-		node.Kill()
-		node.ports.release()
+		killing.Go(func() {
+			node.Kill()
+			node.ports.release()
+		})
 	}
+	killing.Wait()
 	if c.config.Directory == "" {
 		return os.RemoveAll(c.Directory)
 	}

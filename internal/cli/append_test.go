@@ -1,0 +1,128 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+	"testing"
+	"testing/iotest"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/churnlog/churnlog/internal/node/nodetest"
+)
+
+// startTopic returns a shell for a new cluster with the topic "events" of 4 partitions.
+func startTopic(t *testing.T, nodeCount int) (testShell, []*nodetest.Node) {
+	nodes := nodetest.StartCluster(t, nodeCount)
+	shell := newTestShell(t, nodes[0].AdminListenAddress)
+	shell.environment["CHURNLOG_BROKERS"] = nodes[0].KafkaListenAddress
+	shell.requireExit(exitSuccess, "topic create events --partitions 4")
+	return shell, nodes
+}
+
+// runWithStreams leaves the stdout field of its outcome empty.
+func (s testShell) runWithStreams(ctx context.Context, commandLine string, stdin io.Reader, stdout io.Writer) commandOutcome {
+	var stderr strings.Builder
+	exitStatus := Run(ctx, Process{
+		Arguments: strings.Fields(commandLine),
+		Getenv:    func(name string) string { return s.environment[name] },
+		Stdin:     stdin,
+		Stdout:    stdout,
+		Stderr:    &stderr,
+	})
+	return commandOutcome{exitStatus: exitStatus, stderr: stderr.String()}
+}
+
+func (s testShell) requireAppend(expectedStatus int, flags, input string) (stderr string) {
+	s.t.Helper()
+	outcome := s.runWithStreams(nodetest.NewContext(s.t), "append events "+flags, strings.NewReader(input), io.Discard)
+	require.Equal(s.t, expectedStatus, outcome.exitStatus, outcome.stderr)
+	return outcome.stderr
+}
+
+func scanValues(format lineFormat, input io.Reader) (values []string, err error) {
+	format.maxLineBytes = 16
+	err = format.scanRecords(input, func(_ int64, _, value []byte) error {
+		values = append(values, string(value))
+		return nil
+	})
+	return values, err
+}
+
+func TestInputAsEditorsSaveItEqualsCleanInput(t *testing.T) {
+	for _, input := range []string{"a\n b \n", "a\n b ", "a\r\n b \r\n", "\ufeffa\n b \n", "\ufeff\r\n\na\n\r\n b \n\n"} {
+		actual, err := scanValues(lineFormat{}, iotest.OneByteReader(strings.NewReader(input)))
+		require.NoError(t, err)
+		require.Equal(t, []string{"a", " b "}, actual, "input %q", input)
+	}
+}
+
+func TestRawInputKeepsEveryByte(t *testing.T) {
+	actual, err := scanValues(lineFormat{isRaw: true}, strings.NewReader("\xff\xfea\r\n\nb"))
+	require.NoError(t, err)
+	require.Equal(t, []string{"\xff\xfea\r", "", "b"}, actual)
+}
+
+func TestInvalidInputNamesItsLine(t *testing.T) {
+	_, err := scanValues(lineFormat{}, strings.NewReader("\xff\xfea\x00"))
+	require.ErrorContains(t, err, "UTF-16")
+	for expectedMessage, rest := range map[string]io.Reader{
+		"line 2: the key separator": strings.NewReader("b\nk=c\n"),
+		"line 2 exceeds":            strings.NewReader("k=" + strings.Repeat("b", 16)),
+		"read line 2":               io.MultiReader(strings.NewReader("k=truncated"), iotest.ErrReader(io.ErrClosedPipe)),
+	} {
+		actual, err := scanValues(lineFormat{keySeparator: "="}, io.MultiReader(strings.NewReader("k=a\n"), rest))
+		require.ErrorContains(t, err, expectedMessage)
+		require.Equal(t, []string{"a"}, actual)
+	}
+}
+
+func TestReadReturnsLinesInTheOrderOfTheirAppends(t *testing.T) {
+	t.Parallel()
+	shell, _ := startTopic(t, 1)
+	require.Empty(t, shell.requireExit(exitSuccess, "read events").stdout)
+	var input strings.Builder
+	for number := range 2 * maxUnacknowledgedRecordCount {
+		fmt.Fprintln(&input, "line", number)
+	}
+	require.Contains(t, shell.requireAppend(exitSuccess, "", input.String()), "appended 200,000 records")
+
+	longestLine := strings.Repeat("x", 1000-batchOverheadBytes-1) + "\n"
+	stderr := shell.requireAppend(exitFailure, "--max-batch-bytes 1000", longestLine+"x"+longestLine+"unsent\n")
+	require.Contains(t, stderr, "appended 1 record ")
+	require.Contains(t, stderr, "line 2 exceeds")
+	require.True(t, input.String()+longestLine == shell.requireExit(exitSuccess, "read events").stdout)
+}
+
+func TestAppendReportsRefusals(t *testing.T) {
+	t.Parallel()
+	shell, _ := startTopic(t, 1)
+	require.Contains(t, shell.requireExit(exitFailure, "append absent").stderr, "topic not found")
+	require.Contains(t, shell.requireAppend(exitFailure, "--partition 4", ""), "partitions 0 to 3")
+	for _, flags := range []string{"--partition -1", "--spread --partition 1", "--max-batch-bytes 1", "--timeout 0", "--key-separator="} {
+		shell.requireAppend(exitUsage, flags, "")
+	}
+	shell.requireExit(exitSuccess, "topic alter events --max-batch-bytes 10")
+	require.Contains(t, shell.requireAppend(exitFailure, "", "a\n"), "line 1: the topic's batch limit")
+}
+
+func TestAppendTimesOutWhileItsInputStaysOpen(t *testing.T) {
+	t.Parallel()
+	shell, nodes := startTopic(t, 1)
+	stdin, input := io.Pipe()
+	defer input.Close()
+	ctx, outcomes := nodetest.NewContext(t), make(chan commandOutcome, 1)
+	go func() {
+		defer stdin.Close()
+		outcomes <- shell.runWithStreams(ctx, "append events --timeout 3s", stdin, io.Discard)
+	}()
+	fmt.Fprintln(input) // returns once the command has connected
+	nodes[0].Stop()
+	fmt.Fprintln(input, "a")
+	outcome := <-outcomes
+	require.Equal(t, exitFailure, outcome.exitStatus)
+	require.Contains(t, outcome.stderr, "no acknowledgement for 1 more")
+	require.Contains(t, outcome.stderr, "timed out")
+}

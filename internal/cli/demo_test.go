@@ -1,0 +1,39 @@
+package cli
+
+import (
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestDemoRebuildsANodeAndEndsWithItsFigures(t *testing.T) {
+	t.Parallel()
+	stdout := testShell{t: t}.requireExit(exitSuccess,
+		"demo --nodes 3 --partitions 2 --rate 50 --readers 1 --warm-up 0 --duration 300ms --rebuilds 1 --preload 1MB --figures").stdout
+	figures := regexp.MustCompile(`(\n[a-z0-9_]+=[0-9.]+)+\n$`).FindString(stdout)
+	// The node holds one or both partitions. Without the preload it would hold 15 KB.
+	require.Regexp(t, `\nnode_min_bytes=\d{6,7}\n`, figures)
+	require.Less(t, len(figures), 1500)
+	require.True(t, strings.HasSuffix(figures, "\npassed=1\n"), stdout)
+	for _, name := range []string{"steady_append_p999_ms", "churn_append_p999_ms", "rebuild_median_s", "change_in_progress_percent"} {
+		require.Contains(t, figures, "\n"+name+"=")
+	}
+	for line := range strings.FieldsSeq(figures) {
+		name, _, _ := strings.Cut(line, "=")
+		require.Equal(t, 1, strings.Count(figures, name+"="), "a pattern for %s matches another figure", name)
+	}
+}
+
+func TestDemoRefusesImpossibleRuns(t *testing.T) {
+	shell := testShell{t: t, environment: map[string]string{"CHURNLOG_DATA_DIR": t.TempDir()}}
+	require.Contains(t, shell.requireExit(exitUsage, "demo --nodes 3 --replicas 3").stderr, "must exceed --replicas")
+	for _, flags := range []string{"--nodes 0", "--rebuilds 0", "--replicas 0", "--base-port 65530", "--timeout 0"} {
+		shell.requireExit(exitUsage, "demo "+flags)
+	}
+	require.NoError(t, os.WriteFile(filepath.Join(shell.environment["CHURNLOG_DATA_DIR"], "file"), nil, 0o600))
+	require.Contains(t, shell.requireExit(exitFailure, "demo").stderr, "is not empty")
+}
