@@ -172,5 +172,14 @@ func (e *enrollment) forwardJoin(_ identity.NodeID, request joinRequest, respond
 		respond(0, fmt.Errorf("join cluster %s through a node of cluster %s: %w", request.ClusterID, e.clusterID, transport.ErrClusterMismatch))
 		return
 	}
-	callController(e.agent, admitMethod, request.Join, respond)
+	callController(e.agent, admitMethod, request.Join, func(nodeID identity.NodeID, err error) {
+		// A disk image from before the join has only its token. The controller group may
+		// need that node's vote, so the node must learn its NodeID without a leader.
+		if view := e.agent.GetView(); err != nil && view != nil {
+			if node, hasJoined := view.FindJoinedNode(request.Join.Name, request.Join.Token); hasJoined {
+				nodeID, err = node.ID, nil
+			}
+		}
+		respond(nodeID, err)
+	})
 }

@@ -171,3 +171,25 @@ func TestRetiredNodesAndGroupsLeaveNothing(t *testing.T) {
 		}
 	})
 }
+
+// After a reboot of all nodes the controller group needs every voter, the restored one too.
+func TestDiskFromBeforeTheJoinRegainsItsNodeIDWithoutAController(t *testing.T) {
+	c := coretest.NewEmptyCluster(t, coretest.Config{Seed: 1, NodeCount: 3})
+	restored := c.Nodes[2]
+	backup := restored.FS.Backup(coretest.DataDirectory)
+	_, err := coretest.Await(c.Nodes[0], c.Nodes[0].Agent.Init)
+	require.NoError(t, err)
+	restored.WaitUntilReady()
+	c.WaitUntilBalanced()
+	expectedID := restored.Agent.GetNodeID()
+
+	for _, node := range c.Nodes {
+		node.PowerOff()
+	}
+	restored.FS.Restore(backup)
+	for _, node := range c.Nodes {
+		node.Start()
+	}
+	c.WaitUntilHealthy()
+	require.Equal(t, expectedID, restored.Agent.GetNodeID())
+}
