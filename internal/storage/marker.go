@@ -164,7 +164,10 @@ func (s *Store) DeleteRetiredMarkers(isRetired func(identity.NodeID) bool) {
 			return false
 		}
 		path := s.marker.getPath(s.identity.ClusterID, nodeID)
-		s.runCleanup(func() error { return s.config.FS.RemoveAll(path) })
+		s.runCleanup(func() error {
+			// A kill during create leaves the temporary file, which no later NodeID reuses.
+			return errors.Join(s.config.FS.RemoveAll(path), s.config.FS.RemoveAll(path+vfs.TemporarySuffix))
+		})
 		return true
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/churnlog/churnlog/internal/identity"
+	"github.com/churnlog/churnlog/internal/storage/vfs"
 	"github.com/churnlog/churnlog/internal/storage/vfs/vfstest"
 )
 
@@ -198,6 +199,7 @@ func TestOnlyMarkersOfRetiredNodesAreDeleted(t *testing.T) {
 	}
 	markers := node.listPaths(vfstest.RuntimeDirectory)
 	require.Len(t, markers, 3)
+	require.NoError(t, vfs.ReplaceFile(node.store.config.FS, markers[0]+vfs.TemporarySuffix, nil))
 	node.store.DeleteRetiredMarkers(func(nodeID identity.NodeID) bool { return nodeID == testNodeID })
 	node.finishBackgroundWork()
 	require.Equal(t, markers[1:], node.listPaths(vfstest.RuntimeDirectory))
