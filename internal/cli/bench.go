@@ -4,10 +4,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"net"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/churnlog/churnlog/internal/bench"
 	"github.com/churnlog/churnlog/internal/demo"
@@ -41,6 +45,9 @@ The topic is created unless it exists. SIGINT ends the measurement early, with a
 		if err := checkLoad(&config); err != nil {
 			return usageError{err}
 		}
+		if err := addAdvertisedBrokers(command, &config); err != nil {
+			return err
+		}
 		report, err := runBench(command, config)
 		switch {
 		case err != nil && !errors.Is(err, bench.ErrCheckFailed):
@@ -52,6 +59,24 @@ The topic is created unless it exists. SIGINT ends the measurement early, with a
 		}
 	}
 	return command
+}
+
+// addAdvertisedBrokers lets the clients that a run creates late start even if the nodes
+// in --brokers have been removed by then.
+func addAdvertisedBrokers(command *cobra.Command, config *bench.Config) error {
+	client, err := kgo.NewClient(kgo.SeedBrokers(config.Brokers...))
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	options := brokerOptions{topic: config.Topic, addresses: config.Brokers, timeout: config.Timeout}
+	return options.retryRequest(command, func(ctx context.Context) error {
+		brokers, err := kadm.NewClient(client).ListBrokers(ctx)
+		for _, broker := range brokers {
+			config.Brokers = append(config.Brokers, net.JoinHostPort(broker.Host, strconv.Itoa(int(broker.Port))))
+		}
+		return err
+	})
 }
 
 func runBench(command *cobra.Command, config bench.Config) (bench.Report, error) {

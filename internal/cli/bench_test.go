@@ -8,10 +8,10 @@ import (
 	"github.com/churnlog/churnlog/internal/bench"
 )
 
-func TestBenchReportsAlsoAfterAnInterrupt(t *testing.T) {
+func TestBenchReportsAfterAnInterruptAndTheLossOfItsSeedBroker(t *testing.T) {
 	t.Parallel()
 	const commandLine = "bench --partitions 2 --rate 100 --producers 1 --readers 1 --warm-up 0 "
-	shell, _ := startTopic(t, 1)
+	shell, nodes := startTopic(t, 3)
 	report := requireDocument[bench.Report](shell, commandLine+"--duration 500ms --client Default")
 	require.EqualValues(t, 50, report.Check.ReadCount)
 	require.True(t, report.UsesClientDefaults)
@@ -23,6 +23,7 @@ func TestBenchReportsAlsoAfterAnInterrupt(t *testing.T) {
 	for output := ""; output == "" && len(running.outcomes) == 0; {
 		output = shell.requireExit(exitSuccess, "read events").stdout
 	}
+	nodes[0].Stop()
 	running.cancel()
 	running.waitForLine("passed")
 	running.waitForExit(exitSuccess)
