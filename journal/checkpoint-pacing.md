@@ -31,3 +31,29 @@ The same argument orders a join. The marker is created before the identity file 
 The crash test clones the disk before every operation that can change it, also during a start, and recovers the clone after a
 process crash and after a power loss. To see that the suite can fail, 13 mutations each removed one sync, check or ordering.
 Twelve failed a test. Unlinking a directory during a running checkpoint did not, and now has its own test.
+
+## Bounding the WAL and a restart
+
+Checkpoints became due, but nothing waited for them, so a disk that synced segments slowly let the WAL grow without limit.
+A restart then held all of it in memory, and copied it into segment buffers in one loop iteration.
+
+| Option | Verdict |
+| --- | --- |
+| Leave committed entries on disk and read them per replica | The lowest memory, but Raft's log would have a second representation, and one replica's entries are spread over the whole WAL. |
+| Halve the budget | Doubles the checkpoint syncs of every node all the time, for a rare event. |
+| **Bound the entries without a checkpoint, and pace their application** | Chosen. By calculation their mean under even load is 0.39 of the budget, so the limits of 0.5 (early checkpoints) and 0.75 (backpressure) are rarely reached. |
+
+One real node with 400 partitions was killed at a WAL of 337 MB under skewed load, and restarted three times per version.
+
+| Version | Until all groups have a leader | Peak resident memory |
+| --- | --- | --- |
+| Apply at once | 1.09-1.38 s | 464-469 MiB |
+| Paced | 1.11-1.29 s | 465-472 MiB |
+
+The guess that applying doubles the memory was wrong for a healthy disk, whose page cache takes the writes as fast as they
+come. Pacing matters only when writes are slow, which is also when the WAL is longest. A simulated stall shows that it holds the
+buffers at 16 MiB. The worst case, 384 MiB of entries under a collector that lets the heap double, has not been measured.
+
+The crash test's check that its workload recycles a WAL file was tested by disabling all releases. It failed on all 6
+seeds, both when it watched the first file and when it watched renames. A start also renames a file that has only a torn
+frame, which could have satisfied the second form, so such renames no longer count.

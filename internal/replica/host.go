@@ -16,6 +16,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/gammazero/deque"
+
 	"github.com/churnlog/churnlog/internal/catchup"
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/raft"
@@ -71,6 +73,7 @@ type Host struct {
 	iteration      *sched.Trigger
 	reconciliation *reconciliation // waits for the next iteration
 	readyReplicas  []*replica
+	replayQueue    deque.Deque[*replica]
 	// callbacks run at the end of the iteration, when it is safe for them to call the Host.
 	callbacks []func()
 
@@ -127,6 +130,7 @@ func (h *Host) runIteration() {
 		h.reconciliation = nil
 		h.applyAssignments(pending, now)
 	}
+	h.resumeReplays(now)
 	// Processing a replica can make it ready again, which extends the list.
 	for index := 0; index < len(h.readyReplicas); index++ {
 		r := h.readyReplicas[index]
@@ -160,7 +164,9 @@ func (h *Host) runCallbacks() {
 func (h *Host) runMaintenance() {
 	now := h.config.Loop.Now()
 	h.isDiskStalled = !h.unsyncedSince.IsZero() && now.Sub(h.unsyncedSince) > diskStallTimeout
+	hasRecovered := h.nodeID != 0 && h.reconciliation == nil
 	for _, r := range h.sortedReplicas {
+		hasRecovered = hasRecovered && !r.group.IsRecovering()
 		if r.hasObsoleteFiles {
 			r.hasObsoleteFiles = false
 			r.storage.RequestCheckpoint()
@@ -172,9 +178,12 @@ func (h *Host) runMaintenance() {
 			}
 		}
 	}
+	if hasRecovered {
+		h.config.Store.DeleteDamagedWAL()
+	}
 	h.iteration.Schedule()
 }
 
 func (h *Host) isDiskBacklogged() bool {
-	return h.config.Store.GetQueuedBytes()+h.config.GetUnwrittenBytes() > maxDiskBacklogBytes
+	return h.config.Store.GetQueuedBytes()+h.config.GetUnwrittenBytes() > maxDiskBacklogBytes || h.config.Store.IsOverBudget()
 }

@@ -90,7 +90,11 @@ func (h *Host) openReplica(assignment Assignment, now time.Time) *replica {
 		Limits:  h.limits,
 	}, stored.State, now)
 	h.tail.addEntries(r, stored.State.Entries, now)
-	r.markReady()
+	if stored.State.CommitIndex > stored.State.Checkpoint.Position.Index {
+		r.queueReplay()
+	} else {
+		r.markReady()
+	}
 
 	var err error
 	switch checkpointIndex := stored.State.Checkpoint.Position.Index; {

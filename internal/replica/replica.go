@@ -17,7 +17,7 @@ type replica struct {
 	storage    *storage.Replica
 	machine    statemachine.Machine
 
-	isReady  bool // listed in host.readyReplicas
+	isReady  bool // listed in host.readyReplicas or host.replayQueue
 	isClosed bool
 	timer    timer
 

@@ -20,10 +20,6 @@ const (
 	maxRunningCheckpoints = 32
 	syncQueueCount        = 4
 
-	// A replica that has itself appended 1/replicaBudgetDivisor of the budget is due,
-	// which bounds its unsynced files and the entries that replay holds for it.
-	replicaBudgetDivisor = 8
-
 	// The WAL is idle after minIdleIntervals maintenance intervals that each append
 	// less than 1/idleRateDivisor of a file. It then checkpoints 1/idleShrinkIntervals
 	// of the replicas per interval, until it retains about one file.
@@ -46,7 +42,7 @@ type pin struct {
 type checkpointState struct {
 	pin             pin
 	dueAt           int64
-	uncapturedBytes int64 // appended since the last capture
+	uncapturedBytes int64 // replay bytes since the last capture
 	isPinned        bool
 	isRunning       bool
 	isRequested     bool // during the running checkpoint, which was captured too early
@@ -73,9 +69,11 @@ type checkpointer struct {
 	// deferred holds the replicas whose last checkpoint found no space for their files.
 	deferred []*Replica
 
-	runningCount   int
-	startedCount   int64
-	completedCount int64
+	uncapturedBytes int64 // the sum over the pinned replicas
+	runningCount    int
+	runningBytes    int64 // the sum of their capturedBytes
+	startedCount    int64
+	completedCount  int64
 
 	intervalStartBytes int64
 	idleIntervalCount  int
@@ -108,10 +106,10 @@ func (c *checkpointer) startClock(appendedBytes int64) {
 	c.appendedBytes, c.intervalStartBytes = appendedBytes, appendedBytes
 }
 
-func (c *checkpointer) recordAppend(replica *Replica, byteCount int64) {
+func (c *checkpointer) recordAppend(replica *Replica, byteCount int64, entries []raft.Entry) {
 	c.appendedBytes += byteCount
-	replica.checkpoint.uncapturedBytes += byteCount
-	if replica.checkpoint.uncapturedBytes > c.store.config.WALBudgetBytes/replicaBudgetDivisor {
+	c.addUncapturedBytes(replica, countReplayBytes(entries))
+	if c.exceedsBudget(replica.checkpoint.uncapturedBytes, maxReplicaFraction) {
 		c.requestCheckpoint(replica)
 	}
 	c.scheduleIfDue()
@@ -142,6 +140,7 @@ func (c *checkpointer) releasePin(replica *Replica) {
 		c.byPin.Delete(replica)
 		c.byDueTime.Delete(replica)
 		c.cancelDeferral(replica)
+		c.addUncapturedBytes(replica, -replica.checkpoint.uncapturedBytes)
 		c.store.log.Release(c.getReplayStart())
 	}
 }
@@ -188,7 +187,7 @@ func (c *checkpointer) shrinkIdleWAL() {
 }
 
 func (c *checkpointer) scheduleIfDue() {
-	if c.findDueReplica() != nil {
+	if c.findDueReplica() != nil || c.needsEarlyCheckpoints() {
 		c.trigger.Schedule()
 	}
 }
@@ -196,7 +195,7 @@ func (c *checkpointer) scheduleIfDue() {
 // findDueReplica returns the replica whose checkpoint should start now, or nil.
 func (c *checkpointer) findDueReplica() *Replica {
 	next, exists := c.byDueTime.Min()
-	if !exists || next.checkpoint.dueAt > c.appendedBytes || c.runningCount >= maxRunningCheckpoints || !c.store.isRunning() {
+	if !exists || next.checkpoint.dueAt > c.appendedBytes || !c.canStartCheckpoint() {
 		return nil
 	}
 	return next
@@ -205,6 +204,9 @@ func (c *checkpointer) findDueReplica() *Replica {
 func (c *checkpointer) startDueCheckpoints() {
 	for replica := c.findDueReplica(); replica != nil; replica = c.findDueReplica() {
 		c.startCheckpoint(replica)
+	}
+	if c.needsEarlyCheckpoints() {
+		c.requestEarlyCheckpoints()
 	}
 	c.store.log.Flush()
 }
@@ -215,6 +217,8 @@ type checkpointRun struct {
 	base       pin
 	checkpoint raft.Checkpoint
 	snapshot   statemachine.Snapshot
+	// capturedBytes is the replay bytes between the replica's previous capture and this one.
+	capturedBytes int64
 }
 
 func (c *checkpointer) startCheckpoint(replica *Replica) {
@@ -224,11 +228,16 @@ func (c *checkpointer) startCheckpoint(replica *Replica) {
 	c.startedCount++
 
 	state, snapshot := replica.owner.CaptureCheckpoint()
-	replica.checkpoint.isRequested, replica.checkpoint.uncapturedBytes = false, 0
+	capturedBytes := replica.checkpoint.uncapturedBytes
+	c.runningBytes += capturedBytes
+	c.addUncapturedBytes(replica, -capturedBytes)
+	replica.checkpoint.isRequested = false
 	if state.Checkpoint.Position.Index == 0 {
 		snapshot = durableSnapshot(nil)
 	}
-	run := &checkpointRun{replica: replica, base: c.appendBase(replica, &state), checkpoint: state.Checkpoint, snapshot: snapshot}
+	run := &checkpointRun{
+		replica: replica, base: c.appendBase(replica, &state), checkpoint: state.Checkpoint, snapshot: snapshot, capturedBytes: capturedBytes,
+	}
 	c.syncQueues[c.startedCount%syncQueueCount].Post(func() {
 		machineState, err := snapshot.State(), snapshot.Sync()
 		c.store.postToLoop(func() { c.appendCheckpoint(run, machineState, err) })
@@ -291,6 +300,7 @@ func (c *checkpointer) resumeDeferred() {
 func (c *checkpointer) endRun(run *checkpointRun) {
 	run.replica.checkpoint.isRunning = false
 	c.runningCount--
+	c.runningBytes -= run.capturedBytes
 }
 
 func (c *checkpointer) finishCheckpoint(run *checkpointRun) {

@@ -164,6 +164,26 @@ func TestStateLargerThanBudgetIsNotRewrittenForever(t *testing.T) {
 	require.Equal(t, expected, node.store.GetStats())
 }
 
+func TestEntriesThatARestartHoldsStayWithinHalfTheBudget(t *testing.T) {
+	node := startJoinedNode(t)
+	node.store.config.WALBudgetBytes = 1 << 20
+	for id := range identity.ReplicaID(8) { // each stays below its own limit for a whole budget
+		node.addReplica(id + 1)
+	}
+	for range 100 {
+		for _, replica := range node.replicas {
+			replica.generateLoad(1 << 10)
+		}
+		restarted, replayBytes := newTestNode(t, 1, node.fileSystem.Clone()), int64(0)
+		restarted.startProcess()
+		for _, replica := range node.replicas {
+			replayBytes += countReplayBytes(restarted.loadStored(replica.id).State.Entries)
+		}
+		require.Less(t, replayBytes, node.store.config.WALBudgetBytes*51/100)
+		require.False(t, node.store.IsOverBudget())
+	}
+}
+
 func TestIdleWALShrinks(t *testing.T) {
 	node := startJoinedNode(t)
 	idle := node.addReplica(1)

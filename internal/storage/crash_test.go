@@ -1,15 +1,16 @@
 package storage
 
 import (
-	"bytes"
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/churnlog/churnlog/internal/codec"
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/raft"
 	"github.com/churnlog/churnlog/internal/storage/vfs"
@@ -22,6 +23,7 @@ type crashTest struct {
 	*testNode
 	lastReplicaID   identity.ReplicaID
 	hasRecycledFile bool
+	isRestarting    bool
 	// acknowledgedIdentity is zero until the first Open has returned.
 	acknowledgedIdentity Identity
 	// A view is a slice of zeros, and its length is its version.
@@ -97,7 +99,9 @@ func (c *crashTest) restartNode() {
 			}
 		}
 	}
+	c.isRestarting = true
 	c.startProcess()
+	c.isRestarting = false
 	for _, replica := range c.replicas {
 		replica.openStorage()
 	}
@@ -111,10 +115,13 @@ func (c *crashTest) checkCrashPoint(operation vfstest.Operation, path string) er
 	default:
 	}
 	afterCrash, afterPowerLoss := c.fileSystem.Clone(), c.fileSystem.Clone()
-	if operation == vfstest.OperationRename && filepath.Dir(path) == walDirectory {
+	// A start also renames files, whose only frame may be torn. That is no recycling, and
+	// it separates their names from the salt with which a frame begins.
+	if operation == vfstest.OperationRename && filepath.Dir(path) == walDirectory && !c.isRestarting {
 		content, err := vfs.ReadFile(afterCrash, path)
 		require.NoError(c.t, err)
-		c.hasRecycledFile = c.hasRecycledFile || len(bytes.Trim(content, "\x00")) > 0
+		reader := codec.NewReader(content)
+		c.hasRecycledFile = c.hasRecycledFile || strings.HasSuffix(path, fmt.Sprintf("-%016x.wal", reader.ReadUint64()))
 	}
 	afterPowerLoss.LosePower(c.random)
 	c.checkRecovery(afterPowerLoss, false)

@@ -154,6 +154,7 @@ func (s *Store) replayWAL() (*wal.History, error) {
 		replica := s.findOrAddReplica(id)
 		replica.owner = &dormantOwner{stored: state.getStored()}
 		s.checkpoints.setPin(replica, pin{position: state.pin, appendedBytes: int64(state.pin)})
+		s.checkpoints.addUncapturedBytes(replica, countReplayBytes(state.Entries))
 	}
 	// The clock counts all replayed bytes as appends, which can only make a checkpoint earlier.
 	s.checkpoints.startClock(int64(history.GetEnd()))
@@ -165,7 +166,7 @@ func (s *Store) replayWAL() (*wal.History, error) {
 func (s *Store) quarantineWAL(cause error) error {
 	damagedPath := s.config.getPath(damagedWALDirectoryName)
 	s.config.Logger.Error("the WAL is damaged: every replica restarts empty and recovers from its peers; "+
-		"delete the damaged copy once the cluster is healthy", "error", cause, "damaged_copy", damagedPath)
+		"the damaged copy is kept until all have recovered", "error", cause, "damaged_copy", damagedPath)
 	if err := s.config.FS.RemoveAll(damagedPath); err != nil {
 		return err
 	}
@@ -173,6 +174,15 @@ func (s *Store) quarantineWAL(cause error) error {
 		return err
 	}
 	return s.createDirectories()
+}
+
+// DeleteDamagedWAL unlinks the WAL that this or an earlier process failed to replay, if
+// any. Until every replica has recovered, it may hold the only copy of some entries.
+func (s *Store) DeleteDamagedWAL() {
+	if !s.hasDeletedDamagedWAL {
+		s.hasDeletedDamagedWAL = true
+		s.runCleanup(func() error { return s.config.FS.RemoveAll(s.config.getPath(damagedWALDirectoryName)) })
+	}
 }
 
 // buildStartRecords flags all stored replicas unless the marker proves history.

@@ -106,7 +106,7 @@ func (r *Replica) Append(write *raft.Write, machineState []byte) {
 	appendRecord(log.GetBuffer(), &record{kind: recordWrite, replicaID: r.id, machineState: copyBytes(machineState), write: *write})
 	r.store.commits.waiters.PushBack(commitWaiter{end: log.GetEnd(), replica: r, sequence: write.Sequence})
 	sizeBytes := int64(log.GetEnd() - start)
-	checkpoints.recordAppend(r, sizeBytes)
+	checkpoints.recordAppend(r, sizeBytes, write.Entries)
 	r.store.RecordGrowth(sizeBytes)
 }
 

@@ -61,7 +61,8 @@ type Store struct {
 	checkpoints *checkpointer
 	// markerNodeIDs lists the other nodes of the cluster that had a marker in the
 	// runtime directory when this node created its own.
-	markerNodeIDs []identity.NodeID
+	markerNodeIDs        []identity.NodeID
+	hasDeletedDamagedWAL bool
 }
 
 // Flush hands everything that has been appended to the WAL writer. One sync covers
@@ -147,6 +148,7 @@ func (s *Store) scheduleMaintenance() {
 			s.updateDiskLevel()
 			s.checkpoints.resumeDeferred()
 			s.checkpoints.shrinkIdleWAL()
+			s.checkpoints.scheduleIfDue() // a WAL that starts over budget gets no append to do so
 			s.scheduleMaintenance()
 		})
 	})

@@ -2,6 +2,7 @@ package coretest
 
 import (
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -136,6 +137,19 @@ func (n *Node) endProcess() {
 	n.process.Kill()
 	n.FS.CrashProcess()
 	n.Core, n.process = nil, nil
+}
+
+// StallQueues makes the named queues of the current process run no task for duration,
+// as if their disk hung.
+func (n *Node) StallQueues(duration time.Duration, queueNames ...string) {
+	simulator := n.cluster.Simulator
+	endTime := simulator.Now().Add(duration)
+	n.process.SetDelay(func(queueName string) time.Duration {
+		if !slices.Contains(queueNames, queueName) {
+			return 0
+		}
+		return max(endTime.Sub(simulator.Now()), 0)
+	})
 }
 
 // Wipe empties the data directory of a machine that has no process.
