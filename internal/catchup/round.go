@@ -28,6 +28,7 @@ type round struct {
 	manifestTime   time.Time
 	missingRanges  []fileRange // not yet requested, in request order
 	remainingBytes int64       // the size of missingRanges
+	gapBytes       int64       // the initial value of remainingBytes
 	// chunks are requested and not yet passed to the disk. They are written in
 	// request order, so that a file is always a prefix of the source's.
 	chunks        deque.Deque[*chunk]
@@ -121,6 +122,7 @@ func (r *round) planRanges() {
 		for _, missing := range missingRanges {
 			r.remainingBytes += missing.SizeBytes
 		}
+		r.gapBytes = r.remainingBytes
 		t.hasLargeGap = r.remainingBytes > smallGapChunks*t.service.config.ChunkBytes
 		if t.hasLargeGap && t.stagnantRoundCount+1 < maxStagnantRounds {
 			r.manifest.MachineState = nil // this round cannot be the last, and may wait long for admission

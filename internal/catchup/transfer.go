@@ -45,6 +45,9 @@ type Request struct {
 	// Done receives a checkpoint at or above the latest Target.MinIndex. All files
 	// that machineState refers to are durable, and nothing writes to Directory any more.
 	Done func(checkpoint raft.Checkpoint, machineState []byte)
+	// OnStagnation, if set, is called repeatedly while retention ends every round and the
+	// gap does not shrink. Only slower producers can then let the transfer finish.
+	OnStagnation func()
 }
 
 // Transfer is the catch-up of one replica. It retries until Done or Cancel.
@@ -62,6 +65,10 @@ type Transfer struct {
 	shortestRoundTime  time.Duration
 	stagnantRoundCount int
 	missingFileName    string // the last one that a source did not have
+	// expiredGapBytes is the gap of the last round that retention ended, and
+	// stagnantExpiryCount the number of such rounds in a row whose gap did not shrink.
+	expiredGapBytes     int64
+	stagnantExpiryCount int
 
 	retry           *sched.Trigger
 	retryDelay      time.Duration
@@ -223,10 +230,23 @@ func (t *Transfer) reachesTarget(candidate manifest) bool {
 func (t *Transfer) handleReadFailure(name string, err error) {
 	if errors.Is(err, errMissingFile) && name != t.missingFileName {
 		t.missingFileName = name
+		t.recordExpiredRound(t.round.gapBytes)
 		t.startRound()
 		return
 	}
 	t.handleSourceFailure(err)
+}
+
+func (t *Transfer) recordExpiredRound(gapBytes int64) {
+	t.stagnantExpiryCount++
+	if t.expiredGapBytes == 0 || gapBytes <= t.expiredGapBytes/4*3 {
+		t.stagnantExpiryCount = 0
+	}
+	t.expiredGapBytes = gapBytes
+	if t.stagnantExpiryCount == maxStagnantRounds && t.request.OnStagnation != nil {
+		t.expiredGapBytes = 0 // the next gap still results from the present rate
+		t.request.OnStagnation()
+	}
 }
 
 func (t *Transfer) handleSourceFailure(err error) {

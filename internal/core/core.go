@@ -59,6 +59,8 @@ type Config struct {
 	WALFileBytes      int64
 	WALBudgetBytes    int64
 	CatchUpChunkBytes int64 // also limits the chunks of repairs
+	// CatchUpBytesPerSecond limits what the node receives. Zero selects the default of package catchup.
+	CatchUpBytesPerSecond int64
 	// Zero selects the defaults of package repair.
 	ScrubInterval       time.Duration
 	ScrubBytesPerSecond int64
@@ -141,21 +143,23 @@ func (c *Core) Start() error {
 		Transport:         c.Transport,
 		NewMachine:        c.newMachine,
 		GetUnwrittenBytes: c.Segments.GetUnwrittenBytes,
+		IsDiskFaulty:      func() bool { return c.Repair.IsDiskFaulty() },
 		StartTransfer:     func(request catchup.Request) *catchup.Transfer { return c.CatchUp.Start(request) },
 		OnFailure:         environment.OnFailure,
 		Instrumentation:   config.Instrumentation,
 	})
 	c.CatchUp = catchup.NewService(catchup.Config{
-		Loop:       environment.Loop,
-		Scheduler:  environment.Scheduler,
-		FS:         environment.FS,
-		Transport:  c.Transport,
-		Volume:     c.Store,
-		Replicas:   c.Host,
-		Random:     environment.Random,
-		Logger:     environment.Logger,
-		OnFailure:  c.Store.Fail,
-		ChunkBytes: config.CatchUpChunkBytes,
+		Loop:              environment.Loop,
+		Scheduler:         environment.Scheduler,
+		FS:                environment.FS,
+		Transport:         c.Transport,
+		Volume:            c.Store,
+		Replicas:          c.Host,
+		Random:            environment.Random,
+		Logger:            environment.Logger,
+		OnFailure:         c.Store.Fail,
+		ChunkBytes:        config.CatchUpChunkBytes,
+		MaxBytesPerSecond: config.CatchUpBytesPerSecond,
 	})
 	c.Repair = repair.NewService(repair.Config{
 		Loop:                environment.Loop,

@@ -159,6 +159,22 @@ func TestFailedSyncOfARepairStopsTheNode(t *testing.T) {
 	})
 }
 
+func TestLeaderThatCannotOverwriteDamageHandsOver(t *testing.T) {
+	runWithFixture(t, 3, nil, func(t *testing.T, f *fixture) {
+		failSegmentOperation(f.leader, vfstest.OperationWrite)
+		f.flipBit(f.leader, 0, 100_000)
+		require.False(t, f.isReadable(f.leader))
+		unavailableTime := f.WaitUntil("another node leads", func() bool { return f.WaitForLeader(f.groupID) != f.leader })
+		require.Less(t, unavailableTime, 2*time.Second)
+		f.Simulator.RunFor(30 * time.Second)
+		require.True(t, f.isReadable(f.FindLeader(f.groupID)))
+
+		f.leader.FS.SetFault(nil)
+		f.waitForRepairs(f.leader)
+		f.WaitUntilBalanced()
+	})
+}
+
 func failSegmentOperation(node *coretest.Node, failing vfstest.Operation) {
 	node.FS.SetFault(func(operation vfstest.Operation, path string) error {
 		if operation == failing && strings.HasSuffix(path, ".segment") {

@@ -11,13 +11,6 @@ import (
 	"github.com/churnlog/churnlog/internal/statemachine"
 )
 
-// When a catch-up ends behind the leader's log, producers are outrunning it. The
-// leader then limits the group's append rate, and halves the limit at each miss.
-const (
-	maxThrottledBytesPerSecond = 64 << 20
-	minThrottledBytesPerSecond = 1 << 20
-)
-
 type catchUpState struct {
 	transfer *catchup.Transfer // nil unless a transfer runs
 	// minIndex is the index that transfer must reach. It stays fixed although the
@@ -43,11 +36,12 @@ func (r *replica) updateCatchUp(target *raft.CatchUp) {
 	default:
 		state.minIndex = target.MinIndex
 		state.transfer = r.host.config.StartTransfer(catchup.Request{
-			GroupID:   r.assignment.GroupID,
-			Directory: r.storage.Directory(),
-			Machine:   r.machine,
-			Target:    *target,
-			Done:      r.finishCatchUp,
+			GroupID:      r.assignment.GroupID,
+			Directory:    r.storage.Directory(),
+			Machine:      r.machine,
+			Target:       *target,
+			Done:         r.finishCatchUp,
+			OnStagnation: r.requestThrottle,
 		})
 	}
 }
@@ -99,21 +93,6 @@ func (r *replica) runAfterCatchUpStops(action func()) {
 	} else {
 		action()
 	}
-}
-
-// getThrottleTime returns how long the leader must pause after it appended sizeBytes.
-func (r *replica) getThrottleTime(sizeBytes int) time.Duration {
-	missCount := 0
-	for follower := range r.group.Followers() {
-		if follower.IsCatchingUp && r.host.isReachable(follower.Member.NodeID) {
-			missCount = max(missCount, follower.CatchUpMissCount)
-		}
-	}
-	if missCount == 0 {
-		return 0
-	}
-	bytesPerSecond := max(maxThrottledBytesPerSecond>>(missCount-1), minThrottledBytesPerSecond)
-	return time.Duration(sizeBytes) * time.Second / time.Duration(bytesPerSecond)
 }
 
 // CaptureSnapshot returns the state of a replica at its applied index.

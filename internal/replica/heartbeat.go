@@ -25,6 +25,8 @@ type heartbeat struct {
 	// DeclinesLeadership says that the sender is stopping or that its disk is stalled.
 	DeclinesLeadership bool              `cbor:"5,keyasint,omitempty"`
 	DiskLevel          storage.DiskLevel `cbor:"6,keyasint,omitempty"`
+	// IsDiskDegraded says that the sender's disk was recently stalled or faulty.
+	IsDiskDegraded bool `cbor:"7,keyasint,omitempty"`
 }
 
 // heartbeatState is what a node keeps per peer for heartbeats.
@@ -37,6 +39,7 @@ type heartbeatState struct {
 	hasDigestMismatch  bool
 	requestsHashes     bool
 	declinesLeadership bool
+	isDiskDegraded     bool
 	diskLevel          storage.DiskLevel
 }
 
@@ -63,7 +66,12 @@ func (r *replica) toggleDigests() {
 // BuildHeartbeat implements transport.Receiver.
 func (h *Host) BuildHeartbeat(to identity.NodeID) []byte {
 	// A node that shares no group with the receiver leads none of its groups.
-	message := heartbeat{HasHashes: true, DeclinesLeadership: h.declinesLeadership(), DiskLevel: h.config.Store.GetDiskLevel()}
+	message := heartbeat{
+		HasHashes:          true,
+		DeclinesLeadership: h.declinesLeadership(),
+		DiskLevel:          h.config.Store.GetDiskLevel(),
+		IsDiskDegraded:     h.disk.isDegraded,
+	}
 	if p := h.peers[to]; p != nil {
 		message.Digest, message.RequestsHashes, message.HasHashes = p.ledDigest, p.hasDigestMismatch, p.requestsHashes
 		if message.HasHashes {
@@ -97,6 +105,7 @@ func (h *Host) HandleHeartbeat(from identity.NodeID, payload []byte) {
 	}
 	p.hasDigestMismatch = message.Digest != p.followedDigest
 	p.requestsHashes, p.declinesLeadership = message.RequestsHashes, message.DeclinesLeadership
+	p.isDiskDegraded = message.IsDiskDegraded
 	h.setPeerDiskLevel(p, message.DiskLevel)
 	if !p.hasDigestMismatch || !message.HasHashes {
 		return

@@ -46,6 +46,8 @@ type Config struct {
 	NewMachine func(assignment Assignment, directory string) statemachine.Machine
 	// GetUnwrittenBytes returns the bytes that machines have applied but not written.
 	GetUnwrittenBytes func() int64
+	// IsDiskFaulty reports whether damaged files cannot be overwritten.
+	IsDiskFaulty func() bool
 	// StartTransfer starts a catch-up.
 	StartTransfer func(catchup.Request) *catchup.Transfer
 	// OnFailure receives an error after which the node must stop.
@@ -82,10 +84,9 @@ type Host struct {
 	tail        tail
 	maintenance sched.Timer
 
-	isStopping    bool
-	isDiskStalled bool
-	unsyncedSince time.Time // of the first write after the last WAL commit; zero if none
-	stats         Stats
+	isStopping bool
+	disk       diskHealth
+	stats      Stats
 
 	// Scratch space that is reused for every replica and message.
 	output  raft.Output
@@ -102,12 +103,13 @@ func NewHost(config Config) *Host {
 		isRetired: func(identity.ReplicaID) bool { return false },
 		timers:    newTimerHeap(config.Loop),
 		readPacer: newReadPacer(config.Loop),
-		tail:      tail{maxAge: cmp.Or(config.MaxTailAge, defaultMaxTailAge)},
+		tail:      tail{maxAge: cmp.Or(config.MaxTailAge, defaultMaxTailAge), maxBytes: cmp.Or(config.MaxTailBytes, defaultMaxTailBytes)},
 	}
 	host.iteration = sched.NewTrigger(config.Loop, host.runIteration)
 	host.maintenance = sched.Repeat(config.Loop, maintenanceInterval, host.runMaintenance)
 	config.Transport.SetReceiver(host)
 	config.Transport.AddObserver(host)
+	throttleMethod.Handle(config.Transport, host.handleThrottleRequest)
 	return host
 }
 
@@ -163,10 +165,12 @@ func (h *Host) runCallbacks() {
 
 func (h *Host) runMaintenance() {
 	now := h.config.Loop.Now()
-	h.isDiskStalled = !h.unsyncedSince.IsZero() && now.Sub(h.unsyncedSince) > diskStallTimeout
+	h.updateDiskHealth(now)
 	hasRecovered := h.nodeID != 0 && h.reconciliation == nil
 	for _, r := range h.sortedReplicas {
 		hasRecovered = hasRecovered && !r.group.IsRecovering()
+		r.throttle.measureRate(r.appliedBytes)
+		r.expireThrottle()
 		if r.hasObsoleteFiles {
 			r.hasObsoleteFiles = false
 			r.storage.RequestCheckpoint()

@@ -17,6 +17,8 @@ type Instrumentation struct {
 	RaftLimits *raft.Limits
 	// MaxTailAge is how long applied entries stay in memory. The default is 10 s.
 	MaxTailAge time.Duration
+	// MaxTailBytes bounds their size. The default is 48 MiB.
+	MaxTailBytes int64
 }
 
 // Trace is one output of a replica, before the host has carried out any of it. Its

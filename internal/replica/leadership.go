@@ -10,8 +10,6 @@ import (
 )
 
 const (
-	// diskStallTimeout is how long a WAL commit may take before the node gives up its leaders.
-	diskStallTimeout = 2 * time.Second
 	// minLeadershipTime is how long a leader serves before it yields to the preferred
 	// one. It keeps two nodes whose metadata differs from passing a group back and forth.
 	minLeadershipTime = time.Second
@@ -53,7 +51,7 @@ func (r *replica) isHandingOver() bool {
 	return r.holdDeadline.After(r.host.config.Loop.Now()) || (r.isLeader() && r.chooseSuccessor() != 0)
 }
 
-func (h *Host) declinesLeadership() bool { return h.isStopping || h.isDiskStalled }
+func (h *Host) declinesLeadership() bool { return h.isStopping || h.disk.isStalled }
 
 // isLeaving reports whether the open move or the configuration removes member.
 func (r *replica) isLeaving(member identity.Member) bool {
@@ -68,7 +66,7 @@ func (r *replica) mustYield() bool {
 }
 
 func (r *replica) isLeadershipMisplaced() bool {
-	return r.assignment.PreferredLeader != r.host.nodeID || r.mustYield() || r.isLocalDiskFull()
+	return r.assignment.PreferredLeader != r.host.nodeID || r.mustYield() || r.isLocalDiskFull() || r.host.disk.isDegraded
 }
 
 func (r *replica) transferMisplacedLeadership(now time.Time) {
@@ -89,11 +87,11 @@ func (r *replica) transferMisplacedLeadership(now time.Time) {
 func (r *replica) chooseSuccessor() identity.ReplicaID {
 	minRank := 0
 	if !r.mustYield() {
-		minRank = r.rankLeader(r.host.nodeID, r.host.config.Store.GetDiskLevel()) + 1
+		minRank = r.rankLeader(r.host.nodeID) + 1
 	}
 	var candidates []identity.ReplicaID
 	for follower := range r.group.Followers() {
-		rank := r.rankLeader(follower.Member.NodeID, r.host.getPeerDiskLevel(follower.Member.NodeID))
+		rank := r.rankLeader(follower.Member.NodeID)
 		if rank < minRank || !r.canLead(follower) {
 			continue
 		}
@@ -109,10 +107,18 @@ func (r *replica) chooseSuccessor() identity.ReplicaID {
 	return candidates[r.host.config.Random.IntN(len(candidates))]
 }
 
-// rankLeader puts free disk space, without which a leader takes no appends, before the controller's preference.
-func (r *replica) rankLeader(nodeID identity.NodeID, diskLevel storage.DiskLevel) int {
+// rankLeader orders this node and its peers: by free disk space, without which a leader
+// takes no appends, then by disk health, and then by the controller's preference.
+func (r *replica) rankLeader(nodeID identity.NodeID) int {
+	diskLevel, isDiskDegraded := r.host.config.Store.GetDiskLevel(), r.host.disk.isDegraded
+	if p := r.host.peers[nodeID]; p != nil {
+		diskLevel, isDiskDegraded = p.diskLevel, p.isDiskDegraded
+	}
 	rank := 0
 	if diskLevel == storage.DiskNormal || !r.isDiskLimited() {
+		rank += 4
+	}
+	if !isDiskDegraded {
 		rank += 2
 	}
 	if nodeID == r.assignment.PreferredLeader {

@@ -118,7 +118,7 @@ func (h *Host) HandleMessages(from identity.NodeID, payload []byte) {
 
 func (r *replica) sendMessage(message *raft.Message) {
 	var outbox *codec.Gather
-	if !r.isWithheld(message) {
+	if !r.isWithheld(message) && !r.host.isFutilePreVote(message) {
 		outbox = r.host.config.Transport.GetOutbox(message.To.NodeID)
 	}
 	if outbox == nil {

@@ -104,18 +104,18 @@ func (r *replica) appendHeldProposals(now time.Time) {
 		queue.pausedUntil = now.Add(overloadPause)
 		return
 	}
-	appendedBytes := 0
-	for queue.held.Len() > 0 {
+	limit, appendedBytes := r.updateThrottle(), int64(0)
+	for queue.held.Len() > 0 && appendedBytes < limit.getBurstBytes() {
 		proposal := queue.held.Front()
 		position, isAppended := r.group.Propose(proposal.Command)
 		if !isAppended {
 			break
 		}
 		proposal.position = position
-		appendedBytes += len(proposal.Command)
+		appendedBytes += int64(len(proposal.Command))
 		queue.appended.PushBack(queue.held.PopFront())
 	}
-	queue.pausedUntil = now.Add(r.getThrottleTime(appendedBytes))
+	queue.pausedUntil = now.Add(limit.getPause(appendedBytes))
 }
 
 func (r *replica) refuseLimitedProposals() {

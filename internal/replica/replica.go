@@ -43,6 +43,7 @@ type replica struct {
 	leadership leadershipTimes
 	log        logUsage
 	catchUp    catchUpState
+	throttle   throttle
 }
 
 // markReady makes the next iteration process the replica.
@@ -72,9 +73,6 @@ func (r *replica) handleOutput(now time.Time, machineState []byte) {
 	if output.Write.Sequence != 0 {
 		r.storage.Append(&output.Write, machineState)
 		host.tail.addEntries(r, output.Write.Entries, now)
-		if host.unsyncedSince.IsZero() {
-			host.unsyncedSince = now
-		}
 	}
 	for index := range output.Messages {
 		r.sendMessage(&output.Messages[index])
@@ -126,7 +124,6 @@ func (r *replica) handleTimer(now time.Time) {
 
 // HandleDurable implements storage.Owner.
 func (r *replica) HandleDurable(sequence uint64) {
-	r.host.unsyncedSince = time.Time{}
 	r.group.AcknowledgeWrite(sequence, r.host.config.Loop.Now())
 	r.markReady()
 }

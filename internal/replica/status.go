@@ -47,6 +47,10 @@ type Stats struct {
 	PeerCount int
 	// LogBytes is the size of the Raft entries in memory.
 	LogBytes int64
+	// ThrottledGroupCount is the number of leaders that limit their append rate for a catch-up.
+	ThrottledGroupCount int
+	// IsDiskDegraded means that the node avoids leadership because its disk was recently stalled or faulty.
+	IsDiskDegraded bool
 
 	ProposalCount       uint64
 	FailedProposalCount uint64
@@ -119,6 +123,10 @@ func (h *Host) GetStats() Stats {
 		if r.isLeader() {
 			stats.LeaderCount++
 		}
+		if r.isThrottled() {
+			stats.ThrottledGroupCount++
+		}
 	}
+	stats.IsDiskDegraded = h.disk.isDegraded
 	return stats
 }

@@ -11,14 +11,14 @@ import (
 const (
 	// The tail keeps applied entries in memory, so that a follower that is briefly
 	// behind needs no catch-up. These limits are for all groups of the node together.
-	maxTailBytes      = 48 << 20
-	defaultMaxTailAge = 10 * time.Second
-	// maxPinnedLogBytes is the total log size up to which leaders keep evicted entries
-	// for their reachable followers.
-	maxPinnedLogBytes = 2 * maxTailBytes
-	// maxLogBytes is the total log size above which a group with uncommitted entries
-	// takes no proposals. Only uncommitted entries can exceed maxPinnedLogBytes for long.
-	maxLogBytes = 4 * maxTailBytes
+	defaultMaxTailBytes = 48 << 20
+	defaultMaxTailAge   = 10 * time.Second
+	// Up to a total log size of maxPinnedLogFactor times that of the tail, leaders keep
+	// evicted entries for their reachable followers.
+	maxPinnedLogFactor = 2
+	// Above maxLogFactor, a group with uncommitted entries takes no proposals. Only
+	// uncommitted entries can exceed maxPinnedLogFactor for long.
+	maxLogFactor = 4
 	// entryOverheadBytes approximates the memory of an entry besides its data.
 	entryOverheadBytes = 128
 )
@@ -28,6 +28,7 @@ const (
 // in which they arrived, and that buffer is freed only with the last of them.
 type tail struct {
 	maxAge    time.Duration
+	maxBytes  int64
 	spans     deque.Deque[tailSpan]
 	spanBytes int64
 	// logBytes is the sum of log.sizeBytes over the open replicas.
@@ -62,7 +63,7 @@ func (t *tail) addEntries(r *replica, entries []raft.Entry, now time.Time) {
 }
 
 func (t *tail) evictEntries(now time.Time) {
-	for t.spans.Len() > 0 && (t.spanBytes > maxTailBytes || isDue(t.spans.Front().expiresAt, now)) {
+	for t.spans.Len() > 0 && (t.spanBytes > t.maxBytes || isDue(t.spans.Front().expiresAt, now)) {
 		span := t.spans.PopFront()
 		t.spanBytes -= span.sizeBytes
 		if r := span.replica; !r.isClosed {
@@ -75,7 +76,7 @@ func (t *tail) evictEntries(now time.Time) {
 // compactLog frees the evicted entries that are applied and not pinned.
 func (r *replica) compactLog() {
 	index := min(r.log.evictedIndex, r.appliedIndex)
-	if index > r.log.compactedIndex && r.host.tail.logBytes <= maxPinnedLogBytes {
+	if index > r.log.compactedIndex && r.host.tail.logBytes <= maxPinnedLogFactor*r.host.tail.maxBytes {
 		for follower := range r.group.Followers() {
 			if nodeID := follower.Member.NodeID; follower.MatchIndex < index && r.host.isReachable(nodeID) && !r.isWithholdingFrom(nodeID) {
 				index = follower.MatchIndex
@@ -95,5 +96,5 @@ func (r *replica) setLogBytes(sizeBytes int64) {
 }
 
 func (r *replica) isLogFull() bool {
-	return r.host.tail.logBytes > maxLogBytes && r.group.GetLastIndex() > r.group.GetCommitIndex()
+	return r.host.tail.logBytes > maxLogFactor*r.host.tail.maxBytes && r.group.GetLastIndex() > r.group.GetCommitIndex()
 }

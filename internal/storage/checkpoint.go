@@ -75,6 +75,7 @@ type checkpointer struct {
 	startedCount    int64
 	completedCount  int64
 
+	stall              stallTimer
 	intervalStartBytes int64
 	idleIntervalCount  int
 }
@@ -299,6 +300,7 @@ func (c *checkpointer) resumeDeferred() {
 
 func (c *checkpointer) endRun(run *checkpointRun) {
 	run.replica.checkpoint.isRunning = false
+	c.stall.reset()
 	c.runningCount--
 	c.runningBytes -= run.capturedBytes
 }

@@ -9,6 +9,7 @@ import (
 // commitTracker tells replicas and checkpoints when their records are durable.
 type commitTracker struct {
 	durableEnd wal.Position
+	stall      stallTimer
 	// waiters is ordered by end, and has an element per record after durableEnd.
 	waiters deque.Deque[commitWaiter]
 	// affectedReplicas is reused by every call to advance.
@@ -32,6 +33,7 @@ func (s *Store) handleSync(end wal.Position) {
 
 func (t *commitTracker) advance(durableEnd wal.Position) {
 	t.durableEnd = durableEnd
+	t.stall.reset()
 	for t.waiters.Len() > 0 && t.waiters.Front().end <= durableEnd {
 		waiter := t.waiters.PopFront()
 		if waiter.done != nil {

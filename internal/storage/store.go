@@ -67,7 +67,10 @@ type Store struct {
 
 // Flush hands everything that has been appended to the WAL writer. One sync covers
 // all flushes that the writer has not started on.
-func (s *Store) Flush() { s.log.Flush() }
+func (s *Store) Flush() {
+	s.log.Flush()
+	s.MeasureStall()
+}
 
 // GetQueuedBytes returns how many appended bytes are not durable yet. The caller
 // bounds them by refusing new work.
