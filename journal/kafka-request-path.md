@@ -30,3 +30,14 @@ Leadership is confirmed once, when the request arrives. A record that commits du
 The first test cluster advertised one address for five brokers. franz-go worked, but kcat (librdkafka 2.0.2) read nothing: it matches brokers by address, renamed its one connection to each ID in turn, and then had no broker for the leader's ID. A real cluster reaches that state when a rebuilt node takes the address of a dead one that is still a partition's last known leader. Metadata therefore lists one broker per address.
 
 Two batches in one partition of a Produce request first failed the length check as CORRUPT_MESSAGE. That code is retriable, although the request can never succeed, so they now get INVALID_RECORD.
+
+## A connection must end with a reset
+
+The first test that killed all 8 processes under load failed in both of its two runs: franz-go gave up on records with
+"is SASL missing?". The processes die one after another, so clients open new connections to the next leaders just
+before those die too. The kernel closes an idle socket of a dead process in the orderly way, and franz-go does not
+retry an end of file that precedes a connection's first response (`ErrFirstReadEOF`). A wiped node that closed
+connections until it had joined would have caused the same failure in planned churn.
+
+The client option `AlwaysRetryEOF` would have made the test pass and left users exposed. Instead the listener sets
+`SO_LINGER` to zero, so the kernel sends a reset, which franz-go retries.

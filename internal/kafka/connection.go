@@ -4,14 +4,10 @@ import (
 	"bufio"
 	"context"
 	"errors"
-	"io"
 	"net"
 	"sync"
 	"time"
 )
-
-// lingerTimeout is how long a closing connection waits for the client to close.
-const lingerTimeout = 100 * time.Millisecond
 
 // connection is one client's socket.
 type connection struct {
@@ -73,11 +69,13 @@ func (c *connection) serve() {
 	tasks.Go(func() {
 		if err := c.writeResponses(); err != nil {
 			c.server.config.Logger.Debug("closing a Kafka connection", "error", err)
+			c.selectCloseMode(err)
 			c.close()
 		}
 	})
 
-	if err := c.readRequests(); errors.Is(err, errMalformedRequest) {
+	err := c.readRequests()
+	if errors.Is(err, errMalformedRequest) {
 		c.server.counters.malformedRequestCount.Add(1)
 		c.server.logWarning("closing a Kafka connection", "client_address", c.socket.RemoteAddr().String(), "error", err)
 	}
@@ -85,7 +83,10 @@ func (c *connection) serve() {
 	c.pipeline.close()
 	tasks.Wait()
 	c.discardCalls()
-	c.awaitClientClose()
+	c.selectCloseMode(err)
+	if !errors.Is(err, errNotMember) {
+		c.awaitClientClose()
+	}
 }
 
 // writeResponses answers calls in order until the pipeline is finished. Responses
@@ -121,16 +122,6 @@ func (c *connection) discardCalls() {
 		default:
 			c.pipeline.writerSignal.wait(shutdownContext)
 		}
-	}
-}
-
-// awaitClientClose ends the output and discards input for at most lingerTimeout.
-// Closing a socket that has unread input sends a reset, which can discard
-// responses that the client has not yet received.
-func (c *connection) awaitClientClose() {
-	socket, ok := c.socket.(interface{ CloseWrite() error })
-	if ok && socket.CloseWrite() == nil && c.socket.SetReadDeadline(time.Now().Add(lingerTimeout)) == nil {
-		_, _ = io.Copy(io.Discard, c.input) // the socket is closed whatever the result
 	}
 }
 

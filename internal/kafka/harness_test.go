@@ -82,7 +82,7 @@ func newHarness(t testing.TB, config Config) *harness {
 
 func openListeners(t testing.TB) (listeners []net.Listener, addresses []string) {
 	for range testNodeCount {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		listener, err := Listen("127.0.0.1:0")
 		require.NoError(t, err)
 		listeners, addresses = append(listeners, listener), append(addresses, listener.Addr().String())
 	}

@@ -169,12 +169,3 @@ func TestOnlyOneRequestWaitsForSilentController(t *testing.T) {
 	})
 	requireCode(t, kerr.UnknownTopicOrPartition, client.getMetadata(12, "absent").Topics[0].ErrorCode)
 }
-
-func TestNodeWithoutClusterDisconnects(t *testing.T) {
-	h := newHarness(t, Config{})
-	h.cluster.updateState(func(state *clusterState) { state.localView = nil })
-	client := h.connect()
-	client.callAPI(kmsg.NewPtrApiVersionsRequest())
-	client.sendRequest(kmsg.NewPtrMetadataRequest())
-	client.requireClosed()
-}

@@ -172,7 +172,7 @@ func (p *produce) writeResponse() error {
 
 	if p.acks == 0 {
 		if lastErrorCode != 0 { // a disconnect is the only way to make the client refresh its metadata
-			return fmt.Errorf("produce with acks=0: %w", kerr.ErrorForCode(lastErrorCode))
+			return fmt.Errorf("%w: %w", errUnacknowledgedProduce, kerr.ErrorForCode(lastErrorCode))
 		}
 		return nil
 	}

@@ -2,7 +2,6 @@ package kafka
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -22,11 +21,6 @@ const (
 	// elementBytes is an upper estimate of the memory that one element needs: its
 	// decoded form, its state during the request, and its part of the response.
 	elementBytes = 512
-)
-
-var (
-	errMalformedRequest = errors.New("malformed request")
-	errNotMember        = errors.New("node has not joined a cluster")
 )
 
 // readRequests starts requests until an error ends the connection's input.

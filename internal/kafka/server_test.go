@@ -3,6 +3,8 @@ package kafka
 import (
 	"context"
 	"encoding/binary"
+	"net"
+	"syscall"
 	"testing"
 	"time"
 
@@ -105,7 +107,12 @@ func TestStalledAndIdleConnectionsTimeOut(t *testing.T) {
 func TestConnectionsAboveLimitAreClosed(t *testing.T) {
 	h := newHarness(t, Config{MaxConnectionCount: 1})
 	first := h.connect()
-	h.connect().requireClosed()
+	socket, err := net.Dial("tcp", h.address)
+	if err == nil { // the reset can arrive before Dial returns
+		defer socket.Close()
+		_, err = socket.Read(make([]byte, 1))
+	}
+	require.ErrorIs(t, err, syscall.ECONNRESET)
 	first.callAPI(kmsg.NewPtrApiVersionsRequest())
 	require.EqualValues(t, 1, h.server.GetStats().RefusedConnectionCount)
 }

@@ -103,7 +103,7 @@ func openCore(ctx context.Context, environment core.Environment, config core.Con
 
 // serveClients runs the Kafka and admin listeners until the node has to exit.
 func (n *node) serveClients(ctx context.Context) error {
-	kafkaListener, err := net.Listen("tcp", n.config.KafkaListenAddress)
+	kafkaListener, err := kafka.Listen(n.config.KafkaListenAddress)
 	if err != nil {
 		return fmt.Errorf("--kafka-listen: %w", err)
 	}
