@@ -1,13 +1,17 @@
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := bin/tools/$(GOLANGCI_LINT_VERSION)/golangci-lint
 
-.PHONY: build test race lint
+.PHONY: build test test-clients race lint
 
 build:
 	CGO_ENABLED=0 go build -o bin/churnlog ./cmd/churnlog
 
 test:
 	go test -timeout 30m ./...
+
+# Runs Kafka clients that are not written in Go. Needs kcat.
+test-clients:
+	go test -tags clients -run '^TestClient' ./test/e2e
 
 # The race detector needs a C compiler, so it is not part of `test`.
 race:

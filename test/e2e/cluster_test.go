@@ -1,0 +1,161 @@
+package e2e
+
+import (
+	"context"
+	"os"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/churnlog/churnlog/internal/admin"
+	"github.com/churnlog/churnlog/internal/bench"
+	"github.com/churnlog/churnlog/internal/devcluster"
+	"github.com/churnlog/churnlog/internal/identity"
+)
+
+const (
+	nodeCount        = 8
+	partitionCount   = 400
+	replicaCount     = 5
+	topicName        = "events"
+	recordsPerSecond = 1000
+	logTailBytes     = 4 << 10
+)
+
+// loadedCluster is a cluster under a skewed, checked load with tailing readers.
+type loadedCluster struct {
+	*devcluster.Cluster
+	t      *testing.T
+	ctx    context.Context
+	client *admin.Client
+
+	progress chan bench.Progress // closed when the load has ended
+	stopLoad chan struct{}
+	report   bench.Report
+	loadErr  error
+}
+
+func startLoadedCluster(t *testing.T) *loadedCluster {
+	cluster, err := devcluster.New(devcluster.Config{BinaryPath: binaryPath, Directory: t.TempDir(), NodeCount: nodeCount})
+	require.NoError(t, err)
+	c := &loadedCluster{
+		Cluster:  cluster,
+		t:        t,
+		ctx:      newTestContext(t),
+		client:   admin.NewClient(admin.ClientConfig{Addresses: cluster.ListAdminAddresses()}),
+		progress: make(chan bench.Progress),
+		stopLoad: make(chan struct{}),
+	}
+	var load sync.WaitGroup
+	t.Cleanup(func() {
+		load.Wait()
+		c.client.Close()
+		c.printLogsAfterFailure()
+		require.NoError(t, cluster.Close())
+	})
+	require.NoError(t, cluster.Start(c.ctx))
+	_, err = c.client.CreateTopic(c.ctx, admin.CreateTopicRequest{
+		Name:           topicName,
+		PartitionCount: partitionCount,
+		TopicSettings:  admin.TopicSettings{ReplicaCount: new(replicaCount)},
+	})
+	require.NoError(t, err)
+	c.waitFor(admin.Balanced)
+	load.Go(c.runLoad)
+	c.waitForAppends()
+	return c
+}
+
+func (c *loadedCluster) runLoad() {
+	defer close(c.progress)
+	config := bench.DefaultConfig()
+	config.Brokers, config.Topic = c.ListKafkaAddresses(), topicName
+	config.RecordsPerSecond, config.ProducerCount, config.ReaderCount = recordsPerSecond, 4, 2
+	config.WarmUp, config.Duration, config.Stop, config.Timeout = 0, 0, c.stopLoad, 2*time.Minute
+	config.OnProgress = func(progress bench.Progress) {
+		select {
+		case c.progress <- progress:
+		default:
+		}
+	}
+	c.report, c.loadErr = bench.Run(c.ctx, config)
+}
+
+// waitForAppends waits until two seconds' worth of records that are sent after the
+// call have been acknowledged and read.
+func (c *loadedCluster) waitForAppends() {
+	c.t.Helper()
+	targetCount := (<-c.progress).SentCount + 2*recordsPerSecond
+	for progress := range c.progress {
+		if min(progress.AcknowledgedCount, progress.ReadCount) >= targetCount {
+			return
+		}
+	}
+	c.t.Fatalf("the load ended early: %v", c.loadErr)
+}
+
+func (c *loadedCluster) waitFor(condition admin.Condition) admin.Cluster {
+	c.t.Helper()
+	status, err := c.client.WaitForCondition(c.ctx, condition)
+	require.NoError(c.t, err)
+	return status
+}
+
+func (c *loadedCluster) getLocalReplicas(node *devcluster.Node) admin.LocalReplicas {
+	c.t.Helper()
+	local, err := c.client.GetLocalReplicas(c.ctx, node.AdminAddress)
+	require.NoError(c.t, err)
+	return local
+}
+
+// listReplicaIDs returns the ReplicaIDs of all nodes, in node order.
+func (c *loadedCluster) listReplicaIDs() []identity.ReplicaID {
+	c.t.Helper()
+	var replicaIDs []identity.ReplicaID
+	for _, node := range c.Nodes {
+		for _, replica := range c.getLocalReplicas(node).Replicas {
+			replicaIDs = append(replicaIDs, replica.ReplicaID)
+		}
+	}
+	return replicaIDs
+}
+
+// finish requires that the cluster recovers fully, that its replicas are equal, that
+// every record was acknowledged and read exactly once at its offset, and that no
+// client saw a non-retriable error.
+func (c *loadedCluster) finish() {
+	t := c.t
+	t.Helper()
+	require.Len(t, c.waitFor(admin.Balanced).Nodes, nodeCount)
+	c.waitForAppends()
+	verification, err := c.client.Verify(c.ctx, admin.VerifyRequest{})
+	require.NoError(t, err)
+	require.NoError(t, verification.Check())
+	require.Equal(t, verification.GroupCount*replicaCount, verification.VerifiedReplicaCount)
+	require.Greater(t, verification.GroupCount, partitionCount)
+
+	close(c.stopLoad)
+	for isOpen := true; isOpen; {
+		_, isOpen = <-c.progress
+	}
+	require.NoError(t, c.loadErr, "violations: %+v", c.report.Check.Violations)
+	t.Logf("%d records acknowledged, %d reads checked; append latency %s",
+		c.report.Check.AcknowledgedCount, c.report.Check.ReadCount, c.report.AppendLatency)
+	for _, node := range c.Nodes {
+		require.NoError(t, node.CheckRunning())
+	}
+	require.NoError(t, c.Stop())
+}
+
+func (c *loadedCluster) printLogsAfterFailure() {
+	if !c.t.Failed() {
+		return
+	}
+	for _, node := range c.Nodes {
+		if log, err := os.ReadFile(node.LogPath); err == nil {
+			c.t.Logf("end of the log of %s:\n%s", node.Name, log[max(0, len(log)-logTailBytes):])
+		}
+	}
+}
