@@ -1,7 +1,7 @@
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := bin/tools/$(GOLANGCI_LINT_VERSION)/golangci-lint
 
-.PHONY: build test test-clients race lint
+.PHONY: build test test-clients race model lint
 
 build:
 	CGO_ENABLED=0 go build -o bin/churnlog ./cmd/churnlog
@@ -16,6 +16,10 @@ test-clients:
 # The race detector needs a C compiler, so it is not part of `test`.
 race:
 	go test -race -timeout 30m ./internal/...
+
+# Needs spin and a C compiler.
+model:
+	model/run
 
 lint: $(GOLANGCI_LINT)
 	$(GOLANGCI_LINT) run ./...
