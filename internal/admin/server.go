@@ -68,6 +68,8 @@ func NewHandler(config Config) http.Handler {
 		"DELETE /v1/topics/{name}": serveJSON(s.deleteTopic),
 		"GET /v1/local/replicas":   serveJSON(s.getLocalReplicas),
 		"POST /v1/verify":          s.serveVerify,
+
+		"POST /v1/recover/trust-disk": serveJSON(s.trustDisks),
 	} {
 		s.mux.Handle(pattern, handler)
 	}

@@ -68,6 +68,7 @@ func newRootCommand() *cobra.Command {
 		newAppendCommand(),
 		newReadCommand(),
 		newVerifyCommand(),
+		newRecoverCommand(),
 		newBenchCommand(),
 		newDevCommand(),
 		newDemoCommand(),

@@ -21,6 +21,7 @@ type survey struct {
 	nodes   map[identity.NodeID]*surveyedNode // exactly the nodes of view
 	leaders map[identity.GroupID]surveyedLeader
 
+	awaitedNodes                                                             findings
 	leaderless, underReplicated, reconfiguring, misplacedLeaders, unreported findings
 	unreachableNodes, unconfirmedNodes, retiringNodes                        findings
 }
@@ -29,6 +30,8 @@ type surveyedNode struct {
 	NodeStatus
 	// isConfirmed means that the node's replicas count as live.
 	isConfirmed bool
+	// isAwaited means that a leaderless group has a majority of its voters, but not this one.
+	isAwaited bool
 }
 
 type surveyedLeader struct {
@@ -132,6 +135,11 @@ func (s *survey) inspectGroup(group metadata.Group, internalReplicaCount int, is
 		healthyCount = min(healthyCount, leader.HealthyVoterCount)
 	} else {
 		s.addGroup(&s.leaderless, group)
+		for _, voter := range group.Voters {
+			if node := s.nodes[voter.NodeID]; !node.IsLive && 2*healthyCount > len(group.Voters) {
+				node.isAwaited = true
+			}
+		}
 	}
 	if healthyCount < max(targetCount, len(group.Voters)) {
 		s.addGroup(&s.underReplicated, group)
@@ -163,6 +171,9 @@ func (s *survey) inspectNodes() []NodeStatus {
 		case !node.IsLive && node.ReplicaCount > 0:
 			s.addNode(&s.unreachableNodes, row.ID)
 		}
+		if node.isAwaited {
+			s.addNode(&s.awaitedNodes, row.ID)
+		}
 		statuses = append(statuses, node.NodeStatus)
 	}
 	slices.SortFunc(statuses, func(left, right NodeStatus) int {
@@ -176,6 +187,7 @@ func (s *survey) evaluateConditions(status *Status, plan placement.Plan) {
 		s.unreachableNodes.describe("unreachable nodes that hold replicas"),
 		s.unconfirmedNodes.describe("nodes that have not answered yet"),
 		s.leaderless.describe("groups without a leader"),
+		s.awaitedNodes.describe("nodes that these groups need if their other voters have rebooted (see `churnlog recover trust-disk --help`)"),
 		s.underReplicated.describe("groups with too few live, caught-up voters"),
 		s.reconfiguring.describe("groups that are being created, moved or deleted"),
 		s.retiringNodes.describe("nodes that are being retired"),

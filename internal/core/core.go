@@ -14,6 +14,7 @@ import (
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/network"
 	"github.com/churnlog/churnlog/internal/partition"
+	"github.com/churnlog/churnlog/internal/recovery"
 	"github.com/churnlog/churnlog/internal/repair"
 	"github.com/churnlog/churnlog/internal/replica"
 	"github.com/churnlog/churnlog/internal/sched"
@@ -80,6 +81,7 @@ type Core struct {
 	Repair    *repair.Service
 	Agent     *cluster.Agent
 	Verifier  *verify.Service
+	Recovery  *recovery.Service
 
 	environment Environment
 	config      Config
@@ -195,6 +197,13 @@ func (c *Core) Start() error {
 		Transport: c.Transport,
 		Host:      c.Host,
 		Agent:     c.Agent,
+	})
+	c.Recovery = recovery.NewService(recovery.Config{
+		BootID:    c.bootID,
+		Transport: c.Transport,
+		Host:      c.Host,
+		Agent:     c.Agent,
+		Logger:    environment.Logger,
 	})
 	if err := c.Transport.Listen(); err != nil {
 		return err

@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/churnlog/churnlog/internal/codec"
@@ -19,10 +20,13 @@ type Position struct {
 	Term  Term  `cbor:"2,keyasint"`
 }
 
-// isAtLeast reports whether a log that ends at p is as up to date as one that ends at other.
-func (p Position) isAtLeast(other Position) bool {
-	return p.Term > other.Term || p.Term == other.Term && p.Index >= other.Index
+// Compare orders the ends of logs from the least to the most up to date.
+func (p Position) Compare(other Position) int {
+	return cmp.Or(cmp.Compare(p.Term, other.Term), cmp.Compare(p.Index, other.Index))
 }
+
+// isAtLeast reports whether a log that ends at p is as up to date as one that ends at other.
+func (p Position) isAtLeast(other Position) bool { return p.Compare(other) >= 0 }
 
 // EntryKind says who interprets the data of an entry.
 type EntryKind uint8

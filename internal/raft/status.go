@@ -56,6 +56,9 @@ func (g *Group) GetCommitIndex() Index { return g.commitIndex }
 // GetLastIndex returns the index of the last entry, or 0 for an empty replica.
 func (g *Group) GetLastIndex() Index { return g.log.getLastIndex() }
 
+// GetLastPosition returns the position of the last entry, or zero for an empty replica.
+func (g *Group) GetLastPosition() Position { return g.log.getLastPosition() }
+
 // GetConfiguration returns the configuration in effect, which may be uncommitted.
 func (g *Group) GetConfiguration() Configuration { return *g.getConfiguration() }
 

@@ -142,6 +142,14 @@ func (r *replica) updateAssignment(assignment Assignment, now time.Time) {
 	r.markReady()
 }
 
+// TrustDisk calls raft.Group.TrustDisk on a replica, if the node has it.
+func (h *Host) TrustDisk(groupID identity.GroupID, replicaID identity.ReplicaID) {
+	if r := h.replicas[groupID]; r != nil && r.assignment.ReplicaID == replicaID {
+		r.group.TrustDisk()
+		r.markReady()
+	}
+}
+
 // close ends everything that the replica owns in memory.
 func (r *replica) close() {
 	if r.isClosed {

@@ -28,6 +28,7 @@ type Status struct {
 	// Configuration is the latest one in the log.
 	Configuration          raft.Configuration
 	CommittedConfiguration raft.Configuration
+	LastPosition           raft.Position
 	AppliedIndex           raft.Index
 	// HealthyVoterCount is, on a leader, the number of voters that are reachable,
 	// caught up and not recovering.
@@ -94,6 +95,7 @@ func (r *replica) getStatus() Status {
 		Leader:                 r.observed.leader,
 		Configuration:          r.observed.configuration,
 		CommittedConfiguration: r.observed.committedConfiguration,
+		LastPosition:           r.group.GetLastPosition(),
 		AppliedIndex:           r.appliedIndex,
 		HealthyVoterCount:      r.observed.healthyVoterCount,
 		SizeBytes:              r.sizeBytes,

@@ -1,0 +1,104 @@
+package recovery
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/churnlog/churnlog/internal/identity"
+)
+
+// Plan says which replicas must be trusted so that groups elect leaders again.
+type Plan struct {
+	// Groups lists the groups that wait for voters which did not answer, by GroupID.
+	Groups []GroupPlan
+
+	requests map[identity.NodeID]trustRequest
+}
+
+// GroupPlan is the part of a Plan for one group.
+type GroupPlan struct {
+	GroupID identity.GroupID
+	// Missing are the voters whose nodes did not answer.
+	Missing []identity.Member
+	// Trusted is empty if the voters that answered and have a log are no majority.
+	Trusted []identity.Member
+}
+
+func buildPlan(surveys map[identity.NodeID]nodeSurvey) Plan {
+	groups := map[identity.GroupID][]replicaState{}
+	for _, nodeID := range slices.Sorted(maps.Keys(surveys)) {
+		for _, state := range surveys[nodeID].Leaderless {
+			groups[state.GroupID] = append(groups[state.GroupID], state)
+		}
+	}
+	for _, survey := range surveys {
+		for _, groupID := range survey.LedGroupIDs {
+			delete(groups, groupID)
+		}
+	}
+	hasAnswered := func(member identity.Member) bool { return surveys[member.NodeID].BootID != 0 }
+	plan := Plan{requests: map[identity.NodeID]trustRequest{}}
+	for _, groupID := range slices.Sorted(maps.Keys(groups)) {
+		group, isWaiting := planGroup(groups[groupID], hasAnswered)
+		if !isWaiting {
+			continue
+		}
+		plan.Groups = append(plan.Groups, group)
+		for _, member := range group.Trusted {
+			if _, exists := plan.requests[member.NodeID]; !exists {
+				plan.requests[member.NodeID] = trustRequest{
+					BootID: surveys[member.NodeID].BootID, Replicas: map[identity.GroupID]identity.ReplicaID{},
+				}
+			}
+			plan.requests[member.NodeID].Replicas[groupID] = member.ReplicaID
+		}
+	}
+	return plan
+}
+
+// planGroup trusts no more replicas than a majority needs, and those with the latest
+// logs. The next leader then needs the vote of each, so an entry survives on a single
+// reachable voter even if all the other disks are old.
+func planGroup(replicas []replicaState, hasAnswered func(identity.Member) bool) (plan GroupPlan, isWaiting bool) {
+	// Only these can be candidates. An empty replica has no configuration.
+	replicas = slices.DeleteFunc(replicas, func(state replicaState) bool { return !state.Configuration.IsVoter(state.Member.ReplicaID) })
+	if len(replicas) == 0 {
+		return GroupPlan{}, false
+	}
+	slices.SortStableFunc(replicas, func(left, right replicaState) int { return right.LastPosition.Compare(left.LastPosition) })
+	configuration := replicas[0].Configuration
+	plan.GroupID = replicas[0].GroupID
+	plan.Missing = slices.DeleteFunc(configuration.ListMembers(), func(member identity.Member) bool {
+		return hasAnswered(member) || !configuration.IsVoter(member.ReplicaID)
+	})
+	if len(plan.Missing) == 0 {
+		return GroupPlan{}, false
+	}
+	if !plan.completeMajority(configuration.Voters, replicas) ||
+		configuration.IsJoint() && !plan.completeMajority(configuration.OutgoingVoters, replicas) {
+		plan.Trusted = nil
+		return plan, true
+	}
+	return plan, len(plan.Trusted) > 0
+}
+
+// completeMajority extends p.Trusted, in the order of replicas, until a majority of
+// voters counts toward a quorum. It reports whether that was possible.
+func (p *GroupPlan) completeMajority(voters []identity.Member, replicas []replicaState) bool {
+	neededCount := len(voters)/2 + 1
+	var candidates []identity.Member
+	for _, state := range replicas {
+		switch {
+		case !slices.Contains(voters, state.Member):
+		case !state.IsRecovering || slices.Contains(p.Trusted, state.Member):
+			neededCount--
+		default:
+			candidates = append(candidates, state.Member)
+		}
+	}
+	if neededCount > len(candidates) {
+		return false
+	}
+	p.Trusted = append(p.Trusted, candidates[:max(neededCount, 0)]...)
+	return true
+}

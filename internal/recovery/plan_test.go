@@ -1,0 +1,34 @@
+package recovery
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/churnlog/churnlog/internal/identity"
+	"github.com/churnlog/churnlog/internal/raft"
+)
+
+func listMembers(numbers ...int) (members []identity.Member) {
+	for _, number := range numbers {
+		members = append(members, identity.Member{ReplicaID: identity.ReplicaID(number), NodeID: identity.NodeID(number)})
+	}
+	return members
+}
+
+func TestJointConfigurationNeedsAMajorityOfEachHalf(t *testing.T) {
+	planWith := func(answering []identity.Member) GroupPlan {
+		joint := raft.Configuration{Voters: listMembers(1, 2, 4), OutgoingVoters: listMembers(1, 2, 3)}
+		var replicas []replicaState
+		for _, member := range answering {
+			replicas = append(replicas, replicaState{Member: member, IsRecovering: true, Configuration: joint})
+		}
+		plan, isWaiting := planGroup(replicas, func(member identity.Member) bool { return slices.Contains(answering, member) })
+		require.True(t, isWaiting)
+		return plan
+	}
+	require.Equal(t, GroupPlan{Missing: listMembers(1), Trusted: listMembers(2, 4, 3)}, planWith(listMembers(2, 3, 4)))
+	require.Equal(t, GroupPlan{Missing: listMembers(3), Trusted: listMembers(1, 2)}, planWith(listMembers(1, 2, 4)))
+	require.Equal(t, GroupPlan{Missing: listMembers(1, 3)}, planWith(listMembers(2, 4)))
+}
