@@ -13,7 +13,7 @@ import (
 
 type catchUpState struct {
 	transfer *catchup.Transfer // nil unless a transfer runs
-	// minIndex is the index that transfer must reach. It stays fixed although the
+	// minIndex is the index that transfer must reach. It never rises although the
 	// leader's log moves on: only an installation tells the leader about a miss.
 	minIndex raft.Index
 	// isStopping is set while a canceled transfer may still write to the directory.
@@ -32,6 +32,8 @@ func (r *replica) updateCatchUp(target *raft.CatchUp) {
 			r.cancelCatchUp()
 		}
 	case state.transfer != nil:
+		// A later leader may know a lower commit index, and need this replica to raise it.
+		state.minIndex = min(state.minIndex, target.MinIndex)
 		state.transfer.Update(raft.CatchUp{Sources: target.Sources, MinIndex: state.minIndex, IsUrgent: target.IsUrgent})
 	default:
 		state.minIndex = target.MinIndex
