@@ -81,7 +81,8 @@ func (r *replica) cancelCatchUp() {
 	}
 	state.transfer, state.isStopping = nil, true
 	transfer.Cancel(func() {
-		state.isStopping = false
+		// The transfer may have written a file that retention has passed since.
+		state.isStopping, r.hasObsoleteFiles = false, true
 		if state.onStopped != nil {
 			state.onStopped()
 		}

@@ -100,6 +100,7 @@ func (h *Host) openReplica(assignment Assignment, now time.Time) *replica {
 	switch checkpointIndex := stored.State.Checkpoint.Position.Index; {
 	case checkpointIndex > 0:
 		err = r.restoreMachine(checkpointIndex, stored.MachineState)
+		r.storage.DeleteObsoleteFiles(r.machine.TakeSnapshot())
 	case len(assignment.InitialVoters) > 0:
 		err = r.bootstrap(assignment, now)
 	}

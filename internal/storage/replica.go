@@ -114,6 +114,12 @@ func (r *Replica) Append(write *raft.Write, machineState []byte) {
 // ends with Snapshot.DeleteObsoleteFiles.
 func (r *Replica) RequestCheckpoint() { r.store.checkpoints.requestCheckpoint(r) }
 
+// DeleteObsoleteFiles repeats the last step of the stored checkpoint, which a crash may
+// have prevented or undone. snapshot must have the state that OpenReplica returned.
+func (r *Replica) DeleteObsoleteFiles(snapshot statemachine.Snapshot) {
+	r.store.runCleanup(snapshot.DeleteObsoleteFiles)
+}
+
 // Delete releases the replica's WAL records and unlinks its directory in the
 // background. The view that retires the replica must be durable, and nothing may
 // write to the directory except tasks that FileQueue already holds.

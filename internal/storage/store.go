@@ -25,6 +25,12 @@ import (
 // whether the WAL is idle.
 const maintenanceInterval = time.Second
 
+// An unlink that fails every attempt is repeated by the next process.
+const (
+	maxCleanupAttempts = 5
+	cleanupRetryDelay  = 10 * time.Second
+)
+
 // Stats holds the counters and gauges of a Store.
 type Stats struct {
 	WAL wal.Stats
@@ -132,11 +138,18 @@ func (s *Store) isRunning() bool { return !s.hasFailed.Load() && !s.isClosed.Loa
 
 // runCleanup runs an unlink in the background. A failure only wastes space.
 func (s *Store) runCleanup(unlink func() error) {
-	s.cleanupQueue.Post(func() {
-		if err := unlink(); err != nil {
-			s.config.Logger.Warn("cannot delete obsolete files", "error", err)
-		}
-	})
+	s.cleanupQueue.Post(func() { s.attemptCleanup(unlink, 1) })
+}
+
+func (s *Store) attemptCleanup(unlink func() error, attemptNumber int) {
+	err := unlink()
+	if err == nil {
+		return
+	}
+	s.config.Logger.Warn("cannot delete obsolete files", "attempt", attemptNumber, "error", err)
+	if attemptNumber < maxCleanupAttempts {
+		s.cleanupQueue.PostAfter(cleanupRetryDelay, func() { s.attemptCleanup(unlink, attemptNumber+1) })
+	}
 }
 
 // scheduleMaintenance starts a cycle that ends when the store stops running.

@@ -193,7 +193,8 @@ func (f *fileSet) syncNames() error {
 func (f *fileSet) deleteBelow(limit int64) error {
 	f.syncMutex.Lock()
 	defer f.syncMutex.Unlock()
-	if limit <= f.deletedBelow.Load() {
+	// An equal limit repeats the listing, since an unlink may have failed.
+	if limit == 0 || limit < f.deletedBelow.Load() {
 		return nil
 	}
 	f.discardTailsBelow(limit)
