@@ -23,8 +23,8 @@ type fileSet struct {
 	// generation increases when damage is found. A cached descriptor may then belong
 	// to a file that something else has unlinked or replaced.
 	generation atomic.Uint64
-	// hasLoggedDamage is set until the next repair, because clients repeat a failed read.
-	hasLoggedDamage atomic.Bool
+	// damageLogMillis is when damage was last logged.
+	damageLogMillis atomic.Int64
 
 	// The mutexes are acquired in the order of their declarations.
 

@@ -3,9 +3,13 @@ package segment
 import (
 	"fmt"
 	"io/fs"
+	"time"
 
 	"github.com/churnlog/churnlog/internal/storage/vfs"
 )
+
+// damageLogInterval limits the messages per log, because clients and the repair repeat failed reads.
+const damageLogInterval = time.Minute
 
 // SetDamageHandler sets a function that is called, on any goroutine, each time that
 // an operation finds a file damaged. It must precede every other use of the log.
@@ -29,7 +33,8 @@ func (f *fileSet) reportDamage(baseOffset int64, cause error) {
 	f.store.corruptionCount.Add(1)
 	f.generation.Add(1)
 	f.store.descriptors.closeObsolete()
-	if !f.hasLoggedDamage.Swap(true) {
+	if now := f.store.config.FileQueue.Now(); now.Sub(time.UnixMilli(f.damageLogMillis.Load())) >= damageLogInterval {
+		f.damageLogMillis.Store(now.UnixMilli())
 		f.store.config.Logger.Error("segment is damaged", "error", cause)
 	}
 	if f.onDamage != nil {
@@ -54,7 +59,6 @@ func (f *fileSet) repairRange(baseOffset, position int64, data []byte) error {
 		f.store.config.OnFailure(err)
 		return err
 	}
-	f.hasLoggedDamage.Store(false)
 	return nil
 }
 
