@@ -1,6 +1,7 @@
 package devcluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,6 +27,8 @@ type Node struct {
 	DataDirectory    string
 	RuntimeDirectory string
 	LogPath          string
+	// PeerProxyAddress, if set, is what the node advertises and other nodes join through.
+	PeerProxyAddress string
 	// ServeArguments follow those of the Config, from the next Start on.
 	ServeArguments []string
 
@@ -62,7 +65,7 @@ func (n *Node) Start() error {
 }
 
 func (n *Node) listArguments() []string {
-	peerAddresses := n.cluster.listAddresses(func(node *Node) string { return node.PeerAddress })
+	peerAddresses := n.cluster.listAddresses((*Node).getAdvertisedPeerAddress)
 	return slices.Concat([]string{
 		"serve",
 		"--name", n.Name,
@@ -70,10 +73,13 @@ func (n *Node) listArguments() []string {
 		"--runtime-dir", n.RuntimeDirectory,
 		"--kafka-listen", n.KafkaAddress,
 		"--peer-listen", n.PeerAddress,
+		"--peer-advertise", n.getAdvertisedPeerAddress(),
 		"--admin-listen", n.AdminAddress,
 		"--join", strings.Join(peerAddresses, ","),
 	}, n.cluster.config.ServeArguments, n.ServeArguments)
 }
+
+func (n *Node) getAdvertisedPeerAddress() string { return cmp.Or(n.PeerProxyAddress, n.PeerAddress) }
 
 // IsRunning reports whether the node has a process that has not exited.
 func (n *Node) IsRunning() bool {
