@@ -17,6 +17,8 @@ type Summary struct {
 	// FaultCounts says how often each selected fault was injected.
 	FaultCounts     map[string]int                           `json:"fault_counts"`
 	OperationCounts map[history.Kind]map[history.Outcome]int `json:"operation_counts"`
+	// MaxAppendMillis has the worst delay of each franz-go producer. No check limits it.
+	MaxAppendMillis map[string]int64 `json:"max_append_ms"`
 	// ServerCounters shows which paths the nodes reached. The values are lower bounds.
 	ServerCounters map[string]int64 `json:"server_counters"`
 
@@ -33,6 +35,7 @@ type Summary struct {
 func newSummary(config Config, directory string) Summary {
 	summary := Summary{
 		Seed: config.Seed, Directory: directory, FaultCounts: map[string]int{}, AnomalyCounts: map[history.AnomalyKind]int{},
+		MaxAppendMillis: map[string]int64{},
 		OperationCounts: map[history.Kind]map[history.Outcome]int{
 			history.KindAppend: {}, history.KindProduce: {}, history.KindFetch: {},
 			history.KindListOffsets: {}, history.KindPoll: {}, history.KindFinalRead: {},
@@ -49,6 +52,9 @@ func newSummary(config Config, directory string) Summary {
 func (s *Summary) checkHistory(operations []*history.Operation) {
 	for _, operation := range operations {
 		s.OperationCounts[operation.Kind][operation.Outcome]++
+		if operation.Kind == history.KindAppend {
+			s.MaxAppendMillis[operation.Client] = max(s.MaxAppendMillis[operation.Client], (operation.EndTime - operation.StartTime).Milliseconds())
+		}
 	}
 	for kind, counts := range s.OperationCounts {
 		if counts[history.OutcomeOK] == 0 {
