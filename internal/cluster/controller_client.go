@@ -78,10 +78,14 @@ func (a *Agent) checkRunning() error {
 }
 
 func (a *Agent) checkMember() error {
-	if a.GetView() == nil {
+	switch nodeID := a.GetNodeID(); {
+	case a.GetView() != nil:
+		return a.checkRunning()
+	case nodeID != 0:
+		return fmt.Errorf("node %d is a member, and waits for a peer to supply the cluster metadata: %w", nodeID, errcode.ErrUnavailable)
+	default:
 		return errNoCluster
 	}
-	return a.checkRunning()
 }
 
 // callController invokes method on the controller leader. It repeats only attempts

@@ -209,6 +209,21 @@ func TestNodeWithoutJoinAddressesFetchesLostViewFromPeerThatDialsIt(t *testing.T
 	require.Less(t, c.WaitUntil("the node is ready", node.Agent.IsReady), time.Second)
 }
 
+func TestMemberWithoutViewDoesNotSuggestInit(t *testing.T) {
+	c, _ := startCluster(t, 1, 3)
+	for _, node := range c.Nodes {
+		node.Kill()
+	}
+	node := c.Nodes[0]
+	require.NoError(t, node.FS.Remove(viewPath))
+	node.Start()
+	var syncErr error
+	node.Agent.SyncView(func(_ *metadata.View, err error) { syncErr = err })
+	c.WaitUntil("the request fails", func() bool { return syncErr != nil })
+	require.ErrorIs(t, syncErr, errcode.ErrUnavailable)
+	require.ErrorContains(t, syncErr, "waits for a peer to supply the cluster metadata")
+}
+
 func TestNodeWithSecondsOfDelayJoinsAndFollowsView(t *testing.T) {
 	coretest.RunSeeds(t, seedCount, func(t *testing.T, seed uint64) {
 		const delay = 2 * time.Second
