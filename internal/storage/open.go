@@ -150,6 +150,10 @@ func (s *Store) replayWAL() (*wal.History, error) {
 	if err != nil {
 		return nil, err
 	}
+	if history.GetEnd() == 0 && s.identity.NodeID != 0 {
+		s.config.Logger.Error("the WAL is missing: every replica restarts empty and recovers from its peers",
+			"directory", s.config.getPath(walDirectoryName))
+	}
 	for id, state := range states.listComplete() {
 		replica := s.findOrAddReplica(id)
 		replica.owner = &dormantOwner{stored: state.getStored()}

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"log/slog"
 	"strings"
 	"syscall"
 	"testing"
@@ -140,6 +141,26 @@ func TestMissingWALFilesAreDetected(t *testing.T) {
 	require.Equal(t, "empty", outcomes[paths[0]])
 	require.Equal(t, "empty", outcomes[paths[1]])
 	require.Contains(t, []string{outcomes[paths[len(paths)-2]], outcomes[paths[len(paths)-1]]}, "truncated")
+}
+
+func TestOnlyAMemberThatLostItsWALLogsThat(t *testing.T) {
+	node := newTestNode(t, 1, vfstest.New())
+	captureStartLog := func() string {
+		var output strings.Builder
+		config := node.newConfig()
+		config.Logger = slog.New(slog.NewTextHandler(&output, nil))
+		var err error
+		node.store, err = Open(config)
+		require.NoError(t, err)
+		return output.String()
+	}
+	require.Empty(t, captureStartLog())
+	node.joinCluster(testNodeID)
+	node.killProcess()
+	require.Empty(t, captureStartLog())
+	node.killProcess()
+	require.NoError(t, node.fileSystem.RemoveAll(walDirectory))
+	require.Contains(t, captureStartLog(), "the WAL is missing")
 }
 
 func TestDamagedWALIsKeptAndReplacedByUsableOne(t *testing.T) {
