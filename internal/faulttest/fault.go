@@ -44,6 +44,7 @@ var faults = []fault{
 	{name: "partition", class: classNetwork, inject: (*injection).partitionNodes},
 	{name: "one-way-partition", class: classNetwork, inject: (*injection).blockOneDirection},
 	{name: "partial-partition", class: classNetwork, inject: (*injection).blockRandomPairs},
+	{name: "depose", class: classNetwork, inject: (*injection).deposeLeaders},
 	{name: "delay", class: classNetwork, inject: (*injection).delayPeerTraffic},
 	{name: "peer-reset", class: classNetwork, inject: (*injection).resetPeerConnections},
 	{name: "client-reset", class: classNetwork, inject: (*injection).resetClientConnections},

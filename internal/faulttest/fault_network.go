@@ -16,6 +16,9 @@ const (
 	delayIncrement    = 150 * time.Millisecond
 	delayRampInterval = 250 * time.Millisecond
 
+	// silentFailoverTime covers the silence timeout and an election.
+	silentFailoverTime = 1500 * time.Millisecond
+
 	resetCount       = 5
 	maxResetInterval = 300 * time.Millisecond
 )
@@ -54,6 +57,20 @@ func (i *injection) blockRoutes(ctx context.Context, routes []proxy.Route) error
 
 func (i *injection) partitionNodes(ctx context.Context) error {
 	return i.blockRoutes(ctx, addReverseRoutes(i.listOutgoingRoutes(i.chooseNodes(len(i.nodes)/2))))
+}
+
+// deposeLeaders pauses a node until its groups have other leaders, and resumes it
+// in isolation. It then receives requests while it still considers itself their leader.
+func (i *injection) deposeLeaders(ctx context.Context) error {
+	target := i.chooseNodes(1)[0]
+	routes := addReverseRoutes(i.listOutgoingRoutes([]*node{target}))
+	defer i.network.SetCondition(routes, proxy.Condition{})
+	isolateNode := func(context.Context, *node) error {
+		i.network.SetCondition(routes, proxy.Condition{IsBlocked: true})
+		return nil
+	}
+	sleep := i.chooseSleep(silentFailoverTime, 2*silentFailoverTime)
+	return runSteps(ctx, target, holdLock(pauseProcess, isolateNode, sleep, resumeProcess), sleep)
 }
 
 func (i *injection) blockOneDirection(ctx context.Context) error {
