@@ -118,9 +118,14 @@ func (s *softState) setLink(nodeID identity.NodeID, isUp bool) {
 }
 
 // setAddresses records addresses from a handshake. They have no generation, so
-// they serve this node only, until their owner's announcement arrives.
+// they serve this node only, until their owner's announcement arrives. They do not
+// replace an unsuspected announcement: the handshake may be a late one from an earlier
+// process, and no further announcement would correct it.
 func (s *softState) setAddresses(nodeID identity.NodeID, addresses network.Addresses) {
 	entry := s.presences[nodeID]
+	if entry.Generation > 0 && !entry.IsSuspected {
+		return
+	}
 	entry.NodeID, entry.Addresses = nodeID, addresses
 	s.storePresence(entry)
 }

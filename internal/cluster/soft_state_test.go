@@ -18,6 +18,14 @@ func newHint(groupID identity.GroupID, nodeID identity.NodeID, term raft.Term) l
 	return leaderHint{GroupID: groupID, Leader: replica.Leader{NodeID: nodeID, Term: term}}
 }
 
+func TestLateHandshakeDoesNotReplaceAnnouncedAddresses(t *testing.T) {
+	expected := network.Addresses{Peer: "new:9093"}
+	state := newSoftState(identity.Token{}, func() {})
+	state.mergePresence(presence{NodeID: 7, Generation: 2, Addresses: expected}, 0)
+	state.setAddresses(7, network.Addresses{Peer: "old:9093"})
+	require.Equal(t, expected, state.getAddresses(7))
+}
+
 func TestSoftStateIsIndependentOfMergeOrder(t *testing.T) {
 	oldAddresses, newAddresses := network.Addresses{Peer: "old:1"}, network.Addresses{Peer: "new:1"}
 	expectedPresence := presence{NodeID: 7, Generation: 2, IsSuspected: true, Addresses: newAddresses}
