@@ -73,6 +73,13 @@ func (c *conn) Close() {
 	}
 	c.isClosed = true
 	c.host.conns = deleteConn(c.host.conns, c)
+	if fabric := c.host.fabric; c.host.isPoweredOff {
+		fabric.simulator.Schedule(fabric.KeepAliveTimeout, func() {
+			if c.remote != nil {
+				c.remote.abort()
+			}
+		})
+	}
 	if c.isStalled {
 		c.packets, c.isStalled = nil, false
 		c.host.fabric.stalled = deleteConn(c.host.fabric.stalled, c)

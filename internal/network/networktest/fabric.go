@@ -20,9 +20,15 @@ const (
 	maxLatency = 500 * time.Microsecond
 )
 
+// defaultKeepAliveTimeout is that of package net: 15 s of idleness, then 9 probes 15 s apart.
+const defaultKeepAliveTimeout = 150 * time.Second
+
 // Fabric connects hosts. Faults are set by host name, so they outlast a restart.
 // Its methods may be called from a test or from any task.
 type Fabric struct {
+	// KeepAliveTimeout is how long after the power loss of its peer a connection fails.
+	KeepAliveTimeout time.Duration
+
 	simulator *schedtest.Simulator
 	random    *rand.Rand
 	hosts     map[string]*Host // the latest process under each name
@@ -39,6 +45,8 @@ type route struct{ from, to string }
 // NewFabric returns a Fabric without hosts or faults.
 func NewFabric(simulator *schedtest.Simulator) *Fabric {
 	return &Fabric{
+		KeepAliveTimeout: defaultKeepAliveTimeout,
+
 		simulator: simulator,
 		random:    simulator.NewRandom(),
 		hosts:     map[string]*Host{},
