@@ -1,0 +1,71 @@
+package simulation
+
+import (
+	"time"
+
+	"github.com/churnlog/churnlog/internal/identity"
+	"github.com/churnlog/churnlog/internal/raft"
+	"github.com/churnlog/churnlog/internal/storage/vfs/vfstest"
+)
+
+const backupInterval = 500 * time.Millisecond
+
+// backup is an image of a data directory.
+type backup struct {
+	*vfstest.Backup
+	joinToken identity.Token
+	replicas  []replicaImage
+}
+
+// replicaImage is a replica in a backup.
+type replicaImage struct {
+	replicaID identity.ReplicaID
+	// checkpointIndex is the earliest index whose configuration the image can have.
+	checkpointIndex raft.Index
+}
+
+func (m *machine) takeBackup() {
+	if !m.isRunning() {
+		return
+	}
+	m.backup = &backup{Backup: m.disk.Backup(dataDirectory), joinToken: m.joinToken}
+	s := m.simulation
+	for replicaID := range s.view.LastReplicaID + 1 {
+		if r := s.replicas[replicaID]; r != nil && r.process.machine == m {
+			index := m.disk.readDurableState(replicaID).State.Checkpoint.Position.Index
+			if index > 0 || !s.view.IsReplicaRetired(replicaID) {
+				m.backup.replicas = append(m.backup.replicas, replicaImage{replicaID, max(index, 1)})
+			}
+		}
+	}
+	// The stored view alone re-creates a replica that has yet to start.
+	for group := range s.view.GroupsOnNode(m.getNodeID()) {
+		if member, _ := group.FindMember(m.getNodeID()); s.replicas[member.ReplicaID] == nil {
+			m.backup.replicas = append(m.backup.replicas, replicaImage{member.ReplicaID, 1})
+		}
+	}
+}
+
+// injectOldDisk restores the last backup, which may be that of an earlier NodeID or predate the join.
+func injectOldDisk(m *machine, record func()) {
+	b := m.backup
+	if b == nil || !m.simulation.canRestore(b) {
+		return
+	}
+	extent := lossOfState
+	if b.joinToken != m.joinToken {
+		extent = lossOfNode
+	}
+	if !m.tryLosing(extent) {
+		return
+	}
+	record()
+	m.disk.Restore(b.Backup)
+	m.joinToken, m.hasDamagedIdentity = b.joinToken, false
+	for _, image := range b.replicas {
+		// This also marks the replicas that had left their groups.
+		if r := m.simulation.replicas[image.replicaID]; r != nil {
+			r.lostStates = append(r.lostStates, raft.State{})
+		}
+	}
+}

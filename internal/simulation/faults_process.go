@@ -1,0 +1,79 @@
+package simulation
+
+import "time"
+
+const (
+	// handoverTimeout is how long an orderly shutdown waits for its leaders to move.
+	handoverTimeout = 2 * time.Second
+	maxOutageTime   = 30 * time.Second
+)
+
+func injectKill(m *machine, record func()) {
+	if m.process != nil {
+		record()
+		m.killProcess()
+		m.scheduleRestart()
+	}
+}
+
+func injectOrderlyRestart(m *machine, record func()) {
+	p := m.process
+	if p == nil {
+		return
+	}
+	record()
+	exit := func() { p.scheduleExit(m.scheduleRestart) }
+	p.loop.Post(func() {
+		p.loop.PostAfter(handoverTimeout, exit)
+		p.Host.HandOverLeadership(exit)
+	})
+}
+
+func injectPowerLoss(m *machine, record func()) {
+	if m.canLose(lossOfProof) {
+		record()
+		m.cutPower()
+		m.scheduleRestart()
+	}
+}
+
+func injectClusterRestart(m *machine, record func()) {
+	record()
+	s := m.simulation
+	inject := chooseOne(s.random, injectKill, injectOrderlyRestart, injectPowerLoss, injectAddressChange)
+	for _, other := range s.machines {
+		inject(other, func() {})
+	}
+}
+
+// injectOutage usually exceeds the shorter dead-node timeouts, so that repair starts.
+func injectOutage(m *machine, record func()) {
+	if m.process != nil {
+		record()
+		m.killProcess()
+		m.scheduleStart(time.Duration(m.simulation.random.Int64N(int64(maxOutageTime))))
+	}
+}
+
+func injectDestruction(m *machine, record func()) {
+	if m.tryLosing(lossOfNode) {
+		record()
+		m.simulation.discardMachine(m)
+	}
+}
+
+func injectPause(m *machine, record func()) {
+	record()
+	m.pausedUntil = m.simulation.getTime() + m.simulation.drawFaultDuration()
+}
+
+// injectAddressChange may give m an address at which its peers still expect another node.
+func injectAddressChange(m *machine, record func()) {
+	record()
+	s, previous := m.simulation, m.hostName
+	m.killProcess()
+	m.hostName = s.takeHostName()
+	s.hostNames.released = append(s.hostNames.released, previous)
+	s.updateJoinAddresses()
+	m.scheduleRestart()
+}

@@ -1,0 +1,124 @@
+package simulation
+
+import (
+	"log/slog"
+
+	"github.com/churnlog/churnlog/internal/codec"
+	"github.com/churnlog/churnlog/internal/identity"
+	"github.com/churnlog/churnlog/internal/metadata"
+	"github.com/churnlog/churnlog/internal/partition"
+	"github.com/churnlog/churnlog/internal/raft"
+	"github.com/churnlog/churnlog/internal/statemachine"
+	"github.com/churnlog/churnlog/internal/storage/segment"
+	"github.com/churnlog/churnlog/internal/storage/vfs"
+	"github.com/churnlog/churnlog/internal/storage/vfs/vfstest"
+)
+
+// history is everything that one group has committed. An entry is committed from the
+// moment at which the first replica applies it.
+type history struct {
+	groupID identity.GroupID
+	// commits starts at index 1, the initial checkpoint.
+	commits       []commit
+	configuration raft.Configuration
+	// reference applies each entry once and never restarts.
+	reference statemachine.Machine
+	records   recordModel
+
+	leaders map[raft.Term]*raft.Group
+	// votes says for each granted vote whether the voter was not recovering.
+	votes map[vote]bool
+}
+
+type commit struct {
+	raft.Entry
+	// leaderTerm is the term in which the entry was committed.
+	leaderTerm    raft.Term
+	configuration raft.Configuration
+	snapshot      statemachine.Snapshot // of the reference, after the entry
+}
+
+func (h *history) getLastIndex() raft.Index { return raft.Index(len(h.commits)) }
+
+func (h *history) getCommit(index raft.Index) *commit { return &h.commits[index-1] }
+
+func (s *simulation) findOrAddHistory(groupID identity.GroupID) *history {
+	if s.histories[groupID] == nil {
+		h := &history{groupID: groupID, leaders: map[raft.Term]*raft.Group{}, votes: map[vote]bool{}}
+		if groupID == identity.ControllerGroupID {
+			h.reference = metadata.NewMachine(s.handleViewChange)
+		} else {
+			h.reference = s.newDetachedPartition(vfstest.New(), replicasDirectory)
+		}
+		s.histories[groupID] = h
+	}
+	return s.histories[groupID]
+}
+
+// newDetachedPartition returns a machine that belongs to no node and never writes a file.
+func (s *simulation) newDetachedPartition(fileSystem vfs.FS, directory string) *partition.Machine {
+	scheduler := s.simulator.NewProcess()
+	scheduler.Kill()
+	segments := segment.NewStore(segment.Config{FS: fileSystem, FileQueue: scheduler.NewQueue(""), Logger: slog.New(slog.DiscardHandler)})
+	return partition.NewMachine(partition.Config{Segments: segments, Directory: directory})
+}
+
+// recordInitialState begins the history with the checkpoint that the first replica installs.
+func (h *history) recordInitialState(checkpoint *raft.Checkpoint, machine statemachine.Machine) {
+	h.configuration = checkpoint.Configuration
+	if err := h.reference.Restore(machine.TakeSnapshot().State()); err != nil {
+		reportViolation(checkOrder, "restore the initial state of group %d: %v", h.groupID, err)
+	}
+	h.appendCommit(raft.Entry{Index: 1, Term: 1}, 1)
+}
+
+func (h *history) appendCommit(entry raft.Entry, leaderTerm raft.Term) {
+	h.commits = append(h.commits, commit{entry, leaderTerm, h.configuration, h.reference.TakeSnapshot()})
+}
+
+// recordCommit extends the history with an entry that r is the first to apply.
+func (s *simulation) recordCommit(r *replicaRecord, entry raft.Entry) {
+	s.addCount(countCommit)
+	h := r.history
+	switch entry.Kind {
+	case raft.EntryCommand:
+		wasSealed := h.reference.IsSealed()
+		h.reference.Apply(uint64(entry.Term), entry.Data)
+		if h.groupID != identity.ControllerGroupID {
+			s.checkCommittedCommand(h, entry, wasSealed)
+		}
+	case raft.EntryConfiguration:
+		next, err := codec.Unmarshal[raft.Configuration](entry.Data)
+		if err != nil {
+			reportViolation(checkMembership, "decode entry %d of group %d: %v", entry.Index, h.groupID, err)
+		}
+		s.logger.Info("committed a configuration", "group", h.groupID, "index", entry.Index, "configuration", next)
+		s.checkConfigurationChange(h, next)
+		h.configuration = next
+	case raft.EntryNoOp:
+	}
+	h.appendCommit(entry, r.group.GetTerm())
+}
+
+func (s *simulation) handleViewChange(view *metadata.View, delta *metadata.Delta) {
+	previous := s.view
+	s.view = view
+	if delta == nil {
+		return
+	}
+	s.logger.Info("committed metadata", "delta", delta)
+	s.counts[countRetiredNode] += uint64(len(delta.DeletedNodes))
+	for _, group := range delta.Groups {
+		s.checkGroupRow(group)
+		if group.Move.Version == view.Version && group.MoveReason == metadata.ReasonRepair {
+			s.addCount(countRepairMove)
+		}
+	}
+	for _, groupID := range delta.DeletedGroups {
+		group, _ := previous.GetGroup(groupID)
+		s.checkGroupDeletion(group)
+	}
+	for _, nodeID := range delta.DeletedNodes {
+		s.checkNodeRetirement(nodeID)
+	}
+}

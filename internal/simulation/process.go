@@ -1,0 +1,156 @@
+package simulation
+
+import (
+	"errors"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/core"
+	"github.com/churnlog/churnlog/internal/identity"
+	"github.com/churnlog/churnlog/internal/network"
+	"github.com/churnlog/churnlog/internal/network/networktest"
+	"github.com/churnlog/churnlog/internal/replica"
+	"github.com/churnlog/churnlog/internal/sched"
+	"github.com/churnlog/churnlog/internal/sched/schedtest"
+	"github.com/churnlog/churnlog/internal/storage"
+	"github.com/churnlog/churnlog/internal/storage/vfs"
+	"github.com/churnlog/churnlog/internal/storage/vfs/vfstest"
+)
+
+// All queues of a node wait for its disk, except for these.
+const (
+	loopQueueName         = "loop"
+	controlPlaneQueueName = "control-plane"
+)
+
+// process is one run of a node.
+type process struct {
+	*core.Core // nil while the data directory is being opened
+	machine    *machine
+	scheduler  *schedtest.Process
+	loop       sched.Queue
+	network    *networktest.Host
+	// bootID is zero until the process has sent a Raft message.
+	bootID identity.BootID
+	// hasDiskError is set once an operation has failed, after which the process may exit.
+	hasDiskError bool
+	isExiting    bool
+	hasEnded     bool
+}
+
+// isAlive reports whether p, which may be nil, can still answer a request.
+func (p *process) isAlive() bool { return p != nil && !p.hasEnded }
+
+func (m *machine) startProcess() {
+	s := m.simulation
+	p := &process{machine: m, scheduler: s.simulator.NewProcess()}
+	p.scheduler.SetClockOffset(m.clockOffset)
+	p.scheduler.SetDelay(m.drawQueueDelay)
+	p.loop = p.scheduler.NewQueue(loopQueueName)
+	p.network = s.fabric.NewHost(m.hostName, p.loop)
+	m.process = p
+
+	opened, err := core.Open(core.Environment{
+		Scheduler: p.scheduler,
+		Loop:      p.loop,
+		Network:   p.network,
+		FS:        m.disk,
+		Random:    s.simulator.NewRandom(),
+		Logger:    s.logger.With("host", m.hostName),
+		OnRetired: func() { p.scheduleExit(func() { s.operator.handleRetirement(m) }) },
+		OnFailure: p.handleFailure,
+	}, p.buildConfig())
+	if err != nil {
+		p.handleRefusedStart(err)
+		return
+	}
+	p.Core = opened
+	m.joinToken, m.isUnproven, m.disk.hasDamagedWAL = p.Store.GetIdentity().JoinToken, false, false
+	s.logger.Info("started", "host", m.hostName, "name", m.name, "node_id", p.Store.GetIdentity().NodeID)
+	if err := p.Start(); err != nil {
+		p.handleFailure(err)
+	}
+	p.Transport.SetReceiver(&interceptor{Host: p.Host, process: p})
+}
+
+func (p *process) buildConfig() core.Config {
+	m, s := p.machine, p.machine.simulation
+	return core.Config{
+		Name:                m.name,
+		Zone:                m.zone,
+		DataDirectory:       dataDirectory,
+		RuntimeDirectory:    vfstest.RuntimeDirectory,
+		PeerListenAddress:   peerPort,
+		AdvertisedAddresses: network.Addresses{Kafka: m.hostName + ":9092", Peer: m.hostName + peerPort, Admin: m.hostName + ":9094"},
+		JoinAddresses:       []string{joinHostName + peerPort},
+		DeadNodeTimeout:     s.scenario.deadNodeTimeout,
+		WALFileBytes:        s.scenario.walFileBytes,
+		WALBudgetBytes:      s.scenario.walBudgetBytes,
+		CatchUpChunkBytes:   s.scenario.catchUpChunkBytes,
+		ScrubInterval:       s.scenario.scrubInterval,
+		Instrumentation: replica.Instrumentation{
+			OnOutput:   func(trace replica.Trace) { s.handleOutput(p, trace) },
+			RaftLimits: &s.scenario.raftLimits,
+			MaxTailAge: s.scenario.maxTailAge,
+		},
+	}
+}
+
+func (m *machine) drawQueueDelay(queueName string) time.Duration {
+	s := m.simulation
+	if queueName == loopQueueName || queueName == controlPlaneQueueName {
+		return max(m.pausedUntil-s.getTime(), 0)
+	}
+	if s.isConverging {
+		return 0
+	}
+	return max(max(m.pausedUntil, m.stalledUntil)-s.getTime(), 0) + drawDuration(s.random, s.scenario.maxDiskLatency)
+}
+
+func (p *process) handleRefusedStart(err error) {
+	m := p.machine
+	isInterrupted := p.hasEnded || p.hasDiskError || vfs.IsNoSpace(err)
+	m.killProcess()
+	switch {
+	case isInterrupted:
+		m.simulation.addCount(countInterruptedStart)
+	case m.hasDamagedIdentity && errors.Is(err, storage.ErrIdentityUnreadable):
+		m.wipeDisk()
+	default:
+		reportViolation(checkConvergence, "%s cannot start: %v", m.hostName, err)
+	}
+	m.scheduleRestart()
+}
+
+func (p *process) handleFailure(err error) {
+	if !p.hasDiskError {
+		reportViolation(checkConvergence, "%s failed without a disk error: %v", p.machine.hostName, err)
+	}
+	p.machine.simulation.logger.Info("failed", "host", p.machine.hostName, "error", err)
+	p.scheduleExit(p.machine.scheduleRestart)
+}
+
+// scheduleExit shuts the process down in order and then calls done, unless the process ends otherwise.
+func (p *process) scheduleExit(done func()) {
+	p.machine.simulation.simulator.Schedule(0, func() {
+		p.isExiting = true
+		// A trap can end the process during any step. After a disk error Close may fail too.
+		for _, runStep := range []func(){p.Stop, p.loop.Close, func() { _ = p.Close() }} {
+			if !p.hasEnded {
+				runStep()
+			}
+		}
+		if !p.hasEnded {
+			p.machine.killProcess()
+			done()
+		}
+	})
+}
+
+// postTask runs task on the loop, unless the process has begun to exit by then.
+func (p *process) postTask(task func()) {
+	p.loop.Post(func() {
+		if !p.isExiting {
+			task()
+		}
+	})
+}

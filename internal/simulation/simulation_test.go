@@ -1,0 +1,41 @@
+package simulation
+
+import (
+	"io"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestFixedSeedsPassEveryCheck(t *testing.T) {
+	summary := Campaign{
+		FirstSeed:   1,
+		SeedCount:   fixedSeedCount,
+		WorkerCount: runtime.GOMAXPROCS(0),
+		SeedTimeout: 5 * time.Minute,
+		OnViolation: func(violation *Violation) {
+			t.Errorf("%v\nto see its logs: go run ./cmd/churnlog-sim replay %d", violation, violation.Seed)
+		},
+	}.Run(t.Context())
+	require.EqualValues(t, fixedSeedCount, summary.SeedCount)
+	require.Positive(t, summary.Coverage[counterNames[countAcknowledgement]].Count)
+}
+
+func TestSeedRepeatsExactlyWithAndWithoutLogs(t *testing.T) {
+	t.Parallel()
+	hashes := map[uint64]bool{}
+	for seed := range uint64(fixedSeedCount/10 + 1) {
+		expected := Run(fixedSeedCount+1+seed, nil)
+		require.Equal(t, expected, Run(fixedSeedCount+1+seed, io.Discard))
+		require.NotContains(t, hashes, expected.TraceHash)
+		hashes[expected.TraceHash] = true
+	}
+}
+
+func BenchmarkSeed(b *testing.B) {
+	for seed := uint64(1); b.Loop(); seed++ {
+		Run(seed, nil)
+	}
+}
