@@ -34,8 +34,10 @@ postpones its retransmission on every append; following that would cost a heap o
 **The tail is evicted in arrival order across groups.** Entries alias the frame in which they arrived. With a limit
 per group, one idle group's last entry would pin a whole frame, and 10,000 groups would multiply the limit.
 
-**A deadline fails all requests of a replica.** Failing only the late proposal would let the batch pipelined behind
-it be appended first, and the client would get an out-of-order error, which is fatal in librdkafka.
+**An expired proposal also fails the held ones.** Otherwise the batch pipelined behind it could be appended before its
+retry, and the client would get an out-of-order error, which is fatal in librdkafka. At first any deadline failed every
+request of the replica. That was too coarse: a Fetch waits only 250 ms for its confirmation, so on a slow quorum a
+reader turned other clients' pending appends into timeouts.
 
 **A leader appends only after it has applied an entry of its term.** It costs held proposals one round trip after an
 election. In return all pending proposals have one term, so an applied entry decides them with one comparison.

@@ -3,6 +3,8 @@ package replica
 import (
 	"time"
 
+	"github.com/gammazero/deque"
+
 	"github.com/churnlog/churnlog/internal/errcode"
 )
 
@@ -53,38 +55,52 @@ func (r *replica) updateHoldDeadline(now time.Time) {
 }
 
 // refuseUnservableRequests fails the requests that should wait no longer.
-//
-// A deadline fails all requests of the replica, not only the late one. They wait
-// for the same commit, and a proposal must not outlive a refused one ahead of it.
 func (r *replica) refuseUnservableRequests(now time.Time) {
 	switch {
 	case !r.hasRequests():
+		return
 	case isDue(r.holdDeadline, now):
 		r.abandonRequests(errcode.ErrNotLeader)
-	case r.hasExpiredRequest(now):
-		r.abandonRequests(errcode.ErrUnavailable)
 	case r.isFollowingLeader():
 		r.failProposals(&r.proposals.held, errcode.ErrNotLeader)
 		r.failReads(errcode.ErrNotLeader)
 	}
+	if isDue(r.requestDeadline, now) {
+		r.failExpiredRequests(now)
+	}
 }
 
-func (r *replica) hasExpiredRequest(now time.Time) bool {
-	if !isDue(r.requestDeadline, now) {
-		return false
-	}
-	// The request that set the deadline has usually finished.
+// failExpiredRequests also advances requestDeadline. Usually that is all it does,
+// because the request that set the deadline has finished.
+func (r *replica) failExpiredRequests(now time.Time) {
 	r.requestDeadline = time.Time{}
-	for proposal := range r.proposals.held.Iter() {
-		r.trackDeadline(proposal.request)
+	for range r.reads.waiters.Len() {
+		if waiter := r.reads.waiters.Front(); isDue(waiter.request.deadline, now) {
+			r.finishFirstRead(Read{Err: errcode.ErrUnavailable})
+		} else {
+			r.trackDeadline(waiter.request)
+			r.reads.waiters.Rotate(1)
+		}
 	}
-	for proposal := range r.proposals.appended.Iter() {
-		r.trackDeadline(proposal.request)
+	expiredCount := r.failExpiredProposals(&r.proposals.appended, errcode.ErrUnknownOutcome, now) +
+		r.failExpiredProposals(&r.proposals.held, errcode.ErrUnavailable, now)
+	if expiredCount > 0 {
+		// A held proposal must not overtake the retry of an expired one.
+		r.failProposals(&r.proposals.held, errcode.ErrUnavailable)
 	}
-	for waiter := range r.reads.waiters.Iter() {
-		r.trackDeadline(waiter.request)
+}
+
+func (r *replica) failExpiredProposals(queue *deque.Deque[*Proposal], err error, now time.Time) (expiredCount int) {
+	for range queue.Len() {
+		if proposal := queue.Front(); isDue(proposal.request.deadline, now) {
+			r.host.finishProposal(queue.PopFront(), r.observed.leader, err)
+			expiredCount++
+		} else {
+			r.trackDeadline(proposal.request)
+			queue.Rotate(1)
+		}
 	}
-	return isDue(r.requestDeadline, now)
+	return expiredCount
 }
 
 func (r *replica) trackDeadline(pending *request) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/churnlog/churnlog/internal/core/coretest"
 	"github.com/churnlog/churnlog/internal/errcode"
 	"github.com/churnlog/churnlog/internal/recordbatch/recordbatchtest"
 	"github.com/churnlog/churnlog/internal/replica"
@@ -103,5 +104,28 @@ func TestWatchReportsAppendsAndLostLeadership(t *testing.T) {
 		require.Equal(t, 2, notifyCount)
 		require.True(t, watch.HasLostLeadership())
 		require.Zero(t, stoppedNotifyCount)
+	})
+}
+
+func TestTimeoutOfOneRequestLeavesOthersWaiting(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const shortTimeout = 100 * time.Millisecond
+		dropMessages(f.leader)
+		doneCount := 0
+		countDone := func() { doneCount++ }
+		shortReads, longReads := []replica.Read{{GroupID: f.groupID}}, []replica.Read{{GroupID: f.groupID}}
+		shortAppend := f.NewAppend(f.groupID, recordbatchtest.EncodeValues("short"))
+		longAppend := f.startAppend(f.leader, "long", nil)
+		f.leader.Host.ConfirmReads(longReads, coretest.RequestTimeout, countDone)
+		f.leader.Host.ConfirmReads(shortReads, shortTimeout, countDone)
+		f.leader.Host.Propose([]*replica.Proposal{shortAppend}, shortTimeout, countDone)
+		f.WaitUntil("the short timeouts pass", func() bool { return doneCount >= 2 })
+		require.ErrorIs(t, shortReads[0].Err, errcode.ErrUnavailable)
+		require.ErrorIs(t, shortAppend.Err, errcode.ErrUnknownOutcome)
+
+		restoreMessages(f.leader)
+		require.NoError(t, f.waitForOutcome(longAppend))
+		f.WaitUntil("the long read ends", func() bool { return doneCount == 3 })
+		require.NoError(t, longReads[0].Err)
 	})
 }
