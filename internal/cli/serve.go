@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -15,6 +16,10 @@ import (
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/node"
 )
+
+// defaultMemoryLimitBytes makes the garbage collector work harder when the node's
+// queues are full, instead of letting the heap grow to twice their bounds.
+const defaultMemoryLimitBytes = 768 << 20
 
 func newServeCommand() *cobra.Command {
 	config, logLevel := newDefaultNodeConfig(), slog.LevelInfo
@@ -39,6 +44,9 @@ status 0, as it does after it was removed or replaced.`,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if err := config.Validate(); err != nil {
 				return usageError{err}
+			}
+			if os.Getenv("GOMEMLIMIT") == "" {
+				debug.SetMemoryLimit(defaultMemoryLimitBytes)
 			}
 			config.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: logLevel}))
 			return node.Run(command.Context(), config)
