@@ -87,7 +87,7 @@
 #ifndef SEALS
 #define SEALS 0
 #endif
-/* Voters that had an orderly reboot just before the search starts. Replica 0 is the last choice. */
+/* The number of voters, counted from the last, that have an orderly reboot before the search starts. */
 #ifndef INITIAL_SEALS
 #define INITIAL_SEALS 0
 #endif

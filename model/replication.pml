@@ -142,6 +142,7 @@ inline advance_leader(r, k) {
 #define CAN_END_RECOVERY(r, k, recipient) (SESSION_OF(r, k).has_sent_recovery_end && CAN_RECEIVE(r, k) && \
   IS_SAME_NODE(r, recipient) && (r == recipient || !HAS_RULE(RECIPIENT_REPLICA)))
 
+/* The code clears the flag in memory only after the sync, which allows less than this. */
 inline end_recovery(r, k) {
   printf("replica %d ends its recovery in term %d\n", label[r], election[k].term);
   WITNESS(OLD_DISK_RECOVERS, replica[r].has_old_disk);
