@@ -105,6 +105,6 @@ shutdown just before such an entry arrives.
 ## Any four of five as a setting
 
 It also covers power loss and needs no seal, but tolerates only one old disk. With one, it holds for unlimited reboots
-and rollbacks and one entry (`any-4-one-old-disk`, 1.3 million states). It also holds for one reboot, unlimited rollbacks
+and rollbacks and one entry (`any-4-one-old-disk`, 507,758 states). It also holds for one reboot, unlimited rollbacks
 and two entries (`any-4-two-entries`, 271,370 states), but only if flagged voters count from their recovery entries on.
 With two old disks it loses a committed entry in ten steps.
