@@ -20,11 +20,8 @@ import (
 	"github.com/churnlog/churnlog/internal/simulation"
 )
 
-// gcPercent trades memory for time: a run allocates much and keeps little.
-const gcPercent = 800
-
 func main() {
-	debug.SetGCPercent(gcPercent)
+	debug.SetGCPercent(simulation.GCPercent)
 	if newRootCommand().Execute() != nil {
 		os.Exit(1)
 	}

@@ -3,11 +3,17 @@ package simulation
 import (
 	"io"
 	"runtime"
+	"runtime/debug"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 )
+
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(GCPercent)
+	m.Run()
+}
 
 func TestFixedSeedsPassEveryCheck(t *testing.T) {
 	summary := Campaign{

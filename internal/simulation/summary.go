@@ -10,6 +10,9 @@ import (
 	"time"
 )
 
+// GCPercent is the garbage collector setting that suits runs, which allocate much and keep little.
+const GCPercent = 800
+
 // Summary holds the totals of any number of runs.
 type Summary struct {
 	SeedCount       uint64 `json:"seed_count"`

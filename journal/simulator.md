@@ -1,0 +1,86 @@
+# The whole-node simulator
+
+Each package had its own seeded tests, but nothing combined faults across packages. [docs/simulation.md](../docs/simulation.md)
+lists the faults, the checks and how often each was reached. This entry has the decisions, the bugs and the mutations.
+
+## Decisions
+
+**Durability is read from the disks.** A check that trusts a node's "write acknowledged" event passes with the fsync removed.
+Cloning a disk, cutting its power and replaying it at every acknowledgement is literal, but I estimated it above the whole
+budget of a seed and did not build it. `vfstest` instead offers a view of the synced bytes without a copy, and
+`storage.Inspector` replays only new frames, or everything when the files or the replay start change. A checkpoint counts
+only after its records were read back from synced segment bytes. In the first profile this check took 27% of the CPU.
+The rest was spread thinly; CBOR was the largest item, at 13%.
+
+**One hook.** The checks see each Raft output before the host acts on it, and each message before it is delivered. The history
+of commits, the votes and the sessions are derived from those, not from a node's own tables.
+
+**Messages fail above the transport.** TCP neither duplicates nor reorders, and closes with its process, so the identity checks
+would hardly ever run. The interceptor routes late messages by machine. 22.4 million stale messages reached a replica.
+
+**Faults inside a task.** A simulated task is atomic, so no crash would fall between a write and its fsync. A trap fires at the
+n-th matching disk operation, and the rest of the task then has no effect.
+
+**Each seed enables a subset of the faults,** at one of three rates, so that some runs repeat few kinds many times.
+
+## Bugs found
+
+A seed repeats only with the same source. These seeds belong to development versions, so each bug has a test of its own.
+None lost an acknowledged record. The first four stopped a group or a move permanently.
+
+| Seed | Cause | Test |
+| --- | --- | --- |
+| 92 | A learner reported the end of its recovery before that was synced. It was promoted, restarted as `recovering`, and with one voter gone the joint configuration had no quorum. | `TestReplicaCountsAsRecoveringUntilTheClearedFlagIsDurable` |
+| 75, 50400 | A backup from before the join had a token but no node ID. Only the controller leader would tell it the ID, and after a reboot that election needed its vote. | `TestDiskFromBeforeTheJoinRegainsItsNodeIDWithoutAController` |
+| 10910, 141420 | A transfer kept the first leader's minimum index. The next leader knew a lower commit index, and needed that replica to raise it. | `TestCatchUpLowersItsTargetForALeaderWithALowerCommitIndex` |
+| 110729 | A peer held a node's old address under its newest announcement, so every transfer dialed the wrong host. By reading, only a late handshake of the earlier process can write that. My first guess, equal generations after a clock step, was wrong. | `TestLateHandshakeDoesNotReplaceAnnouncedAddresses` |
+| 20028, 30247 | One failed unlink left a retired replica's directory until the next restart. | `TestExpiredSegmentIsDeletedAfterALostUnlink` |
+| none | A crash between a checkpoint and its unlink left expired segments in an idle partition. Found by reading, while examining the previous bug. | The same |
+| 21029 | A kill during a join left a temporary marker that nothing deleted. | The test of `DeleteRetiredMarkers` |
+
+| Run | Seeds | Failed |
+| --- | --- | --- |
+| After the first fix | 12,315 | 83 |
+| With full disks | 22,367 | 79 |
+| With false suspicion | 50,157 | 8 |
+| After the last fix (566d751) | 124,290 | 0 |
+| Other seeds, three commits later (912bd01) | 8,339 | 0 |
+
+The large run used the first few thousand seeds from each of 1, 10001, ..., 310001. Seeds 1 to 1,500 gave the same sum of
+trace hashes on two machines with different parallelism.
+
+## Failures that were the simulator's
+
+Most failed seeds were of these kinds. Each correction narrows a check or the faults, so each deserves a second opinion.
+
+| Symptom | Cause | Correction |
+| --- | --- | --- |
+| Two leaders in a term | A backup brought back a replica that had been its group's only voter. It cannot tell that from a reboot, and elects itself. **This is a real limit:** never restore a backup from a time when a group had one voter, as the controller has just after `init`. | The minority rule covers the configurations in a backup. |
+| A controller group without a quorum | It shrank from 3 voters to 2 before it noticed that one of those was destroyed. No rule prevents a loss just after the joint entry either. | The minority is taken of the size to which a group may shrink. |
+| Damage "never repaired" | The file was unlinked or rewritten without a sync, and the simulated disk has no background writeback. | Convergence looks at the visible bytes. |
+| A missing segment | A full disk unlinks expired segments early, and a damaged last frame can undo a checkpoint. | On such disks only, offsets below the committed start may be unreadable. |
+| Slow convergence | 1 KiB chunks on disks with up to 100 ms of latency. | Disk latency ends with the other faults. |
+| A leaked connection | The simulated TCP had no keep-alive. | It has one, of 30 s. |
+| A leftover catch-up cursor | A cursor outlives its process by design, and a replica has at most one. | Only segments count as obsolete. |
+| A hang | The check read every segment again at every checkpoint. | It reads the new records, and one random replica in full per audit. |
+
+## Mutations
+
+Each mutation was applied to 566d751 and run on seeds 1 to 100.
+
+| Removed | Check that failed first | First seed | Seeds of 100 |
+| --- | --- | --- | --- |
+| Identity check: recipient's `ReplicaID` and `BootID` | `incarnation` | 4 | 34 |
+| Session check of append responses | `incarnation` | 7 | 25 |
+| fsync of a WAL frame | `durability` | 1 | 100 |
+| A follower's wait for that fsync | `durability` | 1 | 97 |
+| Old half of the joint quorum | `durability` | 2 | 82 |
+| ReadIndex confirmation | `order` | 11 | 11 |
+| `recovering` flag of an unproven disk | `recovery` | 8 | 28 |
+| `recovering` flag in votes | `order` | 87 | 1 |
+| Cleanup of a former peer in the replica host | `metadata` | 1 | 81 |
+| Cleanup of a retired node's presence | `metadata` | 1 | 65 |
+
+At first no read check failed in 100 seeds without ReadIndex. Both ends of a link notice a partition at about the same time,
+so a leader steps down before its successor commits. The false-suspicion fault, in which only the followers notice, closed that
+gap. The flag in votes remains the weakest result: the 80 seeds of CI do not catch its removal.
