@@ -10,7 +10,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/churnlog/churnlog/internal/errcode"
-	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/partition"
 	"github.com/churnlog/churnlog/internal/recordbatch"
 	"github.com/churnlog/churnlog/internal/replica"
@@ -35,7 +34,15 @@ type produce struct {
 	batches    []producedBatch // one per partition, in request order
 }
 
+// partitionKey is a partition as the client names it. Unlike the GroupID, it is known for
+// a topic that the view lacks, and outlasts the replacement of a group during its creation.
+type partitionKey struct {
+	topicName      string
+	partitionIndex int32
+}
+
 type producedBatch struct {
+	key partitionKey
 	// proposal has a GroupID if the batch was proposed or refused with a retriable error.
 	proposal  replica.Proposal
 	sizeBytes int
@@ -93,6 +100,7 @@ func (p *produce) prepareProposals(request *kmsg.ProduceRequest, now time.Time) 
 		p.response.Topics[topicIndex] = kmsg.ProduceResponseTopic{Topic: topic.Topic, Partitions: results[index:][:len(topic.Partitions)]}
 		for _, requested := range topic.Partitions {
 			batch, t := &p.batches[index], &targets[index]
+			batch.key = partitionKey{topicName: topic.Topic, partitionIndex: requested.Partition}
 			batch.sizeBytes, batch.result = t.batchBytes, &results[index]
 			batch.result.Default()
 			batch.result.Partition, batch.result.BaseOffset = requested.Partition, noValue
@@ -103,12 +111,12 @@ func (p *produce) prepareProposals(request *kmsg.ProduceRequest, now time.Time) 
 			switch refused.code {
 			case 0:
 				batch.proposal = replica.Proposal{GroupID: t.groupID, Command: partition.EncodeAppend(requested.Records, now)}
-				batch.proposal.Previous = c.proposals.replaceLast(&batch.proposal)
+				batch.proposal.Previous = c.proposals.replaceLast(batch)
 				proposals = append(proposals, &batch.proposal)
-			case kerr.NotLeaderForPartition.Code:
+			case kerr.NotLeaderForPartition.Code, kerr.UnknownTopicOrPartition.Code:
 				// The client will retry, so the batches behind this one must not overtake it.
 				batch.proposal = replica.Proposal{GroupID: t.groupID, Err: errcode.ErrUnavailable}
-				c.proposals.replaceLast(&batch.proposal)
+				c.proposals.replaceLast(batch)
 			}
 		}
 	}
@@ -159,7 +167,7 @@ func (p *produce) writeResponse() error {
 	appendedBytes := 0
 	for index := range p.batches {
 		batch := &p.batches[index]
-		c.proposals.remove(&batch.proposal)
+		c.proposals.remove(batch)
 		batch.completeResult(&hints)
 		if batch.result.ErrorCode == 0 {
 			appendedBytes += batch.sizeBytes
@@ -206,29 +214,29 @@ func (b *producedBatch) completeResult(hints *leaderHints) {
 	}
 }
 
-// unansweredProposals holds, per group, a connection's last proposal whose response
+// unansweredProposals holds, per partition, a connection's last proposal whose response
 // is not yet written. The pipeline bounds its size. It is safe for concurrent use.
 type unansweredProposals struct {
 	mutex sync.Mutex
-	last  map[identity.GroupID]*replica.Proposal
+	last  map[partitionKey]*replica.Proposal
 }
 
-// replaceLast records proposal and returns its unanswered predecessor, or nil.
-func (u *unansweredProposals) replaceLast(proposal *replica.Proposal) *replica.Proposal {
+// replaceLast records the proposal of batch and returns its unanswered predecessor, or nil.
+func (u *unansweredProposals) replaceLast(batch *producedBatch) *replica.Proposal {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	if u.last == nil {
-		u.last = make(map[identity.GroupID]*replica.Proposal)
+		u.last = make(map[partitionKey]*replica.Proposal)
 	}
-	previous := u.last[proposal.GroupID]
-	u.last[proposal.GroupID] = proposal
+	previous := u.last[batch.key]
+	u.last[batch.key] = &batch.proposal
 	return previous
 }
 
-func (u *unansweredProposals) remove(proposal *replica.Proposal) {
+func (u *unansweredProposals) remove(batch *producedBatch) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	if u.last[proposal.GroupID] == proposal {
-		delete(u.last, proposal.GroupID)
+	if u.last[batch.key] == &batch.proposal {
+		delete(u.last, batch.key)
 	}
 }

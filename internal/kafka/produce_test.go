@@ -166,6 +166,49 @@ func TestBatchBehindRefusedBatchIsRefused(t *testing.T) {
 	require.Zero(t, client.produceBatch("events", batch).BaseOffset, "offset of the retry")
 }
 
+func TestBatchBehindOneThatTheViewRefusedIsRefused(t *testing.T) {
+	for name, test := range map[string]struct {
+		isCreatedFirst bool
+		controllerErr  error
+		expected       error
+	}{
+		"the group is being created": {true, nil, kerr.NotLeaderForPartition},
+		"the view may be stale":      {false, errcode.ErrUnavailable, kerr.NotLeaderForPartition},
+		"the topic does not exist":   {false, nil, kerr.UnknownTopicOrPartition},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t, Config{})
+			h.createTopic("slow", 1)
+			h.cluster.updateState(func(state *clusterState) { state.areReportsHeld, state.controllerErr = true, test.controllerErr })
+			if test.isCreatedFirst {
+				h.createTopic("events", 1)
+			}
+			client, batch := h.connect(), recordbatchtest.EncodeValues("value")
+			slowRequest, request := newProduceRequest("slow", batch), newProduceRequest("events", batch)
+			h.runOnLoop(func() { h.replicas.areResultsHeld = true })
+			client.sendRequest(slowRequest) // keeps the refusal unanswered
+			client.sendRequest(request)
+			client.sendRequest(slowRequest)
+			h.waitUntil("the second request is refused", func() bool { return len(h.replicas.heldResults) == 2 })
+
+			if !test.isCreatedFirst {
+				h.createTopic("events", 1)
+			}
+			h.cluster.updateState(func(state *clusterState) {
+				state.areReportsHeld = false
+				state.commitReports()
+			})
+			client.sendRequest(request)
+			h.waitUntil("the fourth request is proposed", func() bool { return len(h.replicas.heldResults) == 3 })
+			h.runOnLoop(h.replicas.releaseResults)
+			for index, expected := range []error{nil, test.expected, nil, kerr.NotLeaderForPartition} {
+				requireCode(t, expected, client.receiveProduceResults(request)[0].ErrorCode, "response %d", index)
+			}
+			require.Zero(t, client.produceBatch("events", batch).BaseOffset, "offset of the retry")
+		})
+	}
+}
+
 func TestProduceWithoutAcksDisconnectsOnlyOnError(t *testing.T) {
 	h := newHarness(t, Config{})
 	topic, client := h.createTopic("events", 1), h.connect()

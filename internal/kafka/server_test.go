@@ -110,6 +110,7 @@ func TestConnectionsAboveLimitAreClosed(t *testing.T) {
 	socket, err := net.Dial("tcp", h.address)
 	if err == nil { // the reset can arrive before Dial returns
 		defer socket.Close()
+		require.NoError(t, socket.SetDeadline(time.Now().Add(testTimeout)))
 		_, err = socket.Read(make([]byte, 1))
 	}
 	require.ErrorIs(t, err, syscall.ECONNRESET)
