@@ -106,14 +106,15 @@ func parseSize[T int | int64](text string) (T, error) {
 	if strings.Contains(text, ",") {
 		return 0, errors.New("a comma in a size is ambiguous; write 1500MB or 1.5GB")
 	}
-	sizeBytes, err := humanize.ParseBytes(text)
-	if err != nil || T(sizeBytes) < 0 || uint64(T(sizeBytes)) != sizeBytes {
+	// ParseBytes computes with floats, which makes 4.1GB one byte too small.
+	sizeBytes, err := humanize.ParseBigBytes(text)
+	if err != nil || !sizeBytes.IsInt64() || int64(T(sizeBytes.Int64())) != sizeBytes.Int64() {
 		return 0, errors.New("expected a size below 8EiB, such as 1048576, 10GB or 10GiB")
 	}
-	if sizeBytes == 0 && strings.ContainsAny(text, "123456789") {
+	if sizeBytes.Sign() == 0 && strings.ContainsAny(text, "123456789") {
 		return 0, errors.New("a size must be 0 or at least one byte")
 	}
-	return T(sizeBytes), nil
+	return T(sizeBytes.Int64()), nil
 }
 
 // formatSize returns a short, exact form that parseSize accepts.

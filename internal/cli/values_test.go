@@ -45,6 +45,8 @@ func TestParseSize(t *testing.T) {
 		"0":       0,
 		"1048588": 1<<20 + 12,
 		"10GB":    10e9,
+		"010GB":   10e9,
+		"4.1GB":   4.1e9,
 		"10GiB":   10 << 30,
 		"10 gib":  10 << 30,
 		"1.5MiB":  3 << 19,
@@ -55,7 +57,7 @@ func TestParseSize(t *testing.T) {
 			require.Equal(t, expected, actual, form)
 		}
 	}
-	for _, text := range []string{"", "-1", "0.5", "GB", "1,5GB", "10XB", "8EiB", "99999999999999999999"} {
+	for _, text := range []string{"", "-1", "0.5", "1.2.3", "GB", "1,5GB", "10XB", "8EiB", "99999999999999999999"} {
 		_, err := parseSize[int64](text)
 		require.Error(t, err, text)
 	}
