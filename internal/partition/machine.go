@@ -96,7 +96,7 @@ func (m *Machine) Apply(term uint64, command []byte) statemachine.Result {
 	kind, timeMillis := commandKind(reader.ReadUint8()), int64(reader.ReadUint64())
 	body := reader.ReadFixed(reader.Len())
 	switch {
-	case kind == commandAppend && len(body) >= recordbatch.HeaderBytes && recordbatch.Header(body).GetSizeBytes() == len(body):
+	case kind == commandAppend && isStorableBatch(body):
 		m.advanceClock(timeMillis)
 		baseOffset, err := m.appendBatch(body, int32(min(term, math.MaxInt32)))
 		return statemachine.Result{Value: uint64(baseOffset), Err: err}
@@ -110,6 +110,11 @@ func (m *Machine) Apply(term uint64, command []byte) statemachine.Result {
 	default:
 		return statemachine.Result{Err: fmt.Errorf("partition command of kind %d and %d bytes: %w", kind, len(command), codec.ErrMalformed)}
 	}
+}
+
+// isStorableBatch checks the header fields from which the log derives positions and offsets.
+func isStorableBatch(batch recordbatch.Header) bool {
+	return len(batch) >= recordbatch.HeaderBytes && batch.GetSizeBytes() == len(batch) && batch.GetRecordCount() > 0
 }
 
 func (m *Machine) advanceClock(timeMillis int64) {

@@ -47,9 +47,10 @@ func toggleChecksumMask(header recordbatch.Header) {
 	header.SetChecksum(header.GetChecksum() ^ codec.Checksum(header.GetUnprotectedPrefix()))
 }
 
-// measureBatch returns the size of the stored batch at the start of data, which
-// must have expectedOffset and at most maxSizeBytes. It reads only the header.
-func measureBatch(data []byte, expectedOffset, maxSizeBytes int64) (int, error) {
+// measureBatch returns the size of the stored batch at the start of data, which must
+// be the first of the batches from start to end. It reads only the header.
+func measureBatch(data []byte, start, end boundary) (int, error) {
+	expectedOffset, maxSizeBytes := start.offset, end.position-start.position
 	if len(data) < recordbatch.HeaderBytes {
 		return 0, fmt.Errorf("batch at offset %d: header has only %d bytes: %w", expectedOffset, len(data), codec.ErrCorruption)
 	}
@@ -61,6 +62,10 @@ func measureBatch(data []byte, expectedOffset, maxSizeBytes int64) (int, error) 
 	if sizeBytes < recordbatch.HeaderBytes || int64(sizeBytes) > maxSizeBytes {
 		return 0, fmt.Errorf("batch at offset %d: expected %d to %d bytes, actual %d: %w",
 			expectedOffset, recordbatch.HeaderBytes, maxSizeBytes, sizeBytes, codec.ErrCorruption)
+	}
+	if next := start.skipBatch(header); !start.isBefore(next) || next != end && !next.isBefore(end) {
+		return 0, fmt.Errorf("batch at offset %d: its end %+v contradicts the end %+v of its range: %w",
+			expectedOffset, next, end, codec.ErrCorruption)
 	}
 	return sizeBytes, nil
 }
@@ -76,11 +81,11 @@ func unmaskBatch(batch []byte) error {
 	return nil
 }
 
-// visitBatches verifies the stored batches that make up data, the first of which
-// has baseOffset. It passes each to visit in wire format, until visit returns false.
-func visitBatches(data []byte, baseOffset int64, visit func(batch recordbatch.Header) bool) error {
+// visitBatches verifies the stored batches that make up data, which spans start
+// to end. It passes each to visit in wire format, until visit returns false.
+func visitBatches(data []byte, start, end boundary, visit func(batch recordbatch.Header) bool) error {
 	for len(data) > 0 {
-		sizeBytes, err := measureBatch(data, baseOffset, int64(len(data)))
+		sizeBytes, err := measureBatch(data, start, end)
 		if err != nil {
 			return err
 		}
@@ -88,7 +93,7 @@ func visitBatches(data []byte, baseOffset int64, visit func(batch recordbatch.He
 		if err := unmaskBatch(batch); err != nil || !visit(batch) {
 			return err
 		}
-		data, baseOffset = data[sizeBytes:], batch.GetEndOffset()
+		data, start = data[sizeBytes:], start.skipBatch(batch)
 	}
 	return nil
 }

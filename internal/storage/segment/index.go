@@ -6,6 +6,7 @@ import (
 	"sort"
 
 	"github.com/churnlog/churnlog/internal/codec"
+	"github.com/churnlog/churnlog/internal/recordbatch"
 )
 
 const (
@@ -19,6 +20,16 @@ const (
 type boundary struct {
 	offset   int64 // of the next record
 	position int64 // in the file
+}
+
+// isBefore reports whether at least one record and one byte lie between b and other.
+func (b boundary) isBefore(other boundary) bool {
+	return b.offset < other.offset && b.position < other.position
+}
+
+// skipBatch returns the end of the batch that starts at b.
+func (b boundary) skipBatch(header recordbatch.Header) boundary {
+	return boundary{offset: header.GetEndOffset(), position: b.position + int64(header.GetSizeBytes())}
 }
 
 // indexEntry describes a block: consecutive batches that start at the end of the
@@ -105,5 +116,11 @@ func decodeIndex(encoded []byte, segment segmentInfo) (blockIndex, error) {
 	if actual := entries[lastBlock].end; actual != segment.end {
 		return blockIndex{}, fmt.Errorf("index: expected end %+v, actual %+v: %w", segment.end, actual, codec.ErrCorruption)
 	}
-	return blockIndex{baseOffset: segment.baseOffset, complete: entries[:lastBlock], last: entries[lastBlock]}, nil
+	index := blockIndex{baseOffset: segment.baseOffset, complete: entries[:lastBlock], last: entries[lastBlock]}
+	for block, entry := range entries {
+		if start := index.getStart(block); !start.isBefore(entry.end) {
+			return blockIndex{}, fmt.Errorf("index: block %d starts at %+v and ends at %+v: %w", block, start, entry.end, codec.ErrCorruption)
+		}
+	}
+	return index, nil
 }

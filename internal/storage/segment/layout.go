@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"sort"
@@ -8,6 +9,10 @@ import (
 	"github.com/churnlog/churnlog/internal/codec"
 	"github.com/churnlog/churnlog/internal/storage/vfs"
 )
+
+// maxSectionBytes bounds the batches and the index of a decoded segment. It is far above
+// the size at which a segment rolls, and keeps sums of sizes from overflowing.
+const maxSectionBytes = 1 << 32
 
 // segmentInfo describes a segment file. A segment has at least one batch, so no
 // two segments of a log ever have the same base offset or name.
@@ -134,6 +139,9 @@ func decodeLayout(encoded []byte) (layout, error) {
 		for _, field := range segment.listFields() {
 			*field = reader.ReadVarint()
 		}
+		if err := cmp.Or(reader.Err(), decoded.checkNextSegment(segment)); err != nil {
+			return layout{}, err
+		}
 		if segment.indexBytes > 0 {
 			decoded.addRolled(segment)
 		} else {
@@ -146,5 +154,30 @@ func decodeLayout(encoded []byte) (layout, error) {
 			return layout{}, fmt.Errorf("active segment: %w", err)
 		}
 	}
-	return decoded, reader.Finish()
+	return decoded, cmp.Or(reader.Finish(), decoded.checkOffsets())
+}
+
+// checkNextSegment returns an error unless segment has a batch and can follow the segments of l.
+func (l *layout) checkNextSegment(segment segmentInfo) error {
+	start := boundary{offset: segment.baseOffset, position: fileHeaderBytes}
+	isContiguous := !l.hasActive() && (len(l.rolled) == 0 || l.rolled[len(l.rolled)-1].end.offset == start.offset)
+	hasValidSize := segment.indexBytes >= 0 && max(segment.end.position, segment.indexBytes) <= maxSectionBytes
+	if !isContiguous || !hasValidSize || !start.isBefore(segment.end) {
+		return fmt.Errorf("segment %d has an invalid range or size: %+v: %w", l.countSegments(), segment, codec.ErrMalformed)
+	}
+	return nil
+}
+
+// checkOffsets returns an error unless the start and end offsets agree with the segments.
+func (l *layout) checkOffsets() error {
+	count, firstOffset := l.countSegments(), l.getFirstBaseOffset()
+	isValid := l.startOffset == l.endOffset
+	if count > 0 {
+		isValid = l.startOffset < l.getSegment(0).end.offset && l.getSegment(count-1).end.offset == l.endOffset
+	}
+	if !isValid || firstOffset < 0 || l.startOffset < firstOffset {
+		return fmt.Errorf("start offset %d and end offset %d contradict the %d segments: %w",
+			l.startOffset, l.endOffset, count, codec.ErrMalformed)
+	}
+	return nil
 }

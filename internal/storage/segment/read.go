@@ -69,7 +69,7 @@ func (l *Log) readSegment(view *layout, segment segmentInfo, read *batchRead) er
 		return err
 	}
 	for len(data) >= recordbatch.HeaderBytes {
-		sizeBytes, err := measureBatch(data, cursor.offset, segment.end.position-cursor.position)
+		sizeBytes, err := measureBatch(data, cursor, segment.end)
 		if err != nil {
 			return err
 		}
@@ -79,7 +79,7 @@ func (l *Log) readSegment(view *layout, segment segmentInfo, read *batchRead) er
 		if err := unmaskBatch(data[:sizeBytes]); err != nil {
 			return err
 		}
-		cursor = boundary{offset: recordbatch.Header(data).GetEndOffset(), position: cursor.position + int64(sizeBytes)}
+		cursor = cursor.skipBatch(data)
 		read.output, data = read.output[:len(read.output)+sizeBytes], data[sizeBytes:]
 		read.offset, read.remainingBytes, read.allowOversizedBatch = cursor.offset, read.remainingBytes-int64(sizeBytes), false
 	}
@@ -102,7 +102,7 @@ func (l *Log) readCandidates(segment segmentInfo, start boundary, read *batchRea
 	if err != nil || !read.allowOversizedBatch {
 		return data, err
 	}
-	firstBatchBytes, err := measureBatch(data, start.offset, availableBytes)
+	firstBatchBytes, err := measureBatch(data, start, segment.end)
 	if err != nil || firstBatchBytes <= len(data) {
 		return data, err
 	}
@@ -132,7 +132,7 @@ func (l *Log) locateBatch(view *layout, segment segmentInfo, offset int64) (boun
 		if batch.GetEndOffset() > offset {
 			return false
 		}
-		start = boundary{offset: batch.GetEndOffset(), position: start.position + int64(len(batch))}
+		start = start.skipBatch(batch)
 		return true
 	})
 	return start, err
@@ -142,12 +142,12 @@ func (l *Log) locateBatch(view *layout, segment segmentInfo, offset int64) (boun
 func (l *Log) visitBlocks(index *blockIndex, firstBlock, lastBlock int, visit func(batch recordbatch.Header) bool) error {
 	buffer := acquireScratch()
 	defer buffer.release()
-	start := index.getStart(firstBlock)
-	data := buffer.resize(index.getEntry(lastBlock).end.position - start.position)
+	start, end := index.getStart(firstBlock), index.getEntry(lastBlock).end
+	data := buffer.resize(end.position - start.position)
 	if err := l.files.readAt(index.baseOffset, start.position, data); err != nil {
 		return err
 	}
-	return visitBatches(data, start.offset, visit)
+	return visitBatches(data, start, end, visit)
 }
 
 func (l *Log) getIndex(view *layout, segment segmentInfo) (blockIndex, error) {
