@@ -83,19 +83,23 @@ type testCluster struct {
 	receiver *testNode
 }
 
+func newTestCluster(t *testing.T, seed uint64) *testCluster {
+	simulator := schedtest.NewSimulator(seed)
+	c := &testCluster{Simulator: simulator, Fabric: networktest.NewFabric(simulator), t: t}
+	c.nodes = map[identity.NodeID]*testNode{}
+	for nodeID := firstFollowerID; nodeID <= receiverID; nodeID++ {
+		c.nodes[nodeID] = &testNode{disk: vfstest.New(), replicas: testReplicas{}}
+		c.startProcess(nodeID)
+	}
+	c.receiver = c.nodes[receiverID]
+	require.NoError(t, vfs.CreateDirectory(c.receiver.disk, replicasDirectory))
+	return c
+}
+
 func runSeeds(t *testing.T, seedCount uint64, test func(t *testing.T, c *testCluster)) {
 	for seed := range seedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			simulator := schedtest.NewSimulator(seed)
-			c := &testCluster{Simulator: simulator, Fabric: networktest.NewFabric(simulator), t: t}
-			c.nodes = map[identity.NodeID]*testNode{}
-			for nodeID := firstFollowerID; nodeID <= receiverID; nodeID++ {
-				c.nodes[nodeID] = &testNode{disk: vfstest.New(), replicas: testReplicas{}}
-				c.startProcess(nodeID)
-			}
-			c.receiver = c.nodes[receiverID]
-			require.NoError(t, vfs.CreateDirectory(c.receiver.disk, replicasDirectory))
-			test(t, c)
+			test(t, newTestCluster(t, seed))
 		})
 	}
 }

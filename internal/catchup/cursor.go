@@ -42,7 +42,7 @@ func (d *destination) loadCursor() error {
 	}
 	d.progress.Index = stored.Index
 	for _, name := range slices.Sorted(maps.Keys(stored.Files)) {
-		if file := stored.Files[name]; d.hasBytes(name, file.SizeBytes) {
+		if file := stored.Files[name]; isMachineFileName(name) && file.SizeBytes >= 0 && d.hasBytes(name, file.SizeBytes) {
 			d.progress.Files[name] = file
 		}
 	}
