@@ -1,7 +1,8 @@
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := bin/tools/$(GOLANGCI_LINT_VERSION)/golangci-lint
+FUZZ_TIME ?= 1m
 
-.PHONY: build test test-clients race model lint
+.PHONY: build test test-clients race fuzz model lint
 
 build:
 	CGO_ENABLED=0 go build -o bin/churnlog ./cmd/churnlog
@@ -16,6 +17,10 @@ test-clients:
 # The race detector needs a C compiler, so it is not part of `test`.
 race:
 	go test -race -timeout 30m ./internal/...
+
+# Runs each fuzz target for FUZZ_TIME. `test` runs only their seeds.
+fuzz:
+	test/fuzz $(FUZZ_TIME)
 
 # Needs spin and a C compiler.
 model:

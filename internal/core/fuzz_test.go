@@ -1,0 +1,92 @@
+package core_test
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/churnlog/churnlog/internal/codec"
+	"github.com/churnlog/churnlog/internal/controller"
+	"github.com/churnlog/churnlog/internal/core/coretest"
+	"github.com/churnlog/churnlog/internal/errcode"
+	"github.com/churnlog/churnlog/internal/identity"
+	"github.com/churnlog/churnlog/internal/metadata"
+	"github.com/churnlog/churnlog/internal/replica"
+	"github.com/churnlog/churnlog/internal/transport"
+)
+
+// fields is a document, by field number.
+type fields = map[int]any
+
+// listSampleRequests returns a request for each peer method. Group 2 and replica 2 are the first partition.
+func listSampleRequests() map[string]any {
+	const fileName = "00000000000000000000.segment"
+	join := metadata.Join{Token: identity.Token{1}, Name: "host-2"}
+	softUpdate := fields{1: []fields{{1: 1, 2: 9, 3: true}}, 2: []fields{{1: 2, 2: replica.Leader{NodeID: 1, Term: 9}}}}
+	creation := controller.CreateTopic{ID: identity.Token{1}, Name: "new", PartitionCount: 2, Settings: metadata.TopicSettings{ReplicaCount: 1}}
+	return map[string]any{
+		"cluster.find_leaders":  []identity.GroupID{1, 2},
+		"cluster.join":          fields{2: join},
+		"cluster.poll":          fields{},
+		"cluster.probe":         softUpdate,
+		"cluster.publish":       softUpdate,
+		"cluster.watch":         fields{1: 2, 2: fields{2: 1}, 3: fields{1: 1, 2: 1}},
+		"controller.admit":      join,
+		"controller.read_view":  2,
+		"controller.report":     controller.Report{Groups: []controller.GroupReport{{Committed: metadata.ReportGroup{GroupID: 2}}}},
+		"controller.status":     fields{},
+		"controller.submit":     fields{1: controller.Request{CreateTopic: &creation}, 2: 2},
+		"recovery.survey":       fields{},
+		"recovery.trust":        fields{1: 1, 2: fields{2: 2}},
+		"repair.read":           fields{1: 2, 2: 2, 3: fileName, 4: 1, 5: 30},
+		"replica.throttle":      fields{1: 2, 2: 2, 3: 1000},
+		"verify.compare_states": 2,
+		"verify.digest_files":   fields{1: 2, 2: 2, 3: []fields{{1: fileName, 2: 1, 3: 30}}},
+		"verify.digest_state":   fields{1: 2, 2: 2, 3: 1},
+	}
+}
+
+// FuzzPeerCall sends any document to a peer method of a simulated node, which must keep its records.
+func FuzzPeerCall(f *testing.F) {
+	requests := listSampleRequests()
+	methodNames := slices.Sorted(maps.Keys(requests))
+	for index, name := range methodNames {
+		f.Add(uint8(index), codec.Marshal(requests[name]))
+	}
+	f.Fuzz(func(t *testing.T, methodIndex uint8, request []byte) {
+		if cbor.Wellformed(request) != nil {
+			return
+		}
+		cluster, groupID, members := startPartition(t, coretest.Config{Seed: 1, NodeCount: 1}, 1)
+		node := members[0]
+		require.NoError(t, node.Append(groupID, "value").Err)
+		method := transport.Method[cbor.RawMessage, cbor.RawMessage]{Name: methodNames[int(methodIndex)%len(methodNames)]}
+		_, err := coretest.Await(node, func(done func(cbor.RawMessage, error)) {
+			method.Call(node.Transport, node.Agent.GetNodeID(), request, time.Second, done)
+		})
+		require.NotErrorIs(t, err, transport.ErrUnknownMethod)
+		if bytes.Equal(request, codec.Marshal(requests[method.Name])) {
+			require.NotErrorIs(t, err, errcode.ErrInvalidArgument, "the seed of %s is outdated", method.Name)
+		}
+		cluster.Simulator.RunFor(time.Second)
+		require.Len(t, node.ReadRecords(groupID), 1)
+	})
+}
+
+// FuzzHeartbeat checks that a group keeps committing after any heartbeat to its leader and to its follower.
+func FuzzHeartbeat(f *testing.F) {
+	f.Add(codec.Marshal(fields{1: 1, 2: true, 3: true, 4: []uint64{1, 2}, 5: true, 6: 2, 7: true}))
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		cluster, groupID, members := startPartition(t, coretest.Config{Seed: 1, NodeCount: 2}, 2)
+		for index, node := range members {
+			node.Host.HandleHeartbeat(members[1-index].Agent.GetNodeID(), payload)
+		}
+		cluster.Simulator.RunFor(2 * time.Second)
+		require.NoError(t, cluster.WaitForLeader(groupID).Append(groupID, "value").Err)
+	})
+}

@@ -1,0 +1,90 @@
+package metadata
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/churnlog/churnlog/internal/codec"
+	"github.com/churnlog/churnlog/internal/identity"
+	"github.com/churnlog/churnlog/internal/raft"
+)
+
+const fuzzSeedCount = 48
+
+// newFuzzFixture has a created group with an open move, an idle one and one that is being created.
+func newFuzzFixture(tb testing.TB) *fixture {
+	f := newFixture(tb, 4)
+	f.mustApply(f.newCreateTopic("events", []identity.NodeID{1, 2}, []identity.NodeID{2, 3}, []identity.NodeID{1, 3}))
+	f.mustApply(newReport(2, 0, raft.MoveOpen), newReport(3, 0, raft.MoveOpen))
+	f.mustApply(newMove(2, 1, 3))
+	return f
+}
+
+func (f *fixture) drawCommand() Command {
+	return f.NewCommand(f.drawOperation(), f.drawOperation(), f.drawOperation())
+}
+
+func requireRoundTrip(t *testing.T, view *View) {
+	decoded, err := DecodeView(view.Encode())
+	require.NoError(t, err)
+	require.Equal(t, view.Encode(), decoded.Encode())
+}
+
+// FuzzCommand checks that no command breaks an invariant or changes a published view,
+// and that its delta reproduces its result.
+func FuzzCommand(f *testing.F) {
+	base := newFuzzFixture(f)
+	baseEncoding := base.Encode()
+	for range fuzzSeedCount {
+		f.Add(base.drawCommand().Encode())
+	}
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		document, err := decodeDocument[commandDocument](encoded)
+		if err != nil {
+			require.True(t, errors.Is(err, codec.ErrMalformed) || errors.Is(err, ErrUnsupportedFormat), err)
+			return
+		}
+		expected, delta, _ := base.ApplyCommand(document.Command)
+		require.Equal(t, baseEncoding, base.Encode())
+		if delta == nil {
+			return
+		}
+		requireConsistent(t, expected)
+		requireRoundTrip(t, expected)
+		received, err := codec.Unmarshal[Delta](codec.Marshal(delta))
+		require.NoError(t, err)
+		actual, err := base.ApplyDelta(&received)
+		require.NoError(t, err)
+		require.Equal(t, expected.Encode(), actual.Encode())
+	})
+}
+
+// FuzzDelta uses one input as a whole view and as a delta, because both have the same encoding.
+func FuzzDelta(f *testing.F) {
+	base := newFuzzFixture(f)
+	baseEncoding := base.Encode()
+	f.Add(baseEncoding)
+	for range fuzzSeedCount {
+		if _, delta, _ := base.ApplyCommand(base.drawCommand()); delta != nil {
+			f.Add(codec.Marshal(delta))
+		}
+	}
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		view, err := DecodeView(encoded)
+		if err != nil {
+			require.True(t, errors.Is(err, codec.ErrMalformed) || errors.Is(err, ErrUnsupportedFormat), err)
+			return
+		}
+		requireRoundTrip(t, view)
+		delta, err := codec.Unmarshal[Delta](encoded)
+		require.NoError(t, err)
+		if view, err = base.ApplyDelta(&delta); err != nil {
+			require.ErrorIs(t, err, ErrVersionGap)
+			return
+		}
+		requireRoundTrip(t, view)
+		require.Equal(t, baseEncoding, base.Encode())
+	})
+}
