@@ -13,6 +13,7 @@ import (
 	"github.com/churnlog/churnlog/internal/core/coretest"
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/metadata"
+	"github.com/churnlog/churnlog/internal/recordbatch/recordbatchtest"
 	"github.com/churnlog/churnlog/internal/replica"
 	"github.com/churnlog/churnlog/internal/storage"
 )
@@ -172,6 +173,23 @@ func runOnFullDisks(t *testing.T, nodeCount, recordCount int, test func(*spaceFi
 			})
 		})
 	}
+}
+
+func TestProposalBehindOneRefusedForSpaceIsRefusedAfterSpaceReturns(t *testing.T) {
+	runWithSmallDisks(t, 3, func(t *testing.T, f *spaceFixture) {
+		leader := f.members[0]
+		f.fillDisks(0.95, f.members[1:]...)
+		refused := leader.Append(f.groupID, "first")
+		require.ErrorIs(t, refused.Err, replica.ErrDiskFull)
+		f.setUsage(0.5, f.members[1:]...)
+		f.waitUntilWritable()
+
+		pipelined, isDone := f.NewAppend(f.groupID, recordbatchtest.EncodeValues("second")), false
+		pipelined.Previous = refused
+		leader.Host.Propose([]*replica.Proposal{pipelined}, coretest.RequestTimeout, func() { isDone = true })
+		f.WaitUntil("the proposal has an outcome", func() bool { return isDone })
+		require.ErrorIs(t, pipelined.Err, replica.ErrDiskFull)
+	})
 }
 
 func TestFullDisksKeepServingReadsAcrossElectionsAndRestarts(t *testing.T) {

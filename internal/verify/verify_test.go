@@ -147,16 +147,18 @@ func TestSilentNodeDelaysTheRunOnceAndNotPerGroup(t *testing.T) {
 }
 
 func TestReadErrorIsReported(t *testing.T) {
-	f := newIdleFixture(t, 3)
-	f.Nodes[1].FS.SetFault(func(operation vfstest.Operation, path string) error {
-		if operation == vfstest.OperationRead && strings.HasSuffix(path, ".segment") {
-			return syscall.ENOMEM
-		}
-		return nil
-	})
-	report := f.verifyTopic()
-	requireFailure(t, report, verify.KindUnverified, f.Nodes[1])
-	require.Contains(t, report.Findings[0].Reason, syscall.ENOMEM.Error())
+	for readErr, expectedKind := range map[syscall.Errno]verify.Kind{syscall.EIO: verify.KindDamaged, syscall.ENOMEM: verify.KindUnverified} {
+		f := newIdleFixture(t, 3)
+		f.Nodes[1].FS.SetFault(func(operation vfstest.Operation, path string) error {
+			if operation == vfstest.OperationRead && strings.HasSuffix(path, ".segment") {
+				return readErr
+			}
+			return nil
+		})
+		report := f.verifyTopic()
+		requireFailure(t, report, expectedKind, f.Nodes[1])
+		require.Contains(t, report.Findings[0].Reason, readErr.Error())
+	}
 }
 
 func TestGroupWithoutLeaderIsReported(t *testing.T) {
