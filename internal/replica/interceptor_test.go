@@ -25,17 +25,25 @@ func dropMessages(node *coretest.Node) { interceptMessages(node, func(identity.N
 
 func restoreMessages(node *coretest.Node) { node.Transport.SetReceiver(node.Host) }
 
-// deposeLeader makes the followers elect one of themselves while the old leader,
-// whose messages are lost in both directions, still believes that it leads.
-func (f *fixture) deposeLeader() *coretest.Node {
+// dropLeaderMessages makes every follower lose the Raft messages of the leader.
+func (f *fixture) dropLeaderMessages() {
 	leaderID := f.leader.Agent.GetNodeID()
-	dropMessages(f.leader)
 	for _, follower := range f.followers {
 		interceptMessages(follower, func(from identity.NodeID, payload []byte) {
 			if from != leaderID {
 				follower.Host.HandleMessages(from, payload)
 			}
 		})
+	}
+}
+
+// deposeLeader makes the followers elect one of themselves while the old leader,
+// whose messages are lost in both directions, still believes that it leads.
+func (f *fixture) deposeLeader() *coretest.Node {
+	leaderID := f.leader.Agent.GetNodeID()
+	dropMessages(f.leader)
+	f.dropLeaderMessages()
+	for _, follower := range f.followers {
 		follower.Host.HandlePeerDown(leaderID)
 		follower.Host.HandlePeerUp(leaderID)
 	}

@@ -63,6 +63,20 @@ func TestIdleFollowersElectWhenALiveNodeStopsLeading(t *testing.T) {
 	})
 }
 
+func TestIdleFollowersElectAfterTheirLeaderStepsDownByCheckQuorum(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		// The followers receive the heartbeats of the leader's node, but none of its Raft messages.
+		f.dropLeaderMessages()
+		expectedLossCount := f.leader.Transport.GetStats().LinkLossCount
+		f.startAppend(f.leader, "unanswered", nil)
+		f.WaitUntil("the leader steps down", func() bool { return !f.getStatus(f.leader).IsServing })
+		startTime := f.Simulator.Now()
+		f.waitForNewLeader()
+		require.Less(t, f.Simulator.Now().Sub(startTime), time.Second)
+		require.Equal(t, expectedLossCount, f.leader.Transport.GetStats().LinkLossCount)
+	})
+}
+
 func TestIdleGroupsSendNoMessagesAndKeepNoEntries(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		require.NoError(t, f.leader.Append(f.groupID, "value").Err)
