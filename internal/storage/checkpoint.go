@@ -20,13 +20,6 @@ const (
 	maxRunningCheckpoints = 32
 	syncQueueCount        = 4
 
-	// The WAL is idle after minIdleIntervals maintenance intervals that each append
-	// less than 1/idleRateDivisor of a file. It then checkpoints 1/idleShrinkIntervals
-	// of the replicas per interval, until it retains about one file.
-	minIdleIntervals    = 10
-	idleRateDivisor     = 64
-	idleShrinkIntervals = 16
-
 	btreeDegree = 16
 )
 
@@ -35,6 +28,8 @@ type pin struct {
 	position wal.Position
 	// appendedBytes is the checkpointer's clock when the record was appended.
 	appendedBytes int64
+	// intervalNumber is the maintenance interval in which it was appended, or 0 after a replay.
+	intervalNumber int64
 }
 
 // checkpointState is the checkpointer's part of a Replica. The fields pin and dueAt
@@ -43,6 +38,7 @@ type checkpointState struct {
 	pin             pin
 	dueAt           int64
 	uncapturedBytes int64 // replay bytes since the last capture
+	stateBytes      int64 // machine state in the last checkpoint of this process
 	isPinned        bool
 	isRunning       bool
 	isRequested     bool // during the running checkpoint, which was captured too early
@@ -70,12 +66,14 @@ type checkpointer struct {
 	deferred []*Replica
 
 	uncapturedBytes int64 // the sum over the pinned replicas
+	stateBytes      int64 // the sum over the pinned replicas
 	runningCount    int
 	runningBytes    int64 // the sum of their capturedBytes
 	startedCount    int64
 	completedCount  int64
 
 	stall              stallTimer
+	intervalNumber     int64
 	intervalStartBytes int64
 	idleIntervalCount  int
 }
@@ -142,6 +140,7 @@ func (c *checkpointer) releasePin(replica *Replica) {
 		c.byDueTime.Delete(replica)
 		c.cancelDeferral(replica)
 		c.addUncapturedBytes(replica, -replica.checkpoint.uncapturedBytes)
+		c.setStateBytes(replica, 0)
 		c.store.log.Release(c.getReplayStart())
 	}
 }
@@ -162,29 +161,6 @@ func (c *checkpointer) requestCheckpoint(replica *Replica) {
 		c.setDueTime(replica, min(state.dueAt, c.appendedBytes))
 		c.scheduleIfDue()
 	}
-}
-
-// shrinkIdleWAL trades disk time that nothing else needs for a small WAL and a short replay.
-func (c *checkpointer) shrinkIdleWAL() {
-	fileBytes := c.store.config.WALFileBytes
-	c.idleIntervalCount++
-	if c.appendedBytes-c.intervalStartBytes > fileBytes/idleRateDivisor || len(c.deferred) > 0 {
-		c.idleIntervalCount = 0
-	}
-	c.intervalStartBytes = c.appendedBytes
-	if c.idleIntervalCount < minIdleIntervals {
-		return
-	}
-	c.store.log.RemoveSpareFile()
-	remainingCount := c.byPin.Len()/idleShrinkIntervals + 1
-	c.byPin.Ascend(func(replica *Replica) bool {
-		if remainingCount == 0 || c.appendedBytes-replica.checkpoint.pin.appendedBytes <= fileBytes {
-			return false
-		}
-		remainingCount--
-		c.requestCheckpoint(replica)
-		return true
-	})
 }
 
 func (c *checkpointer) scheduleIfDue() {
@@ -246,7 +222,7 @@ func (c *checkpointer) startCheckpoint(replica *Replica) {
 }
 
 func (c *checkpointer) appendBase(replica *Replica, state *raft.State) pin {
-	base := pin{position: c.store.log.GetEnd(), appendedBytes: c.appendedBytes}
+	base := pin{position: c.store.log.GetEnd(), appendedBytes: c.appendedBytes, intervalNumber: c.intervalNumber}
 	appendRecord(c.store.log.GetBuffer(), newBaseRecord(replica.id, state))
 	return base
 }
@@ -261,6 +237,7 @@ func (c *checkpointer) appendCheckpoint(run *checkpointRun, machineState []byte,
 	case syncErr != nil:
 		c.store.Fail(fmt.Errorf("sync files of replica %d at index %d: %w", run.replica.id, run.checkpoint.Position.Index, syncErr))
 	default:
+		c.setStateBytes(run.replica, int64(len(machineState)))
 		appendRecord(log.GetBuffer(), &record{
 			kind:         recordCheckpoint,
 			replicaID:    run.replica.id,

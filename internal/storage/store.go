@@ -22,7 +22,7 @@ import (
 )
 
 // maintenanceInterval is how often the store reads the disk usage and checks
-// whether the WAL is idle.
+// whether the WAL can shrink.
 const maintenanceInterval = time.Second
 
 // An unlink that fails every attempt is repeated by the next process.
@@ -163,7 +163,7 @@ func (s *Store) scheduleMaintenance() {
 		s.postToLoop(func() {
 			s.updateDiskLevel()
 			s.checkpoints.resumeDeferred()
-			s.checkpoints.shrinkIdleWAL()
+			s.checkpoints.shrinkWAL()
 			s.checkpoints.scheduleIfDue() // a WAL that starts over budget gets no append to do so
 			s.scheduleMaintenance()
 		})

@@ -13,10 +13,14 @@ import (
 )
 
 const (
-	// A new log has one file of firstFileBytes. Each later file is fileGrowthFactor
-	// times larger, up to Config.FileBytes.
+	// A new log has one file of firstFileBytes. The size of later files follows the
+	// write rate in steps of fileGrowthFactor, up to Config.FileBytes, so that a file lasts
+	// between minFileLifetime and maxFileLifetime. Their ratio exceeds the factor, so a
+	// steady rate recycles files without resizing them.
 	firstFileBytes   = 256 << 10
 	fileGrowthFactor = 4
+	minFileLifetime  = 4 * time.Second
+	maxFileLifetime  = 32 * time.Second
 
 	// Preallocation writes zeros, because the first sync of a block from fallocate
 	// also has to commit the extent's metadata. It syncs and pauses after each step,
@@ -66,7 +70,18 @@ func (a *allocator) adoptUnusedFiles(ids []fileID) error {
 	return nil
 }
 
-// requestFile starts to prepare a file of at least sizeBytes. The previous one must
+// chooseFileBytes returns the size of the successor of a file of sizeBytes that lasts for lifetime.
+func (a *allocator) chooseFileBytes(sizeBytes int64, lifetime time.Duration) int64 {
+	switch {
+	case lifetime < minFileLifetime:
+		sizeBytes *= fileGrowthFactor
+	case lifetime > maxFileLifetime:
+		sizeBytes /= fileGrowthFactor
+	}
+	return min(max(sizeBytes, firstFileBytes), a.config.FileBytes)
+}
+
+// requestFile starts to prepare a file of sizeBytes. The previous one must
 // have been taken.
 func (a *allocator) requestFile(sizeBytes int64) {
 	a.queue.Post(func() { a.prepareFile(sizeBytes) })
@@ -123,8 +138,8 @@ func (a *allocator) runPreparationStep(sizeBytes int64) (isReady bool, err error
 	switch file := a.pendingFile; {
 	case file.sizeBytes < sizeBytes:
 		return false, file.appendZeros(sizeBytes)
-	case file.sizeBytes > a.config.FileBytes:
-		return false, file.shrinkTo(a.config.FileBytes)
+	case file.sizeBytes > sizeBytes:
+		return false, file.shrinkTo(sizeBytes)
 	default:
 		return true, a.config.FS.SyncDirectory(a.config.Directory)
 	}

@@ -72,6 +72,8 @@ func openLogFile(fileSystem vfs.FS, directory string, id fileID) (*logFile, erro
 
 func (f *logFile) hasSpace(frameBytes int64) bool { return f.offset+frameBytes <= f.sizeBytes }
 
+func (f *logFile) isQuarterUsed() bool { return f.offset >= f.sizeBytes/4 }
+
 // appendZeros durably extends the file by at most fillStepBytes toward targetBytes.
 func (f *logFile) appendZeros(targetBytes int64) error {
 	byteCount, err := f.WriteAt(zeros[:min(targetBytes-f.sizeBytes, fillStepBytes)], f.sizeBytes)

@@ -252,6 +252,26 @@ func TestNewerFormatIsRefused(t *testing.T) {
 	require.NotErrorIs(t, err, codec.ErrCorruption)
 }
 
+func TestFileSizeFollowsWriteRate(t *testing.T) {
+	const maxFileBytes, recordBytes = fileGrowthFactor * firstFileBytes, 32 << 10
+	log := newTestLog(t, 1)
+	log.fileBytes = maxFileBytes
+	log.restartProcess()
+	writeRecords := func(interval time.Duration) {
+		for range 4 * maxFileBytes / recordBytes {
+			log.commitRecord(recordBytes)
+			log.Release(log.GetEnd())
+			log.simulator.RunFor(interval)
+		}
+	}
+	writeRecords(0)
+	require.EqualValues(t, maxFileBytes, log.writer.file.sizeBytes)
+	writeRecords(2 * time.Second)
+	require.EqualValues(t, firstFileBytes, log.writer.file.sizeBytes)
+	_, _, err := log.replayStream(log.fileSystem)
+	require.NoError(t, err)
+}
+
 func TestPreallocationResumesAfterFullDisk(t *testing.T) {
 	log := newTestLog(t, 1)
 	log.fileSystem.SetFault(func(operation vfstest.Operation, _ string) error {

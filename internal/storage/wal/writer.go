@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/churnlog/churnlog/internal/codec"
 	"github.com/churnlog/churnlog/internal/sched"
@@ -25,6 +26,7 @@ type writer struct {
 	// The queue owns these fields.
 	fullFiles       []usedFile // unreleased files before file, oldest first
 	file            *logFile
+	fileStartTime   time.Time // when this process began to write to file
 	output          *bufio.Writer
 	isNextRequested bool
 	hasFailed       bool
@@ -46,7 +48,7 @@ func newWriter(config Config, history *History, allocator *allocator) *writer {
 		end:         history.GetEnd(),
 		replayStart: history.lastFrame.replayStart,
 	}
-	w.commitTask = w.commitQueued
+	w.commitTask, w.fileStartTime = w.commitQueued, w.queue.Now()
 	return w
 }
 
@@ -79,6 +81,10 @@ func (w *writer) openLastFile(history *History) (err error) {
 		return err
 	}
 	w.file.offset = history.tailOffset
+	if w.file.isQuarterUsed() {
+		// The rate is unknown, and a restart alone must not enlarge the next file.
+		w.fileStartTime = w.fileStartTime.Add(-minFileLifetime / 4)
+	}
 	return w.file.rewriteLastFrame(history.lastFrame.getFrameBytes())
 }
 
@@ -129,9 +135,10 @@ func (w *writer) commitQueued() {
 		w.fullFiles = w.fullFiles[1:]
 	}
 	// Waiting until a quarter is used keeps an idle log from preparing a file.
-	if !w.isNextRequested && w.file.offset >= w.file.sizeBytes/4 {
+	if !w.isNextRequested && w.file.isQuarterUsed() {
 		w.isNextRequested = true
-		w.allocator.requestFile(min(w.file.sizeBytes*fileGrowthFactor, w.config.FileBytes))
+		expectedLifetime := 4 * w.queue.Now().Sub(w.fileStartTime)
+		w.allocator.requestFile(w.allocator.chooseFileBytes(w.file.sizeBytes, expectedLifetime))
 	}
 }
 
@@ -196,7 +203,7 @@ func (w *writer) switchFile() error {
 	}
 	previous := w.file
 	w.fullFiles = append(w.fullFiles, usedFile{id: previous.id, end: w.end})
-	w.file, w.isNextRequested = next, false
+	w.file, w.fileStartTime, w.isNextRequested = next, w.queue.Now(), false
 	if previous.hasFailedFrame {
 		// Replay would otherwise find two frames for one position. The cause is not
 		// wrapped, because no retry may skip this step.
