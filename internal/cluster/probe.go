@@ -13,6 +13,9 @@ const (
 	probeTimeout = 15 * time.Second
 	// reprobeInterval is how long an unanswered probe delays the next to its address.
 	reprobeInterval = time.Second
+	// While maxUnansweredProbes addresses owe an answer, a round probes only one. Nodes
+	// that start together would otherwise add connections faster than they serve them.
+	maxUnansweredProbes = 8
 )
 
 // probeMethod asks any node, member or not, what it knows. Two members also exchange
@@ -63,7 +66,7 @@ type seed struct {
 }
 
 // seedProber probes the join addresses in random rotation. Neither a slow name
-// server nor a silent address delays the others.
+// server nor silent addresses block the others.
 type seedProber struct {
 	agent *Agent
 	seeds []*seed
@@ -87,6 +90,9 @@ func (p *seedProber) probeSome(maxCount int, handle func(address string, respons
 	a, now := p.agent, p.agent.now()
 	if len(p.rotation) == 0 {
 		p.startCycle()
+	}
+	if len(p.probedAt) >= maxUnansweredProbes {
+		maxCount = 1
 	}
 	addresses := p.rotation[:min(maxCount, len(p.rotation))]
 	p.rotation = p.rotation[len(addresses):]
