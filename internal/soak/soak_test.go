@@ -1,0 +1,48 @@
+package soak
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/churnlog/churnlog/internal/admin"
+	"github.com/churnlog/churnlog/internal/identity"
+)
+
+func TestGrowthAboveLimitFails(t *testing.T) {
+	var report BloatReport
+	report.addSample(100, 0, sample{heapBytes: 1000, goroutineCount: 100})
+	report.addSample(200, 0, sample{heapBytes: 1100, goroutineCount: 111})
+	report.checkLimits(false)
+	require.Equal(t, []string{"goroutine_count grew from 100 to 111, above its limit of 110"}, report.Failures)
+}
+
+// newLayout places each group on the given nodes, which are numbered from 1.
+func newLayout(nodeCount identity.NodeID, groups ...[]identity.NodeID) (l layout) {
+	for index := range nodeCount {
+		l.status.Nodes = append(l.status.Nodes, admin.Node{NodeID: index + 1})
+	}
+	for index, nodeIDs := range groups {
+		var members []admin.Member
+		for _, nodeID := range nodeIDs {
+			members = append(members, admin.Member{ReplicaID: identity.ReplicaID(100*index + int(nodeID)), NodeID: nodeID})
+		}
+		l.groups = append(l.groups, members)
+	}
+	return l
+}
+
+func TestOnlyMovesTowardMeanAreExplained(t *testing.T) {
+	before := newLayout(3, []identity.NodeID{1, 2}, []identity.NodeID{1, 2}, []identity.NodeID{1, 3})
+	after := newLayout(3, []identity.NodeID{3, 2}, []identity.NodeID{1, 3}, []identity.NodeID{1, 2})
+	rebalanceCount, unexplainedCount := countNewMoves(before, after)
+	require.Equal(t, 1, rebalanceCount)
+	require.Equal(t, 2, unexplainedCount)
+}
+
+func TestMinorityCoversGroupsWithoutMajority(t *testing.T) {
+	l := newLayout(5, []identity.NodeID{1, 2, 3}, []identity.NodeID{1, 2, 4}, []identity.NodeID{1, 3, 4}, []identity.NodeID{2, 3, 5})
+	isChosen, groupCount := l.chooseMinority(5)
+	require.Equal(t, map[identity.NodeID]bool{1: true, 5: true}, isChosen)
+	require.Equal(t, 4, groupCount)
+}

@@ -1,0 +1,101 @@
+package soak
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"syscall"
+
+	"github.com/churnlog/churnlog/internal/admin"
+	"github.com/churnlog/churnlog/internal/devcluster"
+)
+
+const (
+	// lagBytes is appended to every partition, besides the load, while its minority is down.
+	lagBytes = 64 << 10
+	// A paused node counts as live for 1 s. An attempt to open moves to it fails if the
+	// controller takes longer to plan them.
+	maxOpenMoveAttempts = 5
+)
+
+// prepareStorm creates the worst state for a restart: a lagging minority of each group,
+// on nodes whose metadata lists a retired node, and open moves. It returns that state.
+func (r *stormRun) prepareStorm(ctx context.Context, storm *Storm) (layout, error) {
+	current, err := r.readLayout(ctx)
+	if err != nil {
+		return layout{}, err
+	}
+	isStale, laggingGroupCount := current.chooseMinority(r.config.NodeCount - r.config.ReplicaCount - 3)
+	var staleNodes, liveNodes []*devcluster.Node
+	for _, node := range r.cluster.Nodes {
+		if member, _ := current.status.FindNode(admin.NodeSelector{Name: node.Name}); isStale[member.NodeID] {
+			staleNodes = append(staleNodes, node)
+		} else {
+			liveNodes = append(liveNodes, node)
+		}
+	}
+	storm.StaleNodeCount, storm.LaggingGroupCount = len(staleNodes), laggingGroupCount
+	r.logger.Printf("stopping %d nodes with a minority of %d groups", len(staleNodes), laggingGroupCount)
+	if err := runOnNodes(staleNodes, killNode); err != nil {
+		return layout{}, err
+	}
+	if err := r.appendToAllPartitions(ctx, r.config.PartitionCount, lagBytes); err != nil {
+		return layout{}, err
+	}
+	if err := sleepFor(ctx, r.config.LagTime); err != nil {
+		return layout{}, err
+	}
+	target := liveNodes[len(liveNodes)-1]
+	for _, changesName := range []bool{false, true} {
+		if err := r.rebuildNode(ctx, target, changesName); err != nil {
+			return layout{}, fmt.Errorf("rebuild %s: %w", target.Name, err)
+		}
+	}
+	for range maxOpenMoveAttempts {
+		if current, err = r.openMoves(ctx, target); err != nil {
+			return layout{}, fmt.Errorf("open moves to %s: %w", target.Name, err)
+		}
+		if storm.OpenMoveCount = current.countOpenMoves(); storm.OpenMoveCount > 0 {
+			err := runOnNodes(liveNodes, (*devcluster.Node).CheckRunning)
+			target.Kill()
+			return current, err
+		}
+		if err := target.Signal(syscall.SIGCONT); err != nil {
+			return layout{}, err
+		}
+	}
+	return layout{}, fmt.Errorf("no move to %s was opened in %d attempts", target.Name, maxOpenMoveAttempts)
+}
+
+// openMoves drains, pauses and undrains target, so that the moves that refill it cannot
+// finish. It returns the layout once the controller has noticed the pause.
+func (t *testbed) openMoves(ctx context.Context, target *devcluster.Node) (layout, error) {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	drained, err := t.admin.DrainNode(ctx, admin.NodeSelector{Name: target.Name})
+	if err != nil {
+		return layout{}, err
+	}
+	if err := t.admin.WaitUntilDrained(ctx, drained.NodeID); err != nil {
+		return layout{}, err
+	}
+	// The shared client may be using target, and would wait for it.
+	other := t.cluster.Nodes[slices.IndexFunc(t.cluster.Nodes, func(node *devcluster.Node) bool { return node != target && node.IsRunning() })]
+	client := admin.NewClient(admin.ClientConfig{Addresses: []string{other.AdminAddress}})
+	defer client.Close()
+	if err := errors.Join(target.Signal(syscall.SIGSTOP), changeNode(ctx, client, "undrain", drained.NodeID)); err != nil {
+		return layout{}, err
+	}
+	err = waitUntil(ctx, func(ctx context.Context) error {
+		status, err := client.GetCluster(ctx)
+		if member, _ := status.FindNode(drained.NodeSelector); member.IsLive || status.IsEstimate() {
+			return errors.Join(err, fmt.Errorf("the controller does not report %s as down", target.Name))
+		}
+		return err
+	})
+	if err != nil {
+		return layout{}, err
+	}
+	return t.readLayout(ctx)
+}
