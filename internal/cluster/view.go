@@ -6,9 +6,12 @@ import (
 	"github.com/churnlog/churnlog/internal/metadata"
 )
 
-// maxHistoryRows bounds the rows of the retained deltas. A peer that is further
-// behind receives the whole view.
-const maxHistoryRows = 2048
+// The retained deltas have as many rows as the view, within these bounds. A peer that
+// is further behind receives the whole view.
+const (
+	minHistoryRows = 128
+	maxHistoryRows = 2048
+)
 
 // deltaHistory holds consecutive deltas, the last of which leads to the current view.
 type deltaHistory struct {
@@ -17,10 +20,11 @@ type deltaHistory struct {
 }
 
 // append keeps the newest delta whatever its size, since it is never larger than a view.
-func (h *deltaHistory) append(delta *metadata.Delta) {
+func (h *deltaHistory) append(delta *metadata.Delta, viewRowCount int) {
+	maxRowCount := min(max(viewRowCount, minHistoryRows), maxHistoryRows)
 	h.deltas.PushBack(delta)
 	h.rowCount += delta.CountRows()
-	for h.rowCount > maxHistoryRows && h.deltas.Len() > 1 {
+	for h.rowCount > maxRowCount && h.deltas.Len() > 1 {
 		h.rowCount -= h.deltas.PopFront().CountRows()
 	}
 }
@@ -59,7 +63,7 @@ func (a *Agent) advanceView(view *metadata.View, delta *metadata.Delta) {
 		return
 	}
 	if delta != nil && view.Version == previousVersion+1 {
-		a.history.append(delta)
+		a.history.append(delta, view.CountNodes()+view.CountGroups())
 	} else {
 		a.history, delta = deltaHistory{}, nil
 	}
