@@ -23,11 +23,10 @@ import (
 const restartsPerSample = 5
 
 var quantitiesByMetric = map[string]Quantity{
-	"churnlog_wal_retained_bytes":  walRetainedBytes,
-	"churnlog_raft_log_bytes":      raftLogBytes,
-	"go_memstats_heap_alloc_bytes": heapBytes,
-	"go_goroutines":                goroutineCount,
-	"process_open_fds":             descriptorCount,
+	"churnlog_wal_retained_bytes": walRetainedBytes,
+	"churnlog_raft_log_bytes":     raftLogBytes,
+	"go_goroutines":               goroutineCount,
+	"process_open_fds":            descriptorCount,
 }
 
 func (r *bloatRun) takeSample(ctx context.Context) (sample, error) {
@@ -43,7 +42,7 @@ func (r *bloatRun) takeSample(ctx context.Context) (sample, error) {
 	}
 	values := sample{}
 	for _, node := range r.observedNodes {
-		if err := values.addMetrics(ctx, node); err != nil {
+		if err := errors.Join(values.addHeap(ctx, node), values.addMetrics(ctx, node)); err != nil {
 			return nil, err
 		}
 	}
@@ -78,13 +77,26 @@ func (s sample) addLocalState(local admin.LocalReplicas) {
 	}
 }
 
-func (s sample) addMetrics(ctx context.Context, node *devcluster.Node) error {
-	// The second garbage collection empties every sync.Pool.
+// addHeap reads the size that a heap profile records right after its garbage collection.
+// The metric would include the garbage of writing that profile.
+func (s sample) addHeap(ctx context.Context, node *devcluster.Node) (err error) {
+	var page string
+	// The second collection empties every sync.Pool.
 	for range 2 {
-		if _, err := fetchPage(ctx, node, "/debug/pprof/heap?gc=1&debug=1"); err != nil {
+		if page, err = fetchPage(ctx, node, "/debug/pprof/heap?gc=1&debug=1"); err != nil {
 			return err
 		}
 	}
+	var sizeBytes int64
+	_, text, _ := strings.Cut(page, "# HeapAlloc = ")
+	if _, err := fmt.Sscan(text, &sizeBytes); err != nil {
+		return fmt.Errorf("parse the heap profile of %s: %w", node.Name, err)
+	}
+	s[heapBytes] += sizeBytes
+	return nil
+}
+
+func (s sample) addMetrics(ctx context.Context, node *devcluster.Node) error {
 	page, err := fetchPage(ctx, node, "/metrics")
 	if err != nil {
 		return err
