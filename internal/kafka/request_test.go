@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"bytes"
 	"encoding/binary"
 	"io"
 	"net"
@@ -15,6 +16,8 @@ import (
 	"github.com/twmb/franz-go/pkg/kbin"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/churnlog/churnlog/internal/recordbatch"
 )
 
 // clientIDIndex is where the client ID starts in a request without its size prefix.
@@ -149,6 +152,20 @@ func TestMalformedRequestClosesOnlyItsConnection(t *testing.T) {
 
 // FuzzRequest checks that any request ends in a response or a disconnect, and that its
 // connection releases all memory.
+// correctBatchChecksums returns a copy of message in which whatever has the magic and the
+// length of a record batch also has its checksum.
+func correctBatchChecksums(message []byte) []byte {
+	const magicPosition, magic = 16, 2
+	message = bytes.Clone(message)
+	for start := len(message) - recordbatch.HeaderBytes; start >= 0; start-- {
+		batch := recordbatch.Header(message[start:])
+		if size := batch.GetSizeBytes(); batch[magicPosition] == magic && size >= recordbatch.HeaderBytes && size <= len(batch) {
+			batch.SetChecksum(recordbatch.ComputeChecksum(batch[:size]))
+		}
+	}
+	return message
+}
+
 func FuzzRequest(f *testing.F) {
 	h := newHarness(f, Config{})
 	topic := h.createTopic("events", 2)
@@ -163,7 +180,7 @@ func FuzzRequest(f *testing.F) {
 		socket := dialed.(*net.TCPConn)
 		defer socket.Close()
 		require.NoError(t, socket.SetDeadline(time.Now().Add(testTimeout)))
-		_, err = socket.Write(addSizePrefix(message))
+		_, err = socket.Write(addSizePrefix(correctBatchChecksums(message)))
 		require.NoError(t, err)
 		require.NoError(t, socket.CloseWrite())
 
