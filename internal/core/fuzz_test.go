@@ -58,9 +58,11 @@ func FuzzPeerCall(f *testing.F) {
 	for index, name := range methodNames {
 		f.Add(uint8(index), codec.Marshal(requests[name]))
 	}
+	encoder, err := cbor.CoreDetEncOptions().EncMode()
+	require.NoError(f, err)
 	f.Fuzz(func(t *testing.T, methodIndex uint8, request []byte) {
-		if cbor.Wellformed(request) != nil {
-			return
+		if _, err := encoder.Marshal(cbor.RawMessage(request)); err != nil {
+			return // Method.Call cannot send it
 		}
 		cluster, groupID, members := startPartition(t, coretest.Config{Seed: 1, NodeCount: 1}, 1)
 		node := members[0]
