@@ -23,6 +23,7 @@ type replicaState struct {
 	replica.Status
 	offsets       partition.Offsets
 	metadataBytes int
+	followers     []raft.FollowerStatus
 }
 
 func (s *server) getLocalReplicas(request *http.Request) (LocalReplicas, error) {
@@ -55,7 +56,7 @@ func (s *server) captureLocalState() localState {
 	statuses := host.ListStatuses()
 	replicas := make([]replicaState, len(statuses))
 	for index, status := range statuses {
-		replicas[index] = replicaState{Status: status, metadataBytes: host.GetMetadataBytes(status.GroupID)}
+		replicas[index] = replicaState{Status: status, metadataBytes: host.GetMetadataBytes(status.GroupID), followers: host.ListFollowers(status.GroupID)}
 		if machine, isPartition := status.Machine.(*partition.Machine); isPartition {
 			replicas[index].offsets = machine.GetOffsets()
 			replicas[index].metadataBytes += machine.GetMetadataBytes()
@@ -75,6 +76,10 @@ func (r replicaState) describe(view *metadata.View, group metadata.Group) Replic
 	for _, member := range r.Configuration.ListMembers() {
 		members = append(members, describeMember(view, member, r.Configuration.IsVoter(member.ReplicaID)))
 	}
+	var followers []Follower
+	for _, follower := range r.followers {
+		followers = append(followers, Follower{Member: describeMember(view, follower.Member, follower.IsVoter), MatchIndex: uint64(follower.MatchIndex)})
+	}
 	return Replica{
 		Topic:          topic.Name,
 		Partition:      group.Partition,
@@ -82,11 +87,13 @@ func (r replicaState) describe(view *metadata.View, group metadata.Group) Replic
 		ReplicaID:      r.ReplicaID,
 		Role:           r.describeRole(group),
 		Term:           uint64(r.Term),
+		LastIndex:      uint64(r.LastPosition.Index),
 		LogStartOffset: r.offsets.Start,
 		HighWatermark:  r.offsets.End,
 		LogBytes:       r.SizeBytes,
 		MetadataBytes:  r.metadataBytes,
 		Members:        members,
+		Followers:      followers,
 	}
 }
 

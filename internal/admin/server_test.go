@@ -88,7 +88,7 @@ func TestDocumentsHaveTheDocumentedFields(t *testing.T) {
 	local := requireJSON(t, n, http.StatusOK, "GET /v1/local/replicas", "")
 	requireFields(t, local, "name node_id peer_count cluster_metadata_bytes stale_message_count replicas")
 	replica := local["replicas"].([]any)[0].(jsonObject)
-	requireFields(t, replica, "topic partition replica_id role term log_start_offset high_watermark log_bytes metadata_bytes members")
+	requireFields(t, replica, "topic partition replica_id role term last_index log_start_offset high_watermark log_bytes metadata_bytes members")
 	requireFields(t, replica["members"].([]any)[0], "replica_id node_id name voter")
 
 	require.Equal(t, []any{}, requireJSON(t, n, http.StatusOK, "GET /v1/topics", "")["topics"])

@@ -160,6 +160,7 @@ type Replica struct {
 	// Role is "leader", "follower", "candidate", "learner" or "recovering".
 	Role           string `json:"role"`
 	Term           uint64 `json:"term"`
+	LastIndex      uint64 `json:"last_index"`
 	LogStartOffset int64  `json:"log_start_offset"`
 	HighWatermark  int64  `json:"high_watermark"`
 	LogBytes       int64  `json:"log_bytes"`
@@ -168,4 +169,13 @@ type Replica struct {
 	MetadataBytes int `json:"metadata_bytes"`
 	// Members is the latest configuration in the replica's log.
 	Members []Member `json:"members"`
+	// Followers is set on a leader, and has the other members.
+	Followers []Follower `json:"followers,omitempty"`
+}
+
+// Follower is a leader's record of another member.
+type Follower struct {
+	Member
+	// MatchIndex is the last entry that the member has reported as synced in the current session.
+	MatchIndex uint64 `json:"match_index"`
 }

@@ -109,6 +109,7 @@ func (l *sampleList) addReplicas(stats replica.Stats) {
 		newCounter("raft_elections_won_total", stats.ElectionWinCount, "Terms in which a replica began to serve as leader."),
 		newCounter("raft_leader_transfers_total", stats.LeaderTransferCount, "Leader transfers that this node started."),
 		newCounter("raft_stale_messages_total", stats.StaleMessageCount, "Messages dropped because they name an earlier incarnation or session."),
+		newCounter("raft_append_rejections_total", stats.AppendRejectionCount, "Rejections that this node's replicas sent for appends that did not match their logs."),
 		newCounter("raft_dropped_messages_total", stats.DroppedMessageCount, "Messages dropped for lack of a link, buffer space or a replica."),
 	)
 }

@@ -125,5 +125,8 @@ func (r *replica) sendMessage(message *raft.Message) {
 		r.host.stats.DroppedMessageCount++
 		return
 	}
+	if message.Kind == raft.MessageAppendResponse && message.IsRejected {
+		r.host.stats.AppendRejectionCount++
+	}
 	raft.AppendMessage(outbox, message)
 }

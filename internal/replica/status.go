@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"github.com/churnlog/churnlog/internal/codec"
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/raft"
@@ -61,6 +63,8 @@ type Stats struct {
 	LeaderTransferCount uint64
 	// StaleMessageCount counts messages that named an earlier incarnation or session.
 	StaleMessageCount uint64
+	// AppendRejectionCount counts the responses sent for appends that did not match the log.
+	AppendRejectionCount uint64
 	// DroppedMessageCount counts messages for which there was no link, room or replica.
 	DroppedMessageCount uint64
 }
@@ -102,6 +106,15 @@ func (r *replica) getStatus() Status {
 		AppliedBytes:           r.appliedBytes,
 		Machine:                r.machine,
 	}
+}
+
+// ListFollowers returns the progress of the other members of a group that this node leads.
+func (h *Host) ListFollowers(groupID identity.GroupID) []raft.FollowerStatus {
+	r := h.replicas[groupID]
+	if r == nil {
+		return nil
+	}
+	return slices.Collect(r.group.Followers())
 }
 
 // GetMetadataBytes returns the encoded size of the Raft state that a replica
