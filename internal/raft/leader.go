@@ -77,7 +77,7 @@ func (g *Group) becomeLeader() {
 }
 
 // Propose appends command, which must not change afterwards. It fails unless the
-// replica is the leader and no transfer is in progress. The command took effect if
+// replica is the leader and IsTransferring is false. The command took effect if
 // and only if the returned position, term included, is committed.
 func (g *Group) Propose(command []byte) (Position, bool) {
 	if g.leadership == nil || g.IsTransferring() {
@@ -104,10 +104,8 @@ func (g *Group) advanceLeader(now time.Time, output *Output) {
 		g.stepDown(now)
 		return
 	}
-	if g.IsTransferring() && !l.transfer.target.isHealthy() {
-		l.transfer = transfer{}
-	}
-	if !g.IsTransferring() {
+	g.advanceTransfer(now)
+	if l.transfer.target == nil {
 		g.advanceMove()
 		g.appendRecoveryEntry()
 	}

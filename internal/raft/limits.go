@@ -17,6 +17,7 @@ type Limits struct {
 	// CommitDelay is how long a new commit index waits for an append to carry it.
 	CommitDelay time.Duration
 	// Retry spaces retransmissions, pre-votes, and appends after repeated rejections.
+	// Its Max also spaces the repetitions of a rejection.
 	Retry Backoff
 	// Election is the minimum time for a candidate to win. It grows with each
 	// election that produces no leader.
@@ -25,7 +26,8 @@ type Limits struct {
 	ElectionStagger time.Duration
 	// StartupDelay is how long a new Group waits for a leader to contact it.
 	StartupDelay time.Duration
-	// TransferTimeout bounds how long a leader transfer refuses proposals.
+	// TransferTimeout bounds how long a leader transfer waits for its target, and then
+	// how long it refuses proposals.
 	TransferTimeout time.Duration
 }
 

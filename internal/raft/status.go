@@ -45,9 +45,9 @@ func (g *Group) IsServing() bool {
 	return g.leadership != nil && g.commitIndex >= g.leadership.firstIndex
 }
 
-// IsTransferring reports whether the replica is a leader with a transfer in progress.
+// IsTransferring reports whether the replica is a leader that refuses proposals for a transfer.
 func (g *Group) IsTransferring() bool {
-	return g.leadership != nil && g.leadership.transfer.target != nil
+	return g.leadership != nil && g.leadership.transfer.refusesProposals
 }
 
 // GetCommitIndex returns the highest index that the replica knows to be committed.

@@ -6,25 +6,42 @@ import (
 	"github.com/churnlog/churnlog/internal/identity"
 )
 
-// transfer is a leader transfer in progress, or zero. The leader appends nothing
-// meanwhile, so target stays a voter and its log stays complete.
+// transfer is a leader transfer in progress, or zero. The leader appends no
+// configuration meanwhile, so target stays a voter.
 type transfer struct {
-	target            *follower
-	deadline          time.Time
+	target   *follower
+	deadline time.Time
+	// startIndex is the leader's last index when the transfer was requested.
+	startIndex Index
+	// refusesProposals is set once target has synced startIndex. A slow target never gets
+	// that far before the deadline, so it delays no client.
+	refusesProposals  bool
 	hasSentTimeoutNow bool
 }
 
-// TransferLeadership starts to hand the group to target. The leader refuses proposals,
-// waits until its whole log is committed and on target, and then has target start an
-// election. It gives up after Limits.TransferTimeout. The call fails during another
-// transfer, and unless target is a healthy voter within Limits.MaxLagBytes.
+// TransferLeadership starts to hand the group to target. Once target has synced the
+// present log, the leader refuses proposals, waits until its whole log is committed and
+// on target, and then has target start an election. It gives up if either phase exceeds
+// Limits.TransferTimeout. The call fails during another transfer, and unless target is a
+// healthy voter within Limits.MaxLagBytes.
 func (g *Group) TransferLeadership(target identity.ReplicaID, now time.Time) bool {
 	f := g.leadership.findFollower(target)
-	if f == nil || g.IsTransferring() || !f.isVoter || !f.isHealthy() || !g.isNearTail(f) {
+	if f == nil || g.leadership.transfer.target != nil || !f.isVoter || !f.isHealthy() || !g.isNearTail(f) {
 		return false
 	}
-	g.leadership.transfer = transfer{target: f, deadline: now.Add(g.config.Limits.TransferTimeout)}
+	g.leadership.transfer = transfer{target: f, deadline: now.Add(g.config.Limits.TransferTimeout), startIndex: g.log.getLastIndex()}
+	g.advanceTransfer(now)
 	return true
+}
+
+func (g *Group) advanceTransfer(now time.Time) {
+	switch t := &g.leadership.transfer; {
+	case t.target == nil:
+	case !t.target.isHealthy():
+		*t = transfer{}
+	case !t.refusesProposals && t.target.matchIndex >= t.startIndex:
+		t.refusesProposals, t.deadline = true, now.Add(g.config.Limits.TransferTimeout)
+	}
 }
 
 func (g *Group) isTimeoutNowDue(f *follower) bool {

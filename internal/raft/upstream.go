@@ -19,6 +19,9 @@ type upstream struct {
 	acceptedIndex      Index
 	reportedMatchIndex Index
 
+	// Until repeatRejectionAt, appends up to rewindCount get no further rejection.
+	repeatRejectionAt time.Time
+
 	// What the next output holds.
 	isResponseDue bool
 	isRejected    bool
@@ -41,10 +44,10 @@ func (g *Group) handleAppend(message *Message, now time.Time) {
 	u := &g.upstream
 	isAccepted := g.acceptEntries(message.Position, message.Entries)
 	if !isAccepted {
-		u.isRejected, u.possibleMatch, u.rewindCount = true, g.log.findPossibleMatch(message.Position), message.RewindCount
+		g.rejectAppend(message, now)
 	}
 	// The response to accepted entries waits until they are durable.
-	u.isResponseDue = u.isResponseDue || !isAccepted || len(message.Entries) == 0 || message.ReadRound > u.readRound
+	u.isResponseDue = u.isResponseDue || isAccepted && len(message.Entries) == 0 || message.ReadRound > u.readRound
 	u.readRound = max(u.readRound, message.ReadRound)
 	g.commitIndex = max(g.commitIndex, min(message.CommitIndex, u.acceptedIndex))
 	if message.EndsRecovery && g.hardState.IsRecovering {
@@ -59,12 +62,23 @@ func (g *Group) handleAppend(message *Message, now time.Time) {
 	}
 }
 
+// rejectAppend schedules one rejection per rewind of the leader. All appends of the next
+// round trip fail for the same reason, so a repetition only serves to replace a lost one.
+func (g *Group) rejectAppend(message *Message, now time.Time) {
+	u := &g.upstream
+	if message.RewindCount <= u.rewindCount && now.Before(u.repeatRejectionAt) {
+		return
+	}
+	u.isRejected, u.isResponseDue, u.repeatRejectionAt = true, true, now.Add(g.config.Limits.Retry.Max)
+	u.possibleMatch, u.rewindCount = g.log.findPossibleMatch(message.Position), message.RewindCount
+}
+
 // followLeader adopts the sender of message as the leader of the current term.
 func (g *Group) followLeader(message *Message) {
 	g.leader, g.candidacy, g.election = message.From, nil, electionTimer{}
 	if u := &g.upstream; u.sessionID != message.SessionID {
 		u.bootID, u.sessionID = message.FromBootID, message.SessionID
-		u.isRejected, u.isResponseDue = false, true
+		u.isRejected, u.isResponseDue, u.repeatRejectionAt = false, true, time.Time{}
 	}
 }
 

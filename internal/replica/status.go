@@ -24,9 +24,11 @@ type Status struct {
 	IsRecovering bool
 	// IsServing is set on a leader that has applied an entry of its term.
 	IsServing bool
-	IsSealed  bool
-	Term      raft.Term
-	Leader    Leader
+	// IsTransferring is set on a leader that holds proposals for a leader transfer.
+	IsTransferring bool
+	IsSealed       bool
+	Term           raft.Term
+	Leader         Leader
 	// Configuration is the latest one in the log.
 	Configuration          raft.Configuration
 	CommittedConfiguration raft.Configuration
@@ -94,6 +96,7 @@ func (r *replica) getStatus() Status {
 		Role:                   r.group.GetRole(),
 		IsRecovering:           r.group.IsRecovering(),
 		IsServing:              r.observed.isServing,
+		IsTransferring:         r.group.IsTransferring(),
 		IsSealed:               r.observed.isSealed,
 		Term:                   r.observed.leader.Term,
 		Leader:                 r.observed.leader,
