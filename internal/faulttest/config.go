@@ -30,6 +30,9 @@ type Config struct {
 	Seed     uint64
 	// FaultNames is a subset of ListFaultNames.
 	FaultNames []string
+	// StaleRejoinCount, if positive, replaces Duration and FaultNames: nodes rejoin their
+	// groups until this many rejoins have had a stale acknowledgement.
+	StaleRejoinCount int
 
 	NodeCount      int
 	PartitionCount int
@@ -54,6 +57,8 @@ func (c Config) Validate() error {
 	switch {
 	case c.Duration <= 0:
 		return fmt.Errorf("duration is %s, expected a positive value", c.Duration)
+	case c.StaleRejoinCount < 0:
+		return fmt.Errorf("stale rejoin count is %d, expected at least 0", c.StaleRejoinCount)
 	case c.PartitionCount < 1:
 		return fmt.Errorf("partition count is %d, expected at least 1", c.PartitionCount)
 	case c.ReplicaCount != 3 && c.ReplicaCount != 5:

@@ -16,6 +16,7 @@ const counterSampleInterval = 500 * time.Millisecond
 // sampledCounters are the metrics that show that faults had an effect.
 var sampledCounters = []string{
 	"churnlog_raft_stale_messages_total",
+	"churnlog_raft_append_rejections_total",
 	"churnlog_raft_elections_won_total",
 	"churnlog_raft_leader_transfers_total",
 	"churnlog_catchup_completed_transfers_total",

@@ -73,6 +73,15 @@ func (r *run) recordHistory(ctx context.Context, directory string) (err error) {
 		return err
 	}
 	defer r.testbed.close()
+	runRounds := r.runRounds
+	if r.config.StaleRejoinCount > 0 {
+		scenario, err := newStaleScenario(r)
+		if err != nil {
+			return err
+		}
+		defer scenario.relay.Close()
+		runRounds = scenario.runRounds
+	}
 	topicID, err := r.testbed.startCluster(ctx, r.config)
 	if err != nil {
 		return fmt.Errorf("start the cluster: %w", err)
@@ -84,7 +93,7 @@ func (r *run) recordHistory(ctx context.Context, directory string) (err error) {
 	}
 
 	stopSampling := startCounterSampling(r.testbed.nodes)
-	r.reportFailure(r.runRounds(ctx))
+	r.reportFailure(runRounds(ctx))
 	r.summary.ServerCounters = stopSampling()
 	// The history is completed after a failed round too, because it may show the cause.
 	for _, finish := range []func(context.Context) error{load.finishWrites, r.checkFinalState, load.readFinalLog} {

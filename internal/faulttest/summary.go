@@ -21,6 +21,8 @@ type Summary struct {
 	MaxAppendMillis map[string]int64 `json:"max_append_ms"`
 	// ServerCounters shows which paths the nodes reached. The values are lower bounds.
 	ServerCounters map[string]int64 `json:"server_counters"`
+	// Rejoins has the results for Config.StaleRejoinCount, by method.
+	Rejoins map[string]*RejoinSummary `json:"rejoins,omitempty"`
 
 	AnomalyCounts map[history.AnomalyKind]int `json:"anomaly_counts"`
 	// Anomalies has the first few of each kind.
