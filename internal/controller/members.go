@@ -69,6 +69,18 @@ func (c *Controller) isAwaitingContact(nodeID identity.NodeID) bool {
 	return !c.members[nodeID].wasLinked && c.getDowntime(nodeID) < firstContactTimeout && c.config.SoftState.IsLive(nodeID)
 }
 
+// isReplacementConnecting reports whether a node has replaced another of its name and
+// awaits its first link. Plans count it as live. Otherwise the replicas of its
+// predecessor would be copied to other nodes, and then again to fill it.
+func (c *Controller) isReplacementConnecting(nodeID identity.NodeID) bool {
+	if !c.isAwaitingContact(nodeID) {
+		return false
+	}
+	node, _ := c.view.GetNode(nodeID)
+	holders := c.view.FindNodes(node.Name)
+	return len(holders) > 1 && holders[0].ID == nodeID
+}
+
 // AdmitNode calls done with the NodeID of the joining node, which replaces an
 // unreachable holder of its name. While the holder is live, the error wraps
 // metadata.ErrNodeNameInUse.

@@ -83,7 +83,7 @@ func (c *Controller) capturePlacementInput() placement.Input {
 	nodes := make(map[identity.NodeID]placement.NodeStatus, len(c.members))
 	for nodeID, m := range c.members {
 		nodes[nodeID] = placement.NodeStatus{
-			IsLive:            m.isLive,
+			IsLive:            m.isLive || c.isReplacementConnecting(nodeID),
 			Downtime:          c.getDowntime(nodeID),
 			DiskUsedBytes:     m.disk.UsedBytes,
 			DiskCapacityBytes: m.disk.TotalBytes,
