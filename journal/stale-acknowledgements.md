@@ -19,21 +19,22 @@ replica reaches that leader afterwards, in the same term. The wiped node is kill
 
 ## Measurements
 
-Seven nodes, 84 partitions of 5 replicas, on 8 shared cores with a load average of 100 to 260.
+Seven nodes, 84 partitions of 5 replicas, on 8 shared cores with a load average of 90 to 260.
 
-    go run ./cmd/churnlog-faults --stale-rejoins 1000 --partitions 84 --seed 1
+    go run ./cmd/churnlog-faults --stale-rejoins 1000 --partitions 84 --seed 2
 
-The run took 969 s and 36 rounds. Its history had 251,771 acknowledged records and no anomaly. It had 1 s of delay before each
-round instead of 2 s, and preceded the check of killed replicas that is described below.
+The run took 655 s and 29 rounds. Its history had 245,436 acknowledged records and no anomaly. The binary had the first two
+fixes below. An earlier run, with seed 1 and without the check of killed replicas, also passed: 1,035 of 1,411 rejoins had a
+stale acknowledgement, and the maximum was also 9 rejections.
 
 | | Drain and undrain | Wipe |
 | --- | --- | --- |
-| Rejoins; with a stale acknowledgement | 514; 514 | 897; 521 |
-| Stale acknowledgements | 12,698 | 4,925 |
-| Messages that nodes dropped as stale, for any reason | 39,555 | 38,348 |
-| Comparisons of match index and last index; with an empty replica | 12,332; 3,239 | 19,229; 5,028 |
+| Rejoins; with a stale acknowledgement | 535; 534 | 637; 524 |
+| Stale acknowledgements | 25,080 | 17,815 |
+| Messages that nodes dropped as stale, for any reason | 64,240 | 60,731 |
+| Comparisons of match index and last index; with an empty replica | 16,372; 3,865 | 25,292; 6,220 |
 | Match index beyond the replica's log | 0 | 0 |
-| Append rejections per rejoin: mean, maximum | 3.6, 9 | 3.4, 7 |
+| Append rejections per rejoin: mean, maximum | 3.4, 5 | 3.6, 9 |
 | Rejected catch-up requests per rejoin, mean | 1.0 | 1.0 |
 
 The maximum is at the limit. A replica rejects once per second of round trip in each session, so a leader change or a link
@@ -52,6 +53,10 @@ most once per second. The cost: after a lost rejection, an idle group resumes in
 500 ms, timed out, and would be retried after 2 s. In a unit test, one attempt refused 50 of 100 proposals. The leader now keeps
 accepting them until the target has synced the log as of the start of the transfer, and refuses none in that test.
 
+**A wiped node's replicas were copied twice.** The controller planned as soon as the join had committed, before it had a link
+to the new node. So the replicas went to other nodes, and balancing then filled the new one: 13 or 14 moves for 7 replicas in a
+simulated cluster. A replacement now counts as live while it awaits its first link, for at most 3 s, and 7 moves remain.
+
 ## The scenario can fail
 
 Each mutation ran on five nodes with 10 partitions of 3 replicas.
@@ -63,4 +68,4 @@ Each mutation ran on five nodes with 10 partitions of 3 replicas.
 | A stale response is counted and then handled | Round 1: the match index of a killed replica rose from 0 to 255. |
 
 The third mutation passed twice. The first checks looked at a wiped replica only while its successor was in the same group, and
-in those runs they saw no such group. The check now starts at the kill.
+in those runs they saw no such group, which led to the third bug. The check now starts at the kill.
