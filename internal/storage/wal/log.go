@@ -81,7 +81,9 @@ func Open(config Config, history *History, startRecords []byte) (*Log, error) {
 
 // GetBuffer returns the buffer to which the caller appends one whole record.
 func (l *Log) GetBuffer() *codec.Gather {
-	if l.buffer.isChunkFull() {
+	// Starting over whenever nothing is pending keeps a lightly loaded log within one chunk.
+	isDurable := l.buffer.gather.Len() == 0 && l.writer.getEnd() == l.GetEnd()
+	if isDurable || l.buffer.isChunkFull() {
 		l.buffer.switchChunk(l.writer.getEnd())
 	}
 	return &l.buffer.gather

@@ -252,6 +252,20 @@ func TestNewerFormatIsRefused(t *testing.T) {
 	require.NotErrorIs(t, err, codec.ErrCorruption)
 }
 
+func TestLightLoadUsesOneChunk(t *testing.T) {
+	const recordBytes = 10 << 10
+	log := newTestLog(t, 1)
+	for range chunkBytes / recordBytes {
+		log.appendRecord(1)
+		for range 3 {
+			buffer := log.GetBuffer()
+			buffer.Tail = append(buffer.Tail, zeros[:recordBytes]...)
+		}
+		log.commitRecord(1)
+		require.Zero(t, log.buffer.fullChunks.Len())
+	}
+}
+
 func TestFileSizeFollowsWriteRate(t *testing.T) {
 	const maxFileBytes, recordBytes = fileGrowthFactor * firstFileBytes, 32 << 10
 	log := newTestLog(t, 1)
