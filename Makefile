@@ -14,9 +14,12 @@ test:
 test-clients:
 	go test -tags clients -run '^TestClient' ./test/e2e
 
+# The tests of these packages run each simulated cluster on one goroutine, where no race can occur.
+SIMULATED_PACKAGES := cluster|controller|core|placement|raft|recovery|repair|replica|simulation|verify
+
 # The race detector needs a C compiler, so it is not part of `test`.
 race:
-	go test -race -timeout 30m ./internal/...
+	go test -race -timeout 30m $$(go list ./internal/... | grep -Ev '/($(SIMULATED_PACKAGES))$$')
 
 # Runs each fuzz target for FUZZ_TIME. `test` runs only their seeds.
 fuzz:

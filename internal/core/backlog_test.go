@@ -1,6 +1,3 @@
-// The simulation has one goroutine, so the race detector would only make this test take minutes.
-//go:build !race
-
 package core_test
 
 import (

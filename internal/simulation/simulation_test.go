@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+const fixedSeedCount = 100
+
 func TestMain(m *testing.M) {
 	debug.SetGCPercent(GCPercent)
 	m.Run()
