@@ -20,11 +20,11 @@ const (
 	reservationPortOffset = 9
 )
 
-// Free ports are chosen below the ephemeral ranges of Linux and macOS. Within those,
-// an outgoing connection could take the port of a node that is restarting.
+// Free ports are chosen below the ephemeral range, which some machines start at 16384.
+// Within it, an outgoing connection could take the port of a node that is restarting.
 const (
-	firstFreePort  = 12000
-	freeBlockCount = 700
+	firstFreePort  = 10000
+	freeBlockCount = 600
 )
 
 // ErrPortInUse marks a port on which another process listens.
