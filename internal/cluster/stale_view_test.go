@@ -1,0 +1,44 @@
+package cluster_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/churnlog/churnlog/internal/controller"
+	"github.com/churnlog/churnlog/internal/core/coretest"
+	"github.com/churnlog/churnlog/internal/identity"
+	"github.com/churnlog/churnlog/internal/metadata"
+)
+
+// A node that has lost its view may get an older one from a peer. Here the old view is stored directly.
+func TestOldViewDoesNotRecreateAMovedSoleVoter(t *testing.T) {
+	c := coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: 6})
+	creatingView, err := c.Submit(controller.Request{CreateTopic: &controller.CreateTopic{
+		ID: identity.NewToken(c.Random), Name: "events", PartitionCount: 1, Settings: metadata.TopicSettings{ReplicaCount: 1},
+	}})
+	require.NoError(t, err)
+	topic, _ := creatingView.GetTopic("events")
+	group, _ := creatingView.GetGroup(topic.Groups[0])
+	require.True(t, group.IsCreating)
+	node := c.WaitForLeader(group.ID)
+	c.WaitUntilHealthy()
+	_, err = c.Submit(controller.Request{DrainNode: &controller.DrainNode{NodeID: node.Agent.GetNodeID()}})
+	require.NoError(t, err)
+	c.WaitUntil("the node has no replica", func() bool { return len(node.Host.ListStatuses()) == 0 })
+	c.Simulator.RunFor(10 * time.Second)
+
+	node.Store.SaveView(creatingView.Encode, func() {})
+	c.Simulator.RunFor(time.Second)
+	node.Kill()
+	node.FS.Wipe(coretest.DataDirectory + "/wal") // as after the deleted replica's records were recycled
+	c.Fabric.Isolate(node.HostName)
+	node.Start()
+	c.Simulator.RunFor(5 * time.Second)
+	require.Equal(t, creatingView.Version, node.Agent.GetView().Version)
+	c.Fabric.Heal()
+	c.WaitUntil("the view advances", func() bool { return node.Agent.GetView().Version > creatingView.Version })
+	c.Simulator.RunFor(time.Second)
+	require.Zero(t, node.Host.GetStats().ElectionWinCount)
+}
