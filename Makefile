@@ -12,7 +12,7 @@ test:
 
 # Runs Kafka clients that are not written in Go. Needs kcat.
 test-clients:
-	go test -tags clients -run '^TestClient' ./test/e2e
+	go test -tags clients -run '^TestClientKcat' ./test/e2e
 
 # The tests of these packages run each simulated cluster on one goroutine, where no race can occur.
 SIMULATED_PACKAGES := cluster|controller|core|placement|raft|recovery|repair|replica|simulation|verify
