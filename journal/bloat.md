@@ -30,3 +30,16 @@ follows a quiet period. Their effect on latency has not been measured.
 
 Under a load average of 100 to 200 on 8 cores, events ran at 2 to 6 per second, so no run reached 10,000. Near a load
 average of 40, node events ran at about 25 per second.
+
+## The full 10,000 events
+
+On idle machines at 6c0dc44, both runs fail on the heap alone. Its sum over four nodes, in MB, after 100 events and then
+about every 1,000:
+
+| Run | Samples |
+| --- | --- |
+| Node events | 8.13, 9.08, 9.05, 9.33, 9.36, 9.42, 9.50, 9.37, 9.12, 9.32, 9.70 |
+| Group changes | 7.30, 7.78, 7.88, 8.05, 8.02, 8.08, 8.27, 8.31, 8.30, 8.63, 8.39 |
+
+About half of the growth comes in the first 1,000 events. The second series keeps rising by about 20 bytes per change and
+node, which may be a leak. No heap profiles have been compared yet.

@@ -72,3 +72,10 @@ Seed 6 ran the server and the harness under the race detector.
 Delays on that machine say little, with one exception. With `--faults pause`, both producers waited about 4.5 s, which is about
 the longest pause. Our reading is that a client stays with a silent broker until its own request timeout, however fast the
 election is. A bound on the delay after a silent failure therefore needs a shorter timeout in the client.
+
+## Twelve runs of ten minutes
+
+Seeds 9 to 20 ran on separate 4-core machines, against the server of 6c0dc44. In the first attempt nine failed within five
+minutes, all with "address already in use" at a restart. Those machines start their ephemeral ports at 16384, inside the range
+that the harness used for its nodes. With the range below that, the same twelve seeds passed:
+7,354 s and 5,776 faults in total.

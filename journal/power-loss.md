@@ -30,3 +30,8 @@ took 14 s in that run, and 17.6 s in the first.
 
 The likely cause is a client that waits for a response on a connection whose peer is gone. It sends nothing, so it gets
 no reset until Go's TCP keep-alive fires after 15 s. That was not confirmed with a packet trace.
+
+## Repeated at 6c0dc44
+
+11 cuts of all nodes and 20 of two: 460,000 records acknowledged, no violation, and `verify` passes. The longest append
+took 15.3 s.

@@ -31,3 +31,9 @@ The time followed the machine's load and not the node count. Separate machines h
   leader. Nodes without one probe for it, which probably prolongs such an overload. This is not fixed.
 - When all nodes get SIGTERM under load, stopping takes the whole 8 s of `--shutdown-timeout`, since clients have
   no other node to move to. This is not changed.
+
+## After 1,000 events
+
+On an idle 8-core machine at 6c0dc44, with the default `GOMAXPROCS`, every partition was writable 9.4 s (SIGTERM), 5.4 s
+(SIGKILL) and 8.5 s (reboot) after the last start. The nodes used 73, 48 and 67 s of CPU by then, so the cores were the limit.
+The earlier run with `GOMAXPROCS=1` and 32 events had 3.3, 4.2 and 5.5 s, but its processes took 5 to 6 s to start instead of 1.4 s.

@@ -84,3 +84,17 @@ Each mutation was applied to 566d751 and run on seeds 1 to 100.
 At first no read check failed in 100 seeds without ReadIndex. Both ends of a link notice a partition at about the same time,
 so a leader steps down before its successor commits. The false-suspicion fault, in which only the followers notice, closed that
 gap. The flag in votes remains the weakest result: the 80 seeds of CI do not catch its removal.
+
+## A second large run
+
+163,216 new seeds at 6c0dc44 had two failures, so a clean run of 124,290 had not been the end.
+
+| Seed | Cause | State |
+| --- | --- | --- |
+| 2710146 | A node lost its view and fetched an older one from a retired peer. In that view a group was still being created, with this node as its only voter. The node created the deleted replica again, which elected itself beside the real leader. | Fixed: a process starts such a group only after the controller has confirmed a view. `TestOldViewDoesNotRecreateAMovedSoleVoter` |
+| 2410935 | A backup from before the join has only a token. Its node 25 was retired, so the controller admitted the token as node 28, but a stale peer answered first with 25. The node exits as retired, and 28 stays a dead member. | Open. It follows from the fix for seed 75, which lets any peer answer for a token. |
+
+The first version of the regression test passed without the fix. The deleted replica's records were apparently still in the
+WAL, so the test now removes them.
+
+After that fix, 64,796 seeds (the first few thousand from each of 1, 100001, ..., 2000001) passed.
