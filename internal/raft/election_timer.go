@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/churnlog/churnlog/internal/identity"
+	"github.com/churnlog/churnlog/internal/sched"
 )
 
 // electionTimer decides when the next pre-vote starts. It is zero while a leader is known.
@@ -46,7 +47,7 @@ func (g *Group) scheduleFirstElection(now time.Time) {
 // expediteElection resets the pre-vote backoff and advances the deadline to this voter's turn.
 func (g *Group) expediteElection(skippedID identity.ReplicaID, now time.Time) {
 	g.election.preVoteCount = 0
-	g.scheduleElection(getEarlier(g.election.deadline, now.Add(g.getStagger(skippedID))))
+	g.scheduleElection(sched.GetEarlier(g.election.deadline, now.Add(g.getStagger(skippedID))))
 	g.Tick(now)
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/churnlog/churnlog/internal/identity"
+	"github.com/churnlog/churnlog/internal/sched"
 )
 
 // Peers tells a Group about the links of its node.
@@ -117,7 +118,7 @@ func (g *Group) Tick(now time.Time) {
 	switch {
 	case g.leadership != nil:
 		g.leadership.expireTimers(now)
-	case isDue(g.election.deadline, now):
+	case sched.IsDue(g.election.deadline, now):
 		g.startPreVote(now)
 	}
 }

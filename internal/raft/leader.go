@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/churnlog/churnlog/internal/identity"
+	"github.com/churnlog/churnlog/internal/sched"
 )
 
 // leadership is the state of a leader. It lasts for at most one term.
@@ -46,22 +47,22 @@ func (l *leadership) getMinUnanimousIndex() Index {
 }
 
 func (l *leadership) getDeadline() time.Time {
-	deadline := getEarlier(l.commitDeadline, l.transfer.deadline)
+	deadline := sched.GetEarlier(l.commitDeadline, l.transfer.deadline)
 	for _, f := range l.followers {
-		deadline = getEarlier(deadline, getEarlier(f.retryDeadline, f.pauseDeadline))
+		deadline = sched.GetEarlier(deadline, sched.GetEarlier(f.retryDeadline, f.pauseDeadline))
 	}
 	return deadline
 }
 
 func (l *leadership) expireTimers(now time.Time) {
-	if isDue(l.transfer.deadline, now) {
+	if sched.IsDue(l.transfer.deadline, now) {
 		l.transfer = transfer{}
 	}
 	for _, f := range l.followers {
-		if isDue(f.pauseDeadline, now) {
+		if sched.IsDue(f.pauseDeadline, now) {
 			f.pauseDeadline, f.isMessageDue = time.Time{}, true
 		}
-		if isDue(f.retryDeadline, now) {
+		if sched.IsDue(f.retryDeadline, now) {
 			f.retryDeadline, f.isMessageDue = time.Time{}, true
 			f.retryCount++
 			f.unansweredCount++
@@ -112,7 +113,7 @@ func (g *Group) advanceLeader(now time.Time, output *Output) {
 
 	isNewReadRound := g.advanceReadRounds()
 	output.ConfirmedReadRound = l.reads.confirmedRound
-	isCommitDue := isDue(l.commitDeadline, now)
+	isCommitDue := sched.IsDue(l.commitDeadline, now)
 	for _, f := range l.followers {
 		f.isMessageDue = f.isMessageDue || isCommitDue && g.isCommitIndexUnsent(f)
 		g.replicateTo(f, isNewReadRound, now, output)

@@ -58,14 +58,3 @@ func (b Backoff) getDelay(failureCount int) time.Duration {
 	}
 	return min(delay, b.Max)
 }
-
-// isDue reports whether deadline is set and not after now.
-func isDue(deadline, now time.Time) bool { return !deadline.IsZero() && !deadline.After(now) }
-
-// getEarlier returns the earlier of two deadlines. Zero means no deadline.
-func getEarlier(first, second time.Time) time.Time {
-	if first.IsZero() || isDue(second, first) {
-		return second
-	}
-	return first
-}

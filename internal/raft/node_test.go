@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/churnlog/churnlog/internal/identity"
+	"github.com/churnlog/churnlog/internal/sched"
 )
 
 // digestInterval is how often a node checks that its leader's node still leads.
@@ -287,7 +288,7 @@ func (n *node) finishReads(confirmedRound uint64) {
 
 func (n *node) scheduleTick() {
 	deadline := n.group.GetDeadline()
-	if getEarlier(n.timerDeadline, deadline).Equal(n.timerDeadline) {
+	if sched.GetEarlier(n.timerDeadline, deadline).Equal(n.timerDeadline) {
 		return
 	}
 	n.timerDeadline = deadline

@@ -5,6 +5,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/raft"
+	"github.com/churnlog/churnlog/internal/sched"
 	"github.com/churnlog/churnlog/internal/statemachine"
 	"github.com/churnlog/churnlog/internal/storage"
 )
@@ -110,9 +111,9 @@ func (r *replica) getDeadline(now time.Time) time.Time {
 		r.requestDeadline = time.Time{}
 		return deadline
 	}
-	deadline = getEarlier(deadline, getEarlier(r.requestDeadline, r.holdDeadline))
+	deadline = sched.GetEarlier(deadline, sched.GetEarlier(r.requestDeadline, r.holdDeadline))
 	if r.proposals.pausedUntil.After(now) {
-		deadline = getEarlier(deadline, r.proposals.pausedUntil)
+		deadline = sched.GetEarlier(deadline, r.proposals.pausedUntil)
 	}
 	return deadline
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/gammazero/deque"
 
 	"github.com/churnlog/churnlog/internal/errcode"
+	"github.com/churnlog/churnlog/internal/sched"
 )
 
 // maxHoldTime bounds how long after the start of an election or leader transfer
@@ -59,13 +60,13 @@ func (r *replica) refuseUnservableRequests(now time.Time) {
 	switch {
 	case !r.hasRequests():
 		return
-	case isDue(r.holdDeadline, now):
+	case sched.IsDue(r.holdDeadline, now):
 		r.abandonRequests(errcode.ErrNotLeader)
 	case r.isFollowingLeader():
 		r.failProposals(&r.proposals.held, errcode.ErrNotLeader)
 		r.failReads(errcode.ErrNotLeader)
 	}
-	if isDue(r.requestDeadline, now) {
+	if sched.IsDue(r.requestDeadline, now) {
 		r.failExpiredRequests(now)
 	}
 }
@@ -75,7 +76,7 @@ func (r *replica) refuseUnservableRequests(now time.Time) {
 func (r *replica) failExpiredRequests(now time.Time) {
 	r.requestDeadline = time.Time{}
 	for range r.reads.waiters.Len() {
-		if waiter := r.reads.waiters.Front(); isDue(waiter.request.deadline, now) {
+		if waiter := r.reads.waiters.Front(); sched.IsDue(waiter.request.deadline, now) {
 			r.finishFirstRead(Read{Err: errcode.ErrUnavailable})
 		} else {
 			r.trackDeadline(waiter.request)
@@ -92,7 +93,7 @@ func (r *replica) failExpiredRequests(now time.Time) {
 
 func (r *replica) failExpiredProposals(queue *deque.Deque[*Proposal], err error, now time.Time) (expiredCount int) {
 	for range queue.Len() {
-		if proposal := queue.Front(); isDue(proposal.request.deadline, now) {
+		if proposal := queue.Front(); sched.IsDue(proposal.request.deadline, now) {
 			r.host.finishProposal(queue.PopFront(), r.observed.leader, err)
 			expiredCount++
 		} else {
@@ -104,7 +105,7 @@ func (r *replica) failExpiredProposals(queue *deque.Deque[*Proposal], err error,
 }
 
 func (r *replica) trackDeadline(pending *request) {
-	r.requestDeadline = getEarlier(r.requestDeadline, pending.deadline)
+	r.requestDeadline = sched.GetEarlier(r.requestDeadline, pending.deadline)
 }
 
 // abandonRequests fails every request: with err if it had no effect, and with

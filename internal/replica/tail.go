@@ -6,6 +6,7 @@ import (
 	"github.com/gammazero/deque"
 
 	"github.com/churnlog/churnlog/internal/raft"
+	"github.com/churnlog/churnlog/internal/sched"
 )
 
 const (
@@ -63,7 +64,7 @@ func (t *tail) addEntries(r *replica, entries []raft.Entry, now time.Time) {
 }
 
 func (t *tail) evictEntries(now time.Time) {
-	for t.spans.Len() > 0 && (t.spanBytes > t.maxBytes || isDue(t.spans.Front().expiresAt, now)) {
+	for t.spans.Len() > 0 && (t.spanBytes > t.maxBytes || sched.IsDue(t.spans.Front().expiresAt, now)) {
 		span := t.spans.PopFront()
 		t.spanBytes -= span.sizeBytes
 		if r := span.replica; !r.isClosed {

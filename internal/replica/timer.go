@@ -31,7 +31,7 @@ func newTimerHeap(loop sched.Queue) *timerHeap {
 // schedule calls r.handleTimer at or before deadline, unless deadline is zero.
 func (t *timerHeap) schedule(r *replica, deadline time.Time) {
 	previous := r.timer.deadline
-	r.timer.deadline = getEarlier(previous, deadline)
+	r.timer.deadline = sched.GetEarlier(previous, deadline)
 	switch {
 	case r.timer.deadline.Equal(previous):
 		return
@@ -55,7 +55,7 @@ func (t *timerHeap) fireTimers() {
 	now := t.clock.Now()
 	for len(t.replicas) > 0 {
 		first := t.replicas[0]
-		if !isDue(first.timer.deadline, now) {
+		if !sched.IsDue(first.timer.deadline, now) {
 			t.trigger.ScheduleAfter(first.timer.deadline.Sub(now))
 			return
 		}
@@ -91,14 +91,3 @@ func (t *timerHeap) Pop() any {
 	last.timer = timer{}
 	return last
 }
-
-// getEarlier returns the earlier of two deadlines, where zero means none.
-func getEarlier(left, right time.Time) time.Time {
-	if left.IsZero() || (!right.IsZero() && right.Before(left)) {
-		return right
-	}
-	return left
-}
-
-// isDue reports whether deadline is set and has passed.
-func isDue(deadline, now time.Time) bool { return !deadline.IsZero() && !now.Before(deadline) }
