@@ -1,10 +1,14 @@
 package kafka
 
 import (
+	"cmp"
+	"slices"
 	"sync/atomic"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/churnlog/churnlog/internal/auth"
 )
 
 // startFunc begins a request on the reader. It sets started.respond and arranges
@@ -16,31 +20,21 @@ type startFunc func(c *connection, started *call, request kmsg.Request)
 type api struct {
 	key                    kmsg.Key
 	minVersion, maxVersion int16
+	minRole                auth.Role
 	scanLayout             func(*layoutScanner)
 	start                  startFunc
 	requestCount           atomic.Uint64
 }
 
-func newAPI(key kmsg.Key, minVersion, maxVersion int16, scanLayout func(*layoutScanner), start startFunc) *api {
-	return &api{key: key, minVersion: minVersion, maxVersion: maxVersion, scanLayout: scanLayout, start: start}
+func newAPI(key kmsg.Key, minVersion, maxVersion int16, minRole auth.Role, scanLayout func(*layoutScanner), start startFunc) *api {
+	return &api{key: key, minVersion: minVersion, maxVersion: maxVersion, minRole: minRole, scanLayout: scanLayout, start: start}
 }
 
-// listAPIs returns the supported APIs. Clients infer features from the lower bounds
-// too: librdkafka 2.0 compresses only if Produce includes version 0, and uses lz4
-// only if FindCoordinator does.
+// listAPIs returns the supported APIs by ascending key.
 func listAPIs() []*api {
-	return []*api{
-		newAPI(kmsg.Produce, 0, 11, scanProduce, startProduce),
-		newAPI(kmsg.Fetch, 4, 16, scanFetch, serveInOrder((*connection).serveFetch)),
-		newAPI(kmsg.ListOffsets, 1, 6, scanListOffsets, serveInOrder((*connection).serveListOffsets)),
-		newAPI(kmsg.Metadata, 0, 12, scanMetadata, serveInOrder((*connection).serveMetadata)),
-		newAPI(kmsg.FindCoordinator, 0, 4, scanFindCoordinator, serveInOrder((*connection).serveFindCoordinator)),
-		newAPI(kmsg.ApiVersions, 0, 4, scanAPIVersions, serveInOrder((*connection).serveAPIVersions)),
-		newAPI(kmsg.CreateTopics, 0, 7, scanCreateTopics, serveInOrder((*connection).serveCreateTopics)),
-		newAPI(kmsg.DeleteTopics, 0, 6, scanDeleteTopics, serveInOrder((*connection).serveDeleteTopics)),
-		newAPI(kmsg.InitProducerID, 0, 4, scanInitProducerID, serveInOrder((*connection).serveInitProducerID)),
-		newAPI(kmsg.OffsetForLeaderEpoch, 2, 4, scanOffsetForLeaderEpoch, serveInOrder((*connection).serveOffsetForLeaderEpoch)),
-	}
+	apis := slices.Concat(listSessionAPIs(), listRecordAPIs(), listGroupAPIs(), listAdminAPIs())
+	slices.SortFunc(apis, func(a, b *api) int { return cmp.Compare(a.key, b.key) })
+	return apis
 }
 
 func (s *Server) findAPI(key kmsg.Key) *api {

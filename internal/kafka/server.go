@@ -16,7 +16,7 @@
 // A connection that waits for memory does not read its socket. A client that
 // holds memory without making progress is disconnected.
 //
-// To add an API, add a row to the table in api.go and its layout to layout.go.
+// To add an API, add a row to a table in api_*.go, and a function that scans its layout.
 package kafka
 
 import (

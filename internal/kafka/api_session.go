@@ -1,0 +1,14 @@
+package kafka
+
+import (
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/churnlog/churnlog/internal/auth"
+)
+
+// listSessionAPIs returns the APIs that set up a connection.
+func listSessionAPIs() []*api {
+	return []*api{
+		newAPI(kmsg.ApiVersions, 0, 4, auth.RoleNone, scanAPIVersions, serveInOrder((*connection).serveAPIVersions)),
+	}
+}
