@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/churnlog/churnlog/internal/admin"
+	"github.com/churnlog/churnlog/internal/poll"
 	"github.com/churnlog/churnlog/internal/verify"
 )
 
@@ -41,7 +42,7 @@ func (t *testbed) checkRecovery(ctx context.Context) error {
 // until it passes. Divergence, and damage that no fault caused, fail at once.
 func (t *testbed) verifyReplicas(ctx context.Context) error {
 	var violation error
-	err := waitUntil(ctx, func() error {
+	err := poll.WaitUntil(ctx, func() error {
 		report, err := t.admin.Verify(ctx, admin.VerifyRequest{})
 		if err != nil || report.HasPassed {
 			return err
@@ -81,7 +82,7 @@ func (t *testbed) checkCleanup(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, cleanupTimeout)
 	defer cancel()
 	return runOnNodes(ctx, t.nodes, func(ctx context.Context, target *node) error {
-		return waitUntil(ctx, func() error { return t.checkLocalState(ctx, target, cluster) })
+		return poll.WaitUntil(ctx, func() error { return t.checkLocalState(ctx, target, cluster) })
 	})
 }
 

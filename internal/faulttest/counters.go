@@ -9,6 +9,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/churnlog/churnlog/internal/poll"
 )
 
 const counterSampleInterval = 500 * time.Millisecond
@@ -32,7 +34,7 @@ func startCounterSampling(nodes []*node) (stop func() map[string]int64) {
 	samplesByProcess := map[int]map[string]int64{}
 	for _, node := range nodes {
 		samplers.Go(func() {
-			for sleepFor(ctx, counterSampleInterval) {
+			for poll.SleepFor(ctx, counterSampleInterval) {
 				processID := node.GetProcessID()
 				if sample, err := fetchCounters(ctx, node.AdminAddress); err == nil && processID == node.GetProcessID() {
 					mutex.Lock()

@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"github.com/churnlog/churnlog/internal/poll"
 )
 
 // faultClass is a set of faults that run one after another. Classes run concurrently.
@@ -117,7 +119,7 @@ func shuffleNodes(random *rand.Rand, nodes []*node) []*node {
 func (i *injection) chooseSleep(minDuration, maxDuration time.Duration) step {
 	duration := i.chooseDuration(minDuration, maxDuration)
 	return func(ctx context.Context, _ *node) error {
-		sleepFor(ctx, duration)
+		poll.SleepFor(ctx, duration)
 		return nil
 	}
 }

@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"slices"
 	"time"
+
+	"github.com/churnlog/churnlog/internal/poll"
 )
 
 const (
@@ -138,7 +140,7 @@ func createBackup(ctx context.Context, target *node) error {
 	}
 	copyDirectory := func(ctx context.Context, target *node) error {
 		// A rename or unlink that began before SIGSTOP can fail an attempt.
-		return waitUntil(ctx, func() error { return replaceDirectory(target.backupDirectory, target.DataDirectory) })
+		return poll.WaitUntil(ctx, func() error { return replaceDirectory(target.backupDirectory, target.DataDirectory) })
 	}
 	return runSteps(ctx, target, pauseProcess, copyDirectory, resumeProcess)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/churnlog/churnlog/internal/faulttest/history"
+	"github.com/churnlog/churnlog/internal/poll"
 	"github.com/churnlog/churnlog/internal/recordbatch/recordbatchtest"
 )
 
@@ -43,7 +44,7 @@ type rawClient struct {
 func (c *rawClient) repeatRequest(ctx context.Context, sendRequest func(*rawClient) error) {
 	defer c.connection.closeSocket()
 	c.isLeader = map[int32]bool{}
-	for sleepFor(ctx, rand.N(maxRawRequestInterval)) {
+	for poll.SleepFor(ctx, rand.N(maxRawRequestInterval)) {
 		err := sendRequest(c)
 		if err == nil && len(c.pending) > 0 {
 			err = fmt.Errorf("%w: %d partitions are missing", errMalformedResponse, len(c.pending))

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/churnlog/churnlog/internal/poll"
 )
 
 const (
@@ -79,7 +81,7 @@ func (r *run) injectFaults(ctx context.Context, choices []fault, injection injec
 	for len(choices) > 0 {
 		fault := choices[injection.random.IntN(len(choices))]
 		startDelay := injection.chooseDuration(0, maxStartDelays[fault.class])
-		if startDelay > time.Until(endTime) || !sleepFor(ctx, startDelay) {
+		if startDelay > time.Until(endTime) || !poll.SleepFor(ctx, startDelay) {
 			break
 		}
 		injection.logger = r.logger.With("fault", fault.name)
@@ -93,6 +95,6 @@ func (r *run) injectFaults(ctx context.Context, choices []fault, injection injec
 			break
 		}
 	}
-	sleepFor(ctx, time.Until(endTime))
+	poll.SleepFor(ctx, time.Until(endTime))
 	return ctx.Err()
 }

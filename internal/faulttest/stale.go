@@ -11,6 +11,7 @@ import (
 	"github.com/churnlog/churnlog/internal/admin"
 	"github.com/churnlog/churnlog/internal/faulttest/relay"
 	"github.com/churnlog/churnlog/internal/identity"
+	"github.com/churnlog/churnlog/internal/poll"
 )
 
 const (
@@ -133,7 +134,7 @@ func (s *staleScenario) rejoinWithDelay(ctx context.Context, target *node, steps
 	group.Go(func() error { return s.testbed.sampleProgress(samplingCtx, target, checker) })
 	group.Go(func() error {
 		defer stopSampling()
-		sleepFor(ctx, delayLeadTime)
+		poll.SleepFor(ctx, delayLeadTime)
 		return runSteps(ctx, target, append(steps, s.testbed.waitForPromotions)...)
 	})
 	return group.Wait()
@@ -141,7 +142,7 @@ func (s *staleScenario) rejoinWithDelay(ctx context.Context, target *node, steps
 
 // waitForPromotions returns once target has replicas and no move is open.
 func (t *testbed) waitForPromotions(ctx context.Context, target *node) error {
-	return waitUntil(ctx, func() error {
+	return poll.WaitUntil(ctx, func() error {
 		cluster, err := t.admin.GetCluster(ctx)
 		if err != nil {
 			return err
@@ -158,7 +159,7 @@ func (t *testbed) waitForPromotions(ctx context.Context, target *node) error {
 func (t *testbed) listLocalStates(ctx context.Context) ([]admin.LocalReplicas, error) {
 	states := make([]admin.LocalReplicas, len(t.nodes))
 	return states, runOnNodes(ctx, t.nodes, func(ctx context.Context, target *node) error {
-		return waitUntil(ctx, func() (err error) {
+		return poll.WaitUntil(ctx, func() (err error) {
 			states[target.endpoint], err = t.admin.GetLocalReplicas(ctx, target.AdminAddress)
 			return err
 		})

@@ -14,6 +14,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/churnlog/churnlog/internal/faulttest/history"
+	"github.com/churnlog/churnlog/internal/poll"
 )
 
 const (
@@ -160,7 +161,7 @@ func (w *workload) startProducer(ctx context.Context, name string, options []kgo
 	}
 	w.producers = append(w.producers, client)
 	w.writers.Go(func() {
-		for sleepFor(ctx, appendInterval) {
+		for poll.SleepFor(ctx, appendInterval) {
 			operation := w.startOperation(history.KindAppend, name, rand.Int32N(int32(w.partitionCount)))
 			w.appendRecord(client, topicName, operation)
 			if operation.Partition < expiringPartitionCount {
@@ -248,7 +249,7 @@ func (w *workload) readFinalLog(ctx context.Context) error {
 	if err := w.startConsumer("final-consumer", history.KindFinalRead, clientProfiles["tuned"]); err != nil {
 		return err
 	}
-	return waitUntil(ctx, func() error {
+	return poll.WaitUntil(ctx, func() error {
 		for name, nextOffsets := range w.consumerOffsets {
 			for partition := range int32(w.partitionCount) {
 				if expected, actual := w.endOffsets.getOffset(partition), nextOffsets.getOffset(partition); actual < expected {

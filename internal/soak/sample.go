@@ -16,6 +16,7 @@ import (
 	"github.com/churnlog/churnlog/internal/admin"
 	"github.com/churnlog/churnlog/internal/devcluster"
 	"github.com/churnlog/churnlog/internal/identity"
+	"github.com/churnlog/churnlog/internal/poll"
 )
 
 // restartsPerSample is the number of restarts of which the fastest counts, because
@@ -30,8 +31,8 @@ var quantitiesByMetric = map[string]Quantity{
 }
 
 func (r *bloatRun) takeSample(ctx context.Context) (sample, error) {
-	if err := sleepFor(ctx, r.config.SettleTime); err != nil {
-		return nil, err
+	if !poll.SleepFor(ctx, r.config.SettleTime) {
+		return nil, ctx.Err()
 	}
 	status, err := r.waitUntilBalanced(ctx)
 	if err != nil {

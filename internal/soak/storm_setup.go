@@ -9,6 +9,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/admin"
 	"github.com/churnlog/churnlog/internal/devcluster"
+	"github.com/churnlog/churnlog/internal/poll"
 )
 
 const (
@@ -43,8 +44,8 @@ func (r *stormRun) prepareStorm(ctx context.Context, storm *Storm) (layout, erro
 	if err := r.appendToAllPartitions(ctx, r.config.PartitionCount, lagBytes); err != nil {
 		return layout{}, err
 	}
-	if err := sleepFor(ctx, r.config.LagTime); err != nil {
-		return layout{}, err
+	if !poll.SleepFor(ctx, r.config.LagTime) {
+		return layout{}, ctx.Err()
 	}
 	target := liveNodes[len(liveNodes)-1]
 	for _, changesName := range []bool{false, true} {

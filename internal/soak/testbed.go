@@ -19,6 +19,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/admin"
 	"github.com/churnlog/churnlog/internal/devcluster"
+	"github.com/churnlog/churnlog/internal/poll"
 )
 
 const (
@@ -26,9 +27,7 @@ const (
 	// startBatchSize limits the nodes that wait to join, whose probes take CPU time from the others.
 	startBatchSize = 12
 	// stepTimeout turns a hang into an error.
-	stepTimeout     = 3 * time.Minute
-	minPollInterval = 5 * time.Millisecond
-	maxPollInterval = 200 * time.Millisecond
+	stepTimeout = 3 * time.Minute
 )
 
 // Environment holds the settings that all runs share.
@@ -156,28 +155,10 @@ func runOnNodes(nodes []*devcluster.Node, operation func(*devcluster.Node) error
 	return group.Wait()
 }
 
-func sleepFor(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
-	return ctx.Err()
-}
-
-// waitUntil polls check until it returns nil, at intervals of a tenth of the elapsed
-// time. After stepTimeout it returns the last error.
+// waitUntil polls check for at most stepTimeout.
 func waitUntil(ctx context.Context, check func(context.Context) error) error {
-	startTime := time.Now()
 	return runStep(ctx, func(ctx context.Context) error {
-		for {
-			checkErr := check(ctx)
-			if checkErr == nil {
-				return nil
-			}
-			if err := sleepFor(ctx, min(max(time.Since(startTime)/10, minPollInterval), maxPollInterval)); err != nil {
-				return fmt.Errorf("%w: %w", err, checkErr)
-			}
-		}
+		return poll.WaitUntil(ctx, func() error { return check(ctx) })
 	})
 }
 

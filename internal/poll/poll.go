@@ -1,0 +1,36 @@
+// Package poll waits in real time, for the test harnesses that drive real processes.
+package poll
+
+import (
+	"context"
+	"fmt"
+	"time"
+)
+
+const (
+	minInterval = 5 * time.Millisecond
+	maxInterval = 100 * time.Millisecond
+)
+
+// SleepFor returns false if ctx ends before duration has passed.
+func SleepFor(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+// WaitUntil calls check until it returns nil, at intervals of a tenth of the elapsed
+// time. If ctx ends first, the error wraps that of ctx and the last one of check.
+func WaitUntil(ctx context.Context, check func() error) error {
+	for startTime := time.Now(); ; {
+		err := check()
+		if err == nil {
+			return nil
+		}
+		if !SleepFor(ctx, min(max(time.Since(startTime)/10, minInterval), maxInterval)) {
+			return fmt.Errorf("%w: %w", ctx.Err(), err)
+		}
+	}
+}
