@@ -6,7 +6,6 @@ import (
 	"github.com/churnlog/churnlog/internal/errcode"
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/metadata"
-	"github.com/churnlog/churnlog/internal/placement"
 )
 
 // Request is one change that a client or an operator asks for. Exactly one field
@@ -33,7 +32,7 @@ type CreateTopic struct {
 	ValidateOnly bool `cbor:"5,keyasint,omitempty"`
 }
 
-// AlterTopic changes the settings whose fields are not nil.
+// AlterTopic changes the properties whose fields are not nil. The caller omits Placements.
 type AlterTopic = metadata.AlterTopic
 
 // DeleteTopic marks a topic IsDeleting. The topic leaves the view, and its name is
@@ -62,7 +61,7 @@ func (c *Controller) Submit(request Request, done func(error)) {
 		// A refusal is computed from the view, without a proposal, so the view must be current.
 		c.runConfirmed(done, func() { c.createTopic(request.CreateTopic, done) })
 	case request.AlterTopic != nil:
-		c.proposeOperation(metadata.Operation{AlterTopic: request.AlterTopic}, done)
+		c.runConfirmed(done, func() { c.alterTopic(*request.AlterTopic, done) })
 	case request.DeleteTopic != nil:
 		c.proposeOperation(metadata.Operation{DeleteTopic: request.DeleteTopic}, done)
 	case request.DrainNode != nil:
@@ -78,28 +77,4 @@ func (c *Controller) Submit(request Request, done func(error)) {
 
 func (c *Controller) setNodeState(nodeID identity.NodeID, state metadata.NodeState, done func(error)) {
 	c.proposeOperation(metadata.Operation{SetNodeState: &metadata.SetNodeState{NodeID: nodeID, State: state}}, done)
-}
-
-func (c *Controller) createTopic(request *CreateTopic, done func(error)) {
-	if topic, exists := c.view.GetTopicByID(request.ID); exists && topic.Name == request.Name {
-		done(nil)
-		return
-	}
-	settings := c.view.ApplyDefaults(request.Settings)
-	if err := c.view.ValidateNewTopic(request.Name, request.PartitionCount, settings); err != nil {
-		done(err)
-		return
-	}
-	input := c.capturePlacementInput()
-	c.config.WorkQueue.Post(func() {
-		placements, err := placement.PlaceGroups(input, request.PartitionCount, settings.ReplicaCount)
-		c.config.Loop.Post(func() {
-			if err != nil || request.ValidateOnly {
-				done(err)
-				return
-			}
-			creation := &metadata.CreateTopic{ID: request.ID, Name: request.Name, Settings: settings, Placements: placements}
-			c.proposeCommand(input.View.NewCommand(metadata.Operation{CreateTopic: creation}), done)
-		})
-	})
 }

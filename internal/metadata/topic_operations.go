@@ -3,6 +3,7 @@ package metadata
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/churnlog/churnlog/internal/errcode"
@@ -35,51 +36,76 @@ func (o *CreateTopic) apply(t *transaction) error {
 	if err := t.checkUnchanged("table", "topics", t.previous.TopicDeletionVersion); err != nil {
 		return err
 	}
-	for partition, nodeIDs := range o.Placements {
-		if err := t.checkPlacement(nodeIDs, o.Settings.ReplicaCount); err != nil {
-			return fmt.Errorf("create partition %d of topic %q: %w", partition, o.Name, err)
+	return t.writeTopicWithPartitions(Topic{Name: o.Name, ID: o.ID, Settings: o.Settings}, o.Placements)
+}
+
+// writeTopicWithPartitions writes topic with a further creating group for each placement.
+func (t *transaction) writeTopicWithPartitions(topic Topic, placements [][]identity.NodeID) error {
+	for index, nodeIDs := range placements {
+		if err := t.checkPlacement(nodeIDs, topic.Settings.ReplicaCount); err != nil {
+			return fmt.Errorf("create partition %d of topic %q: %w", len(topic.Groups)+index, topic.Name, err)
 		}
 	}
-	topic := Topic{Name: o.Name, ID: o.ID, Settings: o.Settings, Groups: make([]identity.GroupID, len(o.Placements))}
-	for partition, nodeIDs := range o.Placements {
-		topic.Groups[partition] = t.createGroup(statemachine.KindPartition, o.ID, int32(partition), nodeIDs)
+	topic.Groups = slices.Grow(slices.Clip(topic.Groups), len(placements)) // a published slice is immutable
+	for _, nodeIDs := range placements {
+		topic.Groups = append(topic.Groups, t.createGroup(statemachine.KindPartition, topic.ID, int32(len(topic.Groups)), nodeIDs))
 	}
 	t.writeTopic(topic)
 	return nil
 }
 
-// AlterTopic changes the settings whose fields are not nil.
+// AlterTopic changes the properties whose fields are not nil, all or none.
 type AlterTopic struct {
 	ID             identity.Token `cbor:"1,keyasint"`
 	ReplicaCount   *int           `cbor:"2,keyasint"`
 	RetentionTime  *time.Duration `cbor:"3,keyasint"`
 	RetentionBytes *int64         `cbor:"4,keyasint"`
 	MaxBatchBytes  *int           `cbor:"5,keyasint"`
+	// PartitionCount is the new total, so a retry adds nothing. It cannot decrease.
+	PartitionCount *int `cbor:"6,keyasint,omitempty"`
+	// Placements lists the nodes of each added partition. The controller sets it.
+	Placements [][]identity.NodeID `cbor:"7,keyasint,omitempty"`
+}
+
+// MergeSettings returns current with the changes of o.
+func (o *AlterTopic) MergeSettings(current TopicSettings) TopicSettings {
+	return TopicSettings{
+		ReplicaCount:   dereferenceOr(o.ReplicaCount, current.ReplicaCount),
+		RetentionTime:  dereferenceOr(o.RetentionTime, current.RetentionTime),
+		RetentionBytes: dereferenceOr(o.RetentionBytes, current.RetentionBytes),
+		MaxBatchBytes:  dereferenceOr(o.MaxBatchBytes, current.MaxBatchBytes),
+	}
+}
+
+// ValidateAlteration returns the settings that result from alteration in v and the number
+// of partitions that it adds, or the reason to refuse it. It ignores Placements.
+func (v *View) ValidateAlteration(alteration *AlterTopic) (settings TopicSettings, addedCount int, err error) {
+	topic, exists := v.GetTopicByID(alteration.ID)
+	if !exists || topic.IsDeleting {
+		return TopicSettings{}, 0, fmt.Errorf("alter topic ID %x: %w", alteration.ID, ErrTopicNotFound)
+	}
+	settings = alteration.MergeSettings(topic.Settings)
+	partitionCount := dereferenceOr(alteration.PartitionCount, len(topic.Groups))
+	return settings, partitionCount - len(topic.Groups), cmp.Or(
+		ValidateTopicName(topic.Name),
+		v.validatePartitionCount(partitionCount, len(topic.Groups)),
+		v.validateSettings(settings, topic.Settings.ReplicaCount))
 }
 
 func (o *AlterTopic) apply(t *transaction) error {
-	topic, exists := t.GetTopicByID(o.ID)
-	if !exists || topic.IsDeleting {
-		return fmt.Errorf("alter topic ID %x: %w", o.ID, ErrTopicNotFound)
-	}
-	if err := ValidateTopicName(topic.Name); err != nil {
+	settings, addedCount, err := t.ValidateAlteration(o)
+	topic, _ := t.GetTopicByID(o.ID)
+	if err != nil || settings == topic.Settings && addedCount == 0 {
 		return err
 	}
-	settings := TopicSettings{
-		ReplicaCount:   dereferenceOr(o.ReplicaCount, topic.Settings.ReplicaCount),
-		RetentionTime:  dereferenceOr(o.RetentionTime, topic.Settings.RetentionTime),
-		RetentionBytes: dereferenceOr(o.RetentionBytes, topic.Settings.RetentionBytes),
-		MaxBatchBytes:  dereferenceOr(o.MaxBatchBytes, topic.Settings.MaxBatchBytes),
-	}
-	if settings == topic.Settings {
-		return nil
-	}
-	if err := cmp.Or(t.validateSettings(settings, topic.Settings.ReplicaCount), t.checkTopicUnchanged(o.ID)); err != nil {
+	if err := t.checkTopicUnchanged(o.ID); err != nil {
 		return err
+	}
+	if len(o.Placements) != addedCount {
+		return fmt.Errorf("alter topic %q: expected %d placements, actual %d: %w", topic.Name, addedCount, len(o.Placements), ErrStale)
 	}
 	topic.Settings = settings
-	t.writeTopic(topic)
-	return nil
+	return t.writeTopicWithPartitions(topic, o.Placements)
 }
 
 func dereferenceOr[T any](pointer *T, fallback T) T {

@@ -111,14 +111,19 @@ func (v *View) ValidateNewTopic(name string, partitionCount int, settings TopicS
 	} else if exists {
 		return fmt.Errorf("create topic %q: %w", name, ErrTopicExists)
 	}
-	if partitionCount < 1 || partitionCount > MaxPartitionCount {
-		return fmt.Errorf("%w %d: expected 1 to %d", ErrInvalidPartitionCount, partitionCount, MaxPartitionCount)
+	return cmp.Or(v.validatePartitionCount(partitionCount, 0), v.validateSettings(settings, 0))
+}
+
+func (v *View) validatePartitionCount(count, currentCount int) error {
+	switch {
+	case count < 1 || count > MaxPartitionCount:
+		return fmt.Errorf("%w %d: expected 1 to %d", ErrInvalidPartitionCount, count, MaxPartitionCount)
+	case count < currentCount:
+		return fmt.Errorf("%w %d: the topic has %d partitions, and none can be removed", ErrInvalidPartitionCount, count, currentCount)
+	case count > currentCount && v.CountGroups()+count-currentCount > MaxGroupCount:
+		return fmt.Errorf("%w %d: the cluster has %d partitions and its limit is %d", ErrInvalidPartitionCount, count, v.CountGroups(), MaxGroupCount)
 	}
-	if v.CountGroups()+partitionCount > MaxGroupCount {
-		return fmt.Errorf("%w %d: the cluster has %d partitions and its limit is %d",
-			ErrInvalidPartitionCount, partitionCount, v.CountGroups(), MaxGroupCount)
-	}
-	return v.validateSettings(settings, 0)
+	return nil
 }
 
 // validateSettings accepts any replica count up to currentReplicaCount, so that a

@@ -27,6 +27,7 @@ func (f *fixture) drawOperation() Operation {
 		newRetire(node.ID, f.random.IntN(2) == 0),
 		f.newCreateTopic(fmt.Sprint("topic-", f.random.IntN(3)), drawPlacement(), drawPlacement()),
 		{AlterTopic: &AlterTopic{ID: group.TopicID, ReplicaCount: new(f.random.IntN(4))}},
+		{AlterTopic: &AlterTopic{ID: group.TopicID, PartitionCount: new(2 + f.random.IntN(3)), Placements: [][]identity.NodeID{drawPlacement()}}},
 		newDeleteTopic(group.TopicID),
 		{ReplaceGroup: &ReplaceGroup{group.ID, drawPlacement()}},
 		newMove(group.ID, voter, node.ID),

@@ -29,7 +29,7 @@ func (discardingFile) Close() error                              { return nil }
 
 func newBenchmarkMachine(store *segment.Store, directory string) *Machine {
 	machine := NewMachine(Config{Segments: store, Directory: directory})
-	machine.attributes.segmentBytes = maxSegmentBytes
+	machine.attributes.segmentBytes = MaxSegmentBytes
 	return machine
 }
 

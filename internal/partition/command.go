@@ -13,9 +13,15 @@ type commandKind uint8
 const (
 	commandAppend   commandKind = 1 // the body is a record batch
 	commandMaintain commandKind = 2 // the body is a maintenance document
+	commandTrim     commandKind = 3 // the body is an offset (8 bytes, little-endian)
 
 	commandHeaderBytes = 9
+	trimBodyBytes      = 8
 )
+
+// TrimToEnd makes a trim delete every record that was committed before it. Kafka
+// uses the same value.
+const TrimToEnd = -1
 
 // EncodeAppend returns the command that appends batch, which must have passed
 // recordbatch.Validate. It is safe for concurrent use.
@@ -24,6 +30,15 @@ const (
 // Result.Err wraps ErrOutOfOrderSequence, ErrStaleProducerEpoch or ErrSealed.
 func EncodeAppend(batch []byte, now time.Time) []byte {
 	return encodeCommand(commandAppend, now, batch)
+}
+
+// EncodeTrim returns the command that deletes the records before offset, which may be
+// inside a batch or be TrimToEnd. It is safe for concurrent use.
+//
+// The command's Result.Value is the resulting start offset, which never decreases.
+// Result.Err wraps ErrOffsetOutOfRange or ErrSealed.
+func EncodeTrim(offset int64, now time.Time) []byte {
+	return encodeCommand(commandTrim, now, binary.LittleEndian.AppendUint64(nil, uint64(offset)))
 }
 
 func encodeCommand(kind commandKind, now time.Time, body []byte) []byte {

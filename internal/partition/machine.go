@@ -7,6 +7,7 @@
 package partition
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math"
 
@@ -29,7 +30,7 @@ var (
 
 // Errors of reads.
 var (
-	// ErrOffsetOutOfRange marks a read before the start offset or after the end offset.
+	// ErrOffsetOutOfRange marks a read before the start offset, or a read or trim after the end offset.
 	ErrOffsetOutOfRange = segment.ErrOffsetOutOfRange
 	// ErrClosed marks a read of a closed machine.
 	ErrClosed = segment.ErrClosed
@@ -107,6 +108,10 @@ func (m *Machine) Apply(term uint64, command []byte) statemachine.Result {
 			m.applyMaintenance(step)
 		}
 		return statemachine.Result{Err: err}
+	case kind == commandTrim && len(body) == trimBodyBytes:
+		m.advanceClock(timeMillis)
+		startOffset, err := m.trimBefore(int64(binary.LittleEndian.Uint64(body)))
+		return statemachine.Result{Value: uint64(startOffset), Err: err}
 	default:
 		return statemachine.Result{Err: fmt.Errorf("partition command of kind %d and %d bytes: %w", kind, len(command), codec.ErrMalformed)}
 	}
@@ -141,6 +146,17 @@ func (m *Machine) storeBatch(batch []byte, leaderEpoch int32) (baseOffset int64)
 		m.log.Roll()
 	}
 	return m.log.Append(batch, leaderEpoch, m.attributes.clockMillis)
+}
+
+func (m *Machine) trimBefore(offset int64) (startOffset int64, err error) {
+	switch endOffset := m.GetOffsets().End; {
+	case offset == TrimToEnd:
+		offset = endOffset
+	case offset < 0 || offset > endOffset:
+		return 0, fmt.Errorf("%w: expected 0 to the end offset %d, actual %d", ErrOffsetOutOfRange, endOffset, offset)
+	}
+	m.log.TrimBefore(offset)
+	return m.GetOffsets().Start, nil
 }
 
 // GetOffsets returns the range of retained records.

@@ -38,6 +38,7 @@ func TestMalformedCommandChangesNothing(t *testing.T) {
 	expected := replica.machine.TakeSnapshot().State()
 	for _, command := range [][]byte{
 		EncodeAppend(encodeBatch(1), replica.simulator.Now()),
+		EncodeTrim(0, replica.simulator.Now()),
 		encodeCommand(commandMaintain, replica.simulator.Now(), codec.Marshal(maintenance{Seals: true})),
 	} {
 		for sizeBytes := range command {

@@ -11,10 +11,10 @@ const (
 	// they get half of that, and the rest is left for appends between two steps.
 	minSegmentBytes           = 512 << 10
 	segmentsPerRetentionBytes = 8
-	// maxSegmentBytes bounds the active segment's index, which every checkpoint stores.
-	maxSegmentBytes = 64 << 20
-	// segmentsPerRetentionTime makes a record outlive its retention time by at most 25%.
-	segmentsPerRetentionTime = 4
+	// MaxSegmentBytes bounds the active segment's index, which every checkpoint stores.
+	MaxSegmentBytes = 64 << 20
+	// SegmentsPerRetentionTime makes a record outlive its retention time by at most 25%.
+	SegmentsPerRetentionTime = 4
 )
 
 // Policy holds the settings of a topic that its partitions enforce.
@@ -31,9 +31,9 @@ type Policy struct {
 
 func (p Policy) getSegmentBytes() int64 {
 	if p.RetentionBytes <= 0 {
-		return maxSegmentBytes
+		return MaxSegmentBytes
 	}
-	return min(max(p.RetentionBytes/segmentsPerRetentionBytes, minSegmentBytes), maxSegmentBytes)
+	return min(max(p.RetentionBytes/segmentsPerRetentionBytes, minSegmentBytes), MaxSegmentBytes)
 }
 
 // maintenance is the body of a planned command. Zero fields change nothing. Each
@@ -73,7 +73,7 @@ func (m *Machine) planMaintenance(policy Policy, now time.Time) maintenance {
 	}
 	if policy.RetentionTime > 0 {
 		step.StartOffset = max(step.StartOffset, m.log.FindOffsetByAge(now.Add(-policy.RetentionTime).UnixMilli()))
-		step.RollsSegment = m.log.HasActiveAppendBefore(now.Add(-policy.RetentionTime / segmentsPerRetentionTime).UnixMilli())
+		step.RollsSegment = m.log.HasActiveAppendBefore(now.Add(-policy.RetentionTime / SegmentsPerRetentionTime).UnixMilli())
 	}
 	if step.StartOffset <= m.GetOffsets().Start {
 		step.StartOffset = 0

@@ -71,6 +71,8 @@ func (m *model) runRandomStep() {
 		m.appendBatch()
 	case choice < 34:
 		m.commitMaintenance()
+	case choice < 36:
+		m.commitTrim()
 	case choice < 50:
 		m.applyEntries(follower, m.random.IntN(20))
 	case choice < 60:
@@ -127,6 +129,14 @@ func (m *model) commitMaintenance() {
 		}
 		m.commitCommand(command, 0)
 	}
+}
+
+// commitTrim trims near the start offset, so that most records stay and most trims split a batch.
+func (m *model) commitTrim() {
+	leader := m.replicas[0]
+	offsets := leader.machine.GetOffsets()
+	offset := min(max(offsets.Start-2+m.random.Int64N(12), 0), offsets.End)
+	m.commitCommand(EncodeTrim(offset, leader.simulator.Now()), max(offset, offsets.Start))
 }
 
 func (m *model) commitCommand(command []byte, expectedValue int64) {

@@ -7,12 +7,13 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/churnlog/churnlog/internal/errcode"
 	"github.com/churnlog/churnlog/internal/recordbatch"
 )
 
 var (
 	// ErrOffsetOutOfRange marks a read before the start offset or after the end offset.
-	ErrOffsetOutOfRange = errors.New("offset out of range")
+	ErrOffsetOutOfRange = errcode.New("offset_out_of_range", "offset out of range")
 	// ErrClosed marks a read of a closed log.
 	ErrClosed = errors.New("log is closed")
 )
