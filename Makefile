@@ -1,8 +1,9 @@
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := bin/tools/$(GOLANGCI_LINT_VERSION)/golangci-lint
 FUZZ_TIME ?= 1m
+CLIENTS_DIRECTORY := $(CURDIR)/bin/clients
 
-.PHONY: build test test-clients race fuzz model lint
+.PHONY: build test install-clients test-clients race fuzz model lint
 
 build:
 	CGO_ENABLED=0 go build -o bin/churnlog ./cmd/churnlog
@@ -10,9 +11,14 @@ build:
 test:
 	go test -timeout 30m ./...
 
-# Runs Kafka clients that are not written in Go. Needs kcat.
-test-clients:
-	go test -tags clients -run '^TestClientKcat' ./test/e2e
+# Installs other Kafka clients in bin/clients. The script names what it needs.
+install-clients:
+	test/clients/install "$(CLIENTS_DIRECTORY)"
+
+# Runs the tests that need those clients: their names start with TestClient.
+test-clients: install-clients
+	PATH="$(CLIENTS_DIRECTORY)/bin:$$PATH" NODE_PATH="$(CLIENTS_DIRECTORY)/node_modules" \
+		go test -count 1 -timeout 30m -tags clients -run '^TestClient' ./test/clients ./test/e2e
 
 # The tests of these packages run each simulated cluster on one goroutine, where no race can occur.
 SIMULATED_PACKAGES := cluster|controller|core|placement|raft|recovery|repair|replica|simulation|verify
@@ -31,6 +37,7 @@ model:
 
 lint: $(GOLANGCI_LINT)
 	$(GOLANGCI_LINT) run ./...
+	cd test/clients/drivers/go && "$(abspath $(GOLANGCI_LINT))" run ./...
 
 $(GOLANGCI_LINT):
 	GOBIN=$(abspath $(@D)) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)

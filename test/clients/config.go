@@ -1,0 +1,55 @@
+package clients
+
+import (
+	"fmt"
+	"io"
+	"time"
+)
+
+const (
+	// minNodeCount leaves room for three replicas while one node is rebuilt.
+	minNodeCount        = 4
+	maxRecordsPerSecond = 100_000
+)
+
+// Config describes a run.
+type Config struct {
+	// BinaryPath is the churnlog executable.
+	BinaryPath string
+	// DriverDirectory is where the script install has put the drivers.
+	DriverDirectory string
+	// OutputDirectory receives the data and logs of the nodes, and the logs of the drivers.
+	OutputDirectory string
+	// ServeArguments are added to the command line of every node.
+	ServeArguments []string
+	NodeCount      int
+
+	// Clients run at the same time. The three counts apply to each of them.
+	Clients          []Client
+	PartitionCount   int
+	ConsumerCount    int
+	RecordsPerSecond int
+
+	// MinDuration repeats the scenario, after it has changed every node once.
+	MinDuration time.Duration
+	// Progress receives one line per step.
+	Progress io.Writer
+}
+
+// DefaultConfig returns the workload of the tests. The caller sets the paths.
+func DefaultConfig() Config {
+	return Config{NodeCount: 4, Clients: Clients, PartitionCount: 8, ConsumerCount: 2, RecordsPerSecond: 50, Progress: io.Discard}
+}
+
+// Validate reports the first count that is out of range.
+func (c Config) Validate() error {
+	switch {
+	case c.NodeCount < minNodeCount:
+		return fmt.Errorf("node count is %d, expected at least %d", c.NodeCount, minNodeCount)
+	case c.ConsumerCount < 0 || c.ConsumerCount > c.PartitionCount:
+		return fmt.Errorf("consumer count is %d, expected 0 to the partition count, %d", c.ConsumerCount, c.PartitionCount)
+	case c.RecordsPerSecond < 1 || c.RecordsPerSecond > maxRecordsPerSecond:
+		return fmt.Errorf("rate is %d records per second, expected 1 to %d", c.RecordsPerSecond, maxRecordsPerSecond)
+	}
+	return nil
+}

@@ -1,0 +1,68 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/sasl/plain"
+	"github.com/twmb/franz-go/pkg/sasl/scram"
+)
+
+func newFranzClient(config connectionConfig, options ...kgo.Opt) (*kgo.Client, error) {
+	logger := kgo.BasicLogger(os.Stderr, kgo.LogLevelInfo, func() string { return time.Now().Format("15:04:05.000 ") })
+	options = append(options, kgo.SeedBrokers(config.brokers...), kgo.DialTLSConfig(config.tls), kgo.WithLogger(logger))
+	switch config.mechanism {
+	case "PLAIN":
+		options = append(options, kgo.SASL(plain.Auth{User: config.user, Pass: config.password}.AsMechanism()))
+	case "SCRAM-SHA-256":
+		options = append(options, kgo.SASL(scram.Auth{User: config.user, Pass: config.password}.AsSha256Mechanism()))
+	case "SCRAM-SHA-512":
+		options = append(options, kgo.SASL(scram.Auth{User: config.user, Pass: config.password}.AsSha512Mechanism()))
+	}
+	return kgo.NewClient(options...)
+}
+
+func produceWithFranz(config connectionConfig, settings []string) error {
+	if err := applySettings(settings, nil); err != nil {
+		return err
+	}
+	producer, err := newFranzClient(config, kgo.DefaultProduceTopic(config.topic))
+	if err != nil {
+		return err
+	}
+	defer producer.Close()
+	err = sendInput(func(key, value []byte) {
+		producer.Produce(context.Background(), kgo.KeySliceRecord(key, value), reportFranzResult)
+	})
+	return errors.Join(err, producer.Flush(context.Background()))
+}
+
+func reportFranzResult(record *kgo.Record, err error) {
+	if err != nil {
+		printFailure(err)
+		return
+	}
+	printRecord("acknowledged", record.Key, record.Partition, record.Offset)
+}
+
+func consumeWithFranz(config connectionConfig) error {
+	// OnPartitionsRevoked would replace the default, which commits. Every rebalance
+	// ends with OnPartitionsAssigned, even if it assigns nothing.
+	reportRebalance := func(_ context.Context, _ *kgo.Client, partitions map[string][]int32) {
+		fmt.Println("rebalanced", partitions)
+	}
+	consumer, err := newFranzClient(config, kgo.ConsumerGroup(config.topic), kgo.ConsumeTopics(config.topic),
+		kgo.OnPartitionsAssigned(reportRebalance), kgo.OnPartitionsLost(reportRebalance))
+	if err != nil {
+		return err
+	}
+	for {
+		fetches := consumer.PollFetches(context.Background())
+		fetches.EachError(func(_ string, _ int32, err error) { printFailure(err) })
+		fetches.EachRecord(func(record *kgo.Record) { printRecord("consumed", record.Key, record.Partition, record.Offset) })
+	}
+}

@@ -1,0 +1,86 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"time"
+
+	"github.com/segmentio/kafka-go"
+	"github.com/segmentio/kafka-go/sasl"
+	"github.com/segmentio/kafka-go/sasl/plain"
+	"github.com/segmentio/kafka-go/sasl/scram"
+)
+
+// newKafkaGoMechanism returns nil without SASL.
+func newKafkaGoMechanism(config connectionConfig) (sasl.Mechanism, error) {
+	switch config.mechanism {
+	case "PLAIN":
+		return plain.Mechanism{Username: config.user, Password: config.password}, nil
+	case "SCRAM-SHA-256":
+		return scram.Mechanism(scram.SHA256, config.user, config.password)
+	case "SCRAM-SHA-512":
+		return scram.Mechanism(scram.SHA512, config.user, config.password)
+	}
+	return nil, nil
+}
+
+func produceWithKafkaGo(config connectionConfig, settings []string) error {
+	mechanism, err := newKafkaGoMechanism(config)
+	if err != nil {
+		return err
+	}
+	writer := &kafka.Writer{Addr: kafka.TCP(config.brokers...), Topic: config.topic, Async: true, ErrorLogger: log.Default()}
+	if mechanism != nil {
+		writer.Transport = &kafka.Transport{TLS: config.tls, SASL: mechanism}
+	}
+	writer.Completion = func(messages []kafka.Message, err error) {
+		for _, message := range messages {
+			switch {
+			case err != nil:
+				printFailure(err)
+			case writer.RequiredAcks == kafka.RequireNone:
+				printRecord("acknowledged", message.Key, -1, -1)
+			default:
+				printRecord("acknowledged", message.Key, int32(message.Partition), message.Offset)
+			}
+		}
+	}
+	if err := applySettings(settings, map[string]func(){
+		"RequiredAcks=RequireAll": func() { writer.RequiredAcks = kafka.RequireAll },
+		"BatchTimeout=5ms":        func() { writer.BatchTimeout = 5 * time.Millisecond },
+	}); err != nil {
+		return err
+	}
+	err = sendInput(func(key, value []byte) {
+		if err := writer.WriteMessages(context.Background(), kafka.Message{Key: key, Value: value}); err != nil {
+			printFailure(err)
+		}
+	})
+	return errors.Join(err, writer.Close())
+}
+
+func consumeWithKafkaGo(config connectionConfig) error {
+	mechanism, err := newKafkaGoMechanism(config)
+	if err != nil {
+		return err
+	}
+	dialer := *kafka.DefaultDialer
+	dialer.TLS, dialer.SASLMechanism = config.tls, mechanism
+	reader := kafka.NewReader(kafka.ReaderConfig{
+		Brokers: config.brokers, Topic: config.topic, GroupID: config.topic, Dialer: &dialer, ErrorLogger: log.Default(),
+	})
+	for {
+		message, err := reader.ReadMessage(context.Background())
+		// A Reader has no rebalance callback. Stats counts from its previous call.
+		if count := reader.Stats().Rebalances; count > 0 {
+			fmt.Println("rebalanced", count, "times")
+		}
+		if err != nil {
+			printFailure(err)
+			continue
+		}
+		printRecord("consumed", message.Key, int32(message.Partition), message.Offset)
+	}
+}

@@ -1,0 +1,152 @@
+package clients
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/poll"
+)
+
+// workload is the producer and the consumer group of one client. The topic and the
+// group have the client's name.
+type workload struct {
+	schedule
+	client    Client
+	testbed   *testbed
+	producer  *driver
+	consumers []*driver
+
+	stopSending context.CancelFunc
+	sentCount   chan int // receives one value when the producer's input is closed
+
+	// The fields of history that endWarmUp sets.
+	firstKey        int
+	firstGeneration int32
+}
+
+// formatValue returns the 1 KiB value of the record with that key.
+func formatValue(key int) string { return fmt.Sprintf("%01024d", key) }
+
+// startWorkload creates the topic and starts the drivers, which run until ctx ends.
+func (t *testbed) startWorkload(ctx context.Context, client Client) (*workload, error) {
+	if err := t.createTopic(ctx, client.Name); err != nil {
+		return nil, err
+	}
+	startRole := func(role string, arguments ...string) (*driver, error) {
+		logPath := filepath.Join(t.config.OutputDirectory, client.Name+"."+role+".log")
+		started, err := startDriver(t.newDriverCommand(ctx, client, arguments...), logPath)
+		if err != nil {
+			return nil, fmt.Errorf("start the %s of %s: %w", role, client.Name, err)
+		}
+		t.drivers.Go(func() { <-started.exited })
+		return started, nil
+	}
+	producer, err := startRole("producer", append([]string{"produce"}, client.settings...)...)
+	if err != nil {
+		return nil, err
+	}
+	w := &workload{client: client, testbed: t, producer: producer, sentCount: make(chan int, 1)}
+	for index := range t.config.ConsumerCount {
+		consumer, err := startRole(fmt.Sprintf("consumer-%d", index+1), "consume")
+		if err != nil {
+			return nil, err
+		}
+		w.consumers = append(w.consumers, consumer)
+	}
+	w.schedule = schedule{startTime: time.Now(), interval: time.Second / time.Duration(t.config.RecordsPerSecond)}
+	ctx, w.stopSending = context.WithCancel(ctx)
+	go w.sendRecords(ctx)
+	return w, nil
+}
+
+func (w *workload) sendRecords(ctx context.Context) {
+	key := 0
+	for ; poll.SleepFor(ctx, time.Until(w.getSendTime(key))); key++ {
+		if _, err := fmt.Fprintln(w.producer.input, key, formatValue(key)); err != nil {
+			break // The driver has exited, which its events report.
+		}
+	}
+	w.producer.input.Close()
+	w.sentCount <- key
+}
+
+func (w *workload) getConsumerEvents() [][]event {
+	var events [][]event
+	for _, consumer := range w.consumers {
+		events = append(events, consumer.getEvents())
+	}
+	return events
+}
+
+// waitForProgress waits until records that are due after the call have reached every
+// consumer, and have passed through every partition.
+func (w *workload) waitForProgress(ctx context.Context) error {
+	nextKey := w.getNextKey(time.Now())
+	return poll.WaitUntil(ctx, func() error {
+		if resultCount := len(w.producer.getEvents()); resultCount <= nextKey {
+			return fmt.Errorf("the producer reported %d results, expected more than %d", resultCount, nextKey)
+		}
+		activePartitions := map[int]bool{}
+		for index, events := range w.getConsumerEvents() {
+			isActive := false
+			for event := range filterEvents(consumed, events) {
+				if event.key >= nextKey {
+					isActive, activePartitions[event.position.partition] = true, true
+				}
+			}
+			if !isActive {
+				return fmt.Errorf("consumer %d received no key from %d on", index+1, nextKey)
+			}
+		}
+		if len(w.consumers) > 0 && len(activePartitions) < w.testbed.config.PartitionCount {
+			return fmt.Errorf("only %d partitions delivered a key from %d on", len(activePartitions), nextKey)
+		}
+		return nil
+	})
+}
+
+// endWarmUp waits until the group is stable and has a position in every partition.
+func (w *workload) endWarmUp(ctx context.Context) error {
+	if err := w.waitForProgress(ctx); err != nil {
+		return err
+	}
+	w.firstKey = w.getNextKey(time.Now())
+	return nil
+}
+
+// collectHistory stops the producer and lets the consumers reach the end of the log.
+func (w *workload) collectHistory(ctx context.Context) (*history, error) {
+	w.stopSending()
+	select {
+	case <-w.producer.exited:
+	case <-ctx.Done():
+		return nil, fmt.Errorf("wait for the producer to exit: %w", ctx.Err())
+	}
+	log, err := w.testbed.readLog(ctx, w.client.Name)
+	if err != nil {
+		return nil, err
+	}
+	h := &history{
+		schedule: w.schedule, sentCount: <-w.sentCount, firstKey: w.firstKey, firstGeneration: w.firstGeneration,
+		producerEvents: w.producer.getEvents(), log: log,
+	}
+	return h, poll.WaitUntil(ctx, func() error {
+		h.consumerEvents = w.getConsumerEvents()
+		found := h.checkDeliveries()
+		if index := found.findAnomaly(skippedDelivery); index >= 0 {
+			return fmt.Errorf("%v", found[index])
+		}
+		return nil
+	})
+}
+
+func (w *workload) getVersion(ctx context.Context) (string, error) {
+	output, err := w.testbed.newDriverCommand(ctx, w.client, "version").Output()
+	if err != nil {
+		return "", fmt.Errorf("get the version: %w", err)
+	}
+	return strings.TrimSpace(string(output)), nil
+}
