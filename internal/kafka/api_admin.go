@@ -11,5 +11,69 @@ func listAdminAPIs() []*api {
 	return []*api{
 		newAPI(kmsg.CreateTopics, 0, 7, auth.RoleAdmin, scanCreateTopics, serveInOrder((*connection).serveCreateTopics)),
 		newAPI(kmsg.DeleteTopics, 0, 6, auth.RoleAdmin, scanDeleteTopics, serveInOrder((*connection).serveDeleteTopics)),
+		newAPI(kmsg.CreatePartitions, 0, 3, auth.RoleAdmin, scanCreatePartitions, serveInOrder((*connection).serveCreatePartitions)),
+		newAPI(kmsg.DeleteRecords, 0, 2, auth.RoleAdmin, scanDeleteRecords, serveInOrder((*connection).serveDeleteRecords)),
+		newAPI(kmsg.AlterConfigs, 0, 2, auth.RoleAdmin, scanAlterConfigs, serveInOrder((*connection).serveAlterConfigs)),
+		newAPI(kmsg.IncrementalAlterConfigs, 0, 1, auth.RoleAdmin, scanIncrementalAlterConfigs,
+			serveInOrder((*connection).serveIncrementalAlterConfigs)),
+		newAPI(kmsg.DescribeConfigs, 0, 4, auth.RoleRead, scanDescribeConfigs, serveInOrder((*connection).serveDescribeConfigs)),
+		newAPI(kmsg.DescribeLogDirs, 0, 4, auth.RoleRead, scanDescribeLogDirs, serveInOrder((*connection).serveDescribeLogDirs)),
+		newAPI(kmsg.DescribeCluster, 0, 1, auth.RoleRead, scanDescribeCluster, serveInOrder((*connection).serveDescribeCluster)),
 	}
+}
+
+func scanCreatePartitions(s *layoutScanner) {
+	s.skipStructs(func() {
+		s.skipString()                                     // topic
+		s.skipInt32()                                      // partition count
+		s.skipStructs(func() { s.skipArray(s.skipInt32) }) // assigned brokers
+	})
+	s.skip(int32Bytes + int8Bytes) // timeout, validate only
+}
+
+func scanDeleteRecords(s *layoutScanner) {
+	s.skipStructs(func() {
+		s.skipString()                                            // topic
+		s.skipStructs(func() { s.skip(int32Bytes + int64Bytes) }) // partition, offset
+	})
+	s.skipInt32() // timeout
+}
+
+func scanAlterConfigs(s *layoutScanner) { scanConfigUpdates(s, 0) }
+
+func scanIncrementalAlterConfigs(s *layoutScanner) { scanConfigUpdates(s, int8Bytes) }
+
+func scanConfigUpdates(s *layoutScanner, operationBytes int) {
+	s.skipStructs(func() {
+		s.skip(int8Bytes) // resource type
+		s.skipString()    // resource name
+		s.skipStructs(func() {
+			s.skipString() // config name
+			s.skip(operationBytes)
+			s.skipString() // config value
+		})
+	})
+	s.skip(int8Bytes) // validate only
+}
+
+func scanDescribeConfigs(s *layoutScanner) {
+	s.skipStructs(func() {
+		s.skip(int8Bytes)         // resource type
+		s.skipString()            // resource name
+		s.skipArray(s.skipString) // config names
+	})
+	s.skipFromVersion(1, int8Bytes) // include synonyms
+	s.skipFromVersion(3, int8Bytes) // include documentation
+}
+
+func scanDescribeLogDirs(s *layoutScanner) {
+	s.skipStructs(func() {
+		s.skipString()           // topic
+		s.skipArray(s.skipInt32) // partitions
+	})
+}
+
+func scanDescribeCluster(s *layoutScanner) {
+	s.skip(int8Bytes)               // include cluster operations
+	s.skipFromVersion(1, int8Bytes) // endpoint type
 }

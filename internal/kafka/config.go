@@ -11,6 +11,7 @@ import (
 	"github.com/churnlog/churnlog/internal/network"
 	"github.com/churnlog/churnlog/internal/replica"
 	"github.com/churnlog/churnlog/internal/sched"
+	"github.com/churnlog/churnlog/internal/storage/vfs"
 )
 
 // Replicas is the part of *replica.Host that the server uses. Its methods are
@@ -19,6 +20,7 @@ type Replicas interface {
 	Propose(proposals []*replica.Proposal, timeout time.Duration, done func())
 	ConfirmReads(reads []replica.Read, timeout time.Duration, done func())
 	Watch(reads []replica.Read, notify func()) *replica.Watch
+	ListStatuses() []replica.Status
 }
 
 // Cluster is the part of *cluster.Agent that the server uses. Methods that take
@@ -42,6 +44,9 @@ type Config struct {
 	Replicas Replicas
 	Cluster  Cluster
 	Logger   *slog.Logger
+	// DataDirectory and GetDiskUsage, which is called on any goroutine, are only reported to clients.
+	DataDirectory string
+	GetDiskUsage  func() vfs.Usage
 
 	// MaxConnectionCount is the number of connections above which new ones are
 	// closed. The default is 16,384.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kerr"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/churnlog/churnlog/internal/controller"
@@ -13,7 +14,7 @@ import (
 )
 
 const (
-	// defaultAdminTimeout applies to a request whose timeout is not positive.
+	// defaultAdminTimeout applies to a request whose timeout is absent or not positive.
 	defaultAdminTimeout = 5 * time.Second
 	maxAdminTimeout     = 2 * time.Minute
 	adminRetryDelay     = 50 * time.Millisecond
@@ -45,6 +46,30 @@ func (s *Server) callController(ctx context.Context, attempt func(done func(*met
 
 func (s *Server) submitRequest(ctx context.Context, request controller.Request) (*metadata.View, error) {
 	return s.callController(ctx, func(done func(*metadata.View, error)) { s.config.Cluster.Submit(request, done) })
+}
+
+// topicCatalog is the view in which an admin request looks up its topics.
+type topicCatalog struct {
+	view *metadata.View
+	// syncRefusal is the answer for every topic if view could not be made current.
+	syncRefusal refusal
+}
+
+// syncTopics returns the topics as of every change that was committed before the call.
+func (s *Server) syncTopics(ctx context.Context) topicCatalog {
+	view, err := s.callController(ctx, s.config.Cluster.SyncView)
+	if err != nil {
+		return topicCatalog{view: s.config.Cluster.GetView(), syncRefusal: translateControllerError(err)}
+	}
+	return topicCatalog{view: view}
+}
+
+func (t topicCatalog) findTopic(name string) (metadata.Topic, refusal) {
+	topic, exists := topicKey{name: name}.findServedTopic(t.view)
+	if !exists && t.syncRefusal.code == 0 {
+		return topic, refusal{code: kerr.UnknownTopicOrPartition.Code}
+	}
+	return topic, t.syncRefusal
 }
 
 // waitForView reports whether the local view satisfied condition before ctx ended.

@@ -26,7 +26,7 @@ func (c *connection) serveCreateTopics(current *call, request *kmsg.CreateTopics
 		topic, result := &request.Topics[index], &results[index]
 		result.Default()
 		result.Topic = topic.Topic
-		refused := duplicateTopicRefusal
+		refused := duplicateResourceRefusal
 		if nameCounts[topic.Topic] == 1 {
 			refused = c.server.createTopic(ctx, topic, request.ValidateOnly, result)
 		}
@@ -45,7 +45,7 @@ func (c *connection) serveCreateTopics(current *call, request *kmsg.CreateTopics
 func (s *Server) createTopic(
 	ctx context.Context, topic *kmsg.CreateTopicsRequestTopic, validateOnly bool, result *kmsg.CreateTopicsResponseTopic,
 ) refusal {
-	creation, refused := parseCreation(topic)
+	creation, refused := parseCreation(s.config.Cluster.GetView(), topic)
 	if refused.code != 0 {
 		return refused
 	}
@@ -62,16 +62,20 @@ func (s *Server) createTopic(
 		settings = created.Settings
 	}
 	result.NumPartitions, result.ReplicationFactor = int32(creation.PartitionCount), int16(settings.ReplicaCount)
-	result.Configs = describeSettings(settings)
+	for _, entry := range describeTopicSettings(settings) {
+		if !entry.ReadOnly { // all entries would exceed elementBytes
+			result.Configs = append(result.Configs, kmsg.CreateTopicsResponseTopicConfig{Name: entry.Name, Value: entry.Value, Source: int8(entry.Source)})
+		}
+	}
 	return refusal{}
 }
 
-func parseCreation(topic *kmsg.CreateTopicsRequestTopic) (*controller.CreateTopic, refusal) {
+func parseCreation(view *metadata.View, topic *kmsg.CreateTopicsRequestTopic) (*controller.CreateTopic, refusal) {
 	if err := metadata.ValidateTopicName(topic.Topic); err != nil {
 		return nil, translateControllerError(err)
 	}
 	if len(topic.ReplicaAssignment) > 0 {
-		return nil, newRefusal(kerr.InvalidReplicaAssignment, "churnlog assigns replicas itself: specify a replication factor")
+		return nil, replicaAssignmentRefusal
 	}
 	creation := &controller.CreateTopic{Name: topic.Topic, PartitionCount: int(topic.NumPartitions)}
 	if topic.NumPartitions == noValue {
@@ -83,14 +87,15 @@ func parseCreation(topic *kmsg.CreateTopicsRequestTopic) (*controller.CreateTopi
 		return nil, newRefusal(kerr.InvalidReplicationFactor,
 			"replication factor is %d: expected a positive number, or -1 for the default", topic.ReplicationFactor)
 	}
+	var changes []settingChange
 	for _, entry := range topic.Configs {
-		if entry.Value == nil { // selects the default
-			continue
-		}
-		if err := applySetting(&creation.Settings, entry.Name, *entry.Value); err != nil {
-			return nil, newRefusal(kerr.InvalidConfig, "%v", err)
-		}
+		changes = append(changes, newAssignment(entry.Name, entry.Value))
 	}
+	var overrides metadata.AlterTopic
+	if err := parseChanges(&overrides, view.ApplyDefaults(creation.Settings), changes); err != nil {
+		return nil, newRefusal(kerr.InvalidConfig, "%v", err)
+	}
+	creation.Settings = overrides.MergeSettings(creation.Settings)
 	return creation, refusal{}
 }
 
@@ -101,7 +106,7 @@ func (s *Server) waitForCreation(ctx context.Context, id identity.Token) refusal
 		return !exists || isTopicUsable(view, key)
 	}
 	if !s.waitForView(ctx, isFinished) {
-		return newRefusal(kerr.RequestTimedOut, "the topic is created, but not every partition has a leader yet")
+		return newRefusal(kerr.RequestTimedOut, "the partitions are created, but not all of them have a leader yet")
 	}
 	return refusal{}
 }

@@ -24,7 +24,10 @@ func newRefusal(kind *kerr.Error, format string, arguments ...any) refusal {
 	return refusal{code: kind.Code, message: new(fmt.Sprintf(format, arguments...))}
 }
 
-var duplicateTopicRefusal = newRefusal(kerr.InvalidRequest, "the request names the topic more than once")
+var (
+	duplicateResourceRefusal = newRefusal(kerr.InvalidRequest, "the request names the topic or broker more than once")
+	replicaAssignmentRefusal = newRefusal(kerr.InvalidReplicaAssignment, "churnlog assigns replicas itself, by the topic's replication factor")
+)
 
 type errorMapping struct {
 	sentinel error

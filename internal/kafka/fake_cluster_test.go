@@ -108,6 +108,18 @@ func (s *clusterState) createTopic(request controller.CreateTopic) error {
 	return s.commitOperation(metadata.Operation{CreateTopic: &creation})
 }
 
+func (s *clusterState) alterTopic(alteration controller.AlterTopic) error {
+	settings, addedCount, err := s.committedView.ValidateAlteration(&alteration)
+	if err != nil {
+		return err
+	}
+	for range addedCount {
+		alteration.Placements = append(alteration.Placements, []identity.NodeID{1, 2, 3}[:settings.ReplicaCount])
+	}
+	defer s.commitReports()
+	return s.commitOperation(metadata.Operation{AlterTopic: &alteration})
+}
+
 func (s *clusterState) deleteTopic(id identity.Token) {
 	s.mustCommit(metadata.Operation{DeleteTopic: &metadata.DeleteTopic{ID: id}})
 	s.commitReports()
@@ -173,6 +185,8 @@ func (c *fakeCluster) Submit(request controller.Request, done func(*metadata.Vie
 	case err != nil:
 	case request.CreateTopic != nil:
 		err = c.createTopic(*request.CreateTopic)
+	case request.AlterTopic != nil:
+		err = c.alterTopic(*request.AlterTopic)
 	default:
 		c.deleteTopic(request.DeleteTopic.ID)
 	}

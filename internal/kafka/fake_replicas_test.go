@@ -3,6 +3,7 @@ package kafka
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -130,4 +131,11 @@ func (r *fakeReplicas) Watch(reads []replica.Read, notify func()) *replica.Watch
 		}
 	}
 	return new(replica.Watch)
+}
+
+func (r *fakeReplicas) ListStatuses() (statuses []replica.Status) {
+	for _, id := range slices.Sorted(maps.Keys(r.groups)) {
+		statuses = append(statuses, replica.Status{GroupID: id, SizeBytes: r.groups[id].machine.SizeBytes()})
+	}
+	return statuses
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/churnlog/churnlog/internal/partition"
 	"github.com/churnlog/churnlog/internal/sched"
 	"github.com/churnlog/churnlog/internal/storage/segment"
+	"github.com/churnlog/churnlog/internal/storage/vfs"
 	"github.com/churnlog/churnlog/internal/storage/vfs/vfstest"
 )
 
@@ -53,6 +54,7 @@ func newHarness(t testing.TB, config Config) *harness {
 		replicas: &fakeReplicas{loop: loop, segments: segments, groups: map[identity.GroupID]*fakeGroup{}},
 	}
 	config.Loop, config.Cluster, config.Logger = loop, h.cluster, logger
+	config.DataDirectory, config.GetDiskUsage = "/data", func() vfs.Usage { return vfs.Usage{TotalBytes: 1000, AvailableBytes: 600} }
 	if config.Replicas == nil {
 		config.Replicas = h.replicas
 	}

@@ -26,8 +26,7 @@ func (c *connection) serveMetadata(current *call, request *kmsg.MetadataRequest)
 	}
 	c.refreshLeaders(groupIDs)
 
-	sizeBytes := (view.CountNodes() + len(keys) + len(groupIDs)) * elementBytes
-	memory, err := server.responseMemory.selectPool(sizeBytes).reserve(c.closeContext, sizeBytes)
+	memory, err := c.reserveResponseElements(view.CountNodes() + len(keys) + len(groupIDs))
 	if err != nil {
 		return err
 	}

@@ -36,6 +36,13 @@ func setSizePrefix(frame []byte, frameBytes int) {
 	binary.BigEndian.PutUint32(frame, uint32(frameBytes-sizePrefixBytes))
 }
 
+// reserveResponseElements waits for the memory of a response that is not proportional to
+// its request. It fails only if the connection closes.
+func (c *connection) reserveResponseElements(elementCount int) (reservation, error) {
+	sizeBytes := elementCount * elementBytes
+	return c.server.responseMemory.selectPool(sizeBytes).reserve(c.closeContext, sizeBytes)
+}
+
 // responseWriter coalesces responses into few writes. It holds a buffer only
 // between a response and the next flush.
 type responseWriter struct {

@@ -41,7 +41,8 @@ func TestCreateTopicsAppliesSettingsInEveryVersion(t *testing.T) {
 	for _, version := range listVersions(kmsg.CreateTopics) {
 		name := fmt.Sprint("topic-", version)
 		creation := newCreation(name, -1, -1,
-			"retention.ms", " 60000 ", "retention.bytes", "-1", "max.message.bytes", "2000000", "cleanup.policy", "Delete")
+			"retention.ms", " 60000 ", "retention.bytes", "-1", "max.message.bytes", "2000000", "cleanup.policy", "Delete",
+			"min.insync.replicas", "2", "segment.bytes", "1073741824", "segment.ms", "604800000")
 		requireCode(t, nil, client.createTopics(version, 0, creation)[0].ErrorCode)
 		topic, _ := h.cluster.GetView().GetTopic(name)
 		require.Equal(t, expected, topic.Settings)
@@ -51,9 +52,9 @@ func TestCreateTopicsAppliesSettingsInEveryVersion(t *testing.T) {
 
 func TestRetentionLimitsKeepTheirKafkaMeaning(t *testing.T) {
 	for value, expected := range map[string]time.Duration{"-1": 0, "0": time.Millisecond, "9223372036854775807": 0} {
-		actual, err := parseRetentionTime(value)
-		require.NoError(t, err)
-		require.Equal(t, expected, actual, value)
+		var alteration metadata.AlterTopic
+		require.NoError(t, storeRetentionTime(&alteration, value))
+		require.Equal(t, expected, *alteration.RetentionTime, value)
 	}
 }
 
@@ -76,10 +77,12 @@ func TestCreateTopicsExplainsRefusals(t *testing.T) {
 		{newCreation("new", 1, 99), kerr.InvalidReplicationFactor, "99"},
 		{assigned, kerr.InvalidReplicaAssignment, "replication factor"},
 		{newCreation("new", 1, 1, "cleanup.policy", "delete,compact"), kerr.InvalidConfig, "compacted topics"},
-		{newCreation("new", 1, 1, "segment.ms", "1"), kerr.InvalidConfig, "segment.ms"},
+		{newCreation("new", 1, 1, "segment.jitter.ms", "1"), kerr.InvalidConfig, "segment.jitter.ms"},
+		{newCreation("new", 1, 1, "segment.ms", "1", "retention.ms", "4000"), kerr.InvalidConfig, `segment.ms is "1": expected an integer of at least 1000`},
+		{newCreation("new", 1, -1, "min.insync.replicas", "3"), kerr.InvalidConfig, "from 1 to 2"},
 		{newCreation("new", 1, 1, "compression.type", "gzip"), kerr.InvalidConfig, "producer"},
 		{newCreation("new", 1, 1, "retention.ms", "1h"), kerr.InvalidConfig, "1h"},
-		{newCreation("new", 1, 1, "max.message.bytes", "0"), kerr.InvalidConfig, "positive"},
+		{newCreation("new", 1, 1, "max.message.bytes", "0"), kerr.InvalidConfig, "from 1 to 16777228"},
 		{newCreation("new", 1, 1, "max.message.bytes", "999999999"), kerr.InvalidConfig, "999999999"},
 	} {
 		result := client.createTopics(7, 0, test.topic)[0]

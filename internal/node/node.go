@@ -141,6 +141,9 @@ func (n *node) newKafkaServer() *kafka.Server {
 		Replicas: n.core.Host,
 		Cluster:  n.core.Agent,
 		Logger:   n.config.Logger,
+
+		DataDirectory: n.config.DataDirectory,
+		GetDiskUsage:  n.core.Store.GetUsage,
 	})
 }
 

@@ -1,0 +1,29 @@
+package kafka
+
+import (
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+)
+
+// brokerEndpointType selects brokers, as opposed to KRaft controllers.
+const brokerEndpointType = 1
+
+func (c *connection) serveDescribeCluster(current *call, request *kmsg.DescribeClusterRequest) error {
+	response := kmsg.NewPtrDescribeClusterResponse()
+	response.Version = request.Version
+	if request.EndpointType != brokerEndpointType {
+		refused := newRefusal(kerr.UnsupportedEndpointType, "endpoint type is %d: churnlog has only brokers", request.EndpointType)
+		response.ErrorCode, response.ErrorMessage = refused.code, refused.message
+		return c.output.writeResponse(current.header, response)
+	}
+	cluster := c.server.config.Cluster
+	view := cluster.GetView()
+	brokers, controllerID := newMetadataBuilder(cluster, view, false).listBrokers()
+	response.ClusterID, response.ControllerID = view.ClusterID.String(), controllerID
+	for _, broker := range brokers {
+		response.Brokers = append(response.Brokers, kmsg.DescribeClusterResponseBroker{
+			NodeID: broker.NodeID, Host: broker.Host, Port: broker.Port, Rack: broker.Rack,
+		})
+	}
+	return c.output.writeResponse(current.header, response)
+}
