@@ -93,9 +93,10 @@ type Agent struct {
 	// controller is not nil exactly while this node is the serving controller leader.
 	controller *controller.Controller
 
-	timers    []sched.Timer
-	isStopped bool
-	stats     Stats
+	timers      []sched.Timer
+	isStopped   bool
+	isDeparting bool
+	stats       Stats
 }
 
 // NewAgent returns an Agent that is registered with the transport and the host.

@@ -30,6 +30,19 @@ func (a *Agent) IsLive(nodeID identity.NodeID) bool {
 	return !a.isNodeRetired(nodeID) && (a.isRetired.Load() || a.soft.isLive(nodeID))
 }
 
+// AnnounceDeparture tells all nodes that this process is about to exit, so that they
+// stop directing clients to it.
+func (a *Agent) AnnounceDeparture() {
+	a.isDeparting = true
+	if nodeID := a.GetNodeID(); nodeID != 0 {
+		a.announcePresence(a.soft.presences[nodeID].Generation)
+	}
+}
+
+// IsDeparting reports whether the last known process of a node has called
+// AnnounceDeparture. It is safe for concurrent use.
+func (a *Agent) IsDeparting(nodeID identity.NodeID) bool { return a.soft.isDeparting(nodeID) }
+
 func (a *Agent) isNodeRetired(nodeID identity.NodeID) bool {
 	view := a.GetView()
 	return view != nil && view.IsNodeRetired(nodeID)
@@ -39,7 +52,7 @@ func (a *Agent) isNodeRetired(nodeID identity.NodeID) bool {
 // supersededGeneration. The clock only saves the refutation after a restart.
 func (a *Agent) announcePresence(supersededGeneration uint64) {
 	generation := max(supersededGeneration+1, uint64(a.now().UnixMilli()))
-	a.soft.mergePresence(presence{NodeID: a.GetNodeID(), Generation: generation, Addresses: a.config.Addresses}, 0)
+	a.soft.mergePresence(presence{NodeID: a.GetNodeID(), Generation: generation, Addresses: a.config.Addresses, IsDeparting: a.isDeparting}, 0)
 }
 
 // suspectNode tells the cluster that a node is down, unless its link is up.

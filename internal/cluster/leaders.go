@@ -24,6 +24,13 @@ var findLeadersMethod = transport.Method[[]identity.GroupID, softUpdate]{Name: "
 // It is safe for concurrent use.
 func (a *Agent) GetLeader(groupID identity.GroupID) replica.Leader { return a.soft.getLeader(groupID) }
 
+// ObserveLeader records a leader that a replica of the group has named.
+func (a *Agent) ObserveLeader(groupID identity.GroupID, leader replica.Leader) {
+	if leader.Term > a.soft.leaders[groupID].Term {
+		a.mergeLeaderHint(leaderHint{GroupID: groupID, Leader: leader}, 0)
+	}
+}
+
 // RefreshLeaders asks the members of those groups whose leader is unknown, not live
 // or no longer a member. If there is no such group it calls done before it returns.
 // It needs no controller.

@@ -25,6 +25,8 @@ type presence struct {
 	Generation  uint64            `cbor:"2,keyasint"`
 	IsSuspected bool              `cbor:"3,keyasint,omitempty"`
 	Addresses   network.Addresses `cbor:"4,keyasint"`
+	// IsDeparting means that the process is about to exit.
+	IsDeparting bool `cbor:"5,keyasint,omitempty"`
 }
 
 func (p presence) supersedes(other presence) bool {
@@ -101,6 +103,12 @@ func (s *softState) isLive(nodeID identity.NodeID) bool {
 	return s.links[nodeID] || !s.presences[nodeID].IsSuspected
 }
 
+func (s *softState) isDeparting(nodeID identity.NodeID) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.presences[nodeID].IsDeparting
+}
+
 // isConfirmedLive is false unless there is evidence that the node is up.
 func (s *softState) isConfirmedLive(nodeID identity.NodeID) bool {
 	entry := s.presences[nodeID]
@@ -142,7 +150,7 @@ func (s *softState) mergePresence(entry presence, origin identity.NodeID) {
 		return
 	}
 	if entry.Generation == current.Generation {
-		entry.Addresses = current.Addresses // a suspicion says nothing about addresses
+		entry.Addresses, entry.IsDeparting = current.Addresses, current.IsDeparting // a suspicion has neither
 	}
 	s.storePresence(entry)
 	s.recordChange(softChange{nodeID: entry.NodeID, origin: origin})

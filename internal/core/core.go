@@ -11,6 +11,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/catchup"
 	"github.com/churnlog/churnlog/internal/cluster"
+	"github.com/churnlog/churnlog/internal/forward"
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/network"
 	"github.com/churnlog/churnlog/internal/partition"
@@ -80,6 +81,7 @@ type Core struct {
 	CatchUp   *catchup.Service
 	Repair    *repair.Service
 	Agent     *cluster.Agent
+	Router    *forward.Router
 	Verifier  *verify.Service
 	Recovery  *recovery.Service
 
@@ -191,6 +193,14 @@ func (c *Core) Start() error {
 		OnRetired:         environment.OnRetired,
 		OnFailure:         environment.OnFailure,
 	})
+	c.Router = forward.NewRouter(forward.Config{
+		Loop:      environment.Loop,
+		Scheduler: environment.Scheduler,
+		Random:    environment.Random,
+		Transport: c.Transport,
+		Host:      c.Host,
+		Cluster:   c.Agent,
+	})
 	c.Verifier = verify.NewService(verify.Config{
 		Loop:      environment.Loop,
 		Scheduler: environment.Scheduler,
@@ -218,7 +228,8 @@ func (c *Core) Stop() {
 	// Closing the service first keeps the cursors of transfers for the next process.
 	c.CatchUp.Close()
 	c.Host.Close()
-	// The machines are closed, so the reads for which these two wait fail at once.
+	// The machines are closed, so the reads for which these three wait fail at once.
+	c.Router.Close()
 	c.Verifier.Close()
 	c.Repair.Close()
 	c.Transport.Close()

@@ -103,6 +103,8 @@ func (c *connection) attachSession() {
 		c.transport.ensurePeer(c.remote.NodeID).attachLink(c)
 	case purposeStream:
 		c.transport.ensurePeer(c.remote.NodeID).attachStream(c, nil)
+	case purposeForwarding:
+		c.attachForwarding()
 	case purposeCall:
 		c.session = &callServer{connection: c}
 	}

@@ -32,7 +32,7 @@ func FuzzConnection(f *testing.F) {
 		encodeResponse(2, nil, errcode.ErrUnavailable))
 	for _, isDialer := range []bool{false, true} {
 		message := hello{ClusterID: testClusterID, NodeID: rawID, BootID: 1, Destination: localID}
-		for message.Purpose = purposeLink; message.Purpose <= purposeStream; message.Purpose++ {
+		for message.Purpose = purposeLink; message.Purpose <= purposeForwarding; message.Purpose++ {
 			f.Add(isDialer, encodeHello(message), frames)
 			f.Add(isDialer, encodeHello(message), joinFrames(encodeRequest(1, "echo", nil)))
 		}

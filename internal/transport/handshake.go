@@ -21,9 +21,10 @@ const (
 type purpose uint8
 
 const (
-	purposeLink   purpose = 1
-	purposeCall   purpose = 2
-	purposeStream purpose = 3
+	purposeLink       purpose = 1
+	purposeCall       purpose = 2
+	purposeStream     purpose = 3
+	purposeForwarding purpose = 4
 )
 
 // hello is the first frame in each direction. The dialer sends it first.
@@ -72,11 +73,11 @@ func decodeHello(payload []byte) (hello, error) {
 // the two ends allow the connection.
 func (t *Transport) checkHello(remote hello) error {
 	switch {
-	case remote.Purpose < purposeLink || remote.Purpose > purposeStream || remote.BootID == 0:
+	case remote.Purpose < purposeLink || remote.Purpose > purposeForwarding || remote.BootID == 0:
 		return fmt.Errorf("hello with purpose %d and boot ID %d: %w", remote.Purpose, remote.BootID, codec.ErrMalformed)
 	case !t.clusterID.IsZero() && !remote.ClusterID.IsZero() && remote.ClusterID != t.clusterID:
 		return fmt.Errorf("cluster IDs %s and %s: %w", t.clusterID, remote.ClusterID, ErrClusterMismatch)
-	case t.isMember(remote) && t.directory.IsRetired(remote.NodeID):
+	case t.isMember(remote) && t.directory.IsRetired(remote.NodeID) && remote.Purpose != purposeForwarding:
 		return fmt.Errorf("node ID %d: %w", remote.NodeID, ErrRetired)
 	case remote.Purpose == purposeCall:
 		return nil

@@ -79,20 +79,21 @@ func TestInvalidFramesCloseOnlyTheirConnection(t *testing.T) {
 	}
 	linkHello, callHello, selection := encodePurpose(purposeLink), encodePurpose(purposeCall), []byte{frameSelect}
 	testCases := map[string][][]byte{
-		"empty hello":              {nil},
-		"wrong magic":              {[]byte("another protocol")},
-		"truncated hello":          {linkHello[:len(linkHello)-1]},
-		"oversized hello":          {make([]byte, network.InitialFrameLimit+1)},
-		"unknown purpose":          {encodePurpose(9)},
-		"messages before select":   {linkHello, {frameMessages, 1, 'x'}},
-		"empty frame":              {linkHello, selection, nil},
-		"unknown frame kind":       {linkHello, selection, {99}},
-		"truncated heartbeat":      {linkHello, selection, {frameHeartbeat}},
-		"truncated request":        {linkHello, selection, {frameRequest, 1, 9}},
-		"truncated response":       {linkHello, selection, {frameResponse, 1, 1}},
-		"messages in a call":       {callHello, {frameMessages, 1, 'x'}},
-		"oversized call":           {callHello, encodeRequest(1, "echo", make([]byte, maxAddressRequestBytes))},
-		"stream without a handler": {encodePurpose(purposeStream), {1}},
+		"empty hello":                  {nil},
+		"wrong magic":                  {[]byte("another protocol")},
+		"truncated hello":              {linkHello[:len(linkHello)-1]},
+		"oversized hello":              {make([]byte, network.InitialFrameLimit+1)},
+		"unknown purpose":              {encodePurpose(9)},
+		"messages before select":       {linkHello, {frameMessages, 1, 'x'}},
+		"empty frame":                  {linkHello, selection, nil},
+		"unknown frame kind":           {linkHello, selection, {99}},
+		"truncated heartbeat":          {linkHello, selection, {frameHeartbeat}},
+		"truncated request":            {linkHello, selection, {frameRequest, 1, 9}},
+		"truncated response":           {linkHello, selection, {frameResponse, 1, 1}},
+		"messages in a call":           {callHello, {frameMessages, 1, 'x'}},
+		"oversized call":               {callHello, encodeRequest(1, "echo", make([]byte, maxAddressRequestBytes))},
+		"forwarding without a handler": {encodePurpose(purposeForwarding), {1}},
+		"stream without a handler":     {encodePurpose(purposeStream), {1}},
 	}
 	for name, frames := range testCases {
 		t.Run(name, func(t *testing.T) {

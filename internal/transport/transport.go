@@ -84,7 +84,7 @@ type Config struct {
 type Stats struct {
 	PeerCount       int // gauge: peers with any state
 	LinkCount       int // gauge: peers that are up
-	ConnectionCount int // gauge: links, streams, one-shot calls and handshakes
+	ConnectionCount int // gauge: links, streams, forwarding, one-shot calls and handshakes
 	QueuedBytes     int // gauge: accepted for a link and not yet written
 
 	SentFrameCount        uint64
@@ -103,11 +103,12 @@ type Transport struct {
 	clusterID identity.ClusterID // zero until SetIdentity
 	nodeID    identity.NodeID    // zero until SetIdentity
 
-	directory    Directory
-	receiver     Receiver
-	observers    []Observer
-	handlers     map[string]requestHandler // by method name
-	acceptStream func(network.Conn) network.Handler
+	directory        Directory
+	receiver         Receiver
+	observers        []Observer
+	handlers         map[string]requestHandler // by method name
+	acceptStream     func(network.Conn) network.Handler
+	acceptForwarding func(network.Conn) network.Handler
 
 	listener    network.Listener
 	peers       map[identity.NodeID]*peer
