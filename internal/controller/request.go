@@ -17,6 +17,9 @@ type Request struct {
 	DrainNode   *DrainNode   `cbor:"4,keyasint,omitempty"`
 	UndrainNode *UndrainNode `cbor:"5,keyasint,omitempty"`
 	RemoveNode  *RemoveNode  `cbor:"6,keyasint,omitempty"`
+
+	CreateUser *metadata.CreateUser `cbor:"18,keyasint,omitempty"`
+	DeleteUser *metadata.DeleteUser `cbor:"19,keyasint,omitempty"`
 }
 
 // CreateTopic adds a topic. The topic is usable once none of its groups IsCreating.
@@ -70,6 +73,8 @@ func (c *Controller) Submit(request Request, done func(error)) {
 		c.setNodeState(request.UndrainNode.NodeID, metadata.NodeActive, done)
 	case request.RemoveNode != nil:
 		c.setNodeState(request.RemoveNode.NodeID, metadata.NodeRemoving, done)
+	case request.CreateUser != nil || request.DeleteUser != nil:
+		c.proposeOperation(metadata.Operation{CreateUser: request.CreateUser, DeleteUser: request.DeleteUser}, done)
 	default:
 		done(fmt.Errorf("%w: controller request has no known field", errcode.ErrInvalidArgument))
 	}

@@ -47,6 +47,8 @@ type Operation struct {
 	AbortMove          *AbortMove          `cbor:"10,keyasint,omitempty"`
 	ReportGroup        *ReportGroup        `cbor:"11,keyasint,omitempty"`
 	SetPreferredLeader *SetPreferredLeader `cbor:"12,keyasint,omitempty"`
+	CreateUser         *CreateUser         `cbor:"18,keyasint,omitempty"`
+	DeleteUser         *DeleteUser         `cbor:"19,keyasint,omitempty"`
 }
 
 func (o *Operation) apply(t *transaction) error {
@@ -75,6 +77,10 @@ func (o *Operation) apply(t *transaction) error {
 		return o.ReportGroup.apply(t)
 	case o.SetPreferredLeader != nil:
 		return o.SetPreferredLeader.apply(t)
+	case o.CreateUser != nil:
+		return o.CreateUser.apply(t)
+	case o.DeleteUser != nil:
+		return o.DeleteUser.apply(t)
 	default:
 		return fmt.Errorf("%w: operation has no known field", errcode.ErrInvalidArgument)
 	}

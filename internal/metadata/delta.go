@@ -3,6 +3,7 @@ package metadata
 import (
 	"fmt"
 
+	"github.com/churnlog/churnlog/internal/auth"
 	"github.com/churnlog/churnlog/internal/identity"
 )
 
@@ -23,11 +24,15 @@ type Delta struct {
 	DeletedNodes  []identity.NodeID  `cbor:"8,keyasint,omitempty"`
 	DeletedTopics []identity.Token   `cbor:"9,keyasint,omitempty"`
 	DeletedGroups []identity.GroupID `cbor:"10,keyasint,omitempty"`
+
+	Users        []auth.User `cbor:"11,keyasint,omitempty"`
+	DeletedUsers []string    `cbor:"12,keyasint,omitempty"`
 }
 
 // CountRows returns the number of changed and deleted rows.
 func (d *Delta) CountRows() int {
-	return len(d.Nodes) + len(d.Topics) + len(d.Groups) + len(d.DeletedNodes) + len(d.DeletedTopics) + len(d.DeletedGroups)
+	return len(d.Nodes) + len(d.Topics) + len(d.Groups) + len(d.DeletedNodes) + len(d.DeletedTopics) + len(d.DeletedGroups) +
+		len(d.Users) + len(d.DeletedUsers)
 }
 
 // ApplyDelta returns the successor of v. The error wraps ErrVersionGap unless delta
@@ -57,6 +62,12 @@ func (v *View) loadDelta(delta *Delta) {
 	}
 	for _, id := range delta.DeletedNodes {
 		v.dropNode(id)
+	}
+	for _, name := range delta.DeletedUsers {
+		v.users.delete(name)
+	}
+	for _, user := range delta.Users {
+		v.users.put(user.Name, &user)
 	}
 	for _, node := range delta.Nodes {
 		v.putNode(node)

@@ -47,6 +47,7 @@ func (v *View) Encode() []byte {
 		Nodes:         slices.Collect(v.Nodes()),
 		Topics:        slices.Collect(v.Topics()),
 		Groups:        slices.AppendSeq(make([]Group, 0, v.CountGroups()), v.Groups()),
+		Users:         slices.Collect(v.Users()),
 	})
 }
 

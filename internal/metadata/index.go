@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 
+	"github.com/churnlog/churnlog/internal/auth"
 	"github.com/churnlog/churnlog/internal/identity"
 )
 
@@ -38,6 +39,7 @@ func newEmptyView(clusterID identity.ClusterID) *View {
 		nodes:             newTable[identity.NodeID, *Node](cmp.Less),
 		topics:            newTable[identity.Token, *Topic](isTokenLess),
 		groups:            newTable[identity.GroupID, *Group](cmp.Less),
+		users:             newTable[string, *auth.User](cmp.Less),
 		nodesByName:       newTable[nodeNameKey, *Node](nodeNameKey.isLess),
 		topicsByName:      newTable[string, *Topic](cmp.Less),
 		groupsByNode:      newTable[nodeGroupKey, struct{}](nodeGroupKey.isLess),
@@ -56,6 +58,7 @@ func (v *View) newSuccessor() *View {
 		nodes:             v.nodes.clone(),
 		topics:            v.topics.clone(),
 		groups:            v.groups.clone(),
+		users:             v.users.clone(),
 		nodesByName:       v.nodesByName.clone(),
 		topicsByName:      v.topicsByName.clone(),
 		groupsByNode:      v.groupsByNode.clone(),

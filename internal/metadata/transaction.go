@@ -18,6 +18,7 @@ type transaction struct {
 	changedNodes  []identity.NodeID
 	changedTopics []identity.Token
 	changedGroups []identity.GroupID
+	changedUsers  []string
 }
 
 func beginTransaction(previous *View, baseVersion uint64) *transaction {
@@ -89,6 +90,7 @@ func (t *transaction) buildDelta() *Delta {
 	delta.Nodes, delta.DeletedNodes = collectChanges(t.changedNodes, cmp.Compare, t.nodes)
 	delta.Topics, delta.DeletedTopics = collectChanges(t.changedTopics, compareTokens, t.topics)
 	delta.Groups, delta.DeletedGroups = collectChanges(t.changedGroups, cmp.Compare, t.groups)
+	delta.Users, delta.DeletedUsers = collectChanges(t.changedUsers, cmp.Compare, t.users)
 	return delta
 }
 

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/churnlog/churnlog/internal/auth"
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/statemachine"
 )
@@ -13,10 +14,11 @@ type Counters struct {
 	LastNodeID    identity.NodeID    `cbor:"1,keyasint"`
 	LastGroupID   identity.GroupID   `cbor:"2,keyasint"`
 	LastReplicaID identity.ReplicaID `cbor:"3,keyasint"`
-	// The last View.Version that deleted a node row, and a topic row. A Join or
-	// CreateTopic planned before then may be a duplicate of the deleted row's.
+	// The last View.Version that deleted a node, a topic and a user. A Join, CreateTopic
+	// or CreateUser planned before then may be a duplicate of the deleted row's.
 	NodeDeletionVersion  uint64 `cbor:"4,keyasint"`
 	TopicDeletionVersion uint64 `cbor:"5,keyasint"`
+	UserDeletionVersion  uint64 `cbor:"6,keyasint"`
 }
 
 // View is one version of the cluster metadata. It is immutable, shares unchanged
@@ -30,6 +32,7 @@ type View struct {
 	nodes  table[identity.NodeID, *Node]
 	topics table[identity.Token, *Topic]
 	groups table[identity.GroupID, *Group]
+	users  table[string, *auth.User]
 
 	// The remaining fields are derived from the rows, by the functions in index.go.
 	nodesByName       table[nodeNameKey, *Node]

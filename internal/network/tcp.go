@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/churnlog/churnlog/internal/sched"
+	"github.com/churnlog/churnlog/internal/tlsconn"
 )
 
 const (
@@ -20,20 +21,19 @@ const (
 
 // TCP is the Network of a real process. Each connection has one goroutine that
 // reads and one that writes, so system calls and checksums stay off the loop.
-//
-// Sockets are created only in Listen and Dial. Everything else uses them as a
-// net.Conn, so a layer such as TLS can wrap them there.
 type TCP struct {
 	loop       sched.Queue
+	security   Security        // nil for plaintext
 	ctx        context.Context // ends at Close
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 }
 
-// NewTCP returns a Network whose callbacks run on loop.
-func NewTCP(loop sched.Queue) *TCP {
+// NewTCP returns a Network whose callbacks run on loop. If security is nil, it uses
+// plaintext and authenticates no peer.
+func NewTCP(loop sched.Queue, security Security) *TCP {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &TCP{loop: loop, ctx: ctx, cancel: cancel}
+	return &TCP{loop: loop, security: security, ctx: ctx, cancel: cancel}
 }
 
 // Close closes all sockets and returns when their goroutines have ended. Any
@@ -48,7 +48,7 @@ func (t *TCP) Dial(address string, handler Handler) Conn {
 	conn := newTCPConn(t)
 	conn.handler = handler
 	t.goroutines.Go(func() {
-		socket, err := new(net.Dialer).DialContext(conn.ctx, "tcp", address)
+		socket, err := t.dialSocket(conn.ctx, address)
 		if err != nil {
 			conn.reportFailure(err)
 			return
@@ -60,7 +60,7 @@ func (t *TCP) Dial(address string, handler Handler) Conn {
 
 // Listen implements Network.
 func (t *TCP) Listen(address string, accept func(Conn) Handler) (Listener, error) {
-	socket, err := net.Listen("tcp", address)
+	socket, err := t.listenSocket(address)
 	if err != nil {
 		return nil, err
 	}
@@ -116,13 +116,27 @@ func (l *tcpListener) acceptSockets() {
 	for {
 		switch socket, err := l.socket.Accept(); {
 		case err == nil:
-			l.startConn(socket)
+			l.admitSocket(socket)
 		case errors.Is(err, net.ErrClosed):
 			return
 		default:
 			time.Sleep(acceptRetryDelay)
 		}
 	}
+}
+
+// admitSocket keeps a peer away from the loop until it has authenticated.
+func (l *tcpListener) admitSocket(socket net.Conn) {
+	secured, isTLS := socket.(*tlsconn.Conn)
+	if !isTLS {
+		l.startConn(socket)
+		return
+	}
+	l.network.goroutines.Go(func() {
+		if l.network.authenticatePeer(l.network.ctx, secured) == nil {
+			l.startConn(secured)
+		}
+	})
 }
 
 // startConn waits for the loop, so connections that the loop has not seen stay

@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"net"
 	"time"
+
+	"github.com/churnlog/churnlog/internal/tlsconn"
+	"github.com/churnlog/churnlog/internal/wakeup"
 )
 
 // lingerTimeout is how long a closed connection keeps writing its queued frames.
@@ -26,8 +29,8 @@ type tcpConn struct {
 func newTCPConn(network *TCP) *tcpConn {
 	conn := &tcpConn{network: network}
 	conn.ctx, conn.cancel = context.WithCancel(network.ctx)
-	conn.outbound.filled = newSignal()
-	conn.inbound.drained = newSignal()
+	conn.outbound.filled = wakeup.NewSignal()
+	conn.inbound.drained = wakeup.NewSignal()
 	conn.inbound.deliver = conn.deliverFrames
 	conn.inbound.frameLimit.Store(InitialFrameLimit)
 	return conn
@@ -43,6 +46,9 @@ func (c *tcpConn) serveSocket(socket net.Conn) {
 	defer socket.Close()
 	defer context.AfterFunc(c.network.ctx, func() { socket.Close() })()
 	defer context.AfterFunc(c.ctx, func() { setLingerDeadline(socket) })()
+	if secured, isTLS := socket.(*tlsconn.Conn); isTLS {
+		c.network.goroutines.Go(func() { c.closeWhenUntrusted(secured) })
+	}
 
 	// Only the reader reports a failure, so HandleClose follows the last frame.
 	// After a write error, closing the socket makes the reader fail too.
@@ -50,7 +56,7 @@ func (c *tcpConn) serveSocket(socket net.Conn) {
 		c.reportFailure(fmt.Errorf("receive from %s: %w", socket.RemoteAddr(), c.readFrames(socket)))
 	})
 	writer := frameWriter{conn: c, socket: socket}
-	for c.outbound.filled.wait(c.ctx) == nil {
+	for c.outbound.filled.Wait(c.ctx) {
 		if writer.writeQueuedFrames() != nil {
 			return
 		}
@@ -72,25 +78,4 @@ func (c *tcpConn) reportFailure(err error) {
 			c.handler.HandleClose(err)
 		}
 	})
-}
-
-// signal wakes one goroutine. Notifications that precede a wait coalesce.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (s signal) notify() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}
-
-func (s signal) wait(ctx context.Context) error {
-	select {
-	case <-s:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }

@@ -2,10 +2,16 @@ package network
 
 import (
 	"bufio"
+	"cmp"
+	"errors"
 	"io"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"github.com/churnlog/churnlog/internal/codec"
+	"github.com/churnlog/churnlog/internal/wakeup"
 )
 
 const (
@@ -21,7 +27,7 @@ const (
 
 // receiveQueue passes frames from the reading goroutine to the loop.
 type receiveQueue struct {
-	drained       signal
+	drained       wakeup.Signal
 	deliver       func() // tcpConn.deliverFrames, allocated once
 	frameLimit    atomic.Int64
 	receivedBytes atomic.Int64
@@ -52,12 +58,14 @@ func (c *tcpConn) RecyclePayload(payload []byte) {
 
 // readFrames returns the error that ended the connection. It allocates no read
 // buffer until the handler has seen the first frame and kept the connection open.
-func (c *tcpConn) readFrames(socket io.Reader) error {
-	counted := countingReader{socket, &c.inbound.receivedBytes}
-	if err := c.forwardFrame(counted, new([headerBytes]byte), 0); err != nil {
+func (c *tcpConn) readFrames(socket net.Conn) error {
+	counted, header := countingReader{socket, &c.inbound.receivedBytes}, new([headerBytes]byte)
+	if err := c.forwardFrame(counted, header, 0); errors.Is(err, codec.ErrCorruption) {
+		return cmp.Or(detectTLSMismatch(socket, header), err)
+	} else if err != nil {
 		return err
 	}
-	buffered, header := bufio.NewReaderSize(counted, readBufferBytes), new([headerBytes]byte)
+	buffered := bufio.NewReaderSize(counted, readBufferBytes)
 	for {
 		if err := c.forwardFrame(buffered, header, maxUnhandledBytes); err != nil {
 			return err
@@ -82,7 +90,7 @@ func (c *tcpConn) forwardFrame(reader io.Reader, headerBuffer *[headerBytes]byte
 		c.network.loop.Post(queue.deliver)
 	}
 	for c.ctx.Err() == nil && queue.unhandledBytes.Load() > backlogBytes {
-		_ = queue.drained.wait(c.ctx) // the same error is returned below
+		queue.drained.Wait(c.ctx)
 	}
 	return c.ctx.Err()
 }
@@ -135,7 +143,7 @@ func (c *tcpConn) deliverFrames() {
 	clear(payloads)
 	queue.delivered = payloads[:0]
 	queue.unhandledBytes.Add(int64(-handledBytes))
-	queue.drained.notify()
+	queue.drained.Notify()
 }
 
 type countingReader struct {

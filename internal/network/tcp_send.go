@@ -4,11 +4,14 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+
+	"github.com/churnlog/churnlog/internal/tlsconn"
+	"github.com/churnlog/churnlog/internal/wakeup"
 )
 
 // sendQueue passes frames from the loop to the writing goroutine.
 type sendQueue struct {
-	filled      signal
+	filled      wakeup.Signal
 	queuedBytes atomic.Int64 // in batch or being written, headers included
 
 	mutex sync.Mutex
@@ -41,7 +44,7 @@ func (c *tcpConn) Send(parts ...[]byte) {
 	queue.batch.frames = append(queue.batch.frames, queuedFrame{partCount: len(parts)})
 	queue.batch.parts = append(queue.batch.parts, parts...)
 	queue.mutex.Unlock()
-	queue.filled.notify()
+	queue.filled.Notify()
 }
 
 func (c *tcpConn) NotifySent(sent func()) {
@@ -56,7 +59,7 @@ func (c *tcpConn) NotifySent(sent func()) {
 		}
 	})
 	queue.mutex.Unlock()
-	queue.filled.notify()
+	queue.filled.Notify()
 }
 
 func (c *tcpConn) GetQueuedBytes() int { return int(c.outbound.queuedBytes.Load()) }
@@ -68,7 +71,7 @@ type frameWriter struct {
 	socket    net.Conn
 	batch     sendBatch // empty between writes
 	vector    net.Buffers
-	unwritten net.Buffers // the suffix of vector that WriteTo consumes
+	unwritten net.Buffers // the suffix of vector that a write consumes
 }
 
 // writeQueuedFrames writes everything that is queued with one vectored write.
@@ -80,7 +83,7 @@ func (w *frameWriter) writeQueuedFrames() error {
 
 	w.vector = w.batch.appendFrames(w.vector[:0])
 	w.unwritten = w.vector
-	writtenBytes, err := w.unwritten.WriteTo(w.socket)
+	writtenBytes, err := tlsconn.WriteBuffers(w.socket, &w.unwritten)
 	if err != nil {
 		return err
 	}

@@ -55,7 +55,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		retired:  make(chan struct{}),
 		failures: make(chan error, 1),
 	}
-	tcp := network.NewTCP(n.loop)
+	tcp := network.NewTCP(n.loop, nil)
 	defer tcp.Close()
 	n.core, err = openCore(ctx, core.Environment{
 		Scheduler: sched.System{},

@@ -1,0 +1,82 @@
+package metadata
+
+import (
+	"cmp"
+	"fmt"
+	"iter"
+
+	"github.com/churnlog/churnlog/internal/auth"
+	"github.com/churnlog/churnlog/internal/errcode"
+)
+
+// Limits of users.
+const (
+	MaxUserNameBytes = 128
+	MaxUserCount     = 10_000
+)
+
+// Sentinels of refused user operations.
+var (
+	ErrInvalidUserName = errcode.New("invalid_user_name", "invalid user name")
+	ErrUserExists      = errcode.New("user_exists", "user already exists with another role or password")
+	ErrUserNotFound    = errcode.New("user_not_found", "user not found")
+	ErrTooManyUsers    = errcode.New("too_many_users", "too many users")
+)
+
+// GetUser returns the user with the given name.
+func (v *View) GetUser(name string) (auth.User, bool) { return getRow(v.users, name) }
+
+// Users yields all users by ascending name.
+func (v *View) Users() iter.Seq[auth.User] { return iterateRows(v.users) }
+
+// ValidateUserName returns an error that wraps ErrInvalidUserName, or nil.
+func ValidateUserName(name string) error {
+	if err := validateLabel(name, MaxUserNameBytes, ErrInvalidUserName); err != nil {
+		return err
+	}
+	if isInternalName(name) {
+		return fmt.Errorf("%w %q: the prefix %q is reserved", ErrInvalidUserName, name, internalPrefix)
+	}
+	return nil
+}
+
+// CreateUser adds a user. It succeeds if an equal one exists.
+type CreateUser struct {
+	Name      string         `cbor:"1,keyasint"`
+	Role      auth.Role      `cbor:"2,keyasint"`
+	Verifiers auth.Verifiers `cbor:"3,keyasint"`
+}
+
+func (o *CreateUser) apply(t *transaction) error {
+	switch existing, exists := t.GetUser(o.Name); {
+	case exists && existing.Role == o.Role && existing.Verifiers == o.Verifiers:
+		return nil
+	case exists:
+		return fmt.Errorf("create user %q: %w", o.Name, ErrUserExists)
+	case o.Role < auth.RoleRead || o.Role > auth.RoleAdmin:
+		return fmt.Errorf("%w: role %d is unknown", errcode.ErrInvalidArgument, o.Role)
+	case t.users.tree.Len() >= MaxUserCount:
+		return fmt.Errorf("%w: the limit is %d", ErrTooManyUsers, MaxUserCount)
+	}
+	if err := cmp.Or(ValidateUserName(o.Name), t.checkUnchanged("table", "users", t.previous.UserDeletionVersion)); err != nil {
+		return err
+	}
+	t.users.put(o.Name, &auth.User{Name: o.Name, Role: o.Role, Verifiers: o.Verifiers, Version: t.Version})
+	t.changedUsers = append(t.changedUsers, o.Name)
+	return nil
+}
+
+// DeleteUser removes the user that has both Name and Version. An absent user counts as deleted.
+type DeleteUser struct {
+	Name    string `cbor:"1,keyasint"`
+	Version uint64 `cbor:"2,keyasint"`
+}
+
+func (o *DeleteUser) apply(t *transaction) error {
+	if user, exists := t.GetUser(o.Name); exists && user.Version == o.Version {
+		t.UserDeletionVersion = t.Version
+		t.users.delete(o.Name)
+		t.changedUsers = append(t.changedUsers, o.Name)
+	}
+	return nil
+}
