@@ -37,6 +37,10 @@ func (c *Client) CreateTopic(ctx context.Context, request CreateTopicRequest) (T
 	if err != nil {
 		return Topic{}, err
 	}
+	return c.waitForLeaders(ctx, topic)
+}
+
+func (c *Client) waitForLeaders(ctx context.Context, topic Topic) (Topic, error) {
 	var steps stepCounter
 	return c.waitForTopic(ctx, topic, func(topic Topic) error {
 		leaderlessCount := topic.PartitionCount
@@ -53,14 +57,19 @@ func (c *Client) CreateTopic(ctx context.Context, request CreateTopicRequest) (T
 	})
 }
 
-// AlterTopic changes the settings whose fields are not nil. After a change of the
-// replica count, the replicas move in the background.
-func (c *Client) AlterTopic(ctx context.Context, name string, settings TopicSettings) (Topic, error) {
+// AlterTopic changes the properties whose fields are not nil. With a partition count, it
+// returns once every partition has a leader. After a change of the replica count, the
+// replicas move in the background.
+func (c *Client) AlterTopic(ctx context.Context, name string, request AlterTopicRequest) (Topic, error) {
 	topic, err := c.GetTopic(ctx, name)
 	if err != nil {
 		return Topic{}, err
 	}
-	return c.sendSettings(ctx, Request{Method: http.MethodPatch, Path: topic.formatPath(), Body: settings}, settings)
+	topic, err = c.sendSettings(ctx, Request{Method: http.MethodPatch, Path: topic.formatPath(), Body: request}, request.TopicSettings)
+	if err != nil || request.PartitionCount == nil {
+		return topic, err
+	}
+	return c.waitForLeaders(ctx, topic)
 }
 
 // DeleteTopic deletes a topic, and returns once its name is free.

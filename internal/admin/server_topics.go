@@ -76,11 +76,11 @@ func (s *server) createTopic(request *http.Request) (Topic, error) {
 }
 
 func (s *server) alterTopic(request *http.Request) (Topic, error) {
-	settings, err := decodeBody[TopicSettings](request)
+	body, err := decodeBody[AlterTopicRequest](request)
 	if err != nil {
 		return Topic{}, err
 	}
-	retentionTime, err := settings.getRetentionTime()
+	retentionTime, err := body.getRetentionTime()
 	if err != nil {
 		return Topic{}, err
 	}
@@ -90,10 +90,11 @@ func (s *server) alterTopic(request *http.Request) (Topic, error) {
 	}
 	return s.changeTopic(request, topic.Name, topic.ID, controller.Request{AlterTopic: &controller.AlterTopic{
 		ID:             topic.ID,
-		ReplicaCount:   settings.ReplicaCount,
+		ReplicaCount:   body.ReplicaCount,
 		RetentionTime:  retentionTime,
-		RetentionBytes: settings.RetentionBytes,
-		MaxBatchBytes:  settings.MaxBatchBytes,
+		RetentionBytes: body.RetentionBytes,
+		MaxBatchBytes:  body.MaxBatchBytes,
+		PartitionCount: body.PartitionCount,
 	}})
 }
 

@@ -121,8 +121,8 @@ type Member struct {
 	IsVoter   bool               `json:"voter"`
 }
 
-// TopicSettings is the body of PATCH /v1/topics/{name}, where a nil field keeps its
-// value. In a CreateTopicRequest a nil field selects the default.
+// TopicSettings is a part of two requests. A nil field selects the default in a
+// CreateTopicRequest, and keeps its value in an AlterTopicRequest.
 type TopicSettings struct {
 	ReplicaCount    *int   `json:"replica_count,omitempty"`
 	RetentionMillis *int64 `json:"retention_ms,omitempty"`
@@ -137,6 +137,13 @@ type CreateTopicRequest struct {
 	// succeeds instead of finding that the topic exists.
 	TopicID        string `json:"topic_id,omitempty"`
 	PartitionCount int    `json:"partition_count"`
+	TopicSettings
+}
+
+// AlterTopicRequest is the body of PATCH /v1/topics/{name}.
+type AlterTopicRequest struct {
+	// PartitionCount, unless nil, is the new total. It cannot decrease.
+	PartitionCount *int `json:"partition_count,omitempty"`
 	TopicSettings
 }
 

@@ -80,7 +80,7 @@ func TestUsageErrorsNameTheCause(t *testing.T) {
 		"topic create a --retention-time 1us":    "multiple of 1ms",
 		"topic create a --max-batch-bytes 17MiB": "must be from 1 to 16777228",
 		"topic describe ..":                      "invalid topic name",
-		"topic alter a":                          "one of --replicas",
+		"topic alter a":                          "one of --partitions, --replicas",
 		"topic delete a":                         "add --yes",
 		"serve":                                  "--data-dir is required",
 		"serve --cluster-id 12":                  "--cluster-id",

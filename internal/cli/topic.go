@@ -32,7 +32,7 @@ every record, and accepts record batches of up to 1 MiB.`,
   churnlog topic create metrics --partitions 12 --retention-time 7d --retention-bytes 10GiB`,
 		Args: requireArguments("NAME"),
 	}
-	partitionCount := command.Flags().Int("partitions", 1, "number of partitions, which cannot be changed later")
+	partitionCount := command.Flags().Int("partitions", 1, "number of partitions, which can later be raised but not lowered")
 	settingsFlags, options := addTopicSettingsFlags(command.Flags()), addClientFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		settings, err := settingsFlags.getSettings()
@@ -101,22 +101,31 @@ func newTopicAlterCommand() *cobra.Command {
 		Long: `Change the settings of a topic.
 
 A setting without a flag keeps its value. After a change of --replicas the replicas move
-in the background, and "churnlog status --wait-healthy" waits for them.`,
+in the background, and "churnlog status --wait-healthy" waits for them.
+
+--partitions adds empty partitions, and returns when they have leaders. Records do not
+move, so most keys then select another partition than the one with their earlier records.`,
 		Example: `  churnlog topic alter events --retention-time 30d
-  churnlog topic alter events --replicas 5 --retention-bytes 0`,
+  churnlog topic alter events --replicas 5 --retention-bytes 0
+  churnlog topic alter events --partitions 24`,
 		Args: requireArguments("NAME"),
 	}
+	partitionCount := command.Flags().Int("partitions", 0, "new number of partitions, which cannot be lowered")
 	settingsFlags, options := addTopicSettingsFlags(command.Flags()), addClientFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		settings, err := settingsFlags.getSettings()
+		request := admin.AlterTopicRequest{TopicSettings: settings}
+		if command.Flags().Changed("partitions") {
+			request.PartitionCount, err = partitionCount, cmp.Or(err, checkCount("partitions", *partitionCount, metadata.MaxPartitionCount))
+		}
 		if err := cmp.Or(metadata.ValidateTopicName(arguments[0]), err); err != nil {
 			return usageError{err}
 		}
-		if settings == (admin.TopicSettings{}) {
-			return newUsageError("one of --replicas, --retention-time, --retention-bytes and --max-batch-bytes is required")
+		if request == (admin.AlterTopicRequest{}) {
+			return newUsageError("one of --partitions, --replicas, --retention-time, --retention-bytes and --max-batch-bytes is required")
 		}
 		topic, err := callCluster(command, options, func(ctx context.Context, client *admin.Client) (admin.Topic, error) {
-			return client.AlterTopic(ctx, arguments[0], settings)
+			return client.AlterTopic(ctx, arguments[0], request)
 		})
 		if err != nil {
 			return err

@@ -101,7 +101,7 @@ func changeNode(ctx context.Context, client *admin.Client, operation string, nod
 // the change is complete. client must use one node, whose view never goes back.
 func resizeGroup(ctx context.Context, client *admin.Client, topicName string, replicaCount int) error {
 	err := runStep(ctx, func(ctx context.Context) error {
-		_, err := client.AlterTopic(ctx, topicName, admin.TopicSettings{ReplicaCount: &replicaCount})
+		_, err := client.AlterTopic(ctx, topicName, admin.AlterTopicRequest{TopicSettings: admin.TopicSettings{ReplicaCount: &replicaCount}})
 		return err
 	})
 	if err != nil {
