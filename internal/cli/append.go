@@ -1,17 +1,16 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"sync/atomic"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
-	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/churnlog/churnlog/internal/metadata"
@@ -22,16 +21,24 @@ const (
 	maxUnacknowledgedBytes       = 32 << 20
 	maxUnacknowledgedRecordCount = 100_000
 
-	// batchOverheadBytes exceeds what the framing of a batch and its only record add to a line.
+	// batchOverheadBytes exceeds what the framing of a batch and its only record add to
+	// the key, value and headers.
 	batchOverheadBytes = 100
 	minBatchBytes      = 512 // franz-go's lowest limit
-	stallCheckInterval = 100 * time.Millisecond
+	// maxJSONExpansion bounds the size of a JSON line relative to its record. The worst
+	// case is a list of empty headers.
+	maxJSONExpansion = 12
+	// batchLimitTimeout is how long append waits for the controller, which it does not need.
+	batchLimitTimeout = time.Second
 )
 
 type appendOptions struct {
 	brokerOptions
+	key           []byte // nil without --key
+	headers       []kgo.RecordHeader
 	isSpread      bool
 	isRaw         bool
+	isJSON        bool
 	maxBatchBytes int
 }
 
@@ -41,51 +48,74 @@ func newAppendCommand() *cobra.Command {
 		Short: "Append each line of standard input as a record",
 		Long: `Append each line of standard input as a record.
 
-Lines go to one partition, 0 by default, so read returns them in their order. With
---key-separator the key selects the partition, and lines with equal keys keep their order.
+A key selects the partition, so records with equal keys keep their order. Records without
+a key go to partition 0, so read returns them in their order.
+
+With --json each line is an object as "churnlog read --json" prints it, such as
+{"key":"k","value":"v","headers":[{"key":"source","value":"depot-4"}]}. It may also have
+partition, timestamp_ms, and key_base64 or value_base64 for binary data.
 
 Line endings may be LF or CRLF. Empty lines and a byte order mark are skipped, and spaces
 are kept. The exit status is 0 once every record is durable on a majority of its replicas.`,
 		Example: `  echo hello | churnlog append events
   churnlog append events --key-separator tab < shipments.tsv
-  churnlog append events --spread < large.log`,
+  echo delivered | churnlog append events --key S-1001 --header source=depot-4
+  churnlog append events --spread < large.log
+  churnlog read events --json | churnlog append archive --json`,
 		Args: requireArguments("TOPIC"),
 	}
-	options := &appendOptions{maxBatchBytes: metadata.DefaultMaxBatchBytes}
+	options := &appendOptions{}
 	flags := command.Flags()
-	flags.Int32Var(&options.partition, "partition", 0, "partition to append to")
+	flags.Int32Var(&options.partition, "partition", 0, "partition of every record")
+	key := flags.String("key", "", "key of every record")
 	flags.Var(newSeparatorValue(&options.keySeparator), "key-separator", `split each line into a key and a value at this text, or at "tab" or "space"`)
+	flags.Func("header", "add the header `NAME=VALUE` to every record; may be repeated", options.addHeader)
+	flags.BoolVar(&options.isJSON, "json", false, "read each line as a JSON object with the parts of a record")
 	flags.BoolVar(&options.isSpread, "spread", false, "distribute the lines evenly over all partitions, which loses their order")
 	flags.BoolVar(&options.isRaw, "raw", false, "keep empty lines, carriage returns and a byte order mark")
-	flags.Var(newSizeValue(&options.maxBatchBytes), "max-batch-bytes", "the topic's limit on a record batch, which also limits a line")
+	flags.Var(newSizeValue(&options.maxBatchBytes), "max-batch-bytes", "limit on a record batch and thus on a record (default: the topic's limit)")
 	options.addBrokerFlags(flags)
 	command.MarkFlagsMutuallyExclusive("spread", "partition")
-	command.MarkFlagsMutuallyExclusive("spread", "key-separator")
+	command.MarkFlagsMutuallyExclusive("spread", "key", "key-separator", "json")
+	command.MarkFlagsMutuallyExclusive("json", "raw")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		if options.maxBatchBytes < minBatchBytes || options.maxBatchBytes > metadata.MaxBatchBytesLimit {
+		if flags.Changed("max-batch-bytes") && (options.maxBatchBytes < minBatchBytes || options.maxBatchBytes > metadata.MaxBatchBytesLimit) {
 			return newUsageError("--max-batch-bytes is %d, expected %d to %d", options.maxBatchBytes, minBatchBytes, metadata.MaxBatchBytesLimit)
+		}
+		if flags.Changed("key") {
+			options.key = []byte(*key)
 		}
 		return runAppend(command, arguments[0], options)
 	}
 	return command
 }
 
+func (o *appendOptions) addHeader(text string) error {
+	name, value, hasValue := strings.Cut(text, "=")
+	if name == "" || !hasValue {
+		return errors.New("expected NAME=VALUE")
+	}
+	o.headers = append(o.headers, kgo.RecordHeader{Key: name, Value: []byte(value)})
+	return nil
+}
+
 func runAppend(command *cobra.Command, topic string, options *appendOptions) error {
 	partitioner := kgo.ManualPartitioner()
 	if options.isSpread {
 		partitioner = kgo.RoundRobinPartitioner()
-	} else if options.keySeparator != "" && !command.Flags().Changed("partition") {
-		partitioner = kgo.StickyKeyPartitioner(nil) // the hash of the Java client
 	}
 	client, err := options.connectToTopic(command, topic,
 		kgo.RecordPartitioner(partitioner),
-		kgo.ProducerBatchMaxBytes(int32(options.maxBatchBytes)),
+		kgo.ProducerBatchMaxBytesFn(func(string) int32 { return int32(max(options.maxBatchBytes, minBatchBytes)) }),
 		kgo.MaxBufferedBytes(maxUnacknowledgedBytes),
 		kgo.MaxBufferedRecords(maxUnacknowledgedRecordCount))
 	if err != nil {
 		return err
 	}
-	appender := &lineAppender{options: options, client: client}
+	if options.maxBatchBytes == 0 {
+		options.maxBatchBytes = max(fetchBatchLimit(command.Context(), client, topic), minBatchBytes)
+	}
+	appender := newLineAppender(options, client)
 	err = appender.appendInput(command.Context(), command.InOrStdin())
 	client.Close()
 	acknowledgedCount, sentCount := appender.acknowledgedCount.Load(), appender.sentCount.Load()
@@ -97,61 +127,18 @@ func runAppend(command *cobra.Command, topic string, options *appendOptions) err
 	return err
 }
 
-type lineAppender struct {
-	options                      *appendOptions
-	client                       *kgo.Client
-	sentCount, acknowledgedCount atomic.Int64
-}
-
-// appendInput reads on a goroutine of its own, because a read of standard input cannot
-// be canceled. After an error, that goroutine ends with its read.
-func (a *lineAppender) appendInput(commandCtx context.Context, input io.Reader) error {
-	ctx, abort := context.WithCancelCause(context.WithoutCancel(commandCtx))
-	defer abort(nil)
-	result := make(chan error, 1)
-	go func() { result <- a.produceRecords(ctx, abort, input) }()
-
-	lastCount, lastProgressTime := int64(0), time.Now()
-	for ticks := time.Tick(stallCheckInterval); ; {
-		select {
-		case err := <-result:
-			return cmp.Or(context.Cause(ctx), err)
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		case <-commandCtx.Done():
-			return errInterrupted
-		case now := <-ticks:
-			if count := a.acknowledgedCount.Load(); count > lastCount || count == a.sentCount.Load() {
-				lastCount, lastProgressTime = count, now
-			} else if now.Sub(lastProgressTime) >= a.options.timeout {
-				return fmt.Errorf("timed out: no record was acknowledged for %s", a.options.timeout)
+// fetchBatchLimit returns the topic's limit on a batch, or the default limit if the
+// controller does not answer.
+func fetchBatchLimit(ctx context.Context, client *kgo.Client, topic string) int {
+	ctx, cancel := context.WithTimeout(ctx, batchLimitTimeout)
+	defer cancel()
+	resources, _ := kadm.NewClient(client).DescribeTopicConfigs(ctx, topic) // empty after a failure
+	for _, resource := range resources {
+		for _, entry := range resource.Configs {
+			if limit, err := strconv.Atoi(entry.MaybeValue()); err == nil && entry.Key == "max.message.bytes" {
+				return limit
 			}
 		}
 	}
-}
-
-// produceRecords waits for its acknowledgements also after an invalid line, so that
-// exactly the lines before that one are appended.
-func (a *lineAppender) produceRecords(ctx context.Context, abort context.CancelCauseFunc, input io.Reader) error {
-	options := a.options
-	format := lineFormat{isRaw: options.isRaw, keySeparator: options.keySeparator, maxLineBytes: options.maxBatchBytes - batchOverheadBytes}
-	scanErr := format.scanRecords(input, func(lineNumber int64, key, value []byte) error {
-		if err := ctx.Err(); err != nil {
-			return err
-		}
-		a.sentCount.Add(1)
-		record := &kgo.Record{Topic: options.topic, Partition: options.partition, Key: key, Value: value}
-		a.client.Produce(ctx, record, func(_ *kgo.Record, err error) {
-			switch {
-			case err == nil:
-				a.acknowledgedCount.Add(1)
-			case errors.Is(err, kerr.MessageTooLarge):
-				abort(fmt.Errorf("line %d: the topic's batch limit is below --max-batch-bytes, %d: %w", lineNumber, options.maxBatchBytes, err))
-			default:
-				abort(fmt.Errorf("line %d: %w", lineNumber, err))
-			}
-		})
-		return nil
-	})
-	return cmp.Or(a.client.Flush(ctx), scanErr)
+	return metadata.DefaultMaxBatchBytes
 }

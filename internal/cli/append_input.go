@@ -6,69 +6,85 @@ import (
 	"errors"
 	"fmt"
 	"io"
+
+	"github.com/twmb/franz-go/pkg/kgo"
 )
 
-const streamBufferBytes = 64 << 10
+const (
+	streamBufferBytes = 64 << 10
+	// noPartition marks a record whose line names no partition.
+	noPartition = -1
+)
 
 // lineFormat says how append turns its input into records.
 type lineFormat struct {
 	// isRaw keeps empty lines, carriage returns and a byte order mark.
 	isRaw        bool
+	isJSON       bool
 	keySeparator string
 	maxLineBytes int
 }
 
 // scanRecords calls visit for each record of input, until either fails. visit may
-// retain key and value. key is nil without a keySeparator.
-func (f lineFormat) scanRecords(input io.Reader, visit func(lineNumber int64, key, value []byte) error) error {
+// retain the record.
+func (f lineFormat) scanRecords(input io.Reader, visit func(lineNumber int64, record *kgo.Record) error) error {
 	scanner := bufio.NewScanner(input)
 	scanner.Buffer(make([]byte, min(streamBufferBytes, f.maxLineBytes)), f.maxLineBytes)
 	scanner.Split(splitAtNewline)
 	lineNumber := int64(1)
 	// After a read error the scanner still yields the incomplete last line.
 	for ; scanner.Scan() && scanner.Err() == nil; lineNumber++ {
-		key, value, err := f.parseLine(scanner.Bytes(), lineNumber == 1)
+		record, err := f.parseLine(scanner.Bytes(), lineNumber == 1)
+		if err == nil && record != nil {
+			err = visit(lineNumber, record)
+		}
 		if err != nil {
 			return fmt.Errorf("line %d: %w", lineNumber, err)
-		}
-		if value == nil {
-			continue
-		}
-		if err := visit(lineNumber, key, value); err != nil {
-			return err
 		}
 	}
 	switch err := scanner.Err(); {
 	case errors.Is(err, bufio.ErrTooLong):
-		return fmt.Errorf("line %d exceeds the %d bytes that --max-batch-bytes allows", lineNumber, f.maxLineBytes)
+		return fmt.Errorf("line %d exceeds the %d bytes that the batch limit allows", lineNumber, f.maxLineBytes)
 	case err != nil:
 		return fmt.Errorf("read line %d: %w", lineNumber, err)
 	}
 	return nil
 }
 
-// parseLine returns copies, or a nil value for a line that is not a record.
-func (f lineFormat) parseLine(line []byte, isFirst bool) (key, value []byte, err error) {
-	if !f.isRaw {
-		if isFirst {
-			if bytes.HasPrefix(line, []byte("\xff\xfe")) || bytes.HasPrefix(line, []byte("\xfe\xff")) {
-				return nil, nil, errors.New("the input has a UTF-16 byte order mark; convert it to UTF-8, or use --raw")
-			}
-			line = bytes.TrimPrefix(line, []byte("\ufeff"))
-		}
-		if line = bytes.TrimSuffix(line, []byte("\r")); len(line) == 0 {
-			return nil, nil, nil
-		}
+// parseLine returns a record that shares no memory with line, or nil for a skipped line.
+func (f lineFormat) parseLine(line []byte, isFirst bool) (*kgo.Record, error) {
+	if f.isRaw {
+		return f.splitLine(line)
 	}
+	if isFirst {
+		if bytes.HasPrefix(line, []byte("\xff\xfe")) || bytes.HasPrefix(line, []byte("\xfe\xff")) {
+			return nil, errors.New("the input has a UTF-16 byte order mark; convert it to UTF-8, or use --raw")
+		}
+		line = bytes.TrimPrefix(line, []byte("\ufeff"))
+	}
+	if line = bytes.TrimSuffix(line, []byte("\r")); f.isJSON {
+		line = bytes.TrimSpace(line)
+	}
+	switch {
+	case len(line) == 0:
+		return nil, nil
+	case f.isJSON:
+		return parseRecordDocument(line)
+	default:
+		return f.splitLine(line)
+	}
+}
+
+func (f lineFormat) splitLine(line []byte) (*kgo.Record, error) {
 	line = bytes.Clone(line)
 	if f.keySeparator == "" {
-		return nil, line, nil
+		return &kgo.Record{Partition: noPartition, Value: line}, nil
 	}
 	key, value, hasSeparator := bytes.Cut(line, []byte(f.keySeparator))
 	if !hasSeparator {
-		return nil, nil, fmt.Errorf("the key separator %q is missing", f.keySeparator)
+		return nil, fmt.Errorf("the key separator %q is missing", f.keySeparator)
 	}
-	return key, value, nil
+	return &kgo.Record{Partition: noPartition, Key: key, Value: value}, nil
 }
 
 // splitAtNewline is bufio.ScanLines without its removal of carriage returns.

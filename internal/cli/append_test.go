@@ -2,13 +2,16 @@ package cli
 
 import (
 	"context"
+	"encoding/base64"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"testing/iotest"
 
 	"github.com/stretchr/testify/require"
+	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/churnlog/churnlog/internal/node/nodetest"
 )
@@ -44,8 +47,8 @@ func (s testShell) requireAppend(expectedStatus int, flags, input string) (stder
 
 func scanValues(format lineFormat, input io.Reader) (values []string, err error) {
 	format.maxLineBytes = 16
-	err = format.scanRecords(input, func(_ int64, _, value []byte) error {
-		values = append(values, string(value))
+	err = format.scanRecords(input, func(_ int64, record *kgo.Record) error {
+		values = append(values, string(record.Value))
 		return nil
 	})
 	return values, err
@@ -89,10 +92,10 @@ func TestReadReturnsLinesInTheOrderOfTheirAppends(t *testing.T) {
 	}
 	require.Contains(t, shell.requireAppend(exitSuccess, "", input.String()), "appended 200,000 records")
 
-	longestLine := strings.Repeat("x", 1000-batchOverheadBytes-1) + "\n"
+	longestLine := strings.Repeat("x", 1000-batchOverheadBytes) + "\n"
 	stderr := shell.requireAppend(exitFailure, "--max-batch-bytes 1000", longestLine+"x"+longestLine+"unsent\n")
 	require.Contains(t, stderr, "appended 1 record ")
-	require.Contains(t, stderr, "line 2 exceeds")
+	require.Contains(t, stderr, "line 2: the record has 901 bytes")
 	require.True(t, input.String()+longestLine == shell.requireExit(exitSuccess, "read events").stdout)
 }
 
@@ -101,9 +104,13 @@ func TestAppendReportsRefusals(t *testing.T) {
 	shell, _ := startTopic(t, 1)
 	require.Contains(t, shell.requireExit(exitFailure, "append absent").stderr, "topic not found")
 	require.Contains(t, shell.requireAppend(exitFailure, "--partition 4", ""), "partitions 0 to 3")
-	for _, flags := range []string{"--partition -1", "--spread --partition 1", "--max-batch-bytes 1", "--timeout 0", "--key-separator="} {
+	for _, flags := range []string{
+		"--partition -1", "--spread --partition 1", "--max-batch-bytes 1", "--timeout 0", "--key-separator=",
+		"--header name", "--header =value", "--json --key k", "--json --raw",
+	} {
 		shell.requireAppend(exitUsage, flags, "")
 	}
+	require.Contains(t, shell.requireAppend(exitFailure, "--json", `{"partition":4}`), "line 1: partition is 4")
 	shell.requireExit(exitSuccess, "topic alter events --max-batch-bytes 10")
 	require.Contains(t, shell.requireAppend(exitFailure, "", "a\n"), "line 1: the topic's batch limit")
 }
@@ -125,4 +132,31 @@ func TestAppendTimesOutWhileItsInputStaysOpen(t *testing.T) {
 	require.Equal(t, exitFailure, outcome.exitStatus)
 	require.Contains(t, outcome.stderr, "no acknowledgement for 1 more")
 	require.Contains(t, outcome.stderr, "timed out")
+}
+
+func TestAppendUsesTheBatchLimitOfItsTopic(t *testing.T) {
+	t.Parallel()
+	shell, _ := startTopic(t, 1)
+	var expected strings.Builder
+	for _, limit := range []int{1000, 3 << 20} {
+		incompressible := make([]byte, limit)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(incompressible) // never fails
+		input := strings.Repeat(base64.StdEncoding.EncodeToString(incompressible)[:limit-batchOverheadBytes]+"\n", 3)
+		shell.requireExit(exitSuccess, fmt.Sprint("topic alter events --max-batch-bytes ", limit))
+		shell.requireAppend(exitSuccess, "", "\ufeff"+strings.ReplaceAll(input, "\n", "\r\n"))
+		expected.WriteString(input)
+	}
+	require.True(t, expected.String() == shell.requireExit(exitSuccess, "read events").stdout)
+}
+
+func TestEqualKeysSelectOnePartitionInEveryFormat(t *testing.T) {
+	t.Parallel()
+	shell, _ := startTopic(t, 1)
+	shell.requireAppend(exitSuccess, "--key foobar --header a=1 --header a==,", "flag\n")
+	shell.requireAppend(exitSuccess, "--key-separator :", "foobar:separator\n")
+	shell.requireAppend(exitSuccess, "--json", `{"key":"foobar","value":"json"}`)
+	// The Java client hashes this key to -790332482.
+	require.Equal(t, "flag\nseparator\njson\n", shell.requireExit(exitSuccess, "read events --partition 2").stdout)
+	require.Contains(t, shell.requireExit(exitSuccess, "read events --json").stdout,
+		`"key":"foobar","value":"flag","headers":[{"key":"a","value":"1"},{"key":"a","value":"=,"}]}`)
 }

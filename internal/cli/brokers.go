@@ -32,6 +32,8 @@ type brokerOptions struct {
 	keySeparator string
 	addresses    []string
 	timeout      time.Duration
+
+	partitionCount int32 // as of the last successful checkTopic
 }
 
 // addBrokerFlags adds --brokers and --timeout. The commands describe the other flags.
@@ -90,16 +92,18 @@ func (o *brokerOptions) connectToTopic(command *cobra.Command, topic string, opt
 
 func (o *brokerOptions) checkTopic(ctx context.Context, client *kgo.Client) error {
 	topics, err := kadm.NewClient(client).ListTopics(ctx, o.topic)
-	partitionCount := len(topics[o.topic].Partitions)
+	partitionCount := int32(len(topics[o.topic].Partitions))
 	switch err := cmp.Or(err, topics.Error()); {
 	case errors.Is(err, kerr.UnknownTopicOrPartition):
 		return fmt.Errorf("topic %q: %w", o.topic, metadata.ErrTopicNotFound)
-	case err == nil && int(o.partition) >= partitionCount:
+	case err != nil:
+		return err
+	case o.partition >= partitionCount:
 		return fmt.Errorf("%w: --partition is %d, and topic %q has partitions 0 to %d",
 			errcode.ErrInvalidArgument, o.partition, o.topic, partitionCount-1)
-	default:
-		return err
 	}
+	o.partitionCount = partitionCount
+	return nil
 }
 
 // retryRequest repeats request until it succeeds, is refused permanently, or --timeout passes.

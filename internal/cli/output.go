@@ -26,15 +26,20 @@ func escapeText(text string) string {
 	return escaped.String()
 }
 
-// writeJSON writes document with indentation. It also escapes the control characters
-// that JSON permits in a string, such as U+009B.
+// writeJSON writes document with indentation.
 func writeJSON(output io.Writer, document any) error {
 	encoded, err := json.MarshalIndent(document, "", "  ")
 	if err != nil {
 		return err
 	}
+	_, err = fmt.Fprintln(output, escapeJSON(string(encoded)))
+	return err
+}
+
+// escapeJSON escapes the control characters that JSON permits in a string, such as U+009B.
+func escapeJSON(encoded string) string {
 	var escaped strings.Builder
-	for _, character := range string(encoded) {
+	for _, character := range encoded {
 		if unicode.IsPrint(character) || character == '\n' {
 			escaped.WriteRune(character)
 			continue
@@ -43,8 +48,7 @@ func writeJSON(output io.Writer, document any) error {
 			fmt.Fprintf(&escaped, `\u%04x`, codeUnit)
 		}
 	}
-	_, err = fmt.Fprintln(output, escaped.String())
-	return err
+	return escaped.String()
 }
 
 // formatTable aligns the escaped cells of rows in columns. An empty cell becomes "-",

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -14,21 +13,24 @@ import (
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
-
-	"github.com/churnlog/churnlog/internal/metadata"
+	"golang.org/x/time/rate"
 )
 
 const (
 	// readFetchWait bounds how long a partition whose leader changed waits for a long poll to end.
 	readFetchWait = 250 * time.Millisecond
-	// readIdleInterval is the time without records after which read checks the topic again.
-	readIdleInterval = time.Second
+	// topicCheckInterval is how often read looks for added partitions and, while it gets no
+	// record, for deleted records.
+	topicCheckInterval = time.Second
 )
 
 type readOptions struct {
 	brokerOptions
 	isFollowing bool
 	isJSON      bool
+	startOffset int64
+	startTime   time.Time
+	tailCount   int64
 }
 
 func newReadCommand() *cobra.Command {
@@ -38,20 +40,31 @@ func newReadCommand() *cobra.Command {
 		Long: `Print the records of a topic, one per line, from its start to its current end.
 
 The records of a partition keep their order, and partitions are interleaved. A pipe or
-file receives the exact bytes of each value. On a terminal, control characters are escaped.`,
+file receives the exact bytes of each value. On a terminal, control characters are escaped.
+
+The output of --json has every part of a record, and "churnlog append --json" accepts it.`,
 		Example: `  churnlog read events
-  churnlog read events --follow
-  churnlog read events --partition 3 --json`,
+  churnlog read events --follow --tail 0
+  churnlog read events --start-time 15m
+  churnlog read events --partition 3 --start-offset 1200 --json`,
 		Args: requireArguments("TOPIC"),
 	}
 	options := &readOptions{}
 	flags := command.Flags()
 	flags.BoolVarP(&options.isFollowing, "follow", "f", false, "keep printing new records until interrupted")
 	flags.Int32Var(&options.partition, "partition", 0, "read only this partition")
+	flags.Int64Var(&options.startOffset, "start-offset", 0, "skip the records of each partition before this offset")
+	flags.Var(newTimeValue(&options.startTime), "start-time", "start at this record timestamp: 2027-01-08T06:30:00Z, or a duration before now")
+	flags.Int64Var(&options.tailCount, "tail", 0, "start this many records before the end of each partition")
 	flags.Var(newSeparatorValue(&options.keySeparator), "key-separator", `print the key and this text, or "tab" or "space", before each value`)
-	flags.BoolVar(&options.isJSON, "json", false, "print each record as a JSON object, with its partition, offset and key")
+	flags.BoolVar(&options.isJSON, "json", false, "print each record as a JSON object, with its partition, offset, timestamp, key and headers")
 	options.addBrokerFlags(flags)
+	command.MarkFlagsMutuallyExclusive("start-offset", "start-time", "tail")
+	command.MarkFlagsMutuallyExclusive("json", "key-separator")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if lowest := min(options.startOffset, options.tailCount); lowest < 0 {
+			return newUsageError("--start-offset and --tail must not be negative, and one is %d", lowest)
+		}
 		err := runRead(command, arguments[0], options)
 		if options.isFollowing && errors.Is(err, errInterrupted) {
 			return nil
@@ -80,8 +93,6 @@ func runRead(command *cobra.Command, topic string, options *readOptions) error {
 	return reader.printRecords()
 }
 
-type offsetRange struct{ start, end int64 }
-
 type topicReader struct {
 	*readOptions
 	command *cobra.Command
@@ -91,49 +102,13 @@ type topicReader struct {
 	unread map[int32]offsetRange
 }
 
-func (r *topicReader) listOffsets(query func(*kadm.Client, context.Context, ...string) (kadm.ListedOffsets, error)) (map[int32]kadm.ListedOffset, error) {
-	var listed kadm.ListedOffsets
-	err := r.retryRequest(r.command, func(ctx context.Context) (err error) {
-		listed, err = query(kadm.NewClient(r.client), ctx, r.topic)
-		if errors.Is(cmp.Or(err, listed.Error()), kerr.UnknownTopicOrPartition) {
-			return fmt.Errorf("topic %q: %w", r.topic, metadata.ErrTopicNotFound)
-		}
-		if selected, exists := listed.Lookup(r.topic, r.partition); r.hasPartition && exists {
-			// The other partitions need not be available.
-			listed[r.topic] = map[int32]kadm.ListedOffset{r.partition: selected}
-			return selected.Err
-		}
-		return cmp.Or(err, listed.Error())
-	})
-	return listed[r.topic], err
-}
-
-func (r *topicReader) assignPartitions() error {
-	ends, err := r.listOffsets((*kadm.Client).ListEndOffsets)
-	if err != nil {
-		return err
-	}
-	starts, err := r.listOffsets((*kadm.Client).ListStartOffsets)
-	if err != nil {
-		return err
-	}
-	assigned := map[int32]kgo.Offset{}
-	for partition, end := range ends {
-		unread := offsetRange{start: starts[partition].Offset, end: end.Offset}
-		if r.isFollowing {
-			unread.end = math.MaxInt64
-		}
-		if unread.start < unread.end {
-			r.unread[partition], assigned[partition] = unread, kgo.NewOffset().At(unread.start)
-		}
-	}
-	r.client.AddConsumePartitions(map[string]map[int32]kgo.Offset{r.topic: assigned})
-	return nil
-}
-
 func (r *topicReader) printRecords() error {
+	partitionCheck := rate.Sometimes{Interval: topicCheckInterval}
 	for lastProgressTime := time.Now(); len(r.unread) > 0; {
-		ctx, cancel := context.WithTimeout(r.command.Context(), readIdleInterval)
+		if r.isFollowing && !r.hasPartition {
+			partitionCheck.Do(r.assignAddedPartitions)
+		}
+		ctx, cancel := context.WithTimeout(r.command.Context(), topicCheckInterval)
 		fetches := r.client.PollFetches(ctx)
 		cancel()
 		fetches.EachPartition(func(fetched kgo.FetchTopicPartition) { r.printPartition(fetched.Partition, fetched.Records) })
@@ -173,16 +148,16 @@ func (r *topicReader) printPartition(partition int32, records []*kgo.Record) {
 		return
 	}
 	r.skipToOffset(partition, records[0].Offset)
-	endOffset := r.unread[partition].end
+	unread := r.unread[partition]
 	for _, record := range records {
-		if record.Offset < endOffset {
+		if unread.start <= record.Offset && record.Offset < unread.end {
 			r.printer.printRecord(record)
 		}
 	}
-	r.advanceToOffset(partition, records[len(records)-1].Offset+1)
+	r.advanceToOffset(partition, max(unread.start, records[len(records)-1].Offset+1))
 }
 
-// skipDeletedRecords finishes the partitions that retention has emptied, for which no fetch returns.
+// skipDeletedRecords finishes the partitions that retention or a trim has emptied, for which no fetch returns.
 func (r *topicReader) skipDeletedRecords() error {
 	starts, err := r.listOffsets((*kadm.Client).ListStartOffsets)
 	if err != nil {
@@ -199,7 +174,7 @@ func (r *topicReader) skipDeletedRecords() error {
 // skipToOffset reports the unread records before offset. Offsets are dense, so they were deleted.
 func (r *topicReader) skipToOffset(partition int32, offset int64) {
 	if unread, exists := r.unread[partition]; exists && offset > unread.start {
-		r.command.PrintErrf("partition %d: retention deleted offsets %d to %d before they were read\n", partition, unread.start, min(offset, unread.end)-1)
+		r.command.PrintErrf("partition %d: offsets %d to %d were deleted before they were read\n", partition, unread.start, min(offset, unread.end)-1)
 		r.advanceToOffset(partition, offset)
 	}
 }

@@ -82,3 +82,39 @@ func TestUnreachableBrokersAreNamed(t *testing.T) {
 	outcome := testShell{t: t}.requireExit(exitFailure, "read events --timeout 200ms --brokers "+address)
 	require.Contains(t, outcome.stderr, "--brokers "+address)
 }
+
+func TestReadStartsAtAnOffsetOrTime(t *testing.T) {
+	t.Parallel()
+	shell, _ := startTopic(t, 1)
+	shell.requireAppend(exitSuccess, "--json", `{"value":"a","timestamp_ms":1700000000000}
+		{"value":"b","timestamp_ms":1700000001000}
+		{"value":"c"}`)
+	for flags, expected := range map[string]string{
+		"--start-offset 1": "b c", "--start-offset 3": "", "--start-offset 9": "",
+		"--tail 0": "", "--tail 1": "c", "--tail 9": "a b c",
+		"--start-time 1700000000001": "b c", "--start-time 2023-11-14T23:13:21+01:00": "b c", "--start-time 1h": "c",
+		"--start-time 1969-12-31T23:59:59.999Z": "a b c", "--start-time 2200-01-01T00:00:00Z": "",
+	} {
+		require.Equal(t, strings.Fields(expected), strings.Fields(shell.requireExit(exitSuccess, "read events "+flags).stdout), flags)
+	}
+	for _, flags := range []string{
+		"--start-offset -1", "--tail -1", "--tail 1 --start-offset 1", "--start-time 2023-11-14T22:13:21", "--start-time 1700000000", "--start-time 0",
+	} {
+		shell.requireExit(exitUsage, "read events "+flags)
+	}
+}
+
+func TestFollowWaitsForItsOffsetAndFindsAddedPartitions(t *testing.T) {
+	t.Parallel()
+	shell, _ := startTopic(t, 1)
+	shell.requireAppend(exitSuccess, "", "skipped\n0\n")
+	follower := shell.startCommand("read events --follow --start-offset 1")
+	require.Equal(t, "0", follower.waitForLine(""))
+	shell.requireExit(exitSuccess, "topic alter events --partitions 5")
+	for _, partition := range []string{"1", "4"} {
+		shell.requireAppend(exitSuccess, "--partition "+partition, "skipped\n"+partition)
+		require.Equal(t, partition, follower.waitForLine(""))
+	}
+	follower.cancel()
+	follower.waitForExit(exitSuccess)
+}

@@ -22,6 +22,8 @@ var (
 	dayPattern = regexp.MustCompile(`^([0-9.]+)d([0-9].*)?$`)
 	// monthPattern matches what could mean months as well as minutes.
 	monthPattern = regexp.MustCompile(`^[0-9.]+ *M$`)
+	// unixMillisPattern matches the years 2001 to 2286, and so no time in seconds or microseconds.
+	unixMillisPattern = regexp.MustCompile(`^[0-9]{13}$`)
 	// unitPattern matches a unit with the spaces around it.
 	unitPattern = regexp.MustCompile(` *(\pL+) *`)
 )
@@ -46,6 +48,12 @@ func (v parsedValue[T]) Set(text string) (err error) {
 // flag types, the default is the current value of target.
 func newDurationValue(target *time.Duration) pflag.Value {
 	return parsedValue[time.Duration]{target, "duration", parseDuration, formatDuration}
+}
+
+// newTimeValue returns a flag for an absolute time, or for a duration before now.
+func newTimeValue(target *time.Time) pflag.Value {
+	parse := func(text string) (time.Time, error) { return parseTime(text, time.Now()) }
+	return parsedValue[time.Time]{target, "time", parse, formatTime}
 }
 
 // newSizeValue returns a flag for a number of bytes such as 1048576, 10GB or 10GiB.
@@ -100,6 +108,29 @@ func formatDuration(duration time.Duration) string {
 	default:
 		return duration.String()
 	}
+}
+
+// parseTime refuses a time without a zone, which could mean UTC as well as local time.
+func parseTime(text string, now time.Time) (time.Time, error) {
+	if unixMillisPattern.MatchString(text) {
+		millis, err := strconv.ParseInt(text, 10, 64)
+		return time.UnixMilli(millis), err
+	}
+	if age, err := parseDuration(text); err == nil && text != "0" { // 0 could mean 1970 as well as now
+		return now.Add(-age), nil
+	}
+	parsed, err := time.Parse(time.RFC3339, strings.Replace(strings.ToUpper(text), " ", "T", 1))
+	if err != nil {
+		return time.Time{}, errors.New("expected a time with a zone such as 2027-01-08T06:30:00Z, 13 digits of Unix milliseconds, or a duration such as 15m")
+	}
+	return parsed, nil
+}
+
+func formatTime(instant time.Time) string {
+	if instant.IsZero() {
+		return ""
+	}
+	return instant.Format(time.RFC3339Nano)
 }
 
 func parseSize[T int | int64](text string) (T, error) {

@@ -1,0 +1,98 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"github.com/churnlog/churnlog/internal/metadata"
+)
+
+type offsetRange struct{ start, end int64 }
+
+type offsetQuery func(client *kadm.Client, ctx context.Context, topics ...string) (kadm.ListedOffsets, error)
+
+func (r *topicReader) listOffsets(query offsetQuery) (map[int32]kadm.ListedOffset, error) {
+	var listed kadm.ListedOffsets
+	err := r.retryRequest(r.command, func(ctx context.Context) (err error) {
+		listed, err = query(kadm.NewClient(r.client), ctx, r.topic)
+		if errors.Is(cmp.Or(err, listed.Error()), kerr.UnknownTopicOrPartition) {
+			return fmt.Errorf("topic %q: %w", r.topic, metadata.ErrTopicNotFound)
+		}
+		if selected, exists := listed.Lookup(r.topic, r.partition); r.hasPartition && exists {
+			// The other partitions need not be available.
+			listed[r.topic] = map[int32]kadm.ListedOffset{r.partition: selected}
+			return selected.Err
+		}
+		return cmp.Or(err, listed.Error())
+	})
+	return listed[r.topic], err
+}
+
+// queryStartOffsets is the offsetQuery for the first record that --start-time admits.
+func (r *topicReader) queryStartOffsets(client *kadm.Client, ctx context.Context, topics ...string) (kadm.ListedOffsets, error) {
+	if r.startTime.IsZero() {
+		return client.ListStartOffsets(ctx, topics...)
+	}
+	return client.ListOffsetsAfterMilli(ctx, max(r.startTime.UnixMilli(), 0), topics...) // negative times have special meanings
+}
+
+func (r *topicReader) assignPartitions() error {
+	ends, err := r.listOffsets((*kadm.Client).ListEndOffsets)
+	if err != nil {
+		return err
+	}
+	starts, err := r.listOffsets(r.queryStartOffsets)
+	if err != nil {
+		return err
+	}
+	assigned := map[int32]kgo.Offset{}
+	for partition, end := range ends {
+		available := offsetRange{start: min(starts[partition].Offset, end.Offset), end: end.Offset}
+		if unread := r.selectRange(available); unread.start < unread.end {
+			// A fetch outside the available offsets would fail. printPartition reports or skips the difference.
+			fetchOffset := min(max(unread.start, available.start), available.end)
+			r.unread[partition], assigned[partition] = unread, kgo.NewOffset().At(fetchOffset)
+		}
+	}
+	r.client.AddConsumePartitions(map[string]map[int32]kgo.Offset{r.topic: assigned})
+	return nil
+}
+
+// selectRange returns the offsets to print from a partition that has the given ones.
+func (r *topicReader) selectRange(offsets offsetRange) offsetRange {
+	switch flags := r.command.Flags(); {
+	case flags.Changed("start-offset"):
+		offsets.start = r.startOffset
+	case flags.Changed("tail"):
+		offsets.start = max(offsets.start, offsets.end-r.tailCount)
+	}
+	if r.isFollowing {
+		offsets.end = math.MaxInt64
+	}
+	return offsets
+}
+
+// assignAddedPartitions follows the partitions that the topic has gained, from their start.
+func (r *topicReader) assignAddedPartitions() {
+	ctx, cancel := context.WithTimeout(r.command.Context(), topicCheckInterval)
+	defer cancel()
+	if r.checkTopic(ctx, r.client) != nil {
+		return // the next check tries again
+	}
+	assigned := map[int32]kgo.Offset{}
+	for partition := range r.partitionCount {
+		if _, isAssigned := r.unread[partition]; !isAssigned {
+			r.unread[partition], assigned[partition] = r.selectRange(offsetRange{}), kgo.NewOffset().AtStart()
+		}
+	}
+	if len(assigned) > 0 {
+		r.client.AddConsumePartitions(map[string]map[int32]kgo.Offset{r.topic: assigned})
+	}
+}
