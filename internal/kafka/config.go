@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/churnlog/churnlog/internal/controller"
+	"github.com/churnlog/churnlog/internal/forward"
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/metadata"
 	"github.com/churnlog/churnlog/internal/network"
@@ -14,10 +15,22 @@ import (
 	"github.com/churnlog/churnlog/internal/storage/vfs"
 )
 
+// Proposer commits proposals. It is called on the loop.
+type Proposer interface {
+	Propose(proposals []*replica.Proposal, timeout time.Duration, done func())
+}
+
+// Router is the part of *forward.Router that the server uses. Its methods are called on the loop.
+type Router interface {
+	Proposer
+	Read(reads []forward.Read, done func())
+	Watch(reads []forward.Read, notify func()) (stop func())
+}
+
 // Replicas is the part of *replica.Host that the server uses. Its methods are
 // called on the loop.
 type Replicas interface {
-	Propose(proposals []*replica.Proposal, timeout time.Duration, done func())
+	Proposer
 	ConfirmReads(reads []replica.Read, timeout time.Duration, done func())
 	Watch(reads []replica.Read, notify func()) *replica.Watch
 	ListStatuses() []replica.Status
@@ -31,6 +44,7 @@ type Cluster interface {
 	GetLeader(identity.GroupID) replica.Leader
 	GetAddresses(identity.NodeID) network.Addresses
 	IsLive(identity.NodeID) bool
+	IsDeparting(identity.NodeID) bool
 
 	SyncView(done func(*metadata.View, error))
 	RefreshLeaders(groupIDs []identity.GroupID, done func())
@@ -42,6 +56,7 @@ type Cluster interface {
 type Config struct {
 	Loop     sched.Queue
 	Replicas Replicas
+	Router   Router
 	Cluster  Cluster
 	Logger   *slog.Logger
 	// DataDirectory and GetDiskUsage, which is called on any goroutine, are only reported to clients.

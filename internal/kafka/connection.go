@@ -28,6 +28,7 @@ type connection struct {
 	idleTime       stopwatch
 	longPollSignal signal
 	proposals      unansweredProposals
+	handover       handover
 
 	// Only the reader uses input.
 	input *bufio.Reader

@@ -55,7 +55,7 @@ func (c *connection) commitTrims(targets []target, trims []replica.Proposal, tim
 		return nil
 	}
 	_, err := sched.Await(c.closeContext, c.server.config.Loop, func(done func(struct{}, error)) {
-		c.server.config.Replicas.Propose(proposals, timeout, func() { done(struct{}{}, nil) })
+		c.server.config.Router.Propose(proposals, timeout, func() { done(struct{}{}, nil) })
 	})
 	return err
 }

@@ -14,6 +14,7 @@ const lingerTimeout = 100 * time.Millisecond
 
 // Reasons for which the server ends a connection.
 var (
+	errDismissed             = errors.New("node is about to exit")
 	errMalformedRequest      = errors.New("malformed request")
 	errNotMember             = errors.New("node has not joined a cluster")
 	errUnacknowledgedProduce = errors.New("produce with acks=0 failed")
@@ -37,9 +38,10 @@ func Listen(address string) (net.Listener, error) {
 }
 
 // selectCloseMode replaces the reset with an orderly close if cause means that the
-// client has finished, or has nothing to retry.
+// client has finished, has nothing to retry, or is dismissed.
 func (c *connection) selectCloseMode(cause error) {
-	isOrderly := errors.Is(cause, io.EOF) || errors.Is(cause, errMalformedRequest) || errors.Is(cause, errUnacknowledgedProduce)
+	isOrderly := errors.Is(cause, io.EOF) || errors.Is(cause, errMalformedRequest) || errors.Is(cause, errUnacknowledgedProduce) ||
+		errors.Is(cause, errDismissed) || c.handover.isDismissed.Load()
 	if socket, isTCP := c.socket.(*net.TCPConn); isTCP && isOrderly && socket.SetLinger(-1) == nil {
 		_ = socket.CloseWrite() // the socket is closed whatever the result
 	}

@@ -30,6 +30,7 @@ type clusterState struct {
 	committedView, localView *metadata.View
 	leaders                  map[identity.GroupID]replica.Leader
 	isDead                   map[identity.NodeID]bool
+	departingNodeID          identity.NodeID
 
 	// isViewStale keeps localView unchanged until SyncView or Submit.
 	isViewStale bool
@@ -146,6 +147,11 @@ func (c *fakeCluster) GetAddresses(nodeID identity.NodeID) network.Addresses {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return network.Addresses{Kafka: c.addresses[nodeID-1]}
+}
+
+func (c *fakeCluster) IsDeparting(id identity.NodeID) (isDeparting bool) {
+	c.updateState(func(state *clusterState) { isDeparting = state.departingNodeID == id })
+	return isDeparting
 }
 
 func (c *fakeCluster) IsLive(nodeID identity.NodeID) bool {

@@ -39,6 +39,8 @@ type fakeGroup struct {
 	// err fails proposals and reads. errcode.ErrUnavailable fails reads at their timeout.
 	err      error
 	watchers []func()
+	// isLedRemotely makes the group fail on fakeReplicas and succeed on fakeRouter.
+	isLedRemotely bool
 }
 
 func (r *fakeReplicas) getGroup(id identity.GroupID) *fakeGroup {

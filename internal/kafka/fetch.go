@@ -2,11 +2,13 @@ package kafka
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/churnlog/churnlog/internal/forward"
 	"github.com/churnlog/churnlog/internal/partition"
 	"github.com/churnlog/churnlog/internal/replica"
 	"github.com/churnlog/churnlog/internal/sched"
@@ -29,6 +31,7 @@ type fetch struct {
 	call       *call
 	request    *kmsg.FetchRequest
 	startTime  time.Time
+	policy     fetchPolicy
 	partitions []fetchedPartition // parallel to targets
 
 	// The result of the last readRecords.
@@ -43,11 +46,16 @@ type fetchedPartition struct {
 	maxBytes int
 	offsets  partition.Offsets
 	batches  []byte // in fetch.records
+	// isSourceExhausted means that this node lacks the records from batches to offsets.End.
+	isSourceExhausted bool
 }
 
 func (c *connection) serveFetch(current *call, request *kmsg.FetchRequest) error {
 	f := &fetch{connection: c, call: current, request: request, startTime: time.Now()}
-	c.server.lastRequestUnixNanos.Store(f.startTime.UnixNano())
+	f.policy = c.selectFetchPolicy(request.Version, f.startTime)
+	if f.policy != fetchForwarded {
+		c.delayExitUntil(f.startTime.Add(clientIdleTime))
+	}
 	if request.SessionEpoch > 0 { // an incremental fetch, although no response opens a session
 		response := &kmsg.FetchResponse{Version: request.Version, ErrorCode: kerr.FetchSessionIDNotFound.Code}
 		return c.output.writeResponse(current.header, response)
@@ -59,6 +67,10 @@ func (c *connection) serveFetch(current *call, request *kmsg.FetchRequest) error
 	if err := f.collectRecords(); err != nil {
 		return err
 	}
+	if f.isDismissed() {
+		return errDismissed
+	}
+	c.handover.recordFetch(len(f.forwardedReads) > 0, f.startTime)
 	c.server.counters.fetchedBytes.Add(uint64(f.recordBytes))
 	return f.writeResponse()
 }
@@ -86,17 +98,62 @@ func (f *fetch) listPartitions() {
 // collectRecords returns when the response is complete or its wait is over.
 func (f *fetch) collectRecords() error {
 	for {
-		if err := f.connection.confirmReads(&f.readSet); err != nil {
-			return err
-		}
-		f.refreshOffsets()
-		if err := f.readRecords(); err != nil || f.isComplete() || !f.reserveLongPoll() {
+		if err := f.readConfirmedRecords(); err != nil || f.isComplete() || !f.reserveLongPoll() {
 			return err
 		}
 		if needsConfirmation, err := f.pollRecords(); err != nil || !needsConfirmation {
 			return err
 		}
 	}
+}
+
+func (f *fetch) readConfirmedRecords() error {
+	c := f.connection
+	if err := c.confirmReads(&f.readSet); err != nil {
+		return err
+	}
+	if f.policy != fetchRefused && len(f.unconfirmedIndexes) > 0 {
+		memory, err := c.server.forwardedMemory.reserve(c.closeContext, forward.MaxReadBytes)
+		if err != nil {
+			return err
+		}
+		defer memory.release()
+		defer f.dropForwardedBatches()
+		if err := c.forwardReads(&f.readSet, f.buildQuery); err != nil {
+			return err
+		}
+	}
+	f.refreshOffsets()
+	return f.readRecords()
+}
+
+func (f *fetch) buildQuery(index int) forward.Query {
+	fetched := &f.partitions[index]
+	return forward.Query{Offset: fetched.offset, MaxBytes: max(min(fetched.maxBytes, int(f.request.MaxBytes)), 1)}
+}
+
+// dropForwardedBatches frees what readRecords has copied. No later call needs it,
+// because a response with such records is complete.
+func (f *fetch) dropForwardedBatches() {
+	for index := range f.forwardedReads {
+		f.forwardedReads[index].Batches = nil
+	}
+}
+
+// isForwardingComplete reports whether a forwarded partition has records or a redirection.
+func (f *fetch) isForwardingComplete() bool {
+	return slices.ContainsFunc(f.forwardedReads, func(read forward.Read) bool {
+		return read.Offset < read.Offsets.End || f.policy == fetchRedirected
+	})
+}
+
+// isDismissed reports whether the connection closes instead of answering. kafkajs refreshes
+// its metadata without a backoff only if the close interrupts a request. The close would
+// also lose the responses to pipelined Produce requests, so a producer is exempt.
+func (f *fetch) isDismissed() bool {
+	c := f.connection
+	return len(f.forwardedReads) > 0 && f.policy == fetchForwarded &&
+		c.server.listenContext.Err() != nil && !c.handover.forwardsProposals.Load()
 }
 
 // refreshOffsets loads the offsets of each partition and reports whether any end moved.
@@ -106,7 +163,7 @@ func (f *fetch) refreshOffsets() (hasAdvanced bool) {
 		if t.errorCode != 0 {
 			continue
 		}
-		offsets := f.sources[index].machine.GetOffsets()
+		offsets := f.sources[index].getOffsets()
 		hasAdvanced = hasAdvanced || offsets.End != fetched.offsets.End
 		fetched.offsets = offsets
 		if fetched.offset < offsets.Start || fetched.offset > offsets.End {
@@ -119,7 +176,7 @@ func (f *fetch) refreshOffsets() (hasAdvanced bool) {
 func (f *fetch) isComplete() bool {
 	return f.recordBytes >= int(f.request.MinBytes) || f.hasMoreRecords || len(f.targets) == 0 ||
 		f.hasError() || !time.Now().Before(f.getDeadline()) || f.connection.readContext.Err() != nil ||
-		f.connection.mustEndLongPoll()
+		f.connection.mustEndLongPoll() || f.isForwardingComplete() || f.isDismissed()
 }
 
 func (f *fetch) getDeadline() time.Time {
@@ -142,7 +199,7 @@ func (f *fetch) reserveLongPoll() bool {
 }
 
 // pollRecords waits until the response is complete, or until something other than an
-// append happens to a partition, such as a leader change or a seal.
+// local append happens to a partition, such as a leader change or a seal.
 //
 // New records need no new confirmation: they are committed, and the first confirmation
 // covers all that was acknowledged before the request.
@@ -151,10 +208,15 @@ func (f *fetch) pollRecords() (needsConfirmation bool, err error) {
 	// Watch and Stop are posted in this order, so the watch is stopped even if the
 	// connection closes before Await returns it.
 	var started *replica.Watch
-	defer config.Loop.Post(func() { started.Stop() })
+	var forwarded forwardedWatch
+	defer config.Loop.Post(func() {
+		started.Stop()
+		forwarded.stop()
+	})
 	watch, err := sched.Await(c.closeContext, config.Loop, func(done func(*replica.Watch, error)) {
 		c.longPollSignal.clear() // the previous request's watch has stopped by now
 		started = config.Replicas.Watch(f.reads, c.longPollSignal.notify)
+		forwarded.start(config.Router, f.forwardedReads, c.longPollSignal)
 		done(started, nil)
 	})
 	if err != nil {
@@ -169,7 +231,8 @@ func (f *fetch) pollRecords() (needsConfirmation bool, err error) {
 			sleep(ctx, max(time.Since(f.startTime)/recheckPauseDivisor, minRecheckPause))
 		}
 		c.longPollSignal.wait(ctx)
-		if hasAdvanced := f.refreshOffsets(); watch.HasLostLeadership() || (!hasAdvanced && ctx.Err() == nil) {
+		hasAdvanced := f.refreshOffsets()
+		if watch.HasLostLeadership() || forwarded.hasChanged.Load() || (!hasAdvanced && ctx.Err() == nil) {
 			return true, nil
 		}
 		if err := f.readRecords(); err != nil {

@@ -1,10 +1,12 @@
 package kafka
 
 import (
+	"errors"
 	"math/bits"
 	"math/rand/v2"
 
 	"github.com/churnlog/churnlog/internal/metadata"
+	"github.com/churnlog/churnlog/internal/partition"
 	"github.com/churnlog/churnlog/internal/recordbatch"
 )
 
@@ -148,7 +150,7 @@ func (f *fetch) fillBuffer(firstIndex int) (isBufferFull bool) {
 
 		if f.isReadable(index) && fetched.getNextOffset() < fetched.offsets.End {
 			f.hasMoreRecords = true
-			if requestedBytes > len(free) || f.recordBytes == 0 {
+			if (requestedBytes > len(free) || f.recordBytes == 0) && !fetched.isSourceExhausted {
 				return true
 			}
 		}
@@ -162,12 +164,22 @@ func (f *fetch) readPartition(index int, destination []byte) {
 	if t.errorCode != 0 || len(destination) < recordbatch.HeaderBytes {
 		return
 	}
-	batches, err := f.sources[index].machine.Read(destination[:0], fetched.offset, fetched.offsets.End, len(destination), false)
-	if err != nil {
-		t.errorCode = f.connection.server.translateReadError(t, err)
+	source := &f.sources[index]
+	if source.machine == nil {
+		fetched.batches = copyBatches(destination[:0], source.forwarded.Batches, len(destination))
+		fetched.isSourceExhausted = len(fetched.batches) == len(source.forwarded.Batches)
 		return
 	}
-	fetched.batches = batches
+	batches, err := source.machine.Read(destination[:0], fetched.offset, fetched.offsets.End, len(destination), false)
+	switch {
+	case err == nil:
+		fetched.batches = batches
+		fetched.isSourceExhausted = source.forwarded != nil && fetched.getNextOffset() >= source.machine.GetOffsets().End
+	case errors.Is(err, partition.ErrClosed) && f.policy != fetchRefused:
+		fetched.isSourceExhausted = true // the replica has moved, so the next request is forwarded
+	default:
+		t.errorCode = f.connection.server.translateReadError(t, err)
+	}
 }
 
 // getNextOffset returns the offset that follows the last record of batches.

@@ -60,7 +60,7 @@ func (e *fetchEncoder) appendBody(f *fetch) {
 		}
 		e.appendLength(len(topic.Partitions))
 		for range topic.Partitions {
-			e.appendPartition(&f.targets[index], &f.partitions[index])
+			e.appendPartition(&f.targets[index], &f.partitions[index], f.findPreferredReplica(index))
 			e.appendPartitionTags(&f.targets[index], &f.sources[index])
 			if f.targets[index].errorCode != 0 {
 				f.connection.server.counters.fetchErrorCount.Add(1)
@@ -72,7 +72,18 @@ func (e *fetchEncoder) appendBody(f *fetch) {
 	e.appendResponseTags()
 }
 
-func (e *fetchEncoder) appendPartition(t *target, fetched *fetchedPartition) {
+// findPreferredReplica returns the broker to which the partition at index is redirected, or noValue.
+func (f *fetch) findPreferredReplica(index int) (brokerID int32) {
+	cluster, source := f.connection.server.config.Cluster, &f.sources[index]
+	if f.policy == fetchRedirected && source.forwarded != nil && source.leader.NodeID != cluster.GetNodeID() {
+		if node, exists := cluster.GetView().GetNode(source.leader.NodeID); exists {
+			return int32(node.BrokerID)
+		}
+	}
+	return noValue
+}
+
+func (e *fetchEncoder) appendPartition(t *target, fetched *fetchedPartition, preferredReplica int32) {
 	e.Tail = kbin.AppendInt32(e.Tail, t.partitionIndex)
 	e.Tail = kbin.AppendInt16(e.Tail, t.errorCode)
 	e.Tail = kbin.AppendInt64(e.Tail, fetched.offsets.End) // high watermark
@@ -82,7 +93,7 @@ func (e *fetchEncoder) appendPartition(t *target, fetched *fetchedPartition) {
 	}
 	e.appendLength(0) // aborted transactions
 	if e.version >= 11 {
-		e.Tail = kbin.AppendInt32(e.Tail, noValue) // preferred read replica
+		e.Tail = kbin.AppendInt32(e.Tail, preferredReplica)
 	}
 	e.appendLength(len(fetched.batches))
 	e.AppendShared(fetched.batches)

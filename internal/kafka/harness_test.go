@@ -58,6 +58,7 @@ func newHarness(t testing.TB, config Config) *harness {
 	if config.Replicas == nil {
 		config.Replicas = h.replicas
 	}
+	config.Router = fakeRouter{h.replicas}
 	h.server = NewServer(config)
 	var serving errgroup.Group
 	for _, listener := range listeners {

@@ -217,10 +217,10 @@ func (b *metadataBuilder) isAdvertised(node metadata.Node) bool {
 		return true
 	case !broker.isLive || !broker.hasEndpoint:
 		return false
+	case node.State == metadata.NodeRemoving || b.cluster.IsDeparting(node.ID):
+		return b.leadsAnyPartition(node.ID)
 	case node.State == metadata.NodeDraining:
 		return b.view.CountReplicas(node.ID) > 0
-	case node.State == metadata.NodeRemoving:
-		return b.leadsAnyPartition(node.ID)
 	default:
 		return true
 	}

@@ -3,6 +3,8 @@ package kafka
 import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/churnlog/churnlog/internal/forward"
 )
 
 // The special timestamps of ListOffsets.
@@ -13,13 +15,18 @@ const (
 
 func (c *connection) serveListOffsets(current *call, request *kmsg.ListOffsetsRequest) error {
 	var set readSet
+	var queries []forward.Query
 	for _, topic := range request.Topics {
 		for _, requested := range topic.Partitions {
 			set.addPartition(topicKey{name: topic.Topic}, requested.Partition, requested.CurrentLeaderEpoch)
+			var query forward.Query
+			if requested.Timestamp >= 0 {
+				query.TimestampMillis = new(requested.Timestamp)
+			}
+			queries = append(queries, query)
 		}
 	}
-	c.resolveTargets(set.targets)
-	if err := c.confirmReads(&set); err != nil {
+	if err := c.readOffsets(&set, func(index int) forward.Query { return queries[index] }); err != nil {
 		return err
 	}
 
@@ -36,6 +43,15 @@ func (c *connection) serveListOffsets(current *call, request *kmsg.ListOffsetsRe
 	return c.output.writeResponse(current.header, response)
 }
 
+// readOffsets forwards in every version, because these APIs have no leader hints.
+func (c *connection) readOffsets(set *readSet, buildQuery func(index int) forward.Query) error {
+	c.resolveTargets(set.targets)
+	if err := c.confirmReads(set); err != nil {
+		return err
+	}
+	return c.forwardReads(set, buildQuery)
+}
+
 // findOffset reports a leader epoch only for the latest offset. The current epoch would
 // be wrong for an earlier record, and clients order their positions by epoch.
 func (s *Server) findOffset(t *target, source readSource, timestampMillis int64) kmsg.ListOffsetsResponseTopicPartition {
@@ -44,11 +60,13 @@ func (s *Server) findOffset(t *target, source readSource, timestampMillis int64)
 	switch {
 	case t.errorCode != 0:
 	case timestampMillis == latestTimestamp:
-		result.Offset, result.LeaderEpoch = source.machine.GetOffsets().End, getLeaderEpoch(source.leader)
+		result.Offset, result.LeaderEpoch = source.getOffsets().End, getLeaderEpoch(source.leader)
 	case timestampMillis == earliestTimestamp:
-		result.Offset = source.machine.GetOffsets().Start
+		result.Offset = source.getOffsets().Start
 	case timestampMillis < 0: // a special timestamp of a later version
 		result.ErrorCode = kerr.UnsupportedVersion.Code
+	case source.forwarded != nil:
+		result.Offset, result.Timestamp = source.forwarded.FoundOffset, source.forwarded.FoundMillis
 	default:
 		offset, foundMillis, err := source.machine.FindOffsetByTime(timestampMillis)
 		if err != nil {
@@ -67,8 +85,7 @@ func (c *connection) serveOffsetForLeaderEpoch(current *call, request *kmsg.Offs
 			set.addPartition(topicKey{name: topic.Topic}, requested.Partition, requested.CurrentLeaderEpoch)
 		}
 	}
-	c.resolveTargets(set.targets)
-	if err := c.confirmReads(&set); err != nil {
+	if err := c.readOffsets(&set, func(int) forward.Query { return forward.Query{} }); err != nil {
 		return err
 	}
 
@@ -92,7 +109,7 @@ func findEpochEnd(t *target, source readSource, epoch int32) kmsg.OffsetForLeade
 	result := kmsg.NewOffsetForLeaderEpochResponseTopicPartition()
 	result.Partition, result.ErrorCode = t.partitionIndex, t.errorCode
 	if t.errorCode == 0 && epoch >= 0 && epoch <= getLeaderEpoch(source.leader) {
-		result.LeaderEpoch, result.EndOffset = epoch, source.machine.GetOffsets().End
+		result.LeaderEpoch, result.EndOffset = epoch, source.getOffsets().End
 	}
 	return result
 }

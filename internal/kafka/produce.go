@@ -52,7 +52,7 @@ type producedBatch struct {
 func startProduce(c *connection, started *call, decoded kmsg.Request) {
 	request := decoded.(*kmsg.ProduceRequest)
 	now := time.Now()
-	c.server.lastRequestUnixNanos.Store(now.UnixNano())
+	c.delayExitUntil(now.Add(getProducerIdleTime(request.Version)))
 
 	p := &produce{connection: c, call: started, acks: request.Acks}
 	started.respond = p.writeResponse
@@ -62,8 +62,9 @@ func startProduce(c *connection, started *call, decoded kmsg.Request) {
 		return
 	}
 	timeout := clampMillis(request.TimeoutMillis, minProduceTimeout, maxProduceTimeout)
+	proposer := c.selectProposer(request.Version)
 	c.server.config.Loop.Post(func() {
-		c.server.config.Replicas.Propose(proposals, timeout, func() { c.pipeline.markReady(started) })
+		proposer.Propose(proposals, timeout, func() { c.pipeline.markReady(started) })
 	})
 }
 

@@ -19,7 +19,6 @@ import (
 func TestProduceAppendsInEveryVersionWithRecordBatches(t *testing.T) {
 	h := newHarness(t, Config{})
 	topic, client := h.createTopic("events", 2), h.connect()
-	require.Zero(t, h.server.GetLastRequestTime())
 	var expected []string
 	for _, version := range listVersions(kmsg.Produce) {
 		value := strconv.Itoa(int(version))
@@ -35,7 +34,6 @@ func TestProduceAppendsInEveryVersionWithRecordBatches(t *testing.T) {
 		require.EqualValues(t, len(expected), result.BaseOffset)
 		expected = append(expected, value)
 	}
-	require.NotZero(t, h.server.GetLastRequestTime())
 	require.Equal(t, expected, decodeValues(t, client.fetchPartitions(newFetchRequest(topic, 0, 0))[1].RecordBatches))
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"github.com/churnlog/churnlog/internal/errcode"
+	"github.com/churnlog/churnlog/internal/forward"
 	"github.com/churnlog/churnlog/internal/partition"
 	"github.com/churnlog/churnlog/internal/replica"
 	"github.com/churnlog/churnlog/internal/sched"
@@ -28,12 +29,34 @@ type readSet struct {
 	sources []readSource
 	// reads has one element per target that had no error when confirmReads began.
 	reads []replica.Read
+	// unconfirmedIndexes lists the targets whose element of reads has failed.
+	unconfirmedIndexes []int
+	// forwardedReads is parallel to unconfirmedIndexes after forwardReads, and otherwise empty.
+	forwardedReads []forward.Read
 }
 
 type readSource struct {
 	clientEpoch int32 // the leader epoch that the client knows, or noValue
 	leader      replica.Leader
-	machine     *partition.Machine // valid if the target has no error
+	// If the target has no error, forwarded is the answer of another node that leads
+	// the partition, or else machine is set. With both, machine supplies the records.
+	machine   *partition.Machine
+	forwarded *forward.Read
+}
+
+func (s *readSource) getOffsets() partition.Offsets {
+	if s.forwarded != nil {
+		return s.forwarded.Offsets
+	}
+	return s.machine.GetOffsets()
+}
+
+// checkEpoch does not fence an older epoch: no record that a client has read is ever truncated.
+func (s *readSource) checkEpoch() (errorCode int16) {
+	if s.clientEpoch > getLeaderEpoch(s.leader) {
+		return kerr.UnknownLeaderEpoch.Code
+	}
+	return 0
 }
 
 func (s *readSet) addPartition(topic topicKey, partitionIndex, clientEpoch int32) {
@@ -48,7 +71,7 @@ func (s *readSet) hasError() bool {
 // confirmReads gives each resolved target of set an error, or a machine that reflects
 // every append acknowledged before the call. It fails only if the connection closes.
 func (c *connection) confirmReads(set *readSet) error {
-	set.reads = make([]replica.Read, 0, len(set.targets))
+	set.reads, set.unconfirmedIndexes, set.forwardedReads = make([]replica.Read, 0, len(set.targets)), nil, nil
 	for _, t := range set.targets {
 		if t.errorCode == 0 {
 			set.reads = append(set.reads, replica.Read{GroupID: t.groupID})
@@ -93,16 +116,13 @@ func (s *readSet) applyReads() {
 		}
 		read := &remaining[0]
 		remaining = remaining[1:]
-		source.leader = read.Leader
-		switch {
-		case read.Err != nil:
+		source.leader, source.machine, source.forwarded = read.Leader, nil, nil
+		if read.Err != nil {
 			// Java and kafka-python throw the other retriable codes to the application.
 			t.errorCode = kerr.NotLeaderForPartition.Code
-		case source.clientEpoch > getLeaderEpoch(read.Leader):
-			t.errorCode = kerr.UnknownLeaderEpoch.Code
-		default:
-			// An older epoch is not fenced: no record that a client has read is ever truncated.
-			source.machine = read.Machine.(*partition.Machine)
+			s.unconfirmedIndexes = append(s.unconfirmedIndexes, index)
+		} else {
+			t.errorCode, source.machine = source.checkEpoch(), read.Machine.(*partition.Machine)
 		}
 	}
 }

@@ -11,6 +11,7 @@
 //
 //	receive   the bytes of a request, until it is decoded and started
 //	pending   a started request, until it is answered or becomes a long poll
+//	forwarded the records that a Fetch request asks other nodes for
 //	response  fetched records and metadata, until they are written
 //
 // A connection that waits for memory does not read its socket. A client that
@@ -25,7 +26,6 @@ import (
 	"fmt"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -47,12 +47,15 @@ type Server struct {
 	pendingMemory  *budget
 	responseMemory *budget
 	// longPollMemory is never waited for, so idle consumers cannot delay requests.
-	longPollMemory *memoryPool
+	longPollMemory  *memoryPool
+	forwardedMemory *memoryPool
 
-	counters             counters
-	lastRequestUnixNanos atomic.Int64
-	warnings             rate.Sometimes
+	counters counters
+	warnings rate.Sometimes
 
+	// listenContext ends when the listeners close. It is a child of acceptContext.
+	listenContext context.Context
+	stopListening context.CancelFunc
 	// acceptContext ends when Shutdown starts, and closeContext when it stops
 	// waiting for responses. The first is a child of the second.
 	acceptContext    context.Context
@@ -70,33 +73,35 @@ type Server struct {
 func NewServer(config Config) *Server {
 	config.applyDefaults()
 	s := &Server{
-		config:         config,
-		apis:           listAPIs(),
-		views:          viewSynchronizer{loop: config.Loop, cluster: config.Cluster},
-		receiveMemory:  newBudget(config.RequestMemoryBytes / 8 * 3),
-		pendingMemory:  newBudget(config.RequestMemoryBytes / 8 * 3),
-		longPollMemory: newMemoryPool(config.RequestMemoryBytes / 8 * 2),
-		responseMemory: newBudget(config.ResponseMemoryBytes),
-		warnings:       rate.Sometimes{Interval: minWarningInterval},
-		connections:    make(map[*connection]struct{}),
+		config:          config,
+		apis:            listAPIs(),
+		views:           viewSynchronizer{loop: config.Loop, cluster: config.Cluster},
+		receiveMemory:   newBudget(config.RequestMemoryBytes / 8 * 3),
+		pendingMemory:   newBudget(config.RequestMemoryBytes / 8 * 3),
+		longPollMemory:  newMemoryPool(config.RequestMemoryBytes / 8 * 2),
+		forwardedMemory: newMemoryPool(forwardedMemoryBytes),
+		responseMemory:  newBudget(config.ResponseMemoryBytes),
+		warnings:        rate.Sometimes{Interval: minWarningInterval},
+		connections:     make(map[*connection]struct{}),
 	}
 	s.closeContext, s.closeConnections = context.WithCancel(context.Background())
 	s.acceptContext, s.stopAccepting = context.WithCancel(s.closeContext)
+	s.listenContext, s.stopListening = context.WithCancel(s.acceptContext)
 	s.monitorGroup.Go(s.monitorConnections)
 	return s
 }
 
-// Serve accepts connections until Shutdown, which closes listener and makes Serve
-// return nil. It returns an error if something else closes listener.
+// Serve accepts connections until MigrateClients or Shutdown closes listener, and
+// then returns nil. It returns an error if something else closes listener.
 func (s *Server) Serve(listener net.Listener) error {
-	cancelClose := context.AfterFunc(s.acceptContext, func() { listener.Close() })
+	cancelClose := context.AfterFunc(s.listenContext, func() { listener.Close() })
 	defer cancelClose()
 	for {
 		socket, err := listener.Accept()
 		switch {
 		case err == nil:
 			s.startConnection(socket)
-		case s.acceptContext.Err() != nil:
+		case s.listenContext.Err() != nil:
 			return nil
 		case errors.Is(err, net.ErrClosed):
 			return fmt.Errorf("accept Kafka connection on %s: %w", listener.Addr(), err)
@@ -143,15 +148,6 @@ func (s *Server) Shutdown(ctx context.Context) error {
 		return fmt.Errorf("shut down Kafka server: %w", context.Cause(ctx))
 	}
 	return nil
-}
-
-// GetLastRequestTime returns when the last Produce or Fetch request started, or
-// the zero time if there was none.
-func (s *Server) GetLastRequestTime() time.Time {
-	if unixNanos := s.lastRequestUnixNanos.Load(); unixNanos != 0 {
-		return time.Unix(0, unixNanos)
-	}
-	return time.Time{}
 }
 
 func (s *Server) logWarning(message string, attributes ...any) {

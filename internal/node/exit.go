@@ -5,10 +5,9 @@ import (
 	"time"
 )
 
-// clientIdleTime is how long a departing node must go without a Produce or Fetch
-// request before it concludes that its clients have moved. It exceeds the 500 ms
-// for which clients long-poll by default.
-const clientIdleTime = 750 * time.Millisecond
+// departureDelay lets other nodes and redirected consumers learn the new leaders before the
+// node is omitted from Metadata. sarama pauses for 2 s if it still reads from an omitted broker.
+const departureDelay = 250 * time.Millisecond
 
 // awaitExit returns when the node should close its listeners.
 func (n *node) awaitExit(ctx context.Context) error {
@@ -21,13 +20,13 @@ func (n *node) awaitExit(ctx context.Context) error {
 			"node_id", n.core.Agent.GetNodeID(), "data_directory", n.config.DataDirectory)
 		graceCtx, cancel := context.WithTimeout(ctx, n.config.RemovalGrace)
 		defer cancel()
-		n.awaitIdleClients(graceCtx)
+		n.migrateClients(graceCtx)
 	case <-ctx.Done():
 		n.config.Logger.Info("handing over leadership before exit")
 		shutdownCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), n.config.ShutdownTimeout)
 		defer cancel()
 		n.handOverLeadership(shutdownCtx)
-		n.awaitIdleClients(shutdownCtx)
+		n.migrateClients(shutdownCtx)
 	}
 	return nil
 }
@@ -42,18 +41,13 @@ func (n *node) handOverLeadership(ctx context.Context) {
 	}
 }
 
-// awaitIdleClients keeps the node up while it still redirects clients to the new
-// leaders, because a closed connection would cost each of them a backoff.
-func (n *node) awaitIdleClients(ctx context.Context) {
-	for {
-		remaining := time.Until(n.kafka.GetLastRequestTime().Add(clientIdleTime))
-		if remaining <= 0 {
-			return
-		}
-		select {
-		case <-time.After(remaining):
-		case <-ctx.Done():
-			return
-		}
+// migrateClients takes the node out of the cluster's Metadata responses, and serves its
+// clients until they have moved.
+func (n *node) migrateClients(ctx context.Context) {
+	select {
+	case <-time.After(departureDelay):
+	case <-ctx.Done():
 	}
+	n.loop.Post(n.core.Agent.AnnounceDeparture)
+	n.kafka.MigrateClients(ctx)
 }

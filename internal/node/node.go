@@ -139,6 +139,7 @@ func (n *node) newKafkaServer() *kafka.Server {
 	return kafka.NewServer(kafka.Config{
 		Loop:     n.loop,
 		Replicas: n.core.Host,
+		Router:   n.core.Router,
 		Cluster:  n.core.Agent,
 		Logger:   n.config.Logger,
 

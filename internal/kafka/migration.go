@@ -1,0 +1,124 @@
+package kafka
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/identity"
+	"github.com/churnlog/churnlog/internal/metadata"
+)
+
+const (
+	// clientIdleTime is how long after its last request a client counts as moved. It
+	// exceeds the 500 ms for which clients long-poll by default.
+	clientIdleTime = 750 * time.Millisecond
+	// periodicRefreshProduceVersion is the version of kafka-go. It sends a batch per second,
+	// and nothing but its own timer of at most 6 s moves it. It then closes its connections.
+	periodicRefreshProduceVersion = 8
+	// maxMigrationTime covers that timer. Other clients refresh every 5 minutes, so a longer
+	// wait would move few of them.
+	maxMigrationTime      = 6250 * time.Millisecond
+	migrationPollInterval = 20 * time.Millisecond
+
+	// maxDismissalTime bounds the wait for a pause between the requests of a producer.
+	maxDismissalTime = 500 * time.Millisecond
+	// responseReadTime is the pause that must follow a response. kafka-python discards a
+	// response that it reads together with the end of the connection.
+	responseReadTime = 3 * time.Millisecond
+	// maxRequestWait is how long a dismissal waits for the next request of a recently active
+	// client. A client that sends periodically is least likely to send right after a response.
+	maxRequestWait        = 100 * time.Millisecond
+	dismissalPollInterval = time.Millisecond
+)
+
+// MigrateClients precedes Shutdown on a node that has handed over its leadership. It serves
+// until the clients that move by themselves have done so. It then closes the listeners and
+// disconnects the others, which makes them refresh their metadata. It returns by the end of ctx.
+func (s *Server) MigrateClients(ctx context.Context) {
+	migrationTime := maxMigrationTime
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		migrationTime = min(migrationTime, time.Until(deadline)-maxDismissalTime)
+	}
+	s.awaitMigration(ctx, time.Now().Add(migrationTime))
+	s.stopListening() // kafkajs refreshes its metadata only if it cannot reconnect
+
+	dismissalContext, cancel := context.WithTimeout(ctx, maxDismissalTime)
+	defer cancel()
+	var dismissals sync.WaitGroup
+	for _, c := range s.listConnections() {
+		if c.handover.forwardsProposals.Load() {
+			dismissals.Go(func() { c.dismissProducer(dismissalContext) })
+		} else {
+			c.longPollSignal.notify() // see fetch.isDismissed
+		}
+	}
+	dismissals.Wait()
+	if s.GetStats().ConnectionCount > 0 {
+		sleep(dismissalContext, maxRequestWait)
+	}
+}
+
+func (s *Server) awaitMigration(ctx context.Context, deadline time.Time) {
+	for now := time.Now(); now.Before(deadline); now = time.Now() {
+		isActive := func(c *connection) bool { return c.handover.exitUnixNanos.Load() > now.UnixNano() }
+		if !slices.ContainsFunc(s.listConnections(), isActive) || !sleep(ctx, migrationPollInterval) {
+			return
+		}
+	}
+}
+
+// isDeparting reports whether a node is stopping, draining, being removed or retired.
+func (s *Server) isDeparting(nodeID identity.NodeID) bool {
+	node, exists := s.config.Cluster.GetView().GetNode(nodeID)
+	return !exists || node.State != metadata.NodeActive || s.config.Cluster.IsDeparting(nodeID)
+}
+
+func (s *Server) listConnections() []*connection {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Collect(maps.Keys(s.connections))
+}
+
+// delayExit makes MigrateClients wait for duration, within its limits, unless the connection closes.
+func (c *connection) delayExit(duration time.Duration) { c.delayExitUntil(time.Now().Add(duration)) }
+
+func (c *connection) delayExitUntil(exitTime time.Time) {
+	if unixNanos := exitTime.UnixNano(); unixNanos > c.handover.exitUnixNanos.Load() {
+		c.handover.exitUnixNanos.Store(unixNanos)
+	}
+}
+
+// getProducerIdleTime returns how long after a Produce request of version its client counts as moved.
+func getProducerIdleTime(version int16) time.Duration {
+	if version == periodicRefreshProduceVersion {
+		return maxMigrationTime
+	}
+	return clientIdleTime
+}
+
+// dismissProducer closes the connection while it has no request, because kafka-python fails
+// the requests that a close leaves unanswered. A request that crosses the close is not
+// read, so a client that repeats it writes no duplicate.
+func (c *connection) dismissProducer(ctx context.Context) {
+	closeTime, lastExitUnixNanos := time.Now().Add(maxRequestWait), c.handover.exitUnixNanos.Load()
+	if lastExitUnixNanos < time.Now().UnixNano() {
+		closeTime = time.Now()
+	}
+	for {
+		callCount, _ := c.pipeline.getSize()
+		if exitUnixNanos := c.handover.exitUnixNanos.Load(); callCount > 0 || exitUnixNanos != lastExitUnixNanos {
+			closeTime, lastExitUnixNanos = time.Now().Add(responseReadTime), exitUnixNanos
+		}
+		if !time.Now().Before(closeTime) {
+			c.handover.isDismissed.Store(true)
+			c.stopReading()
+			return
+		}
+		if !sleep(ctx, dismissalPollInterval) {
+			return
+		}
+	}
+}
