@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/churnlog/churnlog/internal/auth"
 	"github.com/churnlog/churnlog/internal/errcode"
 )
 
@@ -38,6 +39,8 @@ type ClientConfig struct {
 	Addresses []string
 	// OnProgress, if set, is called before each retry and each further poll of a wait.
 	OnProgress func(Progress)
+	// Credentials is nil for a cluster that uses plaintext.
+	Credentials *auth.Credentials
 }
 
 // Client operates one cluster through any of its nodes. It is safe for concurrent use.
@@ -47,6 +50,7 @@ type ClientConfig struct {
 // the last cluster status, so it outlives the nodes that it started with.
 type Client struct {
 	config     ClientConfig
+	scheme     string
 	httpClient *http.Client
 
 	mutex sync.Mutex
@@ -58,10 +62,15 @@ type Client struct {
 
 // NewClient returns a Client, which the caller must close.
 func NewClient(config ClientConfig) *Client {
+	scheme, transport := "http://", &http.Transport{IdleConnTimeout: idleConnectionTimeout}
+	if config.Credentials != nil {
+		scheme, transport.DialTLSContext = "https://", config.Credentials.DialTLS
+	}
 	return &Client{
 		config: config,
+		scheme: scheme,
 		httpClient: &http.Client{
-			Transport:     &http.Transport{IdleConnTimeout: idleConnectionTimeout},
+			Transport:     transport,
 			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		},
 		addresses:       slices.Clone(config.Addresses),
@@ -130,7 +139,7 @@ func (c *Client) CallNode(ctx context.Context, address string, request Request, 
 		if urlError, hasURL := errors.AsType[*url.Error](err); hasURL {
 			err = urlError.Err
 		}
-		return fmt.Errorf("%w from %s: %w", ErrUnreachable, address, err)
+		return c.wrapConnectionError(address, err)
 	}
 	defer httpResponse.Body.Close()
 	body, err := io.ReadAll(io.LimitReader(httpResponse.Body, maxResponseBytes))
@@ -142,10 +151,24 @@ func (c *Client) CallNode(ctx context.Context, address string, request Request, 
 	case isSuccess && json.Unmarshal(body, response) == nil:
 		return nil
 	case !isSuccess && json.Unmarshal(body, &refusal) == nil && refusal.Code != "":
+		if refusal.Is(auth.ErrTLSRequired) {
+			return c.wrapConnectionError(address, &refusal)
+		}
 		return &refusal
 	default:
 		return fmt.Errorf("%w from %s: HTTP status %d with the unexpected body %.80q", ErrUnreachable, address, httpResponse.StatusCode, body)
 	}
+}
+
+// wrapConnectionError makes err retryable, unless it shows that the client's TLS settings
+// are wrong. Once those have worked, the address must have passed to another cluster.
+func (c *Client) wrapConnectionError(address string, err error) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if _, isTLSMismatch := errors.AsType[*errcode.Error](err); isTLSMismatch && c.clusterID == "" {
+		return fmt.Errorf("connect to %s: %w", address, err)
+	}
+	return fmt.Errorf("%w from %s: %w", ErrUnreachable, address, err)
 }
 
 func (c *Client) encodeRequest(ctx context.Context, address string, request Request) (*http.Request, error) {
@@ -155,11 +178,14 @@ func (c *Client) encodeRequest(ctx context.Context, address string, request Requ
 			return nil, err
 		}
 	}
-	httpRequest, err := http.NewRequestWithContext(ctx, request.Method, "http://"+address+request.Path, &body)
+	httpRequest, err := http.NewRequestWithContext(ctx, request.Method, c.scheme+address+request.Path, &body)
 	if err != nil {
 		return nil, err
 	}
 	httpRequest.Header.Set("Content-Type", "application/json")
+	if c.config.Credentials != nil {
+		httpRequest.SetBasicAuth(c.config.Credentials.GetLogin())
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.clusterID != "" {

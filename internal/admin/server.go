@@ -10,15 +10,24 @@ import (
 	_ "embed"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
-	"net/http/pprof"
 	"strings"
+	"time"
 
+	"golang.org/x/time/rate"
+
+	"github.com/churnlog/churnlog/internal/auth"
 	"github.com/churnlog/churnlog/internal/controller"
 	"github.com/churnlog/churnlog/internal/core"
 	"github.com/churnlog/churnlog/internal/errcode"
 	"github.com/churnlog/churnlog/internal/metadata"
 	"github.com/churnlog/churnlog/internal/sched"
+)
+
+const (
+	headerTimeout     = 10 * time.Second
+	serverIdleTimeout = 2 * time.Minute
 )
 
 //go:embed index.html
@@ -33,47 +42,35 @@ type Config struct {
 	Core    *core.Core
 	Metrics http.Handler
 	Logger  *slog.Logger
+	// Hosts are the DNS names and IP addresses of this node.
+	Hosts []string
+	// Authenticator checks the credentials of clients. If it is nil, they may do everything.
+	Authenticator *auth.Authenticator
 }
 
 type server struct {
 	Config
-	mux *http.ServeMux
+	mux             *http.ServeMux
+	refusalWarnings rate.Sometimes
 }
 
-// NewHandler returns the handler of all routes.
-func NewHandler(config Config) http.Handler {
-	s := &server{Config: config, mux: http.NewServeMux()}
-	for pattern, handler := range map[string]http.HandlerFunc{
-		"GET /{$}":     serveIndex,
-		"GET /healthz": serveJSON(getLiveness),
-		"GET /readyz":  serveJSON(s.getReadiness),
-		"GET /metrics": config.Metrics.ServeHTTP,
-
-		"GET /debug/pprof/":        pprof.Index,
-		"GET /debug/pprof/cmdline": pprof.Cmdline,
-		"GET /debug/pprof/profile": pprof.Profile,
-		"GET /debug/pprof/symbol":  pprof.Symbol,
-		"GET /debug/pprof/trace":   pprof.Trace,
-
-		"GET /v1/cluster":          serveJSON(s.getCluster),
-		"POST /v1/cluster/init":    serveJSON(s.initCluster),
-		"GET /v1/nodes":            serveJSON(s.listNodes),
-		"POST /v1/nodes/drain":     serveJSON(s.drainNode),
-		"POST /v1/nodes/undrain":   serveJSON(s.undrainNode),
-		"POST /v1/nodes/remove":    serveJSON(s.removeNode),
-		"GET /v1/topics":           serveJSON(s.listTopics),
-		"POST /v1/topics":          serveJSON(s.createTopic),
-		"GET /v1/topics/{name}":    serveJSON(s.getTopic),
-		"PATCH /v1/topics/{name}":  serveJSON(s.alterTopic),
-		"DELETE /v1/topics/{name}": serveJSON(s.deleteTopic),
-		"GET /v1/local/replicas":   serveJSON(s.getLocalReplicas),
-		"POST /v1/verify":          s.serveVerify,
-
-		"POST /v1/recover/trust-disk": serveJSON(s.trustDisks),
-	} {
-		s.mux.Handle(pattern, handler)
+// NewServer returns a server of all routes, for a listener from Listen.
+func NewServer(config Config) *http.Server {
+	s := &server{Config: config, mux: http.NewServeMux(), refusalWarnings: rate.Sometimes{Interval: time.Second}}
+	for minRole, handlers := range s.listRoutes() {
+		for pattern, handler := range handlers {
+			s.mux.Handle(pattern, s.requireRole(minRole, handler))
+		}
 	}
-	return s
+	return &http.Server{
+		Handler:           s,
+		ReadHeaderTimeout: headerTimeout,
+		IdleTimeout:       serverIdleTimeout,
+		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
+			return context.WithValue(ctx, connKey{}, conn)
+		},
+		ErrorLog: slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
+	}
 }
 
 func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
@@ -83,7 +80,7 @@ func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		return
 	}
 	if !s.hasRoute(request, request.Method) {
-		s.refuseRoute(writer, request)
+		s.requireRole(auth.RoleRead, s.refuseRoute)(writer, request)
 		return
 	}
 	request.Body = http.MaxBytesReader(writer, request.Body, maxRequestBytes)
@@ -142,7 +139,7 @@ func (s *server) submitChange(request *http.Request, change controller.Request, 
 		s.Core.Agent.Submit(change, done)
 	})
 	if err == nil {
-		s.Logger.With("route", request.Pattern, "client_address", request.RemoteAddr).Info("committed an admin request", attributes...)
+		s.getRequestLogger(request).Info("committed an admin request", attributes...)
 	}
 	return view, err
 }

@@ -3,9 +3,12 @@ package admin
 import (
 	"cmp"
 	"fmt"
+	"net"
 	"net/http"
 	"net/netip"
 	"net/url"
+	"slices"
+	"strings"
 )
 
 // clusterIDHeader names the cluster that a request is meant for. Addresses are reused,
@@ -15,7 +18,7 @@ const clusterIDHeader = "Churnlog-Cluster-Id"
 var crossOriginProtection = http.NewCrossOriginProtection()
 
 func (s *server) checkRequest(request *http.Request) error {
-	return cmp.Or(checkOrigin(request), s.checkClusterID(request))
+	return cmp.Or(checkOrigin(request), s.checkHost(request), s.checkClusterID(request))
 }
 
 // checkOrigin refuses a change that a foreign web page makes a browser request.
@@ -23,13 +26,21 @@ func checkOrigin(request *http.Request) error {
 	if err := crossOriginProtection.Check(request); err != nil {
 		return fmt.Errorf("%w: %w", errForbiddenOrigin, err)
 	}
-	if request.Header.Get("Origin") == "" || request.Method == http.MethodGet || request.Method == http.MethodHead {
+	return nil
+}
+
+// checkHost refuses a web page whose author has rebound its DNS name to this node, which
+// makes it same-origin. Its reads look like those of any client, so a request over loopback
+// must always name a host of this node. On a secured cluster the page has no credentials.
+func (s *server) checkHost(request *http.Request) error {
+	host := (&url.URL{Host: request.Host}).Hostname()
+	_, parseErr := netip.ParseAddr(host)
+	isHost := func(name string) bool { return strings.EqualFold(name, host) }
+	if s.Authenticator != nil || host == "" || parseErr == nil || isHost("localhost") || slices.ContainsFunc(s.Hosts, isHost) {
 		return nil
 	}
-	// A page counts as same-origin once its author rebinds its DNS name to this node.
-	host := (&url.URL{Host: request.Host}).Hostname()
-	if _, err := netip.ParseAddr(host); err != nil && host != "localhost" {
-		return fmt.Errorf("%w: a browser must send changes to an IP address or localhost, not to %q", errForbiddenOrigin, host)
+	if request.Header.Get("Origin") != "" || request.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr).IP.IsLoopback() {
+		return fmt.Errorf("%w: host %.80q is not an IP address, localhost or the host of --admin-advertise", errForbiddenOrigin, host)
 	}
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/churnlog/churnlog/internal/auth"
 	"github.com/churnlog/churnlog/internal/cluster"
 	"github.com/churnlog/churnlog/internal/errcode"
 	"github.com/churnlog/churnlog/internal/metadata"
@@ -43,6 +44,12 @@ var httpStatuses = map[string]int{
 	metadata.ErrLastNode.Code:          http.StatusConflict,
 	errRequestTooLarge.Code:            http.StatusRequestEntityTooLarge,
 	errcode.ErrInternal.Code:           http.StatusInternalServerError,
+
+	errCredentialsRequired.Code:     http.StatusUnauthorized,
+	auth.ErrInvalidCredentials.Code: http.StatusUnauthorized,
+	auth.ErrPermissionDenied.Code:   http.StatusForbidden,
+	metadata.ErrUserNotFound.Code:   http.StatusNotFound,
+	metadata.ErrUserExists.Code:     http.StatusConflict,
 }
 
 // serveJSON returns a handler that responds with the result of handle, or with its error.

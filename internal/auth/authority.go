@@ -117,7 +117,7 @@ func (a *authority) issueCertificate(hosts []string) (*tls.Certificate, error) {
 		KeyUsage:              x509.KeyUsageDigitalSignature,
 		ExtKeyUsage:           []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 		BasicConstraintsValid: true,
-		DNSNames:              []string{clusterServerName},
+		DNSNames:              []string{clusterServerName, "localhost"}, // Java sends no server name that lacks a dot
 	}
 	for _, host := range hosts {
 		if address, err := netip.ParseAddr(host); err == nil {

@@ -52,7 +52,11 @@ func ReadSecrets(path string) (*Secrets, error) {
 	if err != nil {
 		return nil, err
 	}
-	return parseSecrets(content)
+	secrets, err := parseSecrets(content)
+	if err != nil {
+		return nil, fmt.Errorf("secret file %q: %w", path, err)
+	}
+	return secrets, nil
 }
 
 func parseSecrets(content []byte) (*Secrets, error) {

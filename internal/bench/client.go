@@ -18,6 +18,7 @@ const (
 
 func newClient(config *Config, options ...kgo.Opt) (*kgo.Client, error) {
 	options = append(options, kgo.SeedBrokers(config.Brokers...), kgo.ClientID("churnlog-bench"))
+	options = append(options, config.Credentials.ListKafkaOptions()...)
 	if !config.UsesClientDefaults {
 		options = append(options,
 			kgo.ProducerLinger(0),

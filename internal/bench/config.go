@@ -7,6 +7,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/churnlog/churnlog/internal/auth"
 	"github.com/churnlog/churnlog/internal/errcode"
 )
 
@@ -23,6 +24,8 @@ const (
 type Config struct {
 	// Brokers are the Kafka addresses, as HOST:PORT, that clients bootstrap from.
 	Brokers []string
+	// Credentials is nil for a cluster that uses plaintext.
+	Credentials *auth.Credentials
 	// Topic may also hold records of earlier or concurrent runs, or of other
 	// producers. It must not be compacted or transactional.
 	Topic string

@@ -41,9 +41,14 @@ The topic is created unless it exists. SIGINT ends the measurement early, with a
 	addLoadFlags(flags, &config)
 	flags.Var(newDurationValue(&config.Timeout), "timeout", "limit on each wait without progress")
 	isJSON := flags.Bool("json", false, "print the report as JSON")
-	command.RunE = func(command *cobra.Command, _ []string) error {
+	var options credentialOptions
+	options.addCredentialFlags(flags)
+	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		if err := checkLoad(&config); err != nil {
 			return usageError{err}
+		}
+		if config.Credentials, err = options.loadCredentials(); err != nil {
+			return err
 		}
 		if err := addAdvertisedBrokers(command, &config); err != nil {
 			return err
@@ -64,7 +69,7 @@ The topic is created unless it exists. SIGINT ends the measurement early, with a
 // addAdvertisedBrokers lets the clients that a run creates late start even if the nodes
 // in --brokers have been removed by then.
 func addAdvertisedBrokers(command *cobra.Command, config *bench.Config) error {
-	client, err := kgo.NewClient(kgo.SeedBrokers(config.Brokers...))
+	client, err := kgo.NewClient(append(config.Credentials.ListKafkaOptions(), kgo.SeedBrokers(config.Brokers...))...)
 	if err != nil {
 		return err
 	}

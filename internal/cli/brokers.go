@@ -15,6 +15,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/churnlog/churnlog/internal/admin"
+	"github.com/churnlog/churnlog/internal/auth"
 	"github.com/churnlog/churnlog/internal/errcode"
 	"github.com/churnlog/churnlog/internal/metadata"
 )
@@ -26,6 +27,7 @@ var errInterrupted = errors.New("interrupted")
 
 // brokerOptions holds the argument and flags that append and read share.
 type brokerOptions struct {
+	credentialOptions
 	topic        string
 	partition    int32
 	hasPartition bool
@@ -36,11 +38,12 @@ type brokerOptions struct {
 	partitionCount int32 // as of the last successful checkTopic
 }
 
-// addBrokerFlags adds --brokers and --timeout. The commands describe the other flags.
+// addBrokerFlags adds --brokers, --timeout and the credential flags. The commands describe the others.
 func (o *brokerOptions) addBrokerFlags(flags *pflag.FlagSet) {
 	o.addresses, o.timeout = []string{defaultKafkaAddress}, defaultTimeout
 	flags.Var(newAddressListValue(&o.addresses), "brokers", "comma-separated Kafka addresses of any nodes")
 	flags.Var(newDurationValue(&o.timeout), "timeout", "limit on each wait without progress")
+	o.addCredentialFlags(flags)
 }
 
 // newSeparatorValue returns a flag for a separator. Flag values are trimmed, so white
@@ -74,6 +77,11 @@ func (o *brokerOptions) connectToTopic(command *cobra.Command, topic string, opt
 	case o.partition < 0:
 		return nil, newUsageError("--partition is %d and must not be negative", o.partition)
 	}
+	credentials, err := o.loadCredentials()
+	if err != nil {
+		return nil, err
+	}
+	options = append(options, credentials.ListKafkaOptions()...)
 	client, err := kgo.NewClient(append(options,
 		kgo.SeedBrokers(o.addresses...),
 		kgo.ClientID("churnlog-"+command.Name()),
@@ -115,6 +123,9 @@ func (o *brokerOptions) retryRequest(command *cobra.Command, request func(contex
 	lastErr := errors.New("no response")
 	for {
 		err := request(ctx)
+		if err != nil && strings.Contains(err.Error(), "tls alert record") { // franz-go has no sentinel for it
+			return auth.ErrTLSRequired
+		}
 		if err == nil || isPermanentRefusal(err) {
 			return err
 		}

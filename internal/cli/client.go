@@ -22,6 +22,7 @@ const (
 
 // clientOptions holds the flags of every command that uses the admin API.
 type clientOptions struct {
+	credentialOptions
 	addresses []string
 	timeout   time.Duration
 	isJSON    bool
@@ -29,13 +30,14 @@ type clientOptions struct {
 	isWaiting bool
 }
 
-// addClientFlags adds --admin, --timeout and --json to command.
+// addClientFlags adds --admin, --timeout, --json and the credential flags to command.
 func addClientFlags(command *cobra.Command) *clientOptions {
 	options := &clientOptions{addresses: []string{defaultAdminAddress}, timeout: defaultTimeout}
 	flags := command.Flags()
 	flags.Var(newAddressListValue(&options.addresses), "admin", "comma-separated admin addresses of any nodes")
 	flags.Var(newDurationValue(&options.timeout), "timeout", "limit on the whole command, including retries and waits")
 	flags.BoolVar(&options.isJSON, "json", false, "print the result as JSON")
+	options.addCredentialFlags(flags)
 	return options
 }
 
@@ -53,11 +55,15 @@ func callCluster[Result any](
 	case options.isWaiting && !command.Flags().Changed("timeout"):
 		timeout = defaultWaitTimeout
 	}
+	credentials, err := options.loadCredentials()
+	if err != nil {
+		return noResult, err
+	}
 	ctx, cancel := context.WithTimeout(command.Context(), timeout)
 	defer cancel()
 	display := newProgressDisplay(command.ErrOrStderr())
 	defer display.Close()
-	client := admin.NewClient(admin.ClientConfig{Addresses: options.addresses, OnProgress: display.Update})
+	client := admin.NewClient(admin.ClientConfig{Addresses: options.addresses, Credentials: credentials, OnProgress: display.Update})
 	defer client.Close()
 	return operation(ctx, client)
 }

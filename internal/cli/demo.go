@@ -50,6 +50,7 @@ a node crashes.`,
 	flags.StringVar(&config.Cluster.Directory, "data-dir", "", "empty directory in which to leave the data and logs (default: a temporary one)")
 	flags.IntVar(&config.Cluster.BasePort, "base-port", 0, "Kafka port of the first node (default: any free ports)")
 	flags.Var(newDurationValue(&config.StepTimeout), "timeout", "limit on the start of the cluster, each rebuild and the comparison")
+	flags.StringVar(&config.Cluster.SecretFile, "secret-file", "", "secure the cluster with the secret in this `file`")
 	isJSON := flags.Bool("json", false, "print the report as JSON")
 	printsFigures := flags.Bool("figures", false, "end the text report with one name=number line per figure")
 	command.RunE = func(command *cobra.Command, _ []string) error {

@@ -44,6 +44,7 @@ Without it, all data is deleted on exit.`,
 	flags.IntVar(&config.NodeCount, "nodes", 6, "number of nodes")
 	flags.StringVar(&config.Directory, "data-dir", "", "directory for the data and logs of all nodes (default: a temporary one)")
 	flags.IntVar(&config.BasePort, "base-port", 9092, "Kafka port of the first node, or 0 for any free ports")
+	flags.StringVar(&config.SecretFile, "secret-file", "", "secure the cluster with the secret in this `file`")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		if config.Directory != "" {
 			if storedCount := devcluster.CountStoredNodes(config.Directory); storedCount > 0 && !flags.Changed("nodes") {
@@ -85,7 +86,7 @@ func runDevCluster(command *cobra.Command, config devcluster.Config) (err error)
 	} else if err != nil {
 		return err
 	}
-	if _, err := fmt.Fprint(command.OutOrStdout(), formatDevCluster(cluster)); err != nil {
+	if _, err := fmt.Fprint(command.OutOrStdout(), formatDevCluster(cluster, config.SecretFile)); err != nil {
 		return err
 	}
 	reportNodeExits(command, cluster)
@@ -105,7 +106,7 @@ func startDevCluster(ctx context.Context, cluster *devcluster.Cluster) error {
 	if err := cluster.Start(ctx); err != nil {
 		return err
 	}
-	client := admin.NewClient(admin.ClientConfig{Addresses: cluster.ListAdminAddresses()})
+	client := cluster.NewAdminClient()
 	defer client.Close()
 	_, err := client.CreateTopic(ctx, admin.CreateTopicRequest{Name: devTopicName, PartitionCount: devPartitionCount})
 	if errors.Is(err, metadata.ErrTopicExists) {
@@ -131,7 +132,7 @@ func reportNodeExits(command *cobra.Command, cluster *devcluster.Cluster) {
 	watchers.Wait()
 }
 
-func formatDevCluster(cluster *devcluster.Cluster) string {
+func formatDevCluster(cluster *devcluster.Cluster, secretFile string) string {
 	rows := [][]any{{"NAME", "PID", "KAFKA", "PEER", "ADMIN", "LOG"}}
 	for _, node := range cluster.Nodes {
 		rows = append(rows, []any{node.Name, node.GetProcessID(), node.KafkaAddress, node.PeerAddress, node.AdminAddress, node.LogPath})
@@ -139,6 +140,10 @@ func formatDevCluster(cluster *devcluster.Cluster) string {
 	var brokersFlag, adminFlag string
 	if first := cluster.Nodes[0]; first.KafkaAddress != defaultKafkaAddress {
 		brokersFlag, adminFlag = " --brokers "+first.KafkaAddress, " --admin "+first.AdminAddress
+	}
+	if secretFile != "" {
+		secretFlag := fmt.Sprintf(" --secret-file %q", secretFile)
+		brokersFlag, adminFlag = brokersFlag+secretFlag, adminFlag+secretFlag
 	}
 	return formatTable(rows) + fmt.Sprintf(`
 The cluster is ready. Ctrl-C stops it. In another terminal, try:

@@ -8,8 +8,10 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+	"github.com/twmb/franz-go/pkg/kerr"
 
 	"github.com/churnlog/churnlog/internal/admin"
+	"github.com/churnlog/churnlog/internal/auth"
 	"github.com/churnlog/churnlog/internal/cluster"
 	"github.com/churnlog/churnlog/internal/metadata"
 	"github.com/churnlog/churnlog/internal/placement"
@@ -22,12 +24,25 @@ func newUsageError(format string, arguments ...any) error {
 	return usageError{fmt.Errorf(format, arguments...)}
 }
 
+const (
+	credentialsHint = "Check --user and --password-file, or that --secret-file is the current one of this cluster."
+	roleHint        = "Use --secret-file, or a --user with a higher role. Appends need the role write, and other changes the role admin."
+)
+
 // errorHints suggests the next step after a failure. The first match applies.
 var errorHints = []struct {
 	cause error
 	hint  string
 }{
 	{admin.ErrUnreachable, "Check that a node is running and that --admin is its admin address. `churnlog dev` starts a local cluster."},
+	{auth.ErrTLSRequired, "The cluster is secured. Add --secret-file, or --user, --password-file and --ca-file."},
+	{auth.ErrTLSDisabled, "The node runs without a secret. Omit --secret-file and --user, and unset their environment variables."},
+	{auth.ErrUntrustedServer, "Check that --secret-file, or --ca-file with --user, is the current one of this cluster."},
+	{auth.ErrInvalidCredentials, credentialsHint},
+	{kerr.SaslAuthenticationFailed, credentialsHint},
+	{auth.ErrPermissionDenied, roleHint},
+	{kerr.TopicAuthorizationFailed, roleHint},
+	{kerr.ClusterAuthorizationFailed, roleHint},
 	{cluster.ErrAlreadyInitialized, "Run `churnlog status` to see the cluster. Further nodes enter it with `churnlog serve --join`."},
 	{metadata.ErrNodeNotFound, "Run `churnlog node list` to see the nodes."},
 	{metadata.ErrNodeRemoving, "To add the machine again, run `churnlog serve` with an empty --data-dir after the removal."},

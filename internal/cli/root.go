@@ -69,6 +69,8 @@ func newRootCommand() *cobra.Command {
 		newReadCommand(),
 		newVerifyCommand(),
 		newRecoverCommand(),
+		newUserCommand(),
+		newSecretCommand(),
 		newBenchCommand(),
 		newDevCommand(),
 		newDemoCommand(),

@@ -36,8 +36,8 @@ status 0, as it does after it was removed or replaced.`,
   churnlog serve --data-dir data &
   churnlog init
 
-  # One of many machines on a trusted network
-  churnlog serve --data-dir /var/lib/churnlog --zone a --insecure \
+  # One of many machines
+  churnlog serve --data-dir /var/lib/churnlog --zone a --secret-file /etc/churnlog/secret \
     --kafka-listen :9092 --peer-listen :9093 --admin-listen :9094 \
     --join host-1:9093,host-2:9093,host-3:9093`,
 		Args: requireArguments(),
@@ -94,7 +94,10 @@ func addServeFlags(flags *pflag.FlagSet, config *node.Config) {
 	flags.Var(newDurationValue(&config.DeadNodeTimeout), "dead-node-timeout", "how long a node is unreachable before its replicas are rebuilt elsewhere")
 	flags.Var(newDurationValue(&config.ShutdownTimeout), "shutdown-timeout", "limit on leader handover and client migration after SIGTERM")
 	flags.Var(newDurationValue(&config.RemovalGrace), "removal-grace", "limit on how long a removed node answers clients that have not moved")
-	flags.BoolVar(&config.IsInsecure, "insecure", false, "allow non-loopback listeners, which have no authentication or encryption")
+	addString(&config.SecretFile, "secret-file", "`file` with the cluster's secret; all listeners then use TLS and authenticate")
+	addString(&config.CertificateFile, "tls-cert-file", "PEM `file` with the certificate chain for Kafka and admin clients (default: issued from the secret)")
+	addString(&config.KeyFile, "tls-key-file", "PEM `file` with the key of --tls-cert-file")
+	flags.BoolVar(&config.IsInsecure, "insecure", false, "allow non-loopback listeners without authentication or encryption")
 }
 
 func newClusterIDValue(target *identity.ClusterID) pflag.Value {

@@ -104,7 +104,7 @@ func sumLogBytes(local admin.LocalReplicas) (totalBytes int64) {
 // samples in which a group was changing its membership.
 func (r *run) sampleChanges(ctx context.Context) int {
 	// The retries of r.client would appear as progress.
-	client := admin.NewClient(admin.ClientConfig{Addresses: r.cluster.ListAdminAddresses()})
+	client := r.cluster.NewAdminClient()
 	defer client.Close()
 	sampleCount, changingCount := 0, 0
 	for ticks := time.Tick(sampleInterval); ; {

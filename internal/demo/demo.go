@@ -62,12 +62,14 @@ func Run(ctx context.Context, config Config) (report Report, err error) {
 		config.Observer.ReportEvent("stopping the cluster")
 		err = errors.Join(err, cluster.Close())
 	}()
-	client := admin.NewClient(admin.ClientConfig{Addresses: cluster.ListAdminAddresses(), OnProgress: config.Observer.ReportProgress})
+	client := admin.NewClient(admin.ClientConfig{
+		Addresses: cluster.ListAdminAddresses(), Credentials: cluster.Credentials, OnProgress: config.Observer.ReportProgress,
+	})
 	defer client.Close()
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
 
-	config.Load.Brokers = cluster.ListKafkaAddresses()
+	config.Load.Brokers, config.Load.Credentials = cluster.ListKafkaAddresses(), cluster.Credentials
 	r := &run{Config: config, cluster: cluster, client: client, abort: abort}
 	r.report = Report{NodeCount: len(cluster.Nodes), ReplicaCount: config.Load.ReplicaCount, Rebuilds: []Rebuild{}}
 	for _, step := range []func(context.Context) error{

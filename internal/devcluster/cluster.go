@@ -15,6 +15,9 @@ import (
 	"path/filepath"
 	"sync"
 	"time"
+
+	"github.com/churnlog/churnlog/internal/admin"
+	"github.com/churnlog/churnlog/internal/auth"
 )
 
 // stopTimeout is how long Stop lets a node hand over leadership before it is killed.
@@ -33,6 +36,8 @@ type Config struct {
 	BasePort int
 	// ServeArguments are added to the command line of every node.
 	ServeArguments []string
+	// SecretFile, if set, secures the cluster.
+	SecretFile string
 }
 
 // Cluster is a set of local nodes.
@@ -41,6 +46,8 @@ type Cluster struct {
 	Nodes []*Node
 	// Directory is Config.Directory or the temporary directory.
 	Directory string
+	// Credentials are those of Config.SecretFile, or nil.
+	Credentials *auth.Credentials
 
 	config Config
 }
@@ -49,8 +56,13 @@ type Cluster struct {
 // call Close.
 func New(config Config) (*Cluster, error) {
 	cluster := &Cluster{Directory: config.Directory, config: config}
+	var err error
+	if config.SecretFile != "" {
+		if cluster.Credentials, err = auth.LoadSecretCredentials(config.SecretFile); err != nil {
+			return nil, err
+		}
+	}
 	if config.Directory == "" {
-		var err error
 		if cluster.Directory, err = os.MkdirTemp("", "churnlog-"); err != nil {
 			return nil, err
 		}
@@ -106,6 +118,11 @@ func (c *Cluster) ListKafkaAddresses() []string {
 // ListAdminAddresses returns the admin address of every node.
 func (c *Cluster) ListAdminAddresses() []string {
 	return c.listAddresses(func(node *Node) string { return node.AdminAddress })
+}
+
+// NewAdminClient returns a client of all nodes, which the caller must close.
+func (c *Cluster) NewAdminClient() *admin.Client {
+	return admin.NewClient(admin.ClientConfig{Addresses: c.ListAdminAddresses(), Credentials: c.Credentials})
 }
 
 func (c *Cluster) listAddresses(getAddress func(*Node) string) []string {

@@ -66,7 +66,7 @@ func (n *Node) Start() error {
 
 func (n *Node) listArguments() []string {
 	peerAddresses := n.cluster.listAddresses((*Node).getAdvertisedPeerAddress)
-	return slices.Concat([]string{
+	arguments := []string{
 		"serve",
 		"--name", n.Name,
 		"--data-dir", n.DataDirectory,
@@ -76,7 +76,11 @@ func (n *Node) listArguments() []string {
 		"--peer-advertise", n.getAdvertisedPeerAddress(),
 		"--admin-listen", n.AdminAddress,
 		"--join", strings.Join(peerAddresses, ","),
-	}, n.cluster.config.ServeArguments, n.ServeArguments)
+	}
+	if secretFile := n.cluster.config.SecretFile; secretFile != "" {
+		arguments = append(arguments, "--secret-file", secretFile)
+	}
+	return slices.Concat(arguments, n.cluster.config.ServeArguments, n.ServeArguments)
 }
 
 func (n *Node) getAdvertisedPeerAddress() string { return cmp.Or(n.PeerProxyAddress, n.PeerAddress) }

@@ -22,7 +22,7 @@ func (c *Cluster) Start(ctx context.Context) error {
 			}
 		}
 	}
-	client := admin.NewClient(admin.ClientConfig{Addresses: c.ListAdminAddresses()})
+	client := c.NewAdminClient()
 	defer client.Close()
 	return runWhileRunning(ctx, c.Nodes, func(ctx context.Context) error {
 		if err := c.initialize(ctx, client); err != nil {
@@ -58,7 +58,7 @@ func (n *Node) WaitUntilListening(ctx context.Context) error { return n.waitForP
 func (n *Node) WaitUntilReady(ctx context.Context) error { return n.waitForProbe(ctx, "/readyz") }
 
 func (n *Node) waitForProbe(ctx context.Context, path string) error {
-	client := admin.NewClient(admin.ClientConfig{Addresses: []string{n.AdminAddress}})
+	client := admin.NewClient(admin.ClientConfig{Addresses: []string{n.AdminAddress}, Credentials: n.cluster.Credentials})
 	defer client.Close()
 	return runWhileRunning(ctx, []*Node{n}, func(ctx context.Context) error {
 		return client.Call(ctx, admin.Request{Method: http.MethodGet, Path: path}, &struct{}{})

@@ -10,5 +10,7 @@ import (
 func listSessionAPIs() []*api {
 	return []*api{
 		newAPI(kmsg.ApiVersions, 0, 4, auth.RoleNone, scanAPIVersions, serveInOrder((*connection).serveAPIVersions)),
+		newAPI(kmsg.SASLHandshake, 0, 1, auth.RoleNone, scanSASLHandshake, startSASLHandshake),
+		newAPI(kmsg.SASLAuthenticate, 0, 2, auth.RoleNone, scanSASLAuthenticate, startSASLAuthenticate),
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/churnlog/churnlog/internal/auth"
 	"github.com/churnlog/churnlog/internal/controller"
 	"github.com/churnlog/churnlog/internal/forward"
 	"github.com/churnlog/churnlog/internal/identity"
@@ -51,14 +52,17 @@ type Cluster interface {
 	Submit(request controller.Request, done func(*metadata.View, error))
 }
 
-// Config holds the dependencies and limits of a Server. Every dependency is
-// required, and a zero limit selects the default.
+// Config holds the dependencies and limits of a Server. Every dependency but
+// Authenticator is required, and a zero limit selects the default.
 type Config struct {
 	Loop     sched.Queue
 	Replicas Replicas
 	Router   Router
 	Cluster  Cluster
 	Logger   *slog.Logger
+	// Authenticator makes clients use TLS and SASL. If it is nil, they use plaintext and
+	// may do everything.
+	Authenticator *auth.Authenticator
 	// DataDirectory and GetDiskUsage, which is called on any goroutine, are only reported to clients.
 	DataDirectory string
 	GetDiskUsage  func() vfs.Usage

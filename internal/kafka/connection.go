@@ -7,6 +7,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"github.com/churnlog/churnlog/internal/tlsconn"
 )
 
 // connection is one client's socket.
@@ -14,6 +16,7 @@ type connection struct {
 	server   *Server
 	socket   net.Conn
 	pipeline *pipeline
+	login    login
 
 	// readContext ends when no further request will be read: the client has closed
 	// its side or violated the protocol, or the server is shutting down. Optional
@@ -47,6 +50,9 @@ func newConnection(server *Server, socket net.Conn) *connection {
 		input:          bufio.NewReaderSize(socket, readBufferBytes),
 		output:         responseWriter{socket: socket},
 	}
+	if server.config.Authenticator == nil {
+		c.login.principal.Store(&anonymousPrincipal)
+	}
 	c.closeContext, c.close = context.WithCancel(server.closeContext)
 	c.readContext, c.stopReading = context.WithCancel(c.closeContext)
 	return c
@@ -76,10 +82,7 @@ func (c *connection) serve() {
 	})
 
 	err := c.readRequests()
-	if errors.Is(err, errMalformedRequest) {
-		c.server.counters.malformedRequestCount.Add(1)
-		c.server.logWarning("closing a Kafka connection", "client_address", c.socket.RemoteAddr().String(), "error", err)
-	}
+	c.reportClientFault(err)
 	c.stopReading()
 	c.pipeline.close()
 	tasks.Wait()
@@ -88,6 +91,19 @@ func (c *connection) serve() {
 	if !errors.Is(err, errNotMember) {
 		c.awaitClientClose()
 	}
+}
+
+// reportClientFault counts and logs cause, which ended the input, if the client is at fault.
+func (c *connection) reportClientFault(cause error) {
+	switch {
+	case errors.Is(cause, errMalformedRequest):
+		c.server.counters.malformedRequestCount.Add(1)
+	case errors.Is(cause, errAuthenticationFailed), errors.Is(cause, tlsconn.ErrPeerUsesPlaintext):
+		c.server.counters.failedLoginCount.Add(1)
+	default:
+		return
+	}
+	c.server.logWarning("closing a Kafka connection", "client_address", c.socket.RemoteAddr().String(), "error", cause)
 }
 
 // writeResponses answers calls in order until the pipeline is finished. Responses

@@ -37,12 +37,18 @@ func Listen(address string) (net.Listener, error) {
 	return config.Listen(context.Background(), "tcp", address)
 }
 
+// tcpSocket is a *net.TCPConn or a *tlsconn.Conn.
+type tcpSocket interface {
+	SetLinger(seconds int) error
+	CloseWrite() error
+}
+
 // selectCloseMode replaces the reset with an orderly close if cause means that the
 // client has finished, has nothing to retry, or is dismissed.
 func (c *connection) selectCloseMode(cause error) {
 	isOrderly := errors.Is(cause, io.EOF) || errors.Is(cause, errMalformedRequest) || errors.Is(cause, errUnacknowledgedProduce) ||
-		errors.Is(cause, errDismissed) || c.handover.isDismissed.Load()
-	if socket, isTCP := c.socket.(*net.TCPConn); isTCP && isOrderly && socket.SetLinger(-1) == nil {
+		errors.Is(cause, errAuthenticationFailed) || errors.Is(cause, errDismissed) || c.handover.isDismissed.Load()
+	if socket, isTCP := c.socket.(tcpSocket); isTCP && isOrderly && socket.SetLinger(-1) == nil {
 		_ = socket.CloseWrite() // the socket is closed whatever the result
 	}
 }

@@ -41,8 +41,8 @@ func (s *Server) monitorConnections() {
 	}
 }
 
-// enforceTimeouts closes stalled and idle connections, and wakes the long polls
-// that must end early.
+// enforceTimeouts closes stalled, idle and revoked connections, and wakes the long
+// polls that must end early.
 func (s *Server) enforceTimeouts() {
 	readTimeout := s.getStallTimeout(s.receiveMemory.hasWaiters())
 	writeTimeout := s.getStallTimeout(s.pendingMemory.hasWaiters() || s.responseMemory.hasWaiters())
@@ -55,7 +55,7 @@ func (s *Server) enforceTimeouts() {
 			s.counters.stalledConnectionCount.Add(1)
 			s.logWarning("closing a stalled Kafka connection", "client_address", c.socket.RemoteAddr().String())
 			c.close()
-		case c.idleTime.advance() >= s.config.IdleTimeout:
+		case c.idleTime.advance() >= s.config.IdleTimeout || c.isRevoked():
 			c.stopReading()
 		case c.mustEndLongPoll():
 			c.longPollSignal.notify()

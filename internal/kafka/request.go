@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -8,6 +9,9 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kbin"
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/churnlog/churnlog/internal/auth"
+	"github.com/churnlog/churnlog/internal/tlsconn"
 )
 
 const (
@@ -28,8 +32,8 @@ func (c *connection) readRequests() error {
 	for c.readContext.Err() == nil {
 		if callCount, _ := c.pipeline.getSize(); callCount == maxPipelinedRequestCount {
 			c.pipeline.readerSignal.wait(c.readContext)
-		} else if err := c.readRequest(); err != nil {
-			return err
+		} else if err := c.readRequest(); err != nil || c.login.failure != nil {
+			return cmp.Or(err, c.login.failure)
 		}
 	}
 	return c.readContext.Err()
@@ -41,7 +45,7 @@ func (c *connection) readRequest() error {
 		return err
 	}
 	if len(start) == frameBytes {
-		if err := c.startRequest(start[sizePrefixBytes:]); err != nil {
+		if err := c.startMessage(start[sizePrefixBytes:]); err != nil {
 			return err
 		}
 		_, err := c.input.Discard(frameBytes)
@@ -79,12 +83,20 @@ func (c *connection) peekFrame() (start []byte, frameBytes int, err error) {
 		return nil, 0, err
 	}
 	sizeBytes := binary.BigEndian.Uint32(prefix)
-	if sizeBytes > maxRequestBytes {
-		return nil, 0, fmt.Errorf("size of %d bytes exceeds the limit of %d: %w", sizeBytes, maxRequestBytes, errMalformedRequest)
+	if limitBytes := c.getMaxRequestBytes(); sizeBytes > limitBytes {
+		err := cmp.Or(tlsconn.RefuseTLS(c.socket, prefix), fmt.Errorf("size of %d bytes exceeds the limit of %d", sizeBytes, limitBytes))
+		return nil, 0, fmt.Errorf("%w: %w", err, errMalformedRequest)
 	}
 	frameBytes = sizePrefixBytes + int(sizeBytes)
 	start, err = c.input.Peek(min(frameBytes, readBufferBytes))
 	return start, frameBytes, err
+}
+
+func (c *connection) getMaxRequestBytes() uint32 {
+	if c.login.isComplete() {
+		return maxRequestBytes
+	}
+	return maxLoginRequestBytes
 }
 
 func (c *connection) receiveBytes(destination []byte) error {
@@ -112,6 +124,8 @@ func (c *connection) startRequest(message []byte) error {
 		return c.refuseAPIVersions(api, correlationID)
 	case api == nil || !api.supportsVersion(version):
 		return fmt.Errorf("API key %d (%s) version %d is not supported: %w", key, key.Name(), version, errMalformedRequest)
+	case api.minRole != auth.RoleNone && !c.login.isComplete():
+		return fmt.Errorf("%w: the client sent %s without a SASL login", errAuthenticationFailed, key.Name())
 	case key != kmsg.ApiVersions && c.server.config.Cluster.GetView() == nil:
 		return errNotMember // a disconnect makes the client try another bootstrap address
 	}
@@ -134,7 +148,7 @@ func (c *connection) startRequest(message []byte) error {
 	}
 	api.requestCount.Add(1)
 	c.pipeline.push(started)
-	api.start(c, started, request)
+	c.startAuthorized(api, started, request)
 	return nil
 }
 
@@ -142,6 +156,9 @@ func (c *connection) startRequest(message []byte) error {
 // class follows from all that the connection holds, so that one connection cannot
 // exhaust the small class with many small requests.
 func (c *connection) newCall(header responseHeader, requestBytes int) (*call, error) {
+	if !c.login.isComplete() {
+		return &call{header: header}, nil // see maxLoginRequestBytes
+	}
 	sizeBytes := elementBytes + requestBytes
 	_, heldBytes := c.pipeline.getSize()
 	memory, err := c.server.pendingMemory.selectPool(heldBytes+sizeBytes).reserve(c.readContext, sizeBytes)

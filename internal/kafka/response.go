@@ -7,6 +7,8 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kbin"
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/churnlog/churnlog/internal/tlsconn"
 )
 
 const (
@@ -92,7 +94,7 @@ func (w *responseWriter) writeParts(parts net.Buffers) error {
 		chunk[partCount-1] = last[:splitIndex]
 
 		w.stall.restart()
-		if _, err := chunk.WriteTo(w.socket); err != nil {
+		if _, err := tlsconn.WriteBuffers(w.socket, &chunk); err != nil {
 			return fmt.Errorf("write response: %w", err)
 		}
 		if splitIndex < len(last) {

@@ -18,6 +18,7 @@
 // holds memory without making progress is disconnected.
 //
 // To add an API, add a row to a table in api_*.go, and a function that scans its layout.
+// If it requires more than auth.RoleRead, add its refusal to buildDenial.
 package kafka
 
 import (
@@ -29,6 +30,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/churnlog/churnlog/internal/tlsconn"
 )
 
 const (
@@ -94,6 +97,9 @@ func NewServer(config Config) *Server {
 // Serve accepts connections until MigrateClients or Shutdown closes listener, and
 // then returns nil. It returns an error if something else closes listener.
 func (s *Server) Serve(listener net.Listener) error {
+	if s.config.Authenticator != nil {
+		listener = tlsconn.NewListener(listener, s.config.Authenticator.NewServerTLSConfig(), tlsRequiredReply)
+	}
 	cancelClose := context.AfterFunc(s.listenContext, func() { listener.Close() })
 	defer cancelClose()
 	for {

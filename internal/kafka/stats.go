@@ -23,6 +23,8 @@ type Stats struct {
 	StalledConnectionCount uint64
 	// RefusedConnectionCount counts connections above MaxConnectionCount.
 	RefusedConnectionCount uint64
+	// FailedLoginCount counts connections closed for wrong or missing credentials.
+	FailedLoginCount uint64
 }
 
 type counters struct {
@@ -33,6 +35,7 @@ type counters struct {
 	malformedRequestCount  atomic.Uint64
 	stalledConnectionCount atomic.Uint64
 	refusedConnectionCount atomic.Uint64
+	failedLoginCount       atomic.Uint64
 }
 
 // GetStats returns the current gauges and counters.
@@ -56,5 +59,6 @@ func (s *Server) GetStats() Stats {
 		MalformedRequestCount:  s.counters.malformedRequestCount.Load(),
 		StalledConnectionCount: s.counters.stalledConnectionCount.Load(),
 		RefusedConnectionCount: s.counters.refusedConnectionCount.Load(),
+		FailedLoginCount:       s.counters.failedLoginCount.Load(),
 	}
 }

@@ -23,7 +23,11 @@ type Config struct {
 
 	KafkaListenAddress string
 	AdminListenAddress string
-	// IsInsecure allows listeners beyond loopback, which nothing authenticates.
+	// SecretFile, if set, makes all three listeners use TLS and authenticate.
+	SecretFile string
+	// CertificateFile and KeyFile, if set, hold the certificate of the Kafka and admin listeners.
+	CertificateFile, KeyFile string
+	// IsInsecure allows listeners beyond loopback without a SecretFile.
 	IsInsecure bool
 	// ShutdownTimeout limits leader handover and client migration after Run's context ends.
 	ShutdownTimeout time.Duration
@@ -54,6 +58,12 @@ func (c *Config) Validate() error {
 		return errors.New("--data-dir is required")
 	case c.RuntimeDirectory == "":
 		return errors.New("--runtime-dir must not be empty")
+	case c.SecretFile != "" && c.IsInsecure:
+		return errors.New("--secret-file and --insecure exclude each other")
+	case (c.CertificateFile == "") != (c.KeyFile == ""):
+		return errors.New("--tls-cert-file and --tls-key-file need each other")
+	case c.CertificateFile != "" && c.SecretFile == "":
+		return errors.New("--tls-cert-file needs --secret-file")
 	case c.DeadNodeTimeout <= 0:
 		return fmt.Errorf("--dead-node-timeout is %s and must be positive", c.DeadNodeTimeout)
 	case c.ShutdownTimeout < 0:
@@ -70,21 +80,21 @@ func (c *Config) Validate() error {
 		}
 	}
 	for _, listener := range c.listEndpoints() {
-		if err := listener.validate(c.IsInsecure); err != nil {
+		if err := listener.validate(c.IsInsecure || c.SecretFile != ""); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (e endpoint) validate(isInsecure bool) error {
+func (e endpoint) validate(allowsAnyHost bool) error {
 	host, _, err := splitAddress(e.listenAddress)
 	if err != nil {
 		return fmt.Errorf("--%s-listen: %w", e.name, err)
 	}
-	if !isInsecure && !isLoopback(host) {
+	if !allowsAnyHost && !isLoopback(host) {
 		return fmt.Errorf("--%s-listen %q is not a loopback address, and the listener has no authentication; "+
-			"add --insecure if everyone who can reach it is trusted", e.name, e.listenAddress)
+			"add --secret-file, or --insecure if everyone who can reach it is trusted", e.name, e.listenAddress)
 	}
 	if *e.advertisedAddress == "" {
 		return nil

@@ -6,14 +6,13 @@ import (
 	cryptorand "crypto/rand"
 	"errors"
 	"fmt"
-	"log/slog"
 	"math/rand/v2"
-	"net"
 	"net/http"
 	"sync"
 	"time"
 
 	"github.com/churnlog/churnlog/internal/admin"
+	"github.com/churnlog/churnlog/internal/auth"
 	"github.com/churnlog/churnlog/internal/core"
 	"github.com/churnlog/churnlog/internal/kafka"
 	"github.com/churnlog/churnlog/internal/network"
@@ -25,9 +24,7 @@ const (
 	// openRetryInterval separates the attempts to start on a disk without any free space.
 	openRetryInterval = 2 * time.Second
 	// closeTimeout limits the wait for the responses in progress when a listener closes.
-	closeTimeout       = time.Second
-	adminHeaderTimeout = 10 * time.Second
-	adminIdleTimeout   = 2 * time.Minute
+	closeTimeout = time.Second
 )
 
 type node struct {
@@ -35,6 +32,8 @@ type node struct {
 	loop   sched.Queue
 	core   *core.Core
 	kafka  *kafka.Server
+	// authenticator is nil without a secret file.
+	authenticator *auth.Authenticator
 
 	retired  chan struct{} // closed on retirement
 	failures chan error    // holds the first fatal error
@@ -55,7 +54,12 @@ func Run(ctx context.Context, config Config) (err error) {
 		retired:  make(chan struct{}),
 		failures: make(chan error, 1),
 	}
-	tcp := network.NewTCP(n.loop, nil)
+	peerSecurity, err := n.loadSecret()
+	if err != nil {
+		n.loop.Close()
+		return err
+	}
+	tcp := network.NewTCP(n.loop, peerSecurity)
 	defer tcp.Close()
 	n.core, err = openCore(ctx, core.Environment{
 		Scheduler: sched.System{},
@@ -108,7 +112,7 @@ func (n *node) serveClients(ctx context.Context) error {
 		return fmt.Errorf("--kafka-listen: %w", err)
 	}
 	defer kafkaListener.Close()
-	adminListener, err := net.Listen("tcp", n.config.AdminListenAddress)
+	adminListener, err := admin.Listen(n.config.AdminListenAddress, n.authenticator)
 	if err != nil {
 		return fmt.Errorf("--admin-listen: %w", err)
 	}
@@ -120,8 +124,13 @@ func (n *node) serveClients(ctx context.Context) error {
 	defer servers.Wait()
 	servers.Go(func() { n.reportFailure(n.kafka.Serve(kafkaListener)) })
 	servers.Go(func() { n.reportFailure(adminServer.Serve(adminListener)) })
+	if n.authenticator != nil {
+		watchCtx, stopWatching := context.WithCancel(ctx)
+		defer stopWatching()
+		servers.Go(func() { n.authenticator.WatchFiles(watchCtx) })
+	}
 	addresses := n.config.AdvertisedAddresses
-	n.config.Logger.Info("node started", "name", n.config.Name,
+	n.config.Logger.Info("node started", "name", n.config.Name, "secured", n.authenticator != nil,
 		"kafka_address", addresses.Kafka, "peer_address", addresses.Peer, "admin_address", addresses.Admin)
 
 	err = n.awaitExit(ctx)
@@ -143,24 +152,23 @@ func (n *node) newKafkaServer() *kafka.Server {
 		Cluster:  n.core.Agent,
 		Logger:   n.config.Logger,
 
+		Authenticator: n.authenticator,
+
 		DataDirectory: n.config.DataDirectory,
 		GetDiskUsage:  n.core.Store.GetUsage,
 	})
 }
 
 func (n *node) newAdminServer() *http.Server {
-	return &http.Server{
-		Handler: admin.NewHandler(admin.Config{
-			Name:    n.config.Name,
-			Loop:    n.loop,
-			Core:    n.core,
-			Metrics: n.newMetricsHandler(),
-			Logger:  n.config.Logger,
-		}),
-		ReadHeaderTimeout: adminHeaderTimeout,
-		IdleTimeout:       adminIdleTimeout,
-		ErrorLog:          slog.NewLogLogger(n.config.Logger.Handler(), slog.LevelWarn),
-	}
+	return admin.NewServer(admin.Config{
+		Name:          n.config.Name,
+		Loop:          n.loop,
+		Core:          n.core,
+		Metrics:       n.newMetricsHandler(),
+		Logger:        n.config.Logger,
+		Hosts:         n.config.listHosts(),
+		Authenticator: n.authenticator,
+	})
 }
 
 // reportFailure makes the node exit, unless err is nil. It is safe for concurrent use.

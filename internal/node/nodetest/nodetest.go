@@ -12,6 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/churnlog/churnlog/internal/admin"
+	"github.com/churnlog/churnlog/internal/auth"
+	"github.com/churnlog/churnlog/internal/auth/authtest"
 	"github.com/churnlog/churnlog/internal/core"
 	"github.com/churnlog/churnlog/internal/node"
 )
@@ -96,12 +98,32 @@ func (n *Node) WaitForExit() error {
 	return n.err
 }
 
-// NewClient returns a client whose only configured address is that of n.
-func (n *Node) NewClient() *admin.Client { return NewClient(n.t, n.AdminListenAddress) }
+// NewClient returns a client whose only configured address is that of n. It holds the
+// secret of n, if there is one.
+func (n *Node) NewClient() *admin.Client { return n.NewClientAs(n.LoadCredentials()) }
+
+// NewClientAs is NewClient with other credentials.
+func (n *Node) NewClientAs(credentials *auth.Credentials) *admin.Client {
+	return newClient(n.t, admin.ClientConfig{Addresses: []string{n.AdminListenAddress}, Credentials: credentials})
+}
+
+// LoadCredentials returns the credentials of the node's secret, or nil if it has none.
+func (n *Node) LoadCredentials() *auth.Credentials {
+	if n.SecretFile == "" {
+		return nil
+	}
+	credentials, err := auth.LoadSecretCredentials(n.SecretFile)
+	require.NoError(n.t, err)
+	return credentials
+}
 
 // NewClient returns a client that is closed when the test ends.
 func NewClient(t *testing.T, addresses ...string) *admin.Client {
-	client := admin.NewClient(admin.ClientConfig{Addresses: addresses})
+	return newClient(t, admin.ClientConfig{Addresses: addresses})
+}
+
+func newClient(t *testing.T, config admin.ClientConfig) *admin.Client {
+	client := admin.NewClient(config)
 	t.Cleanup(client.Close)
 	return client
 }
@@ -109,13 +131,22 @@ func NewClient(t *testing.T, addresses ...string) *admin.Client {
 // StartPeer starts an empty node that joins through n, and does not wait for it.
 func (n *Node) StartPeer(name string) *Node {
 	config := NewConfig(n.t, name)
-	config.JoinAddresses = []string{n.PeerListenAddress}
+	config.JoinAddresses, config.SecretFile = []string{n.PeerListenAddress}, n.SecretFile
 	return StartNode(n.t, config)
 }
 
 // StartCluster returns the nodes of a healthy cluster. Node i is named "host-i".
-func StartCluster(t *testing.T, nodeCount int) []*Node {
-	ctx, founder := NewContext(t), StartNode(t, NewConfig(t, "host-0"))
+func StartCluster(t *testing.T, nodeCount int) []*Node { return startCluster(t, nodeCount, "") }
+
+// StartSecuredCluster is StartCluster with a new secret file, which the nodes share.
+func StartSecuredCluster(t *testing.T, nodeCount int) []*Node {
+	return startCluster(t, nodeCount, authtest.GenerateSecretFile(t))
+}
+
+func startCluster(t *testing.T, nodeCount int, secretFile string) []*Node {
+	config := NewConfig(t, "host-0")
+	config.SecretFile = secretFile
+	ctx, founder := NewContext(t), StartNode(t, config)
 	client, nodes := founder.NewClient(), []*Node{founder}
 	_, err := client.Init(ctx)
 	require.NoError(t, err)

@@ -1,0 +1,52 @@
+package admin
+
+import (
+	"net/http"
+	"net/http/pprof"
+
+	"github.com/churnlog/churnlog/internal/auth"
+)
+
+// listRoutes returns the handler of each pattern, by the role that the route requires on
+// a secured cluster.
+func (s *server) listRoutes() map[auth.Role]map[string]http.HandlerFunc {
+	return map[auth.Role]map[string]http.HandlerFunc{
+		auth.RoleNone: {
+			"GET /healthz": serveJSON(getLiveness),
+			"GET /readyz":  serveJSON(s.getReadiness),
+		},
+		auth.RoleRead: {
+			"GET /{$}":     serveIndex,
+			"GET /metrics": s.Metrics.ServeHTTP,
+
+			"GET /v1/cluster":        serveJSON(s.getCluster),
+			"GET /v1/nodes":          serveJSON(s.listNodes),
+			"GET /v1/topics":         serveJSON(s.listTopics),
+			"GET /v1/topics/{name}":  serveJSON(s.getTopic),
+			"GET /v1/local/replicas": serveJSON(s.getLocalReplicas),
+		},
+		auth.RoleAdmin: {
+			"GET /debug/pprof/":        pprof.Index,
+			"GET /debug/pprof/cmdline": pprof.Cmdline,
+			"GET /debug/pprof/profile": pprof.Profile,
+			"GET /debug/pprof/symbol":  pprof.Symbol,
+			"GET /debug/pprof/trace":   pprof.Trace,
+
+			"GET /v1/users":           serveJSON(s.listUsers),
+			"POST /v1/users":          serveJSON(s.createUser),
+			"DELETE /v1/users/{name}": serveJSON(s.deleteUser),
+			"GET /v1/local/secrets":   serveJSON(s.getLocalSecrets),
+
+			"POST /v1/cluster/init":    serveJSON(s.initCluster),
+			"POST /v1/nodes/drain":     serveJSON(s.drainNode),
+			"POST /v1/nodes/undrain":   serveJSON(s.undrainNode),
+			"POST /v1/nodes/remove":    serveJSON(s.removeNode),
+			"POST /v1/topics":          serveJSON(s.createTopic),
+			"PATCH /v1/topics/{name}":  serveJSON(s.alterTopic),
+			"DELETE /v1/topics/{name}": serveJSON(s.deleteTopic),
+			"POST /v1/verify":          s.serveVerify,
+
+			"POST /v1/recover/trust-disk": serveJSON(s.trustDisks),
+		},
+	}
+}

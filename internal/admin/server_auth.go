@@ -1,0 +1,87 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+
+	"github.com/churnlog/churnlog/internal/auth"
+	"github.com/churnlog/churnlog/internal/errcode"
+	"github.com/churnlog/churnlog/internal/tlsconn"
+)
+
+// tlsRequiredReply answers a client that uses plaintext with auth.ErrTLSRequired.
+const tlsRequiredReply = "HTTP/1.0 400 Bad Request\r\nContent-Type: application/json\r\n\r\n" +
+	`{"code":"tls_required","message":"the node requires TLS (https) and credentials","retryable":false}` + "\n"
+
+var errCredentialsRequired = errcode.New("credentials_required", "the route requires a user name and password (HTTP Basic)")
+
+// The keys of a request's net.Conn and auth.Principal in its context.
+type (
+	connKey      struct{}
+	principalKey struct{}
+)
+
+// Listen returns the listener for a server with the given Config.Authenticator.
+func Listen(address string, authenticator *auth.Authenticator) (net.Listener, error) {
+	listener, err := net.Listen("tcp", address)
+	if err != nil || authenticator == nil {
+		return listener, err
+	}
+	return tlsconn.NewListener(listener, authenticator.NewServerTLSConfig(), tlsRequiredReply), nil
+}
+
+// requireRole returns a handler that passes only the requests of clients with minRole to handler.
+func (s *server) requireRole(minRole auth.Role, handler http.HandlerFunc) http.HandlerFunc {
+	if s.Authenticator == nil {
+		return handler
+	}
+	return func(writer http.ResponseWriter, request *http.Request) {
+		// The listener soon closes a connection that has not authenticated, so its client must not reuse it.
+		writer.Header().Set("Connection", "close")
+		if minRole == auth.RoleNone {
+			handler(writer, request)
+			return
+		}
+		principal, err := s.authenticateRequest(request)
+		if err == nil {
+			writer.Header().Del("Connection")
+			tlsconn.MarkAuthenticated(request.Context().Value(connKey{}).(net.Conn))
+			err = principal.CheckRole(minRole, request.Pattern)
+		}
+		if err != nil {
+			s.refuseClient(writer, request, err)
+			return
+		}
+		handler(writer, request.WithContext(context.WithValue(request.Context(), principalKey{}, principal)))
+	}
+}
+
+func (s *server) authenticateRequest(request *http.Request) (auth.Principal, error) {
+	userName, password, hasCredentials := request.BasicAuth()
+	if !hasCredentials {
+		return auth.Principal{}, errCredentialsRequired
+	}
+	return s.Authenticator.CheckPassword(request.Context(), userName, password)
+}
+
+func (s *server) refuseClient(writer http.ResponseWriter, request *http.Request, err error) {
+	s.refusalWarnings.Do(func() {
+		s.Logger.Warn("refused an admin request", "route", request.Pattern, "client_address", request.RemoteAddr, "error", err)
+	})
+	if errors.Is(err, errCredentialsRequired) || errors.Is(err, auth.ErrInvalidCredentials) {
+		writer.Header().Set("WWW-Authenticate", `Basic realm="churnlog"`)
+	}
+	writeError(writer, err)
+}
+
+// getRequestLogger returns a logger that names the route and the client of request.
+func (s *server) getRequestLogger(request *http.Request) *slog.Logger {
+	logger := s.Logger.With("route", request.Pattern, "client_address", request.RemoteAddr)
+	if principal, isAuthenticated := request.Context().Value(principalKey{}).(auth.Principal); isAuthenticated {
+		return logger.With("client_user", principal.Name)
+	}
+	return logger
+}

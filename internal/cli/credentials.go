@@ -1,0 +1,63 @@
+package cli
+
+import (
+	"fmt"
+	"os"
+
+	"github.com/spf13/pflag"
+
+	"github.com/churnlog/churnlog/internal/auth"
+)
+
+// credentialOptions holds the flags with which a command connects to a secured cluster.
+type credentialOptions struct {
+	secretFile                       string
+	userName, password, passwordFile string
+	caFile                           string
+}
+
+func (o *credentialOptions) addCredentialFlags(flags *pflag.FlagSet) {
+	flags.StringVar(&o.secretFile, "secret-file", "", "`file` with the secret of a secured cluster, which has the role admin")
+	flags.StringVar(&o.userName, "user", "", "`name` of a user of a secured cluster; overrides --secret-file")
+	flags.StringVar(&o.passwordFile, "password-file", "", "`file` with the password of --user; overrides --password")
+	flags.StringVar(&o.password, "password", "", "`password` of --user; set CHURNLOG_PASSWORD, because other processes can read a command line")
+	flags.StringVar(&o.caFile, "ca-file", "", "`file` with the CA certificates that --user trusts (default: those of the system)")
+}
+
+// loadCredentials returns nil if the flags select plaintext.
+func (o *credentialOptions) loadCredentials() (*auth.Credentials, error) {
+	switch {
+	case o.userName != "":
+		return o.loadUserCredentials()
+	case o.password != "" || o.passwordFile != "":
+		return nil, newUsageError("--password-file and CHURNLOG_PASSWORD need --user")
+	case o.secretFile != "":
+		return auth.LoadSecretCredentials(o.secretFile)
+	case o.caFile != "":
+		return nil, newUsageError("--ca-file needs --user")
+	default:
+		return nil, nil
+	}
+}
+
+func (o *credentialOptions) loadUserCredentials() (_ *auth.Credentials, err error) {
+	password := o.password
+	if o.passwordFile != "" {
+		if password, err = readPasswordFile(o.passwordFile); err != nil {
+			return nil, fmt.Errorf("--password-file %q: %w", o.passwordFile, err)
+		}
+	}
+	if password == "" {
+		return nil, newUsageError("--user needs --password-file or CHURNLOG_PASSWORD")
+	}
+	return auth.LoadUserCredentials(o.userName, password, o.caFile)
+}
+
+func readPasswordFile(path string) (string, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return "", err
+	}
+	defer file.Close()
+	return auth.ReadPassword(file)
+}

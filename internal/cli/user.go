@@ -1,0 +1,122 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/churnlog/churnlog/internal/admin"
+	"github.com/churnlog/churnlog/internal/auth"
+	"github.com/churnlog/churnlog/internal/metadata"
+)
+
+func newUserCommand() *cobra.Command {
+	return newParentCommand("user", "Create, list and delete the users of a secured cluster",
+		newUserCreateCommand(), newUserListCommand(), newUserDeleteCommand())
+}
+
+// createdUser is the result of user create. It has a password only if that was generated.
+type createdUser struct {
+	admin.User
+	Password string `json:"password,omitempty"`
+}
+
+func newUserCreateCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "create NAME --role ROLE",
+		Short: "Create a user for Kafka clients and the admin API",
+		Long: `Create a user for Kafka clients and the admin API.
+
+The role read may read records and cluster state and use consumer groups, write may also
+append, and admin may do everything. Without --new-password-file, a random password is
+generated, and is the only text on standard output. It cannot be shown again.`,
+		Example: `  churnlog user create shipments --role write --secret-file secret > password
+  churnlog user create grafana --role read --new-password-file password --secret-file secret`,
+		Args: requireArguments("NAME"),
+	}
+	role := command.Flags().String("role", "", "`role` of the user: read, write or admin (required)")
+	passwordFile := command.Flags().String("new-password-file", "", "`file` with the new user's password, or - for standard input")
+	options := addClientFlags(command)
+	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		request := admin.CreateUserRequest{Name: arguments[0], Role: *role}
+		_, roleErr := auth.ParseRole(*role)
+		if err := cmp.Or(metadata.ValidateUserName(request.Name), roleErr); err != nil {
+			return usageError{err}
+		}
+		if request.Password, err = selectNewPassword(command, *passwordFile); err != nil {
+			return fmt.Errorf("--new-password-file %q: %w", *passwordFile, err)
+		}
+		user, err := callCluster(command, options, func(ctx context.Context, client *admin.Client) (admin.User, error) {
+			return client.CreateUser(ctx, request)
+		})
+		if err != nil {
+			return err
+		}
+		summary := fmt.Sprintf("created user %s with the role %s\n", request.Name, escapeText(user.Role))
+		if *passwordFile != "" {
+			return options.printResult(command, createdUser{User: user}, summary)
+		}
+		command.PrintErr(summary)
+		return options.printResult(command, createdUser{user, request.Password}, request.Password+"\n")
+	}
+	cobra.CheckErr(command.MarkFlagRequired("role"))
+	return command
+}
+
+func selectNewPassword(command *cobra.Command, path string) (string, error) {
+	switch path {
+	case "":
+		return rand.Text(), nil
+	case "-":
+		return auth.ReadPassword(command.InOrStdin())
+	default:
+		return readPasswordFile(path)
+	}
+}
+
+func newUserListCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "list",
+		Short:   "List the users and their roles",
+		Example: "  churnlog user list --secret-file secret",
+		Args:    requireArguments(),
+	}
+	options := addClientFlags(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		list, err := callCluster(command, options, func(ctx context.Context, client *admin.Client) (admin.UserList, error) {
+			return client.ListUsers(ctx)
+		})
+		if err != nil {
+			return err
+		}
+		rows := [][]any{{"NAME", "ROLE"}}
+		for _, user := range list.Users {
+			rows = append(rows, []any{user.Name, user.Role})
+		}
+		return options.printResult(command, list, formatTable(rows))
+	}
+	return command
+}
+
+func newUserDeleteCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "delete NAME",
+		Short:   "Delete a user and end its connections",
+		Example: "  churnlog user delete shipments --secret-file secret",
+		Args:    requireArguments("NAME"),
+	}
+	options := addClientFlags(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		user, err := callCluster(command, options, func(ctx context.Context, client *admin.Client) (admin.User, error) {
+			return client.DeleteUser(ctx, arguments[0])
+		})
+		if err != nil {
+			return err
+		}
+		return options.printResult(command, user, fmt.Sprintf("deleted user %s\n", escapeText(user.Name)))
+	}
+	return command
+}

@@ -1,0 +1,104 @@
+package kafka
+
+import (
+	"fmt"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/churnlog/churnlog/internal/auth"
+)
+
+// startAuthorized starts request if the connection has the role that api requires.
+// Otherwise the request has no effect.
+func (c *connection) startAuthorized(api *api, started *call, request kmsg.Request) {
+	principal := c.login.principal.Load()
+	if api.minRole == auth.RoleNone || principal.Role >= api.minRole {
+		api.start(c, started, request)
+		return
+	}
+	err := principal.CheckRole(api.minRole, api.key.Name())
+	c.server.logWarning("refused a Kafka request", "client_address", c.socket.RemoteAddr().String(), "error", err)
+	if produce, isProduce := request.(*kmsg.ProduceRequest); isProduce && produce.Acks == 0 {
+		c.failCall(started, fmt.Errorf("%w: %w", errUnacknowledgedProduce, err))
+	} else if response := buildDenial(request, new(err.Error())); response != nil {
+		response.SetVersion(request.GetVersion())
+		c.answerCall(started, response)
+	} else {
+		c.failCall(started, err)
+	}
+}
+
+// buildDenial returns the response with which Kafka refuses request for lack of an ACL,
+// or nil. Every API that requires more than auth.RoleRead has a case.
+func buildDenial(request kmsg.Request, message *string) kmsg.Response {
+	topicCode := kerr.TopicAuthorizationFailed.Code
+	switch request := request.(type) {
+	case *kmsg.ProduceRequest:
+		return &kmsg.ProduceResponse{Topics: mapElements(request.Topics, func(topic kmsg.ProduceRequestTopic) kmsg.ProduceResponseTopic {
+			deny := func(requested kmsg.ProduceRequestTopicPartition) kmsg.ProduceResponseTopicPartition {
+				result := kmsg.NewProduceResponseTopicPartition()
+				result.Partition, result.BaseOffset, result.ErrorCode, result.ErrorMessage = requested.Partition, noValue, topicCode, message
+				return result
+			}
+			return kmsg.ProduceResponseTopic{Topic: topic.Topic, Partitions: mapElements(topic.Partitions, deny)}
+		})}
+	case *kmsg.InitProducerIDRequest:
+		return &kmsg.InitProducerIDResponse{ErrorCode: kerr.ClusterAuthorizationFailed.Code, ProducerID: noValue, ProducerEpoch: noValue}
+	case *kmsg.CreateTopicsRequest:
+		return &kmsg.CreateTopicsResponse{Topics: mapElements(request.Topics, func(topic kmsg.CreateTopicsRequestTopic) kmsg.CreateTopicsResponseTopic {
+			return kmsg.CreateTopicsResponseTopic{Topic: topic.Topic, ErrorCode: topicCode, ErrorMessage: message, NumPartitions: noValue, ReplicationFactor: noValue}
+		})}
+	case *kmsg.DeleteTopicsRequest:
+		named := mapElements(request.TopicNames, func(name string) kmsg.DeleteTopicsRequestTopic { return kmsg.DeleteTopicsRequestTopic{Topic: &name} })
+		return &kmsg.DeleteTopicsResponse{Topics: mapElements(append(named, request.Topics...), func(topic kmsg.DeleteTopicsRequestTopic) kmsg.DeleteTopicsResponseTopic {
+			return kmsg.DeleteTopicsResponseTopic{Topic: topic.Topic, TopicID: topic.TopicID, ErrorCode: topicCode, ErrorMessage: message}
+		})}
+	case *kmsg.CreatePartitionsRequest:
+		return &kmsg.CreatePartitionsResponse{Topics: mapElements(request.Topics, func(topic kmsg.CreatePartitionsRequestTopic) kmsg.CreatePartitionsResponseTopic {
+			return kmsg.CreatePartitionsResponseTopic{Topic: topic.Topic, ErrorCode: topicCode, ErrorMessage: message}
+		})}
+	case *kmsg.DeleteRecordsRequest:
+		return &kmsg.DeleteRecordsResponse{Topics: mapElements(request.Topics, func(topic kmsg.DeleteRecordsRequestTopic) kmsg.DeleteRecordsResponseTopic {
+			deny := func(requested kmsg.DeleteRecordsRequestTopicPartition) kmsg.DeleteRecordsResponseTopicPartition {
+				return kmsg.DeleteRecordsResponseTopicPartition{Partition: requested.Partition, LowWatermark: noValue, ErrorCode: topicCode}
+			}
+			return kmsg.DeleteRecordsResponseTopic{Topic: topic.Topic, Partitions: mapElements(topic.Partitions, deny)}
+		})}
+	case *kmsg.IncrementalAlterConfigsRequest:
+		deny := func(resource kmsg.IncrementalAlterConfigsRequestResource) kmsg.IncrementalAlterConfigsResponseResource {
+			return kmsg.IncrementalAlterConfigsResponseResource(denyResource(resource.ResourceType, resource.ResourceName, message))
+		}
+		return &kmsg.IncrementalAlterConfigsResponse{Resources: mapElements(request.Resources, deny)}
+	case *kmsg.AlterConfigsRequest:
+		return &kmsg.AlterConfigsResponse{Resources: mapElements(request.Resources, func(resource kmsg.AlterConfigsRequestResource) kmsg.AlterConfigsResponseResource {
+			return denyResource(resource.ResourceType, resource.ResourceName, message)
+		})}
+	case *kmsg.DescribeLogDirsRequest:
+		return &kmsg.DescribeLogDirsResponse{ErrorCode: kerr.ClusterAuthorizationFailed.Code}
+	case *kmsg.DeleteGroupsRequest:
+		return &kmsg.DeleteGroupsResponse{Groups: mapElements(request.Groups, func(name string) kmsg.DeleteGroupsResponseGroup {
+			return kmsg.DeleteGroupsResponseGroup{Group: name, ErrorCode: kerr.GroupAuthorizationFailed.Code}
+		})}
+	case *kmsg.OffsetDeleteRequest:
+		return &kmsg.OffsetDeleteResponse{ErrorCode: kerr.GroupAuthorizationFailed.Code}
+	default:
+		return nil
+	}
+}
+
+func denyResource(resourceType kmsg.ConfigResourceType, name string, message *string) kmsg.AlterConfigsResponseResource {
+	kind := kerr.ClusterAuthorizationFailed
+	if resourceType == kmsg.ConfigResourceTypeTopic {
+		kind = kerr.TopicAuthorizationFailed
+	}
+	return kmsg.AlterConfigsResponseResource{ResourceType: resourceType, ResourceName: name, ErrorCode: kind.Code, ErrorMessage: message}
+}
+
+func mapElements[Input, Output any](inputs []Input, convert func(Input) Output) []Output {
+	outputs := make([]Output, len(inputs))
+	for index, input := range inputs {
+		outputs[index] = convert(input)
+	}
+	return outputs
+}

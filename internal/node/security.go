@@ -1,0 +1,67 @@
+package node
+
+import (
+	"context"
+	"net"
+	"slices"
+
+	"github.com/churnlog/churnlog/internal/auth"
+	"github.com/churnlog/churnlog/internal/identity"
+	"github.com/churnlog/churnlog/internal/network"
+	"github.com/churnlog/churnlog/internal/sched"
+)
+
+// loadSecret sets n.authenticator and returns the security of peer connections. Both are
+// nil without a secret file.
+func (n *node) loadSecret() (network.Security, error) {
+	if n.config.SecretFile == "" {
+		return nil, nil
+	}
+	keyring, err := auth.OpenKeyring(auth.KeyringConfig{
+		SecretFile:      n.config.SecretFile,
+		CertificateFile: n.config.CertificateFile,
+		KeyFile:         n.config.KeyFile,
+		Hosts:           n.config.listHosts(),
+		Logger:          n.config.Logger,
+	})
+	if err != nil {
+		return nil, err
+	}
+	n.authenticator = auth.NewAuthenticator(keyring, userDirectory{n})
+	return keyring, nil
+}
+
+// listHosts returns the hosts of the node's listen and advertised addresses.
+func (c *Config) listHosts() []string {
+	var hosts []string
+	for _, listener := range c.listEndpoints() {
+		for _, address := range []string{listener.listenAddress, *listener.advertisedAddress} {
+			if host, _, _ := net.SplitHostPort(address); !isWildcard(host) && !slices.Contains(hosts, host) {
+				hosts = append(hosts, host)
+			}
+		}
+	}
+	return hosts
+}
+
+// userDirectory implements auth.Directory with the metadata of a node whose core has started.
+type userDirectory struct{ node *node }
+
+func (d userDirectory) GetClusterID() identity.ClusterID {
+	if view := d.node.core.Agent.GetView(); view != nil {
+		return view.ClusterID
+	}
+	return identity.ClusterID{}
+}
+
+func (d userDirectory) GetUser(name string) (auth.User, bool) {
+	if view := d.node.core.Agent.GetView(); view != nil {
+		return view.GetUser(name)
+	}
+	return auth.User{}, false
+}
+
+func (d userDirectory) SyncUsers(ctx context.Context) error {
+	_, err := sched.Await(ctx, d.node.loop, d.node.core.Agent.SyncView)
+	return err
+}
