@@ -21,6 +21,10 @@ const (
 	MessagePreVoteResponse
 	MessageVote
 	MessageVoteResponse
+	// MessageReadProbe asks a node which leaderships of the sender's node it follows. Hosts
+	// exchange it and its response for all their groups, so neither names a group or replica.
+	MessageReadProbe
+	MessageReadProbeResponse
 )
 
 // isAppend reports whether k is sent by a leader.
@@ -57,6 +61,8 @@ type Message struct {
 	CommitIndex Index
 	// ReadRound is the leader's latest read round. A response echoes the highest one.
 	ReadRound uint64
+	// Digest, in a MessageReadProbeResponse, covers the followed leaderships.
+	Digest uint64
 	// RewindCount is how often the leader has reset its cursor in this session. A
 	// rejection echoes it, so all rejections of one pipeline cause a single rewind.
 	RewindCount uint64

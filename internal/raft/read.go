@@ -29,21 +29,38 @@ func (g *Group) StartRead(time.Time) (round uint64, ok bool) {
 // echoed. A round needs no stored read index: the output that confirms it hands out
 // everything up to the commit index, which is at least what it was at the start.
 func (g *Group) advanceReadRounds() (isNewRound bool) {
-	l, reads := g.leadership, &g.leadership.reads
+	reads := &g.leadership.reads
 	if isNewRound = reads.isRequested; isNewRound {
 		g.lastReadRound++
 		reads.startedRound, reads.isRequested = g.lastReadRound, false
 	}
 	if reads.confirmedRound < reads.startedRound {
-		// A round may be older than the process of a recovering voter, so only a majority confirms it.
-		round := computeQuorumValue(g.getConfiguration(), math.MaxUint64, func(replicaID identity.ReplicaID) (uint64, bool) {
-			if replicaID == g.config.Self.ReplicaID {
-				return reads.startedRound, g.hardState.IsRecovering
-			}
-			f := l.findFollower(replicaID)
-			return f.readRound, f.isRecovering
-		})
+		round := g.computeReadRound(reads.startedRound, func(f *follower) uint64 { return f.readRound })
 		reads.confirmedRound = max(reads.confirmedRound, round)
 	}
 	return isNewRound
+}
+
+// HasReadQuorum reports whether a read may be served from the applied state without a
+// round of this group. isConfirmed holds for a node if, at some time after the read
+// arrived, its replica was still in the leader's term or had yet to respond in this session.
+func (g *Group) HasReadQuorum(isConfirmed func(identity.NodeID) bool) bool {
+	return g.IsServing() && g.computeReadRound(1, func(f *follower) uint64 {
+		if f.hasResponded && isConfirmed(f.member.NodeID) {
+			return 1
+		}
+		return 0
+	}) == 1
+}
+
+// computeReadRound returns the highest round that a quorum has confirmed. A round may be
+// older than the process of a recovering voter, so only a majority confirms it.
+func (g *Group) computeReadRound(leaderRound uint64, getRound func(*follower) uint64) uint64 {
+	return computeQuorumValue(g.getConfiguration(), math.MaxUint64, func(replicaID identity.ReplicaID) (uint64, bool) {
+		if replicaID == g.config.Self.ReplicaID {
+			return leaderRound, g.hardState.IsRecovering
+		}
+		f := g.leadership.findFollower(replicaID)
+		return getRound(f), f.isRecovering
+	})
 }

@@ -80,7 +80,7 @@ type Host struct {
 	callbacks []func()
 
 	timers      *timerHeap
-	readPacer   *readPacer
+	prober      *readProber
 	tail        tail
 	maintenance sched.Timer
 
@@ -102,10 +102,10 @@ func NewHost(config Config) *Host {
 		peers:     make(map[identity.NodeID]*peer),
 		isRetired: func(identity.ReplicaID) bool { return false },
 		timers:    newTimerHeap(config.Loop),
-		readPacer: newReadPacer(config.Loop),
 		tail:      tail{maxAge: cmp.Or(config.MaxTailAge, defaultMaxTailAge), maxBytes: cmp.Or(config.MaxTailBytes, defaultMaxTailBytes)},
 	}
 	host.iteration = sched.NewTrigger(config.Loop, host.runIteration)
+	host.prober = newReadProber(host)
 	host.maintenance = sched.Repeat(config.Loop, maintenanceInterval, host.runMaintenance)
 	config.Transport.SetReceiver(host)
 	config.Transport.AddObserver(host)
@@ -118,7 +118,7 @@ func (h *Host) Close() {
 	h.iteration.Stop()
 	h.maintenance.Stop()
 	h.timers.trigger.Stop()
-	h.readPacer.trigger.Stop()
+	h.prober.close()
 	for _, r := range h.sortedReplicas {
 		r.close()
 	}
@@ -133,6 +133,7 @@ func (h *Host) runIteration() {
 		h.applyAssignments(pending, now)
 	}
 	h.resumeReplays(now)
+	h.prober.advance(now)
 	// Processing a replica can make it ready again, which extends the list.
 	for index := 0; index < len(h.readyReplicas); index++ {
 		r := h.readyReplicas[index]

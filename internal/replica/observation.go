@@ -77,7 +77,6 @@ func (r *replica) startServing(now time.Time) {
 	r.host.stats.ElectionWinCount++
 	r.leadership = leadershipTimes{servingSince: now}
 	r.proposePlannedCommand(now)
-	r.requestReadRound()
 	r.markReady()
 }
 

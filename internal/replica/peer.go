@@ -15,6 +15,7 @@ import (
 type peer struct {
 	replicas []*replica // sorted by GroupID
 	heartbeatState
+	probeState
 }
 
 // updatePeers derives r.peerIDs from r.observed: the other members, and the leader,
@@ -83,6 +84,7 @@ func (h *Host) handleLinkChange(nodeID identity.NodeID, notify func(*raft.Group,
 		return
 	}
 	p.declinesLeadership = false
+	p.abandonProbes()
 	now := h.config.Loop.Now()
 	for _, r := range p.replicas {
 		notify(r.group, nodeID, now)
@@ -102,6 +104,8 @@ func (h *Host) HandleMessages(from identity.NodeID, payload []byte) {
 		}
 		message.From.NodeID, message.To.NodeID = from, h.nodeID
 		switch r := h.replicas[message.GroupID]; {
+		case message.Kind == raft.MessageReadProbe, message.Kind == raft.MessageReadProbeResponse:
+			h.handleProbeMessage(message)
 		case r == nil && h.isRetired(message.To.ReplicaID):
 			h.stats.StaleMessageCount++
 		case r == nil, isDiskBacklogged && len(message.Entries) > 0:

@@ -8,14 +8,8 @@ import (
 	"github.com/churnlog/churnlog/internal/errcode"
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/raft"
-	"github.com/churnlog/churnlog/internal/sched"
 	"github.com/churnlog/churnlog/internal/statemachine"
 )
-
-// readRoundSpacing is the pause that each confirmation round adds before the
-// node's next batch of rounds. It caps the share of the event loop that tailing
-// readers take, and does not delay a read on a node that has few.
-const readRoundSpacing = 40 * time.Microsecond
 
 // Read asks for a linearizable read of one group. ConfirmReads sets all fields but GroupID.
 type Read struct {
@@ -41,7 +35,6 @@ type readWaiter struct {
 type readQueue struct {
 	// Invariant: waiters with a round come first, in the order of their rounds.
 	waiters deque.Deque[readWaiter]
-	isPaced bool // listed in the host's readPacer
 }
 
 // forgetRounds makes every waiter need a new round, as a change of leader requires.
@@ -60,39 +53,28 @@ func (q *readQueue) setRound(index int, round uint64) {
 // ConfirmReads confirms with a quorum that this node leads each group, and calls
 // done when every element of reads has its outcome, which takes at most timeout.
 func (h *Host) ConfirmReads(reads []Read, timeout time.Duration, done func()) {
-	parent := h.newRequest(len(reads), timeout, done)
-	for index := range reads {
-		read := &reads[index]
-		r := h.replicas[read.GroupID]
-		if r == nil {
-			*read = Read{GroupID: read.GroupID, Err: errcode.ErrNotLeader}
-			h.finishPart(parent)
-			continue
-		}
-		r.reads.waiters.PushBack(readWaiter{read: read, request: parent})
-		r.trackDeadline(parent)
-		if r.observed.isServing {
-			r.requestReadRound()
-		} else {
-			r.markReady()
-		}
-	}
+	h.prober.add(reads, h.newRequest(len(reads), timeout, done))
 }
 
-func (r *replica) requestReadRound() {
-	if !r.reads.isPaced && r.reads.waiters.Len() > 0 {
-		r.reads.isPaced = true
-		r.host.readPacer.add(r)
-	}
-}
-
-func (r *replica) startReadRound(now time.Time) {
-	queue := &r.reads
-	queue.isPaced = false
-	if queue.waiters.Len() == 0 {
+// queueRead confirms read with a round of its own group, for when probes cannot.
+func (h *Host) queueRead(read *Read, parent *request) {
+	r := h.replicas[read.GroupID]
+	if r == nil {
+		*read = Read{GroupID: read.GroupID, Err: errcode.ErrNotLeader}
+		h.finishPart(parent)
 		return
 	}
+	r.reads.waiters.PushBack(readWaiter{read: read, request: parent})
+	r.trackDeadline(parent)
 	r.markReady()
+}
+
+// startReadRound gives a round to the waiters that have none.
+func (r *replica) startReadRound(now time.Time) {
+	queue := &r.reads
+	if queue.waiters.Len() == 0 || queue.waiters.Back().round != 0 {
+		return
+	}
 	round, isStarted := r.group.StartRead(now)
 	if !isStarted {
 		return
@@ -119,40 +101,11 @@ func (r *replica) failReads(err error) {
 }
 
 func (r *replica) finishFirstRead(outcome Read) {
-	waiter := r.reads.waiters.PopFront()
+	r.finishRead(r.reads.waiters.PopFront(), outcome)
+}
+
+func (r *replica) finishRead(waiter readWaiter, outcome Read) {
 	outcome.GroupID, outcome.Leader = r.assignment.GroupID, r.observed.leader
 	*waiter.read = outcome
 	r.host.finishPart(waiter.request)
-}
-
-// readPacer starts the confirmation rounds of all replicas together, so that they
-// share frames, and so that reads which arrive in between share rounds.
-type readPacer struct {
-	clock       sched.Clock
-	trigger     *sched.Trigger
-	replicas    []*replica
-	pausedUntil time.Time
-}
-
-func newReadPacer(loop sched.Queue) *readPacer {
-	pacer := &readPacer{clock: loop}
-	pacer.trigger = sched.NewTrigger(loop, pacer.startRounds)
-	return pacer
-}
-
-func (p *readPacer) add(r *replica) {
-	if len(p.replicas) == 0 {
-		p.trigger.ScheduleAfter(p.pausedUntil.Sub(p.clock.Now()))
-	}
-	p.replicas = append(p.replicas, r)
-}
-
-func (p *readPacer) startRounds() {
-	now := p.clock.Now()
-	for _, r := range p.replicas {
-		r.startReadRound(now)
-	}
-	p.pausedUntil = now.Add(time.Duration(len(p.replicas)) * readRoundSpacing)
-	clear(p.replicas)
-	p.replicas = p.replicas[:0]
 }

@@ -59,6 +59,7 @@ func (r *replica) markReady() {
 func (r *replica) process(now time.Time) {
 	r.appendHeldProposals(now)
 	r.transferMisplacedLeadership(now)
+	r.startReadRound(now)
 	r.handleOutput(now, nil)
 	r.refuseUnservableRequests(now)
 	r.compactLog()

@@ -61,6 +61,7 @@ type Stats struct {
 	FailedProposalCount uint64
 	AppliedEntryCount   uint64
 	ReadRoundCount      uint64
+	ReadProbeCount      uint64
 	ElectionWinCount    uint64
 	LeaderTransferCount uint64
 	// StaleMessageCount counts messages that named an earlier incarnation or session.

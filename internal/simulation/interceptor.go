@@ -19,7 +19,7 @@ type interceptor struct {
 type envelope struct {
 	message raft.Message
 	encoded []byte
-	sender  *machine
+	sender  *machine // nil if a node without replicas answers a read probe
 	// recipient is the process for which the message was meant.
 	recipient *process
 }
@@ -34,14 +34,14 @@ func (i *interceptor) HandleMessages(from identity.NodeID, payload []byte) {
 			reportViolation(checkOrder, "node %d sent a malformed message: %v", from, err)
 		}
 		e.message.From.NodeID, e.encoded = from, payload[start:len(payload)-reader.Len()]
-		e.sender = s.replicas[e.message.From.ReplicaID].process.machine
+		e.sender = s.hosts[from]
 		s.routeMessage(&e)
 	}
 }
 
 func (s *simulation) routeMessage(e *envelope) {
 	switch {
-	case !s.isInjectingFaults:
+	case !s.isInjectingFaults, e.sender == nil:
 	case s.getTime() < max(e.sender.mutedUntil, e.recipient.machine.mutedUntil), drawBool(s.random, s.scenario.delayProbability):
 		s.addCount(countDelayedMessage)
 		s.delayMessage(*e)

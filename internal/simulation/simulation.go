@@ -72,6 +72,8 @@ type simulation struct {
 	view      *metadata.View
 	histories map[identity.GroupID]*history
 	replicas  map[identity.ReplicaID]*replicaRecord
+	// hosts has the machine of every node that has had a replica.
+	hosts map[identity.NodeID]*machine
 
 	isInjectingFaults bool
 	isConverging      bool
@@ -95,6 +97,7 @@ func Run(seed uint64, logOutput io.Writer) Result {
 		attempts:  map[uint64]*attempt{},
 		histories: map[identity.GroupID]*history{},
 		replicas:  map[identity.ReplicaID]*replicaRecord{},
+		hosts:     map[identity.NodeID]*machine{},
 		counts:    make([]uint64, len(counterNames)),
 	}
 	s.fabric.KeepAliveTimeout = convergenceTimeout / 2

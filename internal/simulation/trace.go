@@ -40,7 +40,7 @@ func (s *simulation) handleOutput(p *process, trace replica.Trace) {
 	r, output := s.replicas[trace.Self.ReplicaID], trace.Output
 	if r == nil {
 		r = &replicaRecord{member: trace.Self, history: s.findOrAddHistory(trace.GroupID)}
-		s.replicas[trace.Self.ReplicaID] = r
+		s.replicas[trace.Self.ReplicaID], s.hosts[trace.Self.NodeID] = r, p.machine
 	}
 	if r.group != trace.Group {
 		s.handleReplicaStart(r, p, trace)

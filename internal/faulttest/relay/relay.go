@@ -167,7 +167,8 @@ func (r *Relay) filterMessages(route proxy.Route, body []byte) frame {
 }
 
 func isResponse(kind raft.MessageKind) bool {
-	return kind == raft.MessageAppendResponse || kind == raft.MessagePreVoteResponse || kind == raft.MessageVoteResponse
+	return kind == raft.MessageAppendResponse || kind == raft.MessagePreVoteResponse || kind == raft.MessageVoteResponse ||
+		kind == raft.MessageReadProbeResponse
 }
 
 // deliverAfterDelay drops responses if route has no link when they are due.
