@@ -75,6 +75,7 @@ type checkpointer struct {
 	stall              stallTimer
 	intervalNumber     int64
 	intervalStartBytes int64
+	lightIntervalCount int
 	idleIntervalCount  int
 }
 

@@ -1,39 +1,76 @@
 package storage
 
+import "github.com/churnlog/churnlog/internal/storage/wal"
+
 const (
-	// The WAL is idle after minIdleIntervals maintenance intervals that each append
-	// less than 1/idleRateDivisor of a file.
-	minIdleIntervals = 10
-	idleRateDivisor  = 64
-	// maxPinIntervals is the age at which a pin moves although the WAL is not idle.
+	// The load is light after minLightIntervals maintenance intervals that each append at
+	// most 1/lightRateDivisor of a file. The idle constants define an idle WAL likewise.
+	minLightIntervals = 10
+	lightRateDivisor  = 64
+	minIdleIntervals  = 3
+	idleRateDivisor   = 2048
+
+	// maxPinIntervals is the age at which a pin moves under any load.
 	maxPinIntervals = 60
-	// One interval checkpoints at most 1/shrinkIntervals of the replicas.
+	// idlePinIntervals is the age at which a pin of an idle WAL moves.
+	idlePinIntervals = 5
+	// One interval checkpoints at most 1/shrinkIntervals of the replicas, or
+	// maxRunningCheckpoints if the WAL is idle.
 	shrinkIntervals = 16
 
-	// The WAL shrinks to shrinkTargetFactor times the size of a checkpoint of all
-	// replicas, so that checkpoints remain a fraction of what it writes.
+	// The appends that a pin retains may reach shrinkTargetFactor times the size of a
+	// checkpoint of all replicas, so that checkpoints remain a fraction of the writes. An
+	// idle WAL has bandwidth to spare, and retains only 1/idleTargetDivisor of that size.
 	shrinkTargetFactor = 4
+	idleTargetDivisor  = 16
 	// checkpointOverheadBytes approximates a checkpoint's records besides the machine state.
 	checkpointOverheadBytes = 512
 )
 
-// shrinkWAL runs once per maintenance interval. It makes the replay proportional to the
-// current state and write rate. The budget alone would let it grow with the node's age.
+// shrinkPolicy selects the pins that move in one maintenance interval.
+type shrinkPolicy struct {
+	minAgeIntervals int64
+	// A pin moves if it retains more than targetBytes of appends, or precedes oversizedEnd.
+	targetBytes  int64
+	oversizedEnd wal.Position
+	maxPinCount  int
+}
+
+// shrinkWAL runs once per maintenance interval. It makes the replay and the files
+// proportional to the current state and write rate. The budget alone would let them grow
+// with the node's age.
 func (c *checkpointer) shrinkWAL() {
-	isIdle := c.finishInterval()
-	if isIdle {
-		c.store.log.RemoveSpareFile()
-	}
+	c.finishInterval()
 	if len(c.deferred) > 0 {
 		return
 	}
 	checkpointBytes := c.stateBytes + checkpointOverheadBytes*int64(c.byPin.Len())
-	targetBytes := min(shrinkTargetFactor*checkpointBytes, c.store.config.WALFileBytes)
-	remainingCount := c.byPin.Len()/shrinkIntervals + 1
+	policy := shrinkPolicy{
+		minAgeIntervals: maxPinIntervals,
+		targetBytes:     min(shrinkTargetFactor*checkpointBytes, c.store.config.WALFileBytes),
+		maxPinCount:     c.byPin.Len()/shrinkIntervals + 1,
+	}
+	switch {
+	case c.idleIntervalCount >= minIdleIntervals:
+		policy = shrinkPolicy{
+			minAgeIntervals: idlePinIntervals,
+			targetBytes:     min(policy.targetBytes, checkpointBytes/idleTargetDivisor),
+			oversizedEnd:    c.store.log.ShrinkFiles(),
+			maxPinCount:     max(policy.maxPinCount, maxRunningCheckpoints),
+		}
+	case c.lightIntervalCount >= minLightIntervals:
+		policy.minAgeIntervals = 0
+		c.store.log.RemoveSpareFile()
+	}
+	c.movePins(policy)
+}
+
+func (c *checkpointer) movePins(policy shrinkPolicy) {
+	remainingCount := policy.maxPinCount
 	c.byPin.Ascend(func(replica *Replica) bool {
 		pin := replica.checkpoint.pin
-		isOld := c.intervalNumber-pin.intervalNumber >= maxPinIntervals
-		if (!isIdle && !isOld) || c.appendedBytes-pin.appendedBytes <= targetBytes {
+		retainsTooMuch := c.appendedBytes-pin.appendedBytes > policy.targetBytes || pin.position < policy.oversizedEnd
+		if !retainsTooMuch || c.intervalNumber-pin.intervalNumber < policy.minAgeIntervals {
 			return false
 		}
 		c.requestCheckpoint(replica)
@@ -42,14 +79,17 @@ func (c *checkpointer) shrinkWAL() {
 	})
 }
 
-func (c *checkpointer) finishInterval() (isIdle bool) {
-	c.intervalNumber++
-	c.idleIntervalCount++
-	if c.appendedBytes-c.intervalStartBytes > c.store.config.WALFileBytes/idleRateDivisor || len(c.deferred) > 0 {
-		c.idleIntervalCount = 0
+func (c *checkpointer) finishInterval() {
+	extendCount := func(intervalCount int, rateDivisor int64) int {
+		if c.appendedBytes-c.intervalStartBytes > c.store.config.WALFileBytes/rateDivisor || len(c.deferred) > 0 {
+			return 0
+		}
+		return intervalCount + 1
 	}
+	c.lightIntervalCount = extendCount(c.lightIntervalCount, lightRateDivisor)
+	c.idleIntervalCount = extendCount(c.idleIntervalCount, idleRateDivisor)
+	c.intervalNumber++
 	c.intervalStartBytes = c.appendedBytes
-	return c.idleIntervalCount >= minIdleIntervals
 }
 
 func (c *checkpointer) setStateBytes(replica *Replica, sizeBytes int64) {

@@ -47,6 +47,8 @@ type Config struct {
 	ReclaimSpace func() bool
 }
 
+func (c *Config) getMinFileBytes() int64 { return min(firstFileBytes, c.FileBytes) }
+
 // Stats holds the counters of a Log.
 type Stats struct {
 	SyncCount int64

@@ -286,6 +286,32 @@ func TestFileSizeFollowsWriteRate(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestPowerLossWhileFilesShrinkKeepsUnreleasedBytes(t *testing.T) {
+	log := newTestLog(t, 1)
+	log.fileBytes = fileGrowthFactor * firstFileBytes
+	log.restartProcess()
+	for range 20 {
+		log.commitRecord(32 << 10)
+	}
+	random, released := log.simulator.NewRandom(), log.GetEnd()
+	log.Release(released)
+	log.fileSystem.SetFault(func(vfstest.Operation, string) error {
+		crashed := log.fileSystem.Clone()
+		crashed.LosePower(random)
+		history, start, err := log.replayStream(crashed)
+		require.NoError(t, err)
+		require.LessOrEqual(t, start, released)
+		require.True(t, history.Reaches(log.bootID, log.durableEnd))
+		return nil
+	})
+	for range 8 {
+		released = max(released, log.ShrinkFiles())
+		log.Release(released)
+		log.commitRecord(100)
+	}
+	require.EqualValues(t, 2*firstFileBytes, log.fileSystem.CountBytes(testDirectory))
+}
+
 func TestPreallocationResumesAfterFullDisk(t *testing.T) {
 	log := newTestLog(t, 1)
 	log.fileSystem.SetFault(func(operation vfstest.Operation, _ string) error {

@@ -29,8 +29,9 @@ type History struct {
 
 // usedFile is a file whose frames end at end.
 type usedFile struct {
-	id  fileID
-	end Position
+	id        fileID
+	end       Position
+	sizeBytes int64
 }
 
 // GetEnd returns the position after the last replayed byte.
@@ -141,7 +142,7 @@ func (r *logReader) replayFiles(files []fileID, visit Visitor) error {
 		if err != nil {
 			return err
 		}
-		r.history.usedFiles = append(r.history.usedFiles, usedFile{id: id, end: next})
+		r.history.usedFiles = append(r.history.usedFiles, usedFile{id: id, end: next, sizeBytes: int64(len(r.buffer))})
 	}
 	return nil
 }

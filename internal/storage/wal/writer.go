@@ -35,6 +35,7 @@ type writer struct {
 	queuedBuffers [][]byte // the caller bounds them, from GetEnd and OnDurable
 	replayStart   Position
 	end           Position // durable; only the queue changes it
+	oversizedEnd  Position // see Log.ShrinkFiles
 	isScheduled   bool
 	stats         Stats
 }
@@ -74,7 +75,7 @@ func (w *writer) openLastFile(history *History) (err error) {
 		if w.file, err = w.allocator.openNewFile(); err != nil {
 			return err
 		}
-		return w.file.appendZeros(max(w.file.sizeBytes, min(firstFileBytes, w.config.FileBytes)))
+		return w.file.appendZeros(max(w.file.sizeBytes, w.config.getMinFileBytes()))
 	}
 	w.fullFiles = slices.Clone(history.usedFiles[:lastIndex])
 	if w.file, err = openLogFile(w.config.FS, w.config.Directory, history.usedFiles[lastIndex].id); err != nil {
@@ -202,7 +203,7 @@ func (w *writer) switchFile() error {
 		return nil
 	}
 	previous := w.file
-	w.fullFiles = append(w.fullFiles, usedFile{id: previous.id, end: w.end})
+	w.fullFiles = append(w.fullFiles, usedFile{id: previous.id, end: w.end, sizeBytes: previous.sizeBytes})
 	w.file, w.fileStartTime, w.isNextRequested = next, w.queue.Now(), false
 	if previous.hasFailedFrame {
 		// Replay would otherwise find two frames for one position. The cause is not

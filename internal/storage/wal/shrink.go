@@ -1,0 +1,85 @@
+package wal
+
+import "fmt"
+
+// A file is oversized if it exceeds both the size of the first file and
+// maxFileToLogRatio times the unreleased bytes. The ratio exceeds fileGrowthFactor, so
+// rewriting those bytes never leaves them in another oversized file.
+const maxFileToLogRatio = 2 * fileGrowthFactor
+
+// ShrinkFiles takes one step toward the footprint of a log that never had a high write
+// rate: a current and a next file of the minimum size. It returns the position up to
+// which the caller should release the log, because oversized files hold those bytes.
+func (l *Log) ShrinkFiles() Position {
+	w := l.writer
+	w.queue.Post(w.shrinkFiles)
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.oversizedEnd
+}
+
+func (w *writer) shrinkFiles() {
+	w.mutex.Lock()
+	maxFileBytes := max(w.config.getMinFileBytes(), maxFileToLogRatio*(int64(w.end)-int64(w.replayStart)))
+	w.mutex.Unlock()
+
+	switch isOversized := w.file.sizeBytes > maxFileBytes; {
+	case w.hasFailed || w.file.hasFailedFrame:
+		return
+	case !w.isNextRequested:
+		// Otherwise a full file becomes the next one, once it is released.
+		if isOversized || len(w.fullFiles) == 0 {
+			w.isNextRequested = true
+			w.allocator.requestFile(w.config.getMinFileBytes())
+		}
+	case w.allocator.getReadyFileBytes() > maxFileBytes:
+		w.allocator.resizeFile(w.config.getMinFileBytes())
+	case isOversized:
+		if err := w.switchFile(); err != nil {
+			w.hasFailed = true
+			w.config.OnFailure(fmt.Errorf("close oversized WAL file: %w", err))
+			return
+		}
+	}
+	if w.isNextRequested {
+		w.allocator.queue.Post(w.allocator.removeSpareFiles)
+	}
+	w.publishOversizedEnd(maxFileBytes)
+}
+
+func (w *writer) publishOversizedEnd(maxFileBytes int64) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for _, file := range w.fullFiles {
+		if file.sizeBytes > maxFileBytes {
+			w.oversizedEnd = file.end
+		}
+	}
+	if w.canRecycleFile(w.replayStart) {
+		w.scheduleCommit()
+	}
+}
+
+// getReadyFileBytes returns the size of the requested file, or 0 if it is not ready.
+// Only the writer may call it, because the writer changes the file after takeFile.
+func (a *allocator) getReadyFileBytes() int64 {
+	if file := a.readyFile.Load(); file != nil {
+		return file.sizeBytes
+	}
+	return 0
+}
+
+// resizeFile prepares the requested file, which must be ready, again with sizeBytes.
+func (a *allocator) resizeFile(sizeBytes int64) {
+	file := a.takeFile()
+	a.queue.Post(func() {
+		a.pendingFile = file
+		a.prepareFile(sizeBytes)
+	})
+}
+
+func (a *allocator) removeSpareFiles() {
+	for len(a.spareFiles) > 0 {
+		a.removeSpareFile()
+	}
+}
