@@ -26,6 +26,7 @@ func (n *node) awaitExit(ctx context.Context) error {
 		shutdownCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), n.config.ShutdownTimeout)
 		defer cancel()
 		n.handOverLeadership(shutdownCtx)
+		n.loop.Post(func() { n.core.Host.NotifyNoPeerRemains(cancel) })
 		n.migrateClients(shutdownCtx)
 	}
 	return nil

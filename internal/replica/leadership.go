@@ -34,15 +34,31 @@ func (h *Host) HandOverLeadership(done func()) {
 			r.markReady()
 		}
 	}
-	h.awaitHandover(done)
+	h.pollWhile(func() bool { return slices.ContainsFunc(h.sortedReplicas, (*replica).isHandingOver) }, done)
 }
 
-func (h *Host) awaitHandover(done func()) {
-	if slices.ContainsFunc(h.sortedReplicas, (*replica).isHandingOver) {
-		h.config.Loop.PostAfter(handoverPollInterval, func() { h.awaitHandover(done) })
+func (h *Host) pollWhile(condition func() bool, done func()) {
+	if condition() {
+		h.config.Loop.PostAfter(handoverPollInterval, func() { h.pollWhile(condition, done) })
 		return
 	}
 	done()
+}
+
+// NotifyNoPeerRemains calls done once every node that shares a group with this one is
+// stopping or unreachable, so that its clients have no leader to move to. A node without
+// replicas cannot tell, and never calls done.
+func (h *Host) NotifyNoPeerRemains(done func()) {
+	h.pollWhile(func() bool { return len(h.replicas) == 0 || h.hasRemainingPeer() }, done)
+}
+
+func (h *Host) hasRemainingPeer() bool {
+	for nodeID, p := range h.peers {
+		if !p.declinesLeadership && h.isReachable(nodeID) {
+			return true
+		}
+	}
+	return false
 }
 
 // isHandingOver reports whether the replica has yet to transfer its leadership, or to

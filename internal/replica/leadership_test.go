@@ -40,6 +40,21 @@ func TestHandoverEndsWhenEveryNodeIsStopping(t *testing.T) {
 	})
 }
 
+func TestNoPeerRemainsOnlyWhenAllAreStoppingOrDown(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		isNotified := false
+		f.leader.Host.NotifyNoPeerRemains(func() { isNotified = true })
+		for _, follower := range f.followers[1:] {
+			follower.Kill()
+		}
+		f.Simulator.RunFor(2 * time.Second)
+		require.False(t, isNotified)
+
+		f.followers[0].Host.HandOverLeadership(func() {})
+		require.Less(t, f.WaitUntil("no peer remains", func() bool { return isNotified }), 100*time.Millisecond)
+	})
+}
+
 func TestLeadershipReturnsToRestartedPreferredLeader(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.leader.Kill()
