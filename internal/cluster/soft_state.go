@@ -13,9 +13,12 @@ import (
 	"github.com/churnlog/churnlog/internal/replica"
 )
 
-// maxSoftChanges bounds the change log. A peer whose cursor is older receives
-// the whole state.
-const maxSoftChanges = 4096
+// The change log has as many elements as the state has entries, within these bounds. A
+// peer whose cursor is older receives the whole state.
+const (
+	minSoftChanges = 128
+	maxSoftChanges = 4096
+)
 
 // presence says where a node is and whether it runs. Any node may set IsSuspected.
 // Only the node itself raises Generation, which is how it refutes a suspicion.
@@ -167,7 +170,7 @@ func (s *softState) mergeLeader(hint leaderHint, origin identity.NodeID) {
 }
 
 func (s *softState) recordChange(change softChange) {
-	if s.changes.Len() == maxSoftChanges {
+	for s.changes.Len() >= min(max(len(s.presences)+len(s.leaders), minSoftChanges), maxSoftChanges) {
 		s.changes.PopFront()
 	}
 	s.changes.PushBack(change)

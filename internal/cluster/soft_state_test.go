@@ -81,13 +81,13 @@ func TestUnusableCursorReceivesWholeState(t *testing.T) {
 	state := newTestSoftState()
 	expiredCursor := state.cursor
 	state.mergeLeader(newHint(1, 1, 1), 0)
-	for term := range raft.Term(maxSoftChanges) {
+	for term := range raft.Term(minSoftChanges) {
 		state.mergeLeader(newHint(2, 1, term+1), 0)
 	}
 	foreignCursor := softCursor{Epoch: identity.Token{2}, ChangeCount: state.cursor.ChangeCount}
 
-	expected := []leaderHint{newHint(1, 1, 1), newHint(2, 1, maxSoftChanges)}
+	expected := []leaderHint{newHint(1, 1, 1), newHint(2, 1, minSoftChanges)}
 	require.Equal(t, expected, state.buildUpdate(expiredCursor, 9).Leaders)
 	require.Equal(t, expected, state.buildUpdate(foreignCursor, 9).Leaders)
-	require.Equal(t, maxSoftChanges, state.changes.Len())
+	require.Equal(t, minSoftChanges, state.changes.Len())
 }
