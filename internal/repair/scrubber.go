@@ -64,7 +64,12 @@ func startScrubber(service *Service) *scrubber {
 			s.config.Logger.Warn("discarded the scrub cursor", "error", err)
 		}
 		s.cursor = stored
-		s.trigger.ScheduleAfter(min(s.config.ScrubInterval, maxStartDelay))
+		scheduleStart := func() { s.trigger.ScheduleAfter(min(s.config.ScrubInterval, maxStartDelay)) }
+		if err != nil {
+			s.saveCursor(scheduleStart) // so that the set of files does not depend on the node's age
+		} else {
+			scheduleStart()
+		}
 	})
 	return s
 }
