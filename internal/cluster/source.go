@@ -119,6 +119,21 @@ func (w *watcher) chooseSource(view *metadata.View, ranks ranking) {
 	}
 }
 
+// startDiscovery first gives the tree contactTimeout to form, if peers can find this
+// node at its stored address. When all nodes restart, none has contact until the controller
+// group has a leader, and their probes would only delay that election.
+func (w *watcher) startDiscovery() {
+	a, view := w.agent, w.agent.GetView()
+	if view == nil {
+		w.discovery.Schedule()
+	} else if stored, _ := view.GetNode(a.GetNodeID()); stored.Addresses.Peer != a.config.Addresses.Peer {
+		w.discovery.ScheduleAfter(minDiscoveryDelay)
+	} else {
+		w.discoveryDelay = maxDiscoveryDelay
+		w.discovery.ScheduleAfter(contactTimeout)
+	}
+}
+
 // runDiscovery probes join addresses and members, with backoff, for as long as no
 // heartbeat arrives. It finds a way around a source that is cut off, and it is how
 // nodes that all have new addresses find each other.

@@ -68,11 +68,7 @@ func newWatcher(a *Agent) *watcher {
 func (w *watcher) start() {
 	w.agent.repeatTask(heartbeatInterval, w.tick)
 	w.step.Schedule()
-	if w.agent.GetView() == nil {
-		w.discovery.Schedule()
-	} else {
-		w.discovery.ScheduleAfter(minDiscoveryDelay)
-	}
+	w.startDiscovery()
 }
 
 func (w *watcher) tick() {
