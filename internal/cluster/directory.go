@@ -93,7 +93,7 @@ func (a *Agent) mergeSoftUpdate(update softUpdate, origin identity.NodeID) {
 // mergeLeaderHint ignores a retired group, whose hint nothing would delete. Even a
 // local replica outlives its group until the view is durable.
 func (a *Agent) mergeLeaderHint(hint leaderHint, origin identity.NodeID) {
-	if view := a.GetView(); view == nil || !isGroupRetired(view, hint.GroupID) {
+	if view := a.GetView(); view == nil || !view.IsGroupRetired(hint.GroupID) {
 		a.soft.mergeLeader(hint, origin)
 	}
 }

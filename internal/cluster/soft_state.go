@@ -221,7 +221,7 @@ func (s *softState) dropRetired(view *metadata.View, delta *metadata.Delta) {
 	defer s.mutex.Unlock()
 	if delta == nil {
 		maps.DeleteFunc(s.presences, func(id identity.NodeID, _ presence) bool { return view.IsNodeRetired(id) })
-		maps.DeleteFunc(s.leaders, func(id identity.GroupID, _ replica.Leader) bool { return isGroupRetired(view, id) })
+		maps.DeleteFunc(s.leaders, func(id identity.GroupID, _ replica.Leader) bool { return view.IsGroupRetired(id) })
 		return
 	}
 	for _, nodeID := range delta.DeletedNodes {
@@ -230,9 +230,4 @@ func (s *softState) dropRetired(view *metadata.View, delta *metadata.Delta) {
 	for _, groupID := range delta.DeletedGroups {
 		delete(s.leaders, groupID)
 	}
-}
-
-func isGroupRetired(view *metadata.View, groupID identity.GroupID) bool {
-	_, exists := view.GetGroup(groupID)
-	return groupID <= view.LastGroupID && !exists
 }

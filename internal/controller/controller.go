@@ -68,6 +68,8 @@ type Controller struct {
 	reportCommit       *sched.Trigger
 	isCommittingReport bool
 
+	isCreatingCoordinators bool
+
 	planning   *sched.Trigger
 	isPlanning bool      // from the capture of the input until its plan is applied
 	needsPlan  bool      // the input has changed since its capture

@@ -18,8 +18,9 @@ type Request struct {
 	UndrainNode *UndrainNode `cbor:"5,keyasint,omitempty"`
 	RemoveNode  *RemoveNode  `cbor:"6,keyasint,omitempty"`
 
-	CreateUser *metadata.CreateUser `cbor:"18,keyasint,omitempty"`
-	DeleteUser *metadata.DeleteUser `cbor:"19,keyasint,omitempty"`
+	CreateUser         *metadata.CreateUser `cbor:"18,keyasint,omitempty"`
+	DeleteUser         *metadata.DeleteUser `cbor:"19,keyasint,omitempty"`
+	CreateCoordinators *CreateCoordinators  `cbor:"13,keyasint,omitempty"`
 }
 
 // CreateTopic adds a topic. The topic is usable once none of its groups IsCreating.
@@ -67,6 +68,8 @@ func (c *Controller) Submit(request Request, done func(error)) {
 		c.runConfirmed(done, func() { c.alterTopic(*request.AlterTopic, done) })
 	case request.DeleteTopic != nil:
 		c.proposeOperation(metadata.Operation{DeleteTopic: request.DeleteTopic}, done)
+	case request.CreateCoordinators != nil:
+		c.createCoordinators(request.CreateCoordinators, done)
 	case request.DrainNode != nil:
 		c.setNodeState(request.DrainNode.NodeID, metadata.NodeDraining, done)
 	case request.UndrainNode != nil:

@@ -11,6 +11,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/catchup"
 	"github.com/churnlog/churnlog/internal/cluster"
+	"github.com/churnlog/churnlog/internal/coordinator"
 	"github.com/churnlog/churnlog/internal/forward"
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/network"
@@ -84,6 +85,7 @@ type Core struct {
 	Router    *forward.Router
 	Verifier  *verify.Service
 	Recovery  *recovery.Service
+	Groups    *coordinator.Service
 
 	environment Environment
 	config      Config
@@ -215,6 +217,13 @@ func (c *Core) Start() error {
 		Agent:     c.Agent,
 		Logger:    environment.Logger,
 	})
+	c.Groups = coordinator.NewService(coordinator.Config{
+		Loop:      environment.Loop,
+		Logger:    environment.Logger,
+		Transport: c.Transport,
+		Host:      c.Host,
+		Agent:     c.Agent,
+	})
 	if err := c.Transport.Listen(); err != nil {
 		return err
 	}
@@ -224,6 +233,7 @@ func (c *Core) Start() error {
 
 // Stop ends all activity on the loop, where it runs.
 func (c *Core) Stop() {
+	c.Groups.Close()
 	c.Agent.Close()
 	// Closing the service first keeps the cursors of transfers for the next process.
 	c.CatchUp.Close()
@@ -246,6 +256,9 @@ func (c *Core) Close() error {
 func (c *Core) newMachine(assignment replica.Assignment, directory string) statemachine.Machine {
 	if assignment.Kind == statemachine.KindMetadata {
 		return c.Agent.NewMetadataMachine()
+	}
+	if assignment.Kind == statemachine.KindCoordinator {
+		return coordinator.NewMachine(c.Agent.GetView)
 	}
 	groupID := assignment.GroupID
 	return partition.NewMachine(partition.Config{

@@ -49,6 +49,7 @@ type Operation struct {
 	SetPreferredLeader *SetPreferredLeader `cbor:"12,keyasint,omitempty"`
 	CreateUser         *CreateUser         `cbor:"18,keyasint,omitempty"`
 	DeleteUser         *DeleteUser         `cbor:"19,keyasint,omitempty"`
+	CreateCoordinators *CreateCoordinators `cbor:"13,keyasint,omitempty"`
 }
 
 func (o *Operation) apply(t *transaction) error {
@@ -81,6 +82,8 @@ func (o *Operation) apply(t *transaction) error {
 		return o.CreateUser.apply(t)
 	case o.DeleteUser != nil:
 		return o.DeleteUser.apply(t)
+	case o.CreateCoordinators != nil:
+		return o.CreateCoordinators.apply(t)
 	default:
 		return fmt.Errorf("%w: operation has no known field", errcode.ErrInvalidArgument)
 	}

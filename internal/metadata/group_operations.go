@@ -25,7 +25,7 @@ func (o *ReplaceGroup) apply(t *transaction) error {
 		return fmt.Errorf("replace group %d, which is not a creating partition: %w", o.GroupID, ErrStale)
 	}
 	topic, _ := t.GetTopicByID(group.TopicID)
-	if err := t.checkPlacement(o.Nodes, topic.Settings.ReplicaCount); err != nil {
+	if err := t.checkInitialVoters(o.Nodes, topic); err != nil {
 		return fmt.Errorf("replace group %d: %w", o.GroupID, err)
 	}
 	// One copy per command is enough: only the published slice is immutable.

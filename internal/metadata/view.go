@@ -150,6 +150,12 @@ func (v *View) IsNodeRetired(id identity.NodeID) bool {
 	return id != 0 && id <= v.LastNodeID && !exists
 }
 
+// IsGroupRetired is the equivalent of IsNodeRetired for a group.
+func (v *View) IsGroupRetired(id identity.GroupID) bool {
+	_, exists := v.groups.get(id)
+	return id <= v.LastGroupID && !exists
+}
+
 // IsReplicaRetired is the equivalent of IsNodeRetired for a replica.
 func (v *View) IsReplicaRetired(id identity.ReplicaID) bool {
 	_, exists := v.replicaIDs.get(id)

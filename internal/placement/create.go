@@ -43,6 +43,18 @@ func PlaceGroups(input Input, groupCount, replicaCount int) ([][]identity.NodeID
 	return placements, nil
 }
 
+// PlaceInternalGroups is PlaceGroups for an internal topic.
+func PlaceInternalGroups(input Input, groupCount int) ([][]identity.NodeID, error) {
+	p := newPlanner(input, 0)
+	return PlaceGroups(input, groupCount, p.getInitialInternalCount(p.countNewGroupTargets()))
+}
+
+// getInitialInternalCount returns the number of voters of a new internal group. It may
+// start with a majority of its target, so that one dead node does not delay it.
+func (p *planner) getInitialInternalCount(eligibleNodeCount int) int {
+	return min(max(eligibleNodeCount, p.plan.InternalReplicaCount/2+1), p.plan.InternalReplicaCount)
+}
+
 func (p *planner) countNewGroupTargets() int {
 	count := 0
 	for _, n := range p.nodesByCount {
@@ -83,24 +95,28 @@ func (p *planner) replaceCreatingGroups() {
 		downIndex := slices.IndexFunc(g.members, func(n *node) bool {
 			return n.isDownFor(p.limits.CreationTimeout) || !n.IsLive && n.state == metadata.NodeRemoving
 		})
+		voterCount := g.targetVoterCount
+		if g.isInternal {
+			voterCount = p.getInitialInternalCount(eligibleNodeCount)
+		}
 		switch {
 		case downIndex < 0:
-		case len(p.nodesByCount) < g.targetVoterCount:
+		case len(p.nodesByCount) < voterCount:
 			p.addBlocker(CauseNoTarget, g.members[downIndex], g)
-		case eligibleNodeCount < g.targetVoterCount:
+		case eligibleNodeCount < voterCount:
 			p.addBlocker(CauseDiskFull, g.members[downIndex], g)
 		default:
-			p.replaceGroup(g)
+			p.replaceGroup(g, voterCount)
 		}
 	}
 }
 
-func (p *planner) replaceGroup(g *group) {
+func (p *planner) replaceGroup(g *group, voterCount int) {
 	g.setLeader(nil)
 	for len(g.members) > 0 {
 		p.removeMember(g, g.members[0])
 	}
-	replacement := p.placeNewGroup(g.targetVoterCount)
+	replacement := p.placeNewGroup(voterCount)
 	replacement.setLeader(chooseLeader(replacement))
 	replacement.isMovable, replacement.isTransferable = false, false
 	p.plannedMoveCount++

@@ -20,8 +20,9 @@ type Kind uint8
 
 // The kinds of machine.
 const (
-	KindMetadata  Kind = 1
-	KindPartition Kind = 2
+	KindMetadata    Kind = 1
+	KindPartition   Kind = 2
+	KindCoordinator Kind = 3
 )
 
 // Result is the outcome of one command, and is equal on all replicas.

@@ -1,0 +1,73 @@
+package coordinator
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/identity"
+	"github.com/churnlog/churnlog/internal/metadata"
+)
+
+const (
+	// offsetRetention is how long a group without members keeps its offsets after its last command.
+	offsetRetention = 7 * 24 * time.Hour
+	// unusedGroupRetention replaces offsetRetention for a group that has no offsets.
+	unusedGroupRetention = 10 * time.Minute
+	expiryScanInterval   = time.Minute
+)
+
+// expiry deletes the groups that have expired at the time of its command, and the
+// offsets of deleted partitions.
+type expiry struct {
+	RetiredPartitionIDs []identity.GroupID `cbor:"1,keyasint,omitempty"`
+}
+
+type expiryPlanner struct {
+	getView    func() *metadata.View
+	nextScanAt time.Time
+}
+
+// PlanCommand returns an expiry if one would delete something.
+func (m *Machine) PlanCommand(now time.Time) []byte {
+	planner := &m.expiryPlanner
+	if now.Before(planner.nextScanAt) {
+		return nil
+	}
+	planner.nextScanAt = now.Add(expiryScanInterval)
+	hasExpiredGroup, partitionIDs := false, map[identity.GroupID]bool{}
+	for g := range m.visitGroups {
+		hasExpiredGroup = hasExpiredGroup || g.isExpired(now.UnixMilli())
+		for index := range g.Offsets {
+			partitionIDs[g.Offsets[index].PartitionID] = true
+		}
+	}
+	view := planner.getView()
+	maps.DeleteFunc(partitionIDs, func(partitionID identity.GroupID, _ bool) bool { return !view.IsGroupRetired(partitionID) })
+	if !hasExpiredGroup && len(partitionIDs) == 0 {
+		return nil
+	}
+	return command{Expiry: &expiry{RetiredPartitionIDs: slices.Sorted(maps.Keys(partitionIDs))}}.encode(now)
+}
+
+func (g *group) isExpired(unixMillis int64) bool {
+	retention := offsetRetention
+	if len(g.Offsets) == 0 {
+		retention = unusedGroupRetention
+	}
+	return g.State == StateEmpty && unixMillis-g.ActiveUnixMillis >= retention.Milliseconds()
+}
+
+func (m *Machine) applyExpiry(e *expiry, unixMillis int64) {
+	isRetired := newPartitionFilter(e.RetiredPartitionIDs)
+	for _, g := range slices.Collect(m.visitGroups) {
+		if g.isExpired(unixMillis) {
+			m.deleteGroup(g)
+		} else if slices.ContainsFunc(g.Offsets, isRetired) {
+			_ = m.changeGroup(g.Name, g.ActiveUnixMillis, 0, func(g *group, _ int) error { // the change returns no error
+				g.removeOffsets(isRetired)
+				return nil
+			})
+		}
+	}
+}
