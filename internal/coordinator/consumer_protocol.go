@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/twmb/franz-go/pkg/kbin"
@@ -11,17 +10,6 @@ import (
 // have a standard format. The parsers of this file read only the fields that all versions
 // of that format start with, and are safe for concurrent use.
 const ConsumerProtocolType = "consumer"
-
-// TopicPartition is a partition as clients name it.
-type TopicPartition struct {
-	Topic     string
-	Partition int32
-}
-
-// Compare orders by topic and then by partition.
-func (p TopicPartition) Compare(other TopicPartition) int {
-	return cmp.Or(cmp.Compare(p.Topic, other.Topic), cmp.Compare(p.Partition, other.Partition))
-}
 
 // ParseSubscription returns the topics in a consumer's protocol metadata.
 func ParseSubscription(metadata []byte) (topics []string, isValid bool) {

@@ -3,26 +3,11 @@ package coordinator
 import (
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/churnlog/churnlog/internal/identity"
-	"github.com/churnlog/churnlog/internal/metadata"
 )
 
 // NoGeneration is the generation of a Sender that commits offsets without being a member.
 const NoGeneration = -1
-
-// GetShardIndex returns the shard of a group. It is safe for concurrent use.
-func GetShardIndex(groupName string, shardCount int) int {
-	return int(xxhash.Sum64String(groupName) % uint64(shardCount))
-}
-
-// ListShards returns the Raft groups of the shards, or nil before they are created.
-// It is safe for concurrent use.
-func ListShards(view *metadata.View) []identity.GroupID {
-	topic, _ := view.GetTopic(metadata.CoordinatorTopicName)
-	return topic.Groups
-}
 
 // Request is one operation on one group. Exactly one of its pointers is set.
 type Request struct {

@@ -64,8 +64,7 @@ type route struct {
 func (r *route) sendRequest() {
 	config := &r.service.config
 	view := config.Agent.GetView()
-	shardIDs := ListShards(view)
-	shardID := shardIDs[GetShardIndex(r.request.Group, len(shardIDs))]
+	shardID := FindShard(view, r.request.Group)
 	if r.request.List != nil {
 		shardID = r.request.List.ShardID
 	}

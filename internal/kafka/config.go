@@ -59,6 +59,7 @@ type Config struct {
 	Replicas Replicas
 	Router   Router
 	Cluster  Cluster
+	Groups   Groups
 	Logger   *slog.Logger
 	// Authenticator makes clients use TLS and SASL. If it is nil, they use plaintext and
 	// may do everything.

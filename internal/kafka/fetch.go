@@ -98,7 +98,7 @@ func (f *fetch) listPartitions() {
 // collectRecords returns when the response is complete or its wait is over.
 func (f *fetch) collectRecords() error {
 	for {
-		if err := f.readConfirmedRecords(); err != nil || f.isComplete() || !f.reserveLongPoll() {
+		if err := f.readConfirmedRecords(); err != nil || f.isComplete() || !f.connection.server.reserveLongPoll(f.call) {
 			return err
 		}
 		if needsConfirmation, err := f.pollRecords(); err != nil || !needsConfirmation {
@@ -185,15 +185,15 @@ func (f *fetch) getDeadline() time.Time {
 
 // reserveLongPoll moves the call's memory to the pool for long polls, and reports
 // whether that pool had the capacity.
-func (f *fetch) reserveLongPoll() bool {
-	pool := f.connection.server.longPollMemory
-	if f.call.memory.pool == pool {
+func (s *Server) reserveLongPoll(waiting *call) bool {
+	pool := s.longPollMemory
+	if waiting.memory.pool == pool {
 		return true
 	}
-	memory, ok := pool.tryReserve(f.call.memory.sizeBytes)
+	memory, ok := pool.tryReserve(waiting.memory.sizeBytes)
 	if ok {
-		f.call.memory.release()
-		f.call.memory = memory
+		waiting.memory.release()
+		waiting.memory = memory
 	}
 	return ok
 }

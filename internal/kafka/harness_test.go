@@ -59,6 +59,9 @@ func newHarness(t testing.TB, config Config) *harness {
 		config.Replicas = h.replicas
 	}
 	config.Router = fakeRouter{h.replicas}
+	if config.Groups == nil {
+		config.Groups = unavailableGroups
+	}
 	h.server = NewServer(config)
 	var serving errgroup.Group
 	for _, listener := range listeners {

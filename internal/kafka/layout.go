@@ -25,12 +25,13 @@ type layoutScanner struct {
 	version      int16
 	isFlexible   bool
 	elementCount int
+	clientID     []byte
 }
 
 // scanRequest scans from the header's client ID to the end of the request, and
 // returns the body.
 func (s *layoutScanner) scanRequest(request kmsg.Request, scanLayout func(*layoutScanner)) ([]byte, error) {
-	s.skipString() // the client ID has the classic encoding in all versions
+	s.clientID = s.reader.Span(max(int(s.reader.Int16()), 0)) // in the classic encoding in all versions
 	s.version, s.isFlexible = request.GetVersion(), request.IsFlexible()
 	s.skipTags()
 	body := s.reader.Src

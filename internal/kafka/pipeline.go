@@ -8,6 +8,8 @@ const maxPipelinedRequestCount = 256
 // call is one request from its start to its response.
 type call struct {
 	header responseHeader
+	// clientID is valid only while the request starts.
+	clientID []byte
 	// memory covers the decoded request and a response that is proportional to it.
 	memory reservation
 	// respond writes the response, if the request has one. It runs on the writer, and

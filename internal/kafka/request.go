@@ -148,7 +148,9 @@ func (c *connection) startRequest(message []byte) error {
 	}
 	api.requestCount.Add(1)
 	c.pipeline.push(started)
+	started.clientID = scanner.clientID
 	c.startAuthorized(api, started, request)
+	started.clientID = nil
 	return nil
 }
 

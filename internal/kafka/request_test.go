@@ -92,19 +92,6 @@ func TestAPIVersionsNegotiatesUnknownVersion(t *testing.T) {
 	}
 }
 
-func TestFindCoordinatorRefusesGroupsInEveryVersion(t *testing.T) {
-	client := newHarness(t, Config{}).connect()
-	for _, version := range listVersions(kmsg.FindCoordinator) {
-		request := &kmsg.FindCoordinatorRequest{Version: version, CoordinatorKey: "group", CoordinatorKeys: []string{"group"}}
-		response := client.callAPI(request).(*kmsg.FindCoordinatorResponse)
-		if version >= 4 {
-			response.ErrorCode = response.Coordinators[0].ErrorCode
-			require.Contains(t, *response.Coordinators[0].ErrorMessage, "consumer groups")
-		}
-		requireCode(t, kerr.UnsupportedVersion, response.ErrorCode)
-	}
-}
-
 func measureAllocatedBytes(task func()) int {
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)

@@ -150,6 +150,7 @@ func (n *node) newKafkaServer() *kafka.Server {
 		Replicas: n.core.Host,
 		Router:   n.core.Router,
 		Cluster:  n.core.Agent,
+		Groups:   n.core.Groups,
 		Logger:   n.config.Logger,
 
 		Authenticator: n.authenticator,

@@ -1,0 +1,97 @@
+package kafka
+
+func (s *layoutScanner) skipStringFromVersion(minVersion int16) {
+	if s.version >= minVersion {
+		s.skipString()
+	}
+}
+
+// skipGroupSender skips the group, generation, member ID and instance ID.
+func (s *layoutScanner) skipGroupSender(minInstanceIDVersion int16) {
+	s.skipString()
+	s.skipInt32()
+	s.skipString()
+	s.skipStringFromVersion(minInstanceIDVersion)
+}
+
+func (s *layoutScanner) skipNamedBytes() {
+	s.skipString()
+	s.skipBytes()
+}
+
+// skipGroupPartitions skips the group and a list of topics with partition indexes.
+func (s *layoutScanner) skipGroupPartitions() {
+	s.skipString()
+	s.skipStructs(func() {
+		s.skipString()
+		s.skipArray(s.skipInt32)
+	})
+}
+
+func scanOffsetCommit(s *layoutScanner) {
+	s.skipGroupSender(7)
+	if s.version <= 4 {
+		s.skip(int64Bytes) // retention time
+	}
+	s.skipStructs(func() {
+		s.skipString() // topic
+		s.skipStructs(func() {
+			s.skip(int32Bytes + int64Bytes)  // partition, offset
+			s.skipFromVersion(6, int32Bytes) // leader epoch
+			s.skipString()                   // metadata
+		})
+	})
+}
+
+func scanOffsetFetch(s *layoutScanner) {
+	s.skipGroupPartitions()
+	s.skipFromVersion(7, int8Bytes) // require stable
+}
+
+func scanOffsetDelete(s *layoutScanner) { s.skipGroupPartitions() }
+
+func scanJoinGroup(s *layoutScanner) {
+	s.skipString()                   // group
+	s.skipInt32()                    // session timeout
+	s.skipFromVersion(1, int32Bytes) // rebalance timeout
+	s.skipString()                   // member ID
+	s.skipStringFromVersion(5)       // instance ID
+	s.skipString()                   // protocol type
+	s.skipStructs(s.skipNamedBytes)  // protocols
+	s.skipStringFromVersion(8)       // reason
+}
+
+func scanHeartbeat(s *layoutScanner) { s.skipGroupSender(3) }
+
+func scanLeaveGroup(s *layoutScanner) {
+	s.skipString() // group
+	if s.version < minBatchLeaveVersion {
+		s.skipString() // member ID
+		return
+	}
+	s.skipStructs(func() {
+		s.skipString()             // member ID
+		s.skipString()             // instance ID
+		s.skipStringFromVersion(5) // reason
+	})
+}
+
+func scanSyncGroup(s *layoutScanner) {
+	s.skipGroupSender(3)
+	s.skipStringFromVersion(5)      // protocol type
+	s.skipStringFromVersion(5)      // protocol
+	s.skipStructs(s.skipNamedBytes) // assignments
+}
+
+func scanDescribeGroups(s *layoutScanner) {
+	s.skipArray(s.skipString)       // groups
+	s.skipFromVersion(3, int8Bytes) // include authorized operations
+}
+
+func scanListGroups(s *layoutScanner) {
+	if s.version >= 4 {
+		s.skipArray(s.skipString) // states
+	}
+}
+
+func scanDeleteGroups(s *layoutScanner) { s.skipArray(s.skipString) }
