@@ -218,11 +218,11 @@ func (c *Core) Start() error {
 		Logger:    environment.Logger,
 	})
 	c.Groups = coordinator.NewService(coordinator.Config{
-		Loop:      environment.Loop,
-		Logger:    environment.Logger,
-		Transport: c.Transport,
-		Host:      c.Host,
-		Agent:     c.Agent,
+		Loop:   environment.Loop,
+		Logger: environment.Logger,
+		Router: c.Router,
+		Host:   c.Host,
+		Agent:  c.Agent,
 	})
 	if err := c.Transport.Listen(); err != nil {
 		return err
