@@ -46,27 +46,27 @@ share three voters.
 
 ## Candidates in the model
 
-`model/seal.pml` has the rule. `model/run trace CONFIGURATION LEADER_COMPLETENESS [RULE]` prints a trace.
+`model/shutdown.pml` has the rule. `model/run trace CONFIGURATION LEADER_COMPLETENESS [RULE]` prints a trace.
 
 | Candidate | Check | Trace |
 | --- | --- | --- |
 | Any four of five | `any-4-two-old-disks` | e commits on A, B and E. A and B are restored, and win with C and D. |
-| Seal at every SIGTERM, and keep the marker | `seals-restored`, `SEAL_DELETES_MARKER` | That of the first impossibility argument. |
-| Four of five with seals that nothing revokes | `seals-restored`, `SEAL_REVOCATION` | A and B are backed up while sealed, and recover. The rest is as in the first row. |
-| A valid seal counts as unflagged | `seals-restored`, `SEAL_NEEDS_ALL_BUT_ONE` | A, sealed, commits e with C and E, is restored, and wins with B and D. |
-| The rule for three voters | `seals-three-voters` | A votes for C and then B, is restored, and commits with C. |
-| The rule without the exemption | `seals-without-faults`, `SEAL_EXEMPTION` | Violates `ELECTABLE_WITHOUT_ONE`: the recovery entry revokes the seals that the next election needs. |
+| Seal at every SIGTERM, and keep the marker | `shutdown-restored`, `SHUTDOWN_DELETES_MARKER` | That of the first impossibility argument. |
+| Four of five with seals that nothing revokes | `shutdown-restored`, `SHUTDOWN_REVOCATION` | A and B are backed up while sealed, and recover. The rest is as in the first row. |
+| A valid seal counts as unflagged | `shutdown-restored`, `SHUTDOWN_NEEDS_ALL_BUT_ONE` | A, sealed, commits e with C and E, is restored, and wins with B and D. |
+| The rule for three voters | `shutdown-three-voters` | A votes for C and then B, is restored, and commits with C. |
+| The rule without the exemption | `shutdown-without-faults`, `SHUTDOWN_EXEMPTION` | Violates `ELECTABLE_WITHOUT_ONE`: the recovery entry revokes the seals that the next election needs. |
 
 The complete rule holds in these exhaustive searches. Each has five voters, and each but the first has two old disks.
 
 | Configuration | Seals | Old disks | Elections, entries | States |
 | --- | --- | --- | --- | --- |
-| `seals-without-faults` | all five | none | 1, 3 | 4,910 |
-| `seals-restored` | two followers | sealed, any number of times | 1, 2 | 457,380 |
-| `seals-two-old-disks` | two followers | sealed or not, any number of times | 1, 2 | 14,978,436 |
-| `seals-at-any-time` | any two, at any time | sealed, any number of times | 1, 2 | 1,646,524 |
-| `seals-later-backups` | two followers | also copied during the recovery; twice | 1, 2 | 1,712,607 |
-| `seals-all-five` | all five | sealed, any number of times | 2, 2 | 857,808 |
+| `shutdown-without-faults` | all five | none | 1, 3 | 4,910 |
+| `shutdown-restored` | two followers | sealed, any number of times | 1, 2 | 457,380 |
+| `shutdown-two-old-disks` | two followers | sealed or not, any number of times | 1, 2 | 14,978,436 |
+| `shutdown-at-any-time` | any two, at any time | sealed, any number of times | 1, 2 | 1,646,524 |
+| `shutdown-later-backups` | two followers | also copied during the recovery; twice | 1, 2 | 1,712,607 |
+| `shutdown-all-five` | all five | sealed, any number of times | 2, 2 | 857,808 |
 
 In the first, any four voters can elect a leader in every state, and four recover while the fifth receives nothing. The
 last is too short for a commit after a revocation. With a third entry, it was stopped after eight minutes without a result.

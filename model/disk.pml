@@ -5,18 +5,20 @@
 
 inline sync_disk(r) {
   copy_persistent(DISK(r), MEMORY(r));
-  WHEN(MOVES > 0) replica[r].synced_entries = replica[r].synced_entries | entry[DISK(r).last_entry].prefix END
+  WHEN(MOVES > 0 && RUNNING_BACKUPS)
+    replica[r].synced_entries = replica[r].synced_entries | entry[DISK(r).last_entry].prefix
+  END
 }
 
 /* After a process crash the marker proves that the disk is current. After a reboot nothing does. */
 inline restart(r, is_unproven) {
   DISK(r).is_recovering = DISK(r).is_recovering || is_unproven;
-  printf("replica %d restarts in term %d at entry %d, recovering %d, seal %d\n",
-    label[r], DISK(r).term, DISK(r).last_entry, DISK(r).is_recovering, DISK(r).seal);
+  printf("replica %d restarts in term %d at entry %d, recovering %d, shutdown record %d\n",
+    label[r], DISK(r).term, DISK(r).last_entry, DISK(r).is_recovering, DISK(r).shutdown_entry);
   copy_persistent(MEMORY(r), DISK(r));
   step_down(r);
   for (other_election : 0 .. ELECTION_SLOTS - 1) { SESSION_OF(r, other_election).is_boot_current = false }
-#if USES_SEALS
+#if USES_SHUTDOWNS
   replica[r].exempt_entries = 0;
 #endif
   outdate_boot(r)
@@ -53,7 +55,7 @@ inline count_rollback(r) {
  * lowest possible term, with which the replica accepts all that it would with a real backup.
  * Without moves, it has any log that exists, and the initial one stands for the empty one.
  */
-#define CAN_ROLL_BACK(r, e) (UNSEALED_BACKUPS && MAY_LOSE_STATE(r) && \
+#define CAN_ROLL_BACK(r, e) (RUNNING_BACKUPS && MAY_LOSE_STATE(r) && \
   (MOVES == 0 && INITIAL_ENTRY <= e && e < entry_count || IS_IN(e, replica[r].synced_entries)))
 
 inline roll_back(r, e) {
@@ -61,6 +63,6 @@ inline roll_back(r, e) {
   DISK(r).last_entry = e;
   DISK(r).term = entry[e].term;
   DISK(r).vote = NO_ELECTION;
-  DISK(r).seal = 0;
+  DISK(r).shutdown_entry = 0;
   restart(r, e == EMPTY_LOG && HAS_RULE(FLAG_ON_EMPTY_DISK) || e != EMPTY_LOG && HAS_RULE(FLAG_ON_OLD_DISK))
 }

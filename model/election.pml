@@ -59,13 +59,23 @@ inline count_ballots(k) {
 
 #define CAN_BECOME_LEADER(r) (IS_IN_PHASE(r, ELECTED) && entry_count < ENTRY_SLOTS)
 
+/* The first entry of the term names these voters. */
+#define HAS_VOTED_FLAGGED(r, k) (USES_SHUTDOWNS && SESSION_OF(r, k).is_boot_current && \
+  SESSION_OF(r, k).answer != NO_ANSWER && SESSION_OF(r, k).answer != UNFLAGGED)
+
+hidden byte has_voted_flagged;
+
 inline become_leader(r, k) {
   printf("replica %d leads term %d\n", label[r], election[k].term);
   WHEN(HAS_RULE(SYNC_BEFORE_LEADING)) sync_disk(r) END;
   election[k].phase = LEADER;
   election[k].first_entry = entry_count;
   for (peer : 0 .. REPLICAS - 1) {
-    WHEN(IS_MEMBER(peer, election[k].last_entry)) open_session(peer, k) END
+    WHEN(IS_MEMBER(peer, election[k].last_entry))
+      has_voted_flagged = HAS_VOTED_FLAGGED(peer, k);
+      open_session(peer, k);
+      WHEN(has_voted_flagged) SESSION_OF(peer, k).recovery_entry = election[k].last_entry + 1 END
+    END
   }
   /* The leader's session with itself holds its durable index and its recovery entry. */
   record_response(r, k, EMPTY_LOG);

@@ -55,6 +55,10 @@
 #ifndef REMOVE_2
 #define REMOVE_2 0
 #endif
+/* Whether the search starts with move 1 open and its learner recovered, which saves two entries. */
+#ifndef INITIAL_LEARNER
+#define INITIAL_LEARNER 0
+#endif
 /* The bit set of replicas that are successive memberships of one node. */
 #ifndef SHARED_NODE
 #define SHARED_NODE 0
@@ -77,30 +81,29 @@
 #define LATE_RESPONSE 0
 #endif
 
-/* The options below are proposals, which internal/raft does not implement. See seal.pml. */
-
-/* Whether all voters but one are a quorum, whatever their flags. */
+/* Whether all voters but one are a quorum, whatever their flags. internal/raft does not implement it. */
 #ifndef ALL_BUT_ONE
 #define ALL_BUT_ONE 0
 #endif
-/* Orderly reboots. */
-#ifndef SEALS
-#define SEALS 0
+
+/* Orderly reboots. See shutdown.pml. */
+#ifndef SHUTDOWNS
+#define SHUTDOWNS 0
 #endif
 /* The number of voters, counted from the last, that have an orderly reboot before the search starts. */
-#ifndef INITIAL_SEALS
-#define INITIAL_SEALS 0
+#ifndef INITIAL_SHUTDOWNS
+#define INITIAL_SHUTDOWNS 0
 #endif
-/* Whether a sealed disk is backed up at any time, and not only at its first shutdown. */
+/* Whether a disk with a shutdown record is backed up at any time, and not only at its first shutdown. */
 #ifndef LATER_BACKUPS
 #define LATER_BACKUPS 0
 #endif
-/* Whether an old disk can be one without a seal. */
-#ifndef UNSEALED_BACKUPS
-#define UNSEALED_BACKUPS 1
+/* Whether an old disk can be one without a shutdown record. */
+#ifndef RUNNING_BACKUPS
+#define RUNNING_BACKUPS 1
 #endif
-/* The smallest number of voters among which seals count. */
-#ifndef MIN_SEAL_VOTERS
-#define MIN_SEAL_VOTERS 4
+/* The smallest number of voters among which shutdown records count. */
+#ifndef MIN_ALL_BUT_ONE_VOTERS
+#define MIN_ALL_BUT_ONE_VOTERS 4
 #endif
-#define USES_SEALS (SEALS + INITIAL_SEALS > 0)
+#define USES_SHUTDOWNS (SHUTDOWNS + INITIAL_SHUTDOWNS > 0)

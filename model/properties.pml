@@ -52,7 +52,7 @@ inline check_electable() {
   remaining_replicas = ALL_VOTERS(committed_entry) | COMMITTED.learners;
   compute_electable(true);
   CHECK(ELECTABLE, is_electable);
-  WHEN(INITIAL_SEALS == VOTERS && SEALS + RESTARTS + ROLLBACKS == 0)
+  WHEN(INITIAL_SHUTDOWNS == VOTERS && SHUTDOWNS + RESTARTS + ROLLBACKS == 0)
     for (absent_voter : 0 .. REPLICAS - 1) {
       remaining_replicas = ALL_VOTERS(committed_entry) & ~BIT(absent_voter);
       compute_electable(false);
@@ -72,7 +72,7 @@ inline check_witnesses() {
     recovered_count = recovered_count + !MEMORY(peer).is_recovering;
     untouched_count = untouched_count + (MEMORY(peer).term == 1)
   }
-  WITNESS(RECOVERY_WITHOUT_ONE, INITIAL_SEALS == VOTERS && recovered_count == VOTERS - 1 && untouched_count == 1)
+  WITNESS(RECOVERY_WITHOUT_ONE, INITIAL_SHUTDOWNS == VOTERS && recovered_count == VOTERS - 1 && untouched_count == 1)
 }
 
 inline check_state() {

@@ -13,8 +13,8 @@
 #include "move.pml"
 #include "read.pml"
 #include "identity.pml"
-#if USES_SEALS
-#include "seal.pml"
+#if USES_SHUTDOWNS
+#include "shutdown.pml"
 #endif
 #include "properties.pml"
 #include "reduction.pml"
@@ -63,10 +63,10 @@ proctype Node(byte self) provided (!is_redundant) {
       :: d_step { restart_count < RESTARTS -> INCREMENT(restart_count, RESTARTS); restart(self, false) }
       :: d_step { restart_count < RESTARTS -> INCREMENT(restart_count, RESTARTS); restart(self, true) }
       :: SELECT(ENTRY_SLOTS, IS_BACKUP); d_step { roll_back(self, choice) }
-#if USES_SEALS
-      :: d_step { CAN_SEAL(self) -> INCREMENT(seal_count, SEALS); reboot_with_seal(self) }
-      :: d_step { CAN_BACK_UP(self) -> back_up_sealed_disk(self) }
-      :: d_step { CAN_RESTORE_SEALED_DISK(self) -> restore_sealed_disk(self) }
+#if USES_SHUTDOWNS
+      :: d_step { CAN_SHUT_DOWN(self) -> INCREMENT(shutdown_count, SHUTDOWNS); reboot_in_order(self) }
+      :: d_step { CAN_BACK_UP(self) -> take_shutdown_backup(self) }
+      :: d_step { CAN_RESTORE_SHUTDOWN_BACKUP(self) -> restore_shutdown_backup(self) }
 #endif
       fi;
       d_step { take_output() }
@@ -117,8 +117,10 @@ inline create_group() {
   entry[INITIAL_ENTRY].index = 1;
   entry[INITIAL_ENTRY].term = 1;
   entry[INITIAL_ENTRY].configuration_entry = INITIAL_ENTRY;
-  entry[INITIAL_ENTRY].move_outcome = MOVE_COMPLETED;
+  entry[INITIAL_ENTRY].move_version = INITIAL_LEARNER;
+  entry[INITIAL_ENTRY].move_outcome = (INITIAL_LEARNER -> MOVE_OPEN : MOVE_COMPLETED);
   entry[INITIAL_ENTRY].voters = INITIAL_VOTERS;
+  entry[INITIAL_ENTRY].learners = (INITIAL_LEARNER -> ADD_1 : 0);
   entry_count = INITIAL_ENTRY + 1;
   committed_entry = INITIAL_ENTRY;
 
@@ -134,15 +136,15 @@ inline create_group() {
     label[peer] = peer;
     replica[peer].own_election = (peer == INITIAL_LEADER -> 0 : NO_ELECTION);
     MEMORY(peer).vote = NO_ELECTION;
-    MEMORY(peer).is_recovering = (peer >= VOTERS);
-    WHEN(peer < VOTERS)
+    MEMORY(peer).is_recovering = !IS_MEMBER(peer, INITIAL_ENTRY);
+    WHEN(IS_MEMBER(peer, INITIAL_ENTRY))
       MEMORY(peer).term = 1;
       MEMORY(peer).last_entry = INITIAL_ENTRY;
       open_session(peer, 0)
     END;
     sync_disk(peer);
-#if INITIAL_SEALS > 0
-    WHEN(VOTERS - INITIAL_SEALS <= peer && peer < VOTERS) reboot_with_seal(peer) END
+#if INITIAL_SHUTDOWNS > 0
+    WHEN(VOTERS - INITIAL_SHUTDOWNS <= peer && peer < VOTERS) reboot_in_order(peer) END
 #endif
   }
 }

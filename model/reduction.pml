@@ -9,7 +9,8 @@ bit is_redundant;
 
 /* Zeroes the fields of a session that nothing will read before it overwrites them. */
 inline clear_dead_fields(r, k) {
-  WHEN(election[k].phase != CANDIDATE)
+  WHEN(election[k].phase != CANDIDATE &&
+      !(election[k].phase == ELECTED && entry_count < ENTRY_SLOTS && HAS_VOTED_FLAGGED(r, k)))
     WHEN(election[k].phase != LEADER || !IS_MEMBER(r, election[k].last_entry))
       SESSION_OF(r, k).answer = NO_ANSWER;
       SESSION_OF(r, k).match_entry = 0;
@@ -53,8 +54,8 @@ hidden Persistent no_backup;
 
 inline clear_backups(r) {
   replica[r].synced_entries = 0;
-#if USES_SEALS
-  copy_persistent(replica[r].sealed_backup, no_backup)
+#if USES_SHUTDOWNS
+  copy_persistent(replica[r].shutdown_backup, no_backup)
 #endif
 }
 
@@ -91,11 +92,11 @@ inline reduce_state() {
       END
     }
     WHEN(rollback_count == ROLLBACKS) clear_backups(peer) END;
-#if USES_SEALS
-    WHEN(seal_count == SEALS && DISK(peer).seal == 0 && replica[peer].sealed_backup.seal == 0)
+#if USES_SHUTDOWNS
+    WHEN(shutdown_count == SHUTDOWNS && DISK(peer).shutdown_entry == 0 && replica[peer].shutdown_backup.shutdown_entry == 0)
       replica[peer].recovery_entries = 0
     END;
-    WHEN(MEMORY(peer).seal == 0) replica[peer].exempt_entries = 0 END;
+    WHEN(MEMORY(peer).shutdown_entry == 0) replica[peer].exempt_entries = 0 END;
 #endif
     reduce_vote(MEMORY(peer));
     reduce_vote(DISK(peer))

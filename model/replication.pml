@@ -20,7 +20,7 @@ inline append_entry(r, k) {
   entry[entry_count].voters = entry[previous_entry].voters;
   entry[entry_count].outgoing_voters = entry[previous_entry].outgoing_voters;
   entry[entry_count].learners = entry[previous_entry].learners;
-#if USES_SEALS
+#if USES_SHUTDOWNS
   name_recovering_replicas(k);
 #endif
   election[k].last_entry = entry_count;
@@ -40,7 +40,7 @@ inline open_session(r, k) {
   SESSION_OF(r, k).answer = NO_ANSWER;
   SESSION_OF(r, k).match_entry = 0;
   SESSION_OF(r, k).has_sent_recovery_end = false;
-  SESSION_OF(r, k).recovery_entry = (USES_SEALS -> 0 : election[k].last_entry + HAS_RULE(RECOVERY_ENTRY_IS_NEW))
+  SESSION_OF(r, k).recovery_entry = (USES_SHUTDOWNS -> 0 : election[k].last_entry + HAS_RULE(RECOVERY_ENTRY_IS_NEW))
 }
 
 #define NEEDS_RECOVERY_ENTRY(r, k) (SESSION_OF(r, k).recovery_entry > election[k].last_entry)
@@ -53,7 +53,7 @@ inline open_session(r, k) {
   replica[r].own_election != k && HAS_EFFECT(r, k, e))
 #define HAS_EFFECT(r, k, e) (!HAS_ENTRY(MEMORY(r).last_entry, e) || \
   e > SESSION_OF(r, k).match_entry && e > election[k].commit_entry || \
-  e == EMPTY_LOG && (USES_SEALS && MEMORY(r).is_recovering || IS_IN(r, entry[election[k].last_entry].learners)))
+  e == EMPTY_LOG && (USES_SHUTDOWNS && MEMORY(r).is_recovering || IS_IN(r, entry[election[k].last_entry].learners)))
 
 hidden byte reported_entry;
 
@@ -80,7 +80,7 @@ inline record_response(r, k, e) {
   WHEN(election[k].phase == LEADER && SESSION_OF(r, k).is_boot_current)
     compute_answer(r, election[k].last_entry);
     merge_response(r, k, e, new_answer);
-    WHEN(USES_SEALS && new_answer != UNFLAGGED && SESSION_OF(r, k).recovery_entry == 0)
+    WHEN(USES_SHUTDOWNS && new_answer != UNFLAGGED && SESSION_OF(r, k).recovery_entry == 0)
       SESSION_OF(r, k).recovery_entry = election[k].last_entry + 1
     END
   END
@@ -149,7 +149,7 @@ inline end_recovery(r, k) {
   WITNESS(OLD_DISK_RECOVERS_AS_LEADER, replica[r].has_old_disk && replica[r].own_election == k);
   observe_term(r, election[k].term);
   MEMORY(r).is_recovering = false;
-  MEMORY(r).seal = 0;
+  MEMORY(r).shutdown_entry = 0;
   replica[r].has_old_disk = false;
   record_response(r, k, EMPTY_LOG)
 }

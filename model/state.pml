@@ -46,7 +46,7 @@ typedef Election {
 /* How a response counts. A later response of a session never counts for less. */
 #define NO_ANSWER 0
 #define FLAGGED 1
-#define SEALED 2
+#define VALID_RECORD 2
 #define UNFLAGGED 3
 
 /* A ballot or a session, and the requests that were sent in it. */
@@ -66,17 +66,17 @@ typedef Persistent {
   unsigned vote : 3;
   unsigned last_entry : 4;
   bit is_recovering;
-  unsigned seal : 4 /* see seal.pml */
+  unsigned shutdown_entry : 4 /* see shutdown.pml */
 };
 
 /* Everything about one replica, what leaders know about it included. See sort_replicas. */
 typedef Replica {
   Persistent memory;
   Persistent disk;
-#if USES_SEALS
-  Persistent sealed_backup;
+#if USES_SHUTDOWNS
+  Persistent shutdown_backup;
   unsigned recovery_entries : 13; /* bit set of the entries that name this replica */
-  unsigned exempt_entries : 13;   /* those that accepted the seal of its current process */
+  unsigned exempt_entries : 13;   /* those that accepted the record of its current process */
 #endif
   Session session[ELECTION_SLOTS];
   unsigned own_election : 3;
@@ -143,7 +143,7 @@ hidden byte label[REPLICAS];
   target.vote = source.vote; \
   target.last_entry = source.last_entry; \
   target.is_recovering = source.is_recovering; \
-  target.seal = source.seal
+  target.shutdown_entry = source.shutdown_entry
 
 inline step_down(r) {
   WHEN(replica[r].own_election != NO_ELECTION)
