@@ -21,9 +21,9 @@ type ballot struct {
 	voter identity.Member
 	// bootID is the voter's process when the candidacy began. No later process may
 	// answer, because it might have forgotten entries that make this log outdated.
-	bootID       identity.BootID
-	state        ballotState
-	isRecovering bool
+	bootID identity.BootID
+	state  ballotState
+	proof  diskProof
 }
 
 type ballotState uint8
@@ -74,7 +74,7 @@ func (g *Group) startElection(now time.Time) {
 // requestVotes opens a ballot for each voter and asks those that are reachable.
 func (g *Group) requestVotes(now time.Time) {
 	c, configuration := g.candidacy, g.getConfiguration()
-	c.ballots = append(c.ballots[:0], ballot{voter: g.config.Self, state: ballotGranted, isRecovering: g.hardState.IsRecovering})
+	c.ballots = append(c.ballots[:0], ballot{voter: g.config.Self, state: ballotGranted, proof: g.getOwnProof()})
 	for _, member := range configuration.ListMembers() {
 		if member.ReplicaID == g.config.Self.ReplicaID || !configuration.IsVoter(member.ReplicaID) {
 			continue
@@ -99,7 +99,7 @@ func (g *Group) handleVoteResponse(response *Message, now time.Time) {
 	b := g.candidacy.findBallot(response.From.ReplicaID)
 	switch {
 	case !response.IsRejected:
-		b.state, b.isRecovering = ballotGranted, response.IsRecovering
+		b.state, b.proof = ballotGranted, g.getSenderProof(response)
 	case b.state == ballotPending:
 		b.state = ballotRefused
 	}
@@ -134,8 +134,8 @@ func (g *Group) countBallots(now time.Time) {
 }
 
 func (g *Group) hasBallotQuorum(countsPending bool) bool {
-	return hasQuorum(g.getConfiguration(), func(replicaID identity.ReplicaID) (bool, bool) {
+	return hasQuorum(g.getConfiguration(), func(replicaID identity.ReplicaID) (bool, diskProof) {
 		b := g.candidacy.findBallot(replicaID)
-		return b.state == ballotGranted || countsPending && b.state == ballotPending, b.isRecovering
+		return b.state == ballotGranted || countsPending && b.state == ballotPending, b.proof
 	})
 }

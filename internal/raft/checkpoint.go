@@ -63,11 +63,8 @@ func (g *Group) Compact(index Index) {
 // index. The result does not alias the log.
 func (g *Group) CaptureState() State {
 	return State{
-		HardState: g.getStoredHardState(),
-		Checkpoint: Checkpoint{
-			Position:      g.log.getPosition(g.appliedIndex),
-			Configuration: g.log.getConfigurationAt(g.appliedIndex),
-		},
+		HardState:   g.getStoredHardState(),
+		Checkpoint:  g.log.buildCheckpoint(g.appliedIndex),
 		Entries:     slices.Concat(g.log.getEntries(g.appliedIndex, g.log.getLastIndex())),
 		CommitIndex: g.commitIndex,
 	}

@@ -58,6 +58,10 @@ func (c Configuration) IsVoter(replicaID identity.ReplicaID) bool {
 	return findMember(c.Voters, replicaID) >= 0 || findMember(c.OutgoingVoters, replicaID) >= 0
 }
 
+func (c Configuration) isMember(replicaID identity.ReplicaID) bool {
+	return c.IsVoter(replicaID) || findMember(c.Learners, replicaID) >= 0
+}
+
 // IsJoint reports whether a quorum of c needs both Voters and OutgoingVoters.
 func (c Configuration) IsJoint() bool { return len(c.OutgoingVoters) > 0 }
 

@@ -14,6 +14,7 @@ const (
 	flagIsRejected
 	flagEndsRecovery
 	flagIsUrgent
+	flagHasShutdownRecord
 )
 
 // Bits of the flags byte of a write.
@@ -26,8 +27,10 @@ const (
 // AppendMessage encodes message, except for the NodeIDs of From and To. It shares
 // the data of large entries with gather.
 func AppendMessage(gather *codec.Gather, message *Message) {
+	hasShutdownRecord := message.ShutdownPosition != Position{}
 	flags := encodeFlag(message.IsRecovering, flagIsRecovering) | encodeFlag(message.IsRejected, flagIsRejected) |
-		encodeFlag(message.EndsRecovery, flagEndsRecovery) | encodeFlag(message.IsUrgent, flagIsUrgent)
+		encodeFlag(message.EndsRecovery, flagEndsRecovery) | encodeFlag(message.IsUrgent, flagIsUrgent) |
+		encodeFlag(hasShutdownRecord, flagHasShutdownRecord)
 	buffer := gather.Tail
 	buffer = append(buffer, byte(message.Kind), flags)
 	buffer = codec.AppendUvarint(buffer, message.GroupID)
@@ -38,6 +41,9 @@ func AppendMessage(gather *codec.Gather, message *Message) {
 	buffer = codec.AppendUvarint(buffer, message.SessionID)
 	buffer = codec.AppendUvarint(buffer, message.Term)
 	buffer = appendPosition(buffer, message.Position)
+	if hasShutdownRecord {
+		buffer = appendPosition(buffer, message.ShutdownPosition)
+	}
 	buffer = codec.AppendUvarint(buffer, message.CommitIndex)
 	buffer = codec.AppendUvarint(buffer, message.ReadRound)
 	buffer = codec.AppendUvarint(buffer, message.Digest)
@@ -67,7 +73,10 @@ func ReadMessage(reader *codec.Reader, message *Message) {
 	message.ToBootID = identity.BootID(reader.ReadUint64())
 	message.SessionID = identity.SessionID(reader.ReadUvarint())
 	message.Term = Term(reader.ReadUvarint())
-	message.Position = readPosition(reader)
+	message.Position, message.ShutdownPosition = readPosition(reader), Position{}
+	if flags&flagHasShutdownRecord != 0 {
+		message.ShutdownPosition = readPosition(reader)
+	}
 	message.CommitIndex = Index(reader.ReadUvarint())
 	message.ReadRound = reader.ReadUvarint()
 	message.Digest = reader.ReadUvarint()
@@ -96,6 +105,7 @@ func AppendWrite(gather *codec.Gather, write *Write) {
 		buffer = codec.AppendUvarint(buffer, write.HardState.Vote.ReplicaID)
 		buffer = binary.LittleEndian.AppendUint64(buffer, uint64(write.HardState.Vote.BootID))
 		buffer = codec.AppendBool(buffer, write.HardState.IsRecovering)
+		buffer = appendPosition(buffer, write.HardState.ShutdownPosition)
 	}
 	if write.Checkpoint != nil {
 		buffer = codec.AppendBytes(buffer, codec.Marshal(write.Checkpoint))
@@ -119,6 +129,7 @@ func ReadWrite(reader *codec.Reader) (Write, error) {
 		write.HardState.Vote.ReplicaID = identity.ReplicaID(reader.ReadUvarint())
 		write.HardState.Vote.BootID = identity.BootID(reader.ReadUint64())
 		write.HardState.IsRecovering = reader.ReadBool()
+		write.HardState.ShutdownPosition = readPosition(reader)
 	}
 	if flags&flagHasCheckpoint != 0 {
 		checkpoint, err := codec.Unmarshal[Checkpoint](reader.ReadBytes())

@@ -42,13 +42,15 @@ var (
 	sampleMessage = Message{
 		GroupID: 1, From: identity.Member{ReplicaID: 2}, To: identity.Member{ReplicaID: 3},
 		FromBootID: math.MaxUint64, ToBootID: 4, SessionID: 5, Term: 6, Kind: MessageCatchUp,
-		IsRecovering: true, IsRejected: true, EndsRecovery: true, IsUrgent: true,
+		ShutdownPosition: Position{Index: 9, Term: 3},
+		IsRecovering:     true, IsRejected: true, EndsRecovery: true, IsUrgent: true,
 		Position: Position{Index: 10, Term: 3}, CommitIndex: 7, ReadRound: 8, RewindCount: 9, AcceptedIndex: 15, MatchIndex: 14,
 		Entries: sampleEntries, Sources: sampleMembers,
 	}
 	sampleWrite = Write{
-		HardState: HardState{Term: 6, Vote: Vote{ReplicaID: 300, BootID: math.MaxUint64}, IsRecovering: true}, HasHardState: true,
-		Checkpoint: &Checkpoint{Position: Position{Index: 10, Term: 3}, Configuration: sampleConfiguration}, DiscardsLog: true,
+		HardState:    HardState{Term: 6, Vote: Vote{ReplicaID: 300, BootID: math.MaxUint64}, IsRecovering: true, ShutdownPosition: Position{Index: 9, Term: 3}},
+		HasHardState: true,
+		Checkpoint:   &Checkpoint{Position: Position{Index: 10, Term: 3}, Configuration: sampleConfiguration}, DiscardsLog: true,
 		Entries: sampleEntries, CommitIndex: 12,
 	}
 )
@@ -89,6 +91,7 @@ func TestReadWriteRefusesInvalidEntries(t *testing.T) {
 	for name, entry := range map[string]Entry{
 		"unknown kind":          {Kind: 9},
 		"invalid configuration": {Kind: EntryConfiguration, Data: []byte{0xff}},
+		"invalid recovery":      {Kind: EntryRecovery, Data: []byte{0xff}},
 		"no voters":             {Kind: EntryConfiguration, Data: codec.Marshal(Configuration{})},
 	} {
 		_, err := decodeWrite(encodeWrite(&Write{Entries: []Entry{entry}}))

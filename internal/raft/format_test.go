@@ -57,7 +57,7 @@ type formattedEntry Entry
 
 func (e formattedEntry) String() string {
 	content := string(e.Data)
-	if e.Kind == EntryNoOp {
+	if e.Kind == EntryNoOp || e.Kind == EntryRecovery {
 		content = "no-op"
 	} else if configuration, err := decodeConfiguration(e.Data); err == nil {
 		content = formatConfiguration(configuration)
@@ -87,9 +87,10 @@ func (c *cluster) String() string {
 	var text strings.Builder
 	for _, n := range c.listRunningReplicas() {
 		g := n.group
-		fmt.Fprintf(&text, "%s: %s term=%d last=%s commit=%d %s%s\n", formatMember(n.member), roleNames[g.GetRole()], g.GetTerm(),
+		fmt.Fprintf(&text, "%s: %s term=%d last=%s commit=%d %s%s%s\n", formatMember(n.member), roleNames[g.GetRole()], g.GetTerm(),
 			formatPosition(g.log.getLastPosition()), g.GetCommitIndex(), formatConfiguration(g.GetConfiguration()),
-			formatIf(g.IsRecovering(), " recovering"))
+			formatIf(g.IsRecovering(), " recovering"),
+			formatIf(g.hardState.ShutdownPosition.Index > 0, " shutdown=%s", formatPosition(g.hardState.ShutdownPosition)))
 	}
 	return text.String()
 }

@@ -171,24 +171,6 @@ func (g *Group) stepDown(now time.Time) {
 	g.scheduleElection(now.Add(g.addJitter(g.config.Limits.Retry.Initial)))
 }
 
-// TrustDisk ends the recovery without a proof, on an operator's assertion that the
-// replica has forgotten nothing. If that is wrong, committed entries may be lost. It
-// does nothing on an empty replica, or on one whose leader can end the recovery safely.
-func (g *Group) TrustDisk() {
-	if g.hardState.IsRecovering && g.leader.IsZero() && g.log.getLastIndex() > 0 {
-		g.endRecovery()
-	}
-}
-
-// endRecovery clears the flag on disk, and in memory once that is durable. Otherwise a
-// process crash could bring the flag back after a promotion has relied on its absence.
-func (g *Group) endRecovery() {
-	if w := &g.writes; w.recoveryEndSequence == 0 {
-		w.markHardStateChanged()
-		w.recoveryEndSequence = w.hardStateSequence
-	}
-}
-
 func (g *Group) issueSessionID() identity.SessionID {
 	g.lastSessionID++
 	return g.lastSessionID

@@ -12,8 +12,10 @@ import (
 type leadership struct {
 	// followers are the other members of the latest configuration, in its order.
 	followers []*follower
-	// firstIndex is the no-op that starts the term.
+	// firstIndex is the entry that starts the term.
 	firstIndex Index
+	// initialProof is the leader's own proof at its election.
+	initialProof diskProof
 	// commitDeadline is set while some follower has not been sent the commit index.
 	commitDeadline time.Time
 	reads          readRounds
@@ -31,19 +33,6 @@ func (l *leadership) findFollower(replicaID identity.ReplicaID) *follower {
 		}
 	}
 	return nil
-}
-
-// getMinUnanimousIndex returns the first index that is newer than the processes of all
-// recovering voters. An earlier entry could collect its acknowledgements from one old
-// disk after another, with a recovery under a later leader in between.
-func (l *leadership) getMinUnanimousIndex() Index {
-	var index Index
-	for _, f := range l.followers {
-		if f.isVoter && f.isRecovering {
-			index = max(index, f.recoveryIndex)
-		}
-	}
-	return index
 }
 
 func (l *leadership) getDeadline() time.Time {
@@ -71,10 +60,11 @@ func (l *leadership) expireTimers(now time.Time) {
 }
 
 func (g *Group) becomeLeader() {
+	ballots := g.candidacy.ballots
 	g.leader, g.candidacy, g.election = g.config.Self, nil, electionTimer{}
-	g.leadership = &leadership{firstIndex: g.log.getLastIndex() + 1}
+	g.leadership = &leadership{firstIndex: g.log.getLastIndex() + 1, initialProof: g.getOwnProof()}
 	g.deriveFollowers()
-	g.appendEntry(EntryNoOp, nil)
+	g.appendFirstEntry(ballots)
 }
 
 // Propose appends command, which must not change afterwards. It fails unless the
@@ -98,7 +88,7 @@ func (g *Group) appendEntry(kind EntryKind, data []byte) Position {
 func (g *Group) advanceLeader(now time.Time, output *Output) {
 	l := g.leadership
 	g.advanceCommitIndex(now)
-	if g.hardState.IsRecovering && min(g.commitIndex, g.writes.durableIndex) >= l.firstIndex {
+	if min(g.commitIndex, g.writes.durableIndex) >= l.firstIndex {
 		g.endRecovery()
 	}
 	if !g.hasQuorumWith(g.getConfiguration(), (*follower).isResponsive) {
@@ -135,12 +125,12 @@ func (g *Group) advanceCommitIndex(now time.Time) {
 		return
 	}
 	l, latest := g.leadership, g.log.getLatestConfiguration()
-	index := computeQuorumValue(&latest.Configuration, l.getMinUnanimousIndex(), func(replicaID identity.ReplicaID) (Index, bool) {
+	index := computeQuorumValue(&latest.Configuration, l.getMinRecoveringIndex(), func(replicaID identity.ReplicaID) (Index, diskProof) {
 		if replicaID == g.config.Self.ReplicaID {
-			return g.writes.durableIndex, g.hardState.IsRecovering
+			return g.writes.durableIndex, g.getOwnProof()
 		}
 		f := l.findFollower(replicaID)
-		return f.matchIndex, f.isRecovering
+		return f.matchIndex, f.proof
 	})
 	// A quorum commits only entries of this term. It also commits nothing before the
 	// entry that defines it, so every commit is on a quorum of the committed configuration.
@@ -156,11 +146,11 @@ func (g *Group) advanceCommitIndex(now time.Time) {
 // hasQuorumWith reports whether the leader and the followers for which isCounted
 // holds are a quorum of configuration, whose voters must all be current members.
 func (g *Group) hasQuorumWith(configuration *Configuration, isCounted func(*follower) bool) bool {
-	return hasQuorum(configuration, func(replicaID identity.ReplicaID) (bool, bool) {
+	return hasQuorum(configuration, func(replicaID identity.ReplicaID) (bool, diskProof) {
 		if replicaID == g.config.Self.ReplicaID {
-			return true, g.hardState.IsRecovering
+			return true, g.getOwnProof()
 		}
 		f := g.leadership.findFollower(replicaID)
-		return isCounted(f), f.isRecovering
+		return isCounted(f), f.proof
 	})
 }

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"sort"
+
+	"github.com/churnlog/churnlog/internal/codec"
 )
 
 // entryOverheadBytes is the memory that an entry occupies besides its data. Counting
@@ -21,6 +23,7 @@ type entryLog struct {
 	endOffset    int64
 	// configurations is ordered by index and never empty. Its first element is committed.
 	configurations []indexedConfiguration
+	recoveries     recoveryTable
 }
 
 // indexedConfiguration is a configuration that is in effect from index on.
@@ -33,6 +36,7 @@ func newEntryLog(checkpoint Checkpoint) entryLog {
 	return entryLog{
 		base:           checkpoint.Position,
 		configurations: []indexedConfiguration{{checkpoint.Configuration, checkpoint.Position.Index}},
+		recoveries:     slices.Clone(checkpoint.Recoveries),
 	}
 }
 
@@ -116,25 +120,48 @@ func (l *entryLog) appendEntry(entry Entry) {
 	if expected := l.getLastIndex() + 1; entry.Index != expected {
 		panic(fmt.Sprintf("append to the log: expected index %d, actual %d", expected, entry.Index))
 	}
-	if entry.Kind == EntryConfiguration {
-		configuration, err := decodeConfiguration(entry.Data)
-		if err != nil {
-			panic(fmt.Sprintf("append entry %d to the log: %v", entry.Index, err))
-		}
-		l.configurations = append(l.configurations, indexedConfiguration{configuration, entry.Index})
+	if err := l.indexEntry(&entry); err != nil {
+		panic(fmt.Sprintf("append entry %d to the log: %v", entry.Index, err))
 	}
 	l.entries = append(l.entries, entry)
 	l.startOffsets = append(l.startOffsets, l.endOffset)
 	l.endOffset += entryOverheadBytes + int64(len(entry.Data))
 }
 
-// truncateAfter drops the entries after index and reverts their configurations.
+// indexEntry records the configuration or the recoveries that entry holds.
+func (l *entryLog) indexEntry(entry *Entry) error {
+	switch entry.Kind {
+	case EntryConfiguration:
+		configuration, err := decodeConfiguration(entry.Data)
+		l.configurations = append(l.configurations, indexedConfiguration{configuration, entry.Index})
+		return err
+	case EntryRecovery:
+		recoveries, err := codec.Unmarshal[[]Recovery](entry.Data)
+		for _, recovery := range recoveries {
+			recovery.Position = entry.getPosition()
+			l.recoveries = append(l.recoveries, recovery)
+		}
+		return err
+	case EntryCommand, EntryNoOp:
+	}
+	return nil
+}
+
+// buildCheckpoint requires an index from base.Index to the last index. The result does not alias the log.
+func (l *entryLog) buildCheckpoint(index Index) Checkpoint {
+	checkpoint := Checkpoint{Position: l.getPosition(index), Configuration: l.getConfigurationAt(index)}
+	checkpoint.Recoveries = slices.Concat(l.recoveries.getPrefix(index)).compactThrough(index, &checkpoint.Configuration)
+	return checkpoint
+}
+
+// truncateAfter drops the entries after index and reverts their configurations and recoveries.
 func (l *entryLog) truncateAfter(index Index) {
 	keptCount := index - l.base.Index
 	l.endOffset = l.getOffsetAfter(index)
 	clear(l.entries[keptCount:])
 	l.entries, l.startOffsets = l.entries[:keptCount], l.startOffsets[:keptCount]
 	l.configurations = slices.Delete(l.configurations, l.findConfiguration(index)+1, len(l.configurations))
+	l.recoveries = l.recoveries.getPrefix(index)
 }
 
 // compactThrough drops the entries up to index, which must be committed.
@@ -143,6 +170,7 @@ func (l *entryLog) compactThrough(index Index) {
 	l.base = l.getPosition(index)
 	l.entries, l.startOffsets = dropPrefix(l.entries, droppedCount), dropPrefix(l.startOffsets, droppedCount)
 	l.configurations = dropPrefix(l.configurations, l.findConfiguration(index))
+	l.recoveries = l.recoveries.compactThrough(index, &l.configurations[0].Configuration)
 }
 
 // dropPrefix removes count elements in O(count) time. It releases the array when

@@ -49,7 +49,7 @@ type Message struct {
 	IsRecovering bool
 	// IsRejected marks a refused vote, or the response to an append that did not match the log.
 	IsRejected bool
-	// EndsRecovery, in an append, tells the follower to clear its flag.
+	// EndsRecovery, in an append, tells the follower to clear its flag and its shutdown record.
 	EndsRecovery bool
 	// IsUrgent is CatchUp.IsUrgent.
 	IsUrgent bool
@@ -57,6 +57,8 @@ type Message struct {
 	// Position is the entry before Entries in an append, the candidate's last entry
 	// in a vote request, and the follower's last entry that may match in a rejection.
 	Position Position
+	// ShutdownPosition is the sender's shutdown record.
+	ShutdownPosition Position
 	// CommitIndex is the sender's commit index, in an append or its response.
 	CommitIndex Index
 	// ReadRound is the leader's latest read round. A response echoes the highest one.
@@ -102,15 +104,16 @@ func (m *Message) isWellFormed() bool {
 // newMessage returns a message from this replica to one process of another.
 func (g *Group) newMessage(kind MessageKind, to identity.Member, toBootID identity.BootID, sessionID identity.SessionID) Message {
 	return Message{
-		GroupID:      g.config.GroupID,
-		From:         g.config.Self,
-		To:           to,
-		FromBootID:   g.config.BootID,
-		ToBootID:     toBootID,
-		SessionID:    sessionID,
-		Term:         g.hardState.Term,
-		Kind:         kind,
-		IsRecovering: g.hardState.IsRecovering,
+		GroupID:          g.config.GroupID,
+		From:             g.config.Self,
+		To:               to,
+		FromBootID:       g.config.BootID,
+		ToBootID:         toBootID,
+		SessionID:        sessionID,
+		Term:             g.hardState.Term,
+		Kind:             kind,
+		IsRecovering:     g.hardState.IsRecovering,
+		ShutdownPosition: g.hardState.ShutdownPosition,
 	}
 }
 

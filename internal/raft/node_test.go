@@ -73,7 +73,7 @@ func (n *node) stop() {
 // restoreDisk replaces the disk of a stopped node with an earlier state.
 func (n *node) restoreDisk(backup State) {
 	n.disk = backup
-	n.disk.HardState.IsRecovering = true
+	n.disk.StartRecovery(false)
 	n.cluster.checker.hasLostState[n.member.ReplicaID] = true
 }
 

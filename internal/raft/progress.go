@@ -34,10 +34,12 @@ type session struct {
 	readRound                              uint64
 	hasResponded                           bool
 
-	// isRecovering means that there were responses and that all had the flag.
-	isRecovering bool
-	// recoveryIndex is the first entry appended after bootID was known. That entry is
-	// newer than every message that the follower may have forgotten.
+	// proof is the strongest in any response.
+	proof diskProof
+	// hasShutdownRecord means that there were responses and that all had one.
+	hasShutdownRecord bool
+	// recoveryIndex is the recovery entry that was appended after bootID was known, or
+	// noRecoveryIndex. That entry is newer than every message that the follower may have forgotten.
 	recoveryIndex      Index
 	hasSentRecoveryEnd bool
 
@@ -69,7 +71,9 @@ func (f *follower) isResponsive() bool {
 	return f.bootID != 0 && f.unansweredCount < maxUnansweredCount
 }
 
-func (f *follower) isHealthy() bool { return f.isResponsive() && f.hasReachedTail && !f.isRecovering }
+func (f *follower) isHealthy() bool {
+	return f.isResponsive() && f.hasReachedTail && f.proof == proofComplete
+}
 
 // rewindTo continues replication after index and makes rejections of earlier appends obsolete.
 func (s *session) rewindTo(index Index) {
@@ -112,7 +116,7 @@ func (g *Group) newSession(bootID identity.BootID) session {
 	if bootID == 0 {
 		return session{}
 	}
-	s := session{sessionID: g.issueSessionID(), bootID: bootID, recoveryIndex: g.log.getLastIndex() + 1}
+	s := session{sessionID: g.issueSessionID(), bootID: bootID, recoveryIndex: noRecoveryIndex}
 	s.rewindTo(g.log.getLastIndex())
 	return s
 }
@@ -128,7 +132,7 @@ func (g *Group) handleAppendResponse(response *Message, now time.Time) {
 	if f == nil || response.AcceptedIndex > g.log.getLastIndex() || response.ReadRound > g.lastReadRound {
 		return
 	}
-	f.recordResponse(response)
+	f.recordResponse(response, g.getSenderProof(response))
 	switch {
 	case f.isCatchingUp:
 		g.handleCatchUpResponse(f)
@@ -142,7 +146,7 @@ func (g *Group) handleAppendResponse(response *Message, now time.Time) {
 
 // recordResponse merges response into s. Each field changes in one direction only,
 // so the order and number of deliveries do not matter.
-func (s *session) recordResponse(response *Message) {
+func (s *session) recordResponse(response *Message, proof diskProof) {
 	hasProgress := !s.hasResponded || response.MatchIndex > s.matchIndex ||
 		response.CommitIndex > s.commitIndex || response.ReadRound > s.readRound
 	// During a catch-up the timer repeats the request, which read rounds must not postpone.
@@ -155,7 +159,10 @@ func (s *session) recordResponse(response *Message) {
 	s.acceptedIndex = max(s.acceptedIndex, response.AcceptedIndex)
 	s.commitIndex = max(s.commitIndex, response.CommitIndex)
 	s.readRound = max(s.readRound, response.ReadRound)
-	s.isRecovering = response.IsRecovering && (s.isRecovering || !s.hasResponded)
+	if !s.hasResponded || proof < s.proof {
+		s.proof = proof
+	}
+	s.hasShutdownRecord = response.ShutdownPosition != Position{} && (s.hasShutdownRecord || !s.hasResponded)
 	s.hasResponded, s.unansweredCount = true, 0
 }
 

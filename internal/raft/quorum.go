@@ -6,58 +6,96 @@ import (
 	"github.com/churnlog/churnlog/internal/identity"
 )
 
-// stackVoterCount is the number of voters up to which computeQuorumValue does not allocate.
-const stackVoterCount = 9
+const (
+	// stackVoterCount is the number of voters up to which computeQuorumValue does not allocate.
+	stackVoterCount = 9
+	// minAllButOneVoterCount is the smallest half in which two sets of all voters but one
+	// share more than a minority.
+	minAllButOneVoterCount = 4
+)
+
+// diskProof is the evidence that a voter has forgotten nothing. A lower value is stronger.
+type diskProof uint8
+
+const (
+	// proofComplete means that the voter is not recovering, or has not answered yet.
+	proofComplete diskProof = iota
+	// proofShutdown means that it is recovering and has a valid shutdown record, so it
+	// remembers everything that it did while it was not recovering.
+	proofShutdown
+	proofNone
+)
 
 // computeQuorumValue returns the highest value that a quorum of configuration has
 // reached. It decides commits, read rounds, elections and check-quorum.
 //
-// In each half of the configuration, a quorum is a majority that consists of voters
-// that are not recovering, or else all voters. A recovering voter may have forgotten
-// its part in an earlier quorum, so it must never be the only voter that two quorums
-// share. All voters include one that remembers if the processes that answer ran at the
+// In each half of the configuration, a quorum is one of these:
+//
+//  1. A majority that has proofComplete.
+//  2. All voters.
+//  3. All voters but one, if they include a majority that has any proof.
+//
+// A recovering voter may have forgotten its part in an earlier quorum, so it must never
+// be the only voter that two quorums share. Two quorums of forms 2 or 3 share more than a
+// minority. That includes a voter that remembers if the processes that answer ran at the
 // same time, because only a minority has lost state at any time. The caller ensures
-// that for minUnanimousValue and above. Lower values need the majority.
+// that for minRecoveringValue and above. Lower values need form 1.
 func computeQuorumValue[Value ~uint64](
-	configuration *Configuration, minUnanimousValue Value, getValue func(identity.ReplicaID) (value Value, isRecovering bool),
+	configuration *Configuration, minRecoveringValue Value, getValue func(identity.ReplicaID) (Value, diskProof),
 ) Value {
-	computeHalf := func(voters []identity.Member) Value {
-		trustedValues := make([]Value, 0, stackVoterCount)
-		unanimousValue := ^Value(0)
+	if len(configuration.Voters) == 0 {
+		return 0
+	}
+	value := computeHalfValue(configuration.Voters, minRecoveringValue, getValue)
+	if configuration.IsJoint() {
+		value = min(value, computeHalfValue(configuration.OutgoingVoters, minRecoveringValue, getValue))
+	}
+	return value
+}
+
+func computeHalfValue[Value ~uint64](
+	voters []identity.Member, minRecoveringValue Value, getValue func(identity.ReplicaID) (Value, diskProof),
+) Value {
+	// computeReached returns the highest value of voterCount voters with weakestProof or a stronger one.
+	computeReached := func(voterCount int, weakestProof diskProof) Value {
+		values := make([]Value, 0, stackVoterCount)
 		for _, voter := range voters {
-			value, isRecovering := getValue(voter.ReplicaID)
-			unanimousValue = min(unanimousValue, value)
-			if !isRecovering {
-				trustedValues = append(trustedValues, value)
+			if value, proof := getValue(voter.ReplicaID); proof <= weakestProof {
+				values = append(values, value)
 			}
 		}
-		switch majorityCount := len(voters)/2 + 1; {
-		case len(trustedValues) >= majorityCount:
-			slices.Sort(trustedValues)
-			return trustedValues[len(trustedValues)-majorityCount]
-		case unanimousValue >= minUnanimousValue:
-			return unanimousValue
-		default:
+		if len(values) < voterCount {
 			return 0
 		}
+		slices.Sort(values)
+		return values[len(values)-voterCount]
 	}
-	switch {
-	case len(configuration.Voters) == 0:
-		return 0
-	case configuration.IsJoint():
-		return min(computeHalf(configuration.Voters), computeHalf(configuration.OutgoingVoters))
-	default:
-		return computeHalf(configuration.Voters)
+	isRecovering := func(voter identity.Member) bool {
+		_, proof := getValue(voter.ReplicaID)
+		return proof != proofComplete
 	}
+	majorityCount := len(voters)/2 + 1
+	majorityValue := computeReached(majorityCount, proofComplete)
+	if !slices.ContainsFunc(voters, isRecovering) {
+		return majorityValue
+	}
+	recoveringValue := computeReached(len(voters), proofNone)
+	if len(voters) >= minAllButOneVoterCount {
+		recoveringValue = max(recoveringValue, min(computeReached(len(voters)-1, proofNone), computeReached(majorityCount, proofShutdown)))
+	}
+	if recoveringValue < minRecoveringValue {
+		return majorityValue
+	}
+	return max(majorityValue, recoveringValue)
 }
 
 // hasQuorum reports whether the voters that getAnswer counts are a quorum of configuration.
-func hasQuorum(configuration *Configuration, getAnswer func(identity.ReplicaID) (isCounted, isRecovering bool)) bool {
-	return computeQuorumValue(configuration, 0, func(replicaID identity.ReplicaID) (uint64, bool) {
-		isCounted, isRecovering := getAnswer(replicaID)
+func hasQuorum(configuration *Configuration, getAnswer func(identity.ReplicaID) (isCounted bool, proof diskProof)) bool {
+	return computeQuorumValue(configuration, 0, func(replicaID identity.ReplicaID) (uint64, diskProof) {
+		isCounted, proof := getAnswer(replicaID)
 		if isCounted {
-			return 1, isRecovering
+			return 1, proof
 		}
-		return 0, isRecovering
+		return 0, proof
 	}) == 1
 }

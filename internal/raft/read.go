@@ -56,11 +56,11 @@ func (g *Group) HasReadQuorum(isConfirmed func(identity.NodeID) bool) bool {
 // computeReadRound returns the highest round that a quorum has confirmed. A round may be
 // older than the process of a recovering voter, so only a majority confirms it.
 func (g *Group) computeReadRound(leaderRound uint64, getRound func(*follower) uint64) uint64 {
-	return computeQuorumValue(g.getConfiguration(), math.MaxUint64, func(replicaID identity.ReplicaID) (uint64, bool) {
+	return computeQuorumValue(g.getConfiguration(), math.MaxUint64, func(replicaID identity.ReplicaID) (uint64, diskProof) {
 		if replicaID == g.config.Self.ReplicaID {
-			return leaderRound, g.hardState.IsRecovering
+			return leaderRound, g.getOwnProof()
 		}
 		f := g.leadership.findFollower(replicaID)
-		return getRound(f), f.isRecovering
+		return getRound(f), f.proof
 	})
 }

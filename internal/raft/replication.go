@@ -75,19 +75,3 @@ func (g *Group) sendAppend(kind MessageKind, f *follower, output *Output) *Messa
 	f.sentCommitIndex, f.hasSentRecoveryEnd, f.isMessageDue = g.commitIndex, message.EndsRecovery, false
 	return message
 }
-
-// canEndRecovery reports whether f has synced its recovery entry and that entry is
-// committed. A quorum then holds an entry that is newer than anything f forgot, so f
-// has every entry that it acknowledged and none of its forgotten votes can win.
-func (g *Group) canEndRecovery(f *follower) bool {
-	return f.isRecovering && min(f.matchIndex, g.commitIndex) >= f.recoveryIndex
-}
-
-// appendRecoveryEntry appends a no-op if a recovering follower has no recovery entry yet.
-func (g *Group) appendRecoveryEntry() {
-	for _, f := range g.leadership.followers {
-		if f.isRecovering && f.recoveryIndex > g.log.getLastIndex() {
-			g.appendEntry(EntryNoOp, nil)
-		}
-	}
-}

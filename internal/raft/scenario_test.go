@@ -175,6 +175,9 @@ func (s *scenario) runNodeCommand(n *node, name string, arguments []string) {
 		n.group.SuspectLeader(s.Now())
 	case "campaign":
 		n.group.Campaign(s.Now())
+	case "trust-disk":
+		n.group.TrustDisk()
+		n.recoveryFloor = 0 // the flag clears without a recovery entry
 	case "compact":
 		n.group.Compact(math.MaxUint64)
 	case "capture":
@@ -220,9 +223,9 @@ func (s *scenario) runFaultCommand(n *node, name string, arguments []string) {
 		n.group.AcknowledgeWrite(sequence, s.Now())
 	case "stop":
 		n.stop()
-	case "power-off":
+	case "power-off", "shut-down":
 		n.stop()
-		n.disk.HardState.IsRecovering = true
+		n.disk.StartRecovery(name == "shut-down")
 	case "start":
 		n.start()
 	case "back-up":

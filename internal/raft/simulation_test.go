@@ -234,7 +234,7 @@ func (s *simulation) crashNode() { s.stopNode(s.chooseVictim()) }
 func (s *simulation) rebootNode() {
 	n := s.chooseVictim()
 	s.stopNode(n)
-	n.disk.HardState.IsRecovering = true
+	n.disk.StartRecovery(chooseOne(s, false, true))
 }
 
 func (s *simulation) backUpDisks() {

@@ -35,10 +35,12 @@ type EntryKind uint8
 const (
 	// EntryCommand holds a command for the state machine.
 	EntryCommand EntryKind = iota
-	// EntryNoOp holds nothing. It starts a term or ends the recovery of a replica.
+	// EntryNoOp holds nothing. It starts a term.
 	EntryNoOp
 	// EntryConfiguration holds a Configuration.
 	EntryConfiguration
+	// EntryRecovery holds a Recovery for each replica whose recovery it ends. It may start a term.
+	EntryRecovery
 )
 
 // Entry is one element of the log.
@@ -60,6 +62,9 @@ func (e *Entry) validate() error {
 	case EntryConfiguration:
 		_, err := decodeConfiguration(e.Data)
 		return err
+	case EntryRecovery:
+		_, err := codec.Unmarshal[[]Recovery](e.Data)
+		return err
 	default:
 		return fmt.Errorf("unknown entry kind %d: %w", e.Kind, codec.ErrMalformed)
 	}
@@ -78,8 +83,11 @@ type HardState struct {
 	// Vote is the vote in Term, or zero.
 	Vote Vote
 	// IsRecovering means that the replica may have forgotten votes or
-	// acknowledgements, so it counts only toward a unanimous quorum.
+	// acknowledgements, so it does not count toward a majority.
 	IsRecovering bool
+	// ShutdownPosition is the shutdown record: the end of the log when the machine shut
+	// down in order. It is zero without one, and again once the recovery has ended.
+	ShutdownPosition Position
 }
 
 // Checkpoint stands for the committed prefix of a log.
@@ -87,6 +95,8 @@ type Checkpoint struct {
 	Position Position `cbor:"1,keyasint"`
 	// Configuration is the one in effect at Position.
 	Configuration Configuration `cbor:"2,keyasint"`
+	// Recoveries has the last recovery of each member up to Position, in log order.
+	Recoveries []Recovery `cbor:"3,keyasint,omitempty"`
 }
 
 // NewInitialCheckpoint returns the checkpoint that each initial voter of a new group installs.

@@ -50,7 +50,7 @@ func (g *Group) handleAppend(message *Message, now time.Time) {
 	u.isResponseDue = u.isResponseDue || isAccepted && len(message.Entries) == 0 || message.ReadRound > u.readRound
 	u.readRound = max(u.readRound, message.ReadRound)
 	g.commitIndex = max(g.commitIndex, min(message.CommitIndex, u.acceptedIndex))
-	if message.EndsRecovery && g.hardState.IsRecovering {
+	if message.EndsRecovery {
 		g.endRecovery()
 	}
 

@@ -81,30 +81,32 @@ type vote struct {
 	candidate, voter identity.ReplicaID
 }
 
-func (h *history) recordVote(response *raft.Message) {
+func (r *replicaRecord) recordVote(response *raft.Message) {
 	key := vote{response.Term, response.To.ReplicaID, response.From.ReplicaID}
-	h.votes[key] = h.votes[key] || !response.IsRecovering
+	r.history.votes[key] = max(r.history.votes[key], r.getVoteProof(response.IsRecovering, response.ShutdownPosition))
 }
 
 // checkElectionQuorum counts the votes that were really sent to a new leader. Each half of its
-// configuration must have given a majority of votes that are not recovering, or all votes.
+// configuration must have given a majority of votes that are not recovering, or all votes, or
+// all but one with a majority that is not recovering or has a true shutdown record.
 func (s *simulation) checkElectionQuorum(r *replicaRecord) {
 	h, term, configuration := r.history, r.group.GetTerm(), r.group.GetConfiguration()
-	h.votes[vote{term, r.member.ReplicaID, r.member.ReplicaID}] = !r.group.IsRecovering()
+	h.votes[vote{term, r.member.ReplicaID, r.member.ReplicaID}] = r.getVoteProof(r.group.IsRecovering(), r.group.CaptureState().HardState.ShutdownPosition)
 	for _, voters := range [][]identity.Member{configuration.Voters, configuration.OutgoingVoters} {
-		voteCount, trustedCount := 0, 0
+		var voteCounts [voteNotRecovering + 1]int // of those with at least that proof
 		for _, voter := range voters {
-			isTrusted, hasVoted := h.votes[vote{term, r.member.ReplicaID, voter.ReplicaID}]
-			if hasVoted {
-				voteCount++
-			}
-			if isTrusted {
-				trustedCount++
+			for included := range h.votes[vote{term, r.member.ReplicaID, voter.ReplicaID}] + 1 {
+				voteCounts[included]++
 			}
 		}
-		if voteCount < len(voters) && 2*trustedCount <= len(voters) {
-			reportViolation(checkMembership, "replica %v leads group %d in term %d with %d votes of %v, of which %d are not recovering",
-				r.member, h.groupID, term, voteCount, voters, trustedCount)
+		switch missingCount := len(voters) - voteCounts[voteWithoutProof]; {
+		case missingCount == 0 || 2*voteCounts[voteNotRecovering] > len(voters):
+		case missingCount == 1 && len(voters) >= minAllButOneVoterCount && 2*voteCounts[voteWithShutdownRecord] > len(voters):
+			s.addCount(countAllButOneElection)
+		default:
+			reportViolation(checkMembership, "replica %v leads group %d in term %d with %d votes of %v: %d not recovering, %d with a true shutdown record",
+				r.member, h.groupID, term, voteCounts[voteWithoutProof], voters,
+				voteCounts[voteNotRecovering], voteCounts[voteWithShutdownRecord]-voteCounts[voteNotRecovering])
 		}
 	}
 	if configuration.IsJoint() {

@@ -20,6 +20,7 @@ const checkMetadata = "metadata"
 const (
 	replicaBaseBytes   = 48
 	replicaMemberBytes = 8
+	recoveryBytes      = 34
 	viewBaseBytes      = 64
 	viewNodeBytes      = 112
 	viewTopicBytes     = 80
@@ -60,7 +61,8 @@ func (p *process) checkHostMetadata() {
 	peerIDs := map[identity.NodeID]bool{}
 	for _, status := range p.Host.ListStatuses() {
 		committed := status.CommittedConfiguration
-		maxBytes := replicaBaseBytes + replicaMemberBytes*(len(committed.Voters)+len(committed.OutgoingVoters)+len(committed.Learners))
+		maxBytes := replicaBaseBytes + replicaMemberBytes*(len(committed.Voters)+len(committed.OutgoingVoters)+len(committed.Learners)) +
+			recoveryBytes*len(committed.ListMembers())
 		if actualBytes := p.Host.GetMetadataBytes(status.GroupID); actualBytes > maxBytes {
 			reportViolation(checkMetadata, "replica %d with %+v: expected at most %d bytes, actual %d", status.ReplicaID, committed, maxBytes, actualBytes)
 		}

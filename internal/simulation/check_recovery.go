@@ -11,6 +11,8 @@ type commitments struct {
 	voteTerm   raft.Term
 	matchTerm  raft.Term // in which it reported matchIndex
 	matchIndex raft.Index
+	// provenIndex is the highest committed entry that it reported while it was not recovering.
+	provenIndex raft.Index
 }
 
 func (s *simulation) checkRestartedReplica(r *replicaRecord) {

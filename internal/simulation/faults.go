@@ -25,6 +25,7 @@ func init() {
 		{newCounter("fault.kill"), injectKill},
 		{newCounter("fault.kill_at_disk_operation"), injectKillTrap},
 		{newCounter("fault.orderly_restart"), injectOrderlyRestart},
+		{newCounter("fault.shutdown"), injectShutdown},
 		{newCounter("fault.power_loss"), injectPowerLoss},
 		{newCounter("fault.power_loss_at_disk_operation"), injectPowerLossTrap},
 		{newCounter("fault.restart_of_all_nodes"), injectClusterRestart},
@@ -44,6 +45,7 @@ func init() {
 
 		{newCounter("fault.wipe"), injectWipe},
 		{newCounter("fault.old_disk"), injectOldDisk},
+		{countOldShutdownRecord, injectOldShutdownRecords},
 		{newCounter("fault.bit_flip_in_wal"), injectWALDamage},
 		{newCounter("fault.bit_flip_in_view"), injectViewDamage},
 		{newCounter("fault.bit_flip_in_identity"), injectIdentityDamage},
@@ -58,8 +60,8 @@ func (s *simulation) startFaults() {
 	s.isInjectingFaults = true
 	s.repeatAction(s.scenario.faultInterval, func() { s.injectFault(s.chooseFaultTarget()) })
 	s.repeatAction(backupInterval, func() {
-		if s.isInjectingFaults {
-			chooseOne(s.random, s.machines...).takeBackup()
+		if m := chooseOne(s.random, s.machines...); s.isInjectingFaults && m.isRunning() {
+			m.backup = m.newBackup()
 		}
 	})
 }

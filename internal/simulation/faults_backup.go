@@ -24,31 +24,30 @@ type replicaImage struct {
 	checkpointIndex raft.Index
 }
 
-func (m *machine) takeBackup() {
-	if !m.isRunning() {
-		return
-	}
-	m.backup = &backup{Backup: m.disk.Backup(dataDirectory), joinToken: m.joinToken}
+func (m *machine) newBackup() *backup {
+	b := &backup{Backup: m.disk.Backup(dataDirectory), joinToken: m.joinToken}
 	s := m.simulation
 	for replicaID := range s.view.LastReplicaID + 1 {
 		if r := s.replicas[replicaID]; r != nil && r.process.machine == m {
 			index := m.disk.readDurableState(replicaID).State.Checkpoint.Position.Index
 			if index > 0 || !s.view.IsReplicaRetired(replicaID) {
-				m.backup.replicas = append(m.backup.replicas, replicaImage{replicaID, max(index, 1)})
+				b.replicas = append(b.replicas, replicaImage{replicaID, max(index, 1)})
 			}
 		}
 	}
 	// The stored view alone re-creates a replica that has yet to start.
 	for group := range s.view.GroupsOnNode(m.getNodeID()) {
 		if member, _ := group.FindMember(m.getNodeID()); s.replicas[member.ReplicaID] == nil {
-			m.backup.replicas = append(m.backup.replicas, replicaImage{member.ReplicaID, 1})
+			b.replicas = append(b.replicas, replicaImage{member.ReplicaID, 1})
 		}
 	}
+	return b
 }
 
-// injectOldDisk restores the last backup, which may be that of an earlier NodeID or predate the join.
-func injectOldDisk(m *machine, record func()) {
-	b := m.backup
+func injectOldDisk(m *machine, record func()) { m.restoreBackup(m.backup, record) }
+
+// restoreBackup restores b, if any, which may be that of an earlier NodeID or predate the join.
+func (m *machine) restoreBackup(b *backup, record func()) {
 	if b == nil || !m.simulation.canRestore(b) {
 		return
 	}

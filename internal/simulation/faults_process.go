@@ -17,12 +17,15 @@ func injectKill(m *machine, record func()) {
 }
 
 func injectOrderlyRestart(m *machine, record func()) {
-	p := m.process
-	if p == nil {
-		return
+	if m.process != nil {
+		record()
+		m.process.exitInOrder(m.scheduleRestart)
 	}
-	record()
-	exit := func() { p.scheduleExit(m.scheduleRestart) }
+}
+
+// exitInOrder hands over leadership before scheduleExit.
+func (p *process) exitInOrder(done func()) {
+	exit := func() { p.scheduleExit(done) }
 	p.loop.Post(func() {
 		p.loop.PostAfter(handoverTimeout, exit)
 		p.Host.HandOverLeadership(exit)
@@ -40,7 +43,7 @@ func injectPowerLoss(m *machine, record func()) {
 func injectClusterRestart(m *machine, record func()) {
 	record()
 	s := m.simulation
-	inject := chooseOne(s.random, injectKill, injectOrderlyRestart, injectPowerLoss, injectAddressChange)
+	inject := chooseOne(s.random, injectKill, injectOrderlyRestart, injectShutdown, injectPowerLoss, injectAddressChange)
 	for _, other := range s.machines {
 		inject(other, func() {})
 	}

@@ -26,8 +26,7 @@ type history struct {
 	records   recordModel
 
 	leaders map[raft.Term]*raft.Group
-	// votes says for each granted vote whether the voter was not recovering.
-	votes map[vote]bool
+	votes   map[vote]voteProof
 }
 
 type commit struct {
@@ -44,7 +43,7 @@ func (h *history) getCommit(index raft.Index) *commit { return &h.commits[index-
 
 func (s *simulation) findOrAddHistory(groupID identity.GroupID) *history {
 	if s.histories[groupID] == nil {
-		h := &history{groupID: groupID, leaders: map[raft.Term]*raft.Group{}, votes: map[vote]bool{}}
+		h := &history{groupID: groupID, leaders: map[raft.Term]*raft.Group{}, votes: map[vote]voteProof{}}
 		if groupID == identity.ControllerGroupID {
 			h.reference = metadata.NewMachine(s.handleViewChange)
 		} else {
@@ -95,7 +94,7 @@ func (s *simulation) recordCommit(r *replicaRecord, entry raft.Entry) {
 		s.logger.Info("committed a configuration", "group", h.groupID, "index", entry.Index, "configuration", next)
 		s.checkConfigurationChange(h, next)
 		h.configuration = next
-	case raft.EntryNoOp:
+	case raft.EntryNoOp, raft.EntryRecovery:
 	}
 	h.appendCommit(entry, r.group.GetTerm())
 }

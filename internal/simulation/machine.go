@@ -29,9 +29,9 @@ type machine struct {
 	// isUnproven is set from the loss of the marker until a start has flagged the replicas.
 	isUnproven bool
 	// hasDamagedIdentity means that a start may be refused.
-	hasDamagedIdentity bool
-	backup             *backup
-	trap               *trap
+	hasDamagedIdentity     bool
+	backup, shutdownBackup *backup
+	trap                   *trap
 
 	pausedUntil, stalledUntil, mutedUntil time.Duration
 }

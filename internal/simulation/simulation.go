@@ -132,6 +132,7 @@ func (s *simulation) runPhases() (violation *Violation) {
 	s.stopFaults()
 
 	s.checkConvergence()
+	s.checkShutdown()
 	return nil
 }
 

@@ -122,10 +122,13 @@ func (s *simulation) handleSentMessage(r *replicaRecord, message *raft.Message) 
 	case message.Kind == raft.MessageAppend:
 		r.sessionIDs[message.To.ReplicaID] = message.SessionID
 	case message.Kind == raft.MessageVoteResponse && !message.IsRejected:
-		r.history.recordVote(message)
+		r.recordVote(message)
 		r.commitments.voteTerm = message.Term
 	case message.Kind == raft.MessageAppendResponse && message.MatchIndex > 0:
 		r.commitments.matchTerm, r.commitments.matchIndex = message.Term, message.MatchIndex
+		if !message.IsRecovering {
+			r.commitments.provenIndex = max(r.commitments.provenIndex, min(message.MatchIndex, message.CommitIndex))
+		}
 	}
 }
 

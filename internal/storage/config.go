@@ -21,6 +21,7 @@ const (
 	lockFileName            = "lock"
 	identityFileName        = "identity"
 	viewFileName            = "view"
+	shutdownFileName        = "shutdown"
 	reserveFileName         = "reserve"
 	walDirectoryName        = "wal"
 	damagedWALDirectoryName = "wal.damaged"

@@ -43,6 +43,8 @@ type testNode struct {
 	store      *Store
 	replicas   []*modelReplica
 	failures   []error
+	// hasShutDown leaves the check of shutdown records to the test.
+	hasShutDown bool
 }
 
 func newTestNode(t testing.TB, seed uint64, fileSystem *vfstest.FS) *testNode {
@@ -275,6 +277,9 @@ func (r *modelReplica) requireVersion(fileSystem vfs.FS, stored Stored) modelVer
 		}
 		expected := r.buildState(version, index)
 		expected.HardState.IsRecovering, expected.CommitIndex = actual.HardState.IsRecovering, actual.CommitIndex
+		if r.node.hasShutDown {
+			expected.HardState.ShutdownPosition = actual.HardState.ShutdownPosition
+		}
 		if reflect.DeepEqual(expected, actual) {
 			return version
 		}

@@ -62,17 +62,21 @@ func (m *marker) verify(node Identity, history *wal.History) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.path = m.getPath(node.ClusterID, node.NodeID)
-	content, err := vfs.ReadFile(m.fileSystem, m.path)
+	return verifyMarkerFile(m.fileSystem, m.path, history)
+}
+
+func verifyMarkerFile(fileSystem vfs.FS, path string, history *wal.History) error {
+	content, err := vfs.ReadFile(fileSystem, path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%w: marker %q is missing, as after a reboot", errUnproven, m.path)
+		return fmt.Errorf("%w: marker %q is missing, as after a reboot", errUnproven, path)
 	}
 	if err != nil {
 		return err
 	}
 	if len(content) < markerBytes || binary.NativeEndian.Uint32(content) != computeMarkerChecksum(content) {
-		return fmt.Errorf("%w: marker %q is damaged", errUnproven, m.path)
+		return fmt.Errorf("%w: marker %q is damaged", errUnproven, path)
 	}
-	if err := vfs.CheckVersion(m.path, binary.NativeEndian.Uint32(content[markerVersionOffset:]), markerVersion); err != nil {
+	if err := vfs.CheckVersion(path, binary.NativeEndian.Uint32(content[markerVersionOffset:]), markerVersion); err != nil {
 		return err
 	}
 	bootID := identity.BootID(binary.NativeEndian.Uint64(content[markerBootIDOffset:]))
@@ -91,14 +95,8 @@ func (m *marker) create(node Identity) ([]identity.NodeID, error) {
 	if m.isInvalid {
 		return nil, errors.New("create marker: an earlier write has failed")
 	}
-	content := make([]byte, markerBytes)
-	binary.NativeEndian.PutUint32(content[markerVersionOffset:], markerVersion)
-	binary.NativeEndian.PutUint64(content[markerBootIDOffset:], uint64(m.bootID))
-	binary.NativeEndian.PutUint64(content[markerEndOffset:], uint64(m.end))
-	binary.NativeEndian.PutUint32(content, computeMarkerChecksum(content))
-
 	m.path = m.getPath(node.ClusterID, node.NodeID)
-	err := errors.Join(m.unmapFile(), vfs.ReplaceFile(m.fileSystem, m.path, content))
+	err := errors.Join(m.unmapFile(), vfs.ReplaceFile(m.fileSystem, m.path, m.encodeContent()))
 	if err == nil {
 		m.mapping, err = m.fileSystem.Map(m.path, markerBytes)
 	}
@@ -106,6 +104,32 @@ func (m *marker) create(node Identity) ([]identity.NodeID, error) {
 		return nil, fmt.Errorf("create marker: %w", err)
 	}
 	return m.listOtherNodes(node)
+}
+
+// moveTo replaces the marker with a copy at path. The deletion is durable first, because
+// a process that resumed without a recovery would make the copy false and never revoke it.
+func (m *marker) moveTo(path string) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.isInvalid {
+		return nil
+	}
+	if err := m.fileSystem.RemoveAll(m.path); err != nil {
+		return err
+	}
+	if err := m.fileSystem.SyncDirectory(m.directory); err != nil {
+		return err
+	}
+	return vfs.ReplaceFile(m.fileSystem, path, m.encodeContent())
+}
+
+func (m *marker) encodeContent() []byte {
+	content := make([]byte, markerBytes)
+	binary.NativeEndian.PutUint32(content[markerVersionOffset:], markerVersion)
+	binary.NativeEndian.PutUint64(content[markerBootIDOffset:], uint64(m.bootID))
+	binary.NativeEndian.PutUint64(content[markerEndOffset:], uint64(m.end))
+	binary.NativeEndian.PutUint32(content, computeMarkerChecksum(content))
+	return content
 }
 
 func computeMarkerChecksum(content []byte) uint32 {

@@ -195,18 +195,24 @@ func (s *Store) buildStartRecords(history *wal.History) ([]byte, error) {
 	if !errors.Is(cause, errUnproven) {
 		return nil, cause
 	}
+	kind := recordShutdown
+	if err := verifyMarkerFile(s.config.FS, s.config.getPath(shutdownFileName), history); errors.Is(err, errUnproven) {
+		kind = recordUnproven
+	} else if err != nil {
+		return nil, err
+	}
 	flaggedCount := 0
 	for _, replica := range s.replicas {
 		if dormant, isStored := replica.owner.(*dormantOwner); isStored {
-			dormant.stored.State.HardState.IsRecovering = true
+			dormant.stored.State.StartRecovery(kind == recordShutdown)
 			flaggedCount++
 		}
 	}
 	if flaggedCount > 0 {
 		s.config.Logger.Warn("replicas recover from their peers before they count toward a quorum",
-			"reason", cause, "replica_count", flaggedCount)
+			"reason", cause, "replica_count", flaggedCount, "has_shutdown_record", kind == recordShutdown)
 	}
 	var records codec.Gather
-	appendRecord(&records, &record{kind: recordUnproven})
+	appendRecord(&records, &record{kind: kind})
 	return records.Tail, nil
 }

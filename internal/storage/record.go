@@ -21,6 +21,8 @@ const (
 	recordCheckpoint
 	// recordUnproven sets IsRecovering on all replicas. Its other fields are zero.
 	recordUnproven
+	// recordShutdown is a recordUnproven after an orderly shutdown of the machine.
+	recordShutdown
 )
 
 // record is one atomic change in the WAL. It is encoded as:
@@ -51,7 +53,7 @@ func readRecord(reader *codec.Reader) (r record, err error) {
 		return record{}, err
 	}
 	needsCheckpoint := r.kind == recordBase || r.kind == recordCheckpoint
-	if r.kind < recordWrite || r.kind > recordUnproven || (needsCheckpoint && r.write.Checkpoint == nil) {
+	if r.kind < recordWrite || r.kind > recordShutdown || (needsCheckpoint && r.write.Checkpoint == nil) {
 		return record{}, fmt.Errorf("invalid record of kind %d for replica %d: %w", r.kind, r.replicaID, codec.ErrMalformed)
 	}
 	return r, nil

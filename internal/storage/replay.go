@@ -43,9 +43,9 @@ func (states replayer) applyRecords(start wal.Position, records []byte) error {
 func (states replayer) applyRecord(position wal.Position, r *record) {
 	state := states[r.replicaID]
 	switch {
-	case r.kind == recordUnproven:
+	case r.kind == recordUnproven || r.kind == recordShutdown:
 		for _, state := range states {
-			state.HardState.IsRecovering = true
+			state.StartRecovery(r.kind == recordShutdown)
 		}
 		return
 	case r.kind == recordBase:

@@ -11,6 +11,7 @@ package storage
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"sync/atomic"
 	"time"
@@ -69,6 +70,7 @@ type Store struct {
 	// runtime directory when this node created its own.
 	markerNodeIDs        []identity.NodeID
 	hasDeletedDamagedWAL bool
+	recordsShutdown      bool
 }
 
 // Flush hands everything that has been appended to the WAL writer. One sync covers
@@ -108,20 +110,30 @@ func (s *Store) Fail(err error) {
 	s.config.Loop.Post(func() { s.config.OnFailure(err) })
 }
 
+// RecordShutdownOnClose makes Close move the marker into the data directory, where it
+// survives a reboot. Every replica then restarts as recovering, but with a shutdown record.
+// If no reboot follows, that costs only the recovery.
+func (s *Store) RecordShutdownOnClose() { s.recordsShutdown = true }
+
 // Close waits for running disk operations and unlocks the directory. The loop must
 // have stopped. The next Open finishes pending deletions through DeleteRetired.
 func (s *Store) Close() error {
 	if s.isClosed.Swap(true) {
 		return nil
 	}
-	var logErr error
+	var err error
 	if s.log != nil {
-		logErr = s.log.Close()
+		err = s.log.Close()
 	}
 	s.checkpoints.close()
 	s.documentQueue.Close()
 	s.cleanupQueue.Close()
-	return errors.Join(logErr, s.marker.close(), s.lock.Close())
+	if s.recordsShutdown && err == nil {
+		if err = s.marker.moveTo(s.config.getPath(shutdownFileName)); err != nil {
+			err = fmt.Errorf("write the shutdown record: %w", err)
+		}
+	}
+	return errors.Join(err, s.marker.close(), s.lock.Close())
 }
 
 // postToLoop runs task on the loop, unless the store has failed or closed by then.
