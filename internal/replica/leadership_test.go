@@ -14,7 +14,7 @@ func TestHandoverCommitsAppendedProposalsAndRedirectsLaterOnes(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		early := f.startAppend(f.leader, "early", nil)
 		f.leader.Host.HandOverLeadership(func() {})
-		f.Simulator.RunUntil(time.Second, func() bool { return f.getStatus(f.leader).IsTransferring })
+		require.True(t, f.Simulator.RunUntil(time.Second, func() bool { return f.getStatus(f.leader).IsTransferring }))
 		late := f.startAppend(f.leader, "late", nil)
 
 		require.NoError(t, f.waitForOutcome(early))

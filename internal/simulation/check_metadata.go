@@ -109,7 +109,8 @@ func (p *process) findRetiredState() error {
 	return p.findObsoleteFile()
 }
 
-// findObsoleteFile returns an error for an expired segment or the directory of a retired replica.
+// findObsoleteFile returns an error for the directory of a retired replica, and for a file that
+// no snapshot lists. The cursor of a catch-up may outlive its transfer.
 func (p *process) findObsoleteFile() error {
 	view, disk := p.machine.simulation.view, p.machine.disk
 	for _, status := range p.Host.ListStatuses() {
@@ -117,7 +118,7 @@ func (p *process) findObsoleteFile() error {
 		names, _ := disk.List(getReplicaDirectory(status.ReplicaID)) // only a replica with files has a directory
 		for _, name := range names {
 			isListed := slices.ContainsFunc(files, func(file statemachine.File) bool { return file.Name == name })
-			if !isListed && strings.HasSuffix(name, segmentSuffix) {
+			if !isListed && !strings.HasPrefix(name, cursorFileName) {
 				return fmt.Errorf("replica %d has the obsolete file %s", status.ReplicaID, name)
 			}
 		}

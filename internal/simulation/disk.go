@@ -15,6 +15,7 @@ const (
 	viewPath          = dataDirectory + "/view"
 	walDirectory      = dataDirectory + "/wal"
 	replicasDirectory = dataDirectory + "/replicas"
+	cursorFileName    = "catchup.cursor"
 )
 
 func getReplicaDirectory(replicaID identity.ReplicaID) string {

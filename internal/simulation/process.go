@@ -22,6 +22,8 @@ const (
 	controlPlaneQueueName = "control-plane"
 )
 
+const maxHealthyDiskLatency = time.Millisecond
+
 // process is one run of a node.
 type process struct {
 	*core.Core // nil while the data directory is being opened
@@ -101,7 +103,7 @@ func (m *machine) drawQueueDelay(queueName string) time.Duration {
 		return max(m.pausedUntil-s.getTime(), 0)
 	}
 	if s.isConverging {
-		return 0
+		return drawDuration(s.random, maxHealthyDiskLatency)
 	}
 	return max(max(m.pausedUntil, m.stalledUntil)-s.getTime(), 0) + drawDuration(s.random, s.scenario.maxDiskLatency)
 }
