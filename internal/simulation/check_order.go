@@ -81,6 +81,7 @@ func (s *simulation) checkCommittedCommand(h *history, entry raft.Entry, wasSeal
 			h.records.appendBatch(b.encoded, entry.Term)
 		}
 	}
+	s.operator.checkCommittedTrim(h, entry, wasSealed)
 	offsets := h.reference.(*partition.Machine).GetOffsets()
 	if offsets.End != h.records.getEndOffset() {
 		reportViolation(checkOrder, "group %d at index %d: expected end offset %d, actual %d", h.groupID, entry.Index, h.records.getEndOffset(), offsets.End)

@@ -33,6 +33,8 @@ var churnOperations = []struct {
 	{newCounter("churn.create_topic"), (*operator).createTopic},
 	{newCounter("churn.alter_topic"), (*operator).alterTopic},
 	{newCounter("churn.delete_topic"), (*operator).deleteTopic},
+	{newCounter("churn.add_partitions"), (*operator).addPartitions},
+	{newCounter("churn.trim_partition"), (*operator).trimPartition},
 }
 
 func (o *operator) causeChurn() {

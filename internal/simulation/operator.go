@@ -25,6 +25,8 @@ const (
 type operator struct {
 	*simulation
 	topicLimits map[identity.Token]topicLimits
+	// trims has every trim that was proposed, by the hash of its command.
+	trims map[uint64]*trim
 
 	request      *controller.Request
 	attemptCount int
@@ -38,7 +40,7 @@ type topicLimits struct {
 }
 
 func (s *simulation) startOperator() {
-	o := &operator{simulation: s, topicLimits: map[identity.Token]topicLimits{}}
+	o := &operator{simulation: s, topicLimits: map[identity.Token]topicLimits{}, trims: map[uint64]*trim{}}
 	s.operator = o
 	s.repeatAction(operatorInterval, o.runStep)
 	s.repeatAction(s.scenario.churnInterval, o.causeChurn)
@@ -83,7 +85,7 @@ func (o *operator) sendRequest() {
 	p.postTask(func() {
 		p.Agent.Submit(request, func(_ *metadata.View, err error) {
 			o.server = nil
-			if !errcode.IsRetryable(err) || request.CreateTopic != nil && o.attemptCount >= maxCreateAttempts {
+			if !errcode.IsRetryable(err) || createsGroups(request) && o.attemptCount >= maxCreateAttempts {
 				o.request, o.attemptCount = nil, 0
 			}
 		})
