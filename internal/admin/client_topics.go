@@ -126,6 +126,6 @@ func (c *Client) waitForTopic(ctx context.Context, topic Topic, check func(Topic
 func formatTopicPath(name string) string { return topicsPath + "/" + url.PathEscape(name) }
 
 // formatPath returns a path that selects t and no later topic of the same name.
-func (t Topic) formatPath() string {
-	return formatTopicPath(t.Name) + "?" + url.Values{topicIDParameter: {t.TopicID}}.Encode()
-}
+func (t Topic) formatPath() string { return formatTopicPath(t.Name) + t.formatQuery() }
+
+func (t Topic) formatQuery() string { return "?" + url.Values{topicIDParameter: {t.TopicID}}.Encode() }

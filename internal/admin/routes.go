@@ -46,6 +46,7 @@ func (s *server) listRoutes() map[auth.Role]map[string]http.HandlerFunc {
 			"DELETE /v1/topics/{name}": serveJSON(s.deleteTopic),
 			"POST /v1/verify":          s.serveVerify,
 
+			"POST /v1/topics/{name}/trim": serveJSON(s.trimTopic),
 			"POST /v1/recover/trust-disk": serveJSON(s.trustDisks),
 		},
 	}

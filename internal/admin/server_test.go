@@ -123,6 +123,13 @@ func TestInvalidRequestsGetErrorBodies(t *testing.T) {
 		{"POST /v1/topics", `{"name": "events", "partition_count": 1}`, 409, "topic_exists"},
 		{"PATCH /v1/topics/events", `{"retention_ms": 18446744073710}`, 400, "invalid_topic_settings"}, // wraps to 448 µs
 		{"PATCH /v1/topics/absent", `{}`, 404, "topic_not_found"},
+		{"PATCH /v1/topics/events", `{"partition_count": 0}`, 400, "invalid_partition_count"},
+		{"PATCH /v1/topics/__controller", `{"partition_count": 2}`, 400, "invalid_topic_name"},
+		{"POST /v1/topics/events/trim", `{"before_offset": 0}`, 400, "invalid_argument"},
+		{"POST /v1/topics/events/trim", `{"partition": 1, "before_offset": 0}`, 400, "invalid_argument"},
+		{"POST /v1/topics/events/trim", `{"partition": 0, "before_offset": -1}`, 400, "invalid_argument"},
+		{"POST /v1/topics/events/trim", `{"partition": 0, "before_offset": 1}`, 400, "offset_out_of_range"},
+		{"POST /v1/topics/__controller/trim", `{"partition": 0, "before_offset": 0}`, 400, "invalid_topic_name"},
 		{"DELETE /v1/topics/__controller", "", 400, "invalid_topic_name"},
 		{"DELETE /v1/topics/events?topic_id=", "", 400, "invalid_argument"},
 		{"DELETE /v1/topics/events?topic_id=" + strings.Repeat("1", 32), "", 404, "topic_not_found"},

@@ -17,7 +17,7 @@ import (
 
 func newTopicCommand() *cobra.Command {
 	return newParentCommand("topic", "Create, inspect, change and delete topics",
-		newTopicCreateCommand(), newTopicListCommand(), newTopicDescribeCommand(), newTopicAlterCommand(), newTopicDeleteCommand())
+		newTopicCreateCommand(), newTopicListCommand(), newTopicDescribeCommand(), newTopicAlterCommand(), newTopicTrimCommand(), newTopicDeleteCommand())
 }
 
 func newTopicCreateCommand() *cobra.Command {

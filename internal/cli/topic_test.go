@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -37,4 +38,35 @@ func TestTopicCommandsChainThroughDifferentNodes(t *testing.T) {
 	require.Zero(t, recreated.RetentionMillis)
 
 	require.Len(t, requireDocument[admin.Topic](first, "topic describe __controller").Partitions, 1)
+}
+
+func TestAddedPartitionsAcceptAppendsAtOnce(t *testing.T) {
+	t.Parallel()
+	shell, _ := startTopic(t, 3)
+	altered := requireDocument[admin.Topic](shell, "topic alter events --partitions 6 --replicas 2")
+	require.Len(t, altered.Partitions, 6)
+	require.Len(t, altered.Partitions[5].Members, 2)
+	shell.requireAppend(exitSuccess, "--partition 5", "a")
+	shell.requireExit(exitSuccess, "topic alter events --partitions 6")
+	require.Contains(t, shell.requireExit(exitFailure, "topic alter events --partitions 5 --retention-time 1s").stderr, "none can be removed")
+	require.Zero(t, requireDocument[admin.Topic](shell, "topic describe events").RetentionMillis)
+}
+
+func TestTrimWorksThroughEveryNode(t *testing.T) {
+	t.Parallel()
+	shell, nodes := startTopic(t, 4) // one node has no replica of the partition
+	shell.requireAppend(exitSuccess, "--partition 1", "0\n1\n2\n3\n4\n")
+	for index, node := range nodes {
+		other := newTestShell(t, node.AdminListenAddress)
+		result := requireDocument[admin.TrimResult](other, fmt.Sprint("topic trim events --partition 1 --yes --before-offset ", index+1))
+		require.Equal(t, admin.TrimResult{Topic: "events", Partition: 1, LogStartOffset: int64(index + 1)}, result)
+		require.Contains(t, other.requireExit(exitFailure, "topic trim events --partition 1 --yes --before-offset 6").stderr, "end offset 5, actual 6")
+	}
+	for _, flags := range []string{"--partition 1 --before-offset 5", "--before-offset 5 --yes", "--partition 1 --before-offset -1 --yes"} {
+		shell.requireExit(exitUsage, "topic trim events "+flags)
+	}
+	outcome := shell.requireExit(exitSuccess, "read events --start-offset 2")
+	require.Equal(t, "4\n", outcome.stdout)
+	require.Equal(t, "partition 1: offsets 2 to 3 were deleted before they were read\n", outcome.stderr)
+	shell.requireExit(exitSuccess, "verify events")
 }
