@@ -63,6 +63,9 @@ func parseSecrets(content []byte) (*Secrets, error) {
 	if markerCount := bytes.Count(content, []byte(" "+blockTypePrefix)); markerCount > 0 {
 		return parseSecretBlocks(content, (markerCount+1)/2)
 	}
+	if bytes.Contains(content, []byte("-----BEGIN CERTIFICATE-----")) {
+		return nil, errors.New("the file holds a certificate, which is public, and not a secret")
+	}
 	if utf8.Valid(content) {
 		content = bytes.Join(bytes.Fields(content), nil)
 	}

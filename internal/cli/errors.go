@@ -44,6 +44,8 @@ var errorHints = []struct {
 	{kerr.TopicAuthorizationFailed, roleHint},
 	{kerr.ClusterAuthorizationFailed, roleHint},
 	{cluster.ErrAlreadyInitialized, "Run `churnlog status` to see the cluster. Further nodes enter it with `churnlog serve --join`."},
+	{metadata.ErrUserNotFound, "Run `churnlog user list` to see the users."},
+	{metadata.ErrUserExists, "To change the role or password, run `churnlog user delete NAME` first."},
 	{metadata.ErrNodeNotFound, "Run `churnlog node list` to see the nodes."},
 	{metadata.ErrNodeRemoving, "To add the machine again, run `churnlog serve` with an empty --data-dir after the removal."},
 	{metadata.ErrLastNode, "Add a node first, with `churnlog serve --join`."},

@@ -20,13 +20,13 @@ func (discardingReplicas) Propose(_ []*replica.Proposal, _ time.Duration, done f
 
 // BenchmarkProduce measures one request on one loopback connection.
 func BenchmarkProduce(b *testing.B) {
+	config := Config{Replicas: discardingReplicas{}}
 	for _, test := range []struct{ valueBytes, partitionCount, pipelineDepth int }{
 		{1 << 10, 1, 1}, {1 << 10, 1, 32}, {1 << 10, 16, 4}, {512 << 10, 1, 4},
 	} {
-		b.Run(fmt.Sprintf("bytes=%d/partitions=%d/depth=%d", test.valueBytes, test.partitionCount, test.pipelineDepth), func(b *testing.B) {
-			h := newHarness(b, Config{Replicas: discardingReplicas{}})
+		runSecurityModes(b, fmt.Sprintf("bytes=%d/partitions=%d/depth=%d", test.valueBytes, test.partitionCount, test.pipelineDepth), config, func(b *testing.B, h *harness, connect func() *rawClient) {
 			h.createTopic("events", test.partitionCount)
-			client := h.connect()
+			client := connect()
 			require.NoError(b, client.socket.SetDeadline(time.Time{}))
 			batches := slices.Repeat([][]byte{newSizedBatch(test.valueBytes)}, test.partitionCount)
 			frames := bytes.Repeat(encodeRequest(newProduceRequest("events", batches...), 0), test.pipelineDepth)
@@ -46,9 +46,8 @@ func BenchmarkProduce(b *testing.B) {
 // BenchmarkFetch measures one request for batches of 1 KiB on one loopback connection.
 func BenchmarkFetch(b *testing.B) {
 	for _, test := range []struct{ batchCount, partitionCount int }{{1, 1}, {1, 100}, {1000, 1}} {
-		b.Run(fmt.Sprintf("batches=%d/partitions=%d", test.batchCount, test.partitionCount), func(b *testing.B) {
-			h := newHarness(b, Config{})
-			topic, client := h.createTopic("events", test.partitionCount), h.connect()
+		runSecurityModes(b, fmt.Sprintf("batches=%d/partitions=%d", test.batchCount, test.partitionCount), Config{}, func(b *testing.B, h *harness, connect func() *rawClient) {
+			topic, client := h.createTopic("events", test.partitionCount), connect()
 			require.NoError(b, client.socket.SetDeadline(time.Time{}))
 			for _, groupID := range topic.Groups {
 				h.appendBatches(groupID, newSizedBatch(1<<10), test.batchCount)

@@ -33,8 +33,9 @@ type connection struct {
 	proposals      unansweredProposals
 	handover       handover
 
-	// Only the reader uses input.
-	input *bufio.Reader
+	// Only the reader uses input and hasReceivedInput.
+	input            *bufio.Reader
+	hasReceivedInput bool
 
 	// Only the writer uses output and previousFetch.
 	output        responseWriter

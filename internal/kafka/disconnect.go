@@ -39,6 +39,7 @@ func Listen(address string) (net.Listener, error) {
 
 // tcpSocket is a *net.TCPConn or a *tlsconn.Conn.
 type tcpSocket interface {
+	net.Conn
 	SetLinger(seconds int) error
 	CloseWrite() error
 }

@@ -22,7 +22,7 @@ import (
 // rawClient sends requests of any version, and can pipeline them.
 type rawClient struct {
 	t                        testing.TB
-	socket                   *net.TCPConn
+	socket                   tcpSocket
 	input                    *bufio.Reader
 	frame                    []byte
 	sentCount, receivedCount int32

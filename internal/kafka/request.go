@@ -82,10 +82,15 @@ func (c *connection) peekFrame() (start []byte, frameBytes int, err error) {
 	if err != nil {
 		return nil, 0, err
 	}
+	if !c.hasReceivedInput {
+		c.hasReceivedInput = true
+		if err := tlsconn.RefuseTLS(c.socket, prefix); err != nil {
+			return nil, 0, fmt.Errorf("%w: %w", err, errMalformedRequest)
+		}
+	}
 	sizeBytes := binary.BigEndian.Uint32(prefix)
 	if limitBytes := c.getMaxRequestBytes(); sizeBytes > limitBytes {
-		err := cmp.Or(tlsconn.RefuseTLS(c.socket, prefix), fmt.Errorf("size of %d bytes exceeds the limit of %d", sizeBytes, limitBytes))
-		return nil, 0, fmt.Errorf("%w: %w", err, errMalformedRequest)
+		return nil, 0, fmt.Errorf("size of %d bytes exceeds the limit of %d: %w", sizeBytes, limitBytes, errMalformedRequest)
 	}
 	frameBytes = sizePrefixBytes + int(sizeBytes)
 	start, err = c.input.Peek(min(frameBytes, readBufferBytes))

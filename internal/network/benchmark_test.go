@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/churnlog/churnlog/internal/auth/authtest"
 )
 
 // frameFunc is a Handler that ignores the close.
@@ -19,20 +21,22 @@ func (frameFunc) HandleClose(error)            {}
 // an empty frame, so a window of 1 measures the round trip.
 func BenchmarkFrames(b *testing.B) {
 	for _, shape := range []struct{ frameBytes, window int }{{1 << 10, 1}, {1 << 10, 256}, {64 << 10, 64}, {1 << 20, 8}} {
-		b.Run(fmt.Sprintf("bytes=%d/window=%d", shape.frameBytes, shape.window), func(b *testing.B) {
-			exchangeFrames(b, make([]byte, shape.frameBytes), shape.window)
-		})
+		for _, mode := range []struct{ name, secretFile string }{{"plaintext", ""}, {"tls", authtest.GenerateSecretFile(b)}} {
+			b.Run(fmt.Sprintf("%s/bytes=%d/window=%d", mode.name, shape.frameBytes, shape.window), func(b *testing.B) {
+				exchangeFrames(b, mode.secretFile, make([]byte, shape.frameBytes), shape.window)
+			})
+		}
 	}
 }
 
-func exchangeFrames(b *testing.B, payload []byte, window int) {
-	listener := newEndpoint(b).startListener(func(conn Conn) Handler {
+func exchangeFrames(b *testing.B, secretFile string, payload []byte, window int) {
+	listener := newSecuredEndpoint(b, secretFile).startListener(func(conn Conn) Handler {
 		return frameFunc(func([]byte) {
 			conn.SetFrameLimit(MaxFrameBytes)
 			conn.Send()
 		})
 	})
-	client, finished := newEndpoint(b), make(chan struct{})
+	client, finished := newSecuredEndpoint(b, secretFile), make(chan struct{})
 	var conn Conn
 	sentCount, answeredCount := 0, -1 // the first answer is to the opening frame
 	handler := frameFunc(func([]byte) {

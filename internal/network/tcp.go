@@ -27,13 +27,15 @@ type TCP struct {
 	ctx        context.Context // ends at Close
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
+
+	maxTrustCheckInterval time.Duration
 }
 
 // NewTCP returns a Network whose callbacks run on loop. If security is nil, it uses
 // plaintext and authenticates no peer.
 func NewTCP(loop sched.Queue, security Security) *TCP {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &TCP{loop: loop, security: security, ctx: ctx, cancel: cancel}
+	return &TCP{loop: loop, security: security, ctx: ctx, cancel: cancel, maxTrustCheckInterval: defaultMaxTrustCheckInterval}
 }
 
 // Close closes all sockets and returns when their goroutines have ended. Any

@@ -16,10 +16,10 @@ import (
 const (
 	// tlsRequiredReply answers a peer that uses plaintext. It has the size of a frame header.
 	tlsRequiredReply = "TLS required"
-	// maxTrustCheckInterval bounds how long a connection outlasts the secret that
+	// defaultMaxTrustCheckInterval bounds how long a connection outlasts the secret that
 	// authenticated it. The interval is random, so that a node does not lose all its
 	// links at once.
-	maxTrustCheckInterval = 10 * time.Second
+	defaultMaxTrustCheckInterval = 10 * time.Second
 )
 
 // Security authenticates peers with mutual TLS. Its answers change when the secret
@@ -74,7 +74,7 @@ func (t *TCP) authenticatePeer(ctx context.Context, socket *tlsconn.Conn) error 
 
 // closeWhenUntrusted returns when the connection ends.
 func (c *tcpConn) closeWhenUntrusted(socket *tlsconn.Conn) {
-	for wakeup.Sleep(c.ctx, rand.N(maxTrustCheckInterval)) {
+	for wakeup.Sleep(c.ctx, rand.N(c.network.maxTrustCheckInterval)) {
 		if !c.network.security.IsPeerTrusted(socket.ConnectionState()) {
 			socket.Close()
 		}

@@ -6,10 +6,20 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
+	"runtime"
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/churnlog/churnlog/internal/wakeup"
+)
+
+// These limit the share of the CPU that TLS handshakes take, and how many of them can be
+// ahead of the event loop in the run queue.
+const (
+	maxAcceptsPerCoreSecond = 1000
+	maxAcceptBurstCount     = 16
 )
 
 // limits bounds the connections of one Listener that have not authenticated.
@@ -24,8 +34,8 @@ type limits struct {
 
 var defaultLimits = limits{maxCount: 1024, maxInputBytes: 32 << 10, timeout: 10 * time.Second, contendedTimeout: 3 * time.Second}
 
-// Listener accepts Conns. Until MarkAuthenticated, it limits their number, their input
-// and their lifetime. Connections above the number wait in the kernel's backlog.
+// Listener accepts Conns. Until MarkAuthenticated, it limits their rate, number, input
+// and lifetime. Connections above the rate or the number wait in the kernel's backlog.
 type Listener struct {
 	net.Listener
 	config         *tls.Config
@@ -34,6 +44,7 @@ type Listener struct {
 	ctx            context.Context // ends at Close
 	cancel         context.CancelFunc
 	released       wakeup.Signal
+	acceptRate     *rate.Limiter
 
 	mutex      sync.Mutex
 	admissions list.List // of *admission, oldest first
@@ -43,12 +54,14 @@ type Listener struct {
 // is sent plaintextReply, and its connection fails with ErrPeerUsesPlaintext.
 func NewListener(tcp net.Listener, config *tls.Config, plaintextReply string) *Listener {
 	l := &Listener{Listener: tcp, config: config, plaintextReply: plaintextReply, limits: defaultLimits, released: wakeup.NewSignal()}
+	l.acceptRate = rate.NewLimiter(rate.Limit(maxAcceptsPerCoreSecond*runtime.GOMAXPROCS(0)), maxAcceptBurstCount)
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	return l
 }
 
 // Accept returns a *Conn before its handshake. It is not safe for concurrent use.
 func (l *Listener) Accept() (net.Conn, error) {
+	_ = l.acceptRate.Wait(l.ctx) // fails only after Close, which the next line reports
 	accepted, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err

@@ -21,8 +21,8 @@ var (
 	ErrPeerUsesTLS       = errors.New("the other end uses TLS, and this node has no --secret-file")
 )
 
-// RefuseTLS is for a plaintext listener whose client has sent invalid input. If that is a
-// TLS handshake, RefuseTLS returns ErrPeerUsesTLS after a reply in plaintext, from which
+// RefuseTLS is for a plaintext listener whose client has begun with invalid input. If that
+// is a TLS handshake, it returns ErrPeerUsesTLS after a reply in plaintext, from which
 // the client can tell the mismatch from a crash. Otherwise it returns nil.
 func RefuseTLS(conn net.Conn, input []byte) error {
 	tcp, isPlaintext := conn.(*net.TCPConn)
@@ -36,10 +36,8 @@ func RefuseTLS(conn net.Conn, input []byte) error {
 // sendLastReply discards input after the reply, because closing a socket with unread
 // input resets the connection, and the client may then lose the reply.
 func sendLastReply(tcp *net.TCPConn, reply string) {
-	if errors.Join(tcp.SetLinger(-1), tcp.SetDeadline(time.Now().Add(replyTimeout))) != nil {
-		return
-	}
-	if _, err := io.WriteString(tcp, reply); err == nil && tcp.CloseWrite() == nil {
+	_, err := io.WriteString(tcp, reply) // the first write to a socket does not block
+	if errors.Join(err, tcp.SetLinger(-1), tcp.CloseWrite(), tcp.SetReadDeadline(time.Now().Add(replyTimeout))) == nil {
 		_, _ = io.CopyN(io.Discard, tcp, int64(defaultLimits.maxInputBytes)) // the caller closes tcp whatever the result
 	}
 }

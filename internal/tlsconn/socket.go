@@ -89,7 +89,7 @@ func (s *bufferedSocket) Read(destination []byte) (int, error) {
 	case s.readErr != nil:
 		return 0, s.readErr
 	case s.input.buffer == nil:
-		return s.tcp.Read(destination)
+		return s.Conn.Read(destination)
 	}
 	copiedBytes := copy(destination, s.input.bytes)
 	if s.input.bytes = s.input.bytes[copiedBytes:]; len(s.input.bytes) == 0 {
@@ -134,7 +134,7 @@ func (s *bufferedSocket) Write(record []byte) (int, error) {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	if s.output.buffer == nil {
-		return s.tcp.Write(record)
+		return s.Conn.Write(record)
 	}
 	if len(s.output.bytes)+len(record) > bufferBytes {
 		if err := s.writeOutput(); err != nil {
@@ -156,7 +156,7 @@ func (s *bufferedSocket) writeOutput() error {
 	if len(s.output.bytes) == 0 {
 		return nil
 	}
-	_, err := s.tcp.Write(s.output.bytes)
+	_, err := s.Conn.Write(s.output.bytes)
 	s.output.bytes = s.output.bytes[:0]
 	return err
 }
@@ -168,7 +168,7 @@ func (s *bufferedSocket) endAdmission() {
 }
 
 func (s *bufferedSocket) Close() error {
-	err := s.tcp.Close() // ends a Read that holds readMutex
+	err := s.Conn.Close() // ends a Read that holds readMutex
 	s.endAdmission()
 	s.readMutex.Lock()
 	defer s.readMutex.Unlock()

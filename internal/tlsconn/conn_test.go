@@ -1,0 +1,183 @@
+package tlsconn
+
+import (
+	"bytes"
+	"crypto/tls"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.uber.org/goleak"
+	"golang.org/x/sync/errgroup"
+)
+
+const testTimeout = 20 * time.Second
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+type fixture struct {
+	t            *testing.T
+	listener     *Listener
+	clientConfig *tls.Config
+}
+
+// newFixture returns a listener whose timeouts are longer than any test. Its cleanup
+// checks that no buffer or admission is left.
+func newFixture(t *testing.T) fixture {
+	source := httptest.NewTLSServer(nil) // for its certificate
+	source.Close()
+	clientConfig := source.Client().Transport.(*http.Transport).TLSClientConfig
+	clientConfig.ServerName, clientConfig.DynamicRecordSizingDisabled = "127.0.0.1", true
+	tcp, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	listener := NewListener(tcp, source.TLS, "use TLS")
+	listener.limits.timeout, listener.limits.contendedTimeout = time.Hour, time.Hour
+	t.Cleanup(func() {
+		listener.Close()
+		require.Zero(t, usedBufferCount.Load())
+		require.Zero(t, listener.admissions.Len())
+	})
+	return fixture{t, listener, clientConfig}
+}
+
+func (f fixture) trackConn(conn net.Conn, err error) net.Conn {
+	require.NoError(f.t, err)
+	f.t.Cleanup(func() { conn.Close() })
+	require.NoError(f.t, conn.SetDeadline(time.Now().Add(testTimeout)))
+	return conn
+}
+
+func (f fixture) connectSocket() (client *net.TCPConn, server *Conn) {
+	return f.trackConn(net.Dial("tcp", f.listener.Addr().String())).(*net.TCPConn), f.trackConn(f.listener.Accept()).(*Conn)
+}
+
+func (f fixture) connectTLS() (client, server *Conn) {
+	socket, server := f.connectSocket()
+	client = f.trackConn(NewClient(socket, f.clientConfig), nil).(*Conn)
+	var handshakes errgroup.Group
+	handshakes.Go(client.Handshake)
+	handshakes.Go(server.Handshake)
+	require.NoError(f.t, handshakes.Wait())
+	return client, server
+}
+
+func requireTransfer(t *testing.T, sender, receiver net.Conn, parts ...[]byte) {
+	t.Helper()
+	expected := slices.Concat(parts...)
+	actual := make([]byte, len(expected))
+	var receiving errgroup.Group
+	receiving.Go(func() error {
+		_, err := io.ReadFull(receiver, actual)
+		return err
+	})
+	writtenBytes, err := WriteBuffers(sender, (*net.Buffers)(&parts))
+	require.NoError(t, err)
+	require.NoError(t, receiving.Wait())
+	require.EqualValues(t, len(expected), writtenBytes)
+	require.True(t, bytes.Equal(expected, actual))
+}
+
+func requireClosed(t *testing.T, conn net.Conn) {
+	t.Helper()
+	_, err := conn.Read(make([]byte, 1))
+	require.Error(t, err)
+	require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
+}
+
+func TestPartsArriveIntactWithAndWithoutBuffers(t *testing.T) {
+	client, server := newFixture(t).connectTLS()
+	MarkAuthenticated(server)
+	source := rand.NewChaCha8([32]byte{})
+	random := rand.New(source)
+	sizes := []int{0, 1, 12, maxRecordBytes - 12, maxRecordBytes, maxRecordBytes + 1, 3 * maxRecordBytes, bufferBytes + 1}
+	for _, reservedCount := range []int32{0, maxBufferCount} {
+		usedBufferCount.Add(reservedCount)
+		for range 50 {
+			parts := make([][]byte, random.IntN(8))
+			for index := range parts {
+				parts[index] = make([]byte, sizes[random.IntN(len(sizes))])
+				_, _ = source.Read(parts[index])
+			}
+			requireTransfer(t, client, server, parts...)
+		}
+		require.Zero(t, usedBufferCount.Add(-reservedCount), "buffers of idle connections")
+	}
+}
+
+type countingConn struct {
+	net.Conn
+	writeCount int
+}
+
+func (c *countingConn) Write(data []byte) (int, error) {
+	c.writeCount++
+	return c.Conn.Write(data)
+}
+
+func TestBatchOf256KiBIsOneWrite(t *testing.T) {
+	client, server := newFixture(t).connectTLS()
+	MarkAuthenticated(server)
+	counter := &countingConn{Conn: client.socket.Conn}
+	client.socket.Conn = counter
+	requireTransfer(t, client, server, slices.Repeat([][]byte{make([]byte, 1<<10)}, 256)...)
+	require.Equal(t, 1, counter.writeCount)
+}
+
+func TestCloseReleasesUnreadInput(t *testing.T) {
+	client, server := newFixture(t).connectTLS()
+	MarkAuthenticated(server)
+	_, err := client.Write(make([]byte, 3*maxRecordBytes))
+	require.NoError(t, err)
+	_, err = server.socket.Read(make([]byte, 1))
+	require.NoError(t, err)
+	require.EqualValues(t, 1, usedBufferCount.Load())
+	require.NoError(t, server.Close())
+	require.Zero(t, usedBufferCount.Load())
+}
+
+func TestInputIsLimitedUntilAuthentication(t *testing.T) {
+	f := newFixture(t)
+	f.listener.limits.maxInputBytes = 4 << 10
+	client, server := f.connectTLS()
+	_, err := client.Write(make([]byte, 4<<10))
+	require.NoError(t, err)
+	_, err = server.Read(make([]byte, 1))
+	require.ErrorContains(t, err, "sent 4096 bytes without authenticating")
+}
+
+func TestSilentConnectionIsClosedAfterTimeout(t *testing.T) {
+	f := newFixture(t)
+	f.listener.limits.timeout = time.Millisecond
+	client, _ := f.connectSocket()
+	requireClosed(t, client)
+}
+
+func TestFullListenerEvictsOnlyOldestUnauthenticatedConnection(t *testing.T) {
+	f := newFixture(t)
+	f.listener.limits.maxCount, f.listener.limits.contendedTimeout = 2, time.Millisecond
+	authenticatedClient, authenticatedServer := f.connectTLS()
+	MarkAuthenticated(authenticatedServer)
+	oldest, _ := f.connectSocket()
+	newerClient, newerServer := f.connectTLS()
+	f.connectTLS()
+	requireClosed(t, oldest)
+	requireTransfer(t, authenticatedClient, authenticatedServer, []byte("open"))
+	requireTransfer(t, newerClient, newerServer, []byte("open"))
+}
+
+func TestPlaintextClientGetsReply(t *testing.T) {
+	client, server := newFixture(t).connectSocket()
+	_, err := io.WriteString(client, "GET / HTTP/1.0\r\n\r\n")
+	require.NoError(t, err)
+	require.ErrorIs(t, server.Handshake(), ErrPeerUsesPlaintext)
+	reply, err := io.ReadAll(client)
+	require.NoError(t, err)
+	require.Equal(t, "use TLS", string(reply))
+}
