@@ -62,14 +62,12 @@ func (f lineFormat) parseLine(line []byte, isFirst bool) (*kgo.Record, error) {
 		}
 		line = bytes.TrimPrefix(line, []byte("\ufeff"))
 	}
-	if line = bytes.TrimSuffix(line, []byte("\r")); f.isJSON {
-		line = bytes.TrimSpace(line)
-	}
-	switch {
-	case len(line) == 0:
+	line = bytes.TrimSuffix(line, []byte("\r"))
+	switch text := bytes.TrimSpace(line); {
+	case len(line) == 0, len(text) == 0 && (f.isJSON || f.keySeparator != ""): // white space alone is only a plain value
 		return nil, nil
 	case f.isJSON:
-		return parseRecordDocument(line)
+		return parseRecordDocument(text)
 	default:
 		return f.splitLine(line)
 	}

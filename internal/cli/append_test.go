@@ -72,7 +72,7 @@ func TestInvalidInputNamesItsLine(t *testing.T) {
 	_, err := scanValues(lineFormat{}, strings.NewReader("\xff\xfea\x00"))
 	require.ErrorContains(t, err, "UTF-16")
 	for expectedMessage, rest := range map[string]io.Reader{
-		"line 2: the key separator": strings.NewReader("b\nk=c\n"),
+		"line 3: the key separator": strings.NewReader(" \nb\nk=c\n"),
 		"line 2 exceeds":            strings.NewReader("k=" + strings.Repeat("b", 16)),
 		"read line 2":               io.MultiReader(strings.NewReader("k=truncated"), iotest.ErrReader(io.ErrClosedPipe)),
 	} {

@@ -80,7 +80,7 @@ func parseRecordDocument(line []byte) (*kgo.Record, error) {
 	}
 	switch {
 	case err != nil:
-		return nil, fmt.Errorf("%w; without --json, each line is appended as a value", err)
+		return nil, fmt.Errorf("not a record as \"read --json\" prints it: %w", err)
 	case decoder.InputOffset() < int64(len(line)):
 		return nil, fmt.Errorf("unexpected text after the JSON object, at byte offset %d", decoder.InputOffset())
 	}
