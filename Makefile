@@ -18,7 +18,7 @@ install-clients:
 # Runs the tests that need those clients: their names start with TestClient.
 test-clients: install-clients
 	PATH="$(CLIENTS_DIRECTORY)/bin:$$PATH" NODE_PATH="$(CLIENTS_DIRECTORY)/node_modules" \
-		go test -count 1 -timeout 30m -tags clients -run '^TestClient' ./test/clients ./test/e2e
+		go test -count 1 -timeout 30m -tags clients -run '^TestClient' ./test/clients ./test/e2e ./examples
 
 # The tests of these packages run each simulated cluster on one goroutine, where no race can occur.
 SIMULATED_PACKAGES := cluster|controller|core|placement|raft|recovery|repair|replica|simulation|verify
