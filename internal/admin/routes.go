@@ -24,6 +24,9 @@ func (s *server) listRoutes() map[auth.Role]map[string]http.HandlerFunc {
 			"GET /v1/topics":         serveJSON(s.listTopics),
 			"GET /v1/topics/{name}":  serveJSON(s.getTopic),
 			"GET /v1/local/replicas": serveJSON(s.getLocalReplicas),
+
+			"GET /v1/consumer-groups":           serveJSON(s.listConsumerGroups),
+			"GET /v1/consumer-groups/{name...}": serveJSON(s.getConsumerGroup),
 		},
 		auth.RoleAdmin: {
 			"GET /debug/pprof/":        pprof.Index,
@@ -47,6 +50,9 @@ func (s *server) listRoutes() map[auth.Role]map[string]http.HandlerFunc {
 			"POST /v1/verify":          s.serveVerify,
 
 			"POST /v1/topics/{name}/trim": serveJSON(s.trimTopic),
+
+			"DELETE /v1/consumer-groups/{name...}": serveJSON(s.deleteConsumerGroup),
+
 			"POST /v1/recover/trust-disk": serveJSON(s.trustDisks),
 		},
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/auth"
 	"github.com/churnlog/churnlog/internal/cluster"
+	"github.com/churnlog/churnlog/internal/coordinator"
 	"github.com/churnlog/churnlog/internal/errcode"
 	"github.com/churnlog/churnlog/internal/metadata"
 )
@@ -37,11 +38,13 @@ var httpStatuses = map[string]int{
 	errRouteNotFound.Code:              http.StatusNotFound,
 	metadata.ErrNodeNotFound.Code:      http.StatusNotFound,
 	metadata.ErrTopicNotFound.Code:     http.StatusNotFound,
+	coordinator.ErrGroupNotFound.Code:  http.StatusNotFound,
 	errMethodNotAllowed.Code:           http.StatusMethodNotAllowed,
 	cluster.ErrAlreadyInitialized.Code: http.StatusConflict,
 	metadata.ErrTopicExists.Code:       http.StatusConflict,
 	metadata.ErrNodeRemoving.Code:      http.StatusConflict,
 	metadata.ErrLastNode.Code:          http.StatusConflict,
+	coordinator.ErrGroupNotEmpty.Code:  http.StatusConflict,
 	errRequestTooLarge.Code:            http.StatusRequestEntityTooLarge,
 	errcode.ErrInternal.Code:           http.StatusInternalServerError,
 

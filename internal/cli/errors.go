@@ -13,6 +13,7 @@ import (
 	"github.com/churnlog/churnlog/internal/admin"
 	"github.com/churnlog/churnlog/internal/auth"
 	"github.com/churnlog/churnlog/internal/cluster"
+	"github.com/churnlog/churnlog/internal/coordinator"
 	"github.com/churnlog/churnlog/internal/metadata"
 	"github.com/churnlog/churnlog/internal/placement"
 )
@@ -50,6 +51,7 @@ var errorHints = []struct {
 	{metadata.ErrNodeRemoving, "To add the machine again, run `churnlog serve` with an empty --data-dir after the removal."},
 	{metadata.ErrLastNode, "Add a node first, with `churnlog serve --join`."},
 	{metadata.ErrTopicNotFound, "Run `churnlog topic list` to see the topics."},
+	{coordinator.ErrGroupNotFound, "Run `churnlog consumer-group list` to see the consumer groups."},
 	{metadata.ErrTopicExists, "Run `churnlog topic describe NAME` to see it, or `churnlog topic alter NAME` to change it."},
 	{metadata.ErrInvalidReplicaCount, "Lower --replicas, or add nodes with `churnlog serve --join`."},
 	{placement.ErrInsufficientNodes, "Run `churnlog node list` to see which nodes are live and active."},

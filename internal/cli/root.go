@@ -65,6 +65,7 @@ func newRootCommand() *cobra.Command {
 		newStatusCommand(),
 		newNodeCommand(),
 		newTopicCommand(),
+		newConsumerGroupCommand(),
 		newAppendCommand(),
 		newReadCommand(),
 		newVerifyCommand(),

@@ -11,6 +11,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/catchup"
 	"github.com/churnlog/churnlog/internal/cluster"
+	"github.com/churnlog/churnlog/internal/coordinator"
 	"github.com/churnlog/churnlog/internal/kafka"
 	"github.com/churnlog/churnlog/internal/repair"
 	"github.com/churnlog/churnlog/internal/replica"
@@ -57,6 +58,7 @@ func (c collector) Collect(output chan<- prometheus.Metric) {
 		samples.addCatchUp(components.CatchUp.GetStats())
 		samples.addRepair(components.Repair.GetStats())
 		samples.addCluster(components.Agent.GetStats())
+		samples.addConsumerGroups(components.Groups.GetStats())
 		done(samples, nil)
 	})
 	if err != nil {
@@ -192,6 +194,17 @@ func (l *sampleList) addCluster(stats cluster.Stats) {
 		newCounter("metadata_full_views_total", stats.ReceivedFullViewCount, "Views received whole instead of as deltas."),
 		newFlag("controller_leader", stats.IsControllerLeader, "1 if this node leads the controller group."),
 		newFlag("controller_contact", stats.HasControllerContact, "1 if this node has recent news from the controller leader."),
+	)
+}
+
+func (l *sampleList) addConsumerGroups(stats coordinator.Stats) {
+	*l = append(*l,
+		newGauge("consumer_groups", stats.GroupCount, "Consumer groups in the shards that this node leads."),
+		newGauge("consumer_group_members", stats.MemberCount, "Members of the consumer groups in the shards that this node leads."),
+		newGauge("consumer_group_offsets", stats.OffsetCount, "Committed offsets in the shards that this node leads."),
+		newGauge("consumer_group_shard_usage_ratio", stats.MaxShardUsage, "Size of the largest shard that this node leads. At 1 it refuses new groups and offsets."),
+		newCounter("consumer_group_rebalances_total", stats.RebalanceCount, "Generations that started while this node led their shard."),
+		newCounter("consumer_group_expired_members_total", stats.ExpiredMemberCount, "Members that were removed after their session timeout."),
 	)
 }
 

@@ -1,0 +1,132 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"net/http"
+	"slices"
+
+	"github.com/churnlog/churnlog/internal/coordinator"
+	"github.com/churnlog/churnlog/internal/forward"
+	"github.com/churnlog/churnlog/internal/metadata"
+	"github.com/churnlog/churnlog/internal/sched"
+)
+
+func (s *server) callCoordinator(ctx context.Context, request coordinator.Request) (coordinator.Response, error) {
+	return sched.Await(ctx, s.Loop, func(done func(coordinator.Response, error)) { s.Core.Groups.Execute(request, done) })
+}
+
+func (s *server) listConsumerGroups(request *http.Request) (ConsumerGroupList, error) {
+	view, err := s.syncView(request.Context())
+	if err != nil {
+		return ConsumerGroupList{}, err
+	}
+	summaries := []ConsumerGroupSummary{}
+	for _, shardID := range coordinator.ListShards(view) {
+		response, err := s.callCoordinator(request.Context(), coordinator.Request{List: &coordinator.List{ShardID: shardID}})
+		if err != nil {
+			return ConsumerGroupList{}, err
+		}
+		for _, group := range response.Groups {
+			summaries = append(summaries, summarizeConsumerGroup(group))
+		}
+	}
+	slices.SortFunc(summaries, func(a, b ConsumerGroupSummary) int { return cmp.Compare(a.Name, b.Name) })
+	return ConsumerGroupList{ConsumerGroups: summaries}, nil
+}
+
+func summarizeConsumerGroup(group coordinator.Summary) ConsumerGroupSummary {
+	return ConsumerGroupSummary{
+		Name: group.Name, State: group.State.String(), Generation: group.Generation,
+		ProtocolType: group.ProtocolType, Protocol: group.Protocol, MemberCount: group.MemberCount,
+	}
+}
+
+func (s *server) deleteConsumerGroup(request *http.Request) (struct{}, error) {
+	name := request.PathValue("name")
+	_, err := s.callCoordinator(request.Context(), coordinator.Request{Group: name, Delete: &coordinator.Delete{}})
+	if err == nil {
+		s.getRequestLogger(request).Info("committed an admin request", "consumer_group", name)
+	}
+	return struct{}{}, err
+}
+
+func (s *server) getConsumerGroup(request *http.Request) (ConsumerGroup, error) {
+	ctx, name := request.Context(), request.PathValue("name")
+	described, err := s.callCoordinator(ctx, coordinator.Request{Group: name, Describe: &coordinator.Describe{}})
+	if err != nil {
+		return ConsumerGroup{}, err
+	}
+	fetched, err := s.callCoordinator(ctx, coordinator.Request{Group: name, FetchOffsets: &coordinator.FetchOffsets{IncludesAll: true}})
+	if err != nil {
+		return ConsumerGroup{}, err
+	}
+	view, err := s.syncView(ctx)
+	if err != nil {
+		return ConsumerGroup{}, err
+	}
+	offsets, err := coordinator.NameOffsets(view, fetched.Offsets)
+	if err != nil {
+		return ConsumerGroup{}, err
+	}
+	group := describeConsumerGroup(&described, offsets)
+	err = s.measureLag(ctx, view, &group)
+	return group, err
+}
+
+func describeConsumerGroup(described *coordinator.Response, offsets map[coordinator.TopicPartition]coordinator.Offset) ConsumerGroup {
+	group := ConsumerGroup{
+		ConsumerGroupSummary: summarizeConsumerGroup(described.Group), Members: []ConsumerGroupMember{}, Partitions: []ConsumerGroupPartition{},
+	}
+	partitions := map[coordinator.TopicPartition]ConsumerGroupPartition{}
+	for key, offset := range offsets {
+		partitions[key] = ConsumerGroupPartition{CommittedOffset: &offset.Offset}
+	}
+	for _, member := range described.Members {
+		var assigned []coordinator.TopicPartition
+		if group.ProtocolType == coordinator.ConsumerProtocolType {
+			assigned, _ = coordinator.ParseAssignment(member.Assignment) // an invalid one assigns nothing
+		}
+		for _, key := range assigned {
+			partitions[key] = ConsumerGroupPartition{MemberID: member.ID, CommittedOffset: partitions[key].CommittedOffset}
+		}
+		group.Members = append(group.Members, ConsumerGroupMember{
+			MemberID: member.ID, InstanceID: member.InstanceID, ClientID: member.ClientID, ClientHost: member.ClientHost, PartitionCount: len(assigned),
+		})
+	}
+	for _, key := range slices.SortedFunc(maps.Keys(partitions), coordinator.TopicPartition.Compare) {
+		partition := partitions[key]
+		partition.Topic, partition.Partition = key.Topic, key.Partition
+		group.Partitions = append(group.Partitions, partition)
+	}
+	return group
+}
+
+// measureLag sets the high watermarks and lags of group.
+func (s *server) measureLag(ctx context.Context, view *metadata.View, group *ConsumerGroup) error {
+	var reads []forward.Read
+	var partitions []*ConsumerGroupPartition // one per read
+	for index := range group.Partitions {
+		partition := &group.Partitions[index]
+		if topic, _ := view.GetTopic(partition.Topic); !topic.IsInternal() && 0 <= partition.Partition && int(partition.Partition) < len(topic.Groups) {
+			reads = append(reads, forward.Read{Query: forward.Query{GroupID: topic.Groups[partition.Partition]}})
+			partitions = append(partitions, partition)
+		}
+	}
+	if len(reads) == 0 {
+		return nil
+	}
+	_, err := sched.Await(ctx, s.Loop, func(done func(struct{}, error)) { s.Core.Router.Read(reads, func() { done(struct{}{}, nil) }) })
+	if err != nil {
+		return err
+	}
+	for index, partition := range partitions {
+		if offsets := reads[index].Offsets; reads[index].Err == nil {
+			lag := max(offsets.End-max(dereferenceOrZero(partition.CommittedOffset), offsets.Start), 0)
+			partition.HighWatermark, partition.Lag = &offsets.End, &lag
+			group.Lag += lag
+		}
+	}
+	return nil
+}

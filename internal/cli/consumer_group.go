@@ -1,0 +1,120 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/churnlog/churnlog/internal/admin"
+	"github.com/churnlog/churnlog/internal/coordinator"
+)
+
+func newConsumerGroupCommand() *cobra.Command {
+	return newParentCommand("consumer-group", "Inspect and delete consumer groups",
+		newConsumerGroupListCommand(), newConsumerGroupDescribeCommand(), newConsumerGroupDeleteCommand())
+}
+
+func newConsumerGroupListCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "list",
+		Short:   "List the consumer groups",
+		Example: "  churnlog consumer-group list\n  churnlog consumer-group list --json",
+		Args:    requireArguments(),
+	}
+	options := addClientFlags(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		list, err := callCluster(command, options, func(ctx context.Context, client *admin.Client) (admin.ConsumerGroupList, error) {
+			return client.ListConsumerGroups(ctx)
+		})
+		if err != nil {
+			return err
+		}
+		return options.printResult(command, list, formatConsumerGroups(list.ConsumerGroups...))
+	}
+	return command
+}
+
+func newConsumerGroupDescribeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "describe NAME",
+		Short: "Show the members of a consumer group, and its offset and lag in each partition",
+		Long: `Show the members of a consumer group, and its offset and lag in each partition.
+
+The lag is the number of retained records from the committed offset on. Without a
+committed offset, all retained records count.`,
+		Example: "  churnlog consumer-group describe billing\n  churnlog consumer-group describe billing --json | jq .lag",
+		Args:    requireArguments("NAME"),
+	}
+	options := addClientFlags(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if err := coordinator.ValidateGroupName(arguments[0]); err != nil {
+			return usageError{err}
+		}
+		group, err := callCluster(command, options, func(ctx context.Context, client *admin.Client) (admin.ConsumerGroup, error) {
+			return client.DescribeConsumerGroup(ctx, arguments[0])
+		})
+		if err != nil {
+			return err
+		}
+		return options.printResult(command, group, fmt.Sprintf("%s\n%s\n%s\ntotal lag: %d\n",
+			formatConsumerGroups(group.ConsumerGroupSummary), formatConsumers(group.Members), formatLags(group.Partitions), group.Lag))
+	}
+	return command
+}
+
+func newConsumerGroupDeleteCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "delete NAME",
+		Short: "Delete a consumer group that has no members, and its committed offsets",
+		Long: `Delete a consumer group that has no members, and its committed offsets.
+
+The command prints the offsets that it deletes. Records are not affected.`,
+		Example: "  churnlog consumer-group delete billing",
+		Args:    requireArguments("NAME"),
+	}
+	options := addClientFlags(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if err := coordinator.ValidateGroupName(arguments[0]); err != nil {
+			return usageError{err}
+		}
+		group, err := callCluster(command, options, func(ctx context.Context, client *admin.Client) (admin.ConsumerGroup, error) {
+			return client.DeleteConsumerGroup(ctx, arguments[0])
+		})
+		if err != nil {
+			return err
+		}
+		return options.printResult(command, group, fmt.Sprintf("%s\ndeleted consumer group %q\n", formatLags(group.Partitions), group.Name))
+	}
+	return command
+}
+
+func formatConsumerGroups(groups ...admin.ConsumerGroupSummary) string {
+	rows := [][]any{{"NAME", "STATE", "GENERATION", "MEMBERS", "TYPE", "PROTOCOL"}}
+	for _, group := range groups {
+		rows = append(rows, []any{group.Name, group.State, group.Generation, group.MemberCount, group.ProtocolType, group.Protocol})
+	}
+	return formatTable(rows)
+}
+
+func formatConsumers(members []admin.ConsumerGroupMember) string {
+	rows := [][]any{{"MEMBER", "INSTANCE", "CLIENT", "HOST", "PARTITIONS"}}
+	for _, member := range members {
+		rows = append(rows, []any{member.MemberID, member.InstanceID, member.ClientID, member.ClientHost, member.PartitionCount})
+	}
+	return formatTable(rows)
+}
+
+func formatLags(partitions []admin.ConsumerGroupPartition) string {
+	formatOptional := func(value *int64) any {
+		if value == nil {
+			return ""
+		}
+		return *value
+	}
+	rows := [][]any{{"TOPIC", "PARTITION", "COMMITTED", "END", "LAG", "MEMBER"}}
+	for _, p := range partitions {
+		rows = append(rows, []any{p.Topic, p.Partition, formatOptional(p.CommittedOffset), formatOptional(p.HighWatermark), formatOptional(p.Lag), p.MemberID})
+	}
+	return formatTable(rows)
+}
