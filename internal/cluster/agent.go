@@ -81,6 +81,7 @@ type Agent struct {
 	soft         *softState
 	history      deltaHistory
 	seeds        *seedProber
+	survey       *viewSurvey
 	enrollment   *enrollment
 	reconciler   *reconciler
 	watcher      *watcher
@@ -104,6 +105,7 @@ func NewAgent(config Config) *Agent {
 	a := &Agent{config: config, workQueue: config.Scheduler.NewQueue("control-plane")}
 	a.soft = newSoftState(identity.NewToken(config.Random), a.handleSoftChange)
 	a.seeds = newSeedProber(a)
+	a.survey = newViewSurvey(a)
 	a.enrollment = newEnrollment(a)
 	a.reconciler = newReconciler(a)
 	a.watcher = newWatcher(a)

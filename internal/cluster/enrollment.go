@@ -36,6 +36,8 @@ type joinRequest struct {
 type enrollment struct {
 	agent     *Agent
 	clusterID identity.ClusterID // zero until the node is a member
+	// isFounder is set if this process has created the cluster.
+	isFounder bool
 	// isBusy is set during a join or an Init, so that the node enters one cluster only.
 	isBusy   bool
 	attempt  *sched.Trigger

@@ -112,8 +112,23 @@ func (p *seedProber) probeSome(maxCount int, handle func(address string, respons
 
 // startCycle refills the rotation, and resolves the names again for the next cycle.
 func (p *seedProber) startCycle() {
+	p.rotation = p.listAddresses()
+	shuffleList(p.agent.config.Random, p.rotation)
+	p.resolveNames()
+}
+
+// listAddresses returns the distinct addresses of all seeds, sorted.
+func (p *seedProber) listAddresses() []string {
+	var addresses []string
 	for _, s := range p.seeds {
-		p.rotation = append(p.rotation, s.addresses...)
+		addresses = append(addresses, s.addresses...)
+	}
+	slices.Sort(addresses)
+	return slices.Compact(addresses)
+}
+
+func (p *seedProber) resolveNames() {
+	for _, s := range p.seeds {
 		if s.isResolving {
 			continue
 		}
@@ -125,9 +140,6 @@ func (p *seedProber) startCycle() {
 			}
 		})
 	}
-	slices.Sort(p.rotation)
-	p.rotation = slices.Compact(p.rotation)
-	shuffleList(p.agent.config.Random, p.rotation)
 }
 
 // probeAll probes every address of every seed. It calls handle for each response,

@@ -15,8 +15,6 @@ import (
 // lazySaveDelay is how long a view that changes none of the node's replicas stays unsaved.
 const lazySaveDelay = 2 * time.Second
 
-const confirmationRetryDelay = 100 * time.Millisecond
-
 // reconciler stores the view and passes the node's assignments to the host.
 //
 // Invariant: a replica is created or deleted only by a durable view. Otherwise a
@@ -29,10 +27,6 @@ type reconciler struct {
 	durableView        *metadata.View // nil until one is loaded or saved
 	durableAssignments []replica.Assignment
 	isSaving           bool
-
-	// confirmedVersion came from the controller during this process, or is 0.
-	confirmedVersion uint64
-	isConfirming     bool
 
 	// What the host has, and the version of the view from which it came.
 	assignments     []replica.Assignment // sorted by GroupID
@@ -111,40 +105,9 @@ func (r *reconciler) assignReplicas(view *metadata.View, assignments []replica.A
 		return
 	}
 	r.assignments, r.peerIDs, r.assignedVersion = assignments, listPeers(view, a.GetNodeID()), view.Version
-	a.config.Host.Reconcile(a.GetNodeID(), r.withholdUnconfirmedCreations(view, assignments), r.durableView.IsReplicaRetired)
+	a.config.Host.Reconcile(a.GetNodeID(), assignments, r.durableView.IsReplicaRetired)
 	_, isMember := view.GetNode(a.GetNodeID())
 	a.isReady.Store(isMember)
-}
-
-// withholdUnconfirmedCreations omits the new groups in which this node is the only voter,
-// unless view is at least as new as any that an earlier process had. A view that replaced
-// a lost one can be older, and such a group would elect itself again after it has moved
-// away. A larger new group needs the votes of all its members.
-func (r *reconciler) withholdUnconfirmedCreations(view *metadata.View, assignments []replica.Assignment) []replica.Assignment {
-	isSoleInitialVoter := func(assignment replica.Assignment) bool {
-		return len(assignment.InitialVoters) == 1 && assignment.GroupID != identity.ControllerGroupID
-	}
-	if (r.confirmedVersion != 0 && view.Version >= r.confirmedVersion) || !slices.ContainsFunc(assignments, isSoleInitialVoter) {
-		return assignments
-	}
-	r.confirmView()
-	return slices.DeleteFunc(slices.Clone(assignments), isSoleInitialVoter)
-}
-
-func (r *reconciler) confirmView() {
-	if r.isConfirming || r.confirmedVersion != 0 {
-		return
-	}
-	r.isConfirming = true
-	r.agent.SyncView(func(view *metadata.View, err error) {
-		r.isConfirming = false
-		if err != nil {
-			r.reconciliation.ScheduleAfter(confirmationRetryDelay)
-			return
-		}
-		r.confirmedVersion = view.Version
-		r.reconciliation.Schedule()
-	})
 }
 
 func listAssignments(view *metadata.View, nodeID identity.NodeID) []replica.Assignment {

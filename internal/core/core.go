@@ -16,6 +16,7 @@ import (
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/network"
 	"github.com/churnlog/churnlog/internal/partition"
+	"github.com/churnlog/churnlog/internal/raft"
 	"github.com/churnlog/churnlog/internal/recovery"
 	"github.com/churnlog/churnlog/internal/repair"
 	"github.com/churnlog/churnlog/internal/replica"
@@ -153,6 +154,9 @@ func (c *Core) Start() error {
 		StartTransfer:     func(request catchup.Request) *catchup.Transfer { return c.CatchUp.Start(request) },
 		OnFailure:         environment.OnFailure,
 		Instrumentation:   config.Instrumentation,
+		ConfirmConfiguration: func(groupID identity.GroupID, configuration raft.Configuration, done func(bool)) {
+			c.Agent.ConfirmConfiguration(groupID, configuration, done)
+		},
 	})
 	c.CatchUp = catchup.NewService(catchup.Config{
 		Loop:              environment.Loop,

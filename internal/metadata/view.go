@@ -6,6 +6,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/auth"
 	"github.com/churnlog/churnlog/internal/identity"
+	"github.com/churnlog/churnlog/internal/raft"
 	"github.com/churnlog/churnlog/internal/statemachine"
 )
 
@@ -160,4 +161,16 @@ func (v *View) IsGroupRetired(id identity.GroupID) bool {
 func (v *View) IsReplicaRetired(id identity.ReplicaID) bool {
 	_, exists := v.replicaIDs.get(id)
 	return id != 0 && id <= v.LastReplicaID && !exists
+}
+
+// IsConfigurationObsolete reports whether v proves that the group was deleted, or has
+// committed other voters after those of configuration. A configuration can also differ
+// because it belongs to the open move, or to a move that is newer than v.
+func (v *View) IsConfigurationObsolete(id identity.GroupID, configuration raft.Configuration) bool {
+	group, exists := v.GetGroup(id)
+	if !exists {
+		return id <= v.LastGroupID
+	}
+	isAhead := configuration.MoveVersion > v.Version || group.IsMoving() && configuration.MoveVersion == group.Move.Version
+	return !isAhead && !slices.Equal(configuration.Voters, group.Voters)
 }

@@ -119,7 +119,7 @@ func (g *Group) abandonBallots(nodeID identity.NodeID, now time.Time) {
 // countBallots ends the candidacy if its result is certain. A lost pre-vote
 // continues, because the election timer repeats it.
 func (g *Group) countBallots(now time.Time) {
-	isWon := g.hasBallotQuorum(false)
+	isWon := g.hasBallotQuorum(false) && g.isElectorateCurrent()
 	switch {
 	case g.candidacy.kind == MessagePreVote:
 		if isWon && !g.candidacy.isDeferred {

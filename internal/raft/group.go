@@ -22,6 +22,9 @@ type Config struct {
 	Peers   Peers
 	Random  *rand.Rand
 	Limits  *Limits
+	// IsConfigurationConfirmed reports whether a source outside the group has vouched for the
+	// configuration since the given processes started. It must not call the Group's inputs.
+	IsConfigurationConfirmed func(voterBootIDs []identity.BootID) bool
 }
 
 // Group is one replica's part in the consensus of a group.

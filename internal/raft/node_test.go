@@ -89,6 +89,7 @@ func (n *node) deleteReplica() { n.member, n.disk, n.process = identity.Member{}
 func (n *node) openReplica() {
 	c := n.cluster
 	config := Config{GroupID: testGroupID, Self: n.member, BootID: n.bootID, Peers: n, Random: c.random, Limits: c.limits}
+	config.IsConfigurationConfirmed = func([]identity.BootID) bool { return true }
 	n.process = process{
 		group:         NewGroup(config, n.disk, c.Now()),
 		appliedIndex:  n.disk.Checkpoint.Position.Index,

@@ -50,6 +50,9 @@ type Config struct {
 	IsDiskFaulty func() bool
 	// StartTransfer starts a catch-up.
 	StartTransfer func(catchup.Request) *catchup.Transfer
+	// ConfirmConfiguration calls done with true if the group had not left configuration
+	// at the time of the call. It must not rely on the disks of that configuration.
+	ConfirmConfiguration func(groupID identity.GroupID, configuration raft.Configuration, done func(isCurrent bool))
 	// OnFailure receives an error after which the node must stop.
 	OnFailure func(error)
 

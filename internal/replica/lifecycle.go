@@ -88,6 +88,8 @@ func (h *Host) openReplica(assignment Assignment, now time.Time) *replica {
 		Peers:   h.config.Transport,
 		Random:  h.config.Random,
 		Limits:  h.limits,
+
+		IsConfigurationConfirmed: r.isConfigurationConfirmed,
 	}, stored.State, now)
 	h.tail.addEntries(r, stored.State.Entries, now)
 	if stored.State.CommitIndex > stored.State.Checkpoint.Position.Index {

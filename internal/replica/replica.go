@@ -45,6 +45,8 @@ type replica struct {
 	log        logUsage
 	catchUp    catchUpState
 	throttle   throttle
+
+	configurationCheck configurationCheck
 }
 
 // markReady makes the next iteration process the replica.

@@ -7,6 +7,7 @@ import (
 	"github.com/churnlog/churnlog/internal/controller"
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/metadata"
+	"github.com/churnlog/churnlog/internal/raft"
 )
 
 const (
@@ -112,8 +113,12 @@ func (o *operator) createTopic() bool {
 	}
 	topicID := identity.NewToken(o.random)
 	o.topicLimits[topicID] = limits
+	settings := o.drawSettings(limits)
+	if drawBool(o.random, 0.2) { // alterTopic makes it grow
+		settings.ReplicaCount = min(settings.ReplicaCount, drawInt(o.random, 1, raft.MaxOldDiskCount))
+	}
 	o.request = &controller.Request{CreateTopic: &controller.CreateTopic{
-		ID: topicID, Name: name, PartitionCount: drawInt(o.random, 1, maxPartitionCount), Settings: o.drawSettings(limits),
+		ID: topicID, Name: name, PartitionCount: drawInt(o.random, 1, maxPartitionCount), Settings: settings,
 	}}
 	return true
 }

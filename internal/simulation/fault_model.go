@@ -2,11 +2,15 @@ package simulation
 
 import (
 	"slices"
+	"time"
 
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/metadata"
 	"github.com/churnlog/churnlog/internal/raft"
 )
+
+// maxIsolationTime leaves a survey of 20 s enough time for tasks and packets that are already delayed.
+const maxIsolationTime = 5 * time.Second
 
 // lossExtent is how much a voter has lost. Each extent includes the lower ones.
 type lossExtent int
@@ -70,7 +74,7 @@ func (s *simulation) getLossExtent(member identity.Member) lossExtent {
 }
 
 // canRestore applies the first rule of canLose to the former configurations that b brings
-// back. A restored replica that was once the only voter would otherwise elect itself.
+// back, except for those so small that their elections need a confirmation.
 func (s *simulation) canRestore(b *backup) bool {
 	for _, image := range b.replicas {
 		r := s.replicas[image.replicaID]
@@ -83,7 +87,7 @@ func (s *simulation) canRestore(b *backup) bool {
 			intactVoters := slices.DeleteFunc(slices.Clone(voters), func(voter identity.Member) bool {
 				return voter == r.member || s.getLossExtent(voter) == lossOfState
 			})
-			if 2*len(intactVoters) <= len(voters) {
+			if len(voters) > raft.MaxOldDiskCount && 2*len(intactVoters) <= len(voters) {
 				return false
 			}
 		}
@@ -113,4 +117,29 @@ func (m *machine) tryLosing(extent lossExtent) bool {
 	m.disk.resetInspector()
 	m.scheduleRestart()
 	return true
+}
+
+// limitIsolation keeps the one assumption about time: a restored disk that has the whole
+// controller group reaches a node with newer metadata before its survey gives up.
+func (s *simulation) limitIsolation() {
+	s.isSuspendingFaults = false
+	for _, p := range s.listProcesses() {
+		if !p.hasUndetectedObsoleteController() {
+			p.lastInformedAt = s.getTime()
+		} else if s.getTime()-p.lastInformedAt > maxIsolationTime {
+			s.isSuspendingFaults = true
+		}
+	}
+	if s.isSuspendingFaults {
+		s.repairFaults()
+	}
+}
+
+func (p *process) hasUndetectedObsoleteController() bool {
+	status, _ := p.Host.GetStatus(identity.ControllerGroupID)
+	configuration := status.Configuration
+	isSmall := func(voters []identity.Member) bool { return len(voters) > 0 && len(voters) <= raft.MaxOldDiskCount }
+	return (isSmall(configuration.Voters) || isSmall(configuration.OutgoingVoters)) &&
+		p.machine.simulation.view.IsConfigurationObsolete(status.GroupID, configuration) &&
+		!p.Agent.GetView().IsConfigurationObsolete(status.GroupID, configuration)
 }

@@ -46,6 +46,8 @@ func init() {
 		{newCounter("fault.wipe"), injectWipe},
 		{newCounter("fault.old_disk"), injectOldDisk},
 		{countOldShutdownRecord, injectOldShutdownRecords},
+		{newCounter("fault.old_disk_from_before_the_join"), injectUnjoinedDisk},
+		{newCounter("fault.old_disk_with_small_group"), injectSmallGroupDisk},
 		{newCounter("fault.bit_flip_in_wal"), injectWALDamage},
 		{newCounter("fault.bit_flip_in_view"), injectViewDamage},
 		{newCounter("fault.bit_flip_in_identity"), injectIdentityDamage},
@@ -75,7 +77,7 @@ func (s *simulation) chooseFaultTarget() *machine {
 }
 
 func (s *simulation) injectFault(m *machine) {
-	if !s.isInjectingFaults {
+	if !s.isInjectingFaults || s.isSuspendingFaults {
 		return
 	}
 	kind := faultKinds[s.scenario.faultWeights.drawIndex(s.random)]
@@ -96,11 +98,15 @@ func (s *simulation) triggerFault(p *process) {
 	}
 }
 
-// stopFaults repairs everything. Tasks, packets and messages that are already delayed
-// stay so, for at most maxFaultDuration.
 func (s *simulation) stopFaults() {
 	s.logger.Info("faults stop")
 	s.isInjectingFaults, s.isConverging = false, true
+	s.repairFaults()
+}
+
+// repairFaults repairs everything. Tasks, packets and messages that are already delayed
+// stay so, for at most maxFaultDuration.
+func (s *simulation) repairFaults() {
 	s.fabric.Heal()
 	for _, m := range s.machines {
 		m.trap, m.pausedUntil, m.stalledUntil = nil, 0, 0

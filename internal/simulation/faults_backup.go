@@ -27,6 +27,9 @@ type replicaImage struct {
 func (m *machine) newBackup() *backup {
 	b := &backup{Backup: m.disk.Backup(dataDirectory), joinToken: m.joinToken}
 	s := m.simulation
+	if s.view == nil {
+		return b
+	}
 	for replicaID := range s.view.LastReplicaID + 1 {
 		if r := s.replicas[replicaID]; r != nil && r.process.machine == m {
 			index := m.disk.readDurableState(replicaID).State.Checkpoint.Position.Index
@@ -44,9 +47,23 @@ func (m *machine) newBackup() *backup {
 	return b
 }
 
-func injectOldDisk(m *machine, record func()) { m.restoreBackup(m.backup, record) }
+// considerSmallGroupBackup may take a backup soon after r has written a configuration or a vote.
+func (r *replicaRecord) considerSmallGroupBackup() {
+	m := r.process.machine
+	if s := m.simulation; len(r.group.GetConfiguration().Voters) <= raft.MaxOldDiskCount && r.group.GetLastIndex() > 0 && drawBool(s.random, 0.3) {
+		s.simulator.Schedule(drawDuration(s.random, 2*s.scenario.maxDiskLatency), func() {
+			if m.isRunning() {
+				m.smallGroupBackup = m.newBackup()
+			}
+		})
+	}
+}
 
-// restoreBackup restores b, if any, which may be that of an earlier NodeID or predate the join.
+func injectOldDisk(m *machine, record func())        { m.restoreBackup(m.backup, record) }
+func injectUnjoinedDisk(m *machine, record func())   { m.restoreBackup(m.unjoinedBackup, record) }
+func injectSmallGroupDisk(m *machine, record func()) { m.restoreBackup(m.smallGroupBackup, record) }
+
+// restoreBackup restores b, which may be nil or belong to an earlier NodeID, if the fault model allows that.
 func (m *machine) restoreBackup(b *backup, record func()) {
 	if b == nil || !m.simulation.canRestore(b) {
 		return

@@ -29,9 +29,10 @@ type machine struct {
 	// isUnproven is set from the loss of the marker until a start has flagged the replicas.
 	isUnproven bool
 	// hasDamagedIdentity means that a start may be refused.
-	hasDamagedIdentity     bool
-	backup, shutdownBackup *backup
-	trap                   *trap
+	hasDamagedIdentity bool
+	// A periodic backup rarely follows a shutdown, precedes the join, or falls into a group's time with one or two voters.
+	backup, shutdownBackup, unjoinedBackup, smallGroupBackup *backup
+	trap                                                     *trap
 
 	pausedUntil, stalledUntil, mutedUntil time.Duration
 }

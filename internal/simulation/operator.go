@@ -33,7 +33,7 @@ type operator struct {
 	server       *process // of the attempt in flight
 }
 
-// topicLimits bounds the settings that a topic ever has.
+// topicLimits bounds the settings of a topic. Only its first replica count may be lower.
 type topicLimits struct {
 	minReplicaCount int
 	allowsRetention bool

@@ -33,6 +33,8 @@ type process struct {
 	network    *networktest.Host
 	// bootID is zero until the process has sent a Raft message.
 	bootID identity.BootID
+	// lastInformedAt is the start, or the last audit without hasUndetectedObsoleteController.
+	lastInformedAt time.Duration
 	// hasDiskError is set once an operation has failed, after which the process may exit.
 	hasDiskError bool
 	isExiting    bool
@@ -44,7 +46,7 @@ func (p *process) isAlive() bool { return p != nil && !p.hasEnded }
 
 func (m *machine) startProcess() {
 	s := m.simulation
-	p := &process{machine: m, scheduler: s.simulator.NewProcess()}
+	p := &process{machine: m, scheduler: s.simulator.NewProcess(), lastInformedAt: s.getTime()}
 	p.scheduler.SetClockOffset(m.clockOffset)
 	p.scheduler.SetDelay(m.drawQueueDelay)
 	p.loop = p.scheduler.NewQueue(loopQueueName)
@@ -68,6 +70,9 @@ func (m *machine) startProcess() {
 	p.Core = opened
 	m.joinToken, m.isUnproven, m.disk.hasDamagedWAL = p.Store.GetIdentity().JoinToken, false, false
 	s.logger.Info("started", "host", m.hostName, "name", m.name, "node_id", p.Store.GetIdentity().NodeID)
+	if p.Store.GetIdentity().NodeID == 0 && (m.unjoinedBackup == nil || drawBool(s.random, 0.5)) {
+		m.unjoinedBackup = m.takeBackup()
+	}
 	if err := p.Start(); err != nil {
 		p.handleFailure(err)
 	}

@@ -12,6 +12,7 @@ type scenario struct {
 	// The operator adds machines while fewer than nodeCount nodes are active, and
 	// never leaves fewer than minActiveCount.
 	nodeCount, minActiveCount int
+	initialNodeCount          int
 	zoneCount                 int
 	maxClockOffset            time.Duration
 	maxDiskLatency            time.Duration
@@ -70,6 +71,10 @@ func drawScenario(random *rand.Rand) scenario {
 		delayProbability:       chooseOne(random, 0, 0.01, 0.15, 0.5),
 	}
 	drawn.minActiveCount = min(drawn.nodeCount, chooseOne(random, 1, 3, 3, 3, 5, 5, 5))
+	drawn.initialNodeCount = drawn.nodeCount
+	if drawBool(random, 0.1) {
+		drawn.initialNodeCount = 1
+	}
 	drawn.walBudgetBytes = drawn.walFileBytes * chooseOne[int64](random, 2, 4)
 	if drawBool(random, 0.5) {
 		drawn.raftLimits.MaxMessageBytes = chooseOne[int64](random, 1, 1<<10)

@@ -76,7 +76,9 @@ type simulation struct {
 	hosts map[identity.NodeID]*machine
 
 	isInjectingFaults bool
-	isConverging      bool
+	// isSuspendingFaults belongs to limitIsolation.
+	isSuspendingFaults bool
+	isConverging       bool
 	// lastActivityAt is when a replica last sent a message or wrote.
 	lastActivityAt time.Duration
 	traceHash      uint64
@@ -137,7 +139,7 @@ func (s *simulation) runPhases() (violation *Violation) {
 }
 
 func (s *simulation) createCluster() {
-	for range s.scenario.nodeCount {
+	for range s.scenario.initialNodeCount {
 		s.addMachine("")
 	}
 	s.runFor(auditInterval)
@@ -167,6 +169,7 @@ func (s *simulation) runFor(duration time.Duration) {
 		if s.view != nil {
 			s.auditDurability()
 			s.auditMetadata()
+			s.limitIsolation()
 		}
 	}
 }

@@ -112,6 +112,7 @@ func (s *simulation) handleWrite(r *replicaRecord, trace replica.Trace) {
 	}
 	if hasConfiguration || write.HasHardState || write.Checkpoint != nil {
 		s.triggerFault(r.process)
+		r.considerSmallGroupBackup()
 	}
 }
 
