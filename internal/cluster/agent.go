@@ -49,7 +49,7 @@ type Config struct {
 
 	// OnRetired is called once, when the node learns that its NodeID is retired.
 	OnRetired func()
-	// OnFailure receives an error after which the node must stop.
+	// OnFailure receives an error after which the node must stop, or ErrMustRejoin.
 	OnFailure func(error)
 }
 
@@ -83,6 +83,8 @@ type Agent struct {
 	seeds        *seedProber
 	survey       *viewSurvey
 	enrollment   *enrollment
+	joiner       *joiner
+	viewWaiters  *viewWaiters
 	reconciler   *reconciler
 	watcher      *watcher
 	watchServer  *watchServer
@@ -107,6 +109,8 @@ func NewAgent(config Config) *Agent {
 	a.seeds = newSeedProber(a)
 	a.survey = newViewSurvey(a)
 	a.enrollment = newEnrollment(a)
+	a.joiner = newJoiner(a)
+	a.viewWaiters = newViewWaiters(a)
 	a.reconciler = newReconciler(a)
 	a.watcher = newWatcher(a)
 	a.watchServer = newWatchServer(a)
@@ -174,6 +178,10 @@ func (a *Agent) handleSoftChange() {
 
 func (a *Agent) retire() {
 	if a.isStopped {
+		return
+	}
+	if a.enrollment.isProvisional {
+		a.enrollment.discardProvisionalNodeID()
 		return
 	}
 	a.config.Logger.Info("this node was removed from the cluster or replaced", "node_id", a.GetNodeID())

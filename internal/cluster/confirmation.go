@@ -32,7 +32,7 @@ func (a *Agent) ConfirmConfiguration(groupID identity.GroupID, configuration raf
 	case groupID != identity.ControllerGroupID:
 		a.SyncView(func(_ *metadata.View, err error) {
 			if err != nil {
-				done(false)
+				a.config.Loop.PostAfter(syncRetryDelay, func() { a.ConfirmConfiguration(groupID, configuration, done) })
 				return
 			}
 			finish()

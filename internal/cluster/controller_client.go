@@ -17,6 +17,8 @@ const (
 	// a leadership transfer and the election after a crash.
 	leaderSearchTimeout  = 500 * time.Millisecond
 	leaderSearchInterval = 20 * time.Millisecond
+	// syncRetryDelay separates the calls of SyncView that the Agent repeats until one succeeds.
+	syncRetryDelay = 200 * time.Millisecond
 )
 
 var (

@@ -53,6 +53,7 @@ func (a *Agent) updateController(status replica.Status) {
 			Limits:    placement.DefaultLimits(a.config.DeadNodeTimeout),
 		}, a.GetView())
 		a.watcher.tick()
+		a.reconciler.finishViewRecovery()
 	}
 	a.watcher.step.Schedule()
 }

@@ -210,11 +210,12 @@ func TestNodeWithoutJoinAddressesFetchesLostViewFromPeerThatDialsIt(t *testing.T
 }
 
 func TestMemberWithoutViewDoesNotSuggestInit(t *testing.T) {
-	c, _ := startCluster(t, 1, 3)
+	c, _ := startCluster(t, 1, 6)
+	voters := listVoters(c, identity.ControllerGroupID)
+	node := c.Nodes[slices.IndexFunc(c.Nodes, func(node *coretest.Node) bool { return !slices.Contains(voters, node) })]
 	for _, node := range c.Nodes {
 		node.Kill()
 	}
-	node := c.Nodes[0]
 	require.NoError(t, node.FS.Remove(viewPath))
 	node.Start()
 	var syncErr error

@@ -192,4 +192,8 @@ func TestDiskFromBeforeTheJoinRegainsItsNodeIDWithoutAController(t *testing.T) {
 	}
 	c.WaitUntilHealthy()
 	require.Equal(t, expectedID, restored.Agent.GetNodeID())
+
+	c.WaitUntil("the node ID is final", func() bool { return !restored.Store.GetIdentity().IsProvisional })
+	c.RemoveNode(expectedID)
+	c.WaitUntil("the node is retired", func() bool { return restored.IsRetired })
 }

@@ -74,10 +74,12 @@ type seedProber struct {
 	rotation []string
 	// probedAt has the start of the newest unanswered probe per address.
 	probedAt map[string]time.Time
+	// awaited has the addresses with a pending awaitView, at most joinProbeCount.
+	awaited map[string]bool
 }
 
 func newSeedProber(a *Agent) *seedProber {
-	p := &seedProber{agent: a, probedAt: map[string]time.Time{}}
+	p := &seedProber{agent: a, probedAt: map[string]time.Time{}, awaited: map[string]bool{}}
 	for _, name := range a.config.JoinAddresses {
 		p.seeds = append(p.seeds, &seed{name: name, addresses: []string{name}})
 	}
@@ -91,13 +93,13 @@ func (p *seedProber) probeSome(maxCount int, handle func(address string, respons
 	if len(p.rotation) == 0 {
 		p.startCycle()
 	}
-	if len(p.probedAt) >= maxUnansweredProbes {
-		maxCount = 1
+	if p.isCongested() {
+		maxCount = min(maxCount, 1)
 	}
 	addresses := p.rotation[:min(maxCount, len(p.rotation))]
 	p.rotation = p.rotation[len(addresses):]
 	for _, address := range addresses {
-		if now.Sub(p.probedAt[address]) < reprobeInterval {
+		if p.awaited[address] || now.Sub(p.probedAt[address]) < reprobeInterval {
 			continue
 		}
 		p.probedAt[address] = now
@@ -109,6 +111,8 @@ func (p *seedProber) probeSome(maxCount int, handle func(address string, respons
 		})
 	}
 }
+
+func (p *seedProber) isCongested() bool { return len(p.probedAt) >= maxUnansweredProbes }
 
 // startCycle refills the rotation, and resolves the names again for the next cycle.
 func (p *seedProber) startCycle() {

@@ -10,6 +10,7 @@ import (
 	"github.com/churnlog/churnlog/internal/metadata"
 	"github.com/churnlog/churnlog/internal/replica"
 	"github.com/churnlog/churnlog/internal/sched"
+	"github.com/churnlog/churnlog/internal/statemachine"
 )
 
 // lazySaveDelay is how long a view that changes none of the node's replicas stays unsaved.
@@ -27,6 +28,9 @@ type reconciler struct {
 	durableView        *metadata.View // nil until one is loaded or saved
 	durableAssignments []replica.Assignment
 	isSaving           bool
+	// isRecoveringView is set while the view may be as old as the checkpoint of the local
+	// controller replica. It is then neither stored nor used: it could revive a retention limit.
+	isRecoveringView bool
 
 	// What the host has, and the version of the view from which it came.
 	assignments     []replica.Assignment // sorted by GroupID
@@ -40,7 +44,32 @@ func newReconciler(a *Agent) *reconciler {
 	return r
 }
 
+// startViewRecovery opens the stored controller replica, if any, of a node that has lost
+// its view. No peer may have one, so the group must be able to elect a leader without.
+func (r *reconciler) startViewRecovery() {
+	a := r.agent
+	replicaID := a.config.Store.FindDormantReplica(func(machineState []byte) bool {
+		view, err := metadata.DecodeView(machineState)
+		return err == nil && view.ClusterID == a.enrollment.clusterID
+	})
+	if r.isRecoveringView = replicaID != 0; r.isRecoveringView {
+		assignment := replica.Assignment{GroupID: identity.ControllerGroupID, ReplicaID: replicaID, Kind: statemachine.KindMetadata}
+		a.config.Host.Reconcile(a.GetNodeID(), []replica.Assignment{assignment}, func(identity.ReplicaID) bool { return false })
+	}
+}
+
+// finishViewRecovery is called when the view is as new as that of a source, or of the controller leader.
+func (r *reconciler) finishViewRecovery() {
+	if r.isRecoveringView && r.agent.GetView() != nil {
+		r.isRecoveringView = false
+		r.handleViewChange(nil)
+	}
+}
+
 func (r *reconciler) handleViewChange(delta *metadata.Delta) {
+	if r.isRecoveringView {
+		return
+	}
 	r.save.ScheduleAfter(lazySaveDelay)
 	if delta == nil || !r.agent.IsReady() || r.isAffectedBy(delta) {
 		r.reconciliation.Schedule()

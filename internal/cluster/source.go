@@ -122,16 +122,25 @@ func (w *watcher) chooseSource(view *metadata.View, ranks ranking) {
 // startDiscovery first gives the tree contactTimeout to form, if peers can find this
 // node at its stored address. When all nodes restart, none has contact until the controller
 // group has a leader, and their probes would only delay that election.
+// A new member first tries the node through which it joined.
 func (w *watcher) startDiscovery() {
-	a, view := w.agent, w.agent.GetView()
-	if view == nil {
+	switch a := w.agent; {
+	case a.joiner.memberAddress != "":
+		probeMethod.CallAddress(a.config.Transport, a.joiner.memberAddress, a.describePresence(), probeTimeout, w.considerSource)
+		w.discovery.ScheduleAfter(contactTimeout)
+	case a.GetView() == nil:
 		w.discovery.Schedule()
-	} else if stored, _ := view.GetNode(a.GetNodeID()); stored.Addresses.Peer != a.config.Addresses.Peer {
+	case w.hasNewAddress():
 		w.discovery.ScheduleAfter(minDiscoveryDelay)
-	} else {
+	default:
 		w.discoveryDelay = maxDiscoveryDelay
 		w.discovery.ScheduleAfter(contactTimeout)
 	}
+}
+
+func (w *watcher) hasNewAddress() bool {
+	stored, _ := w.agent.GetView().GetNode(w.agent.GetNodeID())
+	return stored.Addresses.Peer != w.agent.config.Addresses.Peer
 }
 
 // runDiscovery probes join addresses and members, with backoff, for as long as no

@@ -42,3 +42,24 @@ func TestOldViewDoesNotRecreateAMovedSoleVoter(t *testing.T) {
 	c.Simulator.RunFor(time.Second)
 	require.Zero(t, node.Host.GetStats().ElectionWinCount)
 }
+
+func TestLostViewsAreRecoveredFromTheControllerReplicas(t *testing.T) {
+	for _, nodeCount := range []int{1, 3, 6} {
+		for _, stopNode := range []func(*coretest.Node){(*coretest.Node).Kill, (*coretest.Node).PowerOff} {
+			c := coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: nodeCount})
+			groupID := c.CreateTopic("events", 1, metadata.TopicSettings{ReplicaCount: min(nodeCount, 5)}).Groups[0]
+			c.WaitUntilBalanced()
+			require.NoError(t, c.WaitForLeader(groupID).Append(groupID, "acknowledged").Err)
+			for _, node := range c.Nodes {
+				stopNode(node)
+				require.NoError(t, node.FS.FlipBit(viewPath, 40))
+			}
+			for _, node := range c.Nodes {
+				node.Start()
+				require.Nil(t, node.Agent.GetView())
+			}
+			c.WaitUntilBalanced()
+			require.Len(t, c.WaitForLeader(groupID).ReadRecords(groupID), 1)
+		}
+	}
+}

@@ -74,6 +74,7 @@ func (a *Agent) advanceView(view *metadata.View, delta *metadata.Delta) {
 	}
 	a.soft.dropRetired(view, delta)
 	a.reconciler.handleViewChange(delta)
+	a.viewWaiters.answerAll()
 	a.watchServer.scheduleFlush()
 	a.watcher.step.Schedule()
 	if delta == nil || len(delta.Nodes) > 0 || len(delta.DeletedNodes) > 0 {

@@ -145,6 +145,7 @@ func (w *watcher) applyChanges(s *subscription, response watchResponse) {
 			w.abandonSource(heartbeatInterval)
 		default:
 			s.receivedCursor = response.Cursor
+			a.reconciler.finishViewRecovery()
 			w.observeHeartbeat(response.Heartbeat)
 			w.requestChanges(s)
 		}

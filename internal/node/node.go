@@ -13,6 +13,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/admin"
 	"github.com/churnlog/churnlog/internal/auth"
+	"github.com/churnlog/churnlog/internal/cluster"
 	"github.com/churnlog/churnlog/internal/core"
 	"github.com/churnlog/churnlog/internal/kafka"
 	"github.com/churnlog/churnlog/internal/network"
@@ -41,7 +42,15 @@ type node struct {
 
 // Run runs a node until ctx ends, the node is retired, or a fatal error occurs. It
 // returns nil in the first two cases, after clients have had time to move elsewhere.
-func Run(ctx context.Context, config Config) (err error) {
+func Run(ctx context.Context, config Config) error {
+	for {
+		if err := runIncarnation(ctx, config); !errors.Is(err, cluster.ErrMustRejoin) {
+			return err
+		}
+	}
+}
+
+func runIncarnation(ctx context.Context, config Config) (err error) {
 	if err := config.Validate(); err != nil {
 		return err
 	}

@@ -19,7 +19,10 @@ const (
 // topicNames is short, so that deleted names return.
 var topicNames = []string{"orders", "shipments", "scans"}
 
-var countRebuild = newCounter("churn.rebuild_under_same_name")
+var (
+	countRebuild          = newCounter("churn.rebuild_under_same_name")
+	countRebuildFromImage = newCounter("churn.rebuild_from_unjoined_image")
+)
 
 // churnOperations report whether they applied to the current state.
 var churnOperations = []struct {

@@ -49,6 +49,8 @@ var (
 	countUnknownOutcome     = newCounter("path.append_outcome_unknown")
 	countRefusal            = newCounter("path.append_refused")
 	countDamagedRead        = newCounter("path.read_of_damaged_segment")
+	countRejoin             = newCounter("path.provisional_node_id_discarded")
+	countObsoleteStart      = newCounter("path.start_in_obsolete_small_configuration")
 	countInterruptedStart   = newCounter("path.start_interrupted")
 )
 

@@ -105,7 +105,7 @@ func (m *machine) tryLosing(extent lossExtent) bool {
 	nodeID := m.getNodeID()
 	for group := range s.view.GroupsOnNode(nodeID) {
 		member, _ := group.FindMember(nodeID)
-		if r := s.replicas[member.ReplicaID]; r != nil {
+		if r := s.replicas[member.ReplicaID]; r != nil && extent >= lossOfState {
 			state := m.disk.readDurableState(member.ReplicaID).State
 			state.Entries = slices.Clone(state.Entries)
 			r.lostStates = append(r.lostStates, state)
@@ -138,8 +138,12 @@ func (s *simulation) limitIsolation() {
 func (p *process) hasUndetectedObsoleteController() bool {
 	status, _ := p.Host.GetStatus(identity.ControllerGroupID)
 	configuration := status.Configuration
-	isSmall := func(voters []identity.Member) bool { return len(voters) > 0 && len(voters) <= raft.MaxOldDiskCount }
-	return (isSmall(configuration.Voters) || isSmall(configuration.OutgoingVoters)) &&
+	return hasSmallHalf(configuration) &&
 		p.machine.simulation.view.IsConfigurationObsolete(status.GroupID, configuration) &&
 		!p.Agent.GetView().IsConfigurationObsolete(status.GroupID, configuration)
+}
+
+func hasSmallHalf(configuration raft.Configuration) bool {
+	isSmall := func(voters []identity.Member) bool { return len(voters) > 0 && len(voters) <= raft.MaxOldDiskCount }
+	return isSmall(configuration.Voters) || isSmall(configuration.OutgoingVoters)
 }

@@ -14,7 +14,9 @@ const backupInterval = 500 * time.Millisecond
 type backup struct {
 	*vfstest.Backup
 	joinToken identity.Token
-	replicas  []replicaImage
+	// finalNodeID is 0 if the image has no NodeID or a provisional one.
+	finalNodeID identity.NodeID
+	replicas    []replicaImage
 }
 
 // replicaImage is a replica in a backup.
@@ -26,6 +28,9 @@ type replicaImage struct {
 
 func (m *machine) newBackup() *backup {
 	b := &backup{Backup: m.disk.Backup(dataDirectory), joinToken: m.joinToken}
+	if stored := m.disk.readIdentity(); !stored.IsProvisional {
+		b.finalNodeID = stored.NodeID
+	}
 	s := m.simulation
 	if s.view == nil {
 		return b
@@ -68,8 +73,8 @@ func (m *machine) restoreBackup(b *backup, record func()) {
 	if b == nil || !m.simulation.canRestore(b) {
 		return
 	}
-	extent := lossOfState
-	if b.joinToken != m.joinToken {
+	extent, isRetired := lossOfState, m.simulation.view.IsNodeRetired(b.finalNodeID)
+	if b.joinToken != m.joinToken || isRetired {
 		extent = lossOfNode
 	}
 	if !m.tryLosing(extent) {
@@ -77,7 +82,7 @@ func (m *machine) restoreBackup(b *backup, record func()) {
 	}
 	record()
 	m.disk.Restore(b.Backup)
-	m.joinToken, m.hasDamagedIdentity = b.joinToken, false
+	m.joinToken, m.hasDamagedIdentity, m.hasRetiredImage = b.joinToken, false, isRetired
 	for _, image := range b.replicas {
 		// This also marks the replicas that had left their groups.
 		if r := m.simulation.replicas[image.replicaID]; r != nil {

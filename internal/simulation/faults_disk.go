@@ -119,8 +119,9 @@ func injectWALDamage(m *machine, record func()) {
 	}
 }
 
+// injectViewDamage loses no Raft state, so it may hit every node. Only the first view has no other copy.
 func injectViewDamage(m *machine, record func()) {
-	if m.damageFile(viewPath, lossOfState) {
+	if m.simulation.view.Version > 1 && m.damageFile(viewPath, lossOfProof) {
 		record()
 	}
 }

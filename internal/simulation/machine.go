@@ -28,6 +28,8 @@ type machine struct {
 
 	// isUnproven is set from the loss of the marker until a start has flagged the replicas.
 	isUnproven bool
+	// hasRetiredImage means that the disk is not that of the member with joinToken, but of its predecessor.
+	hasRetiredImage bool
 	// hasDamagedIdentity means that a start may be refused.
 	hasDamagedIdentity bool
 	// A periodic backup rarely follows a shutdown, precedes the join, or falls into a group's time with one or two voters.
@@ -95,7 +97,7 @@ func (s *simulation) discardMachine(m *machine) {
 func (s *simulation) findMachine(nodeID identity.NodeID) *machine {
 	node, exists := s.view.GetNode(nodeID)
 	for _, m := range s.machines {
-		if exists && m.joinToken == node.JoinToken {
+		if exists && m.joinToken == node.JoinToken && !m.hasRetiredImage {
 			return m
 		}
 	}
@@ -114,6 +116,9 @@ func (s *simulation) listProcesses() []*process {
 
 // getNodeID returns the member whose data directory m has, or 0.
 func (m *machine) getNodeID() identity.NodeID {
+	if m.hasRetiredImage {
+		return 0
+	}
 	node, _ := m.simulation.view.FindJoinedNode(m.name, m.joinToken)
 	return node.ID
 }
@@ -169,5 +174,5 @@ func (m *machine) cutPower() {
 func (m *machine) wipeDisk() {
 	m.disk.Wipe(dataDirectory)
 	m.disk.resetInspector()
-	m.joinToken, m.hasDamagedIdentity = identity.Token{}, false
+	m.joinToken, m.hasDamagedIdentity, m.hasRetiredImage = identity.Token{}, false, false
 }

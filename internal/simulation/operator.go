@@ -96,7 +96,7 @@ func (o *operator) sendRequest() {
 func (o *operator) addMissingMachine() {
 	usableCount := 0
 	for _, m := range o.machines {
-		node, hasJoined := o.view.FindJoinedNode(m.name, m.joinToken)
+		node, hasJoined := o.view.GetNode(m.getNodeID())
 		if hasJoined && node.State == metadata.NodeActive && !o.isSuperseded(m) || !hasJoined && !o.isNameShared(m) {
 			usableCount++
 		}
@@ -146,6 +146,9 @@ func (o *operator) handleRetirement(m *machine) {
 	o.addCount(countRebuild)
 	m.wipeDisk()
 	m.scheduleRestart()
+	if o.isInjectingFaults && drawBool(o.random, 0.3) {
+		injectUnjoinedDisk(m, func() { o.addCount(countRebuildFromImage) })
+	}
 }
 
 // findUnfinishedWork returns an error unless machines and nodes correspond, and all are active.

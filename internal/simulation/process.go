@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/churnlog/churnlog/internal/cluster"
 	"github.com/churnlog/churnlog/internal/core"
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/network"
@@ -71,7 +72,7 @@ func (m *machine) startProcess() {
 	m.joinToken, m.isUnproven, m.disk.hasDamagedWAL = p.Store.GetIdentity().JoinToken, false, false
 	s.logger.Info("started", "host", m.hostName, "name", m.name, "node_id", p.Store.GetIdentity().NodeID)
 	if p.Store.GetIdentity().NodeID == 0 && (m.unjoinedBackup == nil || drawBool(s.random, 0.5)) {
-		m.unjoinedBackup = m.takeBackup()
+		m.unjoinedBackup = m.newBackup()
 	}
 	if err := p.Start(); err != nil {
 		p.handleFailure(err)
@@ -129,7 +130,9 @@ func (p *process) handleRefusedStart(err error) {
 }
 
 func (p *process) handleFailure(err error) {
-	if !p.hasDiskError {
+	if errors.Is(err, cluster.ErrMustRejoin) {
+		p.machine.simulation.addCount(countRejoin)
+	} else if !p.hasDiskError {
 		reportViolation(checkConvergence, "%s failed without a disk error: %v", p.machine.hostName, err)
 	}
 	p.machine.simulation.logger.Info("failed", "host", p.machine.hostName, "error", err)

@@ -32,6 +32,11 @@ type Identity struct {
 	// ClusterID and NodeID are zero until the node has joined.
 	ClusterID identity.ClusterID `cbor:"3,keyasint"`
 	NodeID    identity.NodeID    `cbor:"4,keyasint"`
+	// IsProvisional means that NodeID may have been retired before this directory received it.
+	IsProvisional bool `cbor:"5,keyasint,omitempty"`
+	// RetiredNodeID is the last provisional NodeID that turned out to be retired. The
+	// node then keeps its ClusterID and joins again.
+	RetiredNodeID identity.NodeID `cbor:"6,keyasint,omitempty"`
 }
 
 // GetIdentity returns the durable identity.
@@ -42,17 +47,27 @@ func (s *Store) GetIdentity() Identity { return s.identity }
 func (s *Store) SaveIdentity(clusterID identity.ClusterID, nodeID identity.NodeID, done func()) {
 	joined := s.identity
 	joined.ClusterID, joined.NodeID = clusterID, nodeID
+	s.ReplaceIdentity(joined, done)
+}
+
+// ReplaceIdentity is SaveIdentity for all fields.
+func (s *Store) ReplaceIdentity(next Identity, done func()) {
+	needsMarker := next.NodeID != 0 && next.NodeID != s.identity.NodeID
 	var markerNodeIDs []identity.NodeID
 	write := func() (err error) {
 		// The marker comes first, so that no kill leaves a joined node without one.
-		if markerNodeIDs, err = s.marker.create(joined); err != nil {
-			return err
+		if needsMarker {
+			if markerNodeIDs, err = s.marker.create(next); err != nil {
+				return err
+			}
 		}
-		return s.writeIdentity(joined)
+		return s.writeIdentity(next)
 	}
 	s.documentQueue.Post(func() {
-		s.saveDocument(fmt.Sprintf("identity of node %d", nodeID), write, func() {
-			s.identity, s.markerNodeIDs = joined, markerNodeIDs
+		s.saveDocument(fmt.Sprintf("identity of node %d", next.NodeID), write, func() {
+			if s.identity = next; needsMarker {
+				s.markerNodeIDs = markerNodeIDs
+			}
 			done()
 		})
 	})
@@ -62,8 +77,13 @@ func (s *Store) writeIdentity(document Identity) error {
 	return vfs.WriteDocument(s.config.FS, s.config.getPath(identityFileName), identityVersion, document)
 }
 
+// ReadIdentity returns the content of the identity file in dataDirectory.
+func ReadIdentity(fileSystem vfs.FS, dataDirectory string) (Identity, error) {
+	return vfs.ReadDocument[Identity](fileSystem, filepath.Join(dataDirectory, identityFileName), identityVersion)
+}
+
 func (s *Store) loadIdentity() (err error) {
-	s.identity, err = vfs.ReadDocument[Identity](s.config.FS, s.config.getPath(identityFileName), identityVersion)
+	s.identity, err = ReadIdentity(s.config.FS, s.config.DataDirectory)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		s.identity = Identity{Name: s.config.Name, JoinToken: identity.NewToken(s.config.Random)}

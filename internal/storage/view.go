@@ -58,7 +58,7 @@ func (s *Store) loadView() (err error) {
 	s.view.loaded, err = vfs.ReadDocument[[]byte](s.config.FS, s.config.getPath(viewFileName), viewVersion)
 	switch {
 	case errors.Is(err, codec.ErrCorruption):
-		s.config.Logger.Warn("the metadata view is damaged and will be fetched from a peer", "error", err)
+		s.config.Logger.Warn("the metadata view is damaged", "error", err)
 	case !errors.Is(err, fs.ErrNotExist):
 		return err
 	}
