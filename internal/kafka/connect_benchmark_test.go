@@ -31,7 +31,7 @@ func BenchmarkConnect(b *testing.B) {
 		runtime.ReadMemStats(&stats)
 		return float64(stats.HeapAlloc + stats.StackInuse)
 	}
-	for _, connectionCount := range []int{1_000, 10_000} {
+	for _, connectionCount := range []int{500, 5_000} {
 		runSecurityModes(b, fmt.Sprint("connections=", connectionCount), Config{}, func(b *testing.B, _ *harness, connect func() *rawClient) {
 			initialBytes := getUsedBytes()
 			for b.Loop() {

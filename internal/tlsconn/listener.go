@@ -18,7 +18,7 @@ import (
 // These limit the share of the CPU that TLS handshakes take, and how many of them can be
 // ahead of the event loop in the run queue.
 const (
-	maxAcceptsPerCoreSecond = 1000
+	maxAcceptsPerCoreSecond = 500
 	maxAcceptBurstCount     = 16
 )
 
