@@ -74,8 +74,6 @@ func buildDenial(request kmsg.Request, message *string) kmsg.Response {
 		return &kmsg.AlterConfigsResponse{Resources: mapElements(request.Resources, func(resource kmsg.AlterConfigsRequestResource) kmsg.AlterConfigsResponseResource {
 			return denyResource(resource.ResourceType, resource.ResourceName, message)
 		})}
-	case *kmsg.DescribeLogDirsRequest:
-		return &kmsg.DescribeLogDirsResponse{ErrorCode: kerr.ClusterAuthorizationFailed.Code}
 	case *kmsg.DeleteGroupsRequest:
 		return &kmsg.DeleteGroupsResponse{Groups: mapElements(request.Groups, func(name string) kmsg.DeleteGroupsResponseGroup {
 			return kmsg.DeleteGroupsResponseGroup{Group: name, ErrorCode: kerr.GroupAuthorizationFailed.Code}

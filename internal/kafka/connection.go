@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/churnlog/churnlog/internal/tlsconn"
+	"github.com/churnlog/churnlog/internal/wakeup"
 )
 
 // connection is one client's socket.
@@ -29,7 +30,7 @@ type connection struct {
 
 	readStall      stopwatch
 	idleTime       stopwatch
-	longPollSignal signal
+	longPollSignal wakeup.Signal
 	proposals      unansweredProposals
 	handover       handover
 
@@ -47,7 +48,7 @@ func newConnection(server *Server, socket net.Conn) *connection {
 		server:         server,
 		socket:         socket,
 		pipeline:       newPipeline(),
-		longPollSignal: newSignal(),
+		longPollSignal: wakeup.NewSignal(),
 		input:          bufio.NewReaderSize(socket, readBufferBytes),
 		output:         responseWriter{socket: socket},
 	}
@@ -122,7 +123,7 @@ func (c *connection) writeResponses() error {
 		if err := c.output.flush(); err != nil || isFinished {
 			return err
 		}
-		c.pipeline.writerSignal.wait(c.closeContext)
+		c.pipeline.writerSignal.Wait(c.closeContext)
 	}
 	return c.closeContext.Err()
 }
@@ -138,7 +139,7 @@ func (c *connection) discardCalls() {
 		case ready != nil || shutdownContext.Err() != nil:
 			c.pipeline.removeFirst()
 		default:
-			c.pipeline.writerSignal.wait(shutdownContext)
+			c.pipeline.writerSignal.Wait(shutdownContext)
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/churnlog/churnlog/internal/errcode"
 	"github.com/churnlog/churnlog/internal/metadata"
 	"github.com/churnlog/churnlog/internal/sched"
+	"github.com/churnlog/churnlog/internal/wakeup"
 )
 
 const (
@@ -38,7 +39,7 @@ func (s *Server) callController(ctx context.Context, attempt func(done func(*met
 	}
 	for {
 		view, err := sched.Await(ctx, s.config.Loop, attempt)
-		if !errcode.IsRetryable(err) || !sleep(ctx, adminRetryDelay) {
+		if !errcode.IsRetryable(err) || !wakeup.Sleep(ctx, adminRetryDelay) {
 			return view, err
 		}
 	}
@@ -81,7 +82,7 @@ func (s *Server) waitForView(ctx context.Context, condition func(*metadata.View)
 			return true
 		}
 		checked = view
-		if !sleep(ctx, viewPollInterval) {
+		if !wakeup.Sleep(ctx, viewPollInterval) {
 			return false
 		}
 	}

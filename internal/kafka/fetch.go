@@ -12,6 +12,7 @@ import (
 	"github.com/churnlog/churnlog/internal/partition"
 	"github.com/churnlog/churnlog/internal/replica"
 	"github.com/churnlog/churnlog/internal/sched"
+	"github.com/churnlog/churnlog/internal/wakeup"
 )
 
 const (
@@ -214,8 +215,8 @@ func (f *fetch) pollRecords() (needsConfirmation bool, err error) {
 		forwarded.stop()
 	})
 	watch, err := sched.Await(c.closeContext, config.Loop, func(done func(*replica.Watch, error)) {
-		c.longPollSignal.clear() // the previous request's watch has stopped by now
-		started = config.Replicas.Watch(f.reads, c.longPollSignal.notify)
+		c.longPollSignal.Clear() // the previous request's watch has stopped by now
+		started = config.Replicas.Watch(f.reads, c.longPollSignal.Notify)
 		forwarded.start(config.Router, f.forwardedReads, c.longPollSignal)
 		done(started, nil)
 	})
@@ -228,9 +229,9 @@ func (f *fetch) pollRecords() (needsConfirmation bool, err error) {
 	for !f.isComplete() {
 		f.records.release() // a waiting request holds no response memory
 		if f.recordBytes > 0 {
-			sleep(ctx, max(time.Since(f.startTime)/recheckPauseDivisor, minRecheckPause))
+			wakeup.Sleep(ctx, max(time.Since(f.startTime)/recheckPauseDivisor, minRecheckPause))
 		}
-		c.longPollSignal.wait(ctx)
+		c.longPollSignal.Wait(ctx)
 		hasAdvanced := f.refreshOffsets()
 		if watch.HasLostLeadership() || forwarded.hasChanged.Load() || (!hasAdvanced && ctx.Err() == nil) {
 			return true, nil

@@ -9,6 +9,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/metadata"
+	"github.com/churnlog/churnlog/internal/wakeup"
 )
 
 const (
@@ -52,19 +53,19 @@ func (s *Server) MigrateClients(ctx context.Context) {
 		if c.handover.forwardsProposals.Load() {
 			dismissals.Go(func() { c.dismissProducer(dismissalContext) })
 		} else {
-			c.longPollSignal.notify() // see fetch.isDismissed
+			c.longPollSignal.Notify() // see fetch.isDismissed
 		}
 	}
 	dismissals.Wait()
 	if s.GetStats().ConnectionCount > 0 {
-		sleep(dismissalContext, maxRequestWait)
+		wakeup.Sleep(dismissalContext, maxRequestWait)
 	}
 }
 
 func (s *Server) awaitMigration(ctx context.Context, deadline time.Time) {
 	for now := time.Now(); now.Before(deadline); now = time.Now() {
 		isActive := func(c *connection) bool { return c.handover.exitUnixNanos.Load() > now.UnixNano() }
-		if !slices.ContainsFunc(s.listConnections(), isActive) || !sleep(ctx, migrationPollInterval) {
+		if !slices.ContainsFunc(s.listConnections(), isActive) || !wakeup.Sleep(ctx, migrationPollInterval) {
 			return
 		}
 	}
@@ -117,7 +118,7 @@ func (c *connection) dismissProducer(ctx context.Context) {
 			c.stopReading()
 			return
 		}
-		if !sleep(ctx, dismissalPollInterval) {
+		if !wakeup.Sleep(ctx, dismissalPollInterval) {
 			return
 		}
 	}

@@ -3,6 +3,8 @@ package kafka
 import (
 	"sync/atomic"
 	"time"
+
+	"github.com/churnlog/churnlog/internal/wakeup"
 )
 
 const (
@@ -36,7 +38,7 @@ func (w *stopwatch) advance() time.Duration {
 }
 
 func (s *Server) monitorConnections() {
-	for sleep(s.closeContext, monitorInterval) {
+	for wakeup.Sleep(s.closeContext, monitorInterval) {
 		s.enforceTimeouts()
 	}
 }
@@ -58,7 +60,7 @@ func (s *Server) enforceTimeouts() {
 		case c.idleTime.advance() >= s.config.IdleTimeout || c.isRevoked():
 			c.stopReading()
 		case c.mustEndLongPoll():
-			c.longPollSignal.notify()
+			c.longPollSignal.Notify()
 		}
 	}
 }

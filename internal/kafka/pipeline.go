@@ -1,6 +1,10 @@
 package kafka
 
-import "sync"
+import (
+	"sync"
+
+	"github.com/churnlog/churnlog/internal/wakeup"
+)
 
 // maxPipelinedRequestCount bounds the unanswered requests of one connection.
 const maxPipelinedRequestCount = 256
@@ -25,8 +29,8 @@ type call struct {
 // pipeline is the queue of a connection's unanswered calls. The writer is woken
 // only when the first call is ready, so a Produce request costs it one wakeup.
 type pipeline struct {
-	writerSignal signal // the first call became ready, or the pipeline was closed
-	readerSignal signal // the pipeline is no longer full
+	writerSignal wakeup.Signal // the first call became ready, or the pipeline was closed
+	readerSignal wakeup.Signal // the pipeline is no longer full
 
 	mutex       sync.Mutex
 	first, last *call
@@ -36,7 +40,7 @@ type pipeline struct {
 }
 
 func newPipeline() *pipeline {
-	return &pipeline{writerSignal: newSignal(), readerSignal: newSignal()}
+	return &pipeline{writerSignal: wakeup.NewSignal(), readerSignal: wakeup.NewSignal()}
 }
 
 func (p *pipeline) push(added *call) {
@@ -60,7 +64,7 @@ func (p *pipeline) markReady(ready *call) {
 	isFirst := ready == p.first
 	p.mutex.Unlock()
 	if isFirst {
-		p.writerSignal.notify()
+		p.writerSignal.Notify()
 	}
 }
 
@@ -85,7 +89,7 @@ func (p *pipeline) removeFirst() {
 		p.last = nil
 	}
 	if p.callCount == maxPipelinedRequestCount {
-		p.readerSignal.notify()
+		p.readerSignal.Notify()
 	}
 	p.callCount--
 	p.sizeBytes -= removed.sizeBytes
@@ -103,5 +107,5 @@ func (p *pipeline) close() {
 	p.mutex.Lock()
 	p.isClosed = true
 	p.mutex.Unlock()
-	p.writerSignal.notify()
+	p.writerSignal.Notify()
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/churnlog/churnlog/internal/partition"
 	"github.com/churnlog/churnlog/internal/recordbatch"
 	"github.com/churnlog/churnlog/internal/sched"
+	"github.com/churnlog/churnlog/internal/wakeup"
 )
 
 // forwardedMemoryBytes bounds the batches that leaders have been asked for and that are
@@ -54,11 +55,11 @@ type forwardedWatch struct {
 	stopWatch  func() // nil if there is nothing to watch
 }
 
-func (w *forwardedWatch) start(router Router, reads []forward.Read, changed signal) {
+func (w *forwardedWatch) start(router Router, reads []forward.Read, changed wakeup.Signal) {
 	if len(reads) > 0 {
 		w.stopWatch = router.Watch(reads, func() {
 			w.hasChanged.Store(true)
-			changed.notify()
+			changed.Notify()
 		})
 	}
 }

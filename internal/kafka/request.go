@@ -31,7 +31,7 @@ const (
 func (c *connection) readRequests() error {
 	for c.readContext.Err() == nil {
 		if callCount, _ := c.pipeline.getSize(); callCount == maxPipelinedRequestCount {
-			c.pipeline.readerSignal.wait(c.readContext)
+			c.pipeline.readerSignal.Wait(c.readContext)
 		} else if err := c.readRequest(); err != nil || c.login.failure != nil {
 			return cmp.Or(err, c.login.failure)
 		}

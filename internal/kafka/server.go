@@ -32,6 +32,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/churnlog/churnlog/internal/tlsconn"
+	"github.com/churnlog/churnlog/internal/wakeup"
 )
 
 const (
@@ -113,7 +114,7 @@ func (s *Server) Serve(listener net.Listener) error {
 			return fmt.Errorf("accept Kafka connection on %s: %w", listener.Addr(), err)
 		default: // for example, the process has no free file descriptor
 			s.logWarning("accepting a Kafka connection failed", "error", err)
-			sleep(s.acceptContext, acceptRetryDelay)
+			wakeup.Sleep(s.acceptContext, acceptRetryDelay)
 		}
 	}
 }
