@@ -76,6 +76,8 @@ type Config struct {
 	// OnProgress, if not nil, is called four times a second and at the start of
 	// each Phase, on the goroutine that called Run.
 	OnProgress func(Progress)
+	// BeforeSend, if not nil, is called before each record. It may block to pause the load.
+	BeforeSend func()
 }
 
 // DefaultConfig returns a light load for a cluster on this machine.

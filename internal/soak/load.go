@@ -48,6 +48,10 @@ func (t *testbed) startLoad(ctx context.Context, topic string, partitionCount, r
 	config.ProducerCount, config.ReaderCount = 1, 1
 	config.WarmUp, config.Duration, config.Stop, config.Timeout = 0, 0, l.stop, stepTimeout
 	config.OnProgress = func(bench.Progress) { reportStart() }
+	config.BeforeSend = func() {
+		t.appendPause.RLock()
+		defer t.appendPause.RUnlock()
+	}
 	t.loads = append(t.loads, l)
 	go func() {
 		defer close(l.finished)

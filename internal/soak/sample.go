@@ -21,16 +21,30 @@ import (
 
 // restartsPerSample is the number of restarts of which the fastest counts, because
 // other processes can only add time.
-const restartsPerSample = 5
+const restartsPerSample = 40
 
-var quantitiesByMetric = map[string]Quantity{
-	"churnlog_wal_retained_bytes": walRetainedBytes,
-	"churnlog_raft_log_bytes":     raftLogBytes,
-	"go_goroutines":               goroutineCount,
-	"process_open_fds":            descriptorCount,
-}
+// The size of a node's logs follows the replicas that it holds, so logMetrics are
+// summed over all nodes. processMetrics are summed over the observed ones.
+var (
+	logMetrics = map[string]Quantity{
+		"churnlog_wal_retained_bytes": walRetainedBytes,
+		"churnlog_raft_log_bytes":     raftLogBytes,
+	}
+	processMetrics = map[string]Quantity{
+		"go_goroutines":                 goroutineCount,
+		"process_open_fds":              descriptorCount,
+		"process_resident_memory_bytes": residentBytes,
+	}
+)
 
+// takeSample pauses the appends, whose most recent entries would dominate the logs.
 func (r *bloatRun) takeSample(ctx context.Context) (sample, error) {
+	r.appendPause.Lock()
+	defer r.appendPause.Unlock()
+	// The first request for each page initializes state that belongs in the baseline.
+	if _, err := r.readUsage(ctx); err != nil {
+		return nil, err
+	}
 	if !poll.SleepFor(ctx, r.config.SettleTime) {
 		return nil, ctx.Err()
 	}
@@ -41,25 +55,38 @@ func (r *bloatRun) takeSample(ctx context.Context) (sample, error) {
 	if expected, actual := len(r.cluster.Nodes), len(status.Nodes); actual != expected {
 		r.report.addFailure("expected %d members, actual %+v", expected, status.Nodes)
 	}
-	values := sample{}
-	for _, node := range r.observedNodes {
-		if err := errors.Join(values.addHeap(ctx, node), values.addMetrics(ctx, node)); err != nil {
-			return nil, err
-		}
+	values, err := r.readUsage(ctx)
+	if err != nil {
+		return nil, err
 	}
+	restartTime, err := measureRestart(ctx, r.restartedNode)
+	values[restartMicros] = restartTime.Microseconds()
+	return values, err
+}
+
+func (r *bloatRun) readUsage(ctx context.Context) (sample, error) {
+	values := sample{}
 	for index, node := range r.cluster.Nodes {
 		local, err := r.waitForLocalState(ctx, node, isMember)
 		if err != nil {
 			return nil, err
 		}
 		values.addLocalState(local)
-		if err := values.addFiles(node, index < observedNodeCount); err != nil {
+		metricsPage, err := fetchPage(ctx, node, "/metrics")
+		if err != nil {
 			return nil, err
 		}
+		isObserved := index < observedNodeCount
+		err = errors.Join(values.addMetrics(metricsPage, logMetrics), values.addFiles(node, isObserved))
+		if isObserved {
+			values[metricSeriesCount] += countSeries(metricsPage)
+			err = errors.Join(err, values.addMetrics(metricsPage, processMetrics), values.addHeap(ctx, node))
+		}
+		if err != nil {
+			return nil, fmt.Errorf("read the resource use of %s: %w", node.Name, err)
+		}
 	}
-	restartTime, err := r.measureRestart(ctx, r.restartedNode)
-	values[restartMillis] = restartTime.Milliseconds()
-	return values, err
+	return values, nil
 }
 
 func (s sample) raiseValue(quantity Quantity, value int) {
@@ -91,22 +118,24 @@ func (s sample) addHeap(ctx context.Context, node *devcluster.Node) (err error) 
 	var sizeBytes int64
 	_, text, _ := strings.Cut(page, "# HeapAlloc = ")
 	if _, err := fmt.Sscan(text, &sizeBytes); err != nil {
-		return fmt.Errorf("parse the heap profile of %s: %w", node.Name, err)
+		return fmt.Errorf("parse the heap profile: %w", err)
 	}
 	s[heapBytes] += sizeBytes
 	return nil
 }
 
-func (s sample) addMetrics(ctx context.Context, node *devcluster.Node) error {
-	page, err := fetchPage(ctx, node, "/metrics")
-	if err != nil {
-		return err
-	}
-	foundCount := 0
-	for line := range strings.Lines(page) {
+func countSeries(metricsPage string) (seriesCount int64) {
+	for line := range strings.Lines(metricsPage) {
 		if !strings.HasPrefix(line, "#") {
-			s[metricSeriesCount]++
+			seriesCount++
 		}
+	}
+	return seriesCount
+}
+
+func (s sample) addMetrics(metricsPage string, quantitiesByMetric map[string]Quantity) error {
+	foundCount := 0
+	for line := range strings.Lines(metricsPage) {
 		name, text, _ := strings.Cut(strings.TrimSpace(line), " ")
 		if quantity, isSampled := quantitiesByMetric[name]; isSampled {
 			value, err := strconv.ParseFloat(text, 64)
@@ -118,7 +147,7 @@ func (s sample) addMetrics(ctx context.Context, node *devcluster.Node) error {
 		}
 	}
 	if foundCount != len(quantitiesByMetric) {
-		return fmt.Errorf("%s exports only %d of the metrics %v", node.Name, foundCount, quantitiesByMetric)
+		return fmt.Errorf("found only %d of the metrics %v", foundCount, quantitiesByMetric)
 	}
 	return nil
 }
@@ -161,7 +190,7 @@ func (s sample) addFiles(node *devcluster.Node, isObserved bool) error {
 }
 
 // measureRestart returns the time from the start of a killed node until it is ready.
-func (t *testbed) measureRestart(ctx context.Context, node *devcluster.Node) (time.Duration, error) {
+func measureRestart(ctx context.Context, node *devcluster.Node) (time.Duration, error) {
 	minDuration := time.Duration(math.MaxInt64)
 	for range restartsPerSample {
 		node.Kill()
@@ -169,8 +198,13 @@ func (t *testbed) measureRestart(ctx context.Context, node *devcluster.Node) (ti
 		if err := node.Start(); err != nil {
 			return 0, err
 		}
-		err := waitUntil(ctx, func(ctx context.Context) error {
-			return t.admin.CallNode(ctx, node.AdminAddress, admin.Request{Method: http.MethodGet, Path: "/readyz"}, &struct{}{})
+		// Any poll interval would be a large part of the result.
+		err := runStep(ctx, func(ctx context.Context) error {
+			for {
+				if _, err := fetchPage(ctx, node, "/readyz"); err == nil || ctx.Err() != nil || !node.IsRunning() {
+					return err
+				}
+			}
 		})
 		if err != nil {
 			return 0, errors.Join(err, node.CheckRunning())

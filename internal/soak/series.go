@@ -15,36 +15,33 @@ const (
 	directoryBytes            Quantity = "directory_bytes"
 	fileCount                 Quantity = "file_count"
 	heapBytes                 Quantity = "heap_bytes"
+	residentBytes             Quantity = "resident_bytes"
 	goroutineCount            Quantity = "goroutine_count"
 	descriptorCount           Quantity = "descriptor_count"
 	metricSeriesCount         Quantity = "metric_series_count"
 	peerCount                 Quantity = "peer_count"
-	restartMillis             Quantity = "restart_ms"
+	restartMicros             Quantity = "restart_us"
 )
 
 func (q Quantity) isMetadata() bool {
 	return q == clusterMetadataBytes || q == groupCheckpointBytes || q == controllerCheckpointBytes
 }
 
-// quantities is in the order of the report. An allowance is added to the limit. It covers
-// variation that does not depend on the number of events.
-var quantities = []struct {
-	name      Quantity
-	allowance int64
-}{
-	{clusterMetadataBytes, 0},
-	{groupCheckpointBytes, 16},                       // integer widths
-	{controllerCheckpointBytes, 16},                  // integer widths
-	{walRetainedBytes, observedNodeCount * 32 << 10}, // the phase of the checkpoint cycle
-	{raftLogBytes, observedNodeCount * 128 << 10},    // the last 10 s of the load, by placement
-	{directoryBytes, observedNodeCount * 1 << 20},    // preallocated WAL files
-	{fileCount, observedNodeCount},                   // the next WAL file
-	{heapBytes, 0},
-	{goroutineCount, 0},
-	{descriptorCount, 0},
-	{metricSeriesCount, 0},
-	{peerCount, 0},
-	{restartMillis, 25}, // scheduling and the poll interval
+// getWidthBytes returns the growth that wider varints explain. A checkpoint has about
+// a dozen terms, indexes, offsets and IDs, each of which gains one or two bytes.
+func (q Quantity) getWidthBytes() int64 {
+	if q == groupCheckpointBytes || q == controllerCheckpointBytes {
+		return 16
+	}
+	return 0
+}
+
+// quantities is in the order of the report.
+var quantities = []Quantity{
+	clusterMetadataBytes, groupCheckpointBytes, controllerCheckpointBytes,
+	walRetainedBytes, raftLogBytes, directoryBytes, fileCount,
+	heapBytes, residentBytes, goroutineCount, descriptorCount, metricSeriesCount, peerCount,
+	restartMicros,
 }
 
 type sample map[Quantity]int64
@@ -63,9 +60,9 @@ func (s Series) getLastValue() int64 { return s.Values[len(s.Values)-1] }
 func (r *BloatReport) addSample(eventCount int, loadAverage float64, values sample) {
 	r.EventCounts, r.LoadAverages = append(r.EventCounts, eventCount), append(r.LoadAverages, loadAverage)
 	for index, quantity := range quantities {
-		value := values[quantity.name]
+		value := values[quantity]
 		if index == len(r.Series) {
-			r.Series = append(r.Series, Series{Quantity: quantity.name, Limit: value + value*maxGrowthPercent/100 + quantity.allowance})
+			r.Series = append(r.Series, Series{Quantity: quantity, Limit: value + value*maxGrowthPercent/100 + quantity.getWidthBytes()})
 		}
 		r.Series[index].Values = append(r.Series[index].Values, value)
 	}

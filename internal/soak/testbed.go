@@ -13,6 +13,7 @@ import (
 	"io"
 	"log"
 	"os"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -61,6 +62,8 @@ type testbed struct {
 	admin   *admin.Client
 	logger  *log.Logger
 	loads   []*load
+	// The loads append nothing while appendPause is locked for writing.
+	appendPause sync.RWMutex
 }
 
 // runOnTestbed starts a cluster, calls run, checks the records and completes result.
