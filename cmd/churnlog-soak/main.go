@@ -108,7 +108,7 @@ func newStormCommand() *cobra.Command {
 	flags.IntVar(&config.EventCount, "events", config.EventCount, "number of node removals and additions before the first storm")
 	flags.StringSliceVar(&config.Methods, "methods", config.Methods, "how each storm ends the processes")
 	flags.DurationVar(&config.LagTime, "lag-time", config.LagTime, "time for which a minority of each group is down before a storm")
-	flags.DurationVar(&config.WritableLimit, "writable-limit", config.WritableLimit, "longest time until every partition is writable; 0 is unlimited")
+	flags.DurationVar(&config.WritableLimit, "writable-limit", config.WritableLimit, "longest time until every partition is writable; 0 disables all time limits")
 	return command
 }
 

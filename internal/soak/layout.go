@@ -19,8 +19,25 @@ const minoritySearchSteps = 200_000
 // layout is the placement of all replicas, as the controller leader sees it.
 type layout struct {
 	status admin.Cluster
-	// groups has the members of each group, the targets of open moves included.
-	groups [][]admin.Member
+	// groups begins with the controller group, unless that was removed.
+	groups []group
+}
+
+// controllerPartition is the partition of the controller group in a layout.
+const controllerPartition = -1
+
+type group struct {
+	partition int32
+	// members includes the target of an open move.
+	members []admin.Member
+}
+
+func (g group) listVoters() []admin.Member {
+	return slices.DeleteFunc(slices.Clone(g.members), func(member admin.Member) bool { return !member.IsVoter })
+}
+
+func (g group) hasVoterOn(nodeIDs map[identity.NodeID]bool) bool {
+	return slices.ContainsFunc(g.listVoters(), func(voter admin.Member) bool { return nodeIDs[voter.NodeID] })
 }
 
 func (t *testbed) readLayout(ctx context.Context) (current layout, err error) {
@@ -38,17 +55,30 @@ func (t *testbed) readLayout(ctx context.Context) (current layout, err error) {
 		if len(local.Replicas) == 0 || local.Replicas[0].GroupID != identity.ControllerGroupID {
 			return errors.Join(err, fmt.Errorf("%s reports no replica of the controller group", leader.Name))
 		}
-		current = layout{status: status, groups: [][]admin.Member{local.Replicas[0].Members}}
-		for _, partition := range topic.Partitions {
-			current.groups = append(current.groups, partition.Members)
+		current = layout{status: status, groups: []group{{controllerPartition, local.Replicas[0].Members}}}
+		for index, partition := range topic.Partitions {
+			current.groups = append(current.groups, group{int32(index), partition.Members})
 		}
 		return nil
 	})
 	return current, err
 }
 
+func (l layout) listMembers() (members []admin.Member) {
+	for _, g := range l.groups {
+		members = append(members, g.members...)
+	}
+	return members
+}
+
+// removeGroupsOn returns l without the groups that have a voter on one of nodeIDs.
+func (l layout) removeGroupsOn(nodeIDs map[identity.NodeID]bool) layout {
+	l.groups = slices.DeleteFunc(slices.Clone(l.groups), func(g group) bool { return g.hasVoterOn(nodeIDs) })
+	return l
+}
+
 func (l layout) countOpenMoves() (moveCount int) {
-	for _, member := range slices.Concat(l.groups...) {
+	for _, member := range l.listMembers() {
 		if !member.IsVoter {
 			moveCount++
 		}
@@ -56,20 +86,17 @@ func (l layout) countOpenMoves() (moveCount int) {
 	return moveCount
 }
 
-func (l layout) indexGroupsByNode() map[identity.NodeID][]int {
-	groupIndexes := map[identity.NodeID][]int{}
-	for index, members := range l.groups {
-		for _, member := range members {
-			groupIndexes[member.NodeID] = append(groupIndexes[member.NodeID], index)
+// chooseMinority searches for at most maxNodeCount nodes that hold a majority of no
+// group, a voter of the first group, and a voter of as many others as possible.
+func (l layout) chooseMinority(maxNodeCount int) (best map[identity.NodeID]bool) {
+	groupIndexes, voterCounts := map[identity.NodeID][]int{}, make([]int, len(l.groups))
+	for index, g := range l.groups {
+		for _, voter := range g.listVoters() {
+			groupIndexes[voter.NodeID] = append(groupIndexes[voter.NodeID], index)
+			voterCounts[index]++
 		}
 	}
-	return groupIndexes
-}
-
-// chooseMinority searches for at most maxNodeCount nodes that hold a majority of no
-// group, and a replica of as many groups as possible. It returns the number of those.
-func (l layout) chooseMinority(maxNodeCount int) (best map[identity.NodeID]bool, bestGroupCount int) {
-	random, groupIndexes := rand.New(rand.NewPCG(1, 1)), l.indexGroupsByNode()
+	random, nodeIDs, bestGroupCount := rand.New(rand.NewPCG(1, 1)), slices.Sorted(maps.Keys(groupIndexes)), 0
 	isChosen, chosenCounts, groupCount := map[identity.NodeID]bool{}, make([]int, len(l.groups)), 0
 	toggleNode := func(nodeID identity.NodeID) (isValid bool) {
 		delta := 1
@@ -81,20 +108,20 @@ func (l layout) chooseMinority(maxNodeCount int) (best map[identity.NodeID]bool,
 		for _, index := range groupIndexes[nodeID] {
 			groupCount += min(chosenCounts[index]+delta, 1) - min(chosenCounts[index], 1)
 			chosenCounts[index] += delta
-			isValid = isValid && 2*chosenCounts[index] < len(l.groups[index])
+			isValid = isValid && 2*chosenCounts[index] < voterCounts[index]
 		}
 		return isValid
 	}
 	for range minoritySearchSteps {
-		nodeID, previousCount := l.status.Nodes[random.IntN(len(l.status.Nodes))].NodeID, groupCount
+		nodeID, previousCount := nodeIDs[random.IntN(len(nodeIDs))], groupCount
 		// Accepting some losses lets the search leave a local optimum.
 		if !toggleNode(nodeID) || float64(previousCount-groupCount) > 2*random.ExpFloat64() {
 			toggleNode(nodeID)
-		} else if groupCount > bestGroupCount {
+		} else if groupCount > bestGroupCount && chosenCounts[0] > 0 {
 			best, bestGroupCount = maps.Clone(isChosen), groupCount
 		}
 	}
-	return best, bestGroupCount
+	return best
 }
 
 // countNewMoves counts the replicas that were created between two layouts. The preparation
@@ -102,11 +129,11 @@ func (l layout) chooseMinority(maxNodeCount int) (best map[identity.NodeID]bool,
 // the mean. Any further replica is unexplained.
 func countNewMoves(before, after layout) (rebalanceCount, unexplainedCount int) {
 	existed, replicaCounts := map[identity.ReplicaID]bool{}, map[identity.NodeID]int{}
-	for _, member := range slices.Concat(before.groups...) {
+	for _, member := range before.listMembers() {
 		existed[member.ReplicaID] = true
 		replicaCounts[member.NodeID]++
 	}
-	members := slices.Concat(after.groups...)
+	members := after.listMembers()
 	for _, member := range members {
 		switch {
 		case existed[member.ReplicaID]:

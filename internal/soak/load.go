@@ -86,8 +86,8 @@ func (t *testbed) checkRecords(ctx context.Context, result *Result) error {
 	})
 }
 
-// appendToAllPartitions returns once a new client has appended a record to every partition.
-func (t *testbed) appendToAllPartitions(ctx context.Context, partitionCount, valueBytes int) error {
+// appendToPartitions returns once a new client has appended a record to each of partitions.
+func (t *testbed) appendToPartitions(ctx context.Context, partitions []int32, valueBytes int) error {
 	client, err := kgo.NewClient(
 		kgo.SeedBrokers(t.cluster.ListKafkaAddresses()...),
 		kgo.RecordPartitioner(kgo.ManualPartitioner()),
@@ -101,15 +101,15 @@ func (t *testbed) appendToAllPartitions(ctx context.Context, partitionCount, val
 	}
 	closeClient := sync.OnceFunc(client.Close)
 	defer closeClient()
-	records, value := make([]*kgo.Record, partitionCount), make([]byte, valueBytes)
-	for partition := range records {
-		records[partition] = &kgo.Record{Topic: topicName, Partition: int32(partition), Value: value}
+	records, value := make([]*kgo.Record, len(partitions)), make([]byte, valueBytes)
+	for index, partition := range partitions {
+		records[index] = &kgo.Record{Topic: topicName, Partition: partition, Value: value}
 	}
 	return runStep(ctx, func(ctx context.Context) error {
 		// An idempotent producer ignores the context of a record that it has already sent.
 		defer context.AfterFunc(ctx, closeClient)()
 		if err := client.ProduceSync(ctx, records...).FirstErr(); err != nil {
-			return fmt.Errorf("append to all %d partitions: %w", partitionCount, err)
+			return fmt.Errorf("append to %d partitions: %w", len(partitions), err)
 		}
 		return nil
 	})

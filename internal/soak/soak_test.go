@@ -25,9 +25,9 @@ func newLayout(nodeCount identity.NodeID, groups ...[]identity.NodeID) (l layout
 	for index, nodeIDs := range groups {
 		var members []admin.Member
 		for _, nodeID := range nodeIDs {
-			members = append(members, admin.Member{ReplicaID: identity.ReplicaID(100*index + int(nodeID)), NodeID: nodeID})
+			members = append(members, admin.Member{ReplicaID: identity.ReplicaID(100*index + int(nodeID)), NodeID: nodeID, IsVoter: true})
 		}
-		l.groups = append(l.groups, members)
+		l.groups = append(l.groups, group{members: members})
 	}
 	return l
 }
@@ -42,7 +42,7 @@ func TestOnlyMovesTowardMeanAreExplained(t *testing.T) {
 
 func TestMinorityCoversGroupsWithoutMajority(t *testing.T) {
 	l := newLayout(5, []identity.NodeID{1, 2, 3}, []identity.NodeID{1, 2, 4}, []identity.NodeID{1, 3, 4}, []identity.NodeID{2, 3, 5})
-	isChosen, groupCount := l.chooseMinority(5)
+	isChosen := l.chooseMinority(5)
 	require.Equal(t, map[identity.NodeID]bool{1: true, 5: true}, isChosen)
-	require.Equal(t, 4, groupCount)
+	require.Empty(t, l.removeGroupsOn(isChosen).groups)
 }

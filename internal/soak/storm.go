@@ -15,6 +15,8 @@ const (
 	// nodesPerChurnWorker sets how many nodes are rebuilt at a time.
 	nodesPerChurnWorker = 15
 	maxResidentBytes    = 256 << 20
+	// maxRestartTime is the longest time from the first signal to the start of the last process.
+	maxRestartTime = 10 * time.Second
 )
 
 // stopMethods are the ways in which a storm ends the processes.
@@ -49,7 +51,7 @@ type StormConfig struct {
 	// LagTime is how long a minority of each group misses the load before a storm.
 	LagTime time.Duration
 	// WritableLimit is the longest time from the start of the last process until every
-	// partition has acknowledged an append. 0 is unlimited.
+	// partition has acknowledged an append. 0 disables this limit and maxRestartTime.
 	WritableLimit time.Duration
 }
 
@@ -93,11 +95,9 @@ type StormReport struct {
 type Storm struct {
 	Method string `json:"method"`
 
-	// StaleNodeCount nodes had missed the last removal, and LaggingGroupCount groups had
-	// a voter on one of them.
-	StaleNodeCount    int `json:"stale_node_count"`
-	LaggingGroupCount int `json:"lagging_group_count"`
-	OpenMoveCount     int `json:"open_move_count"`
+	// StaleNodeCount nodes had missed the last removals.
+	StaleNodeCount int `json:"stale_node_count"`
+	OpenMoveCount  int `json:"open_move_count"`
 
 	// StopMillis is the time to end all processes, and StartMillis the time to start them.
 	StopMillis  int64 `json:"stop_ms"`
@@ -185,8 +185,11 @@ func (r *stormRun) runStorm(ctx context.Context, storm *Storm) error {
 }
 
 func (r *stormRun) measureRecovery(ctx context.Context, storm *Storm) error {
-	lastStartTime := time.Now()
-	if err := r.appendToAllPartitions(ctx, r.config.PartitionCount, loadValueBytes); err != nil {
+	lastStartTime, partitions := time.Now(), make([]int32, r.config.PartitionCount)
+	for index := range partitions {
+		partitions[index] = int32(index)
+	}
+	if err := r.appendToPartitions(ctx, partitions, loadValueBytes); err != nil {
 		return err
 	}
 	storm.WritableMillis = time.Since(lastStartTime).Milliseconds()
@@ -211,6 +214,9 @@ func (r *StormReport) addStorm(storm Storm, writableLimit time.Duration) {
 	r.Storms = append(r.Storms, storm)
 	if writableLimit > 0 && storm.WritableMillis > writableLimit.Milliseconds() {
 		r.addFailure("%s: every partition was writable after %d ms, above the limit of %s", storm.Method, storm.WritableMillis, writableLimit)
+	}
+	if restartMillis := storm.StopMillis + storm.StartMillis; writableLimit > 0 && restartMillis > maxRestartTime.Milliseconds() {
+		r.addFailure("%s: all processes restarted within %d ms, above the limit of %s", storm.Method, restartMillis, maxRestartTime)
 	}
 	if storm.UnexplainedMoveCount > 0 {
 		r.addFailure("%s: the restart started %d moves", storm.Method, storm.UnexplainedMoveCount)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/admin"
 	"github.com/churnlog/churnlog/internal/devcluster"
+	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/poll"
 )
 
@@ -27,26 +28,15 @@ func (r *stormRun) prepareStorm(ctx context.Context, storm *Storm) (layout, erro
 	if err != nil {
 		return layout{}, err
 	}
-	isStale, laggingGroupCount := current.chooseMinority(r.config.NodeCount - r.config.ReplicaCount - 3)
-	var staleNodes, liveNodes []*devcluster.Node
-	for _, node := range r.cluster.Nodes {
-		if member, _ := current.status.FindNode(admin.NodeSelector{Name: node.Name}); isStale[member.NodeID] {
-			staleNodes = append(staleNodes, node)
-		} else {
-			liveNodes = append(liveNodes, node)
-		}
-	}
-	storm.StaleNodeCount, storm.LaggingGroupCount = len(staleNodes), laggingGroupCount
-	r.logger.Printf("stopping %d nodes with a minority of %d groups", len(staleNodes), laggingGroupCount)
-	if err := runOnNodes(staleNodes, killNode); err != nil {
-		return layout{}, err
-	}
-	if err := r.appendToAllPartitions(ctx, r.config.PartitionCount, lagBytes); err != nil {
+	isStale := current.chooseMinority(r.config.NodeCount - r.config.ReplicaCount - 3)
+	storm.StaleNodeCount = len(isStale)
+	if err := r.createLag(ctx, current, isStale); err != nil {
 		return layout{}, err
 	}
 	if !poll.SleepFor(ctx, r.config.LagTime) {
 		return layout{}, ctx.Err()
 	}
+	liveNodes := r.selectNodes(current, isStale, false)
 	target := liveNodes[len(liveNodes)-1]
 	for _, changesName := range []bool{false, true} {
 		if err := r.rebuildNode(ctx, target, changesName); err != nil {
@@ -60,13 +50,50 @@ func (r *stormRun) prepareStorm(ctx context.Context, storm *Storm) (layout, erro
 		if storm.OpenMoveCount = current.countOpenMoves(); storm.OpenMoveCount > 0 {
 			err := runOnNodes(liveNodes, (*devcluster.Node).CheckRunning)
 			target.Kill()
-			return current, err
+			return current, errors.Join(err, r.completeLag(ctx, current.removeGroupsOn(isStale)))
 		}
 		if err := target.Signal(syscall.SIGCONT); err != nil {
 			return layout{}, err
 		}
 	}
 	return layout{}, fmt.Errorf("no move to %s was opened in %d attempts", target.Name, maxOpenMoveAttempts)
+}
+
+// createLag kills the nodes in isLagging, and appends to their partitions in l.
+func (t *testbed) createLag(ctx context.Context, l layout, isLagging map[identity.NodeID]bool) error {
+	var partitions []int32
+	for _, g := range l.groups {
+		if g.partition != controllerPartition && g.hasVoterOn(isLagging) {
+			partitions = append(partitions, g.partition)
+		}
+	}
+	t.logger.Printf("stopping %d nodes with a minority of %d partitions", len(isLagging), len(partitions))
+	if err := runOnNodes(t.selectNodes(l, isLagging, true), killNode); err != nil {
+		return err
+	}
+	return t.appendToPartitions(ctx, partitions, lagBytes)
+}
+
+// completeLag gives each group of remaining a lagging minority. Usually no single set of
+// nodes is a minority of every group. A later set may take the quorum of a group that
+// already has its lagging minority, which only stops that group's log.
+func (t *testbed) completeLag(ctx context.Context, remaining layout) error {
+	for len(remaining.groups) > 0 {
+		isLagging := remaining.chooseMinority(len(remaining.groups))
+		if err := t.createLag(ctx, remaining, isLagging); err != nil {
+			return err
+		}
+		remaining = remaining.removeGroupsOn(isLagging)
+	}
+	return nil
+}
+
+// selectNodes returns the nodes whose NodeID in l has the expected value in flags.
+func (t *testbed) selectNodes(l layout, flags map[identity.NodeID]bool, expected bool) []*devcluster.Node {
+	return slices.DeleteFunc(slices.Clone(t.cluster.Nodes), func(node *devcluster.Node) bool {
+		member, _ := l.status.FindNode(admin.NodeSelector{Name: node.Name})
+		return flags[member.NodeID] != expected
+	})
 }
 
 // openMoves drains, pauses and undrains target, so that the moves that refill it cannot
