@@ -48,6 +48,7 @@ status 0, as it does after it was removed or replaced.`,
 			if os.Getenv("GOMEMLIMIT") == "" {
 				debug.SetMemoryLimit(defaultMemoryLimitBytes)
 			}
+			go node.ReleaseIdleMemory(command.Context())
 			config.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: logLevel}))
 			return node.Run(command.Context(), config)
 		},

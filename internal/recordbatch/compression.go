@@ -36,7 +36,7 @@ const (
 	maxDecompressorCount = 4
 	// An output buffer starts at initialOutputBytes. Whenever it is too small, it
 	// grows by outputGrowthFactor and decompression starts again.
-	initialOutputBytes = 1 << 20
+	initialOutputBytes = 64 << 10
 	outputGrowthFactor = 4
 	// maxZstdWindowBytes is the window that the highest compression level declares.
 	// The decoder uses the output buffer as its window and allocates no other.
