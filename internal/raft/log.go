@@ -169,7 +169,10 @@ func (l *entryLog) compactThrough(index Index) {
 	droppedCount := int(index - l.base.Index)
 	l.base = l.getPosition(index)
 	l.entries, l.startOffsets = dropPrefix(l.entries, droppedCount), dropPrefix(l.startOffsets, droppedCount)
-	l.configurations = dropPrefix(l.configurations, l.findConfiguration(index))
+	if offset := l.findConfiguration(index); offset > 0 {
+		// One always remains, and would keep the array of the last burst of changes.
+		l.configurations = slices.Clone(l.configurations[offset:])
+	}
 	l.recoveries = l.recoveries.compactThrough(index, &l.configurations[0].Configuration)
 }
 
