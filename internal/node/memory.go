@@ -8,12 +8,15 @@ import (
 )
 
 const (
-	memoryCheckInterval = 2 * time.Second
+	memoryCheckInterval = time.Second
 	// maxIdleAllocatedBytes is what an idle process allocates per memoryCheckInterval, at most.
-	maxIdleAllocatedBytes = 1 << 20
+	maxIdleAllocatedBytes = 512 << 10
 	// A release needs minReleaseBytes of allocations since the last one, and half the
 	// size of the live heap, which keeps its cost in proportion to ordinary collections.
 	minReleaseBytes = 1 << 20
+	// The release after a burst is repeated in idle interval repeatIntervalNumber, by
+	// which the Raft logs have dropped the entries of that burst.
+	repeatIntervalNumber = 12
 )
 
 // ReleaseIdleMemory returns free memory to the operating system whenever the process
@@ -35,13 +38,22 @@ func ReleaseIdleMemory(ctx context.Context) {
 	}
 }
 
-// releasePolicy holds the total of allocated bytes at two times.
-type releasePolicy struct{ atLastInterval, atLastRelease uint64 }
+type releasePolicy struct {
+	// The totals of allocated bytes at three times.
+	atLastInterval, atLastBurst, atLastRelease uint64
+	idleIntervalCount                          int
+}
 
 func (p *releasePolicy) observeInterval(allocatedBytes, liveBytes uint64) (isReleaseDue bool) {
 	isIdle := allocatedBytes-p.atLastInterval <= maxIdleAllocatedBytes
 	p.atLastInterval = allocatedBytes
-	if !isIdle || allocatedBytes-p.atLastRelease < max(minReleaseBytes, liveBytes/2) {
+	if !isIdle {
+		p.atLastBurst, p.idleIntervalCount = allocatedBytes, 0
+		return false
+	}
+	p.idleIntervalCount++
+	isRepetition := p.idleIntervalCount == repeatIntervalNumber && p.atLastRelease >= p.atLastBurst
+	if !isRepetition && allocatedBytes-p.atLastRelease < max(minReleaseBytes, liveBytes/2) {
 		return false
 	}
 	p.atLastRelease = allocatedBytes
