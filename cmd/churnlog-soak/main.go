@@ -87,6 +87,7 @@ func newBloatCommand() *cobra.Command {
 	flags.IntVar(&config.BaselineEventCount, "baseline", config.BaselineEventCount, "number of events before the first sample")
 	flags.IntVar(&config.SampleCount, "samples", config.SampleCount, "number of samples after the first")
 	flags.DurationVar(&config.SettleTime, "settle-time", config.SettleTime, "time without events before each sample")
+	flags.IntVar(&config.RestartCount, "restarts", config.RestartCount, "number of timed restarts per sample")
 	flags.StringVar(&plotPath, "plot", "", "SVG file to write")
 	return command
 }

@@ -25,7 +25,7 @@ func newClient(config *Config, options ...kgo.Opt) (*kgo.Client, error) {
 			kgo.RetryBackoffFn(func(int) time.Duration { return tunedRetryBackoff }),
 			kgo.MetadataMinAge(tunedMetadataMinAge))
 	}
-	client, err := kgo.NewClient(options...)
+	client, err := kgo.NewClient(append(options, config.ClientOptions...)...)
 	if err != nil {
 		return nil, fmt.Errorf("create a client for brokers %q: %w", config.Brokers, err)
 	}

@@ -7,6 +7,8 @@ import (
 	"math"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kgo"
+
 	"github.com/churnlog/churnlog/internal/auth"
 	"github.com/churnlog/churnlog/internal/errcode"
 )
@@ -76,8 +78,8 @@ type Config struct {
 	// OnProgress, if not nil, is called four times a second and at the start of
 	// each Phase, on the goroutine that called Run.
 	OnProgress func(Progress)
-	// BeforeSend, if not nil, is called before each record. It may block to pause the load.
-	BeforeSend func()
+	// ClientOptions apply to every Kafka client of the run.
+	ClientOptions []kgo.Opt
 }
 
 // DefaultConfig returns a light load for a cluster on this machine.

@@ -53,11 +53,11 @@ func startSender(config *Config, workload *workload, recorder *appendRecorder, e
 		s.producers = append(s.producers, producer)
 	}
 	s.setEndTime(endTime)
-	s.running.Go(func() { s.sendRecords(ctx, config.BeforeSend) })
+	s.running.Go(func() { s.sendRecords(ctx) })
 	return s, nil
 }
 
-func (s *sender) sendRecords(ctx context.Context, beforeSend func()) {
+func (s *sender) sendRecords(ctx context.Context) {
 	defer s.hasFinished.Store(true)
 	handleOutcome := func(record *kgo.Record, err error) {
 		s.recorder.addOutcome(record, err, s.workload.getElapsed())
@@ -68,9 +68,6 @@ func (s *sender) sendRecords(ctx context.Context, beforeSend func()) {
 		if s.workload.getElapsed() < dueTime {
 			s.sleepUntil(dueTime)
 			continue
-		}
-		if beforeSend != nil {
-			beforeSend()
 		}
 		s.producers[s.workload.getProducerIndex(sequence)].Produce(ctx, s.generator.buildRecord(sequence), handleOutcome)
 		if s.workload.isMeasured(sequence) {

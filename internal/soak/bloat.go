@@ -8,12 +8,13 @@ import (
 
 	"github.com/churnlog/churnlog/internal/admin"
 	"github.com/churnlog/churnlog/internal/devcluster"
+	"github.com/churnlog/churnlog/internal/metadata"
 )
 
 const (
 	// Observed nodes keep their process for the whole run, so every leak accumulates.
-	// One more node keeps only its disk, and gives the restart time.
-	observedNodeCount = 4
+	// They can hold every replica of the controller group.
+	observedNodeCount = metadata.InternalReplicaCount
 	churnedNodeCount  = 7
 
 	bloatPartitionCount = 6
@@ -36,13 +37,18 @@ type BloatConfig struct {
 	SampleCount int
 	// SettleTime separates the last event from a sample.
 	SettleTime time.Duration
+	// RestartCount is the number of timed restarts per sample.
+	RestartCount int
 	// ChecksOnlyMetadata is for runs that end before logs and caches reach their steady size.
 	ChecksOnlyMetadata bool
 }
 
 // DefaultBloatConfig returns the full-size run.
 func DefaultBloatConfig() BloatConfig {
-	return BloatConfig{EventCount: 10_000, ChurnsNodes: true, ChangesGroup: true, BaselineEventCount: 100, SampleCount: 10, SettleTime: 15 * time.Second}
+	return BloatConfig{
+		EventCount: 10_000, ChurnsNodes: true, ChangesGroup: true,
+		BaselineEventCount: 100, SampleCount: 10, SettleTime: 15 * time.Second, RestartCount: 101,
+	}
 }
 
 // Validate names every field that is outside its limits.
@@ -54,6 +60,7 @@ func (c *BloatConfig) Validate() error {
 		checkEventCount("baseline event count", c.BaselineEventCount, eventsPerRebuild),
 		checkEventCount("event count", c.EventCount, c.BaselineEventCount+eventsPerRebuild*c.SampleCount),
 		checkMinimum("sample count", c.SampleCount, 1),
+		checkMinimum("restart count", c.RestartCount, 1),
 	)
 }
 
@@ -67,9 +74,8 @@ func checkEventCount(name string, actual, minimum int) error {
 // BloatReport is the result of RunBloat.
 type BloatReport struct {
 	Result
-	// EventCounts and LoadAverages have one element per sample. The first is the baseline.
-	EventCounts  []int     `json:"event_counts"`
-	LoadAverages []float64 `json:"load_averages"`
+	// EventCounts has one element per sample. The first is the baseline.
+	EventCounts []int `json:"event_counts"`
 	// ChurnMillis excludes the pauses for samples.
 	ChurnMillis int64    `json:"churn_ms"`
 	Series      []Series `json:"series"`
@@ -80,8 +86,8 @@ type bloatRun struct {
 	config        BloatConfig
 	report        *BloatReport
 	observedNodes []*devcluster.Node
-	restartedNode *devcluster.Node
 	churnedNodes  []*devcluster.Node
+	images        []diskImage // of the first observed node, one per sample
 }
 
 // RunBloat churns nodes and one group, and compares resource use with that at the baseline.
@@ -90,11 +96,11 @@ func RunBloat(ctx context.Context, config BloatConfig) (BloatReport, error) {
 	if err := config.Validate(); err != nil {
 		return report, err
 	}
-	err := runOnTestbed(ctx, config.Environment, observedNodeCount+1+churnedNodeCount, &report.Result, func(ctx context.Context, t *testbed) error {
+	err := runOnTestbed(ctx, config.Environment, observedNodeCount+churnedNodeCount, &report.Result, func(ctx context.Context, t *testbed) error {
 		nodes := t.cluster.Nodes
 		run := bloatRun{
 			testbed: t, config: config, report: &report,
-			observedNodes: nodes[:observedNodeCount], restartedNode: nodes[observedNodeCount], churnedNodes: nodes[observedNodeCount+1:],
+			observedNodes: nodes[:observedNodeCount], churnedNodes: nodes[observedNodeCount:],
 		}
 		return run.collectSamples(ctx)
 	})
@@ -108,6 +114,7 @@ func (r *bloatRun) collectSamples(ctx context.Context) error {
 	if err := r.startLoad(ctx, resizedTopicName, 1, bloatReplicaCount); err != nil {
 		return err
 	}
+	var samples []sample
 	startTime := time.Now()
 	eventCount, laterRebuildCount := 0, (r.config.EventCount-r.config.BaselineEventCount)/eventsPerRebuild
 	for index := range r.config.SampleCount + 1 {
@@ -120,15 +127,23 @@ func (r *bloatRun) collectSamples(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("take a sample after %d events: %w", eventCount, err)
 		}
-		loadAverage, err := readLoadAverage()
-		if err != nil {
-			return err
-		}
-		r.logger.Printf("%d events, load average %.0f: %v", eventCount, loadAverage, values)
-		r.report.addSample(eventCount, loadAverage, values)
+		r.logger.Printf("%d events: %v", eventCount, values)
+		r.report.EventCounts, samples = append(r.report.EventCounts, eventCount), append(samples, values)
 		if index > 0 && r.config.TimeLimit > 0 && time.Since(startTime) > r.config.TimeLimit {
 			break
 		}
+	}
+	return r.checkSamples(ctx, samples)
+}
+
+func (r *bloatRun) checkSamples(ctx context.Context, samples []sample) error {
+	restartTimes, err := r.compareRestarts(ctx, r.observedNodes[0], r.images, r.config.RestartCount)
+	if err != nil {
+		return err
+	}
+	for index, values := range samples {
+		values[restartMicros] = restartTimes[index].Microseconds()
+		r.report.addSample(values)
 	}
 	r.report.checkLimits(r.config.ChecksOnlyMetadata)
 	return nil

@@ -19,7 +19,18 @@ const (
 	loadRecordsPerSecond   = 50
 	maxPartitionRecordRate = 5
 	clientRetryInterval    = 100 * time.Millisecond
+	// clientIdleTimeout closes the connections to former leaders before a sample.
+	clientIdleTimeout = 4 * time.Second
 )
+
+// appendPause blocks producers while it is locked for writing.
+type appendPause struct{ sync.RWMutex }
+
+// OnProduceRecordBuffered implements kgo.HookProduceRecordBuffered.
+func (p *appendPause) OnProduceRecordBuffered(*kgo.Record) {
+	p.RLock()
+	defer p.RUnlock()
+}
 
 // load is one run of the load generator.
 type load struct {
@@ -48,10 +59,7 @@ func (t *testbed) startLoad(ctx context.Context, topic string, partitionCount, r
 	config.ProducerCount, config.ReaderCount = 1, 1
 	config.WarmUp, config.Duration, config.Stop, config.Timeout = 0, 0, l.stop, stepTimeout
 	config.OnProgress = func(bench.Progress) { reportStart() }
-	config.BeforeSend = func() {
-		t.appendPause.RLock()
-		defer t.appendPause.RUnlock()
-	}
+	config.ClientOptions = []kgo.Opt{kgo.WithHooks(&t.appendPause), kgo.ConnIdleTimeout(clientIdleTimeout)}
 	t.loads = append(t.loads, l)
 	go func() {
 		defer close(l.finished)

@@ -6,12 +6,10 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"math"
 	"net/http"
 	"path/filepath"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/churnlog/churnlog/internal/admin"
 	"github.com/churnlog/churnlog/internal/devcluster"
@@ -19,26 +17,20 @@ import (
 	"github.com/churnlog/churnlog/internal/poll"
 )
 
-// restartsPerSample is the number of restarts of which the fastest counts, because
-// other processes can only add time.
-const restartsPerSample = 40
+var quantitiesByMetric = map[string]Quantity{
+	"churnlog_wal_retained_bytes":   walRetainedBytes,
+	"churnlog_raft_log_bytes":       raftLogBytes,
+	"go_goroutines":                 goroutineCount,
+	"process_open_fds":              descriptorCount,
+	"process_resident_memory_bytes": residentBytes,
+}
 
-// The size of a node's logs follows the replicas that it holds, so logMetrics are
-// summed over all nodes. processMetrics are summed over the observed ones.
-var (
-	logMetrics = map[string]Quantity{
-		"churnlog_wal_retained_bytes": walRetainedBytes,
-		"churnlog_raft_log_bytes":     raftLogBytes,
-	}
-	processMetrics = map[string]Quantity{
-		"go_goroutines":                 goroutineCount,
-		"process_open_fds":              descriptorCount,
-		"process_resident_memory_bytes": residentBytes,
-	}
-)
-
-// takeSample pauses the appends, whose most recent entries would dominate the logs.
+// takeSample measures the cluster at rest, with all replicas on the observed nodes.
+// Otherwise the newest appends and the placement would outweigh a growth of 10%.
 func (r *bloatRun) takeSample(ctx context.Context) (sample, error) {
+	if err := r.changeChurnedNodes(ctx, "drain"); err != nil {
+		return nil, err
+	}
 	r.appendPause.Lock()
 	defer r.appendPause.Unlock()
 	// The first request for each page initializes state that belongs in the baseline.
@@ -48,41 +40,39 @@ func (r *bloatRun) takeSample(ctx context.Context) (sample, error) {
 	if !poll.SleepFor(ctx, r.config.SettleTime) {
 		return nil, ctx.Err()
 	}
-	status, err := r.waitUntilBalanced(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if expected, actual := len(r.cluster.Nodes), len(status.Nodes); actual != expected {
-		r.report.addFailure("expected %d members, actual %+v", expected, status.Nodes)
-	}
 	values, err := r.readUsage(ctx)
 	if err != nil {
 		return nil, err
 	}
-	restartTime, err := measureRestart(ctx, r.restartedNode)
-	values[restartMicros] = restartTime.Microseconds()
-	return values, err
+	image, err := copyDisk(r.observedNodes[0], filepath.Join(r.cluster.Directory, fmt.Sprintf("image-%d", len(r.images))))
+	r.images = append(r.images, image)
+	return values, errors.Join(err, r.changeChurnedNodes(ctx, "undrain"))
+}
+
+// changeChurnedNodes returns once the cluster is balanced again.
+func (r *bloatRun) changeChurnedNodes(ctx context.Context, operation string) error {
+	for _, node := range r.churnedNodes {
+		local, err := r.waitForLocalState(ctx, node, isMember)
+		if err != nil {
+			return err
+		}
+		if err := changeNode(ctx, r.admin, operation, local.NodeID); err != nil {
+			return err
+		}
+	}
+	status, err := r.waitUntilBalanced(ctx)
+	if expected, actual := len(r.cluster.Nodes), len(status.Nodes); err == nil && actual != expected {
+		r.report.addFailure("expected %d members, actual %+v", expected, status.Nodes)
+	}
+	return err
 }
 
 func (r *bloatRun) readUsage(ctx context.Context) (sample, error) {
 	values := sample{}
-	for index, node := range r.cluster.Nodes {
+	for _, node := range r.observedNodes {
 		local, err := r.waitForLocalState(ctx, node, isMember)
-		if err != nil {
-			return nil, err
-		}
 		values.addLocalState(local)
-		metricsPage, err := fetchPage(ctx, node, "/metrics")
-		if err != nil {
-			return nil, err
-		}
-		isObserved := index < observedNodeCount
-		err = errors.Join(values.addMetrics(metricsPage, logMetrics), values.addFiles(node, isObserved))
-		if isObserved {
-			values[metricSeriesCount] += countSeries(metricsPage)
-			err = errors.Join(err, values.addMetrics(metricsPage, processMetrics), values.addHeap(ctx, node))
-		}
-		if err != nil {
+		if err = errors.Join(err, values.addMetrics(ctx, node), values.addHeap(ctx, node), values.addFiles(node)); err != nil {
 			return nil, fmt.Errorf("read the resource use of %s: %w", node.Name, err)
 		}
 	}
@@ -124,18 +114,16 @@ func (s sample) addHeap(ctx context.Context, node *devcluster.Node) (err error) 
 	return nil
 }
 
-func countSeries(metricsPage string) (seriesCount int64) {
-	for line := range strings.Lines(metricsPage) {
-		if !strings.HasPrefix(line, "#") {
-			seriesCount++
-		}
+func (s sample) addMetrics(ctx context.Context, node *devcluster.Node) error {
+	page, err := fetchPage(ctx, node, "/metrics")
+	if err != nil {
+		return err
 	}
-	return seriesCount
-}
-
-func (s sample) addMetrics(metricsPage string, quantitiesByMetric map[string]Quantity) error {
 	foundCount := 0
-	for line := range strings.Lines(metricsPage) {
+	for line := range strings.Lines(page) {
+		if !strings.HasPrefix(line, "#") {
+			s[metricSeriesCount]++
+		}
 		name, text, _ := strings.Cut(strings.TrimSpace(line), " ")
 		if quantity, isSampled := quantitiesByMetric[name]; isSampled {
 			value, err := strconv.ParseFloat(text, 64)
@@ -172,7 +160,7 @@ func fetchPage(ctx context.Context, node *devcluster.Node, path string) (string,
 	return string(page), err
 }
 
-func (s sample) addFiles(node *devcluster.Node, isObserved bool) error {
+func (s sample) addFiles(node *devcluster.Node) error {
 	return filepath.Walk(node.DataDirectory, func(path string, info fs.FileInfo, err error) error {
 		if errors.Is(err, fs.ErrNotExist) {
 			return nil // renamed or unlinked since the listing
@@ -182,34 +170,9 @@ func (s sample) addFiles(node *devcluster.Node, isObserved bool) error {
 		}
 		s[fileCount]++
 		// Segments hold the records of the load, which accumulate by design.
-		if isObserved && !info.IsDir() && filepath.Ext(path) != ".segment" {
+		if !info.IsDir() && filepath.Ext(path) != ".segment" {
 			s[directoryBytes] += info.Size()
 		}
 		return nil
 	})
-}
-
-// measureRestart returns the time from the start of a killed node until it is ready.
-func measureRestart(ctx context.Context, node *devcluster.Node) (time.Duration, error) {
-	minDuration := time.Duration(math.MaxInt64)
-	for range restartsPerSample {
-		node.Kill()
-		startTime := time.Now()
-		if err := node.Start(); err != nil {
-			return 0, err
-		}
-		// Any poll interval would be a large part of the result.
-		err := runStep(ctx, func(ctx context.Context) error {
-			for {
-				if _, err := fetchPage(ctx, node, "/readyz"); err == nil || ctx.Err() != nil || !node.IsRunning() {
-					return err
-				}
-			}
-		})
-		if err != nil {
-			return 0, errors.Join(err, node.CheckRunning())
-		}
-		minDuration = min(minDuration, time.Since(startTime))
-	}
-	return minDuration, nil
 }

@@ -57,8 +57,7 @@ type Series struct {
 
 func (s Series) getLastValue() int64 { return s.Values[len(s.Values)-1] }
 
-func (r *BloatReport) addSample(eventCount int, loadAverage float64, values sample) {
-	r.EventCounts, r.LoadAverages = append(r.EventCounts, eventCount), append(r.LoadAverages, loadAverage)
+func (r *BloatReport) addSample(values sample) {
 	for index, quantity := range quantities {
 		value := values[quantity]
 		if index == len(r.Series) {

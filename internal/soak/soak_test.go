@@ -11,8 +11,8 @@ import (
 
 func TestGrowthAboveLimitFails(t *testing.T) {
 	var report BloatReport
-	report.addSample(100, 0, sample{heapBytes: 1000, goroutineCount: 100})
-	report.addSample(200, 0, sample{heapBytes: 1100, goroutineCount: 111})
+	report.addSample(sample{heapBytes: 1000, goroutineCount: 100})
+	report.addSample(sample{heapBytes: 1100, goroutineCount: 111})
 	report.checkLimits(false)
 	require.Equal(t, []string{"goroutine_count grew from 100 to 111, above its limit of 110"}, report.Failures)
 }

@@ -13,7 +13,6 @@ import (
 	"io"
 	"log"
 	"os"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -25,8 +24,6 @@ import (
 
 const (
 	topicName = "events"
-	// startBatchSize limits the nodes that wait to join, whose probes take CPU time from the others.
-	startBatchSize = 12
 	// stepTimeout turns a hang into an error.
 	stepTimeout = 3 * time.Minute
 )
@@ -58,12 +55,11 @@ func (r *Result) addFailure(format string, arguments ...any) {
 
 // testbed is a running cluster and its loads.
 type testbed struct {
-	cluster *devcluster.Cluster
-	admin   *admin.Client
-	logger  *log.Logger
-	loads   []*load
-	// The loads append nothing while appendPause is locked for writing.
-	appendPause sync.RWMutex
+	cluster     *devcluster.Cluster
+	admin       *admin.Client
+	logger      *log.Logger
+	loads       []*load
+	appendPause appendPause
 }
 
 // runOnTestbed starts a cluster, calls run, checks the records and completes result.
@@ -75,7 +71,7 @@ func runOnTestbed(ctx context.Context, environment Environment, nodeCount int, r
 	t := &testbed{logger: log.New(environment.Progress, "", log.Ltime)}
 	t.logger.Printf("starting %d nodes in %s", nodeCount, directory)
 	t.cluster, err = devcluster.New(devcluster.Config{
-		BinaryPath: environment.BinaryPath, Directory: directory, NodeCount: min(nodeCount, startBatchSize), BasePort: environment.BasePort,
+		BinaryPath: environment.BinaryPath, Directory: directory, NodeCount: nodeCount, BasePort: environment.BasePort,
 		ServeArguments: []string{"--removal-grace", "0s"},
 	})
 	if err != nil {
@@ -89,7 +85,7 @@ func runOnTestbed(ctx context.Context, environment Environment, nodeCount int, r
 			err = errors.Join(err, os.RemoveAll(directory))
 		}
 	}()
-	if err := t.growCluster(ctx, nodeCount); err != nil {
+	if err := runStep(ctx, t.cluster.Start); err != nil {
 		return err
 	}
 	if err := run(ctx, t); err != nil {
@@ -100,19 +96,6 @@ func runOnTestbed(ctx context.Context, environment Environment, nodeCount int, r
 	}
 	result.HasPassed = len(result.Failures) == 0
 	return nil
-}
-
-func (t *testbed) growCluster(ctx context.Context, nodeCount int) error {
-	for {
-		if err := runStep(ctx, t.cluster.Start); err != nil || len(t.cluster.Nodes) == nodeCount {
-			return err
-		}
-		for range min(startBatchSize, nodeCount-len(t.cluster.Nodes)) {
-			if _, err := t.cluster.AddNode(); err != nil {
-				return err
-			}
-		}
-	}
 }
 
 func (t *testbed) close() error {

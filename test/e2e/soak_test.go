@@ -17,7 +17,7 @@ func TestMetadataDoesNotGrowWithChurn(t *testing.T) {
 	t.Parallel()
 	report, err := soak.RunBloat(newTestContext(t), soak.BloatConfig{
 		Environment: soak.Environment{BinaryPath: binaryPath, Progress: t.Output()},
-		EventCount:  28, BaselineEventCount: 4, SampleCount: 1,
+		EventCount:  28, BaselineEventCount: 4, SampleCount: 1, RestartCount: 1,
 		ChurnsNodes: true, ChangesGroup: true, ChecksOnlyMetadata: true,
 	})
 	require.NoError(t, err)
