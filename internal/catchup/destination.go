@@ -198,6 +198,7 @@ func (d *destination) syncFile() error {
 		return d.syncErr
 	}
 	d.unsyncedBytes = 0
+	defer d.file.DropCache(0, 0)
 	return d.recordSyncResult(d.file.Sync())
 }
 

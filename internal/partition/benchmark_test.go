@@ -25,6 +25,7 @@ type (
 func (discardingFS) OpenOrCreate(string) (vfs.File, error)       { return discardingFile{}, nil }
 func (discardingFile) WriteAt(data []byte, _ int64) (int, error) { return len(data), nil }
 func (discardingFile) StartWriteback(_, _ int64) error           { return nil }
+func (discardingFile) DropCache(_, _ int64)                      {}
 func (discardingFile) Close() error                              { return nil }
 
 func newBenchmarkMachine(store *segment.Store, directory string) *Machine {

@@ -11,6 +11,9 @@ import (
 	"github.com/churnlog/churnlog/internal/storage/vfs"
 )
 
+// maxFolioBytes is the largest unit of Linux's page cache on x86-64.
+const maxFolioBytes = 2 << 20
+
 // fileSet buffers appends to the files of one directory, and does not interpret
 // their bytes. A file is identified by its segment's base offset. It is safe for
 // concurrent use.
@@ -25,6 +28,9 @@ type fileSet struct {
 	generation atomic.Uint64
 	// damageLogMillis is when damage was last logged.
 	damageLogMillis atomic.Int64
+	// hasReaders means that a client has read since the last sync. Written bytes then stay
+	// in the page cache until the second sync after them.
+	hasReaders atomic.Bool
 
 	// The mutexes are acquired in the order of their declarations.
 
@@ -104,6 +110,16 @@ func (f *fileSet) readAt(baseOffset, position int64, destination []byte) error {
 		destination, position = destination[prefixBytes:], position+int64(prefixBytes)
 	}
 	return nil
+}
+
+// dropCache frees the cached pages of a range that a copy or a scrub has read once.
+func (f *fileSet) dropCache(baseOffset, position, sizeBytes int64) {
+	// The kernel frees only whole folios, so the range includes the end of the previous one.
+	start := max(position-maxFolioBytes, 0)
+	_ = f.useFile(baseOffset, f.store.config.FS.Open, func(file vfs.File) error { // a missing file has no pages
+		file.DropCache(start, position+sizeBytes-start)
+		return nil
+	})
 }
 
 // close ends the background writes and the set's share of the node's resources.

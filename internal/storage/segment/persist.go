@@ -97,7 +97,19 @@ func (f *fileSet) writeTail(file vfs.File, pending tailPrefix) error {
 		return nil
 	}
 	tail.writebackEnd = end
+	if !f.hasReaders.Load() {
+		dropCacheBefore(file, start)
+	}
 	return file.StartWriteback(start, end-start)
+}
+
+// dropCacheBefore frees the clean cached pages that end at or before position. Most
+// replicas never read what they write, and a page that the kernel has just freed is several
+// times cheaper to fill than a new one on a virtual machine; see journal/page-cache.md.
+func dropCacheBefore(file vfs.File, position int64) {
+	if end := position - position%vfs.PageBytes; end > 0 {
+		file.DropCache(0, end)
+	}
 }
 
 func (f *fileSet) gatherUnwritten(tail *fileTail, destination []byte) {
@@ -147,9 +159,13 @@ func (f *fileSet) recordSyncFailure(err error) error {
 
 // syncTails requires syncMutex, without which syncedEnd never changes.
 func (f *fileSet) syncTails(unsynced []tailPrefix) error {
-	hasNewFile := false
+	hasNewFile, hasReaders := false, f.hasReaders.Swap(false)
 	for _, pending := range unsynced {
-		if err := f.syncFile(pending.tail.baseOffset); err != nil {
+		unneededEnd := pending.end
+		if hasReaders {
+			unneededEnd = pending.tail.syncedEnd
+		}
+		if err := f.syncFile(pending.tail.baseOffset, unneededEnd); err != nil {
 			return err
 		}
 		hasNewFile = hasNewFile || pending.tail.syncedEnd == 0
@@ -161,10 +177,14 @@ func (f *fileSet) syncTails(unsynced []tailPrefix) error {
 }
 
 // syncFile treats a file that has vanished as if it had vanished right after the
-// sync: as damage, and not as a reason to stop the node.
-func (f *fileSet) syncFile(baseOffset int64) error {
+// sync: as damage, and not as a reason to stop the node. The bytes before unneededEnd
+// leave the page cache.
+func (f *fileSet) syncFile(baseOffset, unneededEnd int64) error {
 	f.store.syncCount.Add(1)
-	err := f.useFile(baseOffset, f.store.config.FS.Open, vfs.File.Sync)
+	err := f.useFile(baseOffset, f.store.config.FS.Open, func(file vfs.File) error {
+		defer dropCacheBefore(file, unneededEnd)
+		return file.Sync()
+	})
 	if errors.Is(err, fs.ErrNotExist) {
 		f.reportDamage(baseOffset, err)
 		return nil

@@ -32,6 +32,7 @@ func (l *Log) Read(destination []byte, offset, endOffset int64, maxBytes int, al
 	if !l.files.isOpen() {
 		return destination, fmt.Errorf("read offset %d: %w", offset, ErrClosed)
 	}
+	l.files.hasReaders.Store(true)
 	view := l.copyLayout()
 	if offset < view.startOffset || offset > view.endOffset {
 		return destination, fmt.Errorf("read offset %d with start offset %d and end offset %d: %w",

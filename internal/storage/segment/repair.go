@@ -49,7 +49,7 @@ func (f *fileSet) repairRange(baseOffset, position int64, data []byte) error {
 		return err
 	}
 	f.isDirectoryDurable = false // it may have been missing too
-	err := f.syncFile(baseOffset)
+	err := f.syncFile(baseOffset, 0)
 	if err == nil {
 		err = f.syncNames()
 	}

@@ -9,3 +9,10 @@ func (f osFile) StartWriteback(offset, length int64) error {
 		return unix.SyncFileRange(descriptor, offset, length, unix.SYNC_FILE_RANGE_WRITE)
 	})
 }
+
+func (f osFile) DropCache(offset, length int64) {
+	// A failure only leaves the pages cached.
+	_ = callWithDescriptor(f.File, "fadvise", func(descriptor int) error {
+		return unix.Fadvise(descriptor, offset, length, unix.FADV_DONTNEED)
+	})
+}

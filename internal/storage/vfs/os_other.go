@@ -5,3 +5,6 @@ package vfs
 // StartWriteback does nothing, because only Linux has the system call. Sync is
 // that of os.File, which uses F_FULLFSYNC on macOS.
 func (osFile) StartWriteback(_, _ int64) error { return nil }
+
+// DropCache does nothing, for the same reason.
+func (osFile) DropCache(_, _ int64) {}

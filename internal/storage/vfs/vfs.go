@@ -11,6 +11,9 @@ import (
 	"io"
 )
 
+// PageBytes is the unit of the page cache and of direct writes.
+const PageBytes = 4 << 10
+
 // ErrLocked means that another holder has the lock on a file.
 var ErrLocked = errors.New("file is locked by another process")
 
@@ -56,6 +59,9 @@ type File interface {
 	// StartWriteback starts to write a byte range to the disk, so that a later Sync
 	// has less to do. It does not wait and guarantees no durability.
 	StartWriteback(offset, length int64) error
+	// DropCache advises the kernel to free the clean cached pages of a byte range. A length
+	// of 0 extends to the end of the file. It has no effect on the content.
+	DropCache(offset, length int64)
 }
 
 // Mapping is a shared memory mapping of a file. It is not safe for concurrent use.
