@@ -1,6 +1,10 @@
 package vfs
 
-import "golang.org/x/sys/unix"
+import (
+	"errors"
+
+	"golang.org/x/sys/unix"
+)
 
 func (f osFile) Sync() error { return callWithDescriptor(f.File, "fdatasync", unix.Fdatasync) }
 
@@ -14,5 +18,23 @@ func (f osFile) DropCache(offset, length int64) {
 	// A failure only leaves the pages cached.
 	_ = callWithDescriptor(f.File, "fadvise", func(descriptor int) error {
 		return unix.Fadvise(descriptor, offset, length, unix.FADV_DONTNEED)
+	})
+}
+
+func (f osFile) BypassCache() { _ = f.setStatusFlags(unix.O_DIRECT) }
+
+// WriteAt ends direct I/O if the kernel refuses the alignment.
+func (f osFile) WriteAt(data []byte, offset int64) (int, error) {
+	writtenBytes, err := f.File.WriteAt(data, offset)
+	if errors.Is(err, unix.EINVAL) && f.setStatusFlags(0) == nil {
+		return f.File.WriteAt(data, offset)
+	}
+	return writtenBytes, err
+}
+
+func (f osFile) setStatusFlags(flags int) error {
+	return callWithDescriptor(f.File, "fcntl", func(descriptor int) error {
+		_, err := unix.FcntlInt(uintptr(descriptor), unix.F_SETFL, flags)
+		return err
 	})
 }

@@ -8,3 +8,6 @@ func (osFile) StartWriteback(_, _ int64) error { return nil }
 
 // DropCache does nothing, for the same reason.
 func (osFile) DropCache(_, _ int64) {}
+
+// BypassCache does nothing, for the same reason.
+func (osFile) BypassCache() {}

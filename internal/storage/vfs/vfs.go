@@ -62,6 +62,10 @@ type File interface {
 	// DropCache advises the kernel to free the clean cached pages of a byte range. A length
 	// of 0 extends to the end of the file. It has no effect on the content.
 	DropCache(offset, length int64)
+	// BypassCache makes writes go directly to the device, until the first one whose address,
+	// offset or length is no multiple of PageBytes. They still need Sync. The file must not be
+	// read afterwards. It has no effect on a file system without direct I/O.
+	BypassCache()
 }
 
 // Mapping is a shared memory mapping of a file. It is not safe for concurrent use.

@@ -113,7 +113,7 @@ func (a *allocator) removeSpareFile() {
 func (a *allocator) prepareFile(sizeBytes int64) {
 	resume := func() { a.prepareFile(sizeBytes) }
 	switch isReady, err := a.runPreparationStep(sizeBytes); {
-	case vfs.IsNoSpace(err) && a.pendingFile != nil && a.pendingFile.sizeBytes >= pageBytes && a.pendingFile.sizeBytes < sizeBytes:
+	case vfs.IsNoSpace(err) && a.pendingFile != nil && a.pendingFile.sizeBytes >= vfs.PageBytes && a.pendingFile.sizeBytes < sizeBytes:
 		// The file has taken the last free space, which the writer must be able to use.
 		a.prepareFile(a.pendingFile.sizeBytes)
 	case vfs.IsNoSpace(err):
@@ -155,7 +155,11 @@ func (a *allocator) openNewFile() (*logFile, error) {
 		}
 		a.spareFiles = a.spareFiles[:lastIndex]
 	}
-	return openLogFile(a.config.FS, a.config.Directory, id)
+	file, err := openLogFile(a.config.FS, a.config.Directory, id)
+	if err == nil {
+		file.BypassCache()
+	}
+	return file, err
 }
 
 func (a *allocator) newFileID() fileID {

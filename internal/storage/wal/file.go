@@ -1,7 +1,6 @@
 package wal
 
 import (
-	"bufio"
 	"fmt"
 	"io"
 	"path/filepath"
@@ -9,13 +8,11 @@ import (
 	"github.com/churnlog/churnlog/internal/storage/vfs"
 )
 
-const (
-	fileNameFormat = "%016x-%016x.wal"
-	pageBytes      = 4 << 10
-)
+const fileNameFormat = "%016x-%016x.wal"
 
-// zeros is the source of padding and preallocation. Nothing writes to it.
-var zeros [fillStepBytes]byte
+// zeros is the source of padding and preallocation. Nothing writes to it. Like every
+// allocation above 32 KiB, it starts at a page boundary, which direct writes need.
+var zeros = make([]byte, fillStepBytes)
 
 // fileID is the name of a file.
 type fileID struct {
@@ -53,6 +50,8 @@ type logFile struct {
 	id        fileID
 	sizeBytes int64
 	offset    int64 // of the next frame
+	// lastPage has the bytes from the last page boundary to offset. The next write repeats them.
+	lastPage []byte
 	// hasFailedFrame means that a failed write may have left some or all of a frame at offset.
 	hasFailedFrame bool
 }
@@ -92,33 +91,44 @@ func (f *logFile) shrinkTo(sizeBytes int64) error {
 	return f.Sync()
 }
 
-// appendFrame durably writes a frame through output, which coalesces the parts of payload.
-func (f *logFile) appendFrame(output *bufio.Writer, header frameHeader, payload [][]byte) error {
-	// A bufio.Writer keeps its first error for Flush.
-	output.Reset(io.NewOffsetWriter(f, f.offset))
-	_, _ = output.Write(appendHeader(output.AvailableBuffer(), f.id.salt, header))
+// appendFrame durably writes a frame in whole pages. It coalesces the parts of payload in
+// buffer, whose capacity is at least two pages and a multiple of one.
+func (f *logFile) appendFrame(buffer []byte, header frameHeader, payload [][]byte) error {
+	start, end := f.offset-int64(len(f.lastPage)), f.offset+header.getFrameBytes()
+	f.hasFailedFrame = true
+	buffer = appendHeader(append(buffer[:0], f.lastPage...), f.id.salt, header)
 	for _, part := range payload {
-		_, _ = output.Write(part)
+		for len(buffer)+len(part) > cap(buffer) {
+			part = part[copy(buffer[len(buffer):cap(buffer)], part):]
+			if _, err := f.WriteAt(buffer[:cap(buffer)], start); err != nil {
+				return err
+			}
+			buffer, start = buffer[:0], start+int64(cap(buffer))
+		}
+		buffer = append(buffer, part...)
 	}
-	end := f.offset + header.getFrameBytes()
 	sizeBytes := max(f.sizeBytes, end)
-	// A write that ends inside an uncached page makes the kernel read that page
-	// first. The next frame overwrites the padding.
-	_, _ = output.Write(zeros[:min(-end&(pageBytes-1), sizeBytes-end)])
-	if err := output.Flush(); err != nil {
-		f.hasFailedFrame = true
+	padding := zeros[:min(-end&(vfs.PageBytes-1), sizeBytes-end)] // the next frame overwrites it
+	if _, err := f.WriteAt(append(buffer, padding...), start); err != nil {
 		return err
 	}
+	f.lastPage = append(f.lastPage[:0], buffer[len(buffer)&^(vfs.PageBytes-1):]...)
 	f.offset, f.sizeBytes, f.hasFailedFrame = end, sizeBytes, false
 	return f.Sync()
 }
 
-// rewriteLastFrame makes the frameBytes before f.offset durable. A sync alone is not
-// enough: after a failed fsync, Linux keeps the unwritten pages and marks them clean.
-func (f *logFile) rewriteLastFrame(frameBytes int64) error {
-	start := f.offset - frameBytes
+// resumeAfterFrame continues the file after the replayed frame of frameBytes that ends at
+// end. It rewrites that frame to make it durable. A sync alone is not enough: after a
+// failed fsync, Linux keeps the unwritten pages and marks them clean.
+func (f *logFile) resumeAfterFrame(end, frameBytes int64) error {
+	start := end - frameBytes
 	if _, err := io.Copy(io.NewOffsetWriter(f, start), io.NewSectionReader(f, start, frameBytes)); err != nil {
 		return err
 	}
+	f.offset, f.lastPage = end, make([]byte, end%vfs.PageBytes)
+	if _, err := f.ReadAt(f.lastPage, end-int64(len(f.lastPage))); err != nil {
+		return err
+	}
+	f.BypassCache()
 	return f.Sync()
 }

@@ -157,7 +157,7 @@ func TestLogContinuesAfterTornFrame(t *testing.T) {
 
 func TestRecycledFileNeverReplaysStaleFrames(t *testing.T) {
 	// Frames of one page have no padding, and stale ones are exactly where new ones would be.
-	const frameBytes = pageBytes
+	const frameBytes = vfs.PageBytes
 	log := newTestLog(t, 1)
 	log.fileBytes = 4 * frameBytes
 	log.restartProcess()

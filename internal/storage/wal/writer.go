@@ -1,7 +1,6 @@
 package wal
 
 import (
-	"bufio"
 	"errors"
 	"fmt"
 	"slices"
@@ -14,7 +13,7 @@ import (
 )
 
 // outputBytes is the largest frame that takes a single write system call.
-const outputBytes = 256 << 10
+const outputBytes = 1 << 20
 
 // writer commits flushed buffers on its own queue.
 type writer struct {
@@ -27,7 +26,7 @@ type writer struct {
 	fullFiles       []usedFile // unreleased files before file, oldest first
 	file            *logFile
 	fileStartTime   time.Time // when this process began to write to file
-	output          *bufio.Writer
+	output          []byte
 	isNextRequested bool
 	hasFailed       bool
 
@@ -45,7 +44,7 @@ func newWriter(config Config, history *History, allocator *allocator) *writer {
 		config:      config,
 		queue:       config.Scheduler.NewQueue("wal-writer"),
 		allocator:   allocator,
-		output:      bufio.NewWriterSize(nil, int(min(outputBytes, config.FileBytes))),
+		output:      make([]byte, min(outputBytes, (config.FileBytes/vfs.PageBytes+2)*vfs.PageBytes)),
 		end:         history.GetEnd(),
 		replayStart: history.lastFrame.replayStart,
 	}
@@ -81,12 +80,14 @@ func (w *writer) openLastFile(history *History) (err error) {
 	if w.file, err = openLogFile(w.config.FS, w.config.Directory, history.usedFiles[lastIndex].id); err != nil {
 		return err
 	}
-	w.file.offset = history.tailOffset
+	if err := w.file.resumeAfterFrame(history.tailOffset, history.lastFrame.getFrameBytes()); err != nil {
+		return err
+	}
 	if w.file.isQuarterUsed() {
 		// The rate is unknown, and a restart alone must not enlarge the next file.
 		w.fileStartTime = w.fileStartTime.Add(-minFileLifetime / 4)
 	}
-	return w.file.rewriteLastFrame(history.lastFrame.getFrameBytes())
+	return nil
 }
 
 func (w *writer) queueBuffers(buffers [][]byte) {

@@ -58,6 +58,8 @@ func (h *handle) StartWriteback(offset, _ int64) error {
 
 func (*handle) DropCache(_, _ int64) {}
 
+func (*handle) BypassCache() {}
+
 func (h *handle) StoreUint64(offset int, value uint64) {
 	// A store has no error result: it fails only when its process is already dead.
 	_ = h.runOperation(OperationStore, int64(offset), func() {
