@@ -17,8 +17,6 @@ const (
 	// chunks in flight, and so the receiver's memory.
 	transferWindowChunks = 8
 	nodeWindowChunks     = 32
-	// maxBurstTime is how much unused time the rate limit saves up, to absorb late timers.
-	maxBurstTime = 10 * time.Millisecond
 )
 
 var errDiskExhausted = errors.New("the disk is exhausted")
@@ -27,7 +25,7 @@ var errDiskExhausted = errors.New("the disk is exhausted")
 type admission struct {
 	trigger       *sched.Trigger // runs admitTransfers
 	inFlightBytes int64
-	nextRequestAt time.Time // when the rate limit allows the next chunk
+	pacer
 }
 
 // priority orders transfers; a lower value goes first.
@@ -65,6 +63,9 @@ func compareTransfers(left, right *Transfer) int {
 func (s *Service) admitTransfers() {
 	slices.SortStableFunc(s.transfers, compareTransfers)
 	now, activeCount := s.config.Loop.Now(), 0
+	if s.admission.isAdjustmentDue(now) {
+		s.admission.adjustRate(s.getMinRate(), float64(s.config.MaxBytesPerSecond), now)
+	}
 	for _, t := range s.transfers {
 		if !t.hasDiskSpace() {
 			t.scheduleRetry(errDiskExhausted)
@@ -110,10 +111,7 @@ func (s *Service) chargeChunk(sizeBytes int64, now time.Time) {
 	a := &s.admission
 	a.inFlightBytes += sizeBytes
 	s.config.Volume.RecordGrowth(sizeBytes)
-	if earliest := now.Add(-maxBurstTime); a.nextRequestAt.Before(earliest) {
-		a.nextRequestAt = earliest
-	}
-	a.nextRequestAt = a.nextRequestAt.Add(time.Duration(sizeBytes * int64(time.Second) / s.config.MaxBytesPerSecond))
+	a.chargeRequest(sizeBytes, now)
 }
 
 func (s *Service) releaseChunk(sizeBytes int64) {

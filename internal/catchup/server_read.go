@@ -50,10 +50,12 @@ func (s *session) respondFromDisk(request sourceRequest, readBody func() ([]byte
 			return err
 		},
 		done: func(err error) {
+			result := response{requestID: request.ID, body: body, err: err}
 			if err == nil && request.Range != nil {
+				result.delaysClients = s.server.config.Replicas.ObserveCopy()
 				s.server.stats.SentBytes += uint64(len(body))
 			}
-			s.sendResponse(response{requestID: request.ID, body: body, err: err})
+			s.sendResponse(result)
 			s.server.serveRequests()
 		},
 	})

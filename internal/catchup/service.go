@@ -28,7 +28,7 @@ import (
 )
 
 const (
-	defaultMaxBytesPerSecond  = 512 << 20
+	defaultMaxBytesPerSecond  = 4 << 30
 	defaultMaxActiveTransfers = 4
 	// writeQueueCount exceeds the default number of active transfers, so small
 	// transfers do not wait for the syncs of large ones.
@@ -46,6 +46,8 @@ type Capture struct {
 type Replicas interface {
 	CaptureSnapshot(identity.GroupID, identity.ReplicaID) (Capture, error)
 	GetMachine(identity.GroupID, identity.ReplicaID) (statemachine.Machine, error)
+	// ObserveCopy is called for each chunk, and reports whether copies delay the node's clients.
+	ObserveCopy() (delaysClients bool)
 }
 
 // Volume is the space accounting of the local disk. *storage.Store implements it.
@@ -69,8 +71,11 @@ type Config struct {
 	// OnFailure reports a failed sync, after which the node must exit. Other disk
 	// errors are retried.
 	OnFailure func(error)
+	// CountDrainTargets returns how many nodes receive the replicas of a live, draining
+	// node, if the local node copies groupIDs only for that reason. Otherwise it returns 1.
+	CountDrainTargets func(groupIDs []identity.GroupID) int
 
-	// MaxBytesPerSecond limits what all transfers together receive. It defaults to 512 MiB/s.
+	// MaxBytesPerSecond limits what all transfers together receive. It defaults to 4 GiB/s.
 	MaxBytesPerSecond int64
 	// MaxActiveTransfers is the number of transfers with a large gap that copy at
 	// the same time. It defaults to 4.

@@ -169,6 +169,7 @@ func (c *Core) Start() error {
 		Logger:            environment.Logger,
 		OnFailure:         c.Store.Fail,
 		ChunkBytes:        config.CatchUpChunkBytes,
+		CountDrainTargets: c.countDrainTargets,
 		MaxBytesPerSecond: config.CatchUpBytesPerSecond,
 	})
 	c.Repair = repair.NewService(repair.Config{

@@ -89,6 +89,7 @@ type Host struct {
 
 	isStopping bool
 	disk       diskHealth
+	latency    latencyMeter
 	stats      Stats
 
 	// Scratch space that is reused for every replica and message.

@@ -130,7 +130,7 @@ func (r *replica) refuseLimitedProposals() {
 }
 
 // finishAppendedProposals finishes the proposals whose outcome the applied entry decides.
-func (r *replica) finishAppendedProposals(entry *raft.Entry, result statemachine.Result) {
+func (r *replica) finishAppendedProposals(entry *raft.Entry, result statemachine.Result, now time.Time) {
 	queue := &r.proposals
 	if queue.appended.Len() == 0 {
 		return
@@ -138,6 +138,9 @@ func (r *replica) finishAppendedProposals(entry *raft.Entry, result statemachine
 	switch first := queue.appended.Front(); {
 	case first.position == raft.Position{Index: entry.Index, Term: entry.Term}:
 		first.Result = result
+		if r.assignment.Kind == statemachine.KindPartition {
+			r.host.latency.addSample(first.request.startTime, now)
+		}
 		r.host.finishProposal(queue.appended.PopFront(), r.observed.leader, nil)
 	case first.position.Term < entry.Term:
 		// Terms never decrease along a log, so no entry of an earlier term can follow.

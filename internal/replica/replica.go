@@ -82,14 +82,14 @@ func (r *replica) handleOutput(now time.Time, machineState []byte) {
 		r.sendMessage(&output.Messages[index])
 	}
 	if len(output.Committed) > 0 {
-		r.applyEntries(output.Committed)
+		r.applyEntries(output.Committed, now)
 	}
 	r.observeGroup(now)
 	r.finishConfirmedReads(output.ConfirmedReadRound)
 	r.updateCatchUp(output.CatchUp)
 }
 
-func (r *replica) applyEntries(entries []raft.Entry) {
+func (r *replica) applyEntries(entries []raft.Entry, now time.Time) {
 	for index := range entries {
 		entry := &entries[index]
 		var result statemachine.Result
@@ -101,7 +101,7 @@ func (r *replica) applyEntries(entries []raft.Entry) {
 			r.sizeBytes = sizeBytes
 		}
 		r.appliedIndex = entry.Index
-		r.finishAppendedProposals(entry, result)
+		r.finishAppendedProposals(entry, result, now)
 	}
 	r.host.stats.AppliedEntryCount += uint64(len(entries))
 	r.notifyWatches()

@@ -18,6 +18,7 @@ const maxHoldTime = 400 * time.Millisecond
 // request is one call of Propose or ConfirmReads, which may span many groups.
 type request struct {
 	pendingCount int
+	startTime    time.Time
 	deadline     time.Time
 	done         func()
 }
@@ -28,7 +29,8 @@ func (h *Host) newRequest(partCount int, timeout time.Duration, done func()) *re
 	if partCount == 0 {
 		h.deferCallback(done)
 	}
-	return &request{pendingCount: partCount, deadline: h.config.Loop.Now().Add(timeout), done: done}
+	now := h.config.Loop.Now()
+	return &request{pendingCount: partCount, startTime: now, deadline: now.Add(timeout), done: done}
 }
 
 func (h *Host) finishPart(parent *request) {
