@@ -3,6 +3,8 @@ package kafka
 import (
 	"sync/atomic"
 	"time"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
 )
 
 // This file decides what a request gets from a node that does not lead its partition.
@@ -37,9 +39,11 @@ const (
 
 // handover is the state with which a connection's client is moved to other nodes.
 type handover struct {
-	// forwardsProposals is set by the first Produce request below minRefusedProduceVersion.
+	// forwardsProposals is set by the first Produce request that must not be refused.
 	// It is never cleared, or a later proposal could overtake a forwarded one.
 	forwardsProposals atomic.Bool
+	// refreshesPeriodically and expectsNoResponse describe the last Produce request.
+	refreshesPeriodically, expectsNoResponse atomic.Bool
 	// exitUnixNanos is when the client counts as moved, unless it sends another request.
 	exitUnixNanos atomic.Int64
 	// isDismissed is set when dismissProducer ends the connection between two requests.
@@ -49,11 +53,22 @@ type handover struct {
 	forwardedFetchTime time.Time
 }
 
-// selectProposer returns what commits the batches of a Produce request of version.
-func (c *connection) selectProposer(version int16) Proposer {
-	if version < minRefusedProduceVersion {
-		c.handover.forwardsProposals.Store(true)
+// recordProduce notes what request reveals about its client.
+func (c *connection) recordProduce(request *kmsg.ProduceRequest, now time.Time) {
+	h, idleTime := &c.handover, clientIdleTime
+	if request.Version < minRefusedProduceVersion || request.Acks == 0 { // with acks=0 a refusal loses the batch
+		h.forwardsProposals.Store(true)
+		h.expectsNoResponse.Store(request.Acks == 0)
 	}
+	if request.Version == periodicRefreshProduceVersion {
+		h.refreshesPeriodically.Store(true)
+		idleTime = maxRefreshInterval
+	}
+	c.delayExitUntil(now.Add(idleTime))
+}
+
+// selectProposer returns what commits the batches of the connection.
+func (c *connection) selectProposer() Proposer {
 	if c.handover.forwardsProposals.Load() {
 		return c.server.config.Router
 	}

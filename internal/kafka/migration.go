@@ -9,6 +9,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/metadata"
+	"github.com/churnlog/churnlog/internal/sched"
 	"github.com/churnlog/churnlog/internal/wakeup"
 )
 
@@ -19,9 +20,9 @@ const (
 	// periodicRefreshProduceVersion is the version of kafka-go. It sends a batch per second,
 	// and nothing but its own timer of at most 6 s moves it. It then closes its connections.
 	periodicRefreshProduceVersion = 8
-	// maxMigrationTime covers that timer. Other clients refresh every 5 minutes, so a longer
-	// wait would move few of them.
-	maxMigrationTime      = 6250 * time.Millisecond
+	// maxRefreshInterval covers that timer. By default other clients refresh every 5 minutes,
+	// so a longer wait would move few of them.
+	maxRefreshInterval    = 6250 * time.Millisecond
 	migrationPollInterval = 20 * time.Millisecond
 
 	// maxDismissalTime bounds the wait for a pause between the requests of a producer.
@@ -39,11 +40,9 @@ const (
 // until the clients that move by themselves have done so. It then closes the listeners and
 // disconnects the others, which makes them refresh their metadata. It returns by the end of ctx.
 func (s *Server) MigrateClients(ctx context.Context) {
-	migrationTime := maxMigrationTime
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		migrationTime = min(migrationTime, time.Until(deadline)-maxDismissalTime)
-	}
-	s.awaitMigration(ctx, time.Now().Add(migrationTime))
+	s.awaitMigration(ctx, func(*connection) bool { return true })
+	// A refresh of kafka-go fails if the node that it last asked has restarted since.
+	s.awaitMigration(ctx, func(c *connection) bool { return c.handover.refreshesPeriodically.Load() })
 	s.stopListening() // kafkajs refreshes its metadata only if it cannot reconnect
 
 	dismissalContext, cancel := context.WithTimeout(ctx, maxDismissalTime)
@@ -62,9 +61,14 @@ func (s *Server) MigrateClients(ctx context.Context) {
 	}
 }
 
-func (s *Server) awaitMigration(ctx context.Context, deadline time.Time) {
+// awaitMigration waits at most maxRefreshInterval for the selected connections to become idle or close.
+func (s *Server) awaitMigration(ctx context.Context, isSelected func(*connection) bool) {
+	deadline := time.Now().Add(maxRefreshInterval)
+	if exitDeadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		deadline = sched.GetEarlier(deadline, exitDeadline.Add(-maxDismissalTime))
+	}
 	for now := time.Now(); now.Before(deadline); now = time.Now() {
-		isActive := func(c *connection) bool { return c.handover.exitUnixNanos.Load() > now.UnixNano() }
+			isActive := func(c *connection) bool { return isSelected(c) && c.handover.exitUnixNanos.Load() > now.UnixNano() }
 		if !slices.ContainsFunc(s.listConnections(), isActive) || !wakeup.Sleep(ctx, migrationPollInterval) {
 			return
 		}
@@ -92,14 +96,6 @@ func (c *connection) delayExitUntil(exitTime time.Time) {
 	}
 }
 
-// getProducerIdleTime returns how long after a Produce request of version its client counts as moved.
-func getProducerIdleTime(version int16) time.Duration {
-	if version == periodicRefreshProduceVersion {
-		return maxMigrationTime
-	}
-	return clientIdleTime
-}
-
 // dismissProducer closes the connection while it has no request, because kafka-python fails
 // the requests that a close leaves unanswered. A request that crosses the close is not
 // read, so a client that repeats it writes no duplicate.
@@ -114,12 +110,22 @@ func (c *connection) dismissProducer(ctx context.Context) {
 			closeTime, lastExitUnixNanos = time.Now().Add(responseReadTime), exitUnixNanos
 		}
 		if !time.Now().Before(closeTime) {
-			c.handover.isDismissed.Store(true)
-			c.stopReading()
+			c.closeIdleProducer()
 			return
 		}
 		if !wakeup.Sleep(ctx, dismissalPollInterval) {
 			return
 		}
 	}
+}
+
+func (c *connection) closeIdleProducer() {
+	if c.handover.expectsNoResponse.Load() {
+		// Such a client may never read. Its next write fails after a reset, but is silently
+		// lost after an orderly close.
+		c.close()
+		return
+	}
+	c.handover.isDismissed.Store(true)
+	c.stopReading()
 }

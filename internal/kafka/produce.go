@@ -52,7 +52,7 @@ type producedBatch struct {
 func startProduce(c *connection, started *call, decoded kmsg.Request) {
 	request := decoded.(*kmsg.ProduceRequest)
 	now := time.Now()
-	c.delayExitUntil(now.Add(getProducerIdleTime(request.Version)))
+	c.recordProduce(request, now)
 
 	p := &produce{connection: c, call: started, acks: request.Acks}
 	started.respond = p.writeResponse
@@ -62,7 +62,7 @@ func startProduce(c *connection, started *call, decoded kmsg.Request) {
 		return
 	}
 	timeout := clampMillis(request.TimeoutMillis, minProduceTimeout, maxProduceTimeout)
-	proposer := c.selectProposer(request.Version)
+	proposer := c.selectProposer()
 	c.server.config.Loop.Post(func() {
 		proposer.Propose(proposals, timeout, func() { c.pipeline.markReady(started) })
 	})
