@@ -158,8 +158,9 @@ func (r fileRead) execute(maxBytes int, allowOversizedBatch bool) (err error) {
 		maxBytes = max(min(maxBytes, query.MaxBytes), recordbatch.HeaderBytes)
 		result.Batches, err = r.machine.Read(nil, query.Offset, result.EndOffset, maxBytes, allowOversizedBatch)
 	}
-	if errors.Is(err, partition.ErrClosed) { // the replica has moved since the confirmation
-		return errcode.ErrNotLeader
+	if err != nil && !errors.Is(err, partition.ErrOffsetOutOfRange) {
+		// The replica has moved since the confirmation, or its file awaits repair.
+		return fmt.Errorf("%w: %w", errcode.ErrUnavailable, err)
 	}
 	return err
 }

@@ -127,7 +127,7 @@ func (c *conn) deliverPackets() {
 }
 
 func (c *conn) receiveFrame(payload []byte) {
-	c.receivedBytes += int64(len(payload))
+	c.receivedBytes += 1 + int64(len(payload)) // as on a socket, an empty frame has a header
 	c.post(func() {
 		if len(payload) > c.frameLimit {
 			c.fail(fmt.Errorf("payload of %d bytes exceeds the limit of %d: %w",
