@@ -100,6 +100,8 @@ func (p *process) findRetiredState() error {
 		{"presences", agentStats.PresenceCount, view.CountNodes()},
 		{"leader hints", agentStats.LeaderHintCount, view.CountGroups()},
 		{"transfers", p.CatchUp.GetStats().TransferCount, 0},
+		{"forwarding lanes", p.Router.GetStats().LaneCount, 0},
+		{"bytes of forwarded calls", p.Router.GetStats().ServedBytes, 0},
 		{"markers", len(markerNames), 1},
 	} {
 		if resource.actualCount > resource.maxCount {

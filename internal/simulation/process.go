@@ -61,7 +61,7 @@ func (m *machine) startProcess() {
 		FS:        m.disk,
 		Random:    s.simulator.NewRandom(),
 		Logger:    s.logger.With("host", m.hostName),
-		OnRetired: func() { p.scheduleExit(func() { s.operator.handleRetirement(m) }) },
+		OnRetired: func() { p.exitAfterGrace(func() { s.operator.handleRetirement(m) }) },
 		OnFailure: p.handleFailure,
 	}, p.buildConfig())
 	if err != nil {

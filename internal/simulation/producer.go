@@ -38,7 +38,8 @@ type producer struct {
 
 // connection is a sequence of attempts on one process.
 type connection struct {
-	server *process
+	server      *process
+	isForwarded bool
 	// inFlight has an attempt for each element of a prefix of producer.unacknowledged.
 	inFlight []*attempt
 }
@@ -86,11 +87,9 @@ func (p *producer) runStep() {
 		}
 	}
 	if p.connection == nil {
-		server := s.chooseServer(p.groupID)
-		if server == nil {
+		if p.connection = s.openConnection(p.groupID); p.connection == nil {
 			return
 		}
-		p.connection = &connection{server: server}
 	}
 	for _, unsent := range p.unacknowledged[len(p.connection.inFlight):] {
 		p.sendBatch(unsent)
@@ -150,9 +149,10 @@ func (p *producer) sendBatch(b *batch) {
 	s.attempts[xxhash.Sum64(a.proposal.Command)] = a
 	c.inFlight = append(c.inFlight, a)
 	c.server.postTask(func() {
-		c.server.Host.Propose([]*replica.Proposal{&a.proposal}, chooseOne(s.random, requestTimeouts...), func() {
+		c.propose(&a.proposal, chooseOne(s.random, requestTimeouts...), func() {
 			a.isFinished = true
 			s.checkAppendOutcome(a)
+			c.checkAttemptOrder()
 		})
 	})
 }

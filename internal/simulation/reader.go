@@ -17,6 +17,7 @@ const (
 func (s *simulation) startReaders() {
 	// A scenario with few appends has few reads too, so that its groups become idle.
 	s.repeatAction(s.scenario.appendInterval, s.readPartition)
+	s.repeatAction(2*s.scenario.appendInterval, s.readThroughAnyNode)
 	s.repeatAction(viewReadInterval, s.readView)
 	s.repeatAction(replicaReadInterval, s.readAnyReplica)
 }
