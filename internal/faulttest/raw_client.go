@@ -29,21 +29,31 @@ const (
 	latestTimestamp        = -1
 )
 
+// apiVersions are the versions that a rawClient sends.
+type apiVersions struct{ produce, fetch, listOffsets int16 }
+
+// rawClientVersions has the versions that a node refuses unless it leads, and some that it forwards.
+var rawClientVersions = map[string]apiVersions{
+	"raw":       {produce: 11, fetch: 16, listOffsets: 6},
+	"forwarded": {produce: 7, fetch: 11, listOffsets: 1},
+}
+
 // rawClient sends single attempts of one API to one node, whether or not it leads.
 type rawClient struct {
 	workload   *workload
 	name       string
 	topicID    [16]byte
+	versions   apiVersions
 	connection rawConnection
-	// isLeader has the partitions that the node has served and has not refused since.
-	isLeader map[int32]bool
+	// isServed has the partitions that the node has served and has not refused since.
+	isServed map[int32]bool
 	// pending has the operations of the current request that are not recorded yet.
 	pending map[int32]history.Operation
 }
 
 func (c *rawClient) repeatRequest(ctx context.Context, sendRequest func(*rawClient) error) {
 	defer c.connection.closeSocket()
-	c.isLeader = map[int32]bool{}
+	c.isServed = map[int32]bool{}
 	for poll.SleepFor(ctx, rand.N(maxRawRequestInterval)) {
 		err := sendRequest(c)
 		if err == nil && len(c.pending) > 0 {
@@ -61,13 +71,13 @@ func (c *rawClient) repeatRequest(ctx context.Context, sendRequest func(*rawClie
 	}
 }
 
-// startOperations selects one random partition and all that the node led at its last answer.
+// startOperations selects one random partition and all that the node served at its last answer.
 func (c *rawClient) startOperations(kind history.Kind) {
 	c.pending = map[int32]history.Operation{}
 	partitionCount := int32(c.workload.partitionCount)
 	randomPartition := rand.Int32N(partitionCount)
 	for partition := range partitionCount {
-		if partition == randomPartition || c.isLeader[partition] {
+		if partition == randomPartition || c.isServed[partition] {
 			c.pending[partition] = c.workload.startOperation(kind, c.name, partition)
 		}
 	}
@@ -77,7 +87,7 @@ func (c *rawClient) startOperations(kind history.Kind) {
 func (c *rawClient) finishOperation(partition int32, errorCode int16, storeResult func(*history.Operation) error) {
 	operation := c.pending[partition]
 	delete(c.pending, partition)
-	c.isLeader[partition] = errorCode != kerr.NotLeaderForPartition.Code
+	c.isServed[partition] = errorCode != kerr.NotLeaderForPartition.Code
 	if errorCode != 0 {
 		c.workload.failOperation(operation, classifyErrorCode(&operation, errorCode), errors.New(kerr.TypedErrorForCode(errorCode).Message))
 	} else if err := storeResult(&operation); err != nil {
@@ -109,7 +119,7 @@ func (c *rawClient) sendProduce() error {
 	}
 	// acks=1 promises the same durability as acks=all.
 	acks := []int16{1, -1}[rand.IntN(2)]
-	request := &kmsg.ProduceRequest{Version: 11, Acks: acks, TimeoutMillis: 3000, Topics: []kmsg.ProduceRequestTopic{topic}}
+	request := &kmsg.ProduceRequest{Version: c.versions.produce, Acks: acks, TimeoutMillis: 3000, Topics: []kmsg.ProduceRequestTopic{topic}}
 	response, err := c.connection.callAPI(request, rawProduceTimeout)
 	if err != nil {
 		return err
@@ -127,7 +137,7 @@ func (c *rawClient) sendProduce() error {
 
 func (c *rawClient) sendFetch() error {
 	c.startOperations(history.KindFetch)
-	topic := kmsg.FetchRequestTopic{TopicID: c.topicID}
+	topic := kmsg.FetchRequestTopic{Topic: topicName, TopicID: c.topicID}
 	for partition, operation := range c.pending {
 		// The offset is committed, so OFFSET_OUT_OF_RANGE would be a stale read.
 		operation.Offset = max(c.workload.endOffsets.getOffset(partition)-rand.Int64N(maxFetchLag+1), 0)
@@ -137,7 +147,7 @@ func (c *rawClient) sendFetch() error {
 		topic.Partitions = append(topic.Partitions, requested)
 	}
 	request := kmsg.NewPtrFetchRequest()
-	request.Version, request.Topics = 16, []kmsg.FetchRequestTopic{topic}
+	request.Version, request.Topics = c.versions.fetch, []kmsg.FetchRequestTopic{topic}
 	request.MinBytes, request.MaxWaitMillis = rand.Int32N(2), 100 // half are long polls
 	response, err := c.connection.callAPI(request, rawReadTimeout)
 	if err != nil {
@@ -164,7 +174,7 @@ func (c *rawClient) sendListOffsets() error {
 		topic.Partitions = append(topic.Partitions, requested)
 	}
 	request := kmsg.NewPtrListOffsetsRequest()
-	request.Version, request.Topics = 6, []kmsg.ListOffsetsRequestTopic{topic}
+	request.Version, request.Topics = c.versions.listOffsets, []kmsg.ListOffsetsRequestTopic{topic}
 	response, err := c.connection.callAPI(request, rawReadTimeout)
 	if err != nil {
 		return err

@@ -12,9 +12,8 @@ import (
 )
 
 const (
-	// responseHeaderBytes is a correlation ID and an empty list of tagged fields.
-	responseHeaderBytes = 5
-	maxResponseBytes    = 32 << 20
+	correlationIDBytes = 4
+	maxResponseBytes   = 32 << 20
 )
 
 var (
@@ -23,7 +22,6 @@ var (
 )
 
 // rawConnection sends one Kafka request at a time to one address, and never retries.
-// It supports flexible versions only.
 type rawConnection struct {
 	address       string
 	socket        net.Conn // nil before the first request and after an error
@@ -52,11 +50,15 @@ func (c *rawConnection) callAPI(request kmsg.Request, timeout time.Duration) (km
 }
 
 func (c *rawConnection) readResponse(response kmsg.Response) error {
+	headerBytes := int32(correlationIDBytes)
+	if response.IsFlexible() {
+		headerBytes++ // an empty list of tagged fields
+	}
 	var frameBytes int32
 	if err := binary.Read(c.socket, binary.BigEndian, &frameBytes); err != nil {
 		return err
 	}
-	if frameBytes < responseHeaderBytes || frameBytes > maxResponseBytes {
+	if frameBytes < headerBytes || frameBytes > maxResponseBytes {
 		return fmt.Errorf("%w: frame of %d bytes", errMalformedResponse, frameBytes)
 	}
 	frame := make([]byte, frameBytes)
@@ -66,7 +68,7 @@ func (c *rawConnection) readResponse(response kmsg.Response) error {
 	if actual := int32(binary.BigEndian.Uint32(frame)); actual != c.correlationID {
 		return fmt.Errorf("%w: expected correlation ID %d, actual %d", errMalformedResponse, c.correlationID, actual)
 	}
-	if err := response.ReadFrom(frame[responseHeaderBytes:]); err != nil {
+	if err := response.ReadFrom(frame[headerBytes:]); err != nil {
 		return fmt.Errorf("%w: %w", errMalformedResponse, err)
 	}
 	return nil

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kversion"
 
 	"github.com/churnlog/churnlog/internal/faulttest/history"
 	"github.com/churnlog/churnlog/internal/poll"
@@ -36,6 +37,8 @@ const (
 // clientProfiles are the franz-go settings under test. Each gets a producer and a consumer.
 var clientProfiles = map[string][]kgo.Opt{
 	"default": nil,
+	// Produce 7 and Fetch 11, which nodes forward.
+	"pinned": {kgo.MaxVersions(kversion.V2_3_0())},
 	"tuned": {
 		kgo.ProducerLinger(0),
 		kgo.RetryBackoffFn(func(int) time.Duration { return 10 * time.Millisecond }),
@@ -118,8 +121,13 @@ func (w *workload) startClients(nodes []*node, topicID [16]byte) error {
 	}
 	for _, node := range nodes {
 		for _, sendRequest := range []func(*rawClient) error{(*rawClient).sendProduce, (*rawClient).sendFetch, (*rawClient).sendListOffsets} {
-			client := &rawClient{workload: w, name: "raw-" + node.Name, topicID: topicID, connection: rawConnection{address: node.KafkaAddress}}
-			w.writers.Go(func() { client.repeatRequest(writeCtx, sendRequest) })
+			for profile, versions := range rawClientVersions {
+				client := &rawClient{
+					workload: w, name: profile + "-" + node.Name, topicID: topicID, versions: versions,
+					connection: rawConnection{address: node.KafkaAddress},
+				}
+				w.writers.Go(func() { client.repeatRequest(writeCtx, sendRequest) })
+			}
 		}
 	}
 	return nil
