@@ -22,6 +22,8 @@ var sampledCounters = []string{
 	"churnlog_raft_elections_won_total",
 	"churnlog_raft_leader_transfers_total",
 	"churnlog_catchup_completed_transfers_total",
+	"churnlog_forwarded_proposals_total",
+	"churnlog_forwarded_reads_total",
 	"churnlog_repair_files_total",
 }
 

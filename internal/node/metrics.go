@@ -12,6 +12,7 @@ import (
 	"github.com/churnlog/churnlog/internal/catchup"
 	"github.com/churnlog/churnlog/internal/cluster"
 	"github.com/churnlog/churnlog/internal/coordinator"
+	"github.com/churnlog/churnlog/internal/forward"
 	"github.com/churnlog/churnlog/internal/kafka"
 	"github.com/churnlog/churnlog/internal/repair"
 	"github.com/churnlog/churnlog/internal/replica"
@@ -55,6 +56,7 @@ func (c collector) Collect(output chan<- prometheus.Metric) {
 		samples.addStorage(components.Store.GetStats(), components.Store.GetUsage())
 		samples.addSegments(components.Segments.GetStats())
 		samples.addTransport(components.Transport.GetStats())
+		samples.addForwarding(components.Router.GetStats())
 		samples.addCatchUp(components.CatchUp.GetStats())
 		samples.addRepair(components.Repair.GetStats())
 		samples.addCluster(components.Agent.GetStats())
@@ -158,6 +160,15 @@ func (l *sampleList) addTransport(stats transport.Stats) {
 		newCounter("peer_dials_total", stats.DialCount, "Attempts to connect to a peer."),
 		newCounter("peer_link_losses_total", stats.LinkLossCount, "Links that went down."),
 		newCounter("peer_refused_handshakes_total", stats.RefusedHandshakeCount, "Handshakes that were refused."),
+	)
+}
+
+func (l *sampleList) addForwarding(stats forward.Stats) {
+	*l = append(*l,
+		newGauge("forwarding_connections", stats.ChannelCount+stats.SessionCount, "Forwarding connections to and from other nodes."),
+		newGauge("forwarding_served_bytes", stats.ServedBytes, "Memory of the unanswered requests that other nodes have forwarded."),
+		newCounter("forwarded_proposals_total", stats.ForwardedProposalCount, "Proposals that this node sent to another node for its clients."),
+		newCounter("forwarded_reads_total", stats.ForwardedReadCount, "Partition reads that this node sent to another node for its clients."),
 	)
 }
 
