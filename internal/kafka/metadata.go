@@ -1,19 +1,14 @@
 package kafka
 
 import (
-	"context"
 	"slices"
-	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/metadata"
-	"github.com/churnlog/churnlog/internal/sched"
 )
-
-const leaderRefreshTimeout = 250 * time.Millisecond
 
 func (c *connection) serveMetadata(current *call, request *kmsg.MetadataRequest) error {
 	server := c.server
@@ -24,7 +19,7 @@ func (c *connection) serveMetadata(current *call, request *kmsg.MetadataRequest)
 			groupIDs = append(groupIDs, topic.Groups...)
 		}
 	}
-	c.refreshLeaders(groupIDs)
+	c.awaitLeaders(groupIDs)
 
 	memory, err := c.reserveResponseElements(view.CountNodes() + len(keys) + len(groupIDs))
 	if err != nil {
@@ -73,15 +68,6 @@ func (c *connection) selectTopics(request *kmsg.MetadataRequest) (view *metadata
 func isTopicUsable(view *metadata.View, key topicKey) bool {
 	topic, ok := key.findServedTopic(view)
 	return ok && !slices.ContainsFunc(topic.Groups, func(id identity.GroupID) bool { return !isGroupUsable(view, id) })
-}
-
-func (c *connection) refreshLeaders(groupIDs []identity.GroupID) {
-	ctx, cancel := context.WithTimeout(c.closeContext, leaderRefreshTimeout)
-	defer cancel()
-	// After a timeout, the response reports the last known leaders.
-	_, _ = sched.Await(ctx, c.server.config.Loop, func(done func(struct{}, error)) {
-		c.server.config.Cluster.RefreshLeaders(groupIDs, func() { done(struct{}{}, nil) })
-	})
 }
 
 // metadataBuilder describes topics and then the brokers that a client needs.

@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -82,6 +83,33 @@ func TestMetadataListsDepartingNodesOnlyWhileTheyLead(t *testing.T) {
 
 	h.cluster.updateState(func(state *clusterState) { state.leaders[other.Groups[0]] = replica.Leader{NodeID: 1, Term: 4} })
 	require.Equal(t, []int32{1, 3}, listBrokerIDs(client.getMetadata(12, "events")))
+}
+
+func TestMetadataOmitsANodeThatAnnouncedItsDeparture(t *testing.T) {
+	h := newHarness(t, Config{})
+	h.cluster.updateState(func(state *clusterState) { state.departingNodeID = 2 })
+	require.Equal(t, []int32{1, 3, 4, 5}, listBrokerIDs(h.connect().getMetadata(12)))
+}
+
+func TestMetadataWaitsForTheSuccessorOfAFailedLeader(t *testing.T) {
+	h := newHarness(t, Config{})
+	groupID, client := h.createTopic("events", 1).Groups[0], h.connect()
+	failedLeader := replica.Leader{NodeID: 2, Term: 5}
+	h.cluster.updateState(func(state *clusterState) { state.isDead[2], state.leaders[groupID] = true, failedLeader })
+	elections := &h.server.elections
+	elections.mutex.Lock() // the request deletes the outdated entry, which shows that it has seen the failure
+	elections.elections = map[identity.GroupID]election{groupID: {failedLeader, time.Now().Add(testTimeout)}, groupID + 1: {}}
+	elections.mutex.Unlock()
+
+	request := &kmsg.MetadataRequest{Version: 12}
+	client.sendRequest(request)
+	h.waitUntil("the request waits", func() bool {
+		elections.mutex.Lock()
+		defer elections.mutex.Unlock()
+		return len(elections.elections) == 1
+	})
+	h.cluster.updateState(func(state *clusterState) { state.leaders[groupID] = replica.Leader{NodeID: 3, Term: 6} })
+	require.EqualValues(t, 3, client.receiveResponse(request).(*kmsg.MetadataResponse).Topics[0].Partitions[0].Leader)
 }
 
 func TestMetadataReportsLastLeaderAndLiveController(t *testing.T) {

@@ -43,9 +43,10 @@ const (
 
 // Server answers Kafka clients. Its methods are safe for concurrent use.
 type Server struct {
-	config Config
-	apis   []*api
-	views  viewSynchronizer
+	config    Config
+	apis      []*api
+	views     viewSynchronizer
+	elections electionTracker
 
 	receiveMemory  *budget
 	pendingMemory  *budget
