@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"time"
 
@@ -14,9 +15,11 @@ import (
 
 const (
 	joinInterval = 200 * time.Millisecond
-	// idleJoinInterval applies while the node waits on joinProbeCount empty nodes, or
-	// on fewer that answer slowly.
+	// idleJoinInterval applies while the node waits on joinProbeCount empty nodes or on
+	// fewer that answer slowly, and after maxQuickJoinFailures.
 	idleJoinInterval = time.Second
+	// maxQuickJoinFailures covers an election of the controller. More suggest an overload.
+	maxQuickJoinFailures = 3
 	// joinProbeCount bounds the addresses that one round probes or waits on.
 	joinProbeCount = 8
 	// joinLogInterval separates two log lines with the same reason to wait.
@@ -51,6 +54,8 @@ type joiner struct {
 	round *sched.Trigger
 	// hasFoundMember is set if a member has answered since the last round.
 	hasFoundMember bool
+	// failureCount is the number of consecutive joins that the controller did not answer.
+	failureCount int
 	// memberAddress is the node through which this process has joined, or empty.
 	memberAddress string
 	loggedAt      map[string]time.Time // by error code
@@ -76,6 +81,9 @@ func (j *joiner) runRound() {
 		probeCount, j.hasFoundMember = 1, false
 	case probeCount == 0 || len(a.seeds.awaited) > 0 && a.seeds.isCongested():
 		probeCount, interval = 1, idleJoinInterval
+	}
+	if j.failureCount > maxQuickJoinFailures {
+		interval = idleJoinInterval
 	}
 	j.round.ScheduleAfter(interval)
 	a.seeds.probeSome(probeCount, j.handleProbeResponse)
@@ -112,7 +120,12 @@ func (j *joiner) join(address string, clusterID identity.ClusterID) {
 		case err != nil:
 			e.isBusy = false
 			j.logWait(address, err)
-			j.round.ScheduleAfter(joinInterval)
+			if j.failureCount++; errors.Is(err, metadata.ErrNodeNameInUse) {
+				j.failureCount = 0
+			}
+			if j.failureCount <= maxQuickJoinFailures {
+				j.round.ScheduleAfter(joinInterval)
+			}
 		default:
 			joined.ClusterID, joined.NodeID, joined.IsProvisional = clusterID, response.NodeID, response.IsProvisional
 			a.config.Store.ReplaceIdentity(joined, func() {

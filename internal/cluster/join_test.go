@@ -65,3 +65,15 @@ func TestWaitingNodesDoNotPollEachOther(t *testing.T) {
 	}
 	require.Less(t, countDials()-waitDialCount, 15*nodeCount)
 }
+
+func TestJoinSlowsDownWithoutAController(t *testing.T) {
+	c := coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: 2})
+	c.Nodes[1].Kill()
+	node := c.AddNode("newcomer")
+	node.Config.JoinAddresses = []string{c.Nodes[0].Config.AdvertisedAddresses.Peer}
+	node.Start()
+	c.Simulator.RunFor(30 * time.Second)
+	require.Less(t, node.Transport.GetStats().DialCount, uint64(70))
+	c.Nodes[1].Start()
+	require.Less(t, c.WaitUntil("the node is ready", node.Agent.IsReady), 2*time.Second)
+}

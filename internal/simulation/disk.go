@@ -61,8 +61,8 @@ func (d *disk) readDurableState(replicaID identity.ReplicaID) storage.Stored {
 	return d.inspector.GetStored(replicaID)
 }
 
-// readIdentity returns the visible identity, or zero if it is missing or damaged.
+// readIdentity returns the synced identity, or zero if it is missing or damaged.
 func (d *disk) readIdentity() storage.Identity {
-	stored, _ := storage.ReadIdentity(d.FS, dataDirectory)
+	stored, _ := storage.ReadIdentity(d.NewDurableView(), dataDirectory)
 	return stored
 }
