@@ -48,9 +48,10 @@ func newReconciler(a *Agent) *reconciler {
 // its view. No peer may have one, so the group must be able to elect a leader without.
 func (r *reconciler) startViewRecovery() {
 	a := r.agent
-	replicaID := a.config.Store.FindDormantReplica(func(machineState []byte) bool {
+	replicaID := a.config.Store.FindDormantReplica(func(id identity.ReplicaID, machineState []byte) bool {
 		view, err := metadata.DecodeView(machineState)
-		return err == nil && view.ClusterID == a.enrollment.clusterID
+		// A view from before the replica was issued would delete it.
+		return err == nil && view.ClusterID == a.enrollment.clusterID && id <= view.LastReplicaID
 	})
 	if r.isRecoveringView = replicaID != 0; r.isRecoveringView {
 		assignment := replica.Assignment{GroupID: identity.ControllerGroupID, ReplicaID: replicaID, Kind: statemachine.KindMetadata}

@@ -68,7 +68,7 @@ func (s *Server) awaitMigration(ctx context.Context, isSelected func(*connection
 		deadline = sched.GetEarlier(deadline, exitDeadline.Add(-maxDismissalTime))
 	}
 	for now := time.Now(); now.Before(deadline); now = time.Now() {
-			isActive := func(c *connection) bool { return isSelected(c) && c.handover.exitUnixNanos.Load() > now.UnixNano() }
+		isActive := func(c *connection) bool { return isSelected(c) && c.handover.exitUnixNanos.Load() > now.UnixNano() }
 		if !slices.ContainsFunc(s.listConnections(), isActive) || !wakeup.Sleep(ctx, migrationPollInterval) {
 			return
 		}

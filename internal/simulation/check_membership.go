@@ -76,6 +76,13 @@ func (s *simulation) checkNodeRetirement(nodeID identity.NodeID) {
 	}
 }
 
+// checkRetirementNotice requires that a join never ends in the exit of an earlier incarnation.
+func (p *process) checkRetirementNotice() {
+	if nodeID := p.Agent.GetNodeID(); p.unjoinedView != nil && p.unjoinedView.IsNodeRetired(nodeID) {
+		reportViolation(checkMembership, "%s exits as node %d, which was retired before it began to join", p.machine.hostName, nodeID)
+	}
+}
+
 type vote struct {
 	term             raft.Term
 	candidate, voter identity.ReplicaID

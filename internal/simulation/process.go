@@ -7,6 +7,7 @@ import (
 	"github.com/churnlog/churnlog/internal/cluster"
 	"github.com/churnlog/churnlog/internal/core"
 	"github.com/churnlog/churnlog/internal/identity"
+	"github.com/churnlog/churnlog/internal/metadata"
 	"github.com/churnlog/churnlog/internal/network"
 	"github.com/churnlog/churnlog/internal/network/networktest"
 	"github.com/churnlog/churnlog/internal/replica"
@@ -34,6 +35,8 @@ type process struct {
 	network    *networktest.Host
 	// bootID is zero until the process has sent a Raft message.
 	bootID identity.BootID
+	// unjoinedView is the committed view at the start of a process without a NodeID, or nil.
+	unjoinedView *metadata.View
 	// lastInformedAt is the start, or the last audit without hasUndetectedObsoleteController.
 	lastInformedAt time.Duration
 	// hasDiskError is set once an operation has failed, after which the process may exit.
@@ -61,7 +64,10 @@ func (m *machine) startProcess() {
 		FS:        m.disk,
 		Random:    s.simulator.NewRandom(),
 		Logger:    s.logger.With("host", m.hostName),
-		OnRetired: func() { p.exitAfterGrace(func() { s.operator.handleRetirement(m) }) },
+		OnRetired: func() {
+			p.checkRetirementNotice()
+			p.exitAfterGrace(func() { s.operator.handleRetirement(m) })
+		},
 		OnFailure: p.handleFailure,
 	}, p.buildConfig())
 	if err != nil {
@@ -71,8 +77,11 @@ func (m *machine) startProcess() {
 	p.Core = opened
 	m.joinToken, m.isUnproven, m.disk.hasDamagedWAL = p.Store.GetIdentity().JoinToken, false, false
 	s.logger.Info("started", "host", m.hostName, "name", m.name, "node_id", p.Store.GetIdentity().NodeID)
-	if p.Store.GetIdentity().NodeID == 0 && (m.unjoinedBackup == nil || drawBool(s.random, 0.5)) {
-		m.unjoinedBackup = m.newBackup()
+	if p.Store.GetIdentity().NodeID == 0 {
+		p.unjoinedView = s.view
+		if m.unjoinedBackup == nil || drawBool(s.random, 0.5) {
+			m.unjoinedBackup = m.newBackup()
+		}
 	}
 	if err := p.Start(); err != nil {
 		p.handleFailure(err)
