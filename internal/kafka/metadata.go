@@ -132,6 +132,8 @@ func (b *metadataBuilder) describeTopic(key topicKey) kmsg.MetadataResponseTopic
 			group, _ := b.view.GetGroup(groupID) // only a deleting topic has retired groups
 			described.Partitions[index] = b.describePartition(group)
 		}
+	case !key.hasID() && !metadata.IsLegalTopicName(key.name):
+		described.ErrorCode = kerr.InvalidTopicException.Code // a producer would wait for an unknown topic to appear
 	case b.isViewCurrent:
 		described.ErrorCode = key.getUnknownCode()
 	default:

@@ -49,6 +49,7 @@ func TestMetadataDescribesTopicsInEveryVersion(t *testing.T) {
 		require.Equal(t, []int32{1, 2, 3}, named.Topics[0].Partitions[1].ISR)
 		requireCode(t, kerr.UnknownTopicOrPartition, named.Topics[1].ErrorCode)
 		requireCode(t, kerr.UnknownTopicOrPartition, named.Topics[2].ErrorCode)
+		requireCode(t, kerr.InvalidTopicException, client.getMetadata(version, "a b").Topics[0].ErrorCode)
 		require.Equal(t, named.Topics[:1], client.getMetadata(version).Topics)
 	}
 }

@@ -64,6 +64,11 @@ func ValidateTopicName(name string) error {
 	return nil
 }
 
+// IsLegalTopicName reports whether a topic, internal or not, can have this name.
+func IsLegalTopicName(name string) bool {
+	return validateLabel(name, MaxTopicNameBytes, ErrInvalidTopicName) == nil
+}
+
 // validateLabel applies Kafka's rules for topic names, which also make a label
 // safe in a URL path, a log line and a terminal.
 func validateLabel(label string, maxBytes int, sentinel error) error {
