@@ -74,6 +74,7 @@ func (a *Agent) advanceView(view *metadata.View, delta *metadata.Delta) {
 	}
 	a.soft.dropRetired(view, delta)
 	a.reconciler.handleViewChange(delta)
+	a.sealDeletingTopics(delta)
 	a.viewWaiters.answerAll()
 	a.watchServer.scheduleFlush()
 	a.watcher.step.Schedule()
@@ -82,6 +83,19 @@ func (a *Agent) advanceView(view *metadata.View, delta *metadata.Delta) {
 	}
 	if a.controller != nil {
 		a.controller.HandleViewChange(view, delta)
+	}
+}
+
+// sealDeletingTopics spares a deletion the wait for the leaders' periodic check, which
+// remains the fallback if delta is nil.
+func (a *Agent) sealDeletingTopics(delta *metadata.Delta) {
+	if delta == nil {
+		return
+	}
+	for _, topic := range delta.Topics {
+		if topic.IsDeleting {
+			a.config.Host.ProposePlannedCommands(topic.Groups)
+		}
 	}
 }
 

@@ -105,3 +105,13 @@ func TestNameOfDeletedTopicIsHeldWhileItsGroupCanAcknowledge(t *testing.T) {
 		f.requireConvergence()
 	})
 }
+
+// The time is simulated. Kafka clients give DeleteTopics as little as 750 ms.
+func TestDeletionWaitsForNoPeriodicCheck(t *testing.T) {
+	runFixtures(t, layout{nodeCount: 5, partitionCount: 4, replicaCount: 3}, func(t *testing.T, f *fixture) {
+		f.commitRequest(controller.Request{DeleteTopic: &controller.DeleteTopic{ID: f.topic.ID}})
+		f.Simulator.RunFor(200 * time.Millisecond)
+		_, exists := f.GetView().GetTopicByID(f.topic.ID)
+		require.False(t, exists)
+	})
+}

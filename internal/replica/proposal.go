@@ -149,6 +149,16 @@ func (r *replica) finishAppendedProposals(entry *raft.Entry, result statemachine
 	}
 }
 
+// ProposePlannedCommands makes the leaders of the given groups on this node plan a
+// command now, instead of at their next periodic check.
+func (h *Host) ProposePlannedCommands(groupIDs []identity.GroupID) {
+	for _, groupID := range groupIDs {
+		if r := h.replicas[groupID]; r != nil && r.observed.isServing {
+			r.proposePlannedCommand(h.config.Loop.Now())
+		}
+	}
+}
+
 func (r *replica) proposePlannedCommand(now time.Time) {
 	if r.proposals.hasPlannedCommand {
 		return
