@@ -69,6 +69,7 @@ func serveInOrder[Request kmsg.Request](serve func(*connection, *call, Request) 
 }
 
 func (c *connection) serveAPIVersions(current *call, request *kmsg.ApiVersionsRequest) error {
+	c.handover.recordSoftwareName(request.ClientSoftwareName)
 	response := request.ResponseKind().(*kmsg.ApiVersionsResponse)
 	for _, api := range c.server.apis {
 		response.ApiKeys = append(response.ApiKeys, api.describeVersions())

@@ -2,13 +2,11 @@ package kafka
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"github.com/churnlog/churnlog/internal/forward"
 	"github.com/churnlog/churnlog/internal/partition"
 	"github.com/churnlog/churnlog/internal/replica"
 	"github.com/churnlog/churnlog/internal/sched"
@@ -33,6 +31,7 @@ type fetch struct {
 	request    *kmsg.FetchRequest
 	startTime  time.Time
 	policy     fetchPolicy
+	hasWaited  bool
 	partitions []fetchedPartition // parallel to targets
 
 	// The result of the last readRecords.
@@ -53,7 +52,7 @@ type fetchedPartition struct {
 
 func (c *connection) serveFetch(current *call, request *kmsg.FetchRequest) error {
 	f := &fetch{connection: c, call: current, request: request, startTime: time.Now()}
-	f.policy = c.selectFetchPolicy(request.Version, f.startTime)
+	f.policy = c.handover.selectFetchPolicy(request.Version)
 	if f.policy != fetchForwarded {
 		c.delayExitUntil(f.startTime.Add(clientIdleTime))
 	}
@@ -71,7 +70,7 @@ func (c *connection) serveFetch(current *call, request *kmsg.FetchRequest) error
 	if f.isDismissed() {
 		return errDismissed
 	}
-	c.handover.recordFetch(len(f.forwardedReads) > 0, f.startTime)
+	c.handover.hasFetched = true
 	c.server.counters.fetchedBytes.Add(uint64(f.recordBytes))
 	return f.writeResponse()
 }
@@ -105,56 +104,8 @@ func (f *fetch) collectRecords() error {
 		if needsConfirmation, err := f.pollRecords(); err != nil || !needsConfirmation {
 			return err
 		}
+		f.hasWaited = true
 	}
-}
-
-func (f *fetch) readConfirmedRecords() error {
-	c := f.connection
-	if err := c.confirmReads(&f.readSet); err != nil {
-		return err
-	}
-	if f.policy != fetchRefused && len(f.unconfirmedIndexes) > 0 {
-		memory, err := c.server.forwardedMemory.reserve(c.closeContext, forward.MaxReadBytes)
-		if err != nil {
-			return err
-		}
-		defer memory.release()
-		defer f.dropForwardedBatches()
-		if err := c.forwardReads(&f.readSet, f.buildQuery); err != nil {
-			return err
-		}
-	}
-	f.refreshOffsets()
-	return f.readRecords()
-}
-
-func (f *fetch) buildQuery(index int) forward.Query {
-	fetched := &f.partitions[index]
-	return forward.Query{Offset: fetched.offset, MaxBytes: max(min(fetched.maxBytes, int(f.request.MaxBytes)), 1)}
-}
-
-// dropForwardedBatches frees what readRecords has copied. No later call needs it,
-// because a response with such records is complete.
-func (f *fetch) dropForwardedBatches() {
-	for index := range f.forwardedReads {
-		f.forwardedReads[index].Batches = nil
-	}
-}
-
-// isForwardingComplete reports whether a forwarded partition has records or a redirection.
-func (f *fetch) isForwardingComplete() bool {
-	return slices.ContainsFunc(f.forwardedReads, func(read forward.Read) bool {
-		return read.Offset < read.Offsets.End || f.policy == fetchRedirected
-	})
-}
-
-// isDismissed reports whether the connection closes instead of answering. kafkajs refreshes
-// its metadata without a backoff only if the close interrupts a request. The close would
-// also lose the responses to pipelined Produce requests, so a producer is exempt.
-func (f *fetch) isDismissed() bool {
-	c := f.connection
-	return len(f.forwardedReads) > 0 && f.policy == fetchForwarded &&
-		c.server.listenContext.Err() != nil && !c.handover.forwardsProposals.Load()
 }
 
 // refreshOffsets loads the offsets of each partition and reports whether any end moved.
@@ -177,11 +128,11 @@ func (f *fetch) refreshOffsets() (hasAdvanced bool) {
 func (f *fetch) isComplete() bool {
 	return f.recordBytes >= int(f.request.MinBytes) || f.hasMoreRecords || len(f.targets) == 0 ||
 		f.hasError() || !time.Now().Before(f.getDeadline()) || f.connection.readContext.Err() != nil ||
-		f.connection.mustEndLongPoll() || f.isForwardingComplete() || f.isDismissed()
+		f.connection.mustEndLongPoll() || f.connection.handover.isFetchFollowed.Load() || f.isForwardingComplete() || f.isDismissed()
 }
 
 func (f *fetch) getDeadline() time.Time {
-	return f.startTime.Add(clampMillis(f.request.MaxWaitMillis, 0, maxFetchWait))
+	return f.startTime.Add(f.getMaxWait())
 }
 
 // reserveLongPoll moves the call's memory to the pool for long polls, and reports

@@ -13,15 +13,16 @@ import (
 const (
 	// minRefusedProduceVersion is the version from which all clients retry a refusal
 	// promptly. Below it, kafka-python fails the send, kafkajs loses or duplicates
-	// records, and kafka-go waits up to 6 s.
+	// records, and kafka-go waits for seconds.
 	minRefusedProduceVersion = 9
-	// uninterruptedFetchVersion is the version of kafkajs, which rejoins its group after a
-	// refusal and may never follow a redirection, and of librdkafka 2.0, which pauses 500 ms.
-	uninterruptedFetchVersion = 11
-	// fetchRefusalDelay is how long older Fetch versions are forwarded. Their clients
-	// then pay one backoff of 100 ms for all leaders that have moved. Without a refusal,
-	// kafka-go would never move.
-	fetchRefusalDelay = 5 * time.Second
+	// periodicRefreshProduceVersion is the version of kafka-go. It sends a batch per second,
+	// and nothing but its own timer moves it. It then closes its connections.
+	periodicRefreshProduceVersion = 8
+	// forwardedFetchVersion is the version of kafkajs, which rejoins its group after a refusal
+	// and may never follow a redirection, and of librdkafka 2.0, which pauses for 500 ms.
+	forwardedFetchVersion = 11
+	// concurrentFetchSoftware is the client that delivers a record twice if two nodes return it.
+	concurrentFetchSoftware = "kafka-python"
 )
 
 // fetchPolicy is the answer to a Fetch request for a partition that another node leads.
@@ -39,18 +40,41 @@ const (
 
 // handover is the state with which a connection's client is moved to other nodes.
 type handover struct {
+	// hasSoftwareName marks a client that names itself in ApiVersions. The known ones
+	// retry, and refresh their metadata, after a disconnect.
+	hasSoftwareName     atomic.Bool
+	fetchesConcurrently atomic.Bool
 	// forwardsProposals is set by the first Produce request that must not be refused.
 	// It is never cleared, or a later proposal could overtake a forwarded one.
-	forwardsProposals atomic.Bool
-	// refreshesPeriodically and expectsNoResponse describe the last Produce request.
-	refreshesPeriodically, expectsNoResponse atomic.Bool
+	forwardsProposals     atomic.Bool
+	refreshesPeriodically atomic.Bool
+	expectsNoResponse     atomic.Bool
 	// exitUnixNanos is when the client counts as moved, unless it sends another request.
 	exitUnixNanos atomic.Int64
 	// isDismissed is set when dismissProducer ends the connection between two requests.
 	isDismissed atomic.Bool
-	// forwardedFetchTime is the start of the first of consecutive Fetch requests that were
-	// forwarded, or zero. Only the writer uses it.
-	forwardedFetchTime time.Time
+	// isFetchFollowed means that the last Fetch request delays one of another API.
+	isFetchFollowed atomic.Bool
+	// hasFetched is set after the first Fetch request. Only the writer uses it.
+	hasFetched bool
+}
+
+func (h *handover) recordSoftwareName(name string) {
+	h.hasSoftwareName.Store(name != "")
+	h.fetchesConcurrently.Store(name == concurrentFetchSoftware)
+}
+
+// recordRequest ends a long poll that precedes the request. A consumer that moves asks for
+// metadata and offsets on the connections on which it polls.
+func (c *connection) recordRequest(key kmsg.Key) {
+	switch key {
+	case kmsg.Produce:
+	case kmsg.Fetch:
+		c.handover.isFetchFollowed.Store(false)
+	default:
+		c.handover.isFetchFollowed.Store(true)
+		c.longPollSignal.Notify()
+	}
 }
 
 // recordProduce notes what request reveals about its client.
@@ -60,11 +84,16 @@ func (c *connection) recordProduce(request *kmsg.ProduceRequest, now time.Time) 
 		h.forwardsProposals.Store(true)
 		h.expectsNoResponse.Store(request.Acks == 0)
 	}
-	if request.Version == periodicRefreshProduceVersion {
+	if request.Version == periodicRefreshProduceVersion && !h.hasSoftwareName.Load() {
 		h.refreshesPeriodically.Store(true)
 		idleTime = maxRefreshInterval
 	}
 	c.delayExitUntil(now.Add(idleTime))
+}
+
+// movesOnlyByDisconnect reports whether waiting for the client gains nothing.
+func (h *handover) movesOnlyByDisconnect() bool {
+	return h.forwardsProposals.Load() && h.hasSoftwareName.Load()
 }
 
 // selectProposer returns what commits the batches of the connection.
@@ -75,26 +104,13 @@ func (c *connection) selectProposer() Proposer {
 	return c.server.config.Replicas
 }
 
-func (c *connection) selectFetchPolicy(version int16, now time.Time) fetchPolicy {
-	switch since := c.handover.forwardedFetchTime; {
-	case version >= minFetchEndpointsVersion:
+func (h *handover) selectFetchPolicy(version int16) fetchPolicy {
+	switch {
+	case version < forwardedFetchVersion || version >= minFetchEndpointsVersion || h.fetchesConcurrently.Load():
 		return fetchRefused
-	case version > uninterruptedFetchVersion:
-		return fetchRedirected
-	case version == uninterruptedFetchVersion || since.IsZero():
+	case version == forwardedFetchVersion:
 		return fetchForwarded
-	case now.Sub(since) >= fetchRefusalDelay || c.server.isDeparting(c.server.config.Cluster.GetNodeID()):
-		return fetchRefused
 	default:
-		return fetchForwarded
-	}
-}
-
-// recordFetch notes whether the Fetch request that began at startTime was forwarded.
-func (h *handover) recordFetch(isForwarded bool, startTime time.Time) {
-	if !isForwarded {
-		h.forwardedFetchTime = time.Time{}
-	} else if h.forwardedFetchTime.IsZero() {
-		h.forwardedFetchTime = startTime
+		return fetchRedirected
 	}
 }

@@ -42,7 +42,7 @@ func TestProduceIsForwardedBelowVersion9AndWithoutAcknowledgements(t *testing.T)
 	require.EqualValues(t, 3, client.listOffset(6, 0, latestTimestamp).Offset)
 }
 
-func TestLongPollSurvivesALeaderChangeBelowVersion16(t *testing.T) {
+func TestLeaderChangeDuringALongPollInEveryVersion(t *testing.T) {
 	for _, version := range listVersions(kmsg.Fetch) {
 		h := newHarness(t, Config{})
 		topic, client := h.createTopic("events", 2), h.connect()
@@ -51,19 +51,21 @@ func TestLongPollSurvivesALeaderChangeBelowVersion16(t *testing.T) {
 		client.sendRequest(request)
 		h.waitForLongPolls(1)
 		h.moveLeader(topic.Groups[1])
-		if version <= 11 {
+		if version == 11 {
 			h.waitForLongPolls(2)
 			h.appendBatches(topic.Groups[1], recordbatchtest.EncodeValues("value"), 1)
 		}
 		switch moved := client.receiveFetchResults(request)[1]; {
-		case version <= 11:
-			require.Equal(t, []string{"value"}, decodeValues(t, moved.RecordBatches))
+		case version < 11 || version == 16:
+			requireCode(t, kerr.NotLeaderForPartition, moved.ErrorCode)
+		case version == 11:
+			require.EqualValues(t, 1, moved.HighWatermark)
 			require.EqualValues(t, noValue, moved.PreferredReadReplica)
-		case version < 16:
+			require.Empty(t, moved.RecordBatches, "the client may have asked the leader too")
+			require.Equal(t, []string{"value"}, decodeValues(t, client.fetchPartitions(request)[1].RecordBatches))
+		default:
 			requireCode(t, nil, moved.ErrorCode)
 			require.EqualValues(t, 2, moved.PreferredReadReplica)
-		default:
-			requireCode(t, kerr.NotLeaderForPartition, moved.ErrorCode)
 		}
 	}
 }
@@ -93,16 +95,46 @@ func TestForwardedFetchReadsABacklogOfAnyBatchSize(t *testing.T) {
 	}
 }
 
-func TestOldFetchVersionsAreRefusedAfterADelayOrOnADepartingNode(t *testing.T) {
+func TestFetchOfKafkaPythonIsNeverForwarded(t *testing.T) {
 	h := newHarness(t, Config{})
-	c, now := &connection{server: h.server}, time.Now()
-	c.handover.recordFetch(true, now)
-	c.handover.recordFetch(true, now.Add(time.Second))
-	require.Equal(t, fetchForwarded, c.selectFetchPolicy(10, now.Add(time.Second)))
-	require.Equal(t, fetchRefused, c.selectFetchPolicy(10, now.Add(fetchRefusalDelay)))
-	h.cluster.updateState(func(state *clusterState) { state.departingNodeID = localNodeID })
-	require.Equal(t, fetchRefused, c.selectFetchPolicy(4, now))
-	require.Equal(t, fetchForwarded, c.selectFetchPolicy(11, now.Add(time.Hour)))
+	topic, client := h.createTopic("events", 1), h.connect()
+	h.moveLeader(topic.Groups[0])
+	client.callAPI(&kmsg.ApiVersionsRequest{Version: 4, ClientSoftwareName: "kafka-python"})
+	request := newFetchRequest(topic, 0)
+	request.Version = 11
+	requireCode(t, kerr.NotLeaderForPartition, client.fetchPartitions(request)[0].ErrorCode)
+}
+
+func TestRequestOfAnotherAPIEndsALongPoll(t *testing.T) {
+	h := newHarness(t, Config{})
+	client, request := h.connect(), newFetchRequest(h.createTopic("events", 1), 0)
+	client.sendRequest(request)
+	h.waitForLongPolls(1)
+	client.sendRequest(&kmsg.MetadataRequest{})
+	requireCode(t, nil, client.receiveFetchResults(request)[0].ErrorCode)
+}
+
+func TestArrivalOfAPartitionEndsOnlyTheLongPollsThatLackIt(t *testing.T) {
+	h := newHarness(t, Config{})
+	topic, other := h.createTopic("events", 2), h.createTopic("other", 1)
+	requests := []*kmsg.FetchRequest{newFetchRequest(topic, 0), newFetchRequest(topic, 0, 0), newFetchRequest(other, 0)}
+	var clients []*rawClient
+	for _, request := range requests {
+		client, first := h.connect(), *request
+		first.MinBytes = 0
+		client.fetchPartitions(&first)
+		client.sendRequest(request)
+		clients = append(clients, client)
+	}
+	h.waitForLongPolls(len(requests))
+	h.runOnLoop(func() {
+		h.server.HandleReplicaChange(replica.Status{GroupID: topic.Groups[1], IsServing: true, ServingSince: time.Now(), Term: 3})
+	})
+	require.Empty(t, clients[0].receiveFetchResults(requests[0])[0].RecordBatches)
+	for index, groupID := range []identity.GroupID{topic.Groups[0], other.Groups[0]} {
+		h.appendBatches(groupID, recordbatchtest.EncodeValues("value"), 1)
+		require.NotEmpty(t, clients[1+index].receiveFetchResults(requests[1+index])[0].RecordBatches)
+	}
 }
 
 func TestOffsetRequestsAreForwarded(t *testing.T) {

@@ -17,11 +17,8 @@ const (
 	// clientIdleTime is how long after its last request a client counts as moved. It
 	// exceeds the 500 ms for which clients long-poll by default.
 	clientIdleTime = 750 * time.Millisecond
-	// periodicRefreshProduceVersion is the version of kafka-go. It sends a batch per second,
-	// and nothing but its own timer of at most 6 s moves it. It then closes its connections.
-	periodicRefreshProduceVersion = 8
-	// maxRefreshInterval covers that timer. By default other clients refresh every 5 minutes,
-	// so a longer wait would move few of them.
+	// maxRefreshInterval covers the metadata timer of kafka-go. By default other clients
+	// refresh every 5 minutes, so a longer wait would move few of them.
 	maxRefreshInterval    = 6250 * time.Millisecond
 	migrationPollInterval = 20 * time.Millisecond
 
@@ -40,7 +37,7 @@ const (
 // until the clients that move by themselves have done so. It then closes the listeners and
 // disconnects the others, which makes them refresh their metadata. It returns by the end of ctx.
 func (s *Server) MigrateClients(ctx context.Context) {
-	s.awaitMigration(ctx, func(*connection) bool { return true })
+	s.awaitMigration(ctx, func(c *connection) bool { return !c.handover.movesOnlyByDisconnect() })
 	// A refresh of kafka-go fails if the node that it last asked has restarted since.
 	s.awaitMigration(ctx, func(c *connection) bool { return c.handover.refreshesPeriodically.Load() })
 	s.stopListening() // kafkajs refreshes its metadata only if it cannot reconnect

@@ -153,6 +153,7 @@ func (c *connection) startRequest(message []byte) error {
 	}
 	api.requestCount.Add(1)
 	c.pipeline.push(started)
+	c.recordRequest(key)
 	started.clientID = scanner.clientID
 	c.startAuthorized(api, started, request)
 	started.clientID = nil

@@ -46,6 +46,7 @@ type Server struct {
 	config    Config
 	apis      []*api
 	views     viewSynchronizer
+	arrivals  arrivals
 	elections electionTracker
 
 	receiveMemory  *budget

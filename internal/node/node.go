@@ -15,6 +15,7 @@ import (
 	"github.com/churnlog/churnlog/internal/auth"
 	"github.com/churnlog/churnlog/internal/cluster"
 	"github.com/churnlog/churnlog/internal/core"
+	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/kafka"
 	"github.com/churnlog/churnlog/internal/network"
 	"github.com/churnlog/churnlog/internal/sched"
@@ -154,7 +155,7 @@ func (n *node) serveClients(ctx context.Context) error {
 }
 
 func (n *node) newKafkaServer() *kafka.Server {
-	return kafka.NewServer(kafka.Config{
+	server := kafka.NewServer(kafka.Config{
 		Loop:     n.loop,
 		Replicas: n.core.Host,
 		Router:   n.core.Router,
@@ -167,6 +168,13 @@ func (n *node) newKafkaServer() *kafka.Server {
 		DataDirectory: n.config.DataDirectory,
 		GetDiskUsage:  n.core.Store.GetUsage,
 	})
+	n.loop.Post(func() {
+		n.core.Host.AddObserver(func(groupID identity.GroupID) {
+			status, _ := n.core.Host.GetStatus(groupID)
+			server.HandleReplicaChange(status)
+		})
+	})
+	return server
 }
 
 func (n *node) newAdminServer() *http.Server {
