@@ -1,9 +1,7 @@
 package bench
 
 import (
-	"cmp"
 	"math"
-	"slices"
 	"sync"
 	"time"
 
@@ -13,6 +11,8 @@ import (
 // appendRecorder measures the outcomes of all sends. It is safe for concurrent use.
 type appendRecorder struct {
 	workload *workload
+	// ignoresOffsets means that acknowledgements have no offset and no order.
+	ignoresOffsets bool
 
 	mutex       sync.Mutex
 	isClosed    bool // afterwards no field changes
@@ -22,7 +22,7 @@ type appendRecorder struct {
 
 	latencies  histogram
 	partitions []PartitionReport
-	timeline   []SecondReport
+	timeline   timeline
 	// throughputCount counts the acknowledgements that arrived after the warm-up,
 	// whenever their records were due.
 	throughputCount         int64
@@ -30,17 +30,13 @@ type appendRecorder struct {
 }
 
 func newAppendRecorder(workload *workload) *appendRecorder {
-	partitions := make([]PartitionReport, workload.partitionCount)
-	for index := range partitions {
-		partitions[index].Partition = int32(index)
-	}
 	return &appendRecorder{
 		workload:   workload,
 		history:    newHistory(workload, "acknowledgements"),
 		endOffsets: make([]int64, workload.partitionCount),
 		latencies:  newHistogram(),
-		partitions: partitions,
-		timeline:   []SecondReport{},
+		partitions: newPartitionReports(workload.partitionCount),
+		timeline:   newTimeline(),
 	}
 }
 
@@ -56,8 +52,12 @@ func (r *appendRecorder) addOutcome(record *kgo.Record, err error, now time.Dura
 		r.workload.violations.add(FailedSend, 1, "record %d, partition %d: %v", sequence, record.Partition, err)
 		return
 	}
-	r.history.addRecord(record)
-	r.endOffsets[record.Partition] = max(r.endOffsets[record.Partition], record.Offset+1)
+	if r.ignoresOffsets {
+		r.history.recordCount++
+	} else {
+		r.history.addRecord(record)
+		r.endOffsets[record.Partition] = max(r.endOffsets[record.Partition], record.Offset+1)
+	}
 	if now >= r.workload.warmUp {
 		r.throughputCount++
 		r.lastAcknowledgementTime = max(r.lastAcknowledgementTime, now)
@@ -69,18 +69,11 @@ func (r *appendRecorder) addOutcome(record *kgo.Record, err error, now time.Dura
 
 func (r *appendRecorder) addLatency(partitionIndex int32, latency, now time.Duration) {
 	r.latencies.addSample(latency)
+	r.timeline.addSample(latency, now-r.workload.warmUp)
 
 	partition := &r.partitions[partitionIndex]
 	partition.RecordCount++
 	partition.MaxLatencyMicros = max(partition.MaxLatencyMicros, latency.Microseconds())
-
-	secondIndex := int((now - r.workload.warmUp) / time.Second)
-	for len(r.timeline) <= secondIndex {
-		r.timeline = append(r.timeline, SecondReport{Second: len(r.timeline)})
-	}
-	second := &r.timeline[secondIndex]
-	second.RecordCount++
-	second.MaxLatencyMicros = max(second.MaxLatencyMicros, latency.Microseconds())
 }
 
 func (r *appendRecorder) countOutcomes() int64 {
@@ -122,11 +115,9 @@ func (r *appendRecorder) fillReport(report *Report, endTime time.Duration) {
 		report.AchievedRecordsPerSecond = int64(math.Round(float64(r.throughputCount) / elapsed.Seconds()))
 		report.AchievedBytesPerSecond = report.AchievedRecordsPerSecond * int64(report.ValueBytes)
 	}
-	report.AppendLatency = r.latencies.summarize()
+	report.AppendLatency = r.latencies.encode()
 	report.Partitions = r.partitions
-	report.WorstPartition = slices.MaxFunc(r.partitions, func(left, right PartitionReport) int {
-		return cmp.Compare(left.MaxLatencyMicros, right.MaxLatencyMicros)
-	})
-	report.Timeline = r.timeline
+	report.WorstPartition = findWorstPartition(r.partitions)
+	report.Timeline = r.timeline.finish()
 	report.Check.AcknowledgedCount = r.history.recordCount
 }

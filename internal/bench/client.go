@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"sync"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -30,6 +31,27 @@ func newClient(config *Config, options ...kgo.Opt) (*kgo.Client, error) {
 		return nil, fmt.Errorf("create a client for brokers %q: %w", config.Brokers, err)
 	}
 	return client, nil
+}
+
+func newProducers(config *Config, count int) ([]Producer, error) {
+	var producers []Producer
+	for range count {
+		producer, err := newClient(config, kgo.DefaultProduceTopic(config.Topic), kgo.MaxBufferedBytes(config.ProducerBufferBytes))
+		if err != nil {
+			closeProducers(producers)
+			return nil, err
+		}
+		producers = append(producers, producer)
+	}
+	return producers, nil
+}
+
+func closeProducers(producers []Producer) {
+	var closing sync.WaitGroup
+	for _, producer := range producers {
+		closing.Go(producer.Close)
+	}
+	closing.Wait()
 }
 
 // isRetriable accepts what a leader change or a stopped broker causes.

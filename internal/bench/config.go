@@ -62,6 +62,10 @@ type Config struct {
 	// clients have no linger, a 10 ms retry backoff and a MetadataMinAge of 50 ms.
 	UsesClientDefaults bool
 
+	// Share selects a part of the run. The other fields describe the whole run.
+	Share Share
+	// StartTime, if not zero, is when the warm-up begins. A partial Share requires it.
+	StartTime time.Time
 	// WarmUp precedes Duration. Its records are checked but not measured. A
 	// reader's first fetch may cover only some partitions and then wait up to 5 s
 	// for a record, so at low rates a shorter warm-up can inflate read latency.
@@ -113,6 +117,7 @@ func (c *Config) Validate() error {
 		checkRange("reader count", c.ReaderCount, 0, maxClientCount),
 		checkRange("warm-up", c.WarmUp, 0, maxDuration),
 		checkRange("timeout", c.Timeout, time.Millisecond, maxDuration),
+		c.validateShare(),
 	}
 	if c.Duration != 0 || c.Stop == nil {
 		errs = append(errs, checkRange("duration", c.Duration, time.Millisecond, maxDuration))
@@ -138,6 +143,8 @@ type Phase string
 
 // The phases, in order.
 const (
+	// PhaseWaiting precedes Config.StartTime.
+	PhaseWaiting   Phase = "waiting for the start time"
 	PhaseWarmUp    Phase = "warming up"
 	PhaseMeasuring Phase = "measuring"
 	// PhaseChecking waits for the last acknowledgements and reads.

@@ -33,6 +33,29 @@ func (h *histogram) addHistogram(other histogram) {
 	h.micros.Merge(other.micros)
 }
 
+// addEncoded adds a result of encode.
+func (h *histogram) addEncoded(latency Latency) error {
+	micros, err := hdrhistogram.Decode([]byte(latency.Histogram))
+	if err == nil {
+		h.addHistogram(histogram{micros: micros, maximum: time.Duration(latency.MaxMicros) * time.Microsecond})
+	}
+	return err
+}
+
+func (h *histogram) reset() {
+	h.micros.Reset()
+	h.maximum = 0
+}
+
+// encode returns the summary with its Histogram.
+func (h *histogram) encode() Latency {
+	latency := h.summarize()
+	// Encode writes to memory, and fails only for another version.
+	encoded, _ := h.micros.Encode(hdrhistogram.V2CompressedEncodingCookieBase)
+	latency.Histogram = string(encoded)
+	return latency
+}
+
 func (h *histogram) summarize() Latency {
 	maxMicros := h.maximum.Microseconds()
 	// A percentile is the upper edge of a bucket, which may exceed every sample.

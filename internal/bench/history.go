@@ -13,6 +13,9 @@ type workload struct {
 	partitionCount int
 	producerCount  int
 	violations     *violationLog
+	share          Share
+	// isKeyExcluded marks, by index, the keys of other shares. It is nil in a whole run.
+	isKeyExcluded []bool
 }
 
 func (w *workload) getProducerIndex(sequence int64) int {

@@ -89,7 +89,9 @@ func (r *readRecorder) countUnreadOffsets(endOffsets []int64) int64 {
 	defer r.mutex.Unlock()
 	var count int64
 	for partition, position := range r.cursors {
-		count += max(endOffsets[partition]-position.nextOffset, 0)
+		if r.workload.share.includesPartition(partition) {
+			count += max(endOffsets[partition]-position.nextOffset, 0)
+		}
 	}
 	return count
 }

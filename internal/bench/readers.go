@@ -36,7 +36,9 @@ func (s *readerSet) startBacklogReader(startOffsets []int64) error {
 func (s *readerSet) startReader(recorder *readRecorder, resetOffset kgo.Offset) error {
 	offsets := make(map[int32]kgo.Offset, len(recorder.cursors))
 	for partition, position := range recorder.cursors {
-		offsets[int32(partition)] = kgo.NewOffset().At(position.nextOffset)
+		if s.workload.share.includesPartition(partition) {
+			offsets[int32(partition)] = kgo.NewOffset().At(position.nextOffset)
+		}
 	}
 	client, err := newClient(s.config,
 		kgo.ConsumePartitions(map[string]map[int32]kgo.Offset{s.config.Topic: offsets}),
@@ -93,5 +95,5 @@ func (s *readerSet) fillReport(report *Report) {
 			latencies.addHistogram(recorder.latencies)
 		}
 	}
-	report.AppendToReaderLatency = latencies.summarize()
+	report.AppendToReaderLatency = latencies.encode()
 }

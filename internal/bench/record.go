@@ -32,6 +32,8 @@ type generator struct {
 	source *rand.PCG
 	keys   *rand.Zipf
 	pool   sync.Pool // of *kgo.Record
+	// isKeyExcluded is that of the workload.
+	isKeyExcluded []bool
 }
 
 func newGenerator(runID, seed uint64, valueBytes int) *generator {
@@ -46,8 +48,11 @@ func newGenerator(runID, seed uint64, valueBytes int) *generator {
 
 func (g *generator) buildRecord(sequence int64) *kgo.Record {
 	record := g.pool.Get().(*kgo.Record)
-	key := strconv.AppendUint(append(record.Key[:0], keyPrefix...), g.keys.Uint64(), 10)
-	*record = kgo.Record{Key: key, Value: record.Value}
+	keyIndex := g.keys.Uint64()
+	for g.isKeyExcluded != nil && g.isKeyExcluded[keyIndex] {
+		keyIndex = g.keys.Uint64()
+	}
+	*record = kgo.Record{Key: formatKey(record.Key, keyIndex), Value: record.Value}
 	// Filling from the end lets the last word overlap the header when the size is not a multiple of 8.
 	for end := len(record.Value); end > headerBytes; end -= 8 {
 		binary.LittleEndian.PutUint64(record.Value[end-8:], g.source.Uint64())
@@ -60,6 +65,14 @@ func (g *generator) buildRecord(sequence int64) *kgo.Record {
 
 // recycleRecord takes back a record that its client no longer references.
 func (g *generator) recycleRecord(record *kgo.Record) { g.pool.Put(record) }
+
+// formatKey reuses buffer.
+func formatKey(buffer []byte, keyIndex uint64) []byte {
+	return strconv.AppendUint(append(buffer[:0], keyPrefix...), keyIndex, 10)
+}
+
+// newPartitioner hashes keys as franz-go's default partitioner does.
+func newPartitioner() kgo.TopicPartitioner { return kgo.StickyKeyPartitioner(nil).ForTopic("") }
 
 func belongsToRun(record *kgo.Record, runID uint64) bool {
 	return len(record.Value) >= headerBytes && binary.LittleEndian.Uint64(record.Value[runIDPosition:]) == runID

@@ -1,11 +1,12 @@
 package bench
 
 import (
+	"cmp"
 	"fmt"
-	"io"
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/dustin/go-humanize"
 )
@@ -13,13 +14,9 @@ import (
 // Report is the result of a run. Except for Check, it excludes the warm-up.
 // encoding/json produces its JSON form.
 type Report struct {
-	Topic              string `json:"topic"`
-	Seed               uint64 `json:"seed"`
-	ValueBytes         int    `json:"value_bytes"`
-	ProducerCount      int    `json:"producer_count"`
-	ReaderCount        int    `json:"reader_count"`
-	HasBacklogReader   bool   `json:"has_backlog_reader"`
-	UsesClientDefaults bool   `json:"uses_client_defaults"`
+	Parameters
+	Share         Share `json:"share,omitzero"`
+	ProducerCount int   `json:"producer_count"`
 
 	DurationMillis          int64 `json:"duration_ms"`
 	OfferedRecordsPerSecond int64 `json:"offered_records_per_second"`
@@ -42,6 +39,20 @@ type Report struct {
 	Partitions     []PartitionReport `json:"partitions"`
 	Timeline       []SecondReport    `json:"timeline"`
 	Check          CheckReport       `json:"check"`
+	// Events is for the caller of Run to fill, in the order of time.
+	Events []Event `json:"events,omitempty"`
+}
+
+// Parameters are equal in all shares of a run.
+type Parameters struct {
+	// StartTime is the end of the warm-up.
+	StartTime          time.Time `json:"start_time"`
+	Topic              string    `json:"topic"`
+	Seed               uint64    `json:"seed"`
+	ValueBytes         int       `json:"value_bytes"`
+	ReaderCount        int       `json:"reader_count"`
+	HasBacklogReader   bool      `json:"has_backlog_reader"`
+	UsesClientDefaults bool      `json:"uses_client_defaults"`
 }
 
 // Latency summarizes times that start at a record's intended send time.
@@ -52,6 +63,8 @@ type Latency struct {
 	P99Micros   int64 `json:"p99_us"`
 	P999Micros  int64 `json:"p999_us"`
 	MaxMicros   int64 `json:"max_us"`
+	// Histogram has the samples in microseconds, in HdrHistogram's compressed V2 encoding.
+	Histogram string `json:"histogram,omitempty"`
 }
 
 // PartitionReport summarizes the acknowledged appends to one partition.
@@ -61,11 +74,27 @@ type PartitionReport struct {
 	MaxLatencyMicros int64 `json:"max_latency_us"`
 }
 
+func newPartitionReports(partitionCount int) []PartitionReport {
+	partitions := make([]PartitionReport, partitionCount)
+	for index := range partitions {
+		partitions[index].Partition = int32(index)
+	}
+	return partitions
+}
+
+func findWorstPartition(partitions []PartitionReport) PartitionReport {
+	return slices.MaxFunc(partitions, func(left, right PartitionReport) int {
+		return cmp.Compare(left.MaxLatencyMicros, right.MaxLatencyMicros)
+	})
+}
+
 // SecondReport summarizes the appends that were acknowledged in one second.
 type SecondReport struct {
 	// Second counts from 0 at the end of the warm-up.
 	Second           int   `json:"second"`
 	RecordCount      int64 `json:"record_count"`
+	P50Micros        int64 `json:"p50_us"`
+	P99Micros        int64 `json:"p99_us"`
 	MaxLatencyMicros int64 `json:"max_latency_us"`
 }
 
@@ -85,15 +114,29 @@ type CheckReport struct {
 	Violations []Violation `json:"violations"`
 }
 
-// WriteText writes the report for a terminal, without Partitions and Timeline.
-func (r *Report) WriteText(output io.Writer) error {
+// GetError returns nil if the check passed, and otherwise an error that wraps ErrCheckFailed.
+func (c *CheckReport) GetError() error {
+	switch {
+	case c.HasPassed:
+		return nil
+	case len(c.Violations) == 0:
+		return ErrCheckFailed
+	}
+	return fmt.Errorf("%w, first with %s: %s", ErrCheckFailed, c.Violations[0].Kind, c.Violations[0].Message)
+}
+
+// FormatText returns the report for a terminal, without Partitions, Timeline and Events.
+func (r *Report) FormatText() string {
 	var text strings.Builder
 	writeRow := func(label, format string, arguments ...any) {
 		fmt.Fprintf(&text, "%-18s%s\n", label, fmt.Sprintf(format, arguments...))
 	}
 	writeRow("Workload", "topic %q, %d partitions, %s values, %.1f s measured",
 		r.Topic, len(r.Partitions), humanize.IBytes(uint64(r.ValueBytes)), float64(r.DurationMillis)/1000)
-	writeRow("Clients", "%s", r.describeClients())
+	if r.Share.isPartial() {
+		writeRow("Share", "%s of the partitions", r.Share)
+	}
+	writeRow("Clients", "%d producers, %s", r.ProducerCount, r.describeReaders())
 	writeRow("Throughput", "%s records/s (%s/s) of %s offered", humanize.Comma(r.AchievedRecordsPerSecond),
 		humanize.IBytes(uint64(r.AchievedBytesPerSecond)), humanize.Comma(r.OfferedRecordsPerSecond))
 	writeRow("Append", "%s", r.AppendLatency)
@@ -104,12 +147,11 @@ func (r *Report) WriteText(output io.Writer) error {
 	for _, violation := range r.Check.Violations {
 		fmt.Fprintf(&text, "  %s: %s\n", violation.Kind, violation.Message)
 	}
-	_, err := io.WriteString(output, text.String())
-	return err
+	return text.String()
 }
 
-func (r *Report) describeClients() string {
-	description := fmt.Sprintf("%d producers, %d tailing readers", r.ProducerCount, r.ReaderCount)
+func (r *Report) describeReaders() string {
+	description := fmt.Sprintf("%d tailing readers", r.ReaderCount)
 	if r.HasBacklogReader {
 		description += ", 1 backlog reader"
 	}

@@ -2,7 +2,6 @@ package bench
 
 import (
 	"encoding/json"
-	"strings"
 	"testing"
 	"time"
 
@@ -26,7 +25,7 @@ func buildTestReport() Report {
 	}
 	appends.close(17)
 	report := Report{
-		Topic: "events", ValueBytes: 1024, ProducerCount: 2, DurationMillis: 1000, OfferedRecordsPerSecond: 8,
+		Parameters: Parameters{Topic: "events", ValueBytes: 1024}, ProducerCount: 2, DurationMillis: 1000, OfferedRecordsPerSecond: 8,
 		Check: workload.violations.buildReport(),
 	}
 	appends.fillReport(&report, 2*time.Second)
@@ -34,13 +33,16 @@ func buildTestReport() Report {
 }
 
 func TestReportAsJSON(t *testing.T) {
-	actual, err := json.Marshal(buildTestReport())
+	report := buildTestReport()
+	require.Regexp(t, "^HISTF", report.AppendLatency.Histogram)
+	report.AppendLatency.Histogram = "HISTF"
+	actual, err := json.Marshal(report)
 	require.NoError(t, err)
 	require.JSONEq(t, `{
-		"topic": "events", "seed": 0, "value_bytes": 1024, "producer_count": 2, "reader_count": 0,
+		"start_time": "0001-01-01T00:00:00Z", "topic": "events", "seed": 0, "value_bytes": 1024, "producer_count": 2, "reader_count": 0,
 		"has_backlog_reader": false, "uses_client_defaults": false, "duration_ms": 1000,
 		"offered_records_per_second": 8, "achieved_records_per_second": 4, "achieved_bytes_per_second": 4096,
-		"append_latency": {"sample_count": 8, "p50_us": 1000, "p99_us": 1125000, "p999_us": 1125000, "max_us": 1125000},
+		"append_latency": {"sample_count": 8, "p50_us": 1000, "p99_us": 1125000, "p999_us": 1125000, "max_us": 1125000, "histogram": "HISTF"},
 		"append_to_reader_latency": {"sample_count": 0, "p50_us": 0, "p99_us": 0, "p999_us": 0, "max_us": 0},
 		"send_lag": {"sample_count": 0, "p50_us": 0, "p99_us": 0, "p999_us": 0, "max_us": 0},
 		"worst_partition": {"partition": 1, "record_count": 4, "max_latency_us": 1125000},
@@ -48,9 +50,9 @@ func TestReportAsJSON(t *testing.T) {
 			{"partition": 0, "record_count": 4, "max_latency_us": 1000},
 			{"partition": 1, "record_count": 4, "max_latency_us": 1125000}],
 		"timeline": [
-			{"second": 0, "record_count": 7, "max_latency_us": 1000},
-			{"second": 1, "record_count": 0, "max_latency_us": 0},
-			{"second": 2, "record_count": 1, "max_latency_us": 1125000}],
+			{"second": 0, "record_count": 7, "p50_us": 1000, "p99_us": 1000, "max_latency_us": 1000},
+			{"second": 1, "record_count": 0, "p50_us": 0, "p99_us": 0, "max_latency_us": 0},
+			{"second": 2, "record_count": 1, "p50_us": 1125000, "p99_us": 1125000, "max_latency_us": 1125000}],
 		"check": {
 			"passed": false, "acknowledged_count": 16, "read_count": 0, "foreign_read_count": 0,
 			"failed_send_count": 1, "fetch_error_count": 0, "violation_counts": {"failed_send": 1},
@@ -60,8 +62,6 @@ func TestReportAsJSON(t *testing.T) {
 
 func TestReportAsText(t *testing.T) {
 	report := buildTestReport()
-	var actual strings.Builder
-	require.NoError(t, report.WriteText(&actual))
 	require.Equal(t, `Workload          topic "events", 2 partitions, 1.0 KiB values, 1.0 s measured
 Clients           2 producers, 0 tailing readers, tuned options
 Throughput        4 records/s (4.0 KiB/s) of 8 offered
@@ -71,7 +71,7 @@ Send lag          no samples
 Worst delay       1125.00 ms on partition 1
 Check             FAILED (1 failed_send): 16 records acknowledged, 0 reads checked
   failed_send: 1 records were not acknowledged before the timeout
-`, actual.String())
+`, report.FormatText())
 }
 
 func TestMergedHistogramSeparatesPercentiles(t *testing.T) {

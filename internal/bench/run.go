@@ -38,36 +38,11 @@ var ErrCheckFailed = errors.New("record check failed")
 // error that wraps ErrCheckFailed. After any other error, such as the end of ctx,
 // the report is empty.
 func Run(ctx context.Context, config Config) (Report, error) {
-	report, err := measureAndCheck(ctx, &config)
+	r, err := startRun(ctx, &config)
 	if err != nil {
 		return Report{}, cmp.Or(context.Cause(ctx), err)
 	}
-	if !report.Check.HasPassed {
-		first := report.Check.Violations[0]
-		return report, fmt.Errorf("%w, first with %s: %s", ErrCheckFailed, first.Kind, first.Message)
-	}
-	return report, nil
-}
-
-func measureAndCheck(ctx context.Context, config *Config) (Report, error) {
-	if err := config.Validate(); err != nil {
-		return Report{}, err
-	}
-	if err := prepareTopic(ctx, config); err != nil {
-		return Report{}, err
-	}
-	r, err := startRun(ctx, config)
-	if err != nil {
-		return Report{}, err
-	}
-	defer r.readers.close()
-	defer r.sender.close()
-	for _, step := range []func(context.Context) error{r.warmUp, r.measure, r.finishAppends, r.finishReads} {
-		if err := step(ctx); err != nil {
-			return Report{}, err
-		}
-	}
-	return r.buildReport(), nil
+	return r.complete(ctx, r.warmUp, r.measure, r.finishAppends, r.finishReads)
 }
 
 // run takes the sender and the readers through the phases, on the caller's goroutine.
@@ -84,36 +59,74 @@ type run struct {
 }
 
 func startRun(ctx context.Context, config *Config) (*run, error) {
+	if err := config.Validate(); err != nil {
+		return nil, err
+	}
+	if err := prepareTopic(ctx, config); err != nil {
+		return nil, err
+	}
 	startOffsets, err := listOffsets(ctx, config, (*kadm.Client).ListEndOffsets)
 	if err != nil {
 		return nil, err
 	}
-	workload := &workload{
-		schedule: schedule{start: time.Now(), recordsPerSecond: int64(config.RecordsPerSecond), warmUp: config.WarmUp},
-		// The ID is independent of the seed, so runs with equal seeds can share a topic.
-		runID:          rand.Uint64(),
-		partitionCount: len(startOffsets),
-		producerCount:  config.ProducerCount,
-		violations:     newViolationLog(),
+	r, err := newRun(config, len(startOffsets))
+	if err != nil {
+		return nil, err
 	}
-	r := &run{
-		config:   config,
-		workload: workload,
-		appends:  newAppendRecorder(workload),
-		readers:  &readerSet{config: config, workload: workload},
-		endTime:  config.WarmUp + cmp.Or(config.Duration, maxDuration),
-	}
+	var producers []Producer
 	if err = r.readers.startTailingReaders(startOffsets); err == nil {
-		r.sender, err = startSender(config, workload, r.appends, r.endTime)
+		producers, err = newProducers(config, r.workload.producerCount)
 	}
 	if err != nil {
 		r.readers.close()
 		return nil, err
 	}
+	r.startSender(producers)
 	return r, nil
 }
 
+// newRun fixes the schedule. The caller starts the sender at once.
+func newRun(config *Config, partitionCount int) (*run, error) {
+	workload := &workload{
+		schedule: schedule{recordsPerSecond: int64(config.RecordsPerSecond), warmUp: config.WarmUp},
+		// The ID is independent of the seed, so runs with equal seeds can share a topic.
+		runID:          rand.Uint64(),
+		partitionCount: partitionCount,
+		producerCount:  config.ProducerCount,
+		violations:     newViolationLog(),
+	}
+	if err := cmp.Or(workload.restrictToShare(config.Share), workload.setStart(config.StartTime)); err != nil {
+		return nil, err
+	}
+	return &run{
+		config:   config,
+		workload: workload,
+		appends:  newAppendRecorder(workload),
+		readers:  &readerSet{config: config, workload: workload},
+		endTime:  config.WarmUp + cmp.Or(config.Duration, maxDuration),
+	}, nil
+}
+
+// complete runs steps, and closes the sender and the readers.
+func (r *run) complete(ctx context.Context, steps ...func(context.Context) error) (Report, error) {
+	defer r.readers.close()
+	defer r.sender.close()
+	for _, step := range steps {
+		if err := step(ctx); err != nil {
+			return Report{}, cmp.Or(context.Cause(ctx), err)
+		}
+	}
+	report := r.buildReport()
+	return report, report.Check.GetError()
+}
+
 func (r *run) warmUp(ctx context.Context) error {
+	if r.workload.getElapsed() < 0 {
+		r.startPhase(PhaseWaiting)
+		if err := r.waitUntil(ctx, func() bool { return r.hasEnded() || r.workload.getElapsed() >= 0 }); err != nil {
+			return err
+		}
+	}
 	r.startPhase(PhaseWarmUp)
 	return r.waitUntil(ctx, func() bool { return r.hasEnded() || r.workload.getElapsed() >= r.config.WarmUp })
 }
@@ -210,7 +223,7 @@ func (r *run) reportProgress() {
 		return
 	}
 	r.lastProgressTime = r.workload.getElapsed()
-	progress := Progress{Phase: r.phase, Elapsed: r.lastProgressTime, ViolationCount: r.workload.violations.getCount()}
+	progress := Progress{Phase: r.phase, Elapsed: max(r.lastProgressTime, 0), ViolationCount: r.workload.violations.getCount()}
 	r.readers.fillProgress(&progress)
 	r.appends.fillProgress(&progress)
 	progress.SentCount = r.sender.sentCount.Load()
@@ -219,16 +232,20 @@ func (r *run) reportProgress() {
 
 func (r *run) buildReport() Report {
 	report := Report{
-		Topic:                   r.config.Topic,
-		Seed:                    r.config.Seed,
-		ValueBytes:              r.config.ValueBytes,
-		ProducerCount:           r.config.ProducerCount,
-		ReaderCount:             r.config.ReaderCount,
-		HasBacklogReader:        r.config.HasBacklogReader,
-		UsesClientDefaults:      r.config.UsesClientDefaults,
+		Parameters: Parameters{
+			StartTime:          r.workload.start.Add(r.config.WarmUp).UTC(),
+			Topic:              r.config.Topic,
+			Seed:               r.config.Seed,
+			ValueBytes:         r.config.ValueBytes,
+			ReaderCount:        r.config.ReaderCount,
+			HasBacklogReader:   r.config.HasBacklogReader,
+			UsesClientDefaults: r.config.UsesClientDefaults,
+		},
+		Share:                   r.workload.share,
+		ProducerCount:           r.workload.producerCount,
 		DurationMillis:          max(r.endTime-r.config.WarmUp, 0).Milliseconds(),
 		OfferedRecordsPerSecond: r.workload.recordsPerSecond,
-		SendLag:                 r.sender.lags.summarize(),
+		SendLag:                 r.sender.lags.encode(),
 		Check:                   r.workload.violations.buildReport(),
 	}
 	r.appends.fillReport(&report, r.endTime)

@@ -24,7 +24,7 @@ type sender struct {
 	workload  *workload
 	generator *generator
 	recorder  *appendRecorder
-	producers []*kgo.Client
+	producers []Producer
 
 	endSequence atomic.Int64 // exclusive
 	sentCount   atomic.Int64
@@ -35,26 +35,21 @@ type sender struct {
 	running sync.WaitGroup
 }
 
-func startSender(config *Config, workload *workload, recorder *appendRecorder, endTime time.Duration) (*sender, error) {
+// startSender gives the sender the ownership of producers.
+func (r *run) startSender(producers []Producer) {
 	ctx, cancel := context.WithCancel(context.Background())
 	s := &sender{
-		workload:  workload,
-		generator: newGenerator(workload.runID, config.Seed, config.ValueBytes),
-		recorder:  recorder,
+		workload:  r.workload,
+		generator: newGenerator(r.workload.runID, r.config.Seed, r.config.ValueBytes),
+		recorder:  r.appends,
+		producers: producers,
 		lags:      newHistogram(),
 		cancel:    cancel,
 	}
-	for range config.ProducerCount {
-		producer, err := newClient(config, kgo.DefaultProduceTopic(config.Topic), kgo.MaxBufferedBytes(config.ProducerBufferBytes))
-		if err != nil {
-			s.close()
-			return nil, err
-		}
-		s.producers = append(s.producers, producer)
-	}
-	s.setEndTime(endTime)
+	s.generator.isKeyExcluded = r.workload.isKeyExcluded
+	s.setEndTime(r.endTime)
 	s.running.Go(func() { s.sendRecords(ctx) })
-	return s, nil
+	r.sender = s
 }
 
 func (s *sender) sendRecords(ctx context.Context) {
@@ -110,9 +105,6 @@ func (s *sender) countPendingRecords() int64 {
 func (s *sender) close() {
 	s.cancel()
 	s.running.Wait()
-	for _, producer := range s.producers {
-		s.running.Go(producer.Close)
-	}
-	s.running.Wait()
+	closeProducers(s.producers)
 	s.producers = nil
 }

@@ -4,15 +4,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"net"
 	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
-	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
 
+	"github.com/churnlog/churnlog/internal/admin"
 	"github.com/churnlog/churnlog/internal/bench"
 	"github.com/churnlog/churnlog/internal/demo"
 	"github.com/churnlog/churnlog/internal/metadata"
@@ -29,8 +28,11 @@ counts from that time, so a stall delays every record that was due during it. Ea
 must receive every acknowledged record once, intact and at its acknowledged offset, or
 the exit status is 1.
 
-The topic is created unless it exists. SIGINT ends the measurement early, with a report.`,
-		Example: "  churnlog bench --rate 20000 --duration 1m\n  churnlog bench --topic events --client default --json",
+The topic is created unless it exists. SIGINT ends the measurement early, with a report.
+
+To divide a run among N machines, give each the same flags, the same --start-at and its own
+--share from 1/N to N/N. Then pass their --json reports to "churnlog bench merge".`,
+		Example: "  churnlog bench --rate 20000 --duration 1m --html report.html\n  churnlog bench --topic events --client default --json",
 		Args:    requireArguments(),
 	}
 	config := bench.DefaultConfig()
@@ -40,7 +42,11 @@ The topic is created unless it exists. SIGINT ends the measurement early, with a
 	flags.StringVar(&config.Topic, "topic", config.Topic, "name of the topic")
 	addLoadFlags(flags, &config)
 	flags.Var(newDurationValue(&config.Timeout), "timeout", "limit on each wait without progress")
-	isJSON := flags.Bool("json", false, "print the report as JSON")
+	flags.Var(newShareValue(&config.Share), "share", "carry only this part of the run, such as 2/4; needs --start-at")
+	flags.Var(newTimeValue(&config.StartTime), "start-at", "when the warm-up begins, such as 2027-01-08T06:30:00Z (default: at once)")
+	var adminAddresses []string
+	flags.Var(newAddressListValue(&adminAddresses), "admin", "admin addresses from which to learn node events (default: use Kafka metadata)")
+	output := addBenchOutputFlags(command)
 	var options credentialOptions
 	options.addCredentialFlags(flags)
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
@@ -50,36 +56,53 @@ The topic is created unless it exists. SIGINT ends the measurement early, with a
 		if config.Credentials, err = options.loadCredentials(); err != nil {
 			return err
 		}
-		if err := addAdvertisedBrokers(command, &config); err != nil {
+		if err := output.page.checkWritable(); err != nil {
 			return err
 		}
-		report, err := runBench(command, config)
-		switch {
-		case err != nil && !errors.Is(err, bench.ErrCheckFailed):
+		report, err := runWatchedBench(command, config, adminAddresses)
+		if err != nil && !errors.Is(err, bench.ErrCheckFailed) {
 			return err
-		case *isJSON:
-			return cmp.Or(writeJSON(command.OutOrStdout(), report), err)
-		default:
-			return cmp.Or(report.WriteText(command.OutOrStdout()), err)
 		}
+		return output.writeReport(command, &report)
 	}
+	command.AddCommand(newBenchMergeCommand())
 	return command
+}
+
+// runWatchedBench adds the changes of the cluster's nodes to the report.
+func runWatchedBench(command *cobra.Command, config bench.Config, adminAddresses []string) (bench.Report, error) {
+	client, err := kgo.NewClient(append(config.Credentials.ListKafkaOptions(), kgo.SeedBrokers(config.Brokers...))...)
+	if err != nil {
+		return bench.Report{}, err
+	}
+	defer client.Close()
+	if err := addAdvertisedBrokers(command, client, &config); err != nil {
+		return bench.Report{}, err
+	}
+	listNodes := newBrokerLister(client)
+	if len(adminAddresses) > 0 {
+		adminClient := admin.NewClient(admin.ClientConfig{Addresses: adminAddresses, Credentials: config.Credentials})
+		defer adminClient.Close()
+		ctx, cancel := context.WithTimeout(command.Context(), config.Timeout)
+		defer cancel()
+		if _, err := adminClient.GetCluster(ctx); err != nil {
+			return bench.Report{}, err
+		}
+		listNodes = newMemberLister(adminClient)
+	}
+	stopWatching := bench.WatchNodes(listNodes)
+	report, err := runBench(command, config)
+	report.Events = stopWatching()
+	return report, err
 }
 
 // addAdvertisedBrokers lets the clients that a run creates late start even if the nodes
 // in --brokers have been removed by then.
-func addAdvertisedBrokers(command *cobra.Command, config *bench.Config) error {
-	client, err := kgo.NewClient(append(config.Credentials.ListKafkaOptions(), kgo.SeedBrokers(config.Brokers...))...)
-	if err != nil {
-		return err
-	}
-	defer client.Close()
+func addAdvertisedBrokers(command *cobra.Command, client *kgo.Client, config *bench.Config) error {
 	options := brokerOptions{topic: config.Topic, addresses: config.Brokers, timeout: config.Timeout}
 	return options.retryRequest(command, func(ctx context.Context) error {
-		brokers, err := kadm.NewClient(client).ListBrokers(ctx)
-		for _, broker := range brokers {
-			config.Brokers = append(config.Brokers, net.JoinHostPort(broker.Host, strconv.Itoa(int(broker.Port))))
-		}
+		addresses, err := listBrokerAddresses(ctx, client)
+		config.Brokers = append(config.Brokers, addresses...)
 		return err
 	})
 }
@@ -97,6 +120,7 @@ func runBench(command *cobra.Command, config bench.Config) (bench.Report, error)
 		stopCanceling()
 		display.Update(demo.DescribeLoad(progress, config.WarmUp+config.Duration))
 	}
+	defer bench.ReserveHeap()()
 	return bench.Run(ctx, config)
 }
 
@@ -127,6 +151,19 @@ func newClientProfileValue(usesClientDefaults *bool) pflag.Value {
 		return false, errors.New("expected tuned or default")
 	}
 	return parsedValue[bool]{usesClientDefaults, "profile", parse, func(value bool) string { return names[value] }}
+}
+
+func newShareValue(share *bench.Share) pflag.Value {
+	parse := func(text string) (bench.Share, error) {
+		numberText, countText, _ := strings.Cut(text, "/")
+		number, numberErr := strconv.Atoi(strings.TrimSpace(numberText))
+		count, countErr := strconv.Atoi(strings.TrimSpace(countText))
+		if numberErr != nil || countErr != nil || number < 1 || number > count {
+			return bench.Share{}, errors.New("expected I/N with I from 1 to N, such as 2/4")
+		}
+		return bench.Share{Number: number, Count: count}, nil
+	}
+	return parsedValue[bench.Share]{share, "I/N", parse, bench.Share.String}
 }
 
 func checkLoad(config *bench.Config) error {

@@ -1,6 +1,9 @@
 package cli
 
 import (
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -27,4 +30,30 @@ func TestBenchReportsAfterAnInterruptAndTheLossOfItsSeedBroker(t *testing.T) {
 	running.cancel()
 	running.waitForLine("passed")
 	running.waitForExit(exitSuccess)
+}
+
+func TestBenchMergeReadsTheJSONOfBenchAndBothWriteHTML(t *testing.T) {
+	t.Parallel()
+	const commandLine = "bench --topic events --rate 100 --producers 2 --readers 1 --warm-up 0 --duration 200ms "
+	shell, _ := startTopic(t, 1)
+	directory := t.TempDir()
+	reportPath, pagePath := filepath.Join(directory, "report.json"), filepath.Join(directory, "report.html")
+	expected := shell.requireExit(exitSuccess, commandLine+"--json --html "+pagePath).stdout
+	expectedPage, err := os.ReadFile(pagePath)
+	require.NoError(t, err)
+	require.Contains(t, string(expectedPage), "<polyline")
+
+	require.NoError(t, os.WriteFile(reportPath, []byte("\ufeff"+expected), 0o600))
+	require.JSONEq(t, expected, shell.requireExit(exitSuccess, "bench merge --json --html "+pagePath+".merged "+reportPath).stdout)
+	actualPage, err := os.ReadFile(pagePath + ".merged")
+	require.NoError(t, err)
+	require.Equal(t, string(expectedPage), strings.ReplaceAll(string(actualPage), "bench merge", "bench"))
+
+	shell.requireExit(exitUsage, "bench merge")
+	require.Contains(t, shell.requireExit(exitFailure, "bench merge "+pagePath).stderr, "is not the output of bench --json")
+	require.Contains(t, shell.requireExit(exitFailure, commandLine+"--html "+directory).stderr, "--html")
+	require.Contains(t, shell.requireExit(exitFailure, commandLine+"--start-at 2020-01-01T00:00:00Z").stderr, "start time has passed")
+	for _, flags := range []string{"--share 1/2", "--share 3/2", "--share 2", "--share 1/3 --start-at 2100-01-01T00:00:00Z"} {
+		shell.requireExit(exitUsage, commandLine+flags)
+	}
 }

@@ -53,6 +53,7 @@ a node crashes.`,
 	flags.StringVar(&config.Cluster.SecretFile, "secret-file", "", "secure the cluster with the secret in this `file`")
 	isJSON := flags.Bool("json", false, "print the report as JSON")
 	printsFigures := flags.Bool("figures", false, "end the text report with one name=number line per figure")
+	page := addHTMLFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if !flags.Changed("rebuilds") {
 			config.RebuildCount = config.Cluster.NodeCount
@@ -64,7 +65,11 @@ a node crashes.`,
 			return usageError{err}
 		}
 		config.Cluster.ServeArguments = []string{"--removal-grace", removalGrace.String()}
+		if err := page.checkWritable(); err != nil {
+			return err
+		}
 		report, err := runDemo(command, config)
+		err = cmp.Or(err, page.writePage(formatDemoReport(&report, false), err, report.ListSections()...))
 		if *isJSON {
 			return cmp.Or(err, writeJSON(command.OutOrStdout(), report))
 		}
@@ -100,6 +105,7 @@ func runDemo(command *cobra.Command, config demo.Config) (report demo.Report, er
 	output := command.ErrOrStderr()
 	observer := &demoObserver{output: output, display: newProgressDisplay(output)}
 	config.Observer = observer
+	defer bench.ReserveHeap()()
 	report, err = demo.Run(command.Context(), config)
 	observer.display.Close()
 	fmt.Fprintln(output)

@@ -12,8 +12,12 @@ import (
 
 func TestDemoRebuildsANodeAndEndsWithItsFigures(t *testing.T) {
 	t.Parallel()
+	pagePath := filepath.Join(t.TempDir(), "report.html")
 	stdout := testShell{t: t}.requireExit(exitSuccess,
-		"demo --nodes 3 --partitions 2 --rate 50 --readers 1 --warm-up 0 --duration 300ms --rebuilds 1 --preload 1MB --figures").stdout
+		"demo --nodes 3 --partitions 2 --rate 50 --readers 1 --warm-up 0 --duration 300ms --rebuilds 1 --preload 1MB --figures --html "+pagePath).stdout
+	page, err := os.ReadFile(pagePath)
+	require.NoError(t, err)
+	require.Regexp(t, `(?s)latency without churn.*latency with churn.*<title>drain host-1</title>.*Records +passed`, string(page))
 	figures := regexp.MustCompile(`(\n[a-z0-9_]+=[0-9.]+)+\n$`).FindString(stdout)
 	// The node holds one or both partitions. Without the preload it would hold 15 KB.
 	require.Regexp(t, `\nnode_min_bytes=\d{6,7}\n`, figures)

@@ -9,6 +9,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/churnlog/churnlog/internal/admin"
+	"github.com/churnlog/churnlog/internal/bench"
 	"github.com/churnlog/churnlog/internal/devcluster"
 )
 
@@ -46,14 +47,16 @@ func (r *run) rebuildNode(ctx context.Context, node *devcluster.Node) (Rebuild, 
 	rebuild := Rebuild{NodeName: node.Name, OldNodeID: before.NodeID, ReplicaCount: len(before.Replicas), DrainedBytes: sumLogBytes(before)}
 	selector := admin.NodeSelector{NodeID: before.NodeID}
 	for _, step := range []struct {
+		name          string
 		elapsedMillis *int64
 		run           func() error
 	}{
-		{&rebuild.DrainMillis, func() error { return r.drainNode(ctx, selector) }},
-		{&rebuild.RejoinMillis, func() error { return r.replaceNode(ctx, node, selector) }},
-		{&rebuild.RefillMillis, func() error { return r.waitUntilBalanced(ctx) }},
+		{"drain", &rebuild.DrainMillis, func() error { return r.drainNode(ctx, selector) }},
+		{"remove and wipe", &rebuild.RejoinMillis, func() error { return r.replaceNode(ctx, node, selector) }},
+		{"refill", &rebuild.RefillMillis, func() error { return r.waitUntilBalanced(ctx) }},
 	} {
 		startTime := time.Now()
+		r.events = append(r.events, bench.Event{Time: startTime, Description: step.name + " " + node.Name})
 		if err := step.run(); err != nil {
 			return Rebuild{}, err
 		}

@@ -49,6 +49,8 @@ type run struct {
 	// removedNode is the only node that may be down, or nil.
 	removedNode atomic.Pointer[devcluster.Node]
 	report      Report
+	// events has the start of each step of each rebuild.
+	events []bench.Event
 }
 
 // Run returns an error unless every check passed. Even then the Report has the parts

@@ -76,9 +76,7 @@ func (r *run) measureWithoutChurn(ctx context.Context) (err error) {
 func (r *run) measureWithChurn(ctx context.Context) (err error) {
 	r.reportEvent("measuring the same load while nodes are drained, removed, wiped and re-added")
 	var churn sync.WaitGroup
-	defer churn.Wait()
 	churnCtx, cancelChurn := context.WithCancel(ctx)
-	defer cancelChurn()
 	startChurn := sync.OnceFunc(func() {
 		churn.Go(func() {
 			defer cancelChurn()
@@ -97,5 +95,10 @@ func (r *run) measureWithChurn(ctx context.Context) (err error) {
 			r.Observer.ReportProgress(DescribeLoad(progress, load.WarmUp))
 		}
 	})
+	cancelChurn()
+	churn.Wait()
+	if r.report.WithChurn != nil {
+		r.report.WithChurn.Events = r.events
+	}
 	return err
 }

@@ -56,6 +56,14 @@ func (r *Report) listMeasurements() []measurement {
 	}, func(m measurement) bool { return m.Report == nil })
 }
 
+// ListSections returns the measurements for bench.RenderHTML.
+func (r *Report) ListSections() (sections []bench.Section) {
+	for _, m := range r.listMeasurements() {
+		sections = append(sections, bench.Section{Title: "Append latency " + m.label, Report: m.Report})
+	}
+	return sections
+}
+
 // summarizeRebuilds returns a Rebuild whose sizes and times each have the given rank,
 // from 0 for the lowest, among those of all rebuilds.
 func (r *Report) summarizeRebuilds(rank int) Rebuild {

@@ -1,0 +1,113 @@
+package cli
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/churnlog/churnlog/internal/bench"
+)
+
+func newBenchMergeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "merge FILE...",
+		Short: "Combine the JSON reports of all shares of a run",
+		Long: `Combine the JSON reports of all shares of a run.
+
+Each FILE is the output of "churnlog bench --share I/N --json". The exit status is 1 if a share
+is missing, belongs to another run or failed its check.`,
+		Example: "  churnlog bench merge share-1.json share-2.json --html report.html",
+	}
+	output := addBenchOutputFlags(command)
+	command.RunE = func(command *cobra.Command, paths []string) error {
+		if len(paths) == 0 {
+			return newUsageError("the argument FILE is required")
+		}
+		reports := make([]bench.Report, len(paths))
+		for index, path := range paths {
+			content, err := os.ReadFile(path)
+			if err != nil {
+				return err
+			}
+			if err := json.Unmarshal([]byte(trimInput(string(content))), &reports[index]); err != nil {
+				return fmt.Errorf("%q is not the output of bench --json: %w", path, err)
+			}
+		}
+		merged, err := bench.MergeReports(reports)
+		if err != nil {
+			return err
+		}
+		return output.writeReport(command, &merged)
+	}
+	return command
+}
+
+// benchOutput holds the flags that select the forms of a bench.Report.
+type benchOutput struct {
+	isJSON bool
+	page   *htmlOutput
+}
+
+func addBenchOutputFlags(command *cobra.Command) *benchOutput {
+	output := &benchOutput{page: addHTMLFlag(command)}
+	command.Flags().BoolVar(&output.isJSON, "json", false, "print the report as JSON")
+	return output
+}
+
+// writeReport also returns an error if the report's check failed.
+func (o *benchOutput) writeReport(command *cobra.Command, report *bench.Report) (err error) {
+	var text strings.Builder
+	for line := range strings.Lines(report.FormatText()) {
+		fmt.Fprintln(&text, escapeText(strings.TrimSuffix(line, "\n")))
+	}
+	if o.isJSON {
+		err = writeJSON(command.OutOrStdout(), report)
+	} else {
+		_, err = io.WriteString(command.OutOrStdout(), text.String())
+	}
+	checkErr := report.Check.GetError()
+	return cmp.Or(err, o.page.writePage(text.String(), checkErr, bench.Section{Title: "Append latency", Report: report}), checkErr)
+}
+
+// htmlOutput holds --html. Its methods do nothing without that flag.
+type htmlOutput struct {
+	command *cobra.Command
+	path    string
+}
+
+func addHTMLFlag(command *cobra.Command) *htmlOutput {
+	output := &htmlOutput{command: command}
+	command.Flags().StringVar(&output.path, "html", "", "also write a report with a plot of latency over time to this `file`")
+	return output
+}
+
+// checkWritable finds a wrong path before a long run. It keeps the content of an existing file.
+func (o *htmlOutput) checkWritable() error {
+	if o.path == "" {
+		return nil
+	}
+	file, err := os.OpenFile(o.path, os.O_WRONLY|os.O_CREATE, 0o644)
+	if err != nil {
+		return fmt.Errorf("--html: %w", err)
+	}
+	return file.Close()
+}
+
+func (o *htmlOutput) writePage(summary string, runErr error, sections ...bench.Section) error {
+	if o.path == "" {
+		return nil
+	}
+	if runErr != nil {
+		summary += fmt.Sprintf("\nFAILED: %v\n", runErr)
+	}
+	page, err := bench.RenderHTML(o.command.CommandPath(), summary, sections...)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(o.path, page, 0o644)
+}
