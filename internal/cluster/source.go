@@ -135,6 +135,12 @@ func (w *watcher) startDiscovery() {
 	default:
 		w.discoveryDelay = maxDiscoveryDelay
 		w.discovery.ScheduleAfter(contactTimeout)
+		// The root of the stored view has no source that could tell it of a newer one.
+		a.config.Loop.PostAfter(minDiscoveryDelay, func() {
+			if w.subscription == nil {
+				w.discovery.Schedule()
+			}
+		})
 	}
 }
 
