@@ -54,7 +54,8 @@ type Config struct {
 // and the methods of statemachine.FileEditor are safe for concurrent use. The other
 // methods run on the event loop.
 type Machine struct {
-	getPolicy func() Policy
+	getPolicy       func() Policy
+	rollAgeFraction float64
 
 	attributes attributes
 	producers  producerTable
@@ -80,7 +81,8 @@ func NewMachine(config Config) *Machine {
 	log := config.Segments.NewLog(config.Directory)
 	log.SetDamageHandler(config.OnDamage)
 	return &Machine{
-		getPolicy: config.GetPolicy,
+		getPolicy:       config.GetPolicy,
+		rollAgeFraction: chooseRollAgeFraction(config.Directory),
 		// Until the leader has replicated a size, segments suit the lowest retention.
 		attributes: attributes{segmentBytes: minSegmentBytes},
 		producers:  newProducerTable(noProducerID),

@@ -1,7 +1,10 @@
 package partition
 
 import (
+	"math"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/churnlog/churnlog/internal/codec"
 )
@@ -34,6 +37,12 @@ func (p Policy) getSegmentBytes() int64 {
 		return MaxSegmentBytes
 	}
 	return min(max(p.RetentionBytes/segmentsPerRetentionBytes, minSegmentBytes), MaxSegmentBytes)
+}
+
+// chooseRollAgeFraction returns a value from 0.75 to 1 that differs between replicas.
+// Partitions that were created together would otherwise all roll, sync and unlink in the same second.
+func chooseRollAgeFraction(directory string) float64 {
+	return 1 - 0.25*float64(xxhash.Sum64String(directory))/math.MaxUint64
 }
 
 // maintenance is the body of a planned command. Zero fields change nothing. Each
@@ -73,7 +82,8 @@ func (m *Machine) planMaintenance(policy Policy, now time.Time) maintenance {
 	}
 	if policy.RetentionTime > 0 {
 		step.StartOffset = max(step.StartOffset, m.log.FindOffsetByAge(now.Add(-policy.RetentionTime).UnixMilli()))
-		step.RollsSegment = m.log.HasActiveAppendBefore(now.Add(-policy.RetentionTime / SegmentsPerRetentionTime).UnixMilli())
+		rollAge := time.Duration(m.rollAgeFraction * float64(policy.RetentionTime/SegmentsPerRetentionTime))
+		step.RollsSegment = m.log.HasActiveAppendBefore(now.Add(-rollAge).UnixMilli())
 	}
 	if step.StartOffset <= m.GetOffsets().Start {
 		step.StartOffset = 0
