@@ -63,7 +63,7 @@ func (t *target) lookUpPartition(view *metadata.View, topic *metadata.Topic) (gr
 	}
 	groupID = topic.Groups[t.partitionIndex]
 	switch {
-	case !isGroupUsable(view, groupID):
+	case view.HasCreatingGroups() && !isGroupUsable(view, groupID):
 		return groupID, kerr.NotLeaderForPartition.Code
 	case t.batchBytes > topic.Settings.MaxBatchBytes:
 		return groupID, kerr.MessageTooLarge.Code

@@ -52,20 +52,21 @@ func newEmptyView(clusterID identity.ClusterID) *View {
 // newSuccessor returns an unpublished copy of v with the next version, in constant time.
 func (v *View) newSuccessor() *View {
 	return &View{
-		ClusterID:         v.ClusterID,
-		Version:           v.Version + 1,
-		Counters:          v.Counters,
-		nodes:             v.nodes.clone(),
-		topics:            v.topics.clone(),
-		groups:            v.groups.clone(),
-		users:             v.users.clone(),
-		nodesByName:       v.nodesByName.clone(),
-		topicsByName:      v.topicsByName.clone(),
-		groupsByNode:      v.groupsByNode.clone(),
-		replicaIDs:        v.replicaIDs.clone(),
-		nodeReplicaCounts: v.nodeReplicaCounts.clone(),
-		topicGroupCounts:  v.topicGroupCounts.clone(),
-		activeNodeCount:   v.activeNodeCount,
+		ClusterID:          v.ClusterID,
+		Version:            v.Version + 1,
+		Counters:           v.Counters,
+		nodes:              v.nodes.clone(),
+		topics:             v.topics.clone(),
+		groups:             v.groups.clone(),
+		users:              v.users.clone(),
+		nodesByName:        v.nodesByName.clone(),
+		topicsByName:       v.topicsByName.clone(),
+		groupsByNode:       v.groupsByNode.clone(),
+		replicaIDs:         v.replicaIDs.clone(),
+		nodeReplicaCounts:  v.nodeReplicaCounts.clone(),
+		topicGroupCounts:   v.topicGroupCounts.clone(),
+		activeNodeCount:    v.activeNodeCount,
+		creatingGroupCount: v.creatingGroupCount,
 	}
 }
 
@@ -109,20 +110,25 @@ func (v *View) putGroup(group Group) {
 		addCount(v.topicGroupCounts, group.TopicID, 1)
 	}
 	v.groups.put(group.ID, &group)
-	v.indexMembers(group.ID, previous, group)
+	v.indexGroup(group.ID, previous, group)
 }
 
 func (v *View) dropGroup(id identity.GroupID) {
 	if group, exists := v.GetGroup(id); exists {
 		addCount(v.topicGroupCounts, group.TopicID, -1)
 		v.groups.delete(id)
-		v.indexMembers(id, group, Group{})
+		v.indexGroup(id, group, Group{})
 	}
 }
 
-// indexMembers updates the indexes for the members that differ between two
-// versions of a group.
-func (v *View) indexMembers(id identity.GroupID, previous, next Group) {
+// indexGroup updates the indexes for what differs between two versions of a group.
+func (v *View) indexGroup(id identity.GroupID, previous, next Group) {
+	if previous.IsCreating {
+		v.creatingGroupCount--
+	}
+	if next.IsCreating {
+		v.creatingGroupCount++
+	}
 	for member := range previous.Members() {
 		if counterpart, _ := next.FindMember(member.NodeID); counterpart != member {
 			v.groupsByNode.delete(nodeGroupKey{member.NodeID, id})

@@ -36,13 +36,14 @@ type View struct {
 	users  table[string, *auth.User]
 
 	// The remaining fields are derived from the rows, by the functions in index.go.
-	nodesByName       table[nodeNameKey, *Node]
-	topicsByName      table[string, *Topic]
-	groupsByNode      table[nodeGroupKey, struct{}]
-	replicaIDs        table[identity.ReplicaID, struct{}]
-	nodeReplicaCounts table[identity.NodeID, int]
-	topicGroupCounts  table[identity.Token, int]
-	activeNodeCount   int // at least 1
+	nodesByName        table[nodeNameKey, *Node]
+	topicsByName       table[string, *Topic]
+	groupsByNode       table[nodeGroupKey, struct{}]
+	replicaIDs         table[identity.ReplicaID, struct{}]
+	nodeReplicaCounts  table[identity.NodeID, int]
+	topicGroupCounts   table[identity.Token, int]
+	activeNodeCount    int // at least 1
+	creatingGroupCount int
 }
 
 // NewInitialView returns version 1 of a new cluster. The founder has NodeID 1 and
@@ -113,6 +114,9 @@ func (v *View) GetGroup(id identity.GroupID) (Group, bool) { return getRow(v.gro
 
 // Groups yields all groups by ascending ID.
 func (v *View) Groups() iter.Seq[Group] { return iterateRows(v.groups) }
+
+// HasCreatingGroups reports whether IsCreating holds for any group.
+func (v *View) HasCreatingGroups() bool { return v.creatingGroupCount > 0 }
 
 // CountGroups returns the number of groups, internal ones included.
 func (v *View) CountGroups() int { return v.groups.tree.Len() }

@@ -56,12 +56,15 @@ func computeQuorumValue[Value ~uint64](
 func computeHalfValue[Value ~uint64](
 	voters []identity.Member, minRecoveringValue Value, getValue func(identity.ReplicaID) (Value, diskProof),
 ) Value {
+	hasRecoveringVoter := false
 	// computeReached returns the highest value of voterCount voters with weakestProof or a stronger one.
 	computeReached := func(voterCount int, weakestProof diskProof) Value {
 		values := make([]Value, 0, stackVoterCount)
 		for _, voter := range voters {
 			if value, proof := getValue(voter.ReplicaID); proof <= weakestProof {
 				values = append(values, value)
+			} else {
+				hasRecoveringVoter = true
 			}
 		}
 		if len(values) < voterCount {
@@ -70,13 +73,9 @@ func computeHalfValue[Value ~uint64](
 		slices.Sort(values)
 		return values[len(values)-voterCount]
 	}
-	isRecovering := func(voter identity.Member) bool {
-		_, proof := getValue(voter.ReplicaID)
-		return proof != proofComplete
-	}
 	majorityCount := len(voters)/2 + 1
 	majorityValue := computeReached(majorityCount, proofComplete)
-	if !slices.ContainsFunc(voters, isRecovering) {
+	if !hasRecoveringVoter {
 		return majorityValue
 	}
 	recoveringValue := computeReached(len(voters), proofNone)

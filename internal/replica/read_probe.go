@@ -93,7 +93,7 @@ func (p *readProber) advance(now time.Time) {
 }
 
 func (p *readProber) startRoundIfDue(now time.Time) {
-	round := p.lastRound + 1
+	round, unprobedCount := p.lastRound+1, len(p.host.peers)
 	p.pausedUntil = now
 	for index := range p.calls {
 		pending := &p.calls[index]
@@ -101,22 +101,23 @@ func (p *readProber) startRoundIfDue(now time.Time) {
 			continue
 		}
 		p.lastRound, pending.probeAt = round, now.Add(probeRetryInterval)
-		for _, read := range pending.reads {
-			if r := p.host.replicas[read.GroupID]; r != nil && r.observed.isServing {
-				p.probePeers(r)
+		for index := 0; index < len(pending.reads) && unprobedCount > 0; index++ {
+			if r := p.host.replicas[pending.reads[index].GroupID]; r != nil && r.observed.isServing {
+				unprobedCount -= p.probePeers(r)
 			}
 		}
 	}
 }
 
-// probePeers sends the last round to those peers of r that have not had it.
-func (p *readProber) probePeers(r *replica) {
+// probePeers sends the last round to those peers of r that have not had it, and counts them.
+func (p *readProber) probePeers(r *replica) (peerCount int) {
 	for _, nodeID := range r.peerIDs {
 		state := &p.host.peers[nodeID].probeState
 		if state.probedRound == p.lastRound {
 			continue
 		}
 		state.probedRound = p.lastRound
+		peerCount++
 		if !p.host.sendProbeMessage(nodeID, &raft.Message{Kind: raft.MessageReadProbe, ReadRound: p.lastRound}) {
 			state.abandonProbes()
 			continue
@@ -124,6 +125,7 @@ func (p *readProber) probePeers(r *replica) {
 		p.host.stats.ReadProbeCount++
 		p.pausedUntil = p.pausedUntil.Add(probeSpacing)
 	}
+	return peerCount
 }
 
 // finishDecidedReads stops at the first read that depends on a missing response, so
@@ -131,7 +133,8 @@ func (p *readProber) probePeers(r *replica) {
 func (p *readProber) finishDecidedReads(pending *pendingReads, now time.Time) (isFinished bool) {
 	peers := p.host.peers
 	hasConfirmed := func(nodeID identity.NodeID) bool {
-		return peers[nodeID] != nil && peers[nodeID].confirmedRound >= pending.round
+		state := peers[nodeID]
+		return state != nil && state.confirmedRound >= pending.round
 	}
 	mayConfirm := func(nodeID identity.NodeID) bool {
 		state := peers[nodeID]

@@ -14,6 +14,8 @@ const (
 	// behind needs no catch-up. These limits are for all groups of the node together.
 	defaultMaxTailBytes = 48 << 20
 	defaultMaxTailAge   = 10 * time.Second
+	// A full tail frees this fraction at once, so that each log is compacted less often.
+	evictionStepDivisor = 16
 	// Up to a total log size of maxPinnedLogFactor times that of the tail, leaders keep
 	// evicted entries for their reachable followers.
 	maxPinnedLogFactor = 2
@@ -64,11 +66,21 @@ func (t *tail) addEntries(r *replica, entries []raft.Entry, now time.Time) {
 }
 
 func (t *tail) evictEntries(now time.Time) {
-	for t.spans.Len() > 0 && (t.spanBytes > t.maxBytes || sched.IsDue(t.spans.Front().expiresAt, now)) {
+	maxBytes := t.maxBytes
+	if t.spanBytes > maxBytes {
+		maxBytes -= maxBytes / evictionStepDivisor
+	}
+	var affected []*replica
+	for t.spans.Len() > 0 && (t.spanBytes > maxBytes || sched.IsDue(t.spans.Front().expiresAt, now)) {
 		span := t.spans.PopFront()
 		t.spanBytes -= span.sizeBytes
 		if r := span.replica; !r.isClosed {
 			r.log.evictedIndex = max(r.log.evictedIndex, span.lastIndex)
+			affected = append(affected, r)
+		}
+	}
+	for _, r := range affected {
+		if r.log.evictedIndex > r.log.compactedIndex {
 			r.compactLog()
 		}
 	}
