@@ -31,6 +31,11 @@ func (a *Agent) ObserveLeader(groupID identity.GroupID, leader replica.Leader) {
 	}
 }
 
+// SetLeaderObserver sets a function that is called when another node replaces the known leader of a group.
+func (a *Agent) SetLeaderObserver(observer func(groupID identity.GroupID, leaderID identity.NodeID)) {
+	a.soft.onLeaderChange = observer
+}
+
 // RefreshLeaders asks the members of those groups whose leader is unknown, not live
 // or no longer a member. If there is no such group it calls done before it returns.
 // It needs no controller.

@@ -72,9 +72,10 @@ type softState struct {
 	leaders   map[identity.GroupID]replica.Leader
 	links     map[identity.NodeID]bool // the peers whose link is up; never sent
 
-	changes  deque.Deque[softChange]
-	cursor   softCursor // follows the last element of changes
-	onChange func()
+	changes        deque.Deque[softChange]
+	cursor         softCursor // follows the last element of changes
+	onChange       func()
+	onLeaderChange func(identity.GroupID, identity.NodeID) // may be nil
 }
 
 func newSoftState(epoch identity.Token, onChange func()) *softState {
@@ -160,13 +161,17 @@ func (s *softState) mergePresence(entry presence, origin identity.NodeID) {
 }
 
 func (s *softState) mergeLeader(hint leaderHint, origin identity.NodeID) {
-	if hint.Leader.NodeID == 0 || hint.Leader.Term <= s.leaders[hint.GroupID].Term {
+	previous := s.leaders[hint.GroupID]
+	if hint.Leader.NodeID == 0 || hint.Leader.Term <= previous.Term {
 		return
 	}
 	s.mutex.Lock()
 	s.leaders[hint.GroupID] = hint.Leader
 	s.mutex.Unlock()
 	s.recordChange(softChange{groupID: hint.GroupID, origin: origin})
+	if s.onLeaderChange != nil && previous.NodeID != 0 && previous.NodeID != hint.Leader.NodeID {
+		s.onLeaderChange(hint.GroupID, hint.Leader.NodeID)
+	}
 }
 
 func (s *softState) recordChange(change softChange) {

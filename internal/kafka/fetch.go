@@ -15,7 +15,6 @@ import (
 
 const (
 	minFetchTopicIDVersion = 13
-	maxFetchWait           = 30 * time.Second
 	// A long poll that has fewer than its minimum bytes reads them again at each check.
 	// Between checks it pauses for this fraction of its age, so their number is
 	// logarithmic in the wait.
@@ -129,10 +128,6 @@ func (f *fetch) isComplete() bool {
 	return f.recordBytes >= int(f.request.MinBytes) || f.hasMoreRecords || len(f.targets) == 0 ||
 		f.hasError() || !time.Now().Before(f.getDeadline()) || f.connection.readContext.Err() != nil ||
 		f.connection.mustEndLongPoll() || f.connection.handover.isFetchFollowed.Load() || f.isForwardingComplete() || f.isDismissed()
-}
-
-func (f *fetch) getDeadline() time.Time {
-	return f.startTime.Add(f.getMaxWait())
 }
 
 // reserveLongPoll moves the call's memory to the pool for long polls, and reports

@@ -19,10 +19,11 @@ const (
 	// and nothing but its own timer moves it. It then closes its connections.
 	periodicRefreshProduceVersion = 8
 	// forwardedFetchVersion is the version of kafkajs, which rejoins its group after a refusal
-	// and may never follow a redirection, and of librdkafka 2.0, which pauses for 500 ms.
+	// and may never follow a redirection, and of librdkafka 2.0, which pauses for 500 ms. Below
+	// it, kafka-python would deliver a record twice if both the old and the new leader returned it.
 	forwardedFetchVersion = 11
-	// concurrentFetchSoftware is the client that delivers a record twice if two nodes return it.
-	concurrentFetchSoftware = "kafka-python"
+	// pollAwaitingSoftware is the client whose metadata refresh waits for its long polls on all nodes.
+	pollAwaitingSoftware = "sarama"
 )
 
 // fetchPolicy is the answer to a Fetch request for a partition that another node leads.
@@ -40,10 +41,12 @@ const (
 
 // handover is the state with which a connection's client is moved to other nodes.
 type handover struct {
+	// hasNegotiated is set by ApiVersions. Unlike kafka-go, kafka-python omits that on most connections.
+	hasNegotiated atomic.Bool
 	// hasSoftwareName marks a client that names itself in ApiVersions. The known ones
 	// retry, and refresh their metadata, after a disconnect.
-	hasSoftwareName     atomic.Bool
-	fetchesConcurrently atomic.Bool
+	hasSoftwareName atomic.Bool
+	awaitsAllPolls  atomic.Bool
 	// forwardsProposals is set by the first Produce request that must not be refused.
 	// It is never cleared, or a later proposal could overtake a forwarded one.
 	forwardsProposals     atomic.Bool
@@ -60,8 +63,9 @@ type handover struct {
 }
 
 func (h *handover) recordSoftwareName(name string) {
+	h.hasNegotiated.Store(true)
 	h.hasSoftwareName.Store(name != "")
-	h.fetchesConcurrently.Store(name == concurrentFetchSoftware)
+	h.awaitsAllPolls.Store(name == pollAwaitingSoftware)
 }
 
 // recordRequest ends a long poll that precedes the request. A consumer that moves asks for
@@ -84,7 +88,7 @@ func (c *connection) recordProduce(request *kmsg.ProduceRequest, now time.Time) 
 		h.forwardsProposals.Store(true)
 		h.expectsNoResponse.Store(request.Acks == 0)
 	}
-	if request.Version == periodicRefreshProduceVersion && !h.hasSoftwareName.Load() {
+	if request.Version == periodicRefreshProduceVersion && h.hasNegotiated.Load() && !h.hasSoftwareName.Load() {
 		h.refreshesPeriodically.Store(true)
 		idleTime = maxRefreshInterval
 	}
@@ -106,7 +110,7 @@ func (c *connection) selectProposer() Proposer {
 
 func (h *handover) selectFetchPolicy(version int16) fetchPolicy {
 	switch {
-	case version < forwardedFetchVersion || version >= minFetchEndpointsVersion || h.fetchesConcurrently.Load():
+	case version < forwardedFetchVersion || version >= minFetchEndpointsVersion:
 		return fetchRefused
 	case version == forwardedFetchVersion:
 		return fetchForwarded

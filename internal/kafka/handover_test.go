@@ -95,14 +95,15 @@ func TestForwardedFetchReadsABacklogOfAnyBatchSize(t *testing.T) {
 	}
 }
 
-func TestFetchOfKafkaPythonIsNeverForwarded(t *testing.T) {
+func TestLeaderChangeOnAnotherNodeEndsTheLongPollsOfSarama(t *testing.T) {
 	h := newHarness(t, Config{})
-	topic, client := h.createTopic("events", 1), h.connect()
-	h.moveLeader(topic.Groups[0])
-	client.callAPI(&kmsg.ApiVersionsRequest{Version: 4, ClientSoftwareName: "kafka-python"})
+	topic, client := h.createTopic("events", 2), h.connect()
+	client.callAPI(&kmsg.ApiVersionsRequest{Version: 3, ClientSoftwareName: "sarama"})
 	request := newFetchRequest(topic, 0)
-	request.Version = 11
-	requireCode(t, kerr.NotLeaderForPartition, client.fetchPartitions(request)[0].ErrorCode)
+	client.sendRequest(request)
+	h.waitForLongPolls(1)
+	h.runOnLoop(func() { h.server.HandleLeaderChange(topic.Groups[1], 2) })
+	requireCode(t, nil, client.receiveFetchResults(request)[0].ErrorCode)
 }
 
 func TestRequestOfAnotherAPIEndsALongPoll(t *testing.T) {
@@ -120,16 +121,12 @@ func TestArrivalOfAPartitionEndsOnlyTheLongPollsThatLackIt(t *testing.T) {
 	requests := []*kmsg.FetchRequest{newFetchRequest(topic, 0), newFetchRequest(topic, 0, 0), newFetchRequest(other, 0)}
 	var clients []*rawClient
 	for _, request := range requests {
-		client, first := h.connect(), *request
-		first.MinBytes = 0
-		client.fetchPartitions(&first)
+		client := h.connect()
 		client.sendRequest(request)
 		clients = append(clients, client)
 	}
 	h.waitForLongPolls(len(requests))
-	h.runOnLoop(func() {
-		h.server.HandleReplicaChange(replica.Status{GroupID: topic.Groups[1], IsServing: true, ServingSince: time.Now(), Term: 3})
-	})
+	h.runOnLoop(func() { h.server.HandleLeaderChange(topic.Groups[1], localNodeID) })
 	require.Empty(t, clients[0].receiveFetchResults(requests[0])[0].RecordBatches)
 	for index, groupID := range []identity.GroupID{topic.Groups[0], other.Groups[0]} {
 		h.appendBatches(groupID, recordbatchtest.EncodeValues("value"), 1)
@@ -210,6 +207,7 @@ func TestMigrationWaitsUntilAnActiveProducerDisconnects(t *testing.T) {
 	h.createTopic("events", 1)
 	client, request := h.connect(), newProduceRequest("events", recordbatchtest.EncodeValues("value"))
 	request.Version = 8
+	client.callAPI(&kmsg.ApiVersionsRequest{})
 	client.callAPI(request)
 	finished := make(chan struct{})
 	go func() {

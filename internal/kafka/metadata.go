@@ -198,17 +198,16 @@ func (b *metadataBuilder) listBrokers() (endpoints []kmsg.MetadataResponseBroker
 
 // isAdvertised reports whether clients should know node. They disconnect from a broker
 // that a response omits, so a departing node stays listed while it leads a partition
-// of any topic.
+// of any topic. It goes right after that, when its clients refresh: sarama would otherwise
+// keep the connection, and pause for 2 s on finding it dead.
 func (b *metadataBuilder) isAdvertised(node metadata.Node) bool {
 	switch broker := b.brokers[node.ID]; {
 	case broker.isLeader:
 		return true
 	case !broker.isLive || !broker.hasEndpoint:
 		return false
-	case node.State == metadata.NodeRemoving || b.cluster.IsDeparting(node.ID):
+	case node.State != metadata.NodeActive || b.cluster.IsDeparting(node.ID):
 		return b.leadsAnyPartition(node.ID)
-	case node.State == metadata.NodeDraining:
-		return b.view.CountReplicas(node.ID) > 0
 	default:
 		return true
 	}

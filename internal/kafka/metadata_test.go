@@ -79,11 +79,13 @@ func TestMetadataListsDepartingNodesOnlyWhileTheyLead(t *testing.T) {
 		state.leaders[identity.ControllerGroupID] = replica.Leader{NodeID: 3, Term: 3}
 	})
 	response := client.getMetadata(12, "events")
-	require.Equal(t, []int32{1, 2, 3}, listBrokerIDs(response))
-	require.EqualValues(t, 3, response.ControllerID)
+	require.Equal(t, []int32{1, 2}, listBrokerIDs(response))
+	require.EqualValues(t, 1, response.ControllerID)
 
-	h.cluster.updateState(func(state *clusterState) { state.leaders[other.Groups[0]] = replica.Leader{NodeID: 1, Term: 4} })
-	require.Equal(t, []int32{1, 3}, listBrokerIDs(client.getMetadata(12, "events")))
+	h.cluster.updateState(func(state *clusterState) { state.leaders[other.Groups[0]] = replica.Leader{NodeID: 3, Term: 4} })
+	response = client.getMetadata(12, "events")
+	require.Equal(t, []int32{1, 3}, listBrokerIDs(response))
+	require.EqualValues(t, 3, response.ControllerID)
 }
 
 func TestMetadataOmitsANodeThatAnnouncedItsDeparture(t *testing.T) {

@@ -43,11 +43,11 @@ const (
 
 // Server answers Kafka clients. Its methods are safe for concurrent use.
 type Server struct {
-	config    Config
-	apis      []*api
-	views     viewSynchronizer
-	arrivals  arrivals
-	elections electionTracker
+	config        Config
+	apis          []*api
+	views         viewSynchronizer
+	leaderChanges leaderChanges
+	elections     electionTracker
 
 	receiveMemory  *budget
 	pendingMemory  *budget

@@ -5,9 +5,9 @@ import (
 	"time"
 )
 
-// departureDelay lets other nodes and redirected consumers learn the new leaders before the
-// node is omitted from Metadata. sarama pauses for 2 s if it still reads from an omitted broker.
-const departureDelay = 250 * time.Millisecond
+// minDepartureTime lets other nodes learn the new leaders before this one exits. A proposal
+// that they forward to a node as it exits has an unknown outcome.
+const minDepartureTime = 250 * time.Millisecond
 
 // awaitExit returns when the node should close its listeners.
 func (n *node) awaitExit(ctx context.Context) error {
@@ -20,11 +20,13 @@ func (n *node) awaitExit(ctx context.Context) error {
 			"node_id", n.core.Agent.GetNodeID(), "data_directory", n.config.DataDirectory)
 		graceCtx, cancel := context.WithTimeout(ctx, n.config.RemovalGrace)
 		defer cancel()
+		n.loop.Post(n.core.Agent.AnnounceDeparture)
 		n.migrateClients(graceCtx)
 	case <-ctx.Done():
 		n.config.Logger.Info("handing over leadership before exit")
 		shutdownCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), n.config.ShutdownTimeout)
 		defer cancel()
+		n.loop.Post(n.core.Agent.AnnounceDeparture)
 		n.handOverLeadership(shutdownCtx)
 		n.loop.Post(func() { n.core.Host.NotifyNoPeerRemains(cancel) })
 		n.migrateClients(shutdownCtx)
@@ -42,13 +44,11 @@ func (n *node) handOverLeadership(ctx context.Context) {
 	}
 }
 
-// migrateClients takes the node out of the cluster's Metadata responses, and serves its
-// clients until they have moved.
+// migrateClients serves the clients of the node until they have moved.
 func (n *node) migrateClients(ctx context.Context) {
 	select {
-	case <-time.After(departureDelay):
+	case <-time.After(minDepartureTime):
 	case <-ctx.Done():
 	}
-	n.loop.Post(n.core.Agent.AnnounceDeparture)
 	n.kafka.MigrateClients(ctx)
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/churnlog/churnlog/internal/auth"
 	"github.com/churnlog/churnlog/internal/cluster"
 	"github.com/churnlog/churnlog/internal/core"
-	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/kafka"
 	"github.com/churnlog/churnlog/internal/network"
 	"github.com/churnlog/churnlog/internal/sched"
@@ -168,12 +167,7 @@ func (n *node) newKafkaServer() *kafka.Server {
 		DataDirectory: n.config.DataDirectory,
 		GetDiskUsage:  n.core.Store.GetUsage,
 	})
-	n.loop.Post(func() {
-		n.core.Host.AddObserver(func(groupID identity.GroupID) {
-			status, _ := n.core.Host.GetStatus(groupID)
-			server.HandleReplicaChange(status)
-		})
-	})
+	n.loop.Post(func() { n.core.Agent.SetLeaderObserver(server.HandleLeaderChange) })
 	return server
 }
 

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"slices"
-	"time"
 
 	"github.com/churnlog/churnlog/internal/codec"
 	"github.com/churnlog/churnlog/internal/identity"
@@ -25,8 +24,6 @@ type Status struct {
 	IsRecovering bool
 	// IsServing is set on a leader that has applied an entry of its term.
 	IsServing bool
-	// ServingSince is when IsServing was last set.
-	ServingSince time.Time
 	// IsTransferring is set on a leader that holds proposals for a leader transfer.
 	IsTransferring bool
 	IsSealed       bool
@@ -100,7 +97,6 @@ func (r *replica) getStatus() Status {
 		Role:                   r.group.GetRole(),
 		IsRecovering:           r.group.IsRecovering(),
 		IsServing:              r.observed.isServing,
-		ServingSince:           r.leadership.servingSince,
 		IsTransferring:         r.group.IsTransferring(),
 		IsSealed:               r.observed.isSealed,
 		Term:                   r.observed.leader.Term,
