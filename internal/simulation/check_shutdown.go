@@ -22,7 +22,7 @@ const (
 
 var (
 	countClusterShutdown   = newCounter("fault.shutdown_of_all_nodes")
-	countOldShutdownRecord = newCounter("fault.old_disk_with_shutdown_record")
+	countOldDiskAtReboot   = newCounter("fault.old_disk_at_reboot_of_all_nodes")
 	countAllButOneElection = newCounter("path.election_by_shutdown_records")
 )
 
@@ -49,7 +49,7 @@ func (r *replicaRecord) getVoteProof(isRecovering bool, shutdownPosition raft.Po
 }
 
 // checkShutdown reboots a converged cluster twice under load, while one machine stays down.
-// The second time, up to two others return with the shutdown records of an earlier reboot.
+// The second time, up to two others return with old disks.
 func (s *simulation) checkShutdown() {
 	if len(s.machines) < minAllButOneVoterCount || drawBool(s.random, 0.5) {
 		return
@@ -63,12 +63,15 @@ func (s *simulation) checkShutdown() {
 	absent := chooseOne(s.random, s.machines...)
 	s.startMachinesExcept(absent)
 	s.waitUntil(checkShutdown, s.findWaitingGroup)
+	for _, p := range s.listProcesses() {
+		p.machine.backup = p.machine.newBackup()
+	}
 	s.runFor(time.Second)
 
 	s.shutDownCluster()
 	for range 2 {
 		if m := chooseOne(s.random, s.machines...); m != absent {
-			m.restoreBackup(m.shutdownBackup, func() { s.addCount(countOldShutdownRecord) })
+			m.restoreBackup(chooseOne(s.random, m.shutdownBackup, m.backup), func() { s.addCount(countOldDiskAtReboot) })
 		}
 	}
 	s.startMachinesExcept(absent)

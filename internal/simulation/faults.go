@@ -45,7 +45,7 @@ func init() {
 
 		{newCounter("fault.wipe"), injectWipe},
 		{newCounter("fault.old_disk"), injectOldDisk},
-		{countOldShutdownRecord, injectOldShutdownRecords},
+		{newCounter("fault.old_disk_with_shutdown_record"), injectOldShutdownRecords},
 		{newCounter("fault.old_disk_from_before_the_join"), injectUnjoinedDisk},
 		{newCounter("fault.old_disk_with_small_group"), injectSmallGroupDisk},
 		{newCounter("fault.bit_flip_in_wal"), injectWALDamage},
