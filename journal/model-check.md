@@ -52,6 +52,19 @@ Channels between five replicas looked far beyond that budget and were not tried.
 `-O2` gains another 13% and doubles the 2.5 s of compilation, so only the long sets use it. Mutants are selected at run
 time, because one compilation for each would take longer than their searches.
 
+## Moves among five voters
+
+A replacement takes four entries, and that search never finished. Starting with the learner already recovered leaves two,
+and three voters still cover the learner's part. With that start, `replace-of-five` has 9,487,095 states. With unlimited
+rollbacks it is far larger, unlike the searches without a move.
+
+These searches found no violation but are **not exhaustive**:
+
+| Search | Stopped at | Reason |
+| --- | --- | --- |
+| `replace-of-five-any-rollbacks` | 19 million states; 50 million with hash compaction | 5 GB; time |
+| `five-reboots-two-entries` | 16 million states | 4 GB |
+
 ## Wrong guesses
 
 Several mutants and witnesses first failed to fail. Each showed a gap in the model or in its bounds.
