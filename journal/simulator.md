@@ -64,6 +64,23 @@ Most failed seeds were of these kinds. Each correction narrows a check or the fa
 | A leftover catch-up cursor | A cursor outlives its process by design, and a replica has at most one. | Only segments count as obsolete. |
 | A hang | The check read every segment again at every checkpoint. | It reads the new records, and one random replica in full per audit. |
 
+### Review
+
+A model that did not write these corrections reviewed them, and two other changes of tests.
+
+| Change | Verdict |
+| --- | --- |
+| Two leaders in a term | The check was right, and the correction hid a limit of the system. Elections of such small groups now need a confirmation, and the simulator restores those backups again. |
+| A controller group without a quorum | Accepted. One of two voters is no minority. |
+| Damage "never repaired" | Accepted. The check would now miss a repair that is not synced, but `TestDamageThatAReadFindsIsRepairedDurably` cuts the power after one. |
+| A missing segment | Accepted. It excuses only read errors below the committed start, never wrong bytes. |
+| Slow convergence | Too wide: disks had no latency at all. They now keep up to 1 ms, as in the fastest scenario. |
+| A leaked connection | Accepted. Real connections have Go's default keep-alive, so their bound is 150 s and not 30 s. |
+| A leftover catch-up cursor | Too wide: it exempted every file but segments. Now only cursors are exempt. |
+| A hang | Accepted. Every record is still read once at its checkpoint and once at the end. |
+| Harness ports below 16384 (5a17c2e) | Accepted. It changes no check, timing or workload. |
+| `TestHandoverCommitsAppendedProposalsAndRedirectsLaterOnes` | The old test assumed refusals from the start of a transfer, which changed on purpose. The new one ignored the result of its wait, so it could pass without any refusal during the transfer. It now requires that state. |
+
 ## Mutations
 
 Each mutation was applied to 566d751 and run on seeds 1 to 100.
