@@ -4,8 +4,8 @@ A reboot deletes the marker, so every replica starts flagged, and its group need
 returns, its groups wait for `recover trust-disk`. The goal is a rule that lets four of five recover by themselves after
 an orderly reboot, and still loses nothing to two old disks.
 
-**Result.** One rule passes the model check: revocable seals. It works only if a node knows, when it stops, that the
-machine is going down. It is not implemented, and the simulator has not run it.
+**Result.** Revocable shutdown records, first called seals, pass the model check and the simulator, and are the default.
+They work only if a node knows, when it stops, that the machine is going down.
 
 ## Two impossibility arguments
 
@@ -27,22 +27,14 @@ of five.
 
 ## The rule
 
-- **Seal.** When the machine shuts down, the node checks its marker, deletes it, and then writes a seal. Each unflagged
-  replica becomes flagged and records the position of its last entry. The seal says: "this disk holds everything that
-  this replica did while unflagged". It stays until the recovery ends.
-- **Revocation.** A recovery entry names its replicas. A seal is *valid* for a candidate or leader unless the last
-  entry of its log that names the replica is after the seal's position, by term and then index.
-- **Exemption.** That entry does not revoke the seal if it names the replica's current `BootID` and says that the seal
-  was valid. Otherwise a leader change during the recovery would block the group.
-- **Quorum.** In a half of at least four voters, all but one are a quorum if a majority of the half has answered
-  unflagged or with a valid seal. As with all voters, this counts for commits only from the recovery entries on, and
-  never for reads.
+[docs/consensus.md](../docs/consensus.md#shutdown-records) states it: a shutdown record, its revocation by a recovery entry,
+the exemption of the recovering process, and a quorum of all voters but one.
 
-A seal becomes false only when its replica recovers. That commits an entry which names the replica on at least three of
+A record becomes false only when its replica recovers. That commits an entry which names the replica on at least three of
 the other four. At most one of those is absent and one has the second old disk, so any four voters include one that has
 the entry. It votes only for a log that has it too. Votes already compare logs, so no vouching message is needed. What a
-sealed replica forgets of its time as a flagged one is harmless: it counted only in quorums of four, and two of those
-share three voters.
+replica forgets of its time as a flagged one is harmless: it counted only in quorums of four, and two of those share
+three voters.
 
 ## Candidates in the model
 
@@ -51,60 +43,69 @@ share three voters.
 | Candidate | Check | Trace |
 | --- | --- | --- |
 | Any four of five | `any-4-two-old-disks` | e commits on A, B and E. A and B are restored, and win with C and D. |
-| Seal at every SIGTERM, and keep the marker | `shutdown-restored`, `SHUTDOWN_DELETES_MARKER` | That of the first impossibility argument. |
-| Four of five with seals that nothing revokes | `shutdown-restored`, `SHUTDOWN_REVOCATION` | A and B are backed up while sealed, and recover. The rest is as in the first row. |
-| A valid seal counts as unflagged | `shutdown-restored`, `SHUTDOWN_NEEDS_ALL_BUT_ONE` | A, sealed, commits e with C and E, is restored, and wins with B and D. |
+| Write a record at every SIGTERM, and keep the marker | `shutdown-restored`, `SHUTDOWN_DELETES_MARKER` | That of the first impossibility argument. |
+| Four of five with records that nothing revokes | `shutdown-restored`, `SHUTDOWN_REVOCATION` | A and B are backed up with their records, and recover. The rest is as in the first row. |
+| A valid record counts as unflagged | `shutdown-restored`, `SHUTDOWN_NEEDS_ALL_BUT_ONE` | A, with a record, commits e with C and E, is restored, and wins with B and D. |
 | The rule for three voters | `shutdown-three-voters` | A votes for C and then B, is restored, and commits with C. |
-| The rule without the exemption | `shutdown-without-faults`, `SHUTDOWN_EXEMPTION` | Violates `ELECTABLE_WITHOUT_ONE`: the recovery entry revokes the seals that the next election needs. |
+| The rule without the exemption | `shutdown-without-faults`, `SHUTDOWN_EXEMPTION` | Violates `ELECTABLE_WITHOUT_ONE`: the recovery entry revokes the records that the next election needs. |
 
-The complete rule holds in these exhaustive searches. Each has five voters, and each but the first has two old disks.
+[docs/model.md](../docs/model.md#shutdown-records) lists the exhaustive searches in which the complete rule holds. Searches
+with four voters passed too, but they prove little. Three of four are safe with one old disk even without revocation, and a
+mutant that survived there showed it. `shutdown-all-five` is too short for a commit after a revocation.
 
-| Configuration | Seals | Old disks | Elections, entries | States |
-| --- | --- | --- | --- | --- |
-| `shutdown-without-faults` | all five | none | 1, 3 | 4,910 |
-| `shutdown-restored` | two followers | sealed, any number of times | 1, 2 | 457,380 |
-| `shutdown-two-old-disks` | two followers | sealed or not, any number of times | 1, 2 | 14,978,436 |
-| `shutdown-at-any-time` | any two, at any time | sealed, any number of times | 1, 2 | 1,646,524 |
-| `shutdown-later-backups` | two followers | also copied during the recovery; twice | 1, 2 | 1,712,607 |
-| `shutdown-all-five` | all five | sealed, any number of times | 2, 2 | 857,808 |
+## Implementation
 
-In the first, any four voters can elect a leader in every state, and four recover while the fifth receives nothing. The
-last is too short for a commit after a revocation. With a third entry, it was stopped after eight minutes without a result.
+| Question | Option | Verdict |
+| --- | --- | --- |
+| How does a node learn of a shutdown? | A command that a second systemd unit runs | The first plan. Whoever does not install the unit finds out during an outage. |
+| | Every SIGTERM | A deploy would need four of five. |
+| | **Ask `systemctl is-system-running`, or get SIGUSR1** | Chosen: no setup under systemd. It was tested against a script in place of `systemctl`, not in a real shutdown. |
+| Where is the record stored? | At the end of the WAL | It needs a write after the loop has stopped. |
+| | **The marker moves into the data directory** | Chosen. The existing proof then also rejects an old WAL beside a new file, and the reverse. |
+| Which entry ends a recovery? | One that follows the first response | It adds a round trip and an fsync to every new group and every reboot. |
+| | **The term's first entry too, for flagged voters** | Chosen. Only two of the 44 scenarios changed, each by one entry. |
+| How is a recovery encoded? | CBOR integers | Smaller, but it grows with the index and the term. |
+| | **32 fixed bytes** | Chosen. The controller's replica metadata is 232 bytes, about 170 more than before, whatever its history. |
 
-Not checked: seals with moves or with unsynced writes. Searches with four voters passed, but they prove little. Three of
-four are safe with one old disk even without revocation, and a mutant that survived there showed it.
+`recover trust-disk` clears the flag but keeps the record until a leader has revoked it. That revocation commits on only
+three voters. Until it reaches a fourth, two of the three can be restored and win with the two missing ones. Those four disks
+equal the ones of a run in which the third never returned, so no rule can prevent it. The guarantees exclude that case.
 
-## Implementation plan
-
-1. **`churnlog seal --data-dir --runtime-dir`** runs while the node is stopped. It locks the directory and verifies the
-   marker, and does nothing if that fails. It deletes the marker, syncs the runtime directory, and then appends and syncs
-   a seal record in the WAL. A systemd unit that is ordered before the node's runs it as `ExecStop`, so it runs at
-   shutdown and not at a restart of the service. A wrong call costs availability only.
-2. **`storage.Open`.** If the WAL ends with a seal record, it sets `HardState.Seal` to the last position of each
-   unflagged replica, in the write that sets the flag. A flagged replica keeps the seal that it has. Damage clears it.
-   The WAL and checkpoint format versions increase.
-3. **Messages.** Responses carry `Seal`, and `endRecovery` clears it. The peer protocol version increases.
-4. **`EntryRecovery`** lists (`ReplicaID`, `BootID`, `IsSealValid`). `appendRecoveryEntry` appends one for the flagged
-   followers that have none in their session, and sets their `recoveryIndex`. No other entry may end a recovery. A flagged
-   leader names itself in the first entry of its term.
-5. **The recovery table** has the last such record of each member and its position. `entryLog` maintains it like the
-   configurations: it reverts on truncation, is part of `Checkpoint`, and drops a member when the configuration does. It
-   costs about 25 bytes for each member.
-6. **`computeQuorumValue`** takes unflagged, sealed or flagged in place of `isRecovering`, and gains the third form. A
-   ballot judges the seal against the candidate's log, and a session at its first response. `getMinUnanimousIndex` is
-   unbounded while a flagged voter has no recovery entry.
-7. **`TrustDisk`** clears the flag and keeps the seal, and a leader names any replica that reports one. Otherwise a
-   backup of that seal would stay valid.
-8. **Tests.** Each trace above becomes a scenario. The simulator seals before reboots and takes backups while sealed.
-   Run the model with five voters, seals and a move before the rule becomes the default.
-
-The operator is still needed after a power loss, for groups of three, with two voters missing, and with two invalid seals
-among the four. A restart between a replica's recovery entry and the end of its recovery invalidates its seal. So does a
+The operator is still needed after a power loss, for groups of three, with two voters missing, and with two invalid records
+among the four. A restart between a replica's recovery entry and the end of its recovery invalidates its record. So does a
 shutdown just before such an entry arrives.
+
+## The simulator
+
+It shuts machines down in order, with or without a reboot, and restores backups from those moments. Its election check does
+not read the recovery table. It accepts a record only if that covers every committed entry that the replica acknowledged
+while unflagged. So it fails before an entry is lost, and also in groups of four, where none would be.
+
+Seeds 1 to 20,000 passed. They had 17,074 shutdowns of all nodes, 14,192 restored records and 51,393 elections that needed
+the new quorum.
+
+Each mutation ran on seeds 1 to 100, and against the scenarios and the storage tests.
+
+| Mutation | Simulator check | Seeds of 100 | Also caught by |
+| --- | --- | --- | --- |
+| No revocation | `membership` | 7 | `shutdown_record_revoked` |
+| An exemption covers any process | `membership` | 7 | `shutdown_exemption_after_rollback` |
+| A checkpoint's recoveries are not loaded | `membership` | 2 | `shutdown_record_revoked_in_checkpoint` |
+| A majority of valid records suffices | `membership` | 42 | `shutdown_without_one_voter` |
+| Two of three voters suffice | `membership` | 25 | `shutdown_three_voters` |
+| No record is needed | `membership` | 56 | Several older scenarios |
+| The `shutdown` file counts for any WAL | `membership` | 4 | `TestOldWALGainsNoShutdownRecord` |
+| The marker stays, on an earlier commit | `membership` | 5 | `TestShutdownRecordNeverCoexistsWithTheMarker` |
+| No exemption | `shutdown` | 35 | `shutdown_leader_change` |
+| No quorum of all but one | `shutdown` | 40 | `shutdown_without_one_voter` |
+| `trust-disk` drops the record | not simulated | | `shutdown_trust_disk` |
+
+The mutation of the `shutdown` file first survived 100 seeds, because the reboot of all nodes restored only backups that
+were taken at a shutdown. It now restores those of running nodes too.
 
 ## Any four of five as a setting
 
-It also covers power loss and needs no seal, but tolerates only one old disk. With one, it holds for unlimited reboots
+This fallback was not built. It also covers power loss and needs no record, but tolerates only one old disk. With one, it holds for unlimited reboots
 and rollbacks and one entry (`any-4-one-old-disk`, 507,758 states). It also holds for one reboot, unlimited rollbacks
 and two entries (`any-4-two-entries`, 271,370 states), but only if flagged voters count from their recovery entries on.
 With two old disks it loses a committed entry in ten steps.

@@ -28,9 +28,10 @@ func newTrustDiskCommand() *cobra.Command {
 		Long: `Proceed without nodes that did not return after a majority rebooted.
 
 A node cannot tell a reboot from a restored backup, so a group in which a majority has
-rebooted waits for all its voters. This command declares the disks of the reachable
-voters current. It changes only groups that wait for an unreachable node, and needs no
-controller leader. Starting the missing nodes is always safer.
+rebooted waits for all its voters. After an orderly reboot, a group of four or more waits
+for all but one. This command declares the disks of the reachable voters current. It
+changes only groups that wait for an unreachable node, and needs no controller leader.
+Starting the missing nodes is always safer.
 
 ` + trustDiskRisk + `
 The exit status is 1 if a group has lost its majority, which this command cannot repair.`,

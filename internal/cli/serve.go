@@ -31,7 +31,10 @@ func newServeCommand() *cobra.Command {
 The same command line serves the first start, a restart and a rebuild. A node with an
 empty --data-dir joins the cluster of a --join node as a new incarnation, or waits for
 "churnlog init". On SIGTERM or SIGINT it hands over its leaderships and exits with
-status 0, as it does after it was removed or replaced.`,
+status 0, as it does after it was removed or replaced.
+
+If systemd is shutting the machine down, or on SIGUSR1, it also writes a shutdown record.
+After a reboot of all machines, four of five voters then recover without the fifth.`,
 		Example: `  # One node on loopback
   churnlog serve --data-dir data &
   churnlog init

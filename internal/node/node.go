@@ -57,6 +57,9 @@ func runIncarnation(ctx context.Context, config Config) (err error) {
 	if err := config.deriveAdvertisedAddresses(); err != nil {
 		return err
 	}
+	machine := watchMachine(ctx)
+	defer machine.stop()
+	ctx = machine.exitCtx
 	n := &node{
 		config:   config,
 		loop:     sched.System{}.NewQueue("loop"),
@@ -87,6 +90,10 @@ func runIncarnation(ctx context.Context, config Config) (err error) {
 	defer func() {
 		n.loop.Post(n.core.Stop)
 		n.loop.Close()
+		if machine.isStopping() {
+			config.Logger.Info("writing a shutdown record, because the machine shuts down")
+			n.core.Store.RecordShutdownOnClose()
+		}
 		err = errors.Join(err, n.core.Close())
 	}()
 	started := make(chan error)
