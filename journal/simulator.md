@@ -55,7 +55,7 @@ Most failed seeds were of these kinds. Each correction narrows a check or the fa
 
 | Symptom | Cause | Correction |
 | --- | --- | --- |
-| Two leaders in a term | A backup brought back a replica that had been its group's only voter. It cannot tell that from a reboot, and elects itself. **This is a real limit:** never restore a backup from a time when a group had one voter, as the controller has just after `init`. | The minority rule covers the configurations in a backup. |
+| Two leaders in a term | A backup brought back a replica that had been its group's only voter. It cannot tell that from a reboot, and elects itself. **This is a real limit:** never restore a backup from a time when a group had one voter, as the controller has just after `init`. | The minority rule covers the configurations in a backup. [small-configurations.md](small-configurations.md) later lifted this limit. |
 | A controller group without a quorum | It shrank from 3 voters to 2 before it noticed that one of those was destroyed. No rule prevents a loss just after the joint entry either. | The minority is taken of the size to which a group may shrink. |
 | Damage "never repaired" | The file was unlinked or rewritten without a sync, and the simulated disk has no background writeback. | Convergence looks at the visible bytes. |
 | A missing segment | A full disk unlinks expired segments early, and a damaged last frame can undo a checkpoint. | On such disks only, offsets below the committed start may be unreadable. |
@@ -109,9 +109,31 @@ gap. The flag in votes remains the weakest result: the 80 seeds of CI do not cat
 | Seed | Cause | State |
 | --- | --- | --- |
 | 2710146 | A node lost its view and fetched an older one from a retired peer. In that view a group was still being created, with this node as its only voter. The node created the deleted replica again, which elected itself beside the real leader. | Fixed: a process starts such a group only after the controller has confirmed a view. `TestOldViewDoesNotRecreateAMovedSoleVoter` |
-| 2410935 | A backup from before the join has only a token. Its node 25 was retired, so the controller admitted the token as node 28, but a stale peer answered first with 25. The node exits as retired, and 28 stays a dead member. | Open. It follows from the fix for seed 75, which lets any peer answer for a token. |
+| 2410935 | A backup from before the join has only a token. Its node 25 was retired, so the controller admitted the token as node 28, but a stale peer answered first with 25. The node exits as retired, and 28 stays a dead member. | It follows from the fix for seed 75, which lets any peer answer for a token. Fixed below. |
 
 The first version of the regression test passed without the fix. The deleted replica's records were apparently still in the
 WAL, so the test now removes them.
 
 After that fix, 64,796 seeds (the first few thousand from each of 1, 100001, ..., 2000001) passed.
+
+## Backups of small groups and unjoined nodes
+
+Seed 2410935 needed a backup from before the join, which the periodic backups almost never were. Each machine now keeps one
+such image, and one from a time when a group had one or two voters. Some rebuilds start from the unjoined image. View damage is no
+longer limited to a minority, which had hidden that a single node could not recover from it.
+
+For 2410935 I first wanted to ask all other controller voters before a peer answers for a token. They can all be stale too, so that
+only makes the fault rarer. The ID is instead stored as provisional, and a node that finds it retired joins again.
+
+| Removed | Check | First seed | Seeds of 1,000 |
+| --- | --- | --- | --- |
+| Confirmation of a small configuration | `order` | 66 | 23 |
+| Only the controller group's survey | `order` | 88 | 12 |
+| Recovery of the view from the controller replica | `convergence` | 15 | 21 |
+| Provisional node IDs | `membership` | 33 | 3 |
+
+The last mutation at first failed no seed, because the check needed the controller to have admitted the token again. It now
+fails any exit under an ID that was retired before the join began.
+
+One correction narrows the model. A token can now outlive its node, so a restored image can have the token of a member and the ID of
+its retired predecessor. 7 of 2,500 seeds reported that node's correct exit. Such a machine now counts as having lost the member.
