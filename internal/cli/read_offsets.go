@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -35,12 +36,14 @@ func (r *topicReader) listOffsets(query offsetQuery) (map[int32]kadm.ListedOffse
 	return listed[r.topic], err
 }
 
-// queryStartOffsets is the offsetQuery for the first record that --start-time admits.
-func (r *topicReader) queryStartOffsets(client *kadm.Client, ctx context.Context, topics ...string) (kadm.ListedOffsets, error) {
-	if r.startTime.IsZero() {
-		return client.ListStartOffsets(ctx, topics...)
+// newStartQuery returns the query for the first record at or after startTime, which may be zero.
+func newStartQuery(startTime time.Time) offsetQuery {
+	if startTime.IsZero() {
+		return (*kadm.Client).ListStartOffsets
 	}
-	return client.ListOffsetsAfterMilli(ctx, max(r.startTime.UnixMilli(), 0), topics...) // negative times have special meanings
+	return func(client *kadm.Client, ctx context.Context, topics ...string) (kadm.ListedOffsets, error) {
+		return client.ListOffsetsAfterMilli(ctx, max(startTime.UnixMilli(), 0), topics...) // negative times have special meanings
+	}
 }
 
 func (r *topicReader) assignPartitions() error {
@@ -48,7 +51,7 @@ func (r *topicReader) assignPartitions() error {
 	if err != nil {
 		return err
 	}
-	starts, err := r.listOffsets(r.queryStartOffsets)
+	starts, err := r.listOffsets(newStartQuery(r.startTime))
 	if err != nil {
 		return err
 	}

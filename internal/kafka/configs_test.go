@@ -24,8 +24,8 @@ const (
 
 var eventsResource = configResource{kmsg.ConfigResourceTypeTopic, "events"}
 
-func (h *harness) getSettings(name string) metadata.TopicSettings {
-	topic, _ := h.cluster.GetView().GetTopic(name)
+func (h *harness) getEventsSettings() metadata.TopicSettings {
+	topic, _ := h.cluster.GetView().GetTopic("events")
 	return topic.Settings
 }
 
@@ -101,16 +101,16 @@ func TestIncrementalAlterConfigsChangesOnlyNamedSettingsInEveryVersion(t *testin
 			settingChange{"retention.ms", new("60000"), operationSet}, settingChange{"cleanup.policy", new("compact"), operationSubtract})
 		request.Version, request.ValidateOnly = version, true
 		requireCode(t, nil, client.alterIncrementally(request).ErrorCode)
-		require.Equal(t, expected, h.getSettings("events"))
+		require.Equal(t, expected, h.getEventsSettings())
 
 		request.ValidateOnly = false
 		requireCode(t, nil, client.alterIncrementally(request).ErrorCode)
-		require.Equal(t, metadata.TopicSettings{ReplicaCount: 3, MaxBatchBytes: 1000, RetentionTime: time.Minute}, h.getSettings("events"))
+		require.Equal(t, metadata.TopicSettings{ReplicaCount: 3, MaxBatchBytes: 1000, RetentionTime: time.Minute}, h.getEventsSettings())
 
 		request = newIncrementalRequest(eventsResource,
 			settingChange{"retention.ms", nil, operationDelete}, settingChange{"cleanup.policy", new("delete"), operationAppend})
 		requireCode(t, nil, client.alterIncrementally(request).ErrorCode)
-		require.Equal(t, expected, h.getSettings("events"))
+		require.Equal(t, expected, h.getEventsSettings())
 	}
 }
 
@@ -130,13 +130,13 @@ func TestAlterConfigsReplacesAllSettingsInEveryVersion(t *testing.T) {
 		replaceSettings(configEntry{Name: "retention.bytes", Value: new("5000")}, configEntry{Name: "retention.ms", Value: new("1000")})
 		expected := topic.Settings
 		expected.RetentionBytes, expected.RetentionTime = 5000, time.Second
-		require.Equal(t, expected, h.getSettings("events"))
+		require.Equal(t, expected, h.getEventsSettings())
 
 		// Older clients change one setting by sending back all that they have described.
 		replaceSettings(client.describeConfig(0, eventsResource).Configs...)
-		require.Equal(t, expected, h.getSettings("events"))
+		require.Equal(t, expected, h.getEventsSettings())
 		replaceSettings()
-		require.Equal(t, topic.Settings, h.getSettings("events"))
+		require.Equal(t, topic.Settings, h.getEventsSettings())
 	}
 }
 
