@@ -95,8 +95,9 @@ func (r *run) recordHistory(ctx context.Context, directory string) (err error) {
 	stopSampling := startCounterSampling(r.testbed.nodes)
 	r.reportFailure(runRounds(ctx))
 	r.summary.ServerCounters = stopSampling()
+	fetchFinalOffsets := func(ctx context.Context) error { return load.fetchFinalOffsets(ctx, r.testbed.nodes[0]) }
 	// The history is completed after a failed round too, because it may show the cause.
-	for _, finish := range []func(context.Context) error{load.finishWrites, r.checkFinalState, load.readFinalLog} {
+	for _, finish := range []func(context.Context) error{load.finishWrites, r.checkFinalState, load.readFinalLog, fetchFinalOffsets} {
 		finishCtx, cancel := context.WithTimeout(ctx, convergenceTimeout)
 		r.reportFailure(finish(finishCtx))
 		cancel()

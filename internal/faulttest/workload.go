@@ -130,7 +130,7 @@ func (w *workload) startClients(nodes []*node, topicID [16]byte) error {
 			}
 		}
 	}
-	return nil
+	return w.startOffsetClients(writeCtx, nodes)
 }
 
 func (w *workload) newClient(profileOptions []kgo.Opt, options ...kgo.Opt) (*kgo.Client, error) {

@@ -24,7 +24,7 @@ const (
 func (s *simulation) checkConvergence() {
 	probe := &statusProbe{simulation: s}
 	findUnfinishedWork := func() error {
-		return cmp.Or(s.operator.findUnfinishedWork(), s.findUnacknowledgedBatch(), probe.findBlocker())
+		return cmp.Or(s.operator.findUnfinishedWork(), s.findUnacknowledgedBatch(), s.findActiveConsumerGroup(), probe.findBlocker())
 	}
 	s.waitUntil(checkConvergence, findUnfinishedWork)
 	s.waitUntil(checkConvergence, s.findActivity)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/churnlog/churnlog/internal/identity"
+	"github.com/churnlog/churnlog/internal/partition"
 	"github.com/churnlog/churnlog/internal/raft"
 	"github.com/churnlog/churnlog/internal/storage"
 )
@@ -76,7 +77,7 @@ func (s *simulation) checkDurableCheckpoint(r *replicaRecord, m *machine, stored
 	}
 	s.addCount(countCheckpoint)
 	r.checkCheckpoint(&stored.State.Checkpoint, stored.MachineState)
-	if r.history.groupID == identity.ControllerGroupID {
+	if _, isPartition := r.history.reference.(*partition.Machine); !isPartition {
 		return
 	}
 	machine := s.newDetachedPartition(m.disk.NewDurableView(), getReplicaDirectory(r.member.ReplicaID))

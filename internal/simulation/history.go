@@ -4,6 +4,7 @@ import (
 	"log/slog"
 
 	"github.com/churnlog/churnlog/internal/codec"
+	"github.com/churnlog/churnlog/internal/coordinator"
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/metadata"
 	"github.com/churnlog/churnlog/internal/partition"
@@ -83,8 +84,11 @@ func (s *simulation) recordCommit(r *replicaRecord, entry raft.Entry) {
 	case raft.EntryCommand:
 		wasSealed := h.reference.IsSealed()
 		h.reference.Apply(uint64(entry.Term), entry.Data)
-		if h.groupID != identity.ControllerGroupID {
+		switch h.reference.(type) {
+		case *partition.Machine:
 			s.checkCommittedCommand(h, entry, wasSealed)
+		case *coordinator.Machine:
+			s.checkShardCommand(h, entry.Index)
 		}
 	case raft.EntryConfiguration:
 		next, err := codec.Unmarshal[raft.Configuration](entry.Data)
@@ -108,6 +112,9 @@ func (s *simulation) handleViewChange(view *metadata.View, delta *metadata.Delta
 	s.logger.Info("committed metadata", "delta", delta)
 	s.counts[countRetiredNode] += uint64(len(delta.DeletedNodes))
 	for _, group := range delta.Groups {
+		if group.Kind == statemachine.KindCoordinator && s.histories[group.ID] == nil {
+			s.findOrAddHistory(group.ID).reference = coordinator.NewMachine(nil)
+		}
 		s.checkGroupRow(group)
 		if group.Move.Version == view.Version && group.MoveReason == metadata.ReasonRepair {
 			s.addCount(countRepairMove)

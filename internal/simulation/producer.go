@@ -13,6 +13,7 @@ import (
 	"github.com/churnlog/churnlog/internal/raft"
 	"github.com/churnlog/churnlog/internal/recordbatch/recordbatchtest"
 	"github.com/churnlog/churnlog/internal/replica"
+	"github.com/churnlog/churnlog/internal/statemachine"
 )
 
 const (
@@ -170,7 +171,7 @@ func (s *simulation) findUnacknowledgedBatch() error {
 func (s *simulation) choosePartition() identity.GroupID {
 	var groupIDs []identity.GroupID
 	for group := range s.view.Groups() {
-		if group.ID != identity.ControllerGroupID && !group.IsCreating {
+		if group.Kind == statemachine.KindPartition && !group.IsCreating {
 			groupIDs = append(groupIDs, group.ID)
 		}
 	}

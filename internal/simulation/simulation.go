@@ -68,6 +68,8 @@ type simulation struct {
 	// attempts has every append that a producer sent, by the hash of its command.
 	attempts map[uint64]*attempt
 
+	consumerGroups []*consumerGroup
+
 	// view is the committed metadata, which may be newer than that of every node.
 	view      *metadata.View
 	histories map[identity.GroupID]*history
@@ -127,6 +129,7 @@ func (s *simulation) runPhases() (violation *Violation) {
 	s.startOperator()
 	s.startProducers()
 	s.startReaders()
+	s.startConsumers()
 	s.runFor(s.scenario.warmUpTime)
 
 	s.startFaults()

@@ -56,6 +56,7 @@ func FindAnomalies(operations []*Operation) []Anomaly {
 		c.checkFinalLog()
 		c.checkOperations()
 		c.checkRealTimeOrder()
+		c.checkCommittedOffsets()
 		anomalies = append(anomalies, c.anomalies...)
 	}
 	return anomalies
@@ -186,6 +187,7 @@ func (c *checker) checkRealTimeOrder() {
 					operation, operation.HighWatermark, earlier, endOffset)
 			}
 		case KindPoll, KindFinalRead: // a consumer prefetches, so the start of its request is unknown
+		case KindOffsetCommit, KindOffsetFetch: // see checkCommittedOffsets
 		}
 	}
 }
