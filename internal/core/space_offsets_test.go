@@ -1,0 +1,35 @@
+package core_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/churnlog/churnlog/internal/controller"
+	"github.com/churnlog/churnlog/internal/coordinator"
+	"github.com/churnlog/churnlog/internal/core/coretest"
+	"github.com/churnlog/churnlog/internal/replica"
+)
+
+func TestOffsetCommitsContinueOnFullDisks(t *testing.T) {
+	runWithSmallDisks(t, 3, func(t *testing.T, f *spaceFixture) {
+		_, err := f.Submit(controller.Request{CreateCoordinators: &controller.CreateCoordinators{}})
+		require.NoError(t, err)
+		f.WaitUntilBalanced()
+		f.fillDisks(0.96, f.members...)
+		require.ErrorIs(t, f.appendRecord(), replica.ErrDiskFull)
+
+		offset := coordinator.Offset{PartitionID: f.groupID, Metadata: strings.Repeat("m", coordinator.MaxOffsetMetadataBytes)}
+		commit := coordinator.Request{
+			Group: "billing", Sender: coordinator.Sender{Generation: coordinator.NoGeneration},
+			CommitOffsets: &coordinator.CommitOffsets{Offsets: []coordinator.Offset{offset}},
+		}
+		for range 1000 { // six times the free space
+			_, err := coretest.Await(f.Nodes[0], func(done func(coordinator.Response, error)) { f.Nodes[0].Groups.Execute(commit, done) })
+			require.NoError(t, err)
+			f.Simulator.RunFor(20 * time.Millisecond)
+		}
+	})
+}
