@@ -21,7 +21,7 @@ test-clients: install-clients
 		go test -count 1 -timeout 30m -tags clients -run '^TestClient' ./test/clients ./test/e2e ./examples
 
 # The tests of these packages run each simulated cluster on one goroutine, where no race can occur.
-SIMULATED_PACKAGES := cluster|controller|core|placement|raft|recovery|repair|replica|simulation|verify
+SIMULATED_PACKAGES := cluster|controller|coordinator|core|placement|raft|recovery|repair|replica|simulation|verify
 
 # The race detector needs a C compiler, so it is not part of `test`.
 race:

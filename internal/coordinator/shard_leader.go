@@ -141,8 +141,7 @@ func (l *shardLeader) runConfirmed(fail responder, proceed func()) {
 // runCommitted calls proceed once the machine has accepted c, or else fail.
 func (l *shardLeader) runCommitted(c command, fail responder, proceed func()) {
 	config := &l.service.config
-	// A shard has no files and a bounded state, and consumers must go on when disks are full.
-	proposal := &replica.Proposal{GroupID: l.shardID, Command: c.encode(config.Loop.Now()), IgnoresDiskLimit: true}
+	proposal := &replica.Proposal{GroupID: l.shardID, Command: c.encode(config.Loop.Now())}
 	config.Host.Propose([]*replica.Proposal{proposal}, quorumTimeout, func() {
 		if err := cmp.Or(proposal.Err, proposal.Result.Err); err != nil {
 			fail(Response{}, err)

@@ -53,6 +53,8 @@ type groupCall struct {
 	// The responses from coordinators so far have usedBytes, and responseMemory covers allowedBytes.
 	usedBytes, allowedBytes int
 	responseMemory          reservation
+	// unreachableErr answers the remaining requests, or a call for many groups would time out once for each.
+	unreachableErr error
 }
 
 func serveGroupAPI[Request kmsg.Request](serve func(*groupCall, Request) kmsg.Response) startFunc {
@@ -65,25 +67,36 @@ func serveGroupAPI[Request kmsg.Request](serve func(*groupCall, Request) kmsg.Re
 	})
 }
 
-// executeRequest returns the response of the group's coordinator. The size of a response is
-// unknown in advance, so a large one is requested again once its memory is reserved.
+// executeRequest returns the response of the group's coordinator.
 func (g *groupCall) executeRequest(request coordinator.Request) (coordinator.Response, error) {
+	if g.unreachableErr != nil {
+		return coordinator.Response{}, g.unreachableErr
+	}
+	response, err := g.receiveResponse(request)
+	switch {
+	case errors.Is(err, errcode.ErrNotLeader), errors.Is(err, errcode.ErrUnavailable), errors.Is(err, errcode.ErrUnknownOutcome):
+		g.unreachableErr = err
+	case errors.Is(err, coordinator.ErrLimitExceeded): // the protocol has no field for the message
+		g.server.logWarning("refused a consumer group request", "consumer_group", request.Group, "error", err)
+	}
+	return response, err
+}
+
+// receiveResponse cannot know the size of a response in advance, so it repeats the request
+// for a large one once it has reserved the memory.
+func (g *groupCall) receiveResponse(request coordinator.Request) (coordinator.Response, error) {
 	for {
 		request.MaxResponseBytes = max(g.allowedBytes-g.usedBytes, 1)
 		response, err := sched.Await(g.closeContext, g.server.config.Loop, func(done func(coordinator.Response, error)) {
 			g.server.config.Groups.Execute(request, done)
 		})
-		if response.SizeBytes > request.MaxResponseBytes {
-			if err = g.reserveResponse(response.SizeBytes); err == nil {
-				continue
-			}
-		} else {
+		if response.SizeBytes <= request.MaxResponseBytes {
 			g.usedBytes += response.SizeBytes
+			return response, err
 		}
-		if errors.Is(err, coordinator.ErrLimitExceeded) { // the protocol has no field for the message
-			g.server.logWarning("refused a consumer group request", "consumer_group", request.Group, "error", err)
+		if err := g.reserveResponse(response.SizeBytes); err != nil {
+			return coordinator.Response{}, err
 		}
-		return response, err
 	}
 }
 

@@ -44,6 +44,17 @@ func TestGroupResponsesAreReservedAndBounded(t *testing.T) {
 	require.Zero(t, unreservedBytes.Load())
 }
 
+func TestGroupCallTimesOutOnlyOnce(t *testing.T) {
+	var attemptCount atomic.Int64
+	h := newHarness(t, Config{Groups: fakeGroups(func(coordinator.Request) (coordinator.Response, error) {
+		attemptCount.Add(1)
+		return coordinator.Response{}, errcode.ErrUnavailable
+	})})
+	response := h.connect().callAPI(&kmsg.DeleteGroupsRequest{Groups: []string{"billing", "audit"}}).(*kmsg.DeleteGroupsResponse)
+	requireCode(t, kerr.NotCoordinator, response.Groups[1].ErrorCode)
+	require.EqualValues(t, 1, attemptCount.Load())
+}
+
 func TestPendingJoinIsLongPollThatEndsWithItsConnection(t *testing.T) {
 	var attemptCount atomic.Int64
 	h := newHarness(t, Config{Groups: fakeGroups(func(coordinator.Request) (coordinator.Response, error) {

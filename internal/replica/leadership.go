@@ -6,7 +6,6 @@ import (
 
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/raft"
-	"github.com/churnlog/churnlog/internal/storage"
 )
 
 const (
@@ -131,7 +130,7 @@ func (r *replica) rankLeader(nodeID identity.NodeID) int {
 		diskLevel, isDiskDegraded = p.diskLevel, p.isDiskDegraded
 	}
 	rank := 0
-	if diskLevel == storage.DiskNormal || !r.isDiskLimited() {
+	if diskLevel < r.getRefusalLevel() || !r.isDiskLimited() {
 		rank += 4
 	}
 	if !isDiskDegraded {

@@ -18,6 +18,7 @@ import (
 // So an exhausted disk receives commands only from groups whose logs have stopped
 // growing, and every entry in a log can still commit, as elections and retention require.
 // The controller group is exempt, because it is small and freeing space depends on it.
+// For shards of consumer groups, which have no files, rule 1 starts only at DiskExhausted.
 
 // ErrDiskFull marks a proposal that had no effect because its group is short of disk space.
 var ErrDiskFull = errcode.NewRetryable("disk_full", "too few replicas have free disk space")
@@ -42,16 +43,24 @@ func (h *Host) setPeerDiskLevel(p *peer, level storage.DiskLevel) {
 
 func (r *replica) isDiskLimited() bool { return r.assignment.Kind != statemachine.KindMetadata }
 
+// getRefusalLevel returns the level at which rule 1 applies.
+func (r *replica) getRefusalLevel() storage.DiskLevel {
+	if r.assignment.Kind == statemachine.KindCoordinator {
+		return storage.DiskExhausted
+	}
+	return storage.DiskFull
+}
+
 // isLocalDiskFull reports whether this node's disk keeps the replica from taking commands.
 func (r *replica) isLocalDiskFull() bool {
-	return r.host.config.Store.GetDiskLevel() >= storage.DiskFull && r.isDiskLimited()
+	return r.host.config.Store.GetDiskLevel() >= r.getRefusalLevel() && r.isDiskLimited()
 }
 
 // isOutOfSpace applies rule 1.
 func (r *replica) isOutOfSpace() bool {
-	isFull := func(nodeID identity.NodeID) bool { return r.host.getPeerDiskLevel(nodeID) >= storage.DiskFull }
+	isFull := func(nodeID identity.NodeID) bool { return r.host.getPeerDiskLevel(nodeID) >= r.getRefusalLevel() }
 	return r.isLocalDiskFull() ||
-		r.isDiskLimited() && slices.ContainsFunc(r.peerIDs, isFull) && !r.hasQuorumBelow(storage.DiskFull)
+		r.isDiskLimited() && slices.ContainsFunc(r.peerIDs, isFull) && !r.hasQuorumBelow(r.getRefusalLevel())
 }
 
 // isWithholdingFrom applies rule 2.
