@@ -41,6 +41,7 @@ func newSummary(config Config, directory string) Summary {
 		OperationCounts: map[history.Kind]map[history.Outcome]int{
 			history.KindAppend: {}, history.KindProduce: {}, history.KindFetch: {},
 			history.KindListOffsets: {}, history.KindPoll: {}, history.KindFinalRead: {},
+			history.KindOffsetCommit: {}, history.KindOffsetFetch: {},
 		},
 	}
 	for _, name := range config.FaultNames {

@@ -8,10 +8,15 @@ import (
 
 // chooseLeader returns the member of g that leads the least, or nil if none can lead.
 func chooseLeader(g *group) *node {
+	leadsLess := func(a, b *node) bool {
+		if g.isShard() {
+			return a.shardLeaderCount < b.shardLeaderCount
+		}
+		return a.leaderCount < b.leaderCount || a.leaderCount == b.leaderCount && a.leaderLoad < b.leaderLoad
+	}
 	var best *node
 	for _, n := range g.members {
-		if g.canBeLedBy(n) &&
-			(best == nil || n.leaderCount < best.leaderCount || n.leaderCount == best.leaderCount && n.leaderLoad < best.leaderLoad) {
+		if g.canBeLedBy(n) && (best == nil || leadsLess(n, best)) {
 			best = n
 		}
 	}

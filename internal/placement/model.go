@@ -6,6 +6,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/metadata"
+	"github.com/churnlog/churnlog/internal/statemachine"
 )
 
 // The types in this file model the cluster as it will be once all open and planned
@@ -28,9 +29,12 @@ type node struct {
 	isTarget bool
 
 	groups      []*group
+	shardCount  int // of groups
 	sizeBytes   int64
 	leaderCount int
 	leaderLoad  float64
+	// shardLeaderCount is not part of leaderCount.
+	shardLeaderCount int
 
 	incomingMoveCount, outgoingMoveCount int
 	incomingBytes                        int64
@@ -68,6 +72,20 @@ func (n *node) isDiskWithin(maxFraction float64, addedBytes int64) bool {
 	return n.DiskCapacityBytes == 0 || float64(n.DiskUsedBytes+addedBytes) <= maxFraction*float64(n.DiskCapacityBytes)
 }
 
+func (n *node) addGroup(g *group) {
+	n.groups = append(n.groups, g)
+	if g.isShard() {
+		n.shardCount++
+	}
+}
+
+func (n *node) removeGroup(g *group) {
+	n.groups = removeElement(n.groups, g)
+	if g.isShard() {
+		n.shardCount--
+	}
+}
+
 func (n *node) addSharedCount(peer *node, increment int32) {
 	if n.sharedCounts == nil || peer == n {
 		return
@@ -100,6 +118,9 @@ type group struct {
 	row metadata.Group
 }
 
+// isShard reports whether g is a shard of consumer groups.
+func (g *group) isShard() bool { return g.row.Kind == statemachine.KindCoordinator }
+
 func (g *group) hasMember(n *node) bool { return slices.Contains(g.members, n) }
 
 // countInZone returns the number of members in z other than excluded, which may be nil.
@@ -125,19 +146,22 @@ func (g *group) canMove(source, target *node) bool {
 
 func (g *group) canBeLedBy(member *node) bool { return member.isInService() && member != g.learner }
 
-// setLeader does not count internal groups, so that they displace no partition leader.
 func (g *group) setLeader(leader *node) {
-	if !g.isInternal {
-		if g.leader != nil {
-			g.leader.leaderCount--
-			g.leader.leaderLoad -= g.BytesPerSecond
-		}
-		if leader != nil {
-			leader.leaderCount++
-			leader.leaderLoad += g.BytesPerSecond
-		}
-	}
+	g.leader.countLeadership(g, -1)
+	leader.countLeadership(g, 1)
 	g.leader = leader
+}
+
+// countLeadership keeps internal groups out of leaderCount, so that they displace no partition leader.
+func (n *node) countLeadership(g *group, increment int) {
+	switch {
+	case n == nil:
+	case g.isShard():
+		n.shardLeaderCount += increment
+	case !g.isInternal:
+		n.leaderCount += increment
+		n.leaderLoad += float64(increment) * g.BytesPerSecond
+	}
 }
 
 // removeElement removes an element that is present, without preserving order.
@@ -148,7 +172,7 @@ func removeElement[T comparable](elements []T, element T) []T {
 }
 
 // rank orders candidates by criteria of decreasing priority. Lower is better.
-type rank [5]int64
+type rank [6]int64
 
 // selection keeps the candidate with the lowest rank, and the first one on a tie.
 type selection[T any] struct {

@@ -169,7 +169,7 @@ func (p *planner) loadMembers(g *group) {
 		p.loadOpenMove(g)
 	}
 	for _, member := range g.members {
-		member.groups = append(member.groups, g)
+		member.addGroup(g)
 		member.sizeBytes += g.SizeBytes
 	}
 }
@@ -190,7 +190,7 @@ func (p *planner) addMember(g *group, n *node) {
 	// Swapping n with the last node of the same count keeps p.nodesByCount sorted.
 	p.swapNodes(n.countIndex, p.countNodesBelow(len(n.groups)+1)-1)
 	g.members = append(g.members, n)
-	n.groups = append(n.groups, g)
+	n.addGroup(g)
 	accountMember(g, n, 1)
 }
 
@@ -199,7 +199,7 @@ func (p *planner) removeMember(g *group, n *node) {
 		p.swapNodes(n.countIndex, p.countNodesBelow(len(n.groups)))
 	}
 	g.members = removeElement(g.members, n)
-	n.groups = removeElement(n.groups, g)
+	n.removeGroup(g)
 	accountMember(g, n, -1)
 }
 

@@ -105,6 +105,9 @@ func (p *planner) offerDonations(choice *selection[donation], donor, receiver *n
 		return
 	}
 	isExhausted, sampleCount := true, 0
+	// Shards carry little load, so equal totals are not enough: the move takes the kind of
+	// replica in which the two nodes differ more.
+	needsShard := 2*(donor.shardCount-receiver.shardCount) > len(donor.groups)-len(receiver.groups)
 	// A start index that jumps with each move gives receiver groups of all topics.
 	const stride = 7919
 	startIndex := (len(receiver.groups) + receiver.index) * stride
@@ -121,7 +124,7 @@ func (p *planner) offerDonations(choice *selection[donation], donor, receiver *n
 		excessPeerCount, gainedSharedCount := p.measureAffinity(g, donor, receiver)
 		_, lostSharedCount := p.measureAffinity(g, donor, donor)
 		choice.offerCandidate(donation{donor, g}, rank{
-			penalizeIf(!p.canSend(donor)), excessPeerCount, -int64(len(donor.groups)),
+			penalizeIf(!p.canSend(donor)), excessPeerCount, -int64(len(donor.groups)), penalizeIf(g.isShard() != needsShard),
 			penalizeIf(g.leader == donor || g.isInternal), lostSharedCount - gainedSharedCount,
 		})
 	}
