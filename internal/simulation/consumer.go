@@ -70,6 +70,9 @@ func (c *consumer) runStep() {
 		c.syncGroup()
 	case drawBool(s.random, 0.02):
 		c.leaveGroup()
+	case drawBool(s.random, 0.03):
+		c.sender.Generation-- // as in an asynchronous commit from before a rebalance
+		c.commitOffset()
 	case drawBool(s.random, 0.5):
 		c.commitOffset()
 	default:
