@@ -19,15 +19,20 @@ func (r *BloatReport) RenderPlot() []byte {
 }
 
 func (r *BloatReport) buildChart(series Series) plot.Chart {
-	eventCount, limit := float64(slices.Max(r.EventCounts)), float64(series.Limit)
+	eventCount := float64(slices.Max(r.EventCounts))
 	values := plot.Line{Name: humanize.Comma(series.Values[0]) + " to " + humanize.Comma(series.getLastValue()), Color: "#16a"}
 	for index, value := range series.Values {
 		values.Points = append(values.Points, plot.Point{X: float64(r.EventCounts[index]), Y: float64(value)})
 	}
+	lines := []plot.Line{values}
+	if series.Limit != nil {
+		limit := float64(*series.Limit)
+		lines = append(lines, plot.Line{Color: "#c33", IsDashed: true, Points: []plot.Point{{Y: limit}, {X: eventCount, Y: limit}}})
+	}
 	return plot.Chart{
 		Title: string(series.Quantity),
 		X:     plot.Axis{Max: eventCount, Ticks: []plot.Label{{Text: "0 events"}, {Value: eventCount, Text: humanize.Commaf(eventCount)}}},
-		Y:     plot.Axis{Max: max(float64(slices.Max(series.Values)), limit) * 9 / 8},
-		Lines: []plot.Line{{Color: "#c33", IsDashed: true, Points: []plot.Point{{Y: limit}, {X: eventCount, Y: limit}}}, values},
+		Y:     plot.Axis{Max: float64(slices.Max(series.Values)) * 5 / 4},
+		Lines: lines,
 	}
 }

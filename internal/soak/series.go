@@ -27,13 +27,12 @@ func (q Quantity) isMetadata() bool {
 	return q == clusterMetadataBytes || q == groupCheckpointBytes || q == controllerCheckpointBytes
 }
 
-// getWidthBytes returns the growth that wider varints explain. A checkpoint has about
-// a dozen terms, indexes, offsets and IDs, each of which gains one or two bytes.
-func (q Quantity) getWidthBytes() int64 {
-	if q == groupCheckpointBytes || q == controllerCheckpointBytes {
-		return 16
+// computeLimit returns nil for a quantity that is only reported.
+func (q Quantity) computeLimit(baseline int64) *int64 {
+	if q == residentBytes {
+		return nil // it includes the program's pages and the Go runtime's tables, which fill on first use
 	}
-	return 0
+	return new(baseline + baseline*maxGrowthPercent/100)
 }
 
 // quantities is in the order of the report.
@@ -51,8 +50,8 @@ type Series struct {
 	Quantity Quantity `json:"quantity"`
 	// Values has one element per sample. The first is the baseline.
 	Values []int64 `json:"values"`
-	// Limit applies to the last value.
-	Limit int64 `json:"limit"`
+	// Limit, unless nil, applies to the last value.
+	Limit *int64 `json:"limit,omitempty"`
 }
 
 func (s Series) getLastValue() int64 { return s.Values[len(s.Values)-1] }
@@ -61,7 +60,7 @@ func (r *BloatReport) addSample(values sample) {
 	for index, quantity := range quantities {
 		value := values[quantity]
 		if index == len(r.Series) {
-			r.Series = append(r.Series, Series{Quantity: quantity, Limit: value + value*maxGrowthPercent/100 + quantity.getWidthBytes()})
+			r.Series = append(r.Series, Series{Quantity: quantity, Limit: quantity.computeLimit(value)})
 		}
 		r.Series[index].Values = append(r.Series[index].Values, value)
 	}
@@ -69,8 +68,8 @@ func (r *BloatReport) addSample(values sample) {
 
 func (r *BloatReport) checkLimits(checksOnlyMetadata bool) {
 	for _, series := range r.Series {
-		if actual := series.getLastValue(); actual > series.Limit && (series.Quantity.isMetadata() || !checksOnlyMetadata) {
-			r.addFailure("%s grew from %d to %d, above its limit of %d", series.Quantity, series.Values[0], actual, series.Limit)
+		if actual := series.getLastValue(); series.Limit != nil && actual > *series.Limit && (series.Quantity.isMetadata() || !checksOnlyMetadata) {
+			r.addFailure("%s grew from %d to %d, above its limit of %d", series.Quantity, series.Values[0], actual, *series.Limit)
 		}
 	}
 }
