@@ -21,6 +21,8 @@ const (
 
 	minDiscoveryDelay = 100 * time.Millisecond
 	maxDiscoveryDelay = time.Second
+	// restartTimeout is how long a restarted node that has a source waits for contact.
+	restartTimeout = 10 * time.Second
 	// discoveryProbeCount is the number of join addresses, and of members, per round.
 	discoveryProbeCount = 2
 )
@@ -119,7 +121,7 @@ func (w *watcher) chooseSource(view *metadata.View, ranks ranking) {
 	}
 }
 
-// startDiscovery first gives the tree contactTimeout to form, if peers can find this
+// startDiscovery first gives the tree time to form, if peers can find this
 // node at its stored address. When all nodes restart, none has contact until the controller
 // group has a leader, and their probes would only delay that election.
 // A new member first tries the node through which it joined.
@@ -133,7 +135,7 @@ func (w *watcher) startDiscovery() {
 	case w.hasNewAddress():
 		w.discovery.ScheduleAfter(minDiscoveryDelay)
 	default:
-		w.discoveryDelay = maxDiscoveryDelay
+		w.discoveryDelay, w.restartDeadline = maxDiscoveryDelay, a.now().Add(restartTimeout)
 		w.discovery.ScheduleAfter(contactTimeout)
 		// The root of the stored view has no source that could tell it of a newer one.
 		a.config.Loop.PostAfter(minDiscoveryDelay, func() {
@@ -155,7 +157,7 @@ func (w *watcher) hasNewAddress() bool {
 func (w *watcher) runDiscovery() {
 	a := w.agent
 	if w.hasContact() {
-		w.discoveryDelay = 0
+		w.discoveryDelay, w.restartDeadline = 0, time.Time{}
 		w.discovery.ScheduleAfter(w.contactDeadline.Sub(a.now()))
 		return
 	}
@@ -165,6 +167,8 @@ func (w *watcher) runDiscovery() {
 	seedCount := discoveryProbeCount
 	if !w.subscription.isEstablished() {
 		seedCount = joinProbeCount
+	} else if a.now().Before(w.restartDeadline) {
+		return
 	}
 	a.seeds.probeSome(seedCount, func(_ string, response probeResponse, err error) { w.considerSource(response, err) })
 	peerIDs := w.listKnownPeers()

@@ -57,6 +57,8 @@ type watcher struct {
 
 	discovery      *sched.Trigger
 	discoveryDelay time.Duration
+	// Until restartDeadline, only a node without a source probes.
+	restartDeadline time.Time
 }
 
 func newWatcher(a *Agent) *watcher {
