@@ -51,7 +51,8 @@ func (c *checkpointer) shrinkWAL() {
 		maxPinCount:     c.byPin.Len()/shrinkIntervals + 1,
 	}
 	switch {
-	case c.idleIntervalCount >= minIdleIntervals:
+	// A full disk is idle because it refuses appends, and has no space for a next file.
+	case c.idleIntervalCount >= minIdleIntervals && c.store.GetDiskLevel() == DiskNormal:
 		policy = shrinkPolicy{
 			minAgeIntervals: idlePinIntervals,
 			targetBytes:     min(policy.targetBytes, checkpointBytes/idleTargetDivisor),
