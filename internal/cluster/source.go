@@ -139,7 +139,7 @@ func (w *watcher) startDiscovery() {
 		w.discovery.ScheduleAfter(contactTimeout)
 		// The root of the stored view has no source that could tell it of a newer one.
 		a.config.Loop.PostAfter(minDiscoveryDelay, func() {
-			if w.subscription == nil {
+			if w.subscription == nil && w.nextSubscribeAt.IsZero() {
 				w.discovery.Schedule()
 			}
 		})
