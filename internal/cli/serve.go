@@ -51,6 +51,9 @@ After a reboot of all machines, four of five voters then recover without the fif
 			if os.Getenv("GOMEMLIMIT") == "" {
 				debug.SetMemoryLimit(defaultMemoryLimitBytes)
 			}
+			if os.Getenv("GOGC") == "" {
+				node.PostponeFirstCollection()
+			}
 			go node.ReleaseIdleMemory(command.Context())
 			config.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: logLevel}))
 			return node.Run(command.Context(), config)

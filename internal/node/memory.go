@@ -2,12 +2,16 @@ package node
 
 import (
 	"context"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
 )
 
 const (
+	// startupGCPercent puts the first garbage collection at a heap of 16 MiB.
+	startupGCPercent = 400
+
 	memoryCheckInterval = time.Second
 	// maxIdleAllocatedBytes is what an idle process allocates per memoryCheckInterval, at most.
 	maxIdleAllocatedBytes = 512 << 10
@@ -18,6 +22,13 @@ const (
 	// which the Raft logs have dropped the entries of that burst.
 	repeatIntervalNumber = 12
 )
+
+// PostponeFirstCollection saves the several collections in which a new process would
+// grow its heap. They were a third of the CPU time of a restart; see journal/restart-storm.md.
+func PostponeFirstCollection() {
+	// The cleanup of an unreferenced object runs after the next collection.
+	runtime.AddCleanup(new(*byte), func(percent int) { debug.SetGCPercent(percent) }, debug.SetGCPercent(startupGCPercent))
+}
 
 // ReleaseIdleMemory returns free memory to the operating system whenever the process
 // is idle, until ctx ends. An idle process rarely collects garbage, so the runtime alone

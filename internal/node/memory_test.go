@@ -1,7 +1,10 @@
 package node
 
 import (
+	"runtime"
+	"runtime/metrics"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -18,4 +21,18 @@ func TestMemoryIsReleasedOnlyAfterLargeBursts(t *testing.T) {
 		}
 	}
 	require.Equal(t, []int{2, 7, 6 + repeatIntervalNumber}, releaseIndexes)
+}
+
+func TestFirstCollectionRestoresGCPercent(t *testing.T) {
+	readGCPercent := func() uint64 {
+		samples := []metrics.Sample{{Name: "/gc/gogc:percent"}}
+		metrics.Read(samples)
+		return samples[0].Value.Uint64()
+	}
+	expected := readGCPercent()
+	PostponeFirstCollection()
+	require.Eventually(t, func() bool {
+		runtime.GC()
+		return readGCPercent() == expected
+	}, time.Minute, time.Millisecond)
 }
