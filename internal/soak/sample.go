@@ -15,6 +15,7 @@ import (
 	"github.com/churnlog/churnlog/internal/devcluster"
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/poll"
+	"github.com/churnlog/churnlog/internal/storage/segment"
 )
 
 var quantitiesByMetric = map[string]Quantity{
@@ -91,6 +92,8 @@ func (s sample) addLocalState(local admin.LocalReplicas) {
 			s.raiseValue(controllerCheckpointBytes, replica.MetadataBytes)
 		} else {
 			s.raiseValue(groupCheckpointBytes, replica.MetadataBytes)
+			// A checkpoint holds the index of the load's records, which accumulate by design.
+			s[walRetainedBytes] -= segment.EstimateIndexBytes(replica.LogBytes)
 		}
 	}
 }

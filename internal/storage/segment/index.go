@@ -16,6 +16,9 @@ const (
 	indexChecksumBytes = 4
 )
 
+// EstimateIndexBytes returns how much the index of an active segment has grown at sizeBytes.
+func EstimateIndexBytes(sizeBytes int64) int64 { return sizeBytes / maxBlockBytes * indexEntryBytes }
+
 // boundary is a point before or after a batch of a segment.
 type boundary struct {
 	offset   int64 // of the next record
