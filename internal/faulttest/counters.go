@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/churnlog/churnlog/internal/poll"
+	"github.com/churnlog/churnlog/internal/wakeup"
 )
 
 const counterSampleInterval = 500 * time.Millisecond
@@ -36,7 +36,7 @@ func startCounterSampling(nodes []*node) (stop func() map[string]int64) {
 	samplesByProcess := map[int]map[string]int64{}
 	for _, node := range nodes {
 		samplers.Go(func() {
-			for poll.SleepFor(ctx, counterSampleInterval) {
+			for wakeup.Sleep(ctx, counterSampleInterval) {
 				processID := node.GetProcessID()
 				if sample, err := fetchCounters(ctx, node.AdminAddress); err == nil && processID == node.GetProcessID() {
 					mutex.Lock()

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/churnlog/churnlog/internal/poll"
+	"github.com/churnlog/churnlog/internal/wakeup"
 )
 
 // faultClass is a set of faults that run one after another. Classes run concurrently.
@@ -119,7 +119,7 @@ func shuffleNodes(random *rand.Rand, nodes []*node) []*node {
 func (i *injection) chooseSleep(minDuration, maxDuration time.Duration) step {
 	duration := i.chooseDuration(minDuration, maxDuration)
 	return func(ctx context.Context, _ *node) error {
-		poll.SleepFor(ctx, duration)
+		wakeup.Sleep(ctx, duration)
 		return nil
 	}
 }

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/churnlog/churnlog/internal/faulttest/proxy"
-	"github.com/churnlog/churnlog/internal/poll"
+	"github.com/churnlog/churnlog/internal/wakeup"
 )
 
 const (
@@ -52,7 +52,7 @@ func addReverseRoutes(routes []proxy.Route) []proxy.Route {
 func (i *injection) blockRoutes(ctx context.Context, routes []proxy.Route) error {
 	i.network.SetCondition(routes, proxy.Condition{IsBlocked: true})
 	defer i.network.SetCondition(routes, proxy.Condition{})
-	poll.SleepFor(ctx, i.chooseDuration(minFaultDuration, maxFaultDuration))
+	wakeup.Sleep(ctx, i.chooseDuration(minFaultDuration, maxFaultDuration))
 	return ctx.Err()
 }
 
@@ -98,11 +98,11 @@ func (i *injection) delayPeerTraffic(ctx context.Context) error {
 	routes, finalDelay := i.listOutgoingRoutes([]*node{i.churnTarget}), i.chooseDuration(minPeerDelay, maxPeerDelay)
 	i.logger.Info("chose delay", "node", i.churnTarget.Name, "delay", finalDelay)
 	defer i.network.SetCondition(routes, proxy.Condition{})
-	for delay := time.Duration(0); delay < finalDelay && poll.SleepFor(ctx, delayRampInterval); {
+	for delay := time.Duration(0); delay < finalDelay && wakeup.Sleep(ctx, delayRampInterval); {
 		delay = min(delay+delayIncrement, finalDelay)
 		i.network.SetCondition(routes, proxy.Condition{Delay: delay})
 	}
-	poll.SleepFor(ctx, finalDelay)
+	wakeup.Sleep(ctx, finalDelay)
 	return ctx.Err()
 }
 
@@ -123,10 +123,10 @@ func (i *injection) resetClientConnections(ctx context.Context) error {
 func (i *injection) discardTraffic(ctx context.Context, routes []proxy.Route) error {
 	for range resetCount {
 		i.network.SetCondition(routes, proxy.Condition{IsBlocked: true})
-		poll.SleepFor(ctx, i.chooseDuration(0, maxResetInterval))
+		wakeup.Sleep(ctx, i.chooseDuration(0, maxResetInterval))
 		i.network.ResetConnections(addReverseRoutes(routes))
 		i.network.SetCondition(routes, proxy.Condition{})
-		poll.SleepFor(ctx, i.chooseDuration(0, maxResetInterval))
+		wakeup.Sleep(ctx, i.chooseDuration(0, maxResetInterval))
 	}
 	return ctx.Err()
 }

@@ -12,8 +12,8 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/churnlog/churnlog/internal/faulttest/history"
-	"github.com/churnlog/churnlog/internal/poll"
 	"github.com/churnlog/churnlog/internal/recordbatch/recordbatchtest"
+	"github.com/churnlog/churnlog/internal/wakeup"
 )
 
 const (
@@ -54,7 +54,7 @@ type rawClient struct {
 func (c *rawClient) repeatRequest(ctx context.Context, sendRequest func(*rawClient) error) {
 	defer c.connection.closeSocket()
 	c.isServed = map[int32]bool{}
-	for poll.SleepFor(ctx, rand.N(maxRawRequestInterval)) {
+	for wakeup.Sleep(ctx, rand.N(maxRawRequestInterval)) {
 		err := sendRequest(c)
 		if err == nil && len(c.pending) > 0 {
 			err = fmt.Errorf("%w: %d partitions are missing", errMalformedResponse, len(c.pending))

@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/churnlog/churnlog/internal/poll"
+	"github.com/churnlog/churnlog/internal/wakeup"
 )
 
 const (
@@ -81,7 +81,7 @@ func (r *run) injectFaults(ctx context.Context, choices []fault, injection injec
 	for len(choices) > 0 {
 		fault := choices[injection.random.IntN(len(choices))]
 		startDelay := injection.chooseDuration(0, maxStartDelays[fault.class])
-		if startDelay > time.Until(endTime) || !poll.SleepFor(ctx, startDelay) {
+		if startDelay > time.Until(endTime) || !wakeup.Sleep(ctx, startDelay) {
 			break
 		}
 		injection.logger = r.logger.With("fault", fault.name)
@@ -95,6 +95,6 @@ func (r *run) injectFaults(ctx context.Context, choices []fault, injection injec
 			break
 		}
 	}
-	poll.SleepFor(ctx, time.Until(endTime))
+	wakeup.Sleep(ctx, time.Until(endTime))
 	return ctx.Err()
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/churnlog/churnlog/internal/faulttest/relay"
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/poll"
+	"github.com/churnlog/churnlog/internal/wakeup"
 )
 
 const (
@@ -134,7 +135,7 @@ func (s *staleScenario) rejoinWithDelay(ctx context.Context, target *node, steps
 	group.Go(func() error { return s.testbed.sampleProgress(samplingCtx, target, checker) })
 	group.Go(func() error {
 		defer stopSampling()
-		poll.SleepFor(ctx, delayLeadTime)
+		wakeup.Sleep(ctx, delayLeadTime)
 		return runSteps(ctx, target, append(steps, s.testbed.waitForPromotions)...)
 	})
 	return group.Wait()

@@ -8,7 +8,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/admin"
 	"github.com/churnlog/churnlog/internal/identity"
-	"github.com/churnlog/churnlog/internal/poll"
+	"github.com/churnlog/churnlog/internal/wakeup"
 )
 
 // progressSampleInterval gives several samples while a new replica is empty, which it is
@@ -31,7 +31,7 @@ type followerInTerm struct {
 // sampleProgress returns the first violation, or nil when ctx ends.
 func (t *testbed) sampleProgress(ctx context.Context, target *node, checker *progressChecker) error {
 	initialProcessID := target.GetProcessID()
-	for poll.SleepFor(ctx, progressSampleInterval) {
+	for wakeup.Sleep(ctx, progressSampleInterval) {
 		wasKilled := !target.IsRunning() || target.GetProcessID() != initialProcessID
 		// The leaders are read first, so that a correct match index is in the log that is read later.
 		var replicas []admin.Replica

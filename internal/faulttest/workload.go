@@ -16,6 +16,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/faulttest/history"
 	"github.com/churnlog/churnlog/internal/poll"
+	"github.com/churnlog/churnlog/internal/wakeup"
 )
 
 const (
@@ -169,7 +170,7 @@ func (w *workload) startProducer(ctx context.Context, name string, options []kgo
 	}
 	w.producers = append(w.producers, client)
 	w.writers.Go(func() {
-		for poll.SleepFor(ctx, appendInterval) {
+		for wakeup.Sleep(ctx, appendInterval) {
 			operation := w.startOperation(history.KindAppend, name, rand.Int32N(int32(w.partitionCount)))
 			w.appendRecord(client, topicName, operation)
 			if operation.Partition < expiringPartitionCount {

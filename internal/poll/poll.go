@@ -5,21 +5,14 @@ import (
 	"context"
 	"fmt"
 	"time"
+
+	"github.com/churnlog/churnlog/internal/wakeup"
 )
 
 const (
 	minInterval = 5 * time.Millisecond
 	maxInterval = 100 * time.Millisecond
 )
-
-// SleepFor returns false if ctx ends before duration has passed.
-func SleepFor(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
-}
 
 // WaitUntil calls check until it returns nil, at intervals of a tenth of the elapsed
 // time. If ctx ends first, the error wraps that of ctx and the last one of check.
@@ -29,7 +22,7 @@ func WaitUntil(ctx context.Context, check func() error) error {
 		if err == nil {
 			return nil
 		}
-		if !SleepFor(ctx, min(max(time.Since(startTime)/10, minInterval), maxInterval)) {
+		if !wakeup.Sleep(ctx, min(max(time.Since(startTime)/10, minInterval), maxInterval)) {
 			return fmt.Errorf("%w: %w", ctx.Err(), err)
 		}
 	}

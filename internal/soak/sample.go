@@ -14,8 +14,8 @@ import (
 	"github.com/churnlog/churnlog/internal/admin"
 	"github.com/churnlog/churnlog/internal/devcluster"
 	"github.com/churnlog/churnlog/internal/identity"
-	"github.com/churnlog/churnlog/internal/poll"
 	"github.com/churnlog/churnlog/internal/storage/segment"
+	"github.com/churnlog/churnlog/internal/wakeup"
 )
 
 var quantitiesByMetric = map[string]Quantity{
@@ -38,7 +38,7 @@ func (r *bloatRun) takeSample(ctx context.Context) (sample, error) {
 	if _, err := r.readUsage(ctx); err != nil {
 		return nil, err
 	}
-	if !poll.SleepFor(ctx, r.config.SettleTime) {
+	if !wakeup.Sleep(ctx, r.config.SettleTime) {
 		return nil, ctx.Err()
 	}
 	values, err := r.readUsage(ctx)

@@ -10,7 +10,7 @@ import (
 	"github.com/churnlog/churnlog/internal/admin"
 	"github.com/churnlog/churnlog/internal/devcluster"
 	"github.com/churnlog/churnlog/internal/identity"
-	"github.com/churnlog/churnlog/internal/poll"
+	"github.com/churnlog/churnlog/internal/wakeup"
 )
 
 const (
@@ -33,7 +33,7 @@ func (r *stormRun) prepareStorm(ctx context.Context, storm *Storm) (layout, erro
 	if err := r.createLag(ctx, current, isStale); err != nil {
 		return layout{}, err
 	}
-	if !poll.SleepFor(ctx, r.config.LagTime) {
+	if !wakeup.Sleep(ctx, r.config.LagTime) {
 		return layout{}, ctx.Err()
 	}
 	liveNodes := r.selectNodes(current, isStale, false)

@@ -10,7 +10,7 @@ import (
 func Sleep(ctx context.Context, delay time.Duration) bool {
 	select {
 	case <-time.After(delay):
-		return true
+		return ctx.Err() == nil
 	case <-ctx.Done():
 		return false
 	}

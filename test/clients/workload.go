@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/churnlog/churnlog/internal/poll"
+	"github.com/churnlog/churnlog/internal/wakeup"
 )
 
 // workload is the producer and the consumer group of one client. The topic and the
@@ -64,7 +65,7 @@ func (t *testbed) startWorkload(ctx context.Context, client Client) (*workload, 
 
 func (w *workload) sendRecords(ctx context.Context) {
 	key := 0
-	for ; poll.SleepFor(ctx, time.Until(w.getSendTime(key))); key++ {
+	for ; wakeup.Sleep(ctx, time.Until(w.getSendTime(key))); key++ {
 		if _, err := fmt.Fprintln(w.producer.input, key, formatValue(key)); err != nil {
 			break // The driver has exited, which its events report.
 		}
