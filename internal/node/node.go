@@ -62,7 +62,7 @@ func runIncarnation(ctx context.Context, config Config) (err error) {
 	ctx = machine.exitCtx
 	n := &node{
 		config:   config,
-		loop:     sched.System{}.NewQueue("loop"),
+		loop:     sched.System{}.NewLoop(),
 		retired:  make(chan struct{}),
 		failures: make(chan error, 1),
 	}

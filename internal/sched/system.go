@@ -15,8 +15,14 @@ type System struct{}
 func (System) Now() time.Time { return time.Now() }
 
 // NewQueue implements Scheduler.
-func (System) NewQueue(name string) Queue {
-	queue := &systemQueue{finished: make(chan struct{})}
+func (System) NewQueue(name string) Queue { return startQueue(name, nil) }
+
+// NewLoop returns a queue for an event loop. While the process is short of CPU time, it
+// delays tasks by up to a millisecond to run them in larger batches.
+func (System) NewLoop() Queue { return startQueue("loop", new(coalescer)) }
+
+func startQueue(name string, coalescer *coalescer) Queue {
+	queue := &systemQueue{finished: make(chan struct{}), coalescer: coalescer}
 	queue.changed.L = &queue.mutex
 	go pprof.Do(context.Background(), pprof.Labels("queue", name), queue.runTasks)
 	return queue
@@ -24,7 +30,8 @@ func (System) NewQueue(name string) Queue {
 
 type systemQueue struct {
 	System
-	finished chan struct{}
+	finished  chan struct{}
+	coalescer *coalescer // nil except for a loop
 
 	mutex    sync.Mutex
 	changed  sync.Cond
@@ -70,6 +77,12 @@ func (q *systemQueue) runTasks(context.Context) {
 func (q *systemQueue) takeTasks(spare []func()) []func() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	if len(q.tasks) == 0 && q.coalescer != nil {
+		defer q.coalescer.recordWakeUp()
+		q.mutex.Unlock()
+		time.Sleep(q.coalescer.getPause())
+		q.mutex.Lock()
+	}
 	for len(q.tasks) == 0 && !q.isClosed {
 		q.changed.Wait()
 	}
