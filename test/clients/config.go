@@ -3,7 +3,10 @@ package clients
 import (
 	"fmt"
 	"io"
+	"slices"
 	"time"
+
+	"github.com/churnlog/churnlog/internal/auth"
 )
 
 const (
@@ -23,6 +26,8 @@ type Config struct {
 	// ServeArguments are added to the command line of every node.
 	ServeArguments []string
 	NodeCount      int
+	// Mechanism, if set, secures the cluster. Clients then use TLS and this SASL mechanism.
+	Mechanism string
 
 	// Clients run at the same time. The three counts apply to each of them.
 	Clients          []Client
@@ -41,9 +46,11 @@ func DefaultConfig() Config {
 	return Config{NodeCount: 4, Clients: Clients, PartitionCount: 8, ConsumerCount: 2, RecordsPerSecond: 50, Progress: io.Discard}
 }
 
-// Validate reports the first count that is out of range.
+// Validate reports the first value that is out of range.
 func (c Config) Validate() error {
 	switch {
+	case c.Mechanism != "" && !slices.Contains(auth.ListMechanisms(), c.Mechanism):
+		return fmt.Errorf("SASL mechanism is %q, expected one of %q", c.Mechanism, auth.ListMechanisms())
 	case c.NodeCount < minNodeCount:
 		return fmt.Errorf("node count is %d, expected at least %d", c.NodeCount, minNodeCount)
 	case c.ConsumerCount < 0 || c.ConsumerCount > c.PartitionCount:

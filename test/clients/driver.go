@@ -73,12 +73,3 @@ func (d *driver) getEvents() []event {
 	defer d.mutex.Unlock()
 	return d.events
 }
-
-func (d *driver) hasExited() bool {
-	select {
-	case <-d.exited:
-		return true
-	default:
-		return false
-	}
-}

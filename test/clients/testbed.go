@@ -2,9 +2,11 @@ package clients
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -14,6 +16,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/churnlog/churnlog/internal/admin"
+	"github.com/churnlog/churnlog/internal/auth"
 	"github.com/churnlog/churnlog/internal/devcluster"
 )
 
@@ -22,19 +25,33 @@ type testbed struct {
 	config  Config
 	cluster *devcluster.Cluster
 	admin   *admin.Client
+	// login has the role write, if the cluster is secured.
+	login   login
 	drivers sync.WaitGroup
 }
 
 // startTestbed starts a cluster. The caller must call close.
-func startTestbed(ctx context.Context, config Config) (*testbed, error) {
-	cluster, err := devcluster.New(devcluster.Config{
+func startTestbed(ctx context.Context, config Config) (t *testbed, err error) {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	t = &testbed{config: config}
+	clusterConfig := devcluster.Config{
 		BinaryPath: config.BinaryPath, Directory: config.OutputDirectory, NodeCount: config.NodeCount, ServeArguments: config.ServeArguments,
-	})
-	if err != nil {
+	}
+	if config.Mechanism != "" {
+		t.login = login{mechanism: config.Mechanism, user: auth.RoleWrite.String(), password: rand.Text()}
+		if clusterConfig.SecretFile, t.login.caFile, err = generateSecretFiles(config.OutputDirectory); err != nil {
+			return nil, err
+		}
+	}
+	if t.cluster, err = devcluster.New(clusterConfig); err != nil {
 		return nil, err
 	}
-	t := &testbed{config: config, cluster: cluster, admin: admin.NewClient(admin.ClientConfig{Addresses: cluster.ListAdminAddresses()})}
-	if err := cluster.Start(ctx); err != nil {
+	t.admin = t.cluster.NewAdminClient()
+	if err = t.cluster.Start(ctx); err == nil && config.Mechanism != "" {
+		err = t.createUser(ctx, auth.RoleWrite)
+	}
+	if err != nil {
 		return nil, errors.Join(err, t.close())
 	}
 	return t, nil
@@ -52,6 +69,25 @@ func (t *testbed) createTopic(ctx context.Context, name string) error {
 	return err
 }
 
+func (t *testbed) startProducer(ctx context.Context, client Client, login login) (*driver, error) {
+	command := t.newDriverCommand(ctx, client, slices.Concat([]string{"produce"}, client.settings)...)
+	return t.connectDriver(command, login, client.Name+".producer.log")
+}
+
+func (t *testbed) startConsumer(ctx context.Context, client Client, index int) (*driver, error) {
+	return t.connectDriver(t.newDriverCommand(ctx, client, "consume"), t.login, fmt.Sprintf("%s.consumer-%d.log", client.Name, index+1))
+}
+
+func (t *testbed) connectDriver(command *exec.Cmd, login login, logName string) (*driver, error) {
+	command.Env = append(command.Env, login.listVariables()...)
+	started, err := startDriver(command, filepath.Join(t.config.OutputDirectory, logName))
+	if err != nil {
+		return nil, fmt.Errorf("start %q in %s, which `make install-clients` fills: %w", command.Args, command.Dir, err)
+	}
+	t.drivers.Go(func() { <-started.exited })
+	return started, nil
+}
+
 func (t *testbed) newDriverCommand(ctx context.Context, client Client, arguments ...string) *exec.Cmd {
 	command := exec.CommandContext(ctx, client.command[0], slices.Concat(client.command[1:], arguments)...)
 	command.Dir = t.config.DriverDirectory
@@ -61,7 +97,8 @@ func (t *testbed) newDriverCommand(ctx context.Context, client Client, arguments
 
 // readLog reads a whole topic, and checks that offsets are dense and values intact.
 func (t *testbed) readLog(ctx context.Context, topic string) (topicLog, error) {
-	reader, err := kgo.NewClient(kgo.SeedBrokers(t.cluster.ListKafkaAddresses()...), kgo.ConsumeTopics(topic))
+	reader, err := kgo.NewClient(append(t.cluster.Credentials.ListKafkaOptions(),
+		kgo.SeedBrokers(t.cluster.ListKafkaAddresses()...), kgo.ConsumeTopics(topic))...)
 	if err != nil {
 		return nil, err
 	}

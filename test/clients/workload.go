@@ -3,7 +3,6 @@ package clients
 import (
 	"context"
 	"fmt"
-	"path/filepath"
 	"strings"
 	"time"
 
@@ -36,22 +35,13 @@ func (t *testbed) startWorkload(ctx context.Context, client Client) (*workload, 
 	if err := t.createTopic(ctx, client.Name); err != nil {
 		return nil, err
 	}
-	startRole := func(role string, arguments ...string) (*driver, error) {
-		logPath := filepath.Join(t.config.OutputDirectory, client.Name+"."+role+".log")
-		started, err := startDriver(t.newDriverCommand(ctx, client, arguments...), logPath)
-		if err != nil {
-			return nil, fmt.Errorf("start the %s of %s: %w", role, client.Name, err)
-		}
-		t.drivers.Go(func() { <-started.exited })
-		return started, nil
-	}
-	producer, err := startRole("producer", append([]string{"produce"}, client.settings...)...)
+	producer, err := t.startProducer(ctx, client, t.login)
 	if err != nil {
 		return nil, err
 	}
 	w := &workload{client: client, testbed: t, producer: producer, sentCount: make(chan int, 1)}
 	for index := range t.config.ConsumerCount {
-		consumer, err := startRole(fmt.Sprintf("consumer-%d", index+1), "consume")
+		consumer, err := t.startConsumer(ctx, client, index)
 		if err != nil {
 			return nil, err
 		}

@@ -49,6 +49,7 @@ func parseFlags() (parsed options, err error) {
 	pflag.StringArrayVar(&config.ServeArguments, "serve-argument", nil, "additional argument of every node; may be repeated")
 	pflag.StringVar(&config.DriverDirectory, "driver-dir", "bin/clients", "directory of the installed drivers")
 	pflag.StringVar(&parsed.parentDirectory, "output-dir", "", "existing directory in which to keep logs and data (default: kept only after a failure)")
+	pflag.StringVar(&config.Mechanism, "sasl", "", "SASL mechanism to use, over TLS (default: neither)")
 	pflag.DurationVar(&config.MinDuration, "duration", 0, "time for which to repeat each scenario (default: once per node)")
 	pflag.IntVar(&config.NodeCount, "nodes", config.NodeCount, "number of nodes")
 	pflag.IntVar(&config.PartitionCount, "partitions", config.PartitionCount, "partitions per client")
