@@ -37,6 +37,8 @@ type Config struct {
 
 	// MinDuration repeats the scenario, after it has changed every node once.
 	MinDuration time.Duration
+	// Pause precedes the change of each node, so that the backoffs of clients expire.
+	Pause time.Duration
 	// Progress receives one line per step.
 	Progress io.Writer
 }

@@ -16,8 +16,9 @@ const TimeLayout = "15:04:05.000"
 
 // driver is a running producer or consumer process.
 type driver struct {
-	input  io.WriteCloser
-	exited chan struct{} // closed after the last event
+	input   io.WriteCloser
+	logPath string
+	exited  chan struct{} // closed after the last event
 
 	mutex  sync.Mutex
 	events []event // only appended to
@@ -45,7 +46,7 @@ func startDriver(command *exec.Cmd, logPath string) (*driver, error) {
 		logFile.Close()
 		return nil, err
 	}
-	started := &driver{input: input, exited: make(chan struct{})}
+	started := &driver{input: input, logPath: logPath, exited: make(chan struct{})}
 	go func() {
 		defer close(started.exited)
 		defer logFile.Close()

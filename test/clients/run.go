@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/churnlog/churnlog/internal/admin"
+	"github.com/churnlog/churnlog/internal/poll"
 )
 
 // stepTimeout turns a hang of the cluster or a client into an error.
@@ -48,6 +49,9 @@ func RunScenario(ctx context.Context, scenario Scenario, config Config) (results
 		return nil, err
 	}
 	for index, startTime := 0, time.Now(); index < config.NodeCount || time.Since(startTime) < config.MinDuration; index++ {
+		if !poll.SleepFor(ctx, config.Pause) {
+			return nil, ctx.Err()
+		}
 		if err := r.runStep(ctx, index%config.NodeCount); err != nil {
 			return nil, err
 		}

@@ -77,8 +77,14 @@ func (w *workload) getConsumerEvents() [][]event {
 func (w *workload) waitForProgress(ctx context.Context) error {
 	nextKey := w.getNextKey(time.Now())
 	return poll.WaitUntil(ctx, func() error {
-		if resultCount := len(w.producer.getEvents()); resultCount <= nextKey {
-			return fmt.Errorf("the producer reported %d results, expected more than %d", resultCount, nextKey)
+		resultCount := 0
+		for _, event := range w.producer.getEvents() {
+			if event.key <= nextKey { // includes the results that name no key
+				resultCount++
+			}
+		}
+		if resultCount <= nextKey {
+			return fmt.Errorf("the producer reported %d results for the keys 0 to %d", resultCount, nextKey)
 		}
 		activePartitions := map[int]bool{}
 		for index, events := range w.getConsumerEvents() {

@@ -51,6 +51,7 @@ func parseFlags() (parsed options, err error) {
 	pflag.StringVar(&parsed.parentDirectory, "output-dir", "", "existing directory in which to keep logs and data (default: kept only after a failure)")
 	pflag.StringVar(&config.Mechanism, "sasl", "", "SASL mechanism to use, over TLS (default: neither)")
 	pflag.DurationVar(&config.MinDuration, "duration", 0, "time for which to repeat each scenario (default: once per node)")
+	pflag.DurationVar(&config.Pause, "pause", 0, "time before the change of each node")
 	pflag.IntVar(&config.NodeCount, "nodes", config.NodeCount, "number of nodes")
 	pflag.IntVar(&config.PartitionCount, "partitions", config.PartitionCount, "partitions per client")
 	pflag.IntVar(&config.ConsumerCount, "consumers", config.ConsumerCount, "group members per client")
