@@ -19,6 +19,7 @@ const (
 	skippedDelivery   Anomaly = "not consumed"
 	duplicateDelivery Anomaly = "consumed again"
 	reorderedDelivery Anomaly = "consumed out of order"
+	rejoin            Anomaly = "rebalance callback"
 	rebalance         Anomaly = "rebalance"
 )
 
@@ -122,7 +123,7 @@ func (h *history) checkGroup() (found findings) {
 	}
 	for event := range filterEvents(rebalanced, h.consumerEvents...) {
 		if !event.time.Before(h.getSendTime(h.firstKey)) {
-			found.addOccurrence(rebalance, "%s %s", event.time.Format(TimeLayout), event.message)
+			found.addOccurrence(rejoin, "%s %s", event.time.Format(TimeLayout), event.message)
 		}
 	}
 	if h.firstGeneration != h.lastGeneration {

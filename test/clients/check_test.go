@@ -60,7 +60,7 @@ func TestFindAnomalies(t *testing.T) {
 		"delivered to two members": {addConsumerEvent("consumed 3 0 2"), []Anomaly{duplicateDelivery}},
 		"delivered but not stored": {addConsumerEvent("consumed 4 1 1"), []Anomaly{wrongPosition}},
 		"fetch error":              {addConsumerEvent("failed timeout"), []Anomaly{consumerError}},
-		"rebalance callback":       {addConsumerEvent("rebalanced revoked"), []Anomaly{rebalance}},
+		"rebalance callback":       {addConsumerEvent("rebalanced revoked"), []Anomaly{rejoin}},
 		"new generation":           {func(h *history) { h.lastGeneration++ }, []Anomaly{rebalance}},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -16,16 +16,29 @@ type Client struct {
 	isIdempotent bool
 }
 
+var (
+	saramaCommand         = []string{"./go_driver", "sarama"}
+	kafkaGoCommand        = []string{"./go_driver", "kafka-go"}
+	confluentKafkaCommand = []string{"conda/bin/python", "confluent_kafka_driver.py"}
+	kafkaPythonCommand    = []string{"conda/bin/python", "kafka_python_driver.py"}
+	kafkajsCommand        = []string{"node", "kafkajs_driver.js"}
+)
+
 // Clients lists all clients. docs/clients.md explains those that have settings.
 var Clients = []Client{
 	{Name: "franz-go", command: []string{"./go_driver", "franz-go"}, isIdempotent: true},
-	{Name: "sarama", command: []string{"./go_driver", "sarama"}},
-	{Name: "kafka-go", command: []string{"./go_driver", "kafka-go"}},
-	{Name: "kafka-go-acks", command: []string{"./go_driver", "kafka-go"}, settings: []string{"RequiredAcks=RequireAll", "BatchTimeout=5ms"}},
+	{Name: "sarama", command: saramaCommand},
+	{Name: "sarama-idempotent", command: saramaCommand, isIdempotent: true,
+		settings: []string{"Producer.Idempotent=true", "Producer.RequiredAcks=WaitForAll", "Net.MaxOpenRequests=1"}},
+	{Name: "kafka-go", command: kafkaGoCommand},
+	{Name: "kafka-go-acks", command: kafkaGoCommand, settings: []string{"RequiredAcks=RequireAll", "BatchTimeout=5ms"}},
 	{Name: "kcat", command: []string{"./kcat_driver"}},
 	{Name: "confluent-kafka-debian", command: []string{"bin/python3", "confluent_kafka_driver.py"}},
-	{Name: "confluent-kafka", command: []string{"conda/bin/python", "confluent_kafka_driver.py"}},
+	{Name: "confluent-kafka", command: confluentKafkaCommand},
+	{Name: "confluent-kafka-idempotent", command: confluentKafkaCommand, isIdempotent: true, settings: []string{"enable.idempotence=true"}},
 	{Name: "kafka-python-debian", command: []string{"bin/python3", "kafka_python_driver.py"}},
-	{Name: "kafka-python", command: []string{"conda/bin/python", "kafka_python_driver.py"}},
-	{Name: "kafkajs", command: []string{"node", "kafkajs_driver.js"}},
+	{Name: "kafka-python", command: kafkaPythonCommand},
+	{Name: "kafka-python-idempotent", command: kafkaPythonCommand, isIdempotent: true, settings: []string{"enable_idempotence=true"}},
+	{Name: "kafkajs", command: kafkajsCommand},
+	{Name: "kafkajs-idempotent", command: kafkajsCommand, isIdempotent: true, settings: []string{"idempotent=true", "onePartitionPerSend=true"}},
 }

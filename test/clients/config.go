@@ -45,7 +45,7 @@ type Config struct {
 
 // DefaultConfig returns the workload of the tests. The caller sets the paths.
 func DefaultConfig() Config {
-	return Config{NodeCount: 4, Clients: Clients, PartitionCount: 8, ConsumerCount: 2, RecordsPerSecond: 50, Progress: io.Discard}
+	return Config{NodeCount: 4, Clients: Clients, PartitionCount: 8, ConsumerCount: 2, RecordsPerSecond: 20, Progress: io.Discard}
 }
 
 // Validate reports the first value that is out of range.

@@ -111,10 +111,20 @@ func (w *workload) endWarmUp(ctx context.Context) error {
 		return err
 	}
 	w.firstKey = w.getNextKey(time.Now())
-	return nil
+	group, err := w.describeGroup(ctx)
+	w.firstGeneration = group.Generation
+	return err
 }
 
-// collectHistory stops the producer and lets the consumers reach the end of the log.
+// describeGroup returns the zero value if there are no consumers.
+func (w *workload) describeGroup(ctx context.Context) (admin.ConsumerGroup, error) {
+	if len(w.consumers) == 0 {
+		return admin.ConsumerGroup{}, nil
+	}
+	return w.testbed.admin.DescribeConsumerGroup(ctx, w.client.Name)
+}
+
+// collectHistory stops the producer and waits until the group has committed the whole log.
 func (w *workload) collectHistory(ctx context.Context) (*history, error) {
 	w.stopSending()
 	select {
@@ -136,7 +146,11 @@ func (w *workload) collectHistory(ctx context.Context) (*history, error) {
 		if index := found.findAnomaly(skippedDelivery); index >= 0 {
 			return fmt.Errorf("%v", found[index])
 		}
-		return nil
+		group, err := w.describeGroup(ctx)
+		if h.lastGeneration = group.Generation; group.Lag > 0 {
+			return fmt.Errorf("the committed offsets lag by %d records", group.Lag)
+		}
+		return err
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"strings"
 	"time"
 
 	"github.com/segmentio/kafka-go"
@@ -69,18 +70,25 @@ func consumeWithKafkaGo(config connectionConfig) error {
 	dialer := *kafka.DefaultDialer
 	dialer.TLS, dialer.SASLMechanism = config.tls, mechanism
 	reader := kafka.NewReader(kafka.ReaderConfig{
-		Brokers: config.brokers, Topic: config.topic, GroupID: config.topic, Dialer: &dialer, ErrorLogger: log.Default(),
+		Brokers: config.brokers, Topic: config.topic, GroupID: config.topic, Dialer: &dialer,
+		Logger: kafka.LoggerFunc(reportKafkaGoRebalance), ErrorLogger: log.Default(),
 	})
+	// ReadMessage makes the same two calls, but discards the message if the commit fails.
 	for {
-		message, err := reader.ReadMessage(context.Background())
-		// A Reader has no rebalance callback. Stats counts from its previous call.
-		if count := reader.Stats().Rebalances; count > 0 {
-			fmt.Println("rebalanced", count, "times")
+		message, err := reader.FetchMessage(context.Background())
+		if err == nil {
+			printRecord("consumed", message.Key, int32(message.Partition), message.Offset)
+			err = reader.CommitMessages(context.Background(), message)
 		}
 		if err != nil {
 			printFailure(err)
-			continue
 		}
-		printRecord("consumed", message.Key, int32(message.Partition), message.Offset)
+	}
+}
+
+// reportKafkaGoRebalance filters the log of a Reader, which has no rebalance callback.
+func reportKafkaGoRebalance(format string, arguments ...any) {
+	if strings.HasPrefix(format, "subscribed to") {
+		fmt.Println("rebalanced", fmt.Sprintf(format, arguments...))
 	}
 }

@@ -6,8 +6,6 @@ const fs = require("node:fs");
 const readline = require("node:readline");
 const { Kafka } = require("kafkajs");
 
-/** @typedef {{key: string, value: string}} InputRecord */
-
 const environment = /** @type {Record<string, string>} */ (process.env);
 const topic = environment.TOPIC;
 
@@ -36,40 +34,63 @@ function createClient() {
 }
 
 /**
- * @param {import("kafkajs").Producer} producer
- * @param {InputRecord[]} messages
- * @returns {Promise<void>}
+ * kafkajs neither batches nor orders concurrent sends. Each send of a queue follows the
+ * previous one, and has all messages that arrived in the meantime.
  */
-async function sendMessages(producer, messages) {
-  try {
-    await producer.send({ topic, messages });
-    messages.forEach(({ key }) => printEvent(`acknowledged ${key} -1 -1`));
-  } catch (error) {
-    messages.forEach(() => printEvent(`failed ${error}`));
+class SendQueue {
+  /** @type {import("kafkajs").Message[]} */
+  pendingMessages = [];
+  lastSend = Promise.resolve();
+
+  /** @param {import("kafkajs").Producer} producer */
+  constructor(producer) {
+    this.producer = producer;
+  }
+
+  /** @param {import("kafkajs").Message} message */
+  addMessage(message) {
+    if (this.pendingMessages.push(message) === 1) {
+      this.lastSend = this.lastSend.then(() => this.sendMessages());
+    }
+  }
+
+  /** @returns {Promise<void>} */
+  async sendMessages() {
+    const messages = this.pendingMessages.splice(0);
+    try {
+      await this.producer.send({ topic, messages });
+      messages.forEach(({ key }) => printEvent(`acknowledged ${key} -1 -1`));
+    } catch (error) {
+      messages.forEach(() => printEvent(`failed ${error}`));
+    }
   }
 }
 
+/** @returns {Promise<number>} */
+async function countPartitions() {
+  const admin = createClient().admin();
+  await admin.connect();
+  const { topics } = await admin.fetchTopicMetadata({ topics: [topic] });
+  await admin.disconnect();
+  return topics[0].partitions.length;
+}
+
 /**
- * kafkajs neither batches nor orders concurrent sends. Each send therefore follows the
- * previous one, and has all records that arrived in the meantime.
- *
- * @param {string[]} settings
+ * @param {string[]} settings Options of the producer, and the driver's own onePartitionPerSend.
  * @returns {Promise<void>}
  */
 async function produceRecords(settings) {
   const pairs = settings.map((setting) => setting.split("="));
-  const producer = createClient().producer(Object.fromEntries(pairs.map(([name, value]) => [name, JSON.parse(value)])));
+  const { onePartitionPerSend, ...options } = Object.fromEntries(pairs.map(([name, value]) => [name, JSON.parse(value)]));
+  const producer = createClient().producer(options);
   await producer.connect();
-  /** @type {InputRecord[]} */
-  const pending = [];
-  let lastSend = Promise.resolve();
+  const queues = Array.from({ length: onePartitionPerSend ? await countPartitions() : 1 }, () => new SendQueue(producer));
   for await (const line of readline.createInterface({ input: process.stdin })) {
     const [key, value] = line.split(" ");
-    if (pending.push({ key, value }) === 1) {
-      lastSend = lastSend.then(() => sendMessages(producer, pending.splice(0)));
-    }
+    const index = Number(key) % queues.length;
+    queues[index].addMessage({ key, value, partition: onePartitionPerSend ? index : undefined });
   }
-  await lastSend;
+  await Promise.all(queues.map((queue) => queue.lastSend));
   await producer.disconnect();
 }
 
