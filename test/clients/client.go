@@ -11,9 +11,9 @@ type Client struct {
 	Name string
 	// command starts the driver, from the directory in which it is installed.
 	command []string
-	// settings are the producer settings that differ from the library's defaults.
-	settings     []string
-	isIdempotent bool
+	// The settings are those that differ from the library's defaults.
+	producerSettings, consumerSettings []string
+	isIdempotent                       bool
 }
 
 var (
@@ -29,16 +29,16 @@ var Clients = []Client{
 	{Name: "franz-go", command: []string{"./go_driver", "franz-go"}, isIdempotent: true},
 	{Name: "sarama", command: saramaCommand},
 	{Name: "sarama-idempotent", command: saramaCommand, isIdempotent: true,
-		settings: []string{"Producer.Idempotent=true", "Producer.RequiredAcks=WaitForAll", "Net.MaxOpenRequests=1"}},
+		producerSettings: []string{"Producer.Idempotent=true", "Producer.RequiredAcks=WaitForAll", "Net.MaxOpenRequests=1"}},
 	{Name: "kafka-go", command: kafkaGoCommand},
-	{Name: "kafka-go-acks", command: kafkaGoCommand, settings: []string{"RequiredAcks=RequireAll", "BatchTimeout=5ms"}},
+	{Name: "kafka-go-acks", command: kafkaGoCommand, producerSettings: []string{"RequiredAcks=RequireAll", "BatchTimeout=5ms"}},
 	{Name: "kcat", command: []string{"./kcat_driver"}},
 	{Name: "confluent-kafka-debian", command: []string{"bin/python3", "confluent_kafka_driver.py"}},
 	{Name: "confluent-kafka", command: confluentKafkaCommand},
-	{Name: "confluent-kafka-idempotent", command: confluentKafkaCommand, isIdempotent: true, settings: []string{"enable.idempotence=true"}},
+	{Name: "confluent-kafka-idempotent", command: confluentKafkaCommand, isIdempotent: true, producerSettings: []string{"enable.idempotence=true"}},
 	{Name: "kafka-python-debian", command: []string{"bin/python3", "kafka_python_driver.py"}},
 	{Name: "kafka-python", command: kafkaPythonCommand},
-	{Name: "kafka-python-idempotent", command: kafkaPythonCommand, isIdempotent: true, settings: []string{"enable_idempotence=true"}},
+	{Name: "kafka-python-idempotent", command: kafkaPythonCommand, isIdempotent: true, producerSettings: []string{"enable_idempotence=true"}},
 	{Name: "kafkajs", command: kafkajsCommand},
-	{Name: "kafkajs-idempotent", command: kafkajsCommand, isIdempotent: true, settings: []string{"idempotent=true", "onePartitionPerSend=true"}},
+	{Name: "kafkajs-idempotent", command: kafkajsCommand, isIdempotent: true, producerSettings: []string{"idempotent=true", "onePartitionPerSend=true"}, consumerSettings: []string{"maxWaitTimeInMs=100"}},
 }

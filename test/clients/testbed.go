@@ -70,12 +70,13 @@ func (t *testbed) createTopic(ctx context.Context, name string) error {
 }
 
 func (t *testbed) startProducer(ctx context.Context, client Client, login login) (*driver, error) {
-	command := t.newDriverCommand(ctx, client, slices.Concat([]string{"produce"}, client.settings)...)
+	command := t.newDriverCommand(ctx, client, "produce", client.producerSettings...)
 	return t.connectDriver(command, login, client.Name+".producer.log")
 }
 
 func (t *testbed) startConsumer(ctx context.Context, client Client, index int) (*driver, error) {
-	return t.connectDriver(t.newDriverCommand(ctx, client, "consume"), t.login, fmt.Sprintf("%s.consumer-%d.log", client.Name, index+1))
+	command := t.newDriverCommand(ctx, client, "consume", client.consumerSettings...)
+	return t.connectDriver(command, t.login, fmt.Sprintf("%s.consumer-%d.log", client.Name, index+1))
 }
 
 func (t *testbed) connectDriver(command *exec.Cmd, login login, logName string) (*driver, error) {
@@ -88,8 +89,8 @@ func (t *testbed) connectDriver(command *exec.Cmd, login login, logName string) 
 	return started, nil
 }
 
-func (t *testbed) newDriverCommand(ctx context.Context, client Client, arguments ...string) *exec.Cmd {
-	command := exec.CommandContext(ctx, client.command[0], slices.Concat(client.command[1:], arguments)...)
+func (t *testbed) newDriverCommand(ctx context.Context, client Client, action string, settings ...string) *exec.Cmd {
+	command := exec.CommandContext(ctx, client.command[0], slices.Concat(client.command[1:], []string{action}, settings)...)
 	command.Dir = t.config.DriverDirectory
 	command.Env = append(command.Environ(), "BROKERS="+strings.Join(t.cluster.ListKafkaAddresses(), ","), "TOPIC="+client.Name)
 	return command

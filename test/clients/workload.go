@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/churnlog/churnlog/internal/admin"
 	"github.com/churnlog/churnlog/internal/poll"
 	"github.com/churnlog/churnlog/internal/wakeup"
 )

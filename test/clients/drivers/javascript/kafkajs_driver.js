@@ -14,6 +14,15 @@ function printEvent(event) {
   process.stdout.write(`${event.replaceAll("\n", " ")}\n`);
 }
 
+/**
+ * @param {string[]} settings
+ * @returns {Record<string, unknown>}
+ */
+function parseSettings(settings) {
+  const pairs = settings.map((setting) => setting.split("="));
+  return Object.fromEntries(pairs.map(([name, value]) => [name, JSON.parse(value)]));
+}
+
 /** @returns {Kafka} */
 function createClient() {
   /** @type {import("kafkajs").KafkaConfig} */
@@ -80,8 +89,7 @@ async function countPartitions() {
  * @returns {Promise<void>}
  */
 async function produceRecords(settings) {
-  const pairs = settings.map((setting) => setting.split("="));
-  const { onePartitionPerSend, ...options } = Object.fromEntries(pairs.map(([name, value]) => [name, JSON.parse(value)]));
+  const { onePartitionPerSend, ...options } = parseSettings(settings);
   const producer = createClient().producer(options);
   await producer.connect();
   const queues = Array.from({ length: onePartitionPerSend ? await countPartitions() : 1 }, () => new SendQueue(producer));
@@ -94,10 +102,13 @@ async function produceRecords(settings) {
   await producer.disconnect();
 }
 
-/** @returns {Promise<void>} */
-async function consumeRecords() {
+/**
+ * @param {string[]} settings
+ * @returns {Promise<void>}
+ */
+async function consumeRecords(settings) {
   process.stdin.on("end", () => process.exit()).resume();
-  const consumer = createClient().consumer({ groupId: topic });
+  const consumer = createClient().consumer({ groupId: topic, ...parseSettings(settings) });
   consumer.on(consumer.events.GROUP_JOIN, ({ payload }) => printEvent(`rebalanced joined as ${payload.memberId}`));
   consumer.on(consumer.events.CRASH, ({ payload }) => printEvent(`failed ${payload.error}`));
   await consumer.connect();
@@ -118,7 +129,7 @@ async function runDriver([command, ...settings]) {
     case "produce":
       return produceRecords(settings);
     case "consume":
-      return consumeRecords();
+      return consumeRecords(settings);
     default:
       throw new Error(`expected version, produce or consume, actual ${command}`);
   }
