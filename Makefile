@@ -16,7 +16,7 @@ install-clients:
 	test/clients/install "$(CLIENTS_DIRECTORY)"
 
 # Runs the tests that need those clients: their names start with TestClient.
-test-clients: install-clients
+test-clients: build install-clients
 	PATH="$(CLIENTS_DIRECTORY)/bin:$$PATH" NODE_PATH="$(CLIENTS_DIRECTORY)/node_modules" \
 		go test -count 1 -timeout 30m -tags clients -run '^TestClient' ./test/clients ./test/e2e ./examples
 

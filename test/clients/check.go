@@ -18,9 +18,11 @@ const (
 	consumerError     Anomaly = "consumer error"
 	skippedDelivery   Anomaly = "not consumed"
 	duplicateDelivery Anomaly = "consumed again"
-	reorderedDelivery Anomaly = "consumed out of order"
-	rejoin            Anomaly = "rebalance callback"
-	rebalance         Anomaly = "rebalance"
+	// repeatedLastDelivery is a duplicate of the last record that a member consumed before a rejoin.
+	repeatedLastDelivery Anomaly = "consumed again after a rejoin"
+	reorderedDelivery    Anomaly = "consumed out of order"
+	rejoin               Anomaly = "rebalance callback"
+	rebalance            Anomaly = "rebalance"
 )
 
 // Finding summarizes the occurrences of one Anomaly.
@@ -93,7 +95,7 @@ func (h *history) checkLog() (found findings) {
 }
 
 func (h *history) checkDeliveries() (found findings) {
-	isConsumed := map[position]bool{}
+	isConsumed, precedesRejoin := map[position]bool{}, h.findLastDeliveries()
 	for _, events := range h.consumerEvents {
 		lastOffsets := map[int]int{}
 		for event := range filterEvents(consumed, events) {
@@ -101,6 +103,8 @@ func (h *history) checkDeliveries() (found findings) {
 			case h.log.getKey(at) != event.key:
 				found.addOccurrence(wrongPosition, "key %d was consumed at %v", event.key, at)
 			case event.key < h.firstKey:
+			case isConsumed[at] && precedesRejoin[at]:
+				found.addOccurrence(repeatedLastDelivery, "%s %v", event.time.Format(TimeLayout), at)
 			case isConsumed[at]:
 				found.addOccurrence(duplicateDelivery, "%s %v", event.time.Format(TimeLayout), at)
 			case at.offset < lastOffsets[at.partition]:
@@ -115,6 +119,19 @@ func (h *history) checkDeliveries() (found findings) {
 		}
 	}
 	return found
+}
+
+// findLastDeliveries returns the positions that a member consumed directly before a rejoin.
+func (h *history) findLastDeliveries() map[position]bool {
+	positions := map[position]bool{}
+	for _, events := range h.consumerEvents {
+		for index := 1; index < len(events); index++ {
+			if events[index].kind == rebalanced && events[index-1].kind == consumed {
+				positions[events[index-1].position] = true
+			}
+		}
+	}
+	return positions
 }
 
 func (h *history) checkGroup() (found findings) {

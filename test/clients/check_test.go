@@ -61,6 +61,7 @@ func TestFindAnomalies(t *testing.T) {
 		"delivered but not stored": {addConsumerEvent("consumed 4 1 1"), []Anomaly{wrongPosition}},
 		"fetch error":              {addConsumerEvent("failed timeout"), []Anomaly{consumerError}},
 		"rebalance callback":       {addConsumerEvent("rebalanced revoked"), []Anomaly{rejoin}},
+		"repeated after a rejoin":  {addConsumerEvent("rebalanced assigned, consumed 1 1 0"), []Anomaly{repeatedLastDelivery, rejoin}},
 		"new generation":           {func(h *history) { h.lastGeneration++ }, []Anomaly{rebalance}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -82,6 +83,13 @@ func TestCrashAllowsDuplicatesOnlyWithoutIdempotenceAndNeverLoss(t *testing.T) {
 	require.False(t, crash.allowsAnomaly(lostRecord, Client{}))
 	require.False(t, planned.allowsAnomaly(duplicateRecord, Client{}))
 	require.False(t, planned.allowsAnomaly(rebalance, Client{}))
+}
+
+func TestDefectAllowsOnlyItsAnomalyInItsScenarios(t *testing.T) {
+	client := Client{defects: []defect{ignoresLoss}}
+	require.True(t, Scenario{Name: "restart", isPlanned: true}.allowsAnomaly(lostRecord, client))
+	require.False(t, Scenario{Name: "restart", isPlanned: true}.allowsAnomaly(duplicateRecord, client))
+	require.False(t, Scenario{Name: "rebuild", isPlanned: true}.allowsAnomaly(lostRecord, client))
 }
 
 func TestDelaysUseFirstDeliveryAfterWarmUp(t *testing.T) {

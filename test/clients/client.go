@@ -6,7 +6,7 @@
 // puts the drivers and their libraries in one directory.
 package clients
 
-// Client is a Kafka client library with one set of producer settings.
+// Client is a Kafka client library with one set of settings.
 type Client struct {
 	Name string
 	// command starts the driver, from the directory in which it is installed.
@@ -14,7 +14,25 @@ type Client struct {
 	// The settings are those that differ from the library's defaults.
 	producerSettings, consumerSettings []string
 	isIdempotent                       bool
+	defects                            []defect
 }
+
+// defect is an anomaly that no server can prevent. docs/clients.md describes each one.
+type defect struct {
+	anomaly       Anomaly
+	scenarioNames []string
+}
+
+var (
+	// The client finds a new coordinator only by joining its group again.
+	rejoinsGroup = defect{rejoin, []string{"rebuild", "restart"}}
+	// kafka-go stops committing before it stops delivering, when it joins again.
+	repeatsLastDelivery = defect{repeatedLastDelivery, []string{"rebuild", "restart"}}
+	// kafka-go requests no acknowledgement, and may need 12 s to leave a node.
+	ignoresLoss = defect{lostRecord, []string{"restart", "crash"}}
+	// kafkajs does not retry the partitions whose new leader has answered another part of the send.
+	skipsRetry = defect{lostRecord, []string{"crash"}}
+)
 
 var (
 	saramaCommand         = []string{"./go_driver", "sarama"}
@@ -24,21 +42,39 @@ var (
 	kafkajsCommand        = []string{"node", "kafkajs_driver.js"}
 )
 
-// Clients lists all clients. docs/clients.md explains those that have settings.
-var Clients = []Client{
+// defaultClients have no settings.
+var defaultClients = []Client{
 	{Name: "franz-go", command: []string{"./go_driver", "franz-go"}, isIdempotent: true},
 	{Name: "sarama", command: saramaCommand},
-	{Name: "sarama-idempotent", command: saramaCommand, isIdempotent: true,
-		producerSettings: []string{"Producer.Idempotent=true", "Producer.RequiredAcks=WaitForAll", "Net.MaxOpenRequests=1"}},
-	{Name: "kafka-go", command: kafkaGoCommand},
-	{Name: "kafka-go-acks", command: kafkaGoCommand, producerSettings: []string{"RequiredAcks=RequireAll", "BatchTimeout=5ms"}},
+	{Name: "kafka-go", command: kafkaGoCommand, defects: []defect{rejoinsGroup, repeatsLastDelivery, ignoresLoss}},
 	{Name: "kcat", command: []string{"./kcat_driver"}},
 	{Name: "confluent-kafka-debian", command: []string{"bin/python3", "confluent_kafka_driver.py"}},
 	{Name: "confluent-kafka", command: confluentKafkaCommand},
-	{Name: "confluent-kafka-idempotent", command: confluentKafkaCommand, isIdempotent: true, producerSettings: []string{"enable.idempotence=true"}},
 	{Name: "kafka-python-debian", command: []string{"bin/python3", "kafka_python_driver.py"}},
 	{Name: "kafka-python", command: kafkaPythonCommand},
-	{Name: "kafka-python-idempotent", command: kafkaPythonCommand, isIdempotent: true, producerSettings: []string{"enable_idempotence=true"}},
-	{Name: "kafkajs", command: kafkajsCommand},
-	{Name: "kafkajs-idempotent", command: kafkajsCommand, isIdempotent: true, producerSettings: []string{"idempotent=true", "onePartitionPerSend=true"}, consumerSettings: []string{"maxWaitTimeInMs=100"}},
+	{Name: "kafkajs", command: kafkajsCommand, defects: []defect{rejoinsGroup, skipsRetry}},
+}
+
+// configuredClients have the settings that avoid a defect or enable idempotence.
+var configuredClients = []Client{
+	{
+		Name: "sarama-idempotent", command: saramaCommand, isIdempotent: true,
+		producerSettings: []string{"Producer.Idempotent=true", "Producer.RequiredAcks=WaitForAll", "Net.MaxOpenRequests=1"},
+	},
+	{
+		Name: "kafka-go-acks", command: kafkaGoCommand, defects: []defect{rejoinsGroup, repeatsLastDelivery},
+		producerSettings: []string{"RequiredAcks=RequireAll", "BatchTimeout=5ms"},
+	},
+	{
+		Name: "confluent-kafka-idempotent", command: confluentKafkaCommand, isIdempotent: true,
+		producerSettings: []string{"enable.idempotence=true"},
+	},
+	{
+		Name: "kafka-python-idempotent", command: kafkaPythonCommand, isIdempotent: true,
+		producerSettings: []string{"enable_idempotence=true"},
+	},
+	{
+		Name: "kafkajs-idempotent", command: kafkajsCommand, isIdempotent: true, defects: []defect{rejoinsGroup},
+		producerSettings: []string{"idempotent=true", "onePartitionPerSend=true"}, consumerSettings: []string{"maxWaitTimeInMs=100"},
+	},
 }

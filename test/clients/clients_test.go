@@ -7,7 +7,7 @@ import (
 	"flag"
 	"fmt"
 	"os"
-	"path/filepath"
+	"regexp"
 	"slices"
 	"testing"
 
@@ -39,8 +39,8 @@ func newTestConfig(t *testing.T, mechanism string) Config {
 	return config
 }
 
-func requireNoViolation(t *testing.T, scenario Scenario, mechanism string) {
-	results, err := RunScenario(t.Context(), scenario, newTestConfig(t, mechanism))
+func requireNoViolation(t *testing.T, scenario Scenario, config Config) {
+	results, err := RunScenario(t.Context(), scenario, config)
 	require.NoError(t, err)
 	for _, result := range results {
 		assert.Empty(t, result.Violations, result.Client)
@@ -49,36 +49,58 @@ func requireNoViolation(t *testing.T, scenario Scenario, mechanism string) {
 }
 
 func TestClientsPassScenarios(t *testing.T) {
+	t.Parallel()
 	for _, scenario := range Scenarios {
-		t.Run(scenario.Name, func(t *testing.T) { requireNoViolation(t, scenario, "") })
+		t.Run(scenario.Name, func(t *testing.T) {
+			t.Parallel()
+			requireNoViolation(t, scenario, newTestConfig(t, ""))
+		})
 	}
 }
 
 func TestClientsAuthenticate(t *testing.T) {
+	t.Parallel()
 	for _, mechanism := range auth.ListMechanisms() {
-		t.Run(mechanism, func(t *testing.T) { requireNoViolation(t, Scenarios[0], mechanism) })
+		t.Run(mechanism, func(t *testing.T) {
+			config := newTestConfig(t, mechanism)
+			config.Clients = slices.DeleteFunc(slices.Clone(defaultClients), func(client Client) bool { return !supportsMechanism(client, mechanism) })
+			requireNoViolation(t, steadyScenario, config)
+		})
 	}
 }
 
+// supportsMechanism is false for SCRAM with librdkafka before 2.6.1, which sends a wrong nonce.
+func supportsMechanism(client Client, mechanism string) bool {
+	return mechanism == "PLAIN" || (client.Name != "kcat" && client.Name != "confluent-kafka-debian")
+}
+
 func TestClientsAreRefused(t *testing.T) {
+	t.Parallel()
 	testbed, err := startTestbed(t.Context(), newTestConfig(t, "PLAIN"))
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, testbed.close()) })
 	require.NoError(t, testbed.createUser(t.Context(), auth.RoleRead))
 
-	for _, client := range Clients {
+	for _, client := range defaultClients {
 		t.Run(client.Name, func(t *testing.T) {
-			t.Parallel()
-			require.NoError(t, testbed.createTopic(t.Context(), client.Name))
-			for _, mechanism := range auth.ListMechanisms() {
-				wrongPassword := testbed.login
-				wrongPassword.mechanism, wrongPassword.password = mechanism, "wrong password"
-				assert.Regexp(t, "(?i)authenticat", sendRefusedRecord(t, testbed, client, wrongPassword), mechanism)
+			expectedForPassword, expectedForRole := "wrong user name or password", " failed .*(?i)authoriz"
+			switch client.Name {
+			case "kafka-python-debian": // Its version of SaslHandshake cannot carry an error.
+				expectedForPassword = " failed NoBrokersAvailable"
+			case "kafka-go": // It requests no response.
+				expectedForRole = " acknowledged "
 			}
+			require.NoError(t, testbed.createTopic(t.Context(), client.Name))
 			wrongRole := testbed.login
 			wrongRole.user = auth.RoleRead.String()
-			assert.Regexp(t, "(?i)authoriz", sendRefusedRecord(t, testbed, client, wrongRole))
-
+			requireProducerOutput(t, testbed, client, wrongRole, expectedForRole)
+			for _, mechanism := range auth.ListMechanisms() {
+				if supportsMechanism(client, mechanism) {
+					wrongPassword := testbed.login
+					wrongPassword.mechanism, wrongPassword.password = mechanism, "wrong password"
+					requireProducerOutput(t, testbed, client, wrongPassword, expectedForPassword)
+				}
+			}
 			log, err := testbed.readLog(t.Context(), client.Name)
 			require.NoError(t, err)
 			require.Empty(t, slices.Concat(log...))
@@ -86,25 +108,21 @@ func TestClientsAreRefused(t *testing.T) {
 	}
 }
 
-// sendRefusedRecord returns the error that the client reports for one record.
-func sendRefusedRecord(t *testing.T, testbed *testbed, client Client, login login) string {
-	ctx, cancel := context.WithTimeout(t.Context(), stepTimeout/8)
+// requireProducerOutput sends one record, and waits until the driver's log matches pattern.
+func requireProducerOutput(t *testing.T, testbed *testbed, client Client, login login, pattern string) {
+	ctx, cancel := context.WithTimeout(t.Context(), stepTimeout)
 	defer cancel()
 	producer, err := testbed.startProducer(ctx, client, login)
 	require.NoError(t, err)
 	_, _ = fmt.Fprintln(producer.input, 0, formatValue(0)) // The driver may have failed already.
 	producer.input.Close()
-	_ = filepath.Join
-	if !assert.NoError(t, poll.WaitUntil(ctx, func() error {
-		if len(producer.getEvents()) == 0 {
-			return fmt.Errorf("no result for user %q with %s", login.user, login.mechanism)
+	require.NoError(t, poll.WaitUntil(ctx, func() error {
+		output, err := os.ReadFile(producer.logPath)
+		if err == nil && !regexp.MustCompile(pattern).Match(output) {
+			return fmt.Errorf("user %q with %s: %s does not match %q", login.user, login.mechanism, producer.logPath, pattern)
 		}
-		return nil
-	})) {
-		return ""
-	}
-	result := producer.getEvents()[0]
-	assert.Equal(t, failed, result.kind)
-	t.Log(result.message)
-	return result.message
+		return err
+	}))
+	cancel()
+	<-producer.exited
 }

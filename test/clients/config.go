@@ -45,7 +45,10 @@ type Config struct {
 
 // DefaultConfig returns the workload of the tests. The caller sets the paths.
 func DefaultConfig() Config {
-	return Config{NodeCount: 4, Clients: Clients, PartitionCount: 8, ConsumerCount: 2, RecordsPerSecond: 20, Progress: io.Discard}
+	return Config{
+		NodeCount: minNodeCount, Clients: slices.Concat(defaultClients, configuredClients),
+		PartitionCount: 8, ConsumerCount: 2, RecordsPerSecond: 20, Progress: io.Discard,
+	}
 }
 
 // Validate reports the first value that is out of range.

@@ -2,6 +2,7 @@ package clients
 
 import (
 	"context"
+	"slices"
 
 	"github.com/churnlog/churnlog/internal/admin"
 	"github.com/churnlog/churnlog/internal/devcluster"
@@ -15,18 +16,25 @@ type Scenario struct {
 	isPlanned  bool
 }
 
+var steadyScenario = Scenario{Name: "steady", changeNode: func(*run, context.Context, *devcluster.Node) error { return nil }, isPlanned: true}
+
 // Scenarios lists all scenarios.
 var Scenarios = []Scenario{
-	{Name: "steady", changeNode: func(*run, context.Context, *devcluster.Node) error { return nil }, isPlanned: true},
+	steadyScenario,
 	{Name: "rebuild", changeNode: (*run).rebuildNode, isPlanned: true},
 	{Name: "restart", changeNode: (*run).restartNode, isPlanned: true},
 	{Name: "crash", changeNode: (*run).crashNode},
 }
 
-// allowsAnomaly reports whether client may observe anomaly. A planned change allows
-// none. A crash leaves the outcome of requests unknown, so a client either reports an
-// error or repeats them.
+// allowsAnomaly reports whether client may observe anomaly. A planned change allows only
+// its defects. A crash leaves the outcome of requests unknown, so a client either reports
+// an error or repeats them.
 func (s Scenario) allowsAnomaly(anomaly Anomaly, client Client) bool {
+	for _, defect := range client.defects {
+		if defect.anomaly == anomaly && slices.Contains(defect.scenarioNames, s.Name) {
+			return true
+		}
+	}
 	switch anomaly {
 	case lostRecord, wrongPosition, skippedDelivery, reorderedDelivery:
 		return false

@@ -61,7 +61,7 @@ func parseFlags() (parsed options, err error) {
 	if pflag.NArg() > 0 {
 		return parsed, fmt.Errorf("unexpected argument %q", pflag.Arg(0))
 	}
-	if config.Clients, err = selectByName(clients.Clients, *clientNames, func(c clients.Client) string { return c.Name }); err != nil {
+	if config.Clients, err = selectByName(config.Clients, *clientNames, func(c clients.Client) string { return c.Name }); err != nil {
 		return parsed, fmt.Errorf("--clients: %w", err)
 	}
 	if parsed.scenarios, err = selectByName(clients.Scenarios, *scenarioNames, func(s clients.Scenario) string { return s.Name }); err != nil {
