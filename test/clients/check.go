@@ -3,14 +3,17 @@ package clients
 import (
 	"fmt"
 	"slices"
+	"strings"
 )
 
 // Anomaly is a kind of observation that a scenario may forbid.
 type Anomaly string
 
 const (
-	failedSend        Anomaly = "failed send"
-	unacknowledged    Anomaly = "not acknowledged"
+	failedSend Anomaly = "failed send"
+	// disconnectedSend is a failure with the error that kafka-python has for a closed connection.
+	disconnectedSend  Anomaly = "send failed by a disconnect"
+	missingResult     Anomaly = "send without a result"
 	lostRecord        Anomaly = "acknowledged but not in the log"
 	wrongPosition     Anomaly = "reported at a wrong position"
 	duplicateRecord   Anomaly = "duplicate in the log"
@@ -56,8 +59,14 @@ func (h *history) findAnomalies() findings {
 }
 
 func (h *history) checkSends() (found findings) {
+	failureCount := 0
 	for event := range filterEvents(failed, h.producerEvents) {
-		found.addOccurrence(failedSend, "%s %s", event.time.Format(TimeLayout), event.message)
+		anomaly := failedSend
+		if strings.HasPrefix(event.message, "KafkaConnectionError") {
+			anomaly = disconnectedSend
+		}
+		found.addOccurrence(anomaly, "%s %s", event.time.Format(TimeLayout), event.message)
+		failureCount++
 	}
 	isInLog, isAcknowledged := map[int]bool{}, map[int]bool{}
 	for _, key := range h.log.iterateRecords() {
@@ -71,10 +80,8 @@ func (h *history) checkSends() (found findings) {
 			found.addOccurrence(wrongPosition, "key %d was acknowledged at %v", event.key, event.position)
 		}
 	}
-	for key := range h.sentCount {
-		if !isAcknowledged[key] {
-			found.addOccurrence(unacknowledged, "%s", h.describeKey(key))
-		}
+	if len(isAcknowledged)+failureCount < h.sentCount {
+		found.addOccurrence(missingResult, "%d records were sent, %d acknowledged and %d failed", h.sentCount, len(isAcknowledged), failureCount)
 	}
 	return found
 }

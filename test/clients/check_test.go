@@ -48,8 +48,9 @@ func TestFindAnomalies(t *testing.T) {
 	}{
 		"valid":                    {func(*history) {}, nil},
 		"send error":               {addProducerEvent("failed timeout"), []Anomaly{failedSend}},
+		"disconnect":               {addProducerEvent("failed KafkaConnectionError()"), []Anomaly{disconnectedSend}},
 		"malformed line":           {addProducerEvent("acknowledged 1"), []Anomaly{failedSend}},
-		"send without a result":    {func(h *history) { h.sentCount++ }, []Anomaly{unacknowledged}},
+		"send without a result":    {func(h *history) { h.sentCount++ }, []Anomaly{missingResult}},
 		"lost key":                 {replaceFirstPartition([]int{0, 2}, "consumed 2 0 1"), []Anomaly{lostRecord}},
 		"lost offset":              {addProducerEvent("acknowledged -1 1 1"), []Anomaly{lostRecord}},
 		"acknowledged elsewhere":   {addProducerEvent("acknowledged 3 0 1"), []Anomaly{wrongPosition}},

@@ -23,23 +23,30 @@ type defect struct {
 	scenarioNames []string
 }
 
+var plannedChanges = []string{"rebuild", "restart"}
+
 var (
 	// The client finds a new coordinator only by joining its group again.
-	rejoinsGroup = defect{rejoin, []string{"rebuild", "restart"}}
+	rejoinsGroup = defect{rejoin, plannedChanges}
 	// kafka-go stops committing before it stops delivering, when it joins again.
-	repeatsLastDelivery = defect{repeatedLastDelivery, []string{"rebuild", "restart"}}
+	repeatsLastDelivery = defect{repeatedLastDelivery, plannedChanges}
 	// kafka-go requests no acknowledgement, and may need 12 s to leave a node.
 	ignoresLoss = defect{lostRecord, []string{"restart", "crash"}}
+	// kafka-python stays with a node until it is disconnected, and discards a response that
+	// it reads together with the disconnect. Version 2.0 then fails the send, and 2.3 repeats it.
+	failsAtDisconnect   = defect{disconnectedSend, plannedChanges}
+	repeatsAtDisconnect = defect{duplicateRecord, plannedChanges}
 	// kafkajs does not retry the partitions whose new leader has answered another part of the send.
 	skipsRetry = defect{lostRecord, []string{"crash"}}
 )
 
 var (
-	saramaCommand         = []string{"./go_driver", "sarama"}
-	kafkaGoCommand        = []string{"./go_driver", "kafka-go"}
-	confluentKafkaCommand = []string{"conda/bin/python", "confluent_kafka_driver.py"}
-	kafkaPythonCommand    = []string{"conda/bin/python", "kafka_python_driver.py"}
-	kafkajsCommand        = []string{"node", "kafkajs_driver.js"}
+	saramaCommand            = []string{"./go_driver", "sarama"}
+	kafkaGoCommand           = []string{"./go_driver", "kafka-go"}
+	confluentKafkaCommand    = []string{"conda/bin/python", "confluent_kafka_driver.py"}
+	kafkaPythonCommand       = []string{"conda/bin/python", "kafka_python_driver.py"}
+	kafkaPythonDebianCommand = []string{"bin/python3", "kafka_python_driver.py"}
+	kafkajsCommand           = []string{"node", "kafkajs_driver.js"}
 )
 
 // defaultClients have no settings.
@@ -50,8 +57,8 @@ var defaultClients = []Client{
 	{Name: "kcat", command: []string{"./kcat_driver"}},
 	{Name: "confluent-kafka-debian", command: []string{"bin/python3", "confluent_kafka_driver.py"}},
 	{Name: "confluent-kafka", command: confluentKafkaCommand},
-	{Name: "kafka-python-debian", command: []string{"bin/python3", "kafka_python_driver.py"}},
-	{Name: "kafka-python", command: kafkaPythonCommand},
+	{Name: "kafka-python-debian", command: kafkaPythonDebianCommand, defects: []defect{failsAtDisconnect}},
+	{Name: "kafka-python", command: kafkaPythonCommand, defects: []defect{repeatsAtDisconnect}},
 	{Name: "kafkajs", command: kafkajsCommand, defects: []defect{rejoinsGroup, skipsRetry}},
 }
 
@@ -68,6 +75,10 @@ var configuredClients = []Client{
 	{
 		Name: "confluent-kafka-idempotent", command: confluentKafkaCommand, isIdempotent: true,
 		producerSettings: []string{"enable.idempotence=true"},
+	},
+	{
+		Name: "kafka-python-debian-refresh", command: kafkaPythonDebianCommand,
+		producerSettings: []string{"metadata_max_age_ms=3000", "max_in_flight_requests_per_connection=1"},
 	},
 	{
 		Name: "kafka-python-idempotent", command: kafkaPythonCommand, isIdempotent: true,

@@ -43,7 +43,12 @@ func requireNoViolation(t *testing.T, scenario Scenario, config Config) {
 	results, err := RunScenario(t.Context(), scenario, config)
 	require.NoError(t, err)
 	for _, result := range results {
-		assert.Empty(t, result.Violations, result.Client)
+		for _, finding := range result.AllowedFindings {
+			t.Logf("%s: allowed: %v", result.Client, finding)
+		}
+		for _, finding := range result.Violations {
+			t.Errorf("%s: VIOLATION: %v", result.Client, finding)
+		}
 		assert.Positive(t, result.DeliveryDelays.SampleCount, result.Client)
 	}
 }

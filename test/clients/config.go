@@ -47,7 +47,7 @@ type Config struct {
 func DefaultConfig() Config {
 	return Config{
 		NodeCount: minNodeCount, Clients: slices.Concat(defaultClients, configuredClients),
-		PartitionCount: 8, ConsumerCount: 2, RecordsPerSecond: 20, Progress: io.Discard,
+		PartitionCount: 4, ConsumerCount: 2, RecordsPerSecond: 10, Progress: io.Discard,
 	}
 }
 

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log"
 	"sync"
@@ -57,22 +58,26 @@ func produceWithSarama(config connectionConfig, settings []string) error {
 	if err != nil {
 		return err
 	}
-	var reporters sync.WaitGroup
-	defer reporters.Wait()
-	defer producer.AsyncClose()
-	reporters.Go(func() {
+	// Close may fail the records that are still pending, so it follows the last result.
+	var pending sync.WaitGroup
+	go func() {
 		for message := range producer.Successes() {
 			printRecord("acknowledged", message.Key.(sarama.ByteEncoder), message.Partition, message.Offset)
+			pending.Done()
 		}
-	})
-	reporters.Go(func() {
+	}()
+	go func() {
 		for err := range producer.Errors() {
 			printFailure(err)
+			pending.Done()
 		}
-	})
-	return sendInput(func(key, value []byte) {
+	}()
+	err = sendInput(func(key, value []byte) {
+		pending.Add(1)
 		producer.Input() <- &sarama.ProducerMessage{Topic: config.topic, Key: sarama.ByteEncoder(key), Value: sarama.ByteEncoder(value)}
 	})
+	pending.Wait()
+	return errors.Join(err, producer.Close())
 }
 
 func consumeWithSarama(config connectionConfig) error {
