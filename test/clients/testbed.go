@@ -90,7 +90,9 @@ func (t *testbed) connectDriver(command *exec.Cmd, login login, logName string) 
 }
 
 func (t *testbed) newDriverCommand(ctx context.Context, client Client, action string, settings ...string) *exec.Cmd {
-	command := exec.CommandContext(ctx, client.command[0], slices.Concat(client.command[1:], []string{action}, settings)...)
+	// If the harness is killed, a producer would retry until another cluster has the same ports.
+	arguments := slices.Concat([]string{"--pdeathsig", "KILL"}, client.command, []string{action}, settings)
+	command := exec.CommandContext(ctx, "setpriv", arguments...)
 	command.Dir = t.config.DriverDirectory
 	command.Env = append(command.Environ(), "BROKERS="+strings.Join(t.cluster.ListKafkaAddresses(), ","), "TOPIC="+client.Name)
 	return command
