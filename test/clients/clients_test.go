@@ -53,9 +53,12 @@ func requireNoViolation(t *testing.T, scenario Scenario, config Config) {
 	}
 }
 
-func TestClientsPassScenarios(t *testing.T) {
+func TestClientsSurviveNodeChanges(t *testing.T) {
 	t.Parallel()
 	for _, scenario := range Scenarios {
+		if scenario.Name == steadyScenario.Name {
+			continue // TestClientsAuthenticate runs it.
+		}
 		t.Run(scenario.Name, func(t *testing.T) {
 			t.Parallel()
 			requireNoViolation(t, scenario, newTestConfig(t, ""))
