@@ -24,9 +24,10 @@ const (
 
 	// maxDismissalTime bounds the wait for a pause between the requests of a producer.
 	maxDismissalTime = 500 * time.Millisecond
-	// responseReadTime is the pause that must follow a response. kafka-python discards a
-	// response that it reads together with the end of the connection.
-	responseReadTime = 3 * time.Millisecond
+	// A pause must follow a response, because kafka-python discards one that it reads together
+	// with the end of the connection. It shrinks for a client that leaves no pause so long.
+	maxResponseReadTime = 50 * time.Millisecond
+	minResponseReadTime = 3 * time.Millisecond
 	// maxRequestWait is how long a dismissal waits for the next request of a recently active
 	// client. A client that sends periodically is least likely to send right after a response.
 	maxRequestWait        = 100 * time.Millisecond
@@ -97,14 +98,17 @@ func (c *connection) delayExitUntil(exitTime time.Time) {
 // the requests that a close leaves unanswered. A request that crosses the close is not
 // read, so a client that repeats it writes no duplicate.
 func (c *connection) dismissProducer(ctx context.Context) {
-	closeTime, lastExitUnixNanos := time.Now().Add(maxRequestWait), c.handover.exitUnixNanos.Load()
+	startTime := time.Now()
+	closeTime, lastExitUnixNanos := startTime.Add(maxRequestWait), c.handover.exitUnixNanos.Load()
 	if lastExitUnixNanos < time.Now().UnixNano() {
 		closeTime = time.Now()
 	}
 	for {
 		callCount, _ := c.pipeline.getSize()
 		if exitUnixNanos := c.handover.exitUnixNanos.Load(); callCount > 0 || exitUnixNanos != lastExitUnixNanos {
-			closeTime, lastExitUnixNanos = time.Now().Add(responseReadTime), exitUnixNanos
+			remaining := maxDismissalTime - time.Since(startTime)
+			pause := max(minResponseReadTime, remaining/(maxDismissalTime/maxResponseReadTime))
+			closeTime, lastExitUnixNanos = time.Now().Add(pause), exitUnixNanos
 		}
 		if !time.Now().Before(closeTime) {
 			c.closeIdleProducer()
