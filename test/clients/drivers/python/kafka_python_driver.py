@@ -9,6 +9,8 @@ from kafka.producer.future import RecordMetadata
 
 from driver import Settings, print_event, print_failure, print_record, read_records, run_driver
 
+POLL_TIMEOUT_MILLISECONDS = 1000
+
 
 class RebalanceReporter(kafka.ConsumerRebalanceListener):
     def on_partitions_assigned(self, assigned: Collection[kafka.TopicPartition]) -> None:
@@ -47,8 +49,11 @@ def produce_records(settings: Settings) -> None:
 def consume_records() -> None:
     consumer = kafka.KafkaConsumer(**get_connection_settings(), group_id=os.environ["TOPIC"])
     consumer.subscribe([os.environ["TOPIC"]], listener=RebalanceReporter())
-    for record in consumer:
-        print_record("consumed", record.key, record.partition, record.offset)
+    while True:
+        # Unlike poll, the consumer's iterator yields a record twice if it has fetched it twice.
+        for records in consumer.poll(POLL_TIMEOUT_MILLISECONDS).values():
+            for record in records:
+                print_record("consumed", record.key, record.partition, record.offset)
 
 
 if __name__ == "__main__":
