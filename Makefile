@@ -3,7 +3,7 @@ GOLANGCI_LINT := bin/tools/$(GOLANGCI_LINT_VERSION)/golangci-lint
 FUZZ_TIME ?= 1m
 CLIENTS_DIRECTORY := $(CURDIR)/bin/clients
 
-.PHONY: build test install-clients test-clients race fuzz model lint
+.PHONY: build test install-clients test-clients test-peers race fuzz model lint
 
 build:
 	CGO_ENABLED=0 go build -o bin/churnlog ./cmd/churnlog
@@ -19,6 +19,10 @@ install-clients:
 test-clients: build install-clients
 	PATH="$(CLIENTS_DIRECTORY)/bin:$$PATH" NODE_PATH="$(CLIENTS_DIRECTORY)/node_modules" \
 		go test -count 1 -timeout 30m -tags clients -run '^TestClient' ./test/clients ./test/e2e ./examples
+
+# Builds and tests the comparison with other systems, which is a module of its own.
+test-peers:
+	CGO_ENABLED=0 go test -C bench/peers -count 1 ./...
 
 # The tests of these packages run each simulated cluster on one goroutine, where no race can occur.
 SIMULATED_PACKAGES := cluster|controller|coordinator|core|placement|raft|recovery|repair|replica|simulation|verify
@@ -38,6 +42,7 @@ model:
 lint: $(GOLANGCI_LINT)
 	$(GOLANGCI_LINT) run ./...
 	cd test/clients/drivers/go && "$(abspath $(GOLANGCI_LINT))" run ./...
+	cd bench/peers && CGO_ENABLED=0 "$(abspath $(GOLANGCI_LINT))" run ./...
 
 $(GOLANGCI_LINT):
 	GOBIN=$(abspath $(@D)) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)

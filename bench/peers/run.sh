@@ -1,0 +1,13 @@
+#!/bin/sh
+# Builds churnlog and the comparison with Dragonboat and NATS JetStream, and runs it.
+# docs/benchmark.md describes it.
+#
+# Usage: bench/peers/run.sh [FLAG...]
+set -eu
+
+repository=$(CDPATH='' cd -- "$(dirname -- "$0")/../.." && pwd)
+export CGO_ENABLED=0
+go build -C "$repository" -o bin/churnlog ./cmd/churnlog
+go build -C "$repository/bench/peers" -o "$repository/bin/churnlog-peers" .
+
+exec "$repository/bin/churnlog-peers" --churnlog "$repository/bin/churnlog" "$@"

@@ -1,0 +1,131 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/churnlog/churnlog/internal/bench"
+	"github.com/churnlog/churnlog/internal/devcluster"
+)
+
+// stepTimeout limits the start of a cluster and the replacement of a node.
+const stepTimeout = 3 * time.Minute
+
+const maxConcurrentGroupCount = 32
+
+// driver operates one running cluster.
+type driver interface {
+	// createGroups returns when every group has a leader.
+	createGroups(ctx context.Context) error
+	// runLoad resends an append that has no response after requestTimeout, unless the
+	// system's protocol reports every loss.
+	runLoad(ctx context.Context, load bench.Config, requestTimeout time.Duration) (bench.Report, error)
+	// replaceNode drains, removes, wipes and re-adds a node by the system's own procedure.
+	replaceNode(ctx context.Context, nodeIndex int) error
+	close()
+}
+
+type system struct {
+	name string
+	// server is the value of `peers serve --server`. It is empty for churnlog.
+	server      string
+	readerCount int
+	newDriver   func(*devcluster.Cluster, *options) driver
+}
+
+var systems = []system{
+	{name: "churnlog", newDriver: newChurnlogDriver},
+	{name: "churnlog-3-readers", readerCount: 3, newDriver: newChurnlogDriver},
+	{name: "dragonboat", server: dragonboatServer, newDriver: newDragonboatDriver},
+	{name: "jetstream", server: jetStreamServer, newDriver: newJetStreamDriver},
+	{name: "jetstream-not-durable", server: unsyncedJetStreamServer, newDriver: newJetStreamDriver},
+}
+
+func listSystemNames() (names []string) {
+	for _, system := range systems {
+		names = append(names, system.name)
+	}
+	return names
+}
+
+func findSystem(name string) system { return systems[slices.Index(listSystemNames(), name)] }
+
+// testbed is a running cluster of one system.
+type testbed struct {
+	driver
+	cluster *devcluster.Cluster
+}
+
+func startTestbed(ctx context.Context, system system, o *options) (*testbed, error) {
+	config := devcluster.Config{
+		BinaryPath: o.churnlogPath, Directory: filepath.Join(o.directory, system.name), NodeCount: nodeCount, SecretFile: o.secretFile,
+	}
+	if system.server != "" {
+		var err error
+		if config.BinaryPath, err = os.Executable(); err != nil {
+			return nil, err
+		}
+		config.ServeArguments = []string{"--server", system.server, fmt.Sprint("--dragonboat-shards=", o.dragonboatShardCount)}
+	}
+	cluster, err := devcluster.New(config)
+	if err != nil {
+		return nil, err
+	}
+	t := &testbed{driver: system.newDriver(cluster, o), cluster: cluster}
+	for _, node := range cluster.Nodes {
+		if err := node.Start(); err != nil {
+			return nil, errors.Join(err, t.close())
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	if err := t.createGroups(ctx); err != nil {
+		return nil, errors.Join(fmt.Errorf("create the groups: %w", err), checkRunning(cluster.Nodes), t.close())
+	}
+	return t, nil
+}
+
+func checkRunning(nodes []*devcluster.Node) error {
+	for _, node := range nodes {
+		if err := node.CheckRunning(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// close leaves the disk no work that would slow the next measurement.
+func (t *testbed) close() error {
+	t.driver.close()
+	defer syscall.Sync()
+	return errors.Join(t.cluster.Close(), os.RemoveAll(t.cluster.Directory))
+}
+
+// forEachGroup calls operation for maxConcurrentGroupCount groups at a time.
+func forEachGroup(ctx context.Context, o *options, operation func(ctx context.Context, group int) error) error {
+	operations, ctx := errgroup.WithContext(ctx)
+	operations.SetLimit(maxConcurrentGroupCount)
+	for group := range o.load.PartitionCount {
+		operations.Go(func() error { return operation(ctx, group) })
+	}
+	return operations.Wait()
+}
+
+// restartEmpty stops a node gracefully, and starts it without its data.
+func restartEmpty(node *devcluster.Node) error {
+	if err := node.Stop(); err != nil {
+		return err
+	}
+	if err := node.Wipe(); err != nil {
+		return err
+	}
+	return node.Start()
+}
