@@ -137,3 +137,6 @@ fails any exit under an ID that was retired before the join began.
 
 One correction narrows the model. A token can now outlive its node, so a restored image can have the token of a member and the ID of
 its retired predecessor. 7 of 2,500 seeds reported that node's correct exit. Such a machine now counts as having lost the member.
+
+After that correction, 17,008 seeds passed on four successive versions: 3,000, 5,273 (8143c56), 6,607 (0d1f680) and 2,128 (16ab5d6).
+A seed now takes about 0.8 s of a core, up from 0.44 s at 0d1f680. Consumer groups joined the workload in between.
