@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/churnlog/churnlog/internal/admin"
-	"github.com/churnlog/churnlog/internal/poll"
+	"github.com/churnlog/churnlog/internal/wakeup"
 )
 
 // stepTimeout turns a hang of the cluster or a client into an error.
@@ -49,7 +49,7 @@ func RunScenario(ctx context.Context, scenario Scenario, config Config) (results
 		return nil, err
 	}
 	for index, startTime := 0, time.Now(); index < config.NodeCount || time.Since(startTime) < config.MinDuration; index++ {
-		if !poll.SleepFor(ctx, config.Pause) {
+		if !wakeup.Sleep(ctx, config.Pause) {
 			return nil, ctx.Err()
 		}
 		if err := r.runStep(ctx, index%config.NodeCount); err != nil {
