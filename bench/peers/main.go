@@ -119,6 +119,7 @@ func compareSystems(ctx context.Context, o *options) (err error) {
 			return err
 		}
 	}
+	defer bench.ReserveHeap()()
 	c := &comparison{options: o, output: os.Stdout}
 	fmt.Fprintln(c.output, resultHeader)
 	for round := range o.roundCount {

@@ -83,7 +83,6 @@ func runWorkload(ctx context.Context, o *options, r *result) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, t.close()) }()
-	defer bench.ReserveHeap()()
 	load := o.load
 	load.RecordsPerSecond, load.ReaderCount, load.Seed = r.offeredRate, system.readerCount, uint64(r.round+1)
 	runningNodes := slices.Clone(t.cluster.Nodes)
