@@ -10,7 +10,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/churnlog/churnlog/internal/faulttest/history"
-	"github.com/churnlog/churnlog/internal/poll"
+	"github.com/churnlog/churnlog/internal/wakeup"
 )
 
 // maxConsumerGroupCount is small, so that the operations on one group overlap. Each of
@@ -46,7 +46,7 @@ func (w *workload) startOffsetClients(ctx context.Context, nodes []*node) error 
 			w.writers.Go(func() {
 				client := w.newOffsetClient(node)
 				defer client.connection.closeSocket()
-				for poll.SleepFor(ctx, rand.N(maxRawRequestInterval)) {
+				for wakeup.Sleep(ctx, rand.N(maxRawRequestInterval)) {
 					_ = sendRequest(client, rand.Int32N(w.countConsumerGroups())) // the history has the error
 				}
 			})
