@@ -69,7 +69,6 @@ func (c *connection) serveFetch(current *call, request *kmsg.FetchRequest) error
 	if f.isDismissed() {
 		return errDismissed
 	}
-	c.handover.hasFetched = true
 	c.server.counters.fetchedBytes.Add(uint64(f.recordBytes))
 	return f.writeResponse()
 }

@@ -58,8 +58,6 @@ type handover struct {
 	isDismissed atomic.Bool
 	// isFetchFollowed means that the last Fetch request delays one of another API.
 	isFetchFollowed atomic.Bool
-	// hasFetched is set after the first Fetch request. Only the writer uses it.
-	hasFetched bool
 }
 
 func (h *handover) recordSoftwareName(name string) {
