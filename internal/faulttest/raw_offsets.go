@@ -10,6 +10,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/churnlog/churnlog/internal/faulttest/history"
+	"github.com/churnlog/churnlog/internal/poll"
 	"github.com/churnlog/churnlog/internal/wakeup"
 )
 
