@@ -84,6 +84,10 @@ while unflagged. So it fails before an entry is lost, and also in groups of four
 Seeds 1 to 20,000 passed. They had 17,074 shutdowns of all nodes, 14,192 restored records and 51,393 elections that needed
 the new quorum.
 
+After a merge with the new join rules, six seeds reported that a member had exited as retired. In the one that I traced, the
+restored disk really was that of a retired node whose token had joined again. The simulator had apparently failed to read the
+identity in a backup of a stopped machine. All six pass with it reading the synced bytes, and so did 14,000 seeds of the merged code.
+
 Each mutation ran on seeds 1 to 100, and against the scenarios and the storage tests.
 
 | Mutation | Simulator check | Seeds of 100 | Also caught by |
@@ -95,7 +99,7 @@ Each mutation ran on seeds 1 to 100, and against the scenarios and the storage t
 | Two of three voters suffice | `membership` | 25 | `shutdown_three_voters` |
 | No record is needed | `membership` | 56 | Several older scenarios |
 | The `shutdown` file counts for any WAL | `membership` | 4 | `TestOldWALGainsNoShutdownRecord` |
-| The marker stays, on an earlier commit | `membership` | 5 | `TestShutdownRecordNeverCoexistsWithTheMarker` |
+| The marker stays | `membership` | 1 | `TestShutdownRecordNeverCoexistsWithTheMarker` |
 | No exemption | `shutdown` | 35 | `shutdown_leader_change` |
 | No quorum of all but one | `shutdown` | 40 | `shutdown_without_one_voter` |
 | `trust-disk` drops the record | not simulated | | `shutdown_trust_disk` |
