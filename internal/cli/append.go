@@ -129,7 +129,13 @@ func runAppend(command *cobra.Command, topic string, options *appendOptions) err
 
 // fetchBatchLimit returns the topic's limit on a batch, or the default limit if the
 // controller does not answer.
-func fetchBatchLimit(ctx context.Context, client *kgo.Client, topic string) int {
+func fetchBatchLimit(ctx context.Context, producer *kgo.Client, topic string) int {
+	// An unanswered request would delay the producer's own on a shared connection.
+	client, err := kgo.NewClient(producer.Opts()...)
+	if err != nil {
+		return metadata.DefaultMaxBatchBytes
+	}
+	defer client.Close()
 	ctx, cancel := context.WithTimeout(ctx, batchLimitTimeout)
 	defer cancel()
 	resources, _ := kadm.NewClient(client).DescribeTopicConfigs(ctx, topic) // empty after a failure
