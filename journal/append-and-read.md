@@ -1,0 +1,39 @@
+# The record format of append and read
+
+## Problem
+
+`read --json` omitted headers, and `append` could not read it, so no pipe could copy a topic.
+
+## Choices
+
+| Question | Rejected | Chosen |
+| --- | --- | --- |
+| Headers | An object, which loses order and repeated keys | A list of key and value pairs |
+| Binary data | Always base64, which `jq` and people cannot read | Text if it is UTF-8, otherwise a second field |
+| Unknown fields | Ignoring them: an application's own JSON lines would become null records | An error |
+| Invalid UTF-8 in a line | `encoding/json`'s silent replacement | An error |
+| A time without a zone | Assuming UTC or local time | An error |
+
+A line's limit was the batch limit. JSON needs up to 6 bytes for a byte of a value and 11 for a byte of an empty header, so the
+largest records would not have made the round trip. A JSON line may now be 12 times the batch limit, and the record is measured
+after decoding.
+
+`append` asks for the topic's batch limit, and gives up after 1 s, because appends must work without the controller. That
+timeout alone was not enough: with the controller down, one line took 5.0 s, the server's own timeout for the abandoned request.
+On a connection of its own it takes 1.05 s.
+
+Of 33 variants of two sample files (line endings, byte order marks, damaged JSON), none was misread. One was refused without
+need: a line of spaces in keyed input, which is now skipped.
+
+## Time and memory
+
+One node, lines of 200 random base64 characters, one run each on a shared 8-core machine under heavy other load. The times are
+noisy, and show only that time grows linearly and memory is bounded. Each cell is the command's CPU time and peak resident memory.
+
+| Lines | `append` | `read` | `read --json` | `append --json` |
+| --- | --- | --- | --- | --- |
+| 1 | 0.01 s, 16 MiB | 0.02 s, 16 MiB | 0.01 s, 17 MiB | 0.02 s, 17 MiB |
+| 100,000 | 0.29 s, 78 MiB | 0.21 s, 25 MiB | 0.59 s, 31 MiB | 1.6 s, 30 MiB |
+| 1,000,000 | 2.0 s, 127 MiB | 1.9 s, 31 MiB | 5.1 s, 39 MiB | 17 s, 33 MiB |
+
+JSON input costs eight times as much as plain lines. It was not optimized.
