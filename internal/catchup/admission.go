@@ -7,10 +7,13 @@ import (
 	"time"
 
 	"github.com/churnlog/churnlog/internal/identity"
+	"github.com/churnlog/churnlog/internal/pacing"
 	"github.com/churnlog/churnlog/internal/sched"
 )
 
 const (
+	// minBytesPerSecond leaves a fifth of the promised 60 s per 10 GB for everything but the copy.
+	minBytesPerSecond = 200 << 20
 	// smallGapChunks is the largest gap that needs no admission.
 	smallGapChunks = 4
 	// A chunk is in flight from its request until it is written. These two bound the
@@ -25,7 +28,7 @@ var errDiskExhausted = errors.New("the disk is exhausted")
 type admission struct {
 	trigger       *sched.Trigger // runs admitTransfers
 	inFlightBytes int64
-	pacer
+	pacing.Limiter
 }
 
 // priority orders transfers; a lower value goes first.
@@ -63,8 +66,8 @@ func compareTransfers(left, right *Transfer) int {
 func (s *Service) admitTransfers() {
 	slices.SortStableFunc(s.transfers, compareTransfers)
 	now, activeCount := s.config.Loop.Now(), 0
-	if s.admission.isAdjustmentDue(now) {
-		s.admission.adjustRate(s.getMinRate(), float64(s.config.MaxBytesPerSecond), now)
+	if s.admission.IsAdjustmentDue(now) {
+		s.admission.AdjustRate(s.getMinRate(), float64(s.config.MaxBytesPerSecond), now)
 	}
 	for _, t := range s.transfers {
 		if !t.hasDiskSpace() {
@@ -86,6 +89,15 @@ func (s *Service) admitTransfers() {
 	}
 }
 
+// getMinRate divides the promised rate between the nodes that receive one drain.
+func (s *Service) getMinRate() float64 {
+	groupIDs := make([]identity.GroupID, len(s.transfers))
+	for index, t := range s.transfers {
+		groupIDs[index] = t.request.GroupID
+	}
+	return minBytesPerSecond / float64(s.config.CountDrainTargets(groupIDs))
+}
+
 // hasDiskSpace reports whether the round may continue. An exhausted disk takes only
 // what a group cannot do without, and gives it at most half of its space.
 func (t *Transfer) hasDiskSpace() bool {
@@ -100,8 +112,8 @@ func (s *Service) canRequestChunk(now time.Time) bool {
 	if a.inFlightBytes >= nodeWindowChunks*s.config.ChunkBytes {
 		return false
 	}
-	if a.nextRequestAt.After(now) {
-		a.trigger.ScheduleAfter(a.nextRequestAt.Sub(now))
+	if pause := a.GetPause(now); pause > 0 {
+		a.trigger.ScheduleAfter(pause)
 		return false
 	}
 	return true
@@ -111,7 +123,7 @@ func (s *Service) chargeChunk(sizeBytes int64, now time.Time) {
 	a := &s.admission
 	a.inFlightBytes += sizeBytes
 	s.config.Volume.RecordGrowth(sizeBytes)
-	a.chargeRequest(sizeBytes, now)
+	a.ChargeBytes(sizeBytes, now)
 }
 
 func (s *Service) releaseChunk(sizeBytes int64) {

@@ -141,7 +141,7 @@ func (r testReplicas) CaptureSnapshot(groupID identity.GroupID, replicaID identi
 	return Capture{Checkpoint: raft.Checkpoint{Position: position}, Snapshot: snapshot}, nil
 }
 
-func (testReplicas) ObserveCopy() bool { return false }
+func (testReplicas) ObserveBulkTransfer() bool { return false }
 
 func (r testReplicas) GetMachine(groupID identity.GroupID, _ identity.ReplicaID) (statemachine.Machine, error) {
 	if machine := r[groupID]; machine != nil {

@@ -49,15 +49,15 @@ type response struct {
 	requestID uint64
 	body      []byte
 	err       error // of the source
-	// delaysClients says that copies slow down the clients of the source.
-	delaysClients bool
+	// delaysAppends says that copies slow down the clients of the source.
+	delaysAppends bool
 }
 
 // encodeResponse returns the parts of a frame. The header has a fixed size, so
 // the frames of all full chunks fit each other's buffers.
 func encodeResponse(r response) (header, body []byte) {
 	header = codec.AppendBool(binary.LittleEndian.AppendUint64(nil, r.requestID), r.err != nil)
-	header = codec.AppendBool(header, r.delaysClients)
+	header = codec.AppendBool(header, r.delaysAppends)
 	if r.err != nil {
 		return header, codec.Marshal(errcode.From(r.err))
 	}
@@ -67,10 +67,10 @@ func encodeResponse(r response) (header, body []byte) {
 // decodeResponse returns a response whose body aliases frame.
 func decodeResponse(frame []byte) (response, error) {
 	reader := codec.NewReader(frame)
-	requestID, isError, delaysClients := reader.ReadUint64(), reader.ReadBool(), reader.ReadBool()
+	requestID, isError, delaysAppends := reader.ReadUint64(), reader.ReadBool(), reader.ReadBool()
 	body := reader.ReadFixed(reader.Len())
 	if !isError {
-		return response{requestID: requestID, body: body, delaysClients: delaysClients}, reader.Err()
+		return response{requestID: requestID, body: body, delaysAppends: delaysAppends}, reader.Err()
 	}
 	sourceError, err := codec.Unmarshal[errcode.Error](body)
 	return response{requestID: requestID, err: &sourceError}, err

@@ -171,8 +171,8 @@ func (r *round) writeArrivedChunks() {
 func (r *round) writeChunk(arrived *chunk) {
 	t := r.transfer
 	t.service.stats.ReceivedBytes += uint64(arrived.SizeBytes)
-	delaysLocalClients := t.service.config.Replicas.ObserveCopy()
-	t.service.admission.recordChunk(arrived.SizeBytes, delaysLocalClients || arrived.result.delaysClients)
+	delaysLocalAppends := t.service.config.Replicas.ObserveBulkTransfer()
+	t.service.admission.RecordTransfer(arrived.SizeBytes, delaysLocalAppends || arrived.result.delaysAppends)
 	t.disk.submit(diskTask{
 		run: func() error {
 			return t.destination.writeRange(arrived.Name, arrived.Offset, arrived.result.body, arrived.endsFile)

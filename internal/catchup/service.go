@@ -46,8 +46,8 @@ type Capture struct {
 type Replicas interface {
 	CaptureSnapshot(identity.GroupID, identity.ReplicaID) (Capture, error)
 	GetMachine(identity.GroupID, identity.ReplicaID) (statemachine.Machine, error)
-	// ObserveCopy is called for each chunk, and reports whether copies delay the node's clients.
-	ObserveCopy() (delaysClients bool)
+	// ObserveBulkTransfer is called for each chunk, and reports whether copies delay the node's clients.
+	ObserveBulkTransfer() (delaysAppends bool)
 }
 
 // Volume is the space accounting of the local disk. *storage.Store implements it.

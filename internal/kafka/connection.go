@@ -38,15 +38,17 @@ type connection struct {
 	input            *bufio.Reader
 	hasReceivedInput bool
 
-	// Only the writer uses output and previousFetch.
+	// Only the writer uses output, previousFetch and backlog.
 	output        responseWriter
 	previousFetch fetchSummary
+	backlog       backlogPacer
 }
 
 func newConnection(server *Server, socket net.Conn) *connection {
 	c := &connection{
 		server:         server,
 		socket:         socket,
+		backlog:        backlogPacer{producedBytes: server.counters.producedBytes.Load(), sampledAt: time.Now()},
 		pipeline:       newPipeline(),
 		longPollSignal: wakeup.NewSignal(),
 		input:          bufio.NewReaderSize(socket, readBufferBytes),

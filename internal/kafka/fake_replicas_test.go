@@ -141,3 +141,5 @@ func (r *fakeReplicas) ListStatuses() (statuses []replica.Status) {
 	}
 	return statuses
 }
+
+func (*fakeReplicas) ObserveBulkTransfer() bool { return false }

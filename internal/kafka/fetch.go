@@ -59,6 +59,7 @@ func (c *connection) serveFetch(current *call, request *kmsg.FetchRequest) error
 		response := &kmsg.FetchResponse{Version: request.Version, ErrorCode: kerr.FetchSessionIDNotFound.Code}
 		return c.output.writeResponse(current.header, response)
 	}
+	f.awaitBacklogPause()
 	f.listPartitions()
 	c.resolveTargets(f.targets)
 
@@ -69,6 +70,7 @@ func (c *connection) serveFetch(current *call, request *kmsg.FetchRequest) error
 	if f.isDismissed() {
 		return errDismissed
 	}
+	f.chargeBacklogBytes()
 	c.server.counters.fetchedBytes.Add(uint64(f.recordBytes))
 	return f.writeResponse()
 }

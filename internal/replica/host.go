@@ -20,6 +20,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/catchup"
 	"github.com/churnlog/churnlog/internal/identity"
+	"github.com/churnlog/churnlog/internal/pacing"
 	"github.com/churnlog/churnlog/internal/raft"
 	"github.com/churnlog/churnlog/internal/sched"
 	"github.com/churnlog/churnlog/internal/statemachine"
@@ -89,7 +90,7 @@ type Host struct {
 
 	isStopping bool
 	disk       diskHealth
-	latency    latencyMeter
+	latency    pacing.Meter
 	stats      Stats
 
 	// Scratch space that is reused for every replica and message.
@@ -191,6 +192,11 @@ func (h *Host) runMaintenance() {
 		h.config.Store.DeleteDamagedWAL()
 	}
 	h.iteration.Schedule()
+}
+
+// ObserveBulkTransfer is pacing.Meter.ObserveBulkTransfer. It is safe for concurrent use.
+func (h *Host) ObserveBulkTransfer() (delaysAppends bool) {
+	return h.latency.ObserveBulkTransfer(h.config.Loop.Now())
 }
 
 func (h *Host) isDiskBacklogged() bool {

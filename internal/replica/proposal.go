@@ -139,7 +139,7 @@ func (r *replica) finishAppendedProposals(entry *raft.Entry, result statemachine
 	case first.position == raft.Position{Index: entry.Index, Term: entry.Term}:
 		first.Result = result
 		if r.assignment.Kind == statemachine.KindPartition {
-			r.host.latency.addSample(first.request.startTime, now)
+			r.host.latency.RecordAppend(first.request.startTime, now)
 		}
 		r.host.finishProposal(queue.appended.PopFront(), r.observed.leader, nil)
 	case first.position.Term < entry.Term:

@@ -11,8 +11,13 @@ import (
 	"github.com/churnlog/churnlog/internal/storage/vfs"
 )
 
-// maxFolioBytes is the largest unit of Linux's page cache on x86-64.
-const maxFolioBytes = 2 << 20
+const (
+	// minBulkReadBytes is the size from which a read of synced bytes frees their cached
+	// pages, because copies, scrubs and backlog readers pass over them once.
+	minBulkReadBytes = 256 << 10
+	// maxFolioBytes is the largest unit of Linux's page cache on x86-64.
+	maxFolioBytes = 2 << 20
+)
 
 // fileSet buffers appends to the files of one directory, and does not interpret
 // their bytes. A file is identified by its segment's base offset. It is safe for
@@ -92,15 +97,21 @@ func (f *fileSet) appendAt(baseOffset, position int64, parts ...[]byte) {
 // readAt fills destination from memory where possible, and otherwise from the file.
 func (f *fileSet) readAt(baseOffset, position int64, destination []byte) error {
 	for len(destination) > 0 {
-		prefixBytes, isCopied := len(destination), false
+		prefixBytes, isCopied, isSynced := len(destination), false, true
 		f.mutex.Lock()
 		if tail := f.findTailLocked(baseOffset); tail != nil {
 			prefixBytes, isCopied = tail.copyBuffered(destination, position)
+			isSynced = position+int64(prefixBytes) <= tail.syncedEnd
 		}
 		f.mutex.Unlock()
 		if !isCopied {
 			err := f.useFile(baseOffset, f.store.config.FS.Open, func(file vfs.File) error {
 				_, err := file.ReadAt(destination[:prefixBytes], position)
+				if isSynced && prefixBytes >= minBulkReadBytes {
+					// The kernel frees only whole folios, so the range includes the end of the previous read.
+					start := max(position-maxFolioBytes, 0)
+					file.DropCache(start, position+int64(prefixBytes)-start)
+				}
 				return err
 			})
 			if err != nil {
@@ -110,16 +121,6 @@ func (f *fileSet) readAt(baseOffset, position int64, destination []byte) error {
 		destination, position = destination[prefixBytes:], position+int64(prefixBytes)
 	}
 	return nil
-}
-
-// dropCache frees the cached pages of a range that a copy or a scrub has read once.
-func (f *fileSet) dropCache(baseOffset, position, sizeBytes int64) {
-	// The kernel frees only whole folios, so the range includes the end of the previous one.
-	start := max(position-maxFolioBytes, 0)
-	_ = f.useFile(baseOffset, f.store.config.FS.Open, func(file vfs.File) error { // a missing file has no pages
-		file.DropCache(start, position+sizeBytes-start)
-		return nil
-	})
 }
 
 // close ends the background writes and the set's share of the node's resources.

@@ -1,4 +1,4 @@
-package catchup
+package pacing
 
 import (
 	"testing"
@@ -7,17 +7,17 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestRateFollowsClientLatency(t *testing.T) {
+func TestRateFollowsAppendLatency(t *testing.T) {
 	const minRate, maxRate = 100.0 * (1 << 20), 1000.0 * (1 << 20)
-	var p pacer
+	var limiter Limiter
 	now := time.Unix(1, 0)
-	runIntervals := func(count int, linkRate float64, delaysClients bool) float64 {
+	runIntervals := func(count int, linkRate float64, delaysAppends bool) float64 {
 		for range count {
-			p.recordChunk(int64(min(p.bytesPerSecond, linkRate)*adjustmentInterval.Seconds()), delaysClients)
+			limiter.RecordTransfer(int64(min(limiter.bytesPerSecond, linkRate)*adjustmentInterval.Seconds()), delaysAppends)
 			now = now.Add(adjustmentInterval)
-			p.adjustRate(minRate, maxRate, now)
+			limiter.AdjustRate(minRate, maxRate, now)
 		}
-		return p.bytesPerSecond
+		return limiter.bytesPerSecond
 	}
 	require.Equal(t, minRate, runIntervals(1, maxRate, false))
 	require.Equal(t, maxRate, runIntervals(20, maxRate, false))

@@ -1,0 +1,61 @@
+// Package pacing keeps bulk transfers, such as catch-up and backlog reads, from delaying
+// appends. A node's Meter detects the delay, and each Limiter adapts a rate to it.
+package pacing
+
+import "time"
+
+const (
+	// The rate changes by one of these factors once per adjustmentInterval.
+	adjustmentInterval = 200 * time.Millisecond
+	increaseFactor     = 1.15
+	decreaseFactor     = 0.6
+	// maxBurstTime is how much unused time a Limiter saves up, to absorb late timers.
+	maxBurstTime = 10 * time.Millisecond
+)
+
+// Limiter is a rate limit that rises until most of the transferred bytes delay appends.
+// The zero value is due for an adjustment. It is not safe for concurrent use.
+type Limiter struct {
+	bytesPerSecond float64
+	readyAt        time.Time
+
+	// The transfers that finished since adjustedAt.
+	adjustedAt                      time.Time
+	transferredBytes, delayingBytes int64
+}
+
+// GetPause returns how long the next transfer must wait. It may be negative.
+func (l *Limiter) GetPause(now time.Time) time.Duration { return l.readyAt.Sub(now) }
+
+// ChargeBytes accounts for a transfer that starts now. AdjustRate must have been called.
+func (l *Limiter) ChargeBytes(sizeBytes int64, now time.Time) {
+	if earliest := now.Add(-maxBurstTime); l.readyAt.Before(earliest) {
+		l.readyAt = earliest
+	}
+	l.readyAt = l.readyAt.Add(time.Duration(float64(sizeBytes) / l.bytesPerSecond * float64(time.Second)))
+}
+
+// RecordTransfer accounts for a transfer that has finished.
+func (l *Limiter) RecordTransfer(sizeBytes int64, delaysAppends bool) {
+	l.transferredBytes += sizeBytes
+	if delaysAppends {
+		l.delayingBytes += sizeBytes
+	}
+}
+
+// IsAdjustmentDue reports whether the caller should call AdjustRate.
+func (l *Limiter) IsAdjustmentDue(now time.Time) bool {
+	return now.Sub(l.adjustedAt) >= adjustmentInterval
+}
+
+// AdjustRate chooses a rate from minRate to maxRate, in bytes per second. A limit that is
+// far above the achieved rate does not grow.
+func (l *Limiter) AdjustRate(minRate, maxRate float64, now time.Time) {
+	factor := increaseFactor
+	if 2*l.delayingBytes > l.transferredBytes {
+		factor = decreaseFactor
+	}
+	achievedRate := float64(l.transferredBytes) / now.Sub(l.adjustedAt).Seconds()
+	l.bytesPerSecond = min(max(factor*min(l.bytesPerSecond, 2*achievedRate), minRate), maxRate)
+	l.adjustedAt, l.transferredBytes, l.delayingBytes = now, 0, 0
+}
