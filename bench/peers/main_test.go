@@ -76,10 +76,15 @@ func TestSummaryOfAllSystemsIsShort(t *testing.T) {
 	var results []result
 	for _, name := range o.systemNames {
 		for _, workload := range o.workloads {
-			r := newLadderResult(0, o.rates[0], 9_999_999, 9_999_999)
-			r.systemName, r.workload = name, workload
-			results = append(results, r)
+			for _, rate := range o.rates {
+				r := newLadderResult(0, rate, 9_999_999, 9_999_999)
+				r.systemName, r.workload = name, workload
+				results = append(results, r)
+			}
 		}
 	}
-	require.Less(t, len(formatSummary(o, results)), 2000)
+	results = append(results, result{systemName: "jetstream", workload: ladderWorkload, offeredRate: o.rates[1]})
+	summary := formatSummary(o, results)
+	require.Regexp(t, `(?s)At 2000/s.*At 300000/s`, summary)
+	require.Less(t, len(summary), 2000)
 }
