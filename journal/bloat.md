@@ -42,4 +42,38 @@ about every 1,000:
 | Group changes | 7.30, 7.78, 7.88, 8.05, 8.02, 8.08, 8.27, 8.31, 8.30, 8.63, 8.39 |
 
 About half of the growth comes in the first 1,000 events. The second series keeps rising by about 20 bytes per change and
-node, which may be a leak. No heap profiles have been compared yet.
+node, which may be a leak.
+
+## What the heap profiles showed
+
+There was no leak. The difference between 100 and 5,100 node events, summed over four nodes, was 1,009 kB:
+
+| Cause | Size | Result |
+| --- | --- | --- |
+| The soft state's change log filled toward 4,096 elements. | 360 kB | It has as many as the state has entries, and at least 128. |
+| The Go runtime's per-processor caches of goroutine and channel-wait descriptors, which it never frees. | 475 kB | Bounded by `GOMAXPROCS`. This is the growth that remains. |
+| Caches that the harness's first `/metrics` and JSON requests initialized after the baseline. | 147 kB | The harness reads every page before a sample. |
+
+A Raft log also kept the array of its last burst of configurations, 90 kB on five nodes.
+
+## Removing the allowances
+
+| Quantity | Cause | Fix |
+| --- | --- | --- |
+| Directory bytes, files | The WAL had one to three files, sized for past load. The scrub cursor appeared after a minute. | An idle WAL converges to two files of 256 KiB. The cursor is created at the first start. |
+| WAL bytes | Up to four times the live state, by the phase of the checkpoint cycle. | An idle WAL is checkpointed down to a sixteenth above it. |
+| Log bytes | The last 10 s of the load. | Appends pause for a sample. |
+| Heap, descriptors | Placement and idle client connections moved them by 5 to 10%. | All replicas are on the observed nodes, and clients close idle connections. |
+| Restart time | Even the fastest of 40 restarts varied from 10.9 to 17.9 ms within a run. | Copies of the sampled disks take turns at the end: 14.9, 15.2 and 15.1 ms. |
+
+- The first idle policy prepared its next file on a full disk, which looks idle because it refuses appends. A full-disk test caught that.
+- One run then failed on WAL bytes, 19,522 to 21,730 after 10,000 group changes. The checkpoints held the sparse index of
+  the active segments, which grows with the load's records. The harness now subtracts it, as it omits the segments themselves.
+
+## Resident memory
+
+It grew by 29% in 7,000 node events, because an idle Go process neither collects nor returns memory for minutes. Releasing it
+once after a burst gave 21% at 6,100. The Raft logs keep that burst for 10 s more, and a second release after 12 s gave 16%
+at 10,000, of which 15% by 5,000. That is 4 MB per node: 1.2 in partly used heap spans, 0.5 in collector metadata, 0.4 in program
+pages and 0.2 in stacks. Most of the rest is probably the heap profiler's table of 1.4 MB, whose pages become resident one by
+one. Turning the profiler off would cost operators their heap profiles, so it stays, and resident memory has no limit.

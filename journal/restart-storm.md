@@ -7,6 +7,7 @@ current figures are in [docs/soak.md](../docs/soak.md).
 
 - Small moves finish in a fraction of a second. A paused node counts as live for 1 s, so undraining it opens moves that stay open.
 - A local search chooses the nodes that lag. It covers 400 or 401 of 401 groups on 120 nodes, but only 316 to 368 on 30.
+  After 1,000 events it misses 5 to 8 groups, so a second set of nodes is killed for those, right before the storm.
 - The preparation can leave nodes below the mean, so moves that fill them are counted separately. There were none.
 
 ## Runs
@@ -26,14 +27,41 @@ The time followed the machine's load and not the node count. Separate machines h
 - 120 empty nodes that started together formed no cluster in 2 minutes, and the load average reached 748. Each opened 40
   probe connections per second, however many were unanswered. A node now probes one address per round while 8 are
   unanswered. The next attempt, also with `GOMAXPROCS=1`, was at 229 after 45 s, but had no cluster when it was stopped after 80 s.
-  So the harness adds nodes 12 at a time.
+  The harness added nodes 12 at a time until [this was fixed](mass-start.md).
 - At a load average of 360, 120 members without any topic lost links to the 1 s silence timeout and had no controller
   leader. Nodes without one probe for it, which probably prolongs such an overload. This is not fixed.
-- When all nodes get SIGTERM under load, stopping takes the whole 8 s of `--shutdown-timeout`, since clients have
-  no other node to move to. This is not changed.
+- When all nodes get SIGTERM under load, stopping took the whole 8 s of `--shutdown-timeout`, since clients had
+  no other node to move to. A node now exits once all its peers are stopping or down: 8.2 s became 0.3 s without earlier churn.
 
 ## After 1,000 events
 
 On an idle 8-core machine at 6c0dc44, with the default `GOMAXPROCS`, every partition was writable 9.4 s (SIGTERM), 5.4 s
 (SIGKILL) and 8.5 s (reboot) after the last start. The nodes used 73, 48 and 67 s of CPU by then, so the cores were the limit.
 The earlier run with `GOMAXPROCS=1` and 32 events had 3.3, 4.2 and 5.5 s, but its processes took 5 to 6 s to start instead of 1.4 s.
+
+## Where the CPU time went
+
+A system-wide `perf` profile had no hot function. Half of the time was in the kernel, and the largest parts were Go's scheduler and
+socket calls. Counting messages per second was more useful. No node has contact with a controller leader at first, so all
+of them probed. That made 4,300 link ends that no group needed, against 800 that one did, and 2,900 one-shot connections. Heartbeats rose
+to 24,000 per second. This load delayed the election that would have ended it.
+
+| Events before | Change | Writable after | CPU time |
+| --- | --- | --- | --- |
+| 0 | None (SIGKILL) | 3.3, 2.7 s | 28, 23 s |
+| 0 | Only `GOMAXPROCS=1` | 0.5, 1.0 s | 10, 15 s |
+| 0 | Only `GOMAXPROCS=2` | 1.4, 0.7 s | 15, 15 s |
+| 0 | Only `GOGC=400` | 1.9, 2.6 s | 16, 20 s |
+| 0 | No probe for 2.5 s (SIGTERM, SIGKILL, reboot) | 1.5, 1.4, 2.2 s | 14, 12, 17 s |
+| 400 | The same (reboot, as below) | 6.0, 4.1 s | 45, 37 s |
+| 400 | And none for 10 s on a node with a source | 4.6, 3.4, 4.4 s | 37, 27, 38 s |
+| 400 | And `GOGC=400`, alternating with the previous row | 1.9, 1.9, 3.0 s | 20, 20, 26 s |
+
+- The wait of 2.5 s looked sufficient until the run with churn. Churn doubles the links that groups need, the election
+  took longer than the wait, and the probes returned.
+- That wait also delayed a returning node that is the root of its stale view and so has no source. The root probes at once.
+- Each process ran six collections to grow its heap from 4 MiB. A permanent `GOGC=400` would multiply the memory of a busy
+  node, so `serve` only postpones the first collection.
+- `GOMAXPROCS` stays at its default. Its gain comes from 120 processes sharing 8 cores, which no deployment does.
+
+With all changes and 1,000 events, six storms took 1.0 to 2.8 s, and SIGTERM of all nodes 2.0 and 2.3 s.
