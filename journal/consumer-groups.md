@@ -1,0 +1,61 @@
+# Consumer groups
+
+The problem: every coordinator is drained or restarted about daily, and no group may rebalance for it.
+
+## What to replicate
+
+Kafka stores a group when its rebalance ends, and keeps the joins in the coordinator's memory. A move during a
+rebalance starts it again. Here each join is a command, so the state machine is the whole protocol, and the leader adds
+only timers and waiting requests. A join then is idempotent, and the node with the client's connection can repeat it at
+the next leader. The price is one entry per member and rebalance. Only this design was built.
+
+A wait is a poll: the leader answers "pending" within 2 s and the node repeats the request. That bounds every call
+between nodes, and removes Kafka's special case of a session that cannot expire during a wait.
+
+A commit is never repeated after an unknown outcome, because its first copy could take effect after a later commit.
+Offsets are keyed by the partition's `GroupID`. With names, a new topic would inherit offsets. With random topic IDs, a
+leader could not tell a deleted topic from one that is newer than its view.
+
+## Moving clients
+
+| Client, from its source | NOT_COORDINATOR for a heartbeat | Other cases |
+| --- | --- | --- |
+| franz-go, sarama, librdkafka, kafka-python | Finds the coordinator, keeps its generation | sarama retries a closed connection 3 times without a pause, then ends its session |
+| kafka-go | Joins again with its member ID | Retries a commit only on the same connection; leaves the group after a failed join |
+| kafkajs | Commits to the same node, then joins again | Restarts the consumer once its retries are used up |
+
+So silent forwarding until the exit fails at the close, and refusing everything fails commits. A departing node refuses
+only heartbeats. In Kafka, the rejoin of a group's leader always rebalances. Here it gets the current generation, and the
+group rebalances only if its new assignment covers other partitions. Comparing bytes would not work, because kafka-go
+builds assignments from maps, and not every assignor is deterministic.
+
+Ten client builds with two members each went through a rolling restart of 4 nodes, and no generation changed.
+Wrong guess: I expected kafkajs to consume again what it had not committed before the refused heartbeat, and planned to
+redirect it on a commit. It commits first, which works because the departing node still serves commits.
+kafka-go delivered 2 to 4 records twice per scenario: it hands out a record between two generations, and commits it after
+the next one has fetched its offsets. No server can prevent that.
+
+## Two faults that tests found
+
+- Commits first ignored the disk limit. At 96% they grew the WAL past the exhausted level until a commit
+  stalled. They now stop at 98%, the level that protects elections and retention.
+- Placement equalized only total replica counts. After each of 8 nodes was rebuilt once, they had 2 to 14 of the 48
+  partition replicas, and one had 16 on the way, because 80 shard replicas filled the others. Without shards it was 5 to 7.
+  A move now takes the kind of replica in which the two nodes differ more: 5 to 8 in samples of 40 rebuilds. Counting
+  shard leaders separately lowered the sampled maximum per node from 8 of 16 to 4.
+
+## Scale
+
+`BenchmarkConsumerGroups`, 3 nodes, 400 partitions, one run on 8 cores with a load average near 70. The times are
+noisy upper bounds. A rebalance mostly waits for the next heartbeat, up to 3 s.
+
+| Groups x members | First assignment | Rebalance | Commit by all | Node CPU for that | Added peak memory of a node |
+| --- | --- | --- | --- | --- | --- |
+| 100 x 1 | 1.6 s | 2.9 s | 233 ms | 96 ms | 45 MiB |
+| 1,000 x 1 | 7.4 s | 0.4 s | 3,945 ms | 876 ms | 251 MiB |
+| 1 x 50 | 1.4 s | 3.1 s | 34 ms | 8 ms | 2 MiB |
+| 1 x 500 | 3.8 s | 3.5 s | 89 ms | 25 ms | 23 MiB |
+
+The 400,000 offsets are 16 MB of the 251 MiB; the rest was not profiled. On a full shard, a snapshot takes 41 ns on the
+loop and 27 ms beside it, and a commit of 400 offsets 0.2 ms. Two steps do block the loop there: the expiry scan for 11 ms
+once a minute, and a restore for 92 ms. At 1,000 groups a shard is a fourteenth of that size.
