@@ -44,6 +44,20 @@ the next one has fetched its offsets. No server can prevent that.
   A move now takes the kind of replica in which the two nodes differ more: 5 to 8 in samples of 40 rebuilds. Counting
   shard leaders separately lowered the sampled maximum per node from 8 of 16 to 4.
 
+## Mutations
+
+| Mutation | First failing simulator seed |
+| --- | --- |
+| No generation check | 2 (`consumers`), once the workload sent commits from an earlier generation |
+| Commits are repeated after an unknown outcome | 51 (`consumers`) |
+| Snapshots share groups that are then modified | 2 (`order`) |
+| A new leader starts no timers | 2 (panic) |
+| Reads do not confirm the leadership | None of the first 313 |
+| Heartbeats are refused without that confirmation | None in a run of at most 10 minutes |
+
+The last two need a deposed leader that answers before it steps down, after its successor has committed a change.
+`TestLeaderWithoutQuorumNeitherReadsNorRefusesMembers` covers them.
+
 ## Scale
 
 `BenchmarkConsumerGroups`, 3 nodes, 400 partitions, one run on 8 cores with a load average near 70. The times are

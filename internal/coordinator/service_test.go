@@ -13,6 +13,7 @@ import (
 	"github.com/churnlog/churnlog/internal/controller"
 	"github.com/churnlog/churnlog/internal/coordinator"
 	"github.com/churnlog/churnlog/internal/core/coretest"
+	"github.com/churnlog/churnlog/internal/errcode"
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/metadata"
 )
@@ -148,6 +149,21 @@ func TestNoRequestFailsWhileEveryOtherNodeIsRebuiltAndRestarted(t *testing.T) {
 		require.GreaterOrEqual(t, f.requireResponse(fetchAll).Offsets[0].Offset, minOffset)
 		f.requireResponse(newHeartbeat("a"))
 	})
+}
+
+func TestLeaderWithoutQuorumNeitherReadsNorRefusesMembers(t *testing.T) {
+	for _, request := range []coordinator.Request{fetchAll, newHeartbeat("c"), {Describe: &coordinator.Describe{}}} {
+		f := newFixture(t, 1, 3)
+		f.formGroup()
+		leader := f.WaitForLeader(f.shardID)
+		for _, node := range f.Nodes {
+			if node != leader {
+				node.PowerOff() // to the leader, the same as a partition behind which they elect another
+			}
+		}
+		_, err := f.executeOn(leader, request)
+		require.True(t, errcode.IsRetryable(err), err)
+	}
 }
 
 func TestLeaderRejoinRebalancesOnlyForOtherPartitions(t *testing.T) {

@@ -33,7 +33,9 @@ func startGroupMember(b *testing.B, cluster *devcluster.Cluster, groupIndex int)
 		kgo.AdjustFetchOffsetsFn(func(context.Context, map[string]map[int32]kgo.Offset) (map[string]map[int32]kgo.Offset, error) {
 			return nil, nil
 		}),
-		kgo.OnPartitionsAssigned(func(_ context.Context, _ *kgo.Client, assigned map[string][]int32) { m.partitions.Store(new(assigned[topicName])) }),
+		kgo.OnPartitionsAssigned(func(_ context.Context, _ *kgo.Client, assigned map[string][]int32) {
+			m.partitions.Store(new(assigned[topicName]))
+		}),
 		kgo.OnPartitionsRevoked(func(context.Context, *kgo.Client, map[string][]int32) { m.partitions.Store(nil) }),
 	)
 	require.NoError(b, err)

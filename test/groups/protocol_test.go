@@ -113,6 +113,7 @@ func TestOffsetsEndWithTheirTopicOrByRequest(t *testing.T) {
 	fetchAll := func() []kmsg.OffsetFetchResponseTopic {
 		return callAPI[*kmsg.OffsetFetchResponse](f, m.broker, &kmsg.OffsetFetchRequest{Group: m.groupName}).Topics
 	}
+	require.EqualValues(t, -1, m.fetchOffset("audit").Offset)
 	require.Len(t, fetchAll(), 1)
 	require.EqualValues(t, 5, fetchAll()[0].Partitions[0].Offset)
 
