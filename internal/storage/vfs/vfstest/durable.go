@@ -73,3 +73,5 @@ func (f durableFile) Size() (int64, error) {
 }
 
 func (durableFile) Close() error { return nil }
+
+func (durableFile) DropCache(_, _ int64) {}
