@@ -22,7 +22,7 @@ const (
 )
 
 // awaitLeaders delays a Metadata response that would name a leader that has just failed.
-// After such a response franz-go asks again only 5 s later, and librdkafka 2.0 after 10 s.
+// After such a response franz-go asks again only 5 s later.
 func (c *connection) awaitLeaders(groupIDs []identity.GroupID) {
 	cluster := c.server.config.Cluster
 	hasNoFailedLeader := func(groupID identity.GroupID) bool {

@@ -52,9 +52,12 @@ type handover struct {
 	forwardsProposals     atomic.Bool
 	refreshesPeriodically atomic.Bool
 	expectsNoResponse     atomic.Bool
+	// mayOmitRetry marks what may be kafkajs. After a disconnect it reports success without
+	// repeating a batch, if the new leader has answered another part of the same send.
+	mayOmitRetry atomic.Bool
 	// exitUnixNanos is when the client counts as moved, unless it sends another request.
 	exitUnixNanos atomic.Int64
-	// isDismissed is set when dismissProducer ends the connection between two requests.
+	// isDismissed is set when dismissProducer ends the connection.
 	isDismissed atomic.Bool
 	// isFetchFollowed means that the last Fetch request delays one of another API.
 	isFetchFollowed atomic.Bool
@@ -85,6 +88,7 @@ func (c *connection) recordProduce(request *kmsg.ProduceRequest, now time.Time) 
 	if request.Version < minRefusedProduceVersion || request.Acks == 0 { // with acks=0 a refusal loses the batch
 		h.forwardsProposals.Store(true)
 		h.expectsNoResponse.Store(request.Acks == 0)
+		h.mayOmitRetry.Store(request.Acks == -1 && request.Version < periodicRefreshProduceVersion && !h.hasSoftwareName.Load())
 	}
 	if request.Version == periodicRefreshProduceVersion && h.hasNegotiated.Load() && !h.hasSoftwareName.Load() {
 		h.refreshesPeriodically.Store(true)

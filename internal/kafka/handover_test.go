@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -222,4 +223,22 @@ func TestMigrationWaitsUntilAnActiveProducerDisconnects(t *testing.T) {
 	require.NoError(t, h.server.listenContext.Err())
 	client.socket.Close()
 	<-finished
+}
+
+func TestRequestThatCrossesADismissalIsAppendedOnlyIfItsRetryMayBeOmitted(t *testing.T) {
+	for softwareName, expectedCount := range map[string]int64{"": 3, "librdkafka": 1} {
+		h := newHarness(t, Config{})
+		h.createTopic("events", 1)
+		client, request := h.connect(), newProduceRequest("events", recordbatchtest.EncodeValues("value"))
+		client.callAPI(&kmsg.ApiVersionsRequest{Version: 3, ClientSoftwareName: softwareName})
+		request.Version = 7
+		client.callAPI(request)
+		h.server.listConnections()[0].closeProducer()
+		client.requireClosed()
+		// The server may have closed its input too, so these can fail.
+		_, _ = client.socket.Write(slices.Repeat(encodeRequest(request, 0), 2))
+		_ = client.socket.CloseWrite()
+		h.waitUntil("the connection has ended", func() bool { return h.server.GetStats().ConnectionCount == 0 })
+		require.Equal(t, expectedCount, h.connect().listOffset(6, 0, latestTimestamp).Offset)
+	}
 }

@@ -95,8 +95,7 @@ func (c *connection) delayExitUntil(exitTime time.Time) {
 }
 
 // dismissProducer closes the connection while it has no request, because kafka-python fails
-// the requests that a close leaves unanswered. A request that crosses the close is not
-// read, so a client that repeats it writes no duplicate.
+// the requests that a close leaves unanswered. No server can exclude that a request crosses the close.
 func (c *connection) dismissProducer(ctx context.Context) {
 	startTime := time.Now()
 	closeTime, lastExitUnixNanos := startTime.Add(maxRequestWait), c.handover.exitUnixNanos.Load()
@@ -110,8 +109,11 @@ func (c *connection) dismissProducer(ctx context.Context) {
 			pause := max(minResponseReadTime, remaining/(maxDismissalTime/maxResponseReadTime))
 			closeTime, lastExitUnixNanos = time.Now().Add(pause), exitUnixNanos
 		}
-		if !time.Now().Before(closeTime) {
-			c.closeIdleProducer()
+		isOverdue := c.handover.mayOmitRetry.Load() && time.Since(startTime) > maxDismissalTime-maxRequestWait
+		if isOverdue || !time.Now().Before(closeTime) {
+			cancelAbort := context.AfterFunc(ctx, c.close) // a TLS close can block on a stalled client
+			c.closeProducer()
+			cancelAbort()
 			return
 		}
 		if !wakeup.Sleep(ctx, dismissalPollInterval) {
@@ -120,13 +122,23 @@ func (c *connection) dismissProducer(ctx context.Context) {
 	}
 }
 
-func (c *connection) closeIdleProducer() {
-	if c.handover.expectsNoResponse.Load() {
-		// Such a client may never read. Its next write fails after a reset, but is silently
+// closeProducer chooses the close by which a request that crosses it does the least harm.
+func (c *connection) closeProducer() {
+	switch h := &c.handover; {
+	case h.expectsNoResponse.Load():
+		// The client may never read. Its next write fails after a reset, but is silently
 		// lost after an orderly close.
 		c.close()
-		return
+	case h.mayOmitRetry.Load():
+		// The request is still appended, because a duplicate is better than a loss.
+		h.isDismissed.Store(true)
+		c.selectCloseMode(errDismissed)
+	default:
+		// The request is not read, so its retry is no duplicate.
+		h.isDismissed.Store(true)
+		c.stopReading()
 	}
-	c.handover.isDismissed.Store(true)
-	c.stopReading()
 }
+
+// isOutputClosed reports whether closeProducer has left only the input open.
+func (h *handover) isOutputClosed() bool { return h.isDismissed.Load() && h.mayOmitRetry.Load() }

@@ -185,6 +185,9 @@ func (p *produce) writeResponse() error {
 		}
 		return nil
 	}
+	if c.handover.isOutputClosed() { // a failed write would end the input too
+		return nil
+	}
 	for _, broker := range hints.brokers {
 		p.response.Brokers = append(p.response.Brokers, kmsg.ProduceResponseBroker(broker))
 	}
