@@ -48,6 +48,7 @@ type FS interface {
 // File is an open file. It is safe for concurrent use.
 type File interface {
 	io.ReaderAt
+	// WriterAt may write more than it reports when it fails, as os.File does.
 	io.WriterAt
 	io.Closer
 	// Size returns the size in bytes.
@@ -62,9 +63,9 @@ type File interface {
 	// DropCache advises the kernel to free the clean cached pages of a byte range. A length
 	// of 0 extends to the end of the file. It has no effect on the content.
 	DropCache(offset, length int64)
-	// BypassCache makes writes go directly to the device, until the first one whose address,
-	// offset or length is no multiple of PageBytes. They still need Sync. The file must not be
-	// read afterwards. It has no effect on a file system without direct I/O.
+	// BypassCache makes writes go directly to the device, until the kernel refuses the
+	// alignment of one. Address, offset and length should be multiples of PageBytes. Writes still need
+	// Sync. The file must not be read afterwards. It has no effect on a file system without direct I/O.
 	BypassCache()
 }
 

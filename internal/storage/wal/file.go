@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"path/filepath"
@@ -76,9 +77,13 @@ func (f *logFile) isQuarterUsed() bool { return f.offset >= f.sizeBytes/4 }
 // appendZeros durably extends the file by at most fillStepBytes toward targetBytes.
 func (f *logFile) appendZeros(targetBytes int64) error {
 	byteCount, err := f.WriteAt(zeros[:min(targetBytes-f.sizeBytes, fillStepBytes)], f.sizeBytes)
-	if f.sizeBytes += int64(byteCount); err != nil {
-		return err
+	if err != nil {
+		// byteCount omits a partial write, which may have taken the last free space.
+		sizeBytes, sizeErr := f.Size()
+		f.sizeBytes = max(f.sizeBytes, sizeBytes)
+		return cmp.Or(sizeErr, err)
 	}
+	f.sizeBytes += int64(byteCount)
 	return f.Sync()
 }
 

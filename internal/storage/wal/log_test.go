@@ -28,6 +28,7 @@ type testLog struct {
 	simulator  *schedtest.Simulator
 	process    *schedtest.Process
 	fileSystem *vfstest.FS
+	directory  string
 	payloads   *rand.ChaCha8
 	bootID     identity.BootID
 	fileBytes  int64
@@ -38,7 +39,7 @@ type testLog struct {
 func newTestLog(t *testing.T, seed uint64) *testLog {
 	log := &testLog{t: t, simulator: schedtest.NewSimulator(seed), fileSystem: vfstest.New(), payloads: rand.NewChaCha8([32]byte{})}
 	require.NoError(t, vfs.CreateDirectory(log.fileSystem, testDirectory))
-	log.process, log.fileBytes = log.simulator.NewProcess(), testFileBytes
+	log.process, log.directory, log.fileBytes = log.simulator.NewProcess(), testDirectory, testFileBytes
 	log.restartProcess()
 	return log
 }
@@ -46,12 +47,16 @@ func newTestLog(t *testing.T, seed uint64) *testLog {
 func (l *testLog) restartProcess() {
 	l.process.Kill()
 	l.fileSystem.CrashProcess()
-	history, _, err := l.replayStream(l.fileSystem)
+	l.openLog(l.fileSystem)
+}
+
+func (l *testLog) openLog(fileSystem vfs.FS) {
+	history, _, err := l.replayStream(fileSystem)
 	require.NoError(l.t, err)
 	l.process, l.stream = l.simulator.NewProcess(), l.stream[:history.GetEnd()]
 	l.bootID++
 	l.Log, err = Open(Config{
-		FS: l.fileSystem, Directory: testDirectory, BootID: l.bootID, Random: l.simulator.NewRandom(),
+		FS: fileSystem, Directory: l.directory, BootID: l.bootID, Random: l.simulator.NewRandom(),
 		Scheduler: l.process, FileBytes: l.fileBytes, MaxSpareFileCount: 2,
 		OnDurable: func(end Position) { l.durableEnd = end },
 		OnFailure: func(err error) { l.t.Error(err) },
@@ -63,7 +68,7 @@ func (l *testLog) restartProcess() {
 // returns the start of that part.
 func (l *testLog) replayStream(fileSystem vfs.FS) (*History, Position, error) {
 	var replayed []byte
-	history, err := Replay(fileSystem, testDirectory, func(position Position, records []byte) error {
+	history, err := Replay(fileSystem, l.directory, func(position Position, records []byte) error {
 		require.True(l.t, bytes.HasPrefix(l.stream[position:], records))
 		replayed = append(replayed, records...)
 		return nil

@@ -36,7 +36,7 @@ func (h *handle) WriteAt(data []byte, offset int64) (byteCount int, err error) {
 		h.node.writeContent(data[:byteCount], int(offset))
 	})
 	if err == nil && byteCount < len(data) {
-		err = &fs.PathError{Op: string(OperationWrite), Path: h.path, Err: syscall.ENOSPC}
+		return 0, &fs.PathError{Op: string(OperationWrite), Path: h.path, Err: syscall.ENOSPC}
 	}
 	return byteCount, err
 }

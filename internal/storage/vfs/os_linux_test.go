@@ -1,0 +1,52 @@
+package vfs
+
+import (
+	"math/rand/v2"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+func TestBypassCacheWritesPagesDirectlyAndAcceptsUnalignedWrites(t *testing.T) {
+	source := make([]byte, 16*PageBytes) // an allocation of this size starts at a page boundary
+	_, _ = rand.NewChaCha8([32]byte{}).Read(source)
+	for name, write := range map[string]struct {
+		data   []byte
+		offset int64
+	}{
+		"address": {source[1:][:PageBytes], PageBytes},
+		"offset":  {source[:PageBytes], 1},
+		"length":  {source[:PageBytes+1], PageBytes},
+	} {
+		t.Run(name, func(t *testing.T) {
+			path := t.TempDir() + "/file"
+			file, err := OS.OpenOrCreate(path)
+			require.NoError(t, err)
+			defer file.Close()
+			file.BypassCache()
+			_, err = file.WriteAt(source, 0)
+			require.NoError(t, err)
+			flags, err := unix.FcntlInt(file.(osFile).Fd(), unix.F_GETFL, 0)
+			require.NoError(t, err)
+			require.Equal(t, supportsDirectIO(path), flags&unix.O_DIRECT != 0)
+
+			writtenBytes, err := file.WriteAt(write.data, write.offset)
+			require.NoError(t, err)
+			require.Len(t, write.data, writtenBytes)
+			require.NoError(t, file.Sync())
+			expected := slices.Clone(source)
+			copy(expected[write.offset:], write.data)
+			actual, err := os.ReadFile(path)
+			require.NoError(t, err)
+			require.Equal(t, expected, actual)
+		})
+	}
+}
+
+func supportsDirectIO(path string) bool {
+	file, err := os.OpenFile(path, os.O_RDWR|unix.O_DIRECT, 0)
+	return err == nil && file.Close() == nil
+}
