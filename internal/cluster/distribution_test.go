@@ -212,17 +212,23 @@ func TestNodeWithoutJoinAddressesFetchesLostViewFromPeerThatDialsIt(t *testing.T
 func TestMemberWithoutViewDoesNotSuggestInit(t *testing.T) {
 	c, _ := startCluster(t, 1, 6)
 	voters := listVoters(c, identity.ControllerGroupID)
-	node := c.Nodes[slices.IndexFunc(c.Nodes, func(node *coretest.Node) bool { return !slices.Contains(voters, node) })]
 	for _, node := range c.Nodes {
 		node.Kill()
 	}
-	require.NoError(t, node.FS.Remove(viewPath))
-	node.Start()
-	var syncErr error
-	node.Agent.SyncView(func(_ *metadata.View, err error) { syncErr = err })
-	c.WaitUntil("the request fails", func() bool { return syncErr != nil })
-	require.ErrorIs(t, syncErr, errcode.ErrUnavailable)
-	require.ErrorContains(t, syncErr, "waits for a peer to supply the cluster metadata")
+	for _, node := range c.Nodes {
+		require.NoError(t, node.FS.Remove(viewPath))
+		node.Start()
+		var syncErr error
+		node.Agent.SyncView(func(_ *metadata.View, err error) { syncErr = err })
+		c.WaitUntil("the request fails", func() bool { return syncErr != nil })
+		require.ErrorIs(t, syncErr, errcode.ErrUnavailable)
+		expected := "waits for a peer to supply the cluster metadata"
+		if slices.Contains(voters, node) {
+			expected = "no controller leader is known"
+		}
+		require.ErrorContains(t, syncErr, expected)
+		node.Kill()
+	}
 }
 
 func TestNodeWithSecondsOfDelayJoinsAndFollowsView(t *testing.T) {

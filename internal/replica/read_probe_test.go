@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/raft"
 	"github.com/churnlog/churnlog/internal/replica"
+	"github.com/churnlog/churnlog/internal/storage/vfs/vfstest"
 )
 
 // filterMessages delivers the messages for which isDelivered, which may edit them, holds.
@@ -68,6 +70,34 @@ func TestProbesOfDeposedLeaderConfirmNoRead(t *testing.T) {
 	})
 }
 
+// Two old disks have forgotten the new term, so they follow the deposed leader again and
+// their digests match. Only their append responses, which are lost, say that they are recovering.
+func TestProbesOfRestoredFollowersConfirmNoRead(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		backups := map[*coretest.Node]*vfstest.Backup{}
+		for _, node := range f.followers {
+			backups[node] = node.FS.Backup(coretest.DataDirectory)
+		}
+		deposedTerm, successor := f.getStatus(f.leader).Leader.Term, f.deposeLeader()
+		require.NoError(t, successor.Append(f.groupID, "committed").Err)
+		for _, node := range f.Nodes {
+			filterMessages(node, func(message *raft.Message) bool { return message.GroupID != f.groupID })
+		}
+		restored := slices.DeleteFunc(slices.Clone(f.followers), func(node *coretest.Node) bool { return node == successor })[:2]
+		for _, node := range restored {
+			node.Kill()
+			node.FS.Restore(backups[node])
+			node.Start()
+			filterMessages(node, func(message *raft.Message) bool { return message.GroupID != f.groupID || message.Term == deposedTerm })
+		}
+		for _, node := range restored {
+			f.WaitUntil("the old disk follows the deposed leader", func() bool { return f.getStatus(node).Leader == f.getStatus(f.leader).Leader })
+		}
+		require.True(t, f.getStatus(f.leader).IsServing)
+		require.Error(t, f.leader.ConfirmRead(f.groupID).Err)
+	})
+}
+
 func TestStaleProbeResponsesConfirmNoRead(t *testing.T) {
 	for name, makeStale := range map[string]func(*raft.Message){
 		"earlier round":             func(message *raft.Message) { message.ReadRound = 1 },
@@ -78,6 +108,7 @@ func TestStaleProbeResponsesConfirmNoRead(t *testing.T) {
 			runWithFixture(t, func(t *testing.T, f *fixture) {
 				const timeout = 100 * time.Millisecond
 				require.NoError(t, f.leader.ConfirmRead(f.groupID).Err)
+				f.Simulator.RunFor(timeout) // every peer confirms that round
 				filterMessages(f.leader, func(message *raft.Message) bool {
 					makeStale(message)
 					return message.Kind == raft.MessageReadProbeResponse
