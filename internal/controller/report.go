@@ -12,6 +12,9 @@ import (
 const (
 	// maxReportsPerCommand bounds the time for which one command occupies the loop.
 	maxReportsPerCommand = 512
+	// The report of a move waits reportDelayPerMove for each move that has none yet.
+	reportDelayPerMove = 5 * time.Millisecond
+	maxReportDelay     = 250 * time.Millisecond
 	// proposalRetryDelay follows a proposal that failed or changed nothing.
 	proposalRetryDelay = 100 * time.Millisecond
 )
@@ -71,8 +74,17 @@ func (c *Controller) recordGroupReport(report GroupReport) {
 	// A seal is final, so the late report of an earlier leader must not displace it.
 	if c.view.NeedsReport(report.Committed) && !c.unappliedReports[groupID].IsSealed {
 		c.unappliedReports[groupID] = report.Committed
-		c.reportCommit.Schedule()
+		c.reportCommit.ScheduleAfter(c.getReportDelay(report.Committed))
 	}
+}
+
+// getReportDelay lets the report of a move wait for those of the other open moves. Each
+// command makes the affected nodes store their views and reconcile all their replicas.
+func (c *Controller) getReportDelay(report metadata.ReportGroup) time.Duration {
+	if report.MoveVersion == 0 || report.IsSealed {
+		return 0
+	}
+	return min(time.Duration(c.view.CountMoves()-len(c.unappliedReports))*reportDelayPerMove, maxReportDelay)
 }
 
 // commitReports keeps one command in flight, so batches grow with the report rate.

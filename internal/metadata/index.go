@@ -67,6 +67,7 @@ func (v *View) newSuccessor() *View {
 		topicGroupCounts:   v.topicGroupCounts.clone(),
 		activeNodeCount:    v.activeNodeCount,
 		creatingGroupCount: v.creatingGroupCount,
+		movingGroupCount:   v.movingGroupCount,
 	}
 }
 
@@ -123,12 +124,8 @@ func (v *View) dropGroup(id identity.GroupID) {
 
 // indexGroup updates the indexes for what differs between two versions of a group.
 func (v *View) indexGroup(id identity.GroupID, previous, next Group) {
-	if previous.IsCreating {
-		v.creatingGroupCount--
-	}
-	if next.IsCreating {
-		v.creatingGroupCount++
-	}
+	v.countGroupState(previous, -1)
+	v.countGroupState(next, 1)
 	for member := range previous.Members() {
 		if counterpart, _ := next.FindMember(member.NodeID); counterpart != member {
 			v.groupsByNode.delete(nodeGroupKey{member.NodeID, id})
@@ -142,5 +139,14 @@ func (v *View) indexGroup(id identity.GroupID, previous, next Group) {
 			v.replicaIDs.put(member.ReplicaID, struct{}{})
 			addCount(v.nodeReplicaCounts, member.NodeID, 1)
 		}
+	}
+}
+
+func (v *View) countGroupState(group Group, delta int) {
+	if group.IsCreating {
+		v.creatingGroupCount += delta
+	}
+	if group.IsMoving() {
+		v.movingGroupCount += delta
 	}
 }

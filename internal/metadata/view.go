@@ -44,6 +44,7 @@ type View struct {
 	topicGroupCounts   table[identity.Token, int]
 	activeNodeCount    int // at least 1
 	creatingGroupCount int
+	movingGroupCount   int
 }
 
 // NewInitialView returns version 1 of a new cluster. The founder has NodeID 1 and
@@ -117,6 +118,9 @@ func (v *View) Groups() iter.Seq[Group] { return iterateRows(v.groups) }
 
 // HasCreatingGroups reports whether IsCreating holds for any group.
 func (v *View) HasCreatingGroups() bool { return v.creatingGroupCount > 0 }
+
+// CountMoves returns the number of open moves.
+func (v *View) CountMoves() int { return v.movingGroupCount }
 
 // CountGroups returns the number of groups, internal ones included.
 func (v *View) CountGroups() int { return v.groups.tree.Len() }

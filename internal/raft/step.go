@@ -28,6 +28,7 @@ func (g *Group) Step(message *Message, now time.Time) (isStale bool) {
 		g.handleVote(message, now)
 	case MessagePreVoteResponse, MessageVoteResponse:
 		g.handleVoteResponse(message, now)
+	case MessageReadProbe, MessageReadProbeResponse: // they name no group
 	}
 	return false
 }
