@@ -52,9 +52,17 @@ func (r *replica) updateHoldDeadline(now time.Time) {
 	switch {
 	case r.canServe(), r.isFollowingLeader() && r.proposals.appended.Len() == 0:
 		r.holdDeadline = time.Time{}
-	case r.holdDeadline.IsZero():
+	case !r.holdDeadline.IsZero():
+	case r.isBeingRemoved() && !r.isLeader() && r.proposals.appended.Len() == 0:
+		// The leader has probably dropped this replica, so no election result will reach it.
+		r.holdDeadline = now
+	default:
 		r.holdDeadline = now.Add(maxHoldTime)
 	}
+}
+
+func (r *replica) isBeingRemoved() bool {
+	return r.assignment.Move.Remove.ReplicaID == r.assignment.ReplicaID
 }
 
 // refuseUnservableRequests fails the requests that should wait no longer.
