@@ -19,5 +19,5 @@ exec "$repository/bin/churnlog" demo --figures \
 	--rate 10000 --value-size 1KiB --seed 1 \
 	--client tuned --producers 16 --readers 3 --backlog-reader \
 	--preload 1GB --retention-time 3m \
-	--warm-up 5s --duration 20s --rebuilds 8 \
+	--warm-up 5s --duration 20s --rebuilds 8 --removal-grace 1s \
 	"$@"

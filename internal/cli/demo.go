@@ -37,10 +37,14 @@ a node crashes.`,
 	load := &config.Load
 	load.Topic, load.PartitionCount, load.ReplicaCount = devTopicName, 24, 5
 	load.RecordsPerSecond, load.ProducerCount, load.ReaderCount, load.Duration = 200, 4, 2, 10*time.Second
+	// Producers keep sending to a removed node until they have used each partition that
+	// it led. With the 30 s of serve, most of a run can be spent waiting for exits.
+	removalGrace := time.Second
 
 	flags := command.Flags()
 	flags.IntVar(&config.Cluster.NodeCount, "nodes", 6, "number of nodes, more than --replicas")
 	flags.IntVar(&config.RebuildCount, "rebuilds", 0, "minimum number of rebuilds (default: one per node)")
+	flags.Var(newDurationValue(&removalGrace), "removal-grace", "longest time that a removed node keeps answering clients")
 	addLoadFlags(flags, load)
 	flags.Var(newSizeValue(&config.PreloadBytes), "preload", "data to store on each node before the first measurement")
 	flags.StringVar(&config.Cluster.Directory, "data-dir", "", "empty directory in which to leave the data and logs (default: a temporary one)")
@@ -60,6 +64,7 @@ a node crashes.`,
 		if err := checkDemo(&config); err != nil {
 			return usageError{err}
 		}
+		config.Cluster.ServeArguments = []string{"--removal-grace", removalGrace.String()}
 		if err := page.checkWritable(); err != nil {
 			return err
 		}
