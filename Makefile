@@ -15,10 +15,10 @@ test:
 install-clients:
 	test/clients/install "$(CLIENTS_DIRECTORY)"
 
-# Runs the tests that need those clients: their names start with TestClient.
+# Runs the tests that need those clients.
 test-clients: build install-clients
 	PATH="$(CLIENTS_DIRECTORY)/bin:$$PATH" NODE_PATH="$(CLIENTS_DIRECTORY)/node_modules" \
-		go test -count 1 -timeout 30m -tags clients -run '^TestClient' ./test/clients ./test/e2e ./examples
+		go test -count 1 -timeout 30m -tags clients -run '^TestClient(s|Kcat|.*Example)' ./test/clients ./test/e2e ./examples
 
 # Builds and tests the comparison with other systems, which is a module of its own.
 test-peers:

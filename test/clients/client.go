@@ -32,8 +32,8 @@ var (
 	repeatsLastDelivery = defect{repeatedLastDelivery, plannedChanges}
 	// kafka-go requests no acknowledgement, and may need 12 s to leave a node.
 	ignoresLoss = defect{lostRecord, []string{"restart", "crash"}}
-	// kafka-python stays with a node until it is disconnected, and discards a response that
-	// it reads together with the disconnect. Version 2.0 then fails the send, and 2.3 repeats it.
+	// The client stays with a node until it is disconnected, which can interrupt a request.
+	// kafka-python 2.0 then fails the send, and others repeat it.
 	failsAtDisconnect   = defect{disconnectedSend, plannedChanges}
 	repeatsAtDisconnect = defect{duplicateRecord, plannedChanges}
 	// kafkajs does not retry the partitions whose new leader has answered another part of the send.
@@ -59,7 +59,7 @@ var defaultClients = []Client{
 	{Name: "confluent-kafka", command: confluentKafkaCommand},
 	{Name: "kafka-python-debian", command: kafkaPythonDebianCommand, defects: []defect{failsAtDisconnect}},
 	{Name: "kafka-python", command: kafkaPythonCommand, defects: []defect{repeatsAtDisconnect}},
-	{Name: "kafkajs", command: kafkajsCommand, defects: []defect{rejoinsGroup, skipsRetry}},
+	{Name: "kafkajs", command: kafkajsCommand, defects: []defect{rejoinsGroup, repeatsAtDisconnect, skipsRetry}},
 }
 
 // configuredClients have the settings that avoid a defect or enable idempotence.
