@@ -13,10 +13,11 @@ import (
 func TestRemovedReplicaHoldsNoRequestAfterItLosesItsLeader(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		target, removed := f.AddNode("target"), f.followers[0]
-		target.WaitUntilReady()
-		dropMessages(target) // keeps the move open
 		_, err := f.Submit(controller.Request{RemoveNode: &controller.RemoveNode{NodeID: removed.Agent.GetNodeID()}})
 		require.NoError(t, err)
+		target.Start()
+		target.WaitUntilReady()
+		dropMessages(target) // keeps the move open
 		f.Simulator.RunFor(time.Second)
 		require.NotEmpty(t, f.getStatus(removed).Configuration.Learners)
 
