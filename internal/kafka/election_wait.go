@@ -15,6 +15,8 @@ import (
 
 const (
 	leaderRefreshTimeout = 250 * time.Millisecond
+	// failureDetectionTime is how much earlier than this node a client may see a node crash.
+	failureDetectionTime = 10 * time.Millisecond
 	// maxElectionWait is how long after the first request that finds a group's leader down
 	// Metadata waits for its successor.
 	maxElectionWait      = time.Second
@@ -28,6 +30,9 @@ func (c *connection) awaitLeaders(groupIDs []identity.GroupID) {
 	hasNoFailedLeader := func(groupID identity.GroupID) bool {
 		leaderID := cluster.GetLeader(groupID).NodeID
 		return leaderID == 0 || leaderID == cluster.GetNodeID() || cluster.IsLive(leaderID)
+	}
+	if c.handover.exitUnixNanos.Load() != 0 { // not a client that is starting
+		wakeup.Sleep(c.readContext, failureDetectionTime)
 	}
 	for groupIDs = slices.Clone(groupIDs); ; {
 		c.refreshLeaders(groupIDs)
