@@ -24,7 +24,7 @@ func exportCA(t *testing.T, secretFileContent string) string {
 }
 
 // listVariants returns text as editors and shells save it.
-func listVariants(t *testing.T, text string) []string {
+func listVariants(t testing.TB, text string) []string {
 	windowsText := strings.ReplaceAll(text+"\n", "\n", "\r\n")
 	utf16Text, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(windowsText)
 	require.NoError(t, err)

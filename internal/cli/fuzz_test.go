@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"github.com/twmb/franz-go/pkg/kgo"
 )
 
 // FuzzParseDuration compares the parser with time.ParseDuration and with formatDuration.
@@ -65,6 +66,51 @@ func FuzzParseAddressList(f *testing.F) {
 	f.Fuzz(func(t *testing.T, text string) {
 		if expected, err := parseAddressList(text); err == nil {
 			actual, err := parseAddressList(strings.Join(expected, ","))
+			require.NoError(t, err)
+			require.Equal(t, expected, actual)
+		}
+	})
+}
+
+// FuzzParseTime checks that formatTime inverts the parser.
+func FuzzParseTime(f *testing.F) {
+	for _, text := range []string{"2027-01-08T06:30:00Z", "2027-01-08 06:30:00.5+01:00", "1799389800000", "15m", "0"} {
+		f.Add(text)
+	}
+	now := time.Unix(1_800_000_000, 0).UTC()
+	f.Fuzz(func(t *testing.T, text string) {
+		if expected, err := parseTime(text, now); err == nil {
+			actual, err := parseTime(formatTime(expected), now)
+			require.NoError(t, err)
+			require.WithinDuration(t, expected, actual, 0)
+		}
+	})
+}
+
+// FuzzLineFormat checks that the raw format of append loses no byte, and that the others
+// ignore a byte order mark, carriage returns and empty lines.
+func FuzzLineFormat(f *testing.F) {
+	f.Add("a\n\n b \nc", "", false)
+	f.Add("key::value::more\n::\n \n", "::", false)
+	f.Add(`{"key": "k", "value": "v", "partition": 1}`+"\n{}\n", "", true)
+	f.Fuzz(func(t *testing.T, input, keySeparator string, isJSON bool) {
+		readRecords := func(format lineFormat, input string) (records []*kgo.Record, err error) {
+			format.keySeparator, format.maxLineBytes = keySeparator, len(input)+1
+			err = format.scanRecords(strings.NewReader(input), func(_ int64, record *kgo.Record) error {
+				records = append(records, record)
+				return nil
+			})
+			return records, err
+		}
+		if records, err := readRecords(lineFormat{isRaw: true}, input+"\n"); err == nil {
+			var actual strings.Builder
+			for _, record := range records {
+				fmt.Fprintf(&actual, "%s%s%s\n", record.Key, keySeparator, record.Value)
+			}
+			require.Equal(t, input+"\n", actual.String())
+		}
+		if expected, err := readRecords(lineFormat{isJSON: isJSON}, input); err == nil && !strings.ContainsAny(input, "\r\ufeff") {
+			actual, err := readRecords(lineFormat{isJSON: isJSON}, "\ufeff"+strings.ReplaceAll(input+"\n", "\n", "\r\n\r\n"))
 			require.NoError(t, err)
 			require.Equal(t, expected, actual)
 		}

@@ -1,8 +1,11 @@
 package cluster
 
 import (
+	"fmt"
+
 	"github.com/gammazero/deque"
 
+	"github.com/churnlog/churnlog/internal/codec"
 	"github.com/churnlog/churnlog/internal/metadata"
 )
 
@@ -134,8 +137,13 @@ func (a *Agent) applyViewUpdate(update viewUpdate, done func(error)) {
 
 func (a *Agent) applyDeltas(deltas []*metadata.Delta) error {
 	for _, delta := range deltas {
-		if a.isStopped || delta.Version <= a.getViewVersion() {
+		switch {
+		case delta == nil:
+			return fmt.Errorf("view update has a null delta: %w", codec.ErrMalformed)
+		case a.isStopped || delta.Version <= a.getViewVersion():
 			continue
+		case a.GetView() == nil:
+			return fmt.Errorf("apply delta %d without a view: %w", delta.Version, metadata.ErrVersionGap)
 		}
 		view, err := a.GetView().ApplyDelta(delta)
 		if err != nil {

@@ -18,18 +18,26 @@ import (
 	"github.com/churnlog/churnlog/internal/metadata"
 	"github.com/churnlog/churnlog/internal/replica"
 	"github.com/churnlog/churnlog/internal/transport"
+	"github.com/churnlog/churnlog/internal/verify"
 )
 
 // fields is a document, by field number.
 type fields = map[int]any
+
+type rawMethod = transport.Method[cbor.RawMessage, cbor.RawMessage]
+
+func newTopicCreation() controller.Request {
+	settings := metadata.TopicSettings{ReplicaCount: 1}
+	return controller.Request{CreateTopic: &controller.CreateTopic{ID: identity.Token{1}, Name: "new", PartitionCount: 2, Settings: settings}}
+}
 
 // listSampleRequests returns a request for each peer method. Group 2 and replica 2 are the first partition.
 func listSampleRequests() map[string]any {
 	const fileName = "00000000000000000000.segment"
 	join := metadata.Join{Token: identity.Token{1}, Name: "host-2"}
 	softUpdate := fields{1: []fields{{1: 1, 2: 9, 3: true}}, 2: []fields{{1: 2, 2: replica.Leader{NodeID: 1, Term: 9}}}}
-	creation := controller.CreateTopic{ID: identity.Token{1}, Name: "new", PartitionCount: 2, Settings: metadata.TopicSettings{ReplicaCount: 1}}
 	return map[string]any{
+		"cluster.await_view":    fields{},
 		"cluster.find_leaders":  []identity.GroupID{1, 2},
 		"cluster.join":          fields{2: join},
 		"cluster.poll":          fields{},
@@ -40,7 +48,7 @@ func listSampleRequests() map[string]any {
 		"controller.read_view":  2,
 		"controller.report":     controller.Report{Groups: []controller.GroupReport{{Committed: metadata.ReportGroup{GroupID: 2}}}},
 		"controller.status":     fields{},
-		"controller.submit":     fields{1: controller.Request{CreateTopic: &creation}, 2: 2},
+		"controller.submit":     fields{1: newTopicCreation(), 2: 2},
 		"recovery.survey":       fields{},
 		"recovery.trust":        fields{1: 1, 2: fields{2: 2}},
 		"repair.read":           fields{1: 2, 2: 2, 3: fileName, 4: 1, 5: 30},
@@ -51,6 +59,20 @@ func listSampleRequests() map[string]any {
 	}
 }
 
+// isSendable reports whether codec.Marshal accepts document as a cbor.RawMessage.
+func isSendable(t *testing.T, document cbor.RawMessage) bool {
+	encoder, err := cbor.CoreDetEncOptions().EncMode()
+	require.NoError(t, err)
+	_, err = encoder.Marshal(document)
+	return err == nil
+}
+
+func callMethod(node *coretest.Node, method rawMethod, request []byte) ([]byte, error) {
+	return coretest.Await(node, func(done func(cbor.RawMessage, error)) {
+		method.Call(node.Transport, node.Agent.GetNodeID(), request, time.Second, done)
+	})
+}
+
 // FuzzPeerCall sends any document to a peer method of a simulated node, which must keep its records.
 func FuzzPeerCall(f *testing.F) {
 	requests := listSampleRequests()
@@ -58,25 +80,64 @@ func FuzzPeerCall(f *testing.F) {
 	for index, name := range methodNames {
 		f.Add(uint8(index), codec.Marshal(requests[name]))
 	}
-	encoder, err := cbor.CoreDetEncOptions().EncMode()
-	require.NoError(f, err)
 	f.Fuzz(func(t *testing.T, methodIndex uint8, request []byte) {
-		if _, err := encoder.Marshal(cbor.RawMessage(request)); err != nil {
-			return // Method.Call cannot send it
+		if !isSendable(t, request) {
+			return
 		}
 		cluster, groupID, members := startPartition(t, coretest.Config{Seed: 1, NodeCount: 1}, 1)
 		node := members[0]
 		require.NoError(t, node.Append(groupID, "value").Err)
-		method := transport.Method[cbor.RawMessage, cbor.RawMessage]{Name: methodNames[int(methodIndex)%len(methodNames)]}
-		_, err := coretest.Await(node, func(done func(cbor.RawMessage, error)) {
-			method.Call(node.Transport, node.Agent.GetNodeID(), request, time.Second, done)
-		})
+		method := rawMethod{Name: methodNames[int(methodIndex)%len(methodNames)]}
+		_, err := callMethod(node, method, request)
 		require.NotErrorIs(t, err, transport.ErrUnknownMethod)
 		if bytes.Equal(request, codec.Marshal(requests[method.Name])) {
 			require.NotErrorIs(t, err, errcode.ErrInvalidArgument, "the seed of %s is outdated", method.Name)
 		}
 		cluster.Simulator.RunFor(time.Second)
 		require.Len(t, node.ReadRecords(groupID), 1)
+	})
+}
+
+// FuzzPeerResponse makes one node answer every call of a method with any document, while
+// the cluster uses all methods. Each operation must end, and the partition must keep its record.
+func FuzzPeerResponse(f *testing.F) {
+	startCluster := func(t testing.TB) (*coretest.Cluster, identity.GroupID) {
+		cluster, groupID, members := startPartition(t, coretest.Config{Seed: 1, NodeCount: 2}, 2)
+		require.NoError(t, members[0].Append(groupID, "value").Err)
+		return cluster, groupID
+	}
+	requests := listSampleRequests()
+	methodNames := slices.Sorted(maps.Keys(requests))
+	for index, name := range methodNames {
+		cluster, _ := startCluster(f)
+		for nodeIndex, node := range cluster.Nodes {
+			if response, err := callMethod(node, rawMethod{Name: name}, codec.Marshal(requests[name])); err == nil {
+				f.Add(uint8(nodeIndex), uint8(index), response)
+			}
+		}
+	}
+	f.Add(uint8(0), uint8(slices.Index(methodNames, "controller.read_view")), codec.Marshal(fields{1: []*metadata.Delta{nil}}))
+	f.Fuzz(func(t *testing.T, nodeIndex, methodIndex uint8, response []byte) {
+		if !isSendable(t, response) {
+			return
+		}
+		cluster, groupID := startCluster(t)
+		responder, caller := cluster.Nodes[nodeIndex%2], cluster.Nodes[1-nodeIndex%2]
+		method, loop := rawMethod{Name: methodNames[int(methodIndex)%len(methodNames)]}, responder.Loop
+		method.Handle(responder.Transport, func(_ identity.NodeID, _ cbor.RawMessage, respond func(cbor.RawMessage, error)) {
+			// The delay paces the callers of long polls.
+			loop.PostAfter(50*time.Millisecond, func() { respond(response, nil) })
+		})
+		// Any result is valid. Await fails the test if there is none.
+		_, _ = coretest.Await(caller, caller.Agent.SyncView)
+		_, _ = coretest.Await(caller, caller.Agent.GetClusterStatus)
+		_, _ = coretest.Await(caller, caller.Recovery.PlanTrust)
+		_, _ = coretest.Await(caller, func(done func(verify.Report, error)) { caller.Verifier.Start(verify.Request{}, done) })
+		_, _ = coretest.Await(caller, func(done func(*metadata.View, error)) { caller.Agent.Submit(newTopicCreation(), done) })
+		cluster.Simulator.RunFor(time.Second)
+		require.Len(t, caller.ReadRecords(groupID), 1)
+		cluster.AddNode("host-3").Start()
+		cluster.Simulator.RunFor(2 * time.Second)
 	})
 }
 

@@ -18,7 +18,7 @@ import (
 )
 
 // startPartition returns a cluster with one partition, and the partition's nodes, leader first.
-func startPartition(t *testing.T, config coretest.Config, replicaCount int) (*coretest.Cluster, identity.GroupID, []*coretest.Node) {
+func startPartition(t testing.TB, config coretest.Config, replicaCount int) (*coretest.Cluster, identity.GroupID, []*coretest.Node) {
 	t.Helper()
 	cluster := coretest.NewCluster(t, config)
 	groupID := cluster.CreateTopic("events", 1, metadata.TopicSettings{ReplicaCount: replicaCount}).Groups[0]

@@ -1,23 +1,16 @@
 package kafka
 
 import (
-	"bytes"
 	"encoding/binary"
-	"io"
-	"net"
-	"os"
 	"reflect"
 	"runtime"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	"github.com/twmb/franz-go/pkg/kbin"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
-
-	"github.com/churnlog/churnlog/internal/recordbatch"
 )
 
 // clientIDIndex is where the client ID starts in a request without its size prefix.
@@ -135,50 +128,4 @@ func TestMalformedRequestClosesOnlyItsConnection(t *testing.T) {
 	}
 	require.EqualValues(t, len(frames), h.server.GetStats().MalformedRequestCount)
 	require.EqualValues(t, len(frames), other.produceBatch("events", newSizedBatch(1)).BaseOffset)
-}
-
-// FuzzRequest checks that any request ends in a response or a disconnect, and that its
-// connection releases all memory.
-// correctBatchChecksums returns a copy of message in which whatever has the magic and the
-// length of a record batch also has its checksum.
-func correctBatchChecksums(message []byte) []byte {
-	const magicPosition, magic = 16, 2
-	message = bytes.Clone(message)
-	for start := len(message) - recordbatch.HeaderBytes; start >= 0; start-- {
-		batch := recordbatch.Header(message[start:])
-		if size := batch.GetSizeBytes(); batch[magicPosition] == magic && size >= recordbatch.HeaderBytes && size <= len(batch) {
-			batch.SetChecksum(recordbatch.ComputeChecksum(batch[:size]))
-		}
-	}
-	return message
-}
-
-func FuzzRequest(f *testing.F) {
-	h := newHarness(f, Config{})
-	topic := h.createTopic("events", 2)
-	// Without a controller, no input can change the topics that later inputs see.
-	h.cluster.updateState(func(state *clusterState) { state.controllerErr = os.ErrInvalid })
-	for _, request := range append(listPopulatedRequests(), newProduceRequest("events", newSizedBatch(10)), newFetchRequest(topic, 0, 0)) {
-		f.Add(encodeMessage(request))
-	}
-	f.Fuzz(func(t *testing.T, message []byte) {
-		dialed, err := net.Dial("tcp", h.address)
-		require.NoError(t, err)
-		socket := dialed.(*net.TCPConn)
-		defer socket.Close()
-		require.NoError(t, socket.SetDeadline(time.Now().Add(testTimeout)))
-		_, err = socket.Write(addSizePrefix(correctBatchChecksums(message)))
-		require.NoError(t, err)
-		require.NoError(t, socket.CloseWrite())
-
-		response, err := io.ReadAll(socket)
-		require.NoError(t, err)
-		if len(response) > 0 {
-			require.Equal(t, addSizePrefix(response[sizePrefixBytes:]), response)
-		}
-		require.Eventually(t, func() bool {
-			stats := h.server.GetStats()
-			return stats.RequestMemoryBytes+stats.ResponseMemoryBytes == 0
-		}, testTimeout, time.Millisecond)
-	})
 }

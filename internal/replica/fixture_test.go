@@ -13,7 +13,7 @@ import (
 
 const seedCount = 8
 
-// fixture is five nodes with one idle partition of five replicas.
+// fixture is a cluster with one idle partition that has a replica on every node.
 type fixture struct {
 	*coretest.Cluster
 	groupID   identity.GroupID
@@ -21,15 +21,18 @@ type fixture struct {
 	followers []*coretest.Node
 }
 
+func newFixture(t testing.TB, seed uint64, nodeCount int) *fixture {
+	f := &fixture{Cluster: coretest.NewCluster(t, coretest.Config{Seed: seed, NodeCount: nodeCount})}
+	f.groupID = f.CreateTopic("events", 1, metadata.TopicSettings{ReplicaCount: nodeCount}).Groups[0]
+	f.WaitUntilBalanced()
+	f.leader = f.WaitForLeader(f.groupID)
+	f.followers = slices.DeleteFunc(slices.Clone(f.Nodes), func(node *coretest.Node) bool { return node == f.leader })
+	return f
+}
+
+// runWithFixture runs test on five nodes.
 func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) {
-	coretest.RunSeeds(t, seedCount, func(t *testing.T, seed uint64) {
-		f := &fixture{Cluster: coretest.NewCluster(t, coretest.Config{Seed: seed, NodeCount: 5})}
-		f.groupID = f.CreateTopic("events", 1, metadata.TopicSettings{ReplicaCount: 5}).Groups[0]
-		f.WaitUntilBalanced()
-		f.leader = f.WaitForLeader(f.groupID)
-		f.followers = slices.DeleteFunc(slices.Clone(f.Nodes), func(node *coretest.Node) bool { return node == f.leader })
-		test(t, f)
-	})
+	coretest.RunSeeds(t, seedCount, func(t *testing.T, seed uint64) { test(t, newFixture(t, seed, 5)) })
 }
 
 func (f *fixture) getStatus(node *coretest.Node) replica.Status {

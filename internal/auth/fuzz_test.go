@@ -1,0 +1,84 @@
+package auth_test
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/churnlog/churnlog/internal/auth"
+	"github.com/churnlog/churnlog/internal/auth/authtest"
+)
+
+// FuzzExchange checks that a SASL exchange ends within two messages, that only the
+// password authenticates, and that no error quotes it.
+func FuzzExchange(f *testing.F) {
+	// The server's nonce is random, so the second message has a placeholder for it.
+	const noncePlaceholder = "$NONCE"
+	authenticator, _ := newAuthenticator(f)
+	f.Add("read\x00read\x00"+authtest.Password, "")
+	f.Add("\x00__secret\x00password", "")
+	f.Add("n,,n=read,r=nonce", "c=biws,"+noncePlaceholder+",p="+strings.Repeat("A", 43)+"=")
+	f.Add("y,a=a=2C,n=a=2C,r=nonce,x=1", "c=eSws,"+noncePlaceholder+",p="+authtest.Password)
+	f.Fuzz(func(t *testing.T, firstMessage, secondMessage string) {
+		for _, mechanism := range auth.ListMechanisms() {
+			exchange := authenticator.StartExchange(mechanism)
+			reply, principal, err := exchange(t.Context(), firstMessage)
+			if err == nil && principal.Role == auth.RoleNone {
+				nonceField, _, _ := strings.Cut(reply, ",")
+				_, principal, err = exchange(t.Context(), strings.Replace(secondMessage, noncePlaceholder, nonceField, 1))
+			}
+			if err != nil {
+				require.Zero(t, principal)
+				require.NotContains(t, err.Error(), authtest.Password)
+				continue
+			}
+			require.Equal(t, "PLAIN", mechanism)
+			require.Equal(t, "\x00"+principal.Role.String()+"\x00"+authtest.Password, strings.TrimPrefix(firstMessage, principal.Name))
+		}
+	})
+}
+
+// FuzzSecretFile checks that an accepted file keeps its secrets when a rotation rewrites it.
+func FuzzSecretFile(f *testing.F) {
+	secrets, err := auth.ReadSecrets(authtest.WriteFile(f, []byte(textSecret)))
+	require.NoError(f, err)
+	block := string(secrets.Encode())
+	for _, text := range []string{textSecret, block, block + strings.ReplaceAll(block, "SECRET", "NEXT SECRET")} {
+		for _, variant := range listVariants(f, text) {
+			f.Add([]byte(variant))
+		}
+	}
+	f.Add(bytes.Repeat([]byte{0x80}, 32))
+	f.Fuzz(func(t *testing.T, content []byte) {
+		expected, err := auth.ReadSecrets(authtest.WriteFile(t, content))
+		if err != nil {
+			require.NotContains(t, err.Error(), textSecret)
+			return
+		}
+		require.GreaterOrEqual(t, len(content), 32)
+		actual, err := auth.ReadSecrets(authtest.WriteFile(t, expected.Encode()))
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+	})
+}
+
+// FuzzPasswordFile checks that an accepted password is read back from every variant of its file.
+func FuzzPasswordFile(f *testing.F) {
+	for _, variant := range listVariants(f, authtest.Password) {
+		f.Add(variant)
+	}
+	f.Fuzz(func(t *testing.T, content string) {
+		expected, err := auth.ReadPassword(strings.NewReader(content))
+		if err != nil {
+			require.NotContains(t, err.Error(), authtest.Password)
+			return
+		}
+		for _, variant := range listVariants(t, expected) {
+			actual, err := auth.ReadPassword(strings.NewReader(variant))
+			require.NoError(t, err)
+			require.Equal(t, expected, actual)
+		}
+	})
+}
