@@ -35,7 +35,9 @@ func readContent(reader io.Reader) ([]byte, error) {
 	if len(content) > maxFileBytes {
 		return nil, fmt.Errorf("the file exceeds the limit of %d bytes", maxFileBytes)
 	}
-	if text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), content); err == nil && utf8.Valid(text) {
+	// Binary content can begin like UTF-16, whose decoder replaces what is invalid.
+	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), content)
+	if err == nil && (utf8.Valid(content) || !bytes.ContainsRune(text, utf8.RuneError)) {
 		return text, nil
 	}
 	return content, nil

@@ -2,8 +2,10 @@ package auth_test
 
 import (
 	"bytes"
+	"encoding/pem"
 	"strings"
 	"testing"
+	"unicode/utf8"
 
 	"github.com/stretchr/testify/require"
 
@@ -40,7 +42,8 @@ func FuzzExchange(f *testing.F) {
 	})
 }
 
-// FuzzSecretFile checks that an accepted file keeps its secrets when a rotation rewrites it.
+// FuzzSecretFile checks that an accepted secret is long enough, that a binary one is not
+// altered, and that a file keeps its secrets when a rotation rewrites it.
 func FuzzSecretFile(f *testing.F) {
 	secrets, err := auth.ReadSecrets(authtest.WriteFile(f, []byte(textSecret)))
 	require.NoError(f, err)
@@ -51,13 +54,18 @@ func FuzzSecretFile(f *testing.F) {
 		}
 	}
 	f.Add(bytes.Repeat([]byte{0x80}, 32))
+	f.Add([]byte("\xff\xfe\x00\xfc\xfc2\x003\x004\x005\x006\x007\x0089\xff\x7f\xf5b"))
 	f.Fuzz(func(t *testing.T, content []byte) {
 		expected, err := auth.ReadSecrets(authtest.WriteFile(t, content))
 		if err != nil {
 			require.NotContains(t, err.Error(), textSecret)
 			return
 		}
-		require.GreaterOrEqual(t, len(content), 32)
+		current, _ := pem.Decode(expected.Encode())
+		require.GreaterOrEqual(t, len(current.Bytes), 32)
+		if isPEM := bytes.Count(content, []byte("-")) >= 20; !isPEM && !utf8.Valid(content) && bytes.ContainsRune(current.Bytes, utf8.RuneError) {
+			require.Equal(t, content, current.Bytes, "a binary secret was altered")
+		}
 		actual, err := auth.ReadSecrets(authtest.WriteFile(t, expected.Encode()))
 		require.NoError(t, err)
 		require.Equal(t, expected, actual)

@@ -48,6 +48,9 @@ func TestEveryByteOfBinarySecretCounts(t *testing.T) {
 	binary := strings.Repeat("\x80", 31)
 	require.NotEqual(t, exportCA(t, binary+"\n"), exportCA(t, binary+" "))
 	require.NotEqual(t, exportCA(t, binary+"\x81"), exportCA(t, binary+"\x82"))
+	for _, byteOrderMark := range []string{"\xff\xfe", "\xfe\xff", "\ufeff"} {
+		require.NotEqual(t, exportCA(t, byteOrderMark+"\xdc\xdc"+binary), exportCA(t, byteOrderMark+"\xdd\xdd"+binary))
+	}
 }
 
 func TestInvalidSecretFileIsRefused(t *testing.T) {
@@ -56,6 +59,7 @@ func TestInvalidSecretFileIsRefused(t *testing.T) {
 		"":                                       "has 0 bytes",
 		textSecret[:31] + "\r\n":                 "has 31 bytes and needs at least 32",
 		strings.Repeat("x", 1<<20+1):             "exceeds the limit",
+		"\xff\xfe" + strings.Repeat("\xdc", 22):  "has 24 bytes",
 		generated[:60]:                           "one intact PEM block",
 		generated + generated:                    "one intact PEM block",
 		generated + generated[:60]:               "one intact PEM block",

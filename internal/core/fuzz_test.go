@@ -116,7 +116,12 @@ func FuzzPeerResponse(f *testing.F) {
 			}
 		}
 	}
-	f.Add(uint8(0), uint8(slices.Index(methodNames, "controller.read_view")), codec.Marshal(fields{1: []*metadata.Delta{nil}}))
+	cluster, _ := startCluster(f)
+	laterView, err := cluster.Submit(newTopicCreation())
+	require.NoError(f, err)
+	for _, viewUpdate := range []fields{{1: []*metadata.Delta{nil}}, {2: laterView.Encode()}} {
+		f.Add(uint8(0), uint8(slices.Index(methodNames, "controller.read_view")), codec.Marshal(viewUpdate))
+	}
 	f.Fuzz(func(t *testing.T, nodeIndex, methodIndex uint8, response []byte) {
 		if !isSendable(t, response) {
 			return
