@@ -99,7 +99,8 @@ func FuzzPeerCall(f *testing.F) {
 }
 
 // FuzzPeerResponse makes one node answer every call of a method with any document, while
-// the cluster uses all methods. Each operation must end, and the partition must keep its record.
+// the cluster uses all methods. Each operation must end, and only a view that retires a
+// replica may delete its record.
 func FuzzPeerResponse(f *testing.F) {
 	startCluster := func(t testing.TB) (*coretest.Cluster, identity.GroupID) {
 		cluster, groupID, members := startPartition(t, coretest.Config{Seed: 1, NodeCount: 2}, 2)
@@ -119,7 +120,10 @@ func FuzzPeerResponse(f *testing.F) {
 	cluster, _ := startCluster(f)
 	laterView, err := cluster.Submit(newTopicCreation())
 	require.NoError(f, err)
-	for _, viewUpdate := range []fields{{1: []*metadata.Delta{nil}}, {2: laterView.Encode()}} {
+	withoutNode, err := codec.Unmarshal[metadata.Delta](laterView.Encode())
+	require.NoError(f, err)
+	withoutNode.Nodes = withoutNode.Nodes[1:]
+	for _, viewUpdate := range []fields{{1: []*metadata.Delta{nil}}, {2: laterView.Encode()}, {2: codec.Marshal(withoutNode)}} {
 		f.Add(uint8(0), uint8(slices.Index(methodNames, "controller.read_view")), codec.Marshal(viewUpdate))
 	}
 	f.Fuzz(func(t *testing.T, nodeIndex, methodIndex uint8, response []byte) {
@@ -128,6 +132,7 @@ func FuzzPeerResponse(f *testing.F) {
 		}
 		cluster, groupID := startCluster(t)
 		responder, caller := cluster.Nodes[nodeIndex%2], cluster.Nodes[1-nodeIndex%2]
+		initialStatus, _ := caller.Host.GetStatus(groupID)
 		method, loop := rawMethod{Name: methodNames[int(methodIndex)%len(methodNames)]}, responder.Loop
 		method.Handle(responder.Transport, func(_ identity.NodeID, _ cbor.RawMessage, respond func(cbor.RawMessage, error)) {
 			// The delay paces the callers of long polls.
@@ -140,7 +145,9 @@ func FuzzPeerResponse(f *testing.F) {
 		_, _ = coretest.Await(caller, func(done func(verify.Report, error)) { caller.Verifier.Start(verify.Request{}, done) })
 		_, _ = coretest.Await(caller, func(done func(*metadata.View, error)) { caller.Agent.Submit(newTopicCreation(), done) })
 		cluster.Simulator.RunFor(time.Second)
-		require.Len(t, caller.ReadRecords(groupID), 1)
+		if !caller.Agent.GetView().IsReplicaRetired(initialStatus.ReplicaID) {
+			require.Len(t, caller.ReadRecords(groupID), 1)
+		}
 		cluster.AddNode("host-3").Start()
 		cluster.Simulator.RunFor(2 * time.Second)
 	})

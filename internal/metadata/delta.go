@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/churnlog/churnlog/internal/auth"
+	"github.com/churnlog/churnlog/internal/codec"
 	"github.com/churnlog/churnlog/internal/identity"
 )
 
@@ -36,7 +37,8 @@ func (d *Delta) CountRows() int {
 }
 
 // ApplyDelta returns the successor of v. The error wraps ErrVersionGap unless delta
-// belongs to the same cluster and has the next version.
+// belongs to the same cluster and has the next version, and codec.ErrMalformed if
+// it would leave a reference to a missing row.
 func (v *View) ApplyDelta(delta *Delta) (*View, error) {
 	if err := checkFormatVersion(delta.FormatVersion); err != nil {
 		return nil, err
@@ -46,13 +48,15 @@ func (v *View) ApplyDelta(delta *Delta) (*View, error) {
 			delta.Version, delta.ClusterID, v.Version, v.ClusterID, ErrVersionGap)
 	}
 	next := v.newSuccessor()
-	next.loadDelta(delta)
+	if err := next.loadDelta(delta); err != nil {
+		return nil, err
+	}
 	return next, nil
 }
 
 // loadDelta deletes before it inserts, because a new topic may have the name of a
 // deleted one.
-func (v *View) loadDelta(delta *Delta) {
+func (v *View) loadDelta(delta *Delta) error {
 	v.Version, v.Counters = delta.Version, delta.Counters
 	for _, id := range delta.DeletedGroups {
 		v.dropGroup(id)
@@ -78,4 +82,8 @@ func (v *View) loadDelta(delta *Delta) {
 	for _, group := range delta.Groups {
 		v.putGroup(group)
 	}
+	if err := v.checkReferences(delta); err != nil {
+		return fmt.Errorf("load metadata version %d: %w: %w", v.Version, err, codec.ErrMalformed)
+	}
+	return nil
 }

@@ -58,7 +58,9 @@ func DecodeView(encoded []byte) (*View, error) {
 		return nil, fmt.Errorf("decode metadata view: %w", err)
 	}
 	view := newEmptyView(delta.ClusterID)
-	view.loadDelta(&delta)
+	if err := view.loadDelta(&delta); err != nil {
+		return nil, err
+	}
 	return view, nil
 }
 

@@ -72,19 +72,41 @@ func FuzzDelta(f *testing.F) {
 		}
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		view, err := DecodeView(encoded)
-		if err != nil {
-			require.True(t, errors.Is(err, codec.ErrMalformed) || errors.Is(err, ErrUnsupportedFormat), err)
-			return
+		requireValidOrRefused := func(view *View, err error) {
+			if err != nil {
+				require.True(t, errors.Is(err, codec.ErrMalformed) || errors.Is(err, ErrUnsupportedFormat) || errors.Is(err, ErrVersionGap), err)
+				return
+			}
+			requireRoundTrip(t, view) // also checks the references of the rows that a delta did not change
 		}
-		requireRoundTrip(t, view)
-		delta, err := codec.Unmarshal[Delta](encoded)
-		require.NoError(t, err)
-		if view, err = base.ApplyDelta(&delta); err != nil {
-			require.ErrorIs(t, err, ErrVersionGap)
-			return
+		requireValidOrRefused(DecodeView(encoded))
+		if delta, err := codec.Unmarshal[Delta](encoded); err == nil {
+			requireValidOrRefused(base.ApplyDelta(&delta))
 		}
-		requireRoundTrip(t, view)
 		require.Equal(t, baseEncoding, base.Encode())
 	})
+}
+
+func TestDeltaWithDanglingReferenceIsRefused(t *testing.T) {
+	base := newFuzzFixture(t)
+	topic, _ := base.GetTopic("events")
+	changeGroup := func(change func(*Group)) Delta {
+		group, _ := base.GetGroup(topic.Groups[0])
+		change(&group)
+		return Delta{Groups: []Group{group}}
+	}
+	for expectedMessage, delta := range map[string]Delta{
+		"no node is active":             {DeletedNodes: []identity.NodeID{1, 2, 3, 4}},
+		"deleted node 2 has":            {DeletedNodes: []identity.NodeID{2}},
+		"does not list 3 of its groups": {DeletedTopics: []identity.Token{topic.ID}},
+		"does not list 2 of its groups": {Topics: []Topic{{Name: topic.Name, ID: topic.ID, Groups: topic.Groups[:1]}}},
+		"is not partition -1":           changeGroup(func(group *Group) { group.Partition = -1 }),
+		"unknown node 9":                changeGroup(func(group *Group) { group.Move.Add.NodeID = 9 }),
+		"preferred leader, node 4":      changeGroup(func(group *Group) { group.PreferredLeader = 4 }),
+	} {
+		delta.FormatVersion, delta.ClusterID, delta.Version = FormatVersion, base.ClusterID, base.Version+1
+		_, err := base.ApplyDelta(&delta)
+		require.ErrorIs(t, err, codec.ErrMalformed)
+		require.ErrorContains(t, err, expectedMessage)
+	}
 }
