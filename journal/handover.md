@@ -70,3 +70,5 @@ waiting for the election changed neither figure: the stalls ended at multiples o
 | Also pauses 10 ms first, in case the client saw the crash before the node did; two runs | 293, 258 | 145, 148 | 111, 120 | 965, 933 | 393, 362 |
 
 We have not found what librdkafka 2.14 still waits for.
+franz-go asks on a separate connection, which gets no pause, so its consumers can still be told the dead leader and then wait 5 s.
+It follows a hint only after a running refresh, so a pause there would delay planned moves, which are far more frequent.
