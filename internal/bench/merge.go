@@ -51,8 +51,11 @@ func checkShares(reports []Report) error {
 		return errors.New("expected reports that list their partitions")
 	}
 	for index, report := range reports {
+		if count := max(report.Share.Count, 1); count != len(reports) {
+			return fmt.Errorf("number of reports for share %s: expected %d, actual %d", report.Share, count, len(reports))
+		}
 		if expected := (Share{Number: index + 1, Count: len(reports)}); report.Share.String() != expected.String() {
-			return fmt.Errorf("expected each share once, but %d reports have share %s instead of %s", len(reports), report.Share, expected)
+			return fmt.Errorf("expected each share once, but found share %s instead of %s", report.Share, expected)
 		}
 		if expected, actual := reports[0].describeRun(), report.describeRun(); actual != expected {
 			return fmt.Errorf("share %s belongs to another run: expected %s, actual %s", report.Share, expected, actual)

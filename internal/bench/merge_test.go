@@ -70,7 +70,7 @@ func TestSharesAddUpToWholeRun(t *testing.T) {
 		require.ErrorContains(t, err, expectedMessage)
 	}
 	_, err = bench.MergeReports(reports[:2])
-	require.ErrorContains(t, err, "2 reports have share 1/3")
+	require.ErrorContains(t, err, "expected 3, actual 2")
 
 	reports[1].Check = bench.CheckReport{ViolationCounts: map[bench.ViolationKind]int64{bench.MissingRecord: 2}}
 	merged, err = bench.MergeReports(reports)
