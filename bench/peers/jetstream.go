@@ -143,17 +143,19 @@ func (d *jetStreamDriver) replaceNode(ctx context.Context, nodeIndex int) error 
 	return err
 }
 
-// changeServer makes one attempt, because a removal is not idempotent.
+// changeServer accepts a server that is no member, since the response to its removal can be lost.
 func changeServer(ctx context.Context, conn *nats.Conn, subject, serverName string) error {
-	reply, err := conn.RequestWithContext(ctx, subject, fmt.Appendf(nil, `{"peer": %q}`, serverName))
-	var response server.ApiResponse
-	if err == nil {
-		err = json.Unmarshal(reply.Data, &response)
-	}
-	if err = cmp.Or(err, response.ToError()); err != nil {
-		return fmt.Errorf("%s for %s: %w", subject, serverName, err)
-	}
-	return nil
+	return retryAPIRequest(ctx, func(ctx context.Context) error {
+		reply, err := conn.RequestWithContext(ctx, subject, fmt.Appendf(nil, `{"peer": %q}`, serverName))
+		var response server.ApiResponse
+		if err == nil {
+			err = json.Unmarshal(reply.Data, &response)
+		}
+		if err = cmp.Or(err, response.ToError()); err != nil && !server.IsNatsErr(err, server.JSClusterServerNotMemberErr) {
+			return fmt.Errorf("%s for %s: %w", subject, serverName, err)
+		}
+		return nil
+	})
 }
 
 func (d *jetStreamDriver) close() {

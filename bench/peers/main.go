@@ -13,6 +13,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"syscall"
 	"time"
@@ -26,6 +27,8 @@ import (
 const (
 	nodeCount    = 6
 	replicaCount = 5
+	// coresPerDragonboatShard gives the lowest latency: see journal/peers.md.
+	coresPerDragonboatShard = 8
 )
 
 type options struct {
@@ -76,9 +79,10 @@ func parseOptions(arguments []string) *options {
 	flags.IntVar(&o.faultRate, "fault-rate", 2000, "appends per second of the crash and replace workloads")
 	flags.IntVar(&o.roundCount, "rounds", 1, "repetitions of everything; the summary has the medians")
 	flags.IntVar(&o.load.PartitionCount, "groups", o.load.PartitionCount, "number of Raft groups")
-	flags.DurationVar(&o.load.WarmUp, "warm-up", 2*time.Second, "unmeasured load before each measurement")
+	flags.DurationVar(&o.load.WarmUp, "warm-up", o.load.WarmUp, "unmeasured load before each measurement")
 	flags.DurationVar(&o.load.Duration, "duration", 8*time.Second, "length of each measurement")
-	flags.IntVar(&o.dragonboatShardCount, "dragonboat-shards", 1, "Dragonboat's logs and Raft workers per node; its own default is 16")
+	flags.IntVar(&o.dragonboatShardCount, "dragonboat-shards", max(runtime.NumCPU()/coresPerDragonboatShard, 1),
+		"Dragonboat's logs and Raft workers per node; its own default is 16")
 	_ = flags.Parse(arguments) // exits on an error
 	if err := o.validate(flags.Args()); err != nil {
 		fmt.Fprintln(os.Stderr, "peers:", err)
