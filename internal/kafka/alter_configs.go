@@ -51,10 +51,7 @@ func (c *connection) serveIncrementalAlterConfigs(current *call, request *kmsg.I
 func (c *connection) updateResources(updates []resourceUpdate, validateOnly bool) []kmsg.AlterConfigsResponseResource {
 	ctx, cancel := c.newAdminContext(0)
 	defer cancel()
-	resourceCounts := make(map[configResource]int)
-	for _, update := range updates {
-		resourceCounts[update.configResource]++
-	}
+	resourceCounts := countByKey(updates, func(update resourceUpdate) configResource { return update.configResource })
 	topics, results := c.server.syncTopics(ctx), make([]kmsg.AlterConfigsResponseResource, len(updates))
 	submitConcurrently(len(updates), func(index int) {
 		update, refused := &updates[index], duplicateResourceRefusal

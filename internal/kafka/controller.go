@@ -100,3 +100,12 @@ func submitConcurrently(count int, submit func(index int)) {
 	}
 	_ = group.Wait() // no task returns an error
 }
+
+// countByKey returns how often a request names each resource.
+func countByKey[Element any, Key comparable](elements []Element, getKey func(Element) Key) map[Key]int {
+	counts := make(map[Key]int)
+	for _, element := range elements {
+		counts[getKey(element)]++
+	}
+	return counts
+}

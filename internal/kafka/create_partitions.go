@@ -13,10 +13,7 @@ import (
 func (c *connection) serveCreatePartitions(current *call, request *kmsg.CreatePartitionsRequest) error {
 	ctx, cancel := c.newAdminContext(request.TimeoutMillis)
 	defer cancel()
-	nameCounts := make(map[string]int)
-	for _, topic := range request.Topics {
-		nameCounts[topic.Topic]++
-	}
+	nameCounts := countByKey(request.Topics, func(topic kmsg.CreatePartitionsRequestTopic) string { return topic.Topic })
 
 	topics := c.server.syncTopics(ctx)
 	topicIDs, refusals := make([]identity.Token, len(request.Topics)), make([]refusal, len(request.Topics))

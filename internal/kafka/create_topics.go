@@ -16,10 +16,7 @@ const defaultPartitionCount = 1
 func (c *connection) serveCreateTopics(current *call, request *kmsg.CreateTopicsRequest) error {
 	ctx, cancel := c.newAdminContext(request.TimeoutMillis)
 	defer cancel()
-	nameCounts := make(map[string]int)
-	for _, topic := range request.Topics {
-		nameCounts[topic.Topic]++
-	}
+	nameCounts := countByKey(request.Topics, func(topic kmsg.CreateTopicsRequestTopic) string { return topic.Topic })
 
 	results := make([]kmsg.CreateTopicsResponseTopic, len(request.Topics))
 	submitConcurrently(len(results), func(index int) {
