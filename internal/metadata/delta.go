@@ -77,6 +77,10 @@ func (v *View) loadDelta(delta *Delta) error {
 		v.putNode(node)
 	}
 	for _, topic := range delta.Topics {
+		previous, _ := v.topics.get(topic.ID)
+		if nameOwner, _ := v.topicsByName.get(topic.Name); nameOwner != previous {
+			return fmt.Errorf("load metadata version %d: topic %q is renamed or has two IDs: %w", v.Version, topic.Name, codec.ErrMalformed)
+		}
 		v.putTopic(topic)
 	}
 	for _, group := range delta.Groups {

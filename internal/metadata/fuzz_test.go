@@ -66,6 +66,9 @@ func FuzzDelta(f *testing.F) {
 	base := newFuzzFixture(f)
 	baseEncoding := base.Encode()
 	f.Add(baseEncoding)
+	for _, delta := range listInvalidDeltas(base) {
+		f.Add(codec.Marshal(delta))
+	}
 	for range fuzzSeedCount {
 		if _, delta, _ := base.ApplyCommand(base.drawCommand()); delta != nil {
 			f.Add(codec.Marshal(delta))
@@ -87,25 +90,35 @@ func FuzzDelta(f *testing.F) {
 	})
 }
 
-func TestDeltaWithDanglingReferenceIsRefused(t *testing.T) {
-	base := newFuzzFixture(t)
+// listInvalidDeltas returns successors of newFuzzFixture, by a part of the error that refuses each.
+func listInvalidDeltas(base *fixture) map[string]*Delta {
 	topic, _ := base.GetTopic("events")
-	changeGroup := func(change func(*Group)) Delta {
+	changeGroup := func(change func(*Group)) *Delta {
 		group, _ := base.GetGroup(topic.Groups[0])
 		change(&group)
-		return Delta{Groups: []Group{group}}
+		return &Delta{Groups: []Group{group}}
 	}
-	for expectedMessage, delta := range map[string]Delta{
-		"no node is active":             {DeletedNodes: []identity.NodeID{1, 2, 3, 4}},
-		"deleted node 2 has":            {DeletedNodes: []identity.NodeID{2}},
-		"does not list 3 of its groups": {DeletedTopics: []identity.Token{topic.ID}},
-		"does not list 2 of its groups": {Topics: []Topic{{Name: topic.Name, ID: topic.ID, Groups: topic.Groups[:1]}}},
-		"is not partition -1":           changeGroup(func(group *Group) { group.Partition = -1 }),
-		"unknown node 9":                changeGroup(func(group *Group) { group.Move.Add.NodeID = 9 }),
-		"preferred leader, node 4":      changeGroup(func(group *Group) { group.PreferredLeader = 4 }),
-	} {
+	deltas := map[string]*Delta{
+		"no node is active":              {DeletedNodes: []identity.NodeID{1, 2, 3, 4}},
+		"deleted node 2 has":             {DeletedNodes: []identity.NodeID{2}},
+		"does not list 3 of its groups":  {DeletedTopics: []identity.Token{topic.ID}},
+		"does not list 2 of its groups":  {Topics: []Topic{{Name: topic.Name, ID: topic.ID, Groups: topic.Groups[:1]}}},
+		`"events" is renamed or has two`: {Topics: []Topic{{Name: topic.Name, ID: identity.Token{9}}}},
+		`"other" is renamed`:             {Topics: []Topic{{Name: "other", ID: topic.ID, Groups: topic.Groups}}},
+		"is not partition -1":            changeGroup(func(group *Group) { group.Partition = -1 }),
+		"unknown node 9":                 changeGroup(func(group *Group) { group.Move.Add.NodeID = 9 }),
+		"preferred leader, node 4":       changeGroup(func(group *Group) { group.PreferredLeader = 4 }),
+	}
+	for _, delta := range deltas {
 		delta.FormatVersion, delta.ClusterID, delta.Version = FormatVersion, base.ClusterID, base.Version+1
-		_, err := base.ApplyDelta(&delta)
+	}
+	return deltas
+}
+
+func TestDeltaWithDanglingReferenceIsRefused(t *testing.T) {
+	base := newFuzzFixture(t)
+	for expectedMessage, delta := range listInvalidDeltas(base) {
+		_, err := base.ApplyDelta(delta)
 		require.ErrorIs(t, err, codec.ErrMalformed)
 		require.ErrorContains(t, err, expectedMessage)
 	}

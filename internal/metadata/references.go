@@ -46,7 +46,7 @@ func (v *View) checkTopicReferences(id identity.Token) error {
 		}
 	}
 	if unlistedCount != 0 {
-		return fmt.Errorf("topic %v does not list %d of its groups", id, unlistedCount)
+		return fmt.Errorf("topic %x does not list %d of its groups", id, unlistedCount)
 	}
 	return nil
 }
@@ -54,7 +54,7 @@ func (v *View) checkTopicReferences(id identity.Token) error {
 func (v *View) checkGroupReferences(group Group) error {
 	topic, _ := v.GetTopicByID(group.TopicID)
 	if group.Partition < 0 || int(group.Partition) >= len(topic.Groups) || topic.Groups[group.Partition] != group.ID {
-		return fmt.Errorf("group %d is not partition %d of topic %v", group.ID, group.Partition, group.TopicID)
+		return fmt.Errorf("group %d is not partition %d of topic %x", group.ID, group.Partition, group.TopicID)
 	}
 	for member := range group.Members() {
 		if _, exists := v.nodes.get(member.NodeID); !exists {
