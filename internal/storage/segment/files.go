@@ -11,14 +11,6 @@ import (
 	"github.com/churnlog/churnlog/internal/storage/vfs"
 )
 
-const (
-	// minBulkReadBytes is the size from which a read of synced bytes frees their cached
-	// pages, because copies, scrubs and backlog readers pass over them once.
-	minBulkReadBytes = 256 << 10
-	// maxFolioBytes is the largest unit of Linux's page cache on x86-64.
-	maxFolioBytes = 2 << 20
-)
-
 // fileSet buffers appends to the files of one directory, and does not interpret
 // their bytes. A file is identified by its segment's base offset. It is safe for
 // concurrent use.
@@ -58,6 +50,7 @@ type fileSet struct {
 	usage         memoryUsage // the sum over tails
 	isScheduled   bool        // in Store.flushes, or about to be
 	isFlushPosted bool
+	replays       replayTracker
 
 	// These two are written under mutex and also read without it.
 	isClosed     atomic.Bool
@@ -97,21 +90,15 @@ func (f *fileSet) appendAt(baseOffset, position int64, parts ...[]byte) {
 // readAt fills destination from memory where possible, and otherwise from the file.
 func (f *fileSet) readAt(baseOffset, position int64, destination []byte) error {
 	for len(destination) > 0 {
-		prefixBytes, isCopied, isSynced := len(destination), false, true
+		prefixBytes, isCopied := len(destination), false
 		f.mutex.Lock()
 		if tail := f.findTailLocked(baseOffset); tail != nil {
 			prefixBytes, isCopied = tail.copyBuffered(destination, position)
-			isSynced = position+int64(prefixBytes) <= tail.syncedEnd
 		}
 		f.mutex.Unlock()
 		if !isCopied {
 			err := f.useFile(baseOffset, f.store.config.FS.Open, func(file vfs.File) error {
 				_, err := file.ReadAt(destination[:prefixBytes], position)
-				if isSynced && prefixBytes >= minBulkReadBytes {
-					// The kernel frees only whole folios, so the range includes the end of the previous read.
-					start := max(position-maxFolioBytes, 0)
-					file.DropCache(start, position+int64(prefixBytes)-start)
-				}
 				return err
 			})
 			if err != nil {

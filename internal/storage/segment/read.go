@@ -69,6 +69,7 @@ func (l *Log) readSegment(view *layout, segment segmentInfo, read *batchRead) er
 	if err != nil {
 		return err
 	}
+	start := cursor
 	for len(data) >= recordbatch.HeaderBytes {
 		sizeBytes, err := measureBatch(data, cursor, segment.end)
 		if err != nil {
@@ -84,6 +85,7 @@ func (l *Log) readSegment(view *layout, segment segmentInfo, read *batchRead) er
 		read.output, data = read.output[:len(read.output)+sizeBytes], data[sizeBytes:]
 		read.offset, read.remainingBytes, read.allowOversizedBatch = cursor.offset, read.remainingBytes-int64(sizeBytes), false
 	}
+	l.files.finishClientRead(segment.baseOffset, start, cursor)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.cursors.add(cursor)

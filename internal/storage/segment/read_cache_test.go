@@ -1,0 +1,23 @@
+package segment
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestReplayIsSharedOnlyWhileSeveralConsumersRead(t *testing.T) {
+	for name, lag := range map[string]int64{"at the same offset": 0, "at different offsets": 5} {
+		t.Run(name, func(t *testing.T) {
+			const joinOffset, leaveOffset = 20, 40
+			var tracker replayTracker
+			for offset := range int64(60) {
+				expected := joinOffset < offset && offset < leaveOffset+sharedReadCount
+				require.Equal(t, expected, tracker.recordRead(offset, offset+1), "offset %d", offset)
+				if joinOffset <= offset && offset <= leaveOffset {
+					require.True(t, tracker.recordRead(offset-lag, offset-lag+1))
+				}
+			}
+		})
+	}
+}
