@@ -33,6 +33,8 @@ const (
 	// maxDiskBacklogBytes bounds the bytes that wait for the disk. Above it leaders
 	// hold proposals, and followers drop entries, which their leaders send again.
 	maxDiskBacklogBytes = 128 << 20
+	// Above maxDiskLagBytes, leaders hold only the proposals that need the window.
+	maxDiskLagBytes = maxDiskBacklogBytes / 4
 )
 
 // Config holds the dependencies of a Host.
@@ -86,6 +88,7 @@ type Host struct {
 	timers      *timerHeap
 	prober      *readProber
 	tail        tail
+	window      proposalWindow
 	maintenance sched.Timer
 
 	isStopping bool
@@ -139,6 +142,26 @@ func (h *Host) runIteration() {
 	}
 	h.resumeReplays(now)
 	h.prober.advance(now)
+	h.processReplicas(now)
+	h.config.Transport.Flush()
+	h.config.Store.Flush()
+	h.runCallbacks()
+	h.tail.evictEntries(now)
+}
+
+// processReplicas handles the ready replicas, and then those that the window admits.
+func (h *Host) processReplicas(now time.Time) {
+	h.window.isPaused = h.isDiskLagging()
+	h.processReadyReplicas(now)
+	for h.window.admitNext() {
+		h.processReadyReplicas(now)
+	}
+	if h.window.isPaused && h.window.waiting.Len() > 0 {
+		h.iteration.ScheduleAfter(overloadPause)
+	}
+}
+
+func (h *Host) processReadyReplicas(now time.Time) {
 	// Processing a replica can make it ready again, which extends the list.
 	for index := 0; index < len(h.readyReplicas); index++ {
 		r := h.readyReplicas[index]
@@ -148,10 +171,6 @@ func (h *Host) runIteration() {
 		}
 	}
 	h.readyReplicas = h.readyReplicas[:0]
-	h.config.Transport.Flush()
-	h.config.Store.Flush()
-	h.runCallbacks()
-	h.tail.evictEntries(now)
 }
 
 // deferCallback runs callback at the end of the current or next iteration.
@@ -172,6 +191,7 @@ func (h *Host) runCallbacks() {
 func (h *Host) runMaintenance() {
 	now := h.config.Loop.Now()
 	h.updateDiskHealth(now)
+	h.window.startEpoch()
 	hasRecovered := h.nodeID != 0 && h.reconciliation == nil
 	for _, r := range h.sortedReplicas {
 		hasRecovered = hasRecovered && !r.group.IsRecovering()
@@ -199,6 +219,14 @@ func (h *Host) ObserveBulkTransfer() (delaysAppends bool) {
 	return h.latency.ObserveBulkTransfer(h.config.Loop.Now())
 }
 
+func (h *Host) getDiskBacklogBytes() int64 {
+	return h.config.Store.GetQueuedBytes() + h.config.GetUnwrittenBytes()
+}
+
+func (h *Host) isDiskLagging() bool {
+	return h.getDiskBacklogBytes() > maxDiskLagBytes || h.config.Store.IsNearBudget()
+}
+
 func (h *Host) isDiskBacklogged() bool {
-	return h.config.Store.GetQueuedBytes()+h.config.GetUnwrittenBytes() > maxDiskBacklogBytes || h.config.Store.IsOverBudget()
+	return h.getDiskBacklogBytes() > maxDiskBacklogBytes || h.config.Store.IsOverBudget()
 }

@@ -40,6 +40,7 @@ type Proposal struct {
 
 	request  *request
 	position raft.Position
+	charge   windowCharge
 }
 
 type proposalQueue struct {
@@ -50,6 +51,8 @@ type proposalQueue struct {
 	appended deque.Deque[*Proposal]
 	// pausedUntil is when backpressure admits the next proposal.
 	pausedUntil time.Time
+	// awaitsWindow is set while the replica is in the queue of the proposalWindow.
+	awaitsWindow bool
 	// hasPlannedCommand is set while a command from Machine.PlanCommand is pending.
 	hasPlannedCommand bool
 }
@@ -82,6 +85,7 @@ func (h *Host) finishProposal(proposal *Proposal, leader Leader, err error) {
 		h.stats.FailedProposalCount++
 	}
 	proposal.Leader, proposal.Err = leader, err
+	h.window.releaseCharge(proposal)
 	h.finishPart(proposal.request)
 	proposal.request = nil
 }
@@ -107,8 +111,12 @@ func (r *replica) appendHeldProposals(now time.Time) {
 	limit, appendedBytes := r.updateThrottle(), int64(0)
 	for queue.held.Len() > 0 && appendedBytes < limit.getBurstBytes() {
 		proposal := queue.held.Front()
+		if !r.host.window.chargeProposal(r, proposal) {
+			break
+		}
 		position, isAppended := r.group.Propose(proposal.Command)
 		if !isAppended {
+			r.host.window.releaseCharge(proposal)
 			break
 		}
 		proposal.position = position

@@ -18,6 +18,8 @@ const (
 	// Above either of these, the node appends no entries.
 	maxReplayFraction = 3.0 / 4
 	maxPinAgeFraction = 5.0 / 4
+	// Within nearMarginFraction of either, the node is near its budget.
+	nearMarginFraction = 1.0 / 8
 
 	// replayEntryOverheadBytes approximates the memory of a replayed entry besides its data.
 	replayEntryOverheadBytes = 96
@@ -25,12 +27,16 @@ const (
 
 // IsOverBudget reports whether checkpoints lag so far that the caller must append no
 // entries. It is false while they lack disk space, which only further entries can free.
-func (s *Store) IsOverBudget() bool {
-	c := s.checkpoints
+func (s *Store) IsOverBudget() bool { return s.checkpoints.exceedsLimits(0) }
+
+// IsNearBudget is like IsOverBudget, but becomes true earlier.
+func (s *Store) IsNearBudget() bool { return s.checkpoints.exceedsLimits(nearMarginFraction) }
+
+func (c *checkpointer) exceedsLimits(marginFraction float64) bool {
 	oldest, exists := c.byPin.Min()
 	return exists && len(c.deferred) == 0 &&
-		(c.exceedsBudget(c.uncapturedBytes+c.runningBytes, maxReplayFraction) ||
-			c.exceedsBudget(c.appendedBytes-oldest.checkpoint.pin.appendedBytes, maxPinAgeFraction))
+		(c.exceedsBudget(c.uncapturedBytes+c.runningBytes, maxReplayFraction-marginFraction) ||
+			c.exceedsBudget(c.appendedBytes-oldest.checkpoint.pin.appendedBytes, maxPinAgeFraction-marginFraction))
 }
 
 func (c *checkpointer) exceedsBudget(sizeBytes int64, fraction float64) bool {
