@@ -13,10 +13,6 @@ const (
 	// probeSpacing is the pause that each probe adds before the node's next round. It caps
 	// the packets that tailing readers cause, and hardly delays a read on a node that has few.
 	probeSpacing = 100 * time.Microsecond
-	// The pause is at least callSpacing for each call that the round serves, up to maxCallPause.
-	// Tailing readers ask again at once, so many of them would otherwise take all CPU time.
-	callSpacing  = 250 * time.Microsecond
-	maxCallPause = 100 * callSpacing
 	// probeRetryInterval is how long a read waits before it replaces probes that may be lost.
 	probeRetryInterval = 50 * time.Millisecond
 )
@@ -99,21 +95,18 @@ func (p *readProber) advance(now time.Time) {
 func (p *readProber) startRoundIfDue(now time.Time) {
 	round, unprobedCount := p.lastRound+1, len(p.host.peers)
 	p.pausedUntil = now
-	var callPause time.Duration
 	for index := range p.calls {
 		pending := &p.calls[index]
 		if pending.probeAt.After(now) {
 			continue
 		}
 		p.lastRound, pending.probeAt = round, now.Add(probeRetryInterval)
-		callPause += callSpacing
 		for index := 0; index < len(pending.reads) && unprobedCount > 0; index++ {
 			if r := p.host.replicas[pending.reads[index].GroupID]; r != nil && r.observed.isServing {
 				unprobedCount -= p.probePeers(r)
 			}
 		}
 	}
-	p.pausedUntil = now.Add(max(p.pausedUntil.Sub(now), min(callPause, maxCallPause)))
 }
 
 // probePeers sends the last round to those peers of r that have not had it, and counts them.
