@@ -17,7 +17,8 @@ type Client struct {
 	defects                            []defect
 }
 
-// defect is an anomaly that no server can prevent. docs/clients.md describes each one.
+// defect is an anomaly that a node cannot prevent if it exits within its default
+// --shutdown-timeout or --removal-grace. docs/clients.md describes each one.
 type defect struct {
 	anomaly       Anomaly
 	scenarioNames []string

@@ -36,7 +36,7 @@ func (s Scenario) allowsAnomaly(anomaly Anomaly, client Client) bool {
 		}
 	}
 	switch anomaly {
-	case lostRecord, wrongPosition, skippedDelivery, reorderedDelivery:
+	case lostRecord, missingResult, wrongPosition, skippedDelivery, reorderedDelivery:
 		return false
 	case duplicateRecord, reorderedRecord:
 		return !s.isPlanned && !client.isIdempotent
