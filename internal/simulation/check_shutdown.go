@@ -83,6 +83,7 @@ func (s *simulation) checkShutdown() {
 func (s *simulation) shutDownCluster() {
 	s.logger.Info(counterNames[countClusterShutdown])
 	s.addCount(countClusterShutdown)
+	s.clusterShutdownCount++
 	s.waitUntil(checkShutdown, func() error {
 		processes := s.listProcesses()
 		for _, p := range processes {

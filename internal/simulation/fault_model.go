@@ -12,6 +12,8 @@ import (
 // maxIsolationTime leaves a survey of 20 s enough time for tasks and packets that are already delayed.
 const maxIsolationTime = 5 * time.Second
 
+var countFaultSuspension = newCounter("path.faults_suspended_for_small_controller")
+
 // lossExtent is how much a voter has lost. Each extent includes the lower ones.
 type lossExtent int
 
@@ -131,6 +133,7 @@ func (s *simulation) limitIsolation() {
 		}
 	}
 	if s.isSuspendingFaults {
+		s.addCount(countFaultSuspension)
 		s.repairFaults()
 	}
 }
@@ -138,7 +141,7 @@ func (s *simulation) limitIsolation() {
 func (p *process) hasUndetectedObsoleteController() bool {
 	status, _ := p.Host.GetStatus(identity.ControllerGroupID)
 	configuration := status.Configuration
-	return hasSmallHalf(configuration) &&
+	return status.IsRecovering && hasSmallHalf(configuration) &&
 		p.machine.simulation.view.IsConfigurationObsolete(status.GroupID, configuration) &&
 		!p.Agent.GetView().IsConfigurationObsolete(status.GroupID, configuration)
 }

@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"time"
+
 	"github.com/churnlog/churnlog/internal/codec"
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/raft"
@@ -42,7 +44,7 @@ func (i *interceptor) HandleMessages(from identity.NodeID, payload []byte) {
 func (s *simulation) routeMessage(e *envelope) {
 	switch {
 	case !s.isInjectingFaults, e.sender == nil:
-	case s.getTime() < max(e.sender.mutedUntil, e.recipient.machine.mutedUntil), drawBool(s.random, s.scenario.delayProbability):
+	case s.getMutedTime(e) > 0, drawBool(s.random, s.scenario.delayProbability):
 		s.addCount(countDelayedMessage)
 		s.delayMessage(*e)
 		return
@@ -56,9 +58,16 @@ func (s *simulation) routeMessage(e *envelope) {
 	s.deliverMessage(e.recipient, e)
 }
 
+// getMutedTime returns the remaining delay that muting imposes on e, which may be negative.
+func (s *simulation) getMutedTime(e *envelope) time.Duration {
+	if kind := e.message.Kind; !s.scenario.mutesProbes && (kind == raft.MessageReadProbe || kind == raft.MessageReadProbeResponse) {
+		return 0
+	}
+	return max(e.sender.mutedUntil, e.recipient.machine.mutedUntil) - s.getTime()
+}
+
 func (s *simulation) delayMessage(e envelope) {
-	mutedTime := max(e.sender.mutedUntil, e.recipient.machine.mutedUntil) - s.getTime()
-	s.simulator.Schedule(max(s.drawFaultDuration(), mutedTime), func() {
+	s.simulator.Schedule(max(s.drawFaultDuration(), s.getMutedTime(&e)), func() {
 		p := e.recipient.machine.process
 		if p == nil {
 			return

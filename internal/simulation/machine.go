@@ -130,9 +130,12 @@ func (m *machine) resetClock() {
 }
 
 // scheduleStart starts a process after delay, unless the machine has one or is discarded by then.
+// shutDownCluster cancels it, or an earlier outage would end by starting a machine that must stay down.
 func (m *machine) scheduleStart(delay time.Duration) {
-	m.simulation.simulator.Schedule(delay, func() {
-		if m.process == nil && slices.Contains(m.simulation.machines, m) {
+	s := m.simulation
+	shutdownCount := s.clusterShutdownCount
+	s.simulator.Schedule(delay, func() {
+		if m.process == nil && slices.Contains(s.machines, m) && shutdownCount == s.clusterShutdownCount {
 			m.startProcess()
 		}
 	})

@@ -141,6 +141,9 @@ func (p *process) handleRefusedStart(err error) {
 func (p *process) handleFailure(err error) {
 	if errors.Is(err, cluster.ErrMustRejoin) {
 		p.machine.simulation.addCount(countRejoin)
+		if nodeID := p.Agent.GetNodeID(); !p.machine.simulation.view.IsNodeRetired(nodeID) {
+			reportViolation(checkMembership, "%s discarded node ID %d, which is not retired", p.machine.hostName, nodeID)
+		}
 	} else if !p.hasDiskError {
 		reportViolation(checkConvergence, "%s failed without a disk error: %v", p.machine.hostName, err)
 	}

@@ -3,8 +3,10 @@ package simulation
 import (
 	"time"
 
+	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/metadata"
 	"github.com/churnlog/churnlog/internal/partition"
+	"github.com/churnlog/churnlog/internal/raft"
 	"github.com/churnlog/churnlog/internal/replica"
 )
 
@@ -16,22 +18,34 @@ const (
 
 func (s *simulation) startReaders() {
 	// A scenario with few appends has few reads too, so that its groups become idle.
-	s.repeatAction(s.scenario.appendInterval, s.readPartition)
+	s.repeatAction(s.scenario.appendInterval, s.readPartitions)
 	s.repeatAction(2*s.scenario.appendInterval, s.readThroughAnyNode)
 	s.repeatAction(viewReadInterval, s.readView)
 	s.repeatAction(replicaReadInterval, s.readAnyReplica)
 }
 
-func (s *simulation) readPartition() {
+func (s *simulation) readPartitions() {
 	groupID := s.choosePartition()
 	p := s.chooseServer(groupID)
 	if groupID == 0 || p == nil || s.isConverging {
 		return
 	}
+	// The later reads of a call wait for the first, while their groups may change leaders.
+	groupIDs := []identity.GroupID{groupID}
+	for drawBool(s.random, 0.5) {
+		groupIDs = append(groupIDs, s.choosePartition())
+	}
 	// The read begins on the loop, so a paused leader gets it as soon as it resumes.
 	p.postTask(func() {
-		reads, minIndex := []replica.Read{{GroupID: groupID}}, s.histories[groupID].getLastIndex()
-		p.Host.ConfirmReads(reads, chooseOne(s.random, requestTimeouts...), func() { s.checkRead(&reads[0], minIndex) })
+		reads, minIndexes := make([]replica.Read, len(groupIDs)), make([]raft.Index, len(groupIDs))
+		for index, groupID := range groupIDs {
+			reads[index].GroupID, minIndexes[index] = groupID, s.histories[groupID].getLastIndex()
+		}
+		p.Host.ConfirmReads(reads, chooseOne(s.random, requestTimeouts...), func() {
+			for index := range reads {
+				s.checkRead(&reads[index], minIndexes[index])
+			}
+		})
 	})
 }
 

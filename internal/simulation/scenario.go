@@ -38,6 +38,8 @@ type scenario struct {
 	triggerProbability float64
 	// These apply to each Raft message.
 	lossProbability, duplicationProbability, delayProbability float64
+	// mutesProbes is false if read probes still reach a muted leader that its groups have replaced.
+	mutesProbes bool
 }
 
 func drawScenario(random *rand.Rand) scenario {
@@ -81,5 +83,6 @@ func drawScenario(random *rand.Rand) scenario {
 		drawn.raftLimits.MaxInflightBytes = chooseOne[int64](random, 512, 8<<10)
 		drawn.raftLimits.MaxLagBytes = chooseOne[int64](random, 512, 8<<10)
 	}
+	drawn.mutesProbes = drawBool(random, 0.3)
 	return drawn
 }

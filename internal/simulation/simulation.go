@@ -81,6 +81,8 @@ type simulation struct {
 	// isSuspendingFaults belongs to limitIsolation.
 	isSuspendingFaults bool
 	isConverging       bool
+	// clusterShutdownCount is the number of calls of shutDownCluster.
+	clusterShutdownCount int
 	// lastActivityAt is when a replica last sent a message or wrote.
 	lastActivityAt time.Duration
 	traceHash      uint64
