@@ -48,16 +48,18 @@ func FuzzResponse(f *testing.F) {
 func FuzzSourceRequest(f *testing.F) {
 	const groupID = 2
 	f.Add(codec.Marshal(sourceRequest{ID: 1, GroupID: groupID}))
-	f.Add(codec.Marshal(sourceRequest{ID: 1, GroupID: groupID, Range: &fileRange{Name: formatFileName(0), Offset: 30, SizeBytes: 40}}))
+	for _, sizeBytes := range []int64{40, 211} {
+		f.Add(codec.Marshal(sourceRequest{ID: 1, GroupID: groupID, Range: &fileRange{Name: formatFileName(0), Offset: 30, SizeBytes: sizeBytes}}))
+	}
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		c, recorder := newTestCluster(t, 1), &responseRecorder{}
-		c.addGroup(groupID, 100)
+		source := c.nodes[leaderID]
+		c.addGroup(groupID, 100).machines[leaderID].expectsInvalidRanges = true
 		stream, err := c.receiver.config.Transport.OpenStream(leaderID, recorder)
 		require.NoError(t, err)
 		stream.Send(frame)
 		c.waitUntil(time.Second, func() bool { return recorder.isClosed || len(recorder.errs) == 1 })
 		stream.Close()
-		source := c.nodes[leaderID]
 		c.waitUntil(time.Second, func() bool { return len(source.server.sessions) == 0 && source.server.unsentBytes == 0 })
 	})
 }

@@ -51,6 +51,8 @@ type testMachine struct {
 	readCount int
 	sync      func() error
 	padding   []byte // of the state
+	// expectsInvalidRanges makes ReadFile refuse them as a partition does, instead of failing the test.
+	expectsInvalidRanges bool
 }
 
 func (m *testMachine) TakeSnapshot() statemachine.Snapshot {
@@ -70,6 +72,9 @@ func (m *testMachine) ReadFile(name string, offset int64, buffer []byte) error {
 		return fs.ErrNotExist
 	}
 	if offset+int64(len(buffer)) > files[index].SizeBytes {
+		if m.expectsInvalidRanges {
+			return errcode.ErrInvalidArgument
+		}
 		panic(fmt.Sprintf("read of %q at byte offset %d is beyond every snapshot", name, offset))
 	}
 	fillContent(name, offset, buffer)
