@@ -71,7 +71,7 @@ type Config struct {
 	GetDiskUsage  func() vfs.Usage
 
 	// MaxConnectionCount is the number of connections above which new ones are
-	// closed. The default is 16,384.
+	// closed. The default is 10,240, because a busy TLS connection takes about 50 KB.
 	MaxConnectionCount int
 	// RequestMemoryBytes bounds the requests that are being received or await their
 	// response. The default is 192 MiB.
@@ -89,7 +89,7 @@ type Config struct {
 }
 
 func (c *Config) applyDefaults() {
-	c.MaxConnectionCount = cmp.Or(c.MaxConnectionCount, 16_384)
+	c.MaxConnectionCount = cmp.Or(c.MaxConnectionCount, 10_240)
 	c.RequestMemoryBytes = cmp.Or(c.RequestMemoryBytes, 192<<20)
 	c.ResponseMemoryBytes = cmp.Or(c.ResponseMemoryBytes, 96<<20)
 	c.StallTimeout = cmp.Or(c.StallTimeout, 30*time.Second)

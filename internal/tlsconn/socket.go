@@ -55,6 +55,8 @@ type bufferedSocket struct {
 	raw syscall.RawConn
 	// admission is nil unless a Listener accepted the socket and it has not authenticated.
 	admission atomic.Pointer[admission]
+	// record belongs to Read, whose calls crypto/tls serializes.
+	record recordCursor
 
 	readMutex      sync.Mutex
 	input          heldBytes
@@ -75,6 +77,12 @@ func newBufferedSocket(tcp *net.TCPConn, admitted *admission) *bufferedSocket {
 }
 
 func (s *bufferedSocket) Read(destination []byte) (int, error) {
+	readBytes, err := s.readBytes(destination[:min(len(destination), s.record.getRemainingBytes())])
+	s.record.skipBytes(destination[:readBytes])
+	return readBytes, err
+}
+
+func (s *bufferedSocket) readBytes(destination []byte) (int, error) {
 	if admitted := s.admission.Load(); admitted != nil {
 		return admitted.readLimited(destination)
 	}
