@@ -1,0 +1,60 @@
+# The slowest appends under churn
+
+Each step plotted latency over time, removed the cause of the highest peak, and plotted again. Unless noted, the runs are
+`churnlog demo` with 8 processes and the clients on one 8-core virtual machine, 400 partitions of 5 replicas and 1 to 1.4 GB per
+node. Those machines vary by a factor of two within minutes, so compare a run with its own steady phase.
+
+## 1. Copies at a fixed rate
+
+Seven receivers at 512 MiB/s each saturated the machine. The rate now starts at the promised one and rises only while appends
+are not slower. Two pairs of runs at 5,000/s, in opposite orders:
+
+| | p99.9 steady; churn, ms | Worst, ms | Refill, s |
+| --- | --- | --- | --- |
+| Fixed | 138; 334 and 104; 366 | 460, 528 | 2.3, 3.6 |
+| Paced | 108; 157 and 107; 204 | 272, 302 | 5.7, 4.8 |
+
+- The signal is the latency of proposals on leaders. A refilling node leads nothing at first, so its sources report theirs too.
+- The receivers of one drain share the minimum rate. With a minimum each, a drain would still copy 1.4 GB/s onto one disk.
+- Under these loads the rate stays near its minimum, which takes 46 s per 10 GB. That keeps the promise of 60 s and misses the
+  goal of 20 s.
+
+## 2. The backlog reader
+
+Even the steady p99.9 came from the 2.5 s in which the backlog reader replayed the topic from cold files: p99 was 90 ms in
+those seconds, and 15 ms afterwards. The same controller now paces such a connection. At 8,000/s the steady p99 / p99.9
+went from 62 / 89 ms to 23 / 42 ms on the same machine, in one run each. The figures under churn did not improve in that pair
+(65 / 151 to 86 / 202 ms).
+
+## 3. One metadata command per finished move
+
+The remaining peaks were at the start of each drain and refill, when the smallest groups finish in quick succession. Each
+finished move was a command, after which five or six nodes stored their views and listed all their replicas. Reports now wait
+up to 250 ms for those of other open moves. Four alternating pairs at 5,000/s:
+
+| | p99 under churn, ms | Over the steady p99 | Worst, ms |
+| --- | --- | --- | --- |
+| One by one | 43, 54, 91, 73 | 2.2, 2.9, 2.6, 3.1 | 107, 175, 261, 237 |
+| Batched | 47, 34, 70, 56 | 1.9, 1.6, 1.3, 1.7 | 233, 271, 309, 273 |
+
+The worst delay rose to about the new wait. A replica that has left the configuration loses its leader, and held requests for an
+election whose result would never reach it, until it was deleted. It now refuses at once.
+
+## Together
+
+`bench/run.sh --rebuilds 3 --duration 12s` on 32 cores, three alternating runs. This includes
+[read probes](read-probes.md), the [page cache](page-cache.md) and [coalescing](wake-up-coalescing.md). Spreading segment rolls
+and four small savings in the read path and log compaction were not timed by themselves.
+
+| Append latency, ms | `baseline` | 12e9b42 |
+| --- | --- | --- |
+| Steady p99; p99.9 | 19-21; 28-31 | 9.6-13; 15-25 |
+| Churn p99; p99.9 | 72-248; 100-368 | 14-20; 30-39 |
+| Worst under churn | 153-463 | 64-104 |
+
+## Not tried yet
+
+- A former leader answers held requests when the new one's first append arrives. It could name the target when it votes for it,
+  a round trip and a sync earlier.
+- Copying large and small groups side by side would spread the finished moves over a drain.
+- Sending to the fastest quorum first, and copysets.
