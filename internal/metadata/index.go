@@ -42,7 +42,7 @@ func newEmptyView(clusterID identity.ClusterID) *View {
 		users:             newTable[string, *auth.User](cmp.Less),
 		nodesByName:       newTable[nodeNameKey, *Node](nodeNameKey.isLess),
 		topicsByName:      newTable[string, *Topic](cmp.Less),
-		groupsByNode:      newTable[nodeGroupKey, struct{}](nodeGroupKey.isLess),
+		groupsByNode:      newTable[nodeGroupKey, *Group](nodeGroupKey.isLess),
 		replicaIDs:        newTable[identity.ReplicaID, struct{}](cmp.Less),
 		nodeReplicaCounts: newTable[identity.NodeID, int](cmp.Less),
 		topicGroupCounts:  newTable[identity.Token, int](isTokenLess),
@@ -112,6 +112,9 @@ func (v *View) putGroup(group Group) {
 	}
 	v.groups.put(group.ID, &group)
 	v.indexGroup(group.ID, previous, group)
+	for member := range group.Members() {
+		v.groupsByNode.put(nodeGroupKey{member.NodeID, group.ID}, &group)
+	}
 }
 
 func (v *View) dropGroup(id identity.GroupID) {
@@ -135,7 +138,6 @@ func (v *View) indexGroup(id identity.GroupID, previous, next Group) {
 	}
 	for member := range next.Members() {
 		if counterpart, _ := previous.FindMember(member.NodeID); counterpart != member {
-			v.groupsByNode.put(nodeGroupKey{member.NodeID, id}, struct{}{})
 			v.replicaIDs.put(member.ReplicaID, struct{}{})
 			addCount(v.nodeReplicaCounts, member.NodeID, 1)
 		}

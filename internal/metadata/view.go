@@ -38,7 +38,7 @@ type View struct {
 	// The remaining fields are derived from the rows, by the functions in index.go.
 	nodesByName        table[nodeNameKey, *Node]
 	topicsByName       table[string, *Topic]
-	groupsByNode       table[nodeGroupKey, struct{}]
+	groupsByNode       table[nodeGroupKey, *Group]
 	replicaIDs         table[identity.ReplicaID, struct{}]
 	nodeReplicaCounts  table[identity.NodeID, int]
 	topicGroupCounts   table[identity.Token, int]
@@ -128,8 +128,8 @@ func (v *View) CountGroups() int { return v.groups.tree.Len() }
 // GroupsOnNode yields, by ascending ID, the groups that have a member on the node.
 func (v *View) GroupsOnNode(id identity.NodeID) iter.Seq[Group] {
 	return func(yield func(Group) bool) {
-		for key := range v.groupsByNode.ascendFrom(nodeGroupKey{nodeID: id}) {
-			if group, _ := v.GetGroup(key.groupID); key.nodeID != id || !yield(group) {
+		for key, group := range v.groupsByNode.ascendFrom(nodeGroupKey{nodeID: id}) {
+			if key.nodeID != id || !yield(*group) {
 				return
 			}
 		}

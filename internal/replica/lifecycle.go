@@ -3,7 +3,6 @@ package replica
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/churnlog/churnlog/internal/errcode"
@@ -34,38 +33,48 @@ type reconciliation struct {
 }
 
 // Reconcile makes the node's replicas equal to assignments in the next iteration.
-// It is the only way to create or delete a replica: no message does either.
+// It is the only way to create or delete a replica: no message does either. assignments
+// must be sorted by GroupID, and the caller must not modify it afterward.
 //
 // The metadata that adds or omits a ReplicaID must already be durable, so that a
 // restart never finds an assignment whose state was deleted.
 func (h *Host) Reconcile(self identity.NodeID, assignments []Assignment, isRetired func(identity.ReplicaID) bool) {
 	h.nodeID = self
-	h.reconciliation = &reconciliation{assignments: slices.Clone(assignments), isRetired: isRetired}
+	h.reconciliation = &reconciliation{assignments: assignments, isRetired: isRetired}
 	h.iteration.Schedule()
 }
 
 func (h *Host) applyAssignments(target *reconciliation, now time.Time) {
 	h.isRetired = target.isRetired
-	isAssigned := make(map[identity.ReplicaID]bool, len(target.assignments))
-	for _, assignment := range target.assignments {
-		isAssigned[assignment.ReplicaID] = true
-	}
-	for _, r := range h.sortedReplicas {
-		if !isAssigned[r.assignment.ReplicaID] {
-			r.delete()
-		}
-	}
+	kept := h.deleteUnassignedReplicas(target.assignments)
 	h.sortedReplicas = make([]*replica, 0, len(target.assignments))
 	for _, assignment := range target.assignments {
-		r := h.replicas[assignment.GroupID]
-		if r == nil {
+		var r *replica
+		if len(kept) > 0 && kept[0].assignment.GroupID == assignment.GroupID {
+			r, kept = kept[0], kept[1:]
+		} else {
 			r = h.openReplica(assignment, now)
 		}
 		r.updateAssignment(assignment, now)
 		h.sortedReplicas = append(h.sortedReplicas, r)
 	}
-	slices.SortFunc(h.sortedReplicas, compareReplicas)
 	h.config.Store.DeleteRetired(target.isRetired)
+}
+
+// deleteUnassignedReplicas returns the other replicas, in order.
+func (h *Host) deleteUnassignedReplicas(assignments []Assignment) []*replica {
+	kept := make([]*replica, 0, len(h.sortedReplicas))
+	for _, r := range h.sortedReplicas {
+		for len(assignments) > 0 && assignments[0].GroupID < r.assignment.GroupID {
+			assignments = assignments[1:]
+		}
+		if len(assignments) > 0 && assignments[0].ReplicaID == r.assignment.ReplicaID {
+			kept = append(kept, r)
+		} else {
+			r.delete()
+		}
+	}
+	return kept
 }
 
 func compareReplicas(left, right *replica) int {
