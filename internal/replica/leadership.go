@@ -19,8 +19,10 @@ const (
 
 // leadershipTimes belong to one term of a leader.
 type leadershipTimes struct {
-	servingSince   time.Time
-	nextTransferAt time.Time
+	// earliestYieldAt enforces minLeadershipTime. A change of the assignment clears it,
+	// which allows one more transfer per change and so cannot cause a loop.
+	earliestYieldAt time.Time
+	nextTransferAt  time.Time
 }
 
 // HandOverLeadership makes the node decline leadership from now on. It calls done
@@ -88,7 +90,8 @@ func (r *replica) transferMisplacedLeadership(now time.Time) {
 	if !r.canServe() || !r.isLeadershipMisplaced() || now.Before(r.leadership.nextTransferAt) {
 		return
 	}
-	if !r.mustYield() && now.Sub(r.leadership.servingSince) < minLeadershipTime {
+	if !r.mustYield() && now.Before(r.leadership.earliestYieldAt) {
+		r.host.timers.schedule(r, r.leadership.earliestYieldAt)
 		return
 	}
 	if successor := r.chooseSuccessor(); successor != 0 && r.group.TransferLeadership(successor, now) {

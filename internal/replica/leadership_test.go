@@ -6,8 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/churnlog/churnlog/internal/core/coretest"
 	"github.com/churnlog/churnlog/internal/errcode"
 	"github.com/churnlog/churnlog/internal/identity"
+	"github.com/churnlog/churnlog/internal/metadata"
 )
 
 func TestHandoverCommitsAppendedProposalsAndRedirectsLaterOnes(t *testing.T) {
@@ -63,6 +65,20 @@ func TestLeadershipReturnsToRestartedPreferredLeader(t *testing.T) {
 		elapsed := f.WaitUntil("the preferred leader leads", func() bool { return f.FindLeader(f.groupID) == f.leader })
 		require.Less(t, elapsed, 3*time.Second)
 		require.Equal(t, []string{"value"}, f.readValues(f.leader))
+	})
+}
+
+func TestRebuiltNodeReceivesALeaderAtOnceEvenIfAllLeadersAreNew(t *testing.T) {
+	coretest.RunSeeds(t, seedCount, func(t *testing.T, seed uint64) {
+		cluster := coretest.NewCluster(t, coretest.Config{Seed: seed, NodeCount: 4})
+		cluster.CreateTopic("events", 8, metadata.TopicSettings{ReplicaCount: 3})
+		node := cluster.Nodes[3]
+		cluster.RemoveNode(node.Agent.GetNodeID())
+		node.Kill()
+		node.Wipe()
+		node.Start()
+		elapsed := cluster.WaitUntil("the rebuilt node leads", func() bool { return node.Host.GetStats().LeaderCount > 0 })
+		require.Less(t, elapsed, 500*time.Millisecond)
 	})
 }
 

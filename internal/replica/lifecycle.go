@@ -150,6 +150,7 @@ func (r *replica) updateAssignment(assignment Assignment, now time.Time) {
 		return
 	}
 	r.assignment.Move, r.assignment.PreferredLeader = assignment.Move, assignment.PreferredLeader
+	r.leadership.earliestYieldAt = time.Time{}
 	r.group.SetMove(assignment.Move, now)
 	r.markReady()
 }
