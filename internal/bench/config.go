@@ -19,6 +19,8 @@ const (
 	maxValueBytes       = 1_000_000 - 1024 // franz-go's default batch limit, less framing and key
 	maxClientCount      = 1024
 	maxDuration         = 30 * 24 * time.Hour
+	minRequestTimeout   = 200 * time.Millisecond // franz-go's limits for the two halves
+	maxRequestTimeout   = 30 * time.Minute
 )
 
 // Config describes one run. Start from DefaultConfig: no zero field is replaced
@@ -61,6 +63,10 @@ type Config struct {
 	// UsesClientDefaults leaves franz-go's options at their defaults. Otherwise
 	// clients have no linger, a 10 ms retry backoff and a MetadataMinAge of 50 ms.
 	UsesClientDefaults bool
+	// RequestTimeout bounds a client's wait for a Produce response, and DialTimeout that for
+	// a connection. They determine the delay that a silent node causes. 0 keeps franz-go's
+	// 20 s and 10 s.
+	RequestTimeout, DialTimeout time.Duration
 
 	// Share selects a part of the run. The other fields describe the whole run.
 	Share Share
@@ -117,10 +123,14 @@ func (c *Config) Validate() error {
 		checkRange("reader count", c.ReaderCount, 0, maxClientCount),
 		checkRange("warm-up", c.WarmUp, 0, maxDuration),
 		checkRange("timeout", c.Timeout, time.Millisecond, maxDuration),
+		checkRange("dial timeout", c.DialTimeout, 0, maxDuration),
 		c.validateShare(),
 	}
 	if c.Duration != 0 || c.Stop == nil {
 		errs = append(errs, checkRange("duration", c.Duration, time.Millisecond, maxDuration))
+	}
+	if c.RequestTimeout != 0 {
+		errs = append(errs, checkRange("request timeout", c.RequestTimeout, minRequestTimeout, maxRequestTimeout))
 	}
 	if c.CreatesTopic {
 		errs = append(errs,

@@ -42,6 +42,8 @@ To divide a run among N machines, give each the same flags, the same --start-at 
 	flags.StringVar(&config.Topic, "topic", config.Topic, "name of the topic")
 	addLoadFlags(flags, &config)
 	flags.Var(newDurationValue(&config.Timeout), "timeout", "limit on each wait without progress")
+	flags.Var(newDurationValue(&config.RequestTimeout), "request-timeout", "limit on the wait for a Produce response; 0 keeps franz-go's 20s")
+	flags.Var(newDurationValue(&config.DialTimeout), "dial-timeout", "limit on opening a connection; 0 keeps franz-go's 10s")
 	flags.Var(newShareValue(&config.Share), "share", "carry only this part of the run, such as 2/4; needs --start-at")
 	flags.Var(newTimeValue(&config.StartTime), "start-at", "when the warm-up begins, such as 2027-01-08T06:30:00Z (default: at once)")
 	var adminAddresses []string
