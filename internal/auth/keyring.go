@@ -93,7 +93,7 @@ func newTLSConfig(minVersion uint16) *tls.Config {
 
 // WatchFiles calls ReloadFiles every second until ctx ends.
 func (k *Keyring) WatchFiles(ctx context.Context) {
-	for wakeup.Sleep(ctx, reloadInterval) {
+	for wakeup.WaitForTick(ctx, reloadInterval) {
 		k.ReloadFiles()
 	}
 }

@@ -207,14 +207,12 @@ func (a *Agent) stop() {
 // newTrigger returns a Trigger that ends when the Agent stops.
 func (a *Agent) newTrigger(task func()) *sched.Trigger {
 	trigger := sched.NewTrigger(a.config.Loop, task)
-	a.timers = append(a.timers, trigger)
+	a.addTimer(trigger)
 	return trigger
 }
 
-// repeatTask runs task every interval until the Agent stops.
-func (a *Agent) repeatTask(interval time.Duration, task func()) {
-	a.timers = append(a.timers, sched.Repeat(a.config.Loop, interval, task))
-}
+// addTimer makes timer end when the Agent stops.
+func (a *Agent) addTimer(timer sched.Timer) { a.timers = append(a.timers, timer) }
 
 func (a *Agent) now() time.Time { return a.config.Loop.Now() }
 

@@ -96,8 +96,8 @@ func (e *enrollment) assumeIdentity(view *metadata.View) {
 		a.reconciler.adoptDurableView(view)
 	}
 	a.watcher.start()
-	a.repeatTask(loadSampleInterval, a.reporter.sampleLoad)
-	a.repeatTask(suspicionInterval, a.suspectUnreachablePeers)
+	a.addTimer(sched.Repeat(a.config.Loop, loadSampleInterval, a.reporter.sampleLoad))
+	a.addTimer(sched.RepeatAligned(a.config.Loop, suspicionInterval, a.suspectUnreachablePeers))
 }
 
 func (e *enrollment) describeNode() metadata.Join {

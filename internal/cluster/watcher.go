@@ -68,7 +68,7 @@ func newWatcher(a *Agent) *watcher {
 }
 
 func (w *watcher) start() {
-	w.agent.repeatTask(heartbeatInterval, w.tick)
+	w.agent.addTimer(sched.RepeatAligned(w.agent.config.Loop, heartbeatInterval, w.tick))
 	w.step.Schedule()
 	w.startDiscovery()
 }

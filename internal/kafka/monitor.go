@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	monitorInterval = 250 * time.Millisecond
+	monitorInterval = 200 * time.Millisecond
 	// progressBytes is how much a client must transfer to restart its stall timeout.
 	// A threshold of one byte would let a slow client hold memory indefinitely.
 	progressBytes = 256 << 10
@@ -38,7 +38,7 @@ func (w *stopwatch) advance() time.Duration {
 }
 
 func (s *Server) monitorConnections() {
-	for wakeup.Sleep(s.closeContext, monitorInterval) {
+	for wakeup.WaitForTick(s.closeContext, monitorInterval) {
 		s.enforceTimeouts()
 	}
 }

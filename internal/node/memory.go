@@ -6,6 +6,8 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
+
+	"github.com/churnlog/churnlog/internal/wakeup"
 )
 
 const (
@@ -36,12 +38,7 @@ func PostponeFirstCollection() {
 func ReleaseIdleMemory(ctx context.Context) {
 	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
 	var policy releasePolicy
-	for ticks := time.Tick(memoryCheckInterval); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticks:
-		}
+	for wakeup.WaitForTick(ctx, memoryCheckInterval) {
 		metrics.Read(samples)
 		if policy.observeInterval(samples[0].Value.Uint64(), samples[1].Value.Uint64()) {
 			debug.FreeOSMemory()

@@ -114,7 +114,7 @@ func NewHost(config Config) *Host {
 	}
 	host.iteration = sched.NewTrigger(config.Loop, host.runIteration)
 	host.prober = newReadProber(host)
-	host.maintenance = sched.Repeat(config.Loop, maintenanceInterval, host.runMaintenance)
+	host.maintenance = sched.RepeatAligned(config.Loop, maintenanceInterval, host.runMaintenance)
 	config.Transport.SetReceiver(host)
 	config.Transport.AddObserver(host)
 	throttleMethod.Handle(config.Transport, host.handleThrottleRequest)

@@ -70,11 +70,28 @@ func (t *Trigger) run() {
 // Repeat runs task on queue every interval until the returned Timer is stopped.
 // It must be called on queue.
 func Repeat(queue Queue, interval time.Duration, task func()) Timer {
+	return repeatTask(queue, func() time.Duration { return interval }, task)
+}
+
+// RepeatAligned is Repeat with the delays of GetAlignedDelay.
+func RepeatAligned(queue Queue, interval time.Duration, task func()) Timer {
+	return repeatTask(queue, func() time.Duration { return GetAlignedDelay(queue.Now(), interval) }, task)
+}
+
+// GetAlignedDelay returns the delay, from 0.5 to 1.5 times interval, that ends at a multiple
+// of interval on the wall clock. The CPU time of an idle process is mostly that of waking
+// up, and aligned timers share a wake-up. They also fire together on all nodes whose clocks
+// agree, so a task that makes every node call the same one must not use them.
+func GetAlignedDelay(now time.Time, interval time.Duration) time.Duration {
+	return now.Add(interval).Round(interval).Sub(now)
+}
+
+func repeatTask(queue Queue, getDelay func() time.Duration, task func()) Timer {
 	var trigger *Trigger
 	trigger = NewTrigger(queue, func() {
-		trigger.ScheduleAfter(interval)
+		trigger.ScheduleAfter(getDelay())
 		task()
 	})
-	trigger.ScheduleAfter(interval)
+	trigger.ScheduleAfter(getDelay())
 	return trigger
 }

@@ -82,3 +82,25 @@ func TestRepeatRunsEveryIntervalUntilItsTaskStopsIt(t *testing.T) {
 	})
 	require.Equal(t, []int{2, 4, 6}, actual)
 }
+
+func TestAlignedTimersRunTogetherWheneverTheyStart(t *testing.T) {
+	simulator := schedtest.NewSimulator(1)
+	queue := simulator.NewProcess().NewQueue("test")
+	var lastRunTimes [4]time.Time
+	for index := range lastRunTimes {
+		queue.PostAfter(time.Duration(index)*300*time.Millisecond, func() {
+			sched.RepeatAligned(queue, time.Second, func() { lastRunTimes[index] = queue.Now() })
+		})
+	}
+	simulator.RunFor(10*time.Second + 500*time.Millisecond)
+	for _, actual := range lastRunTimes {
+		require.WithinDuration(t, simulator.Now().Truncate(time.Second), actual, 50*time.Millisecond)
+	}
+}
+
+func TestAlignedDelayIsAtLeastHalfTheInterval(t *testing.T) {
+	// A timer that fires early or late must not count two ticks of a timeout at once.
+	for nowMillis, expectedMillis := range map[int64]int64{0: 200, 1: 199, 99: 101, 100: 300, 199: 201} {
+		require.Equal(t, expectedMillis, sched.GetAlignedDelay(time.UnixMilli(nowMillis), 200*time.Millisecond).Milliseconds())
+	}
+}

@@ -23,7 +23,7 @@ func (n *testNode) failWithoutSpace(failing vfstest.Operation) {
 
 func TestDiskLevelFollowsUsageWithHysteresis(t *testing.T) {
 	node := startJoinedNode(t)
-	node.simulator.RunFor(2 * maintenanceInterval)
+	node.simulator.RunFor(20 * maintenanceInterval) // the idle WAL stops changing its size
 	for _, step := range []struct {
 		usedFraction float64
 		expected     DiskLevel

@@ -166,7 +166,7 @@ func (s *Store) attemptCleanup(unlink func() error, attemptNumber int) {
 
 // scheduleMaintenance starts a cycle that ends when the store stops running.
 func (s *Store) scheduleMaintenance() {
-	s.documentQueue.PostAfter(maintenanceInterval, func() {
+	s.documentQueue.PostAfter(sched.GetAlignedDelay(s.documentQueue.Now(), maintenanceInterval), func() {
 		// The last known usage stays in effect after an error.
 		_ = s.refreshUsage()
 		if s.GetUsage().GetUsedFraction() < exhaustedFraction {

@@ -161,7 +161,7 @@ func (t *Transport) GetListenAddress() string { return t.listener.GetAddress() }
 func (t *Transport) SetIdentity(clusterID identity.ClusterID, nodeID identity.NodeID) {
 	t.clusterID, t.nodeID = clusterID, nodeID
 	if t.ticker == nil && !t.isClosed {
-		t.ticker = sched.Repeat(t.config.Loop, t.config.HeartbeatInterval, func() { t.visitPeers((*peer).tick) })
+		t.ticker = sched.RepeatAligned(t.config.Loop, t.config.HeartbeatInterval, func() { t.visitPeers((*peer).tick) })
 		t.RefreshPeers()
 	}
 }

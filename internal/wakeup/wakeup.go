@@ -4,6 +4,8 @@ package wakeup
 import (
 	"context"
 	"time"
+
+	"github.com/churnlog/churnlog/internal/sched"
 )
 
 // Sleep waits for delay and reports whether it passed before ctx ended.
@@ -14,6 +16,11 @@ func Sleep(ctx context.Context, delay time.Duration) bool {
 	case <-ctx.Done():
 		return false
 	}
+}
+
+// WaitForTick is Sleep with the delay of sched.GetAlignedDelay, for periodic work.
+func WaitForTick(ctx context.Context, interval time.Duration) bool {
+	return Sleep(ctx, sched.GetAlignedDelay(time.Now(), interval))
 }
 
 // Signal wakes one goroutine, now or at its next Wait. Notifications coalesce.
