@@ -49,20 +49,25 @@ func ReleaseIdleMemory(ctx context.Context) {
 type releasePolicy struct {
 	// The totals of allocated bytes at three times.
 	atLastInterval, atLastBurst, atLastRelease uint64
-	idleIntervalCount                          int
+	// repeatCountdown is the number of idle intervals until a release is repeated, if positive.
+	// A later burst must not cancel that: it may be too small to cause a release of its own.
+	repeatCountdown int
 }
 
 func (p *releasePolicy) observeInterval(allocatedBytes, liveBytes uint64) (isReleaseDue bool) {
 	isIdle := allocatedBytes-p.atLastInterval <= maxIdleAllocatedBytes
 	p.atLastInterval = allocatedBytes
 	if !isIdle {
-		p.atLastBurst, p.idleIntervalCount = allocatedBytes, 0
+		p.atLastBurst = allocatedBytes
 		return false
 	}
-	p.idleIntervalCount++
-	isRepetition := p.idleIntervalCount == repeatIntervalNumber && p.atLastRelease >= p.atLastBurst
-	if !isRepetition && allocatedBytes-p.atLastRelease < max(minReleaseBytes, liveBytes/2) {
+	p.repeatCountdown--
+	hasGarbage := allocatedBytes-p.atLastRelease >= max(minReleaseBytes, liveBytes/2)
+	if !hasGarbage && p.repeatCountdown != 0 {
 		return false
+	}
+	if hasGarbage && p.atLastBurst > p.atLastRelease {
+		p.repeatCountdown = repeatIntervalNumber - 1
 	}
 	p.atLastRelease = allocatedBytes
 	return true

@@ -36,3 +36,16 @@ func TestFirstCollectionRestoresGCPercent(t *testing.T) {
 		return readGCPercent() == expected
 	}, time.Minute, time.Millisecond)
 }
+
+func TestSmallBurstDoesNotCancelTheRepeatedRelease(t *testing.T) {
+	const liveBytes = 100 << 20
+	var policy releasePolicy
+	allocatedBytes := uint64(1 << 30)
+	require.False(t, policy.observeInterval(allocatedBytes, liveBytes))
+	require.True(t, policy.observeInterval(allocatedBytes, liveBytes))
+	allocatedBytes += 2 * maxIdleAllocatedBytes
+	for range repeatIntervalNumber - 1 {
+		require.False(t, policy.observeInterval(allocatedBytes, liveBytes))
+	}
+	require.True(t, policy.observeInterval(allocatedBytes, liveBytes))
+}
