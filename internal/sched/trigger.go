@@ -2,6 +2,10 @@ package sched
 
 import "time"
 
+// alignmentStep is well below a second, so that the maintenance passes of a group's nodes,
+// and the syncs that those start, do not all coincide.
+const alignmentStep = 200 * time.Millisecond
+
 // Trigger coalesces requests to run one task: however often it is scheduled,
 // the task runs once, at the earliest requested time. All methods must be called
 // on the trigger's queue.
@@ -78,12 +82,12 @@ func RepeatAligned(queue Queue, interval time.Duration, task func()) Timer {
 	return repeatTask(queue, func() time.Duration { return GetAlignedDelay(queue.Now(), interval) }, task)
 }
 
-// GetAlignedDelay returns the delay, from 0.5 to 1.5 times interval, that ends at a multiple
-// of interval on the wall clock. The CPU time of an idle process is mostly that of waking
-// up, and aligned timers share a wake-up. They also fire together on all nodes whose clocks
-// agree, so a task that makes every node call the same one must not use them.
+// GetAlignedDelay returns the delay closest to interval that ends at a multiple of
+// alignmentStep on the wall clock, or of a shorter interval. The CPU time of an idle process
+// is mostly that of waking up. Aligned timers share a wake-up with each other, and with the
+// heartbeats of nodes whose clocks agree.
 func GetAlignedDelay(now time.Time, interval time.Duration) time.Duration {
-	return now.Add(interval).Round(interval).Sub(now)
+	return now.Add(interval).Round(min(interval, alignmentStep)).Sub(now)
 }
 
 func repeatTask(queue Queue, getDelay func() time.Duration, task func()) Timer {

@@ -88,13 +88,13 @@ func TestAlignedTimersRunTogetherWheneverTheyStart(t *testing.T) {
 	queue := simulator.NewProcess().NewQueue("test")
 	var lastRunTimes [4]time.Time
 	for index := range lastRunTimes {
-		queue.PostAfter(time.Duration(index)*300*time.Millisecond, func() {
-			sched.RepeatAligned(queue, time.Second, func() { lastRunTimes[index] = queue.Now() })
+		queue.PostAfter(time.Duration(index)*50*time.Millisecond, func() {
+			sched.RepeatAligned(queue, 200*time.Millisecond, func() { lastRunTimes[index] = queue.Now() })
 		})
 	}
-	simulator.RunFor(10*time.Second + 500*time.Millisecond)
+	simulator.RunFor(10*time.Second + 100*time.Millisecond)
 	for _, actual := range lastRunTimes {
-		require.WithinDuration(t, simulator.Now().Truncate(time.Second), actual, 50*time.Millisecond)
+		require.WithinDuration(t, simulator.Now().Truncate(time.Second), actual, 10*time.Millisecond)
 	}
 }
 
@@ -103,4 +103,8 @@ func TestAlignedDelayIsAtLeastHalfTheInterval(t *testing.T) {
 	for nowMillis, expectedMillis := range map[int64]int64{0: 200, 1: 199, 99: 101, 100: 300, 199: 201} {
 		require.Equal(t, expectedMillis, sched.GetAlignedDelay(time.UnixMilli(nowMillis), 200*time.Millisecond).Milliseconds())
 	}
+}
+
+func TestAlignedDelayKeepsThePhaseOfALongInterval(t *testing.T) {
+	require.Equal(t, 990*time.Millisecond, sched.GetAlignedDelay(time.UnixMilli(410), time.Second))
 }
