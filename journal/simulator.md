@@ -83,24 +83,26 @@ A model that did not write these corrections reviewed them, and two other change
 
 ## Mutations
 
-Each mutation was applied to 566d751 and run on seeds 1 to 100.
+Each mutation was run on seeds 1 to 100, at 566d751 and again just before ef936a3. Another model wrote the second set from these
+descriptions. The check and the first seed are those of the second run.
 
-| Removed | Check that failed first | First seed | Seeds of 100 |
-| --- | --- | --- | --- |
-| Identity check: recipient's `ReplicaID` and `BootID` | `incarnation` | 4 | 34 |
-| Session check of append responses | `incarnation` | 7 | 25 |
-| fsync of a WAL frame | `durability` | 1 | 100 |
-| A follower's wait for that fsync | `durability` | 1 | 97 |
-| Old half of the joint quorum | `durability` | 2 | 82 |
-| ReadIndex confirmation | `order` | 11 | 11 |
-| `recovering` flag of an unproven disk | `recovery` | 8 | 28 |
-| `recovering` flag in votes | `order` | 87 | 1 |
-| Cleanup of a former peer in the replica host | `metadata` | 1 | 81 |
-| Cleanup of a retired node's presence | `metadata` | 1 | 65 |
+| Removed | Check that failed first | First seed | Seeds of 100 | At 566d751 |
+| --- | --- | --- | --- | --- |
+| Identity check: recipient's `ReplicaID` and `BootID` | `incarnation` | 1 | 34 | 34 |
+| Session check of append responses | `incarnation` | 1 | 27 | 25 |
+| fsync of a WAL frame | `durability` | 1 | 100 | 100 |
+| A follower's wait for that fsync | `durability` | 1 | 99 | 97 |
+| Old half of the joint quorum | `durability` | 2 | 83 | 82 |
+| ReadIndex confirmation | `order` | 4 | 9 | 11 |
+| `recovering` flag of an unproven disk | `recovery` | 4 | 35 | 28 |
+| `recovering` flag in votes | `membership` | 1 | 89 | 1 |
+| Cleanup of a former peer in the replica host | `metadata` | 1 | 89 | 81 |
+| Cleanup of a retired node's presence | `metadata` | 1 | 75 | 65 |
 
 At first no read check failed in 100 seeds without ReadIndex. Both ends of a link notice a partition at about the same time,
 so a leader steps down before its successor commits. The false-suspicion fault, in which only the followers notice, closed that
-gap. The flag in votes remains the weakest result: the 80 seeds of CI do not catch its removal.
+gap. The two results for the flag in votes may not be comparable: in the second, voters still send the flag and the candidate
+ignores it. [second-review.md](second-review.md#read-probes) has the mutations of read probes.
 
 ## A second large run
 
