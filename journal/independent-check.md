@@ -24,6 +24,9 @@ rebooted, or shut down in order and started without one. "Overlapping" runs also
 | 3105862 | 38, overlapping | 634,571 | 3.8 million | 0 |
 | Just before ef936a3 | 11, on an otherwise idle machine | 434,817 | 2.7 million | 0 |
 | The same | 35, overlapping | 830,016 | 5.1 million | 0 |
+| ef936a3 | 7 planned, on tmpfs | 290,208 | 1.8 million | 0 |
+| c3954fd | 20, in turn | 579,788 | 3.6 million | 0 |
+| The same | 7 planned, on an otherwise idle machine | 294,889 | 1.9 million | 0 |
 
 The check can fail. A build without read confirmation gave 6 stale reads, and one without the `recovering` flag never became balanced again.
 
@@ -58,6 +61,7 @@ It did not check network faults, lost unsynced writes, full or damaged disks, th
 | 11 of the first 100 simulator seeds panicked, because the view of a disk's synced bytes had no `DropCache`. | Fixed. |
 | A deleted user's connections closed after 339 ms, not within 250 ms. A node stops reading within 250 ms, and then lingers for 100 ms. | The manual now says that. |
 | Appends that were sent to a paused node waited for the whole pause of 4 s, even with the tuned client. | No node can end that wait. It needs a shorter request timeout in the client. |
+| Planned changes seemed to delay appends by up to 570 ms. I suspected the shared disk, but tmpfs gave 530 ms. | Probably my recorder, which copied its growing array under a lock. Without that, and with newer source, the worst delay in one run was 93 ms. |
 | While all nodes were down, franz-go's group members reported dial errors and joined again. They then received up to 843 records twice in a run. | None: the client gave up. |
 
 [second-review.md](second-review.md) has the review of the code and tests.

@@ -22,6 +22,10 @@ A model that wrote none of these changes reviewed them. The range begins at 9ad6
 | `FuzzSourceRequest` allows invalid ranges | Accepted. Its input is arbitrary, and all other tests still panic on one. |
 | Soak: restart storm; fault harness | Stricter: lag in every group, a 10 s limit, forwarded versions and offsets. |
 
+The soak run's heap passes its limit, but its samples do not prove a bound. Five nodes had 20.25 MB after 100 node events, 21.42
+after about 3,000 and 21.67 after 10,000, and the last seven samples never fall. That is about 7 bytes per node and event since 3,000.
+A longer run would decide it.
+
 ### Exemptions of clients
 
 | Exemption | Verdict |
