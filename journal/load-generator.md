@@ -45,3 +45,28 @@ The run at 500 records/s had a 1 s warm-up and an append-to-reader maximum of 1.
 warm-up, every read slower than 300 ms ended within the first 1.4 s. franz-go starts fetching while it is still
 assigning partitions, and the remaining ones wait for that long poll, which lasts up to 5 s. The default warm-up is
 therefore 5 s.
+
+## Several client machines
+
+One client machine cannot carry the reference load. Options, which were argued and not measured:
+
+- Independent runs on one topic. Every reader reads all of it, so N processes multiply the read load by N.
+- Separate producer and reader processes. Append-to-reader latency would depend on two clocks, and the check on exchanged digests.
+- A subset of the partitions per process (chosen). Each process times and checks its own records. A producer then uses only
+  one Nth of the partitions, so its batches are somewhat larger than in one process.
+
+Per-second histograms would make the merged timeline exact, but encoding one holds the recorder's mutex, and 1 ms a second
+would already show at p99.9. So the merged timeline has the highest percentile of any share.
+
+## Garbage collection
+
+20,000 appends/s with three readers for 9 s, 6 nodes on the same 32-core VM, three alternating runs:
+
+| | Collections | Client CPU, s | Send lag p99, ms | Append p50, ms | Append p99.9, ms |
+| --- | --- | --- | --- | --- | --- |
+| Default | 509, 556, 554 | 64, 66, 66 | 3.8, 3.1, 3.4 | 4.4, 3.7, 3.9 | 27, 18, 15 |
+| `GOGC=400` | 78, 86, 83 | 53, 55, 55 | 2.4, 2.5, 2.3 | 3.7, 2.9, 3.3 | 15, 20, 20 |
+| 256 MiB reserve (chosen) | 18, 20, 19 | 51, 53, 53 | 2.0, 1.4, 1.6 | 3.7, 2.9, 3.0 | 18, 24, 16 |
+| Both | 5, 5, 5 | 57, 54, 55 | 2.1, 2.2, 1.4 | 3.5, 3.1, 2.9 | 20, 26, 22 |
+
+The reserve saves a fifth of the client's CPU time. It did not change the append p99.9.
