@@ -42,8 +42,9 @@ load. It had hundreds of elections during the refill. The remaining worst delay 
 ## Faults of the harness
 
 - JetStream did not answer `$JS.API.SERVER.REMOVE` in two of the six runs below, and the driver did not retry. Now it does.
-- With a warm-up of 1 or 2 s, durable JetStream often achieves more than is offered: it is still clearing a backlog from its
-  start, so those latencies overstate it. The default warm-up is now 5 s.
+- Durable JetStream often achieves more than is offered, because it has a backlog at the end of the warm-up. The guess was a cold
+  start, so the default warm-up became 5 s. That did not help: two runs at 5,000/s on 8 cores had a p99 of 1,491 and 1,333 ms. The
+  cause is unknown. Its highest achieved rate comes with latencies of seconds, and may not be sustainable.
 
 ## 32 cores, with TLS
 
