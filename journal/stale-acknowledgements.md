@@ -49,6 +49,9 @@ appends/s and a 5 s delay counted 502. A leader that only probes until the first
 retransmissions, and would add a round trip to every election. So the follower rejects once per rewind and repeats that at
 most once per second. The cost: after a lost rejection, an idle group resumes in 1.55 s instead of 50 ms.
 
+A later run (seed 3892943752) reached 10 rejections in one of 1,034 rejoins. The interval now doubles up to 4 s, so a session
+with a 5 s delay costs 4 rejections in the unit test.
+
 **A transfer to the delayed node stopped writes.** Its lag in bytes was small, so the transfer started, refused proposals for
 500 ms, timed out, and would be retried after 2 s. In a unit test, one attempt refused 50 of 100 proposals. The leader now keeps
 accepting them until the target has synced the log as of the start of the transfer, and refuses none in that test.

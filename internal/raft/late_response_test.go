@@ -40,7 +40,7 @@ func TestRejectionCountDoesNotDependOnTheAppendRate(t *testing.T) {
 	}
 	c.waitUntilIdle()
 	require.Equal(t, MoveCompleted, leader.group.GetCommittedConfiguration().MoveOutcome)
-	require.Less(t, *rejectionCount, 10)
+	require.LessOrEqual(t, *rejectionCount, 4, "a rejoin may span two sessions and must stay below 10")
 }
 
 func TestLostRejectionIsRepeated(t *testing.T) {

@@ -17,7 +17,7 @@ type Limits struct {
 	// CommitDelay is how long a new commit index waits for an append to carry it.
 	CommitDelay time.Duration
 	// Retry spaces retransmissions, pre-votes, and appends after repeated rejections.
-	// Its Max also spaces the repetitions of a rejection.
+	// Its Max is also the time until the first repetition of a rejection.
 	Retry Backoff
 	// Election is the minimum time for a candidate to win. It grows with each
 	// election that produces no leader.

@@ -7,6 +7,9 @@ import (
 	"github.com/churnlog/churnlog/internal/identity"
 )
 
+// maxRejectionIntervalFactor bounds the time between the repetitions of a rejection, in units of Limits.Retry.Max.
+const maxRejectionIntervalFactor = 4
+
 // upstream is a follower's side of replication. It lasts for one term.
 type upstream struct {
 	// The leader's latest session.
@@ -21,6 +24,8 @@ type upstream struct {
 
 	// Until repeatRejectionAt, appends up to rewindCount get no further rejection.
 	repeatRejectionAt time.Time
+	// repetitionCount is how often a rejection was repeated since the last accepted append.
+	repetitionCount int
 
 	// What the next output holds.
 	isResponseDue bool
@@ -43,7 +48,9 @@ func (g *Group) handleAppend(message *Message, now time.Time) {
 
 	u := &g.upstream
 	isAccepted := g.acceptEntries(message.Position, message.Entries)
-	if !isAccepted {
+	if isAccepted {
+		u.repetitionCount = 0
+	} else {
 		g.rejectAppend(message, now)
 	}
 	// The response to accepted entries waits until they are durable.
@@ -66,10 +73,15 @@ func (g *Group) handleAppend(message *Message, now time.Time) {
 // round trip fail for the same reason, so a repetition only serves to replace a lost one.
 func (g *Group) rejectAppend(message *Message, now time.Time) {
 	u := &g.upstream
-	if message.RewindCount <= u.rewindCount && now.Before(u.repeatRejectionAt) {
-		return
+	if message.RewindCount <= u.rewindCount && !u.repeatRejectionAt.IsZero() {
+		if now.Before(u.repeatRejectionAt) {
+			return
+		}
+		u.repetitionCount++
 	}
-	u.isRejected, u.isResponseDue, u.repeatRejectionAt = true, true, now.Add(g.config.Limits.Retry.Max)
+	interval := g.config.Limits.Retry.Max
+	delay := Backoff{Initial: interval, Max: maxRejectionIntervalFactor * interval}.getDelay(u.repetitionCount)
+	u.isRejected, u.isResponseDue, u.repeatRejectionAt = true, true, now.Add(delay)
 	u.possibleMatch, u.rewindCount = g.log.findPossibleMatch(message.Position), message.RewindCount
 }
 
