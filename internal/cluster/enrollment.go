@@ -117,6 +117,7 @@ func (e *enrollment) verifyNodeID() {
 		verified := store.GetIdentity()
 		verified.IsProvisional, e.isProvisional = false, false
 		store.ReplaceIdentity(verified, func() {})
+		e.agent.reconciler.reconciliation.Schedule()
 	})
 }
 

@@ -172,6 +172,31 @@ func TestRetiredNodesAndGroupsLeaveNothing(t *testing.T) {
 	})
 }
 
+func TestProvisionalNodeHostsOnlyTheControllerGroup(t *testing.T) {
+	c := coretest.NewEmptyCluster(t, coretest.Config{Seed: 1, NodeCount: 3})
+	restored := c.Nodes[2]
+	backup := restored.FS.Backup(coretest.DataDirectory)
+	_, err := coretest.Await(c.Nodes[0], c.Nodes[0].Agent.Init)
+	require.NoError(t, err)
+	restored.WaitUntilReady()
+	c.WaitUntilBalanced()
+	c.CreateTopic("events", 1, metadata.TopicSettings{ReplicaCount: 3})
+
+	for _, node := range c.Nodes {
+		node.PowerOff()
+	}
+	restored.FS.Restore(backup)
+	c.Nodes[0].Start()
+	restored.Start()
+	c.WaitUntil("the restored node has a replica", func() bool { return len(restored.Host.ListStatuses()) > 0 })
+	require.Len(t, restored.Host.ListStatuses(), 1)
+	require.Equal(t, identity.ControllerGroupID, restored.Host.ListStatuses()[0].GroupID)
+
+	c.Nodes[1].Start()
+	c.WaitUntilHealthy()
+	require.Len(t, restored.Host.ListStatuses(), 2)
+}
+
 // After a reboot of all nodes the controller group needs every voter, the restored one too.
 func TestDiskFromBeforeTheJoinRegainsItsNodeIDWithoutAController(t *testing.T) {
 	c := coretest.NewEmptyCluster(t, coretest.Config{Seed: 1, NodeCount: 3})

@@ -135,9 +135,21 @@ func (r *reconciler) assignReplicas(view *metadata.View, assignments []replica.A
 		return
 	}
 	r.assignments, r.peerIDs, r.assignedVersion = assignments, listPeers(view, a.GetNodeID()), view.Version
-	a.config.Host.Reconcile(a.GetNodeID(), assignments, r.durableView.IsReplicaRetired)
+	a.config.Host.Reconcile(a.GetNodeID(), r.selectHostedReplicas(assignments), r.durableView.IsReplicaRetired)
 	_, isMember := view.GetNode(a.GetNodeID())
 	a.isReady.Store(isMember)
+}
+
+// selectHostedReplicas limits a node with a provisional NodeID to the controller group, which
+// may need its vote to confirm that ID. If the ID is retired, any other replica would bring
+// back a removed voter, empty, to a member that has missed the removal.
+func (r *reconciler) selectHostedReplicas(assignments []replica.Assignment) []replica.Assignment {
+	if !r.agent.enrollment.isProvisional {
+		return assignments
+	}
+	return slices.DeleteFunc(slices.Clone(assignments), func(assignment replica.Assignment) bool {
+		return assignment.GroupID != identity.ControllerGroupID
+	})
 }
 
 func listAssignments(view *metadata.View, nodeID identity.NodeID) []replica.Assignment {
