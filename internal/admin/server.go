@@ -121,7 +121,7 @@ type probeResult struct {
 func getLiveness(*http.Request) (probeResult, error) { return probeResult{Status: "ok"}, nil }
 
 func (s *server) getReadiness(*http.Request) (probeResult, error) {
-	if !s.Core.Agent.IsReady() {
+	if !s.Core.Agent.IsReady() || !s.Core.Agent.HasFinalNodeID() {
 		return probeResult{}, fmt.Errorf("node %q is not a serving member of a cluster: %w", s.Name, errcode.ErrUnavailable)
 	}
 	return probeResult{Status: "ok"}, nil

@@ -72,11 +72,12 @@ type Agent struct {
 	// workQueue runs computations whose cost grows with the cluster.
 	workQueue sched.Queue
 
-	// The loop writes these four, and any goroutine reads them.
-	nodeID    atomic.Uint64
-	view      atomic.Pointer[metadata.View]
-	isReady   atomic.Bool
-	isRetired atomic.Bool
+	// The loop writes these five, and any goroutine reads them.
+	nodeID         atomic.Uint64
+	view           atomic.Pointer[metadata.View]
+	isReady        atomic.Bool
+	isRetired      atomic.Bool
+	hasFinalNodeID atomic.Bool
 
 	soft         *softState
 	history      deltaHistory
@@ -147,6 +148,11 @@ func (a *Agent) GetView() *metadata.View { return a.view.Load() }
 // IsReady reports whether the node is a current member that hosts its replicas.
 // It is safe for concurrent use.
 func (a *Agent) IsReady() bool { return a.isReady.Load() }
+
+// HasFinalNodeID reports whether the data directory has a NodeID that the controller has
+// confirmed. Until then the node hosts no partition, and would join again after a removal.
+// It is safe for concurrent use.
+func (a *Agent) HasFinalNodeID() bool { return a.hasFinalNodeID.Load() }
 
 // GetStats returns the current gauges and counters.
 func (a *Agent) GetStats() Stats {

@@ -88,6 +88,7 @@ func (e *enrollment) assumeIdentity(view *metadata.View) {
 		e.verification.Schedule()
 	}
 	a.nodeID.Store(uint64(stored.NodeID))
+	a.hasFinalNodeID.Store(!stored.IsProvisional)
 	a.config.Transport.SetIdentity(stored.ClusterID, stored.NodeID)
 	a.announcePresence(0)
 	if view != nil {
@@ -116,7 +117,7 @@ func (e *enrollment) verifyNodeID() {
 		}
 		verified := store.GetIdentity()
 		verified.IsProvisional, e.isProvisional = false, false
-		store.ReplaceIdentity(verified, func() {})
+		store.ReplaceIdentity(verified, func() { e.agent.hasFinalNodeID.Store(true) })
 		e.agent.reconciler.reconciliation.Schedule()
 	})
 }

@@ -189,10 +189,13 @@ func TestProvisionalNodeHostsOnlyTheControllerGroup(t *testing.T) {
 	c.Nodes[0].Start()
 	restored.Start()
 	c.WaitUntil("the restored node has a replica", func() bool { return len(restored.Host.ListStatuses()) > 0 })
+	require.False(t, restored.Agent.HasFinalNodeID())
 	require.Len(t, restored.Host.ListStatuses(), 1)
 	require.Equal(t, identity.ControllerGroupID, restored.Host.ListStatuses()[0].GroupID)
 
 	c.Nodes[1].Start()
+	c.WaitUntil("the node ID is final", restored.Agent.HasFinalNodeID)
+	require.False(t, restored.Store.GetIdentity().IsProvisional)
 	c.WaitUntilHealthy()
 	require.Len(t, restored.Host.ListStatuses(), 2)
 }
