@@ -77,3 +77,8 @@ once after a burst gave 21% at 6,100. The Raft logs keep that burst for 10 s mor
 at 10,000, of which 15% by 5,000. That is 4 MB per node: 1.2 in partly used heap spans, 0.5 in collector metadata, 0.4 in program
 pages and 0.2 in stacks. Most of the rest is probably the heap profiler's table of 1.4 MB, whose pages become resident one by
 one. Turning the profiler off would cost operators their heap profiles, so it stays, and resident memory has no limit.
+
+## A longer run
+
+At d621d29 the heap of the five observed nodes was 20.45 MB after 100 node events, and between 21.36 and 21.45 MB in the six
+samples from 4,090 to 24,040, without a trend. Resident memory went from 148 MB to 165 and then 172.

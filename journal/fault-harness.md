@@ -79,3 +79,9 @@ Seeds 9 to 20 ran on separate 4-core machines, against the server of 6c0dc44. In
 minutes, all with "address already in use" at a restart. Those machines start their ephemeral ports at 16384, inside the range
 that the harness used for its nodes. With the range below that, the same twelve seeds passed:
 7,354 s and 5,776 faults in total.
+
+## A backup with a provisional node ID
+
+At d621d29, one of 12 runs of ten minutes (seed 8562) failed in `restore-removed`. The harness took its backup 110 ms after the node
+had joined and reported readiness, with an ID that was still provisional. Restored after the removal, that disk joined again and did
+not exit. `/readyz` now fails until the ID is durably final.

@@ -35,3 +35,9 @@ no reset until Go's TCP keep-alive fires after 15 s. That was not confirmed with
 
 11 cuts of all nodes and 20 of two: 460,000 records acknowledged, no violation, and `verify` passes. The longest append
 took 15.3 s.
+
+## Repeated at d621d29
+
+21 cuts of all nodes and 17 of one: 610,000 records acknowledged, no violation, and `verify` passes. The longest append took
+4.4 s. The WAL now uses direct I/O, and this volume keeps such writes without a sync. So the run tests the syncs of segments and
+views, and only the simulator tests that of the WAL.

@@ -65,7 +65,8 @@ They now pass in 70% of the seeds.
 
 One mutated run failed the `shutdown` check for another reason. The timer of an earlier outage started a machine in the middle of
 the shutdown, which then interrupted its recovery, a case that the guarantee excludes. Such a timer could also start the machine
-that must stay down. The shutdown now cancels these timers. Nobody else has reviewed this correction.
+that must stay down. The shutdown now cancels these timers. A second model reviewed this correction and accepted it: only the starts that
+predate the check are canceled.
 
 ## Direct I/O
 

@@ -142,3 +142,13 @@ its retired predecessor. 7 of 2,500 seeds reported that node's correct exit. Suc
 
 After that correction, 17,008 seeds passed on four successive versions: 3,000, 5,273 (8143c56), 6,607 (0d1f680) and 2,128 (16ab5d6).
 A seed now takes about 0.8 s of a core, up from 0.44 s at 0d1f680. Consumer groups joined the workload in between.
+
+## A provisional node ID brought back a removed voter
+
+At d621d29, seed 6033251 was the only failure of 104,000. A group of three had replaced voter A, and voter B had missed that change.
+A's machine was restored from before its join, learned its retired ID from a stale peer, and created the replica again. Voter C's
+disk was restored too. B then had the votes of all three voters that it knew, and lacked committed entries.
+
+A provisional node now hosts only its replica of the controller group. The change shifts that seed's schedule, so its passing proves
+nothing, and `TestProvisionalNodeHostsOnlyTheControllerGroup` covers the rule. For the controller group, and for a backup that has
+its final ID, the case remains the documented one of a restored majority of former voters.

@@ -58,3 +58,13 @@ and four small savings in the read path and log compaction were not timed by the
   a round trip and a sync earlier.
 - Copying large and small groups side by side would spread the finished moves over a drain.
 - Sending to the fastest quorum first, and copysets.
+
+## Later runs
+
+At d621d29, with `--rebuilds 4`, the churn p99.9 was 153, 33 and 39 ms against 211, 82 and 88 for `baseline`. The first pair was
+the worst for both, as first runs on that machine have been before, and its cause was not traced.
+
+On 12 two-core machines at 60,000/s ([performance](../docs/performance.md)), `bench` failed its check: retention overtook the backlog
+reader of the hottest partition. franz-go takes 1 MiB of a partition per Fetch, so 7.5 MB/s needs a cycle below 140 ms. I suspected
+the new pacing. A build without it was worse in one run: its tailing readers fell behind the retention too. A refilling node was
+under 15% idle, with 30% of its time in churnlog, 32% in the tunnel's two processes and 17% stolen by the host.
