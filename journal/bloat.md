@@ -81,4 +81,5 @@ one. Turning the profiler off would cost operators their heap profiles, so it st
 ## A longer run
 
 At d621d29 the heap of the five observed nodes was 20.45 MB after 100 node events, and between 21.36 and 21.45 MB in the six
-samples from 4,090 to 24,040, without a trend. Resident memory went from 148 MB to 165 and then 172.
+samples from 4,090 to 24,040. Resident memory went from 148 MB to 165 and then 172. The heap then rose to 21.57 MB at 40,000
+events. That is about 1 byte per node and event since 4,090, which does not prove a bound.

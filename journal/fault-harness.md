@@ -85,3 +85,31 @@ that the harness used for its nodes. With the range below that, the same twelve 
 At d621d29, one of 12 runs of ten minutes (seed 8562) failed in `restore-removed`. The harness took its backup 110 ms after the node
 had joined and reported readiness, with an ID that was still provisional. Restored after the removal, that disk joined again and did
 not exit. `/readyz` now fails until the ID is durably final.
+
+At b7bcb65 the same 12 seeds passed, in 7,351 s together.
+
+| Fault | Count |
+| --- | --- |
+| `cancel-drain` | 484 |
+| `client-reset` | 176 |
+| `delay` | 182 |
+| `delete-files` | 61 |
+| `depose` | 152 |
+| `flip-bits` | 60 |
+| `kill` | 200 |
+| `kill-all` | 233 |
+| `one-way-partition` | 167 |
+| `partial-partition` | 184 |
+| `partition` | 156 |
+| `pause` | 219 |
+| `peer-reset` | 136 |
+| `reboot` | 152 |
+| `rebuild` | 455 |
+| `rejoin` | 459 |
+| `remove-dead` | 59 |
+| `restore` | 59 |
+| `restore-among-stale` | 60 |
+| `restore-removed` | 495 |
+| `terminate` | 242 |
+| `truncate-files` | 61 |
+| `wipe` | 61 |

@@ -152,3 +152,5 @@ disk was restored too. B then had the votes of all three voters that it knew, an
 A provisional node now hosts only its replica of the controller group. The change shifts that seed's schedule, so its passing proves
 nothing, and `TestProvisionalNodeHostsOnlyTheControllerGroup` covers the rule. For the controller group, and for a backup that has
 its final ID, the case remains the documented one of a restored majority of former voters.
+
+At b7bcb65, seeds 6000000 to 6104189 passed.
