@@ -48,12 +48,7 @@ committed offset, all retained records count.`,
 	}
 	options := addClientFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		if err := coordinator.ValidateGroupName(arguments[0]); err != nil {
-			return usageError{err}
-		}
-		group, err := callCluster(command, options, func(ctx context.Context, client *admin.Client) (admin.ConsumerGroup, error) {
-			return client.DescribeConsumerGroup(ctx, arguments[0])
-		})
+		group, err := callConsumerGroup(command, options, arguments[0], (*admin.Client).DescribeConsumerGroup)
 		if err != nil {
 			return err
 		}
@@ -75,18 +70,26 @@ The command prints the offsets that it deletes. Records are not affected.`,
 	}
 	options := addClientFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		if err := coordinator.ValidateGroupName(arguments[0]); err != nil {
-			return usageError{err}
-		}
-		group, err := callCluster(command, options, func(ctx context.Context, client *admin.Client) (admin.ConsumerGroup, error) {
-			return client.DeleteConsumerGroup(ctx, arguments[0])
-		})
+		group, err := callConsumerGroup(command, options, arguments[0], (*admin.Client).DeleteConsumerGroup)
 		if err != nil {
 			return err
 		}
 		return options.printResult(command, group, fmt.Sprintf("%s\ndeleted consumer group %q\n", formatLags(group.Partitions), group.Name))
 	}
 	return command
+}
+
+// callConsumerGroup validates name and calls method for that group.
+func callConsumerGroup(
+	command *cobra.Command, options *clientOptions, name string,
+	method func(*admin.Client, context.Context, string) (admin.ConsumerGroup, error),
+) (admin.ConsumerGroup, error) {
+	if err := coordinator.ValidateGroupName(name); err != nil {
+		return admin.ConsumerGroup{}, usageError{err}
+	}
+	return callCluster(command, options, func(ctx context.Context, client *admin.Client) (admin.ConsumerGroup, error) {
+		return method(client, ctx, name)
+	})
 }
 
 func formatConsumerGroups(groups ...admin.ConsumerGroupSummary) string {

@@ -11,6 +11,7 @@ import (
 	"github.com/churnlog/churnlog/internal/errcode"
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/metadata"
+	"github.com/churnlog/churnlog/internal/storage/vfs/vfstest"
 	"github.com/churnlog/churnlog/internal/transport"
 )
 
@@ -172,7 +173,8 @@ func TestRetiredNodesAndGroupsLeaveNothing(t *testing.T) {
 	})
 }
 
-func TestProvisionalNodeHostsOnlyTheControllerGroup(t *testing.T) {
+// newClusterWithUnjoinedBackup returns three members, one of them, and its disk from before its join.
+func newClusterWithUnjoinedBackup(t *testing.T) (*coretest.Cluster, *coretest.Node, *vfstest.Backup) {
 	c := coretest.NewEmptyCluster(t, coretest.Config{Seed: 1, NodeCount: 3})
 	restored := c.Nodes[2]
 	backup := restored.FS.Backup(coretest.DataDirectory)
@@ -180,6 +182,11 @@ func TestProvisionalNodeHostsOnlyTheControllerGroup(t *testing.T) {
 	require.NoError(t, err)
 	restored.WaitUntilReady()
 	c.WaitUntilBalanced()
+	return c, restored, backup
+}
+
+func TestProvisionalNodeHostsOnlyTheControllerGroup(t *testing.T) {
+	c, restored, backup := newClusterWithUnjoinedBackup(t)
 	c.CreateTopic("events", 1, metadata.TopicSettings{ReplicaCount: 3})
 
 	for _, node := range c.Nodes {
@@ -202,13 +209,7 @@ func TestProvisionalNodeHostsOnlyTheControllerGroup(t *testing.T) {
 
 // After a reboot of all nodes the controller group needs every voter, the restored one too.
 func TestDiskFromBeforeTheJoinRegainsItsNodeIDWithoutAController(t *testing.T) {
-	c := coretest.NewEmptyCluster(t, coretest.Config{Seed: 1, NodeCount: 3})
-	restored := c.Nodes[2]
-	backup := restored.FS.Backup(coretest.DataDirectory)
-	_, err := coretest.Await(c.Nodes[0], c.Nodes[0].Agent.Init)
-	require.NoError(t, err)
-	restored.WaitUntilReady()
-	c.WaitUntilBalanced()
+	c, restored, backup := newClusterWithUnjoinedBackup(t)
 	expectedID := restored.Agent.GetNodeID()
 
 	for _, node := range c.Nodes {
