@@ -3,6 +3,7 @@ package placement
 import (
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -133,16 +134,50 @@ func (c *testCluster) setNoisyLoad(shares []float64, bytesPerSecond, totalBytes 
 	}
 }
 
-func TestSkewedNoisyLoadMovesNothing(t *testing.T) {
+func TestSkewedNoisyLoadMovesNoReplicaAndReturnsNoLeader(t *testing.T) {
 	runWithEachShape(t, func(t *testing.T, c *testCluster) {
 		for range 5 {
 			shares := c.drawZipfShares()
-			for range 20 {
+			leaderHistories := map[identity.GroupID][]identity.NodeID{}
+			for range 40 {
 				c.setNoisyLoad(shares, 60e6, 7e9)
-				require.Empty(t, c.executePlan().Operations)
+				require.Zero(t, c.settle())
+				for g := range c.view.Groups() {
+					history := slices.Compact(append(leaderHistories[g.ID], g.PreferredLeader))
+					require.Equal(t, len(history)-1, slices.Index(history, g.PreferredLeader), "leaders of group %d", g.ID)
+					leaderHistories[g.ID] = history
+				}
 			}
 		}
 	})
+}
+
+func TestLeaderOfHotPartitionShedsOthersUntilItCools(t *testing.T) {
+	for _, shape := range []clusterShape{{6, 1, 400, 5}, {12, 3, 400, 5}, {120, 3, 400, 5}} {
+		t.Run(shape.String(), func(t *testing.T) {
+			const hotID, hotRate, otherRate = identity.GroupID(2), 7.4e6, 0.13e6
+			c := shape.buildCluster(t)
+			hot, _ := c.view.GetGroup(hotID)
+			setLoads := func(load GroupLoad) {
+				for g := range c.view.Groups() {
+					c.loads[g.ID] = load
+				}
+			}
+			setLoads(GroupLoad{BytesPerSecond: otherRate})
+			c.loads[hotID] = GroupLoad{BytesPerSecond: hotRate}
+			require.Zero(t, c.settle())
+			meanLoad := (hotRate + otherRate*float64(shape.groupCount-1)) / float64(shape.nodeCount)
+			actualLoad := hotRate + otherRate*float64(c.countLeaders(hot.PreferredLeader)-1)
+			t.Logf("%d leader changes, load %.2f times the mean", c.leaderChangeCount, actualLoad/meanLoad)
+			require.LessOrEqual(t, actualLoad, max(hotRate, 1.05*meanLoad))
+
+			setLoads(GroupLoad{IsUnknown: true})
+			require.Empty(t, c.executePlan().Operations, "plan of a new controller leader")
+			setLoads(GroupLoad{BytesPerSecond: otherRate})
+			c.settle()
+			c.requireEven(c.countLeaders, 2)
+		})
+	}
 }
 
 // At this volume the absolute thresholds do not apply, so noise can push a node over
@@ -173,7 +208,7 @@ func TestConcentratedLeaderLoadIsSpreadOnceAllLoadsAreKnown(t *testing.T) {
 	require.Empty(t, c.executePlan().Operations)
 	delete(c.loads, identity.ControllerGroupID)
 	require.Zero(t, c.settle())
-	c.requireEven(c.countLeaders, 0)
+	c.requireEven(c.countLeaders, 2)
 	c.requireEven(func(id identity.NodeID) int {
 		return c.countGroups(func(g metadata.Group) bool { return g.PreferredLeader == id && c.loads[g.ID].BytesPerSecond > 0 })
 	}, 2)

@@ -32,7 +32,7 @@ func PlaceGroups(input Input, groupCount, replicaCount int) ([][]identity.NodeID
 	p.groups = append(p.groups, newGroups...)
 	p.balanceReplicaCounts()
 	for _, g := range newGroups {
-		g.setLeader(chooseLeader(g))
+		g.setLeader(p.chooseLeader(g))
 	}
 	p.balanceLeaderCounts()
 
@@ -117,7 +117,7 @@ func (p *planner) replaceGroup(g *group, voterCount int) {
 		p.removeMember(g, g.members[0])
 	}
 	replacement := p.placeNewGroup(voterCount)
-	replacement.setLeader(chooseLeader(replacement))
+	replacement.setLeader(p.chooseLeader(replacement))
 	replacement.isMovable, replacement.isTransferable = false, false
 	p.plannedMoveCount++
 	p.emitOperation(metadata.Operation{ReplaceGroup: &metadata.ReplaceGroup{GroupID: g.row.ID, Nodes: listNodeIDs(replacement)}})

@@ -7,10 +7,16 @@ import (
 )
 
 // chooseLeader returns the member of g that leads the least, or nil if none can lead.
-func chooseLeader(g *group) *node {
+func (p *planner) chooseLeader(g *group) *node {
 	leadsLess := func(a, b *node) bool {
 		if g.isShard() {
 			return a.shardLeaderCount < b.shardLeaderCount
+		}
+		if accepts := p.acceptsLeadership(a, g); accepts != p.acceptsLeadership(b, g) {
+			return accepts
+		}
+		if g.isWarm && a.warmLeaderCount != b.warmLeaderCount {
+			return a.warmLeaderCount < b.warmLeaderCount
 		}
 		return a.leaderCount < b.leaderCount || a.leaderCount == b.leaderCount && a.leaderLoad < b.leaderLoad
 	}
@@ -28,7 +34,7 @@ func chooseLeader(g *group) *node {
 func (p *planner) evacuateLeaders() {
 	for _, g := range p.groups {
 		if g.isTransferable && (g.leader.isLeaving || !g.hasMember(g.leader)) {
-			if leader := chooseLeader(g); leader != nil {
+			if leader := p.chooseLeader(g); leader != nil {
 				g.setLeader(leader)
 			}
 		}
@@ -64,7 +70,8 @@ func (p *planner) transferExcessLeaders(minCount, maxCount int) (hasChanged bool
 		if !canRebalanceLeader(g) || g.leader.leaderCount <= minCount {
 			continue
 		}
-		if leader := chooseLeader(g); leader != nil && leader.leaderCount < min(maxCount, g.leader.leaderCount-1) {
+		leader := p.chooseLeader(g)
+		if leader != nil && p.acceptsLeadership(leader, g) && leader.leaderCount < min(maxCount, g.leader.leaderCount-1) {
 			g.setLeader(leader)
 			hasChanged = true
 		}

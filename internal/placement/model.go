@@ -35,6 +35,9 @@ type node struct {
 	leaderLoad  float64
 	// shardLeaderCount is not part of leaderCount.
 	shardLeaderCount int
+	// warmLeaderCount and leadsUnknownLoad describe the partitions that the node leads.
+	warmLeaderCount  int
+	leadsUnknownLoad bool
 
 	incomingMoveCount, outgoingMoveCount int
 	incomingBytes                        int64
@@ -111,6 +114,7 @@ type group struct {
 	// isNew marks a group that is not in the view yet, so that moving it is free.
 	isNew            bool
 	isInternal       bool
+	isWarm           bool
 	targetVoterCount int
 	// quorumMargin is the number of live voters beyond a majority.
 	quorumMargin int
@@ -161,6 +165,9 @@ func (n *node) countLeadership(g *group, increment int) {
 	case !g.isInternal:
 		n.leaderCount += increment
 		n.leaderLoad += float64(increment) * g.BytesPerSecond
+		if g.isWarm {
+			n.warmLeaderCount += increment
+		}
 	}
 }
 

@@ -37,6 +37,8 @@ type planner struct {
 	slack          int
 	hasUnknownLoad bool
 
+	meanLeaderLoad, hotBytesPerSecond float64
+
 	// The first two include planned moves.
 	openMoveCount, openRepairCount, plannedMoveCount int
 	// hasBacklog means that a limit postponed a move that outranks balancing.
@@ -49,6 +51,7 @@ type planner struct {
 // Planning converges. Apart from the moves that operators and failures require, each
 // change strictly improves one of these measures and worsens no earlier one: zone
 // spread, then the variance over nodes of replicas, bytes, leaders and leader load.
+// The exception is a node that leads a hot partition, whose load outranks its leader count.
 func PlanChanges(input Input) Plan {
 	p := newPlanner(input, 0)
 	p.retireNodes()
@@ -66,6 +69,7 @@ func PlanChanges(input Input) Plan {
 	p.balanceLeaderCounts()
 	if !p.hasUnknownLoad {
 		p.balanceLeaderLoad()
+		p.relieveHotLeaders()
 	}
 	p.emitLeaders()
 	return p.plan
@@ -77,6 +81,7 @@ func newPlanner(input Input, newReplicaCount int) *planner {
 	p := &planner{view: input.View, limits: input.Limits, blockerIndexes: map[blockerKey]int{}}
 	p.loadNodes(input.GetNodeStatus)
 	p.loadGroups(input.GetGroupLoad)
+	p.markWarmPartitions()
 
 	replicaCount := newReplicaCount
 	for _, n := range p.nodes {

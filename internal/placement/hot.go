@@ -1,0 +1,83 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+)
+
+// A hot partition cannot be divided, so its leader's node leads fewer other partitions.
+// The node sheds them while the partition is hot, and takes them back only once it is no
+// longer warm, so noise moves nothing.
+
+const (
+	// A partition is hot from the highest of minHotBytesPerSecond, hotPartitionRatio times
+	// the mean rate of partitions, and hotNodeFraction of the mean leader load of nodes.
+	minHotBytesPerSecond = 1 << 20
+	hotPartitionRatio    = 8
+	hotNodeFraction      = 2.0 / 3
+	// A partition is warm from warmFraction of that rate.
+	warmFraction = 0.5
+
+	// In multiples of the mean leader load, a node above shedRatio sheds leaders down to
+	// relievedRatio, and one that leads a warm partition accepts them up to acceptRatio.
+	shedRatio     = 1.5
+	relievedRatio = 0.85
+	acceptRatio   = 0.5
+)
+
+func (p *planner) markWarmPartitions() {
+	totalLoad := 0.0
+	for _, n := range p.nodes {
+		totalLoad += n.leaderLoad
+	}
+	p.meanLeaderLoad = totalLoad / float64(max(1, p.stayingNodeCount))
+	meanRate := totalLoad / float64(max(1, len(p.groups)))
+	p.hotBytesPerSecond = max(minHotBytesPerSecond, hotPartitionRatio*meanRate, hotNodeFraction*p.meanLeaderLoad)
+	for _, g := range p.groups {
+		switch {
+		case g.isInternal:
+		case g.IsUnknown && canRebalanceLeader(g):
+			g.leader.leadsUnknownLoad = true
+		case g.BytesPerSecond >= warmFraction*p.hotBytesPerSecond:
+			g.isWarm = true
+			g.leader.warmLeaderCount++
+		}
+	}
+}
+
+// acceptsLeadership reports whether n can lead g without having to shed it or others. A load
+// that a new controller leader does not know yet may be hot.
+func (p *planner) acceptsLeadership(n *node, g *group) bool {
+	return !n.leadsUnknownLoad && (n.warmLeaderCount == 0 && !g.isWarm || n.leaderLoad+g.BytesPerSecond <= acceptRatio*p.meanLeaderLoad)
+}
+
+// relieveHotLeaders takes other leaderships off the overloaded nodes that lead a hot partition.
+func (p *planner) relieveHotLeaders() {
+	for _, n := range p.nodes {
+		if n.warmLeaderCount == 0 || n.leaderLoad <= shedRatio*p.meanLeaderLoad {
+			continue
+		}
+		led := slices.DeleteFunc(slices.Clone(n.groups), func(g *group) bool { return g.leader != n || !canRebalanceLeader(g) })
+		slices.SortStableFunc(led, func(a, b *group) int { return cmp.Compare(b.BytesPerSecond, a.BytesPerSecond) })
+		if len(led) > 0 && led[0].BytesPerSecond >= p.hotBytesPerSecond {
+			p.shedLeaders(n, led[1:])
+		}
+	}
+}
+
+func (p *planner) shedLeaders(n *node, busiestFirst []*group) {
+	for _, g := range busiestFirst {
+		if g.BytesPerSecond == 0 || n.leaderLoad <= relievedRatio*p.meanLeaderLoad {
+			return
+		}
+		var choice selection[*node]
+		for _, member := range g.members {
+			if g.canBeLedBy(member) && g.BytesPerSecond <= maxGapFraction*(n.leaderLoad-member.leaderLoad) {
+				choice.offerCandidate(member, rank{int64(member.leaderLoad) * penalizeIf(member.warmLeaderCount > 0), int64(member.leaderCount)})
+			}
+		}
+		if choice.isFound {
+			g.setLeader(choice.best)
+		}
+	}
+}
