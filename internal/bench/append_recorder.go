@@ -17,12 +17,13 @@ type appendRecorder struct {
 	mutex       sync.Mutex
 	isClosed    bool // afterwards no field changes
 	history     history
-	endOffsets  []int64 // by partition: one more than the highest acknowledged offset
+	endOffsets  []int64    // by partition: one more than the highest acknowledged offset
+	blocks      blockIndex // nil without Config.Rereads
 	failedCount int64
 
 	latencies  histogram
 	partitions []PartitionReport
-	timeline   timeline
+	timeline   *timeline
 	// throughputCount counts the acknowledgements that arrived after the warm-up,
 	// whenever their records were due.
 	throughputCount         int64
@@ -58,6 +59,9 @@ func (r *appendRecorder) addOutcome(record *kgo.Record, err error, now time.Dura
 		r.history.addRecord(record)
 		r.endOffsets[record.Partition] = max(r.endOffsets[record.Partition], record.Offset+1)
 	}
+	if r.blocks != nil {
+		r.blocks.addRecord(record, r.workload.getDueTime(sequence))
+	}
 	if now >= r.workload.warmUp {
 		r.throughputCount++
 		r.lastAcknowledgementTime = max(r.lastAcknowledgementTime, now)
@@ -69,7 +73,7 @@ func (r *appendRecorder) addOutcome(record *kgo.Record, err error, now time.Dura
 
 func (r *appendRecorder) addLatency(partitionIndex int32, latency, now time.Duration) {
 	r.latencies.addSample(latency)
-	r.timeline.addSample(latency, now-r.workload.warmUp)
+	r.timeline.addSample(partitionIndex, latency, now-r.workload.warmUp)
 
 	partition := &r.partitions[partitionIndex]
 	partition.RecordCount++

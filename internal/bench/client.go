@@ -1,7 +1,6 @@
 package bench
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"net"
@@ -28,29 +27,18 @@ func newClient(config *Config, options ...kgo.Opt) (*kgo.Client, error) {
 			kgo.MetadataMinAge(tunedMetadataMinAge))
 	}
 	if config.RequestTimeout != 0 {
-		// franz-go waits for the sum of these two.
-		options = append(options, kgo.ProduceRequestTimeout(config.RequestTimeout/2), kgo.RequestTimeoutOverhead(config.RequestTimeout/2))
+		// franz-go waits for the sum of the overhead and the timeout in a request.
+		half := config.RequestTimeout / 2
+		options = append(options, kgo.RequestTimeoutOverhead(half), kgo.ProduceRequestTimeout(half), kgo.FetchMaxWait(half))
 	}
 	if config.DialTimeout != 0 {
-		options = append(options, newDialer(config))
+		options = append(options, kgo.Dialer(newDialer(config).dialBroker))
 	}
 	client, err := kgo.NewClient(append(options, config.ClientOptions...)...)
 	if err != nil {
 		return nil, fmt.Errorf("create a client for brokers %q: %w", config.Brokers, err)
 	}
 	return client, nil
-}
-
-func newDialer(config *Config) kgo.Opt {
-	dial := new(net.Dialer).DialContext
-	if config.Credentials != nil {
-		dial = config.Credentials.DialTLS
-	}
-	return kgo.Dialer(func(ctx context.Context, network, address string) (net.Conn, error) {
-		ctx, cancel := context.WithTimeout(ctx, config.DialTimeout)
-		defer cancel()
-		return dial(ctx, network, address)
-	})
 }
 
 func newProducers(config *Config, count int) ([]Producer, error) {

@@ -34,7 +34,7 @@ type Config struct {
 	// producers. It must not be compacted or transactional.
 	Topic string
 	// CreatesTopic creates Topic with PartitionCount, ReplicaCount and
-	// RetentionTime, unless it exists. Otherwise those three fields are ignored.
+	// RetentionTime, unless it exists.
 	CreatesTopic   bool
 	PartitionCount int
 	// ReplicaCount is the replication factor. 0 selects the cluster's default.
@@ -60,12 +60,15 @@ type Config struct {
 	// retained record, replays at full speed and then follows the tail. It is
 	// checked like the others, but its latency is not reported.
 	HasBacklogReader bool
+	// Rereads adds a reader after the run, which checks the records again. RetentionTime must
+	// not exceed the topic's retention, because it selects the records that must still exist.
+	Rereads bool
 	// UsesClientDefaults leaves franz-go's options at their defaults. Otherwise
 	// clients have no linger, a 10 ms retry backoff and a MetadataMinAge of 50 ms.
 	UsesClientDefaults bool
-	// RequestTimeout bounds a client's wait for a Produce response, and DialTimeout that for
-	// a connection. They determine the delay that a silent node causes. 0 keeps franz-go's
-	// 20 s and 10 s.
+	// RequestTimeout bounds a client's wait for a Produce or Fetch response, and DialTimeout that
+	// for a connection. They determine the delay that a silent node causes. 0 keeps franz-go's
+	// 20 s, 15 s and 10 s.
 	RequestTimeout, DialTimeout time.Duration
 
 	// Share selects a part of the run. The other fields describe the whole run.

@@ -10,6 +10,8 @@ const (
 	// maxTrackedLatency caps a sample's contribution to percentiles, but not to the maximum.
 	maxTrackedLatency = time.Hour
 	significantDigits = 3
+	// timelineDigits keeps the encoding of one second near 1 kB.
+	timelineDigits = 2
 )
 
 // histogram summarizes any number of latencies in constant memory.
@@ -18,8 +20,10 @@ type histogram struct {
 	maximum time.Duration
 }
 
-func newHistogram() histogram {
-	return histogram{micros: hdrhistogram.New(1, maxTrackedLatency.Microseconds(), significantDigits)}
+func newHistogram() histogram { return newHistogramWithDigits(significantDigits) }
+
+func newHistogramWithDigits(digitCount int) histogram {
+	return histogram{micros: hdrhistogram.New(1, maxTrackedLatency.Microseconds(), digitCount)}
 }
 
 func (h *histogram) addSample(latency time.Duration) {

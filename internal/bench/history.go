@@ -53,6 +53,15 @@ func (d *digest) addHash(hash uint64) {
 	d.hashSum += hash
 }
 
+func (d *digest) addDigest(other digest) {
+	d.recordCount += other.recordCount
+	d.hashSum += other.hashSum
+}
+
+func hashRecord(record *kgo.Record) uint64 {
+	return hashPair(getStoredChecksum(record), uint64(record.Offset))
+}
+
 func newHistory(workload *workload, name string) history {
 	return history{workload: workload, name: name, streams: make([]stream, workload.partitionCount*workload.producerCount)}
 }
@@ -63,18 +72,18 @@ func (h *history) addRecord(record *kgo.Record) {
 	streamIndex := int(record.Partition)*h.workload.producerCount + h.workload.getProducerIndex(sequence)
 	current := &h.streams[streamIndex]
 	if sequence == current.nextSequence-1 {
-		h.addViolation(DuplicateRecord, 1, streamIndex, "record %d is at offsets %d and %d",
+		h.addViolation(DuplicateRecord, streamIndex, "record %d is at offsets %d and %d",
 			sequence, current.nextOffset-1, record.Offset)
 		return
 	}
 	if sequence < current.nextSequence || record.Offset < current.nextOffset {
-		h.addViolation(OutOfOrderRecord, 1, streamIndex, "record %d at offset %d follows record %d at offset %d",
+		h.addViolation(OutOfOrderRecord, streamIndex, "record %d at offset %d follows record %d at offset %d",
 			sequence, record.Offset, current.nextSequence-1, current.nextOffset-1)
 	}
 	current.nextSequence, current.nextOffset = sequence+1, record.Offset+1
 
 	h.recordCount++
-	hash := hashPair(getStoredChecksum(record), uint64(record.Offset))
+	hash := hashRecord(record)
 	current.all.addHash(hash)
 	if h.workload.isMeasured(sequence) {
 		current.measured.addHash(hash)
@@ -88,20 +97,36 @@ func (h *history) compareWith(acknowledged *history, ignoresWarmUp bool) {
 		if ignoresWarmUp {
 			expected, actual = acknowledged.streams[index].measured, h.streams[index].measured
 		}
-		const countFormat = "%d records were acknowledged, %d were read"
-		switch excess := actual.recordCount - expected.recordCount; {
-		case excess < 0:
-			h.addViolation(MissingRecord, -excess, index, countFormat, expected.recordCount, actual.recordCount)
-		case excess > 0:
-			h.addViolation(UnknownRecord, excess, index, countFormat, expected.recordCount, actual.recordCount)
-		case actual != expected:
-			h.addViolation(OffsetMismatch, 1, index, "not all of %d records are at their acknowledged offsets", actual.recordCount)
-		}
+		h.compareDigests(h.describeStream(index), expected, actual)
 	}
 }
 
-func (h *history) addViolation(kind ViolationKind, count int64, streamIndex int, format string, arguments ...any) {
-	partition, producerIndex := streamIndex/h.workload.producerCount, streamIndex%h.workload.producerCount
-	h.workload.violations.add(kind, count, "%s, partition %d, producer %d: %s",
-		h.name, partition, producerIndex, fmt.Sprintf(format, arguments...))
+// comparePartition adds a violation if the records of all producers in partition differ from expected.
+func (h *history) comparePartition(partition int, expected digest) {
+	var actual digest
+	for _, stream := range h.streams[partition*h.workload.producerCount:][:h.workload.producerCount] {
+		actual.addDigest(stream.all)
+	}
+	h.compareDigests(fmt.Sprintf("%s, partition %d", h.name, partition), expected, actual)
+}
+
+func (h *history) compareDigests(subject string, expected, actual digest) {
+	const countFormat = "%s: %d records were acknowledged, %d were read"
+	violations := h.workload.violations
+	switch excess := actual.recordCount - expected.recordCount; {
+	case excess < 0:
+		violations.add(MissingRecord, -excess, countFormat, subject, expected.recordCount, actual.recordCount)
+	case excess > 0:
+		violations.add(UnknownRecord, excess, countFormat, subject, expected.recordCount, actual.recordCount)
+	case actual != expected:
+		violations.add(OffsetMismatch, 1, "%s: not all of %d records are at their acknowledged offsets", subject, actual.recordCount)
+	}
+}
+
+func (h *history) addViolation(kind ViolationKind, streamIndex int, format string, arguments ...any) {
+	h.workload.violations.add(kind, 1, "%s: %s", h.describeStream(streamIndex), fmt.Sprintf(format, arguments...))
+}
+
+func (h *history) describeStream(index int) string {
+	return fmt.Sprintf("%s, partition %d, producer %d", h.name, index/h.workload.producerCount, index%h.workload.producerCount)
 }

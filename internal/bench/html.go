@@ -29,7 +29,7 @@ type Section struct {
 }
 
 // RenderHTML returns a page that needs no other file and no script. It has a plot of each
-// section's append latency over time, on one scale and with its events, and then summary.
+// section's append latency over time, on one scale and with its events and intervals, and then summary.
 func RenderHTML(title, summary string, sections ...Section) ([]byte, error) {
 	type plottedSection struct {
 		Plot   template.HTML
@@ -56,10 +56,10 @@ func (s Section) buildChart(latencyAxis plot.Axis) plot.Chart {
 		Lines: []plot.Line{{Name: "maximum", Color: "#c33"}, {Name: "p99", Color: "#d80"}, {Name: "p50", Color: "#16a"}},
 	}
 	for _, second := range s.Report.Timeline {
-		if second.RecordCount == 0 {
+		if second.SampleCount == 0 {
 			continue
 		}
-		for index, micros := range []int64{second.MaxLatencyMicros, second.P99Micros, second.P50Micros} {
+		for index, micros := range []int64{second.MaxMicros, second.P99Micros, second.P50Micros} {
 			line := &chart.Lines[index]
 			line.Points = append(line.Points, plot.Point{X: float64(second.Second) + 0.5, Y: float64(micros)})
 		}
@@ -69,6 +69,9 @@ func (s Section) buildChart(latencyAxis plot.Axis) plot.Chart {
 			chart.Markers = append(chart.Markers, plot.Label{Value: seconds, Text: event.Description})
 		}
 	}
+	for _, interval := range s.Report.Intervals {
+		chart.Bands = append(chart.Bands, plot.Band{Min: float64(interval.StartSecond), Max: float64(interval.EndSecond), Text: interval.Name})
+	}
 	return chart
 }
 
@@ -77,9 +80,9 @@ func buildLatencyAxis(sections []Section) plot.Axis {
 	minExponent, maxExponent := 3, 4
 	for _, section := range sections {
 		for _, second := range section.Report.Timeline {
-			if second.RecordCount > 0 {
+			if second.SampleCount > 0 {
 				minExponent = min(minExponent, int(math.Log10(float64(max(second.P50Micros, 1)))))
-				maxExponent = max(maxExponent, int(math.Ceil(math.Log10(float64(max(second.MaxLatencyMicros, 1))))))
+				maxExponent = max(maxExponent, int(math.Ceil(math.Log10(float64(max(second.MaxMicros, 1))))))
 			}
 		}
 	}

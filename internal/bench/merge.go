@@ -11,7 +11,7 @@ import (
 )
 
 // MergeReports returns the report of the run whose shares wrote reports, in any order.
-// Overall percentiles are exact. A second's percentiles are the highest of any share.
+// All percentiles come from summed histograms.
 func MergeReports(reports []Report) (Report, error) {
 	reports = slices.SortedFunc(slices.Values(reports), func(left, right Report) int {
 		return cmp.Compare(left.Share.Number, right.Share.Number)
@@ -22,7 +22,6 @@ func MergeReports(reports []Report) (Report, error) {
 	merged := Report{
 		Parameters: reports[0].Parameters,
 		Partitions: newPartitionReports(len(reports[0].Partitions)),
-		Timeline:   []SecondReport{},
 		Check:      newViolationLog().buildReport(),
 	}
 	for index := range reports {
@@ -42,7 +41,27 @@ func MergeReports(reports []Report) (Report, error) {
 		}
 		*getLatency(&merged) = total.encode()
 	}
-	return merged, nil
+	var appendErr, readErr error
+	merged.Timeline, appendErr = mergeTimelines(reports, func(r *Report) []SecondReport { return r.Timeline })
+	merged.ReaderTimeline, readErr = mergeTimelines(reports, func(r *Report) []SecondReport { return r.ReaderTimeline })
+	return merged, cmp.Or(appendErr, readErr)
+}
+
+func mergeTimelines(reports []Report, getTimeline func(*Report) []SecondReport) ([]SecondReport, error) {
+	merged := []SecondReport{}
+	for {
+		var seconds []SecondReport
+		for index := range reports {
+			if timeline := getTimeline(&reports[index]); len(merged) < len(timeline) {
+				seconds = append(seconds, timeline[len(merged)])
+			}
+		}
+		total, err := sumSeconds(seconds)
+		if err != nil || len(seconds) == 0 {
+			return merged, err
+		}
+		merged = append(merged, SecondReport{Second: len(merged), LocatedLatency: total})
+	}
 }
 
 // checkShares accepts each share of one run once. reports is sorted by share.
@@ -81,15 +100,6 @@ func (r *Report) addShare(share *Report) {
 		total.RecordCount += partition.RecordCount
 		total.MaxLatencyMicros = max(total.MaxLatencyMicros, partition.MaxLatencyMicros)
 	}
-	for index, second := range share.Timeline {
-		if index == len(r.Timeline) {
-			r.Timeline = append(r.Timeline, SecondReport{Second: index})
-		}
-		total := &r.Timeline[index]
-		total.RecordCount += second.RecordCount
-		total.P50Micros, total.P99Micros = max(total.P50Micros, second.P50Micros), max(total.P99Micros, second.P99Micros)
-		total.MaxLatencyMicros = max(total.MaxLatencyMicros, second.MaxLatencyMicros)
-	}
 	// All shares watch the same cluster.
 	if len(share.Events) > len(r.Events) {
 		r.Events = share.Events
@@ -101,6 +111,7 @@ func (c *CheckReport) addShare(share *CheckReport) {
 	c.HasPassed = c.HasPassed && share.HasPassed
 	c.AcknowledgedCount += share.AcknowledgedCount
 	c.ReadCount += share.ReadCount
+	c.RereadCount += share.RereadCount
 	c.ForeignReadCount += share.ForeignReadCount
 	c.FailedSendCount += share.FailedSendCount
 	c.FetchErrorCount += share.FetchErrorCount

@@ -3,6 +3,7 @@ package bench_test
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -37,6 +38,7 @@ func runShares(t *testing.T, config bench.Config, count int) []bench.Report {
 
 func TestSharesAddUpToWholeRun(t *testing.T) {
 	_, config := startCluster(t)
+	config.Rereads = true
 	reports := runShares(t, config, 3)
 	merged, err := bench.MergeReports([]bench.Report{reports[2], reports[0], reports[1]})
 	require.NoError(t, err)
@@ -53,11 +55,17 @@ func TestSharesAddUpToWholeRun(t *testing.T) {
 	for index, partition := range merged.Partitions {
 		require.Equal(t, reports[index%3].Partitions[index], partition)
 	}
-	var timelineCount int64
-	for _, second := range merged.Timeline {
-		timelineCount += second.RecordCount
+	require.Equal(t, merged.Check.AcknowledgedCount, merged.Check.RereadCount)
+	require.NoError(t, merged.AddInterval(bench.Interval{Name: "all", EndSecond: math.MaxInt}))
+	all := merged.Intervals[0]
+	for expected, actual := range map[bench.Latency]bench.Latency{
+		merged.AppendLatency: all.AppendLatency.Latency, merged.AppendToReaderLatency: all.AppendToReaderLatency.Latency,
+	} {
+		require.Equal(t, expected.SampleCount, actual.SampleCount)
+		require.Equal(t, expected.MaxMicros, actual.MaxMicros)
+		require.InEpsilon(t, expected.P99Micros, actual.P99Micros, 0.01)
 	}
-	require.Equal(t, merged.AppendLatency.SampleCount, timelineCount)
+	require.Equal(t, all.AppendLatency.MaxMicros, merged.Partitions[all.AppendLatency.WorstPartition].MaxLatencyMicros)
 
 	for expectedMessage, change := range map[string]func(*bench.Report){
 		"share 1/3 instead of 2/3": func(r *bench.Report) { r.Share.Number = 1 },

@@ -13,6 +13,8 @@ type readRecorder struct {
 	// readsBacklog means that the reader starts at the oldest record, where retention
 	// may overtake it. It may miss whatever precedes a partition's first measured record.
 	readsBacklog bool
+	// timeline is shared by the tailing readers, and nil in the others.
+	timeline *timeline
 
 	mutex        sync.Mutex
 	cursors      []cursor // by partition
@@ -74,7 +76,11 @@ func (r *readRecorder) addRecord(record *kgo.Record, now time.Duration) {
 	r.history.addRecord(record)
 	if sequence := getSequence(record); r.workload.isMeasured(sequence) {
 		position.maySkip = false
-		r.latencies.addSample(now - r.workload.getDueTime(sequence))
+		latency := now - r.workload.getDueTime(sequence)
+		r.latencies.addSample(latency)
+		if r.timeline != nil {
+			r.timeline.addSample(record.Partition, latency, now-r.workload.warmUp)
+		}
 	}
 }
 
@@ -84,12 +90,12 @@ func (r *readRecorder) countRecords() int64 {
 	return r.history.recordCount
 }
 
-func (r *readRecorder) countUnreadOffsets(endOffsets []int64) int64 {
+func (r *readRecorder) countUnreadOffsets(endOffsets []int64, includesPartition func(int) bool) int64 {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	var count int64
 	for partition, position := range r.cursors {
-		if r.workload.share.includesPartition(partition) {
+		if includesPartition(partition) {
 			count += max(endOffsets[partition]-position.nextOffset, 0)
 		}
 	}

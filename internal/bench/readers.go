@@ -11,16 +11,23 @@ import (
 
 // readerSet runs the readers, each with its own client and goroutine.
 type readerSet struct {
-	config    *Config
-	workload  *workload
-	recorders []*readRecorder
-	cancels   []context.CancelFunc
-	running   sync.WaitGroup
+	config            *Config
+	workload          *workload
+	includesPartition func(partition int) bool
+	timeline          *timeline
+	recorders         []*readRecorder
+	cancels           []context.CancelFunc
+	running           sync.WaitGroup
+}
+
+func newReaderSet(config *Config, workload *workload) *readerSet {
+	return &readerSet{config: config, workload: workload, includesPartition: workload.share.includesPartition, timeline: newTimeline()}
 }
 
 func (s *readerSet) startTailingReaders(startOffsets []int64) error {
 	for index := range s.config.ReaderCount {
 		recorder := newReadRecorder(s.workload, fmt.Sprintf("reader %d", index), startOffsets, false)
+		recorder.timeline = s.timeline
 		if err := s.startReader(recorder, kgo.NoResetOffset()); err != nil {
 			return err
 		}
@@ -36,7 +43,7 @@ func (s *readerSet) startBacklogReader(startOffsets []int64) error {
 func (s *readerSet) startReader(recorder *readRecorder, resetOffset kgo.Offset) error {
 	offsets := make(map[int32]kgo.Offset, len(recorder.cursors))
 	for partition, position := range recorder.cursors {
-		if s.workload.share.includesPartition(partition) {
+		if s.includesPartition(partition) {
 			offsets[int32(partition)] = kgo.NewOffset().At(position.nextOffset)
 		}
 	}
@@ -60,7 +67,7 @@ func (s *readerSet) startReader(recorder *readRecorder, resetOffset kgo.Offset) 
 func (s *readerSet) countUnreadOffsets(endOffsets []int64) int64 {
 	var count int64
 	for _, recorder := range s.recorders {
-		count += recorder.countUnreadOffsets(endOffsets)
+		count += recorder.countUnreadOffsets(endOffsets, s.includesPartition)
 	}
 	return count
 }
@@ -96,4 +103,5 @@ func (s *readerSet) fillReport(report *Report) {
 		}
 	}
 	report.AppendToReaderLatency = latencies.encode()
+	report.ReaderTimeline = s.timeline.finish()
 }

@@ -37,8 +37,12 @@ type Report struct {
 	// WorstPartition is the element of Partitions with the highest latency.
 	WorstPartition PartitionReport   `json:"worst_partition"`
 	Partitions     []PartitionReport `json:"partitions"`
-	Timeline       []SecondReport    `json:"timeline"`
-	Check          CheckReport       `json:"check"`
+	// Timeline divides AppendLatency into seconds, and ReaderTimeline AppendToReaderLatency.
+	Timeline       []SecondReport `json:"timeline"`
+	ReaderTimeline []SecondReport `json:"reader_timeline"`
+	// Intervals has the results of AddInterval.
+	Intervals []IntervalReport `json:"intervals,omitempty"`
+	Check     CheckReport      `json:"check"`
 	// Events is for the caller of Run to fill, in the order of time.
 	Events []Event `json:"events,omitempty"`
 }
@@ -88,22 +92,14 @@ func findWorstPartition(partitions []PartitionReport) PartitionReport {
 	})
 }
 
-// SecondReport summarizes the appends that were acknowledged in one second.
-type SecondReport struct {
-	// Second counts from 0 at the end of the warm-up.
-	Second           int   `json:"second"`
-	RecordCount      int64 `json:"record_count"`
-	P50Micros        int64 `json:"p50_us"`
-	P99Micros        int64 `json:"p99_us"`
-	MaxLatencyMicros int64 `json:"max_latency_us"`
-}
-
 // CheckReport is the result of checking every record, the warm-up's included.
 type CheckReport struct {
 	HasPassed         bool  `json:"passed"`
 	AcknowledgedCount int64 `json:"acknowledged_count"`
 	// ReadCount counts this run's records, summed over all readers.
 	ReadCount int64 `json:"read_count"`
+	// RereadCount counts the records that Config.Rereads checked again.
+	RereadCount int64 `json:"reread_count"`
 	// ForeignReadCount counts all other records, summed over all readers.
 	ForeignReadCount int64 `json:"foreign_read_count"`
 	FailedSendCount  int64 `json:"failed_send_count"`
@@ -125,7 +121,7 @@ func (c *CheckReport) GetError() error {
 	return fmt.Errorf("%w, first with %s: %s", ErrCheckFailed, c.Violations[0].Kind, c.Violations[0].Message)
 }
 
-// FormatText returns the report for a terminal, without Partitions, Timeline and Events.
+// FormatText returns the report for a terminal, without Partitions, Events and the timelines.
 func (r *Report) FormatText() string {
 	var text strings.Builder
 	writeRow := func(label, format string, arguments ...any) {
@@ -143,6 +139,11 @@ func (r *Report) FormatText() string {
 	writeRow("Append to reader", "%s", r.AppendToReaderLatency)
 	writeRow("Send lag", "%s", r.SendLag)
 	writeRow("Worst delay", "%s on partition %d", formatMicros(r.WorstPartition.MaxLatencyMicros), r.WorstPartition.Partition)
+	for _, interval := range r.Intervals {
+		writeRow("Interval", "%q, %d to %d s", interval.Name, interval.StartSecond, interval.EndSecond)
+		writeRow("  Append", "%s", interval.AppendLatency)
+		writeRow("  To reader", "%s", interval.AppendToReaderLatency)
+	}
 	writeRow("Check", "%s", r.Check.summarize())
 	for _, violation := range r.Check.Violations {
 		fmt.Fprintf(&text, "  %s: %s\n", violation.Kind, violation.Message)
@@ -173,6 +174,9 @@ func (l Latency) String() string {
 func (c *CheckReport) summarize() string {
 	counts := fmt.Sprintf("%s records acknowledged, %s reads checked",
 		humanize.Comma(c.AcknowledgedCount), humanize.Comma(c.ReadCount))
+	if c.RereadCount > 0 {
+		counts += fmt.Sprintf(", %s records reread", humanize.Comma(c.RereadCount))
+	}
 	if c.HasPassed {
 		return "passed: " + counts
 	}

@@ -36,6 +36,9 @@ func TestReportAsJSON(t *testing.T) {
 	report := buildTestReport()
 	require.Regexp(t, "^HISTF", report.AppendLatency.Histogram)
 	report.AppendLatency.Histogram = "HISTF"
+	for index := range report.Timeline {
+		report.Timeline[index].Histogram = ""
+	}
 	actual, err := json.Marshal(report)
 	require.NoError(t, err)
 	require.JSONEq(t, `{
@@ -50,11 +53,12 @@ func TestReportAsJSON(t *testing.T) {
 			{"partition": 0, "record_count": 4, "max_latency_us": 1000},
 			{"partition": 1, "record_count": 4, "max_latency_us": 1125000}],
 		"timeline": [
-			{"second": 0, "record_count": 7, "p50_us": 1000, "p99_us": 1000, "max_latency_us": 1000},
-			{"second": 1, "record_count": 0, "p50_us": 0, "p99_us": 0, "max_latency_us": 0},
-			{"second": 2, "record_count": 1, "p50_us": 1125000, "p99_us": 1125000, "max_latency_us": 1125000}],
+			{"second": 0, "sample_count": 7, "p50_us": 1000, "p99_us": 1000, "p999_us": 1000, "max_us": 1000, "worst_partition": 0},
+			{"second": 1, "sample_count": 0, "p50_us": 0, "p99_us": 0, "p999_us": 0, "max_us": 0, "worst_partition": 0},
+			{"second": 2, "sample_count": 1, "p50_us": 1125000, "p99_us": 1125000, "p999_us": 1125000, "max_us": 1125000, "worst_partition": 1}],
+		"reader_timeline": null,
 		"check": {
-			"passed": false, "acknowledged_count": 16, "read_count": 0, "foreign_read_count": 0,
+			"passed": false, "acknowledged_count": 16, "read_count": 0, "reread_count": 0, "foreign_read_count": 0,
 			"failed_send_count": 1, "fetch_error_count": 0, "violation_counts": {"failed_send": 1},
 			"violations": [{"kind": "failed_send", "message": "1 records were not acknowledged before the timeout"}]}
 	}`, string(actual))
@@ -82,4 +86,26 @@ func TestMergedHistogramSeparatesPercentiles(t *testing.T) {
 	halves[0].addHistogram(halves[1])
 	expected := Latency{SampleCount: 2000, P50Micros: 1000, P99Micros: 1980, P999Micros: 1998, MaxMicros: 2000}
 	require.Equal(t, expected, halves[0].summarize())
+}
+
+func TestIntervalCoversTheSamplesThatEndedInIt(t *testing.T) {
+	report := buildTestReport()
+	for _, interval := range []Interval{{"steady", 0, 2}, {"all", 0, 60}, {"later", 3, 60}} {
+		require.NoError(t, report.AddInterval(interval))
+	}
+	require.Contains(t, report.FormatText(), `Interval          "steady", 0 to 2 s
+  Append          p50 1.00 ms, p99 1.00 ms, p99.9 1.00 ms, max 1.00 ms on partition 0
+  To reader       no samples
+Interval          "all", 0 to 60 s
+  Append          p50 1.00 ms, p99 1125.00 ms, p99.9 1125.00 ms, max 1125.00 ms on partition 1
+  To reader       no samples
+Interval          "later", 3 to 60 s
+  Append          no samples
+`)
+	require.ErrorContains(t, report.AddInterval(Interval{"empty", 2, 2}), `"empty" is from 2 s to 2 s`)
+
+	page, err := RenderHTML("", "", Section{Report: &report})
+	require.NoError(t, err)
+	require.Contains(t, string(page), `d="M0.0 0H640.0V260H0.0z"`)
+	require.Contains(t, string(page), ">steady</text>")
 }

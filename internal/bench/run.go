@@ -9,7 +9,8 @@
 // those records: once each, intact, at the acknowledged partition and offset, in
 // each producer's order and with dense offsets. Records of other runs only take
 // part in the check of density. Memory depends on the numbers of partitions and
-// clients, and on the duration only through one timeline entry per second.
+// clients, and grows by about 2 kB per second. With Config.Rereads it also grows by
+// one digest per 1,024 records.
 package bench
 
 import (
@@ -42,7 +43,7 @@ func Run(ctx context.Context, config Config) (Report, error) {
 	if err != nil {
 		return Report{}, cmp.Or(context.Cause(ctx), err)
 	}
-	return r.complete(ctx, r.warmUp, r.measure, r.finishAppends, r.finishReads)
+	return r.complete(ctx, r.warmUp, r.measure, r.finishAppends, r.finishReads, r.reread)
 }
 
 // run takes the sender and the readers through the phases, on the caller's goroutine.
@@ -52,10 +53,13 @@ type run struct {
 	appends  *appendRecorder
 	sender   *sender
 	readers  *readerSet
+	// startOffsets are the end offsets of the partitions before the run.
+	startOffsets []int64
 
 	phase            Phase
 	lastProgressTime time.Duration
 	endTime          time.Duration // of the schedule
+	rereadCount      int64
 }
 
 func startRun(ctx context.Context, config *Config) (*run, error) {
@@ -72,6 +76,10 @@ func startRun(ctx context.Context, config *Config) (*run, error) {
 	r, err := newRun(config, len(startOffsets))
 	if err != nil {
 		return nil, err
+	}
+	r.startOffsets = startOffsets
+	if config.Rereads {
+		r.appends.blocks = blockIndex{}
 	}
 	var producers []Producer
 	if err = r.readers.startTailingReaders(startOffsets); err == nil {
@@ -102,7 +110,7 @@ func newRun(config *Config, partitionCount int) (*run, error) {
 		config:   config,
 		workload: workload,
 		appends:  newAppendRecorder(workload),
-		readers:  &readerSet{config: config, workload: workload},
+		readers:  newReaderSet(config, workload),
 		endTime:  config.WarmUp + cmp.Or(config.Duration, maxDuration),
 	}, nil
 }
@@ -250,5 +258,6 @@ func (r *run) buildReport() Report {
 	}
 	r.appends.fillReport(&report, r.endTime)
 	r.readers.fillReport(&report)
+	report.Check.RereadCount = r.rereadCount
 	return report
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -282,4 +283,37 @@ func TestRunNamesEveryInvalidField(t *testing.T) {
 	require.ErrorContains(t, err, "value bytes is 23, expected 24 to")
 	require.ErrorContains(t, err, "records per second is 0")
 	require.ErrorContains(t, err, "duration is 0s")
+}
+
+func TestRereadFindsRecordsThatAreLostAfterTheirAcknowledgement(t *testing.T) {
+	cluster, config := startCluster(t)
+	config.Rereads, config.RetentionTime = true, time.Hour
+	report, err := bench.Run(t.Context(), config)
+	require.NoError(t, err)
+	require.EqualValues(t, recordCount, report.Check.RereadCount)
+
+	config.ReaderCount, config.Timeout = 0, 2*time.Second
+	cluster.Fault(kfake.Fault{Keys: []kmsg.Key{kmsg.Fetch}, Err: kerr.OffsetOutOfRange, Count: -1})
+	report, err = bench.Run(t.Context(), config)
+	require.ErrorIs(t, err, bench.ErrCheckFailed)
+	require.EqualValues(t, recordCount, report.Check.ViolationCounts[bench.MissingRecord])
+}
+
+// Without RequestTimeout, franz-go would wait for longer than config.Timeout.
+func TestRequestTimeoutRepeatsAnUnansweredRequest(t *testing.T) {
+	for _, key := range []kmsg.Key{kmsg.Produce, kmsg.Fetch} {
+		t.Run(key.Name(), func(t *testing.T) {
+			t.Parallel()
+			cluster, config := startCluster(t)
+			config.RequestTimeout, config.DialTimeout, config.Timeout = time.Second, time.Second, 10*time.Second
+			var hasDropped atomic.Bool
+			cluster.ControlKey(key.Int16(), func(kmsg.Request) (kmsg.Response, error, bool) {
+				hasDropped.Store(true)
+				return nil, nil, true // no response, once
+			})
+			_, err := bench.Run(t.Context(), config)
+			require.NoError(t, err)
+			require.True(t, hasDropped.Load())
+		})
+	}
 }

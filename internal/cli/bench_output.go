@@ -3,10 +3,12 @@ package cli
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -21,7 +23,7 @@ func newBenchMergeCommand() *cobra.Command {
 
 Each FILE is the output of "churnlog bench --share I/N --json". The exit status is 1 if a share
 is missing, belongs to another run or failed its check.`,
-		Example: "  churnlog bench merge share-1.json share-2.json --html report.html",
+		Example: "  churnlog bench merge share-1.json share-2.json --interval steady=0-1m --interval churn=1m-5m --html report.html",
 	}
 	output := addBenchOutputFlags(command)
 	command.RunE = func(command *cobra.Command, paths []string) error {
@@ -49,18 +51,38 @@ is missing, belongs to another run or failed its check.`,
 
 // benchOutput holds the flags that select the forms of a bench.Report.
 type benchOutput struct {
-	isJSON bool
-	page   *htmlOutput
+	isJSON    bool
+	page      *htmlOutput
+	intervals []bench.Interval
 }
 
 func addBenchOutputFlags(command *cobra.Command) *benchOutput {
 	output := &benchOutput{page: addHTMLFlag(command)}
 	command.Flags().BoolVar(&output.isJSON, "json", false, "print the report as JSON")
+	command.Flags().Func("interval", "also report the latencies of `NAME=START-END`, such as churn=1m-5m; can be repeated", output.addInterval)
 	return output
+}
+
+func (o *benchOutput) addInterval(text string) error {
+	name, times, _ := strings.Cut(text, "=")
+	startText, endText, _ := strings.Cut(times, "-")
+	var start, end time.Duration
+	err := cmp.Or(newDurationValue(&start).Set(startText), newDurationValue(&end).Set(endText))
+	if err != nil || start%time.Second != 0 || end%time.Second != 0 {
+		return errors.New("expected NAME=START-END with whole seconds since the end of the warm-up, such as churn=1m-90s")
+	}
+	interval := bench.Interval{Name: trimInput(name), StartSecond: int(start / time.Second), EndSecond: int(end / time.Second)}
+	o.intervals = append(o.intervals, interval)
+	return interval.Validate()
 }
 
 // writeReport also returns an error if the report's check failed.
 func (o *benchOutput) writeReport(command *cobra.Command, report *bench.Report) (err error) {
+	for _, interval := range o.intervals {
+		if err := report.AddInterval(interval); err != nil {
+			return err
+		}
+	}
 	var text strings.Builder
 	for line := range strings.Lines(report.FormatText()) {
 		fmt.Fprintln(&text, escapeText(strings.TrimSuffix(line, "\n")))

@@ -49,6 +49,10 @@ func TestBenchMergeReadsTheJSONOfBenchAndBothWriteHTML(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, string(expectedPage), strings.ReplaceAll(string(actualPage), "bench merge", "bench"))
 
+	require.Contains(t, shell.requireExit(exitSuccess, "bench merge --interval all=0-1m "+reportPath).stdout, `"all", 0 to 60 s`)
+	for _, interval := range []string{"all", "=0-1s", "all=1s", "all=2s-1s", "all=0-1500ms"} {
+		shell.requireExit(exitUsage, "bench merge --interval "+interval+" "+reportPath)
+	}
 	shell.requireExit(exitUsage, "bench merge")
 	require.Contains(t, shell.requireExit(exitFailure, "bench merge "+pagePath).stderr, "is not the output of bench --json")
 	require.Contains(t, shell.requireExit(exitFailure, commandLine+"--html "+directory).stderr, "--html")

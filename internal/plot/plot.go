@@ -4,19 +4,22 @@ package plot
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"html"
 	"math"
+	"slices"
 )
 
 // The layout of a panel, in pixels.
 const (
-	titleHeight    = 40
-	tickHeight     = 26
-	tickWidth      = 52
-	rightMargin    = 36
-	characterWidth = 7
-	labelHeight    = 11
+	titleHeight       = 40
+	tickHeight        = 26
+	tickWidth         = 52
+	rightMargin       = 36
+	characterWidth    = 7
+	labelHeight       = 11
+	shortMarkerHeight = 8
 	// maxLabelLength bounds the space above a chart that the labels of its markers take.
 	maxLabelLength = 28
 )
@@ -36,6 +39,12 @@ type Line struct {
 type Label struct {
 	Value float64
 	Text  string
+}
+
+// Band names a range of the horizontal axis.
+type Band struct {
+	Min, Max float64
+	Text     string
 }
 
 // Axis spans Min to Max. A value outside that range is drawn at its edge.
@@ -67,6 +76,21 @@ type Chart struct {
 	// Markers are vertical lines, in increasing order. Where their labels would overlap,
 	// only the first is printed. Each is also a tooltip.
 	Markers []Label
+	// Bands are shaded and labeled. In a chart that has any, markers are short and have only a tooltip.
+	Bands []Band
+}
+
+// listTopLabels returns the labels above the chart, in increasing order.
+func (c Chart) listTopLabels() []Label {
+	if len(c.Bands) == 0 {
+		return c.Markers
+	}
+	var labels []Label
+	for _, band := range c.Bands {
+		labels = append(labels, Label{Value: (band.Min + band.Max) / 2, Text: band.Text})
+	}
+	slices.SortStableFunc(labels, func(left, right Label) int { return cmp.Compare(left.Value, right.Value) })
+	return labels
 }
 
 // Layout gives the size in pixels of the area between each chart's axes.
@@ -76,8 +100,8 @@ type Layout struct{ ColumnCount, Width, Height int }
 func Render(layout Layout, charts ...Chart) []byte {
 	markerHeight := 0
 	for _, chart := range charts {
-		for _, marker := range chart.Markers {
-			markerHeight = max(markerHeight, min(len(marker.Text), maxLabelLength)*(characterWidth-1))
+		for _, label := range chart.listTopLabels() {
+			markerHeight = max(markerHeight, min(len(label.Text), maxLabelLength)*(characterWidth-1))
 		}
 	}
 	c := &canvas{Layout: layout, headerTop: -markerHeight}
@@ -91,8 +115,10 @@ func Render(layout Layout, charts ...Chart) []byte {
 			index%layout.ColumnCount*panelWidth+tickWidth, index/layout.ColumnCount*panelHeight+titleHeight+markerHeight)
 		c.chart = chart
 		c.drawHeader()
+		c.drawBands()
 		c.drawAxes()
 		c.drawMarkers()
+		c.drawTopLabels()
 		for _, line := range chart.Lines {
 			c.drawLine(line)
 		}
@@ -152,14 +178,29 @@ func (c *canvas) drawAxes() {
 	c.writef(`<path d="M0 0V%dH%d" fill="none" stroke="#888"/>`, c.Height, c.Width)
 }
 
+func (c *canvas) drawBands() {
+	for _, band := range c.chart.Bands {
+		c.writef(`<path d="M%.1[1]f 0H%.1[2]fV%[3]dH%.1[1]fz" fill="#f1f4f8" stroke="white" stroke-width="2"><title>%[4]s</title></path>`,
+			c.computeX(band.Min), c.computeX(band.Max), c.Height, band.Text)
+	}
+}
+
 func (c *canvas) drawMarkers() {
-	nextLabelX := 0.0
+	height := c.Height
+	if len(c.chart.Bands) > 0 {
+		height = shortMarkerHeight
+	}
 	for _, marker := range c.chart.Markers {
-		x := c.computeX(marker.Value)
-		c.writef(`<path d="M%.1f 0V%d" stroke="#999" stroke-dasharray="2 3"><title>%s</title></path>`, x, c.Height, marker.Text)
-		if x >= nextLabelX {
+		c.writef(`<path d="M%.1f 0V%d" stroke="#999" stroke-dasharray="2 3"><title>%s</title></path>`, c.computeX(marker.Value), height, marker.Text)
+	}
+}
+
+func (c *canvas) drawTopLabels() {
+	nextLabelX := 0.0
+	for _, label := range c.chart.listTopLabels() {
+		if x := c.computeX(label.Value); x >= nextLabelX {
 			c.writef(`<text transform="translate(%.1f -3) rotate(-90)" dy="3" font-size="10" fill="#555">%s</text>`,
-				x, fmt.Sprintf("%.*s", maxLabelLength, marker.Text))
+				x, fmt.Sprintf("%.*s", maxLabelLength, label.Text))
 			nextLabelX = x + labelHeight
 		}
 	}
