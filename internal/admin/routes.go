@@ -21,6 +21,7 @@ func (s *server) listRoutes() map[auth.Role]map[string]http.HandlerFunc {
 
 			"GET /v1/cluster":        serveJSON(s.getCluster),
 			"GET /v1/nodes":          serveJSON(s.listNodes),
+			"GET /v1/upgrade":        serveJSON(s.getUpgrade),
 			"GET /v1/topics":         serveJSON(s.listTopics),
 			"GET /v1/topics/{name}":  serveJSON(s.getTopic),
 			"GET /v1/local/replicas": serveJSON(s.getLocalReplicas),
@@ -49,6 +50,7 @@ func (s *server) listRoutes() map[auth.Role]map[string]http.HandlerFunc {
 			"DELETE /v1/topics/{name}": serveJSON(s.deleteTopic),
 			"POST /v1/verify":          s.serveVerify,
 
+			"POST /v1/upgrade/finalize":   serveJSON(s.finalizeUpgrade),
 			"POST /v1/topics/{name}/trim": serveJSON(s.trimTopic),
 
 			"DELETE /v1/consumer-groups/{name...}": serveJSON(s.deleteConsumerGroup),

@@ -9,10 +9,11 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"runtime/debug"
 	"strings"
 
 	"github.com/spf13/cobra"
+
+	"github.com/churnlog/churnlog/internal/version"
 )
 
 // The exit statuses.
@@ -70,6 +71,7 @@ func newRootCommand() *cobra.Command {
 		newReadCommand(),
 		newVerifyCommand(),
 		newRecoverCommand(),
+		newUpgradeCommand(),
 		newUserCommand(),
 		newSecretCommand(),
 		newBenchCommand(),
@@ -86,9 +88,7 @@ The exit status is 0 for success, 1 for a failure and 2 for a usage error.`
   echo hello | churnlog append events
   churnlog read events
   churnlog status`
-	if build, hasBuildInfo := debug.ReadBuildInfo(); hasBuildInfo {
-		root.Version = build.Main.Version
-	}
+	root.Version = version.GetRelease()
 	root.SilenceErrors, root.SilenceUsage = true, true
 	normalizeFlags(root)
 	return root

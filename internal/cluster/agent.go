@@ -25,6 +25,7 @@ import (
 	"github.com/churnlog/churnlog/internal/statemachine"
 	"github.com/churnlog/churnlog/internal/storage"
 	"github.com/churnlog/churnlog/internal/transport"
+	"github.com/churnlog/churnlog/internal/version"
 )
 
 // Config holds the dependencies and settings of an Agent.
@@ -39,6 +40,8 @@ type Config struct {
 
 	Zone      string
 	Addresses network.Addresses
+	// Versions are the cluster versions that this node supports.
+	Versions version.Range
 	// JoinAddresses are peer addresses of any nodes. They may include this node,
 	// dead and empty nodes, and names that resolve to many addresses.
 	JoinAddresses []string
@@ -120,6 +123,7 @@ func NewAgent(config Config) *Agent {
 	a.viewSync = newSharedCall(a.config.Loop, 0, a.fetchLatestView)
 	a.statusPoll = newSharedCall(a.config.Loop, minStatusInterval, a.collectStatus)
 	a.registerControllerMethods()
+	releaseMethod.Handle(config.Transport, a.describeRelease)
 	config.Transport.SetDirectory(directory{a})
 	config.Transport.AddObserver(directory{a})
 	config.Host.AddObserver(a.handleGroupChange)

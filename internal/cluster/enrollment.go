@@ -92,7 +92,9 @@ func (e *enrollment) assumeIdentity(view *metadata.View) {
 	a.config.Transport.SetIdentity(stored.ClusterID, stored.NodeID)
 	a.announcePresence(0)
 	if view != nil {
-		a.view.Store(view)
+		if !a.publishView(view) {
+			return
+		}
 		a.viewWaiters.answerAll()
 		a.reconciler.adoptDurableView(view)
 	}
@@ -104,7 +106,7 @@ func (e *enrollment) assumeIdentity(view *metadata.View) {
 func (e *enrollment) describeNode() metadata.Join {
 	config := &e.agent.config
 	stored := config.Store.GetIdentity()
-	return metadata.Join{Token: stored.JoinToken, Name: stored.Name, Zone: config.Zone, Addresses: config.Addresses}
+	return metadata.Join{Token: stored.JoinToken, Name: stored.Name, Zone: config.Zone, Addresses: config.Addresses, Versions: config.Versions}
 }
 
 // verifyNodeID makes a provisional NodeID final. SyncView fails on a retired node.

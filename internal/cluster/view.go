@@ -70,7 +70,9 @@ func (a *Agent) advanceView(view *metadata.View, delta *metadata.Delta) {
 	} else {
 		a.history, delta = deltaHistory{}, nil
 	}
-	a.view.Store(view)
+	if !a.publishView(view) {
+		return
+	}
 	if view.IsNodeRetired(a.GetNodeID()) {
 		a.retire()
 		return

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/churnlog/churnlog/internal/identity"
@@ -26,7 +27,7 @@ type GroupHealth struct {
 }
 
 // pollResponses has an entry for each node that answered.
-type pollResponses map[identity.NodeID][]GroupHealth
+type pollResponses = map[identity.NodeID][]GroupHealth
 
 // CollectStatus calls done with a status that rests only on what nodes have answered
 // after the call. A node that failed just before is therefore never counted as live,
@@ -39,21 +40,8 @@ func (c *Controller) CollectStatus(done func(Status, error)) {
 }
 
 func (c *Controller) pollNodes(done func(pollResponses)) {
-	responses, pendingCount := pollResponses{}, 0
-	for node := range c.view.Nodes() {
-		if !c.members[node.ID].isLive {
-			continue
-		}
-		pendingCount++ // at least once, for the local node
-		PollMethod.Call(c.config.Transport, node.ID, struct{}{}, pollTimeout, func(groups []GroupHealth, err error) {
-			if err == nil {
-				responses[node.ID] = groups
-			}
-			if pendingCount--; pendingCount == 0 {
-				done(responses)
-			}
-		})
-	}
+	liveNodeIDs := slices.DeleteFunc(c.view.ListNodeIDs(), func(nodeID identity.NodeID) bool { return !c.members[nodeID].isLive })
+	PollMethod.CallAll(c.config.Transport, liveNodeIDs, struct{}{}, pollTimeout, done)
 }
 
 func (c *Controller) summarizePoll(responses pollResponses, done func(Status, error)) {

@@ -18,9 +18,10 @@ type Request struct {
 	UndrainNode *UndrainNode `cbor:"5,keyasint,omitempty"`
 	RemoveNode  *RemoveNode  `cbor:"6,keyasint,omitempty"`
 
-	CreateUser         *metadata.CreateUser `cbor:"18,keyasint,omitempty"`
-	DeleteUser         *metadata.DeleteUser `cbor:"19,keyasint,omitempty"`
-	CreateCoordinators *CreateCoordinators  `cbor:"13,keyasint,omitempty"`
+	CreateUser         *metadata.CreateUser      `cbor:"18,keyasint,omitempty"`
+	DeleteUser         *metadata.DeleteUser      `cbor:"19,keyasint,omitempty"`
+	CreateCoordinators *CreateCoordinators       `cbor:"13,keyasint,omitempty"`
+	ActivateVersion    *metadata.ActivateVersion `cbor:"36,keyasint,omitempty"`
 }
 
 // CreateTopic adds a topic. The topic is usable once none of its groups IsCreating.
@@ -78,6 +79,8 @@ func (c *Controller) Submit(request Request, done func(error)) {
 		c.setNodeState(request.RemoveNode.NodeID, metadata.NodeRemoving, done)
 	case request.CreateUser != nil || request.DeleteUser != nil:
 		c.proposeOperation(metadata.Operation{CreateUser: request.CreateUser, DeleteUser: request.DeleteUser}, done)
+	case request.ActivateVersion != nil:
+		c.proposeOperation(metadata.Operation{ActivateVersion: request.ActivateVersion}, done)
 	default:
 		done(fmt.Errorf("%w: controller request has no known field", errcode.ErrInvalidArgument))
 	}

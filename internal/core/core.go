@@ -5,6 +5,7 @@
 package core
 
 import (
+	"cmp"
 	"log/slog"
 	"math/rand/v2"
 	"time"
@@ -27,6 +28,7 @@ import (
 	"github.com/churnlog/churnlog/internal/storage/vfs"
 	"github.com/churnlog/churnlog/internal/transport"
 	"github.com/churnlog/churnlog/internal/verify"
+	"github.com/churnlog/churnlog/internal/version"
 )
 
 // Environment is everything through which a Core affects or observes the world.
@@ -68,6 +70,8 @@ type Config struct {
 	// Zero selects the defaults of package repair.
 	ScrubInterval       time.Duration
 	ScrubBytesPerSecond int64
+	// Versions defaults to version.Supported. Tests set it to stand for another release.
+	Versions version.Range
 
 	Instrumentation replica.Instrumentation
 }
@@ -97,6 +101,7 @@ type Core struct {
 // Open loads the data directory. It blocks, so it must not be called on the loop.
 // The life of a Core is Open, Start, Stop, Close.
 func Open(environment Environment, config Config) (*Core, error) {
+	config.Versions = cmp.Or(config.Versions, version.Supported)
 	bootID := identity.NewBootID(environment.Random)
 	fileQueue := environment.Scheduler.NewQueue("files")
 	store, err := storage.Open(storage.Config{
@@ -140,6 +145,7 @@ func (c *Core) Start() error {
 		BootID:        c.bootID,
 		ListenAddress: config.PeerListenAddress,
 		Addresses:     config.AdvertisedAddresses,
+		Versions:      config.Versions,
 	})
 	c.Host = replica.NewHost(replica.Config{
 		BootID:            c.bootID,
@@ -194,6 +200,7 @@ func (c *Core) Start() error {
 		Host:              c.Host,
 		Zone:              config.Zone,
 		Addresses:         config.AdvertisedAddresses,
+		Versions:          config.Versions,
 		JoinAddresses:     config.JoinAddresses,
 		ExpectedClusterID: config.ExpectedClusterID,
 		DeadNodeTimeout:   config.DeadNodeTimeout,

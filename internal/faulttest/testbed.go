@@ -75,7 +75,6 @@ func (t *testbed) identifyPeer(input io.Reader) (int, error) {
 	var prefix struct {
 		FrameHeader [12]byte
 		Magic       [8]byte
-		Version     uint32
 	}
 	var hello struct {
 		Addresses struct {

@@ -50,6 +50,7 @@ type Operation struct {
 	CreateUser         *CreateUser         `cbor:"18,keyasint,omitempty"`
 	DeleteUser         *DeleteUser         `cbor:"19,keyasint,omitempty"`
 	CreateCoordinators *CreateCoordinators `cbor:"13,keyasint,omitempty"`
+	ActivateVersion    *ActivateVersion    `cbor:"36,keyasint,omitempty"`
 }
 
 func (o *Operation) apply(t *transaction) error {
@@ -84,6 +85,8 @@ func (o *Operation) apply(t *transaction) error {
 		return o.DeleteUser.apply(t)
 	case o.CreateCoordinators != nil:
 		return o.CreateCoordinators.apply(t)
+	case o.ActivateVersion != nil:
+		return o.ActivateVersion.apply(t)
 	default:
 		return fmt.Errorf("%w: operation has no known field", errcode.ErrInvalidArgument)
 	}
@@ -101,7 +104,7 @@ func (v *View) ApplyCommand(command Command) (*View, *Delta, error) {
 		}
 	}
 	delta := t.buildDelta()
-	if delta.CountRows() == 0 {
+	if delta.CountRows() == 0 && delta.Counters == v.Counters {
 		return v, nil, firstErr
 	}
 	return t.View, delta, firstErr

@@ -8,6 +8,7 @@ import (
 	"github.com/churnlog/churnlog/internal/errcode"
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/network"
+	"github.com/churnlog/churnlog/internal/version"
 )
 
 // Join adds a node with a new NodeID, unless its Token has already joined.
@@ -21,11 +22,16 @@ type Join struct {
 	// It becomes removing and the new node takes its BrokerID. If the newest holder
 	// is another node, the join is refused with ErrNodeNameInUse.
 	Replaces identity.NodeID `cbor:"5,keyasint"`
+	// Versions must include the cluster version.
+	Versions version.Range `cbor:"6,keyasint"`
 }
 
 func (o *Join) apply(t *transaction) error {
 	if err := cmp.Or(ValidateNodeName(o.Name), ValidateZone(o.Zone), validateAddresses(o.Addresses)); err != nil {
 		return err
+	}
+	if err := o.Versions.Check(t.ClusterVersion); err != nil {
+		return fmt.Errorf("join node %q: %w", o.Name, err)
 	}
 	if _, hasJoined := t.FindJoinedNode(o.Name, o.Token); hasJoined {
 		return nil

@@ -8,6 +8,7 @@ import (
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/raft"
 	"github.com/churnlog/churnlog/internal/statemachine"
+	"github.com/churnlog/churnlog/internal/version"
 )
 
 // Counters only increase. They take the place of tombstones.
@@ -20,6 +21,8 @@ type Counters struct {
 	NodeDeletionVersion  uint64 `cbor:"4,keyasint"`
 	TopicDeletionVersion uint64 `cbor:"5,keyasint"`
 	UserDeletionVersion  uint64 `cbor:"6,keyasint"`
+	// ClusterVersion selects the formats that nodes write.
+	ClusterVersion version.Number `cbor:"16,keyasint"`
 }
 
 // View is one version of the cluster metadata. It is immutable, shares unchanged
@@ -51,6 +54,7 @@ type View struct {
 // is the only voter of the controller group.
 func NewInitialView(clusterID identity.ClusterID, founder Join) (*View, error) {
 	t := beginTransaction(newEmptyView(clusterID), 0)
+	t.ClusterVersion = founder.Versions.Max
 	if err := founder.apply(t); err != nil {
 		return nil, err
 	}
@@ -71,6 +75,15 @@ func (v *View) GetNode(id identity.NodeID) (Node, bool) { return getRow(v.nodes,
 
 // Nodes yields all nodes by ascending ID.
 func (v *View) Nodes() iter.Seq[Node] { return iterateRows(v.nodes) }
+
+// ListNodeIDs returns the IDs of all nodes in ascending order.
+func (v *View) ListNodeIDs() []identity.NodeID {
+	nodeIDs := make([]identity.NodeID, 0, v.CountNodes())
+	for node := range v.Nodes() {
+		nodeIDs = append(nodeIDs, node.ID)
+	}
+	return nodeIDs
+}
 
 // FindNodes returns the incarnations that have the given name, newest first.
 func (v *View) FindNodes(name string) []Node {

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"slices"
 	"time"
+
+	"github.com/churnlog/churnlog/internal/version"
 )
 
 const (
@@ -65,7 +67,7 @@ func (p *peer) handleDialFailure(err error) {
 		return
 	}
 	// These two need an operator. The backoff limits the warnings to a few per outage.
-	if p.dialBackoff < maxDialBackoff && (errors.Is(err, ErrProtocolVersion) || errors.Is(err, ErrClusterMismatch)) {
+	if p.dialBackoff < maxDialBackoff && (errors.Is(err, version.ErrUnsupported) || errors.Is(err, ErrClusterMismatch)) {
 		p.transport.config.Logger.Warn("peer is incompatible",
 			"peer_node_id", p.nodeID, "address", p.dialedAddress, "error", err)
 	}

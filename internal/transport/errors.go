@@ -6,11 +6,9 @@ import (
 	"github.com/churnlog/churnlog/internal/errcode"
 )
 
-// Reasons to refuse a handshake. The error of a call that one of them prevented
-// wraps both errcode.ErrUnavailable and the reason.
+// Reasons to refuse a handshake, besides version.ErrUnsupported. The error of a call that
+// one of them prevented wraps both errcode.ErrUnavailable and the reason.
 var (
-	// ErrProtocolVersion marks a peer that uses another version of the peer protocol.
-	ErrProtocolVersion = errcode.New("protocol_version", "unsupported peer protocol version")
 	// ErrClusterMismatch marks a peer with another ClusterID.
 	ErrClusterMismatch = errcode.New("cluster_mismatch", "nodes belong to different clusters")
 	// ErrNodeMismatch marks an address that does not belong to the dialed NodeID.

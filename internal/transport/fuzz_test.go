@@ -9,6 +9,7 @@ import (
 	"github.com/churnlog/churnlog/internal/codec"
 	"github.com/churnlog/churnlog/internal/errcode"
 	"github.com/churnlog/churnlog/internal/identity"
+	"github.com/churnlog/churnlog/internal/version"
 )
 
 // discardingReceiver accepts any payload of a frameMessages, which testNode does not.
@@ -31,7 +32,7 @@ func FuzzConnection(f *testing.F) {
 		encodeRequest(1, "echo", codec.Marshal("request")), encodeResponse(1, codec.Marshal("response"), nil),
 		encodeResponse(2, nil, errcode.ErrUnavailable))
 	for _, isDialer := range []bool{false, true} {
-		message := hello{ClusterID: testClusterID, NodeID: rawID, BootID: 1, Destination: localID}
+		message := hello{ClusterID: testClusterID, NodeID: rawID, BootID: 1, Destination: localID, Versions: version.Supported}
 		for message.Purpose = purposeLink; message.Purpose <= purposeForwarding; message.Purpose++ {
 			f.Add(isDialer, encodeHello(message), frames)
 			f.Add(isDialer, encodeHello(message), joinFrames(encodeRequest(1, "echo", nil)))

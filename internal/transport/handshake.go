@@ -1,21 +1,17 @@
 package transport
 
 import (
-	"encoding/binary"
+	"cmp"
 	"fmt"
 
 	"github.com/churnlog/churnlog/internal/codec"
 	"github.com/churnlog/churnlog/internal/errcode"
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/network"
+	"github.com/churnlog/churnlog/internal/version"
 )
 
-const (
-	protocolMagic = "churnlog"
-	// protocolVersion covers everything on the peer port, including the payloads
-	// that other packages define.
-	protocolVersion uint32 = 1
-)
+const protocolMagic = "churnlog"
 
 // purpose is what a connection carries after its handshake.
 type purpose uint8
@@ -27,7 +23,8 @@ const (
 	purposeForwarding purpose = 4
 )
 
-// hello is the first frame in each direction. The dialer sends it first.
+// hello is the first frame in each direction. The dialer sends it first. All releases
+// must decode it, so it can only gain fields.
 type hello struct {
 	Purpose purpose `cbor:"1,keyasint"`
 	// ClusterID and NodeID are zero if the sender is not a member yet.
@@ -39,6 +36,8 @@ type hello struct {
 	Destination identity.NodeID `cbor:"6,keyasint"`
 	// Refusal is set in the reply of an acceptor that closes the connection.
 	Refusal *errcode.Error `cbor:"7,keyasint,omitempty"`
+	// Versions are those that the dialer offers, or the one that the acceptor selects.
+	Versions version.Range `cbor:"8,keyasint"`
 }
 
 func (t *Transport) buildHello(use purpose, destination identity.NodeID) hello {
@@ -49,29 +48,30 @@ func (t *Transport) buildHello(use purpose, destination identity.NodeID) hello {
 		BootID:      t.config.BootID,
 		Addresses:   t.config.Addresses,
 		Destination: destination,
+		Versions:    t.config.Versions,
 	}
 }
 
 func encodeHello(message hello) []byte {
-	prefix := binary.LittleEndian.AppendUint32([]byte(protocolMagic), protocolVersion)
-	return append(prefix, codec.Marshal(message)...)
+	return append([]byte(protocolMagic), codec.Marshal(message)...)
 }
 
 func decodeHello(payload []byte) (hello, error) {
 	reader := codec.NewReader(payload)
-	magic, version := reader.ReadFixed(len(protocolMagic)), reader.ReadUint32()
-	if string(magic) != protocolMagic {
+	if magic := reader.ReadFixed(len(protocolMagic)); string(magic) != protocolMagic {
 		return hello{}, fmt.Errorf("expected magic %q, actual %q: %w", protocolMagic, magic, codec.ErrMalformed)
-	}
-	if version != protocolVersion {
-		return hello{}, fmt.Errorf("expected version %d, actual %d: %w", protocolVersion, version, ErrProtocolVersion)
 	}
 	return codec.Unmarshal[hello](reader.ReadFixed(reader.Len()))
 }
 
-// checkHello decides, for dialer and acceptor alike, whether the identities of
-// the two ends allow the connection.
-func (t *Transport) checkHello(remote hello) error {
+// checkHello decides, for dialer and acceptor alike, whether the two ends may connect,
+// and returns the version that they then speak.
+func (t *Transport) checkHello(remote hello) (version.Number, error) {
+	selected, err := version.Negotiate(remote.Versions, t.config.Versions)
+	return selected, cmp.Or(t.checkIdentity(remote), err)
+}
+
+func (t *Transport) checkIdentity(remote hello) error {
 	switch {
 	case remote.Purpose < purposeLink || remote.Purpose > purposeForwarding || remote.BootID == 0:
 		return fmt.Errorf("hello with purpose %d and boot ID %d: %w", remote.Purpose, remote.BootID, codec.ErrMalformed)
@@ -98,10 +98,11 @@ func (t *Transport) isMember(remote hello) bool {
 func (c *connection) answerHello(payload []byte) error {
 	t := c.transport
 	remote, err := decodeHello(payload)
-	if err == nil {
-		err = t.checkHello(remote)
-	}
 	reply := t.buildHello(remote.Purpose, remote.NodeID)
+	if err == nil {
+		reply.Versions.Max, err = t.checkHello(remote)
+		reply.Versions.Min = reply.Versions.Max
+	}
 	if err != nil {
 		t.stats.RefusedHandshakeCount++
 		reply.Refusal = errcode.From(err)
@@ -126,5 +127,6 @@ func (c *connection) checkReply(payload []byte) error {
 		return fmt.Errorf("refused by peer: %w", remote.Refusal)
 	}
 	c.remote = remote
-	return t.checkHello(remote)
+	_, err = t.checkHello(remote)
+	return err
 }

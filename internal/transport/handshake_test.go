@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"encoding/binary"
 	"testing"
 	"time"
 
@@ -9,6 +8,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/network"
+	"github.com/churnlog/churnlog/internal/version"
 )
 
 // frameRecorder is a network.Handler.
@@ -63,19 +63,30 @@ func TestLinkToTheWrongIdentityIsRefused(t *testing.T) {
 	}
 }
 
-func TestNewerProtocolVersionIsRefusedWithBothVersions(t *testing.T) {
+func TestAcceptorSelectsTheHighestCommonVersion(t *testing.T) {
 	c := newTestCluster(t, 1)
-	recorder := c.sendRawFrames(c.startNode(1), binary.LittleEndian.AppendUint32([]byte(protocolMagic), 99))
-	c.RunFor(roundTripsTimeout)
-	reply, err := decodeHello([]byte(recorder.frames[0]))
-	require.NoError(t, err)
-	require.ErrorIs(t, reply.Refusal, ErrProtocolVersion)
-	require.ErrorContains(t, reply.Refusal, "expected version 1, actual 99")
+	acceptor := c.startNode(1)
+	acceptor.config.Versions = version.Range{Min: 2, Max: 4}
+	offerVersions := func(offered version.Range) hello {
+		recorder := c.sendRawFrames(acceptor, encodeHello(hello{Purpose: purposeCall, BootID: 1, Versions: offered}))
+		c.RunFor(roundTripsTimeout)
+		reply, err := decodeHello([]byte(recorder.frames[0]))
+		require.NoError(t, err)
+		return reply
+	}
+	require.Equal(t, version.Range{Min: 3, Max: 3}, offerVersions(version.Range{Min: 1, Max: 3}).Versions)
+	require.Equal(t, version.Range{Min: 4, Max: 4}, offerVersions(version.Range{Min: 3, Max: 9}).Versions)
+	refusal := offerVersions(version.Range{Min: 5, Max: 9}).Refusal
+	require.ErrorIs(t, refusal, version.ErrUnsupported)
+	require.ErrorContains(t, refusal, "offers 5 to 9, and its peer accepts 2 to 4")
+
+	acceptor.SetMinVersion(4)
+	require.ErrorIs(t, offerVersions(version.Range{Min: 1, Max: 3}).Refusal, version.ErrUnsupported)
 }
 
 func TestInvalidFramesCloseOnlyTheirConnection(t *testing.T) {
 	encodePurpose := func(use purpose) []byte {
-		return encodeHello(hello{Purpose: use, ClusterID: testClusterID, NodeID: 3, BootID: 1, Destination: 1})
+		return encodeHello(hello{Purpose: use, ClusterID: testClusterID, NodeID: 3, BootID: 1, Destination: 1, Versions: version.Supported})
 	}
 	linkHello, callHello, selection := encodePurpose(purposeLink), encodePurpose(purposeCall), []byte{frameSelect}
 	testCases := map[string][][]byte{

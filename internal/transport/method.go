@@ -53,6 +53,24 @@ func (m Method[Request, Response]) Call(
 	}
 }
 
+// CallAll invokes m on each of nodeIDs, which must not be empty, and passes the responses
+// of the calls that succeeded to done.
+func (m Method[Request, Response]) CallAll(
+	t *Transport, nodeIDs []identity.NodeID, request Request, timeout time.Duration, done func(map[identity.NodeID]Response),
+) {
+	responses, pendingCount := map[identity.NodeID]Response{}, len(nodeIDs)
+	for _, nodeID := range nodeIDs {
+		m.Call(t, nodeID, request, timeout, func(response Response, err error) {
+			if err == nil {
+				responses[nodeID] = response
+			}
+			if pendingCount--; pendingCount == 0 {
+				done(responses)
+			}
+		})
+	}
+}
+
 // CallAddress invokes m on whichever node listens on address, over a connection
 // of its own. Either node may have no identity yet. If both have one, their
 // ClusterIDs must be equal. The request is limited to 1 MiB.

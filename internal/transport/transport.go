@@ -23,6 +23,7 @@ import (
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/network"
 	"github.com/churnlog/churnlog/internal/sched"
+	"github.com/churnlog/churnlog/internal/version"
 )
 
 const (
@@ -72,6 +73,8 @@ type Config struct {
 	ListenAddress string
 	// Addresses are advertised in every handshake.
 	Addresses network.Addresses
+	// Versions are the cluster versions that a handshake accepts. The default is version.Supported.
+	Versions version.Range
 	// HeartbeatInterval defaults to 200 ms.
 	HeartbeatInterval time.Duration
 	// SilenceTimeout is how long a link may deliver no byte before it is closed. It
@@ -129,6 +132,7 @@ type Transport struct {
 func New(config Config) *Transport {
 	config.HeartbeatInterval = cmp.Or(config.HeartbeatInterval, defaultHeartbeatInterval)
 	config.SilenceTimeout = cmp.Or(config.SilenceTimeout, defaultSilenceTimeout)
+	config.Versions = cmp.Or(config.Versions, version.Supported)
 	t := &Transport{config: config, handlers: map[string]requestHandler{}, peers: map[identity.NodeID]*peer{}}
 	t.refresh = sched.NewTrigger(config.Loop, func() { t.visitPeers((*peer).applyDirectory) })
 	return t
@@ -164,6 +168,12 @@ func (t *Transport) SetIdentity(clusterID identity.ClusterID, nodeID identity.No
 		t.ticker = sched.RepeatAligned(t.config.Loop, t.config.HeartbeatInterval, func() { t.visitPeers((*peer).tick) })
 		t.RefreshPeers()
 	}
+}
+
+// SetMinVersion makes later handshakes refuse a peer that supports only versions below
+// clusterVersion.
+func (t *Transport) SetMinVersion(clusterVersion version.Number) {
+	t.config.Versions.Min = clusterVersion
 }
 
 // Retain keeps a link to nodeID, and redials it with backoff, until the matching

@@ -12,7 +12,7 @@ import (
 // The values of docs/peer-protocol.md.
 const (
 	headerBytes      = 12
-	helloPrefixBytes = 12
+	helloPrefixBytes = 8
 	purposeLink      = 1
 	kindSelect       = 1
 	kindMessages     = 2
