@@ -69,6 +69,7 @@ func (c *Client) GetCluster(ctx context.Context) (Cluster, error) {
 func (c *Client) WaitForCondition(ctx context.Context, condition Condition) (Cluster, error) {
 	var latest Cluster
 	var steps stepCounter
+	copies := c.newCopyMeter(0)
 	err := c.retry(ctx, func() error {
 		cluster, err := c.pollCluster(ctx)
 		if cluster.ClusterID != "" {
@@ -83,7 +84,11 @@ func (c *Client) WaitForCondition(ctx context.Context, condition Condition) (Clu
 		}
 		summary := fmt.Sprintf("the cluster is not %s (groups: %d leaderless, %d under-replicated, %d reconfiguring)",
 			condition, cluster.LeaderlessGroupCount, cluster.UnderReplicatedGroupCount, cluster.ReconfiguringGroupCount)
-		return steps.reportPending(remainingCount, summary, cluster.Blockers)
+		pending := steps.reportPending(remainingCount, summary, cluster.Blockers)
+		if condition != Available && cluster.ReconfiguringGroupCount > 0 {
+			pending.Copy = copies.measureProgress(ctx)
+		}
+		return pending
 	})
 	return latest, err
 }

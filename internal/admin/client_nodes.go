@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"time"
@@ -27,6 +28,8 @@ func (s NodeSelector) String() string {
 		return fmt.Sprintf("node %q (ID %d)", s.Name, s.NodeID)
 	}
 }
+
+func (n Node) getSelector() NodeSelector { return NodeSelector{Name: n.Name, NodeID: n.NodeID} }
 
 // FindNode returns the node with selector.NodeID or, if that is 0, the newest
 // incarnation of selector.Name.
@@ -55,21 +58,34 @@ func (c *Client) RemoveNode(ctx context.Context, selector NodeSelector) (NodeRes
 	return c.changeNode(ctx, "/v1/nodes/remove", selector, 0)
 }
 
-// changeNode resolves the name before the first attempt, so that no retry can act on
-// a later incarnation.
+// changeNode gives nodes that were just started joinTimeout to make a removal possible.
 func (c *Client) changeNode(ctx context.Context, path string, selector NodeSelector, replacementTimeout time.Duration) (NodeResult, error) {
+	selector, err := c.resolveNode(ctx, selector, replacementTimeout)
+	if err != nil {
+		return NodeResult{}, err
+	}
+	var result NodeResult
+	joinWait := gracePeriod{duration: joinTimeout}
+	err = c.retry(ctx, func() error {
+		err := c.callOnce(ctx, Request{Method: http.MethodPost, Path: path, Body: selector}, &result)
+		if errors.Is(err, metadata.ErrTooFewNodes) && joinWait.isActive(ctx) {
+			return &pendingError{Progress{Summary: err.Error()}}
+		}
+		return err
+	})
+	return result, err
+}
+
+// resolveNode returns selector with a NodeID. It precedes the first attempt of a change,
+// so that no retry can act on a later incarnation.
+func (c *Client) resolveNode(ctx context.Context, selector NodeSelector, replacementTimeout time.Duration) (NodeSelector, error) {
 	var err error
 	if selector.NodeID == 0 {
 		selector.NodeID, err = c.resolveName(ctx, selector, replacementTimeout)
 	} else {
 		_, err = c.GetCluster(ctx) // learns other addresses, since a removal may end the node in use
 	}
-	if err != nil {
-		return NodeResult{}, err
-	}
-	var result NodeResult
-	err = c.Call(ctx, Request{Method: http.MethodPost, Path: path, Body: selector}, &result)
-	return result, err
+	return selector, err
 }
 
 // resolveName returns the newest incarnation of selector.Name. It waits up to joinTimeout
@@ -100,32 +116,41 @@ func (c *Client) resolveName(ctx context.Context, selector NodeSelector, replace
 // WaitUntilDrained returns once a node holds no replica, or is retired. It fails if the
 // drain is canceled.
 func (c *Client) WaitUntilDrained(ctx context.Context, nodeID identity.NodeID) error {
-	return c.waitForNode(ctx, nodeID, func(node Node) bool { return node.ReplicaCount == 0 })
+	return c.waitForDrain(ctx, nodeID, func(node Node) bool { return node.ReplicaCount == 0 })
 }
 
 // WaitUntilRemoved returns once a node is retired.
 func (c *Client) WaitUntilRemoved(ctx context.Context, nodeID identity.NodeID) error {
-	return c.waitForNode(ctx, nodeID, func(Node) bool { return false })
+	return c.waitForDrain(ctx, nodeID, func(Node) bool { return false })
 }
 
-// waitForNode polls a node that is being drained until it is retired or isFinished.
-func (c *Client) waitForNode(ctx context.Context, nodeID identity.NodeID, isFinished func(Node) bool) error {
+// waitForDrain polls a node that is being drained until it is retired or isFinished.
+func (c *Client) waitForDrain(ctx context.Context, nodeID identity.NodeID, isFinished func(Node) bool) error {
 	var steps stepCounter
-	return c.retry(ctx, func() error {
-		cluster, err := c.pollCluster(ctx)
-		if err != nil {
-			return err
-		}
-		node, exists := cluster.FindNode(NodeSelector{NodeID: nodeID})
-		selector := NodeSelector{Name: node.Name, NodeID: nodeID}
+	copies := c.newCopyMeter(nodeID)
+	return c.waitForNode(ctx, nodeID, func(node Node, blockers []string) error {
 		switch {
-		case node.State == NodeActive:
-			return fmt.Errorf("%s is active: its drain was canceled", selector)
-		case !exists || isFinished(node):
+		case node.State == NodeActive || node.State == NodeMaintenance:
+			return fmt.Errorf("%s is active: its drain was canceled", node.getSelector())
+		case isFinished(node):
 			return nil
 		}
 		summary := fmt.Sprintf("%s still has %s and %s",
-			selector, english.Plural(node.ReplicaCount, "replica", ""), english.Plural(node.LeaderCount, "leader", ""))
-		return steps.reportPending(node.ReplicaCount, summary, cluster.Blockers)
+			node.getSelector(), english.Plural(node.ReplicaCount, "replica", ""), english.Plural(node.LeaderCount, "leader", ""))
+		pending := steps.reportPending(node.ReplicaCount, summary, blockers)
+		pending.Copy = copies.measureProgress(ctx)
+		return pending
+	})
+}
+
+// waitForNode polls the status until a node is retired, or check returns no pendingError.
+func (c *Client) waitForNode(ctx context.Context, nodeID identity.NodeID, check func(node Node, blockers []string) error) error {
+	return c.retry(ctx, func() error {
+		cluster, err := c.pollCluster(ctx)
+		node, exists := cluster.FindNode(NodeSelector{NodeID: nodeID})
+		if err != nil || !exists {
+			return err
+		}
+		return check(node, cluster.Blockers)
 	})
 }

@@ -26,6 +26,8 @@ type Progress struct {
 	Summary string
 	// CompletedCount of TotalCount steps are done. TotalCount is 0 if it is unknown.
 	CompletedCount, TotalCount int
+	// Copy is zero unless the operation waits for moves.
+	Copy CopyProgress
 	// Blockers are the causes that the controller reports.
 	Blockers []string
 }
@@ -122,7 +124,7 @@ func (g *gracePeriod) isActive(ctx context.Context) bool {
 // highest number so far.
 type stepCounter struct{ totalCount int }
 
-func (s *stepCounter) reportPending(remainingCount int, summary string, blockers []string) error {
+func (s *stepCounter) reportPending(remainingCount int, summary string, blockers []string) *pendingError {
 	s.totalCount = max(s.totalCount, remainingCount)
 	return &pendingError{Progress{Summary: summary, CompletedCount: s.totalCount - remainingCount, TotalCount: s.totalCount, Blockers: blockers}}
 }

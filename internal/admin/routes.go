@@ -26,6 +26,11 @@ func (s *server) listRoutes() map[auth.Role]map[string]http.HandlerFunc {
 			"GET /v1/topics/{name}":  serveJSON(s.getTopic),
 			"GET /v1/local/replicas": serveJSON(s.getLocalReplicas),
 
+			"GET /v1/moves":               serveJSON(s.listMoves),
+			"GET /v1/config":              serveJSON(s.getSettings),
+			"GET /v1/nodes/check-stop":    serveJSON(s.checkStop),
+			"GET /v1/nodes/drain-preview": serveJSON(s.previewDrain),
+
 			"GET /v1/consumer-groups":           serveJSON(s.listConsumerGroups),
 			"GET /v1/consumer-groups/{name...}": serveJSON(s.getConsumerGroup),
 		},
@@ -50,8 +55,13 @@ func (s *server) listRoutes() map[auth.Role]map[string]http.HandlerFunc {
 			"DELETE /v1/topics/{name}": serveJSON(s.deleteTopic),
 			"POST /v1/verify":          s.serveVerify,
 
-			"POST /v1/upgrade/finalize":   serveJSON(s.finalizeUpgrade),
-			"POST /v1/topics/{name}/trim": serveJSON(s.trimTopic),
+			"POST /v1/upgrade/finalize":              serveJSON(s.finalizeUpgrade),
+			"POST /v1/topics/{name}/trim":            serveJSON(s.trimTopic),
+			"POST /v1/topics/{name}/transfer-leader": serveJSON(s.transferLeader),
+
+			"POST /v1/nodes/maintenance":     serveJSON(s.startMaintenance),
+			"POST /v1/nodes/end-maintenance": serveJSON(s.endMaintenance),
+			"PATCH /v1/config":               serveJSON(s.changeSettings),
 
 			"DELETE /v1/consumer-groups/{name...}": serveJSON(s.deleteConsumerGroup),
 

@@ -51,5 +51,7 @@ func describeNode(node controller.NodeStatus) Node {
 		AdminAddress:   node.Addresses.Admin,
 		DiskUsedBytes:  node.DiskUsedBytes,
 		DiskTotalBytes: node.DiskTotalBytes,
+
+		MaintenanceEndUnixMillis: node.MaintenanceEndUnixMillis,
 	}
 }

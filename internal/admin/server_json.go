@@ -12,6 +12,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/auth"
 	"github.com/churnlog/churnlog/internal/cluster"
+	"github.com/churnlog/churnlog/internal/controller"
 	"github.com/churnlog/churnlog/internal/coordinator"
 	"github.com/churnlog/churnlog/internal/errcode"
 	"github.com/churnlog/churnlog/internal/metadata"
@@ -44,6 +45,9 @@ var httpStatuses = map[string]int{
 	metadata.ErrTopicExists.Code:       http.StatusConflict,
 	metadata.ErrNodeRemoving.Code:      http.StatusConflict,
 	metadata.ErrLastNode.Code:          http.StatusConflict,
+	metadata.ErrTooFewNodes.Code:       http.StatusConflict,
+	controller.ErrQuorumAtRisk.Code:    http.StatusConflict,
+	ErrIneligibleLeader.Code:           http.StatusConflict,
 	coordinator.ErrGroupNotEmpty.Code:  http.StatusConflict,
 	errRequestTooLarge.Code:            http.StatusRequestEntityTooLarge,
 	errcode.ErrInternal.Code:           http.StatusInternalServerError,

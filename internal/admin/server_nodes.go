@@ -30,52 +30,52 @@ func (s *server) undrainNode(request *http.Request) (NodeResult, error) {
 
 func (s *server) removeNode(request *http.Request) (NodeResult, error) {
 	return s.changeNode(request, func(nodeID identity.NodeID) controller.Request {
-		return controller.Request{RemoveNode: &controller.RemoveNode{NodeID: nodeID}}
+		return controller.Request{RemoveNode: &controller.RemoveNode{NodeID: nodeID, ChecksNodeCount: true}}
 	})
 }
 
-// changeNode succeeds without a change if the selected incarnation is retired.
+// changeNode serves a request whose body is a NodeSelector.
 func (s *server) changeNode(request *http.Request, newChange func(identity.NodeID) controller.Request) (NodeResult, error) {
 	selector, err := decodeBody[NodeSelector](request)
 	if err != nil {
 		return NodeResult{}, err
 	}
-	if selector == (NodeSelector{}) {
-		return NodeResult{}, fmt.Errorf("%w: name or node_id is required", errcode.ErrInvalidArgument)
-	}
+	return s.changeSelectedNode(request, selector, newChange)
+}
+
+// changeSelectedNode succeeds without a change if the selected incarnation is retired.
+func (s *server) changeSelectedNode(request *http.Request, selector NodeSelector, newChange func(identity.NodeID) controller.Request) (NodeResult, error) {
 	view, err := s.syncView(request.Context())
 	if err != nil {
 		return NodeResult{}, err
 	}
-	if selector.NodeID != 0 && view.IsNodeRetired(selector.NodeID) {
-		return NodeResult{NodeSelector: selector, IsRetired: true}, nil
-	}
 	node, err := selectNode(view, selector)
-	if err != nil {
-		return NodeResult{}, err
+	if err != nil || node.IsRetired {
+		return node, err
 	}
-	view, err = s.submitChange(request, newChange(node.ID), "target_name", node.Name, "target_node_id", node.ID)
+	view, err = s.submitChange(request, newChange(node.NodeID), "target_name", node.Name, "target_node_id", node.NodeID)
 	wasRetiredConcurrently := errors.Is(err, metadata.ErrNodeNotFound)
 	if err != nil && !wasRetiredConcurrently {
 		return NodeResult{}, err
 	}
-	return NodeResult{
-		NodeSelector: NodeSelector{Name: node.Name, NodeID: node.ID},
-		IsRetired:    wasRetiredConcurrently || view.IsNodeRetired(node.ID),
-	}, nil
+	node.IsRetired = wasRetiredConcurrently || view.IsNodeRetired(node.NodeID)
+	return node, nil
 }
 
-func selectNode(view *metadata.View, selector NodeSelector) (metadata.Node, error) {
+func selectNode(view *metadata.View, selector NodeSelector) (NodeResult, error) {
 	if incarnations := view.FindNodes(selector.Name); selector.NodeID == 0 && len(incarnations) > 0 {
-		return incarnations[0], nil
+		selector.NodeID = incarnations[0].ID
 	}
-	node, exists := view.GetNode(selector.NodeID)
-	switch {
+	switch node, exists := view.GetNode(selector.NodeID); {
+	case selector == NodeSelector{}:
+		return NodeResult{}, fmt.Errorf("%w: name or node_id is required", errcode.ErrInvalidArgument)
+	case view.IsNodeRetired(selector.NodeID):
+		return NodeResult{NodeSelector: selector, IsRetired: true}, nil
 	case !exists:
-		return node, fmt.Errorf("%s: %w", selector, metadata.ErrNodeNotFound)
+		return NodeResult{}, fmt.Errorf("%s: %w", selector, metadata.ErrNodeNotFound)
 	case selector.Name != "" && selector.Name != node.Name:
-		return node, fmt.Errorf("%w: node ID %d belongs to %q, not to %q", errcode.ErrInvalidArgument, node.ID, node.Name, selector.Name)
+		return NodeResult{}, fmt.Errorf("%w: node ID %d belongs to %q, not to %q", errcode.ErrInvalidArgument, node.ID, node.Name, selector.Name)
 	default:
-		return node, nil
+		return NodeResult{NodeSelector: NodeSelector{Name: node.Name, NodeID: node.ID}}, nil
 	}
 }

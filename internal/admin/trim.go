@@ -70,15 +70,10 @@ func (r TrimRequest) selectGroup(view *metadata.View, topic metadata.Topic) (ide
 		return 0, fmt.Errorf("%w: partition and before_offset are required", errcode.ErrInvalidArgument)
 	case *r.BeforeOffset < 0:
 		return 0, fmt.Errorf("%w: before_offset is %d and must not be negative", errcode.ErrInvalidArgument, *r.BeforeOffset)
-	case *r.Partition < 0 || int(*r.Partition) >= len(topic.Groups):
-		return 0, fmt.Errorf("%w: partition is %d, and topic %q has partitions 0 to %d",
-			errcode.ErrInvalidArgument, *r.Partition, topic.Name, len(topic.Groups)-1)
-	case topic.IsDeleting:
-		return 0, fmt.Errorf("%w: %q is being deleted", metadata.ErrTopicNotFound, topic.Name)
 	}
-	group, _ := view.GetGroup(topic.Groups[*r.Partition])
-	if group.IsCreating {
-		return 0, fmt.Errorf("partition %d of topic %q is being created: %w", *r.Partition, topic.Name, errcode.ErrUnavailable)
+	group, err := selectPartition(view, topic, r.Partition)
+	if err != nil {
+		return 0, err
 	}
 	return group.ID, metadata.ValidateTopicName(topic.Name) // refuses an internal topic
 }

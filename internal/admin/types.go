@@ -32,6 +32,8 @@ const (
 	NodeDraining = "draining"
 	NodeDrained  = "drained"
 	NodeRemoving = "removing"
+	// NodeMaintenance replaces NodeActive during a maintenance.
+	NodeMaintenance = "maintenance"
 )
 
 // Node is one incarnation of a member.
@@ -49,6 +51,8 @@ type Node struct {
 	AdminAddress   string            `json:"admin_address"`
 	DiskUsedBytes  int64             `json:"disk_used_bytes"`
 	DiskTotalBytes int64             `json:"disk_total_bytes"`
+	// MaintenanceEndUnixMillis is when the node's maintenance expires, or 0 outside one.
+	MaintenanceEndUnixMillis int64 `json:"maintenance_end_ms"`
 }
 
 // NodeList is the response of GET /v1/nodes.
@@ -61,7 +65,7 @@ type InitResult struct {
 	ClusterID string `json:"cluster_id"`
 }
 
-// NodeSelector is the body of a request to drain, undrain or remove a node. Name
+// NodeSelector is the body of a request that changes a node. Name
 // alone selects its newest incarnation. If both fields are set, they must agree.
 type NodeSelector struct {
 	Name   string          `json:"name,omitempty"`

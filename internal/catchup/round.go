@@ -123,6 +123,7 @@ func (r *round) planRanges() {
 			r.remainingBytes += missing.SizeBytes
 		}
 		r.gapBytes = r.remainingBytes
+		t.progress.recordGap(r.gapBytes)
 		t.hasLargeGap = r.remainingBytes > smallGapChunks*t.service.config.ChunkBytes
 		if t.hasLargeGap && t.stagnantRoundCount+1 < maxStagnantRounds {
 			r.manifest.MachineState = nil // this round cannot be the last, and may wait long for admission
@@ -171,6 +172,7 @@ func (r *round) writeArrivedChunks() {
 func (r *round) writeChunk(arrived *chunk) {
 	t := r.transfer
 	t.service.stats.ReceivedBytes += uint64(arrived.SizeBytes)
+	t.progress.recordChunk(arrived.SizeBytes, r.getTime())
 	delaysLocalAppends := t.service.config.Replicas.ObserveBulkTransfer()
 	t.service.admission.RecordTransfer(arrived.SizeBytes, delaysLocalAppends || arrived.result.delaysAppends)
 	t.disk.submit(diskTask{

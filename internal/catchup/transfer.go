@@ -57,6 +57,7 @@ type Transfer struct {
 	destination *destination // used only by the tasks of disk
 	disk        diskSequence
 	sources     sourceChooser
+	progress    progressMeter
 
 	round *round // nil between a failure and the retry
 	// hasLargeGap keeps its value until the next round knows its gap, so a transfer
@@ -266,6 +267,7 @@ func (t *Transfer) scheduleRetry(err error) {
 
 	s.stats.FailedRoundCount++
 	t.failureCount++
+	t.progress.lastErr = err
 	level := slog.LevelDebug
 	if t.failureCount >= minWarningFailureCount && bits.OnesCount(t.failureCount) == 1 {
 		level = slog.LevelWarn // at powers of two only, which limits the rate

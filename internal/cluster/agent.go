@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/churnlog/churnlog/internal/catchup"
 	"github.com/churnlog/churnlog/internal/controller"
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/metadata"
@@ -37,6 +38,8 @@ type Config struct {
 	Store     *storage.Store
 	Transport *transport.Transport
 	Host      *replica.Host
+	// ListTransfers describes the copies that the node receives.
+	ListTransfers func() []catchup.Progress
 
 	Zone      string
 	Addresses network.Addresses
@@ -50,6 +53,8 @@ type Config struct {
 	// DeadNodeTimeout applies while this node leads the controller group.
 	DeadNodeTimeout time.Duration
 
+	// OnSettings receives the cluster settings of the first view, and each change.
+	OnSettings func(metadata.Settings)
 	// OnRetired is called once, when the node learns that its NodeID is retired.
 	OnRetired func()
 	// OnFailure receives an error after which the node must stop, or ErrMustRejoin.
@@ -123,6 +128,7 @@ func NewAgent(config Config) *Agent {
 	a.viewSync = newSharedCall(a.config.Loop, 0, a.fetchLatestView)
 	a.statusPoll = newSharedCall(a.config.Loop, minStatusInterval, a.collectStatus)
 	a.registerControllerMethods()
+	a.registerOperatorQueries()
 	releaseMethod.Handle(config.Transport, a.describeRelease)
 	config.Transport.SetDirectory(directory{a})
 	config.Transport.AddObserver(directory{a})

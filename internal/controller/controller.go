@@ -69,6 +69,7 @@ type Controller struct {
 	isCommittingReport bool
 
 	isCreatingCoordinators bool
+	maintenanceExpiry      *sched.Trigger
 
 	planning   *sched.Trigger
 	isPlanning bool      // from the capture of the input until its plan is applied
@@ -85,6 +86,7 @@ func Start(config Config, view *metadata.View) *Controller {
 		unappliedReports: map[identity.GroupID]metadata.ReportGroup{},
 	}
 	c.reportCommit = sched.NewTrigger(config.Loop, c.commitReports)
+	c.maintenanceExpiry = sched.NewTrigger(config.Loop, c.expireMaintenance)
 	c.planning = sched.NewTrigger(config.Loop, c.startPlan)
 	config.Logger.Info("became the controller leader", "term", config.Term, "view_version", view.Version)
 	c.HandleViewChange(view, nil)
@@ -98,6 +100,7 @@ func (c *Controller) GetTerm() raft.Term { return c.config.Term }
 func (c *Controller) Close() {
 	c.isClosed = true
 	c.reportCommit.Stop()
+	c.maintenanceExpiry.Stop()
 	c.planning.Stop()
 	for node := range c.view.Nodes() {
 		c.config.Transport.Release(node.ID)
@@ -108,6 +111,7 @@ func (c *Controller) Close() {
 func (c *Controller) HandleViewChange(view *metadata.View, delta *metadata.Delta) {
 	c.view = view
 	if delta == nil || len(delta.Nodes) > 0 || len(delta.DeletedNodes) > 0 {
+		c.maintenanceExpiry.Schedule()
 		c.updateMembers()
 	}
 	if delta == nil || len(delta.DeletedGroups) > 0 {

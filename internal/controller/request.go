@@ -18,10 +18,15 @@ type Request struct {
 	UndrainNode *UndrainNode `cbor:"5,keyasint,omitempty"`
 	RemoveNode  *RemoveNode  `cbor:"6,keyasint,omitempty"`
 
-	CreateUser         *metadata.CreateUser      `cbor:"18,keyasint,omitempty"`
-	DeleteUser         *metadata.DeleteUser      `cbor:"19,keyasint,omitempty"`
-	CreateCoordinators *CreateCoordinators       `cbor:"13,keyasint,omitempty"`
-	ActivateVersion    *metadata.ActivateVersion `cbor:"36,keyasint,omitempty"`
+	CreateUser         *metadata.CreateUser `cbor:"18,keyasint,omitempty"`
+	DeleteUser         *metadata.DeleteUser `cbor:"19,keyasint,omitempty"`
+	CreateCoordinators *CreateCoordinators  `cbor:"13,keyasint,omitempty"`
+
+	StartMaintenance   *StartMaintenance            `cbor:"24,keyasint,omitempty"`
+	EndMaintenance     *EndMaintenance              `cbor:"25,keyasint,omitempty"`
+	ChangeSettings     *metadata.ChangeSettings     `cbor:"26,keyasint,omitempty"`
+	SetPreferredLeader *metadata.SetPreferredLeader `cbor:"27,keyasint,omitempty"`
+	ActivateVersion    *metadata.ActivateVersion    `cbor:"36,keyasint,omitempty"`
 }
 
 // CreateTopic adds a topic. The topic is usable once none of its groups IsCreating.
@@ -57,6 +62,9 @@ type UndrainNode struct {
 // RemoveNode drains a node and then retires it. It succeeds for a retired node.
 type RemoveNode struct {
 	NodeID identity.NodeID `cbor:"1,keyasint"`
+	// ChecksNodeCount refuses, with metadata.ErrTooFewNodes, a live node whose replicas would
+	// have no node to move to. Two such removals could wait for each other forever.
+	ChecksNodeCount bool `cbor:"2,keyasint,omitempty"`
 }
 
 // Submit calls done once request is committed and applied, or has failed.
@@ -76,7 +84,13 @@ func (c *Controller) Submit(request Request, done func(error)) {
 	case request.UndrainNode != nil:
 		c.setNodeState(request.UndrainNode.NodeID, metadata.NodeActive, done)
 	case request.RemoveNode != nil:
-		c.setNodeState(request.RemoveNode.NodeID, metadata.NodeRemoving, done)
+		c.removeNode(*request.RemoveNode, done)
+	case request.StartMaintenance != nil:
+		c.runConfirmed(done, func() { c.startMaintenance(*request.StartMaintenance, done) })
+	case request.EndMaintenance != nil:
+		c.endMaintenance(request.EndMaintenance.NodeID, done)
+	case request.ChangeSettings != nil || request.SetPreferredLeader != nil:
+		c.proposeOperation(metadata.Operation{ChangeSettings: request.ChangeSettings, SetPreferredLeader: request.SetPreferredLeader}, done)
 	case request.CreateUser != nil || request.DeleteUser != nil:
 		c.proposeOperation(metadata.Operation{CreateUser: request.CreateUser, DeleteUser: request.DeleteUser}, done)
 	case request.ActivateVersion != nil:
@@ -88,4 +102,12 @@ func (c *Controller) Submit(request Request, done func(error)) {
 
 func (c *Controller) setNodeState(nodeID identity.NodeID, state metadata.NodeState, done func(error)) {
 	c.proposeOperation(metadata.Operation{SetNodeState: &metadata.SetNodeState{NodeID: nodeID, State: state}}, done)
+}
+
+func (c *Controller) removeNode(request RemoveNode, done func(error)) {
+	m := c.members[request.NodeID]
+	mayBeLive := m != nil && (m.isLive || c.isAwaitingContact(request.NodeID))
+	c.proposeOperation(metadata.Operation{SetNodeState: &metadata.SetNodeState{
+		NodeID: request.NodeID, State: metadata.NodeRemoving, ChecksNodeCount: request.ChecksNodeCount && mayBeLive,
+	}}, done)
 }

@@ -44,7 +44,7 @@ type NodeStatus struct {
 	Name     string            `cbor:"2,keyasint"`
 	Zone     string            `cbor:"3,keyasint"`
 	BrokerID identity.BrokerID `cbor:"4,keyasint"`
-	// State is "active", "draining", "drained" or "removing".
+	// State is "active", "draining", "drained", "maintenance" or "removing".
 	State        string            `cbor:"5,keyasint"`
 	IsLive       bool              `cbor:"6,keyasint"`
 	ReplicaCount int               `cbor:"7,keyasint"`
@@ -53,4 +53,6 @@ type NodeStatus struct {
 	// DiskUsedBytes and DiskTotalBytes are 0 until the node has reported them.
 	DiskUsedBytes  int64 `cbor:"10,keyasint"`
 	DiskTotalBytes int64 `cbor:"11,keyasint"`
+	// MaintenanceEndUnixMillis is that of metadata.Node.
+	MaintenanceEndUnixMillis int64 `cbor:"24,keyasint,omitempty"`
 }

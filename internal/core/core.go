@@ -204,6 +204,8 @@ func (c *Core) Start() error {
 		JoinAddresses:     config.JoinAddresses,
 		ExpectedClusterID: config.ExpectedClusterID,
 		DeadNodeTimeout:   config.DeadNodeTimeout,
+		ListTransfers:     c.CatchUp.ListProgress,
+		OnSettings:        c.applySettings,
 		OnRetired:         environment.OnRetired,
 		OnFailure:         environment.OnFailure,
 	})

@@ -51,6 +51,8 @@ type Operation struct {
 	DeleteUser         *DeleteUser         `cbor:"19,keyasint,omitempty"`
 	CreateCoordinators *CreateCoordinators `cbor:"13,keyasint,omitempty"`
 	ActivateVersion    *ActivateVersion    `cbor:"36,keyasint,omitempty"`
+	SetMaintenance     *SetMaintenance     `cbor:"24,keyasint,omitempty"`
+	ChangeSettings     *ChangeSettings     `cbor:"25,keyasint,omitempty"`
 }
 
 func (o *Operation) apply(t *transaction) error {
@@ -79,6 +81,10 @@ func (o *Operation) apply(t *transaction) error {
 		return o.ReportGroup.apply(t)
 	case o.SetPreferredLeader != nil:
 		return o.SetPreferredLeader.apply(t)
+	case o.SetMaintenance != nil:
+		return o.SetMaintenance.apply(t)
+	case o.ChangeSettings != nil:
+		return o.ChangeSettings.apply(t)
 	case o.CreateUser != nil:
 		return o.CreateUser.apply(t)
 	case o.DeleteUser != nil:

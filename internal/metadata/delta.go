@@ -28,12 +28,19 @@ type Delta struct {
 
 	Users        []auth.User `cbor:"11,keyasint,omitempty"`
 	DeletedUsers []string    `cbor:"12,keyasint,omitempty"`
+
+	// Settings is nil if they are unchanged. They count as one row.
+	Settings *Settings `cbor:"20,keyasint,omitempty"`
 }
 
 // CountRows returns the number of changed and deleted rows.
 func (d *Delta) CountRows() int {
-	return len(d.Nodes) + len(d.Topics) + len(d.Groups) + len(d.DeletedNodes) + len(d.DeletedTopics) + len(d.DeletedGroups) +
+	count := len(d.Nodes) + len(d.Topics) + len(d.Groups) + len(d.DeletedNodes) + len(d.DeletedTopics) + len(d.DeletedGroups) +
 		len(d.Users) + len(d.DeletedUsers)
+	if d.Settings != nil {
+		count++
+	}
+	return count
 }
 
 // ApplyDelta returns the successor of v. The error wraps ErrVersionGap unless delta
@@ -58,6 +65,7 @@ func (v *View) ApplyDelta(delta *Delta) (*View, error) {
 // deleted one.
 func (v *View) loadDelta(delta *Delta) error {
 	v.Version, v.Counters = delta.Version, delta.Counters
+	v.Settings = dereferenceOr(delta.Settings, v.Settings)
 	for _, id := range delta.DeletedGroups {
 		v.dropGroup(id)
 	}

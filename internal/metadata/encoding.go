@@ -48,6 +48,7 @@ func (v *View) Encode() []byte {
 		Topics:        slices.Collect(v.Topics()),
 		Groups:        slices.AppendSeq(make([]Group, 0, v.CountGroups()), v.Groups()),
 		Users:         slices.Collect(v.Users()),
+		Settings:      &v.Settings,
 	})
 }
 
@@ -76,6 +77,7 @@ type groupHeader struct {
 	IsAborting      bool
 	MoveReason      MoveReason
 	PreferredLeader identity.NodeID
+	IsLeaderPinned  bool
 	Version         uint64
 	VoterCount      uint8
 }
@@ -86,7 +88,8 @@ func (g Group) MarshalBinary() ([]byte, error) {
 	encoded, err := binary.Append(nil, binary.LittleEndian, &groupHeader{
 		ID: g.ID, Kind: g.Kind, TopicID: g.TopicID, Partition: g.Partition, IsCreating: g.IsCreating,
 		MoveVersion: g.Move.Version, Add: g.Move.Add, Remove: g.Move.Remove, IsAborting: g.Move.IsAborting,
-		MoveReason: g.MoveReason, PreferredLeader: g.PreferredLeader, Version: g.Version, VoterCount: uint8(len(g.Voters)),
+		MoveReason: g.MoveReason, PreferredLeader: g.PreferredLeader, IsLeaderPinned: g.IsLeaderPinned,
+		Version: g.Version, VoterCount: uint8(len(g.Voters)),
 	})
 	if err != nil {
 		return nil, err
@@ -108,7 +111,7 @@ func (g *Group) UnmarshalBinary(encoded []byte) error {
 	*g = Group{
 		ID: h.ID, Kind: h.Kind, TopicID: h.TopicID, Partition: h.Partition, IsCreating: h.IsCreating, Voters: voters,
 		Move:       raft.Move{Version: h.MoveVersion, Add: h.Add, Remove: h.Remove, IsAborting: h.IsAborting},
-		MoveReason: h.MoveReason, PreferredLeader: h.PreferredLeader, Version: h.Version,
+		MoveReason: h.MoveReason, PreferredLeader: h.PreferredLeader, IsLeaderPinned: h.IsLeaderPinned, Version: h.Version,
 	}
 	return nil
 }

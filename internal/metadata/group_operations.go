@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -64,16 +65,16 @@ func (v *View) checkPlacement(nodeIDs []identity.NodeID, replicaCount int) error
 		if slices.Contains(nodeIDs[:i], nodeID) {
 			return fmt.Errorf("%w: node ID %d is listed twice", errcode.ErrInvalidArgument, nodeID)
 		}
-		if !v.isNodeActive(nodeID) {
+		if !v.canReceiveReplicas(nodeID) {
 			return fmt.Errorf("node ID %d is not active: %w", nodeID, ErrStale)
 		}
 	}
 	return nil
 }
 
-func (v *View) isNodeActive(id identity.NodeID) bool {
+func (v *View) canReceiveReplicas(id identity.NodeID) bool {
 	node, _ := v.GetNode(id)
-	return node.State == NodeActive
+	return node.State == NodeActive && !node.IsInMaintenance()
 }
 
 // OpenMove starts a membership change in a created group that has none open.
@@ -93,10 +94,10 @@ func (o *OpenMove) apply(t *transaction) error {
 	if conflict := o.findConflict(t); conflict != "" {
 		return fmt.Errorf("move group %d from node ID %d to node ID %d: %s: %w", o.GroupID, o.Remove, o.Add, conflict, ErrStale)
 	}
-	if err := t.checkGroupUnchanged(o.GroupID); err != nil {
+	group, _ := t.GetGroup(o.GroupID)
+	if err := cmp.Or(t.checkGroupUnchanged(o.GroupID), t.checkMaintenanceKnown(group)); err != nil {
 		return err
 	}
-	group, _ := t.GetGroup(o.GroupID)
 	group.Move, group.MoveReason = raft.Move{Version: t.Version}, o.Reason
 	group.Move.Remove, _ = group.FindMember(o.Remove)
 	if o.Add != 0 {
@@ -121,7 +122,7 @@ func (o *OpenMove) findConflict(t *transaction) string {
 		return "the group is absent or creating"
 	case group.IsMoving():
 		return "another move is open"
-	case o.Add != 0 && (hasAdded || !t.isNodeActive(o.Add)):
+	case o.Add != 0 && (hasAdded || !t.canReceiveReplicas(o.Add)):
 		return "the target is a member or is not active"
 	case o.Remove != 0 && !hasRemoved:
 		return "the source is not a member"
@@ -200,7 +201,7 @@ func closeMove(group Group, outcome raft.MoveOutcome) Group {
 		members := slices.AppendSeq(make([]identity.Member, 0, len(group.Voters)+1), group.Members())
 		group.Voters = slices.DeleteFunc(members, func(member identity.Member) bool { return member == removed })
 		if group.PreferredLeader == removed.NodeID {
-			group.PreferredLeader = group.Voters[len(group.Voters)-1].NodeID
+			group.PreferredLeader, group.IsLeaderPinned = group.Voters[len(group.Voters)-1].NodeID, false
 		}
 	}
 	group.Move, group.MoveReason = raft.Move{}, 0
@@ -211,6 +212,8 @@ func closeMove(group Group, outcome raft.MoveOutcome) Group {
 type SetPreferredLeader struct {
 	GroupID identity.GroupID `cbor:"1,keyasint"`
 	NodeID  identity.NodeID  `cbor:"2,keyasint"`
+	// IsPinned becomes Group.IsLeaderPinned.
+	IsPinned bool `cbor:"3,keyasint,omitempty"`
 }
 
 func (o *SetPreferredLeader) apply(t *transaction) error {
@@ -218,13 +221,13 @@ func (o *SetPreferredLeader) apply(t *transaction) error {
 	if member, isMember := group.FindMember(o.NodeID); !isMember || member == group.Move.Add {
 		return fmt.Errorf("preferred leader %d is not a voter of group %d: %w", o.NodeID, o.GroupID, ErrStale)
 	}
-	if group.PreferredLeader == o.NodeID {
+	if group.PreferredLeader == o.NodeID && group.IsLeaderPinned == o.IsPinned {
 		return nil
 	}
 	if err := t.checkGroupUnchanged(group.ID); err != nil {
 		return err
 	}
-	group.PreferredLeader = o.NodeID
+	group.PreferredLeader, group.IsLeaderPinned = o.NodeID, o.IsPinned
 	t.writeGroup(group)
 	return nil
 }

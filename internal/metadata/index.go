@@ -36,6 +36,7 @@ func isTokenLess(a, b identity.Token) bool { return compareTokens(a, b) < 0 }
 func newEmptyView(clusterID identity.ClusterID) *View {
 	return &View{
 		ClusterID:         clusterID,
+		Settings:          DefaultSettings(),
 		nodes:             newTable[identity.NodeID, *Node](cmp.Less),
 		topics:            newTable[identity.Token, *Topic](isTokenLess),
 		groups:            newTable[identity.GroupID, *Group](cmp.Less),
@@ -55,6 +56,7 @@ func (v *View) newSuccessor() *View {
 		ClusterID:          v.ClusterID,
 		Version:            v.Version + 1,
 		Counters:           v.Counters,
+		Settings:           v.Settings,
 		nodes:              v.nodes.clone(),
 		topics:             v.topics.clone(),
 		groups:             v.groups.clone(),

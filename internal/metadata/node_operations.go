@@ -74,11 +74,13 @@ func (v *View) findFreeBrokerID() identity.BrokerID {
 }
 
 // SetNodeState drains, undrains or removes a node. Draining a removing node has no
-// effect. Only the last active node is refused: any other drain or removal waits
-// until the cluster has the capacity to finish it.
+// effect. The last active node is refused. An accepted drain or removal waits until
+// the cluster has the capacity to finish it.
 type SetNodeState struct {
 	NodeID identity.NodeID `cbor:"1,keyasint"`
 	State  NodeState       `cbor:"2,keyasint"`
+	// ChecksNodeCount refuses the change if View.CheckNodeCountWithout fails.
+	ChecksNodeCount bool `cbor:"3,keyasint,omitempty"`
 }
 
 func (o *SetNodeState) apply(t *transaction) error {
@@ -97,6 +99,11 @@ func (o *SetNodeState) apply(t *transaction) error {
 	}
 	if err := cmp.Or(t.checkNodeUnchanged(node.ID), t.checkNotLastNode(node)); err != nil {
 		return err
+	}
+	if o.ChecksNodeCount {
+		if err := t.CheckNodeCountWithout(node); err != nil {
+			return fmt.Errorf("node %q cannot leave: %w", node.Name, err)
+		}
 	}
 	node.State = o.State
 	t.writeNode(node)

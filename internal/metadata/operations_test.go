@@ -147,7 +147,7 @@ func TestDelayedOperationDoesNotOverwriteLaterChange(t *testing.T) {
 	for _, pair := range [][2]Operation{
 		{newSetState(2, NodeDraining), newSetState(2, NodeActive)},
 		{{SetAddresses: &SetAddresses{2, network.Addresses{Peer: "a:1"}}}, {SetAddresses: &SetAddresses{2, network.Addresses{Peer: "b:1"}}}},
-		{{SetPreferredLeader: &SetPreferredLeader{group.ID, 2}}, {SetPreferredLeader: &SetPreferredLeader{group.ID, 3}}},
+		{{SetPreferredLeader: &SetPreferredLeader{GroupID: group.ID, NodeID: 2}}, {SetPreferredLeader: &SetPreferredLeader{GroupID: group.ID, NodeID: 3}}},
 		{
 			{AlterTopic: &AlterTopic{ID: group.TopicID, RetentionTime: new(time.Second)}},
 			{AlterTopic: &AlterTopic{ID: group.TopicID, RetentionTime: new(time.Duration(0))}},
@@ -163,7 +163,7 @@ func TestDelayedOperationDoesNotOverwriteLaterChange(t *testing.T) {
 func TestRefusedOperationDoesNotStopItsCommand(t *testing.T) {
 	f := newFixture(t, 4)
 	id := f.createPartition(1, 2, 3).ID
-	err := f.tryApply(newSetState(9, NodeDraining), newMove(id, 1, 4), Operation{SetPreferredLeader: &SetPreferredLeader{id, 2}})
+	err := f.tryApply(newSetState(9, NodeDraining), newMove(id, 1, 4), Operation{SetPreferredLeader: &SetPreferredLeader{GroupID: id, NodeID: 2}})
 	require.ErrorIs(t, err, ErrNodeNotFound)
 	require.True(t, f.mustGetGroup(id).IsMoving())
 	require.EqualValues(t, 2, f.mustGetGroup(id).PreferredLeader)

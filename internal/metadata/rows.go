@@ -65,6 +65,8 @@ type Node struct {
 	Addresses network.Addresses `cbor:"7,keyasint"`
 	// Version is the View.Version that last changed this row.
 	Version uint64 `cbor:"8,keyasint"`
+	// MaintenanceEndUnixMillis is when the node's maintenance expires, or 0 outside one.
+	MaintenanceEndUnixMillis int64 `cbor:"24,keyasint,omitempty"`
 }
 
 // TopicSettings are the properties of a topic that AlterTopic can change.
@@ -140,6 +142,8 @@ type Group struct {
 	MoveReason MoveReason
 	// PreferredLeader is the node of one of Voters.
 	PreferredLeader identity.NodeID
+	// IsLeaderPinned means that an operator chose PreferredLeader, so rebalancing keeps it.
+	IsLeaderPinned bool
 	// Version is the View.Version that last changed this row.
 	Version uint64
 }

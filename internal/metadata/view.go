@@ -32,6 +32,7 @@ type View struct {
 	// Version increases by one with each command that changes a row.
 	Version uint64
 	Counters
+	Settings Settings
 
 	nodes  table[identity.NodeID, *Node]
 	topics table[identity.Token, *Topic]

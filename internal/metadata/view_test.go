@@ -37,7 +37,7 @@ func (f *fixture) drawOperation() Operation {
 		newReport(group.ID, group.Move.Version, raft.MoveCompleted),
 		newReport(group.ID, group.Move.Version, raft.MoveAborted),
 		newSealReport(group.ID),
-		{SetPreferredLeader: &SetPreferredLeader{group.ID, node.ID}},
+		{SetPreferredLeader: &SetPreferredLeader{GroupID: group.ID, NodeID: node.ID}},
 	}
 	return operations[f.random.IntN(len(operations))]
 }

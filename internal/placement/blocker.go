@@ -16,6 +16,8 @@ const (
 	CauseNoQuorum  Cause = "too few voters are reachable for a quorum"
 	CauseOutage    Cause = "repair is delayed or rate-limited because a zone or more than a third of the nodes is unreachable"
 	CauseMoveLimit Cause = "the limit on open moves per node is reached"
+
+	CauseMaintenance Cause = "the voter is needed for a quorum until the maintenance of another node ends"
 )
 
 // Blocker counts the groups whose required change waits for one cause.
@@ -49,6 +51,7 @@ type blockerKey struct {
 
 // addBlocker records that cause blocks moving g off source, which may be nil.
 func (p *planner) addBlocker(cause Cause, source *node, g *group) {
+	p.plan.BlockedMoves = append(p.plan.BlockedMoves, PendingMove{GroupID: g.row.ID, Source: source.getID(), Reason: getRequiredReason(source), Cause: cause})
 	key := blockerKey{cause, source}
 	if index, exists := p.blockerIndexes[key]; exists {
 		p.plan.Blockers[index].GroupCount++

@@ -30,10 +30,10 @@ func (p *planner) chooseLeader(g *group) *node {
 }
 
 // evacuateLeaders takes leadership off the replicas that are going away, whether or
-// not their moves have started. A node that is only restarting stays preferred.
+// not their moves have started, and off nodes in maintenance. A node that is only restarting stays preferred.
 func (p *planner) evacuateLeaders() {
 	for _, g := range p.groups {
-		if g.isTransferable && (g.leader.isLeaving || !g.hasMember(g.leader)) {
+		if g.isTransferable && (g.leader.isLeaving || g.leader.isInMaintenance || !g.hasMember(g.leader)) {
 			if leader := p.chooseLeader(g); leader != nil {
 				g.setLeader(leader)
 			}
@@ -43,7 +43,7 @@ func (p *planner) evacuateLeaders() {
 
 // canRebalanceLeader excludes internal groups, whose leaders rebuild soft state.
 func canRebalanceLeader(g *group) bool {
-	return g.isTransferable && !g.isInternal && g.quorumMargin >= 0 && g.leader.isInService()
+	return g.isTransferable && !g.isInternal && !g.row.IsLeaderPinned && g.quorumMargin >= 0 && g.leader.isInService()
 }
 
 // balanceLeaderCounts transfers leadership until no leader's node leads two more

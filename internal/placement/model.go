@@ -27,6 +27,8 @@ type node struct {
 	isLeaving bool
 	// isTarget means that it may gain replicas: it is live, active and has disk space.
 	isTarget bool
+	// isInMaintenance means that it may stop at any time, and is not dead however long it is down.
+	isInMaintenance bool
 
 	groups      []*group
 	shardCount  int // of groups
@@ -67,8 +69,8 @@ func (n *node) getID() identity.NodeID {
 
 func (n *node) isDownFor(timeout time.Duration) bool { return !n.IsLive && n.Downtime >= timeout }
 
-// isInService reports whether n is live and active.
-func (n *node) isInService() bool { return n.IsLive && !n.isLeaving }
+// isInService reports whether n is live, active and not in maintenance.
+func (n *node) isInService() bool { return n.IsLive && !n.isLeaving && !n.isInMaintenance }
 
 // isDiskWithin reports whether disk usage plus addedBytes is at most maxFraction.
 func (n *node) isDiskWithin(maxFraction float64, addedBytes int64) bool {

@@ -28,7 +28,7 @@ func (p *planner) loadOpenMove(g *group) {
 
 func (p *planner) hasTargetFailed(target *node) bool {
 	// The margin above MaxDiskFraction keeps an aborted move from being opened again.
-	abortDiskFraction := (1 + p.limits.MaxDiskFraction) / 2
+	abortDiskFraction := p.diskScale * (1 + p.limits.MaxDiskFraction) / 2
 	return target != nil &&
 		(target.isLeaving || target.isDownFor(p.limits.MoveTargetTimeout) || !target.isDiskWithin(abortDiskFraction, 0))
 }
@@ -40,7 +40,7 @@ func hasReasonEnded(g *group, source *node) bool {
 	case g.row.Move.Add.IsZero():
 		return len(g.row.Voters) <= g.targetVoterCount
 	default:
-		return g.row.MoveReason != metadata.ReasonRebalance && source.isInService()
+		return g.row.MoveReason != metadata.ReasonRebalance && !source.isLeaving && (source.IsLive || source.isInMaintenance)
 	}
 }
 
@@ -91,5 +91,5 @@ func (p *planner) canReceive(target *node) bool {
 
 // hasSpace reports whether n is a target whose disk can also hold a replica of g.
 func (p *planner) hasSpace(n *node, g *group) bool {
-	return n.isTarget && n.isDiskWithin(p.limits.MaxDiskFraction, n.incomingBytes+g.SizeBytes)
+	return n.isTarget && n.isDiskWithin(p.diskScale*p.limits.MaxDiskFraction, n.incomingBytes+g.SizeBytes)
 }

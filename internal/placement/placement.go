@@ -70,7 +70,7 @@ type Limits struct {
 	MaxIncomingBytes int64
 	// MaxOutageRepairs bounds the open repairs in the cluster during an outage.
 	MaxOutageRepairs int
-	// MaxDiskFraction is the disk usage that no move may exceed on its target.
+	// MaxDiskFraction is the disk usage that no move may exceed on its target, at the default disk limit.
 	MaxDiskFraction float64
 	// SoftPeerLimit is the number of peers above which a node is given another one
 	// only if zone spread or balance requires it.
@@ -102,6 +102,8 @@ type Plan struct {
 	Operations []metadata.Operation
 	// Blockers explains the required changes that cannot start yet.
 	Blockers []Blocker
+	// BlockedMoves lists the changes that Blockers counts.
+	BlockedMoves []PendingMove
 	// InternalReplicaCount is the target size of internal groups. Unlike
 	// View.GetTargetReplicaCount, it does not count dead nodes that hold nothing.
 	InternalReplicaCount int

@@ -20,6 +20,8 @@ type planner struct {
 	view   *metadata.View
 	limits Limits
 	plan   Plan
+	// diskScale is the ratio of the cluster's disk limit to the default. It multiplies each disk threshold.
+	diskScale float64
 
 	nodes     []*node
 	nodesByID map[identity.NodeID]*node
@@ -57,6 +59,11 @@ func PlanChanges(input Input) Plan {
 	p.retireNodes()
 	p.replaceCreatingGroups()
 	p.planRequiredMoves()
+	if !p.view.Settings.IsRebalancing {
+		p.evacuateLeaders()
+		p.emitLeaders()
+		return p.plan
+	}
 	p.spreadZones()
 	// Balancing before a backlog has its targets would fill the same nodes twice.
 	if !p.hasBacklog {
@@ -79,6 +86,7 @@ func PlanChanges(input Input) Plan {
 // replicas. It also plans aborts, because they decide how open moves are modeled.
 func newPlanner(input Input, newReplicaCount int) *planner {
 	p := &planner{view: input.View, limits: input.Limits, blockerIndexes: map[blockerKey]int{}}
+	p.diskScale = float64(input.View.Settings.DiskLimitPercent) / float64(metadata.DefaultSettings().DiskLimitPercent)
 	p.loadNodes(input.GetNodeStatus)
 	p.loadGroups(input.GetGroupLoad)
 	p.markWarmPartitions()
@@ -120,8 +128,9 @@ func (p *planner) loadNodes(getStatus func(identity.NodeID) NodeStatus) {
 			id: row.ID, name: row.Name, state: row.State, NodeStatus: getStatus(row.ID),
 		})
 		n := &nodes[len(nodes)-1]
-		n.isLeaving = row.State != metadata.NodeActive || n.isDownFor(p.limits.DeadNodeTimeout)
-		n.isTarget = n.isInService() && n.isDiskWithin(p.limits.MaxDiskFraction, 0)
+		n.isInMaintenance = row.IsInMaintenance()
+		n.isLeaving = row.State != metadata.NodeActive || n.isDownFor(p.limits.DeadNodeTimeout) && !n.isInMaintenance
+		n.isTarget = n.isInService() && n.isDiskWithin(p.diskScale*p.limits.MaxDiskFraction, 0)
 		if !n.isLeaving {
 			p.stayingNodeCount++
 		}

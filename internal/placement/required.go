@@ -41,7 +41,7 @@ func (p *planner) chooseSource(g *group, isOutage bool) *node {
 	for _, n := range g.members {
 		if n.isLeaving || len(g.members) > g.targetVoterCount {
 			choice.offerCandidate(n, rank{
-				penalizeIf(!n.isLeaving), penalizeIf(isOutage && p.isRepairDeferred(n)), penalizeIf(n.IsLive),
+				penalizeIf(!n.isLeaving), penalizeIf(isOutage && p.isRepairDeferred(n)), penalizeIf(n.IsLive && !n.isInMaintenance),
 				-int64(g.countInZone(n.zone, nil)), -int64(len(n.groups)),
 			})
 		}
@@ -59,6 +59,8 @@ func (p *planner) planRequiredMove(g *group, source *node, isOutage bool) Cause 
 		return CauseOutage
 	case !p.canSend(source):
 		return CauseMoveLimit
+	case isOversized && g.isNeededForMaintenance(source):
+		return CauseMaintenance
 	case isOversized && (!g.isInternal || p.hostsOnlyInternalGroups(source)):
 		// An internal group gives up a voter only as the last step of a drain, so a
 		// drain that is blocked anyway does not lower its fault tolerance.
@@ -80,7 +82,7 @@ func (p *planner) planRequiredMove(g *group, source *node, isOutage bool) Cause 
 
 func getRequiredReason(source *node) metadata.MoveReason {
 	switch {
-	case source == nil:
+	case source == nil || !source.isLeaving:
 		return metadata.ReasonResize
 	case source.state == metadata.NodeActive:
 		return metadata.ReasonRepair
@@ -140,7 +142,7 @@ func (p *planner) isRepairDeferred(n *node) bool {
 func (p *planner) retireNodes() {
 	for _, n := range p.nodes {
 		// Metadata refuses to retire the last active node.
-		isExpired := n.isDownFor(p.limits.RetirementTimeout) && p.stayingNodeCount > 0
+		isExpired := n.isDownFor(p.limits.RetirementTimeout) && !n.isInMaintenance && p.stayingNodeCount > 0
 		if (n.state == metadata.NodeRemoving || isExpired) && p.view.CountReplicas(n.id) == 0 {
 			p.emitOperation(metadata.Operation{RetireNode: &metadata.RetireNode{NodeID: n.id, IsDead: isExpired}})
 		}

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"fmt"
 	"sync"
 	"time"
@@ -23,8 +24,8 @@ const (
 )
 
 const (
-	fullFraction      = 0.95
-	exhaustedFraction = 0.98
+	defaultFullFraction = 0.95
+	exhaustedFraction   = 0.98
 	// hysteresisFraction is how far usage must fall below a threshold to leave its level.
 	hysteresisFraction = 0.005
 	// maxUnmeasuredFraction is the growth after which usage is measured ahead of schedule.
@@ -46,6 +47,13 @@ type spaceState struct {
 	level           DiskLevel
 	noSpaceUntil    time.Time
 	unmeasuredBytes int64
+	fullFraction    float64 // 0 until SetFullFraction
+}
+
+// SetFullFraction sets the usage at which the level is DiskFull.
+func (s *Store) SetFullFraction(fraction float64) {
+	s.space.fullFraction = fraction
+	s.updateDiskLevel()
 }
 
 // GetDiskLevel returns the current level of the data volume.
@@ -92,7 +100,7 @@ func (s *Store) updateDiskLevel() {
 	switch {
 	case isAtLeast(DiskExhausted, exhaustedFraction) || s.hasRecentNoSpace():
 		s.space.level, message = DiskExhausted, "the disk is exhausted: replicas fall behind unless their groups need them"
-	case isAtLeast(DiskFull, fullFraction):
+	case isAtLeast(DiskFull, cmp.Or(s.space.fullFraction, defaultFullFraction)):
 		s.space.level, message = DiskFull, "the disk is full: groups that need this node refuse appends"
 	default:
 		s.space.level, log, message = DiskNormal, s.config.Logger.Info, "the disk has space again"
