@@ -29,7 +29,7 @@ func (f *fileSet) flush() {
 		return
 	}
 	f.releaseWrittenPages()
-	switch err := f.writeTails(writeMode == modeDirect || writeMode == modeDontCache); {
+	switch err := f.writeTails(); {
 	case err == nil:
 	case !vfs.IsNoSpace(err):
 		f.store.config.OnFailure(err)
@@ -39,15 +39,12 @@ func (f *fileSet) flush() {
 }
 
 // writeTails writes everything that was appended before the call.
-func (f *fileSet) writeTails(keepsPartialPage bool) error {
+func (f *fileSet) writeTails() error {
 	f.writeMutex.Lock()
 	defer f.writeMutex.Unlock()
 	for _, pending := range f.selectTails(func(tail *fileTail) bool { return tail.writtenEnd < tail.end }) {
 		if f.failure != nil {
 			break
-		}
-		if keepsPartialPage && pending.end-pending.tail.writtenEnd >= minDirectWriteBytes {
-			pending.end -= pending.end % vfs.PageBytes
 		}
 		baseOffset := pending.tail.baseOffset
 		err := f.useFile(baseOffset, f.openOrCreate, func(file vfs.File) error { return f.writeTail(file, pending) })
@@ -83,14 +80,10 @@ func (f *fileSet) selectTails(matches func(*fileTail) bool) []tailPrefix {
 func (f *fileSet) writeTail(file vfs.File, pending tailPrefix) error {
 	tail, buffer := pending.tail, acquireScratch()
 	defer buffer.release()
-	buffer.resize(64 << 10) // aligns it
 	for tail.writtenEnd < pending.end {
 		data := buffer.resize(min(pending.end-tail.writtenEnd, maxWriteBytes))
-		if headBytes := int(-tail.writtenEnd & (vfs.PageBytes - 1)); headBytes > 0 && pending.end%vfs.PageBytes == 0 && writeMode != 0 {
-			data = data[:headBytes]
-		}
 		f.gatherUnwritten(tail, data)
-		if err := writeData(file, data, tail.writtenEnd); err != nil {
+		if _, err := file.WriteAt(data, tail.writtenEnd); err != nil {
 			return err
 		}
 		f.store.writeCount.Add(1)
@@ -100,7 +93,7 @@ func (f *fileSet) writeTail(file vfs.File, pending tailPrefix) error {
 		f.mutex.Unlock()
 	}
 	start, end := tail.writebackEnd, pending.end-pending.end%writebackUnitBytes
-	if end <= start || writeMode != 0 {
+	if end <= start {
 		return nil
 	}
 	tail.writebackEnd = end
@@ -142,7 +135,7 @@ func (f *fileSet) syncRange(firstBaseOffset, lastBaseOffset, lastSizeBytes int64
 	if len(unsynced) == 0 {
 		return nil
 	}
-	if err := f.writeTails(false); err != nil {
+	if err := f.writeTails(); err != nil {
 		return err
 	}
 	if err := f.syncTails(unsynced); err != nil {
@@ -166,9 +159,6 @@ func (f *fileSet) recordSyncFailure(err error) error {
 
 // syncTails requires syncMutex, without which syncedEnd never changes.
 func (f *fileSet) syncTails(unsynced []tailPrefix) error {
-	if writeMode == modeNoWrite {
-		return nil
-	}
 	hasNewFile, hasReaders := false, f.hasReaders.Swap(false)
 	for _, pending := range unsynced {
 		unneededEnd := pending.end

@@ -19,11 +19,13 @@ import (
 )
 
 const (
+	// flushInterval is the time between the flushes of a log that holds pages.
+	flushInterval = 250 * time.Millisecond
 	// flushThresholdBytes is the unwritten size at which a log is flushed earlier.
 	flushThresholdBytes = 256 << 10
 	// maxBufferedBytes is the page memory of all logs above which the store writes
 	// and frees every page. The host's backpressure bounds what arrives meanwhile.
-	maxBufferedBytes = 128 << 20
+	maxBufferedBytes = 64 << 20
 	// minFlushDelay groups the flushes that are due at nearly the same time.
 	minFlushDelay = 10 * time.Millisecond
 )
@@ -90,12 +92,7 @@ func NewStore(config Config) *Store {
 
 // GetUnwrittenBytes returns the size of the appends that only memory holds. The
 // host bounds it by applying no commands while it is large.
-func (s *Store) GetUnwrittenBytes() int64 {
-	if flushInterval >= time.Second {
-		return max(s.unwrittenBytes.Load()-48<<20, 0)
-	}
-	return s.unwrittenBytes.Load()
-}
+func (s *Store) GetUnwrittenBytes() int64 { return s.unwrittenBytes.Load() }
 
 // GetStats returns the current statistics.
 func (s *Store) GetStats() Stats {

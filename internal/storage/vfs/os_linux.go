@@ -38,19 +38,3 @@ func (f osFile) setStatusFlags(flags int) error {
 		return err
 	})
 }
-
-func (f osFile) WriteWithFlags(data []byte, offset int64, flags int) error {
-	return callWithDescriptor(f.File, "pwritev2", func(descriptor int) error {
-		_, err := unix.Pwritev2(descriptor, [][]byte{data}, offset, flags)
-		if errors.Is(err, unix.EINVAL) && f.setStatusFlags(0) == nil {
-			_, err = unix.Pwritev2(descriptor, [][]byte{data}, offset, flags)
-		}
-		return err
-	})
-}
-
-func (f osFile) WriteDirect(data []byte, offset int64) error {
-	f.BypassCache()
-	_, err := f.File.WriteAt(data, offset)
-	return errors.Join(err, f.setStatusFlags(0))
-}

@@ -113,20 +113,13 @@ func (f *logFile) appendFrame(buffer []byte, header frameHeader, payload [][]byt
 		buffer = append(buffer, part...)
 	}
 	sizeBytes := max(f.sizeBytes, end)
-	if padsExtension {
-		sizeBytes += -sizeBytes & (vfs.PageBytes - 1)
-	}
 	padding := zeros[:min(-end&(vfs.PageBytes-1), sizeBytes-end)] // the next frame overwrites it
-	isSplit := start != f.offset-int64(len(f.lastPage))
-	if err := f.writeAndSync(append(buffer, padding...), start); err != nil {
+	if _, err := f.WriteAt(append(buffer, padding...), start); err != nil {
 		return err
 	}
 	f.lastPage = append(f.lastPage[:0], buffer[len(buffer)&^(vfs.PageBytes-1):]...)
 	f.offset, f.sizeBytes, f.hasFailedFrame = end, sizeBytes, false
-	if isSplit && usesDataSync {
-		return f.Sync()
-	}
-	return nil
+	return f.Sync()
 }
 
 // resumeAfterFrame continues the file after the replayed frame of frameBytes that ends at

@@ -21,7 +21,6 @@ type writer struct {
 	queue      sched.Queue
 	commitTask func() // w.commitQueued, allocated once
 	allocator  *allocator
-	pipeline   pipeline
 
 	// The queue owns these fields.
 	fullFiles       []usedFile // unreleased files before file, oldest first
@@ -116,16 +115,6 @@ func (w *writer) scheduleCommit() {
 }
 
 func (w *writer) commitQueued() {
-	writeFrame := w.writeFrame
-	if pipelineDepth > 0 {
-		if w.pipeline.buffers == nil {
-			w.startPipeline()
-		}
-		w.pipeline.buffers <- <-w.pipeline.buffers
-		writeFrame = func(payload [][]byte, replayStart Position) error {
-			return w.startFrame(<-w.pipeline.buffers, payload, replayStart)
-		}
-	}
 	w.mutex.Lock()
 	payload, replayStart := w.queuedBuffers, w.replayStart
 	w.queuedBuffers, w.isScheduled = nil, false
@@ -134,7 +123,7 @@ func (w *writer) commitQueued() {
 	if w.hasFailed || (len(payload) == 0 && !w.canRecycleFile(replayStart)) {
 		return
 	}
-	if err := writeFrame(payload, replayStart); vfs.IsNoSpace(err) {
+	if err := w.writeFrame(payload, replayStart); vfs.IsNoSpace(err) {
 		w.retryCommit(payload)
 		return
 	} else if err != nil {
@@ -142,9 +131,7 @@ func (w *writer) commitQueued() {
 		w.config.OnFailure(fmt.Errorf("commit WAL frame at position %d: %w", w.end, err))
 		return
 	}
-	if pipelineDepth == 0 {
-		w.config.OnDurable(w.end)
-	}
+	w.config.OnDurable(w.end)
 	for w.canRecycleFile(replayStart) {
 		w.allocator.recycleFile(w.fullFiles[0].id)
 		w.fullFiles = w.fullFiles[1:]
