@@ -55,8 +55,7 @@ func describeWaitingGroups(view *metadata.View, plan recovery.Plan) []WaitingGro
 	describeNodes := func(members []identity.Member) []NodeSelector {
 		nodes := make([]NodeSelector, len(members))
 		for index, member := range members {
-			node, _ := view.GetNode(member.NodeID)
-			nodes[index] = NodeSelector{Name: node.Name, NodeID: member.NodeID}
+			nodes[index] = newNodeSelector(view, member.NodeID)
 		}
 		return nodes
 	}

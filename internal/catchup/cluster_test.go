@@ -46,6 +46,7 @@ type staticPeers func(identity.NodeID) string
 func (p staticPeers) GetPeerAddress(nodeID identity.NodeID) string      { return p(nodeID) }
 func (staticPeers) IsRetired(identity.NodeID) bool                      { return false }
 func (staticPeers) ObserveAddresses(identity.NodeID, network.Addresses) {}
+func (staticPeers) GetViewPosition() identity.ViewPosition              { return identity.ViewPosition{} }
 func (staticPeers) HandleRetirement()                                   {}
 func (staticPeers) HandleMessages(identity.NodeID, []byte)              {}
 func (staticPeers) BuildHeartbeat(identity.NodeID) []byte               { return nil }

@@ -21,6 +21,8 @@ type cursor struct {
 	// Index is that of the newest manifest from which Files has names.
 	Index raft.Index              `cbor:"1,keyasint"`
 	Files map[string]fileProgress `cbor:"2,keyasint"` // by name
+	// Generation is that of the sources. Another one may have other bytes at the same positions.
+	Generation raft.Generation `cbor:"9,keyasint,omitempty"`
 }
 
 type fileProgress struct {
@@ -39,6 +41,9 @@ func (d *destination) loadCursor() error {
 	}
 	if err != nil {
 		d.config.Logger.Warn("discarded a catch-up cursor", "error", err)
+	}
+	if stored.Generation != d.progress.Generation {
+		stored = cursor{}
 	}
 	d.progress.Index = stored.Index
 	for _, name := range slices.Sorted(maps.Keys(stored.Files)) {

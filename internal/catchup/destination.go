@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/churnlog/churnlog/internal/raft"
 	"github.com/churnlog/churnlog/internal/statemachine"
 	"github.com/churnlog/churnlog/internal/storage/vfs"
 )
@@ -45,8 +46,8 @@ type destination struct {
 	hasCursorFile    bool
 }
 
-func newDestination(config *Config, directory string) *destination {
-	return &destination{config: config, directory: directory, progress: cursor{Files: map[string]fileProgress{}}}
+func newDestination(config *Config, directory string, generation raft.Generation) *destination {
+	return &destination{config: config, directory: directory, progress: cursor{Generation: generation, Files: map[string]fileProgress{}}}
 }
 
 // prepare finds the durable prefixes that the machine and earlier transfers wrote.

@@ -40,7 +40,7 @@ func FuzzResponse(f *testing.F) {
 		if err != nil {
 			require.ErrorIs(t, err, codec.ErrMalformed)
 		}
-		requireValidRanges(t, newDestination(nil, replicasDirectory).listMissingRanges(decoded.Files))
+		requireValidRanges(t, newDestination(nil, replicasDirectory, 0).listMissingRanges(decoded.Files))
 	})
 }
 
@@ -81,7 +81,7 @@ func FuzzCursor(f *testing.F) {
 		require.NoError(t, disk.MkdirAll(directory))
 		require.NoError(t, vfs.ReplaceFile(disk, foreignPath, []byte{1}))
 		require.NoError(t, vfs.ReplaceFile(disk, directory+"/file", make([]byte, storedBytes)))
-		d := newDestination(&Config{FS: disk, Logger: slog.New(slog.DiscardHandler)}, directory)
+		d := newDestination(&Config{FS: disk, Logger: slog.New(slog.DiscardHandler)}, directory, 0)
 		content := append(binary.LittleEndian.AppendUint32(nil, cursorFormatVersion), document...)
 		content = append(binary.LittleEndian.AppendUint32(nil, codec.Checksum(content)), content...)
 		require.NoError(t, vfs.ReplaceFile(disk, d.getPath(cursorFileName), content))

@@ -36,7 +36,8 @@ const (
 
 // Request describes a replica that has to catch up.
 type Request struct {
-	GroupID identity.GroupID
+	GroupID    identity.GroupID
+	Generation raft.Generation
 	// Directory holds the files of Machine. It need not exist, but its parent must be durable.
 	Directory string
 	// Machine is the replica's open machine. The transfer only takes snapshots of it.
@@ -87,7 +88,7 @@ func (s *Service) Start(request Request) *Transfer {
 	t := &Transfer{
 		service:           s,
 		request:           request,
-		destination:       newDestination(&s.config, request.Directory),
+		destination:       newDestination(&s.config, request.Directory, request.Generation),
 		disk:              diskSequence{pool: s.writers},
 		sources:           sourceChooser{failureCounts: map[identity.ReplicaID]int{}},
 		shortestRoundTime: math.MaxInt64,

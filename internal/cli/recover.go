@@ -18,7 +18,8 @@ metadata that only the missing nodes still have are lost for good, and offsets a
 `
 
 func newRecoverCommand() *cobra.Command {
-	return newParentCommand("recover", "Restart groups that cannot elect a leader", newTrustDiskCommand())
+	return newParentCommand("recover", "Restart groups that cannot elect a leader",
+		newRecoverPlanCommand(), newRecoverApplyCommand(), newTrustDiskCommand())
 }
 
 func newTrustDiskCommand() *cobra.Command {
@@ -34,7 +35,7 @@ changes only groups that wait for an unreachable node, and needs no controller l
 Starting the missing nodes is always safer.
 
 ` + trustDiskRisk + `
-The exit status is 1 if a group has lost its majority, which this command cannot repair.`,
+The exit status is 1 if a group has lost its majority, which needs "recover apply".`,
 		Example: `  churnlog recover trust-disk --dry-run
   churnlog recover trust-disk
   churnlog status --wait-for available
@@ -52,7 +53,8 @@ The exit status is 1 if a group has lost its majority, which this command cannot
 			return err
 		}
 		if lostCount := countLostGroups(result); lostCount > 0 {
-			err = fmt.Errorf("no majority of voters is left in %s: start the missing nodes", english.Plural(lostCount, "group", ""))
+			err = fmt.Errorf("no majority of voters is left in %s: start the missing nodes, or run `churnlog recover plan`",
+				english.Plural(lostCount, "group", ""))
 		}
 		return cmp.Or(options.printResult(command, result, formatTrustResult(result)), err)
 	}

@@ -130,6 +130,7 @@ func NewAgent(config Config) *Agent {
 	a.registerControllerMethods()
 	a.registerOperatorQueries()
 	releaseMethod.Handle(config.Transport, a.describeRelease)
+	fetchViewMethod.Handle(config.Transport, a.handleFetchView)
 	config.Transport.SetDirectory(directory{a})
 	config.Transport.AddObserver(directory{a})
 	config.Host.AddObserver(a.handleGroupChange)
@@ -203,6 +204,8 @@ func (a *Agent) retire() {
 	a.config.Logger.Info("this node was removed from the cluster or replaced", "node_id", a.GetNodeID())
 	a.isRetired.Store(true)
 	a.stop()
+	a.config.Host.FreezeReplicas()
+	a.enrollment.storeRetirement()
 	a.config.Loop.Post(a.config.OnRetired)
 }
 

@@ -27,7 +27,7 @@ func (a *Agent) GetAddresses(nodeID identity.NodeID) network.Addresses {
 // is safe for concurrent use.
 func (a *Agent) IsLive(nodeID identity.NodeID) bool {
 	// All peers refuse a retired node, which must still direct its clients to them.
-	return !a.isNodeRetired(nodeID) && (a.isRetired.Load() || a.soft.isLive(nodeID))
+	return !a.isNodeExcluded(nodeID) && (a.isRetired.Load() || a.soft.isLive(nodeID))
 }
 
 // AnnounceDeparture tells all nodes that this process is about to exit, so that they
@@ -70,6 +70,7 @@ func (a *Agent) suspectUnreachablePeers() {
 		for node := range a.GetView().Nodes() {
 			a.suspectNode(node.ID)
 		}
+		a.probeForRetirement()
 	}
 }
 
@@ -105,7 +106,7 @@ func (d directory) GetPeerAddress(nodeID identity.NodeID) string {
 	return d.agent.GetAddresses(nodeID).Peer
 }
 
-func (d directory) IsRetired(nodeID identity.NodeID) bool { return d.agent.isNodeRetired(nodeID) }
+func (d directory) IsRetired(nodeID identity.NodeID) bool { return d.agent.isNodeExcluded(nodeID) }
 
 func (d directory) HandleRetirement() { d.agent.retire() }
 

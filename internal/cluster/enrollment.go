@@ -67,6 +67,19 @@ func (e *enrollment) start() {
 		}
 		e.assumeIdentity(view)
 	}
+	if stored.IsRetired {
+		a.retire()
+	}
+}
+
+// storeRetirement keeps a node that was declared lost from resuming its groups after a
+// restart, when it may reach only other lost nodes.
+func (e *enrollment) storeRetirement() {
+	store := e.agent.config.Store
+	if retired := store.GetIdentity(); !retired.IsRetired {
+		retired.IsRetired, retired.IsProvisional = true, false
+		store.ReplaceIdentity(retired, func() {})
+	}
 }
 
 // checkClusterID accepts the zero ID of an empty node.

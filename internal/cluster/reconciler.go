@@ -95,7 +95,7 @@ func (r *reconciler) isAssigned(groupID identity.GroupID) bool {
 func (r *reconciler) reconcile() {
 	view := r.agent.GetView()
 	assignments := listAssignments(view, r.agent.GetNodeID())
-	if r.durableView != nil && slices.EqualFunc(assignments, r.durableAssignments, isEqualAfterRestart) {
+	if r.durableView != nil && r.durableView.History == view.History && slices.EqualFunc(assignments, r.durableAssignments, isEqualAfterRestart) {
 		r.assignReplicas(view, assignments)
 	} else {
 		r.saveView()
@@ -105,7 +105,7 @@ func (r *reconciler) reconcile() {
 // isEqualAfterRestart also compares the creation state, because a group that is
 // still creating after a restart serves no client until a newer view arrives.
 func isEqualAfterRestart(left, right replica.Assignment) bool {
-	return left.ReplicaID == right.ReplicaID && len(left.InitialVoters) == len(right.InitialVoters)
+	return left.ReplicaID == right.ReplicaID && left.Origin == right.Origin && len(left.InitialVoters) == len(right.InitialVoters)
 }
 
 func (r *reconciler) saveView() {
@@ -158,9 +158,9 @@ func listAssignments(view *metadata.View, nodeID identity.NodeID) []replica.Assi
 		member, _ := group.FindMember(nodeID)
 		assignment := replica.Assignment{
 			GroupID: group.ID, ReplicaID: member.ReplicaID, Kind: group.Kind,
-			Move: group.Move, PreferredLeader: group.PreferredLeader,
+			Move: group.Move, PreferredLeader: group.PreferredLeader, Origin: group.Origin,
 		}
-		if group.IsCreating {
+		if group.IsCreating || group.IsRestarting() {
 			assignment.InitialVoters = group.Voters
 			if group.ID == identity.ControllerGroupID {
 				assignment.InitialState = view.Encode()

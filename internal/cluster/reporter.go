@@ -134,12 +134,7 @@ func (r *reporter) takeChangedGroups() []controller.GroupReport {
 func (r *reporter) describeGroup(status *replica.Status) controller.GroupReport {
 	bytesPerSecond, hasRate := r.rates[status.GroupID].getRate()
 	return controller.GroupReport{
-		Committed: metadata.ReportGroup{
-			GroupID:     status.GroupID,
-			MoveVersion: status.CommittedConfiguration.MoveVersion,
-			MoveOutcome: status.CommittedConfiguration.MoveOutcome,
-			IsSealed:    status.IsSealed,
-		},
+		Committed:      metadata.NewGroupReport(status.GroupID, status.CommittedConfiguration, status.IsSealed),
 		SizeBytes:      status.SizeBytes,
 		BytesPerSecond: bytesPerSecond,
 		HasRate:        hasRate,

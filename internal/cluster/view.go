@@ -73,7 +73,7 @@ func (a *Agent) advanceView(view *metadata.View, delta *metadata.Delta) {
 	if !a.publishView(view) {
 		return
 	}
-	if view.IsNodeRetired(a.GetNodeID()) {
+	if view.IsNodeExcluded(a.GetNodeID()) {
 		a.retire()
 		return
 	}
@@ -130,7 +130,7 @@ func (a *Agent) applyViewUpdate(update viewUpdate, done func(error)) {
 		view, err := metadata.DecodeView(update.EncodedView)
 		a.config.Loop.Post(func() {
 			if err == nil {
-				a.advanceView(view, nil)
+				err = a.adoptView(view)
 			}
 			done(err)
 		})

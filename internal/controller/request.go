@@ -27,6 +27,7 @@ type Request struct {
 	ChangeSettings     *metadata.ChangeSettings     `cbor:"26,keyasint,omitempty"`
 	SetPreferredLeader *metadata.SetPreferredLeader `cbor:"27,keyasint,omitempty"`
 	ActivateVersion    *metadata.ActivateVersion    `cbor:"36,keyasint,omitempty"`
+	Recover            *Recover                     `cbor:"32,keyasint,omitempty"`
 }
 
 // CreateTopic adds a topic. The topic is usable once none of its groups IsCreating.
@@ -77,6 +78,8 @@ func (c *Controller) Submit(request Request, done func(error)) {
 		c.runConfirmed(done, func() { c.alterTopic(*request.AlterTopic, done) })
 	case request.DeleteTopic != nil:
 		c.proposeOperation(metadata.Operation{DeleteTopic: request.DeleteTopic}, done)
+	case request.Recover != nil:
+		c.recoverGroups(request.Recover, done)
 	case request.CreateCoordinators != nil:
 		c.createCoordinators(request.CreateCoordinators, done)
 	case request.DrainNode != nil:

@@ -21,7 +21,7 @@ type survey struct {
 	nodes   map[identity.NodeID]*surveyedNode // exactly the nodes of view
 	leaders map[identity.GroupID]surveyedLeader
 
-	awaitedNodes                                                             findings
+	awaitedNodes, withoutMajority                                            findings
 	leaderless, underReplicated, reconfiguring, misplacedLeaders, unreported findings
 	unreachableNodes, unconfirmedNodes, retiringNodes                        findings
 }
@@ -139,6 +139,9 @@ func (s *survey) inspectGroup(group metadata.Group, internalReplicaCount int, is
 		healthyCount = min(healthyCount, leader.HealthyVoterCount)
 	} else {
 		s.addGroup(&s.leaderless, group)
+		if 2*healthyCount <= len(group.Voters) && !group.IsCreating {
+			s.addGroup(&s.withoutMajority, group)
+		}
 		for _, voter := range group.Voters {
 			if node := s.nodes[voter.NodeID]; !node.IsLive && 2*healthyCount > len(group.Voters) {
 				node.isAwaited = true
@@ -191,6 +194,8 @@ func (s *survey) evaluateConditions(status *Status, plan placement.Plan) {
 		s.unreachableNodes.describe("unreachable nodes that hold replicas"),
 		s.unconfirmedNodes.describe("nodes that have not answered yet"),
 		s.leaderless.describe("groups without a leader"),
+		s.withoutMajority.describe("groups without a majority (start their nodes or, if those are lost for good, run `churnlog recover plan`)"),
+		describeIncompleteRecovery(s.view),
 		s.awaitedNodes.describe("nodes that these groups need if their other voters have rebooted (see `churnlog recover trust-disk --help`)"),
 		s.underReplicated.describe("groups with too few live, caught-up voters"),
 		s.reconfiguring.describe("groups that are being created, moved or deleted"),

@@ -226,6 +226,7 @@ func (c *Core) Start() error {
 	})
 	c.Recovery = recovery.NewService(recovery.Config{
 		BootID:    c.bootID,
+		Loop:      environment.Loop,
 		Transport: c.Transport,
 		Host:      c.Host,
 		Agent:     c.Agent,

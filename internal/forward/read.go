@@ -49,6 +49,7 @@ type Read struct {
 
 	FoundOffset, FoundMillis int64
 
+	generation   raft.Generation // of Machine
 	appliedIndex raft.Index
 	destination  destination
 }
@@ -77,7 +78,8 @@ func (o *readOperation) sendReads(reads []*Read, maxBytes int) {
 	readsByNode := map[identity.NodeID][]*Read{}
 	for _, read := range reads {
 		chosen := o.router.ensureLane(read.GroupID).chooseDestination()
-		*read = Read{Query: read.Query, Machine: o.router.findLocalCopy(read.Query), destination: chosen}
+		local, _ := o.router.config.Host.GetStatus(read.GroupID)
+		*read = Read{Query: read.Query, Machine: findLocalCopy(&local, read.Query), generation: local.Term.GetGeneration(), destination: chosen}
 		readsByNode[chosen.nodeID] = append(readsByNode[chosen.nodeID], read)
 	}
 	for _, nodeID := range slices.Sorted(maps.Keys(readsByNode)) {
@@ -86,9 +88,8 @@ func (o *readOperation) sendReads(reads []*Read, maxBytes int) {
 }
 
 // findLocalCopy returns the machine of a follower that has applied the first record of
-// query, or nil. Applied records are committed, and so equal on all replicas.
-func (r *Router) findLocalCopy(query Query) *partition.Machine {
-	status, _ := r.config.Host.GetStatus(query.GroupID)
+// query, or nil. Applied records are committed, and so equal on all replicas of a generation.
+func findLocalCopy(status *replica.Status, query Query) *partition.Machine {
 	machine, isPartition := status.Machine.(*partition.Machine)
 	if !isPartition || query.MaxBytes <= 0 || status.Role != raft.RoleFollower || status.IsRecovering {
 		return nil
@@ -167,4 +168,7 @@ func (r *Read) setResult(result *readResult) {
 	r.Err, r.Leader, r.appliedIndex = decodeError(result.Err), result.Leader, result.AppliedIndex
 	r.Offsets = partition.Offsets{Start: result.StartOffset, End: result.EndOffset}
 	r.Batches, r.FoundOffset, r.FoundMillis = result.Batches, result.FoundOffset, result.FoundMillis
+	if r.Err == nil && r.Machine != nil && r.generation != r.Leader.Term.GetGeneration() {
+		r.Err = fmt.Errorf("the local replica of group %d precedes a disaster recovery: %w", r.GroupID, errcode.ErrUnavailable)
+	}
 }

@@ -1,7 +1,6 @@
 package kafka
 
 import (
-	"math"
 	"net"
 	"slices"
 	"strconv"
@@ -17,7 +16,7 @@ import (
 const noValue = -1
 
 // getLeaderEpoch returns the Raft term as a Kafka leader epoch.
-func getLeaderEpoch(leader replica.Leader) int32 { return int32(min(leader.Term, math.MaxInt32)) }
+func getLeaderEpoch(leader replica.Leader) int32 { return leader.Term.GetLeaderEpoch() }
 
 // describeBroker returns the endpoint of node, or false if it has no valid one.
 func describeBroker(cluster Cluster, node metadata.Node) (kmsg.MetadataResponseBroker, bool) {

@@ -94,7 +94,7 @@ func (c *connection) serveOffsetForLeaderEpoch(current *call, request *kmsg.Offs
 	for _, topic := range request.Topics {
 		listed := kmsg.OffsetForLeaderEpochResponseTopic{Topic: topic.Topic}
 		for _, requested := range topic.Partitions {
-			listed.Partitions = append(listed.Partitions, findEpochEnd(&set.targets[index], set.sources[index], requested.LeaderEpoch))
+			listed.Partitions = append(listed.Partitions, c.server.findEpochEnd(&set.targets[index], set.sources[index], requested.LeaderEpoch))
 			index++
 		}
 		response.Topics = append(response.Topics, listed)
@@ -102,14 +102,23 @@ func (c *connection) serveOffsetForLeaderEpoch(current *call, request *kmsg.Offs
 	return c.output.writeResponse(current.header, response)
 }
 
-// findEpochEnd returns the high watermark as the end of every epoch so far. Clients ask
-// only to detect truncation, which never affects committed records, so the partition
-// needs no epoch table that would grow with each election.
-func findEpochEnd(t *target, source readSource, epoch int32) kmsg.OffsetForLeaderEpochResponseTopicPartition {
+// findEpochEnd returns the high watermark as the end of every epoch since the last disaster
+// recovery. Clients ask only to detect truncation, which nothing else causes.
+func (s *Server) findEpochEnd(t *target, source readSource, epoch int32) kmsg.OffsetForLeaderEpochResponseTopicPartition {
 	result := kmsg.NewOffsetForLeaderEpochResponseTopicPartition()
 	result.Partition, result.ErrorCode = t.partitionIndex, t.errorCode
-	if t.errorCode == 0 && epoch >= 0 && epoch <= getLeaderEpoch(source.leader) {
+	switch {
+	case t.errorCode != 0 || epoch < 0 || epoch > getLeaderEpoch(source.leader):
+	case !source.precedesRecovery(epoch):
 		result.LeaderEpoch, result.EndOffset = epoch, source.getOffsets().End
+	case source.forwarded != nil:
+		result.ErrorCode = kerr.NotLeaderForPartition.Code
+	default:
+		if endOffset, err := source.machine.FindEpochEnd(epoch); err != nil {
+			result.ErrorCode = s.translateReadError(t, err)
+		} else {
+			result.LeaderEpoch, result.EndOffset = epoch, endOffset
+		}
 	}
 	return result
 }

@@ -51,12 +51,22 @@ func (s *readSource) getOffsets() partition.Offsets {
 	return s.machine.GetOffsets()
 }
 
-// checkEpoch does not fence an older epoch: no record that a client has read is ever truncated.
+// checkEpoch fences an older epoch only if it precedes a disaster recovery. Nothing else
+// truncates a record that a client has read.
 func (s *readSource) checkEpoch() (errorCode int16) {
-	if s.clientEpoch > getLeaderEpoch(s.leader) {
+	switch {
+	case s.clientEpoch > getLeaderEpoch(s.leader):
 		return kerr.UnknownLeaderEpoch.Code
+	case s.precedesRecovery(s.clientEpoch):
+		return kerr.FencedLeaderEpoch.Code
+	default:
+		return 0
 	}
-	return 0
+}
+
+func (s *readSource) precedesRecovery(epoch int32) bool {
+	generation := s.leader.Term.GetGeneration()
+	return generation > 0 && epoch >= 0 && epoch < generation.GetFirstTerm().GetLeaderEpoch()
 }
 
 func (s *readSet) addPartition(topic topicKey, partitionIndex, clientEpoch int32) {

@@ -53,6 +53,7 @@ type Operation struct {
 	ActivateVersion    *ActivateVersion    `cbor:"36,keyasint,omitempty"`
 	SetMaintenance     *SetMaintenance     `cbor:"24,keyasint,omitempty"`
 	ChangeSettings     *ChangeSettings     `cbor:"25,keyasint,omitempty"`
+	Recover            *Recover            `cbor:"32,keyasint,omitempty"`
 }
 
 func (o *Operation) apply(t *transaction) error {
@@ -85,6 +86,8 @@ func (o *Operation) apply(t *transaction) error {
 		return o.SetMaintenance.apply(t)
 	case o.ChangeSettings != nil:
 		return o.ChangeSettings.apply(t)
+	case o.Recover != nil:
+		return o.Recover.apply(t)
 	case o.CreateUser != nil:
 		return o.CreateUser.apply(t)
 	case o.DeleteUser != nil:

@@ -44,13 +44,13 @@ func (d *Delta) CountRows() int {
 }
 
 // ApplyDelta returns the successor of v. The error wraps ErrVersionGap unless delta
-// belongs to the same cluster and has the next version, and codec.ErrMalformed if
+// belongs to the same cluster and History and has the next version, and codec.ErrMalformed if
 // it would leave a reference to a missing row.
 func (v *View) ApplyDelta(delta *Delta) (*View, error) {
 	if err := checkFormatVersion(delta.FormatVersion); err != nil {
 		return nil, err
 	}
-	if delta.ClusterID != v.ClusterID || delta.Version != v.Version+1 {
+	if delta.ClusterID != v.ClusterID || delta.Version != v.Version+1 || delta.Counters.History.Token != v.History.Token {
 		return nil, fmt.Errorf("apply delta %d of cluster %v to view %d of cluster %v: %w",
 			delta.Version, delta.ClusterID, v.Version, v.ClusterID, ErrVersionGap)
 	}

@@ -65,7 +65,8 @@ func DecodeView(encoded []byte) (*View, error) {
 	return view, nil
 }
 
-// groupHeader is the fixed-size part of an encoded Group. The voters follow it.
+// groupHeader is the fixed-size part of an encoded Group. The voters follow it, and then
+// the Origin unless that is zero.
 type groupHeader struct {
 	ID              identity.GroupID
 	Kind            statemachine.Kind
@@ -94,7 +95,10 @@ func (g Group) MarshalBinary() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return binary.Append(encoded, binary.LittleEndian, g.Voters)
+	if encoded, err = binary.Append(encoded, binary.LittleEndian, g.Voters); err != nil || g.Origin.Generation == 0 {
+		return encoded, err
+	}
+	return binary.Append(encoded, binary.LittleEndian, g.Origin)
 }
 
 // UnmarshalBinary is the inverse of MarshalBinary.
@@ -105,13 +109,19 @@ func (g *Group) UnmarshalBinary(encoded []byte) error {
 		return fmt.Errorf("decode group header from %d bytes: %w", len(encoded), err)
 	}
 	voters := make([]identity.Member, h.VoterCount)
-	if _, err := binary.Decode(encoded[headerBytes:], binary.LittleEndian, voters); err != nil {
+	voterBytes, err := binary.Decode(encoded[headerBytes:], binary.LittleEndian, voters)
+	if err != nil {
 		return fmt.Errorf("decode %d voters of group %d: %w", h.VoterCount, h.ID, err)
 	}
 	*g = Group{
 		ID: h.ID, Kind: h.Kind, TopicID: h.TopicID, Partition: h.Partition, IsCreating: h.IsCreating, Voters: voters,
 		Move:       raft.Move{Version: h.MoveVersion, Add: h.Add, Remove: h.Remove, IsAborting: h.IsAborting},
 		MoveReason: h.MoveReason, PreferredLeader: h.PreferredLeader, IsLeaderPinned: h.IsLeaderPinned, Version: h.Version,
+	}
+	if origin := encoded[headerBytes+voterBytes:]; len(origin) > 0 {
+		if _, err := binary.Decode(origin, binary.LittleEndian, &g.Origin); err != nil {
+			return fmt.Errorf("decode the origin of group %d: %w", h.ID, err)
+		}
 	}
 	return nil
 }

@@ -162,6 +162,8 @@ type ReportGroup struct {
 	MoveVersion uint64           `cbor:"2,keyasint"`
 	MoveOutcome raft.MoveOutcome `cbor:"3,keyasint"`
 	IsSealed    bool             `cbor:"4,keyasint"`
+	// Voters are those of the configuration if the move was aborted. The other elements are zero.
+	Voters [MaxReplicaCount]identity.Member `cbor:"5,keyasint,omitzero"`
 }
 
 // NeedsReport reports whether applying report would change v.
@@ -189,6 +191,8 @@ func (o *ReportGroup) apply(t *transaction) error {
 	case group.IsCreating:
 		group.IsCreating = false
 		t.writeGroup(group)
+	case o.closesMove(group) && group.MoveReason == ReasonRecover:
+		t.writeGroup(t.closeRecoveryMove(group, o))
 	case o.closesMove(group):
 		t.writeGroup(closeMove(group, o.MoveOutcome))
 	}

@@ -67,6 +67,8 @@ type Node struct {
 	Version uint64 `cbor:"8,keyasint"`
 	// MaintenanceEndUnixMillis is when the node's maintenance expires, or 0 outside one.
 	MaintenanceEndUnixMillis int64 `cbor:"24,keyasint,omitempty"`
+	// IsLost marks a removing node that a disaster recovery has given up. Peers treat it as retired.
+	IsLost bool `cbor:"32,keyasint,omitempty"`
 }
 
 // TopicSettings are the properties of a topic that AlterTopic can change.
@@ -107,6 +109,8 @@ const (
 	ReasonResize MoveReason = 3
 	// ReasonRebalance improves zone spread or balance.
 	ReasonRebalance MoveReason = 4
+	// ReasonRecover is a step of a disaster recovery. It copies nothing.
+	ReasonRecover MoveReason = 5
 )
 
 // String returns the name of r in the admin API.
@@ -120,6 +124,8 @@ func (r MoveReason) String() string {
 		return "resize"
 	case ReasonRebalance:
 		return "rebalance"
+	case ReasonRecover:
+		return "recover"
 	default:
 		return fmt.Sprintf("MoveReason(%d)", uint8(r))
 	}
@@ -144,6 +150,8 @@ type Group struct {
 	PreferredLeader identity.NodeID
 	// IsLeaderPinned means that an operator chose PreferredLeader, so rebalancing keeps it.
 	IsLeaderPinned bool
+	// Origin is zero until the first disaster recovery of the group.
+	Origin raft.Origin
 	// Version is the View.Version that last changed this row.
 	Version uint64
 }

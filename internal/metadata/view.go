@@ -23,6 +23,8 @@ type Counters struct {
 	UserDeletionVersion  uint64 `cbor:"6,keyasint"`
 	// ClusterVersion selects the formats that nodes write.
 	ClusterVersion version.Number `cbor:"16,keyasint"`
+	// History changes with a disaster recovery of the controller.
+	History identity.History `cbor:"24,keyasint,omitzero"`
 }
 
 // View is one version of the cluster metadata. It is immutable, shares unchanged
@@ -192,6 +194,9 @@ func (v *View) IsConfigurationObsolete(id identity.GroupID, configuration raft.C
 	group, exists := v.GetGroup(id)
 	if !exists {
 		return id <= v.LastGroupID
+	}
+	if group.MoveReason == ReasonRecover && !group.IsRestarting() {
+		return false // v may lack moves of the previous History
 	}
 	isAhead := configuration.MoveVersion > v.Version || group.IsMoving() && configuration.MoveVersion == group.Move.Version
 	return !isAhead && !slices.Equal(configuration.Voters, group.Voters)

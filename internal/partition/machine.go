@@ -9,10 +9,10 @@ package partition
 import (
 	"encoding/binary"
 	"fmt"
-	"math"
 
 	"github.com/churnlog/churnlog/internal/codec"
 	"github.com/churnlog/churnlog/internal/errcode"
+	"github.com/churnlog/churnlog/internal/raft"
 	"github.com/churnlog/churnlog/internal/recordbatch"
 	"github.com/churnlog/churnlog/internal/statemachine"
 	"github.com/churnlog/churnlog/internal/storage/segment"
@@ -101,7 +101,7 @@ func (m *Machine) Apply(term uint64, command []byte) statemachine.Result {
 	switch {
 	case kind == commandAppend && isStorableBatch(body):
 		m.advanceClock(timeMillis)
-		baseOffset, err := m.appendBatch(body, int32(min(term, math.MaxInt32)))
+		baseOffset, err := m.appendBatch(body, raft.Term(term).GetLeaderEpoch())
 		return statemachine.Result{Value: uint64(baseOffset), Err: err}
 	case kind == commandMaintain:
 		step, err := codec.Unmarshal[maintenance](body)

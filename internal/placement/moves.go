@@ -35,6 +35,8 @@ func (p *planner) hasTargetFailed(target *node) bool {
 
 func hasReasonEnded(g *group, source *node) bool {
 	switch {
+	case g.row.MoveReason == metadata.ReasonRecover:
+		return false
 	case source == nil:
 		return len(g.row.Voters) >= g.targetVoterCount
 	case g.row.Move.Add.IsZero():

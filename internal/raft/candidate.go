@@ -47,7 +47,7 @@ func (c *candidacy) findBallot(replicaID identity.ReplicaID) *ballot {
 // Campaign starts a pre-vote at once if the replica is a voter, knows no leader
 // and is not a candidate.
 func (g *Group) Campaign(now time.Time) {
-	if g.leader.IsZero() && g.isVoter() && g.GetRole() != RoleCandidate {
+	if g.leader.IsZero() && g.CanCampaign() && g.GetRole() != RoleCandidate {
 		g.startPreVote(now)
 	}
 }

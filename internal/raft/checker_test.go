@@ -84,14 +84,14 @@ func (c *checker) checkOutput(n *node, output *Output) {
 
 func (c *checker) checkInvariants(n *node) {
 	g := n.group
-	if expected := g.leader.IsZero() && g.isVoter(); expected == g.election.deadline.IsZero() {
+	if expected := g.leader.IsZero() && g.CanCampaign(); expected == g.election.deadline.IsZero() {
 		c.reportViolation(n, "election timer is set: expected %t", expected)
 	}
 	if g.leadership == nil {
 		return
 	}
 	expected := slices.DeleteFunc(g.GetConfiguration().ListMembers(), func(member identity.Member) bool { return member == n.member })
-	if !g.isVoter() || !slices.EqualFunc(expected, g.leadership.followers, func(member identity.Member, f *follower) bool {
+	if !g.CanCampaign() || !slices.EqualFunc(expected, g.leadership.followers, func(member identity.Member, f *follower) bool {
 		return f.member == member
 	}) {
 		c.reportViolation(n, "progress table differs from configuration %+v", g.GetConfiguration())

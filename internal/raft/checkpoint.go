@@ -19,7 +19,8 @@ type CatchUp struct {
 
 // CanInstall reports whether Install would accept checkpoint.
 func (g *Group) CanInstall(checkpoint Checkpoint) bool {
-	return g.leadership == nil && checkpoint.Position.Index > g.commitIndex && len(checkpoint.Configuration.Voters) > 0
+	return g.leadership == nil && checkpoint.Position.Index > g.commitIndex && len(checkpoint.Configuration.Voters) > 0 &&
+		g.isInGeneration(checkpoint.Position.Term)
 }
 
 // Install advances the replica to checkpoint, which must be committed, if CanInstall

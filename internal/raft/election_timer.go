@@ -29,7 +29,7 @@ func (g *Group) SuspectLeader(now time.Time) {
 
 // scheduleElection sets the deadline, if the replica is a voter.
 func (g *Group) scheduleElection(deadline time.Time) {
-	if !g.isVoter() {
+	if !g.CanCampaign() {
 		deadline = time.Time{}
 	}
 	g.election.deadline = deadline

@@ -47,6 +47,8 @@ type Group struct {
 	upstream   upstream
 	election   electionTimer
 	move       Move
+	// isFrozen is set from Freeze until EnterGeneration.
+	isFrozen bool
 
 	// These counters span terms, so one process never uses a value twice.
 	lastSessionID identity.SessionID
@@ -183,5 +185,3 @@ func (g *Group) issueSessionID() identity.SessionID {
 func (g *Group) getConfiguration() *Configuration {
 	return &g.log.getLatestConfiguration().Configuration
 }
-
-func (g *Group) isVoter() bool { return g.getConfiguration().IsVoter(g.config.Self.ReplicaID) }

@@ -47,7 +47,8 @@ const (
 // replicas and belongs to their current session. It is the only such check, and it
 // runs before any state changes, the term included.
 func (g *Group) checkIdentity(message *Message) identityVerdict {
-	if message.GroupID != g.config.GroupID || message.To.ReplicaID != g.config.Self.ReplicaID || message.ToBootID != g.config.BootID {
+	if message.GroupID != g.config.GroupID || message.To.ReplicaID != g.config.Self.ReplicaID || message.ToBootID != g.config.BootID ||
+		!g.isInGeneration(message.Term) {
 		return identityStale
 	}
 	var isCurrent bool

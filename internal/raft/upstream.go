@@ -64,7 +64,7 @@ func (g *Group) handleAppend(message *Message, now time.Time) {
 	switch {
 	case message.Kind == MessageCatchUp && !isAccepted:
 		u.catchUp = &CatchUp{Sources: slices.Clone(message.Sources), MinIndex: message.Position.Index, IsUrgent: message.IsUrgent}
-	case message.Kind == MessageTimeoutNow && isAccepted && g.isVoter():
+	case message.Kind == MessageTimeoutNow && isAccepted && g.CanCampaign():
 		g.startElection(now)
 	}
 }

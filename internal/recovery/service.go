@@ -1,27 +1,28 @@
-// Package recovery lets an operator restart the groups that wait for a voter which
-// will not return.
+// Package recovery lets an operator restart the groups that wait for voters which will
+// not return. Nothing in it runs without a request.
 //
 // A rebooted replica cannot prove that its disk is current, so a group in which a
-// majority has rebooted needs all its voters. The operator's assertion replaces that
-// proof. Any node can coordinate, because it calls the others directly and needs no
-// controller leader.
+// majority has rebooted needs all its voters. PlanTrust and ApplyTrust replace that proof
+// with the operator's assertion.
 //
-// Methods are called on the event loop, where all callbacks run too.
+// PlanDisaster and ApplyDisaster also restart the groups that have lost their majority, and
+// declare the missing nodes lost. docs/disaster-recovery.md describes the protocol.
+//
+// Any node can coordinate, because it calls the others directly and needs no controller
+// leader. Methods are called on the event loop, where all callbacks run too.
 package recovery
 
 import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/churnlog/churnlog/internal/cluster"
 	"github.com/churnlog/churnlog/internal/errcode"
 	"github.com/churnlog/churnlog/internal/identity"
-	"github.com/churnlog/churnlog/internal/raft"
 	"github.com/churnlog/churnlog/internal/replica"
+	"github.com/churnlog/churnlog/internal/sched"
 	"github.com/churnlog/churnlog/internal/transport"
 )
 
@@ -32,134 +33,61 @@ const (
 	deadNodeTimeout = time.Second
 )
 
-var (
-	surveyMethod = transport.Method[struct{}, nodeSurvey]{Name: "recovery.survey"}
-	trustMethod  = transport.Method[trustRequest, struct{}]{Name: "recovery.trust"}
-)
-
-type nodeSurvey struct {
-	BootID identity.BootID `cbor:"1,keyasint"`
-	// LedGroupIDs are the groups that the node leads.
-	LedGroupIDs []identity.GroupID `cbor:"2,keyasint"`
-	// Leaderless are its replicas that know no leader.
-	Leaderless []replicaState `cbor:"3,keyasint"`
-}
-
-type replicaState struct {
-	GroupID       identity.GroupID   `cbor:"1,keyasint"`
-	Member        identity.Member    `cbor:"2,keyasint"`
-	IsRecovering  bool               `cbor:"3,keyasint"`
-	LastPosition  raft.Position      `cbor:"4,keyasint"`
-	Configuration raft.Configuration `cbor:"5,keyasint"`
-}
-
-type trustRequest struct {
-	// BootID is the surveyed process. A later one may have another disk.
-	BootID   identity.BootID                         `cbor:"1,keyasint"`
-	Replicas map[identity.GroupID]identity.ReplicaID `cbor:"2,keyasint"`
-}
+var errNotMember = fmt.Errorf("the caller is not a member: %w", errcode.ErrInvalidArgument)
 
 // Config holds the dependencies of a Service.
 type Config struct {
 	BootID    identity.BootID
+	Loop      sched.Queue
 	Transport *transport.Transport
 	Host      *replica.Host
 	Agent     *cluster.Agent
 	Logger    *slog.Logger
 }
 
-// Service coordinates recoveries and takes part in those of other nodes. It keeps no state.
-type Service struct{ config Config }
+// Service coordinates recoveries and takes part in those of other nodes.
+type Service struct {
+	config Config
+	lease  lease
+}
 
 // NewService returns a Service that answers on config.Transport.
 func NewService(config Config) *Service {
 	s := &Service{config: config}
-	surveyMethod.Handle(config.Transport, s.handleSurvey)
-	trustMethod.Handle(config.Transport, s.handleTrust)
+	handleForMembers(s, surveyMethod, s.handleSurvey)
+	handleForMembers(s, trustMethod, s.handleTrust)
+	handleForMembers(s, leaseMethod, s.handleLease)
 	return s
 }
 
-// PlanTrust surveys all nodes and changes nothing.
-func (s *Service) PlanTrust(done func(Plan, error)) {
-	view := s.config.Agent.GetView()
-	if view == nil {
-		done(Plan{}, fmt.Errorf("this node has no cluster metadata: %w", errcode.ErrUnavailable))
-		return
-	}
-	surveys, pendingCount := map[identity.NodeID]nodeSurvey{}, 0
-	for node := range view.Nodes() {
-		timeout := deadNodeTimeout
-		if s.config.Agent.IsLive(node.ID) {
-			timeout = liveNodeTimeout
+func handleForMembers[Request, Response any](
+	s *Service, method transport.Method[Request, Response], handler func(identity.NodeID, Request, func(Response, error)),
+) {
+	method.Handle(s.config.Transport, func(from identity.NodeID, request Request, respond func(Response, error)) {
+		if from == 0 {
+			var noResponse Response
+			respond(noResponse, errNotMember)
+			return
 		}
-		pendingCount++
-		surveyMethod.Call(s.config.Transport, node.ID, struct{}{}, timeout, func(survey nodeSurvey, err error) {
-			if err == nil {
-				surveys[node.ID] = survey
-			}
-			if pendingCount--; pendingCount == 0 {
-				done(buildPlan(surveys), nil)
-			}
-		})
-	}
+		handler(from, request, respond)
+	})
 }
 
-// ApplyTrust ends the recovery of the plan's trusted replicas. Their groups then elect
-// leaders by themselves. After an error, a new plan completes the work.
-func (s *Service) ApplyTrust(plan Plan, done func(error)) {
-	if len(plan.requests) == 0 {
-		done(nil)
-		return
-	}
+// callNodes calls all of nodeIDs at once, and then done with their failures.
+func callNodes[Request any](
+	s *Service, method transport.Method[Request, struct{}], nodeIDs []identity.NodeID, getRequest func(identity.NodeID) Request, done func(error),
+) {
 	var failures error
-	pendingCount := len(plan.requests)
-	for _, nodeID := range slices.Sorted(maps.Keys(plan.requests)) {
-		trustMethod.Call(s.config.Transport, nodeID, plan.requests[nodeID], liveNodeTimeout, func(_ struct{}, err error) {
+	pendingCount := len(nodeIDs)
+	if pendingCount == 0 {
+		done(nil)
+	}
+	for _, nodeID := range nodeIDs {
+		method.Call(s.config.Transport, nodeID, getRequest(nodeID), liveNodeTimeout, func(_ struct{}, err error) {
 			failures = errors.Join(failures, err)
 			if pendingCount--; pendingCount == 0 {
 				done(failures)
 			}
 		})
-	}
-}
-
-var errNotMember = fmt.Errorf("the caller is not a member: %w", errcode.ErrInvalidArgument)
-
-func (s *Service) handleSurvey(from identity.NodeID, _ struct{}, respond func(nodeSurvey, error)) {
-	if from == 0 {
-		respond(nodeSurvey{}, errNotMember)
-		return
-	}
-	survey, nodeID := nodeSurvey{BootID: s.config.BootID}, s.config.Agent.GetNodeID()
-	for _, status := range s.config.Host.ListStatuses() {
-		switch status.Leader.NodeID {
-		case nodeID:
-			survey.LedGroupIDs = append(survey.LedGroupIDs, status.GroupID)
-		case 0:
-			survey.Leaderless = append(survey.Leaderless, replicaState{
-				GroupID:       status.GroupID,
-				Member:        identity.Member{ReplicaID: status.ReplicaID, NodeID: nodeID},
-				IsRecovering:  status.IsRecovering,
-				LastPosition:  status.LastPosition,
-				Configuration: status.Configuration,
-			})
-		}
-	}
-	respond(survey, nil)
-}
-
-func (s *Service) handleTrust(from identity.NodeID, request trustRequest, respond func(struct{}, error)) {
-	switch {
-	case from == 0:
-		respond(struct{}{}, errNotMember)
-	case request.BootID != s.config.BootID:
-		respond(struct{}{}, fmt.Errorf("node %d has restarted since the survey: %w", s.config.Agent.GetNodeID(), errcode.ErrUnavailable))
-	default:
-		groupIDs := slices.Sorted(maps.Keys(request.Replicas))
-		s.config.Logger.Warn("trusting the disk without a proof, as an operator requested", "group_ids", groupIDs, "coordinator_node_id", from)
-		for _, groupID := range groupIDs {
-			s.config.Host.TrustDisk(groupID, request.Replicas[groupID])
-		}
-		respond(struct{}{}, nil)
 	}
 }

@@ -39,6 +39,7 @@ func (r *replica) updateCatchUp(target *raft.CatchUp) {
 		state.minIndex = target.MinIndex
 		state.transfer = r.host.config.StartTransfer(catchup.Request{
 			GroupID:      r.assignment.GroupID,
+			Generation:   r.group.GetTerm().GetGeneration(),
 			Directory:    r.storage.Directory(),
 			Machine:      r.machine,
 			Target:       *target,

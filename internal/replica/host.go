@@ -92,6 +92,7 @@ type Host struct {
 	maintenance sched.Timer
 
 	isStopping bool
+	isFrozen   bool
 	disk       diskHealth
 	latency    pacing.Meter
 	stats      Stats

@@ -20,8 +20,10 @@ type Assignment struct {
 	Move raft.Move
 	// PreferredLeader receives the leadership whenever it is a healthy voter.
 	PreferredLeader identity.NodeID
-	// InitialVoters is the configuration of a group that is being created. A replica
-	// that is added later has none, and starts with a catch-up.
+	// Origin is the start of the group's generation.
+	Origin raft.Origin
+	// InitialVoters is the configuration of a group that is being created or restarted. A
+	// replica that is added later has none, and starts with a catch-up.
 	InitialVoters []identity.Member
 	// InitialState is the machine's state at InitialVoters; nil is an empty machine.
 	InitialState []byte
@@ -52,6 +54,7 @@ func (h *Host) applyAssignments(target *reconciliation, now time.Time) {
 		var r *replica
 		if len(kept) > 0 && kept[0].assignment.GroupID == assignment.GroupID {
 			r, kept = kept[0], kept[1:]
+			r.enterGeneration(assignment, now)
 		} else {
 			r = h.openReplica(assignment, now)
 		}
@@ -107,12 +110,15 @@ func (h *Host) openReplica(assignment Assignment, now time.Time) *replica {
 		r.markReady()
 	}
 
+	if r.enterGeneration(assignment, now); h.isFrozen {
+		r.freeze(now)
+	}
 	var err error
 	switch checkpointIndex := stored.State.Checkpoint.Position.Index; {
 	case checkpointIndex > 0:
 		err = r.restoreMachine(checkpointIndex, stored.MachineState)
 		r.storage.DeleteObsoleteFiles(r.machine.TakeSnapshot())
-	case len(assignment.InitialVoters) > 0:
+	case len(assignment.InitialVoters) > 0 && assignment.Origin.Log == raft.LogSummary{}:
 		err = r.bootstrap(assignment, now)
 	}
 	if err != nil {
@@ -128,7 +134,7 @@ func (r *replica) bootstrap(assignment Assignment, now time.Time) error {
 	if state == nil {
 		state = r.machine.TakeSnapshot().State()
 	}
-	if err := r.installCheckpoint(raft.NewInitialCheckpoint(assignment.InitialVoters), state, now); err != nil {
+	if err := r.installCheckpoint(assignment.Origin.NewInitialCheckpoint(assignment.InitialVoters), state, now); err != nil {
 		return err
 	}
 	if assignment.PreferredLeader == r.host.nodeID {

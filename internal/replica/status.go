@@ -22,17 +22,21 @@ type Status struct {
 	ReplicaID    identity.ReplicaID
 	Role         raft.Role
 	IsRecovering bool
+	CanCampaign  bool
 	// IsServing is set on a leader that has applied an entry of its term.
 	IsServing bool
 	// IsTransferring is set on a leader that holds proposals for a leader transfer.
 	IsTransferring bool
 	IsSealed       bool
 	Term           raft.Term
-	Leader         Leader
+	// AssignedGeneration is ahead of that of Term while the replica is frozen.
+	AssignedGeneration raft.Generation
+	Leader             Leader
 	// Configuration is the latest one in the log.
 	Configuration          raft.Configuration
 	CommittedConfiguration raft.Configuration
 	LastPosition           raft.Position
+	CommittedPosition      raft.Position
 	AppliedIndex           raft.Index
 	// HealthyVoterCount is, on a leader, the number of voters that are reachable,
 	// caught up and not recovering.
@@ -104,6 +108,9 @@ func (r *replica) getStatus() Status {
 		Configuration:          r.observed.configuration,
 		CommittedConfiguration: r.observed.committedConfiguration,
 		LastPosition:           r.group.GetLastPosition(),
+		CommittedPosition:      r.group.GetCommittedPosition(),
+		CanCampaign:            r.group.CanCampaign(),
+		AssignedGeneration:     r.getAssignedGeneration(),
 		AppliedIndex:           r.appliedIndex,
 		HealthyVoterCount:      r.observed.healthyVoterCount,
 		SizeBytes:              r.sizeBytes,

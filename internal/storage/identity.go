@@ -37,6 +37,8 @@ type Identity struct {
 	// RetiredNodeID is the last provisional NodeID that turned out to be retired. The
 	// node then keeps its ClusterID and joins again.
 	RetiredNodeID identity.NodeID `cbor:"6,keyasint,omitempty"`
+	// IsRetired means that the node has learned of the retirement of its final NodeID.
+	IsRetired bool `cbor:"9,keyasint,omitempty"`
 }
 
 // GetIdentity returns the durable identity.

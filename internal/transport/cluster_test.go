@@ -120,6 +120,7 @@ func (n *testNode) GetPeerAddress(nodeID identity.NodeID) string {
 }
 
 func (n *testNode) IsRetired(nodeID identity.NodeID) bool { return n.retired[nodeID] }
+func (*testNode) GetViewPosition() identity.ViewPosition  { return identity.ViewPosition{} }
 func (n *testNode) HandleRetirement()                     { n.retirementCount++ }
 
 func (n *testNode) ObserveAddresses(nodeID identity.NodeID, addresses network.Addresses) {

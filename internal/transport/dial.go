@@ -66,8 +66,8 @@ func (p *peer) handleDialFailure(err error) {
 	if p.link != nil {
 		return
 	}
-	// These two need an operator. The backoff limits the warnings to a few per outage.
-	if p.dialBackoff < maxDialBackoff && (errors.Is(err, version.ErrUnsupported) || errors.Is(err, ErrClusterMismatch)) {
+	// These need an operator. The backoff limits the warnings to a few per outage.
+	if p.dialBackoff < maxDialBackoff && (errors.Is(err, version.ErrUnsupported) || errors.Is(err, ErrClusterMismatch) || errors.Is(err, ErrHistoryMismatch)) {
 		p.transport.config.Logger.Warn("peer is incompatible",
 			"peer_node_id", p.nodeID, "address", p.dialedAddress, "error", err)
 	}

@@ -11,6 +11,8 @@ import (
 var (
 	// ErrClusterMismatch marks a peer with another ClusterID.
 	ErrClusterMismatch = errcode.New("cluster_mismatch", "nodes belong to different clusters")
+	// ErrHistoryMismatch marks a peer on the other side of a disaster recovery.
+	ErrHistoryMismatch = errcode.New("history_mismatch", "the metadata of the nodes has diverged in a disaster recovery")
 	// ErrNodeMismatch marks an address that does not belong to the dialed NodeID.
 	ErrNodeMismatch = errcode.NewRetryable("node_mismatch", "address belongs to another node")
 	// ErrRetired marks a connection from a retired NodeID.

@@ -38,6 +38,8 @@ type hello struct {
 	Refusal *errcode.Error `cbor:"7,keyasint,omitempty"`
 	// Versions are those that the dialer offers, or the one that the acceptor selects.
 	Versions version.Range `cbor:"8,keyasint"`
+	// View is zero if the sender has no metadata.
+	View identity.ViewPosition `cbor:"12,keyasint,omitzero"`
 }
 
 func (t *Transport) buildHello(use purpose, destination identity.NodeID) hello {
@@ -49,6 +51,7 @@ func (t *Transport) buildHello(use purpose, destination identity.NodeID) hello {
 		Addresses:   t.config.Addresses,
 		Destination: destination,
 		Versions:    t.config.Versions,
+		View:        t.directory.GetViewPosition(),
 	}
 }
 
@@ -79,6 +82,8 @@ func (t *Transport) checkIdentity(remote hello) error {
 		return fmt.Errorf("cluster IDs %s and %s: %w", t.clusterID, remote.ClusterID, ErrClusterMismatch)
 	case t.isMember(remote) && t.directory.IsRetired(remote.NodeID) && remote.Purpose != purposeForwarding:
 		return fmt.Errorf("node ID %d: %w", remote.NodeID, ErrRetired)
+	case remote.View.DivergesFrom(t.directory.GetViewPosition()):
+		return fmt.Errorf("view versions %d and %d: %w", t.directory.GetViewPosition().Version, remote.View.Version, ErrHistoryMismatch)
 	case remote.Purpose == purposeCall:
 		return nil
 	case !t.isMember(remote) || remote.Destination != t.nodeID || remote.NodeID == t.nodeID:
@@ -92,6 +97,14 @@ func (t *Transport) checkIdentity(remote hello) error {
 // isMember reports whether both ends have a NodeID in the same cluster.
 func (t *Transport) isMember(remote hello) bool {
 	return t.nodeID != 0 && remote.NodeID != 0 && remote.ClusterID == t.clusterID
+}
+
+// canBeRetiredBy is false for the nodes that a disaster recovery has left behind. They may
+// have formed a controller of their own, and retired the survivors.
+func (t *Transport) canBeRetiredBy(remote hello) bool {
+	history := t.directory.GetViewPosition().History
+	isLeftBehind := remote.View.History.Token != history.Token && t.directory.IsRetired(remote.NodeID)
+	return t.isMember(remote) && remote.View.History.CanRetire(history) && !isLeftBehind
 }
 
 // answerHello is the acceptor's half of the handshake.
@@ -120,7 +133,7 @@ func (c *connection) checkReply(payload []byte) error {
 		return err
 	}
 	if remote.Refusal != nil {
-		if remote.Refusal.Is(ErrRetired) && t.isMember(remote) && !t.isRetired {
+		if remote.Refusal.Is(ErrRetired) && t.canBeRetiredBy(remote) && !t.isRetired {
 			t.isRetired = true
 			t.directory.HandleRetirement()
 		}

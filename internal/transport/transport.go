@@ -42,6 +42,8 @@ type Directory interface {
 	// HandleRetirement is called, once, when a member of this cluster refuses a
 	// connection because the local NodeID is retired.
 	HandleRetirement()
+	// GetViewPosition identifies the metadata from which IsRetired answers.
+	GetViewPosition() identity.ViewPosition
 }
 
 // Observer follows the state of links. The calls for one peer alternate, starting

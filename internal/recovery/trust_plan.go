@@ -24,52 +24,49 @@ type GroupPlan struct {
 	Trusted []identity.Member
 }
 
-func buildPlan(surveys map[identity.NodeID]nodeSurvey) Plan {
-	groups := map[identity.GroupID][]replicaState{}
-	for _, nodeID := range slices.Sorted(maps.Keys(surveys)) {
-		for _, state := range surveys[nodeID].Leaderless {
-			groups[state.GroupID] = append(groups[state.GroupID], state)
-		}
-	}
-	for _, survey := range surveys {
-		for _, groupID := range survey.LedGroupIDs {
-			delete(groups, groupID)
-		}
-	}
-	hasAnswered := func(member identity.Member) bool { return surveys[member.NodeID].BootID != 0 }
-	plan := Plan{requests: map[identity.NodeID]trustRequest{}}
-	for _, groupID := range slices.Sorted(maps.Keys(groups)) {
-		group, isWaiting := planGroup(groups[groupID], hasAnswered)
-		if !isWaiting {
-			continue
-		}
-		plan.Groups = append(plan.Groups, group)
-		for _, member := range group.Trusted {
-			if _, exists := plan.requests[member.NodeID]; !exists {
-				plan.requests[member.NodeID] = trustRequest{
-					BootID: surveys[member.NodeID].BootID, Replicas: map[identity.GroupID]identity.ReplicaID{},
-				}
-			}
-			plan.requests[member.NodeID].Replicas[groupID] = member.ReplicaID
+func buildPlan(result *survey) Plan {
+	var plan Plan
+	for _, groupID := range slices.Sorted(maps.Keys(result.replicas)) {
+		if !slices.ContainsFunc(result.replicas[groupID], isLeader) {
+			plan.addGroup(result, groupID)
 		}
 	}
 	return plan
 }
 
+// addGroup adds a group without a leader, if it waits for a voter.
+func (p *Plan) addGroup(result *survey, groupID identity.GroupID) {
+	group, isWaiting := planGroup(result.replicas[groupID], result.hasAnswered)
+	if !isWaiting {
+		return
+	}
+	if p.Groups = append(p.Groups, group); p.requests == nil {
+		p.requests = map[identity.NodeID]trustRequest{}
+	}
+	for _, member := range group.Trusted {
+		if _, exists := p.requests[member.NodeID]; !exists {
+			p.requests[member.NodeID] = trustRequest{
+				BootID: result.answers[member.NodeID].BootID, Replicas: map[identity.GroupID]identity.ReplicaID{},
+			}
+		}
+		p.requests[member.NodeID].Replicas[groupID] = member.ReplicaID
+	}
+}
+
 // planGroup trusts no more replicas than a majority needs, and those with the latest
 // logs. The next leader then needs the vote of each, so an entry survives on a single
 // reachable voter even if all the other disks are old.
-func planGroup(replicas []replicaState, hasAnswered func(identity.Member) bool) (plan GroupPlan, isWaiting bool) {
+func planGroup(replicas []Replica, hasAnswered func(identity.NodeID) bool) (plan GroupPlan, isWaiting bool) {
 	// Only these can be candidates. An empty replica has no configuration.
-	replicas = slices.DeleteFunc(replicas, func(state replicaState) bool { return !state.Configuration.IsVoter(state.Member.ReplicaID) })
+	replicas = slices.DeleteFunc(slices.Clone(replicas), func(state Replica) bool { return !state.Configuration.IsVoter(state.Member.ReplicaID) })
 	if len(replicas) == 0 {
 		return GroupPlan{}, false
 	}
-	slices.SortStableFunc(replicas, func(left, right replicaState) int { return right.LastPosition.Compare(left.LastPosition) })
+	slices.SortStableFunc(replicas, compareLogs)
 	configuration := replicas[0].Configuration
 	plan.GroupID = replicas[0].GroupID
 	plan.Missing = slices.DeleteFunc(configuration.ListMembers(), func(member identity.Member) bool {
-		return hasAnswered(member) || !configuration.IsVoter(member.ReplicaID)
+		return hasAnswered(member.NodeID) || !configuration.IsVoter(member.ReplicaID)
 	})
 	if len(plan.Missing) == 0 {
 		return GroupPlan{}, false
@@ -84,7 +81,7 @@ func planGroup(replicas []replicaState, hasAnswered func(identity.Member) bool) 
 
 // completeMajority extends p.Trusted, in the order of replicas, until a majority of
 // voters counts toward a quorum. It reports whether that was possible.
-func (p *GroupPlan) completeMajority(voters []identity.Member, replicas []replicaState) bool {
+func (p *GroupPlan) completeMajority(voters []identity.Member, replicas []Replica) bool {
 	neededCount := len(voters)/2 + 1
 	var candidates []identity.Member
 	for _, state := range replicas {

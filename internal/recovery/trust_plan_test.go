@@ -20,11 +20,11 @@ func listMembers(numbers ...int) (members []identity.Member) {
 func TestJointConfigurationNeedsAMajorityOfEachHalf(t *testing.T) {
 	planWith := func(answering []identity.Member) GroupPlan {
 		joint := raft.Configuration{Voters: listMembers(1, 2, 4), OutgoingVoters: listMembers(1, 2, 3)}
-		var replicas []replicaState
+		var replicas []Replica
 		for _, member := range answering {
-			replicas = append(replicas, replicaState{Member: member, IsRecovering: true, Configuration: joint})
+			replicas = append(replicas, Replica{Member: member, IsRecovering: true, Configuration: joint})
 		}
-		plan, isWaiting := planGroup(replicas, func(member identity.Member) bool { return slices.Contains(answering, member) })
+		plan, isWaiting := planGroup(replicas, func(nodeID identity.NodeID) bool { return slices.Contains(answering, listMembers(int(nodeID))[0]) })
 		require.True(t, isWaiting)
 		return plan
 	}
