@@ -37,7 +37,7 @@ func (a *Agent) ConfirmConfiguration(groupID identity.GroupID, configuration raf
 			}
 			finish()
 		})
-	case a.enrollment.isFounder && a.getViewVersion() == 1:
+	case a.getViewVersion() == a.enrollment.foundedVersion:
 		finish()
 	default:
 		a.survey.start(finish)

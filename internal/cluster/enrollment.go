@@ -19,8 +19,9 @@ var ErrMustRejoin = errors.New("the node ID that a peer supplied is retired, so 
 type enrollment struct {
 	agent     *Agent
 	clusterID identity.ClusterID // zero until the node is a member
-	// isFounder is set if this process has created the cluster.
-	isFounder bool
+	// foundedVersion is that of the view with which this process has created the cluster or
+	// restarted its controller, or 0.
+	foundedVersion uint64
 	// isBusy is set during a join or an Init, so that the node enters one cluster only.
 	isBusy       bool
 	verification *sched.Trigger

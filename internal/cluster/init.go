@@ -76,7 +76,7 @@ func (e *enrollment) createCluster(done func(identity.ClusterID, error)) error {
 	a.config.Store.SaveView(view.Encode, func() {
 		a.config.Store.SaveIdentity(view.ClusterID, view.LastNodeID, func() {
 			a.config.Logger.Info("created the cluster", "cluster_id", view.ClusterID.String(), "node_id", view.LastNodeID)
-			e.isFounder = true
+			e.foundedVersion = view.Version
 			e.assumeIdentity(view)
 			a.config.Loop.PostAfter(initJoinDelay, func() { done(view.ClusterID, nil) })
 		})

@@ -43,6 +43,7 @@ func (a *Agent) StartHistory(base *metadata.View, lostNodeIDs []identity.NodeID)
 		return fmt.Errorf("recover the controller from view version %d: %w", base.Version, metadata.ErrStale)
 	}
 	a.advanceView(base.StartHistory(a.GetNodeID(), lostNodeIDs, identity.NewToken(a.config.Random)), nil)
+	a.enrollment.foundedVersion = a.getViewVersion()
 	a.reconciler.finishViewRecovery()
 	return a.checkRunning()
 }

@@ -157,7 +157,7 @@ func canWinElection(candidate Replica, replicas []Replica) bool {
 	hasQuorum := func(voters []identity.Member) bool {
 		voteCount, provenVoteCount := 0, 0
 		for _, state := range replicas {
-			if slices.Contains(voters, state.Member) && compareLogs(candidate, state) <= 0 {
+			if slices.Contains(voters, state.Member) && !state.IsFrozen && compareLogs(candidate, state) <= 0 {
 				voteCount++
 				if !state.IsRecovering {
 					provenVoteCount++

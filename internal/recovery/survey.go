@@ -41,6 +41,8 @@ type Replica struct {
 	Configuration raft.Configuration `cbor:"8,keyasint"`
 	// EndOffset follows the last record that a partition has applied.
 	EndOffset int64 `cbor:"9,keyasint,omitempty"`
+	// IsFrozen means that the replica has not entered Generation, and so cannot vote.
+	IsFrozen bool `cbor:"10,keyasint,omitempty"`
 }
 
 func isLeader(state Replica) bool { return state.IsLeader }
@@ -207,6 +209,7 @@ func describeReplica(nodeID identity.NodeID, status *replica.Status) Replica {
 		IsRecovering:  status.IsRecovering,
 		Log:           raft.LogSummary{Last: status.LastPosition, Committed: status.CommittedPosition},
 		Configuration: status.Configuration,
+		IsFrozen:      status.AssignedGeneration != status.Term.GetGeneration(),
 	}
 	if machine, isPartition := status.Machine.(*partition.Machine); isPartition {
 		state.EndOffset = machine.GetOffsets().End
