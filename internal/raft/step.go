@@ -6,7 +6,10 @@ import "time"
 // names an earlier incarnation or session. A malformed message is dropped too. Step
 // retains nothing of message except the data of its entries.
 func (g *Group) Step(message *Message, now time.Time) (isStale bool) {
-	if verdict := g.checkIdentity(message); verdict != identityCurrent || !message.isWellFormed() {
+	if !message.isWellFormed() {
+		return false
+	}
+	if verdict := g.checkIdentity(message); verdict != identityCurrent {
 		return verdict == identityStale
 	}
 	if message.Kind == MessagePreVote {
