@@ -3,10 +3,27 @@ GOLANGCI_LINT := bin/tools/$(GOLANGCI_LINT_VERSION)/golangci-lint
 FUZZ_TIME ?= 1m
 CLIENTS_DIRECTORY := $(CURDIR)/bin/clients
 
-.PHONY: build test install-clients test-clients test-peers race fuzz model lint
+.PHONY: FORCE build binaries packages test-packages test install-clients test-clients test-peers race fuzz model lint
 
 build:
 	CGO_ENABLED=0 go build -o bin/churnlog ./cmd/churnlog
+
+binaries: $(addprefix dist/churnlog-,linux-amd64 linux-arm64 darwin-amd64 darwin-arm64)
+
+# Needs dpkg-deb.
+packages: dist/churnlog-amd64.deb dist/churnlog-arm64.deb
+
+# Go decides what is out of date.
+.PRECIOUS: dist/churnlog-%
+dist/churnlog-%: FORCE
+	CGO_ENABLED=0 GOOS=$(word 1,$(subst -, ,$*)) GOARCH=$(word 2,$(subst -, ,$*)) go build -trimpath -ldflags -w -o $@ ./cmd/churnlog
+
+dist/churnlog-%.deb: dist/churnlog-linux-%
+	deploy/build-deb $< $* $@
+
+# Needs systemd-analyze. The second binary type-checks the code for other platforms.
+test-packages: dist/churnlog-$(shell go env GOARCH).deb dist/churnlog-darwin-arm64
+	test/package $<
 
 test:
 	go test -timeout 30m ./...
