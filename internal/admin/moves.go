@@ -5,17 +5,13 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
-	"time"
 
 	"github.com/churnlog/churnlog/internal/controller"
 	"github.com/churnlog/churnlog/internal/errcode"
 	"github.com/churnlog/churnlog/internal/sched"
 )
 
-const (
-	movesPath        = "/v1/moves"
-	drainPreviewPath = "/v1/nodes/drain-preview"
-)
+const movesPath = "/v1/moves"
 
 // ErrDrainImpossible marks a drain that cannot finish until an operator adds capacity.
 var ErrDrainImpossible = errcode.New("drain_impossible", "cannot be emptied")
@@ -47,24 +43,8 @@ func (c *Client) ListMoves(ctx context.Context) (MoveList, error) {
 
 // PreviewDrain returns what it takes to empty a node, and changes nothing.
 func (c *Client) PreviewDrain(ctx context.Context, selector NodeSelector) (DrainPreview, error) {
-	return c.pollDrainPreview(ctx, selector, 0)
-}
-
-// WaitForCapacity is PreviewDrain, but gives nodes that were just started the time to end a shortage.
-func (c *Client) WaitForCapacity(ctx context.Context, selector NodeSelector) (DrainPreview, error) {
-	return c.pollDrainPreview(ctx, selector, joinTimeout)
-}
-
-func (c *Client) pollDrainPreview(ctx context.Context, selector NodeSelector, shortageTimeout time.Duration) (DrainPreview, error) {
 	var preview DrainPreview
-	shortageWait := gracePeriod{duration: shortageTimeout}
-	err := c.retry(ctx, func() error {
-		err := c.callOnce(ctx, Request{Method: http.MethodGet, Path: drainPreviewPath + formatNodeQuery(selector)}, &preview)
-		if err == nil && len(preview.Shortages) > 0 && shortageWait.isActive(ctx) {
-			return &pendingError{Progress{Summary: preview.Check().Error()}}
-		}
-		return err
-	})
+	err := c.Call(ctx, Request{Method: http.MethodGet, Path: "/v1/nodes/drain-preview" + formatNodeQuery(selector)}, &preview)
 	return preview, err
 }
 

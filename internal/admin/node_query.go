@@ -41,21 +41,31 @@ func parseNodeQuery(rawQuery string) ([]NodeSelector, error) {
 			return nil, fmt.Errorf("%w: unknown parameter %q: expected name or node_id", errcode.ErrInvalidArgument, parameter)
 		}
 	}
-	names, nodeIDs := query[nodeNameParameter], query[nodeIDParameter]
-	if len(query) == 0 || len(query) == 2 && len(names) != len(nodeIDs) {
-		return nil, fmt.Errorf("%w: the query has name %d times and node_id %d times: expected one of them, or both equally often",
-			errcode.ErrInvalidArgument, len(names), len(nodeIDs))
-	}
-	selectors := make([]NodeSelector, max(len(names), len(nodeIDs)))
-	for index, name := range names {
-		selectors[index].Name = name
-	}
-	for index, text := range nodeIDs {
+	var nodeIDs []identity.NodeID
+	for _, text := range query[nodeIDParameter] {
 		nodeID, err := strconv.ParseUint(text, 10, 64)
 		if err != nil || nodeID == 0 {
 			return nil, fmt.Errorf("%w: node_id %q is not a positive integer", errcode.ErrInvalidArgument, text)
 		}
-		selectors[index].NodeID = identity.NodeID(nodeID)
+		nodeIDs = append(nodeIDs, identity.NodeID(nodeID))
+	}
+	return PairNodeSelectors(query[nodeNameParameter], nodeIDs)
+}
+
+// PairNodeSelectors combines the elements with equal indexes. One of the lists may be empty.
+func PairNodeSelectors(names []string, nodeIDs []identity.NodeID) ([]NodeSelector, error) {
+	selectors := make([]NodeSelector, max(len(names), len(nodeIDs)))
+	if len(selectors) == 0 {
+		return nil, fmt.Errorf("%w: a node name or ID is required", errcode.ErrInvalidArgument)
+	}
+	if len(names) > 0 && len(nodeIDs) > 0 && len(names) != len(nodeIDs) {
+		return nil, fmt.Errorf("%w: expected %d node IDs, one for each name, actual %d", errcode.ErrInvalidArgument, len(names), len(nodeIDs))
+	}
+	for index, name := range names {
+		selectors[index].Name = name
+	}
+	for index, nodeID := range nodeIDs {
+		selectors[index].NodeID = nodeID
 	}
 	return selectors, nil
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"time"
 
@@ -28,6 +29,8 @@ type clientOptions struct {
 	isJSON    bool
 	// isWaiting selects defaultWaitTimeout if --timeout is absent.
 	isWaiting bool
+	// display is set during callCluster, and then owns standard error.
+	display progressDisplay
 }
 
 // addClientFlags adds --admin, --timeout, --json and the credential flags to command.
@@ -39,6 +42,12 @@ func addClientFlags(command *cobra.Command) *clientOptions {
 	flags.BoolVar(&options.isJSON, "json", false, "print the result as JSON")
 	options.addCredentialFlags(flags)
 	return options
+}
+
+// addWaitFlag adds --wait, whose condition completes the phrase "wait until".
+func (o *clientOptions) addWaitFlag(command *cobra.Command, condition string) {
+	usage := fmt.Sprintf("wait until %s, for up to %s unless --timeout is set", condition, formatDuration(defaultWaitTimeout))
+	command.Flags().BoolVar(&o.isWaiting, "wait", false, usage)
 }
 
 // callCluster runs operation under --timeout, and shows its progress on standard error.
@@ -61,9 +70,9 @@ func callCluster[Result any](
 	}
 	ctx, cancel := context.WithTimeout(command.Context(), timeout)
 	defer cancel()
-	display := newProgressDisplay(command.ErrOrStderr())
-	defer display.Close()
-	client := admin.NewClient(admin.ClientConfig{Addresses: options.addresses, Credentials: credentials, OnProgress: display.Update})
+	options.display = newProgressDisplay(command.ErrOrStderr())
+	defer options.display.Close()
+	client := admin.NewClient(admin.ClientConfig{Addresses: options.addresses, Credentials: credentials, OnProgress: options.display.Update})
 	defer client.Close()
 	return operation(ctx, client)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/churnlog/churnlog/internal/admin"
 	"github.com/churnlog/churnlog/internal/auth"
 	"github.com/churnlog/churnlog/internal/cluster"
+	"github.com/churnlog/churnlog/internal/controller"
 	"github.com/churnlog/churnlog/internal/coordinator"
 	"github.com/churnlog/churnlog/internal/metadata"
 	"github.com/churnlog/churnlog/internal/placement"
@@ -26,6 +27,7 @@ func newUsageError(format string, arguments ...any) error {
 }
 
 const (
+	capacityHint    = "A drain finishes once `churnlog serve --join` adds nodes, or `churnlog topic alter` lowers --replicas or the retention."
 	credentialsHint = "Check --user and --password-file, or that --secret-file is the current one of this cluster."
 	roleHint        = "Use --secret-file, or a --user with a higher role. Appends need the role write, and other changes the role admin."
 )
@@ -50,6 +52,10 @@ var errorHints = []struct {
 	{metadata.ErrNodeNotFound, "Run `churnlog node list` to see the nodes."},
 	{metadata.ErrNodeRemoving, "To add the machine again, run `churnlog serve` with an empty --data-dir after the removal."},
 	{metadata.ErrLastNode, "Add a node first, with `churnlog serve --join`."},
+	{metadata.ErrTooFewNodes, "Add or undrain a node, or wait for one that is being rebuilt. To patch without a spare node, run `churnlog node maintenance NAME`."},
+	{admin.ErrDrainImpossible, capacityHint},
+	{controller.ErrQuorumAtRisk, "Run `churnlog status` to see the other nodes. `churnlog node maintenance NAME --wait` waits until a stop is safe."},
+	{admin.ErrIneligibleLeader, "Run `churnlog topic describe NAME` to see the voters, and `churnlog node list` for their states."},
 	{metadata.ErrTopicNotFound, "Run `churnlog topic list` to see the topics."},
 	{coordinator.ErrGroupNotFound, "Run `churnlog consumer-group list` to see the consumer groups."},
 	{metadata.ErrTopicExists, "Run `churnlog topic describe NAME` to see it, or `churnlog topic alter NAME` to change it."},

@@ -25,6 +25,7 @@ const (
 // nothing else may write to its output before Close.
 type progressDisplay interface {
 	Update(admin.Progress)
+	PrintWarning(text string)
 	Close()
 }
 
@@ -41,6 +42,18 @@ func formatElapsedTime(startTime time.Time) string {
 	return time.Since(startTime).Truncate(time.Second).String()
 }
 
+// formatProgress puts the bytes first, because a bar truncates the text.
+func formatProgress(progress admin.Progress) string {
+	if progress.Copy.RemainingBytes == 0 {
+		return escapeText(progress.Summary)
+	}
+	return formatCopyProgress(progress.Copy) + "; " + escapeText(progress.Summary)
+}
+
+func printWarning(output io.Writer, text string) {
+	fmt.Fprintf(output, "warning: %s\n", escapeText(text))
+}
+
 type progressLines struct {
 	output                  io.Writer
 	startTime, nextLineTime time.Time
@@ -49,9 +62,11 @@ type progressLines struct {
 func (p *progressLines) Update(progress admin.Progress) {
 	if now := time.Now(); !now.Before(p.nextLineTime) {
 		p.nextLineTime = now.Add(progressLineInterval)
-		fmt.Fprintf(p.output, "[%s] %s\n", formatElapsedTime(p.startTime), escapeText(progress.Summary))
+		fmt.Fprintf(p.output, "[%s] %s\n", formatElapsedTime(p.startTime), formatProgress(progress))
 	}
 }
+
+func (p *progressLines) PrintWarning(text string) { printWarning(p.output, text) }
 
 func (*progressLines) Close() {}
 
@@ -68,7 +83,7 @@ func (p *progressBar) Update(progress admin.Progress) {
 	if time.Since(p.startTime) < progressDelay {
 		return
 	}
-	p.summary.Store(new(escapeText(progress.Summary)))
+	p.summary.Store(new(formatProgress(progress)))
 	if p.bar == nil {
 		p.container = mpb.New(mpb.WithOutput(p.output))
 		p.bar = p.container.AddBar(0,
@@ -80,13 +95,24 @@ func (p *progressBar) Update(progress admin.Progress) {
 			})),
 		)
 	}
-	p.bar.SetTotal(int64(progress.TotalCount), false)
-	p.bar.SetCurrent(int64(progress.CompletedCount))
+	completed, total := int64(progress.CompletedCount), int64(progress.TotalCount)
+	if progress.Copy.TotalBytes > 0 {
+		completed, total = progress.Copy.TotalBytes-progress.Copy.RemainingBytes, progress.Copy.TotalBytes
+	}
+	p.bar.SetTotal(total, false)
+	p.bar.SetCurrent(completed)
+}
+
+// PrintWarning erases the bar, which the next Update draws again.
+func (p *progressBar) PrintWarning(text string) {
+	p.Close()
+	printWarning(p.output, text)
 }
 
 func (p *progressBar) Close() {
 	if p.bar != nil {
 		p.bar.Abort(true)
 		p.container.Wait()
+		p.bar = nil
 	}
 }

@@ -65,7 +65,10 @@ func newRootCommand() *cobra.Command {
 		newInitCommand(),
 		newStatusCommand(),
 		newNodeCommand(),
+		newMoveCommand(),
+		newConfigCommand(),
 		newTopicCommand(),
+		newPartitionCommand(),
 		newConsumerGroupCommand(),
 		newAppendCommand(),
 		newReadCommand(),
@@ -77,6 +80,7 @@ func newRootCommand() *cobra.Command {
 		newBenchCommand(),
 		newDevCommand(),
 		newDemoCommand(),
+		newVersionCommand(),
 	)
 	root.Long = root.Short + `.
 
@@ -95,6 +99,7 @@ The exit status is 0 for success, 1 for a failure and 2 for a usage error.`
 }
 
 // newParentCommand returns a command for which a missing or unknown subcommand is a usage error.
+// It has the examples of its subcommands.
 func newParentCommand(name, summary string, subcommands ...*cobra.Command) *cobra.Command {
 	parent := &cobra.Command{
 		Use:                        name,
@@ -116,6 +121,11 @@ func newParentCommand(name, summary string, subcommands ...*cobra.Command) *cobr
 		},
 	}
 	parent.AddCommand(subcommands...)
+	examples := make([]string, len(subcommands))
+	for index, subcommand := range subcommands {
+		examples[index] = subcommand.Example
+	}
+	parent.Example = strings.Join(examples, "\n\n")
 	return parent
 }
 

@@ -34,6 +34,8 @@ condition and exits with status 1. Without a wait, the status is 0 in any condit
 	}
 	var condition admin.Condition
 	command.Flags().Var(newConditionValue(&condition), "wait-for", "wait until the cluster is available, healthy or balanced")
+	conditions := []string{string(admin.Available), string(admin.Healthy), string(admin.Balanced)}
+	cobra.CheckErr(command.RegisterFlagCompletionFunc("wait-for", cobra.FixedCompletions(conditions, cobra.ShellCompDirectiveNoFileComp)))
 	waitsForHealth := command.Flags().Bool("wait-healthy", false, "the same as --wait-for healthy")
 	options := addClientFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {

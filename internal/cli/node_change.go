@@ -1,0 +1,175 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/churnlog/churnlog/internal/admin"
+	"github.com/churnlog/churnlog/internal/identity"
+	"github.com/churnlog/churnlog/internal/metadata"
+)
+
+const removedState = "removed"
+
+func newNodeDrainCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "drain NAME",
+		Short: "Move every leader and replica off a node",
+		Long: `Move every leader and replica off a node.
+
+The node stays a member and receives no replica until "churnlog node undrain". No group
+loses a voter, so the drain needs enough other nodes and disk space. The command says at
+once what is missing, and the drain continues when that is added.`,
+		Example: "  churnlog node drain host-3 --dry-run\n  churnlog node drain host-3 --wait",
+	}
+	isDryRun := command.Flags().Bool("dry-run", false, "list the moves and change nothing; fail if the drain could not finish")
+	options := bindNodeCommand(command, func(call nodeCall) error {
+		if *isDryRun {
+			return call.previewDrain()
+		}
+		return call.runChange(func(ctx context.Context, client *admin.Client) (admin.NodeResult, string, error) {
+			result, err := call.startDrain(ctx, client, client.DrainNode)
+			if err != nil || result.IsRetired || !call.isWaiting {
+				return result, "draining", err
+			}
+			return result, "drained", client.WaitUntilDrained(ctx, result.NodeID)
+		})
+	})
+	options.addWaitFlag(command, "the node is drained")
+	return command
+}
+
+func newNodeUndrainCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "undrain NAME",
+		Short:   "Cancel a drain, so that the node receives replicas again",
+		Example: "  churnlog node undrain host-3\n  churnlog status --wait-for balanced",
+	}
+	bindNodeCommand(command, func(call nodeCall) error {
+		return call.runChange(func(ctx context.Context, client *admin.Client) (admin.NodeResult, string, error) {
+			result, err := client.UndrainNode(ctx, call.selector)
+			return result, "active", err
+		})
+	})
+	return command
+}
+
+func newNodeRemoveCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "remove NAME",
+		Short: "Drain a node and retire its incarnation",
+		Long: `Drain a node and retire its incarnation.
+
+The node may be dead. If it runs, it exits with status 0 afterwards. A removal cannot be
+canceled: the machine returns as a new incarnation, with an empty data directory. So it is
+refused for a live node if fewer active nodes would remain than a topic has replicas.`,
+		Example: `  churnlog node remove host-3 --wait
+
+  # Safe to repeat after host-3 was rebuilt
+  churnlog node remove host-3 --node-id 17 --wait`,
+	}
+	options := bindNodeCommand(command, func(call nodeCall) error {
+		return call.runChange(func(ctx context.Context, client *admin.Client) (admin.NodeResult, string, error) {
+			result, err := call.startDrain(ctx, client, client.RemoveNode)
+			if err != nil || result.IsRetired || !call.isWaiting {
+				return result, "being removed", err
+			}
+			result.IsRetired = true
+			return result, removedState, client.WaitUntilRemoved(ctx, result.NodeID)
+		})
+	})
+	options.addWaitFlag(command, "the node is removed")
+	return command
+}
+
+// nodeCall is one invocation of a command that acts on one node.
+type nodeCall struct {
+	*clientOptions
+	command  *cobra.Command
+	selector admin.NodeSelector
+}
+
+// bindNodeCommand gives command the argument NAME, --node-id and the client flags.
+func bindNodeCommand(command *cobra.Command, run func(nodeCall) error) *clientOptions {
+	nodeID := command.Flags().Uint64("node-id", 0, "act only on the incarnation with this `ID`, and succeed if it is retired; NAME is then optional")
+	options := addClientFlags(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		selector, err := parseNodeSelector(command, arguments, identity.NodeID(*nodeID))
+		if err != nil {
+			return err
+		}
+		return run(nodeCall{options, command, selector})
+	}
+	return options
+}
+
+// runChange prints the result of change, whose state completes the sentence "the node is ...".
+func (c nodeCall) runChange(change func(context.Context, *admin.Client) (result admin.NodeResult, state string, err error)) error {
+	var state string
+	result, err := callCluster(c.command, c.clientOptions, func(ctx context.Context, client *admin.Client) (result admin.NodeResult, err error) {
+		result, state, err = change(ctx, client)
+		return result, err
+	})
+	if err != nil {
+		return err
+	}
+	if result.IsRetired && state != removedState {
+		state = "already " + removedState
+	}
+	return c.printResult(c.command, result, fmt.Sprintf("%s is %s\n", result.NodeSelector, state))
+}
+
+// startDrain calls start and prints what hinders the drain.
+func (c nodeCall) startDrain(
+	ctx context.Context, client *admin.Client, start func(context.Context, admin.NodeSelector) (admin.NodeResult, error),
+) (admin.NodeResult, error) {
+	result, err := start(ctx, c.selector)
+	if err != nil || result.IsRetired {
+		return result, err
+	}
+	preview, err := client.PreviewDrain(ctx, result.NodeSelector)
+	if shortage := preview.Check(); shortage != nil {
+		c.display.PrintWarning(shortage.Error() + ". " + capacityHint)
+	}
+	c.printWarnings(preview)
+	return result, err
+}
+
+func (c nodeCall) previewDrain() error {
+	preview, err := callCluster(c.command, c.clientOptions, func(ctx context.Context, client *admin.Client) (admin.DrainPreview, error) {
+		preview, err := client.PreviewDrain(ctx, c.selector)
+		c.printWarnings(preview)
+		return preview, err
+	})
+	if err != nil {
+		return err
+	}
+	return cmp.Or(c.printResult(c.command, preview, formatMoves(preview.MoveList)), preview.Check())
+}
+
+func (c nodeCall) printWarnings(preview admin.DrainPreview) {
+	for _, warning := range preview.Warnings {
+		c.display.PrintWarning(warning)
+	}
+}
+
+func parseNodeSelector(command *cobra.Command, arguments []string, nodeID identity.NodeID) (admin.NodeSelector, error) {
+	selector := admin.NodeSelector{NodeID: nodeID}
+	if nodeID == 0 && command.Flags().Changed("node-id") {
+		return selector, newUsageError("--node-id must be positive")
+	}
+	if nodeID != 0 && len(arguments) == 0 {
+		return selector, nil
+	}
+	if err := requireArguments("NAME")(command, arguments); err != nil {
+		return selector, err
+	}
+	selector.Name = arguments[0]
+	if err := metadata.ValidateNodeName(selector.Name); err != nil {
+		return selector, usageError{err}
+	}
+	return selector, nil
+}
