@@ -53,25 +53,65 @@ func (c *Client) UndrainNode(ctx context.Context, selector NodeSelector) (NodeRe
 }
 
 // RemoveNode starts to drain and retire a node. See WaitUntilRemoved. The name of a
-// dead node selects that node at once, never a replacement that joins later.
+// dead node selects that node at once, never a replacement that joins later. The error wraps
+// metadata.ErrTooFewNodes if the node is live, and no node to replace it joins within joinTimeout.
 func (c *Client) RemoveNode(ctx context.Context, selector NodeSelector) (NodeResult, error) {
-	return c.changeNode(ctx, "/v1/nodes/remove", selector, 0)
+	joinWait := gracePeriod{duration: joinTimeout}
+	return c.RemoveNodeWhenPossible(ctx, selector, func(error) bool { return joinWait.isActive(ctx) })
 }
 
-// changeNode gives nodes that were just started joinTimeout to make a removal possible.
+// RemoveNodeWhenPossible is RemoveNode, but retries each metadata.ErrTooFewNodes for which shouldWait holds.
+func (c *Client) RemoveNodeWhenPossible(ctx context.Context, selector NodeSelector, shouldWait func(refusal error) bool) (NodeResult, error) {
+	selector, err := c.resolveNode(ctx, selector, 0)
+	if err != nil {
+		return NodeResult{}, err
+	}
+	return c.postNodeChange(ctx, "/v1/nodes/remove", selector, func(err error) bool { return errors.Is(err, metadata.ErrTooFewNodes) && shouldWait(err) })
+}
+
 func (c *Client) changeNode(ctx context.Context, path string, selector NodeSelector, replacementTimeout time.Duration) (NodeResult, error) {
 	selector, err := c.resolveNode(ctx, selector, replacementTimeout)
 	if err != nil {
 		return NodeResult{}, err
 	}
+	return c.postNodeChange(ctx, path, selector, func(error) bool { return false })
+}
+
+// postNodeChange also retries the refusals for which shouldWait holds.
+func (c *Client) postNodeChange(ctx context.Context, path string, body any, shouldWait func(error) bool) (NodeResult, error) {
 	var result NodeResult
-	joinWait := gracePeriod{duration: joinTimeout}
-	err = c.retry(ctx, func() error {
-		err := c.callOnce(ctx, Request{Method: http.MethodPost, Path: path, Body: selector}, &result)
-		if errors.Is(err, metadata.ErrTooFewNodes) && joinWait.isActive(ctx) {
+	err := c.retry(ctx, func() error {
+		err := c.callOnce(ctx, Request{Method: http.MethodPost, Path: path, Body: body}, &result)
+		if err != nil && shouldWait(err) {
 			return &pendingError{Progress{Summary: err.Error()}}
 		}
 		return err
+	})
+	return result, err
+}
+
+// WaitUntilLive returns once the selected node is a live member. A name selects no
+// incarnation that is being removed. It also returns for a retired NodeID.
+func (c *Client) WaitUntilLive(ctx context.Context, selector NodeSelector) (NodeResult, error) {
+	result := NodeResult{NodeSelector: selector}
+	err := c.retry(ctx, func() error {
+		cluster, err := c.pollCluster(ctx)
+		if err != nil {
+			return err
+		}
+		switch node, exists := cluster.FindNode(selector); {
+		case selector.NodeID == 0 && (!exists || node.State == NodeRemoving):
+			return &pendingError{Progress{Summary: fmt.Sprintf("%s has not joined", selector)}}
+		case !exists || selector.Name != "" && selector.Name != node.Name:
+			preview, err := c.PreviewDrain(ctx, selector) // tells a retired ID from a wrong one
+			result = preview.NodeResult
+			return err
+		case !node.IsLive:
+			return &pendingError{Progress{Summary: fmt.Sprintf("%s is not live", node.getSelector())}}
+		default:
+			result.NodeSelector = node.getSelector()
+		}
+		return nil
 	})
 	return result, err
 }

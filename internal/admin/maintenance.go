@@ -80,16 +80,8 @@ func (c *Client) StartMaintenance(ctx context.Context, selector NodeSelector, tt
 	if err != nil {
 		return NodeResult{}, err
 	}
-	var result NodeResult
-	request := Request{Method: http.MethodPost, Path: "/v1/nodes/maintenance", Body: MaintenanceRequest{selector, new(ttl.Milliseconds())}}
-	err = c.retry(ctx, func() error {
-		err := c.callOnce(ctx, request, &result)
-		if waitsForQuorum && errors.Is(err, controller.ErrQuorumAtRisk) {
-			return &pendingError{Progress{Summary: err.Error()}}
-		}
-		return err
-	})
-	return result, err
+	body := MaintenanceRequest{NodeSelector: selector, TTLMillis: new(ttl.Milliseconds())}
+	return c.postNodeChange(ctx, "/v1/nodes/maintenance", body, func(err error) bool { return waitsForQuorum && errors.Is(err, controller.ErrQuorumAtRisk) })
 }
 
 // EndMaintenance cancels StartMaintenance. It succeeds for a node that is not in maintenance.

@@ -12,7 +12,7 @@ import (
 func newNodeCommand() *cobra.Command {
 	return newParentCommand("node", "List, drain and remove nodes, and prepare them for a stop",
 		newNodeListCommand(), newNodeDrainCommand(), newNodeUndrainCommand(), newNodeRemoveCommand(),
-		newNodeCheckStopCommand(), newNodeMaintenanceCommand())
+		newNodeCheckStopCommand(), newNodeMaintenanceCommand(), newNodeWaitCommand())
 }
 
 func newNodeListCommand() *cobra.Command {
@@ -35,6 +35,23 @@ func newNodeListCommand() *cobra.Command {
 		}
 		return options.printResult(command, admin.NodeList{Nodes: cluster.Nodes}, formatNodes(cluster.Nodes))
 	}
+	return command
+}
+
+func newNodeWaitCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "wait NAME",
+		Short:   "Wait until a new, rebuilt or restarted node is a live member",
+		Long:    "Wait until a new, rebuilt or restarted node is a live member, for up to 1h unless --timeout is set.",
+		Example: "  churnlog node wait host-3 --timeout 10m",
+	}
+	options := bindNodeCommand(command, func(call nodeCall) error {
+		return call.runChange(func(ctx context.Context, client *admin.Client) (admin.NodeResult, string, error) {
+			result, err := client.WaitUntilLive(ctx, call.selector)
+			return result, "live", err
+		})
+	})
+	options.isWaiting = true
 	return command
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -31,7 +32,10 @@ once what is missing, and the drain continues when that is added.`,
 			return call.previewDrain()
 		}
 		return call.runChange(func(ctx context.Context, client *admin.Client) (admin.NodeResult, string, error) {
-			result, err := call.startDrain(ctx, client, client.DrainNode)
+			result, err := client.DrainNode(ctx, call.selector)
+			if err == nil {
+				err = call.printDrainObstacles(ctx, client, result)
+			}
 			if err != nil || result.IsRetired || !call.isWaiting {
 				return result, "draining", err
 			}
@@ -65,7 +69,8 @@ func newNodeRemoveCommand() *cobra.Command {
 
 The node may be dead. If it runs, it exits with status 0 afterwards. A removal cannot be
 canceled: the machine returns as a new incarnation, with an empty data directory. So it is
-refused for a live node if fewer active nodes would remain than a topic has replicas.`,
+refused for a live node if fewer active nodes would remain than a topic has replicas.
+With --wait, it starts when enough nodes have joined.`,
 		Example: `  churnlog node remove host-3 --wait
 
   # Safe to repeat after host-3 was rebuilt
@@ -73,7 +78,10 @@ refused for a live node if fewer active nodes would remain than a topic has repl
 	}
 	options := bindNodeCommand(command, func(call nodeCall) error {
 		return call.runChange(func(ctx context.Context, client *admin.Client) (admin.NodeResult, string, error) {
-			result, err := call.startDrain(ctx, client, client.RemoveNode)
+			result, err := call.startRemoval(ctx, client)
+			if err == nil {
+				err = call.printDrainObstacles(ctx, client, result)
+			}
 			if err != nil || result.IsRetired || !call.isWaiting {
 				return result, "being removed", err
 			}
@@ -122,20 +130,28 @@ func (c nodeCall) runChange(change func(context.Context, *admin.Client) (result 
 	return c.printResult(c.command, result, fmt.Sprintf("%s is %s\n", result.NodeSelector, state))
 }
 
-// startDrain calls start and prints what hinders the drain.
-func (c nodeCall) startDrain(
-	ctx context.Context, client *admin.Client, start func(context.Context, admin.NodeSelector) (admin.NodeResult, error),
-) (admin.NodeResult, error) {
-	result, err := start(ctx, c.selector)
-	if err != nil || result.IsRetired {
-		return result, err
-	}
+// printDrainObstacles prints what hinders a drain or removal that has started.
+func (c nodeCall) printDrainObstacles(ctx context.Context, client *admin.Client, result admin.NodeResult) error {
 	preview, err := client.PreviewDrain(ctx, result.NodeSelector)
 	if shortage := preview.Check(); shortage != nil {
 		c.display.PrintWarning(shortage.Error() + ". " + capacityHint)
 	}
 	c.printWarnings(preview)
-	return result, err
+	return err
+}
+
+// startRemoval waits for a spare node if --wait is set, and says so at the first refusal.
+func (c nodeCall) startRemoval(ctx context.Context, client *admin.Client) (admin.NodeResult, error) {
+	if !c.isWaiting {
+		return client.RemoveNode(ctx, c.selector)
+	}
+	var warning sync.Once
+	return client.RemoveNodeWhenPossible(ctx, c.selector, func(refusal error) bool {
+		warning.Do(func() {
+			c.display.PrintWarning(refusal.Error() + ". The removal starts once `churnlog serve --join` has added enough.")
+		})
+		return true
+	})
 }
 
 func (c nodeCall) previewDrain() error {

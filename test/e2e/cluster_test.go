@@ -2,7 +2,9 @@ package e2e
 
 import (
 	"context"
+	"fmt"
 	"os"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -13,6 +15,7 @@ import (
 	"github.com/churnlog/churnlog/internal/bench"
 	"github.com/churnlog/churnlog/internal/devcluster"
 	"github.com/churnlog/churnlog/internal/identity"
+	"github.com/churnlog/churnlog/internal/metadata"
 )
 
 const (
@@ -24,9 +27,19 @@ const (
 	logTailBytes     = 4 << 10
 )
 
+// clusterLayout describes the initial state of a loadedCluster.
+type clusterLayout struct {
+	nodeCount, partitionCount, replicaCount int
+	// secretFile, if set, secures the cluster.
+	secretFile string
+	// configure, if set, is called with each node before its first start.
+	configure func(index int, node *devcluster.Node)
+}
+
 // loadedCluster is a cluster under a skewed, checked load with tailing readers.
 type loadedCluster struct {
 	*devcluster.Cluster
+	clusterLayout
 	t      *testing.T
 	ctx    context.Context
 	client *admin.Client
@@ -38,15 +51,25 @@ type loadedCluster struct {
 }
 
 func startLoadedCluster(t *testing.T) *loadedCluster {
-	cluster, err := devcluster.New(devcluster.Config{BinaryPath: binaryPath, Directory: t.TempDir(), NodeCount: nodeCount})
+	return startClusterWith(t, clusterLayout{nodeCount: nodeCount, partitionCount: partitionCount, replicaCount: replicaCount})
+}
+
+func startClusterWith(t *testing.T, layout clusterLayout) *loadedCluster {
+	cluster, err := devcluster.New(devcluster.Config{BinaryPath: binaryPath, Directory: t.TempDir(), NodeCount: layout.nodeCount, SecretFile: layout.secretFile})
 	require.NoError(t, err)
+	if layout.configure != nil {
+		for index, node := range cluster.Nodes {
+			layout.configure(index, node)
+		}
+	}
 	c := &loadedCluster{
-		Cluster:  cluster,
-		t:        t,
-		ctx:      newTestContext(t),
-		client:   admin.NewClient(admin.ClientConfig{Addresses: cluster.ListAdminAddresses()}),
-		progress: make(chan bench.Progress),
-		stopLoad: make(chan struct{}),
+		Cluster:       cluster,
+		clusterLayout: layout,
+		t:             t,
+		ctx:           newTestContext(t),
+		client:        cluster.NewAdminClient(),
+		progress:      make(chan bench.Progress),
+		stopLoad:      make(chan struct{}),
 	}
 	var load sync.WaitGroup
 	t.Cleanup(func() {
@@ -58,8 +81,8 @@ func startLoadedCluster(t *testing.T) *loadedCluster {
 	require.NoError(t, cluster.Start(c.ctx))
 	_, err = c.client.CreateTopic(c.ctx, admin.CreateTopicRequest{
 		Name:           topicName,
-		PartitionCount: partitionCount,
-		TopicSettings:  admin.TopicSettings{ReplicaCount: new(replicaCount)},
+		PartitionCount: layout.partitionCount,
+		TopicSettings:  admin.TopicSettings{ReplicaCount: new(layout.replicaCount)},
 	})
 	require.NoError(t, err)
 	c.waitFor(admin.Balanced)
@@ -71,7 +94,7 @@ func startLoadedCluster(t *testing.T) *loadedCluster {
 func (c *loadedCluster) runLoad() {
 	defer close(c.progress)
 	config := bench.DefaultConfig()
-	config.Brokers, config.Topic = c.ListKafkaAddresses(), topicName
+	config.Brokers, config.Topic, config.Credentials = c.ListKafkaAddresses(), topicName, c.Credentials
 	config.RecordsPerSecond, config.ProducerCount, config.ReaderCount = recordsPerSecond, 4, 2
 	config.WarmUp, config.Duration, config.Stop, config.Timeout = 0, 0, c.stopLoad, 2*time.Minute
 	config.OnProgress = func(progress bench.Progress) {
@@ -87,13 +110,18 @@ func (c *loadedCluster) runLoad() {
 // call have been acknowledged and read.
 func (c *loadedCluster) waitForAppends() {
 	c.t.Helper()
+	require.NoError(c.t, c.awaitAppends())
+}
+
+// awaitAppends is waitForAppends for any goroutine.
+func (c *loadedCluster) awaitAppends() error {
 	targetCount := (<-c.progress).SentCount + 2*recordsPerSecond
 	for progress := range c.progress {
 		if min(progress.AcknowledgedCount, progress.ReadCount) >= targetCount {
-			return
+			return nil
 		}
 	}
-	c.t.Fatalf("the load ended early: %v", c.loadErr)
+	return fmt.Errorf("the load ended early: %w", c.loadErr)
 }
 
 func (c *loadedCluster) waitFor(condition admin.Condition) admin.Cluster {
@@ -126,15 +154,24 @@ func (c *loadedCluster) listReplicaIDs() []identity.ReplicaID {
 // every record was acknowledged and read exactly once at its offset, and that no
 // client saw a non-retriable error.
 func (c *loadedCluster) finish() {
+	c.t.Helper()
+	c.finishWithout()
+}
+
+// finishWithout is finish for a cluster from which the named nodes were removed.
+func (c *loadedCluster) finishWithout(removedNames ...string) {
 	t := c.t
 	t.Helper()
-	require.Len(t, c.waitFor(admin.Balanced).Nodes, nodeCount)
+	members := slices.DeleteFunc(slices.Clone(c.Nodes), func(node *devcluster.Node) bool { return slices.Contains(removedNames, node.Name) })
+	require.Len(t, c.waitFor(admin.Balanced).Nodes, len(members))
 	c.waitForAppends()
 	verification, err := c.client.Verify(c.ctx, admin.VerifyRequest{})
 	require.NoError(t, err)
 	require.NoError(t, verification.Check())
-	require.Equal(t, verification.GroupCount*replicaCount, verification.VerifiedReplicaCount)
-	require.Greater(t, verification.GroupCount, partitionCount)
+	internalGroupCount := verification.GroupCount - c.partitionCount
+	require.Positive(t, internalGroupCount)
+	expectedReplicaCount := c.partitionCount*c.replicaCount + internalGroupCount*min(len(members), metadata.InternalReplicaCount)
+	require.Equal(t, expectedReplicaCount, verification.VerifiedReplicaCount)
 
 	close(c.stopLoad)
 	for isOpen := true; isOpen; {
@@ -143,7 +180,7 @@ func (c *loadedCluster) finish() {
 	require.NoError(t, c.loadErr, "violations: %+v", c.report.Check.Violations)
 	t.Logf("%d records acknowledged, %d reads checked; append latency %s",
 		c.report.Check.AcknowledgedCount, c.report.Check.ReadCount, c.report.AppendLatency)
-	for _, node := range c.Nodes {
+	for _, node := range members {
 		require.NoError(t, node.CheckRunning())
 	}
 	require.NoError(t, c.Stop())
