@@ -46,11 +46,6 @@ func (h *histogram) addEncoded(latency Latency) error {
 	return err
 }
 
-func (h *histogram) reset() {
-	h.micros.Reset()
-	h.maximum = 0
-}
-
 // encode returns the summary with its Histogram.
 func (h *histogram) encode() Latency {
 	latency := h.summarize()
