@@ -20,7 +20,7 @@ type CatchUp struct {
 // CanInstall reports whether Install would accept checkpoint.
 func (g *Group) CanInstall(checkpoint Checkpoint) bool {
 	return g.leadership == nil && checkpoint.Position.Index > g.commitIndex && len(checkpoint.Configuration.Voters) > 0 &&
-		g.isInGeneration(checkpoint.Position.Term)
+		!g.isFrozen && checkpoint.Position.Term.GetGeneration() <= g.hardState.Term.GetGeneration()
 }
 
 // Install advances the replica to checkpoint, which must be committed, if CanInstall

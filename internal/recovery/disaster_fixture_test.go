@@ -19,6 +19,9 @@ import (
 // cleanupTime is how long a node may keep state for a retired one.
 const cleanupTime = 15 * time.Second
 
+// viewQueueName is the queue on which a node stores its view.
+const viewQueueName = "storage-documents"
+
 type nodeList = []*coretest.Node
 
 type shape struct{ nodeCount, partitionCount, replicaCount int }

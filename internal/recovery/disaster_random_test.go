@@ -172,6 +172,7 @@ func (r *randomRun) runRound() {
 			return node.IsRetired != survivors[0].Agent.GetView().IsNodeExcluded(node.Agent.GetNodeID())
 		})
 	})
+	r.Simulator.RunFor(3 * time.Second) // requests that waited for a link arrive
 	r.restoreCapacity(survivors)
 	for _, groupID := range r.groupIDs {
 		values := r.checkAcknowledgements(groupID)
@@ -202,8 +203,8 @@ func (r *randomRun) watchAppliedValues(survivors nodeList) map[identity.ReplicaI
 	}
 	r.repeatTask(time.Millisecond, func() bool {
 		for _, node := range survivors {
-			view := node.Agent.GetView()
 			maps.DeleteFunc(applied, func(replicaID identity.ReplicaID, prefix appliedPrefix) bool {
+				view := node.Agent.GetView()
 				group, _ := view.GetGroup(prefix.groupID)
 				return group.Origin.Generation == prefix.generation && view.IsReplicaRetired(replicaID)
 			})

@@ -71,6 +71,40 @@ func TestGroupContinuesFromItsLatestSurvivorAfterAPowerLoss(t *testing.T) {
 	})
 }
 
+func TestSecondSurvivorCatchesUpFromACheckpointOfThePreviousGeneration(t *testing.T) {
+	runDisaster(t, shape{nodeCount: 5, partitionCount: 1, replicaCount: 5}, func(_ *testing.T, f *fixture) {
+		f.Nodes[0].Kill()
+		f.appendValue(f.Nodes, f.groupIDs[0], "before")
+		f.Simulator.RunFor(15 * time.Second) // the logs are compacted
+		replaceNodes(f.Nodes[2:])
+		f.Nodes[0].Start()
+
+		f.runRecovery(f.Nodes[1])
+		f.appendValue(f.Nodes, f.groupIDs[0], "after")
+		f.requireConvergence()
+		f.requireValues(f.groupIDs[0], "before", "after")
+	})
+}
+
+func TestNoGroupRestartsUntilAllSurvivorsHaveStoredTheHistory(t *testing.T) {
+	runDisaster(t, shape{nodeCount: 5, partitionCount: 1, replicaCount: 5}, func(t *testing.T, f *fixture) {
+		coordinator, lostIDs := f.Nodes[0], listNodeIDs(f.Nodes[2:])
+		replaceNodes(f.Nodes[2:])
+		f.Nodes[1].StallQueues(20*time.Second, viewQueueName)
+		_, err := coretest.Await(coordinator, func(done func(struct{}, error)) {
+			coordinator.Recovery.ApplyDisaster(lostIDs, func(err error) { done(struct{}{}, err) })
+		})
+		require.ErrorContains(t, err, "has not stored the recovered metadata")
+		require.Zero(t, f.getGroup(f.groupIDs[0]).Origin)
+		status, err := coretest.Await(coordinator, coordinator.Agent.GetClusterStatus)
+		require.NoError(t, err)
+		require.Contains(t, strings.Join(status.Blockers, "\n"), "run `churnlog recover apply --accept-data-loss` again")
+
+		f.runRecovery(coordinator)
+		f.requireConvergence()
+	})
+}
+
 func TestSecondSurvivorOutlivesTheLossOfTheFirst(t *testing.T) {
 	runDisaster(t, shape{nodeCount: 5, partitionCount: 1, replicaCount: 5}, func(_ *testing.T, f *fixture) {
 		groupID := f.groupIDs[0]
@@ -243,6 +277,7 @@ func TestSurvivorThatIsAheadOfItsGenerationStaysFrozen(t *testing.T) {
 		surveyed.Kill()
 		f.appendValue(f.Nodes, groupID, "late")
 		f.Simulator.RunFor(time.Second)
+		ahead.StallQueues(3*time.Second, viewQueueName) // it gets messages of the generation before the assignment
 		_, err := f.Submit(controller.Request{Recover: &controller.Recover{
 			BaseVersion: f.GetView().Version, Operation: metadata.Recover{Groups: []metadata.GroupRestart{restart}},
 		}})
