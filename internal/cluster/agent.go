@@ -4,6 +4,7 @@
 // and derives the node's replicas from it. Views and soft state (addresses,
 // liveness, leader locations) travel along a tree in which each node watches one
 // source, so they spread without the controller and cost its leader no fan-out.
+// Calls to that leader, and its polls, follow the same tree.
 // The Agent runs a controller.Controller while its node leads the controller group.
 //
 // Unless a method says otherwise it must be called on the event loop, where all
@@ -89,6 +90,7 @@ type Agent struct {
 
 	soft         *softState
 	history      deltaHistory
+	viewStorage  *viewStorage
 	seeds        *seedProber
 	survey       *viewSurvey
 	enrollment   *enrollment
@@ -100,7 +102,9 @@ type Agent struct {
 	reporter     *reporter
 	leaderFinder *leaderFinder
 	viewSync     *sharedCall[*metadata.View]
+	viewEncoder  *sharedCall[[]byte]
 	statusPoll   *sharedCall[controller.Status]
+	lastPollID   controller.PollID
 
 	// controller is not nil exactly while this node is the serving controller leader.
 	controller *controller.Controller
@@ -115,6 +119,7 @@ type Agent struct {
 func NewAgent(config Config) *Agent {
 	a := &Agent{config: config, workQueue: config.Scheduler.NewQueue("control-plane")}
 	a.soft = newSoftState(identity.NewToken(config.Random), a.handleSoftChange)
+	a.viewStorage = &viewStorage{agent: a}
 	a.seeds = newSeedProber(a)
 	a.survey = newViewSurvey(a)
 	a.enrollment = newEnrollment(a)
@@ -127,8 +132,10 @@ func NewAgent(config Config) *Agent {
 	a.leaderFinder = newLeaderFinder(a)
 	a.viewSync = newSharedCall(a.config.Loop, 0, a.fetchLatestView)
 	a.statusPoll = newSharedCall(a.config.Loop, minStatusInterval, a.collectStatus)
+	a.viewEncoder = newSharedCall(a.config.Loop, 0, a.encodeView)
 	a.registerControllerMethods()
 	a.registerOperatorQueries()
+	controller.PollMethod.Handle(config.Transport, a.handlePoll)
 	releaseMethod.Handle(config.Transport, a.describeRelease)
 	fetchViewMethod.Handle(config.Transport, a.handleFetchView)
 	config.Transport.SetDirectory(directory{a})
@@ -187,7 +194,10 @@ func (a *Agent) handleGroupChange(groupID identity.GroupID) {
 	}
 }
 
-func (a *Agent) handleSoftChange() {
+func (a *Agent) handleSoftChange(change softChange) {
+	if a.controller != nil && change.nodeID != 0 {
+		a.controller.HandleLivenessChange(change.nodeID)
+	}
 	a.watchServer.scheduleFlush()
 	a.watcher.step.Schedule()
 	a.reporter.followControllerLeader()

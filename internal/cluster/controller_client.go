@@ -114,7 +114,7 @@ func callController[Request, Response any](
 	attempt = func() {
 		a.RefreshLeaders([]identity.GroupID{identity.ControllerGroupID}, func() {
 			if leaderID := a.GetLeader(identity.ControllerGroupID).NodeID; leaderID != 0 && a.IsLive(leaderID) {
-				callMember(a, method, leaderID, request, finishAttempt)
+				callLeader(a, method, leaderID, request, finishAttempt)
 			} else {
 				finishAttempt(noResponse, errNoControllerLeader)
 			}

@@ -13,8 +13,11 @@ import (
 	"github.com/churnlog/churnlog/internal/transport"
 )
 
-// minStatusInterval bounds how often the controller leader polls all nodes.
-const minStatusInterval = 50 * time.Millisecond
+// These two bound how often the controller leader polls all nodes.
+const (
+	minStatusInterval     = 50 * time.Millisecond
+	statusIntervalPerNode = 500 * time.Microsecond
+)
 
 var errNotControllerLeader = fmt.Errorf("controller group: %w", errcode.ErrNotLeader)
 
@@ -77,20 +80,6 @@ func (a *Agent) registerControllerMethods() {
 	})
 }
 
-// handleAsLeader registers a handler that runs only while a.controller is not nil.
-func handleAsLeader[Request, Response any](
-	a *Agent, method transport.Method[Request, Response], handler func(identity.NodeID, Request, func(Response, error)),
-) {
-	method.Handle(a.config.Transport, func(from identity.NodeID, request Request, respond func(Response, error)) {
-		if a.controller == nil {
-			var noResponse Response
-			respond(noResponse, errNotControllerLeader)
-			return
-		}
-		handler(from, request, respond)
-	})
-}
-
 func (a *Agent) newViewResponder(sinceVersion uint64, respond func(viewUpdate, error)) func(error) {
 	return func(err error) {
 		if err != nil {
@@ -106,5 +95,6 @@ func (a *Agent) collectStatus(done func(controller.Status, error)) {
 		done(controller.Status{}, errNotControllerLeader)
 		return
 	}
+	a.statusPoll.minInterval = max(minStatusInterval, time.Duration(a.GetView().CountNodes())*statusIntervalPerNode)
 	a.controller.CollectStatus(done)
 }

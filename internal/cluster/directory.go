@@ -67,8 +67,8 @@ func (a *Agent) suspectUnreachablePeers() {
 		a.suspectNode(nodeID)
 	}
 	if a.controller != nil {
-		for node := range a.GetView().Nodes() {
-			a.suspectNode(node.ID)
+		for _, nodeID := range a.controller.ListUnreachableNodes() {
+			a.suspectNode(nodeID)
 		}
 		a.probeForRetirement()
 	}
@@ -94,6 +94,9 @@ func (a *Agent) mergeSoftUpdate(update softUpdate, origin identity.NodeID) {
 // mergeLeaderHint ignores a retired group, whose hint nothing would delete. Even a
 // local replica outlives its group until the view is durable.
 func (a *Agent) mergeLeaderHint(hint leaderHint, origin identity.NodeID) {
+	if hint.Leader.Term <= a.soft.leaders[hint.GroupID].Term {
+		return
+	}
 	if view := a.GetView(); view == nil || !view.IsGroupRetired(hint.GroupID) {
 		a.soft.mergeLeader(hint, origin)
 	}
@@ -124,10 +127,10 @@ func (d directory) HandlePeerDown(nodeID identity.NodeID) { d.agent.handleLinkCh
 func (a *Agent) handleLinkChange(nodeID identity.NodeID, isUp bool) {
 	a.soft.setLink(nodeID, isUp)
 	// A link that nobody retains also closes when it is unused, which is no failure.
-	if a.controller != nil || slices.Contains(a.reconciler.peerIDs, nodeID) {
+	if !isUp && (a.watchServer.removeWatcher(nodeID) || slices.Contains(a.reconciler.peerIDs, nodeID)) {
 		a.suspectNode(nodeID)
 	}
 	if a.controller != nil {
-		a.controller.HandleLinkChange(nodeID, isUp)
+		a.controller.HandleLivenessChange(nodeID)
 	}
 }

@@ -175,9 +175,11 @@ func TestRestartedNodeReceivesDeltasAndDamagedViewIsFetchedAgain(t *testing.T) {
 		apply                 func(*coretest.Node) error
 		expectedFullViewCount uint64
 	}{
-		"intact":  {func(*coretest.Node) error { return nil }, 0},
-		"missing": {func(node *coretest.Node) error { return node.FS.Remove(viewPath) }, 1},
-		"corrupt": {func(node *coretest.Node) error { return node.FS.FlipBit(viewPath, 100) }, 1},
+		"intact":          {func(*coretest.Node) error { return nil }, 0},
+		"missing":         {func(node *coretest.Node) error { return node.FS.Remove(viewPath) }, 1},
+		"corrupt":         {func(node *coretest.Node) error { return node.FS.FlipBit(viewPath, 100) }, 1},
+		"missing changes": {func(node *coretest.Node) error { return node.FS.Remove(viewPath + ".changes") }, 1},
+		"corrupt changes": {func(node *coretest.Node) error { return node.FS.FlipBit(viewPath+".changes", 1) }, 1},
 	}
 	for name, damage := range damages {
 		t.Run(name, func(t *testing.T) {

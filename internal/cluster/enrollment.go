@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/churnlog/churnlog/internal/controller"
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/metadata"
 	"github.com/churnlog/churnlog/internal/sched"
@@ -37,7 +38,7 @@ func newEnrollment(a *Agent) *enrollment {
 
 func (e *enrollment) start() {
 	a := e.agent
-	stored, encodedView := a.config.Store.GetIdentity(), a.config.Store.TakeView()
+	stored := a.config.Store.GetIdentity()
 	if err := cmp.Or(metadata.ValidateNodeName(stored.Name), metadata.ValidateZone(a.config.Zone)); err != nil {
 		a.fail(err)
 		return
@@ -53,7 +54,7 @@ func (e *enrollment) start() {
 		return
 	}
 	// A view of another cluster remains from an Init that did not finish.
-	view, err := metadata.DecodeView(encodedView)
+	view, history, err := a.viewStorage.loadView()
 	switch {
 	case errors.Is(err, metadata.ErrUnsupportedFormat):
 		a.fail(err)
@@ -66,6 +67,7 @@ func (e *enrollment) start() {
 			a.config.Logger.Warn("--zone is ignored, because a member keeps the zone with which it joined",
 				"zone", node.Zone, "ignored_zone", a.config.Zone)
 		}
+		a.history = history
 		e.assumeIdentity(view)
 	}
 	if stored.IsRetired {
@@ -113,7 +115,7 @@ func (e *enrollment) assumeIdentity(view *metadata.View) {
 		a.reconciler.adoptDurableView(view)
 	}
 	a.watcher.start()
-	a.addTimer(sched.Repeat(a.config.Loop, loadSampleInterval, a.reporter.sampleLoad))
+	a.addTimer(sched.Repeat(a.config.Loop, controller.ReportInterval, a.reporter.sampleLoad))
 	a.addTimer(sched.RepeatAligned(a.config.Loop, suspicionInterval, a.suspectUnreachablePeers))
 }
 

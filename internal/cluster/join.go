@@ -43,6 +43,8 @@ type joinResponse struct {
 	NodeID identity.NodeID `cbor:"1,keyasint"`
 	// IsProvisional means that NodeID comes from the member's view, which may be stale.
 	IsProvisional bool `cbor:"2,keyasint,omitempty"`
+	// Source supplies the first view, so that the join addresses do not serve every new node.
+	Source presence `cbor:"3,keyasint"`
 }
 
 // joiner finds a member among the join addresses and joins through it.
@@ -56,9 +58,9 @@ type joiner struct {
 	hasFoundMember bool
 	// failureCount is the number of consecutive joins that the controller did not answer.
 	failureCount int
-	// memberAddress is the node through which this process has joined, or empty.
-	memberAddress string
-	loggedAt      map[string]time.Time // by error code
+	// source is zero unless this process has joined.
+	source   presence
+	loggedAt map[string]time.Time // by error code
 }
 
 func newJoiner(a *Agent) *joiner {
@@ -130,7 +132,7 @@ func (j *joiner) join(address string, clusterID identity.ClusterID) {
 			joined.ClusterID, joined.NodeID, joined.IsProvisional = clusterID, response.NodeID, response.IsProvisional
 			a.config.Store.ReplaceIdentity(joined, func() {
 				a.config.Logger.Info("joined the cluster", "cluster_id", clusterID.String(), "node_id", response.NodeID)
-				j.memberAddress = address
+				j.source = response.Source
 				e.assumeIdentity(nil)
 			})
 		}
@@ -156,10 +158,15 @@ func (j *joiner) forwardJoin(_ identity.NodeID, request joinRequest, respond fun
 		// need that node's vote, so the node must learn its NodeID without a leader.
 		if view := a.GetView(); err != nil && view != nil {
 			if node, _ := view.FindJoinedNode(request.Join.Name, request.Join.Token); node.ID > request.RetiredNodeID {
-				respond(joinResponse{NodeID: node.ID, IsProvisional: true}, nil)
+				respond(joinResponse{NodeID: node.ID, IsProvisional: true, Source: a.soft.presences[a.GetNodeID()]}, nil)
 				return
 			}
 		}
-		respond(joinResponse{NodeID: nodeID}, err)
+		if err != nil {
+			respond(joinResponse{}, err)
+			return
+		}
+		sourceID := cmp.Or(a.drawSource(nodeID, a.soft.isConfirmedLive), a.GetNodeID())
+		respond(joinResponse{NodeID: nodeID, Source: a.soft.presences[sourceID]}, nil)
 	})
 }

@@ -16,6 +16,8 @@ const (
 	minLeaderQueryInterval = 10 * time.Millisecond
 	// leaderQueryMemberCount is the number of members that are asked about one group.
 	leaderQueryMemberCount = 2
+	// leaderQueryDialCost keeps a node that knows no leader from dialing the whole cluster.
+	leaderQueryDialCost = 50 * time.Millisecond
 )
 
 var findLeadersMethod = transport.Method[[]identity.GroupID, softUpdate]{Name: "cluster.find_leaders"}
@@ -26,9 +28,7 @@ func (a *Agent) GetLeader(groupID identity.GroupID) replica.Leader { return a.so
 
 // ObserveLeader records a leader that a replica of the group has named.
 func (a *Agent) ObserveLeader(groupID identity.GroupID, leader replica.Leader) {
-	if leader.Term > a.soft.leaders[groupID].Term {
-		a.mergeLeaderHint(leaderHint{GroupID: groupID, Leader: leader}, 0)
-	}
+	a.mergeLeaderHint(leaderHint{GroupID: groupID, Leader: leader}, 0)
 }
 
 // SetLeaderObserver sets a function that is called when another node replaces the known leader of a group.
@@ -66,6 +66,7 @@ type leaderFinder struct {
 	agent           *Agent
 	pendingGroupIDs map[identity.GroupID]bool // of the next round
 	round           *sharedCall[struct{}]
+	dials           pacer
 }
 
 func newLeaderFinder(a *Agent) *leaderFinder {
@@ -80,7 +81,9 @@ func (f *leaderFinder) queryMembers(done func(struct{}, error)) {
 	queries := map[identity.NodeID][]identity.GroupID{}
 	for _, groupID := range slices.Sorted(maps.Keys(f.pendingGroupIDs)) {
 		for _, nodeID := range f.chooseMembers(groupID) {
-			queries[nodeID] = append(queries[nodeID], groupID)
+			if a.soft.links[nodeID] || queries[nodeID] != nil || f.admitDial() {
+				queries[nodeID] = append(queries[nodeID], groupID)
+			}
 		}
 	}
 	f.pendingGroupIDs = map[identity.GroupID]bool{}
@@ -98,6 +101,16 @@ func (f *leaderFinder) queryMembers(done func(struct{}, error)) {
 			a.mergeSoftUpdate(update, nodeID)
 		})
 	}
+}
+
+// admitDial refuses while the tree works, because that delivers a hint sooner than a new link.
+func (f *leaderFinder) admitDial() bool {
+	now := f.agent.now()
+	if f.agent.watcher.hasContact() || f.dials.getDelay(now) > 0 {
+		return false
+	}
+	f.dials.addCost(now, leaderQueryDialCost)
+	return true
 }
 
 func (f *leaderFinder) chooseMembers(groupID identity.GroupID) []identity.NodeID {

@@ -114,7 +114,7 @@ func (r *reconciler) saveView() {
 		return
 	}
 	r.isSaving = true
-	a.config.Store.SaveView(view.Encode, func() {
+	a.viewStorage.saveView(func() {
 		r.isSaving = false
 		r.adoptDurableView(view)
 		a.config.Store.DeleteRetiredMarkers(view.IsNodeRetired)

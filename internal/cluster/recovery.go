@@ -62,7 +62,7 @@ func (a *Agent) adoptView(view *metadata.View) error {
 // have recovered without it. Their addresses may have changed, so it probes a join address,
 // whose handshake tells it.
 func (a *Agent) probeForRetirement() {
-	if len(a.soft.links) < a.GetView().CountNodes()-1 {
+	if len(a.controller.ListUnreachableNodes()) > 0 {
 		a.seeds.probeSome(1, func(string, probeResponse, error) {})
 	}
 }

@@ -13,7 +13,6 @@ import (
 )
 
 const (
-	loadSampleInterval  = 5 * time.Second
 	minReportRetryDelay = 5 * time.Millisecond
 	maxReportRetryDelay = time.Second
 )
@@ -26,11 +25,12 @@ type reporter struct {
 	send       *sched.Trigger
 	isSending  bool
 	retryDelay time.Duration
+	// isRenewalDue requests a report even without changes, which renews the node's lease.
+	isRenewalDue bool
 
 	recipient replica.Leader
 	// sentGroups is what recipient has. While it is nil, a complete report is due.
 	sentGroups      map[identity.GroupID]controller.GroupReport
-	sentDisk        controller.DiskUsage
 	changedGroupIDs map[identity.GroupID]bool
 	// rates covers followers too, so that a group's rate survives a change of leader.
 	rates map[identity.GroupID]rateEstimator
@@ -39,7 +39,6 @@ type reporter struct {
 func newReporter(a *Agent) *reporter {
 	r := &reporter{agent: a, changedGroupIDs: map[identity.GroupID]bool{}, rates: map[identity.GroupID]rateEstimator{}}
 	r.send = a.newTrigger(r.sendReport)
-	controller.PollMethod.Handle(a.config.Transport, r.handlePoll)
 	return r
 }
 
@@ -76,6 +75,7 @@ func (r *reporter) sampleLoad() {
 			r.changedGroupIDs[status.GroupID] = true
 		}
 	}
+	r.isRenewalDue = true
 	r.send.ScheduleAfter(r.retryDelay)
 }
 
@@ -84,17 +84,21 @@ func (r *reporter) sendReport() {
 	if r.isSending || recipient.NodeID == 0 {
 		return
 	}
+	if !a.IsLive(recipient.NodeID) {
+		r.finishReport(errNoControllerLeader)
+		return
+	}
 	usage := a.config.Store.GetUsage()
 	report := controller.Report{
 		IsComplete: r.sentGroups == nil,
 		Disk:       controller.DiskUsage{UsedBytes: usage.TotalBytes - usage.AvailableBytes, TotalBytes: usage.TotalBytes},
 	}
 	report.Groups = r.takeChangedGroups()
-	if !report.IsComplete && len(report.Groups) == 0 && report.Disk == r.sentDisk {
+	if !report.IsComplete && len(report.Groups) == 0 && !r.isRenewalDue {
 		return
 	}
-	r.isSending, r.sentDisk = true, report.Disk
-	reportMethod.Call(a.config.Transport, recipient.NodeID, report, linkCallTimeout, func(_ struct{}, err error) {
+	r.isSending, r.isRenewalDue = true, false
+	callLeader(a, reportMethod, recipient.NodeID, report, func(_ struct{}, err error) {
 		if r.recipient == recipient {
 			r.finishReport(err)
 		}
@@ -139,14 +143,4 @@ func (r *reporter) describeGroup(status *replica.Status) controller.GroupReport 
 		BytesPerSecond: bytesPerSecond,
 		HasRate:        hasRate,
 	}
-}
-
-func (r *reporter) handlePoll(_ identity.NodeID, _ struct{}, respond func([]controller.GroupHealth, error)) {
-	var groups []controller.GroupHealth
-	for _, assignment := range r.agent.reconciler.assignments {
-		if status, _ := r.agent.config.Host.GetStatus(assignment.GroupID); status.IsServing {
-			groups = append(groups, controller.GroupHealth{GroupID: status.GroupID, Term: status.Term, HealthyVoterCount: status.HealthyVoterCount})
-		}
-	}
-	respond(groups, nil)
 }

@@ -13,12 +13,9 @@ import (
 	"github.com/churnlog/churnlog/internal/replica"
 )
 
-// The change log has as many elements as the state has entries, within these bounds. A
-// peer whose cursor is older receives the whole state.
-const (
-	minSoftChanges = 128
-	maxSoftChanges = 4096
-)
+// The change log has as many elements as the state has entries, and at least
+// minSoftChanges. A peer whose cursor is older receives the whole state.
+const minSoftChanges = 128
 
 // presence says where a node is and whether it runs. Any node may set IsSuspected.
 // Only the node itself raises Generation, which is how it refutes a suspicion.
@@ -36,17 +33,11 @@ func (p presence) supersedes(other presence) bool {
 	return p.Generation > other.Generation || p.Generation == other.Generation && p.IsSuspected && !other.IsSuspected
 }
 
-// leaderHint is the leader of a group in some term. A higher term supersedes it.
-type leaderHint struct {
-	GroupID identity.GroupID `cbor:"1,keyasint"`
-	Leader  replica.Leader   `cbor:"2,keyasint"`
-}
-
 // softUpdate is a set of entries. Merging is idempotent and commutative, so updates
 // may be duplicated and reordered.
 type softUpdate struct {
-	Presences []presence   `cbor:"1,keyasint,omitempty"`
-	Leaders   []leaderHint `cbor:"2,keyasint,omitempty"`
+	Presences []presence  `cbor:"1,keyasint,omitempty"`
+	Leaders   leaderHints `cbor:"2,keyasint,omitempty"`
 }
 
 func (u softUpdate) isEmpty() bool { return len(u.Presences) == 0 && len(u.Leaders) == 0 }
@@ -74,11 +65,11 @@ type softState struct {
 
 	changes        deque.Deque[softChange]
 	cursor         softCursor // follows the last element of changes
-	onChange       func()
+	onChange       func(softChange)
 	onLeaderChange func(identity.GroupID, identity.NodeID) // may be nil
 }
 
-func newSoftState(epoch identity.Token, onChange func()) *softState {
+func newSoftState(epoch identity.Token, onChange func(softChange)) *softState {
 	return &softState{
 		presences: map[identity.NodeID]presence{},
 		leaders:   map[identity.GroupID]replica.Leader{},
@@ -175,12 +166,12 @@ func (s *softState) mergeLeader(hint leaderHint, origin identity.NodeID) {
 }
 
 func (s *softState) recordChange(change softChange) {
-	for s.changes.Len() >= min(max(len(s.presences)+len(s.leaders), minSoftChanges), maxSoftChanges) {
+	for s.changes.Len() >= max(len(s.presences)+len(s.leaders), minSoftChanges) {
 		s.changes.PopFront()
 	}
 	s.changes.PushBack(change)
 	s.cursor.ChangeCount++
-	s.onChange()
+	s.onChange(change)
 }
 
 // buildUpdate returns the entries that recipient lacks if it has all up to since.

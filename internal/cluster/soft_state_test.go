@@ -12,7 +12,7 @@ import (
 	"github.com/churnlog/churnlog/internal/replica"
 )
 
-func newTestSoftState() *softState { return newSoftState(identity.Token{1}, func() {}) }
+func newTestSoftState() *softState { return newSoftState(identity.Token{1}, func(softChange) {}) }
 
 func newHint(groupID identity.GroupID, nodeID identity.NodeID, term raft.Term) leaderHint {
 	return leaderHint{GroupID: groupID, Leader: replica.Leader{NodeID: nodeID, Term: term}}
@@ -20,7 +20,7 @@ func newHint(groupID identity.GroupID, nodeID identity.NodeID, term raft.Term) l
 
 func TestLateHandshakeDoesNotReplaceAnnouncedAddresses(t *testing.T) {
 	expected := network.Addresses{Peer: "new:9093"}
-	state := newSoftState(identity.Token{}, func() {})
+	state := newSoftState(identity.Token{}, func(softChange) {})
 	state.mergePresence(presence{NodeID: 7, Generation: 2, Addresses: expected}, 0)
 	state.setAddresses(7, network.Addresses{Peer: "old:9093"})
 	require.Equal(t, expected, state.getAddresses(7))
@@ -36,7 +36,7 @@ func TestSoftStateIsIndependentOfMergeOrder(t *testing.T) {
 		{NodeID: 7, Generation: 2, Addresses: newAddresses},
 		expectedPresence,
 	}
-	hints := []leaderHint{newHint(3, 1, 2), newHint(3, 2, 4), newHint(3, 0, 5)}
+	hints := leaderHints{newHint(3, 1, 2), newHint(3, 2, 4), newHint(3, 0, 5)}
 	random := rand.New(rand.NewPCG(1, 0))
 	for range 100 {
 		shuffleList(random, presences)
@@ -73,7 +73,7 @@ func TestUpdateOmitsWhatRecipientHas(t *testing.T) {
 	state.mergeLeader(newHint(3, 1, 1), 0)
 	state.mergeLeader(newHint(3, 2, 2), 5)
 
-	require.Equal(t, []leaderHint{newHint(3, 2, 2)}, state.buildUpdate(cursor, recipient).Leaders)
+	require.Equal(t, leaderHints{newHint(3, 2, 2)}, state.buildUpdate(cursor, recipient).Leaders)
 	require.True(t, state.buildUpdate(state.cursor, recipient).isEmpty())
 }
 
@@ -86,7 +86,7 @@ func TestUnusableCursorReceivesWholeState(t *testing.T) {
 	}
 	foreignCursor := softCursor{Epoch: identity.Token{2}, ChangeCount: state.cursor.ChangeCount}
 
-	expected := []leaderHint{newHint(1, 1, 1), newHint(2, 1, minSoftChanges)}
+	expected := leaderHints{newHint(1, 1, 1), newHint(2, 1, minSoftChanges)}
 	require.Equal(t, expected, state.buildUpdate(expiredCursor, 9).Leaders)
 	require.Equal(t, expected, state.buildUpdate(foreignCursor, 9).Leaders)
 	require.Equal(t, minSoftChanges, state.changes.Len())

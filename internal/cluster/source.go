@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -18,13 +17,6 @@ const (
 	dialTimeout = time.Second
 	// fallbackDuration is how long a fallback source that delivers heartbeats is kept.
 	fallbackDuration = 5 * time.Second
-
-	minDiscoveryDelay = 100 * time.Millisecond
-	maxDiscoveryDelay = time.Second
-	// restartTimeout is how long a restarted node that has a source waits for contact.
-	restartTimeout = 10 * time.Second
-	// discoveryProbeCount is the number of join addresses, and of members, per round.
-	discoveryProbeCount = 2
 )
 
 // ranking orders the nodes: voters of the controller group first, then by NodeID.
@@ -56,7 +48,7 @@ func (r ranking) compare(left, right identity.NodeID) int {
 func (w *watcher) reviewSource() {
 	a, view := w.agent, w.agent.GetView()
 	if a.controller != nil {
-		w.subscription = nil
+		w.subscription, w.isRoot = nil, false
 		return
 	}
 	if view == nil {
@@ -68,9 +60,10 @@ func (w *watcher) reviewSource() {
 	}
 	ranks := newRanking(view)
 	if leaderID := a.GetLeader(identity.ControllerGroupID).NodeID; ranks.isVoter(a.GetNodeID()) && a.soft.links[leaderID] {
+		w.isRoot = false
 		w.subscribe(leaderID, false)
 	} else if !w.isSourceSuitable(ranks) {
-		w.chooseSource(view, ranks)
+		w.chooseSource()
 	}
 }
 
@@ -93,117 +86,46 @@ func (w *watcher) isSourceSuitable(ranks ranking) bool {
 
 // chooseSource subscribes to a live node that precedes this one. Without one, this
 // node is the root: others watch it, and discovery finds it a fallback.
-func (w *watcher) chooseSource(view *metadata.View, ranks ranking) {
+func (w *watcher) chooseSource() {
 	a, s := w.agent, w.subscription
+	var sourceID identity.NodeID
 	if s != nil && !s.isEstablished() {
 		a.suspectNode(s.sourceID)
+		// Another dial may be as slow.
+		sourceID = a.drawSource(a.GetNodeID(), func(nodeID identity.NodeID) bool { return a.soft.links[nodeID] })
 	}
-	var confirmedIDs, presumedIDs []identity.NodeID
-	for node := range view.Nodes() {
-		switch {
-		case ranks.compare(node.ID, a.GetNodeID()) >= 0:
-		case a.soft.isConfirmedLive(node.ID):
-			confirmedIDs = append(confirmedIDs, node.ID)
-		case a.soft.isLive(node.ID):
-			presumedIDs = append(presumedIDs, node.ID)
-		}
+	if sourceID == 0 {
+		sourceID = a.drawSource(a.GetNodeID(), a.soft.isConfirmedLive)
 	}
-	candidateIDs := confirmedIDs
-	if len(candidateIDs) == 0 && !s.isEstablished() {
-		candidateIDs = presumedIDs
+	if sourceID == 0 && !s.isEstablished() {
+		sourceID = a.drawSource(a.GetNodeID(), a.soft.isLive)
 	}
-	if len(candidateIDs) > 0 {
-		slices.SortFunc(candidateIDs, ranks.compare)
-		choiceCount := max(len(candidateIDs)/sourceFanOut, min(len(candidateIDs), metadata.InternalReplicaCount))
-		w.subscribe(candidateIDs[a.config.Random.IntN(choiceCount)], false)
-	} else if s != nil {
+	switch {
+	case sourceID != 0:
+		w.subscribe(sourceID, false)
+	case s != nil:
 		w.subscribe(s.sourceID, true)
+	case !w.isRoot && !a.isControllerVoter():
+		w.probeMembers() // all links also close when this node is retired
 	}
+	w.isRoot = sourceID == 0
 }
 
-// startDiscovery first gives the tree time to form, if peers can find this
-// node at its stored address. When all nodes restart, none has contact until the controller
-// group has a leader, and their probes would only delay that election.
-// A new member first tries the node through which it joined.
-func (w *watcher) startDiscovery() {
-	switch a := w.agent; {
-	case a.joiner.memberAddress != "":
-		probeMethod.CallAddress(a.config.Transport, a.joiner.memberAddress, a.describePresence(), probeTimeout, w.considerSource)
-		w.discovery.ScheduleAfter(contactTimeout)
-	case a.GetView() == nil:
-		w.discovery.Schedule()
-	case w.hasNewAddress():
-		w.discovery.ScheduleAfter(minDiscoveryDelay)
-	default:
-		w.discoveryDelay, w.restartDeadline = maxDiscoveryDelay, a.now().Add(restartTimeout)
-		w.discovery.ScheduleAfter(contactTimeout)
-		// The root of the stored view has no source that could tell it of a newer one.
-		a.config.Loop.PostAfter(minDiscoveryDelay, func() {
-			if w.subscription == nil && w.nextSubscribeAt.IsZero() {
-				w.discovery.Schedule()
-			}
-		})
+// drawSource returns a random one of the first eligible nodes that precede watcherID, or 0.
+func (a *Agent) drawSource(watcherID identity.NodeID, isEligible func(identity.NodeID) bool) identity.NodeID {
+	ranks := newRanking(a.GetView())
+	candidateIDs := slices.DeleteFunc(a.GetView().ListNodeIDs(), func(nodeID identity.NodeID) bool {
+		return ranks.compare(nodeID, watcherID) >= 0 || !isEligible(nodeID)
+	})
+	if len(candidateIDs) == 0 {
+		return 0
 	}
+	slices.SortFunc(candidateIDs, ranks.compare)
+	choiceCount := max(len(candidateIDs)/sourceFanOut, min(len(candidateIDs), metadata.InternalReplicaCount))
+	return candidateIDs[a.config.Random.IntN(choiceCount)]
 }
 
-func (w *watcher) hasNewAddress() bool {
-	stored, _ := w.agent.GetView().GetNode(w.agent.GetNodeID())
-	return stored.Addresses.Peer != w.agent.config.Addresses.Peer
-}
-
-// runDiscovery probes join addresses and members, with backoff, for as long as no
-// heartbeat arrives. It finds a way around a source that is cut off, and it is how
-// nodes that all have new addresses find each other.
-func (w *watcher) runDiscovery() {
-	a := w.agent
-	if w.hasContact() {
-		w.discoveryDelay, w.restartDeadline = 0, time.Time{}
-		w.discovery.ScheduleAfter(w.contactDeadline.Sub(a.now()))
-		return
-	}
-	w.discoveryDelay = min(max(2*w.discoveryDelay, minDiscoveryDelay), maxDiscoveryDelay)
-	w.discovery.ScheduleAfter(w.discoveryDelay)
-
-	seedCount := discoveryProbeCount
-	if !w.subscription.isEstablished() {
-		seedCount = joinProbeCount
-	} else if a.now().Before(w.restartDeadline) {
-		return
-	}
-	a.seeds.probeSome(seedCount, func(_ string, response probeResponse, err error) { w.considerSource(response, err) })
-	peerIDs := w.listKnownPeers()
-	shuffleList(a.config.Random, peerIDs)
-	for _, nodeID := range peerIDs[:min(len(peerIDs), discoveryProbeCount)] {
-		probeMethod.Call(a.config.Transport, nodeID, a.describePresence(), probeTimeout, w.considerSource)
-	}
-}
-
-// listKnownPeers returns the other members or, without a view, those that have dialed this node.
-func (w *watcher) listKnownPeers() []identity.NodeID {
-	a, view := w.agent, w.agent.GetView()
-	if view == nil {
-		return slices.Sorted(maps.Keys(a.soft.links))
-	}
-	var peerIDs []identity.NodeID
-	for node := range view.Nodes() {
-		if node.ID != a.GetNodeID() {
-			peerIDs = append(peerIDs, node.ID)
-		}
-	}
-	return peerIDs
-}
-
-// considerSource subscribes to a probed member that has something this node lacks.
-func (w *watcher) considerSource(response probeResponse, err error) {
-	a := w.agent
-	if err != nil || a.isStopped || response.NodeID == 0 || response.NodeID == a.GetNodeID() {
-		return
-	}
-	a.mergeSoftUpdate(response.Soft, response.NodeID)
-	s := w.subscription
-	isAwaitingFallback := s != nil && s.isFallback && !s.isEstablished() && a.soft.links[s.sourceID]
-	isUseful := response.HasContact || response.ViewVersion > a.getViewVersion() || !s.isEstablished()
-	if isUseful && !isAwaitingFallback && !w.hasContact() {
-		w.subscribe(response.NodeID, true)
-	}
+func (a *Agent) isControllerVoter() bool {
+	view := a.GetView()
+	return view != nil && newRanking(view).isVoter(a.GetNodeID())
 }

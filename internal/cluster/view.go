@@ -9,45 +9,50 @@ import (
 	"github.com/churnlog/churnlog/internal/metadata"
 )
 
-// The retained deltas have as many rows as the view, within these bounds. A peer that
-// is further behind receives the whole view.
-const (
-	minHistoryRows = 128
-	maxHistoryRows = 2048
-)
+// The retained deltas have as many rows as the view, and at least minHistoryRows. A peer
+// that is further behind receives the whole view.
+const minHistoryRows = 128
 
 // deltaHistory holds consecutive deltas, the last of which leads to the current view.
+// Each is encoded once, however many watchers receive it.
 type deltaHistory struct {
-	deltas   deque.Deque[*metadata.Delta]
+	deltas   deque.Deque[encodedDelta]
+	rowCount int
+}
+
+type encodedDelta struct {
+	encoded  []byte
 	rowCount int
 }
 
 // append keeps the newest delta whatever its size, since it is never larger than a view.
 func (h *deltaHistory) append(delta *metadata.Delta, viewRowCount int) {
-	maxRowCount := min(max(viewRowCount, minHistoryRows), maxHistoryRows)
-	h.deltas.PushBack(delta)
+	maxRowCount := max(viewRowCount, minHistoryRows)
+	h.deltas.PushBack(encodedDelta{codec.Marshal(delta), delta.CountRows()})
 	h.rowCount += delta.CountRows()
 	for h.rowCount > maxRowCount && h.deltas.Len() > 1 {
-		h.rowCount -= h.deltas.PopFront().CountRows()
+		h.rowCount -= h.deltas.PopFront().rowCount
 	}
 }
 
+func countRows(view *metadata.View) int { return view.CountNodes() + view.CountGroups() }
+
 // listNewest returns the last count deltas, or nil if fewer are retained.
-func (h *deltaHistory) listNewest(count uint64) []*metadata.Delta {
+func (h *deltaHistory) listNewest(count uint64) [][]byte {
 	if count > uint64(h.deltas.Len()) {
 		return nil
 	}
-	deltas := make([]*metadata.Delta, count)
+	deltas := make([][]byte, count)
 	for index := range deltas {
-		deltas[index] = h.deltas.At(h.deltas.Len() - len(deltas) + index)
+		deltas[index] = h.deltas.At(h.deltas.Len() - len(deltas) + index).encoded
 	}
 	return deltas
 }
 
 // viewUpdate advances its recipient's view. At most one field is set.
 type viewUpdate struct {
-	Deltas      []*metadata.Delta `cbor:"1,keyasint,omitempty"`
-	EncodedView []byte            `cbor:"2,keyasint,omitempty"`
+	EncodedDeltas [][]byte `cbor:"1,keyasint,omitempty"`
+	EncodedView   []byte   `cbor:"2,keyasint,omitempty"`
 }
 
 func (a *Agent) getViewVersion() uint64 {
@@ -66,7 +71,7 @@ func (a *Agent) advanceView(view *metadata.View, delta *metadata.Delta) {
 		return
 	}
 	if delta != nil && view.Version == previousVersion+1 {
-		a.history.append(delta, view.CountNodes()+view.CountGroups())
+		a.history.append(delta, countRows(view))
 	} else {
 		a.history, delta = deltaHistory{}, nil
 	}
@@ -110,19 +115,24 @@ func (a *Agent) buildViewUpdate(sinceVersion uint64, done func(viewUpdate)) {
 	if sinceVersion >= a.getViewVersion() {
 		done(viewUpdate{})
 	} else if deltas := a.history.listNewest(view.Version - sinceVersion); deltas != nil {
-		done(viewUpdate{Deltas: deltas})
+		done(viewUpdate{EncodedDeltas: deltas})
 	} else {
-		a.workQueue.Post(func() {
-			update := viewUpdate{EncodedView: view.Encode()}
-			a.config.Loop.Post(func() { done(update) })
-		})
+		a.viewEncoder.call(func(encoded []byte, _ error) { done(viewUpdate{EncodedView: encoded}) })
 	}
+}
+
+func (a *Agent) encodeView(done func([]byte, error)) {
+	view := a.GetView()
+	a.workQueue.Post(func() {
+		encoded := view.Encode()
+		a.config.Loop.Post(func() { done(encoded, nil) })
+	})
 }
 
 // applyViewUpdate applies an update that was built for the current or an earlier version.
 func (a *Agent) applyViewUpdate(update viewUpdate, done func(error)) {
 	if update.EncodedView == nil {
-		done(a.applyDeltas(update.Deltas))
+		done(a.applyDeltas(update.EncodedDeltas))
 		return
 	}
 	a.stats.ReceivedFullViewCount++
@@ -137,11 +147,12 @@ func (a *Agent) applyViewUpdate(update viewUpdate, done func(error)) {
 	})
 }
 
-func (a *Agent) applyDeltas(deltas []*metadata.Delta) error {
-	for _, delta := range deltas {
+func (a *Agent) applyDeltas(encodedDeltas [][]byte) error {
+	for _, encoded := range encodedDeltas {
+		delta, err := metadata.DecodeDelta(encoded)
 		switch {
-		case delta == nil:
-			return fmt.Errorf("view update has a null delta: %w", codec.ErrMalformed)
+		case err != nil:
+			return err
 		case a.isStopped || delta.Version <= a.getViewVersion():
 			continue
 		case a.GetView() == nil:

@@ -9,9 +9,9 @@ import (
 )
 
 func TestDeltaHistoryIsProportionalToView(t *testing.T) {
-	for viewRowCount, expected := range map[int]int{10: minHistoryRows, 500: 500, 10_000: maxHistoryRows} {
+	for viewRowCount, expected := range map[int]int{10: minHistoryRows, 500: 500, 5000: 5000} {
 		var history deltaHistory
-		for range 2 * maxHistoryRows {
+		for range 2 * 5000 {
 			history.append(&metadata.Delta{Groups: make([]metadata.Group, 1)}, viewRowCount)
 		}
 		require.Equal(t, expected, history.deltas.Len())

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -14,6 +15,11 @@ const (
 	watchHoldTime = 2 * time.Second
 	// minFlushInterval batches a burst of changes. A single change is not delayed.
 	minFlushInterval = 4 * time.Millisecond
+	// watchResponseCost limits a source to 500 responses per second, however many watchers it has.
+	watchResponseCost = 2 * time.Millisecond
+	// watcherTimeout is how long after a response its recipient counts as a watcher. It lies
+	// between the transport's timeouts for a silent link and for an unused one.
+	watcherTimeout = 2 * time.Second
 )
 
 var (
@@ -45,17 +51,19 @@ type pendingWatch struct {
 	respond  func(watchResponse, error)
 }
 
-// watchServer serves the nodes that have this one as their source. It keeps
-// nothing for a watcher between two requests.
+// watchServer serves the nodes that have this one as their source.
 type watchServer struct {
-	agent       *Agent
-	watches     []pendingWatch // at most one per node, by ascending deadline
-	flush       *sched.Trigger
-	nextFlushAt time.Time
+	agent   *Agent
+	watches []pendingWatch // at most one per node, by ascending deadline
+	// watchersUntil has the linked nodes that have sent a watch, and until when each is a watcher.
+	watchersUntil map[identity.NodeID]time.Time
+	flush         *sched.Trigger
+	nextFlushAt   time.Time
+	responses     pacer
 }
 
 func newWatchServer(a *Agent) *watchServer {
-	s := &watchServer{agent: a}
+	s := &watchServer{agent: a, watchersUntil: map[identity.NodeID]time.Time{}}
 	s.flush = a.newTrigger(s.answerWatches)
 	watchMethod.Handle(a.config.Transport, s.handleWatch)
 	publishMethod.Handle(a.config.Transport, func(from identity.NodeID, update softUpdate, respond func(struct{}, error)) {
@@ -68,15 +76,41 @@ func newWatchServer(a *Agent) *watchServer {
 func (s *watchServer) handleWatch(from identity.NodeID, request watchRequest, respond func(watchResponse, error)) {
 	s.watches = slices.DeleteFunc(s.watches, func(abandoned pendingWatch) bool { return abandoned.nodeID == from })
 	watch := pendingWatch{nodeID: from, request: request, deadline: s.agent.now().Add(watchHoldTime), respond: respond}
-	if !s.tryAnswer(watch) {
+	s.extendWatcher(from, watch.deadline)
+	if s.responses.getDelay(s.agent.now()) > 0 && request.Cursor != (softCursor{}) {
+		s.watches = append(s.watches, watch)
+		s.scheduleFlush()
+	} else if !s.tryAnswer(watch) {
 		s.watches = append(s.watches, watch)
 		s.flush.ScheduleAfter(watchHoldTime)
 	}
 }
 
+func (s *watchServer) extendWatcher(nodeID identity.NodeID, responseTime time.Time) {
+	if s.agent.soft.links[nodeID] {
+		s.watchersUntil[nodeID] = responseTime.Add(watcherTimeout)
+	}
+}
+
+func (s *watchServer) isWatcher(nodeID identity.NodeID) bool {
+	return s.agent.now().Before(s.watchersUntil[nodeID])
+}
+
+func (s *watchServer) listWatchers() []identity.NodeID {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.watchersUntil)), func(nodeID identity.NodeID) bool { return !s.isWatcher(nodeID) })
+}
+
+// removeWatcher follows the loss of a link.
+func (s *watchServer) removeWatcher(nodeID identity.NodeID) (wasWatcher bool) {
+	wasWatcher = s.isWatcher(nodeID)
+	delete(s.watchersUntil, nodeID)
+	return wasWatcher
+}
+
 func (s *watchServer) scheduleFlush() {
 	if len(s.watches) > 0 {
-		s.flush.ScheduleAfter(s.nextFlushAt.Sub(s.agent.now()))
+		now := s.agent.now()
+		s.flush.ScheduleAfter(max(s.nextFlushAt.Sub(now), s.responses.getDelay(now)))
 	}
 }
 
@@ -102,6 +136,8 @@ func (s *watchServer) tryAnswer(watch pendingWatch) bool {
 	if !hasChanges && a.now().Before(watch.deadline) {
 		return false
 	}
+	s.responses.addCost(a.now(), watchResponseCost)
+	s.extendWatcher(watch.nodeID, a.now())
 	a.buildViewUpdate(watch.request.ViewVersion, func(update viewUpdate) {
 		response.View = update
 		watch.respond(response, nil)

@@ -17,6 +17,8 @@ const (
 	linkCallTimeout = 20 * time.Second
 	// sourceRetryDelay separates the failure of one source from the choice of the next.
 	sourceRetryDelay = 20 * time.Millisecond
+	// publishCost limits a watcher to 50 updates per second.
+	publishCost = 20 * time.Millisecond
 )
 
 // heartbeat is a counter that the controller leader increments. It is passed on
@@ -51,6 +53,9 @@ type watcher struct {
 	// that belongs to an earlier subscription is ignored.
 	subscription    *subscription
 	nextSubscribeAt time.Time
+	// isRoot means that the last choice of a source found no node that precedes this one.
+	isRoot       bool
+	publications pacer
 
 	heartbeat       heartbeat
 	contactDeadline time.Time
@@ -156,7 +161,11 @@ func (w *watcher) applyChanges(s *subscription, response watchResponse) {
 
 func (w *watcher) publishChanges(s *subscription) {
 	a := w.agent
-	if s.isPublishing {
+	if s.isPublishing || s.publishedCursor == a.soft.cursor {
+		return
+	}
+	if delay := w.publications.getDelay(a.now()); delay > 0 {
+		w.step.ScheduleAfter(delay)
 		return
 	}
 	update := a.soft.buildUpdate(s.publishedCursor, s.sourceID)
@@ -165,6 +174,7 @@ func (w *watcher) publishChanges(s *subscription) {
 		return
 	}
 	s.isPublishing = true
+	w.publications.addCost(a.now(), publishCost)
 	publishMethod.Call(a.config.Transport, s.sourceID, update, linkCallTimeout, func(_ struct{}, err error) {
 		s.isPublishing = false
 		switch {
@@ -181,4 +191,7 @@ func (w *watcher) abandonSource(retryDelay time.Duration) {
 	w.agent.suspectNode(w.subscription.sourceID)
 	w.subscription, w.nextSubscribeAt = nil, w.agent.now().Add(retryDelay)
 	w.step.Schedule()
+	if w.agent.GetView() == nil {
+		w.discovery.ScheduleAfter(max(retryDelay, minDiscoveryDelay))
+	}
 }

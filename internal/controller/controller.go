@@ -59,8 +59,11 @@ type Controller struct {
 	view     *metadata.View
 	isClosed bool
 
-	// Invariant: members has exactly the nodes of view, and retains a link to each.
-	members map[identity.NodeID]*member
+	// Invariant: members has exactly the nodes of view.
+	members      map[identity.NodeID]*member
+	memberReview *sched.Trigger
+	reviewTicker sched.Timer
+	pollCount    uint64
 	// loads and unappliedReports have entries only for groups of view.
 	loads            map[identity.GroupID]placement.GroupLoad
 	unappliedReports map[identity.GroupID]metadata.ReportGroup
@@ -88,6 +91,8 @@ func Start(config Config, view *metadata.View) *Controller {
 	c.reportCommit = sched.NewTrigger(config.Loop, c.commitReports)
 	c.maintenanceExpiry = sched.NewTrigger(config.Loop, c.expireMaintenance)
 	c.planning = sched.NewTrigger(config.Loop, c.startPlan)
+	c.memberReview = sched.NewTrigger(config.Loop, c.reviewMembers)
+	c.reviewTicker = sched.RepeatAligned(config.Loop, memberReviewInterval, c.memberReview.Schedule)
 	config.Logger.Info("became the controller leader", "term", config.Term, "view_version", view.Version)
 	c.HandleViewChange(view, nil)
 	return c
@@ -102,17 +107,19 @@ func (c *Controller) Close() {
 	c.reportCommit.Stop()
 	c.maintenanceExpiry.Stop()
 	c.planning.Stop()
+	c.memberReview.Stop()
+	c.reviewTicker.Stop()
 	for node := range c.view.Nodes() {
-		c.config.Transport.Release(node.ID)
+		c.releaseLink(c.members[node.ID])
 	}
 }
 
 // HandleViewChange receives each newer view, with the delta from the last one or nil.
 func (c *Controller) HandleViewChange(view *metadata.View, delta *metadata.Delta) {
 	c.view = view
+	c.updateMembers(delta)
 	if delta == nil || len(delta.Nodes) > 0 || len(delta.DeletedNodes) > 0 {
 		c.maintenanceExpiry.Schedule()
-		c.updateMembers()
 	}
 	if delta == nil || len(delta.DeletedGroups) > 0 {
 		maps.DeleteFunc(c.loads, func(groupID identity.GroupID, _ placement.GroupLoad) bool {

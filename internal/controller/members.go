@@ -13,48 +13,51 @@ import (
 
 const (
 	// firstContactTimeout is how long a new controller leader, or the leader of a new
-	// member, waits for the first link before it regards the node as unreachable.
+	// member, waits for a link or a report before it regards the node as unreachable.
 	firstContactTimeout = 3 * time.Second
 	// replacementDowntime is how long the holder of a name must be unreachable before
 	// a newcomer replaces it. It exceeds the time to redial a reset connection.
 	replacementDowntime = 400 * time.Millisecond
 )
 
-// member is what this term has observed of one node. A node is live while its link
-// to the controller leader is up.
+// member is what this term has observed of one node.
 type member struct {
-	isLive    bool
-	wasLinked bool // at some time in this term
+	id identity.NodeID
+	// isLive holds while the node is linked to the controller leader, or is reporting.
+	isLive  bool
+	wasLive bool // at some time in this term
 	// downSince is never before the start of the term, so every timeout starts anew
 	// under a new leader.
-	downSince time.Time
-	disk      DiskUsage
+	downSince  time.Time
+	reportedAt time.Time
+	disk       DiskUsage
+
+	isRetained bool // in the transport
+	retainedAt time.Time
 }
 
-// updateMembers restores the invariant of c.members.
-func (c *Controller) updateMembers() {
-	for _, nodeID := range slices.Sorted(maps.Keys(c.members)) {
-		if c.view.IsNodeRetired(nodeID) {
+// updateMembers restores the invariant of c.members. delta may be nil.
+func (c *Controller) updateMembers(delta *metadata.Delta) {
+	if delta == nil {
+		delta = &metadata.Delta{Nodes: slices.Collect(c.view.Nodes()), DeletedNodes: slices.Sorted(maps.Keys(c.members))}
+	}
+	for _, nodeID := range delta.DeletedNodes {
+		if m := c.members[nodeID]; m != nil && c.view.IsNodeRetired(nodeID) {
 			c.config.Logger.Info("retired a node", "retired_node_id", nodeID)
-			c.config.Transport.Release(nodeID)
+			c.releaseLink(m)
 			delete(c.members, nodeID)
 		}
 	}
-	for node := range c.view.Nodes() {
+	for _, node := range delta.Nodes {
 		if c.members[node.ID] == nil {
-			isLive := node.ID == c.config.NodeID || c.config.Transport.GetBootID(node.ID) != 0
-			c.members[node.ID] = &member{isLive: isLive, wasLinked: isLive, downSince: c.config.Loop.Now()}
-			c.config.Transport.Retain(node.ID)
+			c.members[node.ID] = &member{id: node.ID, downSince: c.config.Loop.Now()}
+			c.HandleLivenessChange(node.ID)
 		}
 	}
 }
 
-// HandleLinkChange receives the state changes of the transport's links.
-func (c *Controller) HandleLinkChange(nodeID identity.NodeID, isUp bool) {
-	if m := c.members[nodeID]; m != nil {
-		m.isLive, m.wasLinked, m.downSince = isUp, true, c.config.Loop.Now()
-		c.requestPlan()
-	}
+func (c *Controller) selectMembers(isSelected func(*member) bool) []identity.NodeID {
+	return slices.DeleteFunc(c.view.ListNodeIDs(), func(nodeID identity.NodeID) bool { return !isSelected(c.members[nodeID]) })
 }
 
 func (c *Controller) getDowntime(nodeID identity.NodeID) time.Duration {
@@ -66,7 +69,7 @@ func (c *Controller) getDowntime(nodeID identity.NodeID) time.Duration {
 
 // isAwaitingContact reports whether it is too early to tell that a node is down.
 func (c *Controller) isAwaitingContact(nodeID identity.NodeID) bool {
-	return !c.members[nodeID].wasLinked && c.getDowntime(nodeID) < firstContactTimeout && c.config.SoftState.IsLive(nodeID)
+	return !c.members[nodeID].wasLive && c.getDowntime(nodeID) < firstContactTimeout && c.config.SoftState.IsLive(nodeID)
 }
 
 // isReplacementConnecting reports whether a node has replaced another of its name and

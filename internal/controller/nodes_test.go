@@ -79,8 +79,9 @@ func TestLateReportDoesNotCloseNextMove(t *testing.T) {
 	f.Fabric.Isolate(f.FindNode(second.Add.NodeID).HostName)
 
 	late := metadata.ReportGroup{GroupID: groupID, MoveVersion: first.Version, MoveOutcome: raft.MoveCompleted}
-	transport.Method[controller.Report, struct{}]{Name: "controller.report"}.Call(
-		leader.Transport, leader.Agent.GetNodeID(), controller.Report{Groups: []controller.GroupReport{{Committed: late}}},
+	leaderID, report := leader.Agent.GetNodeID(), controller.Report{Groups: []controller.GroupReport{{Committed: late}}}
+	transport.Method[map[int]any, struct{}]{Name: "controller.report"}.Call(
+		leader.Transport, leaderID, map[int]any{1: leaderID, 2: leaderID, 4: report},
 		time.Second, func(_ struct{}, err error) { require.NoError(t, err) })
 	f.Simulator.RunFor(2 * time.Second)
 

@@ -2,9 +2,9 @@ package controller
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
+	"github.com/churnlog/churnlog/internal/codec"
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/metadata"
 	"github.com/churnlog/churnlog/internal/placement"
@@ -12,12 +12,56 @@ import (
 	"github.com/churnlog/churnlog/internal/transport"
 )
 
-// pollTimeout allows for a link with seconds of delay. The poll of a silent node
-// fails sooner, with its link.
-const pollTimeout = 8 * time.Second
+const (
+	// pollTimeout allows for a link with seconds of delay. The poll of a silent node
+	// fails sooner, with its link.
+	pollTimeout = 8 * time.Second
+	// Each further round dials maxPollDialCount of the nodes that have not answered.
+	pollDialTimeout   = 2 * time.Second
+	maxPollDialCount  = 16
+	maxPollRoundCount = 4
+)
 
-// PollMethod asks a node for the groups of which it is the serving leader.
-var PollMethod = transport.Method[struct{}, []GroupHealth]{Name: "cluster.poll"}
+// PollMethod asks a node, and those below it in the tree of sources, for the groups of
+// which they are the serving leaders.
+var PollMethod = transport.Method[Poll, []NodeHealth]{Name: "cluster.poll"}
+
+// Poll is the request of PollMethod.
+type Poll struct {
+	ID      PollID        `cbor:"1,keyasint"`
+	Timeout time.Duration `cbor:"2,keyasint"`
+}
+
+// PollID is unique in a cluster.
+type PollID struct {
+	Term  raft.Term `cbor:"1,keyasint"`
+	Count uint64    `cbor:"2,keyasint"`
+}
+
+// Forward sends p to nodeIDs and calls done with the answers, early enough for the
+// caller to respond within p.Timeout.
+func (p Poll) Forward(t *transport.Transport, nodeIDs []identity.NodeID, done func([]NodeHealth)) {
+	p.Timeout -= p.Timeout / 16
+	PollMethod.CallAll(t, nodeIDs, p, p.Timeout, func(responses map[identity.NodeID][]NodeHealth) {
+		var answers []NodeHealth
+		for _, nodeID := range nodeIDs {
+			answers = append(answers, responses[nodeID]...)
+		}
+		done(answers)
+	})
+}
+
+// NodeHealth is one node's answer to a Poll.
+type NodeHealth struct {
+	NodeID identity.NodeID `cbor:"1,keyasint"`
+	// EncodedGroups is a list of GroupHealth, which no event loop has to decode.
+	EncodedGroups []byte `cbor:"2,keyasint"`
+}
+
+// NewNodeHealth returns the answer of a node that leads groups.
+func NewNodeHealth(nodeID identity.NodeID, groups []GroupHealth) NodeHealth {
+	return NodeHealth{NodeID: nodeID, EncodedGroups: codec.Marshal(groups)}
+}
 
 // GroupHealth is a leader's description of its group at the time of a poll.
 type GroupHealth struct {
@@ -27,7 +71,7 @@ type GroupHealth struct {
 }
 
 // pollResponses has an entry for each node that answered.
-type pollResponses = map[identity.NodeID][]GroupHealth
+type pollResponses map[identity.NodeID]NodeHealth
 
 // CollectStatus calls done with a status that rests only on what nodes have answered
 // after the call. A node that failed just before is therefore never counted as live,
@@ -39,9 +83,32 @@ func (c *Controller) CollectStatus(done func(Status, error)) {
 	})
 }
 
+// pollNodes starts at the nodes that are linked, and then dials the live ones that the tree did not reach.
 func (c *Controller) pollNodes(done func(pollResponses)) {
-	liveNodeIDs := slices.DeleteFunc(c.view.ListNodeIDs(), func(nodeID identity.NodeID) bool { return !c.members[nodeID].isLive })
-	PollMethod.CallAll(c.config.Transport, liveNodeIDs, struct{}{}, pollTimeout, done)
+	responses, isPolled, roundCount := pollResponses{}, map[identity.NodeID]bool{}, 0
+	var runRound func(nodeIDs []identity.NodeID, timeout time.Duration)
+	runRound = func(nodeIDs []identity.NodeID, timeout time.Duration) {
+		if roundCount++; len(nodeIDs) == 0 || roundCount > maxPollRoundCount || c.isClosed {
+			done(responses)
+			return
+		}
+		c.pollCount++
+		poll := Poll{ID: PollID{Term: c.config.Term, Count: c.pollCount}, Timeout: timeout}
+		poll.Forward(c.config.Transport, nodeIDs, func(answers []NodeHealth) {
+			for _, answer := range answers {
+				responses[answer.NodeID], isPolled[answer.NodeID] = answer, true
+			}
+			for _, nodeID := range nodeIDs {
+				if !isPolled[nodeID] {
+					isPolled[nodeID] = true
+					c.revokeLease(nodeID)
+				}
+			}
+			missingIDs := c.selectMembers(func(m *member) bool { return m.isLive && !isPolled[m.id] })
+			runRound(missingIDs[:min(len(missingIDs), maxPollDialCount)], pollDialTimeout)
+		})
+	}
+	runRound(c.selectMembers(c.isLinked), pollTimeout)
 }
 
 func (c *Controller) summarizePoll(responses pollResponses, done func(Status, error)) {
@@ -54,7 +121,8 @@ func (c *Controller) summarizePoll(responses pollResponses, done func(Status, er
 		node.DiskUsedBytes, node.DiskTotalBytes = m.disk.UsedBytes, m.disk.TotalBytes
 	}
 	c.config.WorkQueue.Post(func() {
-		for nodeID, groups := range responses {
+		for nodeID, answer := range responses {
+			groups, _ := codec.Unmarshal[[]GroupHealth](answer.EncodedGroups) // a malformed answer claims no group
 			for _, group := range groups {
 				s.recordLeader(nodeID, group)
 			}

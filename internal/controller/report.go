@@ -49,7 +49,8 @@ func (c *Controller) HandleReport(from identity.NodeID, report Report) {
 	if sender == nil {
 		return
 	}
-	sender.disk = report.Disk
+	sender.disk, sender.reportedAt = report.Disk, c.config.Loop.Now()
+	c.updateLiveness(sender)
 	for _, group := range report.Groups {
 		if _, exists := c.view.GetGroup(group.Committed.GroupID); exists {
 			c.recordGroupReport(group)

@@ -16,7 +16,6 @@ import (
 	"github.com/churnlog/churnlog/internal/errcode"
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/metadata"
-	"github.com/churnlog/churnlog/internal/replica"
 	"github.com/churnlog/churnlog/internal/transport"
 	"github.com/churnlog/churnlog/internal/verify"
 )
@@ -35,7 +34,8 @@ func newTopicCreation() controller.Request {
 func listSampleRequests() map[string]any {
 	const fileName = "00000000000000000000.segment"
 	join := metadata.Join{Token: identity.Token{1}, Name: "host-2"}
-	softUpdate := fields{1: []fields{{1: 1, 2: 9, 3: true}}, 2: []fields{{1: 2, 2: replica.Leader{NodeID: 1, Term: 9}}}}
+	softUpdate := fields{1: []fields{{1: 1, 2: 9, 3: true}}, 2: []byte{2, 1, 9}}
+	wrapForLeader := func(request any) fields { return fields{1: 1, 2: 1, 4: request} }
 	return map[string]any{
 		"cluster.await_view":    fields{},
 		"cluster.find_leaders":  []identity.GroupID{1, 2},
@@ -44,11 +44,11 @@ func listSampleRequests() map[string]any {
 		"cluster.probe":         softUpdate,
 		"cluster.publish":       softUpdate,
 		"cluster.watch":         fields{1: 2, 2: fields{2: 1}, 3: fields{1: 1, 2: 1}},
-		"controller.admit":      join,
-		"controller.read_view":  2,
-		"controller.report":     controller.Report{Groups: []controller.GroupReport{{Committed: metadata.ReportGroup{GroupID: 2}}}},
-		"controller.status":     fields{},
-		"controller.submit":     fields{1: newTopicCreation(), 2: 2},
+		"controller.admit":      wrapForLeader(join),
+		"controller.read_view":  wrapForLeader(2),
+		"controller.report":     wrapForLeader(controller.Report{Groups: []controller.GroupReport{{Committed: metadata.ReportGroup{GroupID: 2}}}}),
+		"controller.status":     wrapForLeader(fields{}),
+		"controller.submit":     wrapForLeader(fields{1: newTopicCreation(), 2: 2}),
 		"recovery.survey":       fields{},
 		"recovery.trust":        fields{1: 1, 2: fields{2: 2}},
 		"repair.read":           fields{1: 2, 2: 2, 3: fileName, 4: 1, 5: 30},

@@ -54,74 +54,87 @@ func (v *View) Encode() []byte {
 
 // DecodeView is the inverse of View.Encode.
 func DecodeView(encoded []byte) (*View, error) {
-	delta, err := decodeDocument[Delta](encoded)
+	delta, err := DecodeDelta(encoded)
 	if err != nil {
-		return nil, fmt.Errorf("decode metadata view: %w", err)
+		return nil, err
 	}
 	view := newEmptyView(delta.ClusterID)
-	if err := view.loadDelta(&delta); err != nil {
+	if err := view.loadDelta(delta); err != nil {
 		return nil, err
 	}
 	return view, nil
 }
 
-// groupHeader is the fixed-size part of an encoded Group. The voters follow it, and then
-// the Origin unless that is zero.
-type groupHeader struct {
-	ID              identity.GroupID
-	Kind            statemachine.Kind
-	TopicID         identity.Token
-	Partition       int32
-	IsCreating      bool
-	MoveVersion     uint64
-	Add, Remove     identity.Member
-	IsAborting      bool
-	MoveReason      MoveReason
-	PreferredLeader identity.NodeID
-	IsLeaderPinned  bool
-	Version         uint64
-	VoterCount      uint8
+// DecodeDelta decodes a Delta that package codec has encoded.
+func DecodeDelta(encoded []byte) (*Delta, error) {
+	delta, err := decodeDocument[Delta](encoded)
+	if err != nil {
+		return nil, fmt.Errorf("decode metadata: %w", err)
+	}
+	return &delta, nil
 }
+
+// The size of an encoded Group is groupHeaderBytes, plus memberBytes per voter. The Origin
+// follows unless it is zero.
+const (
+	groupHeaderBytes = 90
+	memberBytes      = 16
+)
 
 // MarshalBinary encodes g with fixed-width, little-endian integers. A group consists
 // mostly of IDs, so with variable-length integers a view would grow with its counters.
 func (g Group) MarshalBinary() ([]byte, error) {
-	encoded, err := binary.Append(nil, binary.LittleEndian, &groupHeader{
-		ID: g.ID, Kind: g.Kind, TopicID: g.TopicID, Partition: g.Partition, IsCreating: g.IsCreating,
-		MoveVersion: g.Move.Version, Add: g.Move.Add, Remove: g.Move.Remove, IsAborting: g.Move.IsAborting,
-		MoveReason: g.MoveReason, PreferredLeader: g.PreferredLeader, IsLeaderPinned: g.IsLeaderPinned,
-		Version: g.Version, VoterCount: uint8(len(g.Voters)),
-	})
-	if err != nil {
-		return nil, err
-	}
-	if encoded, err = binary.Append(encoded, binary.LittleEndian, g.Voters); err != nil || g.Origin.Generation == 0 {
-		return encoded, err
+	encoded := make([]byte, 0, groupHeaderBytes+memberBytes*len(g.Voters))
+	encoded = append(appendUint64(encoded, g.ID), byte(g.Kind))
+	encoded = append(encoded, g.TopicID[:]...)
+	encoded = binary.LittleEndian.AppendUint32(encoded, uint32(g.Partition))
+	encoded = codec.AppendBool(encoded, g.IsCreating)
+	encoded = appendUint64(encoded, g.Move.Version)
+	encoded = appendMembers(encoded, g.Move.Add, g.Move.Remove)
+	encoded = append(codec.AppendBool(encoded, g.Move.IsAborting), byte(g.MoveReason))
+	encoded = codec.AppendBool(appendUint64(encoded, g.PreferredLeader), g.IsLeaderPinned)
+	encoded = append(appendUint64(encoded, g.Version), byte(len(g.Voters)))
+	if encoded = appendMembers(encoded, g.Voters...); g.Origin.Generation == 0 {
+		return encoded, nil
 	}
 	return binary.Append(encoded, binary.LittleEndian, g.Origin)
 }
 
 // UnmarshalBinary is the inverse of MarshalBinary.
 func (g *Group) UnmarshalBinary(encoded []byte) error {
-	var h groupHeader
-	headerBytes, err := binary.Decode(encoded, binary.LittleEndian, &h)
-	if err != nil {
-		return fmt.Errorf("decode group header from %d bytes: %w", len(encoded), err)
+	reader := codec.NewReader(encoded)
+	*g = Group{ID: identity.GroupID(reader.ReadUint64()), Kind: statemachine.Kind(reader.ReadUint8())}
+	copy(g.TopicID[:], reader.ReadFixed(len(g.TopicID)))
+	g.Partition, g.IsCreating = int32(reader.ReadUint32()), reader.ReadBool()
+	g.Move = raft.Move{Version: reader.ReadUint64(), Add: readMember(&reader), Remove: readMember(&reader), IsAborting: reader.ReadBool()}
+	g.MoveReason, g.PreferredLeader = MoveReason(reader.ReadUint8()), identity.NodeID(reader.ReadUint64())
+	g.IsLeaderPinned, g.Version = reader.ReadBool(), reader.ReadUint64()
+	g.Voters = make([]identity.Member, reader.ReadUint8())
+	for index := range g.Voters {
+		g.Voters[index] = readMember(&reader)
 	}
-	voters := make([]identity.Member, h.VoterCount)
-	voterBytes, err := binary.Decode(encoded[headerBytes:], binary.LittleEndian, voters)
-	if err != nil {
-		return fmt.Errorf("decode %d voters of group %d: %w", h.VoterCount, h.ID, err)
+	if err := reader.Err(); err != nil {
+		return fmt.Errorf("decode group %d: %w", g.ID, err)
 	}
-	*g = Group{
-		ID: h.ID, Kind: h.Kind, TopicID: h.TopicID, Partition: h.Partition, IsCreating: h.IsCreating, Voters: voters,
-		Move:       raft.Move{Version: h.MoveVersion, Add: h.Add, Remove: h.Remove, IsAborting: h.IsAborting},
-		MoveReason: h.MoveReason, PreferredLeader: h.PreferredLeader, IsLeaderPinned: h.IsLeaderPinned, Version: h.Version,
-	}
-	if origin := encoded[headerBytes+voterBytes:]; len(origin) > 0 {
+	if origin := reader.ReadFixed(reader.Len()); len(origin) > 0 {
 		if _, err := binary.Decode(origin, binary.LittleEndian, &g.Origin); err != nil {
-			return fmt.Errorf("decode the origin of group %d: %w", h.ID, err)
+			return fmt.Errorf("decode the origin of group %d: %w", g.ID, err)
 		}
 	}
 	return nil
+}
+
+func appendUint64[T ~uint64](buffer []byte, value T) []byte {
+	return binary.LittleEndian.AppendUint64(buffer, uint64(value))
+}
+
+func appendMembers(buffer []byte, members ...identity.Member) []byte {
+	for _, member := range members {
+		buffer = appendUint64(appendUint64(buffer, member.ReplicaID), member.NodeID)
+	}
+	return buffer
+}
+
+func readMember(reader *codec.Reader) identity.Member {
+	return identity.Member{ReplicaID: identity.ReplicaID(reader.ReadUint64()), NodeID: identity.NodeID(reader.ReadUint64())}
 }

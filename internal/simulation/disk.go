@@ -13,6 +13,7 @@ import (
 const (
 	identityPath      = dataDirectory + "/identity"
 	viewPath          = dataDirectory + "/view"
+	viewChangesPath   = viewPath + ".changes"
 	walDirectory      = dataDirectory + "/wal"
 	replicasDirectory = dataDirectory + "/replicas"
 	cursorFileName    = "catchup.cursor"

@@ -121,7 +121,7 @@ func injectWALDamage(m *machine, record func()) {
 
 // injectViewDamage loses no Raft state, so it may hit every node. Only the first view has no other copy.
 func injectViewDamage(m *machine, record func()) {
-	if m.simulation.view.Version > 1 && m.damageFile(viewPath, lossOfProof) {
+	if m.simulation.view.Version > 1 && m.damageFile(chooseOne(m.simulation.random, viewPath, viewChangesPath), lossOfProof) {
 		record()
 	}
 }

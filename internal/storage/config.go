@@ -21,6 +21,7 @@ const (
 	lockFileName            = "lock"
 	identityFileName        = "identity"
 	viewFileName            = "view"
+	viewChangesFileName     = "view.changes"
 	shutdownFileName        = "shutdown"
 	reserveFileName         = "reserve"
 	walDirectoryName        = "wal"

@@ -53,12 +53,15 @@ func (m Method[Request, Response]) Call(
 	}
 }
 
-// CallAll invokes m on each of nodeIDs, which must not be empty, and passes the responses
-// of the calls that succeeded to done.
+// CallAll invokes m on each of nodeIDs, and passes the responses of the calls that
+// succeeded to done.
 func (m Method[Request, Response]) CallAll(
 	t *Transport, nodeIDs []identity.NodeID, request Request, timeout time.Duration, done func(map[identity.NodeID]Response),
 ) {
 	responses, pendingCount := map[identity.NodeID]Response{}, len(nodeIDs)
+	if pendingCount == 0 {
+		t.config.Loop.Post(func() { done(responses) })
+	}
 	for _, nodeID := range nodeIDs {
 		m.Call(t, nodeID, request, timeout, func(response Response, err error) {
 			if err == nil {

@@ -1,0 +1,117 @@
+package cluster_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/churnlog/churnlog/internal/core"
+	"github.com/churnlog/churnlog/internal/core/coretest"
+	"github.com/churnlog/churnlog/internal/identity"
+	"github.com/churnlog/churnlog/internal/metadata"
+	"github.com/churnlog/churnlog/internal/transport"
+)
+
+const groupsPerNode = 10
+
+// configureZones returns a coretest.Config.Configure for three zones and three join addresses.
+func configureZones() func(*core.Config) {
+	nodeCount := 0
+	return func(config *core.Config) {
+		config.Zone = fmt.Sprint("zone-", nodeCount%3)
+		config.JoinAddresses = []string{"host-1:9093", "host-2:9093", "host-3:9093"}
+		nodeCount++
+	}
+}
+
+// traffic is the network activity of one process. Frames and bytes count both directions.
+type traffic struct{ frameCount, bytes, dialCount uint64 }
+
+func readTraffic(node *coretest.Node) traffic {
+	stats := node.Transport.GetStats()
+	return traffic{stats.SentFrameCount + stats.ReceivedFrameCount, stats.SentBytes + stats.ReceivedBytes, stats.DialCount}
+}
+
+// measureTraffic returns the mean and the maximum, over the running nodes, of the traffic during action.
+func measureTraffic(c *coretest.Cluster, action func()) (mean, highest traffic) {
+	initial := map[*transport.Transport]traffic{}
+	for _, node := range c.ListRunningNodes() {
+		initial[node.Transport] = readTraffic(node)
+	}
+	action()
+	var total traffic
+	nodes := c.ListRunningNodes()
+	for _, node := range nodes {
+		before, after := initial[node.Transport], readTraffic(node)
+		used := traffic{after.frameCount - before.frameCount, after.bytes - before.bytes, after.dialCount - before.dialCount}
+		total = traffic{total.frameCount + used.frameCount, total.bytes + used.bytes, total.dialCount + used.dialCount}
+		highest = traffic{max(highest.frameCount, used.frameCount), max(highest.bytes, used.bytes), max(highest.dialCount, used.dialCount)}
+	}
+	nodeCount := uint64(len(nodes))
+	return traffic{total.frameCount / nodeCount, total.bytes / nodeCount, total.dialCount / nodeCount}, highest
+}
+
+// BenchmarkGrowth prints the traffic of each phase in the life of a cluster with 50
+// replicas per node. Times are simulated, so they exclude CPU time.
+func BenchmarkGrowth(b *testing.B) {
+	for _, nodeCount := range []int{12, 120, 400, 1000} {
+		b.Run(fmt.Sprint("nodes=", nodeCount), func(b *testing.B) {
+			for b.Loop() {
+				runGrowthPhases(b, nodeCount)
+			}
+		})
+	}
+}
+
+func runGrowthPhases(b *testing.B, nodeCount int) {
+	c := coretest.NewEmptyCluster(b, coretest.Config{Seed: 1, NodeCount: nodeCount, Configure: configureZones()})
+	runPhase := func(name string, action func()) {
+		startTime := c.Simulator.Now()
+		mean, highest := measureTraffic(c, action)
+		b.Logf("phase=%s nodes=%d duration=%v mean=%+v max=%+v", name, nodeCount, c.Simulator.Now().Sub(startTime).Round(time.Millisecond), mean, highest)
+		c.Simulator.RunFor(10 * time.Second)
+	}
+	runPhase("join", func() {
+		_, err := coretest.Await(c.Nodes[0], c.Nodes[0].Agent.Init)
+		require.NoError(b, err)
+		waitForAllNodes(c, "is ready", func(node *coretest.Node) bool { return node.Agent.IsReady() })
+		c.WaitUntilBalanced()
+	})
+	runPhase("create", func() {
+		c.CreateTopic("events", groupsPerNode*nodeCount, metadata.TopicSettings{ReplicaCount: 5})
+		c.WaitUntilBalanced()
+	})
+	runPhase("idle", func() { c.Simulator.RunFor(10 * time.Second) })
+	runPhase("rebuild", func() {
+		c.Nodes[nodeCount/2].Rebuild()
+		c.WaitUntilBalanced()
+	})
+	runPhase("failover", func() {
+		leader := c.WaitForLeader(identity.ControllerGroupID)
+		leader.PowerOff()
+		c.WaitForLeader(identity.ControllerGroupID)
+		leader.Start()
+		c.WaitUntilHealthy()
+	})
+	runPhase("controller_outage", func() {
+		voters := listVoters(c, identity.ControllerGroupID)[2:]
+		for _, node := range voters {
+			node.Kill()
+		}
+		c.Simulator.RunFor(10 * time.Second)
+		for _, node := range voters {
+			node.Start()
+		}
+		c.WaitUntilHealthy()
+	})
+	runPhase("restart", func() {
+		for _, node := range c.Nodes {
+			node.Kill()
+			c.Simulator.Schedule(drawDuration(c, 5*time.Second), node.Start)
+		}
+		c.Simulator.RunFor(5 * time.Second)
+		c.WaitUntilHealthy()
+	})
+}

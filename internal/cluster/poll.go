@@ -1,0 +1,29 @@
+package cluster
+
+import (
+	"github.com/churnlog/churnlog/internal/controller"
+	"github.com/churnlog/churnlog/internal/identity"
+)
+
+// handlePoll answers for this node and for all nodes below it in the tree. A poll that
+// arrives by several paths is answered on the first.
+func (a *Agent) handlePoll(_ identity.NodeID, poll controller.Poll, respond func([]controller.NodeHealth, error)) {
+	if poll.ID == a.lastPollID {
+		respond(nil, nil)
+		return
+	}
+	a.lastPollID = poll.ID
+	poll.Forward(a.config.Transport, a.watchServer.listWatchers(), func(answers []controller.NodeHealth) {
+		respond(append(answers, a.describeHealth()), nil)
+	})
+}
+
+func (a *Agent) describeHealth() controller.NodeHealth {
+	var groups []controller.GroupHealth
+	for _, assignment := range a.reconciler.assignments {
+		if status, _ := a.config.Host.GetStatus(assignment.GroupID); status.IsServing {
+			groups = append(groups, controller.GroupHealth{GroupID: status.GroupID, Term: status.Term, HealthyVoterCount: status.HealthyVoterCount})
+		}
+	}
+	return controller.NewNodeHealth(a.GetNodeID(), groups)
+}
