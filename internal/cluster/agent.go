@@ -65,6 +65,7 @@ type Config struct {
 // Stats holds the gauges and counters of an Agent.
 type Stats struct {
 	ViewVersion          uint64
+	ViewAge              time.Duration // since this process obtained the view; 0 without one
 	IsControllerLeader   bool
 	HasControllerContact bool
 	WatcherCount         int // gauge: nodes that wait for an update from this one
@@ -109,10 +110,11 @@ type Agent struct {
 	// controller is not nil exactly while this node is the serving controller leader.
 	controller *controller.Controller
 
-	timers      []sched.Timer
-	isStopped   bool
-	isDeparting bool
-	stats       Stats
+	timers          []sched.Timer
+	isStopped       bool
+	isDeparting     bool
+	viewPublishedAt time.Time
+	stats           Stats
 }
 
 // NewAgent returns an Agent that is registered with the transport and the host.
@@ -175,7 +177,9 @@ func (a *Agent) HasFinalNodeID() bool { return a.hasFinalNodeID.Load() }
 // GetStats returns the current gauges and counters.
 func (a *Agent) GetStats() Stats {
 	stats := a.stats
-	stats.ViewVersion = a.getViewVersion()
+	if stats.ViewVersion = a.getViewVersion(); stats.ViewVersion != 0 {
+		stats.ViewAge = a.now().Sub(a.viewPublishedAt)
+	}
 	stats.IsControllerLeader, stats.HasControllerContact = a.controller != nil, a.watcher.hasContact()
 	stats.WatcherCount = len(a.watchServer.watches)
 	stats.PresenceCount, stats.LeaderHintCount = len(a.soft.presences), len(a.soft.leaders)
@@ -213,6 +217,7 @@ func (a *Agent) retire() {
 	}
 	a.config.Logger.Info("this node was removed from the cluster or replaced", "node_id", a.GetNodeID())
 	a.isRetired.Store(true)
+	a.soft.version.Add(1) // IsLive depends on isRetired
 	a.stop()
 	a.config.Host.FreezeReplicas()
 	a.enrollment.storeRetirement()

@@ -30,6 +30,10 @@ func (a *Agent) IsLive(nodeID identity.NodeID) bool {
 	return !a.isNodeExcluded(nodeID) && (a.isRetired.Load() || a.soft.isLive(nodeID))
 }
 
+// GetSoftVersion returns a number that increases whenever addresses, liveness or leaders
+// change without a new view. It is safe for concurrent use.
+func (a *Agent) GetSoftVersion() uint64 { return a.soft.version.Load() }
+
 // AnnounceDeparture tells all nodes that this process is about to exit, so that they
 // stop directing clients to it.
 func (a *Agent) AnnounceDeparture() {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/churnlog/churnlog/internal/identity"
-	"github.com/churnlog/churnlog/internal/metadata"
 	"github.com/churnlog/churnlog/internal/replica"
 	"github.com/churnlog/churnlog/internal/transport"
 )
@@ -43,7 +42,7 @@ func (a *Agent) RefreshLeaders(groupIDs []identity.GroupID, done func()) {
 	f, view, needsQuery := a.leaderFinder, a.GetView(), false
 	if view != nil && !a.isStopped {
 		for _, groupID := range groupIDs {
-			if group, exists := view.GetGroup(groupID); exists && !a.hasPlausibleLeader(group) {
+			if !a.HasPlausibleLeader(groupID) {
 				f.pendingGroupIDs[groupID], needsQuery = true, true
 			}
 		}
@@ -55,10 +54,13 @@ func (a *Agent) RefreshLeaders(groupIDs []identity.GroupID, done func()) {
 	f.round.call(func(struct{}, error) { done() })
 }
 
-func (a *Agent) hasPlausibleLeader(group metadata.Group) bool {
-	leaderID := a.GetLeader(group.ID).NodeID
+// HasPlausibleLeader reports whether RefreshLeaders would skip a group. It requires a
+// view, and is safe for concurrent use.
+func (a *Agent) HasPlausibleLeader(groupID identity.GroupID) bool {
+	group, exists := a.GetView().GetGroup(groupID)
+	leaderID := a.GetLeader(groupID).NodeID
 	_, isMember := group.FindMember(leaderID)
-	return isMember && a.IsLive(leaderID)
+	return !exists || isMember && a.IsLive(leaderID)
 }
 
 // leaderFinder batches the queries of RefreshLeaders into one call per node and round.

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/gammazero/deque"
 
@@ -62,6 +63,7 @@ type softState struct {
 	presences map[identity.NodeID]presence
 	leaders   map[identity.GroupID]replica.Leader
 	links     map[identity.NodeID]bool // the peers whose link is up; never sent
+	version   atomic.Uint64            // counts the writes to the maps
 
 	changes        deque.Deque[softChange]
 	cursor         softCursor // follows the last element of changes
@@ -77,6 +79,11 @@ func newSoftState(epoch identity.Token, onChange func(softChange)) *softState {
 		cursor:    softCursor{Epoch: epoch},
 		onChange:  onChange,
 	}
+}
+
+func (s *softState) finishWrite() {
+	s.version.Add(1)
+	s.mutex.Unlock()
 }
 
 func (s *softState) getLeader(groupID identity.GroupID) replica.Leader {
@@ -112,7 +119,7 @@ func (s *softState) isConfirmedLive(nodeID identity.NodeID) bool {
 
 func (s *softState) setLink(nodeID identity.NodeID, isUp bool) {
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	defer s.finishWrite()
 	if isUp {
 		s.links[nodeID] = true
 	} else {
@@ -135,7 +142,7 @@ func (s *softState) setAddresses(nodeID identity.NodeID, addresses network.Addre
 
 func (s *softState) storePresence(entry presence) {
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	defer s.finishWrite()
 	s.presences[entry.NodeID] = entry
 }
 
@@ -158,7 +165,7 @@ func (s *softState) mergeLeader(hint leaderHint, origin identity.NodeID) {
 	}
 	s.mutex.Lock()
 	s.leaders[hint.GroupID] = hint.Leader
-	s.mutex.Unlock()
+	s.finishWrite()
 	s.recordChange(softChange{groupID: hint.GroupID, origin: origin})
 	if s.onLeaderChange != nil && previous.NodeID != 0 && previous.NodeID != hint.Leader.NodeID {
 		s.onLeaderChange(hint.GroupID, hint.Leader.NodeID)
@@ -214,7 +221,7 @@ func (s *softState) listChangedKeys(since softCursor, recipient identity.NodeID)
 // view, which may be nil, it visits only the deleted rows.
 func (s *softState) dropRetired(view *metadata.View, delta *metadata.Delta) {
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	defer s.finishWrite()
 	if delta == nil {
 		maps.DeleteFunc(s.presences, func(id identity.NodeID, _ presence) bool { return view.IsNodeRetired(id) })
 		maps.DeleteFunc(s.leaders, func(id identity.GroupID, _ replica.Leader) bool { return view.IsGroupRetired(id) })

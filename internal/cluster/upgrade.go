@@ -99,6 +99,7 @@ func (a *Agent) publishView(view *metadata.View) bool {
 		return false
 	}
 	a.config.Transport.SetMinVersion(view.ClusterVersion)
+	a.viewPublishedAt = a.now()
 	if previous := a.view.Swap(view); previous == nil || previous.Settings != view.Settings {
 		a.config.OnSettings(view.Settings)
 	}

@@ -48,6 +48,8 @@ type Cluster interface {
 	GetAddresses(identity.NodeID) network.Addresses
 	IsLive(identity.NodeID) bool
 	IsDeparting(identity.NodeID) bool
+	HasPlausibleLeader(identity.GroupID) bool
+	GetSoftVersion() uint64
 
 	SyncView(done func(*metadata.View, error))
 	RefreshLeaders(groupIDs []identity.GroupID, done func())

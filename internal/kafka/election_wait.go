@@ -23,6 +23,12 @@ const (
 	electionPollInterval = 5 * time.Millisecond
 )
 
+func (c *connection) awaitFailureDetection() {
+	if c.handover.exitUnixNanos.Load() != 0 { // not a client that is starting
+		wakeup.Sleep(c.readContext, failureDetectionTime)
+	}
+}
+
 // awaitLeaders delays a Metadata response that would name a leader that has just failed.
 // After such a response franz-go asks again only 5 s later.
 func (c *connection) awaitLeaders(groupIDs []identity.GroupID) {
@@ -30,9 +36,6 @@ func (c *connection) awaitLeaders(groupIDs []identity.GroupID) {
 	hasNoFailedLeader := func(groupID identity.GroupID) bool {
 		leaderID := cluster.GetLeader(groupID).NodeID
 		return leaderID == 0 || leaderID == cluster.GetNodeID() || cluster.IsLive(leaderID)
-	}
-	if c.handover.exitUnixNanos.Load() != 0 { // not a client that is starting
-		wakeup.Sleep(c.readContext, failureDetectionTime)
 	}
 	for groupIDs = slices.Clone(groupIDs); ; {
 		c.refreshLeaders(groupIDs)

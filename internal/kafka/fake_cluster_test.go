@@ -31,6 +31,7 @@ type clusterState struct {
 	leaders                  map[identity.GroupID]replica.Leader
 	isDead                   map[identity.NodeID]bool
 	departingNodeID          identity.NodeID
+	softVersion              uint64
 
 	// isViewStale keeps localView unchanged until SyncView or Submit.
 	isViewStale bool
@@ -66,6 +67,7 @@ func (c *fakeCluster) updateState(update func(*clusterState)) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	update(&c.clusterState)
+	c.softVersion++
 }
 
 func (s *clusterState) commitOperation(operation metadata.Operation) (err error) {
@@ -149,9 +151,21 @@ func (c *fakeCluster) GetAddresses(nodeID identity.NodeID) network.Addresses {
 	return network.Addresses{Kafka: c.addresses[nodeID-1]}
 }
 
-func (c *fakeCluster) IsDeparting(id identity.NodeID) (isDeparting bool) {
-	c.updateState(func(state *clusterState) { isDeparting = state.departingNodeID == id })
-	return isDeparting
+func (c *fakeCluster) IsDeparting(nodeID identity.NodeID) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.departingNodeID == nodeID
+}
+
+func (c *fakeCluster) GetSoftVersion() uint64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.softVersion
+}
+
+func (c *fakeCluster) HasPlausibleLeader(groupID identity.GroupID) bool {
+	leaderID := c.GetLeader(groupID).NodeID
+	return leaderID != 0 && c.IsLive(leaderID)
 }
 
 func (c *fakeCluster) IsLive(nodeID identity.NodeID) bool {

@@ -10,31 +10,54 @@ import (
 	"github.com/churnlog/churnlog/internal/metadata"
 )
 
+// typicalMetadataElementBytes is the encoded size of a partition of 5 replicas.
+const typicalMetadataElementBytes = 64
+
 func (c *connection) serveMetadata(current *call, request *kmsg.MetadataRequest) error {
-	server := c.server
+	cluster := c.server.config.Cluster
 	view, keys, isCurrent := c.selectTopics(request)
+	c.awaitFailureDetection()
+	query := metadataQuery{request.Version, keys, view, isCurrent, cluster.GetSoftVersion()}
+	if body := c.server.metadataCache.findBody(query); body != nil {
+		memory, err := c.reserveResponseElements(len(body) / elementBytes)
+		if err != nil {
+			return err
+		}
+		defer memory.release()
+		return c.output.writeEncodedResponse(current.header, body)
+	}
+
 	var groupIDs []identity.GroupID
 	for _, key := range keys {
 		if topic, ok := key.findServedTopic(view); ok {
 			groupIDs = append(groupIDs, topic.Groups...)
 		}
 	}
-	c.awaitLeaders(groupIDs)
-
-	memory, err := c.reserveResponseElements(view.CountNodes() + len(keys) + len(groupIDs))
+	elementCount := view.CountNodes() + len(keys) + len(groupIDs)
+	if groupIDs = slices.DeleteFunc(groupIDs, cluster.HasPlausibleLeader); len(groupIDs) > 0 {
+		c.awaitLeaders(groupIDs)
+	}
+	memory, err := c.reserveResponseElements(elementCount)
 	if err != nil {
 		return err
 	}
 	defer memory.release()
+	body := buildMetadataResponse(cluster, query).AppendTo(make([]byte, 0, elementCount*typicalMetadataElementBytes))
+	if len(groupIDs) == 0 {
+		c.server.metadataCache.storeBody(query, body)
+	}
+	return c.output.writeEncodedResponse(current.header, body)
+}
 
-	builder := newMetadataBuilder(server.config.Cluster, view, isCurrent)
-	response := request.ResponseKind().(*kmsg.MetadataResponse)
-	response.ClusterID = new(view.ClusterID.String())
-	for _, key := range keys {
+func buildMetadataResponse(cluster Cluster, query metadataQuery) *kmsg.MetadataResponse {
+	builder := newMetadataBuilder(cluster, query.view, query.isViewCurrent)
+	response := kmsg.NewPtrMetadataResponse()
+	response.Version, response.ClusterID = query.apiVersion, new(query.view.ClusterID.String())
+	for _, key := range query.keys {
 		response.Topics = append(response.Topics, builder.describeTopic(key))
 	}
 	response.Brokers, response.ControllerID = builder.listBrokers()
-	return c.output.writeResponse(current.header, response)
+	return response
 }
 
 // selectTopics returns the distinct topics that request asks for, and the view from
@@ -145,10 +168,12 @@ func (b *metadataBuilder) describeTopic(key topicKey) kmsg.MetadataResponseTopic
 // describePartition names the last known leader even if its node is down, because an
 // error for one partition makes kafkajs reject the whole response.
 func (b *metadataBuilder) describePartition(group metadata.Group) kmsg.MetadataResponseTopicPartition {
+	voterCount := len(group.Voters)
+	brokerIDs := make([]int32, 2*voterCount)
 	described := kmsg.MetadataResponseTopicPartition{
 		Partition: group.Partition,
-		Replicas:  make([]int32, 0, len(group.Voters)),
-		ISR:       make([]int32, 0, len(group.Voters)),
+		Replicas:  brokerIDs[:0:voterCount],
+		ISR:       brokerIDs[voterCount:voterCount],
 	}
 	// A creating group reports epoch 0: its replacement would start at a lower term.
 	var leader *brokerState

@@ -70,6 +70,16 @@ func (w *responseWriter) writeResponse(header responseHeader, response kmsg.Resp
 	return nil
 }
 
+// writeEncodedResponse sends body without copying it.
+func (w *responseWriter) writeEncodedResponse(header responseHeader, body []byte) error {
+	if err := w.flush(); err != nil {
+		return err
+	}
+	prefix := header.appendTo(nil)
+	setSizePrefix(prefix, len(prefix)+len(body))
+	return w.writeParts(net.Buffers{prefix, body})
+}
+
 func (w *responseWriter) flush() error {
 	if w.pooled == nil {
 		return nil

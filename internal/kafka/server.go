@@ -48,6 +48,7 @@ type Server struct {
 	views         viewSynchronizer
 	leaderChanges leaderChanges
 	elections     electionTracker
+	metadataCache metadataCache
 
 	receiveMemory  *budget
 	pendingMemory  *budget

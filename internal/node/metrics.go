@@ -200,6 +200,7 @@ func (l *sampleList) addRepair(stats repair.Stats) {
 func (l *sampleList) addCluster(stats cluster.Stats) {
 	*l = append(*l,
 		newGauge("metadata_version", stats.ViewVersion, "Version of this node's metadata view."),
+		newGauge("metadata_age_seconds", stats.ViewAge.Seconds(), "Time since this node's metadata view last advanced."),
 		newGauge("metadata_watchers", stats.WatcherCount, "Nodes that get their metadata from this one."),
 		newCounter("metadata_source_changes_total", stats.SourceChangeCount, "Changes of this node's metadata source."),
 		newCounter("metadata_full_views_total", stats.ReceivedFullViewCount, "Views received whole instead of as deltas."),
