@@ -2,6 +2,7 @@ package controller
 
 import (
 	"github.com/churnlog/churnlog/internal/identity"
+	"github.com/churnlog/churnlog/internal/metadata"
 	"github.com/churnlog/churnlog/internal/network"
 )
 
@@ -55,4 +56,16 @@ type NodeStatus struct {
 	DiskTotalBytes int64 `cbor:"11,keyasint"`
 	// MaintenanceEndUnixMillis is that of metadata.Node.
 	MaintenanceEndUnixMillis int64 `cbor:"24,keyasint,omitempty"`
+}
+
+// DescribeNodeState returns the NodeStatus.State of a node of view.
+func DescribeNodeState(view *metadata.View, node metadata.Node) string {
+	switch {
+	case node.State == metadata.NodeDraining && view.CountReplicas(node.ID) == 0:
+		return "drained"
+	case node.State == metadata.NodeActive && node.IsInMaintenance():
+		return "maintenance"
+	default:
+		return node.State.String()
+	}
 }

@@ -67,15 +67,9 @@ func newSurvey(view *metadata.View, soft SoftState) *survey {
 	s := &survey{view: view, nodes: map[identity.NodeID]*surveyedNode{}, leaders: map[identity.GroupID]surveyedLeader{}}
 	for node := range view.Nodes() {
 		status := NodeStatus{
-			ID: node.ID, Name: node.Name, Zone: node.Zone, BrokerID: node.BrokerID, State: node.State.String(),
+			ID: node.ID, Name: node.Name, Zone: node.Zone, BrokerID: node.BrokerID, State: DescribeNodeState(view, node),
 			ReplicaCount: view.CountReplicas(node.ID), Addresses: soft.GetAddresses(node.ID),
 			MaintenanceEndUnixMillis: node.MaintenanceEndUnixMillis,
-		}
-		if node.State == metadata.NodeDraining && status.ReplicaCount == 0 {
-			status.State = "drained"
-		}
-		if node.State == metadata.NodeActive && node.IsInMaintenance() {
-			status.State = "maintenance"
 		}
 		s.nodes[node.ID] = &surveyedNode{NodeStatus: status}
 	}

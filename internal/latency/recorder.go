@@ -1,0 +1,37 @@
+package latency
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// Recorder accumulates durations without a lock or an allocation. The zero value is empty.
+// It is safe for concurrent use.
+type Recorder struct {
+	counts [bucketCount]atomic.Uint64
+	// A sum of nanoseconds would overflow within a year at 600 requests in progress.
+	sumMicroseconds atomic.Int64
+}
+
+// Snapshot is everything that a Recorder has observed.
+type Snapshot struct {
+	Histogram  Histogram
+	SumSeconds float64
+}
+
+// Observe records one duration.
+func (r *Recorder) Observe(duration time.Duration) {
+	r.counts[findBucket(duration)].Add(1)
+	r.sumMicroseconds.Add(duration.Microseconds())
+}
+
+// TakeSnapshot includes every call of Observe that has returned.
+func (r *Recorder) TakeSnapshot() Snapshot {
+	snapshot := Snapshot{Histogram: Histogram{}, SumSeconds: float64(r.sumMicroseconds.Load()) / 1e6}
+	for bucket := range r.counts {
+		if count := r.counts[bucket].Load(); count > 0 {
+			snapshot.Histogram[uint8(bucket)] = count
+		}
+	}
+	return snapshot
+}
