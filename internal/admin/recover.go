@@ -45,7 +45,7 @@ func (s *server) trustDisks(request *http.Request) (TrustDiskResult, error) {
 	if body.IsDryRun {
 		return result, nil
 	}
-	s.Logger.Warn("an operator requested trust in unproven disks", "client_address", request.RemoteAddr, "group_count", len(plan.Groups))
+	s.getRequestLogger(request).Warn("an operator requested trust in unproven disks", "group_count", len(plan.Groups))
 	return sched.Await(request.Context(), s.Loop, func(done func(TrustDiskResult, error)) {
 		s.Core.Recovery.ApplyTrust(plan, func(err error) { done(result, err) })
 	})

@@ -82,7 +82,7 @@ func (s *server) applyRecovery(request *http.Request) (struct{}, error) {
 	if !body.AcceptsDataLoss {
 		return struct{}{}, fmt.Errorf("%w: a recovery can lose acknowledged records, so accept_data_loss must be true", errcode.ErrInvalidArgument)
 	}
-	s.Logger.Warn("an operator requested a disaster recovery", "client_address", request.RemoteAddr, "lost_node_ids", body.LostNodeIDs)
+	s.getRequestLogger(request).Warn("an operator requested a disaster recovery", "lost_node_ids", body.LostNodeIDs)
 	return sched.Await(request.Context(), s.Loop, func(done func(struct{}, error)) {
 		s.Core.Recovery.ApplyDisaster(body.LostNodeIDs, func(err error) { done(struct{}{}, err) })
 	})

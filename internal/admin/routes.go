@@ -5,6 +5,7 @@ import (
 	"net/http/pprof"
 
 	"github.com/churnlog/churnlog/internal/auth"
+	"github.com/churnlog/churnlog/internal/dashboard"
 )
 
 // listRoutes returns the handler of each pattern, by the role that the route requires on
@@ -16,7 +17,13 @@ func (s *server) listRoutes() map[auth.Role]map[string]http.HandlerFunc {
 			"GET /readyz":  serveJSON(s.getReadiness),
 		},
 		auth.RoleRead: {
-			"GET /{$}":     serveIndex,
+			"GET /{$}":                 dashboard.ServePage,
+			"GET /assets/{name}":       dashboard.ServeAsset,
+			"GET /dashboard/overview":  serveDocument(s, s.collectOverview),
+			"GET /dashboard/moves":     serveDocument(s, s.collectMoves),
+			"GET /dashboard/topics":    serveDocument(s, s.collectTopics),
+			"GET /dashboard/consumers": serveDocument(s, s.collectConsumers),
+
 			"GET /metrics": s.Metrics.ServeHTTP,
 
 			"GET /v1/cluster":        serveJSON(s.getCluster),

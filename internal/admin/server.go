@@ -7,7 +7,6 @@ package admin
 
 import (
 	"context"
-	_ "embed"
 	"fmt"
 	"log/slog"
 	"net"
@@ -15,14 +14,13 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/churnlog/churnlog/internal/auth"
 	"github.com/churnlog/churnlog/internal/controller"
 	"github.com/churnlog/churnlog/internal/core"
 	"github.com/churnlog/churnlog/internal/errcode"
 	"github.com/churnlog/churnlog/internal/metadata"
 	"github.com/churnlog/churnlog/internal/sched"
+	"github.com/churnlog/churnlog/internal/telemetry"
 )
 
 const (
@@ -30,18 +28,16 @@ const (
 	serverIdleTimeout = 2 * time.Minute
 )
 
-//go:embed index.html
-var indexPage []byte
-
 // Config holds the dependencies of the server.
 type Config struct {
 	// Name is the name of this node.
 	Name string
 	Loop sched.Queue
 	// Core must have started.
-	Core    *core.Core
-	Metrics http.Handler
-	Logger  *slog.Logger
+	Core      *core.Core
+	Telemetry *telemetry.Service
+	Metrics   http.Handler
+	Logger    *slog.Logger
 	// Hosts are the DNS names and IP addresses of this node.
 	Hosts []string
 	// Authenticator checks the credentials of clients. If it is nil, they may do everything.
@@ -50,13 +46,12 @@ type Config struct {
 
 type server struct {
 	Config
-	mux             *http.ServeMux
-	refusalWarnings rate.Sometimes
+	mux *http.ServeMux
 }
 
 // NewServer returns a server of all routes, for a listener from Listen.
 func NewServer(config Config) *http.Server {
-	s := &server{Config: config, mux: http.NewServeMux(), refusalWarnings: rate.Sometimes{Interval: time.Second}}
+	s := &server{Config: config, mux: http.NewServeMux()}
 	for minRole, handlers := range s.listRoutes() {
 		for pattern, handler := range handlers {
 			s.mux.Handle(pattern, s.requireRole(minRole, handler))
@@ -107,11 +102,6 @@ func (s *server) refuseRoute(writer http.ResponseWriter, request *http.Request) 
 	allowed := strings.Join(allowedMethods, ", ")
 	writer.Header().Set("Allow", allowed)
 	writeError(writer, fmt.Errorf("%w: %q accepts %s, not %s", errMethodNotAllowed, request.URL.Path, allowed, request.Method))
-}
-
-func serveIndex(writer http.ResponseWriter, _ *http.Request) {
-	writer.Header().Set("Content-Type", "text/html; charset=utf-8")
-	_, _ = writer.Write(indexPage) // fails only if the client has disconnected
 }
 
 type probeResult struct {

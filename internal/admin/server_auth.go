@@ -9,6 +9,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/auth"
 	"github.com/churnlog/churnlog/internal/errcode"
+	"github.com/churnlog/churnlog/internal/logging"
 	"github.com/churnlog/churnlog/internal/tlsconn"
 )
 
@@ -68,9 +69,7 @@ func (s *server) authenticateRequest(request *http.Request) (auth.Principal, err
 }
 
 func (s *server) refuseClient(writer http.ResponseWriter, request *http.Request, err error) {
-	s.refusalWarnings.Do(func() {
-		s.Logger.Warn("refused an admin request", "route", request.Pattern, "client_address", request.RemoteAddr, "error", err)
-	})
+	s.Logger.Warn("refused an admin request", "route", request.Pattern, "client_address", request.RemoteAddr, "error", err)
 	if errors.Is(err, errCredentialsRequired) || errors.Is(err, auth.ErrInvalidCredentials) {
 		writer.Header().Set("WWW-Authenticate", `Basic realm="churnlog"`)
 	}
@@ -78,8 +77,9 @@ func (s *server) refuseClient(writer http.ResponseWriter, request *http.Request,
 }
 
 // getRequestLogger returns a logger that names the route and the client of request.
+// Its records are never suppressed.
 func (s *server) getRequestLogger(request *http.Request) *slog.Logger {
-	logger := s.Logger.With("route", request.Pattern, "client_address", request.RemoteAddr)
+	logger := s.Logger.With(logging.Audit, "route", request.Pattern, "client_address", request.RemoteAddr)
 	if principal, isAuthenticated := request.Context().Value(principalKey{}).(auth.Principal); isAuthenticated {
 		return logger.With("client_user", principal.Name)
 	}

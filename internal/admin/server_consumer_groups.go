@@ -53,7 +53,17 @@ func (s *server) deleteConsumerGroup(request *http.Request) (struct{}, error) {
 }
 
 func (s *server) getConsumerGroup(request *http.Request) (ConsumerGroup, error) {
-	ctx, name := request.Context(), request.PathValue("name")
+	group, err := s.loadConsumerGroup(request.Context(), request.PathValue("name"))
+	if err != nil {
+		return ConsumerGroup{}, err
+	}
+	groups := []ConsumerGroup{group}
+	err = s.measureLags(request.Context(), groups)
+	return groups[0], err
+}
+
+// loadConsumerGroup returns a group without its high watermarks and lags.
+func (s *server) loadConsumerGroup(ctx context.Context, name string) (ConsumerGroup, error) {
 	described, err := s.callCoordinator(ctx, coordinator.Request{Group: name, Describe: &coordinator.Describe{}})
 	if err != nil {
 		return ConsumerGroup{}, err
@@ -70,9 +80,7 @@ func (s *server) getConsumerGroup(request *http.Request) (ConsumerGroup, error) 
 	if err != nil {
 		return ConsumerGroup{}, err
 	}
-	group := describeConsumerGroup(&described, offsets)
-	err = s.measureLag(ctx, view, &group)
-	return group, err
+	return describeConsumerGroup(&described, offsets), nil
 }
 
 func describeConsumerGroup(described *coordinator.Response, offsets map[coordinator.TopicPartition]coordinator.Offset) ConsumerGroup {
@@ -103,17 +111,10 @@ func describeConsumerGroup(described *coordinator.Response, offsets map[coordina
 	return group
 }
 
-// measureLag sets the high watermarks and lags of group.
-func (s *server) measureLag(ctx context.Context, view *metadata.View, group *ConsumerGroup) error {
-	var reads []forward.Read
-	var partitions []*ConsumerGroupPartition // one per read
-	for index := range group.Partitions {
-		partition := &group.Partitions[index]
-		if topic, _ := view.GetTopic(partition.Topic); !topic.IsInternal() && 0 <= partition.Partition && int(partition.Partition) < len(topic.Groups) {
-			reads = append(reads, forward.Read{Query: forward.Query{GroupID: topic.Groups[partition.Partition]}})
-			partitions = append(partitions, partition)
-		}
-	}
+// measureLags sets the high watermarks and lags of groups from loadConsumerGroup, which has
+// updated the view. It reads each partition once.
+func (s *server) measureLags(ctx context.Context, groups []ConsumerGroup) error {
+	reads, readIndexes := planOffsetReads(s.Core.Agent.GetView(), groups)
 	if len(reads) == 0 {
 		return nil
 	}
@@ -121,12 +122,39 @@ func (s *server) measureLag(ctx context.Context, view *metadata.View, group *Con
 	if err != nil {
 		return err
 	}
-	for index, partition := range partitions {
-		if offsets := reads[index].Offsets; reads[index].Err == nil {
-			lag := max(offsets.End-max(dereferenceOrZero(partition.CommittedOffset), offsets.Start), 0)
-			partition.HighWatermark, partition.Lag = &offsets.End, &lag
-			group.Lag += lag
+	for groupIndex := range groups {
+		group := &groups[groupIndex]
+		for index := range group.Partitions {
+			partition := &group.Partitions[index]
+			if readIndex, exists := readIndexes[partition.getKey()]; exists && reads[readIndex].Err == nil {
+				offsets := reads[readIndex].Offsets
+				lag := max(offsets.End-max(dereferenceOrZero(partition.CommittedOffset), offsets.Start), 0)
+				partition.HighWatermark, partition.Lag = &offsets.End, &lag
+				group.Lag += lag
+			}
 		}
 	}
 	return nil
+}
+
+// planOffsetReads returns one read for each existing partition of groups, and its index.
+func planOffsetReads(view *metadata.View, groups []ConsumerGroup) ([]forward.Read, map[coordinator.TopicPartition]int) {
+	var reads []forward.Read
+	indexes := map[coordinator.TopicPartition]int{}
+	for _, group := range groups {
+		for _, partition := range group.Partitions {
+			if _, isPlanned := indexes[partition.getKey()]; isPlanned {
+				continue
+			}
+			if topic, _ := view.GetTopic(partition.Topic); !topic.IsInternal() && 0 <= partition.Partition && int(partition.Partition) < len(topic.Groups) {
+				indexes[partition.getKey()] = len(reads)
+				reads = append(reads, forward.Read{Query: forward.Query{GroupID: topic.Groups[partition.Partition]}})
+			}
+		}
+	}
+	return reads, indexes
+}
+
+func (p *ConsumerGroupPartition) getKey() coordinator.TopicPartition {
+	return coordinator.TopicPartition{Topic: p.Topic, Partition: p.Partition}
 }

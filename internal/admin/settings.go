@@ -58,7 +58,7 @@ func (s *server) changeSettings(request *http.Request) (Settings, error) {
 		return Settings{}, err
 	}
 	settings := describeSettings(view.Settings)
-	s.Logger.Info("changed the cluster settings", "settings", settings)
+	s.getRequestLogger(request).Info("changed the cluster settings", "settings", settings)
 	return settings, nil
 }
 

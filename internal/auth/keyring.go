@@ -16,7 +16,7 @@ import (
 
 const (
 	reloadInterval = time.Second
-	// minWarningInterval limits how often an invalid file or a refused peer causes a log line.
+	// minWarningInterval limits how often an invalid file causes a log line.
 	minWarningInterval = 10 * time.Second
 )
 
@@ -36,8 +36,8 @@ type Keyring struct {
 	config KeyringConfig
 	keys   *fileValue[nodeKeys]
 	// providedCertificate is nil without a CertificateFile.
-	providedCertificate          *fileValue[tls.Certificate]
-	reloadWarnings, peerWarnings rate.Sometimes
+	providedCertificate *fileValue[tls.Certificate]
+	reloadWarnings      rate.Sometimes
 }
 
 // nodeKeys is what a node derives from one version of its secret file.
@@ -50,7 +50,7 @@ type nodeKeys struct {
 // OpenKeyring reads the files and issues the node's certificate.
 func OpenKeyring(config KeyringConfig) (*Keyring, error) {
 	k := &Keyring{config: config}
-	k.reloadWarnings.Interval, k.peerWarnings.Interval = minWarningInterval, minWarningInterval
+	k.reloadWarnings.Interval = minWarningInterval
 	var err error
 	if k.keys, err = loadFileValue(k.deriveKeys, config.SecretFile); err != nil {
 		return nil, fmt.Errorf("--secret-file %q: %w", config.SecretFile, err)
@@ -136,7 +136,7 @@ func (k *Keyring) IsPeerTrusted(state tls.ConnectionState) bool {
 
 // ReportPeerRefusal implements network.Security.
 func (k *Keyring) ReportPeerRefusal(err error) {
-	k.peerWarnings.Do(func() { k.config.Logger.Warn("refused a peer connection", "error", err) })
+	k.config.Logger.Warn("refused a peer connection", "error", err)
 }
 
 // NewServerTLSConfig returns the configuration of the Kafka and admin listeners.

@@ -146,9 +146,11 @@ func formatDevCluster(cluster *devcluster.Cluster, secretFile string) string {
 		brokersFlag, adminFlag = brokersFlag+secretFlag, adminFlag+secretFlag
 	}
 	return formatTable(rows) + fmt.Sprintf(`
+Dashboard: %[4]s
+
 The cluster is ready. Ctrl-C stops it. In another terminal, try:
   echo hello | churnlog append %[1]s%[2]s
   churnlog read %[1]s%[2]s
   churnlog status%[3]s
-`, devTopicName, brokersFlag, adminFlag)
+`, devTopicName, brokersFlag, adminFlag, cluster.GetDashboardURL(cluster.Nodes[0]))
 }

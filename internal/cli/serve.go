@@ -2,7 +2,6 @@ package cli
 
 import (
 	"fmt"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -22,7 +21,7 @@ import (
 const defaultMemoryLimitBytes = 768 << 20
 
 func newServeCommand() *cobra.Command {
-	config, logLevel := newDefaultNodeConfig(), slog.LevelInfo
+	config, logs := newDefaultNodeConfig(), logOptions{format: "text"}
 	command := &cobra.Command{
 		Use:   "serve --data-dir DIR",
 		Short: "Run one node",
@@ -55,12 +54,12 @@ After a reboot of all machines, four of five voters then recover without the fif
 				node.PostponeFirstCollection()
 			}
 			go node.ReleaseIdleMemory(command.Context())
-			config.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: logLevel}))
+			config.Logger = logs.newLogger(command.ErrOrStderr())
 			return node.Run(command.Context(), config)
 		},
 	}
 	addServeFlags(command.Flags(), &config)
-	command.Flags().TextVar(&logLevel, "log-level", logLevel, "lowest `level` to log: debug, info, warn or error")
+	logs.addFlags(command.Flags())
 	return command
 }
 

@@ -121,6 +121,7 @@ func (r *run) startCluster(ctx context.Context) error {
 	}
 	first := r.cluster.Nodes[0]
 	r.reportEvent("created topic %q; use --brokers %s or --admin %s to inspect it", r.Load.Topic, first.KafkaAddress, first.AdminAddress)
+	r.reportEvent("dashboard: %s", r.cluster.GetDashboardURL(r.cluster.Nodes[len(r.cluster.Nodes)-1])) // that node is rebuilt last
 	return r.waitUntilBalanced(ctx)
 }
 

@@ -161,3 +161,11 @@ func (c *Cluster) Close() error {
 	}
 	return nil
 }
+
+// GetDashboardURL returns the URL at which node serves the dashboard.
+func (c *Cluster) GetDashboardURL(node *Node) string {
+	if c.Credentials != nil {
+		return "https://" + node.AdminAddress + "/"
+	}
+	return "http://" + node.AdminAddress + "/"
+}

@@ -18,7 +18,7 @@ func (c *connection) startAuthorized(api *api, started *call, request kmsg.Reque
 		return
 	}
 	err := principal.CheckRole(api.minRole, api.key.Name())
-	c.server.logWarning("refused a Kafka request", "client_address", c.socket.RemoteAddr().String(), "error", err)
+	c.server.config.Logger.Warn("refused a Kafka request", "client_address", c.socket.RemoteAddr().String(), "error", err)
 	if produce, isProduce := request.(*kmsg.ProduceRequest); isProduce && produce.Acks == 0 {
 		c.failCall(started, fmt.Errorf("%w: %w", errUnacknowledgedProduce, err))
 	} else if response := buildDenial(request, new(err.Error())); response != nil {

@@ -107,7 +107,7 @@ func (c *connection) reportClientFault(cause error) {
 	default:
 		return
 	}
-	c.server.logWarning("closing a Kafka connection", "client_address", c.socket.RemoteAddr().String(), "error", cause)
+	c.server.config.Logger.Warn("closing a Kafka connection", "client_address", c.socket.RemoteAddr().String(), "error", cause)
 }
 
 // writeResponses answers calls in order until the pipeline is finished. Responses

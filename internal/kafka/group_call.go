@@ -77,7 +77,7 @@ func (g *groupCall) executeRequest(request coordinator.Request) (coordinator.Res
 	case errors.Is(err, errcode.ErrNotLeader), errors.Is(err, errcode.ErrUnavailable), errors.Is(err, errcode.ErrUnknownOutcome):
 		g.unreachableErr = err
 	case errors.Is(err, coordinator.ErrLimitExceeded): // the protocol has no field for the message
-		g.server.logWarning("refused a consumer group request", "consumer_group", request.Group, "error", err)
+		g.server.config.Logger.Warn("refused a consumer group request", "consumer_group", request.Group, "error", err)
 	}
 	return response, err
 }

@@ -55,7 +55,7 @@ func (s *Server) enforceTimeouts() {
 		case c.closeContext.Err() != nil:
 		case c.readStall.advance() >= readTimeout || c.output.stall.advance() >= writeTimeout:
 			s.counters.stalledConnectionCount.Add(1)
-			s.logWarning("closing a stalled Kafka connection", "client_address", c.socket.RemoteAddr().String())
+			s.config.Logger.Warn("closing a stalled Kafka connection", "client_address", c.socket.RemoteAddr().String())
 			c.close()
 		case c.idleTime.advance() >= s.config.IdleTimeout || c.isRevoked():
 			c.stopReading()

@@ -30,6 +30,7 @@ type produce struct {
 	connection *connection
 	call       *call
 	acks       int16
+	startedAt  time.Time
 	response   kmsg.ProduceResponse
 	batches    []producedBatch // one per partition, in request order
 }
@@ -54,7 +55,7 @@ func startProduce(c *connection, started *call, decoded kmsg.Request) {
 	now := time.Now()
 	c.recordProduce(request, now)
 
-	p := &produce{connection: c, call: started, acks: request.Acks}
+	p := &produce{connection: c, call: started, acks: request.Acks, startedAt: now}
 	started.respond = p.writeResponse
 	proposals := p.prepareProposals(request, now)
 	if len(proposals) == 0 {
@@ -178,6 +179,7 @@ func (p *produce) writeResponse() error {
 		}
 	}
 	c.server.counters.producedBytes.Add(uint64(appendedBytes))
+	c.server.counters.produceLatencies.Observe(time.Since(p.startedAt))
 
 	if p.acks == 0 {
 		if lastErrorCode != 0 { // a disconnect is the only way to make the client refresh its metadata

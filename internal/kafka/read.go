@@ -143,7 +143,7 @@ func (s *Server) translateReadError(t *target, err error) int16 {
 		return kerr.OffsetOutOfRange.Code
 	}
 	if !errors.Is(err, partition.ErrClosed) {
-		s.logWarning("reading a partition failed", "group_id", t.groupID, "error", err)
+		s.config.Logger.Warn("reading a partition failed", "group_id", t.groupID, "error", err)
 	}
 	return kerr.NotLeaderForPartition.Code
 }

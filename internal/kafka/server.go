@@ -29,16 +29,12 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/churnlog/churnlog/internal/tlsconn"
 	"github.com/churnlog/churnlog/internal/wakeup"
 )
 
 const (
 	acceptRetryDelay = 50 * time.Millisecond
-	// minWarningInterval limits how often clients can cause a log line.
-	minWarningInterval = time.Second
 )
 
 // Server answers Kafka clients. Its methods are safe for concurrent use.
@@ -58,7 +54,6 @@ type Server struct {
 	forwardedMemory *memoryPool
 
 	counters counters
-	warnings rate.Sometimes
 
 	// listenContext ends when the listeners close. It is a child of acceptContext.
 	listenContext context.Context
@@ -88,7 +83,6 @@ func NewServer(config Config) *Server {
 		longPollMemory:  newMemoryPool(config.RequestMemoryBytes / 8 * 2),
 		forwardedMemory: newMemoryPool(forwardedMemoryBytes),
 		responseMemory:  newBudget(config.ResponseMemoryBytes),
-		warnings:        rate.Sometimes{Interval: minWarningInterval},
 		connections:     make(map[*connection]struct{}),
 	}
 	s.closeContext, s.closeConnections = context.WithCancel(context.Background())
@@ -116,7 +110,7 @@ func (s *Server) Serve(listener net.Listener) error {
 		case errors.Is(err, net.ErrClosed):
 			return fmt.Errorf("accept Kafka connection on %s: %w", listener.Addr(), err)
 		default: // for example, the process has no free file descriptor
-			s.logWarning("accepting a Kafka connection failed", "error", err)
+			s.config.Logger.Warn("accepting a Kafka connection failed", "error", err)
 			wakeup.Sleep(s.acceptContext, acceptRetryDelay)
 		}
 	}
@@ -158,8 +152,4 @@ func (s *Server) Shutdown(ctx context.Context) error {
 		return fmt.Errorf("shut down Kafka server: %w", context.Cause(ctx))
 	}
 	return nil
-}
-
-func (s *Server) logWarning(message string, attributes ...any) {
-	s.warnings.Do(func() { s.config.Logger.Warn(message, attributes...) })
 }

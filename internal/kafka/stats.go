@@ -1,6 +1,10 @@
 package kafka
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+
+	"github.com/churnlog/churnlog/internal/latency"
+)
 
 // Stats is a snapshot of a server's gauges and counters.
 type Stats struct {
@@ -14,6 +18,8 @@ type Stats struct {
 	// ProducedBytes and FetchedBytes count record batches in their wire format.
 	ProducedBytes uint64
 	FetchedBytes  uint64
+	// ProduceLatencies has, per Produce request, the time from its decoding to its response.
+	ProduceLatencies latency.Snapshot
 	// ProduceErrorCount and FetchErrorCount count partitions answered with an error.
 	ProduceErrorCount uint64
 	FetchErrorCount   uint64
@@ -36,6 +42,7 @@ type counters struct {
 	stalledConnectionCount atomic.Uint64
 	refusedConnectionCount atomic.Uint64
 	failedLoginCount       atomic.Uint64
+	produceLatencies       latency.Recorder
 }
 
 // GetStats returns the current gauges and counters.
@@ -54,6 +61,7 @@ func (s *Server) GetStats() Stats {
 		RequestCounts:          requestCounts,
 		ProducedBytes:          s.counters.producedBytes.Load(),
 		FetchedBytes:           s.counters.fetchedBytes.Load(),
+		ProduceLatencies:       s.counters.produceLatencies.TakeSnapshot(),
 		ProduceErrorCount:      s.counters.produceErrorCount.Load(),
 		FetchErrorCount:        s.counters.fetchErrorCount.Load(),
 		MalformedRequestCount:  s.counters.malformedRequestCount.Load(),
@@ -61,4 +69,9 @@ func (s *Server) GetStats() Stats {
 		RefusedConnectionCount: s.counters.refusedConnectionCount.Load(),
 		FailedLoginCount:       s.counters.failedLoginCount.Load(),
 	}
+}
+
+// GetProduceTotals returns two values of GetStats without a lock, so the loop may call it.
+func (s *Server) GetProduceTotals() (latencies latency.Histogram, producedBytes uint64) {
+	return s.counters.produceLatencies.TakeSnapshot().Histogram, s.counters.producedBytes.Load()
 }

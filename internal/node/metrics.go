@@ -14,6 +14,7 @@ import (
 	"github.com/churnlog/churnlog/internal/coordinator"
 	"github.com/churnlog/churnlog/internal/forward"
 	"github.com/churnlog/churnlog/internal/kafka"
+	"github.com/churnlog/churnlog/internal/logging"
 	"github.com/churnlog/churnlog/internal/repair"
 	"github.com/churnlog/churnlog/internal/replica"
 	"github.com/churnlog/churnlog/internal/sched"
@@ -21,6 +22,7 @@ import (
 	"github.com/churnlog/churnlog/internal/storage/segment"
 	"github.com/churnlog/churnlog/internal/storage/vfs"
 	"github.com/churnlog/churnlog/internal/transport"
+	"github.com/churnlog/churnlog/internal/version"
 )
 
 const (
@@ -34,12 +36,13 @@ func (n *node) newMetricsHandler() http.Handler {
 		collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 		collector{n},
+		clusterCollector{n},
 	)
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
 }
 
-// collector reads the components' counters at each scrape. No series has a label
-// for a peer or a group, so their number is constant under churn.
+// collector reads the components' counters at each scrape. It keeps no state, so no
+// series outlives its subject. docs/metrics.md lists them all.
 type collector struct{ node *node }
 
 // Describe implements prometheus.Collector. It declares nothing in advance.
@@ -53,6 +56,7 @@ func (c collector) Collect(output chan<- prometheus.Metric) {
 	samples, err := sched.Await(ctx, c.node.loop, func(done func(sampleList, error)) {
 		var samples sampleList
 		samples.addReplicas(components.Host.GetStats())
+		samples.addReplicaHealth(components.Host.CountUnhealthyReplicas())
 		samples.addStorage(components.Store.GetStats(), components.Store.GetUsage())
 		samples.addSegments(components.Segments.GetStats())
 		samples.addTransport(components.Transport.GetStats())
@@ -67,36 +71,21 @@ func (c collector) Collect(output chan<- prometheus.Metric) {
 		output <- prometheus.NewInvalidMetric(prometheus.NewInvalidDesc(err), err)
 		return
 	}
-	samples.addKafka(c.node.kafka.GetStats())
-	for _, s := range samples {
-		output <- prometheus.MustNewConstMetric(prometheus.NewDesc(metricPrefix+s.name, s.help, nil, s.labels), s.valueType, s.value)
-	}
+	kafkaStats := c.node.kafka.GetStats()
+	samples.addKafka(kafkaStats)
+	samples.addLogs(c.node.logLimiter.GetStats())
+	samples.addIdentity(c.node)
+	samples.sendAll(output)
+	output <- newHistogram("kafka_produce_duration_seconds", kafkaStats.ProduceLatencies, "Time from the decoding of a Produce request to its response.")
 }
 
-type sample struct {
-	name, help string
-	labels     prometheus.Labels
-	valueType  prometheus.ValueType
-	value      float64
-}
-
-type sampleList []sample
-
-type number interface{ int | int64 | uint64 | float64 }
-
-func newGauge[T number](name string, value T, help string) sample {
-	return sample{name: name, help: help, valueType: prometheus.GaugeValue, value: float64(value)}
-}
-
-func newCounter[T number](name string, value T, help string) sample {
-	return sample{name: name, help: help, valueType: prometheus.CounterValue, value: float64(value)}
-}
-
-func newFlag(name string, isSet bool, help string) sample {
-	if isSet {
-		return newGauge(name, 1, help)
-	}
-	return newGauge(name, 0, help)
+func (l *sampleList) addIdentity(n *node) {
+	*l = append(*l,
+		newGauge("node_info", 1, "The name, zone and release of this node.").
+			addLabel("node_name", n.config.Name).addLabel("zone", n.config.Zone).addLabel("release", version.GetRelease()),
+		newGauge("node_id", uint64(n.core.Agent.GetNodeID()), "The incarnation of this node, or 0 until it has joined."),
+		newFlag("node_ready", n.core.Agent.IsReady(), "1 if this node is a member that hosts its replicas."),
+	)
 }
 
 func (l *sampleList) addReplicas(stats replica.Stats) {
@@ -116,6 +105,21 @@ func (l *sampleList) addReplicas(stats replica.Stats) {
 		newCounter("raft_stale_messages_total", stats.StaleMessageCount, "Messages dropped because they name an earlier incarnation or session."),
 		newCounter("raft_append_rejections_total", stats.AppendRejectionCount, "Rejections that this node's replicas sent for appends that did not match their logs."),
 		newCounter("raft_dropped_messages_total", stats.DroppedMessageCount, "Messages dropped for lack of a link, buffer space or a replica."),
+	)
+}
+
+func (l *sampleList) addReplicaHealth(counts replica.UnhealthyCounts) {
+	*l = append(*l,
+		newGauge("leaderless_replicas", counts.LeaderlessCount, "Voters on this node that know no leader."),
+		newGauge("recovering_replicas", counts.RecoveringCount, "Voters on this node that have no proof that their disk is current."),
+	)
+}
+
+func (l *sampleList) addLogs(stats logging.Stats) {
+	*l = append(*l,
+		newCounter("log_warnings_total", stats.WarningCount, "Log records of level WARN, suppressed ones included."),
+		newCounter("log_errors_total", stats.ErrorCount, "Log records of level ERROR, suppressed ones included."),
+		newCounter("log_suppressed_records_total", stats.SuppressedCount, "Log records that the rate limit suppressed."),
 	)
 }
 
@@ -235,8 +239,6 @@ func (l *sampleList) addKafka(stats kafka.Stats) {
 		newCounter("kafka_failed_logins_total", stats.FailedLoginCount, "Connections that were closed for wrong or missing credentials."),
 	)
 	for apiName, requestCount := range stats.RequestCounts {
-		requests := newCounter("kafka_requests_total", requestCount, "Requests by API.")
-		requests.labels = prometheus.Labels{"api": apiName}
-		*l = append(*l, requests)
+		*l = append(*l, newCounter("kafka_requests_total", requestCount, "Requests by API.").addLabel("api", apiName))
 	}
 }

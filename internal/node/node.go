@@ -16,9 +16,11 @@ import (
 	"github.com/churnlog/churnlog/internal/cluster"
 	"github.com/churnlog/churnlog/internal/core"
 	"github.com/churnlog/churnlog/internal/kafka"
+	"github.com/churnlog/churnlog/internal/logging"
 	"github.com/churnlog/churnlog/internal/network"
 	"github.com/churnlog/churnlog/internal/sched"
 	"github.com/churnlog/churnlog/internal/storage/vfs"
+	"github.com/churnlog/churnlog/internal/telemetry"
 )
 
 const (
@@ -29,10 +31,12 @@ const (
 )
 
 type node struct {
-	config Config
-	loop   sched.Queue
-	core   *core.Core
-	kafka  *kafka.Server
+	config     Config
+	loop       sched.Queue
+	core       *core.Core
+	kafka      *kafka.Server
+	telemetry  *telemetry.Service
+	logLimiter *logging.Limiter
 	// authenticator is nil without a secret file.
 	authenticator *auth.Authenticator
 
@@ -43,14 +47,17 @@ type node struct {
 // Run runs a node until ctx ends, the node is retired, or a fatal error occurs. It
 // returns nil in the first two cases, after clients have had time to move elsewhere.
 func Run(ctx context.Context, config Config) error {
+	logLimiter := logging.NewLimiter(config.Logger.Handler())
+	defer logLimiter.Flush()
+	config.Logger = logLimiter.NewLogger()
 	for {
-		if err := runIncarnation(ctx, config); !errors.Is(err, cluster.ErrMustRejoin) {
+		if err := runIncarnation(ctx, config, logLimiter); !errors.Is(err, cluster.ErrMustRejoin) {
 			return err
 		}
 	}
 }
 
-func runIncarnation(ctx context.Context, config Config) (err error) {
+func runIncarnation(ctx context.Context, config Config, logLimiter *logging.Limiter) (err error) {
 	if err := config.Validate(); err != nil {
 		return err
 	}
@@ -61,10 +68,11 @@ func runIncarnation(ctx context.Context, config Config) (err error) {
 	defer machine.stop()
 	ctx = machine.exitCtx
 	n := &node{
-		config:   config,
-		loop:     sched.System{}.NewLoop(),
-		retired:  make(chan struct{}),
-		failures: make(chan error, 1),
+		config:     config,
+		logLimiter: logLimiter,
+		loop:       sched.System{}.NewLoop(),
+		retired:    make(chan struct{}),
+		failures:   make(chan error, 1),
 	}
 	peerSecurity, err := n.loadSecret()
 	if err != nil {
@@ -135,6 +143,8 @@ func (n *node) serveClients(ctx context.Context) error {
 	defer adminListener.Close()
 
 	n.kafka = n.newKafkaServer()
+	n.telemetry = n.startTelemetry()
+	defer n.loop.Post(n.telemetry.Close)
 	adminServer := n.newAdminServer()
 	var servers sync.WaitGroup
 	defer servers.Wait()
@@ -178,11 +188,29 @@ func (n *node) newKafkaServer() *kafka.Server {
 	return server
 }
 
+func (n *node) startTelemetry() *telemetry.Service {
+	config := telemetry.Config{
+		Name:      n.config.Name,
+		Loop:      n.loop,
+		Random:    newRandom(),
+		Transport: n.core.Transport,
+		Agent:     n.core.Agent,
+		GetAppends: func() telemetry.Appends {
+			latencies, producedBytes := n.kafka.GetProduceTotals()
+			return telemetry.Appends{Latencies: latencies, Bytes: producedBytes}
+		},
+	}
+	started := make(chan *telemetry.Service)
+	n.loop.Post(func() { started <- telemetry.Start(config) })
+	return <-started
+}
+
 func (n *node) newAdminServer() *http.Server {
 	return admin.NewServer(admin.Config{
 		Name:          n.config.Name,
 		Loop:          n.loop,
 		Core:          n.core,
+		Telemetry:     n.telemetry,
 		Metrics:       n.newMetricsHandler(),
 		Logger:        n.config.Logger,
 		Hosts:         n.config.listHosts(),

@@ -5,6 +5,8 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"os"
+	"regexp"
 	"syscall"
 	"testing"
 
@@ -120,4 +122,21 @@ func TestMetricsAreWellFormedAndCountWork(t *testing.T) {
 	} {
 		require.Regexp(t, "(?m)^"+expectedLine, string(body))
 	}
+	requireDocumentedMetrics(t, string(body))
+}
+
+// requireDocumentedMetrics compares the names and types on page with the tables of the manual.
+func requireDocumentedMetrics(t *testing.T, page string) {
+	listMetrics := func(pattern, text string) (metrics []string) {
+		for _, match := range regexp.MustCompile(pattern).FindAllStringSubmatch(text, -1) {
+			metrics = append(metrics, match[1]+" "+match[2])
+		}
+		return metrics
+	}
+	manual, err := os.ReadFile("../../docs/metrics.md")
+	require.NoError(t, err)
+	documented := listMetrics("(?m)^\\| `(churnlog_\\w+)[^|]*\\| (\\w+) \\|", string(manual))
+	// This one has a series only while a node is down, as in test/monitoring.
+	exported := append(listMetrics(`(?m)^# TYPE (churnlog_\w+) (\w+)$`, page), "churnlog_cluster_unreachable_replicas gauge")
+	require.ElementsMatch(t, exported, documented, "list A has the exported metrics, and list B the rows of docs/metrics.md")
 }

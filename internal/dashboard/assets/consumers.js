@@ -1,0 +1,55 @@
+// The page of consumer groups and their lag.
+
+/** @import {Column} from "./table.js" */
+import { formatCount, formatPartition } from "./format.js";
+import { quoteName } from "./rows.js";
+import { Table } from "./table.js";
+import { STATE_COLUMN, createLink } from "./widgets.js";
+
+/** @type {Column<api.ConsumerGroup>[]} */
+const GROUP_COLUMNS = [
+  {
+    title: "Name",
+    getValue: (group) => group.name,
+    render: (group) => createLink("consumers", quoteName(group.name), group.name),
+  },
+  STATE_COLUMN,
+  { title: "Assignor", getValue: (group) => group.protocol },
+  { title: "Members", isNumeric: true, getValue: (group) => group.member_count },
+  { title: "Generation", isNumeric: true, getValue: (group) => group.generation },
+  { title: "Lag", isNumeric: true, getValue: (group) => group.lag, render: formatGroupLag },
+];
+
+/** @type {Column<api.ConsumerPartition & {groupName: string}>[]} */
+const PARTITION_COLUMNS = [
+  { title: "Group", getValue: (row) => row.groupName },
+  { title: "Partition", getValue: formatPartition },
+  { title: "Member", getValue: (row) => row.member_id },
+  { title: "Committed offset", isNumeric: true, getValue: (row) => row.committed_offset },
+  { title: "High watermark", isNumeric: true, getValue: (row) => row.high_watermark },
+  { title: "Lag", isNumeric: true, getValue: (row) => row.lag },
+];
+
+/** @param {api.ConsumerGroup} group */
+function formatGroupLag({ lag, partitions }) {
+  if (!partitions) {
+    return "not measured";
+  }
+  return (partitions.some((partition) => partition.lag === null) ? "at least " : "") + formatCount(lag);
+}
+
+/** @returns {import("./main.js").Page<api.Consumers>} */
+export function createConsumersPage() {
+  const groupTable = new Table("Consumer groups", GROUP_COLUMNS, { sortTitle: "Lag", rowsPerPage: 10 });
+  const partitionTable = new Table("Partitions with the highest lag", PARTITION_COLUMNS, { sortTitle: "Lag" });
+  return {
+    elements: [groupTable.element, partitionTable.element],
+    setFilter: partitionTable.setFilter,
+    update({ measured = [], unmeasured = [] }) {
+      groupTable.setRows([...measured, ...unmeasured]);
+      partitionTable.setRows(
+        measured.flatMap((group) => group.partitions.map((row) => ({ ...row, groupName: group.name }))),
+      );
+    },
+  };
+}

@@ -1,0 +1,67 @@
+// Shows the cluster's conditions and what blocks them.
+
+import { createElement, updateChildren } from "./dom.js";
+import { formatCount } from "./format.js";
+import { createFigure, createLink } from "./widgets.js";
+
+/** @param {api.Cluster} cluster */
+export function describeHealth(cluster) {
+  if (!cluster.controller_leader) {
+    return {
+      title: "Unknown",
+      severity: "critical",
+      text: "No controller leader answered, so the counts are estimates.",
+    };
+  }
+  if (!cluster.available) {
+    return { title: "Unavailable", severity: "critical", text: "Some groups have no leader." };
+  }
+  if (cluster.under_replicated_group_count > 0) {
+    return { title: "Degraded", severity: "warning", text: "Available, but not healthy: some groups lack voters." };
+  }
+  if (!cluster.healthy) {
+    return {
+      title: "Changing",
+      severity: "info",
+      text: "Available and fully replicated. Healthy once the change ends.",
+    };
+  }
+  return {
+    title: "Healthy",
+    severity: "ok",
+    text: `Available, fully replicated and ${cluster.balanced ? "balanced" : "not yet balanced"}.`,
+  };
+}
+
+export function createHealth() {
+  const summary = createElement("div", { role: "status" });
+  const figures = createElement("dl", { class: "figures" });
+  const blockers = createElement("ul", { class: "blockers", "aria-label": "Blockers" });
+  return {
+    element: createElement("section", { class: "card health", "aria-label": "Health" }, summary, figures, blockers),
+    /** @param {api.Cluster} cluster */
+    update(cluster) {
+      const { title, severity, text } = describeHealth(cluster);
+      updateChildren(summary, createElement("h2", { class: severity }, title), createElement("p", {}, text));
+      updateChildren(figures, ...createFigures(cluster));
+      updateChildren(blockers, ...cluster.blockers.map((blocker) => createElement("li", {}, blocker)));
+    },
+  };
+}
+
+/** @param {api.Cluster} cluster */
+function createFigures(cluster) {
+  const liveCount = cluster.nodes.filter((node) => node.live).length;
+  const liveLink = createLink("nodes", "", `${formatCount(liveCount)} / ${formatCount(cluster.nodes.length)}`);
+  /** @type {(label: string, count: number, page: string, severity: string) => HTMLElement} */
+  const createCount = (label, count, page, severity) =>
+    createFigure(label, createLink(page, "", formatCount(count)), count ? severity : "");
+  return [
+    createFigure("Live nodes", liveLink, liveCount < cluster.nodes.length ? "warning" : ""),
+    createCount("Groups", cluster.group_count, "topics", ""),
+    createCount("Leaderless", cluster.leaderless_group_count, "topics", "critical"),
+    createCount("Under-replicated", cluster.under_replicated_group_count, "topics", "warning"),
+    createCount("Reconfiguring", cluster.reconfiguring_group_count, "moves", "info"),
+    createFigure("Controller", cluster.controller_leader || "none", cluster.controller_leader ? "" : "critical"),
+  ];
+}

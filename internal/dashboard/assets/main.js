@@ -1,0 +1,85 @@
+// Shows the page that the URL's fragment names, and refreshes its documents while the tab is visible.
+
+import { createConsumersPage } from "./consumers.js";
+import { getElement, updateChildren } from "./dom.js";
+import { formatTime } from "./format.js";
+import { describeHealth } from "./health.js";
+import { createMovesPage } from "./moves.js";
+import { createNodesPage } from "./nodes.js";
+import { createNotices } from "./notices.js";
+import { createOverviewPage } from "./overview.js";
+import { Source } from "./source.js";
+import { createTopicsPage } from "./topics.js";
+
+/**
+ * @template Content
+ * @typedef {object} Page
+ * @property {HTMLElement[]} elements
+ * @property {(content: Content, timeMillis: number) => void} update
+ * @property {(filter: string) => void} [setFilter] follows a link to some of the page's rows
+ */
+
+const overview = new Source("overview");
+const routes = [
+  createRoute("#overview", overview, createOverviewPage()),
+  createRoute("#nodes", overview, createNodesPage()),
+  createRoute("#moves", new Source("moves"), createMovesPage()),
+  createRoute("#topics", new Source("topics"), createTopicsPage()),
+  createRoute("#consumers", new Source("consumers"), createConsumersPage()),
+];
+let route = routes[0];
+
+/**
+ * @template {keyof api.Documents} Name
+ * @param {string} hash
+ * @param {Source<Name>} source
+ * @param {Page<api.Documents[Name]>} page
+ */
+function createRoute(hash, source, page) {
+  /** @type {unknown} */
+  let renderedEnvelope;
+  function update() {
+    if (source.envelope && source.envelope !== renderedEnvelope) {
+      renderedEnvelope = source.envelope;
+      page.update(source.envelope.content, source.envelope.time_ms);
+    }
+  }
+  return { ...page, hash, source, update };
+}
+
+function followLocation() {
+  const [hash, query] = location.hash.split("?");
+  route = routes.find((candidate) => candidate.hash === hash) ?? routes[0];
+  for (const link of document.querySelectorAll("nav a")) {
+    link.ariaCurrent = link.getAttribute("href") === route.hash ? "page" : null;
+  }
+  getElement("page").replaceChildren(...route.elements);
+  renderPage();
+  route.setFilter?.(new URLSearchParams(query).get("filter") ?? "");
+  refreshSources();
+}
+
+function refreshSources() {
+  if (!document.hidden) {
+    overview.refreshIfDue(renderPage);
+    route.source.refreshIfDue(renderPage);
+  }
+}
+
+function renderPage() {
+  const page = getElement("page");
+  page.hidden = !route.source.envelope;
+  page.classList.toggle("stale", route.source.problem !== "");
+  updateChildren(getElement("notices"), ...createNotices(route.source, overview));
+  route.update();
+  if (overview.envelope) {
+    const { cluster, served_by } = overview.envelope.content;
+    const time = formatTime((route.source.envelope ?? overview.envelope).time_ms);
+    updateChildren(getElement("source"), `Cluster ${cluster.cluster_id.slice(0, 8)} · from ${served_by} at `, time);
+    document.title = `${overview.problem ? "Stale" : describeHealth(cluster).title} · churnlog`;
+  }
+}
+
+addEventListener("hashchange", followLocation);
+setInterval(refreshSources, 200);
+followLocation();

@@ -1,0 +1,55 @@
+// Filters and sorts the rows of a table.
+
+/** @import {Column} from "./table.js" */
+
+/** Orders "host-2" before "host-10". */
+export const compareText = new Intl.Collator("en", { numeric: true }).compare;
+
+/**
+ * Returns the rows whose text has every word of `filter`, in any letter case. A phrase in double quotes must
+ * match whole words, where "/" also ends a word.
+ * @template Row
+ * @param {Row[]} rows
+ * @param {Column<Row>[]} columns
+ * @param {string} filter
+ */
+export function filterRows(rows, columns, filter) {
+  const matches = [...filter.matchAll(/"([^"]+)"|[^\s"]+/g)];
+  const terms = matches.map(([word, phrase]) => normalizeText(phrase ? ` ${phrase} ` : word));
+  if (terms.length === 0) {
+    return rows;
+  }
+  const getters = columns.filter((column) => !column.isNumeric).map((column) => column.getText ?? column.getValue);
+  return rows.filter((row) => {
+    const text = normalizeText(` ${getters.map((getText) => getText(row)).join(" ")} `);
+    return terms.every((term) => text.includes(term));
+  });
+}
+
+/** @param {string} text */
+function normalizeText(text) {
+  return text.toLowerCase().replaceAll("/", " /").replaceAll('"', " ");
+}
+
+/**
+ * Returns the filter for the rows that have the whole of `name`.
+ * @param {string} name
+ */
+export function quoteName(name) {
+  return `"${name.replaceAll('"', " ")}"`;
+}
+
+/**
+ * Returns a sorted copy of `rows`. An unknown number is lower than all others.
+ * @template Row
+ * @param {Row[]} rows
+ * @param {Column<Row>} column
+ * @param {boolean} isDescending
+ */
+export function sortRows(rows, column, isDescending) {
+  const sign = isDescending ? -1 : 1;
+  return rows
+    .map((row) => ({ row, key: column.getValue(row) ?? -1 }))
+    .sort((a, b) => sign * (typeof a.key === "string" ? compareText(a.key, String(b.key)) : a.key - Number(b.key)))
+    .map(({ row }) => row);
+}

@@ -1,0 +1,95 @@
+// The page of topics and their partitions.
+
+/** @import {Column} from "./table.js" */
+import { createElement } from "./dom.js";
+import { formatBytes, formatDuration, formatPartition } from "./format.js";
+import { quoteName } from "./rows.js";
+import { Table } from "./table.js";
+import { STATE_COLUMN, createLink } from "./widgets.js";
+
+/** @typedef {api.Partition & {state: string, nodes: api.Topics["nodes"]}} PartitionRow */
+
+/** @type {Column<api.Topic & {leaderlessCount: number, degradedCount: number}>[]} */
+const TOPIC_COLUMNS = [
+  {
+    title: "Name",
+    getValue: (topic) => topic.name,
+    render: (topic) => createLink("topics", quoteName(topic.name), topic.name),
+  },
+  STATE_COLUMN,
+  { title: "Partitions", isNumeric: true, getValue: (topic) => topic.partition_count },
+  { title: "Leaderless", isNumeric: true, getValue: (topic) => topic.leaderlessCount },
+  { title: "Degraded", isNumeric: true, getValue: (topic) => topic.degradedCount },
+  { title: "Replicas", isNumeric: true, getValue: (topic) => topic.replica_count },
+  { title: "Retention time", isNumeric: true, getValue: (topic) => topic.retention_ms || null, format: formatDuration },
+  { title: "Retention size", isNumeric: true, getValue: (topic) => topic.retention_bytes || null, format: formatBytes },
+];
+
+/** @type {Column<PartitionRow>[]} */
+const PARTITION_COLUMNS = [
+  { title: "Partition", getValue: formatPartition },
+  STATE_COLUMN,
+  { title: "Leader", getValue: (row) => row.nodes[row.leader_id]?.name ?? "" },
+  {
+    title: "Replicas",
+    getValue: (row) =>
+      listMemberIds(row)
+        .map((nodeId) => row.nodes[nodeId].name)
+        .join(" "),
+    render: (row) =>
+      createElement("div", { class: "members" }, ...listMemberIds(row).map((nodeId) => createMember(row, nodeId))),
+  },
+  { title: "Term", isNumeric: true, getValue: (row) => row.term },
+];
+
+/** @param {api.Partition} partition */
+function listMemberIds(partition) {
+  return partition.learner_id ? [...partition.voter_ids, partition.learner_id] : partition.voter_ids;
+}
+
+/** @type {(row: PartitionRow, nodeId: number) => HTMLElement} */
+function createMember(row, nodeId) {
+  const { name, live } = row.nodes[nodeId];
+  if (!live) {
+    return createElement("s", { class: "critical", title: `#${nodeId}: unreachable` }, name);
+  }
+  if (nodeId === row.learner_id) {
+    return createElement("span", { class: "info", title: `#${nodeId}: being added` }, `+${name}`);
+  }
+  return createElement("span", { class: "neutral", title: `#${nodeId}` }, name);
+}
+
+/** @type {(partition: api.Partition, nodes: api.Topics["nodes"]) => string} */
+function getPartitionState(partition, nodes) {
+  const liveCount = partition.voter_ids.filter((nodeId) => nodes[nodeId].live).length;
+  // During a move, the leader's voters may already differ from `voter_ids`.
+  if (!partition.leader_id || (!partition.moving && 2 * liveCount <= partition.voter_ids.length)) {
+    return "leaderless";
+  }
+  if (liveCount < partition.voter_ids.length) {
+    return "degraded";
+  }
+  return partition.moving ? "moving" : "online";
+}
+
+/** @returns {import("./main.js").Page<api.Topics>} */
+export function createTopicsPage() {
+  const topicTable = new Table("Topics", TOPIC_COLUMNS, { sortTitle: "Partitions", rowsPerPage: 10 });
+  const partitionTable = new Table("Partitions", PARTITION_COLUMNS, { sortTitle: "State" });
+  return {
+    elements: [topicTable.element, partitionTable.element],
+    setFilter: partitionTable.setFilter,
+    update({ topics, partitions, nodes }) {
+      const rows = partitions.map((partition) => ({ ...partition, nodes, state: getPartitionState(partition, nodes) }));
+      const groups = Map.groupBy(rows, (row) => `${row.topic} ${row.state}`);
+      partitionTable.setRows(rows);
+      topicTable.setRows(
+        topics.map((topic) => ({
+          ...topic,
+          leaderlessCount: groups.get(`${topic.name} leaderless`)?.length ?? 0,
+          degradedCount: groups.get(`${topic.name} degraded`)?.length ?? 0,
+        })),
+      );
+    },
+  };
+}

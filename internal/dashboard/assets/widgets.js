@@ -1,0 +1,72 @@
+// Small elements that several pages use.
+
+/** @import {Child} from "./dom.js" */
+import { createElement } from "./dom.js";
+import { NO_VALUE } from "./format.js";
+
+/** The states of nodes, moves, topics, partitions and consumer groups, and the kinds of events, worst first. */
+const STATES_BY_SEVERITY = Object.entries({
+  critical: ["unreachable", "leaderless", "blocked"],
+  warning: ["draining", "removing", "maintenance", "degraded", "aborting", "deleting"],
+  info: ["copying", "reconfiguring", "moving", "creating", "PreparingRebalance", "CompletingRebalance"],
+  neutral: ["queued", "planned", "drained", "retired", "Empty"],
+  ok: ["active", "joined", "reachable", "online", "Stable"],
+});
+const SORTED_STATES = STATES_BY_SEVERITY.flatMap(([, states]) => states);
+
+/**
+ * Returns the CSS class that colors `state`.
+ * @param {string} state
+ */
+export function getSeverity(state) {
+  return STATES_BY_SEVERITY.find(([, states]) => states.includes(state))?.[0] ?? "neutral";
+}
+
+/** @param {string} state */
+export function createBadge(state) {
+  return createElement("span", { class: `badge ${getSeverity(state)}` }, state);
+}
+
+/** @type {import("./table.js").Column<{state: string}>} Sorts the worst state first. */
+export const STATE_COLUMN = {
+  title: "State",
+  getValue: (row) => SORTED_STATES.indexOf(row.state),
+  getText: (row) => row.state,
+  render: (row) => createBadge(row.state),
+};
+
+/**
+ * @param {string} title
+ * @param {Child} controls shown beside the title
+ * @param {Child[]} children
+ */
+export function createCard(title, controls, ...children) {
+  const heading = createElement("div", { class: "heading" }, createElement("h2", {}, title), controls);
+  return createElement("section", { class: "card", "aria-label": title }, heading, ...children);
+}
+
+/**
+ * Returns one entry of a `dl` element of class "figures".
+ * @param {string} label
+ * @param {Child} value
+ * @param {string} className
+ */
+export function createFigure(label, value, className = "") {
+  return createElement("div", { class: className }, createElement("dt", {}, label), createElement("dd", {}, value));
+}
+
+/** @type {(fraction: number, label: string, severity?: string) => HTMLElement} */
+export function createMeter(fraction, label, severity = "info") {
+  const bar = createElement("progress", { value: fraction, class: severity, "aria-hidden": "true" });
+  return createElement("span", { class: "meter" }, bar, label);
+}
+
+/** @type {(name: string, nodeId: number) => Child} */
+export function createIncarnation(name, nodeId) {
+  return nodeId ? createElement("span", {}, name, createElement("small", {}, ` #${nodeId}`)) : NO_VALUE;
+}
+
+/** @type {(page: string, filter: string, ...children: Child[]) => HTMLElement} */
+export function createLink(page, filter, ...children) {
+  return createElement("a", { href: `#${page}?${new URLSearchParams({ filter })}` }, ...children);
+}

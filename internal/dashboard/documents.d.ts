@@ -1,0 +1,148 @@
+// The parts of the documents of package admin that the page reads.
+declare namespace api {
+  interface Documents {
+    overview: Overview;
+    moves: MoveList;
+    topics: Topics;
+    consumers: Consumers;
+  }
+
+  interface Envelope<Content> {
+    time_ms: number;
+    refresh_ms: number;
+    content: Content;
+  }
+
+  interface Overview {
+    served_by: string;
+    cluster: Cluster;
+    history_error: string;
+    interval_ms: number;
+    points?: Point[];
+    events?: Event[];
+    loads?: NodeLoad[];
+  }
+
+  interface Cluster {
+    cluster_id: string;
+    available: boolean;
+    healthy: boolean;
+    balanced: boolean;
+    controller_leader: string;
+    group_count: number;
+    leaderless_group_count: number;
+    under_replicated_group_count: number;
+    reconfiguring_group_count: number;
+    blockers: string[];
+    nodes: Node[];
+  }
+
+  interface Node {
+    name: string;
+    node_id: number;
+    zone: string;
+    state: string;
+    live: boolean;
+    replica_count: number;
+    leader_count: number;
+    disk_used_bytes: number;
+    disk_total_bytes: number;
+  }
+
+  interface NodeLoad {
+    node_id: number;
+    requests_per_second: number;
+    bytes_per_second: number;
+    p99_us: number;
+  }
+
+  interface Point {
+    time_ms: number;
+    request_count: number;
+    bytes: number;
+    p50_us: number;
+    p99_us: number;
+    p999_us: number;
+    max_us: number;
+    slowest_node: string;
+  }
+
+  interface Event {
+    time_ms: number;
+    kind: string;
+    node_id: number;
+    name: string;
+  }
+
+  interface CopyProgress {
+    total_bytes: number;
+    remaining_bytes: number;
+    bytes_per_second: number;
+    remaining_ms: number | null;
+  }
+
+  interface MoveList extends CopyProgress {
+    moves: Move[];
+  }
+
+  interface Move extends CopyProgress {
+    topic: string;
+    partition: number;
+    source: string;
+    source_node_id: number;
+    target: string;
+    target_node_id: number;
+    reason: string;
+    state: string;
+    blocked_reason: string;
+  }
+
+  interface Topics {
+    topics: Topic[];
+    partitions: Partition[];
+    nodes: Record<number, { name: string; live: boolean }>;
+  }
+
+  interface Topic {
+    name: string;
+    state: string;
+    partition_count: number;
+    replica_count: number;
+    retention_ms: number;
+    retention_bytes: number;
+  }
+
+  interface Partition {
+    topic: string;
+    partition: number;
+    term: number;
+    leader_id: number;
+    voter_ids: number[];
+    learner_id: number;
+    moving: boolean;
+  }
+
+  interface Consumers {
+    measured?: Required<ConsumerGroup>[];
+    unmeasured?: ConsumerGroup[];
+  }
+
+  interface ConsumerGroup {
+    name: string;
+    state: string;
+    generation: number;
+    protocol: string;
+    member_count: number;
+    lag?: number;
+    partitions?: ConsumerPartition[];
+  }
+
+  interface ConsumerPartition {
+    topic: string;
+    partition: number;
+    member_id: string;
+    committed_offset: number | null;
+    high_watermark: number | null;
+    lag: number | null;
+  }
+}
