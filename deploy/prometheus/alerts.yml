@@ -1,0 +1,134 @@
+# docs/monitoring.md says what to do about each alert. "critical" means that clients or repairs fail now.
+# A drain, rebuild, maintenance or deploy that goes as planned fires none.
+groups:
+  - name: churnlog-cluster
+    rules:
+      - alert: ChurnlogClusterDown
+        expr: max by (job) (up{job=~"churnlog.*"}) == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: No node of {{ $labels.job }} can be scraped.
+
+      - alert: ChurnlogControllerLeaderless
+        expr: max by (job) (churnlog_controller_contact) == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: The controller of {{ $labels.job }} has no leader.
+
+      # Without the controller's count, that of the most affected node is a lower bound.
+      - alert: ChurnlogGroupsLeaderless
+        expr: (max by (job) (churnlog_cluster_leaderless_groups) or max by (job) (churnlog_leaderless_replicas)) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: At least {{ $value }} groups of {{ $labels.job }} have no leader.
+
+      - alert: ChurnlogAppendsFailing
+        expr: |
+          sum by (job) (rate(churnlog_kafka_produce_errors_total[2m]))
+            / sum by (job) (rate(churnlog_kafka_requests_total{api="Produce"}[2m])) > 0.05
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: '{{ $labels.job }} refuses {{ printf "%.2f" $value }} batches per Produce request.'
+
+      # The duration allows for the default --dead-node-timeout and the repair after it.
+      - alert: ChurnlogGroupsUnderReplicated
+        expr: |
+          max by (job) (churnlog_cluster_under_replicated_groups)
+            > (max by (job) (sum by (job, instance) (churnlog_cluster_unreachable_replicas{state="maintenance"}))
+                or 0 * max by (job) (churnlog_cluster_under_replicated_groups))
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} groups of {{ $labels.job }} have too few live, caught-up voters."
+
+      - alert: ChurnlogMovesStalled
+        expr: |
+          (max by (job) (churnlog_cluster_reconfiguring_groups) > 0
+            or max by (job) (churnlog_cluster_nodes{state=~"draining|removing"}) > 0)
+          unless sum by (job) (rate(churnlog_catchup_received_bytes_total[5m])) > 0
+          unless min by (job) (changes(churnlog_metadata_version[5m])) > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: A move or drain in {{ $labels.job }} makes no progress.
+
+  - name: churnlog-nodes
+    rules:
+      - alert: ChurnlogNodeUnreachable
+        expr: max by (job, node_name, node_id) (churnlog_cluster_unreachable_replicas{state!="maintenance"}) > 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.node_name }} is unreachable and holds {{ $value }} replicas."
+
+      - alert: ChurnlogNodeNotReady
+        expr: churnlog_node_ready == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} runs, but is not a serving member."
+
+      # Counting members instead of failed targets ignores machines that are down on purpose, and finds missing targets.
+      - alert: ChurnlogNodesNotScraped
+        expr: |
+          max by (job) (
+            sum by (job, instance) (churnlog_cluster_nodes)
+              - (count by (job, instance) (churnlog_cluster_unreachable_replicas) or 0 * sum by (job, instance) (churnlog_cluster_nodes))
+          ) - count by (job) (churnlog_node_ready) > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} live nodes of {{ $labels.job }} are not scraped."
+
+      - alert: ChurnlogNodeRestarting
+        expr: changes(process_start_time_seconds{job=~"churnlog.*"}[30m]) > 3
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has restarted {{ $value }} times in 30 minutes."
+
+      # One node can serve under 1% of the requests, so a quantile of the cluster would hide it.
+      - alert: ChurnlogAppendLatencyHigh
+        expr: histogram_quantile(0.99, rate(churnlog_kafka_produce_duration_seconds_bucket[5m])) > 0.25
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: The p99 append latency of {{ $labels.instance }} is {{ $value | humanizeDuration }}.
+
+      - alert: ChurnlogDiskFilling
+        expr: 1 - churnlog_disk_available_bytes / churnlog_disk_size_bytes > 0.85
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: The data volume of {{ $labels.instance }} is {{ $value | humanizePercentage }} full.
+
+      - alert: ChurnlogDiskFull
+        expr: churnlog_disk_level > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: The data volume of {{ $labels.instance }} has reached the disk limit.
+
+      - alert: ChurnlogDiskDegraded
+        expr: avg_over_time(churnlog_disk_degraded[10m]) > 0.3
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: The disk of {{ $labels.instance }} stalls or is faulty.
+
+      - alert: ChurnlogFilesDamaged
+        expr: churnlog_repair_damaged_files > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot repair {{ $value }} damaged files."
+
+      - alert: ChurnlogConsumerGroupShardFilling
+        expr: max by (job) (churnlog_consumer_group_shard_usage_ratio) > 0.8
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: A consumer group shard of {{ $labels.job }} is {{ $value | humanizePercentage }} full.
