@@ -23,3 +23,8 @@ func TestProgressWithoutTerminalIsOccasionalLines(t *testing.T) {
 		require.Equal(t, "[1s] waiting\\x1b\n[6s] waiting\\x1b\n", output.String())
 	})
 }
+
+func TestProgressStartsWithBytesAndTimeLeft(t *testing.T) {
+	copyProgress := admin.CopyProgress{TotalBytes: 4 << 30, RemainingBytes: 3 << 30, BytesPerSecond: 32 << 20, RemainingMillis: new(int64(96_000))}
+	require.Equal(t, "3.0GiB to copy, 1m36s left at 32MiB/s; draining", formatProgress(admin.Progress{Summary: "draining", Copy: copyProgress}))
+}

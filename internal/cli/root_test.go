@@ -74,6 +74,18 @@ func TestUsageErrorsNameTheCause(t *testing.T) {
 		"node remove a --node-id 0":              "--node-id must be positive",
 		"node remove a --node-id=":               "expected a decimal integer",
 		"node remove a --node-id -1":             "out of range",
+		"node check-stop":                        "name or ID is required",
+		"node check-stop a b --node-id 1":        "expected 2 node IDs",
+		"node maintenance a --ttl 0":             "must be from 1s to 7d",
+		"config get speed":                       "expected one of rebalancing,",
+		"config set rebalancing":                 "needs a VALUE",
+		"config set rebalancing maybe":           "expected on or off",
+		"config set transfer-rate 50":            "expected at least 1000",
+		"config set disk-limit 1":                "such as 90%",
+		"config set disk-limit 99":               "expected 1% to 97%",
+		"partition transfer-leader a":            "PARTITION is required",
+		"partition transfer-leader a b":          "must be a number",
+		"partition transfer-leader a 1 b c":      `unexpected argument "c"`,
 		"topic create __a":                       "reserved for internal topics",
 		"topic create a --partitions 0":          "--partitions is 0 and must be from 1 to 20000",
 		"topic create a --replicas 0":            "--replicas is 0 and must be from 1 to 9",
@@ -97,7 +109,7 @@ func TestEveryCommandHasHelpWithExamples(t *testing.T) {
 	var visit func(command *cobra.Command)
 	visit = func(command *cobra.Command) {
 		help := shell.requireExit(exitSuccess, strings.TrimPrefix(command.CommandPath(), "churnlog")+" --help").stdout
-		require.True(t, command.HasSubCommands() || strings.Contains(help, "Examples:"), help)
+		require.Contains(t, help, "Examples:")
 		for _, subcommand := range command.Commands() {
 			visit(subcommand)
 		}

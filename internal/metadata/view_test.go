@@ -37,6 +37,8 @@ func (f *fixture) drawOperation() Operation {
 		newReport(group.ID, group.Move.Version, raft.MoveCompleted),
 		newReport(group.ID, group.Move.Version, raft.MoveAborted),
 		newSealReport(group.ID),
+		newSetMaintenance(node.ID, f.random.Int64N(4)/3),
+		{ChangeSettings: &ChangeSettings{TransferConcurrency: new(f.random.IntN(4))}},
 		{SetPreferredLeader: &SetPreferredLeader{GroupID: group.ID, NodeID: node.ID}},
 	}
 	return operations[f.random.IntN(len(operations))]
