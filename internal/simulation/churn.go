@@ -39,6 +39,8 @@ var churnOperations = []struct {
 	{newCounter("churn.delete_topic"), (*operator).deleteTopic},
 	{newCounter("churn.add_partitions"), (*operator).addPartitions},
 	{newCounter("churn.trim_partition"), (*operator).trimPartition},
+	{newCounter("churn.request_maintenance"), (*operator).toggleMaintenance},
+	{newCounter("churn.change_settings"), (*operator).changeSettings},
 }
 
 func (o *operator) causeChurn() {

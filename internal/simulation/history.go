@@ -104,6 +104,7 @@ func (s *simulation) recordCommit(r *replicaRecord, entry raft.Entry) {
 }
 
 func (s *simulation) handleViewChange(view *metadata.View, delta *metadata.Delta) {
+	s.checkMaintenance(view)
 	previous := s.view
 	s.view = view
 	if delta == nil {

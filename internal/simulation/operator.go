@@ -16,8 +16,9 @@ const (
 	operatorInterval = 100 * time.Millisecond
 	// upkeepInterval is long enough for dead-node repair to precede some removals.
 	upkeepInterval = 2 * time.Second
-	// maxCreateAttempts ends a creation that waits for capacity or for a deletion.
-	maxCreateAttempts = 10
+	// maxWaitingAttempts ends a creation that waits for capacity or for a deletion, and a
+	// request for maintenance that waits for a quorum.
+	maxWaitingAttempts = 10
 )
 
 // operator causes the churn, and replaces the machines that churn and faults use up. It
@@ -85,7 +86,7 @@ func (o *operator) sendRequest() {
 	p.postTask(func() {
 		p.Agent.Submit(request, func(_ *metadata.View, err error) {
 			o.server = nil
-			if !errcode.IsRetryable(err) || createsGroups(request) && o.attemptCount >= maxCreateAttempts {
+			if !errcode.IsRetryable(err) || (createsGroups(request) || request.StartMaintenance != nil) && o.attemptCount >= maxWaitingAttempts {
 				o.request, o.attemptCount = nil, 0
 			}
 		})
@@ -154,8 +155,8 @@ func (o *operator) handleRetirement(m *machine) {
 // findUnfinishedWork returns an error unless machines and nodes correspond, and all are active.
 func (o *operator) findUnfinishedWork() error {
 	for node := range o.view.Nodes() {
-		if m := o.findMachine(node.ID); node.State != metadata.NodeActive || m == nil || !m.isRunning() {
-			return fmt.Errorf("node %d is %v or has no process", node.ID, node.State)
+		if m := o.findMachine(node.ID); node.State != metadata.NodeActive || node.IsInMaintenance() || m == nil || !m.isRunning() {
+			return fmt.Errorf("node %d is %v, is in maintenance or has no process", node.ID, node.State)
 		}
 	}
 	if o.request != nil || o.view.CountNodes() != len(o.machines) {
