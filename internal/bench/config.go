@@ -48,6 +48,8 @@ type Config struct {
 	ValueBytes int
 	// Seed determines the keys and the random bytes of the values.
 	Seed uint64
+	// SkippedKeyCount omits that many of the most frequent keys. The others share their rate.
+	SkippedKeyCount int
 	// ProducerCount is the number of idempotent producers, each its own client.
 	ProducerCount int
 	// ProducerBufferBytes bounds each producer's unacknowledged keys and values.
@@ -121,6 +123,7 @@ func (c *Config) Validate() error {
 		checkRange("topic name length", len(c.Topic), 1, math.MaxInt16),
 		checkRange("records per second", c.RecordsPerSecond, 1, maxRecordsPerSecond),
 		checkRange("value bytes", c.ValueBytes, headerBytes, maxValueBytes),
+		checkRange("skipped key count", c.SkippedKeyCount, 0, keyCount/2),
 		checkRange("producer count", c.ProducerCount, 1, maxClientCount),
 		checkRange("producer buffer bytes", c.ProducerBufferBytes, c.ValueBytes+maxKeyBytes, math.MaxInt32),
 		checkRange("reader count", c.ReaderCount, 0, maxClientCount),

@@ -49,3 +49,16 @@ func TestCountDueBeforeInvertsGetDueTime(t *testing.T) {
 		require.GreaterOrEqual(t, s.getDueTime(count), elapsed)
 	})
 }
+
+func TestSharesOfARunWithSkippedKeysHaveItsRate(t *testing.T) {
+	const skippedKeyCount, recordsPerSecond = 60, 600_000
+	var totalRate int64
+	for number := 1; number <= 2; number++ {
+		w := newTestWorkload()
+		w.recordsPerSecond = recordsPerSecond
+		require.NoError(t, w.restrictKeys(Share{Number: number, Count: 2}, skippedKeyCount))
+		require.NotContains(t, w.isKeyExcluded[:skippedKeyCount], false)
+		totalRate += w.recordsPerSecond
+	}
+	require.InDelta(t, recordsPerSecond, totalRate, 1)
+}

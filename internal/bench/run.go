@@ -103,7 +103,7 @@ func newRun(config *Config, partitionCount int) (*run, error) {
 		producerCount:  config.ProducerCount,
 		violations:     newViolationLog(),
 	}
-	if err := cmp.Or(workload.restrictToShare(config.Share), workload.setStart(config.StartTime)); err != nil {
+	if err := cmp.Or(workload.restrictKeys(config.Share, config.SkippedKeyCount), workload.setStart(config.StartTime)); err != nil {
 		return nil, err
 	}
 	return &run{

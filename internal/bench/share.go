@@ -41,17 +41,21 @@ func (c *Config) validateShare() error {
 		checkRange("share number", c.Share.Number, 1, c.Share.Count))
 }
 
-// restrictToShare reduces the workload of a whole run to share.
-func (w *workload) restrictToShare(share Share) error {
-	if !share.isPartial() {
+// restrictKeys reduces the workload of a whole run to share, without its skippedKeyCount most frequent keys.
+func (w *workload) restrictKeys(share Share, skippedKeyCount int) error {
+	if !share.isPartial() && skippedKeyCount == 0 {
 		return nil
 	}
 	w.share, w.isKeyExcluded = share, make([]bool, keyCount)
 	var record kgo.Record
 	var totalWeight, includedWeight float64
 	partitioner := newPartitioner()
-	for keyIndex := range uint64(keyCount) {
-		record.Key = formatKey(record.Key, keyIndex)
+	for keyIndex := range keyCount {
+		if keyIndex < skippedKeyCount {
+			w.isKeyExcluded[keyIndex] = true
+			continue
+		}
+		record.Key = formatKey(record.Key, uint64(keyIndex))
 		weight := math.Pow(float64(keyIndex+1), -zipfExponent)
 		totalWeight += weight
 		if share.includesPartition(partitioner.Partition(&record, w.partitionCount)) {
@@ -60,7 +64,9 @@ func (w *workload) restrictToShare(share Share) error {
 			w.isKeyExcluded[keyIndex] = true
 		}
 	}
-	w.producerCount = (w.producerCount + share.Count - share.Number) / share.Count
+	if share.isPartial() {
+		w.producerCount = (w.producerCount + share.Count - share.Number) / share.Count
+	}
 	w.recordsPerSecond = int64(math.Round(float64(w.recordsPerSecond) * includedWeight / totalWeight))
 	if w.recordsPerSecond == 0 {
 		return fmt.Errorf("share %s of %d partitions has less than one record per second: %w", share, w.partitionCount, errcode.ErrInvalidArgument)
