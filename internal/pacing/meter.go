@@ -10,7 +10,7 @@ const (
 	// A window is slow if its mean exceeds the baseline by maxSlowdownFraction and by minSlowdown.
 	maxSlowdownFraction = 0.15
 	minSlowdown         = 500 * time.Microsecond
-	// The time constants of the baseline's moving average. The second is for slow windows
+	// The time constants of the baseline's moving average. The second is for windows
 	// with bulk transfers, so that the baseline follows the load even if transfers never end.
 	baselineWindowCount     = 20
 	bulkBaselineWindowCount = 6000
@@ -25,6 +25,7 @@ type Meter struct {
 	slowUntilUnixNanos atomic.Int64
 
 	baseline     time.Duration // zero before the first window
+	average      time.Duration // of all windows
 	windowEnd    time.Time
 	totalLatency time.Duration
 	sampleCount  int
@@ -53,17 +54,27 @@ func (m *Meter) finishWindow() {
 	if m.sampleCount == 0 {
 		return
 	}
-	switch slowdown := m.totalLatency/time.Duration(m.sampleCount) - m.baseline; {
-	case hasBulkTransfer && slowdown > 0:
-		if slowdown > max(minSlowdown, time.Duration(maxSlowdownFraction*float64(m.baseline))) {
-			// The next append finishes the next window, which may be late.
-			m.slowUntilUnixNanos.Store(m.windowEnd.Add(2 * latencyWindow).UnixNano())
-		}
-		m.baseline += slowdown / bulkBaselineWindowCount
-	case m.baseline == 0:
-		m.baseline = slowdown
-	default:
-		// The bound keeps a single stall, such as an election, from hiding later slowdowns.
-		m.baseline += min(slowdown, max(m.baseline, maxBaselineStep)) / baselineWindowCount
+	mean := m.totalLatency / time.Duration(m.sampleCount)
+	if m.baseline == 0 {
+		// A node that starts with a transfer has no other window to compare with.
+		m.baseline, m.average = mean, mean
 	}
+	m.average = updateAverage(m.average, mean)
+	if !hasBulkTransfer {
+		m.baseline = updateAverage(m.baseline, mean)
+		return
+	}
+	slowdown := mean - m.baseline
+	if slowdown > max(minSlowdown, time.Duration(maxSlowdownFraction*float64(m.baseline))) {
+		// The next append finishes the next window, which may be late.
+		m.slowUntilUnixNanos.Store(m.windowEnd.Add(2 * latencyWindow).UnixNano())
+	}
+	// Following each fast window instead of the average would make all others look slow.
+	m.baseline = min(m.baseline+slowdown/bulkBaselineWindowCount, m.average)
+}
+
+// updateAverage adds the mean of a window to a moving average. Its bound keeps a single
+// stall, such as an election, from hiding later slowdowns.
+func updateAverage(average, mean time.Duration) time.Duration {
+	return average + min(mean-average, max(average, maxBaselineStep))/baselineWindowCount
 }

@@ -29,3 +29,20 @@ func TestMeterComparesWithWindowsWithoutBulkTransfers(t *testing.T) {
 	require.True(t, runWindows(2, 40*time.Millisecond, true))
 	require.False(t, runWindows(36_000, 40*time.Millisecond, true), "the baseline must follow the load within an hour")
 }
+
+func TestMeterThatStartsDuringATransferToleratesNoise(t *testing.T) {
+	var meter Meter
+	now := time.Unix(1, 0)
+	runWindow := func(latency time.Duration) (delaysAppends bool) {
+		now = now.Add(latencyWindow)
+		meter.RecordAppend(now.Add(-latency), now)
+		return meter.ObserveBulkTransfer(now)
+	}
+	for range 200 {
+		for _, latency := range []time.Duration{10 * time.Millisecond, 9 * time.Millisecond, 11 * time.Millisecond} {
+			require.False(t, runWindow(latency))
+		}
+	}
+	runWindow(12 * time.Millisecond)
+	require.True(t, runWindow(12*time.Millisecond))
+}
