@@ -101,6 +101,20 @@ func TestIncomingBytesLimitOpenMoves(t *testing.T) {
 	require.Equal(t, 2, c.countOpenMoves())
 }
 
+func TestNodeLeadsNothingWhileItCopies(t *testing.T) {
+	c := clusterShape{7, 1, 200, 5}.buildCluster(t)
+	for g := range c.view.Groups() {
+		c.loads[g.ID] = GroupLoad{SizeBytes: minBusyIncomingBytes}
+	}
+	id := c.addNode("zone-0")
+	for c.executePlan(); c.countOpenMoves() > 0; c.executePlan() {
+		require.Zero(t, c.countLeaders(id))
+		c.reportGroups(0.3)
+	}
+	c.settle()
+	c.requireEven(c.countLeaders, 1)
+}
+
 func TestNewZoneReceivesOneReplicaOfEveryGroup(t *testing.T) {
 	c := clusterShape{8, 2, 200, 3}.buildCluster(t)
 	c.addNode("zone-2")

@@ -72,7 +72,7 @@ func (p *planner) shedLeaders(n *node, busiestFirst []*group) {
 		}
 		var choice selection[*node]
 		for _, member := range g.members {
-			if g.canBeLedBy(member) && g.BytesPerSecond <= maxGapFraction*(n.leaderLoad-member.leaderLoad) {
+			if g.canRebalanceTo(member) && g.BytesPerSecond <= maxGapFraction*(n.leaderLoad-member.leaderLoad) {
 				choice.offerCandidate(member, rank{int64(member.leaderLoad) * penalizeIf(member.warmLeaderCount > 0), int64(member.leaderCount)})
 			}
 		}

@@ -71,7 +71,7 @@ func (p *planner) transferExcessLeaders(minCount, maxCount int) (hasChanged bool
 			continue
 		}
 		leader := p.chooseLeader(g)
-		if leader != nil && p.acceptsLeadership(leader, g) && leader.leaderCount < min(maxCount, g.leader.leaderCount-1) {
+		if leader != nil && g.canRebalanceTo(leader) && p.acceptsLeadership(leader, g) && leader.leaderCount < min(maxCount, g.leader.leaderCount-1) {
 			g.setLeader(leader)
 			hasChanged = true
 		}

@@ -166,7 +166,7 @@ func exchangeLeaders(overloaded *node, mean float64) bool {
 			continue
 		}
 		for _, partner := range g.members {
-			if !g.canBeLedBy(partner) || partner.leaderLoad >= mean {
+			if !g.canRebalanceTo(partner) || partner.leaderLoad >= mean {
 				continue
 			}
 			gap := overloaded.leaderLoad - partner.leaderLoad

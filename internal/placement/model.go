@@ -152,6 +152,15 @@ func (g *group) canMove(source, target *node) bool {
 
 func (g *group) canBeLedBy(member *node) bool { return member.isInService() && member != g.learner }
 
+// minBusyIncomingBytes is the size of the open moves to a node from which balancing gives it
+// no leadership. A quorum hides a follower that a copy slows down, but not a leader.
+const minBusyIncomingBytes = 32 << 20
+
+// canRebalanceTo reports whether an optional change may make member the leader of g.
+func (g *group) canRebalanceTo(member *node) bool {
+	return g.canBeLedBy(member) && member.incomingBytes < minBusyIncomingBytes
+}
+
 func (g *group) setLeader(leader *node) {
 	g.leader.countLeadership(g, -1)
 	leader.countLeadership(g, 1)
