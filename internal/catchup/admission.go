@@ -18,8 +18,8 @@ const (
 	smallGapChunks = 4
 	// A chunk is in flight from its request until it is written. These two bound the
 	// chunks in flight, and so the receiver's memory.
-	transferWindowChunks = 8
-	nodeWindowChunks     = 32
+	transferWindowChunks = 48
+	nodeWindowChunks     = 64
 )
 
 var errDiskExhausted = errors.New("the disk is exhausted")
@@ -28,6 +28,7 @@ var errDiskExhausted = errors.New("the disk is exhausted")
 type admission struct {
 	trigger       *sched.Trigger // runs admitTransfers
 	inFlightBytes int64
+	deficit       pacing.Deficit
 	pacing.Limiter
 }
 
@@ -64,17 +65,21 @@ func compareTransfers(left, right *Transfer) int {
 // from that order on every run, so an urgent transfer preempts a running one
 // between two chunks, and no slot has to be released.
 func (s *Service) admitTransfers() {
+	if len(s.transfers) == 0 {
+		s.admission.deficit = pacing.Deficit{}
+		return
+	}
 	slices.SortStableFunc(s.transfers, compareTransfers)
 	now, activeCount := s.config.Loop.Now(), 0
 	if s.admission.IsAdjustmentDue(now) {
-		s.admission.AdjustRate(s.getMinRate(), float64(s.config.MaxBytesPerSecond), now)
+		s.admission.AdjustRate(s.admission.deficit.ComputeRate(s.getMinRate(), now), float64(s.config.MaxBytesPerSecond), now)
 	}
 	for _, t := range s.transfers {
 		if !t.hasDiskSpace() {
 			t.scheduleRetry(errDiskExhausted)
 			continue
 		}
-		if t.hasLargeGap {
+		if t.hasLargeGap && t.getRemainingBytes() > 0 {
 			if activeCount == s.config.MaxActiveTransfers {
 				return
 			}
@@ -124,6 +129,7 @@ func (s *Service) chargeChunk(sizeBytes int64, now time.Time) {
 	a.inFlightBytes += sizeBytes
 	s.config.Volume.RecordGrowth(sizeBytes)
 	a.ChargeBytes(sizeBytes, now)
+	a.deficit.RecordTransfer(sizeBytes)
 }
 
 func (s *Service) releaseChunk(sizeBytes int64) {

@@ -73,7 +73,11 @@ func TestHundredsOfSmallTransfersFinishQuicklyWithinTheMemoryBounds(t *testing.T
 		}
 		c.waitUntil(200*time.Millisecond, func() bool {
 			require.LessOrEqual(t, c.receiver.admission.inFlightBytes, int64(nodeWindowChunks*testChunkBytes))
-			require.Less(t, c.nodes[firstFollowerID].server.unsentBytes, int64((sessionUnsentChunks+readQueueCount+1)*testChunkBytes))
+			source := c.nodes[firstFollowerID].server
+			require.Less(t, source.unsentBytes, int64((serverUnsentChunks+readQueueCount+1)*testChunkBytes))
+			for _, open := range source.sessions {
+				require.Less(t, open.unsentBytes, int64((sessionUnsentChunks+readQueueCount+1)*testChunkBytes))
+			}
 			return c.receiver.stats.CompletedTransferCount == groupCount
 		})
 		require.EqualValues(t, groupCount, c.receiver.stats.RoundCount)

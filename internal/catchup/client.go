@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -11,18 +12,36 @@ import (
 	"github.com/churnlog/churnlog/internal/sched"
 )
 
-// clientIdleTimeout keeps a stream open between rounds and between transfers.
-const clientIdleTimeout = time.Second
+const (
+	// clientIdleTimeout keeps streams open between rounds and between transfers.
+	clientIdleTimeout = time.Second
+	// A client opens another stream when each has streamWindowChunks unanswered. One TCP
+	// connection carries only 1 to 3 MiB per round trip, which is 20 to 40 MB/s between
+	// distant or saturated machines; see journal/catch-up.md.
+	streamWindowChunks  = 2
+	maxStreamsPerClient = 12
+)
 
-// client is the stream to one source node, which the rounds of all groups share.
+// client is the connection to one source node, which the rounds of all groups share.
 type client struct {
 	service       *Service
 	nodeID        identity.NodeID
-	stream        network.Conn
-	rounds        []*round
-	pending       map[uint64]func(result response, frame []byte) // by request ID
+	streams       []*stream // never empty
+	sources       []*source
+	pending       map[uint64]pendingRequest // by request ID
 	lastRequestID uint64
 	idleCheck     *sched.Trigger
+}
+
+type stream struct {
+	network.Conn
+	pendingBytes int64 // of the ranges in client.pending
+}
+
+type pendingRequest struct {
+	stream    *stream
+	sizeBytes int64
+	done      func(result response, frame []byte)
 }
 
 func (s *Service) findClient(nodeID identity.NodeID) *client {
@@ -36,12 +55,10 @@ func (s *Service) ensureClient(nodeID identity.NodeID) (*client, error) {
 	if c := s.findClient(nodeID); c != nil {
 		return c, nil
 	}
-	c := &client{service: s, nodeID: nodeID, pending: map[uint64]func(response, []byte){}}
-	stream, err := s.config.Transport.OpenStream(nodeID, c)
-	if err != nil {
+	c := &client{service: s, nodeID: nodeID, pending: map[uint64]pendingRequest{}}
+	if err := c.openStream(); err != nil {
 		return nil, err
 	}
-	c.stream = stream
 	c.idleCheck = sched.NewTrigger(s.config.Loop, c.closeIfIdle)
 	s.clients = append(s.clients, c)
 	return c, nil
@@ -50,27 +67,58 @@ func (s *Service) ensureClient(nodeID identity.NodeID) (*client, error) {
 // countRounds returns the number of local transfers that copy from nodeID.
 func (s *Service) countRounds(nodeID identity.NodeID) int {
 	if c := s.findClient(nodeID); c != nil {
-		return len(c.rounds)
+		return len(c.sources)
 	}
 	return 0
 }
 
+func (c *client) openStream() error {
+	conn, err := c.service.config.Transport.OpenStream(c.nodeID, c)
+	if err == nil {
+		c.streams = append(c.streams, &stream{Conn: conn})
+	}
+	return err
+}
+
+// chooseStream returns the stream with the fewest unanswered bytes, which may be a new one.
+func (c *client) chooseStream() *stream {
+	best := slices.MinFunc(c.streams, func(left, right *stream) int { return cmp.Compare(left.pendingBytes, right.pendingBytes) })
+	isFull := best.pendingBytes >= streamWindowChunks*c.service.config.ChunkBytes
+	if isFull && len(c.streams) < maxStreamsPerClient && c.openStream() == nil {
+		return c.streams[len(c.streams)-1]
+	}
+	return best
+}
+
+func (c *client) countPendingBytes() (sizeBytes int64) {
+	for _, open := range c.streams {
+		sizeBytes += open.pendingBytes
+	}
+	return sizeBytes
+}
+
 // sendRequest assigns the request's ID and returns it.
 func (c *client) sendRequest(request sourceRequest, done func(result response, frame []byte)) uint64 {
+	pending := pendingRequest{stream: c.chooseStream(), done: done}
+	if request.Range != nil {
+		pending.sizeBytes = request.Range.SizeBytes
+	}
+	if frame := c.service.spareFrames.takeBuffer(responseHeaderBytes + pending.sizeBytes); frame != nil {
+		pending.stream.RecyclePayload(frame)
+	}
 	c.lastRequestID++
 	request.ID = c.lastRequestID
-	c.pending[request.ID] = done
-	c.stream.Send(codec.Marshal(request))
+	c.pending[request.ID] = pending
+	pending.stream.pendingBytes += pending.sizeBytes
+	pending.stream.Send(codec.Marshal(request))
 	return request.ID
 }
 
-// detachRound makes the client ignore the outstanding responses of r.
-func (c *client) detachRound(r *round) {
-	for _, requestID := range r.requestIDs {
-		delete(c.pending, requestID)
-	}
-	c.rounds = deleteElement(c.rounds, r)
-	c.idleCheck.ScheduleAfter(clientIdleTimeout)
+// removeRequest makes the client ignore later responses to a pending request.
+func (c *client) removeRequest(requestID uint64) {
+	pending := c.pending[requestID]
+	pending.stream.pendingBytes -= pending.sizeBytes
+	delete(c.pending, requestID)
 }
 
 // HandleFrame implements network.Handler.
@@ -80,29 +128,34 @@ func (c *client) HandleFrame(frame []byte) {
 		c.HandleClose(err)
 		return
 	}
-	if done := c.pending[result.requestID]; done != nil {
-		delete(c.pending, result.requestID)
-		done(result, frame)
+	if pending, exists := c.pending[result.requestID]; exists {
+		c.removeRequest(result.requestID)
+		pending.done(result, frame)
 	}
 }
 
-// HandleClose implements network.Handler. A round ends with its stream, because
-// a source that has restarted may no longer have the bytes of the round's manifest.
+// HandleClose implements network.Handler. A round ends with any of its streams, because
+// a source that has restarted may no longer have the bytes of its manifest.
 func (c *client) HandleClose(err error) {
 	c.close()
-	for _, r := range slices.Clone(c.rounds) {
-		r.transfer.handleSourceFailure(fmt.Errorf("stream closed: %w", err))
+	for len(c.sources) > 0 {
+		c.sources[0].reportFailure(fmt.Errorf("stream closed: %w", err))
 	}
 }
 
 func (c *client) closeIfIdle() {
-	if len(c.rounds) == 0 {
+	if len(c.sources) == 0 {
 		c.close()
 	}
 }
 
 func (c *client) close() {
+	s := c.service
 	c.idleCheck.Stop()
-	c.stream.Close()
-	c.service.clients = deleteElement(c.service.clients, c)
+	for _, open := range c.streams {
+		open.Close()
+	}
+	if s.clients = deleteElement(s.clients, c); len(s.clients) == 0 {
+		s.spareFrames.clear()
+	}
 }

@@ -147,7 +147,7 @@ func (c *testCluster) requireNoResources() {
 		actual := map[string]int{
 			"transfers": len(node.transfers), "clients": len(node.clients), "sessions": len(node.server.sessions),
 			"in-flight bytes": int(node.admission.inFlightBytes), "unsent bytes": int(node.server.unsentBytes),
-			"buffers": len(node.server.spareBuffers), "open files": node.disk.CountOpenFiles(),
+			"buffers": len(node.server.spareBuffers.buffers) + len(node.spareFrames.buffers), "open files": node.disk.CountOpenFiles(),
 			"connections": node.host.CountConnections(),
 		}
 		for resource, count := range actual {

@@ -67,25 +67,45 @@ func (p *diskPool) close() {
 	}
 }
 
-// diskSequence runs tasks on a diskPool one at a time, in the order of submission.
+// maxBatchTasks bounds how long a diskSequence keeps a queue and withholds callbacks.
+const maxBatchTasks = 8
+
+// diskSequence runs tasks on a diskPool one at a time, in the order of submission. Tasks
+// that have accumulated run as a batch, so that a busy loop does not limit their rate.
 type diskSequence struct {
-	pool  *diskPool
-	tasks deque.Deque[diskTask] // the first is in the pool
+	pool      *diskPool
+	waiting   deque.Deque[diskTask]
+	isRunning bool
 }
 
 func (s *diskSequence) submit(task diskTask) {
-	s.tasks.PushBack(task)
-	if s.tasks.Len() == 1 {
-		s.startFirstTask()
-	}
+	s.waiting.PushBack(task)
+	s.startBatch()
 }
 
-func (s *diskSequence) startFirstTask() {
-	s.pool.submit(diskTask{run: s.tasks.Front().run, done: func(err error) {
-		finished := s.tasks.PopFront()
-		if s.tasks.Len() > 0 {
-			s.startFirstTask()
-		}
-		finished.done(err)
-	}})
+func (s *diskSequence) startBatch() {
+	if s.isRunning || s.waiting.Len() == 0 {
+		return
+	}
+	s.isRunning = true
+	tasks := make([]diskTask, min(s.waiting.Len(), maxBatchTasks))
+	for index := range tasks {
+		tasks[index] = s.waiting.PopFront()
+	}
+	results := make([]error, len(tasks))
+	s.pool.submit(diskTask{
+		run: func() error {
+			for index, task := range tasks {
+				results[index] = task.run()
+			}
+			return nil
+		},
+		done: func(error) {
+			s.isRunning = false
+			s.startBatch()
+			for index, task := range tasks {
+				task.done(results[index])
+			}
+		},
+	})
 }

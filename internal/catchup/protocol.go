@@ -16,6 +16,8 @@ import (
 const (
 	maxChunkBytes   = 1 << 20
 	maxRequestBytes = 1 << 10
+	// responseHeaderBytes covers the request ID and two flags.
+	responseHeaderBytes = 10
 )
 
 // errMissingFile marks a read of a file that the source does not have, usually

@@ -8,21 +8,19 @@ import (
 
 	"github.com/churnlog/churnlog/internal/codec"
 	"github.com/churnlog/churnlog/internal/errcode"
-	"github.com/churnlog/churnlog/internal/identity"
-	"github.com/churnlog/churnlog/internal/sched"
 	"github.com/churnlog/churnlog/internal/statemachine"
 )
 
-// round copies one snapshot from one source. Its steps are: request the manifest,
-// plan the missing ranges, request and write their chunks, and sync.
-type round struct {
-	transfer  *Transfer
-	client    *client
-	replicaID identity.ReplicaID // of the source
+// minStripedGapChunks is the gap from which a round is worth the manifests of further sources.
+const minStripedGapChunks = 16
 
-	requestIDs   []uint64  // unanswered
-	waitingSince time.Time // the last response, or the request that followed it
-	timeoutCheck *sched.Trigger
+// round copies the snapshot of one source. Its steps are: request the manifest, plan the
+// missing ranges, request and write their chunks, and sync. A large gap is striped over
+// further sources, which divides their load and lets the fastest contribute most.
+type round struct {
+	transfer *Transfer
+	// sources is ordered from the least recently used. One of them has all of manifest.
+	sources []*source
 
 	manifest       manifest
 	manifestTime   time.Time
@@ -37,68 +35,24 @@ type round struct {
 
 type chunk struct {
 	fileRange
+	source   *source
 	endsFile bool
 	result   response
 	frame    []byte // the memory of result; nil until it arrives
 }
 
-func startRound(t *Transfer, sourceClient *client, replicaID identity.ReplicaID) *round {
-	r := &round{transfer: t, client: sourceClient, replicaID: replicaID}
-	r.timeoutCheck = sched.NewTrigger(t.service.config.Loop, r.checkTimeout)
-	sourceClient.rounds = append(sourceClient.rounds, r)
-	r.sendRequest(nil, func(result response, _ []byte) {
-		if err := r.acceptManifest(result); err != nil {
-			t.handleSourceFailure(err)
+func startRound(t *Transfer, first *source) *round {
+	r := &round{transfer: t, sources: []*source{first}}
+	first.requestManifest(func(received manifest) {
+		if !t.reachesTarget(received) {
+			first.reportFailure(fmt.Errorf("applied index %d is below the minimum index %d: %w",
+				received.Checkpoint.Position.Index, t.request.Target.MinIndex, errcode.ErrUnavailable))
 			return
 		}
+		r.manifest, r.manifestTime = received, t.getTime()
 		r.planRanges()
 	})
 	return r
-}
-
-func (r *round) getTime() time.Time { return r.transfer.service.config.Loop.Now() }
-
-func (r *round) sendRequest(byteRange *fileRange, done func(result response, frame []byte)) {
-	if len(r.requestIDs) == 0 {
-		r.waitingSince = r.getTime()
-		r.timeoutCheck.ScheduleAfter(r.transfer.responseTimeout)
-	}
-	request := sourceRequest{GroupID: r.transfer.request.GroupID, ReplicaID: r.replicaID, Range: byteRange}
-	requestID := r.client.sendRequest(request, func(result response, frame []byte) {
-		r.requestIDs, r.waitingSince = deleteElement(r.requestIDs, result.requestID), r.getTime()
-		done(result, frame)
-	})
-	r.requestIDs = append(r.requestIDs, requestID)
-}
-
-func (r *round) checkTimeout() {
-	t := r.transfer
-	if len(r.requestIDs) == 0 {
-		return
-	}
-	waitTime := r.getTime().Sub(r.waitingSince)
-	if waitTime < t.responseTimeout {
-		r.timeoutCheck.ScheduleAfter(t.responseTimeout - waitTime)
-		return
-	}
-	t.responseTimeout = min(2*t.responseTimeout, maxResponseTimeout)
-	t.handleSourceFailure(fmt.Errorf("no response for %s: %w", waitTime, errcode.ErrUnavailable))
-	r.client.closeIfIdle() // the stream may be broken, so a retry must not reuse it
-}
-
-func (r *round) acceptManifest(result response) (err error) {
-	if result.err != nil {
-		return result.err
-	}
-	if r.manifest, err = decodeManifest(result.body); err != nil {
-		return err
-	}
-	if t := r.transfer; !t.reachesTarget(r.manifest) {
-		return fmt.Errorf("applied index %d is below the minimum index %d: %w",
-			r.manifest.Checkpoint.Position.Index, t.request.Target.MinIndex, errcode.ErrUnavailable)
-	}
-	r.manifestTime = r.getTime()
-	return nil
 }
 
 func (r *round) planRanges() {
@@ -133,8 +87,34 @@ func (r *round) planRanges() {
 	})
 }
 
+// addStripeSources asks the other followers which ranges they have.
+func (r *round) addStripeSources() {
+	t := r.transfer
+	for _, member := range t.sources.listStripeSources(t.request.Target.Sources) {
+		if added, err := openSource(t, member); err == nil {
+			r.sources = append(r.sources, added)
+			added.requestManifest(func(manifest) {})
+		}
+	}
+}
+
+// chooseSource returns, of the sources that have byteRange, the one whose node has the
+// fewest unanswered bytes. Equal ones take turns.
+func (r *round) chooseSource(byteRange fileRange) (best *source) {
+	for _, candidate := range r.sources {
+		if candidate.hasRange(byteRange) && (best == nil || candidate.client.countPendingBytes() < best.client.countPendingBytes()) {
+			best = candidate
+		}
+	}
+	r.sources = append(deleteElement(r.sources, best), best)
+	return best
+}
+
 // requestChunk requests the start of the first missing range and returns its size.
 func (r *round) requestChunk() int64 {
+	if r.remainingBytes == r.gapBytes && r.gapBytes >= minStripedGapChunks*r.transfer.service.config.ChunkBytes {
+		r.addStripeSources()
+	}
 	missing := &r.missingRanges[0]
 	next := &chunk{fileRange: *missing}
 	next.SizeBytes = min(missing.SizeBytes, r.transfer.service.config.ChunkBytes)
@@ -146,7 +126,8 @@ func (r *round) requestChunk() int64 {
 	r.remainingBytes -= next.SizeBytes
 	r.inFlightCount++
 	r.chunks.PushBack(next)
-	r.sendRequest(&next.fileRange, func(result response, frame []byte) {
+	next.source = r.chooseSource(next.fileRange)
+	next.source.sendRequest(&next.fileRange, func(result response, frame []byte) {
 		if actualBytes := int64(len(result.body)); result.err == nil && actualBytes != next.SizeBytes {
 			result.err = fmt.Errorf("read %q: expected %d bytes, actual %d: %w",
 				next.Name, next.SizeBytes, actualBytes, codec.ErrMalformed)
@@ -162,7 +143,7 @@ func (r *round) requestChunk() int64 {
 func (r *round) writeArrivedChunks() {
 	for r.chunks.Len() > 0 && r.chunks.Front().frame != nil {
 		if first := r.chunks.Front(); first.result.err != nil {
-			r.transfer.handleReadFailure(first.Name, first.result.err)
+			r.transfer.handleReadFailure(first.source.member, first.Name, first.result.err)
 			return
 		}
 		r.writeChunk(r.chunks.PopFront())
@@ -172,7 +153,7 @@ func (r *round) writeArrivedChunks() {
 func (r *round) writeChunk(arrived *chunk) {
 	t := r.transfer
 	t.service.stats.ReceivedBytes += uint64(arrived.SizeBytes)
-	t.progress.recordChunk(arrived.SizeBytes, r.getTime())
+	t.progress.recordChunk(arrived.SizeBytes, t.getTime())
 	delaysLocalAppends := t.service.config.Replicas.ObserveBulkTransfer()
 	t.service.admission.RecordTransfer(arrived.SizeBytes, delaysLocalAppends || arrived.result.delaysAppends)
 	t.disk.submit(diskTask{
@@ -181,9 +162,9 @@ func (r *round) writeChunk(arrived *chunk) {
 		},
 		done: func(err error) {
 			r.inFlightCount--
-			r.client.stream.RecyclePayload(arrived.frame)
 			t.service.releaseChunk(arrived.SizeBytes)
 			if t.checkDiskResult(r, err) {
+				t.service.spareFrames.recycleBuffer(arrived.frame)
 				t.retryDelay, t.failureCount = 0, 0
 				r.completeIfWritten()
 			}
@@ -193,14 +174,15 @@ func (r *round) writeChunk(arrived *chunk) {
 
 func (r *round) completeIfWritten() {
 	if t := r.transfer; r.remainingBytes == 0 && r.inFlightCount == 0 {
-		t.runOnDisk(t.destination.syncAll, func() { t.handleRoundCompletion(r.manifest, r.getTime().Sub(r.manifestTime)) })
+		t.runOnDisk(t.destination.syncAll, func() { t.handleRoundCompletion(r.manifest, t.getTime().Sub(r.manifestTime)) })
 	}
 }
 
 // abandon releases what the round holds, except for chunks that wait for the disk.
 func (r *round) abandon() {
-	r.timeoutCheck.Stop()
-	r.client.detachRound(r)
+	for _, used := range r.sources {
+		used.close()
+	}
 	for r.chunks.Len() > 0 {
 		r.transfer.service.releaseChunk(r.chunks.PopFront().SizeBytes)
 	}

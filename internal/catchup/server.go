@@ -29,7 +29,7 @@ type server struct {
 	readers      *diskPool
 	sessions     []*session // least recently served first
 	unsentBytes  int64      // of all sessions
-	spareBuffers [][]byte   // of ChunkBytes each; empty while there are no sessions
+	spareBuffers bufferPool // empty while there are no sessions
 }
 
 // session is the stream of one receiver.
@@ -108,7 +108,7 @@ func (s *session) sendResponse(result response) {
 	s.stream.Send(header, body)
 	s.stream.NotifySent(func() {
 		s.addUnsentBytes(-sizeBytes)
-		s.server.recycleBuffer(body)
+		s.server.spareBuffers.recycleBuffer(body)
 		s.server.serveRequests()
 	})
 }
@@ -140,6 +140,6 @@ func (s *session) close() {
 	s.stream.Close()
 	s.addUnsentBytes(-s.unsentBytes)
 	if owner.sessions = deleteElement(owner.sessions, s); len(owner.sessions) == 0 {
-		owner.spareBuffers = nil
+		owner.spareBuffers.clear()
 	}
 }

@@ -33,7 +33,7 @@ func (s *session) serveRange(request sourceRequest) {
 		s.sendResponse(response{requestID: request.ID, err: err})
 		return
 	}
-	buffer := owner.takeSpareBuffer(request.Range.SizeBytes)
+	buffer := owner.spareBuffers.takeBuffer(request.Range.SizeBytes)
 	s.respondFromDisk(request, func() ([]byte, error) {
 		if buffer == nil {
 			buffer = make([]byte, request.Range.SizeBytes)
@@ -69,21 +69,4 @@ func readRange(machine statemachine.Machine, request sourceRequest, buffer []byt
 		return fmt.Errorf("%w: %w", errMissingFile, err)
 	}
 	return err
-}
-
-// takeSpareBuffer returns nil if no spare buffer has sizeBytes.
-func (s *server) takeSpareBuffer(sizeBytes int64) []byte {
-	lastIndex := len(s.spareBuffers) - 1
-	if lastIndex < 0 || sizeBytes != s.config.ChunkBytes {
-		return nil
-	}
-	buffer := s.spareBuffers[lastIndex]
-	s.spareBuffers = s.spareBuffers[:lastIndex]
-	return buffer
-}
-
-func (s *server) recycleBuffer(buffer []byte) {
-	if int64(len(buffer)) == s.config.ChunkBytes && len(s.spareBuffers) < serverUnsentChunks {
-		s.spareBuffers = append(s.spareBuffers, buffer)
-	}
 }

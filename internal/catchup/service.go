@@ -108,6 +108,8 @@ type Service struct {
 	writers   *diskPool
 	server    *server
 	stats     Stats
+	// spareFrames holds the frames of written chunks. It is empty while there are no clients.
+	spareFrames bufferPool
 }
 
 // NewService returns a Service that serves the streams of config.Transport.
@@ -119,6 +121,8 @@ func NewService(config Config) *Service {
 	s.admission.trigger = sched.NewTrigger(config.Loop, s.admitTransfers)
 	s.writers = newDiskPool(&s.config, "catchup-write", writeQueueCount)
 	s.server = &server{config: &s.config, stats: &s.stats, readers: newDiskPool(&s.config, "catchup-read", readQueueCount)}
+	s.server.spareBuffers = bufferPool{sizeBytes: config.ChunkBytes, maxCount: serverUnsentChunks}
+	s.spareFrames = bufferPool{sizeBytes: responseHeaderBytes + config.ChunkBytes, maxCount: nodeWindowChunks}
 	config.Transport.HandleStreams(s.server.acceptStream)
 	return s
 }

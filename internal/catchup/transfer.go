@@ -101,7 +101,7 @@ func (s *Service) Start(request Request) *Transfer {
 	return t
 }
 
-// Update replaces the target. A running round keeps its source.
+// Update replaces the target. A running round keeps its sources.
 func (t *Transfer) Update(target raft.CatchUp) {
 	target.Sources = slices.Clone(target.Sources)
 	t.request.Target = target
@@ -131,6 +131,8 @@ func (t *Transfer) Cancel(done func()) {
 	}})
 }
 
+func (t *Transfer) getTime() time.Time { return t.service.config.Loop.Now() }
+
 func (t *Transfer) getRemainingBytes() int64 {
 	if t.round == nil {
 		return 0
@@ -145,14 +147,14 @@ func (t *Transfer) startRound() {
 		t.prepareDestination()
 		return
 	}
-	source := t.sources.chooseSource(t.service, t.request.Target.Sources)
-	sourceClient, err := t.service.ensureClient(source.NodeID)
+	member := t.sources.chooseSource(t.service, t.request.Target.Sources)
+	first, err := openSource(t, member)
 	if err != nil {
-		t.handleSourceFailure(err)
+		t.handleSourceFailure(member, err)
 		return
 	}
 	t.service.stats.RoundCount++
-	t.round = startRound(t, sourceClient, source.ReplicaID)
+	t.round = startRound(t, first)
 }
 
 func (t *Transfer) prepareDestination() {
@@ -229,14 +231,14 @@ func (t *Transfer) reachesTarget(candidate manifest) bool {
 
 // handleReadFailure tells retention from damage: after retention, the next manifest
 // does not list the file, so only a damaged source reports it missing twice.
-func (t *Transfer) handleReadFailure(name string, err error) {
+func (t *Transfer) handleReadFailure(member identity.Member, name string, err error) {
 	if errors.Is(err, errMissingFile) && name != t.missingFileName {
 		t.missingFileName = name
 		t.recordExpiredRound(t.round.gapBytes)
 		t.startRound()
 		return
 	}
-	t.handleSourceFailure(err)
+	t.handleSourceFailure(member, err)
 }
 
 func (t *Transfer) recordExpiredRound(gapBytes int64) {
@@ -251,10 +253,9 @@ func (t *Transfer) recordExpiredRound(gapBytes int64) {
 	}
 }
 
-func (t *Transfer) handleSourceFailure(err error) {
-	source := t.sources.current
-	t.sources.recordFailure()
-	t.scheduleRetry(fmt.Errorf("copy from replica %d on node %d: %w", source.ReplicaID, source.NodeID, err))
+func (t *Transfer) handleSourceFailure(member identity.Member, err error) {
+	t.sources.recordFailure(member)
+	t.scheduleRetry(fmt.Errorf("copy from replica %d on node %d: %w", member.ReplicaID, member.NodeID, err))
 }
 
 // scheduleRetry ends the round, and with it the transfer's admission.
