@@ -55,7 +55,7 @@ func (a *lineAppender) appendInput(commandCtx context.Context, input io.Reader) 
 			if count := a.acknowledgedCount.Load(); count > lastCount || count == a.sentCount.Load() {
 				lastCount, lastProgressTime = count, now
 			} else if now.Sub(lastProgressTime) >= a.options.timeout {
-				return fmt.Errorf("timed out: no record was acknowledged for %s", a.options.timeout)
+				return fmt.Errorf("%w for %s", errNoAcknowledgement, a.options.timeout)
 			}
 		}
 	}

@@ -32,6 +32,8 @@ const (
 	roleHint        = "Use --secret-file, or a --user with a higher role. Appends need the role write, and other changes the role admin."
 )
 
+var errNoAcknowledgement = errors.New("timed out: no record was acknowledged")
+
 // errorHints suggests the next step after a failure. The first match applies.
 var errorHints = []struct {
 	cause error
@@ -61,6 +63,7 @@ var errorHints = []struct {
 	{metadata.ErrTopicExists, "Run `churnlog topic describe NAME` to see it, or `churnlog topic alter NAME` to change it."},
 	{metadata.ErrInvalidReplicaCount, "Lower --replicas, or add nodes with `churnlog serve --join`."},
 	{placement.ErrInsufficientNodes, "Run `churnlog node list` to see which nodes are live and active."},
+	{errNoAcknowledgement, "Run `churnlog status` to see groups without a leader, and disks above `churnlog config get disk-limit`."},
 	{syscall.EADDRINUSE, "Another process listens on that port. Stop it or choose another port."},
 	{context.DeadlineExceeded, "Raise --timeout to wait longer. A timeout cancels no change in the cluster."},
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -35,6 +36,16 @@ func applyEnvironment(flags *pflag.FlagSet, getenv func(string) string) error {
 // trimInput removes a byte order mark and surrounding white space, which values
 // acquire in files and command substitutions.
 func trimInput(text string) string { return strings.TrimSpace(strings.TrimPrefix(text, "\ufeff")) }
+
+// addFlagAliases makes flags accept other spellings of the flag name.
+func addFlagAliases(flags *pflag.FlagSet, name string, aliases ...string) {
+	flags.SetNormalizeFunc(func(_ *pflag.FlagSet, spelling string) pflag.NormalizedName {
+		if slices.Contains(aliases, spelling) {
+			spelling = name
+		}
+		return pflag.NormalizedName(spelling)
+	})
+}
 
 // normalizeFlags makes every flag of command and its descendants a normalizedValue.
 func normalizeFlags(command *cobra.Command) {

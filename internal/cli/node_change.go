@@ -55,7 +55,7 @@ func newNodeUndrainCommand() *cobra.Command {
 	bindNodeCommand(command, func(call nodeCall) error {
 		return call.runChange(func(ctx context.Context, client *admin.Client) (admin.NodeResult, string, error) {
 			result, err := client.UndrainNode(ctx, call.selector)
-			return result, "active", err
+			return result, "not draining", err
 		})
 	})
 	return command

@@ -35,6 +35,7 @@ the leadership off its node.`,
 	flags.String("topic", "", "instead of the argument TOPIC")
 	flags.Int32("partition", 0, "instead of the argument PARTITION")
 	flags.String("to", "", "instead of the argument NODE")
+	addFlagAliases(flags, "to", "node")
 	nodeID := flags.Uint64("node-id", 0, "accept only the incarnation with this `ID` as the leader; NODE is then optional")
 	isUnpinned := flags.Bool("unpin", false, "let rebalancing move the leader again")
 	options := addClientFlags(command)

@@ -40,6 +40,7 @@ func Run(ctx context.Context, process Process) int {
 	root.SetIn(process.Stdin)
 	root.SetOut(process.Stdout)
 	root.SetErr(process.Stderr)
+	addCompletionCommand(root)
 	isParsed := false
 	root.PersistentPreRunE = func(command *cobra.Command, arguments []string) error {
 		for index, argument := range arguments {
@@ -108,17 +109,7 @@ func newParentCommand(name, summary string, subcommands ...*cobra.Command) *cobr
 		SuggestionsMinimumDistance: 2,
 		// The flags of a misspelled subcommand must not hide the misspelling.
 		FParseErrWhitelist: cobra.FParseErrWhitelist{UnknownFlags: true},
-		RunE: func(command *cobra.Command, arguments []string) error {
-			if len(arguments) == 0 {
-				command.PrintErrln(command.UsageString())
-				return newUsageError("a command is required")
-			}
-			message := fmt.Sprintf("unknown command %q", arguments[0])
-			if suggestions := command.SuggestionsFor(arguments[0]); len(suggestions) > 0 {
-				message += fmt.Sprintf("; did you mean %s?", strings.Join(suggestions, " or "))
-			}
-			return newUsageError("%s", message)
-		},
+		RunE:               refuseMissingSubcommand,
 	}
 	parent.AddCommand(subcommands...)
 	examples := make([]string, len(subcommands))
@@ -127,6 +118,18 @@ func newParentCommand(name, summary string, subcommands ...*cobra.Command) *cobr
 	}
 	parent.Example = strings.Join(examples, "\n\n")
 	return parent
+}
+
+func refuseMissingSubcommand(command *cobra.Command, arguments []string) error {
+	if len(arguments) == 0 {
+		command.PrintErrln(command.UsageString())
+		return newUsageError("a command is required")
+	}
+	message := fmt.Sprintf("unknown command %q", arguments[0])
+	if suggestions := command.SuggestionsFor(arguments[0]); len(suggestions) > 0 {
+		message += fmt.Sprintf("; did you mean %s?", strings.Join(suggestions, " or "))
+	}
+	return newUsageError("%s", message)
 }
 
 // requireArguments accepts exactly one positional argument per name.

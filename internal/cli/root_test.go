@@ -86,6 +86,8 @@ func TestUsageErrorsNameTheCause(t *testing.T) {
 		"partition transfer-leader a":            "PARTITION is required",
 		"partition transfer-leader a b":          "must be a number",
 		"partition transfer-leader a 1 b c":      `unexpected argument "c"`,
+		"completion ksh":                         `unknown command "ksh"`,
+		"topic trim a --partition 0 --before 7":  "before offset 7; add --yes",
 		"topic create __a":                       "reserved for internal topics",
 		"topic create a --partitions 0":          "--partitions is 0 and must be from 1 to 20000",
 		"topic create a --replicas 0":            "--replicas is 0 and must be from 1 to 9",

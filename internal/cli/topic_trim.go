@@ -24,6 +24,7 @@ the partition. Disk space is freed in whole segment files.`,
 	flags := command.Flags()
 	partition := flags.Int32("partition", 0, "partition to trim (required)")
 	beforeOffset := flags.Int64("before-offset", 0, "offset of the first record to keep (required)")
+	addFlagAliases(flags, "before-offset", "before", "offset")
 	isConfirmed := flags.Bool("yes", false, "confirm the deletion, which cannot be undone (required)")
 	options := addClientFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {

@@ -63,7 +63,7 @@ func TestMoveListFollowsTransferSettingsAndNamesBlockers(t *testing.T) {
 func TestDrainPreviewNamesShortagesAndChangesNothing(t *testing.T) {
 	f := newFixture(t, 1, layout{nodeCount: 3, partitionCount: 1, replicaCount: 3})
 	f.slowDownCopies()
-	require.Equal(t, []string{`too few nodes: topic "events" has 3 replicas, so the cluster needs 1 more active node`}, f.previewDrain(3).Shortages)
+	require.Equal(t, []string{`too few nodes: topic "events" has 3 replicas, so the cluster needs 1 more active node`}, f.previewDrain(1).Shortages)
 
 	spare := f.AddNode("spare")
 	spare.FS.LimitCapacity(8 << 20)
