@@ -72,6 +72,9 @@ func (r *reconciler) handleViewChange(delta *metadata.Delta) {
 		return
 	}
 	r.save.ScheduleAfter(lazySaveDelay)
+	if r.durableView != nil && r.durableView.ClusterVersion != r.agent.GetView().ClusterVersion {
+		r.save.Schedule() // so that an earlier release refuses the data directory
+	}
 	if delta == nil || !r.agent.IsReady() || r.isAffectedBy(delta) {
 		r.reconciliation.Schedule()
 	}

@@ -29,6 +29,8 @@ type Node struct {
 	LogPath          string
 	// PeerProxyAddress, if set, is what the node advertises and other nodes join through.
 	PeerProxyAddress string
+	// BinaryPath, if set, overrides that of the Config from the next Start on.
+	BinaryPath string
 	// ServeArguments follow those of the Config, from the next Start on.
 	ServeArguments []string
 
@@ -52,7 +54,7 @@ func (n *Node) Start() error {
 	}
 	defer logFile.Close()
 
-	command := exec.Command(n.cluster.config.BinaryPath, n.listArguments()...)
+	command := exec.Command(cmp.Or(n.BinaryPath, n.cluster.config.BinaryPath), n.listArguments()...)
 	command.Stdout, command.Stderr = logFile, logFile
 	// The parent's variables configure the parent's command, not `serve`.
 	command.Env = slices.DeleteFunc(os.Environ(), func(variable string) bool { return strings.HasPrefix(variable, "CHURNLOG_") })

@@ -1,0 +1,51 @@
+package e2e
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/churnlog/churnlog/internal/devcluster"
+)
+
+const upgradePage = "runbooks/upgrade.md"
+
+func TestRunbookUpgradesGoesBackAndFinalizes(t *testing.T) {
+	t.Parallel()
+	// The overlay adds a file that raises the highest supported cluster version.
+	nextBinaryPath := filepath.Join(t.TempDir(), "churnlog")
+	output, err := exec.Command("go", "build", "-overlay", "testdata/next-release/overlay.json", "-o", nextBinaryPath, "../../cmd/churnlog").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	s := startRunbookShell(t, 3, nil)
+	for name, path := range map[string]string{"current.deb": binaryPath, "next.deb": nextBinaryPath} {
+		s.remoteCommands["sudo dpkg --install --force-confold "+name] = func(node *devcluster.Node) error {
+			node.BinaryPath = path
+			return nil
+		}
+	}
+	install, finalize := readScript(t, upgradePage, "Install a release"), readScript(t, upgradePage, "Finalize")
+
+	s.requireScript(install, "HOSTS=host-1 host-2 host-3", "PACKAGE=next.deb")
+	require.Contains(t, s.requireScript(install, "HOSTS=host-3", "PACKAGE=current.deb"), "cluster version 1\n")
+	refusal, err := s.runScript(s.ctx, s.directory, finalize)
+	require.Error(t, err)
+	require.Contains(t, refusal, `node "host-3" runs release`)
+	s.requireScript(install, "HOSTS=host-3", "PACKAGE=next.deb")
+	require.Contains(t, s.requireScript(finalize, "CHURNLOG_ADMIN="+s.Nodes[0].AdminAddress), "cluster version 2\n")
+
+	downgraded := s.Nodes[0]
+	downgraded.BinaryPath = binaryPath
+	require.NoError(t, downgraded.Restart())
+	exitStatus, err := downgraded.WaitForExit(s.ctx)
+	require.NoError(t, err)
+	require.Equal(t, 1, exitStatus)
+	log, err := os.ReadFile(downgraded.LogPath)
+	require.NoError(t, err)
+	require.Contains(t, string(log), "the cluster has version 2, and the node supports 1; install a newer release")
+	downgraded.BinaryPath = nextBinaryPath
+	require.NoError(t, downgraded.Start())
+	s.finish()
+}

@@ -1,0 +1,166 @@
+package e2e
+
+import (
+	"archive/zip"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"github.com/churnlog/churnlog/internal/devcluster"
+	"github.com/churnlog/churnlog/internal/version"
+)
+
+var newFixturePath = flag.String("new-fixture", "", "create a stored-data fixture at this path")
+
+const (
+	storedRecordCount     = 1200
+	storedStartOffset     = 700
+	storedCommittedOffset = 900
+	storedPassword        = "fixture-password"
+)
+
+// Each fixture holds the files of a cluster as a release left them, and never changes.
+func TestDataOfEveryReleaseOpens(t *testing.T) {
+	paths, err := filepath.Glob("testdata/cluster-version-*.zip")
+	require.NoError(t, err)
+	require.Contains(t, paths, fmt.Sprintf("testdata/cluster-version-%d.zip", version.Supported.Max))
+	for _, path := range paths {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			fixture, err := zip.OpenReader(path)
+			require.NoError(t, err)
+			defer fixture.Close()
+			directory := t.TempDir()
+			require.NoError(t, os.CopyFS(directory, fixture))
+			startStoredCluster(t, directory).checkContent()
+		})
+	}
+}
+
+func TestDataOfThisBuildOpens(t *testing.T) {
+	directory := t.TempDir()
+	writer := startStoredCluster(t, directory)
+	writer.writeContent()
+	writer.stopInThreeWays()
+	if *newFixturePath != "" {
+		writeArchive(t, *newFixturePath, directory)
+	}
+	startStoredCluster(t, directory).checkContent()
+}
+
+type storedCluster struct {
+	*devcluster.Cluster
+	t          *testing.T
+	secretPath string
+}
+
+func startStoredCluster(t *testing.T, directory string) storedCluster {
+	secretPath := filepath.Join(t.TempDir(), "secret")
+	require.NoError(t, os.WriteFile(secretPath, []byte("the secret of the stored-data fixtures"), 0o600))
+	cluster, err := devcluster.New(devcluster.Config{BinaryPath: binaryPath, Directory: directory, NodeCount: 3, SecretFile: secretPath})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, cluster.Close()) })
+	require.NoError(t, cluster.Start(newTestContext(t)))
+	return storedCluster{Cluster: cluster, t: t, secretPath: secretPath}
+}
+
+// writeContent leaves partition 0 with a checkpoint and rolled segments, and the records
+// of partition 1 in the WAL.
+func (c storedCluster) writeContent() {
+	c.runCommand("topic create events --partitions 2 --replicas 3 --retention-bytes 2MiB", "")
+	client, err := kgo.NewClient(append(c.Credentials.ListKafkaOptions(), kgo.SeedBrokers(c.ListKafkaAddresses()...),
+		kgo.RecordPartitioner(kgo.ManualPartitioner()), kgo.ProducerBatchCompression(kgo.NoCompression()), kgo.ProducerBatchMaxBytes(32<<10))...)
+	require.NoError(c.t, err)
+	defer client.Close()
+	var records []*kgo.Record
+	for value := range strings.FieldsSeq(formatStoredRecords(0, storedRecordCount)) {
+		records = append(records, &kgo.Record{Topic: "events", Value: []byte(value)})
+	}
+	require.NoError(c.t, client.ProduceSync(newTestContext(c.t), records...).FirstErr())
+	c.runCommand(fmt.Sprint("topic trim events --yes --partition 0 --before-offset ", storedStartOffset), "")
+	c.runCommand("user create shipments --role read --new-password-file -", storedPassword)
+	c.runCommand("config set transfer-rate 123456789", "")
+	offsets := kadm.Offsets{}
+	offsets.AddOffset("events", 0, storedCommittedOffset, -1)
+	require.NoError(c.t, kadm.NewClient(client).CommitAllOffsets(newTestContext(c.t), "billing", offsets))
+
+	c.runCommand("append events --partition 1", formatStoredRecords(0, 10))
+	c.runCommand("status --wait-for balanced", "")
+}
+
+// stopInThreeWays leaves the files of a crash, an exit and a shutdown of the machine.
+func (c storedCluster) stopInThreeWays() {
+	for index, signal := range []os.Signal{syscall.SIGKILL, syscall.SIGTERM, syscall.SIGUSR1} {
+		require.NoError(c.t, c.Nodes[index].Signal(signal))
+	}
+	for _, node := range c.Nodes {
+		_, err := node.WaitForExit(newTestContext(c.t))
+		require.NoError(c.t, err)
+		require.NoError(c.t, os.Remove(node.LogPath))
+	}
+	require.NoError(c.t, os.RemoveAll(c.Nodes[2].RuntimeDirectory))
+}
+
+func (c storedCluster) checkContent() {
+	t := c.t
+	require.Equal(t, formatStoredRecords(storedStartOffset, storedRecordCount), c.runCommand("read events --partition 0", ""))
+	caPath := filepath.Join(t.TempDir(), "ca.pem")
+	require.NoError(t, os.WriteFile(caPath, []byte(c.runCommand("secret export-ca", "")), 0o600))
+	require.Equal(t, formatStoredRecords(0, 10),
+		c.runCommand("read events --partition 1 --user shipments", "", "CHURNLOG_PASSWORD="+storedPassword, "CHURNLOG_CA_FILE="+caPath))
+	require.Contains(t, c.runCommand("topic describe events --json", ""), `"retention_bytes": 2097152`)
+	require.Contains(t, c.runCommand("consumer-group describe billing --json", ""), fmt.Sprint(`"lag": `, storedRecordCount-storedCommittedOffset))
+	require.Contains(t, c.runCommand("config get --json", ""), "123456789")
+	require.NotContains(t, c.runCommand("node list --json", ""), `"node_id": 4`)
+
+	c.runCommand("upgrade finalize", "")
+	c.runCommand("append events --partition 1", formatStoredRecords(10, 20))
+	require.Equal(t, formatStoredRecords(0, 20), c.runCommand("read events --partition 1", ""))
+	c.runCommand("verify", "")
+	// A node repairs what it cannot read from its peers, which the checks above would miss.
+	for _, node := range c.Nodes {
+		log, err := os.ReadFile(node.LogPath)
+		require.NoError(t, err)
+		require.NotRegexp(t, "level=ERROR|damaged", string(log))
+	}
+}
+
+func (c storedCluster) runCommand(arguments, input string, environment ...string) string {
+	c.t.Helper()
+	command := exec.CommandContext(newTestContext(c.t), binaryPath, strings.Fields(arguments)...)
+	command.Env = append(environment,
+		"CHURNLOG_ADMIN="+strings.Join(c.ListAdminAddresses(), ","),
+		"CHURNLOG_BROKERS="+strings.Join(c.ListKafkaAddresses(), ","),
+		"CHURNLOG_SECRET_FILE="+c.secretPath,
+	)
+	var errorOutput strings.Builder
+	command.Stdin, command.Stderr = strings.NewReader(input), &errorOutput
+	output, err := command.Output()
+	require.NoError(c.t, err, "churnlog %s: %s", arguments, &errorOutput)
+	return string(output)
+}
+
+func formatStoredRecords(startOffset, endOffset int) string {
+	var lines strings.Builder
+	for offset := startOffset; offset < endOffset; offset++ {
+		fmt.Fprintf(&lines, "%01000d\n", offset)
+	}
+	return lines.String()
+}
+
+func writeArchive(t *testing.T, path, directory string) {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	require.NoError(t, err)
+	archive := zip.NewWriter(file)
+	require.NoError(t, archive.AddFS(os.DirFS(directory)))
+	require.NoError(t, archive.Close())
+	require.NoError(t, file.Close())
+}
