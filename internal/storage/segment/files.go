@@ -59,7 +59,7 @@ type fileSet struct {
 
 func newFileSet(store *Store, directory string) *fileSet {
 	files := &fileSet{store: store, directory: directory}
-	files.flushTask = files.flush
+	files.flushTask = func() { files.flush() }
 	return files
 }
 

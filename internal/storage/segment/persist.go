@@ -19,23 +19,25 @@ const (
 	writebackUnitBytes = 256 << 10
 )
 
-// flush runs on FileQueue. It frees the pages that were written earlier and writes
-// the others, which stay in memory for tailing readers until the next flush.
-func (f *fileSet) flush() {
+// flush runs on FileQueue. It writes the pages and frees them. A reader that has not
+// reached them yet finds their bytes in the page cache.
+func (f *fileSet) flush() (hasSucceeded bool) {
 	f.mutex.Lock()
 	f.isFlushPosted = false
 	f.mutex.Unlock()
 	if !f.isOpen() {
-		return
+		return true
 	}
+	err := f.writeTails()
 	f.releaseWrittenPages()
-	switch err := f.writeTails(); {
+	switch {
 	case err == nil:
 	case !vfs.IsNoSpace(err):
 		f.store.config.OnFailure(err)
 	case f.store.config.OnNoSpace != nil:
 		f.store.config.OnNoSpace()
 	}
+	return err == nil
 }
 
 // writeTails writes everything that was appended before the call.

@@ -10,24 +10,12 @@ package segment
 
 import (
 	"log/slog"
-	"slices"
 	"sync/atomic"
-	"time"
+
+	"github.com/gammazero/deque"
 
 	"github.com/churnlog/churnlog/internal/sched"
 	"github.com/churnlog/churnlog/internal/storage/vfs"
-)
-
-const (
-	// flushInterval is the time between the flushes of a log that holds pages.
-	flushInterval = 250 * time.Millisecond
-	// flushThresholdBytes is the unwritten size at which a log is flushed earlier.
-	flushThresholdBytes = 256 << 10
-	// maxBufferedBytes is the page memory of all logs above which the store writes
-	// and frees every page. The host's backpressure bounds what arrives meanwhile.
-	maxBufferedBytes = 64 << 20
-	// minFlushDelay groups the flushes that are due at nearly the same time.
-	minFlushDelay = 10 * time.Millisecond
 )
 
 // Config holds the dependencies of a Store.
@@ -48,7 +36,7 @@ type Config struct {
 type Stats struct {
 	// UnwrittenBytes is the size of the appends that only memory holds.
 	UnwrittenBytes int64
-	// BufferedBytes is the memory of all pages, which also cache recent writes.
+	// BufferedBytes is the memory of all pages.
 	BufferedBytes int64
 	// OpenFileCount is the number of cached descriptors.
 	OpenFileCount int
@@ -69,24 +57,18 @@ type Store struct {
 
 	unwrittenBytes, bufferedBytes                        atomic.Int64
 	writeCount, writtenBytes, syncCount, corruptionCount atomic.Uint64
-	isReclaimPosted                                      atomic.Bool
 
 	// Only FileQueue uses the remaining fields.
 
 	// flushes has one element for each file set that holds pages, earliest first.
-	flushes      []scheduledFlush
+	flushes      deque.Deque[scheduledFlush]
 	flushTrigger *sched.Trigger
-}
-
-type scheduledFlush struct {
-	files *fileSet
-	dueAt time.Time
 }
 
 // NewStore returns a Store without logs. It runs no task while all logs are idle.
 func NewStore(config Config) *Store {
 	store := &Store{config: config, descriptors: newDescriptorCache(config.FileQueue)}
-	store.flushTrigger = sched.NewTrigger(config.FileQueue, store.runDueFlushes)
+	store.flushTrigger = sched.NewTrigger(config.FileQueue, store.runFlushes)
 	return store
 }
 
@@ -111,49 +93,4 @@ func (s *Store) GetStats() Stats {
 func (s *Store) Close() {
 	s.isClosed.Store(true)
 	s.descriptors.closeObsolete()
-}
-
-// scheduleFlush runs on FileQueue.
-func (s *Store) scheduleFlush(files *fileSet) {
-	s.flushes = append(s.flushes, scheduledFlush{files: files, dueAt: s.config.FileQueue.Now().Add(flushInterval)})
-	s.flushTrigger.ScheduleAfter(flushInterval)
-}
-
-func (s *Store) runDueFlushes() {
-	now := s.config.FileQueue.Now()
-	dueCount := 0
-	for ; dueCount < len(s.flushes) && !s.flushes[dueCount].dueAt.After(now); dueCount++ {
-		files := s.flushes[dueCount].files
-		files.flush()
-		if files.renewSchedule() {
-			s.flushes = append(s.flushes, scheduledFlush{files: files, dueAt: now.Add(flushInterval)})
-		}
-	}
-	s.flushes = slices.Delete(s.flushes, 0, dueCount)
-	if len(s.flushes) > 0 && !s.isClosed.Load() {
-		s.flushTrigger.ScheduleAfter(max(s.flushes[0].dueAt.Sub(now), minFlushDelay))
-	}
-}
-
-// addUsage records a change in the memory that a file set holds.
-func (s *Store) addUsage(change memoryUsage) {
-	s.unwrittenBytes.Add(change.unwrittenBytes)
-	if change.bufferedBytes == 0 {
-		return
-	}
-	isOverLimit := s.bufferedBytes.Add(change.bufferedBytes) > maxBufferedBytes
-	if isOverLimit && change.bufferedBytes > 0 && s.isReclaimPosted.CompareAndSwap(false, true) {
-		s.config.FileQueue.Post(s.reclaimPages)
-	}
-}
-
-func (s *Store) reclaimPages() {
-	s.isReclaimPosted.Store(false)
-	if s.bufferedBytes.Load() <= maxBufferedBytes {
-		return
-	}
-	for _, scheduled := range s.flushes {
-		scheduled.files.flush()
-		scheduled.files.releaseWrittenPages()
-	}
 }

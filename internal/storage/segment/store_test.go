@@ -61,22 +61,47 @@ func TestIdleLogHoldsNoBufferOrDescriptor(t *testing.T) {
 		require.Equal(t, f.log.GetFileBytes(), f.fileSystem.CountBytes(logDirectory))
 		f.simulator.RunFor(2 * descriptorIdleTimeout)
 		require.Zero(t, f.fileSystem.CountOpenFiles())
-		require.Empty(t, f.store.flushes)
+		require.Zero(t, f.store.flushes.Len())
 	}
 }
 
 func TestManyLogsStayWithinNodeBounds(t *testing.T) {
 	f := newFixture()
-	batch := encodeBatch(maxBufferedBytes / (maxCachedDescriptors + 50))
-	for index := range maxCachedDescriptors + 60 {
-		f.store.NewLog(fmt.Sprintf("/log-%d", index)).Append(batch, 1, 0)
-		f.simulator.RunFor(200 * time.Microsecond)
-		require.LessOrEqual(t, f.store.GetStats().BufferedBytes, int64(maxBufferedBytes))
+	for _, valueBytes := range []int{100, flushThresholdBytes / 2} {
+		batch := encodeBatch(valueBytes)
+		for index := range maxBufferedBytes/max(valueBytes, pageBytes) + 60 {
+			f.store.NewLog(fmt.Sprintf("/log-%d-%d", valueBytes, index)).Append(batch, 1, 0)
+			require.True(t, f.simulator.RunUntil(time.Millisecond, func() bool { return !f.store.getUsage().exceedsLimits(0) }))
+		}
+		require.True(t, f.store.getUsage().exceedsLimits(2*limitMarginBytes), "only the excess is flushed early")
 	}
 	require.Equal(t, maxCachedDescriptors, f.fileSystem.CountOpenFiles())
 	f.store.Close()
 	f.simulator.RunFor(time.Second)
 	require.Zero(t, f.fileSystem.CountOpenFiles())
+}
+
+func TestLogsThatAreDueTogetherAreFlushedInSteps(t *testing.T) {
+	const logCount = 10 * minStepFlushCount
+	f := newFixture()
+	for index := range logCount {
+		f.store.NewLog(fmt.Sprintf("/log-%d", index)).Append(encodeBatch(100), 1, 0)
+	}
+	f.simulator.RunFor(flushInterval + 5*flushStepDelay/2)
+	require.InDelta(t, 2*minStepFlushCount, f.store.GetStats().WriteCount, minStepFlushCount)
+	f.simulator.RunFor(10 * flushStepDelay)
+	require.EqualValues(t, logCount, f.store.GetStats().WriteCount)
+}
+
+func TestFullDiskRepeatsWritesAtALimitedRate(t *testing.T) {
+	const logCount, intervalCount = 4 * maxUnwrittenBytes / flushThresholdBytes, 10
+	f := newFixture()
+	for index := range logCount {
+		f.store.NewLog(fmt.Sprintf("/log-%d", index)).Append(encodeBatch(flushThresholdBytes/2), 1, 0)
+	}
+	f.fileSystem.LimitCapacity(1)
+	counts := f.countOperations(func() { f.simulator.RunFor(intervalCount * flushInterval) })
+	require.InEpsilon(t, intervalCount*logCount, counts[vfstest.OperationWrite], 0.25)
 }
 
 func TestClosedLogCreatesNoFileAndHoldsNothing(t *testing.T) {
@@ -88,11 +113,11 @@ func TestClosedLogCreatesNoFileAndHoldsNothing(t *testing.T) {
 	f.log.Close()
 	require.NoError(t, f.fileSystem.RemoveAll(logDirectory))
 
-	require.Empty(t, f.countOperations(func() { f.simulator.RunFor(time.Second) }))
+	require.Empty(t, f.countOperations(func() { f.simulator.RunFor(2 * flushInterval) }))
 	require.Zero(t, f.fileSystem.CountOpenFiles())
 	require.Zero(t, f.store.GetStats().BufferedBytes)
 	require.Zero(t, f.store.GetUnwrittenBytes())
-	require.Empty(t, f.store.flushes)
+	require.Zero(t, f.store.flushes.Len())
 	_, err := f.readFrom(0)
 	require.ErrorIs(t, err, ErrClosed)
 }
@@ -137,7 +162,7 @@ func TestFailedWriteStopsTheNode(t *testing.T) {
 	f := newFixture()
 	f.appendBatches(1, 100)
 	f.failOperation(vfstest.OperationWrite, syscall.EIO)
-	require.True(t, f.simulator.RunUntil(time.Second, func() bool { return len(f.failures) > 0 }))
+	require.True(t, f.simulator.RunUntil(2*flushInterval, func() bool { return len(f.failures) > 0 }))
 	require.ErrorIs(t, f.failures[0], syscall.EIO)
 }
 
