@@ -81,11 +81,13 @@ func runIncarnation(ctx context.Context, config Config, logLimiter *logging.Limi
 	}
 	tcp := network.NewTCP(n.loop, peerSecurity)
 	defer tcp.Close()
+	fileSystem := vfs.NewPacedOS()
+	defer fileSystem.Close()
 	n.core, err = openCore(ctx, core.Environment{
 		Scheduler: sched.System{},
 		Loop:      n.loop,
 		Network:   tcp,
-		FS:        vfs.OS,
+		FS:        fileSystem,
 		Random:    newRandom(),
 		Logger:    config.Logger,
 		OnRetired: sync.OnceFunc(func() { close(n.retired) }),

@@ -26,7 +26,7 @@ type FS interface {
 	OpenOrCreate(path string) (File, error)
 	// Rename atomically moves oldPath to newPath, replacing a file of that name.
 	Rename(oldPath, newPath string) error
-	// Remove unlinks a file or an empty directory. Open files stay usable.
+	// Remove unlinks a file or an empty directory. Open files stay open, but may shrink.
 	Remove(path string) error
 	// RemoveAll unlinks path and everything below it. A missing path is no error.
 	RemoveAll(path string) error

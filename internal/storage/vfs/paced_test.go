@@ -1,0 +1,67 @@
+package vfs
+
+import (
+	"bytes"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strconv"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestPacedOSFreesRemovedFilesInStepsAndKeepsLinkedOnes(t *testing.T) {
+	directory, backupDirectory := t.TempDir()+"/replica", t.TempDir()
+	expected := bytes.Repeat([]byte("v"), 2*freeStepBytes+1)
+	require.NoError(t, OS.MkdirAll(directory))
+	for _, path := range []string{directory + "/segment", backupDirectory + "/hard", backupDirectory + "/symbolic"} {
+		require.NoError(t, os.WriteFile(path, expected, fileMode))
+	}
+	require.NoError(t, os.Link(backupDirectory+"/hard", directory+"/a-hard"))
+	require.NoError(t, os.Symlink(backupDirectory+"/symbolic", directory+"/a-symbolic"))
+	segment, err := OS.Open(directory + "/segment")
+	require.NoError(t, err)
+	defer segment.Close()
+
+	synctest.Test(t, func(t *testing.T) {
+		fileSystem := NewPacedOS()
+		defer fileSystem.Close()
+		require.NoError(t, fileSystem.RemoveAll(directory))
+		require.NoDirExists(t, directory)
+		for _, expectedBytes := range []int64{2 * freeStepBytes, freeStepBytes, 0} {
+			synctest.Wait()
+			actualBytes, err := segment.Size()
+			require.NoError(t, err)
+			require.Equal(t, expectedBytes, actualBytes)
+			time.Sleep(freeStepDelay) // advances the simulated clock
+		}
+		require.NoError(t, fileSystem.RemoveAll(directory))
+		require.ErrorIs(t, fileSystem.Remove(directory), fs.ErrNotExist)
+	})
+	for _, name := range []string{"hard", "symbolic"} {
+		actual, err := os.ReadFile(filepath.Join(backupDirectory, name))
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(expected, actual), name)
+	}
+}
+
+func TestPacedOSBoundsItsDescriptorsAndClosesWithoutDelay(t *testing.T) {
+	directory := t.TempDir()
+	for index := range 2 * maxRemovedFileCount {
+		path := filepath.Join(directory, strconv.Itoa(index))
+		require.NoError(t, os.WriteFile(path, nil, fileMode))
+		require.NoError(t, os.Truncate(path, 2*freeStepBytes))
+	}
+	synctest.Test(t, func(t *testing.T) {
+		fileSystem, startTime := NewPacedOS(), time.Now()
+		require.NoError(t, fileSystem.RemoveAll(directory))
+		require.NoDirExists(t, directory)
+		require.InDelta(t, maxRemovedFileCount, len(fileSystem.removedFiles), 1)
+		fileSystem.Close()
+		require.Empty(t, fileSystem.removedFiles)
+		require.Zero(t, time.Since(startTime))
+	})
+}
