@@ -5,16 +5,15 @@ import (
 	"slices"
 	"time"
 
-	"github.com/churnlog/churnlog/internal/errcode"
+	"github.com/churnlog/churnlog/internal/cluster"
 	"github.com/churnlog/churnlog/internal/identity"
-	"github.com/churnlog/churnlog/internal/transport"
 )
 
 // maxLateSlots is how far a late sample is moved to reach an open interval. A stalled node
 // reports late, and its samples are those that matter.
 const maxLateSlots = slot(10 * time.Second / Interval)
 
-var reportMethod = transport.Method[report, struct{}]{Name: "telemetry.report"}
+var reportMethod = cluster.LeaderMethod[report, struct{}]{Name: "telemetry.report"}
 
 type report struct {
 	Samples []reportedSample `cbor:"1,keyasint"`
@@ -62,15 +61,11 @@ type collector struct {
 func newCollector(config Config, archive *archive) *collector {
 	c := &collector{config: config, archive: archive}
 	c.endLeadership()
-	reportMethod.Handle(config.Transport, c.handleReport)
+	reportMethod.Handle(config.Agent, c.handleReport)
 	return c
 }
 
 func (c *collector) handleReport(from identity.NodeID, request report, respond func(struct{}, error)) {
-	if !c.config.isLeader() {
-		respond(struct{}{}, errcode.ErrNotLeader)
-		return
-	}
 	now := c.config.Loop.Now()
 	// The last point is in the future if the previous leader's clock was ahead.
 	firstOpen := min(c.archive.history.getLastSlot(), findSlot(now)) + 1

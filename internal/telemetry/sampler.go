@@ -62,7 +62,7 @@ func (s *sampler) sendReport() {
 	for _, at := range slices.Sorted(maps.Keys(sent)) {
 		request.Samples = append(request.Samples, reportedSample{Age: now.Sub(at.getEnd()), Sample: sent[at]})
 	}
-	reportMethod.Call(s.config.Transport, s.config.getLeaderID(), request, callTimeout, func(_ struct{}, err error) {
+	reportMethod.Call(s.config.Agent, request, func(_ struct{}, err error) {
 		s.isSending = false
 		// After any other error the samples may have arrived, and must not count twice.
 		if errors.Is(err, errcode.ErrUnavailable) || errors.Is(err, errcode.ErrNotLeader) {

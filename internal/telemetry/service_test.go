@@ -118,7 +118,7 @@ func TestIdleClusterMakesNoCall(t *testing.T) {
 	c.requireEachRequestCountedOnce()
 	callCount := 0
 	for _, node := range c.Nodes {
-		reportMethod.Handle(node.Transport, func(identity.NodeID, report, func(struct{}, error)) { callCount++ })
+		reportMethod.Handle(node.Agent, func(identity.NodeID, report, func(struct{}, error)) { callCount++ })
 		shareMethod.Handle(node.Transport, func(identity.NodeID, shareRequest, func(History, error)) { callCount++ })
 	}
 	c.Simulator.RunFor(time.Minute)
@@ -196,4 +196,15 @@ func TestHistoryIsBounded(t *testing.T) {
 	lastMillis := int64(2*maxPointCount - 1)
 	history.dropExpired(time.UnixMilli(lastMillis - 1).Add(retention))
 	require.Equal(t, History{Points: []Point{{UnixMillis: lastMillis}}, Events: []Event{{UnixMillis: lastMillis}}}, history)
+}
+
+func TestReportsGiveTheLeaderNoFurtherLink(t *testing.T) {
+	c := newTestCluster(t, 1, 40)
+	c.Simulator.RunFor(time.Minute) // the links of the joins end
+	leader := c.WaitForLeader(identity.ControllerGroupID)
+	expected := leader.Transport.CountPeers()
+	require.Less(t, expected, 30)
+	c.runLoad(3)
+	require.Equal(t, expected, leader.Transport.CountPeers())
+	c.requireEachRequestCountedOnce()
 }
