@@ -66,21 +66,19 @@ function drawSeries(scale, points, key, intervalMillis) {
  */
 function drawEvents(scale, events) {
   const freeUntilX = LABEL_BASELINES.map(() => Infinity);
-  return events.toReversed().map((event) => {
-    const [x, label] = [Math.round(scale.getX(event.time_ms)) + 0.5, `${event.name} ${event.kind}`];
-    const labelStartX = x - (label.length + 1) * CHARACTER_PIXELS;
+  const [lines, labels] = /** @type {SVGElement[][]} */ ([[], []]);
+  for (const event of events.toReversed()) {
+    const [x, text] = [Math.round(scale.getX(event.time_ms)) + 0.5, `${event.name} ${event.kind}`];
+    const [labelStartX, severity] = [x - (text.length + 1) * CHARACTER_PIXELS, getSeverity(event.kind)];
     const rowIndex = labelStartX < 0 ? -1 : freeUntilX.findIndex((limit) => x < limit);
-    const marker = createShape("g", { class: getSeverity(event.kind) });
     if (rowIndex < 0) {
-      marker.append(createShape("path", { d: `M${x},${scale.top - 6}v6` }));
-    } else {
-      freeUntilX[rowIndex] = labelStartX;
-      const y = LABEL_BASELINES[rowIndex];
-      marker.append(
-        createShape("path", { class: "labelled", d: `M${x},${y - 9}V${scale.bottom}` }),
-        createShape("text", { x: x - 4, y, "text-anchor": "end" }, label),
-      );
+      lines.push(createShape("path", { class: severity, d: `M${x},${scale.top - 6}v6` }));
+      continue;
     }
-    return marker;
-  });
+    freeUntilX[rowIndex] = labelStartX;
+    const y = LABEL_BASELINES[rowIndex];
+    lines.push(createShape("path", { class: `labelled ${severity}`, d: `M${x},${y - 9}V${scale.bottom}` }));
+    labels.push(createShape("text", { class: severity, x: x - 4, y, "text-anchor": "end" }, text));
+  }
+  return [...lines, ...labels];
 }

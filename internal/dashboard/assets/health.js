@@ -44,7 +44,7 @@ export function createHealth() {
       const { title, severity, text } = describeHealth(cluster);
       updateChildren(summary, createElement("h2", { class: severity }, title), createElement("p", {}, text));
       updateChildren(figures, ...createFigures(cluster));
-      updateChildren(blockers, ...cluster.blockers.map((blocker) => createElement("li", {}, blocker)));
+      updateChildren(blockers, ...cluster.blockers.map(createBlockerItem));
     },
   };
 }
@@ -64,4 +64,13 @@ function createFigures(cluster) {
     createCount("Reconfiguring", cluster.reconfiguring_group_count, "moves", "info"),
     createFigure("Controller", cluster.controller_leader || "none", cluster.controller_leader ? "" : "critical"),
   ];
+}
+
+/** @param {string} sentence may have commands in backticks */
+function createBlockerItem(sentence) {
+  return createElement(
+    "li",
+    {},
+    ...sentence.split("`").map((text, index) => (index % 2 ? createElement("code", {}, text) : text)),
+  );
 }

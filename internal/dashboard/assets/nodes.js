@@ -1,15 +1,16 @@
 // The page of nodes.
 
 /** @import {Column} from "./table.js" */
+import { createElement } from "./dom.js";
 import { NO_VALUE, formatByteRate, formatBytes, formatLatency, formatRate } from "./format.js";
 import { compareText, quoteName } from "./rows.js";
 import { Table } from "./table.js";
-import { STATE_COLUMN, createLink, createMeter } from "./widgets.js";
-import { createZones, getNodeState } from "./zones.js";
+import { STATE_COLUMN, createBadge, createLink, createMeter } from "./widgets.js";
+import { createZones, getNodeState, listNodeStates } from "./zones.js";
 
 const DISK_WARNING_FRACTION = 0.85;
 
-/** @type {Column<api.Node & Partial<api.NodeLoad>>[]} */
+/** @type {Column<api.Node & Partial<api.NodeLoad> & {states: string[]}>[]} */
 const COLUMNS = [
   {
     title: "Name",
@@ -18,7 +19,11 @@ const COLUMNS = [
   },
   { title: "Incarnation", getValue: (node) => `#${node.node_id}` },
   { title: "Zone", getValue: (node) => node.zone },
-  STATE_COLUMN,
+  {
+    ...STATE_COLUMN,
+    getText: (node) => node.states.join(" "),
+    render: (node) => createElement("span", {}, ...node.states.flatMap((state) => [createBadge(state), " "])),
+  },
   { title: "Replicas", isNumeric: true, getValue: (node) => node.replica_count },
   { title: "Leaders", isNumeric: true, getValue: (node) => node.leader_count },
   { title: "Requests", isNumeric: true, getValue: (node) => node.requests_per_second, format: formatRate },
@@ -55,6 +60,7 @@ export function createNodesPage() {
         ...node,
         ...loadsById.get(node.node_id),
         state: getNodeState(node),
+        states: listNodeStates(node),
       }));
       zones.update(cluster.nodes);
       table.setRows(rows.sort((a, b) => compareText(a.zone, b.zone) || compareText(a.name, b.name)));

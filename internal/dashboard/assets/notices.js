@@ -19,7 +19,7 @@ export function createNotices(source, overview) {
   if (!overview.problem && overview.envelope?.content.cluster.controller_leader === "") {
     const effects = "Partitions with a leader keep serving. Joins, moves, topic changes and latency figures wait.";
     const origin = `this page shows the last knowledge of ${overview.envelope.content.served_by}.`;
-    notices.push(createNotice("critical", "The controller has no leader", `${origin} ${effects}`));
+    notices.push(createNotice("critical", "No controller leader answers", `${origin} ${effects}`));
   }
   return notices;
 }

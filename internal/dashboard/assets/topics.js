@@ -72,6 +72,17 @@ function getPartitionState(partition, nodes) {
   return partition.moving ? "moving" : "online";
 }
 
+/**
+ * Returns `topic` with the state of its worst partition, if that is leaderless or degraded.
+ * @param {api.Topic} topic
+ * @param {PartitionRow[]} partitions
+ */
+function summarizeTopic(topic, partitions) {
+  const { leaderless = [], degraded = [] } = Object.groupBy(partitions, (partition) => partition.state);
+  const { state } = leaderless.at(0) ?? degraded.at(0) ?? topic;
+  return { ...topic, state, leaderlessCount: leaderless.length, degradedCount: degraded.length };
+}
+
 /** @returns {import("./main.js").Page<api.Topics>} */
 export function createTopicsPage() {
   const topicTable = new Table("Topics", TOPIC_COLUMNS, { sortTitle: "Partitions", rowsPerPage: 10 });
@@ -81,15 +92,9 @@ export function createTopicsPage() {
     setFilter: partitionTable.setFilter,
     update({ topics, partitions, nodes }) {
       const rows = partitions.map((partition) => ({ ...partition, nodes, state: getPartitionState(partition, nodes) }));
-      const groups = Map.groupBy(rows, (row) => `${row.topic} ${row.state}`);
+      const rowsByTopic = Map.groupBy(rows, (row) => row.topic);
       partitionTable.setRows(rows);
-      topicTable.setRows(
-        topics.map((topic) => ({
-          ...topic,
-          leaderlessCount: groups.get(`${topic.name} leaderless`)?.length ?? 0,
-          degradedCount: groups.get(`${topic.name} degraded`)?.length ?? 0,
-        })),
-      );
+      topicTable.setRows(topics.map((topic) => summarizeTopic(topic, rowsByTopic.get(topic.name) ?? [])));
     },
   };
 }

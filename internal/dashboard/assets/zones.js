@@ -7,6 +7,14 @@ import { createCard, createIncarnation, createLink, getSeverity } from "./widget
 
 const MAX_TILE_COUNT = 24;
 
+/**
+ * Returns `getNodeState(node)`, followed by the state that it hides unless that is "active".
+ * @param {api.Node} node
+ */
+export function listNodeStates(node) {
+  return node.live || node.state === "active" ? [getNodeState(node)] : [getNodeState(node), node.state];
+}
+
 /** @param {api.Node} node */
 export function getNodeState(node) {
   return node.live ? node.state : "unreachable";
@@ -46,7 +54,7 @@ function formatStateCounts(nodes) {
 function createTile(node) {
   const state = getNodeState(node);
   const counts = `${formatCount(node.replica_count)} replicas · leads ${formatCount(node.leader_count)}`;
-  const label = createElement("em", {}, state === "active" ? "" : state);
+  const label = createElement("em", {}, state === "active" ? "" : listNodeStates(node).join(", "));
   const tile = createLink(
     "nodes",
     quoteName(node.name),
@@ -63,6 +71,6 @@ function createSquare(node) {
   const state = getNodeState(node);
   return createElement("i", {
     class: `square ${getSeverity(state)}`,
-    title: `${node.name} #${node.node_id}: ${state}`,
+    title: `${node.name} #${node.node_id}: ${listNodeStates(node).join(", ")}`,
   });
 }
