@@ -9,8 +9,6 @@ const minSharedBytes = 4 << 10
 type Gather struct {
 	// Tail is the end of the sequence. Callers append small fields to it directly.
 	Tail []byte
-	// OnShared, if set, is called before AppendShared appends.
-	OnShared func(payload []byte)
 
 	parts     [][]byte // the sequence before Tail
 	partBytes int
@@ -18,9 +16,6 @@ type Gather struct {
 
 // AppendShared appends payload, which must not change afterwards.
 func (g *Gather) AppendShared(payload []byte) {
-	if g.OnShared != nil && len(payload) > 0 {
-		g.OnShared(payload)
-	}
 	if len(payload) < minSharedBytes {
 		g.Tail = append(g.Tail, payload...)
 		return

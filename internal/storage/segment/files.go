@@ -50,7 +50,6 @@ type fileSet struct {
 	usage         memoryUsage // the sum over tails
 	isScheduled   bool        // in Store.flushes, or about to be
 	isFlushPosted bool
-	extentLists   map[int64]*extentList
 	replays       replayTracker
 
 	// These two are written under mutex and also read without it.
@@ -59,7 +58,7 @@ type fileSet struct {
 }
 
 func newFileSet(store *Store, directory string) *fileSet {
-	files := &fileSet{store: store, directory: directory, extentLists: map[int64]*extentList{}}
+	files := &fileSet{store: store, directory: directory}
 	files.flushTask = func() { files.flush() }
 	return files
 }
@@ -90,9 +89,6 @@ func (f *fileSet) appendAt(baseOffset, position int64, parts ...[]byte) {
 
 // readAt fills destination from memory where possible, and otherwise from the file.
 func (f *fileSet) readAt(baseOffset, position int64, destination []byte) error {
-	if vfs.WritesOnce {
-		return f.readExtents(baseOffset, position, destination)
-	}
 	for len(destination) > 0 {
 		prefixBytes, isCopied := len(destination), false
 		f.mutex.Lock()
@@ -181,9 +177,6 @@ func (f *fileSet) updateTailLocked(tail *fileTail, update func()) {
 }
 
 func (f *fileSet) getPath(baseOffset int64) string {
-	if vfs.WritesOnce {
-		return filepath.Join(f.directory, formatFileName(baseOffset)+".index")
-	}
 	return filepath.Join(f.directory, formatFileName(baseOffset))
 }
 

@@ -75,14 +75,14 @@ func (l *Log) Append(batch []byte, leaderEpoch int32, nowMillis int64) int64 {
 	if isNewSegment {
 		active = segmentInfo{baseOffset: baseOffset, maxTimestamp: math.MinInt64, firstAppendMillis: nowMillis}
 		active.end.position = fileHeaderBytes
-		l.files.appendData(baseOffset, 0, nil, encodeFileHeader(baseOffset))
+		l.files.appendAt(baseOffset, 0, encodeFileHeader(baseOffset))
 	}
 	header := recordbatch.Header(l.header[:])
 	copy(header, batch)
 	header.SetBaseOffset(baseOffset)
 	header.SetLeaderEpoch(leaderEpoch)
 	toggleChecksumMask(header)
-	l.files.appendData(active.baseOffset, active.end.position, header, batch)
+	l.files.appendAt(active.baseOffset, active.end.position, header, batch[len(header):])
 
 	active.end = boundary{offset: header.GetEndOffset(), position: active.end.position + int64(len(batch))}
 	active.maxTimestamp = max(active.maxTimestamp, header.GetMaxTimestamp())
@@ -107,7 +107,7 @@ func (l *Log) Roll() {
 		return
 	}
 	segment, index := l.layout.active, l.layout.activeIndex.encode()
-	l.files.appendData(segment.baseOffset, segment.end.position, nil, index)
+	l.files.appendAt(segment.baseOffset, segment.end.position, index)
 	segment.indexBytes = int64(len(index))
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

@@ -28,7 +28,6 @@ func (f *fileSet) flush() (hasSucceeded bool) {
 	if !f.isOpen() {
 		return true
 	}
-	f.releaseRecent()
 	err := f.writeTails()
 	f.releaseWrittenPages()
 	switch {

@@ -92,9 +92,6 @@ func (a *allocator) takeFile() *logFile { return a.readyFile.Swap(nil) }
 
 // recycleFile takes over a file that replay no longer reads.
 func (a *allocator) recycleFile(id fileID) {
-	if vfs.WritesOnce {
-		return
-	}
 	a.queue.Post(func() {
 		if a.spareFiles = append(a.spareFiles, id); len(a.spareFiles) > a.config.MaxSpareFileCount {
 			a.removeSpareFile()

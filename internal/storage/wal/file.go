@@ -76,10 +76,6 @@ func (f *logFile) isQuarterUsed() bool { return f.offset >= f.sizeBytes/4 }
 
 // appendZeros durably extends the file by at most fillStepBytes toward targetBytes.
 func (f *logFile) appendZeros(targetBytes int64) error {
-	if vfs.WritesOnce { // zeros would be a second write
-		f.sizeBytes = targetBytes
-		return cmp.Or(vfs.Allocate(f.File, targetBytes), f.Sync())
-	}
 	byteCount, err := f.WriteAt(zeros[:min(targetBytes-f.sizeBytes, fillStepBytes)], f.sizeBytes)
 	if err != nil {
 		// byteCount omits a partial write, which may have taken the last free space.

@@ -78,9 +78,6 @@ func Open(config Config, history *History, startRecords []byte) (*Log, error) {
 		return nil, errors.Join(err, log.Close())
 	}
 	log.buffer.gatherStart = writer.getEnd()
-	if vfs.WritesOnce {
-		log.buffer.gather.OnShared = func(payload []byte) { Shared.ends[&payload[len(payload)-1]] = log.GetEnd() + Position(len(payload)) }
-	}
 	return log, nil
 }
 

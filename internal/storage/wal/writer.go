@@ -183,11 +183,6 @@ func (w *writer) writeFrame(payload [][]byte, replayStart Position) error {
 	if err := w.file.appendFrame(w.output, header, payload); err != nil {
 		return err
 	}
-	if vfs.WritesOnce {
-		if err := Shared.addFrame(w.config.Directory, w.file, header); err != nil {
-			return err
-		}
-	}
 
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
