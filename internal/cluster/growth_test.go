@@ -2,6 +2,7 @@ package cluster_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/churnlog/churnlog/internal/core/coretest"
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/metadata"
+	"github.com/churnlog/churnlog/internal/storage/vfs"
 	"github.com/churnlog/churnlog/internal/transport"
 )
 
@@ -51,6 +53,101 @@ func measureTraffic(c *coretest.Cluster, action func()) (mean, highest traffic) 
 	}
 	nodeCount := uint64(len(nodes))
 	return traffic{total.frameCount / nodeCount, total.bytes / nodeCount, total.dialCount / nodeCount}, highest
+}
+
+// startSparseCluster returns an idle cluster in which most nodes share no group.
+func startSparseCluster(t *testing.T) (c *coretest.Cluster, leader *coretest.Node) {
+	t.Helper()
+	t.Parallel()
+	c = coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: 80, Configure: configureZones()})
+	c.Simulator.RunFor(12 * time.Second)
+	return c, c.WaitForLeader(identity.ControllerGroupID)
+}
+
+// findDistantNode returns a node whose only link is to its source, which is no controller voter.
+func findDistantNode(t *testing.T, c *coretest.Cluster) (node, source *coretest.Node) {
+	t.Helper()
+	voters := listVoters(c, identity.ControllerGroupID)
+	for _, node := range c.Nodes {
+		if peerIDs := node.Agent.ListLinkedNodes(); len(peerIDs) == 1 && !slices.Contains(voters, c.FindNode(peerIDs[0])) {
+			return node, c.FindNode(peerIDs[0])
+		}
+	}
+	require.FailNow(t, "every node is linked to a voter or has a watcher")
+	return nil, nil
+}
+
+func TestReportsRequestsAndPollsNeedNoNewLink(t *testing.T) {
+	c, leader := startSparseCluster(t)
+	node, _ := findDistantNode(t, c)
+	_, highest := measureTraffic(c, func() {
+		c.Simulator.RunFor(20 * time.Second)
+		status, err := coretest.Await(node, node.Agent.GetClusterStatus)
+		require.NoError(t, err)
+		require.True(t, status.IsBalanced, status.Blockers)
+	})
+	require.Zero(t, highest.dialCount)
+	require.Less(t, leader.Transport.GetStats().LinkCount, len(c.Nodes)/3)
+}
+
+func TestFirstStatusAfterFailureOfUnlinkedNodeShowsIt(t *testing.T) {
+	c, leader := startSparseCluster(t)
+	for _, fail := range []func(*coretest.Node){(*coretest.Node).Kill, (*coretest.Node).PowerOff} {
+		_, source := findDistantNode(t, c)
+		fail(source)
+		status, err := coretest.Await(leader, leader.Agent.GetClusterStatus)
+		require.NoError(t, err)
+		for _, node := range status.Nodes {
+			require.Equal(t, c.FindNode(node.ID) != nil, node.IsLive, node.Name)
+		}
+		require.True(t, status.IsHealthy, "the watchers of the failed node must answer: %v", status.Blockers)
+	}
+}
+
+func TestNodeThatFailsWithItsOnlyObserverIsSuspected(t *testing.T) {
+	c, _ := startSparseCluster(t)
+	node, source := findDistantNode(t, c)
+	nodeID, sourceID := node.Agent.GetNodeID(), source.Agent.GetNodeID()
+	node.PowerOff()
+	source.PowerOff()
+	require.Less(t, waitForAllNodes(c, "suspects the source", func(n *coretest.Node) bool { return !n.Agent.IsLive(sourceID) }), 2*time.Second)
+	require.Less(t, waitForAllNodes(c, "suspects the node", func(n *coretest.Node) bool { return !n.Agent.IsLive(nodeID) }), 20*time.Second)
+}
+
+func TestControllerOutageCausesFewDials(t *testing.T) {
+	c, _ := startSparseCluster(t)
+	for _, voter := range listVoters(c, identity.ControllerGroupID)[2:] {
+		voter.Kill()
+	}
+	c.Simulator.RunFor(6 * time.Second)
+	mean, _ := measureTraffic(c, func() { c.Simulator.RunFor(10 * time.Second) })
+	require.Less(t, mean.dialCount, uint64(15), "a node that probes in every round dials 40 times")
+}
+
+func TestSmallChangeIsStoredAndSuppliedAfterRestartAsDelta(t *testing.T) {
+	c := coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: 7})
+	topic := c.CreateTopic("small", 1, metadata.TopicSettings{})
+	c.CreateTopic("large", 100, metadata.TopicSettings{})
+	c.WaitUntilBalanced()
+	c.Simulator.RunFor(3 * time.Second)
+	current, lagging := c.FindNode(6), c.FindNode(7)
+	expectedFile, err := vfs.ReadFile(current.FS, viewPath)
+	require.NoError(t, err)
+	lagging.Kill()
+	version := commitChange(t, c, topic)
+	c.Simulator.RunFor(3 * time.Second)
+
+	for _, node := range c.ListRunningNodes() {
+		node.PowerOff()
+		node.Start()
+		require.Equal(t, version, node.Agent.GetView().Version)
+	}
+	lagging.Start()
+	waitForVersion(c, version)
+	require.Zero(t, lagging.Agent.GetStats().ReceivedFullViewCount)
+	actualFile, err := vfs.ReadFile(current.FS, viewPath)
+	require.NoError(t, err)
+	require.Equal(t, expectedFile, actualFile)
 }
 
 // BenchmarkGrowth prints the traffic of each phase in the life of a cluster with 50

@@ -16,7 +16,7 @@ const (
 	MaxAddressBytes   = 261 // a DNS name or bracketed IP address, and a port
 	MaxTopicNameBytes = 249 // as in Kafka
 
-	MaxNodeCount      = 4_000
+	MaxNodeCount      = 20_000
 	MaxGroupCount     = 200_000
 	MaxPartitionCount = 20_000 // per topic
 	MaxReplicaCount   = 9
