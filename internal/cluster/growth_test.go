@@ -68,7 +68,7 @@ func startSparseCluster(t *testing.T) (c *coretest.Cluster, leader *coretest.Nod
 func findDistantNode(t *testing.T, c *coretest.Cluster) (node, source *coretest.Node) {
 	t.Helper()
 	voters := listVoters(c, identity.ControllerGroupID)
-	for _, node := range c.Nodes {
+	for _, node := range c.ListRunningNodes() {
 		if peerIDs := node.Agent.ListLinkedNodes(); len(peerIDs) == 1 && !slices.Contains(voters, c.FindNode(peerIDs[0])) {
 			return node, c.FindNode(peerIDs[0])
 		}

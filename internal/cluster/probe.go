@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -11,8 +12,10 @@ import (
 const (
 	// probeTimeout allows for a path with seconds of delay.
 	probeTimeout = 15 * time.Second
-	// reprobeInterval is how long an unanswered probe delays the next to its address.
-	reprobeInterval = time.Second
+	// reprobeInterval is how long an unanswered probe delays the next to its address. For a
+	// join address it doubles up to maxReprobeInterval, or many nodes would keep it overloaded.
+	reprobeInterval    = time.Second
+	maxReprobeInterval = 8 * time.Second
 	// While maxUnansweredProbes addresses owe an answer, a round probes only one. Nodes
 	// that start together would otherwise add connections faster than they serve them.
 	maxUnansweredProbes = 8
@@ -65,6 +68,11 @@ type seed struct {
 	isResolving bool
 }
 
+type unansweredProbe struct {
+	startedAt  time.Time
+	retryDelay time.Duration
+}
+
 // seedProber probes the join addresses in random rotation. Neither a slow name
 // server nor silent addresses block the others.
 type seedProber struct {
@@ -72,14 +80,14 @@ type seedProber struct {
 	seeds []*seed
 	// rotation holds the addresses that have not had their turn in this cycle.
 	rotation []string
-	// probedAt has the start of the newest unanswered probe per address.
-	probedAt map[string]time.Time
+	// unanswered has the newest unanswered probe per address.
+	unanswered map[string]*unansweredProbe
 	// awaited has the addresses with a pending awaitView, at most joinProbeCount.
 	awaited map[string]bool
 }
 
 func newSeedProber(a *Agent) *seedProber {
-	p := &seedProber{agent: a, probedAt: map[string]time.Time{}, awaited: map[string]bool{}}
+	p := &seedProber{agent: a, unanswered: map[string]*unansweredProbe{}, awaited: map[string]bool{}}
 	for _, name := range a.config.JoinAddresses {
 		p.seeds = append(p.seeds, &seed{name: name, addresses: []string{name}})
 	}
@@ -99,20 +107,22 @@ func (p *seedProber) probeSome(maxCount int, handle func(address string, respons
 	addresses := p.rotation[:min(maxCount, len(p.rotation))]
 	p.rotation = p.rotation[len(addresses):]
 	for _, address := range addresses {
-		if p.awaited[address] || now.Sub(p.probedAt[address]) < reprobeInterval {
+		previous := cmp.Or(p.unanswered[address], &unansweredProbe{})
+		if p.awaited[address] || now.Sub(previous.startedAt) < previous.retryDelay {
 			continue
 		}
-		p.probedAt[address] = now
+		probe := &unansweredProbe{startedAt: now, retryDelay: min(max(2*previous.retryDelay, reprobeInterval), maxReprobeInterval)}
+		p.unanswered[address] = probe
 		probeMethod.CallAddress(a.config.Transport, address, a.describePresence(), probeTimeout, func(response probeResponse, err error) {
-			if p.probedAt[address].Equal(now) {
-				delete(p.probedAt, address)
+			if p.unanswered[address] == probe {
+				delete(p.unanswered, address)
 			}
 			handle(address, response, err)
 		})
 	}
 }
 
-func (p *seedProber) isCongested() bool { return len(p.probedAt) >= maxUnansweredProbes }
+func (p *seedProber) isCongested() bool { return len(p.unanswered) >= maxUnansweredProbes }
 
 // startCycle refills the rotation, and resolves the names again for the next cycle.
 func (p *seedProber) startCycle() {

@@ -1,6 +1,8 @@
 package cluster
 
 import (
+	"slices"
+
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/transport"
 )
@@ -33,10 +35,12 @@ func relayCall[Request, Response any](a *Agent, methodName string, call relayedC
 	callMember(a, transport.Method[relayedCall[Request], Response]{Name: methodName}, nextID, call, done)
 }
 
-// findRelay returns 0 if this node calls the leader itself.
+// findRelay returns 0 if this node calls the leader itself. While the tree works, a call
+// does not use a link that only the leader has needed, because that would keep it open.
 func (a *Agent) findRelay(leaderID identity.NodeID) identity.NodeID {
-	s, nodeID := a.watcher.subscription, a.GetNodeID()
-	if leaderID == nodeID || a.soft.links[leaderID] || s == nil || !a.soft.links[s.sourceID] || a.isControllerVoter() {
+	s := a.watcher.subscription
+	usesLink := a.soft.links[leaderID] && (slices.Contains(a.reconciler.peerIDs, leaderID) || !a.watcher.hasContact())
+	if leaderID == a.GetNodeID() || usesLink || s == nil || !a.soft.links[s.sourceID] || a.isControllerVoter() {
 		return 0
 	}
 	return s.sourceID

@@ -112,6 +112,7 @@ func (w *watcher) chooseSource() {
 }
 
 // drawSource returns a random one of the first eligible nodes that precede watcherID, or 0.
+// It avoids the controller leader, which has other work.
 func (a *Agent) drawSource(watcherID identity.NodeID, isEligible func(identity.NodeID) bool) identity.NodeID {
 	ranks := newRanking(a.GetView())
 	candidateIDs := slices.DeleteFunc(a.GetView().ListNodeIDs(), func(nodeID identity.NodeID) bool {
@@ -119,6 +120,9 @@ func (a *Agent) drawSource(watcherID identity.NodeID, isEligible func(identity.N
 	})
 	if len(candidateIDs) == 0 {
 		return 0
+	}
+	if leaderID := a.GetLeader(identity.ControllerGroupID).NodeID; len(candidateIDs) > metadata.InternalReplicaCount {
+		candidateIDs = slices.DeleteFunc(candidateIDs, func(nodeID identity.NodeID) bool { return nodeID == leaderID })
 	}
 	slices.SortFunc(candidateIDs, ranks.compare)
 	choiceCount := max(len(candidateIDs)/sourceFanOut, min(len(candidateIDs), metadata.InternalReplicaCount))
