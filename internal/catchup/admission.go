@@ -16,19 +16,17 @@ const (
 	minBytesPerSecond = 200 << 20
 	// smallGapChunks is the largest gap that needs no admission.
 	smallGapChunks = 4
-	// A chunk is in flight from its request until it is written. These two bound the
-	// chunks in flight, and so the receiver's memory.
-	transferWindowChunks = 48
-	nodeWindowChunks     = 64
 )
 
 var errDiskExhausted = errors.New("the disk is exhausted")
 
 // admission is the node-wide state that decides which transfer requests the next chunk.
 type admission struct {
-	trigger       *sched.Trigger // runs admitTransfers
-	inFlightBytes int64
-	deficit       pacing.Deficit
+	trigger *sched.Trigger // runs admitTransfers
+	window  window
+	// largestLeadBytes is how much more the largest transfer has requested than the others.
+	largestLeadBytes int64
+	deficit          pacing.Deficit
 	pacing.Limiter
 }
 
@@ -61,6 +59,22 @@ func compareTransfers(left, right *Transfer) int {
 		cmp.Compare(left.getRemainingBytes(), right.getRemainingBytes()))
 }
 
+// sortTransfers orders the transfers for admission and returns the largest one of normal
+// priority, if any. That one gets half of the bytes. Otherwise it would run last and alone,
+// when the node already follows all other groups and has the least capacity.
+func (s *Service) sortTransfers() (largest *Transfer) {
+	slices.SortStableFunc(s.transfers, compareTransfers)
+	index := slices.IndexFunc(s.transfers, func(t *Transfer) bool { return t.getPriority() == priorityNormal })
+	if index < 0 || s.config.MaxActiveTransfers == 1 {
+		return nil
+	}
+	largest = s.transfers[len(s.transfers)-1]
+	if s.admission.largestLeadBytes < 0 {
+		s.transfers = slices.Insert(s.transfers[:len(s.transfers)-1], index, largest)
+	}
+	return largest
+}
+
 // admitTransfers hands out window space in priority order. Admission is derived
 // from that order on every run, so an urgent transfer preempts a running one
 // between two chunks, and no slot has to be released.
@@ -69,9 +83,10 @@ func (s *Service) admitTransfers() {
 		s.admission.deficit = pacing.Deficit{}
 		return
 	}
-	slices.SortStableFunc(s.transfers, compareTransfers)
+	largest := s.sortTransfers()
 	now, activeCount := s.config.Loop.Now(), 0
 	if s.admission.IsAdjustmentDue(now) {
+		s.admission.window.adjustSize(now)
 		s.admission.AdjustRate(s.admission.deficit.ComputeRate(s.getMinRate(), now), float64(s.config.MaxBytesPerSecond), now)
 	}
 	for _, t := range s.transfers {
@@ -85,11 +100,11 @@ func (s *Service) admitTransfers() {
 			}
 			activeCount++
 		}
-		for t.getRemainingBytes() > 0 && t.round.inFlightCount < transferWindowChunks {
+		for t.getRemainingBytes() > 0 && s.admission.window.hasTransferSpace(t.round.inFlightCount) {
 			if !s.canRequestChunk(now) {
 				return
 			}
-			s.chargeChunk(t.round.requestChunk(), now)
+			s.chargeChunk(t.round.requestChunk(), t == largest, now)
 		}
 	}
 }
@@ -114,7 +129,7 @@ func (t *Transfer) hasDiskSpace() bool {
 // canRequestChunk schedules another run if only the rate limit prevents a request.
 func (s *Service) canRequestChunk(now time.Time) bool {
 	a := &s.admission
-	if a.inFlightBytes >= nodeWindowChunks*s.config.ChunkBytes {
+	if !a.window.hasNodeSpace() {
 		return false
 	}
 	if pause := a.GetPause(now); pause > 0 {
@@ -124,15 +139,20 @@ func (s *Service) canRequestChunk(now time.Time) bool {
 	return true
 }
 
-func (s *Service) chargeChunk(sizeBytes int64, now time.Time) {
+func (s *Service) chargeChunk(sizeBytes int64, isOfLargest bool, now time.Time) {
 	a := &s.admission
-	a.inFlightBytes += sizeBytes
+	if isOfLargest {
+		a.largestLeadBytes = min(a.largestLeadBytes+sizeBytes, a.window.getSizeBytes())
+	} else {
+		a.largestLeadBytes = max(a.largestLeadBytes-sizeBytes, -a.window.getSizeBytes())
+	}
+	a.window.inFlightBytes += sizeBytes
 	s.config.Volume.RecordGrowth(sizeBytes)
 	a.ChargeBytes(sizeBytes, now)
 	a.deficit.RecordTransfer(sizeBytes)
 }
 
 func (s *Service) releaseChunk(sizeBytes int64) {
-	s.admission.inFlightBytes -= sizeBytes
+	s.admission.window.inFlightBytes -= sizeBytes
 	s.admission.trigger.Schedule()
 }

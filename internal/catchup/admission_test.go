@@ -72,7 +72,7 @@ func TestHundredsOfSmallTransfersFinishQuicklyWithinTheMemoryBounds(t *testing.T
 			c.addGroup(identity.GroupID(2+index), int64(index%3*testChunkBytes)).startTransfer()
 		}
 		c.waitUntil(200*time.Millisecond, func() bool {
-			require.LessOrEqual(t, c.receiver.admission.inFlightBytes, int64(nodeWindowChunks*testChunkBytes))
+			require.LessOrEqual(t, c.receiver.admission.window.inFlightBytes, int64(maxWindowChunks*testChunkBytes))
 			source := c.nodes[firstFollowerID].server
 			require.Less(t, source.unsentBytes, int64((serverUnsentChunks+readQueueCount+1)*testChunkBytes))
 			for _, open := range source.sessions {
@@ -84,5 +84,17 @@ func TestHundredsOfSmallTransfersFinishQuicklyWithinTheMemoryBounds(t *testing.T
 		require.InEpsilon(t, c.nodes[firstFollowerID].stats.SentBytes, c.nodes[secondFollowerID].stats.SentBytes, 0.2)
 		require.Zero(t, c.nodes[leaderID].stats.SentBytes)
 		c.requireNoResources()
+	})
+}
+
+func TestLargestTransferGetsHalfOfTheBytes(t *testing.T) {
+	const smallGroupCount, smallGroupBytes = 50, 20 * testChunkBytes
+	runSeeds(t, 2, func(t *testing.T, c *testCluster) {
+		largest := c.addGroup(2, 2*smallGroupCount*smallGroupBytes).startTransfer()
+		for index := range identity.GroupID(smallGroupCount) {
+			c.addGroup(3+index, smallGroupBytes).startTransfer()
+		}
+		c.waitUntil(testTimeout, func() bool { return c.receiver.stats.CompletedTransferCount == smallGroupCount })
+		require.InEpsilon(t, largest.log.end/2, largest.getRemainingBytes(), 0.1)
 	})
 }

@@ -18,8 +18,8 @@ const (
 	// A client opens another stream when each has streamWindowChunks unanswered. One TCP
 	// connection carries only 1 to 3 MiB per round trip, which is 20 to 40 MB/s between
 	// distant or saturated machines; see journal/catch-up.md.
-	streamWindowChunks  = 2
-	maxStreamsPerClient = 12
+	streamWindowChunks  = 3
+	maxStreamsPerClient = 16
 )
 
 // client is the connection to one source node, which the rounds of all groups share.
