@@ -103,7 +103,7 @@ func (c *client) sendRequest(request sourceRequest, done func(result response, f
 	if request.Range != nil {
 		pending.sizeBytes = request.Range.SizeBytes
 	}
-	if frame := c.service.spareFrames.takeBuffer(responseHeaderBytes + pending.sizeBytes); frame != nil {
+	if frame := c.service.spareFrames.takeBuffer(responseTrailerBytes + pending.sizeBytes); frame != nil {
 		pending.stream.RecyclePayload(frame)
 	}
 	c.lastRequestID++

@@ -180,6 +180,11 @@ func (d *destination) openFile(name string) error {
 		isLocal := slices.ContainsFunc(d.localFiles, func(local statemachine.File) bool { return local.Name == name })
 		d.progress.Files[name] = fileProgress{IsExclusive: !isLocal}
 	}
+	// Should the machine reach the file after all, the kernel orders its buffered writes with
+	// these, or else fails the next sync. The unaligned end of a file is written buffered.
+	if d.progress.Files[name].IsExclusive {
+		file.BypassCache()
+	}
 	return nil
 }
 

@@ -28,8 +28,8 @@ func requireValidRanges(t *testing.T, ranges []fileRange) {
 func FuzzResponse(f *testing.F) {
 	body := codec.Marshal(manifest{Files: []statemachine.File{{Name: "aa", SizeBytes: 9}, {Name: "a.b", SizeBytes: 1}}, MachineState: []byte{1}})
 	for _, seed := range []response{{requestID: 1, body: body}, {requestID: 2, err: errMissingFile}} {
-		header, body := encodeResponse(seed)
-		f.Add(append(header, body...))
+		body, trailer := encodeResponse(seed)
+		f.Add(append(body, trailer...))
 	}
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		var decoded manifest

@@ -16,8 +16,8 @@ import (
 const (
 	maxChunkBytes   = 1 << 20
 	maxRequestBytes = 1 << 10
-	// responseHeaderBytes covers the request ID and two flags.
-	responseHeaderBytes = 10
+	// responseTrailerBytes covers the request ID and two flags.
+	responseTrailerBytes = 10
 )
 
 // errMissingFile marks a read of a file that the source does not have, usually
@@ -55,22 +55,23 @@ type response struct {
 	delaysAppends bool
 }
 
-// encodeResponse returns the parts of a frame. The header has a fixed size, so
-// the frames of all full chunks fit each other's buffers.
-func encodeResponse(r response) (header, body []byte) {
-	header = codec.AppendBool(binary.LittleEndian.AppendUint64(nil, r.requestID), r.err != nil)
-	header = codec.AppendBool(header, r.delaysAppends)
+// encodeResponse returns the parts of a frame. The body comes first, where it has the
+// alignment of the receiver's buffer, which a direct write needs. The trailer has a fixed
+// size, so the frames of all full chunks fit each other's buffers.
+func encodeResponse(r response) (body, trailer []byte) {
+	trailer = codec.AppendBool(binary.LittleEndian.AppendUint64(nil, r.requestID), r.err != nil)
+	trailer = codec.AppendBool(trailer, r.delaysAppends)
 	if r.err != nil {
-		return header, codec.Marshal(errcode.From(r.err))
+		return codec.Marshal(errcode.From(r.err)), trailer
 	}
-	return header, r.body
+	return r.body, trailer
 }
 
 // decodeResponse returns a response whose body aliases frame.
 func decodeResponse(frame []byte) (response, error) {
 	reader := codec.NewReader(frame)
+	body := reader.ReadFixed(max(len(frame)-responseTrailerBytes, 0))
 	requestID, isError, delaysAppends := reader.ReadUint64(), reader.ReadBool(), reader.ReadBool()
-	body := reader.ReadFixed(reader.Len())
 	if !isError {
 		return response{requestID: requestID, body: body, delaysAppends: delaysAppends}, reader.Err()
 	}

@@ -102,10 +102,10 @@ func (s *session) sendResponse(result response) {
 	if s.isClosed {
 		return
 	}
-	header, body := encodeResponse(result)
-	sizeBytes := int64(len(header) + len(body))
+	body, trailer := encodeResponse(result)
+	sizeBytes := int64(len(body) + len(trailer))
 	s.addUnsentBytes(sizeBytes)
-	s.stream.Send(header, body)
+	s.stream.Send(body, trailer)
 	s.stream.NotifySent(func() {
 		s.addUnsentBytes(-sizeBytes)
 		s.server.spareBuffers.recycleBuffer(body)

@@ -123,7 +123,7 @@ func NewService(config Config) *Service {
 	s.writers = newDiskPool(&s.config, "catchup-write", writeQueueCount)
 	s.server = &server{config: &s.config, stats: &s.stats, readers: newDiskPool(&s.config, "catchup-read", readQueueCount)}
 	s.server.spareBuffers = bufferPool{sizeBytes: config.ChunkBytes, maxCount: serverUnsentChunks}
-	s.spareFrames = bufferPool{sizeBytes: responseHeaderBytes + config.ChunkBytes, maxCount: minWindowChunks}
+	s.spareFrames = bufferPool{sizeBytes: responseTrailerBytes + config.ChunkBytes, maxCount: minWindowChunks}
 	config.Transport.HandleStreams(s.server.acceptStream)
 	return s
 }
