@@ -109,13 +109,13 @@ func (s *Service) admitTransfers() {
 	}
 }
 
-// getMinRate divides the promised rate between the nodes that receive one drain.
+// getMinRate returns the node's share of the promised rate.
 func (s *Service) getMinRate() float64 {
 	groupIDs := make([]identity.GroupID, len(s.transfers))
 	for index, t := range s.transfers {
 		groupIDs[index] = t.request.GroupID
 	}
-	return minBytesPerSecond / float64(s.config.CountDrainTargets(groupIDs))
+	return minBytesPerSecond / float64(s.config.GetMinRateDivisor(groupIDs))
 }
 
 // hasDiskSpace reports whether the round may continue. An exhausted disk takes only

@@ -56,7 +56,7 @@ func (staticPeers) HandleHeartbeat(identity.NodeID, []byte)             {}
 func startService(
 	config Config, nodeID identity.NodeID, host network.Network, listenAddress string, peers staticPeers,
 ) (*Service, error) {
-	config.CountDrainTargets = func([]identity.GroupID) int { return 1 }
+	config.GetMinRateDivisor = func([]identity.GroupID) int { return 1 }
 	config.Logger = slog.New(slog.DiscardHandler)
 	config.Transport = transport.New(transport.Config{
 		Loop: config.Loop, Network: host, Random: config.Random, Logger: config.Logger,

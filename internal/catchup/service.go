@@ -71,9 +71,9 @@ type Config struct {
 	// OnFailure reports a failed sync, after which the node must exit. Other disk
 	// errors are retried.
 	OnFailure func(error)
-	// CountDrainTargets returns how many nodes receive the replicas of a live, draining
-	// node, if the local node copies groupIDs only for that reason. Otherwise it returns 1.
-	CountDrainTargets func(groupIDs []identity.GroupID) int
+	// GetMinRateDivisor returns the number, at least 1, by which the promised rate is divided
+	// while the node copies groupIDs. It is called several times a second during transfers.
+	GetMinRateDivisor func(groupIDs []identity.GroupID) int
 
 	// MaxBytesPerSecond limits what all transfers together receive. It defaults to 4 GiB/s.
 	MaxBytesPerSecond int64

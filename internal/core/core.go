@@ -96,6 +96,7 @@ type Core struct {
 	config      Config
 	bootID      identity.BootID
 	fileQueue   sched.Queue
+	refill      refillDetector
 }
 
 // Open loads the data directory. It blocks, so it must not be called on the loop.
@@ -164,6 +165,7 @@ func (c *Core) Start() error {
 			c.Agent.ConfirmConfiguration(groupID, configuration, done)
 		},
 	})
+	c.refill = refillDetector{isRefilling: true, lastTransferAt: environment.Loop.Now()}
 	c.CatchUp = catchup.NewService(catchup.Config{
 		Loop:              environment.Loop,
 		Scheduler:         environment.Scheduler,
@@ -175,7 +177,7 @@ func (c *Core) Start() error {
 		Logger:            environment.Logger,
 		OnFailure:         c.Store.Fail,
 		ChunkBytes:        config.CatchUpChunkBytes,
-		CountDrainTargets: c.countDrainTargets,
+		GetMinRateDivisor: c.getMinRateDivisor,
 		MaxBytesPerSecond: config.CatchUpBytesPerSecond,
 	})
 	c.Repair = repair.NewService(repair.Config{

@@ -1,4 +1,4 @@
 package core
 
-// CountDrainTargets is exported for package core_test, which can import coretest.
-var CountDrainTargets = (*Core).countDrainTargets
+// GetMinRateDivisor is exported for package core_test, which can import coretest.
+var GetMinRateDivisor = (*Core).getMinRateDivisor
