@@ -24,6 +24,11 @@ const (
 	maxStartDelay = time.Minute
 	// cursorIntervalSteps bounds what a restart reads again: a minute at the default rate.
 	cursorIntervalSteps = 240
+
+	// A pass that needs less than half of its interval is slowed by up to maxScrubSlowdown.
+	maxScrubSlowdown = 16
+	// typicalFileCount estimates the reads per replica that the end of a file shortens.
+	typicalFileCount = 8
 )
 
 // scrubCursor is the progress of the scrub, which a restart resumes.
@@ -47,6 +52,7 @@ type scrubber struct {
 
 	// The remaining fields are zero between passes.
 	buffer   []byte
+	pause    time.Duration      // after each read
 	groupIDs []identity.GroupID // not yet begun
 	machine  statemachine.Machine
 	files    []statemachine.File // of machine, from the cursor on
@@ -100,12 +106,16 @@ func (s *scrubber) startPassIfDue() {
 		}
 		s.cursor.StartMillis = now.UnixMilli()
 	}
+	s.buffer = make([]byte, scrubStepChunks*s.config.ChunkBytes)
+	stepCount := int64(1)
 	for _, status := range s.config.Host.ListStatuses() {
+		stepCount += status.SizeBytes/int64(len(s.buffer)) + typicalFileCount
 		if status.GroupID >= s.cursor.GroupID && status.SizeBytes > 0 {
 			s.groupIDs = append(s.groupIDs, status.GroupID)
 		}
 	}
-	s.buffer = make([]byte, scrubStepChunks*s.config.ChunkBytes)
+	minPause := time.Duration(len(s.buffer)) * time.Second / time.Duration(s.config.ScrubBytesPerSecond)
+	s.pause = min(max(s.config.ScrubInterval/2/time.Duration(stepCount), minPause), maxScrubSlowdown*minPause)
 	s.trigger.Schedule()
 }
 
@@ -151,18 +161,17 @@ func (s *scrubber) readNextRange() {
 }
 
 func (s *scrubber) pauseAfterRead() {
-	pause := time.Duration(len(s.buffer)) * time.Second / time.Duration(s.config.ScrubBytesPerSecond)
 	if s.unsavedStepCount++; s.unsavedStepCount < cursorIntervalSteps {
-		s.trigger.ScheduleAfter(pause)
+		s.trigger.ScheduleAfter(s.pause)
 		return
 	}
-	s.saveCursor(func() { s.trigger.ScheduleAfter(pause) })
+	s.saveCursor(func() { s.trigger.ScheduleAfter(s.pause) })
 }
 
 func (s *scrubber) finishPass() {
 	s.stats.ScrubPassCount++
 	s.cursor = scrubCursor{StartMillis: s.cursor.StartMillis, LastEndMillis: s.config.Loop.Now().UnixMilli()}
-	s.buffer, s.groupIDs, s.machine, s.files = nil, nil, nil, nil
+	s.buffer, s.pause, s.groupIDs, s.machine, s.files = nil, 0, nil, nil, nil
 	s.saveCursor(s.trigger.Schedule)
 }
 

@@ -54,3 +54,19 @@ func TestScrubKeepsItsRateAndResumesAfterRestarts(t *testing.T) {
 		f.requireEqualFiles(f.leader, node)
 	})
 }
+
+func TestScrubOfFewBytesRunsBelowItsRateLimit(t *testing.T) {
+	const (
+		bytesPerSecond = 32 << 10
+		maxSlowdown    = 16
+		duration       = 20 * time.Second
+	)
+	configure := func(config *core.Config) { config.ScrubBytesPerSecond, config.CatchUpChunkBytes = bytesPerSecond, 256 }
+	runWithFixture(t, 3, configure, func(t *testing.T, f *fixture) {
+		service := f.followers[0].Repair
+		f.WaitUntil("the pass starts", func() bool { return service.GetStats().ScrubbedBytes > 0 })
+		startBytes := service.GetStats().ScrubbedBytes
+		f.Simulator.RunFor(duration)
+		require.InEpsilon(t, bytesPerSecond/maxSlowdown*duration.Seconds(), service.GetStats().ScrubbedBytes-startBytes, 0.1)
+	})
+}
