@@ -18,6 +18,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/admin"
 	"github.com/churnlog/churnlog/internal/auth"
+	"github.com/churnlog/churnlog/internal/storage/vfs"
 )
 
 // stopTimeout is how long Stop lets a node hand over leadership before it is killed.
@@ -50,6 +51,8 @@ type Cluster struct {
 	Credentials *auth.Credentials
 
 	config Config
+	// fileSystem wipes nodes without stalling the others, which share their disk.
+	fileSystem *vfs.PacedOS
 }
 
 // New assigns directories and ports to the nodes, and starts none. The caller must
@@ -67,6 +70,7 @@ func New(config Config) (*Cluster, error) {
 			return nil, err
 		}
 	}
+	cluster.fileSystem = vfs.NewPacedOS()
 	for range config.NodeCount {
 		if _, err := cluster.AddNode(); err != nil {
 			return nil, errors.Join(err, cluster.Close())
@@ -156,6 +160,7 @@ func (c *Cluster) Close() error {
 		})
 	}
 	killing.Wait()
+	c.fileSystem.Close()
 	if c.config.Directory == "" {
 		return os.RemoveAll(c.Directory)
 	}

@@ -164,7 +164,7 @@ func (n *Node) Wipe() error {
 	if n.IsRunning() {
 		return fmt.Errorf("wipe %s: it is running", n.Name)
 	}
-	return errors.Join(os.RemoveAll(n.DataDirectory), os.RemoveAll(n.RuntimeDirectory))
+	return errors.Join(n.cluster.fileSystem.RemoveAll(n.DataDirectory), os.RemoveAll(n.RuntimeDirectory))
 }
 
 // CheckRunning returns nil if the node runs. Otherwise the error says how its process
