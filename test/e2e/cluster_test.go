@@ -44,10 +44,12 @@ type loadedCluster struct {
 	ctx    context.Context
 	client *admin.Client
 
-	progress chan bench.Progress // closed when the load has ended
-	stopLoad chan struct{}
-	report   bench.Report
-	loadErr  error
+	load       sync.WaitGroup
+	cancelLoad context.CancelFunc
+	progress   chan bench.Progress // closed when the load has ended
+	stopLoad   chan struct{}
+	report     bench.Report
+	loadErr    error
 }
 
 func startLoadedCluster(t *testing.T) *loadedCluster {
@@ -68,12 +70,9 @@ func startClusterWith(t *testing.T, layout clusterLayout) *loadedCluster {
 		t:             t,
 		ctx:           newTestContext(t),
 		client:        cluster.NewAdminClient(),
-		progress:      make(chan bench.Progress),
-		stopLoad:      make(chan struct{}),
 	}
-	var load sync.WaitGroup
 	t.Cleanup(func() {
-		load.Wait()
+		c.load.Wait()
 		c.client.Close()
 		c.printLogsAfterFailure()
 		require.NoError(t, cluster.Close())
@@ -86,12 +85,19 @@ func startClusterWith(t *testing.T, layout clusterLayout) *loadedCluster {
 	})
 	require.NoError(t, err)
 	c.waitFor(admin.Balanced)
-	load.Go(c.runLoad)
-	c.waitForAppends()
+	c.startLoad()
 	return c
 }
 
-func (c *loadedCluster) runLoad() {
+func (c *loadedCluster) startLoad() {
+	c.t.Helper()
+	ctx, cancel := context.WithCancel(c.ctx)
+	c.progress, c.stopLoad, c.cancelLoad = make(chan bench.Progress), make(chan struct{}), cancel
+	c.load.Go(func() { c.runLoad(ctx) })
+	c.waitForAppends()
+}
+
+func (c *loadedCluster) runLoad(ctx context.Context) {
 	defer close(c.progress)
 	config := bench.DefaultConfig()
 	config.Brokers, config.Topic, config.Credentials = c.ListKafkaAddresses(), topicName, c.Credentials
@@ -103,7 +109,7 @@ func (c *loadedCluster) runLoad() {
 		default:
 		}
 	}
-	c.report, c.loadErr = bench.Run(c.ctx, config)
+	c.report, c.loadErr = bench.Run(ctx, config)
 }
 
 // waitForAppends waits until two seconds' worth of records that are sent after the
