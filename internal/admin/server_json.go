@@ -16,6 +16,7 @@ import (
 	"github.com/churnlog/churnlog/internal/coordinator"
 	"github.com/churnlog/churnlog/internal/errcode"
 	"github.com/churnlog/churnlog/internal/metadata"
+	"github.com/churnlog/churnlog/internal/recovery"
 )
 
 const (
@@ -47,6 +48,7 @@ var httpStatuses = map[string]int{
 	metadata.ErrLastNode.Code:          http.StatusConflict,
 	metadata.ErrTooFewNodes.Code:       http.StatusConflict,
 	controller.ErrQuorumAtRisk.Code:    http.StatusConflict,
+	recovery.ErrPlanChanged.Code:       http.StatusConflict,
 	ErrIneligibleLeader.Code:           http.StatusConflict,
 	coordinator.ErrGroupNotEmpty.Code:  http.StatusConflict,
 	errRequestTooLarge.Code:            http.StatusRequestEntityTooLarge,

@@ -21,7 +21,7 @@ type survey struct {
 	nodes   map[identity.NodeID]*surveyedNode // exactly the nodes of view
 	leaders map[identity.GroupID]surveyedLeader
 
-	awaitedNodes, withoutMajority                                            findings
+	awaitedNodes, withoutMajority, fullNodes                                 findings
 	leaderless, underReplicated, reconfiguring, misplacedLeaders, unreported findings
 	unreachableNodes, unconfirmedNodes, retiringNodes                        findings
 }
@@ -172,6 +172,9 @@ func (s *survey) inspectNodes() []NodeStatus {
 		case !node.IsLive && node.ReplicaCount > 0:
 			s.addNode(&s.unreachableNodes, row.ID)
 		}
+		if node.IsLive && node.DiskTotalBytes > 0 && 100*node.DiskUsedBytes >= int64(s.view.Settings.DiskLimitPercent)*node.DiskTotalBytes {
+			s.addNode(&s.fullNodes, row.ID)
+		}
 		if node.isAwaited {
 			s.addNode(&s.awaitedNodes, row.ID)
 		}
@@ -196,6 +199,8 @@ func (s *survey) evaluateConditions(status *Status, plan placement.Plan) {
 		s.retiringNodes.describe("nodes that are being retired"),
 	)
 	status.IsAvailable, status.IsHealthy = s.leaderless.count == 0, len(status.Blockers) == 0
+	status.Blockers = append(status.Blockers,
+		s.fullNodes.describe("nodes with a full disk, which can stop appends (shorten retention, grow the disk or drain the node)")...)
 	for _, blocker := range plan.Blockers[:min(len(plan.Blockers), maxExamples)] {
 		status.Blockers = append(status.Blockers, blocker.String())
 	}

@@ -34,7 +34,8 @@ func TestRunbookFreesFullDisks(t *testing.T) {
 	s.requireScript(`churnlog topic create bulk --partitions 1 --replicas 3
 		seq -f %01000g 8000 | churnlog append bulk
 		churnlog config set disk-limit=1%`)
-	require.Contains(t, s.requireScript("while echo record | churnlog append bulk --timeout 1s; do :; done"), "NOT_ENOUGH_REPLICAS")
+	require.Contains(t, s.requireScript("while echo record | churnlog append bulk --timeout 1s; do :; done"), "no record was acknowledged")
+	s.waitForBlocker("nodes with a full disk")
 
 	s.followRecoveryStep("Find the full nodes")
 	s.waitForAppends()
