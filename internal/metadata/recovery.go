@@ -59,12 +59,12 @@ func (o *Recover) apply(t *transaction) error {
 }
 
 func (r GroupRestart) validate(view *View, isSurvivor func(identity.NodeID) bool) error {
+	if r.GroupID == identity.ControllerGroupID || len(r.NodeIDs) == 0 || len(r.NodeIDs) > MaxReplicaCount {
+		return fmt.Errorf("%w: restart group %d on %d nodes", errcode.ErrInvalidArgument, r.GroupID, len(r.NodeIDs))
+	}
 	group, exists := view.GetGroup(r.GroupID)
 	if !exists || group.IsCreating {
 		return fmt.Errorf("restart group %d, which is absent or creating: %w", r.GroupID, ErrStale)
-	}
-	if r.GroupID == identity.ControllerGroupID || len(r.NodeIDs) == 0 || len(r.NodeIDs) > MaxReplicaCount {
-		return fmt.Errorf("%w: restart group %d on %d nodes", errcode.ErrInvalidArgument, r.GroupID, len(r.NodeIDs))
 	}
 	for index, nodeID := range r.NodeIDs {
 		_, isMember := group.FindMember(nodeID)
@@ -78,7 +78,7 @@ func (r GroupRestart) validate(view *View, isSurvivor func(identity.NodeID) bool
 // IsEmpty reports whether the generation starts without the log of a survivor.
 func (r GroupRestart) IsEmpty() bool { return r.Log == raft.LogSummary{} }
 
-// declareLost activates fallback if no other node stays active.
+// declareLost activates fallback, even if it is removing, unless another node stays active.
 func (t *transaction) declareLost(nodeIDs []identity.NodeID, fallback Node) {
 	for _, nodeID := range nodeIDs {
 		if node, exists := t.GetNode(nodeID); exists && !node.IsLost {

@@ -71,20 +71,26 @@ func (s *Service) extendSurvey(result *survey, done func(*survey, error)) {
 	agent := s.config.Agent
 	if result.view = agent.GetView(); result.view == nil || agent.IsRetired() {
 		done(nil, errNoView)
-	} else if nodeIDs := result.listUnaskedNodes(); len(nodeIDs) > 0 {
-		s.askNodes(nodeIDs, result, func() { s.extendSurvey(result, done) })
-	} else if sourceID := result.findNewestView(); result.answers[sourceID].View.Version > result.view.Version {
+		return
+	}
+	unaskedIDs, sourceID := result.listUnaskedNodes(), result.findNewestView()
+	switch newestVersion := result.answers[sourceID].View.Version; {
+	case len(unaskedIDs) > 0:
+		s.askNodes(unaskedIDs, result, func() { s.extendSurvey(result, done) })
+	case !result.hasAnswered(agent.GetNodeID()):
+		done(nil, fmt.Errorf("this node is joining or stopping: %w", errcode.ErrUnavailable))
+	case newestVersion > result.view.Version:
 		agent.FetchView(sourceID, func(view *metadata.View, err error) {
-			if err == nil && view.Version < result.answers[sourceID].View.Version {
-				err = fmt.Errorf("node %d has restarted during the survey: %w", sourceID, errcode.ErrUnavailable)
-			}
-			if err != nil {
+			switch {
+			case err != nil:
 				done(nil, err)
-				return
+			case view.Version < newestVersion:
+				done(nil, fmt.Errorf("node %d has restarted during the survey: %w", sourceID, errcode.ErrUnavailable))
+			default:
+				s.extendSurvey(result, done)
 			}
-			s.extendSurvey(result, done)
 		})
-	} else {
+	default:
 		result.indexReplicas()
 		done(result, nil)
 	}

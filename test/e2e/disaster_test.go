@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/churnlog/churnlog/internal/devcluster"
@@ -40,6 +41,9 @@ func TestClientsNoticeTheRecordsThatADisasterRecoveryLoses(t *testing.T) {
 	producer, consumer := newClient(kgo.DefaultProduceTopic(topicName)), newClient(kgo.ConsumeTopics(topicName))
 	survivor, lost := cluster.Nodes[2], cluster.Nodes[:2]
 	kept := produceValues(ctx, t, producer, "kept", 10)
+	groups, committed := kadm.NewClient(newClient()), kadm.Offsets{}
+	committed.AddOffset(topicName, 0, 7, -1)
+	require.NoError(t, groups.CommitAllOffsets(ctx, "readers", committed))
 	runCommand(0, "status --wait-healthy")
 	runCommand(0, "verify") // every replica has applied the records
 	require.Contains(t, runCommand(0, "recover apply --accept-data-loss"), "nothing to recover")
@@ -70,6 +74,7 @@ func TestClientsNoticeTheRecordsThatADisasterRecoveryLoses(t *testing.T) {
 
 	producer.Close()
 	consumer.Close()
+	groups.Close()
 	require.NoError(t, lost[1].Start())
 	exitStatus, err := lost[1].WaitForExit(ctx)
 	require.NoError(t, err)
@@ -79,6 +84,9 @@ func TestClientsNoticeTheRecordsThatADisasterRecoveryLoses(t *testing.T) {
 	runCommand(0, "verify")
 	values, _ = consumeValues(ctx, t, newClient(kgo.ConsumeTopics(topicName)), 25)
 	require.Equal(t, slices.Concat(kept, appended), values)
+	fetched, err := kadm.NewClient(newClient()).FetchOffsets(ctx, "readers")
+	require.NoError(t, err)
+	require.EqualValues(t, 7, fetched[topicName][0].At)
 }
 
 func produceValues(ctx context.Context, t *testing.T, client *kgo.Client, prefix string, count int) (values []string) {

@@ -32,17 +32,18 @@ func TestRunbookFreesFullDisks(t *testing.T) {
 	added, err := s.AddNode()
 	require.NoError(t, err)
 	s.requireScript(`churnlog topic create bulk --partitions 1 --replicas 3
-		seq -f %01000g 8000 | churnlog append bulk
+		head -c 6000000 /dev/urandom | base64 -w 1000 | churnlog append bulk
 		churnlog config set disk-limit=1%`)
 	require.Contains(t, s.requireScript("while echo record | churnlog append bulk --timeout 1s; do :; done"), "no record was acknowledged")
 	s.waitForBlocker("nodes with a full disk")
 
-	s.followRecoveryStep("Find the full nodes")
+	s.followRecoveryStep("Find the full nodes", "HOST=host-1")
 	s.waitForAppends()
 	s.followRecoveryStep("Delete old records", "TOPIC=bulk", "BYTES=1MB")
 	s.requireScript(`until [ "$(churnlog read bulk | wc -l)" -lt 4000 ]; do :; done`)
 	s.followRecoveryStep("Move replicas to a new node", "HOST=host-1", "NEW_HOST="+added.Name)
 	s.followRecoveryStep("Restore the limit")
+	s.requireScript("churnlog topic delete bulk --yes")
 	s.finish()
 }
 
