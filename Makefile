@@ -3,7 +3,7 @@ GOLANGCI_LINT := bin/tools/$(GOLANGCI_LINT_VERSION)/golangci-lint
 FUZZ_TIME ?= 1m
 CLIENTS_DIRECTORY := $(CURDIR)/bin/clients
 
-.PHONY: FORCE build binaries packages test-packages test install-clients test-clients test-peers race fuzz model lint
+.PHONY: FORCE build binaries packages test-packages test install-clients test-clients test-peers test-monitoring race fuzz model lint
 
 build:
 	CGO_ENABLED=0 go build -o bin/churnlog ./cmd/churnlog
@@ -41,6 +41,10 @@ test-clients: build install-clients
 test-peers:
 	CGO_ENABLED=0 go test -C bench/peers -count 1 ./...
 
+# Needs chromium, prometheus and promtool.
+test-monitoring:
+	go test -C test/monitoring -count 1 -parallel 8 ./...
+
 # The tests of these packages run each simulated cluster on one goroutine, where no race can occur.
 SIMULATED_PACKAGES := cluster|controller|coordinator|core|placement|raft|recovery|repair|replica|simulation|verify
 
@@ -60,6 +64,8 @@ lint: $(GOLANGCI_LINT)
 	$(GOLANGCI_LINT) run ./...
 	cd test/clients/drivers/go && "$(abspath $(GOLANGCI_LINT))" run ./...
 	cd bench/peers && CGO_ENABLED=0 "$(abspath $(GOLANGCI_LINT))" run ./...
+	cd test/monitoring && "$(abspath $(GOLANGCI_LINT))" run ./...
+	cd internal/dashboard && npm ci --no-audit --no-fund --ignore-scripts && npm run lint
 
 $(GOLANGCI_LINT):
 	GOBIN=$(abspath $(@D)) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)

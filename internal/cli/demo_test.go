@@ -13,8 +13,10 @@ import (
 func TestDemoRebuildsANodeAndEndsWithItsFigures(t *testing.T) {
 	t.Parallel()
 	pagePath := filepath.Join(t.TempDir(), "report.html")
-	stdout := testShell{t: t}.requireExit(exitSuccess,
-		"demo --nodes 3 --partitions 2 --rate 50 --readers 1 --warm-up 0 --duration 300ms --rebuilds 1 --preload 1MB --figures --html "+pagePath).stdout
+	result := testShell{t: t}.requireExit(exitSuccess,
+		"demo --nodes 3 --partitions 2 --rate 50 --readers 1 --warm-up 0 --duration 300ms --rebuilds 1 --preload 1MB --figures --html "+pagePath)
+	stdout := result.stdout
+	require.Contains(t, result.stderr, "dashboard: http://127.0.0.1:")
 	page, err := os.ReadFile(pagePath)
 	require.NoError(t, err)
 	require.Regexp(t, `(?s)latency without churn.*latency with churn.*<title>drain host-1</title>.*Records +passed`, string(page))

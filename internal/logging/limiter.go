@@ -18,7 +18,7 @@ const (
 	windowDuration = 10 * time.Second
 )
 
-// Audit, as an argument of slog.Logger.With, exempts that logger from the limit.
+// Audit exempts a logger from the limit, as an argument of slog.Logger.With.
 var Audit = slog.Bool("audit", true)
 
 // Stats counts the records of a Limiter.
