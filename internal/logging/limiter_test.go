@@ -27,11 +27,11 @@ func TestRepeatedRecordsAreCountedAndHideNoOtherCallSite(t *testing.T) {
 				logger.With("index", index).WithGroup("peer").Warn("refused")
 			}
 			logger.Error("disk failed")
-			require.Equal(t, burstCount, strings.Count(output.String(), "msg=refused"))
-			require.Contains(t, output.String(), "disk failed")
 
 			time.Sleep(windowDuration) // on the virtual clock
 			synctest.Wait()
+			require.Equal(t, burstCount, strings.Count(output.String(), "msg=refused"))
+			require.Contains(t, output.String(), "disk failed")
 			require.Contains(t, output.String(), `level=WARN msg="suppressed repeated log records" suppressed_message=refused suppressed_count=980`)
 			require.Equal(t, burstCount+2, strings.Count(output.String(), "\n"))
 			require.Empty(t, limiter.windows)
