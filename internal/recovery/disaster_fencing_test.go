@@ -46,6 +46,7 @@ func TestReturningMajorityElectsNoLeader(t *testing.T) {
 	runDisaster(t, shape{nodeCount: 5, partitionCount: 1, replicaCount: 5}, func(t *testing.T, f *fixture) {
 		lost := f.Nodes[:3]
 		f.appendValue(f.Nodes, f.groupIDs[0], "value")
+		f.appendValue(f.Nodes, f.groupIDs[0], "stores the commit index")
 		f.Simulator.RunFor(time.Second)
 		runOnEach(lost, (*coretest.Node).Kill)
 		f.runRecovery(f.getCoordinator())
@@ -58,7 +59,7 @@ func TestReturningMajorityElectsNoLeader(t *testing.T) {
 		runOnEach(lost, (*coretest.Node).Kill, (*coretest.Node).Start)
 		f.requireNoLeader(lost)
 		for _, node := range lost {
-			require.Positive(t, node.FS.CountBytes(coretest.DataDirectory+"/replicas"), "a lost node keeps its records")
+			require.Contains(t, readValues(node, f.groupIDs[0]), "value", "a lost node keeps its records")
 		}
 	})
 }

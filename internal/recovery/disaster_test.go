@@ -187,7 +187,7 @@ func TestOneViewRestartsAClusterWithoutAnyReplica(t *testing.T) {
 }
 
 func TestControllerRestartsFromAViewThatIsAheadOfItsSurvivor(t *testing.T) {
-	runDisaster(t, shape{nodeCount: 6, partitionCount: 1, replicaCount: 3}, func(t *testing.T, f *fixture) {
+	runDisaster(t, shape{nodeCount: 6, partitionCount: 1, replicaCount: 3}, func(_ *testing.T, f *fixture) {
 		voters := f.listVoters(identity.ControllerGroupID)
 		lagging := voters[0]
 		lagging.Kill()
