@@ -81,3 +81,20 @@ Each mutation ran against the named scenarios and seeds 1 to 200 of the random t
 | A forwarded read ignores the generation | 1 | 0 |
 
 The random test is thus weak on races that need several coincidences. Those rest on one named scenario each.
+
+Without the fencing of leader epochs, the end-to-end test's consumer skipped ten new records and reported nothing. The unmutated code passed seeds 1 to 10,000.
+
+## Following the runbook
+
+Eight secured processes shared 8 cores of an AMD EPYC, under 2,000 appends a second. Two were killed and four were paused until after the recovery,
+when they exited by themselves. All six then joined with empty disks. There was one run per size.
+
+| Partitions of 5 replicas | `recover plan` | `recover apply` | From the six starts until healthy |
+| --- | --- | --- | --- |
+| 400 | 1.1 s | 2.5 s | 2.1 s |
+| 4,000 | 1.3 s | 3.6 s | 27 s |
+
+Each survey waits a second for silent nodes until they are declared lost.
+
+The full-disk procedure ran on volumes of 2 GiB that a producer had filled. Its test lowers `disk-limit` instead. `status` did not mention full disks, and now
+names them. `topic describe` has no sizes, so the page uses a drain's dry run to find the large replicas.
