@@ -8,6 +8,10 @@ import (
 
 func (f osFile) Sync() error { return callWithDescriptor(f.File, "fdatasync", unix.Fdatasync) }
 
+func (f osFile) Allocate(sizeBytes int64) error {
+	return callWithDescriptor(f.File, "fallocate", func(descriptor int) error { return unix.Fallocate(descriptor, 0, 0, sizeBytes) })
+}
+
 func (f osFile) StartWriteback(offset, length int64) error {
 	return callWithDescriptor(f.File, "sync_file_range", func(descriptor int) error {
 		return unix.SyncFileRange(descriptor, offset, length, unix.SYNC_FILE_RANGE_WRITE)

@@ -2,6 +2,8 @@
 
 package vfs
 
+import "errors"
+
 // StartWriteback does nothing, because only Linux has the system call. Sync is
 // that of os.File, which uses F_FULLFSYNC on macOS.
 func (osFile) StartWriteback(_, _ int64) error { return nil }
@@ -11,3 +13,6 @@ func (osFile) DropCache(_, _ int64) {}
 
 // BypassCache does nothing, for the same reason.
 func (osFile) BypassCache() {}
+
+// Allocate fails, for the same reason.
+func (osFile) Allocate(int64) error { return errors.ErrUnsupported }

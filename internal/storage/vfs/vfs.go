@@ -57,6 +57,9 @@ type File interface {
 	Sync() error
 	// Truncate sets the size. Added bytes are zero.
 	Truncate(sizeBytes int64) error
+	// Allocate extends the file to sizeBytes with zeros that have disk space but are not
+	// written. Not every file system supports it, and a failure may extend the file partly.
+	Allocate(sizeBytes int64) error
 	// StartWriteback starts to write a byte range to the disk, so that a later Sync
 	// has less to do. It does not wait and guarantees no durability.
 	StartWriteback(offset, length int64) error

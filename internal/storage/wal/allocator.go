@@ -27,6 +27,9 @@ const (
 	// so a commit never queues behind more than one step at the device.
 	fillStepBytes = 1 << 20
 	fillStepDelay = time.Millisecond
+	// Above maxFillBytesPerSecond of appends, the zeros would delay commits more than
+	// that metadata does, so a new file is only allocated.
+	maxFillBytesPerSecond = 32 << 20
 
 	fullDiskRetryDelay = 250 * time.Millisecond
 )
@@ -38,6 +41,8 @@ type allocator struct {
 	queue  sched.Queue
 	// readyFile has a durable name and no frame.
 	readyFile atomic.Pointer[logFile]
+	// skipsZeros means that the latest write rate exceeded maxFillBytesPerSecond.
+	skipsZeros atomic.Bool
 
 	// The queue owns these fields.
 	random      *rand.Rand
@@ -79,6 +84,12 @@ func (a *allocator) chooseFileBytes(sizeBytes int64, lifetime time.Duration) int
 		sizeBytes /= fileGrowthFactor
 	}
 	return min(max(sizeBytes, firstFileBytes), a.config.FileBytes)
+}
+
+// requestSuccessor is requestFile for the successor of a file of sizeBytes that lasts for lifetime.
+func (a *allocator) requestSuccessor(sizeBytes int64, lifetime time.Duration) {
+	a.skipsZeros.Store(float64(sizeBytes) > maxFillBytesPerSecond*lifetime.Seconds())
+	a.requestFile(a.chooseFileBytes(sizeBytes, lifetime))
 }
 
 // requestFile starts to prepare a file of sizeBytes. The previous one must
@@ -136,6 +147,8 @@ func (a *allocator) runPreparationStep(sizeBytes int64) (isReady bool, err error
 		}
 	}
 	switch file := a.pendingFile; {
+	case file.sizeBytes < sizeBytes && a.skipsZeros.Load():
+		return false, file.allocate(sizeBytes)
 	case file.sizeBytes < sizeBytes:
 		return false, file.appendZeros(sizeBytes)
 	case file.sizeBytes > sizeBytes:

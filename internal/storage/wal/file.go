@@ -87,6 +87,15 @@ func (f *logFile) appendZeros(targetBytes int64) error {
 	return f.Sync()
 }
 
+// allocate durably extends the file toward targetBytes, without writing if possible.
+func (f *logFile) allocate(targetBytes int64) error {
+	if f.Allocate(targetBytes) != nil {
+		return f.appendZeros(targetBytes)
+	}
+	f.sizeBytes = targetBytes
+	return f.Sync()
+}
+
 // shrinkTo durably truncates a file that has grown beyond sizeBytes.
 func (f *logFile) shrinkTo(sizeBytes int64) error {
 	if err := f.Truncate(sizeBytes); err != nil {

@@ -3,11 +3,13 @@ package wal
 import (
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/churnlog/churnlog/internal/sched/schedtest"
 	"github.com/churnlog/churnlog/internal/storage/vfs"
+	"github.com/churnlog/churnlog/internal/storage/vfs/vfstest"
 )
 
 // Real files use direct writes, which repeat the part of a page that precedes a frame.
@@ -38,5 +40,26 @@ func TestWriterUsesTheSpaceOfAPartialPreallocation(t *testing.T) {
 	log.fileSystem.LimitCapacity(testFileBytes + firstFileBytes/2)
 	for range 20 {
 		log.commitRecord(3000)
+	}
+}
+
+func TestOnlyASlowLogFillsNewFilesWithZeros(t *testing.T) {
+	const fileBytes = 4 * fillStepBytes
+	// The simulated file system counts an allocation as one write.
+	for bytesPerSecond, expectedWriteCount := range map[time.Duration]int{maxFillBytesPerSecond / 2: 4, maxFillBytesPerSecond * 2: 1} {
+		log, writeCount := newTestLog(t, 1), 0
+		log.fileBytes = fileBytes
+		log.restartProcess()
+		log.fileSystem.SetFault(func(operation vfstest.Operation, _ string) error {
+			if operation == vfstest.OperationWrite {
+				writeCount++
+			}
+			return nil
+		})
+		log.allocator.requestSuccessor(fileBytes, fileBytes*time.Second/bytesPerSecond)
+		require.True(t, log.simulator.RunUntil(time.Second, func() bool { return log.allocator.getReadyFileBytes() == fileBytes }))
+		require.Equal(t, expectedWriteCount, writeCount)
+		log.fileSystem.LosePower(nil)
+		require.EqualValues(t, testFileBytes+fileBytes, log.fileSystem.CountBytes(testDirectory))
 	}
 }

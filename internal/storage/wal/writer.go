@@ -140,7 +140,7 @@ func (w *writer) commitQueued() {
 	if !w.isNextRequested && w.file.isQuarterUsed() {
 		w.isNextRequested = true
 		expectedLifetime := 4 * w.queue.Now().Sub(w.fileStartTime)
-		w.allocator.requestFile(w.allocator.chooseFileBytes(w.file.sizeBytes, expectedLifetime))
+		w.allocator.requestSuccessor(w.file.sizeBytes, expectedLifetime)
 	}
 }
 

@@ -52,6 +52,14 @@ func (h *handle) Truncate(sizeBytes int64) error {
 	return h.runOperation(OperationTruncate, sizeBytes, func() { h.node.resizeContent(int(sizeBytes)) })
 }
 
+func (h *handle) Allocate(sizeBytes int64) error {
+	startBytes, err := h.Size()
+	if err == nil && startBytes < sizeBytes {
+		_, err = h.WriteAt(make([]byte, sizeBytes-startBytes), startBytes)
+	}
+	return err
+}
+
 func (h *handle) StartWriteback(offset, _ int64) error {
 	return h.runOperation(OperationWriteback, offset, func() {})
 }
