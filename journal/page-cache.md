@@ -30,6 +30,17 @@ version also freed the WAL's pages.
 The cost is that copies and lagging consumers read from the disk. On a machine that owns its memory, the gain is probably small,
 and that was not measured.
 
+The whole system later confirmed the choice. Commit 49f90e3 with `X_SEG=1 X_FLUSH=1000` writes the whole pages of segments directly, once
+a second. Six processes with TLS, no readers, three alternating runs:
+
+| | Buffered | Direct |
+| --- | --- | --- |
+| 32 cores, p99 at 60,000/s, ms | 27, 24, 31 | 28, 30, 23 |
+| 32 cores, saturation, 1,000/s | 113, 105, 149 | 116, 127, 105 |
+| 8 cores, p99 at 25,000/s, ms | 51, 45, 48 | 53, 26, 45 |
+| 8 cores, saturation, 1,000/s | 125, 135, 123 | 134, 110, 117 |
+| Its peak resident MiB | 345, 414, 464 | 736, 745, 741 |
+
 ## WAL: direct
 
 The WAL has one writer and is read only at a start. The buffered side keeps its recycled files cached, and both call `fdatasync`. Six
@@ -41,5 +52,7 @@ processes on 8 cores, three alternating runs, append latency in ms.
 | 40,000 | 39, 45, 46; 106, 128, 144 | 31, 35, 38; 91, 102, 107 |
 
 Direct I/O won every pair, with 3 to 13% less server CPU time. The commit "Write the WAL with direct I/O" replaces the buffered
-side. `O_DSYNC` in place of `fdatasync` saved 2 of 73 µs in the microbenchmark, and was not adopted. Several syncs in flight
-have not been tried: the format relies on only the last frame being torn.
+side. `O_DSYNC` in place of `fdatasync` saved 2 of 73 µs in the microbenchmark, and was not adopted.
+
+With free cores the two are equal. On 32 cores at 60,000/s, p50 was 8.7, 7.0 and 6.6 ms direct and 12.4, 6.7 and 5.2 ms buffered
+(49f90e3 with `X_WALBUF=1`), and p99 was 27, 24 and 31 ms against 32, 22 and 25 ms.

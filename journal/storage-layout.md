@@ -102,3 +102,37 @@ wal already uses the whole cap, so better writeback cannot help. The options are
    path and a persistent index, and was not built.
 
 CPU may be the limit before either: see [load-generator.md](load-generator.md) for what the clients alone use.
+
+## The whole system
+
+Two builds repeat the comparison with real nodes: six processes with TLS, 400 partitions of 5, and three alternating runs of 4 to
+8 s on AMD EPYC virtual machines. Latencies are in ms, and rates in 1,000 appends/s.
+
+**The upper bound** (49f90e3 with `X_SEG=3`) neither writes nor syncs segments. It has no readers.
+
+| | WAL and segments | No second write |
+| --- | --- | --- |
+| 32 cores, p99 at 60,000/s | 27, 24, 31 | 30, 26, 29 |
+| 32 cores, saturation | 113, 105, 149 | 227, 211, 205 |
+| 8 cores, p99 at 25,000/s | 51, 45, 48 | 36, 37, 41 |
+| 8 cores, saturation | 125, 135, 123 | 139, 132, 150 |
+
+**Payloads that stay in the WAL** (a961713 with `X_ONCE=1`) is the form that helps one-record batches. Sending large batches straight
+to their segment does not, and was left at the model above. The WAL's files come from `fallocate` and are never recycled. A segment
+stores 33 bytes per batch. Tailing readers use the entries in memory, and other reads prefetch the merged ranges from the WAL. Consumers,
+catch-up and `verify` all work. Restart, repair and freeing space are missing from its 250 lines, so its costs are lower bounds.
+
+| | WAL and segments | Payloads in the WAL |
+| --- | --- | --- |
+| 32 cores, p99 at 60,000/s with three readers | 23, 33, 20 | 25, 27, 27 |
+| Its server CPU time per append, µs | 289, 282, 284 | 283, 271, 283 |
+| 32 cores, saturation | 114, 128, 136 | **254, 262, 269** |
+| 8 cores, saturation | 108, 109, 105 | 145, 127, 124 |
+| 8 cores without TLS, `demo` at 10,000/s: p99 without churn | 10, 13, 16 | 12, 13, 17 |
+| p99 while a node with 264 MB is rebuilt | **56, 61, 42** | 215, 268, 242 |
+| p99.9 | **111, 82, 67** | 278, 359, 337 |
+| Drain, s | 1.6, 1.8, 1.5 | 3.3, 2.4, 2.3 |
+
+Writing once doubles the saturation rate where six nodes share one disk and cores are plentiful. It gains nothing at the
+reference rate, and makes the tail under churn three to five times worse, since a copy becomes one scattered read per batch. Deleting
+a replica would add compaction to that. Churn is the main job, so **WAL plus segments stays**.

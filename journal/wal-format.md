@@ -50,3 +50,22 @@ them when they are durable. One run of the first and three of the second, not al
 | 4,096 | 23.8 ms, 21 MB | 6.4-6.8 ms, 2.7 MB |
 
 Large commits gain 2x to 3.5x. The first row is slower, by about as much as this machine's sync time varies between runs.
+
+## One sync in flight or several
+
+Commit 49f90e3 with `X_PIPE=3` writes and syncs up to three frames at a time, and reports them in order. Each starts on a new page,
+because direct writes cannot share one. Its replay was not adapted: frames would also have to store the synced position, since
+more than the last one can be torn. `X_DSYNC=1` keeps one frame in flight, and replaces the two system calls by one with `RWF_DSYNC`.
+
+Append latency in ms as p50; p99, with TLS and 400 partitions of 5 on six processes, in three alternating runs:
+
+| Load | **One in flight** | Three in flight | `RWF_DSYNC` |
+| --- | --- | --- | --- |
+| 500/s, 8 cores | 1.6, 1.7, 1.5; 3.8, 3.6, 2.7 | 1.6, 1.6, 1.6; 3.8, 3.0, 3.6 | 1.4, 1.5, 1.8; 2.3, 4.1, 4.0 |
+| 10,000/s with readers, 8 cores | 8.7, 8.9, 8.5; 22, 23, 25 | 9.3, 9.1, 9.7; 24, 26, 25 | 8.9, 11.4, 9.0; 23, 33, 25 |
+| 60,000/s, 32 cores | 8.7, 7.0, 6.6; 27, 24, 31 | 15, 7.3, 7.4; 41, 29, 27 | |
+| 50,000/s, one node on 2 cores | 9.3, 5.4, 4.8; 33, 26, 23 | 5.6, 7.2, 5.3; 26, 32, 23 | 8.5, 4.5, 3.8; 32, 27, 20 |
+
+Several syncs gain nothing, because a sync takes 0.2 ms and appends wait for cores, not for the previous sync. A disk with syncs of
+several ms might differ, and was not measured. `RWF_DSYNC` seemed to win the last row, but the host stole less time in its runs. In five more pairs in the
+opposite order it lost four, with a p50 of 2.8-4.0 ms against 2.2-3.4 ms.

@@ -22,7 +22,7 @@ const (
 	scrubStepChunks = 4
 	// maxStartDelay keeps the scrub out of a restart.
 	maxStartDelay = time.Minute
-	// cursorIntervalSteps bounds what a restart reads again: a minute at the default rate.
+	// cursorIntervalSteps bounds what a restart reads again: a minute at the highest default rate.
 	cursorIntervalSteps = 240
 
 	// A pass that needs less than half of its interval is slowed by up to maxScrubSlowdown.
