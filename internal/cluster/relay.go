@@ -1,14 +1,18 @@
 package cluster
 
 import (
+	"fmt"
 	"slices"
 
+	"github.com/churnlog/churnlog/internal/errcode"
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/transport"
 )
 
 // maxRelayCount exceeds the depth of the tree. It ends the cycles that fallback sources can form.
 const maxRelayCount = 24
+
+var errNoSource = fmt.Errorf("a node on the path to the controller leader is changing its source: %w", errcode.ErrUnavailable)
 
 // relayedCall is a request on its way to the controller leader. It travels from source to
 // source until a node has a link to the leader, so that the leader needs no link to every node.
@@ -28,22 +32,24 @@ func callLeader[Request, Response any](
 
 func relayCall[Request, Response any](a *Agent, methodName string, call relayedCall[Request], done func(Response, error)) {
 	nextID := call.LeaderID
-	if sourceID := a.findRelay(call.LeaderID); sourceID != 0 && call.RelayCount < maxRelayCount {
-		nextID = sourceID
+	switch s := a.watcher.subscription; {
+	case call.RelayCount >= maxRelayCount || a.callsLeaderDirectly(call.LeaderID):
+	case s == nil:
+		var noResponse Response
+		done(noResponse, errNoSource)
+		return
+	default:
+		nextID = s.sourceID
 		call.RelayCount++
 	}
 	callMember(a, transport.Method[relayedCall[Request], Response]{Name: methodName}, nextID, call, done)
 }
 
-// findRelay returns 0 if this node calls the leader itself. While the tree works, a call
-// does not use a link that only the leader has needed, because that would keep it open.
-func (a *Agent) findRelay(leaderID identity.NodeID) identity.NodeID {
-	s := a.watcher.subscription
-	usesLink := a.soft.links[leaderID] && (slices.Contains(a.reconciler.peerIDs, leaderID) || !a.watcher.hasContact())
-	if leaderID == a.GetNodeID() || usesLink || s == nil || !a.soft.links[s.sourceID] || a.isControllerVoter() {
-		return 0
-	}
-	return s.sourceID
+// callsLeaderDirectly is false for a link that only the leader has needed, as long as the
+// tree works, because calls would keep that link open.
+func (a *Agent) callsLeaderDirectly(leaderID identity.NodeID) bool {
+	return leaderID == a.GetNodeID() || a.isControllerVoter() || a.watcher.isRoot ||
+		a.soft.links[leaderID] && (slices.Contains(a.reconciler.peerIDs, leaderID) || !a.watcher.hasContact())
 }
 
 // handleAsLeader registers a handler that runs only while a.controller is not nil.

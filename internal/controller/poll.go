@@ -2,6 +2,7 @@ package controller
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/churnlog/churnlog/internal/codec"
@@ -16,10 +17,12 @@ const (
 	// pollTimeout allows for a link with seconds of delay. The poll of a silent node
 	// fails sooner, with its link.
 	pollTimeout = 8 * time.Second
-	// Each further round dials maxPollDialCount of the nodes that have not answered.
+	// Each further round also dials maxPollDialCount of the nodes that have not answered. If
+	// more are missing, it first gives them treeRepairTime to find new sources.
 	pollDialTimeout   = 2 * time.Second
-	maxPollDialCount  = 16
-	maxPollRoundCount = 4
+	maxPollDialCount  = 4
+	maxPollRoundCount = 3
+	treeRepairTime    = 200 * time.Millisecond
 )
 
 // PollMethod asks a node, and those below it in the tree of sources, for the groups of
@@ -83,32 +86,53 @@ func (c *Controller) CollectStatus(done func(Status, error)) {
 	})
 }
 
-// pollNodes starts at the nodes that are linked, and then dials the live ones that the tree did not reach.
+// pollRun repeats a poll until every live node has answered or has failed a direct call.
+type pollRun struct {
+	controller *Controller
+	responses  pollResponses
+	hasFailed  map[identity.NodeID]bool
+	roundCount int
+	done       func(pollResponses)
+}
+
 func (c *Controller) pollNodes(done func(pollResponses)) {
-	responses, isPolled, roundCount := pollResponses{}, map[identity.NodeID]bool{}, 0
-	var runRound func(nodeIDs []identity.NodeID, timeout time.Duration)
-	runRound = func(nodeIDs []identity.NodeID, timeout time.Duration) {
-		if roundCount++; len(nodeIDs) == 0 || roundCount > maxPollRoundCount || c.isClosed {
-			done(responses)
-			return
+	run := &pollRun{controller: c, responses: pollResponses{}, hasFailed: map[identity.NodeID]bool{}, done: done}
+	run.startRound(nil, pollTimeout)
+}
+
+func (r *pollRun) startRound(dialedIDs []identity.NodeID, timeout time.Duration) {
+	c := r.controller
+	c.pollCount++
+	r.roundCount++
+	nodeIDs := c.selectMembers(func(m *member) bool { return c.isLinked(m) && !r.hasFailed[m.id] || slices.Contains(dialedIDs, m.id) })
+	poll := Poll{ID: PollID{Term: c.config.Term, Count: c.pollCount}, Timeout: timeout}
+	poll.Forward(c.config.Transport, nodeIDs, func(answers []NodeHealth) {
+		for _, answer := range answers {
+			r.responses[answer.NodeID] = answer
 		}
-		c.pollCount++
-		poll := Poll{ID: PollID{Term: c.config.Term, Count: c.pollCount}, Timeout: timeout}
-		poll.Forward(c.config.Transport, nodeIDs, func(answers []NodeHealth) {
-			for _, answer := range answers {
-				responses[answer.NodeID], isPolled[answer.NodeID] = answer, true
+		for _, nodeID := range nodeIDs {
+			if !r.hasAnswered(nodeID) {
+				r.hasFailed[nodeID] = true
+				c.revokeLease(nodeID)
 			}
-			for _, nodeID := range nodeIDs {
-				if !isPolled[nodeID] {
-					isPolled[nodeID] = true
-					c.revokeLease(nodeID)
-				}
-			}
-			missingIDs := c.selectMembers(func(m *member) bool { return m.isLive && !isPolled[m.id] })
-			runRound(missingIDs[:min(len(missingIDs), maxPollDialCount)], pollDialTimeout)
-		})
+		}
+		r.finishRound()
+	})
+}
+
+func (r *pollRun) hasAnswered(nodeID identity.NodeID) bool { return r.responses[nodeID].NodeID != 0 }
+
+func (r *pollRun) finishRound() {
+	c := r.controller
+	missingIDs := c.selectMembers(func(m *member) bool { return m.isLive && !r.hasAnswered(m.id) && !r.hasFailed[m.id] })
+	switch {
+	case len(missingIDs) == 0 || r.roundCount == maxPollRoundCount || c.isClosed:
+		r.done(r.responses)
+	case len(missingIDs) <= maxPollDialCount:
+		r.startRound(missingIDs, pollDialTimeout)
+	default:
+		c.config.Loop.PostAfter(treeRepairTime, func() { r.startRound(missingIDs[:maxPollDialCount], pollDialTimeout) })
 	}
-	runRound(c.selectMembers(c.isLinked), pollTimeout)
 }
 
 func (c *Controller) summarizePoll(responses pollResponses, done func(Status, error)) {
