@@ -1,0 +1,65 @@
+package main
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"time"
+)
+
+const warmUpTime = time.Second
+
+// runClient loads every clientCount-th server and prints the latencies.
+func runClient(c *config) {
+	results := make([][]time.Duration, len(c.addresses))
+	var loads sync.WaitGroup
+	for index := c.index; index < len(c.addresses); index += c.clientCount {
+		loads.Go(func() { results[index] = loadServer(c, c.addresses[index]) })
+	}
+	loads.Wait()
+	latencies := slices.Concat(results...)
+	if len(latencies) == 0 {
+		exitOnError(fmt.Errorf("no record was answered at -rate %d", c.rate))
+	}
+	slices.Sort(latencies)
+	getMillis := func(quantile float64) float64 {
+		return latencies[int(quantile*float64(len(latencies)-1))].Seconds() * 1000
+	}
+	fmt.Printf("p50_ms=%.1f p99_ms=%.1f p999_ms=%.1f max_ms=%.1f\n", getMillis(0.5), getMillis(0.99), getMillis(0.999), getMillis(1))
+}
+
+// loadServer returns the latency of each record, counted from the time at which it was due.
+func loadServer(c *config, address string) (latencies []time.Duration) {
+	server := newConnection(net.Dial("tcp", address))
+	server.sendFrame(clientGreetingBytes)
+	recordInterval := time.Second * time.Duration(len(c.addresses)) / time.Duration(c.rate)
+	totalCount := int((warmUpTime + c.duration) / recordInterval)
+	time.Sleep(rand.N(c.batchInterval))
+	startTime := time.Now()
+	go func() {
+		sentCount := 0
+		for range time.Tick(c.batchInterval) {
+			if dueCount := min(int(time.Since(startTime)/recordInterval), totalCount); dueCount > sentCount {
+				server.sendFrame((dueCount - sentCount) * recordBytes)
+				sentCount = dueCount
+			}
+		}
+	}()
+	answeredCount := 0
+	for sizeBytes := range server.receiveFrames {
+		elapsed := time.Since(startTime)
+		for range sizeBytes / readerCount / recordBytes {
+			answeredCount++
+			if dueTime := time.Duration(answeredCount) * recordInterval; dueTime > warmUpTime {
+				latencies = append(latencies, elapsed-dueTime)
+			}
+		}
+		if answeredCount == totalCount {
+			return latencies
+		}
+	}
+	exitOnError(fmt.Errorf("server %s closed the connection after %d of %d records", address, answeredCount, totalCount))
+	return nil
+}

@@ -1,0 +1,68 @@
+// Command floor measures the lowest append latency that a cluster's network and disks allow.
+//
+// It moves the bytes of five replicas and three readers, with one fsync per replica, and does
+// nothing else: no consensus, encryption, checksums or segment files. Each server has one
+// client connection and replicates to the next four servers.
+package main
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"strings"
+	"time"
+)
+
+const (
+	recordBytes   = 1 << 10
+	followerCount = 4
+	readerCount   = 3
+	// maxPendingBatches bounds the unanswered batches of a connection.
+	maxPendingBatches = 1 << 16
+)
+
+type config struct {
+	addresses               []string
+	index, clientCount      int
+	directory               string
+	rate                    int
+	batchInterval, duration time.Duration
+}
+
+func main() {
+	var c config
+	servers := flag.String("servers", "", "comma-separated HOST:PORT of all servers")
+	flag.IntVar(&c.index, "index", 0, "index of this server or client, from 0")
+	flag.IntVar(&c.clientCount, "clients", 0, "run one of this many clients instead of a server")
+	flag.StringVar(&c.directory, "directory", "/var/tmp", "directory of a server's log file")
+	flag.IntVar(&c.rate, "rate", 60000, "appends per second, of all clients together")
+	flag.DurationVar(&c.batchInterval, "batch-interval", time.Millisecond, "time between two batches for one server")
+	flag.DurationVar(&c.duration, "duration", 15*time.Second, "length of the measurement")
+	flag.Parse()
+	c.addresses = strings.Split(*servers, ",")
+	exitOnError(c.validate())
+	if c.clientCount > 0 {
+		runClient(&c)
+	} else {
+		runServer(&c)
+	}
+}
+
+func (c *config) validate() error {
+	switch {
+	case len(c.addresses) <= followerCount:
+		return fmt.Errorf("-servers has %d addresses: expected more than %d", len(c.addresses), followerCount)
+	case c.index < 0 || c.index >= len(c.addresses) || c.clientCount > 0 && c.index >= c.clientCount:
+		return fmt.Errorf("-index %d is out of range", c.index)
+	case c.rate <= 0 || c.batchInterval <= 0 || c.duration <= 0:
+		return errors.New("-rate, -batch-interval and -duration must be positive")
+	}
+	return nil
+}
+
+func exitOnError(err error) {
+	if err != nil {
+		log.Fatal(err)
+	}
+}
