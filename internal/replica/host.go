@@ -89,6 +89,7 @@ type Host struct {
 	prober      *readProber
 	tail        tail
 	window      proposalWindow
+	batch       batcher
 	maintenance sched.Timer
 
 	isStopping bool
@@ -114,6 +115,7 @@ func NewHost(config Config) *Host {
 		tail:      tail{maxAge: cmp.Or(config.MaxTailAge, defaultMaxTailAge), maxBytes: cmp.Or(config.MaxTailBytes, defaultMaxTailBytes)},
 	}
 	host.iteration = sched.NewTrigger(config.Loop, host.runIteration)
+	host.batch = batcher{timer: sched.NewTrigger(config.Loop, host.iteration.Schedule), number: 1}
 	host.prober = newReadProber(host)
 	host.maintenance = sched.RepeatAligned(config.Loop, maintenanceInterval, host.runMaintenance)
 	config.Transport.SetReceiver(host)
@@ -127,6 +129,7 @@ func (h *Host) Close() {
 	h.iteration.Stop()
 	h.maintenance.Stop()
 	h.timers.trigger.Stop()
+	h.batch.timer.Stop()
 	h.prober.close()
 	for _, r := range h.sortedReplicas {
 		r.close()
@@ -142,8 +145,11 @@ func (h *Host) runIteration() {
 		h.applyAssignments(pending, now)
 	}
 	h.resumeReplays(now)
+	h.processReplicas(now) // may finish the last batch
+	h.batch.openIfDue(now)
 	h.prober.advance(now)
 	h.processReplicas(now)
+	h.batch.isOpen = false
 	h.config.Transport.Flush()
 	h.config.Store.Flush()
 	h.runCallbacks()

@@ -87,7 +87,7 @@ func (r *replica) isLeadershipMisplaced() bool {
 }
 
 func (r *replica) transferMisplacedLeadership(now time.Time) {
-	if !r.canServe() || !r.isLeadershipMisplaced() || now.Before(r.leadership.nextTransferAt) {
+	if !r.canServe() || r.proposals.awaitsBatch || !r.isLeadershipMisplaced() || now.Before(r.leadership.nextTransferAt) {
 		return
 	}
 	if !r.mustYield() && now.Before(r.leadership.earliestYieldAt) {

@@ -41,6 +41,8 @@ type Proposal struct {
 	request  *request
 	position raft.Position
 	charge   windowCharge
+	// batchNumber is 0 unless the proposal is in the log and unfinished.
+	batchNumber uint64
 }
 
 type proposalQueue struct {
@@ -53,6 +55,8 @@ type proposalQueue struct {
 	pausedUntil time.Time
 	// awaitsWindow is set while the replica is in the queue of the proposalWindow.
 	awaitsWindow bool
+	// awaitsBatch is set while the batcher lists the replica.
+	awaitsBatch bool
 	// hasPlannedCommand is set while a command from Machine.PlanCommand is pending.
 	hasPlannedCommand bool
 }
@@ -69,14 +73,21 @@ func (h *Host) Propose(proposals []*Proposal, timeout time.Duration, done func()
 		case r == nil:
 			h.finishProposal(proposal, Leader{}, errcode.ErrNotLeader)
 		case previous == nil || previous.Err == nil:
-			r.proposals.held.PushBack(proposal)
-			r.trackDeadline(parent)
-			r.markReady()
+			r.holdProposal(proposal)
 		case errors.Is(previous.Err, errcode.ErrNotLeader), errors.Is(previous.Err, ErrDiskFull):
 			h.finishProposal(proposal, r.observed.leader, previous.Err)
 		default:
 			h.finishProposal(proposal, r.observed.leader, errcode.ErrUnavailable)
 		}
+	}
+}
+
+func (r *replica) holdProposal(proposal *Proposal) {
+	r.proposals.held.PushBack(proposal)
+	r.trackDeadline(proposal.request)
+	r.host.batch.proposedBytes += len(proposal.Command)
+	if !r.canServe() || !r.host.batch.deferReplica(r) {
+		r.markReady()
 	}
 }
 
@@ -86,6 +97,7 @@ func (h *Host) finishProposal(proposal *Proposal, leader Leader, err error) {
 	}
 	proposal.Leader, proposal.Err = leader, err
 	h.window.releaseCharge(proposal)
+	h.batch.removeProposal(proposal)
 	h.finishPart(proposal.request)
 	proposal.request = nil
 }
@@ -99,6 +111,9 @@ func (r *replica) failProposals(queue *deque.Deque[*Proposal], err error) {
 func (r *replica) appendHeldProposals(now time.Time) {
 	queue := &r.proposals
 	if queue.held.Len() == 0 || !r.canServe() || r.group.GetTerm() != r.observed.leader.Term || now.Before(queue.pausedUntil) {
+		return
+	}
+	if r.host.batch.deferReplica(r) {
 		return
 	}
 	if r.isOutOfSpace() {
@@ -120,6 +135,7 @@ func (r *replica) appendHeldProposals(now time.Time) {
 			break
 		}
 		proposal.position = position
+		r.host.batch.addProposal(proposal)
 		appendedBytes += int64(len(proposal.Command))
 		queue.appended.PushBack(queue.held.PopFront())
 	}

@@ -72,7 +72,8 @@ func (p *readProber) close() {
 
 // advance runs once per iteration.
 func (p *readProber) advance(now time.Time) {
-	if !now.Before(p.pausedUntil) {
+	batch := &p.host.batch
+	if batch.isOpen && !now.Before(p.pausedUntil) {
 		p.startRoundIfDue(now)
 	}
 	var deadline time.Time
@@ -82,8 +83,10 @@ func (p *readProber) advance(now time.Time) {
 		case !pending.probeAt.IsZero() && p.finishDecidedReads(pending, now):
 		case pending.probeAt.After(now):
 			deadline = sched.GetEarlier(deadline, sched.GetEarlier(pending.probeAt, pending.request.deadline))
-		default:
+		case batch.isOpen:
 			deadline = sched.GetEarlier(deadline, p.pausedUntil)
+		default:
+			deadline = sched.GetEarlier(deadline, batch.deadline)
 		}
 	}
 	p.calls = slices.DeleteFunc(p.calls, func(pending pendingReads) bool { return len(pending.reads) == 0 })
