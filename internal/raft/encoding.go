@@ -15,6 +15,7 @@ const (
 	flagEndsRecovery
 	flagIsUrgent
 	flagHasShutdownRecord
+	flagIsDeferrable
 )
 
 // Bits of the flags byte of a write.
@@ -30,7 +31,7 @@ func AppendMessage(gather *codec.Gather, message *Message) {
 	hasShutdownRecord := message.ShutdownPosition != Position{}
 	flags := encodeFlag(message.IsRecovering, flagIsRecovering) | encodeFlag(message.IsRejected, flagIsRejected) |
 		encodeFlag(message.EndsRecovery, flagEndsRecovery) | encodeFlag(message.IsUrgent, flagIsUrgent) |
-		encodeFlag(hasShutdownRecord, flagHasShutdownRecord)
+		encodeFlag(hasShutdownRecord, flagHasShutdownRecord) | encodeFlag(message.IsDeferrable, flagIsDeferrable)
 	buffer := gather.Tail
 	buffer = append(buffer, byte(message.Kind), flags)
 	buffer = codec.AppendUvarint(buffer, message.GroupID)
@@ -66,6 +67,7 @@ func ReadMessage(reader *codec.Reader, message *Message) {
 	flags := reader.ReadUint8()
 	message.IsRecovering, message.IsRejected = flags&flagIsRecovering != 0, flags&flagIsRejected != 0
 	message.EndsRecovery, message.IsUrgent = flags&flagEndsRecovery != 0, flags&flagIsUrgent != 0
+	message.IsDeferrable = flags&flagIsDeferrable != 0
 	message.GroupID = identity.GroupID(reader.ReadUvarint())
 	message.From = identity.Member{ReplicaID: identity.ReplicaID(reader.ReadUvarint())}
 	message.To = identity.Member{ReplicaID: identity.ReplicaID(reader.ReadUvarint())}

@@ -105,8 +105,7 @@ func (g *Group) advanceLeader(now time.Time, output *Output) {
 	output.ConfirmedReadRound = l.reads.confirmedRound
 	isCommitDue := sched.IsDue(l.commitDeadline, now)
 	for _, f := range l.followers {
-		f.isMessageDue = f.isMessageDue || isCommitDue && g.isCommitIndexUnsent(f)
-		g.replicateTo(f, isNewReadRound, now, output)
+		g.replicateTo(f, isNewReadRound, isCommitDue && g.isCommitIndexUnsent(f), now, output)
 	}
 	switch {
 	case !slices.ContainsFunc(l.followers, g.isCommitIndexUnsent):

@@ -53,6 +53,9 @@ type Message struct {
 	EndsRecovery bool
 	// IsUrgent is CatchUp.IsUrgent.
 	IsUrgent bool
+	// IsDeferrable marks an append that only announces the commit index, and its response.
+	// No client waits for either, so the host may delay it to share a frame.
+	IsDeferrable bool
 
 	// Position is the entry before Entries in an append, the candidate's last entry
 	// in a vote request, and the follower's last entry that may match in a rejection.

@@ -3,7 +3,7 @@ package raft
 import "time"
 
 // replicateTo sends f whatever is due and maintains its retry timer.
-func (g *Group) replicateTo(f *follower, isNewReadRound bool, now time.Time, output *Output) {
+func (g *Group) replicateTo(f *follower, isNewReadRound, isCommitDue bool, now time.Time, output *Output) {
 	// A learner gets no entry before this term has a commit. Otherwise it could hold the
 	// only entry of the term, and refuse every candidate that needs a unanimous vote.
 	if f.bootID == 0 || !f.isVoter && !g.IsServing() {
@@ -25,9 +25,9 @@ func (g *Group) replicateTo(f *follower, isNewReadRound bool, now time.Time, out
 	}
 	// An empty append is also the only retransmission. If an earlier append was lost
 	// the follower rejects it, so entries that wait for a slow disk are not sent twice.
-	if len(output.Messages) == messageCount &&
-		(f.isMessageDue || f.isVoter && isNewReadRound || g.canEndRecovery(f) && !f.hasSentRecoveryEnd) {
-		g.sendAppend(MessageAppend, f, output)
+	isAwaited := f.isMessageDue || f.isVoter && isNewReadRound || g.canEndRecovery(f) && !f.hasSentRecoveryEnd
+	if len(output.Messages) == messageCount && (isAwaited || isCommitDue) {
+		g.sendAppend(MessageAppend, f, output).IsDeferrable = !isAwaited
 	}
 
 	switch {

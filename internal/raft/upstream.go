@@ -28,11 +28,12 @@ type upstream struct {
 	repetitionCount int
 
 	// What the next output holds.
-	isResponseDue bool
-	isRejected    bool
-	possibleMatch Position
-	rewindCount   uint64
-	catchUp       *CatchUp
+	isResponseDue           bool
+	isDeferrableResponseDue bool
+	isRejected              bool
+	possibleMatch           Position
+	rewindCount             uint64
+	catchUp                 *CatchUp
 }
 
 // handleAppend handles the three kinds of message that a leader sends.
@@ -54,7 +55,9 @@ func (g *Group) handleAppend(message *Message, now time.Time) {
 		g.rejectAppend(message, now)
 	}
 	// The response to accepted entries waits until they are durable.
-	u.isResponseDue = u.isResponseDue || isAccepted && len(message.Entries) == 0 || message.ReadRound > u.readRound
+	isEmpty := isAccepted && len(message.Entries) == 0
+	u.isResponseDue = u.isResponseDue || isEmpty && !message.IsDeferrable || message.ReadRound > u.readRound
+	u.isDeferrableResponseDue = u.isDeferrableResponseDue || isEmpty
 	u.readRound = max(u.readRound, message.ReadRound)
 	g.commitIndex = max(g.commitIndex, min(message.CommitIndex, u.acceptedIndex))
 	if message.EndsRecovery {
@@ -133,15 +136,16 @@ func (g *Group) reportToLeader(output *Output) {
 	u := &g.upstream
 	output.CatchUp, u.catchUp = u.catchUp, nil
 	matchIndex := min(u.acceptedIndex, g.writes.durableIndex)
-	if g.leader.IsZero() || !u.isResponseDue && matchIndex == u.reportedMatchIndex {
+	isAwaited := u.isResponseDue || matchIndex != u.reportedMatchIndex
+	if g.leader.IsZero() || !isAwaited && !u.isDeferrableResponseDue {
 		return
 	}
 	response := g.newMessage(MessageAppendResponse, g.leader, u.bootID, u.sessionID)
 	response.AcceptedIndex, response.MatchIndex = u.acceptedIndex, matchIndex
-	response.CommitIndex, response.ReadRound = g.commitIndex, u.readRound
+	response.CommitIndex, response.ReadRound, response.IsDeferrable = g.commitIndex, u.readRound, !isAwaited
 	if u.isRejected {
 		response.IsRejected, response.Position, response.RewindCount = true, u.possibleMatch, u.rewindCount
 	}
 	output.Messages = append(output.Messages, response)
-	u.reportedMatchIndex, u.isResponseDue, u.isRejected = matchIndex, false, false
+	u.reportedMatchIndex, u.isResponseDue, u.isDeferrableResponseDue, u.isRejected = matchIndex, false, false, false
 }

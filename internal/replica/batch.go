@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"github.com/churnlog/churnlog/internal/raft"
 	"github.com/churnlog/churnlog/internal/sched"
 	"github.com/churnlog/churnlog/internal/statemachine"
 )
@@ -10,6 +11,8 @@ import (
 const (
 	// maxBatchInterval bounds the wait for a batch whose followers are distant or stalled.
 	maxBatchInterval = 6 * time.Millisecond
+	// maxDeferral is how long a message that no append waits for may wait for the frame of a batch.
+	maxDeferral = 10 * time.Millisecond
 	// fullBatchBytes is the size from which waiting for more proposals saves little.
 	fullBatchBytes = 256 << 10
 )
@@ -75,4 +78,11 @@ func (b *batcher) removeProposal(proposal *Proposal) {
 		b.pendingCount--
 	}
 	proposal.batchNumber = 0
+}
+
+func getMaxMessageDelay(message *raft.Message) time.Duration {
+	if message.IsDeferrable {
+		return maxDeferral
+	}
+	return 0
 }

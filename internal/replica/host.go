@@ -147,8 +147,9 @@ func (h *Host) runIteration() {
 	h.resumeReplays(now)
 	h.processReplicas(now) // may finish the last batch
 	h.batch.openIfDue(now)
-	h.prober.advance(now)
 	h.processReplicas(now)
+	h.prober.advance(now)
+	h.processReplicas(now) // those whose reads need a round of their own
 	h.batch.isOpen = false
 	h.config.Transport.Flush()
 	h.config.Store.Flush()

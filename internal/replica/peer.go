@@ -95,7 +95,7 @@ func (h *Host) handleLinkChange(nodeID identity.NodeID, notify func(*raft.Group,
 // HandleMessages implements transport.Receiver.
 func (h *Host) HandleMessages(from identity.NodeID, payload []byte) {
 	now, isDiskBacklogged := h.config.Loop.Now(), h.isDiskBacklogged()
-	message := &h.message
+	message, hasEntries := &h.message, false
 	for reader := codec.NewReader(payload); reader.Len() > 0; {
 		raft.ReadMessage(&reader, message)
 		if err := reader.Err(); err != nil {
@@ -105,7 +105,7 @@ func (h *Host) HandleMessages(from identity.NodeID, payload []byte) {
 		message.From.NodeID, message.To.NodeID = from, h.nodeID
 		switch r := h.replicas[message.GroupID]; {
 		case message.Kind == raft.MessageReadProbe, message.Kind == raft.MessageReadProbeResponse:
-			h.handleProbeMessage(message)
+			h.handleProbeMessage(message, hasEntries)
 		case r == nil && h.isRetired(message.To.ReplicaID):
 			h.stats.StaleMessageCount++
 		case r == nil, isDiskBacklogged && len(message.Entries) > 0:
@@ -114,6 +114,7 @@ func (h *Host) HandleMessages(from identity.NodeID, payload []byte) {
 			if isStale := r.group.Step(message, now); isStale {
 				h.stats.StaleMessageCount++
 			}
+			hasEntries = hasEntries || len(message.Entries) > 0
 			r.markReady()
 		}
 		clear(message.Entries) // they reference payload
@@ -123,7 +124,7 @@ func (h *Host) HandleMessages(from identity.NodeID, payload []byte) {
 func (r *replica) sendMessage(message *raft.Message) {
 	var outbox *codec.Gather
 	if !r.isWithheld(message) && !r.host.isFutilePreVote(message) {
-		outbox = r.host.config.Transport.GetOutbox(message.To.NodeID)
+		outbox = r.host.config.Transport.GetOutbox(message.To.NodeID, getMaxMessageDelay(message))
 	}
 	if outbox == nil {
 		r.host.stats.DroppedMessageCount++

@@ -159,7 +159,7 @@ func (p *readProber) finishDecidedReads(pending *pendingReads, now time.Time) (i
 
 // sendProbeMessage addresses message to the peer's current process, and reports whether the link took it.
 func (h *Host) sendProbeMessage(to identity.NodeID, message *raft.Message) bool {
-	outbox := h.config.Transport.GetOutbox(to)
+	outbox := h.config.Transport.GetOutbox(to, getMaxMessageDelay(message))
 	if outbox == nil {
 		return false
 	}
@@ -168,7 +168,8 @@ func (h *Host) sendProbeMessage(to identity.NodeID, message *raft.Message) bool 
 	return true
 }
 
-func (h *Host) handleProbeMessage(message *raft.Message) {
+// handleProbeMessage lets the response to a probe that followsEntries in its frame wait for their acknowledgement.
+func (h *Host) handleProbeMessage(message *raft.Message, followsEntries bool) {
 	from := message.From.NodeID
 	// Each process numbers its rounds from 1, so a message of another process proves nothing.
 	if message.ToBootID != h.config.BootID || message.FromBootID != h.config.Transport.GetBootID(from) {
@@ -177,7 +178,7 @@ func (h *Host) handleProbeMessage(message *raft.Message) {
 	}
 	switch p := h.peers[from]; {
 	case message.Kind == raft.MessageReadProbe:
-		response := raft.Message{Kind: raft.MessageReadProbeResponse, ReadRound: message.ReadRound}
+		response := raft.Message{Kind: raft.MessageReadProbeResponse, ReadRound: message.ReadRound, IsDeferrable: followsEntries}
 		if p != nil {
 			response.Digest = p.followedDigest
 		}

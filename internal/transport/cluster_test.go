@@ -159,7 +159,7 @@ func (n *testNode) HandleHeartbeat(_ identity.NodeID, payload []byte) {
 
 // sendMessage reports whether the transport accepted message.
 func (n *testNode) sendMessage(to *testNode, message []byte) bool {
-	outbox := n.GetOutbox(to.nodeID)
+	outbox := n.GetOutbox(to.nodeID, 0)
 	if outbox != nil {
 		outbox.Tail = codec.AppendUvarint(outbox.Tail, uint64(len(message)))
 		outbox.AppendShared(message)

@@ -44,7 +44,7 @@ func TestLinkIsStableThroughSecondsOfDelay(t *testing.T) {
 
 func TestOneFrameCarriesAllMessagesOfAnIteration(t *testing.T) {
 	runSeeds(t, 2, func(t *testing.T, c *testCluster, local, remote *testNode) {
-		require.Nil(t, local.GetOutbox(remote.nodeID))
+		require.Nil(t, local.GetOutbox(remote.nodeID, 0))
 		c.connectNodes(local, remote)
 		frameCount := local.GetStats().SentFrameCount
 		var expected []string

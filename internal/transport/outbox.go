@@ -1,8 +1,12 @@
 package transport
 
 import (
+	"slices"
+	"time"
+
 	"github.com/churnlog/churnlog/internal/codec"
 	"github.com/churnlog/churnlog/internal/identity"
+	"github.com/churnlog/churnlog/internal/sched"
 )
 
 const (
@@ -23,8 +27,9 @@ const (
 
 // GetOutbox returns the buffer to which the caller appends exactly one message
 // for the peer. It returns nil while the link is down or over its byte bound,
-// and the caller then drops the message.
-func (t *Transport) GetOutbox(to identity.NodeID) *codec.Gather {
+// and the caller then drops the message. The message may wait up to maxDelay to share a
+// frame with later ones. With 0 it leaves at the next Flush, after all earlier ones.
+func (t *Transport) GetOutbox(to identity.NodeID, maxDelay time.Duration) *codec.Gather {
 	p := t.peers[to]
 	if p == nil || p.link == nil {
 		return nil
@@ -41,19 +46,28 @@ func (t *Transport) GetOutbox(to identity.NodeID) *codec.Gather {
 	}
 	if !p.isUnflushed {
 		p.isUnflushed, p.idleTime = true, 0
+		p.outboxStartTime, p.maxOutboxDelay = t.config.Loop.Now(), maxDelay
 		t.unflushed = append(t.unflushed, p)
 	}
+	p.maxOutboxDelay = min(p.maxOutboxDelay, maxDelay)
 	return &p.outbox
 }
 
-// Flush sends each outbox as one frame. It is called once per loop iteration.
+// Flush sends each outbox that is due as one frame. It is called once per loop iteration.
 func (t *Transport) Flush() {
-	for _, p := range t.unflushed {
+	now, nextDeadline := t.config.Loop.Now(), time.Time{}
+	t.unflushed = slices.DeleteFunc(t.unflushed, func(p *peer) bool {
+		if deadline := p.outboxStartTime.Add(p.maxOutboxDelay); now.Before(deadline) {
+			nextDeadline = sched.GetEarlier(nextDeadline, deadline)
+			return false
+		}
 		p.isUnflushed = false
 		p.flushOutbox()
+		return true
+	})
+	if !nextDeadline.IsZero() {
+		t.delayedFlush.ScheduleAfter(nextDeadline.Sub(now))
 	}
-	clear(t.unflushed)
-	t.unflushed = t.unflushed[:0]
 }
 
 // SendHeartbeats sends a heartbeat on every link now, in addition to the periodic one.

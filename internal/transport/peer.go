@@ -25,6 +25,9 @@ type peer struct {
 
 	outbox      codec.Gather // empty while the peer is down
 	isUnflushed bool
+	// While isUnflushed is set, the outbox is due maxOutboxDelay after outboxStartTime.
+	outboxStartTime time.Time
+	maxOutboxDelay  time.Duration
 
 	// calls wait for a response while the peer is up, and for a link while it is down.
 	calls           map[uint64]*call

@@ -122,11 +122,12 @@ type Transport struct {
 	connections []*connection // every open connection
 	lastCallID  uint64
 
-	ticker    sched.Timer // nil until SetIdentity
-	refresh   *sched.Trigger
-	stats     Stats
-	isRetired bool
-	isClosed  bool
+	ticker       sched.Timer // nil until SetIdentity
+	delayedFlush *sched.Trigger
+	refresh      *sched.Trigger
+	stats        Stats
+	isRetired    bool
+	isClosed     bool
 }
 
 // New returns a Transport without an identity. The caller sets a Directory and
@@ -137,6 +138,7 @@ func New(config Config) *Transport {
 	config.Versions = cmp.Or(config.Versions, version.Supported)
 	t := &Transport{config: config, handlers: map[string]requestHandler{}, peers: map[identity.NodeID]*peer{}}
 	t.refresh = sched.NewTrigger(config.Loop, func() { t.visitPeers((*peer).applyDirectory) })
+	t.delayedFlush = sched.NewTrigger(config.Loop, t.Flush)
 	return t
 }
 
@@ -235,9 +237,10 @@ func (t *Transport) Close() {
 	if t.isClosed {
 		return
 	}
-	t.Flush()
+	t.visitPeers((*peer).flushOutbox)
 	t.isClosed, t.observers = true, nil
 	t.refresh.Stop()
+	t.delayedFlush.Stop()
 	if t.ticker != nil {
 		t.ticker.Stop()
 	}
