@@ -2,7 +2,7 @@ package codec
 
 // minSharedBytes is the payload size from which one more element in a vectored
 // write costs less than a copy.
-const minSharedBytes = 4 << 10
+const minSharedBytes = 512
 
 // Gather builds the input of a vectored write. It references large payloads
 // instead of copying them. The zero value is empty.

@@ -111,7 +111,7 @@ type pipeline struct {
 
 func newPipeline(t testing.TB) *pipeline {
 	c := newIdleCluster(t, 5)
-	return &pipeline{nodes: c.nodes, now: c.Now(), command: make([]byte, 1024)}
+	return &pipeline{nodes: c.nodes, now: c.Now(), command: make([]byte, 256)} // small enough to be copied to gather.Tail
 }
 
 // runRoundTrip proposes entryCount commands, starts a read, and passes one encoded
