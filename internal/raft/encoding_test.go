@@ -43,7 +43,7 @@ var (
 		GroupID: 1, From: identity.Member{ReplicaID: 2}, To: identity.Member{ReplicaID: 3},
 		FromBootID: math.MaxUint64, ToBootID: 4, SessionID: 5, Term: 6, Kind: MessageCatchUp,
 		ShutdownPosition: Position{Index: 9, Term: 3},
-		IsRecovering:     true, IsRejected: true, EndsRecovery: true, IsUrgent: true,
+		IsRecovering:     true, IsRejected: true, EndsRecovery: true, IsUrgent: true, IsDeferrable: true,
 		Position: Position{Index: 10, Term: 3}, CommitIndex: 7, ReadRound: 8, RewindCount: 9, AcceptedIndex: 15, MatchIndex: 14,
 		Entries: sampleEntries, Sources: sampleMembers,
 	}

@@ -60,6 +60,29 @@ func TestOneFrameCarriesAllMessagesOfAnIteration(t *testing.T) {
 	})
 }
 
+func TestDeferredMessageWaitsForALaterOneOrItsDeadline(t *testing.T) {
+	const maxDelay = time.Millisecond
+	runSeeds(t, 2, func(t *testing.T, c *testCluster, local, remote *testNode) {
+		c.connectNodes(local, remote)
+		deferMessage := func(message string) {
+			outbox := local.GetOutbox(remote.nodeID, maxDelay)
+			outbox.Tail = codec.AppendBytes(outbox.Tail, []byte(message))
+			local.Flush()
+		}
+		frameCount := local.GetStats().SentFrameCount
+		deferMessage("first")
+		require.Equal(t, frameCount, local.GetStats().SentFrameCount)
+		local.sendMessage(remote, []byte("second"))
+		local.Flush()
+		deferMessage("third")
+		require.Equal(t, frameCount+1, local.GetStats().SentFrameCount)
+		c.RunFor(2 * maxDelay)
+		require.Equal(t, frameCount+2, local.GetStats().SentFrameCount)
+		c.RunFor(roundTripsTimeout)
+		require.Equal(t, []string{"first", "second", "third"}, remote.received)
+	})
+}
+
 func TestHeartbeatIsOrderedWithMessages(t *testing.T) {
 	runSeeds(t, 2, func(t *testing.T, c *testCluster, local, remote *testNode) {
 		c.connectNodes(local, remote)
