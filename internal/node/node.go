@@ -32,7 +32,7 @@ const (
 
 type node struct {
 	config     Config
-	loop       sched.Queue
+	loop       sched.Loop
 	core       *core.Core
 	kafka      *kafka.Server
 	telemetry  *telemetry.Service
@@ -92,6 +92,8 @@ func runIncarnation(ctx context.Context, config Config, logLimiter *logging.Limi
 		Logger:    config.Logger,
 		OnRetired: sync.OnceFunc(func() { close(n.retired) }),
 		OnFailure: n.reportFailure,
+
+		GetBatchInterval: n.loop.GetBatchInterval,
 	}, config.Config)
 	if n.core == nil {
 		n.loop.Close()

@@ -9,32 +9,30 @@ import (
 )
 
 const (
-	// maxBatchInterval bounds the wait for a batch whose followers are distant or stalled.
-	maxBatchInterval = 6 * time.Millisecond
-	// maxDeferral is how long a message that no append waits for may wait for the frame of a batch.
-	maxDeferral = 10 * time.Millisecond
+	// maxPausePerRequest bounds the pause that each request of a batch adds, except the first.
+	// Few requests gain little from a batch, and synchronous clients would lose throughput.
+	maxPausePerRequest = 1500 * time.Microsecond
 	// fullBatchBytes is the size from which waiting for more proposals saves little.
 	fullBatchBytes = 256 << 10
+	// maxDeferral is how long a deferrable message waits for the frame of a batch.
+	maxDeferral = sched.MaxBatchInterval + 4*time.Millisecond
 )
 
-// batcher is group commit for replication: proposals and read probes wait until the node's
-// previous batch has finished, and then share one WAL sync and one frame per peer. An idle
-// node delays nothing, and batches grow as the cluster slows down.
-// journal/replication-batches.md has the measurements.
+// batcher makes proposals and read probes wait for each other while the machine is short of
+// CPU time, so that they share one WAL sync and one frame per peer. All other messages,
+// acknowledgements included, leave at once. journal/replication-batches.md has the measurements.
 type batcher struct {
-	// timer starts an iteration at deadline.
-	timer *sched.Trigger
-	// isOpen is set from the start of a batch to the end of that iteration.
+	getInterval func() time.Duration
+	// timer starts an iteration at pausedUntil.
+	timer       *sched.Trigger
+	pausedUntil time.Time
+	// isOpen is set during an iteration that starts a batch.
 	isOpen bool
-	// number identifies the last batch, of which pendingCount proposals have not finished.
-	number       uint64
-	pendingCount int
-	deadline     time.Time
 
 	// waiting lists the replicas whose proposals.awaitsBatch is set.
 	waiting []*replica
-	// proposedBytes is the size of the proposals that arrived since the last batch.
-	proposedBytes int
+	// The calls of Propose since the last batch, and the size of their commands.
+	requestCount, proposedBytes int
 }
 
 // deferReplica reports whether the proposals of r must wait for the next batch, which then
@@ -50,34 +48,28 @@ func (b *batcher) deferReplica(r *replica) bool {
 	return true
 }
 
-// openIfDue runs once per iteration.
-func (b *batcher) openIfDue(now time.Time) {
-	if b.pendingCount > 0 && b.proposedBytes < fullBatchBytes && now.Before(b.deadline) {
-		if len(b.waiting) > 0 {
-			b.timer.ScheduleAfter(b.deadline.Sub(now))
-		}
+// startIteration starts a batch if one is due.
+func (b *batcher) startIteration(now time.Time) {
+	if b.isOpen = !now.Before(b.pausedUntil) || b.proposedBytes >= fullBatchBytes; !b.isOpen {
 		return
 	}
-	b.number++
-	b.isOpen, b.pendingCount, b.proposedBytes, b.deadline = true, 0, 0, now.Add(maxBatchInterval)
+	b.pausedUntil = now
+	if b.requestCount > 1 && b.getInterval != nil {
+		b.pausedUntil = now.Add(min(b.getInterval(), time.Duration(b.requestCount-1)*maxPausePerRequest))
+	}
 	for _, r := range b.waiting {
 		r.proposals.awaitsBatch = false
 		r.markReady()
 	}
 	clear(b.waiting)
-	b.waiting = b.waiting[:0]
+	b.waiting, b.requestCount, b.proposedBytes = b.waiting[:0], 0, 0
 }
 
-func (b *batcher) addProposal(proposal *Proposal) {
-	proposal.batchNumber = b.number
-	b.pendingCount++
-}
-
-func (b *batcher) removeProposal(proposal *Proposal) {
-	if proposal.batchNumber == b.number {
-		b.pendingCount--
+func (b *batcher) finishIteration(now time.Time) {
+	b.isOpen = false
+	if len(b.waiting) > 0 {
+		b.timer.ScheduleAfter(b.pausedUntil.Sub(now))
 	}
-	proposal.batchNumber = 0
 }
 
 func getMaxMessageDelay(message *raft.Message) time.Duration {

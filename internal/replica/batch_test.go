@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -12,36 +13,47 @@ import (
 	"github.com/churnlog/churnlog/internal/replica"
 )
 
-func TestProposalsDuringABatchShareTheNextOne(t *testing.T) {
+// startPause commits a batch of requestCount requests on a leader that is short of CPU time.
+func (f *fixture) startPause(t *testing.T, requestCount int) {
+	f.leader.BatchInterval = time.Second
+	var last *pendingAppend
+	for range requestCount {
+		last = f.startAppend(f.leader, "early", nil)
+	}
+	require.NoError(t, f.waitForOutcome(last))
+}
+
+// isSentAtOnce reports whether a proposal of value leaves the leader without a pause.
+func (f *fixture) isSentAtOnce(value string) bool {
+	sentBytes := f.leader.Transport.GetStats().SentBytes
+	f.startAppend(f.leader, value, nil)
+	return f.Simulator.RunUntil(time.Millisecond, func() bool { return f.leader.Transport.GetStats().SentBytes > sentBytes })
+}
+
+func TestRequestsWaitForTheNextBatch(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		var entryCounts []int
-		filterMessages(f.followers[0], func(message *raft.Message) bool {
-			if message.GroupID == f.groupID && len(message.Entries) > 0 {
-				entryCounts = append(entryCounts, len(message.Entries))
-			}
-			return true
-		})
-		var last *pendingAppend
-		for range 10 {
-			last = f.startAppend(f.leader, "value", nil)
-			f.Simulator.RunFor(10 * time.Microsecond)
-		}
-		require.NoError(t, f.waitForOutcome(last))
-		f.WaitUntil("the follower applies every append", func() bool { return len(f.readValues(f.followers[0])) == 10 })
-		require.Len(t, entryCounts, 2, "entries per message")
+		f.startPause(t, 20)
+		require.False(t, f.isSentAtOnce("late"))
+		f.Simulator.RunFor(40 * time.Millisecond)
+		require.Contains(t, f.readValues(f.leader), "late")
+
+		f.startPause(t, 20)
+		probeCount, reads := f.leader.Host.GetStats().ReadProbeCount, []replica.Read{{GroupID: f.groupID}}
+		f.leader.Host.ConfirmReads(reads, coretest.RequestTimeout, func() {})
+		f.Simulator.RunFor(time.Millisecond)
+		require.Equal(t, probeCount, f.leader.Host.GetStats().ReadProbeCount)
+		f.Simulator.RunFor(40 * time.Millisecond)
+		require.NotNil(t, reads[0].Machine)
 	})
 }
 
-func TestGroupWithoutQuorumDelaysTheNextBatchOnlyBriefly(t *testing.T) {
-	t.Parallel()
-	stalled, other := newGroupPair(t)
-	filterMessages(stalled.leader, func(message *raft.Message) bool { return message.GroupID != stalled.groupID })
-	uncommitted := stalled.startAppend(stalled.leader, "uncommitted", nil)
-	stalled.Simulator.RunFor(time.Millisecond)
-	next := other.startAppend(other.leader, "next", nil)
-	require.True(t, other.Simulator.RunUntil(20*time.Millisecond, func() bool { return next.isDone }))
-	require.NoError(t, next.Err)
-	require.False(t, uncommitted.isDone)
+func TestSynchronousClientAndFullBatchDoNotWait(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.startPause(t, 1)
+		require.True(t, f.isSentAtOnce("small"))
+		f.startPause(t, 20)
+		require.True(t, f.isSentAtOnce(strings.Repeat("v", largeValueBytes)))
+	})
 }
 
 func TestAppendAndReadShareOneFrameEachWay(t *testing.T) {

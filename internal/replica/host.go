@@ -49,6 +49,8 @@ type Config struct {
 	NewMachine func(assignment Assignment, directory string) statemachine.Machine
 	// GetUnwrittenBytes returns the bytes that machines have applied but not written.
 	GetUnwrittenBytes func() int64
+	// GetBatchInterval, if set, returns how long proposals may wait for each other.
+	GetBatchInterval func() time.Duration
 	// IsDiskFaulty reports whether damaged files cannot be overwritten.
 	IsDiskFaulty func() bool
 	// StartTransfer starts a catch-up.
@@ -115,7 +117,7 @@ func NewHost(config Config) *Host {
 		tail:      tail{maxAge: cmp.Or(config.MaxTailAge, defaultMaxTailAge), maxBytes: cmp.Or(config.MaxTailBytes, defaultMaxTailBytes)},
 	}
 	host.iteration = sched.NewTrigger(config.Loop, host.runIteration)
-	host.batch = batcher{timer: sched.NewTrigger(config.Loop, host.iteration.Schedule), number: 1}
+	host.batch = batcher{getInterval: config.GetBatchInterval, timer: sched.NewTrigger(config.Loop, host.iteration.Schedule)}
 	host.prober = newReadProber(host)
 	host.maintenance = sched.RepeatAligned(config.Loop, maintenanceInterval, host.runMaintenance)
 	config.Transport.SetReceiver(host)
@@ -145,12 +147,11 @@ func (h *Host) runIteration() {
 		h.applyAssignments(pending, now)
 	}
 	h.resumeReplays(now)
-	h.processReplicas(now) // may finish the last batch
-	h.batch.openIfDue(now)
+	h.batch.startIteration(now)
 	h.processReplicas(now)
-	h.prober.advance(now)
+	h.prober.advance(now)  // after the entries, so that a probe follows them in their frame
 	h.processReplicas(now) // those whose reads need a round of their own
-	h.batch.isOpen = false
+	h.batch.finishIteration(now)
 	h.config.Transport.Flush()
 	h.config.Store.Flush()
 	h.runCallbacks()

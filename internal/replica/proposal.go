@@ -41,8 +41,6 @@ type Proposal struct {
 	request  *request
 	position raft.Position
 	charge   windowCharge
-	// batchNumber is 0 unless the proposal is in the log and unfinished.
-	batchNumber uint64
 }
 
 type proposalQueue struct {
@@ -65,6 +63,7 @@ type proposalQueue struct {
 // every proposal has its outcome, which takes at most timeout.
 func (h *Host) Propose(proposals []*Proposal, timeout time.Duration, done func()) {
 	parent := h.newRequest(len(proposals), timeout, done)
+	h.batch.requestCount++
 	h.stats.ProposalCount += uint64(len(proposals))
 	for _, proposal := range proposals {
 		previous := proposal.Previous
@@ -97,7 +96,6 @@ func (h *Host) finishProposal(proposal *Proposal, leader Leader, err error) {
 	}
 	proposal.Leader, proposal.Err = leader, err
 	h.window.releaseCharge(proposal)
-	h.batch.removeProposal(proposal)
 	h.finishPart(proposal.request)
 	proposal.request = nil
 }
@@ -135,7 +133,6 @@ func (r *replica) appendHeldProposals(now time.Time) {
 			break
 		}
 		proposal.position = position
-		r.host.batch.addProposal(proposal)
 		appendedBytes += int64(len(proposal.Command))
 		queue.appended.PushBack(queue.held.PopFront())
 	}

@@ -86,7 +86,7 @@ func (p *readProber) advance(now time.Time) {
 		case batch.isOpen:
 			deadline = sched.GetEarlier(deadline, p.pausedUntil)
 		default:
-			deadline = sched.GetEarlier(deadline, batch.deadline)
+			deadline = sched.GetEarlier(deadline, batch.pausedUntil)
 		}
 	}
 	p.calls = slices.DeleteFunc(p.calls, func(pending pendingReads) bool { return len(pending.reads) == 0 })

@@ -17,7 +17,7 @@ const (
 	startCoalescingDelay = 200 * time.Microsecond
 	stopCoalescingDelay  = 110 * time.Microsecond
 	// A sample needs both its interval and its wake-ups, so an idle loop takes few.
-	minSampleInterval    = 500 * time.Millisecond
+	minSampleInterval    = 200 * time.Millisecond
 	minSampleWakeUpCount = 100
 )
 
@@ -32,8 +32,9 @@ type coalescer struct {
 	wakeUpCount       int
 
 	// sampleMutex is held by the goroutine that takes a sample.
-	sampleMutex sync.Mutex
-	lastSample  runQueueSample
+	sampleMutex   sync.Mutex
+	lastSample    runQueueSample
+	batchInterval batchInterval
 }
 
 // runQueueSample is the total wait of the process's threads for a core.
@@ -58,6 +59,7 @@ func (c *coalescer) recordWakeUp() {
 		go func() {
 			defer c.sampleMutex.Unlock()
 			c.addSample(readRunQueueSample())
+			c.batchInterval.addSample(readCPUSample())
 		}()
 	}
 }

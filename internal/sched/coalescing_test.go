@@ -26,7 +26,7 @@ func TestCoalescingFollowsRunQueueDelay(t *testing.T) {
 
 func TestCoalescingLoopRunsEveryTask(t *testing.T) {
 	loop := System{}.NewLoop()
-	loop.(*systemQueue).coalescer.isActive.Store(true)
+	loop.coalescer.isActive.Store(true)
 	results := make(chan int, 1)
 	for expected := range 20 {
 		loop.Post(func() { results <- expected })

@@ -17,9 +17,24 @@ func (System) Now() time.Time { return time.Now() }
 // NewQueue implements Scheduler.
 func (System) NewQueue(name string) Queue { return startQueue(name, nil) }
 
-// NewLoop returns a queue for an event loop. While the process is short of CPU time, it
+// Loop is the queue of an event loop. While the process is short of CPU time, it
 // delays tasks by up to a millisecond to run them in larger batches.
-func (System) NewLoop() Queue { return startQueue("loop", new(coalescer)) }
+type Loop struct {
+	Queue
+	coalescer *coalescer
+}
+
+// NewLoop returns a running Loop.
+func (System) NewLoop() Loop {
+	coalescer := new(coalescer)
+	return Loop{startQueue("loop", coalescer), coalescer}
+}
+
+// GetBatchInterval returns how long requests should accumulate to keep the machine below
+// saturation. It is 0 while most cores are idle, and is safe for concurrent use.
+func (l Loop) GetBatchInterval() time.Duration {
+	return time.Duration(l.coalescer.batchInterval.nanos.Load())
+}
 
 func startQueue(name string, coalescer *coalescer) Queue {
 	queue := &systemQueue{finished: make(chan struct{}), coalescer: coalescer}

@@ -68,7 +68,8 @@ func (m *machine) startProcess() {
 			p.checkRetirementNotice()
 			p.exitAfterGrace(func() { s.operator.handleRetirement(m) })
 		},
-		OnFailure: p.handleFailure,
+		OnFailure:        p.handleFailure,
+		GetBatchInterval: func() time.Duration { return s.scenario.batchInterval },
 	}, p.buildConfig())
 	if err != nil {
 		p.handleRefusedStart(err)

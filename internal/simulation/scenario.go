@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/churnlog/churnlog/internal/raft"
+	"github.com/churnlog/churnlog/internal/sched"
 )
 
 // scenario holds the settings that stay fixed during a run.
@@ -19,6 +20,7 @@ type scenario struct {
 
 	deadNodeTimeout   time.Duration
 	maxTailAge        time.Duration
+	batchInterval     time.Duration
 	scrubInterval     time.Duration
 	walFileBytes      int64
 	walBudgetBytes    int64
@@ -84,5 +86,6 @@ func drawScenario(random *rand.Rand) scenario {
 		drawn.raftLimits.MaxLagBytes = chooseOne[int64](random, 512, 8<<10)
 	}
 	drawn.mutesProbes = drawBool(random, 0.3)
+	drawn.batchInterval = chooseOne(random, 0, sched.MaxBatchInterval)
 	return drawn
 }

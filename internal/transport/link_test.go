@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/churnlog/churnlog/internal/codec"
 	"github.com/churnlog/churnlog/internal/identity"
 )
 
