@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -112,20 +113,20 @@ func TestPartsArriveIntactWithAndWithoutBuffers(t *testing.T) {
 }
 
 type countingConn struct {
-	net.Conn
+	syscall.RawConn
 	writeCount int
 }
 
-func (c *countingConn) Write(data []byte) (int, error) {
+func (c *countingConn) Write(callback func(uintptr) bool) error {
 	c.writeCount++
-	return c.Conn.Write(data)
+	return c.RawConn.Write(callback)
 }
 
 func TestBatchOf256KiBIsOneWrite(t *testing.T) {
 	client, server := newFixture(t).connectTLS()
 	MarkAuthenticated(server)
-	counter := &countingConn{Conn: client.socket.Conn}
-	client.socket.Conn = counter
+	counter := &countingConn{RawConn: client.socket.raw}
+	client.socket.raw = counter
 	requireTransfer(t, client, server, slices.Repeat([][]byte{make([]byte, 1<<10)}, 256)...)
 	require.Equal(t, 1, counter.writeCount)
 }

@@ -58,20 +58,22 @@ type bufferedSocket struct {
 	// record belongs to Read, whose calls crypto/tls serializes.
 	record recordCursor
 
-	readMutex      sync.Mutex
-	input          heldBytes
-	readErr        error
-	readDescriptor func(uintptr) bool // fillInput, allocated once
+	readMutex    sync.Mutex
+	input        heldBytes
+	readErr      error
+	readCallback func(uintptr) bool // fillInput, allocated once
 
 	// The reader writes too: crypto/tls answers alerts and key updates from Read.
-	writeMutex sync.Mutex
-	output     heldBytes // has a buffer only between holdWrites and flushWrites
+	writeMutex    sync.Mutex
+	output        heldBytes          // has a buffer only between holdWrites and flushWrites
+	unsent        []byte             // not empty only during sendBytes
+	writeCallback func(uintptr) bool // trySend, allocated once
 }
 
 func newBufferedSocket(tcp *net.TCPConn, admitted *admission) *bufferedSocket {
 	raw, _ := tcp.SyscallConn() // fails only for a nil socket
 	s := &bufferedSocket{Conn: tcp, tcp: tcp, raw: raw}
-	s.readDescriptor = s.fillInput
+	s.readCallback, s.writeCallback = s.fillInput, s.trySend
 	s.admission.Store(admitted)
 	return s
 }
@@ -89,7 +91,7 @@ func (s *bufferedSocket) readBytes(destination []byte) (int, error) {
 	s.readMutex.Lock()
 	defer s.readMutex.Unlock()
 	if s.input.buffer == nil {
-		if err := s.raw.Read(s.readDescriptor); err != nil {
+		if err := s.raw.Read(s.readCallback); err != nil {
 			return 0, err
 		}
 	}
@@ -112,7 +114,7 @@ func (s *bufferedSocket) fillInput(descriptor uintptr) (isDone bool) {
 	if s.input.buffer = acquireBuffer(); s.input.buffer == nil {
 		return true
 	}
-	readBytes, err := syscall.Read(int(descriptor), s.input.buffer[:])
+	readBytes, err := readDescriptor(descriptor, s.input.buffer[:])
 	if readBytes > 0 {
 		s.input.bytes = s.input.buffer[:readBytes]
 		return true
@@ -142,7 +144,7 @@ func (s *bufferedSocket) Write(record []byte) (int, error) {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	if s.output.buffer == nil {
-		return s.Conn.Write(record)
+		return s.sendBytes(record)
 	}
 	if len(s.output.bytes)+len(record) > bufferBytes {
 		if err := s.writeOutput(); err != nil {
@@ -164,9 +166,29 @@ func (s *bufferedSocket) writeOutput() error {
 	if len(s.output.bytes) == 0 {
 		return nil
 	}
-	_, err := s.Conn.Write(s.output.bytes)
+	_, err := s.sendBytes(s.output.bytes)
 	s.output.bytes = s.output.bytes[:0]
 	return err
+}
+
+// sendBytes requires writeMutex. It leaves waiting and error reporting to net.Conn.
+func (s *bufferedSocket) sendBytes(data []byte) (int, error) {
+	s.unsent = data
+	_ = s.raw.Write(s.writeCallback) // after an error, unsent is not empty
+	sentBytes := len(data) - len(s.unsent)
+	if s.unsent = nil; sentBytes == len(data) {
+		return sentBytes, nil
+	}
+	laterBytes, err := s.Conn.Write(data[sentBytes:])
+	return sentBytes + laterBytes, err
+}
+
+// trySend is the callback of syscall.RawConn.Write.
+func (s *bufferedSocket) trySend(descriptor uintptr) (isDone bool) {
+	if sentBytes, err := writeDescriptor(descriptor, s.unsent); err == nil {
+		s.unsent = s.unsent[sentBytes:]
+	}
+	return true
 }
 
 func (s *bufferedSocket) endAdmission() {
