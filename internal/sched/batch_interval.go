@@ -26,6 +26,8 @@ type batchInterval struct {
 // cpuSample is the total time of the machine's cores, in seconds.
 type cpuSample struct{ busyTime, spareTime float64 }
 
+func (b *batchInterval) get() time.Duration { return time.Duration(b.nanos.Load()) }
+
 // addSample moves the interval halfway to the one that suits the time since the last sample.
 func (b *batchInterval) addSample(sample cpuSample) {
 	busyTime, spareTime := sample.busyTime-b.lastSample.busyTime, sample.spareTime-b.lastSample.spareTime

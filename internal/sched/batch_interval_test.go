@@ -21,6 +21,6 @@ func TestBatchIntervalFollowsUtilization(t *testing.T) {
 		for range 20 {
 			b.addSample(cpuSample{b.lastSample.busyTime + step.busyTime, b.lastSample.spareTime + step.spareTime})
 		}
-		require.InDelta(t, step.expected, b.nanos.Load(), float64(time.Microsecond), "%+v", step)
+		require.InDelta(t, step.expected, b.get(), float64(time.Microsecond), "%+v", step)
 	}
 }

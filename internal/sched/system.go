@@ -33,7 +33,7 @@ func (System) NewLoop() Loop {
 // GetBatchInterval returns how long requests should accumulate to keep the machine below
 // saturation. It is 0 while most cores are idle, and is safe for concurrent use.
 func (l Loop) GetBatchInterval() time.Duration {
-	return time.Duration(l.coalescer.batchInterval.nanos.Load())
+	return l.coalescer.batchInterval.get()
 }
 
 func startQueue(name string, coalescer *coalescer) Queue {
