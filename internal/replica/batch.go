@@ -59,7 +59,7 @@ func (b *batcher) startIteration(now time.Time) {
 	}
 	for _, r := range b.waiting {
 		r.proposals.awaitsBatch = false
-		r.markReady()
+		r.addToReadyList()
 	}
 	clear(b.waiting)
 	b.waiting, b.requestCount, b.proposedBytes = b.waiting[:0], 0, 0

@@ -52,9 +52,16 @@ type replica struct {
 // markReady makes the next iteration process the replica.
 func (r *replica) markReady() {
 	if !r.isReady {
+		r.addToReadyList()
+		r.host.iteration.Schedule()
+	}
+}
+
+// addToReadyList is markReady for an iteration that has yet to process its replicas.
+func (r *replica) addToReadyList() {
+	if !r.isReady {
 		r.isReady = true
 		r.host.readyReplicas = append(r.host.readyReplicas, r)
-		r.host.iteration.Schedule()
 	}
 }
 
