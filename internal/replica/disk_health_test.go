@@ -27,7 +27,8 @@ func TestLeaderWithStalledDiskHandsOverAndReturnsLater(t *testing.T) {
 }
 
 func TestStallIsDetectedBehindACommitThatSucceeded(t *testing.T) {
-	runWithFixture(t, func(_ *testing.T, f *fixture) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.Simulator.RunFor(time.Second / 2) // the last writes of the set-up finish
 		syncCount := f.leader.Store.GetStats().WAL.SyncCount
 		f.startAppend(f.leader, "synced", nil)
 		f.Simulator.RunUntil(time.Second, func() bool { return f.leader.Store.GetQueuedBytes() > 0 })
@@ -36,6 +37,8 @@ func TestStallIsDetectedBehindACommitThatSucceeded(t *testing.T) {
 		f.startAppend(f.leader, "stalled", nil)
 		f.Simulator.RunUntil(time.Second, func() bool { return f.leader.Store.GetStats().WAL.SyncCount > syncCount })
 		stallDisk(f.leader, time.Hour)
+		f.Simulator.RunFor(time.Second)
+		require.Positive(t, f.leader.Store.GetQueuedBytes(), "the two entries must not share a sync")
 		f.waitForNewLeader()
 	})
 }
