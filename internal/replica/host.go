@@ -201,7 +201,6 @@ func (h *Host) runMaintenance() {
 	now := h.config.Loop.Now()
 	h.updateDiskHealth(now)
 	h.window.startEpoch()
-	h.decayResponseTimes()
 	hasRecovered := h.nodeID != 0 && h.reconciliation == nil
 	for _, r := range h.sortedReplicas {
 		hasRecovered = hasRecovered && !r.group.IsRecovering()

@@ -16,7 +16,6 @@ type peer struct {
 	replicas []*replica // sorted by GroupID
 	heartbeatState
 	probeState
-	responseTimer
 }
 
 // updatePeers derives r.peerIDs from r.observed: the other members, and the leader,
@@ -114,9 +113,6 @@ func (h *Host) HandleMessages(from identity.NodeID, payload []byte) {
 		default:
 			if isStale := r.group.Step(message, now); isStale {
 				h.stats.StaleMessageCount++
-			}
-			if p := h.peers[from]; p != nil && message.Kind == raft.MessageAppendResponse && !message.IsDeferrable {
-				p.recordResponse(now)
 			}
 			hasEntries = hasEntries || len(message.Entries) > 0
 			r.markReady()

@@ -121,7 +121,7 @@ func (p *readProber) probePeers(r *replica) (peerCount int) {
 		}
 		state.probedRound = p.lastRound
 		peerCount++
-		if !p.host.sendProbeMessage(nodeID, &raft.Message{Kind: raft.MessageReadProbe, ReadRound: p.lastRound, IsDeferrable: p.host.batch.pausedUntil.After(p.host.config.Loop.Now())}) {
+		if !p.host.sendProbeMessage(nodeID, &raft.Message{Kind: raft.MessageReadProbe, ReadRound: p.lastRound}) {
 			state.abandonProbes()
 			continue
 		}

@@ -86,7 +86,6 @@ func (r *replica) handleOutput(now time.Time, machineState []byte) {
 		host.tail.addEntries(r, output.Write.Entries, now)
 	}
 	for index := range output.Messages {
-		r.deferSlowFollower(&output.Messages[index], now)
 		r.sendMessage(&output.Messages[index])
 	}
 	if len(output.Committed) > 0 {
