@@ -65,7 +65,7 @@ func TestClientSkipsDeadSilentAndEmptyNodes(t *testing.T) {
 	silent, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer silent.Close()
-	client := nodetest.NewClient(t, nodetest.FindFreeAddresses(t, 1)[0], silent.Addr().String(), empty.AdminListenAddress, member.AdminListenAddress)
+	client := nodetest.NewClient(t, nodetest.ReservePorts(t).AdminAddress, silent.Addr().String(), empty.AdminListenAddress, member.AdminListenAddress)
 	status, err := client.GetCluster(nodetest.NewContext(t))
 	require.NoError(t, err)
 	require.Equal(t, member.Name, status.ControllerLeader)

@@ -14,6 +14,7 @@ import (
 	"github.com/churnlog/churnlog/internal/admin"
 	"github.com/churnlog/churnlog/internal/devcluster"
 	"github.com/churnlog/churnlog/internal/metadata"
+	"github.com/churnlog/churnlog/internal/ports"
 )
 
 const (
@@ -68,12 +69,12 @@ func checkLocalCluster(config devcluster.Config) error {
 	if err := checkCount("nodes", config.NodeCount, maxLocalNodeCount); err != nil || config.BasePort == 0 {
 		return err
 	}
-	return checkCount("base-port", config.BasePort, math.MaxUint16+1-devcluster.PortsPerNode*config.NodeCount)
+	return checkCount("base-port", config.BasePort, math.MaxUint16+1-ports.BlockSize*config.NodeCount)
 }
 
 func runDevCluster(command *cobra.Command, config devcluster.Config) (err error) {
 	cluster, err := devcluster.New(config)
-	if errors.Is(err, devcluster.ErrPortInUse) {
+	if errors.Is(err, ports.ErrInUse) {
 		return fmt.Errorf("%w; stop the other process or choose another --base-port", err)
 	}
 	if err != nil {

@@ -78,7 +78,7 @@ func TestFollowEndsWithAnInterruptOrItsTopic(t *testing.T) {
 }
 
 func TestUnreachableBrokersAreNamed(t *testing.T) {
-	address := nodetest.FindFreeAddresses(t, 1)[0]
+	address := nodetest.ReservePorts(t).KafkaAddress
 	outcome := testShell{t: t}.requireExit(exitFailure, "read events --timeout 200ms --brokers "+address)
 	require.Contains(t, outcome.stderr, "--brokers "+address)
 }

@@ -56,7 +56,7 @@ func requireDocument[Document any](s testShell, commandLine string) Document {
 }
 
 func TestUsageErrorsNameTheCause(t *testing.T) {
-	shell := newTestShell(t, nodetest.FindFreeAddresses(t, 1)[0])
+	shell := newTestShell(t, nodetest.ReservePorts(t).AdminAddress)
 	for commandLine, expectedMessage := range map[string]string{
 		"":                                       "a command is required",
 		"node":                                   "a command is required",

@@ -12,16 +12,16 @@ import (
 
 func TestServeRunsFromEnvironmentUntilCanceled(t *testing.T) {
 	t.Parallel()
-	addresses := nodetest.FindFreeAddresses(t, 3)
+	block := nodetest.ReservePorts(t)
 	shell := testShell{t: t, environment: map[string]string{
 		"CHURNLOG_NAME":         "host-0",
 		"CHURNLOG_ZONE":         "zone-a",
 		"CHURNLOG_DATA_DIR":     t.TempDir(),
 		"CHURNLOG_RUNTIME_DIR":  t.TempDir(),
-		"CHURNLOG_KAFKA_LISTEN": addresses[0],
-		"CHURNLOG_PEER_LISTEN":  addresses[1],
-		"CHURNLOG_ADMIN_LISTEN": addresses[2],
-		"CHURNLOG_ADMIN":        addresses[2],
+		"CHURNLOG_KAFKA_LISTEN": block.KafkaAddress,
+		"CHURNLOG_PEER_LISTEN":  block.PeerAddress,
+		"CHURNLOG_ADMIN_LISTEN": block.AdminAddress,
+		"CHURNLOG_ADMIN":        block.AdminAddress,
 	}}
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
@@ -32,7 +32,7 @@ func TestServeRunsFromEnvironmentUntilCanceled(t *testing.T) {
 	cluster := requireDocument[admin.Cluster](shell, "status --wait-for Balanced")
 	require.Equal(t, result.ClusterID, cluster.ClusterID)
 	require.True(t, cluster.IsBalanced)
-	require.Regexp(t, `host-0 +1 +1 +zone-a +active +yes +1 +1 .*`+addresses[0], shell.requireExit(exitSuccess, "node list").stdout)
+	require.Regexp(t, `host-0 +1 +1 +zone-a +active +yes +1 +1 .*`+block.KafkaAddress, shell.requireExit(exitSuccess, "node list").stdout)
 	require.Contains(t, shell.requireExit(exitFailure, "init").stderr, "Run `churnlog status`")
 	require.Contains(t, shell.requireExit(exitFailure, "serve").stderr, shell.environment["CHURNLOG_DATA_DIR"])
 

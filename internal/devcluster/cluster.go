@@ -18,6 +18,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/admin"
 	"github.com/churnlog/churnlog/internal/auth"
+	"github.com/churnlog/churnlog/internal/ports"
 	"github.com/churnlog/churnlog/internal/storage/vfs"
 )
 
@@ -94,24 +95,31 @@ func formatNodeName(index int) string { return fmt.Sprintf("host-%d", index+1) }
 func (c *Cluster) AddNode() (*Node, error) {
 	index := len(c.Nodes)
 	name := formatNodeName(index)
-	ports, err := reservePorts(c.config.BasePort, index)
+	block, err := c.assignPorts(index)
 	if err != nil {
 		return nil, fmt.Errorf("assign ports to %s: %w", name, err)
 	}
 	directory := filepath.Join(c.Directory, name)
 	node := &Node{
 		Name:             name,
-		KafkaAddress:     ports.getAddress(kafkaPortOffset),
-		PeerAddress:      ports.getAddress(peerPortOffset),
-		AdminAddress:     ports.getAddress(adminPortOffset),
+		KafkaAddress:     block.KafkaAddress,
+		PeerAddress:      block.PeerAddress,
+		AdminAddress:     block.AdminAddress,
 		DataDirectory:    filepath.Join(directory, "data"),
 		RuntimeDirectory: filepath.Join(directory, "run"),
 		LogPath:          filepath.Join(directory, "serve.log"),
 		cluster:          c,
-		ports:            ports,
+		ports:            block,
 	}
 	c.Nodes = append(c.Nodes, node)
 	return node, nil
+}
+
+func (c *Cluster) assignPorts(nodeIndex int) (ports.Block, error) {
+	if c.config.BasePort == 0 {
+		return ports.Reserve()
+	}
+	return ports.NewBlock(c.config.BasePort + ports.BlockSize*nodeIndex)
 }
 
 // ListKafkaAddresses returns the Kafka address of every node.
@@ -156,7 +164,7 @@ func (c *Cluster) Close() error {
 	for _, node := range c.Nodes {
 		killing.Go(func() {
 			node.Kill()
-			node.ports.release()
+			node.ports.Release()
 		})
 	}
 	killing.Wait()

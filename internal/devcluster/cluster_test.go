@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/churnlog/churnlog/internal/ports"
 )
 
 // TestMain lets the test binary stand in for a node, and for the parent of one.
@@ -103,8 +105,8 @@ func TestBusyOrInvalidPortIsNamed(t *testing.T) {
 	node := newTestCluster(t, Config{NodeCount: 1}).Nodes[0]
 	require.NoError(t, node.Start())
 	waitForListener(t, node.KafkaAddress, true)
-	_, err := New(Config{NodeCount: 1, BasePort: node.ports.firstPort})
-	require.ErrorIs(t, err, ErrPortInUse)
+	_, err := New(Config{NodeCount: 1, BasePort: node.ports.FirstPort})
+	require.ErrorIs(t, err, ports.ErrInUse)
 	require.ErrorContains(t, err, node.KafkaAddress)
 
 	_, err = New(Config{NodeCount: 1, BasePort: 65534})

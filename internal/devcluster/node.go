@@ -13,6 +13,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"syscall"
+
+	"github.com/churnlog/churnlog/internal/ports"
 )
 
 // logTailBytes bounds the part of a log that an error quotes.
@@ -35,7 +37,7 @@ type Node struct {
 	ServeArguments []string
 
 	cluster *Cluster
-	ports   portBlock
+	ports   ports.Block
 	process atomic.Pointer[process] // the latest; nil before the first Start
 }
 

@@ -82,7 +82,7 @@ func startPrometheus(c *securedCluster) *prometheus {
 	}
 	runPromtool(t, "check", "config", filepath.Join(directory, "prometheus.yml"))
 
-	address := nodetest.FindFreeAddresses(t, 1)[0]
+	address := nodetest.ReservePorts(t).AdminAddress
 	command := exec.CommandContext(c.ctx, "prometheus", "--config.file=prometheus.yml", "--storage.tsdb.path=data", "--web.listen-address="+address)
 	command.Dir, command.Stderr = directory, t.Output()
 	require.NoError(t, command.Start())

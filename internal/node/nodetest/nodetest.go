@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"net"
 	"testing"
 	"time"
 
@@ -16,6 +15,7 @@ import (
 	"github.com/churnlog/churnlog/internal/auth/authtest"
 	"github.com/churnlog/churnlog/internal/core"
 	"github.com/churnlog/churnlog/internal/node"
+	"github.com/churnlog/churnlog/internal/ports"
 )
 
 // Timeout limits each wait of a test. Only a failing test reaches it.
@@ -28,31 +28,27 @@ func NewContext(t *testing.T) context.Context {
 	return ctx
 }
 
-// FindFreeAddresses returns distinct loopback addresses on which nothing listens.
-func FindFreeAddresses(t *testing.T, count int) []string {
-	addresses := make([]string, count)
-	for index := range addresses {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		require.NoError(t, err)
-		defer listener.Close()
-		addresses[index] = listener.Addr().String()
-	}
-	return addresses
+// ReservePorts returns loopback addresses on which no other test listens until t ends.
+func ReservePorts(t *testing.T) ports.Block {
+	block, err := ports.Reserve()
+	require.NoError(t, err)
+	t.Cleanup(block.Release)
+	return block
 }
 
 // NewConfig returns a valid configuration with free ports and empty directories.
 func NewConfig(t *testing.T, name string) node.Config {
-	addresses := FindFreeAddresses(t, 3)
+	block := ReservePorts(t)
 	return node.Config{
 		Config: core.Config{
 			Name:              name,
 			DataDirectory:     t.TempDir(),
 			RuntimeDirectory:  t.TempDir(),
-			PeerListenAddress: addresses[0],
+			PeerListenAddress: block.PeerAddress,
 			DeadNodeTimeout:   time.Hour,
 		},
-		KafkaListenAddress: addresses[1],
-		AdminListenAddress: addresses[2],
+		KafkaListenAddress: block.KafkaAddress,
+		AdminListenAddress: block.AdminAddress,
 		ShutdownTimeout:    time.Second,
 		RemovalGrace:       time.Second,
 		Logger:             slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", name),
