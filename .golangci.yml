@@ -11,8 +11,10 @@ linters:
   enable:
     - bodyclose
     - copyloopvar
+    - depguard
     - errorlint
     - exhaustive
+    - forbidigo
     - gocritic
     - intrange
     - misspell
@@ -23,6 +25,45 @@ linters:
     - unparam
     - usestdlibvars
   settings:
+    # Imports point down the layers of docs/architecture.md.
+    depguard:
+      rules:
+        consensus:
+          files: ["**/internal/raft/**", "!$test"]
+          list-mode: lax
+          allow:
+            - github.com/churnlog/churnlog/internal/codec
+            - github.com/churnlog/churnlog/internal/identity
+            - github.com/churnlog/churnlog/internal/sched
+          deny:
+            - { pkg: github.com/churnlog/churnlog/internal/, desc: raft performs no I/O }
+        replication:
+          files:
+            - "**/internal/{catchup,network,partition,repair,replica,storage,transport}/**"
+            - "!$test"
+          deny:
+            - { pkg: github.com/churnlog/churnlog/internal/metadata, desc: a higher layer }
+            - { pkg: github.com/churnlog/churnlog/internal/placement, desc: a higher layer }
+            - { pkg: github.com/churnlog/churnlog/internal/controller, desc: a higher layer }
+            - { pkg: github.com/churnlog/churnlog/internal/cluster, desc: a higher layer }
+            - { pkg: github.com/churnlog/churnlog/internal/coordinator, desc: a higher layer }
+            - { pkg: github.com/churnlog/churnlog/internal/forward, desc: a higher layer }
+            - { pkg: github.com/churnlog/churnlog/internal/recovery, desc: a higher layer }
+            - { pkg: github.com/churnlog/churnlog/internal/verify, desc: a higher layer }
+        core:
+          files:
+            - "**/internal/{catchup,cluster,controller,coordinator,core,forward,metadata,network,partition,placement,recovery,repair,replica,storage,telemetry,transport,verify}/**"
+            - "!$test"
+          deny:
+            - { pkg: github.com/churnlog/churnlog/internal/admin, desc: a higher layer }
+            - { pkg: github.com/churnlog/churnlog/internal/dashboard, desc: a higher layer }
+            - { pkg: github.com/churnlog/churnlog/internal/kafka, desc: a higher layer }
+    forbidigo:
+      forbid:
+        - pattern: ^time\.(After|AfterFunc|NewTicker|NewTimer|Now|Since|Sleep|Tick|Until)$
+          msg: deterministic packages get the time from a sched.Queue
+        - pattern: ^rand\.(Float|Int|N$|Perm|Read|Shuffle|Uint)
+          msg: deterministic packages get a *rand.Rand
     exhaustive:
       default-signifies-exhaustive: true
     nolintlint:
@@ -31,6 +72,11 @@ linters:
   exclusions:
     presets:
       - std-error-handling
+    rules:
+      - linters: [forbidigo]
+        path-except: internal/(catchup|cluster|controller|coordinator|core|forward|metadata|partition|placement|raft|recovery|repair|replica|storage(/segment|/wal)?|transport|verify)/[^/]+$
+      - linters: [forbidigo]
+        path: _test\.go$
 
 formatters:
   enable:

@@ -40,7 +40,7 @@ func TestFinishedMovesAreClosedInBatchesAndTheLastAtOnce(t *testing.T) {
 				case group.IsMoving() && status.Configuration.MoveOutcome != raft.MoveCompleted:
 					finishTimes[group.ID] = f.Simulator.Now()
 				case !group.IsMoving() && wasOpen:
-					delays, closingVersions[uint64(view.Version)] = append(delays, f.Simulator.Now().Sub(finishTime)), true
+					delays, closingVersions[view.Version] = append(delays, f.Simulator.Now().Sub(finishTime)), true
 					delete(finishTimes, group.ID)
 				}
 			}

@@ -136,11 +136,11 @@ func (c storedCluster) checkContent() {
 func (c storedCluster) runCommand(arguments, input string, environment ...string) string {
 	c.t.Helper()
 	command := exec.CommandContext(newTestContext(c.t), binaryPath, strings.Fields(arguments)...)
-	command.Env = append(environment,
-		"CHURNLOG_ADMIN="+strings.Join(c.ListAdminAddresses(), ","),
-		"CHURNLOG_BROKERS="+strings.Join(c.ListKafkaAddresses(), ","),
-		"CHURNLOG_SECRET_FILE="+c.secretPath,
-	)
+	command.Env = append([]string{
+		"CHURNLOG_ADMIN=" + strings.Join(c.ListAdminAddresses(), ","),
+		"CHURNLOG_BROKERS=" + strings.Join(c.ListKafkaAddresses(), ","),
+		"CHURNLOG_SECRET_FILE=" + c.secretPath,
+	}, environment...)
 	var errorOutput strings.Builder
 	command.Stdin, command.Stderr = strings.NewReader(input), &errorOutput
 	output, err := command.Output()
