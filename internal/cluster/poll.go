@@ -6,9 +6,10 @@ import (
 )
 
 // handlePoll answers for this node and for all nodes below it in the tree. A poll that
-// arrives by several paths is answered on the first.
+// arrives by several paths is answered on the first. One that a later poll has overtaken is
+// not answered, or the two would follow each other around a cycle of watchers.
 func (a *Agent) handlePoll(_ identity.NodeID, poll controller.Poll, respond func([]controller.NodeHealth, error)) {
-	if poll.ID == a.lastPollID {
+	if !poll.ID.IsAfter(a.lastPollID) {
 		respond(nil, nil)
 		return
 	}

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -39,6 +40,11 @@ type Poll struct {
 type PollID struct {
 	Term  raft.Term `cbor:"1,keyasint"`
 	Count uint64    `cbor:"2,keyasint"`
+}
+
+// IsAfter reports whether id belongs to a later term than other, or to a later poll of its term.
+func (id PollID) IsAfter(other PollID) bool {
+	return cmp.Or(cmp.Compare(id.Term, other.Term), cmp.Compare(id.Count, other.Count)) > 0
 }
 
 // Forward sends p to nodeIDs and calls done with the answers, early enough for the
