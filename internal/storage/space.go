@@ -169,5 +169,10 @@ func (r *reserveFile) release() bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.isAllocated, r.releaseTime = false, r.config.Scheduler.Now()
-	return r.config.FS.Remove(r.config.getPath(reserveFileName)) == nil
+	path := r.config.getPath(reserveFileName)
+	if file, err := r.config.FS.Open(path); err == nil {
+		_ = file.Truncate(0) // Remove frees the space too, but possibly after the caller's retry
+		file.Close()
+	}
+	return r.config.FS.Remove(path) == nil
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/churnlog/churnlog/internal/sched"
 	"github.com/churnlog/churnlog/internal/storage/vfs"
 	"github.com/churnlog/churnlog/internal/storage/vfs/vfstest"
 )
@@ -104,4 +105,21 @@ func TestCrashesOnADiskThatKeepsFillingKeepAcknowledgedState(t *testing.T) {
 		test.syncWAL()
 		require.Empty(t, test.failures)
 	}
+}
+
+func TestReleasedReserveIsFreeAtOnceAlsoIfRemovalIsGradual(t *testing.T) {
+	fileSystem := vfs.NewPacedOS()
+	defer fileSystem.Close()
+	config := Config{FS: fileSystem, Scheduler: sched.System{}, DataDirectory: t.TempDir(), WALFileBytes: 64 << 20}
+	reserve := reserveFile{config: &config}
+	reserve.allocate()
+	file, err := fileSystem.Open(config.getPath(reserveFileName))
+	require.NoError(t, err)
+	defer file.Close()
+
+	require.True(t, reserve.release())
+	sizeBytes, err := file.Size()
+	require.NoError(t, err)
+	require.Zero(t, sizeBytes)
+	require.False(t, reserve.release())
 }
