@@ -10,6 +10,8 @@ import (
 const (
 	// refillTimeout is the time without a transfer after which a refill is over.
 	refillTimeout = 5 * time.Second
+	// minFilledFraction of the mean replica count separates a refill from ordinary balancing.
+	minFilledFraction = 0.8
 	// rebalanceRateDivisor applies to moves that neither an operator nor a group waits for.
 	rebalanceRateDivisor = 6
 )
@@ -46,8 +48,8 @@ func (c *Core) getMinRateDivisor(groupIDs []identity.GroupID) int {
 	return len(targets)
 }
 
-// refillDetector tells whether the current series of transfers began with the process, or
-// with moves that at least doubled the node's replicas.
+// refillDetector tells whether the node was underfilled when the current series of
+// transfers began.
 type refillDetector struct {
 	isRefilling    bool
 	lastTransferAt time.Time
@@ -55,15 +57,33 @@ type refillDetector struct {
 
 func (d *refillDetector) observeTransfers(view *metadata.View, self identity.NodeID, now time.Time) {
 	if now.Sub(d.lastTransferAt) > refillTimeout {
-		groupCount, incomingCount := 0, 0
-		for group := range view.GroupsOnNode(self) {
-			if groupCount++; group.Move.Add.NodeID == self {
-				incomingCount++
-			}
-		}
-		d.isRefilling = 2*incomingCount >= groupCount
+		d.isRefilling = isUnderfilled(view, self)
 	}
 	d.lastTransferAt = now
+}
+
+// isUnderfilled compares the complete replicas of a node with the mean of the nonempty nodes
+// in its zone. A replica that is being moved counts once toward that mean.
+func isUnderfilled(view *metadata.View, nodeID identity.NodeID) bool {
+	node, _ := view.GetNode(nodeID)
+	isInZone := map[identity.NodeID]bool{}
+	for other := range view.Nodes() {
+		if other.Zone == node.Zone && view.CountReplicas(other.ID) > 0 {
+			isInZone[other.ID] = true
+		}
+	}
+	completeCount, zoneReplicaCount := 0, 0
+	for group := range view.Groups() {
+		for member := range group.Members() {
+			if member.NodeID == nodeID && member != group.Move.Add {
+				completeCount++
+			}
+			if isInZone[member.NodeID] && member != group.Move.Remove {
+				zoneReplicaCount++
+			}
+		}
+	}
+	return float64(completeCount*len(isInZone)) < minFilledFraction*float64(zoneReplicaCount)
 }
 
 // isAtRisk reports whether group has lost a voter and cannot lose another.

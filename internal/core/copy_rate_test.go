@@ -86,7 +86,7 @@ func TestReplacementGetsTheWholeMinimumRate(t *testing.T) {
 	f.requireDivisor(1, f.Nodes[6:])
 }
 
-func TestOnlyARefillGetsTheWholeMinimumRateForRebalancing(t *testing.T) {
+func TestRefillKeepsTheWholeMinimumRateAfterAPauseAndARestart(t *testing.T) {
 	f := newRateFixture(t, 5)
 	added := f.AddNode("added")
 	added.Config.CatchUpBytesPerSecond = 100 // about one group per second
@@ -95,5 +95,21 @@ func TestOnlyARefillGetsTheWholeMinimumRateForRebalancing(t *testing.T) {
 	f.requireDivisor(1, f.Nodes[7:])
 
 	added.CatchUp.Close() // its transfers end, as if the remaining moves had opened later
+	f.requireDivisor(1, f.Nodes[7:])
+
+	added.Kill()
+	added.Config.CatchUpBytesPerSecond = 1
+	added.Start()
+	f.requireDivisor(1, f.Nodes[7:])
+}
+
+func TestFilledNodeGetsAFractionOfTheMinimumRateForRebalancing(t *testing.T) {
+	f := newRateFixture(t, 5)
+	added := f.AddNode("added")
+	added.Config.CatchUpBytesPerSecond = 100
+	added.Start()
+	f.requireDivisor(1, f.Nodes[7:])
+	f.WaitUntil("three moves remain", func() bool { return added.Agent.GetView().CountMoves() <= 3 })
+	added.CatchUp.Close()
 	f.requireDivisor(6, f.Nodes[7:])
 }
