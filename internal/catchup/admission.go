@@ -16,14 +16,23 @@ const (
 	minBytesPerSecond = 200 << 20
 	// smallGapChunks is the largest gap that needs no admission.
 	smallGapChunks = 4
+	// maxPendingChunks bounds the unanswered requests, and so the queues in the network. It
+	// covers the minimum rate at a round trip of 160 ms.
+	maxPendingChunks = 32
+	// A chunk is in flight from its request until it is written. These two bound the chunks in
+	// flight, and so the receiver's memory. Their excess over maxPendingChunks keeps the
+	// network busy while later chunks wait for a delayed one, or for the disk.
+	transferWindowChunks = 96
+	nodeWindowChunks     = 128
 )
 
 var errDiskExhausted = errors.New("the disk is exhausted")
 
 // admission is the node-wide state that decides which transfer requests the next chunk.
 type admission struct {
-	trigger *sched.Trigger // runs admitTransfers
-	window  window
+	trigger       *sched.Trigger // runs admitTransfers
+	inFlightBytes int64
+	pendingBytes  int64 // of all streams
 	// largestLeadBytes is how much more the largest transfer has requested than the others.
 	largestLeadBytes int64
 	deficit          pacing.Deficit
@@ -86,7 +95,6 @@ func (s *Service) admitTransfers() {
 	largest := s.sortTransfers()
 	now, activeCount := s.config.Loop.Now(), 0
 	if s.admission.IsAdjustmentDue(now) {
-		s.admission.window.adjustSize(now)
 		s.admission.AdjustRate(s.admission.deficit.ComputeRate(s.getMinRate(), now), float64(s.config.MaxBytesPerSecond), now)
 	}
 	for _, t := range s.transfers {
@@ -100,7 +108,7 @@ func (s *Service) admitTransfers() {
 			}
 			activeCount++
 		}
-		for t.getRemainingBytes() > 0 && s.admission.window.hasTransferSpace(t.round.inFlightCount) {
+		for t.getRemainingBytes() > 0 && t.round.inFlightCount < transferWindowChunks {
 			if !s.canRequestChunk(now) {
 				return
 			}
@@ -129,7 +137,7 @@ func (t *Transfer) hasDiskSpace() bool {
 // canRequestChunk schedules another run if only the rate limit prevents a request.
 func (s *Service) canRequestChunk(now time.Time) bool {
 	a := &s.admission
-	if !a.window.hasNodeSpace() {
+	if a.inFlightBytes >= nodeWindowChunks*s.config.ChunkBytes || a.pendingBytes >= maxPendingChunks*s.config.ChunkBytes {
 		return false
 	}
 	if pause := a.GetPause(now); pause > 0 {
@@ -141,18 +149,18 @@ func (s *Service) canRequestChunk(now time.Time) bool {
 
 func (s *Service) chargeChunk(sizeBytes int64, isOfLargest bool, now time.Time) {
 	a := &s.admission
-	if isOfLargest {
-		a.largestLeadBytes = min(a.largestLeadBytes+sizeBytes, a.window.getSizeBytes())
+	if maxLeadBytes := maxPendingChunks * s.config.ChunkBytes; isOfLargest {
+		a.largestLeadBytes = min(a.largestLeadBytes+sizeBytes, maxLeadBytes)
 	} else {
-		a.largestLeadBytes = max(a.largestLeadBytes-sizeBytes, -a.window.getSizeBytes())
+		a.largestLeadBytes = max(a.largestLeadBytes-sizeBytes, -maxLeadBytes)
 	}
-	a.window.inFlightBytes += sizeBytes
+	a.inFlightBytes += sizeBytes
 	s.config.Volume.RecordGrowth(sizeBytes)
 	a.ChargeBytes(sizeBytes, now)
 	a.deficit.RecordTransfer(sizeBytes)
 }
 
 func (s *Service) releaseChunk(sizeBytes int64) {
-	s.admission.window.inFlightBytes -= sizeBytes
+	s.admission.inFlightBytes -= sizeBytes
 	s.admission.trigger.Schedule()
 }

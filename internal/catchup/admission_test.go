@@ -72,7 +72,7 @@ func TestHundredsOfSmallTransfersFinishQuicklyWithinTheMemoryBounds(t *testing.T
 			c.addGroup(identity.GroupID(2+index), int64(index%3*testChunkBytes)).startTransfer()
 		}
 		c.waitUntil(200*time.Millisecond, func() bool {
-			require.LessOrEqual(t, c.receiver.admission.window.inFlightBytes, int64(maxWindowChunks*testChunkBytes))
+			require.LessOrEqual(t, c.receiver.admission.inFlightBytes, int64(nodeWindowChunks*testChunkBytes))
 			source := c.nodes[firstFollowerID].server
 			require.Less(t, source.unsentBytes, int64((serverUnsentChunks+readQueueCount+1)*testChunkBytes))
 			for _, open := range source.sessions {

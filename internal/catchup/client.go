@@ -110,6 +110,7 @@ func (c *client) sendRequest(request sourceRequest, done func(result response, f
 	request.ID = c.lastRequestID
 	c.pending[request.ID] = pending
 	pending.stream.pendingBytes += pending.sizeBytes
+	c.service.admission.pendingBytes += pending.sizeBytes
 	pending.stream.Send(codec.Marshal(request))
 	return request.ID
 }
@@ -118,6 +119,8 @@ func (c *client) sendRequest(request sourceRequest, done func(result response, f
 func (c *client) removeRequest(requestID uint64) {
 	pending := c.pending[requestID]
 	pending.stream.pendingBytes -= pending.sizeBytes
+	c.service.admission.pendingBytes -= pending.sizeBytes
+	c.service.admission.trigger.Schedule()
 	delete(c.pending, requestID)
 }
 

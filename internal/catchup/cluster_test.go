@@ -146,9 +146,9 @@ func (c *testCluster) requireNoResources() {
 	for nodeID, node := range c.nodes {
 		actual := map[string]int{
 			"transfers": len(node.transfers), "clients": len(node.clients), "sessions": len(node.server.sessions),
-			"in-flight bytes": int(node.admission.window.inFlightBytes), "unsent bytes": int(node.server.unsentBytes),
+			"in-flight bytes": int(node.admission.inFlightBytes), "unsent bytes": int(node.server.unsentBytes),
 			"buffers": len(node.server.spareBuffers.buffers) + len(node.spareFrames.buffers), "open files": node.disk.CountOpenFiles(),
-			"connections": node.host.CountConnections(),
+			"pending bytes": int(node.admission.pendingBytes), "connections": node.host.CountConnections(),
 		}
 		for resource, count := range actual {
 			require.Zero(c.t, count, "%s of node %d", resource, nodeID)

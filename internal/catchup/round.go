@@ -164,7 +164,6 @@ func (r *round) writeChunk(arrived *chunk) {
 			r.inFlightCount--
 			t.service.releaseChunk(arrived.SizeBytes)
 			if t.checkDiskResult(r, err) {
-				t.service.admission.window.recentBytes += arrived.SizeBytes
 				t.service.spareFrames.recycleBuffer(arrived.frame)
 				t.retryDelay, t.failureCount = 0, 0
 				r.completeIfWritten()

@@ -119,11 +119,10 @@ func NewService(config Config) *Service {
 	config.ChunkBytes = min(cmp.Or(config.ChunkBytes, maxChunkBytes), maxChunkBytes)
 	s := &Service{config: config}
 	s.admission.trigger = sched.NewTrigger(config.Loop, s.admitTransfers)
-	s.admission.window.chunkBytes = config.ChunkBytes
 	s.writers = newDiskPool(&s.config, "catchup-write", writeQueueCount)
 	s.server = &server{config: &s.config, stats: &s.stats, readers: newDiskPool(&s.config, "catchup-read", readQueueCount)}
 	s.server.spareBuffers = bufferPool{sizeBytes: config.ChunkBytes, maxCount: serverUnsentChunks}
-	s.spareFrames = bufferPool{sizeBytes: responseTrailerBytes + config.ChunkBytes, maxCount: minWindowChunks}
+	s.spareFrames = bufferPool{sizeBytes: responseTrailerBytes + config.ChunkBytes, maxCount: nodeWindowChunks}
 	config.Transport.HandleStreams(s.server.acceptStream)
 	return s
 }

@@ -5,26 +5,33 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/churnlog/churnlog/internal/identity"
 )
 
-func TestWindowFollowsTheAchievedRate(t *testing.T) {
-	for roundTrip, expectedChunks := range map[time.Duration]int64{
-		400 * time.Millisecond:  maxWindowChunks,
-		1800 * time.Millisecond: minWindowChunks,
-	} {
+func TestSlowNetworkBoundsThePendingChunks(t *testing.T) {
+	runSeeds(t, 1, func(t *testing.T, c *testCluster) {
+		c.setRoundTrip(firstFollowerID, 400*time.Millisecond)
+		c.setRoundTrip(secondFollowerID, 400*time.Millisecond)
+		g, maxBytes := c.addGroup(2, 500*testChunkBytes).startTransfer(), int64(0)
+		c.waitUntil(testTimeout, func() bool {
+			maxBytes = max(maxBytes, c.receiver.admission.pendingBytes)
+			return g.isDone()
+		})
+		require.EqualValues(t, maxPendingChunks, maxBytes/testChunkBytes)
+	})
+}
+
+func TestStalledDiskBoundsTheChunksInFlight(t *testing.T) {
+	for groupCount, expectedChunks := range map[identity.GroupID]int64{1: transferWindowChunks, 3: nodeWindowChunks} {
 		runSeeds(t, 1, func(t *testing.T, c *testCluster) {
-			c.receiver.config.MaxBytesPerSecond = 1 << 40
-			groups := []*testGroup{c.addGroup(2, 500*testChunkBytes).startTransfer(), c.addGroup(3, 500*testChunkBytes).startTransfer()}
-			c.waitForChunks(1)
-			c.setRoundTrip(firstFollowerID, roundTrip)
-			c.setRoundTrip(secondFollowerID, roundTrip)
-			c.RunFor(windowTime)
-			maxBytes := int64(0)
-			c.waitUntil(2*testTimeout, func() bool {
-				maxBytes = max(maxBytes, c.receiver.admission.window.inFlightBytes)
-				return groups[0].isDone() && groups[1].isDone()
-			})
-			require.Equal(t, expectedChunks, maxBytes/testChunkBytes)
+			for index := range groupCount {
+				c.addGroup(2+index, 500*testChunkBytes).startTransfer().log.fileBytes = 20 * testChunkBytes
+			}
+			c.waitForChunks(10)
+			c.receiver.writers.close()
+			c.RunFor(testTimeout)
+			require.Equal(t, expectedChunks*testChunkBytes, c.receiver.admission.inFlightBytes)
 		})
 	}
 }
