@@ -48,6 +48,8 @@ and exclude CPU time, so they count hops and timers.
 
 ## Known costs
 
+Both were [removed later](growth.md).
+
 - Deltas are kept in memory only. When all nodes were killed within 2 s of a change, their stored versions differed, and about
   one full view per node was transferred (427 at 400 nodes).
 - The controller leader keeps a link to every member for liveness: 5 heartbeats per second and node in each direction. That has
