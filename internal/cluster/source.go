@@ -75,6 +75,8 @@ func (w *watcher) isSourceSuitable(ranks ranking) bool {
 	switch age := a.now().Sub(s.startedAt); {
 	case !s.isEstablished():
 		return a.soft.links[s.sourceID] || age < dialTimeout
+	case s.isBeingReplaced && w.hasContact():
+		return true
 	case !s.isFallback:
 		return ranks.compare(s.sourceID, a.GetNodeID()) < 0
 	case w.hasContact():
@@ -101,6 +103,8 @@ func (w *watcher) chooseSource() {
 		sourceID = a.drawSource(a.GetNodeID(), a.soft.isLive)
 	}
 	switch {
+	case sourceID != 0 && s.isEstablished() && w.hasContact() && !a.soft.links[sourceID]:
+		w.replaceSource(s, sourceID)
 	case sourceID != 0:
 		w.subscribe(sourceID, false)
 	case s != nil:
@@ -109,6 +113,23 @@ func (w *watcher) chooseSource() {
 		w.probeMembers() // all links also close when this node is retired
 	}
 	w.isRoot = sourceID == 0
+}
+
+// replaceSource keeps a source that works until sourceID has answered. After slow dials,
+// nodes would otherwise all return to the first sources of their joins.
+func (w *watcher) replaceSource(s *subscription, sourceID identity.NodeID) {
+	a := w.agent
+	s.isBeingReplaced = true
+	probeMethod.Call(a.config.Transport, sourceID, a.describePresence(), fallbackDuration, func(_ probeResponse, err error) {
+		s.isBeingReplaced = false
+		switch {
+		case !w.isCurrent(s):
+		case err != nil:
+			a.suspectNode(sourceID)
+		default:
+			w.subscribe(sourceID, false)
+		}
+	})
 }
 
 // drawSource returns a random one of the first eligible nodes that precede watcherID, or 0.

@@ -41,6 +41,7 @@ type subscription struct {
 	receivedCursor  softCursor // in the source's change log; zero until it has answered
 	publishedCursor softCursor // in the local change log
 	isPublishing    bool
+	isBeingReplaced bool // its successor is being dialed
 }
 
 func (s *subscription) isEstablished() bool { return s != nil && s.receivedCursor != softCursor{} }
