@@ -36,8 +36,9 @@ type planner struct {
 	// those, so a restart changes no threshold.
 	stayingNodeCount int
 	// slack is by how much more than 1 the replica counts of two nodes may differ.
-	slack          int
-	hasUnknownLoad bool
+	slack            int
+	meanReplicaCount int
+	hasUnknownLoad   bool
 
 	meanLeaderLoad, hotBytesPerSecond float64
 
@@ -107,7 +108,8 @@ func newPlanner(input Input, newReplicaCount int) *planner {
 	}
 	// Slack is only spent on avoiding new peers, which a small cluster never needs.
 	if p.stayingNodeCount > p.limits.SoftPeerLimit+1 {
-		p.slack = replicaCount / p.stayingNodeCount / slackDivisor
+		p.meanReplicaCount = replicaCount / p.stayingNodeCount
+		p.slack = p.meanReplicaCount / slackDivisor
 	}
 	return p
 }
