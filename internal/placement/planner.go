@@ -36,9 +36,8 @@ type planner struct {
 	// those, so a restart changes no threshold.
 	stayingNodeCount int
 	// slack is by how much more than 1 the replica counts of two nodes may differ.
-	slack            int
-	meanReplicaCount int
-	hasUnknownLoad   bool
+	slack          int
+	hasUnknownLoad bool
 
 	meanLeaderLoad, hotBytesPerSecond float64
 
@@ -108,8 +107,7 @@ func newPlanner(input Input, newReplicaCount int) *planner {
 	}
 	// Slack is only spent on avoiding new peers, which a small cluster never needs.
 	if p.stayingNodeCount > p.limits.SoftPeerLimit+1 {
-		p.meanReplicaCount = replicaCount / p.stayingNodeCount
-		p.slack = p.meanReplicaCount / slackDivisor
+		p.slack = replicaCount / p.stayingNodeCount / slackDivisor
 	}
 	return p
 }

@@ -56,7 +56,7 @@ func (p *planner) balanceReplicaCounts() {
 	for i := 0; i < len(p.nodesByCount) && !p.isPlanFull(); {
 		receiver := p.nodesByCount[i]
 		// After a move, index i holds the next node with the lowest count.
-		if isSaturated[receiver.index] || !receiver.isTarget || !p.canReceive(receiver) || !p.pullReplica(receiver) && !p.pullSharedReplica(receiver) {
+		if isSaturated[receiver.index] || !receiver.isTarget || !p.canReceive(receiver) || !p.pullReplica(receiver) {
 			isSaturated[receiver.index] = true
 			i++
 		}
@@ -94,40 +94,6 @@ func (p *planner) pullReplica(receiver *node) bool {
 	}
 	p.openMove(choice.best.group, choice.best.donor, receiver, metadata.ReasonRebalance)
 	return true
-}
-
-// pullSharedReplica fills a receiver within the slack, by a move that gives it no new peer.
-// That returns the last replicas which a drain has scattered, so that their links end.
-func (p *planner) pullSharedReplica(receiver *node) bool {
-	if p.slack == 0 || len(receiver.groups) >= p.meanReplicaCount {
-		return false
-	}
-	p.loadPeers(receiver)
-	var choice selection[donation]
-	for _, peer := range receiver.peers {
-		for _, g := range peer.groups {
-			if g.members[0] == peer || g.members[len(g.members)-1] == peer { // one of them is not the donor
-				p.offerSharedDonations(&choice, g, receiver)
-			}
-		}
-	}
-	if choice.isFound {
-		p.openMove(choice.best.group, choice.best.donor, receiver, metadata.ReasonRebalance)
-	}
-	return choice.isFound
-}
-
-func (p *planner) offerSharedDonations(choice *selection[donation], g *group, receiver *node) {
-	for _, donor := range g.members {
-		isNewPeer := func(member *node) bool { return member != donor && receiver.sharedCounts[member.index] == 0 }
-		if len(donor.groups) < len(receiver.groups)+2 || slices.ContainsFunc(g.members, isNewPeer) {
-			continue
-		}
-		if donor.isInService() && p.canSend(donor) && g.canMove(donor, receiver) && p.hasSpace(receiver, g) {
-			_, lostSharedCount := p.measureAffinity(g, donor, donor)
-			choice.offerCandidate(donation{donor, g}, rank{lostSharedCount})
-		}
-	}
 }
 
 func (p *planner) offerDonations(choice *selection[donation], donor, receiver *node) {
