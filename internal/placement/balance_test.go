@@ -69,6 +69,7 @@ func TestRebuildsTakeFewMovesAndKeepPeerCountsLow(t *testing.T) {
 		t.Logf("moves %d, minimum %d, replicas %+v, leaders %+v, peers %+v",
 			totalCount, minTotalCount, c.summarizeNodes(c.view.CountReplicas), c.summarizeNodes(c.countLeaders), peers)
 		require.InEpsilon(t, minTotalCount, totalCount, 0.1)
+		require.LessOrEqual(t, peers.mean, c.limits.SoftPeerLimit)
 		c.requireEven(c.countLeaders, 2)
 	})
 }

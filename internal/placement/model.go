@@ -50,6 +50,8 @@ type node struct {
 	sharedCounts []int32
 	// countIndex is the node's index in planner.nodesByCount, if it is in service.
 	countIndex int
+	// lastVisit is the planner.visitCount at which visitPeers last reached the node.
+	lastVisit int
 
 	id    identity.NodeID
 	name  string

@@ -2,7 +2,6 @@ package placement
 
 import (
 	"cmp"
-	"math/rand/v2"
 	"slices"
 	"sort"
 
@@ -30,7 +29,8 @@ type planner struct {
 	groups    []*group
 	// nodesByCount holds the nodes in service, by ascending replica count.
 	nodesByCount []*node
-	random       *rand.Rand
+	// visitCount is the number of calls of visitPeers.
+	visitCount int
 
 	// stayingNodeCount counts the nodes that are not leaving. Means are taken over
 	// those, so a restart changes no threshold.
@@ -87,7 +87,6 @@ func PlanChanges(input Input) Plan {
 func newPlanner(input Input, newReplicaCount int) *planner {
 	p := &planner{view: input.View, limits: input.Limits, blockerIndexes: map[blockerKey]int{}}
 	p.diskScale = float64(input.View.Settings.DiskLimitPercent) / float64(metadata.DefaultSettings().DiskLimitPercent)
-	p.random = rand.New(rand.NewPCG(input.View.Version, 0))
 	p.loadNodes(input.GetNodeStatus)
 	p.loadGroups(input.GetGroupLoad)
 	p.markWarmPartitions()
@@ -105,6 +104,10 @@ func newPlanner(input Input, newReplicaCount int) *planner {
 	slices.SortFunc(p.nodesByCount, func(a, b *node) int { return cmp.Or(len(a.groups)-len(b.groups), a.index-b.index) })
 	for i, n := range p.nodesByCount {
 		n.countIndex = i
+	}
+	// Slack is only spent on avoiding new peers, which a small cluster never needs.
+	if p.stayingNodeCount > p.limits.SoftPeerLimit+1 {
+		p.slack = replicaCount / p.stayingNodeCount / slackDivisor
 	}
 	return p
 }

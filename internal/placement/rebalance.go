@@ -82,6 +82,13 @@ func (p *planner) pullReplica(receiver *node) bool {
 	if !choice.isFound {
 		return false
 	}
+	fullest := choice.best.donor
+	minDonorCount = max(minDonorCount, len(fullest.groups)-p.slack)
+	for _, peer := range receiver.peers {
+		if peer != fullest && peer.isInService() && len(peer.groups) >= minDonorCount {
+			p.offerDonations(&choice, peer, receiver)
+		}
+	}
 	if !p.canSend(choice.best.donor) {
 		return false
 	}
@@ -114,9 +121,11 @@ func (p *planner) offerDonations(choice *selection[donation], donor, receiver *n
 			continue
 		}
 		sampleCount++
+		excessPeerCount, gainedSharedCount := p.measureAffinity(g, donor, receiver)
+		_, lostSharedCount := p.measureAffinity(g, donor, donor)
 		choice.offerCandidate(donation{donor, g}, rank{
-			penalizeIf(!p.canSend(donor)), -int64(len(donor.groups)), penalizeIf(g.isShard() != needsShard),
-			penalizeIf(g.leader == donor || g.isInternal), p.random.Int64(),
+			penalizeIf(!p.canSend(donor)), excessPeerCount, -int64(len(donor.groups)), penalizeIf(g.isShard() != needsShard),
+			penalizeIf(g.leader == donor || g.isInternal), lostSharedCount - gainedSharedCount,
 		})
 	}
 	z.isExhaustedDonor[donor.index] = isExhausted

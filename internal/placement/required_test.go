@@ -245,7 +245,7 @@ func TestCreatingGroupIsReplacedWhenMemberIsUnreachable(t *testing.T) {
 
 	c.restoreNode(5)
 	c.executePlan()
-	require.LessOrEqual(t, c.view.CountReplicas(6), 1, "only the controller group")
+	require.Zero(t, c.view.CountReplicas(6))
 	require.Equal(t, 13, c.view.CountGroups())
 	require.Zero(t, c.settle())
 }

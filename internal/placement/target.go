@@ -2,6 +2,10 @@ package placement
 
 import "math"
 
+// targetSampleSize is the number of least-loaded nodes that compete for a replica,
+// in addition to the peers of the group's members.
+const targetSampleSize = 4
+
 // chooseTarget returns the best node for a replica of g that replaces the one on
 // source, or that is added if source is nil. It returns nil if no node is eligible.
 //
@@ -12,14 +16,43 @@ func (p *planner) chooseTarget(g *group, source *node) *node {
 	if first == nil {
 		return nil
 	}
-	zoneCount := g.countInZone(first.zone, source)
+	zoneCount, maxReplicaCount := g.countInZone(first.zone, source), len(first.groups)+p.slack
 	var choice selection[*node]
-	for _, n := range p.nodesByCount[first.countIndex:p.countNodesBelow(len(first.groups)+1)] {
-		if !g.hasMember(n) && g.countInZone(n.zone, source) <= zoneCount && p.hasSpace(n, g) {
-			choice.offerCandidate(n, rank{penalizeIf(!p.canReceive(n)), p.random.Int64()})
+	offerIfEligible := func(n *node) bool {
+		if len(n.groups) > maxReplicaCount || g.hasMember(n) || g.countInZone(n.zone, source) > zoneCount || !p.hasSpace(n, g) {
+			return false
+		}
+		excessPeerCount, sharedCount := p.measureAffinity(g, source, n)
+		choice.offerCandidate(n, rank{penalizeIf(!p.canReceive(n)), excessPeerCount, int64(len(n.groups)), -sharedCount, n.sizeBytes})
+		return true
+	}
+	sampleCount := 0
+	for _, n := range p.nodesByCount[first.countIndex:p.countNodesBelow(maxReplicaCount+1)] {
+		if offerIfEligible(n) {
+			if sampleCount++; sampleCount == targetSampleSize {
+				break
+			}
 		}
 	}
+	p.visitPeers(g, source, func(peer *node) { offerIfEligible(peer) })
 	return choice.best
+}
+
+// visitPeers calls visit once for each peer of the members of g other than source.
+func (p *planner) visitPeers(g *group, source *node, visit func(*node)) {
+	p.visitCount++
+	for _, member := range g.members {
+		if member == source {
+			continue
+		}
+		p.loadPeers(member)
+		for _, peer := range member.peers {
+			if peer.lastVisit != p.visitCount {
+				peer.lastVisit = p.visitCount
+				visit(peer)
+			}
+		}
+	}
 }
 
 // findLeastLoadedTarget returns, of the eligible nodes that give g the best zone
@@ -57,4 +90,25 @@ func (p *planner) findMinZoneCount(g *group, source *node) int {
 		}
 	}
 	return minCount
+}
+
+// measureAffinity relates n to the members of g other than source. It returns the
+// number of peers beyond the soft limit that they and n would gain if n joined, and
+// the number of groups that they share with n, summed over the members.
+func (p *planner) measureAffinity(g *group, source, n *node) (excessPeerCount, sharedCount int64) {
+	p.loadPeers(n)
+	peerCount := len(n.peers)
+	for _, member := range g.members {
+		if member == source {
+			continue
+		}
+		if count := n.sharedCounts[member.index]; count > 0 {
+			sharedCount += int64(count)
+			continue
+		}
+		p.loadPeers(member)
+		excessPeerCount += penalizeIf(peerCount >= p.limits.SoftPeerLimit) + penalizeIf(len(member.peers) >= p.limits.SoftPeerLimit)
+		peerCount++
+	}
+	return excessPeerCount, sharedCount
 }
