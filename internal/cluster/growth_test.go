@@ -114,6 +114,22 @@ func TestNodeThatFailsWithItsOnlyObserverIsSuspected(t *testing.T) {
 	require.Less(t, waitForAllNodes(c, "suspects the node", func(n *coretest.Node) bool { return !n.Agent.IsLive(nodeID) }), 20*time.Second)
 }
 
+func TestNodesLeaveTheirFirstSourceDespiteSlowDials(t *testing.T) {
+	t.Parallel()
+	const nodeCount = 40
+	c := coretest.NewEmptyCluster(t, coretest.Config{Seed: 1, NodeCount: nodeCount, Configure: configureZones()})
+	founder, others := c.Nodes[0], c.Nodes[1:]
+	for _, from := range others {
+		for _, to := range others {
+			c.Fabric.SetDelay(from.HostName, to.HostName, 450*time.Millisecond)
+		}
+	}
+	_, err := coretest.Await(founder, founder.Agent.Init)
+	require.NoError(t, err)
+	c.Simulator.RunFor(30 * time.Second)
+	require.Less(t, founder.Transport.GetStats().LinkCount, nodeCount/4)
+}
+
 func TestControllerOutageCausesFewDials(t *testing.T) {
 	c, _ := startSparseCluster(t)
 	for _, voter := range listVoters(c, identity.ControllerGroupID)[2:] {

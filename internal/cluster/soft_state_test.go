@@ -91,3 +91,17 @@ func TestUnusableCursorReceivesWholeState(t *testing.T) {
 	require.Equal(t, expected, state.buildUpdate(foreignCursor, 9).Leaders)
 	require.Equal(t, minSoftChanges, state.changes.Len())
 }
+
+func TestEveryVisibleChangeRaisesTheVersion(t *testing.T) {
+	state := newSoftState(identity.Token{1}, func(softChange) {})
+	for index, change := range []func(){
+		func() { state.setAddresses(2, network.Addresses{Kafka: "host-2:9092"}) },
+		func() { state.mergePresence(presence{NodeID: 2, Generation: 1, IsSuspected: true}, 0) },
+		func() { state.setLink(2, true) },
+		func() { state.mergeLeader(leaderHint{GroupID: 2, Leader: replica.Leader{NodeID: 2, Term: 1}}, 0) },
+	} {
+		previous := state.version.Load()
+		change()
+		require.Greater(t, state.version.Load(), previous, "change %d", index)
+	}
+}

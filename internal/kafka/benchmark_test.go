@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/churnlog/churnlog/internal/replica"
 )
@@ -61,6 +62,24 @@ func BenchmarkFetch(b *testing.B) {
 				if actualBytes := len(client.receiveFrame()); actualBytes < expectedBytes {
 					b.Fatalf("response size: expected at least %d bytes, actual %d", expectedBytes, actualBytes)
 				}
+			}
+		})
+	}
+}
+
+// BenchmarkMetadata measures one request for 10,000 partitions on one loopback connection.
+func BenchmarkMetadata(b *testing.B) {
+	for _, isCached := range []bool{false, true} {
+		runSecurityModes(b, fmt.Sprint("cached=", isCached), Config{}, func(b *testing.B, h *harness, connect func() *rawClient) {
+			topic, client := h.createTopic("events", 10_000), connect()
+			require.NoError(b, client.socket.SetDeadline(time.Time{}))
+			frame := encodeRequest(&kmsg.MetadataRequest{Version: 12, Topics: []kmsg.MetadataRequestTopic{{Topic: &topic.Name}}}, 0)
+			for b.Loop() {
+				if !isCached {
+					h.cluster.updateState(func(*clusterState) {})
+				}
+				client.sendBytes(frame)
+				client.receiveFrame()
 			}
 		})
 	}
