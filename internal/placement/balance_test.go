@@ -211,21 +211,24 @@ func TestHeavySkewedLoadStopsMovingDespiteNoise(t *testing.T) {
 	})
 }
 
+// With 80 groups the loaded ones are hot, and their relief may leave leader counts uneven.
 func TestConcentratedLeaderLoadIsSpreadOnceAllLoadsAreKnown(t *testing.T) {
-	c := clusterShape{8, 1, 80, 5}.buildCluster(t)
-	for g := range c.view.Groups() {
-		if g.PreferredLeader == 3 {
-			c.loads[g.ID] = GroupLoad{BytesPerSecond: 10e6}
+	for groupCount, maxLeaderCountSpread := range map[int]int{80: 2, 96: 0} {
+		c := clusterShape{8, 1, groupCount, 5}.buildCluster(t)
+		for g := range c.view.Groups() {
+			if g.PreferredLeader == 3 {
+				c.loads[g.ID] = GroupLoad{BytesPerSecond: 10e6}
+			}
 		}
+		c.loads[identity.ControllerGroupID] = GroupLoad{IsUnknown: true}
+		require.Empty(t, c.executePlan().Operations)
+		delete(c.loads, identity.ControllerGroupID)
+		require.Zero(t, c.settle())
+		c.requireEven(c.countLeaders, maxLeaderCountSpread)
+		c.requireEven(func(id identity.NodeID) int {
+			return c.countGroups(func(g metadata.Group) bool { return g.PreferredLeader == id && c.loads[g.ID].BytesPerSecond > 0 })
+		}, 2)
 	}
-	c.loads[identity.ControllerGroupID] = GroupLoad{IsUnknown: true}
-	require.Empty(t, c.executePlan().Operations)
-	delete(c.loads, identity.ControllerGroupID)
-	require.Zero(t, c.settle())
-	c.requireEven(c.countLeaders, 2)
-	c.requireEven(func(id identity.NodeID) int {
-		return c.countGroups(func(g metadata.Group) bool { return g.PreferredLeader == id && c.loads[g.ID].BytesPerSecond > 0 })
-	}, 2)
 }
 
 func TestConcentratedBytesAreSpread(t *testing.T) {
