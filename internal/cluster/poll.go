@@ -23,7 +23,10 @@ func (a *Agent) describeHealth() controller.NodeHealth {
 	var groups []controller.GroupHealth
 	for _, assignment := range a.reconciler.assignments {
 		if status, _ := a.config.Host.GetStatus(assignment.GroupID); status.IsServing {
-			groups = append(groups, controller.GroupHealth{GroupID: status.GroupID, Term: status.Term, HealthyVoterCount: status.HealthyVoterCount})
+			groups = append(groups, controller.GroupHealth{
+				GroupID: status.GroupID, Term: status.Term, HealthyVoterCount: status.HealthyVoterCount,
+				IsPreferredLeaderSlow: status.IsPreferredLeaderSlow,
+			})
 		}
 	}
 	return controller.NewNodeHealth(a.GetNodeID(), groups)

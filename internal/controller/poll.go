@@ -77,6 +77,8 @@ type GroupHealth struct {
 	GroupID           identity.GroupID `cbor:"1,keyasint"`
 	Term              raft.Term        `cbor:"2,keyasint"`
 	HealthyVoterCount int              `cbor:"3,keyasint"`
+	// IsPreferredLeaderSlow means that the group is balanced without its preferred leader.
+	IsPreferredLeaderSlow bool `cbor:"4,keyasint,omitempty"`
 }
 
 // pollResponses has an entry for each node that answered.

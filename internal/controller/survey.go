@@ -148,7 +148,7 @@ func (s *survey) inspectGroup(group metadata.Group, internalReplicaCount int, is
 	if group.IsCreating || group.IsMoving() || topic.IsDeleting || isMovePlanned {
 		s.addGroup(&s.reconfiguring, group)
 	}
-	if leader.nodeID != group.PreferredLeader || isLeaderPlanned {
+	if (leader.nodeID != group.PreferredLeader && !leader.IsPreferredLeaderSlow) || isLeaderPlanned {
 		s.addGroup(&s.misplacedLeaders, group)
 	}
 }

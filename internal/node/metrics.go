@@ -93,6 +93,7 @@ func (l *sampleList) addReplicas(stats replica.Stats) {
 		newGauge("replicas", stats.ReplicaCount, "Replicas on this node."),
 		newGauge("leaders", stats.LeaderCount, "Groups that this node leads."),
 		newGauge("throttled_groups", stats.ThrottledGroupCount, "Groups whose append rate this node limits so that a catch-up can finish."),
+		newFlag("slow", stats.IsSlow, "1 if this node avoids leadership because it committed much more slowly than its peers."),
 		newFlag("disk_degraded", stats.IsDiskDegraded, "1 if this node avoids leadership because its disk was recently stalled or faulty."),
 		newGauge("raft_log_bytes", stats.LogBytes, "Size of the Raft entries in memory."),
 		newCounter("raft_proposals_total", stats.ProposalCount, "Commands proposed on this node."),

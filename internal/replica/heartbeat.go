@@ -3,6 +3,7 @@ package replica
 import (
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -27,6 +28,9 @@ type heartbeat struct {
 	DiskLevel          storage.DiskLevel `cbor:"6,keyasint,omitempty"`
 	// IsDiskDegraded says that the sender's disk was recently stalled or faulty.
 	IsDiskDegraded bool `cbor:"7,keyasint,omitempty"`
+	// CommitLatency and IsSlow are the results of the sender's slownessDetector.
+	CommitLatency time.Duration `cbor:"8,keyasint,omitempty"`
+	IsSlow        bool          `cbor:"9,keyasint,omitempty"`
 }
 
 // heartbeatState is what a node keeps per peer for heartbeats.
@@ -41,6 +45,8 @@ type heartbeatState struct {
 	declinesLeadership bool
 	isDiskDegraded     bool
 	diskLevel          storage.DiskLevel
+	commitLatency      time.Duration
+	isSlow             bool
 }
 
 // hashLeadership identifies the observed (group, term) pair.
@@ -71,6 +77,8 @@ func (h *Host) BuildHeartbeat(to identity.NodeID) []byte {
 		DeclinesLeadership: h.declinesLeadership(),
 		DiskLevel:          h.config.Store.GetDiskLevel(),
 		IsDiskDegraded:     h.disk.isDegraded,
+		CommitLatency:      h.slowness.latency,
+		IsSlow:             h.slowness.isSlow,
 	}
 	if p := h.peers[to]; p != nil {
 		message.Digest, message.RequestsHashes, message.HasHashes = p.ledDigest, p.hasDigestMismatch, p.requestsHashes
@@ -106,6 +114,7 @@ func (h *Host) HandleHeartbeat(from identity.NodeID, payload []byte) {
 	p.hasDigestMismatch = message.Digest != p.followedDigest
 	p.requestsHashes, p.declinesLeadership = message.RequestsHashes, message.DeclinesLeadership
 	p.isDiskDegraded = message.IsDiskDegraded
+	p.commitLatency, p.isSlow = message.CommitLatency, message.IsSlow
 	h.setPeerDiskLevel(p, message.DiskLevel)
 	if !p.hasDigestMismatch || !message.HasHashes {
 		return

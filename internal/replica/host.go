@@ -97,6 +97,7 @@ type Host struct {
 	isStopping bool
 	isFrozen   bool
 	disk       diskHealth
+	slowness   slownessDetector
 	latency    pacing.Meter
 	stats      Stats
 
@@ -200,6 +201,7 @@ func (h *Host) runCallbacks() {
 func (h *Host) runMaintenance() {
 	now := h.config.Loop.Now()
 	h.updateDiskHealth(now)
+	h.updateSlowness(now)
 	h.window.startEpoch()
 	hasRecovered := h.nodeID != 0 && h.reconciliation == nil
 	for _, r := range h.sortedReplicas {

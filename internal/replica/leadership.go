@@ -83,7 +83,8 @@ func (r *replica) mustYield() bool {
 }
 
 func (r *replica) isLeadershipMisplaced() bool {
-	return r.assignment.PreferredLeader != r.host.nodeID || r.mustYield() || r.isLocalDiskFull() || r.host.disk.isDegraded
+	return r.assignment.PreferredLeader != r.host.nodeID || r.mustYield() || r.isLocalDiskFull() ||
+		r.host.disk.isDegraded || r.host.slowness.isSlow
 }
 
 func (r *replica) transferMisplacedLeadership(now time.Time) {
@@ -126,17 +127,20 @@ func (r *replica) chooseSuccessor() identity.ReplicaID {
 }
 
 // rankLeader orders this node and its peers: by free disk space, without which a leader
-// takes no appends, then by disk health, and then by the controller's preference.
+// takes no appends, then by disk health, then by speed, and then by the controller's preference.
 func (r *replica) rankLeader(nodeID identity.NodeID) int {
-	diskLevel, isDiskDegraded := r.host.config.Store.GetDiskLevel(), r.host.disk.isDegraded
+	diskLevel, isDiskDegraded, isSlow := r.host.config.Store.GetDiskLevel(), r.host.disk.isDegraded, r.host.slowness.isSlow
 	if p := r.host.peers[nodeID]; p != nil {
-		diskLevel, isDiskDegraded = p.diskLevel, p.isDiskDegraded
+		diskLevel, isDiskDegraded, isSlow = p.diskLevel, p.isDiskDegraded, p.isSlow
 	}
 	rank := 0
 	if diskLevel < r.getRefusalLevel() || !r.isDiskLimited() {
-		rank += 4
+		rank += 8
 	}
 	if !isDiskDegraded {
+		rank += 4
+	}
+	if !isSlow {
 		rank += 2
 	}
 	if nodeID == r.assignment.PreferredLeader {

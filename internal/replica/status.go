@@ -41,6 +41,8 @@ type Status struct {
 	// HealthyVoterCount is, on a leader, the number of voters that are reachable,
 	// caught up and not recovering.
 	HealthyVoterCount int
+	// IsPreferredLeaderSlow is set while another node is the preferred leader and has Stats.IsSlow.
+	IsPreferredLeaderSlow bool
 	// SizeBytes is the size of the machine's files.
 	SizeBytes int64
 	// AppliedBytes counts the bytes of the commands that this process has applied.
@@ -60,6 +62,8 @@ type Stats struct {
 	ThrottledGroupCount int
 	// IsDiskDegraded means that the node avoids leadership because its disk was recently stalled or faulty.
 	IsDiskDegraded bool
+	// IsSlow means that the node avoids leadership because it committed much more slowly than its peers.
+	IsSlow bool
 
 	ProposalCount       uint64
 	FailedProposalCount uint64
@@ -113,6 +117,7 @@ func (r *replica) getStatus() Status {
 		AssignedGeneration:     r.getAssignedGeneration(),
 		AppliedIndex:           r.appliedIndex,
 		HealthyVoterCount:      r.observed.healthyVoterCount,
+		IsPreferredLeaderSlow:  r.isPreferredLeaderSlow(),
 		SizeBytes:              r.sizeBytes,
 		AppliedBytes:           r.appliedBytes,
 		Machine:                r.machine,
@@ -154,5 +159,6 @@ func (h *Host) GetStats() Stats {
 		}
 	}
 	stats.IsDiskDegraded = h.disk.isDegraded
+	stats.IsSlow = h.slowness.isSlow
 	return stats
 }
