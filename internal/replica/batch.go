@@ -31,7 +31,7 @@ type batcher struct {
 
 	// waiting lists the replicas whose proposals.awaitsBatch is set.
 	waiting []*replica
-	// The calls of Propose since the last batch, and the size of their commands.
+	// The requests since the last batch, and the size of their commands.
 	requestCount, proposedBytes int
 }
 

@@ -63,7 +63,6 @@ type proposalQueue struct {
 // every proposal has its outcome, which takes at most timeout.
 func (h *Host) Propose(proposals []*Proposal, timeout time.Duration, done func()) {
 	parent := h.newRequest(len(proposals), timeout, done)
-	h.batch.requestCount++
 	h.stats.ProposalCount += uint64(len(proposals))
 	for _, proposal := range proposals {
 		previous := proposal.Previous
