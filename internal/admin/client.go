@@ -142,6 +142,7 @@ func (c *Client) CallNode(ctx context.Context, address string, request Request, 
 		return c.wrapConnectionError(address, err)
 	}
 	defer httpResponse.Body.Close()
+	c.learnReferral(httpResponse)
 	body, err := io.ReadAll(io.LimitReader(httpResponse.Body, maxResponseBytes))
 	if err != nil {
 		return fmt.Errorf("%w from %s: %w", ErrUnreachable, address, err)

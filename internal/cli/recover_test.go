@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"net/http"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -36,4 +37,22 @@ func TestTrustDiskRestartsAClusterWithoutControllerLeader(t *testing.T) {
 	require.Len(t, result.Groups, 3)
 	require.Len(t, result.Groups[0].TrustedNodes, 2)
 	shell.requireExit(exitSuccess, "status --wait-for available")
+}
+
+func TestRecoveryWorksThroughAWipedNode(t *testing.T) {
+	t.Parallel()
+	ctx, nodes := nodetest.NewContext(t), nodetest.StartCluster(t, 3)
+	nodes[1].Stop()
+	nodes[2].Stop()
+	wiped := nodes[0].StartPeer(nodes[1].Name)
+	shell := newTestShell(t, wiped.AdminListenAddress)
+	require.Len(t, requireDocument[admin.RecoveryPlan](shell, "recover plan").LostNodes, 2)
+	require.Contains(t, shell.requireExit(exitFailure, "recover trust-disk").stderr, "no majority of voters is left")
+
+	err := wiped.NewClient().CallNode(ctx, wiped.AdminListenAddress, admin.Request{Method: http.MethodGet, Path: "/v1/cluster"}, &admin.Cluster{})
+	require.ErrorContains(t, err, "has found a cluster and cannot join it yet")
+	require.NotContains(t, err.Error(), "churnlog init")
+
+	shell.requireExit(exitSuccess, "recover apply --accept-data-loss")
+	shell.requireExit(exitSuccess, "node wait "+wiped.Name)
 }

@@ -86,7 +86,7 @@ func (a *Agent) checkMember() error {
 	case nodeID != 0:
 		return fmt.Errorf("node %d is a member, and waits for a peer to supply the cluster metadata: %w", nodeID, errcode.ErrUnavailable)
 	default:
-		return errNoCluster
+		return a.joiner.describeWait()
 	}
 }
 

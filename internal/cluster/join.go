@@ -58,6 +58,10 @@ type joiner struct {
 	hasFoundMember bool
 	// failureCount is the number of consecutive joins that the controller did not answer.
 	failureCount int
+	// refusal is why the last member that answered did not admit this node, or nil.
+	refusal error
+	// memberAdminAddress belongs to the last member through which this node tried to join.
+	memberAdminAddress string
 	// source is zero unless this process has joined.
 	source   presence
 	loggedAt map[string]time.Time // by error code
@@ -98,6 +102,9 @@ func (j *joiner) handleProbeResponse(address string, response probeResponse, err
 	}
 	switch err = cmp.Or(err, a.enrollment.checkClusterID(response.ClusterID)); {
 	case err != nil:
+		if response.NodeID != 0 {
+			j.refusal = err
+		}
 		j.logWait(address, err)
 	case response.ViewVersion == 0:
 		a.seeds.awaitView(address, j.handleProbeResponse)
@@ -106,6 +113,9 @@ func (j *joiner) handleProbeResponse(address string, response probeResponse, err
 		}
 	case !a.enrollment.isBusy:
 		j.hasFoundMember = true
+		for _, member := range response.Soft.Presences {
+			j.memberAdminAddress = member.Addresses.Admin
+		}
 		j.join(address, response.ClusterID)
 	}
 }
@@ -120,7 +130,7 @@ func (j *joiner) join(address string, clusterID identity.ClusterID) {
 		switch {
 		case a.isStopped:
 		case err != nil:
-			e.isBusy = false
+			e.isBusy, j.refusal = false, err
 			j.logWait(address, err)
 			if j.failureCount++; errors.Is(err, metadata.ErrNodeNameInUse) {
 				j.failureCount = 0
@@ -137,6 +147,25 @@ func (j *joiner) join(address string, clusterID identity.ClusterID) {
 			})
 		}
 	})
+}
+
+// describeWait returns why this node is not a member. It suggests `init` only if no member
+// has answered, because a second cluster would then be a mistake.
+func (j *joiner) describeWait() error {
+	if j.refusal == nil && j.memberAdminAddress == "" {
+		return errNoCluster
+	}
+	reason := cmp.Or(j.refusal, errors.New("the controller has not answered"))
+	return errcode.NewRetryable(errNoCluster.Code, fmt.Sprintf("the node has found a cluster and cannot join it yet: %v", reason))
+}
+
+// GetMemberAdminAddress returns the admin address of a member that this node is trying to
+// join through, or "" if there is none.
+func (a *Agent) GetMemberAdminAddress() string {
+	if a.GetView() != nil {
+		return ""
+	}
+	return a.joiner.memberAdminAddress
 }
 
 func (j *joiner) logWait(address string, reason error) {
