@@ -21,8 +21,12 @@ const (
 // prepareTopic reports a missing topic at once. Later requests retry that error,
 // because a broker that has just joined may not know the topic yet.
 func prepareTopic(ctx context.Context, config *Config) error {
+	var createErr error
 	if config.CreatesTopic {
-		return createTopic(ctx, config)
+		// A user who may not create topics can still use one that exists.
+		if createErr = createTopic(ctx, config); !errors.Is(createErr, kerr.TopicAuthorizationFailed) {
+			return createErr
+		}
 	}
 	var topics kadm.TopicDetails
 	err := retryAdminRequest(ctx, config, "describe", func(ctx context.Context, admin *kadm.Client) (err error) {
@@ -30,7 +34,7 @@ func prepareTopic(ctx context.Context, config *Config) error {
 		return err
 	})
 	if errors.Is(topics.Error(), kerr.UnknownTopicOrPartition) {
-		return fmt.Errorf("topic %q does not exist: %w", config.Topic, topics.Error())
+		return cmp.Or(createErr, fmt.Errorf("topic %q does not exist: %w", config.Topic, topics.Error()))
 	}
 	return err
 }

@@ -24,13 +24,17 @@ func (o *credentialOptions) addCredentialFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.caFile, "ca-file", "", "`file` with the CA certificates that --user trusts (default: those of the system)")
 }
 
+func (o *credentialOptions) hasPasswordWithoutUser() bool {
+	return o.userName == "" && (o.password != "" || o.passwordFile != "")
+}
+
 // loadCredentials returns nil if the flags select plaintext.
 func (o *credentialOptions) loadCredentials() (*auth.Credentials, error) {
 	switch {
 	case o.userName != "":
 		return o.loadUserCredentials()
-	case o.password != "" || o.passwordFile != "":
-		return nil, newUsageError("--password-file and CHURNLOG_PASSWORD need --user")
+	case o.hasPasswordWithoutUser():
+		return nil, newUsageError("--password, --password-file and CHURNLOG_PASSWORD need --user")
 	case o.secretFile != "":
 		return auth.LoadSecretCredentials(o.secretFile)
 	case o.caFile != "":

@@ -104,6 +104,18 @@ func TestWrongCredentialsFailWithoutRetryAndNameTheFlag(t *testing.T) {
 		}
 	}
 	require.Contains(t, plaintext.requireExit(exitFailure, "user create alice --role read").stderr, "without --secret-file")
+	require.Contains(t, secured.requireExit(exitUsage, "user create alice --role read --password 12345678").stderr, "--new-password-file")
+}
+
+func TestBenchNeedsTheRoleAdminOnlyForANewTopic(t *testing.T) {
+	t.Parallel()
+	c := startSecuredCluster(t, 1)
+	shell := newNodeShell(t, c.nodes[0], c.secretFile)
+	password := shell.requireExit(exitSuccess, "user create alice --role write").stdout
+	commandLine := fmt.Sprintf("bench --rate 100 --warm-up 0 --duration 100ms --producers 1 --readers 1 --user alice --password %s --ca-file %s --topic ",
+		password, authtest.ExportCAFile(t, c.secretFile))
+	shell.requireExit(exitSuccess, commandLine+"events")
+	require.Contains(t, shell.requireExit(exitFailure, commandLine+"absent").stderr, "requires the role admin")
 }
 
 func TestUserWorksThroughAnyNodeUntilDeletedAndNoSecretIsLogged(t *testing.T) {

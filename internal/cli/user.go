@@ -46,6 +46,9 @@ generated, and is the only text on standard output. It cannot be shown again.`,
 		if err := cmp.Or(metadata.ValidateUserName(request.Name), roleErr); err != nil {
 			return usageError{err}
 		}
+		if options.hasPasswordWithoutUser() {
+			return newUsageError("--password and --password-file authenticate the --user who runs the command; give the password of %q with --new-password-file", request.Name)
+		}
 		if request.Password, err = selectNewPassword(command, *passwordFile); err != nil {
 			return fmt.Errorf("--new-password-file %q: %w", *passwordFile, err)
 		}
