@@ -27,14 +27,14 @@ type Blocker struct {
 	// for groups that only change their replica count.
 	NodeID   identity.NodeID
 	NodeName string
-	// GroupCount is the number of blocked groups, and GroupID is one of them.
+	// GroupCount is the number of blocked groups, and GroupName is one of them, as TOPIC/PARTITION.
 	GroupCount int
-	GroupID    identity.GroupID
+	GroupName  string
 }
 
 // String returns b as a sentence for operators.
 func (b Blocker) String() string {
-	groups := fmt.Sprintf("group %d", b.GroupID)
+	groups := b.GroupName
 	if b.GroupCount > 1 {
 		groups = fmt.Sprintf("%s and %d more", groups, b.GroupCount-1)
 	}
@@ -57,7 +57,8 @@ func (p *planner) addBlocker(cause Cause, source *node, g *group) {
 		p.plan.Blockers[index].GroupCount++
 		return
 	}
-	blocker := Blocker{Cause: cause, GroupCount: 1, GroupID: g.row.ID}
+	topic, _ := p.view.GetTopicByID(g.row.TopicID)
+	blocker := Blocker{Cause: cause, GroupCount: 1, GroupName: fmt.Sprintf("%s/%d", topic.Name, g.row.Partition)}
 	if source != nil {
 		blocker.NodeID, blocker.NodeName = source.id, source.name
 	}

@@ -36,7 +36,7 @@ func TestRemovalWaitsForReplacementWhenNodeCountEqualsReplicaCount(t *testing.T)
 	require.Equal(t, 5, c.countControllerVoters())
 	blockers := c.executePlan().Blockers
 	require.Len(t, blockers, 1)
-	require.Equal(t, `group 2 and 9 more cannot move off node "host-2" (ID 2): `+string(CauseNoTarget), blockers[0].String())
+	require.Equal(t, `topic-14/0 and 9 more cannot move off node "host-2" (ID 2): `+string(CauseNoTarget), blockers[0].String())
 
 	c.addNode("zone-0")
 	require.Equal(t, 11, c.settle())
