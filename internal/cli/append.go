@@ -75,6 +75,7 @@ are kept. The exit status is 0 once every record is durable on a majority of its
 	flags.BoolVar(&options.isRaw, "raw", false, "keep empty lines, carriage returns and a byte order mark")
 	flags.Var(newSizeValue(&options.maxBatchBytes), "max-batch-bytes", "limit on a record batch and thus on a record (default: the topic's limit)")
 	options.addBrokerFlags(flags)
+	command.ValidArgsFunction = options.completeTopic
 	command.MarkFlagsMutuallyExclusive("spread", "partition")
 	command.MarkFlagsMutuallyExclusive("spread", "key", "key-separator", "json")
 	command.MarkFlagsMutuallyExclusive("json", "raw")

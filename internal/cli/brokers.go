@@ -77,16 +77,7 @@ func (o *brokerOptions) connectToTopic(command *cobra.Command, topic string, opt
 	case o.partition < 0:
 		return nil, newUsageError("--partition is %d and must not be negative", o.partition)
 	}
-	credentials, err := o.loadCredentials()
-	if err != nil {
-		return nil, err
-	}
-	options = append(options, credentials.ListKafkaOptions()...)
-	client, err := kgo.NewClient(append(options,
-		kgo.SeedBrokers(o.addresses...),
-		kgo.ClientID("churnlog-"+command.Name()),
-		kgo.RetryBackoffFn(func(int) time.Duration { return brokerRetryDelay }),
-		kgo.MetadataMinAge(brokerRetryDelay))...)
+	client, err := o.newClient(command, options...)
 	if err != nil {
 		return nil, err
 	}
@@ -96,6 +87,19 @@ func (o *brokerOptions) connectToTopic(command *cobra.Command, topic string, opt
 		return nil, err
 	}
 	return client, nil
+}
+
+func (o *brokerOptions) newClient(command *cobra.Command, options ...kgo.Opt) (*kgo.Client, error) {
+	credentials, err := o.loadCredentials()
+	if err != nil {
+		return nil, err
+	}
+	options = append(options, credentials.ListKafkaOptions()...)
+	return kgo.NewClient(append(options,
+		kgo.SeedBrokers(o.addresses...),
+		kgo.ClientID("churnlog-"+command.Name()),
+		kgo.RetryBackoffFn(func(int) time.Duration { return brokerRetryDelay }),
+		kgo.MetadataMinAge(brokerRetryDelay))...)
 }
 
 func (o *brokerOptions) checkTopic(ctx context.Context, client *kgo.Client) error {

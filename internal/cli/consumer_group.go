@@ -47,6 +47,7 @@ committed offset, all retained records count.`,
 		Args:    requireArguments("NAME"),
 	}
 	options := addClientFlags(command)
+	command.ValidArgsFunction = options.completeArguments(listConsumerGroupNames)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		group, err := callConsumerGroup(command, options, arguments[0], (*admin.Client).DescribeConsumerGroup)
 		if err != nil {
@@ -69,6 +70,7 @@ The command prints the offsets that it deletes. Records are not affected.`,
 		Args:    requireArguments("NAME"),
 	}
 	options := addClientFlags(command)
+	command.ValidArgsFunction = options.completeArguments(listConsumerGroupNames)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		group, err := callConsumerGroup(command, options, arguments[0], (*admin.Client).DeleteConsumerGroup)
 		if err != nil {

@@ -104,6 +104,7 @@ type nodeCall struct {
 func bindNodeCommand(command *cobra.Command, run func(nodeCall) error) *clientOptions {
 	nodeID := command.Flags().Uint64("node-id", 0, "act only on the incarnation with this `ID`, and succeed if it is retired; NAME is then optional")
 	options := addClientFlags(command)
+	command.ValidArgsFunction = options.completeArguments(listNodeNames)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		selector, err := parseNodeSelector(command, arguments, identity.NodeID(*nodeID))
 		if err != nil {

@@ -68,6 +68,7 @@ scripts that run concurrently need "churnlog node maintenance".`,
 	var nodeIDs []identity.NodeID
 	command.Flags().Var(newNodeIDListValue(&nodeIDs), "node-id", "check these incarnations, one for each NAME; the names are then optional")
 	options := addClientFlags(command)
+	command.ValidArgsFunction = options.completeEveryArgument(listNodeNames)
 	command.RunE = func(command *cobra.Command, names []string) error {
 		selectors, err := parseNodeSelectors(names, nodeIDs)
 		if err != nil {

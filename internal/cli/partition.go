@@ -39,6 +39,7 @@ the leadership off its node.`,
 	nodeID := flags.Uint64("node-id", 0, "accept only the incarnation with this `ID` as the leader; NODE is then optional")
 	isUnpinned := flags.Bool("unpin", false, "let rebalancing move the leader again")
 	options := addClientFlags(command)
+	command.ValidArgsFunction = options.completeArguments(listTopicNames, nil, listNodeNames)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		topicName, request, err := parseLeaderTransfer(command, arguments, identity.NodeID(*nodeID))
 		if err != nil {

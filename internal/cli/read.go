@@ -59,6 +59,7 @@ The output of --json has every part of a record, and "churnlog append --json" ac
 	flags.Var(newSeparatorValue(&options.keySeparator), "key-separator", `print the key and this text, or "tab" or "space", before each value`)
 	flags.BoolVar(&options.isJSON, "json", false, "print each record as a JSON object, with its partition, offset, timestamp, key and headers")
 	options.addBrokerFlags(flags)
+	command.ValidArgsFunction = options.completeTopic
 	command.MarkFlagsMutuallyExclusive("start-offset", "start-time", "tail")
 	command.MarkFlagsMutuallyExclusive("json", "key-separator")
 	command.RunE = func(command *cobra.Command, arguments []string) error {

@@ -41,6 +41,7 @@ func Run(ctx context.Context, process Process) int {
 	root.SetOut(process.Stdout)
 	root.SetErr(process.Stderr)
 	addCompletionCommand(root)
+	configureCompletions(root, process.Getenv)
 	isParsed := false
 	root.PersistentPreRunE = func(command *cobra.Command, arguments []string) error {
 		for index, argument := range arguments {

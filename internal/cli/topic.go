@@ -79,6 +79,7 @@ func newTopicDescribeCommand() *cobra.Command {
 		Args:    requireArguments("NAME"),
 	}
 	options := addClientFlags(command)
+	command.ValidArgsFunction = options.completeArguments(listTopicNames)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if err := metadata.ValidateTopicName(arguments[0]); err != nil && !strings.HasPrefix(arguments[0], "__") {
 			return usageError{err}
@@ -112,6 +113,7 @@ move, so most keys then select another partition than the one with their earlier
 	}
 	partitionCount := command.Flags().Int("partitions", 0, "new number of partitions, which cannot be lowered")
 	settingsFlags, options := addTopicSettingsFlags(command.Flags()), addClientFlags(command)
+	command.ValidArgsFunction = options.completeArguments(listTopicNames)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		settings, err := settingsFlags.getSettings()
 		request := admin.AlterTopicRequest{TopicSettings: settings}
@@ -144,6 +146,7 @@ func newTopicDeleteCommand() *cobra.Command {
 	}
 	isConfirmed := command.Flags().Bool("yes", false, "confirm the deletion, which cannot be undone (required)")
 	options := addClientFlags(command)
+	command.ValidArgsFunction = options.completeArguments(listTopicNames)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if err := metadata.ValidateTopicName(arguments[0]); err != nil {
 			return usageError{err}

@@ -27,6 +27,7 @@ the partition. Disk space is freed in whole segment files.`,
 	addFlagAliases(flags, "before-offset", "before", "offset")
 	isConfirmed := flags.Bool("yes", false, "confirm the deletion, which cannot be undone (required)")
 	options := addClientFlags(command)
+	command.ValidArgsFunction = options.completeArguments(listTopicNames)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		switch err := metadata.ValidateTopicName(arguments[0]); {
 		case err != nil:

@@ -112,6 +112,7 @@ func newUserDeleteCommand() *cobra.Command {
 		Args:    requireArguments("NAME"),
 	}
 	options := addClientFlags(command)
+	command.ValidArgsFunction = options.completeArguments(listUserNames)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		user, err := callCluster(command, options, func(ctx context.Context, client *admin.Client) (admin.User, error) {
 			return client.DeleteUser(ctx, arguments[0])

@@ -34,6 +34,7 @@ The exit status is 1 for any of these but skipped.`,
 	retryTimeout := admin.DefaultVerifyRetryTimeout
 	command.Flags().Var(newDurationValue(&retryTimeout), "retry-timeout", "how long to retry unverified replicas, at most half of --timeout")
 	options := addClientFlags(command)
+	command.ValidArgsFunction = options.completeArguments(listTopicNames)
 	options.isWaiting = true
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		var request admin.VerifyRequest
