@@ -82,7 +82,7 @@ func runDevCluster(command *cobra.Command, config devcluster.Config) (err error)
 	}
 	defer func() { err = errors.Join(err, cluster.Close()) }()
 	ctx := command.Context()
-	if err := startDevCluster(ctx, cluster); ctx.Err() != nil {
+	if err := startDevCluster(command, cluster); ctx.Err() != nil {
 		return nil // Close kills the nodes
 	} else if err != nil {
 		return err
@@ -101,15 +101,19 @@ func runDevCluster(command *cobra.Command, config devcluster.Config) (err error)
 	}
 }
 
-func startDevCluster(ctx context.Context, cluster *devcluster.Cluster) error {
-	ctx, cancel := context.WithTimeout(ctx, devStartTimeout)
+func startDevCluster(command *cobra.Command, cluster *devcluster.Cluster) error {
+	ctx, cancel := context.WithTimeout(command.Context(), devStartTimeout)
 	defer cancel()
-	if err := cluster.Start(ctx); err != nil {
+	removed, err := cluster.Resume(ctx)
+	if err != nil {
 		return err
+	}
+	for _, node := range removed {
+		command.PrintErrf("%s was removed from the cluster; to add it again, delete %q before the next run\n", node.Name, node.DataDirectory)
 	}
 	client := cluster.NewAdminClient()
 	defer client.Close()
-	_, err := client.CreateTopic(ctx, admin.CreateTopicRequest{Name: devTopicName, PartitionCount: devPartitionCount})
+	_, err = client.CreateTopic(ctx, admin.CreateTopicRequest{Name: devTopicName, PartitionCount: devPartitionCount})
 	if errors.Is(err, metadata.ErrTopicExists) {
 		return nil
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/churnlog/churnlog/internal/cluster"
 	"github.com/churnlog/churnlog/internal/controller"
 	"github.com/churnlog/churnlog/internal/coordinator"
+	"github.com/churnlog/churnlog/internal/devcluster"
 	"github.com/churnlog/churnlog/internal/metadata"
 	"github.com/churnlog/churnlog/internal/placement"
 )
@@ -70,14 +71,17 @@ var errorHints = []struct {
 
 // reportError prints err with a suggestion for the next step, and returns the exit status.
 func reportError(command *cobra.Command, err error) int {
-	message, blockers := err.Error(), []string(nil)
+	message, details := err.Error(), []string(nil)
 	if incomplete, isIncomplete := errors.AsType[*admin.IncompleteError](err); isIncomplete {
-		blockers = incomplete.Progress.Blockers
-		message = strings.TrimSuffix(message, "; "+strings.Join(blockers, "; "))
+		details = incomplete.Progress.Blockers
+		message = strings.TrimSuffix(message, "; "+strings.Join(details, "; "))
+	}
+	if exit, hasExited := errors.AsType[*devcluster.ExitError](err); hasExited {
+		message, details = strings.Replace(message, exit.Error(), exit.Summary, 1), strings.Split(exit.LogTail, "\n")
 	}
 	command.PrintErrf("%s: %s\n", command.CommandPath(), escapeText(message))
-	for _, blocker := range blockers {
-		command.PrintErrf("  - %s\n", escapeText(blocker))
+	for _, detail := range details {
+		command.PrintErrf("  - %s\n", escapeText(detail))
 	}
 	if _, isUsageError := errors.AsType[usageError](err); isUsageError {
 		command.PrintErrf("Run `%s --help` for usage.\n", command.CommandPath())

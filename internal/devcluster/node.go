@@ -183,8 +183,17 @@ func (n *Node) CheckRunning() error {
 	if err != nil {
 		return fmt.Errorf("%s ended (%s): %w", n.Name, current.state, err)
 	}
-	return fmt.Errorf("%s ended (%s); the last lines of %s are:\n%s", n.Name, current.state, n.LogPath, tail)
+	return &ExitError{Summary: fmt.Sprintf("%s ended (%s); the last lines of %s are:", n.Name, current.state, n.LogPath), LogTail: tail}
 }
+
+// ExitError reports that the process of a node has ended.
+type ExitError struct {
+	Summary string
+	// LogTail has several lines.
+	LogTail string
+}
+
+func (e *ExitError) Error() string { return e.Summary + "\n" + e.LogTail }
 
 func readLastLines(path string) (string, error) {
 	file, err := os.Open(path)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 
 	"github.com/churnlog/churnlog/internal/admin"
@@ -36,6 +37,27 @@ func (c *Cluster) Start(ctx context.Context) error {
 		_, err := client.WaitForCondition(ctx, admin.Healthy)
 		return err
 	})
+}
+
+// Resume is Start for a directory in which nodes may have been removed from the cluster.
+// Those exit with status 0. Resume deletes them from Nodes and returns them.
+func (c *Cluster) Resume(ctx context.Context) (removed []*Node, err error) {
+	for {
+		err = c.Start(ctx)
+		previousCount := len(removed)
+		c.Nodes = slices.DeleteFunc(c.Nodes, func(node *Node) bool {
+			current := node.process.Load()
+			isRemoved := current != nil && current.hasExited() && current.state.Success()
+			if isRemoved {
+				node.ports.Release()
+				removed = append(removed, node)
+			}
+			return isRemoved
+		})
+		if len(removed) == previousCount {
+			return removed, err
+		}
+	}
 }
 
 // initialize first waits for all nodes, so that any node with a cluster refuses a second one.
