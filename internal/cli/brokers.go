@@ -20,8 +20,13 @@ import (
 	"github.com/churnlog/churnlog/internal/metadata"
 )
 
-// brokerRetryDelay lets a client follow a leader change quickly.
-const brokerRetryDelay = 50 * time.Millisecond
+const (
+	// brokerRetryDelay lets a client follow a leader change quickly.
+	brokerRetryDelay = 50 * time.Millisecond
+	// topicCreationTimeout is how long a missing topic is awaited. The nodes of `dev`
+	// answer before it has created its topic.
+	topicCreationTimeout = 5 * time.Second
+)
 
 var errInterrupted = errors.New("interrupted")
 
@@ -81,8 +86,7 @@ func (o *brokerOptions) connectToTopic(command *cobra.Command, topic string, opt
 	if err != nil {
 		return nil, err
 	}
-	err = o.retryRequest(command, func(ctx context.Context) error { return o.checkTopic(ctx, client) })
-	if err != nil {
+	if err := o.waitForTopic(command, client); err != nil {
 		client.Close()
 		return nil, err
 	}
@@ -100,6 +104,17 @@ func (o *brokerOptions) newClient(command *cobra.Command, options ...kgo.Opt) (*
 		kgo.ClientID("churnlog-"+command.Name()),
 		kgo.RetryBackoffFn(func(int) time.Duration { return brokerRetryDelay }),
 		kgo.MetadataMinAge(brokerRetryDelay))...)
+}
+
+func (o *brokerOptions) waitForTopic(command *cobra.Command, client *kgo.Client) error {
+	creationDeadline := time.Now().Add(min(topicCreationTimeout, o.timeout/2))
+	return o.retryRequest(command, func(ctx context.Context) error {
+		err := o.checkTopic(ctx, client)
+		if errors.Is(err, metadata.ErrTopicNotFound) && time.Now().Before(creationDeadline) {
+			return fmt.Errorf("waiting for topic %q to be created", o.topic)
+		}
+		return err
+	})
 }
 
 func (o *brokerOptions) checkTopic(ctx context.Context, client *kgo.Client) error {

@@ -59,7 +59,7 @@ func TestReadSelectsPartitionsAndFormats(t *testing.T) {
 
 	shell.requireAppend(exitSuccess, "--spread", strings.Repeat("a\n", 8))
 	require.Equal(t, "a\na\n", shell.requireExit(exitSuccess, "read events --partition 3").stdout)
-	require.Contains(t, shell.requireExit(exitFailure, "read absent").stderr, "topic not found")
+	require.Regexp(t, `(?s)waiting for topic "absent" to be created.*topic not found`, shell.requireExit(exitFailure, "read absent").stderr)
 }
 
 func TestFollowEndsWithAnInterruptOrItsTopic(t *testing.T) {
