@@ -24,6 +24,9 @@ const (
 	// network busy while later chunks wait for a delayed one, or for the disk.
 	transferWindowChunks = 96
 	nodeWindowChunks     = 128
+	// Only transfers that precede priorityNormal get reservedChunks, beyond maxPendingChunks and
+	// within nodeWindowChunks. One silent source can make the others use all the rest.
+	reservedChunks = 4
 )
 
 var errDiskExhausted = errors.New("the disk is exhausted")
@@ -109,7 +112,7 @@ func (s *Service) admitTransfers() {
 			activeCount++
 		}
 		for t.getRemainingBytes() > 0 && t.round.inFlightCount < transferWindowChunks {
-			if !s.canRequestChunk(now) {
+			if !s.canRequestChunk(t.getPriority(), now) {
 				return
 			}
 			s.chargeChunk(t.round.requestChunk(), t == largest, now)
@@ -135,9 +138,13 @@ func (t *Transfer) hasDiskSpace() bool {
 }
 
 // canRequestChunk schedules another run if only the rate limit prevents a request.
-func (s *Service) canRequestChunk(now time.Time) bool {
+func (s *Service) canRequestChunk(level priority, now time.Time) bool {
 	a := &s.admission
-	if a.inFlightBytes >= nodeWindowChunks*s.config.ChunkBytes || a.pendingBytes >= maxPendingChunks*s.config.ChunkBytes {
+	var windowChunks, pendingChunks int64 = nodeWindowChunks - reservedChunks, maxPendingChunks
+	if level != priorityNormal {
+		windowChunks, pendingChunks = nodeWindowChunks, maxPendingChunks+reservedChunks
+	}
+	if a.inFlightBytes >= windowChunks*s.config.ChunkBytes || a.pendingBytes >= pendingChunks*s.config.ChunkBytes {
 		return false
 	}
 	if pause := a.GetPause(now); pause > 0 {

@@ -23,7 +23,7 @@ func TestSlowNetworkBoundsThePendingChunks(t *testing.T) {
 }
 
 func TestStalledDiskBoundsTheChunksInFlight(t *testing.T) {
-	for groupCount, expectedChunks := range map[identity.GroupID]int64{1: transferWindowChunks, 3: nodeWindowChunks} {
+	for groupCount, expectedChunks := range map[identity.GroupID]int64{1: transferWindowChunks, 3: nodeWindowChunks - reservedChunks} {
 		runSeeds(t, 1, func(t *testing.T, c *testCluster) {
 			for index := range groupCount {
 				c.addGroup(2+index, 500*testChunkBytes).startTransfer().log.fileBytes = 20 * testChunkBytes
@@ -32,6 +32,26 @@ func TestStalledDiskBoundsTheChunksInFlight(t *testing.T) {
 			c.receiver.writers.close()
 			c.RunFor(testTimeout)
 			require.Equal(t, expectedChunks*testChunkBytes, c.receiver.admission.inFlightBytes)
+		})
+	}
+}
+
+func TestSilentSourceOfLargeGapsDoesNotDelayASmallGap(t *testing.T) {
+	// One source leaves the requests unanswered. With three, the other follower's chunks wait for those.
+	for _, sourceCount := range []int{1, 3} {
+		runSeeds(t, 1, func(_ *testing.T, c *testCluster) {
+			c.receiver.config.MaxBytesPerSecond = 1 << 40
+			for groupID := range identity.GroupID(2) {
+				large := c.addGroup(2+groupID, 2000*testChunkBytes)
+				large.target.Sources = large.target.Sources[:sourceCount]
+				large.startTransfer()
+			}
+			c.waitForChunks(100)
+			c.setRoundTrip(firstFollowerID, time.Minute)
+			c.RunFor(700 * time.Millisecond)
+			small := c.addGroup(4, smallGapChunks*testChunkBytes)
+			small.target.Sources = small.target.Sources[1:]
+			small.startTransfer().requireDone(50 * time.Millisecond)
 		})
 	}
 }
