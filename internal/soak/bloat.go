@@ -146,6 +146,9 @@ func (r *bloatRun) checkSamples(ctx context.Context, samples []sample) error {
 		r.report.addSample(values)
 	}
 	r.report.checkLimits(r.config.ChecksOnlyMetadata)
+	if !r.config.ChecksOnlyMetadata {
+		r.report.checkPeers(samples[len(samples)-1])
+	}
 	return nil
 }
 

@@ -21,6 +21,8 @@ import (
 var quantitiesByMetric = map[string]Quantity{
 	"churnlog_wal_retained_bytes":   walRetainedBytes,
 	"churnlog_raft_log_bytes":       raftLogBytes,
+	"churnlog_peers":                totalPeerCount,
+	"churnlog_peer_links":           totalLinkCount,
 	"go_goroutines":                 goroutineCount,
 	"process_open_fds":              descriptorCount,
 	"process_resident_memory_bytes": residentBytes,

@@ -21,6 +21,10 @@ const (
 	metricSeriesCount         Quantity = "metric_series_count"
 	peerCount                 Quantity = "peer_count"
 	restartMicros             Quantity = "restart_us"
+
+	// These two are only compared with each other.
+	totalPeerCount Quantity = "total_peer_count"
+	totalLinkCount Quantity = "total_link_count"
 )
 
 func (q Quantity) isMetadata() bool {
@@ -29,10 +33,14 @@ func (q Quantity) isMetadata() bool {
 
 // computeLimit returns nil for a quantity that is only reported.
 func (q Quantity) computeLimit(baseline int64) *int64 {
-	if q == residentBytes {
+	switch q {
+	case residentBytes:
 		return nil // it includes the program's pages and the Go runtime's tables, which fill on first use
+	case peerCount:
+		return new(int64(observedNodeCount + churnedNodeCount - 1)) // each drained node watches a random source
+	default:
+		return new(baseline + baseline*maxGrowthPercent/100)
 	}
-	return new(baseline + baseline*maxGrowthPercent/100)
 }
 
 // quantities is in the order of the report.
@@ -71,5 +79,12 @@ func (r *BloatReport) checkLimits(checksOnlyMetadata bool) {
 		if actual := series.getLastValue(); series.Limit != nil && actual > *series.Limit && (series.Quantity.isMetadata() || !checksOnlyMetadata) {
 			r.addFailure("%s grew from %d to %d, above its limit of %d", series.Quantity, series.Values[0], actual, *series.Limit)
 		}
+	}
+}
+
+// checkPeers fails if a node keeps a peer without a link. All members run, so that one is retired.
+func (r *BloatReport) checkPeers(values sample) {
+	if unlinkedCount := values[totalPeerCount] - values[totalLinkCount]; unlinkedCount != 0 {
+		r.addFailure("%d of %d peers have no link", unlinkedCount, values[totalPeerCount])
 	}
 }

@@ -17,6 +17,15 @@ func TestGrowthAboveLimitFails(t *testing.T) {
 	require.Equal(t, []string{"goroutine_count grew from 100 to 111, above its limit of 110"}, report.Failures)
 }
 
+func TestPeersMustBeLinkedMembers(t *testing.T) {
+	var report BloatReport
+	report.addSample(sample{peerCount: 11})
+	report.addSample(sample{peerCount: 12})
+	report.checkLimits(false)
+	report.checkPeers(sample{totalPeerCount: 28, totalLinkCount: 27})
+	require.Equal(t, []string{"peer_count grew from 11 to 12, above its limit of 11", "1 of 28 peers have no link"}, report.Failures)
+}
+
 // newLayout places each group on the given nodes, which are numbered from 1.
 func newLayout(nodeCount identity.NodeID, groups ...[]identity.NodeID) (l layout) {
 	for index := range nodeCount {
