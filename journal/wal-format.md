@@ -21,6 +21,17 @@ until the log has reached its budget. To keep eight nodes that start on one disk
 256 KiB and the next is prepared only when a quarter is used. The writer never waits for preparation: it extends the
 current file, at the cost in the first row. The fill step of 1 MiB with a sync each was not compared with other pacings.
 
+In a burst, or on a rebuilt node, those zeros are a third write of each byte: six new nodes at 60,000 appends/s wrote 1,025 MB/s to
+their disk. Above 32 MiB/s, new files now come from `fallocate`, which leaves 700 MB/s. On 32 cores with TLS, in the first seconds
+of a cluster, three alternating runs gave these p50; p99 in ms. The host was busy, and less so in each second run of a pair.
+
+| Appends/s | Zeros | **`fallocate`** |
+| --- | --- | --- |
+| 60,000 | 29, 22, 17; 73, 60, 52 | 14, 12, 8.3; 60, 40, 28 |
+| 120,000 | 72, 62, 57; 126, 145, 116 | 41, 39, 27; 87, 305, 91 |
+
+Eight cores are the limit before the disk. There, 60,000/s gave 71, 73, 56; 160, 169, 131 with zeros and 71, 55, 57; 167, 132, 170 without.
+
 ## Frames
 
 | Option | Verdict |
