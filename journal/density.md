@@ -56,6 +56,27 @@ checkpoints together, so timers now align to 200 ms and keep one of five phases.
 The margin is small, and the figure is for four peers on one clock. More peers, or clocks that differ by more than a wake-up
 lasts, cost more. In the first 15 s after load a node takes 3 to 4%, and it stays above 1% while the scrub reads 4 MiB/s.
 
+## Idle CPU time after load
+
+Profiles in intervals of 10 s after a load found three parts:
+
+| Time after load | % of a core | Cause |
+| --- | --- | --- |
+| Until 20 s | 2.9-4.8 | By their timing, the checkpoints of all replicas, 32 per second, and two releases of memory |
+| Then | 0.9-1.6 | Wake-ups for heartbeats: Go's scheduler is 28% of that, and its monitor thread 15% |
+| From a minute after the start | 1.5-2.3 | The scrub, with 45% of the samples |
+
+The scrub read every node at the 4 MiB/s that 125 GB need. It now spreads a pass over half of its interval, at 256 KiB/s or
+more. In three runs, nodes then took 0.6-1.0% during the scrub, and 0.7-1.2% before it. Those runs did not alternate with the
+two earlier ones, so the comparison is that within a run: the scrub added 0.3 to 0.6 points, and now nothing visible. A node with 125 GB
+still reads about 3 MB/s for half of the day.
+
+Side by side, `GOMAXPROCS` of 8, 2 and 1 gave 0.90-1.02, 0.72-1.01 and 0.59-0.76%. Lowering it while idle would make the first second
+of every burst run on one core, so we did not build that.
+
+A cold restart with 535 MiB of WAL on two cores took 1.4-1.5 s in three runs, of which the replay was about 1 s. Reading the WAL with direct I/O
+(1.3-1.6 s) or freeing its pages behind the replay (1.5-1.8 s) did not help.
+
 ## Memory after load
 
 A minute after load, nodes held 170 to 185 MB and grew, but a heap profile showed 25 MB. We suspected the buffer pools. In fact

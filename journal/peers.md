@@ -133,3 +133,39 @@ The limit of 32 MiB unacknowledged does not visibly cap churnlog: of 160,000/s i
 
 A first trial with TLS, in the order churnlog, Dragonboat (2 logs, 2 s election timeout) and JetStream, gave a p99 at 5,000/s of
 4.6, 110 and 183 ms, worst delays of 21, 4,259 and 7,325 ms after a crash, and of 105, 3,751 and 1,043 ms in a replacement.
+
+## 32 cores, with TLS, after batching
+
+Commit 2bf18ee, three rounds with `--warm-up 3s --duration 4s`, and four logs for Dragonboat. The roofline beside each round, with
+`-duration 1s`, was 196,000-199,000 appends/s with two writes, and a p50 of 140-163 us.
+
+| Offered | System | Achieved, thousands | p50, ms | p99 | Server CPU, us per append |
+| --- | --- | --- | --- | --- | --- |
+| 200 | churnlog | 0.2 | 1.8, 1.8, 1.6 | 2.4, 2.7, 2.5 | 5890, 6859, 5707 |
+| 5,000 | dragonboat | 5 | 5.1, 5.9, 5.4 | 10, 15, 11 | 2566, 2571, 2627 |
+| 10,000 | churnlog | 10 | 2.0, 1.9, 2.2 | 4.5, 4.3, 5.6 | 923, 895, 940 |
+| | dragonboat | 10 | 8.9, 5.8, 7.7 | 25, 12, 18 | 1674, 1567, 1500 |
+| | jetstream | 12 | 1286, 1021, 1138 | 3797, 4082, 4135 | 1941, 2115, 1973 |
+| 20,000 | churnlog | 20 | 3.4, 3.3, 3.8 | 8.1, 9.4, 8.5 | 497, 495, 483 |
+| 40,000 | churnlog | 40 | 6.7, 6.5, 6.5 | 13, 15, 12 | 255, 250, 248 |
+| 60,000 | churnlog | 60 | 9.5, 8.4, 11 | 20, 17, 27 | 178, 175, 175 |
+| | dragonboat | 60 | 31, 16, 16 | 92, 46, 49 | 372, 346, 345 |
+| 80,000 | churnlog | 80 | 12, 11, 14 | 24.6, 22, 30 | 139, 135, 136 |
+| 135,000 | churnlog | 135, 144, 138 | 22, 74, 444 | 53, 339, 810 | 86, 61, 46 |
+| | dragonboat | 94, 132, 132 | 564, 93, 95 | 1795, 193, 187 | 205, 119, 116 |
+| 200,000 | churnlog | 164, 166, 153 | 1738, 1458, 1647 | 2039, 1785, 2232 | 47, 42, 43 |
+| | dragonboat | not run, 77, 83 | 2072, 2642 | 5546, 4649 | 143, 120 |
+
+Three goals are missed:
+
+- **p99 within 25 ms at twice Dragonboat's saturation** means 264,000/s, which is above the disk's limit for two writes. The other
+  goal, 70% of that limit, is 138,000/s. We reach 80,000/s in two rounds and 40,000/s in the third. A prototype that
+  [writes once](storage-layout.md#the-whole-system) saturates at 262,000/s with a p99 of a second, and is no faster at 60,000/s.
+  [Several syncs in flight](wal-format.md) and [direct segment writes](page-cache.md) gain nothing.
+- **Half of Dragonboat's CPU time per append.** The ratio is 0.59 at 10,000/s and 0.51 at 60,000/s. Storage was
+  [under a third](segment-writes.md) of the servers' time before batching, and omitting segment writes did not lower this figure: a node with free cores
+  spends what it saves on smaller batches.
+- **p50 within 1.5 times two round trips and one fsync.** The roofline's loops keep cores and disk awake, which 200 appends/s do not.
+  On an 8-core machine, a Python loop with pauses of 5 ms measured a round trip of 317, 283 and 312 us, and 0.76-0.81 ms for five
+  simultaneous syncs on the shared disk. That makes a limit of 1.3-1.4 ms. Runs of churnlog in between had a p50 of 2.1, 2.3 and 2.0 ms, or 1.4 to
+  1.7 times as much, of which 0.19 ms is the generator's lag.
