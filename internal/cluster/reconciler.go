@@ -163,11 +163,12 @@ func listAssignments(view *metadata.View, nodeID identity.NodeID) []replica.Assi
 			GroupID: group.ID, ReplicaID: member.ReplicaID, Kind: group.Kind,
 			Move: group.Move, PreferredLeader: group.PreferredLeader, Origin: group.Origin,
 		}
-		if group.IsCreating || group.IsRestarting() {
+		switch {
+		case !group.IsCreating && !group.IsRestarting():
+		case group.ID != identity.ControllerGroupID:
 			assignment.InitialVoters = group.Voters
-			if group.ID == identity.ControllerGroupID {
-				assignment.InitialState = view.Encode()
-			}
+		case view.Version == max(1, group.Origin.MoveVersion): // a later view already includes entries of the log
+			assignment.InitialVoters, assignment.InitialState = group.Voters, view.Encode()
 		}
 		assignments = append(assignments, assignment)
 	}
