@@ -23,6 +23,9 @@ import (
 const (
 	// brokerRetryDelay lets a client follow a leader change quickly.
 	brokerRetryDelay = 50 * time.Millisecond
+	// firstAttemptTimeout is how long a silent node delays the change to another. It
+	// doubles each time that it expires, so that slow paths work too.
+	firstAttemptTimeout = 2 * time.Second
 	// topicCreationTimeout is how long a missing topic is awaited. The nodes of `dev`
 	// answer before it has created its topic.
 	topicCreationTimeout = 5 * time.Second
@@ -140,8 +143,13 @@ func (o *brokerOptions) retryRequest(command *cobra.Command, request func(contex
 	display := newProgressDisplay(command.ErrOrStderr())
 	defer display.Close()
 	lastErr := errors.New("no response")
-	for {
-		err := request(ctx)
+	for attemptTimeout := firstAttemptTimeout; ; {
+		attemptCtx, cancelAttempt := context.WithTimeout(ctx, attemptTimeout)
+		err := request(attemptCtx)
+		cancelAttempt()
+		if errors.Is(err, context.DeadlineExceeded) {
+			err, attemptTimeout = fmt.Errorf("no response within %s", attemptTimeout), 2*attemptTimeout
+		}
 		if err != nil && strings.Contains(err.Error(), "tls alert record") { // franz-go has no sentinel for it
 			return auth.ErrTLSRequired
 		}
