@@ -194,6 +194,33 @@ func TestLeaderOfHotPartitionShedsOthersUntilItCools(t *testing.T) {
 	}
 }
 
+func TestDrainMovesNoHotPartitionToTheLeaderOfAnother(t *testing.T) {
+	c := clusterShape{120, 3, 400, 5}.buildCluster(t)
+	isHot := func(g metadata.Group) bool { return g.ID%20 == 0 }
+	for g := range c.view.Groups() {
+		if c.loads[g.ID] = (GroupLoad{BytesPerSecond: 0.05e6}); isHot(g) {
+			c.loads[g.ID] = GroupLoad{BytesPerSecond: 4e6}
+		}
+	}
+	hotMoveCount := 0
+	for id := range identity.NodeID(30) {
+		c.settle()
+		c.setState(id+1, metadata.NodeRemoving)
+		hotLeaders := map[identity.NodeID]bool{}
+		for g := range c.view.Groups() {
+			hotLeaders[g.PreferredLeader] = hotLeaders[g.PreferredLeader] || isHot(g)
+		}
+		c.executePlan()
+		for g := range c.view.GroupsOnNode(id + 1) {
+			if isHot(g) && g.IsMoving() {
+				hotMoveCount++
+				require.False(t, hotLeaders[g.Move.Add.NodeID], "target of group %d", g.ID)
+			}
+		}
+	}
+	require.Positive(t, hotMoveCount)
+}
+
 // At this volume the absolute thresholds do not apply, so noise can push a node over
 // the trigger. That must settle the node instead of starting an oscillation.
 func TestHeavySkewedLoadStopsMovingDespiteNoise(t *testing.T) {

@@ -23,7 +23,11 @@ func (p *planner) chooseTarget(g *group, source *node) *node {
 			return false
 		}
 		excessPeerCount, sharedCount := p.measureAffinity(g, source, n)
-		choice.offerCandidate(n, rank{penalizeIf(!p.canReceive(n)), excessPeerCount, int64(len(n.groups)), -sharedCount, n.sizeBytes})
+		// The copy and the appends of one warm partition would delay the clients of another.
+		delaysWarmLeader := g.isWarm && n.warmLeaderCount > 0
+		choice.offerCandidate(n, rank{
+			penalizeIf(!p.canReceive(n)), penalizeIf(delaysWarmLeader), excessPeerCount, int64(len(n.groups)), -sharedCount, n.sizeBytes,
+		})
 		return true
 	}
 	sampleCount := 0
