@@ -21,7 +21,7 @@ The alternatives in this section were rejected by reasoning and not built.
   a file that the open machine has just created, and the machine would continue to write to an unlinked inode. In place,
   both write the same bytes. The cost is that Cancel keeps the copied files, since the machine may own any of them.
 - **One source per transfer.** Striping one group over several sources would add TCP streams, but in-order writes would
-  then wait for the slowest source. Transfers are spread over sources instead.
+  then wait for the slowest source. Transfers were spread over sources instead, until real machines proved that wrong.
 
 A fault test found one mistake: after a failed unlink the remaining obsolete names were forgotten, which left stray files.
 
@@ -46,7 +46,71 @@ pairs of runs. The choice should be measured again on a quiet machine, against a
 
 One group is limited by the page cache: `pwrite` is 46% of all CPU samples, against 18% for socket calls and 8% for
 checksums. `dd conv=fdatasync` on the same disk gave 177-192 MB/s on a first run and 1.1-1.3 GB/s on later ones, which
-suggests that first use of a page is slow on this virtual machine. Direct I/O would avoid that and was not tried.
+suggests that first use of a page is slow on this virtual machine. Direct I/O avoids that; see below.
 
 Syncing only the parent of a new replica directory, instead of every ancestor, took 400 transfers of 16 KiB from
 0.96-1.31 s to 0.59-0.85 s. Those two series did not run alternately.
+
+## Between real machines
+
+On saturated two-core machines a refill reached 115 MB/s, against the promised 167. Repeating it gave 59 MB/s.
+
+Setup: seven two-core servers with TLS, 400 partitions of 5 replicas, 30,000 appends/s and three readers, which leaves them 15 to 24%
+idle. A node with about 3 GB is stopped, wiped and started, after a drop of all page caches. Rates are received bytes over the time
+from the process start until the cluster is balanced. The disks write 1.9 GB/s or more. The network is a tunnel in user space: plain
+TCP achieves 260 to 420 MB/s, and takes 1.1 to 1.2 cores of the receiver for it.
+
+### Causes
+
+I expected CPU time per byte to be the limit. But for its last 21 s the slowest run copied two groups at a steady 20 MB/s.
+
+1. **One TCP stream per source.** `ss` showed a round trip of 40 ms, against a minimum of 3 ms. BBR sizes its window by the minimum, so a
+   stream carried 20 to 40 MB/s. A round now takes a large gap from all followers, and streams are added as requests queue. Each source
+   sends its own manifest, so none is asked for bytes that it lacks, and any failure simply ends the round.
+2. **A visit to the loop after each write**, which a busy loop makes slow. Queued writes now run as a batch.
+3. **The receiver became a leader while it filled.** It is the busiest node, and a quorum hides only a follower.
+4. **The largest group ran last**, alone, when the receiver already followed all others. It now gets half of the bytes.
+5. **The minimum rate was a limit, not an average.** Time lost to a stall was never recovered.
+6. **A refilling node had no latency baseline**, because each of its windows had a copy. It therefore reported every chunk as a delay,
+   which held the rate at its minimum.
+
+Changes 2, 5 and 6 have simulated tests, and were not timed by themselves.
+
+### Each change by itself
+
+The variants took turns, in three rounds, with the adaptive window described below. During the third round, 136 more machines joined the
+tunnel's network, whose cost per packet grows with their number. Runs after that are marked with `*`. The runs "before" ended
+unfinished after 27 s.
+
+| Variant | MB/s | Append p99 during the refill, ms | p99.9 |
+| --- | --- | --- | --- |
+| Before (cbf07ea) | 94, 98, 78* | 173, 159, 249 | 226, 215, 350 |
+| **All changes** | 158, 193, 191 | 157, 187, 342 | 194, 250, 451 |
+| With leaders during the copy | 169, 165, 126* | 281, 301, 446 | 399, 432, 655 |
+| Smallest group first | 177, 167, 125* | 261, 240, 177 | 344, 319, 249 |
+| One stream per source, still striped | 188, 183, 137* | 183, 197, 188 | 266, 258, 258 |
+| A window of 32 MiB | 168, 182, 132* | 189, 172, 146 | 257, 236, 204 |
+| Buffered writes | 189, 190, 145* | 285, 210, 160 | 446, 297, 226 |
+| 24 write queues instead of 8; not adopted | 195, 190, 186 | 206, 183, 159 | 332, 242, 211 |
+
+Without a copy, the p99.9 of these runs was 153 to 360 ms. Further streams matter little here, and much at a [distance](distance.md).
+
+Direct I/O did not raise the rate of a refill, in this table or in three earlier pairs (140 and 138, 143 and 148, 174 and 164 MB/s). In
+those pairs it saved 10, 1 and 14% of the process's CPU time per byte. It applies only to files that the open machine has not reached,
+which keeps it away from the [mixed writes](page-cache.md) that ruled it out before, unless the machine gets there during that round.
+
+In single runs, strict largest-first order, arrival order, 128 open moves and a sync every 32 MiB all gave 142 to 149 MB/s, against 142.
+Move admission and the batching of reports were not a limit: 30 to 64 transfers were open until the last seconds.
+
+### The window
+
+A fixed window of 64 MiB was too small, because chunks also wait for an earlier one or for the disk. 128 MiB would flood a slow network,
+so the next version held what the node had copied in the last second. That was wrong too. Whenever the network was the limit, the
+whole window queued in it, one delayed chunk stalled all streams, and the stall shrank the window. Idle refills even had up to 13 failed rounds.
+Commit 68c959a replaces it with two fixed bounds: 32 MiB unanswered, and 128 MiB unwritten.
+
+### Who gets the minimum rate
+
+On nine lightly loaded machines, the repair of a dead node had a p99.9 of 336 ms, against 168 for a drain, because each receiver copied at the
+whole minimum. A single balancing move did the same to one receiver of a drain. Repairs now share the minimum unless a group cannot
+lose another voter, and balancing gets a sixth. The price is a slower repair while appends are delayed. This change was not timed.

@@ -56,7 +56,6 @@ and four small savings in the read path and log compaction were not timed by the
 
 - A former leader answers held requests when the new one's first append arrives. It could name the target when it votes for it,
   a round trip and a sync earlier.
-- Copying large and small groups side by side would spread the finished moves over a drain.
 - Sending to the fastest quorum first, and copysets.
 
 ## Later runs
