@@ -101,6 +101,7 @@ type Agent struct {
 	watcher      *watcher
 	watchServer  *watchServer
 	reporter     *reporter
+	relayBatch   *relayBatch
 	leaderFinder *leaderFinder
 	viewSync     *sharedCall[*metadata.View]
 	viewEncoder  *sharedCall[[]byte]
@@ -131,6 +132,7 @@ func NewAgent(config Config) *Agent {
 	a.watcher = newWatcher(a)
 	a.watchServer = newWatchServer(a)
 	a.reporter = newReporter(a)
+	a.relayBatch = newRelayBatch(a)
 	a.leaderFinder = newLeaderFinder(a)
 	a.viewSync = newSharedCall(a.config.Loop, 0, a.fetchLatestView)
 	a.statusPoll = newSharedCall(a.config.Loop, minStatusInterval, a.collectStatus)

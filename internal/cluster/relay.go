@@ -3,14 +3,20 @@ package cluster
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/churnlog/churnlog/internal/errcode"
 	"github.com/churnlog/churnlog/internal/identity"
+	"github.com/churnlog/churnlog/internal/sched"
 	"github.com/churnlog/churnlog/internal/transport"
 )
 
-// maxRelayCount exceeds the depth of the tree. It ends the cycles that fallback sources can form.
-const maxRelayCount = 24
+const (
+	// maxRelayCount exceeds the depth of the tree. It ends the cycles that fallback sources can form.
+	maxRelayCount = 24
+	// relayBatchCost limits a node to 25 batches of relayed calls per second.
+	relayBatchCost = 40 * time.Millisecond
+)
 
 var errNoSource = fmt.Errorf("a node on the path to the controller leader is changing its source: %w", errcode.ErrUnavailable)
 
@@ -60,7 +66,7 @@ func handleAsLeader[Request, Response any](
 	relayedMethod.Handle(a.config.Transport, func(_ identity.NodeID, call relayedCall[Request], respond func(Response, error)) {
 		switch {
 		case call.LeaderID != a.GetNodeID():
-			relayCall(a, method.Name, call, respond)
+			a.relayBatch.add(func() { relayCall(a, method.Name, call, respond) })
 		case a.controller == nil:
 			var noResponse Response
 			respond(noResponse, errNotControllerLeader)
@@ -68,4 +74,31 @@ func handleAsLeader[Request, Response any](
 			handler(call.OriginID, call.Request, respond)
 		}
 	})
+}
+
+// relayBatch makes the calls that a busy node relays share a packet, and a wake-up of their recipient.
+type relayBatch struct {
+	agent   *Agent
+	calls   []func() // each belongs to a pending request, which bounds them
+	flush   *sched.Trigger
+	batches pacer
+}
+
+func newRelayBatch(a *Agent) *relayBatch {
+	b := &relayBatch{agent: a}
+	b.flush = sched.NewTrigger(a.config.Loop, b.sendCalls) // callers wait for them even after the Agent stops
+	return b
+}
+
+func (b *relayBatch) add(call func()) {
+	b.calls = append(b.calls, call)
+	b.flush.ScheduleAfter(b.batches.getDelay(b.agent.now()))
+}
+
+func (b *relayBatch) sendCalls() {
+	b.batches.addCost(b.agent.now(), relayBatchCost)
+	for _, call := range b.calls {
+		call()
+	}
+	b.calls = nil
 }
