@@ -169,7 +169,7 @@ func TestSmallChangeIsStoredAndSuppliedAfterRestartAsDelta(t *testing.T) {
 // BenchmarkGrowth prints the traffic of each phase in the life of a cluster with 50
 // replicas per node. Times are simulated, so they exclude CPU time.
 func BenchmarkGrowth(b *testing.B) {
-	for _, nodeCount := range []int{12, 120, 400, 1000} {
+	for _, nodeCount := range []int{12, 120, 400} {
 		b.Run(fmt.Sprint("nodes=", nodeCount), func(b *testing.B) {
 			for b.Loop() {
 				runGrowthPhases(b, nodeCount)

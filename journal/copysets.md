@@ -1,0 +1,76 @@
+# Copysets or random placement
+
+## Problem
+
+Nodes that share many groups share frames and heartbeats, but a drain then has few sources, and one failure of three nodes
+stops many groups. The planner preferred existing peers from the start, and nobody had measured the alternative.
+
+## Options
+
+| Option | Rule | Commit |
+| --- | --- | --- |
+| **Copysets** | Prefer nodes that share groups, and tolerate an eighth of the mean replica count to avoid a new peer. | current |
+| Random | Any node with the lowest replica count. | 6108857, reverted |
+| Consolidation | Copysets, and refill a node within that tolerance if this adds no peer. | b305bac, reverted |
+
+All have 5 replicas in three zones.
+
+## Computed from the placements
+
+`go test ./internal/placement -run '^$' -bench Copysets -benchtime 1x`. Each cell has the value of a new cluster, then that
+after 500 rebuilds, or 1,000 on 1,000 nodes. Random placement does not change with age.
+
+| | 12/400: copysets | random | 120/400: copysets | random | 1,000/10,000: copysets | random |
+| --- | --- | --- | --- | --- | --- | --- |
+| Mean peers | 7, 10 | 11 | 5, 20 | 51 | 4, 32 | 180 |
+| Most peers | 8, 11 | 11 | 9, 31 | 59 | 4, 68 | 198 |
+| Groups per link from a leader | 21, 13 | 12 | 3.0, 1.4 | 1.0 | 10, 2.3 | 1.0 |
+| Replicas that the busiest node of a drain copies | 54, 47 | 35 | 4.2, 3.5 | 1.5 | 12.5, 9.2 | 1.4 |
+| Two nodes fail: chance that a group has both, % | 68, 98 | 100 | 4.9, 18 | 43 | 0.4, 3.2 | 18 |
+| Groups that then have both | 89, 62 | 61 | 12, 3.2 | 1.3 | 50, 6.2 | 1.1 |
+| Three fail: chance that a group loses its quorum, % | 28, 74 | 95 | 0.14, 0.82 | 1.4 | 0.0012, 0.019 | 0.060 |
+| Groups that then lose it | 65, 25 | 19 | 10, 1.7 | 1.0 | 50, 3.1 | 1.0 |
+
+The expected number of affected groups is equal. Copysets make the event rarer and larger.
+
+## Measured on processes
+
+New, secured clusters, one run each. 12 and 120 nodes shared one 8-core machine, and 1,000 shared 21. Frames include heartbeats.
+
+| | 12: copysets | random | 120: copysets | random | 1,000: copysets | random |
+| --- | --- | --- | --- | --- | --- | --- |
+| Appends per second | 20,000 | 20,000 | 4,000 | 4,000 | 30,000 | none |
+| Frames per append | 1.4 | 1.6 | 8.3 | 15.7 | 15.9 | |
+| Idle CPU per node, % | 0.92 | 0.85 | 0.90 | 2.13 | 0.93 | |
+| `node drain --wait` after the load, s | 1.8 | 1.6 | 0.4 | 0.8 | | |
+
+With random placement, the 1,000 nodes never finished creating the topic. 90,000 links overloaded the shared machines, links
+reached their silence timeout, and no controller leader lasted. Separate machines might cope, at an estimated 15% of a small core for heartbeats.
+The 120 nodes held only a few megabytes each, so their drain times say nothing about copying.
+
+## Consolidation
+
+A refill stops within the tolerance, so each rebuild leaves a few replicas on the nodes that took them during the drain. I expected
+that moving those back would keep the sets disjoint. It only slows their mixing:
+
+| After 300 rebuilds | Mean peers, 120/400 | Moves | Mean peers, 150/1,500 | Moves |
+| --- | --- | --- | --- | --- |
+| Copysets | 20 | 9,486 | 28 | 28,916 |
+| Consolidation | 18 | 10,000 | 17 | 35,934 |
+| Only if the move raises the shared groups | 17 | 10,230 | 18 | 35,612 |
+| Also between nodes that differ by one replica | 18 | 10,463 | 17 | 38,752 |
+
+## Choice
+
+Copysets stay. Their cost is a drain that takes 1.4 to 9 times as long at an equal copy rate per node. The refill that follows is limited by
+its one receiver under any placement, and takes at least three times as long again. Consolidation would copy up to a quarter more to save 11 links, and
+copies delay appends more than heartbeats do.
+
+## The leader of a hot partition
+
+Leader load disregarded each node's busiest partition. On 12 nodes, the leader of the partition with 12% of the traffic therefore kept 32
+others, and carried 2.3 times the mean load. It now sheds them, which leaves 1.5 times the mean and takes 57 leader changes.
+
+The first thresholds were too close: with 20% noise, nodes of 8 still changed leaders after 100 plans. Treating a partition with half of the
+mean load as hot had the same effect, because its node hovered at the trigger. A new controller leader knows no loads and would have
+restored equal counts, so a node whose load is unknown now receives no leadership.
