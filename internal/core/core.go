@@ -44,8 +44,8 @@ type Environment struct {
 	OnRetired func()
 	// OnFailure is called on the loop with an error after which the node must stop.
 	OnFailure func(error)
-	// GetBatchInterval is replica.Config.GetBatchInterval.
-	GetBatchInterval func() time.Duration
+	// StartBatchPause is replica.Config.StartBatchPause.
+	StartBatchPause func(maxPause time.Duration) time.Duration
 }
 
 // Config holds the settings of a node.
@@ -159,7 +159,7 @@ func (c *Core) Start() error {
 		Transport:         c.Transport,
 		NewMachine:        c.newMachine,
 		GetUnwrittenBytes: c.Segments.GetUnwrittenBytes,
-		GetBatchInterval:  environment.GetBatchInterval,
+		StartBatchPause:   environment.StartBatchPause,
 		IsDiskFaulty:      func() bool { return c.Repair.IsDiskFaulty() },
 		StartTransfer:     func(request catchup.Request) *catchup.Transfer { return c.CatchUp.Start(request) },
 		OnFailure:         environment.OnFailure,

@@ -93,7 +93,7 @@ func runIncarnation(ctx context.Context, config Config, logLimiter *logging.Limi
 		OnRetired: sync.OnceFunc(func() { close(n.retired) }),
 		OnFailure: n.reportFailure,
 
-		GetBatchInterval: n.loop.GetBatchInterval,
+		StartBatchPause: n.loop.StartBatchPause,
 	}, config.Config)
 	if n.core == nil {
 		n.loop.Close()

@@ -22,7 +22,7 @@ const (
 // CPU time, so that they share one WAL sync and one frame per peer. All other messages,
 // acknowledgements included, leave at once. journal/replication-batches.md has the measurements.
 type batcher struct {
-	getInterval func() time.Duration
+	startPause func(maxPause time.Duration) time.Duration
 	// timer starts an iteration at pausedUntil.
 	timer       *sched.Trigger
 	pausedUntil time.Time
@@ -54,8 +54,8 @@ func (b *batcher) startIteration(now time.Time) {
 		return
 	}
 	b.pausedUntil = now
-	if b.requestCount > 1 && b.getInterval != nil {
-		b.pausedUntil = now.Add(min(b.getInterval(), time.Duration(b.requestCount-1)*maxPausePerRequest))
+	if b.requestCount > 1 && b.startPause != nil {
+		b.pausedUntil = now.Add(b.startPause(time.Duration(b.requestCount-1) * maxPausePerRequest))
 	}
 	for _, r := range b.waiting {
 		r.proposals.awaitsBatch = false

@@ -49,8 +49,8 @@ type Config struct {
 	NewMachine func(assignment Assignment, directory string) statemachine.Machine
 	// GetUnwrittenBytes returns the bytes that machines have applied but not written.
 	GetUnwrittenBytes func() int64
-	// GetBatchInterval, if set, returns how long proposals may wait for each other.
-	GetBatchInterval func() time.Duration
+	// StartBatchPause, if set, returns how long proposals should wait for each other, at most maxPause.
+	StartBatchPause func(maxPause time.Duration) time.Duration
 	// IsDiskFaulty reports whether damaged files cannot be overwritten.
 	IsDiskFaulty func() bool
 	// StartTransfer starts a catch-up.
@@ -118,7 +118,7 @@ func NewHost(config Config) *Host {
 		tail:      tail{maxAge: cmp.Or(config.MaxTailAge, defaultMaxTailAge), maxBytes: cmp.Or(config.MaxTailBytes, defaultMaxTailBytes)},
 	}
 	host.iteration = sched.NewTrigger(config.Loop, host.runIteration)
-	host.batch = batcher{getInterval: config.GetBatchInterval, timer: sched.NewTrigger(config.Loop, host.iteration.Schedule)}
+	host.batch = batcher{startPause: config.StartBatchPause, timer: sched.NewTrigger(config.Loop, host.iteration.Schedule)}
 	host.prober = newReadProber(host)
 	host.maintenance = sched.RepeatAligned(config.Loop, maintenanceInterval, host.runMaintenance)
 	config.Transport.SetReceiver(host)

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// MaxBatchInterval is the highest result of Loop.GetBatchInterval.
+	// MaxBatchInterval is the highest result of Loop.StartBatchPause.
 	MaxBatchInterval = 12 * time.Millisecond
 	// The interval grows from 0 to its maximum between these utilizations of the machine's
 	// cores. journal/replication-batches.md has the measurements behind them.

@@ -24,3 +24,13 @@ func TestBatchIntervalFollowsUtilization(t *testing.T) {
 		require.InDelta(t, step.expected, b.get(), float64(time.Microsecond), "%+v", step)
 	}
 }
+
+func TestOnlyALongPauseCoalescesWakeUps(t *testing.T) {
+	loop := Loop{coalescer: new(coalescer)}
+	loop.coalescer.batchInterval.nanos.Store(int64(MaxBatchInterval))
+	loop.coalescer.wokeAt = time.Now()
+	require.Equal(t, time.Millisecond, loop.StartBatchPause(time.Millisecond))
+	require.Zero(t, loop.coalescer.getPause())
+	require.Equal(t, MaxBatchInterval, loop.StartBatchPause(time.Hour))
+	require.True(t, loop.coalescer.wokeAt.Before(loop.coalescer.longPauseEnd))
+}

@@ -16,8 +16,8 @@ const (
 	// core. journal/wake-up-coalescing.md has the measurements behind them.
 	startCoalescingDelay = 200 * time.Microsecond
 	stopCoalescingDelay  = 110 * time.Microsecond
-	// It also applies from this batch interval on, which marks a nearly saturated machine.
-	minCoalescingBatchInterval = MaxBatchInterval * 2 / 3
+	// It also applies during a batch pause of this length, which needs many requests and a nearly saturated machine.
+	minLongPause = MaxBatchInterval * 2 / 3
 	// A sample needs both its interval and its wake-ups, so an idle loop takes few.
 	minSampleInterval    = 200 * time.Millisecond
 	minSampleWakeUpCount = 100
@@ -31,6 +31,7 @@ type coalescer struct {
 
 	// The loop's goroutine owns these fields.
 	wokeAt, sampledAt time.Time
+	longPauseEnd      time.Time
 	wakeUpCount       int
 
 	// sampleMutex is held by the goroutine that takes a sample.
@@ -47,7 +48,7 @@ type runQueueSample struct {
 
 // getPause returns how long a loop that has run out of tasks should ignore new ones.
 func (c *coalescer) getPause() time.Duration {
-	if !c.isActive.Load() && c.batchInterval.get() < minCoalescingBatchInterval {
+	if !c.isActive.Load() && !c.wokeAt.Before(c.longPauseEnd) {
 		return 0
 	}
 	return coalescingInterval - time.Since(c.wokeAt)

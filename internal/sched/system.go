@@ -30,10 +30,14 @@ func (System) NewLoop() Loop {
 	return Loop{startQueue("loop", coalescer), coalescer}
 }
 
-// GetBatchInterval returns how long requests should accumulate to keep the machine below
-// saturation. It is 0 while most cores are idle, and is safe for concurrent use.
-func (l Loop) GetBatchInterval() time.Duration {
-	return l.coalescer.batchInterval.get()
+// StartBatchPause returns how long requests should now accumulate to keep the machine below
+// saturation: 0 while most cores are idle, and at most maxPause. It must be called on the loop.
+func (l Loop) StartBatchPause(maxPause time.Duration) time.Duration {
+	pause := min(l.coalescer.batchInterval.get(), maxPause)
+	if pause >= minLongPause {
+		l.coalescer.longPauseEnd = time.Now().Add(pause)
+	}
+	return pause
 }
 
 func startQueue(name string, coalescer *coalescer) Queue {

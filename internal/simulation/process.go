@@ -68,8 +68,8 @@ func (m *machine) startProcess() {
 			p.checkRetirementNotice()
 			p.exitAfterGrace(func() { s.operator.handleRetirement(m) })
 		},
-		OnFailure:        p.handleFailure,
-		GetBatchInterval: func() time.Duration { return s.scenario.batchInterval },
+		OnFailure:       p.handleFailure,
+		StartBatchPause: func(maxPause time.Duration) time.Duration { return min(s.scenario.batchInterval, maxPause) },
 	}, p.buildConfig())
 	if err != nil {
 		p.handleRefusedStart(err)

@@ -42,7 +42,7 @@ type Node struct {
 	// OnFailure receives the fatal error of a process, which is then killed. By
 	// default it fails the test.
 	OnFailure func(error)
-	// BatchInterval stands for the load of the machine, as in sched.Loop.GetBatchInterval.
+	// BatchInterval stands for the load of the machine, as in sched.Loop.StartBatchPause.
 	BatchInterval time.Duration
 
 	cluster *Cluster
@@ -110,7 +110,7 @@ func (n *Node) Start() {
 			n.OnFailure(err)
 			n.Loop.Post(n.Kill)
 		},
-		GetBatchInterval: func() time.Duration { return n.BatchInterval },
+		StartBatchPause: func(maxPause time.Duration) time.Duration { return min(n.BatchInterval, maxPause) },
 	}, n.Config)
 	require.NoError(cluster.t, err)
 	require.NoError(cluster.t, n.Core.Start())
