@@ -66,8 +66,8 @@ get them with the next frame, or after 10 to 16 ms. The rows come from different
 
 | Appends/s | p99, all at once | p99, quorum first | Packets saved |
 | --- | --- | --- | --- |
-| 15,000 | 29, 26, 32 | 23, 25, 24 | not recorded |
-| 20,000 | 32, 31, 33 | 29, 28, 33 | not recorded |
+| 15,000 | 29, 26, 32 | 23, 25, 24 | |
+| 20,000 | 32, 31, 33 | 29, 28, 33 | |
 | 60,000 | 56, 75, 64 | 53, 77, 72 | 7% |
 | 60,000 | 68, 55, 58 | 57, 51, 48 | 7% |
 
