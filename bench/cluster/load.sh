@@ -10,6 +10,9 @@ set -eu
 brokers=${1:?expected BROKERS} share=${2:?expected I/N} start_time=${3:?expected START_TIME}
 shift 3
 
+# Each status request polls every node, so give --admin to one share only.
+unset CHURNLOG_ADMIN
+
 exec churnlog bench --json --brokers "$brokers" --share "$share" --start-at "$start_time" \
 	--topic events --partitions 400 --replicas 5 --retention-time 8m \
 	--rate 60000 --value-size 1KiB --seed 1 \
