@@ -109,6 +109,28 @@ so the next version held what the node had copied in the last second. That was w
 whole window queued in it, one delayed chunk stalled all streams, and the stall shrank the window. Idle refills even had up to 13 failed rounds.
 Commit 68c959a replaces it with two fixed bounds: 32 MiB unanswered, and 128 MiB unwritten.
 
+### The final version
+
+All these runs had the slower tunnel. Under load, plain TCP had fallen from 424 to 206 MB/s for a stopped node, and from 255 to 137
+for a running one. Cells give MB/s, and then the append p99.9 in ms. Most runs "before" were cut short. The builds also differ in other
+work of the same hour.
+
+| Case | Before | After |
+| --- | --- | --- |
+| 286 groups at 30,000/s, alternating | 77, 86, 72; 255, 248, 281 | 160, 146, 144; 238, 252, 498 |
+| 286 groups at 3,000/s, alternating, adaptive window | 86, 99, 101; 107, 111, 101 | 159, 157, 170; 76, 80, 86 |
+| 10 GB group, idle, first 18 s, alternating | 157, 157, 206 | 164, 188, 184 |
+| 10 GB group beside 21,000/s | 85; 204 | 172, 179; 399, 354 |
+| The same without striping | | 128; 243 |
+| 10 GB group that receives 10,000/s | 167; 116 | 201, 207; 109, 108 |
+
+The first idle run "after" began under emulated delay and loss. With buffered writes, the idle runs gave 185, 180 and 187 MB/s, for 11% more
+CPU time per byte.
+
+The first row misses the promise, at about the rate of plain TCP. At 3c47ccd, three more rounds compared orders: 151, 147 and 158 MB/s as
+chosen, 149, 158 and 158 with the largest group always first, and 143, 154 and 169 with 128 open moves as well. Not tried: skipping the
+frame checksum under TLS, which takes 2.5% of the receiver's CPU time.
+
 ### Who gets the minimum rate
 
 On nine lightly loaded machines, the repair of a dead node had a p99.9 of 336 ms, against 168 for a drain, because each receiver copied at the
