@@ -53,7 +53,7 @@ A node that only the leader cannot reach now stays live. One that fails with all
   the source of their join, and one of 400 kept 133 links. A node now keeps its source until the next has answered: 22. A restart of all nodes
   was then healthy 3.9 s after the last start.
 - **Churn raised p99.9 from 72 to 264 ms.** The target is 1.5 times. Part of it is the clients, whose send lag had a p99.9 of 108 ms.
-  franz-go stops its whole consumer session when one partition moves (`migrateCursorTo`), and then reconnects. On 150 nodes, a rebuild opened about 700
+  franz-go stops its whole consumer session when one partition moves (`migrateCursorTo`), and then reconnects. On 150 nodes, a rebuild opened about 780
   connections with one reader and 190 without. But on that one saturated machine, p99.9 rose without the reader too, from 90 to 770 ms. My run without
   readers on 1,000 nodes missed its start time, so the servers' share is not known.
 
