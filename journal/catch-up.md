@@ -136,3 +136,11 @@ frame checksum under TLS, which takes 2.5% of the receiver's CPU time.
 On nine lightly loaded machines, the repair of a dead node had a p99.9 of 336 ms, against 168 for a drain, because each receiver copied at the
 whole minimum. A single balancing move did the same to one receiver of a drain. Repairs now share the minimum unless a group cannot
 lose another voter, and balancing gets a sixth. The price is a slower repair while appends are delayed. This change was not timed.
+
+### Unsolved
+
+- **Further streams harm a slow link.** With the receiver capped at 100 Mbit/s, its links repeatedly reached the silence timeout, and 13 rounds
+  failed in 52 s. It copied 2 MB/s, against 12 before these changes and 11 with one stream per source (one run each). A receiver should
+  add streams only while they raise its rate.
+- **The rate still stays near its minimum under load.** With `demo` on 4 cores at 1,000 appends/s, refills reached 225 and 206 MB/s, against
+  209 and 210 before. The p50 under churn was 29 and 45% above the steady one, and pacing allows 15%.
