@@ -56,7 +56,8 @@ One client machine cannot carry the reference load. Options, which were argued a
   one Nth of the partitions, so its batches are somewhat larger than in one process.
 
 Per-second histograms would make the merged timeline exact, but encoding one holds the recorder's mutex, and 1 ms a second
-would already show at p99.9. So the merged timeline has the highest percentile of any share.
+would already show at p99.9. So the merged timeline had the highest percentile of any share, until encoding
+[moved to another goroutine](meridale.md).
 
 ## Garbage collection
 
