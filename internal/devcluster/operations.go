@@ -34,9 +34,26 @@ func (c *Cluster) Start(ctx context.Context) error {
 				return fmt.Errorf("wait for %s to join: %w", node.Name, err)
 			}
 		}
-		_, err := client.WaitForCondition(ctx, admin.Healthy)
-		return err
+		status, err := client.WaitForCondition(ctx, admin.Healthy)
+		if err != nil {
+			return err
+		}
+		return c.checkMembership(ctx, status)
 	})
+}
+
+// checkMembership returns the exit of a node that status does not list. A removed node is
+// ready until it learns of its removal.
+func (c *Cluster) checkMembership(ctx context.Context, status admin.Cluster) error {
+	for _, node := range c.Nodes {
+		if !slices.ContainsFunc(status.Nodes, func(member admin.Node) bool { return member.Name == node.Name }) {
+			if _, err := node.WaitForExit(ctx); err != nil {
+				return err
+			}
+			return node.CheckRunning()
+		}
+	}
+	return nil
 }
 
 // Resume is Start for a directory in which nodes may have been removed from the cluster.
