@@ -51,7 +51,9 @@ func newFixture(t *testing.T) fixture {
 func (f fixture) trackConn(conn net.Conn, err error) net.Conn {
 	require.NoError(f.t, err)
 	f.t.Cleanup(func() { conn.Close() })
-	require.NoError(f.t, conn.SetDeadline(time.Now().Add(testTimeout)))
+	if err := conn.SetDeadline(time.Now().Add(testTimeout)); err != nil {
+		require.ErrorIs(f.t, err, net.ErrClosed) // a listener with a short timeout was faster
+	}
 	return conn
 }
 
