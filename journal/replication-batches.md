@@ -56,6 +56,17 @@ round trip of 30 ms on idle machines, and keeps near ones saturated at any rate.
 A pause is also bounded by 1.5 ms per request of the last batch, for synchronous clients. At 10,000/s appends alone were too few to
 sustain batches, so reads count too (67ee55d): the p99 went from 31, 29 and 41 ms to 27, 29 and 38.
 
+Synchronous clients still pay on a busy machine. Six nodes and the producers on 4 cores, appends/s in three alternating runs:
+
+| Producers | 410441f | With batches |
+| --- | --- | --- |
+| 1 | 930, 940, 850 | 1,010, 850, 1,000 |
+| 4 | 2,660, 2,040, 2,320 | 2,280, 1,990, 2,050 |
+| 32 | 6,280, 5,690, 5,940 | 4,510, 4,320, 4,700 |
+| 128 | 11,040, 11,530, 10,980 | 9,910, 10,290, 10,380 |
+
+Four producers lost a third until 4ca5e97, which coalesces wake-ups only during a long pause.
+
 Wrong guess: [coalescing](wake-up-coalescing.md) was assumed to be active on these machines. Their threads wait 140 to 160 µs for
 a core, which is below its threshold.
 

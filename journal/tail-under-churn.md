@@ -56,7 +56,6 @@ and four small savings in the read path and log compaction were not timed by the
 
 - A former leader answers held requests when the new one's first append arrives. It could name the target when it votes for it,
   a round trip and a sync earlier.
-- Sending to the fastest quorum first, and copysets.
 
 ## Later runs
 
@@ -67,3 +66,32 @@ On 12 two-core machines at 60,000/s ([performance](../docs/performance.md)), `be
 reader of the hottest partition. franz-go takes 1 MiB of a partition per Fetch, so 7.5 MB/s needs a cycle below 140 ms. I suspected
 the new pacing. A build without it was worse in one run: its tailing readers fell behind the retention too. A refilling node was
 under 15% idle, with 30% of its time in churnlog, 32% in the tunnel's two processes and 17% stolen by the host.
+
+## After replication batches
+
+Commit 410441f alternated with 4ca5e97, which also has [batches](replication-batches.md) and the changes to placement, catch-up and
+storage of the same day. Append latency in ms:
+
+| | 410441f | After |
+| --- | --- | --- |
+| 12 two-core machines at 60,000/s: steady p99.9 | 242, 134, 122 | 137, 103, 124 |
+| Churn p50 | 99, 65, 63 | 38, 37, 44 |
+| Churn p99.9 | 856, 561, 582 | 416, 375, 430 |
+| Churn p99.9 to a reader | 18,481, 2,769, 3,686 | 532, 516, 4,456 |
+| One machine at 10,000/s: steady p50 | 3.3, 3.6, 2.6 | 5.3, 4.1, 4.0 |
+| Churn p99.9 | 419, 33, 190 | 67, 18, 40 |
+| CPU seconds of a run | 1,723, 1,642, 1,730 | 1,128, 1,207, 1,205 |
+
+The third new run on the small machines had 410 s of churn, and the others 50 s. Their tunnel was also serving up to 190 other machines,
+which raises its cost per packet. With 51, and the older catch-up that refilled at about 115 MB/s, a prototype of the batches had a
+churn p99.9 of 210 ms in one run.
+
+What the slowest appends there coincide with:
+
+- **Any copy.** Each second's p99 is about 55 ms before the first drain, and hardly ever below 100 afterwards. Per-server timings of the
+  prototype showed the server's own p99 and that of its WAL sync about doubling. Requests for 192 KiB instead of 1 MiB, alternated every 4 s at
+  30,000/s, gained nothing. At 10,000/s churn still took p99.9 from 41 to 123 ms.
+- **The end of a drain.** Several of the highest peaks are there, with a normal p50. The receivers share the minimum rate equally, so the last one,
+  which still leads its partitions, took in 90 to 220 MB/s. Shares in proportion to the remaining bytes would spread that. They were not built.
+
+A leader transfer holds requests for about three round trips, which is invisible beside these. So naming the successor at the vote is still not built.
