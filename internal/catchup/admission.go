@@ -16,15 +16,12 @@ const (
 	minBytesPerSecond = 200 << 20
 	// smallGapChunks is the largest gap that needs no admission.
 	smallGapChunks = 4
-	// maxPendingChunks bounds the unanswered requests, and so the queues in the network. It
-	// covers the minimum rate at a round trip of 160 ms.
-	maxPendingChunks = 32
 	// A chunk is in flight from its request until it is written. These two bound the chunks in
 	// flight, and so the receiver's memory. Their excess over maxPendingChunks keeps the
 	// network busy while later chunks wait for a delayed one, or for the disk.
 	transferWindowChunks = 96
 	nodeWindowChunks     = 128
-	// Only transfers that precede priorityNormal get reservedChunks, beyond maxPendingChunks and
+	// Only transfers that precede priorityNormal get reservedChunks, beyond the requestWindow and
 	// within nodeWindowChunks. One silent source can make the others use all the rest.
 	reservedChunks = 4
 )
@@ -35,7 +32,6 @@ var errDiskExhausted = errors.New("the disk is exhausted")
 type admission struct {
 	trigger       *sched.Trigger // runs admitTransfers
 	inFlightBytes int64
-	pendingBytes  int64 // of all streams
 	// largestLeadBytes is how much more the largest transfer has requested than the others.
 	largestLeadBytes int64
 	deficit          pacing.Deficit
@@ -111,7 +107,7 @@ func (s *Service) admitTransfers() {
 			}
 			activeCount++
 		}
-		for t.getRemainingBytes() > 0 && t.round.inFlightCount < transferWindowChunks {
+		for t.getRemainingBytes() > 0 && s.canFitRequest(t.round.inFlightBytes, transferWindowChunks) {
 			if !s.canRequestChunk(t.getPriority(), now) {
 				return
 			}
@@ -137,14 +133,19 @@ func (t *Transfer) hasDiskSpace() bool {
 		t.request.Target.IsUrgent && remainingBytes <= volume.GetUsage().AvailableBytes/2
 }
 
+// canFitRequest reports whether usedBytes stays within limitChunks after another request.
+func (s *Service) canFitRequest(usedBytes, limitChunks int64) bool {
+	return usedBytes+s.window.getRequestBytes() <= limitChunks*s.config.ChunkBytes
+}
+
 // canRequestChunk schedules another run if only the rate limit prevents a request.
 func (s *Service) canRequestChunk(level priority, now time.Time) bool {
 	a := &s.admission
-	var windowChunks, pendingChunks int64 = nodeWindowChunks - reservedChunks, maxPendingChunks
+	var windowChunks, extraRequestCount int64 = nodeWindowChunks - reservedChunks, 0
 	if level != priorityNormal {
-		windowChunks, pendingChunks = nodeWindowChunks, maxPendingChunks+reservedChunks
+		windowChunks, extraRequestCount = nodeWindowChunks, reservedChunks
 	}
-	if a.inFlightBytes >= windowChunks*s.config.ChunkBytes || a.pendingBytes >= pendingChunks*s.config.ChunkBytes {
+	if !s.canFitRequest(a.inFlightBytes, windowChunks) || s.window.isFull(extraRequestCount) {
 		return false
 	}
 	if pause := a.GetPause(now); pause > 0 {

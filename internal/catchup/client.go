@@ -18,8 +18,7 @@ const (
 	// A client opens another stream when each has streamWindowChunks unanswered. One TCP
 	// connection carries only 1 to 3 MiB per round trip, which is 20 to 40 MB/s between
 	// distant or saturated machines; see journal/catch-up.md.
-	streamWindowChunks  = 3
-	maxStreamsPerClient = 16
+	streamWindowChunks = 3
 )
 
 // client is the connection to one source node, which the rounds of all groups share.
@@ -39,9 +38,11 @@ type stream struct {
 }
 
 type pendingRequest struct {
-	stream    *stream
-	sizeBytes int64
-	done      func(result response, frame []byte)
+	stream      *stream
+	sizeBytes   int64
+	sentAt      time.Time
+	windowBytes int64 // the node's unanswered bytes at sentAt, including sizeBytes
+	done        func(result response, frame []byte)
 }
 
 func (s *Service) findClient(nodeID identity.NodeID) *client {
@@ -81,10 +82,13 @@ func (c *client) openStream() error {
 }
 
 // chooseStream returns the stream with the fewest unanswered bytes, which may be a new one.
+// It uses only as many streams as the node's window can fill.
 func (c *client) chooseStream() *stream {
-	best := slices.MinFunc(c.streams, func(left, right *stream) int { return cmp.Compare(left.pendingBytes, right.pendingBytes) })
-	isFull := best.pendingBytes >= streamWindowChunks*c.service.config.ChunkBytes
-	if isFull && len(c.streams) < maxStreamsPerClient && c.openStream() == nil {
+	streamWindowBytes := streamWindowChunks * c.service.config.ChunkBytes
+	maxCount := 1 + int(c.service.window.limitBytes/streamWindowBytes)
+	usable := c.streams[:min(len(c.streams), maxCount)]
+	best := slices.MinFunc(usable, func(left, right *stream) int { return cmp.Compare(left.pendingBytes, right.pendingBytes) })
+	if best.pendingBytes >= streamWindowBytes && len(c.streams) < maxCount && c.openStream() == nil {
 		return c.streams[len(c.streams)-1]
 	}
 	return best
@@ -99,7 +103,7 @@ func (c *client) countPendingBytes() (sizeBytes int64) {
 
 // sendRequest assigns the request's ID and returns it.
 func (c *client) sendRequest(request sourceRequest, done func(result response, frame []byte)) uint64 {
-	pending := pendingRequest{stream: c.chooseStream(), done: done}
+	pending := pendingRequest{stream: c.chooseStream(), sentAt: c.service.config.Loop.Now(), done: done}
 	if request.Range != nil {
 		pending.sizeBytes = request.Range.SizeBytes
 	}
@@ -108,9 +112,10 @@ func (c *client) sendRequest(request sourceRequest, done func(result response, f
 	}
 	c.lastRequestID++
 	request.ID = c.lastRequestID
-	c.pending[request.ID] = pending
 	pending.stream.pendingBytes += pending.sizeBytes
-	c.service.admission.pendingBytes += pending.sizeBytes
+	c.service.window.pendingBytes += pending.sizeBytes
+	pending.windowBytes = c.service.window.pendingBytes
+	c.pending[request.ID] = pending
 	pending.stream.Send(codec.Marshal(request))
 	return request.ID
 }
@@ -119,7 +124,7 @@ func (c *client) sendRequest(request sourceRequest, done func(result response, f
 func (c *client) removeRequest(requestID uint64) {
 	pending := c.pending[requestID]
 	pending.stream.pendingBytes -= pending.sizeBytes
-	c.service.admission.pendingBytes -= pending.sizeBytes
+	c.service.window.pendingBytes -= pending.sizeBytes
 	c.service.admission.trigger.Schedule()
 	delete(c.pending, requestID)
 }
@@ -132,6 +137,7 @@ func (c *client) HandleFrame(frame []byte) {
 		return
 	}
 	if pending, exists := c.pending[result.requestID]; exists {
+		c.service.window.recordResponse(pending, c.service.config.Loop.Now())
 		c.removeRequest(result.requestID)
 		pending.done(result, frame)
 	}
@@ -160,5 +166,6 @@ func (c *client) close() {
 	}
 	if s.clients = deleteElement(s.clients, c); len(s.clients) == 0 {
 		s.spareFrames.clear()
+		s.window.restart()
 	}
 }

@@ -80,14 +80,19 @@ type testNode struct {
 type testCluster struct {
 	*schedtest.Simulator
 	*networktest.Fabric
-	t        *testing.T
-	nodes    map[identity.NodeID]*testNode
-	receiver *testNode
+	t          *testing.T
+	nodes      map[identity.NodeID]*testNode
+	receiver   *testNode
+	chunkBytes int64
 }
 
 func newTestCluster(t *testing.T, seed uint64) *testCluster {
+	return newScaledCluster(t, seed, testChunkBytes)
+}
+
+func newScaledCluster(t *testing.T, seed uint64, chunkBytes int64) *testCluster {
 	simulator := schedtest.NewSimulator(seed)
-	c := &testCluster{Simulator: simulator, Fabric: networktest.NewFabric(simulator), t: t}
+	c := &testCluster{Simulator: simulator, Fabric: networktest.NewFabric(simulator), t: t, chunkBytes: chunkBytes}
 	c.nodes = map[identity.NodeID]*testNode{}
 	for nodeID := firstFollowerID; nodeID <= receiverID; nodeID++ {
 		c.nodes[nodeID] = &testNode{disk: vfstest.New(), replicas: testReplicas{}}
@@ -121,7 +126,7 @@ func (c *testCluster) startProcess(nodeID identity.NodeID) {
 	service, err := startService(Config{
 		Loop: loop, Scheduler: node.process, FS: node.disk, Volume: unlimitedVolume{}, Replicas: node.replicas, Random: c.NewRandom(),
 		OnFailure:  func(err error) { node.failure = err },
-		ChunkBytes: testChunkBytes, MaxBytesPerSecond: testBytesPerSecond,
+		ChunkBytes: c.chunkBytes, MaxBytesPerSecond: testBytesPerSecond / testChunkBytes * c.chunkBytes,
 	}, nodeID, node.host, getAddress(nodeID), getAddress)
 	require.NoError(c.t, err)
 	node.Service = service
@@ -148,7 +153,7 @@ func (c *testCluster) requireNoResources() {
 			"transfers": len(node.transfers), "clients": len(node.clients), "sessions": len(node.server.sessions),
 			"in-flight bytes": int(node.admission.inFlightBytes), "unsent bytes": int(node.server.unsentBytes),
 			"buffers": len(node.server.spareBuffers.buffers) + len(node.spareFrames.buffers), "open files": node.disk.CountOpenFiles(),
-			"pending bytes": int(node.admission.pendingBytes), "connections": node.host.CountConnections(),
+			"pending bytes": int(node.window.pendingBytes), "connections": node.host.CountConnections(),
 		}
 		for resource, count := range actual {
 			require.Zero(c.t, count, "%s of node %d", resource, nodeID)

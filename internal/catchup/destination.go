@@ -154,7 +154,7 @@ func (d *destination) paceWriteback(offset, sizeBytes int64, endsFile bool) erro
 	switch {
 	case endsFile:
 		return d.finishFile()
-	case d.unsyncedBytes >= syncIntervalChunks*d.config.ChunkBytes:
+	case d.unsyncedBytes > (syncIntervalChunks-1)*d.config.ChunkBytes: // the next chunk could exceed the interval
 		return d.syncFile()
 	default:
 		return d.recordSyncResult(d.file.StartWriteback(offset, sizeBytes))

@@ -169,18 +169,25 @@ func TestFailedSyncIsFatalEvenIfARetryWouldSucceed(t *testing.T) {
 
 func TestUnsyncedBytesAreBounded(t *testing.T) {
 	runSeeds(t, 1, func(t *testing.T, c *testCluster) {
-		unsyncedWriteCount := 0
-		c.receiver.disk.SetFault(func(operation vfstest.Operation, _ string) error {
-			switch operation {
-			case vfstest.OperationWrite:
-				unsyncedWriteCount++
-			case vfstest.OperationSync:
-				unsyncedWriteCount = 0
-			default:
+		g := c.addGroup(2, 100*testChunkBytes).startTransfer()
+		countBytes := func(disk *vfstest.FS) (sizeBytes int) {
+			for _, file := range g.log.listFiles() {
+				content, _ := vfs.ReadFile(disk, filepath.Join(g.directory, file.Name)) // a missing file counts as empty
+				sizeBytes += len(content)
 			}
-			require.LessOrEqual(t, unsyncedWriteCount, syncIntervalChunks)
-			return nil
+			return sizeBytes
+		}
+		maxUnsyncedBytes := 0
+		c.waitUntil(testTimeout, func() bool {
+			durable := c.receiver.disk.Clone()
+			require.NoError(t, vfs.CreateDirectory(durable, g.directory))
+			require.NoError(t, durable.SyncDirectory(g.directory))
+			durable.LosePower(nil)
+			maxUnsyncedBytes = max(maxUnsyncedBytes, countBytes(c.receiver.disk)-countBytes(durable))
+			return g.isDone()
 		})
-		c.addGroup(2, 200*testChunkBytes).startTransfer().requireDone(testTimeout)
+		// The write that precedes a sync, in the same task, adds at most one chunk.
+		require.Equal(t, (syncIntervalChunks-1)*testChunkBytes, maxUnsyncedBytes)
+		g.requireDone(testTimeout)
 	})
 }

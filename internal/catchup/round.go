@@ -30,7 +30,7 @@ type round struct {
 	// chunks are requested and not yet passed to the disk. They are written in
 	// request order, so that a file is always a prefix of the source's.
 	chunks        deque.Deque[*chunk]
-	inFlightCount int // chunks, and those that wait for the disk
+	inFlightBytes int64 // of chunks, and of those that wait for the disk
 }
 
 type chunk struct {
@@ -117,14 +117,14 @@ func (r *round) requestChunk() int64 {
 	}
 	missing := &r.missingRanges[0]
 	next := &chunk{fileRange: *missing}
-	next.SizeBytes = min(missing.SizeBytes, r.transfer.service.config.ChunkBytes)
+	next.SizeBytes = min(missing.SizeBytes, r.transfer.service.window.getRequestBytes())
 	missing.Offset += next.SizeBytes
 	missing.SizeBytes -= next.SizeBytes
 	if next.endsFile = missing.SizeBytes == 0; next.endsFile {
 		r.missingRanges = r.missingRanges[1:]
 	}
 	r.remainingBytes -= next.SizeBytes
-	r.inFlightCount++
+	r.inFlightBytes += next.SizeBytes
 	r.chunks.PushBack(next)
 	next.source = r.chooseSource(next.fileRange)
 	next.source.sendRequest(&next.fileRange, func(result response, frame []byte) {
@@ -161,7 +161,7 @@ func (r *round) writeChunk(arrived *chunk) {
 			return t.destination.writeRange(arrived.Name, arrived.Offset, arrived.result.body, arrived.endsFile)
 		},
 		done: func(err error) {
-			r.inFlightCount--
+			r.inFlightBytes -= arrived.SizeBytes
 			t.service.releaseChunk(arrived.SizeBytes)
 			if t.checkDiskResult(r, err) {
 				t.service.spareFrames.recycleBuffer(arrived.frame)
@@ -173,7 +173,7 @@ func (r *round) writeChunk(arrived *chunk) {
 }
 
 func (r *round) completeIfWritten() {
-	if t := r.transfer; r.remainingBytes == 0 && r.inFlightCount == 0 {
+	if t := r.transfer; r.remainingBytes == 0 && r.inFlightBytes == 0 {
 		t.runOnDisk(t.destination.syncAll, func() { t.handleRoundCompletion(r.manifest, t.getTime().Sub(r.manifestTime)) })
 	}
 }

@@ -105,6 +105,7 @@ type Service struct {
 	transfers []*Transfer // in the order of the last admission
 	clients   []*client   // at most one per source node
 	admission admission
+	window    requestWindow // restarts when the last client closes
 	writers   *diskPool
 	server    *server
 	stats     Stats
@@ -117,7 +118,8 @@ func NewService(config Config) *Service {
 	config.MaxBytesPerSecond = cmp.Or(config.MaxBytesPerSecond, defaultMaxBytesPerSecond)
 	config.MaxActiveTransfers = cmp.Or(config.MaxActiveTransfers, defaultMaxActiveTransfers)
 	config.ChunkBytes = min(cmp.Or(config.ChunkBytes, maxChunkBytes), maxChunkBytes)
-	s := &Service{config: config}
+	s := &Service{config: config, window: requestWindow{chunkBytes: config.ChunkBytes}}
+	s.window.restart()
 	s.admission.trigger = sched.NewTrigger(config.Loop, s.admitTransfers)
 	s.writers = newDiskPool(&s.config, "catchup-write", writeQueueCount)
 	s.server = &server{config: &s.config, stats: &s.stats, readers: newDiskPool(&s.config, "catchup-read", readQueueCount)}

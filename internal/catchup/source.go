@@ -90,6 +90,7 @@ func (s *source) reportFailure(err error) { s.transfer.handleSourceFailure(s.mem
 func (s *source) close() {
 	s.timeoutCheck.Stop()
 	for _, requestID := range s.requestIDs {
+		s.transfer.service.window.recordCancellation(s.client.pending[requestID])
 		s.client.removeRequest(requestID)
 	}
 	s.client.sources = deleteElement(s.client.sources, s)

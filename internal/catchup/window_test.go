@@ -15,7 +15,7 @@ func TestSlowNetworkBoundsThePendingChunks(t *testing.T) {
 		c.setRoundTrip(secondFollowerID, 400*time.Millisecond)
 		g, maxBytes := c.addGroup(2, 500*testChunkBytes).startTransfer(), int64(0)
 		c.waitUntil(testTimeout, func() bool {
-			maxBytes = max(maxBytes, c.receiver.admission.pendingBytes)
+			maxBytes = max(maxBytes, c.receiver.window.pendingBytes)
 			return g.isDone()
 		})
 		require.EqualValues(t, maxPendingChunks, maxBytes/testChunkBytes)
@@ -31,7 +31,8 @@ func TestStalledDiskBoundsTheChunksInFlight(t *testing.T) {
 			c.waitForChunks(10)
 			c.receiver.writers.close()
 			c.RunFor(testTimeout)
-			require.Equal(t, expectedChunks*testChunkBytes, c.receiver.admission.inFlightBytes)
+			require.LessOrEqual(t, c.receiver.admission.inFlightBytes, expectedChunks*testChunkBytes)
+			require.Greater(t, c.receiver.admission.inFlightBytes, (expectedChunks-1)*testChunkBytes)
 		})
 	}
 }

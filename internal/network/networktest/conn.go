@@ -42,7 +42,7 @@ func (c *conn) Send(parts ...[]byte) {
 	c.queuedBytes += sizeBytes
 	// The bytes are copied on arrival, which exposes a sender that reuses them early.
 	parts = slices.Clone(parts)
-	c.transmit(func() {
+	c.transmit(sizeBytes, func() {
 		c.queuedBytes -= sizeBytes
 		switch {
 		case c.remote == nil:
@@ -56,7 +56,7 @@ func (c *conn) Send(parts ...[]byte) {
 
 func (c *conn) NotifySent(sent func()) {
 	if !c.isClosed {
-		c.transmit(func() { c.post(sent) })
+		c.transmit(0, func() { c.post(sent) })
 	}
 }
 
@@ -87,7 +87,7 @@ func (c *conn) Close() {
 	if c.host.isPoweredOff || (c.remote == nil && len(c.packets) == 0) {
 		return
 	}
-	c.transmit(func() {
+	c.transmit(0, func() {
 		if c.remote != nil {
 			c.remote.postFailure(io.EOF)
 		}
@@ -104,9 +104,9 @@ func (c *conn) abort() {
 }
 
 // transmit runs arrive when a packet that is sent now reaches the remote host.
-func (c *conn) transmit(arrive func()) {
+func (c *conn) transmit(sizeBytes int, arrive func()) {
 	fabric := c.host.fabric
-	latency := fabric.drawLatency(c.route)
+	latency := fabric.drawLatency(c.route) + fabric.enqueuePacket(c.route.to, sizeBytes)
 	c.packets = append(c.packets, packet{fabric.simulator.Now().Add(latency), arrive})
 	fabric.simulator.Schedule(latency, c.deliverPackets)
 }

@@ -29,31 +29,39 @@ type Fabric struct {
 	// KeepAliveTimeout is how long after the power loss of its peer a connection fails.
 	KeepAliveTimeout time.Duration
 
-	simulator *schedtest.Simulator
-	random    *rand.Rand
-	hosts     map[string]*Host // the latest process under each name
-	aliases   map[string][]string
-	delays    map[route]time.Duration
-	blocked   map[route]bool
-	isolated  map[string]bool
-	stalled   []*conn // those whose next packet cannot reach its destination
+	simulator   *schedtest.Simulator
+	random      *rand.Rand
+	hosts       map[string]*Host // the latest process under each name
+	aliases     map[string][]string
+	delays      map[route]time.Duration
+	blocked     map[route]bool
+	isolated    map[string]bool
+	bottlenecks map[string]bottleneck // by receiving host
+	stalled     []*conn               // those whose next packet cannot reach its destination
 }
 
 // route is one direction between two host names.
 type route struct{ from, to string }
+
+// bottleneck is an unbounded FIFO queue that all packets to one host share.
+type bottleneck struct {
+	bytesPerSecond int64
+	emptyAt        time.Time
+}
 
 // NewFabric returns a Fabric without hosts or faults.
 func NewFabric(simulator *schedtest.Simulator) *Fabric {
 	return &Fabric{
 		KeepAliveTimeout: defaultKeepAliveTimeout,
 
-		simulator: simulator,
-		random:    simulator.NewRandom(),
-		hosts:     map[string]*Host{},
-		aliases:   map[string][]string{},
-		delays:    map[route]time.Duration{},
-		blocked:   map[route]bool{},
-		isolated:  map[string]bool{},
+		simulator:   simulator,
+		random:      simulator.NewRandom(),
+		hosts:       map[string]*Host{},
+		aliases:     map[string][]string{},
+		delays:      map[route]time.Duration{},
+		blocked:     map[route]bool{},
+		isolated:    map[string]bool{},
+		bottlenecks: map[string]bottleneck{},
 	}
 }
 
@@ -64,6 +72,12 @@ func (f *Fabric) SetAlias(alias string, hostNames ...string) {
 
 // SetDelay adds delay to what host from sends to host to from now on.
 func (f *Fabric) SetDelay(from, to string, delay time.Duration) { f.delays[route{from, to}] = delay }
+
+// SetReceiveRate limits what hostName receives from now on to bytesPerSecond, which must be
+// positive. A frame then delays the later frames of all connections to that host.
+func (f *Fabric) SetReceiveRate(hostName string, bytesPerSecond int64) {
+	f.bottlenecks[hostName] = bottleneck{bytesPerSecond, f.bottlenecks[hostName].emptyAt}
+}
 
 // Block loses what host from sends to host to. The other direction is unaffected.
 func (f *Fabric) Block(from, to string) { f.blocked[route{from, to}] = true }
@@ -87,12 +101,13 @@ func (f *Fabric) Partition(left, right []string) {
 // Isolate blocks both directions between hostName and every other host.
 func (f *Fabric) Isolate(hostName string) { f.isolated[hostName] = true }
 
-// Heal reverts every Block, Partition, Isolate and SetDelay. Packets that are
-// in transit keep their delay.
+// Heal reverts every Block, Partition, Isolate, SetDelay and SetReceiveRate. Packets that
+// are in transit keep their delay.
 func (f *Fabric) Heal() {
 	clear(f.blocked)
 	clear(f.isolated)
 	clear(f.delays)
+	clear(f.bottlenecks)
 	f.retransmitStalled()
 }
 
@@ -106,6 +121,18 @@ func (f *Fabric) isReachable(path route) bool {
 
 func (f *Fabric) drawLatency(path route) time.Duration {
 	return f.delays[path] + minLatency + time.Duration(f.random.Int64N(int64(maxLatency-minLatency)))
+}
+
+// enqueuePacket returns the time that a packet spends in the bottleneck of hostName.
+func (f *Fabric) enqueuePacket(hostName string, sizeBytes int) time.Duration {
+	queue, exists := f.bottlenecks[hostName]
+	if !exists {
+		return 0
+	}
+	now := f.simulator.Now()
+	queueTime := max(queue.emptyAt.Sub(now), 0) + time.Duration(sizeBytes)*time.Second/time.Duration(queue.bytesPerSecond)
+	f.bottlenecks[hostName] = bottleneck{queue.bytesPerSecond, now.Add(queueTime)}
+	return queueTime
 }
 
 func (f *Fabric) retransmitStalled() {

@@ -79,7 +79,7 @@ func (h *Host) Dial(address string, handler network.Handler) network.Conn {
 	if err != nil {
 		dialer.postFailure(err)
 	} else {
-		dialer.transmit(func() { h.fabric.connect(dialer, port) })
+		dialer.transmit(0, func() { h.fabric.connect(dialer, port) })
 	}
 	return dialer
 }
