@@ -78,11 +78,15 @@ storage of the same day. Append latency in ms:
 | Churn p50 | 99, 65, 63 | 38, 37, 44 |
 | Churn p99.9 | 856, 561, 582 | 416, 375, 430 |
 | Churn p99.9 to a reader | 18,481, 2,769, 3,686 | 532, 516, 4,456 |
+| Steady p99 at 10,000/s | 42, 38, 37 | 30, 26, 20 |
+| Worst delay at 60,000/s after SIGTERM | 385, 312, 394 | 177, 152, 124 |
+| After SIGKILL | 503, 531, 457 | 187, 320, 187 |
 | One machine at 10,000/s: steady p50 | 3.3, 3.6, 2.6 | 5.3, 4.1, 4.0 |
 | Churn p99.9 | 419, 33, 190 | 67, 18, 40 |
 | CPU seconds of a run | 1,723, 1,642, 1,730 | 1,128, 1,207, 1,205 |
 
-The third new run on the small machines had 410 s of churn, and the others 50 s. Their tunnel was also serving up to 190 other machines,
+The first new run at 10,000/s and with signals predates that commit by a few others. The third new churn run on the small machines had
+410 s of churn, and the others 50 s. Their tunnel was also serving up to 190 other machines,
 which raises its cost per packet. With 51, and the older catch-up that refilled at about 115 MB/s, a prototype of the batches had a
 churn p99.9 of 210 ms in one run.
 
