@@ -99,3 +99,21 @@ What the slowest appends there coincide with:
   which still leads its partitions, took in 90 to 220 MB/s. Shares in proportion to the remaining bytes would spread that. They were not built.
 
 A leader transfer holds requests for about three round trips, which is invisible beside these. So naming the successor at the vote is still not built.
+
+## Against the baseline
+
+`bench/run.sh --rebuilds 4 --duration 12s` on 32 cores, three alternating runs after a warm-up of each. Append latency in ms:
+
+| | `baseline` | a3616a2 |
+| --- | --- | --- |
+| Steady p99.9 | 25, 26, 24 | 15, 14, 238 |
+| Churn p99 | 62, 73, 76 | 14, 13, 15 |
+| Churn p99.9 | 91, 109, 112 | 23, 20, 22 |
+| Worst under churn | 159, 189, 204 | 117, 95, 116 |
+| Median rebuild, s | 5.6, 5.6, 5.7 | 12.6, 13.8, 11.3 |
+
+Part of the gain is in the harness, which now frees a wiped node's files gradually on the shared disk.
+
+The steady outlier is the second of its kind: the run with 67 ms above had a steady p99.9 of 218. That one was put down to a busy host, but
+this host was quiet. The slowest 120 appends lie within 12 ms of each other, which at 10,000/s means that all traffic stopped for
+250 ms. That points to the shared disk or the client process. I have not traced it.
