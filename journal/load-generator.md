@@ -57,7 +57,7 @@ One client machine cannot carry the reference load. Options, which were argued a
 
 Per-second histograms would make the merged timeline exact, but encoding one holds the recorder's mutex, and 1 ms a second
 would already show at p99.9. So the merged timeline had the highest percentile of any share, until encoding
-[moved to another goroutine](meridale.md).
+[moved to another goroutine](120-machines.md).
 
 ## Garbage collection
 

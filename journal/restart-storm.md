@@ -20,7 +20,7 @@ All had 400 partitions of 5 replicas, on 8 cores shared with other work. None st
 | 60 | 16 | 174-220 | 10.6, 7.3, 18.0 s | 0.4-0.8 s |
 | 120 | 32 | 98-108 | 3.3, 4.2, 5.5 s | 0.3-0.4 s |
 
-The time followed the machine's load and not the node count. [Separate machines](meridale.md) were measured later.
+The time followed the machine's load and not the node count. [Separate machines](120-machines.md) were measured later.
 
 ## What failed
 
