@@ -14,6 +14,11 @@ import (
 const (
 	// minBytesPerSecond leaves a fifth of the promised 60 s per 10 GB for everything but the copy.
 	minBytesPerSecond = 200 << 20
+	// The promise counts from the process start, and so does the average rate of transfers that
+	// begin within maxStartupTime. They also run ahead by completionTime, which covers the
+	// final rounds and membership changes. A fifth of a short copy does not.
+	maxStartupTime = 10 * time.Second
+	completionTime = time.Second
 	// smallGapChunks is the largest gap that needs no admission.
 	smallGapChunks = 4
 	// A chunk is in flight from its request until it is written. These two bound the chunks in
@@ -34,7 +39,7 @@ type admission struct {
 	inFlightBytes int64
 	// largestLeadBytes is how much more the largest transfer has requested than the others.
 	largestLeadBytes int64
-	deficit          pacing.Deficit
+	deficit          *pacing.Deficit // nil while there are no transfers
 	pacing.Limiter
 }
 
@@ -88,8 +93,11 @@ func (s *Service) sortTransfers() (largest *Transfer) {
 // between two chunks, and no slot has to be released.
 func (s *Service) admitTransfers() {
 	if len(s.transfers) == 0 {
-		s.admission.deficit = pacing.Deficit{}
+		s.admission.deficit = nil
 		return
+	}
+	if s.admission.deficit == nil {
+		s.admission.deficit = s.createDeficit()
 	}
 	largest := s.sortTransfers()
 	now, activeCount := s.config.Loop.Now(), 0
@@ -114,6 +122,16 @@ func (s *Service) admitTransfers() {
 			s.chargeChunk(t.round.requestChunk(), t == largest, now)
 		}
 	}
+}
+
+// createDeficit starts the average rate of a series of transfers.
+func (s *Service) createDeficit() *pacing.Deficit {
+	if now := s.config.Loop.Now(); now.Sub(s.startedAt) > maxStartupTime {
+		return pacing.NewDeficit(now)
+	}
+	deficit := pacing.NewDeficit(s.startedAt.Add(-completionTime))
+	deficit.RecordTransfer(int64(s.stats.ReceivedBytes))
+	return deficit
 }
 
 // getMinRate returns the node's share of the promised rate.

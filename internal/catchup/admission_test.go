@@ -98,3 +98,28 @@ func TestLargestTransferGetsHalfOfTheBytes(t *testing.T) {
 		require.InEpsilon(t, largest.log.end/2, largest.getRemainingBytes(), 0.1)
 	})
 }
+
+func TestMinimumRateCountsFromARecentProcessStart(t *testing.T) {
+	const groupChunks, joinTime = 2000, 2 * time.Second
+	const copyTime = groupChunks * maxChunkBytes * time.Second / minBytesPerSecond
+	for uptime, expectedTime := range map[time.Duration]time.Duration{
+		joinTime:           copyTime - joinTime - completionTime,
+		2 * maxStartupTime: copyTime,
+	} {
+		runSeeds(t, 1, func(t *testing.T, c *testCluster) {
+			config := &c.receiver.config
+			config.MaxBytesPerSecond, config.Replicas = 1<<40, delayedReplicas{config.Replicas}
+			config.GetMinRateDivisor = func([]identity.GroupID) int { return maxChunkBytes / testChunkBytes }
+			c.addGroup(identity.ControllerGroupID, testChunkBytes).startTransfer()
+			c.RunFor(uptime)
+			startedAt := c.Now()
+			c.addGroup(2, groupChunks*testChunkBytes).startTransfer().requireDone(testTimeout)
+			require.InEpsilon(t, expectedTime, c.Now().Sub(startedAt), 0.05)
+		})
+	}
+}
+
+// delayedReplicas holds a receiver at its minimum rate.
+type delayedReplicas struct{ Replicas }
+
+func (delayedReplicas) ObserveBulkTransfer() bool { return true }

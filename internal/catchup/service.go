@@ -18,6 +18,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/raft"
@@ -102,6 +103,7 @@ type Stats struct {
 // Service runs the transfers of one node and serves those of others.
 type Service struct {
 	config    Config
+	startedAt time.Time
 	transfers []*Transfer // in the order of the last admission
 	clients   []*client   // at most one per source node
 	admission admission
@@ -118,7 +120,7 @@ func NewService(config Config) *Service {
 	config.MaxBytesPerSecond = cmp.Or(config.MaxBytesPerSecond, defaultMaxBytesPerSecond)
 	config.MaxActiveTransfers = cmp.Or(config.MaxActiveTransfers, defaultMaxActiveTransfers)
 	config.ChunkBytes = min(cmp.Or(config.ChunkBytes, maxChunkBytes), maxChunkBytes)
-	s := &Service{config: config, window: requestWindow{chunkBytes: config.ChunkBytes}}
+	s := &Service{config: config, startedAt: config.Loop.Now(), window: requestWindow{chunkBytes: config.ChunkBytes}}
 	s.window.restart()
 	s.admission.trigger = sched.NewTrigger(config.Loop, s.admitTransfers)
 	s.writers = newDiskPool(&s.config, "catchup-write", writeQueueCount)

@@ -12,21 +12,22 @@ const (
 )
 
 // Deficit turns a minimum rate into a minimum average, by tracking the bytes that stalls
-// have cost. The zero value is ready for use. It is not safe for concurrent use.
+// have cost. It is not safe for concurrent use.
 type Deficit struct {
 	missingBytes float64
 	updatedAt    time.Time
 }
 
+// NewDeficit returns a Deficit whose average counts from startTime, which may be in the past.
+func NewDeficit(startTime time.Time) *Deficit { return &Deficit{updatedAt: startTime} }
+
 // RecordTransfer accounts for a transfer.
 func (d *Deficit) RecordTransfer(sizeBytes int64) { d.missingBytes -= float64(sizeBytes) }
 
-// ComputeRate returns the rate that restores averageRate since the first call, both in
+// ComputeRate returns the rate that restores averageRate since the start time, both in
 // bytes per second.
 func (d *Deficit) ComputeRate(averageRate float64, now time.Time) float64 {
-	if !d.updatedAt.IsZero() {
-		d.missingBytes += averageRate * now.Sub(d.updatedAt).Seconds()
-	}
+	d.missingBytes += averageRate * now.Sub(d.updatedAt).Seconds()
 	d.missingBytes, d.updatedAt = min(max(d.missingBytes, 0), averageRate*maxDeficitTime.Seconds()), now
 	return min(averageRate+d.missingBytes/recoveryTime.Seconds(), maxRecoveryFactor*averageRate)
 }

@@ -9,8 +9,8 @@ import (
 
 func TestDeficitRestoresTheAverageRate(t *testing.T) {
 	const averageRate = 100.0 * (1 << 20)
-	var deficit Deficit
 	now := time.Unix(1, 0)
+	deficit := NewDeficit(now)
 	transferFor := func(duration time.Duration, linkRate float64) (totalBytes float64) {
 		for range duration / adjustmentInterval {
 			rate := deficit.ComputeRate(averageRate, now)
