@@ -137,10 +137,66 @@ On nine lightly loaded machines, the repair of a dead node had a p99.9 of 336 ms
 whole minimum. A single balancing move did the same to one receiver of a drain. Repairs now share the minimum unless a group cannot
 lose another voter, and balancing gets a sixth. The price is a slower repair while appends are delayed. This change was not timed.
 
-### Unsolved
+## Slow links
 
-- **Further streams harm a slow link.** With the receiver capped at 100 Mbit/s, its links repeatedly reached the silence timeout, and 13 rounds
-  failed in 52 s. It copied 2 MB/s, against 12 before these changes and 11 with one stream per source (one run each). A receiver should
-  add streams only while they raise its rate.
+Striping lowered the rate of a receiver capped at 100 Mbit/s from 12 MB/s to 2. Its 32 MiB of requests take 2.7 s there, and a link
+ends, with its streams, after 1 s of silence.
+
+Each response now gives a rate: the bytes that were unanswered when it was requested, over its response time. The window moves toward that
+rate times the shortest round trip plus 200 ms. Unlike the first adaptive window, it excludes chunks that wait for the disk, and a stall at
+most halves it. The stream count and the request size follow the window.
+
+| 100 Mbit/s, idle, one run of 27 s each | MB/s | Silence timeouts | Failed rounds |
+| --- | --- | --- | --- |
+| Fixed window | 2 | 32 | 129 |
+| **Adaptive window** | 12 | 5 | 23 |
+
+At simulated rates of 4, 20 and 100 Mbit/s, the fixed window fails rounds. The adaptive one fails none, uses over 90% of the link, and
+leaves less than 600 ms between heartbeats. The simulated link is a queue without loss.
+
+Other limits had one run each, on the cluster with 3 replicas described below. The chosen ones gave 144 MB/s, and 161 with warm caches.
+
+| Variant | MB/s |
+| --- | --- |
+| 100, 50 or 25 ms instead of 200 | 154, 164, 114 (cut short) |
+| At most 1 or 2 streams per source | 95, 124 (both cut short) |
+
+## Short refills
+
+On [120 machines](120-machines.md), refills had no margin. These figures come from the disk usage of 57 of them, sampled every 2 s.
+
+| In the first 5 s | Minimum | Median | Maximum |
+| --- | --- | --- | --- |
+| Rate, MB/s | 106 | 205 | 248 |
+| Start of the copy after the process start, extrapolated, s | 0.04 | 0.4 | 1.2 |
+| Receiver's idle time; steal time, % | 6; 12 | 10; 17 | 21; 20 |
+
+So the typical refill ran at the minimum rate of 210 MB/s and never recovered its start, because the average began with the first move.
+A refill of 1.2 GB has only 1.5 s for its start and its end. The average now counts from 1 s before the process start. A higher minimum
+was not tried, since it would also apply to drains and to the whole of a long copy.
+
+Seven two-core servers with TLS had 30 partitions of 5 replicas and three readers. "Before" also has the fixed window. Cells give MB/s
+from the process start, and then the append p99.9 during the refill in ms.
+
+| Case | Before | After |
+| --- | --- | --- |
+| 1.5 to 1.9 GB at 3,500/s, alternating | 183, 187, 189; 51, 54, 52 | 216, 214, 193; 50, 66, 73 |
+| 1.9 to 2.8 GB at 12,000/s; "after" ran first and last | 189, 179; 81, 70 | 194, 200; 75, 71 |
+| 1.9 GB, idle, 80 ms added to the receiver's packets | 141 | 139 |
+
+In the 4 s before the refills of the first row, p99.9 was 31 to 50 ms. The faster copy raised it in two of three pairs. The receiver was
+8 to 13% idle in the loaded runs "after", so pacing has little more to give. Neither the 120 machines nor the runs at 30,000/s were repeated,
+and the effect of concurrent drains was not isolated.
+
+## Unsolved
+
+- **Links still time out at 100 Mbit/s.** I suspect that heartbeats are lost and TCP backs off, but did not trace it. Counting the bytes
+  of a peer's streams against its silence timeout was not tried.
+- **Few sources miss the promise.** With 3 replicas, three nodes supplied a refill of 1.2 GB, at 141 MB/s before and 144 after. The
+  window stayed nearly full, and reads and writes took at most 11 ms on average. But the sources retransmitted, and single responses took
+  1 to 2.3 s, while later chunks waited for them. Plain TCP from six nodes reached 287 MB/s. Repeating a late request on another stream
+  was not tried.
+- **A short refill at 80 ms misses it too.** It copies almost nothing for 3 s, and then about 210 MB/s.
+- **One window serves all sources.** By calculation, a source that is over 200 ms more distant than the nearest one shrinks it to its minimum.
 - **The rate still stays near its minimum under load.** With `demo` on 4 cores at 1,000 appends/s, refills reached 225 and 206 MB/s, against
   209 and 210 before. The p50 under churn was 29 and 45% above the steady one, and pacing allows 15%.
