@@ -41,3 +41,34 @@ took 15.3 s.
 21 cuts of all nodes and 17 of one: 610,000 records acknowledged, no violation, and `verify` passes. The longest append took
 4.4 s. The WAL now uses direct I/O, and this volume keeps such writes without a sync. So the run tests the syncs of segments and
 views, and only the simulator tests that of the WAL.
+
+## Repeated at a3616a2 and 2757420, during rebuilds
+
+Segment writes are now delayed, a busy WAL no longer fills its files with zeros, catch-up uses direct I/O, and leaders batch
+proposals. These runs used six 2-core machines with `--secret-file`, the same topic, and `bench --reread`. Throughout each run, one
+node after another was drained, removed, wiped and refilled. Another loop created topics, appended 100 records to each and
+deleted four of five. Cuts came 3 to 9 s after the last restart, in run B 6 to 18 s, and the last one of run A after 45 s.
+
+| Run | Build | Appends per second | Cuts of one node; two; all | Rebuilds | Acknowledged; reread | Longest append; read | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| A | a3616a2 | 2,000 | 17; 10; 21 | 68 | 850,000; all | 16.2; 17.2 s | Passes |
+| B | a3616a2 | 2,800 of 16 KiB | 4; 0; 7 | 7 | 546,000; 30 | 37.4; 71.4 s | Passes |
+| C | a3616a2 without direct I/O | 2,000 | 0; 0; 15 | 28 | 240,000; all | 2.3; 3.3 s | Passes |
+| D | a3616a2 without the segments' fsync | 2,000 | 0; 0; 7 | 4 | 120,000; 118,529 | 2.5; 3.1 s | Fails |
+| E | 2757420 | 10,000 | 9; 4; 13 | 15 | 1,950,000; all | 11.6; 27.4 s | Passes |
+
+A run passes if `bench` and a final `verify` do, every kept topic has its records, no deleted topic is listed, no process fails, and
+no log has an error, damage or a repair. The four that passed kept 114 topics and deleted 449.
+
+- **Rebuilds can hide damage**, because they wipe each disk within a minute or two. So from run B on, `verify` also ran in a loop. Outside
+  run D it found no diverged or damaged replica. Two calls that overlapped cuts failed with unverified replicas, 184 of 189 on nodes that were not live.
+- **Run B** aims at the WAL's `fallocate` path, with an average of 34 MiB/s per node against a threshold of 32. That the path ran was not
+  confirmed. The load was near the limit of the machines, so the generator fell up to 28 s behind. Its 70 s of retention left
+  almost nothing to reread, so its evidence is one tailing reader, `verify` and the logs.
+- **Run C** tests the WAL's sync, which this volume makes unnecessary for direct writes.
+- **Run D** shows that the checks can fail. `--reread` missed 1,471 records, `verify` found up to 247 damaged replicas, and the nodes logged
+  562 damaged segments. The tailing readers, on which the earlier runs relied, saw no violation.
+
+Runs C to E add `--request-timeout 1s --dial-timeout 500ms`. At the same rate that cut the longest append from 16.2 to 2.3 s, which
+supports the explanation above, although the builds differ too. The delays of run E were not diagnosed. It had three cuts of all nodes
+within 10 s, so one record may have waited through several.
