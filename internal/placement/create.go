@@ -18,8 +18,8 @@ func PlaceGroups(input Input, groupCount, replicaCount int) ([][]identity.NodeID
 	input.Limits.MaxIncomingBytes = math.MaxInt64
 	p := newPlanner(input, groupCount*replicaCount)
 	if targetCount := p.countNewGroupTargets(); targetCount < replicaCount {
-		return nil, fmt.Errorf("%w: the replica count is %d, and %d nodes are live, active and have free disk space",
-			ErrInsufficientNodes, replicaCount, targetCount)
+		return nil, fmt.Errorf("%w: the replica count is %d, and %d nodes are live, active and use at most %.0f%% of their disks",
+			ErrInsufficientNodes, replicaCount, targetCount, 100*p.diskScale*p.limits.MaxDiskFraction)
 	}
 	for _, g := range p.groups {
 		g.isMovable, g.isTransferable = false, false

@@ -231,6 +231,7 @@ func TestFullDisksReceiveNothing(t *testing.T) {
 	c.statuses[id] = NodeStatus{IsLive: true, DiskUsedBytes: 900, DiskCapacityBytes: 1000}
 	_, err := PlaceGroups(c.getInput(), 1, 5)
 	require.ErrorIs(t, err, ErrInsufficientNodes)
+	require.ErrorContains(t, err, "at most 85% of their disks")
 }
 
 func TestCreatingGroupIsReplacedWhenMemberIsUnreachable(t *testing.T) {
