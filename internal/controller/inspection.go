@@ -8,6 +8,7 @@ import (
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/metadata"
 	"github.com/churnlog/churnlog/internal/raft"
+	"github.com/churnlog/churnlog/internal/sched"
 	"github.com/churnlog/churnlog/internal/transport"
 )
 
@@ -55,21 +56,14 @@ func (c *Controller) inspectGroups(groups []metadata.Group, done func(inspection
 		}
 	}
 	result := inspection{map[identity.NodeID]bool{}, map[identity.GroupID]GroupInspection{}, map[transferKey]catchup.Progress{}}
-	pendingCount := len(requests)
-	if pendingCount == 0 {
-		done(result)
-		return
-	}
-	for _, nodeID := range slices.Sorted(maps.Keys(requests)) {
+	sched.RunForEach(slices.Sorted(maps.Keys(requests)), func(_ int, nodeID identity.NodeID, finish func()) {
 		InspectMethod.Call(c.config.Transport, nodeID, requests[nodeID], pollTimeout, func(response NodeInspection, err error) {
 			if err == nil {
 				result.recordResponse(nodeID, response)
 			}
-			if pendingCount--; pendingCount == 0 {
-				done(result)
-			}
+			finish()
 		})
-	}
+	}, func() { done(result) })
 }
 
 func (i inspection) recordResponse(nodeID identity.NodeID, response NodeInspection) {

@@ -78,16 +78,10 @@ func callNodes[Request any](
 	s *Service, method transport.Method[Request, struct{}], nodeIDs []identity.NodeID, getRequest func(identity.NodeID) Request, done func(error),
 ) {
 	var failures error
-	pendingCount := len(nodeIDs)
-	if pendingCount == 0 {
-		done(nil)
-	}
-	for _, nodeID := range nodeIDs {
+	sched.RunForEach(nodeIDs, func(_ int, nodeID identity.NodeID, finish func()) {
 		method.Call(s.config.Transport, nodeID, getRequest(nodeID), liveNodeTimeout, func(_ struct{}, err error) {
 			failures = errors.Join(failures, err)
-			if pendingCount--; pendingCount == 0 {
-				done(failures)
-			}
+			finish()
 		})
-	}
+	}, func() { done(failures) })
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/churnlog/churnlog/internal/partition"
 	"github.com/churnlog/churnlog/internal/raft"
 	"github.com/churnlog/churnlog/internal/replica"
+	"github.com/churnlog/churnlog/internal/sched"
 	"github.com/churnlog/churnlog/internal/transport"
 )
 
@@ -97,8 +98,7 @@ func (s *Service) extendSurvey(result *survey, done func(*survey, error)) {
 }
 
 func (s *Service) askNodes(nodeIDs []identity.NodeID, result *survey, done func()) {
-	pendingCount := len(nodeIDs)
-	for _, nodeID := range nodeIDs {
+	sched.RunForEach(nodeIDs, func(_ int, nodeID identity.NodeID, finish func()) {
 		timeout := deadNodeTimeout
 		if s.config.Agent.IsLive(nodeID) {
 			timeout = liveNodeTimeout
@@ -110,11 +110,9 @@ func (s *Service) askNodes(nodeIDs []identity.NodeID, result *survey, done func(
 			} else {
 				result.answers[nodeID] = answer
 			}
-			if pendingCount--; pendingCount == 0 {
-				done()
-			}
+			finish()
 		})
-	}
+	}, done)
 }
 
 func (s *survey) listUnaskedNodes() []identity.NodeID {

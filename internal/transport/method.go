@@ -7,6 +7,7 @@ import (
 	"github.com/churnlog/churnlog/internal/codec"
 	"github.com/churnlog/churnlog/internal/errcode"
 	"github.com/churnlog/churnlog/internal/identity"
+	"github.com/churnlog/churnlog/internal/sched"
 )
 
 // Method is a remote procedure. Request and Response are codec documents.
@@ -58,20 +59,19 @@ func (m Method[Request, Response]) Call(
 func (m Method[Request, Response]) CallAll(
 	t *Transport, nodeIDs []identity.NodeID, request Request, timeout time.Duration, done func(map[identity.NodeID]Response),
 ) {
-	responses, pendingCount := map[identity.NodeID]Response{}, len(nodeIDs)
-	if pendingCount == 0 {
+	responses := map[identity.NodeID]Response{}
+	if len(nodeIDs) == 0 {
 		t.config.Loop.Post(func() { done(responses) })
+		return
 	}
-	for _, nodeID := range nodeIDs {
+	sched.RunForEach(nodeIDs, func(_ int, nodeID identity.NodeID, finish func()) {
 		m.Call(t, nodeID, request, timeout, func(response Response, err error) {
 			if err == nil {
 				responses[nodeID] = response
 			}
-			if pendingCount--; pendingCount == 0 {
-				done(responses)
-			}
+			finish()
 		})
-	}
+	}, func() { done(responses) })
 }
 
 // CallAddress invokes m on whichever node listens on address, over a connection

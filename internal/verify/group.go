@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/churnlog/churnlog/internal/identity"
+	"github.com/churnlog/churnlog/internal/sched"
 )
 
 // groupCheck is the coordinator's state for one group, over all attempts.
@@ -166,7 +167,7 @@ func (g *groupCheck) compareFiles(replicas []*replicaCheck, cursor *fileCursor, 
 		return
 	}
 	digests := make([][]rangeDigest, len(replicas))
-	runForEach(replicas, func(index int, r *replicaCheck, finish func()) {
+	sched.RunForEach(replicas, func(index int, r *replicaCheck, finish func()) {
 		g.requestDigests(r, ranges, func(response []rangeDigest) {
 			digests[index] = response
 			finish()

@@ -93,17 +93,3 @@ func callNode[Request, Response any](
 	}
 	method.Call(s.config.Transport, to, request, timeout, done)
 }
-
-// runForEach starts an operation per element, and calls done when all have called finish.
-func runForEach[T any](elements []T, start func(index int, element T, finish func()), done func()) {
-	pendingCount := len(elements) + 1
-	finish := func() {
-		if pendingCount--; pendingCount == 0 {
-			done()
-		}
-	}
-	for index, element := range elements {
-		start(index, element, finish)
-	}
-	finish()
-}

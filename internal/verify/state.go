@@ -54,7 +54,7 @@ func (r *stateRound) compareReplicas(done func(stateComparison, error)) {
 	configuration := r.leader.CommittedConfiguration
 	members := configuration.ListMembers()
 	states := make([]replicaState, len(members))
-	runForEach(members, func(index int, member identity.Member, finish func()) {
+	sched.RunForEach(members, func(index int, member identity.Member, finish func()) {
 		state := &states[index]
 		state.Member, state.IsVoter = member, configuration.IsVoter(member.ReplicaID)
 		r.compareReplica(state, func(err error) {
