@@ -43,7 +43,7 @@ func TestDevResumesWithoutARemovedNode(t *testing.T) {
 	shell := testShell{t: t, environment: map[string]string{"CHURNLOG_DATA_DIR": t.TempDir(), "CHURNLOG_BASE_PORT": "0"}}
 	dev := shell.startCommand("dev --nodes 2")
 	operator := newTestShell(t, strings.Fields(dev.waitForLine("host-2"))[4])
-	operator.requireExit(exitSuccess, "topic alter events --replicas 1")
+	operator.requireExit(exitSuccess, "topic alter events --replicas 1 --yes")
 	operator.requireExit(exitSuccess, "node remove host-1 --wait")
 	dev.cancel()
 	dev.waitForExit(exitSuccess)

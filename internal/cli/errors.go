@@ -20,7 +20,7 @@ import (
 	"github.com/churnlog/churnlog/internal/placement"
 )
 
-// usageError marks a command line that is invalid in any state of the cluster.
+// usageError marks a command line that is invalid, or lacks a confirmation.
 type usageError struct{ error }
 
 func newUsageError(format string, arguments ...any) error {

@@ -15,6 +15,9 @@ import (
 	"github.com/churnlog/churnlog/internal/metadata"
 )
 
+// minFaultTolerantReplicaCount is the lowest count that keeps a majority without one replica.
+const minFaultTolerantReplicaCount = 3
+
 func newTopicCommand() *cobra.Command {
 	return newParentCommand("topic", "Create, inspect, change and delete topics",
 		newTopicCreateCommand(), newTopicListCommand(), newTopicDescribeCommand(), newTopicAlterCommand(), newTopicTrimCommand(), newTopicDeleteCommand())
@@ -102,7 +105,8 @@ func newTopicAlterCommand() *cobra.Command {
 		Long: `Change the settings of a topic.
 
 A setting without a flag keeps its value. After a change of --replicas the replicas move
-in the background, and "churnlog status --wait-healthy" waits for them.
+in the background, and "churnlog status --wait-healthy" waits for them. Lowering it to
+1 or 2 needs --yes, because a partition then depends on every one of its nodes.
 
 --partitions adds empty partitions, and returns when they have leaders. Records do not
 move, so most keys then select another partition than the one with their earlier records.`,
@@ -112,6 +116,7 @@ move, so most keys then select another partition than the one with their earlier
 		Args: requireArguments("NAME"),
 	}
 	partitionCount := command.Flags().Int("partitions", 0, "new number of partitions, which cannot be lowered")
+	isConfirmed := command.Flags().Bool("yes", false, "confirm that --replicas is lowered to 1 or 2, which tolerates no node failure")
 	settingsFlags, options := addTopicSettingsFlags(command.Flags()), addClientFlags(command)
 	command.ValidArgsFunction = options.completeArguments(listTopicNames)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -127,6 +132,11 @@ move, so most keys then select another partition than the one with their earlier
 			return newUsageError("one of --partitions, --replicas, --retention-time, --retention-bytes and --max-batch-bytes is required")
 		}
 		topic, err := callCluster(command, options, func(ctx context.Context, client *admin.Client) (admin.Topic, error) {
+			if request.ReplicaCount != nil && !*isConfirmed {
+				if err := checkFaultTolerance(ctx, client, arguments[0], *request.ReplicaCount); err != nil {
+					return admin.Topic{}, err
+				}
+			}
 			return client.AlterTopic(ctx, arguments[0], request)
 		})
 		if err != nil {
@@ -135,6 +145,16 @@ move, so most keys then select another partition than the one with their earlier
 		return options.printResult(command, topic, formatTopics(topic))
 	}
 	return command
+}
+
+// checkFaultTolerance refuses to lower the replica count of a topic below minFaultTolerantReplicaCount.
+func checkFaultTolerance(ctx context.Context, client *admin.Client, name string, replicaCount int) error {
+	topic, err := client.GetTopic(ctx, name)
+	if err != nil || replicaCount >= min(topic.ReplicaCount, minFaultTolerantReplicaCount) {
+		return err
+	}
+	return newUsageError("lowering --replicas of topic %q from %d to %d removes its redundancy: a partition is then unavailable, "+
+		"or lost, after the failure of one node; add --yes to confirm", name, topic.ReplicaCount, replicaCount)
 }
 
 func newTopicDeleteCommand() *cobra.Command {

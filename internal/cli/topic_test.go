@@ -43,7 +43,7 @@ func TestTopicCommandsChainThroughDifferentNodes(t *testing.T) {
 func TestAddedPartitionsAcceptAppendsAtOnce(t *testing.T) {
 	t.Parallel()
 	shell, _ := startTopic(t, 3)
-	altered := requireDocument[admin.Topic](shell, "topic alter events --partitions 6 --replicas 2")
+	altered := requireDocument[admin.Topic](shell, "topic alter events --partitions 6 --replicas 2 --yes")
 	require.Len(t, altered.Partitions, 6)
 	require.Len(t, altered.Partitions[5].Members, 2)
 	shell.requireAppend(exitSuccess, "--partition 5", "a")
@@ -69,4 +69,25 @@ func TestTrimWorksThroughEveryNode(t *testing.T) {
 	require.Equal(t, "4\n", outcome.stdout)
 	require.Equal(t, "partition 1: offsets 2 to 3 were deleted before they were read\n", outcome.stderr)
 	shell.requireExit(exitSuccess, "verify events")
+}
+
+func TestLossOfFaultToleranceNeedsConfirmation(t *testing.T) {
+	t.Parallel()
+	shell, _ := startTopic(t, 4)
+	currentCount := 3
+	for _, step := range []struct {
+		replicaCount      int
+		needsConfirmation bool
+	}{{4, false}, {3, false}, {2, true}, {1, true}, {1, false}, {2, false}} {
+		commandLine := fmt.Sprint("topic alter events --replicas ", step.replicaCount)
+		if step.needsConfirmation {
+			require.Contains(t, shell.requireExit(exitUsage, commandLine+" --retention-time 1s").stderr, "add --yes")
+			topic := requireDocument[admin.Topic](shell, "topic describe events")
+			require.Equal(t, currentCount, topic.ReplicaCount)
+			require.Zero(t, topic.RetentionMillis)
+			commandLine += " --yes"
+		}
+		currentCount = requireDocument[admin.Topic](shell, commandLine).ReplicaCount
+		require.Equal(t, step.replicaCount, currentCount)
+	}
 }
