@@ -10,6 +10,7 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
 
@@ -67,9 +68,10 @@ are kept. The exit status is 0 once every record is durable on a majority of its
 	options := &appendOptions{}
 	flags := command.Flags()
 	flags.Int32Var(&options.partition, "partition", 0, "partition of every record")
-	key := flags.String("key", "", "key of every record")
+	var key string
+	flags.Var(newTextValue(&key), "key", "key of every record")
 	flags.Var(newSeparatorValue(&options.keySeparator), "key-separator", `split each line into a key and a value at this text, or at "tab" or "space"`)
-	flags.Func("header", "add the header `NAME=VALUE` to every record; may be repeated", options.addHeader)
+	flags.Var(newHeaderListValue(&options.headers), "header", "add the header `NAME=VALUE` to every record; may be repeated")
 	flags.BoolVar(&options.isJSON, "json", false, "read each line as a JSON object with the parts of a record")
 	flags.BoolVar(&options.isSpread, "spread", false, "distribute the lines evenly over all partitions, which loses their order")
 	flags.BoolVar(&options.isRaw, "raw", false, "keep empty lines, carriage returns and a byte order mark")
@@ -84,20 +86,23 @@ are kept. The exit status is 0 once every record is durable on a majority of its
 			return newUsageError("--max-batch-bytes is %d, expected %d to %d", options.maxBatchBytes, minBatchBytes, metadata.MaxBatchBytesLimit)
 		}
 		if flags.Changed("key") {
-			options.key = []byte(*key)
+			options.key = []byte(key)
 		}
 		return runAppend(command, arguments[0], options)
 	}
 	return command
 }
 
-func (o *appendOptions) addHeader(text string) error {
-	name, value, hasValue := strings.Cut(text, "=")
-	if name == "" || !hasValue {
-		return errors.New("expected NAME=VALUE")
+// newHeaderListValue returns a flag for NAME=VALUE. Each use extends the list.
+func newHeaderListValue(target *[]kgo.RecordHeader) pflag.Value {
+	parse := func(text string) ([]kgo.RecordHeader, error) {
+		name, value, hasValue := strings.Cut(text, "=")
+		if strings.TrimSpace(name) == "" || !hasValue {
+			return nil, errors.New("expected NAME=VALUE")
+		}
+		return append(*target, kgo.RecordHeader{Key: name, Value: []byte(value)}), nil
 	}
-	o.headers = append(o.headers, kgo.RecordHeader{Key: name, Value: []byte(value)})
-	return nil
+	return parsedValue[[]kgo.RecordHeader]{target, textType, parse, func([]kgo.RecordHeader) string { return "" }}
 }
 
 func runAppend(command *cobra.Command, topic string, options *appendOptions) error {

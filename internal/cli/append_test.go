@@ -27,9 +27,13 @@ func startTopic(t *testing.T, nodeCount int) (testShell, []*nodetest.Node) {
 
 // runWithStreams leaves the stdout field of its outcome empty.
 func (s testShell) runWithStreams(ctx context.Context, commandLine string, stdin io.Reader, stdout io.Writer) commandOutcome {
+	return s.runProcess(ctx, strings.Fields(commandLine), stdin, stdout)
+}
+
+func (s testShell) runProcess(ctx context.Context, arguments []string, stdin io.Reader, stdout io.Writer) commandOutcome {
 	var stderr strings.Builder
 	exitStatus := Run(ctx, Process{
-		Arguments: strings.Fields(commandLine),
+		Arguments: arguments,
 		Getenv:    func(name string) string { return s.environment[name] },
 		Stdin:     stdin,
 		Stdout:    stdout,
@@ -159,4 +163,33 @@ func TestEqualKeysSelectOnePartitionInEveryFormat(t *testing.T) {
 	require.Equal(t, "flag\nseparator\njson\n", shell.requireExit(exitSuccess, "read events --partition 2").stdout)
 	require.Contains(t, shell.requireExit(exitSuccess, "read events --json").stdout,
 		`"key":"foobar","value":"flag","headers":[{"key":"a","value":"1"},{"key":"a","value":"=,"}]}`)
+}
+
+func TestFlagsThatHoldRecordTextKeepWhiteSpace(t *testing.T) {
+	t.Parallel()
+	shell, _ := startTopic(t, 1)
+	shell.environment["CHURNLOG_PARTITION"] = "0"
+	for _, test := range []struct{ flag, value, line, expected string }{
+		{"key-separator", ", ", "S,1, a", `"key":"S,1","value":"a"`},
+		{"key-separator", " | ", "S1 | a", `"key":"S1","value":"a"`},
+		{"key-separator", "\t", "S 1\ta", `"key":"S 1","value":"a"`},
+		{"key-separator", " ", "S1 a b", `"key":"S1","value":"a b"`},
+		{"key-separator", "\ufeff: \r\n", "S1: a", `"key":"S1","value":"a"`},
+		{"key-separator", " Tab ", "S1\ta", `"key":"S1","value":"a"`},
+		{"key", " S1\t\r", "a", `"key":" S1\t","value":"a"`},
+		{"header", "unit= kg ", "a", `{"key":"unit","value":" kg "}`},
+	} {
+		variable := environmentPrefix + strings.ToUpper(strings.ReplaceAll(test.flag, "-", "_"))
+		for _, arguments := range [][]string{{"--" + test.flag, test.value}, nil} {
+			if arguments == nil {
+				shell.environment[variable] = test.value
+			}
+			outcome := shell.runProcess(nodetest.NewContext(t), append([]string{"append", "events"}, arguments...), strings.NewReader(test.line), io.Discard)
+			delete(shell.environment, variable)
+			require.Equal(t, exitSuccess, outcome.exitStatus, outcome.stderr)
+			require.Contains(t, shell.requireExit(exitSuccess, "read events --tail 1 --json").stdout, test.expected)
+		}
+	}
+	shell.requireAppend(exitSuccess, "--key S1", "a")
+	require.Equal(t, "S1, a\n", shell.runArguments(t.Context(), "read", "events", "--tail", "1", "--key-separator", ", ").stdout)
 }

@@ -54,24 +54,6 @@ func (o *brokerOptions) addBrokerFlags(flags *pflag.FlagSet) {
 	o.addCredentialFlags(flags)
 }
 
-// newSeparatorValue returns a flag for a separator. Flag values are trimmed, so white
-// space has names.
-func newSeparatorValue(target *string) pflag.Value {
-	parse := func(text string) (string, error) {
-		switch strings.ToLower(text) {
-		case "":
-			return "", errors.New(`expected visible characters, or the word "tab" or "space"`)
-		case "tab", `\t`:
-			return "\t", nil
-		case "space":
-			return " ", nil
-		default:
-			return text, nil
-		}
-	}
-	return parsedValue[string]{target, "string", parse, func(text string) string { return text }}
-}
-
 // connectToTopic returns a client once it has found the topic and the selected partition.
 func (o *brokerOptions) connectToTopic(command *cobra.Command, topic string, options ...kgo.Opt) (*kgo.Client, error) {
 	o.topic, o.hasPartition = topic, command.Flags().Changed("partition")

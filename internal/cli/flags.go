@@ -12,7 +12,11 @@ import (
 	"github.com/spf13/pflag"
 )
 
-const environmentPrefix = "CHURNLOG_"
+const (
+	environmentPrefix = "CHURNLOG_"
+	// textType is the type of a flag whose spaces and tabs are significant.
+	textType = "text"
+)
 
 // applyEnvironment sets each flag that the command line omits from its environment
 // variable, unless that is empty.
@@ -24,7 +28,7 @@ func applyEnvironment(flags *pflag.FlagSet, getenv func(string) string) error {
 			return
 		}
 		name := environmentPrefix + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
-		if text := trimInput(getenv(name)); text != "" {
+		if text := trimValue(flag.Value, getenv(name)); text != "" {
 			if err := flags.Set(flag.Name, text); err != nil {
 				firstErr = cmp.Or(firstErr, fmt.Errorf("environment variable %s: %w", name, err))
 			}
@@ -36,6 +40,15 @@ func applyEnvironment(flags *pflag.FlagSet, getenv func(string) string) error {
 // trimInput removes a byte order mark and surrounding white space, which values
 // acquire in files and command substitutions.
 func trimInput(text string) string { return strings.TrimSpace(strings.TrimPrefix(text, "\ufeff")) }
+
+// trimValue is trimInput, except that a value of textType loses only a byte order mark
+// and a final line ending.
+func trimValue(value pflag.Value, text string) string {
+	if value.Type() == textType {
+		return strings.TrimRight(strings.TrimPrefix(text, "\ufeff"), "\r\n")
+	}
+	return trimInput(text)
+}
 
 // addFlagAliases makes flags accept other spellings of the flag name.
 func addFlagAliases(flags *pflag.FlagSet, name string, aliases ...string) {
@@ -61,7 +74,7 @@ func normalizeFlags(command *cobra.Command) {
 type normalizedValue struct{ pflag.Value }
 
 func (v normalizedValue) Set(text string) error {
-	text = trimInput(text)
+	text = trimValue(v, text)
 	switch v.Type() {
 	case "bool":
 		if v.Value.Set(strings.ToLower(text)) != nil {

@@ -73,6 +73,29 @@ func newAddressListValue(target *[]string) pflag.Value {
 	return parsedValue[[]string]{target, "addresses", parse, func(addresses []string) string { return strings.Join(addresses, ",") }}
 }
 
+// newTextValue returns a flag for a part of a record.
+func newTextValue(target *string) pflag.Value {
+	return parsedValue[string]{target, textType, func(text string) (string, error) { return text, nil }, strings.Clone}
+}
+
+// newSeparatorValue returns a flag for the text between a key and a value.
+func newSeparatorValue(target *string) pflag.Value {
+	return parsedValue[string]{target, textType, parseSeparator, strings.Clone}
+}
+
+func parseSeparator(text string) (string, error) {
+	switch word := strings.ToLower(strings.TrimSpace(text)); {
+	case text == "" || strings.Contains(text, "\n"):
+		return "", errors.New("expected at least one character, and no line break")
+	case word == "tab" || word == `\t`:
+		return "\t", nil
+	case word == "space":
+		return " ", nil
+	default:
+		return text, nil
+	}
+}
+
 func parseDuration(text string) (time.Duration, error) {
 	if monthPattern.MatchString(text) {
 		return 0, errors.New(`the unit "M" is ambiguous; use "m" for minutes or "d" for days`)
