@@ -1,4 +1,10 @@
 package version
 
+// The cluster versions. CHANGELOG.md lists what each one adds.
+const (
+	V1 Number = iota + 1
+	V2
+)
+
 // Supported is the range of this release. CONTRIBUTING.md says how to extend it.
-var Supported = Range{Min: 1, Max: 1}
+var Supported = Range{Min: V1, Max: V2}

@@ -29,12 +29,12 @@ func TestRunbookUpgradesGoesBackAndFinalizes(t *testing.T) {
 	install, finalize := readScript(t, upgradePage, "Install a release"), readScript(t, upgradePage, "Finalize")
 
 	s.requireScript(install, "HOSTS=host-1 host-2 host-3", "PACKAGE=next.deb")
-	require.Contains(t, s.requireScript(install, "HOSTS=host-3", "PACKAGE=current.deb"), "cluster version 1\n")
+	require.Contains(t, s.requireScript(install, "HOSTS=host-3", "PACKAGE=current.deb"), "cluster version 2\n")
 	refusal, err := s.runScript(s.ctx, s.directory, finalize)
 	require.Error(t, err)
 	require.Contains(t, refusal, `node "host-3" runs release`)
 	s.requireScript(install, "HOSTS=host-3", "PACKAGE=next.deb")
-	require.Contains(t, s.requireScript(finalize, "CHURNLOG_ADMIN="+s.Nodes[0].AdminAddress), "cluster version 2\n")
+	require.Contains(t, s.requireScript(finalize, "CHURNLOG_ADMIN="+s.Nodes[0].AdminAddress), "cluster version 3\n")
 
 	downgraded := s.Nodes[0]
 	downgraded.BinaryPath = binaryPath
@@ -44,7 +44,7 @@ func TestRunbookUpgradesGoesBackAndFinalizes(t *testing.T) {
 	require.Equal(t, 1, exitStatus)
 	log, err := os.ReadFile(downgraded.LogPath)
 	require.NoError(t, err)
-	require.Contains(t, string(log), "the cluster has version 2, and the node supports 1; install a newer release")
+	require.Contains(t, string(log), "the cluster has version 3, and the node supports 1 to 2; install a newer release")
 	downgraded.BinaryPath = nextBinaryPath
 	require.NoError(t, downgraded.Start())
 	s.finish()
