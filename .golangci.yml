@@ -4,6 +4,7 @@ run:
   tests: true
   build-tags:
     - clients
+    - upgrade
   allow-parallel-runners: true
 
 linters:

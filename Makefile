@@ -1,9 +1,10 @@
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := bin/tools/$(GOLANGCI_LINT_VERSION)/golangci-lint
 FUZZ_TIME ?= 1m
+PREVIOUS_RELEASE := cb59ee5
 CLIENTS_DIRECTORY := $(CURDIR)/bin/clients
 
-.PHONY: FORCE build binaries packages test-packages test install-clients test-clients test-peers test-monitoring race fuzz model lint
+.PHONY: FORCE build binaries packages test-packages test install-clients test-clients test-upgrade test-peers test-monitoring race fuzz model lint
 
 build:
 	CGO_ENABLED=0 go build -o bin/churnlog ./cmd/churnlog
@@ -36,6 +37,14 @@ install-clients:
 test-clients: build install-clients
 	PATH="$(CLIENTS_DIRECTORY)/bin:$$PATH" NODE_PATH="$(CLIENTS_DIRECTORY)/node_modules" \
 		go test -count 1 -timeout 30m -tags clients -run '^TestClient(s|Kcat|.*Example)' ./test/clients ./test/e2e ./examples
+
+# Upgrades a running cluster of the previous release. Needs the Git history.
+test-upgrade: bin/releases/$(PREVIOUS_RELEASE)/churnlog
+	go test -count 1 -tags upgrade -run PreviousRelease ./test/e2e -previous-binary "$(abspath $<)"
+
+bin/releases/%/churnlog:
+	source=$$(mktemp -d) && trap 'rm -r "$$source"' EXIT && git archive $* | tar -x -C "$$source" && \
+		CGO_ENABLED=0 go build -C "$$source" -o "$(abspath $@)" ./cmd/churnlog
 
 # Builds and tests the comparison with other systems, which is a module of its own.
 test-peers:

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/churnlog/churnlog/internal/devcluster"
+	"github.com/churnlog/churnlog/internal/version"
 )
 
 const upgradePage = "runbooks/upgrade.md"
@@ -20,21 +22,17 @@ func TestRunbookUpgradesGoesBackAndFinalizes(t *testing.T) {
 	output, err := exec.Command("go", "build", "-overlay", "testdata/next-release/overlay.json", "-o", nextBinaryPath, "../../cmd/churnlog").CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	s := startRunbookShell(t, 3, nil)
-	for name, path := range map[string]string{"current.deb": binaryPath, "next.deb": nextBinaryPath} {
-		s.remoteCommands["sudo dpkg --install --force-confold "+name] = func(node *devcluster.Node) error {
-			node.BinaryPath = path
-			return nil
-		}
-	}
+	s.addPackage("current.deb", binaryPath)
+	s.addPackage("next.deb", nextBinaryPath)
 	install, finalize := readScript(t, upgradePage, "Install a release"), readScript(t, upgradePage, "Finalize")
 
 	s.requireScript(install, "HOSTS=host-1 host-2 host-3", "PACKAGE=next.deb")
-	require.Contains(t, s.requireScript(install, "HOSTS=host-3", "PACKAGE=current.deb"), "cluster version 2\n")
+	require.Contains(t, s.requireScript(install, "HOSTS=host-3", "PACKAGE=current.deb"), formatClusterVersion(version.Supported.Max))
 	refusal, err := s.runScript(s.ctx, s.directory, finalize)
 	require.Error(t, err)
 	require.Contains(t, refusal, `node "host-3" runs release`)
 	s.requireScript(install, "HOSTS=host-3", "PACKAGE=next.deb")
-	require.Contains(t, s.requireScript(finalize, "CHURNLOG_ADMIN="+s.Nodes[0].AdminAddress), "cluster version 3\n")
+	require.Contains(t, s.requireScript(finalize, "CHURNLOG_ADMIN="+s.Nodes[0].AdminAddress), formatClusterVersion(version.Supported.Max+1))
 
 	downgraded := s.Nodes[0]
 	downgraded.BinaryPath = binaryPath
@@ -48,4 +46,16 @@ func TestRunbookUpgradesGoesBackAndFinalizes(t *testing.T) {
 	downgraded.BinaryPath = nextBinaryPath
 	require.NoError(t, downgraded.Start())
 	s.finish()
+}
+
+// addPackage lets scripts install a package that has the executable at path.
+func (s *runbookShell) addPackage(name, path string) {
+	s.remoteCommands["sudo dpkg --install --force-confold "+name] = func(node *devcluster.Node) error {
+		node.BinaryPath = path
+		return nil
+	}
+}
+
+func formatClusterVersion(number version.Number) string {
+	return fmt.Sprintln("cluster version", number)
 }

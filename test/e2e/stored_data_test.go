@@ -125,8 +125,12 @@ func (c storedCluster) checkContent() {
 	c.runCommand("append events --partition 1", formatStoredRecords(10, 20))
 	require.Equal(t, formatStoredRecords(0, 20), c.runCommand("read events --partition 1", ""))
 	c.runCommand("verify", "")
-	// A node repairs what it cannot read from its peers, which the checks above would miss.
-	for _, node := range c.Nodes {
+	requireNoDamageInLogs(t, c.Nodes)
+}
+
+// requireNoDamageInLogs detects a file that a node could not read and has repaired from its peers.
+func requireNoDamageInLogs(t *testing.T, nodes []*devcluster.Node) {
+	for _, node := range nodes {
 		log, err := os.ReadFile(node.LogPath)
 		require.NoError(t, err)
 		require.NotRegexp(t, "level=ERROR|damaged", string(log))

@@ -1,0 +1,91 @@
+//go:build upgrade
+
+package e2e
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kgo"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/churnlog/churnlog/internal/admin"
+	"github.com/churnlog/churnlog/internal/devcluster"
+	"github.com/churnlog/churnlog/internal/version"
+	"github.com/churnlog/churnlog/internal/wakeup"
+)
+
+var previousBinaryPath = flag.String("previous-binary", "", "executable of the previous release")
+
+func TestPreviousReleaseUpgradesUnderLoad(t *testing.T) {
+	require.FileExists(t, *previousBinaryPath, "-previous-binary")
+	s := startRunbookShell(t, 4, func(_ int, node *devcluster.Node) { node.BinaryPath = *previousBinaryPath })
+	s.addPackage("previous.deb", *previousBinaryPath)
+	s.addPackage("current.deb", binaryPath)
+	stopCommits := s.startOffsetCommits()
+	install := readScript(t, upgradePage, "Install a release")
+
+	// Each release recovers through the other one, and copies its files.
+	s.requireScript(install, "HOSTS=host-1 host-2", "PACKAGE=current.deb")
+	s.rebootAndRebuild(s.Nodes[1])
+	s.rebootAndRebuild(s.Nodes[2])
+
+	// The previous release opens a directory that this one has changed, and one that it has created.
+	require.NoError(t, rebootMachine(s.Nodes[0]))
+	s.waitFor(admin.Healthy)
+	s.requireScript(install, "HOSTS=host-1 host-2", "PACKAGE=previous.deb")
+
+	output := s.requireScript(install, "HOSTS=host-1 host-2 host-3 host-4", "PACKAGE=current.deb")
+	require.Contains(t, output, formatClusterVersion(version.Supported.Max-1))
+	require.Contains(t, s.requireScript(readScript(t, upgradePage, "Finalize")), formatClusterVersion(version.Supported.Max))
+	s.waitForAppends()
+	s.rebootAndRebuild(s.Nodes[3])
+	require.NoError(t, stopCommits())
+	s.finish()
+	requireNoDamageInLogs(t, s.Nodes)
+}
+
+func (s *runbookShell) rebootAndRebuild(node *devcluster.Node) {
+	s.t.Helper()
+	require.NoError(s.t, rebootMachine(node))
+	require.NoError(s.t, node.WaitUntilReady(s.ctx))
+	s.waitFor(admin.Healthy)
+	s.requireScript("churnlog node remove --wait " + node.Name)
+	require.NoError(s.t, node.Rejoin(s.ctx))
+	s.waitFor(admin.Balanced)
+}
+
+// startOffsetCommits commits increasing offsets and fetches each. stop returns the first failure.
+func (c *loadedCluster) startOffsetCommits() (stop func() error) {
+	client, err := kadm.NewOptClient(append(c.Credentials.ListKafkaOptions(), kgo.SeedBrokers(c.ListKafkaAddresses()...))...)
+	require.NoError(c.t, err)
+	c.t.Cleanup(client.Close)
+	stopCtx, cancel := context.WithCancel(c.ctx)
+	var committer errgroup.Group
+	committer.Go(func() error {
+		for expected := int64(1); wakeup.Sleep(stopCtx, 20*time.Millisecond); expected++ {
+			offsets := kadm.Offsets{}
+			offsets.AddOffset(topicName, 0, expected, -1)
+			if err := client.CommitAllOffsets(c.ctx, "billing", offsets); err != nil {
+				return fmt.Errorf("commit offset %d: %w", expected, err)
+			}
+			fetched, err := client.FetchOffsets(c.ctx, "billing")
+			if err != nil {
+				return fmt.Errorf("fetch offset %d: %w", expected, err)
+			}
+			if actual, _ := fetched.Lookup(topicName, 0); actual.At != expected {
+				return fmt.Errorf("committed offset: expected %d, actual %+v", expected, actual)
+			}
+		}
+		return nil
+	})
+	return func() error {
+		cancel()
+		return committer.Wait()
+	}
+}
