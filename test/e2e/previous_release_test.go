@@ -5,7 +5,9 @@ package e2e
 import (
 	"context"
 	"flag"
+	"errors"
 	"fmt"
+	"syscall"
 	"testing"
 	"time"
 
@@ -68,24 +70,33 @@ func (c *loadedCluster) startOffsetCommits() (stop func() error) {
 	stopCtx, cancel := context.WithCancel(c.ctx)
 	var committer errgroup.Group
 	committer.Go(func() error {
-		for expected := int64(1); wakeup.Sleep(stopCtx, 20*time.Millisecond); expected++ {
-			offsets := kadm.Offsets{}
-			offsets.AddOffset(topicName, 0, expected, -1)
-			if err := client.CommitAllOffsets(c.ctx, "billing", offsets); err != nil {
-				return fmt.Errorf("commit offset %d: %w", expected, err)
-			}
-			fetched, err := client.FetchOffsets(c.ctx, "billing")
-			if err != nil {
-				return fmt.Errorf("fetch offset %d: %w", expected, err)
-			}
-			if actual, _ := fetched.Lookup(topicName, 0); actual.At != expected {
-				return fmt.Errorf("committed offset: expected %d, actual %+v", expected, actual)
+		for offset := int64(1); wakeup.Sleep(stopCtx, 20*time.Millisecond); offset++ {
+			// franz-go does not retry a refused connection to the coordinator that it has cached, and
+			// the previous release exits without naming another one.
+			if err := commitAndFetchOffset(c.ctx, client, offset); err != nil && !errors.Is(err, syscall.ECONNREFUSED) {
+				return err
 			}
 		}
-		return nil
+		return commitAndFetchOffset(c.ctx, client, 0)
 	})
 	return func() error {
 		cancel()
 		return committer.Wait()
 	}
+}
+
+func commitAndFetchOffset(ctx context.Context, client *kadm.Client, offset int64) error {
+	offsets := kadm.Offsets{}
+	offsets.AddOffset(topicName, 0, offset, -1)
+	if err := client.CommitAllOffsets(ctx, "billing", offsets); err != nil {
+		return fmt.Errorf("commit offset %d: %w", offset, err)
+	}
+	fetched, err := client.FetchOffsets(ctx, "billing")
+	if err != nil {
+		return fmt.Errorf("fetch offset %d: %w", offset, err)
+	}
+	if actual, _ := fetched.Lookup(topicName, 0); actual.At != offset {
+		return fmt.Errorf("committed offset: expected %d, actual %+v", offset, actual)
+	}
+	return nil
 }
