@@ -15,7 +15,7 @@ const (
 	// Available means that every group has a leader.
 	Available Condition = "available"
 	// Healthy means that every group has its full count of live, caught-up voters,
-	// and no change is in progress.
+	// none refuses appends for lack of disk space, and no change is in progress.
 	Healthy Condition = "healthy"
 	// Balanced means that placement plans no move.
 	Balanced Condition = "balanced"

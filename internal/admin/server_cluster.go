@@ -26,6 +26,7 @@ func (s *server) getCluster(request *http.Request) (Cluster, error) {
 		IsAvailable:               status.IsAvailable,
 		IsHealthy:                 status.IsHealthy,
 		IsBalanced:                status.IsBalanced,
+		Writes:                    describeWrites(status),
 		ControllerLeader:          status.ControllerLeader,
 		GroupCount:                status.GroupCount,
 		LeaderlessGroupCount:      status.LeaderlessGroupCount,
@@ -51,6 +52,7 @@ func describeNode(node controller.NodeStatus) Node {
 		AdminAddress:   node.Addresses.Admin,
 		DiskUsedBytes:  node.DiskUsedBytes,
 		DiskTotalBytes: node.DiskTotalBytes,
+		Problems:       node.Problems,
 
 		MaintenanceEndUnixMillis: node.MaintenanceEndUnixMillis,
 	}

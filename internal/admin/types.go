@@ -8,6 +8,8 @@ type Cluster struct {
 	IsAvailable bool   `json:"available"`
 	IsHealthy   bool   `json:"healthy"`
 	IsBalanced  bool   `json:"balanced"`
+	// Writes is nil if a node of an earlier release supplied the status.
+	Writes *Writes `json:"writes"`
 	// ControllerLeader is a node name. It is empty in an estimate.
 	ControllerLeader string `json:"controller_leader"`
 
@@ -53,6 +55,8 @@ type Node struct {
 	DiskTotalBytes int64             `json:"disk_total_bytes"`
 	// MaintenanceEndUnixMillis is when the node's maintenance expires, or 0 outside one.
 	MaintenanceEndUnixMillis int64 `json:"maintenance_end_ms"`
+	// Problems is that of controller.NodeStatus.
+	Problems []string `json:"problems,omitempty"`
 }
 
 // NodeList is the response of GET /v1/nodes.

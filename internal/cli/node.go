@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -56,7 +57,7 @@ func newNodeWaitCommand() *cobra.Command {
 }
 
 func formatNodes(nodes []admin.Node) string {
-	rows := [][]any{{"NAME", "ID", "BROKER", "ZONE", "STATE", "LIVE", "REPLICAS", "LEADERS", "DISK", "KAFKA", "PEER", "ADMIN"}}
+	rows := [][]any{{"NAME", "ID", "BROKER", "ZONE", "STATE", "LIVE", "REPLICAS", "LEADERS", "DISK", "KAFKA", "PEER", "ADMIN", "PROBLEMS"}}
 	for _, node := range nodes {
 		diskUsage := ""
 		if node.DiskTotalBytes > 0 {
@@ -65,6 +66,7 @@ func formatNodes(nodes []admin.Node) string {
 		rows = append(rows, []any{
 			node.Name, node.NodeID, node.BrokerID, node.Zone, node.State, formatBoolean(node.IsLive),
 			node.ReplicaCount, node.LeaderCount, diskUsage, node.KafkaAddress, node.PeerAddress, node.AdminAddress,
+			strings.Join(node.Problems, ","),
 		})
 	}
 	return formatTable(rows)

@@ -18,11 +18,12 @@ func newStatusCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "status",
 		Short: "Show the state of the cluster, or wait for a condition",
-		Long: `Show the state of the cluster, or wait for a condition.
+		Long: `Show the state of the cluster, or wait for a condition. The line "Writes" says whether
+every partition accepts appends.
 
   available  Every group has a leader.
-  healthy    Every group also has its full count of live, caught-up voters, and no
-             change is in progress.
+  healthy    Every group also has its full count of live, caught-up voters, no
+             partition refuses appends for lack of disk space, and no change is in progress.
   balanced   Placement also plans no move.
 
 A wait lasts up to 1h unless --timeout is set. On timeout it names what blocks the
@@ -72,6 +73,7 @@ func formatCluster(cluster admin.Cluster) string {
 	rows := [][]any{
 		{"Cluster:", cluster.ClusterID},
 		{"Controller:", cmp.Or(cluster.ControllerLeader, "unreachable; this is the last state that one node knows")},
+		{"Writes:", formatWrites(cluster.Writes)},
 		{"Available:", formatBoolean(cluster.IsAvailable)},
 		{"Healthy:", formatBoolean(cluster.IsHealthy)},
 		{"Balanced:", formatBoolean(cluster.IsBalanced)},
@@ -82,4 +84,15 @@ func formatCluster(cluster admin.Cluster) string {
 		rows = append(rows, []any{"Blocker:", blocker})
 	}
 	return formatTable(rows) + "\n" + formatNodes(cluster.Nodes)
+}
+
+func formatWrites(writes *admin.Writes) string {
+	switch {
+	case writes == nil:
+		return "not reported by the earlier release that answered"
+	case writes.IsWorking:
+		return "working: " + writes.Summary
+	default:
+		return "FAILING: " + writes.Summary
+	}
 }

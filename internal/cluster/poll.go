@@ -25,7 +25,7 @@ func (a *Agent) describeHealth() controller.NodeHealth {
 		if status, _ := a.config.Host.GetStatus(assignment.GroupID); status.IsServing {
 			groups = append(groups, controller.GroupHealth{
 				GroupID: status.GroupID, Term: status.Term, HealthyVoterCount: status.HealthyVoterCount,
-				IsPreferredLeaderSlow: status.IsPreferredLeaderSlow,
+				IsPreferredLeaderSlow: status.IsPreferredLeaderSlow, IsOutOfSpace: status.IsOutOfSpace,
 			})
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/churnlog/churnlog/internal/metadata"
 	"github.com/churnlog/churnlog/internal/placement"
 	"github.com/churnlog/churnlog/internal/raft"
+	"github.com/churnlog/churnlog/internal/replica"
 	"github.com/churnlog/churnlog/internal/transport"
 )
 
@@ -79,6 +80,8 @@ type GroupHealth struct {
 	HealthyVoterCount int              `cbor:"3,keyasint"`
 	// IsPreferredLeaderSlow means that the group is balanced without its preferred leader.
 	IsPreferredLeaderSlow bool `cbor:"4,keyasint,omitempty"`
+	// IsOutOfSpace means that the leader refuses commands with replica.ErrDiskFull.
+	IsOutOfSpace bool `cbor:"5,keyasint,omitempty"`
 }
 
 // pollResponses has an entry for each node that answered.
@@ -177,8 +180,8 @@ func (c *Controller) summarizePoll(responses pollResponses, done func(Status, er
 }
 
 // EstimateStatus describes a cluster from one node's knowledge, after cause has
-// prevented an answer from the controller leader.
-func EstimateStatus(view *metadata.View, soft SoftState, cause error) Status {
+// prevented an answer from the controller leader. getLocalStatus is replica.Host.GetStatus.
+func EstimateStatus(view *metadata.View, soft SoftState, getLocalStatus func(identity.GroupID) (replica.Status, bool), cause error) Status {
 	s := newSurvey(view, soft)
 	for nodeID, node := range s.nodes {
 		node.IsLive = soft.IsLive(nodeID)
@@ -186,7 +189,10 @@ func EstimateStatus(view *metadata.View, soft SoftState, cause error) Status {
 	}
 	for group := range view.Groups() {
 		if leader := soft.GetLeader(group.ID); group.ID != identity.ControllerGroupID {
-			s.recordLeader(leader.NodeID, GroupHealth{GroupID: group.ID, Term: leader.Term, HealthyVoterCount: len(group.Voters)})
+			local, _ := getLocalStatus(group.ID)
+			s.recordLeader(leader.NodeID, GroupHealth{
+				GroupID: group.ID, Term: leader.Term, HealthyVoterCount: len(group.Voters), IsOutOfSpace: local.IsOutOfSpace,
+			})
 		}
 	}
 	controllerGroup, _ := view.GetGroup(identity.ControllerGroupID)

@@ -19,7 +19,8 @@ type Status struct {
 	// IsAvailable means that every group has a leader.
 	IsAvailable bool `cbor:"4,keyasint"`
 	// IsHealthy means that the cluster is available, every group has its full count
-	// of live, caught-up voters, and no change is in progress or due.
+	// of live, caught-up voters, none refuses appends for lack of disk space, and no
+	// change is in progress or due.
 	IsHealthy bool `cbor:"5,keyasint"`
 	// IsBalanced means that the cluster is healthy, placement plans nothing, and
 	// every group is led by its preferred leader.
@@ -37,6 +38,8 @@ type Status struct {
 
 	// Nodes is sorted by name, then newest incarnation first.
 	Nodes []NodeStatus `cbor:"12,keyasint"`
+	// Writes is nil if the controller leader runs a release that does not report it.
+	Writes *WriteStatus `cbor:"13,keyasint"`
 }
 
 // NodeStatus describes one member.
@@ -56,7 +59,14 @@ type NodeStatus struct {
 	DiskTotalBytes int64 `cbor:"11,keyasint"`
 	// MaintenanceEndUnixMillis is that of metadata.Node.
 	MaintenanceEndUnixMillis int64 `cbor:"24,keyasint,omitempty"`
+	// Problems lists what is wrong with a live node. Status.Blockers has the details.
+	Problems []string `cbor:"25,keyasint,omitempty"`
 }
+
+// The values in NodeStatus.Problems. Users see them unchanged.
+const (
+	ProblemDiskFull = "disk-full"
+)
 
 // DescribeNodeState returns the NodeStatus.State of a node of view.
 func DescribeNodeState(view *metadata.View, node metadata.Node) string {

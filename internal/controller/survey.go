@@ -20,8 +20,9 @@ type survey struct {
 	view    *metadata.View
 	nodes   map[identity.NodeID]*surveyedNode // exactly the nodes of view
 	leaders map[identity.GroupID]surveyedLeader
+	writes  WriteStatus
 
-	awaitedNodes, withoutMajority, fullNodes                                 findings
+	awaitedNodes, withoutMajority, fullNodes, outOfSpace                     findings
 	leaderless, underReplicated, reconfiguring, misplacedLeaders, unreported findings
 	unreachableNodes, unconfirmedNodes, retiringNodes                        findings
 }
@@ -108,6 +109,7 @@ func (s *survey) summarize(plan placement.Plan) Status {
 		UnderReplicatedGroupCount: s.underReplicated.count,
 		ReconfiguringGroupCount:   s.reconfiguring.count,
 		Nodes:                     s.inspectNodes(),
+		Writes:                    new(s.writes),
 	}
 	s.evaluateConditions(&status, plan)
 	return status
@@ -128,9 +130,16 @@ func (s *survey) inspectGroup(group metadata.Group, internalReplicaCount int, is
 	// A leader that has lost its quorum may not have noticed yet. During a move its
 	// voters may already differ from those of the view.
 	leader, hasLeader := s.leaders[group.ID]
-	if hasLeader && (group.IsMoving() || 2*healthyCount > len(group.Voters)) {
+	hasLeader = hasLeader && (group.IsMoving() || 2*healthyCount > len(group.Voters))
+	if !topic.IsInternal() && !topic.IsDeleting {
+		s.writes.addPartition(hasLeader, leader.IsOutOfSpace)
+	}
+	if hasLeader {
 		s.nodes[leader.nodeID].LeaderCount++
 		healthyCount = min(healthyCount, leader.HealthyVoterCount)
+		if leader.IsOutOfSpace {
+			s.addGroup(&s.outOfSpace, group)
+		}
 	} else {
 		s.addGroup(&s.leaderless, group)
 		if 2*healthyCount <= len(group.Voters) && !group.IsCreating {
@@ -174,6 +183,7 @@ func (s *survey) inspectNodes() []NodeStatus {
 		}
 		if node.IsLive && node.DiskTotalBytes > 0 && 100*node.DiskUsedBytes >= int64(s.view.Settings.DiskLimitPercent)*node.DiskTotalBytes {
 			s.addNode(&s.fullNodes, row.ID)
+			node.Problems = append(node.Problems, ProblemDiskFull)
 		}
 		if node.isAwaited {
 			s.addNode(&s.awaitedNodes, row.ID)
@@ -194,6 +204,7 @@ func (s *survey) evaluateConditions(status *Status, plan placement.Plan) {
 		s.withoutMajority.describe("groups without a majority (start their nodes or, if those are lost for good, run `churnlog recover plan`)"),
 		describeIncompleteRecovery(s.view),
 		s.awaitedNodes.describe("nodes that these groups need if their other voters have rebooted (see `churnlog recover trust-disk --help`)"),
+		s.outOfSpace.describe("partitions that refuse appends for lack of disk space"),
 		s.underReplicated.describe("groups with too few live, caught-up voters"),
 		s.reconfiguring.describe("groups that are being created, moved or deleted"),
 		s.retiringNodes.describe("nodes that are being retired"),

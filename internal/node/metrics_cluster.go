@@ -30,16 +30,17 @@ func (c clusterCollector) Collect(output chan<- prometheus.Metric) {
 			done(controller.Status{}, nil)
 		}
 	})
-	if err != nil || status.ControllerLeader != c.node.config.Name {
+	if err != nil || status.ControllerLeader != c.node.config.Name || status.Writes == nil {
 		return
 	}
 	samples := sampleList{
 		newFlag("cluster_available", status.IsAvailable, "1 if every group has a leader."),
-		newFlag("cluster_healthy", status.IsHealthy, "1 if every group has all its voters and no change is in progress."),
+		newFlag("cluster_healthy", status.IsHealthy, "1 if every group has all its voters and disk space, and no change is in progress."),
 		newFlag("cluster_balanced", status.IsBalanced, "1 if the cluster is healthy and placement plans nothing."),
 		newGauge("cluster_groups", status.GroupCount, "Groups, internal ones included."),
 		newGauge("cluster_leaderless_groups", status.LeaderlessGroupCount, "Groups without a leader."),
 		newGauge("cluster_under_replicated_groups", status.UnderReplicatedGroupCount, "Groups with too few live, caught-up voters."),
+		newGauge("cluster_out_of_space_partitions", status.Writes.OutOfSpaceCount, "Partitions that refuse appends for lack of disk space."),
 		newGauge("cluster_reconfiguring_groups", status.ReconfiguringGroupCount, "Groups that are being created, moved or deleted."),
 	}
 	samples.addMembers(status.Nodes)

@@ -43,6 +43,8 @@ type Status struct {
 	HealthyVoterCount int
 	// IsPreferredLeaderSlow is set while another node is the preferred leader and has Stats.IsSlow.
 	IsPreferredLeaderSlow bool
+	// IsOutOfSpace is set on a leader that refuses commands with ErrDiskFull.
+	IsOutOfSpace bool
 	// SizeBytes is the size of the machine's files.
 	SizeBytes int64
 	// AppliedBytes counts the bytes of the commands that this process has applied.
@@ -118,6 +120,7 @@ func (r *replica) getStatus() Status {
 		AppliedIndex:           r.appliedIndex,
 		HealthyVoterCount:      r.observed.healthyVoterCount,
 		IsPreferredLeaderSlow:  r.isPreferredLeaderSlow(),
+		IsOutOfSpace:           r.isLeader() && r.isOutOfSpace(),
 		SizeBytes:              r.sizeBytes,
 		AppliedBytes:           r.appliedBytes,
 		Machine:                r.machine,

@@ -1,0 +1,41 @@
+package cli
+
+import (
+	"fmt"
+	"regexp"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/churnlog/churnlog/internal/admin"
+	"github.com/churnlog/churnlog/internal/node/nodetest"
+	"github.com/churnlog/churnlog/internal/poll"
+)
+
+func (s testShell) waitForStatusOutput(pattern string) {
+	s.t.Helper()
+	require.NoError(s.t, poll.WaitUntil(nodetest.NewContext(s.t), func() error {
+		if output := s.requireExit(exitSuccess, "status").stdout; !regexp.MustCompile(pattern).MatchString(output) {
+			return fmt.Errorf("expected a match of %q, actual:\n%s", pattern, output)
+		}
+		return nil
+	}))
+}
+
+func TestStatusSaysWhetherWritesWork(t *testing.T) {
+	t.Parallel()
+	nodes := nodetest.StartCluster(t, 3)
+	shell := newTestShell(t, nodes[0].AdminListenAddress)
+	shell.requireExit(exitSuccess, "topic create events --partitions 4 --replicas 3")
+	shell.waitForStatusOutput(`Writes: +working: all partitions accept appends\n`)
+
+	shell.requireExit(exitSuccess, "config set disk-limit=1%")
+	shell.waitForStatusOutput(`(?s)Writes: +FAILING: 4 of 4 partitions refuse appends \(4 out of disk space\)\n.*Healthy: +no\n.*disk-full\n`)
+
+	shell.requireExit(exitSuccess, "config set disk-limit=97%")
+	require.True(t, requireDocument[admin.Cluster](shell, "status --wait-healthy").Writes.IsWorking)
+
+	nodes[1].Stop()
+	nodes[2].Stop()
+	shell.waitForStatusOutput(`Writes: +FAILING: 4 of 4 partitions refuse appends \(4 without a leader\), as far as this node knows\n`)
+}

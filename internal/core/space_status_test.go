@@ -1,0 +1,55 @@
+package core_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/churnlog/churnlog/internal/controller"
+	"github.com/churnlog/churnlog/internal/core/coretest"
+	"github.com/churnlog/churnlog/internal/metadata"
+)
+
+func TestStatusIsUnhealthyWhileAPartitionRefusesAppendsForSpace(t *testing.T) {
+	runOnFullDisks(t, 3, retainedRecordCount, func(f *spaceFixture) {
+		t := f.t
+		status := f.WaitForStatus("available", func(status controller.Status) bool { return status.IsAvailable })
+		require.False(t, status.IsHealthy)
+		require.Contains(t, status.Blockers, "partitions that refuse appends for lack of disk space: events/0")
+		require.Equal(t, &controller.WriteStatus{PartitionCount: 1, OutOfSpaceCount: 1}, status.Writes)
+
+		f.setUsage(0, f.members...)
+		require.Equal(t, &controller.WriteStatus{PartitionCount: 1}, f.WaitUntilHealthy().Writes)
+		require.NoError(t, f.appendRecord())
+	})
+}
+
+func TestStatusIsHealthyAndNamesTheNodeWhileAFullDiskStopsNoAppend(t *testing.T) {
+	runWithSmallDisks(t, 3, func(t *testing.T, f *spaceFixture) {
+		f.fillDisks(0.96, f.Nodes[1])
+		status := f.WaitForStatus("naming a problem", func(status controller.Status) bool { return len(status.Nodes[1].Problems) > 0 })
+		require.Equal(t, []string{controller.ProblemDiskFull}, status.Nodes[1].Problems)
+		require.Empty(t, status.Nodes[0].Problems)
+		require.True(t, status.IsHealthy)
+		require.Equal(t, &controller.WriteStatus{PartitionCount: 1}, status.Writes)
+		require.NoError(t, f.appendRecord())
+	})
+}
+
+func TestStatusWithoutAControllerLeaderCountsTheNodesOwnFullPartitions(t *testing.T) {
+	runWithSmallDisks(t, 3, func(t *testing.T, f *spaceFixture) {
+		survivor := f.WaitForLeader(f.CreateTopic("single", 1, metadata.TopicSettings{ReplicaCount: 1}).Groups[0])
+		f.WaitUntilBalanced()
+		for _, node := range f.Nodes {
+			if node != survivor {
+				node.Kill()
+			}
+		}
+		f.fillDisks(0.96, survivor)
+		f.WaitUntil("the status counts both partitions", func() bool {
+			status, err := coretest.Await(survivor, survivor.Agent.GetClusterStatus)
+			require.NoError(t, err)
+			return *status.Writes == controller.WriteStatus{PartitionCount: 2, LeaderlessCount: 1, OutOfSpaceCount: 1}
+		})
+	})
+}
