@@ -28,6 +28,7 @@ declare namespace api {
     available: boolean;
     healthy: boolean;
     balanced: boolean;
+    writes: { working: boolean; summary: string } | null;
     controller_leader: string;
     group_count: number;
     leaderless_group_count: number;
@@ -47,6 +48,7 @@ declare namespace api {
     leader_count: number;
     disk_used_bytes: number;
     disk_total_bytes: number;
+    problems?: string[];
   }
 
   interface NodeLoad {
@@ -65,6 +67,7 @@ declare namespace api {
     p999_us: number;
     max_us: number;
     slowest_node: string;
+    refused_batch_count: number;
   }
 
   interface Event {

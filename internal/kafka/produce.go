@@ -178,8 +178,7 @@ func (p *produce) writeResponse() error {
 			c.server.counters.produceErrorCount.Add(1)
 		}
 	}
-	c.server.counters.producedBytes.Add(uint64(appendedBytes))
-	c.server.counters.produceLatencies.Observe(time.Since(p.startedAt))
+	c.server.counters.recordProduce(appendedBytes, time.Since(p.startedAt))
 
 	if p.acks == 0 {
 		if lastErrorCode != 0 { // a disconnect is the only way to make the client refresh its metadata

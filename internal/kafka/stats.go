@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"sync/atomic"
+	"time"
 
 	"github.com/churnlog/churnlog/internal/latency"
 )
@@ -42,7 +43,17 @@ type counters struct {
 	stalledConnectionCount atomic.Uint64
 	refusedConnectionCount atomic.Uint64
 	failedLoginCount       atomic.Uint64
-	produceLatencies       latency.Recorder
+	// A Produce request is in appendLatencies if it appended a batch, and otherwise in refusalLatencies.
+	appendLatencies, refusalLatencies latency.Recorder
+}
+
+func (c *counters) recordProduce(appendedBytes int, duration time.Duration) {
+	if appendedBytes == 0 {
+		c.refusalLatencies.Observe(duration)
+		return
+	}
+	c.producedBytes.Add(uint64(appendedBytes))
+	c.appendLatencies.Observe(duration)
 }
 
 // GetStats returns the current gauges and counters.
@@ -61,7 +72,7 @@ func (s *Server) GetStats() Stats {
 		RequestCounts:          requestCounts,
 		ProducedBytes:          s.counters.producedBytes.Load(),
 		FetchedBytes:           s.counters.fetchedBytes.Load(),
-		ProduceLatencies:       s.counters.produceLatencies.TakeSnapshot(),
+		ProduceLatencies:       s.counters.appendLatencies.TakeSnapshot().Add(s.counters.refusalLatencies.TakeSnapshot()),
 		ProduceErrorCount:      s.counters.produceErrorCount.Load(),
 		FetchErrorCount:        s.counters.fetchErrorCount.Load(),
 		MalformedRequestCount:  s.counters.malformedRequestCount.Load(),
@@ -71,7 +82,8 @@ func (s *Server) GetStats() Stats {
 	}
 }
 
-// GetProduceTotals returns two values of GetStats without a lock, so the loop may call it.
-func (s *Server) GetProduceTotals() (latencies latency.Histogram, producedBytes uint64) {
-	return s.counters.produceLatencies.TakeSnapshot().Histogram, s.counters.producedBytes.Load()
+// GetProduceTotals returns the latencies of the Produce requests that appended a batch,
+// Stats.ProducedBytes and Stats.ProduceErrorCount. It takes no lock, so the loop may call it.
+func (s *Server) GetProduceTotals() (latencies latency.Histogram, producedBytes, errorCount uint64) {
+	return s.counters.appendLatencies.TakeSnapshot().Histogram, s.counters.producedBytes.Load(), s.counters.produceErrorCount.Load()
 }

@@ -19,6 +19,11 @@ type Snapshot struct {
 	SumSeconds float64
 }
 
+// Add returns the observations of both snapshots.
+func (s Snapshot) Add(other Snapshot) Snapshot {
+	return Snapshot{Histogram: s.Histogram.Add(other.Histogram), SumSeconds: s.SumSeconds + other.SumSeconds}
+}
+
 // Observe records one duration.
 func (r *Recorder) Observe(duration time.Duration) {
 	r.counts[findBucket(duration)].Add(1)

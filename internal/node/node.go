@@ -200,8 +200,8 @@ func (n *node) startTelemetry() *telemetry.Service {
 		Transport: n.core.Transport,
 		Agent:     n.core.Agent,
 		GetAppends: func() telemetry.Appends {
-			latencies, producedBytes := n.kafka.GetProduceTotals()
-			return telemetry.Appends{Latencies: latencies, Bytes: producedBytes}
+			latencies, producedBytes, errorCount := n.kafka.GetProduceTotals()
+			return telemetry.Appends{Latencies: latencies, Bytes: producedBytes, RefusedBatchCount: errorCount}
 		},
 	}
 	started := make(chan *telemetry.Service)

@@ -14,7 +14,8 @@ const (
 	maxEventCount = 300
 )
 
-// Point describes the Produce requests that all nodes answered in one Interval.
+// Point describes the Produce requests that all nodes answered in one Interval. RequestCount
+// and the latencies omit requests that appended nothing.
 type Point struct {
 	// UnixMillis is the end of the interval.
 	UnixMillis   int64  `cbor:"1,keyasint" json:"time_ms"`
@@ -26,6 +27,8 @@ type Point struct {
 	MaxMicros    int32  `cbor:"7,keyasint" json:"max_us"`
 	// SlowestNode is the name of the node that served the slowest request.
 	SlowestNode string `cbor:"8,keyasint" json:"slowest_node"`
+	// RefusedBatchCount is that of Appends.
+	RefusedBatchCount uint64 `cbor:"9,keyasint,omitempty" json:"refused_batch_count"`
 }
 
 // Event is a change of one node.
@@ -38,7 +41,7 @@ type Event struct {
 	Name   string          `cbor:"4,keyasint" json:"name"`
 }
 
-// History is the recent past, oldest first. An interval without appends has no Point.
+// History is the recent past, oldest first. An interval without Produce requests has no Point.
 type History struct {
 	Points []Point `cbor:"1,keyasint"`
 	Events []Event `cbor:"2,keyasint"`

@@ -18,9 +18,19 @@ func (s slot) getEnd() time.Time { return time.UnixMilli(int64(s) * Interval.Mil
 
 // Appends describes a set of Produce requests.
 type Appends struct {
-	// Latencies has one duration per request.
+	// Latencies has one duration per request that appended a batch.
 	Latencies latency.Histogram `cbor:"1,keyasint"`
 	Bytes     uint64            `cbor:"2,keyasint"`
+	// RefusedBatchCount counts the batches that were answered with an error.
+	RefusedBatchCount uint64 `cbor:"3,keyasint,omitempty"`
+}
+
+func (a Appends) add(other Appends) Appends {
+	return Appends{a.Latencies.Add(other.Latencies), a.Bytes + other.Bytes, a.RefusedBatchCount + other.RefusedBatchCount}
+}
+
+func (a Appends) subtract(earlier Appends) Appends {
+	return Appends{a.Latencies.Subtract(earlier.Latencies), a.Bytes - earlier.Bytes, a.RefusedBatchCount - earlier.RefusedBatchCount}
 }
 
 // sample has the appends of one or more nodes in one interval.
@@ -35,7 +45,7 @@ func (s sample) add(other sample) sample {
 	if other.MaxLatency > s.MaxLatency {
 		s.SlowestNode, s.MaxLatency = other.SlowestNode, other.MaxLatency
 	}
-	s.Appends = Appends{Latencies: s.Appends.Latencies.Add(other.Appends.Latencies), Bytes: s.Appends.Bytes + other.Appends.Bytes}
+	s.Appends = s.Appends.add(other.Appends)
 	return s
 }
 
@@ -50,6 +60,8 @@ func (s sample) summarize(at slot) Point {
 		P999Micros:   int32(latencies.EstimateQuantile(0.999).Microseconds()),
 		MaxMicros:    int32(s.MaxLatency.Microseconds()),
 		SlowestNode:  s.SlowestNode,
+
+		RefusedBatchCount: s.Appends.RefusedBatchCount,
 	}
 }
 

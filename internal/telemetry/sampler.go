@@ -41,9 +41,9 @@ func (c *Config) getMaxReportDelay() time.Duration {
 
 func (s *sampler) takeSample(ended slot) {
 	totals := s.config.GetAppends()
-	appends := Appends{Latencies: totals.Latencies.Subtract(s.totals.Latencies), Bytes: totals.Bytes - s.totals.Bytes}
+	appends := totals.subtract(s.totals)
 	s.load = NodeLoad{}
-	if len(appends.Latencies) > 0 {
+	if len(appends.Latencies) > 0 || appends.RefusedBatchCount > 0 {
 		s.totals, s.load = totals, measureLoad(appends)
 		s.unsent[ended] = s.unsent[ended].add(sample{Appends: appends, SlowestNode: s.config.Name, MaxLatency: appends.Latencies.EstimateQuantile(1)})
 	}

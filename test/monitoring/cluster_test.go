@@ -4,7 +4,6 @@ import (
 	"context"
 	"os/exec"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -87,8 +86,8 @@ func (c *securedCluster) findNode(name string) *devcluster.Node {
 	return c.Nodes[slices.IndexFunc(c.Nodes, func(node *devcluster.Node) bool { return node.Name == name })]
 }
 
-func (c *securedCluster) setTransferRate(bytesPerSecond int) {
-	output, err := exec.CommandContext(c.ctx, binaryPath, "config", "set", "transfer-rate", strconv.Itoa(bytesPerSecond),
+func (c *securedCluster) changeSetting(name, value string) {
+	output, err := exec.CommandContext(c.ctx, binaryPath, "config", "set", name, value,
 		"--admin", strings.Join(c.ListAdminAddresses(), ","), "--secret-file", c.secretFile).CombinedOutput()
 	require.NoError(c.t, err, "%s", output)
 }

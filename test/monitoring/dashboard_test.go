@@ -68,12 +68,12 @@ func TestDashboardFollowsARebuild(t *testing.T) {
 	b.waitForText("section:has(input:focus) tbody", "^"+regexp.QuoteMeta(markupName)+` events/1 – 19,000 20,000 1,000$`)
 
 	b.openPage("moves")
-	c.setTransferRate(1 << 20)
+	c.changeSetting("transfer-rate", "1MiB")
 	_, err = c.admin.RemoveNode(c.ctx, admin.NodeSelector{Name: rebuilt.Name})
 	require.NoError(t, err)
 	b.waitForText("tbody", `events/\d `+rebuilt.Name+` #\d host-\d #\d evacuate copying .* [1-9]\d?% of [\d.]+ MiB`)
 	b.saveScreenshot("real-moves")
-	c.setTransferRate(1 << 30)
+	c.changeSetting("transfer-rate", "1GiB")
 	c.kafka.Close() // a removed node waits for its clients
 	require.NoError(t, rebuilt.Rejoin(c.ctx))
 	require.EqualValues(t, 1, promptCount.Load())
@@ -96,7 +96,7 @@ func TestDashboardSaysWhenItsDataIsUnreliable(t *testing.T) {
 	c.Nodes[1].Kill()
 	b.waitForText(".health", "^Degraded .* Live nodes 2 / 3 .* unreachable nodes that hold replicas: host-2")
 	c.Nodes[2].Kill()
-	b.waitForText("#notices, .health h2", "^No controller leader answers: .* host-1.* Unknown$")
+	b.waitForText("#notices, .health h2", "^Writes failing: 2 of 2 partitions .* No controller leader answers: .* host-1.* Writes failing$")
 	b.waitForText(".events", `host-3 #\d unreachable`)
 	b.saveScreenshot("real-no-controller")
 	b.openPage("topics")
@@ -114,6 +114,29 @@ func TestDashboardSaysWhenItsDataIsUnreliable(t *testing.T) {
 	require.NoError(t, c.Start(c.ctx))
 	b.openPage("overview")
 	b.waitForText("#notices, main:not(.stale) .health h2", "^Healthy$")
+}
+
+func TestDashboardSaysThatWritesFailOnFullDisks(t *testing.T) {
+	t.Parallel()
+	c, b := startSecuredCluster(t, 3), startBrowser(t)
+	c.startLoad()
+	location := url.URL{Scheme: "https", User: url.UserPassword(readerName, authtest.Password), Host: c.Nodes[0].AdminAddress}
+	b.runActions(chromedp.Navigate(location.String()))
+	figures := selectInCard("Append latency", "dl")
+	b.waitForText(figures, `Requests [1-9].* Refused batches 0/s$`)
+
+	c.changeSetting("disk-limit", "1%")
+	b.waitForText(".health", `^Writes failing 2 of 2 partitions refuse appends \(2 out of disk space\)`)
+	b.waitForText(".zones", `host-1 #1 disk-full`)
+	b.waitForText(figures, `^p50 – .* Requests 0/s Appended 0 B/s Refused batches [\d.]*[1-9]`)
+	require.Positive(t, evaluateScript[float64](b, `document.querySelector("path.refusals").getTotalLength()`))
+	b.saveScreenshot("real-full-disks")
+	b.openPage("topics")
+	b.waitForText("#notices", "^Writes failing: ")
+
+	c.changeSetting("disk-limit", "97%")
+	b.openPage("overview")
+	b.waitForText("#notices, .health", "^Healthy Writes work")
 }
 
 func TestDashboardOfANodeWithoutACluster(t *testing.T) {

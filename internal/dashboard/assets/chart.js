@@ -1,4 +1,4 @@
-// Draws latency quantiles and membership events as SVG shapes.
+// Draws latency quantiles, refusals and membership events as SVG shapes.
 
 /** @import {Scale} from "./scale.js" */
 import { createShape } from "./dom.js";
@@ -20,10 +20,12 @@ export const SERIES = /** @type {const} */ ([
 /** @type {(scale: Scale, overview: api.Overview, cursorMillis: number | undefined) => SVGElement[]} */
 export function drawChart(scale, { points = [], events = [], interval_ms }, cursorMillis) {
   const visibleEvents = events.filter((event) => event.time_ms >= scale.startMillis);
+  const appendPoints = points.filter((point) => point.request_count);
   const layers = [
     createShape("g", { class: "axes" }, ...drawAxes(scale)),
     createShape("g", { class: "markers" }, ...drawEvents(scale, visibleEvents)),
-    ...SERIES.toReversed().map(({ key }) => drawSeries(scale, points, key, interval_ms)),
+    ...SERIES.toReversed().map(({ key }) => drawSeries(scale, appendPoints, key, interval_ms)),
+    drawRefusals(scale, points, interval_ms),
   ];
   if (cursorMillis) {
     layers.push(
@@ -58,6 +60,17 @@ function drawSeries(scale, points, key, intervalMillis) {
     return points[index - 1]?.time_ms === point.time_ms - intervalMillis ? `L${position}` : `M${position}h0`;
   });
   return createShape("path", { class: `series ${key}`, d: commands.join("") });
+}
+
+/**
+ * Underlines each interval in which a batch was refused.
+ * @type {(scale: Scale, points: api.Point[], intervalMillis: number) => SVGElement}
+ */
+function drawRefusals(scale, points, intervalMillis) {
+  const commands = points
+    .filter((point) => point.refused_batch_count)
+    .map(({ time_ms }) => `M${scale.getX(time_ms - intervalMillis)},${scale.bottom + 3}H${scale.getX(time_ms)}`);
+  return createShape("path", { class: "refusals", d: commands.join("") });
 }
 
 /**

@@ -6,30 +6,34 @@ import { createFigure, createLink } from "./widgets.js";
 
 /** @param {api.Cluster} cluster */
 export function describeHealth(cluster) {
+  if (cluster.writes && !cluster.writes.working) {
+    return { title: "Writes failing", severity: "critical", text: `${cluster.writes.summary}.` };
+  }
   if (!cluster.controller_leader) {
     return {
-      title: "Unknown",
+      title: "No controller",
       severity: "critical",
-      text: "No controller leader answered, so the counts are estimates.",
+      text: "Writes work as far as this node knows, but nothing is repaired.",
     };
   }
   if (!cluster.available) {
-    return { title: "Unavailable", severity: "critical", text: "Some groups have no leader." };
+    const text = cluster.writes ? "Writes work, but some groups have no leader." : "Some groups have no leader.";
+    return { title: "Unavailable", severity: "critical", text };
   }
   if (cluster.under_replicated_group_count > 0) {
-    return { title: "Degraded", severity: "warning", text: "Available, but not healthy: some groups lack voters." };
+    return { title: "Degraded", severity: "warning", text: "Writes work, but some groups lack voters." };
   }
   if (!cluster.healthy) {
     return {
       title: "Changing",
       severity: "info",
-      text: "Available and fully replicated. Healthy once the change ends.",
+      text: "Writes work, and all groups are fully replicated. Healthy once the change ends.",
     };
   }
   return {
     title: "Healthy",
     severity: "ok",
-    text: `Available, fully replicated and ${cluster.balanced ? "balanced" : "not yet balanced"}.`,
+    text: `Writes work. Fully replicated and ${cluster.balanced ? "balanced" : "not yet balanced"}.`,
   };
 }
 

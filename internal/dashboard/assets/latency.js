@@ -89,7 +89,7 @@ export class LatencyCard {
       this.#chart.getBoundingClientRect(),
       this.#endMillis - this.#rangeMillis,
       this.#endMillis,
-      this.#listPoints(),
+      this.#listPoints().filter((point) => point.request_count),
     );
   }
 
@@ -112,11 +112,16 @@ export class LatencyCard {
 function createFigures(point, intervalSeconds) {
   return [
     ...SERIES.map(({ key, label }) =>
-      createFigure(label, point ? formatLatency(point[key]) : NO_VALUE, `series ${key}`),
+      createFigure(label, point?.request_count ? formatLatency(point[key]) : NO_VALUE, `series ${key}`),
     ),
-    createFigure("Slowest node", point?.slowest_node ?? NO_VALUE),
+    createFigure("Slowest node", point?.slowest_node || NO_VALUE),
     createFigure("Requests", point ? formatRate(point.request_count / intervalSeconds) : NO_VALUE),
     createFigure("Appended", point ? formatByteRate(point.bytes / intervalSeconds) : NO_VALUE),
+    createFigure(
+      "Refused batches",
+      point ? formatRate(point.refused_batch_count / intervalSeconds) : NO_VALUE,
+      "series refusals",
+    ),
   ];
 }
 

@@ -1,4 +1,4 @@
-// Says when the page cannot be trusted.
+// Says when the page cannot be trusted, and when writes fail.
 
 /** @import {Source} from "./source.js" */
 import { createElement } from "./dom.js";
@@ -15,6 +15,10 @@ export function createNotices(source, overview) {
     notices.push(createNotice("warning", title, `${source.problem}. Retrying.`));
   } else if (!source.envelope) {
     notices.push(createElement("p", { class: "empty" }, "Loading…"));
+  }
+  const writes = overview.envelope?.content.cluster.writes;
+  if (!overview.problem && writes && !writes.working) {
+    notices.push(createNotice("critical", "Writes failing", `${writes.summary}.`));
   }
   if (!overview.problem && overview.envelope?.content.cluster.controller_leader === "") {
     const effects = "Partitions with a leader keep serving. Joins, moves, topic changes and latency figures wait.";

@@ -8,16 +8,17 @@ import { createCard, createIncarnation, createLink, getSeverity } from "./widget
 const MAX_TILE_COUNT = 24;
 
 /**
- * Returns `getNodeState(node)`, followed by the state that it hides unless that is "active".
+ * Returns what is wrong with `node`, followed by its state. "active" appears only alone.
  * @param {api.Node} node
  */
 export function listNodeStates(node) {
-  return node.live || node.state === "active" ? [getNodeState(node)] : [getNodeState(node), node.state];
+  const problems = node.live ? (node.problems ?? []) : ["unreachable", ...(node.problems ?? [])];
+  return problems.length > 0 && node.state === "active" ? problems : [...problems, node.state];
 }
 
 /** @param {api.Node} node */
 export function getNodeState(node) {
-  return node.live ? node.state : "unreachable";
+  return listNodeStates(node)[0];
 }
 
 export function createZones() {
