@@ -53,7 +53,7 @@ linters:
             - { pkg: github.com/churnlog/churnlog/internal/verify, desc: a higher layer }
         core:
           files:
-            - "**/internal/{catchup,cluster,controller,coordinator,core,forward,metadata,network,partition,placement,recovery,repair,replica,storage,telemetry,transport,verify}/**"
+            - "**/internal/{catchup,cluster,controller,coordinator,core,fence,forward,metadata,network,partition,placement,recovery,repair,replica,storage,telemetry,transport,verify}/**"
             - "!$test"
           deny:
             - { pkg: github.com/churnlog/churnlog/internal/admin, desc: a higher layer }
@@ -75,7 +75,7 @@ linters:
       - std-error-handling
     rules:
       - linters: [forbidigo]
-        path-except: internal/(catchup|cluster|controller|coordinator|core|forward|metadata|partition|placement|raft|recovery|repair|replica|storage(/segment|/wal)?|transport|verify)/[^/]+$
+        path-except: internal/(catchup|cluster|controller|coordinator|core|fence|forward|metadata|partition|placement|raft|recovery|repair|replica|storage(/segment|/wal)?|transport|verify)/[^/]+$
       - linters: [forbidigo]
         path: _test\.go$
 

@@ -55,23 +55,33 @@ func (s *Service) sendRequest(request Request, deadline time.Time, done responde
 		shardID = request.List.ShardID
 	}
 	shard, exists := view.GetGroup(shardID)
+	scope, isChange := request.getScope()
 	switch timeout := deadline.Sub(s.config.Loop.Now()); {
 	case timeout <= 0 || s.isClosed:
 		done(Response{}, fmt.Errorf("shard group %d is not ready: %w", shardID, errcode.ErrUnavailable))
 	case !exists || shard.IsCreating:
 		s.config.Loop.PostAfter(creationPollInterval, func() { s.sendRequest(request, deadline, done) })
+	case isChange:
+		s.sendChange(shardID, request, scope, deadline, done)
 	default:
 		executeMethod.Call(s.config.Router, shardID, request, timeout, done)
 	}
 }
 
 func (s *Service) handleRequest(shardID identity.GroupID, request *Request, respond responder) {
-	switch leader := s.leaders[shardID]; {
-	case leader == nil:
-		respond(Response{}, fmt.Errorf("shard group %d: %w", shardID, errcode.ErrNotLeader))
+	switch leader, err := s.findLeader(shardID); {
+	case err != nil:
+		respond(Response{}, err)
 	case request.ViewVersion != 0 && request.ViewVersion < s.config.Agent.GetView().TopicDeletionVersion:
 		respond(Response{}, fmt.Errorf("a topic was deleted after view version %d: %w", request.ViewVersion, metadata.ErrStale))
 	default:
 		leader.serveRequest(request, func(response Response, err error) { respond(response.limitSize(request.MaxResponseBytes), err) })
 	}
+}
+
+func (s *Service) findLeader(shardID identity.GroupID) (*shardLeader, error) {
+	if leader := s.leaders[shardID]; leader != nil {
+		return leader, nil
+	}
+	return nil, fmt.Errorf("shard group %d: %w", shardID, errcode.ErrNotLeader)
 }

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"time"
 
+	"github.com/churnlog/churnlog/internal/fence"
 	"github.com/churnlog/churnlog/internal/identity"
 )
 
@@ -18,6 +19,10 @@ type Request struct {
 	// ViewVersion, unless zero, is the version of the view that translated topic names to
 	// partition IDs. The request fails with metadata.ErrStale if a topic was deleted since.
 	ViewVersion uint64 `cbor:"4,keyasint,omitempty"`
+	// IsAbandoned, unless nil, reports whether the client has stopped waiting. It stays on the node that has the client.
+	IsAbandoned func() bool `cbor:"-"`
+	// Ticket is set by the Service for a request that changes its group.
+	Ticket fence.Ticket `cbor:"15,keyasint,omitzero"`
 
 	Join          *Join          `cbor:"5,keyasint,omitzero"`
 	Sync          *Sync          `cbor:"6,keyasint,omitzero"`

@@ -47,6 +47,7 @@ type Service struct {
 func NewService(config Config) *Service {
 	s := &Service{config: config, leaders: map[identity.GroupID]*shardLeader{}}
 	executeMethod.Handle(config.Router, s.handleRequest)
+	reserveMethod.Handle(config.Router, s.handleReservation)
 	config.Host.AddObserver(s.updateLeader)
 	return s
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/churnlog/churnlog/internal/errcode"
+	"github.com/churnlog/churnlog/internal/fence"
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/raft"
 	"github.com/churnlog/churnlog/internal/replica"
@@ -26,6 +27,7 @@ type shardLeader struct {
 	shardID  identity.GroupID
 	term     raft.Term
 	machine  *Machine
+	tickets  *fence.Table
 	isClosed bool
 	// monitors has the groups with members, and those that have just lost their last.
 	monitors map[string]*groupMonitor
@@ -34,6 +36,7 @@ type shardLeader struct {
 // newShardLeader gives every member a full session timeout from now.
 func newShardLeader(service *Service, status replica.Status, machine *Machine) *shardLeader {
 	l := &shardLeader{service: service, shardID: status.GroupID, term: status.Term, machine: machine, monitors: map[string]*groupMonitor{}}
+	l.tickets = fence.NewTable(l.term, ticketLifetime)
 	machine.onMembershipChange = l.scheduleReview
 	for g := range machine.visitGroups {
 		if g.State != StateEmpty {
@@ -58,6 +61,11 @@ func (l *shardLeader) scheduleReview(groupName string) {
 }
 
 func (l *shardLeader) serveRequest(request *Request, respond responder) {
+	if err := l.tickets.RedeemTicket(request.Ticket, l.service.config.Loop.Now()); err != nil {
+		respond(Response{}, err)
+		return
+	}
+	request.Ticket = fence.Ticket{} // it is no part of the command
 	if monitor := l.monitors[request.Group]; monitor != nil {
 		monitor.extendSession(request.Sender.MemberID)
 	}

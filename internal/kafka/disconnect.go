@@ -7,6 +7,8 @@ import (
 	"net"
 	"syscall"
 	"time"
+
+	"github.com/churnlog/churnlog/internal/tlsconn"
 )
 
 // lingerTimeout is how long a closing connection leaves for its last responses to arrive.
@@ -53,6 +55,9 @@ func (c *connection) selectCloseMode(cause error) {
 		_ = socket.CloseWrite() // the socket is closed whatever the result
 	}
 }
+
+// isClosed reports whether the client can no longer be waiting for a response. It is safe for concurrent use.
+func (c *connection) isClosed() bool { return tlsconn.IsClosed(c.socket) }
 
 // awaitClientClose discards input for at most lingerTimeout, because a reset drops
 // the responses that the client has not yet received.

@@ -72,6 +72,9 @@ func (g *groupCall) executeRequest(request coordinator.Request) (coordinator.Res
 	if g.unreachableErr != nil {
 		return coordinator.Response{}, g.unreachableErr
 	}
+	if request.Leave == nil || request.Sender.MemberID == "" { // a member that exits need not wait for its Leave
+		request.IsAbandoned = g.isClosed
+	}
 	response, err := g.receiveResponse(request)
 	switch {
 	case errors.Is(err, errcode.ErrNotLeader), errors.Is(err, errcode.ErrUnavailable), errors.Is(err, errcode.ErrUnknownOutcome):

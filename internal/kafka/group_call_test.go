@@ -93,3 +93,23 @@ func TestMemberIDIsFreshOnlyBriefly(t *testing.T) {
 	require.False(t, isMemberIDFresh(memberID, now.Add(coordinator.MinSessionTimeout)))
 	require.False(t, isMemberIDFresh("consumer-1", now))
 }
+
+func TestGroupRequestIsAbandonedOnceItsClientCloses(t *testing.T) {
+	requests, release := make(chan coordinator.Request), make(chan struct{})
+	config := Config{Groups: fakeGroups(func(request coordinator.Request) (coordinator.Response, error) {
+		requests <- request
+		<-release
+		return coordinator.Response{}, nil
+	})}
+	defer close(release)
+	for _, client := range []*rawClient{newHarness(t, config).connect(), newSecuredHarness(t, config).logIn("read")} {
+		client.sendRequest(&kmsg.OffsetCommitRequest{Version: 8, Group: "billing"})
+		request := <-requests
+		for range maxPipelinedRequestCount { // the server stops reading before the end of the input
+			client.sendRequest(&kmsg.ApiVersionsRequest{})
+		}
+		require.False(t, request.IsAbandoned())
+		require.NoError(t, client.socket.Close())
+		require.Eventually(t, request.IsAbandoned, testTimeout, time.Millisecond)
+	}
+}

@@ -3,7 +3,12 @@ package tlsconn
 import (
 	"syscall"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
+
+// hangupEvent is the poll event of a socket whose peer has closed its side.
+const hangupEvent = unix.POLLRDHUP
 
 func readDescriptor(descriptor uintptr, destination []byte) (int, error) {
 	return transferBytes(syscall.SYS_READ, descriptor, destination)
