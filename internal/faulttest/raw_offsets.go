@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -18,15 +19,23 @@ import (
 // the first partitions has a group of its own.
 const maxConsumerGroupCount = 4
 
-// offsetClient commits and fetches offsets through one node, in single attempts.
-type offsetClient struct {
-	workload   *workload
-	name       string
-	connection rawConnection
+// offsetConnection is how an offsetClient reaches the cluster.
+type offsetConnection interface {
+	callAPI(request kmsg.Request, timeout time.Duration) (kmsg.Response, error)
+	closeSocket()
 }
 
+// offsetClient commits and fetches offsets, and records each call as one operation.
+type offsetClient struct {
+	workload      *workload
+	name          string
+	connection    offsetConnection
+	commitTimeout time.Duration
+}
+
+// newOffsetClient returns a client that sends single attempts to node.
 func (w *workload) newOffsetClient(node *node) *offsetClient {
-	return &offsetClient{workload: w, name: "raw-" + node.Name, connection: rawConnection{address: node.KafkaAddress}}
+	return &offsetClient{workload: w, name: "raw-" + node.Name, connection: &rawConnection{address: node.KafkaAddress}, commitTimeout: rawProduceTimeout}
 }
 
 func (w *workload) countConsumerGroups() int32 {
@@ -53,7 +62,7 @@ func (w *workload) startOffsetClients(ctx context.Context, nodes []*node) error 
 			})
 		}
 	}
-	return nil
+	return w.startSequentialCommitters(ctx, nodes)
 }
 
 // fetchFinalOffsets ends the history with a fetch of each offset, which shows a lost commit.
@@ -74,7 +83,7 @@ func (c *offsetClient) commitOffset(partition int32) error {
 	request := &kmsg.OffsetCommitRequest{Version: 8, Group: formatGroupName(partition), Generation: -1, Topics: []kmsg.OffsetCommitRequestTopic{
 		{Topic: topicName, Partitions: []kmsg.OffsetCommitRequestTopicPartition{{Partition: partition, Offset: int64(operation.Value)}}},
 	}}
-	response, err := c.connection.callAPI(request, rawProduceTimeout)
+	response, err := c.connection.callAPI(request, c.commitTimeout)
 	if err != nil {
 		return c.recordOutcome(operation, err)
 	}

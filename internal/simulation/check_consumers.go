@@ -10,9 +10,9 @@ import (
 	"github.com/churnlog/churnlog/internal/raft"
 )
 
-// checkConsumers is the promise that the committed offset of a consumer group is a durable,
-// linearizable register that only the current generation writes, and that a generation has
-// one assignment, whichever nodes lead its shard.
+// checkConsumers is the guarantee that the committed offset of a consumer group is a durable,
+// linearizable register that only the current generation writes, that an abandoned commit undoes
+// no later one, and that a generation has one assignment, whichever nodes lead its shard.
 const checkConsumers = "consumers"
 
 var (
@@ -40,7 +40,11 @@ type offsetCommit struct {
 	index  raft.Index // 0 unless it has taken effect
 	// isRefused means that the consumer was told that the commit has no effect.
 	isRefused bool
+	// successorOffset is the first offset that was sent after the consumer stopped waiting, or 0 until then.
+	successorOffset int64
 }
+
+func (c *offsetCommit) isAbandoned() bool { return c.successorOffset != 0 }
 
 type assignedPartition struct{ generation, partition int32 }
 
@@ -83,6 +87,9 @@ func (g *consumerGroup) checkStoredOffset(offset int64, index raft.Index) {
 	commit := g.commits[offset-1]
 	if isSimple := commit.sender.Generation == coordinator.NoGeneration && len(g.description.Members) == 0; !isSimple && !g.isCurrentMember(commit.sender) {
 		reportViolation(checkConsumers, "index %d accepts a commit of %+v in %+v", index, commit.sender, g.description.Group)
+	}
+	if newestOffset := slices.Max(g.storedOffsets); commit.isAbandoned() && newestOffset >= commit.successorOffset {
+		reportViolation(checkConsumers, "index %d gives %s offset %d, whose commit was abandoned before that of offset %d", index, g.name, offset, newestOffset)
 	}
 	commit.index, g.storedOffsets = index, append(g.storedOffsets, offset)
 }

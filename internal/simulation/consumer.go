@@ -20,12 +20,13 @@ const (
 	committedPartitionID = 1 << 40
 )
 
-// consumer behaves as a Kafka client in one consumer group. It has one request at a time,
+// consumer behaves as a Kafka client in one consumer group. It waits for one request at a time,
 // which it sends through any node.
 type consumer struct {
 	simulation *simulation
 	group      *consumerGroup
-	server     *process // of the request in flight
+	server     *process      // of the request in flight
+	lastCommit *offsetCommit // nil unless the last request was a commit
 
 	// sender has no member ID outside the group, and coordinator.NoGeneration until it has joined.
 	sender coordinator.Sender
@@ -53,8 +54,11 @@ func (c *consumer) forgetMembership() {
 
 func (c *consumer) runStep() {
 	s := c.simulation
-	if s.isConverging || c.server.isAlive() {
+	if s.isConverging || c.server.isAlive() && (c.lastCommit == nil || drawBool(s.random, 0.5)) {
 		return
+	}
+	if c.lastCommit != nil { // it may still be in flight, as after a timeout of the client
+		c.lastCommit.successorOffset, c.lastCommit = int64(len(c.group.commits))+1, nil
 	}
 	if c.server = chooseOne(s.random, s.listProcesses()...); c.server == nil {
 		return
@@ -90,9 +94,12 @@ func (c *consumer) sendRequest(request coordinator.Request, handleResponse func(
 	request.Group, request.Sender = c.group.name, c.sender
 	p.postTask(func() {
 		p.Groups.Execute(request, func(response coordinator.Response, err error) {
-			c.server = nil
 			c.group.checkMemberRefusal(request.Sender, err)
 			handleResponse(response, err)
+			if request.IsAbandoned != nil && request.IsAbandoned() {
+				return
+			}
+			c.server = nil
 			if errors.Is(err, coordinator.ErrUnknownMember) {
 				c.forgetMembership()
 			} else if errors.Is(err, coordinator.ErrIllegalGeneration) || errors.Is(err, coordinator.ErrRebalanceInProgress) {
@@ -152,9 +159,10 @@ func (c *consumer) leaveGroup() {
 
 func (c *consumer) commitOffset() {
 	commit := &offsetCommit{sender: c.sender}
-	c.group.commits = append(c.group.commits, commit)
+	c.group.commits, c.lastCommit = append(c.group.commits, commit), commit
 	offsets := []coordinator.Offset{{PartitionID: committedPartitionID, Offset: int64(len(c.group.commits))}}
-	c.sendRequest(coordinator.Request{CommitOffsets: &coordinator.CommitOffsets{Offsets: offsets}}, func(_ coordinator.Response, err error) {
+	request := coordinator.Request{CommitOffsets: &coordinator.CommitOffsets{Offsets: offsets}, IsAbandoned: commit.isAbandoned}
+	c.sendRequest(request, func(_ coordinator.Response, err error) {
 		c.simulation.checkCommitOutcome(c.group, commit, err)
 	})
 }

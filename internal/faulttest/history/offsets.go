@@ -23,6 +23,8 @@ const (
 	StaleOffset AnomalyKind = "stale-offset"
 	// UnknownOffset is a fetched offset whose commit was refused or had not started.
 	UnknownOffset AnomalyKind = "unknown-offset"
+	// LateCommit is a commit that took effect after one that started when its client had abandoned it.
+	LateCommit AnomalyKind = "late-commit"
 )
 
 // offsetVersion summarizes the commit and the fetches of one value. The register had the
@@ -36,6 +38,7 @@ type offsetVersion struct {
 // operations take effect together, and no order exists if two values each must precede the other.
 func (c *checker) checkCommittedOffsets() {
 	versions := c.listOffsetVersions()
+	c.checkAbandonedCommits(versions)
 	latest := make([]*offsetVersion, len(versions)) // the highest lastStartTime of each prefix
 	for index, version := range versions {
 		if latest[index] = version; index > 0 && latest[index-1].lastStartTime > version.lastStartTime {
@@ -48,6 +51,28 @@ func (c *checker) checkCommittedOffsets() {
 		if earlier := latest[precedingCount-1]; earlier.lastStartTime > version.firstEndTime {
 			c.reportAnomaly(StaleOffset, "offset %d was current after %s, but offset %d had replaced it by %s",
 				earlier.commit.Value, earlier.lastStartTime, version.commit.Value, version.firstEndTime)
+		}
+	}
+}
+
+// checkAbandonedCommits is stricter than linearizability, which lets an operation of unknown
+// outcome take effect at any later time. versions is ordered by firstEndTime.
+func (c *checker) checkAbandonedCommits(versions []*offsetVersion) {
+	newest := make([]*Operation, len(versions)) // the commit with the highest StartTime of each prefix
+	for index, version := range versions {
+		if newest[index] = version.commit; index > 0 && newest[index-1].StartTime > version.commit.StartTime {
+			newest[index] = newest[index-1]
+		}
+	}
+	for _, version := range versions {
+		if version.commit.Outcome != OutcomeUnknown {
+			continue
+		}
+		// The count is positive, because the initial value precedes every operation.
+		precedingCount := sort.Search(len(versions), func(index int) bool { return versions[index].firstEndTime >= version.lastStartTime })
+		if later := newest[precedingCount-1]; later.StartTime > version.commit.EndTime {
+			c.reportAnomaly(LateCommit, "offset %d of the abandoned %s was current after %s, and had replaced offset %d of the later %s",
+				version.commit.Value, version.commit, version.lastStartTime, later.Value, later)
 		}
 	}
 }
