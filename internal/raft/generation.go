@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"fmt"
 	"math"
 	"time"
 
@@ -74,15 +75,20 @@ func (g *Group) Freeze(now time.Time) {
 	g.stepDown(now)
 }
 
-// EnterGeneration moves a frozen replica to the later generation of origin. It fails if the
-// replica may have committed an entry that the log of origin lacks.
+// EnterGeneration moves a frozen replica to the generation of origin. It fails, and changes
+// nothing, if that generation is not later than the replica's own, or if the replica may have
+// committed an entry that the log of origin lacks.
 //
 // A replica that has that whole log appends the configuration of voters to it, unless
 // voters is empty. The arguments determine the entry, so any number of replicas may do so.
-func (g *Group) EnterGeneration(origin Origin, voters []identity.Member, now time.Time) bool {
+func (g *Group) EnterGeneration(origin Origin, voters []identity.Member, now time.Time) error {
+	if current := g.hardState.Term.GetGeneration(); origin.Generation <= current {
+		return fmt.Errorf("enter generation %d: the replica is in generation %d", origin.Generation, current)
+	}
 	last := origin.Log.Last
-	if !origin.Log.Includes(g.log.getPosition(g.commitIndex)) {
-		return false
+	if !origin.Log.Includes(g.GetCommittedPosition()) {
+		return fmt.Errorf("enter generation %d: its log ends at index %d and may lack entries up to the commit index %d",
+			origin.Generation, last.Index, g.commitIndex)
 	}
 	g.isFrozen = false
 	g.enterTerm(origin.Generation.GetFirstTerm())
@@ -91,7 +97,7 @@ func (g *Group) EnterGeneration(origin Origin, voters []identity.Member, now tim
 		g.appendEntry(EntryConfiguration, codec.Marshal(origin.newConfiguration(voters)))
 	}
 	g.expediteElection(0, now)
-	return true
+	return nil
 }
 
 // CanCampaign reports whether the replica is a voter in a configuration of its generation.

@@ -104,6 +104,8 @@ func (g *Group) TakeOutput(now time.Time, output *Output) {
 	} else {
 		g.reportToLeader(output)
 	}
+	assertAtLeast(g, "commit index", g.appliedIndex, g.commitIndex)
+	assertAtLeast(g, "last index", g.commitIndex, g.log.getLastIndex())
 	g.takeWrite(&output.Write)
 	output.Committed = g.log.getEntries(g.appliedIndex, g.commitIndex)
 	g.appliedIndex = g.commitIndex
@@ -165,6 +167,7 @@ func (g *Group) observeTerm(term Term, now time.Time) {
 
 // enterTerm ends everything that belongs to the previous term, except the role.
 func (g *Group) enterTerm(term Term) {
+	assertAtLeast(g, "new term", g.hardState.Term+1, term)
 	g.hardState.Term, g.hardState.Vote = term, Vote{}
 	g.writes.markHardStateChanged()
 	g.leader, g.upstream, g.withheldVote = identity.Member{}, upstream{}, nil

@@ -126,6 +126,7 @@ func (g *Group) acceptEntries(previous Position, entries []Entry) bool {
 }
 
 func (g *Group) truncateLog(lastIndex Index) {
+	assertAtLeast(g, "last index after a truncation", g.commitIndex, lastIndex)
 	g.log.truncateAfter(lastIndex)
 	g.writes.invalidateAfter(lastIndex)
 	g.upstream.acceptedIndex = min(g.upstream.acceptedIndex, lastIndex)

@@ -18,7 +18,8 @@ type catchUpState struct {
 	minIndex raft.Index
 	// isStopping is set while a canceled transfer may still write to the directory.
 	isStopping bool
-	onStopped  func()
+	// onStopped runs once, when that transfer has stopped. It is nil unless isStopping is set.
+	onStopped func()
 }
 
 // updateCatchUp starts or redirects the transfer if the leader sent a target, and
@@ -82,15 +83,17 @@ func (r *replica) cancelCatchUp() {
 	}
 	state.transfer, state.isStopping = nil, true
 	transfer.Cancel(func() {
+		onStopped := state.onStopped
 		// The transfer may have written a file that retention has passed since.
-		state.isStopping, r.hasObsoleteFiles = false, true
-		if state.onStopped != nil {
-			state.onStopped()
+		*state, r.hasObsoleteFiles = catchUpState{}, true
+		if onStopped != nil {
+			onStopped()
 		}
 	})
 }
 
 // runAfterCatchUpStops calls action once no canceled transfer writes to the directory.
+// It replaces an action that still waits: a later generation or a deletion makes that obsolete.
 func (r *replica) runAfterCatchUpStops(action func()) {
 	if r.catchUp.isStopping {
 		r.catchUp.onStopped = action

@@ -16,9 +16,11 @@ func (r *replica) enterGeneration(assignment Assignment, now time.Time) {
 	r.freeze(now)
 	// A transfer may still write bytes of the previous generation where the machine will append.
 	r.runAfterCatchUpStops(func() {
-		if !r.isClosed && !r.host.isFrozen && !r.group.EnterGeneration(origin, assignment.InitialVoters, r.host.config.Loop.Now()) {
-			r.host.config.Logger.Warn("the replica stays frozen, because it may have committed entries that the recovered group lacks",
-				"group_id", assignment.GroupID, "commit_index", r.group.GetCommitIndex(), "recovered_index", origin.Log.Last.Index)
+		if r.isClosed || r.host.isFrozen {
+			return
+		}
+		if err := r.group.EnterGeneration(origin, assignment.InitialVoters, r.host.config.Loop.Now()); err != nil {
+			r.host.config.Logger.Warn("the replica stays frozen", "group_id", assignment.GroupID, "error", err)
 		}
 		r.markReady()
 	})
