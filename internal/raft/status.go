@@ -2,6 +2,7 @@ package raft
 
 import (
 	"iter"
+	"time"
 
 	"github.com/churnlog/churnlog/internal/identity"
 )
@@ -49,6 +50,9 @@ func (g *Group) IsServing() bool {
 func (g *Group) IsTransferring() bool {
 	return g.leadership != nil && g.leadership.transfer.refusesProposals
 }
+
+// GetTransferDeadline returns when the leader gives up its transfer. IsTransferring must be true.
+func (g *Group) GetTransferDeadline() time.Time { return g.leadership.transfer.deadline }
 
 // GetCommitIndex returns the highest index that the replica knows to be committed.
 func (g *Group) GetCommitIndex() Index { return g.commitIndex }

@@ -6,14 +6,20 @@ import (
 	"github.com/gammazero/deque"
 
 	"github.com/churnlog/churnlog/internal/errcode"
+	"github.com/churnlog/churnlog/internal/raft"
 	"github.com/churnlog/churnlog/internal/sched"
 )
 
-// maxHoldTime bounds how long after the start of an election or leader transfer
-// requests wait for its result. Waiting lets the refusal name the new leader, which
-// saves a client its backoff. The bound matters because responses on a connection
-// are ordered, so a group without a leader would delay the others.
-const maxHoldTime = 400 * time.Millisecond
+// GetMaxHoldTime returns how long requests can wait for a leader transfer and the election that
+// ends it. Waiting lets the refusal name the new leader, which saves a client its backoff. The
+// bound matters because responses on a connection are ordered, so a group without a leader would
+// delay the others. A proposal with a shorter timeout can fail during a transfer that succeeds.
+func GetMaxHoldTime(limits *raft.Limits) time.Duration {
+	return limits.TransferTimeout + getElectionHoldTime(limits)
+}
+
+// getElectionHoldTime returns the longest timeout of a first election, jitter included.
+func getElectionHoldTime(limits *raft.Limits) time.Duration { return 2 * limits.Election.Initial }
 
 // request is one call of Propose or ConfirmReads, which may span many groups.
 type request struct {
@@ -53,12 +59,14 @@ func (r *replica) updateHoldDeadline(now time.Time) {
 	switch {
 	case r.canServe(), r.isFollowingLeader() && r.proposals.appended.Len() == 0:
 		r.holdDeadline = time.Time{}
+	case r.group.IsTransferring():
+		r.holdDeadline = r.group.GetTransferDeadline().Add(getElectionHoldTime(r.host.limits))
 	case !r.holdDeadline.IsZero():
 	case r.isBeingRemoved() && !r.isLeader() && r.proposals.appended.Len() == 0:
 		// The leader has probably dropped this replica, so no election result will reach it.
 		r.holdDeadline = now
 	default:
-		r.holdDeadline = now.Add(maxHoldTime)
+		r.holdDeadline = now.Add(getElectionHoldTime(r.host.limits))
 	}
 }
 

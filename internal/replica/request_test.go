@@ -8,6 +8,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/core/coretest"
 	"github.com/churnlog/churnlog/internal/errcode"
+	"github.com/churnlog/churnlog/internal/raft"
 	"github.com/churnlog/churnlog/internal/recordbatch/recordbatchtest"
 	"github.com/churnlog/churnlog/internal/replica"
 )
@@ -127,5 +128,30 @@ func TestTimeoutOfOneRequestLeavesOthersWaiting(t *testing.T) {
 		require.NoError(t, f.waitForOutcome(longAppend))
 		f.WaitUntil("the long read ends", func() bool { return doneCount == 3 })
 		require.NoError(t, longReads[0].Err)
+	})
+}
+
+// The followers receive the end of the log shortly before the transfer's deadline.
+func TestSlowLeaderTransferFailsNoProposal(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		delayLeader := func(delay time.Duration) {
+			for _, follower := range f.followers {
+				f.Fabric.SetDelay(f.leader.HostName, follower.HostName, delay)
+			}
+		}
+		delay := raft.DefaultLimits().TransferTimeout * 9 / 10
+		delayLeader(delay)
+		f.leader.Host.HandOverLeadership(func() {})
+		first := f.startAppend(f.leader, "first", nil)
+		f.Simulator.RunFor(delay - 10*time.Millisecond)
+		appended := f.startAppend(f.leader, "appended", nil)
+		require.True(t, f.Simulator.RunUntil(time.Second, func() bool { return f.getStatus(f.leader).IsTransferring }))
+		held := f.startAppend(f.leader, "held", nil)
+		delayLeader(0)
+
+		require.NoError(t, f.waitForOutcome(first))
+		require.NoError(t, f.waitForOutcome(appended))
+		require.ErrorIs(t, f.waitForOutcome(held), errcode.ErrNotLeader)
+		require.Equal(t, f.getStatus(f.waitForNewLeader()).Leader, held.Leader)
 	})
 }
