@@ -119,7 +119,7 @@ func runAppend(command *cobra.Command, topic string, options *appendOptions) err
 		return err
 	}
 	if options.maxBatchBytes == 0 {
-		options.maxBatchBytes = max(fetchBatchLimit(command.Context(), client, topic), minBatchBytes)
+		options.maxBatchBytes = max(options.fetchBatchLimit(command.Context(), client), minBatchBytes)
 	}
 	appender := newLineAppender(options, client)
 	err = appender.appendInput(command.Context(), command.InOrStdin())
@@ -134,17 +134,17 @@ func runAppend(command *cobra.Command, topic string, options *appendOptions) err
 }
 
 // fetchBatchLimit returns the topic's limit on a batch, or the default limit if the
-// controller does not answer.
-func fetchBatchLimit(ctx context.Context, producer *kgo.Client, topic string) int {
+// controller does not answer. producer must have received a response.
+func (o *appendOptions) fetchBatchLimit(ctx context.Context, producer *kgo.Client) int {
 	// An unanswered request would delay the producer's own on a shared connection.
-	client, err := kgo.NewClient(producer.Opts()...)
+	client, err := kgo.NewClient(append(producer.Opts(), kgo.SeedBrokers(*o.monitor.responsiveAddress.Load()))...)
 	if err != nil {
 		return metadata.DefaultMaxBatchBytes
 	}
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(ctx, batchLimitTimeout)
 	defer cancel()
-	resources, _ := kadm.NewClient(client).DescribeTopicConfigs(ctx, topic) // empty after a failure
+	resources, _ := kadm.NewClient(client).DescribeTopicConfigs(ctx, o.topic) // empty after a failure
 	for _, resource := range resources {
 		for _, entry := range resource.Configs {
 			if limit, err := strconv.Atoi(entry.MaybeValue()); err == nil && entry.Key == "max.message.bytes" {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"strings"
 	"time"
 
@@ -23,8 +24,8 @@ import (
 const (
 	// brokerRetryDelay lets a client follow a leader change quickly.
 	brokerRetryDelay = 50 * time.Millisecond
-	// firstAttemptTimeout is how long a silent node delays the change to another. It
-	// doubles each time that it expires, so that slow paths work too.
+	// firstAttemptTimeout is how long a node that answers only probes delays the change to
+	// another. It doubles each time that it expires, so that slow paths work too.
 	firstAttemptTimeout = 2 * time.Second
 	// topicCreationTimeout is how long a missing topic is awaited. The nodes of `dev`
 	// answer before it has created its topic.
@@ -43,7 +44,8 @@ type brokerOptions struct {
 	addresses    []string
 	timeout      time.Duration
 
-	partitionCount int32 // as of the last successful checkTopic
+	monitor        *brokerMonitor // set by newClient
+	partitionCount int32          // as of the last successful checkTopic
 }
 
 // addBrokerFlags adds --brokers, --timeout and the credential flags. The commands describe the others.
@@ -83,8 +85,14 @@ func (o *brokerOptions) newClient(command *cobra.Command, options ...kgo.Opt) (*
 	if err != nil {
 		return nil, err
 	}
+	dial := new(net.Dialer).DialContext
+	if credentials != nil {
+		dial = credentials.DialTLS
+	}
+	o.monitor = newBrokerMonitor(command.Context(), dial)
 	options = append(options, credentials.ListKafkaOptions()...)
 	return kgo.NewClient(append(options,
+		kgo.Dialer(o.monitor.dialBroker),
 		kgo.SeedBrokers(o.addresses...),
 		kgo.ClientID("churnlog-"+command.Name()),
 		kgo.RetryBackoffFn(func(int) time.Duration { return brokerRetryDelay }),

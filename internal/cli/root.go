@@ -35,6 +35,8 @@ type Process struct {
 // Run executes one command line and returns its exit status. The end of ctx asks the
 // command to stop, as SIGINT and SIGTERM do.
 func Run(ctx context.Context, process Process) int {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	root := newRootCommand()
 	root.SetArgs(append([]string{}, process.Arguments...)) // cobra replaces nil with os.Args
 	root.SetIn(process.Stdin)
