@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/dustin/go-humanize/english"
@@ -92,28 +93,58 @@ func (c *Client) postNodeChange(ctx context.Context, path string, body any, shou
 
 // WaitUntilLive returns once the selected node is a live member. A name selects no
 // incarnation that is being removed. It also returns for a retired NodeID.
-func (c *Client) WaitUntilLive(ctx context.Context, selector NodeSelector) (NodeResult, error) {
-	result := NodeResult{NodeSelector: selector}
-	err := c.retry(ctx, func() error {
-		cluster, err := c.pollCluster(ctx)
-		if err != nil {
-			return err
-		}
-		switch node, exists := cluster.FindNode(selector); {
-		case selector.NodeID == 0 && (!exists || node.State == NodeRemoving):
-			return &pendingError{Progress{Summary: fmt.Sprintf("%s has not joined", selector)}}
-		case !exists || selector.Name != "" && selector.Name != node.Name:
-			preview, err := c.PreviewDrain(ctx, selector) // tells a retired ID from a wrong one
-			result = preview.NodeResult
-			return err
-		case !node.IsLive:
-			return &pendingError{Progress{Summary: fmt.Sprintf("%s is not live", node.getSelector())}}
-		default:
-			result.NodeSelector = node.getSelector()
-		}
-		return nil
+func (c *Client) WaitUntilLive(ctx context.Context, selector NodeSelector) (result NodeResult, err error) {
+	err = c.retry(ctx, func() error {
+		result, err = c.pollLiveNode(ctx, selector)
+		return err
 	})
 	return result, err
+}
+
+// WaitUntilCaughtUp is WaitUntilLive, and also waits until no replica is moving to the node and
+// all that it has are caught up. Other nodes matter only if its groups need them for a quorum.
+func (c *Client) WaitUntilCaughtUp(ctx context.Context, selector NodeSelector) (result NodeResult, err error) {
+	var steps stepCounter
+	err = c.retry(ctx, func() error {
+		if result, err = c.pollLiveNode(ctx, selector); err != nil || result.IsRetired {
+			return err
+		}
+		var list MoveList
+		if err := c.callOnce(ctx, Request{Method: http.MethodGet, Path: movesPath}, &list); err != nil {
+			return err
+		}
+		var check StopCheck
+		if err := c.callOnce(ctx, newStopCheckRequest(result.NodeSelector), &check); err != nil {
+			return err
+		}
+		moveCount := len(slices.DeleteFunc(list.Moves, func(move Move) bool { return move.TargetNodeID != result.NodeID }))
+		if moveCount == 0 && check.LaggingReplicaCount == 0 {
+			return nil
+		}
+		summary := fmt.Sprintf("%s has %s and %s",
+			result.NodeSelector, english.Plural(moveCount, "incoming move", ""), english.Plural(check.LaggingReplicaCount, "lagging replica", ""))
+		return steps.reportPending(max(moveCount, check.LaggingReplicaCount), summary, c.listBlockers(ctx))
+	})
+	return result, err
+}
+
+// pollLiveNode returns a pendingError until the selected node is live or retired.
+func (c *Client) pollLiveNode(ctx context.Context, selector NodeSelector) (NodeResult, error) {
+	cluster, err := c.pollCluster(ctx)
+	if err != nil {
+		return NodeResult{}, err
+	}
+	switch node, exists := cluster.FindNode(selector); {
+	case selector.NodeID == 0 && (!exists || node.State == NodeRemoving):
+		return NodeResult{}, &pendingError{Progress{Summary: fmt.Sprintf("%s has not joined", selector)}}
+	case !exists || selector.Name != "" && selector.Name != node.Name:
+		preview, err := c.PreviewDrain(ctx, selector) // tells a retired ID from a wrong one
+		return preview.NodeResult, err
+	case !node.IsLive:
+		return NodeResult{}, &pendingError{Progress{Summary: fmt.Sprintf("%s is not live", node.getSelector())}}
+	default:
+		return NodeResult{NodeSelector: node.getSelector()}, nil
+	}
 }
 
 // resolveNode returns selector with a NodeID. It precedes the first attempt of a change,

@@ -40,6 +40,8 @@ type StopCheck struct {
 	// Groups would have no quorum without Nodes.
 	Groups   []GroupName `json:"groups"`
 	Blockers []string    `json:"blockers"`
+	// LaggingReplicaCount counts the replicas on Nodes that no leader has confirmed as caught up.
+	LaggingReplicaCount int `json:"lagging_replica_count"`
 }
 
 // GroupName identifies a group.
@@ -63,13 +65,17 @@ func (c *Client) CheckStop(ctx context.Context, selectors []NodeSelector) (StopC
 	var check StopCheck
 	transientWait := gracePeriod{duration: transientCheckTimeout}
 	err := c.retry(ctx, func() error {
-		err := c.callOnce(ctx, Request{Method: http.MethodGet, Path: "/v1/nodes/check-stop" + formatNodeQuery(selectors...)}, &check)
+		err := c.callOnce(ctx, newStopCheckRequest(selectors...), &check)
 		if err == nil && check.IsTransient && transientWait.isActive(ctx) {
 			return &pendingError{Progress{Summary: "waiting for elections and catch-ups", Blockers: check.Blockers}}
 		}
 		return err
 	})
 	return check, err
+}
+
+func newStopCheckRequest(selectors ...NodeSelector) Request {
+	return Request{Method: http.MethodGet, Path: "/v1/nodes/check-stop" + formatNodeQuery(selectors...)}
 }
 
 // StartMaintenance puts a node into maintenance for ttl. See WaitUntilLeaderless. While the
@@ -142,7 +148,7 @@ func (s *server) checkStop(request *http.Request) (StopCheck, error) {
 		groups[index] = GroupName(group)
 	}
 	return StopCheck{
-		IsSafe: len(groups) == 0, IsTransient: check.IsTransient, Nodes: nodes, Groups: groups,
+		IsSafe: len(groups) == 0, IsTransient: check.IsTransient, Nodes: nodes, Groups: groups, LaggingReplicaCount: check.LaggingReplicaCount,
 		Blockers: append([]string{}, check.Blockers...), // never null
 	}, err
 }

@@ -41,13 +41,20 @@ func newNodeListCommand() *cobra.Command {
 
 func newNodeWaitCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:     "wait NAME",
-		Short:   "Wait until a new, rebuilt or restarted node is a live member",
-		Long:    "Wait until a new, rebuilt or restarted node is a live member, for up to 1h unless --timeout is set.",
-		Example: "  churnlog node wait host-3 --timeout 10m",
+		Use:   "wait NAME",
+		Short: "Wait until a new, rebuilt or restarted node is a live member",
+		Long: `Wait until a new, rebuilt or restarted node is a live member, for up to 1h unless --timeout is set.
+
+Unlike "churnlog status --wait-healthy", --caught-up does not wait for other nodes that are down.`,
+		Example: "  churnlog node wait host-3 --timeout 10m\n  churnlog node wait host-3 --caught-up",
 	}
+	waitsForReplicas := command.Flags().Bool("caught-up", false, "also wait until no replica is moving to the node, and all its replicas are caught up")
 	options := bindNodeCommand(command, func(call nodeCall) error {
 		return call.runChange(func(ctx context.Context, client *admin.Client) (admin.NodeResult, string, error) {
+			if *waitsForReplicas {
+				result, err := client.WaitUntilCaughtUp(ctx, call.selector)
+				return result, "caught up", err
+			}
 			result, err := client.WaitUntilLive(ctx, call.selector)
 			return result, "live", err
 		})

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 
@@ -27,7 +28,7 @@ once what is missing, and the drain continues when that is added.`,
 		Example: "  churnlog node drain host-3 --dry-run\n  churnlog node drain host-3 --wait",
 	}
 	isDryRun := command.Flags().Bool("dry-run", false, "list the moves and change nothing; fail if the drain could not finish")
-	options := bindNodeCommand(command, func(call nodeCall) error {
+	options := bindDepartureCommand(command, func(call nodeCall) error {
 		if *isDryRun {
 			return call.previewDrain()
 		}
@@ -76,7 +77,7 @@ With --wait, it starts when enough nodes have joined.`,
   # Safe to repeat after host-3 was rebuilt
   churnlog node remove host-3 --node-id 17 --wait`,
 	}
-	options := bindNodeCommand(command, func(call nodeCall) error {
+	options := bindDepartureCommand(command, func(call nodeCall) error {
 		return call.runChange(func(ctx context.Context, client *admin.Client) (admin.NodeResult, string, error) {
 			result, err := call.startRemoval(ctx, client)
 			if err == nil {
@@ -113,6 +114,18 @@ func bindNodeCommand(command *cobra.Command, run func(nodeCall) error) *clientOp
 		return run(nodeCall{options, command, selector})
 	}
 	return options
+}
+
+// bindDepartureCommand is bindNodeCommand with the flag --if-exists.
+func bindDepartureCommand(command *cobra.Command, run func(nodeCall) error) *clientOptions {
+	acceptsMissingNode := command.Flags().Bool("if-exists", false, "succeed without effect if no member has the name")
+	return bindNodeCommand(command, func(call nodeCall) error {
+		err := run(call)
+		if *acceptsMissingNode && errors.Is(err, metadata.ErrNodeNotFound) && call.selector.NodeID == 0 {
+			return call.printResult(command, admin.NodeResult{NodeSelector: call.selector}, fmt.Sprintf("%s is not a member\n", call.selector))
+		}
+		return err
+	})
 }
 
 // runChange prints the result of change, whose state completes the sentence "the node is ...".

@@ -26,6 +26,8 @@ type StopCheck struct {
 	Blockers []string `cbor:"2,keyasint"`
 	// IsTransient means that Groups have enough live voters, and only wait for an election or a catch-up.
 	IsTransient bool `cbor:"3,keyasint"`
+	// LaggingReplicaCount counts the replicas on the nodes that no leader has confirmed as caught up.
+	LaggingReplicaCount int `cbor:"8,keyasint,omitempty"`
 }
 
 // GroupName identifies a group for operators.
@@ -96,6 +98,11 @@ func (s *stopChecker) checkGroups(groups []metadata.Group) StopCheck {
 	var atRisk, leaderless findings
 	lacksLiveVoters := false
 	for _, group := range groups {
+		for member := range group.Members() {
+			if s.isStopping[member.NodeID] && !s.isHealthy(group.ID, member) {
+				check.LaggingReplicaCount++
+			}
+		}
 		// The replica that a move adds starts to vote only once it has caught up.
 		isCounted := func(member identity.Member) bool {
 			return s.staysLive(member) && (member == group.Move.Add || s.isHealthy(group.ID, member))
