@@ -24,6 +24,9 @@ const (
 	autoscalingPage = "runbooks/autoscaling.md"
 	patchHeading    = "Patch machines and keep their disks"
 
+	// shortWait ends a command before --dead-node-timeout can make the cluster healthy.
+	shortWait = "CHURNLOG_TIMEOUT=2m"
+
 	interruptionCount    = 4
 	maxInterruptionDelay = 1500 * time.Millisecond
 )
@@ -140,4 +143,50 @@ func (s *runbookShell) checkQuorumsAreRunning() error {
 		}
 	}
 	return nil
+}
+
+func TestRunbookScriptsFinishWhileAnotherNodeIsDown(t *testing.T) {
+	t.Parallel()
+	s := startRunbookShell(t, 5, nil)
+	added, err := s.AddNode()
+	require.NoError(t, err)
+	s.Nodes[4].Kill()
+	rebuild := readScript(t, patchingPage, "Rebuild machines")
+	s.requireScript(rebuild, "HOSTS=host-1", shortWait)
+	require.Contains(t, s.requireScript(rebuild, "HOSTS=host-1 host-2", shortWait), "host-1 was already erased")
+	require.NoError(t, added.Start())
+	s.requireScript(readScript(t, autoscalingPage, "Add a node"), "HOST="+added.Name, shortWait)
+	require.Greater(t, len(s.getLocalReplicas(added).Replicas), 1)
+
+	// Only a group of 5 keeps its quorum without a second node.
+	require.NoError(t, s.Nodes[4].Start())
+	s.requireScript("churnlog topic alter events --replicas 5; churnlog status --wait-healthy")
+	s.replicaCount = 5
+	s.Nodes[4].Kill()
+	s.requireScript(readScript(t, patchingPage, patchHeading), "HOSTS=host-3", shortWait)
+	s.requireScript(readScript(t, patchingPage, "Restart all nodes at once"), "HOSTS=host-1 host-2 host-3 host-4 host-6", shortWait)
+
+	require.NoError(t, s.Nodes[4].Start())
+	nodeIDs := s.getNodeIDs()
+	require.Equal(t, []identity.NodeID{6, 7}, []identity.NodeID{nodeIDs["host-1"], nodeIDs["host-2"]})
+	s.finish()
+}
+
+func TestRunbookScriptsHandleMachinesThatAreNotMembers(t *testing.T) {
+	t.Parallel()
+	s := startRunbookShell(t, 3, nil)
+	later, err := s.AddNode()
+	require.NoError(t, err)
+	hook := readScript(t, autoscalingPage, "Remove a node")
+	_, err = s.runScript(s.ctx, s.directory, hook, "HOST=host-1", "CHURNLOG_ADMIN="+later.AdminAddress, "CHURNLOG_TIMEOUT=100ms")
+	require.Error(t, err, "an unreachable cluster does not show that a machine is absent")
+	s.requireScript(hook, "HOST="+later.Name)
+	s.requireScript(readScript(t, autoscalingPage, "Remove a node that was terminated without the hook"), "HOST="+later.Name)
+	output, err := s.runScript(s.ctx, s.directory, readScript(t, patchingPage, "Rebuild machines"), "HOSTS=host-1 "+later.Name)
+	require.Error(t, err)
+	require.Contains(t, output, "no node "+later.Name)
+
+	require.NoError(t, later.Start())
+	s.requireScript("churnlog node wait $HOST\n"+hook, "HOST="+later.Name)
+	s.finish()
 }
