@@ -47,6 +47,7 @@ After a reboot of all machines, four of five voters then recover without the fif
 			if err := config.Validate(); err != nil {
 				return usageError{err}
 			}
+			node.AbortOnCrash()
 			if os.Getenv("GOMEMLIMIT") == "" {
 				debug.SetMemoryLimit(defaultMemoryLimitBytes)
 			}
