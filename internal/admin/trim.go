@@ -80,7 +80,7 @@ func (r TrimRequest) selectGroup(view *metadata.View, topic metadata.Topic) (ide
 
 func (s *server) commitTrim(ctx context.Context, groupID identity.GroupID, beforeOffset int64) (startOffset int64, err error) {
 	startOffset, err = sched.Await(ctx, s.Loop, func(done func(int64, error)) {
-		trim := &replica.Proposal{GroupID: groupID, Command: partition.EncodeTrim(beforeOffset, s.Loop.Now()), IgnoresDiskLimit: true}
+		trim := &replica.Proposal{GroupID: groupID, Command: partition.EncodeTrim(beforeOffset, s.Core.Clock.GetCommandTime()), IgnoresDiskLimit: true}
 		s.Core.Router.Propose([]*replica.Proposal{trim}, requestTimeout, func() {
 			done(int64(trim.Result.Value), cmp.Or(trim.Err, trim.Result.Err))
 		})

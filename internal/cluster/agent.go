@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/churnlog/churnlog/internal/catchup"
+	"github.com/churnlog/churnlog/internal/clustertime"
 	"github.com/churnlog/churnlog/internal/controller"
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/metadata"
@@ -39,6 +40,7 @@ type Config struct {
 	Store     *storage.Store
 	Transport *transport.Transport
 	Host      *replica.Host
+	Clock     *clustertime.Clock
 	// ListTransfers describes the copies that the node receives.
 	ListTransfers func() []catchup.Progress
 

@@ -27,7 +27,7 @@ var (
 	submitMethod = transport.Method[submission, viewUpdate]{Name: "controller.submit"}
 	// The request of readViewMethod is the caller's view version.
 	readViewMethod = transport.Method[uint64, viewUpdate]{Name: "controller.read_view"}
-	reportMethod   = transport.Method[controller.Report, struct{}]{Name: "controller.report"}
+	reportMethod   = transport.Method[controller.Report, controller.ReportResponse]{Name: "controller.report"}
 	statusMethod   = transport.Method[struct{}, controller.Status]{Name: "controller.status"}
 )
 
@@ -50,6 +50,7 @@ func (a *Agent) updateController(status replica.Status) {
 			Logger:    a.config.Logger,
 			Transport: a.config.Transport,
 			Host:      a.config.Host,
+			Clock:     a.config.Clock,
 			SoftState: a,
 			NodeID:    a.GetNodeID(),
 			Term:      status.Term,
@@ -71,9 +72,8 @@ func (a *Agent) registerControllerMethods() {
 	handleAsLeader(a, readViewMethod, func(_ identity.NodeID, viewVersion uint64, respond func(viewUpdate, error)) {
 		a.controller.ConfirmLeadership(a.newViewResponder(viewVersion, respond))
 	})
-	handleAsLeader(a, reportMethod, func(from identity.NodeID, report controller.Report, respond func(struct{}, error)) {
-		a.controller.HandleReport(from, report)
-		respond(struct{}{}, nil)
+	handleAsLeader(a, reportMethod, func(from identity.NodeID, report controller.Report, respond func(controller.ReportResponse, error)) {
+		respond(a.controller.HandleReport(from, report), nil)
 	})
 	handleAsLeader(a, statusMethod, func(_ identity.NodeID, _ struct{}, respond func(controller.Status, error)) {
 		a.statusPoll.call(respond)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/churnlog/churnlog/internal/clustertime"
 	"github.com/churnlog/churnlog/internal/controller"
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/metadata"
@@ -116,6 +117,7 @@ func (e *enrollment) assumeIdentity(view *metadata.View) {
 	}
 	a.watcher.start()
 	a.addTimer(sched.Repeat(a.config.Loop, controller.ReportInterval, a.reporter.sampleLoad))
+	a.addTimer(sched.RepeatAligned(a.config.Loop, clustertime.CheckInterval, a.reporter.checkClock))
 	a.addTimer(sched.RepeatAligned(a.config.Loop, suspicionInterval, a.suspectUnreachablePeers))
 }
 

@@ -27,6 +27,7 @@ type reporter struct {
 	retryDelay time.Duration
 	// isRenewalDue requests a report even without changes, which renews the node's lease.
 	isRenewalDue bool
+	earlyRenewal *sched.Trigger
 
 	recipient replica.Leader
 	// sentGroups is what recipient has. While it is nil, a complete report is due.
@@ -38,7 +39,7 @@ type reporter struct {
 
 func newReporter(a *Agent) *reporter {
 	r := &reporter{agent: a, changedGroupIDs: map[identity.GroupID]bool{}, rates: map[identity.GroupID]rateEstimator{}}
-	r.send = a.newTrigger(r.sendReport)
+	r.send, r.earlyRenewal = a.newTrigger(r.sendReport), a.newTrigger(r.requestRenewal)
 	return r
 }
 
@@ -75,6 +76,16 @@ func (r *reporter) sampleLoad() {
 			r.changedGroupIDs[status.GroupID] = true
 		}
 	}
+	r.requestRenewal()
+}
+
+func (r *reporter) checkClock() {
+	if r.agent.config.Clock.Check() {
+		r.requestRenewal()
+	}
+}
+
+func (r *reporter) requestRenewal() {
 	r.isRenewalDue = true
 	r.send.ScheduleAfter(r.retryDelay)
 }
@@ -98,7 +109,14 @@ func (r *reporter) sendReport() {
 		return
 	}
 	r.isSending, r.isRenewalDue = true, false
-	callLeader(a, reportMethod, recipient.NodeID, report, func(_ struct{}, err error) {
+	exchange := a.config.Clock.StartExchange()
+	report.WallUnixMillis = exchange.WallUnixMillis
+	callLeader(a, reportMethod, recipient.NodeID, report, func(response controller.ReportResponse, err error) {
+		if err == nil {
+			if delay := a.config.Clock.FinishExchange(exchange, response.Time); delay > 0 {
+				r.earlyRenewal.ScheduleAfter(delay)
+			}
+		}
 		if r.recipient == recipient {
 			r.finishReport(err)
 		}

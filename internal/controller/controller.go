@@ -15,6 +15,7 @@ import (
 	"maps"
 	"time"
 
+	"github.com/churnlog/churnlog/internal/clustertime"
 	"github.com/churnlog/churnlog/internal/errcode"
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/metadata"
@@ -46,6 +47,7 @@ type Config struct {
 	Logger    *slog.Logger
 	Transport *transport.Transport
 	Host      *replica.Host
+	Clock     *clustertime.Clock
 	SoftState SoftState
 	// NodeID is the local node, which leads the controller group in Term.
 	NodeID identity.NodeID
@@ -64,6 +66,7 @@ type Controller struct {
 	memberReview *sched.Trigger
 	reviewTicker sched.Timer
 	pollCount    uint64
+	clocks       *clustertime.Tally
 	// loads and unappliedReports have entries only for groups of view.
 	loads            map[identity.GroupID]placement.GroupLoad
 	unappliedReports map[identity.GroupID]metadata.ReportGroup
@@ -88,6 +91,7 @@ func Start(config Config, view *metadata.View) *Controller {
 		loads:            map[identity.GroupID]placement.GroupLoad{},
 		unappliedReports: map[identity.GroupID]metadata.ReportGroup{},
 	}
+	c.clocks = clustertime.NewTally(config.Clock, c.listClockNodeIDs)
 	c.reportCommit = sched.NewTrigger(config.Loop, c.commitReports)
 	c.maintenanceExpiry = sched.NewTrigger(config.Loop, c.expireMaintenance)
 	c.planning = sched.NewTrigger(config.Loop, c.startPlan)

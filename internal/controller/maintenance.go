@@ -4,12 +4,15 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/churnlog/churnlog/internal/errcode"
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/metadata"
+	"github.com/churnlog/churnlog/internal/sched"
 )
 
-// expiryRetryDelay separates the proposals that end one expired maintenance.
-const expiryRetryDelay = time.Second
+// maintenanceCheckInterval separates the checks for expiry. They are periodic because the
+// cluster time may be unknown or be corrected.
+const maintenanceCheckInterval = time.Second
 
 // StartMaintenance moves the leaders off a node and suspends its repair for TTL. It is
 // refused unless the node passes CheckStop. Repeating it starts the TTL again.
@@ -32,8 +35,13 @@ func (c *Controller) startMaintenance(request StartMaintenance, done func(error)
 		done(fmt.Errorf("start maintenance of node ID %d: %w", request.NodeID, metadata.ErrNodeNotFound))
 		return
 	}
+	now := c.config.Clock.GetCommandTime()
+	if now.IsZero() {
+		done(fmt.Errorf("start maintenance of node %q: no majority of the nodes' clocks agrees on the time: %w", node.Name, errcode.ErrUnavailable))
+		return
+	}
 	command := view.NewCommand(metadata.Operation{SetMaintenance: &metadata.SetMaintenance{
-		NodeID: node.ID, EndUnixMillis: c.config.Loop.Now().Add(request.TTL).UnixMilli(),
+		NodeID: node.ID, EndUnixMillis: now.Add(request.TTL).UnixMilli(),
 	}})
 	if node.IsInMaintenance() && !c.members[node.ID].isLive && !c.isAwaitingContact(node.ID) {
 		c.proposeCommand(command, done) // the node has stopped already
@@ -52,21 +60,20 @@ func (c *Controller) endMaintenance(nodeID identity.NodeID, done func(error)) {
 	c.proposeOperation(metadata.Operation{SetMaintenance: &metadata.SetMaintenance{NodeID: nodeID}}, done)
 }
 
-// expireMaintenance ends each maintenance whose time has passed on this node's clock.
+// expireMaintenance ends each maintenance whose end the cluster time has passed.
 func (c *Controller) expireMaintenance() {
+	now := c.config.Clock.GetAgreedTime()
 	for node := range c.view.Nodes() {
 		if !node.IsInMaintenance() {
 			continue
 		}
-		delay := time.UnixMilli(node.MaintenanceEndUnixMillis).Sub(c.config.Loop.Now())
-		if delay <= 0 {
-			delay = expiryRetryDelay
+		if now.UnixMilli() >= node.MaintenanceEndUnixMillis {
 			c.endMaintenance(node.ID, func(err error) {
 				if err == nil {
 					c.config.Logger.Warn("the maintenance of a node expired", "target_name", node.Name, "target_node_id", node.ID)
 				}
 			})
 		}
-		c.maintenanceExpiry.ScheduleAfter(delay)
+		c.maintenanceExpiry.ScheduleAfter(sched.GetAlignedDelay(c.config.Loop.Now(), maintenanceCheckInterval))
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/churnlog/churnlog/internal/clustertime"
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/metadata"
 )
@@ -25,6 +26,14 @@ type Report struct {
 	IsComplete bool          `cbor:"1,keyasint"`
 	Groups     []GroupReport `cbor:"2,keyasint"`
 	Disk       DiskUsage     `cbor:"3,keyasint"`
+	// WallUnixMillis is a reading of the node's own wall clock.
+	WallUnixMillis int64 `cbor:"20,keyasint,omitempty"`
+}
+
+// ReportResponse is the controller leader's answer to a Report.
+type ReportResponse struct {
+	// Time is nil only from a node that supports no cluster version above 1.
+	Time *clustertime.Agreement `cbor:"20,keyasint"`
 }
 
 // DiskUsage describes the file system of a node's data directory.
@@ -44,10 +53,10 @@ type GroupReport struct {
 
 // HandleReport records a report, and proposes its committed facts until the metadata
 // reflects them or the term ends.
-func (c *Controller) HandleReport(from identity.NodeID, report Report) {
+func (c *Controller) HandleReport(from identity.NodeID, report Report) ReportResponse {
 	sender := c.members[from]
 	if sender == nil {
-		return
+		return ReportResponse{Time: &clustertime.Agreement{}}
 	}
 	sender.disk, sender.reportedAt = report.Disk, c.config.Loop.Now()
 	c.updateLiveness(sender)
@@ -61,6 +70,8 @@ func (c *Controller) HandleReport(from identity.NodeID, report Report) {
 	} else {
 		c.planning.ScheduleAfter(loadPlanDelay)
 	}
+	c.clocks.AddReading(from, report.WallUnixMillis)
+	return ReportResponse{Time: new(c.clocks.GetAgreement())}
 }
 
 func (c *Controller) recordGroupReport(report GroupReport) {

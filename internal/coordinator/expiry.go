@@ -7,6 +7,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/metadata"
+	"github.com/churnlog/churnlog/internal/statemachine"
 )
 
 const (
@@ -18,33 +19,33 @@ const (
 )
 
 // expiry deletes the groups that have expired at the time of its command, and the
-// offsets of deleted partitions.
+// offsets of deleted partitions. Groups whose last command had no time take its time.
 type expiry struct {
 	RetiredPartitionIDs []identity.GroupID `cbor:"1,keyasint,omitempty"`
 }
 
 type expiryPlanner struct {
 	getView    func() *metadata.View
-	nextScanAt time.Time
+	lastScanAt time.Time
 }
 
-// PlanCommand returns an expiry if one would delete something.
+// PlanCommand returns an expiry if one would change something.
 func (m *Machine) PlanCommand(now time.Time) []byte {
 	planner := &m.expiryPlanner
-	if now.Before(planner.nextScanAt) {
+	if now.IsZero() || now.Sub(planner.lastScanAt).Abs() < expiryScanInterval {
 		return nil
 	}
-	planner.nextScanAt = now.Add(expiryScanInterval)
-	hasExpiredGroup, partitionIDs := false, map[identity.GroupID]bool{}
+	planner.lastScanAt = now
+	changesGroup, partitionIDs := false, map[identity.GroupID]bool{}
 	for g := range m.visitGroups {
-		hasExpiredGroup = hasExpiredGroup || g.isExpired(now.UnixMilli())
+		changesGroup = changesGroup || g.ActiveUnixMillis == statemachine.UnknownMillis || g.isExpired(now.UnixMilli())
 		for index := range g.Offsets {
 			partitionIDs[g.Offsets[index].PartitionID] = true
 		}
 	}
 	view := planner.getView()
 	maps.DeleteFunc(partitionIDs, func(partitionID identity.GroupID, _ bool) bool { return !view.IsGroupRetired(partitionID) })
-	if !hasExpiredGroup && len(partitionIDs) == 0 {
+	if !changesGroup && len(partitionIDs) == 0 {
 		return nil
 	}
 	return command{Expiry: &expiry{RetiredPartitionIDs: slices.Sorted(maps.Keys(partitionIDs))}}.encode(now)
@@ -63,8 +64,11 @@ func (m *Machine) applyExpiry(e *expiry, unixMillis int64) {
 	for _, g := range slices.Collect(m.visitGroups) {
 		if g.isExpired(unixMillis) {
 			m.deleteGroup(g)
-		} else if slices.ContainsFunc(g.Offsets, isRetired) {
-			_ = m.changeGroup(g.Name, g.ActiveUnixMillis, 0, func(g *group, _ int) error { // the change returns no error
+		} else if g.ActiveUnixMillis == statemachine.UnknownMillis || slices.ContainsFunc(g.Offsets, isRetired) {
+			_ = m.changeGroup(g.Name, 0, 0, func(g *group, _ int) error { // the change returns no error
+				if g.ActiveUnixMillis == statemachine.UnknownMillis {
+					g.ActiveUnixMillis = unixMillis
+				}
 				g.removeOffsets(isRetired)
 				return nil
 			})

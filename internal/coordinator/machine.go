@@ -22,7 +22,7 @@ const (
 // command is one entry of a shard's log. Exactly one of its pointers is set.
 type command struct {
 	FormatVersion uint32 `cbor:"1,keyasint"`
-	// UnixMillis is the leader's time, and the only clock of the machine.
+	// UnixMillis is the cluster time or statemachine.UnknownMillis. The machine has no other clock.
 	UnixMillis int64       `cbor:"2,keyasint"`
 	Request    *Request    `cbor:"3,keyasint,omitzero"`
 	Transition *transition `cbor:"4,keyasint,omitzero"`
@@ -31,6 +31,9 @@ type command struct {
 
 func (c command) encode(now time.Time) []byte {
 	c.FormatVersion, c.UnixMillis = formatVersion, now.UnixMilli()
+	if now.IsZero() {
+		c.UnixMillis = statemachine.UnknownMillis
+	}
 	return codec.Marshal(c)
 }
 

@@ -102,7 +102,7 @@ func BenchmarkFullShard(b *testing.B) {
 		"State":        func() { f.TakeSnapshot().State() },
 		"Restore":      func() { require.NoError(b, f.Restore(state)) },
 		"PlanCommand": func() {
-			f.expiryPlanner.nextScanAt = f.now
+			f.expiryPlanner.lastScanAt = f.now
 			f.PlanCommand(f.now)
 		},
 	} {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/churnlog/churnlog/internal/cluster"
+	"github.com/churnlog/churnlog/internal/clustertime"
 	"github.com/churnlog/churnlog/internal/forward"
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/replica"
@@ -16,6 +17,7 @@ import (
 type Config struct {
 	Loop   sched.Queue
 	Logger *slog.Logger
+	Clock  *clustertime.Clock
 	Router *forward.Router
 	Host   *replica.Host
 	Agent  *cluster.Agent

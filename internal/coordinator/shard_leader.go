@@ -149,7 +149,7 @@ func (l *shardLeader) runConfirmed(fail responder, proceed func()) {
 // runCommitted calls proceed once the machine has accepted c, or else fail.
 func (l *shardLeader) runCommitted(c command, fail responder, proceed func()) {
 	config := &l.service.config
-	proposal := &replica.Proposal{GroupID: l.shardID, Command: c.encode(config.Loop.Now())}
+	proposal := &replica.Proposal{GroupID: l.shardID, Command: c.encode(config.Clock.GetCommandTime())}
 	config.Host.Propose([]*replica.Proposal{proposal}, quorumTimeout, func() {
 		if err := cmp.Or(proposal.Err, proposal.Result.Err); err != nil {
 			fail(Response{}, err)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/catchup"
 	"github.com/churnlog/churnlog/internal/cluster"
+	"github.com/churnlog/churnlog/internal/clustertime"
 	"github.com/churnlog/churnlog/internal/coordinator"
 	"github.com/churnlog/churnlog/internal/forward"
 	"github.com/churnlog/churnlog/internal/identity"
@@ -84,6 +85,7 @@ type Core struct {
 	Segments *segment.Store
 
 	// These are nil until Start.
+	Clock     *clustertime.Clock
 	Transport *transport.Transport
 	Host      *replica.Host
 	CatchUp   *catchup.Service
@@ -140,6 +142,7 @@ func Open(environment Environment, config Config) (*Core, error) {
 // or resumes the cluster. It runs on the loop. The caller must call Stop even if it fails.
 func (c *Core) Start() error {
 	environment, config := c.environment, c.config
+	c.Clock = c.newClock()
 	c.Transport = transport.New(transport.Config{
 		Loop:          environment.Loop,
 		Network:       environment.Network,
@@ -158,6 +161,7 @@ func (c *Core) Start() error {
 		Store:             c.Store,
 		Transport:         c.Transport,
 		NewMachine:        c.newMachine,
+		GetAgreedTime:     c.Clock.GetAgreedTime,
 		GetUnwrittenBytes: c.Segments.GetUnwrittenBytes,
 		StartBatchPause:   environment.StartBatchPause,
 		IsDiskFaulty:      func() bool { return c.Repair.IsDiskFaulty() },
@@ -203,6 +207,7 @@ func (c *Core) Start() error {
 		Store:             c.Store,
 		Transport:         c.Transport,
 		Host:              c.Host,
+		Clock:             c.Clock,
 		Zone:              config.Zone,
 		Addresses:         config.AdvertisedAddresses,
 		Versions:          config.Versions,
@@ -240,6 +245,7 @@ func (c *Core) Start() error {
 	c.Groups = coordinator.NewService(coordinator.Config{
 		Loop:   environment.Loop,
 		Logger: environment.Logger,
+		Clock:  c.Clock,
 		Router: c.Router,
 		Host:   c.Host,
 		Agent:  c.Agent,

@@ -65,6 +65,8 @@ type Config struct {
 	Cluster  Cluster
 	Groups   Groups
 	Logger   *slog.Logger
+	// GetCommandTime is clustertime.Clock.GetCommandTime.
+	GetCommandTime func() time.Time
 	// Authenticator makes clients use TLS and SASL. If it is nil, they use plaintext and
 	// may do everything.
 	Authenticator *auth.Authenticator

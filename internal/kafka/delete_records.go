@@ -16,7 +16,7 @@ import (
 func (c *connection) serveDeleteRecords(current *call, request *kmsg.DeleteRecordsRequest) error {
 	var targets []target
 	var trims []replica.Proposal // parallel to targets
-	now := time.Now()
+	now := c.server.config.GetCommandTime()
 	for _, topic := range request.Topics {
 		for _, requested := range topic.Partitions {
 			targets = append(targets, target{topic: topicKey{name: topic.Topic}, partitionIndex: requested.Partition})

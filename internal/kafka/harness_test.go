@@ -53,7 +53,7 @@ func newHarness(t testing.TB, config Config) *harness {
 		t: t, address: addresses[0], loop: loop, cluster: newFakeCluster(addresses),
 		replicas: &fakeReplicas{loop: loop, segments: segments, groups: map[identity.GroupID]*fakeGroup{}},
 	}
-	config.Loop, config.Cluster, config.Logger = loop, h.cluster, logger
+	config.Loop, config.Cluster, config.Logger, config.GetCommandTime = loop, h.cluster, logger, time.Now
 	config.DataDirectory, config.GetDiskUsage = "/data", func() vfs.Usage { return vfs.Usage{TotalBytes: 1000, AvailableBytes: 600} }
 	if config.Replicas == nil {
 		config.Replicas = h.replicas

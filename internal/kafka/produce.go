@@ -57,7 +57,7 @@ func startProduce(c *connection, started *call, decoded kmsg.Request) {
 
 	p := &produce{connection: c, call: started, acks: request.Acks, startedAt: now}
 	started.respond = p.writeResponse
-	proposals := p.prepareProposals(request, now)
+	proposals := p.prepareProposals(request, c.server.config.GetCommandTime())
 	if len(proposals) == 0 {
 		c.pipeline.markReady(started)
 		return

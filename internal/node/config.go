@@ -14,6 +14,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/core"
 	"github.com/churnlog/churnlog/internal/metadata"
+	"github.com/churnlog/churnlog/internal/sched"
 )
 
 // Config holds the settings of a node. An empty advertised address is derived
@@ -34,6 +35,8 @@ type Config struct {
 	// RemovalGrace limits how long a retired node answers clients that have not moved.
 	RemovalGrace time.Duration
 	Logger       *slog.Logger
+	// Scheduler defaults to sched.System. Tests set it to inject a wrong wall clock.
+	Scheduler sched.Scheduler
 }
 
 // endpoint is one of the node's three listeners.

@@ -2,6 +2,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	cryptorand "crypto/rand"
 	"errors"
@@ -84,7 +85,7 @@ func runIncarnation(ctx context.Context, config Config, logLimiter *logging.Limi
 	fileSystem := vfs.NewPacedOS()
 	defer fileSystem.Close()
 	n.core, err = openCore(ctx, core.Environment{
-		Scheduler: sched.System{},
+		Scheduler: cmp.Or[sched.Scheduler](config.Scheduler, sched.System{}),
 		Loop:      n.loop,
 		Network:   tcp,
 		FS:        fileSystem,
@@ -183,7 +184,8 @@ func (n *node) newKafkaServer() *kafka.Server {
 		Groups:   n.core.Groups,
 		Logger:   n.config.Logger,
 
-		Authenticator: n.authenticator,
+		GetCommandTime: n.core.Clock.GetCommandTime,
+		Authenticator:  n.authenticator,
 
 		DataDirectory: n.config.DataDirectory,
 		GetDiskUsage:  n.core.Store.GetUsage,

@@ -6,8 +6,8 @@ import (
 	"time"
 )
 
-// A command is its kind (1 byte), the proposer's time in Unix milliseconds (8 bytes,
-// little-endian) and a body. The kinds are stored.
+// A command is its kind (1 byte), the cluster time in Unix milliseconds (8 bytes,
+// little-endian; that of the zero time.Time if unknown) and a body. The kinds are stored.
 type commandKind uint8
 
 const (
@@ -24,7 +24,7 @@ const (
 const TrimToEnd = -1
 
 // EncodeAppend returns the command that appends batch, which must have passed
-// recordbatch.Validate. It is safe for concurrent use.
+// recordbatch.Validate. now may be zero from cluster version 2 on. It is safe for concurrent use.
 //
 // The command's Result.Value is the base offset, for a duplicate the original one.
 // Result.Err wraps ErrOutOfOrderSequence, ErrStaleProducerEpoch or ErrSealed.

@@ -100,8 +100,7 @@ func (m *Machine) Apply(term uint64, command []byte) statemachine.Result {
 	body := reader.ReadFixed(reader.Len())
 	switch {
 	case kind == commandAppend && isStorableBatch(body):
-		m.advanceClock(timeMillis)
-		baseOffset, err := m.appendBatch(body, raft.Term(term).GetLeaderEpoch())
+		baseOffset, err := m.appendBatch(body, raft.Term(term).GetLeaderEpoch(), m.advanceClock(timeMillis))
 		return statemachine.Result{Value: uint64(baseOffset), Err: err}
 	case kind == commandMaintain:
 		step, err := codec.Unmarshal[maintenance](body)
@@ -124,30 +123,23 @@ func isStorableBatch(batch recordbatch.Header) bool {
 	return len(batch) >= recordbatch.HeaderBytes && batch.GetSizeBytes() == len(batch) && batch.GetRecordCount() > 0
 }
 
-func (m *Machine) advanceClock(timeMillis int64) {
-	if timeMillis > m.attributes.clockMillis {
-		m.attributes.clockMillis = timeMillis
-		m.producers.evictExpired(timeMillis)
-	}
-}
-
-func (m *Machine) appendBatch(batch recordbatch.Header, leaderEpoch int32) (baseOffset int64, err error) {
+func (m *Machine) appendBatch(batch recordbatch.Header, leaderEpoch int32, nowMillis int64) (baseOffset int64, err error) {
 	if !batch.IsIdempotent() {
-		return m.storeBatch(batch, leaderEpoch), nil
+		return m.storeBatch(batch, leaderEpoch, nowMillis), nil
 	}
 	if originalOffset, isDuplicate, err := m.producers.checkBatch(batch); isDuplicate || err != nil {
 		return originalOffset, err
 	}
-	baseOffset = m.storeBatch(batch, leaderEpoch)
-	m.producers.recordBatch(batch, baseOffset, m.attributes.clockMillis)
+	baseOffset = m.storeBatch(batch, leaderEpoch, nowMillis)
+	m.producers.recordBatch(batch, baseOffset, nowMillis)
 	return baseOffset, nil
 }
 
-func (m *Machine) storeBatch(batch []byte, leaderEpoch int32) (baseOffset int64) {
+func (m *Machine) storeBatch(batch []byte, leaderEpoch int32, nowMillis int64) (baseOffset int64) {
 	if m.log.GetActiveBytes()+int64(len(batch)) > m.attributes.segmentBytes {
 		m.log.Roll()
 	}
-	return m.log.Append(batch, leaderEpoch, m.attributes.clockMillis)
+	return m.log.Append(batch, leaderEpoch, nowMillis)
 }
 
 func (m *Machine) trimBefore(offset int64) (startOffset int64, err error) {

@@ -60,8 +60,8 @@ func (m *Machine) PlanCommand(now time.Time) []byte {
 		return nil
 	}
 	step := m.planMaintenance(m.getPolicy(), now)
-	// An empty step still advances replicated time, which evicts idle producers.
-	if step == (maintenance{}) && !m.producers.hasExpired(now.UnixMilli()) {
+	// An empty step still advances replicated time.
+	if step == (maintenance{}) && (now.IsZero() || !m.needsTime(now.UnixMilli())) {
 		return nil
 	}
 	return encodeCommand(commandMaintain, now, codec.Marshal(step))
@@ -80,7 +80,7 @@ func (m *Machine) planMaintenance(policy Policy, now time.Time) maintenance {
 	if policy.RetentionBytes > 0 {
 		step.StartOffset = m.log.FindOffsetBySize(policy.RetentionBytes, segmentBytes)
 	}
-	if policy.RetentionTime > 0 {
+	if policy.RetentionTime > 0 && !now.IsZero() {
 		step.StartOffset = max(step.StartOffset, m.log.FindOffsetByAge(now.Add(-policy.RetentionTime).UnixMilli()))
 		rollAge := time.Duration(m.rollAgeFraction * float64(policy.RetentionTime/SegmentsPerRetentionTime))
 		step.RollsSegment = m.log.HasActiveAppendBefore(now.Add(-rollAge).UnixMilli())

@@ -47,6 +47,8 @@ type Config struct {
 	Transport *transport.Transport
 	// NewMachine returns an empty state machine whose files belong in directory.
 	NewMachine func(assignment Assignment, directory string) statemachine.Machine
+	// GetAgreedTime returns the argument of Machine.PlanCommand.
+	GetAgreedTime func() time.Time
 	// GetUnwrittenBytes returns the bytes that machines have applied but not written.
 	GetUnwrittenBytes func() int64
 	// StartBatchPause, if set, returns how long proposals should wait for each other, at most maxPause.
@@ -213,7 +215,7 @@ func (h *Host) runMaintenance() {
 			r.storage.RequestCheckpoint()
 		}
 		if r.observed.isServing {
-			r.proposePlannedCommand(now)
+			r.proposePlannedCommand()
 			if r.isLeadershipMisplaced() {
 				r.markReady()
 			}

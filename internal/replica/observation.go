@@ -76,7 +76,7 @@ func (r *replica) setObservation(current observation) {
 func (r *replica) startServing(now time.Time) {
 	r.host.stats.ElectionWinCount++
 	r.leadership = leadershipTimes{earliestYieldAt: now.Add(minLeadershipTime)}
-	r.proposePlannedCommand(now)
+	r.proposePlannedCommand()
 	r.markReady()
 }
 

@@ -175,16 +175,16 @@ func (r *replica) finishAppendedProposals(entry *raft.Entry, result statemachine
 func (h *Host) ProposePlannedCommands(groupIDs []identity.GroupID) {
 	for _, groupID := range groupIDs {
 		if r := h.replicas[groupID]; r != nil && r.observed.isServing {
-			r.proposePlannedCommand(h.config.Loop.Now())
+			r.proposePlannedCommand()
 		}
 	}
 }
 
-func (r *replica) proposePlannedCommand(now time.Time) {
+func (r *replica) proposePlannedCommand() {
 	if r.proposals.hasPlannedCommand {
 		return
 	}
-	command := r.machine.PlanCommand(now)
+	command := r.machine.PlanCommand(r.host.config.GetAgreedTime())
 	if command == nil {
 		return
 	}

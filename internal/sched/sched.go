@@ -16,13 +16,23 @@ import (
 )
 
 // Clock reports the current time. It is safe for concurrent use.
+//
+// On a Scheduler or Queue, the difference of two results is monotonic. Their absolute value
+// may be arbitrarily wrong, so a time that is stored or sent comes from package clustertime.
 type Clock interface {
 	Now() time.Time
 }
 
+// MachineClock reads both clocks of a machine.
+type MachineClock interface {
+	Clock
+	// GetWallTime returns a time without a monotonic reading, which may jump in either direction.
+	GetWallTime() time.Time
+}
+
 // Scheduler creates the queues of one process.
 type Scheduler interface {
-	Clock
+	MachineClock
 	// NewQueue returns a running queue. The name labels it in profiles.
 	NewQueue(name string) Queue
 }

@@ -14,6 +14,9 @@ type System struct{}
 // Now implements Clock.
 func (System) Now() time.Time { return time.Now() }
 
+// GetWallTime implements MachineClock.
+func (System) GetWallTime() time.Time { return time.Now().Round(0) }
+
 // NewQueue implements Scheduler.
 func (System) NewQueue(name string) Queue { return startQueue(name, nil) }
 

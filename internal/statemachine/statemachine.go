@@ -13,7 +13,14 @@
 //     truncates a file, and accepts that a file it creates already exists.
 package statemachine
 
-import "time"
+import (
+	"math"
+	"time"
+)
+
+// UnknownMillis is the stored time of state whose command had none, because the proposer did not know
+// the cluster time. It never expires, and a later command replaces it with its own time.
+const UnknownMillis int64 = math.MaxInt64
 
 // Kind selects the implementation of a group's machine. Its values are stored.
 type Kind uint8
@@ -41,7 +48,8 @@ type Machine interface {
 	Apply(term uint64, command []byte) Result
 	// PlanCommand returns a command that the leader should propose on the machine's
 	// behalf, such as a retention step, or nil. It is called about once a second,
-	// and not while an earlier planned command is pending.
+	// and not while an earlier planned command is pending. now is the cluster time, or
+	// zero while that is unknown.
 	PlanCommand(now time.Time) []byte
 	// TakeSnapshot captures the state after the last applied command.
 	TakeSnapshot() Snapshot

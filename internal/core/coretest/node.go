@@ -45,8 +45,9 @@ type Node struct {
 	// BatchInterval stands for the load of the machine, as in sched.Loop.StartBatchPause.
 	BatchInterval time.Duration
 
-	cluster *Cluster
-	process *schedtest.Process
+	cluster     *Cluster
+	clockOffset time.Duration
+	process     *schedtest.Process
 }
 
 // AddNode adds a machine with an empty disk and no process.
@@ -90,6 +91,7 @@ func (n *Node) Start() {
 	cluster.Fabric.SetAlias(joinHostName, hostNames...)
 
 	n.process, n.IsRetired = cluster.Simulator.NewProcess(), false
+	n.process.SetClockOffset(n.clockOffset)
 	n.Loop = n.process.NewQueue("loop")
 	n.Network = cluster.Fabric.NewHost(n.HostName, n.Loop)
 	n.Config.AdvertisedAddresses = network.Addresses{
@@ -153,6 +155,19 @@ func (n *Node) StallQueues(duration time.Duration, queueNames ...string) {
 		}
 		return max(endTime.Sub(simulator.Now()), 0)
 	})
+}
+
+// SetWallOffset sets how far the machine's wall clock is ahead, for this process and later ones.
+func (n *Node) SetWallOffset(offset time.Duration) {
+	if n.clockOffset = offset; n.IsRunning() {
+		n.process.SetWallOffset(offset)
+	}
+}
+
+// SetClockOffset is SetWallOffset with a jump of the running process's monotonic clock too.
+func (n *Node) SetClockOffset(offset time.Duration) {
+	n.clockOffset = offset
+	n.process.SetClockOffset(offset)
 }
 
 // Wipe empties the data directory of a machine that has no process.

@@ -108,7 +108,7 @@ func (c *Cluster) NewAppend(groupID identity.GroupID, batch []byte) *replica.Pro
 // Append proposes one batch of values on this node, once, and returns the finished proposal.
 func (n *Node) Append(groupID identity.GroupID, values ...string) *replica.Proposal {
 	n.cluster.t.Helper()
-	proposal := n.cluster.NewAppend(groupID, recordbatchtest.EncodeValues(values...))
+	proposal := &replica.Proposal{GroupID: groupID, Command: partition.EncodeAppend(recordbatchtest.EncodeValues(values...), n.Clock.GetCommandTime())}
 	n.awaitCallback(func(done func()) { n.Host.Propose([]*replica.Proposal{proposal}, RequestTimeout, done) })
 	return proposal
 }

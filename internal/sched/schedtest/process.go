@@ -14,6 +14,7 @@ const maxWakeUpDelay = 100 * time.Microsecond
 type Process struct {
 	simulator   *Simulator
 	clockOffset time.Duration
+	wallOffset  time.Duration
 	getDelay    func(queueName string) time.Duration // may be nil
 	isKilled    bool
 }
@@ -24,6 +25,9 @@ func (s *Simulator) NewProcess() *Process { return &Process{simulator: s} }
 // Now implements sched.Clock.
 func (p *Process) Now() time.Time { return p.simulator.now.Add(p.clockOffset) }
 
+// GetWallTime implements sched.MachineClock.
+func (p *Process) GetWallTime() time.Time { return p.simulator.now.Add(p.wallOffset) }
+
 // NewQueue implements sched.Scheduler.
 func (p *Process) NewQueue(name string) sched.Queue {
 	q := &queue{process: p, name: name}
@@ -31,9 +35,12 @@ func (p *Process) NewQueue(name string) sched.Queue {
 	return q
 }
 
-// SetClockOffset sets how far the clock of the process is ahead of the simulator's.
-// It must precede the first task, because the clock of a process is monotonic.
-func (p *Process) SetClockOffset(offset time.Duration) { p.clockOffset = offset }
+// SetClockOffset sets how far both clocks of the process are ahead of the simulator's.
+// After the first task, that is a fault of the monotonic clock.
+func (p *Process) SetClockOffset(offset time.Duration) { p.clockOffset, p.wallOffset = offset, offset }
+
+// SetWallOffset sets how far the wall clock is ahead of the simulator's. It does not affect Now.
+func (p *Process) SetWallOffset(offset time.Duration) { p.wallOffset = offset }
 
 // SetDelay makes an idle queue wait for the result of getDelay before it runs a newly
 // posted task. That simulates a slow or stalled disk, or a paused process.

@@ -69,7 +69,8 @@ func (l *Log) GetActiveBytes() int64 { return l.layout.active.getBatchBytes() }
 func (l *Log) GetMetadataBytes() int { return len(l.layout.appendOffsets(nil)) }
 
 // Append copies a valid batch to the active segment, starting one if there is none,
-// and returns its base offset. nowMillis is replicated time and never decreases.
+// and returns its base offset. nowMillis is replicated time, which never decreases, or
+// statemachine.UnknownMillis. A known time must follow SetUnknownAppendTimes.
 func (l *Log) Append(batch []byte, leaderEpoch int32, nowMillis int64) int64 {
 	baseOffset, active, isNewSegment := l.layout.endOffset, l.layout.active, !l.layout.hasActive()
 	if isNewSegment {

@@ -1,5 +1,36 @@
 package segment
 
+import (
+	"slices"
+
+	"github.com/churnlog/churnlog/internal/statemachine"
+)
+
+// HasUnknownAppendTime reports whether the last batch was appended at statemachine.UnknownMillis.
+func (l *Log) HasUnknownAppendTime() bool {
+	segmentCount := l.layout.countSegments()
+	return segmentCount > 0 && l.layout.getSegment(segmentCount-1).lastAppendMillis == statemachine.UnknownMillis
+}
+
+// SetUnknownAppendTimes replaces statemachine.UnknownMillis with nowMillis, which is replicated time.
+func (l *Log) SetUnknownAppendTimes(nowMillis int64) {
+	if !l.HasUnknownAppendTime() {
+		return
+	}
+	limitTimes := func(segment *segmentInfo) {
+		segment.firstAppendMillis = min(segment.firstAppendMillis, nowMillis)
+		segment.lastAppendMillis = min(segment.lastAppendMillis, nowMillis)
+	}
+	rolled := slices.Clone(l.layout.rolled) // snapshots and readers share the original
+	for index := range rolled {
+		limitTimes(&rolled[index])
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.layout.rolled = rolled
+	limitTimes(&l.layout.active)
+}
+
 // HasActiveAppendBefore reports whether the active segment holds a batch that was
 // appended before limitMillis.
 func (l *Log) HasActiveAppendBefore(limitMillis int64) bool {

@@ -1,0 +1,175 @@
+package core_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/churnlog/churnlog/internal/controller"
+	"github.com/churnlog/churnlog/internal/coordinator"
+	"github.com/churnlog/churnlog/internal/core/coretest"
+	"github.com/churnlog/churnlog/internal/identity"
+	"github.com/churnlog/churnlog/internal/metadata"
+	"github.com/churnlog/churnlog/internal/replica"
+)
+
+const wrongClockOffset = 8 * 24 * time.Hour
+
+// clockFixture is a cluster of three nodes, and one way to change their clocks.
+type clockFixture struct {
+	*coretest.Cluster
+	t         *testing.T
+	setOffset func(*coretest.Node, time.Duration)
+	offset    time.Duration
+	groupIDs  []identity.GroupID
+}
+
+func runWithClockFaults(t *testing.T, test func(*testing.T, *clockFixture)) {
+	for name, setOffset := range map[string]func(*coretest.Node, time.Duration){
+		"jump": (*coretest.Node).SetWallOffset,
+		"restart": func(node *coretest.Node, offset time.Duration) {
+			node.Kill()
+			node.SetWallOffset(offset)
+			node.Start()
+		},
+	} {
+		for _, offset := range []time.Duration{wrongClockOffset, -wrongClockOffset} {
+			t.Run(fmt.Sprint(name, " ", offset), func(t *testing.T) {
+				t.Parallel()
+				test(t, &clockFixture{Cluster: coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: 3}), t: t, setOffset: setOffset, offset: offset})
+			})
+		}
+	}
+}
+
+// createTopics gives each node partitions of one, two and three replicas.
+func (f *clockFixture) createTopics(retentionTime time.Duration) {
+	for replicaCount := 1; replicaCount <= 3; replicaCount++ {
+		topic := f.CreateTopic(fmt.Sprint("events-", replicaCount), 3, metadata.TopicSettings{ReplicaCount: replicaCount, RetentionTime: retentionTime})
+		f.groupIDs = append(f.groupIDs, topic.Groups...)
+	}
+	f.WaitUntilBalanced()
+}
+
+func (f *clockFixture) appendToAllPartitions() {
+	for _, groupID := range f.groupIDs {
+		_, err := coretest.Retry(f.Cluster, func(*coretest.Node) (*replica.Proposal, error) {
+			proposal := f.WaitForLeader(groupID).Append(groupID, "value")
+			return proposal, proposal.Err
+		})
+		require.NoError(f.t, err)
+	}
+}
+
+func (f *clockFixture) requireRecordCount(expected int) {
+	f.t.Helper()
+	for _, groupID := range f.groupIDs {
+		require.Len(f.t, f.WaitForLeader(groupID).ReadRecords(groupID), expected, "group %d", groupID)
+	}
+}
+
+// skewEachNode makes the clocks wrong one after the other, without a gap.
+func (f *clockFixture) skewEachNode(duration time.Duration, whileSkewed func()) {
+	for _, node := range f.Nodes {
+		f.setOffset(node, f.offset)
+		whileSkewed()
+		f.Simulator.RunFor(duration)
+		whileSkewed()
+		f.setOffset(node, 0)
+	}
+}
+
+func TestBrieflyWrongClocksNeitherShortenNorExtendRetention(t *testing.T) {
+	runWithClockFaults(t, func(_ *testing.T, f *clockFixture) {
+		f.createTopics(time.Minute)
+		f.skewEachNode(6*time.Second, f.appendToAllPartitions)
+		f.Simulator.RunFor(25 * time.Second)
+		f.requireRecordCount(2 * len(f.Nodes))
+		f.Simulator.RunFor(40 * time.Second)
+		f.requireRecordCount(0)
+	})
+}
+
+func TestRetentionWorksWhileOneClockStaysWrong(t *testing.T) {
+	runWithClockFaults(t, func(_ *testing.T, f *clockFixture) {
+		f.createTopics(20 * time.Second)
+		f.setOffset(f.WaitForLeader(identity.ControllerGroupID), f.offset)
+		f.WaitUntilBalanced()
+		f.appendToAllPartitions()
+		f.Simulator.RunFor(19 * time.Second)
+		f.requireRecordCount(1)
+		f.Simulator.RunFor(6 * time.Second)
+		f.requireRecordCount(0)
+	})
+}
+
+func TestForwardJumpOfBothClocksDeletesNothing(t *testing.T) {
+	f := &clockFixture{Cluster: coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: 3}), t: t}
+	f.createTopics(time.Minute)
+	f.appendToAllPartitions()
+	f.WaitForLeader(identity.ControllerGroupID).SetClockOffset(wrongClockOffset)
+	f.Simulator.RunFor(55 * time.Second)
+	f.requireRecordCount(1)
+	f.Simulator.RunFor(10 * time.Second)
+	f.requireRecordCount(0)
+}
+
+func TestRetentionWorksWithoutController(t *testing.T) {
+	cluster := coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: 3})
+	groupID := cluster.CreateTopic("events", 1, metadata.TopicSettings{ReplicaCount: 1, RetentionTime: time.Minute}).Groups[0]
+	cluster.Simulator.RunFor(controller.ReportInterval)
+	leader := cluster.WaitForLeader(groupID)
+	for _, node := range cluster.Nodes {
+		if node != leader {
+			node.Kill()
+		}
+	}
+	require.NoError(t, leader.Append(groupID, "value").Err)
+	age := cluster.WaitUntil("the record expires", func() bool { return len(leader.ReadRecords(groupID)) == 0 })
+	require.Greater(t, age, 59*time.Second)
+}
+
+func TestWrongClocksExpireNoConsumerGroup(t *testing.T) {
+	runWithClockFaults(t, func(t *testing.T, f *clockFixture) {
+		executeRequest := func(request coordinator.Request) coordinator.Response {
+			request.Group, request.Sender.Generation = "billing", coordinator.NoGeneration
+			response, err := coretest.Retry(f.Cluster, func(node *coretest.Node) (coordinator.Response, error) {
+				return coretest.Await(node, func(done func(coordinator.Response, error)) { node.Groups.Execute(request, done) })
+			})
+			require.NoError(t, err)
+			return response
+		}
+		view, err := f.Submit(controller.Request{CreateCoordinators: &controller.CreateCoordinators{ShardCount: 1}})
+		require.NoError(t, err)
+		offsets := []coordinator.Offset{{PartitionID: f.CreateTopic("events", 1, metadata.TopicSettings{ReplicaCount: 3}).Groups[0], Offset: 7}}
+		f.WaitUntilBalanced()
+		leader := f.WaitForLeader(coordinator.FindShard(view, "billing"))
+
+		f.setOffset(leader, min(f.offset, 0))
+		f.WaitUntilBalanced()
+		executeRequest(coordinator.Request{CommitOffsets: &coordinator.CommitOffsets{Offsets: offsets}})
+		f.setOffset(leader, max(f.offset, 0))
+		f.Simulator.RunFor(70 * time.Second)
+		require.Equal(t, offsets, executeRequest(coordinator.Request{FetchOffsets: &coordinator.FetchOffsets{IncludesAll: true}}).Offsets)
+	})
+}
+
+func TestWrongClocksNeitherShortenNorExtendMaintenance(t *testing.T) {
+	runWithClockFaults(t, func(t *testing.T, f *clockFixture) {
+		leader := f.WaitForLeader(identity.ControllerGroupID)
+		nodeID := leader.Agent.GetNodeID()%3 + 1
+		f.setOffset(leader, f.offset)
+		f.WaitUntilBalanced()
+		_, err := f.Submit(controller.Request{StartMaintenance: &controller.StartMaintenance{NodeID: nodeID, TTL: 30 * time.Second}})
+		require.NoError(t, err)
+		f.setOffset(leader, 0)
+		duration := f.WaitUntil("the maintenance expires", func() bool {
+			f.Simulator.RunFor(time.Second)
+			node, _ := f.GetView().GetNode(nodeID)
+			return !node.IsInMaintenance()
+		})
+		require.InDelta(t, 31, duration.Seconds(), 1.5)
+	})
+}
