@@ -27,6 +27,7 @@ func (s *simulation) checkConvergence() {
 		return cmp.Or(s.operator.findUnfinishedWork(), s.findUnacknowledgedBatch(), s.findActiveConsumerGroup(), probe.findBlocker())
 	}
 	s.waitUntil(checkConvergence, findUnfinishedWork)
+	s.waitUntil(checkTime, s.findStalledExpiry)
 	s.waitUntil(checkConvergence, s.findActivity)
 	s.waitUntil(checkConvergence, func() error { return s.findInProcesses((*process).findDamage) })
 	s.waitUntil(checkMetadata, func() error { return s.findInProcesses((*process).findRetiredState) })

@@ -90,7 +90,7 @@ func (s *simulation) checkCommittedCommand(h *history, entry raft.Entry, wasSeal
 		s.addCount(countRetention)
 		h.records.startOffset = offsets.Start
 		if group, _ := s.view.GetGroup(h.groupID); !s.operator.topicLimits[group.TopicID].allowsRetention {
-			reportViolation(checkDurability, "group %d has no retention limit but starts at offset %d", h.groupID, offsets.Start)
+			reportViolation(checkDurability, "group %d has reached no retention limit but starts at offset %d", h.groupID, offsets.Start)
 		}
 	}
 }

@@ -133,6 +133,8 @@ func (o *operator) drawSettings(limits topicLimits) metadata.TopicSettings {
 	if limits.allowsRetention {
 		settings.RetentionTime = chooseOne(o.random, 0, time.Second, 8*time.Second)
 		settings.RetentionBytes = chooseOne[int64](o.random, 0, 16<<10)
+	} else {
+		settings.RetentionTime = chooseOne(o.random, 0, longRetentionTime)
 	}
 	return settings
 }

@@ -33,6 +33,8 @@ func init() {
 		{newCounter("fault.machine_destroyed"), injectDestruction},
 		{newCounter("fault.pause"), injectPause},
 		{newCounter("fault.address_change"), injectAddressChange},
+		{newCounter("fault.clock_jump"), injectClockJump},
+		{newCounter("fault.lasting_clock_skew"), injectClockSkew},
 
 		{newCounter("fault.isolation"), injectIsolation},
 		{newCounter("fault.partition"), injectPartition},

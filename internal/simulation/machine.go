@@ -24,7 +24,8 @@ type machine struct {
 	// joinToken identifies the node whose data directory the disk holds. It is zero for an empty disk.
 	joinToken   identity.Token
 	clockOffset time.Duration
-	process     *process // nil while the machine is down
+	clockSkew   time.Duration // a fault of the wall clock, in addition to clockOffset
+	process     *process      // nil while the machine is down
 
 	// isUnproven is set from the loss of the marker until a start has flagged the replicas.
 	isUnproven bool

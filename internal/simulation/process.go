@@ -51,7 +51,7 @@ func (p *process) isAlive() bool { return p != nil && !p.hasEnded }
 func (m *machine) startProcess() {
 	s := m.simulation
 	p := &process{machine: m, scheduler: s.simulator.NewProcess(), lastInformedAt: s.getTime()}
-	p.scheduler.SetClockOffset(m.clockOffset)
+	p.scheduler.SetClockOffset(m.clockOffset + m.clockSkew)
 	p.scheduler.SetDelay(m.drawQueueDelay)
 	p.loop = p.scheduler.NewQueue(loopQueueName)
 	p.network = s.fabric.NewHost(m.hostName, p.loop)

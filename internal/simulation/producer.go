@@ -11,6 +11,7 @@ import (
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/partition"
 	"github.com/churnlog/churnlog/internal/raft"
+	"github.com/churnlog/churnlog/internal/recordbatch"
 	"github.com/churnlog/churnlog/internal/recordbatch/recordbatchtest"
 	"github.com/churnlog/churnlog/internal/replica"
 	"github.com/churnlog/churnlog/internal/statemachine"
@@ -142,8 +143,13 @@ func (p *producer) addBatch() {
 
 func (p *producer) sendBatch(b *batch) {
 	s, c := p.simulation, p.connection
-	// Steps are at least a millisecond apart, so the time makes the command of each attempt unique.
-	a := &attempt{batch: b, proposal: replica.Proposal{GroupID: p.groupID, Command: partition.EncodeAppend(b.encoded, s.simulator.Now())}}
+	now := c.server.Clock.GetCommandTime()
+	if now.IsZero() {
+		s.addCount(countAppendWithoutTime)
+	}
+	// The base offset, which a partition ignores, makes the command of each attempt unique.
+	recordbatch.Header(b.encoded).SetBaseOffset(int64(len(s.attempts)))
+	a := &attempt{batch: b, proposal: replica.Proposal{GroupID: p.groupID, Command: partition.EncodeAppend(b.encoded, now)}}
 	if count := len(c.inFlight); count > 0 {
 		a.proposal.Previous = &c.inFlight[count-1].proposal
 	}

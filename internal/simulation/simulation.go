@@ -174,6 +174,7 @@ func (s *simulation) runFor(duration time.Duration) {
 		if s.view != nil {
 			s.auditDurability()
 			s.auditMetadata()
+			s.auditClocks()
 			s.limitIsolation()
 		}
 	}
