@@ -35,7 +35,7 @@ type ConsumerGroup struct {
 	// Lag is the sum of the known lags of Partitions.
 	Lag     int64                 `json:"lag"`
 	Members []ConsumerGroupMember `json:"members"`
-	// Partitions has those that are assigned or have a committed offset.
+	// Partitions has all those of each topic in which the group has an offset, or to which a member subscribes.
 	Partitions []ConsumerGroupPartition `json:"partitions"`
 }
 

@@ -80,14 +80,21 @@ func (s *server) loadConsumerGroup(ctx context.Context, name string) (ConsumerGr
 	if err != nil {
 		return ConsumerGroup{}, err
 	}
-	return describeConsumerGroup(&described, offsets), nil
+	return describeConsumerGroup(view, &described, offsets), nil
 }
 
-func describeConsumerGroup(described *coordinator.Response, offsets map[coordinator.TopicPartition]coordinator.Offset) ConsumerGroup {
+func describeConsumerGroup(view *metadata.View, described *coordinator.Response, offsets map[coordinator.TopicPartition]coordinator.Offset) ConsumerGroup {
 	group := ConsumerGroup{
 		ConsumerGroupSummary: summarizeConsumerGroup(described.Group), Members: []ConsumerGroupMember{}, Partitions: []ConsumerGroupPartition{},
 	}
 	partitions := map[coordinator.TopicPartition]ConsumerGroupPartition{}
+	for name := range collectConsumedTopics(described, offsets) {
+		if topic, _ := view.GetTopic(name); !topic.IsInternal() && !topic.IsDeleting {
+			for index := range topic.Groups {
+				partitions[coordinator.TopicPartition{Topic: name, Partition: int32(index)}] = ConsumerGroupPartition{}
+			}
+		}
+	}
 	for key, offset := range offsets {
 		partitions[key] = ConsumerGroupPartition{CommittedOffset: &offset.Offset}
 	}
@@ -109,6 +116,24 @@ func describeConsumerGroup(described *coordinator.Response, offsets map[coordina
 		group.Partitions = append(group.Partitions, partition)
 	}
 	return group
+}
+
+// collectConsumedTopics returns the names of the topics in which a group has an offset, or to which a member subscribes.
+func collectConsumedTopics(described *coordinator.Response, offsets map[coordinator.TopicPartition]coordinator.Offset) map[string]bool {
+	isConsumed := map[string]bool{}
+	for key := range offsets {
+		isConsumed[key.Topic] = true
+	}
+	if described.Group.ProtocolType != coordinator.ConsumerProtocolType {
+		return isConsumed
+	}
+	for _, member := range described.Members {
+		names, _ := coordinator.ParseSubscription(member.Metadata) // an invalid one names no topic
+		for _, name := range names {
+			isConsumed[name] = true
+		}
+	}
+	return isConsumed
 }
 
 // measureLags sets the high watermarks and lags of groups from loadConsumerGroup, which has

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -53,8 +54,8 @@ committed offset, all retained records count.`,
 		if err != nil {
 			return err
 		}
-		return options.printResult(command, group, fmt.Sprintf("%s\n%s\n%s\ntotal lag: %d\n",
-			formatConsumerGroups(group.ConsumerGroupSummary), formatConsumers(group.Members), formatLags(group.Partitions), group.Lag))
+		return options.printResult(command, group, fmt.Sprintf("%s\n%s\n%s\ntotal lag: %s\n",
+			formatConsumerGroups(group.ConsumerGroupSummary), formatConsumers(group.Members), formatLags(group.Partitions), formatTotalLag(group)))
 	}
 	return command
 }
@@ -122,4 +123,11 @@ func formatLags(partitions []admin.ConsumerGroupPartition) string {
 		rows = append(rows, []any{p.Topic, p.Partition, formatOptional(p.CommittedOffset), formatOptional(p.HighWatermark), formatOptional(p.Lag), p.MemberID})
 	}
 	return formatTable(rows)
+}
+
+func formatTotalLag(group admin.ConsumerGroup) string {
+	if slices.ContainsFunc(group.Partitions, func(partition admin.ConsumerGroupPartition) bool { return partition.Lag == nil }) {
+		return fmt.Sprint("at least ", group.Lag)
+	}
+	return fmt.Sprint(group.Lag)
 }

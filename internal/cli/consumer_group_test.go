@@ -34,6 +34,8 @@ func TestConsumerGroupCommandsShowLagAndDelete(t *testing.T) {
 	require.Regexp(t, `\nevents +0 +1 +3 +2 +invoicer-\S+\nevents +1 +- +0 +0 +invoicer-\S+\n\ntotal lag: 2\n`, description)
 	require.Contains(t, shell.requireExit(exitFailure, "consumer-group delete billing").stderr, "has members")
 	require.NoError(t, consumer.LeaveGroupContext(ctx))
+	require.NoError(t, consumer.ProduceSync(ctx, &kgo.Record{Topic: "events", Partition: 1}).FirstErr())
+	require.Regexp(t, `\nevents +1 +- +1 +1 +-\n\ntotal lag: 3\n`, shell.requireExit(exitSuccess, "consumer-group describe billing").stdout)
 	require.Regexp(t, `\nevents +0 +1 +3 +2 +-\n`, shell.requireExit(exitSuccess, "consumer-group delete billing").stdout)
 
 	var offsets kadm.Offsets
@@ -46,4 +48,8 @@ func TestConsumerGroupCommandsShowLagAndDelete(t *testing.T) {
 		require.Equal(t, exitSuccess, outcome.exitStatus, outcome.stderr)
 		require.Empty(t, requireDocument[admin.ConsumerGroupList](shell, "consumer-group list").ConsumerGroups)
 	}
+}
+
+func TestTotalLagIsALowerBoundWhilePartitionHasNoLeader(t *testing.T) {
+	require.Equal(t, "at least 2", formatTotalLag(admin.ConsumerGroup{Lag: 2, Partitions: []admin.ConsumerGroupPartition{{Lag: new(int64(2))}, {}}}))
 }
