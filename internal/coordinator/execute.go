@@ -8,6 +8,7 @@ import (
 	"github.com/churnlog/churnlog/internal/forward"
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/metadata"
+	"github.com/churnlog/churnlog/internal/version"
 )
 
 const (
@@ -50,6 +51,9 @@ func (s *Service) Execute(request Request, done func(Response, error)) {
 // sendRequest waits while the shard is being created, because the controller may still discard it.
 func (s *Service) sendRequest(request Request, deadline time.Time, done responder) {
 	view := s.config.Agent.GetView()
+	if view.ClusterVersion < version.V2 { // a replica of an earlier release would accept what the others refuse
+		request.UserName = ""
+	}
 	shardID := FindShard(view, request.Group)
 	if request.List != nil {
 		shardID = request.List.ShardID

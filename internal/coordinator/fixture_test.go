@@ -103,6 +103,7 @@ func requireConsistentState(t require.TestingT, m *Machine) (restored *Machine) 
 	require.NoError(t, restored.Restore(state))
 	require.True(t, slices.Equal(state, restored.TakeSnapshot().State()))
 	require.Equal(t, restored.sizeBytes, m.sizeBytes)
+	require.Equal(t, restored.userUsage, m.userUsage)
 	return restored
 }
 

@@ -26,6 +26,8 @@ type group struct {
 	ActiveUnixMillis int64    `cbor:"8,keyasint"`
 	Members          []member `cbor:"9,keyasint,omitempty"`  // sorted by ID
 	Offsets          []Offset `cbor:"10,keyasint,omitempty"` // sorted by PartitionID
+	// OwnerName is the Request.UserName that last enlarged the group.
+	OwnerName string `cbor:"11,keyasint,omitempty"`
 
 	// The sums of the sizes of Members and of Offsets.
 	memberBytes, offsetBytes int
@@ -61,7 +63,7 @@ func (m *member) hasProtocols(protocols []Protocol) bool {
 
 // getSizeBytes omits Protocol and LeaderID, which repeat strings of a member.
 func (g *group) getSizeBytes() int {
-	return groupOverheadBytes + len(g.Name) + len(g.ProtocolType) + g.memberBytes + g.offsetBytes
+	return groupOverheadBytes + len(g.Name) + len(g.OwnerName) + len(g.ProtocolType) + g.memberBytes + g.offsetBytes
 }
 
 func (g *group) clone() *group {

@@ -25,6 +25,7 @@ const (
 	// rebalanceReserveBytes is the part of a shard that new groups and offsets cannot
 	// take, so that the groups of a full shard can still rebalance.
 	rebalanceReserveBytes = 2 << 20
+	shardCapacityBytes    = maxShardBytes - rebalanceReserveBytes
 )
 
 // The sizes that count toward the limits, besides strings and byte slices. Each is at

@@ -42,6 +42,7 @@ type Machine struct {
 	// groups shares its nodes and groups with snapshots.
 	groups        *btree.BTreeG[*group]
 	sizeBytes     int // the sum over groups
+	userUsage     userUsage
 	snapshotCount uint64
 
 	// The remaining fields do not affect the replicated state.
@@ -54,7 +55,7 @@ var _ statemachine.Machine = (*Machine)(nil)
 
 // NewMachine returns an empty machine. Only PlanCommand calls getView.
 func NewMachine(getView func() *metadata.View) *Machine {
-	return &Machine{groups: newGroupTree(), expiryPlanner: expiryPlanner{getView: getView}}
+	return &Machine{groups: newGroupTree(), userUsage: userUsage{}, expiryPlanner: expiryPlanner{getView: getView}}
 }
 
 func newGroupTree() *btree.BTreeG[*group] {
@@ -103,13 +104,17 @@ func (m *Machine) applyRequest(r *Request, unixMillis int64) error {
 	case r.List != nil:
 		return errUnknownOperation
 	case r.CommitOffsets != nil:
-		return m.changeGroup(r.Group, unixMillis, rebalanceReserveBytes, func(g *group, freeBytes int) error {
+		return m.changeGroup(r.Group, unixMillis, rebalanceReserveBytes, m.limitToShare(r, func(g *group, freeBytes int) error {
 			return g.applyCommit(r.Sender, r.CommitOffsets.Offsets, freeBytes)
-		})
+		}))
 	case r.Join != nil:
-		return m.changeMembership(r.Group, unixMillis, func(g *group, freeBytes int) error { return g.applyJoin(r.Sender, r.Join, freeBytes) })
+		return m.changeMembership(r.Group, unixMillis, m.limitToShare(r, func(g *group, freeBytes int) error {
+			return g.applyJoin(r.Sender, r.Join, freeBytes)
+		}))
 	case r.Sync != nil:
-		return m.changeMembership(r.Group, unixMillis, func(g *group, freeBytes int) error { return g.applySync(r.Sender, r.Sync, freeBytes) })
+		return m.changeMembership(r.Group, unixMillis, m.limitToShare(r, func(g *group, freeBytes int) error {
+			return g.applySync(r.Sender, r.Sync, freeBytes)
+		}))
 	case r.Leave != nil:
 		return m.changeMembership(r.Group, unixMillis, func(g *group, _ int) error { return g.applyLeave(r.Sender) })
 	default:
@@ -149,7 +154,7 @@ func (m *Machine) changeMembership(name string, unixMillis int64, change groupCh
 // changeGroup creates the group if change succeeds. reservedBytes of the shard stay free.
 func (m *Machine) changeGroup(name string, unixMillis int64, reservedBytes int, change groupChange) error {
 	g, exists := m.getGroup(name)
-	otherBytes := m.sizeBytes
+	otherBytes, previousOwnerName := m.sizeBytes, g.OwnerName
 	if exists {
 		otherBytes -= g.getSizeBytes()
 	} else {
@@ -168,12 +173,15 @@ func (m *Machine) changeGroup(name string, unixMillis int64, reservedBytes int, 
 	}
 	g.ActiveUnixMillis = max(g.ActiveUnixMillis, unixMillis)
 	m.groups.ReplaceOrInsert(g)
+	m.userUsage.addBytes(previousOwnerName, otherBytes-m.sizeBytes)
+	m.userUsage.addBytes(g.OwnerName, g.getSizeBytes())
 	m.sizeBytes = otherBytes + g.getSizeBytes()
 	return nil
 }
 
 func (m *Machine) deleteGroup(g *group) {
 	m.groups.Delete(g)
+	m.userUsage.addBytes(g.OwnerName, -g.getSizeBytes())
 	m.sizeBytes -= g.getSizeBytes()
 }
 

@@ -19,6 +19,8 @@ type Request struct {
 	// ViewVersion, unless zero, is the version of the view that translated topic names to
 	// partition IDs. The request fails with metadata.ErrStale if a topic was deleted since.
 	ViewVersion uint64 `cbor:"4,keyasint,omitempty"`
+	// UserName, unless empty, is the user whose share of the shard limits the request. Cluster version 1 ignores it.
+	UserName string `cbor:"16,keyasint,omitempty"`
 	// IsAbandoned, unless nil, reports whether the client has stopped waiting. It stays on the node that has the client.
 	IsAbandoned func() bool `cbor:"-"`
 	// Ticket is set by the Service for a request that changes its group.

@@ -66,7 +66,7 @@ func (s *Service) Close() {
 func (s *Service) GetStats() Stats {
 	stats := s.stats
 	for _, leader := range s.leaders {
-		stats.MaxShardUsage = max(stats.MaxShardUsage, float64(leader.machine.sizeBytes)/(maxShardBytes-rebalanceReserveBytes))
+		stats.MaxShardUsage = max(stats.MaxShardUsage, float64(leader.machine.sizeBytes)/shardCapacityBytes)
 		for g := range leader.machine.visitGroups {
 			stats.GroupCount++
 			stats.MemberCount += len(g.Members)

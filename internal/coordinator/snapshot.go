@@ -46,7 +46,7 @@ func (m *Machine) Restore(state []byte) error {
 	if document.FormatVersion != formatVersion {
 		return fmt.Errorf("coordinator state: expected format version %d, actual %d: %w", formatVersion, document.FormatVersion, codec.ErrMalformed)
 	}
-	groups, sizeBytes := newGroupTree(), 0
+	groups, sizeBytes, usage := newGroupTree(), 0, userUsage{}
 	for _, g := range document.Groups { // a copy, so that no group keeps the others in memory
 		if _, isDuplicate := groups.ReplaceOrInsert(&g); isDuplicate || !g.isWellFormed() {
 			return fmt.Errorf("coordinator state: group %q is duplicate or inconsistent: %w", g.Name, codec.ErrMalformed)
@@ -54,8 +54,9 @@ func (m *Machine) Restore(state []byte) error {
 		g.memberBytes, g.offsetBytes = sumSizes(g.Members, (*member).getSizeBytes), sumSizes(g.Offsets, (*Offset).getSizeBytes)
 		g.snapshotCount = m.snapshotCount
 		sizeBytes += g.getSizeBytes()
+		usage.addBytes(g.OwnerName, g.getSizeBytes())
 	}
-	m.groups, m.sizeBytes = groups, sizeBytes
+	m.groups, m.sizeBytes, m.userUsage = groups, sizeBytes, usage
 	return nil
 }
 

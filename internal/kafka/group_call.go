@@ -7,6 +7,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/churnlog/churnlog/internal/auth"
 	"github.com/churnlog/churnlog/internal/coordinator"
 	"github.com/churnlog/churnlog/internal/errcode"
 	"github.com/churnlog/churnlog/internal/sched"
@@ -74,6 +75,9 @@ func (g *groupCall) executeRequest(request coordinator.Request) (coordinator.Res
 	}
 	if request.Leave == nil || request.Sender.MemberID == "" { // a member that exits need not wait for its Leave
 		request.IsAbandoned = g.isClosed
+	}
+	if principal := g.login.principal.Load(); principal.Role != auth.RoleAdmin {
+		request.UserName = principal.Name
 	}
 	response, err := g.receiveResponse(request)
 	switch {

@@ -1,0 +1,61 @@
+package coordinator
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func (f *machineFixture) commitAs(userName string, partitionCount int) error {
+	return f.submitRequest(Request{UserName: userName, Sender: nonMember, CommitOffsets: &CommitOffsets{Offsets: newOffsets(partitionCount)}})
+}
+
+// exhaustShare creates groups whose names are userName and a number, and returns the first refusal.
+func (f *machineFixture) exhaustShare(userName string) (err error) {
+	for index := 0; err == nil; index++ {
+		f.groupName = fmt.Sprint(userName, index)
+		err = f.commitAs(userName, 1000)
+	}
+	require.ErrorIs(f.t, err, ErrLimitExceeded)
+	return err
+}
+
+func TestEachUserGetsHalfOfWhatTheOthersLeave(t *testing.T) {
+	f := newMachineFixture(t)
+	require.NoError(t, f.commitAs("alice", 1))
+	require.Empty(t, f.DescribeWarning())
+	for index, userName := range []string{"alice", "bob"} {
+		require.ErrorContains(t, f.exhaustShare(userName), fmt.Sprintf("user %q", userName))
+		require.InEpsilon(t, shardCapacityBytes>>(index+1), f.userUsage[userName], 0.02)
+		require.Contains(t, f.DescribeWarning(), `user "alice"`)
+	}
+	require.NotContains(t, f.exhaustShare("").Error(), "user")
+	require.InEpsilon(t, shardCapacityBytes, f.sizeBytes, 0.01)
+	require.Regexp(t, "^a consumer group shard is full", f.DescribeWarning())
+	requireConsistentState(t, f.Machine)
+}
+
+func TestUserWithoutShareStillCommitsAndRebalances(t *testing.T) {
+	f := newMachineFixture(t)
+	require.Error(t, f.exhaustShare("alice"))
+	require.Error(t, f.exhaustShare("bob")) // which shrinks the share of alice
+	f.groupName = "alice0"
+	require.NoError(t, f.commitAs("alice", 1000))
+	require.ErrorIs(t, f.commitAs("alice", 1001), ErrLimitExceeded)
+	join := newJoin("range")
+	require.NoError(t, f.submitRequest(Request{UserName: "alice", Sender: Sender{MemberID: "a"}, Join: join}))
+	join.Member.Protocols[0].Metadata = make([]byte, rebalanceReserveBytes)
+	require.ErrorIs(t, f.submitRequest(Request{UserName: "alice", Sender: Sender{MemberID: "b"}, Join: join}), ErrLimitExceeded)
+}
+
+func TestGroupCountsForTheLastUserThatEnlargedIt(t *testing.T) {
+	f := newMachineFixture(t)
+	require.NoError(t, f.commitAs("alice", 1))
+	require.NoError(t, f.commitAs("bob", 1))
+	require.Equal(t, userUsage{"alice": f.sizeBytes}, f.userUsage)
+	require.NoError(t, f.commitAs("bob", 2))
+	require.Equal(t, userUsage{"bob": f.sizeBytes}, f.userUsage)
+	require.NoError(t, f.submitRequest(Request{Delete: &Delete{}}))
+	require.Empty(t, f.userUsage)
+}
