@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/churnlog/churnlog/internal/controller"
 	"github.com/churnlog/churnlog/internal/errcode"
@@ -29,14 +30,16 @@ type ReleaseSurvey struct {
 	Releases map[identity.NodeID]Release
 }
 
-// SurveyReleases asks every current member for its release.
+// SurveyReleases asks every live member for its release.
 func (a *Agent) SurveyReleases(done func(ReleaseSurvey, error)) {
 	a.SyncView(func(view *metadata.View, err error) {
 		if err != nil {
 			done(ReleaseSurvey{}, err)
 			return
 		}
-		releaseMethod.CallAll(a.config.Transport, view.ListNodeIDs(), struct{}{}, linkCallTimeout, func(releases map[identity.NodeID]Release) {
+		// A paused node would delay the survey by linkCallTimeout.
+		nodeIDs := slices.DeleteFunc(view.ListNodeIDs(), func(nodeID identity.NodeID) bool { return !a.IsLive(nodeID) })
+		releaseMethod.CallAll(a.config.Transport, nodeIDs, struct{}{}, linkCallTimeout, func(releases map[identity.NodeID]Release) {
 			done(ReleaseSurvey{View: view, Releases: releases}, nil)
 		})
 	})

@@ -5,16 +5,19 @@ import (
 	"fmt"
 	"io"
 	"os/exec"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/churnlog/churnlog/internal/devcluster"
 )
 
-// The --timeout of append is below franz-go's request timeout of 20 s, so the command
-// fails if it waits for the paused node.
-func TestAppendAndReadContinueWhileANodeIsPaused(t *testing.T) {
+// Each --timeout is below the 20 s after which franz-go and peers abandon a request, so a
+// command fails if it waits for the paused node.
+func TestCommandsContinueWhileANodeIsPaused(t *testing.T) {
 	t.Parallel()
 	c := startClusterWith(t, clusterLayout{nodeCount: 3, partitionCount: 3, replicaCount: 3})
 	c.cancelLoad()
@@ -47,8 +50,11 @@ func TestAppendAndReadContinueWhileANodeIsPaused(t *testing.T) {
 	fmt.Fprint(input, lines)
 	requireLines()
 
-	require.NoError(t, c.Nodes[0].Signal(syscall.SIGSTOP))
-	defer c.Nodes[0].Kill()
+	topic, err := c.client.GetTopic(c.ctx, "lines")
+	require.NoError(t, err)
+	leader := c.Nodes[slices.IndexFunc(c.Nodes, func(node *devcluster.Node) bool { return node.Name == topic.Partitions[0].Leader })]
+	require.NoError(t, leader.Signal(syscall.SIGSTOP))
+	defer leader.Kill()
 	_, err = io.WriteString(input, lines)
 	require.NoError(t, err)
 	require.NoError(t, input.Close())
@@ -60,4 +66,5 @@ func TestAppendAndReadContinueWhileANodeIsPaused(t *testing.T) {
 	stored, err := newCommand("read lines --timeout 15s").Output()
 	require.NoError(t, err)
 	require.ElementsMatch(t, strings.Fields(lines+lines), strings.Fields(string(stored)))
+	require.NoError(t, newCommand("upgrade status --timeout 15s").Run())
 }
