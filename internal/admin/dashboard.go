@@ -24,7 +24,7 @@ type DashboardOverview struct {
 }
 
 func serveDocument[Content any](s *server, collect func(context.Context) (Content, error)) http.HandlerFunc {
-	document := &dashboard.Document[Content]{Collect: collect, CountNodes: s.countNodes}
+	document := &dashboard.Document[Content]{Collect: collect, CountNodes: s.countNodes, Now: s.Core.Clock.Now}
 	return func(writer http.ResponseWriter, request *http.Request) {
 		if err := document.WriteResponse(writer, request); err != nil {
 			writeError(writer, err)

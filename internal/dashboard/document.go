@@ -28,6 +28,8 @@ type Document[Content any] struct {
 	Collect func(context.Context) (Content, error)
 	// CountNodes returns the size of the cluster, which determines the refresh interval.
 	CountNodes func() int
+	// Now returns the cluster time, to which the times in the content refer.
+	Now func() time.Time
 
 	mutex sync.Mutex
 	// getBody is nil from the end of one refresh interval until the next request.
@@ -77,7 +79,7 @@ func (d *Document[Content]) collectBody() (body, error) {
 	if err != nil {
 		return body{}, err
 	}
-	return encodeBody(envelope[Content]{UnixMillis: time.Now().UnixMilli(), RefreshMillis: refreshInterval.Milliseconds(), Content: content})
+	return encodeBody(envelope[Content]{UnixMillis: d.Now().UnixMilli(), RefreshMillis: refreshInterval.Milliseconds(), Content: content})
 }
 
 func (d *Document[Content]) discardBody() {

@@ -23,7 +23,7 @@ func TestCollectionsDoNotGrowWithBrowsers(t *testing.T) {
 	for nodeCount, expectedCount := range map[int]int{6: 30, 1000: 6} {
 		synctest.Test(t, func(t *testing.T) {
 			collectionCount := 0
-			document := Document[int]{CountNodes: func() int { return nodeCount }, Collect: func(context.Context) (int, error) {
+			document := Document[int]{Now: time.Now, CountNodes: func() int { return nodeCount }, Collect: func(context.Context) (int, error) {
 				collectionCount++
 				return collectionCount, nil
 			}}
@@ -45,7 +45,7 @@ func TestCollectionsDoNotGrowWithBrowsers(t *testing.T) {
 }
 
 func TestResponseIsCompressedOnlyOnRequest(t *testing.T) {
-	document := Document[string]{CountNodes: func() int { return 1 }, Collect: func(context.Context) (string, error) { return "text", nil }}
+	document := Document[string]{Now: time.Now, CountNodes: func() int { return 1 }, Collect: func(context.Context) (string, error) { return "text", nil }}
 	plain, compressed, request := httptest.NewRecorder(), httptest.NewRecorder(), newRequest()
 	require.NoError(t, document.WriteResponse(plain, request))
 	request.Header.Set("Accept-Encoding", "gzip, deflate, br")
@@ -62,7 +62,7 @@ func TestResponseIsCompressedOnlyOnRequest(t *testing.T) {
 
 func TestTimeoutIsSharedAndExpires(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		document := Document[int]{CountNodes: func() int { return 1 }, Collect: func(ctx context.Context) (int, error) {
+		document := Document[int]{Now: time.Now, CountNodes: func() int { return 1 }, Collect: func(ctx context.Context) (int, error) {
 			<-ctx.Done()
 			return 0, context.Cause(ctx)
 		}}

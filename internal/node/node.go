@@ -199,6 +199,7 @@ func (n *node) startTelemetry() *telemetry.Service {
 		Name:      n.config.Name,
 		Loop:      n.loop,
 		Random:    newRandom(),
+		Clock:     n.core.Clock,
 		Transport: n.core.Transport,
 		Agent:     n.core.Agent,
 		GetAppends: func() telemetry.Appends {

@@ -21,8 +21,8 @@ const (
 // Meter tells whether bulk transfers delay a node's appends. It compares their latency with
 // a baseline from the windows without such transfers. The zero value is ready for use.
 type Meter struct {
-	hasBulkTransfer    atomic.Bool // in the current window
-	slowUntilUnixNanos atomic.Int64
+	hasBulkTransfer atomic.Bool // in the current window
+	slowUntil       atomic.Pointer[time.Time]
 
 	baseline     time.Duration // zero before the first window
 	average      time.Duration // of all windows
@@ -45,12 +45,13 @@ func (m *Meter) RecordAppend(startTime, now time.Time) {
 // whether appends are slower for it. It is safe for concurrent use.
 func (m *Meter) ObserveBulkTransfer(now time.Time) (delaysAppends bool) {
 	m.hasBulkTransfer.Store(true)
-	return now.UnixNano() < m.slowUntilUnixNanos.Load()
+	slowUntil := m.slowUntil.Load()
+	return slowUntil != nil && now.Before(*slowUntil)
 }
 
 func (m *Meter) finishWindow() {
 	hasBulkTransfer := m.hasBulkTransfer.Swap(false)
-	m.slowUntilUnixNanos.Store(0)
+	m.slowUntil.Store(nil)
 	if m.sampleCount == 0 {
 		return
 	}
@@ -67,7 +68,7 @@ func (m *Meter) finishWindow() {
 	slowdown := mean - m.baseline
 	if slowdown > max(minSlowdown, time.Duration(maxSlowdownFraction*float64(m.baseline))) {
 		// The next append finishes the next window, which may be late.
-		m.slowUntilUnixNanos.Store(m.windowEnd.Add(2 * latencyWindow).UnixNano())
+		m.slowUntil.Store(new(m.windowEnd.Add(2 * latencyWindow)))
 	}
 	// Following each fast window instead of the average would make all others look slow.
 	m.baseline = min(m.baseline+slowdown/bulkBaselineWindowCount, m.average)

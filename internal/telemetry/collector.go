@@ -66,8 +66,8 @@ func newCollector(config Config, archive *archive) *collector {
 }
 
 func (c *collector) handleReport(from identity.NodeID, request report, respond func(struct{}, error)) {
-	now := c.config.Loop.Now()
-	// The last point is in the future if the previous leader's clock was ahead.
+	now := c.config.Clock.Now()
+	// The last point is in the future if the cluster time was corrected backward.
 	firstOpen := min(c.archive.history.getLastSlot(), findSlot(now)) + 1
 	for _, reported := range request.Samples {
 		if at := findSlot(now.Add(-max(reported.Age, 0))); at >= firstOpen-maxLateSlots {
@@ -82,7 +82,7 @@ func (c *collector) handleReport(from identity.NodeID, request report, respond f
 
 // closeSamples returns the points of the intervals whose reports are due, oldest first.
 func (c *collector) closeSamples() (points []Point) {
-	now, reportTimeout := c.config.Loop.Now(), c.config.getMaxReportDelay()+Interval/2
+	now, reportTimeout := c.config.Clock.Now(), c.config.getMaxReportDelay()+Interval/2
 	if c.leaderSince.IsZero() {
 		c.leaderSince = now
 	}

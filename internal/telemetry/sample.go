@@ -6,7 +6,7 @@ import (
 	"github.com/churnlog/churnlog/internal/latency"
 )
 
-// slot numbers the intervals of the local wall clock by their end.
+// slot numbers the intervals of the cluster time by their end.
 type slot int64
 
 // findSlot returns the slot whose end is closest to end.

@@ -56,7 +56,7 @@ func (s *sampler) takeSample(ended slot) {
 }
 
 func (s *sampler) sendReport() {
-	sent, now := s.unsent, s.config.Loop.Now()
+	sent, now := s.unsent, s.config.Clock.Now()
 	s.unsent = sampleTable{}
 	request := report{Load: s.load}
 	for _, at := range slices.Sorted(maps.Keys(sent)) {

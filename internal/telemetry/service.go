@@ -32,8 +32,10 @@ var readMethod = transport.Method[struct{}, Snapshot]{Name: "telemetry.read"}
 // Config holds the dependencies of a Service.
 type Config struct {
 	// Name is the name of this node.
-	Name      string
-	Loop      sched.Queue
+	Name string
+	Loop sched.Queue
+	// Clock estimates the cluster time, so that one wrong clock neither shifts nor expires the history.
+	Clock     sched.Clock
 	Random    *rand.Rand
 	Transport *transport.Transport
 	Agent     *cluster.Agent
@@ -86,16 +88,16 @@ func (s *Service) ReadSnapshot(done func(Snapshot, error)) {
 	done(Snapshot{}, fmt.Errorf("no member of the controller group is reachable: %w", errcode.ErrUnavailable))
 }
 
-// scheduleTick picks a multiple of Interval on the wall clock, at which the process wakes
-// up for its heartbeats anyway.
+// scheduleTick picks a multiple of Interval in cluster time, rounded to a time at which the
+// process wakes up for its heartbeats anyway.
 func (s *Service) scheduleTick() {
-	now := s.config.Loop.Now()
-	s.tick.ScheduleAfter((findSlot(now) + 1).getEnd().Sub(now))
+	now := s.config.Clock.Now()
+	s.tick.ScheduleAfter(sched.GetAlignedDelay(s.config.Loop.Now(), (findSlot(now) + 1).getEnd().Sub(now)))
 }
 
 func (s *Service) endInterval() {
 	s.scheduleTick()
-	ended := findSlot(s.config.Loop.Now())
+	ended := findSlot(s.config.Clock.Now())
 	var points []Point
 	if s.config.isLeader() {
 		points = s.collector.closeSamples()

@@ -51,6 +51,7 @@ func newMockHandler(t testing.TB, m mockCluster) http.Handler {
 // serveMockDocument uses the refresh interval of a small cluster, so that tests see refreshes.
 func serveMockDocument[Content any](t testing.TB, build func() Content) http.HandlerFunc {
 	document := dashboard.Document[Content]{
+		Now:        time.Now,
 		CountNodes: func() int { return 1 },
 		Collect:    func(context.Context) (Content, error) { return build(), nil },
 	}
