@@ -119,6 +119,20 @@ groups:
         annotations:
           summary: The disk of {{ $labels.instance }} stalls or is faulty.
 
+      - alert: ChurnlogClockSkewed
+        expr: abs(churnlog_clock_skew_seconds) > 2
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: The clock of {{ $labels.instance }} is wrong by {{ $value | humanizeDuration }}.
+
+      - alert: ChurnlogClusterTimeUnknown
+        expr: churnlog_clock_agreed == 0 and churnlog_controller_contact == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: Retention by time is paused on {{ $labels.instance }}, which does not know the cluster time.
+
       - alert: ChurnlogFilesDamaged
         expr: churnlog_repair_damaged_files > 0
         for: 15m

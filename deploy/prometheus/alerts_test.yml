@@ -251,6 +251,29 @@ tests:
           - exp_labels: { job: churnlog, severity: warning }
             exp_annotations: { summary: "A consumer group shard of churnlog is 90% full." }
 
+  - name: one clock is behind, and one node with a controller lacks the cluster time
+    interval: 1m
+    input_series:
+      - { series: 'churnlog_clock_skew_seconds{job="churnlog", instance="a"}', values: -90x9 }
+      - { series: 'churnlog_clock_skew_seconds{job="churnlog", instance="b"}', values: 1x9 }
+      - { series: 'churnlog_clock_agreed{job="churnlog", instance="a"}', values: 0x9 }
+      - { series: 'churnlog_clock_agreed{job="churnlog", instance="b"}', values: 0x9 }
+      - { series: 'churnlog_controller_contact{job="churnlog", instance="a"}', values: 1x9 }
+      - { series: 'churnlog_controller_contact{job="churnlog", instance="b"}', values: 0x9 }
+    alert_rule_test:
+      - { alertname: ChurnlogClockSkewed, eval_time: 4m }
+      - alertname: ChurnlogClockSkewed
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: { job: churnlog, instance: a, severity: warning }
+            exp_annotations: { summary: "The clock of a is wrong by 1m 30s." }
+      - { alertname: ChurnlogClusterTimeUnknown, eval_time: 4m }
+      - alertname: ChurnlogClusterTimeUnknown
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: { job: churnlog, instance: a, severity: warning }
+            exp_annotations: { summary: "Retention by time is paused on a, which does not know the cluster time." }
+
   - name: an hour of rebuilds and a maintenance fires nothing
     interval: 1m
     input_series:

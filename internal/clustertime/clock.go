@@ -43,8 +43,8 @@ type Config struct {
 	GetCluster func() Cluster
 }
 
-// Clock is one node's copy of the cluster time. Check, StartExchange and FinishExchange
-// run on the event loop. The other methods are safe for concurrent use.
+// Clock is one node's copy of the cluster time. Check, GetHealth, StartExchange and
+// FinishExchange run on the event loop. The other methods are safe for concurrent use.
 type Clock struct {
 	config Config
 	state  atomic.Pointer[clockState]
@@ -95,6 +95,19 @@ func (c *Clock) GetCommandTime() time.Time {
 func (c *Clock) GetSkew() time.Duration {
 	state := c.readState()
 	return state.wall.Sub(state.cluster)
+}
+
+// Health describes a Clock to operators.
+type Health struct {
+	// Skew is the result of GetSkew.
+	Skew time.Duration `cbor:"1,keyasint,omitempty"`
+	// LacksAgreement means that several seconds of exchanges have produced no agreed time.
+	LacksAgreement bool `cbor:"2,keyasint,omitempty"`
+}
+
+// GetHealth must be called on the event loop.
+func (c *Clock) GetHealth() Health {
+	return Health{Skew: c.GetSkew(), LacksAgreement: c.retryDelay == maxRetryDelay}
 }
 
 // IsSkewed reports whether a result of GetSkew indicates a wrong clock.

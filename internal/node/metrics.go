@@ -11,6 +11,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/catchup"
 	"github.com/churnlog/churnlog/internal/cluster"
+	"github.com/churnlog/churnlog/internal/clustertime"
 	"github.com/churnlog/churnlog/internal/coordinator"
 	"github.com/churnlog/churnlog/internal/forward"
 	"github.com/churnlog/churnlog/internal/kafka"
@@ -64,6 +65,7 @@ func (c collector) Collect(output chan<- prometheus.Metric) {
 		samples.addCatchUp(components.CatchUp.GetStats())
 		samples.addRepair(components.Repair.GetStats())
 		samples.addCluster(components.Agent.GetStats())
+		samples.addClock(components.Clock)
 		samples.addConsumerGroups(components.Groups.GetStats())
 		done(samples, nil)
 	})
@@ -113,6 +115,13 @@ func (l *sampleList) addReplicaHealth(counts replica.UnhealthyCounts) {
 	*l = append(*l,
 		newGauge("leaderless_replicas", counts.LeaderlessCount, "Voters on this node that know no leader."),
 		newGauge("recovering_replicas", counts.RecoveringCount, "Voters on this node that have no proof that their disk is current."),
+	)
+}
+
+func (l *sampleList) addClock(clock *clustertime.Clock) {
+	*l = append(*l,
+		newGauge("clock_skew_seconds", clock.GetSkew().Seconds(), "How far this machine's clock is ahead of the cluster time; negative if it is behind."),
+		newFlag("clock_agreed", !clock.GetAgreedTime().IsZero(), "1 if this node knows the cluster time. Otherwise it expires nothing by time."),
 	)
 }
 
