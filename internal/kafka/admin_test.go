@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -11,6 +12,7 @@ import (
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/partition"
 	"github.com/churnlog/churnlog/internal/recordbatch/recordbatchtest"
+	"github.com/churnlog/churnlog/internal/replica"
 )
 
 func (c *rawClient) createPartitions(request kmsg.CreatePartitionsRequest, topics ...kmsg.CreatePartitionsRequestTopic) (errorCode int16) {
@@ -130,4 +132,20 @@ func TestDescribeLogDirsReportsSelectedReplicasInEveryVersion(t *testing.T) {
 	}
 	expected := kmsg.DescribeLogDirsResponseDir{Dir: "/data", TotalBytes: 1000, UsableBytes: 600}
 	require.Equal(t, expected, describeDirectory(4, []kmsg.DescribeLogDirsRequestTopic{}...))
+}
+
+func TestLateTrimToEndKeepsLaterRecords(t *testing.T) {
+	h := newHarness(t, Config{})
+	topic := h.createTopic("events", 1)
+	h.appendBatches(topic.Groups[0], newSizedBatch(1), 2)
+	h.runOnLoop(func() { h.server.config.Router = overtakenRouter{fakeRouter{h.replicas}} })
+	require.EqualValues(t, 2, h.connect().deleteRecords(2, 0, partition.TrimToEnd).LowWatermark)
+}
+
+// overtakenRouter commits an append while the proposals are on their way to the leader.
+type overtakenRouter struct{ fakeRouter }
+
+func (r overtakenRouter) Propose(proposals []*replica.Proposal, timeout time.Duration, done func()) {
+	r.replicas.getGroup(proposals[0].GroupID).applyCommand(partition.EncodeAppend(newSizedBatch(1), time.Now()))
+	r.fakeRouter.Propose(proposals, timeout, done)
 }

@@ -1,29 +1,27 @@
 package kafka
 
 import (
+	"cmp"
 	"errors"
+	"net"
+	"slices"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/churnlog/churnlog/internal/errcode"
+	"github.com/churnlog/churnlog/internal/forward"
 	"github.com/churnlog/churnlog/internal/partition"
 	"github.com/churnlog/churnlog/internal/replica"
 	"github.com/churnlog/churnlog/internal/sched"
 )
 
 func (c *connection) serveDeleteRecords(current *call, request *kmsg.DeleteRecordsRequest) error {
-	var targets []target
-	var trims []replica.Proposal // parallel to targets
-	now := c.server.config.GetCommandTime()
-	for _, topic := range request.Topics {
-		for _, requested := range topic.Partitions {
-			targets = append(targets, target{topic: topicKey{name: topic.Topic}, partitionIndex: requested.Partition})
-			trims = append(trims, replica.Proposal{Command: partition.EncodeTrim(requested.Offset, now), IgnoresDiskLimit: true})
-		}
+	targets, trims, err := c.prepareTrims(request)
+	if err != nil {
+		return err
 	}
-	c.resolveTargets(targets)
 	if err := c.commitTrims(targets, trims, clampMillis(request.TimeoutMillis, minProduceTimeout, maxProduceTimeout)); err != nil {
 		return err
 	}
@@ -39,6 +37,33 @@ func (c *connection) serveDeleteRecords(current *call, request *kmsg.DeleteRecor
 		response.Topics = append(response.Topics, listed)
 	}
 	return c.output.writeResponse(current.header, response)
+}
+
+// prepareTrims returns the partitions of request, and the proposal for each. It replaces
+// partition.TrimToEnd with the end offset of a moment at which the client still waited, so
+// that a trim which reaches the leader late deletes no later record.
+func (c *connection) prepareTrims(request *kmsg.DeleteRecordsRequest) ([]target, []replica.Proposal, error) {
+	var set readSet
+	var offsets []int64
+	for _, topic := range request.Topics {
+		for _, requested := range topic.Partitions {
+			set.addPartition(topicKey{name: topic.Topic}, requested.Partition, noValue)
+			offsets = append(offsets, requested.Offset)
+		}
+	}
+	if !slices.Contains(offsets, partition.TrimToEnd) {
+		c.resolveTargets(set.targets)
+	} else if err := c.readOffsets(&set, func(int) forward.Query { return forward.Query{} }); err != nil || c.isClosed() {
+		return nil, nil, cmp.Or(err, net.ErrClosed)
+	}
+	trims, now := make([]replica.Proposal, len(offsets)), c.server.config.GetCommandTime()
+	for index, offset := range offsets {
+		if offset == partition.TrimToEnd && set.targets[index].errorCode == 0 {
+			offset = set.sources[index].getOffsets().End
+		}
+		trims[index] = replica.Proposal{Command: partition.EncodeTrim(offset, now), IgnoresDiskLimit: true}
+	}
+	return set.targets, trims, nil
 }
 
 // commitTrims gives an outcome to the trim of each target that has no error. It fails
