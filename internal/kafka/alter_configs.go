@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -28,8 +29,11 @@ func (c *connection) serveAlterConfigs(current *call, request *kmsg.AlterConfigs
 			update.changes = append(update.changes, newAssignment(entry.Name, entry.Value))
 		}
 	}
-	response := &kmsg.AlterConfigsResponse{Version: request.Version, Resources: c.updateResources(updates, request.ValidateOnly)}
-	return c.output.writeResponse(current.header, response)
+	results, err := c.updateResources(updates, request.ValidateOnly)
+	if err != nil {
+		return err
+	}
+	return c.output.writeResponse(current.header, &kmsg.AlterConfigsResponse{Version: request.Version, Resources: results})
 }
 
 func (c *connection) serveIncrementalAlterConfigs(current *call, request *kmsg.IncrementalAlterConfigsRequest) error {
@@ -41,14 +45,19 @@ func (c *connection) serveIncrementalAlterConfigs(current *call, request *kmsg.I
 			update.changes = append(update.changes, settingChange{name: entry.Name, value: entry.Value, operation: entry.Op})
 		}
 	}
+	results, err := c.updateResources(updates, request.ValidateOnly)
+	if err != nil {
+		return err
+	}
 	response := request.ResponseKind().(*kmsg.IncrementalAlterConfigsResponse)
-	for _, result := range c.updateResources(updates, request.ValidateOnly) {
+	for _, result := range results {
 		response.Resources = append(response.Resources, kmsg.IncrementalAlterConfigsResponseResource(result))
 	}
 	return c.output.writeResponse(current.header, response)
 }
 
-func (c *connection) updateResources(updates []resourceUpdate, validateOnly bool) []kmsg.AlterConfigsResponseResource {
+// updateResources fails only with errExiting. The updates are idempotent, so the client can repeat all.
+func (c *connection) updateResources(updates []resourceUpdate, validateOnly bool) ([]kmsg.AlterConfigsResponseResource, error) {
 	ctx, cancel := c.newAdminContext(0)
 	defer cancel()
 	resourceCounts := countByKey(updates, func(update resourceUpdate) configResource { return update.configResource })
@@ -62,7 +71,10 @@ func (c *connection) updateResources(updates []resourceUpdate, validateOnly bool
 			ErrorCode: refused.code, ErrorMessage: refused.message, ResourceType: update.kind, ResourceName: update.name,
 		}
 	})
-	return results
+	if slices.ContainsFunc(results, func(result kmsg.AlterConfigsResponseResource) bool { return result.ErrorCode == exitRefusal.code }) {
+		return nil, errExiting
+	}
+	return results, nil
 }
 
 func (s *Server) updateResource(ctx context.Context, topics topicCatalog, update *resourceUpdate, validateOnly bool) refusal {

@@ -48,6 +48,7 @@ type Cluster interface {
 	GetAddresses(identity.NodeID) network.Addresses
 	IsLive(identity.NodeID) bool
 	IsDeparting(identity.NodeID) bool
+	IsRetired() bool
 	HasPlausibleLeader(identity.GroupID) bool
 	GetSoftVersion() uint64
 

@@ -32,15 +32,30 @@ func (c *connection) newAdminContext(timeoutMillis int32) (context.Context, cont
 	return context.WithTimeout(c.readContext, clampMillis(timeoutMillis, 0, maxAdminTimeout))
 }
 
-// callController repeats attempt on the loop until it has a final outcome or ctx ends.
+// newTopicChangeContext is newAdminContext for a request that clients address to the
+// controller. It has already ended, with the cause errExiting, if another node should serve it.
+func (c *connection) newTopicChangeContext(timeoutMillis int32) (context.Context, context.CancelFunc) {
+	if !c.server.mustRedirectTopicChanges() {
+		return c.newAdminContext(timeoutMillis)
+	}
+	return context.WithTimeoutCause(c.closeContext, 0, errExiting)
+}
+
+// callController repeats attempt on the loop until it has a final outcome, ctx ends or this node exits.
 func (s *Server) callController(ctx context.Context, attempt func(done func(*metadata.View, error))) (*metadata.View, error) {
-	if err := ctx.Err(); err != nil {
+	if err := context.Cause(ctx); err != nil {
 		return nil, err
 	}
 	for {
 		view, err := sched.Await(ctx, s.config.Loop, attempt)
-		if !errcode.IsRetryable(err) || !wakeup.Sleep(ctx, adminRetryDelay) {
+		if !errcode.IsRetryable(err) {
 			return view, err
+		}
+		switch canRetry := wakeup.Sleep(ctx, adminRetryDelay); {
+		case s.isExiting():
+			return nil, errExiting
+		case !canRetry:
+			return nil, err
 		}
 	}
 }
@@ -73,17 +88,18 @@ func (t topicCatalog) findTopic(name string) (metadata.Topic, refusal) {
 	return topic, t.syncRefusal
 }
 
-// waitForView reports whether the local view satisfied condition before ctx ended.
+// waitForView waits until the local view satisfies condition, which a committed change will make
+// true, and reports false if ctx ends first. An exiting node cannot wait, so it reports true.
 func (s *Server) waitForView(ctx context.Context, condition func(*metadata.View) bool) bool {
 	var checked *metadata.View
 	for {
 		view := s.config.Cluster.GetView()
-		if view != checked && condition(view) {
+		if (view != checked && condition(view)) || s.isExiting() {
 			return true
 		}
 		checked = view
 		if !wakeup.Sleep(ctx, viewPollInterval) {
-			return false
+			return s.isExiting()
 		}
 	}
 }

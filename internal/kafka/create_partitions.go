@@ -11,7 +11,7 @@ import (
 )
 
 func (c *connection) serveCreatePartitions(current *call, request *kmsg.CreatePartitionsRequest) error {
-	ctx, cancel := c.newAdminContext(request.TimeoutMillis)
+	ctx, cancel := c.newTopicChangeContext(request.TimeoutMillis)
 	defer cancel()
 	nameCounts := countByKey(request.Topics, func(topic kmsg.CreatePartitionsRequestTopic) string { return topic.Topic })
 

@@ -14,7 +14,7 @@ import (
 const defaultPartitionCount = 1
 
 func (c *connection) serveCreateTopics(current *call, request *kmsg.CreateTopicsRequest) error {
-	ctx, cancel := c.newAdminContext(request.TimeoutMillis)
+	ctx, cancel := c.newTopicChangeContext(request.TimeoutMillis)
 	defer cancel()
 	nameCounts := countByKey(request.Topics, func(topic kmsg.CreateTopicsRequestTopic) string { return topic.Topic })
 

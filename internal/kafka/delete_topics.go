@@ -12,7 +12,7 @@ import (
 )
 
 func (c *connection) serveDeleteTopics(current *call, request *kmsg.DeleteTopicsRequest) error {
-	ctx, cancel := c.newAdminContext(request.TimeoutMillis)
+	ctx, cancel := c.newTopicChangeContext(request.TimeoutMillis)
 	defer cancel()
 	var keys []topicKey
 	for _, name := range request.TopicNames {

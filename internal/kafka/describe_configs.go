@@ -32,6 +32,9 @@ func (c *connection) serveDescribeConfigs(current *call, request *kmsg.DescribeC
 	if hasTopic {
 		topics = c.server.syncTopics(ctx)
 	}
+	if c.server.isExiting() {
+		return errExiting
+	}
 	describedTopicCount := 0
 	for resource := range resourceCounts {
 		if _, refused := topics.findTopic(resource.name); refused.code == 0 {

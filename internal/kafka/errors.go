@@ -10,7 +10,6 @@ import (
 	"github.com/churnlog/churnlog/internal/errcode"
 	"github.com/churnlog/churnlog/internal/metadata"
 	"github.com/churnlog/churnlog/internal/partition"
-	"github.com/churnlog/churnlog/internal/placement"
 	"github.com/churnlog/churnlog/internal/recordbatch"
 )
 
@@ -46,17 +45,15 @@ var (
 		{partition.ErrStaleProducerEpoch, kerr.InvalidProducerEpoch},
 		{partition.ErrSealed, kerr.NotLeaderForPartition}, // the name may belong to a new topic
 	}
+	// controllerErrorCodes has only errors that a repetition of the request would get too.
 	controllerErrorCodes = []errorMapping{
 		{metadata.ErrTopicExists, kerr.TopicAlreadyExists},
 		{metadata.ErrTopicNotFound, kerr.UnknownTopicOrPartition},
 		{metadata.ErrInvalidTopicName, kerr.InvalidTopicException},
 		{metadata.ErrInvalidPartitionCount, kerr.InvalidPartitions},
 		{metadata.ErrInvalidReplicaCount, kerr.InvalidReplicationFactor},
-		{placement.ErrInsufficientNodes, kerr.InvalidReplicationFactor},
 		{metadata.ErrInvalidTopicSettings, kerr.InvalidConfig},
 		{errcode.ErrInvalidArgument, kerr.InvalidRequest},
-		{context.DeadlineExceeded, kerr.RequestTimedOut},
-		{context.Canceled, kerr.RequestTimedOut},
 	}
 )
 
@@ -77,8 +74,8 @@ func translateError(err error, mappings []errorMapping, defaultKind *kerr.Error)
 }
 
 func translateControllerError(err error) refusal {
-	if errcode.IsRetryable(err) {
-		return translateError(err, controllerErrorCodes, kerr.RequestTimedOut)
+	if errors.Is(err, errExiting) || errors.Is(err, context.Canceled) { // Shutdown cancels requests
+		return exitRefusal
 	}
-	return translateError(err, controllerErrorCodes, kerr.UnknownServerError)
+	return translateError(err, controllerErrorCodes, kerr.RequestTimedOut)
 }

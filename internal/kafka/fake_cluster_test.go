@@ -31,6 +31,7 @@ type clusterState struct {
 	leaders                  map[identity.GroupID]replica.Leader
 	isDead                   map[identity.NodeID]bool
 	departingNodeID          identity.NodeID
+	isRetired                bool
 	softVersion              uint64
 
 	// isViewStale keeps localView unchanged until SyncView or Submit.
@@ -155,6 +156,12 @@ func (c *fakeCluster) IsDeparting(nodeID identity.NodeID) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.departingNodeID == nodeID
+}
+
+func (c *fakeCluster) IsRetired() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.isRetired
 }
 
 func (c *fakeCluster) GetSoftVersion() uint64 {

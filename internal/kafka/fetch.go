@@ -70,6 +70,9 @@ func (c *connection) serveFetch(current *call, request *kmsg.FetchRequest) error
 	if f.isDismissed() {
 		return errDismissed
 	}
+	for index := range f.targets {
+		c.disconnectAfterRefusal(f.targets[index].errorCode)
+	}
 	f.chargeBacklogBytes()
 	c.server.counters.fetchedBytes.Add(uint64(f.recordBytes))
 	return f.writeResponse()

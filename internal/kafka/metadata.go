@@ -18,6 +18,9 @@ func (c *connection) serveMetadata(current *call, request *kmsg.MetadataRequest)
 	view, keys, isCurrent := c.selectTopics(request)
 	c.awaitFailureDetection()
 	query := metadataQuery{request.Version, keys, view, isCurrent, cluster.GetSoftVersion()}
+	if err := c.checkMetadataQuery(query, selectsAllTopics(request)); err != nil {
+		return err
+	}
 	if body := c.server.metadataCache.findBody(query); body != nil {
 		memory, err := c.reserveResponseElements(len(body) / elementBytes)
 		if err != nil {
@@ -64,7 +67,7 @@ func buildMetadataResponse(cluster Cluster, query metadataQuery) *kmsg.MetadataR
 // which to describe them. It consults the controller if the answer would state that
 // a topic does not exist, as a list of all topics implicitly does.
 func (c *connection) selectTopics(request *kmsg.MetadataRequest) (view *metadata.View, keys []topicKey, isCurrent bool) {
-	if request.Topics == nil || (request.Version == 0 && len(request.Topics) == 0) {
+	if selectsAllTopics(request) {
 		view, isCurrent = c.server.views.syncView(c.closeContext)
 		for topic := range view.Topics() {
 			if !topic.IsInternal() && !topic.IsDeleting {
@@ -88,6 +91,10 @@ func (c *connection) selectTopics(request *kmsg.MetadataRequest) (view *metadata
 	return view, keys, isCurrent
 }
 
+func selectsAllTopics(request *kmsg.MetadataRequest) bool {
+	return request.Topics == nil || (request.Version == 0 && len(request.Topics) == 0)
+}
+
 func isTopicUsable(view *metadata.View, key topicKey) bool {
 	topic, ok := key.findServedTopic(view)
 	return ok && !slices.ContainsFunc(topic.Groups, func(id identity.GroupID) bool { return !isGroupUsable(view, id) })
@@ -106,6 +113,7 @@ type brokerState struct {
 	endpoint    kmsg.MetadataResponseBroker
 	hasEndpoint bool
 	isLive      bool
+	isDeparting bool
 	isLeader    bool // of a partition in the response
 }
 
@@ -114,6 +122,7 @@ func newMetadataBuilder(cluster Cluster, view *metadata.View, isViewCurrent bool
 	owners := make(endpointOwners, view.CountNodes())
 	for node := range view.Nodes() {
 		broker := &brokerState{id: int32(node.BrokerID), isLive: node.ID == cluster.GetNodeID() || cluster.IsLive(node.ID)}
+		broker.isDeparting = node.State != metadata.NodeActive || cluster.IsDeparting(node.ID)
 		broker.endpoint, broker.hasEndpoint = describeBroker(cluster, node)
 		brokers[node.ID] = broker
 		owners.claimEndpoint(broker)
@@ -200,25 +209,29 @@ func (b *metadataBuilder) describePartition(group metadata.Group) kmsg.MetadataR
 }
 
 // listBrokers returns the brokers to advertise, and a live one as the controller.
-// Any broker serves the requests that clients address to the controller.
+// Any broker that is not departing serves the requests that clients address to the controller.
 func (b *metadataBuilder) listBrokers() (endpoints []kmsg.MetadataResponseBroker, controllerID int32) {
 	controllerNodeID := b.cluster.GetLeader(identity.ControllerGroupID).NodeID
 	self := b.brokers[b.cluster.GetNodeID()] // nil once this node is retired
-	controllerID = noValue
+	var controller *brokerState
 	for node := range b.view.Nodes() {
 		broker := b.brokers[node.ID]
 		if !b.isAdvertised(node) {
 			continue
 		}
 		endpoints = append(endpoints, broker.endpoint)
-		if broker.isLive && (controllerID == noValue || node.ID == controllerNodeID) {
-			controllerID = broker.id
+		if broker.isLive && (controller == nil || controller.isDeparting || (node.ID == controllerNodeID && !broker.isDeparting)) {
+			controller = broker
 		}
 	}
-	if controllerID == noValue && self != nil && self.hasEndpoint {
+	switch {
+	case controller != nil:
+		return endpoints, controller.id
+	case self != nil && self.hasEndpoint:
 		return append(endpoints, self.endpoint), self.id
+	default:
+		return endpoints, noValue
 	}
-	return endpoints, controllerID
 }
 
 // isAdvertised reports whether clients should know node. They disconnect from a broker
@@ -231,7 +244,7 @@ func (b *metadataBuilder) isAdvertised(node metadata.Node) bool {
 		return true
 	case !broker.isLive || !broker.hasEndpoint:
 		return false
-	case node.State != metadata.NodeActive || b.cluster.IsDeparting(node.ID):
+	case broker.isDeparting:
 		return b.leadsAnyPartition(node.ID)
 	default:
 		return true

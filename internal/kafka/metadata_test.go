@@ -85,7 +85,7 @@ func TestMetadataListsDepartingNodesOnlyWhileTheyLead(t *testing.T) {
 	h.cluster.updateState(func(state *clusterState) { state.leaders[other.Groups[0]] = replica.Leader{NodeID: 3, Term: 4} })
 	response = client.getMetadata(12, "events")
 	require.Equal(t, []int32{1, 3}, listBrokerIDs(response))
-	require.EqualValues(t, 3, response.ControllerID)
+	require.EqualValues(t, 1, response.ControllerID, "node 3 would answer NOT_CONTROLLER")
 }
 
 func TestMetadataOmitsANodeThatAnnouncedItsDeparture(t *testing.T) {

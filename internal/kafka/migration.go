@@ -38,6 +38,7 @@ const (
 // until the clients that move by themselves have done so. It then closes the listeners and
 // disconnects the others, which makes them refresh their metadata. It returns by the end of ctx.
 func (s *Server) MigrateClients(ctx context.Context) {
+	s.hasReleasedBrokerID.Store(s.config.Cluster.IsRetired())
 	s.awaitMigration(ctx, func(c *connection) bool { return !c.handover.movesOnlyByDisconnect() })
 	// A refresh of kafka-go fails if the node that it last asked has restarted since.
 	s.awaitMigration(ctx, func(c *connection) bool { return c.handover.refreshesPeriodically.Load() })

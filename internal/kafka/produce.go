@@ -175,6 +175,7 @@ func (p *produce) writeResponse() error {
 			appendedBytes += batch.sizeBytes
 		} else {
 			lastErrorCode = batch.result.ErrorCode
+			c.disconnectAfterRefusal(lastErrorCode)
 			c.server.counters.produceErrorCount.Add(1)
 		}
 	}

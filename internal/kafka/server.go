@@ -27,6 +27,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/churnlog/churnlog/internal/tlsconn"
@@ -54,6 +55,8 @@ type Server struct {
 	forwardedMemory *memoryPool
 
 	counters counters
+	// hasReleasedBrokerID is set when MigrateClients starts on a retired node.
+	hasReleasedBrokerID atomic.Bool
 
 	// listenContext ends when the listeners close. It is a child of acceptContext.
 	listenContext context.Context

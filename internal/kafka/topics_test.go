@@ -11,6 +11,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/errcode"
 	"github.com/churnlog/churnlog/internal/metadata"
+	"github.com/churnlog/churnlog/internal/placement"
 )
 
 // newCreation takes settings as alternating names and values.
@@ -142,4 +143,13 @@ func TestTopicRequestsWaitForPartitionsUntilTheirTimeout(t *testing.T) {
 
 	requireCode(t, kerr.RequestTimedOut, client.createTopics(7, 30, newCreation("third", 1, 1))[0].ErrorCode)
 	requireCode(t, kerr.RequestTimedOut, client.deleteTopic(6, 30, "second"))
+}
+
+func TestTransientControllerErrorsHaveRetriableCodes(t *testing.T) {
+	h := newHarness(t, Config{})
+	client := h.connect()
+	for _, err := range []error{placement.ErrInsufficientNodes, metadata.ErrTopicDeleting, metadata.ErrStale, metadata.ErrVersionGap, errcode.ErrUnknownOutcome} {
+		h.cluster.updateState(func(state *clusterState) { state.controllerErr = err })
+		requireCode(t, kerr.RequestTimedOut, client.createTopics(7, 30, newCreation("events", 1, 3))[0].ErrorCode, err)
+	}
 }

@@ -1,0 +1,58 @@
+package kafka
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+)
+
+// This file moves clients off a node that is about to exit, in ways that they retry. The Java
+// admin client repeats a topic change after NOT_CONTROLLER, and any request after a disconnect.
+// It passes every other error code to the application, even a retriable one.
+
+// errExiting marks a request that another node must serve. It becomes NOT_CONTROLLER in the
+// APIs that clients address to the controller, and a disconnect in the others.
+var errExiting = errors.New("this node is leaving the cluster or stopping")
+
+var exitRefusal = newRefusal(kerr.NotController, "%v", errExiting)
+
+// isExiting reports whether this node's view no longer advances, or Shutdown has started.
+func (s *Server) isExiting() bool {
+	return s.config.Cluster.IsRetired() || s.acceptContext.Err() != nil
+}
+
+// mustRedirectTopicChanges reports whether this node is departing, and one that is not can serve
+// as the controller. A change that an exit interrupts has an unknown outcome, and its repetition
+// can get a fatal code such as TOPIC_ALREADY_EXISTS, so a departing node starts none.
+func (s *Server) mustRedirectTopicChanges() bool {
+	cluster := s.config.Cluster
+	if !s.isDeparting(cluster.GetNodeID()) {
+		return false
+	}
+	for node := range cluster.GetView().Nodes() {
+		if cluster.IsLive(node.ID) && !s.isDeparting(node.ID) {
+			return true
+		}
+	}
+	return false
+}
+
+// disconnectAfterRefusal makes a retired node close the connection once it has answered a
+// request with errorCode NOT_LEADER_OR_FOLLOWER. A new node may have this node's broker ID, and
+// the Java client uses the new address of an ID only after a disconnect.
+func (c *connection) disconnectAfterRefusal(errorCode int16) {
+	if errorCode == kerr.NotLeaderForPartition.Code && c.server.hasReleasedBrokerID.Load() && !c.handover.forwardsProposals.Load() {
+		c.stopReading()
+	}
+}
+
+// checkMetadataQuery returns errExiting if a retired node would answer query with an outdated
+// list of topics, or with an error for a topic that other nodes may know.
+func (c *connection) checkMetadataQuery(query metadataQuery, selectsAllTopics bool) error {
+	isUnusable := func(key topicKey) bool { return !isTopicUsable(query.view, key) }
+	if c.server.config.Cluster.IsRetired() && c.handover.hasSoftwareName.Load() && (selectsAllTopics || slices.ContainsFunc(query.keys, isUnusable)) {
+		return errExiting
+	}
+	return nil
+}
