@@ -201,7 +201,7 @@ func (c *Client) learnCluster(cluster Cluster) {
 	current := slices.Clone(c.config.Addresses)
 	for _, node := range cluster.Nodes {
 		// A node that is cut off from the controller cannot tell which nodes are live.
-		if node.IsLive || cluster.IsEstimate() {
+		if node.AdminAddress != "" && (node.IsLive || cluster.IsEstimate()) {
 			current = append(current, node.AdminAddress)
 		}
 	}

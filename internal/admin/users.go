@@ -68,7 +68,7 @@ func (s *server) createUser(request *http.Request) (User, error) {
 	if err != nil {
 		return User{}, err
 	}
-	if creation.Verifiers, err = auth.DeriveVerifiers(view.ClusterID, body.Name, body.Password); err != nil {
+	if creation.Verifiers, err = auth.DeriveVerifiers(view.GetInitialClusterID(), body.Name, body.Password); err != nil {
 		return User{}, err
 	}
 	view, err = s.submitChange(request, controller.Request{CreateUser: creation}, "user", creation.Name, "role", creation.Role)

@@ -36,7 +36,7 @@ var (
 
 // Directory is a node's copy of the users. Its methods are called on any goroutine.
 type Directory interface {
-	// GetClusterID returns the zero ID while the node has no metadata.
+	// GetClusterID returns the ID from which salts derive, or the zero ID while the node has no metadata.
 	GetClusterID() identity.ClusterID
 	GetUser(name string) (User, bool)
 	// SyncUsers returns once the copy includes every change that was committed before the call.

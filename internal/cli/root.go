@@ -78,6 +78,7 @@ func newRootCommand() *cobra.Command {
 		newReadCommand(),
 		newVerifyCommand(),
 		newRecoverCommand(),
+		newForkCommand(),
 		newUpgradeCommand(),
 		newUserCommand(),
 		newSecretCommand(),

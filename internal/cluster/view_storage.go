@@ -41,7 +41,10 @@ func (s *viewStorage) loadView() (*metadata.View, deltaHistory, error) {
 		view = next
 		history.append(delta, countRows(view))
 	}
-	if base.ClusterID == store.GetIdentity().ClusterID {
+	switch clusterID := store.GetIdentity().ClusterID; {
+	case clusterID.IsForkOf(base.ClusterID):
+		return view.Fork(clusterID), deltaHistory{}, nil
+	case clusterID == base.ClusterID:
 		s.baseVersion, s.baseBytes = base.Version, len(encodedView)
 	}
 	return view, history, nil

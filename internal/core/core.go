@@ -254,6 +254,7 @@ func (c *Core) Start() error {
 		return err
 	}
 	c.Agent.Start()
+	c.Recovery.FinishFork()
 	return nil
 }
 

@@ -32,6 +32,9 @@ func (v *View) StartHistory(founderID identity.NodeID, lostNodeIDs []identity.No
 	t := beginTransaction(v, v.Version)
 	t.History.RecoveryCount++
 	t.History.BaseVersion, t.History.Token = v.Version, token
+	if v.IsForking() {
+		t.History.CompletedCount = t.History.RecoveryCount // a fork has no previous controller that could return
+	}
 	t.Version = skipCounter(v.Version, counterGap, founderIndex)
 	t.LastNodeID = skipCounter(v.LastNodeID, nodeIDGap, founderIndex)
 	t.LastGroupID = skipCounter(v.LastGroupID, counterGap, founderIndex)

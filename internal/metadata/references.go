@@ -61,7 +61,8 @@ func (v *View) checkGroupReferences(group Group) error {
 			return fmt.Errorf("group %d has a member on the unknown node %d", group.ID, member.NodeID)
 		}
 	}
-	if !slices.ContainsFunc(group.Voters, func(voter identity.Member) bool { return voter.NodeID == group.PreferredLeader }) {
+	isPreferred := func(voter identity.Member) bool { return voter.NodeID == group.PreferredLeader }
+	if !slices.ContainsFunc(group.Voters, isPreferred) && !group.isForkingController() {
 		return fmt.Errorf("group %d has no voter on its preferred leader, node %d", group.ID, group.PreferredLeader)
 	}
 	return nil

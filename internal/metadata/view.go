@@ -25,6 +25,8 @@ type Counters struct {
 	ClusterVersion version.Number `cbor:"16,keyasint"`
 	// History changes with a disaster recovery of the controller.
 	History identity.History `cbor:"24,keyasint,omitzero"`
+	// InitialClusterID is zero unless the cluster is a fork.
+	InitialClusterID identity.ClusterID `cbor:"50,keyasint,omitzero"`
 }
 
 // View is one version of the cluster metadata. It is immutable, shares unchanged

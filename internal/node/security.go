@@ -49,7 +49,7 @@ type userDirectory struct{ node *node }
 
 func (d userDirectory) GetClusterID() identity.ClusterID {
 	if view := d.node.core.Agent.GetView(); view != nil {
-		return view.ClusterID
+		return view.GetInitialClusterID()
 	}
 	return identity.ClusterID{}
 }

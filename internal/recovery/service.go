@@ -1,5 +1,5 @@
 // Package recovery lets an operator restart the groups that wait for voters which will
-// not return. Nothing in it runs without a request.
+// not return. Nothing in it runs without a request, or without `churnlog fork`.
 //
 // A rebooted replica cannot prove that its disk is current, so a group in which a
 // majority has rebooted needs all its voters. PlanTrust and ApplyTrust replace that proof
