@@ -1,0 +1,70 @@
+package e2e
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/churnlog/churnlog/internal/admin"
+	"github.com/churnlog/churnlog/internal/devcluster"
+	"github.com/churnlog/churnlog/internal/node/nodetest"
+)
+
+const (
+	backupPage = "runbooks/backup.md"
+	// checkLedger requires that a user from before the backup reads exactly the records from before it.
+	checkLedger = `churnlog read ledger --user auditor --password-file password --ca-file ca.pem | cmp - <(seq 1000)` + "\n"
+)
+
+// addLocalCommands runs each of commandLines for real, without sudo and with the paths of the node.
+func (s *runbookShell) addLocalCommands(backupDirectory string, commandLines ...string) {
+	for _, commandLine := range commandLines {
+		s.remoteCommands[commandLine] = func(node *devcluster.Node) error {
+			script := strings.NewReplacer("sudo -u churnlog ", "", "sudo ", "", "/var/lib/churnlog", node.DataDirectory,
+				"/var/backups/churnlog.tar", filepath.Join(backupDirectory, node.Name+".tar")).Replace(commandLine)
+			if output, err := s.runScript(s.ctx, s.directory, `mkdir -p "$DATA_DIRECTORY"; `+script, "DATA_DIRECTORY="+node.DataDirectory); err != nil {
+				return fmt.Errorf("%w: %s", err, output)
+			}
+			return nil
+		}
+	}
+}
+
+func TestRunbookBacksUpAndRestores(t *testing.T) {
+	t.Parallel()
+	s, backupDirectory := startRunbookShell(t, 4, nil), t.TempDir()
+	s.addLocalCommands(backupDirectory,
+		"sudo tar -C /var/lib/churnlog -cf /var/backups/churnlog.tar .",
+		"sudo tar -C /var/lib/churnlog -xf /var/backups/churnlog.tar",
+		"sudo tar -tf /var/backups/churnlog.tar ./identity",
+		"sudo -u churnlog churnlog fork restore-1 --data-dir /var/lib/churnlog --yes")
+	variables := []string{
+		"HOST=host-2", "HOSTS=host-1 host-2 host-3 host-4", "LABEL=restore-1", "TOPIC=ledger",
+		"BACKUPS=" + backupDirectory, fmt.Sprint("PORT=", nodetest.ReservePorts(t).FirstPort),
+	}
+	followStep := func(heading, checks string) { s.requireScript(readScript(t, backupPage, heading)+checks, variables...) }
+	s.requireScript(`churnlog topic create ledger --partitions 1 --replicas 3
+		seq 1000 | churnlog append ledger
+		echo auditor-password > password
+		churnlog user create auditor --role read --new-password-file password
+		churnlog secret export-ca > ca.pem`)
+	originalID := s.waitFor(admin.Healthy).ClusterID
+
+	followStep("Take a backup", "echo later | churnlog append ledger")
+	followStep("Run a drill", checkLedger+"echo drill | churnlog append ledger")
+	followStep("Restore one node", "churnlog read ledger | cmp - <(seq 1000; echo later)")
+	s.requireScript("churnlog topic delete ledger --yes")
+	s.finish()
+
+	require.NoError(t, s.Start(s.ctx))
+	followStep("Restore the whole cluster", checkLedger)
+	s.client.Close()
+	s.client = s.NewAdminClient() // the first one is bound to originalID
+	require.NotEqual(t, originalID, s.waitFor(admin.Healthy).ClusterID)
+	s.startLoad()
+	s.requireScript("churnlog topic delete ledger --yes")
+	s.finish()
+}
