@@ -3,7 +3,6 @@ package kafka
 import (
 	"errors"
 	"math"
-	"strings"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -15,32 +14,6 @@ import (
 const deadGroupState = "Dead"
 
 var groupNotFoundCode = errorMapping{coordinator.ErrGroupNotFound, kerr.GroupIDNotFound}
-
-// listGroups returns the groups for which FindCoordinator names this node, because clients
-// ask every broker and concatenate the results.
-func (g *groupCall) listGroups(request *kmsg.ListGroupsRequest) kmsg.Response {
-	cluster, response := g.server.config.Cluster, &kmsg.ListGroupsResponse{}
-	isSelected := map[string]bool{}
-	for _, state := range request.StatesFilter {
-		isSelected[strings.ToLower(state)] = true
-	}
-	view := cluster.GetView()
-	for _, shardID := range coordinator.ListShards(view) {
-		if node, _ := g.server.selectCoordinator(view, shardID); node.ID != cluster.GetNodeID() {
-			continue
-		}
-		result, err := g.executeRequest(coordinator.Request{List: &coordinator.List{ShardID: shardID}})
-		if err != nil {
-			return &kmsg.ListGroupsResponse{ErrorCode: kerr.CoordinatorNotAvailable.Code}
-		}
-		for _, group := range result.Groups {
-			if state := group.State.String(); len(isSelected) == 0 || isSelected[strings.ToLower(state)] {
-				response.Groups = append(response.Groups, kmsg.ListGroupsResponseGroup{Group: group.Name, ProtocolType: group.ProtocolType, GroupState: state})
-			}
-		}
-	}
-	return response
-}
 
 func (g *groupCall) describeGroups(request *kmsg.DescribeGroupsRequest) kmsg.Response {
 	response := &kmsg.DescribeGroupsResponse{}

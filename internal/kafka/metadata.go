@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"slices"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -45,7 +46,9 @@ func (c *connection) serveMetadata(current *call, request *kmsg.MetadataRequest)
 		return err
 	}
 	defer memory.release()
-	body := buildMetadataResponse(cluster, query).AppendTo(make([]byte, 0, elementCount*typicalMetadataElementBytes))
+	response := buildMetadataResponse(cluster, query)
+	c.server.omittedNodes.recordResponse(view, response.Brokers, time.Now())
+	body := response.AppendTo(make([]byte, 0, elementCount*typicalMetadataElementBytes))
 	if len(groupIDs) == 0 {
 		c.server.metadataCache.storeBody(query, body)
 	}

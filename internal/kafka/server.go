@@ -46,6 +46,7 @@ type Server struct {
 	leaderChanges leaderChanges
 	elections     electionTracker
 	metadataCache metadataCache
+	omittedNodes  omittedNodes
 
 	receiveMemory  *budget
 	pendingMemory  *budget
