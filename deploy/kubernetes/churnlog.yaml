@@ -5,7 +5,7 @@ metadata:
   name: churnlog
 spec:
   clusterIP: None
-  # A node is ready only after it has joined through these addresses.
+  # A node is ready only after it has reached the others through these addresses.
   publishNotReadyAddresses: true
   selector:
     app.kubernetes.io/name: churnlog
@@ -31,8 +31,9 @@ metadata:
 spec:
   serviceName: churnlog
   replicas: 6
+  # No pod is ready without a quorum, so none may wait for another before it starts.
   podManagementPolicy: Parallel
-  # A ready node may still be catching up, so the operator paces an update by the cluster's health.
+  # A rolling update would ignore the disruption budget.
   updateStrategy:
     type: OnDelete
   selector:
@@ -84,9 +85,11 @@ spec:
             - { name: kafka, containerPort: 9092 }
             - { name: peer, containerPort: 9093 }
             - { name: admin, containerPort: 9094 }
+          # The disruption budget counts ready pods, so a pod is ready only while its voters count toward their quorums.
           readinessProbe:
-            httpGet: { path: /readyz, port: admin, scheme: HTTPS }
+            httpGet: { path: /readyz/voters, port: admin, scheme: HTTPS }
             periodSeconds: 2
+            timeoutSeconds: 5
           resources:
             requests: { cpu: "2", memory: 2Gi }
           securityContext:

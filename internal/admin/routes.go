@@ -13,8 +13,9 @@ import (
 func (s *server) listRoutes() map[auth.Role]map[string]http.HandlerFunc {
 	return map[auth.Role]map[string]http.HandlerFunc{
 		auth.RoleNone: {
-			"GET /healthz": serveJSON(getLiveness),
-			"GET /readyz":  serveJSON(s.getReadiness),
+			"GET /healthz":       serveJSON(getLiveness),
+			"GET /readyz":        serveJSON(s.getReadiness),
+			"GET /readyz/voters": serveJSON(s.getVoterReadiness),
 		},
 		auth.RoleRead: {
 			"GET /{$}":                 dashboard.ServePage,

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/churnlog/churnlog/internal/auth"
+	"github.com/churnlog/churnlog/internal/cluster"
 	"github.com/churnlog/churnlog/internal/controller"
 	"github.com/churnlog/churnlog/internal/core"
 	"github.com/churnlog/churnlog/internal/errcode"
@@ -46,12 +47,14 @@ type Config struct {
 
 type server struct {
 	Config
-	mux *http.ServeMux
+	mux    *http.ServeMux
+	voters *cluster.VoterCheck
 }
 
 // NewServer returns a server of all routes, for a listener from Listen.
 func NewServer(config Config) *http.Server {
 	s := &server{Config: config, mux: http.NewServeMux()}
+	s.voters = cluster.NewVoterCheck(s.Loop, s.Core.Host, s.Core.Transport, s.Core.Agent.GetView)
 	for minRole, handlers := range s.listRoutes() {
 		for pattern, handler := range handlers {
 			s.mux.Handle(pattern, s.requireRole(minRole, handler))

@@ -16,7 +16,7 @@ import (
 
 func TestOnlyProbesAreOpenAndOnlyAdminMakesChanges(t *testing.T) {
 	for pattern, role := range admin.ListRouteRoles() {
-		require.Equal(t, pattern == "GET /healthz" || pattern == "GET /readyz", role == auth.RoleNone, pattern)
+		require.Equal(t, pattern == "GET /healthz" || pattern == "GET /readyz" || pattern == "GET /readyz/voters", role == auth.RoleNone, pattern)
 		if !strings.HasPrefix(pattern, "GET ") || strings.Contains(pattern, "/debug/") || strings.Contains(pattern, "/users") {
 			require.Equal(t, auth.RoleAdmin, role, pattern)
 		}

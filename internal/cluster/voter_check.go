@@ -1,0 +1,71 @@
+package cluster
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/controller"
+	"github.com/churnlog/churnlog/internal/identity"
+	"github.com/churnlog/churnlog/internal/metadata"
+	"github.com/churnlog/churnlog/internal/replica"
+	"github.com/churnlog/churnlog/internal/sched"
+	"github.com/churnlog/churnlog/internal/transport"
+)
+
+const (
+	voterCheckTimeout = 2 * time.Second
+	// minVoterCheckInterval bounds the calls that unauthenticated clients can cause.
+	minVoterCheckInterval = 100 * time.Millisecond
+)
+
+// VoterCheck tells whether this node's voters count toward their quorums. It asks only the
+// leaders of their groups, so it needs no controller.
+type VoterCheck struct {
+	host      *replica.Host
+	transport *transport.Transport
+	getView   func() *metadata.View
+	round     *sharedCall[int]
+}
+
+// NewVoterCheck returns a VoterCheck, which does nothing between calls.
+func NewVoterCheck(loop sched.Queue, host *replica.Host, t *transport.Transport, getView func() *metadata.View) *VoterCheck {
+	c := &VoterCheck{host: host, transport: t, getView: getView}
+	c.round = newSharedCall(loop, minVoterCheckInterval, c.queryLeaders)
+	return c
+}
+
+// CountLaggingVoters calls done with the number of voters that are recovering, or that
+// their leader has not confirmed as caught up after the call. The node must have a view.
+func (c *VoterCheck) CountLaggingVoters(done func(int, error)) { c.round.call(done) }
+
+func (c *VoterCheck) queryLeaders(done func(int, error)) {
+	lagging, requests := map[identity.ReplicaID]bool{}, map[identity.NodeID][]identity.GroupID{}
+	for _, status := range c.host.ListStatuses() {
+		if !c.isVoter(&status) {
+			continue
+		}
+		lagging[status.ReplicaID] = true
+		if leaderID := status.Leader.NodeID; leaderID != 0 && !status.IsRecovering {
+			requests[leaderID] = append(requests[leaderID], status.GroupID)
+		}
+	}
+	sched.RunForEach(slices.Sorted(maps.Keys(requests)), func(_ int, leaderID identity.NodeID, finish func()) {
+		// A failed call confirms nothing.
+		controller.InspectMethod.Call(c.transport, leaderID, requests[leaderID], voterCheckTimeout, func(response controller.NodeInspection, _ error) {
+			for _, group := range response.Groups {
+				for _, replicaID := range group.HealthyReplicaIDs {
+					delete(lagging, replicaID)
+				}
+			}
+			finish()
+		})
+	}, func() { done(len(lagging), nil) })
+}
+
+// isVoter also asks the view, because a replica that has lost its log has no configuration.
+func (c *VoterCheck) isVoter(status *replica.Status) bool {
+	group, _ := c.getView().GetGroup(status.GroupID)
+	return status.Configuration.IsVoter(status.ReplicaID) ||
+		slices.ContainsFunc(group.Voters, func(voter identity.Member) bool { return voter.ReplicaID == status.ReplicaID })
+}
