@@ -20,6 +20,7 @@ import (
 	"github.com/churnlog/churnlog/internal/catchup"
 	"github.com/churnlog/churnlog/internal/clustertime"
 	"github.com/churnlog/churnlog/internal/controller"
+	"github.com/churnlog/churnlog/internal/health"
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/metadata"
 	"github.com/churnlog/churnlog/internal/network"
@@ -40,6 +41,7 @@ type Config struct {
 	Store     *storage.Store
 	Transport *transport.Transport
 	Host      *replica.Host
+	Health    *health.Monitor
 	Clock     *clustertime.Clock
 	// ListTransfers describes the copies that the node receives.
 	ListTransfers func() []catchup.Progress

@@ -45,16 +45,18 @@ func (a *Agent) updateController(status replica.Status) {
 	}
 	if a.controller == nil && status.IsServing {
 		a.controller = controller.Start(controller.Config{
-			Loop:      a.config.Loop,
-			WorkQueue: a.workQueue,
-			Logger:    a.config.Logger,
-			Transport: a.config.Transport,
-			Host:      a.config.Host,
-			Clock:     a.config.Clock,
-			SoftState: a,
-			NodeID:    a.GetNodeID(),
-			Term:      status.Term,
-			Limits:    placement.DefaultLimits(a.config.DeadNodeTimeout),
+			Loop:       a.config.Loop,
+			WorkQueue:  a.workQueue,
+			Logger:     a.config.Logger,
+			Transport:  a.config.Transport,
+			Host:       a.config.Host,
+			Clock:      a.config.Clock,
+			SoftState:  a,
+			NodeID:     a.GetNodeID(),
+			Term:       status.Term,
+			Limits:     placement.DefaultLimits(a.config.DeadNodeTimeout),
+			Verdicts:   a.watcher.verdicts.verdicts,
+			OnVerdicts: a.watcher.publishVerdicts,
 		}, a.GetView())
 		a.watcher.tick()
 		a.reconciler.finishViewRecovery()

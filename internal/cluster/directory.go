@@ -59,9 +59,9 @@ func (a *Agent) announcePresence(supersededGeneration uint64) {
 	a.soft.mergePresence(presence{NodeID: a.GetNodeID(), Generation: generation, Addresses: a.config.Addresses, IsDeparting: a.isDeparting}, 0)
 }
 
-// suspectNode tells the cluster that a node is down, unless its link is up.
+// suspectNode tells the cluster that a node is down, unless its link is up or the fault is this node's.
 func (a *Agent) suspectNode(nodeID identity.NodeID) {
-	if nodeID != a.GetNodeID() && !a.soft.links[nodeID] && !a.isNodeRetired(nodeID) {
+	if nodeID != a.GetNodeID() && !a.soft.links[nodeID] && !a.isNodeRetired(nodeID) && !a.config.Health.GetLocalState().HasFailedNetwork() {
 		a.soft.mergePresence(presence{NodeID: nodeID, Generation: a.soft.presences[nodeID].Generation, IsSuspected: true}, 0)
 	}
 }

@@ -114,9 +114,9 @@ func (w *watcher) considerSource(response probeResponse, err error) {
 	}
 	a.mergeSoftUpdate(response.Soft, response.NodeID)
 	s := w.subscription
-	isAwaitingFallback := s != nil && s.isFallback && !s.isEstablished() && a.soft.links[s.sourceID]
+	isAwaitingSource := s != nil && !s.isEstablished() && a.soft.links[s.sourceID]
 	isUseful := response.HasContact || response.ViewVersion > a.getViewVersion() || !s.isEstablished()
-	if isUseful && !isAwaitingFallback && !w.hasContact() {
+	if isUseful && !isAwaitingSource && !w.hasContact() {
 		w.subscribe(response.NodeID, true)
 	}
 }

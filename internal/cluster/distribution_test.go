@@ -243,7 +243,10 @@ func TestNodeWithSecondsOfDelayJoinsAndFollowsView(t *testing.T) {
 		}
 		node.Start()
 		node.WaitUntilReady()
-		c.WaitUntilHealthy()
+		c.WaitUntil("the node is a voter", func() bool {
+			view := c.Nodes[0].Agent.GetView()
+			return view.CountReplicas(node.Agent.GetNodeID()) > 0 && view.CountMoves() == 0
+		})
 		require.Positive(t, node.Host.GetStats().ReplicaCount)
 		require.Less(t, waitForVersion(c, commitChange(t, c, topic)), 5*delay)
 	})

@@ -1,6 +1,8 @@
 package cluster
 
 import (
+	"slices"
+
 	"github.com/churnlog/churnlog/internal/controller"
 	"github.com/churnlog/churnlog/internal/identity"
 )
@@ -14,7 +16,10 @@ func (a *Agent) handlePoll(_ identity.NodeID, poll controller.Poll, respond func
 		return
 	}
 	a.lastPollID = poll.ID
-	poll.Forward(a.config.Transport, a.watchServer.listWatchers(), func(answers []controller.NodeHealth) {
+	watcherIDs := slices.DeleteFunc(a.watchServer.listWatchers(), func(nodeID identity.NodeID) bool {
+		return a.config.Health.GetState(nodeID).MayBeDelayed()
+	})
+	poll.Forward(a.config.Transport, watcherIDs, func(answers []controller.NodeHealth) {
 		respond(append(answers, a.describeHealth()), nil)
 	})
 }
@@ -25,7 +30,7 @@ func (a *Agent) describeHealth() controller.NodeHealth {
 		if status, _ := a.config.Host.GetStatus(assignment.GroupID); status.IsServing {
 			groups = append(groups, controller.GroupHealth{
 				GroupID: status.GroupID, Term: status.Term, HealthyVoterCount: status.HealthyVoterCount,
-				IsPreferredLeaderSlow: status.IsPreferredLeaderSlow, IsOutOfSpace: status.IsOutOfSpace,
+				IsPreferredLeaderDegraded: status.IsPreferredLeaderDegraded, IsOutOfSpace: status.IsOutOfSpace,
 			})
 		}
 	}

@@ -52,10 +52,18 @@ func relayCall[Request, Response any](a *Agent, methodName string, call relayedC
 }
 
 // callsLeaderDirectly is false for a link that only the leader has needed, as long as the
-// tree works, because calls would keep that link open.
+// tree works, because calls would keep that link open. It is also false for a voter that
+// hears from the leader only through another node.
 func (a *Agent) callsLeaderDirectly(leaderID identity.NodeID) bool {
-	return leaderID == a.GetNodeID() || a.isControllerVoter() || a.watcher.isRoot ||
-		a.soft.links[leaderID] && (slices.Contains(a.reconciler.peerIDs, leaderID) || !a.watcher.hasContact())
+	w := a.watcher
+	switch {
+	case leaderID == a.GetNodeID():
+		return true
+	case a.isControllerVoter() || w.isRoot:
+		return a.soft.links[leaderID] || !w.hasContact() || !w.subscription.isEstablished()
+	default:
+		return a.soft.links[leaderID] && (slices.Contains(a.reconciler.peerIDs, leaderID) || !w.hasContact())
+	}
 }
 
 // handleAsLeader registers a handler that runs only while a.controller is not nil.

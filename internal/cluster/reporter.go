@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/churnlog/churnlog/internal/controller"
+	"github.com/churnlog/churnlog/internal/health"
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/metadata"
 	"github.com/churnlog/churnlog/internal/replica"
@@ -15,9 +16,10 @@ import (
 const (
 	minReportRetryDelay = 5 * time.Millisecond
 	maxReportRetryDelay = time.Second
+	observationInterval = time.Second
 )
 
-// reporter tells the controller leader about the disk and the groups that this node
+// reporter tells the controller leader about the disk, the links and the groups that this node
 // leads. A leader keeps a report until the metadata reflects it, so each change is
 // sent once, and everything again after a failure or to a new leader.
 type reporter struct {
@@ -29,7 +31,8 @@ type reporter struct {
 	isRenewalDue bool
 	earlyRenewal *sched.Trigger
 
-	recipient replica.Leader
+	recipient       replica.Leader
+	sentObservation health.Observation
 	// sentGroups is what recipient has. While it is nil, a complete report is due.
 	sentGroups      map[identity.GroupID]controller.GroupReport
 	changedGroupIDs map[identity.GroupID]bool
@@ -40,7 +43,21 @@ type reporter struct {
 func newReporter(a *Agent) *reporter {
 	r := &reporter{agent: a, changedGroupIDs: map[identity.GroupID]bool{}, rates: map[identity.GroupID]rateEstimator{}}
 	r.send, r.earlyRenewal = a.newTrigger(r.sendReport), a.newTrigger(r.requestRenewal)
+	a.addTimer(sched.RepeatAligned(a.config.Loop, observationInterval, r.reviewObservation))
 	return r
+}
+
+func (r *reporter) buildObservation() health.Observation {
+	a := r.agent
+	return a.config.Health.BuildObservation(a.GetNodeID(), a.reconciler.peerIDs, a.now())
+}
+
+// reviewObservation reports a change of the links or the disk before the next renewal is due.
+func (r *reporter) reviewObservation() {
+	if observation := r.buildObservation(); observation.DiffersFrom(&r.sentObservation) {
+		r.isRenewalDue = true
+		r.send.ScheduleAfter(r.retryDelay)
+	}
 }
 
 func (r *reporter) markChanged(groupID identity.GroupID) {
@@ -108,7 +125,8 @@ func (r *reporter) sendReport() {
 	if !report.IsComplete && len(report.Groups) == 0 && !r.isRenewalDue {
 		return
 	}
-	r.isSending, r.isRenewalDue = true, false
+	r.isSending, r.isRenewalDue, r.sentObservation = true, false, r.buildObservation()
+	report.Observation = r.sentObservation
 	exchange := a.config.Clock.StartExchange()
 	report.WallUnixMillis = exchange.WallUnixMillis
 	callLeader(a, reportMethod, recipient.NodeID, report, func(response controller.ReportResponse, err error) {

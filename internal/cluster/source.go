@@ -75,8 +75,10 @@ func (w *watcher) isSourceSuitable(ranks ranking) bool {
 	switch age := a.now().Sub(s.startedAt); {
 	case !s.isEstablished():
 		return a.soft.links[s.sourceID] || age < dialTimeout
-	case s.isBeingReplaced && w.hasContact():
-		return true
+	case w.hasContact() && (s.isBeingReplaced || a.config.Health.GetLocalState().HasFailedNetwork()):
+		return true // a node with few working links may not find another source
+	case !s.isFallback && !w.canRelay(s.sourceID):
+		return false
 	case !s.isFallback:
 		return ranks.compare(s.sourceID, a.GetNodeID()) < 0
 	case w.hasContact():
@@ -84,6 +86,11 @@ func (w *watcher) isSourceSuitable(ranks ranking) bool {
 	default:
 		return age < minDiscoveryDelay
 	}
+}
+
+// canRelay reports whether a node passes changes and calls on without seconds of delay.
+func (w *watcher) canRelay(nodeID identity.NodeID) bool {
+	return !w.agent.config.Health.GetPeerState(nodeID, w.agent.now()).HasFailedNetwork()
 }
 
 // chooseSource subscribes to a live node that precedes this one. Without one, this
@@ -137,7 +144,7 @@ func (w *watcher) replaceSource(s *subscription, sourceID identity.NodeID) {
 func (a *Agent) drawSource(watcherID identity.NodeID, isEligible func(identity.NodeID) bool) identity.NodeID {
 	ranks := newRanking(a.GetView())
 	candidateIDs := slices.DeleteFunc(a.GetView().ListNodeIDs(), func(nodeID identity.NodeID) bool {
-		return ranks.compare(nodeID, watcherID) >= 0 || !isEligible(nodeID)
+		return ranks.compare(nodeID, watcherID) >= 0 || !isEligible(nodeID) || !a.watcher.canRelay(nodeID)
 	})
 	if len(candidateIDs) == 0 {
 		return 0

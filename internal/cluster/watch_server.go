@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/churnlog/churnlog/internal/health"
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/sched"
 	"github.com/churnlog/churnlog/internal/transport"
@@ -31,9 +32,10 @@ var (
 
 // watchRequest says what the watcher already has.
 type watchRequest struct {
-	ViewVersion uint64     `cbor:"1,keyasint"`
-	Cursor      softCursor `cbor:"2,keyasint"`
-	Heartbeat   heartbeat  `cbor:"3,keyasint"`
+	ViewVersion    uint64     `cbor:"1,keyasint"`
+	Cursor         softCursor `cbor:"2,keyasint"`
+	Heartbeat      heartbeat  `cbor:"3,keyasint"`
+	VerdictVersion heartbeat  `cbor:"4,keyasint,omitzero"`
 }
 
 type watchResponse struct {
@@ -42,6 +44,10 @@ type watchResponse struct {
 	Cursor softCursor `cbor:"3,keyasint"`
 	// Heartbeat is zero unless the source has recent contact with the controller leader.
 	Heartbeat heartbeat `cbor:"4,keyasint"`
+	// VerdictVersion names the health verdicts that belong to Heartbeat. Verdicts is set only
+	// if both differ from those of the request.
+	VerdictVersion heartbeat        `cbor:"5,keyasint,omitzero"`
+	Verdicts       []health.Verdict `cbor:"6,keyasint,omitempty"`
 }
 
 type pendingWatch struct {
@@ -127,9 +133,13 @@ func (s *watchServer) answerWatches() {
 func (s *watchServer) tryAnswer(watch pendingWatch) bool {
 	a := s.agent
 	response := watchResponse{
-		Soft:      a.soft.buildUpdate(watch.request.Cursor, watch.nodeID),
-		Cursor:    a.soft.cursor,
-		Heartbeat: a.watcher.getRecentHeartbeat(),
+		Soft:           a.soft.buildUpdate(watch.request.Cursor, watch.nodeID),
+		Cursor:         a.soft.cursor,
+		Heartbeat:      a.watcher.getRecentHeartbeat(),
+		VerdictVersion: a.watcher.verdicts.version,
+	}
+	if response.Heartbeat.isAfter(watch.request.Heartbeat) && response.VerdictVersion != watch.request.VerdictVersion {
+		response.Verdicts = a.watcher.verdicts.verdicts
 	}
 	hasChanges := a.getViewVersion() > watch.request.ViewVersion ||
 		!response.Soft.isEmpty() || response.Heartbeat.isAfter(watch.request.Heartbeat)

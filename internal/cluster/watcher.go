@@ -3,6 +3,7 @@ package cluster
 import (
 	"time"
 
+	"github.com/churnlog/churnlog/internal/health"
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/raft"
 	"github.com/churnlog/churnlog/internal/sched"
@@ -60,6 +61,7 @@ type watcher struct {
 
 	heartbeat       heartbeat
 	contactDeadline time.Time
+	verdicts        verdictStore
 
 	discovery      *sched.Trigger
 	discoveryDelay time.Duration
@@ -68,7 +70,7 @@ type watcher struct {
 }
 
 func newWatcher(a *Agent) *watcher {
-	w := &watcher{agent: a}
+	w := &watcher{agent: a, verdicts: verdictStore{monitor: a.config.Health, transport: a.config.Transport}}
 	w.step, w.discovery = a.newTrigger(w.runStep), a.newTrigger(w.runDiscovery)
 	return w
 }
@@ -81,14 +83,21 @@ func (w *watcher) start() {
 
 func (w *watcher) tick() {
 	if leader := w.agent.controller; leader != nil {
-		w.observeHeartbeat(heartbeat{Term: leader.GetTerm(), Count: w.heartbeat.Count + 1})
+		w.observeHeartbeat(heartbeat{Term: leader.GetTerm(), Count: w.heartbeat.Count + 1}, 0)
 	}
 	w.step.Schedule()
 }
 
-func (w *watcher) observeHeartbeat(received heartbeat) {
+// publishVerdicts sends the verdicts of the local controller with an extra heartbeat.
+func (w *watcher) publishVerdicts(verdicts []health.Verdict) {
+	w.tick()
+	w.verdicts.replaceVerdicts(w.agent.GetNodeID(), verdicts, w.heartbeat)
+}
+
+// observeHeartbeat takes the roundTripTime to the source, which the next watch needs in addition.
+func (w *watcher) observeHeartbeat(received heartbeat, roundTripTime time.Duration) {
 	if received.isAfter(w.heartbeat) {
-		w.heartbeat, w.contactDeadline = received, w.agent.now().Add(contactTimeout)
+		w.heartbeat, w.contactDeadline = received, w.agent.now().Add(contactTimeout+roundTripTime)
 		w.agent.watchServer.scheduleFlush()
 	}
 }
@@ -126,7 +135,7 @@ func (w *watcher) isCurrent(s *subscription) bool { return w.subscription == s &
 
 func (w *watcher) requestChanges(s *subscription) {
 	a := w.agent
-	request := watchRequest{ViewVersion: a.getViewVersion(), Cursor: s.receivedCursor, Heartbeat: w.heartbeat}
+	request := watchRequest{ViewVersion: a.getViewVersion(), Cursor: s.receivedCursor, Heartbeat: w.heartbeat, VerdictVersion: w.verdicts.version}
 	watchMethod.Call(a.config.Transport, s.sourceID, request, linkCallTimeout, func(response watchResponse, err error) {
 		switch {
 		case !w.isCurrent(s):
@@ -154,7 +163,11 @@ func (w *watcher) applyChanges(s *subscription, response watchResponse) {
 		default:
 			s.receivedCursor = response.Cursor
 			a.reconciler.finishViewRecovery()
-			w.observeHeartbeat(response.Heartbeat)
+			if response.Heartbeat.isAfter(w.heartbeat) && response.VerdictVersion != w.verdicts.version {
+				w.verdicts.replaceVerdicts(a.GetNodeID(), response.Verdicts, response.VerdictVersion)
+				w.step.Schedule()
+			}
+			w.observeHeartbeat(response.Heartbeat, a.config.Health.GetRoundTripTime(s.sourceID, a.now()))
 			w.requestChanges(s)
 		}
 	})

@@ -17,6 +17,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/clustertime"
 	"github.com/churnlog/churnlog/internal/errcode"
+	"github.com/churnlog/churnlog/internal/health"
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/metadata"
 	"github.com/churnlog/churnlog/internal/network"
@@ -53,6 +54,9 @@ type Config struct {
 	NodeID identity.NodeID
 	Term   raft.Term
 	Limits placement.Limits
+	// Verdicts are those of the previous leader, and OnVerdicts receives each change.
+	Verdicts   []health.Verdict
+	OnVerdicts func([]health.Verdict)
 }
 
 // Controller is the active controller of a cluster.
@@ -63,6 +67,7 @@ type Controller struct {
 
 	// Invariant: members has exactly the nodes of view.
 	members      map[identity.NodeID]*member
+	health       *health.Tracker
 	memberReview *sched.Trigger
 	reviewTicker sched.Timer
 	pollCount    uint64
@@ -88,6 +93,7 @@ func Start(config Config, view *metadata.View) *Controller {
 	c := &Controller{
 		config:           config,
 		members:          map[identity.NodeID]*member{},
+		health:           health.NewTracker(config.Verdicts, config.Limits.DeadNodeTimeout, config.Loop.Now()),
 		loads:            map[identity.GroupID]placement.GroupLoad{},
 		unappliedReports: map[identity.GroupID]metadata.ReportGroup{},
 	}

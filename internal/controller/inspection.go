@@ -45,12 +45,13 @@ type transferKey struct {
 	nodeID  identity.NodeID // the receiver
 }
 
-// inspectGroups calls done with what the live members of groups have answered after the call.
+// inspectGroups calls done with what the members of groups have answered after the call.
+// It does not wait for those that are down or have failed.
 func (c *Controller) inspectGroups(groups []metadata.Group, done func(inspection)) {
 	requests := map[identity.NodeID][]identity.GroupID{}
 	for _, group := range groups {
 		for groupMember := range group.Members() {
-			if m := c.members[groupMember.NodeID]; m != nil && m.isLive {
+			if m := c.members[groupMember.NodeID]; m != nil && m.isLive && !m.health.IsFailed() {
 				requests[groupMember.NodeID] = append(requests[groupMember.NodeID], group.ID)
 			}
 		}

@@ -82,6 +82,7 @@ func (c *Controller) reviewMembers() {
 		m.isRetained, m.retainedAt = true, now
 		c.config.Transport.Retain(m.id)
 	}
+	c.reviewHealth()
 }
 
 func (c *Controller) releaseLink(m *member) {

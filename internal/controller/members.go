@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/churnlog/churnlog/internal/errcode"
+	"github.com/churnlog/churnlog/internal/health"
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/metadata"
 )
@@ -31,6 +32,8 @@ type member struct {
 	downSince  time.Time
 	reportedAt time.Time
 	disk       DiskUsage
+	// health is the result of the last reviewHealth.
+	health health.State
 
 	isRetained bool // in the transport
 	retainedAt time.Time
@@ -45,12 +48,13 @@ func (c *Controller) updateMembers(delta *metadata.Delta) {
 		if m := c.members[nodeID]; m != nil && c.view.IsNodeRetired(nodeID) {
 			c.config.Logger.Info("retired a node", "retired_node_id", nodeID)
 			c.releaseLink(m)
+			c.health.RemoveNode(nodeID)
 			delete(c.members, nodeID)
 		}
 	}
 	for _, node := range delta.Nodes {
 		if c.members[node.ID] == nil {
-			c.members[node.ID] = &member{id: node.ID, downSince: c.config.Loop.Now()}
+			c.members[node.ID] = &member{id: node.ID, downSince: c.config.Loop.Now(), health: c.health.GetAssessment(node.ID).State}
 			c.HandleLivenessChange(node.ID)
 		}
 	}

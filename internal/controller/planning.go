@@ -71,7 +71,7 @@ func (c *Controller) finishPlan() {
 		return
 	}
 	for _, m := range c.members {
-		if !m.isLive {
+		if !m.isLive || !m.health.IsInService() {
 			c.planning.ScheduleAfter(downtimePlanInterval)
 			return
 		}
@@ -83,8 +83,9 @@ func (c *Controller) capturePlacementInput() placement.Input {
 	nodes := make(map[identity.NodeID]placement.NodeStatus, len(c.members))
 	for nodeID, m := range c.members {
 		nodes[nodeID] = placement.NodeStatus{
-			IsLive:            m.isLive || c.isReplacementConnecting(nodeID),
-			Downtime:          c.getDowntime(nodeID),
+			IsLive:            m.isLive && m.health.IsInService() || c.isReplacementConnecting(nodeID),
+			Health:            m.getHealth(),
+			Downtime:          max(c.getDowntime(nodeID), c.health.GetAssessment(nodeID).Downtime),
 			DiskUsedBytes:     m.disk.UsedBytes,
 			DiskCapacityBytes: m.disk.TotalBytes,
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/churnlog/churnlog/internal/codec"
+	"github.com/churnlog/churnlog/internal/health"
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/metadata"
 	"github.com/churnlog/churnlog/internal/placement"
@@ -78,8 +79,8 @@ type GroupHealth struct {
 	GroupID           identity.GroupID `cbor:"1,keyasint"`
 	Term              raft.Term        `cbor:"2,keyasint"`
 	HealthyVoterCount int              `cbor:"3,keyasint"`
-	// IsPreferredLeaderSlow means that the group is balanced without its preferred leader.
-	IsPreferredLeaderSlow bool `cbor:"4,keyasint,omitempty"`
+	// IsPreferredLeaderDegraded means that the group is balanced without its preferred leader.
+	IsPreferredLeaderDegraded bool `cbor:"4,keyasint,omitempty"`
 	// IsOutOfSpace means that the leader refuses commands with replica.ErrDiskFull.
 	IsOutOfSpace bool `cbor:"5,keyasint,omitempty"`
 }
@@ -115,7 +116,7 @@ func (r *pollRun) startRound(dialedIDs []identity.NodeID, timeout time.Duration)
 	c := r.controller
 	c.pollCount++
 	r.roundCount++
-	nodeIDs := c.selectMembers(func(m *member) bool { return c.isLinked(m) && !r.hasFailed[m.id] || slices.Contains(dialedIDs, m.id) })
+	nodeIDs := c.selectMembers(func(m *member) bool { return c.isLinked(m) && r.waitsFor(m) || slices.Contains(dialedIDs, m.id) })
 	poll := Poll{ID: PollID{Term: c.config.Term, Count: c.pollCount}, Timeout: timeout}
 	poll.Forward(c.config.Transport, nodeIDs, func(answers []NodeHealth) {
 		for _, answer := range answers {
@@ -131,11 +132,18 @@ func (r *pollRun) startRound(dialedIDs []identity.NodeID, timeout time.Duration)
 	})
 }
 
+// waitsFor excludes the nodes for which a call would take seconds, or would need a dial that is likely to fail.
+func (r *pollRun) waitsFor(m *member) bool {
+	c := r.controller
+	isSlow := m.health.MayBeDelayed() || m.health == health.Disconnected && !c.isLinked(m)
+	return !r.hasFailed[m.id] && (!isSlow || m.id == c.config.NodeID)
+}
+
 func (r *pollRun) hasAnswered(nodeID identity.NodeID) bool { return r.responses[nodeID].NodeID != 0 }
 
 func (r *pollRun) finishRound() {
 	c := r.controller
-	missingIDs := c.selectMembers(func(m *member) bool { return m.isLive && !r.hasAnswered(m.id) && !r.hasFailed[m.id] })
+	missingIDs := c.selectMembers(func(m *member) bool { return m.isLive && !r.hasAnswered(m.id) && r.waitsFor(m) })
 	switch {
 	case len(missingIDs) == 0 || r.roundCount == maxPollRoundCount || c.isClosed:
 		r.done(r.responses)
@@ -153,6 +161,7 @@ func (c *Controller) summarizePoll(responses pollResponses, done func(Status, er
 		m := c.members[nodeID]
 		node.isConfirmed = hasAnswered && m.isLive
 		node.IsLive = m.isLive || c.isAwaitingContact(nodeID)
+		node.health, node.healthReason = m.getHealth(), c.explainHealth(nodeID)
 		node.DiskUsedBytes, node.DiskTotalBytes = m.disk.UsedBytes, m.disk.TotalBytes
 	}
 	c.config.WorkQueue.Post(func() {

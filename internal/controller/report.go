@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/churnlog/churnlog/internal/clustertime"
+	"github.com/churnlog/churnlog/internal/health"
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/metadata"
 )
@@ -16,6 +17,8 @@ const (
 	// The report of a move waits reportDelayPerMove for each move that has none yet.
 	reportDelayPerMove = 5 * time.Millisecond
 	maxReportDelay     = 250 * time.Millisecond
+	// verificationDelay lets the reports of nodes that return together share a review.
+	verificationDelay = 50 * time.Millisecond
 	// proposalRetryDelay follows a proposal that failed or changed nothing.
 	proposalRetryDelay = 100 * time.Millisecond
 )
@@ -23,9 +26,10 @@ const (
 // Report is what a node tells the controller leader without being asked.
 type Report struct {
 	// IsComplete means that Groups has all groups that the node leads, not only changes.
-	IsComplete bool          `cbor:"1,keyasint"`
-	Groups     []GroupReport `cbor:"2,keyasint"`
-	Disk       DiskUsage     `cbor:"3,keyasint"`
+	IsComplete  bool               `cbor:"1,keyasint"`
+	Groups      []GroupReport      `cbor:"2,keyasint"`
+	Disk        DiskUsage          `cbor:"3,keyasint"`
+	Observation health.Observation `cbor:"4,keyasint"`
 	// WallUnixMillis is a reading of the node's own wall clock.
 	WallUnixMillis int64 `cbor:"20,keyasint,omitempty"`
 }
@@ -60,6 +64,9 @@ func (c *Controller) HandleReport(from identity.NodeID, report Report) ReportRes
 	}
 	sender.disk, sender.reportedAt = report.Disk, c.config.Loop.Now()
 	c.updateLiveness(sender)
+	if c.health.RecordObservation(from, report.Observation, sender.reportedAt); sender.health == health.Unverified {
+		c.memberReview.ScheduleAfter(verificationDelay)
+	}
 	for _, group := range report.Groups {
 		if _, exists := c.view.GetGroup(group.Committed.GroupID); exists {
 			c.recordGroupReport(group)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/churnlog/churnlog/internal/health"
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/metadata"
 	"github.com/churnlog/churnlog/internal/placement"
@@ -24,7 +25,7 @@ type survey struct {
 
 	awaitedNodes, withoutMajority, fullNodes, outOfSpace                     findings
 	leaderless, underReplicated, reconfiguring, misplacedLeaders, unreported findings
-	unreachableNodes, unconfirmedNodes, retiringNodes                        findings
+	unreachableNodes, unhealthyNodes, unconfirmedNodes, retiringNodes        findings
 }
 
 type surveyedNode struct {
@@ -33,6 +34,9 @@ type surveyedNode struct {
 	isConfirmed bool
 	// isAwaited means that a leaderless group has a majority of its voters, but not this one.
 	isAwaited bool
+	// health is that of a live node.
+	health       health.State
+	healthReason string
 }
 
 type surveyedLeader struct {
@@ -121,10 +125,13 @@ func (s *survey) inspectGroup(group metadata.Group, internalReplicaCount int, is
 	if topic.IsInternal() {
 		targetCount = internalReplicaCount
 	}
-	healthyCount := 0
+	healthyCount, failedCount := 0, 0
 	for _, voter := range group.Voters {
-		if s.nodes[voter.NodeID].isConfirmed {
+		if node := s.nodes[voter.NodeID]; node.isConfirmed {
 			healthyCount++
+			if node.health.IsFailed() {
+				failedCount++
+			}
 		}
 	}
 	// A leader that has lost its quorum may not have noticed yet. During a move its
@@ -136,7 +143,7 @@ func (s *survey) inspectGroup(group metadata.Group, internalReplicaCount int, is
 	}
 	if hasLeader {
 		s.nodes[leader.nodeID].LeaderCount++
-		healthyCount = min(healthyCount, leader.HealthyVoterCount)
+		healthyCount = min(healthyCount-failedCount, leader.HealthyVoterCount)
 		if leader.IsOutOfSpace {
 			s.addGroup(&s.outOfSpace, group)
 		}
@@ -157,7 +164,7 @@ func (s *survey) inspectGroup(group metadata.Group, internalReplicaCount int, is
 	if group.IsCreating || group.IsMoving() || topic.IsDeleting || isMovePlanned {
 		s.addGroup(&s.reconfiguring, group)
 	}
-	if (leader.nodeID != group.PreferredLeader && !leader.IsPreferredLeaderSlow) || isLeaderPlanned {
+	if (leader.nodeID != group.PreferredLeader && !leader.IsPreferredLeaderDegraded) || isLeaderPlanned {
 		s.addGroup(&s.misplacedLeaders, group)
 	}
 }
@@ -176,10 +183,17 @@ func (s *survey) inspectNodes() []NodeStatus {
 	for row := range s.view.Nodes() {
 		node := s.nodes[row.ID]
 		switch {
-		case node.IsLive && !node.isConfirmed:
+		case node.health.IsFailed():
+			if node.ReplicaCount > 0 {
+				s.addNode(&s.unhealthyNodes, row.ID)
+			}
+		case node.IsLive && !node.isConfirmed, node.health == health.Unverified:
 			s.addNode(&s.unconfirmedNodes, row.ID)
 		case !node.IsLive && node.ReplicaCount > 0:
 			s.addNode(&s.unreachableNodes, row.ID)
+		}
+		if node.health > health.Unverified {
+			node.Problems = append(node.Problems, node.health.String())
 		}
 		if node.IsLive && node.DiskTotalBytes > 0 && 100*node.DiskUsedBytes >= int64(s.view.Settings.DiskLimitPercent)*node.DiskTotalBytes {
 			s.addNode(&s.fullNodes, row.ID)
@@ -199,6 +213,7 @@ func (s *survey) inspectNodes() []NodeStatus {
 func (s *survey) evaluateConditions(status *Status, plan placement.Plan) {
 	status.Blockers = slices.Concat(
 		s.unreachableNodes.describe("unreachable nodes that hold replicas"),
+		s.unhealthyNodes.describe("unhealthy nodes that hold replicas"),
 		s.unconfirmedNodes.describe("nodes that have not answered yet"),
 		s.leaderless.describe("groups without a leader"),
 		s.withoutMajority.describe("groups without a majority (start their nodes or, if those are lost for good, run `churnlog recover plan`)"),

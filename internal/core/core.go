@@ -15,6 +15,7 @@ import (
 	"github.com/churnlog/churnlog/internal/clustertime"
 	"github.com/churnlog/churnlog/internal/coordinator"
 	"github.com/churnlog/churnlog/internal/forward"
+	"github.com/churnlog/churnlog/internal/health"
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/network"
 	"github.com/churnlog/churnlog/internal/partition"
@@ -87,6 +88,7 @@ type Core struct {
 	// These are nil until Start.
 	Clock     *clustertime.Clock
 	Transport *transport.Transport
+	Health    *health.Monitor
 	Host      *replica.Host
 	CatchUp   *catchup.Service
 	Repair    *repair.Service
@@ -153,6 +155,7 @@ func (c *Core) Start() error {
 		Addresses:     config.AdvertisedAddresses,
 		Versions:      config.Versions,
 	})
+	c.Health = health.NewMonitor(environment.Loop.Now())
 	c.Host = replica.NewHost(replica.Config{
 		BootID:            c.bootID,
 		Loop:              environment.Loop,
@@ -160,6 +163,7 @@ func (c *Core) Start() error {
 		Logger:            environment.Logger,
 		Store:             c.Store,
 		Transport:         c.Transport,
+		Health:            c.Health,
 		NewMachine:        c.newMachine,
 		GetAgreedTime:     c.Clock.GetAgreedTime,
 		GetUnwrittenBytes: c.Segments.GetUnwrittenBytes,
@@ -208,6 +212,7 @@ func (c *Core) Start() error {
 		Transport:         c.Transport,
 		Host:              c.Host,
 		Clock:             c.Clock,
+		Health:            c.Health,
 		Zone:              config.Zone,
 		Addresses:         config.AdvertisedAddresses,
 		Versions:          config.Versions,

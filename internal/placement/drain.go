@@ -56,7 +56,7 @@ func (p *planner) emptyNode(source *node) []PendingMove {
 func (p *planner) previewMove(g *group, source *node) PendingMove {
 	move := PendingMove{GroupID: g.row.ID, Source: source.id, Reason: getRequiredReason(source)}
 	switch target := p.chooseTarget(g, source); {
-	case g.quorumMargin < 0:
+	case !g.mayHaveQuorum():
 		move.Cause = CauseNoQuorum
 	case len(g.members) > g.targetVoterCount:
 		move.Reason = metadata.ReasonResize

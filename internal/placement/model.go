@@ -69,6 +69,9 @@ func (n *node) getID() identity.NodeID {
 
 func (n *node) isDownFor(timeout time.Duration) bool { return !n.IsLive && n.Downtime >= timeout }
 
+// isUnhealthy reports whether n runs, but is not live.
+func (n *node) isUnhealthy() bool { return !n.Health.IsInService() }
+
 // isInService reports whether n is live, active and not in maintenance.
 func (n *node) isInService() bool { return n.IsLive && !n.isLeaving && !n.isInMaintenance }
 
@@ -119,13 +122,17 @@ type group struct {
 	isWarm           bool
 	targetVoterCount int
 	// quorumMargin is the number of live voters beyond a majority.
-	quorumMargin int
+	quorumMargin        int
+	unhealthyVoterCount int
 	GroupLoad
 	row metadata.Group
 }
 
 // isShard reports whether g is a shard of consumer groups.
 func (g *group) isShard() bool { return g.row.Kind == statemachine.KindCoordinator }
+
+// mayHaveQuorum reports whether a majority of the voters runs, healthy or not.
+func (g *group) mayHaveQuorum() bool { return g.quorumMargin+g.unhealthyVoterCount >= 0 }
 
 func (g *group) hasMember(n *node) bool { return slices.Contains(g.members, n) }
 

@@ -1,6 +1,11 @@
 package placement
 
-import "github.com/churnlog/churnlog/internal/metadata"
+import (
+	"slices"
+
+	"github.com/churnlog/churnlog/internal/health"
+	"github.com/churnlog/churnlog/internal/metadata"
+)
 
 // loadOpenMove aborts the open move of g if it is obsolete, and otherwise models it
 // as completed.
@@ -8,13 +13,13 @@ func (p *planner) loadOpenMove(g *group) {
 	move := g.row.Move
 	source, target := p.nodesByID[move.Remove.NodeID], p.nodesByID[move.Add.NodeID]
 	// A move without a quorum makes no progress and must not hold up other groups.
-	if g.quorumMargin >= 0 {
+	if g.mayHaveQuorum() {
 		p.accountMove(g, source, target, g.row.MoveReason)
 	}
 	if move.IsAborting {
 		return
 	}
-	if p.hasTargetFailed(target) || hasReasonEnded(g, source) {
+	if target != nil && p.hasTargetFailed(g, target) || hasReasonEnded(g, source) {
 		p.emitOperation(metadata.Operation{AbortMove: &metadata.AbortMove{GroupID: g.row.ID, MoveVersion: move.Version}})
 		return
 	}
@@ -26,11 +31,19 @@ func (p *planner) loadOpenMove(g *group) {
 	}
 }
 
-func (p *planner) hasTargetFailed(target *node) bool {
+func (p *planner) hasTargetFailed(g *group, target *node) bool {
 	// The margin above MaxDiskFraction keeps an aborted move from being opened again.
 	abortDiskFraction := p.diskScale * (1 + p.limits.MaxDiskFraction) / 2
-	return target != nil &&
-		(target.isLeaving || target.isDownFor(p.limits.MoveTargetTimeout) || !target.isDiskWithin(abortDiskFraction, 0))
+	switch {
+	case target.isLeaving || !target.isDiskWithin(abortDiskFraction, 0):
+		return true
+	case !target.Health.IsFailed():
+		return target.isDownFor(p.limits.MoveTargetTimeout)
+	}
+	// A move to a delayed node still makes progress, so a node that is added or rebuilt with a
+	// delay catches up. That move only has to give way to the drain or repair of another machine.
+	blocksOtherMachine := slices.ContainsFunc(g.members, func(n *node) bool { return n.isLeaving && n.name != target.name })
+	return target.isDownFor(p.limits.UnhealthyTargetTimeout) && (target.Health != health.Delayed || blocksOtherMachine)
 }
 
 func hasReasonEnded(g *group, source *node) bool {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/churnlog/churnlog/internal/errcode"
+	"github.com/churnlog/churnlog/internal/health"
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/metadata"
 )
@@ -29,8 +30,12 @@ type Input struct {
 // NodeStatus is what the controller has observed of a node. The zero value suits a
 // node that has not reported yet: it neither gains nor loses replicas.
 type NodeStatus struct {
+	// IsLive means that the node runs and that its Health is in service.
 	IsLive bool
-	// Downtime is how long a node that is not live has been unreachable.
+	// Health is set only for a node that runs. One that is not in service is treated as down,
+	// except that it may complete the quorum of a move and is never retired.
+	Health health.State
+	// Downtime is how long the node has not been live.
 	Downtime time.Duration
 	// The disk is not limited if DiskCapacityBytes is zero.
 	DiskUsedBytes, DiskCapacityBytes int64
@@ -53,10 +58,12 @@ type Limits struct {
 	// DeadNodeTimeout is the downtime after which a node's replicas are rebuilt.
 	DeadNodeTimeout time.Duration
 	// OutageDelay is added to DeadNodeTimeout while more than a third of the nodes
-	// or a whole zone is unreachable.
+	// or a whole zone is down, or many nodes are unhealthy.
 	OutageDelay time.Duration
 	// MoveTargetTimeout is the downtime after which moves to a node are aborted.
 	MoveTargetTimeout time.Duration
+	// UnhealthyTargetTimeout replaces it for a failed node, for which no restart is under way.
+	UnhealthyTargetTimeout time.Duration
 	// CreationTimeout is the downtime after which new replicas stop waiting for a node:
 	// its creating groups are replaced, and internal groups no longer expect to grow onto it.
 	CreationTimeout time.Duration
@@ -80,17 +87,18 @@ type Limits struct {
 // DefaultLimits returns the limits for the given dead-node timeout.
 func DefaultLimits(deadNodeTimeout time.Duration) Limits {
 	return Limits{
-		DeadNodeTimeout:   deadNodeTimeout,
-		OutageDelay:       2 * deadNodeTimeout,
-		MoveTargetTimeout: min(deadNodeTimeout, 30*time.Second),
-		CreationTimeout:   min(deadNodeTimeout, 3*time.Second),
-		RetirementTimeout: max(deadNodeTimeout, 24*time.Hour),
-		MaxIncomingMoves:  64,
-		MaxOutgoingMoves:  128,
-		MaxIncomingBytes:  16 << 30,
-		MaxOutageRepairs:  16,
-		MaxDiskFraction:   0.85,
-		SoftPeerLimit:     16,
+		DeadNodeTimeout:        deadNodeTimeout,
+		OutageDelay:            2 * deadNodeTimeout,
+		MoveTargetTimeout:      min(deadNodeTimeout, 30*time.Second),
+		UnhealthyTargetTimeout: min(deadNodeTimeout, 10*time.Second),
+		CreationTimeout:        min(deadNodeTimeout, 3*time.Second),
+		RetirementTimeout:      max(deadNodeTimeout, 24*time.Hour),
+		MaxIncomingMoves:       64,
+		MaxOutgoingMoves:       128,
+		MaxIncomingBytes:       16 << 30,
+		MaxOutageRepairs:       16,
+		MaxDiskFraction:        0.85,
+		SoftPeerLimit:          16,
 	}
 }
 

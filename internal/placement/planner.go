@@ -174,6 +174,8 @@ func (p *planner) loadMembers(g *group) {
 		g.members[i] = p.nodesByID[voter.NodeID]
 		if g.members[i].IsLive {
 			g.quorumMargin++
+		} else if g.members[i].isUnhealthy() {
+			g.unhealthyVoterCount++
 		}
 	}
 	g.setLeader(p.nodesByID[g.row.PreferredLeader])

@@ -7,6 +7,12 @@ import (
 	"github.com/churnlog/churnlog/internal/metadata"
 )
 
+// More than minUnhealthyLimit unhealthy nodes, and more than one in nodesPerUnhealthyNode, are an outage.
+const (
+	minUnhealthyLimit     = 2
+	nodesPerUnhealthyNode = 10
+)
+
 // planRequiredMoves plans evacuations, repairs and changes of the replica count,
 // starting with the groups that the fewest further failures would stop.
 func (p *planner) planRequiredMoves() {
@@ -53,7 +59,7 @@ func (p *planner) chooseSource(g *group, isOutage bool) *node {
 func (p *planner) planRequiredMove(g *group, source *node, isOutage bool) Cause {
 	isOversized := len(g.members) > g.targetVoterCount
 	switch {
-	case g.quorumMargin < 0:
+	case !g.mayHaveQuorum():
 		return CauseNoQuorum
 	case source != nil && isOutage && p.isRepairDeferred(source):
 		return CauseOutage
@@ -108,11 +114,12 @@ func (p *planner) explainMissingTarget(g *group) Cause {
 }
 
 // detectOutage reports whether more than a third of the nodes, or all nodes of a zone
-// that has several, are unreachable. Such failures are usually a partition or a power
-// loss that ends with the data intact, and rebuilding it would overload the survivors.
+// that has several, are down, or many are unhealthy. Such failures are usually a partition or
+// a power loss that ends with the data intact, and rebuilding it would overload the survivors.
 func (p *planner) detectOutage() bool {
 	type tally struct{ nodeCount, downCount int }
 	var total tally
+	unhealthyCount := 0
 	tallies := map[*zone]tally{}
 	for _, n := range p.nodes {
 		if n.state == metadata.NodeRemoving || !n.IsLive && p.view.CountReplicas(n.id) == 0 {
@@ -125,7 +132,13 @@ func (p *planner) detectOutage() bool {
 			zoneTally.downCount++
 			total.downCount++
 		}
+		if n.isUnhealthy() {
+			unhealthyCount++
+		}
 		tallies[n.zone] = zoneTally
+	}
+	if unhealthyCount > max(minUnhealthyLimit, total.nodeCount/nodesPerUnhealthyNode) {
+		return true
 	}
 	return 3*total.downCount > total.nodeCount || slices.ContainsFunc(p.zones, func(z *zone) bool {
 		return tallies[z].nodeCount > 1 && tallies[z].downCount == tallies[z].nodeCount
@@ -142,7 +155,7 @@ func (p *planner) isRepairDeferred(n *node) bool {
 func (p *planner) retireNodes() {
 	for _, n := range p.nodes {
 		// Metadata refuses to retire the last active node.
-		isExpired := n.isDownFor(p.limits.RetirementTimeout) && !n.isInMaintenance && p.stayingNodeCount > 0
+		isExpired := n.isDownFor(p.limits.RetirementTimeout) && !n.isUnhealthy() && !n.isInMaintenance && p.stayingNodeCount > 0
 		if (n.state == metadata.NodeRemoving || isExpired) && p.view.CountReplicas(n.id) == 0 {
 			p.emitOperation(metadata.Operation{RetireNode: &metadata.RetireNode{NodeID: n.id, IsDead: isExpired}})
 		}

@@ -212,7 +212,7 @@ func (n *node) startRead() bool {
 
 func (n *node) transferLeadership(target *node) bool {
 	n.scheduleOutput()
-	return n.group.TransferLeadership(target.member.ReplicaID, n.cluster.Now())
+	return n.group.TransferLeadership(target.member.ReplicaID, 0, n.cluster.Now())
 }
 
 func (n *node) install(checkpoint Checkpoint) bool {

@@ -9,8 +9,9 @@ import (
 // transfer is a leader transfer in progress, or zero. The leader appends no
 // configuration meanwhile, so target stays a voter.
 type transfer struct {
-	target   *follower
-	deadline time.Time
+	target       *follower
+	deadline     time.Time
+	phaseTimeout time.Duration
 	// startIndex is the leader's last index when the transfer was requested.
 	startIndex Index
 	// refusesProposals is set once target has synced startIndex. A slow target never gets
@@ -22,14 +23,15 @@ type transfer struct {
 // TransferLeadership starts to hand the group to target. Once target has synced the
 // present log, the leader refuses proposals, waits until its whole log is committed and
 // on target, and then has target start an election. It gives up if either phase exceeds
-// Limits.TransferTimeout. The call fails during another transfer, and unless target is a
-// healthy voter within Limits.MaxLagBytes.
-func (g *Group) TransferLeadership(target identity.ReplicaID, now time.Time) bool {
+// Limits.TransferTimeout plus twice roundTripTime, which is that of the link to target. The call
+// fails during another transfer, and unless target is a healthy voter within Limits.MaxLagBytes.
+func (g *Group) TransferLeadership(target identity.ReplicaID, roundTripTime time.Duration, now time.Time) bool {
 	f := g.leadership.findFollower(target)
 	if f == nil || g.leadership.transfer.target != nil || !f.isVoter || !f.isHealthy() || !g.isNearTail(f) {
 		return false
 	}
-	g.leadership.transfer = transfer{target: f, deadline: now.Add(g.config.Limits.TransferTimeout), startIndex: g.log.getLastIndex()}
+	timeout := g.config.Limits.TransferTimeout + 2*roundTripTime
+	g.leadership.transfer = transfer{target: f, deadline: now.Add(timeout), phaseTimeout: timeout, startIndex: g.log.getLastIndex()}
 	g.advanceTransfer(now)
 	return true
 }
@@ -40,11 +42,22 @@ func (g *Group) advanceTransfer(now time.Time) {
 	case !t.target.isHealthy():
 		*t = transfer{}
 	case !t.refusesProposals && t.target.matchIndex >= t.startIndex:
-		t.refusesProposals, t.deadline = true, now.Add(g.config.Limits.TransferTimeout)
+		t.refusesProposals, t.deadline = true, now.Add(t.phaseTimeout)
 	}
 }
 
 func (g *Group) isTimeoutNowDue(f *follower) bool {
 	t := &g.leadership.transfer
 	return t.target == f && min(f.matchIndex, g.commitIndex) == g.log.getLastIndex() && (!t.hasSentTimeoutNow || f.isMessageDue)
+}
+
+// reachesQuorum reports whether the links to a majority of the voters are up. Otherwise the
+// election of a transfer's target, which has no pre-vote, would only depose the leader.
+func (g *Group) reachesQuorum() bool {
+	configuration := g.getConfiguration()
+	members := configuration.ListMembers()
+	return hasQuorum(configuration, func(replicaID identity.ReplicaID) (bool, diskProof) {
+		voter := members[findMember(members, replicaID)]
+		return voter == g.config.Self || g.config.Peers.GetBootID(voter.NodeID) != 0, proofComplete
+	})
 }

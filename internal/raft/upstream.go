@@ -67,7 +67,7 @@ func (g *Group) handleAppend(message *Message, now time.Time) {
 	switch {
 	case message.Kind == MessageCatchUp && !isAccepted:
 		u.catchUp = &CatchUp{Sources: slices.Clone(message.Sources), MinIndex: message.Position.Index, IsUrgent: message.IsUrgent}
-	case message.Kind == MessageTimeoutNow && isAccepted && g.CanCampaign():
+	case message.Kind == MessageTimeoutNow && isAccepted && g.CanCampaign() && g.reachesQuorum():
 		g.startElection(now)
 	}
 }

@@ -26,6 +26,9 @@ type catchUpState struct {
 // cancels it if ordinary appends have made it unnecessary.
 func (r *replica) updateCatchUp(target *raft.CatchUp) {
 	state := &r.catchUp
+	if target != nil {
+		target.Sources = r.host.selectSources(target.Sources)
+	}
 	switch {
 	case state.isStopping: // the leader repeats its target
 	case target == nil:

@@ -3,11 +3,11 @@ package replica
 import (
 	"encoding/binary"
 	"slices"
-	"time"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/churnlog/churnlog/internal/codec"
+	"github.com/churnlog/churnlog/internal/health"
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/storage"
 )
@@ -28,9 +28,22 @@ type heartbeat struct {
 	DiskLevel          storage.DiskLevel `cbor:"6,keyasint,omitempty"`
 	// IsDiskDegraded says that the sender's disk was recently stalled or faulty.
 	IsDiskDegraded bool `cbor:"7,keyasint,omitempty"`
-	// CommitLatency and IsSlow are the results of the sender's slownessDetector.
-	CommitLatency time.Duration `cbor:"8,keyasint,omitempty"`
-	IsSlow        bool          `cbor:"9,keyasint,omitempty"`
+	// IsSlow says that the sender should not lead. It serves nodes that receive no health
+	// verdicts, because they or their source run an earlier release. That release also uses key 8.
+	IsSlow bool        `cbor:"9,keyasint,omitempty"`
+	Echo   health.Echo `cbor:"10,keyasint"`
+}
+
+// getHealth returns what the sender says of itself.
+func (m *heartbeat) getHealth() health.State {
+	switch {
+	case m.IsDiskDegraded:
+		return health.DiskFaulty
+	case m.IsSlow:
+		return health.Slow
+	default:
+		return health.Healthy
+	}
 }
 
 // heartbeatState is what a node keeps per peer for heartbeats.
@@ -43,10 +56,8 @@ type heartbeatState struct {
 	hasDigestMismatch  bool
 	requestsHashes     bool
 	declinesLeadership bool
-	isDiskDegraded     bool
 	diskLevel          storage.DiskLevel
-	commitLatency      time.Duration
-	isSlow             bool
+	announcedHealth    health.State
 }
 
 // hashLeadership identifies the observed (group, term) pair.
@@ -76,9 +87,9 @@ func (h *Host) BuildHeartbeat(to identity.NodeID) []byte {
 		HasHashes:          true,
 		DeclinesLeadership: h.declinesLeadership(),
 		DiskLevel:          h.config.Store.GetDiskLevel(),
-		IsDiskDegraded:     h.disk.isDegraded,
-		CommitLatency:      h.slowness.latency,
-		IsSlow:             h.slowness.isSlow,
+		IsDiskDegraded:     h.config.Health.HasRecentDiskFault(),
+		IsSlow:             h.config.Health.GetLocalState() >= health.Slow,
+		Echo:               h.config.Health.BuildEcho(to, h.config.Loop.Now()),
 	}
 	if p := h.peers[to]; p != nil {
 		message.Digest, message.RequestsHashes, message.HasHashes = p.ledDigest, p.hasDigestMismatch, p.requestsHashes
@@ -102,24 +113,23 @@ func (p *peer) listLeadershipHashes() []uint64 {
 
 // HandleHeartbeat implements transport.Receiver.
 func (h *Host) HandleHeartbeat(from identity.NodeID, payload []byte) {
-	p := h.peers[from]
-	if p == nil {
-		return
-	}
 	message, err := codec.Unmarshal[heartbeat](payload)
 	if err != nil {
 		h.config.Logger.Error("dropped a malformed heartbeat", "peer_node_id", from, "error", err)
 		return
 	}
+	now, p := h.config.Loop.Now(), h.peers[from]
+	h.config.Health.RecordEcho(from, message.Echo, now)
+	if p == nil {
+		return
+	}
 	p.hasDigestMismatch = message.Digest != p.followedDigest
 	p.requestsHashes, p.declinesLeadership = message.RequestsHashes, message.DeclinesLeadership
-	p.isDiskDegraded = message.IsDiskDegraded
-	p.commitLatency, p.isSlow = message.CommitLatency, message.IsSlow
+	p.announcedHealth = message.getHealth()
 	h.setPeerDiskLevel(p, message.DiskLevel)
 	if !p.hasDigestMismatch || !message.HasHashes {
 		return
 	}
-	now := h.config.Loop.Now()
 	for _, r := range p.replicas {
 		// A replica in a later term than observed has already left that leader.
 		if r.observed.leader != (Leader{NodeID: from, Term: r.group.GetTerm()}) {

@@ -19,6 +19,7 @@ import (
 	"github.com/gammazero/deque"
 
 	"github.com/churnlog/churnlog/internal/catchup"
+	"github.com/churnlog/churnlog/internal/health"
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/pacing"
 	"github.com/churnlog/churnlog/internal/raft"
@@ -45,6 +46,8 @@ type Config struct {
 	Logger    *slog.Logger
 	Store     *storage.Store
 	Transport *transport.Transport
+	// Health receives the measurements of links and of the disk, and ranks the nodes as leaders.
+	Health *health.Monitor
 	// NewMachine returns an empty state machine whose files belong in directory.
 	NewMachine func(assignment Assignment, directory string) statemachine.Machine
 	// GetAgreedTime returns the argument of Machine.PlanCommand.
@@ -98,8 +101,6 @@ type Host struct {
 
 	isStopping bool
 	isFrozen   bool
-	disk       diskHealth
-	slowness   slownessDetector
 	latency    pacing.Meter
 	stats      Stats
 
@@ -202,8 +203,7 @@ func (h *Host) runCallbacks() {
 
 func (h *Host) runMaintenance() {
 	now := h.config.Loop.Now()
-	h.updateDiskHealth(now)
-	h.updateSlowness(now)
+	h.sampleDisk(now)
 	h.window.startEpoch()
 	hasRecovered := h.nodeID != 0 && h.reconciliation == nil
 	for _, r := range h.sortedReplicas {

@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"math"
 	"slices"
 	"time"
 
+	"github.com/churnlog/churnlog/internal/health"
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/raft"
 )
@@ -65,10 +67,10 @@ func (h *Host) hasRemainingPeer() bool {
 // isHandingOver reports whether the replica has yet to transfer its leadership, or to
 // learn the result of an election, which it passes on to clients.
 func (r *replica) isHandingOver() bool {
-	return r.holdDeadline.After(r.host.config.Loop.Now()) || (r.isLeader() && r.chooseSuccessor() != 0)
+	return r.holdDeadline.After(r.host.config.Loop.Now()) || (r.isLeader() && !r.chooseSuccessor().IsZero())
 }
 
-func (h *Host) declinesLeadership() bool { return h.isStopping || h.disk.isStalled }
+func (h *Host) declinesLeadership() bool { return h.isStopping || h.isDiskStalled() }
 
 // isLeaving reports whether the open move or the configuration removes member.
 func (r *replica) isLeaving(member identity.Member) bool {
@@ -84,7 +86,7 @@ func (r *replica) mustYield() bool {
 
 func (r *replica) isLeadershipMisplaced() bool {
 	return r.assignment.PreferredLeader != r.host.nodeID || r.mustYield() || r.isLocalDiskFull() ||
-		r.host.disk.isDegraded || r.host.slowness.isSlow
+		r.host.config.Health.GetLocalState() != health.Healthy
 }
 
 func (r *replica) transferMisplacedLeadership(now time.Time) {
@@ -95,20 +97,21 @@ func (r *replica) transferMisplacedLeadership(now time.Time) {
 		r.host.timers.schedule(r, r.leadership.earliestYieldAt)
 		return
 	}
-	if successor := r.chooseSuccessor(); successor != 0 && r.group.TransferLeadership(successor, now) {
+	successor := r.chooseSuccessor()
+	if !successor.IsZero() && r.group.TransferLeadership(successor.ReplicaID, r.host.config.Health.GetRoundTripTime(successor.NodeID, now), now) {
 		r.leadership.nextTransferAt = now.Add(transferRetryInterval)
 		r.host.stats.LeaderTransferCount++
 	}
 }
 
-// chooseSuccessor returns one of the best voters that can lead, or 0 if there is none
+// chooseSuccessor returns one of the best voters that can lead, or zero if there is none
 // or the leader is as good and need not yield.
-func (r *replica) chooseSuccessor() identity.ReplicaID {
+func (r *replica) chooseSuccessor() identity.Member {
 	minRank := 0
 	if !r.mustYield() {
 		minRank = r.rankLeader(r.host.nodeID) + 1
 	}
-	var candidates []identity.ReplicaID
+	var candidates []identity.Member
 	for follower := range r.group.Followers() {
 		rank := r.rankLeader(follower.Member.NodeID)
 		if rank < minRank || !r.canLead(follower) {
@@ -117,33 +120,28 @@ func (r *replica) chooseSuccessor() identity.ReplicaID {
 		if rank > minRank {
 			minRank, candidates = rank, candidates[:0]
 		}
-		candidates = append(candidates, follower.Member.ReplicaID)
+		candidates = append(candidates, follower.Member)
 	}
 	if len(candidates) == 0 {
-		return 0
+		return identity.Member{}
 	}
 	// A random choice spreads the groups of this node over its peers.
 	return candidates[r.host.config.Random.IntN(len(candidates))]
 }
 
 // rankLeader orders this node and its peers: by free disk space, without which a leader
-// takes no appends, then by disk health, then by speed, and then by the controller's preference.
+// takes no appends, then by health, and then by the controller's preference.
 func (r *replica) rankLeader(nodeID identity.NodeID) int {
-	diskLevel, isDiskDegraded, isSlow := r.host.config.Store.GetDiskLevel(), r.host.disk.isDegraded, r.host.slowness.isSlow
+	const healthRankCount = math.MaxUint8 + 1
+	diskLevel := r.host.config.Store.GetDiskLevel()
 	if p := r.host.peers[nodeID]; p != nil {
-		diskLevel, isDiskDegraded, isSlow = p.diskLevel, p.isDiskDegraded, p.isSlow
+		diskLevel = p.diskLevel
 	}
-	rank := 0
+	rank := healthRankCount - 1 - int(r.host.getHealth(nodeID))
 	if diskLevel < r.getRefusalLevel() || !r.isDiskLimited() {
-		rank += 8
+		rank += healthRankCount
 	}
-	if !isDiskDegraded {
-		rank += 4
-	}
-	if !isSlow {
-		rank += 2
-	}
-	if nodeID == r.assignment.PreferredLeader {
+	if rank *= 2; nodeID == r.assignment.PreferredLeader {
 		rank++
 	}
 	return rank

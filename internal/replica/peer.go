@@ -70,11 +70,13 @@ func (h *Host) isReachable(nodeID identity.NodeID) bool {
 
 // HandlePeerUp implements transport.Observer.
 func (h *Host) HandlePeerUp(nodeID identity.NodeID) {
+	h.config.Health.OpenLink(nodeID, h.config.Loop.Now())
 	h.handleLinkChange(nodeID, (*raft.Group).HandlePeerUp)
 }
 
 // HandlePeerDown implements transport.Observer.
 func (h *Host) HandlePeerDown(nodeID identity.NodeID) {
+	h.config.Health.CloseLink(nodeID)
 	h.handleLinkChange(nodeID, (*raft.Group).HandlePeerDown)
 }
 
@@ -123,7 +125,7 @@ func (h *Host) HandleMessages(from identity.NodeID, payload []byte) {
 
 func (r *replica) sendMessage(message *raft.Message) {
 	var outbox *codec.Gather
-	if !r.isWithheld(message) && !r.host.isFutilePreVote(message) {
+	if !r.isWithheld(message) && !r.host.isUnwinnablePreVote(message) {
 		outbox = r.host.config.Transport.GetOutbox(message.To.NodeID, getMaxMessageDelay(message))
 	}
 	if outbox == nil {

@@ -160,7 +160,6 @@ func (r *replica) finishAppendedProposals(entry *raft.Entry, result statemachine
 		first.Result = result
 		if r.assignment.Kind == statemachine.KindPartition {
 			r.host.latency.RecordAppend(first.request.startTime, now)
-			r.host.slowness.recordCommit(now.Sub(first.request.startTime))
 		}
 		r.host.finishProposal(queue.appended.PopFront(), r.observed.leader, nil)
 	case first.position.Term < entry.Term:

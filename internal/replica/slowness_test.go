@@ -35,7 +35,7 @@ func countSlowNodes(cluster *coretest.Cluster) (count int) {
 	return count
 }
 
-func TestSlowNodeLeadsNothingDuringGrowingProbations(t *testing.T) {
+func TestSlowNodeLeadsNothingForAsLongAsItIsSlow(t *testing.T) {
 	t.Parallel()
 	cluster, workload := startLoadedCluster(t)
 	slowNode := cluster.Nodes[2]
@@ -44,13 +44,12 @@ func TestSlowNodeLeadsNothingDuringGrowingProbations(t *testing.T) {
 
 	delayMessages(cluster, 70*time.Millisecond, slowNode)
 	require.InDelta(t, 5.5, cluster.WaitUntil("the node leads nothing", hasHandedOver).Seconds(), 1.5)
-	require.InDelta(t, 11, cluster.WaitUntil("a leader returns", isLeading).Seconds(), 2)
-	cluster.WaitUntil("the node leads nothing again", hasHandedOver)
 	cluster.WaitUntilBalanced()
-	require.False(t, cluster.Simulator.RunUntil(15*time.Second, isLeading), "the second probation is longer")
+	require.False(t, cluster.Simulator.RunUntil(30*time.Second, isLeading))
 
 	require.Less(t, workload.Finish(), 500*time.Millisecond)
-	require.Less(t, cluster.WaitUntil("a leader returns without load", isLeading), 5*time.Second)
+	cluster.Fabric.Heal()
+	require.InDelta(t, 12, cluster.WaitUntil("a leader returns", isLeading).Seconds(), 2)
 }
 
 func TestNodesThatAreEquallySlowKeepTheirLeaders(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/churnlog/churnlog/internal/codec"
+	"github.com/churnlog/churnlog/internal/health"
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/raft"
 	"github.com/churnlog/churnlog/internal/statemachine"
@@ -41,8 +42,8 @@ type Status struct {
 	// HealthyVoterCount is, on a leader, the number of voters that are reachable,
 	// caught up and not recovering.
 	HealthyVoterCount int
-	// IsPreferredLeaderSlow is set while another node is the preferred leader and has Stats.IsSlow.
-	IsPreferredLeaderSlow bool
+	// IsPreferredLeaderDegraded is set while the health of the preferred leader is degraded.
+	IsPreferredLeaderDegraded bool
 	// IsOutOfSpace is set on a leader that refuses commands with ErrDiskFull.
 	IsOutOfSpace bool
 	// SizeBytes is the size of the machine's files.
@@ -64,7 +65,7 @@ type Stats struct {
 	ThrottledGroupCount int
 	// IsDiskDegraded means that the node avoids leadership because its disk was recently stalled or faulty.
 	IsDiskDegraded bool
-	// IsSlow means that the node avoids leadership because it committed much more slowly than its peers.
+	// IsSlow means that the node avoids leadership because its round trips or syncs are much longer than those of other nodes.
 	IsSlow bool
 
 	ProposalCount       uint64
@@ -102,28 +103,28 @@ func (h *Host) ListStatuses() []Status {
 
 func (r *replica) getStatus() Status {
 	return Status{
-		GroupID:                r.assignment.GroupID,
-		ReplicaID:              r.assignment.ReplicaID,
-		Role:                   r.group.GetRole(),
-		IsRecovering:           r.group.IsRecovering(),
-		IsServing:              r.observed.isServing,
-		IsTransferring:         r.group.IsTransferring(),
-		IsSealed:               r.observed.isSealed,
-		Term:                   r.observed.leader.Term,
-		Leader:                 r.observed.leader,
-		Configuration:          r.observed.configuration,
-		CommittedConfiguration: r.observed.committedConfiguration,
-		LastPosition:           r.group.GetLastPosition(),
-		CommittedPosition:      r.group.GetCommittedPosition(),
-		CanCampaign:            r.group.CanCampaign(),
-		AssignedGeneration:     r.getAssignedGeneration(),
-		AppliedIndex:           r.appliedIndex,
-		HealthyVoterCount:      r.observed.healthyVoterCount,
-		IsPreferredLeaderSlow:  r.isPreferredLeaderSlow(),
-		IsOutOfSpace:           r.isLeader() && r.isOutOfSpace(),
-		SizeBytes:              r.sizeBytes,
-		AppliedBytes:           r.appliedBytes,
-		Machine:                r.machine,
+		GroupID:                   r.assignment.GroupID,
+		ReplicaID:                 r.assignment.ReplicaID,
+		Role:                      r.group.GetRole(),
+		IsRecovering:              r.group.IsRecovering(),
+		IsServing:                 r.observed.isServing,
+		IsTransferring:            r.group.IsTransferring(),
+		IsSealed:                  r.observed.isSealed,
+		Term:                      r.observed.leader.Term,
+		Leader:                    r.observed.leader,
+		Configuration:             r.observed.configuration,
+		CommittedConfiguration:    r.observed.committedConfiguration,
+		LastPosition:              r.group.GetLastPosition(),
+		CommittedPosition:         r.group.GetCommittedPosition(),
+		CanCampaign:               r.group.CanCampaign(),
+		AssignedGeneration:        r.getAssignedGeneration(),
+		AppliedIndex:              r.appliedIndex,
+		HealthyVoterCount:         r.observed.healthyVoterCount,
+		IsPreferredLeaderDegraded: r.isPreferredLeaderDegraded(),
+		IsOutOfSpace:              r.isLeader() && r.isOutOfSpace(),
+		SizeBytes:                 r.sizeBytes,
+		AppliedBytes:              r.appliedBytes,
+		Machine:                   r.machine,
 	}
 }
 
@@ -161,7 +162,8 @@ func (h *Host) GetStats() Stats {
 			stats.ThrottledGroupCount++
 		}
 	}
-	stats.IsDiskDegraded = h.disk.isDegraded
-	stats.IsSlow = h.slowness.isSlow
+	state := h.config.Health.GetState(h.nodeID)
+	stats.IsDiskDegraded = h.config.Health.HasRecentDiskFault()
+	stats.IsSlow = state == health.Slow || state == health.DiskSlow || state == health.Delayed
 	return stats
 }

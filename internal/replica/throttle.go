@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/churnlog/churnlog/internal/health"
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/raft"
 	"github.com/churnlog/churnlog/internal/storage"
@@ -105,7 +106,7 @@ func (r *replica) canThrottleFor(followerID identity.ReplicaID) bool {
 func (r *replica) benefitsFromThrottle(follower raft.FollowerStatus) bool {
 	p := r.host.peers[follower.Member.NodeID]
 	return !follower.IsHealthy && r.host.isReachable(follower.Member.NodeID) &&
-		p != nil && p.diskLevel == storage.DiskNormal && !p.isDiskDegraded
+		p != nil && p.diskLevel == storage.DiskNormal && p.announcedHealth != health.DiskFaulty
 }
 
 // requestThrottle ignores the outcome, because the transfer repeats its call.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/churnlog/churnlog/internal/health"
 	"github.com/churnlog/churnlog/internal/controller"
 	"github.com/churnlog/churnlog/internal/partition"
 )
@@ -107,6 +108,13 @@ func (probe *statusProbe) findBlocker() error {
 	}
 	if !probe.status.IsBalanced || probe.status.ViewVersion != s.view.Version {
 		return fmt.Errorf("the cluster is not balanced: %q", probe.status.Blockers)
+	}
+	// A node that recovers later would receive replicas and leaders.
+	for _, p := range s.listProcesses() {
+		if state := p.Health.GetLocalState(); state != health.Healthy {
+			probe.status.IsBalanced = false
+			return fmt.Errorf("%s is %v", p.machine.hostName, state)
+		}
 	}
 	return nil
 }
