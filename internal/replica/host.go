@@ -81,9 +81,10 @@ type Host struct {
 	// Invariant: peers has exactly the nodes that some replica lists in its peerIDs.
 	peers map[identity.NodeID]*peer
 	// fullPeerCount is the number of peers whose disk level is at least DiskFull.
-	fullPeerCount int
-	isRetired     func(identity.ReplicaID) bool
-	observers     []func(identity.GroupID)
+	fullPeerCount      int
+	announcedDiskLevel storage.DiskLevel
+	isRetired          func(identity.ReplicaID) bool
+	observers          []func(identity.GroupID)
 
 	iteration      *sched.Trigger
 	reconciliation *reconciliation // waits for the next iteration
@@ -156,6 +157,7 @@ func (h *Host) runIteration() {
 	h.prober.advance(now)  // after the entries, so that a probe follows them in their frame
 	h.processReplicas(now) // those whose reads need a round of their own
 	h.batch.finishIteration(now)
+	h.announceDiskLevel()
 	h.config.Transport.Flush()
 	h.config.Store.Flush()
 	h.runCallbacks()

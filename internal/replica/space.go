@@ -41,6 +41,14 @@ func (h *Host) setPeerDiskLevel(p *peer, level storage.DiskLevel) {
 	}
 }
 
+// announceDiskLevel does not wait for the periodic heartbeat, until which leaders would keep filling the disk.
+func (h *Host) announceDiskLevel() {
+	if level := h.config.Store.GetDiskLevel(); level != h.announcedDiskLevel {
+		h.announcedDiskLevel = level
+		h.config.Transport.SendHeartbeats()
+	}
+}
+
 func (r *replica) isDiskLimited() bool { return r.assignment.Kind != statemachine.KindMetadata }
 
 // getRefusalLevel returns the level at which rule 1 applies.
