@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -44,8 +45,9 @@ func newConsumerGroupDescribeCommand() *cobra.Command {
 
 The lag is the number of retained records from the committed offset on. Without a
 committed offset, all retained records count.`,
-		Example: "  churnlog consumer-group describe billing\n  churnlog consumer-group describe billing --json | jq .lag",
-		Args:    requireArguments("NAME"),
+		Example:     "  churnlog consumer-group describe billing\n  churnlog consumer-group describe billing --json | jq .lag",
+		Args:        requireArguments("NAME"),
+		Annotations: map[string]string{textArgumentsAnnotation: ""},
 	}
 	options := addClientFlags(command)
 	command.ValidArgsFunction = options.completeArguments(listConsumerGroupNames)
@@ -67,8 +69,9 @@ func newConsumerGroupDeleteCommand() *cobra.Command {
 		Long: `Delete a consumer group that has no members, and its committed offsets.
 
 The command prints the offsets that it deletes. Records are not affected.`,
-		Example: "  churnlog consumer-group delete billing",
-		Args:    requireArguments("NAME"),
+		Example:     "  churnlog consumer-group delete billing",
+		Args:        requireArguments("NAME"),
+		Annotations: map[string]string{textArgumentsAnnotation: ""},
 	}
 	options := addClientFlags(command)
 	command.ValidArgsFunction = options.completeArguments(listConsumerGroupNames)
@@ -82,7 +85,8 @@ The command prints the offsets that it deletes. Records are not affected.`,
 	return command
 }
 
-// callConsumerGroup validates name and calls method for that group.
+// callConsumerGroup validates name and calls method for that group. A name may contain
+// any bytes, so surrounding white space is ignored only if no group has the exact name.
 func callConsumerGroup(
 	command *cobra.Command, options *clientOptions, name string,
 	method func(*admin.Client, context.Context, string) (admin.ConsumerGroup, error),
@@ -91,7 +95,11 @@ func callConsumerGroup(
 		return admin.ConsumerGroup{}, usageError{err}
 	}
 	return callCluster(command, options, func(ctx context.Context, client *admin.Client) (admin.ConsumerGroup, error) {
-		return method(client, ctx, name)
+		group, err := method(client, ctx, name)
+		if trimmed := trimInput(name); errors.Is(err, coordinator.ErrGroupNotFound) && trimmed != name && trimmed != "" {
+			return method(client, ctx, trimmed)
+		}
+		return group, err
 	})
 }
 

@@ -40,7 +40,7 @@ func TestConsumerGroupCommandsShowLagAndDelete(t *testing.T) {
 
 	var offsets kadm.Offsets
 	offsets.AddOffset("events", 0, 1, -1)
-	for _, name := range []string{"/", "..", "a/../b c?d#e%", "\x1b[2Jred"} {
+	for _, name := range []string{"/", "..", "a/../b c?d#e%", "\x1b[2Jred", " billing ", " "} {
 		require.NoError(t, kadm.NewClient(consumer).CommitAllOffsets(ctx, name, offsets))
 		require.Equal(t, name, requireDocument[admin.ConsumerGroupList](shell, "consumer-group list").ConsumerGroups[0].Name)
 		require.NotContains(t, shell.requireExit(exitSuccess, "consumer-group list").stdout, "\x1b")

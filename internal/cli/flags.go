@@ -16,6 +16,8 @@ const (
 	environmentPrefix = "CHURNLOG_"
 	// textType is the type of a flag whose spaces and tabs are significant.
 	textType = "text"
+	// textArgumentsAnnotation marks a command that receives its positional arguments untrimmed.
+	textArgumentsAnnotation = "text_arguments"
 )
 
 // applyEnvironment sets each flag that the command line omits from its environment

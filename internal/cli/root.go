@@ -46,8 +46,10 @@ func Run(ctx context.Context, process Process) int {
 	configureCompletions(root, process.Getenv)
 	isParsed := false
 	root.PersistentPreRunE = func(command *cobra.Command, arguments []string) error {
-		for index, argument := range arguments {
-			arguments[index] = trimInput(argument)
+		if _, keepsWhiteSpace := command.Annotations[textArgumentsAnnotation]; !keepsWhiteSpace {
+			for index, argument := range arguments {
+				arguments[index] = trimInput(argument)
+			}
 		}
 		err := cmp.Or(applyEnvironment(command.Flags(), process.Getenv), command.ValidateRequiredFlags(), command.ValidateFlagGroups())
 		isParsed = err == nil
