@@ -33,6 +33,7 @@ func (s *server) getCluster(request *http.Request) (Cluster, error) {
 		UnderReplicatedGroupCount: status.UnderReplicatedGroupCount,
 		ReconfiguringGroupCount:   status.ReconfiguringGroupCount,
 		Blockers:                  append([]string{}, status.Blockers...), // never null
+		Warnings:                  append([]string{}, status.Warnings...),
 		Nodes:                     nodes,
 	}, nil
 }
@@ -54,6 +55,7 @@ func describeNode(node controller.NodeStatus) Node {
 		DiskTotalBytes: node.DiskTotalBytes,
 		Problems:       node.Problems,
 
+		ClockSkewMillis:          node.Clock.Skew.Milliseconds(),
 		MaintenanceEndUnixMillis: node.MaintenanceEndUnixMillis,
 	}
 }

@@ -20,6 +20,8 @@ type Cluster struct {
 
 	// Blockers says why the three conditions do not all hold.
 	Blockers []string `json:"blockers"`
+	// Warnings describes problems that affect none of them.
+	Warnings []string `json:"warnings"`
 	// Nodes is sorted by name, then newest incarnation first.
 	Nodes []Node `json:"nodes"`
 }
@@ -55,6 +57,8 @@ type Node struct {
 	DiskTotalBytes int64             `json:"disk_total_bytes"`
 	// MaintenanceEndUnixMillis is when the node's maintenance expires, or 0 outside one.
 	MaintenanceEndUnixMillis int64 `json:"maintenance_end_ms"`
+	// ClockSkewMillis is how far the node's clock is ahead of the cluster time.
+	ClockSkewMillis int64 `json:"clock_skew_ms"`
 	// Problems is that of controller.NodeStatus.
 	Problems []string `json:"problems,omitempty"`
 }

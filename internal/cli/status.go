@@ -83,6 +83,9 @@ func formatCluster(cluster admin.Cluster) string {
 	for _, blocker := range cluster.Blockers {
 		rows = append(rows, []any{"Blocker:", blocker})
 	}
+	for _, warning := range cluster.Warnings {
+		rows = append(rows, []any{"Warning:", warning})
+	}
 	return formatTable(rows) + "\n" + formatNodes(cluster.Nodes)
 }
 

@@ -34,5 +34,5 @@ func (a *Agent) describeHealth() controller.NodeHealth {
 			})
 		}
 	}
-	return controller.NewNodeHealth(a.GetNodeID(), groups)
+	return controller.NewNodeHealth(a.GetNodeID(), groups, a.config.Clock.GetHealth())
 }

@@ -1,8 +1,10 @@
 package controller
 
 import (
+	"slices"
 	"time"
 
+	"github.com/churnlog/churnlog/internal/clustertime"
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/metadata"
 )
@@ -20,4 +22,32 @@ func (c *Controller) listClockNodeIDs() []identity.NodeID {
 		node, _ := c.view.GetNode(m.id)
 		return node.State != metadata.NodeRemoving && (c.view.CountReplicas(m.id) > 0 || c.getDowntime(m.id) < absentNodeDowntime)
 	})
+}
+
+// describeClocks returns the warnings about the clocks of nodes.
+func describeClocks(nodes []NodeStatus) []string {
+	var skewed, withoutAgreement findings
+	for _, node := range nodes {
+		if clustertime.IsSkewed(node.Clock.Skew) {
+			skewed.add("%s (ID %d) is %s", node.Name, node.ID, formatSkew(node.Clock.Skew))
+		}
+		if node.Clock.LacksAgreement {
+			withoutAgreement.add("%s (ID %d)", node.Name, node.ID)
+		}
+	}
+	return slices.Concat(
+		skewed.describe("nodes with clock skew (check their time synchronization)"),
+		withoutAgreement.describe("nodes that expire nothing by time, because no majority of the clocks agrees"),
+	)
+}
+
+func formatSkew(skew time.Duration) string {
+	magnitude := skew.Abs().Round(time.Second)
+	if magnitude >= time.Hour {
+		magnitude = magnitude.Round(time.Minute)
+	}
+	if skew < 0 {
+		return magnitude.String() + " behind"
+	}
+	return magnitude.String() + " ahead"
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/churnlog/churnlog/internal/clustertime"
 	"github.com/churnlog/churnlog/internal/codec"
 	"github.com/churnlog/churnlog/internal/health"
 	"github.com/churnlog/churnlog/internal/identity"
@@ -66,12 +67,13 @@ func (p Poll) Forward(t *transport.Transport, nodeIDs []identity.NodeID, done fu
 type NodeHealth struct {
 	NodeID identity.NodeID `cbor:"1,keyasint"`
 	// EncodedGroups is a list of GroupHealth, which no event loop has to decode.
-	EncodedGroups []byte `cbor:"2,keyasint"`
+	EncodedGroups []byte             `cbor:"2,keyasint"`
+	Clock         clustertime.Health `cbor:"20,keyasint"`
 }
 
 // NewNodeHealth returns the answer of a node that leads groups.
-func NewNodeHealth(nodeID identity.NodeID, groups []GroupHealth) NodeHealth {
-	return NodeHealth{NodeID: nodeID, EncodedGroups: codec.Marshal(groups)}
+func NewNodeHealth(nodeID identity.NodeID, groups []GroupHealth, clock clustertime.Health) NodeHealth {
+	return NodeHealth{NodeID: nodeID, EncodedGroups: codec.Marshal(groups), Clock: clock}
 }
 
 // GroupHealth is a leader's description of its group at the time of a poll.
@@ -162,6 +164,7 @@ func (c *Controller) summarizePoll(responses pollResponses, done func(Status, er
 		node.isConfirmed = hasAnswered && m.isLive
 		node.IsLive = m.isLive || c.isAwaitingContact(nodeID)
 		node.health, node.healthReason = m.getHealth(), c.explainHealth(nodeID)
+		node.Clock = responses[nodeID].Clock
 		node.DiskUsedBytes, node.DiskTotalBytes = m.disk.UsedBytes, m.disk.TotalBytes
 	}
 	c.config.WorkQueue.Post(func() {

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"github.com/churnlog/churnlog/internal/clustertime"
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/metadata"
 	"github.com/churnlog/churnlog/internal/network"
@@ -28,6 +29,8 @@ type Status struct {
 	// Blockers explains, in a bounded number of sentences, why the three conditions
 	// do not all hold. It is empty exactly if IsBalanced.
 	Blockers []string `cbor:"7,keyasint"`
+	// Warnings describes problems that affect none of the three conditions.
+	Warnings []string `cbor:"20,keyasint,omitempty"`
 
 	GroupCount                int `cbor:"8,keyasint"`
 	LeaderlessGroupCount      int `cbor:"9,keyasint"`
@@ -59,13 +62,16 @@ type NodeStatus struct {
 	DiskTotalBytes int64 `cbor:"11,keyasint"`
 	// MaintenanceEndUnixMillis is that of metadata.Node.
 	MaintenanceEndUnixMillis int64 `cbor:"24,keyasint,omitempty"`
-	// Problems lists what is wrong with a live node. Status.Blockers has the details.
+	// Problems lists what is wrong with a live node. Status.Blockers and Status.Warnings have the details.
 	Problems []string `cbor:"25,keyasint,omitempty"`
+	// Clock is zero unless the node has answered.
+	Clock clustertime.Health `cbor:"26,keyasint"`
 }
 
 // The values in NodeStatus.Problems. Users see them unchanged.
 const (
-	ProblemDiskFull = "disk-full"
+	ProblemDiskFull  = "disk-full"
+	ProblemClockSkew = "clock-skew"
 )
 
 // DescribeNodeState returns the NodeStatus.State of a node of view.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/churnlog/churnlog/internal/clustertime"
 	"github.com/churnlog/churnlog/internal/health"
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/metadata"
@@ -115,6 +116,7 @@ func (s *survey) summarize(plan placement.Plan) Status {
 		Nodes:                     s.inspectNodes(),
 		Writes:                    new(s.writes),
 	}
+	status.Warnings = describeClocks(status.Nodes)
 	s.evaluateConditions(&status, plan)
 	return status
 }
@@ -198,6 +200,9 @@ func (s *survey) inspectNodes() []NodeStatus {
 		if node.IsLive && node.DiskTotalBytes > 0 && 100*node.DiskUsedBytes >= int64(s.view.Settings.DiskLimitPercent)*node.DiskTotalBytes {
 			s.addNode(&s.fullNodes, row.ID)
 			node.Problems = append(node.Problems, ProblemDiskFull)
+		}
+		if clustertime.IsSkewed(node.Clock.Skew) {
+			node.Problems = append(node.Problems, ProblemClockSkew)
 		}
 		if node.isAwaited {
 			s.addNode(&s.awaitedNodes, row.ID)

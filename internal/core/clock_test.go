@@ -131,6 +131,20 @@ func TestRetentionWorksWithoutController(t *testing.T) {
 	require.Greater(t, age, 59*time.Second)
 }
 
+func TestStatusWarnsWhileTwoClocksDisagree(t *testing.T) {
+	cluster := coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: 2})
+	cluster.Simulator.RunFor(controller.ReportInterval / 2) // no exchange is in progress
+	cluster.Nodes[1].SetWallOffset(-time.Minute)
+	cluster.Simulator.RunFor(20 * time.Second)
+	require.Equal(t, []string{
+		"nodes with clock skew (check their time synchronization): host-2 (ID 2) is 1m0s behind",
+		"nodes that expire nothing by time, because no majority of the clocks agrees: host-2 (ID 2)",
+	}, cluster.WaitUntilBalanced().Warnings)
+
+	cluster.Nodes[1].SetWallOffset(0)
+	cluster.WaitForStatus("free of warnings", func(status controller.Status) bool { return len(status.Warnings) == 0 })
+}
+
 func TestWrongClocksExpireNoConsumerGroup(t *testing.T) {
 	runWithClockFaults(t, func(t *testing.T, f *clockFixture) {
 		executeRequest := func(request coordinator.Request) coordinator.Response {

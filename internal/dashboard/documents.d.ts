@@ -35,6 +35,7 @@ declare namespace api {
     under_replicated_group_count: number;
     reconfiguring_group_count: number;
     blockers: string[];
+    warnings?: string[];
     nodes: Node[];
   }
 

@@ -40,7 +40,7 @@ export function describeHealth(cluster) {
 export function createHealth() {
   const summary = createElement("div", { role: "status" });
   const figures = createElement("dl", { class: "figures" });
-  const blockers = createElement("ul", { class: "blockers", "aria-label": "Blockers" });
+  const blockers = createElement("ul", { class: "blockers", "aria-label": "Blockers and warnings" });
   return {
     element: createElement("section", { class: "card health", "aria-label": "Health" }, summary, figures, blockers),
     /** @param {api.Cluster} cluster */
@@ -48,7 +48,7 @@ export function createHealth() {
       const { title, severity, text } = describeHealth(cluster);
       updateChildren(summary, createElement("h2", { class: severity }, title), createElement("p", {}, text));
       updateChildren(figures, ...createFigures(cluster));
-      updateChildren(blockers, ...cluster.blockers.map(createBlockerItem));
+      updateChildren(blockers, ...cluster.blockers.concat(cluster.warnings ?? []).map(createBlockerItem));
     },
   };
 }

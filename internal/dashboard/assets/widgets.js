@@ -7,7 +7,7 @@ import { NO_VALUE } from "./format.js";
 /** The states of nodes, moves, topics, partitions and consumer groups, and the kinds of events, worst first. */
 const STATES_BY_SEVERITY = Object.entries({
   critical: ["unreachable", "leaderless", "blocked", "disk-full"],
-  warning: ["draining", "removing", "maintenance", "degraded", "aborting", "deleting"],
+  warning: ["clock-skew", "draining", "removing", "maintenance", "degraded", "aborting", "deleting"],
   info: ["copying", "reconfiguring", "moving", "creating", "PreparingRebalance", "CompletingRebalance"],
   neutral: ["queued", "planned", "drained", "retired", "Empty"],
   ok: ["active", "joined", "reachable", "online", "Stable"],
