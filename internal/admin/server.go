@@ -9,7 +9,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"net"
 	"net/http"
 	"strings"
 	"time"
@@ -25,8 +24,9 @@ import (
 )
 
 const (
-	headerTimeout     = 10 * time.Second
-	serverIdleTimeout = 2 * time.Minute
+	// requestReadTimeout limits the time to receive a request, with its body.
+	requestReadTimeout = 10 * time.Second
+	serverIdleTimeout  = 2 * time.Minute
 )
 
 // Config holds the dependencies of the server.
@@ -61,17 +61,18 @@ func NewServer(config Config) *http.Server {
 		}
 	}
 	return &http.Server{
-		Handler:           s,
-		ReadHeaderTimeout: headerTimeout,
-		IdleTimeout:       serverIdleTimeout,
-		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
-			return context.WithValue(ctx, connKey{}, conn)
-		},
-		ErrorLog: slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
+		Handler:     s,
+		ReadTimeout: requestReadTimeout,
+		IdleTimeout: serverIdleTimeout,
+		ConnContext: attachConnection,
+		ErrorLog:    slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
 	}
 }
 
 func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	client := getConnection(request)
+	client.startRequest()
+	defer client.finishRequest()
 	writer.Header().Set("X-Content-Type-Options", "nosniff")
 	if err := s.checkRequest(request); err != nil {
 		writeError(writer, err)

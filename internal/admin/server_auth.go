@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"net"
 	"net/http"
 
 	"github.com/churnlog/churnlog/internal/auth"
@@ -19,20 +18,8 @@ const tlsRequiredReply = "HTTP/1.0 400 Bad Request\r\nContent-Type: application/
 
 var errCredentialsRequired = errcode.New("credentials_required", "the route requires a user name and password (HTTP Basic)")
 
-// The keys of a request's net.Conn and auth.Principal in its context.
-type (
-	connKey      struct{}
-	principalKey struct{}
-)
-
-// Listen returns the listener for a server with the given Config.Authenticator.
-func Listen(address string, authenticator *auth.Authenticator) (net.Listener, error) {
-	listener, err := net.Listen("tcp", address)
-	if err != nil || authenticator == nil {
-		return listener, err
-	}
-	return tlsconn.NewListener(listener, authenticator.NewServerTLSConfig(), tlsRequiredReply), nil
-}
+// principalKey is the key of a request's auth.Principal in its context.
+type principalKey struct{}
 
 // requireRole returns a handler that passes only the requests of clients with minRole to handler.
 func (s *server) requireRole(minRole auth.Role, handler http.HandlerFunc) http.HandlerFunc {
@@ -49,7 +36,7 @@ func (s *server) requireRole(minRole auth.Role, handler http.HandlerFunc) http.H
 		principal, err := s.authenticateRequest(request)
 		if err == nil {
 			writer.Header().Del("Connection")
-			tlsconn.MarkAuthenticated(request.Context().Value(connKey{}).(net.Conn))
+			tlsconn.MarkAuthenticated(getConnection(request).socket)
 			err = principal.CheckRole(minRole, request.Pattern)
 		}
 		if err != nil {

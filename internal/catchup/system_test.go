@@ -65,7 +65,7 @@ func newSystemPair(t testing.TB, groupCount identity.GroupID, groupBytes int64) 
 
 func startSystemService(t testing.TB, nodeID identity.NodeID, replicas testReplicas, peerAddress string) *Service {
 	loop := sched.System{}.NewQueue("loop")
-	tcp := network.NewTCP(loop, nil)
+	tcp := network.NewTCP(loop, nil, network.DefaultMaxConnectionCount)
 	service, err := sched.Await(t.Context(), loop, func(done func(*Service, error)) {
 		done(startService(Config{
 			Loop: loop, Scheduler: sched.System{}, FS: vfs.OS, Volume: unlimitedVolume{}, Replicas: replicas, Random: rand.New(rand.NewPCG(1, 1)),

@@ -48,6 +48,8 @@ type Environment struct {
 	OnFailure func(error)
 	// StartBatchPause is replica.Config.StartBatchPause.
 	StartBatchPause func(maxPause time.Duration) time.Duration
+	// MaxOpenSegmentCount is segment.Config.MaxOpenFileCount.
+	MaxOpenSegmentCount int
 }
 
 // Config holds the settings of a node.
@@ -136,6 +138,8 @@ func Open(environment Environment, config Config) (*Core, error) {
 		OnFailure: store.Fail,
 		OnNoSpace: store.ReportNoSpace,
 		Logger:    environment.Logger,
+
+		MaxOpenFileCount: environment.MaxOpenSegmentCount,
 	})
 	return &Core{Store: store, Segments: segments, environment: environment, config: config, bootID: bootID, fileQueue: fileQueue}, nil
 }

@@ -71,7 +71,7 @@ func New(config Config) (*Cluster, error) {
 			return nil, err
 		}
 	}
-	cluster.fileSystem = vfs.NewPacedOS()
+	cluster.fileSystem = vfs.NewPacedOS(vfs.DefaultMaxRemovedFileCount)
 	for range config.NodeCount {
 		if _, err := cluster.AddNode(); err != nil {
 			return nil, errors.Join(err, cluster.Close())

@@ -16,6 +16,9 @@ import (
 	"github.com/churnlog/churnlog/internal/storage/vfs"
 )
 
+// DefaultMaxConnectionCount allows for about 50 KB per busy TLS connection.
+const DefaultMaxConnectionCount = 10_240
+
 // Proposer commits proposals. It is called on the loop.
 type Proposer interface {
 	Propose(proposals []*replica.Proposal, timeout time.Duration, done func())
@@ -75,8 +78,7 @@ type Config struct {
 	DataDirectory string
 	GetDiskUsage  func() vfs.Usage
 
-	// MaxConnectionCount is the number of connections above which new ones are
-	// closed. The default is 10,240, because a busy TLS connection takes about 50 KB.
+	// MaxConnectionCount is the limit of each connlimit.Listener.
 	MaxConnectionCount int
 	// RequestMemoryBytes bounds the requests that are being received or await their
 	// response. The default is 192 MiB.
@@ -94,7 +96,7 @@ type Config struct {
 }
 
 func (c *Config) applyDefaults() {
-	c.MaxConnectionCount = cmp.Or(c.MaxConnectionCount, 10_240)
+	c.MaxConnectionCount = cmp.Or(c.MaxConnectionCount, DefaultMaxConnectionCount)
 	c.RequestMemoryBytes = cmp.Or(c.RequestMemoryBytes, 192<<20)
 	c.ResponseMemoryBytes = cmp.Or(c.ResponseMemoryBytes, 96<<20)
 	c.StallTimeout = cmp.Or(c.StallTimeout, 30*time.Second)

@@ -34,9 +34,10 @@ type connection struct {
 	proposals      unansweredProposals
 	handover       handover
 
-	// Only the reader uses input and hasReceivedInput.
+	// Only the reader uses input, hasReceivedInput and isEstablished.
 	input            *bufio.Reader
 	hasReceivedInput bool
+	isEstablished    bool // the client has sent a request beyond ApiVersions and its login
 
 	// Only the writer uses output, previousFetch and backlog.
 	output        responseWriter

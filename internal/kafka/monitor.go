@@ -37,6 +37,19 @@ func (w *stopwatch) advance() time.Duration {
 	return time.Duration(tickCount-1) * monitorInterval
 }
 
+// getElapsedTime returns the last result of advance, or 0 if there was none since restart.
+func (w *stopwatch) getElapsedTime() time.Duration {
+	return time.Duration(max(w.tickCount.Load()-2, 0)) * monitorInterval
+}
+
+// getIdleTime returns the time since the last request, or 0 while one is unanswered.
+func (c *connection) getIdleTime() time.Duration {
+	if callCount, _ := c.pipeline.getSize(); callCount > 0 {
+		return 0
+	}
+	return c.idleTime.getElapsedTime()
+}
+
 func (s *Server) monitorConnections() {
 	for wakeup.WaitForTick(s.closeContext, monitorInterval) {
 		s.enforceTimeouts()

@@ -11,6 +11,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/churnlog/churnlog/internal/auth"
+	"github.com/churnlog/churnlog/internal/connlimit"
 	"github.com/churnlog/churnlog/internal/tlsconn"
 )
 
@@ -153,6 +154,10 @@ func (c *connection) startRequest(message []byte) error {
 	}
 	api.requestCount.Add(1)
 	c.pipeline.push(started)
+	if !c.isEstablished && api.minRole != auth.RoleNone {
+		c.isEstablished = true
+		connlimit.MarkEstablished(c.socket, c.getIdleTime)
+	}
 	c.recordRequest(key)
 	started.clientID = scanner.clientID
 	c.startAuthorized(api, started, request)

@@ -30,6 +30,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/churnlog/churnlog/internal/connlimit"
 	"github.com/churnlog/churnlog/internal/tlsconn"
 	"github.com/churnlog/churnlog/internal/wakeup"
 )
@@ -73,6 +74,7 @@ type Server struct {
 
 	mutex       sync.Mutex
 	connections map[*connection]struct{}
+	listeners   []*connlimit.Listener
 }
 
 // NewServer returns a server without a listener. The caller must call Shutdown.
@@ -99,6 +101,7 @@ func NewServer(config Config) *Server {
 // Serve accepts connections until MigrateClients or Shutdown closes listener, and
 // then returns nil. It returns an error if something else closes listener.
 func (s *Server) Serve(listener net.Listener) error {
+	listener = s.limitConnections(listener)
 	if s.config.Authenticator != nil {
 		listener = tlsconn.NewListener(listener, s.config.Authenticator.NewServerTLSConfig(), tlsRequiredReply)
 	}
@@ -120,11 +123,18 @@ func (s *Server) Serve(listener net.Listener) error {
 	}
 }
 
+func (s *Server) limitConnections(tcp net.Listener) net.Listener {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	limited := connlimit.NewListener(tcp, s.config.MaxConnectionCount)
+	s.listeners = append(s.listeners, limited)
+	return limited
+}
+
 func (s *Server) startConnection(socket net.Conn) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.acceptContext.Err() != nil || len(s.connections) >= s.config.MaxConnectionCount {
-		s.counters.refusedConnectionCount.Add(1)
+	if s.acceptContext.Err() != nil {
 		socket.Close()
 		return
 	}

@@ -106,7 +106,9 @@ func TestStalledAndIdleConnectionsTimeOut(t *testing.T) {
 
 func TestConnectionsAboveLimitAreClosed(t *testing.T) {
 	h := newHarness(t, Config{MaxConnectionCount: 1})
-	first := h.connect()
+	first, longPoll := h.connect(), newFetchRequest(h.createTopic("events", 1), 0)
+	first.sendRequest(longPoll)
+	h.waitUntil("the long poll has started", func() bool { return h.replicas.watchCount == 1 })
 	socket, err := net.Dial("tcp", h.address)
 	if err == nil { // the reset can arrive before Dial returns
 		defer socket.Close()
@@ -114,8 +116,30 @@ func TestConnectionsAboveLimitAreClosed(t *testing.T) {
 		_, err = socket.Read(make([]byte, 1))
 	}
 	require.ErrorIs(t, err, syscall.ECONNRESET)
-	first.callAPI(kmsg.NewPtrApiVersionsRequest())
+	first.sendRequest(kmsg.NewPtrApiVersionsRequest()) // ends the long poll
+	requireCode(t, nil, first.receiveFetchResults(longPoll)[0].ErrorCode)
 	require.EqualValues(t, 1, h.server.GetStats().RefusedConnectionCount)
+}
+
+func TestIdleConnectionIsEvictedAtTheLimit(t *testing.T) {
+	h := newHarness(t, Config{MaxConnectionCount: 1})
+	h.createTopic("events", 1)
+	silent, idle := h.connect(), h.connect()
+	requireCode(t, nil, idle.produceBatch("events", newSizedBatch(1)).ErrorCode)
+	silent.requireClosed()
+	h.waitUntil("the connection has been idle for a second", func() bool {
+		h.server.mutex.Lock()
+		defer h.server.mutex.Unlock()
+		for c := range h.server.connections {
+			if c.getIdleTime() >= time.Second {
+				return true
+			}
+		}
+		return false
+	})
+	requireCode(t, nil, h.connect().produceBatch("events", newSizedBatch(1)).ErrorCode)
+	idle.requireClosed()
+	require.EqualValues(t, 2, h.server.GetStats().EvictedConnectionCount)
 }
 
 func TestShutdownAnswersStartedRequests(t *testing.T) {

@@ -28,8 +28,9 @@ type Stats struct {
 	MalformedRequestCount uint64
 	// StalledConnectionCount counts connections closed for lack of progress.
 	StalledConnectionCount uint64
-	// RefusedConnectionCount counts connections above MaxConnectionCount.
+	// RefusedConnectionCount and EvictedConnectionCount are the sums of connlimit.Stats.
 	RefusedConnectionCount uint64
+	EvictedConnectionCount uint64
 	// FailedLoginCount counts connections closed for wrong or missing credentials.
 	FailedLoginCount uint64
 }
@@ -41,7 +42,6 @@ type counters struct {
 	fetchErrorCount        atomic.Uint64
 	malformedRequestCount  atomic.Uint64
 	stalledConnectionCount atomic.Uint64
-	refusedConnectionCount atomic.Uint64
 	failedLoginCount       atomic.Uint64
 	// A Produce request is in appendLatencies if it appended a batch, and otherwise in refusalLatencies.
 	appendLatencies, refusalLatencies latency.Recorder
@@ -64,6 +64,11 @@ func (s *Server) GetStats() Stats {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	var refusedCount, evictedCount uint64
+	for _, listener := range s.listeners {
+		stats := listener.GetStats()
+		refusedCount, evictedCount = refusedCount+stats.RefusedCount, evictedCount+stats.EvictedCount
+	}
 	return Stats{
 		ConnectionCount: len(s.connections),
 		RequestMemoryBytes: s.receiveMemory.getReservedBytes() + s.pendingMemory.getReservedBytes() +
@@ -77,7 +82,8 @@ func (s *Server) GetStats() Stats {
 		FetchErrorCount:        s.counters.fetchErrorCount.Load(),
 		MalformedRequestCount:  s.counters.malformedRequestCount.Load(),
 		StalledConnectionCount: s.counters.stalledConnectionCount.Load(),
-		RefusedConnectionCount: s.counters.refusedConnectionCount.Load(),
+		RefusedConnectionCount: refusedCount,
+		EvictedConnectionCount: evictedCount,
 		FailedLoginCount:       s.counters.failedLoginCount.Load(),
 	}
 }

@@ -40,4 +40,6 @@ func (g Group) isForkingController() bool {
 
 // GetInitialClusterID returns the ID that `init` gave this cluster or its earliest ancestor.
 // Password salts derive from it, so that users can log in to a fork.
-func (v *View) GetInitialClusterID() identity.ClusterID { return cmp.Or(v.InitialClusterID, v.ClusterID) }
+func (v *View) GetInitialClusterID() identity.ClusterID {
+	return cmp.Or(v.InitialClusterID, v.ClusterID)
+}

@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/churnlog/churnlog/internal/sched"
@@ -14,6 +15,9 @@ import (
 )
 
 const (
+	// DefaultMaxConnectionCount is the maxConnectionCount of a process with enough descriptors.
+	DefaultMaxConnectionCount = 8192
+
 	resolveTimeout = 5 * time.Second
 	// acceptRetryDelay follows a failed accept, typically for lack of descriptors.
 	acceptRetryDelay = 50 * time.Millisecond
@@ -28,14 +32,20 @@ type TCP struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 
+	maxConnectionCount    int
+	dialedCount           atomic.Int64
 	maxTrustCheckInterval time.Duration
 }
 
 // NewTCP returns a Network whose callbacks run on loop. If security is nil, it uses
-// plaintext and authenticates no peer.
-func NewTCP(loop sched.Queue, security Security) *TCP {
+// plaintext and authenticates no peer. maxConnectionCount bounds the connections of each
+// listener, and separately the dialed ones.
+func NewTCP(loop sched.Queue, security Security, maxConnectionCount int) *TCP {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &TCP{loop: loop, security: security, ctx: ctx, cancel: cancel, maxTrustCheckInterval: defaultMaxTrustCheckInterval}
+	return &TCP{
+		loop: loop, security: security, ctx: ctx, cancel: cancel,
+		maxConnectionCount: maxConnectionCount, maxTrustCheckInterval: defaultMaxTrustCheckInterval,
+	}
 }
 
 // Close closes all sockets and returns when their goroutines have ended. Any
@@ -50,6 +60,11 @@ func (t *TCP) Dial(address string, handler Handler) Conn {
 	conn := newTCPConn(t)
 	conn.handler = handler
 	t.goroutines.Go(func() {
+		defer t.dialedCount.Add(-1)
+		if t.dialedCount.Add(1) > int64(t.maxConnectionCount) {
+			conn.reportFailure(fmt.Errorf("dial %s: the node is at its limit of %d dialed connections", address, t.maxConnectionCount))
+			return
+		}
 		socket, err := t.dialSocket(conn.ctx, address)
 		if err != nil {
 			conn.reportFailure(err)

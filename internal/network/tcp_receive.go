@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 
 	"github.com/churnlog/churnlog/internal/codec"
+	"github.com/churnlog/churnlog/internal/connlimit"
 	"github.com/churnlog/churnlog/internal/wakeup"
 )
 
@@ -65,6 +66,7 @@ func (c *tcpConn) readFrames(socket net.Conn) error {
 	} else if err != nil {
 		return err
 	}
+	connlimit.MarkEstablished(socket, nil)
 	buffered := bufio.NewReaderSize(counted, readBufferBytes)
 	for {
 		if err := c.forwardFrame(buffered, header, maxUnhandledBytes); err != nil {

@@ -30,7 +30,7 @@ type endpoint struct {
 
 func newEndpoint(t testing.TB) endpoint {
 	loop := sched.System{}.NewQueue("loop")
-	network := NewTCP(loop, nil)
+	network := NewTCP(loop, nil, DefaultMaxConnectionCount)
 	t.Cleanup(func() {
 		loop.Close()
 		network.Close()

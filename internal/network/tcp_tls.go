@@ -9,6 +9,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/churnlog/churnlog/internal/connlimit"
 	"github.com/churnlog/churnlog/internal/tlsconn"
 	"github.com/churnlog/churnlog/internal/wakeup"
 )
@@ -34,9 +35,13 @@ type Security interface {
 }
 
 func (t *TCP) listenSocket(address string) (net.Listener, error) {
-	listener, err := net.Listen("tcp", address)
-	if err != nil || t.security == nil {
-		return listener, err
+	tcp, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	listener := connlimit.NewListener(tcp, t.maxConnectionCount)
+	if t.security == nil {
+		return listener, nil
 	}
 	getConfig := func(*tls.ClientHelloInfo) (*tls.Config, error) { return t.security.GetPeerTLSConfig(), nil }
 	return tlsconn.NewListener(listener, &tls.Config{GetConfigForClient: getConfig}, tlsRequiredReply), nil

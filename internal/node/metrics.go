@@ -246,6 +246,7 @@ func (l *sampleList) addKafka(stats kafka.Stats) {
 		newCounter("kafka_malformed_requests_total", stats.MalformedRequestCount, "Requests that closed their connection."),
 		newCounter("kafka_stalled_connections_total", stats.StalledConnectionCount, "Connections closed for lack of progress."),
 		newCounter("kafka_refused_connections_total", stats.RefusedConnectionCount, "Connections above the limit."),
+		newCounter("kafka_evicted_connections_total", stats.EvictedConnectionCount, "Idle connections closed at the limit, to admit new ones."),
 		newCounter("kafka_failed_logins_total", stats.FailedLoginCount, "Connections that were closed for wrong or missing credentials."),
 	)
 	for apiName, requestCount := range stats.RequestCounts {

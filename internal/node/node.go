@@ -32,12 +32,13 @@ const (
 )
 
 type node struct {
-	config     Config
-	loop       sched.Loop
-	core       *core.Core
-	kafka      *kafka.Server
-	telemetry  *telemetry.Service
-	logLimiter *logging.Limiter
+	config      Config
+	descriptors descriptorBudget
+	loop        sched.Loop
+	core        *core.Core
+	kafka       *kafka.Server
+	telemetry   *telemetry.Service
+	logLimiter  *logging.Limiter
 	// authenticator is nil without a secret file.
 	authenticator *auth.Authenticator
 
@@ -65,24 +66,29 @@ func runIncarnation(ctx context.Context, config Config, logLimiter *logging.Limi
 	if err := config.deriveAdvertisedAddresses(); err != nil {
 		return err
 	}
+	descriptors, err := loadDescriptorBudget(config.Logger)
+	if err != nil {
+		return err
+	}
 	machine := watchMachine(ctx)
 	defer machine.stop()
 	ctx = machine.exitCtx
 	n := &node{
-		config:     config,
-		logLimiter: logLimiter,
-		loop:       sched.System{}.NewLoop(),
-		retired:    make(chan struct{}),
-		failures:   make(chan error, 1),
+		config:      config,
+		descriptors: descriptors,
+		logLimiter:  logLimiter,
+		loop:        sched.System{}.NewLoop(),
+		retired:     make(chan struct{}),
+		failures:    make(chan error, 1),
 	}
 	peerSecurity, err := n.loadSecret()
 	if err != nil {
 		n.loop.Close()
 		return err
 	}
-	tcp := network.NewTCP(n.loop, peerSecurity)
+	tcp := network.NewTCP(n.loop, peerSecurity, descriptors.peerConnectionCount)
 	defer tcp.Close()
-	fileSystem := vfs.NewPacedOS()
+	fileSystem := vfs.NewPacedOS(descriptors.removedFileCount)
 	defer fileSystem.Close()
 	n.core, err = openCore(ctx, core.Environment{
 		Scheduler: cmp.Or[sched.Scheduler](config.Scheduler, sched.System{}),
@@ -94,7 +100,8 @@ func runIncarnation(ctx context.Context, config Config, logLimiter *logging.Limi
 		OnRetired: sync.OnceFunc(func() { close(n.retired) }),
 		OnFailure: n.reportFailure,
 
-		StartBatchPause: n.loop.StartBatchPause,
+		StartBatchPause:     n.loop.StartBatchPause,
+		MaxOpenSegmentCount: descriptors.segmentFileCount,
 	}, config.Config)
 	if n.core == nil {
 		n.loop.Close()
@@ -141,7 +148,7 @@ func (n *node) serveClients(ctx context.Context) error {
 		return fmt.Errorf("--kafka-listen: %w", err)
 	}
 	defer kafkaListener.Close()
-	adminListener, err := admin.Listen(n.config.AdminListenAddress, n.authenticator)
+	adminListener, err := admin.Listen(n.config.AdminListenAddress, n.authenticator, n.descriptors.adminConnectionCount)
 	if err != nil {
 		return fmt.Errorf("--admin-listen: %w", err)
 	}
@@ -187,8 +194,9 @@ func (n *node) newKafkaServer() *kafka.Server {
 		GetCommandTime: n.core.Clock.GetCommandTime,
 		Authenticator:  n.authenticator,
 
-		DataDirectory: n.config.DataDirectory,
-		GetDiskUsage:  n.core.Store.GetUsage,
+		DataDirectory:      n.config.DataDirectory,
+		GetDiskUsage:       n.core.Store.GetUsage,
+		MaxConnectionCount: n.descriptors.kafkaConnectionCount,
 	})
 	n.loop.Post(func() { n.core.Agent.SetLeaderObserver(server.HandleLeaderChange) })
 	return server

@@ -108,7 +108,7 @@ func TestCrashesOnADiskThatKeepsFillingKeepAcknowledgedState(t *testing.T) {
 }
 
 func TestReleasedReserveIsFreeAtOnceAlsoIfRemovalIsGradual(t *testing.T) {
-	fileSystem := vfs.NewPacedOS()
+	fileSystem := vfs.NewPacedOS(vfs.DefaultMaxRemovedFileCount)
 	defer fileSystem.Close()
 	config := Config{FS: fileSystem, Scheduler: sched.System{}, DataDirectory: t.TempDir(), WALFileBytes: 64 << 20}
 	reserve := reserveFile{config: &config}

@@ -67,7 +67,7 @@ func (l *Listener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	l.waitForCapacity()
-	admitted := &admission{listener: l, tcp: accepted.(*net.TCPConn), startTime: time.Now()}
+	admitted := &admission{listener: l, tcp: accepted.(tcpSocket), startTime: time.Now()}
 	l.mutex.Lock()
 	admitted.element = l.admissions.PushBack(admitted)
 	admitted.timer = time.AfterFunc(l.limits.timeout, admitted.evict)
@@ -104,7 +104,7 @@ func (l *Listener) getOldestIfFull() *admission {
 // admission is the state of a connection that has not authenticated.
 type admission struct {
 	listener   *Listener
-	tcp        *net.TCPConn
+	tcp        tcpSocket
 	startTime  time.Time
 	inputBytes int // only the reader uses it
 

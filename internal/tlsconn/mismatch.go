@@ -25,7 +25,7 @@ var (
 // is a TLS handshake, it returns ErrPeerUsesTLS after a reply in plaintext, from which
 // the client can tell the mismatch from a crash. Otherwise it returns nil.
 func RefuseTLS(conn net.Conn, input []byte) error {
-	tcp, isPlaintext := conn.(*net.TCPConn)
+	tcp, isPlaintext := conn.(tcpSocket)
 	if !isPlaintext || !bytes.HasPrefix(input, []byte(handshakePrefix)) {
 		return nil
 	}
@@ -35,7 +35,7 @@ func RefuseTLS(conn net.Conn, input []byte) error {
 
 // sendLastReply discards input after the reply, because closing a socket with unread
 // input resets the connection, and the client may then lose the reply.
-func sendLastReply(tcp *net.TCPConn, reply string) {
+func sendLastReply(tcp tcpSocket, reply string) {
 	_, err := io.WriteString(tcp, reply) // the first write to a socket does not block
 	if errors.Join(err, tcp.SetLinger(-1), tcp.CloseWrite(), tcp.SetReadDeadline(time.Now().Add(replyTimeout))) == nil {
 		_, _ = io.CopyN(io.Discard, tcp, int64(defaultLimits.maxInputBytes)) // the caller closes tcp whatever the result

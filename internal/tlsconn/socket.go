@@ -48,10 +48,18 @@ func (h *heldBytes) release() {
 	*h = heldBytes{}
 }
 
+// tcpSocket is a *net.TCPConn or a *connlimit.Conn.
+type tcpSocket interface {
+	net.Conn
+	syscall.Conn
+	SetLinger(seconds int) error
+	CloseWrite() error
+}
+
 // bufferedSocket is the net.Conn beneath crypto/tls.
 type bufferedSocket struct {
 	net.Conn
-	tcp *net.TCPConn
+	tcp tcpSocket
 	raw syscall.RawConn
 	// admission is nil unless a Listener accepted the socket and it has not authenticated.
 	admission atomic.Pointer[admission]
@@ -70,7 +78,10 @@ type bufferedSocket struct {
 	writeCallback func(uintptr) bool // trySend, allocated once
 }
 
-func newBufferedSocket(tcp *net.TCPConn, admitted *admission) *bufferedSocket {
+// NetConn returns the underlying connection, as tls.Conn.NetConn does.
+func (s *bufferedSocket) NetConn() net.Conn { return s.tcp }
+
+func newBufferedSocket(tcp tcpSocket, admitted *admission) *bufferedSocket {
 	raw, _ := tcp.SyscallConn() // fails only for a nil socket
 	s := &bufferedSocket{Conn: tcp, tcp: tcp, raw: raw}
 	s.readCallback, s.writeCallback = s.fillInput, s.trySend

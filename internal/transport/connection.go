@@ -14,8 +14,6 @@ const (
 	// handshakeTimeout limits each round trip of a handshake. It allows for a proxy
 	// that delays each direction by several seconds.
 	handshakeTimeout = 12 * time.Second
-	// maxConnections is the number of open connections from which no more are accepted.
-	maxConnections = 8192
 )
 
 // session is the protocol that a connection runs after the exchange of hellos.
@@ -50,11 +48,6 @@ func (t *Transport) dialConnection(address string, use purpose, destination iden
 }
 
 func (t *Transport) acceptConnection(conn network.Conn) network.Handler {
-	if len(t.connections) >= maxConnections {
-		t.stats.RefusedHandshakeCount++
-		conn.Close()
-		return nil
-	}
 	c := t.newConnection()
 	c.Conn = conn
 	return c

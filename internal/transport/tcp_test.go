@@ -18,7 +18,7 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 // startTCPNode starts a member on loopback that advertises no address.
 func startTCPNode(t *testing.T, nodeID identity.NodeID) *testNode {
 	loop := sched.System{}.NewQueue("loop")
-	tcp := network.NewTCP(loop, nil)
+	tcp := network.NewTCP(loop, nil, network.DefaultMaxConnectionCount)
 	node := &testNode{t: t}
 	node.attachTransport(Config{
 		Loop: loop, Network: tcp, Random: rand.New(rand.NewPCG(uint64(nodeID), 0)), BootID: 1,

@@ -41,15 +41,21 @@ type cachedDescriptor struct {
 // It is safe for concurrent use.
 type descriptorCache struct {
 	queue sched.Queue
+	// maxOpenCount bounds order.Len() + takenCount.
+	maxOpenCount int
 
 	mutex             sync.Mutex
 	order             list.List // of cachedDescriptor, least recently used first
 	elements          map[fileID]*list.Element
 	isExpiryScheduled bool
+	takenCount        int       // calls of take without their put
+	returned          sync.Cond // takenCount has decreased
 }
 
-func newDescriptorCache(queue sched.Queue) *descriptorCache {
-	return &descriptorCache{queue: queue, elements: make(map[fileID]*list.Element)}
+func newDescriptorCache(queue sched.Queue, maxOpenCount int) *descriptorCache {
+	c := &descriptorCache{queue: queue, maxOpenCount: maxOpenCount, elements: make(map[fileID]*list.Element)}
+	c.returned.L = &c.mutex
+	return c
 }
 
 func (c *descriptorCache) countDescriptors() int {
@@ -58,17 +64,33 @@ func (c *descriptorCache) countDescriptors() int {
 	return c.order.Len()
 }
 
-// take removes and returns the descriptor of id, or returns nil.
+// take removes and returns the descriptor of id, or returns nil, after which the caller
+// may open one. It waits while maxOpenCount are taken. The caller must call put.
 func (c *descriptorCache) take(id fileID) vfs.File {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if element := c.elements[id]; element != nil {
-		return c.removeLocked(element)
+	file, evicted := c.reserve(id)
+	if evicted != nil {
+		closeDescriptor(evicted)
 	}
-	return nil
+	return file
 }
 
-// put caches or closes file.
+func (c *descriptorCache) reserve(id fileID) (file, evicted vfs.File) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for c.takenCount == c.maxOpenCount {
+		c.returned.Wait()
+	}
+	c.takenCount++
+	if element := c.elements[id]; element != nil {
+		return c.removeLocked(element), nil
+	}
+	if c.order.Len()+c.takenCount > c.maxOpenCount {
+		return nil, c.removeLocked(c.order.Front())
+	}
+	return nil, nil
+}
+
+// put ends a take. It caches or closes file, which is nil if opening it failed.
 func (c *descriptorCache) put(id fileID, file vfs.File) {
 	if evicted := c.insert(id, file); evicted != nil {
 		closeDescriptor(evicted)
@@ -78,7 +100,9 @@ func (c *descriptorCache) put(id fileID, file vfs.File) {
 func (c *descriptorCache) insert(id fileID, file vfs.File) (evicted vfs.File) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.elements[id] != nil || id.isObsolete() {
+	c.takenCount--
+	c.returned.Signal()
+	if file == nil || c.elements[id] != nil || id.isObsolete() {
 		return file
 	}
 	c.elements[id] = c.order.PushBack(cachedDescriptor{id: id, file: file, usedAt: c.queue.Now()})

@@ -184,13 +184,14 @@ func (f *fileSet) getPath(baseOffset int64) string {
 func (f *fileSet) useFile(baseOffset int64, open func(path string) (vfs.File, error), operation func(vfs.File) error) error {
 	id := fileID{files: f, baseOffset: baseOffset, generation: f.generation.Load()}
 	file := f.store.descriptors.take(id)
+	defer func() { f.store.descriptors.put(id, file) }()
 	if file == nil {
-		var err error
-		if file, err = open(f.getPath(baseOffset)); err != nil {
+		opened, err := open(f.getPath(baseOffset))
+		if err != nil {
 			return err
 		}
+		file = opened
 	}
-	defer f.store.descriptors.put(id, file)
 	return operation(file)
 }
 

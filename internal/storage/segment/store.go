@@ -9,7 +9,9 @@
 package segment
 
 import (
+	"cmp"
 	"log/slog"
+	"math"
 	"sync/atomic"
 
 	"github.com/gammazero/deque"
@@ -30,6 +32,8 @@ type Config struct {
 	// bytes stay readable in memory, and every later flush repeats it.
 	OnNoSpace func()
 	Logger    *slog.Logger
+	// MaxOpenFileCount, unless 0, bounds the descriptors, whether cached or in use. Further operations wait.
+	MaxOpenFileCount int
 }
 
 // Stats holds the gauges and counters of a Store.
@@ -67,7 +71,7 @@ type Store struct {
 
 // NewStore returns a Store without logs. It runs no task while all logs are idle.
 func NewStore(config Config) *Store {
-	store := &Store{config: config, descriptors: newDescriptorCache(config.FileQueue)}
+	store := &Store{config: config, descriptors: newDescriptorCache(config.FileQueue, cmp.Or(config.MaxOpenFileCount, math.MaxInt))}
 	store.flushTrigger = sched.NewTrigger(config.FileQueue, store.runFlushes)
 	return store
 }

@@ -16,8 +16,8 @@ const (
 	// A removed file loses freeStepBytes at a time, with freeStepDelay in between.
 	freeStepBytes = 1 << 20
 	freeStepDelay = time.Millisecond
-	// maxRemovedFileCount bounds the descriptors that wait. Further files are freed at once.
-	maxRemovedFileCount = 256
+	// DefaultMaxRemovedFileCount is the maxRemovedFileCount of a process with enough descriptors.
+	DefaultMaxRemovedFileCount = 256
 )
 
 // PacedOS is OS, except that it frees the blocks of large removed files gradually. On a
@@ -32,8 +32,9 @@ type PacedOS struct {
 	worker       sync.WaitGroup
 }
 
-// NewPacedOS returns a file system that the caller must close.
-func NewPacedOS() *PacedOS {
+// NewPacedOS returns a file system that the caller must close. maxRemovedFileCount bounds
+// the descriptors that wait. Further files are freed at once.
+func NewPacedOS(maxRemovedFileCount int) *PacedOS {
 	ctx, stop := context.WithCancel(context.Background())
 	p := &PacedOS{removedFiles: make(chan *os.File, maxRemovedFileCount), stop: stop}
 	p.worker.Go(func() {

@@ -27,7 +27,7 @@ func TestPacedOSFreesRemovedFilesInStepsAndKeepsLinkedOnes(t *testing.T) {
 	defer segment.Close()
 
 	synctest.Test(t, func(t *testing.T) {
-		fileSystem := NewPacedOS()
+		fileSystem := NewPacedOS(DefaultMaxRemovedFileCount)
 		defer fileSystem.Close()
 		require.NoError(t, fileSystem.RemoveAll(directory))
 		require.NoDirExists(t, directory)
@@ -50,16 +50,16 @@ func TestPacedOSFreesRemovedFilesInStepsAndKeepsLinkedOnes(t *testing.T) {
 
 func TestPacedOSBoundsItsDescriptorsAndClosesWithoutDelay(t *testing.T) {
 	directory := t.TempDir()
-	for index := range 2 * maxRemovedFileCount {
+	for index := range 2 * DefaultMaxRemovedFileCount {
 		path := filepath.Join(directory, strconv.Itoa(index))
 		require.NoError(t, os.WriteFile(path, nil, fileMode))
 		require.NoError(t, os.Truncate(path, 2*freeStepBytes))
 	}
 	synctest.Test(t, func(t *testing.T) {
-		fileSystem, startTime := NewPacedOS(), time.Now()
+		fileSystem, startTime := NewPacedOS(DefaultMaxRemovedFileCount), time.Now()
 		require.NoError(t, fileSystem.RemoveAll(directory))
 		require.NoDirExists(t, directory)
-		require.InDelta(t, maxRemovedFileCount, len(fileSystem.removedFiles), 1)
+		require.InDelta(t, DefaultMaxRemovedFileCount, len(fileSystem.removedFiles), 1)
 		fileSystem.Close()
 		require.Empty(t, fileSystem.removedFiles)
 		require.Zero(t, time.Since(startTime))

@@ -1,0 +1,64 @@
+package node
+
+import (
+	"fmt"
+	"log/slog"
+	"math"
+	"syscall"
+
+	"github.com/churnlog/churnlog/internal/kafka"
+	"github.com/churnlog/churnlog/internal/network"
+	"github.com/churnlog/churnlog/internal/storage/vfs"
+)
+
+const (
+	minDescriptorLimit      = 256
+	maxAdminConnectionCount = 1024
+	// reservedDescriptorCount covers the Go runtime, the listeners, the WAL, name lookups
+	// and files that are open briefly. One further share covers the files of catch-ups.
+	reservedDescriptorCount = 64
+	// The other descriptors are divided into descriptorShareCount equal shares.
+	descriptorShareCount = 32
+)
+
+// descriptorBudget divides RLIMIT_NOFILE, so that no listener or cache can take the
+// descriptors that another part of the node needs.
+type descriptorBudget struct {
+	kafkaConnectionCount int
+	adminConnectionCount int
+	// peerConnectionCount applies to accepted and to dialed connections separately.
+	peerConnectionCount int
+	segmentFileCount    int
+	removedFileCount    int
+}
+
+// loadDescriptorBudget divides the soft limit, which Go has raised to the hard limit.
+func loadDescriptorBudget(logger *slog.Logger) (descriptorBudget, error) {
+	var limit syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
+		return descriptorBudget{}, fmt.Errorf("read RLIMIT_NOFILE: %w", err)
+	}
+	const advice = "raise the hard limit to 65536 with `ulimit -n` or systemd's LimitNOFILE"
+	if limit.Cur < minDescriptorLimit {
+		return descriptorBudget{}, fmt.Errorf("the limit on open files (RLIMIT_NOFILE) is %d, and a node needs at least %d; %s",
+			limit.Cur, minDescriptorLimit, advice)
+	}
+	budget := divideDescriptors(int(min(limit.Cur, math.MaxInt32)))
+	if budget.kafkaConnectionCount < kafka.DefaultMaxConnectionCount {
+		logger.Warn("RLIMIT_NOFILE lowers the connection limits; "+advice, "descriptor_limit", limit.Cur,
+			"max_kafka_connections", budget.kafkaConnectionCount, "max_peer_connections", budget.peerConnectionCount,
+			"max_admin_connections", budget.adminConnectionCount)
+	}
+	return budget, nil
+}
+
+func divideDescriptors(descriptorLimit int) descriptorBudget {
+	share := (descriptorLimit - reservedDescriptorCount) / descriptorShareCount
+	return descriptorBudget{
+		kafkaConnectionCount: min(16*share, kafka.DefaultMaxConnectionCount),
+		adminConnectionCount: min(3*share, maxAdminConnectionCount),
+		peerConnectionCount:  min(4*share, network.DefaultMaxConnectionCount),
+		segmentFileCount:     3 * share,
+		removedFileCount:     min(share, vfs.DefaultMaxRemovedFileCount),
+	}
+}

@@ -1,0 +1,15 @@
+package node
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestDescriptorBudgetLeavesTheReserveAtEveryLimit(t *testing.T) {
+	for limit := minDescriptorLimit; limit < 100_000; limit++ {
+		b := divideDescriptors(limit)
+		usedCount := b.kafkaConnectionCount + b.adminConnectionCount + 2*b.peerConnectionCount + b.segmentFileCount + b.removedFileCount
+		require.Greater(t, limit-usedCount, reservedDescriptorCount, "limit %d", limit)
+	}
+}
