@@ -1,10 +1,7 @@
 package cli
 
 import (
-	"fmt"
 	"os"
-	"path/filepath"
-	"runtime"
 	"runtime/debug"
 	"time"
 
@@ -44,6 +41,9 @@ After a reboot of all machines, four of five voters then recover without the fif
     --join host-1:9093,host-2:9093,host-3:9093`,
 		Args: requireArguments(),
 		RunE: func(command *cobra.Command, _ []string) error {
+			if config.RuntimeDirectory == "" && !command.Flags().Changed("runtime-dir") {
+				config.UseDefaultRuntimeDirectory()
+			}
 			if err := config.Validate(); err != nil {
 				return usageError{err}
 			}
@@ -66,14 +66,9 @@ After a reboot of all machines, four of five voters then recover without the fif
 
 func newDefaultNodeConfig() node.Config {
 	hostName, _ := os.Hostname() // without one, validation asks for a name
-	runtimeParent := os.TempDir()
-	if runtime.GOOS == "linux" {
-		runtimeParent = "/dev/shm"
-	}
 	return node.Config{
 		Config: core.Config{
 			Name:              hostName,
-			RuntimeDirectory:  filepath.Join(runtimeParent, fmt.Sprintf("churnlog-%d", os.Getuid())),
 			PeerListenAddress: defaultPeerAddress,
 			DeadNodeTimeout:   5 * time.Minute,
 		},
@@ -88,7 +83,7 @@ func addServeFlags(flags *pflag.FlagSet, config *node.Config) {
 	addString := func(target *string, name, usage string) { flags.StringVar(target, name, *target, usage) }
 	addString(&config.Name, "name", "`label` for operators, reused across incarnations")
 	addString(&config.DataDirectory, "data-dir", "`directory` of all persistent state (required)")
-	addString(&config.RuntimeDirectory, "runtime-dir", "`directory` that survives a restart but not a reboot, and is never backed up")
+	addString(&config.RuntimeDirectory, "runtime-dir", "`directory` that survives a restart but not a reboot, and is never backed up (default: under /run, /tmp or /dev/shm)")
 	addString(&config.KafkaListenAddress, "kafka-listen", "listen `address` for Kafka clients")
 	addString(&config.PeerListenAddress, "peer-listen", "listen `address` for other nodes")
 	addString(&config.AdminListenAddress, "admin-listen", "listen `address` of the admin API")

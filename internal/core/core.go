@@ -58,6 +58,9 @@ type Config struct {
 	Zone             string
 	DataDirectory    string
 	RuntimeDirectory string
+	// PreviousRuntimeDirectory and CheckRuntimeDirectory are those of storage.Config.
+	PreviousRuntimeDirectory string
+	CheckRuntimeDirectory    func(path string) error
 
 	PeerListenAddress   string
 	AdvertisedAddresses network.Addresses
@@ -127,6 +130,9 @@ func Open(environment Environment, config Config) (*Core, error) {
 		OnFailure:        environment.OnFailure,
 		WALFileBytes:     config.WALFileBytes,
 		WALBudgetBytes:   config.WALBudgetBytes,
+
+		PreviousRuntimeDirectory: config.PreviousRuntimeDirectory,
+		CheckRuntimeDirectory:    config.CheckRuntimeDirectory,
 	})
 	if err != nil {
 		fileQueue.Close()

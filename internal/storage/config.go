@@ -29,13 +29,17 @@ const (
 	replicasDirectoryName   = "replicas"
 )
 
-// Config configures a Store. Only the sizes are optional.
+// Config configures a Store. The sizes and the two fields after RuntimeDirectory are optional.
 type Config struct {
 	FS            vfs.FS
 	DataDirectory string
 	// RuntimeDirectory holds the marker. It must survive a process restart, but
 	// neither a reboot nor a backup. Nodes may share it.
 	RuntimeDirectory string
+	// PreviousRuntimeDirectory is where an earlier release may have left the marker.
+	PreviousRuntimeDirectory string
+	// CheckRuntimeDirectory vets RuntimeDirectory after each attempt to create it, on any goroutine.
+	CheckRuntimeDirectory func(path string) error
 	// Name must equal the name with which DataDirectory was created.
 	Name   string
 	BootID identity.BootID

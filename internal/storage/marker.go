@@ -49,6 +49,7 @@ type marker struct {
 	path      string      // set by verify and create
 	mapping   vfs.Mapping // nil until create
 	end       wal.Position
+	isWritten bool
 	isInvalid bool
 }
 
@@ -96,14 +97,42 @@ func (m *marker) create(node Identity) ([]identity.NodeID, error) {
 		return nil, errors.New("create marker: an earlier write has failed")
 	}
 	m.path = m.getPath(node.ClusterID, node.NodeID)
+	if err := m.writeFile(); err != nil {
+		return nil, fmt.Errorf("create marker: %w", err)
+	}
+	return m.listOtherNodes(node)
+}
+
+// getWrittenPath returns the path of a marker that this process keeps current, or "".
+func (m *marker) getWrittenPath() string {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if !m.isWritten || m.isInvalid {
+		return ""
+	}
+	return m.path
+}
+
+// rewrite repeats create. After a failure it leaves no file, which advance would not update.
+func (m *marker) rewrite() error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.isInvalid {
+		return nil
+	}
+	if err := m.writeFile(); err != nil {
+		return errors.Join(err, m.fileSystem.RemoveAll(m.path))
+	}
+	return nil
+}
+
+func (m *marker) writeFile() error {
+	m.isWritten = true
 	err := errors.Join(m.unmapFile(), vfs.ReplaceFile(m.fileSystem, m.path, m.encodeContent()))
 	if err == nil {
 		m.mapping, err = m.fileSystem.Map(m.path, markerBytes)
 	}
-	if err != nil {
-		return nil, fmt.Errorf("create marker: %w", err)
-	}
-	return m.listOtherNodes(node)
+	return err
 }
 
 // moveTo replaces the marker with a copy at path. The deletion is durable first, because
@@ -117,7 +146,7 @@ func (m *marker) moveTo(path string) error {
 	if err := m.fileSystem.RemoveAll(m.path); err != nil {
 		return err
 	}
-	if err := m.fileSystem.SyncDirectory(m.directory); err != nil {
+	if err := m.fileSystem.SyncDirectory(m.directory); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return vfs.ReplaceFile(m.fileSystem, path, m.encodeContent())

@@ -47,6 +47,7 @@ func openStore(config Config) (*Store, error) {
 	for _, runStep := range []func() error{
 		store.loadIdentity,
 		store.createDirectories,
+		store.adoptPreviousMarker,
 		store.loadView,
 		store.refreshUsage,
 		store.loadReplicaDirectories,
@@ -78,8 +79,8 @@ func lockDirectory(config *Config) (io.Closer, error) {
 // createDirectories also makes an identity or view durable whose writer was killed
 // between its rename and its sync.
 func (s *Store) createDirectories() error {
-	if err := s.config.FS.MkdirAll(s.config.RuntimeDirectory); err != nil {
-		return fmt.Errorf("create runtime directory: %w; set --runtime-dir to a writable directory", err)
+	if err := s.config.createRuntimeDirectory(); err != nil {
+		return err
 	}
 	if path, err := filepath.Rel(s.config.DataDirectory, s.config.RuntimeDirectory); err == nil && filepath.IsLocal(path) {
 		s.config.Logger.Warn("--runtime-dir is inside --data-dir, so a restored backup cannot be detected")

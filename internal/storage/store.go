@@ -169,6 +169,7 @@ func (s *Store) scheduleMaintenance() {
 	s.documentQueue.PostAfter(sched.GetAlignedDelay(s.documentQueue.Now(), maintenanceInterval), func() {
 		// The last known usage stays in effect after an error.
 		_ = s.refreshUsage()
+		s.restoreMarker()
 		if s.GetUsage().GetUsedFraction() < exhaustedFraction {
 			s.reserve.allocate()
 		}

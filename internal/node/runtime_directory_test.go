@@ -1,0 +1,32 @@
+package node
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestDefaultRuntimeDirectoryChangesWithTheBootAndFallsBackToMemory(t *testing.T) {
+	parent, memoryParent := t.TempDir(), t.TempDir()
+	selectConfig := func(parent, bootName string) (config Config) {
+		config.selectRuntimeDirectory(parent, memoryParent, bootName)
+		return config
+	}
+	first := selectConfig(parent, "first")
+	require.Equal(t, parent, filepath.Dir(first.RuntimeDirectory))
+	require.NotEqual(t, first.RuntimeDirectory, selectConfig(parent, "second").RuntimeDirectory)
+
+	memoryDirectory := selectConfig(parent, "").RuntimeDirectory
+	require.Equal(t, memoryParent, filepath.Dir(memoryDirectory))
+	require.Equal(t, memoryDirectory, selectConfig(filepath.Join(parent, "absent"), "first").RuntimeDirectory)
+
+	require.NoError(t, os.Mkdir(memoryDirectory, 0o700))
+	require.Equal(t, memoryDirectory, selectConfig(parent, "first").PreviousRuntimeDirectory)
+	require.NoError(t, os.Chmod(memoryDirectory, 0o777))
+	require.Empty(t, selectConfig(parent, "first").PreviousRuntimeDirectory, "another user could have forged its markers")
+
+	require.NoError(t, os.Symlink(t.TempDir(), first.RuntimeDirectory))
+	require.ErrorContains(t, first.CheckRuntimeDirectory(first.RuntimeDirectory), "expected a directory that only user")
+}
