@@ -67,6 +67,8 @@ type Limits struct {
 	// CreationTimeout is the downtime after which new replicas stop waiting for a node:
 	// its creating groups are replaced, and internal groups no longer expect to grow onto it.
 	CreationTimeout time.Duration
+	// SealTimeout is the downtime after which a topic deletion stops waiting for a removing node.
+	SealTimeout time.Duration
 	// RetirementTimeout is the downtime after which a node without replicas is retired.
 	RetirementTimeout time.Duration
 
@@ -92,6 +94,7 @@ func DefaultLimits(deadNodeTimeout time.Duration) Limits {
 		MoveTargetTimeout:      min(deadNodeTimeout, 30*time.Second),
 		UnhealthyTargetTimeout: min(deadNodeTimeout, 10*time.Second),
 		CreationTimeout:        min(deadNodeTimeout, 3*time.Second),
+		SealTimeout:            min(deadNodeTimeout, 10*time.Second),
 		RetirementTimeout:      max(deadNodeTimeout, 24*time.Hour),
 		MaxIncomingMoves:       64,
 		MaxOutgoingMoves:       128,

@@ -27,6 +27,8 @@ type planner struct {
 	nodesByID map[identity.NodeID]*node
 	zones     []*zone
 	groups    []*group
+	// deletingGroups belong to deleting topics, and are not in groups.
+	deletingGroups []metadata.Group
 	// nodesByCount holds the nodes in service, by ascending replica count.
 	nodesByCount []*node
 	// visitCount is the number of calls of visitPeers.
@@ -57,6 +59,7 @@ type planner struct {
 func PlanChanges(input Input) Plan {
 	p := newPlanner(input, 0)
 	p.retireNodes()
+	p.retireUnsealableGroups()
 	p.replaceCreatingGroups()
 	p.planRequiredMoves()
 	if !p.view.Settings.IsRebalancing {
@@ -152,6 +155,7 @@ func (p *planner) loadGroups(getLoad func(identity.GroupID) GroupLoad) {
 			topic, _ = p.view.GetTopicByID(row.TopicID)
 		}
 		if topic.IsDeleting {
+			p.deletingGroups = append(p.deletingGroups, row)
 			continue // sealing needs the same quorum as a move, and frees all replicas
 		}
 		groups = append(groups, group{

@@ -59,13 +59,24 @@ func (s *simulation) checkGroupRow(group metadata.Group) {
 	}
 }
 
-// checkGroupDeletion requires that a group can acknowledge nothing once it is retired.
+// checkGroupDeletion requires that a group can acknowledge nothing once it is retired, unless
+// that would take a node that is being removed.
 func (s *simulation) checkGroupDeletion(group metadata.Group) {
 	if group.IsCreating {
 		s.addCount(countReplacedGroup)
-	} else if !s.histories[group.ID].reference.IsSealed() {
+	} else if !s.histories[group.ID].reference.IsSealed() && s.hasStayingMajority(group.Voters) && s.hasStayingMajority(listTargetVoters(group)) {
 		reportViolation(checkMembership, "group %d was retired before it committed its final entry", group.ID)
 	}
+}
+
+func (s *simulation) hasStayingMajority(voters []identity.Member) bool {
+	stayingCount := 0
+	for _, voter := range voters {
+		if node, _ := s.view.GetNode(voter.NodeID); node.State != metadata.NodeRemoving {
+			stayingCount++
+		}
+	}
+	return stayingCount > len(voters)/2
 }
 
 func (s *simulation) checkNodeRetirement(nodeID identity.NodeID) {
