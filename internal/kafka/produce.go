@@ -10,7 +10,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/churnlog/churnlog/internal/errcode"
-	"github.com/churnlog/churnlog/internal/partition"
 	"github.com/churnlog/churnlog/internal/recordbatch"
 	"github.com/churnlog/churnlog/internal/replica"
 )
@@ -89,7 +88,7 @@ func appendProduceTargets(targets []target, request *kmsg.ProduceRequest) []targ
 func (p *produce) prepareProposals(request *kmsg.ProduceRequest, now time.Time) []*replica.Proposal {
 	c := p.connection
 	targets := appendProduceTargets(make([]target, 0, 16), request) // on the stack for most requests
-	c.resolveTargets(targets)
+	view := c.resolveTargets(targets)
 	requestRefusal := checkProduceRequest(request)
 
 	p.response.Version = request.Version
@@ -112,7 +111,7 @@ func (p *produce) prepareProposals(request *kmsg.ProduceRequest, now time.Time) 
 			batch.result.ErrorCode, batch.result.ErrorMessage = refused.code, refused.message
 			switch refused.code {
 			case 0:
-				batch.proposal = replica.Proposal{GroupID: t.groupID, Command: partition.EncodeAppend(requested.Records, now)}
+				batch.proposal = replica.Proposal{GroupID: t.groupID, Command: encodeAppend(view, t, requested.Records, now)}
 				batch.proposal.Previous = c.proposals.replaceLast(batch)
 				proposals = append(proposals, &batch.proposal)
 			case kerr.NotLeaderForPartition.Code, kerr.UnknownTopicOrPartition.Code:

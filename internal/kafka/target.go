@@ -17,16 +17,19 @@ type target struct {
 
 	// resolveTargets sets the remaining fields. groupID is 0 for an unknown partition.
 	groupID       identity.GroupID
+	topicEpoch    metadata.TopicEpoch
 	maxBatchBytes int
 	errorCode     int16
 }
 
 // resolveTargets finds the group of each target, or the reason to refuse it. A
 // refusal that follows from the view is final only if the view is current.
-// Otherwise it becomes NOT_LEADER_OR_FOLLOWER, which every client retries.
-func (c *connection) resolveTargets(targets []target) {
-	if !lookUpTargets(c.server.config.Cluster.GetView(), targets) {
-		view, isCurrent := c.server.views.syncView(c.closeContext)
+// Otherwise it becomes NOT_LEADER_OR_FOLLOWER, which every client retries. It returns the view that it used.
+func (c *connection) resolveTargets(targets []target) *metadata.View {
+	view := c.server.config.Cluster.GetView()
+	if !lookUpTargets(view, targets) {
+		var isCurrent bool
+		view, isCurrent = c.server.views.syncView(c.closeContext)
 		lookUpTargets(view, targets)
 		for index := range targets {
 			if targets[index].errorCode != 0 && !isCurrent {
@@ -35,6 +38,7 @@ func (c *connection) resolveTargets(targets []target) {
 		}
 	}
 	refuseDuplicateTargets(targets)
+	return view
 }
 
 // lookUpTargets resolves targets in view and reports whether it accepts them all.
@@ -48,7 +52,7 @@ func lookUpTargets(view *metadata.View, targets []target) bool {
 		}
 		if isTopicServed {
 			t.groupID, t.errorCode = t.lookUpPartition(view, &topic)
-			t.maxBatchBytes = topic.Settings.MaxBatchBytes
+			t.topicEpoch, t.maxBatchBytes = topic.Epoch, topic.Settings.MaxBatchBytes
 		} else {
 			t.groupID, t.errorCode = 0, t.topic.getUnknownCode()
 		}

@@ -50,6 +50,7 @@ func (o *Recover) apply(t *transaction) error {
 	for _, restart := range o.Groups {
 		t.restartGroup(restart)
 	}
+	t.renewTopicEpochs(o.Groups)
 	if !t.History.IsComplete() {
 		t.History.CompletedCount = t.History.RecoveryCount
 		controllerGroup, _ := t.GetGroup(identity.ControllerGroupID)

@@ -39,6 +39,7 @@ func (v *View) StartHistory(founderID identity.NodeID, lostNodeIDs []identity.No
 	t.LastNodeID = skipCounter(v.LastNodeID, nodeIDGap, founderIndex)
 	t.LastGroupID = skipCounter(v.LastGroupID, counterGap, founderIndex)
 	t.LastReplicaID = skipCounter(v.LastReplicaID, counterGap, founderIndex)
+	t.advanceTopicEpoch(topicEpochGap)
 
 	t.declareLost(lostNodeIDs, nodes[founderIndex])
 	t.restartGroup(GroupRestart{GroupID: identity.ControllerGroupID, NodeIDs: []identity.NodeID{founderID}})

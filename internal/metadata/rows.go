@@ -91,6 +91,8 @@ type Topic struct {
 	IsDeleting bool `cbor:"5,keyasint"`
 	// Version is the View.Version that last changed this row.
 	Version uint64 `cbor:"6,keyasint"`
+	// Epoch began with the topic's creation or the latest disaster recovery of one of its groups.
+	Epoch TopicEpoch `cbor:"40,keyasint,omitempty"`
 }
 
 // IsInternal reports whether the cluster owns t.

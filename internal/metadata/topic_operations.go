@@ -46,6 +46,9 @@ func (t *transaction) writeTopicWithPartitions(topic Topic, placements [][]ident
 			return fmt.Errorf("create partition %d of topic %q: %w", len(topic.Groups)+index, topic.Name, err)
 		}
 	}
+	if len(topic.Groups) == 0 {
+		topic.Epoch = t.advanceTopicEpoch(1)
+	}
 	topic.Groups = slices.Grow(slices.Clip(topic.Groups), len(placements)) // a published slice is immutable
 	for _, nodeIDs := range placements {
 		topic.Groups = append(topic.Groups, t.createGroup(statemachine.KindPartition, topic.ID, int32(len(topic.Groups)), nodeIDs))

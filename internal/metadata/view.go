@@ -27,6 +27,10 @@ type Counters struct {
 	History identity.History `cbor:"24,keyasint,omitzero"`
 	// InitialClusterID is zero unless the cluster is a fork.
 	InitialClusterID identity.ClusterID `cbor:"50,keyasint,omitzero"`
+	// LastTopicEpoch is at least the Epoch of every topic.
+	LastTopicEpoch TopicEpoch `cbor:"40,keyasint,omitempty"`
+	// InitialClusterVersion is the ClusterVersion of the first view, or 0 if that was version 1.
+	InitialClusterVersion version.Number `cbor:"41,keyasint,omitempty"`
 }
 
 // View is one version of the cluster metadata. It is immutable, shares unchanged
@@ -59,7 +63,9 @@ type View struct {
 // is the only voter of the controller group.
 func NewInitialView(clusterID identity.ClusterID, founder Join) (*View, error) {
 	t := beginTransaction(newEmptyView(clusterID), 0)
-	t.ClusterVersion = founder.Versions.Max
+	if t.ClusterVersion = founder.Versions.Max; t.ClusterVersion >= version.V2 {
+		t.InitialClusterVersion = t.ClusterVersion
+	}
 	if err := founder.apply(t); err != nil {
 		return nil, err
 	}

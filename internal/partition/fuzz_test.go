@@ -23,6 +23,7 @@ func listSampleCommands() [][]byte {
 		EncodeAppend(encodeIdempotentBatch(8, 1, 0, 1), now),
 		encodeCommand(commandMaintain, now, codec.Marshal(maintenance{SegmentBytes: 1000, StartOffset: 1, RollsSegment: true})),
 		EncodeAppend(encodeIdempotentBatch(7, 0, 2, 1), now),
+		EncodeIdempotentAppend(encodeIdempotentBatch(9, 0, 2, 1), ProducerOrigin{PredatesTopic: true}, now),
 		EncodeTrim(2, now),
 		encodeCommand(commandMaintain, now.Add(2*producerIdleTimeout), codec.Marshal(maintenance{RollsSegment: true})),
 	}

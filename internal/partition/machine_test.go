@@ -28,7 +28,7 @@ func TestRestoreOfInvalidStateChangesNothing(t *testing.T) {
 	}
 	state[len(state)-1]++
 	require.ErrorIs(t, replica.machine.Restore(state), codec.ErrCorruption)
-	state[0]++
+	state[0] = stateVersion + 1
 	require.ErrorIs(t, replica.machine.Restore(state), vfs.ErrUnsupportedVersion)
 	require.Equal(t, expected, replica.machine.TakeSnapshot().State())
 }

@@ -3,11 +3,11 @@ package partition
 import (
 	"encoding/binary"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/churnlog/churnlog/internal/codec"
+	"github.com/churnlog/churnlog/internal/raft"
 	"github.com/churnlog/churnlog/internal/recordbatch"
 )
 
@@ -17,22 +17,9 @@ const (
 	maxProducerCount    = 10_000
 	producerIdleTimeout = 24 * time.Hour
 	noProducerID        = -1
+	// maxVersion1ProducerID is below every ID that cluster version 2 issues.
+	maxVersion1ProducerID = 1<<62 - 1
 )
-
-// A producer ID is 25 bits of issue time, which last until 2093, then random bits.
-const (
-	producerIDEpochSeconds = 1_735_689_600 // 2025-01-01 in Unix time
-	producerIDUnitSeconds  = 64
-	producerIDTimeBits     = 25
-	producerIDRandomBits   = 63 - producerIDTimeBits
-)
-
-// NewProducerID returns an ID that any node can issue without coordination. IDs
-// grow with time, so a partition can tell a new producer from one that it evicted.
-func NewProducerID(now time.Time, random *rand.Rand) int64 {
-	issueTime := min(max((now.Unix()-producerIDEpochSeconds)/producerIDUnitSeconds, 0), 1<<producerIDTimeBits-1)
-	return issueTime<<producerIDRandomBits | random.Int64N(1<<producerIDRandomBits)
-}
 
 type recentBatch struct {
 	baseOffset                int64
@@ -47,7 +34,8 @@ type producer struct {
 	batches          [recentBatchCount]recentBatch // of epoch, newest first
 	batchCount       uint8                         // at least 1
 	epoch            int16
-	older, newer     int32 // slots of the neighbors in the order of last appends
+	generation       raft.Generation // of the table, at the last append
+	older, newer     int32           // slots of the neighbors in the order of last appends
 }
 
 // sentinelSlot closes the circular list of producers: its newer neighbor is the
@@ -57,9 +45,12 @@ const sentinelSlot = 0
 // producerList is the replicated part of a producerTable.
 type producerList struct {
 	slots []producer // nil without producers
-	// highestEvictedID separates unknown producers that cannot have appended here
-	// before from those that may have.
+	// highestEvictedID covers the producers that were evicted before the upgrade, and evicted the later ones.
 	highestEvictedID int64
+	evicted          evictionFilter
+	// isUpgraded is false, and generation 0, while replicas of cluster version 1 may apply the same log.
+	isUpgraded bool
+	generation raft.Generation
 }
 
 // producerTable deduplicates the batches of idempotent producers.
@@ -73,31 +64,10 @@ func newProducerTable(highestEvictedID int64) producerTable {
 	return producerTable{producerList: producerList{highestEvictedID: highestEvictedID}}
 }
 
-// checkBatch decides whether batch is next in its producer's sequence, repeats a
-// recent batch, or must be refused.
-func (t *producerTable) checkBatch(batch recordbatch.Header) (originalOffset int64, isDuplicate bool, err error) {
-	id, epoch, baseSequence := batch.GetProducerID(), batch.GetProducerEpoch(), batch.GetBaseSequence()
-	slot, isKnown := t.slotsByID[id]
-	expectedSequence := int32(0)
-	switch {
-	case !isKnown && id <= t.highestEvictedID:
-		return 0, false, nil
-	case isKnown && epoch < t.slots[slot].epoch:
-		return 0, false, fmt.Errorf("producer %d: expected epoch %d or higher, actual %d: %w", id, t.slots[slot].epoch, epoch, ErrStaleProducerEpoch)
-	case isKnown && epoch == t.slots[slot].epoch:
-		state := &t.slots[slot]
-		expectedSequence = state.batches[0].endSequence
-		for _, recent := range state.batches[:state.batchCount] {
-			if recent.baseSequence == baseSequence && recent.endSequence == batch.GetEndSequence() {
-				return recent.baseOffset, true, nil
-			}
-		}
-	}
-	if baseSequence != expectedSequence {
-		return 0, false, fmt.Errorf("producer %d in epoch %d: expected sequence %d, actual %d: %w",
-			id, epoch, expectedSequence, baseSequence, ErrOutOfOrderSequence)
-	}
-	return 0, false, nil
+// enterGeneration precedes each commandAppendIdempotent. The first one upgrades the table.
+func (t *producerTable) enterGeneration(generation raft.Generation) {
+	t.isUpgraded, t.generation = true, generation
+	t.highestEvictedID = min(t.highestEvictedID, maxVersion1ProducerID)
 }
 
 // recordBatch remembers a batch that passed checkBatch and was stored at baseOffset.
@@ -109,7 +79,7 @@ func (t *producerTable) recordBatch(batch recordbatch.Header, baseOffset, nowMil
 	copy(state.batches[1:], state.batches[:])
 	state.batches[0] = recentBatch{baseOffset: baseOffset, baseSequence: batch.GetBaseSequence(), endSequence: batch.GetEndSequence()}
 	state.batchCount = min(state.batchCount+1, recentBatchCount)
-	state.lastAppendMillis = nowMillis
+	state.lastAppendMillis, state.generation = nowMillis, t.generation
 	if len(t.slotsByID) > maxProducerCount {
 		t.evictOldest()
 	}
@@ -163,10 +133,14 @@ func (t *producerTable) evictOldest() {
 	slot := t.getOldestSlot()
 	t.unlinkSlot(slot)
 	t.freeSlots = append(t.freeSlots, slot)
-	t.highestEvictedID = max(t.highestEvictedID, t.slots[slot].id)
+	if t.isUpgraded {
+		t.evicted.add(t.slots[slot].id, anySequence)
+	} else {
+		t.highestEvictedID = max(t.highestEvictedID, t.slots[slot].id)
+	}
 	delete(t.slotsByID, t.slots[slot].id)
 	if len(t.slotsByID) == 0 {
-		*t = newProducerTable(t.highestEvictedID) // frees the memory
+		t.slots, t.slotsByID, t.freeSlots = nil, nil, nil // frees the memory
 	}
 }
 
@@ -179,26 +153,43 @@ func (l *producerList) getOldestSlot() int32 {
 }
 
 func (l *producerList) clone() producerList {
-	return producerList{slots: slices.Clone(l.slots), highestEvictedID: l.highestEvictedID}
+	cloned := *l
+	cloned.slots = slices.Clone(l.slots)
+	return cloned
 }
 
 // encode lists the producers from the least recently used on. It omits the slot
 // numbers, which differ between replicas.
 func (l *producerList) encode() []byte {
 	encoded := binary.AppendVarint(nil, l.highestEvictedID)
+	if l.isUpgraded {
+		encoded = appendVarints(encoded, int64(l.generation), int64(len(l.evicted)))
+		for _, fingerprint := range l.evicted {
+			encoded = binary.LittleEndian.AppendUint32(encoded, fingerprint)
+		}
+	}
 	for slot := l.getOldestSlot(); slot != sentinelSlot; slot = l.slots[slot].newer {
 		state := &l.slots[slot]
 		encoded = append(appendVarints(encoded, state.id, int64(state.epoch), state.lastAppendMillis), state.batchCount)
 		for _, recent := range state.batches[:state.batchCount] {
 			encoded = appendVarints(encoded, recent.baseOffset, int64(recent.baseSequence), int64(recent.endSequence))
 		}
+		if l.isUpgraded {
+			encoded = appendVarints(encoded, int64(state.generation))
+		}
 	}
 	return encoded
 }
 
-func decodeProducers(encoded []byte) (producerTable, error) {
+func decodeProducers(encoded []byte, isUpgraded bool) (producerTable, error) {
 	reader := codec.NewReader(encoded)
 	table := newProducerTable(reader.ReadVarint())
+	if isUpgraded {
+		table.enterGeneration(raft.Generation(reader.ReadVarint()))
+		for count := reader.ReadVarint(); count > 0 && reader.Err() == nil; count-- {
+			table.evicted = append(table.evicted, reader.ReadUint32())
+		}
+	}
 	for reader.Len() > 0 {
 		state := table.markUsed(reader.ReadVarint())
 		state.epoch, state.lastAppendMillis, state.batchCount = int16(reader.ReadVarint()), reader.ReadVarint(), reader.ReadUint8()
@@ -210,6 +201,9 @@ func decodeProducers(encoded []byte) (producerTable, error) {
 			state.batches[index] = recentBatch{
 				baseOffset: reader.ReadVarint(), baseSequence: int32(reader.ReadVarint()), endSequence: int32(reader.ReadVarint()),
 			}
+		}
+		if isUpgraded {
+			state.generation = raft.Generation(reader.ReadVarint())
 		}
 	}
 	return table, reader.Finish()

@@ -2,7 +2,6 @@ package partition
 
 import (
 	"math"
-	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -105,15 +104,4 @@ func TestLeastRecentlyUsedProducerIsEvicted(t *testing.T) {
 	replica.requireOffset(0, encodeIdempotentBatch(0, 0, 0, 1))
 	replica.requireOffset(4, encodeIdempotentBatch(4, 0, 0, 1))
 	replica.requireOffset(maxProducerCount+4, encodeIdempotentBatch(3, 0, 50, 1))
-}
-
-func TestProducerIDsGrowWithTime(t *testing.T) {
-	random, now := rand.New(rand.NewPCG(1, 0)), time.Unix(2_000_000_000, 0)
-	for range 100 {
-		id := NewProducerID(now, random)
-		require.NotEqual(t, id, NewProducerID(now, random))
-		require.Less(t, id, NewProducerID(now.Add(producerIDUnitSeconds*time.Second), random))
-		require.Less(t, id, NewProducerID(now.AddDate(100, 0, 0), random))
-		require.GreaterOrEqual(t, NewProducerID(time.Unix(0, 0), random), int64(0))
-	}
 }

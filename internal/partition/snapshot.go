@@ -10,9 +10,12 @@ import (
 	"github.com/churnlog/churnlog/internal/storage/vfs"
 )
 
-// stateVersion is the format version of the encoded state, which consists of this
-// version, the attributes, the producers and the state of the log.
-const stateVersion = 1
+// The encoded state consists of its format version, the attributes, the producers and the state
+// of the log. A state has stateVersion once its producers are upgraded.
+const (
+	initialStateVersion = 1
+	stateVersion        = 2
+)
 
 // snapshot adds the attributes and producers to the state of the log.
 type snapshot struct {
@@ -28,23 +31,24 @@ func (m *Machine) TakeSnapshot() statemachine.Snapshot {
 }
 
 func (s *snapshot) State() []byte {
-	return codec.AppendBytes(codec.AppendBytes(s.attributes.encode(), s.producers.encode()), s.Snapshot.State())
+	return codec.AppendBytes(codec.AppendBytes(s.attributes.encode(s.producers.isUpgraded), s.producers.encode()), s.Snapshot.State())
 }
 
 // stateParts is a state whose producers and log are still encoded.
 type stateParts struct {
+	version        uint32
 	attributes     attributes
 	producers, log []byte
 }
 
 func splitState(state []byte) (stateParts, error) {
 	reader := codec.NewReader(state)
-	if version := reader.ReadUint32(); reader.Err() == nil {
-		if err := vfs.CheckVersion("partition state", version, stateVersion); err != nil {
+	parts := stateParts{version: reader.ReadUint32()}
+	if reader.Err() == nil {
+		if err := vfs.CheckVersion("partition state", parts.version, stateVersion); err != nil {
 			return stateParts{}, err
 		}
 	}
-	var parts stateParts
 	parts.attributes = attributes{clockMillis: reader.ReadVarint(), segmentBytes: reader.ReadVarint(), isSealed: reader.ReadBool()}
 	parts.producers, parts.log = reader.ReadBytes(), reader.ReadBytes()
 	return parts, reader.Finish()
@@ -56,7 +60,7 @@ func (m *Machine) Restore(state []byte) error {
 	if err != nil {
 		return fmt.Errorf("restore partition state: %w", err)
 	}
-	producers, err := decodeProducers(parts.producers)
+	producers, err := decodeProducers(parts.producers, parts.version > initialStateVersion)
 	if err != nil {
 		return fmt.Errorf("restore producer state: %w", err)
 	}
@@ -79,11 +83,15 @@ func (m *Machine) DiscardFiles(laterState []byte) error {
 // GetMetadataBytes returns the size of the encoded state without the producers and
 // the segment list.
 func (m *Machine) GetMetadataBytes() int {
-	return len(m.attributes.encode()) + m.log.GetMetadataBytes()
+	return len(m.attributes.encode(m.producers.isUpgraded)) + m.log.GetMetadataBytes()
 }
 
-func (a attributes) encode() []byte {
-	encoded := binary.LittleEndian.AppendUint32(nil, stateVersion)
+func (a attributes) encode(isUpgraded bool) []byte {
+	version := uint32(initialStateVersion)
+	if isUpgraded {
+		version = stateVersion
+	}
+	encoded := binary.LittleEndian.AppendUint32(nil, version)
 	return codec.AppendBool(appendVarints(encoded, a.clockMillis, a.segmentBytes), a.isSealed)
 }
 

@@ -102,7 +102,7 @@ func (p *producer) startSession() {
 	s := p.simulation
 	*p = producer{simulation: s, groupID: s.choosePartition()}
 	if drawBool(s.random, 0.8) {
-		p.identity = &recordbatchtest.Producer{ID: partition.NewProducerID(s.simulator.Now(), s.random)}
+		p.identity = &recordbatchtest.Producer{ID: s.view.NewProducerID(s.simulator.Now(), s.random)}
 	}
 }
 
@@ -149,7 +149,7 @@ func (p *producer) sendBatch(b *batch) {
 	}
 	// The base offset, which a partition ignores, makes the command of each attempt unique.
 	recordbatch.Header(b.encoded).SetBaseOffset(int64(len(s.attempts)))
-	a := &attempt{batch: b, proposal: replica.Proposal{GroupID: p.groupID, Command: partition.EncodeAppend(b.encoded, now)}}
+	a := &attempt{batch: b, proposal: replica.Proposal{GroupID: p.groupID, Command: p.encodeAppend(b, now)}}
 	if count := len(c.inFlight); count > 0 {
 		a.proposal.Previous = &c.inFlight[count-1].proposal
 	}
@@ -162,6 +162,15 @@ func (p *producer) sendBatch(b *batch) {
 			c.checkAttemptOrder()
 		})
 	})
+}
+
+// encodeAppend permits no first sequence but 0, because each ID is issued for an existing partition.
+func (p *producer) encodeAppend(b *batch, now time.Time) []byte {
+	if p.identity == nil {
+		return partition.EncodeAppend(b.encoded, now)
+	}
+	group, _ := p.simulation.view.GetGroup(p.groupID)
+	return partition.EncodeIdempotentAppend(b.encoded, partition.ProducerOrigin{Generation: group.Origin.Generation}, now)
 }
 
 func (s *simulation) findUnacknowledgedBatch() error {

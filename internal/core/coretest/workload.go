@@ -44,7 +44,7 @@ type client struct {
 func (c *Cluster) StartWorkload(groupIDs []identity.GroupID) *Workload {
 	workload := &Workload{cluster: c}
 	for _, groupID := range groupIDs {
-		started := &client{Workload: workload, groupID: groupID, producerID: partition.NewProducerID(c.Simulator.Now(), c.Random)}
+		started := &client{Workload: workload, groupID: groupID, producerID: c.ListRunningNodes()[0].Agent.GetView().NewProducerID(c.Simulator.Now(), c.Random)}
 		workload.clients = append(workload.clients, started)
 		c.Simulator.Schedule(time.Duration(c.Random.Int64N(int64(clientInterval))), started.sendRequests)
 	}
