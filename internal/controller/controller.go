@@ -70,6 +70,7 @@ type Controller struct {
 	health       *health.Tracker
 	memberReview *sched.Trigger
 	reviewTicker sched.Timer
+	exitingNodes exitingNodes
 	pollCount    uint64
 	clocks       *clustertime.Tally
 	// loads and unappliedReports have entries only for groups of view.
@@ -94,6 +95,7 @@ func Start(config Config, view *metadata.View) *Controller {
 		config:           config,
 		members:          map[identity.NodeID]*member{},
 		health:           health.NewTracker(config.Verdicts, config.Limits.DeadNodeTimeout, config.Loop.Now()),
+		exitingNodes:     exitingNodes{loop: config.Loop, transport: config.Transport},
 		loads:            map[identity.GroupID]placement.GroupLoad{},
 		unappliedReports: map[identity.GroupID]metadata.ReportGroup{},
 	}
@@ -126,6 +128,7 @@ func (c *Controller) Close() {
 
 // HandleViewChange receives each newer view, with the delta from the last one or nil.
 func (c *Controller) HandleViewChange(view *metadata.View, delta *metadata.Delta) {
+	c.exitingNodes.recordRetirements(c.view, delta)
 	c.view = view
 	c.updateMembers(delta)
 	if delta == nil || len(delta.Nodes) > 0 || len(delta.DeletedNodes) > 0 {

@@ -102,12 +102,16 @@ func (c *Controller) AdmitNode(join metadata.Join, done func(identity.NodeID, er
 		}
 		join.Replaces = holderID
 	}
-	c.proposeOperation(metadata.Operation{Join: &join}, func(err error) {
-		node, exists := c.view.FindJoinedNode(join.Name, join.Token)
-		if err == nil && !exists { // the term ended before the command was applied
-			err = fmt.Errorf("join as %q: %w", join.Name, errcode.ErrUnknownOutcome)
-		}
-		done(node.ID, err)
+	view := c.view // a later retirement makes the command stale
+	c.exitingNodes.listServedBrokerIDs(func(brokerIDs []identity.BrokerID) {
+		join.ReservedBrokerIDs = brokerIDs
+		c.proposeCommand(view.NewCommand(metadata.Operation{Join: &join}), func(err error) {
+			node, exists := c.view.FindJoinedNode(join.Name, join.Token)
+			if err == nil && !exists { // the term ended before the command was applied
+				err = fmt.Errorf("join as %q: %w", join.Name, errcode.ErrUnknownOutcome)
+			}
+			done(node.ID, err)
+		})
 	})
 }
 

@@ -24,6 +24,9 @@ type Join struct {
 	Replaces identity.NodeID `cbor:"5,keyasint"`
 	// Versions must include the cluster version.
 	Versions version.Range `cbor:"6,keyasint"`
+	// ReservedBrokerIDs belong to retired nodes that still serve clients, and do not count as
+	// free. The controller sets them from cluster version 2.
+	ReservedBrokerIDs []identity.BrokerID `cbor:"12,keyasint,omitempty"`
 }
 
 func (o *Join) apply(t *transaction) error {
@@ -42,7 +45,7 @@ func (o *Join) apply(t *transaction) error {
 	if t.CountNodes() >= MaxNodeCount {
 		return fmt.Errorf("join node %q: %w: the limit is %d", o.Name, ErrTooManyNodes, MaxNodeCount)
 	}
-	brokerID := t.findFreeBrokerID()
+	brokerID := t.findFreeBrokerID(o.ReservedBrokerIDs)
 	if holders := t.FindNodes(o.Name); len(holders) > 0 {
 		holder := holders[0]
 		if holder.ID != o.Replaces {
@@ -61,16 +64,17 @@ func (o *Join) apply(t *transaction) error {
 	return nil
 }
 
-// findFreeBrokerID returns the lowest unused BrokerID, which is at most the node
-// count plus one.
-func (v *View) findFreeBrokerID() identity.BrokerID {
-	isUsed := make([]bool, v.CountNodes()+1)
+// findFreeBrokerID returns the lowest BrokerID that is neither used nor in reservedIDs.
+func (v *View) findFreeBrokerID(reservedIDs []identity.BrokerID) identity.BrokerID {
+	isUsed := make(map[identity.BrokerID]bool, v.CountNodes())
 	for node := range v.Nodes() {
-		if int(node.BrokerID) <= len(isUsed) {
-			isUsed[node.BrokerID-1] = true
-		}
+		isUsed[node.BrokerID] = true
 	}
-	return identity.BrokerID(slices.Index(isUsed, false) + 1)
+	brokerID := identity.BrokerID(1)
+	for isUsed[brokerID] || slices.Contains(reservedIDs, brokerID) {
+		brokerID++
+	}
+	return brokerID
 }
 
 // SetNodeState drains, undrains or removes a node. Draining a removing node has no
