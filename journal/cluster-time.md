@@ -1,0 +1,43 @@
+# Cluster time
+
+## Problem
+
+With `--retention-time 7d`, one of three machines was 8 days ahead for 6 s, and 200 of 600 fresh records were deleted on all
+replicas. A search for wall-clock readings found the same fault in five more forms:
+
+- A node that was behind stamped fresh records and offset commits as old.
+- Replicated time never decreases, so 6 s ahead also blocked retention for 8 days.
+- The same jump evicted every idempotent producer, after which a retry was stored twice.
+- A shard leader that was ahead deleted the offsets of consumer groups without members.
+- The controller leader's clock ended a maintenance early or days late, and dropped the dashboard's history.
+
+## Options
+
+Only the last one was built. The others were rejected by argument.
+
+| Option | Why not |
+| --- | --- |
+| Median of a partition's replicas | One or two replicas can all be on wrong machines. |
+| Median of a node's peers, from heartbeats | A node has 13 to 16 peers, so a minority of 120 can be their majority. |
+| Age as the sum of the leaders' monotonic time | An idle partition must commit periodically or lose time at each leader change, and downtime does not count. |
+| Every node samples every other node | 1,000 links per node in the largest cluster. |
+| Hold appends until the time is known | Puts the controller on the data path. |
+| Readings in the reports to the controller leader, and commands without a time | Chosen: an exact majority, and no further message once nodes agree. |
+
+## Wrong guesses
+
+- **The median of the latest readings is enough.** Readings are up to 5 s apart. If node A is corrected and B then jumps, A's old
+  reading and B's new one are a majority of three. A majority now needs overlapping intervals between two consistent readings.
+- **Times in the future can be lowered to the present.** That would also repair state that a wrong majority has stamped. But a single node
+  that boots in 1970 would then stamp all its records with 1970, and delete them once corrected. Only the marker for an unknown time is replaced.
+- **The monotonic clock alone can carry the agreement.** It stops during a suspend, of which a jump of the wall clock is the only evidence.
+- **One retry per second is fast enough.** A new cluster took its first append without a time, and the later command that supplied
+  it failed `TestIdleGroupsSendNoMessagesAndKeepNoEntries` on 8 of 8 seeds. The retry delay now doubles from 20 ms.
+- **Tests can move the monotonic clock backward.** That stalls every timer of the node. Operating systems exclude it, so
+  only the package's own test does it, and cluster tests move it forward.
+
+## Evidence
+
+With `GetAgreedTime` changed to return the local wall clock, which is the earlier behavior, and the simulator's direct check of
+that method disabled, 13 of seeds 1 to 100 failed: 9 with stalled retention, 3 with an early deletion and 1 with a wrong end offset.
+With the mechanism, seeds 1 to 250 passed, with 239 clock jumps and 183 lasting skews.
