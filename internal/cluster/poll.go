@@ -5,6 +5,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/controller"
 	"github.com/churnlog/churnlog/internal/identity"
+	"github.com/churnlog/churnlog/internal/statemachine"
 )
 
 // handlePoll answers for this node and for all nodes below it in the tree. A poll that
@@ -31,8 +32,16 @@ func (a *Agent) describeHealth() controller.NodeHealth {
 			groups = append(groups, controller.GroupHealth{
 				GroupID: status.GroupID, Term: status.Term, HealthyVoterCount: status.HealthyVoterCount,
 				IsPreferredLeaderDegraded: status.IsPreferredLeaderDegraded, IsOutOfSpace: status.IsOutOfSpace,
+				Warning: describeWarning(status.Machine),
 			})
 		}
 	}
 	return controller.NewNodeHealth(a.GetNodeID(), groups, a.config.Clock.GetHealth())
+}
+
+func describeWarning(machine statemachine.Machine) string {
+	if warner, isWarner := machine.(statemachine.Warner); isWarner {
+		return warner.DescribeWarning()
+	}
+	return ""
 }

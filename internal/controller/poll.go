@@ -85,6 +85,8 @@ type GroupHealth struct {
 	IsPreferredLeaderDegraded bool `cbor:"4,keyasint,omitempty"`
 	// IsOutOfSpace means that the leader refuses commands with replica.ErrDiskFull.
 	IsOutOfSpace bool `cbor:"5,keyasint,omitempty"`
+	// Warning is that of a statemachine.Warner.
+	Warning string `cbor:"50,keyasint,omitempty"`
 }
 
 // pollResponses has an entry for each node that answered.

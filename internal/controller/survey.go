@@ -19,10 +19,11 @@ const maxExamples = 8
 
 // survey turns observations of nodes and leaders into a Status.
 type survey struct {
-	view    *metadata.View
-	nodes   map[identity.NodeID]*surveyedNode // exactly the nodes of view
-	leaders map[identity.GroupID]surveyedLeader
-	writes  WriteStatus
+	view     *metadata.View
+	nodes    map[identity.NodeID]*surveyedNode // exactly the nodes of view
+	leaders  map[identity.GroupID]surveyedLeader
+	writes   WriteStatus
+	warnings []string
 
 	awaitedNodes, withoutMajority, fullNodes, outOfSpace                     findings
 	leaderless, underReplicated, reconfiguring, misplacedLeaders, unreported findings
@@ -116,7 +117,7 @@ func (s *survey) summarize(plan placement.Plan) Status {
 		Nodes:                     s.inspectNodes(),
 		Writes:                    new(s.writes),
 	}
-	status.Warnings = describeClocks(status.Nodes)
+	status.Warnings = append(describeClocks(status.Nodes), s.warnings...)
 	s.evaluateConditions(&status, plan)
 	return status
 }
@@ -146,6 +147,9 @@ func (s *survey) inspectGroup(group metadata.Group, internalReplicaCount int, is
 	if hasLeader {
 		s.nodes[leader.nodeID].LeaderCount++
 		healthyCount = min(healthyCount-failedCount, leader.HealthyVoterCount)
+		if leader.Warning != "" && len(s.warnings) < maxExamples && !slices.Contains(s.warnings, leader.Warning) {
+			s.warnings = append(s.warnings, leader.Warning)
+		}
 		if leader.IsOutOfSpace {
 			s.addGroup(&s.outOfSpace, group)
 		}

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+
+	"github.com/churnlog/churnlog/internal/statemachine"
 )
 
 // warningUsage is the fraction of a shard or of a share from which status warns.
@@ -58,6 +60,8 @@ func (m *Machine) getFreeShareBytes(r *Request) int {
 	}
 	return getShareBytes(shardBytes, ownedBytes) + reserveBytes - ownedBytes
 }
+
+var _ statemachine.Warner = (*Machine)(nil)
 
 // DescribeWarning returns a sentence for the cluster status, or "" while no limit is near.
 // It omits what differs between shards, so that the status can merge their warnings.

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/churnlog/churnlog/internal/health"
 	"github.com/churnlog/churnlog/internal/controller"
+	"github.com/churnlog/churnlog/internal/health"
 	"github.com/churnlog/churnlog/internal/partition"
 )
 
