@@ -10,6 +10,7 @@ import (
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/metadata"
 	"github.com/churnlog/churnlog/internal/sched"
+	"github.com/churnlog/churnlog/internal/storage"
 	"github.com/churnlog/churnlog/internal/transport"
 )
 
@@ -80,9 +81,8 @@ func (e *enrollment) start() {
 // restart, when it may reach only other lost nodes.
 func (e *enrollment) storeRetirement() {
 	store := e.agent.config.Store
-	if retired := store.GetIdentity(); !retired.IsRetired {
-		retired.IsRetired, retired.IsProvisional = true, false
-		store.ReplaceIdentity(retired, func() {})
+	if !store.GetIdentity().IsRetired {
+		store.UpdateIdentity(func(retired *storage.Identity) { retired.IsRetired, retired.IsProvisional = true, false }, func() {})
 	}
 }
 
@@ -135,9 +135,8 @@ func (e *enrollment) verifyNodeID() {
 			e.verification.ScheduleAfter(syncRetryDelay)
 			return
 		}
-		verified := store.GetIdentity()
-		verified.IsProvisional, e.isProvisional = false, false
-		store.ReplaceIdentity(verified, func() { e.agent.hasFinalNodeID.Store(true) })
+		e.isProvisional = false
+		store.UpdateIdentity(func(verified *storage.Identity) { verified.IsProvisional = false }, func() { e.agent.hasFinalNodeID.Store(true) })
 		e.agent.reconciler.reconciliation.Schedule()
 	})
 }
@@ -147,8 +146,8 @@ func (e *enrollment) verifyNodeID() {
 func (e *enrollment) discardProvisionalNodeID() {
 	a := e.agent
 	a.stop()
-	unjoined := a.config.Store.GetIdentity()
-	a.config.Logger.Info(ErrMustRejoin.Error(), "node_id", unjoined.NodeID)
-	unjoined.RetiredNodeID, unjoined.NodeID, unjoined.IsProvisional = unjoined.NodeID, 0, false
-	a.config.Store.ReplaceIdentity(unjoined, func() { a.config.OnFailure(ErrMustRejoin) })
+	a.config.Logger.Info(ErrMustRejoin.Error(), "node_id", a.GetNodeID())
+	a.config.Store.UpdateIdentity(func(unjoined *storage.Identity) {
+		unjoined.RetiredNodeID, unjoined.NodeID, unjoined.IsProvisional = unjoined.NodeID, 0, false
+	}, func() { a.config.OnFailure(ErrMustRejoin) })
 }

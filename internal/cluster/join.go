@@ -10,6 +10,7 @@ import (
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/metadata"
 	"github.com/churnlog/churnlog/internal/sched"
+	"github.com/churnlog/churnlog/internal/storage"
 	"github.com/churnlog/churnlog/internal/transport"
 )
 
@@ -123,9 +124,9 @@ func (j *joiner) handleProbeResponse(address string, response probeResponse, err
 // join may be repeated after any failure or crash: the stored token makes the
 // controller return the same NodeID.
 func (j *joiner) join(address string, clusterID identity.ClusterID) {
-	a, e, joined := j.agent, j.agent.enrollment, j.agent.config.Store.GetIdentity()
+	a, e := j.agent, j.agent.enrollment
 	e.isBusy = true
-	request := joinRequest{ClusterID: clusterID, Join: e.describeNode(), RetiredNodeID: joined.RetiredNodeID}
+	request := joinRequest{ClusterID: clusterID, Join: e.describeNode(), RetiredNodeID: a.config.Store.GetIdentity().RetiredNodeID}
 	joinMethod.CallAddress(a.config.Transport, address, request, linkCallTimeout, func(response joinResponse, err error) {
 		switch {
 		case a.isStopped:
@@ -139,8 +140,9 @@ func (j *joiner) join(address string, clusterID identity.ClusterID) {
 				j.round.ScheduleAfter(joinInterval)
 			}
 		default:
-			joined.ClusterID, joined.NodeID, joined.IsProvisional = clusterID, response.NodeID, response.IsProvisional
-			a.config.Store.ReplaceIdentity(joined, func() {
+			a.config.Store.UpdateIdentity(func(joined *storage.Identity) {
+				joined.ClusterID, joined.NodeID, joined.IsProvisional = clusterID, response.NodeID, response.IsProvisional
+			}, func() {
 				a.config.Logger.Info("joined the cluster", "cluster_id", clusterID.String(), "node_id", response.NodeID)
 				j.source = response.Source
 				e.assumeIdentity(nil)

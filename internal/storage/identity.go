@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -38,7 +39,10 @@ type Identity struct {
 	// node then keeps its ClusterID and joins again.
 	RetiredNodeID identity.NodeID `cbor:"6,keyasint,omitempty"`
 	// IsRetired means that the node has learned of the retirement of its final NodeID.
-	IsRetired bool `cbor:"9,keyasint,omitempty"`
+	IsRetired bool    `cbor:"9,keyasint,omitempty"`
+	Lineage   Lineage `cbor:"20,keyasint,omitzero"`
+	// Refusal, unless it is empty, is why no process may use this directory again.
+	Refusal string `cbor:"21,keyasint,omitempty"`
 }
 
 // GetIdentity returns the durable identity.
@@ -47,14 +51,17 @@ func (s *Store) GetIdentity() Identity { return s.identity }
 // SaveIdentity records the result of a join. It calls done once the identity is
 // durable and the marker exists.
 func (s *Store) SaveIdentity(clusterID identity.ClusterID, nodeID identity.NodeID, done func()) {
-	joined := s.identity
-	joined.ClusterID, joined.NodeID = clusterID, nodeID
-	s.ReplaceIdentity(joined, done)
+	s.UpdateIdentity(func(joined *Identity) { joined.ClusterID, joined.NodeID = clusterID, nodeID }, done)
 }
 
-// ReplaceIdentity is SaveIdentity for all fields.
-func (s *Store) ReplaceIdentity(next Identity, done func()) {
-	needsMarker := next.NodeID != 0 && next.NodeID != s.identity.NodeID
+// UpdateIdentity is SaveIdentity for any fields. change sees the result of all earlier
+// calls, durable or not.
+func (s *Store) UpdateIdentity(change func(*Identity), done func()) {
+	previous := cmp.Or(s.requestedIdentity, s.identity)
+	next := previous
+	change(&next)
+	s.requestedIdentity = next
+	needsMarker := next.NodeID != 0 && next.NodeID != previous.NodeID
 	var markerNodeIDs []identity.NodeID
 	write := func() (err error) {
 		// The marker comes first, so that no kill leaves a joined node without one.
@@ -89,6 +96,7 @@ func (s *Store) loadIdentity() (err error) {
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		s.identity = Identity{Name: s.config.Name, JoinToken: identity.NewToken(s.config.Random)}
+		s.hasCreatedIdentity = true
 		return s.writeIdentity(s.identity)
 	case errors.Is(err, vfs.ErrUnsupportedVersion):
 		return err
@@ -98,7 +106,7 @@ func (s *Store) loadIdentity() (err error) {
 		return fmt.Errorf("%w: expected --name %q, actual %q; use that name, or %s",
 			ErrNameMismatch, s.identity.Name, s.config.Name, rejoinAdvice)
 	}
-	return nil
+	return s.identity.CheckNotRefused()
 }
 
 // checkDirectoryContent refuses a directory that is neither empty nor a node's. It

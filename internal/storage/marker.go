@@ -22,8 +22,12 @@ import (
 //	     4     4  format version
 //	     8     8  BootID
 //	    16     8  durable end of the WAL
+//	    24     8  LineageID
+//	    32     4  CRC-32C of the absolute path of the data directory
 //
-// The last field is outside the checksum, so that one atomic store updates it.
+// The end is outside the checksum, so that one atomic store updates it. The last two fields
+// are the owner. Without it, a copy that shares the runtime directory would have the proof of
+// its original. A release without lineages neither reads nor writes the owner.
 const (
 	markerVersion       = 1
 	markerVersionOffset = 4
@@ -43,11 +47,13 @@ var errUnproven = errors.New("the data directory may be outdated")
 type marker struct {
 	fileSystem vfs.FS
 	directory  string
+	dataPath   string
 	bootID     identity.BootID
 
 	mutex     sync.Mutex
 	path      string      // set by verify and create
 	mapping   vfs.Mapping // nil until create
+	owner     []byte      // set by create
 	end       wal.Position
 	isWritten bool
 	isInvalid bool
@@ -63,29 +69,38 @@ func (m *marker) verify(node Identity, history *wal.History) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.path = m.getPath(node.ClusterID, node.NodeID)
-	return verifyMarkerFile(m.fileSystem, m.path, history)
+	owner, err := verifyMarkerFile(m.fileSystem, m.path, history)
+	if len(owner) > 0 && !slices.Equal(owner, m.encodeOwner(node)) {
+		return fmt.Errorf("%w: marker %q belongs to another path or lineage", errUnproven, m.path)
+	}
+	return err
 }
 
-func verifyMarkerFile(fileSystem vfs.FS, path string, history *wal.History) error {
+func (m *marker) encodeOwner(node Identity) []byte {
+	owner := binary.NativeEndian.AppendUint64(nil, uint64(node.GetLineageID()))
+	return binary.NativeEndian.AppendUint32(owner, codec.Checksum([]byte(m.dataPath)))
+}
+
+func verifyMarkerFile(fileSystem vfs.FS, path string, history *wal.History) (owner []byte, err error) {
 	content, err := vfs.ReadFile(fileSystem, path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%w: marker %q is missing, as after a reboot", errUnproven, path)
+		return nil, fmt.Errorf("%w: marker %q is missing, as after a reboot", errUnproven, path)
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if len(content) < markerBytes || binary.NativeEndian.Uint32(content) != computeMarkerChecksum(content) {
-		return fmt.Errorf("%w: marker %q is damaged", errUnproven, path)
+		return nil, fmt.Errorf("%w: marker %q is damaged", errUnproven, path)
 	}
 	if err := vfs.CheckVersion(path, binary.NativeEndian.Uint32(content[markerVersionOffset:]), markerVersion); err != nil {
-		return err
+		return nil, err
 	}
 	bootID := identity.BootID(binary.NativeEndian.Uint64(content[markerBootIDOffset:]))
 	end := wal.Position(binary.NativeEndian.Uint64(content[markerEndOffset:]))
 	if !history.Reaches(bootID, end) {
-		return fmt.Errorf("%w: the WAL does not end with boot %016x at or after position %d", errUnproven, bootID, end)
+		return nil, fmt.Errorf("%w: the WAL does not end with boot %016x at or after position %d", errUnproven, bootID, end)
 	}
-	return nil
+	return content[markerBytes:], nil
 }
 
 // create atomically replaces the node's marker with one for this process. It returns
@@ -96,7 +111,7 @@ func (m *marker) create(node Identity) ([]identity.NodeID, error) {
 	if m.isInvalid {
 		return nil, errors.New("create marker: an earlier write has failed")
 	}
-	m.path = m.getPath(node.ClusterID, node.NodeID)
+	m.path, m.owner = m.getPath(node.ClusterID, node.NodeID), m.encodeOwner(node)
 	if err := m.writeFile(); err != nil {
 		return nil, fmt.Errorf("create marker: %w", err)
 	}
@@ -158,7 +173,7 @@ func (m *marker) encodeContent() []byte {
 	binary.NativeEndian.PutUint64(content[markerBootIDOffset:], uint64(m.bootID))
 	binary.NativeEndian.PutUint64(content[markerEndOffset:], uint64(m.end))
 	binary.NativeEndian.PutUint32(content, computeMarkerChecksum(content))
-	return content
+	return append(content, m.owner...)
 }
 
 func computeMarkerChecksum(content []byte) uint32 {

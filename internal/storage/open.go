@@ -31,6 +31,10 @@ func Open(config Config) (*Store, error) {
 }
 
 func openStore(config Config) (*Store, error) {
+	dataPath, err := filepath.Abs(config.DataDirectory)
+	if err != nil {
+		return nil, err
+	}
 	lock, err := lockDirectory(&config)
 	if err != nil {
 		return nil, err
@@ -38,7 +42,7 @@ func openStore(config Config) (*Store, error) {
 	store := &Store{
 		config:        config,
 		lock:          lock,
-		marker:        &marker{fileSystem: config.FS, directory: config.RuntimeDirectory, bootID: config.BootID},
+		marker:        &marker{fileSystem: config.FS, directory: config.RuntimeDirectory, dataPath: dataPath, bootID: config.BootID},
 		documentQueue: config.Scheduler.NewQueue("storage-documents"),
 		cleanupQueue:  config.Scheduler.NewQueue("storage-cleanup"),
 		replicas:      map[identity.ReplicaID]*Replica{},
@@ -196,8 +200,11 @@ func (s *Store) buildStartRecords(history *wal.History) ([]byte, error) {
 	if !errors.Is(cause, errUnproven) {
 		return nil, cause
 	}
+	if err := s.startLineage(); err != nil {
+		return nil, err
+	}
 	kind := recordShutdown
-	if err := verifyMarkerFile(s.config.FS, s.config.getPath(shutdownFileName), history); errors.Is(err, errUnproven) {
+	if _, err := verifyMarkerFile(s.config.FS, s.config.getPath(shutdownFileName), history); errors.Is(err, errUnproven) {
 		kind = recordUnproven
 	} else if err != nil {
 		return nil, err

@@ -66,6 +66,9 @@ type Store struct {
 	replicas    map[identity.ReplicaID]*Replica
 	commits     commitTracker
 	checkpoints *checkpointer
+	// requestedIdentity is the result of the last UpdateIdentity, or zero.
+	requestedIdentity  Identity
+	hasCreatedIdentity bool
 	// markerNodeIDs lists the other nodes of the cluster that had a marker in the
 	// runtime directory when this node created its own.
 	markerNodeIDs        []identity.NodeID
