@@ -27,6 +27,7 @@ type Request struct {
 	ChangeSettings     *metadata.ChangeSettings     `cbor:"26,keyasint,omitempty"`
 	SetPreferredLeader *metadata.SetPreferredLeader `cbor:"27,keyasint,omitempty"`
 	ActivateVersion    *metadata.ActivateVersion    `cbor:"36,keyasint,omitempty"`
+	CommitLineage      *metadata.CommitLineage      `cbor:"44,keyasint,omitempty"`
 	Recover            *Recover                     `cbor:"32,keyasint,omitempty"`
 }
 
@@ -96,6 +97,8 @@ func (c *Controller) Submit(request Request, done func(error)) {
 		c.proposeOperation(metadata.Operation{ChangeSettings: request.ChangeSettings, SetPreferredLeader: request.SetPreferredLeader}, done)
 	case request.CreateUser != nil || request.DeleteUser != nil:
 		c.proposeOperation(metadata.Operation{CreateUser: request.CreateUser, DeleteUser: request.DeleteUser}, done)
+	case request.CommitLineage != nil:
+		c.proposeOperation(metadata.Operation{CommitLineage: request.CommitLineage}, done)
 	case request.ActivateVersion != nil:
 		c.proposeOperation(metadata.Operation{ActivateVersion: request.ActivateVersion}, done)
 	default:

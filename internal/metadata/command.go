@@ -53,6 +53,7 @@ type Operation struct {
 	ActivateVersion    *ActivateVersion    `cbor:"36,keyasint,omitempty"`
 	SetMaintenance     *SetMaintenance     `cbor:"24,keyasint,omitempty"`
 	ChangeSettings     *ChangeSettings     `cbor:"25,keyasint,omitempty"`
+	CommitLineage      *CommitLineage      `cbor:"44,keyasint,omitempty"`
 	Recover            *Recover            `cbor:"32,keyasint,omitempty"`
 }
 
@@ -64,6 +65,8 @@ func (o *Operation) apply(t *transaction) error {
 		return o.SetNodeState.apply(t)
 	case o.SetAddresses != nil:
 		return o.SetAddresses.apply(t)
+	case o.CommitLineage != nil:
+		return o.CommitLineage.apply(t)
 	case o.RetireNode != nil:
 		return o.RetireNode.apply(t)
 	case o.CreateTopic != nil:

@@ -69,6 +69,8 @@ type Node struct {
 	MaintenanceEndUnixMillis int64 `cbor:"24,keyasint,omitempty"`
 	// IsLost marks a removing node that a disaster recovery has given up. Peers treat it as retired.
 	IsLost bool `cbor:"32,keyasint,omitempty"`
+	// Lineages has the last commits of CommitLineage, oldest first.
+	Lineages []identity.LineageCommit `cbor:"20,keyasint,omitempty"`
 }
 
 // TopicSettings are the properties of a topic that AlterTopic can change.

@@ -3,6 +3,7 @@ package metadata
 import (
 	"fmt"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"sync"
 	"testing"
@@ -63,7 +64,7 @@ func requireConsistent(t *testing.T, v *View) {
 	for node := range v.Nodes() {
 		require.Equal(t, groupsByNode[node.ID], slices.Collect(v.GroupsOnNode(node.ID)))
 		require.Len(t, groupsByNode[node.ID], v.CountReplicas(node.ID))
-		require.True(t, node.State == NodeRemoving || v.FindNodes(node.Name)[0] == node)
+		require.True(t, node.State == NodeRemoving || reflect.DeepEqual(v.FindNodes(node.Name)[0], node))
 		brokerIDs[node.BrokerID] = true
 		if node.State == NodeActive {
 			activeCount++
