@@ -54,7 +54,6 @@ type callServer struct {
 func (s *callServer) start() {
 	s.SetFrameLimit(maxAddressRequestBytes)
 	s.setDeadline(addressCallTimeout)
-	s.reportAddresses()
 }
 
 func (s *callServer) handleFrame(payload []byte) error {
@@ -63,6 +62,7 @@ func (s *callServer) handleFrame(payload []byte) error {
 		return newFrameKindError(kind)
 	}
 	s.hasRequest = true
+	s.reportAddresses() // only the request shows that the dialer has accepted the handshake too
 	var from identity.NodeID
 	if s.transport.isMember(s.remote) {
 		from = s.remote.NodeID

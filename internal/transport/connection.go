@@ -36,14 +36,20 @@ type connection struct {
 	deadline     sched.Timer
 	isIdentified bool
 	isClosed     bool
+	// isAnonymous marks a dialed connection that accepts any reply, and carries nothing else.
+	isAnonymous bool
 }
 
 // dialConnection sends a hello to address. The caller sets the session.
 func (t *Transport) dialConnection(address string, use purpose, destination identity.NodeID) *connection {
+	return t.dialWithHello(address, t.buildHello(use, destination))
+}
+
+func (t *Transport) dialWithHello(address string, message hello) *connection {
 	t.stats.DialCount++
 	c := t.newConnection()
 	c.Conn = t.config.Network.Dial(address, c)
-	c.Send(encodeHello(t.buildHello(use, destination)))
+	c.Send(encodeHello(message))
 	return c
 }
 

@@ -15,6 +15,10 @@ const (
 	redialInterval = time.Second
 )
 
+var incompatibilities = []error{
+	version.ErrUnsupported, ErrClusterMismatch, ErrHistoryMismatch, ErrCopiedCluster, ErrLineageSuperseded, ErrDuplicateNode,
+}
+
 // requestLink starts an attempt soon, unless there is one or the peer is up.
 func (p *peer) requestLink() {
 	switch {
@@ -67,7 +71,7 @@ func (p *peer) handleDialFailure(err error) {
 		return
 	}
 	// These need an operator. The backoff limits the warnings to a few per outage.
-	if p.dialBackoff < maxDialBackoff && (errors.Is(err, version.ErrUnsupported) || errors.Is(err, ErrClusterMismatch) || errors.Is(err, ErrHistoryMismatch)) {
+	if p.dialBackoff < maxDialBackoff && slices.ContainsFunc(incompatibilities, func(target error) bool { return errors.Is(err, target) }) {
 		p.transport.config.Logger.Warn("peer is incompatible",
 			"peer_node_id", p.nodeID, "address", p.dialedAddress, "error", err)
 	}

@@ -13,6 +13,12 @@ var (
 	ErrClusterMismatch = errcode.New("cluster_mismatch", "nodes belong to different clusters")
 	// ErrHistoryMismatch marks a peer on the other side of a disaster recovery.
 	ErrHistoryMismatch = errcode.New("history_mismatch", "the metadata of the nodes has diverged in a disaster recovery")
+	// ErrCopiedCluster marks a peer on the other side of a start from copied data directories.
+	ErrCopiedCluster = errcode.New("copied_cluster", "the nodes belong to different copies of one cluster")
+	// ErrLineageSuperseded marks a process whose node has since recovered on another data directory.
+	ErrLineageSuperseded = errcode.New("lineage_superseded", "another copy of the data directory has replaced this one")
+	// ErrDuplicateNode marks a process whose node has a link from another data directory.
+	ErrDuplicateNode = errcode.NewRetryable("duplicate_node", "another process of the node is connected")
 	// ErrNodeMismatch marks an address that does not belong to the dialed NodeID.
 	ErrNodeMismatch = errcode.NewRetryable("node_mismatch", "address belongs to another node")
 	// ErrRetired marks a connection from a retired NodeID.

@@ -39,7 +39,10 @@ type hello struct {
 	// Versions are those that the dialer offers, or the one that the acceptor selects.
 	Versions version.Range `cbor:"8,keyasint"`
 	// View is zero if the sender has no metadata.
-	View identity.ViewPosition `cbor:"12,keyasint,omitzero"`
+	View    identity.ViewPosition `cbor:"12,keyasint,omitzero"`
+	Lineage Lineage               `cbor:"13,keyasint,omitzero"`
+	// KnownAddress is where the acceptor knows the dialer's node, unless the dialer advertises that address.
+	KnownAddress string `cbor:"14,keyasint,omitempty"`
 }
 
 func (t *Transport) buildHello(use purpose, destination identity.NodeID) hello {
@@ -52,6 +55,7 @@ func (t *Transport) buildHello(use purpose, destination identity.NodeID) hello {
 		Destination: destination,
 		Versions:    t.config.Versions,
 		View:        t.directory.GetViewPosition(),
+		Lineage:     t.guard.DescribeLineage(),
 	}
 }
 
@@ -69,9 +73,12 @@ func decodeHello(payload []byte) (hello, error) {
 
 // checkHello decides, for dialer and acceptor alike, whether the two ends may connect,
 // and returns the version that they then speak.
-func (t *Transport) checkHello(remote hello) (version.Number, error) {
+func (t *Transport) checkHello(remote hello, isDialer bool) (version.Number, error) {
 	selected, err := version.Negotiate(remote.Versions, t.config.Versions)
-	return selected, cmp.Or(t.checkIdentity(remote), err)
+	if err = cmp.Or(t.checkIdentity(remote), err); err == nil && t.isMember(remote) {
+		err = t.checkLineage(remote, isDialer)
+	}
+	return selected, err
 }
 
 func (t *Transport) checkIdentity(remote hello) error {
@@ -100,11 +107,12 @@ func (t *Transport) isMember(remote hello) bool {
 }
 
 // canBeRetiredBy is false for the nodes that a disaster recovery has left behind. They may
-// have formed a controller of their own, and retired the survivors.
+// have formed a controller of their own, and retired the survivors. So may a copy of the cluster.
 func (t *Transport) canBeRetiredBy(remote hello) bool {
 	history := t.directory.GetViewPosition().History
 	isLeftBehind := remote.View.History.Token != history.Token && t.directory.IsRetired(remote.NodeID)
-	return t.isMember(remote) && remote.View.History.CanRetire(history) && !isLeftBehind
+	return t.isMember(remote) && remote.View.History.CanRetire(history) && !isLeftBehind &&
+		t.guard.CheckPeer(remote.describeProcess(), true) == nil
 }
 
 // answerHello is the acceptor's half of the handshake.
@@ -113,8 +121,11 @@ func (c *connection) answerHello(payload []byte) error {
 	remote, err := decodeHello(payload)
 	reply := t.buildHello(remote.Purpose, remote.NodeID)
 	if err == nil {
-		reply.Versions.Max, err = t.checkHello(remote)
+		reply.Versions.Max, err = t.checkHello(remote, false)
 		reply.Versions.Min = reply.Versions.Max
+	}
+	if address := t.GetPeerAddress(remote.NodeID); t.isMember(remote) && address != remote.Addresses.Peer {
+		reply.KnownAddress = address
 	}
 	if err != nil {
 		t.stats.RefusedHandshakeCount++
@@ -132,14 +143,20 @@ func (c *connection) checkReply(payload []byte) error {
 	if err != nil {
 		return err
 	}
+	if c.remote = remote; c.isAnonymous {
+		return nil
+	}
+	var refusal error
 	if remote.Refusal != nil {
+		refusal = fmt.Errorf("refused by peer: %w", remote.Refusal)
 		if remote.Refusal.Is(ErrRetired) && t.canBeRetiredBy(remote) && !t.isRetired {
 			t.isRetired = true
 			t.directory.HandleRetirement()
 		}
-		return fmt.Errorf("refused by peer: %w", remote.Refusal)
 	}
-	c.remote = remote
-	_, err = t.checkHello(remote)
-	return err
+	if t.isMember(remote) {
+		t.guard.HandleReply(remote.describeProcess(), refusal, remote.KnownAddress)
+	}
+	_, err = t.checkHello(remote, true)
+	return cmp.Or(refusal, err)
 }

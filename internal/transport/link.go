@@ -78,10 +78,12 @@ func (l *link) handleFrame(payload []byte) error {
 	kind, body := splitFrame(payload)
 	switch {
 	case kind == frameSelect:
-		if p.link != l {
+		// Another process may have become the link since the hello.
+		err := t.checkNotDuplicate(l.remote)
+		if err == nil && p.link != l {
 			p.adoptLink(l)
 		}
-		return nil
+		return err
 	case p.link != l:
 		return newFrameKindError(kind)
 	case kind == frameMessages:

@@ -109,6 +109,7 @@ type Transport struct {
 	nodeID    identity.NodeID    // zero until SetIdentity
 
 	directory        Directory
+	guard            Guard
 	receiver         Receiver
 	observers        []Observer
 	handlers         map[string]requestHandler // by method name
@@ -136,7 +137,7 @@ func New(config Config) *Transport {
 	config.HeartbeatInterval = cmp.Or(config.HeartbeatInterval, defaultHeartbeatInterval)
 	config.SilenceTimeout = cmp.Or(config.SilenceTimeout, defaultSilenceTimeout)
 	config.Versions = cmp.Or(config.Versions, version.Supported)
-	t := &Transport{config: config, handlers: map[string]requestHandler{}, peers: map[identity.NodeID]*peer{}}
+	t := &Transport{config: config, guard: openGuard{}, handlers: map[string]requestHandler{}, peers: map[identity.NodeID]*peer{}}
 	t.refresh = sched.NewTrigger(config.Loop, func() { t.visitPeers((*peer).applyDirectory) })
 	t.delayedFlush = sched.NewTrigger(config.Loop, t.Flush)
 	return t
@@ -208,6 +209,14 @@ func (t *Transport) GetBootID(nodeID identity.NodeID) identity.BootID {
 		return p.link.remote.BootID
 	}
 	return 0
+}
+
+// GetPeerAddress returns the address of the linked process of nodeID, or else that of the Directory.
+func (t *Transport) GetPeerAddress(nodeID identity.NodeID) string {
+	if p := t.peers[nodeID]; p != nil && p.link != nil {
+		return p.link.remote.Addresses.Peer
+	}
+	return t.directory.GetPeerAddress(nodeID)
 }
 
 // Resolve calls done with one address for each IP address of the host in address.
