@@ -21,9 +21,10 @@ type ballot struct {
 	voter identity.Member
 	// bootID is the voter's process when the candidacy began. No later process may
 	// answer, because it might have forgotten entries that make this log outdated.
-	bootID identity.BootID
-	state  ballotState
-	proof  diskProof
+	bootID    identity.BootID
+	lineageID identity.LineageID
+	state     ballotState
+	proof     diskProof
 }
 
 type ballotState uint8
@@ -79,7 +80,7 @@ func (g *Group) requestVotes(now time.Time) {
 		if member.ReplicaID == g.config.Self.ReplicaID || !configuration.IsVoter(member.ReplicaID) {
 			continue
 		}
-		b := ballot{voter: member, bootID: g.config.Peers.GetBootID(member.NodeID)}
+		b := ballot{voter: member, bootID: g.config.Peers.GetBootID(member.NodeID), lineageID: g.config.Peers.GetLineageID(member.NodeID)}
 		if b.bootID == 0 {
 			b.state = ballotRefused
 		} else {
@@ -99,7 +100,7 @@ func (g *Group) handleVoteResponse(response *Message, now time.Time) {
 	b := g.candidacy.findBallot(response.From.ReplicaID)
 	switch {
 	case !response.IsRejected:
-		b.state, b.proof = ballotGranted, g.getSenderProof(response)
+		b.state, b.proof = ballotGranted, g.getSenderProof(response, b.lineageID)
 	case b.state == ballotPending:
 		b.state = ballotRefused
 	}

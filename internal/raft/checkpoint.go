@@ -40,6 +40,7 @@ func (g *Group) Install(checkpoint Checkpoint, now time.Time) {
 		g.log = newEntryLog(checkpoint)
 		w.invalidateAfter(g.commitIndex)
 		g.upstream.acceptedIndex = index
+		g.flagIfSuperseded()
 	}
 	// Unless the matching entry was written, the stored log may continue with conflicting entries.
 	w.discardsLog = w.discardsLog || w.writtenIndex < index

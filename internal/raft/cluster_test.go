@@ -29,6 +29,7 @@ type cluster struct {
 	lastReplicaID identity.ReplicaID
 	move          Move
 
+	lineageIDs    map[identity.BootID]identity.LineageID
 	cutLinks      map[[2]identity.NodeID]bool
 	inflightCount int
 	sentCount     int
@@ -48,6 +49,7 @@ func newCluster(t testing.TB, seed uint64, nodeCount int) *cluster {
 		Simulator:    schedtest.NewSimulator(seed),
 		limits:       DefaultLimits(),
 		checker:      newChecker(t),
+		lineageIDs:   map[identity.BootID]identity.LineageID{},
 		cutLinks:     map[[2]identity.NodeID]bool{},
 		getLatency:   func() time.Duration { return time.Millisecond },
 		getLoopDelay: func() time.Duration { return 0 },

@@ -13,6 +13,8 @@ type writeTracker struct {
 	hardStateSequence uint64
 	// recoveryEndSequence is the unacknowledged write that clears IsRecovering, or 0.
 	recoveryEndSequence uint64
+	// flagSequence is the last write that sets or clears IsRecovering.
+	flagSequence uint64
 
 	// Both indexes describe the log as it is now: replacing an entry lowers them.
 	writtenIndex, durableIndex Index
@@ -27,6 +29,13 @@ type writeTracker struct {
 func (w *writeTracker) markHardStateChanged() { w.hardStateSequence = w.lastSequence + 1 }
 
 func (w *writeTracker) isHardStateDurable() bool { return w.hardStateSequence <= w.durableSequence }
+
+func (w *writeTracker) markFlagChanged() {
+	w.markHardStateChanged()
+	w.flagSequence = w.hardStateSequence
+}
+
+func (w *writeTracker) isFlagDurable() bool { return w.flagSequence <= w.durableSequence }
 
 // invalidateAfter records that the entries after index were replaced, so that the
 // acknowledgement of an earlier write does not count for their successors.

@@ -12,16 +12,19 @@ import (
 type Peers interface {
 	// GetBootID returns the BootID of the peer's process, or 0 while the link is down.
 	GetBootID(identity.NodeID) identity.BootID
+	// GetLineageID returns the lineage of that process.
+	GetLineageID(identity.NodeID) identity.LineageID
 }
 
 // Config holds the identities and dependencies of a Group. Every field is required.
 type Config struct {
-	GroupID identity.GroupID
-	Self    identity.Member
-	BootID  identity.BootID
-	Peers   Peers
-	Random  *rand.Rand
-	Limits  *Limits
+	GroupID   identity.GroupID
+	Self      identity.Member
+	BootID    identity.BootID
+	LineageID identity.LineageID
+	Peers     Peers
+	Random    *rand.Rand
+	Limits    *Limits
 	// IsConfigurationConfirmed reports whether a source outside the group has vouched for the
 	// configuration since the given processes started. It must not call the Group's inputs.
 	IsConfigurationConfirmed func(voterBootIDs []identity.BootID) bool
@@ -72,6 +75,7 @@ func NewGroup(config Config, state State, now time.Time) *Group {
 	g.writes = writeTracker{writtenIndex: last.Index, durableIndex: last.Index}
 	g.appliedIndex = g.log.base.Index
 	g.commitIndex = max(g.appliedIndex, min(state.CommitIndex, last.Index))
+	g.flagIfSuperseded()
 	g.observeTerm(last.Term, now)
 	g.scheduleFirstElection(now)
 	return g

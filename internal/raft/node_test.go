@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -26,8 +27,16 @@ type node struct {
 	isCatchUpManual bool
 
 	member identity.Member // zero without a replica
-	disk   State
+	dataDirectory
+	// otherCopy is a copy of the data directory, or its original, that has no process. It may be nil.
+	otherCopy *dataDirectory
 	process
+}
+
+type dataDirectory struct {
+	disk State
+	// lineageID is zero if the next start has no proof.
+	lineageID identity.LineageID
 }
 
 // process is the state that a crash or the deletion of the replica discards.
@@ -56,8 +65,15 @@ type pendingRead struct {
 // GetBootID implements Peers.
 func (n *node) GetBootID(nodeID identity.NodeID) identity.BootID { return n.peerBootIDs[nodeID] }
 
+// GetLineageID implements Peers.
+func (n *node) GetLineageID(nodeID identity.NodeID) identity.LineageID {
+	return n.cluster.lineageIDs[n.peerBootIDs[nodeID]]
+}
+
 func (n *node) start() {
 	n.bootID, n.peerBootIDs = identity.NewBootID(n.cluster.random), map[identity.NodeID]identity.BootID{}
+	n.lineageID = cmp.Or(n.lineageID, identity.LineageID(n.bootID))
+	n.cluster.lineageIDs[n.bootID] = n.lineageID
 	if !n.member.IsZero() {
 		n.openReplica()
 	}
@@ -70,10 +86,28 @@ func (n *node) stop() {
 	n.notifyPeers()
 }
 
+// loseProof makes the next start of a stopped node begin a lineage.
+func (n *node) loseProof(isAfterShutdown bool) {
+	n.disk.StartRecovery(isAfterShutdown)
+	n.lineageID = 0
+}
+
+// switchCopy makes a stopped node use its other data directory, which keeps its proof. The
+// first call creates that directory as a copy, which has no proof.
+func (n *node) switchCopy() {
+	if n.otherCopy == nil {
+		n.otherCopy = new(n.dataDirectory)
+		n.loseProof(false)
+	} else {
+		n.dataDirectory, *n.otherCopy = *n.otherCopy, n.dataDirectory
+	}
+	n.cluster.checker.hasLostState[n.member.ReplicaID] = true
+}
+
 // restoreDisk replaces the disk of a stopped node with an earlier state.
 func (n *node) restoreDisk(backup State) {
 	n.disk = backup
-	n.disk.StartRecovery(false)
+	n.loseProof(false)
 	n.cluster.checker.hasLostState[n.member.ReplicaID] = true
 }
 
@@ -84,11 +118,13 @@ func (n *node) createReplica(member identity.Member) {
 	}
 }
 
-func (n *node) deleteReplica() { n.member, n.disk, n.process = identity.Member{}, State{}, process{} }
+func (n *node) deleteReplica() {
+	n.member, n.disk, n.otherCopy, n.process = identity.Member{}, State{}, nil, process{}
+}
 
 func (n *node) openReplica() {
 	c := n.cluster
-	config := Config{GroupID: testGroupID, Self: n.member, BootID: n.bootID, Peers: n, Random: c.random, Limits: c.limits}
+	config := Config{GroupID: testGroupID, Self: n.member, BootID: n.bootID, LineageID: n.lineageID, Peers: n, Random: c.random, Limits: c.limits}
 	config.IsConfigurationConfirmed = func([]identity.BootID) bool { return true }
 	n.process = process{
 		group:         NewGroup(config, n.disk, c.Now()),

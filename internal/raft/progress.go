@@ -28,6 +28,7 @@ type follower struct {
 type session struct {
 	sessionID identity.SessionID
 	bootID    identity.BootID
+	lineageID identity.LineageID
 
 	// The highest values in the follower's responses.
 	acceptedIndex, matchIndex, commitIndex Index
@@ -94,7 +95,7 @@ func (g *Group) deriveFollowers() {
 		}
 		f := g.leadership.findFollower(member.ReplicaID)
 		if f == nil {
-			f = &follower{member: member, session: g.newSession(g.config.Peers.GetBootID(member.NodeID))}
+			f = &follower{member: member, session: g.newSession(member.NodeID, g.config.Peers.GetBootID(member.NodeID))}
 		}
 		f.isVoter = configuration.IsVoter(member.ReplicaID)
 		followers = append(followers, f)
@@ -106,17 +107,17 @@ func (g *Group) deriveFollowers() {
 func (g *Group) restartSessions(nodeID identity.NodeID, bootID identity.BootID) {
 	for _, f := range g.leadership.followers {
 		if f.member.NodeID == nodeID {
-			f.session = g.newSession(bootID)
+			f.session = g.newSession(nodeID, bootID)
 		}
 	}
 }
 
 // newSession assumes that the follower has the whole log, until it rejects an append.
-func (g *Group) newSession(bootID identity.BootID) session {
+func (g *Group) newSession(nodeID identity.NodeID, bootID identity.BootID) session {
 	if bootID == 0 {
 		return session{}
 	}
-	s := session{sessionID: g.issueSessionID(), bootID: bootID, recoveryIndex: noRecoveryIndex}
+	s := session{sessionID: g.issueSessionID(), bootID: bootID, lineageID: g.config.Peers.GetLineageID(nodeID), recoveryIndex: noRecoveryIndex}
 	s.rewindTo(g.log.getLastIndex())
 	return s
 }
@@ -132,7 +133,7 @@ func (g *Group) handleAppendResponse(response *Message, now time.Time) {
 	if f == nil || response.AcceptedIndex > g.log.getLastIndex() || response.ReadRound > g.lastReadRound {
 		return
 	}
-	f.recordResponse(response, g.getSenderProof(response))
+	f.recordResponse(response, g.getFollowerProof(f, response))
 	switch {
 	case f.isCatchingUp:
 		g.handleCatchUpResponse(f)

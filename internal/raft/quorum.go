@@ -24,7 +24,11 @@ const (
 	// remembers everything that it did while it was not recovering.
 	proofShutdown
 	proofNone
+	// proofSuperseded means that it is not flagged yet, although another lineage has replaced it.
+	proofSuperseded
 )
+
+func (p diskProof) isFlagged() bool { return p == proofShutdown || p == proofNone }
 
 // computeQuorumValue returns the highest value that a quorum of configuration has
 // reached. It decides commits, read rounds, elections and check-quorum.
@@ -78,9 +82,9 @@ func computeHalfValue[Value ~uint64](
 	if !hasRecoveringVoter {
 		return majorityValue
 	}
-	recoveringValue := computeReached(len(voters), proofNone)
+	recoveringValue := computeReached(len(voters), proofSuperseded)
 	if len(voters) >= minAllButOneVoterCount {
-		recoveringValue = max(recoveringValue, min(computeReached(len(voters)-1, proofNone), computeReached(majorityCount, proofShutdown)))
+		recoveringValue = max(recoveringValue, min(computeReached(len(voters)-1, proofSuperseded), computeReached(majorityCount, proofShutdown)))
 	}
 	if recoveringValue < minRecoveringValue {
 		return majorityValue

@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"cmp"
 	"math"
 
 	"github.com/churnlog/churnlog/internal/codec"
@@ -30,18 +31,25 @@ func (s *State) StartRecovery(isAfterShutdown bool) {
 // replica has forgotten nothing. If that is wrong, committed entries may be lost. It
 // does nothing on an empty replica, or on one whose leader can end the recovery safely.
 // A shutdown record stays until a leader has revoked it, because a backup may have it too.
+// Any other replica gets one, so that a leader appends the entry that names its lineage.
 func (g *Group) TrustDisk() {
-	if g.leader.IsZero() && g.log.getLastIndex() > 0 {
+	if g.getStoredHardState().IsRecovering && g.leader.IsZero() && g.log.getLastIndex() > 0 {
+		g.hardState.ShutdownPosition = cmp.Or(g.hardState.ShutdownPosition, g.log.getLastPosition())
 		g.clearRecoveringFlag()
 	}
 }
 
-// endRecovery requires that the recovery entry of this process is synced and committed.
+// endRecovery requires that the recovery entry of this process is synced and committed. A
+// checkpoint may have superseded that entry while the leader's message was in transit.
 func (g *Group) endRecovery() {
+	if g.hardState.IsRecovering && g.log.recoveries.isSuperseded(g.config.Self.ReplicaID, g.config.LineageID, Position{}) {
+		return
+	}
 	g.clearRecoveringFlag()
 	if g.hardState.ShutdownPosition != (Position{}) {
 		g.hardState.ShutdownPosition = Position{}
 		g.writes.markHardStateChanged()
+		g.flagIfSuperseded()
 	}
 }
 
@@ -49,17 +57,21 @@ func (g *Group) endRecovery() {
 // a process crash could bring the flag back after a promotion has relied on its absence.
 func (g *Group) clearRecoveringFlag() {
 	if w := &g.writes; g.hardState.IsRecovering && w.recoveryEndSequence == 0 {
-		w.markHardStateChanged()
+		w.markFlagChanged()
 		w.recoveryEndSequence = w.hardStateSequence
 	}
 }
 
-// getSenderProof checks the shutdown record in response against this replica's log.
-func (g *Group) getSenderProof(response *Message) diskProof {
-	if !response.IsRecovering {
+// getSenderProof checks the sender's lineageID and the shutdown record in response against this replica's log.
+func (g *Group) getSenderProof(response *Message, lineageID identity.LineageID) diskProof {
+	switch {
+	case response.IsRecovering:
+		return g.log.recoveries.checkShutdownRecord(response.From.ReplicaID, response.FromBootID, response.ShutdownPosition)
+	case g.log.recoveries.isSuperseded(response.From.ReplicaID, lineageID, response.ShutdownPosition):
+		return proofSuperseded
+	default:
 		return proofComplete
 	}
-	return g.log.recoveries.checkShutdownRecord(response.From.ReplicaID, response.FromBootID, response.ShutdownPosition)
 }
 
 func (g *Group) getOwnProof() diskProof {
@@ -73,7 +85,9 @@ func (g *Group) getOwnProof() diskProof {
 	}
 }
 
-func (s *session) needsRecovery() bool { return s.proof != proofComplete || s.hasShutdownRecord }
+func (s *session) needsRecovery() bool {
+	return s.proof.isFlagged() || s.hasShutdownRecord
+}
 
 // getMinRecoveringIndex returns the first index that is newer than the processes of all
 // recovering voters. An earlier entry could collect its acknowledgements from one old
@@ -100,12 +114,12 @@ func (g *Group) canEndRecovery(f *follower) bool {
 func (g *Group) appendFirstEntry(ballots []ballot) {
 	var recoveries []Recovery
 	if g.hardState.IsRecovering || g.hardState.ShutdownPosition != (Position{}) {
-		recoveries = append(recoveries, newRecovery(g.config.Self.ReplicaID, g.config.BootID, g.getOwnProof()))
+		recoveries = append(recoveries, newRecovery(g.config.Self.ReplicaID, g.config.BootID, g.config.LineageID, g.getOwnProof()))
 	}
 	for _, b := range ballots {
-		if f := g.leadership.findFollower(b.voter.ReplicaID); f != nil && f.bootID == b.bootID && b.proof != proofComplete {
+		if f := g.leadership.findFollower(b.voter.ReplicaID); f != nil && f.bootID == b.bootID && b.proof.isFlagged() {
 			f.recoveryIndex = g.leadership.firstIndex
-			recoveries = append(recoveries, newRecovery(b.voter.ReplicaID, b.bootID, b.proof))
+			recoveries = append(recoveries, newRecovery(b.voter.ReplicaID, b.bootID, b.lineageID, b.proof))
 		}
 	}
 	if len(recoveries) == 0 {
@@ -121,7 +135,7 @@ func (g *Group) appendRecoveryEntry() {
 	for _, f := range g.leadership.followers {
 		if f.needsRecovery() && f.recoveryIndex == noRecoveryIndex {
 			f.recoveryIndex = g.log.getLastIndex() + 1
-			recoveries = append(recoveries, newRecovery(f.member.ReplicaID, f.bootID, f.proof))
+			recoveries = append(recoveries, newRecovery(f.member.ReplicaID, f.bootID, f.lineageID, f.proof))
 		}
 	}
 	if len(recoveries) > 0 {
@@ -129,9 +143,9 @@ func (g *Group) appendRecoveryEntry() {
 	}
 }
 
-func newRecovery(replicaID identity.ReplicaID, bootID identity.BootID, proof diskProof) Recovery {
+func newRecovery(replicaID identity.ReplicaID, bootID identity.BootID, lineageID identity.LineageID, proof diskProof) Recovery {
 	if proof != proofShutdown {
-		return Recovery{ReplicaID: replicaID}
+		return Recovery{ReplicaID: replicaID, LineageID: lineageID}
 	}
-	return Recovery{ReplicaID: replicaID, ExemptBootID: bootID}
+	return Recovery{ReplicaID: replicaID, LineageID: lineageID, ExemptBootID: bootID}
 }

@@ -16,14 +16,26 @@ type Recovery struct {
 	ExemptBootID identity.BootID
 	// Position is that of the entry. It is zero in the entry's data.
 	Position Position
+	// LineageID supersedes all other lineages of the replica, unless it is zero.
+	LineageID identity.LineageID
 }
 
+// lineageIDBytes is the size of the last field of a Recovery. A release without lineages
+// ignores that field when it reads, and omits it when it writes.
+const lineageIDBytes = 8
+
 // MarshalBinary has a fixed size, so that a checkpoint does not grow with the values.
-func (r *Recovery) MarshalBinary() ([]byte, error) { return binary.Append(nil, binary.LittleEndian, r) }
+func (r *Recovery) MarshalBinary() ([]byte, error) {
+	encoded, err := binary.Append(nil, binary.LittleEndian, r)
+	if r.LineageID == 0 {
+		encoded = encoded[:len(encoded)-lineageIDBytes]
+	}
+	return encoded, err
+}
 
 // UnmarshalBinary decodes what MarshalBinary returned.
 func (r *Recovery) UnmarshalBinary(data []byte) error {
-	_, err := binary.Decode(data, binary.LittleEndian, r)
+	_, err := binary.Decode(slices.Concat(data, make([]byte, lineageIDBytes)), binary.LittleEndian, r)
 	return err
 }
 

@@ -225,8 +225,12 @@ func (s *scenario) runFaultCommand(n *node, name string, arguments []string) {
 		n.stop()
 	case "power-off", "shut-down":
 		n.stop()
-		n.disk.StartRecovery(name == "shut-down")
+		n.loseProof(name == "shut-down")
 	case "start":
+		n.start()
+	case "switch-copy":
+		n.stop()
+		n.switchCopy()
 		n.start()
 	case "back-up":
 		s.backups[n] = n.disk

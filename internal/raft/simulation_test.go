@@ -118,7 +118,7 @@ func (s *simulation) run() {
 	actions := slices.Repeat([]func(){s.proposeCommands, s.startReads, s.reconcileMove, s.healLinks, s.healLinks, s.healLinks}, 3)
 	for _, action := range []func(){
 		s.crashNode, s.rebootNode, s.rollBackNode, s.backUpDisks, s.isolateNode, s.cutLink, s.silenceLink, s.resetLink,
-		s.suspectLeader, s.transferLeadership, s.compactLogs, s.installCheckpoint, s.openMove, s.abortMove,
+		s.suspectLeader, s.transferLeadership, s.compactLogs, s.installCheckpoint, s.openMove, s.abortMove, s.switchCopy,
 	} {
 		actions = append(actions, slices.Repeat([]func(){action}, chooseOne(s, 0, 1, 1, 3))...)
 	}
@@ -234,7 +234,7 @@ func (s *simulation) crashNode() { s.stopNode(s.chooseVictim()) }
 func (s *simulation) rebootNode() {
 	n := s.chooseVictim()
 	s.stopNode(n)
-	n.disk.StartRecovery(chooseOne(s, false, true))
+	n.loseProof(chooseOne(s, false, true))
 }
 
 func (s *simulation) backUpDisks() {
@@ -243,15 +243,27 @@ func (s *simulation) backUpDisks() {
 	}
 }
 
-func (s *simulation) rollBackNode() {
-	n, lostCount := s.chooseVictim(), 1
+func (s *simulation) canLoseState(n *node) bool {
+	lostCount := 1
 	for _, other := range s.nodes {
 		if other != n && s.checker.hasLostState[other.member.ReplicaID] {
 			lostCount++
 		}
 	}
 	// Later moves may shrink the group to minVoterCount.
-	if n.member.IsZero() || 2*lostCount >= s.minVoterCount || !s.checker.canLoseState(n.member) {
+	return !n.member.IsZero() && 2*lostCount < s.minVoterCount && s.checker.canLoseState(n.member)
+}
+
+func (s *simulation) switchCopy() {
+	if n := s.chooseVictim(); s.canLoseState(n) {
+		s.stopNode(n)
+		n.switchCopy()
+	}
+}
+
+func (s *simulation) rollBackNode() {
+	n := s.chooseVictim()
+	if !s.canLoseState(n) {
 		return
 	}
 	backups := append([]State{{}}, s.backups[n.member.ReplicaID]...)

@@ -120,6 +120,9 @@ func (g *Group) acceptEntries(previous Position, entries []Entry) bool {
 	}
 	for _, entry := range entries {
 		g.log.appendEntry(entry)
+		if entry.Kind == EntryRecovery {
+			g.flagIfSuperseded()
+		}
 	}
 	g.upstream.acceptedIndex = max(g.upstream.acceptedIndex, lastIndex)
 	return true
@@ -138,7 +141,7 @@ func (g *Group) reportToLeader(output *Output) {
 	output.CatchUp, u.catchUp = u.catchUp, nil
 	matchIndex := min(u.acceptedIndex, g.writes.durableIndex)
 	isAwaited := u.isResponseDue || matchIndex != u.reportedMatchIndex
-	if g.leader.IsZero() || !isAwaited && !u.isDeferrableResponseDue {
+	if g.leader.IsZero() || !g.writes.isFlagDurable() || !isAwaited && !u.isDeferrableResponseDue {
 		return
 	}
 	response := g.newMessage(MessageAppendResponse, g.leader, u.bootID, u.sessionID)

@@ -59,6 +59,7 @@ func (g *Group) handleVote(request *Message, now time.Time) {
 // releaseVote sends the withheld vote if it is durable.
 func (g *Group) releaseVote() {
 	if g.withheldVote != nil && g.writes.isHardStateDurable() {
+		g.withheldVote.IsRecovering = g.hardState.IsRecovering // the same write may have changed it
 		g.outbox, g.withheldVote = append(g.outbox, *g.withheldVote), nil
 	}
 }

@@ -101,6 +101,7 @@ func (h *Host) openReplica(assignment Assignment, now time.Time) *replica {
 		Random:  h.config.Random,
 		Limits:  h.limits,
 
+		LineageID:                h.config.Store.GetIdentity().GetLineageID(),
 		IsConfigurationConfirmed: r.isConfigurationConfirmed,
 	}, stored.State, now)
 	h.tail.addEntries(r, stored.State.Entries, now)

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/churnlog/churnlog/internal/identity"
+	"github.com/churnlog/churnlog/internal/metadata"
 	"github.com/churnlog/churnlog/internal/raft"
 	"github.com/churnlog/churnlog/internal/statemachine"
 	"github.com/churnlog/churnlog/internal/storage/vfs/vfstest"
@@ -20,9 +21,10 @@ const checkMetadata = "metadata"
 const (
 	replicaBaseBytes   = 48
 	replicaMemberBytes = 8
-	recoveryBytes      = 34
+	recoveryBytes      = 42
 	viewBaseBytes      = 64
 	viewNodeBytes      = 112
+	viewLineageBytes   = 20
 	viewTopicBytes     = 80
 	viewGroupBytes     = 96
 	viewVoterBytes     = 16
@@ -46,6 +48,9 @@ func (r *replicaRecord) checkProgressTable() {
 // auditMetadata checks the size of the committed view, and the state of one random process.
 func (s *simulation) auditMetadata() {
 	maxBytes := viewBaseBytes + viewNodeBytes*s.view.CountNodes() + viewTopicBytes*len(slices.Collect(s.view.Topics()))
+	for node := range s.view.Nodes() {
+		maxBytes += viewLineageBytes * min(len(node.Lineages), metadata.MaxLineageCount)
+	}
 	for group := range s.view.Groups() {
 		maxBytes += viewGroupBytes + viewVoterBytes*len(group.Voters)
 	}
