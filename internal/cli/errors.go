@@ -18,7 +18,11 @@ import (
 	"github.com/churnlog/churnlog/internal/devcluster"
 	"github.com/churnlog/churnlog/internal/metadata"
 	"github.com/churnlog/churnlog/internal/placement"
+	"github.com/churnlog/churnlog/internal/storage"
 )
+
+// exitRefusedCopy is EX_CONFIG of sysexits.h. It tells a supervisor that a restart cannot help.
+const exitRefusedCopy = 78
 
 // usageError marks a command line that is invalid, or lacks a confirmation.
 type usageError struct{ error }
@@ -86,6 +90,9 @@ func reportError(command *cobra.Command, err error) int {
 	if _, isUsageError := errors.AsType[usageError](err); isUsageError {
 		command.PrintErrf("Run `%s --help` for usage.\n", command.CommandPath())
 		return exitUsage
+	}
+	if errors.Is(err, storage.ErrRefusedCopy) {
+		return exitRefusedCopy
 	}
 	for _, entry := range errorHints {
 		if errors.Is(err, entry.cause) {

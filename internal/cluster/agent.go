@@ -22,6 +22,7 @@ import (
 	"github.com/churnlog/churnlog/internal/controller"
 	"github.com/churnlog/churnlog/internal/health"
 	"github.com/churnlog/churnlog/internal/identity"
+	"github.com/churnlog/churnlog/internal/lineage"
 	"github.com/churnlog/churnlog/internal/metadata"
 	"github.com/churnlog/churnlog/internal/network"
 	"github.com/churnlog/churnlog/internal/replica"
@@ -34,6 +35,7 @@ import (
 
 // Config holds the dependencies and settings of an Agent.
 type Config struct {
+	BootID    identity.BootID
 	Loop      sched.Queue
 	Scheduler sched.Scheduler
 	Random    *rand.Rand
@@ -93,6 +95,7 @@ type Agent struct {
 	isRetired      atomic.Bool
 	hasFinalNodeID atomic.Bool
 
+	guard        *lineage.Guard
 	soft         *softState
 	history      deltaHistory
 	viewStorage  *viewStorage
@@ -126,6 +129,7 @@ type Agent struct {
 func NewAgent(config Config) *Agent {
 	a := &Agent{config: config, workQueue: config.Scheduler.NewQueue("control-plane")}
 	a.soft = newSoftState(identity.NewToken(config.Random), a.handleSoftChange)
+	a.guard = newGuard(a)
 	a.viewStorage = &viewStorage{agent: a}
 	a.seeds = newSeedProber(a)
 	a.survey = newViewSurvey(a)

@@ -77,6 +77,10 @@ func (s *viewSurvey) start(done func()) {
 
 func (s *viewSurvey) runStep() {
 	a, run := s.agent, s.run
+	if a.guard.IsAwaitingAddresses() {
+		s.step.ScheduleAfter(surveyInterval)
+		return
+	}
 	addresses := slices.DeleteFunc(s.listAddresses(), func(address string) bool { return run.isSettled[address] })
 	if run.stepCount < minSurveySteps || len(addresses) > 0 && run.silentStepCount < maxSilentSurveySteps {
 		run.stepCount++

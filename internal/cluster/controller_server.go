@@ -66,6 +66,10 @@ func (a *Agent) updateController(status replica.Status) {
 
 func (a *Agent) registerControllerMethods() {
 	handleAsLeader(a, admitMethod, func(_ identity.NodeID, join metadata.Join, respond func(identity.NodeID, error)) {
+		if !a.guard.TrustsViewAddresses() { // the new node would dial them
+			respond(0, fmt.Errorf("the controller leader has yet to commit its new address: %w", errcode.ErrUnavailable))
+			return
+		}
 		a.controller.AdmitNode(join, respond)
 	})
 	handleAsLeader(a, submitMethod, func(_ identity.NodeID, request submission, respond func(viewUpdate, error)) {

@@ -16,7 +16,7 @@ const suspicionInterval = 3 * time.Second
 // GetAddresses returns the last known addresses of a node. It is safe for concurrent use.
 func (a *Agent) GetAddresses(nodeID identity.NodeID) network.Addresses {
 	addresses := a.soft.getAddresses(nodeID)
-	if view := a.GetView(); addresses == (network.Addresses{}) && view != nil {
+	if view := a.GetView(); addresses == (network.Addresses{}) && view != nil && a.guard.TrustsViewAddresses() {
 		node, _ := view.GetNode(nodeID)
 		return node.Addresses
 	}
@@ -118,6 +118,7 @@ func (d directory) IsRetired(nodeID identity.NodeID) bool { return d.agent.isNod
 func (d directory) HandleRetirement() { d.agent.retire() }
 
 func (d directory) ObserveAddresses(nodeID identity.NodeID, addresses network.Addresses) {
+	d.agent.guard.ObserveMember(nodeID, addresses.Peer)
 	if a := d.agent; addresses != a.GetAddresses(nodeID) && !a.isNodeRetired(nodeID) {
 		a.soft.setAddresses(nodeID, addresses)
 		a.config.Transport.RefreshPeers()

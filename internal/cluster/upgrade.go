@@ -95,10 +95,13 @@ func (a *Agent) describeRelease(_ identity.NodeID, _ struct{}, respond func(Rele
 }
 
 // publishView makes view the current one and reports true, or stops a node that does not
-// support its cluster version.
+// support its cluster version or that it supersedes.
 func (a *Agent) publishView(view *metadata.View) bool {
 	if err := a.config.Versions.Check(view.ClusterVersion); err != nil {
 		a.fail(fmt.Errorf("run release %s: %w", version.GetRelease(), err))
+		return false
+	}
+	if a.guard.HandleView(view); a.isStopped {
 		return false
 	}
 	a.config.Transport.SetMinVersion(view.ClusterVersion)

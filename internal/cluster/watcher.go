@@ -99,6 +99,7 @@ func (w *watcher) observeHeartbeat(received heartbeat, roundTripTime time.Durati
 	if received.isAfter(w.heartbeat) {
 		w.heartbeat, w.contactDeadline = received, w.agent.now().Add(contactTimeout+roundTripTime)
 		w.agent.watchServer.scheduleFlush()
+		w.agent.guard.Advance()
 	}
 }
 

@@ -120,7 +120,9 @@ func (c *Controller) AdmitNode(join metadata.Join, done func(identity.NodeID, er
 func (c *Controller) listAddressChanges() []metadata.Operation {
 	var operations []metadata.Operation
 	for node := range c.view.Nodes() {
-		if addresses := c.config.SoftState.GetAddresses(node.ID); c.members[node.ID].isLive && addresses != node.Addresses {
+		// The addresses are zero if they may lead to the original of a copied cluster.
+		addresses := c.config.SoftState.GetAddresses(node.ID)
+		if (c.members[node.ID].isLive || addresses.Peer == "") && addresses != node.Addresses {
 			operations = append(operations, metadata.Operation{SetAddresses: &metadata.SetAddresses{NodeID: node.ID, Addresses: addresses}})
 		}
 	}

@@ -214,6 +214,7 @@ func (c *Core) Start() error {
 		ScrubBytesPerSecond: config.ScrubBytesPerSecond,
 	})
 	c.Agent = cluster.NewAgent(cluster.Config{
+		BootID:            c.bootID,
 		Loop:              environment.Loop,
 		Scheduler:         environment.Scheduler,
 		Random:            environment.Random,

@@ -1,0 +1,163 @@
+package lineage_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/churnlog/churnlog/internal/core/coretest"
+)
+
+const supersededReason = "another copy has since recovered"
+
+func TestRunningOriginalWinsAndKeepsItsLinks(t *testing.T) {
+	for name, stop := range stopMethods {
+		t.Run(name, func(t *testing.T) {
+			runInEachVersion(t, 3, func(t *testing.T, f *fixture) {
+				workload, original := f.StartWorkload(f.groupIDs), f.Nodes[1]
+				stop(original)
+				duplicate := f.addCopy(original)
+				original.Start()
+				f.WaitUntilHealthy()
+
+				lossCount := original.Transport.GetStats().LinkLossCount
+				duplicate.Start()
+				f.awaitRefusal("already running at host-2:9093", duplicate)
+				f.Simulator.RunFor(time.Second)
+				require.Equal(t, lossCount, original.Transport.GetStats().LinkLossCount)
+				workload.Finish()
+			})
+		})
+	}
+}
+
+func TestOriginalWinsWhenBothStartTogether(t *testing.T) {
+	for name, stop := range stopMethods {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, 3, func(_ *testing.T, f *fixture) {
+				original := f.Nodes[0]
+				stop(original)
+				duplicate := f.addCopy(original)
+				startNodes(duplicate, original)
+				f.awaitRefusal("already running", duplicate)
+				f.WaitUntilHealthy()
+			})
+		})
+	}
+}
+
+func TestOldCopyFindsAnOriginalThatHasMoved(t *testing.T) {
+	runWithFixture(t, 9, func(_ *testing.T, f *fixture) {
+		original := f.Nodes[8]
+		elsewhere, inPlace := f.addCopy(original), f.AddCopy(original, takeBackup(original), original.HostName)
+		original.HostName = "moved"
+		f.reboot(original)
+		for _, duplicate := range []*coretest.Node{elsewhere, inPlace} {
+			duplicate.Start()
+			f.awaitRefusal("already running at moved:9093", duplicate)
+			f.Simulator.RunFor(settleTime)
+			f.WaitUntilHealthy()
+		}
+	})
+}
+
+func TestCopyThatCannotReachItsOriginalGetsNoLink(t *testing.T) {
+	runInEachVersion(t, 3, func(t *testing.T, f *fixture) {
+		workload, original := f.StartWorkload(f.groupIDs), f.Nodes[2]
+		duplicate := f.addCopy(original)
+		f.Fabric.Partition([]string{original.HostName}, []string{duplicate.HostName})
+		duplicate.Start()
+		f.Simulator.RunFor(settleTime)
+		require.Zero(t, duplicate.Transport.GetStats().ReceivedFrameCount)
+
+		f.Fabric.Heal()
+		f.awaitRefusal("already running", duplicate)
+		workload.Finish()
+	})
+}
+
+func TestPausedOriginalIsRefusedOnceItsCopyHasRecovered(t *testing.T) {
+	runInEachVersion(t, 3, func(_ *testing.T, f *fixture) {
+		workload, original := f.StartWorkload(f.groupIDs), f.Nodes[0]
+		original.StallQueues(settleTime, "loop")
+		f.addCopy(original).Start()
+		f.awaitRefusal("node ID 1", original)
+		f.WaitUntilHealthy()
+		workload.Finish()
+	})
+}
+
+func TestSupersededOriginalIsRefusedAlthoughItsCopyIsDown(t *testing.T) {
+	runWithFixture(t, 3, func(_ *testing.T, f *fixture) {
+		workload, original := f.StartWorkload(f.groupIDs), f.Nodes[0]
+		original.Kill()
+		duplicate := f.addCopy(original)
+		duplicate.Start()
+		f.Simulator.RunFor(settleTime)
+		duplicate.Kill()
+
+		original.Start()
+		f.awaitRefusal(supersededReason, original)
+		duplicate.Start()
+		f.WaitUntilHealthy()
+		workload.Finish()
+	})
+}
+
+func TestOriginalCannotElectAVoterThatLacksTheRecordsOfItsCopy(t *testing.T) {
+	coretest.RunSeeds(t, seedCount, func(t *testing.T, seed uint64) {
+		f := newFixture(t, seed, 3, 1) // version 2 would refuse the handshake
+		workload, original, lagging, current := f.StartWorkload(f.groupIDs), f.Nodes[0], f.Nodes[1], f.Nodes[2]
+		original.Kill()
+		duplicate := f.addCopy(original)
+		duplicate.Start()
+		f.Simulator.RunFor(settleTime)
+		lagging.Kill()
+		f.Simulator.RunFor(2 * time.Second)
+
+		stopNodes((*coretest.Node).Kill, duplicate, current)
+		startNodes(original, lagging)
+		f.Simulator.RunFor(settleTime)
+		for _, groupID := range f.groupIDs {
+			require.Nil(t, f.FindLeader(groupID))
+		}
+		current.Start()
+		f.WaitUntilHealthy()
+		workload.Finish()
+	})
+}
+
+func TestBackupFromManyLineagesAgoIsRestoredWithoutAnOperator(t *testing.T) {
+	runWithFixture(t, 3, func(t *testing.T, f *fixture) {
+		node := f.Nodes[0]
+		f.reboot(node)
+		backup := takeBackup(node)
+		for _, hostName := range []string{"host-1", "host-1", "host-1", "host-1", "host-1", "moved", "host-1"} {
+			node.Kill()
+			node.FS.Restore(backup)
+			node.HostName = hostName
+			node.Start()
+			f.Simulator.RunFor(settleTime)
+			f.WaitUntilHealthy()
+			row, _ := f.GetView().GetNode(node.Agent.GetNodeID())
+			require.Equal(t, node.Store.GetIdentity().GetLineageID(), row.GetLineageID())
+		}
+	})
+}
+
+func TestMovedNodeUsesItsStoredAddressesIfItsJoinAddressesAreUseless(t *testing.T) {
+	for name, joinAddresses := range map[string][]string{"none": nil, "itself": {"moved:9093"}, "unchanged and dead": {"removed:9093"}} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, 3, func(_ *testing.T, f *fixture) {
+				node := f.Nodes[0]
+				node.Kill()
+				node.Config.JoinAddresses = joinAddresses
+				node.Start()
+				f.Simulator.RunFor(settleTime)
+				node.HostName = "moved"
+				f.reboot(node)
+			})
+		})
+	}
+}
