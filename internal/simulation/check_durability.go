@@ -41,7 +41,9 @@ func (s *simulation) hasDurableEntry(voter identity.Member, entry *raft.Entry) b
 	if r == nil {
 		return false
 	}
-	if m := s.findMachine(voter.NodeID); m != nil {
+	if m := s.findMachine(voter.NodeID); s.copyPair.includes(m) {
+		return s.copyPair.hasDurableEntry(voter.ReplicaID, entry)
+	} else if m != nil {
 		stored := m.disk.readDurableState(voter.ReplicaID)
 		if stored.State.Checkpoint.Position.Index != r.verifiedIndex {
 			s.checkDurableCheckpoint(r, m, &stored)
@@ -50,7 +52,7 @@ func (s *simulation) hasDurableEntry(voter identity.Member, entry *raft.Entry) b
 			return true
 		}
 	}
-	return slices.ContainsFunc(r.lostStates, func(state raft.State) bool { return hasEntry(&state, entry) })
+	return slices.ContainsFunc(slices.Concat(r.lostStates, r.copyStates), func(state raft.State) bool { return hasEntry(&state, entry) })
 }
 
 func hasEntry(state *raft.State, entry *raft.Entry) bool {

@@ -31,7 +31,7 @@ func captureProgress(g *raft.Group) progress {
 func (s *simulation) deliverMessage(p *process, e *envelope) {
 	message := &e.message
 	status, _ := p.Host.GetStatus(message.GroupID)
-	if r := s.replicas[status.ReplicaID]; r != nil && r.process == p {
+	if r := s.selectRecord(p.machine, status.ReplicaID); r != nil && r.process == p {
 		if reason, isStale := r.classifyMessage(message); isStale {
 			s.addCount(reason)
 			expected := captureProgress(r.group)

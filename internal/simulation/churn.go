@@ -113,7 +113,7 @@ func (o *operator) createTopic() bool {
 		minReplicaCount: min(o.scenario.minActiveCount, chooseOne(o.random, 3, maxReplicaCount)),
 		allowsRetention: drawBool(o.random, 0.5),
 	}
-	if topic, exists := o.view.GetTopic(name); exists && !topic.IsDeleting {
+	if topic, exists := o.view.GetTopic(name); exists && !topic.IsDeleting || o.copyPair != nil {
 		return false
 	}
 	topicID := identity.NewToken(o.random)

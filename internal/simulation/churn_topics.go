@@ -30,7 +30,7 @@ type trim struct {
 
 func (o *operator) addPartitions() bool {
 	topic := chooseOne(o.random, o.listTopics()...)
-	if count := len(topic.Groups); count > 0 && count <= maxPartitionCount {
+	if count := len(topic.Groups); count > 0 && count <= maxPartitionCount && o.copyPair == nil {
 		count += drawInt(o.random, 1, maxAddedPartitionCount)
 		o.request = &controller.Request{AlterTopic: &controller.AlterTopic{ID: topic.ID, PartitionCount: &count}}
 	}

@@ -35,6 +35,9 @@ const (
 //     the group needs all its voters, and so waits for an operator by design.
 func (m *machine) canLose(extent lossExtent) bool {
 	s := m.simulation
+	if extent >= lossOfState && s.copyPair.includes(m) {
+		return false
+	}
 	nodeID := m.getNodeID()
 	for group := range s.view.GroupsOnNode(nodeID) {
 		if !s.isLossTolerated(group, group.Voters, nodeID, extent) || !s.isLossTolerated(group, listTargetVoters(group), nodeID, extent) {
@@ -65,7 +68,7 @@ func (s *simulation) getLossExtent(member identity.Member) lossExtent {
 	switch {
 	case m == nil:
 		return lossOfNode
-	case r != nil && (len(r.lostStates) > 0 || r.isDamaged()):
+	case s.copyPair.includes(m), r != nil && (len(r.lostStates) > 0 || r.appliedIndex < r.copyEndIndex || r.isDamaged()):
 		return lossOfState
 	case m.isUnproven, m.process != nil && m.process.hasDiskError,
 		m.disk.readDurableState(member.ReplicaID).State.HardState.IsRecovering:

@@ -50,6 +50,8 @@ func init() {
 		{newCounter("fault.old_disk_with_shutdown_record"), injectOldShutdownRecords},
 		{newCounter("fault.old_disk_from_before_the_join"), injectUnjoinedDisk},
 		{newCounter("fault.old_disk_with_small_group"), injectSmallGroupDisk},
+		{newCounter("fault.copy_beside_its_original"), injectCopy},
+		{newCounter("fault.restore_drill"), injectDrill},
 		{newCounter("fault.bit_flip_in_wal"), injectWALDamage},
 		{newCounter("fault.bit_flip_in_view"), injectViewDamage},
 		{newCounter("fault.bit_flip_in_identity"), injectIdentityDamage},

@@ -89,6 +89,7 @@ func (s *simulation) addMachine(name string) {
 // discardMachine ends m and its disk for good.
 func (s *simulation) discardMachine(m *machine) {
 	m.cutPower()
+	s.endCopyPair(m)
 	s.machines = slices.DeleteFunc(s.machines, func(other *machine) bool { return other == m })
 	s.hostNames.released = append(s.hostNames.released, m.hostName)
 	s.updateJoinAddresses()

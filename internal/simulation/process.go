@@ -48,7 +48,7 @@ type process struct {
 // isAlive reports whether p, which may be nil, can still answer a request.
 func (p *process) isAlive() bool { return p != nil && !p.hasEnded }
 
-func (m *machine) startProcess() {
+func (m *machine) newProcess() *process {
 	s := m.simulation
 	p := &process{machine: m, scheduler: s.simulator.NewProcess(), lastInformedAt: s.getTime()}
 	p.scheduler.SetClockOffset(m.clockOffset + m.clockSkew)
@@ -56,8 +56,12 @@ func (m *machine) startProcess() {
 	p.loop = p.scheduler.NewQueue(loopQueueName)
 	p.network = s.fabric.NewHost(m.hostName, p.loop)
 	m.process = p
+	return p
+}
 
-	opened, err := core.Open(core.Environment{
+func (p *process) buildEnvironment() core.Environment {
+	m, s := p.machine, p.machine.simulation
+	return core.Environment{
 		Scheduler: p.scheduler,
 		Loop:      p.loop,
 		Network:   p.network,
@@ -70,7 +74,12 @@ func (m *machine) startProcess() {
 		},
 		OnFailure:       p.handleFailure,
 		StartBatchPause: func(maxPause time.Duration) time.Duration { return min(s.scenario.batchInterval, maxPause) },
-	}, p.buildConfig())
+	}
+}
+
+func (m *machine) startProcess() {
+	s, p := m.simulation, m.newProcess()
+	opened, err := core.Open(p.buildEnvironment(), p.buildConfig())
 	if err != nil {
 		p.handleRefusedStart(err)
 		return
@@ -129,6 +138,8 @@ func (p *process) handleRefusedStart(err error) {
 	isInterrupted := p.hasEnded || p.hasDiskError || vfs.IsNoSpace(err)
 	m.killProcess()
 	switch {
+	case errors.Is(err, storage.ErrRefusedCopy):
+		m.handleRefusal(err)
 	case isInterrupted:
 		m.simulation.addCount(countInterruptedStart)
 	case m.hasDamagedIdentity && errors.Is(err, storage.ErrIdentityUnreadable):
@@ -140,6 +151,11 @@ func (p *process) handleRefusedStart(err error) {
 }
 
 func (p *process) handleFailure(err error) {
+	if errors.Is(err, storage.ErrRefusedCopy) {
+		p.machine.simulation.logger.Info("refused", "host", p.machine.hostName, "error", err)
+		p.scheduleExit(func() { p.machine.handleRefusal(err) })
+		return
+	}
 	if errors.Is(err, cluster.ErrMustRejoin) {
 		p.machine.simulation.addCount(countRejoin)
 		if nodeID := p.Agent.GetNodeID(); !p.machine.simulation.view.IsNodeRetired(nodeID) {

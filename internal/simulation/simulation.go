@@ -77,6 +77,10 @@ type simulation struct {
 	// hosts has the machine of every node that has had a replica.
 	hosts map[identity.NodeID]*machine
 
+	// Each of these is nil while there is none.
+	copyPair *copyPair
+	drill    *drill
+
 	isInjectingFaults bool
 	// isSuspendingFaults belongs to limitIsolation.
 	isSuspendingFaults bool
@@ -175,6 +179,8 @@ func (s *simulation) runFor(duration time.Duration) {
 			s.auditDurability()
 			s.auditMetadata()
 			s.auditClocks()
+			s.auditDrill()
+			s.discardUninformedCopy()
 			s.limitIsolation()
 		}
 	}

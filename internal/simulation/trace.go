@@ -21,6 +21,10 @@ type replicaRecord struct {
 	// lostStates has what the disk held before each loss from which the replica has yet to recover.
 	lostStates []raft.State
 	damages    []damage
+	// copyStates has what both disks of a copyPair held at its end. The remaining one counts
+	// as an old disk until it has applied copyEndIndex.
+	copyStates   []raft.State
+	copyEndIndex raft.Index
 	// verifiedIndex is the last durable checkpoint whose files were read back, up to verifiedOffset.
 	verifiedIndex  raft.Index
 	verifiedOffset int64
@@ -37,7 +41,7 @@ type replicaRun struct {
 
 // handleOutput passes one output of a replica through the checks, before it takes effect.
 func (s *simulation) handleOutput(p *process, trace replica.Trace) {
-	r, output := s.replicas[trace.Self.ReplicaID], trace.Output
+	r, output := s.selectRecord(p.machine, trace.Self.ReplicaID), trace.Output
 	if r == nil {
 		r = &replicaRecord{member: trace.Self, history: s.findOrAddHistory(trace.GroupID)}
 		s.replicas[trace.Self.ReplicaID], s.hosts[trace.Self.NodeID] = r, p.machine
