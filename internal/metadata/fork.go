@@ -17,7 +17,7 @@ func (v *View) Fork(clusterID identity.ClusterID) *View {
 	forked.ClusterID, forked.InitialClusterID, forked.Version = clusterID, v.GetInitialClusterID(), v.Version
 	forked.ClusterVersion = max(v.ClusterVersion, version.V2)
 	for node := range v.Nodes() {
-		node.Addresses = network.Addresses{}
+		node.Addresses, node.Lineages = network.Addresses{}, nil
 		node.MaintenanceEndUnixMillis = 0 // as during its backup; it would keep the controller group from growing
 		forked.putNode(node)
 	}

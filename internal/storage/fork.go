@@ -46,7 +46,7 @@ func Fork(fileSystem vfs.FS, dataDirectory, label string) (previous, forked Iden
 		return previous, forked, fileSystem.SyncDirectory(dataDirectory) // the earlier call may have ended before that
 	}
 	// What the original cluster has decided about this copy does not bind the fork.
-	forked.IsRetired = false
+	forked.IsRetired, forked.Refusal, forked.Lineage = false, "", Lineage{}
 	return previous, forked, writeForkedIdentity(fileSystem, dataDirectory, forked)
 }
 
