@@ -16,24 +16,24 @@ export function describeHealth(cluster) {
       text: "Writes work as far as this node knows, but nothing is repaired.",
     };
   }
+  const writes = cluster.writes ? "Writes work." : "The controller's release does not report writes.";
   if (!cluster.available) {
-    const text = cluster.writes ? "Writes work, but some groups have no leader." : "Some groups have no leader.";
-    return { title: "Unavailable", severity: "critical", text };
+    return { title: "Unavailable", severity: "critical", text: `${writes} Some groups have no leader.` };
   }
   if (cluster.under_replicated_group_count > 0) {
-    return { title: "Degraded", severity: "warning", text: "Writes work, but some groups lack voters." };
+    return { title: "Degraded", severity: "warning", text: `${writes} Some groups lack voters.` };
   }
   if (!cluster.healthy) {
     return {
       title: "Changing",
       severity: "info",
-      text: "Writes work, and all groups are fully replicated. Healthy once the change ends.",
+      text: `${writes} Fully replicated, and healthy once the change ends.`,
     };
   }
   return {
     title: "Healthy",
     severity: "ok",
-    text: `Writes work. Fully replicated and ${cluster.balanced ? "balanced" : "not yet balanced"}.`,
+    text: `${writes} Fully replicated and ${cluster.balanced ? "balanced" : "not yet balanced"}.`,
   };
 }
 
