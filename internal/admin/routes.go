@@ -17,7 +17,7 @@ func (s *server) listRoutes() map[auth.Role]map[string]http.HandlerFunc {
 			"GET /readyz":        serveJSON(s.getReadiness),
 			"GET /readyz/voters": serveJSON(s.getVoterReadiness),
 		},
-		auth.RoleRead: {
+		auth.RoleMonitor: {
 			"GET /{$}":                 dashboard.ServePage,
 			"GET /assets/{name}":       dashboard.ServeAsset,
 			"GET /dashboard/overview":  serveDocument(s, s.collectOverview),

@@ -79,7 +79,7 @@ func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		return
 	}
 	if !s.hasRoute(request, request.Method) {
-		s.requireRole(auth.RoleRead, s.refuseRoute)(writer, request)
+		s.requireRole(auth.RoleMonitor, s.refuseRoute)(writer, request)
 		return
 	}
 	request.Body = http.MaxBytesReader(writer, request.Body, maxRequestBytes)

@@ -26,7 +26,7 @@ func TestOnlyProbesAreOpenAndOnlyAdminMakesChanges(t *testing.T) {
 func TestEveryRouteChecksCredentialsAndRole(t *testing.T) {
 	t.Parallel()
 	ctx, n := nodetest.NewContext(t), nodetest.StartSecuredCluster(t, 1)[0]
-	for role := auth.RoleRead; role <= auth.RoleAdmin; role++ {
+	for _, role := range auth.UserRoles {
 		_, err := n.NewClient().CreateUser(ctx, admin.CreateUserRequest{Name: role.String(), Role: role.String(), Password: authtest.Password})
 		require.NoError(t, err)
 	}
@@ -52,7 +52,7 @@ func TestEveryRouteChecksCredentialsAndRole(t *testing.T) {
 	}
 
 	roles := admin.ListRouteRoles()
-	roles["GET /absent"], roles["PUT /healthz"], roles["GET /debug/pprof/heap"] = auth.RoleRead, auth.RoleRead, auth.RoleAdmin
+	roles["GET /absent"], roles["PUT /healthz"], roles["GET /debug/pprof/heap"] = auth.RoleMonitor, auth.RoleMonitor, auth.RoleAdmin
 	for pattern, minRole := range roles {
 		if minRole == auth.RoleNone {
 			require.Equal(t, http.StatusOK, getStatus(pattern, "", ""), pattern)
@@ -61,10 +61,10 @@ func TestEveryRouteChecksCredentialsAndRole(t *testing.T) {
 		for userName, password := range map[string]string{"": "", "admin": "wrong password", "absent": authtest.Password, foreignName: foreignPassword} {
 			require.Equal(t, http.StatusUnauthorized, getStatus(pattern, userName, password), "%s as %q", pattern, userName)
 		}
-		for role := auth.RoleRead; role <= auth.RoleAdmin; role++ {
+		for _, role := range auth.UserRoles {
 			status := getStatus(pattern, role.String(), authtest.Password)
 			require.NotEqual(t, http.StatusUnauthorized, status, "%s as %s", pattern, role)
-			require.Equal(t, role < minRole, status == http.StatusForbidden, "%s as %s", pattern, role)
+			require.Equal(t, !role.Includes(minRole), status == http.StatusForbidden, "%s as %s", pattern, role)
 		}
 	}
 }

@@ -55,7 +55,7 @@ type Principal struct {
 // CheckRole returns an error that wraps ErrPermissionDenied unless p has minRole, which
 // action requires.
 func (p Principal) CheckRole(minRole Role, action string) error {
-	if p.Role < minRole {
+	if !p.Role.Includes(minRole) {
 		return fmt.Errorf("%w: %s requires the role %s, and user %q has the role %s", ErrPermissionDenied, action, minRole, p.Name, p.Role)
 	}
 	return nil

@@ -148,10 +148,10 @@ func TestReplacedSecretIsRevokedButInvalidFileIsIgnored(t *testing.T) {
 
 func TestUserIsPrintedWithoutVerifiers(t *testing.T) {
 	user, _ := authtest.NewDirectory(t).GetUser("read")
-	require.Equal(t, "{read read [redacted] 1}", fmt.Sprint(user))
+	require.Equal(t, "{read read [redacted] 2}", fmt.Sprint(user))
 	encoded, err := json.Marshal(user)
 	require.NoError(t, err)
-	require.JSONEq(t, `{"Name": "read", "Role": 1, "Version": 1}`, string(encoded))
+	require.JSONEq(t, `{"Name": "read", "Role": 1, "Version":2}`, string(encoded))
 }
 
 func BenchmarkCheckPassword(b *testing.B) {

@@ -30,14 +30,16 @@ func newUserCreateCommand() *cobra.Command {
 		Short: "Create a user for Kafka clients and the admin API",
 		Long: `Create a user for Kafka clients and the admin API.
 
-The role read may read records and cluster state and use consumer groups, write may also
-append, and admin may do everything. Without --new-password-file, a random password is
-generated, and is the only text on standard output. It cannot be shown again.`,
+The role monitor may read metrics, cluster state and the dashboard. The role read may also
+read records and use consumer groups, write may also append, and admin may do everything.
+
+Without --new-password-file, a random password is generated, and is the only text on
+standard output. It cannot be shown again.`,
 		Example: `  churnlog user create shipments --role write --secret-file secret > password
-  churnlog user create grafana --role read --new-password-file password --secret-file secret`,
+  churnlog user create grafana --role monitor --new-password-file password --secret-file secret`,
 		Args: requireArguments("NAME"),
 	}
-	role := command.Flags().String("role", "", "`role` of the user: read, write or admin (required)")
+	role := command.Flags().String("role", "", "`role` of the user: monitor, read, write or admin (required)")
 	passwordFile := command.Flags().String("new-password-file", "", "`file` with the new user's password, or - for standard input")
 	options := addClientFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {

@@ -16,9 +16,9 @@ func listAdminAPIs() []*api {
 		newAPI(kmsg.AlterConfigs, 0, 2, auth.RoleAdmin, scanAlterConfigs, serveInOrder((*connection).serveAlterConfigs)),
 		newAPI(kmsg.IncrementalAlterConfigs, 0, 1, auth.RoleAdmin, scanIncrementalAlterConfigs,
 			serveInOrder((*connection).serveIncrementalAlterConfigs)),
-		newAPI(kmsg.DescribeConfigs, 0, 4, auth.RoleRead, scanDescribeConfigs, serveInOrder((*connection).serveDescribeConfigs)),
-		newAPI(kmsg.DescribeLogDirs, 0, 4, auth.RoleRead, scanDescribeLogDirs, serveInOrder((*connection).serveDescribeLogDirs)),
-		newAPI(kmsg.DescribeCluster, 0, 1, auth.RoleRead, scanDescribeCluster, serveInOrder((*connection).serveDescribeCluster)),
+		newAPI(kmsg.DescribeConfigs, 0, 4, auth.RoleMonitor, scanDescribeConfigs, serveInOrder((*connection).serveDescribeConfigs)),
+		newAPI(kmsg.DescribeLogDirs, 0, 4, auth.RoleMonitor, scanDescribeLogDirs, serveInOrder((*connection).serveDescribeLogDirs)),
+		newAPI(kmsg.DescribeCluster, 0, 1, auth.RoleMonitor, scanDescribeCluster, serveInOrder((*connection).serveDescribeCluster)),
 	}
 }
 

@@ -12,9 +12,9 @@ func listRecordAPIs() []*api {
 	return []*api{
 		newAPI(kmsg.Produce, 0, 11, auth.RoleWrite, scanProduce, startProduce),
 		newAPI(kmsg.Fetch, 4, 16, auth.RoleRead, scanFetch, serveInOrder((*connection).serveFetch)),
-		newAPI(kmsg.ListOffsets, 1, 6, auth.RoleRead, scanListOffsets, serveInOrder((*connection).serveListOffsets)),
-		newAPI(kmsg.Metadata, 0, 12, auth.RoleRead, scanMetadata, serveInOrder((*connection).serveMetadata)),
+		newAPI(kmsg.ListOffsets, 1, 6, auth.RoleMonitor, scanListOffsets, serveInOrder((*connection).serveListOffsets)),
+		newAPI(kmsg.Metadata, 0, 12, auth.RoleMonitor, scanMetadata, serveInOrder((*connection).serveMetadata)),
 		newAPI(kmsg.InitProducerID, 0, 4, auth.RoleWrite, scanInitProducerID, serveInOrder((*connection).serveInitProducerID)),
-		newAPI(kmsg.OffsetForLeaderEpoch, 2, 4, auth.RoleRead, scanOffsetForLeaderEpoch, serveInOrder((*connection).serveOffsetForLeaderEpoch)),
+		newAPI(kmsg.OffsetForLeaderEpoch, 2, 4, auth.RoleMonitor, scanOffsetForLeaderEpoch, serveInOrder((*connection).serveOffsetForLeaderEpoch)),
 	}
 }

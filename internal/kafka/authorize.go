@@ -13,7 +13,7 @@ import (
 // Otherwise the request has no effect.
 func (c *connection) startAuthorized(api *api, started *call, request kmsg.Request) {
 	principal := c.login.principal.Load()
-	if api.minRole == auth.RoleNone || principal.Role >= api.minRole {
+	if api.minRole == auth.RoleNone || principal.Role.Includes(api.minRole) {
 		api.start(c, started, request)
 		return
 	}
@@ -30,7 +30,7 @@ func (c *connection) startAuthorized(api *api, started *call, request kmsg.Reque
 }
 
 // buildDenial returns the response with which Kafka refuses request for lack of an ACL,
-// or nil. Every API that requires more than auth.RoleRead has a case.
+// or nil. Every API that requires more than auth.RoleMonitor has a case.
 func buildDenial(request kmsg.Request, message *string) kmsg.Response {
 	topicCode := kerr.TopicAuthorizationFailed.Code
 	switch request := request.(type) {
@@ -42,6 +42,15 @@ func buildDenial(request kmsg.Request, message *string) kmsg.Response {
 				return result
 			}
 			return kmsg.ProduceResponseTopic{Topic: topic.Topic, Partitions: mapElements(topic.Partitions, deny)}
+		})}
+	case *kmsg.FetchRequest:
+		return &kmsg.FetchResponse{Topics: mapElements(request.Topics, func(topic kmsg.FetchRequestTopic) kmsg.FetchResponseTopic {
+			deny := func(requested kmsg.FetchRequestTopicPartition) kmsg.FetchResponseTopicPartition {
+				result := kmsg.NewFetchResponseTopicPartition()
+				result.Partition, result.HighWatermark, result.ErrorCode, result.RecordBatches = requested.Partition, noValue, topicCode, []byte{}
+				return result
+			}
+			return kmsg.FetchResponseTopic{Topic: topic.Topic, TopicID: topic.TopicID, Partitions: mapElements(topic.Partitions, deny)}
 		})}
 	case *kmsg.InitProducerIDRequest:
 		return &kmsg.InitProducerIDResponse{ErrorCode: kerr.ClusterAuthorizationFailed.Code, ProducerID: noValue, ProducerEpoch: noValue}
@@ -74,12 +83,35 @@ func buildDenial(request kmsg.Request, message *string) kmsg.Response {
 		return &kmsg.AlterConfigsResponse{Resources: mapElements(request.Resources, func(resource kmsg.AlterConfigsRequestResource) kmsg.AlterConfigsResponseResource {
 			return denyResource(resource.ResourceType, resource.ResourceName, message)
 		})}
+	default:
+		return buildGroupDenial(request)
+	}
+}
+
+func buildGroupDenial(request kmsg.Request) kmsg.Response {
+	code := kerr.GroupAuthorizationFailed.Code
+	switch request := request.(type) {
+	case *kmsg.OffsetCommitRequest:
+		return &kmsg.OffsetCommitResponse{Topics: mapElements(request.Topics, func(topic kmsg.OffsetCommitRequestTopic) kmsg.OffsetCommitResponseTopic {
+			deny := func(requested kmsg.OffsetCommitRequestTopicPartition) kmsg.OffsetCommitResponseTopicPartition {
+				return kmsg.OffsetCommitResponseTopicPartition{Partition: requested.Partition, ErrorCode: code}
+			}
+			return kmsg.OffsetCommitResponseTopic{Topic: topic.Topic, Partitions: mapElements(topic.Partitions, deny)}
+		})}
+	case *kmsg.JoinGroupRequest:
+		return &kmsg.JoinGroupResponse{ErrorCode: code, Generation: noValue, MemberID: request.MemberID}
+	case *kmsg.SyncGroupRequest:
+		return &kmsg.SyncGroupResponse{ErrorCode: code}
+	case *kmsg.HeartbeatRequest:
+		return &kmsg.HeartbeatResponse{ErrorCode: code}
+	case *kmsg.LeaveGroupRequest:
+		return &kmsg.LeaveGroupResponse{ErrorCode: code}
 	case *kmsg.DeleteGroupsRequest:
 		return &kmsg.DeleteGroupsResponse{Groups: mapElements(request.Groups, func(name string) kmsg.DeleteGroupsResponseGroup {
-			return kmsg.DeleteGroupsResponseGroup{Group: name, ErrorCode: kerr.GroupAuthorizationFailed.Code}
+			return kmsg.DeleteGroupsResponseGroup{Group: name, ErrorCode: code}
 		})}
 	case *kmsg.OffsetDeleteRequest:
-		return &kmsg.OffsetDeleteResponse{ErrorCode: kerr.GroupAuthorizationFailed.Code}
+		return &kmsg.OffsetDeleteResponse{ErrorCode: code}
 	default:
 		return nil
 	}

@@ -102,11 +102,11 @@ func TestEveryAPIButTheLoginRequiresALogin(t *testing.T) {
 func TestOnlyListedAPIsAreOpenToLowerRoles(t *testing.T) {
 	allowedKeys := map[auth.Role][]kmsg.Key{
 		auth.RoleNone: {kmsg.ApiVersions, kmsg.SASLHandshake, kmsg.SASLAuthenticate},
-		auth.RoleRead: {
-			kmsg.Fetch, kmsg.ListOffsets, kmsg.Metadata, kmsg.OffsetForLeaderEpoch, kmsg.DescribeCluster, kmsg.DescribeConfigs, kmsg.DescribeLogDirs,
-			kmsg.FindCoordinator, kmsg.JoinGroup, kmsg.SyncGroup, kmsg.Heartbeat, kmsg.LeaveGroup, kmsg.OffsetCommit, kmsg.OffsetFetch,
-			kmsg.ListGroups, kmsg.DescribeGroups,
+		auth.RoleMonitor: {
+			kmsg.ListOffsets, kmsg.Metadata, kmsg.OffsetForLeaderEpoch, kmsg.DescribeCluster, kmsg.DescribeConfigs, kmsg.DescribeLogDirs,
+			kmsg.FindCoordinator, kmsg.OffsetFetch, kmsg.ListGroups, kmsg.DescribeGroups,
 		},
+		auth.RoleRead:  {kmsg.Fetch, kmsg.JoinGroup, kmsg.SyncGroup, kmsg.Heartbeat, kmsg.LeaveGroup, kmsg.OffsetCommit},
 		auth.RoleWrite: {kmsg.Produce, kmsg.InitProducerID},
 	}
 	for _, api := range listAPIs() {
@@ -120,17 +120,21 @@ func TestEveryAPIRefusesLowerRolesWithoutEffect(t *testing.T) {
 	h := newSecuredHarness(t, Config{})
 	h.createTopic("events", 1)
 	view, errorCodePattern := h.cluster.GetView(), regexp.MustCompile(`"ErrorCode":(-?\d+)`)
-	for _, role := range []auth.Role{auth.RoleRead, auth.RoleWrite} {
+	for _, role := range []auth.Role{auth.RoleMonitor, auth.RoleRead, auth.RoleWrite} {
 		client := h.logIn(role.String())
 		for _, request := range listPopulatedRequests() {
-			if h.server.findAPI(kmsg.Key(request.Key())).minRole <= role {
+			if role.Includes(h.server.findAPI(kmsg.Key(request.Key())).minRole) {
 				continue
 			}
 			if produce, isProduce := request.(*kmsg.ProduceRequest); isProduce {
 				request = newProduceRequest("events", newSizedBatch(1))
 				request.SetVersion(produce.Version)
 			}
-			encoded, err := json.Marshal(client.callAPI(request))
+			var response any = client.callAPI(request)
+			if fetched, isFetch := response.(*kmsg.FetchResponse); isFetch {
+				response = fetched.Topics // the top-level code is that of the fetch session
+			}
+			encoded, err := json.Marshal(response)
 			require.NoError(t, err)
 			matches := errorCodePattern.FindAllStringSubmatch(string(encoded), -1)
 			require.NotEmpty(t, matches, "%T version %d", request, request.GetVersion())

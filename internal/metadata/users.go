@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"fmt"
 	"iter"
+	"slices"
 
 	"github.com/churnlog/churnlog/internal/auth"
 	"github.com/churnlog/churnlog/internal/errcode"
+	"github.com/churnlog/churnlog/internal/version"
 )
 
 // Limits of users.
@@ -53,8 +55,10 @@ func (o *CreateUser) apply(t *transaction) error {
 		return nil
 	case exists:
 		return fmt.Errorf("create user %q: %w", o.Name, ErrUserExists)
-	case o.Role < auth.RoleRead || o.Role > auth.RoleAdmin:
+	case !slices.Contains(auth.UserRoles, o.Role):
 		return fmt.Errorf("%w: role %d is unknown", errcode.ErrInvalidArgument, o.Role)
+	case o.Role == auth.RoleMonitor && t.ClusterVersion < version.V2: // an earlier release would take it for admin
+		return fmt.Errorf("%w: the role %s needs cluster version %d: run `churnlog upgrade finalize` first", errcode.ErrInvalidArgument, o.Role, version.V2)
 	case t.users.tree.Len() >= MaxUserCount:
 		return fmt.Errorf("%w: the limit is %d", ErrTooManyUsers, MaxUserCount)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/auth"
 	"github.com/churnlog/churnlog/internal/errcode"
+	"github.com/churnlog/churnlog/internal/version"
 )
 
 func newCreateUser(name string, role auth.Role, verifierByte byte) Operation {
@@ -24,7 +25,15 @@ func TestCreateUserRefusesConflictsAndInvalidFields(t *testing.T) {
 	f.requireRefused(newCreateUser("__secret", auth.RoleRead, 1), ErrInvalidUserName)
 	f.requireRefused(newCreateUser("a:b", auth.RoleRead, 1), ErrInvalidUserName)
 	f.requireRefused(newCreateUser("bob", auth.RoleNone, 1), errcode.ErrInvalidArgument)
-	f.requireRefused(newCreateUser("bob", auth.RoleAdmin+1, 1), errcode.ErrInvalidArgument)
+	f.requireRefused(newCreateUser("bob", auth.RoleMonitor+1, 1), errcode.ErrInvalidArgument)
+}
+
+func TestMonitorRoleNeedsClusterVersion2(t *testing.T) {
+	f, creation := newFixture(t, 1), newCreateUser("prometheus", auth.RoleMonitor, 1)
+	f.ClusterVersion = version.V1
+	f.requireRefused(creation, errcode.ErrInvalidArgument)
+	f.mustApply(Operation{ActivateVersion: &ActivateVersion{Version: version.V2, LastNodeID: f.LastNodeID}})
+	f.mustApply(creation)
 }
 
 func TestDuplicateUserCommandsDoNotAffectLaterState(t *testing.T) {

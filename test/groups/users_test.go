@@ -61,3 +61,17 @@ func TestOneUserCannotFillAShard(t *testing.T) {
 	require.Len(t, status.Warnings, 1)
 	require.Contains(t, status.Warnings[0], `the share of user "alice"`)
 }
+
+func TestMonitorMeasuresLagButCannotCommit(t *testing.T) {
+	f := newSecuredFixture(t, 1)
+	monitor := f.createUser("prometheus", "monitor")
+	var offsets kadm.Offsets
+	offsets.AddOffset(topicName, 0, 0, -1)
+	require.NoError(t, f.admin.CommitAllOffsets(f.ctx, "billing", offsets))
+	require.ErrorIs(t, monitor.CommitAllOffsets(f.ctx, "billing", offsets), kerr.GroupAuthorizationFailed)
+
+	lags, err := monitor.Lag(f.ctx)
+	require.NoError(t, err)
+	require.NoError(t, lags.Error())
+	require.Len(t, lags["billing"].Lag[topicName], 1)
+}

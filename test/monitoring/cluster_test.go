@@ -21,7 +21,7 @@ import (
 
 const (
 	topicName = "events"
-	// readerName is a user with the role read. The example configuration of Prometheus names it.
+	// readerName is a user with the role monitor. The example configuration of Prometheus names it.
 	readerName = "prometheus"
 )
 
@@ -48,7 +48,7 @@ func startSecuredCluster(t *testing.T, nodeCount int) *securedCluster {
 
 	c.admin = c.NewAdminClient()
 	t.Cleanup(c.admin.Close)
-	_, err = c.admin.CreateUser(c.ctx, admin.CreateUserRequest{Name: readerName, Role: "read", Password: authtest.Password})
+	_, err = c.admin.CreateUser(c.ctx, admin.CreateUserRequest{Name: readerName, Role: "monitor", Password: authtest.Password})
 	require.NoError(t, err)
 	_, err = c.admin.CreateTopic(c.ctx, admin.CreateTopicRequest{Name: topicName, PartitionCount: 2, TopicSettings: admin.TopicSettings{ReplicaCount: new(3)}})
 	require.NoError(t, err)

@@ -62,10 +62,10 @@ type Directory struct {
 	syncErr          error
 }
 
-// NewDirectory returns a Directory with the users "read", "write" and "admin", who have those roles.
+// NewDirectory returns a Directory with one user for each role, who has its name.
 func NewDirectory(t testing.TB) *Directory {
 	d := &Directory{t: t, committed: map[string]auth.User{}}
-	for role := auth.RoleRead; role <= auth.RoleAdmin; role++ {
+	for _, role := range auth.UserRoles {
 		d.PutUser(role.String(), role, Password)
 	}
 	d.local = maps.Clone(d.committed)
