@@ -187,3 +187,22 @@ func TestWrongClocksNeitherShortenNorExtendMaintenance(t *testing.T) {
 		require.InDelta(t, 31, duration.Seconds(), 1.5)
 	})
 }
+
+func TestTerminatedNodesDoNotPreventAgreedTime(t *testing.T) {
+	cluster := coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: 7})
+	for _, node := range cluster.Nodes[3:] {
+		nodeID := node.Agent.GetNodeID()
+		_, err := cluster.Submit(controller.Request{DrainNode: &controller.DrainNode{NodeID: nodeID}})
+		require.NoError(t, err)
+		cluster.WaitUntil("the node is drained", func() bool { return cluster.GetView().CountReplicas(nodeID) == 0 })
+		node.Kill()
+	}
+	cluster.Simulator.RunFor(time.Minute)
+
+	restarted := cluster.Nodes[0]
+	restarted.Kill()
+	restarted.SetWallOffset(wrongClockOffset)
+	restarted.Start()
+	cluster.WaitUntil("the node knows the time", func() bool { return !restarted.Clock.GetAgreedTime().IsZero() })
+	require.WithinDuration(t, cluster.Simulator.Now(), restarted.Clock.GetAgreedTime(), time.Second)
+}
