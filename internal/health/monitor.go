@@ -90,8 +90,11 @@ func (m *Monitor) FinishWindow(disk DiskSample, now time.Time) {
 	if m.roundTripTime = 0; len(means) > 1 {
 		m.roundTripTime = slices.Min(means)
 	}
-	meanSyncTime := (disk.SyncDuration - m.disk.SyncDuration) / time.Duration(max(disk.SyncCount-m.disk.SyncCount, 1))
-	m.syncTime, m.disk = max(meanSyncTime, disk.StallTime), disk
+	m.syncTime = disk.StallTime
+	if syncCount := disk.SyncCount - m.disk.SyncCount; syncCount > 0 {
+		m.syncTime = max(disk.StallTime, (disk.SyncDuration-m.disk.SyncDuration)/time.Duration(syncCount), time.Nanosecond)
+	}
+	m.disk = disk
 	if m.GetDiskState() != Healthy {
 		m.lastDiskFaultAt = now
 	}

@@ -98,7 +98,14 @@ func (r *replica) transferMisplacedLeadership(now time.Time) {
 		return
 	}
 	successor := r.chooseSuccessor()
-	if !successor.IsZero() && r.group.TransferLeadership(successor.ReplicaID, r.host.config.Health.GetRoundTripTime(successor.NodeID, now), now) {
+	if successor.IsZero() {
+		return
+	}
+	// A transfer waits for the whole log, which a delayed node may append faster than it can replicate.
+	if r.host.config.Health.GetLocalState() == health.Delayed && !r.host.getHealth(successor.NodeID).IsFailed() && r.group.Resign(now) {
+		return
+	}
+	if r.group.TransferLeadership(successor.ReplicaID, r.host.config.Health.GetRoundTripTime(successor.NodeID, now), now) {
 		r.leadership.nextTransferAt = now.Add(transferRetryInterval)
 		r.host.stats.LeaderTransferCount++
 	}

@@ -6,8 +6,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/churnlog/churnlog/internal/core"
 	"github.com/churnlog/churnlog/internal/core/coretest"
+	"github.com/churnlog/churnlog/internal/health"
 	"github.com/churnlog/churnlog/internal/metadata"
+	"github.com/churnlog/churnlog/internal/raft"
 )
 
 // startLoadedCluster returns five nodes, each of which leads a partition under load.
@@ -68,4 +71,62 @@ func TestSecondSlowNodeOfFiveKeepsItsLeaders(t *testing.T) {
 	delayMessages(cluster, 70*time.Millisecond, cluster.Nodes[2])
 	require.False(t, cluster.Simulator.RunUntil(9*time.Second, func() bool { return countSlowNodes(cluster) > 1 }))
 	workload.Finish()
+}
+
+func TestDelayedLeaderHandsOverDespiteAGrowingBacklog(t *testing.T) {
+	t.Parallel()
+	limits := raft.DefaultLimits()
+	limits.MaxMessageBytes, limits.MaxInflightBytes = 1, 1
+	f := &fixture{Cluster: coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: 3, Configure: func(config *core.Config) {
+		config.Instrumentation.RaftLimits = limits
+	}})}
+	f.groupID = f.CreateTopic("events", 1, metadata.TopicSettings{ReplicaCount: 3}).Groups[0]
+	f.WaitUntilBalanced()
+	f.leader = f.WaitForLeader(f.groupID)
+	f.leader.SetDelay(600 * time.Millisecond)
+	f.WaitUntil("another node leads", func() bool {
+		f.startAppend(f.leader, "value", nil)
+		f.Simulator.RunFor(100 * time.Millisecond)
+		leader := f.FindLeader(f.groupID)
+		return leader != nil && leader != f.leader
+	})
+}
+
+func TestNodeWithSlowDiskHandsOver(t *testing.T) {
+	t.Parallel()
+	cluster, workload := startLoadedCluster(t)
+	node := cluster.Nodes[2]
+	cluster.WaitUntil("the node leads nothing", func() bool {
+		// No sync takes long enough to count as a stall.
+		cluster.Simulator.RunFor(10 * time.Millisecond)
+		stallDisk(node, 990*time.Millisecond)
+		cluster.Simulator.RunFor(990 * time.Millisecond)
+		return node.Host.GetStats().LeaderCount == 0
+	})
+	require.Equal(t, health.DiskSlow, node.Health.GetLocalState())
+	workload.Finish()
+}
+
+func TestThrottledLeaderIsNotSlow(t *testing.T) {
+	t.Parallel()
+	f := &fixture{Cluster: coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: 4, Configure: func(config *core.Config) {
+		config.WALFileBytes, config.WALBudgetBytes = 1<<20, 16<<20
+		config.CatchUpChunkBytes, config.CatchUpBytesPerSecond = 32<<10, 1_500_000
+		config.Instrumentation.MaxTailBytes = 256 << 10
+	}})}
+	groupIDs := f.CreateTopic("events", 4, metadata.TopicSettings{ReplicaCount: 4}).Groups
+	f.WaitUntilBalanced()
+	f.groupID, f.leader = groupIDs[0], f.WaitForLeader(groupIDs[0])
+	follower := f.WaitForLeader(groupIDs[1])
+	f.StartWorkload(groupIDs[2:]) // their leaders commit without a wait
+	follower.Kill()
+	(&fastProducer{fixture: f}).sendBatch()
+	f.Simulator.RunFor(time.Second)
+	follower.Start()
+
+	isThrottling := func() bool { return f.leader.Host.GetStats().ThrottledGroupCount == 1 }
+	f.WaitUntil("the leader throttles", isThrottling)
+	f.Simulator.RunFor(9 * time.Second)
+	require.False(t, f.leader.Host.GetStats().IsSlow)
+	require.True(t, isThrottling())
 }
