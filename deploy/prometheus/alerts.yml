@@ -65,6 +65,13 @@ groups:
         annotations:
           summary: "{{ $labels.node_name }} is unreachable and holds {{ $value }} replicas."
 
+      - alert: ChurnlogNodeUnhealthy
+        expr: max by (job, node_name, node_id, problem) (churnlog_cluster_node_problem{problem!~"disk-full|clock-skew"}) > 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.node_name }} is {{ $labels.problem }}."
+
       - alert: ChurnlogNodeNotReady
         expr: churnlog_node_ready == 0
         for: 5m

@@ -274,6 +274,21 @@ tests:
           - exp_labels: { job: churnlog, instance: a, severity: warning }
             exp_annotations: { summary: "Retention by time is paused on a, which does not know the cluster time." }
 
+  - name: one node reaches few peers, and another has a problem with an alert of its own
+    interval: 1m
+    input_series:
+      - series: 'churnlog_cluster_node_problem{job="churnlog", node_name="b", node_id="2", problem="disconnected"}'
+        values: 1x3
+      - series: 'churnlog_cluster_node_problem{job="churnlog", node_name="c", node_id="3", problem="clock-skew"}'
+        values: 1x3
+    alert_rule_test:
+      - { alertname: ChurnlogNodeUnhealthy, eval_time: 1m }
+      - alertname: ChurnlogNodeUnhealthy
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { job: churnlog, node_name: b, node_id: "2", problem: disconnected, severity: warning }
+            exp_annotations: { summary: "b is disconnected." }
+
   - name: an hour of rebuilds and a maintenance fires nothing
     interval: 1m
     input_series:

@@ -66,13 +66,15 @@ type Controller struct {
 	isClosed bool
 
 	// Invariant: members has exactly the nodes of view.
-	members      map[identity.NodeID]*member
-	health       *health.Tracker
-	memberReview *sched.Trigger
-	reviewTicker sched.Timer
-	exitingNodes exitingNodes
-	pollCount    uint64
-	clocks       *clustertime.Tally
+	members map[identity.NodeID]*member
+	health  *health.Tracker
+	// Nodes after initialLastNodeID have joined in this term.
+	initialLastNodeID identity.NodeID
+	memberReview      *sched.Trigger
+	reviewTicker      sched.Timer
+	exitingNodes      exitingNodes
+	pollCount         uint64
+	clocks            *clustertime.Tally
 	// loads and unappliedReports have entries only for groups of view.
 	loads            map[identity.GroupID]placement.GroupLoad
 	unappliedReports map[identity.GroupID]metadata.ReportGroup
@@ -92,12 +94,13 @@ type Controller struct {
 // Start returns a running Controller. view includes every command of earlier terms.
 func Start(config Config, view *metadata.View) *Controller {
 	c := &Controller{
-		config:           config,
-		members:          map[identity.NodeID]*member{},
-		health:           health.NewTracker(config.Verdicts, config.Limits.DeadNodeTimeout, config.Loop.Now()),
-		exitingNodes:     exitingNodes{loop: config.Loop, transport: config.Transport},
-		loads:            map[identity.GroupID]placement.GroupLoad{},
-		unappliedReports: map[identity.GroupID]metadata.ReportGroup{},
+		config:            config,
+		members:           map[identity.NodeID]*member{},
+		health:            health.NewTracker(config.Verdicts, config.Limits.DeadNodeTimeout, config.Loop.Now()),
+		exitingNodes:      exitingNodes{loop: config.Loop, transport: config.Transport},
+		initialLastNodeID: view.LastNodeID,
+		loads:             map[identity.GroupID]placement.GroupLoad{},
+		unappliedReports:  map[identity.GroupID]metadata.ReportGroup{},
 	}
 	c.clocks = clustertime.NewTally(config.Clock, c.listClockNodeIDs)
 	c.reportCommit = sched.NewTrigger(config.Loop, c.commitReports)

@@ -19,7 +19,8 @@ func (m *member) getHealth() health.State {
 func (c *Controller) reviewHealth() {
 	members := make([]health.Member, 0, len(c.members))
 	for node := range c.view.Nodes() {
-		members = append(members, health.Member{ID: node.ID, Downtime: c.getDowntime(node.ID), IsNew: !c.members[node.ID].wasLive})
+		isNew := node.ID > c.initialLastNodeID && !c.members[node.ID].wasLive
+		members = append(members, health.Member{ID: node.ID, Downtime: c.getDowntime(node.ID), IsNew: isNew})
 	}
 	if !c.health.UpdateStates(members, c.config.Loop.Now()) {
 		return
@@ -73,4 +74,18 @@ func (c *Controller) explainHealth(nodeID identity.NodeID) string {
 	default:
 		return ""
 	}
+}
+
+// describeUnhealthyNodes returns a sentence for each of the first maxExamples unhealthy nodes.
+func (s *survey) describeUnhealthyNodes(statuses []NodeStatus) []string {
+	var unhealthy findings
+	for _, status := range statuses {
+		if node := s.nodes[status.ID]; node.health > health.Unverified {
+			unhealthy.add("node %s (ID %d) is %s: %s", node.Name, node.ID, node.health, node.healthReason)
+		}
+	}
+	if omittedCount := unhealthy.count - len(unhealthy.examples); omittedCount > 0 {
+		return append(unhealthy.examples, fmt.Sprintf("further unhealthy nodes: %d", omittedCount))
+	}
+	return unhealthy.examples
 }

@@ -203,6 +203,8 @@ func TestUnhealthyNodeBlocksNothingBeforeItsRepair(t *testing.T) {
 			require.Less(t, f.Simulator.Now().Sub(startTime), 200*time.Millisecond, server.HostName)
 			require.True(t, status.IsAvailable, status.Blockers)
 			require.Contains(t, status.Blockers[0], "unhealthy nodes that hold replicas: "+node.HostName)
+			require.Len(t, status.Warnings, 1)
+			require.Regexp(t, "^node "+node.HostName+" .* is "+fault.expectedState+": .*: host-", status.Warnings[0])
 		}
 		f.Fabric.Heal()
 		workload.Finish()

@@ -68,7 +68,7 @@ type NodeStatus struct {
 	Clock clustertime.Health `cbor:"26,keyasint"`
 }
 
-// The values in NodeStatus.Problems. Users see them unchanged.
+// The values in NodeStatus.Problems. Users see them unchanged. The name of a health.State is one too.
 const (
 	ProblemDiskFull  = "disk-full"
 	ProblemClockSkew = "clock-skew"

@@ -117,7 +117,7 @@ func (s *survey) summarize(plan placement.Plan) Status {
 		Nodes:                     s.inspectNodes(),
 		Writes:                    new(s.writes),
 	}
-	status.Warnings = append(describeClocks(status.Nodes), s.warnings...)
+	status.Warnings = append(append(s.describeUnhealthyNodes(status.Nodes), describeClocks(status.Nodes)...), s.warnings...)
 	s.evaluateConditions(&status, plan)
 	return status
 }

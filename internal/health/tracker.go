@@ -20,7 +20,7 @@ type Member struct {
 	ID identity.NodeID
 	// Downtime is 0 for a node that is live.
 	Downtime time.Duration
-	// IsNew means that this controller leader has not seen the node live, so no link has failed.
+	// IsNew means that the node has joined and has not been live yet, so none of its links has failed.
 	IsNew bool
 }
 

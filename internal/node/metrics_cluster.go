@@ -55,6 +55,10 @@ func (l *sampleList) addMembers(members []controller.NodeStatus) {
 			*l = append(*l, newGauge("cluster_unreachable_replicas", member.ReplicaCount, "Replicas on each member that the controller leader cannot reach.").
 				addLabel("node_name", member.Name).addLabel("node_id", fmt.Sprint(member.ID)).addLabel("state", member.State))
 		}
+		for _, problem := range member.Problems {
+			*l = append(*l, newFlag("cluster_node_problem", true, "1 for each problem of a live member, such as its health state.").
+				addLabel("node_name", member.Name).addLabel("node_id", fmt.Sprint(member.ID)).addLabel("problem", problem))
+		}
 	}
 	for state, count := range counts {
 		*l = append(*l, newGauge("cluster_nodes", count, "Members by state.").addLabel("state", state))

@@ -137,6 +137,6 @@ func requireDocumentedMetrics(t *testing.T, page string) {
 	require.NoError(t, err)
 	documented := listMetrics("(?m)^\\| `(churnlog_\\w+)[^|]*\\| (\\w+) \\|", string(manual))
 	// This one has a series only while a node is down, as in test/monitoring.
-	exported := append(listMetrics(`(?m)^# TYPE (churnlog_\w+) (\w+)$`, page), "churnlog_cluster_unreachable_replicas gauge")
+	exported := append(listMetrics(`(?m)^# TYPE (churnlog_\w+) (\w+)$`, page), "churnlog_cluster_unreachable_replicas gauge", "churnlog_cluster_node_problem gauge")
 	require.ElementsMatch(t, exported, documented, "list A has the exported metrics, and list B the rows of docs/metrics.md")
 }

@@ -6,8 +6,20 @@ import { NO_VALUE } from "./format.js";
 
 /** The states of nodes, moves, topics, partitions and consumer groups, and the kinds of events, worst first. */
 const STATES_BY_SEVERITY = Object.entries({
-  critical: ["unreachable", "leaderless", "blocked", "disk-full"],
-  warning: ["clock-skew", "draining", "removing", "maintenance", "degraded", "aborting", "deleting"],
+  critical: ["unreachable", "leaderless", "blocked", "disk-full", "disconnected", "delayed", "disk-stalled"],
+  warning: [
+    "disk-faulty",
+    "link-faulty",
+    "disk-slow",
+    "slow",
+    "clock-skew",
+    "draining",
+    "removing",
+    "maintenance",
+    "degraded",
+    "aborting",
+    "deleting",
+  ],
   info: ["copying", "reconfiguring", "moving", "creating", "PreparingRebalance", "CompletingRebalance"],
   neutral: ["queued", "planned", "drained", "retired", "Empty"],
   ok: ["active", "joined", "reachable", "online", "Stable"],
