@@ -18,6 +18,8 @@ const (
 	classNetwork
 	classProcess
 	classDisk
+	// classLasting runs alone between two rounds, because it requires progress during the fault.
+	classLasting
 	classCount
 )
 
@@ -64,6 +66,9 @@ var faults = []fault{
 	{name: "flip-bits", class: classDisk, inject: (*injection).flipBits},
 	{name: "truncate-files", class: classDisk, inject: (*injection).truncateFiles},
 	{name: "delete-files", class: classDisk, inject: (*injection).deleteFiles},
+
+	{name: "lasting-partial-partition", class: classLasting, inject: (*injection).injectLastingPartition},
+	{name: "lasting-delay", class: classLasting, inject: (*injection).injectLastingDelay},
 }
 
 // ListFaultNames returns the names of all faults.

@@ -39,7 +39,7 @@ func (r *run) runRound(ctx context.Context, roundIndex int) error {
 	faultCtx, cancel := context.WithTimeout(ctx, roundTimeout)
 	defer cancel()
 	group, faultCtx := errgroup.WithContext(faultCtx)
-	for class := range classCount {
+	for class := range classLasting {
 		template := injection{testbed: r.testbed, random: rand.New(rand.NewPCG(random.Uint64(), 0)), candidates: nodes, churnTarget: nodes[0]}
 		if class == classDisk {
 			template.candidates = nodes[1:] // only one class may end a node's incarnation
@@ -55,7 +55,7 @@ func (r *run) runRound(ctx context.Context, roundIndex int) error {
 	for _, node := range nodes {
 		node.isDamaged.Store(false)
 	}
-	return nil
+	return r.injectLastingFault(ctx, choices[classLasting], roundIndex, random)
 }
 
 // chooseFaults returns the faults that a round may inject. The disk faults take turns.
@@ -84,17 +84,24 @@ func (r *run) injectFaults(ctx context.Context, choices []fault, injection injec
 		if startDelay > time.Until(endTime) || !wakeup.Sleep(ctx, startDelay) {
 			break
 		}
-		injection.logger = r.logger.With("fault", fault.name)
-		injection.logger.Info("fault started", "history_time", r.recorder.GetTime())
-		r.countFault(fault.name)
-		if err := fault.inject(&injection, ctx); err != nil {
-			return fmt.Errorf("fault %s: %w", fault.name, err)
+		if err := r.injectFault(ctx, fault, injection); err != nil {
+			return err
 		}
-		injection.logger.Info("fault ended")
 		if fault.class == classDisk {
 			break
 		}
 	}
 	wakeup.Sleep(ctx, time.Until(endTime))
 	return ctx.Err()
+}
+
+func (r *run) injectFault(ctx context.Context, fault fault, injection injection) error {
+	injection.logger = r.logger.With("fault", fault.name)
+	injection.logger.Info("fault started", "history_time", r.recorder.GetTime())
+	r.countFault(fault.name)
+	if err := fault.inject(&injection, ctx); err != nil {
+		return fmt.Errorf("fault %s: %w", fault.name, err)
+	}
+	injection.logger.Info("fault ended")
+	return nil
 }

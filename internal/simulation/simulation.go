@@ -143,6 +143,7 @@ func (s *simulation) runPhases() (violation *Violation) {
 	s.stopFaults()
 
 	s.checkConvergence()
+	s.checkLastingFault()
 	s.checkShutdown()
 	return nil
 }
