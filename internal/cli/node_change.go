@@ -99,6 +99,8 @@ type nodeCall struct {
 	*clientOptions
 	command  *cobra.Command
 	selector admin.NodeSelector
+	// acceptsMissingName is --if-exists without --node-id.
+	acceptsMissingName bool
 }
 
 // bindNodeCommand gives command the argument NAME, --node-id and the client flags.
@@ -111,7 +113,7 @@ func bindNodeCommand(command *cobra.Command, run func(nodeCall) error) *clientOp
 		if err != nil {
 			return err
 		}
-		return run(nodeCall{options, command, selector})
+		return run(nodeCall{clientOptions: options, command: command, selector: selector})
 	}
 	return options
 }
@@ -120,8 +122,9 @@ func bindNodeCommand(command *cobra.Command, run func(nodeCall) error) *clientOp
 func bindDepartureCommand(command *cobra.Command, run func(nodeCall) error) *clientOptions {
 	acceptsMissingNode := command.Flags().Bool("if-exists", false, "succeed without effect if no member has the name")
 	return bindNodeCommand(command, func(call nodeCall) error {
+		call.acceptsMissingName = *acceptsMissingNode && call.selector.NodeID == 0
 		err := run(call)
-		if *acceptsMissingNode && errors.Is(err, metadata.ErrNodeNotFound) && call.selector.NodeID == 0 {
+		if call.acceptsMissingName && errors.Is(err, metadata.ErrNodeNotFound) {
 			return call.printResult(command, admin.NodeResult{NodeSelector: call.selector}, fmt.Sprintf("%s is not a member\n", call.selector))
 		}
 		return err
@@ -132,6 +135,11 @@ func bindDepartureCommand(command *cobra.Command, run func(nodeCall) error) *cli
 func (c nodeCall) runChange(change func(context.Context, *admin.Client) (result admin.NodeResult, state string, err error)) error {
 	var state string
 	result, err := callCluster(c.command, c.clientOptions, func(ctx context.Context, client *admin.Client) (result admin.NodeResult, err error) {
+		if c.acceptsMissingName { // unlike a change, a preview does not wait for the node to join
+			if _, err := client.PreviewDrain(ctx, c.selector); err != nil {
+				return result, err
+			}
+		}
 		result, state, err = change(ctx, client)
 		return result, err
 	})

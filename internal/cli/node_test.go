@@ -32,6 +32,12 @@ func TestNodeIsRebuiltThroughItsOwnAddress(t *testing.T) {
 
 	require.Equal(t, "node \"host-0\" (ID 5) is removed\n", shell.requireExit(exitSuccess, "node remove --node-id 5 --wait").stdout)
 	require.NoError(t, rebuilt.WaitForExit())
+
+	shell = newTestShell(t, nodes[1].AdminListenAddress)
+	outcome := shell.requireExit(exitSuccess, "node remove host-0 --if-exists --wait")
+	require.Equal(t, "node \"host-0\" is not a member\n", outcome.stdout)
+	require.NotContains(t, outcome.stderr, "to join")
+	shell.requireExit(exitFailure, "node remove --node-id 99 --if-exists")
 }
 
 func TestTimeoutNamesWhatBlocks(t *testing.T) {
