@@ -89,7 +89,7 @@ func (s *simulation) checkCommittedCommand(h *history, entry raft.Entry, wasSeal
 	if offsets.Start != h.records.startOffset {
 		s.addCount(countRetention)
 		h.records.startOffset = offsets.Start
-		if group, _ := s.view.GetGroup(h.groupID); !s.operator.topicLimits[group.TopicID].allowsRetention {
+		if !s.operator.topicLimits[h.topicID].allowsRetention {
 			reportViolation(checkDurability, "group %d has reached no retention limit but starts at offset %d", h.groupID, offsets.Start)
 		}
 	}

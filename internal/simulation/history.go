@@ -19,6 +19,8 @@ import (
 // moment at which the first replica applies it.
 type history struct {
 	groupID identity.GroupID
+	// topicID outlasts the group's row, because a group that is retired without a seal can still commit.
+	topicID identity.Token
 	// commits starts at index 1, the initial checkpoint.
 	commits       []commit
 	configuration raft.Configuration
@@ -48,7 +50,8 @@ func (s *simulation) findOrAddHistory(groupID identity.GroupID) *history {
 		if groupID == identity.ControllerGroupID {
 			h.reference = metadata.NewMachine(s.handleViewChange)
 		} else {
-			h.reference = s.newDetachedPartition(vfstest.New(), replicasDirectory)
+			group, _ := s.view.GetGroup(groupID)
+			h.topicID, h.reference = group.TopicID, s.newDetachedPartition(vfstest.New(), replicasDirectory)
 		}
 		s.histories[groupID] = h
 	}

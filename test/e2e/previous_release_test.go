@@ -4,8 +4,8 @@ package e2e
 
 import (
 	"context"
-	"flag"
 	"errors"
+	"flag"
 	"fmt"
 	"syscall"
 	"testing"
