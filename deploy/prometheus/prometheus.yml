@@ -13,6 +13,7 @@ scrape_configs:
     tls_config:
       ca_file: churnlog-ca.pem
     basic_auth:
+      # churnlog user create prometheus --role monitor > churnlog-password
       username: prometheus
       password_file: churnlog-password
     static_configs:

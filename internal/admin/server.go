@@ -21,6 +21,7 @@ import (
 	"github.com/churnlog/churnlog/internal/metadata"
 	"github.com/churnlog/churnlog/internal/sched"
 	"github.com/churnlog/churnlog/internal/telemetry"
+	"github.com/churnlog/churnlog/internal/tlsconn"
 )
 
 const (
@@ -129,6 +130,7 @@ func (s *server) syncView(ctx context.Context) (*metadata.View, error) {
 // submitChange commits change, logs it with the given attributes, and returns a view
 // that includes it.
 func (s *server) submitChange(request *http.Request, change controller.Request, attributes ...any) (*metadata.View, error) {
+	change.IsAbandoned = func() bool { return request.Context().Err() != nil || tlsconn.IsClosed(getConnection(request).socket) }
 	view, err := sched.Await(request.Context(), s.Loop, func(done func(*metadata.View, error)) {
 		s.Core.Agent.Submit(change, done)
 	})

@@ -7,6 +7,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/controller"
 	"github.com/churnlog/churnlog/internal/errcode"
+	"github.com/churnlog/churnlog/internal/fence"
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/metadata"
 	"github.com/churnlog/churnlog/internal/transport"
@@ -37,7 +38,21 @@ func (a *Agent) fetchLatestView(done func(*metadata.View, error)) {
 // Submit sends request to the controller, and calls done once the change is committed
 // and in the local view. The caller may repeat it after a retryable error.
 func (a *Agent) Submit(request controller.Request, done func(*metadata.View, error)) {
-	callController(a, submitMethod, submission{Request: request, ViewVersion: a.getViewVersion()}, a.newViewReceiver(done))
+	scope, needsTicket := request.GetScope()
+	deadline := a.now().Add(linkCallTimeout)
+	call := fence.Call[viewUpdate]{
+		ReserveTicket: func(done func(fence.Ticket, error)) { callController(a, reserveMethod, scope, done) },
+		IsAbandoned:   func() bool { return a.now().After(deadline) || request.IsAbandoned != nil && request.IsAbandoned() },
+		SendRequest: func(ticket fence.Ticket, done func(viewUpdate, error)) {
+			request.Ticket = ticket
+			callController(a, submitMethod, submission{Request: request, ViewVersion: a.getViewVersion()}, done)
+		},
+	}
+	if needsTicket {
+		call.Start(a.newViewReceiver(done))
+	} else {
+		call.SendRequest(fence.Ticket{}, a.newViewReceiver(done))
+	}
 }
 
 func (a *Agent) newViewReceiver(done func(*metadata.View, error)) func(viewUpdate, error) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/controller"
 	"github.com/churnlog/churnlog/internal/errcode"
+	"github.com/churnlog/churnlog/internal/fence"
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/metadata"
 	"github.com/churnlog/churnlog/internal/placement"
@@ -23,8 +24,9 @@ var errNotControllerLeader = fmt.Errorf("controller group: %w", errcode.ErrNotLe
 
 // The methods that only the controller leader serves.
 var (
-	admitMethod  = transport.Method[metadata.Join, identity.NodeID]{Name: "controller.admit"}
-	submitMethod = transport.Method[submission, viewUpdate]{Name: "controller.submit"}
+	admitMethod   = transport.Method[metadata.Join, identity.NodeID]{Name: "controller.admit"}
+	reserveMethod = transport.Method[fence.Scope, fence.Ticket]{Name: "controller.reserve"}
+	submitMethod  = transport.Method[submission, viewUpdate]{Name: "controller.submit"}
 	// The request of readViewMethod is the caller's view version.
 	readViewMethod = transport.Method[uint64, viewUpdate]{Name: "controller.read_view"}
 	reportMethod   = transport.Method[controller.Report, controller.ReportResponse]{Name: "controller.report"}
@@ -71,6 +73,9 @@ func (a *Agent) registerControllerMethods() {
 			return
 		}
 		a.controller.AdmitNode(join, respond)
+	})
+	handleAsLeader(a, reserveMethod, func(_ identity.NodeID, scope fence.Scope, respond func(fence.Ticket, error)) {
+		respond(a.controller.ReserveTicket(scope), nil)
 	})
 	handleAsLeader(a, submitMethod, func(_ identity.NodeID, request submission, respond func(viewUpdate, error)) {
 		a.controller.Submit(request.Request, a.newViewResponder(request.ViewVersion, respond))

@@ -17,6 +17,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/clustertime"
 	"github.com/churnlog/churnlog/internal/errcode"
+	"github.com/churnlog/churnlog/internal/fence"
 	"github.com/churnlog/churnlog/internal/health"
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/metadata"
@@ -64,6 +65,7 @@ type Controller struct {
 	config   Config
 	view     *metadata.View
 	isClosed bool
+	tickets  *fence.Table
 
 	// Invariant: members has exactly the nodes of view.
 	members map[identity.NodeID]*member
@@ -95,6 +97,7 @@ type Controller struct {
 func Start(config Config, view *metadata.View) *Controller {
 	c := &Controller{
 		config:            config,
+		tickets:           fence.NewTable(config.Term, ticketLifetime),
 		members:           map[identity.NodeID]*member{},
 		health:            health.NewTracker(config.Verdicts, config.Limits.DeadNodeTimeout, config.Loop.Now()),
 		exitingNodes:      exitingNodes{loop: config.Loop, transport: config.Transport},

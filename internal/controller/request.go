@@ -4,11 +4,12 @@ import (
 	"fmt"
 
 	"github.com/churnlog/churnlog/internal/errcode"
+	"github.com/churnlog/churnlog/internal/fence"
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/metadata"
 )
 
-// Request is one change that a client or an operator asks for. Exactly one field
+// Request is one change that a client or an operator asks for. Exactly one pointer
 // is set. Every request is idempotent, so a caller retries after an unknown outcome.
 type Request struct {
 	CreateTopic *CreateTopic `cbor:"1,keyasint,omitempty"`
@@ -29,6 +30,11 @@ type Request struct {
 	ActivateVersion    *metadata.ActivateVersion    `cbor:"36,keyasint,omitempty"`
 	CommitLineage      *metadata.CommitLineage      `cbor:"44,keyasint,omitempty"`
 	Recover            *Recover                     `cbor:"32,keyasint,omitempty"`
+
+	// Ticket is set by the node that submits the request.
+	Ticket fence.Ticket `cbor:"50,keyasint,omitzero"`
+	// IsAbandoned, unless nil, reports whether the client has stopped waiting. It stays on that node.
+	IsAbandoned func() bool `cbor:"-" json:"-"`
 }
 
 // CreateTopic adds a topic. The topic is usable once none of its groups IsCreating.
@@ -71,7 +77,9 @@ type RemoveNode struct {
 
 // Submit calls done once request is committed and applied, or has failed.
 func (c *Controller) Submit(request Request, done func(error)) {
-	switch {
+	switch err := c.tickets.RedeemTicket(request.Ticket, c.config.Loop.Now()); {
+	case err != nil:
+		done(err)
 	case request.CreateTopic != nil:
 		// A refusal is computed from the view, without a proposal, so the view must be current.
 		c.runConfirmed(done, func() { c.createTopic(request.CreateTopic, done) })

@@ -47,6 +47,7 @@ func listSampleRequests() map[string]any {
 		"controller.admit":      wrapForLeader(join),
 		"controller.read_view":  wrapForLeader(2),
 		"controller.report":     wrapForLeader(controller.Report{Groups: []controller.GroupReport{{Committed: metadata.ReportGroup{GroupID: 2}}}}),
+		"controller.reserve":    wrapForLeader(fields{1: "node 1"}),
 		"controller.status":     wrapForLeader(fields{}),
 		"controller.submit":     wrapForLeader(fields{1: newTopicCreation(), 2: 2}),
 		"recovery.survey":       fields{},

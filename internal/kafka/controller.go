@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"context"
+	"net"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -11,6 +12,7 @@ import (
 	"github.com/churnlog/churnlog/internal/errcode"
 	"github.com/churnlog/churnlog/internal/metadata"
 	"github.com/churnlog/churnlog/internal/sched"
+	"github.com/churnlog/churnlog/internal/tlsconn"
 	"github.com/churnlog/churnlog/internal/wakeup"
 )
 
@@ -24,12 +26,16 @@ const (
 	maxConcurrentSubmissionCount = 8
 )
 
+// socketKey is the key of the client's net.Conn in the context of an admin request.
+type socketKey struct{}
+
 // newAdminContext returns the context of a request that changes cluster metadata.
 func (c *connection) newAdminContext(timeoutMillis int32) (context.Context, context.CancelFunc) {
+	ctx := context.WithValue(c.readContext, socketKey{}, c.socket)
 	if timeoutMillis <= 0 {
-		return context.WithTimeout(c.readContext, defaultAdminTimeout)
+		return context.WithTimeout(ctx, defaultAdminTimeout)
 	}
-	return context.WithTimeout(c.readContext, clampMillis(timeoutMillis, 0, maxAdminTimeout))
+	return context.WithTimeout(ctx, clampMillis(timeoutMillis, 0, maxAdminTimeout))
 }
 
 // newTopicChangeContext is newAdminContext for a request that clients address to the
@@ -61,6 +67,8 @@ func (s *Server) callController(ctx context.Context, attempt func(done func(*met
 }
 
 func (s *Server) submitRequest(ctx context.Context, request controller.Request) (*metadata.View, error) {
+	socket, _ := ctx.Value(socketKey{}).(net.Conn)
+	request.IsAbandoned = func() bool { return ctx.Err() != nil || tlsconn.IsClosed(socket) }
 	return s.callController(ctx, func(done func(*metadata.View, error)) { s.config.Cluster.Submit(request, done) })
 }
 

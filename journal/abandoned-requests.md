@@ -1,0 +1,48 @@
+# Abandoned requests
+
+The problem: committed offsets went backward while a coordinator was drained, and a commit that had been answered with
+NOT_COORDINATOR replaced a later one.
+
+## The cause
+
+Nodes never repeated a commit, so the second copy had to come from the client. franz-go closes its connections to a broker
+that a Metadata response omits, and repeats their requests elsewhere. The drained node was meanwhile still looking for the
+shard's new leader with the first copy.
+
+On 6 nodes, 8 sequential committers in one franz-go client that refreshed its metadata every 10 ms made 4,098 commits during
+69 drains. The client abandoned 51 in flight, and 4 fetches returned an older offset. With tickets, it abandoned 32 of 3,394 during 61 drains,
+and no fetch did.
+
+With 5 s of delay, simulated nodes showed the same fault for DeleteGroups, OffsetDelete and the join of a static member, which
+fenced its own retry. DeleteRecords up to the high watermark and the requests to the controller had it too.
+
+## Options
+
+Only the last was built. The others were rejected by reasoning.
+
+| Option | Why not |
+| --- | --- |
+| A deadline in the request | It compares clocks, and the first case took 100 ms, far below any deadline. |
+| Cancel the request when the client closes | The cancellation is as late as the request. |
+| Refuse a lower offset | Resetting a group is legitimate. |
+| Send the version that the node last saw, and compare it when applying | After a conflict the node must read and send again, so it needs the client check anyway. A later request that changes nothing raises no version. |
+| Order the offsets by a stored ticket, and skip older writes | No request is ever repeated, but every offset grows, the stored format changes, and deletions need tombstones. |
+| Never forward commits | kafka-go and kafkajs fail commits while a coordinator moves. |
+| Tickets in the leader's memory | Chosen. No stored format changes, and the controller uses the same package. |
+
+The price is a second round trip to the leader, with no quorum and no sync. A client of the leader itself pays no network time.
+
+The check of the client asks the kernel (`POLLRDHUP`). The connection's reader would be late after a pause of the process, and
+does not read at all while its pipeline is full.
+
+A ticket revokes only those for the same partitions or member. With one scope per group, clients near the leader would starve
+the distant ones. That remains possible for two writers of one partition, where a node cannot tell the second from a retry.
+
+Appends get no ticket. It would add a round trip to the append path, and a late append replaces nothing.
+
+## Why no check found it
+
+Linearizability lets an operation of unknown outcome take effect at any later time, and the checker had a test that required it
+to accept this. No client in the harness or the simulator gave up on a commit that was still in flight. With both changed, a
+harness run of 50 s (`rejoin`, `rebuild`, `delay`) reports 11 `late-commit` anomalies on the old binary, and without tickets
+simulator seeds 1 and 3 fail.
