@@ -73,7 +73,8 @@ func FuzzRequest(f *testing.F) {
 		request, response := httptest.NewRequest(method, "https://host-1"+path, strings.NewReader(body)), httptest.NewRecorder()
 		request.URL.RawQuery = query
 		request.SetBasicAuth("admin", authtest.Password)
-		server.Handler.ServeHTTP(response, request.WithContext(server.ConnContext(t.Context(), &net.TCPConn{})))
+		socket, _ := net.Pipe()
+		server.Handler.ServeHTTP(response, request.WithContext(server.ConnContext(t.Context(), socket)))
 
 		var refusal errcode.Error
 		require.NoError(t, json.NewDecoder(response.Body).Decode(&refusal))
