@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/churnlog/churnlog/internal/health"
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/metadata"
 )
@@ -88,9 +89,10 @@ func (w *watcher) isSourceSuitable(ranks ranking) bool {
 	}
 }
 
-// canRelay reports whether a node passes changes and calls on without seconds of delay.
+// canRelay reports whether a node passes changes and calls on reliably and without delay.
 func (w *watcher) canRelay(nodeID identity.NodeID) bool {
-	return !w.agent.config.Health.GetPeerState(nodeID, w.agent.now()).HasFailedNetwork()
+	state := w.agent.config.Health.GetPeerState(nodeID, w.agent.now())
+	return state != health.Slow && !state.HasFailedNetwork()
 }
 
 // chooseSource subscribes to a live node that precedes this one. Without one, this

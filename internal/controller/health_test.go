@@ -119,9 +119,9 @@ func (f *fixture) listPeers(node *coretest.Node) (peers []*coretest.Node) {
 }
 
 // waitUntilEmpty reads the leader's view, because a request could be sent through the unhealthy node.
-func (f *fixture) waitUntilEmpty(node *coretest.Node) time.Duration {
+func (f *fixture) waitUntilEmpty(node *coretest.Node) {
 	f.t.Helper()
-	return f.WaitUntil(node.HostName+" has no replica", func() bool {
+	f.WaitUntil(node.HostName+" has no replica", func() bool {
 		return f.getController().Agent.GetView().CountReplicas(node.Agent.GetNodeID()) == 0
 	})
 }
