@@ -40,7 +40,7 @@ linters:
             - { pkg: github.com/churnlog/churnlog/internal/, desc: raft performs no I/O }
         replication:
           files:
-            - "**/internal/{catchup,clustertime,network,partition,repair,replica,storage,transport}/**"
+            - "**/internal/{catchup,health,clustertime,network,partition,repair,replica,storage,transport}/**"
             - "!$test"
           deny:
             - { pkg: github.com/churnlog/churnlog/internal/metadata, desc: a higher layer }
@@ -53,7 +53,7 @@ linters:
             - { pkg: github.com/churnlog/churnlog/internal/verify, desc: a higher layer }
         core:
           files:
-            - "**/internal/{catchup,cluster,clustertime,controller,coordinator,core,fence,forward,metadata,network,partition,placement,recovery,repair,replica,storage,telemetry,transport,verify}/**"
+            - "**/internal/{catchup,cluster,clustertime,controller,coordinator,core,fence,forward,health,metadata,network,partition,placement,recovery,repair,replica,storage,telemetry,transport,verify}/**"
             - "!$test"
           deny:
             - { pkg: github.com/churnlog/churnlog/internal/admin, desc: a higher layer }
@@ -75,7 +75,7 @@ linters:
       - std-error-handling
     rules:
       - linters: [forbidigo]
-        path-except: internal/(catchup|cluster|clustertime|controller|coordinator|core|fence|forward|metadata|partition|placement|raft|recovery|repair|replica|storage(/segment|/wal)?|transport|verify)/[^/]+$
+        path-except: internal/(catchup|cluster|clustertime|controller|coordinator|core|fence|forward|health|metadata|partition|placement|raft|recovery|repair|replica|storage(/segment|/wal)?|transport|verify)/[^/]+$
       - linters: [forbidigo]
         path: _test\.go$
 
