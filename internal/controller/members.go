@@ -119,10 +119,13 @@ func (c *Controller) AdmitNode(join metadata.Join, done func(identity.NodeID, er
 // that restarts finds its peers without a join address.
 func (c *Controller) listAddressChanges() []metadata.Operation {
 	var operations []metadata.Operation
+	// In a copied cluster, the command that commits the leader's address must replace or erase
+	// all others, because they lead to the original cluster.
+	self, _ := c.view.GetNode(c.config.NodeID)
+	hasMoved := self.Addresses.Peer != c.config.SoftState.GetAddresses(self.ID).Peer
 	for node := range c.view.Nodes() {
-		// The addresses are zero if they may lead to the original of a copied cluster.
 		addresses := c.config.SoftState.GetAddresses(node.ID)
-		if (c.members[node.ID].isLive || addresses.Peer == "") && addresses != node.Addresses {
+		if (c.members[node.ID].isLive || hasMoved) && addresses != node.Addresses {
 			operations = append(operations, metadata.Operation{SetAddresses: &metadata.SetAddresses{NodeID: node.ID, Addresses: addresses}})
 		}
 	}
