@@ -210,7 +210,7 @@ func (g *Guard) HandleReply(peer transport.Process, refusal error, knownAddress 
 	switch {
 	case isInOwnHistory && errors.Is(refusal, transport.ErrLineageSuperseded):
 		g.refuseAsSuperseded()
-	case isInOwnHistory || g.state.IsPending && g.hasMoved:
+	case isInOwnHistory || g.state.IsPending && (g.hasMoved || peer.PeerAddress == node.Addresses.Peer):
 		g.rivals.probeAddress(knownAddress)
 	}
 }

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"slices"
+	"time"
 
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/raft"
@@ -23,6 +24,8 @@ type copyPair struct {
 	machines [2]*machine
 	// simulation.replicas has the record of the machine that was active last.
 	records map[identity.ReplicaID][2]*replicaRecord
+	// convergingTime is how long the pair has lasted without faults.
+	convergingTime time.Duration
 }
 
 // includes reports whether m is one of the machines of c, which may be nil.
@@ -133,25 +136,31 @@ func (m *machine) handleRefusal(err error) {
 	s.discardMachine(m)
 }
 
-// discardUninformedCopy acts for the operator in the one case in which a superseded process
-// gets no final refusal: its view has the current lineage of no other node.
+// discardUninformedCopy acts for the operator in the one case in which the process that has
+// lost gets no link and no final refusal: its view identifies no current node.
 func (s *simulation) discardUninformedCopy() {
 	if s.copyPair == nil || !s.isConverging {
 		return
 	}
+	if s.copyPair.convergingTime += auditInterval; s.copyPair.convergingTime < convergenceTimeout/2 {
+		return
+	}
 	node, _ := s.view.GetNode(s.copyPair.nodeID)
 	for _, m := range s.copyPair.machines {
-		if m.isRunning() && node.IsLineageSuperseded(m.process.Store.GetIdentity().GetLineageID()) && !m.process.knowsCurrentLineage() {
+		if m.isRunning() && node.GetLineageID() != m.process.Store.GetIdentity().GetLineageID() && !m.process.canIdentifyPeer() {
 			s.discardMachine(m)
 			return
 		}
 	}
 }
 
-func (p *process) knowsCurrentLineage() bool {
+func (p *process) canIdentifyPeer() bool {
+	isPending := p.Store.GetIdentity().Lineage.IsPending
 	if view := p.Agent.GetView(); view != nil {
 		for known := range view.Nodes() {
-			if current, exists := p.machine.simulation.view.GetNode(known.ID); exists && current.GetLineageID() == known.GetLineageID() {
+			current, exists := p.machine.simulation.view.GetNode(known.ID)
+			isIdentified := current.GetLineageID() == known.GetLineageID() || isPending && current.Addresses == known.Addresses
+			if exists && known.ID != p.Agent.GetNodeID() && isIdentified {
 				return true
 			}
 		}
