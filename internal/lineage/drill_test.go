@@ -42,8 +42,9 @@ func TestDrillDoesNotReplaceAnOriginalThatIsDown(t *testing.T) {
 	}
 }
 
-// startIsolatedDrill starts drill while it cannot reach f, and heals the network once it has recovered.
-func (f *fixture) startIsolatedDrill(drill *coretest.Cluster, prepare func()) {
+// startIsolatedDrill starts drill while it cannot reach f, and heals the network once it has
+// recovered. It returns a workload on the same partition of each cluster.
+func (f *fixture) startIsolatedDrill(drill *coretest.Cluster, prepare func()) []*coretest.Workload {
 	for _, original := range f.Nodes {
 		for _, duplicate := range drill.Nodes {
 			f.Fabric.Partition([]string{original.HostName}, []string{duplicate.HostName})
@@ -51,9 +52,11 @@ func (f *fixture) startIsolatedDrill(drill *coretest.Cluster, prepare func()) {
 	}
 	f.requireSeparation(drill)
 	startNodes(drill.Nodes...)
+	workloads := []*coretest.Workload{f.StartWorkload(f.groupIDs[:1]), drill.StartWorkload(f.groupIDs[:1])}
 	prepare()
 	f.Simulator.RunFor(settleTime)
 	f.Fabric.Heal()
+	return workloads
 }
 
 func TestRecoveredDrillStaysApartEvenIfItDialsItsOriginals(t *testing.T) {
@@ -61,8 +64,7 @@ func TestRecoveredDrillStaysApartEvenIfItDialsItsOriginals(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runWithFixture(t, 3, func(_ *testing.T, f *fixture) {
 				drill := f.newDrill(f.Nodes...)
-				workloads := []*coretest.Workload{f.StartWorkload(f.groupIDs[:1]), drill.StartWorkload(f.groupIDs[:1])}
-				f.startIsolatedDrill(drill, func() {})
+				workloads := f.startIsolatedDrill(drill, func() {})
 				added := drill.AddNode("drill-added")
 				setJoinAddresses(drill.Nodes, drill.Nodes...)
 				added.Start()
@@ -111,8 +113,7 @@ func TestOriginalsResumeBesideADrillThatRecoveredWhileTheyWereDown(t *testing.T)
 func TestDrillOfAMajorityNeverDialsTheNodeThatWasNotCopied(t *testing.T) {
 	runInEachVersion(t, 3, func(t *testing.T, f *fixture) {
 		drill := f.newDrill(f.Nodes[:2]...)
-		workloads := []*coretest.Workload{f.StartWorkload(f.groupIDs[:1]), drill.StartWorkload(f.groupIDs[:1])}
-		f.startIsolatedDrill(drill, func() {
+		workloads := f.startIsolatedDrill(drill, func() {
 			f.Simulator.RunFor(settleTime)
 			for _, node := range drill.Nodes {
 				for _, status := range node.Host.ListStatuses() {
