@@ -19,6 +19,8 @@ const (
 	reservedDescriptorCount = 64
 	// The other descriptors are divided into descriptorShareCount equal shares.
 	descriptorShareCount = 32
+
+	descriptorAdvice = "raise the hard limit to 65536 with `ulimit -n` or systemd's LimitNOFILE"
 )
 
 // descriptorBudget divides RLIMIT_NOFILE, so that no listener or cache can take the
@@ -33,23 +35,23 @@ type descriptorBudget struct {
 }
 
 // loadDescriptorBudget divides the soft limit, which Go has raised to the hard limit.
-func loadDescriptorBudget(logger *slog.Logger) (descriptorBudget, error) {
+func loadDescriptorBudget() (descriptorBudget, error) {
 	var limit syscall.Rlimit
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
 		return descriptorBudget{}, fmt.Errorf("read RLIMIT_NOFILE: %w", err)
 	}
-	const advice = "raise the hard limit to 65536 with `ulimit -n` or systemd's LimitNOFILE"
 	if limit.Cur < minDescriptorLimit {
 		return descriptorBudget{}, fmt.Errorf("the limit on open files (RLIMIT_NOFILE) is %d, and a node needs at least %d; %s",
-			limit.Cur, minDescriptorLimit, advice)
+			limit.Cur, minDescriptorLimit, descriptorAdvice)
 	}
-	budget := divideDescriptors(int(min(limit.Cur, math.MaxInt32)))
-	if budget.kafkaConnectionCount < kafka.DefaultMaxConnectionCount {
-		logger.Warn("RLIMIT_NOFILE lowers the connection limits; "+advice, "descriptor_limit", limit.Cur,
-			"max_kafka_connections", budget.kafkaConnectionCount, "max_peer_connections", budget.peerConnectionCount,
-			"max_admin_connections", budget.adminConnectionCount)
+	return divideDescriptors(int(min(limit.Cur, math.MaxInt32))), nil
+}
+
+func (b descriptorBudget) warnIfReduced(logger *slog.Logger) {
+	if b.kafkaConnectionCount < kafka.DefaultMaxConnectionCount {
+		logger.Warn("RLIMIT_NOFILE lowers the connection limits; "+descriptorAdvice, "max_kafka_connections", b.kafkaConnectionCount,
+			"max_peer_connections", b.peerConnectionCount, "max_admin_connections", b.adminConnectionCount)
 	}
-	return budget, nil
 }
 
 func divideDescriptors(descriptorLimit int) descriptorBudget {

@@ -66,7 +66,7 @@ func runIncarnation(ctx context.Context, config Config, logLimiter *logging.Limi
 	if err := config.deriveAdvertisedAddresses(); err != nil {
 		return err
 	}
-	descriptors, err := loadDescriptorBudget(config.Logger)
+	descriptors, err := loadDescriptorBudget()
 	if err != nil {
 		return err
 	}
@@ -167,6 +167,7 @@ func (n *node) serveClients(ctx context.Context) error {
 		defer stopWatching()
 		servers.Go(func() { n.authenticator.WatchFiles(watchCtx) })
 	}
+	n.descriptors.warnIfReduced(n.config.Logger)
 	addresses := n.config.AdvertisedAddresses
 	n.config.Logger.Info("node started", "name", n.config.Name, "secured", n.authenticator != nil,
 		"kafka_address", addresses.Kafka, "peer_address", addresses.Peer, "admin_address", addresses.Admin)

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -26,10 +27,13 @@ func writeLimitedBinary(t *testing.T, descriptorLimit int) string {
 }
 
 func TestIdleConnectionsBeyondTheDescriptorLimitLockOutNobody(t *testing.T) {
-	const descriptorLimit, idleConnectionCount = 1024, 1124
+	var ownLimit syscall.Rlimit
+	require.NoError(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &ownLimit))
+	// This process holds the connections to all three listeners, so a low limit of its own scales the test down.
+	idleConnectionCount := int(min(ownLimit.Cur/4, 1124))
+	descriptorLimit := max(idleConnectionCount-100, 256)
 	for name, secretFile := range map[string]string{"plaintext": "", "secured": authtest.GenerateSecretFile(t)} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
 			limitedPath := writeLimitedBinary(t, descriptorLimit)
 			c := startClusterWith(t, clusterLayout{
 				nodeCount: 3, partitionCount: 200, replicaCount: 3, secretFile: secretFile,
