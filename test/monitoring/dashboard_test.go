@@ -63,9 +63,10 @@ func TestDashboardFollowsARebuild(t *testing.T) {
 	b.waitForText(selectInCard("Topics", "tbody"), `events active 2 0 0 3 – –`)
 	b.waitForText(selectInCard("Partitions", "tbody"), `events/1 online( host-\d){4} \d`)
 	b.openPage("consumers")
-	b.waitForText(selectInCard("Consumer groups", "tbody"), "^"+regexp.QuoteMeta(markupName)+` Empty – 0 \d+ 1,000$`)
+	b.waitForText(selectInCard("Consumer groups", "tbody"), "^"+regexp.QuoteMeta(markupName)+` Empty – 0 \d+ 2[1-9],\d{3}$`)
 	b.clickElement("tbody a")
-	b.waitForText("section:has(input:focus) tbody", "^"+regexp.QuoteMeta(markupName)+` events/1 – 19,000 20,000 1,000$`)
+	b.waitForText("section:has(input:focus) tbody", "^"+regexp.QuoteMeta(markupName)+` events/0 – – 2\d,\d{3} 2\d,\d{3} `+
+		regexp.QuoteMeta(markupName)+` events/1 – 19,000 20,000 1,000$`)
 
 	b.openPage("moves")
 	c.changeSetting("transfer-rate", "1MiB")
@@ -123,12 +124,12 @@ func TestDashboardSaysThatWritesFailOnFullDisks(t *testing.T) {
 	location := url.URL{Scheme: "https", User: url.UserPassword(readerName, authtest.Password), Host: c.Nodes[0].AdminAddress}
 	b.runActions(chromedp.Navigate(location.String()))
 	figures := selectInCard("Append latency", "dl")
-	b.waitForText(figures, `Requests [1-9].* Refused batches 0/s$`)
+	b.waitForText(figures, `Requests [1-9].* Refusals 0/s$`)
 
 	c.changeSetting("disk-limit", "1%")
 	b.waitForText(".health", `^Writes failing 2 of 2 partitions refuse appends \(2 out of disk space\)`)
 	b.waitForText(".zones", `host-1 #1 disk-full`)
-	b.waitForText(figures, `^p50 – .* Requests 0/s Appended 0 B/s Refused batches [\d.]*[1-9]`)
+	b.waitForText(figures, `^p50 – .* Requests 0/s Appended 0 B/s Refusals [\d.]*[1-9]`)
 	require.Positive(t, evaluateScript[float64](b, `document.querySelector("path.refusals").getTotalLength()`))
 	b.saveScreenshot("real-full-disks")
 	b.openPage("topics")

@@ -118,7 +118,7 @@ function createFigures(point, intervalSeconds) {
     createFigure("Requests", point ? formatRate(point.request_count / intervalSeconds) : NO_VALUE),
     createFigure("Appended", point ? formatByteRate(point.bytes / intervalSeconds) : NO_VALUE),
     createFigure(
-      "Refused batches",
+      "Refusals",
       point ? formatRate(point.refused_batch_count / intervalSeconds) : NO_VALUE,
       "series refusals",
     ),
