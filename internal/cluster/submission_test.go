@@ -1,6 +1,7 @@
 package cluster_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -39,4 +40,25 @@ func TestAbandonedSubmissionDoesNotUndoLaterOne(t *testing.T) {
 		topic, _ = c.GetView().GetTopic("events")
 		require.Equal(t, initialRetention, topic.Settings.RetentionTime, clientTimeout)
 	}
+}
+
+func TestMaintenanceThatIsAbandonedDuringItsCheckDoesNotStartAfterItsEnd(t *testing.T) {
+	c := coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: 3})
+	c.WaitUntilBalanced()
+	leader, isAbandoned := c.WaitForLeader(identity.ControllerGroupID), false
+	target, delayed := c.Nodes[(slices.Index(c.Nodes, leader)+1)%3], c.Nodes[(slices.Index(c.Nodes, leader)+2)%3]
+	c.Fabric.SetDelay(delayed.HostName, leader.HostName, 200*time.Millisecond) // the check waits for this node
+	leader.Agent.Submit(controller.Request{
+		StartMaintenance: &controller.StartMaintenance{NodeID: target.Agent.GetNodeID(), TTL: time.Hour}, IsAbandoned: func() bool { return isAbandoned },
+	}, func(*metadata.View, error) {})
+	c.Simulator.RunFor(50 * time.Millisecond)
+	isAbandoned = true
+
+	_, err := coretest.Await(leader, func(done func(*metadata.View, error)) {
+		leader.Agent.Submit(controller.Request{EndMaintenance: &controller.EndMaintenance{NodeID: target.Agent.GetNodeID()}}, done)
+	})
+	require.NoError(t, err)
+	c.Simulator.RunFor(10 * time.Second)
+	node, _ := c.GetView().GetNode(target.Agent.GetNodeID())
+	require.False(t, node.IsInMaintenance())
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/churnlog/churnlog/internal/errcode"
+	"github.com/churnlog/churnlog/internal/fence"
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/metadata"
 	"github.com/churnlog/churnlog/internal/sched"
@@ -28,7 +29,8 @@ type EndMaintenance struct {
 
 // startMaintenance bases its command on the view from before the inspection. A maintenance
 // that ends in between would otherwise count a node that answered and then stopped.
-func (c *Controller) startMaintenance(request StartMaintenance, done func(error)) {
+// A request for the same node that overtakes the inspection revokes ticket.
+func (c *Controller) startMaintenance(request StartMaintenance, ticket fence.Ticket, done func(error)) {
 	view := c.view
 	node, exists := view.GetNode(request.NodeID)
 	if !exists {
@@ -43,8 +45,15 @@ func (c *Controller) startMaintenance(request StartMaintenance, done func(error)
 	command := view.NewCommand(metadata.Operation{SetMaintenance: &metadata.SetMaintenance{
 		NodeID: node.ID, EndUnixMillis: now.Add(request.TTL).UnixMilli(),
 	}})
+	proposeStart := func() {
+		if err := c.tickets.RedeemTicket(ticket, c.config.Loop.Now()); err != nil {
+			done(err)
+			return
+		}
+		c.proposeCommand(command, done)
+	}
 	if node.IsInMaintenance() && !c.members[node.ID].isLive && !c.isAwaitingContact(node.ID) {
-		c.proposeCommand(command, done) // the node has stopped already
+		proposeStart() // the node has stopped already
 		return
 	}
 	c.checkStop(view, []identity.NodeID{node.ID}, func(check StopCheck) {
@@ -52,7 +61,7 @@ func (c *Controller) startMaintenance(request StartMaintenance, done func(error)
 			done(fmt.Errorf("node %q is %w", node.Name, err))
 			return
 		}
-		c.proposeCommand(command, done)
+		proposeStart()
 	})
 }
 

@@ -98,7 +98,9 @@ func (c *Controller) Submit(request Request, done func(error)) {
 	case request.RemoveNode != nil:
 		c.removeNode(*request.RemoveNode, done)
 	case request.StartMaintenance != nil:
-		c.runConfirmed(done, func() { c.startMaintenance(*request.StartMaintenance, done) })
+		scope, _ := request.GetScope()
+		ticket := c.ReserveTicket(scope)
+		c.runConfirmed(done, func() { c.startMaintenance(*request.StartMaintenance, ticket, done) })
 	case request.EndMaintenance != nil:
 		c.endMaintenance(request.EndMaintenance.NodeID, done)
 	case request.ChangeSettings != nil || request.SetPreferredLeader != nil:
