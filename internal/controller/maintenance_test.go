@@ -141,3 +141,15 @@ func TestStopCheckCoversBothConfigurationsOfOpenMove(t *testing.T) {
 	require.Len(t, f.checkStop(voters[1].NodeID, move.Remove.NodeID).Groups, 1)
 	require.Len(t, f.checkStop(voters[1].NodeID, move.Add.NodeID).Groups, 1)
 }
+
+func TestLeaderInMaintenanceHandsOverWhileThePreferredLeaderIsDown(t *testing.T) {
+	runFixtures(t, layout{nodeCount: 5, partitionCount: 1, replicaCount: 5}, func(t *testing.T, f *fixture) {
+		groupID := f.topic.Groups[0]
+		f.WaitForLeader(groupID).Kill()
+		leader := f.WaitForLeader(groupID)
+		f.WaitForStatus("every partition has a leader", func(status controller.Status) bool { return status.IsAvailable })
+		f.commitRequest(newMaintenanceRequest(leader.Agent.GetNodeID(), time.Hour))
+		elapsed := f.WaitUntil("the node leads nothing", func() bool { return leader.Host.GetStats().LeaderCount == 0 })
+		require.Less(t, elapsed, 3*time.Second)
+	})
+}

@@ -174,6 +174,7 @@ func (c *Core) Start() error {
 		Store:             c.Store,
 		Transport:         c.Transport,
 		Health:            c.Health,
+		IsInMaintenance:   c.isInMaintenance,
 		NewMachine:        c.newMachine,
 		GetAgreedTime:     c.Clock.GetAgreedTime,
 		GetUnwrittenBytes: c.Segments.GetUnwrittenBytes,
@@ -310,6 +311,15 @@ func (c *Core) newMachine(assignment replica.Assignment, directory string) state
 		GetPolicy: func() partition.Policy { return c.getPolicy(groupID) },
 		OnDamage:  func(fileName string) { c.Repair.ReportDamage(groupID, fileName) },
 	})
+}
+
+func (c *Core) isInMaintenance(nodeID identity.NodeID) bool {
+	view := c.Agent.GetView()
+	if view == nil {
+		return false
+	}
+	node, _ := view.GetNode(nodeID)
+	return node.IsInMaintenance()
 }
 
 // getPolicy returns the zero Policy, which deletes nothing, for a group that has left the view.

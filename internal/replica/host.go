@@ -48,6 +48,8 @@ type Config struct {
 	Transport *transport.Transport
 	// Health receives the measurements of links and of the disk, and ranks the nodes as leaders.
 	Health *health.Monitor
+	// IsInMaintenance reports whether a node is about to stop, so that others should lead.
+	IsInMaintenance func(identity.NodeID) bool
 	// NewMachine returns an empty state machine whose files belong in directory.
 	NewMachine func(assignment Assignment, directory string) statemachine.Machine
 	// GetAgreedTime returns the argument of Machine.PlanCommand.

@@ -137,7 +137,7 @@ func (r *replica) chooseSuccessor() identity.Member {
 }
 
 // rankLeader orders this node and its peers: by free disk space, without which a leader
-// takes no appends, then by health, and then by the controller's preference.
+// takes no appends, then by health, then by being outside a maintenance, and then by the controller's preference.
 func (r *replica) rankLeader(nodeID identity.NodeID) int {
 	const healthRankCount = math.MaxUint8 + 1
 	diskLevel := r.host.config.Store.GetDiskLevel()
@@ -147,6 +147,9 @@ func (r *replica) rankLeader(nodeID identity.NodeID) int {
 	rank := healthRankCount - 1 - int(r.host.getHealth(nodeID))
 	if diskLevel < r.getRefusalLevel() || !r.isDiskLimited() {
 		rank += healthRankCount
+	}
+	if rank *= 2; !r.host.config.IsInMaintenance(nodeID) {
+		rank++
 	}
 	if rank *= 2; nodeID == r.assignment.PreferredLeader {
 		rank++
