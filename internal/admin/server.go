@@ -55,7 +55,7 @@ type server struct {
 // NewServer returns a server of all routes, for a listener from Listen.
 func NewServer(config Config) *http.Server {
 	s := &server{Config: config, mux: http.NewServeMux()}
-	s.voters = cluster.NewVoterCheck(s.Loop, s.Core.Host, s.Core.Transport, s.Core.Agent.GetView)
+	s.voters = cluster.NewVoterCheck(s.Name, s.Loop, s.Core.Host, s.Core.Transport, s.Core.Agent.GetView)
 	for minRole, handlers := range s.listRoutes() {
 		for pattern, handler := range handlers {
 			s.mux.Handle(pattern, s.requireRole(minRole, handler))

@@ -17,7 +17,7 @@ func (s *server) getVoterReadiness(request *http.Request) (probeResult, error) {
 	}
 	laggingCount, err := sched.Await(request.Context(), s.Loop, s.voters.CountLaggingVoters)
 	if laggingCount > 0 {
-		err = fmt.Errorf("%d voters of node %q are recovering, catching up or without a leader: %w", laggingCount, s.Name, errcode.ErrUnavailable)
+		err = fmt.Errorf("%d voters of node %q are recovering, catching up, being replaced or without a leader: %w", laggingCount, s.Name, errcode.ErrUnavailable)
 	}
 	return result, err
 }

@@ -22,6 +22,7 @@ const (
 // VoterCheck tells whether this node's voters count toward their quorums. It asks only the
 // leaders of their groups, so it needs no controller.
 type VoterCheck struct {
+	nodeName  string
 	host      *replica.Host
 	transport *transport.Transport
 	getView   func() *metadata.View
@@ -29,14 +30,15 @@ type VoterCheck struct {
 }
 
 // NewVoterCheck returns a VoterCheck, which does nothing between calls.
-func NewVoterCheck(loop sched.Queue, host *replica.Host, t *transport.Transport, getView func() *metadata.View) *VoterCheck {
-	c := &VoterCheck{host: host, transport: t, getView: getView}
+func NewVoterCheck(nodeName string, loop sched.Queue, host *replica.Host, t *transport.Transport, getView func() *metadata.View) *VoterCheck {
+	c := &VoterCheck{nodeName: nodeName, host: host, transport: t, getView: getView}
 	c.round = newSharedCall(loop, minVoterCheckInterval, c.queryLeaders)
 	return c
 }
 
 // CountLaggingVoters calls done with the number of voters that are recovering, or that
-// their leader has not confirmed as caught up after the call. The node must have a view.
+// their leader has not confirmed as caught up after the call. It includes the replicas of
+// an incarnation that is being removed, as after a wipe. The node must have a view.
 func (c *VoterCheck) CountLaggingVoters(done func(int, error)) { c.round.call(done) }
 
 func (c *VoterCheck) queryLeaders(done func(int, error)) {
@@ -60,7 +62,7 @@ func (c *VoterCheck) queryLeaders(done func(int, error)) {
 			}
 			finish()
 		})
-	}, func() { done(len(lagging), nil) })
+	}, func() { done(len(lagging)+c.countUnreplacedReplicas(), nil) })
 }
 
 // isVoter also asks the view, because a replica that has lost its log has no configuration.
@@ -68,4 +70,14 @@ func (c *VoterCheck) isVoter(status *replica.Status) bool {
 	group, _ := c.getView().GetGroup(status.GroupID)
 	return status.Configuration.IsVoter(status.ReplicaID) ||
 		slices.ContainsFunc(group.Voters, func(voter identity.Member) bool { return voter.ReplicaID == status.ReplicaID })
+}
+
+func (c *VoterCheck) countUnreplacedReplicas() (replicaCount int) {
+	view := c.getView()
+	for node := range view.Nodes() {
+		if node.Name == c.nodeName && node.State == metadata.NodeRemoving {
+			replicaCount += view.CountReplicas(node.ID)
+		}
+	}
+	return replicaCount
 }

@@ -13,7 +13,7 @@ import (
 )
 
 func areVotersReady(node *coretest.Node) bool {
-	laggingCount, err := coretest.Await(node, cluster.NewVoterCheck(node.Loop, node.Host, node.Transport, node.Agent.GetView).CountLaggingVoters)
+	laggingCount, err := coretest.Await(node, cluster.NewVoterCheck(node.Config.Name, node.Loop, node.Host, node.Transport, node.Agent.GetView).CountLaggingVoters)
 	return err == nil && laggingCount == 0
 }
 
@@ -59,4 +59,18 @@ func TestVotersBecomeReadyAfterAColdStartOfAllNodes(t *testing.T) {
 		node.WaitUntilReady()
 		c.WaitUntil("the voters are ready", func() bool { return areVotersReady(node) })
 	}
+}
+
+func TestWipedNodeIsReadyOnlyOnceTheVotersOfItsPredecessorAreReplaced(t *testing.T) {
+	c := coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: 3})
+	c.CreateTopic("events", 4, metadata.TopicSettings{ReplicaCount: 3})
+	c.WaitUntilBalanced()
+	node := c.Nodes[1]
+	predecessorID := node.Agent.GetNodeID()
+	node.Kill()
+	node.Wipe()
+	node.Start()
+	node.WaitUntilReady()
+	c.WaitUntil("the voters are ready", func() bool { return areVotersReady(node) })
+	require.Zero(t, node.Agent.GetView().CountReplicas(predecessorID))
 }
