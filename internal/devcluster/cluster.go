@@ -54,6 +54,8 @@ type Cluster struct {
 	config Config
 	// fileSystem wipes nodes without stalling the others, which share their disk.
 	fileSystem *vfs.PacedOS
+	// formerPorts stay reserved after Node.ChangePorts, because peers still dial them.
+	formerPorts []ports.Block
 }
 
 // New assigns directories and ports to the nodes, and starts none. The caller must
@@ -168,6 +170,9 @@ func (c *Cluster) Close() error {
 		})
 	}
 	killing.Wait()
+	for _, block := range c.formerPorts {
+		block.Release()
+	}
 	c.fileSystem.Close()
 	if c.config.Directory == "" {
 		return os.RemoveAll(c.Directory)

@@ -31,6 +31,8 @@ type Node struct {
 	LogPath          string
 	// PeerProxyAddress, if set, is what the node advertises and other nodes join through.
 	PeerProxyAddress string
+	// JoinAddresses, if set, replace the peer addresses of all nodes as --join.
+	JoinAddresses []string
 	// BinaryPath, if set, overrides that of the Config from the next Start on.
 	BinaryPath string
 	// ServeArguments follow those of the Config, from the next Start on.
@@ -69,7 +71,10 @@ func (n *Node) Start() error {
 }
 
 func (n *Node) listArguments() []string {
-	peerAddresses := n.cluster.listAddresses((*Node).getAdvertisedPeerAddress)
+	joinAddresses := n.JoinAddresses
+	if joinAddresses == nil {
+		joinAddresses = n.cluster.ListPeerAddresses()
+	}
 	arguments := []string{
 		"serve",
 		"--name", n.Name,
@@ -79,7 +84,7 @@ func (n *Node) listArguments() []string {
 		"--peer-listen", n.PeerAddress,
 		"--peer-advertise", n.getAdvertisedPeerAddress(),
 		"--admin-listen", n.AdminAddress,
-		"--join", strings.Join(peerAddresses, ","),
+		"--join", strings.Join(joinAddresses, ","),
 	}
 	if secretFile := n.cluster.config.SecretFile; secretFile != "" {
 		arguments = append(arguments, "--secret-file", secretFile)
@@ -93,6 +98,12 @@ func (n *Node) getAdvertisedPeerAddress() string { return cmp.Or(n.PeerProxyAddr
 func (n *Node) IsRunning() bool {
 	current := n.process.Load()
 	return current != nil && !current.hasExited()
+}
+
+// HasExitStatus reports whether the latest process has exited with exitStatus.
+func (n *Node) HasExitStatus(exitStatus int) bool {
+	current := n.process.Load()
+	return current != nil && current.hasExited() && current.state.ExitCode() == exitStatus
 }
 
 // GetProcessID returns the ID of the latest process, or 0 if there was none.

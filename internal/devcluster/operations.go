@@ -63,8 +63,7 @@ func (c *Cluster) Resume(ctx context.Context) (removed []*Node, err error) {
 		err = c.Start(ctx)
 		previousCount := len(removed)
 		c.Nodes = slices.DeleteFunc(c.Nodes, func(node *Node) bool {
-			current := node.process.Load()
-			isRemoved := current != nil && current.hasExited() && current.state.Success()
+			isRemoved := node.HasExitStatus(0)
 			if isRemoved {
 				node.ports.Release()
 				removed = append(removed, node)

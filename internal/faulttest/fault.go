@@ -66,6 +66,8 @@ var faults = []fault{
 	{name: "flip-bits", class: classDisk, inject: (*injection).flipBits},
 	{name: "truncate-files", class: classDisk, inject: (*injection).truncateFiles},
 	{name: "delete-files", class: classDisk, inject: (*injection).deleteFiles},
+	{name: "clone", class: classDisk, inject: (*injection).cloneNode},
+	{name: "drill", class: classDisk, inject: (*injection).runDrill},
 
 	{name: "lasting-partial-partition", class: classLasting, inject: (*injection).injectLastingPartition},
 	{name: "lasting-delay", class: classLasting, inject: (*injection).injectLastingDelay},

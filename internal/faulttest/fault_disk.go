@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/churnlog/churnlog/internal/devcluster"
 	"github.com/churnlog/churnlog/internal/poll"
 )
 
@@ -132,26 +133,23 @@ func wipeDisk(_ context.Context, target *node) error {
 	return errors.Join(target.Wipe(), os.RemoveAll(target.backupDirectory))
 }
 
-// createBackup copies the data directory of the paused process, like a volume snapshot.
-// It keeps an earlier backup of the same incarnation.
+// createBackup keeps an earlier backup of the same incarnation.
 func createBackup(ctx context.Context, target *node) error {
 	if _, err := os.Stat(target.backupDirectory); err == nil {
 		return nil
 	}
+	return takeSnapshot(ctx, target, target.backupDirectory)
+}
+
+// takeSnapshot copies the data directory of the paused process, like a volume snapshot.
+func takeSnapshot(ctx context.Context, target *node, destination string) error {
 	copyDirectory := func(ctx context.Context, target *node) error {
 		// A rename or unlink that began before SIGSTOP can fail an attempt.
-		return poll.WaitUntil(ctx, func() error { return replaceDirectory(target.backupDirectory, target.DataDirectory) })
+		return poll.WaitUntil(ctx, func() error { return devcluster.ReplaceDirectory(destination, target.DataDirectory) })
 	}
 	return runSteps(ctx, target, pauseProcess, copyDirectory, resumeProcess)
 }
 
 func restoreBackup(_ context.Context, target *node) error {
-	return replaceDirectory(target.DataDirectory, target.backupDirectory)
-}
-
-func replaceDirectory(destination, source string) error {
-	if err := os.RemoveAll(destination); err != nil {
-		return err
-	}
-	return os.CopyFS(destination, os.DirFS(source))
+	return devcluster.ReplaceDirectory(target.DataDirectory, target.backupDirectory)
 }

@@ -19,22 +19,26 @@ type node struct {
 	*devcluster.Node
 	endpoint        int // in the proxy network
 	backupDirectory string
+	// copy is the machine on which a copy of the data directory runs.
+	copy *devcluster.Node
 
 	// mutex is held by the fault that signals the process or changes its files.
 	mutex sync.Mutex
 	// isRemoved permits an exit with status 0, from the request for a removal to the wipe.
 	isRemoved atomic.Bool
+	// isCloned permits an exit with refusedExitStatus, while a copy competes with the node.
+	isCloned atomic.Bool
 	// isDamaged permits `verify` to find damage, until the end of the round.
 	isDamaged atomic.Bool
 }
 
-// checkProcess returns nil if the process runs, or has exited because of its removal.
+// checkProcess returns nil if the process runs, or has exited because of its removal or its copy.
 func (n *node) checkProcess() error {
 	err := n.CheckRunning()
 	if err == nil {
 		return nil
 	}
-	if exitStatus, _ := n.WaitForExit(context.Background()); exitStatus == 0 && n.isRemoved.Load() {
+	if n.HasExitStatus(0) && n.isRemoved.Load() || n.HasExitStatus(refusedExitStatus) && n.isCloned.Load() {
 		return nil
 	}
 	return fmt.Errorf("unexpected process exit: %w", err)
@@ -103,7 +107,10 @@ func terminateProcess(_ context.Context, target *node) error {
 	if err := target.checkProcess(); err != nil {
 		return err
 	}
-	return target.Stop()
+	if err := target.Stop(); !target.HasExitStatus(refusedExitStatus) {
+		return err
+	}
+	return target.checkProcess()
 }
 
 // waitForExit requires the process of a removed node to exit with status 0.

@@ -4,8 +4,10 @@ import (
 	"context"
 	"encoding/binary"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -18,6 +20,8 @@ import (
 const (
 	// clientEndpoint stands for all Kafka clients in the proxy network. A node's endpoint is its index.
 	clientEndpoint = -1
+	// anonymousEndpoint stands for a node that probes for another process of its own. No fault affects it.
+	anonymousEndpoint = -2
 	// deadNodeTimeout is below maxFaultDuration, so that some faults start a repair.
 	deadNodeTimeout = 3 * time.Second
 	// removalGrace always runs out, because the raw clients never leave a node.
@@ -31,6 +35,8 @@ type testbed struct {
 	network             *proxy.Network
 	admin               *admin.Client
 	kafkaProxyAddresses []string
+	// copies has a second machine for each node, behind the same endpoint.
+	copies *devcluster.Cluster
 	// minoritySize is the number of voters that every group can lose.
 	minoritySize int
 }
@@ -44,8 +50,12 @@ func newTestbed(config Config, directory string) (*testbed, error) {
 	if err != nil {
 		return nil, err
 	}
+	copies, err := cluster.NewCopies(filepath.Join(directory, "copies"), cluster.Nodes...)
+	if err != nil {
+		return nil, errors.Join(err, cluster.Close())
+	}
 	t := &testbed{
-		cluster: cluster, network: proxy.NewNetwork(), minoritySize: (config.ReplicaCount - 1) / 2,
+		cluster: cluster, copies: copies, network: proxy.NewNetwork(), minoritySize: (config.ReplicaCount - 1) / 2,
 		admin: admin.NewClient(admin.ClientConfig{Addresses: cluster.ListAdminAddresses()}),
 	}
 	for _, member := range cluster.Nodes {
@@ -59,15 +69,20 @@ func newTestbed(config Config, directory string) (*testbed, error) {
 
 func (t *testbed) addNode(member *devcluster.Node) error {
 	endpoint := len(t.nodes)
-	t.nodes = append(t.nodes, &node{Node: member, endpoint: endpoint, backupDirectory: member.DataDirectory + ".backup"})
+	copied := t.copies.Nodes[endpoint]
+	t.nodes = append(t.nodes, &node{Node: member, copy: copied, endpoint: endpoint, backupDirectory: member.DataDirectory + ".backup"})
 	kafkaAddress, err := t.network.AddProxy(endpoint, member.KafkaAddress, func(io.Reader) (int, error) { return clientEndpoint, nil })
 	if err != nil {
 		return err
 	}
 	t.kafkaProxyAddresses = append(t.kafkaProxyAddresses, kafkaAddress)
 	member.ServeArguments = []string{"--kafka-advertise", kafkaAddress}
-	member.PeerProxyAddress, err = t.network.AddProxy(endpoint, member.PeerAddress, t.identifyPeer)
-	return err
+	for _, machine := range []*devcluster.Node{member, copied} {
+		if machine.PeerProxyAddress, err = t.network.AddProxy(endpoint, machine.PeerAddress, t.identifyPeer); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // identifyPeer finds the dialer by the admin address in its hello. See docs/peer-protocol.md.
@@ -87,8 +102,11 @@ func (t *testbed) identifyPeer(input io.Reader) (int, error) {
 	if err := cbor.NewDecoder(input).Decode(&hello); err != nil {
 		return 0, err
 	}
+	if hello.Addresses.Admin == "" {
+		return anonymousEndpoint, nil
+	}
 	for endpoint, member := range t.cluster.Nodes {
-		if member.AdminAddress == hello.Addresses.Admin {
+		if member.AdminAddress == hello.Addresses.Admin || t.copies.Nodes[endpoint].AdminAddress == hello.Addresses.Admin {
 			return endpoint, nil
 		}
 	}
@@ -124,6 +142,6 @@ func (t *testbed) startCluster(ctx context.Context, config Config) (topicID [16]
 
 func (t *testbed) close() {
 	t.admin.Close()
-	_ = t.cluster.Close() // fails only for a temporary directory of its own
+	_ = errors.Join(t.cluster.Close(), t.copies.Close()) // fails only for a temporary directory of its own
 	t.network.Close()
 }
