@@ -26,13 +26,13 @@ inline restart(r, is_unproven) {
 
 /* The fault model, for each set of voters that the moves can produce. */
 #define HAS_FEW_OLD_DISKS(r, added, removed) \
-  (COUNT((old_disks | BIT(r)) & (INITIAL_VOTERS | added) & ~(removed)) <= OLD_DISKS)
+  (COUNT((old_disks | BIT(REPLICA_ID(r))) & (INITIAL_VOTERS | added) & ~(removed)) <= OLD_DISKS)
 #define MAY_LOSE_STATE(r) IS_IN(r, may_lose_state)
 
 hidden byte old_disks;
 
 inline update_fault_model() {
-  old_disks = 0;
+  old_disks = COPIED_VOTERS;
   may_lose_state = 0;
   for (peer : 0 .. REPLICAS - 1) { old_disks = old_disks | (replica[peer].has_old_disk << peer) }
   for (peer : 0 .. REPLICAS - 1) {
@@ -47,7 +47,7 @@ inline update_fault_model() {
 inline count_rollback(r) {
   printf("replica %d gets an old disk\n", label[r]);
   INCREMENT(rollback_count, ROLLBACKS);
-  replica[r].has_old_disk = true
+  replica[r].has_old_disk = !HAS_TWO_PROCESSES(r) /* a copied voter always counts as an old disk */
 }
 
 /*

@@ -28,7 +28,8 @@ inline start_election(r, new_term) {
 }
 
 #define CAN_GRANT_VOTE(r, k) (election[k].phase == CANDIDATE && \
-  SESSION_OF(r, k).answer == NO_ANSWER && IS_VOTER(r, election[k].last_entry) && \
+  SESSION_OF(r, k).answer == NO_ANSWER && SESSION_OF(OTHER_PROCESS(r), k).answer == NO_ANSWER && \
+  IS_VOTER(r, election[k].last_entry) && \
   (SESSION_OF(r, k).is_boot_current || !HAS_RULE(RECIPIENT_BOOT_OF_VOTE)) && \
   (election[k].term > MEMORY(r).term || election[k].term == MEMORY(r).term && \
     (MEMORY(r).vote == NO_ELECTION || IS_IN(MEMORY(r).vote, election[k].equal_votes))) && \
@@ -60,8 +61,15 @@ inline count_ballots(k) {
 #define CAN_BECOME_LEADER(r) (IS_IN_PHASE(r, ELECTED) && entry_count < ENTRY_SLOTS)
 
 /* The first entry of the term names these voters. */
-#define HAS_VOTED_FLAGGED(r, k) (USES_SHUTDOWNS && SESSION_OF(r, k).is_boot_current && \
-  SESSION_OF(r, k).answer != NO_ANSWER && SESSION_OF(r, k).answer != UNFLAGGED)
+#define HAS_VOTED_FLAGGED(r, k) (NAMES_RECOVERIES && SESSION_OF(r, k).is_boot_current && \
+  SESSION_OF(r, k).answer != NO_ANSWER && SESSION_OF(r, k).answer != UNFLAGGED && MAY_BE_NAMED(r))
+/* A superseded voter counts as flagged before it is. */
+#define MAY_BE_NAMED(r) (COPIES == 0 || MEMORY(r).is_recovering || !HAS_RULE(RECOVERY_ENTRY_NEEDS_FLAG))
+
+/* Of two processes, a new leader starts with the one that its first entry names, if any. */
+#define GETS_FIRST_SESSION(r, k) (!HAS_TWO_PROCESSES(r) || replica[r].own_election == k || HAS_VOTED_FLAGGED(r, k))
+#define CAN_LOSE_VOTER_LINK(r, k) \
+  (election[k].phase == ELECTED && HAS_TWO_PROCESSES(r) && replica[r].own_election != k && HAS_VOTED_FLAGGED(r, k))
 
 hidden byte has_voted_flagged;
 
@@ -71,7 +79,8 @@ inline become_leader(r, k) {
   election[k].phase = LEADER;
   election[k].first_entry = entry_count;
   for (peer : 0 .. REPLICAS - 1) {
-    WHEN(IS_MEMBER(peer, election[k].last_entry))
+    WHEN(!GETS_FIRST_SESSION(peer, k)) SESSION_OF(peer, k).is_boot_current = false END;
+    WHEN(IS_MEMBER(peer, election[k].last_entry) && GETS_FIRST_SESSION(peer, k))
       has_voted_flagged = HAS_VOTED_FLAGGED(peer, k);
       open_session(peer, k);
       WHEN(has_voted_flagged) SESSION_OF(peer, k).recovery_entry = election[k].last_entry + 1 END

@@ -6,8 +6,12 @@
 #ifndef VOTERS
 #define VOTERS 3
 #endif
+/* The last COPIES voters each have a second process, as the last COPIES replicas. See copy.pml. */
+#ifndef COPIES
+#define COPIES 0
+#endif
 #ifndef REPLICAS
-#define REPLICAS VOTERS
+#define REPLICAS (VOTERS + COPIES)
 #endif
 /* The replica that leads term 1. */
 #ifndef INITIAL_LEADER
@@ -107,3 +111,5 @@
 #define MIN_ALL_BUT_ONE_VOTERS 4
 #endif
 #define USES_SHUTDOWNS (SHUTDOWNS + INITIAL_SHUTDOWNS > 0)
+/* Otherwise any new entry can end a recovery. */
+#define NAMES_RECOVERIES (USES_SHUTDOWNS || COPIES > 0)

@@ -21,7 +21,7 @@ inline check_leaders() {
 
 /* A replica with an old disk counts as a holder until it recovers, and then it must be one. */
 inline check_disks() {
-  holders = 0;
+  holders = COPIED_VOTERS;
   for (peer : 0 .. REPLICAS - 1) {
     CHECK(EMPTY_IS_RECOVERING, MEMORY(peer).last_entry != EMPTY_LOG || MEMORY(peer).is_recovering);
     WHEN(HAS_ENTRY(DISK(peer).last_entry, committed_entry) || replica[peer].has_old_disk)

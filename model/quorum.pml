@@ -12,6 +12,9 @@ inline require_half(half, flag_rule) {
   voter_count = 0; answer_count = 0; valid_record_count = 0; unflagged_count = 0;
   for (voter : 0 .. REPLICAS - 1) {
     WHEN(IS_IN(voter, half))
+#if COPIES > 0
+      answers[voter] = MAX(answers[voter], answers[OTHER_PROCESS(voter)]);
+#endif
       voter_count++;
       answer_count = answer_count + (answers[voter] != NO_ANSWER);
       valid_record_count = valid_record_count + (answers[voter] == VALID_RECORD);
@@ -41,6 +44,9 @@ hidden byte new_answer; /* the result of compute_answer */
 /* Decides how a response of r counts for a candidate or leader that has log. */
 inline compute_answer(r, log) {
   new_answer = (MEMORY(r).is_recovering -> FLAGGED : UNFLAGGED);
+#if COPIES > 0
+  check_lineage(r, log);
+#endif
 #if USES_SHUTDOWNS
   check_shutdown_record(r, log)
 #endif

@@ -5,7 +5,9 @@
 
 #include "parameters.pml"
 #include "names.pml"
+#include "syntax.pml"
 #include "state.pml"
+#include "copy.pml"
 #include "quorum.pml"
 #include "disk.pml"
 #include "election.pml"
@@ -93,6 +95,9 @@ proctype Link(byte self; byte source) provided (!is_redundant) {
           open_session(self, source)
         }
       :: d_step { CAN_ECHO_READ(self, source) -> echo_read(self, source) }
+#if COPIES > 0
+      :: d_step { CAN_LOSE_VOTER_LINK(self, source) -> SESSION_OF(self, source).answer = NO_ANSWER }
+#endif
 #if LATE_RESPONSE
       :: d_step { CAN_DELAY_VOTE(self, source) -> grant_vote(self, source); delay_response(self, source, EMPTY_LOG) }
       :: SELECT(ENTRY_SLOTS, IS_MATCH); d_step { delay_response(self, source, choice) }
@@ -136,15 +141,15 @@ inline create_group() {
     label[peer] = peer;
     replica[peer].own_election = (peer == INITIAL_LEADER -> 0 : NO_ELECTION);
     MEMORY(peer).vote = NO_ELECTION;
-    MEMORY(peer).is_recovering = !IS_MEMBER(peer, INITIAL_ENTRY);
+    MEMORY(peer).is_recovering = !IS_MEMBER(peer, INITIAL_ENTRY) || IS_COPY(peer);
     WHEN(IS_MEMBER(peer, INITIAL_ENTRY))
       MEMORY(peer).term = 1;
       MEMORY(peer).last_entry = INITIAL_ENTRY;
-      open_session(peer, 0)
+      WHEN(!IS_COPY(peer)) open_session(peer, 0) END
     END;
     sync_disk(peer);
 #if INITIAL_SHUTDOWNS > 0
-    WHEN(VOTERS - INITIAL_SHUTDOWNS <= peer && peer < VOTERS) reboot_in_order(peer) END
+    WHEN(VOTERS - INITIAL_SHUTDOWNS <= REPLICA_ID(peer) && REPLICA_ID(peer) < VOTERS) reboot_in_order(peer) END
 #endif
   }
 }

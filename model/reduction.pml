@@ -5,7 +5,7 @@ bit is_redundant;
 
 /* The leader loses nothing if it replaces such a session at once. */
 #define IS_SESSION_USELESS(r, k) (CAN_REPLACE_SESSION(r, k) && SESSION_OF(r, k).answer == NO_ANSWER && \
-  !LATE_RESPONSE && HAS_RULE(RECIPIENT_BOOT_OF_APPEND))
+  !LATE_RESPONSE && !HAS_TWO_PROCESSES(r) && HAS_RULE(RECIPIENT_BOOT_OF_APPEND))
 
 /* Zeroes the fields of a session that nothing will read before it overwrites them. */
 inline clear_dead_fields(r, k) {
@@ -28,7 +28,8 @@ inline clear_dead_fields(r, k) {
       clear_recovery(r, k);
       WHEN(election[k].phase != LEADER) SESSION_OF(r, k).is_boot_current = false END
     END;
-    WHEN(!MEMORY(r).is_recovering) clear_recovery(r, k) END
+    WHEN(!MEMORY(r).is_recovering && HAS_RULE(RECOVERY_ENTRY_NEEDS_FLAG)) clear_recovery(r, k) END;
+    WHEN(election[k].phase != LEADER || !SESSION_OF(r, k).is_boot_current) SESSION_OF(r, k).is_detached = false END
   END
 }
 
@@ -60,10 +61,11 @@ inline clear_backups(r) {
 }
 
 /*
- * Symmetry reduction. Only moves and the late response refer to a replica by number, so the
- * replicas below the first one that a move names are interchangeable.
+ * Symmetry reduction. Only moves, copies and the late response refer to a replica by number,
+ * so the replicas below the first one that a move names or that has a copy are interchangeable.
  */
-#define SYMMETRIC_COUNT (LATE_RESPONSE ? 0 : __builtin_ctz(BIT(REPLICAS) | ADD_1 | REMOVE_1 | ADD_2 | REMOVE_2))
+#define SYMMETRIC_COUNT \
+  (LATE_RESPONSE ? 0 : __builtin_ctz(BIT(REPLICAS) | COPIED_VOTERS | ADD_1 | REMOVE_1 | ADD_2 | REMOVE_2))
 #define sort_replicas() c_code { sort_with_labels(now.replica, label, SYMMETRIC_COUNT); }
 
 c_code {

@@ -5,6 +5,7 @@
  */
 
 #define CAN_APPEND(r) (IS_IN_PHASE(r, LEADER) && entry_count < ENTRY_SLOTS)
+#define NEEDS_RECOVERY_ENTRY(r, k) (SESSION_OF(r, k).recovery_entry > election[k].last_entry)
 
 hidden byte previous_entry;
 
@@ -20,8 +21,15 @@ inline append_entry(r, k) {
   entry[entry_count].voters = entry[previous_entry].voters;
   entry[entry_count].outgoing_voters = entry[previous_entry].outgoing_voters;
   entry[entry_count].learners = entry[previous_entry].learners;
+#if NAMES_RECOVERIES
+  for (peer : 0 .. REPLICAS - 1) {
+    WHEN(NEEDS_RECOVERY_ENTRY(peer, k))
 #if USES_SHUTDOWNS
-  name_recovering_replicas(k);
+      exempt_valid_record(peer, k);
+#endif
+      replica[peer].recovery_entries = replica[peer].recovery_entries | BIT(entry_count)
+    END
+  }
 #endif
   election[k].last_entry = entry_count;
   MEMORY(r).last_entry = entry_count;
@@ -30,20 +38,23 @@ inline append_entry(r, k) {
 
 /*
  * The leader learns of a restart after any delay. A new link to the same process needs no
- * step, because replacing that session only makes the leader know less.
+ * step, because replacing that session only makes the leader know less. The link
+ * alternates between the two processes of a copied voter at any time.
  */
-#define CAN_REPLACE_SESSION(r, k) \
-  (election[k].phase == LEADER && !SESSION_OF(r, k).is_boot_current && IS_MEMBER(r, election[k].last_entry))
+#define HAS_SESSION(r, k) (SESSION_OF(r, k).is_boot_current && !SESSION_OF(r, k).is_detached)
+#define CAN_REPLACE_SESSION(r, k) (election[k].phase == LEADER && !HAS_SESSION(r, k) && \
+  IS_MEMBER(r, election[k].last_entry) && !(HAS_TWO_PROCESSES(r) && replica[OTHER_PROCESS(r)].own_election == k))
 
 inline open_session(r, k) {
   SESSION_OF(r, k).is_boot_current = true;
   SESSION_OF(r, k).answer = NO_ANSWER;
   SESSION_OF(r, k).match_entry = 0;
-  SESSION_OF(r, k).has_sent_recovery_end = false;
-  SESSION_OF(r, k).recovery_entry = (USES_SHUTDOWNS -> 0 : election[k].last_entry + HAS_RULE(RECOVERY_ENTRY_IS_NEW))
+  WHEN(HAS_RULE(REPORTED_FLAG_PERSISTS)) SESSION_OF(r, k).has_sent_recovery_end = false END;
+#if COPIES > 0
+  detach_other_process(r, k);
+#endif
+  SESSION_OF(r, k).recovery_entry = (NAMES_RECOVERIES -> 0 : election[k].last_entry + HAS_RULE(RECOVERY_ENTRY_IS_NEW))
 }
-
-#define NEEDS_RECOVERY_ENTRY(r, k) (SESSION_OF(r, k).recovery_entry > election[k].last_entry)
 
 #define CAN_RECEIVE(r, k) (SESSION_OF(r, k).sent_entry != 0 && election[k].term >= MEMORY(r).term && \
   (SESSION_OF(r, k).is_boot_current || !HAS_RULE(RECIPIENT_BOOT_OF_APPEND)))
@@ -53,7 +64,8 @@ inline open_session(r, k) {
   replica[r].own_election != k && HAS_EFFECT(r, k, e))
 #define HAS_EFFECT(r, k, e) (!HAS_ENTRY(MEMORY(r).last_entry, e) || \
   e > SESSION_OF(r, k).match_entry && e > election[k].commit_entry || \
-  e == EMPTY_LOG && (USES_SHUTDOWNS && MEMORY(r).is_recovering || IS_IN(r, entry[election[k].last_entry].learners)))
+  e == EMPTY_LOG && (NAMES_RECOVERIES && MEMORY(r).is_recovering || HAS_TWO_PROCESSES(r) || \
+    IS_IN(r, entry[election[k].last_entry].learners)))
 
 hidden byte reported_entry;
 
@@ -66,6 +78,9 @@ inline accept_append(r, k, e) {
       !HAS_ENTRY(e, entry[MEMORY(r).last_entry].configuration_entry));
     MEMORY(r).last_entry = e
   END;
+#if COPIES > 0
+  check_own_lineage(r);
+#endif
   reported_entry =
     (!ASYNC_WRITES || HAS_ENTRY(DISK(r).last_entry, e) || !HAS_RULE(SYNC_BEFORE_ACKNOWLEDGEMENT) -> e : EMPTY_LOG);
   record_response(r, k, reported_entry)
@@ -77,10 +92,10 @@ inline merge_response(r, k, e, response_answer) {
 }
 
 inline record_response(r, k, e) {
-  WHEN(election[k].phase == LEADER && SESSION_OF(r, k).is_boot_current)
+  WHEN(election[k].phase == LEADER && HAS_SESSION(r, k))
     compute_answer(r, election[k].last_entry);
     merge_response(r, k, e, new_answer);
-    WHEN(USES_SHUTDOWNS && new_answer != UNFLAGGED && SESSION_OF(r, k).recovery_entry == 0)
+    WHEN(NAMES_RECOVERIES && new_answer != UNFLAGGED && MAY_BE_NAMED(r) && SESSION_OF(r, k).recovery_entry == 0)
       SESSION_OF(r, k).recovery_entry = election[k].last_entry + 1
     END
   END
@@ -118,7 +133,7 @@ inline advance_commit(r, k) {
 }
 
 inline replicate_to(r, k) {
-  WHEN(SESSION_OF(r, k).is_boot_current && IS_MEMBER(r, election[k].last_entry) &&
+  WHEN(HAS_SESSION(r, k) && IS_MEMBER(r, election[k].last_entry) &&
       (IS_VOTER(r, election[k].last_entry) || IS_SERVING(k) || !HAS_RULE(LEARNER_AFTER_COMMIT)))
     SESSION_OF(r, k).sent_entry = election[k].last_entry;
     WHEN(SESSION_OF(r, k).recovery_entry != 0 &&
@@ -147,10 +162,16 @@ inline end_recovery(r, k) {
   printf("replica %d ends its recovery in term %d\n", label[r], election[k].term);
   WITNESS(OLD_DISK_RECOVERS, replica[r].has_old_disk);
   WITNESS(OLD_DISK_RECOVERS_AS_LEADER, replica[r].has_old_disk && replica[r].own_election == k);
+  WITNESS(COPY_RECOVERS_BESIDE_ORIGINAL, IS_COPY(r) && !MEMORY(OTHER_PROCESS(r)).is_recovering);
+  WITNESS(ORIGINAL_RECOVERS_AFTER_COPY, IS_IN(r, COPIED_VOTERS) && !MEMORY(OTHER_PROCESS(r)).is_recovering);
   observe_term(r, election[k].term);
   MEMORY(r).is_recovering = false;
   MEMORY(r).shutdown_entry = 0;
   replica[r].has_old_disk = false;
+#if COPIES > 0
+  /* A checkpoint with a later recovery of the other process can overtake this message. */
+  WHEN(HAS_RULE(RECOVERY_END_CHECKS_LINEAGE)) check_own_lineage(r) END;
+#endif
   record_response(r, k, EMPTY_LOG)
 }
 
@@ -173,6 +194,9 @@ inline install_checkpoint(r, e) {
   observe_term(r, entry[e].term);
   step_down(r);
   MEMORY(r).last_entry = e;
+#if COPIES > 0
+  check_own_lineage(r);
+#endif
   sync_disk(r);
   /* The follower reports the index, at which an outdated leader may have another entry. */
   for (other_election : 0 .. ELECTION_SLOTS - 1) {

@@ -50,15 +50,10 @@ inline check_shutdown_record(r, log) {
   END
 }
 
-/* Makes the entry that is being appended name the replicas whose recovery entry it is. */
-inline name_recovering_replicas(k) {
-  for (peer : 0 .. REPLICAS - 1) {
-    WHEN(NEEDS_RECOVERY_ENTRY(peer, k))
-      compute_answer(peer, election[k].last_entry);
-      replica[peer].recovery_entries = replica[peer].recovery_entries | BIT(entry_count);
-      WHEN(new_answer == VALID_RECORD && HAS_RULE(SHUTDOWN_EXEMPTION))
-        replica[peer].exempt_entries = replica[peer].exempt_entries | BIT(entry_count)
-      END
-    END
-  }
+/* The entry that is being appended names r. */
+inline exempt_valid_record(r, k) {
+  compute_answer(r, election[k].last_entry);
+  WHEN(new_answer == VALID_RECORD && HAS_RULE(SHUTDOWN_EXEMPTION))
+    replica[r].exempt_entries = replica[r].exempt_entries | BIT(entry_count)
+  END
 }

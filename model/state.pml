@@ -53,6 +53,7 @@ typedef Election {
 typedef Session {
   /* A BootID is never reused and only compared for equality, so one bit represents it. */
   bit is_boot_current;
+  bit is_detached; /* the leader's link leads to the replica's other process */
   unsigned answer : 2;
   unsigned match_entry : 4;
   unsigned recovery_entry : 4; /* a lower bound until that entry exists; 0 for none */
@@ -73,10 +74,12 @@ typedef Persistent {
 typedef Replica {
   Persistent memory;
   Persistent disk;
-#if USES_SHUTDOWNS
-  Persistent shutdown_backup;
+#if NAMES_RECOVERIES
   unsigned recovery_entries : 13; /* bit set of the entries that name this replica */
+#endif
+#if USES_SHUTDOWNS
   unsigned exempt_entries : 13;   /* those that accepted the record of its current process */
+  Persistent shutdown_backup;
 #endif
   Session session[ELECTION_SLOTS];
   unsigned own_election : 3;
@@ -94,29 +97,6 @@ byte committed_entry; /* the latest entry that any leader has committed */
 byte command_count, restart_count, rollback_count, old_disk_count;
 byte may_lose_state; /* bit set of the replicas that the fault model allows to roll back */
 
-/* The argument of the current step. It is 0 between steps. */
-byte choice;
-
-/* SELECT sets choice to any value below limit that satisfies IS_ALLOWED, and blocks if none does. */
-#define OPTION(value, limit, IS_ALLOWED) :: value < (limit) && IS_ALLOWED(value) -> choice = value
-#define SELECT(limit, IS_ALLOWED) if \
-  OPTION(0, limit, IS_ALLOWED) OPTION(1, limit, IS_ALLOWED) OPTION(2, limit, IS_ALLOWED) \
-  OPTION(3, limit, IS_ALLOWED) OPTION(4, limit, IS_ALLOWED) OPTION(5, limit, IS_ALLOWED) \
-  OPTION(6, limit, IS_ALLOWED) OPTION(7, limit, IS_ALLOWED) OPTION(8, limit, IS_ALLOWED) \
-  OPTION(9, limit, IS_ALLOWED) OPTION(10, limit, IS_ALLOWED) OPTION(11, limit, IS_ALLOWED) \
-  OPTION(12, limit, IS_ALLOWED) fi
-
-/* A conditional that does not block. */
-#define WHEN(condition) if :: else :: (condition) ->
-#define END fi
-
-#define MAX(a, b) ((a) > (b) -> (a) : (b))
-#define INCREMENT(counter, limit) counter = (limit == UNLIMITED -> 0 : counter + 1)
-#define BIT(element) (1 << (element))
-#define IS_IN(element, set) (((set) >> (element)) & 1)
-#define COUNT(set) (IS_IN(0, set) + IS_IN(1, set) + IS_IN(2, set) + IS_IN(3, set) + \
-  IS_IN(4, set) + IS_IN(5, set) + IS_IN(6, set))
-
 #define INITIAL_VOTERS (BIT(VOTERS) - 1)
 #define MEMORY(r) replica[r].memory
 #define DISK(r) replica[r].disk
@@ -129,8 +109,8 @@ byte choice;
 #define IS_AT_LEAST(log, other) \
   (entry[log].term > entry[other].term || entry[log].term == entry[other].term && log >= other)
 #define ALL_VOTERS(log) (entry[log].voters | entry[log].outgoing_voters)
-#define IS_VOTER(r, log) IS_IN(r, ALL_VOTERS(log))
-#define IS_MEMBER(r, log) IS_IN(r, ALL_VOTERS(log) | entry[log].learners)
+#define IS_VOTER(r, log) IS_IN(REPLICA_ID(r), ALL_VOTERS(log))
+#define IS_MEMBER(r, log) IS_IN(REPLICA_ID(r), ALL_VOTERS(log) | entry[log].learners)
 
 /* Loop variables. Like all hidden variables, they carry no value from one d_step to the next. */
 hidden byte peer, voter, other_election, other_entry;
