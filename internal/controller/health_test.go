@@ -275,3 +275,16 @@ func TestFaultsOfManyNodesStartNoRepair(t *testing.T) {
 		})
 	}
 }
+
+func TestDrainFinishesIfTheLeaderReachesOnlyTheDrainedVoter(t *testing.T) {
+	runFixtures(t, layout{nodeCount: 7, partitionCount: 1, replicaCount: 3}, func(_ *testing.T, f *fixture) {
+		group := f.getGroup(f.topic.Groups[0])
+		leader := f.FindLeader(group.ID)
+		index := slices.IndexFunc(group.Voters, func(voter identity.Member) bool { return f.FindNode(voter.NodeID) != leader })
+		drained := f.FindNode(group.Voters[index].NodeID)
+		leader.CutOffExceptFrom(drained)
+		f.Simulator.RunFor(2 * time.Second)
+		f.drainNode(drained.Agent.GetNodeID())
+		f.waitUntilEmpty(drained)
+	})
+}

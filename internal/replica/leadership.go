@@ -159,6 +159,17 @@ func (r *replica) rankLeader(nodeID identity.NodeID) int {
 
 func (r *replica) canLead(follower raft.FollowerStatus) bool {
 	p := r.host.peers[follower.Member.NodeID]
-	return follower.IsVoter && follower.IsHealthy && !r.isLeaving(follower.Member) && p != nil && !p.declinesLeadership &&
+	return follower.IsVoter && follower.IsHealthy && r.canAdvanceMove(follower.Member) && p != nil && !p.declinesLeadership &&
 		!r.isWithholdingFrom(follower.Member.NodeID)
+}
+
+// canAdvanceMove reports whether a transfer to member brings the group closer to a healthy leader that stays.
+func (r *replica) canAdvanceMove(member identity.Member) bool {
+	isFailed := r.host.getHealth(member.NodeID).IsFailed()
+	if r.isLeaving(member) {
+		// It may be the only voter that a failed leader reaches.
+		return !isFailed && r.host.config.Health.GetLocalState().IsFailed()
+	}
+	// A leaving leader can carry out its move up to the joint configuration, which a failed one may not.
+	return !isFailed || r.observed.configuration.IsJoint() || r.host.declinesLeadership()
 }

@@ -84,9 +84,6 @@ func (s *simulation) checkLastingFault() {
 	s.checkConvergence()
 	faulty := s.chooseControllerOrAny(s.machines)
 	faultyID := faulty.getNodeID()
-	if slices.ContainsFunc(slices.Collect(s.view.GroupsOnNode(faultyID)), func(group metadata.Group) bool { return len(group.Voters) < minTolerantVoterCount }) {
-		return
-	}
 	others := faulty.listOthers()
 	drainedID, fault := chooseOne(s.random, others...).getNodeID(), chooseOne(s.random, lastingFaults...)
 	s.logger.Info(counterNames[fault.counter], "host", faulty.hostName, "drained_node_id", drainedID)
@@ -116,12 +113,18 @@ func (o *operator) findPendingRequest() error {
 }
 
 func (s *simulation) findBlockedWork(faultyID, drainedID identity.NodeID) error {
+	hasMovableReplica := func(nodeID identity.NodeID) bool {
+		return slices.ContainsFunc(slices.Collect(s.view.GroupsOnNode(nodeID)), func(group metadata.Group) bool {
+			_, hasFaultyMember := group.FindMember(faultyID)
+			return !hasFaultyMember || len(group.Voters) >= minTolerantVoterCount
+		})
+	}
 	switch {
-	case s.view.CountReplicas(drainedID) > 0:
+	case hasMovableReplica(drainedID):
 		return fmt.Errorf("the drain of node %d has not finished", drainedID)
 	case s.view.HasCreatingGroups():
 		return errors.New("a new group has no leader")
-	case s.scenario.deadNodeTimeout <= maxFaultDuration && s.view.CountReplicas(faultyID) > 0:
+	case s.scenario.deadNodeTimeout <= maxFaultDuration && hasMovableReplica(faultyID):
 		return fmt.Errorf("node %d has not been repaired", faultyID)
 	default:
 		return nil
