@@ -105,7 +105,7 @@ func (m mockCluster) GetLeader(groupID identity.GroupID) replica.Leader {
 func (m mockCluster) buildOverview() admin.DashboardOverview {
 	random, now := rand.New(rand.NewPCG(1, 1)), time.Now().Truncate(telemetry.Interval)
 	overview := admin.DashboardOverview{ServedBy: "host-1", IntervalMillis: telemetry.Interval.Milliseconds(), Cluster: admin.Cluster{
-		ClusterID: m.view.ClusterID.String(), IsAvailable: true, ControllerLeader: "host-2",
+		ClusterID: m.view.ClusterID.String(), IsAvailable: true, Writes: &admin.Writes{IsWorking: true}, ControllerLeader: "host-2",
 		GroupCount: m.view.CountGroups(), UnderReplicatedGroupCount: 150, ReconfiguringGroupCount: 1000,
 		Blockers: []string{"unreachable nodes that hold replicas: host-300 (ID 300), host-600 (ID 600), host-900 (ID 900)", markupName},
 	}}
