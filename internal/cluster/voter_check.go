@@ -74,8 +74,8 @@ func (c *VoterCheck) isVoter(status *replica.Status) bool {
 
 func (c *VoterCheck) countUnreplacedReplicas() (replicaCount int) {
 	view := c.getView()
-	for node := range view.Nodes() {
-		if node.Name == c.nodeName && node.State == metadata.NodeRemoving {
+	for _, node := range view.FindNodes(c.nodeName) {
+		if node.State == metadata.NodeRemoving {
 			replicaCount += view.CountReplicas(node.ID)
 		}
 	}
