@@ -36,6 +36,8 @@ overloaded, so these are upper bounds.
 | A delayed node receives its verdict, only late. | A controller voter with a round trip of 4 s lost contact after 2.5 s, and changed its source before each answer. It led a partition for the whole test. | The contact timeout includes the round trip, and discovery waits for a linked source. |
 | A transfer timeout that grows with the round trip lets any leader hand over. | In the simulator, a leader with 4 s of delay appended faster than its window drained: last index 93, match index 52. No transfer ever left its first phase. | A delayed leader steps down if the others are a quorum. |
 | Moves to any failed node should be aborted. | A node that joined with 2 s of delay received no replica, although a re-added node must catch up. | Such a move is aborted only if it blocks another machine. |
+| A failed leader always has a successor. | In 16 of 6,445 simulator seeds a move never finished. In 13, the only voter that the leader reached was the one that was leaving. In 3, a sole replica had moved onto the node, which nothing can repair. | A leaving voter may succeed a failed leader. |
+| An onset time only filters noise. | On real processes, links that failed for 2 s of every 3 s never reached it, and an idle partition went from term 2 to 28. | Nodes count reconnections, and report `flapping`. |
 | A node that returns is healthy. | Sudden delay breaks the links first, so the node is down, and then would be a target until its verdict. Found by reasoning. | It returns as `unverified`. |
 
 The new timing also exposed a race in an existing test: an exhausted follower announced its disk level only with the next heartbeat, and reached 99.58%

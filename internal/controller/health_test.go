@@ -288,3 +288,29 @@ func TestDrainFinishesIfTheLeaderReachesOnlyTheDrainedVoter(t *testing.T) {
 		f.waitUntilEmpty(drained)
 	})
 }
+
+func TestNodeWithFlappingLinksReceivesNoLeaders(t *testing.T) {
+	for _, outageTime := range []time.Duration{100 * time.Millisecond, 2 * time.Second, 7 * time.Second} {
+		t.Run(outageTime.String(), func(t *testing.T) {
+			t.Parallel()
+			f := newZonedFixture(t, 1, time.Hour)
+			node := f.FindLeader(f.topic.Groups[0])
+			flapLinks := func(count int) {
+				for range count {
+					node.Network.ResetConnections()
+					f.Simulator.RunFor(time.Millisecond)
+					node.CutOffExceptFrom()
+					f.Simulator.RunFor(outageTime)
+					f.Fabric.Heal()
+					f.Simulator.RunFor(1200 * time.Millisecond)
+				}
+			}
+			flapLinks(4)
+			expectedTerms := f.listTerms()
+			flapLinks(8)
+			require.Equal(t, expectedTerms, f.listTerms())
+			require.Equal(t, map[string]string{node.HostName: "flapping"}, f.listProblems())
+			f.WaitUntil("the leader returns", func() bool { return f.FindLeader(f.topic.Groups[0]) == node })
+		})
+	}
+}

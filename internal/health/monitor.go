@@ -1,14 +1,25 @@
 package health
 
 import (
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/churnlog/churnlog/internal/identity"
 )
 
-// diskStallTimeout is how long a disk may make no progress before it counts as stalled.
-const diskStallTimeout = 2 * time.Second
+const (
+	// diskStallTimeout is how long a disk may make no progress before it counts as stalled.
+	diskStallTimeout = 2 * time.Second
+	// A link flaps after minFlapCount reconnections, each within maxFlapInterval of the last.
+	minFlapCount    = 3
+	maxFlapInterval = 15 * time.Second
+)
+
+type reconnections struct {
+	count  int
+	lastAt time.Time
+}
 
 // DiskSample describes the local disk at the end of a window.
 type DiskSample struct {
@@ -25,8 +36,9 @@ type DiskSample struct {
 // its measurements includes the time for which a request waits, so backpressure and throttling
 // never make a node unhealthy.
 type Monitor struct {
-	startedAt time.Time
-	links     map[identity.NodeID]*link // exactly the links that are up
+	startedAt     time.Time
+	links         map[identity.NodeID]*link         // exactly the links that are up
+	reconnections map[identity.NodeID]reconnections // for maxFlapInterval
 
 	// The results of the last window.
 	roundTripTime, syncTime time.Duration
@@ -44,7 +56,7 @@ type Monitor struct {
 // NewMonitor returns a Monitor for which every node is Healthy.
 func NewMonitor(now time.Time) *Monitor {
 	// An uptime of 0 would mark an Echo as absent.
-	return &Monitor{startedAt: now.Add(-time.Nanosecond), links: map[identity.NodeID]*link{}}
+	return &Monitor{startedAt: now.Add(-time.Nanosecond), links: map[identity.NodeID]*link{}, reconnections: map[identity.NodeID]reconnections{}}
 }
 
 // OpenLink starts to measure a new connection to a peer.
@@ -54,6 +66,11 @@ func (m *Monitor) OpenLink(peerID identity.NodeID, now time.Time) {
 
 // CloseLink reverts OpenLink.
 func (m *Monitor) CloseLink(peerID identity.NodeID) { delete(m.links, peerID) }
+
+// RecordReconnection notes that a link which was in use has returned, although neither end has restarted.
+func (m *Monitor) RecordReconnection(peerID identity.NodeID, now time.Time) {
+	m.reconnections[peerID] = reconnections{count: m.reconnections[peerID].count + 1, lastAt: now}
+}
 
 // BuildEcho returns the Echo for a heartbeat to a peer.
 func (m *Monitor) BuildEcho(peerID identity.NodeID, now time.Time) Echo {
@@ -81,6 +98,7 @@ func (m *Monitor) GetRoundTripTime(peerID identity.NodeID, now time.Time) time.D
 
 // FinishWindow ends the period over which latencies are averaged. It is called once a second.
 func (m *Monitor) FinishWindow(disk DiskSample, now time.Time) {
+	maps.DeleteFunc(m.reconnections, func(_ identity.NodeID, r reconnections) bool { return now.Sub(r.lastAt) > maxFlapInterval })
 	var means []time.Duration
 	for _, l := range m.links {
 		if mean := l.finishWindow(); mean > 0 {
@@ -119,7 +137,7 @@ func (m *Monitor) HasRecentDiskFault() bool { return m.hasRecentDiskFault }
 // BuildObservation describes the links to peerIDs and to the witnesses, and any other that is
 // delayed. The caller keeps those links open. It skips localID.
 func (m *Monitor) BuildObservation(localID identity.NodeID, peerIDs []identity.NodeID, now time.Time) Observation {
-	observation := Observation{RoundTripTime: m.roundTripTime, SyncTime: m.syncTime, DiskState: m.GetDiskState()}
+	observation := Observation{RoundTripTime: m.roundTripTime, SyncTime: m.syncTime, DiskState: m.GetDiskState(), IsFlapping: m.isFlapping(peerIDs)}
 	for peerID := range m.links {
 		if m.isDelayed(peerID, now) {
 			observation.DelayedIDs = append(observation.DelayedIDs, peerID)
@@ -138,6 +156,17 @@ func (m *Monitor) BuildObservation(localID identity.NodeID, peerIDs []identity.N
 		}
 	}
 	return observation
+}
+
+// isFlapping reports whether the links to a majority of peerIDs, which includes the local node, flap.
+func (m *Monitor) isFlapping(peerIDs []identity.NodeID) bool {
+	flappingCount := 0
+	for _, peerID := range peerIDs {
+		if m.reconnections[peerID].count >= minFlapCount {
+			flappingCount++
+		}
+	}
+	return 2*flappingCount > len(peerIDs)
 }
 
 func (m *Monitor) isDelayed(peerID identity.NodeID, now time.Time) bool {

@@ -23,7 +23,8 @@ type Observation struct {
 	// SyncTime is the mean duration of a WAL sync, or 0 without writes.
 	SyncTime time.Duration `cbor:"5,keyasint,omitempty"`
 	// DiskState is Healthy, DiskFaulty or DiskStalled.
-	DiskState State `cbor:"6,keyasint,omitempty"`
+	DiskState  State `cbor:"6,keyasint,omitempty"`
+	IsFlapping bool  `cbor:"7,keyasint,omitempty"`
 }
 
 // DiffersFrom reports whether o could lead to other verdicts than previous.
@@ -37,5 +38,5 @@ func (o *Observation) DiffersFrom(previous *Observation) bool {
 		(o.RoundTripTime == 0) != (previous.RoundTripTime == 0) ||
 		hasChanged(o.RoundTripTime, previous.RoundTripTime, minRoundTripSlowdown) ||
 		hasChanged(o.SyncTime, previous.SyncTime, minSyncSlowdown) ||
-		o.DiskState != previous.DiskState
+		o.DiskState != previous.DiskState || o.IsFlapping != previous.IsFlapping
 }

@@ -25,6 +25,8 @@ const (
 	DiskSlow
 	// LinkFaulty means that its link to one peer is down or delayed. Either of the two may be the cause.
 	LinkFaulty
+	// Flapping means that most of its links fail and return repeatedly.
+	Flapping
 	// DiskFaulty means that it cannot overwrite damaged files.
 	DiskFaulty
 	// DiskStalled means that its disk makes no progress.
@@ -36,7 +38,7 @@ const (
 )
 
 var stateNames = [...]string{
-	"healthy", "unverified", "slow", "disk-slow", "link-faulty", "disk-faulty", "disk-stalled", "disconnected", "delayed",
+	"healthy", "unverified", "slow", "disk-slow", "link-faulty", "flapping", "disk-faulty", "disk-stalled", "disconnected", "delayed",
 }
 
 // String returns the name that the admin API and the metrics use.

@@ -109,6 +109,10 @@ func (n *node) applyDiagnosis(now time.Time) {
 	if n.state == Unverified && n.suspected == Healthy && len(n.observation.WorkingIDs) > 0 {
 		n.state = Healthy
 	}
+	// This fault has no onset time, because each outage would start that again.
+	if n.observation.IsFlapping && n.state <= Flapping {
+		n.enterState(Flapping, now, now)
+	}
 	n.recordSuspicion(n.suspected, now)
 	if n.suspected != Healthy {
 		n.faultyPeerIDs = nil

@@ -13,7 +13,8 @@ import (
 // peer is another node with which this one shares groups. It exists, and retains
 // the link, for exactly as long as that holds.
 type peer struct {
-	replicas []*replica // sorted by GroupID
+	replicas []*replica      // sorted by GroupID
+	bootID   identity.BootID // of the latest link
 	heartbeatState
 	probeState
 }
@@ -45,7 +46,7 @@ func (r *replica) updatePeers() {
 func (h *Host) attachPeer(nodeID identity.NodeID, r *replica) {
 	p := h.peers[nodeID]
 	if p == nil {
-		p = &peer{}
+		p = &peer{bootID: h.config.Transport.GetBootID(nodeID)}
 		h.peers[nodeID] = p
 		h.config.Transport.Retain(nodeID)
 	}
@@ -70,7 +71,14 @@ func (h *Host) isReachable(nodeID identity.NodeID) bool {
 
 // HandlePeerUp implements transport.Observer.
 func (h *Host) HandlePeerUp(nodeID identity.NodeID) {
-	h.config.Health.OpenLink(nodeID, h.config.Loop.Now())
+	now, bootID := h.config.Loop.Now(), h.config.Transport.GetBootID(nodeID)
+	h.config.Health.OpenLink(nodeID, now)
+	if p := h.peers[nodeID]; p != nil {
+		if p.bootID == bootID {
+			h.config.Health.RecordReconnection(nodeID, now)
+		}
+		p.bootID = bootID
+	}
 	h.handleLinkChange(nodeID, (*raft.Group).HandlePeerUp)
 }
 

@@ -9,6 +9,7 @@ const STATES_BY_SEVERITY = Object.entries({
   critical: ["unreachable", "leaderless", "blocked", "disk-full", "disconnected", "delayed", "disk-stalled"],
   warning: [
     "disk-faulty",
+    "flapping",
     "link-faulty",
     "disk-slow",
     "slow",
