@@ -76,6 +76,8 @@ func (o *CommitLineage) apply(t *transaction) error {
 	}
 	kept := node.Lineages[max(0, len(node.Lineages)+1-MaxLineageCount):]
 	node.Lineages = append(slices.Clone(kept), identity.LineageCommit{NodeID: node.ID, LineageID: o.LineageID, ViewVersion: t.Version})
-	t.writeNode(node)
+	// Node.Version stays, or a concurrent plan would change the addresses of only some nodes.
+	t.putNode(node)
+	t.changedNodes = append(t.changedNodes, node.ID)
 	return nil
 }

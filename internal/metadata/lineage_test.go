@@ -20,6 +20,13 @@ func TestDelayedLineageCommitSupersedesNoSuccessor(t *testing.T) {
 	f.requireRefused(delayed, ErrStale)
 }
 
+func TestLineageCommitMakesNoPlanStale(t *testing.T) {
+	f := newFixture(t, 1)
+	planned := f.NewCommand(Operation{SetAddresses: &SetAddresses{NodeID: 1}})
+	f.mustApply(f.newCommitLineage(7))
+	require.NoError(t, f.commitCommand(planned))
+}
+
 func TestViewExcludesOnlyTheLineageCommitsOfAnotherHistory(t *testing.T) {
 	original, duplicate := newFixture(t, 1), newFixture(t, 1)
 	duplicate.mustApply(duplicate.newCommitLineage(100))

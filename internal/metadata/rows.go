@@ -63,7 +63,7 @@ type Node struct {
 	JoinToken identity.Token    `cbor:"6,keyasint"`
 	// Addresses is the last committed hint. A handshake supersedes it.
 	Addresses network.Addresses `cbor:"7,keyasint"`
-	// Version is the View.Version that last changed this row.
+	// Version is the View.Version that last changed a field other than Lineages.
 	Version uint64 `cbor:"8,keyasint"`
 	// MaintenanceEndUnixMillis is when the node's maintenance expires, or 0 outside one.
 	MaintenanceEndUnixMillis int64 `cbor:"24,keyasint,omitempty"`
