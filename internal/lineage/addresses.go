@@ -8,6 +8,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/codec"
 	"github.com/churnlog/churnlog/internal/sched"
+	"github.com/churnlog/churnlog/internal/storage"
 )
 
 // fallbackDelay is how long a node whose join addresses may be useless waits for a member.
@@ -48,6 +49,16 @@ func (a *inheritedAddresses) scheduleFallback() {
 func (a *inheritedAddresses) cancelFallback() {
 	a.isFallbackCanceled, a.isFallbackDue = true, false
 	a.fallback.Stop()
+}
+
+// allowsFallback reports whether nobody has pointed the node at another cluster: it has no
+// join addresses, or those of its parent lineage, apart from its own.
+func (c *Config) allowsFallback(state storage.Lineage, formerAddress string) bool {
+	inherited := slices.Clone(c.JoinAddresses)
+	if index := slices.Index(inherited, c.PeerAddress); index >= 0 {
+		inherited[index] = formerAddress
+	}
+	return len(inherited) == 0 || state.IsPending && computeJoinChecksum(inherited) == state.JoinChecksum
 }
 
 func (c *Config) joinsOtherAddress() bool {

@@ -69,6 +69,9 @@ func TestCopyThatCannotReachItsOriginalGetsNoLink(t *testing.T) {
 		f.Fabric.Partition([]string{original.HostName}, []string{duplicate.HostName})
 		duplicate.Start()
 		f.Simulator.RunFor(settleTime)
+		original.Kill()
+		f.Simulator.RunFor(2 * time.Second)
+		original.Start()
 		require.Zero(t, duplicate.Transport.GetStats().ReceivedFrameCount)
 
 		f.Fabric.Heal()
@@ -147,15 +150,19 @@ func TestBackupFromManyLineagesAgoIsRestoredWithoutAnOperator(t *testing.T) {
 }
 
 func TestMovedNodeUsesItsStoredAddressesIfItsJoinAddressesAreUseless(t *testing.T) {
-	for name, joinAddresses := range map[string][]string{"none": nil, "itself": {"moved:9093"}, "unchanged and dead": {"removed:9093"}} {
+	for name, joinAddresses := range map[string]struct{ before, after []string }{
+		"none":               {},
+		"itself":             {[]string{"host-1:9093"}, []string{"moved:9093"}},
+		"unchanged and dead": {[]string{"removed:9093"}, []string{"removed:9093"}},
+	} {
 		t.Run(name, func(t *testing.T) {
 			runWithFixture(t, 3, func(_ *testing.T, f *fixture) {
 				node := f.Nodes[0]
 				node.Kill()
-				node.Config.JoinAddresses = joinAddresses
+				node.Config.JoinAddresses = joinAddresses.before
 				node.Start()
 				f.Simulator.RunFor(settleTime)
-				node.HostName = "moved"
+				node.HostName, node.Config.JoinAddresses = "moved", joinAddresses.after
 				f.reboot(node)
 			})
 		})

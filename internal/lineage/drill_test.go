@@ -42,6 +42,29 @@ func TestDrillDoesNotReplaceAnOriginalThatIsDown(t *testing.T) {
 	}
 }
 
+func TestDrillWithOneJoinAddressDoesNotReplaceTheOriginalOfThatNode(t *testing.T) {
+	for _, originalJoinCount := range []int{1, 3} {
+		runWithFixture(t, 3, func(_ *testing.T, f *fixture) {
+			original := f.Nodes[0]
+			setJoinAddresses(f.Nodes, f.Nodes[:originalJoinCount]...)
+			f.reboot(original)
+			original.Kill()
+			drill := f.newDrill(f.Nodes...)
+			setJoinAddresses(drill.Nodes, drill.Nodes[0])
+			f.requireSeparation(drill)
+			drill.Nodes[0].Start()
+			if originalJoinCount > 1 { // the changed list alone shows that this is no move
+				f.Simulator.RunFor(settleTime)
+			}
+			startNodes(drill.Nodes[1:]...)
+			f.awaitRefusal("already running", drill.Nodes[1:]...)
+			f.Simulator.RunFor(settleTime)
+			original.Start()
+			f.awaitRefusal("already running", drill.Nodes[0])
+		})
+	}
+}
+
 // startIsolatedDrill starts drill while it cannot reach f, and heals the network once it has
 // recovered. It returns a workload on the same partition of each cluster.
 func (f *fixture) startIsolatedDrill(drill *coretest.Cluster, prepare func()) []*coretest.Workload {

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"time"
 
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/metadata"
@@ -19,6 +20,15 @@ import (
 	"github.com/churnlog/churnlog/internal/storage"
 	"github.com/churnlog/churnlog/internal/transport"
 	"github.com/churnlog/churnlog/internal/version"
+)
+
+const (
+	// firstProbeDelay lets the other nodes of a copied cluster receive a hello from a copy
+	// before it is refused, so that they do not fall back to the addresses of the originals.
+	firstProbeDelay = 400 * time.Millisecond
+	// yieldTime is how long a copy accepts no peer after one has reported a link to another
+	// process of its node. An original that the copy cannot reach has that time to reconnect.
+	yieldTime = 5 * time.Second
 )
 
 // Config holds the dependencies and settings of a Guard.
@@ -58,6 +68,7 @@ type Guard struct {
 	lastCommit        identity.LineageCommit
 	lastCommitVersion uint64
 
+	yieldDeadline time.Time
 	// isHolding refuses all peers until the former address has been probed.
 	isHolding bool
 	// isAdvancing is set during the write or the commit that Advance has started.
@@ -122,18 +133,19 @@ func (g *Guard) start(formerAddress string) {
 		g.inherited.isDistrusted.Store(true)
 		g.isHolding = true
 	}
-	if g.state.IsPending {
-		g.rivals.watchAddress(formerAddress)
-	}
-	if !g.rivals.isWaiting() {
+	g.inherited.isFallbackCanceled = g.inherited.isFallbackCanceled || !g.config.allowsFallback(g.state, formerAddress)
+	switch {
+	case !g.state.IsPending || formerAddress == "":
 		g.endHold()
+	case g.hasMoved:
+		g.rivals.watchAddress(formerAddress, firstProbeDelay)
+	default:
+		g.rivals.probeAddress(formerAddress) // it may lead to another process
 	}
 }
 
 func (g *Guard) endHold() {
-	// In both cases nobody has pointed this node at another cluster.
-	isJoinListInherited := g.state.IsPending && computeJoinChecksum(g.config.JoinAddresses) == g.state.JoinChecksum
-	if g.isHolding && (isJoinListInherited || !g.config.joinsOtherAddress()) {
+	if g.isHolding {
 		g.inherited.scheduleFallback()
 	}
 	g.isHolding = false
@@ -143,7 +155,7 @@ func (g *Guard) endHold() {
 // follow each heartbeat of the controller leader, which also paces its retries.
 func (g *Guard) Advance() {
 	node, exists := g.findNode(g.getNodeID())
-	if !exists || g.isRefused || g.isAdvancing || g.rivals.isWaiting() || !g.config.HasContact() {
+	if !exists || g.isRefused || g.isAdvancing || g.isHolding || g.rivals.isWaiting() || !g.config.HasContact() {
 		return
 	}
 	needsCommit := node.GetLineageID() != g.id && g.view.ClusterVersion >= version.V2
@@ -152,7 +164,7 @@ func (g *Guard) Advance() {
 	// A lineage must outrank the one that it supersedes, or each could refuse the other.
 	if next.IsPending || needsCommit && next.Rank <= node.GetLastLineageCommit().ViewVersion {
 		next.IsPending, next.Rank, next.PeerAddress = false, g.view.Version+1, g.config.PeerAddress
-		g.rivals.watchAddress("")
+		g.rivals.watchAddress("", 0)
 	}
 	switch {
 	case next != g.state:
@@ -191,7 +203,10 @@ func (g *Guard) CheckPeer(peer transport.Process, isDialer bool) error {
 			g.inherited.cancelFallback() // the join addresses lead here, so they are current
 		}
 		return nil
-	case g.isHolding || g.isRefused:
+	case g.isHolding || g.isRefused || g.config.Loop.Now().Before(g.yieldDeadline):
+		if peer.Lineage.IsPending && peer.Lineage.HasMoved {
+			g.inherited.cancelFallback() // both may be part of a copied cluster
+		}
 		return errMayBeCopy
 	case g.view == nil || peer.Lineage.ID == 0:
 		return nil
@@ -204,13 +219,16 @@ func (g *Guard) CheckPeer(peer transport.Process, isDialer bool) error {
 
 // HandleReply implements transport.Guard.
 func (g *Guard) HandleReply(peer transport.Process, refusal error, knownAddress string) {
+	if g.state.IsPending && g.hasMoved && knownAddress != "" && errors.Is(refusal, transport.ErrDuplicateNode) {
+		g.yieldDeadline = g.config.Loop.Now().Add(yieldTime)
+	}
 	// Each node of a copied cluster has begun a lineage that the original cluster never commits.
 	node, exists := g.findNode(peer.NodeID)
 	isInOwnHistory := exists && node.GetLineageID() == peer.Lineage.ID
 	switch {
 	case isInOwnHistory && errors.Is(refusal, transport.ErrLineageSuperseded):
 		g.refuseAsSuperseded()
-	case isInOwnHistory || g.state.IsPending && (g.hasMoved || peer.PeerAddress == node.Addresses.Peer):
+	case isInOwnHistory || g.view == nil || g.state.IsPending && (g.hasMoved || peer.PeerAddress == node.Addresses.Peer):
 		g.rivals.probeAddress(knownAddress)
 	}
 }

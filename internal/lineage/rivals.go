@@ -54,7 +54,10 @@ func newRivalProber(
 	loop sched.Queue, identify func(string, func(transport.Process, error)), onAnswer func(transport.Process), onSettled func(),
 ) *rivalProber {
 	p := &rivalProber{loop: loop, identify: identify, onAnswer: onAnswer, onSettled: onSettled, isAwaited: map[string]bool{}}
-	p.watch = sched.NewTrigger(loop, func() { p.watchAddress(p.watchedAddress) })
+	p.watch = sched.NewTrigger(loop, func() {
+		p.probeAddress(p.watchedAddress)
+		p.watchAddress(p.watchedAddress, watchInterval)
+	})
 	return p
 }
 
@@ -67,11 +70,10 @@ func (p *rivalProber) isWaiting() bool {
 	return slices.Contains(slices.Collect(maps.Values(p.isAwaited)), true)
 }
 
-// watchAddress probes address until the next call. An empty address ends that.
-func (p *rivalProber) watchAddress(address string) {
+// watchAddress probes address from delay on, until the next call. An empty address ends that.
+func (p *rivalProber) watchAddress(address string, delay time.Duration) {
 	if p.watchedAddress = address; address != "" {
-		p.probeAddress(address)
-		p.watch.ScheduleAfter(watchInterval)
+		p.watch.ScheduleAfter(delay)
 	}
 }
 
