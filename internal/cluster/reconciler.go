@@ -11,6 +11,7 @@ import (
 	"github.com/churnlog/churnlog/internal/replica"
 	"github.com/churnlog/churnlog/internal/sched"
 	"github.com/churnlog/churnlog/internal/statemachine"
+	"github.com/churnlog/churnlog/internal/storage"
 )
 
 // lazySaveDelay is how long a view that changes none of the node's replicas stays unsaved.
@@ -53,15 +54,22 @@ func (r *reconciler) startViewRecovery() {
 		// A view from before the replica was issued would delete it.
 		return err == nil && view.ClusterID == a.enrollment.clusterID && id <= view.LastReplicaID
 	})
-	if r.isRecoveringView = replicaID != 0; r.isRecoveringView {
+	r.isRecoveringView = replicaID != 0 || a.config.Store.GetIdentity().DeletionView.Version != 0
+	if replicaID != 0 {
 		assignment := replica.Assignment{GroupID: identity.ControllerGroupID, ReplicaID: replicaID, Kind: statemachine.KindMetadata}
 		a.config.Host.Reconcile(a.GetNodeID(), []replica.Assignment{assignment}, func(identity.ReplicaID) bool { return false })
 	}
 }
 
 // finishViewRecovery is called when the view is as new as that of a source, or of the controller leader.
+// A source may be older than the lost view, and would then re-create a deleted voter, empty.
 func (r *reconciler) finishViewRecovery() {
-	if r.isRecoveringView && r.agent.GetView() != nil {
+	view := r.agent.GetView()
+	if !r.isRecoveringView || view == nil {
+		return
+	}
+	deletion := r.agent.config.Store.GetIdentity().DeletionView
+	if view.Version >= deletion.Version || view.History.RecoveryCount > deletion.History.RecoveryCount {
 		r.isRecoveringView = false
 		r.handleViewChange(nil)
 	}
@@ -117,6 +125,9 @@ func (r *reconciler) saveView() {
 		return
 	}
 	r.isSaving = true
+	if slices.ContainsFunc(r.durableAssignments, func(assignment replica.Assignment) bool { return view.IsReplicaRetired(assignment.ReplicaID) }) {
+		a.config.Store.UpdateIdentity(func(stored *storage.Identity) { stored.DeletionView = view.GetPosition() }, func() {})
+	}
 	a.viewStorage.saveView(func() {
 		r.isSaving = false
 		r.adoptDurableView(view)

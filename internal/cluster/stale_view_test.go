@@ -63,3 +63,33 @@ func TestLostViewsAreRecoveredFromTheControllerReplicas(t *testing.T) {
 		}
 	}
 }
+
+func TestNodeThatLostItsViewRecreatesNoDeletedVoterFromAStalePeer(t *testing.T) {
+	c := coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: 7})
+	group, _ := c.GetView().GetGroup(identity.ControllerGroupID)
+	stale, drained := c.FindNode(group.Voters[0].NodeID), c.FindNode(group.Voters[1].NodeID)
+	c.Simulator.RunFor(5 * time.Second)
+	stale.Kill()
+	_, err := c.Submit(controller.Request{DrainNode: &controller.DrainNode{NodeID: drained.Agent.GetNodeID()}})
+	require.NoError(t, err)
+	c.WaitUntil("the node has no replica", func() bool { return len(drained.Host.ListStatuses()) == 0 })
+	c.Simulator.RunFor(10 * time.Second)
+	for _, node := range c.ListRunningNodes() {
+		node.Kill()
+	}
+
+	require.NoError(t, drained.FS.FlipBit(viewPath, 40))
+	drained.FS.Wipe(coretest.DataDirectory + "/wal") // as after the deleted replica's records were recycled
+	stale.Start()
+	drained.Start()
+	c.Simulator.RunFor(10 * time.Second)
+	require.Positive(t, drained.Agent.GetView().CountReplicas(drained.Agent.GetNodeID()))
+	require.Empty(t, drained.Host.ListStatuses())
+
+	for _, node := range c.Nodes {
+		if !node.IsRunning() {
+			node.Start()
+		}
+	}
+	drained.WaitUntilReady()
+}

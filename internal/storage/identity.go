@@ -41,6 +41,8 @@ type Identity struct {
 	// IsRetired means that the node has learned of the retirement of its final NodeID.
 	IsRetired bool    `cbor:"9,keyasint,omitempty"`
 	Lineage   Lineage `cbor:"20,keyasint,omitzero"`
+	// DeletionView is the last view that has deleted a replica of this node.
+	DeletionView identity.ViewPosition `cbor:"22,keyasint,omitzero"`
 	// Refusal, unless it is empty, is why no process may use this directory again.
 	Refusal string `cbor:"21,keyasint,omitempty"`
 }
@@ -70,9 +72,10 @@ func (s *Store) UpdateIdentity(change func(*Identity), done func()) {
 				return err
 			}
 		}
-		return s.writeIdentity(next)
+		return s.writeIdentity(s.queuedIdentity) // a retry must not undo a later call
 	}
 	s.documentQueue.Post(func() {
+		s.queuedIdentity = next
 		s.saveDocument(fmt.Sprintf("identity of node %d", next.NodeID), write, func() {
 			if s.identity = next; needsMarker {
 				s.markerNodeIDs = markerNodeIDs

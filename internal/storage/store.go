@@ -67,7 +67,9 @@ type Store struct {
 	commits     commitTracker
 	checkpoints *checkpointer
 	// requestedIdentity is the result of the last UpdateIdentity, or zero.
-	requestedIdentity  Identity
+	requestedIdentity Identity
+	// queuedIdentity is the same for documentQueue, which owns it.
+	queuedIdentity     Identity
 	hasCreatedIdentity bool
 	// markerNodeIDs lists the other nodes of the cluster that had a marker in the
 	// runtime directory when this node created its own.
