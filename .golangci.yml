@@ -49,11 +49,12 @@ linters:
             - { pkg: github.com/churnlog/churnlog/internal/cluster, desc: a higher layer }
             - { pkg: github.com/churnlog/churnlog/internal/coordinator, desc: a higher layer }
             - { pkg: github.com/churnlog/churnlog/internal/forward, desc: a higher layer }
+            - { pkg: github.com/churnlog/churnlog/internal/lineage, desc: a higher layer }
             - { pkg: github.com/churnlog/churnlog/internal/recovery, desc: a higher layer }
             - { pkg: github.com/churnlog/churnlog/internal/verify, desc: a higher layer }
         core:
           files:
-            - "**/internal/{catchup,cluster,clustertime,controller,coordinator,core,fence,forward,health,metadata,network,partition,placement,recovery,repair,replica,storage,telemetry,transport,verify}/**"
+            - "**/internal/{catchup,cluster,clustertime,controller,coordinator,core,fence,forward,health,lineage,metadata,network,partition,placement,recovery,repair,replica,storage,telemetry,transport,verify}/**"
             - "!$test"
           deny:
             - { pkg: github.com/churnlog/churnlog/internal/admin, desc: a higher layer }
@@ -75,7 +76,7 @@ linters:
       - std-error-handling
     rules:
       - linters: [forbidigo]
-        path-except: internal/(catchup|cluster|clustertime|controller|coordinator|core|fence|forward|health|metadata|partition|placement|raft|recovery|repair|replica|storage(/segment|/wal)?|transport|verify)/[^/]+$
+        path-except: internal/(catchup|cluster|clustertime|controller|coordinator|core|fence|forward|health|lineage|metadata|partition|placement|raft|recovery|repair|replica|storage(/segment|/wal)?|transport|verify)/[^/]+$
       - linters: [forbidigo]
         path: _test\.go$
 

@@ -14,7 +14,7 @@ const supersededReason = "another copy has since recovered"
 func TestRunningOriginalWinsAndKeepsItsLinks(t *testing.T) {
 	for name, stop := range stopMethods {
 		t.Run(name, func(t *testing.T) {
-			runInEachVersion(t, 3, func(t *testing.T, f *fixture) {
+			runInEachVersion(t, func(t *testing.T, f *fixture) {
 				workload, original := f.StartWorkload(f.groupIDs), f.Nodes[1]
 				stop(original)
 				duplicate := f.addCopy(original)
@@ -63,7 +63,7 @@ func TestOldCopyFindsAnOriginalThatHasMoved(t *testing.T) {
 }
 
 func TestCopyThatCannotReachItsOriginalGetsNoLink(t *testing.T) {
-	runInEachVersion(t, 3, func(t *testing.T, f *fixture) {
+	runInEachVersion(t, func(t *testing.T, f *fixture) {
 		workload, original := f.StartWorkload(f.groupIDs), f.Nodes[2]
 		duplicate := f.addCopy(original)
 		f.Fabric.Partition([]string{original.HostName}, []string{duplicate.HostName})
@@ -81,7 +81,7 @@ func TestCopyThatCannotReachItsOriginalGetsNoLink(t *testing.T) {
 }
 
 func TestPausedOriginalIsRefusedOnceItsCopyHasRecovered(t *testing.T) {
-	runInEachVersion(t, 3, func(_ *testing.T, f *fixture) {
+	runInEachVersion(t, func(_ *testing.T, f *fixture) {
 		workload, original := f.StartWorkload(f.groupIDs), f.Nodes[0]
 		original.StallQueues(settleTime, "loop")
 		f.addCopy(original).Start()

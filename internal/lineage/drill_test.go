@@ -10,7 +10,7 @@ import (
 )
 
 func TestDrillIsRefusedWhileItsOriginalsRun(t *testing.T) {
-	runInEachVersion(t, 3, func(_ *testing.T, f *fixture) {
+	runInEachVersion(t, func(_ *testing.T, f *fixture) {
 		workload, drill := f.StartWorkload(f.groupIDs), f.newDrill(f.Nodes...)
 		f.requireSeparation(drill)
 		startNodes(drill.Nodes...)
@@ -113,7 +113,7 @@ func TestRecoveredDrillStaysApartEvenIfItDialsItsOriginals(t *testing.T) {
 func TestOriginalsResumeBesideADrillThatRecoveredWhileTheyWereDown(t *testing.T) {
 	for name, stop := range stopMethods {
 		t.Run(name, func(t *testing.T) {
-			runInEachVersion(t, 3, func(_ *testing.T, f *fixture) {
+			runInEachVersion(t, func(_ *testing.T, f *fixture) {
 				stopNodes(stop, f.Nodes...)
 				drill := f.newDrill(f.Nodes...)
 				setJoinAddresses(drill.Nodes, drill.Nodes[0])
@@ -134,7 +134,7 @@ func TestOriginalsResumeBesideADrillThatRecoveredWhileTheyWereDown(t *testing.T)
 }
 
 func TestDrillOfAMajorityNeverDialsTheNodeThatWasNotCopied(t *testing.T) {
-	runInEachVersion(t, 3, func(t *testing.T, f *fixture) {
+	runInEachVersion(t, func(t *testing.T, f *fixture) {
 		drill := f.newDrill(f.Nodes[:2]...)
 		workloads := f.startIsolatedDrill(drill, func() {
 			f.Simulator.RunFor(settleTime)

@@ -45,10 +45,10 @@ func runWithFixture(t *testing.T, nodeCount int, test func(t *testing.T, f *fixt
 	coretest.RunSeeds(t, seedCount, func(t *testing.T, seed uint64) { test(t, newFixture(t, seed, nodeCount, version.V2)) })
 }
 
-func runInEachVersion(t *testing.T, nodeCount int, test func(t *testing.T, f *fixture)) {
+func runInEachVersion(t *testing.T, test func(t *testing.T, f *fixture)) {
 	for _, number := range []version.Number{1, version.V2} {
 		t.Run(fmt.Sprint("version=", number), func(t *testing.T) {
-			coretest.RunSeeds(t, seedCount, func(t *testing.T, seed uint64) { test(t, newFixture(t, seed, nodeCount, number)) })
+			coretest.RunSeeds(t, seedCount, func(t *testing.T, seed uint64) { test(t, newFixture(t, seed, 3, number)) })
 		})
 	}
 }

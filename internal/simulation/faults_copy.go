@@ -35,7 +35,7 @@ func (c *copyPair) includes(m *machine) bool { return c != nil && slices.Contain
 // original runs, is paused, is cut off, restarts or reboots.
 func injectCopy(original *machine, record func()) {
 	s, nodeID := original.simulation, original.getNodeID()
-	if s.copyPair != nil || nodeID == 0 || !original.isRunning() || !original.canLose(lossOfState) || s.mayCreateGroups() {
+	if s.copyPair != nil || nodeID == 0 || !original.isRunning() || !original.canLose(lossOfState) || s.mayHaveSmallGroups() {
 		return
 	}
 	b := chooseOne(s.random, original.newBackup(), original.backup, original.shutdownBackup)
@@ -58,10 +58,10 @@ func injectCopy(original *machine, record func()) {
 	chooseOne(s.random, func(*machine, func()) {}, injectPause, injectPartition, injectKill, injectPowerLoss)(original, func() {})
 }
 
-// mayCreateGroups excludes a copy, because a new group may be too small to tolerate one.
-func (s *simulation) mayCreateGroups() bool {
+// mayHaveSmallGroups excludes a copy, because a group that tolerates no old disk could move to its node.
+func (s *simulation) mayHaveSmallGroups() bool {
 	for group := range s.view.Groups() {
-		if group.IsCreating {
+		if group.IsCreating || min(len(group.Voters), s.operator.getMinReplicaCount(group)) <= raft.MaxOldDiskCount {
 			return true
 		}
 	}
