@@ -53,7 +53,7 @@ func hasReasonEnded(g *group, source *node) bool {
 	case source == nil:
 		return len(g.row.Voters) >= g.targetVoterCount
 	case g.row.Move.Add.IsZero():
-		return len(g.row.Voters) <= g.targetVoterCount
+		return len(g.row.Voters) <= g.targetVoterCount && (g.row.MoveReason != metadata.ReasonEvacuate || !source.isLeaving)
 	default:
 		return g.row.MoveReason != metadata.ReasonRebalance && !source.isLeaving && (source.IsLive || source.isInMaintenance)
 	}

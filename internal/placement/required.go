@@ -76,6 +76,9 @@ func (p *planner) planRequiredMove(g *group, source *node, isOutage bool) Cause 
 	switch target := p.chooseTarget(g, source); {
 	case target == nil && isOversized:
 		return "" // the other groups of source report what blocks it
+	case target == nil && p.canShrinkForDrain(g, source):
+		p.openMove(g, source, nil, metadata.ReasonEvacuate)
+		return ""
 	case target == nil:
 		return p.explainMissingTarget(g)
 	case !p.canReceive(target):
@@ -84,6 +87,19 @@ func (p *planner) planRequiredMove(g *group, source *node, isOutage bool) Cause 
 		p.openMove(g, source, target, getRequiredReason(source))
 		return ""
 	}
+}
+
+// canShrinkForDrain reports whether the last step of a drain should not wait for a node that is
+// down or unhealthy to take over an internal group. The group grows again when that node recovers.
+func (p *planner) canShrinkForDrain(g *group, source *node) bool {
+	isSettled := func(n *node) bool {
+		if g.hasMember(n) {
+			return n.IsLive && !n.isInMaintenance
+		}
+		return n.isLeaving || n.isDownFor(p.limits.UnhealthyTargetTimeout) && !n.isInMaintenance
+	}
+	return g.isInternal && len(g.members) == metadata.InternalReplicaCount && source != nil && p.hostsOnlyInternalGroups(source) &&
+		!slices.ContainsFunc(p.nodes, func(n *node) bool { return !isSettled(n) })
 }
 
 func getRequiredReason(source *node) metadata.MoveReason {
