@@ -37,6 +37,7 @@ overloaded, so these are upper bounds.
 | A transfer timeout that grows with the round trip lets any leader hand over. | In the simulator, a leader with 4 s of delay appended faster than its window drained: last index 93, match index 52. No transfer ever left its first phase. | A delayed leader steps down if the others are a quorum. |
 | Moves to any failed node should be aborted. | A node that joined with 2 s of delay received no replica, although a re-added node must catch up. | Such a move is aborted only if it blocks another machine. |
 | A failed leader always has a successor. | In 16 of 6,445 simulator seeds a move never finished. In 13, the only voter that the leader reached was the one that was leaving. In 3, a sole replica had moved onto the node, which nothing can repair. | A leaving voter may succeed a failed leader. |
+| A leader that steps down loses the next election. | In 2 of 7,929 seeds the delay had ended before the state did. The controller leader won again each second, and each term restarted its recovery time. | It steps down only while its links are still delayed. |
 | An onset time only filters noise. | On real processes, links that failed for 2 s of every 3 s never reached it, and an idle partition went from term 2 to 28. | Nodes count reconnections, and report `flapping`. |
 | A node that returns is healthy. | Sudden delay breaks the links first, so the node is down, and then would be a target until its verdict. Found by reasoning. | It returns as `unverified`. |
 

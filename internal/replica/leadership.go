@@ -102,7 +102,7 @@ func (r *replica) transferMisplacedLeadership(now time.Time) {
 		return
 	}
 	// A transfer waits for the whole log, which a delayed node may append faster than it can replicate.
-	if r.host.config.Health.GetLocalState() == health.Delayed && !r.host.getHealth(successor.NodeID).IsFailed() && r.group.Resign(now) {
+	if r.isQuorumDelayed(now) && !r.host.getHealth(successor.NodeID).IsFailed() && r.group.Resign(now) {
 		return
 	}
 	if r.group.TransferLeadership(successor.ReplicaID, r.host.config.Health.GetRoundTripTime(successor.NodeID, now), now) {

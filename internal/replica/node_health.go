@@ -40,6 +40,15 @@ func (r *replica) isPreferredLeaderDegraded() bool {
 	return r.host.config.Health.GetState(nodeID).IsDegraded() || r.host.getHealth(nodeID) == health.Slow
 }
 
+// isQuorumDelayed reports whether this leader is the cause of delay on the links of every quorum.
+// Otherwise it could win the election that follows its resignation.
+func (r *replica) isQuorumDelayed(now time.Time) bool {
+	monitor := r.host.config.Health
+	return monitor.GetLocalState() == health.Delayed && !r.group.HasHealthyQuorum(func(nodeID identity.NodeID) bool {
+		return monitor.GetRoundTripTime(nodeID, now) < health.MaxRoundTripTime
+	})
+}
+
 // selectSources removes the followers on failed nodes from the sources of a catch-up. The last source is the leader.
 func (h *Host) selectSources(sources []identity.Member) []identity.Member {
 	return slices.DeleteFunc(slices.Clone(sources), func(source identity.Member) bool {

@@ -130,3 +130,12 @@ func TestThrottledLeaderIsNotSlow(t *testing.T) {
 	require.False(t, f.leader.Host.GetStats().IsSlow)
 	require.True(t, isThrottling())
 }
+
+func TestLeaderWhoseDelayHasEndedDoesNotReelectItself(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		nodeID, initialTerm := f.leader.Agent.GetNodeID(), f.getStatus(f.leader).Term
+		f.leader.Health.SetVerdicts(nodeID, []health.Verdict{{NodeID: nodeID, State: health.Delayed}})
+		f.Simulator.RunFor(5 * time.Second)
+		require.Equal(t, initialTerm+1, f.getStatus(f.leader).Term)
+	})
+}
