@@ -16,20 +16,23 @@
 #   rebuild                     Removes the node and starts it under the same name.
 #
 # `churnlog` must be in PATH. remove and rebuild need CHURNLOG_ADMIN, and a secured cluster
-# needs CHURNLOG_SECRET_FILE.
+# needs CHURNLOG_SECRET_FILE. SERVER_PROGRAM selects another binary than `churnlog`.
 set -euo pipefail
 
 directory=$(realpath -ms -- "${1:?expected DIRECTORY}")
 action=${2:?expected ACTION}
 shift 2
 name=${directory##*/}
+program=${SERVER_PROGRAM:-churnlog}
 runtime_directory=/dev/shm/churnlog-bench$directory
 
 log_event() { echo "$EPOCHREALTIME $name $1" >>"$directory/events"; }
 
+log_drain() { log_event "draining $(du -sB1 "$directory/data/" 2>/dev/null | cut -f1) bytes"; }
+
 # A process ID can be reused, so the command line must match too.
 is_running() {
-	[[ -f $directory/pid ]] && grep -qszxF -- "--data-dir=$directory/data" "/proc/$(<"$directory/pid")/cmdline"
+	[[ -f $directory/pid ]] && grep -qszxF -e "--data-dir=$directory/data" -e "-Ddata-dir=$directory/data" "/proc/$(<"$directory/pid")/cmdline"
 }
 
 # The command line disappears before the last thread has released the ports and the data directory.
@@ -52,7 +55,7 @@ start_node() {
 	if is_running; then return; fi
 	local flags
 	mapfile -t flags <"$directory/flags"
-	nohup churnlog serve "${flags[@]}" </dev/null >>"$directory/log" 2>&1 &
+	nohup "$program" serve "${flags[@]}" </dev/null >>"$directory/log" 2>&1 &
 	echo $! >"$directory/pid"
 	log_event started
 }
@@ -77,10 +80,10 @@ wipe_node() {
 }
 
 remove_node() {
-	log_event "draining $(du -sB1 "$directory/data/" 2>/dev/null | cut -f1) bytes"
-	churnlog node drain "$name" --wait
+	log_drain
+	"$program" node drain "$name" --wait
 	log_event drained
-	churnlog node remove "$name" --wait
+	"$program" node remove "$name" --wait
 	if is_running; then wait_for_exit; fi
 	wipe_node
 }
@@ -90,12 +93,17 @@ rebuild_node() {
 	start_node
 }
 
-if ! declare -F "${action}_node" >/dev/null; then
-	echo "node.sh: unknown ACTION \"$action\"" >&2
-	exit 2
-fi
-if [[ $action != create && ! -f $directory/flags ]]; then
-	echo "node.sh: \"$directory\" holds no node: run the action create first" >&2
-	exit 2
-fi
-"${action}_node" "$@"
+run_action() {
+	if ! declare -F "${action}_node" >/dev/null; then
+		echo "${0##*/}: unknown ACTION \"$action\"" >&2
+		exit 2
+	fi
+	if [[ $action != create && ! -f $directory/flags ]]; then
+		echo "${0##*/}: \"$directory\" holds no node: run the action create first" >&2
+		exit 2
+	fi
+	"${action}_node" "$@"
+}
+
+# broker.sh sources this file and replaces some actions.
+if [[ ${BASH_SOURCE[0]} == "$0" ]]; then run_action "$@"; fi

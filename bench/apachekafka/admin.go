@@ -1,0 +1,155 @@
+package apachekafka
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"github.com/churnlog/churnlog/internal/auth"
+	"github.com/churnlog/churnlog/internal/poll"
+)
+
+// clientRetryInterval is also the longest time for which the client caches metadata.
+const clientRetryInterval = 50 * time.Millisecond
+
+// AdminConfig describes an Admin.
+type AdminConfig struct {
+	// Brokers has the client address of every broker.
+	Brokers []string
+	// Credentials is nil for a cluster that uses plaintext.
+	Credentials *auth.Credentials
+	// ThrottleBytesPerSecond limits what each broker sends and receives for reassignments. 0 is unlimited.
+	ThrottleBytesPerSecond uint64
+	// MaxMoveCount limits the partitions that are reassigned together. 0 is unlimited.
+	MaxMoveCount uint16
+}
+
+// Admin does the work of Kafka's command-line tools without starting a JVM. Its methods
+// retry every error until their context ends.
+type Admin struct {
+	config AdminConfig
+	client *kadm.Client
+}
+
+// NewAdmin does not connect yet. The caller must call Close.
+func NewAdmin(config AdminConfig) (*Admin, error) {
+	client, err := kadm.NewOptClient(append(config.Credentials.ListKafkaOptions(),
+		kgo.SeedBrokers(config.Brokers...), kgo.MetadataMinAge(clientRetryInterval),
+		kgo.RetryBackoffFn(func(int) time.Duration { return clientRetryInterval }))...)
+	if err != nil {
+		return nil, fmt.Errorf("create a client for brokers %q: %w", config.Brokers, err)
+	}
+	return &Admin{config: config, client: client}, nil
+}
+
+// Close closes the connections.
+func (a *Admin) Close() { a.client.Close() }
+
+// DrainBroker reassigns every replica of a broker, and returns the moves for RefillBroker.
+func (a *Admin) DrainBroker(ctx context.Context, brokerID int32) ([]Move, error) {
+	metadata, err := a.waitForBrokers(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var assignments []Assignment
+	metadata.Topics.EachPartition(func(partition kadm.PartitionDetail) {
+		assignments = append(assignments, Assignment{partition.Topic, partition.Partition, partition.Replicas})
+	})
+	moves, err := planDrain(assignments, metadata.Brokers.NodeIDs(), brokerID)
+	if err != nil {
+		return nil, err
+	}
+	return moves, a.applyMoves(ctx, moves)
+}
+
+// RefillBroker waits for a drained broker to register, and restores its replicas and leaderships.
+func (a *Admin) RefillBroker(ctx context.Context, drainMoves []Move) error {
+	if _, err := a.waitForBrokers(ctx); err != nil {
+		return err
+	}
+	if err := a.applyMoves(ctx, reverseMoves(drainMoves)); err != nil {
+		return err
+	}
+	return a.WaitUntilBalanced(ctx)
+}
+
+// WaitUntilBalanced waits until every broker is live and every replica in sync, and elects the preferred leaders.
+func (a *Admin) WaitUntilBalanced(ctx context.Context) error {
+	return a.waitForMetadata(ctx, func(metadata kadm.Metadata) (err error) {
+		var elections kadm.TopicsSet
+		metadata.Topics.EachPartition(func(partition kadm.PartitionDetail) {
+			if len(partition.ISR) < len(partition.Replicas) {
+				err = fmt.Errorf("in-sync replicas of partition %d of topic %q: expected %v, actual %v", partition.Partition, partition.Topic, partition.Replicas, partition.ISR)
+			} else if slices.Index(partition.Replicas, partition.Leader) != 0 {
+				elections.Add(partition.Topic, partition.Partition)
+			}
+		})
+		if err != nil || len(elections) == 0 {
+			return err
+		}
+		_, err = a.client.ElectLeaders(ctx, kadm.ElectPreferredReplica, elections)
+		return cmp.Or(err, fmt.Errorf("partitions %v lack their preferred leader", elections.Sorted()))
+	})
+}
+
+func (a *Admin) waitForBrokers(ctx context.Context) (latest kadm.Metadata, err error) {
+	err = a.waitForMetadata(ctx, func(metadata kadm.Metadata) error {
+		latest = metadata
+		return nil
+	})
+	return latest, err
+}
+
+// waitForMetadata polls until the metadata lists every broker and check accepts it.
+func (a *Admin) waitForMetadata(ctx context.Context, check func(kadm.Metadata) error) error {
+	return poll.WaitUntil(ctx, func() error {
+		metadata, err := a.client.Metadata(ctx)
+		if err = cmp.Or(err, metadata.Topics.Error()); err != nil {
+			return err
+		}
+		if expected, actual := len(a.config.Brokers), len(metadata.Brokers); actual != expected {
+			return fmt.Errorf("live brokers: expected %d, actual %d", expected, actual)
+		}
+		return check(metadata)
+	})
+}
+
+func (a *Admin) applyMoves(ctx context.Context, moves []Move) error {
+	for batch := range slices.Chunk(moves, cmp.Or(int(a.config.MaxMoveCount), math.MaxInt32)) {
+		if err := poll.WaitUntil(ctx, func() error { return a.startMoves(ctx, batch) }); err != nil {
+			return fmt.Errorf("start %d reassignments: %w", len(batch), err)
+		}
+		if err := a.waitForMetadata(ctx, func(metadata kadm.Metadata) error { return checkMoves(metadata, batch) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (a *Admin) startMoves(ctx context.Context, moves []Move) error {
+	if err := a.throttleMoves(ctx, moves); err != nil {
+		return err
+	}
+	var request kadm.AlterPartitionAssignmentsReq
+	for _, move := range moves {
+		request.Assign(move.Topic, move.Partition, move.TargetReplicas)
+	}
+	responses, err := a.client.AlterPartitionAssignments(ctx, request)
+	return cmp.Or(err, responses.Error())
+}
+
+// checkMoves returns nil if all moves are complete. Until then a partition lists its old and its new replicas.
+func checkMoves(metadata kadm.Metadata, moves []Move) error {
+	for _, move := range moves {
+		if actual := metadata.Topics[move.Topic].Partitions[move.Partition].Replicas; !slices.Equal(actual, move.TargetReplicas) {
+			return fmt.Errorf("replicas of partition %d of topic %q: expected %v, actual %v", move.Partition, move.Topic, move.TargetReplicas, actual)
+		}
+	}
+	return nil
+}
