@@ -1,0 +1,246 @@
+#!/usr/bin/env bash
+# Runs this machine's part of one measurement of churnlog or Apache Kafka, from an empty cluster
+# to its deletion. Run it on all machines at once, with arguments that differ only in INDEX.
+#
+# Usage: compare.sh SYSTEM INDEX SERVERS CLIENTS PORT DATA_DIRECTORY OUTPUT_DIRECTORY LOAD...
+#
+#   SYSTEM            kafka-durable, kafka-default, or the path of a churnlog binary.
+#   SERVERS, CLIENTS  Comma-separated hosts. INDEX counts through both lists from 0.
+#   PORT              A machine uses three ports from PORT + 3 * INDEX. Give consecutive
+#                     measurements different ranges, because machines finish at different times.
+#   LOAD              RATE:PHASE=SECONDS,... is one run of load.sh, such as 60000:warm-up=60,steady=30,churn=90.
+#
+# A PHASE is any name of letters and hyphens. These names also act on the servers:
+#
+#   churn  Rebuilds one server after another. The last rebuild may outlast the phase.
+#   kill   Sends SIGKILL to the last server, and starts it at the end of the phase.
+#   pause  Sends SIGSTOP to the server before it, and SIGCONT at the end of the phase.
+#
+# `churnlog` must be in PATH, and for Kafka also `apache-kafka` and `java`. CHURNLOG_SECRET_FILE must
+# have the same content on all machines. The optional variables follow.
+set -euo pipefail
+
+: "${START_TIME:=0}"        # Unix time before which the first load does not start
+: "${GAP_SECONDS:=10}"      # before each load, for its connections and the previous load's check
+: "${TIMEOUT_SECONDS:=120}" # for the start of the cluster, and for the last load's check
+: "${PARTITION_COUNT:=400}" "${REPLICA_COUNT:=5}" "${RETENTION_TIME:=2m}"
+: "${DROPS_PAGE_CACHE:=true}"              # on every server before each drain; needs root
+read -ra load_flags <<<"${LOAD_FLAGS:-}"   # of `churnlog bench`
+read -ra serve_flags <<<"${SERVE_FLAGS:-}" # of `churnlog serve` or `apache-kafka serve`
+read -ra drain_flags <<<"${DRAIN_FLAGS:-}" # of `apache-kafka drain` and `refill`
+
+fail() {
+	echo "compare.sh: $1" >&2
+	exit 1
+}
+
+is_kafka() { [[ $system =~ ^kafka-(durable|default)$ ]]; }
+
+(($# >= 8)) || fail "expected SYSTEM INDEX SERVERS CLIENTS PORT DATA_DIRECTORY OUTPUT_DIRECTORY LOAD..."
+system=$1 index=$2 base_port=$5 directory=$6/host-$2 output_directory=$7 loads=("${@:8}")
+IFS=, read -ra servers <<<"$3"
+IFS=, read -ra clients <<<"$4"
+hosts=("${servers[@]}" "${clients[@]}") server_count=${#servers[@]} client_count=${#clients[@]}
+scripts=$(dirname -- "$0")
+
+[[ $index =~ ^(0|[1-9][0-9]*)$ && $index -lt ${#hosts[@]} ]] || fail "INDEX is \"$index\", expected 0 to $((${#hosts[@]} - 1))"
+is_kafka || [[ -x $system ]] || fail "SYSTEM is \"$system\", expected kafka-durable, kafka-default or an executable"
+hash churnlog
+if is_kafka; then hash apache-kafka java; fi
+[[ -f ${CHURNLOG_SECRET_FILE:-} ]] || fail "expected a file in CHURNLOG_SECRET_FILE"
+[[ ! -e $directory ]] || fail "\"$directory\" exists, expected a new DATA_DIRECTORY"
+for load in "${loads[@]}"; do
+	[[ $load, =~ ^[0-9]+:([a-z-]+=[1-9][0-9]*,)+$ ]] || fail "LOAD is \"$load\", expected RATE:PHASE=SECONDS,..."
+done
+
+# format_address INDEX PORT_OFFSET
+format_address() { echo "${hosts[$1]}:$((base_port + 3 * $1 + $2))"; }
+
+# list_server_addresses PORT_OFFSET
+list_server_addresses() { for server_index in "${!servers[@]}"; do format_address "$server_index" "$1"; done | paste -sd,; }
+
+# Kafka's controllers run on the first three clients.
+list_controllers() {
+	for id in $(seq "$server_count" $((server_count + (client_count < 3 ? client_count : 3) - 1))); do
+		echo "$id@$(format_address "$id" 2)"
+	done | paste -sd,
+}
+
+operate_node() {
+	if is_kafka; then "$scripts/broker.sh" "$directory" "$@"; else SERVER_PROGRAM=$system "$scripts/node.sh" "$directory" "$@"; fi
+}
+
+# sleep_until UNIX_TIME
+sleep_until() {
+	local microseconds=$(($1 * 1000000 - ${EPOCHREALTIME/[.,]/}))
+	if ((microseconds > 0)); then sleep "${microseconds}e-6"; fi
+}
+
+# Machines wait for each other through the topic "milestones", whose records are a name and a Unix time.
+publish_milestone() { until churnlog append milestones <<<"$1 $EPOCHSECONDS"; do sleep 1; done; }
+
+# wait_for_milestone NAME DEADLINE prints the milestone's time, or fails at the Unix time DEADLINE.
+wait_for_milestone() {
+	local record
+	while ((EPOCHSECONDS < $2)); do
+		{
+			record=$(grep -m1 -xE "$1 [0-9]+") || true
+			kill $! 2>/dev/null || true
+		} < <(exec timeout --foreground $(($2 - EPOCHSECONDS)).1 churnlog read milestones --follow 2>/dev/null)
+		if [[ $record ]]; then echo "${record#* }" && return; fi
+		sleep 1
+	done
+	return 1
+}
+
+start_process() {
+	local flags=("${serve_flags[@]}")
+	if is_kafka; then flags+=("--node-id=$index" "--controllers=$(list_controllers)"); fi
+	if ((index >= server_count)); then
+		if ! is_kafka || [[ ,$(list_controllers) != *,$index@* ]]; then return; fi
+		flags+=(--broker=false --heap=1g)
+	elif [[ $system == kafka-durable ]]; then
+		flags+=(--durable)
+	fi
+	operate_node create "${hosts[index]}" $((base_port + 3 * index)) "${flags[@]}"
+	operate_node start
+}
+
+wait_until_balanced() {
+	if is_kafka; then
+		apache-kafka balance
+	else
+		"$system" node wait "host-$index"
+		"$system" status --wait-for balanced >/dev/null
+	fi
+}
+
+# create_topic NAME FLAG...
+create_topic() {
+	if is_kafka; then apache-kafka create-topic --topic "$@"; else "$system" topic create "$@"; fi
+}
+
+create_cluster() {
+	local timeout_flag=--timeout=${TIMEOUT_SECONDS}s
+	if ! is_kafka; then
+		local deadline=$((EPOCHSECONDS + TIMEOUT_SECONDS))
+		until "$system" init --admin "$(format_address 0 2)"; do
+			((EPOCHSECONDS < deadline)) || fail "init did not succeed within $TIMEOUT_SECONDS s"
+			sleep 1
+		done
+		for server_index in "${!servers[@]}"; do "$system" node wait "host-$server_index" "$timeout_flag"; done
+	fi
+	create_topic events --partitions "$PARTITION_COUNT" --replicas "$REPLICA_COUNT" --retention-time "$RETENTION_TIME" "$timeout_flag"
+	create_topic milestones --replicas "$REPLICA_COUNT" "$timeout_flag"
+	wait_until_balanced
+	# The first append to a new JVM is slow, and must not shorten the first gap.
+	publish_milestone writable
+	publish_milestone created
+}
+
+# list_phases UNIX_TIME prints "LOAD_INDEX RATE PHASE START_TIME END_TIME" for each phase.
+list_phases() {
+	local time=$1 load_index phases phase
+	for load_index in "${!loads[@]}"; do
+		time=$((time + GAP_SECONDS > START_TIME ? time + GAP_SECONDS : START_TIME))
+		IFS=, read -ra phases <<<"${loads[load_index]#*:}"
+		for phase in "${phases[@]}"; do
+			echo "$load_index ${loads[load_index]%:*} ${phase%=*} $time $((time += ${phase#*=}))"
+		done
+	done
+}
+
+# run_load LOAD_INDEX. The summary selects the phases, so bench has no warm-up of its own.
+# A backlog reader in a later load would replay the earlier ones, at a cost that does not depend on RATE.
+run_load() {
+	local rate start_time end_time
+	read -r rate start_time end_time < <(awk -v load_index="$1" '$1 == load_index { rate = $2; start = start ? start : $4; end = $5 } END { print rate, start, end }' "$output_directory/phases")
+	sleep_until $((start_time - GAP_SECONDS))
+	"$scripts/load.sh" "$CHURNLOG_BROKERS" "$((index - server_count + 1))/$client_count" "$(date -ud "@$start_time" +%FT%TZ)" \
+		--rate "$rate" --retention-time "$RETENTION_TIME" --warm-up 0s --duration "$((end_time - start_time))s" \
+		--backlog-reader=$(($1 == 0)) "${load_flags[@]}" >"$output_directory/load-$1.json" || echo "load $1 failed with status $?"
+	publish_milestone "checked-$1-$index"
+}
+
+# run_churn END_TIME
+run_churn() {
+	local rebuild_count=0
+	while ((EPOCHSECONDS < $1)); do
+		if [[ $DROPS_PAGE_CACHE == true ]]; then echo 1 >/proc/sys/vm/drop_caches; fi
+		if ((rebuild_count++ % server_count == index)); then
+			operate_node rebuild "${drain_flags[@]}"
+			wait_until_balanced
+			echo "$EPOCHREALTIME host-$index balanced" >>"$directory/events"
+			publish_milestone "rebuilt-$1-$rebuild_count"
+		fi
+		wait_for_milestone "rebuilt-$1-$rebuild_count" "$1" >/dev/null || break
+	done
+}
+
+run_phases() {
+	local phase start_time end_time
+	while read -ru 3 _ _ phase start_time end_time; do
+		sleep_until "$start_time"
+		case $phase:$((server_count - index)) in
+		churn:*) run_churn "$end_time" ;;
+		kill:1)
+			operate_node stop KILL
+			sleep_until "$end_time"
+			operate_node start
+			wait_until_balanced
+			;;
+		pause:2)
+			kill -STOP "$(<"$directory/pid")"
+			sleep_until "$end_time"
+			kill -CONT "$(<"$directory/pid")"
+			wait_until_balanced
+			;;
+		esac
+	done 3<"$output_directory/phases"
+}
+
+# start_job COMMAND... gives the command a process group, so that clean_up also ends its children.
+start_job() {
+	set -m
+	"$@" </dev/null &
+	set +m
+	job_ids+=($!)
+}
+
+clean_up() {
+	set +e
+	cp "$directory/events" "$output_directory/" 2>/dev/null
+	tail -c 100000 "$directory/log" >"$output_directory/server.log" 2>/dev/null
+	for job_id in "${job_ids[@]}"; do kill -KILL -- "-$job_id" && wait "$job_id"; done 2>/dev/null
+	if [[ -f $directory/flags ]]; then operate_node wipe; fi
+	rm -rf -- "$directory"
+}
+
+CHURNLOG_BROKERS=$(list_server_addresses 0) CHURNLOG_JOIN=$(list_server_addresses 1) CHURNLOG_ADMIN=$(list_server_addresses 2)
+export CHURNLOG_BROKERS CHURNLOG_JOIN CHURNLOG_ADMIN
+mkdir -p "$output_directory"
+job_ids=()
+trap clean_up EXIT
+
+start_process
+start_job "$scripts/sample.sh" 2 "$directory" >"$output_directory/$( ((index < server_count)) && echo server || echo client).csv"
+if ((index == 0)); then create_cluster; fi
+creation_time=$(wait_for_milestone created $((EPOCHSECONDS + TIMEOUT_SECONDS))) || fail "the cluster did not start within $TIMEOUT_SECONDS s"
+list_phases "$creation_time" >"$output_directory/phases"
+
+if ((index < server_count)); then
+	start_job run_phases
+else
+	for load_index in "${!loads[@]}"; do start_job run_load "$load_index"; done
+fi
+
+end_time=$(awk 'END { print $5 }' "$output_directory/phases")
+sleep_until "$end_time"
+for load_index in "${!loads[@]}"; do
+	for client_index in $(seq "$server_count" $((${#hosts[@]} - 1))); do
+		wait_for_milestone "checked-$load_index-$client_index" $((end_time + TIMEOUT_SECONDS)) >/dev/null ||
+			fail "machine $client_index did not finish load $load_index within $TIMEOUT_SECONDS s of the last phase"
+	done
+done
+# The other machines need the cluster to read the last milestone.
+sleep "$((GAP_SECONDS / 2))"

@@ -1,0 +1,122 @@
+package main
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/churnlog/churnlog/internal/bench"
+)
+
+// measurement is the output of all machines for one run of compare.sh.
+type measurement struct {
+	name   string
+	phases []*phase
+	// reports has the merged report of each complete load.
+	reports []bench.Report
+	// serverSamples and clientSamples have one element per machine.
+	serverSamples, clientSamples [][]sample
+	rebuilds                     []rebuild
+}
+
+type phase struct {
+	loadIndex, rate    int
+	name               string
+	startTime, endTime int64 // Unix seconds
+	acknowledgedCount  int64
+	latencies          bench.IntervalReport
+}
+
+func (p *phase) includesTime(unixTime float64) bool {
+	return float64(p.startTime) <= unixTime && unixTime <= float64(p.endTime)
+}
+
+// readMeasurement also returns the readable parts after an error.
+func readMeasurement(name string, directories []string) (*measurement, error) {
+	schedules, phaseErr := parseFiles(directories, "phases", parsePhases)
+	serverSamples, serverErr := parseFiles(directories, "server.csv", parseSamples)
+	clientSamples, clientErr := parseFiles(directories, "client.csv", parseSamples)
+	rebuilds, eventErr := parseFiles(directories, "events", parseRebuilds)
+	err := errors.Join(phaseErr, serverErr, clientErr, eventErr)
+
+	m := &measurement{name: name, serverSamples: serverSamples, clientSamples: clientSamples, rebuilds: slices.Concat(rebuilds...)}
+	slices.SortFunc(m.rebuilds, func(left, right rebuild) int { return cmp.Compare(left.times["draining"], right.times["draining"]) })
+	if len(schedules) == 0 || len(schedules[0]) == 0 {
+		return m, errors.Join(err, errors.New("no machine has started a phase"))
+	}
+	m.phases = schedules[0]
+	for loadIndex := range m.phases[len(m.phases)-1].loadIndex + 1 {
+		if loadErr := m.readLoad(directories, loadIndex); loadErr != nil {
+			err = errors.Join(err, fmt.Errorf("load %d: %w", loadIndex, loadErr))
+		}
+	}
+	return m, err
+}
+
+func (m *measurement) readLoad(directories []string, loadIndex int) error {
+	shares, err := parseFiles(directories, fmt.Sprintf("load-%d.json", loadIndex), func(text string) (share bench.Report, err error) {
+		err = json.Unmarshal([]byte(text), &share)
+		return share, err
+	})
+	if err != nil {
+		return err
+	}
+	report, err := bench.MergeReports(shares)
+	if err != nil {
+		return err
+	}
+	phases := slices.DeleteFunc(slices.Clone(m.phases), func(p *phase) bool { return p.loadIndex != loadIndex })
+	for index, p := range phases {
+		interval := bench.Interval{Name: p.name, StartSecond: int(p.startTime - report.StartTime.Unix()), EndSecond: int(p.endTime - report.StartTime.Unix())}
+		for _, second := range report.Timeline {
+			if interval.StartSecond <= second.Second && second.Second < interval.EndSecond {
+				p.acknowledgedCount += second.SampleCount
+			}
+		}
+		if index == len(phases)-1 {
+			// The slowest appends and reads of an overloaded system end after the last phase.
+			interval.EndSecond = max(interval.EndSecond, len(report.Timeline), len(report.ReaderTimeline))
+		}
+		if err := report.AddInterval(interval); err != nil {
+			return err
+		}
+		p.latencies = report.Intervals[index]
+	}
+	m.reports = append(m.reports, report)
+	return nil
+}
+
+// parseFiles skips the directories that lack the file.
+func parseFiles[T any](directories []string, fileName string, parse func(string) (T, error)) (values []T, err error) {
+	for _, directory := range directories {
+		path := filepath.Join(directory, fileName)
+		content, err := os.ReadFile(path)
+		if errors.Is(err, os.ErrNotExist) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		value, err := parse(string(content))
+		if err != nil {
+			return nil, fmt.Errorf("parse %q: %w", path, err)
+		}
+		values = append(values, value)
+	}
+	return values, nil
+}
+
+func parsePhases(text string) (phases []*phase, err error) {
+	for line := range strings.Lines(text) {
+		p := &phase{}
+		if _, err := fmt.Sscan(line, &p.loadIndex, &p.rate, &p.name, &p.startTime, &p.endTime); err != nil {
+			return nil, fmt.Errorf("line %q: %w", line, err)
+		}
+		phases = append(phases, p)
+	}
+	return phases, nil
+}
