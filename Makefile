@@ -4,7 +4,7 @@ FUZZ_TIME ?= 1m
 PREVIOUS_RELEASE := cb59ee5
 CLIENTS_DIRECTORY := $(CURDIR)/bin/clients
 
-.PHONY: FORCE build binaries packages test-packages test install-clients test-clients test-upgrade test-peers test-monitoring race fuzz model lint
+.PHONY: FORCE build binaries packages test-packages test install-clients test-clients test-upgrade test-peers test-peers-kafka test-monitoring race fuzz model lint
 
 build:
 	CGO_ENABLED=0 go build -o bin/churnlog ./cmd/churnlog
@@ -49,6 +49,11 @@ bin/releases/%/churnlog:
 # Builds and tests the comparison with other systems, which is a module of its own.
 test-peers:
 	CGO_ENABLED=0 go test -C bench/peers -count 1 ./...
+
+# Replaces an Apache Kafka broker under load. Needs Maven and Java 17. CI omits it, because its JVMs use 4 minutes of CPU time.
+test-peers-kafka:
+	bench/cluster/kafka/install.sh bin/kafka
+	JDK_JAVA_OPTIONS=-XX:TieredStopAtLevel=1 CGO_ENABLED=0 go test -C bench/peers -count 1 -run EverySystem . -systems kafka-durable
 
 # Needs chromium, prometheus and promtool.
 test-monitoring:

@@ -36,8 +36,7 @@ func (d *churnlogDriver) createGroups(ctx context.Context) error {
 }
 
 func (d *churnlogDriver) runLoad(ctx context.Context, load bench.Config, _ time.Duration) (bench.Report, error) {
-	load.Brokers, load.Credentials = d.cluster.ListKafkaAddresses(), d.cluster.Credentials
-	return bench.Run(ctx, load)
+	return runKafkaLoad(ctx, load, d.cluster)
 }
 
 func (d *churnlogDriver) replaceNode(ctx context.Context, nodeIndex int) error {

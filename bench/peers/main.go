@@ -1,8 +1,8 @@
-// Peers runs the same workloads on churnlog, Dragonboat and NATS JetStream, each as
-// processes on loopback, and compares them. docs/benchmark.md describes the method.
+// Peers runs the same workloads on churnlog, Apache Kafka, Dragonboat and NATS JetStream,
+// each as processes on loopback, and compares them. docs/benchmark.md describes the method.
 //
 // Each measurement gets a new cluster, and the systems take turns. The servers of the
-// other two systems are this program again: see serve.go.
+// other systems start as this program again: see serve.go.
 package main
 
 import (
@@ -45,7 +45,11 @@ type options struct {
 	// load has no rate yet.
 	load bench.Config
 	// dragonboatShardCount is the number of its logs and of its Raft workers.
-	dragonboatShardCount int
+	dragonboatShardCount  int
+	kafkaLibraryDirectory string
+	kafkaThrottle         uint64 // bytes per second
+	// jvmWarmUp replaces load.WarmUp, so that the JIT compiler finishes before the measurement.
+	jvmWarmUp time.Duration
 }
 
 func main() {
@@ -83,6 +87,9 @@ func parseOptions(arguments []string) *options {
 	flags.DurationVar(&o.load.Duration, "duration", 8*time.Second, "length of each measurement")
 	flags.IntVar(&o.dragonboatShardCount, "dragonboat-shards", max(runtime.NumCPU()/coresPerDragonboatShard, 1),
 		"Dragonboat's logs and Raft workers per node; its own default is 16")
+	flags.StringVar(&o.kafkaLibraryDirectory, "kafka-libs", "bin/kafka/libs", "directory of Kafka's jars")
+	flags.Uint64Var(&o.kafkaThrottle, "kafka-throttle", 0, "bytes per second and broker for Kafka's reassignments; 0 is unlimited")
+	flags.DurationVar(&o.jvmWarmUp, "jvm-warm-up", 30*time.Second, "replaces --warm-up for Kafka")
 	_ = flags.Parse(arguments) // exits on an error
 	if err := o.validate(flags.Args()); err != nil {
 		fmt.Fprintln(os.Stderr, "peers:", err)

@@ -1,9 +1,11 @@
 package main
 
 import (
+	"flag"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,6 +13,8 @@ import (
 	"github.com/churnlog/churnlog/internal/auth/authtest"
 	"github.com/churnlog/churnlog/internal/bench"
 )
+
+var testedSystems = flag.String("systems", "churnlog-3-readers,dragonboat,jetstream", "systems to run; see `make test-peers-kafka`")
 
 func TestMain(m *testing.M) {
 	if len(os.Args) > 1 && os.Args[1] == "serve" {
@@ -24,12 +28,13 @@ func TestEverySystemAcknowledgesAllAppendsWhileNodeIsReplaced(t *testing.T) {
 	churnlogPath := filepath.Join(t.TempDir(), "churnlog")
 	output, err := exec.Command("go", "build", "-C", "../..", "-o", churnlogPath, "./cmd/churnlog").CombinedOutput()
 	require.NoError(t, err, string(output))
-	for _, name := range []string{"churnlog-3-readers", "dragonboat", "jetstream"} {
+	for name := range strings.SplitSeq(*testedSystems, ",") {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			o := parseOptions([]string{
 				"--churnlog", churnlogPath, "--data-dir", t.TempDir(), "--systems", name, "--workloads=ladder,replace",
 				"--groups=6", "--rates=50", "--fault-rate=50", "--warm-up=0", "--duration=200ms",
+				"--kafka-libs=../../bin/kafka/libs", "--kafka-throttle=100000000", "--jvm-warm-up=0",
 			})
 			o.secretFile = authtest.GenerateSecretFile(t)
 			c := &comparison{options: o, output: t.Output()}

@@ -1,5 +1,5 @@
 #!/bin/sh
-# Builds churnlog and the comparison with Dragonboat and NATS JetStream, and runs it.
+# Builds churnlog and the comparison with Apache Kafka, Dragonboat and NATS JetStream, and runs it.
 # docs/benchmark.md describes it.
 #
 # Usage: bench/peers/run.sh [FLAG...]
@@ -9,5 +9,6 @@ repository=$(CDPATH='' cd -- "$(dirname -- "$0")/../.." && pwd)
 export CGO_ENABLED=0
 go build -C "$repository" -o bin/churnlog ./cmd/churnlog
 go build -C "$repository/bench/peers" -o "$repository/bin/churnlog-peers" .
+"$repository/bench/cluster/kafka/install.sh" "$repository/bin/kafka"
 
-exec "$repository/bin/churnlog-peers" --churnlog "$repository/bin/churnlog" "$@"
+exec "$repository/bin/churnlog-peers" --churnlog "$repository/bin/churnlog" --kafka-libs "$repository/bin/kafka/libs" "$@"

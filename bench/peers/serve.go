@@ -16,6 +16,8 @@ const (
 	dragonboatServer        = "dragonboat"
 	jetStreamServer         = "jetstream"
 	unsyncedJetStreamServer = "unsynced-jetstream"
+	kafkaServer             = "kafka"
+	unsyncedKafkaServer     = "unsynced-kafka"
 )
 
 // serverConfig holds the flags of `churnlog serve`, so that devcluster can run every system.
@@ -26,6 +28,8 @@ type serverConfig struct {
 	secretFile                               string
 	tlsConfig                                *tls.Config // nil without secretFile
 	dragonboatShardCount                     uint64
+	kafkaLibraryDirectory                    string
+	kafkaControllers                         []string
 }
 
 // runServer runs one node until ctx ends.
@@ -43,6 +47,8 @@ func runServer(ctx context.Context, arguments []string) (err error) {
 	flags.StringSliceVar(&config.peerAddresses, "join", nil, "")
 	flags.StringVar(&config.secretFile, "secret-file", "", "")
 	flags.Uint64Var(&config.dragonboatShardCount, "dragonboat-shards", 0, "")
+	flags.StringVar(&config.kafkaLibraryDirectory, "kafka-libs", "", "")
+	flags.StringSliceVar(&config.kafkaControllers, "kafka-controllers", nil, "")
 	if err := flags.Parse(arguments); err != nil {
 		return err
 	}
@@ -54,6 +60,8 @@ func runServer(ctx context.Context, arguments []string) (err error) {
 		return serveDragonboat(ctx, &config)
 	case jetStreamServer, unsyncedJetStreamServer:
 		return serveJetStream(ctx, &config, *server == jetStreamServer)
+	case kafkaServer, unsyncedKafkaServer:
+		return serveKafka(ctx, &config, *server == kafkaServer)
 	default:
 		return fmt.Errorf("unknown --server %q", *server)
 	}

@@ -38,12 +38,16 @@ type system struct {
 	// server is the value of `peers serve --server`. It is empty for churnlog.
 	server      string
 	readerCount int
-	newDriver   func(*devcluster.Cluster, *options) driver
+	// usesJVM selects options.jvmWarmUp.
+	usesJVM   bool
+	newDriver func(*devcluster.Cluster, *options) driver
 }
 
 var systems = []system{
 	{name: "churnlog", newDriver: newChurnlogDriver},
 	{name: "churnlog-3-readers", readerCount: 3, newDriver: newChurnlogDriver},
+	{name: "kafka-durable", server: kafkaServer, usesJVM: true, newDriver: newKafkaDriver},
+	{name: "kafka-default", server: unsyncedKafkaServer, usesJVM: true, newDriver: newKafkaDriver},
 	{name: "dragonboat", server: dragonboatServer, newDriver: newDragonboatDriver},
 	{name: "jetstream", server: jetStreamServer, newDriver: newJetStreamDriver},
 	{name: "jetstream-not-durable", server: unsyncedJetStreamServer, newDriver: newJetStreamDriver},
@@ -124,6 +128,10 @@ func restartEmpty(node *devcluster.Node) error {
 	if err := node.Stop(); err != nil {
 		return err
 	}
+	return startEmpty(node)
+}
+
+func startEmpty(node *devcluster.Node) error {
 	if err := node.Wipe(); err != nil {
 		return err
 	}

@@ -85,6 +85,9 @@ func runWorkload(ctx context.Context, o *options, r *result) (err error) {
 	defer func() { err = errors.Join(err, t.close()) }()
 	load := o.load
 	load.RecordsPerSecond, load.ReaderCount, load.Seed = r.offeredRate, system.readerCount, uint64(r.round+1)
+	if system.usesJVM {
+		load.WarmUp = o.jvmWarmUp
+	}
 	runningNodes := slices.Clone(t.cluster.Nodes)
 	switch r.workload {
 	case idleWorkload:
