@@ -67,7 +67,7 @@ func (s *simulation) readAnyReplica() {
 		return
 	}
 	status, exists := p.Host.GetStatus(s.choosePartition())
-	if !exists || s.replicas[status.ReplicaID] == nil || s.view.IsReplicaRetired(status.ReplicaID) {
+	if !exists || s.selectRecord(p.machine, status.ReplicaID) == nil || s.view.IsReplicaRetired(status.ReplicaID) {
 		return
 	}
 	offsets := status.Machine.(*partition.Machine).GetOffsets()
