@@ -81,6 +81,9 @@ func (s *Server) Exec(ctx context.Context) error {
 		"-Ddata-dir=" + s.DataDirectory, // identifies the process for node.sh
 		"-Dorg.slf4j.simpleLogger.defaultLogLevel=warn", "-Dorg.slf4j.simpleLogger.showDateTime=true",
 		"-Dorg.slf4j.simpleLogger.dateTimeFormat=HH:mm:ss.SSS",
+		// While a broker is down, each fetcher would log a stack trace per replica.fetch.backoff.ms.
+		"-Dorg.slf4j.simpleLogger.log.kafka.server.ReplicaFetcherThread=error",
+		"-Dorg.slf4j.simpleLogger.log.org.apache.kafka.clients.NetworkClient=error",
 		"-cp", s.getClassPath(), "kafka.Kafka", propertiesFile,
 	}, os.Environ())
 }
