@@ -217,6 +217,14 @@ func (g *Guard) CheckPeer(peer transport.Process, isDialer bool) error {
 	return checkAcceptor(g.view, peer, g.config.Transport.GetPeerAddress(peer.NodeID))
 }
 
+// CanBeRetiredBy implements transport.Guard. The survivor of a disaster that has rebooted has a
+// lineage that the lost nodes never commit, like a copy. Only its address distinguishes it.
+func (g *Guard) CanBeRetiredBy(peer transport.Process) bool {
+	node, exists := g.findNode(peer.NodeID)
+	isAtStoredAddress := exists && node.Addresses.Peer == peer.PeerAddress && g.TrustsViewAddresses()
+	return isAtStoredAddress || g.CheckPeer(peer, true) == nil
+}
+
 // HandleReply implements transport.Guard.
 func (g *Guard) HandleReply(peer transport.Process, refusal error, knownAddress string) {
 	if g.state.IsPending && g.hasMoved && knownAddress != "" && errors.Is(refusal, transport.ErrDuplicateNode) {

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/churnlog/churnlog/internal/controller"
+	"github.com/churnlog/churnlog/internal/core"
 	"github.com/churnlog/churnlog/internal/core/coretest"
 	"github.com/churnlog/churnlog/internal/errcode"
 	"github.com/churnlog/churnlog/internal/forward"
@@ -170,5 +171,48 @@ func TestInterruptedRecoveryDoesNotOverwriteAClusterThatResumed(t *testing.T) {
 		require.Empty(t, founder.Agent.ListLinkedNodes())
 		replaceNodes(f.Nodes[:1])
 		f.requireConvergence()
+	})
+}
+
+// The lost nodes have a controller, which has not committed the new lineage of the survivor.
+func TestRunningMajorityStopsAfterTheSurvivorHasRebooted(t *testing.T) {
+	runDisaster(t, shape{nodeCount: 3, partitionCount: 1, replicaCount: 3}, func(t *testing.T, f *fixture) {
+		survivor, lost := f.Nodes[0], f.Nodes[1:]
+		f.cutOff(survivor)
+		runOnEach(nodeList{survivor}, (*coretest.Node).PowerOff, (*coretest.Node).Start)
+		f.runRecovery(survivor)
+		f.Simulator.RunFor(3 * time.Second)
+		require.NotNil(t, findServingNode(lost, identity.ControllerGroupID))
+
+		f.Fabric.Heal()
+		f.WaitUntil("the lost nodes have stopped", func() bool { return areAllRetired(lost) })
+		require.False(t, survivor.IsRetired)
+	})
+}
+
+// Only its address tells the copy from the survivor of the previous test.
+func TestRecoveredDrillStopsNoProductionNodeThatDialsIt(t *testing.T) {
+	coretest.RunSeeds(t, seedCount, func(t *testing.T, seed uint64) {
+		configure := func(config *core.Config) { config.JoinAddresses = []string{"host-1:9093", "drill:9093"} }
+		f := &fixture{t: t, Cluster: coretest.NewCluster(t, coretest.Config{Seed: seed, NodeCount: 3, Configure: configure})}
+		f.WaitUntilBalanced()
+		f.Simulator.RunFor(3 * time.Second)
+		original, drill := f.Nodes[0], &fixture{t: t, Cluster: f.NewSibling()}
+		original.Kill()
+		duplicate := drill.AddCopy(original, original.FS.Backup(coretest.DataDirectory), "drill")
+		duplicate.Config.JoinAddresses = []string{duplicate.GetPeerAddress()}
+		f.cutOff(duplicate)
+		duplicate.Start()
+		f.Simulator.RunFor(3 * time.Second)
+		require.Equal(t, listNodeIDs(f.Nodes[1:]), drill.runRecovery(duplicate).LostNodeIDs)
+
+		f.Fabric.Heal()
+		refusedCount := duplicate.Transport.GetStats().RefusedHandshakeCount
+		f.WaitUntil("the drill refuses further probes", func() bool {
+			require.False(t, f.Nodes[1].IsRetired || f.Nodes[2].IsRetired)
+			return duplicate.Transport.GetStats().RefusedHandshakeCount > refusedCount+2
+		})
+		original.Start()
+		f.WaitUntilHealthy()
 	})
 }

@@ -112,7 +112,7 @@ func (t *Transport) canBeRetiredBy(remote hello) bool {
 	history := t.directory.GetViewPosition().History
 	isLeftBehind := remote.View.History.Token != history.Token && t.directory.IsRetired(remote.NodeID)
 	return t.isMember(remote) && remote.View.History.CanRetire(history) && !isLeftBehind &&
-		t.guard.CheckPeer(remote.describeProcess(), true) == nil
+		t.guard.CanBeRetiredBy(remote.describeProcess()) && t.checkNotDuplicate(remote) == nil
 }
 
 // answerHello is the acceptor's half of the handshake.

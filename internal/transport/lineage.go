@@ -36,6 +36,8 @@ type Guard interface {
 	DescribeLineage() Lineage
 	// CheckPeer returns an error to refuse the connection. isDialer describes the local node.
 	CheckPeer(peer Process, isDialer bool) error
+	// CanBeRetiredBy is false for an acceptor that may belong to a copy of the cluster.
+	CanBeRetiredBy(peer Process) bool
 	// HandleReply receives the acceptor's refusal, which may be nil, and the address at
 	// which it knows the local node, which may be empty.
 	HandleReply(peer Process, refusal error, knownAddress string)
@@ -46,6 +48,7 @@ type openGuard struct{}
 
 func (openGuard) DescribeLineage() Lineage           { return Lineage{} }
 func (openGuard) CheckPeer(Process, bool) error      { return nil }
+func (openGuard) CanBeRetiredBy(Process) bool        { return true }
 func (openGuard) HandleReply(Process, error, string) {}
 
 // SetGuard replaces the default Guard, which has no lineage and accepts every peer.
