@@ -9,6 +9,7 @@ import (
 	"github.com/churnlog/churnlog/internal/controller"
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/metadata"
+	"github.com/churnlog/churnlog/internal/raft"
 )
 
 // checkHealth requires that one node with a faulty network blocks nothing. While the fault lasts,
@@ -116,7 +117,7 @@ func (s *simulation) findBlockedWork(faultyID, drainedID identity.NodeID) error 
 	hasMovableReplica := func(nodeID identity.NodeID) bool {
 		return slices.ContainsFunc(slices.Collect(s.view.GroupsOnNode(nodeID)), func(group metadata.Group) bool {
 			_, hasFaultyMember := group.FindMember(faultyID)
-			return !hasFaultyMember || len(group.Voters) >= minTolerantVoterCount
+			return (!hasFaultyMember || len(group.Voters) >= minTolerantVoterCount) && !s.isLearnerOverloaded(group, faultyID)
 		})
 	}
 	switch {
@@ -131,11 +132,27 @@ func (s *simulation) findBlockedWork(faultyID, drainedID identity.NodeID) error 
 	}
 }
 
+// isLearnerOverloaded reports whether the move of group waits for a reason other than the fault: the
+// scenario's small flow control window lets a healthy learner sync less than its healthy leader appends.
+func (s *simulation) isLearnerOverloaded(group metadata.Group, faultyID identity.NodeID) bool {
+	const minLagEntryCount = 100
+	if s.scenario.raftLimits.MaxInflightBytes == raft.DefaultLimits().MaxInflightBytes || group.Move.Add.NodeID == faultyID {
+		return false
+	}
+	return slices.ContainsFunc(s.listProcesses(), func(p *process) bool {
+		status, _ := p.Host.GetStatus(group.ID)
+		return p.Agent.GetNodeID() != faultyID && slices.ContainsFunc(p.Host.ListFollowers(group.ID), func(f raft.FollowerStatus) bool {
+			return !f.IsVoter && !f.IsCatchingUp && f.MatchIndex > 0 && f.MatchIndex+minLagEntryCount < status.LastPosition.Index
+		})
+	})
+}
+
 func findWrongVerdict(observers []*machine, faultyID identity.NodeID) error {
 	for _, m := range observers {
 		for node := range m.simulation.view.Nodes() {
-			// A node that has had no replica since the fault began may have no faulty link.
-			isObserved := node.ID != faultyID || m.simulation.view.CountReplicas(node.ID) > 0
+			// A node that shares no group may have no faulty link.
+			isShared := func(group metadata.Group) bool { return len(group.Voters) > 1 }
+			isObserved := node.ID != faultyID || slices.ContainsFunc(slices.Collect(m.simulation.view.GroupsOnNode(node.ID)), isShared)
 			if state := m.process.Health.GetState(node.ID); isObserved && state.IsInService() == (node.ID == faultyID) {
 				return fmt.Errorf("%s regards node %d as %v, and the faulty node is %d", m.hostName, node.ID, state, faultyID)
 			}
