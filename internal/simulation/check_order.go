@@ -133,7 +133,7 @@ func (s *simulation) checkRead(read *replica.Read, minIndex raft.Index) {
 
 // checkServedRecords reads the records in offsets from a replica of a running node.
 func (s *simulation) checkServedRecords(status *replica.Status, offsets partition.Offsets) {
-	r := s.replicas[status.ReplicaID]
+	r := s.findServingRecord(status)
 	if err := s.compareRecords(r, status.Machine.(*partition.Machine), offsets); err != nil {
 		reportViolation(checkOrder, "read offsets %+v from replica %v of group %d: %v", offsets, r.member, status.GroupID, err)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/raft"
+	"github.com/churnlog/churnlog/internal/replica"
 )
 
 // checkLineage is the guarantee that exactly one of a data directory and its copy remains the
@@ -84,6 +85,21 @@ func (s *simulation) selectRecord(m *machine, replicaID identity.ReplicaID) *rep
 	}
 	s.replicas[replicaID] = c.records[replicaID][slices.Index(c.machines[:], m)]
 	return s.replicas[replicaID]
+}
+
+// findServingRecord returns the record of the machine that status comes from.
+func (s *simulation) findServingRecord(status *replica.Status) *replicaRecord {
+	if c := s.copyPair; c != nil {
+		for _, m := range c.machines {
+			if !m.isRunning() {
+				continue
+			}
+			if own, _ := m.process.Host.GetStatus(status.GroupID); own.Machine == status.Machine {
+				return s.selectRecord(m, status.ReplicaID)
+			}
+		}
+	}
+	return s.replicas[status.ReplicaID]
 }
 
 // hasDurableEntry reports whether either machine has synced entry.
