@@ -83,9 +83,28 @@ func (r *reconciler) handleViewChange(delta *metadata.Delta) {
 	if r.durableView != nil && r.durableView.ClusterVersion != r.agent.GetView().ClusterVersion {
 		r.save.Schedule() // so that an earlier release refuses the data directory
 	}
+	if r.hasUnsavedAddress(delta) {
+		r.save.Schedule() // a restart on a new address may have no other way to find its peers
+	}
 	if delta == nil || !r.agent.IsReady() || r.isAffectedBy(delta) {
 		r.reconciliation.Schedule()
 	}
+}
+
+func (r *reconciler) hasUnsavedAddress(delta *metadata.Delta) bool {
+	if r.durableView == nil {
+		return false
+	}
+	nodes := r.agent.GetView().Nodes()
+	if delta != nil {
+		nodes = slices.Values(delta.Nodes)
+	}
+	for node := range nodes {
+		if stored, exists := r.durableView.GetNode(node.ID); exists && stored.Addresses.Peer != node.Addresses.Peer {
+			return true
+		}
+	}
+	return false
 }
 
 func (r *reconciler) isAffectedBy(delta *metadata.Delta) bool {

@@ -168,3 +168,22 @@ func TestMovedNodeUsesItsStoredAddressesIfItsJoinAddressesAreUseless(t *testing.
 		})
 	}
 }
+
+func TestNodeWithoutJoinAddressesMovesRightAfterItsPeers(t *testing.T) {
+	runWithFixture(t, 3, func(_ *testing.T, f *fixture) {
+		for _, node := range f.Nodes {
+			node.Kill()
+			node.HostName += "-moved"
+		}
+		setJoinAddresses(f.Nodes, f.Nodes...)
+		startNodes(f.Nodes...)
+		f.WaitUntilHealthy()
+		f.Simulator.RunFor(200 * time.Millisecond)
+
+		node := f.Nodes[0]
+		node.Kill()
+		node.HostName, node.Config.JoinAddresses = "moved-again", nil
+		node.Start()
+		f.WaitUntil("the node has a link", func() bool { return len(node.Agent.ListLinkedNodes()) > 0 })
+	})
+}
