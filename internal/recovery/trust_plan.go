@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/churnlog/churnlog/internal/identity"
+	"github.com/churnlog/churnlog/internal/raft"
 )
 
 // Plan says which replicas must be trusted so that groups elect leaders again.
@@ -20,7 +21,8 @@ type GroupPlan struct {
 	GroupID identity.GroupID
 	// Missing are the voters whose nodes did not answer.
 	Missing []identity.Member
-	// Trusted is empty if the voters that answered and have a log are no majority.
+	// Trusted is empty if the voters that answered and have a log are no majority, or if that
+	// majority would discard a committed entry.
 	Trusted []identity.Member
 }
 
@@ -72,11 +74,20 @@ func planGroup(replicas []Replica, hasAnswered func(identity.NodeID) bool) (plan
 		return GroupPlan{}, false
 	}
 	if !plan.completeMajority(configuration.Voters, replicas) ||
-		configuration.IsJoint() && !plan.completeMajority(configuration.OutgoingVoters, replicas) {
+		configuration.IsJoint() && !plan.completeMajority(configuration.OutgoingVoters, replicas) ||
+		!plan.keepsEntry(replicas[0].Log.Committed, replicas) {
 		plan.Trusted = nil
 		return plan, true
 	}
 	return plan, len(plan.Trusted) > 0
+}
+
+// keepsEntry reports whether a replica that counts toward a quorum has reached committed. Old disks
+// can be the majority of one half of a joint configuration, while only the other has the latest log.
+func (p *GroupPlan) keepsEntry(committed raft.Position, replicas []Replica) bool {
+	return slices.ContainsFunc(replicas, func(state Replica) bool {
+		return (!state.IsRecovering || slices.Contains(p.Trusted, state.Member)) && state.Log.Last.Compare(committed) >= 0
+	})
 }
 
 // completeMajority extends p.Trusted, in the order of replicas, until a majority of
