@@ -31,9 +31,15 @@ Two expectations were wrong:
 
 - Copies taken during moves do not always start by themselves. In 1 of 4 seeds two partitions stayed without a leader: an earlier copy can list a voter that a later
   one has deleted. A fork does not restart such groups automatically, because all replicas of a group may be missing. With `recover apply`, 60 of 60 seeds
-  kept every record. A node that joined during the backup never became ready in the fork in 2 of 40 seeds.
+  kept every record.
 - The first drill from the runbook never became healthy. A node is in maintenance while it is copied, so the newest view had a
   maintenance of two hours. A fork now ends all maintenances.
+
+A node that joined during the backup seemed to hang. It had been retired, because no other copy's view listed it. 200 seeds of that case found two faults, and 500 pass without them:
+
+- Two members took the newcomer's view while the controller started from an older one, and diverged for good. Only the founder's survey now fetches such a view.
+- `recover apply` trusted two old disks as the majority of a joint configuration, and they overwrote entries that the outgoing voter had committed.
+  Trusting that voter too would not help, since the two need no third vote. The group now restarts from the latest log.
 
 ## Copying a running node
 

@@ -155,6 +155,11 @@ func (w *watcher) applyChanges(s *subscription, response watchResponse) {
 		return
 	}
 	a.mergeSoftUpdate(response.Soft, s.sourceID)
+	if view := a.GetView(); view != nil && s.sourceID > view.LastNodeID && view.IsForking() {
+		// The fork may start its controller without that node, whose view would then diverge.
+		w.abandonSource(minDiscoveryDelay)
+		return
+	}
 	a.applyViewUpdate(response.View, func(err error) {
 		switch {
 		case !w.isCurrent(s):

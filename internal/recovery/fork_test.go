@@ -1,6 +1,7 @@
 package recovery_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -180,5 +181,40 @@ func TestForkAcceptsACopyThatTheOriginalClusterHasRetired(t *testing.T) {
 	fork.addForkedCopies("drill", removed)
 	fork.startFork()
 	require.False(t, slices.ContainsFunc(fork.Nodes, func(node *coretest.Node) bool { return node.IsRetired }))
+	fork.requireValues(f.groupIDs[0], "before")
+}
+
+// In seed 108 the members meet the newcomer, which has the newest view, while their controller
+// starts. In seed 122 the latest log of a partition ends in a joint configuration with it.
+func TestForkIncludesOrRetiresANodeThatJoinedDuringTheBackup(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{1, 2, 3, 4, 108, 122} {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { runForkWithNewcomer(t, seed) })
+	}
+}
+
+func runForkWithNewcomer(t *testing.T, seed uint64) {
+	f := newFixture(t, seed, shape{nodeCount: 3, partitionCount: 2, replicaCount: 3})
+	f.appendValue(f.Nodes, f.groupIDs[0], "before")
+	fork, earlyCount := f.newFork(), seed%4
+	fork.addForkedCopies("drill", f.Nodes[:earlyCount]...)
+	f.AddNode("newcomer").Start()
+	require.True(t, f.Simulator.RunUntil(coretest.Timeout, func() bool { return f.Nodes[3].Agent.GetNodeID() != 0 }))
+	f.Simulator.RunFor(time.Duration(f.Random.IntN(1<<f.Random.IntN(13))) * time.Millisecond)
+	fork.addForkedCopies("drill", f.Nodes[earlyCount:]...)
+
+	newcomer := fork.Nodes[3]
+	runOnEach(fork.Nodes[:3], (*coretest.Node).Start)
+	fork.Simulator.RunFor(time.Duration(f.Random.IntN(1<<f.Random.IntN(13))) * time.Millisecond)
+	newcomer.Start()
+	fork.waitForForkedController()
+	fork.WaitUntil("the newcomer is retired or has the history of the fork", func() bool {
+		return newcomer.IsRetired || newcomer.Agent.GetStoredHistory().RecoveryCount > 0
+	})
+	if newcomer.IsRetired {
+		replaceNodes(nodeList{newcomer})
+	}
+	require.Empty(t, fork.runRecovery(fork.Nodes[0]).LostNodeIDs)
+	fork.requireConvergence()
 	fork.requireValues(f.groupIDs[0], "before")
 }
