@@ -41,18 +41,21 @@ func (a *Agent) Submit(request controller.Request, done func(*metadata.View, err
 	scope, needsTicket := request.GetScope()
 	deadline := a.now().Add(linkCallTimeout)
 	call := fence.Call[viewUpdate]{
-		ReserveTicket: func(done func(fence.Ticket, error)) { callController(a, reserveMethod, scope, done) },
+		ReserveTicket: func(done func(fence.Ticket, error)) { callControllerOnce(a, reserveMethod, scope, done) },
 		IsAbandoned:   func() bool { return a.now().After(deadline) || request.IsAbandoned != nil && request.IsAbandoned() },
 		SendRequest: func(ticket fence.Ticket, done func(viewUpdate, error)) {
 			request.Ticket = ticket
-			callController(a, submitMethod, submission{Request: request, ViewVersion: a.getViewVersion()}, done)
+			callControllerOnce(a, submitMethod, submission{Request: request, ViewVersion: a.getViewVersion()}, done)
 		},
 	}
-	if needsTicket {
-		call.Start(a.newViewReceiver(done))
-	} else {
-		call.SendRequest(fence.Ticket{}, a.newViewReceiver(done))
-	}
+	// Each attempt reserves its own ticket, because the leader redeems it even if it then refuses the request.
+	retryControllerCall(a, func(done func(viewUpdate, error)) {
+		if needsTicket {
+			call.Start(done)
+		} else {
+			call.SendRequest(fence.Ticket{}, done)
+		}
+	}, a.newViewReceiver(done))
 }
 
 func (a *Agent) newViewReceiver(done func(*metadata.View, error)) func(viewUpdate, error) {
@@ -105,37 +108,45 @@ func (a *Agent) checkMember() error {
 	}
 }
 
-// callController invokes method on the controller leader. It repeats only attempts
-// that had no effect, for leaderSearchTimeout, and only if there was a leader
-// recently, so that a long outage delays no caller.
+// callController invokes method on the controller leader, with the retries of retryControllerCall.
 func callController[Request, Response any](
 	a *Agent, method transport.Method[Request, Response], request Request, done func(Response, error),
 ) {
-	var noResponse Response
+	retryControllerCall(a, func(done func(Response, error)) { callControllerOnce(a, method, request, done) }, done)
+}
+
+// retryControllerCall repeats only attempts that had no effect, for leaderSearchTimeout,
+// and only if there was a leader recently, so that a long outage delays no caller.
+func retryControllerCall[Response any](a *Agent, startAttempt func(done func(Response, error)), done func(Response, error)) {
 	if err := a.checkMember(); err != nil {
+		var noResponse Response
 		done(noResponse, err)
 		return
 	}
 	deadline := a.now().Add(leaderSearchTimeout)
-	var attempt func()
-	finishAttempt := func(response Response, err error) {
+	var finishAttempt func(Response, error)
+	finishAttempt = func(response Response, err error) {
 		hadNoEffect := errors.Is(err, errcode.ErrNotLeader) || errors.Is(err, errcode.ErrUnavailable)
 		if hadNoEffect && !a.isStopped && a.watcher.hasContact() && a.now().Before(deadline) {
-			a.config.Loop.PostAfter(leaderSearchInterval, attempt)
+			a.config.Loop.PostAfter(leaderSearchInterval, func() { startAttempt(finishAttempt) })
 			return
 		}
 		done(response, err)
 	}
-	attempt = func() {
-		a.RefreshLeaders([]identity.GroupID{identity.ControllerGroupID}, func() {
-			if leaderID := a.GetLeader(identity.ControllerGroupID).NodeID; leaderID != 0 && a.IsLive(leaderID) {
-				callLeader(a, method, leaderID, request, finishAttempt)
-			} else {
-				finishAttempt(noResponse, errNoControllerLeader)
-			}
-		})
-	}
-	attempt()
+	startAttempt(finishAttempt)
+}
+
+func callControllerOnce[Request, Response any](
+	a *Agent, method transport.Method[Request, Response], request Request, done func(Response, error),
+) {
+	a.RefreshLeaders([]identity.GroupID{identity.ControllerGroupID}, func() {
+		if leaderID := a.GetLeader(identity.ControllerGroupID).NodeID; leaderID != 0 && a.IsLive(leaderID) {
+			callLeader(a, method, leaderID, request, done)
+		} else {
+			var noResponse Response
+			done(noResponse, errNoControllerLeader)
+		}
+	})
 }
 
 // callMember invokes method once the link to nodeID is up. A silent node then costs

@@ -206,3 +206,22 @@ func TestTerminatedNodesDoNotPreventAgreedTime(t *testing.T) {
 	cluster.WaitUntil("the node knows the time", func() bool { return !restarted.Clock.GetAgreedTime().IsZero() })
 	require.WithinDuration(t, cluster.Simulator.Now(), restarted.Clock.GetAgreedTime(), time.Second)
 }
+
+func TestMaintenanceWithoutAgreedTimeIsRefusedWithItsCause(t *testing.T) {
+	c := coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: 3})
+	c.WaitUntilBalanced()
+	c.Nodes[1].SetWallOffset(wrongClockOffset)
+	for _, node := range c.Nodes {
+		node.Kill() // a running node would keep the last agreed time
+	}
+	c.Nodes[0].Start()
+	c.Nodes[1].Start()
+	c.Simulator.RunFor(time.Minute)
+
+	node, startedAt := c.Nodes[0], c.Nodes[0].Loop.Now()
+	_, err := coretest.Await(node, func(done func(*metadata.View, error)) {
+		node.Agent.Submit(controller.Request{StartMaintenance: &controller.StartMaintenance{NodeID: node.Agent.GetNodeID(), TTL: time.Hour}}, done)
+	})
+	require.ErrorContains(t, err, "no majority of the nodes' clocks agrees")
+	require.Less(t, node.Loop.Now().Sub(startedAt), time.Second)
+}
