@@ -136,7 +136,7 @@ func requireDocumentedMetrics(t *testing.T, page string) {
 	manual, err := os.ReadFile("../../docs/metrics.md")
 	require.NoError(t, err)
 	documented := listMetrics("(?m)^\\| `(churnlog_\\w+)[^|]*\\| (\\w+) \\|", string(manual))
-	// This one has a series only while a node is down, as in test/monitoring.
+	// These have series only while a node is down or unhealthy. See TestMemberMetricsNameUnreachableAndUnhealthyNodes.
 	exported := append(listMetrics(`(?m)^# TYPE (churnlog_\w+) (\w+)$`, page), "churnlog_cluster_unreachable_replicas gauge", "churnlog_cluster_node_problem gauge")
 	require.ElementsMatch(t, exported, documented, "list A has the exported metrics, and list B the rows of docs/metrics.md")
 }
