@@ -12,6 +12,7 @@ import (
 	"github.com/churnlog/churnlog/internal/errcode"
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/metadata"
+	"github.com/churnlog/churnlog/internal/raft"
 )
 
 const viewPath = coretest.DataDirectory + "/view"
@@ -249,7 +250,26 @@ func TestNodeWithSecondsOfDelayJoinsAndFollowsView(t *testing.T) {
 		})
 		require.Positive(t, node.Host.GetStats().ReplicaCount)
 		require.Less(t, waitForVersion(c, commitChange(t, c, topic)), 5*delay)
+
+		// The cluster status counts the replicas of a delayed node as missing, so the test asks their leaders.
+		nodeID := node.Agent.GetNodeID()
+		expectedCount := c.Nodes[0].Agent.GetView().CountReplicas(nodeID)
+		c.WaitUntil("the node has caught up", func() bool { return countHealthyVoters(c, nodeID) == expectedCount })
+		require.False(t, c.Simulator.RunUntil(10*delay, func() bool { return countHealthyVoters(c, nodeID) < expectedCount }))
 	})
+}
+
+// countHealthyVoters returns the number of groups whose leader has a reachable, caught-up voter on nodeID.
+func countHealthyVoters(c *coretest.Cluster, nodeID identity.NodeID) (voterCount int) {
+	isHealthyVoter := func(f raft.FollowerStatus) bool { return f.Member.NodeID == nodeID && f.IsVoter && f.IsHealthy }
+	for group := range c.Nodes[0].Agent.GetView().GroupsOnNode(nodeID) {
+		if slices.ContainsFunc(c.Nodes, func(leader *coretest.Node) bool {
+			return slices.ContainsFunc(leader.Host.ListFollowers(group.ID), isHealthyVoter)
+		}) {
+			voterCount++
+		}
+	}
+	return voterCount
 }
 
 func TestViewIsDurableBeforeReplicasChange(t *testing.T) {
