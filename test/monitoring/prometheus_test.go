@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -156,6 +157,14 @@ func TestPrometheusScrapesASecuredClusterAndAlerts(t *testing.T) {
 	selector := admin.NodeSelector{Name: node.Name}
 	p.waitForSeries(`sum(up) == 4 and max(churnlog_cluster_healthy) == 1 and count(churnlog_cluster_healthy) == 1`)
 	p.waitForSeries(`sum(churnlog_kafka_produce_duration_seconds_count) > 0`)
+
+	for range 3 { // that many link failures count as flapping
+		require.NoError(t, node.Signal(syscall.SIGSTOP))
+		p.waitForSeries(`churnlog_cluster_unreachable_replicas{node_name="host-4"}`)
+		require.NoError(t, node.Signal(syscall.SIGCONT))
+		p.waitForSeries(`churnlog_cluster_healthy == 1`)
+	}
+	p.waitForSeries(`ALERTS{alertname="ChurnlogNodeUnhealthy", alertstate="firing", node_name="host-4", problem="flapping"}`)
 
 	_, err := c.admin.StartMaintenance(c.ctx, selector, time.Hour, false)
 	require.NoError(t, err)
