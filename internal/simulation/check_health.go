@@ -100,7 +100,11 @@ func (s *simulation) checkLastingFault() {
 		settings.ReplicaCount = max(settings.ReplicaCount, minTolerantVoterCount)
 	}
 	s.waitUntil(checkHealth, s.operator.findPendingRequest)
-	s.waitUntil(checkHealth, func() error { return s.findBlockedWork(faultyID, drainedID) })
+	learners := learnerTracker{}
+	s.waitUntil(checkHealth, func() error {
+		learners.recordProgress(s.listProcesses(), s.view, s.getTime())
+		return s.findBlockedWork(faultyID, drainedID, learners)
+	})
 	s.waitUntil(checkHealth, func() error { return findWrongVerdict(others, faultyID) })
 	s.stopFaults()
 	s.checkConvergence()
@@ -113,11 +117,11 @@ func (o *operator) findPendingRequest() error {
 	return nil
 }
 
-func (s *simulation) findBlockedWork(faultyID, drainedID identity.NodeID) error {
+func (s *simulation) findBlockedWork(faultyID, drainedID identity.NodeID, learners learnerTracker) error {
 	hasMovableReplica := func(nodeID identity.NodeID) bool {
 		return slices.ContainsFunc(slices.Collect(s.view.GroupsOnNode(nodeID)), func(group metadata.Group) bool {
 			_, hasFaultyMember := group.FindMember(faultyID)
-			return (!hasFaultyMember || len(group.Voters) >= minTolerantVoterCount) && !s.isLearnerOverloaded(group, faultyID)
+			return (!hasFaultyMember || len(group.Voters) >= minTolerantVoterCount) && !s.isLearnerOverloaded(group, faultyID, learners)
 		})
 	}
 	switch {
@@ -134,7 +138,7 @@ func (s *simulation) findBlockedWork(faultyID, drainedID identity.NodeID) error 
 
 // isLearnerOverloaded reports whether the move of group waits for a reason other than the fault: the
 // scenario's small flow control window lets a healthy learner sync less than its healthy leader appends.
-func (s *simulation) isLearnerOverloaded(group metadata.Group, faultyID identity.NodeID) bool {
+func (s *simulation) isLearnerOverloaded(group metadata.Group, faultyID identity.NodeID, learners learnerTracker) bool {
 	const minLagEntryCount = 100
 	if s.scenario.raftLimits.MaxInflightBytes == raft.DefaultLimits().MaxInflightBytes || group.Move.Add.NodeID == faultyID {
 		return false
@@ -142,9 +146,45 @@ func (s *simulation) isLearnerOverloaded(group metadata.Group, faultyID identity
 	return slices.ContainsFunc(s.listProcesses(), func(p *process) bool {
 		status, _ := p.Host.GetStatus(group.ID)
 		return p.Agent.GetNodeID() != faultyID && slices.ContainsFunc(p.Host.ListFollowers(group.ID), func(f raft.FollowerStatus) bool {
-			return !f.IsVoter && !f.IsCatchingUp && f.MatchIndex > 0 && f.MatchIndex+minLagEntryCount < status.LastPosition.Index
+			return !f.IsVoter && !f.IsCatchingUp && f.MatchIndex+minLagEntryCount < status.LastPosition.Index &&
+				learners.isAdvancing(f.Member.ReplicaID, s.getTime())
 		})
 	})
+}
+
+// A learner advances if its match index has grown for minAdvanceDuration, with no gap over maxAdvanceGap.
+const (
+	minAdvanceDuration = 5 * time.Second
+	maxAdvanceGap      = time.Second
+)
+
+// learnerTracker distinguishes slow learners from stalled ones.
+type learnerTracker map[identity.ReplicaID]learnerProgress
+
+type learnerProgress struct {
+	matchIndex                 raft.Index
+	advancingSince, advancedAt time.Duration
+}
+
+func (t learnerTracker) recordProgress(processes []*process, view *metadata.View, now time.Duration) {
+	for _, p := range processes {
+		for group := range view.GroupsOnNode(p.Agent.GetNodeID()) {
+			for _, f := range p.Host.ListFollowers(group.ID) {
+				if progress := t[f.Member.ReplicaID]; !f.IsVoter && f.MatchIndex > progress.matchIndex {
+					if now-progress.advancedAt > maxAdvanceGap {
+						progress.advancingSince = now
+					}
+					progress.matchIndex, progress.advancedAt = f.MatchIndex, now
+					t[f.Member.ReplicaID] = progress
+				}
+			}
+		}
+	}
+}
+
+func (t learnerTracker) isAdvancing(replicaID identity.ReplicaID, now time.Duration) bool {
+	progress := t[replicaID]
+	return now-progress.advancedAt <= maxAdvanceGap && progress.advancedAt-progress.advancingSince >= minAdvanceDuration
 }
 
 func findWrongVerdict(observers []*machine, faultyID identity.NodeID) error {
