@@ -76,6 +76,8 @@ type simulation struct {
 	replicas  map[identity.ReplicaID]*replicaRecord
 	// hosts has the machine of every node that has had a replica.
 	hosts map[identity.NodeID]*machine
+	// lastUnreachableAt belongs to auditReachability.
+	lastUnreachableAt map[identity.NodeID]time.Duration
 
 	// Each of these is nil while there is none.
 	copyPair *copyPair
@@ -109,6 +111,8 @@ func Run(seed uint64, logOutput io.Writer) Result {
 		replicas:  map[identity.ReplicaID]*replicaRecord{},
 		hosts:     map[identity.NodeID]*machine{},
 		counts:    make([]uint64, len(counterNames)),
+
+		lastUnreachableAt: map[identity.NodeID]time.Duration{},
 	}
 	s.fabric.KeepAliveTimeout = convergenceTimeout / 2
 	violation := s.runPhases()
@@ -180,6 +184,7 @@ func (s *simulation) runFor(duration time.Duration) {
 			s.auditDurability()
 			s.auditMetadata()
 			s.auditClocks()
+			s.auditReachability()
 			s.auditDrill()
 			s.discardUninformedCopy()
 			s.limitIsolation()
