@@ -35,6 +35,7 @@ One random token per cold start of the controller was considered, but it cannot 
 | A lineage commit can change its row's version like any write. | A later seed: one address change became stale, and the others applied | It leaves the version alone. |
 | A `--join` list with only the node itself says nothing. | A drill of real processes with one join address, whose original was down | The list must be that of the parent lineage, and a copy sends a hello to its list before it probes its original. |
 | Only a peer with a known lineage may name a rival. | 1 of the 400 seeds: all nodes had rebooted, and the loser never exited | A pending node also believes a peer at its stored address. |
+| The higher rank always wins. | 1 of 21,187 seeds: a copy had stored its rank and lost its commit, so it got no link and never exited | It yields once that request has expired. |
 | Only an accepted peer may report a retirement. | 8 of 200 random disasters: a survivor had rebooted, and the lost nodes never stopped | A peer at its stored address may too. Any peer with a newer recovery would include a drill that a `--join` list names. |
 
 The same runs exposed an older fault. A drained node lost its view, took an outdated one from a peer, and re-created its deleted controller

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/churnlog/churnlog/internal/core/coretest"
+	"github.com/churnlog/churnlog/internal/storage"
 )
 
 const supersededReason = "another copy has since recovered"
@@ -185,5 +186,17 @@ func TestNodeWithoutJoinAddressesMovesRightAfterItsPeers(t *testing.T) {
 		node.HostName, node.Config.JoinAddresses = "moved-again", nil
 		node.Start()
 		f.WaitUntil("the node has a link", func() bool { return len(node.Agent.ListLinkedNodes()) > 0 })
+	})
+}
+
+func TestCopyWhoseCommitWasLostYieldsDespiteItsRank(t *testing.T) {
+	runWithFixture(t, 3, func(t *testing.T, f *fixture) {
+		duplicate := f.addCopy(f.Nodes[0])
+		duplicate.Start()
+		duplicate.Store.UpdateIdentity(func(stored *storage.Identity) { stored.Lineage.IsPending, stored.Lineage.Rank = false, 1000 }, func() {})
+		f.WaitUntil("the rank is stored", func() bool { return duplicate.Store.GetIdentity().Lineage.Rank != 0 })
+		duplicate.Kill()
+		duplicate.Start()
+		f.awaitRefusal("already running", duplicate)
 	})
 }

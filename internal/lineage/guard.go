@@ -29,6 +29,8 @@ const (
 	// yieldTime is how long a copy accepts no peer after one has reported a link to another
 	// process of its node. An original that the copy cannot reach has that time to reconnect.
 	yieldTime = 5 * time.Second
+	// commitTimeout exceeds the timeout of a call to the controller.
+	commitTimeout = 25 * time.Second
 )
 
 // Config holds the dependencies and settings of a Guard.
@@ -69,6 +71,8 @@ type Guard struct {
 	lastCommitVersion uint64
 
 	yieldDeadline time.Time
+	// commitDeadline is when no request of this process or its predecessor can still commit.
+	commitDeadline time.Time
 	// isHolding refuses all peers until the former address has been probed.
 	isHolding bool
 	// isAdvancing is set during the write or the commit that Advance has started.
@@ -79,7 +83,7 @@ type Guard struct {
 // NewGuard returns a Guard that is registered with the transport.
 func NewGuard(config Config) *Guard {
 	stored := config.Store.GetIdentity()
-	g := &Guard{config: config, id: stored.GetLineageID(), state: stored.Lineage}
+	g := &Guard{config: config, id: stored.GetLineageID(), state: stored.Lineage, commitDeadline: config.Loop.Now().Add(commitTimeout)}
 	g.rivals = newRivalProber(config.Loop, config.Transport.IdentifyProcess, g.compareWith, func() {
 		g.endHold()
 		g.Advance()
@@ -174,7 +178,7 @@ func (g *Guard) Advance() {
 			g.Advance()
 		})
 	case needsCommit:
-		g.isAdvancing = true
+		g.isAdvancing, g.commitDeadline = true, g.config.Loop.Now().Add(commitTimeout)
 		g.config.Commit(metadata.CommitLineage{NodeID: node.ID, LineageID: g.id, PreviousID: node.GetLineageID()},
 			func() { g.isAdvancing = false })
 	}
@@ -182,7 +186,7 @@ func (g *Guard) Advance() {
 
 // DescribeLineage implements transport.Guard.
 func (g *Guard) DescribeLineage() transport.Lineage {
-	lineage := transport.Lineage{ID: g.id, Rank: g.state.Rank, IsPending: g.state.IsPending, HasMoved: g.hasMoved}
+	lineage := transport.Lineage{ID: g.id, Rank: g.state.Rank, IsPending: g.state.IsPending, HasMoved: g.hasMoved, HasContact: g.config.HasContact()}
 	node, exists := g.findNode(g.getNodeID())
 	lineage.IsCommitted, lineage.Commit = exists && node.GetLineageID() == g.id, node.GetLastLineageCommit()
 	if lineage.IsCommitted && lineage.Commit.ViewVersion == 0 {
@@ -245,7 +249,11 @@ func (g *Guard) HandleReply(peer transport.Process, refusal error, knownAddress 
 func (g *Guard) compareWith(other transport.Process) {
 	stored := g.config.Store.GetIdentity()
 	isRival := other.ClusterID == stored.ClusterID && other.NodeID == stored.NodeID && other.BootID != g.config.BootID
-	if isRival && hasPrecedence(other, transport.Process{BootID: g.config.BootID, Lineage: g.DescribeLineage()}) {
+	own := transport.Process{BootID: g.config.BootID, Lineage: g.DescribeLineage()}
+	// The rank of a lineage whose commit was lost would otherwise keep it waiting for a link.
+	hasLostCommit := !own.Lineage.IsCommitted && other.Lineage.IsCommitted && other.Lineage.HasContact &&
+		g.config.Loop.Now().After(g.commitDeadline)
+	if isRival && (hasPrecedence(other, own) || hasLostCommit) {
 		g.refuse(fmt.Sprintf("another process of node ID %d was already running at %s", stored.NodeID, other.PeerAddress))
 	}
 }

@@ -16,9 +16,10 @@ type Lineage struct {
 	Commit identity.LineageCommit `cbor:"3,keyasint,omitzero"`
 
 	// These decide between two processes of one node.
-	Rank      uint64 `cbor:"4,keyasint,omitempty"`
-	IsPending bool   `cbor:"5,keyasint,omitempty"`
-	HasMoved  bool   `cbor:"6,keyasint,omitempty"`
+	Rank       uint64 `cbor:"4,keyasint,omitempty"`
+	IsPending  bool   `cbor:"5,keyasint,omitempty"`
+	HasMoved   bool   `cbor:"6,keyasint,omitempty"`
+	HasContact bool   `cbor:"7,keyasint,omitempty"`
 }
 
 // Process describes the sender of a hello.
