@@ -38,6 +38,7 @@ overloaded, so these are upper bounds.
 | Moves to any failed node should be aborted. | A node that joined with 2 s of delay received no replica, although a re-added node must catch up. | Such a move is aborted only if it blocks another machine. |
 | A failed leader always has a successor. | In 16 of 6,445 simulator seeds a move never finished. In 13, the only voter that the leader reached was the one that was leaving. In 3, a sole replica had moved onto the node, which nothing can repair. | A leaving voter may succeed a failed leader. |
 | A leader that steps down loses the next election. | In 2 of 7,929 seeds the delay had ended before the state did. The controller leader won again each second, and each term restarted its recovery time. | It steps down only while its links are still delayed. |
+| A leader may step down once a quorum of followers has caught up. | In 1 of 21,187 seeds one of two followers could never catch up over the delayed link: match index 98, last index 272. The delayed node led for the whole minute. | A follower only has to be able to vote. It catches up from the next leader. |
 | An onset time only filters noise. | On real processes, links that failed for 2 s of every 3 s never reached it, and an idle partition went from term 2 to 28. | Nodes count reconnections, and report `flapping`. |
 | A node that returns is healthy. | Sudden delay breaks the links first, so the node is down, and then would be a target until its verdict. Found by reasoning. | It returns as `unverified`. |
 

@@ -72,9 +72,10 @@ func (f *follower) isResponsive() bool {
 	return f.bootID != 0 && f.unansweredCount < maxUnansweredCount
 }
 
-func (f *follower) isHealthy() bool {
-	return f.isResponsive() && f.hasReachedTail && f.proof == proofComplete
-}
+// canVote reports whether f would answer a candidate, with a vote that counts toward a majority.
+func (f *follower) canVote() bool { return f.isResponsive() && f.proof == proofComplete }
+
+func (f *follower) isHealthy() bool { return f.canVote() && f.hasReachedTail }
 
 // rewindTo continues replication after index and makes rejections of earlier appends obsolete.
 func (s *session) rewindTo(index Index) {

@@ -36,13 +36,13 @@ func (g *Group) TransferLeadership(target identity.ReplicaID, roundTripTime time
 	return true
 }
 
-// Resign makes a leader step down, if its healthy followers are a quorum without it. Its
-// pre-vote tells them so. Unlike a transfer this waits for no follower, but it leaves the group
+// Resign makes a leader step down, if its followers can elect another without it. Its pre-vote
+// tells them so. Unlike a transfer this waits for no follower to catch up, but it leaves the group
 // without a leader for one message delay, and may discard uncommitted entries.
 func (g *Group) Resign(now time.Time) bool {
 	canBeReplaced := g.leadership != nil && hasQuorum(g.getConfiguration(), func(replicaID identity.ReplicaID) (bool, diskProof) {
 		f := g.leadership.findFollower(replicaID)
-		return f != nil && f.isHealthy(), proofComplete
+		return f != nil && f.canVote(), proofComplete
 	})
 	if canBeReplaced {
 		g.stepDown(now)

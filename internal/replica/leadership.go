@@ -97,12 +97,12 @@ func (r *replica) transferMisplacedLeadership(now time.Time) {
 		r.host.timers.schedule(r, r.leadership.earliestYieldAt)
 		return
 	}
-	successor := r.chooseSuccessor()
-	if successor.IsZero() {
+	// A transfer waits for the whole log, which a delayed node may append faster than it can replicate.
+	if r.isQuorumDelayed(now) && r.hasBetterCandidate() && r.group.Resign(now) {
 		return
 	}
-	// A transfer waits for the whole log, which a delayed node may append faster than it can replicate.
-	if r.isQuorumDelayed(now) && !r.host.getHealth(successor.NodeID).IsFailed() && r.group.Resign(now) {
+	successor := r.chooseSuccessor()
+	if successor.IsZero() {
 		return
 	}
 	if r.group.TransferLeadership(successor.ReplicaID, r.host.config.Health.GetRoundTripTime(successor.NodeID, now), now) {
@@ -114,14 +114,11 @@ func (r *replica) transferMisplacedLeadership(now time.Time) {
 // chooseSuccessor returns one of the best voters that can lead, or zero if there is none
 // or the leader is as good and need not yield.
 func (r *replica) chooseSuccessor() identity.Member {
-	minRank := 0
-	if !r.mustYield() {
-		minRank = r.rankLeader(r.host.nodeID) + 1
-	}
+	minRank := r.getMinSuccessorRank()
 	var candidates []identity.Member
 	for follower := range r.group.Followers() {
 		rank := r.rankLeader(follower.Member.NodeID)
-		if rank < minRank || !r.canLead(follower) {
+		if rank < minRank || !follower.IsHealthy || !r.canLead(follower) {
 			continue
 		}
 		if rank > minRank {
@@ -134,6 +131,25 @@ func (r *replica) chooseSuccessor() identity.Member {
 	}
 	// A random choice spreads the groups of this node over its peers.
 	return candidates[r.host.config.Random.IntN(len(candidates))]
+}
+
+// hasBetterCandidate reports whether a voter that has not failed should lead, however far its log lags.
+func (r *replica) hasBetterCandidate() bool {
+	minRank := r.getMinSuccessorRank()
+	for follower := range r.group.Followers() {
+		nodeID := follower.Member.NodeID
+		if r.host.isReachable(nodeID) && !r.host.getHealth(nodeID).IsFailed() && r.rankLeader(nodeID) >= minRank && r.canLead(follower) {
+			return true
+		}
+	}
+	return false
+}
+
+func (r *replica) getMinSuccessorRank() int {
+	if r.mustYield() {
+		return 0
+	}
+	return r.rankLeader(r.host.nodeID) + 1
 }
 
 // rankLeader orders this node and its peers: by free disk space, without which a leader
@@ -159,7 +175,7 @@ func (r *replica) rankLeader(nodeID identity.NodeID) int {
 
 func (r *replica) canLead(follower raft.FollowerStatus) bool {
 	p := r.host.peers[follower.Member.NodeID]
-	return follower.IsVoter && follower.IsHealthy && r.canAdvanceMove(follower.Member) && p != nil && !p.declinesLeadership &&
+	return follower.IsVoter && r.canAdvanceMove(follower.Member) && p != nil && !p.declinesLeadership &&
 		!r.isWithholdingFrom(follower.Member.NodeID)
 }
 

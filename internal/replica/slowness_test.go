@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -73,9 +74,9 @@ func TestSecondSlowNodeOfFiveKeepsItsLeaders(t *testing.T) {
 	workload.Finish()
 }
 
-func TestDelayedLeaderHandsOverDespiteAGrowingBacklog(t *testing.T) {
-	t.Parallel()
-	limits := raft.DefaultLimits()
+// newSmallWindowFixture returns a group whose leader sends each follower one entry per round trip.
+func newSmallWindowFixture(t *testing.T, limits *raft.Limits) *fixture {
+	t.Helper()
 	limits.MaxMessageBytes, limits.MaxInflightBytes = 1, 1
 	f := &fixture{Cluster: coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: 3, Configure: func(config *core.Config) {
 		config.Instrumentation.RaftLimits = limits
@@ -83,13 +84,39 @@ func TestDelayedLeaderHandsOverDespiteAGrowingBacklog(t *testing.T) {
 	f.groupID = f.CreateTopic("events", 1, metadata.TopicSettings{ReplicaCount: 3}).Groups[0]
 	f.WaitUntilBalanced()
 	f.leader = f.WaitForLeader(f.groupID)
-	f.leader.SetDelay(600 * time.Millisecond)
+	return f
+}
+
+func (f *fixture) appendUntilLeaderChanges() {
 	f.WaitUntil("another node leads", func() bool {
 		f.startAppend(f.leader, "value", nil)
 		f.Simulator.RunFor(100 * time.Millisecond)
 		leader := f.FindLeader(f.groupID)
 		return leader != nil && leader != f.leader
 	})
+}
+
+func TestDelayedLeaderHandsOverDespiteAGrowingBacklog(t *testing.T) {
+	t.Parallel()
+	f := newSmallWindowFixture(t, raft.DefaultLimits())
+	f.leader.SetDelay(600 * time.Millisecond)
+	f.appendUntilLeaderChanges()
+}
+
+func TestDelayedLeaderResignsAlthoughAFollowerNeverCatchesUp(t *testing.T) {
+	t.Parallel()
+	limits := raft.DefaultLimits()
+	limits.MaxLagBytes = 1024
+	f := newSmallWindowFixture(t, limits)
+	lagging := f.Nodes[(slices.Index(f.Nodes, f.leader)+1)%len(f.Nodes)]
+	lagging.CutOffExceptFrom()
+	for range 500 {
+		require.NoError(t, f.waitForOutcome(f.startAppend(f.leader, "value", nil)))
+	}
+	f.WaitUntil("the link is down", func() bool { return f.leader.Transport.GetBootID(lagging.Agent.GetNodeID()) == 0 })
+	f.Fabric.Heal()
+	f.leader.SetDelay(600 * time.Millisecond)
+	f.appendUntilLeaderChanges()
 }
 
 func TestNodeWithSlowDiskHandsOver(t *testing.T) {
