@@ -1,5 +1,17 @@
 package simulation
 
+import "time"
+
+// scheduleNetworkRepair calls repair after duration, unless stopFaults has healed the network
+// by then. A later call would end the fault of checkLastingFault.
+func (s *simulation) scheduleNetworkRepair(duration time.Duration, repair func()) {
+	s.simulator.Schedule(duration, func() {
+		if s.isInjectingFaults {
+			repair()
+		}
+	})
+}
+
 // blockRoutes blocks the selected directions between machines for a random time.
 func (s *simulation) blockRoutes(isBlocked func(from, to *machine) bool) {
 	// The longer of two draws usually exceeds the transport's silence timeout.
@@ -8,7 +20,7 @@ func (s *simulation) blockRoutes(isBlocked func(from, to *machine) bool) {
 		for _, to := range s.machines {
 			if fromName, toName := from.hostName, to.hostName; from != to && isBlocked(from, to) {
 				s.fabric.Block(fromName, toName)
-				s.simulator.Schedule(duration, func() { s.fabric.Unblock(fromName, toName) })
+				s.scheduleNetworkRepair(duration, func() { s.fabric.Unblock(fromName, toName) })
 			}
 		}
 	}
@@ -56,7 +68,7 @@ func injectSlowRoutes(m *machine, record func()) {
 			from, to = to, from
 		}
 		s.fabric.SetDelay(from, to, delay)
-		s.simulator.Schedule(duration, func() { s.fabric.SetDelay(from, to, 0) })
+		s.scheduleNetworkRepair(duration, func() { s.fabric.SetDelay(from, to, 0) })
 	}
 }
 

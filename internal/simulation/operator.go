@@ -78,15 +78,17 @@ func (o *operator) runStep() {
 }
 
 func (o *operator) sendRequest() {
-	p, request := chooseOne(o.random, o.listProcesses()...), *o.request
+	p, request := chooseOne(o.random, o.listProcesses()...), o.request
 	if o.server = p; p == nil {
 		return
 	}
 	o.attemptCount++
 	p.postTask(func() {
-		p.Agent.Submit(request, func(_ *metadata.View, err error) {
-			o.server = nil
-			if !errcode.IsRetryable(err) || (createsGroups(request) || request.StartMaintenance != nil) && o.attemptCount >= maxWaitingAttempts {
+		p.Agent.Submit(*request, func(_ *metadata.View, err error) {
+			if o.server = nil; o.request != request {
+				return // checkLastingFault has replaced the request
+			}
+			if !errcode.IsRetryable(err) || (createsGroups(*request) || request.StartMaintenance != nil) && o.attemptCount >= maxWaitingAttempts {
 				o.request, o.attemptCount = nil, 0
 			}
 		})
