@@ -187,6 +187,7 @@ func (g *Guard) Advance() {
 // DescribeLineage implements transport.Guard.
 func (g *Guard) DescribeLineage() transport.Lineage {
 	lineage := transport.Lineage{ID: g.id, Rank: g.state.Rank, IsPending: g.state.IsPending, HasMoved: g.hasMoved, HasContact: g.config.HasContact()}
+	lineage.IsRefused = g.isRefused // it answers probes until the refusal is durable
 	node, exists := g.findNode(g.getNodeID())
 	lineage.IsCommitted, lineage.Commit = exists && node.GetLineageID() == g.id, node.GetLastLineageCommit()
 	if lineage.IsCommitted && lineage.Commit.ViewVersion == 0 {
@@ -248,7 +249,7 @@ func (g *Guard) HandleReply(peer transport.Process, refusal error, knownAddress 
 // compareWith yields to a process of the same node that takes precedence.
 func (g *Guard) compareWith(other transport.Process) {
 	stored := g.config.Store.GetIdentity()
-	isRival := other.ClusterID == stored.ClusterID && other.NodeID == stored.NodeID && other.BootID != g.config.BootID
+	isRival := other.ClusterID == stored.ClusterID && other.NodeID == stored.NodeID && other.BootID != g.config.BootID && !other.Lineage.IsRefused
 	own := transport.Process{BootID: g.config.BootID, Lineage: g.DescribeLineage()}
 	// The rank of a lineage whose commit was lost would otherwise keep it waiting for a link.
 	hasLostCommit := !own.Lineage.IsCommitted && other.Lineage.IsCommitted && other.Lineage.HasContact &&

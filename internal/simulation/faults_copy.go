@@ -138,6 +138,13 @@ func (s *simulation) endCopyPair(discarded *machine) {
 	s.copyPair, s.hosts[c.nodeID] = nil, survivor
 }
 
+// markCopyAsRetired precedes a join of m under a new NodeID. Its copy keeps the join token and the retired ID.
+func (m *machine) markCopyAsRetired() {
+	if c := m.simulation.copyPair; c.includes(m) {
+		c.machines[1-slices.Index(c.machines[:], m)].hasRetiredImage = true
+	}
+}
+
 // handleRefusal follows the exit of a process whose data directory is refused.
 func (m *machine) handleRefusal(err error) {
 	s := m.simulation

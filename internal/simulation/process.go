@@ -158,6 +158,7 @@ func (p *process) handleFailure(err error) {
 	}
 	if errors.Is(err, cluster.ErrMustRejoin) {
 		p.machine.simulation.addCount(countRejoin)
+		p.machine.markCopyAsRetired()
 		if nodeID := p.Agent.GetNodeID(); !p.machine.simulation.view.IsNodeRetired(nodeID) {
 			reportViolation(checkMembership, "%s discarded node ID %d, which is not retired", p.machine.hostName, nodeID)
 		}

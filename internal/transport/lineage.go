@@ -19,6 +19,7 @@ type Lineage struct {
 	Rank       uint64 `cbor:"4,keyasint,omitempty"`
 	IsPending  bool   `cbor:"5,keyasint,omitempty"`
 	HasMoved   bool   `cbor:"6,keyasint,omitempty"`
+	IsRefused  bool   `cbor:"8,keyasint,omitempty"`
 	HasContact bool   `cbor:"7,keyasint,omitempty"`
 }
 
