@@ -138,10 +138,10 @@ func (s *simulation) endCopyPair(discarded *machine) {
 	s.copyPair, s.hosts[c.nodeID] = nil, survivor
 }
 
-// markCopyAsRetired precedes a join of m under a new NodeID. Its copy keeps the join token and the retired ID.
-func (m *machine) markCopyAsRetired() {
+// discardRetiredCopy precedes a join of m under a new NodeID. Its copy would keep the join token, by which the checks find a node.
+func (m *machine) discardRetiredCopy() {
 	if c := m.simulation.copyPair; c.includes(m) {
-		c.machines[1-slices.Index(c.machines[:], m)].hasRetiredImage = true
+		m.simulation.discardMachine(c.machines[1-slices.Index(c.machines[:], m)])
 	}
 }
 

@@ -158,7 +158,7 @@ func (p *process) handleFailure(err error) {
 	}
 	if errors.Is(err, cluster.ErrMustRejoin) {
 		p.machine.simulation.addCount(countRejoin)
-		p.machine.markCopyAsRetired()
+		p.machine.discardRetiredCopy()
 		if nodeID := p.Agent.GetNodeID(); !p.machine.simulation.view.IsNodeRetired(nodeID) {
 			reportViolation(checkMembership, "%s discarded node ID %d, which is not retired", p.machine.hostName, nodeID)
 		}
