@@ -4,20 +4,20 @@ import (
 	"net/http"
 	"net/http/pprof"
 
-	"github.com/churnlog/churnlog/internal/auth"
+	"github.com/churnlog/churnlog/internal/account"
 	"github.com/churnlog/churnlog/internal/dashboard"
 )
 
 // listRoutes returns the handler of each pattern, by the role that the route requires on
 // a secured cluster.
-func (s *server) listRoutes() map[auth.Role]map[string]http.HandlerFunc {
-	return map[auth.Role]map[string]http.HandlerFunc{
-		auth.RoleNone: {
+func (s *server) listRoutes() map[account.Role]map[string]http.HandlerFunc {
+	return map[account.Role]map[string]http.HandlerFunc{
+		account.RoleNone: {
 			"GET /healthz":       serveJSON(getLiveness),
 			"GET /readyz":        serveJSON(s.getReadiness),
 			"GET /readyz/voters": serveJSON(s.getVoterReadiness),
 		},
-		auth.RoleMonitor: {
+		account.RoleMonitor: {
 			"GET /{$}":                 dashboard.ServePage,
 			"GET /assets/{name}":       dashboard.ServeAsset,
 			"GET /dashboard/overview":  serveDocument(s, s.collectOverview),
@@ -42,7 +42,7 @@ func (s *server) listRoutes() map[auth.Role]map[string]http.HandlerFunc {
 			"GET /v1/consumer-groups":           serveJSON(s.listConsumerGroups),
 			"GET /v1/consumer-groups/{name...}": serveJSON(s.getConsumerGroup),
 		},
-		auth.RoleAdmin: {
+		account.RoleAdmin: {
 			"GET /debug/pprof/":        pprof.Index,
 			"GET /debug/pprof/cmdline": pprof.Cmdline,
 			"GET /debug/pprof/profile": pprof.Profile,

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/churnlog/churnlog/internal/account"
 	"github.com/churnlog/churnlog/internal/auth"
 	"github.com/churnlog/churnlog/internal/cluster"
 	"github.com/churnlog/churnlog/internal/controller"
@@ -80,7 +81,7 @@ func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		return
 	}
 	if !s.hasRoute(request, request.Method) {
-		s.requireRole(auth.RoleMonitor, s.refuseRoute)(writer, request)
+		s.requireRole(account.RoleMonitor, s.refuseRoute)(writer, request)
 		return
 	}
 	request.Body = http.MaxBytesReader(writer, request.Body, maxRequestBytes)

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net/http"
 
+	"github.com/churnlog/churnlog/internal/account"
 	"github.com/churnlog/churnlog/internal/auth"
 	"github.com/churnlog/churnlog/internal/errcode"
 	"github.com/churnlog/churnlog/internal/logging"
@@ -22,14 +23,14 @@ var errCredentialsRequired = errcode.New("credentials_required", "the route requ
 type principalKey struct{}
 
 // requireRole returns a handler that passes only the requests of clients with minRole to handler.
-func (s *server) requireRole(minRole auth.Role, handler http.HandlerFunc) http.HandlerFunc {
+func (s *server) requireRole(minRole account.Role, handler http.HandlerFunc) http.HandlerFunc {
 	if s.Authenticator == nil {
 		return handler
 	}
 	return func(writer http.ResponseWriter, request *http.Request) {
 		// The listener soon closes a connection that has not authenticated, so its client must not reuse it.
 		writer.Header().Set("Connection", "close")
-		if minRole == auth.RoleNone {
+		if minRole == account.RoleNone {
 			handler(writer, request)
 			return
 		}

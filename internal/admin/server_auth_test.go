@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/churnlog/churnlog/internal/account"
 	"github.com/churnlog/churnlog/internal/admin"
 	"github.com/churnlog/churnlog/internal/auth"
 	"github.com/churnlog/churnlog/internal/auth/authtest"
@@ -16,9 +17,9 @@ import (
 
 func TestOnlyProbesAreOpenAndOnlyAdminMakesChanges(t *testing.T) {
 	for pattern, role := range admin.ListRouteRoles() {
-		require.Equal(t, pattern == "GET /healthz" || pattern == "GET /readyz" || pattern == "GET /readyz/voters", role == auth.RoleNone, pattern)
+		require.Equal(t, pattern == "GET /healthz" || pattern == "GET /readyz" || pattern == "GET /readyz/voters", role == account.RoleNone, pattern)
 		if !strings.HasPrefix(pattern, "GET ") || strings.Contains(pattern, "/debug/") || strings.Contains(pattern, "/users") {
-			require.Equal(t, auth.RoleAdmin, role, pattern)
+			require.Equal(t, account.RoleAdmin, role, pattern)
 		}
 	}
 }
@@ -26,7 +27,7 @@ func TestOnlyProbesAreOpenAndOnlyAdminMakesChanges(t *testing.T) {
 func TestEveryRouteChecksCredentialsAndRole(t *testing.T) {
 	t.Parallel()
 	ctx, n := nodetest.NewContext(t), nodetest.StartSecuredCluster(t, 1)[0]
-	for _, role := range auth.UserRoles {
+	for _, role := range account.UserRoles {
 		_, err := n.NewClient().CreateUser(ctx, admin.CreateUserRequest{Name: role.String(), Role: role.String(), Password: authtest.Password})
 		require.NoError(t, err)
 	}
@@ -52,16 +53,16 @@ func TestEveryRouteChecksCredentialsAndRole(t *testing.T) {
 	}
 
 	roles := admin.ListRouteRoles()
-	roles["GET /absent"], roles["PUT /healthz"], roles["GET /debug/pprof/heap"] = auth.RoleMonitor, auth.RoleMonitor, auth.RoleAdmin
+	roles["GET /absent"], roles["PUT /healthz"], roles["GET /debug/pprof/heap"] = account.RoleMonitor, account.RoleMonitor, account.RoleAdmin
 	for pattern, minRole := range roles {
-		if minRole == auth.RoleNone {
+		if minRole == account.RoleNone {
 			require.Equal(t, http.StatusOK, getStatus(pattern, "", ""), pattern)
 			continue
 		}
 		for userName, password := range map[string]string{"": "", "admin": "wrong password", "absent": authtest.Password, foreignName: foreignPassword} {
 			require.Equal(t, http.StatusUnauthorized, getStatus(pattern, userName, password), "%s as %q", pattern, userName)
 		}
-		for _, role := range auth.UserRoles {
+		for _, role := range account.UserRoles {
 			status := getStatus(pattern, role.String(), authtest.Password)
 			require.NotEqual(t, http.StatusUnauthorized, status, "%s as %s", pattern, role)
 			require.Equal(t, !role.Includes(minRole), status == http.StatusForbidden, "%s as %s", pattern, role)

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/churnlog/churnlog/internal/account"
 	"github.com/churnlog/churnlog/internal/auth"
 	"github.com/churnlog/churnlog/internal/controller"
 	"github.com/churnlog/churnlog/internal/errcode"
@@ -36,7 +37,7 @@ type CreateUserRequest struct {
 	Password string `json:"password"`
 }
 
-func describeUser(user auth.User) User {
+func describeUser(user account.User) User {
 	return User{Name: user.Name, Role: user.Role.String(), Version: user.Version}
 }
 
@@ -61,7 +62,7 @@ func (s *server) createUser(request *http.Request) (User, error) {
 		return User{}, err
 	}
 	creation := &metadata.CreateUser{Name: body.Name}
-	if creation.Role, err = auth.ParseRole(body.Role); err != nil {
+	if creation.Role, err = account.ParseRole(body.Role); err != nil {
 		return User{}, err
 	}
 	view, err := s.syncView(request.Context())

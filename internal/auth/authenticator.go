@@ -13,6 +13,7 @@ import (
 	"github.com/xdg-go/scram"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/churnlog/churnlog/internal/account"
 	"github.com/churnlog/churnlog/internal/errcode"
 	"github.com/churnlog/churnlog/internal/identity"
 )
@@ -38,7 +39,7 @@ var (
 type Directory interface {
 	// GetClusterID returns the ID from which salts derive, or the zero ID while the node has no metadata.
 	GetClusterID() identity.ClusterID
-	GetUser(name string) (User, bool)
+	GetUser(name string) (account.User, bool)
 	// SyncUsers returns once the copy includes every change that was committed before the call.
 	SyncUsers(ctx context.Context) error
 }
@@ -46,7 +47,7 @@ type Directory interface {
 // Principal is an authenticated user, or a holder of the secret.
 type Principal struct {
 	Name string
-	Role Role
+	Role account.Role
 
 	userVersion uint64
 	secretID    string // empty for a user
@@ -54,7 +55,7 @@ type Principal struct {
 
 // CheckRole returns an error that wraps ErrPermissionDenied unless p has minRole, which
 // action requires.
-func (p Principal) CheckRole(minRole Role, action string) error {
+func (p Principal) CheckRole(minRole account.Role, action string) error {
 	if !p.Role.Includes(minRole) {
 		return fmt.Errorf("%w: %s requires the role %s, and user %q has the role %s", ErrPermissionDenied, action, minRole, p.Name, p.Role)
 	}
@@ -93,11 +94,11 @@ func (a *Authenticator) IsRevoked(principal Principal) bool {
 // correct password costs a key derivation.
 func (a *Authenticator) CheckPassword(ctx context.Context, userName, password string) (Principal, error) {
 	if userName != secretUserName {
-		return a.checkUser(ctx, userName, func(ctx context.Context, user User) bool { return a.matchPassword(ctx, user, password) })
+		return a.checkUser(ctx, userName, func(ctx context.Context, user account.User) bool { return a.matchPassword(ctx, user, password) })
 	}
 	for _, accepted := range a.keys.current.Load().authorities {
 		if hmac.Equal([]byte(password), []byte(accepted.password)) {
-			return Principal{Name: secretUserName, Role: RoleAdmin, secretID: accepted.id}, nil
+			return Principal{Name: secretUserName, Role: account.RoleAdmin, secretID: accepted.id}, nil
 		}
 	}
 	return Principal{}, ErrInvalidCredentials
@@ -106,7 +107,7 @@ func (a *Authenticator) CheckPassword(ctx context.Context, userName, password st
 // checkUser asks the controller only before a refusal, so logins continue without it,
 // and a new user works through any node at once. An unknown user takes the same steps as
 // a wrong password, with zero verifiers.
-func (a *Authenticator) checkUser(ctx context.Context, name string, isMatch func(context.Context, User) bool) (Principal, error) {
+func (a *Authenticator) checkUser(ctx context.Context, name string, isMatch func(context.Context, account.User) bool) (Principal, error) {
 	ctx, cancel := context.WithTimeout(ctx, loginTimeout)
 	defer cancel()
 	user, _ := a.directory.GetUser(name)
@@ -125,7 +126,7 @@ func (a *Authenticator) checkUser(ctx context.Context, name string, isMatch func
 	return Principal{Name: user.Name, Role: user.Role, userVersion: user.Version}, nil
 }
 
-func (a *Authenticator) matchPassword(ctx context.Context, user User, password string) bool {
+func (a *Authenticator) matchPassword(ctx context.Context, user account.User, password string) bool {
 	digest := a.passwords.computeDigest(user, password)
 	if a.passwords.contains(digest) {
 		return true
@@ -155,7 +156,7 @@ type passwordCache struct {
 	digests map[passwordDigest]struct{}
 }
 
-func (c *passwordCache) computeDigest(user User, password string) passwordDigest {
+func (c *passwordCache) computeDigest(user account.User, password string) passwordDigest {
 	hash := hmac.New(sha256.New, c.key)
 	hash.Write(user.Verifiers.SHA256[:])
 	hash.Write([]byte(password))

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/xdg-go/scram"
 
+	"github.com/churnlog/churnlog/internal/account"
 	"github.com/churnlog/churnlog/internal/auth"
 	"github.com/churnlog/churnlog/internal/auth/authtest"
 	"github.com/churnlog/churnlog/internal/errcode"
@@ -47,35 +48,35 @@ func TestEveryMechanismFollowsChangesOfUsers(t *testing.T) {
 	for _, mechanism := range auth.ListMechanisms() {
 		t.Run(mechanism, func(t *testing.T) {
 			authenticator, directory := newAuthenticator(t)
-			requireLogin := func(userName, password string, expectedRole auth.Role, expectedErr error) auth.Principal {
+			requireLogin := func(userName, password string, expectedRole account.Role, expectedErr error) auth.Principal {
 				t.Helper()
 				principal, err := runExchange(t, authenticator, mechanism, userName, password)
 				require.Equal(t, expectedErr, err)
 				require.Equal(t, expectedRole, principal.Role)
 				return principal
 			}
-			first := requireLogin("write", authtest.Password, auth.RoleWrite, nil)
+			first := requireLogin("write", authtest.Password, account.RoleWrite, nil)
 			require.False(t, authenticator.IsRevoked(first))
-			requireLogin("write", "wrong password", auth.RoleNone, auth.ErrInvalidCredentials)
+			requireLogin("write", "wrong password", account.RoleNone, auth.ErrInvalidCredentials)
 			for _, userName := range []string{"absent", "Write", "__secret"} {
-				requireLogin(userName, authtest.Password, auth.RoleNone, auth.ErrInvalidCredentials)
-				requireLogin(userName, "", auth.RoleNone, auth.ErrInvalidCredentials)
+				requireLogin(userName, authtest.Password, account.RoleNone, auth.ErrInvalidCredentials)
+				requireLogin(userName, "", account.RoleNone, auth.ErrInvalidCredentials)
 			}
 
-			directory.PutUser("new", auth.RoleRead, "new password")
+			directory.PutUser("new", account.RoleRead, "new password")
 			directory.SetSyncError(errcode.ErrUnavailable)
-			requireLogin("admin", authtest.Password, auth.RoleAdmin, nil)
-			requireLogin("admin", "wrong password", auth.RoleNone, auth.ErrUnconfirmedCredentials)
-			requireLogin("new", "new password", auth.RoleNone, auth.ErrUnconfirmedCredentials)
+			requireLogin("admin", authtest.Password, account.RoleAdmin, nil)
+			requireLogin("admin", "wrong password", account.RoleNone, auth.ErrUnconfirmedCredentials)
+			requireLogin("new", "new password", account.RoleNone, auth.ErrUnconfirmedCredentials)
 			directory.SetSyncError(nil)
-			requireLogin("new", "new password", auth.RoleRead, nil)
+			requireLogin("new", "new password", account.RoleRead, nil)
 
-			directory.PutUser("write", auth.RoleWrite, "new password")
-			second := requireLogin("write", "new password", auth.RoleWrite, nil)
+			directory.PutUser("write", account.RoleWrite, "new password")
+			second := requireLogin("write", "new password", account.RoleWrite, nil)
 			require.True(t, authenticator.IsRevoked(first))
 			directory.DeleteUser("write")
-			requireLogin("write", authtest.Password, auth.RoleNone, auth.ErrInvalidCredentials)
-			requireLogin("write", "new password", auth.RoleNone, auth.ErrInvalidCredentials)
+			requireLogin("write", authtest.Password, account.RoleNone, auth.ErrInvalidCredentials)
+			requireLogin("write", "new password", account.RoleNone, auth.ErrInvalidCredentials)
 			require.True(t, authenticator.IsRevoked(second))
 		})
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/churnlog/churnlog/internal/account"
 	"github.com/churnlog/churnlog/internal/auth"
 	"github.com/churnlog/churnlog/internal/auth/authtest"
 )
@@ -27,7 +28,7 @@ func FuzzExchange(f *testing.F) {
 		for _, mechanism := range auth.ListMechanisms() {
 			exchange := authenticator.StartExchange(mechanism)
 			reply, principal, err := exchange(t.Context(), firstMessage)
-			if err == nil && principal.Role == auth.RoleNone {
+			if err == nil && principal.Role == account.RoleNone {
 				nonceField, _, _ := strings.Cut(reply, ",")
 				_, principal, err = exchange(t.Context(), strings.Replace(secondMessage, noncePlaceholder, nonceField, 1))
 			}

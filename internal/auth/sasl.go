@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"github.com/xdg-go/scram"
+
+	"github.com/churnlog/churnlog/internal/account"
 )
 
 // The SASL mechanisms.
@@ -37,9 +39,9 @@ func (a *Authenticator) StartExchange(mechanism string) Exchange {
 	exchange := &scramExchange{authenticator: a, serverNonce: rand.Text()}
 	switch mechanism {
 	case mechanismSCRAM256:
-		exchange.hash, exchange.selectVerifier = scram.SHA256, func(v Verifiers) []byte { return v.SHA256[:] }
+		exchange.hash, exchange.selectVerifier = scram.SHA256, func(v account.Verifiers) []byte { return v.SHA256[:] }
 	case mechanismSCRAM512:
-		exchange.hash, exchange.selectVerifier = scram.SHA512, func(v Verifiers) []byte { return v.SHA512[:] }
+		exchange.hash, exchange.selectVerifier = scram.SHA512, func(v account.Verifiers) []byte { return v.SHA512[:] }
 	case mechanismPlain:
 		return a.answerPlain
 	default:
@@ -75,7 +77,7 @@ func checkAuthorizationID(authorizationID, userName string) error {
 type scramExchange struct {
 	authenticator  *Authenticator
 	hash           scram.HashGeneratorFcn
-	selectVerifier func(Verifiers) []byte
+	selectVerifier func(account.Verifiers) []byte
 	serverNonce    string
 
 	// The remaining fields are empty until the first message is answered.
@@ -90,7 +92,7 @@ func (e *scramExchange) answerMessage(ctx context.Context, message string) (repl
 	if nonceField, _, _ := strings.Cut(e.firstReply, ","); !strings.Contains(message, ","+nonceField+",") {
 		return "", Principal{}, errNonceMismatch
 	}
-	principal, err = e.authenticator.checkUser(ctx, e.userName, func(_ context.Context, user User) bool {
+	principal, err = e.authenticator.checkUser(ctx, e.userName, func(_ context.Context, user account.User) bool {
 		conversation, _, err := e.startConversation(user.Verifiers)
 		if err == nil {
 			reply, err = conversation.Step(message)
@@ -102,7 +104,7 @@ func (e *scramExchange) answerMessage(ctx context.Context, message string) (repl
 
 func (e *scramExchange) answerFirstMessage(message string) (string, error) {
 	e.firstMessage = message
-	conversation, reply, err := e.startConversation(Verifiers{})
+	conversation, reply, err := e.startConversation(account.Verifiers{})
 	if err != nil {
 		return "", errMalformedMessage
 	}
@@ -111,7 +113,7 @@ func (e *scramExchange) answerFirstMessage(message string) (string, error) {
 }
 
 // startConversation returns a conversation that has answered the first message.
-func (e *scramExchange) startConversation(verifiers Verifiers) (conversation *scram.ServerConversation, reply string, err error) {
+func (e *scramExchange) startConversation(verifiers account.Verifiers) (conversation *scram.ServerConversation, reply string, err error) {
 	verifier := e.selectVerifier(verifiers)
 	server, err := e.hash.NewServer(func(userName string) (scram.StoredCredentials, error) {
 		return scram.StoredCredentials{

@@ -2,7 +2,6 @@ package auth
 
 import (
 	"crypto/sha256"
-	"crypto/sha512"
 	"errors"
 	"fmt"
 	"io"
@@ -11,6 +10,7 @@ import (
 
 	"github.com/xdg-go/scram"
 
+	"github.com/churnlog/churnlog/internal/account"
 	"github.com/churnlog/churnlog/internal/errcode"
 	"github.com/churnlog/churnlog/internal/identity"
 )
@@ -26,35 +26,15 @@ const (
 	maxPasswordBytes = 256
 )
 
-// User is a row of the cluster metadata.
-type User struct {
-	Name      string    `cbor:"1,keyasint"`
-	Role      Role      `cbor:"2,keyasint"`
-	Verifiers Verifiers `cbor:"3,keyasint" json:"-"`
-	// Version is that of the view that created the user. It distinguishes users that
-	// had the same name.
-	Version uint64 `cbor:"4,keyasint"`
-}
-
-// Verifiers check a password without holding it. Each is a SCRAM StoredKey followed by
-// a ServerKey. No password matches the zero value.
-type Verifiers struct {
-	SHA256 [2 * sha256.Size]byte `cbor:"1,keyasint"`
-	SHA512 [2 * sha512.Size]byte `cbor:"2,keyasint"`
-}
-
-// Format keeps the keys out of logs and error messages.
-func (Verifiers) Format(state fmt.State, _ rune) { fmt.Fprint(state, "[redacted]") }
-
 // DeriveVerifiers returns equal results for equal arguments, so creating a user is idempotent.
-func DeriveVerifiers(clusterID identity.ClusterID, userName, password string) (Verifiers, error) {
+func DeriveVerifiers(clusterID identity.ClusterID, userName, password string) (account.Verifiers, error) {
 	if err := ValidatePassword(password); err != nil {
-		return Verifiers{}, err
+		return account.Verifiers{}, err
 	}
 	factors := deriveKeyFactors(clusterID, userName)
 	verifier256, err256 := deriveVerifier(scram.SHA256, factors, password)
 	verifier512, err512 := deriveVerifier(scram.SHA512, factors, password)
-	var verifiers Verifiers
+	var verifiers account.Verifiers
 	copy(verifiers.SHA256[:], verifier256)
 	copy(verifiers.SHA512[:], verifier512)
 	return verifiers, errors.Join(err256, err512)

@@ -17,10 +17,12 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/churnlog/churnlog/internal/identity"
-	"github.com/churnlog/churnlog/internal/network"
+	"github.com/churnlog/churnlog/internal/osfs"
+	"github.com/churnlog/churnlog/internal/ossched"
 	"github.com/churnlog/churnlog/internal/raft"
 	"github.com/churnlog/churnlog/internal/sched"
 	"github.com/churnlog/churnlog/internal/storage/vfs"
+	"github.com/churnlog/churnlog/internal/tcpnet"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -32,7 +34,7 @@ type diskMachine struct {
 }
 
 func (m diskMachine) ReadFile(name string, offset int64, buffer []byte) error {
-	file, err := vfs.OS.Open(filepath.Join(m.directory, name))
+	file, err := osfs.FS.Open(filepath.Join(m.directory, name))
 	if err != nil {
 		return err
 	}
@@ -53,7 +55,7 @@ type systemPair struct {
 func newSystemPair(t testing.TB, groupCount identity.GroupID, groupBytes int64) *systemPair {
 	pair := &systemPair{t: t, log: testLog{end: groupBytes, fileBytes: 64 << 20}, groupCount: groupCount}
 	machine, replicas := diskMachine{&testMachine{log: &pair.log}, t.TempDir()}, testReplicas{}
-	require.NoError(t, machine.writeFiles(vfs.OS, machine.directory))
+	require.NoError(t, machine.writeFiles(osfs.FS, machine.directory))
 	require.NoError(t, machine.sync())
 	for index := range groupCount {
 		replicas[2+index] = machine
@@ -64,11 +66,11 @@ func newSystemPair(t testing.TB, groupCount identity.GroupID, groupBytes int64) 
 }
 
 func startSystemService(t testing.TB, nodeID identity.NodeID, replicas testReplicas, peerAddress string) *Service {
-	loop := sched.System{}.NewQueue("loop")
-	tcp := network.NewTCP(loop, nil, network.DefaultMaxConnectionCount)
+	loop := ossched.System{}.NewQueue("loop")
+	tcp := tcpnet.New(loop, nil, tcpnet.DefaultMaxConnectionCount)
 	service, err := sched.Await(t.Context(), loop, func(done func(*Service, error)) {
 		done(startService(Config{
-			Loop: loop, Scheduler: sched.System{}, FS: vfs.OS, Volume: unlimitedVolume{}, Replicas: replicas, Random: rand.New(rand.NewPCG(1, 1)),
+			Loop: loop, Scheduler: ossched.System{}, FS: osfs.FS, Volume: unlimitedVolume{}, Replicas: replicas, Random: rand.New(rand.NewPCG(1, 1)),
 			OnFailure: func(err error) { t.Error(err) }, MaxBytesPerSecond: 1 << 40,
 		}, nodeID, tcp, "127.0.0.1:0", func(identity.NodeID) string { return peerAddress }))
 	})
@@ -107,7 +109,7 @@ func TestTransferOverLoopbackToDisk(t *testing.T) {
 	pair, directory := newSystemPair(t, 3, 12<<20+1), t.TempDir()
 	pair.transferAll(directory)
 	for index := range pair.groupCount {
-		verifyFiles(t, vfs.OS, filepath.Join(directory, fmt.Sprint(index)), pair.log)
+		verifyFiles(t, osfs.FS, filepath.Join(directory, fmt.Sprint(index)), pair.log)
 	}
 }
 
@@ -143,7 +145,7 @@ type syncProbe struct {
 }
 
 func newSyncProbe(b *testing.B) *syncProbe {
-	file, err := vfs.OS.OpenOrCreate(filepath.Join(b.TempDir(), "probe"))
+	file, err := osfs.FS.OpenOrCreate(filepath.Join(b.TempDir(), "probe"))
 	require.NoError(b, err)
 	b.Cleanup(func() { file.Close() })
 	return &syncProbe{b: b, file: file}

@@ -11,12 +11,12 @@ import (
 
 	"github.com/churnlog/churnlog/internal/admin"
 	"github.com/churnlog/churnlog/internal/node/nodetest"
+	"github.com/churnlog/churnlog/internal/ossched"
 	"github.com/churnlog/churnlog/internal/poll"
-	"github.com/churnlog/churnlog/internal/sched"
 )
 
 type skewedScheduler struct {
-	sched.System
+	ossched.System
 	offset atomic.Int64
 }
 

@@ -7,8 +7,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/churnlog/churnlog/internal/identity"
+	"github.com/churnlog/churnlog/internal/osfs"
 	"github.com/churnlog/churnlog/internal/storage"
-	"github.com/churnlog/churnlog/internal/storage/vfs"
 )
 
 type forkResult struct {
@@ -47,7 +47,7 @@ The directory can never return to the original cluster. Repeating the command ch
 		case !*isConfirmed:
 			return newUsageError("forking %q removes it from its cluster for good; check that it is a copy, and add --yes to confirm", *dataDirectory)
 		}
-		previous, forked, err := storage.Fork(vfs.OS, *dataDirectory, label)
+		previous, forked, err := storage.Fork(osfs.FS, *dataDirectory, label)
 		if err != nil {
 			return err
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/churnlog/churnlog/internal/account"
 	"github.com/churnlog/churnlog/internal/admin"
 	"github.com/churnlog/churnlog/internal/auth"
 	"github.com/churnlog/churnlog/internal/metadata"
@@ -44,7 +45,7 @@ standard output. It cannot be shown again.`,
 	options := addClientFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		request := admin.CreateUserRequest{Name: arguments[0], Role: *role}
-		_, roleErr := auth.ParseRole(*role)
+		_, roleErr := account.ParseRole(*role)
 		if err := cmp.Or(metadata.ValidateUserName(request.Name), roleErr); err != nil {
 			return usageError{err}
 		}

@@ -18,8 +18,8 @@ import (
 
 	"github.com/churnlog/churnlog/internal/admin"
 	"github.com/churnlog/churnlog/internal/auth"
+	"github.com/churnlog/churnlog/internal/osfs"
 	"github.com/churnlog/churnlog/internal/ports"
-	"github.com/churnlog/churnlog/internal/storage/vfs"
 )
 
 // stopTimeout is how long Stop lets a node hand over leadership before it is killed.
@@ -53,7 +53,7 @@ type Cluster struct {
 
 	config Config
 	// fileSystem wipes nodes without stalling the others, which share their disk.
-	fileSystem *vfs.PacedOS
+	fileSystem *osfs.PacedFS
 	// formerPorts stay reserved after Node.ChangePorts, because peers still dial them.
 	formerPorts []ports.Block
 }
@@ -73,7 +73,7 @@ func New(config Config) (*Cluster, error) {
 			return nil, err
 		}
 	}
-	cluster.fileSystem = vfs.NewPacedOS(vfs.DefaultMaxRemovedFileCount)
+	cluster.fileSystem = osfs.NewPacedFS(osfs.DefaultMaxRemovedFileCount)
 	for range config.NodeCount {
 		if _, err := cluster.AddNode(); err != nil {
 			return nil, errors.Join(err, cluster.Close())

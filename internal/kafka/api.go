@@ -8,7 +8,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"github.com/churnlog/churnlog/internal/auth"
+	"github.com/churnlog/churnlog/internal/account"
 )
 
 // startFunc begins a request on the reader. It sets started.respond and arranges
@@ -20,13 +20,13 @@ type startFunc func(c *connection, started *call, request kmsg.Request)
 type api struct {
 	key                    kmsg.Key
 	minVersion, maxVersion int16
-	minRole                auth.Role
+	minRole                account.Role
 	scanLayout             func(*layoutScanner)
 	start                  startFunc
 	requestCount           atomic.Uint64
 }
 
-func newAPI(key kmsg.Key, minVersion, maxVersion int16, minRole auth.Role, scanLayout func(*layoutScanner), start startFunc) *api {
+func newAPI(key kmsg.Key, minVersion, maxVersion int16, minRole account.Role, scanLayout func(*layoutScanner), start startFunc) *api {
 	return &api{key: key, minVersion: minVersion, maxVersion: maxVersion, minRole: minRole, scanLayout: scanLayout, start: start}
 }
 

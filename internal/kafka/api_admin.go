@@ -3,22 +3,22 @@ package kafka
 import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"github.com/churnlog/churnlog/internal/auth"
+	"github.com/churnlog/churnlog/internal/account"
 )
 
 // listAdminAPIs returns the APIs of admin programs.
 func listAdminAPIs() []*api {
 	return []*api{
-		newAPI(kmsg.CreateTopics, 0, 7, auth.RoleAdmin, scanCreateTopics, serveInOrder((*connection).serveCreateTopics)),
-		newAPI(kmsg.DeleteTopics, 0, 6, auth.RoleAdmin, scanDeleteTopics, serveInOrder((*connection).serveDeleteTopics)),
-		newAPI(kmsg.CreatePartitions, 0, 3, auth.RoleAdmin, scanCreatePartitions, serveInOrder((*connection).serveCreatePartitions)),
-		newAPI(kmsg.DeleteRecords, 0, 2, auth.RoleAdmin, scanDeleteRecords, serveInOrder((*connection).serveDeleteRecords)),
-		newAPI(kmsg.AlterConfigs, 0, 2, auth.RoleAdmin, scanAlterConfigs, serveInOrder((*connection).serveAlterConfigs)),
-		newAPI(kmsg.IncrementalAlterConfigs, 0, 1, auth.RoleAdmin, scanIncrementalAlterConfigs,
+		newAPI(kmsg.CreateTopics, 0, 7, account.RoleAdmin, scanCreateTopics, serveInOrder((*connection).serveCreateTopics)),
+		newAPI(kmsg.DeleteTopics, 0, 6, account.RoleAdmin, scanDeleteTopics, serveInOrder((*connection).serveDeleteTopics)),
+		newAPI(kmsg.CreatePartitions, 0, 3, account.RoleAdmin, scanCreatePartitions, serveInOrder((*connection).serveCreatePartitions)),
+		newAPI(kmsg.DeleteRecords, 0, 2, account.RoleAdmin, scanDeleteRecords, serveInOrder((*connection).serveDeleteRecords)),
+		newAPI(kmsg.AlterConfigs, 0, 2, account.RoleAdmin, scanAlterConfigs, serveInOrder((*connection).serveAlterConfigs)),
+		newAPI(kmsg.IncrementalAlterConfigs, 0, 1, account.RoleAdmin, scanIncrementalAlterConfigs,
 			serveInOrder((*connection).serveIncrementalAlterConfigs)),
-		newAPI(kmsg.DescribeConfigs, 0, 4, auth.RoleMonitor, scanDescribeConfigs, serveInOrder((*connection).serveDescribeConfigs)),
-		newAPI(kmsg.DescribeLogDirs, 0, 4, auth.RoleMonitor, scanDescribeLogDirs, serveInOrder((*connection).serveDescribeLogDirs)),
-		newAPI(kmsg.DescribeCluster, 0, 1, auth.RoleMonitor, scanDescribeCluster, serveInOrder((*connection).serveDescribeCluster)),
+		newAPI(kmsg.DescribeConfigs, 0, 4, account.RoleMonitor, scanDescribeConfigs, serveInOrder((*connection).serveDescribeConfigs)),
+		newAPI(kmsg.DescribeLogDirs, 0, 4, account.RoleMonitor, scanDescribeLogDirs, serveInOrder((*connection).serveDescribeLogDirs)),
+		newAPI(kmsg.DescribeCluster, 0, 1, account.RoleMonitor, scanDescribeCluster, serveInOrder((*connection).serveDescribeCluster)),
 	}
 }
 

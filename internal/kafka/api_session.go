@@ -3,14 +3,14 @@ package kafka
 import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"github.com/churnlog/churnlog/internal/auth"
+	"github.com/churnlog/churnlog/internal/account"
 )
 
 // listSessionAPIs returns the APIs that set up a connection.
 func listSessionAPIs() []*api {
 	return []*api{
-		newAPI(kmsg.ApiVersions, 0, 4, auth.RoleNone, scanAPIVersions, serveInOrder((*connection).serveAPIVersions)),
-		newAPI(kmsg.SASLHandshake, 0, 1, auth.RoleNone, scanSASLHandshake, startSASLHandshake),
-		newAPI(kmsg.SASLAuthenticate, 0, 2, auth.RoleNone, scanSASLAuthenticate, startSASLAuthenticate),
+		newAPI(kmsg.ApiVersions, 0, 4, account.RoleNone, scanAPIVersions, serveInOrder((*connection).serveAPIVersions)),
+		newAPI(kmsg.SASLHandshake, 0, 1, account.RoleNone, scanSASLHandshake, startSASLHandshake),
+		newAPI(kmsg.SASLAuthenticate, 0, 2, account.RoleNone, scanSASLAuthenticate, startSASLAuthenticate),
 	}
 }

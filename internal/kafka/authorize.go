@@ -6,14 +6,14 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"github.com/churnlog/churnlog/internal/auth"
+	"github.com/churnlog/churnlog/internal/account"
 )
 
 // startAuthorized starts request if the connection has the role that api requires.
 // Otherwise the request has no effect.
 func (c *connection) startAuthorized(api *api, started *call, request kmsg.Request) {
 	principal := c.login.principal.Load()
-	if api.minRole == auth.RoleNone || principal.Role.Includes(api.minRole) {
+	if api.minRole == account.RoleNone || principal.Role.Includes(api.minRole) {
 		api.start(c, started, request)
 		return
 	}
@@ -30,7 +30,7 @@ func (c *connection) startAuthorized(api *api, started *call, request kmsg.Reque
 }
 
 // buildDenial returns the response with which Kafka refuses request for lack of an ACL,
-// or nil. Every API that requires more than auth.RoleMonitor has a case.
+// or nil. Every API that requires more than account.RoleMonitor has a case.
 func buildDenial(request kmsg.Request, message *string) kmsg.Response {
 	topicCode := kerr.TopicAuthorizationFailed.Code
 	switch request := request.(type) {

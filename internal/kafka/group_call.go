@@ -7,7 +7,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"github.com/churnlog/churnlog/internal/auth"
+	"github.com/churnlog/churnlog/internal/account"
 	"github.com/churnlog/churnlog/internal/coordinator"
 	"github.com/churnlog/churnlog/internal/errcode"
 	"github.com/churnlog/churnlog/internal/sched"
@@ -76,7 +76,7 @@ func (g *groupCall) executeRequest(request coordinator.Request) (coordinator.Res
 	if request.Leave == nil || request.Sender.MemberID == "" { // a member that exits need not wait for its Leave
 		request.IsAbandoned = g.isClosed
 	}
-	if principal := g.login.principal.Load(); principal.Role != auth.RoleAdmin {
+	if principal := g.login.principal.Load(); principal.Role != account.RoleAdmin {
 		request.UserName = principal.Name
 	}
 	response, err := g.receiveResponse(request)

@@ -16,6 +16,7 @@ import (
 	"github.com/churnlog/churnlog/internal/controller"
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/metadata"
+	"github.com/churnlog/churnlog/internal/ossched"
 	"github.com/churnlog/churnlog/internal/partition"
 	"github.com/churnlog/churnlog/internal/sched"
 	"github.com/churnlog/churnlog/internal/storage/segment"
@@ -44,7 +45,7 @@ type harness struct {
 // server shuts down gracefully and has released all memory.
 func newHarness(t testing.TB, config Config) *harness {
 	listeners, addresses := openListeners(t)
-	loop, fileQueue := sched.System{}.NewQueue("loop"), sched.System{}.NewQueue("file")
+	loop, fileQueue := ossched.System{}.NewQueue("loop"), ossched.System{}.NewQueue("file")
 	logger := slog.New(slog.DiscardHandler)
 	segments := segment.NewStore(segment.Config{
 		FS: vfstest.New(), FileQueue: fileQueue, OnFailure: func(err error) { t.Error(err) }, Logger: logger,

@@ -10,7 +10,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kbin"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"github.com/churnlog/churnlog/internal/auth"
+	"github.com/churnlog/churnlog/internal/account"
 	"github.com/churnlog/churnlog/internal/connlimit"
 	"github.com/churnlog/churnlog/internal/tlsconn"
 )
@@ -130,7 +130,7 @@ func (c *connection) startRequest(message []byte) error {
 		return c.refuseAPIVersions(api, correlationID)
 	case api == nil || !api.supportsVersion(version):
 		return fmt.Errorf("API key %d (%s) version %d is not supported: %w", key, key.Name(), version, errMalformedRequest)
-	case api.minRole != auth.RoleNone && !c.login.isComplete():
+	case api.minRole != account.RoleNone && !c.login.isComplete():
 		return fmt.Errorf("%w: the client sent %s without a SASL login", errAuthenticationFailed, key.Name())
 	case key != kmsg.ApiVersions && c.server.config.Cluster.GetView() == nil:
 		return errNotMember // a disconnect makes the client try another bootstrap address
@@ -154,7 +154,7 @@ func (c *connection) startRequest(message []byte) error {
 	}
 	api.requestCount.Add(1)
 	c.pipeline.push(started)
-	if !c.isEstablished && api.minRole != auth.RoleNone {
+	if !c.isEstablished && api.minRole != account.RoleNone {
 		c.isEstablished = true
 		connlimit.MarkEstablished(c.socket, c.getIdleTime)
 	}

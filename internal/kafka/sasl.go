@@ -10,6 +10,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/churnlog/churnlog/internal/account"
 	"github.com/churnlog/churnlog/internal/auth"
 	"github.com/churnlog/churnlog/internal/errcode"
 	"github.com/churnlog/churnlog/internal/tlsconn"
@@ -29,7 +30,7 @@ const (
 var errAuthenticationFailed = errors.New("authentication failed")
 
 // anonymousPrincipal is that of every connection to a server without an Authenticator.
-var anonymousPrincipal = auth.Principal{Role: auth.RoleAdmin}
+var anonymousPrincipal = auth.Principal{Role: account.RoleAdmin}
 
 // login is the authentication state of a connection.
 type login struct {
@@ -127,7 +128,7 @@ func (c *connection) answerToken(token []byte) []byte {
 		c.login.failure = err
 	case err != nil:
 		c.login.failure = fmt.Errorf("%w: %w", errAuthenticationFailed, err)
-	case principal.Role != auth.RoleNone:
+	case principal.Role != account.RoleNone:
 		c.login.exchange = nil
 		c.login.principal.Store(&principal)
 		tlsconn.MarkAuthenticated(c.socket)

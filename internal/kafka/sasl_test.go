@@ -18,6 +18,7 @@ import (
 	"github.com/twmb/franz-go/pkg/sasl/plain"
 	"github.com/twmb/franz-go/pkg/sasl/scram"
 
+	"github.com/churnlog/churnlog/internal/account"
 	"github.com/churnlog/churnlog/internal/auth"
 	"github.com/churnlog/churnlog/internal/auth/authtest"
 	"github.com/churnlog/churnlog/internal/errcode"
@@ -100,17 +101,17 @@ func TestEveryAPIButTheLoginRequiresALogin(t *testing.T) {
 
 // An API that is added requires the role admin until it is listed here.
 func TestOnlyListedAPIsAreOpenToLowerRoles(t *testing.T) {
-	allowedKeys := map[auth.Role][]kmsg.Key{
-		auth.RoleNone: {kmsg.ApiVersions, kmsg.SASLHandshake, kmsg.SASLAuthenticate},
-		auth.RoleMonitor: {
+	allowedKeys := map[account.Role][]kmsg.Key{
+		account.RoleNone: {kmsg.ApiVersions, kmsg.SASLHandshake, kmsg.SASLAuthenticate},
+		account.RoleMonitor: {
 			kmsg.ListOffsets, kmsg.Metadata, kmsg.OffsetForLeaderEpoch, kmsg.DescribeCluster, kmsg.DescribeConfigs, kmsg.DescribeLogDirs,
 			kmsg.FindCoordinator, kmsg.OffsetFetch, kmsg.ListGroups, kmsg.DescribeGroups,
 		},
-		auth.RoleRead:  {kmsg.Fetch, kmsg.JoinGroup, kmsg.SyncGroup, kmsg.Heartbeat, kmsg.LeaveGroup, kmsg.OffsetCommit},
-		auth.RoleWrite: {kmsg.Produce, kmsg.InitProducerID},
+		account.RoleRead:  {kmsg.Fetch, kmsg.JoinGroup, kmsg.SyncGroup, kmsg.Heartbeat, kmsg.LeaveGroup, kmsg.OffsetCommit},
+		account.RoleWrite: {kmsg.Produce, kmsg.InitProducerID},
 	}
 	for _, api := range listAPIs() {
-		if api.minRole != auth.RoleAdmin {
+		if api.minRole != account.RoleAdmin {
 			require.Contains(t, allowedKeys[api.minRole], api.key, api.key.Name())
 		}
 	}
@@ -120,7 +121,7 @@ func TestEveryAPIRefusesLowerRolesWithoutEffect(t *testing.T) {
 	h := newSecuredHarness(t, Config{})
 	h.createTopic("events", 1)
 	view, errorCodePattern := h.cluster.GetView(), regexp.MustCompile(`"ErrorCode":(-?\d+)`)
-	for _, role := range []auth.Role{auth.RoleMonitor, auth.RoleRead, auth.RoleWrite} {
+	for _, role := range []account.Role{account.RoleMonitor, account.RoleRead, account.RoleWrite} {
 		client := h.logIn(role.String())
 		for _, request := range listPopulatedRequests() {
 			if role.Includes(h.server.findAPI(kmsg.Key(request.Key())).minRole) {

@@ -3,7 +3,7 @@ package metadata
 import (
 	"fmt"
 
-	"github.com/churnlog/churnlog/internal/auth"
+	"github.com/churnlog/churnlog/internal/account"
 	"github.com/churnlog/churnlog/internal/codec"
 	"github.com/churnlog/churnlog/internal/identity"
 )
@@ -26,8 +26,8 @@ type Delta struct {
 	DeletedTopics []identity.Token   `cbor:"9,keyasint,omitempty"`
 	DeletedGroups []identity.GroupID `cbor:"10,keyasint,omitempty"`
 
-	Users        []auth.User `cbor:"11,keyasint,omitempty"`
-	DeletedUsers []string    `cbor:"12,keyasint,omitempty"`
+	Users        []account.User `cbor:"11,keyasint,omitempty"`
+	DeletedUsers []string       `cbor:"12,keyasint,omitempty"`
 
 	// Settings is nil if they are unchanged. They count as one row.
 	Settings *Settings `cbor:"20,keyasint,omitempty"`

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"cmp"
 
-	"github.com/churnlog/churnlog/internal/auth"
+	"github.com/churnlog/churnlog/internal/account"
 	"github.com/churnlog/churnlog/internal/identity"
 )
 
@@ -40,7 +40,7 @@ func newEmptyView(clusterID identity.ClusterID) *View {
 		nodes:             newTable[identity.NodeID, *Node](cmp.Less),
 		topics:            newTable[identity.Token, *Topic](isTokenLess),
 		groups:            newTable[identity.GroupID, *Group](cmp.Less),
-		users:             newTable[string, *auth.User](cmp.Less),
+		users:             newTable[string, *account.User](cmp.Less),
 		nodesByName:       newTable[nodeNameKey, *Node](nodeNameKey.isLess),
 		topicsByName:      newTable[string, *Topic](cmp.Less),
 		groupsByNode:      newTable[nodeGroupKey, *Group](nodeGroupKey.isLess),

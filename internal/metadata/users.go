@@ -6,7 +6,7 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/churnlog/churnlog/internal/auth"
+	"github.com/churnlog/churnlog/internal/account"
 	"github.com/churnlog/churnlog/internal/errcode"
 	"github.com/churnlog/churnlog/internal/version"
 )
@@ -26,10 +26,10 @@ var (
 )
 
 // GetUser returns the user with the given name.
-func (v *View) GetUser(name string) (auth.User, bool) { return getRow(v.users, name) }
+func (v *View) GetUser(name string) (account.User, bool) { return getRow(v.users, name) }
 
 // Users yields all users by ascending name.
-func (v *View) Users() iter.Seq[auth.User] { return iterateRows(v.users) }
+func (v *View) Users() iter.Seq[account.User] { return iterateRows(v.users) }
 
 // ValidateUserName returns an error that wraps ErrInvalidUserName, or nil.
 func ValidateUserName(name string) error {
@@ -44,9 +44,9 @@ func ValidateUserName(name string) error {
 
 // CreateUser adds a user. It succeeds if an equal one exists.
 type CreateUser struct {
-	Name      string         `cbor:"1,keyasint"`
-	Role      auth.Role      `cbor:"2,keyasint"`
-	Verifiers auth.Verifiers `cbor:"3,keyasint"`
+	Name      string            `cbor:"1,keyasint"`
+	Role      account.Role      `cbor:"2,keyasint"`
+	Verifiers account.Verifiers `cbor:"3,keyasint"`
 }
 
 func (o *CreateUser) apply(t *transaction) error {
@@ -55,9 +55,9 @@ func (o *CreateUser) apply(t *transaction) error {
 		return nil
 	case exists:
 		return fmt.Errorf("create user %q: %w", o.Name, ErrUserExists)
-	case !slices.Contains(auth.UserRoles, o.Role):
+	case !slices.Contains(account.UserRoles, o.Role):
 		return fmt.Errorf("%w: role %d is unknown", errcode.ErrInvalidArgument, o.Role)
-	case o.Role == auth.RoleMonitor && t.ClusterVersion < version.V2: // an earlier release would take it for admin
+	case o.Role == account.RoleMonitor && t.ClusterVersion < version.V2: // an earlier release would take it for admin
 		return fmt.Errorf("%w: the role %s needs cluster version %d: run `churnlog upgrade finalize` first", errcode.ErrInvalidArgument, o.Role, version.V2)
 	case t.users.tree.Len() >= MaxUserCount:
 		return fmt.Errorf("%w: the limit is %d", ErrTooManyUsers, MaxUserCount)
@@ -65,7 +65,7 @@ func (o *CreateUser) apply(t *transaction) error {
 	if err := cmp.Or(ValidateUserName(o.Name), t.checkUnchanged("table", "users", t.previous.UserDeletionVersion)); err != nil {
 		return err
 	}
-	t.users.put(o.Name, &auth.User{Name: o.Name, Role: o.Role, Verifiers: o.Verifiers, Version: t.Version})
+	t.users.put(o.Name, &account.User{Name: o.Name, Role: o.Role, Verifiers: o.Verifiers, Version: t.Version})
 	t.changedUsers = append(t.changedUsers, o.Name)
 	return nil
 }

@@ -6,12 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/churnlog/churnlog/internal/auth"
+	"github.com/churnlog/churnlog/internal/account"
 	"github.com/churnlog/churnlog/internal/errcode"
 	"github.com/churnlog/churnlog/internal/version"
 )
 
-func newCreateUser(name string, role auth.Role, verifierByte byte) Operation {
+func newCreateUser(name string, role account.Role, verifierByte byte) Operation {
 	creation := &CreateUser{Name: name, Role: role}
 	creation.Verifiers.SHA256[0], creation.Verifiers.SHA512[0] = verifierByte, verifierByte
 	return Operation{CreateUser: creation}
@@ -19,17 +19,17 @@ func newCreateUser(name string, role auth.Role, verifierByte byte) Operation {
 
 func TestCreateUserRefusesConflictsAndInvalidFields(t *testing.T) {
 	f := newFixture(t, 1)
-	f.requireUnchanged(f.mustApply(newCreateUser("alice", auth.RoleRead, 1)), nil)
-	f.requireRefused(newCreateUser("alice", auth.RoleAdmin, 1), ErrUserExists)
-	f.requireRefused(newCreateUser("alice", auth.RoleRead, 2), ErrUserExists)
-	f.requireRefused(newCreateUser("__secret", auth.RoleRead, 1), ErrInvalidUserName)
-	f.requireRefused(newCreateUser("a:b", auth.RoleRead, 1), ErrInvalidUserName)
-	f.requireRefused(newCreateUser("bob", auth.RoleNone, 1), errcode.ErrInvalidArgument)
-	f.requireRefused(newCreateUser("bob", auth.RoleMonitor+1, 1), errcode.ErrInvalidArgument)
+	f.requireUnchanged(f.mustApply(newCreateUser("alice", account.RoleRead, 1)), nil)
+	f.requireRefused(newCreateUser("alice", account.RoleAdmin, 1), ErrUserExists)
+	f.requireRefused(newCreateUser("alice", account.RoleRead, 2), ErrUserExists)
+	f.requireRefused(newCreateUser("__secret", account.RoleRead, 1), ErrInvalidUserName)
+	f.requireRefused(newCreateUser("a:b", account.RoleRead, 1), ErrInvalidUserName)
+	f.requireRefused(newCreateUser("bob", account.RoleNone, 1), errcode.ErrInvalidArgument)
+	f.requireRefused(newCreateUser("bob", account.RoleMonitor+1, 1), errcode.ErrInvalidArgument)
 }
 
 func TestMonitorRoleNeedsClusterVersion2(t *testing.T) {
-	f, creation := newFixture(t, 1), newCreateUser("prometheus", auth.RoleMonitor, 1)
+	f, creation := newFixture(t, 1), newCreateUser("prometheus", account.RoleMonitor, 1)
 	f.ClusterVersion = version.V1
 	f.requireRefused(creation, errcode.ErrInvalidArgument)
 	f.mustApply(Operation{ActivateVersion: &ActivateVersion{Version: version.V2, LastNodeID: f.LastNodeID}})
@@ -38,16 +38,16 @@ func TestMonitorRoleNeedsClusterVersion2(t *testing.T) {
 
 func TestDuplicateUserCommandsDoNotAffectLaterState(t *testing.T) {
 	f := newFixture(t, 1)
-	creation := f.mustApply(newCreateUser("alice", auth.RoleRead, 1))
+	creation := f.mustApply(newCreateUser("alice", account.RoleRead, 1))
 	deletion := f.mustApply(Operation{DeleteUser: &DeleteUser{Name: "alice", Version: f.Version}})
 	f.requireUnchanged(creation, ErrStale)
-	f.mustApply(newCreateUser("alice", auth.RoleRead, 1))
+	f.mustApply(newCreateUser("alice", account.RoleRead, 1))
 	f.requireUnchanged(deletion, nil)
 }
 
 func TestUsersTravelInDeltasAndEncodedViews(t *testing.T) {
 	f := newFixture(t, 1)
-	for index, operation := range []Operation{newCreateUser("alice", auth.RoleWrite, 1), {DeleteUser: &DeleteUser{Name: "alice", Version: f.Version + 1}}} {
+	for index, operation := range []Operation{newCreateUser("alice", account.RoleWrite, 1), {DeleteUser: &DeleteUser{Name: "alice", Version: f.Version + 1}}} {
 		previous := f.View
 		f.mustApply(operation)
 		expected := slices.Collect(f.Users())

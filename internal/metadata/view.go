@@ -4,7 +4,7 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/churnlog/churnlog/internal/auth"
+	"github.com/churnlog/churnlog/internal/account"
 	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/raft"
 	"github.com/churnlog/churnlog/internal/statemachine"
@@ -45,7 +45,7 @@ type View struct {
 	nodes  table[identity.NodeID, *Node]
 	topics table[identity.Token, *Topic]
 	groups table[identity.GroupID, *Group]
-	users  table[string, *auth.User]
+	users  table[string, *account.User]
 
 	// The remaining fields are derived from the rows, by the functions in index.go.
 	nodesByName        table[nodeNameKey, *Node]

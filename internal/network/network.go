@@ -2,7 +2,7 @@
 // runs on an event loop.
 //
 // Every method is called on the loop and returns without waiting for a peer.
-// Every callback runs on the loop, in a later task. TCP is the implementation
+// Every callback runs on the loop, in a later task. Package tcpnet has the implementation
 // for real processes, and package networktest has the simulated one.
 package network
 

@@ -35,7 +35,7 @@ type Config struct {
 	// RemovalGrace limits how long a retired node answers clients that have not moved.
 	RemovalGrace time.Duration
 	Logger       *slog.Logger
-	// Scheduler defaults to sched.System. Tests set it to inject a wrong wall clock.
+	// Scheduler defaults to ossched.System. Tests set it to inject a wrong wall clock.
 	Scheduler sched.Scheduler
 }
 

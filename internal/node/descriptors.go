@@ -7,8 +7,8 @@ import (
 	"syscall"
 
 	"github.com/churnlog/churnlog/internal/kafka"
-	"github.com/churnlog/churnlog/internal/network"
-	"github.com/churnlog/churnlog/internal/storage/vfs"
+	"github.com/churnlog/churnlog/internal/osfs"
+	"github.com/churnlog/churnlog/internal/tcpnet"
 )
 
 const (
@@ -59,8 +59,8 @@ func divideDescriptors(descriptorLimit int) descriptorBudget {
 	return descriptorBudget{
 		kafkaConnectionCount: min(16*share, kafka.DefaultMaxConnectionCount),
 		adminConnectionCount: min(3*share, maxAdminConnectionCount),
-		peerConnectionCount:  min(4*share, network.DefaultMaxConnectionCount),
+		peerConnectionCount:  min(4*share, tcpnet.DefaultMaxConnectionCount),
 		segmentFileCount:     3 * share,
-		removedFileCount:     min(share, vfs.DefaultMaxRemovedFileCount),
+		removedFileCount:     min(share, osfs.DefaultMaxRemovedFileCount),
 	}
 }

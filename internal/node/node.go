@@ -18,9 +18,11 @@ import (
 	"github.com/churnlog/churnlog/internal/core"
 	"github.com/churnlog/churnlog/internal/kafka"
 	"github.com/churnlog/churnlog/internal/logging"
-	"github.com/churnlog/churnlog/internal/network"
+	"github.com/churnlog/churnlog/internal/osfs"
+	"github.com/churnlog/churnlog/internal/ossched"
 	"github.com/churnlog/churnlog/internal/sched"
 	"github.com/churnlog/churnlog/internal/storage/vfs"
+	"github.com/churnlog/churnlog/internal/tcpnet"
 	"github.com/churnlog/churnlog/internal/telemetry"
 )
 
@@ -34,7 +36,7 @@ const (
 type node struct {
 	config      Config
 	descriptors descriptorBudget
-	loop        sched.Loop
+	loop        ossched.Loop
 	core        *core.Core
 	kafka       *kafka.Server
 	telemetry   *telemetry.Service
@@ -77,7 +79,7 @@ func runIncarnation(ctx context.Context, config Config, logLimiter *logging.Limi
 		config:      config,
 		descriptors: descriptors,
 		logLimiter:  logLimiter,
-		loop:        sched.System{}.NewLoop(),
+		loop:        ossched.System{}.NewLoop(),
 		retired:     make(chan struct{}),
 		failures:    make(chan error, 1),
 	}
@@ -86,12 +88,12 @@ func runIncarnation(ctx context.Context, config Config, logLimiter *logging.Limi
 		n.loop.Close()
 		return err
 	}
-	tcp := network.NewTCP(n.loop, peerSecurity, descriptors.peerConnectionCount)
+	tcp := tcpnet.New(n.loop, peerSecurity, descriptors.peerConnectionCount)
 	defer tcp.Close()
-	fileSystem := vfs.NewPacedOS(descriptors.removedFileCount)
+	fileSystem := osfs.NewPacedFS(descriptors.removedFileCount)
 	defer fileSystem.Close()
 	n.core, err = openCore(ctx, core.Environment{
-		Scheduler: cmp.Or[sched.Scheduler](config.Scheduler, sched.System{}),
+		Scheduler: cmp.Or[sched.Scheduler](config.Scheduler, ossched.System{}),
 		Loop:      n.loop,
 		Network:   tcp,
 		FS:        fileSystem,

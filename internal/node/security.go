@@ -5,15 +5,16 @@ import (
 	"net"
 	"slices"
 
+	"github.com/churnlog/churnlog/internal/account"
 	"github.com/churnlog/churnlog/internal/auth"
 	"github.com/churnlog/churnlog/internal/identity"
-	"github.com/churnlog/churnlog/internal/network"
 	"github.com/churnlog/churnlog/internal/sched"
+	"github.com/churnlog/churnlog/internal/tcpnet"
 )
 
 // loadSecret sets n.authenticator and returns the security of peer connections. Both are
 // nil without a secret file.
-func (n *node) loadSecret() (network.Security, error) {
+func (n *node) loadSecret() (tcpnet.Security, error) {
 	if n.config.SecretFile == "" {
 		return nil, nil
 	}
@@ -54,11 +55,11 @@ func (d userDirectory) GetClusterID() identity.ClusterID {
 	return identity.ClusterID{}
 }
 
-func (d userDirectory) GetUser(name string) (auth.User, bool) {
+func (d userDirectory) GetUser(name string) (account.User, bool) {
 	if view := d.node.core.Agent.GetView(); view != nil {
 		return view.GetUser(name)
 	}
-	return auth.User{}, false
+	return account.User{}, false
 }
 
 func (d userDirectory) SyncUsers(ctx context.Context) error {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/churnlog/churnlog/internal/osfs"
 	"github.com/churnlog/churnlog/internal/recordbatch/recordbatchtest"
 	"github.com/churnlog/churnlog/internal/sched/schedtest"
 	"github.com/churnlog/churnlog/internal/storage/segment"
@@ -84,7 +85,7 @@ func BenchmarkTakeSnapshot(b *testing.B) {
 func BenchmarkRead(b *testing.B) {
 	const batchCount, replayBatchCount = 100_000, 1000
 	simulator, random := schedtest.NewSimulator(1), rand.New(rand.NewPCG(1, 0))
-	store := newStore(b, vfs.OS, simulator.NewProcess().NewQueue("files"))
+	store := newStore(b, osfs.FS, simulator.NewProcess().NewQueue("files"))
 	defer store.Close()
 	machine, batch := newBenchmarkMachine(store, b.TempDir()), encodeBatch(1024)
 	command := EncodeAppend(batch, simulator.Now())

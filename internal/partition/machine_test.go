@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/churnlog/churnlog/internal/codec"
+	"github.com/churnlog/churnlog/internal/osfs"
 	"github.com/churnlog/churnlog/internal/recordbatch"
 	"github.com/churnlog/churnlog/internal/recordbatch/recordbatchtest"
 	"github.com/churnlog/churnlog/internal/statemachine"
@@ -90,7 +91,7 @@ func TestReadersRunDuringAppendsRetentionCheckpointsAndRestores(t *testing.T) {
 			}
 		}
 		if offset%300 == 299 {
-			require.NoError(t, follower.Restore(copySnapshot(t, leader, follower, vfs.OS, followerDirectory)))
+			require.NoError(t, follower.Restore(copySnapshot(t, leader, follower, osfs.FS, followerDirectory)))
 		}
 		if offset%40 == 0 {
 			snapshot := follower.TakeSnapshot()

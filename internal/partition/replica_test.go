@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/churnlog/churnlog/internal/osfs"
+	"github.com/churnlog/churnlog/internal/ossched"
 	"github.com/churnlog/churnlog/internal/recordbatch/recordbatchtest"
 	"github.com/churnlog/churnlog/internal/sched"
 	"github.com/churnlog/churnlog/internal/sched/schedtest"
@@ -46,8 +48,8 @@ func newStore(tb testing.TB, fileSystem vfs.FS, queue sched.Queue) *segment.Stor
 
 // newSystemStore returns a store with a real disk and a real file queue.
 func newSystemStore(tb testing.TB) *segment.Store {
-	queue := sched.System{}.NewQueue("files")
-	store := newStore(tb, vfs.OS, queue)
+	queue := ossched.System{}.NewQueue("files")
+	store := newStore(tb, osfs.FS, queue)
 	tb.Cleanup(queue.Close)
 	tb.Cleanup(store.Close)
 	return store

@@ -1,8 +1,8 @@
 // Package sched is the source of time and concurrency for the core of a node.
 //
 // Core packages start no goroutine and read no clock. They post tasks to serial
-// queues and receive results as callbacks. System runs each queue on its own
-// goroutine. Package schedtest runs the queues of a whole cluster on one
+// queues and receive results as callbacks. Package ossched runs each queue on its
+// own goroutine. Package schedtest runs the queues of a whole cluster on one
 // goroutine, in an order that a seed determines.
 //
 // One queue per node, its event loop, owns all consensus state and never
@@ -14,6 +14,9 @@ import (
 	"context"
 	"time"
 )
+
+// MaxBatchInterval is the longest time for which an event loop lets requests accumulate.
+const MaxBatchInterval = 12 * time.Millisecond
 
 // Clock reports the current time. It is safe for concurrent use.
 //

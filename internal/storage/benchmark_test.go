@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/churnlog/churnlog/internal/identity"
+	"github.com/churnlog/churnlog/internal/osfs"
 	"github.com/churnlog/churnlog/internal/raft"
-	"github.com/churnlog/churnlog/internal/storage/vfs"
 )
 
 // BenchmarkOpen measures a restart from the page cache, on the file system of TMPDIR,
@@ -19,7 +19,7 @@ func BenchmarkOpen(b *testing.B) {
 		b.Run(fmt.Sprintf("entries=%d", entriesPerReplica*replicaCount), func(b *testing.B) {
 			node := newTestNode(b, 1, nil)
 			config := node.newConfig()
-			config.FS, config.DataDirectory, config.RuntimeDirectory = vfs.OS, b.TempDir(), b.TempDir()
+			config.FS, config.DataDirectory, config.RuntimeDirectory = osfs.FS, b.TempDir(), b.TempDir()
 			config.WALFileBytes, config.WALBudgetBytes = 0, 0
 			openStore := func() {
 				var err error

@@ -9,6 +9,8 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/churnlog/churnlog/internal/identity"
+	"github.com/churnlog/churnlog/internal/osfs"
+	"github.com/churnlog/churnlog/internal/ossched"
 	"github.com/churnlog/churnlog/internal/raft"
 	"github.com/churnlog/churnlog/internal/sched"
 	"github.com/churnlog/churnlog/internal/storage/vfs"
@@ -143,10 +145,10 @@ func (o *appendingOwner) HandleDurable(sequence uint64) {
 func TestRestartOnOperatingSystemKeepsStateAndProof(t *testing.T) {
 	dataPath, runtimePath := t.TempDir(), t.TempDir()
 	runProcess := func(bootID identity.BootID, run func(*Store, func([]raft.Entry, error))) []raft.Entry {
-		loop := sched.System{}.NewQueue("loop")
+		loop := ossched.System{}.NewQueue("loop")
 		store, err := Open(Config{
-			FS: vfs.OS, DataDirectory: dataPath, RuntimeDirectory: runtimePath, Name: "host-1", BootID: bootID,
-			Random: rand.New(rand.NewPCG(1, uint64(bootID))), Scheduler: sched.System{}, Loop: loop, FileQueue: loop,
+			FS: osfs.FS, DataDirectory: dataPath, RuntimeDirectory: runtimePath, Name: "host-1", BootID: bootID,
+			Random: rand.New(rand.NewPCG(1, uint64(bootID))), Scheduler: ossched.System{}, Loop: loop, FileQueue: loop,
 			Logger: slog.New(slog.DiscardHandler), OnFailure: func(err error) { panic(err) },
 			WALFileBytes: 32 << 10, WALBudgetBytes: 256 << 10,
 		})

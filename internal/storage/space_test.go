@@ -7,7 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/churnlog/churnlog/internal/sched"
+	"github.com/churnlog/churnlog/internal/osfs"
+	"github.com/churnlog/churnlog/internal/ossched"
 	"github.com/churnlog/churnlog/internal/storage/vfs"
 	"github.com/churnlog/churnlog/internal/storage/vfs/vfstest"
 )
@@ -108,9 +109,9 @@ func TestCrashesOnADiskThatKeepsFillingKeepAcknowledgedState(t *testing.T) {
 }
 
 func TestReleasedReserveIsFreeAtOnceAlsoIfRemovalIsGradual(t *testing.T) {
-	fileSystem := vfs.NewPacedOS(vfs.DefaultMaxRemovedFileCount)
+	fileSystem := osfs.NewPacedFS(osfs.DefaultMaxRemovedFileCount)
 	defer fileSystem.Close()
-	config := Config{FS: fileSystem, Scheduler: sched.System{}, DataDirectory: t.TempDir(), WALFileBytes: 64 << 20}
+	config := Config{FS: fileSystem, Scheduler: ossched.System{}, DataDirectory: t.TempDir(), WALFileBytes: 64 << 20}
 	reserve := reserveFile{config: &config}
 	reserve.allocate()
 	file, err := fileSystem.Open(config.getPath(reserveFileName))

@@ -9,16 +9,16 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/churnlog/churnlog/internal/identity"
-	"github.com/churnlog/churnlog/internal/network"
-	"github.com/churnlog/churnlog/internal/sched"
+	"github.com/churnlog/churnlog/internal/ossched"
+	"github.com/churnlog/churnlog/internal/tcpnet"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 // startTCPNode starts a member on loopback that advertises no address.
 func startTCPNode(t *testing.T, nodeID identity.NodeID) *testNode {
-	loop := sched.System{}.NewQueue("loop")
-	tcp := network.NewTCP(loop, nil, network.DefaultMaxConnectionCount)
+	loop := ossched.System{}.NewQueue("loop")
+	tcp := tcpnet.New(loop, nil, tcpnet.DefaultMaxConnectionCount)
 	node := &testNode{t: t}
 	node.attachTransport(Config{
 		Loop: loop, Network: tcp, Random: rand.New(rand.NewPCG(uint64(nodeID), 0)), BootID: 1,

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/churnlog/churnlog/internal/account"
 	"github.com/churnlog/churnlog/internal/auth"
 	"github.com/churnlog/churnlog/internal/poll"
 )
@@ -87,7 +88,7 @@ func TestClientsAreRefused(t *testing.T) {
 	testbed, err := startTestbed(t.Context(), newTestConfig(t, "PLAIN"))
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, testbed.close()) })
-	require.NoError(t, testbed.createUser(t.Context(), auth.RoleRead))
+	require.NoError(t, testbed.createUser(t.Context(), account.RoleRead))
 
 	for _, client := range defaultClients {
 		t.Run(client.Name, func(t *testing.T) {
@@ -100,7 +101,7 @@ func TestClientsAreRefused(t *testing.T) {
 			}
 			require.NoError(t, testbed.createTopic(t.Context(), client.Name))
 			wrongRole := testbed.login
-			wrongRole.user = auth.RoleRead.String()
+			wrongRole.user = account.RoleRead.String()
 			requireProducerOutput(t, testbed, client, wrongRole, expectedForRole)
 			for _, mechanism := range auth.ListMechanisms() {
 				if supportsMechanism(client, mechanism) {

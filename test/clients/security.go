@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/churnlog/churnlog/internal/account"
 	"github.com/churnlog/churnlog/internal/admin"
 	"github.com/churnlog/churnlog/internal/auth"
 )
@@ -37,7 +38,7 @@ func generateSecretFiles(directory string) (secretFile, caFile string, err error
 }
 
 // createUser creates a user that is named after its role, with the password of t.login.
-func (t *testbed) createUser(ctx context.Context, role auth.Role) error {
+func (t *testbed) createUser(ctx context.Context, role account.Role) error {
 	_, err := t.admin.CreateUser(ctx, admin.CreateUserRequest{Name: role.String(), Role: role.String(), Password: t.login.password})
 	return err
 }

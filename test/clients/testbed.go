@@ -15,8 +15,8 @@ import (
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
 
+	"github.com/churnlog/churnlog/internal/account"
 	"github.com/churnlog/churnlog/internal/admin"
-	"github.com/churnlog/churnlog/internal/auth"
 	"github.com/churnlog/churnlog/internal/devcluster"
 )
 
@@ -39,7 +39,7 @@ func startTestbed(ctx context.Context, config Config) (t *testbed, err error) {
 		BinaryPath: config.BinaryPath, Directory: config.OutputDirectory, NodeCount: config.NodeCount, ServeArguments: config.ServeArguments,
 	}
 	if config.Mechanism != "" {
-		t.login = login{mechanism: config.Mechanism, user: auth.RoleWrite.String(), password: rand.Text()}
+		t.login = login{mechanism: config.Mechanism, user: account.RoleWrite.String(), password: rand.Text()}
 		if clusterConfig.SecretFile, t.login.caFile, err = generateSecretFiles(config.OutputDirectory); err != nil {
 			return nil, err
 		}
@@ -49,7 +49,7 @@ func startTestbed(ctx context.Context, config Config) (t *testbed, err error) {
 	}
 	t.admin = t.cluster.NewAdminClient()
 	if err = t.cluster.Start(ctx); err == nil && config.Mechanism != "" {
-		err = t.createUser(ctx, auth.RoleWrite)
+		err = t.createUser(ctx, account.RoleWrite)
 	}
 	if err != nil {
 		return nil, errors.Join(err, t.close())

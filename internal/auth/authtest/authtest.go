@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/churnlog/churnlog/internal/account"
 	"github.com/churnlog/churnlog/internal/auth"
 	"github.com/churnlog/churnlog/internal/identity"
 )
@@ -57,15 +58,15 @@ type Directory struct {
 	t testing.TB
 
 	mutex            sync.Mutex
-	committed, local map[string]auth.User
+	committed, local map[string]account.User
 	version          uint64
 	syncErr          error
 }
 
 // NewDirectory returns a Directory with one user for each role, who has its name.
 func NewDirectory(t testing.TB) *Directory {
-	d := &Directory{t: t, committed: map[string]auth.User{}}
-	for _, role := range auth.UserRoles {
+	d := &Directory{t: t, committed: map[string]account.User{}}
+	for _, role := range account.UserRoles {
 		d.PutUser(role.String(), role, Password)
 	}
 	d.local = maps.Clone(d.committed)
@@ -73,13 +74,13 @@ func NewDirectory(t testing.TB) *Directory {
 }
 
 // PutUser creates or replaces a user.
-func (d *Directory) PutUser(name string, role auth.Role, password string) {
+func (d *Directory) PutUser(name string, role account.Role, password string) {
 	verifiers, err := auth.DeriveVerifiers(d.GetClusterID(), name, password)
 	require.NoError(d.t, err)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.version++
-	d.committed[name] = auth.User{Name: name, Role: role, Verifiers: verifiers, Version: d.version}
+	d.committed[name] = account.User{Name: name, Role: role, Verifiers: verifiers, Version: d.version}
 }
 
 // DeleteUser deletes a user.
@@ -100,7 +101,7 @@ func (d *Directory) SetSyncError(err error) {
 func (*Directory) GetClusterID() identity.ClusterID { return identity.ClusterID{1} }
 
 // GetUser implements auth.Directory.
-func (d *Directory) GetUser(name string) (auth.User, bool) {
+func (d *Directory) GetUser(name string) (account.User, bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	user, exists := d.local[name]

@@ -42,7 +42,7 @@ type Node struct {
 	// OnFailure receives the fatal error of a process, which is then killed. By
 	// default it fails the test.
 	OnFailure func(error)
-	// BatchInterval stands for the load of the machine, as in sched.Loop.StartBatchPause.
+	// BatchInterval stands for the load of the machine, as in ossched.Loop.StartBatchPause.
 	BatchInterval time.Duration
 
 	cluster     *Cluster

@@ -10,13 +10,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/churnlog/churnlog/internal/codec"
+	"github.com/churnlog/churnlog/internal/osfs"
 	"github.com/churnlog/churnlog/internal/storage/vfs"
 	"github.com/churnlog/churnlog/internal/storage/vfs/vfstest"
 )
 
 // runOnBothFileSystems keeps the simulation consistent with the operating system.
 func runOnBothFileSystems(t *testing.T, test func(t *testing.T, fileSystem vfs.FS, directory string)) {
-	for name, fileSystem := range map[string]vfs.FS{"os": vfs.OS, "memory": vfstest.New()} {
+	for name, fileSystem := range map[string]vfs.FS{"os": osfs.FS, "memory": vfstest.New()} {
 		t.Run(name, func(t *testing.T) {
 			directory := t.TempDir() + "/parent/child"
 			require.NoError(t, vfs.CreateDirectory(fileSystem, directory))

@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/churnlog/churnlog/internal/sched"
-	"github.com/churnlog/churnlog/internal/storage/vfs"
+	"github.com/churnlog/churnlog/internal/osfs"
+	"github.com/churnlog/churnlog/internal/ossched"
 )
 
 const (
@@ -47,7 +47,7 @@ func openBenchmarkLog(b *testing.B) (commitRecords func(recordCount int)) {
 	source := rand.NewChaCha8([32]byte{})
 	var durableEnd Position // owned by the writer's queue
 	log, err := Open(Config{
-		FS: vfs.OS, Directory: b.TempDir(), BootID: 1, Random: rand.New(source), Scheduler: sched.System{},
+		FS: osfs.FS, Directory: b.TempDir(), BootID: 1, Random: rand.New(source), Scheduler: ossched.System{},
 		FileBytes: benchmarkFileBytes, MaxSpareFileCount: 4,
 		OnDurable: func(end Position) {
 			if end > durableEnd {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/churnlog/churnlog/internal/osfs"
 	"github.com/churnlog/churnlog/internal/sched/schedtest"
 	"github.com/churnlog/churnlog/internal/storage/vfs"
 	"github.com/churnlog/churnlog/internal/storage/vfs/vfstest"
@@ -20,13 +21,13 @@ func TestRestartInsideAPageKeepsEarlierFramesOfRealFiles(t *testing.T) {
 	}
 	// The largest record exceeds the write buffer, and extends its file to an unaligned size.
 	for _, recordBytes := range []int{1, 300, vfs.PageBytes, 100_000, 100_000, 2 * firstFileBytes, 1} {
-		log.openLog(vfs.OS)
+		log.openLog(osfs.FS)
 		log.commitRecord(recordBytes)
 		log.commitRecord(100)
 		require.NotZero(t, log.writer.file.offset%vfs.PageBytes)
 		require.NoError(t, log.Close())
 
-		history, start, err := log.replayStream(vfs.OS)
+		history, start, err := log.replayStream(osfs.FS)
 		require.NoError(t, err)
 		require.Zero(t, start)
 		require.Equal(t, log.durableEnd, history.GetEnd())

@@ -1,10 +1,11 @@
-package network
+package tcpnet
 
 import (
 	"encoding/binary"
 	"fmt"
 
 	"github.com/churnlog/churnlog/internal/codec"
+	"github.com/churnlog/churnlog/internal/network"
 )
 
 // headerBytes is the encoded size of a frameHeader: three little-endian uint32
@@ -37,7 +38,7 @@ func decodeHeader(encoded *[headerBytes]byte, maxPayloadBytes int64) (frameHeade
 	payloadBytes := int64(binary.LittleEndian.Uint32(encoded[0:]))
 	if payloadBytes > maxPayloadBytes {
 		return frameHeader{}, fmt.Errorf("payload of %d bytes exceeds the limit of %d: %w",
-			payloadBytes, maxPayloadBytes, ErrFrameTooLarge)
+			payloadBytes, maxPayloadBytes, network.ErrFrameTooLarge)
 	}
 	return frameHeader{int(payloadBytes), binary.LittleEndian.Uint32(encoded[4:])}, nil
 }

@@ -1,4 +1,4 @@
-package network
+package tcpnet
 
 import (
 	"fmt"
@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/churnlog/churnlog/internal/auth/authtest"
+	"github.com/churnlog/churnlog/internal/network"
 )
 
 // frameFunc is a Handler that ignores the close.
@@ -30,14 +31,14 @@ func BenchmarkFrames(b *testing.B) {
 }
 
 func exchangeFrames(b *testing.B, secretFile string, payload []byte, window int) {
-	listener := newSecuredEndpoint(b, secretFile).startListener(func(conn Conn) Handler {
+	listener := newSecuredEndpoint(b, secretFile).startListener(func(conn network.Conn) network.Handler {
 		return frameFunc(func([]byte) {
-			conn.SetFrameLimit(MaxFrameBytes)
+			conn.SetFrameLimit(network.MaxFrameBytes)
 			conn.Send()
 		})
 	})
 	client, finished := newSecuredEndpoint(b, secretFile), make(chan struct{})
-	var conn Conn
+	var conn network.Conn
 	sentCount, answeredCount := 0, -1 // the first answer is to the opening frame
 	handler := frameFunc(func([]byte) {
 		answeredCount++

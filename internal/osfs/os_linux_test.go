@@ -1,4 +1,4 @@
-package vfs
+package osfs
 
 import (
 	"math/rand/v2"
@@ -8,22 +8,24 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/churnlog/churnlog/internal/storage/vfs"
 )
 
 func TestBypassCacheWritesPagesDirectlyAndAcceptsUnalignedWrites(t *testing.T) {
-	source := make([]byte, 16*PageBytes) // an allocation of this size starts at a page boundary
+	source := make([]byte, 16*vfs.PageBytes) // an allocation of this size starts at a page boundary
 	_, _ = rand.NewChaCha8([32]byte{}).Read(source)
 	for name, write := range map[string]struct {
 		data   []byte
 		offset int64
 	}{
-		"address": {source[1:][:PageBytes], PageBytes},
-		"offset":  {source[:PageBytes], 1},
-		"length":  {source[:PageBytes+1], PageBytes},
+		"address": {source[1:][:vfs.PageBytes], vfs.PageBytes},
+		"offset":  {source[:vfs.PageBytes], 1},
+		"length":  {source[:vfs.PageBytes+1], vfs.PageBytes},
 	} {
 		t.Run(name, func(t *testing.T) {
 			path := t.TempDir() + "/file"
-			file, err := OS.OpenOrCreate(path)
+			file, err := FS.OpenOrCreate(path)
 			require.NoError(t, err)
 			defer file.Close()
 			file.BypassCache()

@@ -1,4 +1,4 @@
-package sched
+package ossched
 
 import (
 	"os"
@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+
+	"github.com/churnlog/churnlog/internal/sched"
 )
 
 const (
@@ -17,7 +19,7 @@ const (
 	startCoalescingDelay = 200 * time.Microsecond
 	stopCoalescingDelay  = 110 * time.Microsecond
 	// It also applies during a batch pause of this length, which needs many requests and a nearly saturated machine.
-	minLongPause = MaxBatchInterval * 2 / 3
+	minLongPause = sched.MaxBatchInterval * 2 / 3
 	// A sample needs both its interval and its wake-ups, so an idle loop takes few.
 	minSampleInterval    = 200 * time.Millisecond
 	minSampleWakeUpCount = 100

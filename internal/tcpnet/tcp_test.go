@@ -1,4 +1,4 @@
-package network
+package tcpnet
 
 import (
 	"bytes"
@@ -15,6 +15,8 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/churnlog/churnlog/internal/codec"
+	"github.com/churnlog/churnlog/internal/network"
+	"github.com/churnlog/churnlog/internal/ossched"
 	"github.com/churnlog/churnlog/internal/sched"
 )
 
@@ -29,13 +31,13 @@ type endpoint struct {
 }
 
 func newEndpoint(t testing.TB) endpoint {
-	loop := sched.System{}.NewQueue("loop")
-	network := NewTCP(loop, nil, DefaultMaxConnectionCount)
+	loop := ossched.System{}.NewQueue("loop")
+	tcp := New(loop, nil, DefaultMaxConnectionCount)
 	t.Cleanup(func() {
 		loop.Close()
-		network.Close()
+		tcp.Close()
 	})
-	return endpoint{network, t}
+	return endpoint{tcp, t}
 }
 
 func (e endpoint) runOnLoop(task func()) {
@@ -47,8 +49,8 @@ func (e endpoint) runOnLoop(task func()) {
 	receiveValue(e.t, finished)
 }
 
-func (e endpoint) startListener(accept func(Conn) Handler) Listener {
-	var listener Listener
+func (e endpoint) startListener(accept func(network.Conn) network.Handler) network.Listener {
+	var listener network.Listener
 	var err error
 	e.runOnLoop(func() { listener, err = e.Listen("127.0.0.1:0", accept) })
 	require.NoError(e.t, err)
@@ -63,7 +65,7 @@ func (e endpoint) dialRecorder(address string) *recorder {
 
 // recorder is a Handler that accepts frames of any size after the first.
 type recorder struct {
-	conn   Conn
+	conn   network.Conn
 	frames chan []byte
 	closed chan error
 }
@@ -72,13 +74,13 @@ func newRecorder() *recorder {
 	return &recorder{frames: make(chan []byte, 1024), closed: make(chan error, 1)}
 }
 
-func (r *recorder) acceptConn(conn Conn) Handler {
+func (r *recorder) acceptConn(conn network.Conn) network.Handler {
 	r.conn = conn
 	return r
 }
 
 func (r *recorder) HandleFrame(payload []byte) {
-	r.conn.SetFrameLimit(MaxFrameBytes)
+	r.conn.SetFrameLimit(network.MaxFrameBytes)
 	r.frames <- payload
 }
 
@@ -94,7 +96,7 @@ func receiveValue[T any](t testing.TB, values <-chan T) (value T) {
 	return value
 }
 
-func dialSocket(t *testing.T, listener Listener) net.Conn {
+func dialSocket(t *testing.T, listener network.Listener) net.Conn {
 	socket, err := net.Dial("tcp", listener.GetAddress())
 	require.NoError(t, err)
 	t.Cleanup(func() { socket.Close() })
@@ -112,7 +114,7 @@ func TestFramesArriveInOrderAndBeforeTheClose(t *testing.T) {
 	dialed := client.dialRecorder(server.startListener(accepted.acceptConn).GetAddress())
 	random := rand.NewChaCha8([32]byte{})
 	var expected [][]byte
-	for _, sizeBytes := range []int{InitialFrameLimit, 0, 1, readBufferBytes, 17 << 20, 100} {
+	for _, sizeBytes := range []int{network.InitialFrameLimit, 0, 1, readBufferBytes, 17 << 20, 100} {
 		payload := make([]byte, sizeBytes)
 		_, _ = random.Read(payload)
 		expected = append(expected, payload)
@@ -152,9 +154,9 @@ func TestInvalidInputClosesTheConnection(t *testing.T) {
 		"damaged length":   {flipBit(1), codec.ErrCorruption},
 		"damaged payload":  {flipBit(headerBytes), codec.ErrCorruption},
 		// Only the header is sent, so the refusal cannot depend on the payload.
-		"oversized first frame": {encodeFrame(make([]byte, InitialFrameLimit+1))[:headerBytes], ErrFrameTooLarge},
+		"oversized first frame": {encodeFrame(make([]byte, network.InitialFrameLimit+1))[:headerBytes], network.ErrFrameTooLarge},
 		"oversized later frame": {
-			append(encodeFrame(nil), encodeFrame(make([]byte, MaxFrameBytes+1))[:headerBytes]...), ErrFrameTooLarge,
+			append(encodeFrame(nil), encodeFrame(make([]byte, network.MaxFrameBytes+1))[:headerBytes]...), network.ErrFrameTooLarge,
 		},
 	}
 	for name, testCase := range testCases {

@@ -1,4 +1,4 @@
-package vfs
+package osfs
 
 import (
 	"context"
@@ -20,23 +20,23 @@ const (
 	DefaultMaxRemovedFileCount = 256
 )
 
-// PacedOS is OS, except that it frees the blocks of large removed files gradually. On a
+// PacedFS is FS, except that it frees the blocks of large removed files gradually. On a
 // volume that is mounted with discard, freeing a whole segment blocks the syncs of other
 // files for tens of milliseconds; see journal/segment-writes.md.
 //
 // The name disappears at once. Whoever still has the file open may find it truncated.
-type PacedOS struct {
+type PacedFS struct {
 	osFS
 	removedFiles chan *os.File // the last reference to each
 	stop         context.CancelFunc
 	worker       sync.WaitGroup
 }
 
-// NewPacedOS returns a file system that the caller must close. maxRemovedFileCount bounds
+// NewPacedFS returns a file system that the caller must close. maxRemovedFileCount bounds
 // the descriptors that wait. Further files are freed at once.
-func NewPacedOS(maxRemovedFileCount int) *PacedOS {
+func NewPacedFS(maxRemovedFileCount int) *PacedFS {
 	ctx, stop := context.WithCancel(context.Background())
-	p := &PacedOS{removedFiles: make(chan *os.File, maxRemovedFileCount), stop: stop}
+	p := &PacedFS{removedFiles: make(chan *os.File, maxRemovedFileCount), stop: stop}
 	p.worker.Go(func() {
 		for {
 			select {
@@ -50,8 +50,8 @@ func NewPacedOS(maxRemovedFileCount int) *PacedOS {
 	return p
 }
 
-// Remove implements FS.
-func (p *PacedOS) Remove(path string) error {
+// Remove implements vfs.FS.
+func (p *PacedFS) Remove(path string) error {
 	if info, err := os.Lstat(path); err == nil && info.Mode().IsRegular() && info.Size() > freeStepBytes {
 		if file, err := os.OpenFile(path, os.O_WRONLY, 0); err == nil {
 			defer p.queueFile(file)
@@ -60,8 +60,8 @@ func (p *PacedOS) Remove(path string) error {
 	return os.Remove(path)
 }
 
-// RemoveAll implements FS.
-func (p *PacedOS) RemoveAll(path string) error {
+// RemoveAll implements vfs.FS.
+func (p *PacedFS) RemoveAll(path string) error {
 	// os.RemoveAll repeats and reports whatever fails here.
 	_ = filepath.WalkDir(path, func(filePath string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() {
@@ -73,7 +73,7 @@ func (p *PacedOS) RemoveAll(path string) error {
 }
 
 // Close frees the remaining blocks at once.
-func (p *PacedOS) Close() {
+func (p *PacedFS) Close() {
 	p.stop()
 	p.worker.Wait()
 	for len(p.removedFiles) > 0 {
@@ -81,7 +81,7 @@ func (p *PacedOS) Close() {
 	}
 }
 
-func (p *PacedOS) queueFile(file *os.File) {
+func (p *PacedFS) queueFile(file *os.File) {
 	select {
 	case p.removedFiles <- file:
 	default:

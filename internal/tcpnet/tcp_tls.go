@@ -1,4 +1,4 @@
-package network
+package tcpnet
 
 import (
 	"context"
@@ -79,8 +79,8 @@ func (t *TCP) authenticatePeer(ctx context.Context, socket *tlsconn.Conn) error 
 
 // closeWhenUntrusted returns when the connection ends.
 func (c *tcpConn) closeWhenUntrusted(socket *tlsconn.Conn) {
-	for wakeup.Sleep(c.ctx, rand.N(c.network.maxTrustCheckInterval)) {
-		if !c.network.security.IsPeerTrusted(socket.ConnectionState()) {
+	for wakeup.Sleep(c.ctx, rand.N(c.tcp.maxTrustCheckInterval)) {
+		if !c.tcp.security.IsPeerTrusted(socket.ConnectionState()) {
 			socket.Close()
 		}
 	}

@@ -1,4 +1,4 @@
-package network
+package tcpnet
 
 import (
 	"context"
@@ -6,6 +6,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/churnlog/churnlog/internal/network"
 	"github.com/churnlog/churnlog/internal/tlsconn"
 	"github.com/churnlog/churnlog/internal/wakeup"
 )
@@ -15,24 +16,24 @@ const lingerTimeout = time.Second
 
 // tcpConn implements Conn. Its two directions are in tcp_send.go and tcp_receive.go.
 type tcpConn struct {
-	network *TCP
-	ctx     context.Context // ends when the connection closes or fails
-	cancel  context.CancelFunc
+	tcp    *TCP
+	ctx    context.Context // ends when the connection closes or fails
+	cancel context.CancelFunc
 
-	handler  Handler // loop only
-	isClosed bool    // loop only
+	handler  network.Handler // loop only
+	isClosed bool            // loop only
 
 	outbound sendQueue
 	inbound  receiveQueue
 }
 
-func newTCPConn(network *TCP) *tcpConn {
-	conn := &tcpConn{network: network}
-	conn.ctx, conn.cancel = context.WithCancel(network.ctx)
+func newTCPConn(tcp *TCP) *tcpConn {
+	conn := &tcpConn{tcp: tcp}
+	conn.ctx, conn.cancel = context.WithCancel(tcp.ctx)
 	conn.outbound.filled = wakeup.NewSignal()
 	conn.inbound.drained = wakeup.NewSignal()
 	conn.inbound.deliver = conn.deliverFrames
-	conn.inbound.frameLimit.Store(InitialFrameLimit)
+	conn.inbound.frameLimit.Store(network.InitialFrameLimit)
 	return conn
 }
 
@@ -44,15 +45,15 @@ func (c *tcpConn) Close() {
 // serveSocket returns when the connection has ended and socket is closed.
 func (c *tcpConn) serveSocket(socket net.Conn) {
 	defer socket.Close()
-	defer context.AfterFunc(c.network.ctx, func() { socket.Close() })()
+	defer context.AfterFunc(c.tcp.ctx, func() { socket.Close() })()
 	defer context.AfterFunc(c.ctx, func() { setLingerDeadline(socket) })()
 	if secured, isTLS := socket.(*tlsconn.Conn); isTLS {
-		c.network.goroutines.Go(func() { c.closeWhenUntrusted(secured) })
+		c.tcp.goroutines.Go(func() { c.closeWhenUntrusted(secured) })
 	}
 
 	// Only the reader reports a failure, so HandleClose follows the last frame.
 	// After a write error, closing the socket makes the reader fail too.
-	c.network.goroutines.Go(func() {
+	c.tcp.goroutines.Go(func() {
 		c.reportFailure(fmt.Errorf("receive from %s: %w", socket.RemoteAddr(), c.readFrames(socket)))
 	})
 	writer := frameWriter{conn: c, socket: socket}
@@ -72,7 +73,7 @@ func setLingerDeadline(socket net.Conn) {
 // reportFailure may be called on any goroutine.
 func (c *tcpConn) reportFailure(err error) {
 	c.cancel()
-	c.network.loop.Post(func() {
+	c.tcp.loop.Post(func() {
 		if !c.isClosed {
 			c.isClosed = true
 			c.handler.HandleClose(err)

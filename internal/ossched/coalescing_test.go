@@ -1,4 +1,4 @@
-package sched
+package ossched
 
 import (
 	"testing"

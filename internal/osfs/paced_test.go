@@ -1,4 +1,4 @@
-package vfs
+package osfs
 
 import (
 	"bytes"
@@ -16,18 +16,18 @@ import (
 func TestPacedOSFreesRemovedFilesInStepsAndKeepsLinkedOnes(t *testing.T) {
 	directory, backupDirectory := t.TempDir()+"/replica", t.TempDir()
 	expected := bytes.Repeat([]byte("v"), 2*freeStepBytes+1)
-	require.NoError(t, OS.MkdirAll(directory))
+	require.NoError(t, FS.MkdirAll(directory))
 	for _, path := range []string{directory + "/segment", backupDirectory + "/hard", backupDirectory + "/symbolic"} {
 		require.NoError(t, os.WriteFile(path, expected, fileMode))
 	}
 	require.NoError(t, os.Link(backupDirectory+"/hard", directory+"/a-hard"))
 	require.NoError(t, os.Symlink(backupDirectory+"/symbolic", directory+"/a-symbolic"))
-	segment, err := OS.Open(directory + "/segment")
+	segment, err := FS.Open(directory + "/segment")
 	require.NoError(t, err)
 	defer segment.Close()
 
 	synctest.Test(t, func(t *testing.T) {
-		fileSystem := NewPacedOS(DefaultMaxRemovedFileCount)
+		fileSystem := NewPacedFS(DefaultMaxRemovedFileCount)
 		defer fileSystem.Close()
 		require.NoError(t, fileSystem.RemoveAll(directory))
 		require.NoDirExists(t, directory)
@@ -56,7 +56,7 @@ func TestPacedOSBoundsItsDescriptorsAndClosesWithoutDelay(t *testing.T) {
 		require.NoError(t, os.Truncate(path, 2*freeStepBytes))
 	}
 	synctest.Test(t, func(t *testing.T) {
-		fileSystem, startTime := NewPacedOS(DefaultMaxRemovedFileCount), time.Now()
+		fileSystem, startTime := NewPacedFS(DefaultMaxRemovedFileCount), time.Now()
 		require.NoError(t, fileSystem.RemoveAll(directory))
 		require.NoDirExists(t, directory)
 		require.InDelta(t, DefaultMaxRemovedFileCount, len(fileSystem.removedFiles), 1)

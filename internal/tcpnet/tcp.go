@@ -1,4 +1,5 @@
-package network
+// Package tcpnet implements package network with TCP sockets and optional mutual TLS.
+package tcpnet
 
 import (
 	"context"
@@ -10,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/churnlog/churnlog/internal/network"
 	"github.com/churnlog/churnlog/internal/sched"
 	"github.com/churnlog/churnlog/internal/tlsconn"
 )
@@ -37,10 +39,10 @@ type TCP struct {
 	maxTrustCheckInterval time.Duration
 }
 
-// NewTCP returns a Network whose callbacks run on loop. If security is nil, it uses
+// New returns a Network whose callbacks run on loop. If security is nil, it uses
 // plaintext and authenticates no peer. maxConnectionCount bounds the connections of each
 // listener, and separately the dialed ones.
-func NewTCP(loop sched.Queue, security Security, maxConnectionCount int) *TCP {
+func New(loop sched.Queue, security Security, maxConnectionCount int) *TCP {
 	ctx, cancel := context.WithCancel(context.Background())
 	return &TCP{
 		loop: loop, security: security, ctx: ctx, cancel: cancel,
@@ -56,7 +58,7 @@ func (t *TCP) Close() {
 }
 
 // Dial implements Network.
-func (t *TCP) Dial(address string, handler Handler) Conn {
+func (t *TCP) Dial(address string, handler network.Handler) network.Conn {
 	conn := newTCPConn(t)
 	conn.handler = handler
 	t.goroutines.Go(func() {
@@ -76,12 +78,12 @@ func (t *TCP) Dial(address string, handler Handler) Conn {
 }
 
 // Listen implements Network.
-func (t *TCP) Listen(address string, accept func(Conn) Handler) (Listener, error) {
+func (t *TCP) Listen(address string, accept func(network.Conn) network.Handler) (network.Listener, error) {
 	socket, err := t.listenSocket(address)
 	if err != nil {
 		return nil, err
 	}
-	listener := &tcpListener{network: t, socket: socket, accept: accept}
+	listener := &tcpListener{tcp: t, socket: socket, accept: accept}
 	t.goroutines.Go(listener.acceptSockets)
 	return listener, nil
 }
@@ -116,9 +118,9 @@ func (t *TCP) lookUpAddresses(address string) ([]string, error) {
 }
 
 type tcpListener struct {
-	network *TCP
-	socket  net.Listener
-	accept  func(Conn) Handler // loop only; nil after Close
+	tcp    *TCP
+	socket net.Listener
+	accept func(network.Conn) network.Handler // loop only; nil after Close
 }
 
 func (l *tcpListener) GetAddress() string { return l.socket.Addr().String() }
@@ -129,7 +131,7 @@ func (l *tcpListener) Close() error {
 }
 
 func (l *tcpListener) acceptSockets() {
-	defer context.AfterFunc(l.network.ctx, func() { l.socket.Close() })()
+	defer context.AfterFunc(l.tcp.ctx, func() { l.socket.Close() })()
 	for {
 		switch socket, err := l.socket.Accept(); {
 		case err == nil:
@@ -149,8 +151,8 @@ func (l *tcpListener) admitSocket(socket net.Conn) {
 		l.startConn(socket)
 		return
 	}
-	l.network.goroutines.Go(func() {
-		if l.network.authenticatePeer(l.network.ctx, secured) == nil {
+	l.tcp.goroutines.Go(func() {
+		if l.tcp.authenticatePeer(l.tcp.ctx, secured) == nil {
 			l.startConn(secured)
 		}
 	})
@@ -159,12 +161,12 @@ func (l *tcpListener) admitSocket(socket net.Conn) {
 // startConn waits for the loop, so connections that the loop has not seen stay
 // in the kernel's bounded backlog.
 func (l *tcpListener) startConn(socket net.Conn) {
-	conn, err := sched.Await(l.network.ctx, l.network.loop, func(done func(*tcpConn, error)) {
-		if l.accept == nil || l.network.ctx.Err() != nil {
+	conn, err := sched.Await(l.tcp.ctx, l.tcp.loop, func(done func(*tcpConn, error)) {
+		if l.accept == nil || l.tcp.ctx.Err() != nil {
 			done(nil, net.ErrClosed)
 			return
 		}
-		conn := newTCPConn(l.network)
+		conn := newTCPConn(l.tcp)
 		conn.handler = l.accept(conn)
 		done(conn, nil)
 	})
@@ -172,5 +174,5 @@ func (l *tcpListener) startConn(socket net.Conn) {
 		socket.Close()
 		return
 	}
-	l.network.goroutines.Go(func() { conn.serveSocket(socket) })
+	l.tcp.goroutines.Go(func() { conn.serveSocket(socket) })
 }

@@ -1,4 +1,4 @@
-package network
+package tcpnet
 
 import (
 	"bufio"
@@ -89,7 +89,7 @@ func (c *tcpConn) forwardFrame(reader io.Reader, headerBuffer *[headerBytes]byte
 	isFirstOfBatch := len(queue.payloads) == 1
 	queue.mutex.Unlock()
 	if isFirstOfBatch {
-		c.network.loop.Post(queue.deliver)
+		c.tcp.loop.Post(queue.deliver)
 	}
 	for c.ctx.Err() == nil && queue.unhandledBytes.Load() > backlogBytes {
 		queue.drained.Wait(c.ctx)

@@ -1,4 +1,4 @@
-package network
+package tcpnet
 
 import (
 	"bytes"
@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/churnlog/churnlog/internal/codec"
+	"github.com/churnlog/churnlog/internal/network"
 )
 
 // FuzzReadFrame reads a stream whose header has valid checksums and any declared
@@ -29,7 +30,7 @@ func FuzzReadFrame(f *testing.F) {
 		reader := bytes.NewReader(stream)
 		switch actual, err := queue.readPayload(reader, new([headerBytes]byte)); {
 		case declaredBytes > limitBytes:
-			require.ErrorIs(t, err, ErrFrameTooLarge)
+			require.ErrorIs(t, err, network.ErrFrameTooLarge)
 		case int(declaredBytes) > len(body):
 			require.Error(t, err)
 		default:

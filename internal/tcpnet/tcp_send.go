@@ -1,4 +1,4 @@
-package network
+package tcpnet
 
 import (
 	"net"
@@ -89,7 +89,7 @@ func (w *frameWriter) writeQueuedFrames() error {
 	}
 	queue.queuedBytes.Add(-writtenBytes)
 	for _, callback := range w.batch.callbacks {
-		w.conn.network.loop.Post(callback)
+		w.conn.tcp.loop.Post(callback)
 	}
 	w.batch.reset()
 	return nil

@@ -1,4 +1,4 @@
-package sched_test
+package ossched_test
 
 import (
 	"context"
@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/churnlog/churnlog/internal/ossched"
 	"github.com/churnlog/churnlog/internal/sched"
 )
 
@@ -17,7 +18,7 @@ import (
 // clock and a goroutine that outlives Close fails the test.
 func runWithQueue(t *testing.T, test func(*testing.T, sched.Queue)) {
 	synctest.Test(t, func(t *testing.T) {
-		queue := sched.System{}.NewQueue("test")
+		queue := ossched.System{}.NewQueue("test")
 		defer queue.Close()
 		test(t, queue)
 	})

@@ -1,10 +1,13 @@
-package sched
+// Package ossched implements package sched with goroutines and the operating system's clock.
+package ossched
 
 import (
 	"context"
 	"runtime/pprof"
 	"sync"
 	"time"
+
+	"github.com/churnlog/churnlog/internal/sched"
 )
 
 // System is the Scheduler of a real process: the operating system's clock and
@@ -18,12 +21,12 @@ func (System) Now() time.Time { return time.Now() }
 func (System) GetWallTime() time.Time { return time.Now().Round(0) }
 
 // NewQueue implements Scheduler.
-func (System) NewQueue(name string) Queue { return startQueue(name, nil) }
+func (System) NewQueue(name string) sched.Queue { return startQueue(name, nil) }
 
 // Loop is the queue of an event loop. While the process is short of CPU time, it
 // delays tasks by up to a millisecond to run them in larger batches.
 type Loop struct {
-	Queue
+	sched.Queue
 	coalescer *coalescer
 }
 
@@ -43,7 +46,7 @@ func (l Loop) StartBatchPause(maxPause time.Duration) time.Duration {
 	return pause
 }
 
-func startQueue(name string, coalescer *coalescer) Queue {
+func startQueue(name string, coalescer *coalescer) sched.Queue {
 	queue := &systemQueue{finished: make(chan struct{}), coalescer: coalescer}
 	queue.changed.L = &queue.mutex
 	go pprof.Do(context.Background(), pprof.Labels("queue", name), queue.runTasks)
@@ -70,7 +73,7 @@ func (q *systemQueue) Post(task func()) {
 	q.changed.Signal()
 }
 
-func (q *systemQueue) PostAfter(delay time.Duration, task func()) Timer {
+func (q *systemQueue) PostAfter(delay time.Duration, task func()) sched.Timer {
 	timer := &systemTimer{task: task}
 	timer.timer = time.AfterFunc(delay, func() { q.Post(timer.run) })
 	return timer

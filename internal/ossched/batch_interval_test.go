@@ -1,10 +1,12 @@
-package sched
+package ossched
 
 import (
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/churnlog/churnlog/internal/sched"
 )
 
 func TestBatchIntervalFollowsUtilization(t *testing.T) {
@@ -14,8 +16,8 @@ func TestBatchIntervalFollowsUtilization(t *testing.T) {
 		expected            time.Duration
 	}{
 		{busyTime: 30, spareTime: 70},
-		{busyTime: 55, spareTime: 45, expected: MaxBatchInterval / 2},
-		{busyTime: 100, expected: MaxBatchInterval},
+		{busyTime: 55, spareTime: 45, expected: sched.MaxBatchInterval / 2},
+		{busyTime: 100, expected: sched.MaxBatchInterval},
 		{}, // missing statistics
 	} {
 		for range 20 {
@@ -27,10 +29,10 @@ func TestBatchIntervalFollowsUtilization(t *testing.T) {
 
 func TestOnlyALongPauseCoalescesWakeUps(t *testing.T) {
 	loop := Loop{coalescer: new(coalescer)}
-	loop.coalescer.batchInterval.nanos.Store(int64(MaxBatchInterval))
+	loop.coalescer.batchInterval.nanos.Store(int64(sched.MaxBatchInterval))
 	loop.coalescer.wokeAt = time.Now()
 	require.Equal(t, time.Millisecond, loop.StartBatchPause(time.Millisecond))
 	require.Zero(t, loop.coalescer.getPause())
-	require.Equal(t, MaxBatchInterval, loop.StartBatchPause(time.Hour))
+	require.Equal(t, sched.MaxBatchInterval, loop.StartBatchPause(time.Hour))
 	require.True(t, loop.coalescer.wokeAt.Before(loop.coalescer.longPauseEnd))
 }

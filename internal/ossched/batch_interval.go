@@ -1,15 +1,15 @@
-package sched
+package ossched
 
 import (
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/procfs"
+
+	"github.com/churnlog/churnlog/internal/sched"
 )
 
 const (
-	// MaxBatchInterval is the highest result of Loop.StartBatchPause.
-	MaxBatchInterval = 12 * time.Millisecond
 	// The interval grows from 0 to its maximum between these utilizations of the machine's
 	// cores. journal/replication-batches.md has the measurements behind them.
 	minBatchingUtilization = 0.4
@@ -37,7 +37,7 @@ func (b *batchInterval) addSample(sample cpuSample) {
 		utilization = busyTime / (busyTime + max(spareTime, 0))
 	}
 	fraction := (utilization - minBatchingUtilization) / (maxBatchingUtilization - minBatchingUtilization)
-	b.nanos.Store((b.nanos.Load() + int64(min(max(fraction, 0), 1)*float64(MaxBatchInterval))) / 2)
+	b.nanos.Store((b.nanos.Load() + int64(min(max(fraction, 0), 1)*float64(sched.MaxBatchInterval))) / 2)
 }
 
 // readCPUSample returns zero on a system without /proc/stat.

@@ -1,4 +1,5 @@
-package vfs
+// Package osfs implements package vfs with the operating system's files.
+package osfs
 
 import (
 	"errors"
@@ -11,6 +12,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/churnlog/churnlog/internal/storage/vfs"
 )
 
 const (
@@ -18,17 +21,17 @@ const (
 	directoryMode = 0o700
 )
 
-// OS is the file system of the operating system.
-var OS FS = osFS{}
+// FS is the file system of the operating system.
+var FS vfs.FS = osFS{}
 
 type osFS struct{}
 
-func (osFS) Open(path string) (File, error)         { return openFile(path, os.O_RDWR) }
-func (osFS) OpenOrCreate(path string) (File, error) { return openFile(path, os.O_RDWR|os.O_CREATE) }
-func (osFS) Rename(oldPath, newPath string) error   { return os.Rename(oldPath, newPath) }
-func (osFS) Remove(path string) error               { return os.Remove(path) }
-func (osFS) RemoveAll(path string) error            { return os.RemoveAll(path) }
-func (osFS) MkdirAll(path string) error             { return os.MkdirAll(path, directoryMode) }
+func (osFS) Open(path string) (vfs.File, error)         { return openFile(path, os.O_RDWR) }
+func (osFS) OpenOrCreate(path string) (vfs.File, error) { return openFile(path, os.O_RDWR|os.O_CREATE) }
+func (osFS) Rename(oldPath, newPath string) error       { return os.Rename(oldPath, newPath) }
+func (osFS) Remove(path string) error                   { return os.Remove(path) }
+func (osFS) RemoveAll(path string) error                { return os.RemoveAll(path) }
+func (osFS) MkdirAll(path string) error                 { return os.MkdirAll(path, directoryMode) }
 
 func (osFS) List(directory string) ([]string, error) {
 	file, err := os.Open(directory)
@@ -57,7 +60,7 @@ func (osFS) Lock(path string) (io.Closer, error) {
 	err = callWithDescriptor(file, "lock", func(descriptor int) error {
 		err := unix.Flock(descriptor, unix.LOCK_EX|unix.LOCK_NB)
 		if errors.Is(err, unix.EWOULDBLOCK) {
-			return ErrLocked
+			return vfs.ErrLocked
 		}
 		return err
 	})
@@ -67,7 +70,7 @@ func (osFS) Lock(path string) (io.Closer, error) {
 	return file, nil
 }
 
-func (osFS) Map(path string, sizeBytes int) (Mapping, error) {
+func (osFS) Map(path string, sizeBytes int) (vfs.Mapping, error) {
 	file, err := os.OpenFile(path, os.O_RDWR, fileMode)
 	if err != nil {
 		return nil, err
@@ -90,13 +93,13 @@ func (osFS) Map(path string, sizeBytes int) (Mapping, error) {
 	return osMapping(memory), nil
 }
 
-func (osFS) GetUsage(path string) (Usage, error) {
+func (osFS) GetUsage(path string) (vfs.Usage, error) {
 	var volume unix.Statfs_t
 	if err := unix.Statfs(path, &volume); err != nil {
-		return Usage{}, &fs.PathError{Op: "statfs", Path: path, Err: err}
+		return vfs.Usage{}, &fs.PathError{Op: "statfs", Path: path, Err: err}
 	}
 	blockBytes := uint64(volume.Bsize)
-	return Usage{
+	return vfs.Usage{
 		TotalBytes:     int64((volume.Blocks - volume.Bfree + volume.Bavail) * blockBytes),
 		AvailableBytes: int64(volume.Bavail * blockBytes),
 	}, nil
@@ -104,7 +107,7 @@ func (osFS) GetUsage(path string) (Usage, error) {
 
 type osFile struct{ *os.File }
 
-func openFile(path string, flags int) (File, error) {
+func openFile(path string, flags int) (vfs.File, error) {
 	file, err := os.OpenFile(path, flags, fileMode)
 	if err != nil {
 		return nil, err

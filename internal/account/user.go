@@ -1,0 +1,28 @@
+// Package account defines the users and roles that the cluster metadata stores.
+package account
+
+import (
+	"crypto/sha256"
+	"crypto/sha512"
+	"fmt"
+)
+
+// User is a row of the cluster metadata.
+type User struct {
+	Name      string    `cbor:"1,keyasint"`
+	Role      Role      `cbor:"2,keyasint"`
+	Verifiers Verifiers `cbor:"3,keyasint" json:"-"`
+	// Version is that of the view that created the user. It distinguishes users that
+	// had the same name.
+	Version uint64 `cbor:"4,keyasint"`
+}
+
+// Verifiers check a password without holding it. Each is a SCRAM StoredKey followed by
+// a ServerKey. No password matches the zero value.
+type Verifiers struct {
+	SHA256 [2 * sha256.Size]byte `cbor:"1,keyasint"`
+	SHA512 [2 * sha512.Size]byte `cbor:"2,keyasint"`
+}
+
+// Format keeps the keys out of logs and error messages.
+func (Verifiers) Format(state fmt.State, _ rune) { fmt.Fprint(state, "[redacted]") }
