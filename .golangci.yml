@@ -30,12 +30,12 @@ linters:
     depguard:
       rules:
         consensus:
-          files: ["**/internal/raft/**", "!$test"]
+          files: ["**/internal/core/raft/**", "!$test"]
           list-mode: lax
           allow:
-            - github.com/churnlog/churnlog/internal/codec
-            - github.com/churnlog/churnlog/internal/identity
-            - github.com/churnlog/churnlog/internal/sched
+            - github.com/churnlog/churnlog/internal/base/codec
+            - github.com/churnlog/churnlog/internal/base/identity
+            - github.com/churnlog/churnlog/internal/base/sched
           deny:
             - { pkg: github.com/churnlog/churnlog/internal/, desc: raft performs no I/O }
         replication:
@@ -43,23 +43,23 @@ linters:
             - "**/internal/{catchup,health,clustertime,network,partition,repair,replica,storage,transport}/**"
             - "!$test"
           deny:
-            - { pkg: github.com/churnlog/churnlog/internal/metadata, desc: a higher layer }
-            - { pkg: github.com/churnlog/churnlog/internal/placement, desc: a higher layer }
-            - { pkg: github.com/churnlog/churnlog/internal/controller, desc: a higher layer }
-            - { pkg: github.com/churnlog/churnlog/internal/cluster, desc: a higher layer }
-            - { pkg: github.com/churnlog/churnlog/internal/coordinator, desc: a higher layer }
-            - { pkg: github.com/churnlog/churnlog/internal/forward, desc: a higher layer }
-            - { pkg: github.com/churnlog/churnlog/internal/lineage, desc: a higher layer }
-            - { pkg: github.com/churnlog/churnlog/internal/recovery, desc: a higher layer }
-            - { pkg: github.com/churnlog/churnlog/internal/verify, desc: a higher layer }
+            - { pkg: github.com/churnlog/churnlog/internal/core/control/metadata, desc: a higher layer }
+            - { pkg: github.com/churnlog/churnlog/internal/core/control/placement, desc: a higher layer }
+            - { pkg: github.com/churnlog/churnlog/internal/core/control/controller, desc: a higher layer }
+            - { pkg: github.com/churnlog/churnlog/internal/core/control/cluster, desc: a higher layer }
+            - { pkg: github.com/churnlog/churnlog/internal/core/service/coordinator, desc: a higher layer }
+            - { pkg: github.com/churnlog/churnlog/internal/core/service/forward, desc: a higher layer }
+            - { pkg: github.com/churnlog/churnlog/internal/core/control/lineage, desc: a higher layer }
+            - { pkg: github.com/churnlog/churnlog/internal/core/control/recovery, desc: a higher layer }
+            - { pkg: github.com/churnlog/churnlog/internal/core/service/verify, desc: a higher layer }
         core:
           files:
             - "**/internal/{catchup,cluster,clustertime,controller,coordinator,core,fence,forward,health,lineage,metadata,network,partition,placement,recovery,repair,replica,storage,telemetry,transport,verify}/**"
             - "!$test"
           deny:
-            - { pkg: github.com/churnlog/churnlog/internal/admin, desc: a higher layer }
-            - { pkg: github.com/churnlog/churnlog/internal/dashboard, desc: a higher layer }
-            - { pkg: github.com/churnlog/churnlog/internal/kafka, desc: a higher layer }
+            - { pkg: github.com/churnlog/churnlog/internal/api/admin, desc: a higher layer }
+            - { pkg: github.com/churnlog/churnlog/internal/api/dashboard, desc: a higher layer }
+            - { pkg: github.com/churnlog/churnlog/internal/api/kafka, desc: a higher layer }
     forbidigo:
       forbid:
         - pattern: ^time\.(After|AfterFunc|NewTicker|NewTimer|Now|Since|Sleep|Tick|Until)$

@@ -17,7 +17,7 @@ All have 5 replicas in three zones.
 
 ## Computed from the placements
 
-`go test ./internal/placement -run '^$' -bench Copysets -benchtime 1x`. Each cell has the value of a new cluster, then that
+`go test ./internal/core/control/placement -run '^$' -bench Copysets -benchtime 1x`. Each cell has the value of a new cluster, then that
 after 500 rebuilds, or 1,000 on 1,000 nodes. Random placement does not change with age.
 
 | | 12/400: copysets | random | 120/400: copysets | random | 1,000/10,000: copysets | random |

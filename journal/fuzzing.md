@@ -14,7 +14,7 @@ across restarts, that a refusal changes nothing, or that a node releases a conne
 Targets that need a whole node start a simulated one for each input, so a failure replays from that input alone.
 
 `go test` runs the seeds. `make fuzz FUZZ_TIME=10m` runs each target for that long, and
-`test/fuzz 10m internal/storage` only those under one directory.
+`test/fuzz 10m internal/core/storage` only those under one directory.
 
 ## Findings
 

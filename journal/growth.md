@@ -3,7 +3,7 @@
 ## Problem
 
 1,000 one-core machines should run 10,000 groups of 5, with the controller under half a core. A round trip costs such a machine 150 to
-200 µs, so I counted frames first, with `BenchmarkGrowth` in `internal/cluster`. The controller leader's idle traffic was 100 frames
+200 µs, so I counted frames first, with `BenchmarkGrowth` in `internal/core/control/cluster`. The controller leader's idle traffic was 100 frames
 per second for every 10 nodes. That would be a whole core at 1,000.
 
 The busiest of 400 simulated nodes with 4,000 groups, one seed:

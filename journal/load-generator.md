@@ -18,7 +18,7 @@ Damaged bytes, gaps, duplicates and reordering need no comparison, so they are r
 A record's sequence number determines its due time, so no timestamp is stored either.
 
 Generating a 1 KiB record, and recording its acknowledgement and three reads, takes 1.5 µs and no allocation
-(`go test -bench Record ./internal/bench`).
+(`go test -bench Record ./internal/tool/bench`).
 
 ## What the clients cost
 

@@ -1,4 +1,4 @@
-/* Syncs, restarts and old disks. The marker of internal/storage is assumed to work. */
+/* Syncs, restarts and old disks. The marker of internal/core/storage is assumed to work. */
 
 #define HAS_UNSYNCED_WRITE(r) (ASYNC_WRITES && (MEMORY(r).term != DISK(r).term || MEMORY(r).vote != DISK(r).vote || \
   MEMORY(r).last_entry != DISK(r).last_entry || MEMORY(r).is_recovering != DISK(r).is_recovering))

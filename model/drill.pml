@@ -1,5 +1,5 @@
 /*
- * A model of internal/lineage during a restore drill: every node of a cluster has a copy at
+ * A model of internal/core/control/lineage during a restore drill: every node of a cluster has a copy at
  * another address, and the join addresses of the copies lead to each other. Processes 0 to
  * NODES-1 are the originals. raft.pml covers consensus, so here each site's controller is
  * one sequence of views, and it can commit at any time.

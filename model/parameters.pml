@@ -85,7 +85,7 @@
 #define LATE_RESPONSE 0
 #endif
 
-/* Whether all voters but one are a quorum, whatever their flags. internal/raft does not implement it. */
+/* Whether all voters but one are a quorum, whatever their flags. internal/core/raft does not implement it. */
 #ifndef ALL_BUT_ONE
 #define ALL_BUT_ONE 0
 #endif

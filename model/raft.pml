@@ -1,5 +1,5 @@
 /*
- * A model of one group of internal/raft. This file lists the steps, which interleave in every
+ * A model of one group of internal/core/raft. This file lists the steps, which interleave in every
  * order. docs/model.md describes the abstractions, the properties and the results.
  */
 

@@ -8,7 +8,7 @@ import (
 	"net"
 	"strings"
 
-	"github.com/churnlog/churnlog/internal/auth"
+	"github.com/churnlog/churnlog/internal/platform/auth"
 )
 
 // listSecurityProperties reproduces churnlog's security: TLS with SASL PLAIN for clients, and

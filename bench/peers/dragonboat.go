@@ -6,9 +6,9 @@ import (
 	"net/rpc"
 	"time"
 
-	"github.com/churnlog/churnlog/internal/bench"
-	"github.com/churnlog/churnlog/internal/devcluster"
-	"github.com/churnlog/churnlog/internal/poll"
+	"github.com/churnlog/churnlog/internal/testing/poll"
+	"github.com/churnlog/churnlog/internal/tool/bench"
+	"github.com/churnlog/churnlog/internal/tool/devcluster"
 )
 
 // maxConcurrentMoveCount is low because Dragonboat does not pace a catch-up: 32 at once cause elections.

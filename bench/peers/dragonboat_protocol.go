@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/churnlog/churnlog/internal/wakeup"
+	"github.com/churnlog/churnlog/internal/platform/wakeup"
 )
 
 // Dragonboat is a library without a client protocol. This is a minimal one: pipelined

@@ -19,7 +19,7 @@ import (
 	"github.com/lni/dragonboat/v4/logger"
 	"github.com/lni/dragonboat/v4/statemachine"
 
-	"github.com/churnlog/churnlog/internal/auth"
+	"github.com/churnlog/churnlog/internal/platform/auth"
 )
 
 // The timing of Dragonboat's multigroup example: elections start after 1 to 2 s.

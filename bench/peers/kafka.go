@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/churnlog/churnlog/bench/apachekafka"
-	"github.com/churnlog/churnlog/internal/bench"
-	"github.com/churnlog/churnlog/internal/devcluster"
+	"github.com/churnlog/churnlog/internal/tool/bench"
+	"github.com/churnlog/churnlog/internal/tool/devcluster"
 )
 
 const (

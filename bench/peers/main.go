@@ -20,8 +20,8 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/churnlog/churnlog/internal/auth"
-	"github.com/churnlog/churnlog/internal/bench"
+	"github.com/churnlog/churnlog/internal/platform/auth"
+	"github.com/churnlog/churnlog/internal/tool/bench"
 )
 
 const (

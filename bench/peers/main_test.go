@@ -10,8 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/churnlog/churnlog/internal/auth/authtest"
-	"github.com/churnlog/churnlog/internal/bench"
+	"github.com/churnlog/churnlog/internal/platform/auth/authtest"
+	"github.com/churnlog/churnlog/internal/tool/bench"
 )
 
 var testedSystems = flag.String("systems", "churnlog-3-readers,dragonboat,jetstream", "systems to run; see `make test-peers-kafka`")

@@ -7,7 +7,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
-	"github.com/churnlog/churnlog/internal/bench"
+	"github.com/churnlog/churnlog/internal/tool/bench"
 )
 
 // retryBackoff equals that of the tuned Kafka client.

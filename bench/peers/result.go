@@ -3,7 +3,7 @@ package main
 import (
 	"fmt"
 
-	"github.com/churnlog/churnlog/internal/bench"
+	"github.com/churnlog/churnlog/internal/tool/bench"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/churnlog/churnlog/internal/devcluster"
+	"github.com/churnlog/churnlog/internal/tool/devcluster"
 )
 
 // usage covers an interval. CPU time is user and system time, without that of kernel threads.

@@ -16,7 +16,7 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/churnlog/churnlog/internal/faulttest"
+	"github.com/churnlog/churnlog/internal/testing/faulttest"
 )
 
 const (

@@ -17,7 +17,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/churnlog/churnlog/internal/simulation"
+	"github.com/churnlog/churnlog/internal/testing/simulation"
 )
 
 func main() {

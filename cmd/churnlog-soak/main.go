@@ -18,7 +18,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/churnlog/churnlog/internal/soak"
+	"github.com/churnlog/churnlog/internal/testing/soak"
 )
 
 const (

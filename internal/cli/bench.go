@@ -11,10 +11,10 @@ import (
 	"github.com/spf13/pflag"
 	"github.com/twmb/franz-go/pkg/kgo"
 
-	"github.com/churnlog/churnlog/internal/admin"
-	"github.com/churnlog/churnlog/internal/bench"
-	"github.com/churnlog/churnlog/internal/demo"
-	"github.com/churnlog/churnlog/internal/metadata"
+	"github.com/churnlog/churnlog/internal/api/admin"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/tool/bench"
+	"github.com/churnlog/churnlog/internal/tool/demo"
 )
 
 func newBenchCommand() *cobra.Command {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/churnlog/churnlog/internal/bench"
+	"github.com/churnlog/churnlog/internal/tool/bench"
 )
 
 func TestBenchReportsAfterAnInterruptAndTheLossOfItsSeedBroker(t *testing.T) {

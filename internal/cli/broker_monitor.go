@@ -10,7 +10,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"github.com/churnlog/churnlog/internal/wakeup"
+	"github.com/churnlog/churnlog/internal/platform/wakeup"
 )
 
 const (

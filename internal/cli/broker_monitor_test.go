@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/twmb/franz-go/pkg/kgo"
 
-	"github.com/churnlog/churnlog/internal/wakeup"
+	"github.com/churnlog/churnlog/internal/platform/wakeup"
 )
 
 // startMonitor returns a monitor of brokers that answer each request after getLatency. A

@@ -9,10 +9,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/churnlog/churnlog/internal/admin"
+	"github.com/churnlog/churnlog/internal/api/admin"
 	"github.com/churnlog/churnlog/internal/node/nodetest"
-	"github.com/churnlog/churnlog/internal/ossched"
-	"github.com/churnlog/churnlog/internal/poll"
+	"github.com/churnlog/churnlog/internal/platform/ossched"
+	"github.com/churnlog/churnlog/internal/testing/poll"
 )
 
 type skewedScheduler struct {

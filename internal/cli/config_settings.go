@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/churnlog/churnlog/internal/admin"
+	"github.com/churnlog/churnlog/internal/api/admin"
 )
 
 const unlimitedRate = "unlimited"

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/churnlog/churnlog/internal/auth"
+	"github.com/churnlog/churnlog/internal/platform/auth"
 )
 
 // credentialOptions holds the flags with which a command connects to a secured cluster.

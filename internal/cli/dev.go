@@ -11,10 +11,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/churnlog/churnlog/internal/admin"
-	"github.com/churnlog/churnlog/internal/devcluster"
-	"github.com/churnlog/churnlog/internal/metadata"
-	"github.com/churnlog/churnlog/internal/ports"
+	"github.com/churnlog/churnlog/internal/api/admin"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/tool/devcluster"
+	"github.com/churnlog/churnlog/internal/tool/ports"
 )
 
 const (

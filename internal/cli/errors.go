@@ -10,15 +10,15 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/twmb/franz-go/pkg/kerr"
 
-	"github.com/churnlog/churnlog/internal/admin"
-	"github.com/churnlog/churnlog/internal/auth"
-	"github.com/churnlog/churnlog/internal/cluster"
-	"github.com/churnlog/churnlog/internal/controller"
-	"github.com/churnlog/churnlog/internal/coordinator"
-	"github.com/churnlog/churnlog/internal/devcluster"
-	"github.com/churnlog/churnlog/internal/metadata"
-	"github.com/churnlog/churnlog/internal/placement"
-	"github.com/churnlog/churnlog/internal/storage"
+	"github.com/churnlog/churnlog/internal/api/admin"
+	"github.com/churnlog/churnlog/internal/core/control/cluster"
+	"github.com/churnlog/churnlog/internal/core/control/controller"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/core/control/placement"
+	"github.com/churnlog/churnlog/internal/core/service/coordinator"
+	"github.com/churnlog/churnlog/internal/core/storage"
+	"github.com/churnlog/churnlog/internal/platform/auth"
+	"github.com/churnlog/churnlog/internal/tool/devcluster"
 )
 
 // exitRefusedCopy is EX_CONFIG of sysexits.h. It tells a supervisor that a restart cannot help.

@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/churnlog/churnlog/internal/identity"
-	"github.com/churnlog/churnlog/internal/osfs"
-	"github.com/churnlog/churnlog/internal/storage"
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core/storage"
+	"github.com/churnlog/churnlog/internal/platform/osfs"
 )
 
 type forkResult struct {

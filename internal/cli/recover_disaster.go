@@ -8,8 +8,8 @@ import (
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
-	"github.com/churnlog/churnlog/internal/admin"
-	"github.com/churnlog/churnlog/internal/recovery"
+	"github.com/churnlog/churnlog/internal/api/admin"
+	"github.com/churnlog/churnlog/internal/core/control/recovery"
 )
 
 func newRecoverPlanCommand() *cobra.Command {

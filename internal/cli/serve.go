@@ -8,8 +8,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core"
-	"github.com/churnlog/churnlog/internal/identity"
 	"github.com/churnlog/churnlog/internal/node"
 )
 

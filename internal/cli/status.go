@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/churnlog/churnlog/internal/admin"
+	"github.com/churnlog/churnlog/internal/api/admin"
 )
 
 func newStatusCommand() *cobra.Command {

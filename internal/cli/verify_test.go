@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/churnlog/churnlog/internal/verify"
+	"github.com/churnlog/churnlog/internal/core/service/verify"
 )
 
 func TestVerifyPassesUntilANodeIsDown(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/churnlog/churnlog/internal/version"
+	"github.com/churnlog/churnlog/internal/base/version"
 )
 
 type versionDocument struct {

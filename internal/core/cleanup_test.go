@@ -8,9 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/coretest"
-	"github.com/churnlog/churnlog/internal/metadata"
-	"github.com/churnlog/churnlog/internal/storage/vfs/vfstest"
+	"github.com/churnlog/churnlog/internal/core/storage/vfs/vfstest"
 )
 
 // The partition is idle afterwards, so no later retention step deletes the file.

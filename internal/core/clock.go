@@ -1,8 +1,8 @@
 package core
 
 import (
-	"github.com/churnlog/churnlog/internal/clustertime"
-	"github.com/churnlog/churnlog/internal/version"
+	"github.com/churnlog/churnlog/internal/base/version"
+	"github.com/churnlog/churnlog/internal/core/control/clustertime"
 )
 
 func (c *Core) newClock() *clustertime.Clock {

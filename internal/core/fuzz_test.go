@@ -10,14 +10,14 @@ import (
 	"github.com/fxamacker/cbor/v2"
 	"github.com/stretchr/testify/require"
 
-	"github.com/churnlog/churnlog/internal/codec"
-	"github.com/churnlog/churnlog/internal/controller"
+	"github.com/churnlog/churnlog/internal/base/codec"
+	"github.com/churnlog/churnlog/internal/base/errcode"
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core/control/controller"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/coretest"
-	"github.com/churnlog/churnlog/internal/errcode"
-	"github.com/churnlog/churnlog/internal/identity"
-	"github.com/churnlog/churnlog/internal/metadata"
-	"github.com/churnlog/churnlog/internal/transport"
-	"github.com/churnlog/churnlog/internal/verify"
+	"github.com/churnlog/churnlog/internal/core/peer/transport"
+	"github.com/churnlog/churnlog/internal/core/service/verify"
 )
 
 // fields is a document, by field number.

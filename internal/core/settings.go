@@ -3,7 +3,7 @@ package core
 import (
 	"cmp"
 
-	"github.com/churnlog/churnlog/internal/metadata"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
 )
 
 // applySettings passes on the cluster settings that each node enforces. Placement reads its own from the view.

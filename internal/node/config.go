@@ -12,9 +12,9 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/core"
-	"github.com/churnlog/churnlog/internal/metadata"
-	"github.com/churnlog/churnlog/internal/sched"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
 )
 
 // Config holds the settings of a node. An empty advertised address is derived

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/churnlog/churnlog/internal/core"
-	"github.com/churnlog/churnlog/internal/network"
+	"github.com/churnlog/churnlog/internal/core/peer/network"
 )
 
 func newValidConfig() Config {

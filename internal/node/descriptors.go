@@ -6,9 +6,9 @@ import (
 	"math"
 	"syscall"
 
-	"github.com/churnlog/churnlog/internal/kafka"
-	"github.com/churnlog/churnlog/internal/osfs"
-	"github.com/churnlog/churnlog/internal/tcpnet"
+	"github.com/churnlog/churnlog/internal/api/kafka"
+	"github.com/churnlog/churnlog/internal/platform/osfs"
+	"github.com/churnlog/churnlog/internal/platform/tcpnet"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"runtime/metrics"
 	"time"
 
-	"github.com/churnlog/churnlog/internal/wakeup"
+	"github.com/churnlog/churnlog/internal/platform/wakeup"
 )
 
 const (

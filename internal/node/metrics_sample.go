@@ -3,7 +3,7 @@ package node
 import (
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/churnlog/churnlog/internal/latency"
+	"github.com/churnlog/churnlog/internal/base/latency"
 )
 
 type sample struct {

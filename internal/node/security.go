@@ -5,11 +5,11 @@ import (
 	"net"
 	"slices"
 
-	"github.com/churnlog/churnlog/internal/account"
-	"github.com/churnlog/churnlog/internal/auth"
-	"github.com/churnlog/churnlog/internal/identity"
-	"github.com/churnlog/churnlog/internal/sched"
-	"github.com/churnlog/churnlog/internal/tcpnet"
+	"github.com/churnlog/churnlog/internal/base/account"
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/base/sched"
+	"github.com/churnlog/churnlog/internal/platform/auth"
+	"github.com/churnlog/churnlog/internal/platform/tcpnet"
 )
 
 // loadSecret sets n.authenticator and returns the security of peer connections. Both are

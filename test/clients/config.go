@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/churnlog/churnlog/internal/auth"
+	"github.com/churnlog/churnlog/internal/platform/auth"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/churnlog/churnlog/internal/poll"
+	"github.com/churnlog/churnlog/internal/testing/poll"
 )
 
 // librdkafka treats OUT_OF_ORDER_SEQUENCE_NUMBER as fatal, and keeps its sequences in both events.

@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/churnlog/churnlog/internal/admin"
-	"github.com/churnlog/churnlog/internal/wakeup"
+	"github.com/churnlog/churnlog/internal/api/admin"
+	"github.com/churnlog/churnlog/internal/platform/wakeup"
 )
 
 // stepTimeout turns a hang of the cluster or a client into an error.

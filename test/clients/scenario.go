@@ -4,8 +4,8 @@ import (
 	"context"
 	"slices"
 
-	"github.com/churnlog/churnlog/internal/admin"
-	"github.com/churnlog/churnlog/internal/devcluster"
+	"github.com/churnlog/churnlog/internal/api/admin"
+	"github.com/churnlog/churnlog/internal/tool/devcluster"
 )
 
 // Scenario is what happens to each node in turn.

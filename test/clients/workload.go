@@ -6,9 +6,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/churnlog/churnlog/internal/admin"
-	"github.com/churnlog/churnlog/internal/poll"
-	"github.com/churnlog/churnlog/internal/wakeup"
+	"github.com/churnlog/churnlog/internal/api/admin"
+	"github.com/churnlog/churnlog/internal/platform/wakeup"
+	"github.com/churnlog/churnlog/internal/testing/poll"
 )
 
 // workload is the producer and the consumer group of one client. The topic and the

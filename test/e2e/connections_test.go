@@ -12,9 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"github.com/churnlog/churnlog/internal/admin"
-	"github.com/churnlog/churnlog/internal/devcluster"
-	"github.com/churnlog/churnlog/internal/recordbatch/recordbatchtest"
+	"github.com/churnlog/churnlog/internal/api/admin"
+	"github.com/churnlog/churnlog/internal/core/storage/recordbatch/recordbatchtest"
+	"github.com/churnlog/churnlog/internal/tool/devcluster"
 )
 
 // socketSet is a set of Kafka connections that all send the same requests, in versions without tagged fields.

@@ -12,8 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/churnlog/churnlog/internal/auth/authtest"
-	"github.com/churnlog/churnlog/internal/devcluster"
+	"github.com/churnlog/churnlog/internal/platform/auth/authtest"
+	"github.com/churnlog/churnlog/internal/tool/devcluster"
 )
 
 // writeLimitedBinary returns a script that runs the binary with a hard RLIMIT_NOFILE.

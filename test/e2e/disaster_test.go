@@ -14,7 +14,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
 
-	"github.com/churnlog/churnlog/internal/devcluster"
+	"github.com/churnlog/churnlog/internal/tool/devcluster"
 )
 
 func TestClientsNoticeTheRecordsThatADisasterRecoveryLoses(t *testing.T) {

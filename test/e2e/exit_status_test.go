@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/churnlog/churnlog/internal/devcluster"
+	"github.com/churnlog/churnlog/internal/tool/devcluster"
 )
 
 func TestSystemdUnitRestartsACrashButNotAUsageError(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/churnlog/churnlog/internal/devcluster"
+	"github.com/churnlog/churnlog/internal/tool/devcluster"
 )
 
 // Each --timeout is below the 20 s after which franz-go and peers abandon a request, so a

@@ -16,10 +16,10 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/churnlog/churnlog/internal/admin"
-	"github.com/churnlog/churnlog/internal/devcluster"
-	"github.com/churnlog/churnlog/internal/version"
-	"github.com/churnlog/churnlog/internal/wakeup"
+	"github.com/churnlog/churnlog/internal/api/admin"
+	"github.com/churnlog/churnlog/internal/base/version"
+	"github.com/churnlog/churnlog/internal/platform/wakeup"
+	"github.com/churnlog/churnlog/internal/tool/devcluster"
 )
 
 var previousBinaryPath = flag.String("previous-binary", "", "executable of the previous release")

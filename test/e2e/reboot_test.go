@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/churnlog/churnlog/internal/admin"
+	"github.com/churnlog/churnlog/internal/api/admin"
 )
 
 func TestAllNodesRestartAndRebootWithoutSomeUnderLoad(t *testing.T) {

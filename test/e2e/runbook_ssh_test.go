@@ -8,7 +8,7 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/churnlog/churnlog/internal/devcluster"
+	"github.com/churnlog/churnlog/internal/tool/devcluster"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/churnlog/churnlog/internal/soak"
+	"github.com/churnlog/churnlog/internal/testing/soak"
 )
 
 // A run this short ends before caches and logs reach their steady size, so only the

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/churnlog/churnlog/internal/faulttest"
+	"github.com/churnlog/churnlog/internal/testing/faulttest"
 )
 
 func TestStaleAcknowledgementsChangeNoProgress(t *testing.T) {

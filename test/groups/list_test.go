@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"github.com/churnlog/churnlog/internal/admin"
+	"github.com/churnlog/churnlog/internal/api/admin"
 )
 
 // A client asks each broker of one Metadata response, and the answers come from different moments.

@@ -18,7 +18,7 @@ import (
 	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
 
-	"github.com/churnlog/churnlog/internal/poll"
+	"github.com/churnlog/churnlog/internal/testing/poll"
 )
 
 var screenshotDirectory = flag.String("screenshots", "", "write screenshots to this `directory`")

@@ -12,7 +12,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/churnlog/churnlog/internal/plot"
+	"github.com/churnlog/churnlog/internal/tool/plot"
 )
 
 // run has the reports of one cluster by the phase names of growth.sh.

@@ -10,7 +10,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/churnlog/churnlog/internal/bench"
+	"github.com/churnlog/churnlog/internal/tool/bench"
 )
 
 // measurement is the output of all machines for one run of compare.sh.

@@ -11,11 +11,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/churnlog/churnlog/internal/base/errcode"
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/base/sched/schedtest"
 	"github.com/churnlog/churnlog/internal/core"
-	"github.com/churnlog/churnlog/internal/errcode"
-	"github.com/churnlog/churnlog/internal/identity"
-	"github.com/churnlog/churnlog/internal/network/networktest"
-	"github.com/churnlog/churnlog/internal/sched/schedtest"
+	"github.com/churnlog/churnlog/internal/core/peer/network/networktest"
 )
 
 const (

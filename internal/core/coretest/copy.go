@@ -1,6 +1,6 @@
 package coretest
 
-import "github.com/churnlog/churnlog/internal/storage/vfs/vfstest"
+import "github.com/churnlog/churnlog/internal/core/storage/vfs/vfstest"
 
 // NewSibling returns a Cluster without nodes that shares the clock and the network of c.
 // Both must use join addresses other than JoinAddress.

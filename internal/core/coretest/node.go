@@ -7,12 +7,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/churnlog/churnlog/internal/base/sched"
+	"github.com/churnlog/churnlog/internal/base/sched/schedtest"
 	"github.com/churnlog/churnlog/internal/core"
-	"github.com/churnlog/churnlog/internal/network"
-	"github.com/churnlog/churnlog/internal/network/networktest"
-	"github.com/churnlog/churnlog/internal/sched"
-	"github.com/churnlog/churnlog/internal/sched/schedtest"
-	"github.com/churnlog/churnlog/internal/storage/vfs/vfstest"
+	"github.com/churnlog/churnlog/internal/core/peer/network"
+	"github.com/churnlog/churnlog/internal/core/peer/network/networktest"
+	"github.com/churnlog/churnlog/internal/core/storage/vfs/vfstest"
 )
 
 const (

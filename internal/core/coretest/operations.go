@@ -6,13 +6,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/churnlog/churnlog/internal/controller"
-	"github.com/churnlog/churnlog/internal/errcode"
-	"github.com/churnlog/churnlog/internal/identity"
-	"github.com/churnlog/churnlog/internal/metadata"
-	"github.com/churnlog/churnlog/internal/partition"
-	"github.com/churnlog/churnlog/internal/recordbatch/recordbatchtest"
-	"github.com/churnlog/churnlog/internal/replica"
+	"github.com/churnlog/churnlog/internal/base/errcode"
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core/control/controller"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/core/data/partition"
+	"github.com/churnlog/churnlog/internal/core/data/replica"
+	"github.com/churnlog/churnlog/internal/core/storage/recordbatch/recordbatchtest"
 )
 
 // RequestTimeout is the timeout of the proposals and reads of this package.

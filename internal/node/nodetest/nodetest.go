@@ -10,12 +10,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/churnlog/churnlog/internal/admin"
-	"github.com/churnlog/churnlog/internal/auth"
-	"github.com/churnlog/churnlog/internal/auth/authtest"
+	"github.com/churnlog/churnlog/internal/api/admin"
 	"github.com/churnlog/churnlog/internal/core"
 	"github.com/churnlog/churnlog/internal/node"
-	"github.com/churnlog/churnlog/internal/ports"
+	"github.com/churnlog/churnlog/internal/platform/auth"
+	"github.com/churnlog/churnlog/internal/platform/auth/authtest"
+	"github.com/churnlog/churnlog/internal/tool/ports"
 )
 
 // Timeout limits each wait of a test. Only a failing test reaches it.

@@ -1,5 +1,5 @@
 package main
 
-import "github.com/churnlog/churnlog/internal/version"
+import "github.com/churnlog/churnlog/internal/base/version"
 
 func init() { version.Supported.Max++ }

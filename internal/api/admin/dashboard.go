@@ -1,0 +1,60 @@
+package admin
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/churnlog/churnlog/internal/api/dashboard"
+	"github.com/churnlog/churnlog/internal/base/sched"
+	"github.com/churnlog/churnlog/internal/core/service/telemetry"
+)
+
+// DashboardOverview is the content of GET /dashboard/overview. The documents under
+// /dashboard/ belong to the page of the same binary, and change with it.
+type DashboardOverview struct {
+	// ServedBy is the name of the answering node.
+	ServedBy string  `json:"served_by"`
+	Cluster  Cluster `json:"cluster"`
+	// HistoryError says why Points, Events and Loads are missing, or is empty.
+	HistoryError   string               `json:"history_error"`
+	IntervalMillis int64                `json:"interval_ms"`
+	Points         []telemetry.Point    `json:"points,omitempty"`
+	Events         []telemetry.Event    `json:"events,omitempty"`
+	Loads          []telemetry.NodeLoad `json:"loads,omitempty"`
+}
+
+func serveDocument[Content any](s *server, collect func(context.Context) (Content, error)) http.HandlerFunc {
+	document := &dashboard.Document[Content]{Collect: collect, CountNodes: s.countNodes, Now: s.Core.Clock.Now}
+	return func(writer http.ResponseWriter, request *http.Request) {
+		if err := document.WriteResponse(writer, request); err != nil {
+			writeError(writer, err)
+		}
+	}
+}
+
+func (s *server) countNodes() int {
+	if view := s.Core.Agent.GetView(); view != nil {
+		return view.CountNodes()
+	}
+	return 0
+}
+
+func (s *server) collectOverview(ctx context.Context) (DashboardOverview, error) {
+	cluster, err := s.getCluster(new(http.Request).WithContext(ctx))
+	if err != nil {
+		return DashboardOverview{}, err
+	}
+	snapshot, err := sched.Await(ctx, s.Loop, s.Telemetry.ReadSnapshot)
+	overview := DashboardOverview{
+		ServedBy: s.Name, Cluster: cluster, IntervalMillis: telemetry.Interval.Milliseconds(),
+		Points: snapshot.History.Points, Events: snapshot.History.Events, Loads: snapshot.Loads,
+	}
+	if err != nil {
+		overview.HistoryError = err.Error()
+	}
+	return overview, nil
+}
+
+func (s *server) collectMoves(ctx context.Context) (MoveList, error) {
+	return s.listMoves(new(http.Request).WithContext(ctx))
+}

@@ -1,0 +1,35 @@
+package admin
+
+import (
+	"net/http"
+	"slices"
+
+	"github.com/churnlog/churnlog/internal/base/sched"
+)
+
+// memberAddressHeader names a node that can serve a request which an empty node has refused.
+const memberAddressHeader = "Churnlog-Member-Address"
+
+// referToMember adds memberAddressHeader to the responses of an empty node. It is for
+// recovery routes, because such a node cannot join until the recovery is over. Other
+// routes make the client wait for the join instead.
+func (s *server) referToMember(handler http.HandlerFunc) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		address, err := sched.Await(request.Context(), s.Loop, func(done func(string, error)) {
+			done(s.Core.Agent.GetMemberAdminAddress(), nil)
+		})
+		if err == nil && address != "" {
+			writer.Header().Set(memberAddressHeader, address)
+		}
+		handler(writer, request)
+	}
+}
+
+// learnReferral appends the address in memberAddressHeader, if any, to the queue.
+func (c *Client) learnReferral(response *http.Response) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if address := response.Header.Get(memberAddressHeader); address != "" && !slices.Contains(c.addresses, address) {
+		c.addresses = append(c.addresses, address)
+	}
+}

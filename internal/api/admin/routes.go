@@ -1,0 +1,81 @@
+package admin
+
+import (
+	"net/http"
+	"net/http/pprof"
+
+	"github.com/churnlog/churnlog/internal/api/dashboard"
+	"github.com/churnlog/churnlog/internal/base/account"
+)
+
+// listRoutes returns the handler of each pattern, by the role that the route requires on
+// a secured cluster.
+func (s *server) listRoutes() map[account.Role]map[string]http.HandlerFunc {
+	return map[account.Role]map[string]http.HandlerFunc{
+		account.RoleNone: {
+			"GET /healthz":       serveJSON(getLiveness),
+			"GET /readyz":        serveJSON(s.getReadiness),
+			"GET /readyz/voters": serveJSON(s.getVoterReadiness),
+		},
+		account.RoleMonitor: {
+			"GET /{$}":                 dashboard.ServePage,
+			"GET /assets/{name}":       dashboard.ServeAsset,
+			"GET /dashboard/overview":  serveDocument(s, s.collectOverview),
+			"GET /dashboard/moves":     serveDocument(s, s.collectMoves),
+			"GET /dashboard/topics":    serveDocument(s, s.collectTopics),
+			"GET /dashboard/consumers": serveDocument(s, s.collectConsumers),
+
+			"GET /metrics": s.Metrics.ServeHTTP,
+
+			"GET /v1/cluster":        serveJSON(s.getCluster),
+			"GET /v1/nodes":          serveJSON(s.listNodes),
+			"GET /v1/upgrade":        serveJSON(s.getUpgrade),
+			"GET /v1/topics":         serveJSON(s.listTopics),
+			"GET /v1/topics/{name}":  serveJSON(s.getTopic),
+			"GET /v1/local/replicas": serveJSON(s.getLocalReplicas),
+
+			"GET /v1/moves":               serveJSON(s.listMoves),
+			"GET /v1/config":              serveJSON(s.getSettings),
+			"GET /v1/nodes/check-stop":    serveJSON(s.checkStop),
+			"GET /v1/nodes/drain-preview": serveJSON(s.previewDrain),
+
+			"GET /v1/consumer-groups":           serveJSON(s.listConsumerGroups),
+			"GET /v1/consumer-groups/{name...}": serveJSON(s.getConsumerGroup),
+		},
+		account.RoleAdmin: {
+			"GET /debug/pprof/":        pprof.Index,
+			"GET /debug/pprof/cmdline": pprof.Cmdline,
+			"GET /debug/pprof/profile": pprof.Profile,
+			"GET /debug/pprof/symbol":  pprof.Symbol,
+			"GET /debug/pprof/trace":   pprof.Trace,
+
+			"GET /v1/users":           serveJSON(s.listUsers),
+			"POST /v1/users":          serveJSON(s.createUser),
+			"DELETE /v1/users/{name}": serveJSON(s.deleteUser),
+			"GET /v1/local/secrets":   serveJSON(s.getLocalSecrets),
+
+			"POST /v1/cluster/init":    serveJSON(s.initCluster),
+			"POST /v1/nodes/drain":     serveJSON(s.drainNode),
+			"POST /v1/nodes/undrain":   serveJSON(s.undrainNode),
+			"POST /v1/nodes/remove":    serveJSON(s.removeNode),
+			"POST /v1/topics":          serveJSON(s.createTopic),
+			"PATCH /v1/topics/{name}":  serveJSON(s.alterTopic),
+			"DELETE /v1/topics/{name}": serveJSON(s.deleteTopic),
+			"POST /v1/verify":          s.serveVerify,
+
+			"POST /v1/upgrade/finalize":              serveJSON(s.finalizeUpgrade),
+			"POST /v1/topics/{name}/trim":            serveJSON(s.trimTopic),
+			"POST /v1/topics/{name}/transfer-leader": serveJSON(s.transferLeader),
+
+			"POST /v1/nodes/maintenance":     serveJSON(s.startMaintenance),
+			"POST /v1/nodes/end-maintenance": serveJSON(s.endMaintenance),
+			"PATCH /v1/config":               serveJSON(s.changeSettings),
+
+			"DELETE /v1/consumer-groups/{name...}": serveJSON(s.deleteConsumerGroup),
+
+			"POST /v1/recover/trust-disk": s.referToMember(serveJSON(s.trustDisks)),
+			"GET /v1/recover/plan":        s.referToMember(serveJSON(s.planRecovery)),
+			"POST /v1/recover/apply":      s.referToMember(serveJSON(s.applyRecovery)),
+		},
+	}
+}

@@ -1,0 +1,75 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+
+	"github.com/churnlog/churnlog/internal/base/account"
+	"github.com/churnlog/churnlog/internal/base/errcode"
+	"github.com/churnlog/churnlog/internal/platform/auth"
+	"github.com/churnlog/churnlog/internal/platform/logging"
+	"github.com/churnlog/churnlog/internal/platform/tlsconn"
+)
+
+// tlsRequiredReply answers a client that uses plaintext with auth.ErrTLSRequired.
+const tlsRequiredReply = "HTTP/1.0 400 Bad Request\r\nContent-Type: application/json\r\n\r\n" +
+	`{"code":"tls_required","message":"the node requires TLS (https) and credentials","retryable":false}` + "\n"
+
+var errCredentialsRequired = errcode.New("credentials_required", "the route requires a user name and password (HTTP Basic)")
+
+// principalKey is the key of a request's auth.Principal in its context.
+type principalKey struct{}
+
+// requireRole returns a handler that passes only the requests of clients with minRole to handler.
+func (s *server) requireRole(minRole account.Role, handler http.HandlerFunc) http.HandlerFunc {
+	if s.Authenticator == nil {
+		return handler
+	}
+	return func(writer http.ResponseWriter, request *http.Request) {
+		// The listener soon closes a connection that has not authenticated, so its client must not reuse it.
+		writer.Header().Set("Connection", "close")
+		if minRole == account.RoleNone {
+			handler(writer, request)
+			return
+		}
+		principal, err := s.authenticateRequest(request)
+		if err == nil {
+			writer.Header().Del("Connection")
+			tlsconn.MarkAuthenticated(getConnection(request).socket)
+			err = principal.CheckRole(minRole, request.Pattern)
+		}
+		if err != nil {
+			s.refuseClient(writer, request, err)
+			return
+		}
+		handler(writer, request.WithContext(context.WithValue(request.Context(), principalKey{}, principal)))
+	}
+}
+
+func (s *server) authenticateRequest(request *http.Request) (auth.Principal, error) {
+	userName, password, hasCredentials := request.BasicAuth()
+	if !hasCredentials {
+		return auth.Principal{}, errCredentialsRequired
+	}
+	return s.Authenticator.CheckPassword(request.Context(), userName, password)
+}
+
+func (s *server) refuseClient(writer http.ResponseWriter, request *http.Request, err error) {
+	s.Logger.Warn("refused an admin request", "route", request.Pattern, "client_address", request.RemoteAddr, "error", err)
+	if errors.Is(err, errCredentialsRequired) || errors.Is(err, auth.ErrInvalidCredentials) {
+		writer.Header().Set("WWW-Authenticate", `Basic realm="churnlog"`)
+	}
+	writeError(writer, err)
+}
+
+// getRequestLogger returns a logger that names the route and the client of request.
+// Its records are never suppressed.
+func (s *server) getRequestLogger(request *http.Request) *slog.Logger {
+	logger := s.Logger.With(logging.Audit, "route", request.Pattern, "client_address", request.RemoteAddr)
+	if principal, isAuthenticated := request.Context().Value(principalKey{}).(auth.Principal); isAuthenticated {
+		return logger.With("client_user", principal.Name)
+	}
+	return logger
+}

@@ -1,0 +1,61 @@
+package admin
+
+import (
+	"net/http"
+
+	"github.com/churnlog/churnlog/internal/base/sched"
+	"github.com/churnlog/churnlog/internal/core/control/controller"
+)
+
+func (s *server) initCluster(request *http.Request) (InitResult, error) {
+	clusterID, err := sched.Await(request.Context(), s.Loop, s.Core.Agent.Init)
+	return InitResult{ClusterID: clusterID.String()}, err
+}
+
+func (s *server) getCluster(request *http.Request) (Cluster, error) {
+	status, err := sched.Await(request.Context(), s.Loop, s.Core.Agent.GetClusterStatus)
+	if err != nil {
+		return Cluster{}, err
+	}
+	nodes := make([]Node, len(status.Nodes))
+	for index, node := range status.Nodes {
+		nodes[index] = describeNode(node)
+	}
+	return Cluster{
+		ClusterID:                 status.ClusterID.String(),
+		IsAvailable:               status.IsAvailable,
+		IsHealthy:                 status.IsHealthy,
+		IsBalanced:                status.IsBalanced,
+		Writes:                    describeWrites(status),
+		ControllerLeader:          status.ControllerLeader,
+		GroupCount:                status.GroupCount,
+		LeaderlessGroupCount:      status.LeaderlessGroupCount,
+		UnderReplicatedGroupCount: status.UnderReplicatedGroupCount,
+		ReconfiguringGroupCount:   status.ReconfiguringGroupCount,
+		Blockers:                  append([]string{}, status.Blockers...), // never null
+		Warnings:                  append([]string{}, status.Warnings...),
+		Nodes:                     nodes,
+	}, nil
+}
+
+func describeNode(node controller.NodeStatus) Node {
+	return Node{
+		Name:           node.Name,
+		NodeID:         node.ID,
+		BrokerID:       node.BrokerID,
+		Zone:           node.Zone,
+		State:          node.State,
+		IsLive:         node.IsLive,
+		ReplicaCount:   node.ReplicaCount,
+		LeaderCount:    node.LeaderCount,
+		KafkaAddress:   node.Addresses.Kafka,
+		PeerAddress:    node.Addresses.Peer,
+		AdminAddress:   node.Addresses.Admin,
+		DiskUsedBytes:  node.DiskUsedBytes,
+		DiskTotalBytes: node.DiskTotalBytes,
+		Problems:       node.Problems,
+
+		ClockSkewMillis:          node.Clock.Skew.Milliseconds(),
+		MaintenanceEndUnixMillis: node.MaintenanceEndUnixMillis,
+	}
+}

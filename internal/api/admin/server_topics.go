@@ -1,0 +1,238 @@
+package admin
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/hex"
+	"fmt"
+	"math"
+	"net/http"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/base/errcode"
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/base/sched"
+	"github.com/churnlog/churnlog/internal/core/control/controller"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
+)
+
+const (
+	// topicIDParameter restricts a request to one topic, so that a retry cannot reach
+	// a later topic of the same name.
+	topicIDParameter   = "topic_id"
+	maxRetentionMillis = math.MaxInt64 / int64(time.Millisecond)
+)
+
+func (s *server) listTopics(request *http.Request) (TopicList, error) {
+	view, err := s.syncView(request.Context())
+	if err != nil {
+		return TopicList{}, err
+	}
+	list := TopicList{Topics: []Topic{}}
+	for topic := range view.Topics() {
+		if !topic.IsInternal() {
+			list.Topics = append(list.Topics, describeTopic(view, topic))
+		}
+	}
+	return list, nil
+}
+
+func (s *server) getTopic(request *http.Request) (Topic, error) {
+	view, topic, err := s.selectTopic(request)
+	if err != nil {
+		return Topic{}, err
+	}
+	description := describeTopic(view, topic)
+	description.Partitions, err = s.describePartitions(request.Context(), view, topic)
+	return description, err
+}
+
+func (s *server) createTopic(request *http.Request) (Topic, error) {
+	body, err := decodeBody[CreateTopicRequest](request)
+	if err != nil {
+		return Topic{}, err
+	}
+	topicID := newTopicID()
+	if body.TopicID != "" {
+		if topicID, err = parseTopicID(body.TopicID); err != nil {
+			return Topic{}, err
+		}
+	}
+	retentionTime, err := body.getRetentionTime()
+	if err != nil {
+		return Topic{}, err
+	}
+	return s.changeTopic(request, body.Name, topicID, controller.Request{CreateTopic: &controller.CreateTopic{
+		ID:             topicID,
+		Name:           body.Name,
+		PartitionCount: body.PartitionCount,
+		Settings: metadata.TopicSettings{
+			ReplicaCount:   dereferenceOrZero(body.ReplicaCount),
+			RetentionTime:  dereferenceOrZero(retentionTime),
+			RetentionBytes: dereferenceOrZero(body.RetentionBytes),
+			MaxBatchBytes:  dereferenceOrZero(body.MaxBatchBytes),
+		},
+	}})
+}
+
+func (s *server) alterTopic(request *http.Request) (Topic, error) {
+	body, err := decodeBody[AlterTopicRequest](request)
+	if err != nil {
+		return Topic{}, err
+	}
+	retentionTime, err := body.getRetentionTime()
+	if err != nil {
+		return Topic{}, err
+	}
+	_, topic, err := s.selectTopic(request)
+	if err != nil {
+		return Topic{}, err
+	}
+	return s.changeTopic(request, topic.Name, topic.ID, controller.Request{AlterTopic: &controller.AlterTopic{
+		ID:             topic.ID,
+		ReplicaCount:   body.ReplicaCount,
+		RetentionTime:  retentionTime,
+		RetentionBytes: body.RetentionBytes,
+		MaxBatchBytes:  body.MaxBatchBytes,
+		PartitionCount: body.PartitionCount,
+	}})
+}
+
+func (s *server) deleteTopic(request *http.Request) (Topic, error) {
+	view, topic, err := s.selectTopic(request)
+	if err != nil {
+		return Topic{}, err
+	}
+	_, err = s.submitChange(request, controller.Request{DeleteTopic: &controller.DeleteTopic{ID: topic.ID}}, "topic", topic.Name)
+	topic.IsDeleting = true // the resulting view may no longer have the topic
+	return describeTopic(view, topic), err
+}
+
+func (s *server) changeTopic(request *http.Request, name string, topicID identity.Token, change controller.Request) (Topic, error) {
+	view, err := s.submitChange(request, change, "topic", name)
+	if err != nil {
+		return Topic{}, err
+	}
+	topic, exists := view.GetTopicByID(topicID)
+	if !exists {
+		return Topic{}, fmt.Errorf("%w: %q was deleted concurrently", metadata.ErrTopicNotFound, name)
+	}
+	return describeTopic(view, topic), nil
+}
+
+// selectTopic returns a current view and the topic that the URL of request names.
+func (s *server) selectTopic(request *http.Request) (*metadata.View, metadata.Topic, error) {
+	view, err := s.syncView(request.Context())
+	if err != nil {
+		return nil, metadata.Topic{}, err
+	}
+	name, query := request.PathValue("name"), request.URL.Query()
+	topic, exists := view.GetTopic(name)
+	if query.Has(topicIDParameter) {
+		expectedID, err := parseTopicID(query.Get(topicIDParameter))
+		if err != nil {
+			return nil, metadata.Topic{}, err
+		}
+		exists = exists && topic.ID == expectedID
+	}
+	if !exists {
+		return nil, metadata.Topic{}, fmt.Errorf("%w: %q", metadata.ErrTopicNotFound, name)
+	}
+	return view, topic, nil
+}
+
+func describeTopic(view *metadata.View, topic metadata.Topic) Topic {
+	return Topic{
+		Name:            topic.Name,
+		TopicID:         formatTopicID(topic.ID),
+		State:           getTopicState(view, topic),
+		PartitionCount:  len(topic.Groups),
+		ReplicaCount:    topic.Settings.ReplicaCount,
+		RetentionMillis: topic.Settings.RetentionTime.Milliseconds(),
+		RetentionBytes:  topic.Settings.RetentionBytes,
+		MaxBatchBytes:   topic.Settings.MaxBatchBytes,
+	}
+}
+
+func getTopicState(view *metadata.View, topic metadata.Topic) string {
+	if topic.IsDeleting {
+		return TopicDeleting
+	}
+	for _, groupID := range topic.Groups {
+		if group, _ := view.GetGroup(groupID); group.IsCreating {
+			return TopicCreating
+		}
+	}
+	return TopicActive
+}
+
+func (s *server) describePartitions(ctx context.Context, view *metadata.View, topic metadata.Topic) ([]Partition, error) {
+	_, err := sched.Await(ctx, s.Loop, func(done func(struct{}, error)) {
+		s.Core.Agent.RefreshLeaders(topic.Groups, func() { done(struct{}{}, nil) })
+	})
+	if err != nil {
+		return nil, err
+	}
+	partitions := make([]Partition, 0, len(topic.Groups))
+	for _, groupID := range topic.Groups {
+		// A deleting topic loses its groups one by one.
+		if group, exists := view.GetGroup(groupID); exists {
+			partitions = append(partitions, s.describePartition(view, group))
+		}
+	}
+	return partitions, nil
+}
+
+func (s *server) describePartition(view *metadata.View, group metadata.Group) Partition {
+	leader := s.Core.Agent.GetLeader(group.ID)
+	partition := Partition{Partition: group.Partition, GroupID: group.ID, Term: uint64(leader.Term)}
+	for member := range group.Members() {
+		description := describeMember(view, member, member != group.Move.Add)
+		partition.Members = append(partition.Members, description)
+		if member.NodeID == leader.NodeID && !group.IsCreating && s.Core.Agent.IsLive(leader.NodeID) {
+			partition.Leader, partition.LeaderNodeID = description.Name, member.NodeID
+		}
+	}
+	return partition
+}
+
+// describeMember leaves the name empty if view does not list the member's node.
+func describeMember(view *metadata.View, member identity.Member, isVoter bool) Member {
+	node, _ := view.GetNode(member.NodeID)
+	return Member{ReplicaID: member.ReplicaID, NodeID: member.NodeID, Name: node.Name, IsVoter: isVoter}
+}
+
+// getRetentionTime returns nil if RetentionMillis is nil.
+func (s TopicSettings) getRetentionTime() (*time.Duration, error) {
+	if s.RetentionMillis == nil {
+		return nil, nil
+	}
+	millis := *s.RetentionMillis
+	if millis < 0 || millis > maxRetentionMillis {
+		return nil, fmt.Errorf("%w: retention_ms: expected 0 to %d, actual %d", metadata.ErrInvalidTopicSettings, maxRetentionMillis, millis)
+	}
+	return new(time.Duration(millis) * time.Millisecond), nil
+}
+
+func newTopicID() identity.Token {
+	var topicID identity.Token
+	rand.Read(topicID[:])
+	return topicID
+}
+
+func formatTopicID(topicID identity.Token) string { return hex.EncodeToString(topicID[:]) }
+
+func parseTopicID(text string) (identity.Token, error) {
+	decoded, err := hex.DecodeString(text)
+	if err != nil || len(decoded) != len(identity.Token{}) {
+		return identity.Token{}, fmt.Errorf("%w: topic_id %q is not 32 hexadecimal digits", errcode.ErrInvalidArgument, text)
+	}
+	return identity.Token(decoded), nil
+}
+
+func dereferenceOrZero[T any](pointer *T) (value T) {
+	if pointer != nil {
+		value = *pointer
+	}
+	return value
+}

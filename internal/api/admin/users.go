@@ -1,0 +1,142 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+
+	"github.com/churnlog/churnlog/internal/base/account"
+	"github.com/churnlog/churnlog/internal/base/errcode"
+	"github.com/churnlog/churnlog/internal/core/control/controller"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/platform/auth"
+)
+
+var errNotSecured = errcode.New("not_secured", "the node runs without --secret-file, so it has no secret and checks no user")
+
+// User describes a user without its password.
+type User struct {
+	Name string `json:"name"`
+	Role string `json:"role"`
+	// Version distinguishes users that had the same name.
+	Version uint64 `json:"version"`
+}
+
+// UserList is the result of GET /v1/users.
+type UserList struct {
+	Users []User `json:"users"`
+}
+
+// CreateUserRequest is the body of POST /v1/users.
+type CreateUserRequest struct {
+	Name     string `json:"name"`
+	Role     string `json:"role"`
+	Password string `json:"password"`
+}
+
+func describeUser(user account.User) User {
+	return User{Name: user.Name, Role: user.Role.String(), Version: user.Version}
+}
+
+func (s *server) listUsers(request *http.Request) (UserList, error) {
+	view, err := s.syncView(request.Context())
+	if err != nil {
+		return UserList{}, err
+	}
+	list := UserList{Users: []User{}}
+	for user := range view.Users() {
+		list.Users = append(list.Users, describeUser(user))
+	}
+	return list, nil
+}
+
+func (s *server) createUser(request *http.Request) (User, error) {
+	if s.Authenticator == nil {
+		return User{}, errNotSecured
+	}
+	body, err := decodeBody[CreateUserRequest](request)
+	if err != nil {
+		return User{}, err
+	}
+	creation := &metadata.CreateUser{Name: body.Name}
+	if creation.Role, err = account.ParseRole(body.Role); err != nil {
+		return User{}, err
+	}
+	view, err := s.syncView(request.Context())
+	if err != nil {
+		return User{}, err
+	}
+	if creation.Verifiers, err = auth.DeriveVerifiers(view.GetInitialClusterID(), body.Name, body.Password); err != nil {
+		return User{}, err
+	}
+	view, err = s.submitChange(request, controller.Request{CreateUser: creation}, "user", creation.Name, "role", creation.Role)
+	if err != nil {
+		return User{}, err
+	}
+	user, exists := view.GetUser(body.Name)
+	if !exists {
+		return User{}, fmt.Errorf("user %q was created, and deleted by another request: %w", body.Name, metadata.ErrUserNotFound)
+	}
+	return describeUser(user), nil
+}
+
+// deleteUser succeeds without a change if the parameter "version" names a deleted user.
+func (s *server) deleteUser(request *http.Request) (struct{}, error) {
+	deletion := &metadata.DeleteUser{Name: request.PathValue("name")}
+	var err error
+	if deletion.Version, err = s.selectUserVersion(request, deletion.Name); err == nil {
+		_, err = s.submitChange(request, controller.Request{DeleteUser: deletion}, "user", deletion.Name)
+	}
+	return struct{}{}, err
+}
+
+func (s *server) selectUserVersion(request *http.Request, name string) (uint64, error) {
+	if text := request.URL.Query().Get("version"); text != "" {
+		version, err := strconv.ParseUint(text, 10, 64)
+		if err != nil {
+			return 0, fmt.Errorf("%w: version %.40q is not a decimal integer", errcode.ErrInvalidArgument, text)
+		}
+		return version, nil
+	}
+	view, err := s.syncView(request.Context())
+	if err != nil {
+		return 0, err
+	}
+	user, exists := view.GetUser(name)
+	if !exists {
+		return 0, fmt.Errorf("user %q: %w", name, metadata.ErrUserNotFound)
+	}
+	return user.Version, nil
+}
+
+// ListUsers returns the users by ascending name.
+func (c *Client) ListUsers(ctx context.Context) (UserList, error) {
+	var list UserList
+	err := c.Call(ctx, Request{Method: http.MethodGet, Path: "/v1/users"}, &list)
+	return list, err
+}
+
+// CreateUser returns once the user can log in through any node. It succeeds if the user
+// exists with the same role and password.
+func (c *Client) CreateUser(ctx context.Context, request CreateUserRequest) (User, error) {
+	var user User
+	err := c.Call(ctx, Request{Method: http.MethodPost, Path: "/v1/users", Body: request}, &user)
+	return user, err
+}
+
+// DeleteUser resolves name once, so a retry cannot delete a later user of that name.
+func (c *Client) DeleteUser(ctx context.Context, name string) (User, error) {
+	list, err := c.ListUsers(ctx)
+	if err != nil {
+		return User{}, err
+	}
+	index := slices.IndexFunc(list.Users, func(user User) bool { return user.Name == name })
+	if index < 0 {
+		return User{}, fmt.Errorf("user %q: %w", name, metadata.ErrUserNotFound)
+	}
+	path := fmt.Sprintf("/v1/users/%s?version=%d", url.PathEscape(name), list.Users[index].Version)
+	return list.Users[index], c.Call(ctx, Request{Method: http.MethodDelete, Path: path}, &struct{}{})
+}

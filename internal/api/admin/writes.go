@@ -1,0 +1,57 @@
+package admin
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/churnlog/churnlog/internal/core/control/controller"
+)
+
+// Writes says whether appends work. Its counts are partitions of users' topics.
+type Writes struct {
+	// IsWorking means that every partition has a leader that accepts appends.
+	IsWorking bool `json:"working"`
+	// Summary states the other fields in one sentence.
+	Summary         string `json:"summary"`
+	PartitionCount  int    `json:"partition_count"`
+	LeaderlessCount int    `json:"leaderless_count"`
+	OutOfSpaceCount int    `json:"out_of_space_count"`
+}
+
+// describeWrites returns nil if the controller leader runs a release that does not report writes.
+func describeWrites(status controller.Status) *Writes {
+	counts := status.Writes
+	if counts == nil {
+		return nil
+	}
+	summary := summarizeWrites(*counts)
+	if status.ControllerLeader == "" {
+		summary += ", as far as this node knows"
+	}
+	return &Writes{
+		IsWorking:       counts.LeaderlessCount+counts.OutOfSpaceCount == 0,
+		Summary:         summary,
+		PartitionCount:  counts.PartitionCount,
+		LeaderlessCount: counts.LeaderlessCount,
+		OutOfSpaceCount: counts.OutOfSpaceCount,
+	}
+}
+
+func summarizeWrites(counts controller.WriteStatus) string {
+	var causes []string
+	if counts.LeaderlessCount > 0 {
+		causes = append(causes, fmt.Sprintf("%d without a leader", counts.LeaderlessCount))
+	}
+	if counts.OutOfSpaceCount > 0 {
+		causes = append(causes, fmt.Sprintf("%d out of disk space", counts.OutOfSpaceCount))
+	}
+	switch {
+	case counts.PartitionCount == 0:
+		return "no topic exists"
+	case len(causes) == 0:
+		return "all partitions accept appends"
+	default:
+		return fmt.Sprintf("%d of %d partitions refuse appends (%s)",
+			counts.LeaderlessCount+counts.OutOfSpaceCount, counts.PartitionCount, strings.Join(causes, ", "))
+	}
+}

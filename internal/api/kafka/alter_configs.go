@@ -1,0 +1,106 @@
+package kafka
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/churnlog/churnlog/internal/core/control/controller"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
+)
+
+// resourceUpdate is what an AlterConfigs or IncrementalAlterConfigs request asks of one resource.
+type resourceUpdate struct {
+	configResource
+	changes []settingChange
+	// resetsOthers gives the settings that changes omits their defaults.
+	resetsOthers bool
+}
+
+func (c *connection) serveAlterConfigs(current *call, request *kmsg.AlterConfigsRequest) error {
+	updates := make([]resourceUpdate, len(request.Resources))
+	for index, resource := range request.Resources {
+		update := &updates[index]
+		update.configResource, update.resetsOthers = configResource{resource.ResourceType, resource.ResourceName}, true
+		for _, entry := range resource.Configs {
+			update.changes = append(update.changes, newAssignment(entry.Name, entry.Value))
+		}
+	}
+	results, err := c.updateResources(updates, request.ValidateOnly)
+	if err != nil {
+		return err
+	}
+	return c.output.writeResponse(current.header, &kmsg.AlterConfigsResponse{Version: request.Version, Resources: results})
+}
+
+func (c *connection) serveIncrementalAlterConfigs(current *call, request *kmsg.IncrementalAlterConfigsRequest) error {
+	updates := make([]resourceUpdate, len(request.Resources))
+	for index, resource := range request.Resources {
+		update := &updates[index]
+		update.configResource = configResource{resource.ResourceType, resource.ResourceName}
+		for _, entry := range resource.Configs {
+			update.changes = append(update.changes, settingChange{name: entry.Name, value: entry.Value, operation: entry.Op})
+		}
+	}
+	results, err := c.updateResources(updates, request.ValidateOnly)
+	if err != nil {
+		return err
+	}
+	response := request.ResponseKind().(*kmsg.IncrementalAlterConfigsResponse)
+	for _, result := range results {
+		response.Resources = append(response.Resources, kmsg.IncrementalAlterConfigsResponseResource(result))
+	}
+	return c.output.writeResponse(current.header, response)
+}
+
+// updateResources fails only with errExiting. The updates are idempotent, so the client can repeat all.
+func (c *connection) updateResources(updates []resourceUpdate, validateOnly bool) ([]kmsg.AlterConfigsResponseResource, error) {
+	ctx, cancel := c.newAdminContext(0)
+	defer cancel()
+	resourceCounts := countByKey(updates, func(update resourceUpdate) configResource { return update.configResource })
+	topics, results := c.server.syncTopics(ctx), make([]kmsg.AlterConfigsResponseResource, len(updates))
+	submitConcurrently(len(updates), func(index int) {
+		update, refused := &updates[index], duplicateResourceRefusal
+		if resourceCounts[update.configResource] == 1 {
+			refused = c.server.updateResource(ctx, topics, update, validateOnly)
+		}
+		results[index] = kmsg.AlterConfigsResponseResource{
+			ErrorCode: refused.code, ErrorMessage: refused.message, ResourceType: update.kind, ResourceName: update.name,
+		}
+	})
+	if slices.ContainsFunc(results, func(result kmsg.AlterConfigsResponseResource) bool { return result.ErrorCode == exitRefusal.code }) {
+		return nil, errExiting
+	}
+	return results, nil
+}
+
+func (s *Server) updateResource(ctx context.Context, topics topicCatalog, update *resourceUpdate, validateOnly bool) refusal {
+	if update.kind != kmsg.ConfigResourceTypeTopic {
+		return newRefusal(kerr.InvalidRequest, "resource type is %d (%v): churnlog alters only the settings of topics", update.kind, update.kind)
+	}
+	topic, refused := topics.findTopic(update.name)
+	if refused.code != 0 {
+		return refused
+	}
+	alteration := &metadata.AlterTopic{ID: topic.ID}
+	if update.resetsOthers {
+		alteration.RetentionTime, alteration.RetentionBytes = new(time.Duration), new(int64)
+		alteration.MaxBatchBytes = new(metadata.DefaultMaxBatchBytes)
+	}
+	if err := parseChanges(alteration, topic.Settings, update.changes); err != nil {
+		return newRefusal(kerr.InvalidConfig, "%v", err)
+	}
+	return s.alterTopic(ctx, topics.view, alteration, validateOnly)
+}
+
+// alterTopic validates alteration in view and, unless validateOnly is set, commits it.
+func (s *Server) alterTopic(ctx context.Context, view *metadata.View, alteration *metadata.AlterTopic, validateOnly bool) refusal {
+	_, _, err := view.ValidateAlteration(alteration)
+	if err == nil && !validateOnly {
+		_, err = s.submitRequest(ctx, controller.Request{AlterTopic: alteration})
+	}
+	return translateControllerError(err)
+}

@@ -1,0 +1,96 @@
+package kafka
+
+import (
+	"cmp"
+	"slices"
+	"sync/atomic"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/churnlog/churnlog/internal/base/account"
+)
+
+// startFunc begins a request on the reader. It sets started.respond and arranges
+// for the call to be marked ready. Byte slices in request, unlike strings, are
+// valid only until it returns.
+type startFunc func(c *connection, started *call, request kmsg.Request)
+
+// api is one request type that the server implements and advertises.
+type api struct {
+	key                    kmsg.Key
+	minVersion, maxVersion int16
+	minRole                account.Role
+	scanLayout             func(*layoutScanner)
+	start                  startFunc
+	requestCount           atomic.Uint64
+}
+
+func newAPI(key kmsg.Key, minVersion, maxVersion int16, minRole account.Role, scanLayout func(*layoutScanner), start startFunc) *api {
+	return &api{key: key, minVersion: minVersion, maxVersion: maxVersion, minRole: minRole, scanLayout: scanLayout, start: start}
+}
+
+// listAPIs returns the supported APIs by ascending key.
+func listAPIs() []*api {
+	apis := slices.Concat(listSessionAPIs(), listRecordAPIs(), listGroupAPIs(), listAdminAPIs())
+	slices.SortFunc(apis, func(a, b *api) int { return cmp.Compare(a.key, b.key) })
+	return apis
+}
+
+func (s *Server) findAPI(key kmsg.Key) *api {
+	for _, api := range s.apis {
+		if api.key == key {
+			return api
+		}
+	}
+	return nil
+}
+
+func (a *api) supportsVersion(version int16) bool {
+	return a.minVersion <= version && version <= a.maxVersion
+}
+
+func (a *api) describeVersions() kmsg.ApiVersionsResponseApiKey {
+	return kmsg.ApiVersionsResponseApiKey{ApiKey: a.key.Int16(), MinVersion: a.minVersion, MaxVersion: a.maxVersion}
+}
+
+// serveInOrder runs serve on the writer after all earlier requests are answered.
+// serve may block, so their responses are flushed first.
+func serveInOrder[Request kmsg.Request](serve func(*connection, *call, Request) error) startFunc {
+	return func(c *connection, started *call, request kmsg.Request) {
+		started.respond = func() error {
+			if err := c.output.flush(); err != nil {
+				return err
+			}
+			return serve(c, started, request.(Request))
+		}
+		c.pipeline.markReady(started)
+	}
+}
+
+func (c *connection) serveAPIVersions(current *call, request *kmsg.ApiVersionsRequest) error {
+	c.handover.recordSoftwareName(request.ClientSoftwareName)
+	response := request.ResponseKind().(*kmsg.ApiVersionsResponse)
+	for _, api := range c.server.apis {
+		response.ApiKeys = append(response.ApiKeys, api.describeVersions())
+	}
+	return c.output.writeResponse(current.header, response)
+}
+
+// refuseAPIVersions answers an ApiVersions request of an unknown version in the
+// format of version 0, so that the client can retry on the same connection.
+func (c *connection) refuseAPIVersions(apiVersions *api, correlationID int32) error {
+	refused, err := c.newCall(responseHeader{correlationID: correlationID}, 0)
+	if err != nil {
+		return err
+	}
+	refused.respond = func() error {
+		return c.output.writeResponse(refused.header, &kmsg.ApiVersionsResponse{
+			ErrorCode: kerr.UnsupportedVersion.Code,
+			ApiKeys:   []kmsg.ApiVersionsResponseApiKey{apiVersions.describeVersions()},
+		})
+	}
+	c.pipeline.push(refused)
+	c.pipeline.markReady(refused)
+	return nil
+}

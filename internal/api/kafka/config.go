@@ -1,0 +1,104 @@
+package kafka
+
+import (
+	"cmp"
+	"log/slog"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/base/sched"
+	"github.com/churnlog/churnlog/internal/core/control/controller"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/core/data/replica"
+	"github.com/churnlog/churnlog/internal/core/peer/network"
+	"github.com/churnlog/churnlog/internal/core/service/forward"
+	"github.com/churnlog/churnlog/internal/core/storage/vfs"
+	"github.com/churnlog/churnlog/internal/platform/auth"
+)
+
+// DefaultMaxConnectionCount allows for about 50 KB per busy TLS connection.
+const DefaultMaxConnectionCount = 10_240
+
+// Proposer commits proposals. It is called on the loop.
+type Proposer interface {
+	Propose(proposals []*replica.Proposal, timeout time.Duration, done func())
+}
+
+// Router is the part of *forward.Router that the server uses. Its methods are called on the loop.
+type Router interface {
+	Proposer
+	Read(reads []forward.Read, done func())
+	Watch(reads []forward.Read, notify func()) (stop func())
+}
+
+// Replicas is the part of *replica.Host that the server uses. Its methods are
+// called on the loop.
+type Replicas interface {
+	Proposer
+	ConfirmReads(reads []replica.Read, timeout time.Duration, done func())
+	Watch(reads []replica.Read, notify func()) *replica.Watch
+	ListStatuses() []replica.Status
+	// ObserveBulkTransfer is called on any goroutine.
+	ObserveBulkTransfer() (delaysAppends bool)
+}
+
+// Cluster is the part of *cluster.Agent that the server uses. Methods that take
+// a callback are called on the loop, and the others on any goroutine.
+type Cluster interface {
+	GetNodeID() identity.NodeID
+	GetView() *metadata.View
+	GetLeader(identity.GroupID) replica.Leader
+	GetAddresses(identity.NodeID) network.Addresses
+	IsLive(identity.NodeID) bool
+	IsDeparting(identity.NodeID) bool
+	IsRetired() bool
+	HasPlausibleLeader(identity.GroupID) bool
+	GetSoftVersion() uint64
+
+	SyncView(done func(*metadata.View, error))
+	RefreshLeaders(groupIDs []identity.GroupID, done func())
+	Submit(request controller.Request, done func(*metadata.View, error))
+}
+
+// Config holds the dependencies and limits of a Server. Every dependency but
+// Authenticator is required, and a zero limit selects the default.
+type Config struct {
+	Loop     sched.Queue
+	Replicas Replicas
+	Router   Router
+	Cluster  Cluster
+	Groups   Groups
+	Logger   *slog.Logger
+	// GetCommandTime is clustertime.Clock.GetCommandTime.
+	GetCommandTime func() time.Time
+	// Authenticator makes clients use TLS and SASL. If it is nil, they use plaintext and
+	// may do everything.
+	Authenticator *auth.Authenticator
+	// DataDirectory and GetDiskUsage, which is called on any goroutine, are only reported to clients.
+	DataDirectory string
+	GetDiskUsage  func() vfs.Usage
+
+	// MaxConnectionCount is the limit of each connlimit.Listener.
+	MaxConnectionCount int
+	// RequestMemoryBytes bounds the requests that are being received or await their
+	// response. The default is 192 MiB.
+	RequestMemoryBytes int
+	// ResponseMemoryBytes bounds the Fetch and Metadata responses that are being
+	// built or written. The default is 96 MiB.
+	ResponseMemoryBytes int
+	// StallTimeout is how long a client may take to send or receive 256 KiB of a
+	// request or response. The default is 30 s. While other connections wait for
+	// memory, the limit is at most 1 s.
+	StallTimeout time.Duration
+	// IdleTimeout is how long a connection may last without a request. The default
+	// is 10 min.
+	IdleTimeout time.Duration
+}
+
+func (c *Config) applyDefaults() {
+	c.MaxConnectionCount = cmp.Or(c.MaxConnectionCount, DefaultMaxConnectionCount)
+	c.RequestMemoryBytes = cmp.Or(c.RequestMemoryBytes, 192<<20)
+	c.ResponseMemoryBytes = cmp.Or(c.ResponseMemoryBytes, 96<<20)
+	c.StallTimeout = cmp.Or(c.StallTimeout, 30*time.Second)
+	c.IdleTimeout = cmp.Or(c.IdleTimeout, 10*time.Minute)
+}

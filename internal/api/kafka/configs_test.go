@@ -1,0 +1,177 @@
+package kafka
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/churnlog/churnlog/internal/base/errcode"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
+)
+
+const (
+	operationSet      = kmsg.IncrementalAlterConfigOpSet
+	operationDelete   = kmsg.IncrementalAlterConfigOpDelete
+	operationAppend   = kmsg.IncrementalAlterConfigOpAppend
+	operationSubtract = kmsg.IncrementalAlterConfigOpSubtract
+)
+
+var eventsResource = configResource{kmsg.ConfigResourceTypeTopic, "events"}
+
+func (h *harness) getEventsSettings() metadata.TopicSettings {
+	topic, _ := h.cluster.GetView().GetTopic("events")
+	return topic.Settings
+}
+
+func (c *rawClient) describeConfig(version int16, resource configResource, names ...string) kmsg.DescribeConfigsResponseResource {
+	request := &kmsg.DescribeConfigsRequest{Version: version, Resources: []kmsg.DescribeConfigsRequestResource{
+		{ResourceType: resource.kind, ResourceName: resource.name, ConfigNames: names},
+	}}
+	return c.callAPI(request).(*kmsg.DescribeConfigsResponse).Resources[0]
+}
+
+func newIncrementalRequest(resource configResource, changes ...settingChange) *kmsg.IncrementalAlterConfigsRequest {
+	requested := kmsg.IncrementalAlterConfigsRequestResource{ResourceType: resource.kind, ResourceName: resource.name}
+	for _, change := range changes {
+		requested.Configs = append(requested.Configs,
+			kmsg.IncrementalAlterConfigsRequestResourceConfig{Name: change.name, Op: change.operation, Value: change.value})
+	}
+	return &kmsg.IncrementalAlterConfigsRequest{Resources: []kmsg.IncrementalAlterConfigsRequestResource{requested}}
+}
+
+func (c *rawClient) alterIncrementally(request *kmsg.IncrementalAlterConfigsRequest) kmsg.IncrementalAlterConfigsResponseResource {
+	return c.callAPI(request).(*kmsg.IncrementalAlterConfigsResponse).Resources[0]
+}
+
+func formatEntries(entries []configEntry) string {
+	var assignments []string
+	for _, entry := range entries {
+		assignments = append(assignments, entry.Name+"="+*entry.Value)
+	}
+	return strings.Join(assignments, " ")
+}
+
+func TestDescribeConfigsReturnsCurrentTopicSettingsInEveryVersion(t *testing.T) {
+	h := newHarness(t, Config{})
+	topic, client := h.createTopic("events", 1), h.connect()
+	h.cluster.updateState(func(state *clusterState) { state.isViewStale = true })
+	for _, version := range listVersions(kmsg.DescribeConfigs) {
+		h.setMaxBatchBytes(topic, 1000+int(version))
+		entries := client.describeConfig(version, eventsResource).Configs
+		require.Len(t, entries, len(topicSettings))
+		changed := slices.DeleteFunc(entries, func(entry configEntry) bool { return entry.IsDefault || entry.Source == kmsg.ConfigSourceDefaultConfig })
+		require.Equal(t, fmt.Sprint("max.message.bytes=", 1000+version), formatEntries(changed))
+
+		selected := client.describeConfig(version, eventsResource, "retention.ms", "absent", "min.insync.replicas").Configs
+		require.Equal(t, "min.insync.replicas=2 retention.ms=-1", formatEntries(selected))
+	}
+	requireCode(t, kerr.UnknownTopicOrPartition, client.describeConfig(4, configResource{kmsg.ConfigResourceTypeTopic, "absent"}).ErrorCode)
+
+	h.cluster.updateState(func(state *clusterState) { state.controllerErr = errcode.ErrInternal })
+	unconfirmed := client.describeConfig(4, eventsResource)
+	require.NotZero(t, unconfirmed.ErrorCode)
+	require.Empty(t, unconfirmed.Configs)
+}
+
+func TestDescribeConfigsReturnsOwnBrokerSettingsWithoutController(t *testing.T) {
+	h := newHarness(t, Config{})
+	h.cluster.updateState(func(state *clusterState) { state.isControllerSilent = true })
+	client := h.connect()
+	described := client.describeConfig(4, configResource{kmsg.ConfigResourceTypeBroker, "1"}, "broker.id", "log.dirs", "message.max.bytes")
+	require.Equal(t, "broker.id=1 log.dirs=/data message.max.bytes=1048588", formatEntries(described.Configs))
+	requireCode(t, nil, client.describeConfig(4, configResource{kmsg.ConfigResourceTypeBroker, ""}).ErrorCode)
+	requireCode(t, kerr.InvalidRequest, client.describeConfig(4, configResource{kmsg.ConfigResourceTypeBroker, "2"}).ErrorCode)
+	requireCode(t, kerr.InvalidRequest, client.describeConfig(4, configResource{kmsg.ConfigResourceTypeBrokerLogger, "1"}).ErrorCode)
+	h.cluster.updateState(func(state *clusterState) { require.Zero(t, state.syncCount) })
+}
+
+func TestIncrementalAlterConfigsChangesOnlyNamedSettingsInEveryVersion(t *testing.T) {
+	h := newHarness(t, Config{})
+	topic, client := h.createTopic("events", 1), h.connect()
+	h.setMaxBatchBytes(topic, 1000)
+	for _, version := range listVersions(kmsg.IncrementalAlterConfigs) {
+		expected := metadata.TopicSettings{ReplicaCount: 3, MaxBatchBytes: 1000}
+		request := newIncrementalRequest(eventsResource,
+			settingChange{"retention.ms", new("60000"), operationSet}, settingChange{"cleanup.policy", new("compact"), operationSubtract})
+		request.Version, request.ValidateOnly = version, true
+		requireCode(t, nil, client.alterIncrementally(request).ErrorCode)
+		require.Equal(t, expected, h.getEventsSettings())
+
+		request.ValidateOnly = false
+		requireCode(t, nil, client.alterIncrementally(request).ErrorCode)
+		require.Equal(t, metadata.TopicSettings{ReplicaCount: 3, MaxBatchBytes: 1000, RetentionTime: time.Minute}, h.getEventsSettings())
+
+		request = newIncrementalRequest(eventsResource,
+			settingChange{"retention.ms", nil, operationDelete}, settingChange{"cleanup.policy", new("delete"), operationAppend})
+		requireCode(t, nil, client.alterIncrementally(request).ErrorCode)
+		require.Equal(t, expected, h.getEventsSettings())
+	}
+}
+
+func TestAlterConfigsReplacesAllSettingsInEveryVersion(t *testing.T) {
+	h := newHarness(t, Config{})
+	topic, client := h.createTopic("events", 1), h.connect()
+	for _, version := range listVersions(kmsg.AlterConfigs) {
+		replaceSettings := func(entries ...configEntry) {
+			resource := kmsg.AlterConfigsRequestResource{ResourceType: kmsg.ConfigResourceTypeTopic, ResourceName: "events"}
+			for _, entry := range entries {
+				resource.Configs = append(resource.Configs, kmsg.AlterConfigsRequestResourceConfig{Name: entry.Name, Value: entry.Value})
+			}
+			request := &kmsg.AlterConfigsRequest{Version: version, Resources: []kmsg.AlterConfigsRequestResource{resource}}
+			requireCode(t, nil, client.callAPI(request).(*kmsg.AlterConfigsResponse).Resources[0].ErrorCode)
+		}
+		h.setMaxBatchBytes(topic, 1000)
+		replaceSettings(configEntry{Name: "retention.bytes", Value: new("5000")}, configEntry{Name: "retention.ms", Value: new("1000")})
+		expected := topic.Settings
+		expected.RetentionBytes, expected.RetentionTime = 5000, time.Second
+		require.Equal(t, expected, h.getEventsSettings())
+
+		// Older clients change one setting by sending back all that they have described.
+		replaceSettings(client.describeConfig(0, eventsResource).Configs...)
+		require.Equal(t, expected, h.getEventsSettings())
+		replaceSettings()
+		require.Equal(t, topic.Settings, h.getEventsSettings())
+	}
+}
+
+func TestRefusedSettingIsNamedAndNothingChanges(t *testing.T) {
+	h := newHarness(t, Config{})
+	h.createTopic("events", 1)
+	client, initialView := h.connect(), h.cluster.GetView()
+	valid := settingChange{"retention.bytes", new("1000"), operationSet}
+	for expectedMessage, change := range map[string]settingChange{
+		`the topic setting "preallocate"`:           {"preallocate", new("true"), operationSet},
+		`the topic setting "retention.hours"`:       {"retention.hours", nil, operationDelete},
+		`"retention.bytes" more than once`:          {"Retention.Bytes", new("1"), operationSet},
+		`retention.ms: the value is null`:           {"retention.ms", nil, operationSet},
+		`retention.ms: operation 2 (APPEND)`:        {"retention.ms", new("1"), operationAppend},
+		`retention.ms: operation 9`:                 {"retention.ms", new("1"), 9},
+		`retention.ms is "-2"`:                      {"retention.ms", new("-2"), operationSet},
+		`does not support compacted topics`:         {"cleanup.policy", new("compact"), operationAppend},
+		`"delete" cannot be subtracted`:             {"cleanup.policy", new("delete"), operationSubtract},
+		`min.insync.replicas is "3"`:                {"min.insync.replicas", new("3"), operationSet},
+		`segment.bytes is "1048576"`:                {"segment.bytes", new("1048576"), operationSet},
+		`message.timestamp.type is "LogAppendTime"`: {"message.timestamp.type", new("LogAppendTime"), operationSet},
+	} {
+		result := client.alterIncrementally(newIncrementalRequest(eventsResource, valid, change))
+		requireCode(t, kerr.InvalidConfig, result.ErrorCode, expectedMessage)
+		require.Contains(t, *result.ErrorMessage, expectedMessage)
+	}
+	for resource, expected := range map[configResource]error{
+		{kmsg.ConfigResourceTypeBroker, "1"}:                         kerr.InvalidRequest,
+		{kmsg.ConfigResourceTypeTopic, "absent"}:                     kerr.UnknownTopicOrPartition,
+		{kmsg.ConfigResourceTypeTopic, metadata.ControllerTopicName}: kerr.UnknownTopicOrPartition,
+	} {
+		requireCode(t, expected, client.alterIncrementally(newIncrementalRequest(resource, valid)).ErrorCode, resource)
+	}
+	repeated := newIncrementalRequest(eventsResource, valid)
+	repeated.Resources = slices.Repeat(repeated.Resources, 2)
+	requireCode(t, kerr.InvalidRequest, client.alterIncrementally(repeated).ErrorCode)
+	require.Same(t, initialView, h.cluster.GetView())
+}

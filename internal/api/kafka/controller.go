@@ -1,0 +1,135 @@
+package kafka
+
+import (
+	"context"
+	"net"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/churnlog/churnlog/internal/base/errcode"
+	"github.com/churnlog/churnlog/internal/base/sched"
+	"github.com/churnlog/churnlog/internal/core/control/controller"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/platform/tlsconn"
+	"github.com/churnlog/churnlog/internal/platform/wakeup"
+)
+
+const (
+	// defaultAdminTimeout applies to a request whose timeout is absent or not positive.
+	defaultAdminTimeout = 5 * time.Second
+	maxAdminTimeout     = 2 * time.Minute
+	adminRetryDelay     = 50 * time.Millisecond
+	viewPollInterval    = 10 * time.Millisecond
+	// maxConcurrentSubmissionCount bounds the controller requests of one Kafka request.
+	maxConcurrentSubmissionCount = 8
+)
+
+// socketKey is the key of the client's net.Conn in the context of an admin request.
+type socketKey struct{}
+
+// newAdminContext returns the context of a request that changes cluster metadata.
+func (c *connection) newAdminContext(timeoutMillis int32) (context.Context, context.CancelFunc) {
+	ctx := context.WithValue(c.readContext, socketKey{}, c.socket)
+	if timeoutMillis <= 0 {
+		return context.WithTimeout(ctx, defaultAdminTimeout)
+	}
+	return context.WithTimeout(ctx, clampMillis(timeoutMillis, 0, maxAdminTimeout))
+}
+
+// newTopicChangeContext is newAdminContext for a request that clients address to the
+// controller. It has already ended, with the cause errExiting, if another node should serve it.
+func (c *connection) newTopicChangeContext(timeoutMillis int32) (context.Context, context.CancelFunc) {
+	if !c.server.mustRedirectTopicChanges() {
+		return c.newAdminContext(timeoutMillis)
+	}
+	return context.WithTimeoutCause(c.closeContext, 0, errExiting)
+}
+
+// callController repeats attempt on the loop until it has a final outcome, ctx ends or this node exits.
+func (s *Server) callController(ctx context.Context, attempt func(done func(*metadata.View, error))) (*metadata.View, error) {
+	if err := context.Cause(ctx); err != nil {
+		return nil, err
+	}
+	for {
+		view, err := sched.Await(ctx, s.config.Loop, attempt)
+		if !errcode.IsRetryable(err) {
+			return view, err
+		}
+		switch canRetry := wakeup.Sleep(ctx, adminRetryDelay); {
+		case s.isExiting():
+			return nil, errExiting
+		case !canRetry:
+			return nil, err
+		}
+	}
+}
+
+func (s *Server) submitRequest(ctx context.Context, request controller.Request) (*metadata.View, error) {
+	socket, _ := ctx.Value(socketKey{}).(net.Conn)
+	request.IsAbandoned = func() bool { return ctx.Err() != nil || tlsconn.IsClosed(socket) }
+	return s.callController(ctx, func(done func(*metadata.View, error)) { s.config.Cluster.Submit(request, done) })
+}
+
+// topicCatalog is the view in which an admin request looks up its topics.
+type topicCatalog struct {
+	view *metadata.View
+	// syncRefusal is the answer for every topic if view could not be made current.
+	syncRefusal refusal
+}
+
+// syncTopics returns the topics as of every change that was committed before the call.
+func (s *Server) syncTopics(ctx context.Context) topicCatalog {
+	view, err := s.callController(ctx, s.config.Cluster.SyncView)
+	if err != nil {
+		return topicCatalog{view: s.config.Cluster.GetView(), syncRefusal: translateControllerError(err)}
+	}
+	return topicCatalog{view: view}
+}
+
+func (t topicCatalog) findTopic(name string) (metadata.Topic, refusal) {
+	topic, exists := topicKey{name: name}.findServedTopic(t.view)
+	if !exists && t.syncRefusal.code == 0 {
+		return topic, refusal{code: kerr.UnknownTopicOrPartition.Code}
+	}
+	return topic, t.syncRefusal
+}
+
+// waitForView waits until the local view satisfies condition, which a committed change will make
+// true, and reports false if ctx ends first. An exiting node cannot wait, so it reports true.
+func (s *Server) waitForView(ctx context.Context, condition func(*metadata.View) bool) bool {
+	var checked *metadata.View
+	for {
+		view := s.config.Cluster.GetView()
+		if (view != checked && condition(view)) || s.isExiting() {
+			return true
+		}
+		checked = view
+		if !wakeup.Sleep(ctx, viewPollInterval) {
+			return s.isExiting()
+		}
+	}
+}
+
+// submitConcurrently calls submit for each index below count, and waits for all calls.
+func submitConcurrently(count int, submit func(index int)) {
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentSubmissionCount)
+	for index := range count {
+		group.Go(func() error {
+			submit(index)
+			return nil
+		})
+	}
+	_ = group.Wait() // no task returns an error
+}
+
+// countByKey returns how often a request names each resource.
+func countByKey[Element any, Key comparable](elements []Element, getKey func(Element) Key) map[Key]int {
+	counts := make(map[Key]int)
+	for _, element := range elements {
+		counts[getKey(element)]++
+	}
+	return counts
+}

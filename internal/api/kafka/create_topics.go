@@ -1,0 +1,109 @@
+package kafka
+
+import (
+	"context"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core/control/controller"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
+)
+
+const defaultPartitionCount = 1
+
+func (c *connection) serveCreateTopics(current *call, request *kmsg.CreateTopicsRequest) error {
+	ctx, cancel := c.newTopicChangeContext(request.TimeoutMillis)
+	defer cancel()
+	nameCounts := countByKey(request.Topics, func(topic kmsg.CreateTopicsRequestTopic) string { return topic.Topic })
+
+	results := make([]kmsg.CreateTopicsResponseTopic, len(request.Topics))
+	submitConcurrently(len(results), func(index int) {
+		topic, result := &request.Topics[index], &results[index]
+		result.Default()
+		result.Topic = topic.Topic
+		refused := duplicateResourceRefusal
+		if nameCounts[topic.Topic] == 1 {
+			refused = c.server.createTopic(ctx, topic, request.ValidateOnly, result)
+		}
+		result.ErrorCode, result.ErrorMessage = refused.code, refused.message
+	})
+	for index := range results {
+		if result := &results[index]; result.ErrorCode == 0 && !request.ValidateOnly {
+			refused := c.server.waitForCreation(ctx, result.TopicID)
+			result.ErrorCode, result.ErrorMessage = refused.code, refused.message
+		}
+	}
+	return c.output.writeResponse(current.header, &kmsg.CreateTopicsResponse{Version: request.Version, Topics: results})
+}
+
+// createTopic commits or validates topic and, unless it is refused, describes it in result.
+func (s *Server) createTopic(
+	ctx context.Context, topic *kmsg.CreateTopicsRequestTopic, validateOnly bool, result *kmsg.CreateTopicsResponseTopic,
+) refusal {
+	creation, refused := parseCreation(s.config.Cluster.GetView(), topic)
+	if refused.code != 0 {
+		return refused
+	}
+	creation.ID, creation.ValidateOnly = identity.NewToken(newRandom()), validateOnly
+	view, err := s.submitRequest(ctx, controller.Request{CreateTopic: creation})
+	if err != nil {
+		return translateControllerError(err)
+	}
+	if !validateOnly {
+		result.TopicID = creation.ID
+	}
+	settings := view.ApplyDefaults(creation.Settings)
+	if created, ok := view.GetTopicByID(creation.ID); ok {
+		settings = created.Settings
+	}
+	result.NumPartitions, result.ReplicationFactor = int32(creation.PartitionCount), int16(settings.ReplicaCount)
+	for _, entry := range describeTopicSettings(settings) {
+		if !entry.ReadOnly { // all entries would exceed elementBytes
+			result.Configs = append(result.Configs, kmsg.CreateTopicsResponseTopicConfig{Name: entry.Name, Value: entry.Value, Source: int8(entry.Source)})
+		}
+	}
+	return refusal{}
+}
+
+func parseCreation(view *metadata.View, topic *kmsg.CreateTopicsRequestTopic) (*controller.CreateTopic, refusal) {
+	if err := metadata.ValidateTopicName(topic.Topic); err != nil {
+		return nil, translateControllerError(err)
+	}
+	if len(topic.ReplicaAssignment) > 0 {
+		return nil, replicaAssignmentRefusal
+	}
+	creation := &controller.CreateTopic{Name: topic.Topic, PartitionCount: int(topic.NumPartitions)}
+	if topic.NumPartitions == noValue {
+		creation.PartitionCount = defaultPartitionCount
+	}
+	if topic.ReplicationFactor > 0 {
+		creation.Settings.ReplicaCount = int(topic.ReplicationFactor)
+	} else if topic.ReplicationFactor != noValue {
+		return nil, newRefusal(kerr.InvalidReplicationFactor,
+			"replication factor is %d: expected a positive number, or -1 for the default", topic.ReplicationFactor)
+	}
+	var changes []settingChange
+	for _, entry := range topic.Configs {
+		changes = append(changes, newAssignment(entry.Name, entry.Value))
+	}
+	var overrides metadata.AlterTopic
+	if err := parseChanges(&overrides, view.ApplyDefaults(creation.Settings), changes); err != nil {
+		return nil, newRefusal(kerr.InvalidConfig, "%v", err)
+	}
+	creation.Settings = overrides.MergeSettings(creation.Settings)
+	return creation, refusal{}
+}
+
+func (s *Server) waitForCreation(ctx context.Context, id identity.Token) refusal {
+	key := topicKey{id: id}
+	isFinished := func(view *metadata.View) bool {
+		_, exists := key.findServedTopic(view) // another client may have deleted it
+		return !exists || isTopicUsable(view, key)
+	}
+	if !s.waitForView(ctx, isFinished) {
+		return newRefusal(kerr.RequestTimedOut, "the partitions are created, but not all of them have a leader yet")
+	}
+	return refusal{}
+}

@@ -1,0 +1,102 @@
+package kafka
+
+import (
+	"cmp"
+	"errors"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/churnlog/churnlog/internal/base/errcode"
+	"github.com/churnlog/churnlog/internal/base/sched"
+	"github.com/churnlog/churnlog/internal/core/data/partition"
+	"github.com/churnlog/churnlog/internal/core/data/replica"
+	"github.com/churnlog/churnlog/internal/core/service/forward"
+)
+
+func (c *connection) serveDeleteRecords(current *call, request *kmsg.DeleteRecordsRequest) error {
+	targets, trims, err := c.prepareTrims(request)
+	if err != nil {
+		return err
+	}
+	if err := c.commitTrims(targets, trims, clampMillis(request.TimeoutMillis, minProduceTimeout, maxProduceTimeout)); err != nil {
+		return err
+	}
+
+	response := request.ResponseKind().(*kmsg.DeleteRecordsResponse)
+	index := 0
+	for _, topic := range request.Topics {
+		listed := kmsg.DeleteRecordsResponseTopic{Topic: topic.Topic}
+		for range topic.Partitions {
+			listed.Partitions = append(listed.Partitions, describeTrim(&targets[index], &trims[index]))
+			index++
+		}
+		response.Topics = append(response.Topics, listed)
+	}
+	return c.output.writeResponse(current.header, response)
+}
+
+// prepareTrims returns the partitions of request, and the proposal for each. It replaces
+// partition.TrimToEnd with the end offset of a moment at which the client still waited, so
+// that a trim which reaches the leader late deletes no later record.
+func (c *connection) prepareTrims(request *kmsg.DeleteRecordsRequest) ([]target, []replica.Proposal, error) {
+	var set readSet
+	var offsets []int64
+	for _, topic := range request.Topics {
+		for _, requested := range topic.Partitions {
+			set.addPartition(topicKey{name: topic.Topic}, requested.Partition, noValue)
+			offsets = append(offsets, requested.Offset)
+		}
+	}
+	if !slices.Contains(offsets, partition.TrimToEnd) {
+		c.resolveTargets(set.targets)
+	} else if err := c.readOffsets(&set, func(int) forward.Query { return forward.Query{} }); err != nil || c.isClosed() {
+		return nil, nil, cmp.Or(err, net.ErrClosed)
+	}
+	trims, now := make([]replica.Proposal, len(offsets)), c.server.config.GetCommandTime()
+	for index, offset := range offsets {
+		if offset == partition.TrimToEnd && set.targets[index].errorCode == 0 {
+			offset = set.sources[index].getOffsets().End
+		}
+		trims[index] = replica.Proposal{Command: partition.EncodeTrim(offset, now), IgnoresDiskLimit: true}
+	}
+	return set.targets, trims, nil
+}
+
+// commitTrims gives an outcome to the trim of each target that has no error. It fails
+// only if the connection closes.
+func (c *connection) commitTrims(targets []target, trims []replica.Proposal, timeout time.Duration) error {
+	var proposals []*replica.Proposal
+	for index, t := range targets {
+		if t.errorCode == 0 {
+			trims[index].GroupID = t.groupID
+			proposals = append(proposals, &trims[index])
+		}
+	}
+	if len(proposals) == 0 {
+		return nil
+	}
+	_, err := sched.Await(c.closeContext, c.server.config.Loop, func(done func(struct{}, error)) {
+		c.server.config.Router.Propose(proposals, timeout, func() { done(struct{}{}, nil) })
+	})
+	return err
+}
+
+func describeTrim(t *target, trim *replica.Proposal) kmsg.DeleteRecordsResponseTopicPartition {
+	result := kmsg.DeleteRecordsResponseTopicPartition{Partition: t.partitionIndex, LowWatermark: noValue, ErrorCode: t.errorCode}
+	switch {
+	case t.errorCode != 0:
+	case trim.Err == nil && trim.Result.Err == nil:
+		result.LowWatermark = int64(trim.Result.Value)
+	case trim.Err == nil && errors.Is(trim.Result.Err, partition.ErrOffsetOutOfRange):
+		result.ErrorCode = kerr.OffsetOutOfRange.Code
+	case errors.Is(trim.Err, errcode.ErrUnknownOutcome):
+		result.ErrorCode = kerr.RequestTimedOut.Code
+	default: // includes a sealed partition, whose name may belong to a new topic
+		result.ErrorCode = kerr.NotLeaderForPartition.Code
+	}
+	return result
+}

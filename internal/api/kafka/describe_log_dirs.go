@@ -1,0 +1,61 @@
+package kafka
+
+import (
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/base/sched"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/core/data/replica"
+)
+
+func (c *connection) serveDescribeLogDirs(current *call, request *kmsg.DescribeLogDirsRequest) error {
+	config := &c.server.config
+	view := config.Cluster.GetView()
+	memory, err := c.reserveResponseElements(view.CountReplicas(config.Cluster.GetNodeID()))
+	if err != nil {
+		return err
+	}
+	defer memory.release()
+	statuses, err := sched.Await(c.closeContext, config.Loop, func(done func([]replica.Status, error)) {
+		done(config.Replicas.ListStatuses(), nil)
+	})
+	if err != nil {
+		return err
+	}
+	usage := config.GetDiskUsage()
+	return c.output.writeResponse(current.header, &kmsg.DescribeLogDirsResponse{
+		Version: request.Version,
+		Dirs: []kmsg.DescribeLogDirsResponseDir{{
+			Dir: config.DataDirectory, TotalBytes: usage.TotalBytes, UsableBytes: usage.AvailableBytes,
+			Topics: describeReplicaSizes(view, statuses, request.Topics),
+		}},
+	})
+}
+
+// describeReplicaSizes groups the requested replicas by topic. A nil request selects all.
+func describeReplicaSizes(
+	view *metadata.View, statuses []replica.Status, requested []kmsg.DescribeLogDirsRequestTopic,
+) (topics []kmsg.DescribeLogDirsResponseDirTopic) {
+	isRequested := make(map[partitionKey]bool)
+	for _, topic := range requested {
+		for _, partitionIndex := range topic.Partitions {
+			isRequested[partitionKey{topic.Topic, partitionIndex}] = true
+		}
+	}
+	topicIndexes := make(map[identity.Token]int)
+	for _, status := range statuses {
+		group, _ := view.GetGroup(status.GroupID)
+		topic, isServed := topicKey{id: group.TopicID}.findServedTopic(view)
+		if !isServed || (requested != nil && !isRequested[partitionKey{topic.Name, group.Partition}]) {
+			continue
+		}
+		if _, isListed := topicIndexes[topic.ID]; !isListed {
+			topicIndexes[topic.ID] = len(topics)
+			topics = append(topics, kmsg.DescribeLogDirsResponseDirTopic{Topic: topic.Name})
+		}
+		listed := &topics[topicIndexes[topic.ID]]
+		listed.Partitions = append(listed.Partitions, kmsg.DescribeLogDirsResponseDirTopicPartition{Partition: group.Partition, Size: status.SizeBytes})
+	}
+	return topics
+}

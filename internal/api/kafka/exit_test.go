@@ -1,0 +1,113 @@
+package kafka
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/churnlog/churnlog/internal/base/errcode"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
+)
+
+func (s *clusterState) retireLocalNode() {
+	s.isRetired, s.departingNodeID, s.controllerErr = true, localNodeID, errcode.ErrUnavailable
+}
+
+func TestDepartingNodeRedirectsTopicChanges(t *testing.T) {
+	for name, startDeparture := range map[string]func(*clusterState){
+		"stopping": func(state *clusterState) { state.departingNodeID = localNodeID },
+		"draining": func(state *clusterState) {
+			state.mustCommit(metadata.Operation{SetNodeState: &metadata.SetNodeState{NodeID: localNodeID, State: metadata.NodeDraining}})
+		},
+		"retired": (*clusterState).retireLocalNode,
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t, Config{})
+			h.createTopic("events", 1)
+			h.cluster.updateState(startDeparture)
+			client, initialView := h.connect(), h.cluster.GetView()
+
+			requireCode(t, kerr.NotController, client.createTopics(7, 30, newCreation("new", 1, 1))[0].ErrorCode)
+			requireCode(t, kerr.NotController, client.deleteTopic(6, 30, "events"))
+			addition := &kmsg.CreatePartitionsRequest{TimeoutMillis: 30, Topics: []kmsg.CreatePartitionsRequestTopic{{Topic: "events", Count: 2}}}
+			requireCode(t, kerr.NotController, client.callAPI(addition).(*kmsg.CreatePartitionsResponse).Topics[0].ErrorCode)
+			require.Same(t, initialView, h.cluster.GetView())
+			require.EqualValues(t, 2, client.getMetadata(12).ControllerID)
+		})
+	}
+}
+
+func TestDepartingNodeChangesTopicsIfNoOtherIsLive(t *testing.T) {
+	h := newHarness(t, Config{})
+	h.cluster.updateState(func(state *clusterState) {
+		state.departingNodeID = localNodeID
+		for node := range state.localView.Nodes() {
+			state.isDead[node.ID] = node.ID != localNodeID
+		}
+	})
+	requireCode(t, nil, h.connect().createTopics(7, 0, newCreation("new", 1, 1))[0].ErrorCode)
+}
+
+// A repeated request would get TOPIC_ALREADY_EXISTS.
+func TestCommittedCreationSucceedsWhenTheNodeExits(t *testing.T) {
+	for name, exit := range map[string]func(*harness){
+		"retirement": func(h *harness) { h.cluster.updateState((*clusterState).retireLocalNode) },
+		"shutdown":   func(h *harness) { h.server.stopAccepting() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t, Config{})
+			h.cluster.updateState(func(state *clusterState) { state.areReportsHeld = true })
+			client := h.connect()
+			request := &kmsg.CreateTopicsRequest{Version: 7, TimeoutMillis: 60_000, Topics: []kmsg.CreateTopicsRequestTopic{newCreation("new", 1, 1)}}
+			client.sendRequest(request)
+			h.waitUntil("the topic is committed", func() bool {
+				_, exists := h.cluster.GetView().GetTopic("new")
+				return exists
+			})
+			exit(h)
+			requireCode(t, nil, client.receiveResponse(request).(*kmsg.CreateTopicsResponse).Topics[0].ErrorCode)
+		})
+	}
+}
+
+func TestRetiredNodeDisconnectsRequestsThatNeedCurrentMetadata(t *testing.T) {
+	h := newHarness(t, Config{})
+	h.createTopic("events", 1)
+	h.cluster.updateState((*clusterState).retireLocalNode)
+	const topicType = kmsg.ConfigResourceTypeTopic
+	for _, request := range []kmsg.Request{
+		&kmsg.DescribeConfigsRequest{Resources: []kmsg.DescribeConfigsRequestResource{{ResourceType: topicType, ResourceName: "events"}}},
+		&kmsg.AlterConfigsRequest{Resources: []kmsg.AlterConfigsRequestResource{{ResourceType: topicType, ResourceName: "events"}}},
+		&kmsg.IncrementalAlterConfigsRequest{Resources: []kmsg.IncrementalAlterConfigsRequestResource{{ResourceType: topicType, ResourceName: "events"}}},
+		&kmsg.DescribeConfigsRequest{Resources: []kmsg.DescribeConfigsRequestResource{{ResourceType: kmsg.ConfigResourceTypeBroker, ResourceName: "1"}}},
+		&kmsg.MetadataRequest{Version: 12},
+		&kmsg.MetadataRequest{Version: 12, Topics: []kmsg.MetadataRequestTopic{{Topic: new("created-later")}}},
+	} {
+		client := h.connect()
+		client.callAPI(&kmsg.ApiVersionsRequest{Version: 3, ClientSoftwareName: "apache-kafka-java"})
+		requireCode(t, nil, client.getMetadata(12, "events").Topics[0].ErrorCode)
+		client.sendRequest(request)
+		client.requireClosed()
+	}
+}
+
+func TestRetiredNodeDisconnectsAfterARefusal(t *testing.T) {
+	h := newHarness(t, Config{})
+	topic := h.createTopic("events", 1)
+	producer, consumer := h.connect(), h.connect()
+	requireCode(t, nil, producer.produceBatch("events", newSizedBatch(1)).ErrorCode)
+	requireCode(t, nil, consumer.fetchPartitions(newFetchRequest(topic, 0))[0].ErrorCode)
+	h.updateGroup(topic.Groups[0], func(group *fakeGroup) { group.err = errcode.ErrNotLeader })
+	h.cluster.updateState((*clusterState).retireLocalNode)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	h.server.MigrateClients(ctx)
+
+	requireCode(t, kerr.NotLeaderForPartition, producer.produceBatch("events", newSizedBatch(1)).ErrorCode)
+	producer.requireClosed()
+	requireCode(t, kerr.NotLeaderForPartition, consumer.fetchPartitions(newFetchRequest(topic, 0))[0].ErrorCode)
+	consumer.requireClosed()
+}

@@ -1,0 +1,62 @@
+package kafka
+
+import (
+	"slices"
+
+	"github.com/churnlog/churnlog/internal/core/service/forward"
+)
+
+// readConfirmedRecords reads each partition on this node if it leads, or else as the policy says.
+func (f *fetch) readConfirmedRecords() error {
+	c := f.connection
+	if err := c.confirmReads(&f.readSet); err != nil {
+		return err
+	}
+	if f.policy != fetchRefused && len(f.unconfirmedIndexes) > 0 {
+		memory, err := c.server.forwardedMemory.reserve(c.closeContext, forward.MaxReadBytes)
+		if err != nil {
+			return err
+		}
+		defer memory.release()
+		defer f.dropForwardedBatches()
+		if err := c.forwardReads(&f.readSet, f.buildQuery); err != nil {
+			return err
+		}
+	}
+	f.refreshOffsets()
+	return f.readRecords()
+}
+
+// buildQuery asks for no records after a wait, which makes the client send a new request. It
+// may have moved meanwhile, and would then get the records from both nodes.
+func (f *fetch) buildQuery(index int) forward.Query {
+	fetched := &f.partitions[index]
+	if f.hasWaited {
+		return forward.Query{Offset: fetched.offset}
+	}
+	return forward.Query{Offset: fetched.offset, MaxBytes: max(min(fetched.maxBytes, int(f.request.MaxBytes)), 1)}
+}
+
+// dropForwardedBatches frees what readRecords has copied. No later call needs it,
+// because a response with such records is complete.
+func (f *fetch) dropForwardedBatches() {
+	for index := range f.forwardedReads {
+		f.forwardedReads[index].Batches = nil
+	}
+}
+
+// isForwardingComplete reports whether a forwarded partition has records or a redirection.
+func (f *fetch) isForwardingComplete() bool {
+	return slices.ContainsFunc(f.forwardedReads, func(read forward.Read) bool {
+		return read.Offset < read.Offsets.End || f.policy == fetchRedirected
+	})
+}
+
+// isDismissed reports whether the connection closes instead of answering. kafkajs refreshes
+// its metadata without a backoff only if the close interrupts a request. The close would
+// also lose the responses to pipelined Produce requests, so a producer is exempt.
+func (f *fetch) isDismissed() bool {
+	c := f.connection
+	return len(f.forwardedReads) > 0 && f.policy == fetchForwarded &&
+		c.server.listenContext.Err() != nil && !c.handover.forwardsProposals.Load()
+}

@@ -1,0 +1,192 @@
+package kafka
+
+import (
+	"errors"
+	"math/bits"
+	"math/rand/v2"
+
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/core/data/partition"
+	"github.com/churnlog/churnlog/internal/core/storage/recordbatch"
+)
+
+const (
+	// maxFetchBytes bounds the records of one response, unless its only batch is larger.
+	maxFetchBytes            = maxMediumBytes
+	recordBufferGrowthFactor = 4
+)
+
+// fetchSummary is what a connection remembers about its last response with records.
+type fetchSummary struct {
+	recordBytes int
+	// isBufferFull means that the server's limit, not the client's, ended the response.
+	isBufferFull bool
+}
+
+// recordBuffer is a buffer and its share of the response memory. The zero value is empty.
+type recordBuffer struct {
+	buffer *buffer
+	memory reservation
+}
+
+// replace releases the current buffer and allocates one of the size of memory.
+func (b *recordBuffer) replace(memory reservation) {
+	b.release()
+	b.buffer, b.memory = allocateBuffer(memory.sizeBytes), memory
+}
+
+func (b *recordBuffer) release() {
+	if b.buffer != nil {
+		b.buffer.release()
+		b.memory.release()
+		b.buffer = nil
+	}
+}
+
+// readRecords reads the batches of all partitions, up to the offsets of the last
+// refreshOffsets. Their size is not known in advance, so it starts with a buffer that
+// suits the previous response, and repeats with larger ones while memory is free.
+func (f *fetch) readRecords() error {
+	f.records.release()
+	if f.resetBatches(); !f.hasUnreadRecords() {
+		return nil
+	}
+	previous := &f.connection.previousFetch
+	// Clients reorder partitions for fairness under their own limit, but not under ours.
+	firstIndex := 0
+	if previous.isBufferFull {
+		firstIndex = rand.IntN(len(f.partitions))
+	}
+	expectedBytes := min(1<<bits.Len(uint(previous.recordBytes)), maxFetchBytes)
+	if expectedBytes <= maxSmallBytes || !f.tryReplaceBuffer(expectedBytes) {
+		if err := f.replaceBuffer(maxSmallBytes); err != nil {
+			return err
+		}
+	}
+
+	for {
+		isBufferFull := f.fillBuffer(firstIndex)
+		*previous = fetchSummary{recordBytes: f.recordBytes, isBufferFull: isBufferFull}
+		if !isBufferFull {
+			return nil
+		}
+		if hasGrown, err := f.growBuffer(); !hasGrown {
+			return err
+		}
+	}
+}
+
+// growBuffer waits for a larger buffer only if the current one holds no batch at all.
+func (f *fetch) growBuffer() (hasGrown bool, err error) {
+	sizeBytes := f.records.memory.sizeBytes
+	largerBytes := min(sizeBytes*recordBufferGrowthFactor, maxFetchBytes)
+	switch {
+	case f.recordBytes > 0 || sizeBytes == metadata.MaxBatchBytesLimit:
+		return largerBytes > sizeBytes && f.tryReplaceBuffer(largerBytes), nil
+	case sizeBytes == maxFetchBytes:
+		largerBytes = metadata.MaxBatchBytesLimit
+	}
+	err = f.replaceBuffer(largerBytes)
+	return err == nil, err
+}
+
+func (f *fetch) tryReplaceBuffer(sizeBytes int) bool {
+	memory, ok := f.connection.server.responseMemory.selectPool(sizeBytes).tryReserve(sizeBytes)
+	if ok {
+		f.records.replace(memory)
+	}
+	return ok
+}
+
+func (f *fetch) replaceBuffer(sizeBytes int) error {
+	f.records.release() // waiting while holding response memory could deadlock
+	memory, err := f.connection.server.responseMemory.selectPool(sizeBytes).reserve(f.connection.closeContext, sizeBytes)
+	if err == nil {
+		f.records.replace(memory)
+	}
+	return err
+}
+
+func (f *fetch) resetBatches() {
+	f.recordBytes, f.hasMoreRecords = 0, false
+	for index := range f.partitions {
+		f.partitions[index].batches = nil
+	}
+}
+
+func (f *fetch) hasUnreadRecords() bool {
+	for index := range f.partitions {
+		if f.isReadable(index) {
+			return true
+		}
+	}
+	return false
+}
+
+func (f *fetch) isReadable(index int) bool {
+	return f.targets[index].errorCode == 0 && f.partitions[index].offset < f.partitions[index].offsets.End
+}
+
+// fillBuffer reads each partition once, starting at firstIndex, and reports whether a
+// larger buffer could hold more. As in Kafka, the first batch of a response may exceed
+// the request's limits, so that a consumer always advances.
+func (f *fetch) fillBuffer(firstIndex int) (isBufferFull bool) {
+	f.resetBatches()
+	for step := range f.partitions {
+		index := (firstIndex + step) % len(f.partitions)
+		if !f.isReadable(index) {
+			continue
+		}
+		fetched := &f.partitions[index]
+		free := f.records.buffer.bytes[f.recordBytes:]
+		requestedBytes := min(fetched.maxBytes, int(f.request.MaxBytes)-f.recordBytes)
+		f.readPartition(index, free[:max(min(requestedBytes, len(free)), 0)])
+		if f.recordBytes == 0 && len(fetched.batches) == 0 && requestedBytes < len(free) {
+			if f.readPartition(index, free); len(fetched.batches) > 0 {
+				fetched.batches = fetched.batches[:recordbatch.Header(fetched.batches).GetSizeBytes()]
+			}
+		}
+		f.recordBytes += len(fetched.batches)
+
+		if f.isReadable(index) && fetched.getNextOffset() < fetched.offsets.End {
+			f.hasMoreRecords = true
+			if (requestedBytes > len(free) || f.recordBytes == 0) && !fetched.isSourceExhausted {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// readPartition reads the whole batches that fit into destination.
+func (f *fetch) readPartition(index int, destination []byte) {
+	t, fetched := &f.targets[index], &f.partitions[index]
+	if t.errorCode != 0 || len(destination) < recordbatch.HeaderBytes {
+		return
+	}
+	source := &f.sources[index]
+	if source.machine == nil {
+		fetched.batches = copyBatches(destination[:0], source.forwarded.Batches, len(destination))
+		fetched.isSourceExhausted = len(fetched.batches) == len(source.forwarded.Batches)
+		return
+	}
+	batches, err := source.machine.Read(destination[:0], fetched.offset, fetched.offsets.End, len(destination), false)
+	switch {
+	case err == nil:
+		fetched.batches = batches
+		fetched.isSourceExhausted = source.forwarded != nil && fetched.getNextOffset() >= source.machine.GetOffsets().End
+	case errors.Is(err, partition.ErrClosed) && f.policy != fetchRefused:
+		fetched.isSourceExhausted = true // the replica has moved, so the next request is forwarded
+	default:
+		t.errorCode = f.connection.server.translateReadError(t, err)
+	}
+}
+
+// getNextOffset returns the offset that follows the last record of batches.
+func (p *fetchedPartition) getNextOffset() int64 {
+	offset := p.offset
+	for rest := recordbatch.Header(p.batches); len(rest) > 0; rest = rest[rest.GetSizeBytes():] {
+		offset = rest.GetEndOffset()
+	}
+	return offset
+}

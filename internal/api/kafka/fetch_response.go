@@ -1,0 +1,149 @@
+package kafka
+
+import (
+	"net"
+
+	"github.com/twmb/franz-go/pkg/kbin"
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"github.com/churnlog/churnlog/internal/base/codec"
+)
+
+const (
+	minFetchEndpointsVersion = 16
+	currentLeaderTag         = 1
+	nodeEndpointsTag         = 0
+	// maxFetchPartitionBytes bounds the encoded size of a partition without its records.
+	maxFetchPartitionBytes = 64
+)
+
+// fetchEncoder writes a Fetch response that references the record batches. It takes
+// the place of kmsg.FetchResponse, which would copy them.
+type fetchEncoder struct {
+	codec.Gather
+	version    int16
+	isFlexible bool
+	hints      leaderHints
+}
+
+func (f *fetch) writeResponse() error {
+	c := f.connection
+	// Tail receives the framing and the small batches, and grows if this is too little.
+	tail := allocateBuffer((len(f.partitions)+1)*maxFetchPartitionBytes + min(f.recordBytes, maxSmallBytes))
+	defer tail.release()
+	e := fetchEncoder{version: f.request.Version, isFlexible: f.request.IsFlexible(), hints: leaderHints{cluster: c.server.config.Cluster}}
+	e.Tail = f.call.header.appendTo(tail.bytes[:0])
+	e.appendBody(f)
+
+	frameBytes := e.Len()
+	parts := net.Buffers(e.TakeBuffers())
+	setSizePrefix(parts[0], frameBytes)
+	return c.output.writeParts(parts)
+}
+
+func (e *fetchEncoder) appendBody(f *fetch) {
+	e.Tail = kbin.AppendInt32(e.Tail, 0) // throttle time
+	if e.version >= 7 {
+		e.Tail = kbin.AppendInt16(e.Tail, 0) // error code
+		e.Tail = kbin.AppendInt32(e.Tail, 0) // session ID: none
+	}
+	e.appendLength(len(f.request.Topics))
+	index := 0
+	for _, topic := range f.request.Topics {
+		switch {
+		case e.version >= minFetchTopicIDVersion:
+			e.Tail = kbin.AppendUuid(e.Tail, topic.TopicID)
+		case e.isFlexible:
+			e.Tail = kbin.AppendCompactString(e.Tail, topic.Topic)
+		default:
+			e.Tail = kbin.AppendString(e.Tail, topic.Topic)
+		}
+		e.appendLength(len(topic.Partitions))
+		for range topic.Partitions {
+			e.appendPartition(&f.targets[index], &f.partitions[index], f.findPreferredReplica(index))
+			e.appendPartitionTags(&f.targets[index], &f.sources[index])
+			if f.targets[index].errorCode != 0 {
+				f.connection.server.counters.fetchErrorCount.Add(1)
+			}
+			index++
+		}
+		e.appendEmptyTags()
+	}
+	e.appendResponseTags()
+}
+
+// findPreferredReplica returns the broker to which the partition at index is redirected, or noValue.
+func (f *fetch) findPreferredReplica(index int) (brokerID int32) {
+	cluster, source := f.connection.server.config.Cluster, &f.sources[index]
+	if f.policy == fetchRedirected && source.forwarded != nil && source.leader.NodeID != cluster.GetNodeID() {
+		if node, exists := cluster.GetView().GetNode(source.leader.NodeID); exists {
+			return int32(node.BrokerID)
+		}
+	}
+	return noValue
+}
+
+func (e *fetchEncoder) appendPartition(t *target, fetched *fetchedPartition, preferredReplica int32) {
+	e.Tail = kbin.AppendInt32(e.Tail, t.partitionIndex)
+	e.Tail = kbin.AppendInt16(e.Tail, t.errorCode)
+	e.Tail = kbin.AppendInt64(e.Tail, fetched.offsets.End) // high watermark
+	e.Tail = kbin.AppendInt64(e.Tail, fetched.offsets.End) // last stable offset
+	if e.version >= 5 {
+		e.Tail = kbin.AppendInt64(e.Tail, fetched.offsets.Start)
+	}
+	e.appendLength(0) // aborted transactions
+	if e.version >= 11 {
+		e.Tail = kbin.AppendInt32(e.Tail, preferredReplica)
+	}
+	e.appendLength(len(fetched.batches))
+	e.AppendShared(fetched.batches)
+}
+
+func (e *fetchEncoder) appendPartitionTags(t *target, source *readSource) {
+	if e.version >= minFetchEndpointsVersion && t.errorCode == kerr.NotLeaderForPartition.Code {
+		if brokerID, epoch := e.hints.addHint(t.groupID, source.leader); brokerID != noValue {
+			leader := kbin.AppendInt32(kbin.AppendInt32(nil, brokerID), epoch)
+			e.appendSingleTag(currentLeaderTag, kbin.AppendUvarint(leader, 0))
+			return
+		}
+	}
+	e.appendEmptyTags()
+}
+
+func (e *fetchEncoder) appendResponseTags() {
+	if len(e.hints.brokers) == 0 {
+		e.appendEmptyTags()
+		return
+	}
+	endpoints := kbin.AppendCompactArrayLen(nil, len(e.hints.brokers))
+	for _, broker := range e.hints.brokers {
+		endpoints = kbin.AppendInt32(endpoints, broker.NodeID)
+		endpoints = kbin.AppendCompactString(endpoints, broker.Host)
+		endpoints = kbin.AppendInt32(endpoints, broker.Port)
+		endpoints = kbin.AppendCompactNullableString(endpoints, broker.Rack)
+		endpoints = kbin.AppendUvarint(endpoints, 0)
+	}
+	e.appendSingleTag(nodeEndpointsTag, endpoints)
+}
+
+// appendLength appends the length of an array or byte string.
+func (e *fetchEncoder) appendLength(length int) {
+	if e.isFlexible {
+		e.Tail = kbin.AppendCompactArrayLen(e.Tail, length)
+	} else {
+		e.Tail = kbin.AppendArrayLen(e.Tail, length)
+	}
+}
+
+func (e *fetchEncoder) appendEmptyTags() {
+	if e.isFlexible {
+		e.Tail = kbin.AppendUvarint(e.Tail, 0)
+	}
+}
+
+func (e *fetchEncoder) appendSingleTag(tag uint32, value []byte) {
+	e.Tail = kbin.AppendUvarint(e.Tail, 1)
+	e.Tail = kbin.AppendUvarint(e.Tail, tag)
+	e.Tail = kbin.AppendUvarint(e.Tail, uint32(len(value)))
+	e.Tail = append(e.Tail, value...)
+}

@@ -1,0 +1,111 @@
+package kafka
+
+import (
+	"errors"
+	"math"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/churnlog/churnlog/internal/core/service/coordinator"
+)
+
+// deadGroupState is how DescribeGroups reports a group that does not exist.
+const deadGroupState = "Dead"
+
+var groupNotFoundCode = errorMapping{coordinator.ErrGroupNotFound, kerr.GroupIDNotFound}
+
+func (g *groupCall) describeGroups(request *kmsg.DescribeGroupsRequest) kmsg.Response {
+	response := &kmsg.DescribeGroupsResponse{}
+	for _, name := range request.Groups {
+		described := kmsg.DescribeGroupsResponseGroup{Group: name, AuthorizedOperations: math.MinInt32}
+		switch result, err := g.executeRequest(coordinator.Request{Group: name, Describe: &coordinator.Describe{}}); {
+		case errors.Is(err, coordinator.ErrGroupNotFound):
+			described.State = deadGroupState
+		case err != nil:
+			described.ErrorCode = translateGroupError(err)
+		default:
+			setGroupDescription(&described, &result)
+		}
+		response.Groups = append(response.Groups, described)
+	}
+	return response
+}
+
+// setGroupDescription omits the protocol and its metadata during a rebalance, as Kafka does.
+func setGroupDescription(described *kmsg.DescribeGroupsResponseGroup, result *coordinator.Response) {
+	isStable := result.Group.State == coordinator.StateStable
+	described.State, described.ProtocolType = result.Group.State.String(), result.Group.ProtocolType
+	if isStable {
+		described.Protocol = result.Group.Protocol
+	}
+	for _, member := range result.Members {
+		if !isStable {
+			member.Metadata = nil
+		}
+		described.Members = append(described.Members, kmsg.DescribeGroupsResponseGroupMember{
+			MemberID: member.ID, InstanceID: encodeNullable(member.InstanceID), ClientID: member.ClientID, ClientHost: "/" + member.ClientHost,
+			ProtocolMetadata: member.Metadata, MemberAssignment: member.Assignment,
+		})
+	}
+}
+
+func (g *groupCall) deleteGroups(request *kmsg.DeleteGroupsRequest) kmsg.Response {
+	response := &kmsg.DeleteGroupsResponse{}
+	for _, name := range request.Groups {
+		_, err := g.executeRequest(coordinator.Request{Group: name, Delete: &coordinator.Delete{}})
+		response.Groups = append(response.Groups, kmsg.DeleteGroupsResponseGroup{Group: name, ErrorCode: translateGroupError(err, groupNotFoundCode)})
+	}
+	return response
+}
+
+func (g *groupCall) deleteOffsets(request *kmsg.OffsetDeleteRequest) kmsg.Response {
+	topics, err := g.deleteUnsubscribedOffsets(request)
+	if err != nil {
+		return &kmsg.OffsetDeleteResponse{ErrorCode: translateGroupError(err, groupNotFoundCode)}
+	}
+	return &kmsg.OffsetDeleteResponse{Topics: topics}
+}
+
+func (g *groupCall) deleteUnsubscribedOffsets(request *kmsg.OffsetDeleteRequest) (topics []kmsg.OffsetDeleteResponseTopic, err error) {
+	isSubscribed, generation, err := g.readSubscriptions(request.Group)
+	if err != nil {
+		return nil, err
+	}
+	resolver, deletion := g.syncResolver(), &coordinator.DeleteOffsets{}
+	for _, topic := range request.Topics {
+		results := make([]kmsg.OffsetDeleteResponseTopicPartition, len(topic.Partitions))
+		for index, requested := range topic.Partitions {
+			results[index].Partition = requested.Partition
+			switch partitionID := resolver.findID(topic.Topic, requested.Partition); {
+			case partitionID == 0:
+				results[index].ErrorCode = kerr.UnknownTopicOrPartition.Code
+			case isSubscribed[topic.Topic]:
+				results[index].ErrorCode = kerr.GroupSubscribedToTopic.Code
+			default:
+				deletion.PartitionIDs = append(deletion.PartitionIDs, partitionID)
+			}
+		}
+		topics = append(topics, kmsg.OffsetDeleteResponseTopic{Topic: topic.Topic, Partitions: results})
+	}
+	_, err = g.executeResolved(resolver, coordinator.Request{
+		Group: request.Group, Sender: coordinator.Sender{Generation: generation}, DeleteOffsets: deletion,
+	})
+	return topics, err
+}
+
+// readSubscriptions fails with coordinator.ErrGroupNotEmpty if the topics of a member are unknown.
+func (g *groupCall) readSubscriptions(groupName string) (isSubscribed map[string]bool, generation int32, err error) {
+	result, err := g.executeRequest(coordinator.Request{Group: groupName, Describe: &coordinator.Describe{}})
+	isSubscribed = map[string]bool{}
+	for _, member := range result.Members {
+		topics, isValid := coordinator.ParseSubscription(member.Metadata)
+		if !isValid || result.Group.ProtocolType != coordinator.ConsumerProtocolType {
+			return nil, 0, coordinator.ErrGroupNotEmpty
+		}
+		for _, topic := range topics {
+			isSubscribed[topic] = true
+		}
+	}
+	return isSubscribed, result.Group.Generation, err
+}

@@ -1,0 +1,153 @@
+package kafka
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/churnlog/churnlog/internal/base/account"
+	"github.com/churnlog/churnlog/internal/base/errcode"
+	"github.com/churnlog/churnlog/internal/base/sched"
+	"github.com/churnlog/churnlog/internal/core/service/coordinator"
+)
+
+const (
+	// unreservedGroupBytes is how much a call may receive from coordinators without a
+	// reservation. Like the write buffer, it is a fixed cost per connection.
+	unreservedGroupBytes = 4 << 10
+	// maxGroupResponseBytes bounds what one call receives from coordinators.
+	maxGroupResponseBytes = 32 << 20
+	// groupResponseCopyCount counts a response as received, as converted and as encoded.
+	groupResponseCopyCount = 3
+)
+
+// Groups is the part of *coordinator.Service that the server uses. Its method is called on the loop.
+type Groups interface {
+	Execute(request coordinator.Request, done func(coordinator.Response, error))
+}
+
+var groupErrorCodes = []errorMapping{
+	{coordinator.ErrInvalidGroupName, kerr.InvalidGroupID},
+	{coordinator.ErrInvalidSessionTimeout, kerr.InvalidSessionTimeout},
+	{coordinator.ErrInconsistentProtocol, kerr.InconsistentGroupProtocol},
+	{coordinator.ErrGroupNotEmpty, kerr.NonEmptyGroup},
+	{coordinator.ErrLimitExceeded, kerr.GroupMaxSizeReached},
+	{coordinator.ErrUnknownMember, kerr.UnknownMemberID},
+	{coordinator.ErrFencedInstance, kerr.FencedInstanceID},
+	{coordinator.ErrIllegalGeneration, kerr.IllegalGeneration},
+	{coordinator.ErrRebalanceInProgress, kerr.RebalanceInProgress},
+	{errcode.ErrInvalidArgument, kerr.InvalidRequest},
+}
+
+// translateGroupError reports every transient failure as NOT_COORDINATOR. Clients then look
+// for a coordinator again, whereas COORDINATOR_NOT_AVAILABLE restarts a kafkajs consumer.
+func translateGroupError(err error, overrides ...errorMapping) int16 {
+	return translateError(err, append(overrides, groupErrorCodes...), kerr.NotCoordinator).code
+}
+
+// groupCall is a call of a group API while the writer serves it.
+type groupCall struct {
+	*connection
+	call *call
+	// The responses from coordinators so far have usedBytes, and responseMemory covers allowedBytes.
+	usedBytes, allowedBytes int
+	responseMemory          reservation
+	// unreachableErr answers the remaining requests, or a call for many groups would time out once for each.
+	unreachableErr error
+}
+
+func serveGroupAPI[Request kmsg.Request](serve func(*groupCall, Request) kmsg.Response) startFunc {
+	return serveInOrder(func(c *connection, current *call, request Request) error {
+		g := &groupCall{connection: c, call: current, allowedBytes: unreservedGroupBytes}
+		defer g.responseMemory.release()
+		response := serve(g, request)
+		response.SetVersion(request.GetVersion())
+		return c.output.writeResponse(current.header, response)
+	})
+}
+
+// executeRequest returns the response of the group's coordinator.
+func (g *groupCall) executeRequest(request coordinator.Request) (coordinator.Response, error) {
+	if g.unreachableErr != nil {
+		return coordinator.Response{}, g.unreachableErr
+	}
+	if request.Leave == nil || request.Sender.MemberID == "" { // a member that exits need not wait for its Leave
+		request.IsAbandoned = g.isClosed
+	}
+	if principal := g.login.principal.Load(); principal.Role != account.RoleAdmin {
+		request.UserName = principal.Name
+	}
+	response, err := g.receiveResponse(request)
+	switch {
+	case errors.Is(err, errcode.ErrNotLeader), errors.Is(err, errcode.ErrUnavailable), errors.Is(err, errcode.ErrUnknownOutcome):
+		g.unreachableErr = err
+	case errors.Is(err, coordinator.ErrLimitExceeded): // the protocol has no field for the message
+		g.server.config.Logger.Warn("refused a consumer group request", "consumer_group", request.Group, "error", err)
+	}
+	return response, err
+}
+
+// receiveResponse cannot know the size of a response in advance, so it repeats the request
+// for a large one once it has reserved the memory.
+func (g *groupCall) receiveResponse(request coordinator.Request) (coordinator.Response, error) {
+	for {
+		request.MaxResponseBytes = max(g.allowedBytes-g.usedBytes, 1)
+		response, err := sched.Await(g.closeContext, g.server.config.Loop, func(done func(coordinator.Response, error)) {
+			g.server.config.Groups.Execute(request, done)
+		})
+		if response.SizeBytes <= request.MaxResponseBytes {
+			g.usedBytes += response.SizeBytes
+			return response, err
+		}
+		if err := g.reserveResponse(response.SizeBytes); err != nil {
+			return coordinator.Response{}, err
+		}
+	}
+}
+
+// reserveResponse releases the earlier reservation first, because two calls that each
+// held one could wait for each other.
+func (g *groupCall) reserveResponse(sizeBytes int) (err error) {
+	if g.usedBytes+sizeBytes > maxGroupResponseBytes {
+		return fmt.Errorf("%w: the response exceeds %d bytes", coordinator.ErrLimitExceeded, maxGroupResponseBytes)
+	}
+	g.responseMemory.release()
+	g.allowedBytes = min(2*g.usedBytes+sizeBytes+unreservedGroupBytes, maxGroupResponseBytes)
+	reservedBytes := g.allowedBytes * groupResponseCopyCount
+	g.responseMemory, err = g.server.responseMemory.selectPool(reservedBytes).reserve(g.closeContext, reservedBytes)
+	return err
+}
+
+// awaitRebalance repeats a Join or Sync until the other members have responded, which can
+// take minutes. Meanwhile the call is a long poll, so that it delays no other connection.
+func (g *groupCall) awaitRebalance(request coordinator.Request) (coordinator.Response, error) {
+	for {
+		canWait := g.server.reserveLongPoll(g.call)
+		response, err := g.executeRequest(request)
+		g.delayExit(heartbeatWaitTime)
+		if !errors.Is(err, coordinator.ErrPending) || !canWait || g.readContext.Err() != nil || g.mustEndLongPoll() {
+			return response, err
+		}
+	}
+}
+
+func newSender(memberID string, instanceID *string, generation int32) coordinator.Sender {
+	return coordinator.Sender{MemberID: memberID, InstanceID: decodeNullable(instanceID), Generation: generation}
+}
+
+// decodeNullable maps a null string to an empty one, and encodeNullable does the reverse.
+func decodeNullable(text *string) string {
+	if text == nil {
+		return ""
+	}
+	return *text
+}
+
+func encodeNullable(text string) *string {
+	if text == "" {
+		return nil
+	}
+	return &text
+}

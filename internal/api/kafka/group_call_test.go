@@ -1,0 +1,115 @@
+package kafka
+
+import (
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/churnlog/churnlog/internal/base/errcode"
+	"github.com/churnlog/churnlog/internal/core/service/coordinator"
+)
+
+// fakeGroups answers each request at once. test/groups covers the real coordinator.
+type fakeGroups func(coordinator.Request) (coordinator.Response, error)
+
+func (f fakeGroups) Execute(request coordinator.Request, done func(coordinator.Response, error)) {
+	done(f(request))
+}
+
+var unavailableGroups Groups = fakeGroups(func(coordinator.Request) (coordinator.Response, error) {
+	return coordinator.Response{}, errcode.ErrUnavailable
+})
+
+func TestGroupResponsesAreReservedAndBounded(t *testing.T) {
+	const sizeBytes = maxGroupResponseBytes / 4
+	var server atomic.Pointer[Server]
+	var receivedBytes, unreservedBytes atomic.Int64
+	h := newHarness(t, Config{Groups: fakeGroups(func(request coordinator.Request) (coordinator.Response, error) {
+		if sizeBytes <= request.MaxResponseBytes {
+			unreservedBytes.Add(max(receivedBytes.Add(sizeBytes)-server.Load().GetStats().ResponseMemoryBytes, 0))
+		}
+		return coordinator.Response{SizeBytes: sizeBytes}, nil
+	})})
+	server.Store(h.server)
+	response := h.connect().callAPI(&kmsg.DescribeGroupsRequest{Groups: slices.Repeat([]string{"large"}, 5)}).(*kmsg.DescribeGroupsResponse)
+	requireCode(t, nil, response.Groups[3].ErrorCode)
+	requireCode(t, kerr.GroupMaxSizeReached, response.Groups[4].ErrorCode)
+	require.EqualValues(t, maxGroupResponseBytes, receivedBytes.Load())
+	require.Zero(t, unreservedBytes.Load())
+}
+
+func TestGroupCallTimesOutOnlyOnce(t *testing.T) {
+	var attemptCount atomic.Int64
+	h := newHarness(t, Config{Groups: fakeGroups(func(coordinator.Request) (coordinator.Response, error) {
+		attemptCount.Add(1)
+		return coordinator.Response{}, errcode.ErrUnavailable
+	})})
+	response := h.connect().callAPI(&kmsg.DeleteGroupsRequest{Groups: []string{"billing", "audit"}}).(*kmsg.DeleteGroupsResponse)
+	requireCode(t, kerr.NotCoordinator, response.Groups[1].ErrorCode)
+	require.EqualValues(t, 1, attemptCount.Load())
+}
+
+func TestPendingJoinIsLongPollThatEndsWithItsConnection(t *testing.T) {
+	var attemptCount atomic.Int64
+	h := newHarness(t, Config{Groups: fakeGroups(func(coordinator.Request) (coordinator.Response, error) {
+		attemptCount.Add(1)
+		return coordinator.Response{}, coordinator.ErrPending
+	})})
+	client := h.connect()
+	client.sendRequest(&kmsg.JoinGroupRequest{Group: "billing"})
+	require.Eventually(t, func() bool { return attemptCount.Load() > 1 }, testTimeout, time.Millisecond)
+	require.Zero(t, h.server.pendingMemory.getReservedBytes())
+	require.Positive(t, h.server.longPollMemory.reservedBytes.Load())
+
+	require.NoError(t, client.socket.Close())
+	require.Eventually(t, func() bool { return h.server.GetStats().RequestMemoryBytes == 0 }, testTimeout, time.Millisecond)
+}
+
+func TestOffsetFetchRefusesUnknownTopicWithoutController(t *testing.T) {
+	h := newHarness(t, Config{Groups: fakeGroups(func(coordinator.Request) (coordinator.Response, error) { return coordinator.Response{}, nil })})
+	h.createTopic("events", 1)
+	client := h.connect()
+	fetchCode := func(topic string) int16 {
+		request := &kmsg.OffsetFetchRequest{Version: 1, Group: "billing", Topics: []kmsg.OffsetFetchRequestTopic{{Topic: topic, Partitions: []int32{0}}}}
+		return client.callAPI(request).(*kmsg.OffsetFetchResponse).Topics[0].Partitions[0].ErrorCode
+	}
+	requireCode(t, nil, fetchCode("newer"))
+	h.cluster.updateState(func(state *clusterState) { state.controllerErr = errcode.ErrUnavailable })
+	requireCode(t, kerr.NotCoordinator, fetchCode("newer"))
+	requireCode(t, nil, fetchCode("events"))
+}
+
+func TestMemberIDIsFreshOnlyBriefly(t *testing.T) {
+	now := time.Now()
+	memberID := newMemberID(strings.Repeat("\U0001F69A", 1000), now)
+	require.LessOrEqual(t, len(memberID), coordinator.MaxNameBytes)
+	require.True(t, isMemberIDFresh(memberID, now.Add(time.Second)))
+	require.False(t, isMemberIDFresh(memberID, now.Add(coordinator.MinSessionTimeout)))
+	require.False(t, isMemberIDFresh("consumer-1", now))
+}
+
+func TestGroupRequestIsAbandonedOnceItsClientCloses(t *testing.T) {
+	requests, release := make(chan coordinator.Request), make(chan struct{})
+	config := Config{Groups: fakeGroups(func(request coordinator.Request) (coordinator.Response, error) {
+		requests <- request
+		<-release
+		return coordinator.Response{}, nil
+	})}
+	defer close(release)
+	for _, client := range []*rawClient{newHarness(t, config).connect(), newSecuredHarness(t, config).logIn("read")} {
+		client.sendRequest(&kmsg.OffsetCommitRequest{Version: 8, Group: "billing"})
+		request := <-requests
+		for range maxPipelinedRequestCount { // the server stops reading before the end of the input
+			client.sendRequest(&kmsg.ApiVersionsRequest{})
+		}
+		require.False(t, request.IsAbandoned())
+		require.NoError(t, client.socket.Close())
+		require.Eventually(t, request.IsAbandoned, testTimeout, time.Millisecond)
+	}
+}

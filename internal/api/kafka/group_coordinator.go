@@ -1,0 +1,98 @@
+package kafka
+
+import (
+	"context"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core/control/controller"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/core/service/coordinator"
+)
+
+const (
+	coordinatorTypeGroup       = 0
+	coordinatorTypeTransaction = 1
+	// shardCreationTimeout is how long the first FindCoordinator of a cluster may wait.
+	shardCreationTimeout = 4 * time.Second
+)
+
+func (c *connection) serveFindCoordinator(current *call, request *kmsg.FindCoordinatorRequest) error {
+	view, refused := c.prepareShards(request.CoordinatorType)
+	describe := func(groupName string) kmsg.FindCoordinatorResponseCoordinator {
+		refused, broker := refused, kmsg.MetadataResponseBroker{NodeID: noValue, Port: noValue}
+		if refused.code == 0 {
+			broker, refused = c.server.findCoordinator(view, groupName)
+		}
+		return kmsg.FindCoordinatorResponseCoordinator{
+			Key: groupName, ErrorCode: refused.code, ErrorMessage: refused.message, NodeID: broker.NodeID, Host: broker.Host, Port: broker.Port,
+		}
+	}
+	// Versions 0 to 3 encode the top-level fields, and version 4 encodes Coordinators.
+	only := describe(request.CoordinatorKey)
+	response := &kmsg.FindCoordinatorResponse{
+		Version: request.Version, ErrorCode: only.ErrorCode, ErrorMessage: only.ErrorMessage, NodeID: only.NodeID, Host: only.Host, Port: only.Port,
+	}
+	for _, key := range request.CoordinatorKeys {
+		response.Coordinators = append(response.Coordinators, describe(key))
+	}
+	return c.output.writeResponse(current.header, response)
+}
+
+// prepareShards returns a view that has the shards of consumer groups, which it creates on first use.
+func (c *connection) prepareShards(coordinatorType int8) (*metadata.View, refusal) {
+	switch view := c.server.config.Cluster.GetView(); {
+	case coordinatorType == coordinatorTypeTransaction:
+		return nil, transactionRefusal
+	case coordinatorType != coordinatorTypeGroup:
+		return nil, newRefusal(kerr.InvalidRequest, "coordinator type %d is not supported", coordinatorType)
+	case coordinator.ListShards(view) != nil:
+		return view, refusal{}
+	}
+	ctx, cancel := context.WithTimeout(c.readContext, shardCreationTimeout)
+	defer cancel()
+	view, err := c.server.submitRequest(ctx, controller.Request{CreateCoordinators: &controller.CreateCoordinators{}})
+	return view, translateError(err, nil, kerr.CoordinatorNotAvailable)
+}
+
+func (s *Server) findCoordinator(view *metadata.View, groupName string) (kmsg.MetadataResponseBroker, refusal) {
+	if node, ok := s.selectCoordinator(view, coordinator.FindShard(view, groupName)); ok {
+		if broker, ok := describeBroker(s.config.Cluster, node); ok {
+			return broker, refusal{}
+		}
+	}
+	return kmsg.MetadataResponseBroker{NodeID: noValue, Port: noValue}, newRefusal(kerr.CoordinatorNotAvailable, "no replica of the group's shard is live")
+}
+
+// selectCoordinator returns the node to which clients should send the requests of a shard.
+// Any node would serve them, but the leader saves a hop, and one that stays saves a second search.
+func (s *Server) selectCoordinator(view *metadata.View, shardID identity.GroupID) (selected metadata.Node, ok bool) {
+	shard, _ := view.GetGroup(shardID)
+	nodeIDs := []identity.NodeID{s.config.Cluster.GetLeader(shardID).NodeID}
+	for member := range shard.Members() {
+		nodeIDs = append(nodeIDs, member.NodeID)
+	}
+	for _, nodeID := range nodeIDs {
+		switch node, exists := view.GetNode(nodeID); {
+		case !exists || !s.config.Cluster.IsLive(nodeID):
+		case !s.isDeparting(nodeID):
+			return node, true
+		case !ok:
+			selected, ok = node, true
+		}
+	}
+	return selected, ok
+}
+
+// mustRedirectMembers reports whether this node is departing, and one that is not can coordinate the group.
+func (s *Server) mustRedirectMembers(groupName string) bool {
+	if !s.isDeparting(s.config.Cluster.GetNodeID()) {
+		return false
+	}
+	view := s.config.Cluster.GetView()
+	successor, ok := s.selectCoordinator(view, coordinator.FindShard(view, groupName))
+	return ok && !s.isDeparting(successor.ID)
+}

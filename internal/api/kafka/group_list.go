@@ -1,0 +1,105 @@
+package kafka
+
+import (
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/core/service/coordinator"
+)
+
+// maxClientMetadataAge is the longest default refresh interval of a client, which is sarama's.
+const maxClientMetadataAge = 10 * time.Minute
+
+// listGroups returns all groups or none. A client asks every broker of one Metadata response
+// and combines the answers, so dividing the groups by coordinator would lose those that move
+// between two answers. Some clients do not remove duplicates, so normally only one node lists.
+func (g *groupCall) listGroups(request *kmsg.ListGroupsRequest) kmsg.Response {
+	view, isCurrent := g.server.views.syncView(g.closeContext)
+	response, shardIDs := &kmsg.ListGroupsResponse{}, coordinator.ListShards(view)
+	if isCurrent && g.server.canRelyOnLister(view) {
+		return response
+	}
+	if !isCurrent && shardIDs == nil {
+		return &kmsg.ListGroupsResponse{ErrorCode: kerr.CoordinatorNotAvailable.Code}
+	}
+	isSelected := map[string]bool{}
+	for _, state := range request.StatesFilter {
+		isSelected[strings.ToLower(state)] = true
+	}
+	for _, shardID := range shardIDs {
+		result, err := g.executeRequest(coordinator.Request{List: &coordinator.List{ShardID: shardID}})
+		if err != nil {
+			return &kmsg.ListGroupsResponse{ErrorCode: kerr.CoordinatorNotAvailable.Code}
+		}
+		for _, group := range result.Groups {
+			if state := group.State.String(); len(isSelected) == 0 || isSelected[strings.ToLower(state)] {
+				response.Groups = append(response.Groups, kmsg.ListGroupsResponseGroup{Group: group.Name, ProtocolType: group.ProtocolType, GroupState: state})
+			}
+		}
+	}
+	return response
+}
+
+// canRelyOnLister reports whether an older node lists the groups, and the clients that have
+// their Metadata from this node know it.
+func (s *Server) canRelyOnLister(view *metadata.View) bool {
+	s.omittedNodes.recordResponse(view, buildMetadataResponse(s.config.Cluster, metadataQuery{view: view}).Brokers, time.Now())
+	listerID := selectLister(view)
+	return listerID != 0 && listerID < s.config.Cluster.GetNodeID() && !s.omittedNodes.contains(listerID)
+}
+
+// selectLister returns the oldest active node that has a replica, or 0. The oldest node is in
+// every client's Metadata, however many nodes have joined since, and a dead node loses its replicas.
+func selectLister(view *metadata.View) identity.NodeID {
+	for node := range view.Nodes() {
+		if node.State == metadata.NodeActive {
+			for range view.GroupsOnNode(node.ID) {
+				return node.ID
+			}
+		}
+	}
+	return 0
+}
+
+// omittedNodes has the members that a client may not know, because a Metadata response of this
+// node omitted them. It is safe for concurrent use.
+type omittedNodes struct {
+	mutex sync.Mutex
+	// returnTimes has the time of the first response that listed the node again, or zero until then.
+	returnTimes map[identity.NodeID]time.Time
+}
+
+// recordResponse takes the brokers of a response that was built from view.
+func (o *omittedNodes) recordResponse(view *metadata.View, brokers []kmsg.MetadataResponseBroker, now time.Time) {
+	isListed := make(map[int32]bool, len(brokers))
+	for _, broker := range brokers {
+		isListed[broker.NodeID] = true
+	}
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	returnTimes := map[identity.NodeID]time.Time{}
+	for node := range view.Nodes() {
+		switch returnTime, wasOmitted := o.returnTimes[node.ID]; {
+		case !isListed[int32(node.BrokerID)]:
+			returnTimes[node.ID] = time.Time{}
+		case wasOmitted && returnTime.IsZero():
+			returnTimes[node.ID] = now
+		case wasOmitted && now.Sub(returnTime) < maxClientMetadataAge:
+			returnTimes[node.ID] = returnTime
+		}
+	}
+	o.returnTimes = returnTimes
+}
+
+func (o *omittedNodes) contains(nodeID identity.NodeID) bool {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	_, isOmitted := o.returnTimes[nodeID]
+	return isOmitted
+}

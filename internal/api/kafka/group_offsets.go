@@ -1,0 +1,147 @@
+package kafka
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/core/service/coordinator"
+)
+
+// partitionResolver translates between the names of partitions and the IDs under which
+// their offsets are stored.
+type partitionResolver struct {
+	view *metadata.View
+	// isCurrent means that view includes every change that was committed before the request.
+	isCurrent bool
+	// err is metadata.ErrStale after a lookup has failed in a view that is not current.
+	err error
+}
+
+// findID returns 0 for an unknown partition, and for one whose ID may still change.
+func (r *partitionResolver) findID(topicName string, partitionIndex int32) identity.GroupID {
+	topic, ok := topicKey{name: topicName}.findServedTopic(r.view)
+	if ok && 0 <= partitionIndex && int(partitionIndex) < len(topic.Groups) && isGroupUsable(r.view, topic.Groups[partitionIndex]) {
+		return topic.Groups[partitionIndex]
+	}
+	if !r.isCurrent {
+		r.err = metadata.ErrStale
+	}
+	return 0
+}
+
+func (g *groupCall) syncResolver() *partitionResolver {
+	view, isCurrent := g.server.views.syncView(g.closeContext)
+	return &partitionResolver{view: view, isCurrent: isCurrent}
+}
+
+// executeResolved executes a request whose partition IDs come from resolver.
+func (g *groupCall) executeResolved(resolver *partitionResolver, request coordinator.Request) (coordinator.Response, error) {
+	if resolver.err != nil {
+		return coordinator.Response{}, resolver.err
+	}
+	request.ViewVersion = resolver.view.Version
+	return g.executeRequest(request)
+}
+
+// commitOffsets consults the controller only if the local view proves to be insufficient.
+func (g *groupCall) commitOffsets(request *kmsg.OffsetCommitRequest) kmsg.Response {
+	response, err := g.tryCommit(request, &partitionResolver{view: g.server.config.Cluster.GetView()})
+	if errors.Is(err, metadata.ErrStale) {
+		response, err = g.tryCommit(request, g.syncResolver())
+	}
+	code := translateGroupError(err, errorMapping{coordinator.ErrLimitExceeded, kerr.InvalidCommitOffsetSize})
+	for _, topic := range response.Topics {
+		for index := range topic.Partitions {
+			topic.Partitions[index].ErrorCode = cmp.Or(code, topic.Partitions[index].ErrorCode)
+		}
+	}
+	return response
+}
+
+// tryCommit returns the errors of single partitions in the response, and that of the whole commit.
+func (g *groupCall) tryCommit(request *kmsg.OffsetCommitRequest, resolver *partitionResolver) (*kmsg.OffsetCommitResponse, error) {
+	response, commit := &kmsg.OffsetCommitResponse{}, &coordinator.CommitOffsets{}
+	for _, topic := range request.Topics {
+		results := make([]kmsg.OffsetCommitResponseTopicPartition, len(topic.Partitions))
+		for index, requested := range topic.Partitions {
+			results[index].Partition = requested.Partition
+			offset := coordinator.Offset{
+				PartitionID: resolver.findID(topic.Topic, requested.Partition),
+				Offset:      requested.Offset, LeaderEpoch: requested.LeaderEpoch, Metadata: decodeNullable(requested.Metadata),
+			}
+			switch {
+			case offset.PartitionID == 0:
+				results[index].ErrorCode = kerr.UnknownTopicOrPartition.Code
+			case len(offset.Metadata) > coordinator.MaxOffsetMetadataBytes:
+				results[index].ErrorCode = kerr.OffsetMetadataTooLarge.Code
+			default:
+				commit.Offsets = append(commit.Offsets, offset)
+			}
+		}
+		response.Topics = append(response.Topics, kmsg.OffsetCommitResponseTopic{Topic: topic.Topic, Partitions: results})
+	}
+	_, err := g.executeResolved(resolver, coordinator.Request{
+		Group: request.Group, Sender: newSender(request.MemberID, request.InstanceID, request.Generation), CommitOffsets: commit,
+	})
+	return response, err
+}
+
+// fetchOffsets always asks for a current view, because a consumer would resume a topic
+// that was created again at the offsets of its predecessor.
+func (g *groupCall) fetchOffsets(request *kmsg.OffsetFetchRequest) kmsg.Response {
+	resolver, fetch := g.syncResolver(), &coordinator.FetchOffsets{IncludesAll: request.Topics == nil && request.Version >= 2}
+	for _, topic := range request.Topics {
+		for _, partitionIndex := range topic.Partitions {
+			fetch.PartitionIDs = append(fetch.PartitionIDs, resolver.findID(topic.Topic, partitionIndex))
+		}
+	}
+	result, err := g.executeResolved(resolver, coordinator.Request{Group: request.Group, FetchOffsets: fetch})
+	topics := request.Topics
+	if fetch.IncludesAll && err == nil {
+		topics, err = listOffsetPartitions(resolver.view, result.Offsets)
+	}
+	response := &kmsg.OffsetFetchResponse{ErrorCode: translateGroupError(err)}
+	for _, topic := range topics {
+		results := make([]kmsg.OffsetFetchResponseTopicPartition, len(topic.Partitions))
+		for index, partitionIndex := range topic.Partitions {
+			offset := takeOffset(result.Offsets, resolver.findID(topic.Topic, partitionIndex))
+			results[index] = kmsg.OffsetFetchResponseTopicPartition{
+				Partition: partitionIndex, Offset: offset.Offset, LeaderEpoch: offset.LeaderEpoch, Metadata: &offset.Metadata, ErrorCode: response.ErrorCode,
+			}
+		}
+		response.Topics = append(response.Topics, kmsg.OffsetFetchResponseTopic{Topic: topic.Topic, Partitions: results})
+	}
+	return response
+}
+
+// takeOffset returns the metadata of an offset only once, or a request that repeats a
+// partition would multiply the size of its response.
+func takeOffset(offsets []coordinator.Offset, partitionID identity.GroupID) coordinator.Offset {
+	index, isFound := coordinator.SearchOffsets(offsets, partitionID)
+	if !isFound {
+		return coordinator.Offset{Offset: noValue, LeaderEpoch: noValue}
+	}
+	offset := offsets[index]
+	offsets[index].Metadata = ""
+	return offset
+}
+
+// listOffsetPartitions returns the names of the partitions of offsets, other than deleted ones.
+func listOffsetPartitions(view *metadata.View, offsets []coordinator.Offset) (topics []kmsg.OffsetFetchRequestTopic, err error) {
+	named, err := coordinator.NameOffsets(view, offsets)
+	for _, partition := range slices.SortedFunc(maps.Keys(named), coordinator.TopicPartition.Compare) {
+		if len(topics) == 0 || topics[len(topics)-1].Topic != partition.Topic {
+			topics = append(topics, kmsg.OffsetFetchRequestTopic{Topic: partition.Topic})
+		}
+		last := &topics[len(topics)-1]
+		last.Partitions = append(last.Partitions, partition.Partition)
+	}
+	return topics, err
+}

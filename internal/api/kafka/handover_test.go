@@ -1,0 +1,244 @@
+package kafka
+
+import (
+	"context"
+	"io"
+	"net"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core/data/replica"
+	"github.com/churnlog/churnlog/internal/core/service/forward"
+	"github.com/churnlog/churnlog/internal/core/storage/recordbatch/recordbatchtest"
+)
+
+// moveLeader makes node 2 the leader of a group.
+func (h *harness) moveLeader(groupID identity.GroupID) {
+	h.updateGroup(groupID, func(group *fakeGroup) {
+		group.isLedRemotely = true
+		group.transferLeadership(replica.Leader{NodeID: 2, Term: initialTerm + 1})
+	})
+}
+
+func TestProduceIsForwardedBelowVersion9AndWithoutAcknowledgements(t *testing.T) {
+	h := newHarness(t, Config{})
+	h.moveLeader(h.createTopic("events", 1).Groups[0])
+	request := newProduceRequest("events", recordbatchtest.EncodeValues("value"))
+	for version, expected := range map[int16]error{3: nil, 8: nil, 9: kerr.NotLeaderForPartition, 11: kerr.NotLeaderForPartition} {
+		client := h.connect()
+		request.Version = version
+		client.sendRequest(request)
+		requireCode(t, expected, client.receiveProduceResults(request)[0].ErrorCode, "version %d", version)
+	}
+	client := h.connect()
+	request.Version, request.Acks = 11, 0
+	client.sendRequest(request)
+	require.EqualValues(t, 3, client.listOffset(6, 0, latestTimestamp).Offset)
+}
+
+func TestLeaderChangeDuringALongPollInEveryVersion(t *testing.T) {
+	for _, version := range listVersions(kmsg.Fetch) {
+		h := newHarness(t, Config{})
+		topic, client := h.createTopic("events", 2), h.connect()
+		request := newFetchRequest(topic, 0, 0)
+		request.Version = version
+		client.sendRequest(request)
+		h.waitForLongPolls(1)
+		h.moveLeader(topic.Groups[1])
+		if version == 11 {
+			h.waitForLongPolls(2)
+			h.appendBatches(topic.Groups[1], recordbatchtest.EncodeValues("value"), 1)
+		}
+		switch moved := client.receiveFetchResults(request)[1]; {
+		case version < 11 || version == 16:
+			requireCode(t, kerr.NotLeaderForPartition, moved.ErrorCode)
+		case version == 11:
+			require.EqualValues(t, 1, moved.HighWatermark)
+			require.EqualValues(t, noValue, moved.PreferredReadReplica)
+			require.Empty(t, moved.RecordBatches, "the client may have asked the leader too")
+			require.Equal(t, []string{"value"}, decodeValues(t, client.fetchPartitions(request)[1].RecordBatches))
+		default:
+			requireCode(t, nil, moved.ErrorCode)
+			require.EqualValues(t, 2, moved.PreferredReadReplica)
+		}
+	}
+}
+
+func TestForwardedFetchReadsABacklogOfAnyBatchSize(t *testing.T) {
+	h := newHarness(t, Config{})
+	topic, client := h.createTopic("events", 2), h.connect()
+	h.moveLeader(topic.Groups[0])
+	const batchCount = 6
+	for _, groupID := range topic.Groups {
+		for _, valueBytes := range []int{10, 2 * forward.MaxReadBytes, forward.MaxReadBytes / 2} {
+			h.appendBatches(groupID, newSizedBatch(valueBytes), batchCount/3)
+		}
+	}
+	for offsets := []int64{0, 0}; min(offsets[0], offsets[1]) < batchCount; {
+		request, previousCount := newFetchRequest(topic, offsets...), offsets[0]+offsets[1]
+		request.Version = 11
+		for index, result := range client.fetchPartitions(request) {
+			records, err := recordbatchtest.Decode(result.RecordBatches)
+			require.NoError(t, err)
+			for _, record := range records {
+				require.Equal(t, offsets[index], record.Offset)
+				offsets[index]++
+			}
+		}
+		require.Greater(t, offsets[0]+offsets[1], previousCount)
+	}
+}
+
+func TestLeaderChangeOnAnotherNodeEndsTheLongPollsOfSarama(t *testing.T) {
+	h := newHarness(t, Config{})
+	topic, client := h.createTopic("events", 2), h.connect()
+	client.callAPI(&kmsg.ApiVersionsRequest{Version: 3, ClientSoftwareName: "sarama"})
+	request := newFetchRequest(topic, 0)
+	client.sendRequest(request)
+	h.waitForLongPolls(1)
+	h.runOnLoop(func() { h.server.HandleLeaderChange(topic.Groups[1], 2) })
+	requireCode(t, nil, client.receiveFetchResults(request)[0].ErrorCode)
+}
+
+func TestRequestOfAnotherAPIEndsALongPoll(t *testing.T) {
+	h := newHarness(t, Config{})
+	client, request := h.connect(), newFetchRequest(h.createTopic("events", 1), 0)
+	client.sendRequest(request)
+	h.waitForLongPolls(1)
+	client.sendRequest(&kmsg.MetadataRequest{})
+	requireCode(t, nil, client.receiveFetchResults(request)[0].ErrorCode)
+}
+
+func TestArrivalOfAPartitionEndsOnlyTheLongPollsThatLackIt(t *testing.T) {
+	h := newHarness(t, Config{})
+	topic, other := h.createTopic("events", 2), h.createTopic("other", 1)
+	requests := []*kmsg.FetchRequest{newFetchRequest(topic, 0), newFetchRequest(topic, 0, 0), newFetchRequest(other, 0)}
+	var clients []*rawClient
+	for _, request := range requests {
+		client := h.connect()
+		client.sendRequest(request)
+		clients = append(clients, client)
+	}
+	h.waitForLongPolls(len(requests))
+	h.runOnLoop(func() { h.server.HandleLeaderChange(topic.Groups[1], localNodeID) })
+	require.Empty(t, clients[0].receiveFetchResults(requests[0])[0].RecordBatches)
+	for index, groupID := range []identity.GroupID{topic.Groups[0], other.Groups[0]} {
+		h.appendBatches(groupID, recordbatchtest.EncodeValues("value"), 1)
+		require.NotEmpty(t, clients[1+index].receiveFetchResults(requests[1+index])[0].RecordBatches)
+	}
+}
+
+func TestOffsetRequestsAreForwarded(t *testing.T) {
+	h := newHarness(t, Config{})
+	groupID, client := h.createTopic("events", 1).Groups[0], h.connect()
+	h.appendBatches(groupID, recordbatchtest.Batch{Records: []recordbatchtest.Record{{TimestampMillis: 100}, {TimestampMillis: 200}}}.Encode(), 1)
+	h.moveLeader(groupID)
+	for timestamp, expected := range map[int64]int64{earliestTimestamp: 0, latestTimestamp: 2, 150: 1, 201: -1} {
+		actual := client.listOffset(6, 0, timestamp)
+		requireCode(t, nil, actual.ErrorCode)
+		require.Equal(t, expected, actual.Offset)
+	}
+}
+
+// startMigration calls MigrateClients with a deadline that leaves no time to wait for clients.
+func (h *harness) startMigration() {
+	ctx, cancel := context.WithCancel(context.Background())
+	finished := make(chan struct{})
+	go func() {
+		defer close(finished)
+		h.server.MigrateClients(expiringContext{ctx})
+	}()
+	h.t.Cleanup(func() {
+		cancel()
+		<-finished
+	})
+	h.waitUntil("the listener is closed", func() bool {
+		socket, err := net.Dial("tcp", h.address)
+		return err != nil || socket.Close() != nil
+	})
+}
+
+// expiringContext reports a deadline of now, but does not end.
+type expiringContext struct{ context.Context }
+
+func (expiringContext) Deadline() (time.Time, bool) { return time.Now(), true }
+
+func TestMigrationInterruptsAForwardedLongPollWithAnOrderlyClose(t *testing.T) {
+	h := newHarness(t, Config{})
+	topic, client := h.createTopic("events", 1), h.connect()
+	h.moveLeader(topic.Groups[0])
+	request := newFetchRequest(topic, 0)
+	request.Version = 11
+	client.sendRequest(request)
+	h.waitForLongPolls(1)
+	h.startMigration()
+	_, err := client.input.ReadByte()
+	require.ErrorIs(t, err, io.EOF)
+}
+
+func TestDismissalAnswersAProducerBeforeItCloses(t *testing.T) {
+	for acks, expectedErr := range map[int16]error{1: io.EOF, 0: syscall.ECONNRESET} {
+		h := newHarness(t, Config{})
+		h.createTopic("events", 1)
+		h.runOnLoop(func() { h.replicas.areResultsHeld = true })
+		client, request := h.connect(), newProduceRequest("events", recordbatchtest.EncodeValues("value"))
+		request.Version, request.Acks = 7, acks
+		client.sendRequest(request)
+		h.waitUntil("the batch is proposed", func() bool { return len(h.replicas.heldResults) == 1 })
+
+		h.loop.PostAfter(2*maxRequestWait, h.replicas.releaseResults)
+		h.server.listConnections()[0].dismissProducer(newTestContext(t))
+		if acks != 0 {
+			requireCode(t, nil, client.receiveProduceResults(request)[0].ErrorCode)
+		}
+		_, err := client.input.ReadByte()
+		require.ErrorIs(t, err, expectedErr)
+	}
+}
+
+func TestMigrationWaitsUntilAnActiveProducerDisconnects(t *testing.T) {
+	h := newHarness(t, Config{})
+	h.createTopic("events", 1)
+	client, request := h.connect(), newProduceRequest("events", recordbatchtest.EncodeValues("value"))
+	request.Version = 8
+	client.callAPI(&kmsg.ApiVersionsRequest{})
+	client.callAPI(request)
+	finished := make(chan struct{})
+	go func() {
+		defer close(finished)
+		h.server.MigrateClients(newTestContext(t))
+	}()
+	for range 100 {
+		other := h.connect()
+		other.callAPI(request)
+		other.socket.Close()
+	}
+	require.NoError(t, h.server.listenContext.Err())
+	client.socket.Close()
+	<-finished
+}
+
+func TestRequestThatCrossesADismissalIsAppendedOnlyIfItsRetryMayBeOmitted(t *testing.T) {
+	for softwareName, expectedCount := range map[string]int64{"": 3, "librdkafka": 1} {
+		h := newHarness(t, Config{})
+		h.createTopic("events", 1)
+		client, request := h.connect(), newProduceRequest("events", recordbatchtest.EncodeValues("value"))
+		client.callAPI(&kmsg.ApiVersionsRequest{Version: 3, ClientSoftwareName: softwareName})
+		request.Version = 7
+		client.callAPI(request)
+		h.server.listConnections()[0].closeProducer()
+		client.requireClosed()
+		// The server may have closed its input too, so these can fail.
+		_, _ = client.socket.Write(slices.Repeat(encodeRequest(request, 0), 2))
+		_ = client.socket.CloseWrite()
+		h.waitUntil("the connection has ended", func() bool { return h.server.GetStats().ConnectionCount == 0 })
+		require.Equal(t, expectedCount, h.connect().listOffset(6, 0, latestTimestamp).Offset)
+	}
+}

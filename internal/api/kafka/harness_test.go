@@ -1,0 +1,172 @@
+package kafka
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
+	"go.uber.org/goleak"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/base/sched"
+	"github.com/churnlog/churnlog/internal/core/control/controller"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/core/data/partition"
+	"github.com/churnlog/churnlog/internal/core/storage/segment"
+	"github.com/churnlog/churnlog/internal/core/storage/vfs"
+	"github.com/churnlog/churnlog/internal/core/storage/vfs/vfstest"
+	"github.com/churnlog/churnlog/internal/platform/ossched"
+)
+
+// testTimeout bounds every wait. It is below maxFetchWait and the default stall
+// timeout, so a test fails if it depends on either.
+const testTimeout = 20 * time.Second
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+// harness is one server that listens on the loopback ports of all nodes, so a client
+// reaches it through any advertised broker.
+type harness struct {
+	t        testing.TB
+	server   *Server
+	address  string
+	loop     sched.Queue
+	cluster  *fakeCluster
+	replicas *fakeReplicas
+}
+
+// newHarness starts a server with the limits of config. Its cleanup checks that the
+// server shuts down gracefully and has released all memory.
+func newHarness(t testing.TB, config Config) *harness {
+	listeners, addresses := openListeners(t)
+	loop, fileQueue := ossched.System{}.NewQueue("loop"), ossched.System{}.NewQueue("file")
+	logger := slog.New(slog.DiscardHandler)
+	segments := segment.NewStore(segment.Config{
+		FS: vfstest.New(), FileQueue: fileQueue, OnFailure: func(err error) { t.Error(err) }, Logger: logger,
+	})
+	h := &harness{
+		t: t, address: addresses[0], loop: loop, cluster: newFakeCluster(addresses),
+		replicas: &fakeReplicas{loop: loop, segments: segments, groups: map[identity.GroupID]*fakeGroup{}},
+	}
+	config.Loop, config.Cluster, config.Logger, config.GetCommandTime = loop, h.cluster, logger, time.Now
+	config.DataDirectory, config.GetDiskUsage = "/data", func() vfs.Usage { return vfs.Usage{TotalBytes: 1000, AvailableBytes: 600} }
+	if config.Replicas == nil {
+		config.Replicas = h.replicas
+	}
+	config.Router = fakeRouter{h.replicas}
+	if config.Groups == nil {
+		config.Groups = unavailableGroups
+	}
+	h.server = NewServer(config)
+	var serving errgroup.Group
+	for _, listener := range listeners {
+		serving.Go(func() error { return h.server.Serve(listener) })
+	}
+
+	t.Cleanup(func() {
+		ctx, cancel := context.WithTimeout(context.Background(), testTimeout)
+		defer cancel()
+		require.NoError(t, h.server.Shutdown(ctx))
+		require.NoError(t, serving.Wait())
+		loop.Close()
+		for _, group := range h.replicas.groups {
+			group.machine.Close()
+		}
+		fileQueue.Close()
+		segments.Close()
+		stats := h.server.GetStats()
+		require.Zero(t, stats.RequestMemoryBytes)
+		require.Zero(t, stats.ResponseMemoryBytes)
+	})
+	return h
+}
+
+func openListeners(t testing.TB) (listeners []net.Listener, addresses []string) {
+	for range testNodeCount {
+		listener, err := Listen("127.0.0.1:0")
+		require.NoError(t, err)
+		listeners, addresses = append(listeners, listener), append(addresses, listener.Addr().String())
+	}
+	return listeners, addresses
+}
+
+func (h *harness) createTopic(name string, partitionCount int) (topic metadata.Topic) {
+	h.cluster.updateState(func(state *clusterState) {
+		id := identity.Token{0: 0xff, 1: byte(state.committedView.Version), 2: byte(state.committedView.Version >> 8)}
+		require.NoError(h.t, state.createTopic(controller.CreateTopic{ID: id, Name: name, PartitionCount: partitionCount}))
+		topic, _ = state.committedView.GetTopic(name)
+	})
+	return topic
+}
+
+func (h *harness) setMaxBatchBytes(topic metadata.Topic, maxBatchBytes int) {
+	h.cluster.updateState(func(state *clusterState) {
+		state.mustCommit(metadata.Operation{AlterTopic: &metadata.AlterTopic{ID: topic.ID, MaxBatchBytes: &maxBatchBytes}})
+	})
+}
+
+func (h *harness) runOnLoop(task func()) {
+	finished := make(chan struct{})
+	h.loop.Post(func() {
+		defer close(finished)
+		task()
+	})
+	<-finished
+}
+
+func (h *harness) updateGroup(id identity.GroupID, update func(*fakeGroup)) {
+	h.runOnLoop(func() { update(h.replicas.getGroup(id)) })
+}
+
+// appendBatches commits count copies of batch without a Produce request.
+func (h *harness) appendBatches(id identity.GroupID, batch []byte, count int) {
+	command := partition.EncodeAppend(batch, time.Now())
+	h.updateGroup(id, func(group *fakeGroup) {
+		for range count {
+			group.applyCommand(command)
+		}
+	})
+}
+
+// waitUntil evaluates condition on the loop until it holds.
+func (h *harness) waitUntil(description string, condition func() bool) {
+	h.t.Helper()
+	require.Eventually(h.t, func() (holds bool) {
+		h.runOnLoop(func() { holds = condition() })
+		return holds
+	}, testTimeout, time.Millisecond, description)
+}
+
+func (h *harness) waitForLongPolls(count int) {
+	h.t.Helper()
+	h.waitUntil("long polls have started", func() bool { return h.replicas.watchCount >= count })
+}
+
+func (h *harness) newClient(options ...kgo.Opt) *kgo.Client {
+	client, err := kgo.NewClient(append(options, kgo.SeedBrokers(h.address))...)
+	require.NoError(h.t, err)
+	h.t.Cleanup(client.Close)
+	return client
+}
+
+func newTestContext(t testing.TB) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+// listVersions returns every advertised version of an API.
+func listVersions(key kmsg.Key) []int16 {
+	api := (&Server{apis: listAPIs()}).findAPI(key)
+	var versions []int16
+	for version := api.minVersion; version <= api.maxVersion; version++ {
+		versions = append(versions, version)
+	}
+	return versions
+}

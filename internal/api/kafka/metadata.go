@@ -1,0 +1,264 @@
+package kafka
+
+import (
+	"slices"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
+)
+
+// typicalMetadataElementBytes is the encoded size of a partition of 5 replicas.
+const typicalMetadataElementBytes = 64
+
+func (c *connection) serveMetadata(current *call, request *kmsg.MetadataRequest) error {
+	cluster := c.server.config.Cluster
+	view, keys, isCurrent := c.selectTopics(request)
+	c.awaitFailureDetection()
+	query := metadataQuery{request.Version, keys, view, isCurrent, cluster.GetSoftVersion()}
+	if err := c.checkMetadataQuery(query, selectsAllTopics(request)); err != nil {
+		return err
+	}
+	if body := c.server.metadataCache.findBody(query); body != nil {
+		memory, err := c.reserveResponseElements(len(body) / elementBytes)
+		if err != nil {
+			return err
+		}
+		defer memory.release()
+		return c.output.writeEncodedResponse(current.header, body)
+	}
+
+	var groupIDs []identity.GroupID
+	for _, key := range keys {
+		if topic, ok := key.findServedTopic(view); ok {
+			groupIDs = append(groupIDs, topic.Groups...)
+		}
+	}
+	elementCount := view.CountNodes() + len(keys) + len(groupIDs)
+	if groupIDs = slices.DeleteFunc(groupIDs, cluster.HasPlausibleLeader); len(groupIDs) > 0 {
+		c.awaitLeaders(groupIDs)
+	}
+	memory, err := c.reserveResponseElements(elementCount)
+	if err != nil {
+		return err
+	}
+	defer memory.release()
+	response := buildMetadataResponse(cluster, query)
+	c.server.omittedNodes.recordResponse(view, response.Brokers, time.Now())
+	body := response.AppendTo(make([]byte, 0, elementCount*typicalMetadataElementBytes))
+	if len(groupIDs) == 0 {
+		c.server.metadataCache.storeBody(query, body)
+	}
+	return c.output.writeEncodedResponse(current.header, body)
+}
+
+func buildMetadataResponse(cluster Cluster, query metadataQuery) *kmsg.MetadataResponse {
+	builder := newMetadataBuilder(cluster, query.view, query.isViewCurrent)
+	response := kmsg.NewPtrMetadataResponse()
+	response.Version, response.ClusterID = query.apiVersion, new(query.view.ClusterID.String())
+	for _, key := range query.keys {
+		response.Topics = append(response.Topics, builder.describeTopic(key))
+	}
+	response.Brokers, response.ControllerID = builder.listBrokers()
+	return response
+}
+
+// selectTopics returns the distinct topics that request asks for, and the view from
+// which to describe them. It consults the controller if the answer would state that
+// a topic does not exist, as a list of all topics implicitly does.
+func (c *connection) selectTopics(request *kmsg.MetadataRequest) (view *metadata.View, keys []topicKey, isCurrent bool) {
+	if selectsAllTopics(request) {
+		view, isCurrent = c.server.views.syncView(c.closeContext)
+		for topic := range view.Topics() {
+			if !topic.IsInternal() && !topic.IsDeleting {
+				keys = append(keys, topicKey{name: topic.Name})
+			}
+		}
+		return view, keys, isCurrent
+	}
+
+	isSelected := make(map[topicKey]bool)
+	for _, topic := range request.Topics {
+		if key := newTopicKey(topic.Topic, topic.TopicID); !isSelected[key] {
+			isSelected[key] = true
+			keys = append(keys, key)
+		}
+	}
+	view = c.server.config.Cluster.GetView()
+	if slices.ContainsFunc(keys, func(key topicKey) bool { return !isTopicUsable(view, key) }) {
+		view, isCurrent = c.server.views.syncView(c.closeContext)
+	}
+	return view, keys, isCurrent
+}
+
+func selectsAllTopics(request *kmsg.MetadataRequest) bool {
+	return request.Topics == nil || (request.Version == 0 && len(request.Topics) == 0)
+}
+
+func isTopicUsable(view *metadata.View, key topicKey) bool {
+	topic, ok := key.findServedTopic(view)
+	return ok && !slices.ContainsFunc(topic.Groups, func(id identity.GroupID) bool { return !isGroupUsable(view, id) })
+}
+
+// metadataBuilder describes topics and then the brokers that a client needs.
+type metadataBuilder struct {
+	cluster       Cluster
+	view          *metadata.View
+	isViewCurrent bool
+	brokers       map[identity.NodeID]*brokerState // one per node of view
+}
+
+type brokerState struct {
+	id          int32
+	endpoint    kmsg.MetadataResponseBroker
+	hasEndpoint bool
+	isLive      bool
+	isDeparting bool
+	isLeader    bool // of a partition in the response
+}
+
+func newMetadataBuilder(cluster Cluster, view *metadata.View, isViewCurrent bool) *metadataBuilder {
+	brokers := make(map[identity.NodeID]*brokerState, view.CountNodes())
+	owners := make(endpointOwners, view.CountNodes())
+	for node := range view.Nodes() {
+		broker := &brokerState{id: int32(node.BrokerID), isLive: node.ID == cluster.GetNodeID() || cluster.IsLive(node.ID)}
+		broker.isDeparting = node.State != metadata.NodeActive || cluster.IsDeparting(node.ID)
+		broker.endpoint, broker.hasEndpoint = describeBroker(cluster, node)
+		brokers[node.ID] = broker
+		owners.claimEndpoint(broker)
+	}
+	return &metadataBuilder{cluster: cluster, view: view, isViewCurrent: isViewCurrent, brokers: brokers}
+}
+
+type endpointKey struct {
+	host string
+	port int32
+}
+
+// endpointOwners keeps each endpoint with one broker. A rebuilt node can have the address
+// of its earlier incarnation, and librdkafka 2.0 merges brokers that share an address,
+// after which it finds no leader for their partitions.
+type endpointOwners map[endpointKey]*brokerState
+
+// claimEndpoint must be called in NodeID order. It prefers a live node, then a newer one.
+func (o endpointOwners) claimEndpoint(broker *brokerState) {
+	key := endpointKey{broker.endpoint.Host, broker.endpoint.Port}
+	if owner := o[key]; owner != nil {
+		if owner.isLive && !broker.isLive {
+			broker.hasEndpoint = false
+			return
+		}
+		owner.hasEndpoint = false
+	}
+	o[key] = broker
+}
+
+func (b *metadataBuilder) describeTopic(key topicKey) kmsg.MetadataResponseTopic {
+	described := kmsg.NewMetadataResponseTopic()
+	described.Topic, described.TopicID = new(key.name), key.id
+	switch topic, ok := key.findServedTopic(b.view); {
+	case ok:
+		described.Topic, described.TopicID = new(topic.Name), topic.ID
+		described.Partitions = make([]kmsg.MetadataResponseTopicPartition, len(topic.Groups))
+		for index, groupID := range topic.Groups {
+			group, _ := b.view.GetGroup(groupID) // only a deleting topic has retired groups
+			described.Partitions[index] = b.describePartition(group)
+		}
+	case !key.hasID() && !metadata.IsLegalTopicName(key.name):
+		described.ErrorCode = kerr.InvalidTopicException.Code // a producer would wait for an unknown topic to appear
+	case b.isViewCurrent:
+		described.ErrorCode = key.getUnknownCode()
+	default:
+		described.ErrorCode = kerr.LeaderNotAvailable.Code
+	}
+	return described
+}
+
+// describePartition names the last known leader even if its node is down, because an
+// error for one partition makes kafkajs reject the whole response.
+func (b *metadataBuilder) describePartition(group metadata.Group) kmsg.MetadataResponseTopicPartition {
+	voterCount := len(group.Voters)
+	brokerIDs := make([]int32, 2*voterCount)
+	described := kmsg.MetadataResponseTopicPartition{
+		Partition: group.Partition,
+		Replicas:  brokerIDs[:0:voterCount],
+		ISR:       brokerIDs[voterCount:voterCount],
+	}
+	// A creating group reports epoch 0: its replacement would start at a lower term.
+	var leader *brokerState
+	if !group.IsCreating {
+		known := b.cluster.GetLeader(group.ID)
+		leader, described.LeaderEpoch = b.brokers[known.NodeID], getLeaderEpoch(known)
+	}
+	if leader != nil && leader.hasEndpoint {
+		described.Leader, leader.isLeader = leader.id, true
+	} else {
+		described.Leader, described.ErrorCode = noValue, kerr.LeaderNotAvailable.Code
+	}
+	for member := range group.Members() {
+		broker := b.brokers[member.NodeID]
+		described.Replicas = append(described.Replicas, broker.id)
+		switch {
+		case broker == leader || (broker.isLive && member != group.Move.Add):
+			described.ISR = append(described.ISR, broker.id)
+		case !broker.isLive:
+			described.OfflineReplicas = append(described.OfflineReplicas, broker.id)
+		}
+	}
+	return described
+}
+
+// listBrokers returns the brokers to advertise, and a live one as the controller.
+// Any broker that is not departing serves the requests that clients address to the controller.
+func (b *metadataBuilder) listBrokers() (endpoints []kmsg.MetadataResponseBroker, controllerID int32) {
+	controllerNodeID := b.cluster.GetLeader(identity.ControllerGroupID).NodeID
+	self := b.brokers[b.cluster.GetNodeID()] // nil once this node is retired
+	var controller *brokerState
+	for node := range b.view.Nodes() {
+		broker := b.brokers[node.ID]
+		if !b.isAdvertised(node) {
+			continue
+		}
+		endpoints = append(endpoints, broker.endpoint)
+		if broker.isLive && (controller == nil || controller.isDeparting || (node.ID == controllerNodeID && !broker.isDeparting)) {
+			controller = broker
+		}
+	}
+	switch {
+	case controller != nil:
+		return endpoints, controller.id
+	case self != nil && self.hasEndpoint:
+		return append(endpoints, self.endpoint), self.id
+	default:
+		return endpoints, noValue
+	}
+}
+
+// isAdvertised reports whether clients should know node. They disconnect from a broker
+// that a response omits, so a departing node stays listed while it leads a partition
+// of any topic. It goes right after that, when its clients refresh: sarama would otherwise
+// keep the connection, and pause for 2 s on finding it dead.
+func (b *metadataBuilder) isAdvertised(node metadata.Node) bool {
+	switch broker := b.brokers[node.ID]; {
+	case broker.isLeader:
+		return true
+	case !broker.isLive || !broker.hasEndpoint:
+		return false
+	case broker.isDeparting:
+		return b.leadsAnyPartition(node.ID)
+	default:
+		return true
+	}
+}
+
+func (b *metadataBuilder) leadsAnyPartition(nodeID identity.NodeID) bool {
+	for group := range b.view.GroupsOnNode(nodeID) {
+		if group.ID != identity.ControllerGroupID && b.cluster.GetLeader(group.ID).NodeID == nodeID {
+			return true
+		}
+	}
+	return false
+}

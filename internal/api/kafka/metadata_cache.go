@@ -1,0 +1,45 @@
+package kafka
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
+)
+
+// metadataQuery is everything that determines the body of a Metadata response.
+type metadataQuery struct {
+	apiVersion    int16
+	keys          []topicKey
+	view          *metadata.View
+	isViewCurrent bool
+	softVersion   uint64
+}
+
+func (q metadataQuery) equals(other metadataQuery) bool {
+	return q.apiVersion == other.apiVersion && q.view == other.view && q.isViewCurrent == other.isViewCurrent &&
+		q.softVersion == other.softVersion && slices.Equal(q.keys, other.keys)
+}
+
+// metadataCache holds the last response that needed no search for a leader. Clients that
+// start or refresh together send equal requests. It is safe for concurrent use.
+type metadataCache struct {
+	entry atomic.Pointer[metadataCacheEntry]
+}
+
+type metadataCacheEntry struct {
+	query metadataQuery
+	body  []byte
+}
+
+// findBody returns nil if the cache has no response to query.
+func (c *metadataCache) findBody(query metadataQuery) []byte {
+	if entry := c.entry.Load(); entry != nil && entry.query.equals(query) {
+		return entry.body
+	}
+	return nil
+}
+
+func (c *metadataCache) storeBody(query metadataQuery, body []byte) {
+	c.entry.Store(&metadataCacheEntry{query, body})
+}

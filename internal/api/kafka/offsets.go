@@ -1,0 +1,124 @@
+package kafka
+
+import (
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/churnlog/churnlog/internal/core/service/forward"
+)
+
+// The special timestamps of ListOffsets.
+const (
+	latestTimestamp   = -1
+	earliestTimestamp = -2
+)
+
+func (c *connection) serveListOffsets(current *call, request *kmsg.ListOffsetsRequest) error {
+	var set readSet
+	var queries []forward.Query
+	for _, topic := range request.Topics {
+		for _, requested := range topic.Partitions {
+			set.addPartition(topicKey{name: topic.Topic}, requested.Partition, requested.CurrentLeaderEpoch)
+			var query forward.Query
+			if requested.Timestamp >= 0 {
+				query.TimestampMillis = new(requested.Timestamp)
+			}
+			queries = append(queries, query)
+		}
+	}
+	if err := c.readOffsets(&set, func(index int) forward.Query { return queries[index] }); err != nil {
+		return err
+	}
+
+	response := request.ResponseKind().(*kmsg.ListOffsetsResponse)
+	index := 0
+	for _, topic := range request.Topics {
+		listed := kmsg.ListOffsetsResponseTopic{Topic: topic.Topic}
+		for _, requested := range topic.Partitions {
+			listed.Partitions = append(listed.Partitions, c.server.findOffset(&set.targets[index], set.sources[index], requested.Timestamp))
+			index++
+		}
+		response.Topics = append(response.Topics, listed)
+	}
+	return c.output.writeResponse(current.header, response)
+}
+
+// readOffsets forwards in every version, because these APIs have no leader hints.
+func (c *connection) readOffsets(set *readSet, buildQuery func(index int) forward.Query) error {
+	c.resolveTargets(set.targets)
+	if err := c.confirmReads(set); err != nil {
+		return err
+	}
+	return c.forwardReads(set, buildQuery)
+}
+
+// findOffset reports a leader epoch only for the latest offset. The current epoch would
+// be wrong for an earlier record, and clients order their positions by epoch.
+func (s *Server) findOffset(t *target, source readSource, timestampMillis int64) kmsg.ListOffsetsResponseTopicPartition {
+	result := kmsg.NewListOffsetsResponseTopicPartition()
+	result.Partition, result.ErrorCode = t.partitionIndex, t.errorCode
+	switch {
+	case t.errorCode != 0:
+	case timestampMillis == latestTimestamp:
+		result.Offset, result.LeaderEpoch = source.getOffsets().End, getLeaderEpoch(source.leader)
+	case timestampMillis == earliestTimestamp:
+		result.Offset = source.getOffsets().Start
+	case timestampMillis < 0: // a special timestamp of a later version
+		result.ErrorCode = kerr.UnsupportedVersion.Code
+	case source.forwarded != nil:
+		result.Offset, result.Timestamp = source.forwarded.FoundOffset, source.forwarded.FoundMillis
+	default:
+		offset, foundMillis, err := source.machine.FindOffsetByTime(timestampMillis)
+		if err != nil {
+			result.ErrorCode = s.translateReadError(t, err)
+		} else if offset != noValue {
+			result.Offset, result.Timestamp = offset, foundMillis
+		}
+	}
+	return result
+}
+
+func (c *connection) serveOffsetForLeaderEpoch(current *call, request *kmsg.OffsetForLeaderEpochRequest) error {
+	var set readSet
+	for _, topic := range request.Topics {
+		for _, requested := range topic.Partitions {
+			set.addPartition(topicKey{name: topic.Topic}, requested.Partition, requested.CurrentLeaderEpoch)
+		}
+	}
+	if err := c.readOffsets(&set, func(int) forward.Query { return forward.Query{} }); err != nil {
+		return err
+	}
+
+	response := request.ResponseKind().(*kmsg.OffsetForLeaderEpochResponse)
+	index := 0
+	for _, topic := range request.Topics {
+		listed := kmsg.OffsetForLeaderEpochResponseTopic{Topic: topic.Topic}
+		for _, requested := range topic.Partitions {
+			listed.Partitions = append(listed.Partitions, c.server.findEpochEnd(&set.targets[index], set.sources[index], requested.LeaderEpoch))
+			index++
+		}
+		response.Topics = append(response.Topics, listed)
+	}
+	return c.output.writeResponse(current.header, response)
+}
+
+// findEpochEnd returns the high watermark as the end of every epoch since the last disaster
+// recovery. Clients ask only to detect truncation, which nothing else causes.
+func (s *Server) findEpochEnd(t *target, source readSource, epoch int32) kmsg.OffsetForLeaderEpochResponseTopicPartition {
+	result := kmsg.NewOffsetForLeaderEpochResponseTopicPartition()
+	result.Partition, result.ErrorCode = t.partitionIndex, t.errorCode
+	switch {
+	case t.errorCode != 0 || epoch < 0 || epoch > getLeaderEpoch(source.leader):
+	case !source.precedesRecovery(epoch):
+		result.LeaderEpoch, result.EndOffset = epoch, source.getOffsets().End
+	case source.forwarded != nil:
+		result.ErrorCode = kerr.NotLeaderForPartition.Code
+	default:
+		if endOffset, err := source.machine.FindEpochEnd(epoch); err != nil {
+			result.ErrorCode = s.translateReadError(t, err)
+		} else {
+			result.LeaderEpoch, result.EndOffset = epoch, endOffset
+		}
+	}
+	return result
+}

@@ -1,0 +1,77 @@
+package kafka
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/churnlog/churnlog/internal/base/errcode"
+	"github.com/churnlog/churnlog/internal/core/data/partition"
+	"github.com/churnlog/churnlog/internal/core/storage/recordbatch/recordbatchtest"
+)
+
+func (c *rawClient) listOffset(version int16, partitionIndex int32, timestampMillis int64) kmsg.ListOffsetsResponseTopicPartition {
+	partitions := []kmsg.ListOffsetsRequestTopicPartition{{Partition: partitionIndex, Timestamp: timestampMillis}}
+	request := &kmsg.ListOffsetsRequest{Version: version, Topics: []kmsg.ListOffsetsRequestTopic{{Topic: "events", Partitions: partitions}}}
+	return c.callAPI(request).(*kmsg.ListOffsetsResponse).Topics[0].Partitions[0]
+}
+
+func TestListOffsetsFindsOffsetsInEveryVersion(t *testing.T) {
+	h := newHarness(t, Config{})
+	topic, client := h.createTopic("events", 2), h.connect()
+	records := []recordbatchtest.Record{{TimestampMillis: 100}, {TimestampMillis: 200}, {TimestampMillis: 300}}
+	h.appendBatches(topic.Groups[0], recordbatchtest.Batch{Records: records}.Encode(), 1)
+	h.updateGroup(topic.Groups[1], func(group *fakeGroup) { group.err = errcode.ErrNotLeader })
+
+	for _, version := range listVersions(kmsg.ListOffsets) {
+		for _, test := range []struct{ timestamp, expectedOffset, expectedTimestamp int64 }{
+			{earliestTimestamp, 0, -1}, {latestTimestamp, 3, -1}, {150, 1, 200}, {301, -1, -1},
+		} {
+			actual := client.listOffset(version, 0, test.timestamp)
+			requireCode(t, nil, actual.ErrorCode)
+			require.Equal(t, test.expectedOffset, actual.Offset)
+			require.Equal(t, test.expectedTimestamp, actual.Timestamp)
+		}
+		requireCode(t, kerr.UnsupportedVersion, client.listOffset(version, 0, -3).ErrorCode)
+		requireCode(t, kerr.NotLeaderForPartition, client.listOffset(version, 1, latestTimestamp).ErrorCode)
+		requireCode(t, kerr.UnknownTopicOrPartition, client.listOffset(version, 2, latestTimestamp).ErrorCode)
+	}
+}
+
+func TestRetentionAdvancesEarliestOffset(t *testing.T) {
+	h := newHarness(t, Config{})
+	topic, client := h.createTopic("events", 1), h.connect()
+	h.appendBatches(topic.Groups[0], recordbatchtest.EncodeValues("value"), 3)
+	h.updateGroup(topic.Groups[0], func(group *fakeGroup) {
+		group.applyPolicy(partition.Policy{RetentionTime: time.Minute}, time.Now().Add(time.Hour))
+	})
+	require.EqualValues(t, 3, client.listOffset(6, 0, earliestTimestamp).Offset)
+	result := client.fetchPartitions(newFetchRequest(topic, 2))[0]
+	requireCode(t, kerr.OffsetOutOfRange, result.ErrorCode)
+	require.EqualValues(t, 3, result.LogStartOffset)
+}
+
+func TestOffsetForLeaderEpochNeverReportsTruncation(t *testing.T) {
+	h := newHarness(t, Config{})
+	topic, client := h.createTopic("events", 3), h.connect()
+	h.appendBatches(topic.Groups[0], recordbatchtest.EncodeValues("value"), 3)
+	h.updateGroup(topic.Groups[0], func(group *fakeGroup) { group.leader.Term = 9 })
+	h.updateGroup(topic.Groups[2], func(group *fakeGroup) { group.err = errcode.ErrNotLeader })
+	partitions := []kmsg.OffsetForLeaderEpochRequestTopicPartition{
+		{Partition: 0, LeaderEpoch: initialTerm}, {Partition: 1, LeaderEpoch: initialTerm + 1}, {Partition: 2},
+	}
+	expected := []kmsg.OffsetForLeaderEpochResponseTopicPartition{
+		{Partition: 0, LeaderEpoch: initialTerm, EndOffset: 3},
+		{Partition: 1, LeaderEpoch: -1, EndOffset: -1},
+		{Partition: 2, LeaderEpoch: -1, EndOffset: -1, ErrorCode: kerr.NotLeaderForPartition.Code},
+	}
+	for _, version := range listVersions(kmsg.OffsetForLeaderEpoch) {
+		request := &kmsg.OffsetForLeaderEpochRequest{
+			Version: version, Topics: []kmsg.OffsetForLeaderEpochRequestTopic{{Topic: "events", Partitions: partitions}},
+		}
+		require.Equal(t, expected, client.callAPI(request).(*kmsg.OffsetForLeaderEpochResponse).Topics[0].Partitions)
+	}
+}

@@ -1,0 +1,247 @@
+package kafka
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/churnlog/churnlog/internal/base/errcode"
+	"github.com/churnlog/churnlog/internal/core/data/replica"
+	"github.com/churnlog/churnlog/internal/core/storage/recordbatch"
+)
+
+const (
+	// minRecordBatchVersion is the first Produce version that carries record batches.
+	minRecordBatchVersion = 3
+	// The request's timeout is clamped to this range. Kafka ignores it unless acks is
+	// all, so clients may send 0, but here every append waits for a quorum.
+	minProduceTimeout = time.Second
+	maxProduceTimeout = 30 * time.Second
+)
+
+// produce is a Produce request in progress. The reader builds it, the loop fills in
+// the proposals, and the writer answers it.
+type produce struct {
+	connection *connection
+	call       *call
+	acks       int16
+	startedAt  time.Time
+	response   kmsg.ProduceResponse
+	batches    []producedBatch // one per partition, in request order
+}
+
+// partitionKey is a partition as the client names it. Unlike the GroupID, it is known for
+// a topic that the view lacks, and outlasts the replacement of a group during its creation.
+type partitionKey struct {
+	topicName      string
+	partitionIndex int32
+}
+
+type producedBatch struct {
+	key partitionKey
+	// proposal has a GroupID if the batch was proposed or refused with a retriable error.
+	proposal  replica.Proposal
+	sizeBytes int
+	result    *kmsg.ProduceResponseTopicPartition
+}
+
+func startProduce(c *connection, started *call, decoded kmsg.Request) {
+	request := decoded.(*kmsg.ProduceRequest)
+	now := time.Now()
+	c.recordProduce(request, now)
+
+	p := &produce{connection: c, call: started, acks: request.Acks, startedAt: now}
+	started.respond = p.writeResponse
+	proposals := p.prepareProposals(request, c.server.config.GetCommandTime())
+	if len(proposals) == 0 {
+		c.pipeline.markReady(started)
+		return
+	}
+	timeout := clampMillis(request.TimeoutMillis, minProduceTimeout, maxProduceTimeout)
+	proposer := c.selectProposer()
+	c.server.config.Loop.Post(func() {
+		proposer.Propose(proposals, timeout, func() { c.pipeline.markReady(started) })
+	})
+}
+
+func clampMillis(millis int32, minimum, maximum time.Duration) time.Duration {
+	return min(max(time.Duration(millis)*time.Millisecond, minimum), maximum)
+}
+
+func appendProduceTargets(targets []target, request *kmsg.ProduceRequest) []target {
+	for _, topic := range request.Topics {
+		for _, requested := range topic.Partitions {
+			targets = append(targets, target{
+				topic: topicKey{name: topic.Topic}, partitionIndex: requested.Partition, batchBytes: len(requested.Records),
+			})
+		}
+	}
+	return targets
+}
+
+// prepareProposals lays out the response, enters the refusals in it, and returns the
+// proposals of the other batches.
+func (p *produce) prepareProposals(request *kmsg.ProduceRequest, now time.Time) []*replica.Proposal {
+	c := p.connection
+	targets := appendProduceTargets(make([]target, 0, 16), request) // on the stack for most requests
+	view := c.resolveTargets(targets)
+	requestRefusal := checkProduceRequest(request)
+
+	p.response.Version = request.Version
+	p.response.Topics = make([]kmsg.ProduceResponseTopic, len(request.Topics))
+	p.batches = make([]producedBatch, len(targets))
+	results := make([]kmsg.ProduceResponseTopicPartition, len(targets))
+	proposals := make([]*replica.Proposal, 0, len(targets))
+	index := 0
+	for topicIndex, topic := range request.Topics {
+		p.response.Topics[topicIndex] = kmsg.ProduceResponseTopic{Topic: topic.Topic, Partitions: results[index:][:len(topic.Partitions)]}
+		for _, requested := range topic.Partitions {
+			batch, t := &p.batches[index], &targets[index]
+			batch.key = partitionKey{topicName: topic.Topic, partitionIndex: requested.Partition}
+			batch.sizeBytes, batch.result = t.batchBytes, &results[index]
+			batch.result.Default()
+			batch.result.Partition, batch.result.BaseOffset = requested.Partition, noValue
+			index++
+
+			refused := checkBatch(t, requested.Records, requestRefusal)
+			batch.result.ErrorCode, batch.result.ErrorMessage = refused.code, refused.message
+			switch refused.code {
+			case 0:
+				batch.proposal = replica.Proposal{GroupID: t.groupID, Command: encodeAppend(view, t, requested.Records, now)}
+				batch.proposal.Previous = c.proposals.replaceLast(batch)
+				proposals = append(proposals, &batch.proposal)
+			case kerr.NotLeaderForPartition.Code, kerr.UnknownTopicOrPartition.Code:
+				// The client will retry, so the batches behind this one must not overtake it.
+				batch.proposal = replica.Proposal{GroupID: t.groupID, Err: errcode.ErrUnavailable}
+				c.proposals.replaceLast(batch)
+			}
+		}
+	}
+	return proposals
+}
+
+// checkProduceRequest returns the refusal that applies to all batches of request.
+func checkProduceRequest(request *kmsg.ProduceRequest) refusal {
+	switch {
+	case request.Version < minRecordBatchVersion:
+		return newRefusal(kerr.UnsupportedVersion, "Produce version %d is below %d", request.Version, minRecordBatchVersion)
+	case request.Acks < -1 || request.Acks > 1:
+		return newRefusal(kerr.InvalidRequiredAcks, "acks is %d: expected -1, 0 or 1", request.Acks)
+	case isTransactional(request.TransactionID):
+		return transactionRefusal
+	default:
+		return refusal{}
+	}
+}
+
+func checkBatch(t *target, batch []byte, requestRefusal refusal) refusal {
+	switch {
+	case t.errorCode == kerr.MessageTooLarge.Code:
+		return newRefusal(kerr.MessageTooLarge, "batch of %d bytes exceeds the topic's limit of %d", len(batch), t.maxBatchBytes)
+	case t.errorCode != 0:
+		return refusal{code: t.errorCode}
+	case requestRefusal.code != 0:
+		return requestRefusal
+	default:
+		return validateBatch(batch)
+	}
+}
+
+func validateBatch(batch []byte) refusal {
+	err := recordbatch.Validate(batch)
+	if errors.Is(err, recordbatch.ErrCorrupt) { // clients retry this code, so exclude a permanent cause
+		if batches, _ := recordbatch.Split(batch); len(batches) > 1 {
+			return newRefusal(kerr.InvalidRecord, "partition has %d record batches: expected 1 per request", len(batches))
+		}
+	}
+	return translateError(err, batchErrorCodes, kerr.InvalidRecord)
+}
+
+func (p *produce) writeResponse() error {
+	c := p.connection
+	hints := leaderHints{cluster: c.server.config.Cluster}
+	var lastErrorCode int16
+	appendedBytes := 0
+	for index := range p.batches {
+		batch := &p.batches[index]
+		c.proposals.remove(batch)
+		batch.completeResult(&hints)
+		if batch.result.ErrorCode == 0 {
+			appendedBytes += batch.sizeBytes
+		} else {
+			lastErrorCode = batch.result.ErrorCode
+			c.disconnectAfterRefusal(lastErrorCode)
+			c.server.counters.produceErrorCount.Add(1)
+		}
+	}
+	c.server.counters.recordProduce(appendedBytes, time.Since(p.startedAt))
+
+	if p.acks == 0 {
+		if lastErrorCode != 0 { // a disconnect is the only way to make the client refresh its metadata
+			return fmt.Errorf("%w: %w", errUnacknowledgedProduce, kerr.ErrorForCode(lastErrorCode))
+		}
+		return nil
+	}
+	if c.handover.isOutputClosed() { // a failed write would end the input too
+		return nil
+	}
+	for _, broker := range hints.brokers {
+		p.response.Brokers = append(p.response.Brokers, kmsg.ProduceResponseBroker(broker))
+	}
+	return c.output.writeResponse(p.call.header, &p.response)
+}
+
+// completeResult enters the outcome of the proposal, unless the batch was refused.
+func (b *producedBatch) completeResult(hints *leaderHints) {
+	proposal, result := &b.proposal, b.result
+	switch {
+	case result.ErrorCode != 0:
+	case proposal.Err == nil && proposal.Result.Err == nil:
+		result.BaseOffset = int64(proposal.Result.Value)
+	case proposal.Err == nil:
+		refused := translateError(proposal.Result.Err, appendErrorCodes, kerr.InvalidRecord)
+		result.ErrorCode, result.ErrorMessage = refused.code, refused.message
+	case errors.Is(proposal.Err, replica.ErrDiskFull):
+		// kafka-python does not retry KAFKA_STORAGE_ERROR.
+		result.ErrorCode, result.ErrorMessage = kerr.NotEnoughReplicas.Code, new(proposal.Err.Error())
+	case errors.Is(proposal.Err, errcode.ErrNotLeader), errors.Is(proposal.Err, errcode.ErrUnavailable):
+		// Clients conclude from this code that the batch was not appended.
+		result.ErrorCode = kerr.NotLeaderForPartition.Code
+	default:
+		result.ErrorCode = kerr.RequestTimedOut.Code
+	}
+	if result.ErrorCode == kerr.NotLeaderForPartition.Code {
+		result.CurrentLeader.LeaderID, result.CurrentLeader.LeaderEpoch = hints.addHint(proposal.GroupID, proposal.Leader)
+	}
+}
+
+// unansweredProposals holds, per partition, a connection's last proposal whose response
+// is not yet written. The pipeline bounds its size. It is safe for concurrent use.
+type unansweredProposals struct {
+	mutex sync.Mutex
+	last  map[partitionKey]*replica.Proposal
+}
+
+// replaceLast records the proposal of batch and returns its unanswered predecessor, or nil.
+func (u *unansweredProposals) replaceLast(batch *producedBatch) *replica.Proposal {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if u.last == nil {
+		u.last = make(map[partitionKey]*replica.Proposal)
+	}
+	previous := u.last[batch.key]
+	u.last[batch.key] = &batch.proposal
+	return previous
+}
+
+func (u *unansweredProposals) remove(batch *producedBatch) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if u.last[batch.key] == &batch.proposal {
+		delete(u.last, batch.key)
+	}
+}

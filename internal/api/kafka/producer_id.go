@@ -1,0 +1,53 @@
+package kafka
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/churnlog/churnlog/internal/base/version"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/core/data/partition"
+	"github.com/churnlog/churnlog/internal/core/storage/recordbatch"
+)
+
+// transactionRefusal has the one code that librdkafka, like the other clients, reports
+// to the application at once when it looks for a transaction coordinator.
+var transactionRefusal = newRefusal(kerr.TransactionalIDAuthorizationFailed,
+	"churnlog does not support transactions: remove transactional.id")
+
+func isTransactional(transactionalID *string) bool {
+	return transactionalID != nil && *transactionalID != ""
+}
+
+// serveInitProducerID also works without the controller. The view may then be stale, which
+// only lets the producer start at any sequence in the newest topics. A producer that asks for a
+// higher epoch gets a new ID, as it does from Kafka.
+func (c *connection) serveInitProducerID(current *call, request *kmsg.InitProducerIDRequest) error {
+	response := request.ResponseKind().(*kmsg.InitProducerIDResponse)
+	if isTransactional(request.TransactionalID) {
+		response.ErrorCode, response.ProducerEpoch = transactionRefusal.code, noValue
+	} else {
+		view, _ := c.server.views.syncView(c.closeContext)
+		response.ProducerID = view.NewProducerID(time.Now(), newRandom())
+	}
+	return c.output.writeResponse(current.header, response)
+}
+
+// encodeAppend returns the command for batch. t must have been resolved in view.
+func encodeAppend(view *metadata.View, t *target, batch recordbatch.Header, now time.Time) []byte {
+	if !batch.IsIdempotent() || view.ClusterVersion < version.V2 {
+		return partition.EncodeAppend(batch, now)
+	}
+	group, _ := view.GetGroup(t.groupID)
+	origin := partition.ProducerOrigin{
+		PredatesTopic: view.IsProducerIDBefore(batch.GetProducerID(), t.topicEpoch),
+		Generation:    group.Origin.Generation,
+	}
+	return partition.EncodeIdempotentAppend(batch, origin, now)
+}
+
+// newRandom returns a generator with a 128-bit seed, for use on one goroutine.
+func newRandom() *rand.Rand { return rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())) }

@@ -1,0 +1,149 @@
+package kafka
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"github.com/churnlog/churnlog/internal/base/errcode"
+	"github.com/churnlog/churnlog/internal/base/sched"
+	"github.com/churnlog/churnlog/internal/core/data/partition"
+	"github.com/churnlog/churnlog/internal/core/data/replica"
+	"github.com/churnlog/churnlog/internal/core/service/forward"
+)
+
+const (
+	// confirmTimeout is how long a partition without a quorum delays the others of its request.
+	confirmTimeout = 250 * time.Millisecond
+	// slowConfirmTimeout applies to a second attempt after every partition has timed
+	// out, so that reads work over links that are slower than confirmTimeout.
+	slowConfirmTimeout = 3 * time.Second
+)
+
+// readSet is the partitions of one Fetch, ListOffsets or OffsetForLeaderEpoch
+// request. targets and sources are parallel and in request order.
+type readSet struct {
+	targets []target
+	sources []readSource
+	// reads has one element per target that had no error when confirmReads began.
+	reads []replica.Read
+	// unconfirmedIndexes lists the targets whose element of reads has failed.
+	unconfirmedIndexes []int
+	// forwardedReads is parallel to unconfirmedIndexes after forwardReads, and otherwise empty.
+	forwardedReads []forward.Read
+}
+
+type readSource struct {
+	clientEpoch int32 // the leader epoch that the client knows, or noValue
+	leader      replica.Leader
+	// If the target has no error, forwarded is the answer of another node that leads
+	// the partition, or else machine is set. With both, machine supplies the records.
+	machine   *partition.Machine
+	forwarded *forward.Read
+}
+
+func (s *readSource) getOffsets() partition.Offsets {
+	if s.forwarded != nil {
+		return s.forwarded.Offsets
+	}
+	return s.machine.GetOffsets()
+}
+
+// checkEpoch fences an older epoch only if it precedes a disaster recovery. Nothing else
+// truncates a record that a client has read.
+func (s *readSource) checkEpoch() (errorCode int16) {
+	switch {
+	case s.clientEpoch > getLeaderEpoch(s.leader):
+		return kerr.UnknownLeaderEpoch.Code
+	case s.precedesRecovery(s.clientEpoch):
+		return kerr.FencedLeaderEpoch.Code
+	default:
+		return 0
+	}
+}
+
+func (s *readSource) precedesRecovery(epoch int32) bool {
+	generation := s.leader.Term.GetGeneration()
+	return generation > 0 && epoch >= 0 && epoch < generation.GetFirstTerm().GetLeaderEpoch()
+}
+
+func (s *readSet) addPartition(topic topicKey, partitionIndex, clientEpoch int32) {
+	s.targets = append(s.targets, target{topic: topic, partitionIndex: partitionIndex})
+	s.sources = append(s.sources, readSource{clientEpoch: clientEpoch})
+}
+
+func (s *readSet) hasError() bool {
+	return slices.ContainsFunc(s.targets, func(t target) bool { return t.errorCode != 0 })
+}
+
+// confirmReads gives each resolved target of set an error, or a machine that reflects
+// every append acknowledged before the call. It fails only if the connection closes.
+func (c *connection) confirmReads(set *readSet) error {
+	set.reads, set.unconfirmedIndexes, set.forwardedReads = make([]replica.Read, 0, len(set.targets)), nil, nil
+	for _, t := range set.targets {
+		if t.errorCode == 0 {
+			set.reads = append(set.reads, replica.Read{GroupID: t.groupID})
+		}
+	}
+	if len(set.reads) == 0 {
+		return nil
+	}
+	err := c.awaitConfirmation(set.reads, confirmTimeout)
+	if err == nil && !slices.ContainsFunc(set.reads, isReadDecided) {
+		err = c.awaitConfirmation(set.reads, slowConfirmTimeout)
+	}
+	if err == nil {
+		set.applyReads()
+	}
+	return err
+}
+
+func isReadDecided(read replica.Read) bool { return !errors.Is(read.Err, errcode.ErrUnavailable) }
+
+func (c *connection) awaitConfirmation(reads []replica.Read, timeout time.Duration) error {
+	_, err := sched.Await(c.closeContext, c.server.config.Loop, func(done func(struct{}, error)) {
+		c.server.config.Replicas.ConfirmReads(reads, timeout, func() {
+			// A stale view can lead to a deleted topic whose name belongs to a new one.
+			for index := range reads {
+				if read := &reads[index]; read.Err == nil && read.Machine.IsSealed() {
+					read.Err = errcode.ErrNotLeader
+				}
+			}
+			done(struct{}{}, nil)
+		})
+	})
+	return err
+}
+
+func (s *readSet) applyReads() {
+	remaining := s.reads
+	for index := range s.targets {
+		t, source := &s.targets[index], &s.sources[index]
+		if t.errorCode != 0 {
+			continue
+		}
+		read := &remaining[0]
+		remaining = remaining[1:]
+		source.leader, source.machine, source.forwarded = read.Leader, nil, nil
+		if read.Err != nil {
+			// Java and kafka-python throw the other retriable codes to the application.
+			t.errorCode = kerr.NotLeaderForPartition.Code
+			s.unconfirmedIndexes = append(s.unconfirmedIndexes, index)
+		} else {
+			t.errorCode, source.machine = source.checkEpoch(), read.Machine.(*partition.Machine)
+		}
+	}
+}
+
+// translateReadError returns the error code for a failed read from the machine of t.
+func (s *Server) translateReadError(t *target, err error) int16 {
+	if errors.Is(err, partition.ErrOffsetOutOfRange) {
+		return kerr.OffsetOutOfRange.Code
+	}
+	if !errors.Is(err, partition.ErrClosed) {
+		s.config.Logger.Warn("reading a partition failed", "group_id", t.groupID, "error", err)
+	}
+	return kerr.NotLeaderForPartition.Code
+}

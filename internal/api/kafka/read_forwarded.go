@@ -1,0 +1,84 @@
+package kafka
+
+import (
+	"errors"
+	"sync/atomic"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"github.com/churnlog/churnlog/internal/base/sched"
+	"github.com/churnlog/churnlog/internal/core/data/partition"
+	"github.com/churnlog/churnlog/internal/core/service/forward"
+	"github.com/churnlog/churnlog/internal/core/storage/recordbatch"
+	"github.com/churnlog/churnlog/internal/platform/wakeup"
+)
+
+// forwardedMemoryBytes bounds the batches that leaders have been asked for and that are
+// not yet copied to a response.
+const forwardedMemoryBytes = 64 * forward.MaxReadBytes
+
+// forwardReads passes the reads that this node could not confirm to their leaders.
+// buildQuery returns the query of the target at an index, without its GroupID. The call
+// fails only if the connection closes.
+func (c *connection) forwardReads(set *readSet, buildQuery func(index int) forward.Query) error {
+	if len(set.unconfirmedIndexes) == 0 {
+		return nil
+	}
+	reads := make([]forward.Read, len(set.unconfirmedIndexes))
+	for readIndex, index := range set.unconfirmedIndexes {
+		reads[readIndex].Query = buildQuery(index)
+		reads[readIndex].GroupID = set.targets[index].groupID
+	}
+	_, err := sched.Await(c.closeContext, c.server.config.Loop, func(done func(struct{}, error)) {
+		c.server.config.Router.Read(reads, func() { done(struct{}{}, nil) })
+	})
+	if err != nil {
+		return err
+	}
+	set.forwardedReads = reads
+	for readIndex, index := range set.unconfirmedIndexes {
+		t, source, read := &set.targets[index], &set.sources[index], &reads[readIndex]
+		switch {
+		case read.Err == nil:
+			source.leader, source.machine, source.forwarded = read.Leader, read.Machine, read
+			t.errorCode = source.checkEpoch()
+		case errors.Is(read.Err, partition.ErrOffsetOutOfRange):
+			t.errorCode = kerr.OffsetOutOfRange.Code
+		}
+	}
+	return nil
+}
+
+// forwardedWatch is the part of a long poll that waits on other nodes. Its methods run on the loop.
+type forwardedWatch struct {
+	hasChanged atomic.Bool
+	stopWatch  func() // nil if there is nothing to watch
+}
+
+func (w *forwardedWatch) start(router Router, reads []forward.Read, changed wakeup.Signal) {
+	if len(reads) > 0 {
+		w.stopWatch = router.Watch(reads, func() {
+			w.hasChanged.Store(true)
+			changed.Notify()
+		})
+	}
+}
+
+func (w *forwardedWatch) stop() {
+	if w.stopWatch != nil {
+		w.stopWatch()
+	}
+}
+
+// copyBatches appends the whole batches of source that fit into maxBytes to destination.
+func copyBatches(destination, source []byte, maxBytes int) []byte {
+	sizeBytes := 0
+	for sizeBytes < len(source) {
+		nextBytes := sizeBytes + recordbatch.Header(source[sizeBytes:]).GetSizeBytes()
+		if nextBytes > maxBytes {
+			break
+		}
+		sizeBytes = nextBytes
+	}
+	return append(destination, source[:sizeBytes]...)
+}

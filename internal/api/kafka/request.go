@@ -1,0 +1,182 @@
+package kafka
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/twmb/franz-go/pkg/kbin"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/churnlog/churnlog/internal/base/account"
+	"github.com/churnlog/churnlog/internal/platform/connlimit"
+	"github.com/churnlog/churnlog/internal/platform/tlsconn"
+)
+
+const (
+	sizePrefixBytes = 4
+	maxRequestBytes = 100 << 20
+	// readBufferBytes is the only buffer that an idle connection keeps. A request
+	// that fits is decoded from it without a copy.
+	readBufferBytes = 8 << 10
+	// maxElementCount bounds the topics, partitions and other elements of one request.
+	maxElementCount = 1 << 16
+	// elementBytes is an upper estimate of the memory that one element needs: its
+	// decoded form, its state during the request, and its part of the response.
+	elementBytes = 512
+)
+
+// readRequests starts requests until an error ends the connection's input.
+func (c *connection) readRequests() error {
+	for c.readContext.Err() == nil {
+		if callCount, _ := c.pipeline.getSize(); callCount == maxPipelinedRequestCount {
+			c.pipeline.readerSignal.Wait(c.readContext)
+		} else if err := c.readRequest(); err != nil || c.login.failure != nil {
+			return cmp.Or(err, c.login.failure)
+		}
+	}
+	return c.readContext.Err()
+}
+
+func (c *connection) readRequest() error {
+	start, frameBytes, err := c.peekFrame()
+	if err != nil {
+		return err
+	}
+	if len(start) == frameBytes {
+		if err := c.startMessage(start[sizePrefixBytes:]); err != nil {
+			return err
+		}
+		_, err := c.input.Discard(frameBytes)
+		return err
+	}
+
+	memory, err := c.server.receiveMemory.selectPool(frameBytes).reserve(c.readContext, frameBytes)
+	if err != nil {
+		return err
+	}
+	defer memory.release()
+	pooled := allocateBuffer(min(frameBytes, maxMediumBytes))
+	defer pooled.release()
+	frame := pooled.bytes
+	if err := c.receiveBytes(frame); err != nil {
+		return err
+	}
+	// A large frame is allocated only after the client has sent its first part.
+	if frameBytes > len(frame) {
+		frame = make([]byte, frameBytes)
+		if err := c.receiveBytes(frame[copy(frame, pooled.bytes):]); err != nil {
+			return err
+		}
+	}
+	return c.startRequest(frame[sizePrefixBytes:])
+}
+
+// peekFrame waits until the read buffer holds the next frame or is full, so that a
+// declared size alone reserves nothing. Both results include the size prefix.
+func (c *connection) peekFrame() (start []byte, frameBytes int, err error) {
+	c.idleTime.restart()
+	defer c.idleTime.stop()
+	prefix, err := c.input.Peek(sizePrefixBytes)
+	if err != nil {
+		return nil, 0, err
+	}
+	if !c.hasReceivedInput {
+		c.hasReceivedInput = true
+		if err := tlsconn.RefuseTLS(c.socket, prefix); err != nil {
+			return nil, 0, fmt.Errorf("%w: %w", err, errMalformedRequest)
+		}
+	}
+	sizeBytes := binary.BigEndian.Uint32(prefix)
+	if limitBytes := c.getMaxRequestBytes(); sizeBytes > limitBytes {
+		return nil, 0, fmt.Errorf("size of %d bytes exceeds the limit of %d: %w", sizeBytes, limitBytes, errMalformedRequest)
+	}
+	frameBytes = sizePrefixBytes + int(sizeBytes)
+	start, err = c.input.Peek(min(frameBytes, readBufferBytes))
+	return start, frameBytes, err
+}
+
+func (c *connection) getMaxRequestBytes() uint32 {
+	if c.login.isComplete() {
+		return maxRequestBytes
+	}
+	return maxLoginRequestBytes
+}
+
+func (c *connection) receiveBytes(destination []byte) error {
+	defer c.readStall.stop()
+	for chunk := range slices.Chunk(destination, progressBytes) {
+		c.readStall.restart()
+		if _, err := io.ReadFull(c.input, chunk); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// startRequest decodes message, which is valid only during the call, and adds the
+// request to the pipeline.
+func (c *connection) startRequest(message []byte) error {
+	scanner := layoutScanner{reader: kbin.Reader{Src: message}}
+	key, version, correlationID := kmsg.Key(scanner.reader.Int16()), scanner.reader.Int16(), scanner.reader.Int32()
+	if !scanner.reader.Ok() {
+		return fmt.Errorf("header of %d bytes is incomplete: %w", len(message), errMalformedRequest)
+	}
+	api := c.server.findAPI(key)
+	switch {
+	case key == kmsg.ApiVersions && !api.supportsVersion(version):
+		return c.refuseAPIVersions(api, correlationID)
+	case api == nil || !api.supportsVersion(version):
+		return fmt.Errorf("API key %d (%s) version %d is not supported: %w", key, key.Name(), version, errMalformedRequest)
+	case api.minRole != account.RoleNone && !c.login.isComplete():
+		return fmt.Errorf("%w: the client sent %s without a SASL login", errAuthenticationFailed, key.Name())
+	case key != kmsg.ApiVersions && c.server.config.Cluster.GetView() == nil:
+		return errNotMember // a disconnect makes the client try another bootstrap address
+	}
+
+	request := key.Request()
+	request.SetVersion(version)
+	body, err := scanner.scanRequest(request, api.scanLayout)
+	if err != nil {
+		return fmt.Errorf("%s version %d: %w: %w", key.Name(), version, err, errMalformedRequest)
+	}
+	// A client parses an ApiVersions response before it knows the server's versions.
+	header := responseHeader{correlationID: correlationID, isFlexible: request.IsFlexible() && key != kmsg.ApiVersions}
+	started, err := c.newCall(header, len(message)+scanner.elementCount*elementBytes)
+	if err != nil {
+		return err
+	}
+	if err := request.ReadFrom(body); err != nil {
+		started.memory.release()
+		return fmt.Errorf("%s version %d: %w: %w", key.Name(), version, err, errMalformedRequest)
+	}
+	api.requestCount.Add(1)
+	c.pipeline.push(started)
+	if !c.isEstablished && api.minRole != account.RoleNone {
+		c.isEstablished = true
+		connlimit.MarkEstablished(c.socket, c.getIdleTime)
+	}
+	c.recordRequest(key)
+	started.clientID = scanner.clientID
+	c.startAuthorized(api, started, request)
+	started.clientID = nil
+	return nil
+}
+
+// newCall waits for the memory of a call whose request needs requestBytes. The size
+// class follows from all that the connection holds, so that one connection cannot
+// exhaust the small class with many small requests.
+func (c *connection) newCall(header responseHeader, requestBytes int) (*call, error) {
+	if !c.login.isComplete() {
+		return &call{header: header}, nil // see maxLoginRequestBytes
+	}
+	sizeBytes := elementBytes + requestBytes
+	_, heldBytes := c.pipeline.getSize()
+	memory, err := c.server.pendingMemory.selectPool(heldBytes+sizeBytes).reserve(c.readContext, sizeBytes)
+	if err != nil {
+		return nil, err
+	}
+	return &call{header: header, memory: memory}, nil
+}

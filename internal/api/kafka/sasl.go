@@ -1,0 +1,155 @@
+package kafka
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net"
+	"sync/atomic"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/churnlog/churnlog/internal/base/account"
+	"github.com/churnlog/churnlog/internal/base/errcode"
+	"github.com/churnlog/churnlog/internal/platform/auth"
+	"github.com/churnlog/churnlog/internal/platform/tlsconn"
+)
+
+const (
+	// These limits take the place of the memory budgets until a connection has
+	// authenticated, so that it cannot delay those that have. A login takes 5 requests at most.
+	maxLoginRequestBytes = 4 << 10
+	maxLoginRequestCount = 8
+
+	// tlsRequiredReply answers a client that uses plaintext. It is the TLS alert
+	// protocol_version, which clients recognize in place of a response.
+	tlsRequiredReply = "\x15\x03\x03\x00\x02\x02\x46"
+)
+
+var errAuthenticationFailed = errors.New("authentication failed")
+
+// anonymousPrincipal is that of every connection to a server without an Authenticator.
+var anonymousPrincipal = auth.Principal{Role: account.RoleAdmin}
+
+// login is the authentication state of a connection.
+type login struct {
+	// principal is nil until the connection has authenticated, and then never changes.
+	principal atomic.Pointer[auth.Principal]
+
+	// Only the reader uses the remaining fields.
+	requestCount int
+	// exchange is set from the SaslHandshake request to the last token.
+	exchange auth.Exchange
+	// usesRawTokens is true after version 0 of SaslHandshake, whose tokens are frames
+	// without a header.
+	usesRawTokens bool
+	// failure ends the input after the current request, which is still answered.
+	failure error
+}
+
+func (l *login) isComplete() bool { return l.principal.Load() != nil }
+
+// startMessage starts the request or the raw token in a frame that fits the read buffer.
+func (c *connection) startMessage(message []byte) error {
+	if c.login.isComplete() {
+		return c.startRequest(message)
+	}
+	if c.login.requestCount++; c.login.requestCount > maxLoginRequestCount {
+		return fmt.Errorf("%w: no login within %d requests", errAuthenticationFailed, maxLoginRequestCount)
+	}
+	if c.login.usesRawTokens {
+		c.startRawToken(message)
+		return nil
+	}
+	return c.startRequest(message)
+}
+
+func scanSASLHandshake(s *layoutScanner) { s.skipString() }
+
+func startSASLHandshake(c *connection, started *call, decoded kmsg.Request) {
+	request := decoded.(*kmsg.SASLHandshakeRequest)
+	response := &kmsg.SASLHandshakeResponse{Version: request.Version}
+	if c.login.isComplete() || c.login.exchange != nil {
+		response.ErrorCode = kerr.IllegalSaslState.Code
+		c.answerCall(started, response)
+		return
+	}
+	response.SupportedMechanisms = auth.ListMechanisms()
+	if c.login.exchange = c.server.config.Authenticator.StartExchange(request.Mechanism); c.login.exchange == nil {
+		response.ErrorCode = kerr.UnsupportedSaslMechanism.Code
+	} else {
+		c.login.usesRawTokens = request.Version == 0
+	}
+	c.answerCall(started, response)
+}
+
+func scanSASLAuthenticate(s *layoutScanner) { s.skipBytes() }
+
+func startSASLAuthenticate(c *connection, started *call, decoded kmsg.Request) {
+	request := decoded.(*kmsg.SASLAuthenticateRequest)
+	response := &kmsg.SASLAuthenticateResponse{Version: request.Version}
+	if c.login.exchange == nil {
+		response.ErrorCode, response.ErrorMessage = kerr.IllegalSaslState.Code, new("no SASL exchange is in progress")
+		c.answerCall(started, response)
+		return
+	}
+	response.SASLAuthBytes = c.answerToken(request.SASLAuthBytes)
+	switch failure := c.login.failure; {
+	case errcode.IsRetryable(failure):
+		c.failCall(started, failure) // clients retry after a reset, but not after any error code
+		return
+	case failure != nil:
+		response.ErrorCode, response.ErrorMessage = kerr.SaslAuthenticationFailed.Code, new(failure.Error())
+	}
+	c.answerCall(started, response)
+}
+
+// startRawToken reports a failure only by closing the connection, because the reply has
+// no error code.
+func (c *connection) startRawToken(token []byte) {
+	reply := c.answerToken(token)
+	if c.login.failure != nil {
+		return
+	}
+	started := &call{respond: func() error {
+		return errors.Join(c.output.flush(), c.output.writeParts(net.Buffers{binary.BigEndian.AppendUint32(nil, uint32(len(reply))), reply}))
+	}}
+	c.pipeline.push(started)
+	c.pipeline.markReady(started)
+}
+
+// answerToken advances the exchange, and records its outcome in c.login. It blocks the
+// reader, so a request behind the last token sees the principal.
+func (c *connection) answerToken(token []byte) []byte {
+	reply, principal, err := c.login.exchange(c.readContext, string(token))
+	switch {
+	case errcode.IsRetryable(err):
+		c.login.failure = err
+	case err != nil:
+		c.login.failure = fmt.Errorf("%w: %w", errAuthenticationFailed, err)
+	case principal.Role != account.RoleNone:
+		c.login.exchange = nil
+		c.login.principal.Store(&principal)
+		tlsconn.MarkAuthenticated(c.socket)
+	}
+	return []byte(reply)
+}
+
+// answerCall completes a call whose response is known on the reader.
+func (c *connection) answerCall(started *call, response kmsg.Response) {
+	started.respond = func() error { return c.output.writeResponse(started.header, response) }
+	c.pipeline.markReady(started)
+}
+
+// failCall closes the connection with err once the earlier calls are answered.
+func (c *connection) failCall(started *call, err error) {
+	started.respond = func() error { return err }
+	c.pipeline.markReady(started)
+}
+
+// isRevoked reports whether the credentials of the connection have been deleted.
+func (c *connection) isRevoked() bool {
+	authenticator, principal := c.server.config.Authenticator, c.login.principal.Load()
+	return authenticator != nil && principal != nil && authenticator.IsRevoked(*principal)
+}

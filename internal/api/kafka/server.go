@@ -1,0 +1,169 @@
+// Package kafka serves the Kafka wire protocol on top of a node's replicas.
+//
+// Each connection has two goroutines. The reader receives requests and starts
+// them in order: it validates a Produce request and posts it to the loop without
+// waiting for earlier ones. The writer answers requests in the same order, and
+// executes every API other than Produce when its turn comes, so a request
+// observes the appends that precede it on its connection.
+//
+// Memory is reserved before it is allocated, from server-wide budgets that are
+// always acquired in this order, which excludes deadlock:
+//
+//	receive   the bytes of a request, until it is decoded and started
+//	pending   a started request, until it is answered or becomes a long poll
+//	forwarded the records that a Fetch request asks other nodes for
+//	response  fetched records and metadata, until they are written
+//
+// A connection that waits for memory does not read its socket. A client that
+// holds memory without making progress is disconnected.
+//
+// To add an API, add a row to a table in api_*.go, and a function that scans its layout.
+// If it requires more than auth.RoleMonitor, add its refusal to buildDenial.
+package kafka
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/platform/connlimit"
+	"github.com/churnlog/churnlog/internal/platform/tlsconn"
+	"github.com/churnlog/churnlog/internal/platform/wakeup"
+)
+
+const (
+	acceptRetryDelay = 50 * time.Millisecond
+)
+
+// Server answers Kafka clients. Its methods are safe for concurrent use.
+type Server struct {
+	config        Config
+	apis          []*api
+	views         viewSynchronizer
+	leaderChanges leaderChanges
+	elections     electionTracker
+	metadataCache metadataCache
+	omittedNodes  omittedNodes
+
+	receiveMemory  *budget
+	pendingMemory  *budget
+	responseMemory *budget
+	// longPollMemory is never waited for, so idle consumers cannot delay requests.
+	longPollMemory  *memoryPool
+	forwardedMemory *memoryPool
+
+	counters counters
+	// hasReleasedBrokerID is set when MigrateClients starts on a retired node.
+	hasReleasedBrokerID atomic.Bool
+
+	// listenContext ends when the listeners close. It is a child of acceptContext.
+	listenContext context.Context
+	stopListening context.CancelFunc
+	// acceptContext ends when Shutdown starts, and closeContext when it stops
+	// waiting for responses. The first is a child of the second.
+	acceptContext    context.Context
+	stopAccepting    context.CancelFunc
+	closeContext     context.Context
+	closeConnections context.CancelFunc
+	connectionGroup  sync.WaitGroup
+	monitorGroup     sync.WaitGroup
+
+	mutex       sync.Mutex
+	connections map[*connection]struct{}
+	listeners   []*connlimit.Listener
+}
+
+// NewServer returns a server without a listener. The caller must call Shutdown.
+func NewServer(config Config) *Server {
+	config.applyDefaults()
+	s := &Server{
+		config:          config,
+		apis:            listAPIs(),
+		views:           viewSynchronizer{loop: config.Loop, cluster: config.Cluster},
+		receiveMemory:   newBudget(config.RequestMemoryBytes / 8 * 3),
+		pendingMemory:   newBudget(config.RequestMemoryBytes / 8 * 3),
+		longPollMemory:  newMemoryPool(config.RequestMemoryBytes / 8 * 2),
+		forwardedMemory: newMemoryPool(forwardedMemoryBytes),
+		responseMemory:  newBudget(config.ResponseMemoryBytes),
+		connections:     make(map[*connection]struct{}),
+	}
+	s.closeContext, s.closeConnections = context.WithCancel(context.Background())
+	s.acceptContext, s.stopAccepting = context.WithCancel(s.closeContext)
+	s.listenContext, s.stopListening = context.WithCancel(s.acceptContext)
+	s.monitorGroup.Go(s.monitorConnections)
+	return s
+}
+
+// Serve accepts connections until MigrateClients or Shutdown closes listener, and
+// then returns nil. It returns an error if something else closes listener.
+func (s *Server) Serve(listener net.Listener) error {
+	listener = s.limitConnections(listener)
+	if s.config.Authenticator != nil {
+		listener = tlsconn.NewListener(listener, s.config.Authenticator.NewServerTLSConfig(), tlsRequiredReply)
+	}
+	cancelClose := context.AfterFunc(s.listenContext, func() { listener.Close() })
+	defer cancelClose()
+	for {
+		socket, err := listener.Accept()
+		switch {
+		case err == nil:
+			s.startConnection(socket)
+		case s.listenContext.Err() != nil:
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return fmt.Errorf("accept Kafka connection on %s: %w", listener.Addr(), err)
+		default: // for example, the process has no free file descriptor
+			s.config.Logger.Warn("accepting a Kafka connection failed", "error", err)
+			wakeup.Sleep(s.acceptContext, acceptRetryDelay)
+		}
+	}
+}
+
+func (s *Server) limitConnections(tcp net.Listener) net.Listener {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	limited := connlimit.NewListener(tcp, s.config.MaxConnectionCount)
+	s.listeners = append(s.listeners, limited)
+	return limited
+}
+
+func (s *Server) startConnection(socket net.Conn) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.acceptContext.Err() != nil {
+		socket.Close()
+		return
+	}
+	c := newConnection(s, socket)
+	s.connections[c] = struct{}{}
+	s.connectionGroup.Go(func() {
+		c.serve()
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		delete(s.connections, c)
+	})
+}
+
+// Shutdown stops accepting connections and requests, ends long polls, answers the
+// requests that have started, and closes each connection. If ctx ends first, it
+// closes the remaining connections at once and returns the cause. No goroutine of
+// a connection is left when it returns.
+func (s *Server) Shutdown(ctx context.Context) error {
+	s.mutex.Lock()
+	s.stopAccepting()
+	s.mutex.Unlock()
+
+	cancelClose := context.AfterFunc(ctx, s.closeConnections)
+	s.connectionGroup.Wait()
+	isGraceful := cancelClose()
+	s.closeConnections()
+	s.monitorGroup.Wait()
+	if !isGraceful {
+		return fmt.Errorf("shut down Kafka server: %w", context.Cause(ctx))
+	}
+	return nil
+}

@@ -1,0 +1,99 @@
+package kafka
+
+import (
+	"slices"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
+)
+
+// target is one partition that a request names.
+type target struct {
+	topic          topicKey
+	partitionIndex int32
+	batchBytes     int // the size of the batch to append, or 0
+
+	// resolveTargets sets the remaining fields. groupID is 0 for an unknown partition.
+	groupID       identity.GroupID
+	topicEpoch    metadata.TopicEpoch
+	maxBatchBytes int
+	errorCode     int16
+}
+
+// resolveTargets finds the group of each target, or the reason to refuse it. A
+// refusal that follows from the view is final only if the view is current.
+// Otherwise it becomes NOT_LEADER_OR_FOLLOWER, which every client retries. It returns the view that it used.
+func (c *connection) resolveTargets(targets []target) *metadata.View {
+	view := c.server.config.Cluster.GetView()
+	if !lookUpTargets(view, targets) {
+		var isCurrent bool
+		view, isCurrent = c.server.views.syncView(c.closeContext)
+		lookUpTargets(view, targets)
+		for index := range targets {
+			if targets[index].errorCode != 0 && !isCurrent {
+				targets[index].errorCode = kerr.NotLeaderForPartition.Code
+			}
+		}
+	}
+	refuseDuplicateTargets(targets)
+	return view
+}
+
+// lookUpTargets resolves targets in view and reports whether it accepts them all.
+func lookUpTargets(view *metadata.View, targets []target) bool {
+	var topic metadata.Topic
+	isTopicServed, areAllAccepted := false, true
+	for index := range targets {
+		t := &targets[index]
+		if index == 0 || t.topic != targets[index-1].topic {
+			topic, isTopicServed = t.topic.findServedTopic(view)
+		}
+		if isTopicServed {
+			t.groupID, t.errorCode = t.lookUpPartition(view, &topic)
+			t.topicEpoch, t.maxBatchBytes = topic.Epoch, topic.Settings.MaxBatchBytes
+		} else {
+			t.groupID, t.errorCode = 0, t.topic.getUnknownCode()
+		}
+		areAllAccepted = areAllAccepted && t.errorCode == 0
+	}
+	return areAllAccepted
+}
+
+func (t *target) lookUpPartition(view *metadata.View, topic *metadata.Topic) (groupID identity.GroupID, errorCode int16) {
+	if t.partitionIndex < 0 || int(t.partitionIndex) >= len(topic.Groups) {
+		return 0, kerr.UnknownTopicOrPartition.Code
+	}
+	groupID = topic.Groups[t.partitionIndex]
+	switch {
+	case view.HasCreatingGroups() && !isGroupUsable(view, groupID):
+		return groupID, kerr.NotLeaderForPartition.Code
+	case t.batchBytes > topic.Settings.MaxBatchBytes:
+		return groupID, kerr.MessageTooLarge.Code
+	default:
+		return groupID, 0
+	}
+}
+
+func isGroupUsable(view *metadata.View, groupID identity.GroupID) bool {
+	group, ok := view.GetGroup(groupID)
+	return ok && !group.IsCreating
+}
+
+// refuseDuplicateTargets refuses every occurrence of a repeated partition, because a
+// client could not tell their results apart.
+func refuseDuplicateTargets(targets []target) {
+	groupIDs := make([]identity.GroupID, 0, 64) // on the stack for most requests
+	for index := range targets {
+		groupIDs = append(groupIDs, targets[index].groupID)
+	}
+	slices.Sort(groupIDs)
+	for index := range targets {
+		t := &targets[index]
+		firstIndex, _ := slices.BinarySearch(groupIDs, t.groupID)
+		if t.groupID != 0 && firstIndex+1 < len(groupIDs) && groupIDs[firstIndex+1] == t.groupID {
+			t.errorCode = kerr.InvalidRequest.Code
+		}
+	}
+}

@@ -1,0 +1,168 @@
+package kafka
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/core/data/partition"
+)
+
+// topicSetting is a Kafka topic configuration entry that churnlog honors. Exactly one
+// of storeValue and checkValue is set.
+type topicSetting struct {
+	name string
+	// brokerName is the broker configuration entry that holds the default in Kafka.
+	brokerName string
+	valueType  kmsg.ConfigType
+	getValue   func(metadata.TopicSettings) string
+	// storeValue enters the value of a stored setting in an alteration.
+	storeValue func(*metadata.AlterTopic, string) error
+	// checkValue accepts the values that a topic with the given settings satisfies
+	// anyway. They are not stored.
+	checkValue func(metadata.TopicSettings, string) error
+}
+
+// topicSettings is sorted by name.
+var topicSettings = []topicSetting{
+	newFixedSetting("cleanup.policy", "log.cleanup.policy", kmsg.ConfigTypeList, "delete", "compacted topics"),
+	newFixedSetting("compression.type", "compression.type", kmsg.ConfigTypeString, "producer", "recompression"),
+	newUpperBoundSetting("flush.messages", "log.flush.interval.messages", kmsg.ConfigTypeLong, 1),
+	newUpperBoundSetting("flush.ms", "log.flush.interval.ms", kmsg.ConfigTypeLong, 0),
+	{
+		name: "max.message.bytes", brokerName: "message.max.bytes", valueType: kmsg.ConfigTypeInt, storeValue: storeMaxBatchBytes,
+		getValue: func(s metadata.TopicSettings) string { return strconv.Itoa(s.MaxBatchBytes) },
+	},
+	newTimestampLimitSetting("message.timestamp.after.max.ms"),
+	newTimestampLimitSetting("message.timestamp.before.max.ms"),
+	newTimestampLimitSetting("message.timestamp.difference.max.ms"),
+	newFixedSetting("message.timestamp.type", "log.message.timestamp.type", kmsg.ConfigTypeString, "CreateTime", "log append time"),
+	{
+		name: "min.insync.replicas", brokerName: "min.insync.replicas", valueType: kmsg.ConfigTypeInt,
+		getValue:   func(s metadata.TopicSettings) string { return strconv.FormatInt(getMajority(s), 10) },
+		checkValue: func(s metadata.TopicSettings, value string) error { return checkRange(value, 1, getMajority(s)) },
+	},
+	newFixedSetting("remote.storage.enable", "remote.log.storage.system.enable", kmsg.ConfigTypeBoolean, "false", "tiered storage"),
+	{
+		name: "retention.bytes", brokerName: "log.retention.bytes", valueType: kmsg.ConfigTypeLong, storeValue: storeRetentionBytes,
+		getValue: func(s metadata.TopicSettings) string { return formatRetentionLimit(s.RetentionBytes) },
+	},
+	{
+		name: "retention.ms", brokerName: "log.retention.ms", valueType: kmsg.ConfigTypeLong, storeValue: storeRetentionTime,
+		getValue: func(s metadata.TopicSettings) string { return formatRetentionLimit(s.RetentionTime.Milliseconds()) },
+	},
+	newUpperBoundSetting("segment.bytes", "log.segment.bytes", kmsg.ConfigTypeInt, partition.MaxSegmentBytes),
+	{
+		name: "segment.ms", brokerName: "log.roll.ms", valueType: kmsg.ConfigTypeLong,
+		getValue: func(s metadata.TopicSettings) string {
+			return strconv.FormatInt(cmp.Or(getRollMillis(s), math.MaxInt64), 10)
+		},
+		checkValue: func(s metadata.TopicSettings, value string) error {
+			return checkRange(value, getRollMillis(s), math.MaxInt64)
+		},
+	},
+	newFixedSetting("unclean.leader.election.enable", "unclean.leader.election.enable", kmsg.ConfigTypeBoolean, "false", "unclean elections"),
+}
+
+// newFixedSetting returns a setting whose other values need unsupportedFeature.
+func newFixedSetting(name, brokerName string, valueType kmsg.ConfigType, fixedValue, unsupportedFeature string) topicSetting {
+	return topicSetting{
+		name: name, brokerName: brokerName, valueType: valueType,
+		getValue: func(metadata.TopicSettings) string { return fixedValue },
+		checkValue: func(_ metadata.TopicSettings, value string) error {
+			if !strings.EqualFold(value, fixedValue) {
+				return fmt.Errorf("expected %q, because churnlog does not support %s", fixedValue, unsupportedFeature)
+			}
+			return nil
+		},
+	}
+}
+
+func newTimestampLimitSetting(name string) topicSetting {
+	return newFixedSetting(name, "log."+name, kmsg.ConfigTypeLong, strconv.FormatInt(math.MaxInt64, 10), "limits on record timestamps")
+}
+
+// newUpperBoundSetting returns a setting that limits a quantity which never exceeds actualBound.
+func newUpperBoundSetting(name, brokerName string, valueType kmsg.ConfigType, actualBound int64) topicSetting {
+	return topicSetting{
+		name: name, brokerName: brokerName, valueType: valueType,
+		getValue: func(metadata.TopicSettings) string { return strconv.FormatInt(actualBound, 10) },
+		checkValue: func(_ metadata.TopicSettings, value string) error {
+			return checkRange(value, actualBound, math.MaxInt64)
+		},
+	}
+}
+
+func (s *topicSetting) isStored() bool { return s.storeValue != nil }
+
+// getStoredDefault returns the value that a stored setting has unless a client sets it.
+func (s *topicSetting) getStoredDefault() string {
+	return s.getValue(metadata.TopicSettings{MaxBatchBytes: metadata.DefaultMaxBatchBytes})
+}
+
+func getMajority(settings metadata.TopicSettings) int64 { return int64(settings.ReplicaCount/2 + 1) }
+
+// getRollMillis returns the age at which a segment rolls. Without a retention time it
+// returns 0: the age of a segment then has no effect, so any limit on it is acceptable.
+func getRollMillis(settings metadata.TopicSettings) int64 {
+	return settings.RetentionTime.Milliseconds() / partition.SegmentsPerRetentionTime
+}
+
+func parseInteger(value string, minimum, maximum int64) (int64, error) {
+	switch number, err := strconv.ParseInt(value, 10, 64); {
+	case err == nil && minimum <= number && number <= maximum:
+		return number, nil
+	case maximum == math.MaxInt64:
+		return 0, fmt.Errorf("expected an integer of at least %d", minimum)
+	default:
+		return 0, fmt.Errorf("expected an integer from %d to %d", minimum, maximum)
+	}
+}
+
+func checkRange(value string, minimum, maximum int64) error {
+	_, err := parseInteger(value, minimum, maximum)
+	return err
+}
+
+func storeMaxBatchBytes(alteration *metadata.AlterTopic, value string) error {
+	sizeBytes, err := parseInteger(value, 1, metadata.MaxBatchBytesLimit)
+	alteration.MaxBatchBytes = new(int(sizeBytes))
+	return err
+}
+
+func storeRetentionBytes(alteration *metadata.AlterTopic, value string) error {
+	sizeBytes, err := parseRetentionLimit(value)
+	alteration.RetentionBytes = &sizeBytes
+	return err
+}
+
+func storeRetentionTime(alteration *metadata.AlterTopic, value string) error {
+	millis, err := parseRetentionLimit(value)
+	if millis > math.MaxInt64/int64(time.Millisecond) { // over 292 years
+		millis = 0
+	}
+	alteration.RetentionTime = new(time.Duration(millis) * time.Millisecond)
+	return err
+}
+
+// parseRetentionLimit converts from Kafka, where -1 is unlimited, to TopicSettings,
+// where 0 is unlimited and 1 is the lowest limit.
+func parseRetentionLimit(value string) (int64, error) {
+	switch limit, err := parseInteger(value, -1, math.MaxInt64); {
+	case err != nil:
+		return 0, errors.New("expected a non-negative integer or -1")
+	case limit == -1:
+		return 0, nil
+	default:
+		return max(limit, 1), nil
+	}
+}
+
+func formatRetentionLimit(limit int64) string { return strconv.FormatInt(cmp.Or(limit, -1), 10) }

@@ -1,0 +1,111 @@
+package cluster
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/base/errcode"
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core/control/controller"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/core/control/placement"
+	"github.com/churnlog/churnlog/internal/core/data/replica"
+	"github.com/churnlog/churnlog/internal/core/peer/fence"
+	"github.com/churnlog/churnlog/internal/core/peer/transport"
+)
+
+// These two bound how often the controller leader polls all nodes.
+const (
+	minStatusInterval     = 50 * time.Millisecond
+	statusIntervalPerNode = 500 * time.Microsecond
+)
+
+var errNotControllerLeader = fmt.Errorf("controller group: %w", errcode.ErrNotLeader)
+
+// The methods that only the controller leader serves.
+var (
+	admitMethod   = transport.Method[metadata.Join, identity.NodeID]{Name: "controller.admit"}
+	reserveMethod = transport.Method[fence.Scope, fence.Ticket]{Name: "controller.reserve"}
+	submitMethod  = transport.Method[submission, viewUpdate]{Name: "controller.submit"}
+	// The request of readViewMethod is the caller's view version.
+	readViewMethod = transport.Method[uint64, viewUpdate]{Name: "controller.read_view"}
+	reportMethod   = transport.Method[controller.Report, controller.ReportResponse]{Name: "controller.report"}
+	statusMethod   = transport.Method[struct{}, controller.Status]{Name: "controller.status"}
+)
+
+type submission struct {
+	Request     controller.Request `cbor:"1,keyasint"`
+	ViewVersion uint64             `cbor:"2,keyasint"`
+}
+
+// updateController runs one Controller for each term in which status, that of the local
+// controller replica, is serving.
+func (a *Agent) updateController(status replica.Status) {
+	if a.controller != nil && (!status.IsServing || status.Term != a.controller.GetTerm()) {
+		a.controller.Close()
+		a.controller = nil
+	}
+	if a.controller == nil && status.IsServing {
+		a.controller = controller.Start(controller.Config{
+			Loop:       a.config.Loop,
+			WorkQueue:  a.workQueue,
+			Logger:     a.config.Logger,
+			Transport:  a.config.Transport,
+			Host:       a.config.Host,
+			Clock:      a.config.Clock,
+			SoftState:  a,
+			NodeID:     a.GetNodeID(),
+			Term:       status.Term,
+			Limits:     placement.DefaultLimits(a.config.DeadNodeTimeout),
+			Verdicts:   a.watcher.verdicts.verdicts,
+			OnVerdicts: a.watcher.publishVerdicts,
+		}, a.GetView())
+		a.watcher.tick()
+		a.reconciler.finishViewRecovery()
+	}
+	a.watcher.step.Schedule()
+}
+
+func (a *Agent) registerControllerMethods() {
+	handleAsLeader(a, admitMethod, func(_ identity.NodeID, join metadata.Join, respond func(identity.NodeID, error)) {
+		if !a.guard.TrustsViewAddresses() { // the new node would dial them
+			respond(0, fmt.Errorf("the controller leader has yet to commit its new address: %w", errcode.ErrUnavailable))
+			return
+		}
+		a.controller.AdmitNode(join, respond)
+	})
+	handleAsLeader(a, reserveMethod, func(_ identity.NodeID, scope fence.Scope, respond func(fence.Ticket, error)) {
+		respond(a.controller.ReserveTicket(scope), nil)
+	})
+	handleAsLeader(a, submitMethod, func(_ identity.NodeID, request submission, respond func(viewUpdate, error)) {
+		a.controller.Submit(request.Request, a.newViewResponder(request.ViewVersion, respond))
+	})
+	handleAsLeader(a, readViewMethod, func(_ identity.NodeID, viewVersion uint64, respond func(viewUpdate, error)) {
+		a.controller.ConfirmLeadership(a.newViewResponder(viewVersion, respond))
+	})
+	handleAsLeader(a, reportMethod, func(from identity.NodeID, report controller.Report, respond func(controller.ReportResponse, error)) {
+		respond(a.controller.HandleReport(from, report), nil)
+	})
+	handleAsLeader(a, statusMethod, func(_ identity.NodeID, _ struct{}, respond func(controller.Status, error)) {
+		a.statusPoll.call(respond)
+	})
+}
+
+func (a *Agent) newViewResponder(sinceVersion uint64, respond func(viewUpdate, error)) func(error) {
+	return func(err error) {
+		if err != nil {
+			respond(viewUpdate{}, err)
+			return
+		}
+		a.buildViewUpdate(sinceVersion, func(update viewUpdate) { respond(update, nil) })
+	}
+}
+
+func (a *Agent) collectStatus(done func(controller.Status, error)) {
+	if a.controller == nil {
+		done(controller.Status{}, errNotControllerLeader)
+		return
+	}
+	a.statusPoll.minInterval = max(minStatusInterval, time.Duration(a.GetView().CountNodes())*statusIntervalPerNode)
+	a.controller.CollectStatus(done)
+}

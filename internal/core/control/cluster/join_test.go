@@ -1,0 +1,79 @@
+package cluster_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/churnlog/churnlog/internal/core/control/cluster"
+	"github.com/churnlog/churnlog/internal/core/coretest"
+)
+
+func TestRetiredNodeIDFromAStalePeerIsDiscarded(t *testing.T) {
+	c := coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: 5})
+	stale, restored := c.Nodes[4], c.AddNode("restored")
+	restored.Start()
+	restore := takeBackups(restored)
+	restored.WaitUntilReady()
+	c.WaitUntilBalanced()
+	retiredID := restored.Agent.GetNodeID()
+	separateNodes(c, stale, restored)
+	c.RemoveNode(retiredID)
+
+	var failure error
+	restored.OnFailure = func(err error) { failure = err }
+	restore()
+	restored.WaitUntilReady()
+	require.Equal(t, retiredID, restored.Agent.GetNodeID())
+	restored.Kill() // the ID must stay provisional across a restart
+	restored.Start()
+	for _, other := range c.Nodes[:4] {
+		c.Fabric.Unblock(restored.HostName, other.HostName)
+		c.Fabric.Unblock(other.HostName, restored.HostName)
+	}
+	c.WaitUntil("the node learns of the retirement", func() bool { return restored.IsRetired || !restored.IsRunning() })
+	require.ErrorIs(t, failure, cluster.ErrMustRejoin)
+
+	separateNodes(c, stale, restored)
+	restored.Start()
+	c.Simulator.RunFor(5 * time.Second)
+	require.Zero(t, restored.Agent.GetNodeID(), "the stale peer must not supply the retired ID again")
+	c.Fabric.Heal()
+	restored.WaitUntilReady()
+	require.Greater(t, restored.Agent.GetNodeID(), retiredID)
+	require.Len(t, c.WaitUntilBalanced().Nodes, 6)
+}
+
+func TestWaitingNodesDoNotPollEachOther(t *testing.T) {
+	const nodeCount, waitSeconds = 60, 20
+	c := coretest.NewEmptyCluster(t, coretest.Config{Seed: 1, NodeCount: nodeCount})
+	countDials := func() (dialCount int) {
+		for _, node := range c.Nodes {
+			dialCount += int(node.Transport.GetStats().DialCount)
+		}
+		return dialCount
+	}
+	c.Simulator.RunFor(waitSeconds * time.Second)
+	waitDialCount := countDials()
+	require.Less(t, waitDialCount, 3*waitSeconds*nodeCount)
+
+	_, err := coretest.Await(c.Nodes[0], c.Nodes[0].Agent.Init)
+	require.NoError(t, err)
+	for _, node := range c.Nodes {
+		require.True(t, node.Agent.IsReady(), node.HostName)
+	}
+	require.Less(t, countDials()-waitDialCount, 15*nodeCount)
+}
+
+func TestJoinSlowsDownWithoutAController(t *testing.T) {
+	c := coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: 2})
+	c.Nodes[1].Kill()
+	node := c.AddNode("newcomer")
+	node.Config.JoinAddresses = []string{c.Nodes[0].Config.AdvertisedAddresses.Peer}
+	node.Start()
+	c.Simulator.RunFor(30 * time.Second)
+	require.Less(t, node.Transport.GetStats().DialCount, uint64(70))
+	c.Nodes[1].Start()
+	require.Less(t, c.WaitUntil("the node is ready", node.Agent.IsReady), 2*time.Second)
+}

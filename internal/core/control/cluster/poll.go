@@ -1,0 +1,47 @@
+package cluster
+
+import (
+	"slices"
+
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core/control/controller"
+	"github.com/churnlog/churnlog/internal/core/statemachine"
+)
+
+// handlePoll answers for this node and for all nodes below it in the tree. A poll that
+// arrives by several paths is answered on the first. One that a later poll has overtaken is
+// not answered, or the two would follow each other around a cycle of watchers.
+func (a *Agent) handlePoll(_ identity.NodeID, poll controller.Poll, respond func([]controller.NodeHealth, error)) {
+	if !poll.ID.IsAfter(a.lastPollID) {
+		respond(nil, nil)
+		return
+	}
+	a.lastPollID = poll.ID
+	watcherIDs := slices.DeleteFunc(a.watchServer.listWatchers(), func(nodeID identity.NodeID) bool {
+		return a.config.Health.GetState(nodeID).MayBeDelayed()
+	})
+	poll.Forward(a.config.Transport, watcherIDs, func(answers []controller.NodeHealth) {
+		respond(append(answers, a.describeHealth()), nil)
+	})
+}
+
+func (a *Agent) describeHealth() controller.NodeHealth {
+	var groups []controller.GroupHealth
+	for _, assignment := range a.reconciler.assignments {
+		if status, _ := a.config.Host.GetStatus(assignment.GroupID); status.IsServing {
+			groups = append(groups, controller.GroupHealth{
+				GroupID: status.GroupID, Term: status.Term, HealthyVoterCount: status.HealthyVoterCount,
+				IsPreferredLeaderDegraded: status.IsPreferredLeaderDegraded, IsOutOfSpace: status.IsOutOfSpace,
+				Warning: describeWarning(status.Machine),
+			})
+		}
+	}
+	return controller.NewNodeHealth(a.GetNodeID(), groups, a.config.Clock.GetHealth())
+}
+
+func describeWarning(machine statemachine.Machine) string {
+	if warner, isWarner := machine.(statemachine.Warner); isWarner {
+		return warner.DescribeWarning()
+	}
+	return ""
+}

@@ -1,0 +1,216 @@
+package cluster
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/base/sched"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/core/data/replica"
+	"github.com/churnlog/churnlog/internal/core/statemachine"
+	"github.com/churnlog/churnlog/internal/core/storage"
+)
+
+// lazySaveDelay is how long a view that changes none of the node's replicas stays unsaved.
+const lazySaveDelay = 2 * time.Second
+
+// reconciler stores the view and passes the node's assignments to the host.
+//
+// Invariant: a replica is created or deleted only by a durable view. Otherwise a
+// restart could ignore a replica that has voted, or re-create a deleted one.
+type reconciler struct {
+	agent          *Agent
+	reconciliation *sched.Trigger
+	save           *sched.Trigger
+
+	durableView        *metadata.View // nil until one is loaded or saved
+	durableAssignments []replica.Assignment
+	isSaving           bool
+	// isRecoveringView is set while the view may be as old as the checkpoint of the local
+	// controller replica. It is then neither stored nor used: it could revive a retention limit.
+	isRecoveringView bool
+
+	// What the host has, and the version of the view from which it came.
+	assignments     []replica.Assignment // sorted by GroupID
+	peerIDs         []identity.NodeID    // the sorted members of those groups
+	assignedVersion uint64
+}
+
+func newReconciler(a *Agent) *reconciler {
+	r := &reconciler{agent: a}
+	r.reconciliation, r.save = a.newTrigger(r.reconcile), a.newTrigger(r.saveView)
+	return r
+}
+
+// startViewRecovery opens the stored controller replica, if any, of a node that has lost
+// its view. No peer may have one, so the group must be able to elect a leader without.
+func (r *reconciler) startViewRecovery() {
+	a := r.agent
+	replicaID := a.config.Store.FindDormantReplica(func(id identity.ReplicaID, machineState []byte) bool {
+		view, err := metadata.DecodeView(machineState)
+		// A view from before the replica was issued would delete it.
+		return err == nil && view.ClusterID == a.enrollment.clusterID && id <= view.LastReplicaID
+	})
+	r.isRecoveringView = replicaID != 0 || a.config.Store.GetIdentity().DeletionView.Version != 0
+	if replicaID != 0 {
+		assignment := replica.Assignment{GroupID: identity.ControllerGroupID, ReplicaID: replicaID, Kind: statemachine.KindMetadata}
+		a.config.Host.Reconcile(a.GetNodeID(), []replica.Assignment{assignment}, func(identity.ReplicaID) bool { return false })
+	}
+}
+
+// finishViewRecovery is called when the view is as new as that of a source, or of the controller leader.
+// A source may be older than the lost view, and would then re-create a deleted voter, empty.
+func (r *reconciler) finishViewRecovery() {
+	view := r.agent.GetView()
+	if !r.isRecoveringView || view == nil {
+		return
+	}
+	deletion := r.agent.config.Store.GetIdentity().DeletionView
+	if view.Version >= deletion.Version || view.History.RecoveryCount > deletion.History.RecoveryCount {
+		r.isRecoveringView = false
+		r.handleViewChange(nil)
+	}
+}
+
+func (r *reconciler) handleViewChange(delta *metadata.Delta) {
+	if r.isRecoveringView {
+		return
+	}
+	r.save.ScheduleAfter(lazySaveDelay)
+	if r.durableView != nil && r.durableView.ClusterVersion != r.agent.GetView().ClusterVersion {
+		r.save.Schedule() // so that an earlier release refuses the data directory
+	}
+	if r.hasUnsavedAddress(delta) {
+		r.save.Schedule() // a restart on a new address may have no other way to find its peers
+	}
+	if delta == nil || !r.agent.IsReady() || r.isAffectedBy(delta) {
+		r.reconciliation.Schedule()
+	}
+}
+
+func (r *reconciler) hasUnsavedAddress(delta *metadata.Delta) bool {
+	if r.durableView == nil {
+		return false
+	}
+	nodes := r.agent.GetView().Nodes()
+	if delta != nil {
+		nodes = slices.Values(delta.Nodes)
+	}
+	for node := range nodes {
+		if stored, exists := r.durableView.GetNode(node.ID); exists && stored.Addresses.Peer != node.Addresses.Peer {
+			return true
+		}
+	}
+	return false
+}
+
+func (r *reconciler) isAffectedBy(delta *metadata.Delta) bool {
+	return slices.ContainsFunc(delta.DeletedGroups, r.isAssigned) ||
+		slices.ContainsFunc(delta.Groups, func(group metadata.Group) bool {
+			_, isMember := group.FindMember(r.agent.GetNodeID())
+			return isMember || r.isAssigned(group.ID)
+		})
+}
+
+func (r *reconciler) isAssigned(groupID identity.GroupID) bool {
+	_, isFound := slices.BinarySearchFunc(r.assignments, groupID, func(assignment replica.Assignment, id identity.GroupID) int {
+		return cmp.Compare(assignment.GroupID, id)
+	})
+	return isFound
+}
+
+func (r *reconciler) reconcile() {
+	view := r.agent.GetView()
+	assignments := listAssignments(view, r.agent.GetNodeID())
+	if r.durableView != nil && r.durableView.History == view.History && slices.EqualFunc(assignments, r.durableAssignments, isEqualAfterRestart) {
+		r.assignReplicas(view, assignments)
+	} else {
+		r.saveView()
+	}
+}
+
+// isEqualAfterRestart also compares the creation state, because a group that is
+// still creating after a restart serves no client until a newer view arrives.
+func isEqualAfterRestart(left, right replica.Assignment) bool {
+	return left.ReplicaID == right.ReplicaID && left.Origin == right.Origin && len(left.InitialVoters) == len(right.InitialVoters)
+}
+
+func (r *reconciler) saveView() {
+	a, view := r.agent, r.agent.GetView()
+	if r.isSaving || view == r.durableView {
+		return
+	}
+	r.isSaving = true
+	if slices.ContainsFunc(r.durableAssignments, func(assignment replica.Assignment) bool { return view.IsReplicaRetired(assignment.ReplicaID) }) {
+		a.config.Store.UpdateIdentity(func(stored *storage.Identity) { stored.DeletionView = view.GetPosition() }, func() {})
+	}
+	a.viewStorage.saveView(func() {
+		r.isSaving = false
+		r.adoptDurableView(view)
+		a.config.Store.DeleteRetiredMarkers(view.IsNodeRetired)
+		if a.GetView() != view {
+			r.handleViewChange(nil)
+		}
+	})
+}
+
+func (r *reconciler) adoptDurableView(view *metadata.View) {
+	r.durableView, r.durableAssignments = view, listAssignments(view, r.agent.GetNodeID())
+	r.assignReplicas(view, r.durableAssignments)
+}
+
+func (r *reconciler) assignReplicas(view *metadata.View, assignments []replica.Assignment) {
+	a := r.agent
+	if a.isStopped || view.Version < r.assignedVersion {
+		return
+	}
+	r.assignments, r.peerIDs, r.assignedVersion = assignments, listPeers(view, a.GetNodeID()), view.Version
+	a.config.Host.Reconcile(a.GetNodeID(), r.selectHostedReplicas(assignments), r.durableView.IsReplicaRetired)
+	_, isMember := view.GetNode(a.GetNodeID())
+	a.isReady.Store(isMember)
+}
+
+// selectHostedReplicas limits a node with a provisional NodeID to the controller group, which
+// may need its vote to confirm that ID. If the ID is retired, any other replica would bring
+// back a removed voter, empty, to a member that has missed the removal.
+func (r *reconciler) selectHostedReplicas(assignments []replica.Assignment) []replica.Assignment {
+	if !r.agent.enrollment.isProvisional {
+		return assignments
+	}
+	return slices.DeleteFunc(slices.Clone(assignments), func(assignment replica.Assignment) bool {
+		return assignment.GroupID != identity.ControllerGroupID
+	})
+}
+
+func listAssignments(view *metadata.View, nodeID identity.NodeID) []replica.Assignment {
+	assignments := make([]replica.Assignment, 0, view.CountReplicas(nodeID))
+	for group := range view.GroupsOnNode(nodeID) {
+		member, _ := group.FindMember(nodeID)
+		assignment := replica.Assignment{
+			GroupID: group.ID, ReplicaID: member.ReplicaID, Kind: group.Kind,
+			Move: group.Move, PreferredLeader: group.PreferredLeader, Origin: group.Origin,
+		}
+		switch {
+		case !group.IsCreating && !group.IsRestarting():
+		case group.ID != identity.ControllerGroupID:
+			assignment.InitialVoters = group.Voters
+		case view.Version == max(1, group.Origin.MoveVersion): // a later view already includes entries of the log
+			assignment.InitialVoters, assignment.InitialState = group.Voters, view.Encode()
+		}
+		assignments = append(assignments, assignment)
+	}
+	return assignments
+}
+
+func listPeers(view *metadata.View, nodeID identity.NodeID) []identity.NodeID {
+	peerIDs := map[identity.NodeID]bool{}
+	for group := range view.GroupsOnNode(nodeID) {
+		for member := range group.Members() {
+			peerIDs[member.NodeID] = true
+		}
+	}
+	return slices.Sorted(maps.Keys(peerIDs))
+}

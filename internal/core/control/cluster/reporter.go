@@ -1,0 +1,182 @@
+package cluster
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/base/sched"
+	"github.com/churnlog/churnlog/internal/core/control/controller"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/core/data/replica"
+	"github.com/churnlog/churnlog/internal/core/peer/health"
+)
+
+const (
+	minReportRetryDelay = 5 * time.Millisecond
+	maxReportRetryDelay = time.Second
+	observationInterval = time.Second
+)
+
+// reporter tells the controller leader about the disk, the links and the groups that this node
+// leads. A leader keeps a report until the metadata reflects it, so each change is
+// sent once, and everything again after a failure or to a new leader.
+type reporter struct {
+	agent      *Agent
+	send       *sched.Trigger
+	isSending  bool
+	retryDelay time.Duration
+	// isRenewalDue requests a report even without changes, which renews the node's lease.
+	isRenewalDue bool
+	earlyRenewal *sched.Trigger
+
+	recipient       replica.Leader
+	sentObservation health.Observation
+	// sentGroups is what recipient has. While it is nil, a complete report is due.
+	sentGroups      map[identity.GroupID]controller.GroupReport
+	changedGroupIDs map[identity.GroupID]bool
+	// rates covers followers too, so that a group's rate survives a change of leader.
+	rates map[identity.GroupID]rateEstimator
+}
+
+func newReporter(a *Agent) *reporter {
+	r := &reporter{agent: a, changedGroupIDs: map[identity.GroupID]bool{}, rates: map[identity.GroupID]rateEstimator{}}
+	r.send, r.earlyRenewal = a.newTrigger(r.sendReport), a.newTrigger(r.requestRenewal)
+	a.addTimer(sched.RepeatAligned(a.config.Loop, observationInterval, r.reviewObservation))
+	return r
+}
+
+func (r *reporter) buildObservation() health.Observation {
+	a := r.agent
+	return a.config.Health.BuildObservation(a.GetNodeID(), a.reconciler.peerIDs, a.now())
+}
+
+// reviewObservation reports a change of the links or the disk before the next renewal is due.
+func (r *reporter) reviewObservation() {
+	if observation := r.buildObservation(); observation.DiffersFrom(&r.sentObservation) {
+		r.isRenewalDue = true
+		r.send.ScheduleAfter(r.retryDelay)
+	}
+}
+
+func (r *reporter) markChanged(groupID identity.GroupID) {
+	status, exists := r.agent.config.Host.GetStatus(groupID)
+	if !exists {
+		delete(r.rates, groupID)
+	}
+	if !status.IsServing {
+		delete(r.sentGroups, groupID)
+		delete(r.changedGroupIDs, groupID)
+		return
+	}
+	r.changedGroupIDs[groupID] = true
+	r.send.ScheduleAfter(r.retryDelay)
+}
+
+func (r *reporter) followControllerLeader() {
+	if leader := r.agent.GetLeader(identity.ControllerGroupID); leader != r.recipient {
+		r.recipient, r.sentGroups, r.isSending, r.retryDelay = leader, nil, false, 0
+		r.send.Schedule()
+	}
+}
+
+func (r *reporter) sampleLoad() {
+	a, now := r.agent, r.agent.now()
+	for _, assignment := range a.reconciler.assignments {
+		status, exists := a.config.Host.GetStatus(assignment.GroupID)
+		if !exists {
+			continue
+		}
+		r.rates[status.GroupID] = r.rates[status.GroupID].addSample(status.AppliedBytes, now)
+		if status.IsServing && r.describeGroup(&status) != r.sentGroups[status.GroupID] {
+			r.changedGroupIDs[status.GroupID] = true
+		}
+	}
+	r.requestRenewal()
+}
+
+func (r *reporter) checkClock() {
+	if r.agent.config.Clock.Check() {
+		r.requestRenewal()
+	}
+}
+
+func (r *reporter) requestRenewal() {
+	r.isRenewalDue = true
+	r.send.ScheduleAfter(r.retryDelay)
+}
+
+func (r *reporter) sendReport() {
+	a, recipient := r.agent, r.recipient
+	if r.isSending || recipient.NodeID == 0 {
+		return
+	}
+	if !a.IsLive(recipient.NodeID) {
+		r.finishReport(errNoControllerLeader)
+		return
+	}
+	usage := a.config.Store.GetUsage()
+	report := controller.Report{
+		IsComplete: r.sentGroups == nil,
+		Disk:       controller.DiskUsage{UsedBytes: usage.TotalBytes - usage.AvailableBytes, TotalBytes: usage.TotalBytes},
+	}
+	report.Groups = r.takeChangedGroups()
+	if !report.IsComplete && len(report.Groups) == 0 && !r.isRenewalDue {
+		return
+	}
+	r.isSending, r.isRenewalDue, r.sentObservation = true, false, r.buildObservation()
+	report.Observation = r.sentObservation
+	exchange := a.config.Clock.StartExchange()
+	report.WallUnixMillis = exchange.WallUnixMillis
+	callLeader(a, reportMethod, recipient.NodeID, report, func(response controller.ReportResponse, err error) {
+		if err == nil {
+			if delay := a.config.Clock.FinishExchange(exchange, response.Time); delay > 0 {
+				r.earlyRenewal.ScheduleAfter(delay)
+			}
+		}
+		if r.recipient == recipient {
+			r.finishReport(err)
+		}
+	})
+}
+
+func (r *reporter) finishReport(err error) {
+	r.isSending = false
+	if err != nil {
+		r.sentGroups = nil
+		r.retryDelay = min(max(2*r.retryDelay, minReportRetryDelay), maxReportRetryDelay)
+	} else {
+		r.retryDelay = 0
+	}
+	r.send.ScheduleAfter(r.retryDelay)
+}
+
+func (r *reporter) takeChangedGroups() []controller.GroupReport {
+	if r.sentGroups == nil {
+		r.sentGroups = map[identity.GroupID]controller.GroupReport{}
+		for _, assignment := range r.agent.reconciler.assignments {
+			r.changedGroupIDs[assignment.GroupID] = true
+		}
+	}
+	var reports []controller.GroupReport
+	for _, groupID := range slices.Sorted(maps.Keys(r.changedGroupIDs)) {
+		status, _ := r.agent.config.Host.GetStatus(groupID)
+		if report := r.describeGroup(&status); status.IsServing && report != r.sentGroups[groupID] {
+			r.sentGroups[groupID] = report
+			reports = append(reports, report)
+		}
+	}
+	r.changedGroupIDs = map[identity.GroupID]bool{}
+	return reports
+}
+
+func (r *reporter) describeGroup(status *replica.Status) controller.GroupReport {
+	bytesPerSecond, hasRate := r.rates[status.GroupID].getRate()
+	return controller.GroupReport{
+		Committed:      metadata.NewGroupReport(status.GroupID, status.CommittedConfiguration, status.IsSealed),
+		SizeBytes:      status.SizeBytes,
+		BytesPerSecond: bytesPerSecond,
+		HasRate:        hasRate,
+	}
+}

@@ -1,0 +1,64 @@
+package cluster_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core/control/controller"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/core/coretest"
+)
+
+func TestAbandonedSubmissionDoesNotUndoLaterOne(t *testing.T) {
+	const delay, initialRetention = 400 * time.Millisecond, 24 * time.Hour
+	for _, clientTimeout := range []time.Duration{delay / 2, delay * 3 / 2} { // during each message to the leader
+		c := coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: 3})
+		topic := c.CreateTopic("events", 1, metadata.TopicSettings{RetentionTime: initialRetention})
+		c.WaitUntilBalanced()
+		leader, follower := c.WaitForLeader(identity.ControllerGroupID), c.Nodes[1]
+		if follower == leader {
+			follower = c.Nodes[2]
+		}
+		c.Fabric.SetDelay(follower.HostName, leader.HostName, delay)
+		isAbandoned := false
+		follower.Agent.Submit(controller.Request{
+			AlterTopic: &controller.AlterTopic{ID: topic.ID, RetentionTime: new(time.Minute)}, IsAbandoned: func() bool { return isAbandoned },
+		}, func(*metadata.View, error) {})
+		c.Simulator.RunFor(clientTimeout)
+		isAbandoned = true
+
+		// The later request changes no row, so no version can fence the first.
+		_, err := coretest.Await(leader, func(done func(*metadata.View, error)) {
+			leader.Agent.Submit(controller.Request{AlterTopic: &controller.AlterTopic{ID: topic.ID, RetentionTime: new(initialRetention)}}, done)
+		})
+		require.NoError(t, err)
+		c.Simulator.RunFor(10 * time.Second)
+		topic, _ = c.GetView().GetTopic("events")
+		require.Equal(t, initialRetention, topic.Settings.RetentionTime, clientTimeout)
+	}
+}
+
+func TestMaintenanceThatIsAbandonedDuringItsCheckDoesNotStartAfterItsEnd(t *testing.T) {
+	c := coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: 3})
+	c.WaitUntilBalanced()
+	leader, isAbandoned := c.WaitForLeader(identity.ControllerGroupID), false
+	target, delayed := c.Nodes[(slices.Index(c.Nodes, leader)+1)%3], c.Nodes[(slices.Index(c.Nodes, leader)+2)%3]
+	c.Fabric.SetDelay(delayed.HostName, leader.HostName, 200*time.Millisecond) // the check waits for this node
+	leader.Agent.Submit(controller.Request{
+		StartMaintenance: &controller.StartMaintenance{NodeID: target.Agent.GetNodeID(), TTL: time.Hour}, IsAbandoned: func() bool { return isAbandoned },
+	}, func(*metadata.View, error) {})
+	c.Simulator.RunFor(50 * time.Millisecond)
+	isAbandoned = true
+
+	_, err := coretest.Await(leader, func(done func(*metadata.View, error)) {
+		leader.Agent.Submit(controller.Request{EndMaintenance: &controller.EndMaintenance{NodeID: target.Agent.GetNodeID()}}, done)
+	})
+	require.NoError(t, err)
+	c.Simulator.RunFor(10 * time.Second)
+	node, _ := c.GetView().GetNode(target.Agent.GetNodeID())
+	require.False(t, node.IsInMaintenance())
+}

@@ -1,0 +1,72 @@
+package cluster
+
+import (
+	"errors"
+
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
+)
+
+// maxChangesDivisor limits the stored deltas to a fraction of the size of the stored view.
+const maxChangesDivisor = 8
+
+// viewStorage stores a view as an older one plus the deltas since then, so that a
+// change rarely rewrites the rows of the whole cluster.
+type viewStorage struct {
+	agent *Agent
+	// baseVersion and baseBytes describe the older view. They are 0 if it is not known.
+	baseVersion uint64
+	baseBytes   int
+}
+
+// loadView also returns the history, so that nodes that restart together exchange only deltas.
+func (s *viewStorage) loadView() (*metadata.View, deltaHistory, error) {
+	store := s.agent.config.Store
+	encodedView, encodedDeltas := store.TakeView(), store.TakeViewChanges()
+	base, err := metadata.DecodeView(encodedView)
+	if err != nil {
+		return nil, deltaHistory{}, err
+	}
+	view, history := base, deltaHistory{}
+	for _, encoded := range encodedDeltas {
+		delta, err := metadata.DecodeDelta(encoded)
+		if err != nil {
+			return nil, deltaHistory{}, err
+		}
+		next, err := view.ApplyDelta(delta)
+		if errors.Is(err, metadata.ErrVersionGap) {
+			break // the deltas belong to an earlier base
+		} else if err != nil {
+			return nil, deltaHistory{}, err
+		}
+		view = next
+		history.append(delta, countRows(view))
+	}
+	switch clusterID := store.GetIdentity().ClusterID; {
+	case clusterID.IsForkOf(base.ClusterID):
+		return view.Fork(clusterID), deltaHistory{}, nil
+	case clusterID == base.ClusterID:
+		s.baseVersion, s.baseBytes = base.Version, len(encodedView)
+	}
+	return view, history, nil
+}
+
+// saveView makes the current view durable. Calls must not overlap.
+func (s *viewStorage) saveView(done func()) {
+	store, view := s.agent.config.Store, s.agent.GetView()
+	encodedDeltas, sizeBytes := s.agent.history.listNewest(view.Version-s.baseVersion), 0
+	for _, encoded := range encodedDeltas {
+		sizeBytes += len(encoded)
+	}
+	if sizeBytes > 0 && sizeBytes <= s.baseBytes/maxChangesDivisor {
+		store.SaveViewChanges(encodedDeltas, done)
+		return
+	}
+	var encodedView []byte
+	store.SaveView(func() []byte {
+		encodedView = view.Encode()
+		return encodedView
+	}, func() {
+		s.baseVersion, s.baseBytes = view.Version, len(encodedView)
+		done()
+	})
+}

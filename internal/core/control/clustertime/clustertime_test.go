@@ -1,0 +1,162 @@
+package clustertime
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/base/sched/schedtest"
+)
+
+const wrongOffset = 8 * 24 * time.Hour
+
+// fixture has clocks that exchange with the Tally of node 0. A node's ID is its index.
+type fixture struct {
+	simulator *schedtest.Simulator
+	cluster   Cluster
+	nodeIDs   []identity.NodeID
+	processes []*schedtest.Process
+	clocks    []*Clock
+	tally     *Tally
+}
+
+func newFixture(offsets ...time.Duration) *fixture {
+	f := &fixture{simulator: schedtest.NewSimulator(1), cluster: Cluster{AcceptsUnknownTime: true}}
+	for _, offset := range offsets {
+		f.addNode(offset)
+	}
+	f.tally = NewTally(f.clocks[0], func() []identity.NodeID { return f.nodeIDs })
+	return f
+}
+
+func (f *fixture) addNode(offset time.Duration) {
+	process := f.simulator.NewProcess()
+	process.SetClockOffset(offset)
+	clock := NewClock(Config{Local: process, Logger: slog.New(slog.DiscardHandler), GetCluster: func() Cluster { return f.cluster }})
+	f.nodeIDs, f.processes, f.clocks = append(f.nodeIDs, identity.NodeID(len(f.clocks))), append(f.processes, process), append(f.clocks, clock)
+	f.cluster.NodeCount++
+}
+
+// runRounds advances the time by CheckInterval per round, after which each of nodeIDs has an exchange.
+func (f *fixture) runRounds(roundCount int, nodeIDs ...identity.NodeID) {
+	for range roundCount {
+		f.simulator.RunFor(CheckInterval)
+		for _, clock := range f.clocks {
+			clock.Check()
+		}
+		for _, nodeID := range nodeIDs {
+			exchange := f.clocks[nodeID].StartExchange()
+			f.tally.AddReading(nodeID, exchange.WallUnixMillis)
+			f.clocks[nodeID].FinishExchange(exchange, new(f.tally.GetAgreement()))
+		}
+	}
+}
+
+func (f *fixture) requireCorrectTime(t require.TestingT, nodeIDs ...identity.NodeID) {
+	for _, nodeID := range nodeIDs {
+		require.WithinDuration(t, f.simulator.Now(), f.clocks[nodeID].GetAgreedTime(), 0, "node %d", nodeID)
+	}
+}
+
+func TestChangingMinorityNeverAffectsAgreedTime(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		f := newFixture(make([]time.Duration, rapid.IntRange(3, 8).Draw(t, "nodeCount"))...)
+		isWrong := map[identity.NodeID]bool{}
+		t.Repeat(map[string]func(*rapid.T){
+			"jump": func(t *rapid.T) {
+				nodeID := rapid.SampledFrom(f.nodeIDs).Draw(t, "nodeID")
+				offset := rapid.SampledFrom([]time.Duration{wrongOffset, -wrongOffset, time.Minute}).Draw(t, "offset")
+				if isWrong[nodeID] || 2*(len(isWrong)+1) >= len(f.nodeIDs) {
+					offset = 0
+					delete(isWrong, nodeID)
+				} else {
+					isWrong[nodeID] = true
+				}
+				if rapid.Bool().Draw(t, "affectsMonotonicClock") {
+					f.processes[nodeID].SetClockOffset(offset)
+				}
+				f.processes[nodeID].SetWallOffset(offset)
+			},
+			"exchange": func(t *rapid.T) { f.runRounds(1, rapid.SliceOf(rapid.SampledFrom(f.nodeIDs)).Draw(t, "nodeIDs")...) },
+			"": func(t *rapid.T) {
+				for _, nodeID := range f.nodeIDs {
+					if !f.clocks[nodeID].GetAgreedTime().IsZero() {
+						f.requireCorrectTime(t, nodeID)
+					}
+				}
+			},
+		})
+		f.runRounds(3, f.nodeIDs...)
+		f.requireCorrectTime(t, f.nodeIDs...)
+		for _, nodeID := range f.nodeIDs {
+			require.Equal(t, isWrong[nodeID], IsSkewed(f.clocks[nodeID].GetSkew()))
+		}
+	})
+}
+
+func TestClocksThatAreWrongInTurnFormNoMajority(t *testing.T) {
+	f := newFixture(0, wrongOffset, 0)
+	f.runRounds(3, 0, 1, 2)
+	f.processes[1].SetWallOffset(0)
+	f.processes[2].SetWallOffset(wrongOffset)
+	f.runRounds(3, 2, 0)
+	f.requireCorrectTime(t, 0)
+	require.Zero(t, f.clocks[2].GetAgreedTime())
+}
+
+func TestAgreedTimeLastsWithoutExchangesUntilClockJumps(t *testing.T) {
+	f := newFixture(0, wrongOffset, 0)
+	f.runRounds(3, 0, 1, 2)
+	f.runRounds(3600)
+	f.requireCorrectTime(t, 0, 1, 2)
+
+	clock := f.clocks[1]
+	f.processes[1].SetWallOffset(-wrongOffset)
+	require.Zero(t, clock.GetCommandTime())
+	f.cluster.AcceptsUnknownTime = false
+	require.WithinDuration(t, f.simulator.Now(), clock.GetCommandTime(), 0)
+	require.True(t, clock.Check())
+	for expected := minRetryDelay; expected < maxRetryDelay; expected *= 2 {
+		require.Equal(t, expected, clock.FinishExchange(clock.StartExchange(), &Agreement{}))
+	}
+	require.Zero(t, clock.FinishExchange(clock.StartExchange(), &Agreement{}))
+	require.False(t, clock.Check())
+}
+
+func TestTimeOfFounderEndsWhenSecondNodeJoins(t *testing.T) {
+	f := newFixture(-wrongOffset)
+	f.runRounds(1, 0)
+	require.WithinDuration(t, f.simulator.Now().Add(-wrongOffset), f.clocks[0].GetAgreedTime(), 0)
+	f.addNode(0)
+	require.Zero(t, f.clocks[0].GetAgreedTime())
+	f.runRounds(3, 0, 1)
+	require.Zero(t, f.tally.GetAgreement())
+	f.addNode(0)
+	f.runRounds(3, 0, 1, 2)
+	f.requireCorrectTime(t, 0, 1, 2)
+}
+
+func TestDelayedResponseIsNoSkewAndExpires(t *testing.T) {
+	f := newFixture(0, 0, 0)
+	f.runRounds(3, 0, 1)
+	for _, delay := range []time.Duration{maxRoundTrip + CheckInterval, maxRoundTrip} {
+		require.Zero(t, f.clocks[2].GetAgreedTime())
+		exchange, agreement := f.clocks[2].StartExchange(), f.tally.GetAgreement()
+		f.runRounds(int(delay/CheckInterval), 0, 1)
+		f.clocks[2].FinishExchange(exchange, &agreement)
+	}
+	f.requireCorrectTime(t, 2)
+}
+
+func TestNodesOfVersion1DoNotPreventAgreedTime(t *testing.T) {
+	f := newFixture(0, 0, 0)
+	f.tally.AddReading(1, 0)
+	f.tally.AddReading(2, 0)
+	f.runRounds(1, 0)
+	f.clocks[1].FinishExchange(f.clocks[1].StartExchange(), nil)
+	f.requireCorrectTime(t, 0, 1)
+}

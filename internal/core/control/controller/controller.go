@@ -1,0 +1,190 @@
+// Package controller makes the decisions of a cluster: it admits nodes, executes
+// requests, records what groups report, and proposes what placement plans.
+//
+// A Controller belongs to one term of the controller group's leader, and holds only
+// observations that its successor collects again. Safety does not depend on it: the
+// metadata state machine validates every operation when it applies it.
+//
+// All methods are called on the event loop, and all callbacks run there.
+package controller
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"maps"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/base/errcode"
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/base/sched"
+	"github.com/churnlog/churnlog/internal/core/control/clustertime"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/core/control/placement"
+	"github.com/churnlog/churnlog/internal/core/data/replica"
+	"github.com/churnlog/churnlog/internal/core/peer/fence"
+	"github.com/churnlog/churnlog/internal/core/peer/health"
+	"github.com/churnlog/churnlog/internal/core/peer/network"
+	"github.com/churnlog/churnlog/internal/core/peer/transport"
+	"github.com/churnlog/churnlog/internal/core/raft"
+)
+
+// quorumTimeout bounds a proposal and a confirmation of leadership.
+const quorumTimeout = 8 * time.Second
+
+var errTermEnded = fmt.Errorf("the controller leader's term has ended: %w", errcode.ErrNotLeader)
+
+// SoftState is what a node knows without the controller. It may be out of date.
+type SoftState interface {
+	GetAddresses(identity.NodeID) network.Addresses
+	IsLive(identity.NodeID) bool
+	GetLeader(identity.GroupID) replica.Leader
+}
+
+// Config holds the dependencies of a Controller.
+type Config struct {
+	Loop sched.Queue
+	// WorkQueue runs placement, whose cost grows with the cluster, off the loop.
+	WorkQueue sched.Queue
+	Logger    *slog.Logger
+	Transport *transport.Transport
+	Host      *replica.Host
+	Clock     *clustertime.Clock
+	SoftState SoftState
+	// NodeID is the local node, which leads the controller group in Term.
+	NodeID identity.NodeID
+	Term   raft.Term
+	Limits placement.Limits
+	// Verdicts are those of the previous leader, and OnVerdicts receives each change.
+	Verdicts   []health.Verdict
+	OnVerdicts func([]health.Verdict)
+}
+
+// Controller is the active controller of a cluster.
+type Controller struct {
+	config   Config
+	view     *metadata.View
+	isClosed bool
+	tickets  *fence.Table
+
+	// Invariant: members has exactly the nodes of view.
+	members map[identity.NodeID]*member
+	health  *health.Tracker
+	// Nodes after initialLastNodeID have joined in this term.
+	initialLastNodeID identity.NodeID
+	memberReview      *sched.Trigger
+	reviewTicker      sched.Timer
+	exitingNodes      exitingNodes
+	pollCount         uint64
+	clocks            *clustertime.Tally
+	// loads and unappliedReports have entries only for groups of view.
+	loads            map[identity.GroupID]placement.GroupLoad
+	unappliedReports map[identity.GroupID]metadata.ReportGroup
+
+	reportCommit       *sched.Trigger
+	isCommittingReport bool
+
+	isCreatingCoordinators bool
+	maintenanceExpiry      *sched.Trigger
+
+	planning   *sched.Trigger
+	isPlanning bool      // from the capture of the input until its plan is applied
+	needsPlan  bool      // the input has changed since its capture
+	nextPlanAt time.Time // the earliest start of the next plan
+}
+
+// Start returns a running Controller. view includes every command of earlier terms.
+func Start(config Config, view *metadata.View) *Controller {
+	c := &Controller{
+		config:            config,
+		tickets:           fence.NewTable(config.Term, ticketLifetime),
+		members:           map[identity.NodeID]*member{},
+		health:            health.NewTracker(config.Verdicts, config.Limits.DeadNodeTimeout, config.Loop.Now()),
+		exitingNodes:      exitingNodes{loop: config.Loop, transport: config.Transport},
+		initialLastNodeID: view.LastNodeID,
+		loads:             map[identity.GroupID]placement.GroupLoad{},
+		unappliedReports:  map[identity.GroupID]metadata.ReportGroup{},
+	}
+	c.clocks = clustertime.NewTally(config.Clock, c.listClockNodeIDs)
+	c.reportCommit = sched.NewTrigger(config.Loop, c.commitReports)
+	c.maintenanceExpiry = sched.NewTrigger(config.Loop, c.expireMaintenance)
+	c.planning = sched.NewTrigger(config.Loop, c.startPlan)
+	c.memberReview = sched.NewTrigger(config.Loop, c.reviewMembers)
+	c.reviewTicker = sched.RepeatAligned(config.Loop, memberReviewInterval, c.memberReview.Schedule)
+	config.Logger.Info("became the controller leader", "term", config.Term, "view_version", view.Version)
+	c.HandleViewChange(view, nil)
+	return c
+}
+
+// GetTerm returns the term to which c belongs.
+func (c *Controller) GetTerm() raft.Term { return c.config.Term }
+
+// Close ends the term. Operations that are in progress still call their callbacks.
+func (c *Controller) Close() {
+	c.isClosed = true
+	c.reportCommit.Stop()
+	c.maintenanceExpiry.Stop()
+	c.planning.Stop()
+	c.memberReview.Stop()
+	c.reviewTicker.Stop()
+	for node := range c.view.Nodes() {
+		c.releaseLink(c.members[node.ID])
+	}
+}
+
+// HandleViewChange receives each newer view, with the delta from the last one or nil.
+func (c *Controller) HandleViewChange(view *metadata.View, delta *metadata.Delta) {
+	c.exitingNodes.recordRetirements(c.view, delta)
+	c.view = view
+	c.updateMembers(delta)
+	if delta == nil || len(delta.Nodes) > 0 || len(delta.DeletedNodes) > 0 {
+		c.maintenanceExpiry.Schedule()
+	}
+	if delta == nil || len(delta.DeletedGroups) > 0 {
+		maps.DeleteFunc(c.loads, func(groupID identity.GroupID, _ placement.GroupLoad) bool {
+			_, exists := view.GetGroup(groupID)
+			return !exists
+		})
+	}
+	maps.DeleteFunc(c.unappliedReports, func(_ identity.GroupID, report metadata.ReportGroup) bool {
+		return !view.NeedsReport(report)
+	})
+	c.requestPlan()
+}
+
+// ConfirmLeadership calls done with nil once the local view includes every command
+// that was committed before the call.
+func (c *Controller) ConfirmLeadership(done func(error)) {
+	c.runConfirmed(done, func() { done(nil) })
+}
+
+// runConfirmed calls either fail or, after a confirmation of leadership, proceed.
+func (c *Controller) runConfirmed(fail func(error), proceed func()) {
+	reads := []replica.Read{{GroupID: identity.ControllerGroupID}}
+	c.config.Host.ConfirmReads(reads, quorumTimeout, func() {
+		switch {
+		case reads[0].Err != nil:
+			fail(fmt.Errorf("confirm the controller leader: %w", reads[0].Err))
+		case c.isClosed:
+			fail(errTermEnded)
+		default:
+			proceed()
+		}
+	})
+}
+
+func (c *Controller) proposeOperation(operation metadata.Operation, done func(error)) {
+	c.proposeCommand(c.view.NewCommand(operation), done)
+}
+
+// proposeCommand calls done with the failure to commit, or else the first refusal.
+func (c *Controller) proposeCommand(command metadata.Command, done func(error)) {
+	if c.isClosed {
+		done(errTermEnded)
+		return
+	}
+	proposal := &replica.Proposal{GroupID: identity.ControllerGroupID, Command: command.Encode()}
+	c.config.Host.Propose([]*replica.Proposal{proposal}, quorumTimeout, func() {
+		done(cmp.Or(proposal.Err, proposal.Result.Err))
+	})
+}

@@ -1,0 +1,104 @@
+package controller
+
+import (
+	"maps"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/core/control/placement"
+)
+
+const (
+	// A plan is followed by a pause of planPauseFactor times its duration, and at least
+	// minPlanPause, so planning uses at most a fifth of one core.
+	planPauseFactor = 4
+	minPlanPause    = 2 * time.Millisecond
+	// downtimePlanInterval is the resolution of the timeouts of unreachable nodes.
+	downtimePlanInterval = 500 * time.Millisecond
+	// loadPlanDelay is how long changes of load and disk usage wait for a plan.
+	loadPlanDelay = 5 * time.Second
+)
+
+// requestPlan plans as soon as the pacing allows. Without events, and while all nodes
+// are live, no plan is computed.
+func (c *Controller) requestPlan() {
+	c.needsPlan = true
+	c.planning.Schedule()
+}
+
+func (c *Controller) startPlan() {
+	if c.isPlanning {
+		c.needsPlan = true
+		return
+	}
+	if pause := c.nextPlanAt.Sub(c.config.Loop.Now()); pause > 0 {
+		c.planning.ScheduleAfter(pause)
+		return
+	}
+	c.isPlanning, c.needsPlan = true, false
+	input, addressChanges := c.capturePlacementInput(), c.listAddressChanges()
+	c.config.WorkQueue.Post(func() {
+		startedAt := c.config.WorkQueue.Now()
+		command := input.View.NewCommand(append(addressChanges, placement.PlanChanges(input).Operations...)...)
+		pause := max(planPauseFactor*c.config.WorkQueue.Now().Sub(startedAt), minPlanPause)
+		c.config.Loop.Post(func() {
+			c.nextPlanAt = c.config.Loop.Now().Add(pause)
+			c.executePlan(command)
+		})
+	})
+}
+
+func (c *Controller) executePlan(command metadata.Command) {
+	if len(command.Operations) == 0 {
+		c.finishPlan()
+		return
+	}
+	c.proposeCommand(command, func(err error) {
+		c.config.Logger.Debug("proposed a plan", "operation_count", len(command.Operations), "error", err)
+		if c.view.Version == command.BaseVersion {
+			c.nextPlanAt = c.config.Loop.Now().Add(proposalRetryDelay)
+		}
+		c.needsPlan = true
+		c.finishPlan()
+	})
+}
+
+func (c *Controller) finishPlan() {
+	c.isPlanning = false
+	if c.needsPlan {
+		c.planning.Schedule()
+		return
+	}
+	for _, m := range c.members {
+		if !m.isLive || !m.health.IsInService() {
+			c.planning.ScheduleAfter(downtimePlanInterval)
+			return
+		}
+	}
+}
+
+// capturePlacementInput returns a copy of the observations, which any goroutine may read.
+func (c *Controller) capturePlacementInput() placement.Input {
+	nodes := make(map[identity.NodeID]placement.NodeStatus, len(c.members))
+	for nodeID, m := range c.members {
+		nodes[nodeID] = placement.NodeStatus{
+			IsLive:            m.isLive && m.health.IsInService() || c.isReplacementConnecting(nodeID),
+			Health:            m.getHealth(),
+			Downtime:          max(c.getDowntime(nodeID), c.health.GetAssessment(nodeID).Downtime),
+			DiskUsedBytes:     m.disk.UsedBytes,
+			DiskCapacityBytes: m.disk.TotalBytes,
+		}
+	}
+	loads := maps.Clone(c.loads)
+	return placement.Input{
+		View:          c.view,
+		Limits:        c.config.Limits,
+		GetNodeStatus: func(nodeID identity.NodeID) placement.NodeStatus { return nodes[nodeID] },
+		GetGroupLoad: func(groupID identity.GroupID) placement.GroupLoad {
+			load, isKnown := loads[groupID]
+			load.IsUnknown = !isKnown
+			return load
+		},
+	}
+}

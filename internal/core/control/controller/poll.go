@@ -1,0 +1,216 @@
+package controller
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/base/codec"
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core/control/clustertime"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/core/control/placement"
+	"github.com/churnlog/churnlog/internal/core/data/replica"
+	"github.com/churnlog/churnlog/internal/core/peer/health"
+	"github.com/churnlog/churnlog/internal/core/peer/transport"
+	"github.com/churnlog/churnlog/internal/core/raft"
+)
+
+const (
+	// pollTimeout allows for a link with seconds of delay. The poll of a silent node
+	// fails sooner, with its link.
+	pollTimeout = 8 * time.Second
+	// Each further round also dials maxPollDialCount of the nodes that have not answered. If
+	// more are missing, it first gives them treeRepairTime to find new sources.
+	pollDialTimeout   = 2 * time.Second
+	maxPollDialCount  = 4
+	maxPollRoundCount = 3
+	treeRepairTime    = 200 * time.Millisecond
+)
+
+// PollMethod asks a node, and those below it in the tree of sources, for the groups of
+// which they are the serving leaders.
+var PollMethod = transport.Method[Poll, []NodeHealth]{Name: "cluster.poll"}
+
+// Poll is the request of PollMethod.
+type Poll struct {
+	ID      PollID        `cbor:"1,keyasint"`
+	Timeout time.Duration `cbor:"2,keyasint"`
+}
+
+// PollID is unique in a cluster.
+type PollID struct {
+	Term  raft.Term `cbor:"1,keyasint"`
+	Count uint64    `cbor:"2,keyasint"`
+}
+
+// IsAfter reports whether id belongs to a later term than other, or to a later poll of its term.
+func (id PollID) IsAfter(other PollID) bool {
+	return cmp.Or(cmp.Compare(id.Term, other.Term), cmp.Compare(id.Count, other.Count)) > 0
+}
+
+// Forward sends p to nodeIDs and calls done with the answers, early enough for the
+// caller to respond within p.Timeout.
+func (p Poll) Forward(t *transport.Transport, nodeIDs []identity.NodeID, done func([]NodeHealth)) {
+	p.Timeout -= p.Timeout / 16
+	PollMethod.CallAll(t, nodeIDs, p, p.Timeout, func(responses map[identity.NodeID][]NodeHealth) {
+		var answers []NodeHealth
+		for _, nodeID := range nodeIDs {
+			answers = append(answers, responses[nodeID]...)
+		}
+		done(answers)
+	})
+}
+
+// NodeHealth is one node's answer to a Poll.
+type NodeHealth struct {
+	NodeID identity.NodeID `cbor:"1,keyasint"`
+	// EncodedGroups is a list of GroupHealth, which no event loop has to decode.
+	EncodedGroups []byte             `cbor:"2,keyasint"`
+	Clock         clustertime.Health `cbor:"20,keyasint"`
+}
+
+// NewNodeHealth returns the answer of a node that leads groups.
+func NewNodeHealth(nodeID identity.NodeID, groups []GroupHealth, clock clustertime.Health) NodeHealth {
+	return NodeHealth{NodeID: nodeID, EncodedGroups: codec.Marshal(groups), Clock: clock}
+}
+
+// GroupHealth is a leader's description of its group at the time of a poll.
+type GroupHealth struct {
+	GroupID           identity.GroupID `cbor:"1,keyasint"`
+	Term              raft.Term        `cbor:"2,keyasint"`
+	HealthyVoterCount int              `cbor:"3,keyasint"`
+	// IsPreferredLeaderDegraded means that the group is balanced without its preferred leader.
+	IsPreferredLeaderDegraded bool `cbor:"4,keyasint,omitempty"`
+	// IsOutOfSpace means that the leader refuses commands with replica.ErrDiskFull.
+	IsOutOfSpace bool `cbor:"5,keyasint,omitempty"`
+	// Warning is that of a statemachine.Warner.
+	Warning string `cbor:"50,keyasint,omitempty"`
+}
+
+// pollResponses has an entry for each node that answered.
+type pollResponses map[identity.NodeID]NodeHealth
+
+// CollectStatus calls done with a status that rests only on what nodes have answered
+// after the call. A node that failed just before is therefore never counted as live,
+// even if no failure detector has noticed yet.
+func (c *Controller) CollectStatus(done func(Status, error)) {
+	fail := func(err error) { done(Status{}, err) }
+	c.pollNodes(func(responses pollResponses) {
+		c.runConfirmed(fail, func() { c.summarizePoll(responses, done) })
+	})
+}
+
+// pollRun repeats a poll until every live node has answered or has failed a direct call.
+type pollRun struct {
+	controller *Controller
+	responses  pollResponses
+	hasFailed  map[identity.NodeID]bool
+	roundCount int
+	done       func(pollResponses)
+}
+
+func (c *Controller) pollNodes(done func(pollResponses)) {
+	run := &pollRun{controller: c, responses: pollResponses{}, hasFailed: map[identity.NodeID]bool{}, done: done}
+	run.startRound(nil, pollTimeout)
+}
+
+func (r *pollRun) startRound(dialedIDs []identity.NodeID, timeout time.Duration) {
+	c := r.controller
+	c.pollCount++
+	r.roundCount++
+	nodeIDs := c.selectMembers(func(m *member) bool { return c.isLinked(m) && r.waitsFor(m) || slices.Contains(dialedIDs, m.id) })
+	poll := Poll{ID: PollID{Term: c.config.Term, Count: c.pollCount}, Timeout: timeout}
+	poll.Forward(c.config.Transport, nodeIDs, func(answers []NodeHealth) {
+		for _, answer := range answers {
+			r.responses[answer.NodeID] = answer
+		}
+		for _, nodeID := range nodeIDs {
+			if !r.hasAnswered(nodeID) {
+				r.hasFailed[nodeID] = true
+				c.revokeLease(nodeID)
+			}
+		}
+		r.finishRound()
+	})
+}
+
+// waitsFor excludes the nodes for which a call would take seconds, or would need a dial that is likely to fail.
+func (r *pollRun) waitsFor(m *member) bool {
+	c := r.controller
+	isSlow := m.health.MayBeDelayed() || m.health == health.Disconnected && !c.isLinked(m)
+	return !r.hasFailed[m.id] && (!isSlow || m.id == c.config.NodeID)
+}
+
+func (r *pollRun) hasAnswered(nodeID identity.NodeID) bool { return r.responses[nodeID].NodeID != 0 }
+
+func (r *pollRun) finishRound() {
+	c := r.controller
+	missingIDs := c.selectMembers(func(m *member) bool { return m.isLive && !r.hasAnswered(m.id) && r.waitsFor(m) })
+	switch {
+	case len(missingIDs) == 0 || r.roundCount == maxPollRoundCount || c.isClosed:
+		r.done(r.responses)
+	case len(missingIDs) <= maxPollDialCount:
+		r.startRound(missingIDs, pollDialTimeout)
+	default:
+		c.config.Loop.PostAfter(treeRepairTime, func() { r.startRound(missingIDs[:maxPollDialCount], pollDialTimeout) })
+	}
+}
+
+func (c *Controller) summarizePoll(responses pollResponses, done func(Status, error)) {
+	input, s := c.capturePlacementInput(), newSurvey(c.view, c.config.SoftState)
+	for nodeID, node := range s.nodes {
+		_, hasAnswered := responses[nodeID]
+		m := c.members[nodeID]
+		node.isConfirmed = hasAnswered && m.isLive
+		node.IsLive = m.isLive || c.isAwaitingContact(nodeID)
+		node.health, node.healthReason = m.getHealth(), c.explainHealth(nodeID)
+		node.Clock = responses[nodeID].Clock
+		node.DiskUsedBytes, node.DiskTotalBytes = m.disk.UsedBytes, m.disk.TotalBytes
+	}
+	c.config.WorkQueue.Post(func() {
+		for nodeID, answer := range responses {
+			groups, _ := codec.Unmarshal[[]GroupHealth](answer.EncodedGroups) // a malformed answer claims no group
+			for _, group := range groups {
+				s.recordLeader(nodeID, group)
+			}
+		}
+		for group := range input.View.Groups() {
+			if input.GetGroupLoad(group.ID).IsUnknown {
+				s.addGroup(&s.unreported, group)
+			}
+		}
+		plan := placement.PlanChanges(input)
+		status := s.summarize(plan)
+		status.ControllerLeader = s.nodes[c.config.NodeID].Name
+		c.config.Loop.Post(func() {
+			if !plan.IsEmpty() {
+				c.requestPlan() // the caller may be waiting for it
+			}
+			done(status, nil)
+		})
+	})
+}
+
+// EstimateStatus describes a cluster from one node's knowledge, after cause has
+// prevented an answer from the controller leader. getLocalStatus is replica.Host.GetStatus.
+func EstimateStatus(view *metadata.View, soft SoftState, getLocalStatus func(identity.GroupID) (replica.Status, bool), cause error) Status {
+	s := newSurvey(view, soft)
+	for nodeID, node := range s.nodes {
+		node.IsLive = soft.IsLive(nodeID)
+		node.isConfirmed = node.IsLive
+	}
+	for group := range view.Groups() {
+		if leader := soft.GetLeader(group.ID); group.ID != identity.ControllerGroupID {
+			local, _ := getLocalStatus(group.ID)
+			s.recordLeader(leader.NodeID, GroupHealth{
+				GroupID: group.ID, Term: leader.Term, HealthyVoterCount: len(group.Voters), IsOutOfSpace: local.IsOutOfSpace,
+			})
+		}
+	}
+	controllerGroup, _ := view.GetGroup(identity.ControllerGroupID)
+	status := s.summarize(placement.Plan{InternalReplicaCount: view.GetTargetReplicaCount(controllerGroup)})
+	status.Blockers = append(status.Blockers, fmt.Sprintf("this status may be out of date, because no controller leader answered: %v", cause))
+	return status
+}

@@ -1,0 +1,128 @@
+package controller
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core/control/clustertime"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/core/peer/health"
+)
+
+const (
+	// maxReportsPerCommand bounds the time for which one command occupies the loop.
+	maxReportsPerCommand = 512
+	// The report of a move waits reportDelayPerMove for each move that has none yet.
+	reportDelayPerMove = 5 * time.Millisecond
+	maxReportDelay     = 250 * time.Millisecond
+	// verificationDelay lets the reports of nodes that return together share a review.
+	verificationDelay = 50 * time.Millisecond
+	// proposalRetryDelay follows a proposal that failed or changed nothing.
+	proposalRetryDelay = 100 * time.Millisecond
+)
+
+// Report is what a node tells the controller leader without being asked.
+type Report struct {
+	// IsComplete means that Groups has all groups that the node leads, not only changes.
+	IsComplete  bool               `cbor:"1,keyasint"`
+	Groups      []GroupReport      `cbor:"2,keyasint"`
+	Disk        DiskUsage          `cbor:"3,keyasint"`
+	Observation health.Observation `cbor:"4,keyasint"`
+	// WallUnixMillis is a reading of the node's own wall clock.
+	WallUnixMillis int64 `cbor:"20,keyasint,omitempty"`
+}
+
+// ReportResponse is the controller leader's answer to a Report.
+type ReportResponse struct {
+	// Time is nil only from a node that supports no cluster version above 1.
+	Time *clustertime.Agreement `cbor:"20,keyasint"`
+}
+
+// DiskUsage describes the file system of a node's data directory.
+type DiskUsage struct {
+	UsedBytes  int64 `cbor:"1,keyasint"`
+	TotalBytes int64 `cbor:"2,keyasint"`
+}
+
+// GroupReport is the state of one group according to its leader.
+type GroupReport struct {
+	Committed metadata.ReportGroup `cbor:"1,keyasint"`
+	SizeBytes int64                `cbor:"2,keyasint"`
+	// BytesPerSecond is the append rate, if the replica is old enough for HasRate.
+	BytesPerSecond int64 `cbor:"3,keyasint"`
+	HasRate        bool  `cbor:"4,keyasint"`
+}
+
+// HandleReport records a report, and proposes its committed facts until the metadata
+// reflects them or the term ends.
+func (c *Controller) HandleReport(from identity.NodeID, report Report) ReportResponse {
+	sender := c.members[from]
+	if sender == nil {
+		return ReportResponse{Time: &clustertime.Agreement{}}
+	}
+	sender.disk, sender.reportedAt = report.Disk, c.config.Loop.Now()
+	c.updateLiveness(sender)
+	if c.health.RecordObservation(from, report.Observation, sender.reportedAt); sender.health == health.Unverified {
+		c.memberReview.ScheduleAfter(verificationDelay)
+	}
+	for _, group := range report.Groups {
+		if _, exists := c.view.GetGroup(group.Committed.GroupID); exists {
+			c.recordGroupReport(group)
+		}
+	}
+	if report.IsComplete {
+		c.requestPlan()
+	} else {
+		c.planning.ScheduleAfter(loadPlanDelay)
+	}
+	c.clocks.AddReading(from, report.WallUnixMillis)
+	return ReportResponse{Time: new(c.clocks.GetAgreement())}
+}
+
+func (c *Controller) recordGroupReport(report GroupReport) {
+	groupID := report.Committed.GroupID
+	load := c.loads[groupID]
+	load.SizeBytes = report.SizeBytes
+	if report.HasRate {
+		load.BytesPerSecond = float64(report.BytesPerSecond)
+	}
+	c.loads[groupID] = load
+
+	// A seal is final, so the late report of an earlier leader must not displace it.
+	if c.view.NeedsReport(report.Committed) && !c.unappliedReports[groupID].IsSealed {
+		c.unappliedReports[groupID] = report.Committed
+		c.reportCommit.ScheduleAfter(c.getReportDelay(report.Committed))
+	}
+}
+
+// getReportDelay lets the report of a move wait for those of the other open moves. Each
+// command makes the affected nodes store their views and reconcile all their replicas.
+func (c *Controller) getReportDelay(report metadata.ReportGroup) time.Duration {
+	if report.MoveVersion == 0 || report.IsSealed {
+		return 0
+	}
+	return min(time.Duration(c.view.CountMoves()-len(c.unappliedReports))*reportDelayPerMove, maxReportDelay)
+}
+
+// commitReports keeps one command in flight, so batches grow with the report rate.
+func (c *Controller) commitReports() {
+	if c.isCommittingReport || len(c.unappliedReports) == 0 {
+		return
+	}
+	groupIDs := slices.Sorted(maps.Keys(c.unappliedReports))
+	operations := make([]metadata.Operation, min(len(groupIDs), maxReportsPerCommand))
+	for index := range operations {
+		operations[index].ReportGroup = new(c.unappliedReports[groupIDs[index]])
+	}
+	c.isCommittingReport = true
+	c.proposeCommand(c.view.NewCommand(operations...), func(err error) {
+		c.isCommittingReport = false
+		if err != nil {
+			c.reportCommit.ScheduleAfter(proposalRetryDelay)
+		} else {
+			c.reportCommit.Schedule()
+		}
+	})
+}

@@ -1,0 +1,129 @@
+package controller
+
+import (
+	"fmt"
+
+	"github.com/churnlog/churnlog/internal/base/errcode"
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/core/peer/fence"
+)
+
+// Request is one change that a client or an operator asks for. Exactly one pointer
+// is set. Every request is idempotent, so a caller retries after an unknown outcome.
+type Request struct {
+	CreateTopic *CreateTopic `cbor:"1,keyasint,omitempty"`
+	AlterTopic  *AlterTopic  `cbor:"2,keyasint,omitempty"`
+	DeleteTopic *DeleteTopic `cbor:"3,keyasint,omitempty"`
+	DrainNode   *DrainNode   `cbor:"4,keyasint,omitempty"`
+	UndrainNode *UndrainNode `cbor:"5,keyasint,omitempty"`
+	RemoveNode  *RemoveNode  `cbor:"6,keyasint,omitempty"`
+
+	CreateUser         *metadata.CreateUser `cbor:"18,keyasint,omitempty"`
+	DeleteUser         *metadata.DeleteUser `cbor:"19,keyasint,omitempty"`
+	CreateCoordinators *CreateCoordinators  `cbor:"13,keyasint,omitempty"`
+
+	StartMaintenance   *StartMaintenance            `cbor:"24,keyasint,omitempty"`
+	EndMaintenance     *EndMaintenance              `cbor:"25,keyasint,omitempty"`
+	ChangeSettings     *metadata.ChangeSettings     `cbor:"26,keyasint,omitempty"`
+	SetPreferredLeader *metadata.SetPreferredLeader `cbor:"27,keyasint,omitempty"`
+	ActivateVersion    *metadata.ActivateVersion    `cbor:"36,keyasint,omitempty"`
+	CommitLineage      *metadata.CommitLineage      `cbor:"44,keyasint,omitempty"`
+	Recover            *Recover                     `cbor:"32,keyasint,omitempty"`
+
+	// Ticket is set by the node that submits the request.
+	Ticket fence.Ticket `cbor:"50,keyasint,omitzero"`
+	// IsAbandoned, unless nil, reports whether the client has stopped waiting. It stays on that node.
+	IsAbandoned func() bool `cbor:"-" json:"-"`
+}
+
+// CreateTopic adds a topic. The topic is usable once none of its groups IsCreating.
+type CreateTopic struct {
+	// ID is a random token of the caller and becomes the topic's ID. A retry with
+	// the same ID succeeds where another caller gets metadata.ErrTopicExists.
+	ID             identity.Token `cbor:"1,keyasint"`
+	Name           string         `cbor:"2,keyasint"`
+	PartitionCount int            `cbor:"3,keyasint"`
+	// Settings selects the default with a zero ReplicaCount or MaxBatchBytes.
+	Settings metadata.TopicSettings `cbor:"4,keyasint"`
+	// ValidateOnly returns the outcome without creating the topic.
+	ValidateOnly bool `cbor:"5,keyasint,omitempty"`
+}
+
+// AlterTopic changes the properties whose fields are not nil. The caller omits Placements.
+type AlterTopic = metadata.AlterTopic
+
+// DeleteTopic marks a topic IsDeleting. The topic leaves the view, and its name is
+// released, after each of its groups has committed its final entry.
+type DeleteTopic = metadata.DeleteTopic
+
+// DrainNode moves every leader and replica off a node, which stays a member.
+type DrainNode struct {
+	NodeID identity.NodeID `cbor:"1,keyasint"`
+}
+
+// UndrainNode cancels DrainNode.
+type UndrainNode struct {
+	NodeID identity.NodeID `cbor:"1,keyasint"`
+}
+
+// RemoveNode drains a node and then retires it. It succeeds for a retired node.
+type RemoveNode struct {
+	NodeID identity.NodeID `cbor:"1,keyasint"`
+	// ChecksNodeCount refuses, with metadata.ErrTooFewNodes, a live node whose replicas would
+	// have no node to move to. Two such removals could wait for each other forever.
+	ChecksNodeCount bool `cbor:"2,keyasint,omitempty"`
+}
+
+// Submit calls done once request is committed and applied, or has failed.
+func (c *Controller) Submit(request Request, done func(error)) {
+	switch err := c.tickets.RedeemTicket(request.Ticket, c.config.Loop.Now()); {
+	case err != nil:
+		done(err)
+	case request.CreateTopic != nil:
+		// A refusal is computed from the view, without a proposal, so the view must be current.
+		c.runConfirmed(done, func() { c.createTopic(request.CreateTopic, done) })
+	case request.AlterTopic != nil:
+		c.runConfirmed(done, func() { c.alterTopic(*request.AlterTopic, done) })
+	case request.DeleteTopic != nil:
+		c.proposeOperation(metadata.Operation{DeleteTopic: request.DeleteTopic}, done)
+	case request.Recover != nil:
+		c.recoverGroups(request.Recover, done)
+	case request.CreateCoordinators != nil:
+		c.createCoordinators(request.CreateCoordinators, done)
+	case request.DrainNode != nil:
+		c.setNodeState(request.DrainNode.NodeID, metadata.NodeDraining, done)
+	case request.UndrainNode != nil:
+		c.setNodeState(request.UndrainNode.NodeID, metadata.NodeActive, done)
+	case request.RemoveNode != nil:
+		c.removeNode(*request.RemoveNode, done)
+	case request.StartMaintenance != nil:
+		scope, _ := request.GetScope()
+		ticket := c.ReserveTicket(scope)
+		c.runConfirmed(done, func() { c.startMaintenance(*request.StartMaintenance, ticket, done) })
+	case request.EndMaintenance != nil:
+		c.endMaintenance(request.EndMaintenance.NodeID, done)
+	case request.ChangeSettings != nil || request.SetPreferredLeader != nil:
+		c.proposeOperation(metadata.Operation{ChangeSettings: request.ChangeSettings, SetPreferredLeader: request.SetPreferredLeader}, done)
+	case request.CreateUser != nil || request.DeleteUser != nil:
+		c.proposeOperation(metadata.Operation{CreateUser: request.CreateUser, DeleteUser: request.DeleteUser}, done)
+	case request.CommitLineage != nil:
+		c.proposeOperation(metadata.Operation{CommitLineage: request.CommitLineage}, done)
+	case request.ActivateVersion != nil:
+		c.proposeOperation(metadata.Operation{ActivateVersion: request.ActivateVersion}, done)
+	default:
+		done(fmt.Errorf("%w: controller request has no known field", errcode.ErrInvalidArgument))
+	}
+}
+
+func (c *Controller) setNodeState(nodeID identity.NodeID, state metadata.NodeState, done func(error)) {
+	c.proposeOperation(metadata.Operation{SetNodeState: &metadata.SetNodeState{NodeID: nodeID, State: state}}, done)
+}
+
+func (c *Controller) removeNode(request RemoveNode, done func(error)) {
+	m := c.members[request.NodeID]
+	mayBeLive := m != nil && (m.isLive || c.isAwaitingContact(request.NodeID))
+	c.proposeOperation(metadata.Operation{SetNodeState: &metadata.SetNodeState{
+		NodeID: request.NodeID, State: metadata.NodeRemoving, ChecksNodeCount: request.ChecksNodeCount && mayBeLive,
+	}}, done)
+}

@@ -1,0 +1,55 @@
+package controller
+
+import (
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/core/control/placement"
+)
+
+func (c *Controller) createTopic(request *CreateTopic, done func(error)) {
+	view := c.view
+	if topic, exists := view.GetTopicByID(request.ID); exists && topic.Name == request.Name {
+		done(nil)
+		return
+	}
+	settings := view.ApplyDefaults(request.Settings)
+	if err := view.ValidateNewTopic(request.Name, request.PartitionCount, settings); err != nil {
+		done(err)
+		return
+	}
+	c.placeGroups(request.PartitionCount, settings.ReplicaCount, func(placements [][]identity.NodeID, err error) {
+		if err != nil || request.ValidateOnly {
+			done(err)
+			return
+		}
+		creation := &metadata.CreateTopic{ID: request.ID, Name: request.Name, Settings: settings, Placements: placements}
+		c.proposeCommand(view.NewCommand(metadata.Operation{CreateTopic: creation}), done)
+	})
+}
+
+func (c *Controller) alterTopic(alteration AlterTopic, done func(error)) {
+	view := c.view
+	proposeAlteration := func(placements [][]identity.NodeID, err error) {
+		if err != nil {
+			done(err)
+			return
+		}
+		alteration.Placements = placements
+		c.proposeCommand(view.NewCommand(metadata.Operation{AlterTopic: &alteration}), done)
+	}
+	settings, addedCount, err := view.ValidateAlteration(&alteration)
+	if err != nil || addedCount == 0 {
+		proposeAlteration(nil, err)
+		return
+	}
+	c.placeGroups(addedCount, settings.ReplicaCount, proposeAlteration)
+}
+
+// placeGroups chooses the nodes of new groups off the loop, and calls done on the loop.
+func (c *Controller) placeGroups(groupCount, replicaCount int, done func([][]identity.NodeID, error)) {
+	input := c.capturePlacementInput()
+	c.config.WorkQueue.Post(func() {
+		placements, err := placement.PlaceGroups(input, groupCount, replicaCount)
+		c.config.Loop.Post(func() { done(placements, err) })
+	})
+}

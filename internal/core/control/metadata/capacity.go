@@ -1,0 +1,34 @@
+package metadata
+
+import (
+	"fmt"
+
+	"github.com/dustin/go-humanize/english"
+
+	"github.com/churnlog/churnlog/internal/base/errcode"
+)
+
+// ErrTooFewNodes marks a node whose replicas would have no other node to move to.
+var ErrTooFewNodes = errcode.New("too_few_nodes", "too few nodes")
+
+// CheckNodeCountWithout returns an error that wraps ErrTooFewNodes if node is needed to
+// give each replica of some partition an active node of its own.
+func (v *View) CheckNodeCountWithout(node Node) error {
+	otherCount := v.activeNodeCount
+	if node.State == NodeActive {
+		otherCount--
+	} else if v.CountReplicas(node.ID) == 0 {
+		return nil
+	}
+	var largest Topic
+	for topic := range v.Topics() {
+		if !topic.IsInternal() && !topic.IsDeleting && topic.Settings.ReplicaCount > largest.Settings.ReplicaCount {
+			largest = topic
+		}
+	}
+	if missingCount := largest.Settings.ReplicaCount - otherCount; missingCount > 0 {
+		return fmt.Errorf("%w: topic %q has %d replicas, so the cluster needs %s", ErrTooFewNodes,
+			largest.Name, largest.Settings.ReplicaCount, english.Plural(missingCount, "more active node", ""))
+	}
+	return nil
+}

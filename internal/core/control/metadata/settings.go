@@ -1,0 +1,81 @@
+package metadata
+
+import (
+	"fmt"
+
+	"github.com/churnlog/churnlog/internal/base/errcode"
+)
+
+// The bounds of Settings.
+const (
+	// minTransferBytesPerSecond refuses a rate from which the unit was omitted.
+	minTransferBytesPerSecond = 1000
+	maxTransferConcurrency    = 64
+	// maxDiskLimitPercent is below the usage at which a node stops writing records.
+	maxDiskLimitPercent = 97
+)
+
+// ErrInvalidSetting marks a value outside the bounds of a cluster setting.
+var ErrInvalidSetting = errcode.New("invalid_setting", "invalid setting")
+
+// Settings apply to the whole cluster.
+type Settings struct {
+	// IsRebalancing allows the moves and leader changes that only improve the balance.
+	IsRebalancing bool `cbor:"1,keyasint"`
+	// TransferBytesPerSecond limits the copies that each node receives. Zero is unlimited.
+	TransferBytesPerSecond int64 `cbor:"2,keyasint"`
+	// TransferConcurrency is the number of replicas that each node copies at a time.
+	TransferConcurrency int `cbor:"3,keyasint"`
+	// DiskLimitPercent is the disk usage at which a node counts as full.
+	DiskLimitPercent int `cbor:"4,keyasint"`
+	// Version is the View.Version that last changed the settings, or 0.
+	Version uint64 `cbor:"5,keyasint"`
+}
+
+// DefaultSettings returns the settings of a new cluster.
+func DefaultSettings() Settings {
+	return Settings{IsRebalancing: true, TransferConcurrency: 4, DiskLimitPercent: 95}
+}
+
+// ChangeSettings changes the settings whose fields are not nil.
+type ChangeSettings struct {
+	IsRebalancing          *bool  `cbor:"1,keyasint,omitempty"`
+	TransferBytesPerSecond *int64 `cbor:"2,keyasint,omitempty"`
+	TransferConcurrency    *int   `cbor:"3,keyasint,omitempty"`
+	DiskLimitPercent       *int   `cbor:"4,keyasint,omitempty"`
+}
+
+// Validate returns an error that wraps ErrInvalidSetting, or nil.
+func (o *ChangeSettings) Validate() error {
+	switch s := o.mergeInto(DefaultSettings()); {
+	case s.TransferBytesPerSecond != 0 && s.TransferBytesPerSecond < minTransferBytesPerSecond:
+		return fmt.Errorf("%w: transfer rate of %d bytes per second: expected at least %d, or 0 for unlimited",
+			ErrInvalidSetting, s.TransferBytesPerSecond, minTransferBytesPerSecond)
+	case s.TransferConcurrency < 1 || s.TransferConcurrency > maxTransferConcurrency:
+		return fmt.Errorf("%w: transfer concurrency %d: expected 1 to %d", ErrInvalidSetting, s.TransferConcurrency, maxTransferConcurrency)
+	case s.DiskLimitPercent < 1 || s.DiskLimitPercent > maxDiskLimitPercent:
+		return fmt.Errorf("%w: disk limit of %d%%: expected 1%% to %d%%", ErrInvalidSetting, s.DiskLimitPercent, maxDiskLimitPercent)
+	}
+	return nil
+}
+
+func (o *ChangeSettings) mergeInto(settings Settings) Settings {
+	settings.IsRebalancing = dereferenceOr(o.IsRebalancing, settings.IsRebalancing)
+	settings.TransferBytesPerSecond = dereferenceOr(o.TransferBytesPerSecond, settings.TransferBytesPerSecond)
+	settings.TransferConcurrency = dereferenceOr(o.TransferConcurrency, settings.TransferConcurrency)
+	settings.DiskLimitPercent = dereferenceOr(o.DiskLimitPercent, settings.DiskLimitPercent)
+	return settings
+}
+
+func (o *ChangeSettings) apply(t *transaction) error {
+	settings := o.mergeInto(t.Settings)
+	if err := o.Validate(); err != nil || settings == t.Settings {
+		return err
+	}
+	if err := t.checkUnchanged("table", "settings", t.previous.Settings.Version); err != nil {
+		return err
+	}
+	settings.Version = t.Version
+	t.Settings = settings
+	return nil
+}

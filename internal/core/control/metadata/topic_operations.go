@@ -1,0 +1,145 @@
+package metadata
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/base/errcode"
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core/statemachine"
+)
+
+// CreateTopic adds a topic and one creating group per partition.
+type CreateTopic struct {
+	// ID is the requester's random token. A retry with the same ID succeeds.
+	ID   identity.Token `cbor:"1,keyasint"`
+	Name string         `cbor:"2,keyasint"`
+	// Settings are complete: see View.ApplyDefaults.
+	Settings TopicSettings `cbor:"3,keyasint"`
+	// Placements lists the nodes of each partition, preferred leader first.
+	Placements [][]identity.NodeID `cbor:"4,keyasint"`
+}
+
+func (o *CreateTopic) apply(t *transaction) error {
+	existing, exists := t.GetTopicByID(o.ID)
+	if exists && existing.Name == o.Name {
+		return nil
+	}
+	if exists || o.ID == (identity.Token{}) {
+		return fmt.Errorf("%w: topic ID %x is zero or in use", errcode.ErrInvalidArgument, o.ID)
+	}
+	if err := t.ValidateNewTopic(o.Name, len(o.Placements), o.Settings); err != nil {
+		return err
+	}
+	if err := t.checkUnchanged("table", "topics", t.previous.TopicDeletionVersion); err != nil {
+		return err
+	}
+	return t.writeTopicWithPartitions(Topic{Name: o.Name, ID: o.ID, Settings: o.Settings}, o.Placements)
+}
+
+// writeTopicWithPartitions writes topic with a further creating group for each placement.
+func (t *transaction) writeTopicWithPartitions(topic Topic, placements [][]identity.NodeID) error {
+	for index, nodeIDs := range placements {
+		if err := t.checkPlacement(nodeIDs, topic.Settings.ReplicaCount); err != nil {
+			return fmt.Errorf("create partition %d of topic %q: %w", len(topic.Groups)+index, topic.Name, err)
+		}
+	}
+	if len(topic.Groups) == 0 {
+		topic.Epoch = t.advanceTopicEpoch(1)
+	}
+	topic.Groups = slices.Grow(slices.Clip(topic.Groups), len(placements)) // a published slice is immutable
+	for _, nodeIDs := range placements {
+		topic.Groups = append(topic.Groups, t.createGroup(statemachine.KindPartition, topic.ID, int32(len(topic.Groups)), nodeIDs))
+	}
+	t.writeTopic(topic)
+	return nil
+}
+
+// AlterTopic changes the properties whose fields are not nil, all or none.
+type AlterTopic struct {
+	ID             identity.Token `cbor:"1,keyasint"`
+	ReplicaCount   *int           `cbor:"2,keyasint"`
+	RetentionTime  *time.Duration `cbor:"3,keyasint"`
+	RetentionBytes *int64         `cbor:"4,keyasint"`
+	MaxBatchBytes  *int           `cbor:"5,keyasint"`
+	// PartitionCount is the new total, so a retry adds nothing. It cannot decrease.
+	PartitionCount *int `cbor:"6,keyasint,omitempty"`
+	// Placements lists the nodes of each added partition. The controller sets it.
+	Placements [][]identity.NodeID `cbor:"7,keyasint,omitempty"`
+}
+
+// MergeSettings returns current with the changes of o.
+func (o *AlterTopic) MergeSettings(current TopicSettings) TopicSettings {
+	return TopicSettings{
+		ReplicaCount:   dereferenceOr(o.ReplicaCount, current.ReplicaCount),
+		RetentionTime:  dereferenceOr(o.RetentionTime, current.RetentionTime),
+		RetentionBytes: dereferenceOr(o.RetentionBytes, current.RetentionBytes),
+		MaxBatchBytes:  dereferenceOr(o.MaxBatchBytes, current.MaxBatchBytes),
+	}
+}
+
+// ValidateAlteration returns the settings that result from alteration in v and the number
+// of partitions that it adds, or the reason to refuse it. It ignores Placements.
+func (v *View) ValidateAlteration(alteration *AlterTopic) (settings TopicSettings, addedCount int, err error) {
+	topic, exists := v.GetTopicByID(alteration.ID)
+	if !exists || topic.IsDeleting {
+		return TopicSettings{}, 0, fmt.Errorf("alter topic ID %x: %w", alteration.ID, ErrTopicNotFound)
+	}
+	settings = alteration.MergeSettings(topic.Settings)
+	partitionCount := dereferenceOr(alteration.PartitionCount, len(topic.Groups))
+	return settings, partitionCount - len(topic.Groups), cmp.Or(
+		ValidateTopicName(topic.Name),
+		v.validatePartitionCount(partitionCount, len(topic.Groups)),
+		v.validateSettings(settings, topic.Settings.ReplicaCount))
+}
+
+func (o *AlterTopic) apply(t *transaction) error {
+	settings, addedCount, err := t.ValidateAlteration(o)
+	topic, _ := t.GetTopicByID(o.ID)
+	if err != nil || settings == topic.Settings && addedCount == 0 {
+		return err
+	}
+	if err := t.checkTopicUnchanged(o.ID); err != nil {
+		return err
+	}
+	if len(o.Placements) != addedCount {
+		return fmt.Errorf("alter topic %q: expected %d placements, actual %d: %w", topic.Name, addedCount, len(o.Placements), ErrStale)
+	}
+	topic.Settings = settings
+	return t.writeTopicWithPartitions(topic, o.Placements)
+}
+
+func dereferenceOr[T any](pointer *T, fallback T) T {
+	if pointer == nil {
+		return fallback
+	}
+	return *pointer
+}
+
+// DeleteTopic marks a topic as deleting. Its creating groups have served no client
+// and are retired at once. Each other group is retired when it reports that it is
+// sealed, and the topic and its name go with the last group. An absent topic counts
+// as deleted.
+type DeleteTopic struct {
+	ID identity.Token `cbor:"1,keyasint"`
+}
+
+func (o *DeleteTopic) apply(t *transaction) error {
+	topic, exists := t.GetTopicByID(o.ID)
+	if !exists || topic.IsDeleting {
+		return nil
+	}
+	if err := ValidateTopicName(topic.Name); err != nil {
+		return err
+	}
+	topic.IsDeleting = true
+	t.writeTopic(topic)
+	for _, groupID := range topic.Groups {
+		if group, _ := t.GetGroup(groupID); group.IsCreating {
+			t.deleteGroup(group)
+		}
+	}
+	return nil
+}

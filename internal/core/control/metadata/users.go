@@ -1,0 +1,86 @@
+package metadata
+
+import (
+	"cmp"
+	"fmt"
+	"iter"
+	"slices"
+
+	"github.com/churnlog/churnlog/internal/base/account"
+	"github.com/churnlog/churnlog/internal/base/errcode"
+	"github.com/churnlog/churnlog/internal/base/version"
+)
+
+// Limits of users.
+const (
+	MaxUserNameBytes = 128
+	MaxUserCount     = 10_000
+)
+
+// Sentinels of refused user operations.
+var (
+	ErrInvalidUserName = errcode.New("invalid_user_name", "invalid user name")
+	ErrUserExists      = errcode.New("user_exists", "user already exists with another role or password")
+	ErrUserNotFound    = errcode.New("user_not_found", "user not found")
+	ErrTooManyUsers    = errcode.New("too_many_users", "too many users")
+)
+
+// GetUser returns the user with the given name.
+func (v *View) GetUser(name string) (account.User, bool) { return getRow(v.users, name) }
+
+// Users yields all users by ascending name.
+func (v *View) Users() iter.Seq[account.User] { return iterateRows(v.users) }
+
+// ValidateUserName returns an error that wraps ErrInvalidUserName, or nil.
+func ValidateUserName(name string) error {
+	if err := validateLabel(name, MaxUserNameBytes, ErrInvalidUserName); err != nil {
+		return err
+	}
+	if isInternalName(name) {
+		return fmt.Errorf("%w %q: the prefix %q is reserved", ErrInvalidUserName, name, internalPrefix)
+	}
+	return nil
+}
+
+// CreateUser adds a user. It succeeds if an equal one exists.
+type CreateUser struct {
+	Name      string            `cbor:"1,keyasint"`
+	Role      account.Role      `cbor:"2,keyasint"`
+	Verifiers account.Verifiers `cbor:"3,keyasint"`
+}
+
+func (o *CreateUser) apply(t *transaction) error {
+	switch existing, exists := t.GetUser(o.Name); {
+	case exists && existing.Role == o.Role && existing.Verifiers == o.Verifiers:
+		return nil
+	case exists:
+		return fmt.Errorf("create user %q: %w", o.Name, ErrUserExists)
+	case !slices.Contains(account.UserRoles, o.Role):
+		return fmt.Errorf("%w: role %d is unknown", errcode.ErrInvalidArgument, o.Role)
+	case o.Role == account.RoleMonitor && t.ClusterVersion < version.V2: // an earlier release would take it for admin
+		return fmt.Errorf("%w: the role %s needs cluster version %d: run `churnlog upgrade finalize` first", errcode.ErrInvalidArgument, o.Role, version.V2)
+	case t.users.tree.Len() >= MaxUserCount:
+		return fmt.Errorf("%w: the limit is %d", ErrTooManyUsers, MaxUserCount)
+	}
+	if err := cmp.Or(ValidateUserName(o.Name), t.checkUnchanged("table", "users", t.previous.UserDeletionVersion)); err != nil {
+		return err
+	}
+	t.users.put(o.Name, &account.User{Name: o.Name, Role: o.Role, Verifiers: o.Verifiers, Version: t.Version})
+	t.changedUsers = append(t.changedUsers, o.Name)
+	return nil
+}
+
+// DeleteUser removes the user that has both Name and Version. An absent user counts as deleted.
+type DeleteUser struct {
+	Name    string `cbor:"1,keyasint"`
+	Version uint64 `cbor:"2,keyasint"`
+}
+
+func (o *DeleteUser) apply(t *transaction) error {
+	if user, exists := t.GetUser(o.Name); exists && user.Version == o.Version {
+		t.UserDeletionVersion = t.Version
+		t.users.delete(o.Name)
+		t.changedUsers = append(t.changedUsers, o.Name)
+	}
+	return nil
+}

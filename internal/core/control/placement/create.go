@@ -1,0 +1,124 @@
+package placement
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
+)
+
+// PlaceGroups returns the nodes of groupCount new groups, preferred leader first, for
+// metadata.CreateTopic. The counts must have passed View.ValidateNewTopic. The error
+// wraps ErrInsufficientNodes.
+func PlaceGroups(input Input, groupCount, replicaCount int) ([][]identity.NodeID, error) {
+	// A new replica copies nothing, so the move limits do not apply.
+	input.Limits.MaxIncomingMoves, input.Limits.MaxOutgoingMoves = math.MaxInt, math.MaxInt
+	input.Limits.MaxIncomingBytes = math.MaxInt64
+	p := newPlanner(input, groupCount*replicaCount)
+	if targetCount := p.countNewGroupTargets(); targetCount < replicaCount {
+		return nil, fmt.Errorf("%w: the replica count is %d, and %d nodes are live, active and use at most %.0f%% of their disks",
+			ErrInsufficientNodes, replicaCount, targetCount, 100*p.diskScale*p.limits.MaxDiskFraction)
+	}
+	for _, g := range p.groups {
+		g.isMovable, g.isTransferable = false, false
+	}
+	newGroups := make([]*group, groupCount)
+	for i := range newGroups {
+		newGroups[i] = p.placeNewGroup(replicaCount)
+	}
+	// Correcting the greedy choices is free now, and would take moves later.
+	p.groups = append(p.groups, newGroups...)
+	p.balanceReplicaCounts()
+	for _, g := range newGroups {
+		g.setLeader(p.chooseLeader(g))
+	}
+	p.balanceLeaderCounts()
+
+	placements := make([][]identity.NodeID, groupCount)
+	for i, g := range newGroups {
+		placements[i] = listNodeIDs(g)
+	}
+	return placements, nil
+}
+
+// PlaceInternalGroups is PlaceGroups for an internal topic.
+func PlaceInternalGroups(input Input, groupCount int) ([][]identity.NodeID, error) {
+	p := newPlanner(input, 0)
+	return PlaceGroups(input, groupCount, p.getInitialInternalCount(p.countNewGroupTargets()))
+}
+
+// getInitialInternalCount returns the number of voters of a new internal group. It may
+// start with a majority of its target, so that one dead node does not delay it.
+func (p *planner) getInitialInternalCount(eligibleNodeCount int) int {
+	return min(max(eligibleNodeCount, p.plan.InternalReplicaCount/2+1), p.plan.InternalReplicaCount)
+}
+
+func (p *planner) countNewGroupTargets() int {
+	count := 0
+	for _, n := range p.nodesByCount {
+		if p.hasSpace(n, &group{}) {
+			count++
+		}
+	}
+	return count
+}
+
+// placeNewGroup requires that countNewGroupTargets is at least replicaCount.
+func (p *planner) placeNewGroup(replicaCount int) *group {
+	g := &group{members: make([]*node, 0, replicaCount), isNew: true, isMovable: true, isTransferable: true}
+	for range replicaCount {
+		p.addMember(g, p.chooseTarget(g, nil))
+	}
+	return g
+}
+
+func listNodeIDs(g *group) []identity.NodeID {
+	nodeIDs := append(make([]identity.NodeID, 0, len(g.members)), g.leader.id)
+	for _, member := range g.members {
+		if member != g.leader {
+			nodeIDs = append(nodeIDs, member.id)
+		}
+	}
+	return nodeIDs
+}
+
+// replaceCreatingGroups replaces each creating group that has an unreachable member.
+// New replicas are recovering, so the first election needs all of them.
+func (p *planner) replaceCreatingGroups() {
+	eligibleNodeCount := p.countNewGroupTargets()
+	for _, g := range p.groups {
+		if !g.row.IsCreating || g.row.ID == identity.ControllerGroupID || p.isPlanFull() {
+			continue
+		}
+		downIndex := slices.IndexFunc(g.members, func(n *node) bool {
+			return n.isDownFor(p.limits.CreationTimeout) || !n.IsLive && n.state == metadata.NodeRemoving
+		})
+		voterCount := g.targetVoterCount
+		if g.isInternal {
+			voterCount = p.getInitialInternalCount(eligibleNodeCount)
+		}
+		switch {
+		case downIndex < 0:
+		case len(p.nodesByCount) < voterCount:
+			p.addBlocker(CauseNoTarget, g.members[downIndex], g)
+		case eligibleNodeCount < voterCount:
+			p.addBlocker(CauseDiskFull, g.members[downIndex], g)
+		default:
+			p.replaceGroup(g, voterCount)
+		}
+	}
+}
+
+func (p *planner) replaceGroup(g *group, voterCount int) {
+	g.setLeader(nil)
+	for len(g.members) > 0 {
+		p.removeMember(g, g.members[0])
+	}
+	replacement := p.placeNewGroup(voterCount)
+	replacement.setLeader(p.chooseLeader(replacement))
+	replacement.isMovable, replacement.isTransferable = false, false
+	p.plannedMoveCount++
+	p.emitOperation(metadata.Operation{ReplaceGroup: &metadata.ReplaceGroup{GroupID: g.row.ID, Nodes: listNodeIDs(replacement)}})
+}

@@ -1,0 +1,187 @@
+package placement
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
+)
+
+// Bytes and leader load are measurements, so they are noisy and skewed. They are
+// balanced by exchanging a heavy group for a light one, which keeps the counts.
+
+const (
+	// settledRatio is the multiple of the mean down to which an overloaded node is relieved.
+	settledRatio = 1.1
+	// maxGapFraction bounds an exchange relative to the difference between its nodes.
+	// At 1 the nodes would swap totals, and noise could reverse the exchange.
+	maxGapFraction = 0.75
+	// partnerSampleSize is the number of emptiest nodes that may exchange replicas with
+	// an overloaded node, in addition to its peers.
+	partnerSampleSize = 16
+)
+
+// measure is a quantity that groups add to nodes.
+type measure struct {
+	// A node is overloaded above both triggerRatio times the mean and the mean plus minExcess.
+	triggerRatio, minExcess float64
+	getTotal                func(*node) float64
+	// getWeight returns what a group adds to one of its members.
+	getWeight func(*group, *node) float64
+}
+
+var (
+	bytesMeasure = measure{
+		triggerRatio: 1.25,
+		minExcess:    4 << 30,
+		getTotal:     func(n *node) float64 { return float64(n.sizeBytes) },
+		getWeight:    func(g *group, _ *node) float64 { return float64(g.SizeBytes) },
+	}
+	leaderLoadMeasure = measure{
+		triggerRatio: 1.5,
+		minExcess:    4 << 20,
+		getTotal:     func(n *node) float64 { return n.leaderLoad },
+		getWeight: func(g *group, n *node) float64 {
+			if g.leader != n || g.isInternal {
+				return 0
+			}
+			return g.BytesPerSecond
+		},
+	}
+)
+
+// exceedsLimit disregards the heaviest group of n, which would overload any node.
+func (m measure) exceedsLimit(n *node, limit float64) bool {
+	if m.getTotal(n) <= limit {
+		return false
+	}
+	maxWeight := 0.0
+	for _, g := range n.groups {
+		maxWeight = max(maxWeight, m.getWeight(g, n))
+	}
+	return m.getTotal(n)-maxWeight > limit
+}
+
+// relieveNodes calls exchange for each overloaded node until the node is well below
+// the trigger or exchange fails.
+func (p *planner) relieveNodes(m measure, exchange func(overloaded *node, mean float64) bool) {
+	total := 0.0
+	for _, n := range p.nodes {
+		total += m.getTotal(n)
+	}
+	mean := total / float64(max(1, p.stayingNodeCount))
+	for _, n := range p.nodes {
+		isOverloaded := n.isInService() && m.exceedsLimit(n, max(m.triggerRatio*mean, mean+m.minExcess))
+		for isOverloaded {
+			isOverloaded = exchange(n, mean) && m.exceedsLimit(n, settledRatio*mean)
+		}
+	}
+}
+
+// exchange gives heavy to partner and takes light, which may be nil, in return.
+type exchange struct {
+	heavy, light *group
+	partner      *node
+}
+
+// offerExchange offers an exchange that shifts weight across gap, the difference
+// between the two totals. The best one closes the gap. One that shifts less than half
+// of meanWeight, the mean of the overloaded node's groups, is not worth its cost.
+func offerExchange(choice *selection[exchange], candidate exchange, weight, gap, meanWeight float64) {
+	if weight >= meanWeight/2 && weight <= maxGapFraction*gap {
+		choice.offerCandidate(candidate, rank{int64(math.Abs(gap - 2*weight))})
+	}
+}
+
+func (p *planner) balanceBytes() {
+	var partners []*node
+	p.relieveNodes(bytesMeasure, func(overloaded *node, mean float64) bool {
+		if !p.canSend(overloaded) || !p.canReceive(overloaded) {
+			return false
+		}
+		if partners == nil {
+			partners = slices.Clone(p.nodesByCount)
+		}
+		p.loadPeers(overloaded)
+		if p.exchangeReplicas(overloaded, overloaded.peers, mean) {
+			return true
+		}
+		slices.SortStableFunc(partners, func(a, b *node) int { return cmp.Compare(a.sizeBytes, b.sizeBytes) })
+		return p.exchangeReplicas(overloaded, partners[:min(len(partners), partnerSampleSize)], mean)
+	})
+}
+
+func (p *planner) exchangeReplicas(overloaded *node, partners []*node, mean float64) bool {
+	var choice selection[exchange]
+	meanWeight := float64(overloaded.sizeBytes) / float64(len(overloaded.groups))
+	for _, partner := range partners {
+		if !partner.isTarget || float64(partner.sizeBytes) >= mean || !p.canSend(partner) || !p.canReceive(partner) {
+			continue
+		}
+		var light selection[*group]
+		for _, g := range partner.groups {
+			if !g.isInternal && g.canMove(partner, overloaded) && p.hasSpace(overloaded, g) {
+				light.offerCandidate(g, rank{g.SizeBytes})
+			}
+		}
+		for _, g := range overloaded.groups {
+			if light.isFound && g.canMove(overloaded, partner) && p.hasSpace(partner, g) {
+				weight, gap := g.SizeBytes-light.best.SizeBytes, overloaded.sizeBytes-partner.sizeBytes
+				offerExchange(&choice, exchange{g, light.best, partner}, float64(weight), float64(gap), meanWeight)
+			}
+		}
+	}
+	if choice.isFound {
+		p.openMove(choice.best.heavy, overloaded, choice.best.partner, metadata.ReasonRebalance)
+		p.openMove(choice.best.light, choice.best.partner, overloaded, metadata.ReasonRebalance)
+	}
+	return choice.isFound
+}
+
+func (p *planner) balanceLeaderLoad() {
+	exchangeCount := 0
+	p.relieveNodes(leaderLoadMeasure, func(overloaded *node, mean float64) bool {
+		if exchangeCount >= maxMovesPerPlan || !exchangeLeaders(overloaded, mean) {
+			return false
+		}
+		exchangeCount++
+		return true
+	})
+}
+
+func exchangeLeaders(overloaded *node, mean float64) bool {
+	lightestByLeader := map[*node]*group{}
+	for _, g := range overloaded.groups {
+		if canRebalanceLeader(g) && g.canBeLedBy(overloaded) {
+			if lightest := lightestByLeader[g.leader]; lightest == nil || g.BytesPerSecond < lightest.BytesPerSecond {
+				lightestByLeader[g.leader] = g
+			}
+		}
+	}
+	var choice selection[exchange]
+	meanWeight := overloaded.leaderLoad / float64(overloaded.leaderCount)
+	for _, g := range overloaded.groups {
+		if g.leader != overloaded || !canRebalanceLeader(g) {
+			continue
+		}
+		for _, partner := range g.members {
+			if !g.canRebalanceTo(partner) || partner.leaderLoad >= mean {
+				continue
+			}
+			gap := overloaded.leaderLoad - partner.leaderLoad
+			if partner.leaderCount < overloaded.leaderCount {
+				offerExchange(&choice, exchange{g, nil, partner}, g.BytesPerSecond, gap, meanWeight)
+			} else if light := lightestByLeader[partner]; light != nil {
+				offerExchange(&choice, exchange{g, light, partner}, g.BytesPerSecond-light.BytesPerSecond, gap, meanWeight)
+			}
+		}
+	}
+	if choice.isFound {
+		choice.best.heavy.setLeader(choice.best.partner)
+	}
+	if choice.best.light != nil {
+		choice.best.light.setLeader(overloaded)
+	}
+	return choice.isFound
+}

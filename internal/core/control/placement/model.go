@@ -1,0 +1,221 @@
+package placement
+
+import (
+	"slices"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/core/statemachine"
+)
+
+// The types in this file model the cluster as it will be once all open and planned
+// moves have closed. They live for one call.
+
+type zone struct {
+	// targetCount is the number of nodes that are targets.
+	targetCount int
+	// isExhaustedDonor caches, by node index, that no replica of the node can move
+	// into this zone. It is allocated on demand.
+	isExhaustedDonor []bool
+}
+
+type node struct {
+	index int
+	zone  *zone
+	// isLeaving means that the node must lose all replicas: it is dead or not active.
+	isLeaving bool
+	// isTarget means that it may gain replicas: it is live, active and has disk space.
+	isTarget bool
+	// isInMaintenance means that it may stop at any time, and is not dead however long it is down.
+	isInMaintenance bool
+
+	groups      []*group
+	shardCount  int // of groups
+	sizeBytes   int64
+	leaderCount int
+	leaderLoad  float64
+	// shardLeaderCount is not part of leaderCount.
+	shardLeaderCount int
+	// warmLeaderCount and leadsUnknownLoad describe the partitions that the node leads.
+	warmLeaderCount  int
+	leadsUnknownLoad bool
+
+	incomingMoveCount, outgoingMoveCount int
+	incomingBytes                        int64
+
+	// peers lists the nodes that share a group with this one, and sharedCounts counts
+	// those groups by node index. Both are nil until planner.loadPeers.
+	peers        []*node
+	sharedCounts []int32
+	// countIndex is the node's index in planner.nodesByCount, if it is in service.
+	countIndex int
+	// lastVisit is the planner.visitCount at which visitPeers last reached the node.
+	lastVisit int
+
+	id    identity.NodeID
+	name  string
+	state metadata.NodeState
+	NodeStatus
+}
+
+// getID returns 0 for a nil node.
+func (n *node) getID() identity.NodeID {
+	if n == nil {
+		return 0
+	}
+	return n.id
+}
+
+func (n *node) isDownFor(timeout time.Duration) bool { return !n.IsLive && n.Downtime >= timeout }
+
+// isUnhealthy reports whether n runs, but is not live.
+func (n *node) isUnhealthy() bool { return !n.Health.IsInService() }
+
+// isInService reports whether n is live, active and not in maintenance.
+func (n *node) isInService() bool { return n.IsLive && !n.isLeaving && !n.isInMaintenance }
+
+// isDiskWithin reports whether disk usage plus addedBytes is at most maxFraction.
+func (n *node) isDiskWithin(maxFraction float64, addedBytes int64) bool {
+	return n.DiskCapacityBytes == 0 || float64(n.DiskUsedBytes+addedBytes) <= maxFraction*float64(n.DiskCapacityBytes)
+}
+
+func (n *node) addGroup(g *group) {
+	n.groups = append(n.groups, g)
+	if g.isShard() {
+		n.shardCount++
+	}
+}
+
+func (n *node) removeGroup(g *group) {
+	n.groups = removeElement(n.groups, g)
+	if g.isShard() {
+		n.shardCount--
+	}
+}
+
+func (n *node) addSharedCount(peer *node, increment int32) {
+	if n.sharedCounts == nil || peer == n {
+		return
+	}
+	if n.sharedCounts[peer.index] == 0 {
+		n.peers = append(n.peers, peer)
+	}
+	n.sharedCounts[peer.index] += increment
+	if n.sharedCounts[peer.index] == 0 {
+		n.peers = removeElement(n.peers, peer)
+	}
+}
+
+type group struct {
+	members []*node
+	// learner is the member that an open or planned move adds. It cannot lead yet.
+	learner *node
+	// leader is the preferred leader. It is nil only for a new group.
+	leader *node
+	// isMovable means that a move can be planned, and isTransferable that another
+	// leader can be preferred.
+	isMovable, isTransferable bool
+	// isNew marks a group that is not in the view yet, so that moving it is free.
+	isNew            bool
+	isInternal       bool
+	isWarm           bool
+	targetVoterCount int
+	// quorumMargin is the number of live voters beyond a majority.
+	quorumMargin        int
+	unhealthyVoterCount int
+	GroupLoad
+	row metadata.Group
+}
+
+// isShard reports whether g is a shard of consumer groups.
+func (g *group) isShard() bool { return g.row.Kind == statemachine.KindCoordinator }
+
+// mayHaveQuorum reports whether a majority of the voters runs, healthy or not.
+func (g *group) mayHaveQuorum() bool { return g.quorumMargin+g.unhealthyVoterCount >= 0 }
+
+func (g *group) hasMember(n *node) bool { return slices.Contains(g.members, n) }
+
+// countInZone returns the number of members in z other than excluded, which may be nil.
+func (g *group) countInZone(z *zone, excluded *node) int {
+	count := 0
+	for _, member := range g.members {
+		if member.zone == z && member != excluded {
+			count++
+		}
+	}
+	return count
+}
+
+// keepsSpread reports whether moving the replica on source into z leaves the zone
+// spread at least as good.
+func (g *group) keepsSpread(source *node, z *zone) bool {
+	return source.zone == z || g.countInZone(z, source) <= g.countInZone(source.zone, source)
+}
+
+func (g *group) canMove(source, target *node) bool {
+	return g.isMovable && !g.hasMember(target) && g.keepsSpread(source, target.zone)
+}
+
+func (g *group) canBeLedBy(member *node) bool { return member.isInService() && member != g.learner }
+
+// minBusyIncomingBytes is the size of the open moves to a node from which balancing gives it
+// no leadership. A quorum hides a follower that a copy slows down, but not a leader.
+const minBusyIncomingBytes = 32 << 20
+
+// canRebalanceTo reports whether an optional change may make member the leader of g.
+func (g *group) canRebalanceTo(member *node) bool {
+	return g.canBeLedBy(member) && member.incomingBytes < minBusyIncomingBytes
+}
+
+func (g *group) setLeader(leader *node) {
+	g.leader.countLeadership(g, -1)
+	leader.countLeadership(g, 1)
+	g.leader = leader
+}
+
+// countLeadership keeps internal groups out of leaderCount, so that they displace no partition leader.
+func (n *node) countLeadership(g *group, increment int) {
+	switch {
+	case n == nil:
+	case g.isShard():
+		n.shardLeaderCount += increment
+	case !g.isInternal:
+		n.leaderCount += increment
+		n.leaderLoad += float64(increment) * g.BytesPerSecond
+		if g.isWarm {
+			n.warmLeaderCount += increment
+		}
+	}
+}
+
+// removeElement removes an element that is present, without preserving order.
+func removeElement[T comparable](elements []T, element T) []T {
+	last := len(elements) - 1
+	elements[slices.Index(elements, element)] = elements[last]
+	return elements[:last]
+}
+
+// rank orders candidates by criteria of decreasing priority. Lower is better.
+type rank [6]int64
+
+// selection keeps the candidate with the lowest rank, and the first one on a tie.
+type selection[T any] struct {
+	best    T
+	rank    rank
+	isFound bool
+}
+
+func (s *selection[T]) offerCandidate(candidate T, r rank) {
+	if !s.isFound || slices.Compare(r[:], s.rank[:]) < 0 {
+		*s = selection[T]{best: candidate, rank: r, isFound: true}
+	}
+}
+
+// penalizeIf returns a criterion that ranks a candidate last if condition holds.
+func penalizeIf(condition bool) int64 {
+	if condition {
+		return 1
+	}
+	return 0
+}

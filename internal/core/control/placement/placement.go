@@ -1,0 +1,125 @@
+// Package placement decides which nodes host and lead each group.
+//
+// Its functions are pure and deterministic. They keep no state between calls and
+// read no clock, so a new controller leader continues where the last one stopped.
+// Open moves count as completed, which makes planning again at any time harmless.
+// docs/placement.md describes the rules.
+package placement
+
+import (
+	"time"
+
+	"github.com/churnlog/churnlog/internal/base/errcode"
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/core/peer/health"
+)
+
+// ErrInsufficientNodes marks a topic that needs more live nodes with free disk space.
+var ErrInsufficientNodes = errcode.NewRetryable("insufficient_nodes", "too few nodes can receive replicas")
+
+// Input is the state from which a plan is computed.
+type Input struct {
+	View *metadata.View
+	// GetNodeStatus and GetGroupLoad are called once per node and group of View.
+	GetNodeStatus func(identity.NodeID) NodeStatus
+	GetGroupLoad  func(identity.GroupID) GroupLoad
+	Limits        Limits
+}
+
+// NodeStatus is what the controller has observed of a node. The zero value suits a
+// node that has not reported yet: it neither gains nor loses replicas.
+type NodeStatus struct {
+	// IsLive means that the node runs and that its Health is in service.
+	IsLive bool
+	// Health is set only for a node that runs. One that is not in service is treated as down,
+	// except that it may complete the quorum of a move and is never retired.
+	Health health.State
+	// Downtime is how long the node has not been live.
+	Downtime time.Duration
+	// The disk is not limited if DiskCapacityBytes is zero.
+	DiskUsedBytes, DiskCapacityBytes int64
+}
+
+// GroupLoad is what the controller has observed of a group. Keep the last value
+// while the group has no leader.
+type GroupLoad struct {
+	// IsUnknown marks a group that has not reported to this controller leader. While
+	// any created group is unknown, bytes and leader load are not rebalanced.
+	IsUnknown bool
+	// SizeBytes is the size of one replica.
+	SizeBytes int64
+	// BytesPerSecond is the append rate, averaged over at least tens of seconds.
+	BytesPerSecond float64
+}
+
+// Limits are the timeouts and bounds of placement.
+type Limits struct {
+	// DeadNodeTimeout is the downtime after which a node's replicas are rebuilt.
+	DeadNodeTimeout time.Duration
+	// OutageDelay is added to DeadNodeTimeout while more than a third of the nodes
+	// or a whole zone is down, or many nodes are unhealthy.
+	OutageDelay time.Duration
+	// MoveTargetTimeout is the downtime after which moves to a node are aborted.
+	MoveTargetTimeout time.Duration
+	// UnhealthyTargetTimeout replaces it for a failed node, for which no restart is under way.
+	UnhealthyTargetTimeout time.Duration
+	// CreationTimeout is the downtime after which new replicas stop waiting for a node:
+	// its creating groups are replaced, and internal groups no longer expect to grow onto it.
+	CreationTimeout time.Duration
+	// SealTimeout is the downtime after which a topic deletion stops waiting for a removing node.
+	SealTimeout time.Duration
+	// RetirementTimeout is the downtime after which a node without replicas is retired.
+	RetirementTimeout time.Duration
+
+	// MaxIncomingMoves and MaxOutgoingMoves bound the open moves to and from a node.
+	MaxIncomingMoves, MaxOutgoingMoves int
+	// MaxIncomingBytes is the total size of the open moves to a node at which it gets
+	// no further move.
+	MaxIncomingBytes int64
+	// MaxOutageRepairs bounds the open repairs in the cluster during an outage.
+	MaxOutageRepairs int
+	// MaxDiskFraction is the disk usage that no move may exceed on its target, at the default disk limit.
+	MaxDiskFraction float64
+	// SoftPeerLimit is the number of peers above which a node is given another one
+	// only if zone spread or balance requires it.
+	SoftPeerLimit int
+}
+
+// DefaultLimits returns the limits for the given dead-node timeout.
+func DefaultLimits(deadNodeTimeout time.Duration) Limits {
+	return Limits{
+		DeadNodeTimeout:        deadNodeTimeout,
+		OutageDelay:            2 * deadNodeTimeout,
+		MoveTargetTimeout:      min(deadNodeTimeout, 30*time.Second),
+		UnhealthyTargetTimeout: min(deadNodeTimeout, 10*time.Second),
+		CreationTimeout:        min(deadNodeTimeout, 3*time.Second),
+		SealTimeout:            min(deadNodeTimeout, 10*time.Second),
+		RetirementTimeout:      max(deadNodeTimeout, 24*time.Hour),
+		MaxIncomingMoves:       64,
+		MaxOutgoingMoves:       128,
+		MaxIncomingBytes:       16 << 30,
+		MaxOutageRepairs:       16,
+		MaxDiskFraction:        0.85,
+		SoftPeerLimit:          16,
+	}
+}
+
+// Plan is the next step toward a balanced cluster.
+type Plan struct {
+	// Operations are proposed as one command, Input.View.NewCommand(Operations...).
+	// They open and abort moves, set preferred leaders, replace creating groups and
+	// retire nodes. Plan again once that command is applied.
+	Operations []metadata.Operation
+	// Blockers explains the required changes that cannot start yet.
+	Blockers []Blocker
+	// BlockedMoves lists the changes that Blockers counts.
+	BlockedMoves []PendingMove
+	// InternalReplicaCount is the target size of internal groups. Unlike
+	// View.GetTargetReplicaCount, it does not count dead nodes that hold nothing.
+	InternalReplicaCount int
+}
+
+// IsEmpty reports whether p changes nothing. A cluster is balanced if its plan is
+// empty and has no blocker, and no move is open.
+func (p Plan) IsEmpty() bool { return len(p.Operations) == 0 }

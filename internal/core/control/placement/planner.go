@@ -1,0 +1,245 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
+)
+
+const (
+	// maxMovesPerPlan bounds the planning time and the size of the command.
+	maxMovesPerPlan = 512
+	// slackDivisor is the ratio of the mean replica count to planner.slack.
+	slackDivisor = 8
+)
+
+type planner struct {
+	view   *metadata.View
+	limits Limits
+	plan   Plan
+	// diskScale is the ratio of the cluster's disk limit to the default. It multiplies each disk threshold.
+	diskScale float64
+
+	nodes     []*node
+	nodesByID map[identity.NodeID]*node
+	zones     []*zone
+	groups    []*group
+	// deletingGroups belong to deleting topics, and are not in groups.
+	deletingGroups []metadata.Group
+	// nodesByCount holds the nodes in service, by ascending replica count.
+	nodesByCount []*node
+	// visitCount is the number of calls of visitPeers.
+	visitCount int
+
+	// stayingNodeCount counts the nodes that are not leaving. Means are taken over
+	// those, so a restart changes no threshold.
+	stayingNodeCount int
+	// slack is by how much more than 1 the replica counts of two nodes may differ.
+	slack          int
+	hasUnknownLoad bool
+
+	meanLeaderLoad, hotBytesPerSecond float64
+
+	// The first two include planned moves.
+	openMoveCount, openRepairCount, plannedMoveCount int
+	// hasBacklog means that a limit postponed a move that outranks balancing.
+	hasBacklog     bool
+	blockerIndexes map[blockerKey]int
+}
+
+// PlanChanges returns the next step toward a balanced cluster.
+//
+// Planning converges. Apart from the moves that operators and failures require, each
+// change strictly improves one of these measures and worsens no earlier one: zone
+// spread, then the variance over nodes of replicas, bytes, leaders and leader load.
+// The exception is a node that leads a hot partition, whose load outranks its leader count.
+func PlanChanges(input Input) Plan {
+	p := newPlanner(input, 0)
+	p.retireNodes()
+	p.retireUnsealableGroups()
+	p.replaceCreatingGroups()
+	p.planRequiredMoves()
+	if !p.view.Settings.IsRebalancing {
+		p.evacuateLeaders()
+		p.emitLeaders()
+		return p.plan
+	}
+	p.spreadZones()
+	// Balancing before a backlog has its targets would fill the same nodes twice.
+	if !p.hasBacklog {
+		p.balanceReplicaCounts()
+	}
+	if p.openMoveCount == 0 && !p.hasUnknownLoad {
+		p.balanceBytes()
+	}
+	p.evacuateLeaders()
+	p.balanceLeaderCounts()
+	if !p.hasUnknownLoad {
+		p.balanceLeaderLoad()
+		p.relieveHotLeaders()
+	}
+	p.emitLeaders()
+	return p.plan
+}
+
+// newPlanner builds the model for a cluster that is about to gain newReplicaCount
+// replicas. It also plans aborts, because they decide how open moves are modeled.
+func newPlanner(input Input, newReplicaCount int) *planner {
+	p := &planner{view: input.View, limits: input.Limits, blockerIndexes: map[blockerKey]int{}}
+	p.diskScale = float64(input.View.Settings.DiskLimitPercent) / float64(metadata.DefaultSettings().DiskLimitPercent)
+	p.loadNodes(input.GetNodeStatus)
+	p.loadGroups(input.GetGroupLoad)
+	p.markWarmPartitions()
+
+	replicaCount := newReplicaCount
+	for _, n := range p.nodes {
+		replicaCount += len(n.groups)
+		if n.isTarget {
+			n.zone.targetCount++
+		}
+		if n.isInService() {
+			p.nodesByCount = append(p.nodesByCount, n)
+		}
+	}
+	slices.SortFunc(p.nodesByCount, func(a, b *node) int { return cmp.Or(len(a.groups)-len(b.groups), a.index-b.index) })
+	for i, n := range p.nodesByCount {
+		n.countIndex = i
+	}
+	// Slack is only spent on avoiding new peers, which a small cluster never needs.
+	if p.stayingNodeCount > p.limits.SoftPeerLimit+1 {
+		p.slack = replicaCount / p.stayingNodeCount / slackDivisor
+	}
+	return p
+}
+
+func (p *planner) loadNodes(getStatus func(identity.NodeID) NodeStatus) {
+	nodes := make([]node, 0, p.view.CountNodes())
+	p.nodesByID = make(map[identity.NodeID]*node, cap(nodes))
+	zonesByName := map[string]*zone{}
+	internalHostCount := 0
+	for row := range p.view.Nodes() {
+		if zonesByName[row.Zone] == nil {
+			zonesByName[row.Zone] = &zone{}
+			p.zones = append(p.zones, zonesByName[row.Zone])
+		}
+		replicaCount := p.view.CountReplicas(row.ID)
+		nodes = append(nodes, node{
+			index: len(nodes), zone: zonesByName[row.Zone], groups: make([]*group, 0, replicaCount),
+			id: row.ID, name: row.Name, state: row.State, NodeStatus: getStatus(row.ID),
+		})
+		n := &nodes[len(nodes)-1]
+		n.isInMaintenance = row.IsInMaintenance()
+		n.isLeaving = row.State != metadata.NodeActive || n.isDownFor(p.limits.DeadNodeTimeout) && !n.isInMaintenance
+		n.isTarget = n.isInService() && n.isDiskWithin(p.diskScale*p.limits.MaxDiskFraction, 0)
+		if !n.isLeaving {
+			p.stayingNodeCount++
+		}
+		if row.State == metadata.NodeActive && (replicaCount > 0 || !n.isDownFor(p.limits.CreationTimeout)) {
+			internalHostCount++
+		}
+		p.nodes = append(p.nodes, n)
+		p.nodesByID[row.ID] = n
+	}
+	p.plan.InternalReplicaCount = max(1, min(internalHostCount, metadata.InternalReplicaCount))
+}
+
+func (p *planner) loadGroups(getLoad func(identity.GroupID) GroupLoad) {
+	groups := make([]group, 0, p.view.CountGroups())
+	p.groups = make([]*group, 0, cap(groups))
+	var topic metadata.Topic
+	for row := range p.view.Groups() {
+		if topic.Name == "" || topic.ID != row.TopicID {
+			topic, _ = p.view.GetTopicByID(row.TopicID)
+		}
+		if topic.IsDeleting {
+			p.deletingGroups = append(p.deletingGroups, row)
+			continue // sealing needs the same quorum as a move, and frees all replicas
+		}
+		groups = append(groups, group{
+			isInternal: topic.IsInternal(), targetVoterCount: topic.Settings.ReplicaCount, GroupLoad: getLoad(row.ID), row: row,
+		})
+		g := &groups[len(groups)-1]
+		if g.isInternal {
+			g.targetVoterCount = p.plan.InternalReplicaCount
+		}
+		p.hasUnknownLoad = p.hasUnknownLoad || g.IsUnknown && !row.IsCreating
+		p.loadMembers(g)
+		p.groups = append(p.groups, g)
+	}
+}
+
+func (p *planner) loadMembers(g *group) {
+	g.members = make([]*node, len(g.row.Voters))
+	g.quorumMargin = -(len(g.members)/2 + 1)
+	for i, voter := range g.row.Voters {
+		g.members[i] = p.nodesByID[voter.NodeID]
+		if g.members[i].IsLive {
+			g.quorumMargin++
+		} else if g.members[i].isUnhealthy() {
+			g.unhealthyVoterCount++
+		}
+	}
+	g.setLeader(p.nodesByID[g.row.PreferredLeader])
+	g.isTransferable = !g.row.IsCreating
+	g.isMovable = !g.row.IsCreating && !g.row.IsMoving() && g.quorumMargin >= 0
+	if g.row.IsMoving() {
+		p.loadOpenMove(g)
+	}
+	for _, member := range g.members {
+		member.addGroup(g)
+		member.sizeBytes += g.SizeBytes
+	}
+}
+
+func (p *planner) loadPeers(n *node) {
+	if n.sharedCounts != nil {
+		return
+	}
+	n.sharedCounts = make([]int32, len(p.nodes))
+	for _, g := range n.groups {
+		for _, member := range g.members {
+			n.addSharedCount(member, 1)
+		}
+	}
+}
+
+func (p *planner) addMember(g *group, n *node) {
+	// Swapping n with the last node of the same count keeps p.nodesByCount sorted.
+	p.swapNodes(n.countIndex, p.countNodesBelow(len(n.groups)+1)-1)
+	g.members = append(g.members, n)
+	n.addGroup(g)
+	accountMember(g, n, 1)
+}
+
+func (p *planner) removeMember(g *group, n *node) {
+	if n.isInService() {
+		p.swapNodes(n.countIndex, p.countNodesBelow(len(n.groups)))
+	}
+	g.members = removeElement(g.members, n)
+	n.removeGroup(g)
+	accountMember(g, n, -1)
+}
+
+func accountMember(g *group, n *node, sign int32) {
+	n.sizeBytes += int64(sign) * g.SizeBytes
+	for _, member := range g.members {
+		member.addSharedCount(n, sign)
+		n.addSharedCount(member, sign)
+	}
+}
+
+func (p *planner) countNodesBelow(replicaCount int) int {
+	return sort.Search(len(p.nodesByCount), func(i int) bool { return len(p.nodesByCount[i].groups) >= replicaCount })
+}
+
+func (p *planner) swapNodes(i, j int) {
+	p.nodesByCount[i], p.nodesByCount[j] = p.nodesByCount[j], p.nodesByCount[i]
+	p.nodesByCount[i].countIndex, p.nodesByCount[j].countIndex = i, j
+}
+
+func (p *planner) emitOperation(operation metadata.Operation) {
+	p.plan.Operations = append(p.plan.Operations, operation)
+}

@@ -1,0 +1,179 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
+)
+
+// More than minUnhealthyLimit unhealthy nodes, and more than one in nodesPerUnhealthyNode, are an outage.
+const (
+	minUnhealthyLimit     = 2
+	nodesPerUnhealthyNode = 10
+)
+
+// planRequiredMoves plans evacuations, repairs and changes of the replica count,
+// starting with the groups that the fewest further failures would stop.
+func (p *planner) planRequiredMoves() {
+	var pending []*group
+	for _, g := range p.groups {
+		if !g.row.IsCreating && !g.row.IsMoving() &&
+			(len(g.members) != g.targetVoterCount || slices.ContainsFunc(g.members, func(n *node) bool { return n.isLeaving })) {
+			pending = append(pending, g)
+		}
+	}
+	if len(pending) == 0 {
+		return
+	}
+	// The controller group has the lowest ID, so it wins a tie.
+	slices.SortFunc(pending, func(a, b *group) int {
+		return cmp.Or(a.quorumMargin-b.quorumMargin, cmp.Compare(a.row.ID, b.row.ID))
+	})
+	isOutage := p.detectOutage()
+	for _, g := range pending {
+		g.isMovable = false // an optional move would delay the required one
+		source := p.chooseSource(g, isOutage)
+		if cause := p.planRequiredMove(g, source, isOutage); cause != "" {
+			p.hasBacklog = p.hasBacklog || cause == CauseMoveLimit || cause == CauseOutage && p.openRepairCount > 0
+			p.addBlocker(cause, source, g)
+		}
+	}
+}
+
+// chooseSource returns the member that g should lose first, or nil if g only grows.
+func (p *planner) chooseSource(g *group, isOutage bool) *node {
+	var choice selection[*node]
+	for _, n := range g.members {
+		if n.isLeaving || len(g.members) > g.targetVoterCount {
+			choice.offerCandidate(n, rank{
+				penalizeIf(!n.isLeaving), penalizeIf(isOutage && p.isRepairDeferred(n)), penalizeIf(n.IsLive && !n.isInMaintenance),
+				-int64(g.countInZone(n.zone, nil)), -int64(len(n.groups)),
+			})
+		}
+	}
+	return choice.best
+}
+
+// planRequiredMove opens the next move of g, or returns what prevents it.
+func (p *planner) planRequiredMove(g *group, source *node, isOutage bool) Cause {
+	isOversized := len(g.members) > g.targetVoterCount
+	switch {
+	case !g.mayHaveQuorum():
+		return CauseNoQuorum
+	case source != nil && isOutage && p.isRepairDeferred(source):
+		return CauseOutage
+	case !p.canSend(source):
+		return CauseMoveLimit
+	case isOversized && g.isNeededForMaintenance(source):
+		return CauseMaintenance
+	case isOversized && (!g.isInternal || p.hostsOnlyInternalGroups(source)):
+		// An internal group gives up a voter only as the last step of a drain, so a
+		// drain that is blocked anyway does not lower its fault tolerance.
+		p.openMove(g, source, nil, metadata.ReasonResize)
+		return ""
+	}
+	switch target := p.chooseTarget(g, source); {
+	case target == nil && isOversized:
+		return "" // the other groups of source report what blocks it
+	case target == nil && p.canShrinkForDrain(g, source):
+		p.openMove(g, source, nil, metadata.ReasonEvacuate)
+		return ""
+	case target == nil:
+		return p.explainMissingTarget(g)
+	case !p.canReceive(target):
+		return CauseMoveLimit
+	default:
+		p.openMove(g, source, target, getRequiredReason(source))
+		return ""
+	}
+}
+
+// canShrinkForDrain reports whether the last step of a drain should not wait for a node that is
+// down or unhealthy to take over an internal group. The group grows again when that node recovers.
+func (p *planner) canShrinkForDrain(g *group, source *node) bool {
+	isSettled := func(n *node) bool {
+		if g.hasMember(n) {
+			return n.IsLive && !n.isInMaintenance
+		}
+		return n.isLeaving || n.isDownFor(p.limits.UnhealthyTargetTimeout) && !n.isInMaintenance
+	}
+	return g.isInternal && len(g.members) == metadata.InternalReplicaCount && source != nil && p.hostsOnlyInternalGroups(source) &&
+		!slices.ContainsFunc(p.nodes, func(n *node) bool { return !isSettled(n) })
+}
+
+func getRequiredReason(source *node) metadata.MoveReason {
+	switch {
+	case source == nil || !source.isLeaving:
+		return metadata.ReasonResize
+	case source.state == metadata.NodeActive:
+		return metadata.ReasonRepair
+	default:
+		return metadata.ReasonEvacuate
+	}
+}
+
+func (p *planner) hostsOnlyInternalGroups(n *node) bool {
+	for row := range p.view.GroupsOnNode(n.id) {
+		if topic, _ := p.view.GetTopicByID(row.TopicID); !topic.IsInternal() {
+			return false
+		}
+	}
+	return true
+}
+
+func (p *planner) explainMissingTarget(g *group) Cause {
+	if slices.ContainsFunc(p.nodesByCount, func(n *node) bool { return !g.hasMember(n) }) {
+		return CauseDiskFull
+	}
+	return CauseNoTarget
+}
+
+// detectOutage reports whether more than a third of the nodes, or all nodes of a zone
+// that has several, are down, or many are unhealthy. Such failures are usually a partition or
+// a power loss that ends with the data intact, and rebuilding it would overload the survivors.
+func (p *planner) detectOutage() bool {
+	type tally struct{ nodeCount, downCount int }
+	var total tally
+	unhealthyCount := 0
+	tallies := map[*zone]tally{}
+	for _, n := range p.nodes {
+		if n.state == metadata.NodeRemoving || !n.IsLive && p.view.CountReplicas(n.id) == 0 {
+			continue
+		}
+		zoneTally := tallies[n.zone]
+		zoneTally.nodeCount++
+		total.nodeCount++
+		if !n.IsLive {
+			zoneTally.downCount++
+			total.downCount++
+		}
+		if n.isUnhealthy() {
+			unhealthyCount++
+		}
+		tallies[n.zone] = zoneTally
+	}
+	if unhealthyCount > max(minUnhealthyLimit, total.nodeCount/nodesPerUnhealthyNode) {
+		return true
+	}
+	return 3*total.downCount > total.nodeCount || slices.ContainsFunc(p.zones, func(z *zone) bool {
+		return tallies[z].nodeCount > 1 && tallies[z].downCount == tallies[z].nodeCount
+	})
+}
+
+// isRepairDeferred reports whether an outage postpones moves off n. It never postpones
+// a drain, a removal or a replacement.
+func (p *planner) isRepairDeferred(n *node) bool {
+	return n.isLeaving && n.state == metadata.NodeActive &&
+		(n.Downtime-p.limits.DeadNodeTimeout < p.limits.OutageDelay || p.openRepairCount >= p.limits.MaxOutageRepairs)
+}
+
+func (p *planner) retireNodes() {
+	for _, n := range p.nodes {
+		// Metadata refuses to retire the last active node.
+		isExpired := n.isDownFor(p.limits.RetirementTimeout) && !n.isUnhealthy() && !n.isInMaintenance && p.stayingNodeCount > 0
+		if (n.state == metadata.NodeRemoving || isExpired) && p.view.CountReplicas(n.id) == 0 {
+			p.emitOperation(metadata.Operation{RetireNode: &metadata.RetireNode{NodeID: n.id, IsDead: isExpired}})
+		}
+	}
+}

@@ -1,0 +1,188 @@
+package recovery
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/churnlog/churnlog/internal/base/errcode"
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
+)
+
+// ErrNodeRunning marks a plan that would declare a running node lost.
+var ErrNodeRunning = errcode.NewRetryable("node_running", "cannot plan a recovery")
+
+// Action is how a disaster recovery gives a group a quorum. Its values are those of the admin API.
+type Action string
+
+const (
+	// ActionTrustDisk applies to a group whose surviving majority has rebooted.
+	ActionTrustDisk Action = "trust_disk"
+	// ActionRestartFromSurvivor starts a generation with the best surviving log.
+	ActionRestartFromSurvivor Action = "restart_from_survivor"
+	// ActionRestartEmpty starts a generation without any state.
+	ActionRestartEmpty Action = "restart_empty"
+	// ActionRestartFromView starts the controller group with the newest view of any node.
+	ActionRestartFromView Action = "restart_from_view"
+)
+
+// DisasterPlan is what ApplyDisaster would do.
+type DisasterPlan struct {
+	// View is the newest that any surviving node has.
+	View *metadata.View
+	// SurvivingNodeIDs have answered. LostNodeIDs have not, and must never return. Other
+	// absent nodes are in neither list. Both are sorted.
+	SurvivingNodeIDs, LostNodeIDs []identity.NodeID
+	// Groups cannot elect a leader. They are sorted by ID, so the controller group is first.
+	Groups []GroupRecovery
+}
+
+// GroupRecovery is the part of a DisasterPlan for one group.
+type GroupRecovery struct {
+	GroupID identity.GroupID
+	Action  Action
+	// LostNodeIDs host the members that did not answer.
+	LostNodeIDs []identity.NodeID
+	// Survivors are the replicas that form the next quorum, the best one first. A group
+	// that restarts empty or from a view has none.
+	Survivors []Replica
+}
+
+// PlanDisaster surveys all nodes and changes nothing.
+func (s *Service) PlanDisaster(done func(DisasterPlan, error)) {
+	s.planDisaster(func(_ *survey, plan DisasterPlan, err error) { done(plan, err) })
+}
+
+func (s *Service) planDisaster(done func(*survey, DisasterPlan, error)) {
+	s.surveyNodes(func(result *survey, err error) {
+		if err == nil {
+			err = result.checkAbsentNodesAreDown()
+		}
+		if err != nil {
+			done(nil, DisasterPlan{}, err)
+			return
+		}
+		done(result, result.buildDisasterPlan(), nil)
+	})
+}
+
+func (s *survey) buildDisasterPlan() DisasterPlan {
+	plan := DisasterPlan{View: s.view, SurvivingNodeIDs: s.listAnsweringNodes()}
+	isMissed := map[identity.NodeID]bool{}
+	for group := range s.view.Groups() {
+		if planned, isNeeded := s.planGroupRecovery(group); isNeeded {
+			plan.Groups = append(plan.Groups, planned)
+			for _, nodeID := range planned.LostNodeIDs {
+				isMissed[nodeID] = true
+			}
+		}
+	}
+	// Any absent node may have a view that the new controller lacks.
+	isEveryAbsentNodeLost := plan.getControllerAction() == ActionRestartFromView
+	for node := range s.view.Nodes() {
+		if isMissed[node.ID] || isEveryAbsentNodeLost && !s.hasAnswered(node.ID) || node.IsLost && !s.view.History.IsComplete() {
+			plan.LostNodeIDs = append(plan.LostNodeIDs, node.ID)
+		}
+	}
+	return plan
+}
+
+// getControllerAction returns an empty Action if the controller group has a quorum.
+func (p DisasterPlan) getControllerAction() Action {
+	if len(p.Groups) == 0 || p.Groups[0].GroupID != identity.ControllerGroupID {
+		return ""
+	}
+	return p.Groups[0].Action
+}
+
+func (s *survey) planGroupRecovery(group metadata.Group) (planned GroupRecovery, isNeeded bool) {
+	if !s.isLeaderless(group) {
+		return GroupRecovery{}, false
+	}
+	planned.GroupID = group.ID
+	for member := range group.Members() {
+		if !s.hasAnswered(member.NodeID) {
+			planned.LostNodeIDs = append(planned.LostNodeIDs, member.NodeID)
+		}
+	}
+	slices.Sort(planned.LostNodeIDs)
+	replicas := s.replicas[group.ID]
+	candidates := slices.DeleteFunc(slices.Clone(replicas), func(state Replica) bool {
+		return !state.CanCampaign || s.view.IsConfigurationObsolete(group.ID, state.Configuration)
+	})
+	canElect := slices.ContainsFunc(candidates, func(candidate Replica) bool { return canWinElection(candidate, replicas) })
+	if canElect || len(planned.LostNodeIDs) == 0 && !s.isSettled(group) {
+		return GroupRecovery{}, false
+	}
+
+	trust, _ := planGroup(replicas, s.hasAnswered)
+	switch survivors := chooseSurvivors(replicas); {
+	case len(candidates) > 0 && len(trust.Trusted) > 0:
+		planned.Action = ActionTrustDisk
+		planned.Survivors = slices.DeleteFunc(slices.SortedStableFunc(slices.Values(replicas), compareLogs), func(state Replica) bool {
+			return !state.CanCampaign || state.IsRecovering && !slices.Contains(trust.Trusted, state.Member)
+		})
+	case group.ID == identity.ControllerGroupID:
+		planned.Action = ActionRestartFromView
+	case len(survivors) == 0:
+		planned.Action = ActionRestartEmpty
+	default:
+		planned.Action, planned.Survivors = ActionRestartFromSurvivor, survivors
+	}
+	return planned, true
+}
+
+// isLeaderless is false for a creating group, which has no data and which placement replaces.
+func (s *survey) isLeaderless(group metadata.Group) bool {
+	return !group.IsCreating && !slices.ContainsFunc(s.replicas[group.ID], isLeader)
+}
+
+// isSettled reports whether the answers of the members reflect the row of group. Others
+// can make a group seem to lack a quorum that it has.
+func (s *survey) isSettled(group metadata.Group) bool {
+	for member := range group.Members() {
+		isOpen := slices.ContainsFunc(s.replicas[group.ID], func(state Replica) bool {
+			return state.Member == member && state.Generation == group.Origin.Generation
+		})
+		if s.hasAnswered(member.NodeID) && (!isOpen || s.answers[member.NodeID].View.Version < group.Version) {
+			return false
+		}
+	}
+	return true
+}
+
+// canWinElection ignores shutdown records. A group that needs them is one to trust, until
+// it has elected a leader by itself.
+func canWinElection(candidate Replica, replicas []Replica) bool {
+	hasQuorum := func(voters []identity.Member) bool {
+		voteCount, provenVoteCount := 0, 0
+		for _, state := range replicas {
+			if slices.Contains(voters, state.Member) && !state.IsFrozen && compareLogs(candidate, state) <= 0 {
+				voteCount++
+				if !state.IsRecovering {
+					provenVoteCount++
+				}
+			}
+		}
+		return voteCount == len(voters) || 2*provenVoteCount > len(voters)
+	}
+	return hasQuorum(candidate.Configuration.Voters) && hasQuorum(candidate.Configuration.OutgoingVoters)
+}
+
+// chooseSurvivors returns the latest log that holds all entries that any of replicas has
+// committed, and the latest other log. With at most two voters, the next generation elects a
+// leader only if all of them have entered it, so a new plan finds every frozen replica.
+func chooseSurvivors(replicas []Replica) []Replica {
+	replicas = slices.DeleteFunc(slices.Clone(replicas), func(state Replica) bool { return state.Log.Last.Index == 0 })
+	slices.SortStableFunc(replicas, func(left, right Replica) int {
+		return cmp.Or(compareLogs(left, right), cmp.Compare(right.Log.Committed.Index, left.Log.Committed.Index))
+	})
+	for index, best := range replicas {
+		// The replica with the highest commit index always qualifies.
+		if !slices.ContainsFunc(replicas, func(other Replica) bool { return !best.Log.Includes(other.Log.Committed) }) {
+			others := slices.Delete(replicas, index, index+1)
+			return append([]Replica{best}, others[:min(len(others), 1)]...)
+		}
+	}
+	return nil
+}

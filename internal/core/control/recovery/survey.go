@@ -1,0 +1,222 @@
+package recovery
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/churnlog/churnlog/internal/base/errcode"
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/base/sched"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/core/data/partition"
+	"github.com/churnlog/churnlog/internal/core/data/replica"
+	"github.com/churnlog/churnlog/internal/core/peer/transport"
+	"github.com/churnlog/churnlog/internal/core/raft"
+)
+
+// The request of surveyMethod is the caller's view, which a node fetches if it is behind.
+var surveyMethod = transport.Method[identity.ViewPosition, nodeSurvey]{Name: "recovery.survey"}
+
+var errNoView = fmt.Errorf("this node is empty or retired; set --admin to a node that has kept its data: %w", errcode.ErrUnavailable)
+
+type nodeSurvey struct {
+	BootID        identity.BootID       `cbor:"1,keyasint"`
+	View          identity.ViewPosition `cbor:"2,keyasint"`
+	StoredHistory identity.History      `cbor:"3,keyasint"`
+	LinkedNodeIDs []identity.NodeID     `cbor:"4,keyasint"`
+	Replicas      []Replica             `cbor:"5,keyasint"`
+}
+
+// Replica is the state of a replica at the time of a survey.
+type Replica struct {
+	GroupID identity.GroupID `cbor:"1,keyasint"`
+	Member  identity.Member  `cbor:"2,keyasint"`
+	// Generation is the one that its node has assigned to it.
+	Generation    raft.Generation    `cbor:"3,keyasint,omitempty"`
+	IsLeader      bool               `cbor:"4,keyasint,omitempty"`
+	CanCampaign   bool               `cbor:"5,keyasint,omitempty"`
+	IsRecovering  bool               `cbor:"6,keyasint,omitempty"`
+	Log           raft.LogSummary    `cbor:"7,keyasint"`
+	Configuration raft.Configuration `cbor:"8,keyasint"`
+	// EndOffset follows the last record that a partition has applied.
+	EndOffset int64 `cbor:"9,keyasint,omitempty"`
+	// IsFrozen means that the replica has not entered Generation, and so cannot vote.
+	IsFrozen bool `cbor:"10,keyasint,omitempty"`
+}
+
+func isLeader(state Replica) bool { return state.IsLeader }
+
+// compareLogs orders the latest log first.
+func compareLogs(left, right Replica) int { return right.Log.Last.Compare(left.Log.Last) }
+
+// survey is what the nodes have answered to one coordinator.
+type survey struct {
+	// view is at least as new as that of every answer.
+	view *metadata.View
+	// Each node that was asked is in either answers or failures.
+	answers  map[identity.NodeID]nodeSurvey
+	failures map[identity.NodeID]error
+	// replicas omits retired ones, and is ordered by NodeID within a group.
+	replicas map[identity.GroupID][]Replica
+}
+
+// surveyNodes asks every node that is not lost, and advances the views on both sides.
+func (s *Service) surveyNodes(done func(*survey, error)) {
+	s.extendSurvey(&survey{answers: map[identity.NodeID]nodeSurvey{}, failures: map[identity.NodeID]error{}}, done)
+}
+
+// extendSurvey repeats until the answers reveal no further node and no newer view.
+func (s *Service) extendSurvey(result *survey, done func(*survey, error)) {
+	agent := s.config.Agent
+	if result.view = agent.GetView(); result.view == nil || agent.IsRetired() {
+		done(nil, errNoView)
+		return
+	}
+	unaskedIDs, sourceID := result.listUnaskedNodes(), result.findNewestView()
+	switch newestVersion := result.answers[sourceID].View.Version; {
+	case len(unaskedIDs) > 0:
+		s.askNodes(unaskedIDs, result, func() { s.extendSurvey(result, done) })
+	case !result.hasAnswered(agent.GetNodeID()):
+		done(nil, fmt.Errorf("this node is joining or stopping: %w", errcode.ErrUnavailable))
+	case newestVersion > result.view.Version:
+		agent.FetchView(sourceID, func(view *metadata.View, err error) {
+			switch {
+			case err != nil:
+				done(nil, err)
+			case view.Version < newestVersion:
+				done(nil, fmt.Errorf("node %d has restarted during the survey: %w", sourceID, errcode.ErrUnavailable))
+			default:
+				s.extendSurvey(result, done)
+			}
+		})
+	default:
+		result.indexReplicas()
+		done(result, nil)
+	}
+}
+
+func (s *Service) askNodes(nodeIDs []identity.NodeID, result *survey, done func()) {
+	sched.RunForEach(nodeIDs, func(_ int, nodeID identity.NodeID, finish func()) {
+		timeout := deadNodeTimeout
+		if s.config.Agent.IsLive(nodeID) {
+			timeout = liveNodeTimeout
+		}
+		surveyMethod.Call(s.config.Transport, nodeID, result.view.GetPosition(), timeout, func(answer nodeSurvey, err error) {
+			if err != nil {
+				result.failures[nodeID] = err
+				s.config.Agent.ReportFailedCall(nodeID) // the next survey waits less
+			} else {
+				result.answers[nodeID] = answer
+			}
+			finish()
+		})
+	}, done)
+}
+
+func (s *survey) listUnaskedNodes() []identity.NodeID {
+	isKnown := s.collectLinkedNodes()
+	for node := range s.view.Nodes() {
+		isKnown[node.ID] = true
+	}
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(isKnown)), func(nodeID identity.NodeID) bool {
+		return s.hasAnswered(nodeID) || s.failures[nodeID] != nil || s.view.IsNodeExcluded(nodeID)
+	})
+}
+
+func (s *survey) collectLinkedNodes() map[identity.NodeID]bool {
+	isLinked := map[identity.NodeID]bool{}
+	for _, answer := range s.answers {
+		for _, nodeID := range answer.LinkedNodeIDs {
+			isLinked[nodeID] = true
+		}
+	}
+	return isLinked
+}
+
+func (s *survey) findNewestView() (newestID identity.NodeID) {
+	for _, nodeID := range s.listAnsweringNodes() {
+		if s.answers[nodeID].View.Version > s.answers[newestID].View.Version {
+			newestID = nodeID
+		}
+	}
+	return newestID
+}
+
+func (s *survey) indexReplicas() {
+	s.replicas = map[identity.GroupID][]Replica{}
+	for _, nodeID := range s.listAnsweringNodes() {
+		for _, state := range s.answers[nodeID].Replicas {
+			if !s.view.IsReplicaRetired(state.Member.ReplicaID) {
+				s.replicas[state.GroupID] = append(s.replicas[state.GroupID], state)
+			}
+		}
+	}
+}
+
+func (s *survey) listAnsweringNodes() []identity.NodeID { return slices.Sorted(maps.Keys(s.answers)) }
+
+func (s *survey) hasAnswered(nodeID identity.NodeID) bool { return s.answers[nodeID].BootID != 0 }
+
+// checkAbsentNodesAreDown fails if a node that did not answer is known to run.
+func (s *survey) checkAbsentNodesAreDown() error {
+	isLinked := s.collectLinkedNodes()
+	for _, nodeID := range slices.Sorted(maps.Keys(s.failures)) {
+		failure := s.failures[nodeID]
+		isRunning := isLinked[nodeID] || errors.Is(failure, transport.ErrHistoryMismatch) || errors.Is(failure, transport.ErrRetired)
+		if isRunning && !s.view.IsNodeExcluded(nodeID) {
+			return fmt.Errorf("%w: node %s is running, but did not answer; repair its connection or stop it: %s",
+				ErrNodeRunning, describeNode(s.view, nodeID), failure.Error())
+		}
+	}
+	return nil
+}
+
+func describeNode(view *metadata.View, nodeID identity.NodeID) string {
+	node, _ := view.GetNode(nodeID)
+	return fmt.Sprintf("%q (ID %d)", node.Name, nodeID)
+}
+
+func (s *Service) handleSurvey(from identity.NodeID, remote identity.ViewPosition, respond func(nodeSurvey, error)) {
+	agent := s.config.Agent
+	switch local := agent.GetView().GetPosition(); {
+	case agent.IsRetired():
+		respond(nodeSurvey{}, errNoView)
+	case local.DivergesFrom(remote):
+		respond(nodeSurvey{}, transport.ErrHistoryMismatch)
+	case local.Version < remote.Version:
+		agent.FetchView(from, func(_ *metadata.View, err error) { respond(s.describeLocalNode(), err) })
+	default:
+		respond(s.describeLocalNode(), nil)
+	}
+}
+
+func (s *Service) describeLocalNode() nodeSurvey {
+	agent := s.config.Agent
+	answer := nodeSurvey{
+		BootID: s.config.BootID, View: agent.GetView().GetPosition(), StoredHistory: agent.GetStoredHistory(), LinkedNodeIDs: agent.ListLinkedNodes(),
+	}
+	for _, status := range s.config.Host.ListStatuses() {
+		answer.Replicas = append(answer.Replicas, describeReplica(agent.GetNodeID(), &status))
+	}
+	return answer
+}
+
+func describeReplica(nodeID identity.NodeID, status *replica.Status) Replica {
+	state := Replica{
+		GroupID:       status.GroupID,
+		Member:        identity.Member{ReplicaID: status.ReplicaID, NodeID: nodeID},
+		Generation:    status.AssignedGeneration,
+		IsLeader:      status.Leader.NodeID == nodeID,
+		CanCampaign:   status.CanCampaign,
+		IsRecovering:  status.IsRecovering,
+		Log:           raft.LogSummary{Last: status.LastPosition, Committed: status.CommittedPosition},
+		Configuration: status.Configuration,
+		IsFrozen:      status.AssignedGeneration != status.Term.GetGeneration(),
+	}
+	if machine, isPartition := status.Machine.(*partition.Machine); isPartition {
+		state.EndOffset = machine.GetOffsets().End
+	}
+	return state
+}

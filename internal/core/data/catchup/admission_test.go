@@ -1,0 +1,125 @@
+package catchup
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/churnlog/churnlog/internal/base/codec"
+	"github.com/churnlog/churnlog/internal/base/identity"
+)
+
+func TestTransfersFinishInPriorityOrder(t *testing.T) {
+	runSeeds(t, 3, func(t *testing.T, c *testCluster) {
+		c.receiver.config.MaxActiveTransfers = 1
+		largest := c.addGroup(2, 400*testChunkBytes).startTransfer()
+		c.waitForChunks(10)
+		urgent := c.addGroup(3, 150*testChunkBytes)
+		urgent.target.IsUrgent = true
+		expected := []*testGroup{
+			c.addGroup(identity.ControllerGroupID, 200*testChunkBytes),
+			urgent,
+			c.addGroup(4, 50*testChunkBytes),
+			c.addGroup(5, 100*testChunkBytes),
+		}
+		for _, g := range slices.Backward(expected) {
+			g.startTransfer()
+		}
+		c.waitForChunks(100)
+		require.Equal(t, len(expected), c.receiver.GetStats().WaitingTransferCount)
+
+		for _, g := range append(expected, largest) {
+			require.False(t, g.isDone(), "group %d finished early", g.id)
+			g.requireDone(testTimeout)
+		}
+		c.requireNoResources()
+	})
+}
+
+func TestSmallGapBypassesAdmission(t *testing.T) {
+	runSeeds(t, 3, func(t *testing.T, c *testCluster) {
+		c.receiver.config.MaxActiveTransfers, c.receiver.config.MaxBytesPerSecond = 1, 1<<40
+		admitted, waiting := c.addGroup(2, 2000*testChunkBytes), c.addGroup(3, (smallGapChunks+1)*testChunkBytes)
+		admitted.target.IsUrgent = true
+		admitted.startTransfer()
+		c.waitForChunks(1)
+		waiting.startTransfer()
+		c.addGroup(4, smallGapChunks*testChunkBytes).startTransfer().requireDone(20 * time.Millisecond)
+		c.waitForChunks(500)
+		require.Equal(t, waiting.log.end, waiting.getRemainingBytes())
+	})
+}
+
+func TestFailingTransferHoldsNoAdmission(t *testing.T) {
+	runSeeds(t, 1, func(_ *testing.T, c *testCluster) {
+		c.receiver.config.MaxActiveTransfers = 1
+		failing := c.addGroup(2, 10*testChunkBytes)
+		for _, machine := range failing.machines {
+			machine.readFault = func(string, int64) error { return codec.ErrCorruption }
+		}
+		failing.startTransfer()
+		c.addGroup(3, testBytesPerSecond).startTransfer().requireDone(2 * time.Second)
+	})
+}
+
+func TestHundredsOfSmallTransfersFinishQuicklyWithinTheMemoryBounds(t *testing.T) {
+	runSeeds(t, 1, func(t *testing.T, c *testCluster) {
+		const groupCount = 600
+		c.receiver.config.MaxBytesPerSecond = 1 << 40
+		for index := range groupCount {
+			c.addGroup(identity.GroupID(2+index), int64(index%3*testChunkBytes)).startTransfer()
+		}
+		c.waitUntil(200*time.Millisecond, func() bool {
+			require.LessOrEqual(t, c.receiver.admission.inFlightBytes, int64(nodeWindowChunks*testChunkBytes))
+			source := c.nodes[firstFollowerID].server
+			require.Less(t, source.unsentBytes, int64((serverUnsentChunks+readQueueCount+1)*testChunkBytes))
+			for _, open := range source.sessions {
+				require.Less(t, open.unsentBytes, int64((sessionUnsentChunks+readQueueCount+1)*testChunkBytes))
+			}
+			return c.receiver.stats.CompletedTransferCount == groupCount
+		})
+		require.EqualValues(t, groupCount, c.receiver.stats.RoundCount)
+		require.InEpsilon(t, c.nodes[firstFollowerID].stats.SentBytes, c.nodes[secondFollowerID].stats.SentBytes, 0.2)
+		require.Zero(t, c.nodes[leaderID].stats.SentBytes)
+		c.requireNoResources()
+	})
+}
+
+func TestLargestTransferGetsHalfOfTheBytes(t *testing.T) {
+	const smallGroupCount, smallGroupBytes = 50, 20 * testChunkBytes
+	runSeeds(t, 2, func(t *testing.T, c *testCluster) {
+		largest := c.addGroup(2, 2*smallGroupCount*smallGroupBytes).startTransfer()
+		for index := range identity.GroupID(smallGroupCount) {
+			c.addGroup(3+index, smallGroupBytes).startTransfer()
+		}
+		c.waitUntil(testTimeout, func() bool { return c.receiver.stats.CompletedTransferCount == smallGroupCount })
+		require.InEpsilon(t, largest.log.end/2, largest.getRemainingBytes(), 0.1)
+	})
+}
+
+func TestMinimumRateCountsFromARecentProcessStart(t *testing.T) {
+	const groupChunks, joinTime = 2000, 2 * time.Second
+	const copyTime = groupChunks * maxChunkBytes * time.Second / minBytesPerSecond
+	for uptime, expectedTime := range map[time.Duration]time.Duration{
+		joinTime:           copyTime - joinTime - completionTime,
+		2 * maxStartupTime: copyTime,
+	} {
+		runSeeds(t, 1, func(t *testing.T, c *testCluster) {
+			config := &c.receiver.config
+			config.MaxBytesPerSecond, config.Replicas = 1<<40, delayedReplicas{config.Replicas}
+			config.GetMinRateDivisor = func([]identity.GroupID) int { return maxChunkBytes / testChunkBytes }
+			c.addGroup(identity.ControllerGroupID, testChunkBytes).startTransfer()
+			c.RunFor(uptime)
+			startedAt := c.Now()
+			c.addGroup(2, groupChunks*testChunkBytes).startTransfer().requireDone(testTimeout)
+			require.InEpsilon(t, expectedTime, c.Now().Sub(startedAt), 0.05)
+		})
+	}
+}
+
+// delayedReplicas holds a receiver at its minimum rate.
+type delayedReplicas struct{ Replicas }
+
+func (delayedReplicas) ObserveBulkTransfer() bool { return true }

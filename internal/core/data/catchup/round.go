@@ -1,0 +1,189 @@
+package catchup
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/gammazero/deque"
+
+	"github.com/churnlog/churnlog/internal/base/codec"
+	"github.com/churnlog/churnlog/internal/base/errcode"
+	"github.com/churnlog/churnlog/internal/core/statemachine"
+)
+
+// minStripedGapChunks is the gap from which a round is worth the manifests of further sources.
+const minStripedGapChunks = 16
+
+// round copies the snapshot of one source. Its steps are: request the manifest, plan the
+// missing ranges, request and write their chunks, and sync. A large gap is striped over
+// further sources, which divides their load and lets the fastest contribute most.
+type round struct {
+	transfer *Transfer
+	// sources is ordered from the least recently used. One of them has all of manifest.
+	sources []*source
+
+	manifest       manifest
+	manifestTime   time.Time
+	missingRanges  []fileRange // not yet requested, in request order
+	remainingBytes int64       // the size of missingRanges
+	gapBytes       int64       // the initial value of remainingBytes
+	// chunks are requested and not yet passed to the disk. They are written in
+	// request order, so that a file is always a prefix of the source's.
+	chunks        deque.Deque[*chunk]
+	inFlightBytes int64 // of chunks, and of those that wait for the disk
+}
+
+type chunk struct {
+	fileRange
+	source   *source
+	endsFile bool
+	result   response
+	frame    []byte // the memory of result; nil until it arrives
+}
+
+func startRound(t *Transfer, first *source) *round {
+	r := &round{transfer: t, sources: []*source{first}}
+	first.requestManifest(func(received manifest) {
+		if !t.reachesTarget(received) {
+			first.reportFailure(fmt.Errorf("applied index %d is below the minimum index %d: %w",
+				received.Checkpoint.Position.Index, t.request.Target.MinIndex, errcode.ErrUnavailable))
+			return
+		}
+		r.manifest, r.manifestTime = received, t.getTime()
+		r.planRanges()
+	})
+	return r
+}
+
+func (r *round) planRanges() {
+	t := r.transfer
+	local := t.request.Machine.TakeSnapshot()
+	editor, hasEditor := t.request.Machine.(statemachine.FileEditor)
+	needsSpace := t.service.config.Volume.IsExhausted()
+	var missingRanges []fileRange
+	t.runOnDisk(func() error {
+		// The files that retention has passed may be all that keeps the copy from fitting.
+		if hasEditor && needsSpace {
+			if err := editor.DiscardFiles(r.manifest.MachineState); err != nil {
+				return err
+			}
+		}
+		t.destination.observeLocalFiles(local.Files())
+		missingRanges = t.destination.listMissingRanges(r.manifest.Files)
+		return t.destination.deleteObsoleteFiles(r.manifest)
+	}, func() {
+		r.missingRanges = missingRanges
+		for _, missing := range missingRanges {
+			r.remainingBytes += missing.SizeBytes
+		}
+		r.gapBytes = r.remainingBytes
+		t.progress.recordGap(r.gapBytes)
+		t.hasLargeGap = r.remainingBytes > smallGapChunks*t.service.config.ChunkBytes
+		if t.hasLargeGap && t.stagnantRoundCount+1 < maxStagnantRounds {
+			r.manifest.MachineState = nil // this round cannot be the last, and may wait long for admission
+		}
+		t.service.admission.trigger.Schedule()
+		r.completeIfWritten()
+	})
+}
+
+// addStripeSources asks the other followers which ranges they have.
+func (r *round) addStripeSources() {
+	t := r.transfer
+	for _, member := range t.sources.listStripeSources(t.request.Target.Sources) {
+		if added, err := openSource(t, member); err == nil {
+			r.sources = append(r.sources, added)
+			added.requestManifest(func(manifest) {})
+		}
+	}
+}
+
+// chooseSource returns, of the sources that have byteRange, the one whose node has the
+// fewest unanswered bytes. Equal ones take turns.
+func (r *round) chooseSource(byteRange fileRange) (best *source) {
+	for _, candidate := range r.sources {
+		if candidate.hasRange(byteRange) && (best == nil || candidate.client.countPendingBytes() < best.client.countPendingBytes()) {
+			best = candidate
+		}
+	}
+	r.sources = append(deleteElement(r.sources, best), best)
+	return best
+}
+
+// requestChunk requests the start of the first missing range and returns its size.
+func (r *round) requestChunk() int64 {
+	if r.remainingBytes == r.gapBytes && r.gapBytes >= minStripedGapChunks*r.transfer.service.config.ChunkBytes {
+		r.addStripeSources()
+	}
+	missing := &r.missingRanges[0]
+	next := &chunk{fileRange: *missing}
+	next.SizeBytes = min(missing.SizeBytes, r.transfer.service.window.getRequestBytes())
+	missing.Offset += next.SizeBytes
+	missing.SizeBytes -= next.SizeBytes
+	if next.endsFile = missing.SizeBytes == 0; next.endsFile {
+		r.missingRanges = r.missingRanges[1:]
+	}
+	r.remainingBytes -= next.SizeBytes
+	r.inFlightBytes += next.SizeBytes
+	r.chunks.PushBack(next)
+	next.source = r.chooseSource(next.fileRange)
+	next.source.sendRequest(&next.fileRange, func(result response, frame []byte) {
+		if actualBytes := int64(len(result.body)); result.err == nil && actualBytes != next.SizeBytes {
+			result.err = fmt.Errorf("read %q: expected %d bytes, actual %d: %w",
+				next.Name, next.SizeBytes, actualBytes, codec.ErrMalformed)
+		}
+		next.result, next.frame = result, frame
+		r.writeArrivedChunks()
+	})
+	return next.SizeBytes
+}
+
+// writeArrivedChunks handles errors in request order too, so a source contributes
+// every byte that precedes its damage.
+func (r *round) writeArrivedChunks() {
+	for r.chunks.Len() > 0 && r.chunks.Front().frame != nil {
+		if first := r.chunks.Front(); first.result.err != nil {
+			r.transfer.handleReadFailure(first.source.member, first.Name, first.result.err)
+			return
+		}
+		r.writeChunk(r.chunks.PopFront())
+	}
+}
+
+func (r *round) writeChunk(arrived *chunk) {
+	t := r.transfer
+	t.service.stats.ReceivedBytes += uint64(arrived.SizeBytes)
+	t.progress.recordChunk(arrived.SizeBytes, t.getTime())
+	delaysLocalAppends := t.service.config.Replicas.ObserveBulkTransfer()
+	t.service.admission.RecordTransfer(arrived.SizeBytes, delaysLocalAppends || arrived.result.delaysAppends)
+	t.disk.submit(diskTask{
+		run: func() error {
+			return t.destination.writeRange(arrived.Name, arrived.Offset, arrived.result.body, arrived.endsFile)
+		},
+		done: func(err error) {
+			r.inFlightBytes -= arrived.SizeBytes
+			t.service.releaseChunk(arrived.SizeBytes)
+			if t.checkDiskResult(r, err) {
+				t.service.spareFrames.recycleBuffer(arrived.frame)
+				t.retryDelay, t.failureCount = 0, 0
+				r.completeIfWritten()
+			}
+		},
+	})
+}
+
+func (r *round) completeIfWritten() {
+	if t := r.transfer; r.remainingBytes == 0 && r.inFlightBytes == 0 {
+		t.runOnDisk(t.destination.syncAll, func() { t.handleRoundCompletion(r.manifest, t.getTime().Sub(r.manifestTime)) })
+	}
+}
+
+// abandon releases what the round holds, except for chunks that wait for the disk.
+func (r *round) abandon() {
+	for _, used := range r.sources {
+		used.close()
+	}
+	for r.chunks.Len() > 0 {
+		r.transfer.service.releaseChunk(r.chunks.PopFront().SizeBytes)
+	}
+}

@@ -1,0 +1,168 @@
+// Package catchup brings a replica that is behind the leader's in-memory log up
+// to date, by copying the files and a checkpoint from another replica.
+//
+// The receiver drives a transfer in rounds. In each, a source captures a snapshot
+// at its applied index, and the receiver pulls the byte ranges that it lacks and
+// makes them durable. A round copies what was appended during the previous one,
+// so rounds shrink, and the first short one yields a checkpoint that the leader's
+// log still follows. Files are append-only and identical on all replicas (see
+// package statemachine), so every byte that has arrived stays valid across
+// sources, leaders and restarts, and a source keeps no state for a transfer.
+//
+// Every method is called on the event loop, and every callback runs there.
+// docs/peer-protocol.md describes the wire and cursor formats.
+package catchup
+
+import (
+	"cmp"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/base/sched"
+	"github.com/churnlog/churnlog/internal/core/peer/transport"
+	"github.com/churnlog/churnlog/internal/core/raft"
+	"github.com/churnlog/churnlog/internal/core/statemachine"
+	"github.com/churnlog/churnlog/internal/core/storage/vfs"
+)
+
+const (
+	defaultMaxBytesPerSecond  = 4 << 30
+	defaultMaxActiveTransfers = 4
+	// writeQueueCount exceeds the default number of active transfers, so small
+	// transfers do not wait for the syncs of large ones.
+	writeQueueCount = 8
+	readQueueCount  = 4
+)
+
+// Capture is the state of a replica at its applied index.
+type Capture struct {
+	Checkpoint raft.Checkpoint
+	Snapshot   statemachine.Snapshot
+}
+
+// Replicas gives access to the local replicas that other nodes copy from.
+type Replicas interface {
+	CaptureSnapshot(identity.GroupID, identity.ReplicaID) (Capture, error)
+	GetMachine(identity.GroupID, identity.ReplicaID) (statemachine.Machine, error)
+	// ObserveBulkTransfer is called for each chunk, and reports whether copies delay the node's clients.
+	ObserveBulkTransfer() (delaysAppends bool)
+}
+
+// Volume is the space accounting of the local disk. *storage.Store implements it.
+type Volume interface {
+	GetUsage() vfs.Usage
+	IsExhausted() bool
+	RecordGrowth(sizeBytes int64)
+	ReportNoSpace()
+}
+
+// Config holds the dependencies and limits of a Service.
+type Config struct {
+	Loop      sched.Queue
+	Scheduler sched.Scheduler
+	FS        vfs.FS
+	Volume    Volume
+	Transport *transport.Transport
+	Replicas  Replicas
+	Random    *rand.Rand
+	Logger    *slog.Logger
+	// OnFailure reports a failed sync, after which the node must exit. Other disk
+	// errors are retried.
+	OnFailure func(error)
+	// GetMinRateDivisor returns the number, at least 1, by which the promised rate is divided
+	// while the node copies groupIDs. It is called several times a second during transfers.
+	GetMinRateDivisor func(groupIDs []identity.GroupID) int
+
+	// MaxBytesPerSecond limits what all transfers together receive. It defaults to 4 GiB/s.
+	MaxBytesPerSecond int64
+	// MaxActiveTransfers is the number of transfers with a large gap that copy at
+	// the same time. It defaults to 4.
+	MaxActiveTransfers int
+	// ChunkBytes is the size of one read. Windows, sync intervals and the size of a
+	// small gap are multiples of it. The default and maximum is 1 MiB; a simulation
+	// lowers it to exercise all of those with little data.
+	ChunkBytes int64
+}
+
+// Stats holds the gauges and counters of a Service.
+type Stats struct {
+	TransferCount        int   // gauge
+	WaitingTransferCount int   // gauge: not admitted
+	RemainingBytes       int64 // gauge: not yet requested in the current rounds
+
+	CompletedTransferCount uint64
+	RoundCount             uint64
+	FailedRoundCount       uint64
+	ReceivedBytes          uint64 // of files
+	SentBytes              uint64 // of files
+}
+
+// Service runs the transfers of one node and serves those of others.
+type Service struct {
+	config    Config
+	startedAt time.Time
+	transfers []*Transfer // in the order of the last admission
+	clients   []*client   // at most one per source node
+	admission admission
+	window    requestWindow // restarts when the last client closes
+	writers   *diskPool
+	server    *server
+	stats     Stats
+	// spareFrames holds the frames of written chunks. It is empty while there are no clients.
+	spareFrames bufferPool
+}
+
+// NewService returns a Service that serves the streams of config.Transport.
+func NewService(config Config) *Service {
+	config.MaxBytesPerSecond = cmp.Or(config.MaxBytesPerSecond, defaultMaxBytesPerSecond)
+	config.MaxActiveTransfers = cmp.Or(config.MaxActiveTransfers, defaultMaxActiveTransfers)
+	config.ChunkBytes = min(cmp.Or(config.ChunkBytes, maxChunkBytes), maxChunkBytes)
+	s := &Service{config: config, startedAt: config.Loop.Now(), window: requestWindow{chunkBytes: config.ChunkBytes}}
+	s.window.restart()
+	s.admission.trigger = sched.NewTrigger(config.Loop, s.admitTransfers)
+	s.writers = newDiskPool(&s.config, "catchup-write", writeQueueCount)
+	s.server = &server{config: &s.config, stats: &s.stats, readers: newDiskPool(&s.config, "catchup-read", readQueueCount)}
+	s.server.spareBuffers = bufferPool{sizeBytes: config.ChunkBytes, maxCount: serverUnsentChunks}
+	s.spareFrames = bufferPool{sizeBytes: responseTrailerBytes + config.ChunkBytes, maxCount: nodeWindowChunks}
+	config.Transport.HandleStreams(s.server.acceptStream)
+	return s
+}
+
+// GetStats returns the current gauges and counters.
+func (s *Service) GetStats() Stats {
+	stats, largeGapCount := s.stats, 0
+	for _, t := range s.transfers {
+		stats.RemainingBytes += t.getRemainingBytes()
+		if t.hasLargeGap {
+			largeGapCount++
+		}
+	}
+	stats.TransferCount = len(s.transfers)
+	stats.WaitingTransferCount = max(largeGapCount-s.config.MaxActiveTransfers, 0)
+	return stats
+}
+
+// Close stops all transfers and keeps their cursors for the next process. It
+// waits for the disk operations that are running. Start must not be called afterwards.
+func (s *Service) Close() {
+	s.config.Transport.HandleStreams(nil)
+	s.admission.trigger.Stop()
+	s.server.close()
+	s.writers.close()
+	for _, t := range slices.Clone(s.transfers) {
+		t.stop()
+		t.destination.closeFile()
+		t.release()
+	}
+	for _, c := range slices.Clone(s.clients) {
+		c.close()
+	}
+}
+
+// deleteElement removes element from list and keeps the order of the others.
+func deleteElement[T comparable](list []T, element T) []T {
+	return slices.DeleteFunc(list, func(other T) bool { return other == element })
+}

@@ -1,0 +1,62 @@
+package partition
+
+import (
+	"bytes"
+	"encoding/binary"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/base/codec"
+)
+
+// A command is its kind (1 byte), the cluster time in Unix milliseconds (8 bytes,
+// little-endian; that of the zero time.Time if unknown) and a body. The kinds are stored.
+type commandKind uint8
+
+const (
+	commandAppend   commandKind = 1 // the body is a record batch
+	commandMaintain commandKind = 2 // the body is a maintenance document
+	commandTrim     commandKind = 3 // the body is an offset (8 bytes, little-endian)
+	// commandAppendIdempotent needs cluster version 2. The body is a ProducerOrigin, as a flag
+	// (1 byte) and a generation (4 bytes, little-endian), and a record batch.
+	commandAppendIdempotent commandKind = 4
+
+	producerOriginBytes = 5
+	commandHeaderBytes  = 9
+	trimBodyBytes       = 8
+)
+
+// TrimToEnd makes a trim delete every record that was committed before it. Kafka
+// uses the same value.
+const TrimToEnd = -1
+
+// EncodeAppend returns the command that appends batch, which must have passed
+// recordbatch.Validate. now may be zero from cluster version 2 on. It is safe for concurrent use.
+//
+// The command's Result.Value is the base offset, for a duplicate the original one.
+// Result.Err wraps ErrOutOfOrderSequence, ErrStaleProducerEpoch or ErrSealed.
+func EncodeAppend(batch []byte, now time.Time) []byte {
+	return encodeCommand(commandAppend, now, batch)
+}
+
+// EncodeIdempotentAppend replaces EncodeAppend for an idempotent batch from cluster version 2 on.
+// Result.Err may also wrap ErrUnconfirmedSequence.
+func EncodeIdempotentAppend(batch []byte, origin ProducerOrigin, now time.Time) []byte {
+	flag := codec.AppendBool(make([]byte, 0, producerOriginBytes), origin.PredatesTopic)
+	return encodeCommand(commandAppendIdempotent, now, binary.LittleEndian.AppendUint32(flag, uint32(origin.Generation)), batch)
+}
+
+// EncodeTrim returns the command that deletes the records before offset, which may be
+// inside a batch or be TrimToEnd. It is safe for concurrent use.
+//
+// The command's Result.Value is the resulting start offset, which never decreases.
+// Result.Err wraps ErrOffsetOutOfRange or ErrSealed.
+func EncodeTrim(offset int64, now time.Time) []byte {
+	return encodeCommand(commandTrim, now, binary.LittleEndian.AppendUint64(nil, uint64(offset)))
+}
+
+func encodeCommand(kind commandKind, now time.Time, bodyParts ...[]byte) []byte {
+	header := [commandHeaderBytes]byte{byte(kind)}
+	binary.LittleEndian.PutUint64(header[1:], uint64(now.UnixMilli()))
+	parts := append(make([][]byte, 0, 3), header[:])    // on the stack
+	return bytes.Join(append(parts, bodyParts...), nil) // Join does not zero the result first
+}

@@ -1,0 +1,196 @@
+// Package partition is the state machine of a Kafka partition.
+//
+// It assigns offsets to committed record batches, deduplicates those of idempotent
+// producers, and decides when segments roll and expire. Apply depends on nothing
+// but the commands: settings and the clock enter only through commands that the
+// leader proposes, so all replicas return the same results and write the same files.
+package partition
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/churnlog/churnlog/internal/base/codec"
+	"github.com/churnlog/churnlog/internal/base/errcode"
+	"github.com/churnlog/churnlog/internal/core/raft"
+	"github.com/churnlog/churnlog/internal/core/statemachine"
+	"github.com/churnlog/churnlog/internal/core/storage/recordbatch"
+	"github.com/churnlog/churnlog/internal/core/storage/segment"
+)
+
+// Reasons for which Apply refuses a batch.
+var (
+	// ErrOutOfOrderSequence marks a batch that neither follows nor repeats its producer's latest ones.
+	ErrOutOfOrderSequence = errcode.New("out_of_order_sequence", "out of order sequence number")
+	// ErrUnconfirmedSequence marks a first batch that is accepted only if its producer sends it again.
+	ErrUnconfirmedSequence = errcode.New("unconfirmed_sequence", "the producer is unknown and must retry")
+	// ErrStaleProducerEpoch marks a batch from an earlier epoch of its producer.
+	ErrStaleProducerEpoch = errcode.New("stale_producer_epoch", "stale producer epoch")
+	// ErrSealed marks a command for a partition whose topic is being deleted.
+	ErrSealed = errcode.New("partition_sealed", "partition is sealed")
+)
+
+// Errors of reads.
+var (
+	// ErrOffsetOutOfRange marks a read before the start offset, or a read or trim after the end offset.
+	ErrOffsetOutOfRange = segment.ErrOffsetOutOfRange
+	// ErrClosed marks a read of a closed machine.
+	ErrClosed = segment.ErrClosed
+)
+
+// Offsets is the range of retained records.
+type Offsets = segment.Offsets
+
+// Config holds the dependencies of a Machine.
+type Config struct {
+	Segments *segment.Store
+	// Directory is created by the first write. Its parent must already be durable.
+	Directory string
+	// GetPolicy returns the topic's current settings. Only PlanCommand calls it.
+	GetPolicy func() Policy
+	// OnDamage, if set, is called on any goroutine whenever a file is found damaged.
+	OnDamage func(fileName string)
+}
+
+// Machine implements statemachine.Machine. GetOffsets, Read, FindOffsetByTime, ReadFile
+// and the methods of statemachine.FileEditor are safe for concurrent use. The other
+// methods run on the event loop.
+type Machine struct {
+	getPolicy       func() Policy
+	rollAgeFraction float64
+
+	attributes attributes
+	producers  producerTable
+	log        *segment.Log
+}
+
+var (
+	_ statemachine.Machine    = (*Machine)(nil)
+	_ statemachine.FileEditor = (*Machine)(nil)
+)
+
+// attributes is the replicated state besides producers and segments.
+type attributes struct {
+	// clockMillis is replicated time: the highest time in any applied command.
+	clockMillis int64
+	// segmentBytes bounds the batches of a segment, unless it has only one.
+	segmentBytes int64
+	isSealed     bool
+}
+
+// NewMachine returns an empty partition. It does no I/O.
+func NewMachine(config Config) *Machine {
+	log := config.Segments.NewLog(config.Directory)
+	log.SetDamageHandler(config.OnDamage)
+	return &Machine{
+		getPolicy:       config.GetPolicy,
+		rollAgeFraction: chooseRollAgeFraction(config.Directory),
+		// Until the leader has replicated a size, segments suit the lowest retention.
+		attributes: attributes{segmentBytes: minSegmentBytes},
+		producers:  newProducerTable(noProducerID),
+		log:        log,
+	}
+}
+
+// Apply implements statemachine.Machine.
+func (m *Machine) Apply(term uint64, command []byte) statemachine.Result {
+	if m.attributes.isSealed {
+		return statemachine.Result{Err: ErrSealed}
+	}
+	reader := codec.NewReader(command)
+	kind, timeMillis := commandKind(reader.ReadUint8()), int64(reader.ReadUint64())
+	// The proposer of a commandAppend has not learned of cluster version 2, nor of any recovery since.
+	var origin ProducerOrigin
+	if kind == commandAppendIdempotent {
+		kind, origin = commandAppend, ProducerOrigin{PredatesTopic: reader.ReadBool(), Generation: raft.Generation(reader.ReadUint32())}
+		m.producers.enterGeneration(raft.Term(term).GetGeneration())
+	}
+	body := reader.ReadFixed(reader.Len())
+	switch {
+	case kind == commandAppend && isStorableBatch(body):
+		baseOffset, err := m.appendBatch(body, origin, raft.Term(term).GetLeaderEpoch(), m.advanceClock(timeMillis))
+		return statemachine.Result{Value: uint64(baseOffset), Err: err}
+	case kind == commandMaintain:
+		step, err := codec.Unmarshal[maintenance](body)
+		if err == nil {
+			m.advanceClock(timeMillis)
+			m.applyMaintenance(step)
+		}
+		return statemachine.Result{Err: err}
+	case kind == commandTrim && len(body) == trimBodyBytes:
+		m.advanceClock(timeMillis)
+		startOffset, err := m.trimBefore(int64(binary.LittleEndian.Uint64(body)))
+		return statemachine.Result{Value: uint64(startOffset), Err: err}
+	default:
+		return statemachine.Result{Err: fmt.Errorf("partition command of kind %d and %d bytes: %w", kind, len(command), codec.ErrMalformed)}
+	}
+}
+
+// isStorableBatch checks the header fields from which the log derives positions and offsets.
+func isStorableBatch(batch recordbatch.Header) bool {
+	return len(batch) >= recordbatch.HeaderBytes && batch.GetSizeBytes() == len(batch) && batch.GetRecordCount() > 0
+}
+
+func (m *Machine) appendBatch(batch recordbatch.Header, origin ProducerOrigin, leaderEpoch int32, nowMillis int64) (baseOffset int64, err error) {
+	if !batch.IsIdempotent() {
+		return m.storeBatch(batch, leaderEpoch, nowMillis), nil
+	}
+	if originalOffset, isDuplicate, err := m.producers.checkBatch(batch, origin); isDuplicate || err != nil {
+		return originalOffset, err
+	}
+	baseOffset = m.storeBatch(batch, leaderEpoch, nowMillis)
+	m.producers.recordBatch(batch, baseOffset, nowMillis)
+	return baseOffset, nil
+}
+
+func (m *Machine) storeBatch(batch []byte, leaderEpoch int32, nowMillis int64) (baseOffset int64) {
+	if m.log.GetActiveBytes()+int64(len(batch)) > m.attributes.segmentBytes {
+		m.log.Roll()
+	}
+	return m.log.Append(batch, leaderEpoch, nowMillis)
+}
+
+func (m *Machine) trimBefore(offset int64) (startOffset int64, err error) {
+	switch endOffset := m.GetOffsets().End; {
+	case offset == TrimToEnd:
+		offset = endOffset
+	case offset < 0 || offset > endOffset:
+		return 0, fmt.Errorf("%w: expected 0 to the end offset %d, actual %d", ErrOffsetOutOfRange, endOffset, offset)
+	}
+	m.log.TrimBefore(offset)
+	return m.GetOffsets().Start, nil
+}
+
+// GetOffsets returns the range of retained records.
+func (m *Machine) GetOffsets() Offsets { return m.log.GetOffsets() }
+
+// Read appends whole batches in wire format to destination; see segment.Log.Read.
+// It may block.
+func (m *Machine) Read(destination []byte, offset, endOffset int64, maxBytes int, allowOversizedBatch bool) ([]byte, error) {
+	return m.log.Read(destination, offset, endOffset, maxBytes, allowOversizedBatch)
+}
+
+// FindOffsetByTime returns the offset and timestamp of the first retained record
+// whose timestamp is at least timestampMillis, or -1 twice. It may block.
+func (m *Machine) FindOffsetByTime(timestampMillis int64) (offset, foundMillis int64, err error) {
+	return m.log.FindOffsetByTime(timestampMillis)
+}
+
+// ReadFile implements statemachine.Machine.
+func (m *Machine) ReadFile(name string, offset int64, buffer []byte) error {
+	return m.log.ReadFile(name, offset, buffer)
+}
+
+// RepairFile implements statemachine.FileEditor.
+func (m *Machine) RepairFile(name string, offset int64, data []byte) error {
+	return m.log.RepairFile(name, offset, data)
+}
+
+// SizeBytes implements statemachine.Machine.
+func (m *Machine) SizeBytes() int64 { return m.log.GetFileBytes() }
+
+// IsSealed implements statemachine.Machine.
+func (m *Machine) IsSealed() bool { return m.attributes.isSealed }
+
+// Close implements statemachine.Machine. Snapshots stay usable.
+func (m *Machine) Close() { m.log.Close() }

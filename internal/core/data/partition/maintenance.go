@@ -1,0 +1,103 @@
+package partition
+
+import (
+	"math"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/churnlog/churnlog/internal/base/codec"
+)
+
+const (
+	// Retention by bytes may keep 25% or 1 MiB too much. It deletes whole segments, so
+	// they get half of that, and the rest is left for appends between two steps.
+	minSegmentBytes           = 512 << 10
+	segmentsPerRetentionBytes = 8
+	// MaxSegmentBytes bounds the active segment's index, which every checkpoint stores.
+	MaxSegmentBytes = 64 << 20
+	// SegmentsPerRetentionTime makes a record outlive its retention time by at most 25%.
+	SegmentsPerRetentionTime = 4
+)
+
+// Policy holds the settings of a topic that its partitions enforce.
+type Policy struct {
+	// RetentionTime is how long a record is kept after its append. Record timestamps
+	// have no effect on it. 0 is unlimited.
+	RetentionTime time.Duration
+	// RetentionBytes is the size of the latest batches beyond which older ones are
+	// deleted. 0 is unlimited.
+	RetentionBytes int64
+	// IsDeleting makes the partition seal itself.
+	IsDeleting bool
+}
+
+func (p Policy) getSegmentBytes() int64 {
+	if p.RetentionBytes <= 0 {
+		return MaxSegmentBytes
+	}
+	return min(max(p.RetentionBytes/segmentsPerRetentionBytes, minSegmentBytes), MaxSegmentBytes)
+}
+
+// chooseRollAgeFraction returns a value from 0.75 to 1 that differs between replicas.
+// Partitions that were created together would otherwise all roll, sync and unlink in the same second.
+func chooseRollAgeFraction(directory string) float64 {
+	return 1 - 0.25*float64(xxhash.Sum64String(directory))/math.MaxUint64
+}
+
+// maintenance is the body of a planned command. Zero fields change nothing. Each
+// field stays safe if appends commit between planning and applying.
+type maintenance struct {
+	SegmentBytes int64 `cbor:"1,keyasint,omitempty"`
+	StartOffset  int64 `cbor:"2,keyasint,omitempty"`
+	RollsSegment bool  `cbor:"3,keyasint,omitempty"`
+	Seals        bool  `cbor:"4,keyasint,omitempty"`
+}
+
+// PlanCommand implements statemachine.Machine.
+func (m *Machine) PlanCommand(now time.Time) []byte {
+	if m.attributes.isSealed {
+		return nil
+	}
+	step := m.planMaintenance(m.getPolicy(), now)
+	// An empty step still advances replicated time.
+	if step == (maintenance{}) && (now.IsZero() || !m.needsTime(now.UnixMilli())) {
+		return nil
+	}
+	return encodeCommand(commandMaintain, now, codec.Marshal(step))
+}
+
+func (m *Machine) planMaintenance(policy Policy, now time.Time) maintenance {
+	if policy.IsDeleting {
+		return maintenance{Seals: true}
+	}
+	var step maintenance
+	// The size has no effect on a nearly empty partition, which thus needs no command.
+	segmentBytes := policy.getSegmentBytes()
+	if segmentBytes < m.attributes.segmentBytes || (segmentBytes > m.attributes.segmentBytes && m.SizeBytes() >= minSegmentBytes/2) {
+		step.SegmentBytes = segmentBytes
+	}
+	if policy.RetentionBytes > 0 {
+		step.StartOffset = m.log.FindOffsetBySize(policy.RetentionBytes, segmentBytes)
+	}
+	if policy.RetentionTime > 0 && !now.IsZero() {
+		step.StartOffset = max(step.StartOffset, m.log.FindOffsetByAge(now.Add(-policy.RetentionTime).UnixMilli()))
+		rollAge := time.Duration(m.rollAgeFraction * float64(policy.RetentionTime/SegmentsPerRetentionTime))
+		step.RollsSegment = m.log.HasActiveAppendBefore(now.Add(-rollAge).UnixMilli())
+	}
+	if step.StartOffset <= m.GetOffsets().Start {
+		step.StartOffset = 0
+	}
+	return step
+}
+
+func (m *Machine) applyMaintenance(step maintenance) {
+	if step.SegmentBytes > 0 {
+		m.attributes.segmentBytes = step.SegmentBytes
+	}
+	m.log.TrimBefore(step.StartOffset)
+	if step.RollsSegment {
+		m.log.Roll()
+	}
+	m.attributes.isSealed = step.Seals
+}

@@ -1,0 +1,103 @@
+package partition
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/churnlog/churnlog/internal/base/codec"
+	"github.com/churnlog/churnlog/internal/core/statemachine"
+	"github.com/churnlog/churnlog/internal/core/storage/segment"
+	"github.com/churnlog/churnlog/internal/core/storage/vfs"
+)
+
+// The encoded state consists of its format version, the attributes, the producers and the state
+// of the log. A state has stateVersion once its producers are upgraded.
+const (
+	initialStateVersion = 1
+	stateVersion        = 2
+)
+
+// snapshot adds the attributes and producers to the state of the log.
+type snapshot struct {
+	*segment.Snapshot
+	attributes attributes
+	producers  producerList
+}
+
+// TakeSnapshot implements statemachine.Machine. It copies only the producers, and
+// leaves the encoding to the caller of State.
+func (m *Machine) TakeSnapshot() statemachine.Snapshot {
+	return &snapshot{Snapshot: m.log.TakeSnapshot(), attributes: m.attributes, producers: m.producers.clone()}
+}
+
+func (s *snapshot) State() []byte {
+	return codec.AppendBytes(codec.AppendBytes(s.attributes.encode(s.producers.isUpgraded), s.producers.encode()), s.Snapshot.State())
+}
+
+// stateParts is a state whose producers and log are still encoded.
+type stateParts struct {
+	version        uint32
+	attributes     attributes
+	producers, log []byte
+}
+
+func splitState(state []byte) (stateParts, error) {
+	reader := codec.NewReader(state)
+	parts := stateParts{version: reader.ReadUint32()}
+	if reader.Err() == nil {
+		if err := vfs.CheckVersion("partition state", parts.version, stateVersion); err != nil {
+			return stateParts{}, err
+		}
+	}
+	parts.attributes = attributes{clockMillis: reader.ReadVarint(), segmentBytes: reader.ReadVarint(), isSealed: reader.ReadBool()}
+	parts.producers, parts.log = reader.ReadBytes(), reader.ReadBytes()
+	return parts, reader.Finish()
+}
+
+// Restore implements statemachine.Machine. It does no I/O.
+func (m *Machine) Restore(state []byte) error {
+	parts, err := splitState(state)
+	if err != nil {
+		return fmt.Errorf("restore partition state: %w", err)
+	}
+	producers, err := decodeProducers(parts.producers, parts.version > initialStateVersion)
+	if err != nil {
+		return fmt.Errorf("restore producer state: %w", err)
+	}
+	if err := m.log.Restore(parts.log); err != nil {
+		return err
+	}
+	m.attributes, m.producers = parts.attributes, producers
+	return nil
+}
+
+// DiscardFiles implements statemachine.FileEditor.
+func (m *Machine) DiscardFiles(laterState []byte) error {
+	parts, err := splitState(laterState)
+	if err != nil {
+		return fmt.Errorf("decode partition state: %w", err)
+	}
+	return m.log.DiscardFiles(parts.log)
+}
+
+// GetMetadataBytes returns the size of the encoded state without the producers and
+// the segment list.
+func (m *Machine) GetMetadataBytes() int {
+	return len(m.attributes.encode(m.producers.isUpgraded)) + m.log.GetMetadataBytes()
+}
+
+func (a attributes) encode(isUpgraded bool) []byte {
+	version := uint32(initialStateVersion)
+	if isUpgraded {
+		version = stateVersion
+	}
+	encoded := binary.LittleEndian.AppendUint32(nil, version)
+	return codec.AppendBool(appendVarints(encoded, a.clockMillis, a.segmentBytes), a.isSealed)
+}
+
+func appendVarints(buffer []byte, values ...int64) []byte {
+	for _, value := range values {
+		buffer = binary.AppendVarint(buffer, value)
+	}
+	return buffer
+}

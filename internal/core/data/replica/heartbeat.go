@@ -1,0 +1,143 @@
+package replica
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/churnlog/churnlog/internal/base/codec"
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core/peer/health"
+	"github.com/churnlog/churnlog/internal/core/storage"
+)
+
+// heartbeat replaces the heartbeats of all groups on one link. A live link proves
+// that the leader's node runs, but not that it still leads, so each side says which
+// (group, term) pairs it leads: as a digest, and in full after a mismatch.
+type heartbeat struct {
+	// Digest is the XOR of the sender's leadership hashes.
+	Digest uint64 `cbor:"1,keyasint,omitempty"`
+	// RequestsHashes says that the receiver's last Digest was not the expected one.
+	RequestsHashes bool `cbor:"2,keyasint,omitempty"`
+	// HasHashes says that Hashes is the complete, sorted input of Digest.
+	HasHashes bool     `cbor:"3,keyasint,omitempty"`
+	Hashes    []uint64 `cbor:"4,keyasint,omitempty"`
+	// DeclinesLeadership says that the sender is stopping or that its disk is stalled.
+	DeclinesLeadership bool              `cbor:"5,keyasint,omitempty"`
+	DiskLevel          storage.DiskLevel `cbor:"6,keyasint,omitempty"`
+	// IsDiskDegraded says that the sender's disk was recently stalled or faulty.
+	IsDiskDegraded bool `cbor:"7,keyasint,omitempty"`
+	// IsSlow says that the sender should not lead. It serves nodes that receive no health
+	// verdicts, because they or their source run an earlier release. That release also uses key 8.
+	IsSlow bool        `cbor:"9,keyasint,omitempty"`
+	Echo   health.Echo `cbor:"10,keyasint"`
+}
+
+// getHealth returns what the sender says of itself.
+func (m *heartbeat) getHealth() health.State {
+	switch {
+	case m.IsDiskDegraded:
+		return health.DiskFaulty
+	case m.IsSlow:
+		return health.Slow
+	default:
+		return health.Healthy
+	}
+}
+
+// heartbeatState is what a node keeps per peer for heartbeats.
+type heartbeatState struct {
+	// ledDigest covers the shared groups that this node leads, and followedDigest
+	// those in which it follows the peer.
+	ledDigest, followedDigest uint64
+
+	// From the peer's last heartbeat.
+	hasDigestMismatch  bool
+	requestsHashes     bool
+	declinesLeadership bool
+	diskLevel          storage.DiskLevel
+	announcedHealth    health.State
+}
+
+// hashLeadership identifies the observed (group, term) pair.
+func (r *replica) hashLeadership() uint64 {
+	var pair [16]byte
+	binary.LittleEndian.PutUint64(pair[:8], uint64(r.assignment.GroupID))
+	binary.LittleEndian.PutUint64(pair[8:], uint64(r.observed.leader.Term))
+	return xxhash.Sum64(pair[:])
+}
+
+// toggleDigests adds the observed leadership to the digests, or removes it again.
+func (r *replica) toggleDigests() {
+	switch {
+	case r.isLeader():
+		for _, nodeID := range r.peerIDs {
+			r.host.peers[nodeID].ledDigest ^= r.hashLeadership()
+		}
+	case r.isFollowingLeader():
+		r.host.peers[r.observed.leader.NodeID].followedDigest ^= r.hashLeadership()
+	}
+}
+
+// BuildHeartbeat implements transport.Receiver.
+func (h *Host) BuildHeartbeat(to identity.NodeID) []byte {
+	// A node that shares no group with the receiver leads none of its groups.
+	message := heartbeat{
+		HasHashes:          true,
+		DeclinesLeadership: h.declinesLeadership(),
+		DiskLevel:          h.config.Store.GetDiskLevel(),
+		IsDiskDegraded:     h.config.Health.HasRecentDiskFault(),
+		IsSlow:             h.config.Health.GetLocalState() >= health.Slow,
+		Echo:               h.config.Health.BuildEcho(to, h.config.Loop.Now()),
+	}
+	if p := h.peers[to]; p != nil {
+		message.Digest, message.RequestsHashes, message.HasHashes = p.ledDigest, p.hasDigestMismatch, p.requestsHashes
+		if message.HasHashes {
+			message.Hashes = p.listLeadershipHashes()
+		}
+	}
+	return codec.Marshal(message)
+}
+
+func (p *peer) listLeadershipHashes() []uint64 {
+	var hashes []uint64
+	for _, r := range p.replicas {
+		if r.isLeader() {
+			hashes = append(hashes, r.hashLeadership())
+		}
+	}
+	slices.Sort(hashes)
+	return hashes
+}
+
+// HandleHeartbeat implements transport.Receiver.
+func (h *Host) HandleHeartbeat(from identity.NodeID, payload []byte) {
+	message, err := codec.Unmarshal[heartbeat](payload)
+	if err != nil {
+		h.config.Logger.Error("dropped a malformed heartbeat", "peer_node_id", from, "error", err)
+		return
+	}
+	now, p := h.config.Loop.Now(), h.peers[from]
+	h.config.Health.RecordEcho(from, message.Echo, now)
+	if p == nil {
+		return
+	}
+	p.hasDigestMismatch = message.Digest != p.followedDigest
+	p.requestsHashes, p.declinesLeadership = message.RequestsHashes, message.DeclinesLeadership
+	p.announcedHealth = message.getHealth()
+	h.setPeerDiskLevel(p, message.DiskLevel)
+	if !p.hasDigestMismatch || !message.HasHashes {
+		return
+	}
+	for _, r := range p.replicas {
+		// A replica in a later term than observed has already left that leader.
+		if r.observed.leader != (Leader{NodeID: from, Term: r.group.GetTerm()}) {
+			continue
+		}
+		if _, isLed := slices.BinarySearch(message.Hashes, r.hashLeadership()); !isLed {
+			r.group.SuspectLeader(now)
+			r.markReady()
+		}
+	}
+}

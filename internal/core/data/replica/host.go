@@ -1,0 +1,249 @@
+// Package replica runs all Raft groups of one node on its event loop.
+//
+// Inputs (messages, proposals, completed writes, timers) only change memory and
+// mark a replica as ready. One iteration then takes the output of every ready
+// replica, and ends with one WAL commit and one frame per peer, so batches grow
+// with load. A replica that is idle is never visited, except by a maintenance
+// pass once a second.
+//
+// Unless a method says otherwise it must be called on the event loop, where all
+// callbacks run too.
+package replica
+
+import (
+	"cmp"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/gammazero/deque"
+
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/base/sched"
+	"github.com/churnlog/churnlog/internal/core/data/catchup"
+	"github.com/churnlog/churnlog/internal/core/data/pacing"
+	"github.com/churnlog/churnlog/internal/core/peer/health"
+	"github.com/churnlog/churnlog/internal/core/peer/transport"
+	"github.com/churnlog/churnlog/internal/core/raft"
+	"github.com/churnlog/churnlog/internal/core/statemachine"
+	"github.com/churnlog/churnlog/internal/core/storage"
+)
+
+const (
+	maintenanceInterval = time.Second
+	// maxDiskBacklogBytes bounds the bytes that wait for the disk. Above it leaders
+	// hold proposals, and followers drop entries, which their leaders send again.
+	maxDiskBacklogBytes = 128 << 20
+	// Above maxDiskLagBytes, leaders hold only the proposals that need the window.
+	maxDiskLagBytes = maxDiskBacklogBytes / 4
+)
+
+// Config holds the dependencies of a Host.
+type Config struct {
+	BootID    identity.BootID
+	Loop      sched.Queue
+	Random    *rand.Rand
+	Logger    *slog.Logger
+	Store     *storage.Store
+	Transport *transport.Transport
+	// Health receives the measurements of links and of the disk, and ranks the nodes as leaders.
+	Health *health.Monitor
+	// IsInMaintenance reports whether a node is about to stop, so that others should lead.
+	IsInMaintenance func(identity.NodeID) bool
+	// NewMachine returns an empty state machine whose files belong in directory.
+	NewMachine func(assignment Assignment, directory string) statemachine.Machine
+	// GetAgreedTime returns the argument of Machine.PlanCommand.
+	GetAgreedTime func() time.Time
+	// GetUnwrittenBytes returns the bytes that machines have applied but not written.
+	GetUnwrittenBytes func() int64
+	// StartBatchPause, if set, returns how long proposals should wait for each other, at most maxPause.
+	StartBatchPause func(maxPause time.Duration) time.Duration
+	// IsDiskFaulty reports whether damaged files cannot be overwritten.
+	IsDiskFaulty func() bool
+	// StartTransfer starts a catch-up.
+	StartTransfer func(catchup.Request) *catchup.Transfer
+	// ConfirmConfiguration calls done with true if the group had not left configuration
+	// at the time of the call. It must not rely on the disks of that configuration.
+	ConfirmConfiguration func(groupID identity.GroupID, configuration raft.Configuration, done func(isCurrent bool))
+	// OnFailure receives an error after which the node must stop.
+	OnFailure func(error)
+
+	Instrumentation
+}
+
+// Host owns the replicas of one node.
+type Host struct {
+	config Config
+	limits *raft.Limits
+	nodeID identity.NodeID
+
+	// Invariant: sortedReplicas holds the values of replicas, ordered by GroupID.
+	replicas       map[identity.GroupID]*replica
+	sortedReplicas []*replica
+	// Invariant: peers has exactly the nodes that some replica lists in its peerIDs.
+	peers map[identity.NodeID]*peer
+	// fullPeerCount is the number of peers whose disk level is at least DiskFull.
+	fullPeerCount      int
+	announcedDiskLevel storage.DiskLevel
+	isRetired          func(identity.ReplicaID) bool
+	observers          []func(identity.GroupID)
+
+	iteration      *sched.Trigger
+	reconciliation *reconciliation // waits for the next iteration
+	readyReplicas  []*replica
+	replayQueue    deque.Deque[*replica]
+	// callbacks run at the end of the iteration, when it is safe for them to call the Host.
+	callbacks []func()
+
+	timers      *timerHeap
+	prober      *readProber
+	tail        tail
+	window      proposalWindow
+	batch       batcher
+	maintenance sched.Timer
+
+	isStopping bool
+	isFrozen   bool
+	latency    pacing.Meter
+	stats      Stats
+
+	// Scratch space that is reused for every replica and message.
+	output  raft.Output
+	message raft.Message
+}
+
+// NewHost returns a Host without replicas and registers it with the transport.
+func NewHost(config Config) *Host {
+	host := &Host{
+		config:    config,
+		limits:    cmp.Or(config.RaftLimits, raft.DefaultLimits()),
+		replicas:  make(map[identity.GroupID]*replica),
+		peers:     make(map[identity.NodeID]*peer),
+		isRetired: func(identity.ReplicaID) bool { return false },
+		timers:    newTimerHeap(config.Loop),
+		tail:      tail{maxAge: cmp.Or(config.MaxTailAge, defaultMaxTailAge), maxBytes: cmp.Or(config.MaxTailBytes, defaultMaxTailBytes)},
+	}
+	host.iteration = sched.NewTrigger(config.Loop, host.runIteration)
+	host.batch = batcher{startPause: config.StartBatchPause, timer: sched.NewTrigger(config.Loop, host.iteration.Schedule)}
+	host.prober = newReadProber(host)
+	host.maintenance = sched.RepeatAligned(config.Loop, maintenanceInterval, host.runMaintenance)
+	config.Transport.SetReceiver(host)
+	config.Transport.AddObserver(host)
+	throttleMethod.Handle(config.Transport, host.handleThrottleRequest)
+	return host
+}
+
+// Close fails the pending requests and closes the machines. Stored state remains.
+func (h *Host) Close() {
+	h.iteration.Stop()
+	h.maintenance.Stop()
+	h.timers.trigger.Stop()
+	h.batch.timer.Stop()
+	h.prober.close()
+	for _, r := range h.sortedReplicas {
+		r.close()
+	}
+	h.sortedReplicas = nil
+	h.runCallbacks()
+}
+
+func (h *Host) runIteration() {
+	now := h.config.Loop.Now()
+	if pending := h.reconciliation; pending != nil {
+		h.reconciliation = nil
+		h.applyAssignments(pending, now)
+	}
+	h.resumeReplays(now)
+	h.batch.startIteration(now)
+	h.processReplicas(now)
+	h.prober.advance(now)  // after the entries, so that a probe follows them in their frame
+	h.processReplicas(now) // those whose reads need a round of their own
+	h.batch.finishIteration(now)
+	h.announceDiskLevel()
+	h.config.Transport.Flush()
+	h.config.Store.Flush()
+	h.runCallbacks()
+	h.tail.evictEntries(now)
+}
+
+// processReplicas handles the ready replicas, and then those that the window admits.
+func (h *Host) processReplicas(now time.Time) {
+	h.window.isPaused = h.isDiskLagging()
+	h.processReadyReplicas(now)
+	for h.window.admitNext() {
+		h.processReadyReplicas(now)
+	}
+	if h.window.isPaused && h.window.waiting.Len() > 0 {
+		h.iteration.ScheduleAfter(overloadPause)
+	}
+}
+
+func (h *Host) processReadyReplicas(now time.Time) {
+	// Processing a replica can make it ready again, which extends the list.
+	for index := 0; index < len(h.readyReplicas); index++ {
+		r := h.readyReplicas[index]
+		h.readyReplicas[index], r.isReady = nil, false
+		if !r.isClosed {
+			r.process(now)
+		}
+	}
+	h.readyReplicas = h.readyReplicas[:0]
+}
+
+// deferCallback runs callback at the end of the current or next iteration.
+func (h *Host) deferCallback(callback func()) {
+	h.callbacks = append(h.callbacks, callback)
+}
+
+func (h *Host) runCallbacks() {
+	// A callback can defer another, which extends the list.
+	for index := 0; index < len(h.callbacks); index++ {
+		callback := h.callbacks[index]
+		h.callbacks[index] = nil
+		callback()
+	}
+	h.callbacks = h.callbacks[:0]
+}
+
+func (h *Host) runMaintenance() {
+	now := h.config.Loop.Now()
+	h.sampleDisk(now)
+	h.window.startEpoch()
+	hasRecovered := h.nodeID != 0 && h.reconciliation == nil
+	for _, r := range h.sortedReplicas {
+		hasRecovered = hasRecovered && !r.group.IsRecovering()
+		r.throttle.measureRate(r.appliedBytes)
+		r.expireThrottle()
+		if r.hasObsoleteFiles {
+			r.hasObsoleteFiles = false
+			r.storage.RequestCheckpoint()
+		}
+		if r.observed.isServing {
+			r.proposePlannedCommand()
+			if r.isLeadershipMisplaced() {
+				r.markReady()
+			}
+		}
+	}
+	if hasRecovered {
+		h.config.Store.DeleteDamagedWAL()
+	}
+	h.iteration.Schedule()
+}
+
+// ObserveBulkTransfer is pacing.Meter.ObserveBulkTransfer. It is safe for concurrent use.
+func (h *Host) ObserveBulkTransfer() (delaysAppends bool) {
+	return h.latency.ObserveBulkTransfer(h.config.Loop.Now())
+}
+
+func (h *Host) getDiskBacklogBytes() int64 {
+	return h.config.Store.GetQueuedBytes() + h.config.GetUnwrittenBytes()
+}
+
+func (h *Host) isDiskLagging() bool {
+	return h.getDiskBacklogBytes() > maxDiskLagBytes || h.config.Store.IsNearBudget()
+}
+
+func (h *Host) isDiskBacklogged() bool {
+	return h.getDiskBacklogBytes() > maxDiskBacklogBytes || h.config.Store.IsOverBudget()
+}

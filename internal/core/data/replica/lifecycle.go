@@ -1,0 +1,194 @@
+package replica
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/base/errcode"
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core/raft"
+	"github.com/churnlog/churnlog/internal/core/statemachine"
+)
+
+// Assignment is what committed metadata says about one replica of this node.
+type Assignment struct {
+	GroupID   identity.GroupID
+	ReplicaID identity.ReplicaID
+	Kind      statemachine.Kind
+	// Move is the group's open move, or zero.
+	Move raft.Move
+	// PreferredLeader receives the leadership whenever it is a healthy voter.
+	PreferredLeader identity.NodeID
+	// Origin is the start of the group's generation.
+	Origin raft.Origin
+	// InitialVoters is the configuration of a group that is being created or restarted. A
+	// replica that is added later has none, and starts with a catch-up.
+	InitialVoters []identity.Member
+	// InitialState is the machine's state at InitialVoters; nil is an empty machine.
+	InitialState []byte
+}
+
+type reconciliation struct {
+	assignments []Assignment
+	isRetired   func(identity.ReplicaID) bool
+}
+
+// Reconcile makes the node's replicas equal to assignments in the next iteration.
+// It is the only way to create or delete a replica: no message does either. assignments
+// must be sorted by GroupID, and the caller must not modify it afterward.
+//
+// The metadata that adds or omits a ReplicaID must already be durable, so that a
+// restart never finds an assignment whose state was deleted.
+func (h *Host) Reconcile(self identity.NodeID, assignments []Assignment, isRetired func(identity.ReplicaID) bool) {
+	h.nodeID = self
+	h.reconciliation = &reconciliation{assignments: assignments, isRetired: isRetired}
+	h.iteration.Schedule()
+}
+
+func (h *Host) applyAssignments(target *reconciliation, now time.Time) {
+	h.isRetired = target.isRetired
+	kept := h.deleteUnassignedReplicas(target.assignments)
+	h.sortedReplicas = make([]*replica, 0, len(target.assignments))
+	for _, assignment := range target.assignments {
+		var r *replica
+		if len(kept) > 0 && kept[0].assignment.GroupID == assignment.GroupID {
+			r, kept = kept[0], kept[1:]
+			r.enterGeneration(assignment, now)
+		} else {
+			r = h.openReplica(assignment, now)
+		}
+		r.updateAssignment(assignment, now)
+		h.sortedReplicas = append(h.sortedReplicas, r)
+	}
+	h.config.Store.DeleteRetired(target.isRetired)
+}
+
+// deleteUnassignedReplicas returns the other replicas, in order.
+func (h *Host) deleteUnassignedReplicas(assignments []Assignment) []*replica {
+	kept := make([]*replica, 0, len(h.sortedReplicas))
+	for _, r := range h.sortedReplicas {
+		for len(assignments) > 0 && assignments[0].GroupID < r.assignment.GroupID {
+			assignments = assignments[1:]
+		}
+		if len(assignments) > 0 && assignments[0].ReplicaID == r.assignment.ReplicaID {
+			kept = append(kept, r)
+		} else {
+			r.delete()
+		}
+	}
+	return kept
+}
+
+func compareReplicas(left, right *replica) int {
+	return cmp.Compare(left.assignment.GroupID, right.assignment.GroupID)
+}
+
+func (h *Host) openReplica(assignment Assignment, now time.Time) *replica {
+	r := &replica{
+		host:       h,
+		assignment: Assignment{GroupID: assignment.GroupID, ReplicaID: assignment.ReplicaID, Kind: assignment.Kind},
+	}
+	h.replicas[assignment.GroupID] = r
+	replicaStorage, stored := h.config.Store.OpenReplica(assignment.ReplicaID, r)
+	r.storage = replicaStorage
+	r.machine = h.config.NewMachine(assignment, replicaStorage.Directory())
+	r.group = raft.NewGroup(raft.Config{
+		GroupID: assignment.GroupID,
+		Self:    identity.Member{ReplicaID: assignment.ReplicaID, NodeID: h.nodeID},
+		BootID:  h.config.BootID,
+		Peers:   h.config.Transport,
+		Random:  h.config.Random,
+		Limits:  h.limits,
+
+		LineageID:                h.config.Store.GetIdentity().GetLineageID(),
+		IsConfigurationConfirmed: r.isConfigurationConfirmed,
+	}, stored.State, now)
+	h.tail.addEntries(r, stored.State.Entries, now)
+	if stored.State.CommitIndex > stored.State.Checkpoint.Position.Index {
+		r.queueReplay()
+	} else {
+		r.markReady()
+	}
+
+	if r.enterGeneration(assignment, now); h.isFrozen {
+		r.freeze(now)
+	}
+	var err error
+	switch checkpointIndex := stored.State.Checkpoint.Position.Index; {
+	case checkpointIndex > 0:
+		err = r.restoreMachine(checkpointIndex, stored.MachineState)
+		r.storage.DeleteObsoleteFiles(r.machine.TakeSnapshot())
+	case len(assignment.InitialVoters) > 0 && assignment.Origin.Log == raft.LogSummary{}:
+		err = r.bootstrap(assignment, now)
+	}
+	if err != nil {
+		r.close()
+		h.config.OnFailure(err)
+	}
+	return r
+}
+
+// bootstrap gives an initial member the state at which its group starts.
+func (r *replica) bootstrap(assignment Assignment, now time.Time) error {
+	state := assignment.InitialState
+	if state == nil {
+		state = r.machine.TakeSnapshot().State()
+	}
+	if err := r.installCheckpoint(assignment.Origin.NewInitialCheckpoint(assignment.InitialVoters), state, now); err != nil {
+		return err
+	}
+	if assignment.PreferredLeader == r.host.nodeID {
+		r.group.Campaign(now)
+	}
+	return nil
+}
+
+func (r *replica) restoreMachine(index raft.Index, state []byte) error {
+	if err := r.machine.Restore(state); err != nil {
+		return fmt.Errorf("restore group %d at index %d: %w", r.assignment.GroupID, index, err)
+	}
+	r.appliedIndex, r.sizeBytes = index, r.machine.SizeBytes()
+	return nil
+}
+
+func (r *replica) updateAssignment(assignment Assignment, now time.Time) {
+	if assignment.Move == r.assignment.Move && assignment.PreferredLeader == r.assignment.PreferredLeader {
+		return
+	}
+	r.assignment.Move, r.assignment.PreferredLeader = assignment.Move, assignment.PreferredLeader
+	r.leadership.earliestYieldAt = time.Time{}
+	r.group.SetMove(assignment.Move, now)
+	r.markReady()
+}
+
+// TrustDisk calls raft.Group.TrustDisk on a replica, if the node has it.
+func (h *Host) TrustDisk(groupID identity.GroupID, replicaID identity.ReplicaID) {
+	if r := h.replicas[groupID]; r != nil && r.assignment.ReplicaID == replicaID {
+		r.group.TrustDisk()
+		r.markReady()
+	}
+}
+
+// close ends everything that the replica owns in memory.
+func (r *replica) close() {
+	if r.isClosed {
+		return
+	}
+	r.isClosed = true
+	delete(r.host.replicas, r.assignment.GroupID)
+	r.host.timers.cancel(r)
+	r.abandonRequests(errcode.ErrNotLeader)
+	r.endWatches()
+	r.cancelCatchUp()
+	r.setObservation(observation{})
+	r.setLogBytes(0)
+	r.machine.Close()
+}
+
+// delete closes the replica and then removes its stored state.
+func (r *replica) delete() {
+	r.close()
+	r.runAfterCatchUpStops(r.storage.Delete)
+	r.notifyObservers()
+}

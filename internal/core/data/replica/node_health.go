@@ -1,0 +1,65 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core/peer/health"
+	"github.com/churnlog/churnlog/internal/core/raft"
+)
+
+// sampleDisk ends a window of the health monitor.
+func (h *Host) sampleDisk(now time.Time) {
+	monitor, wal := h.config.Health, h.config.Store.GetStats().WAL
+	disk := health.DiskSample{
+		SyncCount: wal.SyncCount, SyncDuration: wal.SyncDuration,
+		StallTime: h.config.Store.MeasureStall(), IsFaulty: h.config.IsDiskFaulty(),
+	}
+	hadFault := monitor.HasRecentDiskFault()
+	if monitor.FinishWindow(disk, now); monitor.HasRecentDiskFault() && !hadFault {
+		h.config.Logger.Warn("the disk is stalled or faulty: handing over leadership", "stall_time", disk.StallTime, "is_faulty", disk.IsFaulty)
+	}
+}
+
+// getHealth returns the health of this node or of a peer.
+func (h *Host) getHealth(nodeID identity.NodeID) health.State {
+	if nodeID == h.nodeID {
+		return h.config.Health.GetLocalState()
+	}
+	state := h.config.Health.GetPeerState(nodeID, h.config.Loop.Now())
+	if p := h.peers[nodeID]; p != nil {
+		state = max(state, p.announcedHealth)
+	}
+	return state
+}
+
+// isPreferredLeaderDegraded ignores a brief disk fault, for which the controller has no verdict.
+func (r *replica) isPreferredLeaderDegraded() bool {
+	nodeID := r.assignment.PreferredLeader
+	return r.host.config.Health.GetState(nodeID).IsDegraded() || r.host.getHealth(nodeID) == health.Slow
+}
+
+// isQuorumDelayed reports whether this leader is the cause of delay on the links of every quorum.
+// Otherwise it could win the election that follows its resignation.
+func (r *replica) isQuorumDelayed(now time.Time) bool {
+	monitor := r.host.config.Health
+	return monitor.GetLocalState() == health.Delayed && !r.group.HasHealthyQuorum(func(nodeID identity.NodeID) bool {
+		return monitor.GetRoundTripTime(nodeID, now) < health.MaxRoundTripTime
+	})
+}
+
+// selectSources removes the followers on failed nodes from the sources of a catch-up. The last source is the leader.
+func (h *Host) selectSources(sources []identity.Member) []identity.Member {
+	return slices.DeleteFunc(slices.Clone(sources), func(source identity.Member) bool {
+		return source != sources[len(sources)-1] && h.getHealth(source.NodeID).IsFailed()
+	})
+}
+
+func (h *Host) isDiskStalled() bool { return h.config.Health.GetDiskState() == health.DiskStalled }
+
+// isUnwinnablePreVote reports whether message would start an election in which this node cannot
+// store its own vote, and that would take the votes which another candidate needs.
+func (h *Host) isUnwinnablePreVote(message *raft.Message) bool {
+	return message.Kind == raft.MessagePreVote && h.isDiskStalled()
+}

@@ -1,0 +1,85 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core/raft"
+)
+
+// observation is the part of a group's state to which the host reacts.
+type observation struct {
+	leader                 Leader
+	isServing              bool
+	isSealed               bool
+	healthyVoterCount      int
+	configuration          raft.Configuration
+	committedConfiguration raft.Configuration
+}
+
+func (o *observation) equal(other *observation) bool {
+	return o.leader == other.leader &&
+		o.isServing == other.isServing &&
+		o.isSealed == other.isSealed &&
+		o.healthyVoterCount == other.healthyVoterCount &&
+		o.configuration.Equal(other.configuration) &&
+		o.committedConfiguration.Equal(other.committedConfiguration)
+}
+
+// AddObserver registers a function that is called after a replica was deleted, and
+// after its leader, term, configuration, IsServing, IsSealed or HealthyVoterCount changed.
+func (h *Host) AddObserver(observer func(identity.GroupID)) {
+	h.observers = append(h.observers, observer)
+}
+
+func (r *replica) notifyObservers() {
+	r.host.deferCallback(func() {
+		for _, observer := range r.host.observers {
+			observer(r.assignment.GroupID)
+		}
+	})
+}
+
+func (r *replica) observeGroup(now time.Time) {
+	current := observation{
+		leader:                 Leader{NodeID: r.group.GetLeader().NodeID, Term: r.group.GetTerm()},
+		isServing:              r.group.IsServing(),
+		isSealed:               r.machine.IsSealed(),
+		healthyVoterCount:      r.group.CountHealthyVoters(),
+		configuration:          r.group.GetConfiguration(),
+		committedConfiguration: r.group.GetCommittedConfiguration(),
+	}
+	if !current.equal(&r.observed) {
+		hasLeaderChanged := current.leader != r.observed.leader
+		hasStartedServing := current.isServing && (hasLeaderChanged || !r.observed.isServing)
+		r.setObservation(current)
+		r.notifyObservers()
+		if hasLeaderChanged {
+			r.reads.forgetRounds()
+			r.endWatches()
+		}
+		if hasStartedServing {
+			r.startServing(now)
+		}
+	}
+	r.updateHoldDeadline(now)
+}
+
+// setObservation replaces r.observed and everything that is derived from it.
+func (r *replica) setObservation(current observation) {
+	r.toggleDigests()
+	r.observed = current
+	r.updatePeers()
+	r.toggleDigests()
+}
+
+func (r *replica) startServing(now time.Time) {
+	r.host.stats.ElectionWinCount++
+	r.leadership = leadershipTimes{earliestYieldAt: now.Add(minLeadershipTime)}
+	r.proposePlannedCommand()
+	r.markReady()
+}
+
+func (r *replica) isLeader() bool { return r.observed.leader.NodeID == r.host.nodeID }
+
+func (r *replica) isFollowingLeader() bool { return r.observed.leader.NodeID != 0 && !r.isLeader() }

@@ -1,0 +1,147 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/base/codec"
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core/raft"
+	"github.com/churnlog/churnlog/internal/core/storage"
+)
+
+// peer is another node with which this one shares groups. It exists, and retains
+// the link, for exactly as long as that holds.
+type peer struct {
+	replicas []*replica      // sorted by GroupID
+	bootID   identity.BootID // of the latest link
+	heartbeatState
+	probeState
+}
+
+// updatePeers derives r.peerIDs from r.observed: the other members, and the leader,
+// which a stale configuration may not list.
+func (r *replica) updatePeers() {
+	peerIDs := []identity.NodeID{r.observed.leader.NodeID}
+	for _, member := range r.observed.configuration.ListMembers() {
+		peerIDs = append(peerIDs, member.NodeID)
+	}
+	slices.Sort(peerIDs)
+	peerIDs = slices.DeleteFunc(slices.Compact(peerIDs), func(nodeID identity.NodeID) bool {
+		return nodeID == 0 || nodeID == r.host.nodeID
+	})
+	for _, nodeID := range peerIDs {
+		if !slices.Contains(r.peerIDs, nodeID) {
+			r.host.attachPeer(nodeID, r)
+		}
+	}
+	for _, nodeID := range r.peerIDs {
+		if !slices.Contains(peerIDs, nodeID) {
+			r.host.detachPeer(nodeID, r)
+		}
+	}
+	r.peerIDs = peerIDs
+}
+
+func (h *Host) attachPeer(nodeID identity.NodeID, r *replica) {
+	p := h.peers[nodeID]
+	if p == nil {
+		p = &peer{bootID: h.config.Transport.GetBootID(nodeID)}
+		h.peers[nodeID] = p
+		h.config.Transport.Retain(nodeID)
+	}
+	index, _ := slices.BinarySearchFunc(p.replicas, r, compareReplicas)
+	p.replicas = slices.Insert(p.replicas, index, r)
+}
+
+func (h *Host) detachPeer(nodeID identity.NodeID, r *replica) {
+	p := h.peers[nodeID]
+	index, _ := slices.BinarySearchFunc(p.replicas, r, compareReplicas)
+	p.replicas = slices.Delete(p.replicas, index, index+1)
+	if len(p.replicas) == 0 {
+		h.setPeerDiskLevel(p, storage.DiskNormal)
+		delete(h.peers, nodeID)
+		h.config.Transport.Release(nodeID)
+	}
+}
+
+func (h *Host) isReachable(nodeID identity.NodeID) bool {
+	return h.config.Transport.GetBootID(nodeID) != 0
+}
+
+// HandlePeerUp implements transport.Observer.
+func (h *Host) HandlePeerUp(nodeID identity.NodeID) {
+	now, bootID := h.config.Loop.Now(), h.config.Transport.GetBootID(nodeID)
+	h.config.Health.OpenLink(nodeID, now)
+	if p := h.peers[nodeID]; p != nil {
+		if p.bootID == bootID {
+			h.config.Health.RecordReconnection(nodeID, now)
+		}
+		p.bootID = bootID
+	}
+	h.handleLinkChange(nodeID, (*raft.Group).HandlePeerUp)
+}
+
+// HandlePeerDown implements transport.Observer.
+func (h *Host) HandlePeerDown(nodeID identity.NodeID) {
+	h.config.Health.CloseLink(nodeID)
+	h.handleLinkChange(nodeID, (*raft.Group).HandlePeerDown)
+}
+
+func (h *Host) handleLinkChange(nodeID identity.NodeID, notify func(*raft.Group, identity.NodeID, time.Time)) {
+	p := h.peers[nodeID]
+	if p == nil {
+		return
+	}
+	p.declinesLeadership = false
+	p.abandonProbes()
+	now := h.config.Loop.Now()
+	for _, r := range p.replicas {
+		notify(r.group, nodeID, now)
+		r.markReady()
+	}
+}
+
+// HandleMessages implements transport.Receiver.
+func (h *Host) HandleMessages(from identity.NodeID, payload []byte) {
+	now, isDiskBacklogged := h.config.Loop.Now(), h.isDiskBacklogged()
+	message, hasEntries := &h.message, false
+	for reader := codec.NewReader(payload); reader.Len() > 0; {
+		raft.ReadMessage(&reader, message)
+		if err := reader.Err(); err != nil {
+			h.config.Logger.Error("dropped malformed Raft messages", "peer_node_id", from, "error", err)
+			return
+		}
+		message.From.NodeID, message.To.NodeID = from, h.nodeID
+		switch r := h.replicas[message.GroupID]; {
+		case message.Kind == raft.MessageReadProbe, message.Kind == raft.MessageReadProbeResponse:
+			h.handleProbeMessage(message, hasEntries)
+		case r == nil && h.isRetired(message.To.ReplicaID):
+			h.stats.StaleMessageCount++
+		case r == nil, isDiskBacklogged && len(message.Entries) > 0:
+			h.stats.DroppedMessageCount++
+		default:
+			if isStale := r.group.Step(message, now); isStale {
+				h.stats.StaleMessageCount++
+			}
+			hasEntries = hasEntries || len(message.Entries) > 0
+			r.markReady()
+		}
+		clear(message.Entries) // they reference payload
+	}
+}
+
+func (r *replica) sendMessage(message *raft.Message) {
+	var outbox *codec.Gather
+	if !r.isWithheld(message) && !r.host.isUnwinnablePreVote(message) {
+		outbox = r.host.config.Transport.GetOutbox(message.To.NodeID, getMaxMessageDelay(message))
+	}
+	if outbox == nil {
+		r.host.stats.DroppedMessageCount++
+		return
+	}
+	if message.Kind == raft.MessageAppendResponse && message.IsRejected {
+		r.host.stats.AppendRejectionCount++
+	}
+	raft.AppendMessage(outbox, message)
+}

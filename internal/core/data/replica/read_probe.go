@@ -1,0 +1,193 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/base/sched"
+	"github.com/churnlog/churnlog/internal/core/raft"
+)
+
+const (
+	// probeSpacing is the pause that each probe adds before the node's next round. It caps
+	// the packets that tailing readers cause, and hardly delays a read on a node that has few.
+	probeSpacing = 100 * time.Microsecond
+	// probeRetryInterval is how long a read waits before it replaces probes that may be lost.
+	probeRetryInterval = 50 * time.Millisecond
+)
+
+// readProber confirms the reads of all groups with one probe per peer. The response holds
+// the peer's followedDigest. If that equals the local ledDigest, then after the reads
+// arrived the peer was still in the leader's term in every group that the two share.
+//
+// A read that the responses cannot confirm, as while digests differ during a membership
+// change, falls back to a round of its own group.
+type readProber struct {
+	host *Host
+	// timer starts an iteration when probes are due or a request expires.
+	timer       *sched.Trigger
+	calls       []pendingReads
+	lastRound   uint64
+	pausedUntil time.Time
+}
+
+// pendingReads is the unfinished suffix of one call of ConfirmReads.
+type pendingReads struct {
+	reads   []Read
+	request *request
+	// round is the first one that starts after the call. Any later one confirms the reads too.
+	round uint64
+	// probeAt is when the reads need a round. It is zero until their first.
+	probeAt time.Time
+}
+
+// probeState is what a node keeps per peer for probes.
+// Invariant: confirmedRound <= answeredRound <= probedRound.
+type probeState struct {
+	probedRound, answeredRound, confirmedRound uint64
+}
+
+// abandonProbes stops waiting for responses.
+func (s *probeState) abandonProbes() { s.answeredRound = s.probedRound }
+
+func newReadProber(host *Host) *readProber {
+	return &readProber{host: host, timer: sched.NewTrigger(host.config.Loop, host.iteration.Schedule)}
+}
+
+func (p *readProber) add(reads []Read, parent *request) {
+	p.calls = append(p.calls, pendingReads{reads: reads, request: parent, round: p.lastRound + 1})
+}
+
+// close passes all reads to their replicas.
+func (p *readProber) close() {
+	p.timer.Stop()
+	for _, pending := range p.calls {
+		for index := range pending.reads {
+			p.host.queueRead(&pending.reads[index], pending.request)
+		}
+	}
+	p.calls = nil
+}
+
+// advance runs once per iteration.
+func (p *readProber) advance(now time.Time) {
+	batch := &p.host.batch
+	if batch.isOpen && !now.Before(p.pausedUntil) {
+		p.startRoundIfDue(now)
+	}
+	var deadline time.Time
+	for index := range p.calls {
+		pending := &p.calls[index]
+		switch {
+		case !pending.probeAt.IsZero() && p.finishDecidedReads(pending, now):
+		case pending.probeAt.After(now):
+			deadline = sched.GetEarlier(deadline, sched.GetEarlier(pending.probeAt, pending.request.deadline))
+		case batch.isOpen:
+			deadline = sched.GetEarlier(deadline, p.pausedUntil)
+		default:
+			deadline = sched.GetEarlier(deadline, batch.pausedUntil)
+		}
+	}
+	p.calls = slices.DeleteFunc(p.calls, func(pending pendingReads) bool { return len(pending.reads) == 0 })
+	if !deadline.IsZero() {
+		p.timer.ScheduleAfter(deadline.Sub(now))
+	}
+}
+
+func (p *readProber) startRoundIfDue(now time.Time) {
+	round, unprobedCount := p.lastRound+1, len(p.host.peers)
+	p.pausedUntil = now
+	for index := range p.calls {
+		pending := &p.calls[index]
+		if pending.probeAt.After(now) {
+			continue
+		}
+		p.lastRound, pending.probeAt = round, now.Add(probeRetryInterval)
+		for index := 0; index < len(pending.reads) && unprobedCount > 0; index++ {
+			if r := p.host.replicas[pending.reads[index].GroupID]; r != nil && r.observed.isServing {
+				unprobedCount -= p.probePeers(r)
+			}
+		}
+	}
+}
+
+// probePeers sends the last round to those peers of r that have not had it, and counts them.
+func (p *readProber) probePeers(r *replica) (peerCount int) {
+	for _, nodeID := range r.peerIDs {
+		state := &p.host.peers[nodeID].probeState
+		if state.probedRound == p.lastRound {
+			continue
+		}
+		state.probedRound = p.lastRound
+		peerCount++
+		if !p.host.sendProbeMessage(nodeID, &raft.Message{Kind: raft.MessageReadProbe, ReadRound: p.lastRound}) {
+			state.abandonProbes()
+			continue
+		}
+		p.host.stats.ReadProbeCount++
+		p.pausedUntil = p.pausedUntil.Add(probeSpacing)
+	}
+	return peerCount
+}
+
+// finishDecidedReads stops at the first read that depends on a missing response, so
+// that it examines each other read only once.
+func (p *readProber) finishDecidedReads(pending *pendingReads, now time.Time) (isFinished bool) {
+	peers := p.host.peers
+	hasConfirmed := func(nodeID identity.NodeID) bool {
+		state := peers[nodeID]
+		return state != nil && state.confirmedRound >= pending.round
+	}
+	mayConfirm := func(nodeID identity.NodeID) bool {
+		state := peers[nodeID]
+		return hasConfirmed(nodeID) || state != nil && state.answeredRound < pending.round && pending.round <= state.probedRound
+	}
+	for ; len(pending.reads) > 0; pending.reads = pending.reads[1:] {
+		read := &pending.reads[0]
+		switch r := p.host.replicas[read.GroupID]; {
+		case r != nil && r.group.HasReadQuorum(hasConfirmed):
+			r.finishRead(readWaiter{read: read, request: pending.request}, Read{Machine: r.machine, AppliedIndex: r.appliedIndex})
+		case r != nil && r.group.HasReadQuorum(mayConfirm) && now.Before(pending.request.deadline):
+			return false
+		default:
+			p.host.queueRead(read, pending.request)
+		}
+	}
+	return true
+}
+
+// sendProbeMessage addresses message to the peer's current process, and reports whether the link took it.
+func (h *Host) sendProbeMessage(to identity.NodeID, message *raft.Message) bool {
+	outbox := h.config.Transport.GetOutbox(to, getMaxMessageDelay(message))
+	if outbox == nil {
+		return false
+	}
+	message.FromBootID, message.ToBootID = h.config.BootID, h.config.Transport.GetBootID(to)
+	raft.AppendMessage(outbox, message)
+	return true
+}
+
+// handleProbeMessage lets the response to a probe that followsEntries in its frame wait for their acknowledgement.
+func (h *Host) handleProbeMessage(message *raft.Message, followsEntries bool) {
+	from := message.From.NodeID
+	// Each process numbers its rounds from 1, so a message of another process proves nothing.
+	if message.ToBootID != h.config.BootID || message.FromBootID != h.config.Transport.GetBootID(from) {
+		h.stats.StaleMessageCount++
+		return
+	}
+	switch p := h.peers[from]; {
+	case message.Kind == raft.MessageReadProbe:
+		response := raft.Message{Kind: raft.MessageReadProbeResponse, ReadRound: message.ReadRound, IsDeferrable: followsEntries}
+		if p != nil {
+			response.Digest = p.followedDigest
+		}
+		h.sendProbeMessage(from, &response)
+	case p != nil && message.ReadRound <= p.probedRound:
+		p.answeredRound = max(p.answeredRound, message.ReadRound)
+		if message.Digest == p.ledDigest {
+			p.confirmedRound = max(p.confirmedRound, message.ReadRound)
+		}
+	}
+	h.iteration.Schedule()
+}

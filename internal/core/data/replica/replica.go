@@ -1,0 +1,149 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/base/sched"
+	"github.com/churnlog/churnlog/internal/core/raft"
+	"github.com/churnlog/churnlog/internal/core/statemachine"
+	"github.com/churnlog/churnlog/internal/core/storage"
+)
+
+// replica connects one raft.Group to its storage, its machine and its callers.
+type replica struct {
+	host       *Host
+	assignment Assignment
+	group      *raft.Group
+	storage    *storage.Replica
+	machine    statemachine.Machine
+
+	isReady  bool // listed in host.readyReplicas or host.replayQueue
+	isClosed bool
+	timer    timer
+
+	// observed is the state of group after its last output. Digests, links and
+	// requests follow it, so they agree with the messages that were sent.
+	observed observation
+	peerIDs  []identity.NodeID
+
+	appliedIndex     raft.Index
+	appliedBytes     int64
+	sizeBytes        int64 // of machine, after the last command
+	hasObsoleteFiles bool  // a checkpoint would free disk space
+
+	// holdDeadline is when requests stop waiting for the group to have a serving
+	// leader. It is zero while this replica serves or knows who does.
+	holdDeadline time.Time
+	// requestDeadline is at or before the deadline of every proposal and read.
+	requestDeadline time.Time
+	proposals       proposalQueue
+	reads           readQueue
+	watches         []*Watch
+
+	leadership leadershipTimes
+	log        logUsage
+	catchUp    catchUpState
+	throttle   throttle
+
+	configurationCheck configurationCheck
+}
+
+// markReady makes the next iteration process the replica.
+func (r *replica) markReady() {
+	if !r.isReady {
+		r.addToReadyList()
+		r.host.iteration.Schedule()
+	}
+}
+
+// addToReadyList is markReady for an iteration that has yet to process its replicas.
+func (r *replica) addToReadyList() {
+	if !r.isReady {
+		r.isReady = true
+		r.host.readyReplicas = append(r.host.readyReplicas, r)
+	}
+}
+
+func (r *replica) process(now time.Time) {
+	r.appendHeldProposals(now)
+	r.transferMisplacedLeadership(now)
+	r.startReadRound(now)
+	r.handleOutput(now, nil)
+	r.refuseUnservableRequests(now)
+	r.compactLog()
+	r.host.timers.schedule(r, r.getDeadline(now))
+}
+
+// handleOutput carries out everything that the group asks for. machineState
+// belongs to the checkpoint that was just installed, if any.
+func (r *replica) handleOutput(now time.Time, machineState []byte) {
+	host, output := r.host, &r.host.output
+	r.group.TakeOutput(now, output)
+	r.traceOutput(output)
+	if output.Write.Sequence != 0 {
+		r.storage.Append(&output.Write, machineState)
+		host.tail.addEntries(r, output.Write.Entries, now)
+	}
+	for index := range output.Messages {
+		r.sendMessage(&output.Messages[index])
+	}
+	if len(output.Committed) > 0 {
+		r.applyEntries(output.Committed, now)
+	}
+	r.observeGroup(now)
+	r.finishConfirmedReads(output.ConfirmedReadRound)
+	r.updateCatchUp(output.CatchUp)
+}
+
+func (r *replica) applyEntries(entries []raft.Entry, now time.Time) {
+	for index := range entries {
+		entry := &entries[index]
+		var result statemachine.Result
+		if entry.Kind == raft.EntryCommand {
+			result = r.machine.Apply(uint64(entry.Term), entry.Data)
+			r.appliedBytes += int64(len(entry.Data))
+			sizeBytes := r.machine.SizeBytes()
+			r.hasObsoleteFiles = r.hasObsoleteFiles || sizeBytes < r.sizeBytes
+			r.sizeBytes = sizeBytes
+		}
+		r.appliedIndex = entry.Index
+		r.finishAppendedProposals(entry, result, now)
+	}
+	r.host.stats.AppliedEntryCount += uint64(len(entries))
+	r.notifyWatches()
+}
+
+// getDeadline returns when the replica needs processing without any input, or zero.
+func (r *replica) getDeadline(now time.Time) time.Time {
+	deadline := r.group.GetDeadline()
+	if !r.hasRequests() {
+		r.requestDeadline = time.Time{}
+		return deadline
+	}
+	deadline = sched.GetEarlier(deadline, sched.GetEarlier(r.requestDeadline, r.holdDeadline))
+	if r.proposals.pausedUntil.After(now) {
+		deadline = sched.GetEarlier(deadline, r.proposals.pausedUntil)
+	}
+	return deadline
+}
+
+func (r *replica) handleTimer(now time.Time) {
+	r.group.Tick(now)
+	r.markReady()
+}
+
+// HandleDurable implements storage.Owner.
+func (r *replica) HandleDurable(sequence uint64) {
+	r.group.AcknowledgeWrite(sequence, r.host.config.Loop.Now())
+	r.markReady()
+}
+
+// CaptureCheckpoint implements storage.Owner.
+func (r *replica) CaptureCheckpoint() (raft.State, statemachine.Snapshot) {
+	if r.isReady && !r.isClosed {
+		// The WAL must have every write that the captured state reflects.
+		r.handleOutput(r.host.config.Loop.Now(), nil)
+	}
+	return r.group.CaptureState(), r.machine.TakeSnapshot()
+}

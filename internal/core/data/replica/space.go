@@ -1,0 +1,88 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/churnlog/churnlog/internal/base/errcode"
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core/raft"
+	"github.com/churnlog/churnlog/internal/core/statemachine"
+	"github.com/churnlog/churnlog/internal/core/storage"
+)
+
+// A leader protects the disks of its group with two rules, from the levels in heartbeats:
+//
+//  1. It takes a client's command only if it and a quorum of voters are below DiskFull.
+//  2. It sends no command to a follower at DiskExhausted while it has a quorum without those.
+//
+// So an exhausted disk receives commands only from groups whose logs have stopped
+// growing, and every entry in a log can still commit, as elections and retention require.
+// The controller group is exempt, because it is small and freeing space depends on it.
+// For shards of consumer groups, which have no files, rule 1 starts only at DiskExhausted.
+
+// ErrDiskFull marks a proposal that had no effect because its group is short of disk space.
+var ErrDiskFull = errcode.NewRetryable("disk_full", "too few replicas have free disk space")
+
+func (h *Host) getPeerDiskLevel(nodeID identity.NodeID) storage.DiskLevel {
+	if h.fullPeerCount > 0 {
+		if p := h.peers[nodeID]; p != nil {
+			return p.diskLevel
+		}
+	}
+	return storage.DiskNormal
+}
+
+func (h *Host) setPeerDiskLevel(p *peer, level storage.DiskLevel) {
+	if p.diskLevel >= storage.DiskFull {
+		h.fullPeerCount--
+	}
+	if p.diskLevel = level; level >= storage.DiskFull {
+		h.fullPeerCount++
+	}
+}
+
+// announceDiskLevel does not wait for the periodic heartbeat, until which leaders would keep filling the disk.
+func (h *Host) announceDiskLevel() {
+	if level := h.config.Store.GetDiskLevel(); level != h.announcedDiskLevel {
+		h.announcedDiskLevel = level
+		h.config.Transport.SendHeartbeats()
+	}
+}
+
+func (r *replica) isDiskLimited() bool { return r.assignment.Kind != statemachine.KindMetadata }
+
+// getRefusalLevel returns the level at which rule 1 applies.
+func (r *replica) getRefusalLevel() storage.DiskLevel {
+	if r.assignment.Kind == statemachine.KindCoordinator {
+		return storage.DiskExhausted
+	}
+	return storage.DiskFull
+}
+
+// isLocalDiskFull reports whether this node's disk keeps the replica from taking commands.
+func (r *replica) isLocalDiskFull() bool {
+	return r.host.config.Store.GetDiskLevel() >= r.getRefusalLevel() && r.isDiskLimited()
+}
+
+// isOutOfSpace applies rule 1.
+func (r *replica) isOutOfSpace() bool {
+	isFull := func(nodeID identity.NodeID) bool { return r.host.getPeerDiskLevel(nodeID) >= r.getRefusalLevel() }
+	return r.isLocalDiskFull() ||
+		r.isDiskLimited() && slices.ContainsFunc(r.peerIDs, isFull) && !r.hasQuorumBelow(r.getRefusalLevel())
+}
+
+// isWithholdingFrom applies rule 2.
+func (r *replica) isWithholdingFrom(nodeID identity.NodeID) bool {
+	return r.host.getPeerDiskLevel(nodeID) >= storage.DiskExhausted && r.isDiskLimited() && r.hasQuorumBelow(storage.DiskExhausted)
+}
+
+// isWithheld reports whether rule 2 drops message. Raft repeats it with backoff, like any lost one.
+func (r *replica) isWithheld(message *raft.Message) bool {
+	isCommand := func(entry raft.Entry) bool { return entry.Kind == raft.EntryCommand }
+	return r.isWithholdingFrom(message.To.NodeID) && slices.ContainsFunc(message.Entries, isCommand)
+}
+
+// hasQuorumBelow reports whether the leader can commit with the healthy followers whose disks are below level.
+func (r *replica) hasQuorumBelow(level storage.DiskLevel) bool {
+	return r.group.HasHealthyQuorum(func(nodeID identity.NodeID) bool { return r.host.getPeerDiskLevel(nodeID) < level })
+}

@@ -1,0 +1,113 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/gammazero/deque"
+
+	"github.com/churnlog/churnlog/internal/base/sched"
+	"github.com/churnlog/churnlog/internal/core/raft"
+)
+
+const (
+	// The tail keeps applied entries in memory, so that a follower that is briefly
+	// behind needs no catch-up. These limits are for all groups of the node together.
+	defaultMaxTailBytes = 48 << 20
+	defaultMaxTailAge   = 10 * time.Second
+	// A full tail frees this fraction at once, so that each log is compacted less often.
+	evictionStepDivisor = 16
+	// Up to a total log size of maxPinnedLogFactor times that of the tail, leaders keep
+	// evicted entries for their reachable followers.
+	maxPinnedLogFactor = 2
+	// Above maxLogFactor, a group with uncommitted entries takes no proposals. Only
+	// uncommitted entries can exceed maxPinnedLogFactor for long.
+	maxLogFactor = 4
+	// entryOverheadBytes approximates the memory of an entry besides its data.
+	entryOverheadBytes = 128
+)
+
+// tail decides which entries leave memory. The oldest entries of the node go first,
+// whatever their group, because entries of many groups share the buffer of the frame
+// in which they arrived, and that buffer is freed only with the last of them.
+type tail struct {
+	maxAge    time.Duration
+	maxBytes  int64
+	spans     deque.Deque[tailSpan]
+	spanBytes int64
+	// logBytes is the sum of log.sizeBytes over the open replicas.
+	logBytes int64
+}
+
+// tailSpan is the entries of one write.
+type tailSpan struct {
+	replica   *replica
+	lastIndex raft.Index
+	sizeBytes int64
+	expiresAt time.Time
+}
+
+// logUsage is a replica's share of the tail.
+type logUsage struct {
+	// Entries up to evictedIndex have left the tail, and those up to compactedIndex memory.
+	evictedIndex, compactedIndex raft.Index
+	sizeBytes                    int64
+}
+
+func (t *tail) addEntries(r *replica, entries []raft.Entry, now time.Time) {
+	if len(entries) == 0 {
+		return
+	}
+	span := tailSpan{replica: r, lastIndex: entries[len(entries)-1].Index, expiresAt: now.Add(t.maxAge)}
+	for index := range entries {
+		span.sizeBytes += int64(len(entries[index].Data)) + entryOverheadBytes
+	}
+	t.spans.PushBack(span)
+	t.spanBytes += span.sizeBytes
+}
+
+func (t *tail) evictEntries(now time.Time) {
+	maxBytes := t.maxBytes
+	if t.spanBytes > maxBytes {
+		maxBytes -= maxBytes / evictionStepDivisor
+	}
+	var affected []*replica
+	for t.spans.Len() > 0 && (t.spanBytes > maxBytes || sched.IsDue(t.spans.Front().expiresAt, now)) {
+		span := t.spans.PopFront()
+		t.spanBytes -= span.sizeBytes
+		if r := span.replica; !r.isClosed {
+			r.log.evictedIndex = max(r.log.evictedIndex, span.lastIndex)
+			affected = append(affected, r)
+		}
+	}
+	for _, r := range affected {
+		if r.log.evictedIndex > r.log.compactedIndex {
+			r.compactLog()
+		}
+	}
+}
+
+// compactLog frees the evicted entries that are applied and not pinned.
+func (r *replica) compactLog() {
+	index := min(r.log.evictedIndex, r.appliedIndex)
+	if index > r.log.compactedIndex && r.host.tail.logBytes <= maxPinnedLogFactor*r.host.tail.maxBytes {
+		for follower := range r.group.Followers() {
+			if nodeID := follower.Member.NodeID; follower.MatchIndex < index && r.host.isReachable(nodeID) && !r.isWithholdingFrom(nodeID) {
+				index = follower.MatchIndex
+			}
+		}
+	}
+	if index > r.log.compactedIndex {
+		r.log.compactedIndex = index
+		r.group.Compact(index)
+	}
+	r.setLogBytes(r.group.GetLogBytes())
+}
+
+func (r *replica) setLogBytes(sizeBytes int64) {
+	r.host.tail.logBytes += sizeBytes - r.log.sizeBytes
+	r.log.sizeBytes = sizeBytes
+}
+
+func (r *replica) isLogFull() bool {
+	return r.host.tail.logBytes > maxLogFactor*r.host.tail.maxBytes && r.group.GetLastIndex() > r.group.GetCommitIndex()
+}

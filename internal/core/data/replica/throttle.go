@@ -1,0 +1,126 @@
+package replica
+
+import (
+	"math"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core/peer/health"
+	"github.com/churnlog/churnlog/internal/core/peer/transport"
+	"github.com/churnlog/churnlog/internal/core/raft"
+	"github.com/churnlog/churnlog/internal/core/storage"
+)
+
+const (
+	minThrottledBytesPerSecond = 1 << 20
+	// A throttled leader appends in this many bursts per second, so that a backlog of
+	// proposals causes no long pause.
+	throttledBurstsPerSecond = 100
+	throttleRequestTimeout   = 10 * time.Second
+)
+
+// throttleMethod tells a leader that a copy does not gain on the producers, although it
+// never gets far enough to miss the log.
+var throttleMethod = transport.Method[throttleRequest, struct{}]{Name: "replica.throttle"}
+
+type throttleRequest struct {
+	GroupID   identity.GroupID   `cbor:"1,keyasint"`
+	ReplicaID identity.ReplicaID `cbor:"2,keyasint"` // of the sender
+}
+
+// throttle limits a leader's append rate while producers outrun a catch-up. Each miss
+// or request halves the rate, and the limit ends when that follower reaches the tail.
+type throttle struct {
+	appliedBytes          int64 // at the last maintenance pass
+	appliedBytesPerSecond int64 // before it
+	throttleLimit
+}
+
+// throttleLimit is zero without a limit.
+type throttleLimit struct {
+	bytesPerSecond int64
+	followerID     identity.ReplicaID
+	missCount      int // the highest CatchUpMissCount that the limit reflects
+}
+
+func (t *throttle) measureRate(appliedBytes int64) {
+	t.appliedBytesPerSecond = int64(float64(appliedBytes-t.appliedBytes) / maintenanceInterval.Seconds())
+	t.appliedBytes = appliedBytes
+}
+
+func (t *throttle) halveRate(followerID identity.ReplicaID) {
+	if t.bytesPerSecond == 0 {
+		t.bytesPerSecond = t.appliedBytesPerSecond
+	}
+	t.bytesPerSecond, t.followerID = max(t.bytesPerSecond/2, minThrottledBytesPerSecond), followerID
+}
+
+func (l throttleLimit) getBurstBytes() int64 {
+	if l.bytesPerSecond == 0 {
+		return math.MaxInt64
+	}
+	return l.bytesPerSecond / throttledBurstsPerSecond
+}
+
+// getPause returns how long the leader must wait after it appended sizeBytes.
+func (l throttleLimit) getPause(sizeBytes int64) time.Duration {
+	if l.bytesPerSecond == 0 {
+		return 0
+	}
+	return time.Duration(sizeBytes) * time.Second / time.Duration(l.bytesPerSecond)
+}
+
+// updateThrottle returns the limit for the next appends.
+func (r *replica) updateThrottle() throttleLimit {
+	r.expireThrottle()
+	t := &r.throttle
+	for follower := range r.group.Followers() {
+		if follower.CatchUpMissCount > t.missCount && r.benefitsFromThrottle(follower) {
+			t.missCount = follower.CatchUpMissCount
+			t.halveRate(follower.Member.ReplicaID)
+		}
+	}
+	return t.throttleLimit
+}
+
+func (r *replica) expireThrottle() {
+	if !r.isThrottled() {
+		r.throttle.throttleLimit = throttleLimit{}
+	}
+}
+
+func (r *replica) isThrottled() bool {
+	return r.throttle.followerID != 0 && r.canThrottleFor(r.throttle.followerID)
+}
+
+func (r *replica) canThrottleFor(followerID identity.ReplicaID) bool {
+	for follower := range r.group.Followers() {
+		if follower.Member.ReplicaID == followerID {
+			return r.benefitsFromThrottle(follower)
+		}
+	}
+	return false
+}
+
+// benefitsFromThrottle is false for a follower that is behind because of its own disk.
+func (r *replica) benefitsFromThrottle(follower raft.FollowerStatus) bool {
+	p := r.host.peers[follower.Member.NodeID]
+	return !follower.IsHealthy && r.host.isReachable(follower.Member.NodeID) &&
+		p != nil && p.diskLevel == storage.DiskNormal && p.announcedHealth != health.DiskFaulty
+}
+
+// requestThrottle ignores the outcome, because the transfer repeats its call.
+func (r *replica) requestThrottle() {
+	if r.isFollowingLeader() {
+		request := throttleRequest{GroupID: r.assignment.GroupID, ReplicaID: r.assignment.ReplicaID}
+		throttleMethod.Call(r.host.config.Transport, r.observed.leader.NodeID, request, throttleRequestTimeout, func(struct{}, error) {})
+	}
+}
+
+func (h *Host) handleThrottleRequest(from identity.NodeID, request throttleRequest, respond func(struct{}, error)) {
+	if r := h.replicas[request.GroupID]; from != 0 && r != nil && r.canThrottleFor(request.ReplicaID) {
+		r.expireThrottle()
+		r.throttle.halveRate(request.ReplicaID)
+	}
+	respond(struct{}{}, nil)
+}

@@ -1,0 +1,66 @@
+package replica_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/churnlog/churnlog/internal/core"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/core/coretest"
+)
+
+// fastProducer offers 4 MB/s, with at most 2 MB in flight.
+type fastProducer struct {
+	*fixture
+	inFlight          []*pendingAppend
+	acknowledgedBytes int
+	lastProgressTime  time.Time
+	maxPause          time.Duration
+}
+
+func (p *fastProducer) sendBatch() {
+	const valueBytes, maxInFlightCount = 40_000, 50
+	p.Simulator.Schedule(10*time.Millisecond, p.sendBatch)
+	p.maxPause = max(p.maxPause, p.Simulator.Now().Sub(p.lastProgressTime))
+	for ; len(p.inFlight) > 0 && p.inFlight[0].isDone && p.inFlight[0].Err == nil; p.inFlight = p.inFlight[1:] {
+		p.acknowledgedBytes, p.lastProgressTime = p.acknowledgedBytes+valueBytes, p.Simulator.Now()
+	}
+	if len(p.inFlight) < maxInFlightCount {
+		p.inFlight = append(p.inFlight, p.startAppend(p.leader, strings.Repeat("v", valueBytes), nil))
+	}
+}
+
+func TestProducersThatOutrunACatchUpAreThrottledUntilItEnds(t *testing.T) {
+	for name, retentionTime := range map[string]time.Duration{"every installation misses": 0, "retention ends every round": 2 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := &fixture{Cluster: coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: 3, Configure: func(config *core.Config) {
+				config.WALFileBytes, config.WALBudgetBytes = 1<<20, 16<<20
+				config.CatchUpChunkBytes, config.CatchUpBytesPerSecond = 32<<10, 1_500_000
+				config.Instrumentation.MaxTailBytes = 256 << 10
+			}})}
+			f.groupID = f.CreateTopic("events", 1, metadata.TopicSettings{ReplicaCount: 3, RetentionTime: retentionTime}).Groups[0]
+			f.WaitUntilBalanced()
+			f.leader = f.WaitForLeader(f.groupID)
+			follower := f.Nodes[(slices.Index(f.Nodes, f.leader)+1)%len(f.Nodes)]
+			follower.Kill()
+			producer := &fastProducer{fixture: f, lastProgressTime: f.Simulator.Now()}
+			producer.sendBatch()
+			f.Simulator.RunFor(100*time.Millisecond + 2*retentionTime)
+			follower.Start()
+
+			f.WaitUntil("the leader throttles", func() bool { return f.leader.Host.GetStats().ThrottledGroupCount == 1 })
+			f.WaitUntil("the follower has caught up", func() bool { return f.getStatus(f.leader).HealthyVoterCount == 3 })
+			require.Zero(t, f.leader.Host.GetStats().ThrottledGroupCount)
+			startBytes := producer.acknowledgedBytes
+			f.Simulator.RunFor(time.Second)
+			require.GreaterOrEqual(t, producer.acknowledgedBytes-startBytes, 4_000_000)
+			require.Less(t, producer.maxPause, 100*time.Millisecond)
+			require.Equal(t, 3, f.getStatus(f.leader).HealthyVoterCount)
+		})
+	}
+}

@@ -1,0 +1,102 @@
+package fence
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/base/errcode"
+	"github.com/churnlog/churnlog/internal/core/raft"
+)
+
+const (
+	// maxTableBytes bounds the reservations before the newest. Beyond it the oldest are revoked.
+	maxTableBytes = 2 << 20
+	// The memory of a reservation is these two and its Scope.Subject.
+	reservationOverheadBytes = 128
+	partBytes                = 8
+)
+
+// ErrInvalidTicket marks a request that had no effect, because its ticket was revoked, has
+// expired, was redeemed before or is from another term.
+var ErrInvalidTicket = errcode.NewRetryable("invalid_ticket", "the ticket is no longer valid")
+
+// Ticket names one reservation. The zero Ticket is that of a request without one.
+type Ticket struct {
+	Term     raft.Term `cbor:"1,keyasint"`
+	Sequence uint64    `cbor:"2,keyasint"`
+}
+
+// Scope is the state that a request changes.
+type Scope struct {
+	// Subject is a name, such as that of a consumer group.
+	Subject string `cbor:"1,keyasint"`
+	// Parts is sorted, and narrows the scope to these parts of Subject. Empty means all of it.
+	Parts []uint64 `cbor:"2,keyasint,omitempty"`
+}
+
+func (s Scope) overlaps(other Scope) bool {
+	isShared := func(part uint64) bool {
+		_, isFound := slices.BinarySearch(other.Parts, part)
+		return isFound
+	}
+	return s.Subject == other.Subject && (len(s.Parts) == 0 || len(other.Parts) == 0 || slices.ContainsFunc(s.Parts, isShared))
+}
+
+type reservation struct {
+	ticket    Ticket
+	scope     Scope
+	expiresAt time.Time
+}
+
+func (r *reservation) getSizeBytes() int {
+	return reservationOverheadBytes + len(r.scope.Subject) + partBytes*len(r.scope.Parts)
+}
+
+// Table holds the valid tickets of one leader in one term.
+type Table struct {
+	lifetime     time.Duration
+	lastTicket   Ticket
+	reservations []*reservation // oldest first
+	sizeBytes    int            // the sum over reservations
+}
+
+// NewTable returns a table whose tickets expire after lifetime, which must exceed a round trip.
+func NewTable(term raft.Term, lifetime time.Duration) *Table {
+	return &Table{lifetime: lifetime, lastTicket: Ticket{Term: term}}
+}
+
+// ReserveTicket returns the ticket for one request that changes scope.
+func (t *Table) ReserveTicket(scope Scope, now time.Time) Ticket {
+	for len(t.reservations) > 0 && (t.sizeBytes > maxTableBytes || now.After(t.reservations[0].expiresAt)) {
+		t.removeReservation(0)
+	}
+	t.lastTicket.Sequence++
+	added := &reservation{ticket: t.lastTicket, scope: scope, expiresAt: now.Add(t.lifetime)}
+	t.reservations = append(t.reservations, added)
+	t.sizeBytes += added.getSizeBytes()
+	return added.ticket
+}
+
+// RedeemTicket returns nil at most once for a reserved ticket, and always for the zero Ticket.
+// Requests must enter the log in the order in which their tickets were redeemed.
+func (t *Table) RedeemTicket(ticket Ticket, now time.Time) error {
+	if ticket == (Ticket{}) {
+		return nil
+	}
+	index := slices.IndexFunc(t.reservations, func(r *reservation) bool { return r.ticket == ticket })
+	if index < 0 || now.After(t.reservations[index].expiresAt) {
+		return fmt.Errorf("redeem ticket %d of term %d in term %d: %w", ticket.Sequence, ticket.Term, t.lastTicket.Term, ErrInvalidTicket)
+	}
+	for scope := t.reservations[index].scope; index >= 0; index-- {
+		if r := t.reservations[index]; r.ticket == ticket || r.scope.overlaps(scope) {
+			t.removeReservation(index)
+		}
+	}
+	return nil
+}
+
+func (t *Table) removeReservation(index int) {
+	t.sizeBytes -= t.reservations[index].getSizeBytes()
+	t.reservations = slices.Delete(t.reservations, index, index+1)
+}

@@ -1,0 +1,42 @@
+package health
+
+import (
+	"slices"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/base/identity"
+)
+
+// A latency is worth a report once it has changed by 1/changeDivisor of both its value
+// and the slowdown that matters.
+const changeDivisor = 4
+
+// Observation is what one node knows of its links and its disk.
+type Observation struct {
+	// The peers by the condition of their link. Each list is sorted.
+	WorkingIDs     []identity.NodeID `cbor:"1,keyasint,omitempty"`
+	UnreachableIDs []identity.NodeID `cbor:"2,keyasint,omitempty"`
+	DelayedIDs     []identity.NodeID `cbor:"3,keyasint,omitempty"`
+	// RoundTripTime is the mean of the node's fastest link, and so bounds the delay that the
+	// node itself causes. It is 0 with fewer than two links.
+	RoundTripTime time.Duration `cbor:"4,keyasint,omitempty"`
+	// SyncTime is the mean duration of a WAL sync, or 0 without writes.
+	SyncTime time.Duration `cbor:"5,keyasint,omitempty"`
+	// DiskState is Healthy, DiskFaulty or DiskStalled.
+	DiskState  State `cbor:"6,keyasint,omitempty"`
+	IsFlapping bool  `cbor:"7,keyasint,omitempty"`
+}
+
+// DiffersFrom reports whether o could lead to other verdicts than previous.
+func (o *Observation) DiffersFrom(previous *Observation) bool {
+	hasChanged := func(left, right, minSlowdown time.Duration) bool {
+		return (left - right).Abs() > max(left, right, minSlowdown)/changeDivisor
+	}
+	return !slices.Equal(o.WorkingIDs, previous.WorkingIDs) ||
+		!slices.Equal(o.UnreachableIDs, previous.UnreachableIDs) ||
+		!slices.Equal(o.DelayedIDs, previous.DelayedIDs) ||
+		(o.RoundTripTime == 0) != (previous.RoundTripTime == 0) ||
+		hasChanged(o.RoundTripTime, previous.RoundTripTime, minRoundTripSlowdown) ||
+		hasChanged(o.SyncTime, previous.SyncTime, minSyncSlowdown) ||
+		o.DiskState != previous.DiskState || o.IsFlapping != previous.IsFlapping
+}

@@ -1,0 +1,128 @@
+package transport
+
+import (
+	"slices"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/base/codec"
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/base/sched"
+)
+
+const (
+	// maxQueuedMessageBytes is the size of a link's send queue from which messages
+	// are dropped. The last message that is accepted may exceed it.
+	maxQueuedMessageBytes = 32 << 20
+	// maxQueuedControlBytes is the same for heartbeats and calls. It leaves room
+	// above the largest message, so messages alone never displace them.
+	maxQueuedControlBytes = 64 << 20
+	// targetFrameBytes is the size from which an outbox is sent without waiting for
+	// Flush. The receiver starts earlier, and a retained message pins less memory.
+	targetFrameBytes = 256 << 10
+	// Successive small frames share one allocation of outboxBlockBytes, until less
+	// than minOutboxCapacity of it remains.
+	outboxBlockBytes  = 32 << 10
+	minOutboxCapacity = 2 << 10
+)
+
+// GetOutbox returns the buffer to which the caller appends exactly one message
+// for the peer. It returns nil while the link is down or over its byte bound,
+// and the caller then drops the message. The message may wait up to maxDelay to share a
+// frame with later ones. With 0 it leaves at the next Flush, after all earlier ones.
+func (t *Transport) GetOutbox(to identity.NodeID, maxDelay time.Duration) *codec.Gather {
+	p := t.peers[to]
+	if p == nil || p.link == nil {
+		return nil
+	}
+	if p.outbox.Len() >= targetFrameBytes {
+		p.flushOutbox()
+	}
+	if p.link.GetQueuedBytes() >= maxQueuedMessageBytes {
+		t.stats.DroppedMessageCount++
+		return nil
+	}
+	if p.outbox.Len() == 0 {
+		p.startFrame()
+	}
+	if !p.isUnflushed {
+		p.isUnflushed, p.idleTime = true, 0
+		p.outboxStartTime, p.maxOutboxDelay = t.config.Loop.Now(), maxDelay
+		t.unflushed = append(t.unflushed, p)
+	}
+	p.maxOutboxDelay = min(p.maxOutboxDelay, maxDelay)
+	return &p.outbox
+}
+
+// Flush sends each outbox that is due as one frame. It is called once per loop iteration.
+func (t *Transport) Flush() {
+	now, nextDeadline := t.config.Loop.Now(), time.Time{}
+	t.unflushed = slices.DeleteFunc(t.unflushed, func(p *peer) bool {
+		if deadline := p.outboxStartTime.Add(p.maxOutboxDelay); now.Before(deadline) {
+			nextDeadline = sched.GetEarlier(nextDeadline, deadline)
+			return false
+		}
+		p.isUnflushed = false
+		p.flushOutbox()
+		return true
+	})
+	if !nextDeadline.IsZero() {
+		t.delayedFlush.ScheduleAfter(nextDeadline.Sub(now))
+	}
+}
+
+// SendHeartbeats sends a heartbeat on every link now, in addition to the periodic one.
+func (t *Transport) SendHeartbeats() { t.visitPeers((*peer).sendHeartbeat) }
+
+func (p *peer) startFrame() {
+	if cap(p.outbox.Tail) < minOutboxCapacity {
+		p.outbox.Tail = make([]byte, 0, outboxBlockBytes)
+	}
+	p.outbox.Tail = append(p.outbox.Tail, frameMessages)
+}
+
+// flushOutbox sends the outbox if it holds more than the frame kind.
+func (p *peer) flushOutbox() {
+	if p.outbox.Len() > 1 {
+		p.link.sendFrame(p.outbox.TakeBuffers()...)
+	}
+}
+
+func (p *peer) sendHeartbeat() {
+	if current := p.link; current != nil {
+		p.flushOutbox()
+		prefix := codec.AppendBool([]byte{frameHeartbeat}, p.isNeeded())
+		current.trySendFrame(append(prefix, p.transport.receiver.BuildHeartbeat(p.nodeID)...))
+	}
+}
+
+func (p *peer) handleHeartbeat(body []byte) error {
+	reader := codec.NewReader(body)
+	isNeeded, payload := reader.ReadBool(), reader.ReadFixed(reader.Len())
+	if err := reader.Err(); err != nil {
+		return err
+	}
+	if isNeeded {
+		p.idleTime = 0
+	}
+	p.transport.receiver.HandleHeartbeat(p.nodeID, payload)
+	return nil
+}
+
+// trySendFrame sends a control frame and reports whether the queue had room for it.
+func (l *link) trySendFrame(frame []byte) bool {
+	if l.GetQueuedBytes() >= maxQueuedControlBytes {
+		l.transport.stats.DroppedMessageCount++
+		return false
+	}
+	l.sendFrame(frame)
+	return true
+}
+
+func (l *link) sendFrame(parts ...[]byte) {
+	stats := &l.transport.stats
+	stats.SentFrameCount++
+	for _, part := range parts {
+		stats.SentBytes += uint64(len(part))
+	}
+	l.Send(parts...)
+}

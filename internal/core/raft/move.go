@@ -1,0 +1,72 @@
+package raft
+
+import (
+	"slices"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/base/codec"
+	"github.com/churnlog/churnlog/internal/base/identity"
+)
+
+// SetMove records the group's latest move, which the replica carries out whenever
+// it leads. An earlier version is ignored, and an abort cannot be withdrawn.
+func (g *Group) SetMove(move Move, _ time.Time) {
+	if move.Version > g.move.Version || move.Version == g.move.Version && move.IsAborting {
+		g.move = move
+	}
+}
+
+// advanceMove appends the next configuration of the move, if the group is ready for it.
+func (g *Group) advanceMove() {
+	// Consecutive configurations have intersecting quorums. These two conditions ensure
+	// that no log can hold a competing successor that is still able to commit.
+	latest := g.log.getLatestConfiguration()
+	if !g.IsServing() || latest.index > g.commitIndex || !latest.hasNextStep(g.move) {
+		return
+	}
+	// This check precedes the plan, which allocates, because a catch-up can take minutes.
+	if learner := g.leadership.findFollower(g.move.Add.ReplicaID); learner != nil && !learner.isVoter &&
+		!g.move.IsAborting && (!learner.isHealthy() || !g.isNearTail(learner)) {
+		return
+	}
+	// A leader that is being removed waits in the joint configuration for a transfer.
+	if findMember(latest.Voters, g.config.Self.ReplicaID) < 0 {
+		return
+	}
+	next := latest.planNextStep(g.move)
+	// A joint configuration cannot be aborted, so it must be able to commit.
+	if next.IsJoint() && !g.hasQuorumWith(&next, (*follower).isHealthy) {
+		return
+	}
+	g.appendEntry(EntryConfiguration, codec.Marshal(next))
+	g.deriveFollowers()
+}
+
+// hasNextStep reports whether c has a successor. A joint configuration determines
+// its successor, so a leader leaves it even if move is outdated.
+func (c *indexedConfiguration) hasNextStep(move Move) bool {
+	return c.IsJoint() || move.Version > c.MoveVersion ||
+		move.Version != 0 && move.Version == c.MoveVersion && c.MoveOutcome == MoveOpen
+}
+
+// planNextStep returns the successor of c, which must have one.
+func (c *indexedConfiguration) planNextStep(move Move) Configuration {
+	if c.IsJoint() {
+		return Configuration{Voters: c.Voters, MoveVersion: c.MoveVersion, MoveOutcome: MoveCompleted}
+	}
+	isAdding := !move.Add.IsZero() && !c.IsVoter(move.Add.ReplicaID)
+	voters := slices.DeleteFunc(slices.Clone(c.Voters), func(voter identity.Member) bool {
+		return voter.ReplicaID == move.Remove.ReplicaID
+	})
+	if isAdding {
+		voters = append(voters, move.Add)
+	}
+	switch {
+	case move.IsAborting || len(voters) == 0:
+		return Configuration{Voters: c.Voters, MoveVersion: move.Version, MoveOutcome: MoveAborted}
+	case isAdding && findMember(c.Learners, move.Add.ReplicaID) < 0:
+		return Configuration{Voters: c.Voters, Learners: []identity.Member{move.Add}, MoveVersion: move.Version}
+	default:
+		return Configuration{Voters: voters, OutgoingVoters: c.Voters, MoveVersion: move.Version}
+	}
+}

@@ -1,0 +1,190 @@
+package raft
+
+import (
+	"time"
+
+	"github.com/churnlog/churnlog/internal/base/identity"
+)
+
+const (
+	// maxUnansweredCount is the number of consecutive retry timeouts after which a
+	// follower whose link is up counts as unreachable.
+	maxUnansweredCount = 6
+	// maxImmediateRewindCount is the number of rejections without progress that a
+	// leader answers at once. Later ones pause the session.
+	maxImmediateRewindCount = 3
+)
+
+// follower is a leader's record of another member.
+type follower struct {
+	member  identity.Member
+	isVoter bool
+	session
+}
+
+// session is everything that a leader knows about one process of a follower over
+// one link in one term. It is zero while the link is down. Nothing carries over to
+// the next session, because the follower's disk may have been replaced in between.
+type session struct {
+	sessionID identity.SessionID
+	bootID    identity.BootID
+	lineageID identity.LineageID
+
+	// The highest values in the follower's responses.
+	acceptedIndex, matchIndex, commitIndex Index
+	readRound                              uint64
+	hasResponded                           bool
+
+	// proof is the strongest in any response.
+	proof diskProof
+	// hasShutdownRecord means that there were responses and that all had one.
+	hasShutdownRecord bool
+	// recoveryIndex is the recovery entry that was appended after bootID was known, or
+	// noRecoveryIndex. That entry is newer than every message that the follower may have forgotten.
+	recoveryIndex      Index
+	hasSentRecoveryEnd bool
+
+	nextIndex Index
+	// rewindIndex is the entry before nextIndex as of the last rewind. The entries
+	// after both it and matchIndex, and before nextIndex, are in flight.
+	rewindIndex     Index
+	rewindCount     uint64
+	sentCommitIndex Index
+	// isMessageDue makes the next output hold a message even if there are no entries to send.
+	isMessageDue bool
+
+	// isCatchingUp means that the entry at nextIndex is compacted.
+	isCatchingUp     bool
+	catchUpMissCount int
+	// hasReachedTail means that the follower has been within MaxLagBytes since it last caught up.
+	hasReachedTail bool
+
+	// retryDeadline is set while the follower has yet to report something that the leader waits for.
+	retryDeadline   time.Time
+	retryCount      int // timeouts since the last progress
+	unansweredCount int // timeouts since the last response
+	rejectionCount  int // rejections since matchIndex last advanced
+	// pauseDeadline is set while no entries may be sent.
+	pauseDeadline time.Time
+}
+
+func (f *follower) isResponsive() bool {
+	return f.bootID != 0 && f.unansweredCount < maxUnansweredCount
+}
+
+// canVote reports whether f would answer a candidate, with a vote that counts toward a majority.
+func (f *follower) canVote() bool { return f.isResponsive() && f.proof == proofComplete }
+
+func (f *follower) isHealthy() bool { return f.canVote() && f.hasReachedTail }
+
+// rewindTo continues replication after index and makes rejections of earlier appends obsolete.
+func (s *session) rewindTo(index Index) {
+	s.rewindIndex, s.nextIndex, s.isMessageDue = index, index+1, true
+	s.rewindCount++
+}
+
+func (s *session) resetRetryTimer() { s.retryDeadline, s.retryCount = time.Time{}, 0 }
+
+// deriveFollowers makes the progress table list exactly the other members of the
+// latest configuration. No other function adds or removes a follower.
+func (g *Group) deriveFollowers() {
+	configuration := g.getConfiguration()
+	var followers []*follower
+	for _, member := range configuration.ListMembers() {
+		if member.ReplicaID == g.config.Self.ReplicaID {
+			continue
+		}
+		f := g.leadership.findFollower(member.ReplicaID)
+		if f == nil {
+			f = &follower{member: member, session: g.newSession(member.NodeID, g.config.Peers.GetBootID(member.NodeID))}
+		}
+		f.isVoter = configuration.IsVoter(member.ReplicaID)
+		followers = append(followers, f)
+	}
+	g.leadership.followers = followers
+}
+
+// restartSessions replaces the sessions with nodeID. A bootID of 0 only ends them.
+func (g *Group) restartSessions(nodeID identity.NodeID, bootID identity.BootID) {
+	for _, f := range g.leadership.followers {
+		if f.member.NodeID == nodeID {
+			f.session = g.newSession(nodeID, bootID)
+		}
+	}
+}
+
+// newSession assumes that the follower has the whole log, until it rejects an append.
+func (g *Group) newSession(nodeID identity.NodeID, bootID identity.BootID) session {
+	if bootID == 0 {
+		return session{}
+	}
+	s := session{sessionID: g.issueSessionID(), bootID: bootID, lineageID: g.config.Peers.GetLineageID(nodeID), recoveryIndex: noRecoveryIndex}
+	s.rewindTo(g.log.getLastIndex())
+	return s
+}
+
+// isNearTail reports whether waiting for f would delay a commit only briefly.
+func (g *Group) isNearTail(f *follower) bool {
+	return f.matchIndex >= g.log.base.Index && g.log.countBytes(f.matchIndex, g.commitIndex) <= g.config.Limits.MaxLagBytes
+}
+
+func (g *Group) handleAppendResponse(response *Message, now time.Time) {
+	f := g.leadership.findFollower(response.From.ReplicaID)
+	// A follower is ahead of this log only if it installed the checkpoint of a later leader.
+	if f == nil || response.AcceptedIndex > g.log.getLastIndex() || response.ReadRound > g.lastReadRound {
+		return
+	}
+	f.recordResponse(response, g.getFollowerProof(f, response))
+	switch {
+	case f.isCatchingUp:
+		g.handleCatchUpResponse(f)
+	case response.IsRejected && response.RewindCount == f.rewindCount:
+		g.handleRejection(f, response.Position, now)
+	default:
+		f.nextIndex = max(f.nextIndex, f.acceptedIndex+1)
+	}
+	f.hasReachedTail = f.hasReachedTail || g.isNearTail(f)
+}
+
+// recordResponse merges response into s. Each field changes in one direction only,
+// so the order and number of deliveries do not matter.
+func (s *session) recordResponse(response *Message, proof diskProof) {
+	hasProgress := !s.hasResponded || response.MatchIndex > s.matchIndex ||
+		response.CommitIndex > s.commitIndex || response.ReadRound > s.readRound
+	// During a catch-up the timer repeats the request, which read rounds must not postpone.
+	if hasProgress && !s.isCatchingUp {
+		s.resetRetryTimer()
+	}
+	if response.MatchIndex > s.matchIndex {
+		s.matchIndex, s.rejectionCount = response.MatchIndex, 0
+	}
+	s.acceptedIndex = max(s.acceptedIndex, response.AcceptedIndex)
+	s.commitIndex = max(s.commitIndex, response.CommitIndex)
+	s.readRound = max(s.readRound, response.ReadRound)
+	if !s.hasResponded || proof < s.proof {
+		s.proof = proof
+	}
+	s.hasShutdownRecord = response.ShutdownPosition != Position{} && (s.hasShutdownRecord || !s.hasResponded)
+	s.hasResponded, s.unansweredCount = true, 0
+}
+
+func (g *Group) handleRejection(f *follower, possibleMatch Position, now time.Time) {
+	f.rewindTo(max(f.acceptedIndex, g.log.findPossibleMatch(possibleMatch).Index))
+	if excessCount := f.rejectionCount - maxImmediateRewindCount; excessCount >= 0 {
+		f.pauseDeadline, f.isMessageDue = now.Add(g.config.Limits.Retry.getDelay(excessCount)), false
+	}
+	f.rejectionCount++
+}
+
+func (g *Group) handleCatchUpResponse(f *follower) {
+	if f.acceptedIndex < f.nextIndex {
+		return // no installation yet
+	}
+	f.rewindTo(f.acceptedIndex)
+	f.resetRetryTimer()
+	if f.acceptedIndex < g.log.base.Index {
+		f.catchUpMissCount++
+	} else {
+		f.isCatchingUp, f.catchUpMissCount = false, 0
+	}
+}

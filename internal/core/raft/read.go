@@ -1,0 +1,66 @@
+package raft
+
+import (
+	"math"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/base/identity"
+)
+
+// readRounds is the ReadIndex state of one term.
+type readRounds struct {
+	isRequested                  bool
+	startedRound, confirmedRound uint64
+}
+
+// StartRead returns a round that starts at the next TakeOutput, so every response
+// that confirms it is sent after this call. Once Output.ConfirmedReadRound reaches
+// the round in the same term, the applied state holds every entry that was
+// committed before this call. It fails unless IsServing.
+func (g *Group) StartRead(time.Time) (round uint64, ok bool) {
+	if !g.IsServing() {
+		return 0, false
+	}
+	g.leadership.reads.isRequested = true
+	return g.lastReadRound + 1, true
+}
+
+// advanceReadRounds starts the requested round and confirms those that a quorum has
+// echoed. A round needs no stored read index: the output that confirms it hands out
+// everything up to the commit index, which is at least what it was at the start.
+func (g *Group) advanceReadRounds() (isNewRound bool) {
+	reads := &g.leadership.reads
+	if isNewRound = reads.isRequested; isNewRound {
+		g.lastReadRound++
+		reads.startedRound, reads.isRequested = g.lastReadRound, false
+	}
+	if reads.confirmedRound < reads.startedRound {
+		round := g.computeReadRound(reads.startedRound, func(f *follower) uint64 { return f.readRound })
+		reads.confirmedRound = max(reads.confirmedRound, round)
+	}
+	return isNewRound
+}
+
+// HasReadQuorum reports whether a read may be served from the applied state without a
+// round of this group. isConfirmed holds for a node if, at some time after the read
+// arrived, its replica was still in the leader's term or had yet to respond in this session.
+func (g *Group) HasReadQuorum(isConfirmed func(identity.NodeID) bool) bool {
+	return g.IsServing() && g.computeReadRound(1, func(f *follower) uint64 {
+		if f.hasResponded && isConfirmed(f.member.NodeID) {
+			return 1
+		}
+		return 0
+	}) == 1
+}
+
+// computeReadRound returns the highest round that a quorum has confirmed. A round may be
+// older than the process of a recovering voter, so only a majority confirms it.
+func (g *Group) computeReadRound(leaderRound uint64, getRound func(*follower) uint64) uint64 {
+	return computeQuorumValue(g.getConfiguration(), math.MaxUint64, func(replicaID identity.ReplicaID) (uint64, diskProof) {
+		if replicaID == g.config.Self.ReplicaID {
+			return leaderRound, g.getOwnProof()
+		}
+		f := g.leadership.findFollower(replicaID)
+		return getRound(f), f.proof
+	})
+}

@@ -1,0 +1,78 @@
+package raft
+
+import (
+	"time"
+
+	"github.com/churnlog/churnlog/internal/base/identity"
+)
+
+// transfer is a leader transfer in progress, or zero. The leader appends no
+// configuration meanwhile, so target stays a voter.
+type transfer struct {
+	target       *follower
+	deadline     time.Time
+	phaseTimeout time.Duration
+	// startIndex is the leader's last index when the transfer was requested.
+	startIndex Index
+	// refusesProposals is set once target has synced startIndex. A slow target never gets
+	// that far before the deadline, so it delays no client.
+	refusesProposals  bool
+	hasSentTimeoutNow bool
+}
+
+// TransferLeadership starts to hand the group to target. Once target has synced the
+// present log, the leader refuses proposals, waits until its whole log is committed and
+// on target, and then has target start an election. It gives up if either phase exceeds
+// Limits.TransferTimeout plus twice roundTripTime, which is that of the link to target. The call
+// fails during another transfer, and unless target is a healthy voter within Limits.MaxLagBytes.
+func (g *Group) TransferLeadership(target identity.ReplicaID, roundTripTime time.Duration, now time.Time) bool {
+	f := g.leadership.findFollower(target)
+	if f == nil || g.leadership.transfer.target != nil || !f.isVoter || !f.isHealthy() || !g.isNearTail(f) {
+		return false
+	}
+	timeout := g.config.Limits.TransferTimeout + 2*roundTripTime
+	g.leadership.transfer = transfer{target: f, deadline: now.Add(timeout), phaseTimeout: timeout, startIndex: g.log.getLastIndex()}
+	g.advanceTransfer(now)
+	return true
+}
+
+// Resign makes a leader step down, if its followers can elect another without it. Its pre-vote
+// tells them so. Unlike a transfer this waits for no follower to catch up, but it leaves the group
+// without a leader for one message delay, and may discard uncommitted entries.
+func (g *Group) Resign(now time.Time) bool {
+	canBeReplaced := g.leadership != nil && hasQuorum(g.getConfiguration(), func(replicaID identity.ReplicaID) (bool, diskProof) {
+		f := g.leadership.findFollower(replicaID)
+		return f != nil && f.canVote(), proofComplete
+	})
+	if canBeReplaced {
+		g.stepDown(now)
+		g.Campaign(now)
+	}
+	return canBeReplaced
+}
+
+func (g *Group) advanceTransfer(now time.Time) {
+	switch t := &g.leadership.transfer; {
+	case t.target == nil:
+	case !t.target.isHealthy():
+		*t = transfer{}
+	case !t.refusesProposals && t.target.matchIndex >= t.startIndex:
+		t.refusesProposals, t.deadline = true, now.Add(t.phaseTimeout)
+	}
+}
+
+func (g *Group) isTimeoutNowDue(f *follower) bool {
+	t := &g.leadership.transfer
+	return t.target == f && min(f.matchIndex, g.commitIndex) == g.log.getLastIndex() && (!t.hasSentTimeoutNow || f.isMessageDue)
+}
+
+// reachesQuorum reports whether the links to a majority of the voters are up. Otherwise the
+// election of a transfer's target, which has no pre-vote, would only depose the leader.
+func (g *Group) reachesQuorum() bool {
+	configuration := g.getConfiguration()
+	members := configuration.ListMembers()
+	return hasQuorum(configuration, func(replicaID identity.ReplicaID) (bool, diskProof) {
+		voter := members[findMember(members, replicaID)]
+		return voter == g.config.Self || g.config.Peers.GetBootID(voter.NodeID) != 0, proofComplete
+	})
+}

@@ -1,0 +1,200 @@
+package coordinator
+
+import (
+	"fmt"
+	"io/fs"
+	"time"
+
+	"github.com/google/btree"
+
+	"github.com/churnlog/churnlog/internal/base/codec"
+	"github.com/churnlog/churnlog/internal/base/errcode"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/core/statemachine"
+)
+
+const (
+	// formatVersion is the version of commands and snapshots.
+	formatVersion = 1
+	btreeDegree   = 16
+)
+
+// command is one entry of a shard's log. Exactly one of its pointers is set.
+type command struct {
+	FormatVersion uint32 `cbor:"1,keyasint"`
+	// UnixMillis is the cluster time or statemachine.UnknownMillis. The machine has no other clock.
+	UnixMillis int64       `cbor:"2,keyasint"`
+	Request    *Request    `cbor:"3,keyasint,omitzero"`
+	Transition *transition `cbor:"4,keyasint,omitzero"`
+	Expiry     *expiry     `cbor:"5,keyasint,omitzero"`
+}
+
+func (c command) encode(now time.Time) []byte {
+	c.FormatVersion, c.UnixMillis = formatVersion, now.UnixMilli()
+	if now.IsZero() {
+		c.UnixMillis = statemachine.UnknownMillis
+	}
+	return codec.Marshal(c)
+}
+
+// Machine is one replica's copy of a shard. It has no files.
+type Machine struct {
+	// groups shares its nodes and groups with snapshots.
+	groups        *btree.BTreeG[*group]
+	sizeBytes     int // the sum over groups
+	userUsage     userUsage
+	snapshotCount uint64
+
+	// The remaining fields do not affect the replicated state.
+	expiryPlanner expiryPlanner
+	// onMembershipChange, unless nil, is called during Apply.
+	onMembershipChange func(groupName string)
+}
+
+var _ statemachine.Machine = (*Machine)(nil)
+
+// NewMachine returns an empty machine. Only PlanCommand calls getView.
+func NewMachine(getView func() *metadata.View) *Machine {
+	return &Machine{groups: newGroupTree(), userUsage: userUsage{}, expiryPlanner: expiryPlanner{getView: getView}}
+}
+
+func newGroupTree() *btree.BTreeG[*group] {
+	return btree.NewG(btreeDegree, func(a, b *group) bool { return a.Name < b.Name })
+}
+
+// getGroup returns an empty group if none has the name. The caller must not modify
+// the result, nor use it after the next command.
+func (m *Machine) getGroup(name string) (g *group, exists bool) {
+	key := &group{Name: name}
+	if g, exists = m.groups.Get(key); exists {
+		return g, true
+	}
+	return key, false
+}
+
+// visitGroups is an iterator over the groups, by ascending name.
+func (m *Machine) visitGroups(yield func(*group) bool) { m.groups.Ascend(yield) }
+
+// Apply executes an encoded command. It panics on one in a newer format: newer replicas
+// execute that command, so refusing it would make this replica diverge.
+func (m *Machine) Apply(term uint64, encoded []byte) statemachine.Result {
+	c, err := codec.Unmarshal[command](encoded)
+	switch {
+	case c.FormatVersion > formatVersion:
+		panic(fmt.Sprintf("apply committed coordinator command: expected format version %d, actual %d", formatVersion, c.FormatVersion))
+	case err != nil:
+	case c.Request != nil:
+		err = m.applyRequest(c.Request, c.UnixMillis)
+	case c.Transition != nil:
+		err = m.changeMembership(c.Transition.Group, c.UnixMillis, func(g *group, _ int) error { return g.applyTransition(term, c.Transition) })
+	case c.Expiry != nil:
+		m.applyExpiry(c.Expiry, c.UnixMillis)
+	default:
+		err = errUnknownOperation
+	}
+	return statemachine.Result{Err: err}
+}
+
+var errUnknownOperation = fmt.Errorf("%w: no known operation is set", errcode.ErrInvalidArgument)
+
+func (m *Machine) applyRequest(r *Request, unixMillis int64) error {
+	switch err := r.validate(); {
+	case err != nil:
+		return err
+	case r.List != nil:
+		return errUnknownOperation
+	case r.CommitOffsets != nil:
+		return m.changeGroup(r.Group, unixMillis, rebalanceReserveBytes, m.limitToShare(r, func(g *group, freeBytes int) error {
+			return g.applyCommit(r.Sender, r.CommitOffsets.Offsets, freeBytes)
+		}))
+	case r.Join != nil:
+		return m.changeMembership(r.Group, unixMillis, m.limitToShare(r, func(g *group, freeBytes int) error {
+			return g.applyJoin(r.Sender, r.Join, freeBytes)
+		}))
+	case r.Sync != nil:
+		return m.changeMembership(r.Group, unixMillis, m.limitToShare(r, func(g *group, freeBytes int) error {
+			return g.applySync(r.Sender, r.Sync, freeBytes)
+		}))
+	case r.Leave != nil:
+		return m.changeMembership(r.Group, unixMillis, func(g *group, _ int) error { return g.applyLeave(r.Sender) })
+	default:
+		return m.applyDeletion(r, unixMillis)
+	}
+}
+
+func (m *Machine) applyDeletion(r *Request, unixMillis int64) error {
+	switch g, exists := m.getGroup(r.Group); {
+	case !exists:
+		return fmt.Errorf("%w: %q", ErrGroupNotFound, r.Group)
+	case r.DeleteOffsets != nil:
+		return m.changeGroup(r.Group, unixMillis, 0, func(g *group, _ int) error {
+			return g.applyOffsetDeletion(r.Sender, r.DeleteOffsets.PartitionIDs)
+		})
+	case r.Delete == nil:
+		return errUnknownOperation
+	case g.State != StateEmpty:
+		return fmt.Errorf("%w: %q has %d, which must stop first", ErrGroupNotEmpty, r.Group, len(g.Members))
+	default:
+		m.deleteGroup(g)
+		return nil
+	}
+}
+
+// groupChange modifies g, which may grow by freeBytes, or returns an error and leaves it unchanged.
+type groupChange func(g *group, freeBytes int) error
+
+func (m *Machine) changeMembership(name string, unixMillis int64, change groupChange) error {
+	err := m.changeGroup(name, unixMillis, 0, change)
+	if err == nil && m.onMembershipChange != nil {
+		m.onMembershipChange(name)
+	}
+	return err
+}
+
+// changeGroup creates the group if change succeeds. reservedBytes of the shard stay free.
+func (m *Machine) changeGroup(name string, unixMillis int64, reservedBytes int, change groupChange) error {
+	g, exists := m.getGroup(name)
+	otherBytes, previousOwnerName := m.sizeBytes, g.OwnerName
+	if exists {
+		otherBytes -= g.getSizeBytes()
+	} else {
+		reservedBytes = rebalanceReserveBytes
+	}
+	if g.snapshotCount != m.snapshotCount {
+		g = g.clone()
+		g.snapshotCount = m.snapshotCount
+	}
+	limitBytes := min(maxGroupBytes, maxShardBytes-reservedBytes-otherBytes)
+	if err := change(g, max(limitBytes-g.getSizeBytes(), 0)); err != nil {
+		return err
+	}
+	if !exists && g.State == StateEmpty && len(g.Offsets) == 0 {
+		return nil
+	}
+	g.ActiveUnixMillis = max(g.ActiveUnixMillis, unixMillis)
+	m.groups.ReplaceOrInsert(g)
+	m.userUsage.addBytes(previousOwnerName, otherBytes-m.sizeBytes)
+	m.userUsage.addBytes(g.OwnerName, g.getSizeBytes())
+	m.sizeBytes = otherBytes + g.getSizeBytes()
+	return nil
+}
+
+func (m *Machine) deleteGroup(g *group) {
+	m.groups.Delete(g)
+	m.userUsage.addBytes(g.OwnerName, -g.getSizeBytes())
+	m.sizeBytes -= g.getSizeBytes()
+}
+
+// ReadFile fails for every name.
+func (*Machine) ReadFile(name string, _ int64, _ []byte) error {
+	return fmt.Errorf("read coordinator file %q: %w", name, fs.ErrNotExist)
+}
+
+// SizeBytes returns 0, the size of the machine's files.
+func (*Machine) SizeBytes() int64 { return 0 }
+
+// IsSealed returns false: a shard is never deleted.
+func (*Machine) IsSealed() bool { return false }
+
+// Close has nothing to release.
+func (*Machine) Close() {}

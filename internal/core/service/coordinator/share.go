@@ -1,0 +1,79 @@
+package coordinator
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/churnlog/churnlog/internal/core/statemachine"
+)
+
+// warningUsage is the fraction of a shard or of a share from which status warns.
+const warningUsage = 0.8
+
+// userUsage has the total size of the groups of each owner, other than the empty name.
+type userUsage map[string]int
+
+func (u userUsage) addBytes(userName string, addedBytes int) {
+	if u[userName] += addedBytes; u[userName] == 0 || userName == "" {
+		delete(u, userName)
+	}
+}
+
+// getShareBytes returns how much of a shard one user may own: half of what the others leave.
+// So several users that exhaust their shares still leave room for a further one.
+func getShareBytes(shardBytes, ownedBytes int) int {
+	return (shardCapacityBytes - (shardBytes - ownedBytes)) / 2
+}
+
+// limitToShare lets change enlarge a group only if all of it fits into the share of
+// r.UserName, who then owns it. A user therefore cannot fill a shard through the groups of others.
+func (m *Machine) limitToShare(r *Request, change groupChange) groupChange {
+	return func(g *group, freeBytes int) error {
+		previousBytes, allowedBytes := g.getSizeBytes(), freeBytes
+		if r.UserName != "" {
+			allowedBytes = min(freeBytes, m.getFreeShareBytes(r))
+		}
+		err := change(g, max(allowedBytes-len(r.UserName)+len(g.OwnerName), 0))
+		if errors.Is(err, ErrLimitExceeded) && allowedBytes < freeBytes {
+			return fmt.Errorf("%w: user %q has %d bytes left of its share of the shard", err, r.UserName, max(allowedBytes, 0))
+		}
+		if g.getSizeBytes() > previousBytes {
+			g.OwnerName = r.UserName
+		}
+		return err
+	}
+}
+
+// getFreeShareBytes returns what remains of the share of r.UserName once it owns r.Group.
+func (m *Machine) getFreeShareBytes(r *Request) int {
+	g, exists := m.getGroup(r.Group)
+	shardBytes, ownedBytes, reserveBytes := m.sizeBytes, m.userUsage[r.UserName], 0
+	if g.OwnerName != r.UserName {
+		ownedBytes += g.getSizeBytes()
+	}
+	if !exists {
+		shardBytes += g.getSizeBytes()
+	} else if r.CommitOffsets == nil {
+		reserveBytes = rebalanceReserveBytes
+	}
+	return getShareBytes(shardBytes, ownedBytes) + reserveBytes - ownedBytes
+}
+
+var _ statemachine.Warner = (*Machine)(nil)
+
+// DescribeWarning returns a sentence for the cluster status, or "" while no limit is near.
+// It omits what differs between shards, so that the status can merge their warnings.
+func (m *Machine) DescribeWarning() string {
+	const remedy = "new consumer groups and offsets are refused at the limit, so delete unused groups"
+	if float64(m.sizeBytes) > warningUsage*shardCapacityBytes {
+		return "a consumer group shard is full or nearly full: " + remedy
+	}
+	for _, userName := range slices.Sorted(maps.Keys(m.userUsage)) {
+		if ownedBytes := m.userUsage[userName]; float64(ownedBytes) > warningUsage*float64(getShareBytes(m.sizeBytes, ownedBytes)) {
+			return fmt.Sprintf("the share of user %q in a consumer group shard is full or nearly full: %s", userName, remedy)
+		}
+	}
+	return ""
+}

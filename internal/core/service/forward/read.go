@@ -1,0 +1,174 @@
+package forward
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/base/errcode"
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/base/sched"
+	"github.com/churnlog/churnlog/internal/core/data/partition"
+	"github.com/churnlog/churnlog/internal/core/data/replica"
+	"github.com/churnlog/churnlog/internal/core/raft"
+	"github.com/churnlog/churnlog/internal/core/storage/recordbatch"
+)
+
+const (
+	// MaxReadBytes bounds the batches that one call of Router.Read returns. The first
+	// batch from each leader may exceed it.
+	MaxReadBytes = 1 << 20
+	// readTimeout is the time after which a read starts no further attempt.
+	readTimeout = 3 * time.Second
+)
+
+// Query is what a Read asks of a partition, besides its offsets.
+type Query struct {
+	GroupID identity.GroupID `cbor:"1,keyasint"`
+	// MaxBytes, if positive, asks for the batches from Offset on.
+	Offset   int64 `cbor:"2,keyasint,omitempty"`
+	MaxBytes int   `cbor:"3,keyasint,omitempty"`
+	// TimestampMillis, if set, asks for the result of partition.Machine.FindOffsetByTime.
+	TimestampMillis *int64 `cbor:"4,keyasint,omitempty"`
+}
+
+// Read is a linearizable read of one partition. Router.Read sets all fields but Query.
+type Read struct {
+	Query
+	// Err is nil if the remaining fields are valid.
+	Err    error
+	Leader replica.Leader
+	// Offsets covers every append that was acknowledged before Router.Read was called.
+	Offsets partition.Offsets
+	// Machine is this node's replica, if it has the record at Offset. Otherwise Batches
+	// has the leader's copy, as far as the limits allow.
+	Machine *partition.Machine
+	Batches []byte
+
+	FoundOffset, FoundMillis int64
+
+	generation   raft.Generation // of Machine
+	appliedIndex raft.Index
+	destination  destination
+}
+
+// readOperation is one call of Router.Read.
+type readOperation struct {
+	router       *Router
+	pendingCount int
+	deadline     time.Time
+	done         func()
+}
+
+// Read has the leader of each partition confirm and execute its query, and calls done when
+// every element of reads, which is not empty, has its outcome.
+func (r *Router) Read(reads []Read, done func()) {
+	operation := &readOperation{router: r, pendingCount: len(reads), deadline: r.config.Loop.Now().Add(readTimeout), done: done}
+	pending := make([]*Read, len(reads))
+	for index := range reads {
+		pending[index] = &reads[index]
+	}
+	operation.sendReads(pending, MaxReadBytes)
+}
+
+// sendReads makes one request per destination, and divides maxBytes between them.
+func (o *readOperation) sendReads(reads []*Read, maxBytes int) {
+	readsByNode := map[identity.NodeID][]*Read{}
+	for _, read := range reads {
+		chosen := o.router.ensureLane(read.GroupID).chooseDestination()
+		local, _ := o.router.config.Host.GetStatus(read.GroupID)
+		*read = Read{Query: read.Query, Machine: findLocalCopy(&local, read.Query), generation: local.Term.GetGeneration(), destination: chosen}
+		readsByNode[chosen.nodeID] = append(readsByNode[chosen.nodeID], read)
+	}
+	for _, nodeID := range slices.Sorted(maps.Keys(readsByNode)) {
+		o.sendRequest(nodeID, readsByNode[nodeID], maxBytes/len(readsByNode))
+	}
+}
+
+// findLocalCopy returns the machine of a follower that has applied the first record of
+// query, or nil. Applied records are committed, and so equal on all replicas of a generation.
+func findLocalCopy(status *replica.Status, query Query) *partition.Machine {
+	machine, isPartition := status.Machine.(*partition.Machine)
+	if !isPartition || query.MaxBytes <= 0 || status.Role != raft.RoleFollower || status.IsRecovering {
+		return nil
+	}
+	if offsets := machine.GetOffsets(); query.Offset < offsets.Start || query.Offset >= offsets.End {
+		return nil
+	}
+	return machine
+}
+
+func (o *readOperation) sendRequest(nodeID identity.NodeID, reads []*Read, maxBytes int) {
+	r := o.router
+	request := readRequest{Queries: make([]Query, len(reads)), MaxBytes: maxBytes}
+	for index, read := range reads {
+		if request.Queries[index] = read.Query; read.Machine != nil {
+			request.Queries[index].MaxBytes = 0
+		}
+	}
+	if r.isLocal(nodeID) {
+		r.server.executeRead(request, func(results []readResult) { o.handleResults(reads, results, maxBytes) })
+		return
+	}
+	r.stats.ForwardedReadCount += uint64(len(reads))
+	startCall(r.ensureChannel(nodeID), messageRead, request, nil, func(results []readResult, err error) {
+		if err == nil {
+			err = checkResults(results, len(reads))
+		}
+		if err != nil { // a read has no effect, so its outcome is never unknown
+			results = refuseQueries(len(reads), err)
+		}
+		o.handleResults(reads, results, maxBytes)
+	})
+}
+
+func checkResults(results []readResult, expectedCount int) (err error) {
+	if len(results) != expectedCount {
+		return fmt.Errorf("expected %d read results, actual %d", expectedCount, len(results))
+	}
+	for _, result := range results {
+		_, splitErr := recordbatch.Split(result.Batches)
+		err = errors.Join(err, splitErr)
+	}
+	return err
+}
+
+func refuseQueries(count int, cause error) []readResult {
+	refusal := errcode.From(fmt.Errorf("%w: %w", errcode.ErrUnavailable, cause))
+	return slices.Repeat([]readResult{{Err: refusal}}, count)
+}
+
+func (o *readOperation) handleResults(reads []*Read, results []readResult, maxBytes int) {
+	loop := o.router.config.Loop
+	var retries []*Read
+	var retryDelay time.Duration
+	for index, read := range reads {
+		read.setResult(&results[index])
+		maxBytes -= len(read.Batches)
+		l := o.router.ensureLane(read.GroupID)
+		l.recordOutcome(read.destination, read.Leader, read.Err)
+		if !isRefusal(read.Err) || sched.IsDue(o.deadline, loop.Now()) {
+			continue
+		}
+		if delay, isRetried := l.planRetry(); isRetried {
+			retries, retryDelay = append(retries, read), max(retryDelay, delay)
+		}
+	}
+	if len(retries) > 0 {
+		loop.PostAfter(retryDelay, func() { o.sendReads(retries, maxBytes) })
+	}
+	if o.pendingCount -= len(reads) - len(retries); o.pendingCount == 0 {
+		o.done()
+	}
+}
+
+func (r *Read) setResult(result *readResult) {
+	r.Err, r.Leader, r.appliedIndex = decodeError(result.Err), result.Leader, result.AppliedIndex
+	r.Offsets = partition.Offsets{Start: result.StartOffset, End: result.EndOffset}
+	r.Batches, r.FoundOffset, r.FoundMillis = result.Batches, result.FoundOffset, result.FoundMillis
+	if r.Err == nil && r.Machine != nil && r.generation != r.Leader.Term.GetGeneration() {
+		r.Err = fmt.Errorf("the local replica of group %d precedes a disaster recovery: %w", r.GroupID, errcode.ErrUnavailable)
+	}
+}

@@ -1,0 +1,87 @@
+package forward
+
+import (
+	"errors"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/base/errcode"
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/base/sched"
+	"github.com/churnlog/churnlog/internal/core/data/replica"
+	"github.com/churnlog/churnlog/internal/core/raft"
+)
+
+const (
+	// leaderSearchTimeout is how long after a group's first refusal its requests look for
+	// a leader. Later ones get one attempt, so a group that stays without a leader
+	// delays the other requests on a client's connection only once.
+	leaderSearchTimeout = time.Second
+	// leaderSearchInterval separates the attempts while no newer leader is known.
+	leaderSearchInterval = 10 * time.Millisecond
+)
+
+// route chooses the node for each attempt of one group's requests.
+type route struct {
+	router  *Router
+	groupID identity.GroupID
+	// Both fields are zero unless the last outcome was a refusal. The known leader is
+	// the destination only if its term exceeds refusedTerm.
+	refusedTerm    raft.Term
+	searchDeadline time.Time
+}
+
+// destination is the node of an attempt, and the group's known term when it was chosen.
+type destination struct {
+	nodeID identity.NodeID
+	term   raft.Term
+}
+
+// isRefusal reports whether err means that a request had no effect and may succeed elsewhere.
+func isRefusal(err error) bool {
+	return errors.Is(err, errcode.ErrNotLeader) || errors.Is(err, errcode.ErrUnavailable)
+}
+
+// chooseDestination returns the known leader or, after its refusal, a random node that
+// may lead the group or know who does.
+func (r *route) chooseDestination() destination {
+	config := &r.router.config
+	leader := config.Cluster.GetLeader(r.groupID)
+	if leader.Term > r.refusedTerm {
+		return destination{leader.NodeID, leader.Term}
+	}
+	candidateIDs := []identity.NodeID{leader.NodeID}
+	group, _ := config.Cluster.GetView().GetGroup(r.groupID)
+	for member := range group.Members() {
+		if member.NodeID != leader.NodeID && config.Cluster.IsLive(member.NodeID) {
+			candidateIDs = append(candidateIDs, member.NodeID)
+		}
+	}
+	return destination{candidateIDs[config.Random.IntN(len(candidateIDs))], leader.Term}
+}
+
+// recordOutcome takes the result of an attempt, and the leader that its node named.
+func (r *route) recordOutcome(attempted destination, leader replica.Leader, err error) {
+	config := &r.router.config
+	config.Cluster.ObserveLeader(r.groupID, leader)
+	if !isRefusal(err) {
+		r.refusedTerm, r.searchDeadline = 0, time.Time{}
+		return
+	}
+	r.refusedTerm = max(r.refusedTerm, attempted.term)
+	if r.searchDeadline.IsZero() {
+		r.searchDeadline = config.Loop.Now().Add(leaderSearchTimeout)
+	}
+}
+
+// planRetry decides whether and when a refused request gets another attempt.
+func (r *route) planRetry() (delay time.Duration, isRetried bool) {
+	config := &r.router.config
+	switch {
+	case r.router.isClosed:
+		return 0, false
+	case config.Cluster.GetLeader(r.groupID).Term > r.refusedTerm:
+		return 0, true
+	default:
+		return leaderSearchInterval, !sched.IsDue(r.searchDeadline, config.Loop.Now())
+	}
+}

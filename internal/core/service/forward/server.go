@@ -1,0 +1,166 @@
+package forward
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/base/errcode"
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/base/sched"
+	"github.com/churnlog/churnlog/internal/core/data/partition"
+	"github.com/churnlog/churnlog/internal/core/data/replica"
+	"github.com/churnlog/churnlog/internal/core/peer/network"
+	"github.com/churnlog/churnlog/internal/core/storage/recordbatch"
+)
+
+const (
+	// maxServedBytes is the memory of unanswered calls from which further ones are refused.
+	maxServedBytes = 96 << 20
+	// maxQueuedReadCount is the number of requests on the read queue from which further
+	// ones are refused. Their batches are allocated one request at a time.
+	maxQueuedReadCount = 1024
+	// confirmTimeout is how long a read waits for a quorum.
+	confirmTimeout = time.Second
+)
+
+var (
+	errOverloaded   = fmt.Errorf("too many forwarded requests: %w", errcode.ErrUnavailable)
+	errNotPartition = fmt.Errorf("only partitions accept forwarded requests: %w", errcode.ErrInvalidArgument)
+)
+
+// server executes requests on the replicas of this node.
+type server struct {
+	config         Config
+	sessions       []*session
+	methodHandlers map[string]methodHandler
+	// servedBytes includes the proposals and reads of closed sessions until they finish.
+	servedBytes int
+
+	// readQueue runs the reads of segment files, which may block.
+	readQueue       sched.Queue
+	queuedReadCount int
+}
+
+func newServer(config Config, onAccept func()) *server {
+	s := &server{config: config, methodHandlers: map[string]methodHandler{}, readQueue: config.Scheduler.NewQueue("forwarded-reads")}
+	config.Transport.HandleForwarding(func(conn network.Conn) network.Handler {
+		accepted := newSession(s, conn)
+		s.sessions = append(s.sessions, accepted)
+		onAccept()
+		return accepted
+	})
+	return s
+}
+
+func (s *server) close() {
+	for _, open := range slices.Clone(s.sessions) {
+		open.endpoint.sendFrame()
+		open.HandleClose(errClosed)
+	}
+	s.readQueue.Close()
+}
+
+// addHint replaces the leader of a failed request with a newer one, if this node knows one.
+func (s *server) addHint(groupID identity.GroupID, observed replica.Leader, err error) replica.Leader {
+	if err != nil {
+		if known := s.config.Cluster.GetLeader(groupID); observed.NodeID == 0 || known.Term > observed.Term {
+			return known
+		}
+	}
+	return observed
+}
+
+// executeRead calls done, in a later task, with one result per query.
+func (s *server) executeRead(request readRequest, done func([]readResult)) {
+	reads := make([]replica.Read, len(request.Queries))
+	for index, query := range request.Queries {
+		reads[index].GroupID = query.GroupID
+	}
+	s.config.Host.ConfirmReads(reads, confirmTimeout, func() {
+		results := make([]readResult, len(reads))
+		var fileReads []fileRead
+		for index, query := range request.Queries {
+			result := &results[index]
+			if machine := s.describePartition(&reads[index], result); machine != nil && query.needsFiles(result) {
+				fileReads = append(fileReads, fileRead{machine, query, result})
+			}
+		}
+		switch {
+		case len(fileReads) == 0:
+			done(results)
+		case s.queuedReadCount >= maxQueuedReadCount:
+			done(refuseQueries(len(reads), errOverloaded))
+		default:
+			s.readFiles(fileReads, min(request.MaxBytes, MaxReadBytes), func() { done(results) })
+		}
+	})
+}
+
+// describePartition sets the fields of result that need no file. It returns nil after an error.
+func (s *server) describePartition(read *replica.Read, result *readResult) *partition.Machine {
+	result.Leader = s.addHint(read.GroupID, read.Leader, read.Err)
+	switch machine, isPartition := read.Machine.(*partition.Machine); {
+	case read.Err != nil:
+		result.Err = encodeError(read.Err)
+	case !isPartition:
+		result.Err = encodeError(errNotPartition)
+	case machine.IsSealed(): // the name of its topic may belong to a new one
+		result.Err = partition.ErrSealed
+	default:
+		offsets := machine.GetOffsets()
+		result.AppliedIndex, result.StartOffset, result.EndOffset = read.AppliedIndex, offsets.Start, offsets.End
+		return machine
+	}
+	return nil
+}
+
+func (q Query) needsFiles(result *readResult) bool {
+	return q.TimestampMillis != nil || q.needsBatches(result)
+}
+
+func (q Query) needsBatches(result *readResult) bool {
+	return q.MaxBytes > 0 && result.StartOffset <= q.Offset && q.Offset < result.EndOffset
+}
+
+// fileRead is the part of a query that may block.
+type fileRead struct {
+	machine *partition.Machine
+	query   Query
+	result  *readResult
+}
+
+// readFiles starts at a random element of reads, so that maxBytes starves no partition.
+func (s *server) readFiles(reads []fileRead, maxBytes int, done func()) {
+	firstIndex := s.config.Random.IntN(len(reads))
+	s.queuedReadCount++
+	s.readQueue.Post(func() {
+		totalBytes := 0
+		for step := range reads {
+			read := reads[(firstIndex+step)%len(reads)]
+			read.result.Err = encodeError(read.execute(maxBytes-totalBytes, totalBytes == 0))
+			totalBytes += len(read.result.Batches)
+		}
+		s.config.Loop.Post(func() {
+			s.queuedReadCount--
+			done()
+		})
+	})
+}
+
+func (r fileRead) execute(maxBytes int, allowOversizedBatch bool) (err error) {
+	query, result := r.query, r.result
+	if query.TimestampMillis != nil {
+		result.FoundOffset, result.FoundMillis, err = r.machine.FindOffsetByTime(*query.TimestampMillis)
+	}
+	if err == nil && query.needsBatches(result) {
+		maxBytes = max(min(maxBytes, query.MaxBytes), recordbatch.HeaderBytes)
+		result.Batches, err = r.machine.Read(nil, query.Offset, result.EndOffset, maxBytes, allowOversizedBatch)
+	}
+	if err != nil && !errors.Is(err, partition.ErrOffsetOutOfRange) {
+		// The replica has moved since the confirmation, or its file awaits repair.
+		return fmt.Errorf("%w: %w", errcode.ErrUnavailable, err)
+	}
+	return err
+}

@@ -1,0 +1,209 @@
+package forward
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/gammazero/deque"
+
+	"github.com/churnlog/churnlog/internal/base/codec"
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/base/sched"
+	"github.com/churnlog/churnlog/internal/core/data/partition"
+	"github.com/churnlog/churnlog/internal/core/data/replica"
+	"github.com/churnlog/churnlog/internal/core/peer/network"
+)
+
+const (
+	// partitionBytes is an upper estimate of the state that a call has per partition.
+	partitionBytes = 512
+	// maxQueuedResponseBytes is the size of a session's send queue from which it refuses reads.
+	maxQueuedResponseBytes = 16 << 20
+)
+
+// session serves the calls of one connection from another node.
+type session struct {
+	server   *server
+	endpoint *endpoint
+	// stopWatches has the function that ends each unanswered watch, by call ID.
+	stopWatches   map[uint64]func()
+	responseCount uint64
+	isClosed      bool
+
+	// lastProposals has the last proposal for each group, while it is unanswered or in
+	// failures. The next one names it as Previous. So a proposal that was sent before the
+	// origin knew of a failure is refused, even if the leadership has returned meanwhile.
+	lastProposals map[identity.GroupID]*replica.Proposal
+	failures      deque.Deque[failure]
+}
+
+// failure is a failed proposal whose response the origin may not have received.
+type failure struct {
+	proposal *replica.Proposal
+	// responseCount includes that response.
+	responseCount uint64
+}
+
+func newSession(s *server, conn network.Conn) *session {
+	return &session{
+		server:        s,
+		endpoint:      newEndpoint(s.config.Loop, conn),
+		stopWatches:   map[uint64]func(){},
+		lastProposals: map[identity.GroupID]*replica.Proposal{},
+	}
+}
+
+// HandleFrame implements network.Handler.
+func (s *session) HandleFrame(frame []byte) {
+	if err := visitMessages(frame, s.handleRequest); err != nil {
+		s.HandleClose(err)
+	}
+}
+
+// HandleClose implements network.Handler.
+func (s *session) HandleClose(error) {
+	s.isClosed = true
+	s.endpoint.closeConnection()
+	for _, callID := range slices.Sorted(maps.Keys(s.stopWatches)) {
+		s.endWatch(callID)
+	}
+	s.server.sessions = slices.DeleteFunc(s.server.sessions, func(other *session) bool { return other == s })
+}
+
+func (s *session) runTick() {
+	if err := s.endpoint.exchangeHeartbeats(); err != nil {
+		s.HandleClose(err)
+	}
+}
+
+func (s *session) handleRequest(m message) error {
+	switch m.kind {
+	case messagePropose:
+		return serveDocument(m, s.serveProposal)
+	case messageRead:
+		return serveDocument(m, s.serveRead)
+	case messageWatch:
+		return serveDocument(m, s.serveWatch)
+	case messageMethod:
+		return serveDocument(m, s.serveMethod)
+	case messageCancel:
+		s.endWatch(m.callID)
+		return nil
+	default:
+		return newMessageKindError(m.kind)
+	}
+}
+
+func serveDocument[Request any](m message, serve func(message, Request)) error {
+	request, err := codec.Unmarshal[Request](m.document)
+	if err == nil {
+		serve(m, request)
+	}
+	return err
+}
+
+func (s *session) sendResponse(callID uint64, response any) {
+	if !s.isClosed {
+		s.responseCount++
+		s.endpoint.sendMessage(message{kind: messageResponse, callID: callID, document: codec.Marshal(response)})
+	}
+}
+
+func (s *session) serveProposal(m message, request proposeRequest) {
+	for s.failures.Len() > 0 && s.failures.Front().responseCount <= request.ResponseCount {
+		s.forgetProposal(s.failures.PopFront().proposal)
+	}
+	proposal := &replica.Proposal{GroupID: request.GroupID, Command: m.command, IgnoresDiskLimit: request.IgnoresDiskLimit}
+	proposal.Previous, s.lastProposals[request.GroupID] = s.lastProposals[request.GroupID], proposal
+	if proposal.Err = s.admitProposal(request.GroupID); proposal.Err != nil {
+		s.answerProposal(m.callID, proposal)
+		return
+	}
+	sizeBytes := partitionBytes + len(m.command)
+	s.server.servedBytes += sizeBytes
+	s.server.config.Host.Propose([]*replica.Proposal{proposal}, request.Timeout, func() {
+		s.server.servedBytes -= sizeBytes
+		s.answerProposal(m.callID, proposal)
+	})
+}
+
+// admitProposal keeps the origin, which may be retired, away from the internal groups.
+func (s *session) admitProposal(groupID identity.GroupID) error {
+	status, exists := s.server.config.Host.GetStatus(groupID)
+	if _, isPartition := status.Machine.(*partition.Machine); exists && !isPartition {
+		return errNotPartition
+	}
+	if s.server.servedBytes >= maxServedBytes {
+		return errOverloaded
+	}
+	return nil
+}
+
+func (s *session) answerProposal(callID uint64, proposal *replica.Proposal) {
+	s.sendResponse(callID, proposeResponse{
+		Leader:      s.server.addHint(proposal.GroupID, proposal.Leader, proposal.Err),
+		Err:         encodeError(proposal.Err),
+		ResultValue: proposal.Result.Value,
+		ResultErr:   encodeError(proposal.Result.Err),
+	})
+	if proposal.Err == nil {
+		s.forgetProposal(proposal)
+		return
+	}
+	proposal.Command, proposal.Previous = nil, nil
+	s.failures.PushBack(failure{proposal, s.responseCount})
+}
+
+func (s *session) forgetProposal(proposal *replica.Proposal) {
+	if s.lastProposals[proposal.GroupID] == proposal {
+		delete(s.lastProposals, proposal.GroupID)
+	}
+}
+
+func (s *session) serveRead(m message, request readRequest) {
+	if s.server.servedBytes >= maxServedBytes || s.endpoint.conn.GetQueuedBytes() >= maxQueuedResponseBytes {
+		s.sendResponse(m.callID, refuseQueries(len(request.Queries), errOverloaded))
+		return
+	}
+	sizeBytes := (1 + len(request.Queries)) * partitionBytes
+	s.server.servedBytes += sizeBytes
+	s.server.executeRead(request, func(results []readResult) {
+		s.server.servedBytes -= sizeBytes
+		s.sendResponse(m.callID, results)
+	})
+}
+
+func (s *session) serveMethod(m message, name string) {
+	callID := m.callID // the closure must not pin the frame
+	s.server.executeMethod(name, m.command, func(response methodResponse) { s.sendResponse(callID, response) })
+}
+
+// serveWatch answers at once above half of maxServedBytes, so that idle consumers
+// cannot displace proposals.
+func (s *session) serveWatch(m message, groups []watchedGroup) {
+	callID := m.callID // the closures must not pin the frame
+	s.endWatch(callID)
+	if s.server.servedBytes >= maxServedBytes/2 {
+		s.sendResponse(callID, struct{}{})
+		return
+	}
+	sizeBytes := (1 + len(groups)) * partitionBytes
+	s.server.servedBytes += sizeBytes
+	answer := sched.NewTrigger(s.server.config.Loop, func() {
+		s.endWatch(callID)
+		s.sendResponse(callID, struct{}{})
+	})
+	watch := watchHost(s.server.config.Host, groups, answer.Schedule)
+	s.stopWatches[callID] = func() {
+		s.server.servedBytes -= sizeBytes
+		answer.Stop()
+		watch.Stop()
+	}
+}
+
+func (s *session) endWatch(callID uint64) {
+	if stop := s.stopWatches[callID]; stop != nil {
+		delete(s.stopWatches, callID)
+		stop()
+	}
+}

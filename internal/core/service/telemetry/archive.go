@@ -1,0 +1,96 @@
+package telemetry
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/churnlog/churnlog/internal/base/errcode"
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core/peer/transport"
+)
+
+// shareMethod carries history from the controller leader to another holder.
+var shareMethod = transport.Method[shareRequest, History]{Name: "telemetry.share"}
+
+type shareRequest struct {
+	History History `cbor:"1,keyasint"`
+	// IsComplete marks the leader's whole history, and asks for that of the recipient.
+	IsComplete bool `cbor:"2,keyasint"`
+}
+
+// archive is this node's copy of the history. It is empty unless the node is a holder.
+type archive struct {
+	config  Config
+	history History
+	// observations is nil exactly if the node was no holder at the last tick.
+	observations []observation
+	// syncedBootIDs has, on the leader, the processes of other holders that have all its points.
+	syncedBootIDs map[identity.NodeID]identity.BootID
+}
+
+func newArchive(config Config) *archive {
+	a := &archive{config: config, syncedBootIDs: map[identity.NodeID]identity.BootID{}}
+	shareMethod.Handle(config.Transport, a.handleShare)
+	return a
+}
+
+// updateHistory adds points, and the events of the interval that has ended.
+func (a *archive) updateHistory(ended slot, points []Point) {
+	holderIDs, isLeader := a.config.listHolderIDs(), a.config.isLeader()
+	maps.DeleteFunc(a.syncedBootIDs, func(nodeID identity.NodeID, _ identity.BootID) bool {
+		return !isLeader || !slices.Contains(holderIDs, nodeID)
+	})
+	if !slices.Contains(holderIDs, a.config.Agent.GetNodeID()) {
+		a.history, a.observations = History{}, nil
+		return
+	}
+	observations, endMillis := observeNodes(a.config.Agent), ended.getEnd().UnixMilli()
+	if a.observations == nil {
+		a.history.ObservedSinceUnixMillis = endMillis
+	} else {
+		a.history.Events = append(a.history.Events, listEvents(a.observations, observations, endMillis)...)
+	}
+	a.observations = observations
+	a.history.merge(History{Points: points})
+	a.history.dropExpired(ended.getEnd())
+	if isLeader {
+		for _, nodeID := range holderIDs {
+			a.shareHistory(nodeID, points)
+		}
+	}
+}
+
+func (a *archive) shareHistory(nodeID identity.NodeID, newPoints []Point) {
+	bootID := a.config.Transport.GetBootID(nodeID)
+	request := shareRequest{History: History{Points: newPoints}}
+	switch {
+	case bootID == 0 || nodeID == a.config.Agent.GetNodeID():
+		delete(a.syncedBootIDs, nodeID)
+		return
+	case a.syncedBootIDs[nodeID] != bootID:
+		request = shareRequest{History: a.history, IsComplete: true}
+	case len(newPoints) == 0:
+		return
+	}
+	a.syncedBootIDs[nodeID] = bootID
+	shareMethod.Call(a.config.Transport, nodeID, request, callTimeout, func(response History, err error) {
+		if err != nil {
+			delete(a.syncedBootIDs, nodeID)
+			return
+		}
+		a.history.merge(response)
+	})
+}
+
+func (a *archive) handleShare(_ identity.NodeID, request shareRequest, respond func(History, error)) {
+	switch {
+	case a.observations == nil:
+		respond(History{}, errcode.ErrUnavailable)
+		return
+	case request.IsComplete:
+		respond(a.history, nil)
+	default:
+		respond(History{}, nil)
+	}
+	a.history.merge(request.History)
+}

@@ -1,0 +1,76 @@
+package storage
+
+import "github.com/churnlog/churnlog/internal/core/raft"
+
+// Two quantities are bounded, as fractions of Config.WALBudgetBytes. The age of the
+// oldest pin is the size of the WAL. The replay bytes are the entries that no durable
+// checkpoint covers, which a restart holds in memory.
+const (
+	// A replica is due at maxReplicaFraction of replay bytes, which also bounds its unsynced files.
+	maxReplicaFraction = 1.0 / 8
+	// Above maxUncapturedFraction in all replicas, some with earlyBatchFraction together are due.
+	maxUncapturedFraction = 1.0 / 2
+	earlyBatchFraction    = 1.0 / 16
+	// No checkpoint starts while the running ones cover maxRunningFraction. After a
+	// restart, a capture first copies all of that into segment buffers.
+	maxRunningFraction = 1.0 / 4
+
+	// Above either of these, the node appends no entries.
+	maxReplayFraction = 3.0 / 4
+	maxPinAgeFraction = 5.0 / 4
+	// Within nearMarginFraction of either, the node is near its budget.
+	nearMarginFraction = 1.0 / 8
+
+	// replayEntryOverheadBytes approximates the memory of a replayed entry besides its data.
+	replayEntryOverheadBytes = 96
+)
+
+// IsOverBudget reports whether checkpoints lag so far that the caller must append no
+// entries. It is false while they lack disk space, which only further entries can free.
+func (s *Store) IsOverBudget() bool { return s.checkpoints.exceedsLimits(0) }
+
+// IsNearBudget is like IsOverBudget, but becomes true earlier.
+func (s *Store) IsNearBudget() bool { return s.checkpoints.exceedsLimits(nearMarginFraction) }
+
+func (c *checkpointer) exceedsLimits(marginFraction float64) bool {
+	oldest, exists := c.byPin.Min()
+	return exists && len(c.deferred) == 0 &&
+		(c.exceedsBudget(c.uncapturedBytes+c.runningBytes, maxReplayFraction-marginFraction) ||
+			c.exceedsBudget(c.appendedBytes-oldest.checkpoint.pin.appendedBytes, maxPinAgeFraction-marginFraction))
+}
+
+func (c *checkpointer) exceedsBudget(sizeBytes int64, fraction float64) bool {
+	return float64(sizeBytes) > fraction*float64(c.store.config.WALBudgetBytes)
+}
+
+func countReplayBytes(entries []raft.Entry) (sizeBytes int64) {
+	for index := range entries {
+		sizeBytes += int64(len(entries[index].Data)) + replayEntryOverheadBytes
+	}
+	return sizeBytes
+}
+
+func (c *checkpointer) addUncapturedBytes(replica *Replica, deltaBytes int64) {
+	replica.checkpoint.uncapturedBytes += deltaBytes
+	c.uncapturedBytes += deltaBytes
+}
+
+func (c *checkpointer) canStartCheckpoint() bool {
+	return c.runningCount < maxRunningCheckpoints && !c.exceedsBudget(c.runningBytes, maxRunningFraction) && c.store.isRunning()
+}
+
+func (c *checkpointer) needsEarlyCheckpoints() bool {
+	return c.exceedsBudget(c.uncapturedBytes, maxUncapturedFraction) && c.canStartCheckpoint()
+}
+
+// requestEarlyCheckpoints selects the oldest replicas among those with at least the mean size.
+func (c *checkpointer) requestEarlyCheckpoints() {
+	meanBytes, selectedBytes := c.uncapturedBytes/int64(c.byPin.Len()), int64(0)
+	c.byPin.Ascend(func(replica *Replica) bool {
+		if state := &replica.checkpoint; state.uncapturedBytes >= meanBytes && !state.isRunning {
+			selectedBytes += state.uncapturedBytes
+			c.requestCheckpoint(replica)
+		}
+		return !c.exceedsBudget(selectedBytes, earlyBatchFraction)
+	})
+}

@@ -1,0 +1,56 @@
+package storage
+
+import (
+	"github.com/gammazero/deque"
+
+	"github.com/churnlog/churnlog/internal/core/storage/wal"
+)
+
+// commitTracker tells replicas and checkpoints when their records are durable.
+type commitTracker struct {
+	durableEnd wal.Position
+	stall      stallTimer
+	// waiters is ordered by end, and has an element per record after durableEnd.
+	waiters deque.Deque[commitWaiter]
+	// affectedReplicas is reused by every call to advance.
+	affectedReplicas []*Replica
+}
+
+// commitWaiter waits for the record that ends at end. It has either a replica's
+// write sequence or a callback.
+type commitWaiter struct {
+	end      wal.Position
+	replica  *Replica
+	sequence uint64
+	done     func()
+}
+
+// handleSync runs on the WAL writer's queue.
+func (s *Store) handleSync(end wal.Position) {
+	s.marker.advance(end)
+	s.postToLoop(func() { s.commits.advance(end) })
+}
+
+func (t *commitTracker) advance(durableEnd wal.Position) {
+	t.durableEnd = durableEnd
+	t.stall.reset()
+	for t.waiters.Len() > 0 && t.waiters.Front().end <= durableEnd {
+		waiter := t.waiters.PopFront()
+		if waiter.done != nil {
+			waiter.done()
+			continue
+		}
+		if waiter.replica.unreportedSequence == 0 {
+			t.affectedReplicas = append(t.affectedReplicas, waiter.replica)
+		}
+		waiter.replica.unreportedSequence = waiter.sequence
+	}
+	for _, replica := range t.affectedReplicas {
+		sequence := replica.unreportedSequence
+		if replica.unreportedSequence = 0; !replica.isDeleted {
+			replica.owner.HandleDurable(sequence)
+		}
+	}
+	clear(t.affectedReplicas)
+	t.affectedReplicas = t.affectedReplicas[:0]
+}

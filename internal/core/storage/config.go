@@ -1,0 +1,70 @@
+package storage
+
+import (
+	"cmp"
+	"log/slog"
+	"math/rand/v2"
+	"path/filepath"
+
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/base/sched"
+	"github.com/churnlog/churnlog/internal/core/storage/vfs"
+)
+
+const (
+	defaultWALFileBytes   = 16 << 20
+	defaultWALBudgetBytes = 512 << 20
+)
+
+// The names in a data directory.
+const (
+	lockFileName            = "lock"
+	identityFileName        = "identity"
+	viewFileName            = "view"
+	viewChangesFileName     = "view.changes"
+	shutdownFileName        = "shutdown"
+	reserveFileName         = "reserve"
+	walDirectoryName        = "wal"
+	damagedWALDirectoryName = "wal.damaged"
+	replicasDirectoryName   = "replicas"
+)
+
+// Config configures a Store. The sizes and the two fields after RuntimeDirectory are optional.
+type Config struct {
+	FS            vfs.FS
+	DataDirectory string
+	// RuntimeDirectory holds the marker. It must survive a process restart, but
+	// neither a reboot nor a backup. Nodes may share it.
+	RuntimeDirectory string
+	// PreviousRuntimeDirectory is where an earlier release may have left the marker.
+	PreviousRuntimeDirectory string
+	// CheckRuntimeDirectory vets RuntimeDirectory after each attempt to create it, on any goroutine.
+	CheckRuntimeDirectory func(path string) error
+	// Name must equal the name with which DataDirectory was created.
+	Name   string
+	BootID identity.BootID
+	// Random is used during Open and on the loop.
+	Random    *rand.Rand
+	Scheduler sched.Scheduler
+	Loop      sched.Queue
+	// FileQueue is the queue on which state machines write their files.
+	FileQueue sched.Queue
+	Logger    *slog.Logger
+	// OnFailure runs on the loop, at most once, after a write or sync has failed.
+	// The store acknowledges nothing afterwards, so the node must exit. A write that
+	// only lacks space is repeated instead.
+	OnFailure func(error)
+
+	// WALFileBytes is the size of a preallocated WAL file. The default is 16 MiB.
+	WALFileBytes int64
+	// WALBudgetBytes is how much the node appends, at most, between two checkpoints
+	// of a replica. More means fewer checkpoints and a longer replay. The default is 512 MiB.
+	WALBudgetBytes int64
+}
+
+func (c *Config) applyDefaults() {
+	c.WALFileBytes = cmp.Or(c.WALFileBytes, defaultWALFileBytes)
+	c.WALBudgetBytes = cmp.Or(c.WALBudgetBytes, defaultWALBudgetBytes)
+}
+
+func (c *Config) getPath(name string) string { return filepath.Join(c.DataDirectory, name) }

@@ -1,0 +1,241 @@
+package storage
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"github.com/churnlog/churnlog/internal/base/codec"
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core/storage/vfs"
+	"github.com/churnlog/churnlog/internal/core/storage/wal"
+)
+
+// A marker file never leaves its machine, so its integers are in native byte order.
+//
+//	offset  size  field
+//	     0     4  CRC-32C of the next two fields
+//	     4     4  format version
+//	     8     8  BootID
+//	    16     8  durable end of the WAL
+//	    24     8  LineageID
+//	    32     4  CRC-32C of the absolute path of the data directory
+//
+// The end is outside the checksum, so that one atomic store updates it. The last two fields
+// are the owner. Without it, a copy that shares the runtime directory would have the proof of
+// its original. A release without lineages neither reads nor writes the owner.
+const (
+	markerVersion       = 1
+	markerVersionOffset = 4
+	markerBootIDOffset  = 8
+	markerEndOffset     = 16
+	markerBytes         = 24
+
+	// markerSuffixFormat follows the ClusterID in the file name, and takes the NodeID.
+	markerSuffixFormat = "-%d.marker"
+)
+
+// errUnproven means that the WAL may lack writes that the node has acknowledged.
+var errUnproven = errors.New("the data directory may be outdated")
+
+// marker records, outside the data directory, how far the WAL has been acknowledged.
+// It is safe for concurrent use.
+type marker struct {
+	fileSystem vfs.FS
+	directory  string
+	dataPath   string
+	bootID     identity.BootID
+
+	mutex     sync.Mutex
+	path      string      // set by verify and create
+	mapping   vfs.Mapping // nil until create
+	owner     []byte      // set by create
+	end       wal.Position
+	isWritten bool
+	isInvalid bool
+}
+
+func (m *marker) getPath(clusterID identity.ClusterID, nodeID identity.NodeID) string {
+	return filepath.Join(m.directory, clusterID.String()+fmt.Sprintf(markerSuffixFormat, nodeID))
+}
+
+// verify checks history against the marker of the previous process. The error wraps
+// errUnproven if the proof fails.
+func (m *marker) verify(node Identity, history *wal.History) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.path = m.getPath(node.ClusterID, node.NodeID)
+	owner, err := verifyMarkerFile(m.fileSystem, m.path, history)
+	if len(owner) > 0 && !slices.Equal(owner, m.encodeOwner(node)) {
+		return fmt.Errorf("%w: marker %q belongs to another path or lineage", errUnproven, m.path)
+	}
+	return err
+}
+
+func (m *marker) encodeOwner(node Identity) []byte {
+	owner := binary.NativeEndian.AppendUint64(nil, uint64(node.GetLineageID()))
+	return binary.NativeEndian.AppendUint32(owner, codec.Checksum([]byte(m.dataPath)))
+}
+
+func verifyMarkerFile(fileSystem vfs.FS, path string, history *wal.History) (owner []byte, err error) {
+	content, err := vfs.ReadFile(fileSystem, path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w: marker %q is missing, as after a reboot", errUnproven, path)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if len(content) < markerBytes || binary.NativeEndian.Uint32(content) != computeMarkerChecksum(content) {
+		return nil, fmt.Errorf("%w: marker %q is damaged", errUnproven, path)
+	}
+	if err := vfs.CheckVersion(path, binary.NativeEndian.Uint32(content[markerVersionOffset:]), markerVersion); err != nil {
+		return nil, err
+	}
+	bootID := identity.BootID(binary.NativeEndian.Uint64(content[markerBootIDOffset:]))
+	end := wal.Position(binary.NativeEndian.Uint64(content[markerEndOffset:]))
+	if !history.Reaches(bootID, end) {
+		return nil, fmt.Errorf("%w: the WAL does not end with boot %016x at or after position %d", errUnproven, bootID, end)
+	}
+	return content[markerBytes:], nil
+}
+
+// create atomically replaces the node's marker with one for this process. It returns
+// the other nodes of the cluster that have a marker in the directory.
+func (m *marker) create(node Identity) ([]identity.NodeID, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.isInvalid {
+		return nil, errors.New("create marker: an earlier write has failed")
+	}
+	m.path, m.owner = m.getPath(node.ClusterID, node.NodeID), m.encodeOwner(node)
+	if err := m.writeFile(); err != nil {
+		return nil, fmt.Errorf("create marker: %w", err)
+	}
+	return m.listOtherNodes(node)
+}
+
+// getWrittenPath returns the path of a marker that this process keeps current, or "".
+func (m *marker) getWrittenPath() string {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if !m.isWritten || m.isInvalid {
+		return ""
+	}
+	return m.path
+}
+
+// rewrite repeats create. After a failure it leaves no file, which advance would not update.
+func (m *marker) rewrite() error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.isInvalid {
+		return nil
+	}
+	if err := m.writeFile(); err != nil {
+		return errors.Join(err, m.fileSystem.RemoveAll(m.path))
+	}
+	return nil
+}
+
+func (m *marker) writeFile() error {
+	m.isWritten = true
+	err := errors.Join(m.unmapFile(), vfs.ReplaceFile(m.fileSystem, m.path, m.encodeContent()))
+	if err == nil {
+		m.mapping, err = m.fileSystem.Map(m.path, markerBytes)
+	}
+	return err
+}
+
+// moveTo replaces the marker with a copy at path. The deletion is durable first, because
+// a process that resumed without a recovery would make the copy false and never revoke it.
+func (m *marker) moveTo(path string) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.isInvalid {
+		return nil
+	}
+	if err := m.fileSystem.RemoveAll(m.path); err != nil {
+		return err
+	}
+	if err := m.fileSystem.SyncDirectory(m.directory); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return vfs.ReplaceFile(m.fileSystem, path, m.encodeContent())
+}
+
+func (m *marker) encodeContent() []byte {
+	content := make([]byte, markerBytes)
+	binary.NativeEndian.PutUint32(content[markerVersionOffset:], markerVersion)
+	binary.NativeEndian.PutUint64(content[markerBootIDOffset:], uint64(m.bootID))
+	binary.NativeEndian.PutUint64(content[markerEndOffset:], uint64(m.end))
+	binary.NativeEndian.PutUint32(content, computeMarkerChecksum(content))
+	return append(content, m.owner...)
+}
+
+func computeMarkerChecksum(content []byte) uint32 {
+	return codec.Checksum(content[markerVersionOffset:markerEndOffset])
+}
+
+func (m *marker) listOtherNodes(node Identity) ([]identity.NodeID, error) {
+	names, err := m.fileSystem.List(m.directory)
+	var nodeIDs []identity.NodeID
+	for _, name := range names {
+		var nodeID identity.NodeID
+		if _, err := fmt.Sscanf(name, node.ClusterID.String()+markerSuffixFormat, &nodeID); err == nil && nodeID != node.NodeID {
+			nodeIDs = append(nodeIDs, nodeID)
+		}
+	}
+	return nodeIDs, err
+}
+
+// advance must run after the WAL is synced up to end and before that is acknowledged.
+func (m *marker) advance(end wal.Position) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.end = end
+	if m.mapping != nil {
+		m.mapping.StoreUint64(markerEndOffset, uint64(end))
+	}
+}
+
+// invalidate deletes the marker, and keeps this process from creating another.
+func (m *marker) invalidate() error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.isInvalid = true
+	return m.fileSystem.RemoveAll(m.path)
+}
+
+func (m *marker) close() error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.unmapFile()
+}
+
+func (m *marker) unmapFile() error {
+	mapping := m.mapping
+	if m.mapping = nil; mapping == nil {
+		return nil
+	}
+	return mapping.Close()
+}
+
+// DeleteRetiredMarkers unlinks the markers that retired nodes, such as this node's
+// earlier incarnations, have left in the runtime directory.
+func (s *Store) DeleteRetiredMarkers(isRetired func(identity.NodeID) bool) {
+	s.markerNodeIDs = slices.DeleteFunc(s.markerNodeIDs, func(nodeID identity.NodeID) bool {
+		if !isRetired(nodeID) {
+			return false
+		}
+		path := s.marker.getPath(s.identity.ClusterID, nodeID)
+		s.runCleanup(func() error {
+			// A kill during create leaves the temporary file, which no later NodeID reuses.
+			return errors.Join(s.config.FS.RemoveAll(path), s.config.FS.RemoveAll(path+vfs.TemporarySuffix))
+		})
+		return true
+	})
+}

@@ -1,0 +1,160 @@
+package segment
+
+import (
+	"container/list"
+	"sync"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/base/sched"
+	"github.com/churnlog/churnlog/internal/core/storage/vfs"
+)
+
+const (
+	// maxCachedDescriptors bounds the descriptors that no operation is using. Each
+	// running read, write or sync holds one more.
+	maxCachedDescriptors = 512
+	// An unused descriptor is closed after one to two times descriptorIdleTimeout.
+	descriptorIdleTimeout = 5 * time.Second
+)
+
+// fileID identifies a segment file within a node.
+type fileID struct {
+	files      *fileSet
+	baseOffset int64
+	generation uint64 // of files, before the descriptor was opened
+}
+
+// isObsolete reports whether a descriptor must be closed after use.
+func (id fileID) isObsolete() bool {
+	files := id.files
+	return !files.isOpen() || files.isDeleted(id.baseOffset) || id.generation != files.generation.Load()
+}
+
+type cachedDescriptor struct {
+	id     fileID
+	file   vfs.File
+	usedAt time.Time
+}
+
+// descriptorCache keeps at most one unused descriptor per file. An operation takes
+// the descriptor out and puts it back, so eviction never closes one that is in use.
+// It is safe for concurrent use.
+type descriptorCache struct {
+	queue sched.Queue
+	// maxOpenCount bounds order.Len() + takenCount.
+	maxOpenCount int
+
+	mutex             sync.Mutex
+	order             list.List // of cachedDescriptor, least recently used first
+	elements          map[fileID]*list.Element
+	isExpiryScheduled bool
+	takenCount        int       // calls of take without their put
+	returned          sync.Cond // takenCount has decreased
+}
+
+func newDescriptorCache(queue sched.Queue, maxOpenCount int) *descriptorCache {
+	c := &descriptorCache{queue: queue, maxOpenCount: maxOpenCount, elements: make(map[fileID]*list.Element)}
+	c.returned.L = &c.mutex
+	return c
+}
+
+func (c *descriptorCache) countDescriptors() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.order.Len()
+}
+
+// take removes and returns the descriptor of id, or returns nil, after which the caller
+// may open one. It waits while maxOpenCount are taken. The caller must call put.
+func (c *descriptorCache) take(id fileID) vfs.File {
+	file, evicted := c.reserve(id)
+	if evicted != nil {
+		closeDescriptor(evicted)
+	}
+	return file
+}
+
+func (c *descriptorCache) reserve(id fileID) (file, evicted vfs.File) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for c.takenCount == c.maxOpenCount {
+		c.returned.Wait()
+	}
+	c.takenCount++
+	if element := c.elements[id]; element != nil {
+		return c.removeLocked(element), nil
+	}
+	if c.order.Len()+c.takenCount > c.maxOpenCount {
+		return nil, c.removeLocked(c.order.Front())
+	}
+	return nil, nil
+}
+
+// put ends a take. It caches or closes file, which is nil if opening it failed.
+func (c *descriptorCache) put(id fileID, file vfs.File) {
+	if evicted := c.insert(id, file); evicted != nil {
+		closeDescriptor(evicted)
+	}
+}
+
+func (c *descriptorCache) insert(id fileID, file vfs.File) (evicted vfs.File) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.takenCount--
+	c.returned.Signal()
+	if file == nil || c.elements[id] != nil || id.isObsolete() {
+		return file
+	}
+	c.elements[id] = c.order.PushBack(cachedDescriptor{id: id, file: file, usedAt: c.queue.Now()})
+	c.scheduleExpiryLocked()
+	if c.order.Len() > maxCachedDescriptors {
+		return c.removeLocked(c.order.Front())
+	}
+	return nil
+}
+
+// closeObsolete closes the descriptors of deleted files, and of closed or damaged logs.
+func (c *descriptorCache) closeObsolete() {
+	c.closeMatching(func(cached cachedDescriptor) bool { return cached.id.isObsolete() })
+}
+
+func (c *descriptorCache) closeIdle() {
+	now := c.queue.Now()
+	c.closeMatching(func(cached cachedDescriptor) bool { return now.Sub(cached.usedAt) >= descriptorIdleTimeout })
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isExpiryScheduled = false
+	c.scheduleExpiryLocked()
+}
+
+func (c *descriptorCache) closeMatching(matches func(cachedDescriptor) bool) {
+	var evicted []vfs.File
+	c.mutex.Lock()
+	for element := c.order.Front(); element != nil; {
+		next := element.Next()
+		if matches(element.Value.(cachedDescriptor)) {
+			evicted = append(evicted, c.removeLocked(element))
+		}
+		element = next
+	}
+	c.mutex.Unlock()
+	for _, file := range evicted {
+		closeDescriptor(file)
+	}
+}
+
+func (c *descriptorCache) scheduleExpiryLocked() {
+	if !c.isExpiryScheduled && c.order.Len() > 0 {
+		c.isExpiryScheduled = true
+		c.queue.PostAfter(descriptorIdleTimeout, c.closeIdle)
+	}
+}
+
+func (c *descriptorCache) removeLocked(element *list.Element) vfs.File {
+	cached := c.order.Remove(element).(cachedDescriptor)
+	delete(c.elements, cached.id)
+	return cached.file
+}
+
+// closeDescriptor ignores the error, because durability rests on Sync alone.
+func closeDescriptor(file vfs.File) { _ = file.Close() }

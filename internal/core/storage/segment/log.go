@@ -1,0 +1,149 @@
+package segment
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"sync"
+	"sync/atomic"
+
+	"github.com/churnlog/churnlog/internal/base/errcode"
+	"github.com/churnlog/churnlog/internal/core/storage/recordbatch"
+)
+
+var (
+	// ErrOffsetOutOfRange marks a read before the start offset or after the end offset.
+	ErrOffsetOutOfRange = errcode.New("offset_out_of_range", "offset out of range")
+	// ErrClosed marks a read of a closed log.
+	ErrClosed = errors.New("log is closed")
+)
+
+// Offsets is the range of records in a log.
+type Offsets struct {
+	// Start is the offset of the first retained record.
+	Start int64
+	// End is the offset that the next record gets.
+	End int64
+}
+
+// Log is the sequence of batches of one partition replica.
+//
+// GetOffsets, Read, FindOffsetByTime, ReadFile and the methods of
+// statemachine.FileEditor are safe for concurrent use. The
+// other methods are called on the event loop, and do no I/O.
+type Log struct {
+	files *fileSet
+
+	// Only the event loop writes layout, so it reads layout without the mutex.
+	mutex   sync.Mutex
+	layout  layout
+	cursors cursorCache
+
+	// header is Append's work area. A local array would escape to the heap.
+	header [recordbatch.HeaderBytes]byte
+
+	// retentionIndex caches the index of the rolled segment that retention by bytes is
+	// trimming; see FindOffsetBySize.
+	retentionIndex          atomic.Pointer[blockIndex]
+	isRetentionIndexLoading atomic.Bool
+}
+
+// NewLog returns an empty log. The first write creates directory, whose parent
+// must already be durable.
+func (s *Store) NewLog(directory string) *Log { return &Log{files: newFileSet(s, directory)} }
+
+// GetOffsets returns the range of retained records.
+func (l *Log) GetOffsets() Offsets {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return Offsets{Start: l.layout.startOffset, End: l.layout.endOffset}
+}
+
+// GetFileBytes returns the total size of the retained segment files.
+func (l *Log) GetFileBytes() int64 { return l.layout.rolledFileBytes + l.layout.active.getFileBytes() }
+
+// GetActiveBytes returns the size of the batches in the active segment.
+func (l *Log) GetActiveBytes() int64 { return l.layout.active.getBatchBytes() }
+
+// GetMetadataBytes returns the size of the encoded state without the segment list.
+func (l *Log) GetMetadataBytes() int { return len(l.layout.appendOffsets(nil)) }
+
+// Append copies a valid batch to the active segment, starting one if there is none,
+// and returns its base offset. nowMillis is replicated time, which never decreases, or
+// statemachine.UnknownMillis. A known time must follow SetUnknownAppendTimes.
+func (l *Log) Append(batch []byte, leaderEpoch int32, nowMillis int64) int64 {
+	baseOffset, active, isNewSegment := l.layout.endOffset, l.layout.active, !l.layout.hasActive()
+	if isNewSegment {
+		active = segmentInfo{baseOffset: baseOffset, maxTimestamp: math.MinInt64, firstAppendMillis: nowMillis}
+		active.end.position = fileHeaderBytes
+		l.files.appendAt(baseOffset, 0, encodeFileHeader(baseOffset))
+	}
+	header := recordbatch.Header(l.header[:])
+	copy(header, batch)
+	header.SetBaseOffset(baseOffset)
+	header.SetLeaderEpoch(leaderEpoch)
+	toggleChecksumMask(header)
+	l.files.appendAt(active.baseOffset, active.end.position, header, batch[len(header):])
+
+	active.end = boundary{offset: header.GetEndOffset(), position: active.end.position + int64(len(batch))}
+	active.maxTimestamp = max(active.maxTimestamp, header.GetMaxTimestamp())
+	active.lastAppendMillis = nowMillis
+	entry := indexEntry{end: active.end, maxTimestamp: header.GetMaxTimestamp()}
+
+	// Readers learn of the batch only now that its bytes are readable.
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.layout.active, l.layout.endOffset = active, active.end.offset
+	if isNewSegment {
+		l.layout.activeIndex = newBlockIndex(baseOffset, entry)
+	} else {
+		l.layout.activeIndex.addBatch(entry)
+	}
+	return baseOffset
+}
+
+// Roll ends the active segment, if there is one, by appending its index.
+func (l *Log) Roll() {
+	if !l.layout.hasActive() {
+		return
+	}
+	segment, index := l.layout.active, l.layout.activeIndex.encode()
+	l.files.appendAt(segment.baseOffset, segment.end.position, index)
+	segment.indexBytes = int64(len(index))
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.layout.addRolled(segment)
+	l.layout.clearActive()
+}
+
+// TrimBefore raises the start offset to offset, at most to the end offset. The
+// segments before it leave the log, and Snapshot.DeleteObsoleteFiles unlinks them.
+func (l *Log) TrimBefore(offset int64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.layout.trimBefore(offset)
+}
+
+// Restore replaces the log with the State of a later snapshot, whose files are
+// already durable. After an error the log is unchanged. Buffered bytes are still
+// written: they equal what the files hold, and an earlier snapshot may need them.
+func (l *Log) Restore(state []byte) error {
+	restored, err := decodeLayout(state)
+	if err != nil {
+		return fmt.Errorf("restore the segment list of %q: %w", l.files.directory, err)
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.layout = restored
+	return nil
+}
+
+// Close releases the log's buffers and descriptors. Afterwards reads fail with
+// ErrClosed, and only Snapshot.Sync writes to the directory.
+func (l *Log) Close() { l.files.close() }
+
+func (l *Log) copyLayout() layout {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.layout
+}

@@ -1,0 +1,255 @@
+package segment
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+
+	"github.com/churnlog/churnlog/internal/core/storage/vfs"
+)
+
+const (
+	// maxWriteBytes bounds one write call, and the buffer that gathers its pages.
+	maxWriteBytes = 1 << 20
+	// writebackUnitBytes is the alignment of the ranges whose writeback starts early.
+	// A sync finds less than this that the kernel has not begun to write, and no page
+	// is modified again after its writeback started.
+	writebackUnitBytes = 256 << 10
+)
+
+// flush runs on FileQueue. It writes the pages and frees them. A reader that has not
+// reached them yet finds their bytes in the page cache.
+func (f *fileSet) flush() (hasSucceeded bool) {
+	f.mutex.Lock()
+	f.isFlushPosted = false
+	f.mutex.Unlock()
+	if !f.isOpen() {
+		return true
+	}
+	err := f.writeTails()
+	f.releaseWrittenPages()
+	switch {
+	case err == nil:
+	case !vfs.IsNoSpace(err):
+		f.store.config.OnFailure(err)
+	case f.store.config.OnNoSpace != nil:
+		f.store.config.OnNoSpace()
+	}
+	return err == nil
+}
+
+// writeTails writes everything that was appended before the call.
+func (f *fileSet) writeTails() error {
+	f.writeMutex.Lock()
+	defer f.writeMutex.Unlock()
+	for _, pending := range f.selectTails(func(tail *fileTail) bool { return tail.writtenEnd < tail.end }) {
+		if f.failure != nil {
+			break
+		}
+		baseOffset := pending.tail.baseOffset
+		err := f.useFile(baseOffset, f.openOrCreate, func(file vfs.File) error { return f.writeTail(file, pending) })
+		if vfs.IsNoSpace(err) {
+			return err
+		}
+		if err != nil {
+			f.failure = fmt.Errorf("write segment %q: %w", f.getPath(baseOffset), err)
+		}
+	}
+	return f.failure
+}
+
+// tailPrefix is the part of a tail that had been appended at some instant.
+type tailPrefix struct {
+	tail *fileTail
+	end  int64
+}
+
+func (f *fileSet) selectTails(matches func(*fileTail) bool) []tailPrefix {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	var selected []tailPrefix
+	for _, tail := range f.tails {
+		if matches(tail) {
+			selected = append(selected, tailPrefix{tail: tail, end: tail.end})
+		}
+	}
+	return selected
+}
+
+// writeTail requires writeMutex, without which writtenEnd and writebackEnd never change.
+func (f *fileSet) writeTail(file vfs.File, pending tailPrefix) error {
+	tail, buffer := pending.tail, acquireScratch()
+	defer buffer.release()
+	for tail.writtenEnd < pending.end {
+		data := buffer.resize(min(pending.end-tail.writtenEnd, maxWriteBytes))
+		f.gatherUnwritten(tail, data)
+		if _, err := file.WriteAt(data, tail.writtenEnd); err != nil {
+			return err
+		}
+		f.store.writeCount.Add(1)
+		f.store.writtenBytes.Add(uint64(len(data)))
+		f.mutex.Lock()
+		f.updateTailLocked(tail, func() { tail.writtenEnd += int64(len(data)) })
+		f.mutex.Unlock()
+	}
+	start, end := tail.writebackEnd, pending.end-pending.end%writebackUnitBytes
+	if end <= start {
+		return nil
+	}
+	tail.writebackEnd = end
+	if !f.hasReaders.Load() {
+		dropCacheBefore(file, start)
+	}
+	return file.StartWriteback(start, end-start)
+}
+
+// dropCacheBefore frees the clean cached pages that end at or before position. Most
+// replicas never read what they write, and a page that the kernel has just freed is several
+// times cheaper to fill than a new one on a virtual machine; see journal/page-cache.md.
+func dropCacheBefore(file vfs.File, position int64) {
+	if end := position - position%vfs.PageBytes; end > 0 {
+		file.DropCache(0, end)
+	}
+}
+
+func (f *fileSet) gatherUnwritten(tail *fileTail, destination []byte) {
+	for gatheredBytes := 0; gatheredBytes < len(destination); {
+		f.mutex.Lock()
+		copiedBytes, _ := tail.copyBuffered(destination[gatheredBytes:], tail.writtenEnd+int64(gatheredBytes))
+		f.mutex.Unlock()
+		gatheredBytes += copiedBytes
+	}
+}
+
+// syncRange makes the files from firstBaseOffset to lastBaseOffset durable, the
+// last one up to lastSizeBytes.
+func (f *fileSet) syncRange(firstBaseOffset, lastBaseOffset, lastSizeBytes int64) error {
+	f.syncMutex.Lock()
+	defer f.syncMutex.Unlock()
+	unsynced := f.selectTails(func(tail *fileTail) bool {
+		if tail.baseOffset == lastBaseOffset {
+			return tail.syncedEnd < min(tail.end, lastSizeBytes)
+		}
+		return firstBaseOffset <= tail.baseOffset && tail.baseOffset < lastBaseOffset && tail.syncedEnd < tail.end
+	})
+	if len(unsynced) == 0 {
+		return nil
+	}
+	if err := f.writeTails(); err != nil {
+		return err
+	}
+	if err := f.syncTails(unsynced); err != nil {
+		return f.recordSyncFailure(err)
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, synced := range unsynced {
+		synced.tail.syncedEnd = synced.end
+	}
+	f.tails = slices.DeleteFunc(f.tails, (*fileTail).isFinished)
+	return nil
+}
+
+func (f *fileSet) recordSyncFailure(err error) error {
+	f.writeMutex.Lock()
+	defer f.writeMutex.Unlock()
+	f.failure = fmt.Errorf("sync segments in %q: %w", f.directory, err)
+	return f.failure
+}
+
+// syncTails requires syncMutex, without which syncedEnd never changes.
+func (f *fileSet) syncTails(unsynced []tailPrefix) error {
+	hasNewFile, hasReaders := false, f.hasReaders.Swap(false)
+	for _, pending := range unsynced {
+		unneededEnd := pending.end
+		if hasReaders {
+			unneededEnd = pending.tail.syncedEnd
+		}
+		if err := f.syncFile(pending.tail.baseOffset, unneededEnd); err != nil {
+			return err
+		}
+		hasNewFile = hasNewFile || pending.tail.syncedEnd == 0
+	}
+	if !hasNewFile {
+		return nil
+	}
+	return f.syncNames()
+}
+
+// syncFile treats a file that has vanished as if it had vanished right after the
+// sync: as damage, and not as a reason to stop the node. The bytes before unneededEnd
+// leave the page cache.
+func (f *fileSet) syncFile(baseOffset, unneededEnd int64) error {
+	f.store.syncCount.Add(1)
+	err := f.useFile(baseOffset, f.store.config.FS.Open, func(file vfs.File) error {
+		defer dropCacheBefore(file, unneededEnd)
+		return file.Sync()
+	})
+	if errors.Is(err, fs.ErrNotExist) {
+		f.reportDamage(baseOffset, err)
+		return nil
+	}
+	return err
+}
+
+// syncNames requires syncMutex. Like syncFile, it accepts a directory that has vanished.
+func (f *fileSet) syncNames() error {
+	directories := []string{filepath.Dir(f.directory), f.directory}
+	if f.isDirectoryDurable {
+		directories = directories[1:]
+	}
+	for _, directory := range directories {
+		if err := f.store.config.FS.SyncDirectory(directory); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	f.isDirectoryDurable = true
+	return nil
+}
+
+// deleteBelow unlinks the files whose base offset is below limit. It lists the
+// directory, because an earlier process or a catch-up may have left such files. It
+// syncs nothing: a file that returns after a power loss is deleted again.
+func (f *fileSet) deleteBelow(limit int64) error {
+	f.syncMutex.Lock()
+	defer f.syncMutex.Unlock()
+	// An equal limit repeats the listing, since an unlink may have failed.
+	if limit == 0 || limit < f.deletedBelow.Load() {
+		return nil
+	}
+	f.discardTailsBelow(limit)
+	f.store.descriptors.closeObsolete()
+	names, err := f.store.config.FS.List(f.directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("list segments: %w", err)
+	}
+	for _, name := range names {
+		if baseOffset, isSegment := parseFileName(name); isSegment && baseOffset < limit {
+			if err := f.store.config.FS.Remove(f.getPath(baseOffset)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return fmt.Errorf("delete segment: %w", err)
+			}
+		}
+	}
+	return nil
+}
+
+// discardTailsBelow ensures that no later write creates a deleted file again.
+func (f *fileSet) discardTailsBelow(limit int64) {
+	f.writeMutex.Lock()
+	defer f.writeMutex.Unlock()
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.deletedBelow.Store(limit)
+	f.tails = slices.DeleteFunc(f.tails, func(tail *fileTail) bool {
+		if tail.baseOffset >= limit {
+			return false
+		}
+		f.updateTailLocked(tail, func() {
+			tail.writtenEnd = tail.end
+			tail.releaseWrittenPages()
+		})
+		return true
+	})
+}

@@ -1,0 +1,100 @@
+package segment
+
+import (
+	"bytes"
+	"fmt"
+	"io/fs"
+
+	"github.com/churnlog/churnlog/internal/base/codec"
+	"github.com/churnlog/churnlog/internal/base/errcode"
+	"github.com/churnlog/churnlog/internal/core/storage/recordbatch"
+)
+
+// ReadFile fills buffer with the stored bytes of a segment file from position on.
+// It verifies every header, batch and index that the range overlaps. The error
+// wraps fs.ErrNotExist if the log has no such segment, and codec.ErrCorruption
+// if the file is damaged.
+func (l *Log) ReadFile(name string, position int64, buffer []byte) error {
+	view, requested := l.copyLayout(), fileRange{position, buffer}
+	segment, err := l.resolveRange(&view, name, requested)
+	if err != nil {
+		return fmt.Errorf("read segment %q: %w", name, err)
+	}
+	defer l.files.finishFileRead(segment.baseOffset, position, requested.getEnd())
+	return l.classifyError(segment, l.readVerified(&view, segment, requested), fs.ErrNotExist)
+}
+
+// resolveRange returns the segment that has name and contains requested.
+func (l *Log) resolveRange(view *layout, name string, requested fileRange) (segmentInfo, error) {
+	if !l.files.isOpen() {
+		return segmentInfo{}, ErrClosed
+	}
+	baseOffset, isSegment := parseFileName(name)
+	index := view.findSegment(baseOffset)
+	if !isSegment || index == view.countSegments() || view.getSegment(index).baseOffset != baseOffset {
+		return segmentInfo{}, fs.ErrNotExist
+	}
+	segment := view.getSegment(index)
+	if requested.start < 0 || int64(len(requested.buffer)) > segment.getFileBytes()-requested.start {
+		return segmentInfo{}, fmt.Errorf("%d bytes at position %d exceed the size of %d: %w",
+			len(requested.buffer), requested.start, segment.getFileBytes(), errcode.ErrInvalidArgument)
+	}
+	return segment, nil
+}
+
+// fileRange is a buffer for the bytes of a file from start on.
+type fileRange struct {
+	start  int64
+	buffer []byte
+}
+
+func (r fileRange) getEnd() int64 { return r.start + int64(len(r.buffer)) }
+
+// fill copies the part of data, the bytes at position, that overlaps the range.
+func (r fileRange) fill(position int64, data []byte) {
+	start := max(position, r.start)
+	if start < min(position+int64(len(data)), r.getEnd()) {
+		copy(r.buffer[start-r.start:], data[start-position:])
+	}
+}
+
+func (l *Log) readVerified(view *layout, segment segmentInfo, requested fileRange) error {
+	if requested.start < fileHeaderBytes {
+		header, err := l.readFileHeader(segment)
+		if err != nil {
+			return err
+		}
+		requested.fill(0, header)
+	}
+	index, err := l.getIndex(view, segment)
+	if err != nil {
+		return err
+	}
+	if requested.getEnd() > segment.end.position {
+		requested.fill(segment.end.position, index.encode())
+	}
+	if requested.start >= segment.end.position {
+		return nil
+	}
+	firstBlock := index.findByPosition(requested.start)
+	lastBlock := max(firstBlock, index.findByPosition(requested.getEnd()-1))
+	position := index.getStart(firstBlock).position
+	return l.visitBlocks(&index, firstBlock, lastBlock, func(batch recordbatch.Header) bool {
+		toggleChecksumMask(batch)
+		requested.fill(position, batch)
+		position += int64(len(batch))
+		return position < requested.getEnd()
+	})
+}
+
+func (l *Log) readFileHeader(segment segmentInfo) ([]byte, error) {
+	expected, actual := encodeFileHeader(segment.baseOffset), make([]byte, fileHeaderBytes)
+	if err := l.files.readAt(segment.baseOffset, 0, actual); err != nil {
+		return nil, err
+	}
+	// Restore has accepted the format version, so a different one here is damage too.
+	if !bytes.Equal(expected, actual) {
+		return nil, fmt.Errorf("expected header %x, actual %x: %w", expected, actual, codec.ErrCorruption)
+	}
+	return actual, nil
+}

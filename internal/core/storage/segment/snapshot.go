@@ -1,0 +1,55 @@
+package segment
+
+import (
+	"fmt"
+
+	"github.com/churnlog/churnlog/internal/core/statemachine"
+)
+
+// Snapshot is the immutable state of a Log. It implements statemachine.Snapshot, is
+// safe for concurrent use, and stays usable after the log is closed.
+type Snapshot struct {
+	files  *fileSet
+	layout layout
+}
+
+// TakeSnapshot captures the log in constant time.
+func (l *Log) TakeSnapshot() *Snapshot { return &Snapshot{files: l.files, layout: l.layout} }
+
+// State returns the value that Log.Restore accepts.
+func (s *Snapshot) State() []byte { return s.layout.encode() }
+
+// Files lists the segment files, oldest first.
+func (s *Snapshot) Files() []statemachine.File {
+	files := make([]statemachine.File, s.layout.countSegments())
+	for index := range files {
+		segment := s.layout.getSegment(index)
+		files[index] = statemachine.File{Name: formatFileName(segment.baseOffset), SizeBytes: segment.getFileBytes()}
+	}
+	return files
+}
+
+// Sync makes Files durable. It syncs each file that has grown since its last sync,
+// and the directory only if a file is new. It may be repeated after an error for which
+// vfs.IsNoSpace holds.
+func (s *Snapshot) Sync() error {
+	if s.layout.countSegments() == 0 {
+		return nil
+	}
+	last := s.layout.getSegment(s.layout.countSegments() - 1)
+	return s.files.syncRange(s.layout.getFirstBaseOffset(), last.baseOffset, last.getFileBytes())
+}
+
+// DiscardFiles implements statemachine.FileEditor.
+func (l *Log) DiscardFiles(laterState []byte) error {
+	later, err := decodeLayout(laterState)
+	if err != nil {
+		return fmt.Errorf("discard segments of %q: %w", l.files.directory, err)
+	}
+	return l.files.deleteBelow(later.getFirstBaseOffset())
+}
+
+// DeleteObsoleteFiles unlinks the segment files that precede Files.
+func (s *Snapshot) DeleteObsoleteFiles() error {
+	return s.files.deleteBelow(s.layout.getFirstBaseOffset())
+}

@@ -1,0 +1,100 @@
+// Package segment stores the committed record batches of partitions.
+//
+// A Log is the sequence of segment files of one partition replica. Its changes
+// are made in memory, on the event loop, and the names and bytes of its files
+// depend only on the sequence of those changes. The Store, which all logs of a
+// node share, writes the bytes later and bounds their buffers and descriptors.
+// Nothing is durable before Snapshot.Sync: until then the write-ahead log holds
+// the commands that produce the same bytes again.
+package segment
+
+import (
+	"cmp"
+	"log/slog"
+	"math"
+	"sync/atomic"
+
+	"github.com/gammazero/deque"
+
+	"github.com/churnlog/churnlog/internal/base/sched"
+	"github.com/churnlog/churnlog/internal/core/storage/vfs"
+)
+
+// Config holds the dependencies of a Store.
+type Config struct {
+	FS vfs.FS
+	// FileQueue runs the writes and closes unused descriptors.
+	FileQueue sched.Queue
+	// OnFailure is called, on any goroutine, when a write on FileQueue fails. The
+	// node must then stop.
+	OnFailure func(error)
+	// OnNoSpace, if set, is called instead when the write only lacks disk space. Its
+	// bytes stay readable in memory, and every later flush repeats it.
+	OnNoSpace func()
+	Logger    *slog.Logger
+	// MaxOpenFileCount, unless 0, bounds the descriptors, whether cached or in use. Further operations wait.
+	MaxOpenFileCount int
+}
+
+// Stats holds the gauges and counters of a Store.
+type Stats struct {
+	// UnwrittenBytes is the size of the appends that only memory holds.
+	UnwrittenBytes int64
+	// BufferedBytes is the memory of all pages.
+	BufferedBytes int64
+	// OpenFileCount is the number of cached descriptors.
+	OpenFileCount int
+
+	WriteCount   uint64
+	WrittenBytes uint64
+	SyncCount    uint64
+	// CorruptionCount is the number of reads that found damage.
+	CorruptionCount uint64
+}
+
+// Store owns the resources that the logs of a node share. It is safe for
+// concurrent use.
+type Store struct {
+	config      Config
+	descriptors *descriptorCache
+	isClosed    atomic.Bool
+
+	unwrittenBytes, bufferedBytes                        atomic.Int64
+	writeCount, writtenBytes, syncCount, corruptionCount atomic.Uint64
+
+	// Only FileQueue uses the remaining fields.
+
+	// flushes has one element for each file set that holds pages, earliest first.
+	flushes      deque.Deque[scheduledFlush]
+	flushTrigger *sched.Trigger
+}
+
+// NewStore returns a Store without logs. It runs no task while all logs are idle.
+func NewStore(config Config) *Store {
+	store := &Store{config: config, descriptors: newDescriptorCache(config.FileQueue, cmp.Or(config.MaxOpenFileCount, math.MaxInt))}
+	store.flushTrigger = sched.NewTrigger(config.FileQueue, store.runFlushes)
+	return store
+}
+
+// GetUnwrittenBytes returns the size of the appends that only memory holds. The
+// host bounds it by applying no commands while it is large.
+func (s *Store) GetUnwrittenBytes() int64 { return s.unwrittenBytes.Load() }
+
+// GetStats returns the current statistics.
+func (s *Store) GetStats() Stats {
+	return Stats{
+		UnwrittenBytes:  s.unwrittenBytes.Load(),
+		BufferedBytes:   s.bufferedBytes.Load(),
+		OpenFileCount:   s.descriptors.countDescriptors(),
+		WriteCount:      s.writeCount.Load(),
+		WrittenBytes:    s.writtenBytes.Load(),
+		SyncCount:       s.syncCount.Load(),
+		CorruptionCount: s.corruptionCount.Load(),
+	}
+}
+
+// Close stops the background writes and closes every descriptor. It syncs nothing.
+func (s *Store) Close() {
+	s.isClosed.Store(true)
+	s.descriptors.closeObsolete()
+}

@@ -1,0 +1,71 @@
+package segment
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"github.com/churnlog/churnlog/internal/core/storage/recordbatch"
+)
+
+// timeSearch is the progress of one call to FindOffsetByTime.
+type timeSearch struct {
+	minOffset, minMillis     int64
+	foundOffset, foundMillis int64 // -1 until a record matches
+}
+
+// FindOffsetByTime returns the offset and timestamp of the first retained record
+// whose timestamp is at least timestampMillis, or -1 twice if there is none.
+func (l *Log) FindOffsetByTime(timestampMillis int64) (offset, foundMillis int64, err error) {
+	if !l.files.isOpen() {
+		return -1, -1, fmt.Errorf("find timestamp %d: %w", timestampMillis, ErrClosed)
+	}
+	view := l.copyLayout()
+	search := timeSearch{minOffset: view.startOffset, minMillis: timestampMillis, foundOffset: -1, foundMillis: -1}
+	for index := 0; index < view.countSegments() && !search.isDone(); index++ {
+		segment := view.getSegment(index)
+		if !search.canMatch(segment.end.offset, segment.maxTimestamp) {
+			continue
+		}
+		err := l.classifyError(segment, l.searchSegment(&view, segment, &search), ErrOffsetOutOfRange)
+		if err != nil && !errors.Is(err, ErrOffsetOutOfRange) { // a deleted segment has no retained record
+			return -1, -1, err
+		}
+	}
+	return search.foundOffset, search.foundMillis, nil
+}
+
+func (l *Log) searchSegment(view *layout, segment segmentInfo, search *timeSearch) error {
+	index, err := l.getIndex(view, segment)
+	for block := 0; err == nil && block < index.countBlocks() && !search.isDone(); block++ {
+		if entry := index.getEntry(block); search.canMatch(entry.end.offset, entry.maxTimestamp) {
+			err = l.searchBlock(&index, block, search)
+		}
+	}
+	return err
+}
+
+func (l *Log) searchBlock(index *blockIndex, block int, search *timeSearch) error {
+	var decodeErr error
+	readErr := l.visitBlocks(index, block, block, func(batch recordbatch.Header) bool {
+		if search.canMatch(batch.GetEndOffset(), batch.GetMaxTimestamp()) {
+			decodeErr = recordbatch.VisitRecords(batch, search.visitRecord)
+		}
+		return decodeErr == nil && !search.isDone()
+	})
+	return cmp.Or(readErr, decodeErr)
+}
+
+func (s *timeSearch) visitRecord(offset, timestampMillis int64) bool {
+	if s.canMatch(offset+1, timestampMillis) {
+		s.foundOffset, s.foundMillis = offset, timestampMillis
+	}
+	return !s.isDone()
+}
+
+// canMatch reports whether records before endOffset with maxTimestamp can match.
+func (s *timeSearch) canMatch(endOffset, maxTimestamp int64) bool {
+	return endOffset > s.minOffset && maxTimestamp >= s.minMillis
+}
+
+func (s *timeSearch) isDone() bool { return s.foundOffset >= 0 }

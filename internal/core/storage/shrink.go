@@ -1,0 +1,99 @@
+package storage
+
+import "github.com/churnlog/churnlog/internal/core/storage/wal"
+
+const (
+	// The load is light after minLightIntervals maintenance intervals that each append at
+	// most 1/lightRateDivisor of a file. The idle constants define an idle WAL likewise.
+	minLightIntervals = 10
+	lightRateDivisor  = 64
+	minIdleIntervals  = 3
+	idleRateDivisor   = 2048
+
+	// maxPinIntervals is the age at which a pin moves under any load.
+	maxPinIntervals = 60
+	// idlePinIntervals is the age at which a pin of an idle WAL moves.
+	idlePinIntervals = 5
+	// One interval checkpoints at most 1/shrinkIntervals of the replicas, or
+	// maxRunningCheckpoints if the WAL is idle.
+	shrinkIntervals = 16
+
+	// The appends that a pin retains may reach shrinkTargetFactor times the size of a
+	// checkpoint of all replicas, so that checkpoints remain a fraction of the writes. An
+	// idle WAL has bandwidth to spare, and retains only 1/idleTargetDivisor of that size.
+	shrinkTargetFactor = 4
+	idleTargetDivisor  = 16
+	// checkpointOverheadBytes approximates a checkpoint's records besides the machine state.
+	checkpointOverheadBytes = 512
+)
+
+// shrinkPolicy selects the pins that move in one maintenance interval.
+type shrinkPolicy struct {
+	minAgeIntervals int64
+	// A pin moves if it retains more than targetBytes of appends, or precedes oversizedEnd.
+	targetBytes  int64
+	oversizedEnd wal.Position
+	maxPinCount  int
+}
+
+// shrinkWAL runs once per maintenance interval. It makes the replay and the files
+// proportional to the current state and write rate. The budget alone would let them grow
+// with the node's age.
+func (c *checkpointer) shrinkWAL() {
+	c.finishInterval()
+	if len(c.deferred) > 0 {
+		return
+	}
+	checkpointBytes := c.stateBytes + checkpointOverheadBytes*int64(c.byPin.Len())
+	policy := shrinkPolicy{
+		minAgeIntervals: maxPinIntervals,
+		targetBytes:     min(shrinkTargetFactor*checkpointBytes, c.store.config.WALFileBytes),
+		maxPinCount:     c.byPin.Len()/shrinkIntervals + 1,
+	}
+	switch {
+	// A full disk is idle because it refuses appends, and has no space for a next file.
+	case c.idleIntervalCount >= minIdleIntervals && c.store.GetDiskLevel() == DiskNormal:
+		policy = shrinkPolicy{
+			minAgeIntervals: idlePinIntervals,
+			targetBytes:     min(policy.targetBytes, checkpointBytes/idleTargetDivisor),
+			oversizedEnd:    c.store.log.ShrinkFiles(),
+			maxPinCount:     max(policy.maxPinCount, maxRunningCheckpoints),
+		}
+	case c.lightIntervalCount >= minLightIntervals:
+		policy.minAgeIntervals = 0
+		c.store.log.RemoveSpareFile()
+	}
+	c.movePins(policy)
+}
+
+func (c *checkpointer) movePins(policy shrinkPolicy) {
+	remainingCount := policy.maxPinCount
+	c.byPin.Ascend(func(replica *Replica) bool {
+		pin := replica.checkpoint.pin
+		retainsTooMuch := c.appendedBytes-pin.appendedBytes > policy.targetBytes || pin.position < policy.oversizedEnd
+		if !retainsTooMuch || c.intervalNumber-pin.intervalNumber < policy.minAgeIntervals {
+			return false
+		}
+		c.requestCheckpoint(replica)
+		remainingCount--
+		return remainingCount > 0
+	})
+}
+
+func (c *checkpointer) finishInterval() {
+	extendCount := func(intervalCount int, rateDivisor int64) int {
+		if c.appendedBytes-c.intervalStartBytes > c.store.config.WALFileBytes/rateDivisor || len(c.deferred) > 0 {
+			return 0
+		}
+		return intervalCount + 1
+	}
+	c.lightIntervalCount = extendCount(c.lightIntervalCount, lightRateDivisor)
+	c.idleIntervalCount = extendCount(c.idleIntervalCount, idleRateDivisor)
+	c.intervalNumber++
+	c.intervalStartBytes = c.appendedBytes
+}
+
+func (c *checkpointer) setStateBytes(replica *Replica, sizeBytes int64) {
+	c.stateBytes += sizeBytes - replica.checkpoint.stateBytes
+	replica.checkpoint.stateBytes = sizeBytes
+}

@@ -1,0 +1,126 @@
+package storage
+
+import (
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/churnlog/churnlog/internal/core/storage/vfs"
+	"github.com/churnlog/churnlog/internal/core/storage/vfs/vfstest"
+	"github.com/churnlog/churnlog/internal/platform/osfs"
+	"github.com/churnlog/churnlog/internal/platform/ossched"
+)
+
+// failWithoutSpace makes an operation fail as under a quota, which the usage does not show.
+func (n *testNode) failWithoutSpace(failing vfstest.Operation) {
+	n.fileSystem.SetFault(func(operation vfstest.Operation, _ string) error {
+		if operation == failing {
+			return syscall.EDQUOT
+		}
+		return nil
+	})
+}
+
+func TestDiskLevelFollowsUsageWithHysteresis(t *testing.T) {
+	node := startJoinedNode(t)
+	node.simulator.RunFor(20 * maintenanceInterval) // the idle WAL stops changing its size
+	for _, step := range []struct {
+		usedFraction float64
+		expected     DiskLevel
+	}{
+		{0.949, DiskNormal},
+		{0.951, DiskFull},
+		{0.979, DiskFull},
+		{0.981, DiskExhausted},
+		{0.976, DiskExhausted},
+		{0.974, DiskFull},
+		{0.946, DiskFull},
+		{0.944, DiskNormal},
+	} {
+		node.fileSystem.SetCapacity(int64(float64(node.fileSystem.CountBytes("/")) / step.usedFraction))
+		node.simulator.RunFor(2 * maintenanceInterval)
+		require.Equal(t, step.expected, node.store.GetDiskLevel(), step.usedFraction)
+	}
+}
+
+func TestWritesWithoutSpaceResume(t *testing.T) {
+	node := startJoinedNode(t)
+	replica := node.addReplica(1)
+	node.failWithoutSpace(vfstest.OperationWrite)
+	isViewSaved := false
+	node.store.SaveView(func() []byte { return []byte{1} }, func() { isViewSaved = true })
+	replica.appendEntries(3)
+	replica.storage.RequestCheckpoint()
+	node.simulator.RunFor(time.Minute)
+	require.Equal(t, DiskExhausted, node.store.GetDiskLevel())
+	require.Zero(t, replica.durableCount)
+	require.False(t, isViewSaved)
+
+	node.fileSystem.SetFault(nil)
+	node.waitUntil(func() bool {
+		return isViewSaved && node.store.GetStats().CheckpointCount == 1 && node.store.GetDiskLevel() == DiskNormal
+	})
+	require.Empty(t, node.failures)
+	node.restartProcess()
+	require.False(t, replica.openStorage().State.HardState.IsRecovering)
+}
+
+func TestSyncWithoutSpaceStopsTheStore(t *testing.T) {
+	node := startJoinedNode(t)
+	node.addReplica(1)
+	node.failWithoutSpace(vfstest.OperationSync)
+	node.finishBackgroundWork()
+	require.Len(t, node.failures, 1)
+}
+
+func TestStartWithoutSpaceKeepsTheProof(t *testing.T) {
+	node := startJoinedNode(t)
+	replica := node.addReplica(1)
+	node.syncWAL()
+	node.killProcess()
+	node.failWithoutSpace(vfstest.OperationWrite)
+	_, err := Open(node.newConfig())
+	require.True(t, vfs.IsNoSpace(err), err)
+
+	node.fileSystem.SetFault(nil)
+	node.startProcess()
+	require.False(t, replica.openStorage().State.HardState.IsRecovering)
+}
+
+func TestCrashesOnADiskThatKeepsFillingKeepAcknowledgedState(t *testing.T) {
+	for seed := range uint64(crashSeedCount) {
+		test := &crashTest{testNode: newTestNode(t, seed, vfstest.New())}
+		test.startProcess()
+		test.joinCluster(testNodeID)
+		replica := test.addReplica(1)
+		test.fileSystem.SetFault(test.checkCrashPoint) // its clones have unlimited space
+		for range 30 {
+			test.fileSystem.LimitCapacity(test.fileSystem.CountBytes("/") + test.random.Int64N(3*testFileBytes) - testFileBytes)
+			replica.appendEntries(1 + test.random.IntN(20))
+			test.store.Flush()
+			test.simulator.RunFor(time.Duration(test.random.IntN(400)) * time.Millisecond)
+		}
+		test.fileSystem.LimitCapacity(1 << 30)
+		test.syncWAL()
+		require.Empty(t, test.failures)
+	}
+}
+
+func TestReleasedReserveIsFreeAtOnceAlsoIfRemovalIsGradual(t *testing.T) {
+	fileSystem := osfs.NewPacedFS(osfs.DefaultMaxRemovedFileCount)
+	defer fileSystem.Close()
+	config := Config{FS: fileSystem, Scheduler: ossched.System{}, DataDirectory: t.TempDir(), WALFileBytes: 64 << 20}
+	reserve := reserveFile{config: &config}
+	reserve.allocate()
+	file, err := fileSystem.Open(config.getPath(reserveFileName))
+	require.NoError(t, err)
+	defer file.Close()
+
+	require.True(t, reserve.release())
+	sizeBytes, err := file.Size()
+	require.NoError(t, err)
+	require.Zero(t, sizeBytes)
+	require.False(t, reserve.release())
+}

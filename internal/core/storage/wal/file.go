@@ -1,0 +1,148 @@
+package wal
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"path/filepath"
+
+	"github.com/churnlog/churnlog/internal/core/storage/vfs"
+)
+
+const fileNameFormat = "%016x-%016x.wal"
+
+// zeros is the source of padding and preallocation. Nothing writes to it. Like every
+// allocation above 32 KiB, it starts at a page boundary, which direct writes need.
+var zeros = make([]byte, fillStepBytes)
+
+// fileID is the name of a file.
+type fileID struct {
+	// number orders the files.
+	number uint64
+	// salt is random and begins every frame. Recycling renames a file to a new salt,
+	// which invalidates all of its frames atomically. A payload cannot imitate a
+	// frame, because no client knows the salt.
+	salt uint64
+}
+
+func (id fileID) getPath(directory string) string {
+	return filepath.Join(directory, fmt.Sprintf(fileNameFormat, id.number, id.salt))
+}
+
+// listFiles returns the log files in directory, oldest first.
+func listFiles(fileSystem vfs.FS, directory string) ([]fileID, error) {
+	names, err := fileSystem.List(directory)
+	if err != nil {
+		return nil, err
+	}
+	var ids []fileID
+	for _, name := range names {
+		var id fileID
+		if _, err := fmt.Sscanf(name, fileNameFormat, &id.number, &id.salt); err == nil && name == id.getPath("") {
+			ids = append(ids, id)
+		}
+	}
+	return ids, nil
+}
+
+// logFile is a file that is open for writing.
+type logFile struct {
+	vfs.File
+	id        fileID
+	sizeBytes int64
+	offset    int64 // of the next frame
+	// lastPage has the bytes from the last page boundary to offset. The next write repeats them.
+	lastPage []byte
+	// hasFailedFrame means that a failed write may have left some or all of a frame at offset.
+	hasFailedFrame bool
+}
+
+func openLogFile(fileSystem vfs.FS, directory string, id fileID) (*logFile, error) {
+	file, err := fileSystem.OpenOrCreate(id.getPath(directory))
+	if err != nil {
+		return nil, err
+	}
+	sizeBytes, err := file.Size()
+	if err != nil {
+		file.Close()
+		return nil, err
+	}
+	return &logFile{File: file, id: id, sizeBytes: sizeBytes}, nil
+}
+
+func (f *logFile) hasSpace(frameBytes int64) bool { return f.offset+frameBytes <= f.sizeBytes }
+
+func (f *logFile) isQuarterUsed() bool { return f.offset >= f.sizeBytes/4 }
+
+// appendZeros durably extends the file by at most fillStepBytes toward targetBytes.
+func (f *logFile) appendZeros(targetBytes int64) error {
+	byteCount, err := f.WriteAt(zeros[:min(targetBytes-f.sizeBytes, fillStepBytes)], f.sizeBytes)
+	if err != nil {
+		// byteCount omits a partial write, which may have taken the last free space.
+		sizeBytes, sizeErr := f.Size()
+		f.sizeBytes = max(f.sizeBytes, sizeBytes)
+		return cmp.Or(sizeErr, err)
+	}
+	f.sizeBytes += int64(byteCount)
+	return f.Sync()
+}
+
+// allocate durably extends the file toward targetBytes, without writing if possible.
+func (f *logFile) allocate(targetBytes int64) error {
+	if f.Allocate(targetBytes) != nil {
+		return f.appendZeros(targetBytes)
+	}
+	f.sizeBytes = targetBytes
+	return f.Sync()
+}
+
+// shrinkTo durably truncates a file that has grown beyond sizeBytes.
+func (f *logFile) shrinkTo(sizeBytes int64) error {
+	if err := f.Truncate(sizeBytes); err != nil {
+		return err
+	}
+	f.sizeBytes = sizeBytes
+	return f.Sync()
+}
+
+// appendFrame durably writes a frame in whole pages. It coalesces the parts of payload in
+// buffer, whose capacity is at least two pages and a multiple of one.
+func (f *logFile) appendFrame(buffer []byte, header frameHeader, payload [][]byte) error {
+	start, end := f.offset-int64(len(f.lastPage)), f.offset+header.getFrameBytes()
+	f.hasFailedFrame = true
+	buffer = appendHeader(append(buffer[:0], f.lastPage...), f.id.salt, header)
+	for _, part := range payload {
+		for len(buffer)+len(part) > cap(buffer) {
+			part = part[copy(buffer[len(buffer):cap(buffer)], part):]
+			if _, err := f.WriteAt(buffer[:cap(buffer)], start); err != nil {
+				return err
+			}
+			buffer, start = buffer[:0], start+int64(cap(buffer))
+		}
+		buffer = append(buffer, part...)
+	}
+	sizeBytes := max(f.sizeBytes, end)
+	padding := zeros[:min(-end&(vfs.PageBytes-1), sizeBytes-end)] // the next frame overwrites it
+	if _, err := f.WriteAt(append(buffer, padding...), start); err != nil {
+		return err
+	}
+	f.lastPage = append(f.lastPage[:0], buffer[len(buffer)&^(vfs.PageBytes-1):]...)
+	f.offset, f.sizeBytes, f.hasFailedFrame = end, sizeBytes, false
+	return f.Sync()
+}
+
+// resumeAfterFrame continues the file after the replayed frame of frameBytes that ends at
+// end. It rewrites that frame to make it durable. A sync alone is not enough: after a
+// failed fsync, Linux keeps the unwritten pages and marks them clean.
+func (f *logFile) resumeAfterFrame(end, frameBytes int64) error {
+	start := end - frameBytes
+	if _, err := io.Copy(io.NewOffsetWriter(f, start), io.NewSectionReader(f, start, frameBytes)); err != nil {
+		return err
+	}
+	f.offset, f.lastPage = end, make([]byte, end%vfs.PageBytes)
+	if _, err := f.ReadAt(f.lastPage, end-int64(len(f.lastPage))); err != nil {
+		return err
+	}
+	f.BypassCache()
+	return f.Sync()
+}

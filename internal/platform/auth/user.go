@@ -1,0 +1,81 @@
+package auth
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/xdg-go/scram"
+
+	"github.com/churnlog/churnlog/internal/base/account"
+	"github.com/churnlog/churnlog/internal/base/errcode"
+	"github.com/churnlog/churnlog/internal/base/identity"
+)
+
+const (
+	// secretUserName is the user as which holders of the secret log in. Its prefix is
+	// reserved, so no stored user has the name.
+	secretUserName = "__secret"
+	// iterationCount is the minimum of RFC 7677. A SCRAM client pays it per connection.
+	iterationCount = 4096
+
+	minPasswordBytes = 8
+	maxPasswordBytes = 256
+)
+
+// DeriveVerifiers returns equal results for equal arguments, so creating a user is idempotent.
+func DeriveVerifiers(clusterID identity.ClusterID, userName, password string) (account.Verifiers, error) {
+	if err := ValidatePassword(password); err != nil {
+		return account.Verifiers{}, err
+	}
+	factors := deriveKeyFactors(clusterID, userName)
+	verifier256, err256 := deriveVerifier(scram.SHA256, factors, password)
+	verifier512, err512 := deriveVerifier(scram.SHA512, factors, password)
+	var verifiers account.Verifiers
+	copy(verifiers.SHA256[:], verifier256)
+	copy(verifiers.SHA512[:], verifier512)
+	return verifiers, errors.Join(err256, err512)
+}
+
+// deriveKeyFactors returns a salt that is unique to the cluster and the name. SCRAM
+// reveals it before the client has proved anything, so it must not depend on whether
+// the user exists.
+func deriveKeyFactors(clusterID identity.ClusterID, userName string) scram.KeyFactors {
+	salt := sha256.Sum256(slices.Concat(clusterID[:], []byte(userName)))
+	return scram.KeyFactors{Salt: string(salt[:]), Iters: iterationCount}
+}
+
+func deriveVerifier(hash scram.HashGeneratorFcn, factors scram.KeyFactors, password string) ([]byte, error) {
+	client, err := hash.NewClientUnprepped("", password, "")
+	if err != nil {
+		return nil, err
+	}
+	stored, err := client.GetStoredCredentialsWithError(factors)
+	return slices.Concat(stored.StoredKey, stored.ServerKey), err
+}
+
+// ValidatePassword accepts only printable ASCII, because SCRAM clients disagree on
+// whether to normalize other characters. The error does not quote password.
+func ValidatePassword(password string) error {
+	switch {
+	case strings.ContainsFunc(password, func(c rune) bool { return c < ' ' || c > '~' }) || password != strings.TrimSpace(password):
+		return fmt.Errorf("%w: a password is one line of printable ASCII characters, with no space at either end", errcode.ErrInvalidArgument)
+	case len(password) < minPasswordBytes || len(password) > maxPasswordBytes:
+		return fmt.Errorf("%w: the password has %d characters: expected %d to %d", errcode.ErrInvalidArgument, len(password), minPasswordBytes, maxPasswordBytes)
+	}
+	return nil
+}
+
+// ReadPassword returns the content of a password file, without a byte order mark and
+// surrounding white space.
+func ReadPassword(reader io.Reader) (string, error) {
+	content, err := readContent(reader)
+	if err != nil {
+		return "", err
+	}
+	password := strings.TrimSpace(string(content))
+	return password, ValidatePassword(password)
+}

@@ -1,0 +1,133 @@
+// Package ossched implements package sched with goroutines and the operating system's clock.
+package ossched
+
+import (
+	"context"
+	"runtime/pprof"
+	"sync"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/base/sched"
+)
+
+// System is the Scheduler of a real process: the operating system's clock and
+// one goroutine per queue.
+type System struct{}
+
+// Now implements Clock.
+func (System) Now() time.Time { return time.Now() }
+
+// GetWallTime implements MachineClock.
+func (System) GetWallTime() time.Time { return time.Now().Round(0) }
+
+// NewQueue implements Scheduler.
+func (System) NewQueue(name string) sched.Queue { return startQueue(name, nil) }
+
+// Loop is the queue of an event loop. While the process is short of CPU time, it
+// delays tasks by up to a millisecond to run them in larger batches.
+type Loop struct {
+	sched.Queue
+	coalescer *coalescer
+}
+
+// NewLoop returns a running Loop.
+func (System) NewLoop() Loop {
+	coalescer := new(coalescer)
+	return Loop{startQueue("loop", coalescer), coalescer}
+}
+
+// StartBatchPause returns how long requests should now accumulate to keep the machine below
+// saturation: 0 while most cores are idle, and at most maxPause. It must be called on the loop.
+func (l Loop) StartBatchPause(maxPause time.Duration) time.Duration {
+	pause := min(l.coalescer.batchInterval.get(), maxPause)
+	if pause >= minLongPause {
+		l.coalescer.longPauseEnd = time.Now().Add(pause)
+	}
+	return pause
+}
+
+func startQueue(name string, coalescer *coalescer) sched.Queue {
+	queue := &systemQueue{finished: make(chan struct{}), coalescer: coalescer}
+	queue.changed.L = &queue.mutex
+	go pprof.Do(context.Background(), pprof.Labels("queue", name), queue.runTasks)
+	return queue
+}
+
+type systemQueue struct {
+	System
+	finished  chan struct{}
+	coalescer *coalescer // nil except for a loop
+
+	mutex    sync.Mutex
+	changed  sync.Cond
+	tasks    []func()
+	isClosed bool
+}
+
+func (q *systemQueue) Post(task func()) {
+	q.mutex.Lock()
+	if !q.isClosed {
+		q.tasks = append(q.tasks, task)
+	}
+	q.mutex.Unlock()
+	q.changed.Signal()
+}
+
+func (q *systemQueue) PostAfter(delay time.Duration, task func()) sched.Timer {
+	timer := &systemTimer{task: task}
+	timer.timer = time.AfterFunc(delay, func() { q.Post(timer.run) })
+	return timer
+}
+
+func (q *systemQueue) Close() {
+	q.mutex.Lock()
+	q.isClosed = true
+	q.mutex.Unlock()
+	q.changed.Signal()
+	<-q.finished
+}
+
+func (q *systemQueue) runTasks(context.Context) {
+	defer close(q.finished)
+	for batch := q.takeTasks(nil); len(batch) > 0; batch = q.takeTasks(batch[:0]) {
+		for _, task := range batch {
+			task()
+		}
+		clear(batch)
+	}
+}
+
+// takeTasks waits for tasks and exchanges them for the empty slice spare. It
+// returns no tasks only when the queue is closed.
+func (q *systemQueue) takeTasks(spare []func()) []func() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if len(q.tasks) == 0 && q.coalescer != nil {
+		defer q.coalescer.recordWakeUp()
+		q.mutex.Unlock()
+		time.Sleep(q.coalescer.getPause())
+		q.mutex.Lock()
+	}
+	for len(q.tasks) == 0 && !q.isClosed {
+		q.changed.Wait()
+	}
+	batch := q.tasks
+	q.tasks = spare
+	return batch
+}
+
+type systemTimer struct {
+	timer *time.Timer
+	task  func() // nil after Stop, which may come after the timer has posted run
+}
+
+func (t *systemTimer) Stop() {
+	t.timer.Stop()
+	t.task = nil
+}
+
+func (t *systemTimer) run() {
+	if t.task != nil {
+		t.task()
+	}
+}

@@ -1,0 +1,246 @@
+package tcpnet
+
+import (
+	"bytes"
+	"io"
+	"math/rand/v2"
+	"net"
+	"os"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.uber.org/goleak"
+
+	"github.com/churnlog/churnlog/internal/base/codec"
+	"github.com/churnlog/churnlog/internal/base/sched"
+	"github.com/churnlog/churnlog/internal/core/peer/network"
+	"github.com/churnlog/churnlog/internal/platform/ossched"
+)
+
+const testTimeout = 20 * time.Second
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+// endpoint is a TCP network with its own loop.
+type endpoint struct {
+	*TCP
+	t testing.TB
+}
+
+func newEndpoint(t testing.TB) endpoint {
+	loop := ossched.System{}.NewQueue("loop")
+	tcp := New(loop, nil, DefaultMaxConnectionCount)
+	t.Cleanup(func() {
+		loop.Close()
+		tcp.Close()
+	})
+	return endpoint{tcp, t}
+}
+
+func (e endpoint) runOnLoop(task func()) {
+	finished := make(chan struct{})
+	e.loop.Post(func() {
+		task()
+		close(finished)
+	})
+	receiveValue(e.t, finished)
+}
+
+func (e endpoint) startListener(accept func(network.Conn) network.Handler) network.Listener {
+	var listener network.Listener
+	var err error
+	e.runOnLoop(func() { listener, err = e.Listen("127.0.0.1:0", accept) })
+	require.NoError(e.t, err)
+	return listener
+}
+
+func (e endpoint) dialRecorder(address string) *recorder {
+	handler := newRecorder()
+	e.runOnLoop(func() { handler.conn = e.Dial(address, handler) })
+	return handler
+}
+
+// recorder is a Handler that accepts frames of any size after the first.
+type recorder struct {
+	conn   network.Conn
+	frames chan []byte
+	closed chan error
+}
+
+func newRecorder() *recorder {
+	return &recorder{frames: make(chan []byte, 1024), closed: make(chan error, 1)}
+}
+
+func (r *recorder) acceptConn(conn network.Conn) network.Handler {
+	r.conn = conn
+	return r
+}
+
+func (r *recorder) HandleFrame(payload []byte) {
+	r.conn.SetFrameLimit(network.MaxFrameBytes)
+	r.frames <- payload
+}
+
+func (r *recorder) HandleClose(err error) { r.closed <- err }
+
+func receiveValue[T any](t testing.TB, values <-chan T) (value T) {
+	t.Helper()
+	select {
+	case value = <-values:
+	case <-time.After(testTimeout):
+		t.Fatalf("no value within %s", testTimeout)
+	}
+	return value
+}
+
+func dialSocket(t *testing.T, listener network.Listener) net.Conn {
+	socket, err := net.Dial("tcp", listener.GetAddress())
+	require.NoError(t, err)
+	t.Cleanup(func() { socket.Close() })
+	return socket
+}
+
+func encodeFrame(payload []byte) []byte {
+	var header [headerBytes]byte
+	encodeHeader(&header, [][]byte{payload})
+	return append(header[:], payload...)
+}
+
+func TestFramesArriveInOrderAndBeforeTheClose(t *testing.T) {
+	server, client, accepted := newEndpoint(t), newEndpoint(t), newRecorder()
+	dialed := client.dialRecorder(server.startListener(accepted.acceptConn).GetAddress())
+	random := rand.NewChaCha8([32]byte{})
+	var expected [][]byte
+	for _, sizeBytes := range []int{network.InitialFrameLimit, 0, 1, readBufferBytes, 17 << 20, 100} {
+		payload := make([]byte, sizeBytes)
+		_, _ = random.Read(payload)
+		expected = append(expected, payload)
+	}
+	queuedBytes := make(chan int, 1)
+	client.runOnLoop(func() {
+		for _, payload := range expected {
+			dialed.conn.Send(payload[:len(payload)/2], nil, payload[len(payload)/2:])
+		}
+		dialed.conn.NotifySent(func() {
+			queuedBytes <- dialed.conn.GetQueuedBytes()
+			dialed.conn.Send([]byte("last"))
+			dialed.conn.Close()
+		})
+	})
+
+	for _, payload := range append(expected, []byte("last")) {
+		require.True(t, bytes.Equal(payload, receiveValue(t, accepted.frames)), "payload of %d bytes", len(payload))
+	}
+	require.ErrorIs(t, receiveValue(t, accepted.closed), io.EOF)
+	require.Zero(t, receiveValue(t, queuedBytes))
+	require.Empty(t, dialed.closed, "a local Close has no callback")
+}
+
+func TestInvalidInputClosesTheConnection(t *testing.T) {
+	flipBit := func(offset int) []byte {
+		frame := encodeFrame([]byte("payload"))
+		frame[offset] ^= 1
+		return frame
+	}
+	testCases := map[string]struct {
+		input    []byte
+		expected error
+	}{
+		"another protocol": {[]byte("GET / HTTP/1.1\r\n\r\n"), codec.ErrCorruption},
+		"zeros":            {make([]byte, 64), codec.ErrCorruption},
+		"damaged length":   {flipBit(1), codec.ErrCorruption},
+		"damaged payload":  {flipBit(headerBytes), codec.ErrCorruption},
+		// Only the header is sent, so the refusal cannot depend on the payload.
+		"oversized first frame": {encodeFrame(make([]byte, network.InitialFrameLimit+1))[:headerBytes], network.ErrFrameTooLarge},
+		"oversized later frame": {
+			append(encodeFrame(nil), encodeFrame(make([]byte, network.MaxFrameBytes+1))[:headerBytes]...), network.ErrFrameTooLarge,
+		},
+	}
+	for name, testCase := range testCases {
+		t.Run(name, func(t *testing.T) {
+			accepted := newRecorder()
+			socket := dialSocket(t, newEndpoint(t).startListener(accepted.acceptConn))
+			_, err := socket.Write(testCase.input)
+			require.NoError(t, err)
+			require.ErrorIs(t, receiveValue(t, accepted.closed), testCase.expected)
+			require.NoError(t, socket.SetReadDeadline(time.Now().Add(testTimeout)))
+			_, err = io.ReadAll(socket)
+			require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
+		})
+	}
+}
+
+func TestReaderStopsWhileTheLoopIsBehind(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const frameCount = 100
+		frame := encodeFrame(make([]byte, 100<<10))
+		server, accepted := newEndpoint(t), newRecorder()
+		local, remote := net.Pipe()
+		conn := newTCPConn(server.TCP)
+		conn.handler = accepted.acceptConn(conn)
+		server.goroutines.Go(func() { conn.serveSocket(local) })
+		_, err := remote.Write(encodeFrame(nil))
+		require.NoError(t, err)
+		receiveValue(t, accepted.frames)
+
+		resume := make(chan struct{})
+		server.loop.Post(func() { <-resume })
+		server.goroutines.Go(func() { _, _ = remote.Write(bytes.Repeat(frame, frameCount)) })
+		synctest.Wait()
+		receivedBytes := conn.GetReceivedBytes()
+		close(resume)
+
+		require.InDelta(t, maxUnhandledBytes, receivedBytes, float64(len(frame)+readBufferBytes))
+		for range frameCount {
+			receiveValue(t, accepted.frames)
+		}
+	})
+}
+
+func TestCloseEndsAWriteThatThePeerDoesNotRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client := newEndpoint(t)
+		local, _ := net.Pipe()
+		conn := newTCPConn(client.TCP)
+		client.goroutines.Go(func() { conn.serveSocket(local) })
+		client.runOnLoop(func() { conn.Send([]byte("unread")) })
+		synctest.Wait()
+
+		closedAt := time.Now()
+		client.runOnLoop(conn.Close)
+		client.goroutines.Wait()
+		require.Equal(t, lingerTimeout, time.Since(closedAt))
+	})
+}
+
+func TestRecycledPayloadIsReusedForASimilarFrame(t *testing.T) {
+	conn := newTCPConn(newEndpoint(t).TCP)
+	spare := make([]byte, 1000)
+	conn.RecyclePayload(spare)
+	require.NotSame(t, &spare[0], &conn.inbound.allocatePayload(499)[0])
+	require.NotSame(t, &spare[0], &conn.inbound.allocatePayload(1001)[0])
+	require.Same(t, &spare[0], &conn.inbound.allocatePayload(900)[0])
+	require.NotSame(t, &spare[0], &conn.inbound.allocatePayload(900)[0])
+}
+
+func TestDialAfterTheListenerClosesIsRefused(t *testing.T) {
+	server := newEndpoint(t)
+	listener := server.startListener(newRecorder().acceptConn)
+	server.runOnLoop(func() { listener.Close() })
+	require.ErrorIs(t, receiveValue(t, server.dialRecorder(listener.GetAddress()).closed), syscall.ECONNREFUSED)
+}
+
+func TestResolveKeepsThePort(t *testing.T) {
+	client := newEndpoint(t)
+	resolve := func(address string) ([]string, error) {
+		return sched.Await(t.Context(), client.loop, func(done func([]string, error)) { client.Resolve(address, done) })
+	}
+	addresses, err := resolve("[::1]:9093")
+	require.NoError(t, err)
+	require.Equal(t, []string{"[::1]:9093"}, addresses)
+	_, err = resolve("no-port")
+	require.ErrorContains(t, err, `resolve "no-port"`)
+}

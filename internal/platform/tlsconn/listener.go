@@ -1,0 +1,149 @@
+package tlsconn
+
+import (
+	"container/list"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/churnlog/churnlog/internal/platform/wakeup"
+)
+
+// These limit the share of the CPU that TLS handshakes take, and how many of them can be
+// ahead of the event loop in the run queue.
+const (
+	maxAcceptsPerCoreSecond = 500
+	maxAcceptBurstCount     = 16
+)
+
+// limits bounds the connections of one Listener that have not authenticated.
+type limits struct {
+	maxCount      int
+	maxInputBytes int
+	timeout       time.Duration
+	// contendedTimeout replaces timeout for the oldest connection while another one
+	// waits to be admitted. Evicting at once would make a burst of clients evict each other.
+	contendedTimeout time.Duration
+}
+
+var defaultLimits = limits{maxCount: 1024, maxInputBytes: 32 << 10, timeout: 10 * time.Second, contendedTimeout: 3 * time.Second}
+
+// Listener accepts Conns. Until MarkAuthenticated, it limits their rate, number, input
+// and lifetime. Connections above the rate or the number wait in the kernel's backlog.
+type Listener struct {
+	net.Listener
+	config         *tls.Config
+	plaintextReply string
+	limits         limits
+	ctx            context.Context // ends at Close
+	cancel         context.CancelFunc
+	released       wakeup.Signal
+	acceptRate     *rate.Limiter
+
+	mutex      sync.Mutex
+	admissions list.List // of *admission, oldest first
+}
+
+// NewListener wraps a TCP listener. A client that does not start with a TLS handshake
+// is sent plaintextReply, and its connection fails with ErrPeerUsesPlaintext.
+func NewListener(tcp net.Listener, config *tls.Config, plaintextReply string) *Listener {
+	l := &Listener{Listener: tcp, config: config, plaintextReply: plaintextReply, limits: defaultLimits, released: wakeup.NewSignal()}
+	l.acceptRate = rate.NewLimiter(rate.Limit(maxAcceptsPerCoreSecond*runtime.GOMAXPROCS(0)), maxAcceptBurstCount)
+	l.ctx, l.cancel = context.WithCancel(context.Background())
+	return l
+}
+
+// Accept returns a *Conn before its handshake. It is not safe for concurrent use.
+func (l *Listener) Accept() (net.Conn, error) {
+	_ = l.acceptRate.Wait(l.ctx) // fails only after Close, which the next line reports
+	accepted, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	l.waitForCapacity()
+	admitted := &admission{listener: l, tcp: accepted.(tcpSocket), startTime: time.Now()}
+	l.mutex.Lock()
+	admitted.element = l.admissions.PushBack(admitted)
+	admitted.timer = time.AfterFunc(l.limits.timeout, admitted.evict)
+	l.mutex.Unlock()
+	socket := newBufferedSocket(admitted.tcp, admitted)
+	return &Conn{tls.Server(socket, l.config), socket}, nil
+}
+
+// Close closes the listening socket. Accepted connections stay open.
+func (l *Listener) Close() error {
+	l.cancel()
+	return l.Listener.Close()
+}
+
+func (l *Listener) waitForCapacity() {
+	for oldest := l.getOldestIfFull(); oldest != nil; oldest = l.getOldestIfFull() {
+		ctx, cancel := context.WithDeadline(l.ctx, oldest.startTime.Add(l.limits.contendedTimeout))
+		if !l.released.Wait(ctx) {
+			oldest.evict()
+		}
+		cancel()
+	}
+}
+
+func (l *Listener) getOldestIfFull() *admission {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.admissions.Len() < l.limits.maxCount {
+		return nil
+	}
+	return l.admissions.Front().Value.(*admission)
+}
+
+// admission is the state of a connection that has not authenticated.
+type admission struct {
+	listener   *Listener
+	tcp        tcpSocket
+	startTime  time.Time
+	inputBytes int // only the reader uses it
+
+	// The listener's mutex guards the remaining fields.
+	element *list.Element // nil after release
+	timer   *time.Timer
+}
+
+// release reports whether this call was the first.
+func (a *admission) release() bool {
+	a.listener.mutex.Lock()
+	defer a.listener.mutex.Unlock()
+	if a.element == nil {
+		return false
+	}
+	a.timer.Stop()
+	a.listener.admissions.Remove(a.element)
+	a.element = nil
+	a.listener.released.Notify()
+	return true
+}
+
+func (a *admission) evict() {
+	if a.release() {
+		a.tcp.Close()
+	}
+}
+
+func (a *admission) readLimited(destination []byte) (int, error) {
+	maxInputBytes := a.listener.limits.maxInputBytes
+	if a.inputBytes == maxInputBytes {
+		return 0, fmt.Errorf("the client sent %d bytes without authenticating", maxInputBytes)
+	}
+	isFirst := a.inputBytes == 0
+	readBytes, err := a.tcp.Read(destination[:min(len(destination), maxInputBytes-a.inputBytes)])
+	a.inputBytes += readBytes
+	if isFirst && readBytes > 0 && destination[0] != handshakePrefix[0] {
+		sendLastReply(a.tcp, a.listener.plaintextReply)
+		return 0, ErrPeerUsesPlaintext
+	}
+	return readBytes, err
+}

@@ -1,0 +1,202 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core/control/controller"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/core/raft"
+)
+
+// checkHealth requires that one node with a faulty network blocks nothing. While the fault lasts,
+// all other nodes blame that node alone, and a drain, the creation of a topic and repair finish.
+const checkHealth = "health"
+
+const (
+	lastingFaultProbability = 0.2
+	// lastingFaultNodeCount leaves targets for the replicas of both the faulty and the drained node.
+	lastingFaultNodeCount = maxReplicaCount + 2
+	// minTolerantVoterCount is the size from which a group keeps its quorum without the faulty node.
+	minTolerantVoterCount = 3
+	// delayStep is below the transport's silence timeout, so a gradual delay keeps the links up.
+	delayStep = 500 * time.Millisecond
+)
+
+var lastingFaults = []struct {
+	counter counter
+	inject  func(*machine)
+}{
+	{newCounter("fault.lasting_partial_partition"), injectLastingPartition},
+	{newCounter("fault.lasting_delay"), injectLastingDelay},
+}
+
+// injectLastingPartition leaves m one or two peers, which often include the controller leader.
+func injectLastingPartition(m *machine) {
+	s := m.simulation
+	others := m.listOthers()
+	reachable := []*machine{s.chooseControllerOrAny(others), chooseOne(s.random, others...)}[:drawInt(s.random, 1, 2)]
+	isOneWay := drawBool(s.random, 0.3)
+	for _, other := range others {
+		if !slices.Contains(reachable, other) {
+			s.fabric.Block(other.hostName, m.hostName)
+			if !isOneWay {
+				s.fabric.Block(m.hostName, other.hostName)
+			}
+		}
+	}
+}
+
+// injectLastingDelay delays both directions of all routes of m, at once or gradually.
+func injectLastingDelay(m *machine) {
+	s := m.simulation
+	finalDelay := chooseOne(s.random, time.Second, 2*time.Second, 2*time.Second, 4*time.Second)
+	for delay := chooseOne(s.random, delayStep, finalDelay); delay <= finalDelay; delay += delayStep {
+		for _, other := range s.machines {
+			s.fabric.SetDelay(m.hostName, other.hostName, delay)
+			s.fabric.SetDelay(other.hostName, m.hostName, delay)
+		}
+		s.runFor(auditInterval)
+	}
+}
+
+func (m *machine) listOthers() []*machine {
+	return slices.DeleteFunc(slices.Clone(m.simulation.machines), func(other *machine) bool { return other == m })
+}
+
+func (s *simulation) chooseControllerOrAny(candidates []*machine) *machine {
+	if p := s.chooseServer(identity.ControllerGroupID); p != nil && slices.Contains(candidates, p.machine) && drawBool(s.random, 0.4) {
+		return p.machine
+	}
+	return chooseOne(s.random, candidates...)
+}
+
+// checkLastingFault starts and ends with a converged cluster.
+func (s *simulation) checkLastingFault() {
+	if !drawBool(s.random, lastingFaultProbability) {
+		return
+	}
+	for len(s.machines) < lastingFaultNodeCount {
+		s.addMachine("")
+	}
+	s.checkConvergence()
+	faulty := s.chooseControllerOrAny(s.machines)
+	faultyID := faulty.getNodeID()
+	others := faulty.listOthers()
+	drainedID, fault := chooseOne(s.random, others...).getNodeID(), chooseOne(s.random, lastingFaults...)
+	s.logger.Info(counterNames[fault.counter], "host", faulty.hostName, "drained_node_id", drainedID)
+	s.addCount(fault.counter)
+
+	s.isConverging = false
+	fault.inject(faulty)
+	// The drain precedes any verdict, so some of its moves lead to the faulty node.
+	s.operator.request = &controller.Request{DrainNode: &controller.DrainNode{NodeID: drainedID}}
+	s.waitUntil(checkHealth, s.operator.findPendingRequest)
+	if s.operator.createTopic() {
+		settings := &s.operator.request.CreateTopic.Settings
+		settings.ReplicaCount = max(settings.ReplicaCount, minTolerantVoterCount)
+	}
+	s.waitUntil(checkHealth, s.operator.findPendingRequest)
+	learners := learnerTracker{}
+	s.waitUntil(checkHealth, func() error {
+		learners.recordProgress(s.listProcesses(), s.view, s.getTime())
+		return s.findBlockedWork(faultyID, drainedID, learners)
+	})
+	s.waitUntil(checkHealth, func() error { return findWrongVerdict(others, faultyID) })
+	s.stopFaults()
+	s.checkConvergence()
+}
+
+func (o *operator) findPendingRequest() error {
+	if o.request != nil {
+		return errors.New("the controller has not executed a request")
+	}
+	return nil
+}
+
+func (s *simulation) findBlockedWork(faultyID, drainedID identity.NodeID, learners learnerTracker) error {
+	hasMovableReplica := func(nodeID identity.NodeID) bool {
+		return slices.ContainsFunc(slices.Collect(s.view.GroupsOnNode(nodeID)), func(group metadata.Group) bool {
+			_, hasFaultyMember := group.FindMember(faultyID)
+			return (!hasFaultyMember || len(group.Voters) >= minTolerantVoterCount) && !s.isLearnerOverloaded(group, faultyID, learners)
+		})
+	}
+	switch {
+	case hasMovableReplica(drainedID):
+		return fmt.Errorf("the drain of node %d has not finished", drainedID)
+	case s.view.HasCreatingGroups():
+		return errors.New("a new group has no leader")
+	case s.scenario.deadNodeTimeout <= maxFaultDuration && hasMovableReplica(faultyID):
+		return fmt.Errorf("node %d has not been repaired", faultyID)
+	default:
+		return nil
+	}
+}
+
+// isLearnerOverloaded reports whether the move of group waits for a reason other than the fault: the
+// scenario's small flow control window lets a healthy learner sync less than its healthy leader appends.
+func (s *simulation) isLearnerOverloaded(group metadata.Group, faultyID identity.NodeID, learners learnerTracker) bool {
+	const minLagEntryCount = 100
+	if s.scenario.raftLimits.MaxInflightBytes == raft.DefaultLimits().MaxInflightBytes || group.Move.Add.NodeID == faultyID {
+		return false
+	}
+	return slices.ContainsFunc(s.listProcesses(), func(p *process) bool {
+		status, _ := p.Host.GetStatus(group.ID)
+		return p.Agent.GetNodeID() != faultyID && slices.ContainsFunc(p.Host.ListFollowers(group.ID), func(f raft.FollowerStatus) bool {
+			return !f.IsVoter && !f.IsCatchingUp && f.MatchIndex+minLagEntryCount < status.LastPosition.Index &&
+				learners.isAdvancing(f.Member.ReplicaID, s.getTime())
+		})
+	})
+}
+
+// A learner advances if its match index has grown for minAdvanceDuration, with no gap over maxAdvanceGap.
+const (
+	minAdvanceDuration = 5 * time.Second
+	maxAdvanceGap      = time.Second
+)
+
+// learnerTracker distinguishes slow learners from stalled ones.
+type learnerTracker map[identity.ReplicaID]learnerProgress
+
+type learnerProgress struct {
+	matchIndex                 raft.Index
+	advancingSince, advancedAt time.Duration
+}
+
+func (t learnerTracker) recordProgress(processes []*process, view *metadata.View, now time.Duration) {
+	for _, p := range processes {
+		for group := range view.GroupsOnNode(p.Agent.GetNodeID()) {
+			for _, f := range p.Host.ListFollowers(group.ID) {
+				if progress := t[f.Member.ReplicaID]; !f.IsVoter && f.MatchIndex > progress.matchIndex {
+					if now-progress.advancedAt > maxAdvanceGap {
+						progress.advancingSince = now
+					}
+					progress.matchIndex, progress.advancedAt = f.MatchIndex, now
+					t[f.Member.ReplicaID] = progress
+				}
+			}
+		}
+	}
+}
+
+func (t learnerTracker) isAdvancing(replicaID identity.ReplicaID, now time.Duration) bool {
+	progress := t[replicaID]
+	return now-progress.advancedAt <= maxAdvanceGap && progress.advancedAt-progress.advancingSince >= minAdvanceDuration
+}
+
+func findWrongVerdict(observers []*machine, faultyID identity.NodeID) error {
+	for _, m := range observers {
+		for node := range m.simulation.view.Nodes() {
+			// A node that shares no group may have no faulty link.
+			isShared := func(group metadata.Group) bool { return len(group.Voters) > 1 }
+			isObserved := node.ID != faultyID || slices.ContainsFunc(slices.Collect(m.simulation.view.GroupsOnNode(node.ID)), isShared)
+			if state := m.process.Health.GetState(node.ID); isObserved && state.IsInService() == (node.ID == faultyID) {
+				return fmt.Errorf("%s regards node %d as %v, and the faulty node is %d", m.hostName, node.ID, state, faultyID)
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,75 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/churnlog/churnlog/internal/core/storage/vfs"
+)
+
+const segmentSuffix = ".segment"
+
+// damage is a byte of a segment in which a bit was flipped.
+type damage struct {
+	disk         *disk
+	path         string
+	offset       int64
+	damagedValue byte
+}
+
+// injectSegmentDamage leaves the process running, so a read, a catch-up or the scrub finds the damage.
+func injectSegmentDamage(m *machine, record func()) {
+	s := m.simulation
+	group, _ := s.view.GetGroup(s.choosePartition())
+	member, _ := group.FindMember(m.getNodeID())
+	r, path := s.replicas[member.ReplicaID], m.chooseFile(getReplicaDirectory(member.ReplicaID))
+	if r == nil || !m.canLose(lossOfState) {
+		return
+	}
+	offset, isFlipped := m.flipBit(path)
+	// The other files are cursors of transfers, which need no repair.
+	if isFlipped && strings.HasSuffix(path, segmentSuffix) {
+		record()
+		damagedValue, _ := readByte(m.disk, path, offset)
+		if !slices.ContainsFunc(r.damages, func(d damage) bool { return d.path == path && d.offset == offset }) {
+			r.damages = append(r.damages, damage{m.disk, path, offset, damagedValue})
+		}
+	}
+}
+
+func readByte(fileSystem vfs.FS, path string, offset int64) (value byte, exists bool) {
+	file, err := fileSystem.Open(path)
+	if err != nil {
+		return 0, false
+	}
+	defer file.Close()
+	var buffer [1]byte
+	_, err = file.ReadAt(buffer[:], offset)
+	return buffer[0], err == nil
+}
+
+// isDamaged looks at every damage that r has ever had, because a restored backup can bring one back.
+func (r *replicaRecord) isDamaged() bool { return slices.ContainsFunc(r.damages, damage.isPresent) }
+
+func (d damage) isPresent() bool {
+	for _, fileSystem := range []vfs.FS{d.disk, d.disk.NewDurableView()} {
+		if value, exists := readByte(fileSystem, d.path, d.offset); exists && value == d.damagedValue {
+			return true
+		}
+	}
+	return false
+}
+
+// findDamage returns an error while a replica of the process has a damaged segment.
+func (p *process) findDamage() error {
+	for _, status := range p.Host.ListStatuses() {
+		for _, d := range p.machine.simulation.replicas[status.ReplicaID].damages {
+			// The durable view may lack an unlink or a rewrite for good, since no kernel writes back here.
+			if value, exists := readByte(d.disk, d.path, d.offset); exists && value == d.damagedValue {
+				return fmt.Errorf("byte %d of %s is still damaged", d.offset, d.path)
+			}
+		}
+	}
+	return nil
+}

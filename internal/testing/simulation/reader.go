@@ -1,0 +1,77 @@
+package simulation
+
+import (
+	"time"
+
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/core/data/partition"
+	"github.com/churnlog/churnlog/internal/core/data/replica"
+	"github.com/churnlog/churnlog/internal/core/raft"
+)
+
+const (
+	viewReadInterval    = time.Second
+	replicaReadInterval = 100 * time.Millisecond
+	maxReadRecords      = 50
+)
+
+func (s *simulation) startReaders() {
+	// A scenario with few appends has few reads too, so that its groups become idle.
+	s.repeatAction(s.scenario.appendInterval, s.readPartitions)
+	s.repeatAction(2*s.scenario.appendInterval, s.readThroughAnyNode)
+	s.repeatAction(viewReadInterval, s.readView)
+	s.repeatAction(replicaReadInterval, s.readAnyReplica)
+}
+
+func (s *simulation) readPartitions() {
+	groupID := s.choosePartition()
+	p := s.chooseServer(groupID)
+	if groupID == 0 || p == nil || s.isConverging {
+		return
+	}
+	// The later reads of a call wait for the first, while their groups may change leaders.
+	groupIDs := []identity.GroupID{groupID}
+	for drawBool(s.random, 0.5) {
+		groupIDs = append(groupIDs, s.choosePartition())
+	}
+	// The read begins on the loop, so a paused leader gets it as soon as it resumes.
+	p.postTask(func() {
+		reads, minIndexes := make([]replica.Read, len(groupIDs)), make([]raft.Index, len(groupIDs))
+		for index, groupID := range groupIDs {
+			reads[index].GroupID, minIndexes[index] = groupID, s.histories[groupID].getLastIndex()
+		}
+		p.Host.ConfirmReads(reads, chooseOne(s.random, requestTimeouts...), func() {
+			for index := range reads {
+				s.checkRead(&reads[index], minIndexes[index])
+			}
+		})
+	})
+}
+
+func (s *simulation) readView() {
+	p := chooseOne(s.random, s.listProcesses()...)
+	if p == nil || s.isConverging {
+		return
+	}
+	p.postTask(func() {
+		minVersion := s.view.Version
+		p.Agent.SyncView(func(view *metadata.View, err error) { s.checkViewRead(view, err, minVersion) })
+	})
+}
+
+// readAnyReplica reads from leaders and followers alike, since any of them may lead next.
+func (s *simulation) readAnyReplica() {
+	p := chooseOne(s.random, s.listProcesses()...)
+	if p == nil || s.isConverging {
+		return
+	}
+	status, exists := p.Host.GetStatus(s.choosePartition())
+	if !exists || s.selectRecord(p.machine, status.ReplicaID) == nil || s.view.IsReplicaRetired(status.ReplicaID) {
+		return
+	}
+	offsets := status.Machine.(*partition.Machine).GetOffsets()
+	offsets.Start += s.random.Int64N(offsets.End - offsets.Start + 1)
+	offsets.End = min(offsets.End, offsets.Start+maxReadRecords)
+	s.checkServedRecords(&status, offsets)
+}

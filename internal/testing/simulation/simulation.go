@@ -1,0 +1,213 @@
+// Package simulation runs the production code of whole nodes under faults and
+// churn, and checks the promises of the system after every step.
+//
+// A seed determines a run: the scenario, the workload, the faults and the order of
+// all tasks and packets. A run has three phases. It creates a cluster, injects faults
+// while clients and an operator work, and then stops the faults and requires the
+// cluster to converge. Each check_*.go file checks one promise against the history
+// of committed entries and the bytes on the simulated disks.
+//
+// A run uses one goroutine and shares nothing, so runs may be concurrent.
+package simulation
+
+import (
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"runtime/debug"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/base/sched/schedtest"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/core/peer/network/networktest"
+)
+
+const (
+	auditInterval = 250 * time.Millisecond
+	// maxEventsPerAudit is far above what any workload needs, so exceeding it means a hot loop.
+	maxEventsPerAudit = 500_000
+)
+
+// Violation is a check that failed.
+type Violation struct {
+	Seed uint64 `json:"seed"`
+	// Check is the name of the checker, "panic" or "hang".
+	Check           string `json:"check"`
+	SimulatedMillis int64  `json:"simulated_ms"`
+	Message         string `json:"message"`
+}
+
+func (v *Violation) Error() string {
+	return fmt.Sprintf("seed %d failed the %s check at %d ms: %s", v.Seed, v.Check, v.SimulatedMillis, v.Message)
+}
+
+// Result is the outcome of one run.
+type Result struct {
+	// TraceHash covers the time and content of every Raft output.
+	TraceHash     uint64
+	SimulatedTime time.Duration
+	// Counts says how often each fault, operation and path was reached.
+	Counts map[string]uint64
+	// Violation is nil if every check passed.
+	Violation *Violation
+}
+
+type simulation struct {
+	scenario  scenario
+	simulator *schedtest.Simulator
+	fabric    *networktest.Fabric
+	random    *rand.Rand
+	logger    *slog.Logger
+
+	machines  []*machine
+	hostNames hostNamePool
+	operator  *operator
+	producers []*producer
+	// attempts has every append that a producer sent, by the hash of its command.
+	attempts map[uint64]*attempt
+
+	consumerGroups []*consumerGroup
+
+	// view is the committed metadata, which may be newer than that of every node.
+	view      *metadata.View
+	histories map[identity.GroupID]*history
+	replicas  map[identity.ReplicaID]*replicaRecord
+	// hosts has the machine of every node that has had a replica.
+	hosts map[identity.NodeID]*machine
+	// lastUnreachableAt belongs to auditReachability.
+	lastUnreachableAt map[identity.NodeID]time.Duration
+
+	// Each of these is nil while there is none.
+	copyPair *copyPair
+	drill    *drill
+
+	isInjectingFaults bool
+	// isSuspendingFaults belongs to limitIsolation.
+	isSuspendingFaults bool
+	isConverging       bool
+	// clusterShutdownCount is the number of calls of shutDownCluster.
+	clusterShutdownCount int
+	// lastActivityAt is when a replica last sent a message or wrote.
+	lastActivityAt time.Duration
+	traceHash      uint64
+	counts         []uint64 // by counter
+	readBuffer     []byte   // reused by compareRecords
+}
+
+// Run simulates the scenario of seed. It writes the logs of the nodes and its own
+// actions to logOutput, unless that is nil.
+func Run(seed uint64, logOutput io.Writer) Result {
+	simulator := schedtest.NewSimulator(seed)
+	s := &simulation{
+		scenario:  drawScenario(simulator.NewRandom()),
+		simulator: simulator,
+		fabric:    networktest.NewFabric(simulator),
+		random:    simulator.NewRandom(),
+		logger:    newLogger(simulator, logOutput),
+		attempts:  map[uint64]*attempt{},
+		histories: map[identity.GroupID]*history{},
+		replicas:  map[identity.ReplicaID]*replicaRecord{},
+		hosts:     map[identity.NodeID]*machine{},
+		counts:    make([]uint64, len(counterNames)),
+
+		lastUnreachableAt: map[identity.NodeID]time.Duration{},
+	}
+	s.fabric.KeepAliveTimeout = convergenceTimeout / 2
+	violation := s.runPhases()
+	if violation != nil {
+		violation.Seed, violation.SimulatedMillis = seed, s.getTime().Milliseconds()
+		s.logClusterState()
+	}
+	s.extendTraceHash(simulator.CountEvents())
+	return Result{TraceHash: s.traceHash, SimulatedTime: s.getTime(), Counts: s.listCounts(), Violation: violation}
+}
+
+func (s *simulation) runPhases() (violation *Violation) {
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+		case *Violation:
+			violation = cause
+		default:
+			violation = &Violation{Check: "panic", Message: fmt.Sprintf("%v\n%s", cause, debug.Stack())}
+		}
+	}()
+	s.logger.Info("scenario", "settings", fmt.Sprintf("%+v", s.scenario))
+	s.createCluster()
+	s.startOperator()
+	s.startProducers()
+	s.startReaders()
+	s.startConsumers()
+	s.runFor(s.scenario.warmUpTime)
+
+	s.startFaults()
+	s.runFor(s.scenario.faultTime)
+	s.stopFaults()
+
+	s.checkConvergence()
+	s.checkLastingFault()
+	s.checkShutdown()
+	return nil
+}
+
+func (s *simulation) createCluster() {
+	for range s.scenario.initialNodeCount {
+		s.addMachine("")
+	}
+	s.runFor(auditInterval)
+	founder := s.machines[0].process
+	founder.loop.Post(func() {
+		founder.Agent.Init(func(_ identity.ClusterID, err error) {
+			if err != nil {
+				reportViolation(checkConvergence, "init: %v", err)
+			}
+		})
+	})
+	s.waitUntil(checkConvergence, func() error {
+		if s.view == nil {
+			return fmt.Errorf("%s has created no cluster", founder.machine.name)
+		}
+		return nil
+	})
+}
+
+// runFor advances the simulation by duration, rounded up to a whole number of audits.
+func (s *simulation) runFor(duration time.Duration) {
+	for deadline := s.getTime() + duration; s.getTime() < deadline; {
+		maxEventCount := s.simulator.CountEvents() + maxEventsPerAudit
+		if s.simulator.RunUntil(auditInterval, func() bool { return s.simulator.CountEvents() > maxEventCount }) {
+			reportViolation(checkConvergence, "more than %d events within %v", maxEventsPerAudit, auditInterval)
+		}
+		if s.view != nil {
+			s.auditDurability()
+			s.auditMetadata()
+			s.auditClocks()
+			s.auditReachability()
+			s.auditDrill()
+			s.discardUninformedCopy()
+			s.limitIsolation()
+		}
+	}
+}
+
+// reportViolation ends the run.
+func reportViolation(check, format string, arguments ...any) {
+	panic(&Violation{Check: check, Message: fmt.Sprintf(format, arguments...)})
+}
+
+func (s *simulation) getTime() time.Duration { return s.simulator.GetElapsed() }
+
+// repeatAction runs action for the rest of the run, at random intervals of at least a millisecond.
+func (s *simulation) repeatAction(meanInterval time.Duration, action func()) {
+	var runAction func()
+	scheduleAction := func() {
+		s.simulator.Schedule(time.Millisecond+time.Duration(s.random.Int64N(int64(2*meanInterval))), runAction)
+	}
+	runAction = func() {
+		scheduleAction()
+		action()
+	}
+	scheduleAction()
+}
