@@ -29,37 +29,100 @@ linters:
     # Imports point down the layers of docs/architecture.md.
     depguard:
       rules:
-        consensus:
-          files: ["**/internal/core/raft/**", "!$test"]
+        base:
+          files: ["**/internal/base/**", "!$test"]
           list-mode: lax
+          deny:
+            - { pkg: github.com/churnlog/churnlog/internal/, desc: a higher layer }
           allow:
-            - github.com/churnlog/churnlog/internal/base/codec
-            - github.com/churnlog/churnlog/internal/base/identity
-            - github.com/churnlog/churnlog/internal/base/sched
+            - github.com/churnlog/churnlog/internal/base/
+        raft:
+          files: ["**/internal/core/{raft,statemachine}/**", "!$test"]
+          list-mode: lax
           deny:
-            - { pkg: github.com/churnlog/churnlog/internal/, desc: raft performs no I/O }
-        replication:
-          files:
-            - "**/internal/{catchup,health,clustertime,network,partition,repair,replica,storage,transport}/**"
-            - "!$test"
+            - { pkg: github.com/churnlog/churnlog/internal/, desc: a higher layer }
+          allow:
+            - github.com/churnlog/churnlog/internal/base/
+        storage:
+          files: ["**/internal/core/storage/**", "!$test"]
+          list-mode: lax
           deny:
-            - { pkg: github.com/churnlog/churnlog/internal/core/control/metadata, desc: a higher layer }
-            - { pkg: github.com/churnlog/churnlog/internal/core/control/placement, desc: a higher layer }
-            - { pkg: github.com/churnlog/churnlog/internal/core/control/controller, desc: a higher layer }
-            - { pkg: github.com/churnlog/churnlog/internal/core/control/cluster, desc: a higher layer }
-            - { pkg: github.com/churnlog/churnlog/internal/core/service/coordinator, desc: a higher layer }
-            - { pkg: github.com/churnlog/churnlog/internal/core/service/forward, desc: a higher layer }
-            - { pkg: github.com/churnlog/churnlog/internal/core/control/lineage, desc: a higher layer }
-            - { pkg: github.com/churnlog/churnlog/internal/core/control/recovery, desc: a higher layer }
-            - { pkg: github.com/churnlog/churnlog/internal/core/service/verify, desc: a higher layer }
+            - { pkg: github.com/churnlog/churnlog/internal/, desc: a higher layer }
+          allow:
+            - github.com/churnlog/churnlog/internal/base/
+            - github.com/churnlog/churnlog/internal/core/raft
+            - github.com/churnlog/churnlog/internal/core/statemachine
+            - github.com/churnlog/churnlog/internal/core/storage
+        peer:
+          files: ["**/internal/core/peer/**", "!$test"]
+          list-mode: lax
+          deny:
+            - { pkg: github.com/churnlog/churnlog/internal/, desc: a higher layer }
+          allow:
+            - github.com/churnlog/churnlog/internal/base/
+            - github.com/churnlog/churnlog/internal/core/peer/
+            - github.com/churnlog/churnlog/internal/core/raft
+        data:
+          files: ["**/internal/core/data/**", "!$test"]
+          deny:
+            - { pkg: github.com/churnlog/churnlog/internal/core/control/, desc: a higher layer }
+            - { pkg: github.com/churnlog/churnlog/internal/core/service/, desc: a higher layer }
+        control:
+          files: ["**/internal/core/control/**", "!$test"]
+          deny:
+            - { pkg: github.com/churnlog/churnlog/internal/core/service/, desc: a higher layer }
         core:
-          files:
-            - "**/internal/{catchup,cluster,clustertime,controller,coordinator,core,fence,forward,health,lineage,metadata,network,partition,placement,recovery,repair,replica,storage,telemetry,transport,verify}/**"
-            - "!$test"
+          files: ["**/internal/core/**", "!$test"]
+          list-mode: lax
           deny:
-            - { pkg: github.com/churnlog/churnlog/internal/api/admin, desc: a higher layer }
-            - { pkg: github.com/churnlog/churnlog/internal/api/dashboard, desc: a higher layer }
-            - { pkg: github.com/churnlog/churnlog/internal/api/kafka, desc: a higher layer }
+            - { pkg: github.com/churnlog/churnlog/internal/, desc: a higher layer }
+          allow:
+            - github.com/churnlog/churnlog/internal/base/
+            - github.com/churnlog/churnlog/internal/core
+        platform:
+          files: ["**/internal/platform/**", "!$test"]
+          list-mode: lax
+          deny:
+            - { pkg: github.com/churnlog/churnlog/internal/, desc: a higher layer }
+          allow:
+            - github.com/churnlog/churnlog/internal/base/
+            - github.com/churnlog/churnlog/internal/core/peer/network
+            - github.com/churnlog/churnlog/internal/core/storage/vfs
+            - github.com/churnlog/churnlog/internal/platform/
+        api:
+          files: ["**/internal/api/**", "!$test"]
+          list-mode: lax
+          deny:
+            - { pkg: github.com/churnlog/churnlog/internal/, desc: a higher layer }
+          allow:
+            - github.com/churnlog/churnlog/internal/api/
+            - github.com/churnlog/churnlog/internal/base/
+            - github.com/churnlog/churnlog/internal/core
+            - github.com/churnlog/churnlog/internal/platform/
+        node:
+          files: ["**/internal/node/*", "!$test"]
+          list-mode: lax
+          deny:
+            - { pkg: github.com/churnlog/churnlog/internal/, desc: a higher layer }
+          allow:
+            - github.com/churnlog/churnlog/internal/api/
+            - github.com/churnlog/churnlog/internal/base/
+            - github.com/churnlog/churnlog/internal/core
+            - github.com/churnlog/churnlog/internal/platform/
+        binary:
+          files: ["**/internal/{cli,tool}/**", "!$test"]
+          deny:
+            - { pkg: github.com/churnlog/churnlog/internal/testing/, desc: a higher layer }
+        deterministic:
+          # The simulated file system and network, and vfs.IsNoSpace, use the operating system's error values.
+          files: ["**/internal/{base,core}/**", "!$test", "!**/{network,vfs}test/*", "!**/vfs/errors.go"]
+          deny:
+            - { pkg: crypto/rand, desc: it belongs in internal/platform }
+            - { pkg: github.com/prometheus/procfs, desc: it belongs in internal/platform }
+            - { pkg: golang.org/x/sys, desc: it belongs in internal/platform }
+            - { pkg: net, desc: it belongs in internal/platform }
+            - { pkg: os, desc: it belongs in internal/platform }
+            - { pkg: syscall, desc: it belongs in internal/platform }
     forbidigo:
       forbid:
         - pattern: ^time\.(After|AfterFunc|NewTicker|NewTimer|Now|Since|Sleep|Tick|Until)$
@@ -76,7 +139,7 @@ linters:
       - std-error-handling
     rules:
       - linters: [forbidigo]
-        path-except: internal/(catchup|cluster|clustertime|controller|coordinator|core|fence|forward|health|lineage|metadata|partition|placement|raft|recovery|repair|replica|storage(/segment|/wal)?|transport|verify)/[^/]+$
+        path-except: internal/core/
       - linters: [forbidigo]
         path: _test\.go$
 

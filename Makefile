@@ -60,7 +60,7 @@ test-monitoring:
 	go test -C test/monitoring -count 1 -parallel 8 ./...
 
 # The tests of these packages run each simulated cluster on one goroutine, where no race can occur.
-SIMULATED_PACKAGES := cluster|controller|coordinator|core|placement|raft|recovery|repair|replica|simulation|verify
+SIMULATED_PACKAGES := cluster|controller|coordinator|core|lineage|placement|raft|recovery|repair|replica|simulation|verify
 
 # The race detector needs a C compiler, so it is not part of `test`.
 race:

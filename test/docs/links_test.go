@@ -52,7 +52,7 @@ func TestEveryRelativeLinkHasATarget(t *testing.T) {
 
 func TestTroubleshootingQuotesExistingMessages(t *testing.T) {
 	var source strings.Builder
-	for _, path := range listFiles(t, "internal/*/*.go") {
+	for _, path := range listFiles(t, "internal/*/*.go", "internal/*/*/*.go", "internal/*/*/*/*.go") {
 		if !strings.HasSuffix(path, "_test.go") {
 			source.WriteString(readText(t, path))
 		}

@@ -30,3 +30,9 @@ func isNoSpaceCode(err error) bool {
 func IsUnreadable(err error) bool {
 	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG)
 }
+
+// isForeignDirectoryError reports whether SyncDirectory failed on a directory that
+// is unreadable or on a read-only volume, in which MkdirAll created nothing.
+func isForeignDirectoryError(err error) bool {
+	return errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.EINVAL)
+}

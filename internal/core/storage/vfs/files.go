@@ -3,9 +3,7 @@ package vfs
 import (
 	"errors"
 	"io"
-	"io/fs"
 	"path/filepath"
-	"syscall"
 )
 
 // TemporarySuffix ends the name under which ReplaceFile writes a file before it
@@ -30,12 +28,6 @@ func CreateDirectory(fileSystem FS, path string) error {
 		}
 	}
 	return nil
-}
-
-// isForeignDirectoryError reports whether SyncDirectory failed on a directory that
-// is unreadable or on a read-only volume, in which MkdirAll created nothing.
-func isForeignDirectoryError(err error) bool {
-	return errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.EINVAL)
 }
 
 // ReadFile returns the content of a file.
