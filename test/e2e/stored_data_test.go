@@ -92,6 +92,11 @@ func (c storedCluster) writeContent() {
 	offsets.AddOffset("events", 0, storedCommittedOffset, -1)
 	require.NoError(c.t, kadm.NewClient(client).CommitAllOffsets(newTestContext(c.t), "billing", offsets))
 
+	c.runCommand("user create prometheus --role monitor --new-password-file -", storedPassword)
+	// A reboot leaves a lineage in the identity, the metadata and the Raft logs.
+	require.NoError(c.t, rebootMachine(c.Nodes[1]))
+	require.NoError(c.t, c.Start(newTestContext(c.t)))
+
 	c.runCommand("append events --partition 1", formatStoredRecords(0, 10))
 	c.runCommand("status --wait-for balanced", "")
 }
