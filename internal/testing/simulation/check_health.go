@@ -3,12 +3,14 @@ package simulation
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"time"
 
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/control/controller"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/core/peer/health"
 	"github.com/churnlog/churnlog/internal/core/raft"
 )
 
@@ -28,14 +30,15 @@ const (
 
 var lastingFaults = []struct {
 	counter counter
-	inject  func(*machine)
+	// inject returns the machines whose routes to the faulty one still work.
+	inject func(*machine) (reachable []*machine)
 }{
 	{newCounter("fault.lasting_partial_partition"), injectLastingPartition},
 	{newCounter("fault.lasting_delay"), injectLastingDelay},
 }
 
 // injectLastingPartition leaves m one or two peers, which often include the controller leader.
-func injectLastingPartition(m *machine) {
+func injectLastingPartition(m *machine) []*machine {
 	s := m.simulation
 	others := m.listOthers()
 	reachable := []*machine{s.chooseControllerOrAny(others), chooseOne(s.random, others...)}[:drawInt(s.random, 1, 2)]
@@ -48,10 +51,11 @@ func injectLastingPartition(m *machine) {
 			}
 		}
 	}
+	return reachable
 }
 
 // injectLastingDelay delays both directions of all routes of m, at once or gradually.
-func injectLastingDelay(m *machine) {
+func injectLastingDelay(m *machine) []*machine {
 	s := m.simulation
 	finalDelay := chooseOne(s.random, time.Second, 2*time.Second, 2*time.Second, 4*time.Second)
 	for delay := chooseOne(s.random, delayStep, finalDelay); delay <= finalDelay; delay += delayStep {
@@ -61,6 +65,7 @@ func injectLastingDelay(m *machine) {
 		}
 		s.runFor(auditInterval)
 	}
+	return nil
 }
 
 func (m *machine) listOthers() []*machine {
@@ -91,7 +96,10 @@ func (s *simulation) checkLastingFault() {
 	s.addCount(fault.counter)
 
 	s.isConverging = false
-	fault.inject(faulty)
+	expected := expectedVerdict{faultyID: faultyID}
+	for _, m := range fault.inject(faulty) {
+		expected.reachableIDs = append(expected.reachableIDs, m.getNodeID())
+	}
 	// The drain precedes any verdict, so some of its moves lead to the faulty node.
 	s.operator.request = &controller.Request{DrainNode: &controller.DrainNode{NodeID: drainedID}}
 	s.waitUntil(checkHealth, s.operator.findPendingRequest)
@@ -102,10 +110,14 @@ func (s *simulation) checkLastingFault() {
 	s.waitUntil(checkHealth, s.operator.findPendingRequest)
 	learners := learnerTracker{}
 	s.waitUntil(checkHealth, func() error {
+		expected.recordStates(listStates(others, faultyID))
 		learners.recordProgress(s.listProcesses(), s.view, s.getTime())
 		return s.findBlockedWork(faultyID, drainedID, learners)
 	})
-	s.waitUntil(checkHealth, func() error { return findWrongVerdict(others, faultyID) })
+	s.waitUntil(checkHealth, func() error {
+		expected.recordStates(listStates(others, faultyID))
+		return findWrongVerdict(others, faultyID, expected.isRequired(s.view.GroupsOnNode(faultyID)))
+	})
 	s.stopFaults()
 	s.checkConvergence()
 }
@@ -187,12 +199,44 @@ func (t learnerTracker) isAdvancing(replicaID identity.ReplicaID, now time.Durat
 	return now-progress.advancedAt <= maxAdvanceGap && progress.advancedAt-progress.advancingSince >= minAdvanceDuration
 }
 
-func findWrongVerdict(observers []*machine, faultyID identity.NodeID) error {
+// expectedVerdict determines whether the cluster has evidence against the faulty node.
+type expectedVerdict struct {
+	faultyID identity.NodeID
+	// reachableIDs are the peers whose routes to faultyID work.
+	reachableIDs []identity.NodeID
+	wasBlamed    bool
+}
+
+// recordStates takes the State of faultyID according to each other node.
+func (e *expectedVerdict) recordStates(states []health.State) {
+	e.wasBlamed = e.wasBlamed || !slices.ContainsFunc(states, func(state health.State) bool { return !state.HasFailedNetwork() })
+}
+
+// isRequired reports whether a faulty link is in use: to a voter of groups, which are those on
+// faultyID, or to the witnesses that an earlier verdict has assigned.
+func (e *expectedVerdict) isRequired(groups iter.Seq[metadata.Group]) bool {
+	for group := range groups {
+		for _, voter := range group.Voters {
+			if voter.NodeID != e.faultyID && !slices.Contains(e.reachableIDs, voter.NodeID) {
+				return true
+			}
+		}
+	}
+	return e.wasBlamed
+}
+
+func listStates(observers []*machine, nodeID identity.NodeID) []health.State {
+	states := make([]health.State, len(observers))
+	for index, m := range observers {
+		states[index] = m.process.Health.GetState(nodeID)
+	}
+	return states
+}
+
+func findWrongVerdict(observers []*machine, faultyID identity.NodeID, isVerdictRequired bool) error {
 	for _, m := range observers {
 		for node := range m.simulation.view.Nodes() {
-			// A node that shares no group may have no faulty link.
-			isShared := func(group metadata.Group) bool { return len(group.Voters) > 1 }
-			isObserved := node.ID != faultyID || slices.ContainsFunc(slices.Collect(m.simulation.view.GroupsOnNode(node.ID)), isShared)
+			isObserved := node.ID != faultyID || isVerdictRequired
 			if state := m.process.Health.GetState(node.ID); isObserved && state.IsInService() == (node.ID == faultyID) {
 				return fmt.Errorf("%s regards node %d as %v, and the faulty node is %d", m.hostName, node.ID, state, faultyID)
 			}
