@@ -28,6 +28,11 @@ Only the last one was built. The others were rejected by argument.
 
 - **The median of the latest readings is enough.** Readings are up to 5 s apart. If node A is corrected and B then jumps, A's old
   reading and B's new one are a majority of three. A majority now needs overlapping intervals between two consistent readings.
+- **Overlapping intervals are enough.** Simulator seed 4080556 corrected A while its reading was in transit, and B jumped. The cluster time
+  was then wrong by 58 s. After a jump, a node's next reading now confirms only its previous one. Requiring that of every agreement delayed
+  retention, so it applies only to one that would change the leader's estimate.
+  Ignoring a clock for 5 s after its jump also passed that seed, but delayed agreement too. A jump before a controller leader's first
+  reading of that clock goes unnoticed, so the race remains if it coincides with an election.
 - **Times in the future can be lowered to the present.** That would also repair state that a wrong majority has stamped. But a single node
   that boots in 1970 would then stamp all its records with 1970, and delete them once corrected. Only the marker for an unknown time is replaced.
 - **The monotonic clock alone can carry the agreement.** It stops during a suspend, of which a jump of the wall clock is the only evidence.

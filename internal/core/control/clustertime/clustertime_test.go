@@ -90,6 +90,9 @@ func TestChangingMinorityNeverAffectsAgreedTime(t *testing.T) {
 				}
 			},
 		})
+		if IsSkewed(f.clocks[0].Now().Sub(f.simulator.Now())) {
+			f.runRounds(1, f.nodeIDs...) // a change of the leader's estimate needs confirmed readings
+		}
 		f.runRounds(3, f.nodeIDs...)
 		f.requireCorrectTime(t, f.nodeIDs...)
 		for _, nodeID := range f.nodeIDs {
@@ -159,4 +162,16 @@ func TestNodesOfVersion1DoNotPreventAgreedTime(t *testing.T) {
 	f.runRounds(1, 0)
 	f.clocks[1].FinishExchange(f.clocks[1].StartExchange(), nil)
 	f.requireCorrectTime(t, 0, 1)
+}
+
+func TestReadingInTransitFormsNoMajorityWithALaterJump(t *testing.T) {
+	f := newFixture(0, wrongOffset, 0)
+	f.runRounds(3, 0, 1, 2)
+	delayed := f.clocks[1].StartExchange()
+	f.processes[1].SetWallOffset(0)
+	f.processes[2].SetWallOffset(wrongOffset)
+	f.runRounds(1, 2)
+	f.tally.AddReading(1, delayed.WallUnixMillis)
+	f.runRounds(3, 2, 0)
+	f.requireCorrectTime(t, 0)
 }

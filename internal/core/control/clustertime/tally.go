@@ -36,8 +36,11 @@ type sample struct {
 	// offset is the node's wall clock minus the local monotonic time since Tally.origin, in milliseconds.
 	offset     int64
 	receivedAt time.Time
-	// The clock did not jump between these values of Tally.readingCount. Both are 0 if the node sends no reading.
+	// The readings with this offset arrived between these values of Tally.readingCount. Both are 0 if the node sends none.
 	firstReading, lastReading uint64
+	// The clock still had the offset at confirmedReading. That precedes lastReading if another clock
+	// has jumped since the previous reading, because the last one may have been in transit then.
+	confirmedReading uint64
 }
 
 // Tally compares the wall clocks of all nodes on the controller leader. Its methods run on the event loop.
@@ -49,6 +52,7 @@ type Tally struct {
 	monotonicJumpCount int // of clock, when samples were taken
 	samples            map[identity.NodeID]sample
 	readingCount       uint64
+	lastJumpReading    uint64
 
 	cached      Agreement // of offsets
 	cachedUntil time.Time
@@ -64,7 +68,7 @@ func (t *Tally) readMonotonicTime() time.Time {
 	now := t.clock.updateState().monotonic
 	if t.samples == nil || t.monotonicJumpCount != t.clock.monotonicJumpCount {
 		t.origin, t.cachedUntil, t.monotonicJumpCount = now, now, t.clock.monotonicJumpCount
-		t.samples = map[identity.NodeID]sample{}
+		t.samples, t.lastJumpReading = map[identity.NodeID]sample{}, 0
 	}
 	return now
 }
@@ -77,9 +81,16 @@ func (t *Tally) AddReading(nodeID identity.NodeID, wallUnixMillis int64) {
 	if wallUnixMillis != 0 {
 		t.readingCount++
 		added.offset = wallUnixMillis - now.Sub(t.origin).Milliseconds()
-		added.firstReading, added.lastReading = t.readingCount, t.readingCount
+		added.firstReading, added.lastReading, added.confirmedReading = t.readingCount, t.readingCount, t.readingCount
 		previous := t.samples[nodeID]
-		if change := added.offset - previous.offset; previous.lastReading != 0 && max(change, -change) <= MaxSkew.Milliseconds() {
+		if previous.lastReading < t.lastJumpReading {
+			added.confirmedReading = previous.lastReading
+		}
+		switch change := added.offset - previous.offset; {
+		case previous.lastReading == 0:
+		case max(change, -change) > MaxSkew.Milliseconds():
+			t.lastJumpReading = t.readingCount
+		default:
 			added.firstReading = previous.firstReading
 		}
 	}
@@ -91,7 +102,7 @@ func (t *Tally) GetAgreement() Agreement {
 	now := t.readMonotonicTime()
 	if !now.Before(t.cachedUntil) {
 		maps.DeleteFunc(t.samples, func(_ identity.NodeID, s sample) bool { return now.Sub(s.receivedAt) > maxSampleAge })
-		t.cached, t.cachedUntil = t.evaluateSamples(), now.Add(time.Duration(len(t.samples))*cacheTimePerSample)
+		t.cached, t.cachedUntil = t.findAgreement(now), now.Add(time.Duration(len(t.samples))*cacheTimePerSample)
 	}
 	agreement := t.cached
 	if !agreement.IsZero() {
@@ -101,7 +112,18 @@ func (t *Tally) GetAgreement() Agreement {
 	return agreement
 }
 
-func (t *Tally) evaluateSamples() Agreement {
+// findAgreement lets unconfirmed readings support the leader's estimate of the time, but not change it.
+func (t *Tally) findAgreement(now time.Time) Agreement {
+	agreement := t.evaluateSamples(func(s sample) uint64 { return s.lastReading })
+	estimate := t.clock.Now().UnixMilli() - now.Sub(t.origin).Milliseconds()
+	if max(agreement.EarliestUnixMillis-estimate, estimate-agreement.LatestUnixMillis) <= MaxSkew.Milliseconds() {
+		return agreement
+	}
+	return t.evaluateSamples(func(s sample) uint64 { return s.confirmedReading })
+}
+
+// evaluateSamples assumes that each clock had its offset until getEndReading.
+func (t *Tally) evaluateSamples(getEndReading func(sample) uint64) Agreement {
 	var samples []sample
 	clockCount := 0
 	for _, nodeID := range t.listNodeIDs() {
@@ -110,6 +132,7 @@ func (t *Tally) evaluateSamples() Agreement {
 			clockCount++
 		case s.lastReading != 0:
 			clockCount++
+			s.lastReading = getEndReading(s)
 			samples = append(samples, s)
 		}
 	}
@@ -139,7 +162,7 @@ func (t *Tally) evaluateSamples() Agreement {
 func countSimultaneous(samples []sample, isSelected func(sample) bool) (maxCount int) {
 	var starts, ends []uint64
 	for _, s := range samples {
-		if isSelected(s) {
+		if isSelected(s) && s.firstReading <= s.lastReading {
 			starts, ends = append(starts, s.firstReading), append(ends, s.lastReading)
 		}
 	}
