@@ -190,7 +190,7 @@ func TestNodeWithoutJoinAddressesMovesRightAfterItsPeers(t *testing.T) {
 }
 
 func TestCopyWhoseCommitWasLostYieldsDespiteItsRank(t *testing.T) {
-	runWithFixture(t, 3, func(t *testing.T, f *fixture) {
+	runWithFixture(t, 3, func(_ *testing.T, f *fixture) {
 		duplicate := f.addCopy(f.Nodes[0])
 		duplicate.Start()
 		duplicate.Store.UpdateIdentity(func(stored *storage.Identity) { stored.Lineage.IsPending, stored.Lineage.Rank = false, 1000 }, func() {})
