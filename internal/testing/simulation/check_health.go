@@ -43,14 +43,14 @@ func injectLastingPartition(m *machine) []*machine {
 	others := m.listOthers()
 	reachable := []*machine{s.chooseControllerOrAny(others), chooseOne(s.random, others...)}[:drawInt(s.random, 1, 2)]
 	isOneWay := drawBool(s.random, 0.3)
-	for _, other := range others {
-		if !slices.Contains(reachable, other) {
+	s.setLastingFault(func(other *machine) {
+		if other != m && !slices.Contains(reachable, other) {
 			s.fabric.Block(other.hostName, m.hostName)
 			if !isOneWay {
 				s.fabric.Block(m.hostName, other.hostName)
 			}
 		}
-	}
+	})
 	return reachable
 }
 
@@ -59,13 +59,21 @@ func injectLastingDelay(m *machine) []*machine {
 	s := m.simulation
 	finalDelay := chooseOne(s.random, time.Second, 2*time.Second, 2*time.Second, 4*time.Second)
 	for delay := chooseOne(s.random, delayStep, finalDelay); delay <= finalDelay; delay += delayStep {
-		for _, other := range s.machines {
+		s.setLastingFault(func(other *machine) {
 			s.fabric.SetDelay(m.hostName, other.hostName, delay)
 			s.fabric.SetDelay(other.hostName, m.hostName, delay)
-		}
+		})
 		s.runFor(auditInterval)
 	}
 	return nil
+}
+
+// setLastingFault calls impairRoutes for each machine, also for those added before repairFaults.
+func (s *simulation) setLastingFault(impairRoutes func(*machine)) {
+	s.impairRoutes = impairRoutes
+	for _, m := range s.machines {
+		impairRoutes(m)
+	}
 }
 
 func (m *machine) listOthers() []*machine {
@@ -228,7 +236,9 @@ func (e *expectedVerdict) isRequired(groups iter.Seq[metadata.Group]) bool {
 func listStates(observers []*machine, nodeID identity.NodeID) []health.State {
 	states := make([]health.State, len(observers))
 	for index, m := range observers {
-		states[index] = m.process.Health.GetState(nodeID)
+		if m.isRunning() {
+			states[index] = m.process.Health.GetState(nodeID)
+		}
 	}
 	return states
 }

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/peer/health"
@@ -31,9 +33,18 @@ func TestVerdictIsRequiredExactlyIfAFaultyLinkIsInUse(t *testing.T) {
 			verdict := expectedVerdict{faultyID: faultyID, reachableIDs: []identity.NodeID{reachableID}}
 			verdict.recordStates([]health.State{test.earlierState})
 			verdict.recordStates([]health.State{health.Healthy})
-			if isRequired := verdict.isRequired(slices.Values(groups)); isRequired != test.isRequired {
-				t.Errorf("isRequired returned %t, expected %t", isRequired, test.isRequired)
-			}
+			require.Equal(t, test.isRequired, verdict.isRequired(slices.Values(groups)))
 		})
 	}
+}
+
+func TestLastingFaultCoversMachinesAddedBeforeItsRepair(t *testing.T) {
+	s := newSimulation(1, nil)
+	s.addMachine("")
+	var impaired []*machine
+	s.setLastingFault(func(m *machine) { impaired = append(impaired, m) })
+	s.addMachine("")
+	s.repairFaults()
+	s.addMachine("")
+	require.True(t, slices.Equal(s.machines[:2], impaired), "the fault covered %d machines, expected the first 2", len(impaired))
 }

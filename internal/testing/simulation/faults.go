@@ -112,6 +112,7 @@ func (s *simulation) stopFaults() {
 // stay so, for at most maxFaultDuration.
 func (s *simulation) repairFaults() {
 	s.fabric.Heal()
+	s.impairRoutes = nil
 	for _, m := range s.machines {
 		m.trap, m.pausedUntil, m.stalledUntil = nil, 0, 0
 		m.disk.SetCapacity(diskCapacityBytes)

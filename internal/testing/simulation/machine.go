@@ -81,6 +81,9 @@ func (s *simulation) addMachine(name string) {
 	}
 	m.disk.SetFault(m.interceptOperation)
 	s.machines = append(s.machines, m)
+	if s.impairRoutes != nil {
+		s.impairRoutes(m)
+	}
 	s.updateJoinAddresses()
 	m.resetClock()
 	m.scheduleStart(0)

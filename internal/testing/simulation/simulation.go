@@ -82,6 +82,8 @@ type simulation struct {
 	// Each of these is nil while there is none.
 	copyPair *copyPair
 	drill    *drill
+	// impairRoutes belongs to setLastingFault.
+	impairRoutes func(*machine)
 
 	isInjectingFaults bool
 	// isSuspendingFaults belongs to limitIsolation.
@@ -99,6 +101,17 @@ type simulation struct {
 // Run simulates the scenario of seed. It writes the logs of the nodes and its own
 // actions to logOutput, unless that is nil.
 func Run(seed uint64, logOutput io.Writer) Result {
+	s := newSimulation(seed, logOutput)
+	violation := s.runPhases()
+	if violation != nil {
+		violation.Seed, violation.SimulatedMillis = seed, s.getTime().Milliseconds()
+		s.logClusterState()
+	}
+	s.extendTraceHash(s.simulator.CountEvents())
+	return Result{TraceHash: s.traceHash, SimulatedTime: s.getTime(), Counts: s.listCounts(), Violation: violation}
+}
+
+func newSimulation(seed uint64, logOutput io.Writer) *simulation {
 	simulator := schedtest.NewSimulator(seed)
 	s := &simulation{
 		scenario:  drawScenario(simulator.NewRandom()),
@@ -115,13 +128,7 @@ func Run(seed uint64, logOutput io.Writer) Result {
 		lastUnreachableAt: map[identity.NodeID]time.Duration{},
 	}
 	s.fabric.KeepAliveTimeout = convergenceTimeout / 2
-	violation := s.runPhases()
-	if violation != nil {
-		violation.Seed, violation.SimulatedMillis = seed, s.getTime().Milliseconds()
-		s.logClusterState()
-	}
-	s.extendTraceHash(simulator.CountEvents())
-	return Result{TraceHash: s.traceHash, SimulatedTime: s.getTime(), Counts: s.listCounts(), Violation: violation}
+	return s
 }
 
 func (s *simulation) runPhases() (violation *Violation) {
