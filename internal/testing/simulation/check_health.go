@@ -120,7 +120,7 @@ func (s *simulation) checkLastingFault() {
 	s.waitUntil(checkHealth, func() error {
 		expected.recordStates(listStates(others, faultyID))
 		learners.recordProgress(s.listProcesses(), s.view, s.getTime())
-		return s.findBlockedWork(faultyID, drainedID, learners)
+		return s.findBlockedWork(&expected, drainedID, learners)
 	})
 	s.waitUntil(checkHealth, func() error {
 		expected.recordStates(listStates(others, faultyID))
@@ -137,7 +137,8 @@ func (o *operator) findPendingRequest() error {
 	return nil
 }
 
-func (s *simulation) findBlockedWork(faultyID, drainedID identity.NodeID, learners learnerTracker) error {
+func (s *simulation) findBlockedWork(verdict *expectedVerdict, drainedID identity.NodeID, learners learnerTracker) error {
+	faultyID := verdict.faultyID
 	hasMovableReplica := func(nodeID identity.NodeID) bool {
 		return slices.ContainsFunc(slices.Collect(s.view.GroupsOnNode(nodeID)), func(group metadata.Group) bool {
 			_, hasFaultyMember := group.FindMember(faultyID)
@@ -149,7 +150,7 @@ func (s *simulation) findBlockedWork(faultyID, drainedID identity.NodeID, learne
 		return fmt.Errorf("the drain of node %d has not finished", drainedID)
 	case s.view.HasCreatingGroups():
 		return errors.New("a new group has no leader")
-	case s.scenario.deadNodeTimeout <= maxFaultDuration && hasMovableReplica(faultyID):
+	case s.scenario.deadNodeTimeout <= maxFaultDuration && verdict.isRequired(s.view.GroupsOnNode(faultyID)) && hasMovableReplica(faultyID):
 		return fmt.Errorf("node %d has not been repaired", faultyID)
 	default:
 		return nil
