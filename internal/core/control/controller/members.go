@@ -48,7 +48,6 @@ func (c *Controller) updateMembers(delta *metadata.Delta) {
 		if m := c.members[nodeID]; m != nil && c.view.IsNodeRetired(nodeID) {
 			c.config.Logger.Info("retired a node", "retired_node_id", nodeID)
 			c.releaseLink(m)
-			c.health.RemoveNode(nodeID)
 			delete(c.members, nodeID)
 		}
 	}

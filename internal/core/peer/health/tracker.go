@@ -40,7 +40,7 @@ type node struct {
 // Tracker derives the State of every node.
 type Tracker struct {
 	deadNodeTimeout time.Duration
-	nodes           map[identity.NodeID]*node // until RemoveNode
+	nodes           map[identity.NodeID]*node // until an UpdateStates without the node
 	verdicts        []Verdict
 }
 
@@ -63,8 +63,18 @@ func (t *Tracker) ensureNode(nodeID identity.NodeID) *node {
 	return t.nodes[nodeID]
 }
 
-// RemoveNode deletes all state of a retired node.
-func (t *Tracker) RemoveNode(nodeID identity.NodeID) { delete(t.nodes, nodeID) }
+// removeRetiredNodes deletes every node that is not in members, also one of an inherited Verdict.
+// It requires a node for each member.
+func (t *Tracker) removeRetiredNodes(members []Member) {
+	if len(t.nodes) == len(members) {
+		return
+	}
+	retained := make(map[identity.NodeID]*node, len(members))
+	for _, member := range members {
+		retained[member.ID] = t.nodes[member.ID]
+	}
+	t.nodes = retained
+}
 
 // RecordObservation replaces the Observation of a member.
 func (t *Tracker) RecordObservation(nodeID identity.NodeID, observation Observation, now time.Time) {
@@ -88,6 +98,7 @@ func (t *Tracker) UpdateStates(members []Member, now time.Time) (hasChanged bool
 			n.enterState(Unverified, now.Add(-member.Downtime), now)
 		}
 	}
+	t.removeRetiredNodes(members)
 	t.diagnoseNodes(running)
 	for _, n := range running {
 		n.applyDiagnosis(now)

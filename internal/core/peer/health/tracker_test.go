@@ -264,3 +264,20 @@ func BenchmarkUpdateStates(b *testing.B) {
 		})
 	}
 }
+
+func TestInheritedVerdictOfRetiredNodeIsDiscarded(t *testing.T) {
+	const retiredID = 10
+	m := newModel(retiredID - 1)
+	m.Tracker = health.NewTracker([]health.Verdict{
+		{NodeID: 1, State: health.LinkFaulty, WitnessIDs: []nodeID{retiredID}},
+		{NodeID: retiredID, State: health.LinkFaulty, WitnessIDs: []nodeID{1}},
+	}, time.Minute, m.now)
+	m.editObservation = func(id nodeID, observation *health.Observation) {
+		if slices.Contains(health.NewMonitor(m.now).SetVerdicts(id, m.ListVerdicts()), retiredID) {
+			observation.UnreachableIDs = append(observation.UnreachableIDs, retiredID)
+		}
+	}
+	require.Empty(t, m.runSeconds(10))
+	require.Empty(t, m.ListVerdicts())
+	require.Zero(t, m.GetAssessment(retiredID))
+}
