@@ -150,7 +150,6 @@ func (r *reconciler) saveView() {
 	a.viewStorage.saveView(func() {
 		r.isSaving = false
 		r.adoptDurableView(view)
-		a.config.Store.DeleteRetiredMarkers(view.IsNodeRetired)
 		if a.GetView() != view {
 			r.handleViewChange(nil)
 		}
@@ -160,6 +159,7 @@ func (r *reconciler) saveView() {
 func (r *reconciler) adoptDurableView(view *metadata.View) {
 	r.durableView, r.durableAssignments = view, listAssignments(view, r.agent.GetNodeID())
 	r.assignReplicas(view, r.durableAssignments)
+	r.agent.config.Store.DeleteRetiredMarkers(view.IsNodeRetired)
 }
 
 func (r *reconciler) assignReplicas(view *metadata.View, assignments []replica.Assignment) {
