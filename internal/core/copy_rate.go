@@ -21,6 +21,9 @@ const (
 // another share it, because they serve clients meanwhile.
 func (c *Core) getMinRateDivisor(groupIDs []identity.GroupID) int {
 	view, self := c.Agent.GetView(), c.Agent.GetNodeID()
+	if view == nil { // only a controller replica can be open
+		return 1
+	}
 	c.refill.observeTransfers(view, self, c.environment.Loop.Now())
 	var leavingID identity.NodeID
 	for _, groupID := range groupIDs {

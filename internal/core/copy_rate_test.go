@@ -113,3 +113,10 @@ func TestFilledNodeGetsAFractionOfTheMinimumRateForRebalancing(t *testing.T) {
 	added.CatchUp.Close()
 	f.requireDivisor(6, f.Nodes[7:])
 }
+
+func TestNodeWithoutAViewCopiesAtTheWholeMinRate(t *testing.T) {
+	node := coretest.NewEmptyCluster(t, coretest.Config{Seed: 1}).AddNode("unjoined")
+	node.Start()
+	require.Nil(t, node.Agent.GetView())
+	require.Equal(t, 1, core.GetMinRateDivisor(node.Core, []identity.GroupID{identity.ControllerGroupID}))
+}
