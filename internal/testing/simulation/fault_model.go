@@ -142,11 +142,15 @@ func (s *simulation) limitIsolation() {
 }
 
 func (p *process) hasUndetectedObsoleteController() bool {
+	localView := p.Agent.GetView()
+	if localView == nil { // an agent that stops during the recovery of its view confirms no configuration
+		return false
+	}
 	status, _ := p.Host.GetStatus(identity.ControllerGroupID)
 	configuration := status.Configuration
 	return status.IsRecovering && hasSmallHalf(configuration) &&
 		p.machine.simulation.view.IsConfigurationObsolete(status.GroupID, configuration) &&
-		!p.Agent.GetView().IsConfigurationObsolete(status.GroupID, configuration)
+		!localView.IsConfigurationObsolete(status.GroupID, configuration)
 }
 
 func hasSmallHalf(configuration raft.Configuration) bool {
