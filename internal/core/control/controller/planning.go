@@ -82,10 +82,12 @@ func (c *Controller) finishPlan() {
 func (c *Controller) capturePlacementInput() placement.Input {
 	nodes := make(map[identity.NodeID]placement.NodeStatus, len(c.members))
 	for nodeID, m := range c.members {
+		downtime := max(c.getDowntime(nodeID), c.health.GetAssessment(nodeID).Downtime)
 		nodes[nodeID] = placement.NodeStatus{
 			IsLive:            m.isLive && m.health.IsInService() || c.isReplacementConnecting(nodeID),
 			Health:            m.getHealth(),
-			Downtime:          max(c.getDowntime(nodeID), c.health.GetAssessment(nodeID).Downtime),
+			Downtime:          downtime,
+			UnhealthyTime:     downtime - c.getDowntime(nodeID),
 			DiskUsedBytes:     m.disk.UsedBytes,
 			DiskCapacityBytes: m.disk.TotalBytes,
 		}

@@ -22,7 +22,7 @@ func (p *planner) isUnsealable(row metadata.Group) bool {
 	members := slices.Collect(row.Members())
 	for _, member := range members {
 		n := p.nodesByID[member.NodeID]
-		isDead := n.isDownFor(p.limits.SealTimeout) && !n.isUnhealthy()
+		isDead := n.isDownFor(n.UnhealthyTime+p.limits.SealTimeout) && !n.isUnhealthy()
 		// Any other unreachable node may be cut off from the controller, and still serve the topic's name.
 		if !n.IsLive && (n.state != metadata.NodeRemoving || !isDead) {
 			return false

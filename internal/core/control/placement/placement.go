@@ -37,6 +37,8 @@ type NodeStatus struct {
 	Health health.State
 	// Downtime is how long the node has not been live.
 	Downtime time.Duration
+	// UnhealthyTime is the part of Downtime that precedes the controller's loss of contact with the node.
+	UnhealthyTime time.Duration
 	// The disk is not limited if DiskCapacityBytes is zero.
 	DiskUsedBytes, DiskCapacityBytes int64
 }
