@@ -77,3 +77,22 @@ func TestJoinSlowsDownWithoutAController(t *testing.T) {
 	c.Nodes[1].Start()
 	require.Less(t, c.WaitUntil("the node is ready", node.Agent.IsReady), 2*time.Second)
 }
+
+// A node that discards a provisional NodeID keeps that ID's controller replica in its WAL.
+func TestViewRecoveryOpensNoReplicaOfAnEarlierNodeID(t *testing.T) {
+	c := coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: 3})
+	c.WaitUntilBalanced()
+	node, view := c.Nodes[2], c.GetView()
+	require.Len(t, node.Host.ListStatuses(), 1)
+	isSaved := false
+	node.Store.SaveIdentity(view.ClusterID, view.LastNodeID+1, func() { isSaved = true })
+	c.WaitUntil("the new node ID is durable", func() bool { return isSaved })
+	node.Kill()
+	require.NoError(t, node.FS.FlipBit(viewPath, 40))
+	separateNodes(c, node)
+
+	node.Start()
+	c.Simulator.RunFor(time.Second)
+	require.Equal(t, view.LastNodeID+1, node.Agent.GetNodeID())
+	require.Empty(t, node.Host.ListStatuses())
+}

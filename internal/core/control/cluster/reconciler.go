@@ -51,8 +51,14 @@ func (r *reconciler) startViewRecovery() {
 	a := r.agent
 	replicaID := a.config.Store.FindDormantReplica(func(id identity.ReplicaID, machineState []byte) bool {
 		view, err := metadata.DecodeView(machineState)
-		// A view from before the replica was issued would delete it.
-		return err == nil && view.ClusterID == a.enrollment.clusterID && id <= view.LastReplicaID
+		if err != nil || view.ClusterID != a.enrollment.clusterID {
+			return false
+		}
+		// The checkpoint must assign the replica to this NodeID. A view from before the replica was
+		// issued would delete it, and the WAL may still hold a replica of a discarded provisional NodeID.
+		group, _ := view.GetGroup(identity.ControllerGroupID)
+		member, isMember := group.FindMember(a.GetNodeID())
+		return isMember && member.ReplicaID == id
 	})
 	r.isRecoveringView = replicaID != 0 || a.config.Store.GetIdentity().DeletionView.Version != 0
 	if replicaID != 0 {
