@@ -63,6 +63,8 @@ func (c *Controller) explainHealth(nodeID identity.NodeID) string {
 		return "its disk syncs much more slowly than those of other nodes"
 	case health.LinkFaulty:
 		return namePeers("its link to one peer is down or delayed")
+	case health.Flapping:
+		return "most of its links fail and return repeatedly"
 	case health.DiskFaulty:
 		return "its disk cannot overwrite damaged files"
 	case health.DiskStalled:

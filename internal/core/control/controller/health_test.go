@@ -310,6 +310,7 @@ func TestNodeWithFlappingLinksReceivesNoLeaders(t *testing.T) {
 			flapLinks(8)
 			require.Equal(t, expectedTerms, f.listTerms())
 			require.Equal(t, map[string]string{node.HostName: "flapping"}, f.listProblems())
+			require.Regexp(t, "is flapping: most of its links", f.getStatus().Warnings[0])
 			f.WaitUntil("the leader returns", func() bool { return f.FindLeader(f.topic.Groups[0]) == node })
 		})
 	}
