@@ -18,4 +18,6 @@ Three commits made the change: one splits those four packages, one moves directo
 | Renaming `cluster` to `agent` | Not yet | Variables named `agent` would shadow it. It belongs with the split of `cluster.Agent`. |
 | A package for the admin client | Not yet | Client and server share the JSON types, which are spread over the server's files. |
 
+Simulator seeds 1 to 100 have the same trace hash before and after.
+
 One exception remains: `vfs/errors.go` imports `os` and `syscall` for their error values.
