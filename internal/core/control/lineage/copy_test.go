@@ -200,3 +200,17 @@ func TestCopyWhoseCommitWasLostYieldsDespiteItsRank(t *testing.T) {
 		f.awaitRefusal("already running", duplicate)
 	})
 }
+
+func TestOriginalWithOutdatedLineagesYieldsToItsRecoveredCopy(t *testing.T) {
+	runWithFixture(t, 3, func(_ *testing.T, f *fixture) {
+		original := f.Nodes[2]
+		original.Kill()
+		duplicate := f.addCopy(original)
+		duplicate.Start()
+		f.WaitUntilHealthy()
+		f.reboot(f.Nodes[0])
+		f.reboot(f.Nodes[1])
+		original.Start()
+		f.awaitRefusal("was already running at "+duplicate.GetPeerAddress(), original)
+	})
+}

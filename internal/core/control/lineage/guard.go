@@ -241,7 +241,7 @@ func (g *Guard) HandleReply(peer transport.Process, refusal error, knownAddress 
 	switch {
 	case isInOwnHistory && errors.Is(refusal, transport.ErrLineageSuperseded):
 		g.refuseAsSuperseded()
-	case isInOwnHistory || g.view == nil || g.state.IsPending && (g.hasMoved || peer.PeerAddress == node.Addresses.Peer):
+	case isInOwnHistory || g.view == nil || peer.PeerAddress == node.Addresses.Peer || g.state.IsPending && g.hasMoved:
 		g.rivals.probeAddress(knownAddress)
 	}
 }
