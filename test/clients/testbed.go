@@ -100,8 +100,14 @@ func (t *testbed) newDriverCommand(ctx context.Context, client Client, action st
 
 // readLog reads a whole topic, and checks that offsets are dense and values intact.
 func (t *testbed) readLog(ctx context.Context, topic string) (topicLog, error) {
+	var addresses []string
+	for _, node := range t.cluster.Nodes {
+		if node.IsRunning() {
+			addresses = append(addresses, node.KafkaAddress)
+		}
+	}
 	reader, err := kgo.NewClient(append(t.cluster.Credentials.ListKafkaOptions(),
-		kgo.SeedBrokers(t.cluster.ListKafkaAddresses()...), kgo.ConsumeTopics(topic))...)
+		kgo.SeedBrokers(addresses...), kgo.ConsumeTopics(topic))...)
 	if err != nil {
 		return nil, err
 	}
