@@ -133,3 +133,16 @@ func TestDeletionCountsNoTimeForWhichRemovingNodeWasUnhealthy(t *testing.T) {
 	require.False(t, isDeleted(), "the name was released before the node was unreachable for SealTimeout")
 	f.WaitUntil("the topic is deleted", isDeleted)
 }
+
+func TestPlanRetiresNoGroupThatHasChangedSince(t *testing.T) {
+	f := newFixture(t, 1, layout{nodeCount: 3, partitionCount: 1, replicaCount: 2})
+	group := f.getGroup(f.topic.Groups[0])
+	view, _, err := f.GetView().ApplyCommand(metadata.Command{Operations: []metadata.Operation{{DeleteTopic: &metadata.DeleteTopic{ID: f.topic.ID}}}})
+	require.NoError(t, err)
+	operations := []metadata.Operation{{ReportGroup: &metadata.ReportGroup{GroupID: group.ID, IsSealed: true}}}
+	for baseVersion, expected := range map[uint64]bool{group.Version - 1: true, group.Version: false} {
+		next, _, _ := view.ApplyCommand(metadata.Command{BaseVersion: baseVersion, Operations: operations})
+		_, exists := next.GetGroup(group.ID)
+		require.Equal(t, expected, exists, "base version %d", baseVersion)
+	}
+}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/base/version"
 	"github.com/churnlog/churnlog/internal/core/raft"
 	"github.com/churnlog/churnlog/internal/core/statemachine"
 )
@@ -187,6 +188,10 @@ func (o *ReportGroup) apply(t *transaction) error {
 	}
 	switch group, _ := t.GetGroup(o.GroupID); {
 	case o.retiresGroup(t.View, group):
+		// A plan may have relied on the dead target of a move that has closed since.
+		if err := t.checkUnchanged("group", group.ID, group.Version); err != nil && t.ClusterVersion >= version.V2 {
+			return err
+		}
 		t.deleteGroup(group)
 	case group.IsCreating:
 		group.IsCreating = false
