@@ -15,6 +15,8 @@ their combination, and a black-box checker written from the documented promises,
 | 53,768 | 10 | Both copies were refused. A delayed leader could not resign while a follower lagged. |
 | 19,844 | 4 | A clock reading in transit formed a majority with a later jump. |
 | 87,469 | 14 | A replica opened under a later node ID. A verdict outlived its node. A marker leaked. A partition was retired too early. |
+| 119,116 | 1 | An outdated plan retired a partition whose move to a dead node had been aborted. |
+| 111,816 | 0 | Most of these seeds were also in the previous sweep. |
 
 Several kinds occurred once in 87,469 seeds, so a few hundred seeds prove little. Finding the cause was fast with a build of the
 swept commit, but nearly every fix shifts its seed's schedule, so the evidence has to be a named test.
@@ -30,6 +32,7 @@ drill lost 4,463 of 32,322 acknowledged records there. On the new code it found:
 - The readiness probe passed on a wiped node, which had no voters yet.
 - A node that changed its address twice within a second had stored only its peers' old ones.
 
+Fault seed 6061 left a replaced original running without links, because its view predated the lineages of all its peers.
 A runbook test found one more: a node in maintenance kept a leadership while the preferred leader was down.
 
 ## Checks that were narrowed
