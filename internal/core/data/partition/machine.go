@@ -36,6 +36,8 @@ var (
 	ErrOffsetOutOfRange = segment.ErrOffsetOutOfRange
 	// ErrClosed marks a read of a closed machine.
 	ErrClosed = segment.ErrClosed
+	// ErrNotBuffered is the error of a ReadBuffered that needs a file.
+	ErrNotBuffered = segment.ErrNotBuffered
 )
 
 // Offsets is the range of retained records.
@@ -52,7 +54,7 @@ type Config struct {
 	OnDamage func(fileName string)
 }
 
-// Machine implements statemachine.Machine. GetOffsets, Read, FindOffsetByTime, ReadFile
+// Machine implements statemachine.Machine. GetOffsets, Read, ReadBuffered, FindOffsetByTime, ReadFile
 // and the methods of statemachine.FileEditor are safe for concurrent use. The other
 // methods run on the event loop.
 type Machine struct {
@@ -168,6 +170,12 @@ func (m *Machine) GetOffsets() Offsets { return m.log.GetOffsets() }
 // It may block.
 func (m *Machine) Read(destination []byte, offset, endOffset int64, maxBytes int, allowOversizedBatch bool) ([]byte, error) {
 	return m.log.Read(destination, offset, endOffset, maxBytes, allowOversizedBatch)
+}
+
+// ReadBuffered is Read for the event loop. It serves tailing readers from memory, and
+// returns ErrNotBuffered where Read would block.
+func (m *Machine) ReadBuffered(destination []byte, offset, endOffset int64, maxBytes int, allowOversizedBatch bool) ([]byte, error) {
+	return m.log.ReadBuffered(destination, offset, endOffset, maxBytes, allowOversizedBatch)
 }
 
 // FindOffsetByTime returns the offset and timestamp of the first retained record

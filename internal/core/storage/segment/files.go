@@ -26,7 +26,7 @@ type fileSet struct {
 	// damageLogMillis is when damage was last logged.
 	damageLogMillis atomic.Int64
 	// hasReaders means that a client has read since the last sync. Written bytes then stay
-	// in the page cache until the second sync after them.
+	// in pages for ReadBuffered, and in the page cache until the second sync after them.
 	hasReaders atomic.Bool
 
 	// The mutexes are acquired in the order of their declarations.
@@ -59,7 +59,7 @@ type fileSet struct {
 
 func newFileSet(store *Store, directory string) *fileSet {
 	files := &fileSet{store: store, directory: directory}
-	files.flushTask = func() { files.flush() }
+	files.flushTask = func() { files.flush((*fileTail).getLagLimit) }
 	return files
 }
 
@@ -87,8 +87,16 @@ func (f *fileSet) appendAt(baseOffset, position int64, parts ...[]byte) {
 	}
 }
 
+// readMode says whether a read may block.
+type readMode uint8
+
+const (
+	fromMemoryOrFile readMode = iota
+	fromMemory
+)
+
 // readAt fills destination from memory where possible, and otherwise from the file.
-func (f *fileSet) readAt(baseOffset, position int64, destination []byte) error {
+func (f *fileSet) readAt(mode readMode, baseOffset, position int64, destination []byte) error {
 	for len(destination) > 0 {
 		prefixBytes, isCopied := len(destination), false
 		f.mutex.Lock()
@@ -97,6 +105,9 @@ func (f *fileSet) readAt(baseOffset, position int64, destination []byte) error {
 		}
 		f.mutex.Unlock()
 		if !isCopied {
+			if mode == fromMemory {
+				return ErrNotBuffered
+			}
 			err := f.useFile(baseOffset, f.store.config.FS.Open, func(file vfs.File) error {
 				_, err := file.ReadAt(destination[:prefixBytes], position)
 				return err
@@ -114,7 +125,7 @@ func (f *fileSet) readAt(baseOffset, position int64, destination []byte) error {
 // It keeps the unwritten pages, because a checkpoint that is already running must
 // still be able to sync them. They become garbage together with the set.
 func (f *fileSet) close() {
-	f.releaseWrittenPages()
+	f.releasePages((*fileTail).getWrittenEnd)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if !f.isClosed.Swap(true) {
@@ -144,12 +155,13 @@ func (f *fileSet) renewSchedule() bool {
 	return f.isScheduled
 }
 
-func (f *fileSet) releaseWrittenPages() {
+// releasePages frees the pages of each tail before the result of getEnd, which is at most its writtenEnd.
+func (f *fileSet) releasePages(getEnd func(*fileTail) int64) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for _, tail := range f.tails {
 		if len(tail.pages) > 0 {
-			f.updateTailLocked(tail, tail.releaseWrittenPages)
+			f.updateTailLocked(tail, func() { tail.releasePages(getEnd(tail)) })
 		}
 	}
 	f.tails = slices.DeleteFunc(f.tails, (*fileTail).isFinished)

@@ -9,6 +9,9 @@ const (
 	flushInterval = time.Second
 	// flushThresholdBytes is the unwritten size at which a log is flushed earlier.
 	flushThresholdBytes = 256 << 10
+	// maxReaderLagBytes bounds the written bytes of a file that stay in memory for readers. A
+	// reader that is further behind fetches enough to pay for a read off the event loop.
+	maxReaderLagBytes = 1 << 20
 
 	// Above maxUnwrittenBytes or maxBufferedBytes in all logs, the oldest are flushed until
 	// both sums are limitMarginBytes lower. maxUnwrittenBytes is below every backlog at which the
@@ -59,7 +62,7 @@ func (s *Store) runFlushes() {
 
 func (s *Store) flushOldest() (hasSucceeded bool) {
 	files := s.flushes.PopFront().files
-	hasSucceeded = files.flush()
+	hasSucceeded = files.flush((*fileTail).advanceInterval)
 	if files.renewSchedule() {
 		s.scheduleFlush(files)
 	}

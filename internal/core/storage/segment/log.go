@@ -16,6 +16,8 @@ var (
 	ErrOffsetOutOfRange = errcode.New("offset_out_of_range", "offset out of range")
 	// ErrClosed marks a read of a closed log.
 	ErrClosed = errors.New("log is closed")
+	// ErrNotBuffered is the error of a ReadBuffered that needs a file.
+	ErrNotBuffered = errors.New("batches are not in memory")
 )
 
 // Offsets is the range of records in a log.
@@ -28,9 +30,9 @@ type Offsets struct {
 
 // Log is the sequence of batches of one partition replica.
 //
-// GetOffsets, Read, FindOffsetByTime, ReadFile and the methods of
-// statemachine.FileEditor are safe for concurrent use. The
-// other methods are called on the event loop, and do no I/O.
+// GetOffsets, Read, ReadBuffered, FindOffsetByTime, ReadFile and the methods of
+// statemachine.FileEditor are safe for concurrent use. The other methods are
+// called on the event loop, and do no I/O.
 type Log struct {
 	files *fileSet
 

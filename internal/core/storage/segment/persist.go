@@ -19,9 +19,9 @@ const (
 	writebackUnitBytes = 256 << 10
 )
 
-// flush runs on FileQueue. It writes the pages and frees them. A reader that has not
-// reached them yet finds their bytes in the page cache.
-func (f *fileSet) flush() (hasSucceeded bool) {
+// flush runs on FileQueue. It writes the pages and frees them, except that readers keep
+// those from the result of getReadStart on.
+func (f *fileSet) flush(getReadStart func(*fileTail) int64) (hasSucceeded bool) {
 	f.mutex.Lock()
 	f.isFlushPosted = false
 	f.mutex.Unlock()
@@ -29,7 +29,11 @@ func (f *fileSet) flush() (hasSucceeded bool) {
 		return true
 	}
 	err := f.writeTails()
-	f.releaseWrittenPages()
+	if f.hasReaders.Load() && f.store.bufferedBytes.Load() <= maxBufferedBytes-limitMarginBytes {
+		f.releasePages(getReadStart)
+	} else {
+		f.releasePages((*fileTail).getWrittenEnd)
+	}
 	switch {
 	case err == nil:
 	case !vfs.IsNoSpace(err):
@@ -248,7 +252,7 @@ func (f *fileSet) discardTailsBelow(limit int64) {
 		}
 		f.updateTailLocked(tail, func() {
 			tail.writtenEnd = tail.end
-			tail.releaseWrittenPages()
+			tail.releasePages(tail.end)
 		})
 		return true
 	})

@@ -14,6 +14,7 @@ import (
 
 // batchRead is the progress of one call to Read.
 type batchRead struct {
+	mode           readMode
 	output         []byte
 	offset         int64 // of the next record to return
 	endOffset      int64
@@ -29,6 +30,17 @@ type batchRead struct {
 // A failure after the first batch only ends the result early. The error wraps
 // ErrOffsetOutOfRange, ErrClosed, codec.ErrCorruption or the file system's error.
 func (l *Log) Read(destination []byte, offset, endOffset int64, maxBytes int, allowOversizedBatch bool) ([]byte, error) {
+	return l.readBatches(fromMemoryOrFile, destination, offset, endOffset, maxBytes, allowOversizedBatch)
+}
+
+// ReadBuffered is Read without I/O. It returns ErrNotBuffered if only Read can tell the result.
+// A log that is being read keeps the appends of the last flushInterval in memory, up to
+// maxReaderLagBytes of those that it has written.
+func (l *Log) ReadBuffered(destination []byte, offset, endOffset int64, maxBytes int, allowOversizedBatch bool) ([]byte, error) {
+	return l.readBatches(fromMemory, destination, offset, endOffset, maxBytes, allowOversizedBatch)
+}
+
+func (l *Log) readBatches(mode readMode, destination []byte, offset, endOffset int64, maxBytes int, allowOversizedBatch bool) ([]byte, error) {
 	if !l.files.isOpen() {
 		return destination, fmt.Errorf("read offset %d: %w", offset, ErrClosed)
 	}
@@ -39,12 +51,16 @@ func (l *Log) Read(destination []byte, offset, endOffset int64, maxBytes int, al
 			offset, view.startOffset, view.endOffset, ErrOffsetOutOfRange)
 	}
 	read := batchRead{
-		output: destination, offset: offset, endOffset: min(endOffset, view.endOffset),
+		mode: mode, output: destination, offset: offset, endOffset: min(endOffset, view.endOffset),
 		remainingBytes: int64(maxBytes), allowOversizedBatch: allowOversizedBatch,
 	}
 	for index := view.findSegment(offset); read.canAdd(recordbatch.HeaderBytes); index++ {
 		segment := view.getSegment(index)
-		err := l.classifyError(segment, l.readSegment(&view, segment, &read), ErrOffsetOutOfRange)
+		err := l.readSegment(&view, segment, &read)
+		if err != nil && mode == fromMemory {
+			return destination, ErrNotBuffered
+		}
+		err = l.classifyError(segment, err, ErrOffsetOutOfRange)
 		if err != nil && len(read.output) == len(destination) {
 			return destination, err
 		}
@@ -61,7 +77,7 @@ func (r *batchRead) canAdd(batchBytes int) bool {
 
 // readSegment adds the batches of segment that fit to read.
 func (l *Log) readSegment(view *layout, segment segmentInfo, read *batchRead) error {
-	cursor, err := l.locateBatch(view, segment, read.offset)
+	cursor, err := l.locateBatch(read.mode, view, segment, read.offset)
 	if err != nil {
 		return err
 	}
@@ -98,7 +114,7 @@ func (l *Log) readCandidates(segment segmentInfo, start boundary, read *batchRea
 	readPrefix := func(sizeBytes int) ([]byte, error) {
 		read.output = slices.Grow(read.output, sizeBytes)
 		data := read.output[len(read.output):][:sizeBytes]
-		return data, l.files.readAt(segment.baseOffset, start.position, data)
+		return data, l.files.readAt(read.mode, segment.baseOffset, start.position, data)
 	}
 	availableBytes := segment.end.position - start.position
 	data, err := readPrefix(int(min(max(read.remainingBytes, recordbatch.HeaderBytes), availableBytes)))
@@ -113,7 +129,7 @@ func (l *Log) readCandidates(segment segmentInfo, start boundary, read *batchRea
 }
 
 // locateBatch returns the start of the batch of segment that contains offset.
-func (l *Log) locateBatch(view *layout, segment segmentInfo, offset int64) (boundary, error) {
+func (l *Log) locateBatch(mode readMode, view *layout, segment segmentInfo, offset int64) (boundary, error) {
 	if offset == segment.baseOffset {
 		return boundary{offset: offset, position: fileHeaderBytes}, nil
 	}
@@ -123,7 +139,7 @@ func (l *Log) locateBatch(view *layout, segment segmentInfo, offset int64) (boun
 	if isCached {
 		return start, nil
 	}
-	index, err := l.getIndex(view, segment)
+	index, err := l.getIndex(mode, view, segment)
 	if err != nil {
 		return boundary{}, err
 	}
@@ -131,7 +147,7 @@ func (l *Log) locateBatch(view *layout, segment segmentInfo, offset int64) (boun
 	if start = index.getStart(block); start.offset == offset {
 		return start, nil
 	}
-	err = l.visitBlocks(&index, block, block, func(batch recordbatch.Header) bool {
+	err = l.visitBlocks(mode, &index, block, block, func(batch recordbatch.Header) bool {
 		if batch.GetEndOffset() > offset {
 			return false
 		}
@@ -142,30 +158,30 @@ func (l *Log) locateBatch(view *layout, segment segmentInfo, offset int64) (boun
 }
 
 // visitBlocks reads the blocks from firstBlock to lastBlock and calls visitBatches.
-func (l *Log) visitBlocks(index *blockIndex, firstBlock, lastBlock int, visit func(batch recordbatch.Header) bool) error {
+func (l *Log) visitBlocks(mode readMode, index *blockIndex, firstBlock, lastBlock int, visit func(batch recordbatch.Header) bool) error {
 	buffer := acquireScratch()
 	defer buffer.release()
 	start, end := index.getStart(firstBlock), index.getEntry(lastBlock).end
 	data := buffer.resize(end.position - start.position)
-	if err := l.files.readAt(index.baseOffset, start.position, data); err != nil {
+	if err := l.files.readAt(mode, index.baseOffset, start.position, data); err != nil {
 		return err
 	}
 	return visitBatches(data, start, end, visit)
 }
 
-func (l *Log) getIndex(view *layout, segment segmentInfo) (blockIndex, error) {
+func (l *Log) getIndex(mode readMode, view *layout, segment segmentInfo) (blockIndex, error) {
 	if segment.indexBytes == 0 {
 		return view.activeIndex, nil
 	}
-	return l.readIndex(segment)
+	return l.readIndex(mode, segment)
 }
 
 // readIndex reads the index of a rolled segment.
-func (l *Log) readIndex(segment segmentInfo) (blockIndex, error) {
+func (l *Log) readIndex(mode readMode, segment segmentInfo) (blockIndex, error) {
 	buffer := acquireScratch()
 	defer buffer.release()
 	encoded := buffer.resize(segment.indexBytes)
-	if err := l.files.readAt(segment.baseOffset, segment.end.position, encoded); err != nil {
+	if err := l.files.readAt(mode, segment.baseOffset, segment.end.position, encoded); err != nil {
 		return blockIndex{}, err
 	}
 	return decodeIndex(encoded, segment)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/base/codec"
 	"github.com/churnlog/churnlog/internal/base/errcode"
+	"github.com/churnlog/churnlog/internal/core/storage/recordbatch"
 	"github.com/churnlog/churnlog/internal/core/storage/vfs"
 	"github.com/churnlog/churnlog/internal/core/storage/vfs/vfstest"
 )
@@ -28,6 +29,43 @@ func TestTailingReaderIsServedFromMemory(t *testing.T) {
 	})
 	require.NotZero(t, counts[vfstest.OperationWrite])
 	require.Zero(t, counts[vfstest.OperationRead])
+}
+
+func TestReadBufferedServesTailingReaderAcrossFlushesAndRolls(t *testing.T) {
+	const valueBytes, lagCount = 1000, 20
+	for _, appendInterval := range []time.Duration{100 * time.Microsecond, flushInterval / (2 * lagCount)} {
+		f := newFixture()
+		f.appendBatches(lagCount, valueBytes)
+		for offset := range int64(3 * maxReaderLagBytes / valueBytes) {
+			if offset == 100 {
+				f.log.Roll()
+			}
+			f.appendBatches(1, valueBytes)
+			f.simulator.RunFor(appendInterval)
+			batch, err := f.log.ReadBuffered(nil, offset, offset+1, 2*valueBytes, false)
+			require.NoError(t, err, "offset %d", offset)
+			require.Equal(t, offset, recordbatch.Header(batch).GetBaseOffset())
+			require.Less(t, f.store.GetStats().BufferedBytes, int64(maxReaderLagBytes+2*flushThresholdBytes))
+		}
+		require.Greater(t, f.store.GetStats().WriteCount, uint64(10))
+		f.waitUntilUnbuffered(t)
+	}
+}
+
+func TestReadBufferedDoesNoIO(t *testing.T) {
+	f := newFixture()
+	f.appendBatches(3, 100)
+	f.log.Roll()
+	f.appendBatches(3, 100)
+	f.waitUntilUnbuffered(t)
+	require.Empty(t, f.countOperations(func() {
+		for offset := range int64(6) {
+			actual, err := f.log.ReadBuffered([]byte("prefix"), offset, 6, 1<<20, true)
+			require.ErrorIs(t, err, ErrNotBuffered, "offset %d", offset)
+			require.Equal(t, "prefix", string(actual))
+		}
+	}))
+	require.Zero(t, f.store.GetStats().CorruptionCount)
 }
 
 func TestEveryDamagedByteIsDetected(t *testing.T) {

@@ -66,7 +66,7 @@ func (l *Log) readVerified(view *layout, segment segmentInfo, requested fileRang
 		}
 		requested.fill(0, header)
 	}
-	index, err := l.getIndex(view, segment)
+	index, err := l.getIndex(fromMemoryOrFile, view, segment)
 	if err != nil {
 		return err
 	}
@@ -79,7 +79,7 @@ func (l *Log) readVerified(view *layout, segment segmentInfo, requested fileRang
 	firstBlock := index.findByPosition(requested.start)
 	lastBlock := max(firstBlock, index.findByPosition(requested.getEnd()-1))
 	position := index.getStart(firstBlock).position
-	return l.visitBlocks(&index, firstBlock, lastBlock, func(batch recordbatch.Header) bool {
+	return l.visitBlocks(fromMemoryOrFile, &index, firstBlock, lastBlock, func(batch recordbatch.Header) bool {
 		toggleChecksumMask(batch)
 		requested.fill(position, batch)
 		position += int64(len(batch))
@@ -89,7 +89,7 @@ func (l *Log) readVerified(view *layout, segment segmentInfo, requested fileRang
 
 func (l *Log) readFileHeader(segment segmentInfo) ([]byte, error) {
 	expected, actual := encodeFileHeader(segment.baseOffset), make([]byte, fileHeaderBytes)
-	if err := l.files.readAt(segment.baseOffset, 0, actual); err != nil {
+	if err := l.files.readAt(fromMemoryOrFile, segment.baseOffset, 0, actual); err != nil {
 		return nil, err
 	}
 	// Restore has accepted the format version, so a different one here is damage too.

@@ -86,7 +86,7 @@ func (l *Log) requestIndex(segment segmentInfo) *blockIndex {
 		l.files.store.config.FileQueue.Post(func() {
 			defer l.isRetentionIndexLoading.Store(false)
 			// After an error the segment is retained until it can be dropped whole.
-			if index, err := l.readIndex(segment); l.classifyError(segment, err, ErrOffsetOutOfRange) == nil {
+			if index, err := l.readIndex(fromMemoryOrFile, segment); l.classifyError(segment, err, ErrOffsetOutOfRange) == nil {
 				l.retentionIndex.Store(&index)
 			}
 		})

@@ -22,11 +22,12 @@ type fileTail struct {
 	pages      []*page // the bytes from bufferStart to end
 
 	// Byte positions in the file.
-	bufferStart  int64
-	syncedEnd    int64 // 0 means that the file's name is not durable either
-	writebackEnd int64
-	writtenEnd   int64
-	end          int64
+	bufferStart   int64
+	intervalStart int64 // writtenEnd after the last periodic flush
+	syncedEnd     int64 // 0 means that the file's name is not durable either
+	writebackEnd  int64
+	writtenEnd    int64
+	end           int64
 }
 
 func newFileTail(baseOffset, position int64) *fileTail {
@@ -66,10 +67,24 @@ func (t *fileTail) getPageSuffix(position int64) []byte {
 	return t.pages[distance/pageBytes][distance%pageBytes:]
 }
 
-func (t *fileTail) releaseWrittenPages() {
-	pageCount := int((t.writtenEnd - t.bufferStart) / pageBytes)
+func (t *fileTail) getWrittenEnd() int64 { return t.writtenEnd }
+
+// getLagLimit returns the position before which pages exceed maxReaderLagBytes.
+func (t *fileTail) getLagLimit() int64 { return t.writtenEnd - maxReaderLagBytes }
+
+// advanceInterval ends a flushInterval, and returns the position before which pages are
+// older than that interval or exceed maxReaderLagBytes.
+func (t *fileTail) advanceInterval() int64 {
+	expiredEnd := max(t.intervalStart, t.getLagLimit())
+	t.intervalStart = t.writtenEnd
+	return expiredEnd
+}
+
+// releasePages frees the pages before end, which is at most writtenEnd.
+func (t *fileTail) releasePages(end int64) {
+	pageCount := int(max(end-t.bufferStart, 0) / pageBytes)
 	t.bufferStart += int64(pageCount) * pageBytes
-	if t.writtenEnd == t.end {
+	if end == t.end {
 		pageCount, t.bufferStart = len(t.pages), t.end
 	}
 	for _, released := range t.pages[:pageCount] {

@@ -36,7 +36,7 @@ func (l *Log) FindOffsetByTime(timestampMillis int64) (offset, foundMillis int64
 }
 
 func (l *Log) searchSegment(view *layout, segment segmentInfo, search *timeSearch) error {
-	index, err := l.getIndex(view, segment)
+	index, err := l.getIndex(fromMemoryOrFile, view, segment)
 	for block := 0; err == nil && block < index.countBlocks() && !search.isDone(); block++ {
 		if entry := index.getEntry(block); search.canMatch(entry.end.offset, entry.maxTimestamp) {
 			err = l.searchBlock(&index, block, search)
@@ -47,7 +47,7 @@ func (l *Log) searchSegment(view *layout, segment segmentInfo, search *timeSearc
 
 func (l *Log) searchBlock(index *blockIndex, block int, search *timeSearch) error {
 	var decodeErr error
-	readErr := l.visitBlocks(index, block, block, func(batch recordbatch.Header) bool {
+	readErr := l.visitBlocks(fromMemoryOrFile, index, block, block, func(batch recordbatch.Header) bool {
 		if search.canMatch(batch.GetEndOffset(), batch.GetMaxTimestamp()) {
 			decodeErr = recordbatch.VisitRecords(batch, search.visitRecord)
 		}
