@@ -81,6 +81,9 @@ const (
 	memberBytes      = 16
 )
 
+// refillFlag is the bit of the encoded MoveReason that holds Group.IsRefill.
+const refillFlag = 0x80
+
 // MarshalBinary encodes g with fixed-width, little-endian integers. A group consists
 // mostly of IDs, so with variable-length integers a view would grow with its counters.
 func (g Group) MarshalBinary() ([]byte, error) {
@@ -92,6 +95,9 @@ func (g Group) MarshalBinary() ([]byte, error) {
 	encoded = appendUint64(encoded, g.Move.Version)
 	encoded = appendMembers(encoded, g.Move.Add, g.Move.Remove)
 	encoded = append(codec.AppendBool(encoded, g.Move.IsAborting), byte(g.MoveReason))
+	if g.IsRefill {
+		encoded[len(encoded)-1] |= refillFlag
+	}
 	encoded = codec.AppendBool(appendUint64(encoded, g.PreferredLeader), g.IsLeaderPinned)
 	encoded = append(appendUint64(encoded, g.Version), byte(len(g.Voters)))
 	if encoded = appendMembers(encoded, g.Voters...); g.Origin.Generation == 0 {
@@ -107,7 +113,9 @@ func (g *Group) UnmarshalBinary(encoded []byte) error {
 	copy(g.TopicID[:], reader.ReadFixed(len(g.TopicID)))
 	g.Partition, g.IsCreating = int32(reader.ReadUint32()), reader.ReadBool()
 	g.Move = raft.Move{Version: reader.ReadUint64(), Add: readMember(&reader), Remove: readMember(&reader), IsAborting: reader.ReadBool()}
-	g.MoveReason, g.PreferredLeader = MoveReason(reader.ReadUint8()), identity.NodeID(reader.ReadUint64())
+	reason := reader.ReadUint8()
+	g.MoveReason, g.IsRefill = MoveReason(reason&^refillFlag), reason&refillFlag != 0
+	g.PreferredLeader = identity.NodeID(reader.ReadUint64())
 	g.IsLeaderPinned, g.Version = reader.ReadBool(), reader.ReadUint64()
 	g.Voters = make([]identity.Member, reader.ReadUint8())
 	for index := range g.Voters {

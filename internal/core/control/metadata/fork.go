@@ -23,7 +23,7 @@ func (v *View) Fork(clusterID identity.ClusterID) *View {
 	}
 	group, _ := v.GetGroup(identity.ControllerGroupID)
 	group.Voters, group.PreferredLeader, group.IsCreating = nil, 0, false
-	group.Move, group.MoveReason = raft.Move{}, 0
+	group.setMove(raft.Move{}, 0)
 	forked.putGroup(group)
 	return forked
 }

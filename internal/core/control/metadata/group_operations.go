@@ -86,6 +86,8 @@ type OpenMove struct {
 	Add    identity.NodeID `cbor:"2,keyasint"`
 	Remove identity.NodeID `cbor:"3,keyasint"`
 	Reason MoveReason      `cbor:"4,keyasint"`
+	// IsRefill becomes Group.IsRefill from cluster version 2.
+	IsRefill bool `cbor:"5,keyasint,omitempty"`
 }
 
 func (o *OpenMove) apply(t *transaction) error {
@@ -99,7 +101,8 @@ func (o *OpenMove) apply(t *transaction) error {
 	if err := cmp.Or(t.checkGroupUnchanged(o.GroupID), t.checkMaintenanceKnown(group)); err != nil {
 		return err
 	}
-	group.Move, group.MoveReason = raft.Move{Version: t.Version}, o.Reason
+	group.setMove(raft.Move{Version: t.Version}, o.Reason)
+	group.IsRefill = o.IsRefill && t.ClusterVersion >= version.V2
 	group.Move.Remove, _ = group.FindMember(o.Remove)
 	if o.Add != 0 {
 		group.Move.Add = t.issueMember(o.Add)
@@ -213,7 +216,7 @@ func closeMove(group Group, outcome raft.MoveOutcome) Group {
 			group.PreferredLeader, group.IsLeaderPinned = group.Voters[len(group.Voters)-1].NodeID, false
 		}
 	}
-	group.Move, group.MoveReason = raft.Move{}, 0
+	group.setMove(raft.Move{}, 0)
 	return group
 }
 

@@ -106,7 +106,7 @@ func (t *transaction) restartGroup(restart GroupRestart) {
 		}
 	}
 	group.Voters, group.PreferredLeader, group.IsLeaderPinned = voters, restart.NodeIDs[0], false
-	group.Move, group.MoveReason = raft.Move{Version: t.Version}, ReasonRecover
+	group.setMove(raft.Move{Version: t.Version}, ReasonRecover)
 	group.Origin = raft.Origin{Generation: group.Origin.Generation + 1, MoveVersion: t.Version, Log: restart.Log}
 	t.writeGroup(group)
 }

@@ -89,7 +89,7 @@ func (t *transaction) closeRecoveryMove(group Group, report *ReportGroup) Group 
 	}
 	for _, voter := range report.Voters {
 		if !voter.IsZero() && !slices.Contains(voters, voter) {
-			closed.Move, closed.MoveReason = raft.Move{Version: t.Version, Remove: voter}, ReasonRecover
+			closed.setMove(raft.Move{Version: t.Version, Remove: voter}, ReasonRecover)
 		}
 	}
 	return closed

@@ -150,6 +150,8 @@ type Group struct {
 	// Move is the open move, or zero. Its version is the View.Version that opened it.
 	Move       raft.Move
 	MoveReason MoveReason
+	// IsRefill means that the move fills a node that joined or returned with few replicas.
+	IsRefill bool
 	// PreferredLeader is the node of one of Voters.
 	PreferredLeader identity.NodeID
 	// IsLeaderPinned means that an operator chose PreferredLeader, so rebalancing keeps it.
@@ -162,6 +164,10 @@ type Group struct {
 
 // IsMoving reports whether g has an open move.
 func (g Group) IsMoving() bool { return g.Move.Version != 0 }
+
+func (g *Group) setMove(move raft.Move, reason MoveReason) {
+	g.Move, g.MoveReason, g.IsRefill = move, reason, false
+}
 
 // Members yields the voters and then the replica that the open move adds.
 func (g Group) Members() iter.Seq[identity.Member] {

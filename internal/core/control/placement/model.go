@@ -29,6 +29,8 @@ type node struct {
 	isTarget bool
 	// isInMaintenance means that it may stop at any time, and is not dead however long it is down.
 	isInMaintenance bool
+	// isRefilling holds from when the node is far below its share of replicas until the last move that fills it closes.
+	isRefilling bool
 
 	groups      []*group
 	shardCount  int // of groups

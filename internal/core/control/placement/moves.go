@@ -74,7 +74,9 @@ func (p *planner) openMove(g *group, source, target *node, reason metadata.MoveR
 	p.plannedMoveCount++
 	p.accountMove(g, source, target, reason)
 	p.emitOperation(metadata.Operation{
-		OpenMove: &metadata.OpenMove{GroupID: g.row.ID, Add: target.getID(), Remove: source.getID(), Reason: reason},
+		OpenMove: &metadata.OpenMove{
+			GroupID: g.row.ID, Add: target.getID(), Remove: source.getID(), Reason: reason, IsRefill: target != nil && target.isRefilling,
+		},
 	})
 }
 

@@ -93,6 +93,7 @@ func newPlanner(input Input, newReplicaCount int) *planner {
 	p.loadNodes(input.GetNodeStatus)
 	p.loadGroups(input.GetGroupLoad)
 	p.markWarmPartitions()
+	p.markRefillingNodes()
 
 	replicaCount := newReplicaCount
 	for _, n := range p.nodes {

@@ -1,0 +1,49 @@
+package metadata
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/base/version"
+	"github.com/churnlog/churnlog/internal/core/raft"
+)
+
+func TestCopyPolicyFollowsTheReasonOfTheMove(t *testing.T) {
+	for name, test := range map[string]struct {
+		reason             MoveReason
+		isRefill, isLegacy bool
+		downIDs            []identity.NodeID
+		expected           CopyPolicy
+	}{
+		"drain":                {reason: ReasonEvacuate, expected: CopyPolicy{CopyPlanned, 0.5}},
+		"drain to empty node":  {reason: ReasonEvacuate, isRefill: true, expected: CopyPolicy{CopyPlanned, 1}},
+		"repair":               {reason: ReasonRepair, downIDs: []identity.NodeID{1}, expected: CopyPolicy{CopyRepair, 0.5}},
+		"two voters down":      {reason: ReasonRebalance, downIDs: []identity.NodeID{2, 3}, expected: CopyPolicy{CopyAtRisk, 1}},
+		"balance":              {reason: ReasonRebalance, expected: CopyPolicy{CopyBalance, balanceFraction}},
+		"refill":               {reason: ReasonRebalance, isRefill: true, expected: CopyPolicy{CopyPlanned, 1}},
+		"refill, in version 1": {reason: ReasonRebalance, isRefill: true, isLegacy: true, expected: CopyPolicy{CopyPlanned, 1}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 7)
+			if !test.isLegacy {
+				f.ClusterVersion = version.V2
+			}
+			voterIDs := []identity.NodeID{1, 2, 3, 4, 5}
+			f.mustApply(f.newCreateTopic("events", voterIDs, voterIDs))
+			for groupID, targetID := range map[identity.GroupID]identity.NodeID{2: 6, 3: 7} {
+				f.mustApply(newReport(groupID, 0, raft.MoveOpen))
+				f.mustApply(Operation{OpenMove: &OpenMove{GroupID: groupID, Remove: 1, Add: targetID, Reason: test.reason, IsRefill: test.isRefill}})
+			}
+			require.Equal(t, test.isRefill && !test.isLegacy, f.mustGetGroup(2).IsRefill)
+
+			view, err := DecodeView(f.Encode())
+			require.NoError(t, err)
+			isLive := func(nodeID identity.NodeID) bool { return !slices.Contains(test.downIDs, nodeID) }
+			require.Equal(t, test.expected, view.GetCopyPolicy(2, 6, isLive))
+			require.Equal(t, CopyPolicy{min(CopyRepair, test.expected.Priority), 1}, view.GetCopyPolicy(2, 5, isLive), "lagging voter")
+		})
+	}
+}
