@@ -20,18 +20,17 @@ func (s *simulation) checkEntryIsDurable(h *history, index raft.Index) {
 	if _, exists := s.view.GetGroup(h.groupID); !exists {
 		return
 	}
-	entry := &h.getCommit(index).Entry
 	for _, voters := range [][]identity.Member{h.configuration.Voters, h.configuration.OutgoingVoters} {
-		var holders []identity.Member
-		for _, voter := range voters {
-			if s.hasDurableEntry(voter, entry) {
-				holders = append(holders, voter)
-			}
-		}
-		if len(voters) > 0 && 2*len(holders) <= len(voters) {
+		if holders := s.listHolders(voters, h, index); len(voters) > 0 && 2*len(holders) <= len(voters) {
 			reportViolation(checkDurability, "entry %d of group %d is durable on %v, which is no majority of %v", index, h.groupID, holders, voters)
 		}
 	}
+}
+
+// listHolders returns those of voters that have synced the committed entry at index.
+func (s *simulation) listHolders(voters []identity.Member, h *history, index raft.Index) []identity.Member {
+	entry := &h.getCommit(index).Entry
+	return slices.DeleteFunc(slices.Clone(voters), func(voter identity.Member) bool { return !s.hasDurableEntry(voter, entry) })
 }
 
 // hasDurableEntry also counts a voter that had synced entry when a fault took its state,

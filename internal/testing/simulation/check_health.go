@@ -92,10 +92,7 @@ func (s *simulation) checkLastingFault() {
 	if !drawBool(s.random, lastingFaultProbability) {
 		return
 	}
-	for len(s.machines) < lastingFaultNodeCount {
-		s.addMachine("")
-	}
-	s.checkConvergence()
+	s.growCluster(lastingFaultNodeCount)
 	faulty := s.chooseControllerOrAny(s.machines)
 	faultyID := faulty.getNodeID()
 	others := faulty.listOthers()
@@ -161,7 +158,7 @@ func (s *simulation) findBlockedWork(verdict *expectedVerdict, drainedID identit
 // scenario's small flow control window lets a healthy learner sync less than its healthy leader appends.
 func (s *simulation) isLearnerOverloaded(group metadata.Group, faultyID identity.NodeID, learners learnerTracker) bool {
 	const minLagEntryCount = 100
-	if s.scenario.raftLimits.MaxInflightBytes == raft.DefaultLimits().MaxInflightBytes || group.Move.Add.NodeID == faultyID {
+	if !s.scenario.hasSmallWindow() || group.Move.Add.NodeID == faultyID {
 		return false
 	}
 	return slices.ContainsFunc(s.listProcesses(), func(p *process) bool {

@@ -101,6 +101,7 @@ func (s *simulation) recordCommit(r *replicaRecord, entry raft.Entry) {
 		s.logger.Info("committed a configuration", "group", h.groupID, "index", entry.Index, "configuration", next)
 		s.checkConfigurationChange(h, next)
 		h.configuration = next
+		s.checkFullCopies(h)
 	case raft.EntryNoOp, raft.EntryRecovery:
 	}
 	h.appendCommit(entry, r.group.GetTerm())

@@ -70,7 +70,7 @@ func (s *simulation) updateJoinAddresses() {
 }
 
 // addMachine starts an empty machine under name, or under a new name if that is empty.
-func (s *simulation) addMachine(name string) {
+func (s *simulation) addMachine(name string) *machine {
 	hostName := s.issueName()
 	m := &machine{
 		simulation: s,
@@ -87,6 +87,7 @@ func (s *simulation) addMachine(name string) {
 	s.updateJoinAddresses()
 	m.resetClock()
 	m.scheduleStart(0)
+	return m
 }
 
 // discardMachine ends m and its disk for good.

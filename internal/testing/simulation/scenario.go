@@ -89,3 +89,8 @@ func drawScenario(random *rand.Rand) scenario {
 	drawn.batchInterval = chooseOne(random, 0, sched.MaxBatchInterval)
 	return drawn
 }
+
+// hasSmallWindow reports whether the flow control window of a follower is below the default.
+func (s *scenario) hasSmallWindow() bool {
+	return s.raftLimits.MaxInflightBytes < raft.DefaultLimits().MaxInflightBytes
+}

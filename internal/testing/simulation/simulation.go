@@ -84,6 +84,8 @@ type simulation struct {
 	drill    *drill
 	// impairRoutes belongs to setLastingFault.
 	impairRoutes func(*machine)
+	// fullCopies belongs to checkRebuildCampaign.
+	fullCopies map[identity.GroupID]fullCopies
 
 	isInjectingFaults bool
 	// isSuspendingFaults belongs to limitIsolation.
@@ -156,6 +158,7 @@ func (s *simulation) runPhases() (violation *Violation) {
 	s.checkConvergence()
 	s.checkLastingFault()
 	s.checkShutdown()
+	s.checkRebuildCampaign()
 	return nil
 }
 
@@ -182,13 +185,22 @@ func (s *simulation) createCluster() {
 
 // runFor advances the simulation by duration, rounded up to a whole number of audits.
 func (s *simulation) runFor(duration time.Duration) {
-	for deadline := s.getTime() + duration; s.getTime() < deadline; {
+	s.runUntil((duration + auditInterval - 1).Truncate(auditInterval), nil)
+}
+
+// runUntil advances the simulation by timeout, unless an event makes isDone true. isDone may be nil.
+func (s *simulation) runUntil(timeout time.Duration, isDone func() bool) (hasFinished bool) {
+	for deadline := s.getTime() + timeout; s.getTime() < deadline && !hasFinished; {
 		maxEventCount := s.simulator.CountEvents() + maxEventsPerAudit
-		if s.simulator.RunUntil(auditInterval, func() bool { return s.simulator.CountEvents() > maxEventCount }) {
-			reportViolation(checkConvergence, "more than %d events within %v", maxEventsPerAudit, auditInterval)
-		}
+		hasFinished = s.simulator.RunUntil(min(auditInterval, deadline-s.getTime()), func() bool {
+			if s.simulator.CountEvents() > maxEventCount {
+				reportViolation(checkConvergence, "more than %d events within %v", maxEventsPerAudit, auditInterval)
+			}
+			return isDone != nil && isDone()
+		})
 		if s.view != nil {
 			s.auditDurability()
+			s.auditFullCopies()
 			s.auditMetadata()
 			s.auditClocks()
 			s.auditReachability()
@@ -197,6 +209,15 @@ func (s *simulation) runFor(duration time.Duration) {
 			s.limitIsolation()
 		}
 	}
+	return hasFinished
+}
+
+// growCluster returns once a cluster of at least nodeCount nodes has converged.
+func (s *simulation) growCluster(nodeCount int) {
+	for len(s.machines) < nodeCount {
+		s.addMachine("")
+	}
+	s.checkConvergence()
 }
 
 // reportViolation ends the run.
