@@ -20,6 +20,8 @@ const (
 	classDisk
 	// classLasting runs alone between two rounds, because it requires progress during the fault.
 	classLasting
+	// classCampaign also runs alone, because it counts copies that another fault would take.
+	classCampaign
 	classCount
 )
 
@@ -71,6 +73,8 @@ var faults = []fault{
 
 	{name: "lasting-partial-partition", class: classLasting, inject: (*injection).injectLastingPartition},
 	{name: "lasting-delay", class: classLasting, inject: (*injection).injectLastingDelay},
+
+	{name: "campaign", class: classCampaign, inject: (*injection).runCampaign},
 }
 
 // ListFaultNames returns the names of all faults.

@@ -12,7 +12,11 @@ import (
 const maxDrainCancelDelay = 300 * time.Millisecond
 
 func (i *injection) rebuildNode(ctx context.Context) error {
-	return runSteps(ctx, i.churnTarget, i.drainNode, i.removeNode, holdLock(waitForExit, wipeDisk, startProcess), i.waitForJoin)
+	return i.rebuildTarget(ctx, i.churnTarget)
+}
+
+func (t *testbed) rebuildTarget(ctx context.Context, target *node) error {
+	return runSteps(ctx, target, t.drainNode, t.removeNode, holdLock(waitForExit, wipeDisk, startProcess), t.waitForJoin)
 }
 
 // restoreRemovedNode starts a removed node on a disk from the time of its membership.

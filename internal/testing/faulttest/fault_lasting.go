@@ -2,9 +2,7 @@ package faulttest
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 
 	"github.com/churnlog/churnlog/internal/api/admin"
@@ -12,24 +10,6 @@ import (
 	"github.com/churnlog/churnlog/internal/testing/faulttest/proxy"
 	"github.com/churnlog/churnlog/internal/testing/poll"
 )
-
-// roundsPerLastingFault keeps most of a run for the overlapping faults.
-const roundsPerLastingFault = 4
-
-// injectLastingFault follows every roundsPerLastingFault-th round. The faults of choices take turns.
-func (r *run) injectLastingFault(ctx context.Context, choices []fault, roundIndex int, random *rand.Rand) error {
-	if len(choices) == 0 || roundIndex%roundsPerLastingFault != 0 {
-		return nil
-	}
-	fault := choices[(r.config.Seed+uint64(roundIndex/roundsPerLastingFault))%uint64(len(choices))]
-	nodes := shuffleNodes(random, r.testbed.nodes)
-	faultCtx, cancel := context.WithTimeout(ctx, convergenceTimeout)
-	defer cancel()
-	if err := r.injectFault(faultCtx, fault, injection{testbed: r.testbed, random: random, candidates: nodes[1:], churnTarget: nodes[0]}); err != nil {
-		return err
-	}
-	return errors.Join(r.testbed.checkRecovery(ctx), r.testbed.checkProcesses())
-}
 
 // injectLastingPartition leaves a node one peer, which half of the time is the controller leader.
 func (i *injection) injectLastingPartition(ctx context.Context) error {

@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/churnlog/churnlog/internal/api/admin"
+	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/testing/faulttest/history"
 )
 
@@ -57,4 +59,27 @@ func TestHistoryWithoutSuccessesDoesNotPass(t *testing.T) {
 	summary.checkHistory([]*history.Operation{{Kind: history.KindProduce, Value: 1, Outcome: history.OutcomeRefused}})
 	require.False(t, summary.HasPassed)
 	require.Contains(t, summary.Failures, "no operation of kind produce succeeded")
+}
+
+func TestCopyCounterCountsFullCopiesAndVotersOfFailedNodes(t *testing.T) {
+	const failedNodeID = identity.NodeID(9)
+	newReplica := func(id identity.ReplicaID, highWatermark int64, members ...admin.Member) admin.Replica {
+		return admin.Replica{ReplicaID: id, HighWatermark: highWatermark, Members: members}
+	}
+	var counter copyCounter
+	counter.setExpectation([]admin.Replica{newReplica(1, 12), newReplica(2, 10)})
+	counter.failedNodeIDs.Store(failedNodeID, true)
+	for name, test := range map[string]struct {
+		other       admin.Replica
+		isViolation bool
+	}{
+		"a complete copy":            {newReplica(3, 10), false},
+		"an incomplete copy":         {newReplica(3, 9), true},
+		"a voter on a failed node":   {newReplica(1, 20, admin.Member{ReplicaID: 3, NodeID: failedNodeID, IsVoter: true}), false},
+		"a learner on a failed node": {newReplica(1, 20, admin.Member{ReplicaID: 3, NodeID: failedNodeID}), true},
+		"a voter that no node has":   {newReplica(1, 20, admin.Member{ReplicaID: 3, NodeID: 1, IsVoter: true}), true},
+	} {
+		err := counter.checkReplicas([]admin.Replica{newReplica(1, 20), test.other})
+		require.Equal(t, test.isViolation, err != nil, "%s: %v", name, err)
+	}
 }

@@ -18,6 +18,8 @@ const (
 	roundDuration = 10 * time.Second
 	// roundTimeout lets the longest fault end, and an operation that it blocked converge.
 	roundTimeout = roundDuration + 3*maxPeerDelay + convergenceTimeout
+	// roundsPerExclusiveFault applies to each class that runs alone. It keeps most of a run for the overlapping faults.
+	roundsPerExclusiveFault = 4
 )
 
 // maxStartDelays has the longest wait before a fault of each class. Churn is continuous,
@@ -55,7 +57,29 @@ func (r *run) runRound(ctx context.Context, roundIndex int) error {
 	for _, node := range nodes {
 		node.isDamaged.Store(false)
 	}
-	return r.injectLastingFault(ctx, choices[classLasting], roundIndex, random)
+	switch roundIndex % roundsPerExclusiveFault {
+	case 0:
+		return r.injectExclusiveFault(ctx, choices[classLasting], roundIndex, random)
+	case 1:
+		return r.injectExclusiveFault(ctx, choices[classCampaign], roundIndex, random)
+	default:
+		return nil
+	}
+}
+
+// injectExclusiveFault runs one fault alone and requires recovery. The faults of choices take turns.
+func (r *run) injectExclusiveFault(ctx context.Context, choices []fault, roundIndex int, random *rand.Rand) error {
+	if len(choices) == 0 {
+		return nil
+	}
+	fault := choices[(r.config.Seed+uint64(roundIndex/roundsPerExclusiveFault))%uint64(len(choices))]
+	nodes := shuffleNodes(random, r.testbed.nodes)
+	faultCtx, cancel := context.WithTimeout(ctx, convergenceTimeout)
+	defer cancel()
+	if err := r.injectFault(faultCtx, fault, injection{testbed: r.testbed, random: random, candidates: nodes[1:], churnTarget: nodes[0]}); err != nil {
+		return err
+	}
+	return errors.Join(r.testbed.checkRecovery(ctx), r.testbed.checkProcesses())
 }
 
 // chooseFaults returns the faults that a round may inject. The disk faults take turns.
