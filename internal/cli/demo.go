@@ -44,6 +44,7 @@ a node crashes.`,
 	flags := command.Flags()
 	flags.IntVar(&config.Cluster.NodeCount, "nodes", 6, "number of nodes, more than --replicas")
 	flags.IntVar(&config.RebuildCount, "rebuilds", 0, "minimum number of rebuilds (default: one per node)")
+	flags.BoolVar(&config.WaitsForBalance, "wait-balanced", false, "start each drain once the cluster is balanced, not once the previous node has joined")
 	flags.Var(newDurationValue(&removalGrace), "removal-grace", "longest time that a removed node keeps answering clients")
 	addLoadFlags(flags, load)
 	flags.Var(newSizeValue(&config.PreloadBytes), "preload", "data to store on each node before the first measurement")

@@ -24,48 +24,90 @@ func (r *run) rebuildNodes(ctx context.Context) error {
 	sampler.Go(func() { r.report.ChangeInProgressPercent = r.sampleChanges(ctx) })
 
 	startTime := time.Now()
-	for index := 0; index < r.RebuildCount || time.Since(startTime) < r.Load.Duration; index++ {
-		node := r.cluster.Nodes[index%len(r.cluster.Nodes)]
-		rebuild, err := r.rebuildNode(ctx, node)
+	isComplete := func() bool {
+		return len(r.report.Rebuilds) >= r.RebuildCount && time.Since(startTime) >= r.Load.Duration
+	}
+	for !isComplete() || r.refill != nil {
+		node := r.cluster.Nodes[len(r.report.Rebuilds)%len(r.cluster.Nodes)]
+		runStep := r.rebuildNode
+		if r.refill != nil && (r.WaitsForBalance || isComplete()) {
+			node, runStep = r.refill.node, r.waitForRefill
+		}
+		stepCtx, cancel := context.WithTimeout(ctx, r.StepTimeout)
+		err := runStep(stepCtx, node)
+		cancel()
 		if err != nil {
 			return fmt.Errorf("rebuild %s: %w", node.Name, err)
 		}
-		r.report.Rebuilds = append(r.report.Rebuilds, rebuild)
-		r.reportEvent("rebuilt %s in %s: node ID %d is now %d, %d replicas and %s moved off", node.Name, formatMillis(rebuild.TotalMillis),
-			rebuild.OldNodeID, rebuild.NewNodeID, rebuild.ReplicaCount, humanize.IBytes(uint64(rebuild.DrainedBytes)))
 	}
 	return nil
 }
 
-func (r *run) rebuildNode(ctx context.Context, node *devcluster.Node) (Rebuild, error) {
-	ctx, cancel := context.WithTimeout(ctx, r.StepTimeout)
-	defer cancel()
+// refill is the part of the latest rebuild that follows the join.
+type refill struct {
+	node      *devcluster.Node
+	startTime time.Time
+}
+
+// rebuildNode returns once node has joined again. Its drain refills the previous node.
+func (r *run) rebuildNode(ctx context.Context, node *devcluster.Node) error {
 	before, err := r.client.GetLocalReplicas(ctx, node.AdminAddress)
 	if err != nil {
-		return Rebuild{}, err
+		return err
 	}
 	rebuild := Rebuild{NodeName: node.Name, OldNodeID: before.NodeID, ReplicaCount: len(before.Replicas), DrainedBytes: sumLogBytes(before)}
 	selector := admin.NodeSelector{NodeID: before.NodeID}
-	for _, step := range []struct {
-		name          string
-		elapsedMillis *int64
-		run           func() error
-	}{
-		{"drain", &rebuild.DrainMillis, func() error { return r.drainNode(ctx, selector) }},
-		{"remove and wipe", &rebuild.RejoinMillis, func() error { return r.replaceNode(ctx, node, selector) }},
-		{"refill", &rebuild.RefillMillis, func() error { return r.waitUntilBalanced(ctx) }},
-	} {
-		startTime := time.Now()
-		r.events = append(r.events, bench.Event{Time: startTime, Description: step.name + " " + node.Name})
-		if err := step.run(); err != nil {
-			return Rebuild{}, err
-		}
-		*step.elapsedMillis = time.Since(startTime).Milliseconds()
-		rebuild.TotalMillis += *step.elapsedMillis
+
+	startTime := r.recordStep("drain", node)
+	if err := r.drainNode(ctx, selector); err != nil {
+		return err
 	}
-	after, err := r.client.GetLocalReplicas(ctx, node.AdminAddress)
-	rebuild.NewNodeID, rebuild.RefilledBytes = after.NodeID, sumLogBytes(after)
-	return rebuild, err
+	rebuild.DrainMillis = time.Since(startTime).Milliseconds()
+	if err := r.finishRefill(ctx); err != nil {
+		return err
+	}
+
+	startTime = r.recordStep("remove and wipe", node)
+	if err := r.replaceNode(ctx, node, selector); err != nil {
+		return err
+	}
+	rebuild.RejoinMillis = time.Since(startTime).Milliseconds()
+	rebuild.TotalMillis = rebuild.DrainMillis + rebuild.RejoinMillis
+	r.report.Rebuilds, r.refill = append(r.report.Rebuilds, rebuild), &refill{node, time.Now()}
+	return nil
+}
+
+// waitForRefill lets balancing refill node, and counts that time toward its rebuild.
+func (r *run) waitForRefill(ctx context.Context, node *devcluster.Node) error {
+	startTime := r.recordStep("refill", node)
+	if err := r.waitUntilBalanced(ctx); err != nil {
+		return err
+	}
+	r.report.Rebuilds[len(r.report.Rebuilds)-1].TotalMillis += time.Since(startTime).Milliseconds()
+	return r.finishRefill(ctx)
+}
+
+// finishRefill completes the report of the latest rebuild, unless it is complete.
+func (r *run) finishRefill(ctx context.Context) error {
+	if r.refill == nil {
+		return nil
+	}
+	rebuild := &r.report.Rebuilds[len(r.report.Rebuilds)-1]
+	rebuild.RefillMillis = time.Since(r.refill.startTime).Milliseconds()
+	after, err := r.client.GetLocalReplicas(ctx, r.refill.node.AdminAddress)
+	if err != nil {
+		return err
+	}
+	rebuild.NewNodeID, rebuild.RefilledBytes, r.refill = after.NodeID, sumLogBytes(after), nil
+	r.reportEvent("rebuilt %s in %s: node ID %d is now %d, %d replicas and %s moved off", rebuild.NodeName, formatMillis(rebuild.TotalMillis),
+		rebuild.OldNodeID, rebuild.NewNodeID, rebuild.ReplicaCount, humanize.IBytes(uint64(rebuild.DrainedBytes)))
+	return nil
+}
+
+func (r *run) recordStep(name string, node *devcluster.Node) (startTime time.Time) {
+	startTime = time.Now()
+	r.events = append(r.events, bench.Event{Time: startTime, Description: name + " " + node.Name})
+	return startTime
 }
 
 func (r *run) drainNode(ctx context.Context, selector admin.NodeSelector) error {

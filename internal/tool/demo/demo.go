@@ -27,6 +27,9 @@ type Config struct {
 	PreloadBytes int64
 	// RebuildCount is the minimum number of rebuilds. Nodes take turns.
 	RebuildCount int
+	// WaitsForBalance delays each drain until the cluster is balanced, which copies each byte
+	// twice. It is for comparisons with that sequence. See journal/runbook-waits.md.
+	WaitsForBalance bool
 	// StepTimeout limits the start of the cluster, each rebuild and the comparison.
 	StepTimeout time.Duration
 	Observer    Observer
@@ -51,6 +54,8 @@ type run struct {
 	report      Report
 	// events has the start of each step of each rebuild.
 	events []bench.Event
+	// refill is nil unless a rebuilt node is waiting for its replicas.
+	refill *refill
 }
 
 // Run returns an error unless every check passed. Even then the Report has the parts

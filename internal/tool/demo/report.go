@@ -38,7 +38,8 @@ type Rebuild struct {
 	DrainMillis int64 `json:"drain_ms"`
 	// RejoinMillis covers the removal, the exit, the wipe, the start and the join.
 	RejoinMillis int64 `json:"rejoin_ms"`
-	// RefillMillis ends when the cluster is balanced.
+	// RefillMillis runs from the join until the next node is drained, and is then no part of
+	// TotalMillis. If no drain follows at once, it ends when the cluster is balanced.
 	RefillMillis int64 `json:"refill_ms"`
 	TotalMillis  int64 `json:"total_ms"`
 }
