@@ -20,6 +20,7 @@ import (
 	"github.com/churnlog/churnlog/internal/core/service/telemetry"
 	"github.com/churnlog/churnlog/internal/core/storage/vfs"
 	"github.com/churnlog/churnlog/internal/platform/auth"
+	"github.com/churnlog/churnlog/internal/platform/eventloop"
 	"github.com/churnlog/churnlog/internal/platform/logging"
 	"github.com/churnlog/churnlog/internal/platform/osfs"
 	"github.com/churnlog/churnlog/internal/platform/ossched"
@@ -36,7 +37,7 @@ const (
 type node struct {
 	config      Config
 	descriptors descriptorBudget
-	loop        ossched.Loop
+	loop        *eventloop.Loop
 	core        *core.Core
 	kafka       *kafka.Server
 	telemetry   *telemetry.Service
@@ -75,21 +76,24 @@ func runIncarnation(ctx context.Context, config Config, logLimiter *logging.Limi
 	machine := watchMachine(ctx)
 	defer machine.stop()
 	ctx = machine.exitCtx
+	loop, err := eventloop.New()
+	if err != nil {
+		return err
+	}
+	defer loop.Close()
 	n := &node{
 		config:      config,
 		descriptors: descriptors,
 		logLimiter:  logLimiter,
-		loop:        ossched.System{}.NewLoop(),
+		loop:        loop,
 		retired:     make(chan struct{}),
 		failures:    make(chan error, 1),
 	}
 	peerSecurity, err := n.loadSecret()
 	if err != nil {
-		n.loop.Close()
 		return err
 	}
 	tcp := tcpnet.New(n.loop, peerSecurity, descriptors.peerConnectionCount)
-	defer tcp.Close()
 	fileSystem := osfs.NewPacedFS(descriptors.removedFileCount)
 	defer fileSystem.Close()
 	n.core, err = openCore(ctx, core.Environment{
@@ -102,15 +106,14 @@ func runIncarnation(ctx context.Context, config Config, logLimiter *logging.Limi
 		OnRetired: sync.OnceFunc(func() { close(n.retired) }),
 		OnFailure: n.reportFailure,
 
-		StartBatchPause:     n.loop.StartBatchPause,
 		MaxOpenSegmentCount: descriptors.segmentFileCount,
 	}, config.Config)
 	if n.core == nil {
-		n.loop.Close()
 		return err
 	}
 	defer func() {
 		n.loop.Post(n.core.Stop)
+		tcp.Close()
 		n.loop.Close()
 		if machine.isStopping() {
 			config.Logger.Info("writing a shutdown record, because the machine shuts down")

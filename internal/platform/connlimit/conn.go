@@ -3,11 +3,13 @@ package connlimit
 import (
 	"net"
 	"time"
+
+	"github.com/churnlog/churnlog/internal/platform/eventloop"
 )
 
 // Conn is a connection that counts toward the limit of its Listener until it is closed.
 type Conn struct {
-	*net.TCPConn
+	*eventloop.Socket
 	listener *Listener
 
 	// The listener's mutex guards the remaining fields.
@@ -16,9 +18,12 @@ type Conn struct {
 	getIdleTime   func() time.Duration
 }
 
+// NetConn returns the underlying connection, as tls.Conn.NetConn does.
+func (c *Conn) NetConn() net.Conn { return c.Socket }
+
 // Close implements net.Conn.
 func (c *Conn) Close() error {
-	err := c.TCPConn.Close()
+	err := c.Socket.Close()
 	c.listener.mutex.Lock()
 	defer c.listener.mutex.Unlock()
 	delete(c.listener.conns, c)

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/churnlog/churnlog/internal/platform/eventloop"
 	"github.com/churnlog/churnlog/internal/platform/wakeup"
 )
 
@@ -59,7 +60,7 @@ func (l *Listener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		conn := &Conn{TCPConn: socket.(*net.TCPConn), listener: l}
+		conn := &Conn{Socket: eventloop.NewSocket(socket.(*net.TCPConn)), listener: l}
 		if l.admitConn(conn) {
 			return conn, nil
 		}
@@ -107,7 +108,7 @@ func (l *Listener) tryAdmitConn(conn *Conn) (isAdmitted bool, retryDelay time.Du
 		}
 		l.stats.EvictedCount++
 		delete(l.conns, evicted)
-		evicted.TCPConn.Close()
+		evicted.Socket.Close()
 	}
 	conn.admittedAt = time.Now()
 	l.conns[conn] = struct{}{}

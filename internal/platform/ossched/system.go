@@ -21,33 +21,8 @@ func (System) Now() time.Time { return time.Now() }
 func (System) GetWallTime() time.Time { return time.Now().Round(0) }
 
 // NewQueue implements Scheduler.
-func (System) NewQueue(name string) sched.Queue { return startQueue(name, nil) }
-
-// Loop is the queue of an event loop. While the process is short of CPU time, it
-// delays tasks by up to a millisecond to run them in larger batches.
-type Loop struct {
-	sched.Queue
-	coalescer *coalescer
-}
-
-// NewLoop returns a running Loop.
-func (System) NewLoop() Loop {
-	coalescer := new(coalescer)
-	return Loop{startQueue("loop", coalescer), coalescer}
-}
-
-// StartBatchPause returns how long requests should now accumulate to keep the machine below
-// saturation: 0 while most cores are idle, and at most maxPause. It must be called on the loop.
-func (l Loop) StartBatchPause(maxPause time.Duration) time.Duration {
-	pause := min(l.coalescer.batchInterval.get(), maxPause)
-	if pause >= minLongPause {
-		l.coalescer.longPauseEnd = time.Now().Add(pause)
-	}
-	return pause
-}
-
-func startQueue(name string, coalescer *coalescer) sched.Queue {
-	queue := &systemQueue{finished: make(chan struct{}), coalescer: coalescer}
+func (System) NewQueue(name string) sched.Queue {
+	queue := &systemQueue{finished: make(chan struct{})}
 	queue.changed.L = &queue.mutex
 	go pprof.Do(context.Background(), pprof.Labels("queue", name), queue.runTasks)
 	return queue
@@ -55,8 +30,7 @@ func startQueue(name string, coalescer *coalescer) sched.Queue {
 
 type systemQueue struct {
 	System
-	finished  chan struct{}
-	coalescer *coalescer // nil except for a loop
+	finished chan struct{}
 
 	mutex    sync.Mutex
 	changed  sync.Cond
@@ -102,12 +76,6 @@ func (q *systemQueue) runTasks(context.Context) {
 func (q *systemQueue) takeTasks(spare []func()) []func() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if len(q.tasks) == 0 && q.coalescer != nil {
-		defer q.coalescer.recordWakeUp()
-		q.mutex.Unlock()
-		time.Sleep(q.coalescer.getPause())
-		q.mutex.Lock()
-	}
 	for len(q.tasks) == 0 && !q.isClosed {
 		q.changed.Wait()
 	}

@@ -20,15 +20,20 @@ func FuzzReadFrame(f *testing.F) {
 	f.Add(uint32(limitBytes), []byte("truncated"), uint16(32))
 	f.Add(uint32(limitBytes+1), make([]byte, limitBytes+1), uint16(64))
 	f.Fuzz(func(t *testing.T, declaredBytes uint32, body []byte, bitIndex uint16) {
-		var queue receiveQueue
-		queue.frameLimit.Store(limitBytes)
+		readFrame := func(source *bytes.Reader) ([]byte, error) {
+			reader := frameReader{source: source, frameLimit: limitBytes}
+			if reader.readHeader(); reader.err == nil {
+				reader.readPayload()
+			}
+			return reader.payload, reader.err
+		}
 		expected := body[:min(int(declaredBytes), len(body))]
 		stream := binary.LittleEndian.AppendUint32(nil, declaredBytes)
 		stream = binary.LittleEndian.AppendUint32(stream, codec.Checksum(expected))
 		stream = append(binary.LittleEndian.AppendUint32(stream, codec.Checksum(stream)), body...)
 
 		reader := bytes.NewReader(stream)
-		switch actual, err := queue.readPayload(reader, new([headerBytes]byte)); {
+		switch actual, err := readFrame(reader); {
 		case declaredBytes > limitBytes:
 			require.ErrorIs(t, err, network.ErrFrameTooLarge)
 		case int(declaredBytes) > len(body):
@@ -39,7 +44,7 @@ func FuzzReadFrame(f *testing.F) {
 			require.Equal(t, len(body)-len(expected), reader.Len())
 
 			stream[int(bitIndex/8)%(headerBytes+len(expected))] ^= 1 << (bitIndex % 8)
-			_, err = queue.readPayload(bytes.NewReader(stream), new([headerBytes]byte))
+			_, err = readFrame(bytes.NewReader(stream))
 			require.ErrorIs(t, err, codec.ErrCorruption)
 		}
 	})

@@ -13,6 +13,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/core/peer/network"
+	"github.com/churnlog/churnlog/internal/platform/eventloop"
 	"github.com/churnlog/churnlog/internal/platform/tlsconn"
 )
 
@@ -25,10 +26,10 @@ const (
 	acceptRetryDelay = 50 * time.Millisecond
 )
 
-// TCP is the Network of a real process. Each connection has one goroutine that
-// reads and one that writes, so system calls and checksums stay off the loop.
+// TCP is the Network of a real process. Each connection has a goroutine that opens and closes
+// its socket, and two coroutines that read and write it on the loop.
 type TCP struct {
-	loop       sched.Queue
+	loop       *eventloop.Loop
 	security   Security        // nil for plaintext
 	ctx        context.Context // ends at Close
 	cancel     context.CancelFunc
@@ -42,7 +43,7 @@ type TCP struct {
 // New returns a Network whose callbacks run on loop. If security is nil, it uses
 // plaintext and authenticates no peer. maxConnectionCount bounds the connections of each
 // listener, and separately the dialed ones.
-func New(loop sched.Queue, security Security, maxConnectionCount int) *TCP {
+func New(loop *eventloop.Loop, security Security, maxConnectionCount int) *TCP {
 	ctx, cancel := context.WithCancel(context.Background())
 	return &TCP{
 		loop: loop, security: security, ctx: ctx, cancel: cancel,
@@ -50,10 +51,11 @@ func New(loop sched.Queue, security Security, maxConnectionCount int) *TCP {
 	}
 }
 
-// Close closes all sockets and returns when their goroutines have ended. Any
-// goroutine may call it, once the loop makes no more calls to t.
+// Close closes all connections without HandleClose, and returns when they have ended.
+// It is called off the loop, which must still run. Only tasks that are already queued may use t.
 func (t *TCP) Close() {
-	t.cancel()
+	t.loop.Post(t.cancel)
+	<-t.ctx.Done()
 	t.goroutines.Wait()
 }
 

@@ -4,11 +4,12 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"sync"
 	"time"
 
 	"github.com/churnlog/churnlog/internal/core/peer/network"
+	"github.com/churnlog/churnlog/internal/platform/eventloop"
 	"github.com/churnlog/churnlog/internal/platform/tlsconn"
-	"github.com/churnlog/churnlog/internal/platform/wakeup"
 )
 
 // lingerTimeout is how long a closed connection keeps writing its queued frames.
@@ -20,20 +21,16 @@ type tcpConn struct {
 	ctx    context.Context // ends when the connection closes or fails
 	cancel context.CancelFunc
 
-	handler  network.Handler // loop only
-	isClosed bool            // loop only
-
-	outbound sendQueue
-	inbound  receiveQueue
+	// The loop owns the remaining fields.
+	handler  network.Handler
+	isClosed bool
+	writer   frameWriter
+	reader   frameReader
 }
 
 func newTCPConn(tcp *TCP) *tcpConn {
-	conn := &tcpConn{tcp: tcp}
+	conn := &tcpConn{tcp: tcp, reader: frameReader{frameLimit: network.InitialFrameLimit}}
 	conn.ctx, conn.cancel = context.WithCancel(tcp.ctx)
-	conn.outbound.filled = wakeup.NewSignal()
-	conn.inbound.drained = wakeup.NewSignal()
-	conn.inbound.deliver = conn.deliverFrames
-	conn.inbound.frameLimit.Store(network.InitialFrameLimit)
 	return conn
 }
 
@@ -44,37 +41,37 @@ func (c *tcpConn) Close() {
 
 // serveSocket returns when the connection has ended and socket is closed.
 func (c *tcpConn) serveSocket(socket net.Conn) {
-	defer socket.Close()
-	defer context.AfterFunc(c.tcp.ctx, func() { socket.Close() })()
-	defer context.AfterFunc(c.ctx, func() { setLingerDeadline(socket) })()
-	if secured, isTLS := socket.(*tlsconn.Conn); isTLS {
-		c.tcp.goroutines.Go(func() { c.closeWhenUntrusted(secured) })
-	}
-
-	// Only the reader reports a failure, so HandleClose follows the last frame.
+	var coroutines sync.WaitGroup
+	coroutines.Add(2)
+	defer coroutines.Wait()
+	// Only the reader reports a failure of the socket, so HandleClose follows the last frame.
 	// After a write error, closing the socket makes the reader fail too.
-	c.tcp.goroutines.Go(func() {
-		c.reportFailure(fmt.Errorf("receive from %s: %w", socket.RemoteAddr(), c.readFrames(socket)))
-	})
-	writer := frameWriter{conn: c, socket: socket}
-	for c.outbound.filled.Wait(c.ctx) {
-		if writer.writeQueuedFrames() != nil {
+	writer := c.tcp.loop.Go(func(writer *eventloop.Coroutine) {
+		defer coroutines.Done()
+		defer socket.Close()
+		reader := c.tcp.loop.Go(func(reader *eventloop.Coroutine) {
+			defer coroutines.Done()
+			c.reportFailure(fmt.Errorf("receive from %s: %w", socket.RemoteAddr(), c.readFrames(reader, socket)))
+		})
+		if err := eventloop.Bind(socket, reader, writer); err != nil {
+			c.reportFailure(err)
 			return
 		}
+		c.writeFrames(writer, socket)
+	})
+	if secured, isTLS := socket.(*tlsconn.Conn); isTLS {
+		c.closeWhenUntrusted(secured)
 	}
-	setLingerDeadline(socket)
-	_ = writer.writeQueuedFrames() // no handler is left to receive the error
-}
-
-func setLingerDeadline(socket net.Conn) {
+	<-c.ctx.Done()
 	_ = socket.SetWriteDeadline(time.Now().Add(lingerTimeout)) // fails only on a closed socket
+	writer.Wake()
 }
 
 // reportFailure may be called on any goroutine.
 func (c *tcpConn) reportFailure(err error) {
 	c.cancel()
 	c.tcp.loop.Post(func() {
-		if !c.isClosed {
+		if !c.isClosed && c.tcp.ctx.Err() == nil {
 			c.isClosed = true
 			c.handler.HandleClose(err)
 		}

@@ -7,145 +7,104 @@ import (
 	"io"
 	"net"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"github.com/churnlog/churnlog/internal/base/codec"
 	"github.com/churnlog/churnlog/internal/platform/connlimit"
-	"github.com/churnlog/churnlog/internal/platform/wakeup"
+	"github.com/churnlog/churnlog/internal/platform/eventloop"
+	"github.com/churnlog/churnlog/internal/platform/tlsconn"
 )
 
 const (
-	// readBufferBytes lets one system call read many small frames. The remainder of
-	// a larger frame is read directly into its payload.
+	// readBufferBytes lets one system call read many small frames of plaintext. The
+	// remainder of a larger frame is read directly into its payload.
 	readBufferBytes = 32 << 10
-	// maxUnhandledBytes is how much input of one connection may wait for the loop
-	// before the reader stops. The last frame that was read may exceed it.
-	maxUnhandledBytes = 2 << 20
 	// maxSparePayloads bounds the recycled payloads of one connection.
 	maxSparePayloads = 32
 )
 
-// receiveQueue passes frames from the reading goroutine to the loop.
-type receiveQueue struct {
-	drained       wakeup.Signal
-	deliver       func() // tcpConn.deliverFrames, allocated once
-	frameLimit    atomic.Int64
-	receivedBytes atomic.Int64
-	// unhandledBytes includes headers, so it also bounds the number of empty frames.
-	unhandledBytes atomic.Int64
-	delivered      [][]byte // loop only; empty, and exchanged for payloads
-
-	mutex         sync.Mutex
-	payloads      [][]byte // not empty only while deliver is posted
+// frameReader is the state of the reading coroutine.
+type frameReader struct {
+	source        io.Reader
+	frameLimit    int64
+	receivedBytes atomic.Int64 // grows off the loop during a large frame
 	sparePayloads [][]byte
+
+	// The current frame.
+	encodedHeader [headerBytes]byte
+	header        frameHeader
+	payload       []byte
+	err           error
 }
 
-func (c *tcpConn) GetReceivedBytes() int64 { return c.inbound.receivedBytes.Load() }
+func (c *tcpConn) GetReceivedBytes() int64 { return c.reader.receivedBytes.Load() }
 
-func (c *tcpConn) SetFrameLimit(maxPayloadBytes int) {
-	c.inbound.frameLimit.Store(int64(maxPayloadBytes))
-}
+func (c *tcpConn) SetFrameLimit(maxPayloadBytes int) { c.reader.frameLimit = int64(maxPayloadBytes) }
 
 func (c *tcpConn) RecyclePayload(payload []byte) {
-	queue := &c.inbound
-	queue.mutex.Lock()
-	defer queue.mutex.Unlock()
-	if len(queue.sparePayloads) == maxSparePayloads {
-		queue.sparePayloads = slices.Delete(queue.sparePayloads, 0, 1)
+	r := &c.reader
+	if len(r.sparePayloads) == maxSparePayloads {
+		r.sparePayloads = slices.Delete(r.sparePayloads, 0, 1)
 	}
-	queue.sparePayloads = append(queue.sparePayloads, payload)
+	r.sparePayloads = append(r.sparePayloads, payload)
 }
 
 // readFrames returns the error that ended the connection. It allocates no read
 // buffer until the handler has seen the first frame and kept the connection open.
-func (c *tcpConn) readFrames(socket net.Conn) error {
-	counted, header := countingReader{socket, &c.inbound.receivedBytes}, new([headerBytes]byte)
-	if err := c.forwardFrame(counted, header, 0); errors.Is(err, codec.ErrCorruption) {
-		return cmp.Or(detectTLSMismatch(socket, header), err)
-	} else if err != nil {
-		return err
-	}
-	connlimit.MarkEstablished(socket, nil)
-	buffered := bufio.NewReaderSize(counted, readBufferBytes)
-	for {
-		if err := c.forwardFrame(buffered, header, maxUnhandledBytes); err != nil {
-			return err
+func (c *tcpConn) readFrames(coroutine *eventloop.Coroutine, socket net.Conn) error {
+	r := &c.reader
+	r.source = countingReader{socket, &r.receivedBytes}
+	readPayload := r.readPayload
+	for frameCount := 0; c.ctx.Err() == nil; frameCount++ {
+		if frameCount == 1 {
+			connlimit.MarkEstablished(socket, nil)
+			if _, isTLS := socket.(*tlsconn.Conn); !isTLS {
+				r.source = bufio.NewReaderSize(r.source, readBufferBytes)
+			}
 		}
-	}
-}
-
-// forwardFrame passes one frame to the loop, then waits until at most
-// backlogBytes are unhandled.
-func (c *tcpConn) forwardFrame(reader io.Reader, headerBuffer *[headerBytes]byte, backlogBytes int64) error {
-	queue := &c.inbound
-	payload, err := queue.readPayload(reader, headerBuffer)
-	if err != nil {
-		return err
-	}
-	queue.unhandledBytes.Add(int64(headerBytes + len(payload)))
-	queue.mutex.Lock()
-	queue.payloads = append(queue.payloads, payload)
-	isFirstOfBatch := len(queue.payloads) == 1
-	queue.mutex.Unlock()
-	if isFirstOfBatch {
-		c.tcp.loop.Post(queue.deliver)
-	}
-	for c.ctx.Err() == nil && queue.unhandledBytes.Load() > backlogBytes {
-		queue.drained.Wait(c.ctx)
+		if r.readHeader(); r.err == nil {
+			r.payload = r.takeSparePayload(r.header.payloadBytes)
+			coroutine.Process(r.header.payloadBytes, readPayload)
+		}
+		switch {
+		case frameCount == 0 && errors.Is(r.err, codec.ErrCorruption):
+			return cmp.Or(detectTLSMismatch(socket, &r.encodedHeader), r.err)
+		case r.err != nil:
+			return r.err
+		case !c.isClosed:
+			c.handler.HandleFrame(r.payload)
+		}
+		r.payload = nil
 	}
 	return c.ctx.Err()
 }
 
-func (q *receiveQueue) readPayload(reader io.Reader, headerBuffer *[headerBytes]byte) ([]byte, error) {
-	if _, err := io.ReadFull(reader, headerBuffer[:]); err != nil {
-		return nil, err
+func (r *frameReader) readHeader() {
+	if _, r.err = io.ReadFull(r.source, r.encodedHeader[:]); r.err == nil {
+		r.header, r.err = decodeHeader(&r.encodedHeader, r.frameLimit)
 	}
-	header, err := decodeHeader(headerBuffer, q.frameLimit.Load())
-	if err != nil {
-		return nil, err
-	}
-	payload := q.allocatePayload(header.payloadBytes)
-	if _, err := io.ReadFull(reader, payload); err != nil {
-		return nil, err
-	}
-	return payload, verifyChecksum("payload", payload, header.payloadChecksum)
 }
 
-// allocatePayload gives each frame its own memory, of at most twice its size, so
-// that a handler that retains one payload does not pin others.
-func (q *receiveQueue) allocatePayload(sizeBytes int) []byte {
-	q.mutex.Lock()
-	for index, spare := range slices.Backward(q.sparePayloads) {
+// readPayload may run off the loop. It gives each frame its own memory, so that a
+// handler that retains one payload does not pin others.
+func (r *frameReader) readPayload() {
+	if r.payload == nil {
+		r.payload = make([]byte, r.header.payloadBytes)
+	}
+	if _, r.err = io.ReadFull(r.source, r.payload); r.err == nil {
+		r.err = verifyChecksum("payload", r.payload, r.header.payloadChecksum)
+	}
+}
+
+// takeSparePayload returns recycled memory of at most twice sizeBytes, or nil.
+func (r *frameReader) takeSparePayload(sizeBytes int) []byte {
+	for index, spare := range slices.Backward(r.sparePayloads) {
 		if sizeBytes <= cap(spare) && cap(spare) <= 2*sizeBytes {
-			q.sparePayloads = slices.Delete(q.sparePayloads, index, index+1)
-			q.mutex.Unlock()
+			r.sparePayloads = slices.Delete(r.sparePayloads, index, index+1)
 			return spare[:sizeBytes]
 		}
 	}
-	q.mutex.Unlock()
-	return make([]byte, sizeBytes)
-}
-
-// deliverFrames handles all frames that have arrived in one task of the loop.
-func (c *tcpConn) deliverFrames() {
-	queue := &c.inbound
-	queue.mutex.Lock()
-	payloads := queue.payloads
-	queue.payloads = queue.delivered
-	queue.mutex.Unlock()
-
-	handledBytes := 0
-	for _, payload := range payloads {
-		handledBytes += headerBytes + len(payload)
-		if !c.isClosed {
-			c.handler.HandleFrame(payload)
-		}
-	}
-	clear(payloads)
-	queue.delivered = payloads[:0]
-	queue.unhandledBytes.Add(int64(-handledBytes))
-	queue.drained.Notify()
+	return nil
 }
 
 type countingReader struct {

@@ -2,20 +2,16 @@ package tcpnet
 
 import (
 	"net"
-	"sync"
-	"sync/atomic"
 
+	"github.com/churnlog/churnlog/internal/platform/eventloop"
 	"github.com/churnlog/churnlog/internal/platform/tlsconn"
-	"github.com/churnlog/churnlog/internal/platform/wakeup"
 )
 
-// sendQueue passes frames from the loop to the writing goroutine.
-type sendQueue struct {
-	filled      wakeup.Signal
-	queuedBytes atomic.Int64 // in batch or being written, headers included
-
-	mutex sync.Mutex
-	batch sendBatch
+// frameWriter is the state that the writing coroutine shares with the loop's other tasks.
+type frameWriter struct {
+	coroutine   *eventloop.Coroutine // nil until the socket is open
+	queued      sendBatch
+	queuedBytes int // in queued or being written, headers included
 }
 
 // sendBatch is the input of one vectored write.
@@ -27,73 +23,74 @@ type sendBatch struct {
 
 type queuedFrame struct {
 	partCount int
-	header    [headerBytes]byte // filled by the writer
+	header    [headerBytes]byte // filled by appendFrames
 }
 
 func (c *tcpConn) Send(parts ...[]byte) {
 	if c.isClosed {
 		return
 	}
-	frameBytes := headerBytes
+	w := &c.writer
+	w.queuedBytes += headerBytes
 	for _, part := range parts {
-		frameBytes += len(part)
+		w.queuedBytes += len(part)
 	}
-	queue := &c.outbound
-	queue.queuedBytes.Add(int64(frameBytes))
-	queue.mutex.Lock()
-	queue.batch.frames = append(queue.batch.frames, queuedFrame{partCount: len(parts)})
-	queue.batch.parts = append(queue.batch.parts, parts...)
-	queue.mutex.Unlock()
-	queue.filled.Notify()
+	w.queued.frames = append(w.queued.frames, queuedFrame{partCount: len(parts)})
+	w.queued.parts = append(w.queued.parts, parts...)
+	w.wakeCoroutine()
 }
 
 func (c *tcpConn) NotifySent(sent func()) {
-	if c.isClosed {
-		return
+	if !c.isClosed {
+		c.writer.queued.callbacks = append(c.writer.queued.callbacks, sent)
+		c.writer.wakeCoroutine()
 	}
-	queue := &c.outbound
-	queue.mutex.Lock()
-	queue.batch.callbacks = append(queue.batch.callbacks, func() {
-		if !c.isClosed {
-			sent()
+}
+
+func (c *tcpConn) GetQueuedBytes() int { return c.writer.queuedBytes }
+
+func (w *frameWriter) wakeCoroutine() {
+	if w.coroutine != nil {
+		w.coroutine.Wake()
+	}
+}
+
+// writeFrames returns after a write error, or when the connection has ended and nothing is
+// queued. It reuses its slices, so a write allocates nothing.
+func (c *tcpConn) writeFrames(coroutine *eventloop.Coroutine, socket net.Conn) {
+	w := &c.writer
+	w.coroutine = coroutine
+	var batch sendBatch
+	var vector, unwritten net.Buffers
+	var err error
+	writeBatch := func() { // may run off the loop
+		vector = batch.appendFrames(vector[:0])
+		unwritten = vector
+		_, err = tlsconn.WriteBuffers(socket, &unwritten)
+	}
+	for !w.queued.isEmpty() || c.ctx.Err() == nil {
+		if w.queued.isEmpty() {
+			coroutine.Suspend()
+			continue
 		}
-	})
-	queue.mutex.Unlock()
-	queue.filled.Notify()
-}
-
-func (c *tcpConn) GetQueuedBytes() int { return int(c.outbound.queuedBytes.Load()) }
-
-// frameWriter is the state of the writing goroutine. It reuses its slices, so a
-// write allocates nothing.
-type frameWriter struct {
-	conn      *tcpConn
-	socket    net.Conn
-	batch     sendBatch // empty between writes
-	vector    net.Buffers
-	unwritten net.Buffers // the suffix of vector that a write consumes
-}
-
-// writeQueuedFrames writes everything that is queued with one vectored write.
-func (w *frameWriter) writeQueuedFrames() error {
-	queue := &w.conn.outbound
-	queue.mutex.Lock()
-	w.batch, queue.batch = queue.batch, w.batch
-	queue.mutex.Unlock()
-
-	w.vector = w.batch.appendFrames(w.vector[:0])
-	w.unwritten = w.vector
-	writtenBytes, err := tlsconn.WriteBuffers(w.socket, &w.unwritten)
-	if err != nil {
-		return err
+		batchBytes := w.queuedBytes
+		batch, w.queued = w.queued, batch
+		if coroutine.Process(batchBytes, writeBatch); err != nil {
+			return
+		}
+		w.queuedBytes -= batchBytes
+		for _, sent := range batch.callbacks {
+			c.tcp.loop.Post(func() {
+				if !c.isClosed {
+					sent()
+				}
+			})
+		}
+		batch.reset()
 	}
-	queue.queuedBytes.Add(-writtenBytes)
-	for _, callback := range w.batch.callbacks {
-		w.conn.tcp.loop.Post(callback)
-	}
-	w.batch.reset()
-	return nil
 }
+
+func (b *sendBatch) isEmpty() bool { return len(b.frames)+len(b.callbacks) == 0 }
 
 // appendFrames appends the header and the parts of each frame to vector.
 func (b *sendBatch) appendFrames(vector net.Buffers) net.Buffers {

@@ -8,7 +8,6 @@ import (
 	"os"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -17,7 +16,7 @@ import (
 	"github.com/churnlog/churnlog/internal/base/codec"
 	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/core/peer/network"
-	"github.com/churnlog/churnlog/internal/platform/ossched"
+	"github.com/churnlog/churnlog/internal/platform/eventloop"
 )
 
 const testTimeout = 20 * time.Second
@@ -31,11 +30,12 @@ type endpoint struct {
 }
 
 func newEndpoint(t testing.TB) endpoint {
-	loop := ossched.System{}.NewQueue("loop")
+	loop, err := eventloop.New()
+	require.NoError(t, err)
 	tcp := New(loop, nil, DefaultMaxConnectionCount)
 	t.Cleanup(func() {
-		loop.Close()
 		tcp.Close()
+		loop.Close()
 	})
 	return endpoint{tcp, t}
 }
@@ -173,57 +173,26 @@ func TestInvalidInputClosesTheConnection(t *testing.T) {
 	}
 }
 
-func TestReaderStopsWhileTheLoopIsBehind(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const frameCount = 100
-		frame := encodeFrame(make([]byte, 100<<10))
-		server, accepted := newEndpoint(t), newRecorder()
-		local, remote := net.Pipe()
-		conn := newTCPConn(server.TCP)
-		conn.handler = accepted.acceptConn(conn)
-		server.goroutines.Go(func() { conn.serveSocket(local) })
-		_, err := remote.Write(encodeFrame(nil))
-		require.NoError(t, err)
-		receiveValue(t, accepted.frames)
-
-		resume := make(chan struct{})
-		server.loop.Post(func() { <-resume })
-		server.goroutines.Go(func() { _, _ = remote.Write(bytes.Repeat(frame, frameCount)) })
-		synctest.Wait()
-		receivedBytes := conn.GetReceivedBytes()
-		close(resume)
-
-		require.InDelta(t, maxUnhandledBytes, receivedBytes, float64(len(frame)+readBufferBytes))
-		for range frameCount {
-			receiveValue(t, accepted.frames)
-		}
-	})
-}
-
 func TestCloseEndsAWriteThatThePeerDoesNotRead(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		client := newEndpoint(t)
-		local, _ := net.Pipe()
-		conn := newTCPConn(client.TCP)
-		client.goroutines.Go(func() { conn.serveSocket(local) })
-		client.runOnLoop(func() { conn.Send([]byte("unread")) })
-		synctest.Wait()
+	server, accepted := newEndpoint(t), newRecorder()
+	_, err := dialSocket(t, server.startListener(accepted.acceptConn)).Write(encodeFrame(nil))
+	require.NoError(t, err)
+	receiveValue(t, accepted.frames)
+	server.runOnLoop(func() { accepted.conn.Send(make([]byte, network.MaxFrameBytes)) })
 
-		closedAt := time.Now()
-		client.runOnLoop(conn.Close)
-		client.goroutines.Wait()
-		require.Equal(t, lingerTimeout, time.Since(closedAt))
-	})
+	startTime := time.Now()
+	server.Close()
+	require.GreaterOrEqual(t, time.Since(startTime), lingerTimeout)
 }
 
 func TestRecycledPayloadIsReusedForASimilarFrame(t *testing.T) {
 	conn := newTCPConn(newEndpoint(t).TCP)
 	spare := make([]byte, 1000)
 	conn.RecyclePayload(spare)
-	require.NotSame(t, &spare[0], &conn.inbound.allocatePayload(499)[0])
-	require.NotSame(t, &spare[0], &conn.inbound.allocatePayload(1001)[0])
-	require.Same(t, &spare[0], &conn.inbound.allocatePayload(900)[0])
-	require.NotSame(t, &spare[0], &conn.inbound.allocatePayload(900)[0])
+	require.Nil(t, conn.reader.takeSparePayload(499))
+	require.Nil(t, conn.reader.takeSparePayload(1001))
+	require.Same(t, &spare[0], &conn.reader.takeSparePayload(900)[0])
+	require.Nil(t, conn.reader.takeSparePayload(900))
 }
 
 func TestDialAfterTheListenerClosesIsRefused(t *testing.T) {

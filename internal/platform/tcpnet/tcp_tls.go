@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/churnlog/churnlog/internal/platform/connlimit"
+	"github.com/churnlog/churnlog/internal/platform/eventloop"
 	"github.com/churnlog/churnlog/internal/platform/tlsconn"
 	"github.com/churnlog/churnlog/internal/platform/wakeup"
 )
@@ -49,8 +50,11 @@ func (t *TCP) listenSocket(address string) (net.Listener, error) {
 
 func (t *TCP) dialSocket(ctx context.Context, address string) (net.Conn, error) {
 	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
-	if err != nil || t.security == nil {
-		return socket, err
+	if err != nil {
+		return nil, err
+	}
+	if t.security == nil {
+		return eventloop.NewSocket(socket.(*net.TCPConn)), nil
 	}
 	secured := tlsconn.NewClient(socket.(*net.TCPConn), t.security.GetPeerTLSConfig())
 	return secured, t.authenticatePeer(ctx, secured)

@@ -10,6 +10,8 @@ import (
 	"errors"
 	"net"
 	"sync"
+
+	"github.com/churnlog/churnlog/internal/platform/eventloop"
 )
 
 // maxRecordBytes is the largest plaintext of one TLS record.
@@ -17,8 +19,8 @@ const maxRecordBytes = 16 << 10
 
 var recordPool = sync.Pool{New: func() any { return new([maxRecordBytes]byte) }}
 
-// Conn is a TLS connection. Its first read or write performs the handshake. One
-// goroutine may read while another writes.
+// Conn is a TLS connection. Its first read or write performs the handshake, which a coroutine
+// must therefore offload first. One goroutine or coroutine may read while another writes.
 type Conn struct {
 	*tls.Conn
 	socket *bufferedSocket
@@ -26,7 +28,7 @@ type Conn struct {
 
 // NewClient returns the client end of a connection over socket.
 func NewClient(socket *net.TCPConn, config *tls.Config) *Conn {
-	buffered := newBufferedSocket(socket, nil)
+	buffered := newBufferedSocket(eventloop.NewSocket(socket), nil)
 	return &Conn{tls.Client(buffered, config), buffered}
 }
 
@@ -50,31 +52,26 @@ func (c *Conn) SetLinger(seconds int) error { return c.socket.tcp.SetLinger(seco
 
 // Write writes the records of data with one system call.
 func (c *Conn) Write(data []byte) (int, error) {
-	if len(data) <= maxRecordBytes {
-		return c.Conn.Write(data)
+	if err := c.writeParts(net.Buffers{data}); err != nil {
+		return 0, err
 	}
-	writtenBytes, err := WriteBuffers(c, &net.Buffers{data})
-	return int(writtenBytes), err
+	return len(data), nil
 }
 
 // WriteBuffers is parts.WriteTo(conn). If conn is a Conn, small parts share records and
 // the records share one system call.
 func WriteBuffers(conn net.Conn, parts *net.Buffers) (writtenBytes int64, err error) {
-	secured, isTLS := conn.(*Conn)
-	if !isTLS {
-		return parts.WriteTo(conn)
-	}
-	// The handshake waits for answers, so its records must not be held.
-	if err := secured.Handshake(); err != nil {
-		return 0, err
-	}
 	for _, part := range *parts {
 		writtenBytes += int64(len(part))
 	}
-	if writtenBytes > maxRecordBytes {
-		secured.socket.holdWrites()
+	if secured, isTLS := conn.(*Conn); isTLS {
+		err = secured.writeParts(*parts)
+	} else if socket := eventloop.FindSocket(conn); socket != nil {
+		err = socket.WriteBuffers(*parts)
+	} else {
+		return parts.WriteTo(conn)
 	}
-	if err := errors.Join(secured.writeRecords(*parts), secured.socket.flushWrites()); err != nil {
+	if err != nil {
 		return 0, err
 	}
 	clear(*parts)
@@ -82,9 +79,13 @@ func WriteBuffers(conn net.Conn, parts *net.Buffers) (writtenBytes int64, err er
 	return writtenBytes, nil
 }
 
-// writeRecords fills every record but the last. It copies only the bytes of the
+// writeParts fills every record but the last. It copies only the bytes of the
 // records that span parts.
-func (c *Conn) writeRecords(parts net.Buffers) error {
+func (c *Conn) writeParts(parts net.Buffers) error {
+	// The handshake waits for answers, so its records must not be held.
+	if err := c.Handshake(); err != nil {
+		return err
+	}
 	pooled := recordPool.Get().(*[maxRecordBytes]byte)
 	defer recordPool.Put(pooled)
 	filledBytes := 0
@@ -95,12 +96,27 @@ func (c *Conn) writeRecords(parts net.Buffers) error {
 			if filledBytes > 0 {
 				record, filledBytes = append(pooled[:filledBytes], record...), 0
 			}
-			if _, err := c.Conn.Write(record); err != nil {
+			if err := c.writeRecord(record); err != nil {
 				return err
 			}
 		}
 		filledBytes += copy(pooled[filledBytes:], part)
 	}
-	_, err := c.Conn.Write(pooled[:filledBytes])
+	if filledBytes > 0 {
+		if err := c.writeRecord(pooled[:filledBytes]); err != nil {
+			return err
+		}
+	}
+	return c.socket.flushWrites()
+}
+
+func (c *Conn) writeRecord(plaintext []byte) error {
+	if c.socket.isOutputFull() {
+		if err := c.socket.flushWrites(); err != nil {
+			return err
+		}
+	}
+	c.socket.holdWrites()
+	_, err := c.Conn.Write(plaintext)
 	return err
 }

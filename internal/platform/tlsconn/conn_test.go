@@ -17,6 +17,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/churnlog/churnlog/internal/platform/connlimit"
 )
 
 const testTimeout = 20 * time.Second
@@ -38,7 +40,7 @@ func newFixture(t *testing.T) fixture {
 	clientConfig.ServerName, clientConfig.DynamicRecordSizingDisabled = "127.0.0.1", true
 	tcp, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	listener := NewListener(tcp, source.TLS, "use TLS")
+	listener := NewListener(connlimit.NewListener(tcp, 100), source.TLS, "use TLS")
 	listener.limits.timeout, listener.limits.contendedTimeout = time.Hour, time.Hour
 	t.Cleanup(func() {
 		listener.Close()

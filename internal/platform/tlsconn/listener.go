@@ -50,7 +50,7 @@ type Listener struct {
 	admissions list.List // of *admission, oldest first
 }
 
-// NewListener wraps a TCP listener. A client that does not start with a TLS handshake
+// NewListener wraps a connlimit.Listener. A client that does not start with a TLS handshake
 // is sent plaintextReply, and its connection fails with ErrPeerUsesPlaintext.
 func NewListener(tcp net.Listener, config *tls.Config, plaintextReply string) *Listener {
 	l := &Listener{Listener: tcp, config: config, plaintextReply: plaintextReply, limits: defaultLimits, released: wakeup.NewSignal()}

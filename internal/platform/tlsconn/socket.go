@@ -1,13 +1,14 @@
 package tlsconn
 
 import (
-	"errors"
-	"io"
+	"cmp"
+	"fmt"
 	"net"
-	"os"
 	"sync"
 	"sync/atomic"
 	"syscall"
+
+	"github.com/churnlog/churnlog/internal/platform/eventloop"
 )
 
 const (
@@ -48,7 +49,7 @@ func (h *heldBytes) release() {
 	*h = heldBytes{}
 }
 
-// tcpSocket is a *net.TCPConn or a *connlimit.Conn.
+// tcpSocket is an *eventloop.Socket or a *connlimit.Conn.
 type tcpSocket interface {
 	net.Conn
 	syscall.Conn
@@ -57,34 +58,40 @@ type tcpSocket interface {
 }
 
 // bufferedSocket is the net.Conn beneath crypto/tls.
+//
+// Reader and writer may be coroutines of one loop, so neither may wait while it holds a mutex
+// that the other needs. crypto/tls calls Write with such a mutex, because the reader answers
+// alerts and key updates. Write therefore never waits.
 type bufferedSocket struct {
 	net.Conn
-	tcp tcpSocket
-	raw syscall.RawConn
+	tcp    tcpSocket
+	socket *eventloop.Socket // within tcp
+	raw    syscall.RawConn
 	// admission is nil unless a Listener accepted the socket and it has not authenticated.
 	admission atomic.Pointer[admission]
-	// record belongs to Read, whose calls crypto/tls serializes.
-	record recordCursor
 
-	readMutex    sync.Mutex
-	input        heldBytes
+	// These belong to Read, whose calls crypto/tls serializes.
+	record       recordCursor
 	readErr      error
 	readCallback func(uintptr) bool // fillInput, allocated once
 
-	// The reader writes too: crypto/tls answers alerts and key updates from Read.
-	writeMutex    sync.Mutex
-	output        heldBytes          // has a buffer only between holdWrites and flushWrites
-	unsent        []byte             // not empty only during sendBytes
-	writeCallback func(uintptr) bool // trySend, allocated once
+	inputMutex sync.Mutex
+	input      heldBytes
+
+	outputMutex   sync.Mutex
+	output        heldBytes // not yet sent; on the heap if it has no buffer
+	isHolding     bool      // between holdWrites and flushWrites
+	writeErr      error
+	writeCallback func(uintptr) bool // sendOutput, allocated once
 }
 
 // NetConn returns the underlying connection, as tls.Conn.NetConn does.
 func (s *bufferedSocket) NetConn() net.Conn { return s.tcp }
 
 func newBufferedSocket(tcp tcpSocket, admitted *admission) *bufferedSocket {
-	raw, _ := tcp.SyscallConn() // fails only for a nil socket
-	s := &bufferedSocket{Conn: tcp, tcp: tcp, raw: raw}
-	s.readCallback, s.writeCallback = s.fillInput, s.trySend
+	raw, _ := tcp.SyscallConn() // never fails
+	s := &bufferedSocket{Conn: tcp, tcp: tcp, socket: eventloop.FindSocket(tcp), raw: raw}
+	s.readCallback, s.writeCallback = s.fillInput, s.sendOutput
 	s.admission.Store(admitted)
 	return s
 }
@@ -99,107 +106,119 @@ func (s *bufferedSocket) readBytes(destination []byte) (int, error) {
 	if admitted := s.admission.Load(); admitted != nil {
 		return admitted.readLimited(destination)
 	}
-	s.readMutex.Lock()
-	defer s.readMutex.Unlock()
-	if s.input.buffer == nil {
-		if err := s.raw.Read(s.readCallback); err != nil {
-			return 0, err
-		}
+	if copiedBytes := s.takeInput(destination); copiedBytes > 0 {
+		return copiedBytes, nil
 	}
-	switch {
-	case s.readErr != nil:
-		return 0, s.readErr
-	case s.input.buffer == nil:
-		return s.Conn.Read(destination)
+	if err := s.raw.Read(s.readCallback); err != nil || s.readErr != nil {
+		return 0, cmp.Or(err, s.readErr)
 	}
-	copiedBytes := copy(destination, s.input.bytes)
+	if copiedBytes := s.takeInput(destination); copiedBytes > 0 {
+		return copiedBytes, nil
+	}
+	return s.Conn.Read(destination) // no buffer was free
+}
+
+func (s *bufferedSocket) takeInput(destination []byte) (copiedBytes int) {
+	s.inputMutex.Lock()
+	defer s.inputMutex.Unlock()
+	copiedBytes = copy(destination, s.input.bytes)
 	if s.input.bytes = s.input.bytes[copiedBytes:]; len(s.input.bytes) == 0 {
 		s.input.release()
 	}
-	return copiedBytes, nil
+	return copiedBytes
 }
 
 // fillInput is the callback of syscall.RawConn.Read. Unlike net.Conn.Read, it lets a
 // connection wait for data without holding a buffer.
 func (s *bufferedSocket) fillInput(descriptor uintptr) (isDone bool) {
+	s.inputMutex.Lock()
+	defer s.inputMutex.Unlock()
 	if s.input.buffer = acquireBuffer(); s.input.buffer == nil {
 		return true
 	}
-	readBytes, err := readDescriptor(descriptor, s.input.buffer[:])
-	if readBytes > 0 {
-		s.input.bytes = s.input.buffer[:readBytes]
-		return true
+	readBytes, err := s.socket.TryRead(descriptor, s.input.buffer[:])
+	if s.input.bytes, s.readErr = s.input.buffer[:readBytes], err; readBytes == 0 {
+		s.input.release()
 	}
-	s.input.release()
-	switch {
-	case err == nil:
-		s.readErr = io.EOF
-	case errors.Is(err, syscall.EAGAIN):
-		return false
-	case !errors.Is(err, syscall.EINTR):
-		s.readErr = &net.OpError{Op: "read", Net: "tcp", Source: s.LocalAddr(), Addr: s.RemoteAddr(), Err: os.NewSyscallError("read", err)}
-	}
-	return true
+	return readBytes > 0 || err != nil
 }
 
 // holdWrites makes the following writes accumulate until flushWrites.
 func (s *bufferedSocket) holdWrites() {
-	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
-	if acquired := acquireBuffer(); acquired != nil {
-		s.output = heldBytes{acquired, acquired[:0]}
-	}
+	s.outputMutex.Lock()
+	defer s.outputMutex.Unlock()
+	s.isHolding = true
 }
 
+// isOutputFull reports whether another record should follow a flushWrites.
+func (s *bufferedSocket) isOutputFull() bool {
+	s.outputMutex.Lock()
+	defer s.outputMutex.Unlock()
+	return len(s.output.bytes) > 0 && (s.output.buffer == nil || len(s.output.bytes)+maxRecordBytes > bufferBytes)
+}
+
+// Write sends at once what it can, unless writes are held. The remainder leaves with the next write.
 func (s *bufferedSocket) Write(record []byte) (int, error) {
-	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
-	if s.output.buffer == nil {
-		return s.sendBytes(record)
+	isHolding, err := s.appendOutput(record)
+	if err == nil && !isHolding {
+		err = s.raw.Control(func(descriptor uintptr) { s.sendOutput(descriptor) })
 	}
-	if len(s.output.bytes)+len(record) > bufferBytes {
-		if err := s.writeOutput(); err != nil {
-			return 0, err
-		}
+	if err != nil {
+		return 0, err
 	}
-	s.output.bytes = append(s.output.bytes, record...)
 	return len(record), nil
 }
 
+func (s *bufferedSocket) appendOutput(record []byte) (isHolding bool, err error) {
+	s.outputMutex.Lock()
+	defer s.outputMutex.Unlock()
+	switch unsentBytes := len(s.output.bytes); {
+	case s.writeErr != nil:
+		return false, s.writeErr
+	case unsentBytes > 2*bufferBytes:
+		return false, fmt.Errorf("the other end requests TLS messages and has not read the last %d bytes", unsentBytes)
+	case unsentBytes == 0 && s.isHolding:
+		if acquired := acquireBuffer(); acquired != nil {
+			s.output = heldBytes{acquired, acquired[:0]}
+		}
+	}
+	s.output.bytes = append(s.output.bytes, record...)
+	return s.isHolding, nil
+}
+
+// flushWrites waits until the output is sent.
 func (s *bufferedSocket) flushWrites() error {
-	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
-	defer s.output.release()
-	return s.writeOutput()
+	err := s.raw.Write(s.writeCallback)
+	s.outputMutex.Lock()
+	defer s.outputMutex.Unlock()
+	if err != nil {
+		s.failOutput(err)
+	}
+	return s.writeErr
 }
 
-func (s *bufferedSocket) writeOutput() error {
-	if len(s.output.bytes) == 0 {
-		return nil
+// sendOutput is the callback of syscall.RawConn.Write.
+func (s *bufferedSocket) sendOutput(descriptor uintptr) (isDone bool) {
+	s.outputMutex.Lock()
+	defer s.outputMutex.Unlock()
+	if s.isHolding = false; len(s.output.bytes) == 0 {
+		return true
 	}
-	_, err := s.sendBytes(s.output.bytes)
-	s.output.bytes = s.output.bytes[:0]
-	return err
+	switch unsent, err := s.socket.TryWrite(descriptor, net.Buffers{s.output.bytes}); {
+	case err != nil:
+		s.failOutput(err)
+	case len(unsent) == 0:
+		s.output.release()
+	default:
+		s.output.bytes = unsent[0]
+	}
+	return len(s.output.bytes) == 0
 }
 
-// sendBytes requires writeMutex. It leaves waiting and error reporting to net.Conn.
-func (s *bufferedSocket) sendBytes(data []byte) (int, error) {
-	s.unsent = data
-	_ = s.raw.Write(s.writeCallback) // after an error, unsent is not empty
-	sentBytes := len(data) - len(s.unsent)
-	if s.unsent = nil; sentBytes == len(data) {
-		return sentBytes, nil
-	}
-	laterBytes, err := s.Conn.Write(data[sentBytes:])
-	return sentBytes + laterBytes, err
-}
-
-// trySend is the callback of syscall.RawConn.Write.
-func (s *bufferedSocket) trySend(descriptor uintptr) (isDone bool) {
-	if sentBytes, err := writeDescriptor(descriptor, s.unsent); err == nil {
-		s.unsent = s.unsent[sentBytes:]
-	}
-	return true
+// failOutput requires outputMutex.
+func (s *bufferedSocket) failOutput(err error) {
+	s.writeErr = cmp.Or(s.writeErr, err)
+	s.output.release()
 }
 
 func (s *bufferedSocket) endAdmission() {
@@ -209,10 +228,13 @@ func (s *bufferedSocket) endAdmission() {
 }
 
 func (s *bufferedSocket) Close() error {
-	err := s.Conn.Close() // ends a Read that holds readMutex
+	err := s.Conn.Close() // no callback runs after it
 	s.endAdmission()
-	s.readMutex.Lock()
-	defer s.readMutex.Unlock()
+	s.inputMutex.Lock()
+	defer s.inputMutex.Unlock()
 	s.input.release()
+	s.outputMutex.Lock()
+	defer s.outputMutex.Unlock()
+	s.failOutput(net.ErrClosed)
 	return err
 }

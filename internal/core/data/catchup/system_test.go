@@ -20,6 +20,7 @@ import (
 	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/core/raft"
 	"github.com/churnlog/churnlog/internal/core/storage/vfs"
+	"github.com/churnlog/churnlog/internal/platform/eventloop"
 	"github.com/churnlog/churnlog/internal/platform/osfs"
 	"github.com/churnlog/churnlog/internal/platform/ossched"
 	"github.com/churnlog/churnlog/internal/platform/tcpnet"
@@ -66,7 +67,8 @@ func newSystemPair(t testing.TB, groupCount identity.GroupID, groupBytes int64) 
 }
 
 func startSystemService(t testing.TB, nodeID identity.NodeID, replicas testReplicas, peerAddress string) *Service {
-	loop := ossched.System{}.NewQueue("loop")
+	loop, err := eventloop.New()
+	require.NoError(t, err)
 	tcp := tcpnet.New(loop, nil, tcpnet.DefaultMaxConnectionCount)
 	service, err := sched.Await(t.Context(), loop, func(done func(*Service, error)) {
 		done(startService(Config{
@@ -78,8 +80,8 @@ func startSystemService(t testing.TB, nodeID identity.NodeID, replicas testRepli
 	t.Cleanup(func() {
 		loop.Post(service.Close)
 		loop.Post(service.config.Transport.Close)
-		loop.Close()
 		tcp.Close()
+		loop.Close()
 	})
 	return service
 }

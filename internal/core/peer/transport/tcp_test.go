@@ -9,7 +9,7 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/churnlog/churnlog/internal/base/identity"
-	"github.com/churnlog/churnlog/internal/platform/ossched"
+	"github.com/churnlog/churnlog/internal/platform/eventloop"
 	"github.com/churnlog/churnlog/internal/platform/tcpnet"
 )
 
@@ -17,7 +17,8 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 // startTCPNode starts a member on loopback that advertises no address.
 func startTCPNode(t *testing.T, nodeID identity.NodeID) *testNode {
-	loop := ossched.System{}.NewQueue("loop")
+	loop, err := eventloop.New()
+	require.NoError(t, err)
 	tcp := tcpnet.New(loop, nil, tcpnet.DefaultMaxConnectionCount)
 	node := &testNode{t: t}
 	node.attachTransport(Config{
@@ -26,8 +27,8 @@ func startTCPNode(t *testing.T, nodeID identity.NodeID) *testNode {
 	})
 	t.Cleanup(func() {
 		loop.Post(node.Close)
-		loop.Close()
 		tcp.Close()
+		loop.Close()
 	})
 	require.NoError(t, evaluateOnLoop(node, func() error {
 		node.SetIdentity(testClusterID, nodeID)

@@ -1,0 +1,18 @@
+package eventloop
+
+import "golang.org/x/sys/unix"
+
+// maxVectorLength is IOV_MAX.
+const maxVectorLength = 1024
+
+// readDescriptor reads from a non-blocking descriptor.
+func readDescriptor(descriptor uintptr, destination []byte) (int, error) {
+	readBytes, err := unix.Read(int(descriptor), destination)
+	return max(readBytes, 0), err
+}
+
+// writeDescriptor writes a prefix of the concatenation of parts to a non-blocking descriptor.
+func writeDescriptor(descriptor uintptr, parts [][]byte) (int, error) {
+	writtenBytes, err := unix.Writev(int(descriptor), parts[:min(len(parts), maxVectorLength)])
+	return max(writtenBytes, 0), err
+}

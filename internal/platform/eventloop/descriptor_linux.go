@@ -1,0 +1,35 @@
+package eventloop
+
+import (
+	"syscall"
+	"unsafe"
+)
+
+// maxVectorLength bounds the parts of one system call, whose vector is on the stack.
+const maxVectorLength = 128
+
+// The calls below bypass the Go scheduler, which would wake its monitor thread for each, and
+// another thread if one takes more than 20 µs.
+
+// readDescriptor reads from a non-blocking descriptor.
+func readDescriptor(descriptor uintptr, destination []byte) (int, error) {
+	return convertResult(syscall.RawSyscall(syscall.SYS_READ, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(destination))), uintptr(len(destination))))
+}
+
+// writeDescriptor writes a prefix of the concatenation of parts to a non-blocking descriptor.
+func writeDescriptor(descriptor uintptr, parts [][]byte) (int, error) {
+	var vector [maxVectorLength]syscall.Iovec
+	parts = parts[:min(len(parts), maxVectorLength)]
+	for index, part := range parts {
+		vector[index].Base = unsafe.SliceData(part)
+		vector[index].SetLen(len(part))
+	}
+	return convertResult(syscall.RawSyscall(syscall.SYS_WRITEV, descriptor, uintptr(unsafe.Pointer(&vector)), uintptr(len(parts))))
+}
+
+func convertResult(byteCount, _ uintptr, errno syscall.Errno) (int, error) {
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(byteCount), nil
+}

@@ -1,0 +1,179 @@
+package eventloop
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// tcpConn has the methods of *net.TCPConn except those that would bypass Read and Write.
+type tcpConn interface {
+	net.Conn
+	SetLinger(seconds int) error
+	CloseWrite() error
+}
+
+// Socket is a TCP connection for one reader and one writer. They are goroutines, or after
+// Bind coroutines. Close and the deadlines are safe for concurrent use.
+type Socket struct {
+	tcpConn
+	raw rawSocket
+
+	// The arguments and results of tryRead and tryWrite, which are allocated once.
+	destination       []byte
+	readBytes         int
+	unwritten         net.Buffers
+	readErr, writeErr error
+	tryRead, tryWrite func(descriptor uintptr) (isDone bool)
+
+	// mutex guards stopWatching and the assignment of coroutines.
+	mutex        sync.Mutex
+	stopWatching func()
+}
+
+// NewSocket takes ownership of tcp.
+func NewSocket(tcp *net.TCPConn) *Socket {
+	s := &Socket{tcpConn: tcp, stopWatching: func() {}}
+	s.tryRead, s.tryWrite = s.readDestination, s.writeUnwritten
+	s.raw.RawConn, _ = tcp.SyscallConn() // fails only for a nil socket
+	s.raw.input.initialize(s.raw.RawConn.Read)
+	s.raw.output.initialize(s.raw.RawConn.Write)
+	return s
+}
+
+// FindSocket returns the Socket that conn is or wraps, as a *tls.Conn does, or else nil.
+func FindSocket(conn net.Conn) *Socket {
+	if wrapper, isWrapper := conn.(interface{ NetConn() net.Conn }); isWrapper {
+		return FindSocket(wrapper.NetConn())
+	}
+	socket, _ := conn.(*Socket)
+	return socket
+}
+
+// Bind makes a read of conn suspend reader instead of blocking, and a write suspend writer.
+// It is called once, while conn is not in use.
+func Bind(conn net.Conn, reader, writer *Coroutine) (err error) {
+	s := FindSocket(conn)
+	if s == nil {
+		return fmt.Errorf("bind a connection of type %T: expected a Socket", conn)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.raw.input.coroutine, s.raw.output.coroutine = reader, writer
+	closedErr := s.raw.Control(func(descriptor uintptr) {
+		var stop func()
+		if stop, err = reader.loop.Watch(int(descriptor), s.raw.handleEvents); err == nil {
+			s.stopWatching = stop
+		}
+	})
+	return cmp.Or(closedErr, err)
+}
+
+// SyscallConn implements syscall.Conn. The result waits as Read and Write do.
+func (s *Socket) SyscallConn() (syscall.RawConn, error) { return &s.raw, nil }
+
+// Read implements net.Conn.
+func (s *Socket) Read(destination []byte) (int, error) {
+	s.destination = destination
+	err := s.raw.Read(s.tryRead)
+	if s.destination = nil; err != nil {
+		return 0, err
+	}
+	return s.readBytes, s.readErr
+}
+
+func (s *Socket) readDestination(descriptor uintptr) (isDone bool) {
+	s.readBytes, s.readErr = s.TryRead(descriptor, s.destination)
+	return s.readBytes > 0 || s.readErr != nil || len(s.destination) == 0
+}
+
+// Write implements net.Conn.
+func (s *Socket) Write(data []byte) (int, error) {
+	parts := net.Buffers{data}
+	err := s.WriteBuffers(parts)
+	return len(data) - len(parts[0]), err
+}
+
+// WriteBuffers writes the concatenation of parts, and removes the written bytes from each element.
+func (s *Socket) WriteBuffers(parts net.Buffers) error {
+	s.unwritten = parts
+	err := s.raw.Write(s.tryWrite)
+	s.unwritten = nil
+	return cmp.Or(err, s.writeErr)
+}
+
+func (s *Socket) writeUnwritten(descriptor uintptr) (isDone bool) {
+	s.unwritten, s.writeErr = s.TryWrite(descriptor, s.unwritten)
+	return len(s.unwritten) == 0 || s.writeErr != nil
+}
+
+// TryRead is a Read for the callbacks of SyscallConn. It returns 0 and nil instead of waiting.
+func (s *Socket) TryRead(descriptor uintptr, destination []byte) (int, error) {
+	readBytes, err := readDescriptor(descriptor, destination)
+	if readBytes == 0 && err == nil && len(destination) > 0 {
+		return 0, io.EOF
+	}
+	return readBytes, s.convertError("read", err)
+}
+
+// TryWrite is a WriteBuffers for the callbacks of SyscallConn. It returns the remaining parts instead of waiting.
+func (s *Socket) TryWrite(descriptor uintptr, parts net.Buffers) (net.Buffers, error) {
+	for len(parts) > 0 {
+		writtenBytes, err := writeDescriptor(descriptor, parts)
+		if err != nil {
+			return parts, s.convertError("write", err)
+		}
+		for len(parts) > 0 && len(parts[0]) <= writtenBytes {
+			writtenBytes -= len(parts[0])
+			parts[0], parts = nil, parts[1:]
+		}
+		if writtenBytes > 0 {
+			parts[0] = parts[0][writtenBytes:]
+		}
+	}
+	return nil, nil
+}
+
+func (s *Socket) convertError(operation string, err error) error {
+	if err == nil || errors.Is(err, syscall.EAGAIN) {
+		return nil
+	}
+	return &net.OpError{Op: operation, Net: "tcp", Source: s.LocalAddr(), Addr: s.RemoteAddr(), Err: os.NewSyscallError(operation, err)}
+}
+
+// Close implements net.Conn.
+func (s *Socket) Close() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.stopWatching()
+	defer s.raw.input.wakeCoroutine()
+	defer s.raw.output.wakeCoroutine()
+	return s.tcpConn.Close()
+}
+
+// SetDeadline implements net.Conn.
+func (s *Socket) SetDeadline(deadline time.Time) error {
+	return cmp.Or(s.SetReadDeadline(deadline), s.SetWriteDeadline(deadline))
+}
+
+// SetReadDeadline implements net.Conn.
+func (s *Socket) SetReadDeadline(deadline time.Time) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	defer s.raw.input.setDeadline(deadline)
+	return s.tcpConn.SetReadDeadline(deadline)
+}
+
+// SetWriteDeadline implements net.Conn.
+func (s *Socket) SetWriteDeadline(deadline time.Time) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	defer s.raw.output.setDeadline(deadline)
+	return s.tcpConn.SetWriteDeadline(deadline)
+}

@@ -1,0 +1,100 @@
+package eventloop
+
+import (
+	"bytes"
+	"io"
+	"math/rand/v2"
+	"net"
+	"os"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func connectSockets(t *testing.T) (local, remote *Socket) {
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	require.NoError(t, err)
+	defer listener.Close()
+	wrapSocket := func(tcp *net.TCPConn, err error) *Socket {
+		require.NoError(t, err)
+		socket := NewSocket(tcp)
+		t.Cleanup(func() { socket.Close() })
+		return socket
+	}
+	return wrapSocket(net.DialTCP("tcp", nil, listener.Addr().(*net.TCPAddr))), wrapSocket(listener.AcceptTCP())
+}
+
+// runBound runs body as the reader and writer of socket.
+func runBound(loop *Loop, socket *Socket, body func(*Coroutine) error) <-chan error {
+	result := make(chan error, 1)
+	loop.Go(func(c *Coroutine) {
+		err := Bind(socket, c, c)
+		if err == nil {
+			err = body(c)
+		}
+		result <- err
+	})
+	return result
+}
+
+// The data exceeds the kernel's buffers, so a blocking call would stop both ends.
+func TestBothEndsOfASocketShareOneLoop(t *testing.T) {
+	loop := startLoop(t)
+	local, remote := connectSockets(t)
+	expected, actual := make([]byte, 32<<20), make([]byte, 32<<20)
+	source := rand.NewChaCha8([32]byte{})
+	_, _ = source.Read(expected)
+	written := runBound(loop, local, func(*Coroutine) error {
+		return local.WriteBuffers(append(slices.Collect(slices.Chunk(expected, 1000)), nil))
+	})
+	read := runBound(loop, remote, func(c *Coroutine) (err error) {
+		for unread := actual; len(unread) > 0 && err == nil; {
+			sizeBytes := min(len(unread), rand.New(source).IntN(2*minOffloadBytes))
+			c.Process(sizeBytes, func() { _, err = io.ReadFull(remote, unread[:sizeBytes]) })
+			unread = unread[sizeBytes:]
+		}
+		return err
+	})
+	require.NoError(t, receiveValue(t, written))
+	require.NoError(t, receiveValue(t, read))
+	require.True(t, bytes.Equal(expected, actual))
+}
+
+func TestSuspendedOperationEndsWithItsCause(t *testing.T) {
+	operations := map[string]func(*Socket, []byte) (int, error){"read": (*Socket).Read, "write": (*Socket).Write}
+	causes := map[error]func(local, remote *Socket){
+		net.ErrClosed:          func(local, _ *Socket) { local.Close() },
+		os.ErrDeadlineExceeded: func(local, _ *Socket) { _ = local.SetDeadline(time.Now().Add(time.Millisecond)) },
+		syscall.ECONNRESET:     func(_, remote *Socket) { _ = remote.SetLinger(0); remote.Close() },
+	}
+	buffer := make([]byte, 64<<20)
+	for name, operation := range operations {
+		for expected, endOperation := range causes {
+			loop := startLoop(t)
+			local, remote := connectSockets(t)
+			require.ErrorIs(t, receiveValue(t, runBound(loop, local, func(*Coroutine) error {
+				loop.Post(func() { endOperation(local, remote) })
+				_, err := operation(local, buffer)
+				return err
+			})), expected, name)
+		}
+	}
+}
+
+func TestReaderWithEndlessInputLetsOtherTasksRun(t *testing.T) {
+	loop, readCount, readCounts := startLoop(t), 0, make(chan int, 1)
+	local, remote := connectSockets(t)
+	_, err := remote.Write(make([]byte, 100))
+	require.NoError(t, err)
+	require.NoError(t, receiveValue(t, runBound(loop, local, func(*Coroutine) (err error) {
+		loop.Post(func() { readCounts <- readCount })
+		for ; readCount < 100 && err == nil; readCount++ {
+			_, err = local.Read(make([]byte, 1))
+		}
+		return err
+	})))
+	require.Less(t, receiveValue(t, readCounts), maxReadsPerTask)
+}

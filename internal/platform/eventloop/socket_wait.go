@@ -1,0 +1,88 @@
+package eventloop
+
+import (
+	"os"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+// maxReadsPerTask keeps a socket that always has input from occupying the loop.
+const maxReadsPerTask = 4
+
+// rawSocket is the syscall.RawConn of a Socket.
+type rawSocket struct {
+	syscall.RawConn
+	input, output direction
+}
+
+func (r *rawSocket) Read(attempt func(uintptr) bool) error {
+	if r.input.operationCount++; r.input.operationCount%maxReadsPerTask == 0 && r.input.coroutine != nil {
+		r.input.coroutine.Yield()
+	}
+	return r.input.repeatAttempt(attempt)
+}
+
+func (r *rawSocket) Write(attempt func(uintptr) bool) error { return r.output.repeatAttempt(attempt) }
+
+func (r *rawSocket) handleEvents(events Events) {
+	if events&Readable != 0 && r.input.isSuspended {
+		r.input.coroutine.Wake()
+	}
+	if events&Writable != 0 && r.output.isSuspended {
+		r.output.coroutine.Wake()
+	}
+}
+
+// direction waits until a socket is readable, or until it is writable. A coroutine on the loop
+// is suspended. Any other caller blocks in the runtime's poller, which watches the socket too.
+type direction struct {
+	coroutine   *Coroutine // nil before Bind
+	isSuspended bool       // loop only
+	deadline    atomic.Pointer[time.Time]
+	// operationCount restarts at each suspension.
+	operationCount int
+
+	// repeatBlocking is the Read or Write of the runtime's syscall.RawConn.
+	repeatBlocking func(func(uintptr) bool) error
+	// callback is allocated once. It stores the result of attempt in isDone.
+	callback, attempt func(descriptor uintptr) bool
+	isDone            bool
+}
+
+func (d *direction) initialize(repeatBlocking func(func(uintptr) bool) error) {
+	d.deadline.Store(new(time.Time))
+	d.repeatBlocking = repeatBlocking
+	d.callback = func(descriptor uintptr) bool {
+		d.isDone = d.attempt(descriptor)
+		return d.isDone || d.coroutine != nil && !d.coroutine.isOffloaded
+	}
+}
+
+// repeatAttempt calls attempt until it returns true, the deadline passes or the socket closes.
+func (d *direction) repeatAttempt(attempt func(descriptor uintptr) (isDone bool)) error {
+	d.attempt = attempt
+	for {
+		if err := d.repeatBlocking(d.callback); err != nil || d.isDone {
+			return err
+		}
+		deadline := *d.deadline.Load()
+		if !deadline.IsZero() && time.Until(deadline) <= 0 {
+			return os.ErrDeadlineExceeded
+		}
+		d.isSuspended = true
+		d.coroutine.SuspendUntil(deadline)
+		d.isSuspended, d.operationCount = false, 0
+	}
+}
+
+func (d *direction) setDeadline(deadline time.Time) {
+	d.deadline.Store(&deadline)
+	d.wakeCoroutine()
+}
+
+func (d *direction) wakeCoroutine() {
+	if d.coroutine != nil {
+		d.coroutine.Wake()
+	}
+}
