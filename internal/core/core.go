@@ -15,6 +15,7 @@ import (
 	"github.com/churnlog/churnlog/internal/base/version"
 	"github.com/churnlog/churnlog/internal/core/control/cluster"
 	"github.com/churnlog/churnlog/internal/core/control/clustertime"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/control/recovery"
 	"github.com/churnlog/churnlog/internal/core/data/catchup"
 	"github.com/churnlog/churnlog/internal/core/data/partition"
@@ -108,12 +109,14 @@ type Core struct {
 	bootID      identity.BootID
 	fileQueue   sched.Queue
 	refill      refillDetector
+	refills     refillMeter
 }
 
 // Open loads the data directory. It blocks, so it must not be called on the loop.
 // The life of a Core is Open, Start, Stop, Close.
 func Open(environment Environment, config Config) (*Core, error) {
 	config.Versions = cmp.Or(config.Versions, version.Supported)
+	refills := refillMeter{logger: environment.Logger, startTime: environment.Loop.Now()}
 	bootID := identity.NewBootID(environment.Random)
 	fileQueue := environment.Scheduler.NewQueue("files")
 	store, err := storage.Open(storage.Config{
@@ -147,7 +150,10 @@ func Open(environment Environment, config Config) (*Core, error) {
 
 		MaxOpenFileCount: environment.MaxOpenSegmentCount,
 	})
-	return &Core{Store: store, Segments: segments, environment: environment, config: config, bootID: bootID, fileQueue: fileQueue}, nil
+	return &Core{
+		Store: store, Segments: segments,
+		environment: environment, config: config, bootID: bootID, fileQueue: fileQueue, refills: refills,
+	}, nil
 }
 
 // Start creates the components that live on the loop, listens for peers, and joins
@@ -232,6 +238,7 @@ func (c *Core) Start() error {
 		ExpectedClusterID: config.ExpectedClusterID,
 		DeadNodeTimeout:   config.DeadNodeTimeout,
 		ListTransfers:     c.CatchUp.ListProgress,
+		OnView:            c.observeView,
 		OnSettings:        c.applySettings,
 		OnRetired:         environment.OnRetired,
 		OnFailure:         environment.OnFailure,
@@ -311,6 +318,10 @@ func (c *Core) newMachine(assignment replica.Assignment, directory string) state
 		GetPolicy: func() partition.Policy { return c.getPolicy(groupID) },
 		OnDamage:  func(fileName string) { c.Repair.ReportDamage(groupID, fileName) },
 	})
+}
+
+func (c *Core) observeView(view *metadata.View) {
+	c.refills.observeView(view, c.Agent.GetNodeID(), c.CatchUp.GetStats().ReceivedBytes, c.environment.Loop.Now())
 }
 
 func (c *Core) isInMaintenance(nodeID identity.NodeID) bool {

@@ -12,6 +12,7 @@ import (
 	"github.com/churnlog/churnlog/internal/api/kafka"
 	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/base/version"
+	"github.com/churnlog/churnlog/internal/core"
 	"github.com/churnlog/churnlog/internal/core/control/cluster"
 	"github.com/churnlog/churnlog/internal/core/control/clustertime"
 	"github.com/churnlog/churnlog/internal/core/data/catchup"
@@ -63,6 +64,7 @@ func (c collector) Collect(output chan<- prometheus.Metric) {
 		samples.addTransport(components.Transport.GetStats())
 		samples.addForwarding(components.Router.GetStats())
 		samples.addCatchUp(components.CatchUp.GetStats())
+		samples.addRefills(components.GetRefillStats())
 		samples.addRepair(components.Repair.GetStats())
 		samples.addCluster(components.Agent.GetStats())
 		samples.addClock(components.Clock)
@@ -196,6 +198,15 @@ func (l *sampleList) addCatchUp(stats catchup.Stats) {
 		newCounter("catchup_failed_rounds_total", stats.FailedRoundCount, "Rounds that failed and were retried."),
 		newCounter("catchup_received_bytes_total", stats.ReceivedBytes, "File bytes copied to this node."),
 		newCounter("catchup_sent_bytes_total", stats.SentBytes, "File bytes copied from this node."),
+	)
+}
+
+func (l *sampleList) addRefills(stats core.RefillStats) {
+	*l = append(*l,
+		newFlag("refilling", stats.IsRefilling, "1 while moves fill this node after it joined or was undrained."),
+		newCounter("refills_total", stats.CompletedCount, "Refills of this node whose last move has finished."),
+		newCounter("refill_bytes_total", stats.CopiedBytes, "File bytes copied during those refills."),
+		newCounter("refill_seconds_total", stats.Duration.Seconds(), "Duration of those refills. That of a new node counts from the process start."),
 	)
 }
 

@@ -60,6 +60,8 @@ type Config struct {
 	// DeadNodeTimeout applies while this node leads the controller group.
 	DeadNodeTimeout time.Duration
 
+	// OnView receives each view that the node adopts.
+	OnView func(*metadata.View)
 	// OnSettings receives the cluster settings of the first view, and each change.
 	OnSettings func(metadata.Settings)
 	// OnRetired is called once, when the node learns that its NodeID is retired.

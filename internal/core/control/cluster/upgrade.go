@@ -109,5 +109,6 @@ func (a *Agent) publishView(view *metadata.View) bool {
 	if previous := a.view.Swap(view); previous == nil || previous.Settings != view.Settings {
 		a.config.OnSettings(view.Settings)
 	}
+	a.config.OnView(view)
 	return true
 }

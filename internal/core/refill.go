@@ -1,0 +1,61 @@
+package core
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
+)
+
+// RefillStats describes the refills of a node since its process started.
+type RefillStats struct {
+	IsRefilling bool
+	// The remaining fields are totals over the completed refills.
+	CompletedCount uint64
+	CopiedBytes    uint64
+	Duration       time.Duration
+}
+
+// refillMeter times each refill until its last move has closed. The refill of a node that
+// started empty, or during that refill, counts from the process start, and any other from its first move.
+type refillMeter struct {
+	logger *slog.Logger
+	stats  RefillStats
+	// startTime is zero while the node has partitions and no refill. startBytes is what it had copied by then.
+	startTime  time.Time
+	startBytes uint64
+}
+
+// observeView is called with each view, and with the bytes that the process has copied so far.
+func (m *refillMeter) observeView(view *metadata.View, nodeID identity.NodeID, copiedBytes uint64, now time.Time) {
+	isRefilling, hasPartitions := false, false
+	for group := range view.GroupsOnNode(nodeID) {
+		isRefilling = isRefilling || group.IsRefill && group.Move.Add.NodeID == nodeID
+		hasPartitions = hasPartitions || group.ID != identity.ControllerGroupID
+	}
+	switch {
+	case isRefilling && m.startTime.IsZero():
+		m.startTime, m.startBytes = now, copiedBytes
+	case isRefilling:
+	case m.stats.IsRefilling:
+		m.recordRefill(copiedBytes-m.startBytes, now.Sub(m.startTime))
+		m.startTime = time.Time{}
+	case hasPartitions:
+		m.startTime = time.Time{}
+	}
+	m.stats.IsRefilling = isRefilling
+}
+
+func (m *refillMeter) recordRefill(copiedBytes uint64, duration time.Duration) {
+	if copiedBytes == 0 { // as in a new cluster
+		return
+	}
+	m.stats.CompletedCount++
+	m.stats.CopiedBytes += copiedBytes
+	m.stats.Duration += duration
+	m.logger.Info("refill completed", "bytes", copiedBytes, "seconds", duration.Round(time.Millisecond).Seconds())
+}
+
+// GetRefillStats returns the current gauge and counters. It runs on the loop.
+func (c *Core) GetRefillStats() RefillStats { return c.refills.stats }
