@@ -3,6 +3,7 @@ package tlsconn
 import (
 	"bytes"
 	"crypto/tls"
+	"errors"
 	"io"
 	"math/rand/v2"
 	"net"
@@ -19,6 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/churnlog/churnlog/internal/platform/connlimit"
+	"github.com/churnlog/churnlog/internal/platform/eventloop"
 )
 
 const testTimeout = 20 * time.Second
@@ -185,4 +187,26 @@ func TestPlaintextClientGetsReply(t *testing.T) {
 	reply, err := io.ReadAll(client)
 	require.NoError(t, err)
 	require.Equal(t, "use TLS", string(reply))
+}
+
+// The reader sends an alert under the mutex with which crypto/tls writes.
+func TestInvalidRecordDoesNotBlockTheLoopBehindASuspendedWriter(t *testing.T) {
+	client, server := newFixture(t).connectTLS()
+	MarkAuthenticated(server)
+	loop, err := eventloop.New()
+	require.NoError(t, err)
+	var setupErr, readErr, writeErr error
+	loop.Go(func(writer *eventloop.Coroutine) {
+		reader := loop.Go(func(*eventloop.Coroutine) {
+			_, readErr = server.Read(make([]byte, 1))
+			server.Close()
+		})
+		_, err := client.socket.tcp.Write([]byte("\x17\x03\x03\x00\x01x"))
+		setupErr = errors.Join(err, eventloop.Bind(server, reader, writer))
+		_, writeErr = server.Write(make([]byte, 64<<20))
+	})
+	loop.Close()
+	require.NoError(t, setupErr)
+	require.ErrorContains(t, readErr, "bad record MAC")
+	require.ErrorIs(t, writeErr, net.ErrClosed)
 }
