@@ -3,6 +3,7 @@ package eventloop
 import (
 	"errors"
 	"os"
+	"runtime"
 	"syscall"
 	"time"
 	"unsafe"
@@ -10,7 +11,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const maxEventsPerPoll = 256
+const (
+	maxEventsPerPoll = 256
+	// maxBusyTime is how long the loop may run without letting the runtime schedule other goroutines.
+	maxBusyTime = 2 * time.Millisecond
+)
 
 // poller is an epoll instance.
 //
@@ -24,6 +29,8 @@ type poller struct {
 	rawFile         syscall.RawConn
 	tryCollect      func(uintptr) bool // allocated once
 	events          [maxEventsPerPoll]unix.EpollEvent
+	// busySince is zero while the loop waits.
+	busySince time.Time
 
 	// timerDescriptor expires at timerDeadline. Starting a timer of the runtime wakes another thread.
 	timerDescriptor int
@@ -32,7 +39,13 @@ type poller struct {
 
 func newPoller(dispatch func(descriptor int, events Events)) (*poller, error) {
 	p := &poller{dispatch: dispatch}
-	p.tryCollect = func(uintptr) bool { return p.collectEvents() }
+	p.tryCollect = func(uintptr) bool {
+		hasEvents := p.collectEvents()
+		if !hasEvents {
+			p.busySince = time.Time{}
+		}
+		return hasEvents
+	}
 	var err error
 	if p.epollDescriptor, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
 		return nil, os.NewSyscallError("epoll_create1", err)
@@ -60,6 +73,7 @@ func (p *poller) addDescriptor(descriptor int) error {
 
 // collectEvents dispatches the events that have occurred, and reports whether there were any.
 func (p *poller) collectEvents() bool {
+	p.limitBusyTime()
 	eventCount, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.epollDescriptor), uintptr(unsafe.Pointer(&p.events)), maxEventsPerPoll, 0, 0, 0)
 	if errno != 0 { // a call with a timeout of 0 is never interrupted
 		panic(os.NewSyscallError("epoll_pwait", errno))
@@ -75,6 +89,18 @@ func (p *poller) collectEvents() bool {
 		p.dispatch(int(event.Fd), events)
 	}
 	return eventCount > 0
+}
+
+// limitBusyTime keeps a loop that never waits from starving other goroutines. The monitor thread
+// would preempt it and poll their sockets, but sleeps until the runtime sees a system call.
+func (p *poller) limitBusyTime() {
+	if now := time.Now(); p.busySince.IsZero() {
+		p.busySince = now
+	} else if now.Sub(p.busySince) > maxBusyTime {
+		p.busySince = now
+		_, _ = unix.Poll(nil, 0) // has no other effect
+		runtime.Gosched()
+	}
 }
 
 // waitForEvents returns after it has dispatched events, after interruptWait, or at deadline unless that is zero.

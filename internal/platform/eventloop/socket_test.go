@@ -6,7 +6,9 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"runtime"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -97,4 +99,25 @@ func TestReaderWithEndlessInputLetsOtherTasksRun(t *testing.T) {
 		return err
 	})))
 	require.Less(t, receiveValue(t, readCounts), maxReadsPerTask)
+}
+
+// A timer of the runtime would wake its monitor thread, so the test starts none.
+func TestBusyLoopDoesNotStarveAGoroutineOnOneCore(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	loop, result := startLoop(t), make(chan bool)
+	local, remote := connectSockets(t)
+	var hasRead atomic.Bool
+	go func() {
+		_, err := local.Read(make([]byte, 1))
+		hasRead.Store(err == nil)
+	}()
+	loop.Go(func(c *Coroutine) {
+		c.SuspendUntil(time.Now().Add(50 * time.Millisecond)) // the monitor thread goes to sleep
+		_, err := remote.Write([]byte{1})
+		for deadline := time.Now().Add(testTimeout / 4); err == nil && !hasRead.Load() && time.Now().Before(deadline); {
+			c.Yield()
+		}
+		result <- hasRead.Load()
+	})
+	require.True(t, <-result)
 }
