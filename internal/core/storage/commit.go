@@ -25,10 +25,12 @@ type commitWaiter struct {
 	done     func()
 }
 
-// handleSync runs on the WAL writer's queue.
+// handleSync stores the marker before any replica can acknowledge a record before end.
 func (s *Store) handleSync(end wal.Position) {
 	s.marker.advance(end)
-	s.postToLoop(func() { s.commits.advance(end) })
+	if s.isRunning() {
+		s.commits.advance(end)
+	}
 }
 
 func (t *commitTracker) advance(durableEnd wal.Position) {

@@ -126,6 +126,8 @@ func (s *Store) openWAL() error {
 		BootID:            s.config.BootID,
 		Random:            s.config.Random,
 		Scheduler:         s.config.Scheduler,
+		Loop:              s.config.Loop,
+		NewAsyncWriter:    s.config.NewAsyncWriter,
 		FileBytes:         s.config.WALFileBytes,
 		MaxSpareFileCount: int(s.config.WALBudgetBytes / s.config.WALFileBytes),
 		OnDurable:         s.handleSync,

@@ -45,10 +45,11 @@ func BenchmarkGroupCommit(b *testing.B) {
 func openBenchmarkLog(b *testing.B) (commitRecords func(recordCount int)) {
 	results := make(chan error, 1)
 	source := rand.NewChaCha8([32]byte{})
-	var durableEnd Position // owned by the writer's queue
+	loop := ossched.System{}.NewQueue("loop")
+	var durableEnd Position // owned by loop
 	log, err := Open(Config{
 		FS: osfs.FS, Directory: b.TempDir(), BootID: 1, Random: rand.New(source), Scheduler: ossched.System{},
-		FileBytes: benchmarkFileBytes, MaxSpareFileCount: 4,
+		Loop: loop, FileBytes: benchmarkFileBytes, MaxSpareFileCount: 4,
 		OnDurable: func(end Position) {
 			if end > durableEnd {
 				durableEnd = end
@@ -58,17 +59,22 @@ func openBenchmarkLog(b *testing.B) (commitRecords func(recordCount int)) {
 		OnFailure: func(err error) { results <- err },
 	}, &History{}, nil)
 	require.NoError(b, err)
-	b.Cleanup(func() { require.NoError(b, log.Close()) })
+	b.Cleanup(func() {
+		loop.Close()
+		require.NoError(b, log.Close())
+	})
 
 	record := make([]byte, benchmarkRecordBytes)
 	_, _ = source.Read(record)
 	return func(recordCount int) {
-		start := log.GetEnd()
-		for range recordCount {
-			log.GetBuffer().AppendShared(record)
-		}
-		log.Release(start)
-		log.Flush()
+		loop.Post(func() {
+			start := log.GetEnd()
+			for range recordCount {
+				log.GetBuffer().AppendShared(record)
+			}
+			log.Release(start)
+			log.Flush()
+		})
 		require.NoError(b, <-results)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"path/filepath"
 
+	"github.com/churnlog/churnlog/internal/base/codec"
 	"github.com/churnlog/churnlog/internal/core/storage/vfs"
 )
 
@@ -53,8 +54,10 @@ type logFile struct {
 	offset    int64 // of the next frame
 	// lastPage has the bytes from the last page boundary to offset. The next write repeats them.
 	lastPage []byte
-	// hasFailedFrame means that a failed write may have left some or all of a frame at offset.
-	hasFailedFrame bool
+	// nextLastPage is lastPage after the frame that is being written. It aliases the write's buffer.
+	nextLastPage []byte
+	// hasUnfinishedFrame means that a write may have left some or all of a frame at offset.
+	hasUnfinishedFrame bool
 }
 
 func openLogFile(fileSystem vfs.FS, directory string, id fileID) (*logFile, error) {
@@ -105,30 +108,40 @@ func (f *logFile) shrinkTo(sizeBytes int64) error {
 	return f.Sync()
 }
 
-// appendFrame durably writes a frame in whole pages. It coalesces the parts of payload in
-// buffer, whose capacity is at least two pages and a multiple of one.
-func (f *logFile) appendFrame(buffer []byte, header frameHeader, payload [][]byte) error {
-	start, end := f.offset-int64(len(f.lastPage)), f.offset+header.getFrameBytes()
-	f.hasFailedFrame = true
-	buffer = appendHeader(append(buffer[:0], f.lastPage...), f.id.salt, header)
-	for _, part := range payload {
+// fitsOneWrite reports whether next fits both the file and buffer.
+func (f *logFile) fitsOneWrite(next *frame, buffer []byte) bool {
+	return f.hasSpace(next.getFrameBytes()) && next.getFrameBytes() <= int64(cap(buffer)-len(f.lastPage))
+}
+
+// prepareLastWrite encodes next as whole pages in buffer, whose capacity is at least two pages and
+// a multiple of one. It writes buffer whenever that overflows, and returns the write that remains.
+func (f *logFile) prepareLastWrite(next *frame, buffer []byte) (data []byte, offset int64, err error) {
+	for _, part := range next.payload {
+		next.payloadChecksum = codec.ExtendChecksum(next.payloadChecksum, part)
+	}
+	offset, end := f.offset-int64(len(f.lastPage)), f.offset+next.getFrameBytes()
+	f.hasUnfinishedFrame = true
+	buffer = appendHeader(append(buffer[:0], f.lastPage...), f.id.salt, next.frameHeader)
+	for _, part := range next.payload {
 		for len(buffer)+len(part) > cap(buffer) {
 			part = part[copy(buffer[len(buffer):cap(buffer)], part):]
-			if _, err := f.WriteAt(buffer[:cap(buffer)], start); err != nil {
-				return err
+			if _, err := f.WriteAt(buffer[:cap(buffer)], offset); err != nil {
+				return nil, 0, err
 			}
-			buffer, start = buffer[:0], start+int64(cap(buffer))
+			buffer, offset = buffer[:0], offset+int64(cap(buffer))
 		}
 		buffer = append(buffer, part...)
 	}
-	sizeBytes := max(f.sizeBytes, end)
-	padding := zeros[:min(-end&(vfs.PageBytes-1), sizeBytes-end)] // the next frame overwrites it
-	if _, err := f.WriteAt(append(buffer, padding...), start); err != nil {
-		return err
-	}
-	f.lastPage = append(f.lastPage[:0], buffer[len(buffer)&^(vfs.PageBytes-1):]...)
-	f.offset, f.sizeBytes, f.hasFailedFrame = end, sizeBytes, false
-	return f.Sync()
+	f.nextLastPage = buffer[len(buffer)&^(vfs.PageBytes-1):]
+	padding := zeros[:min(-end&(vfs.PageBytes-1), max(f.sizeBytes-end, 0))] // the next frame overwrites it
+	return append(buffer, padding...), offset, nil
+}
+
+// finishFrame moves past the frame of the last prepareLastWrite, which is durable.
+func (f *logFile) finishFrame(written *frame) {
+	f.offset += written.getFrameBytes()
+	f.sizeBytes, f.hasUnfinishedFrame = max(f.sizeBytes, f.offset), false
+	f.lastPage = append(f.lastPage[:0], f.nextLastPage...)
 }
 
 // resumeAfterFrame continues the file after the replayed frame of frameBytes that ends at

@@ -38,6 +38,12 @@ type frameHeader struct {
 	version         uint32
 }
 
+// frame is the content of one commit. Encoding it sets payloadChecksum.
+type frame struct {
+	frameHeader
+	payload [][]byte
+}
+
 func (h frameHeader) getEnd() Position { return h.position + Position(h.payloadBytes) }
 
 func (h frameHeader) getFrameBytes() int64 { return headerBytes + int64(h.payloadBytes) }

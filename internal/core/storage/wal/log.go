@@ -32,17 +32,21 @@ type Config struct {
 	// Random is used only during Open.
 	Random    *rand.Rand
 	Scheduler sched.Scheduler
+	// Loop is the queue on which the methods of the Log are called.
+	Loop sched.Queue
+	// NewAsyncWriter, if set, returns a cheaper writer than fallback, and closes that with it.
+	NewAsyncWriter func(fallback vfs.AsyncWriter) vfs.AsyncWriter
 	// FileBytes is the size to which files are preallocated. The first files of a
 	// log are smaller, and a file grows to hold a frame of any size.
 	FileBytes int64
 	// MaxSpareFileCount bounds the released files that are kept for recycling.
 	MaxSpareFileCount int
-	// OnDurable runs on the writer's queue after each sync.
+	// OnDurable runs on Loop, or in Close, after each sync.
 	OnDurable func(end Position)
 	// OnFailure runs on any queue after an I/O error. The log writes nothing more
 	// once a commit has failed.
 	OnFailure func(error)
-	// ReclaimSpace, if set, runs on the writer's queue when a commit lacks disk space,
+	// ReclaimSpace, if set, runs on a queue that may block when a commit lacks disk space,
 	// and reports whether it freed some. The commit is repeated in either case.
 	ReclaimSpace func() bool
 }
@@ -60,7 +64,7 @@ type Stats struct {
 }
 
 // Log is the appending side of an open log. Its methods never block, except for
-// Close, and must be called from one queue.
+// Close, and must be called on Config.Loop.
 type Log struct {
 	writer    *writer
 	allocator *allocator
@@ -77,16 +81,16 @@ func Open(config Config, history *History, startRecords []byte) (*Log, error) {
 	if err := writer.writeStartFrame(history, startRecords); err != nil {
 		return nil, errors.Join(err, log.Close())
 	}
-	log.buffer.gatherStart = writer.getEnd()
+	log.buffer.gatherStart = writer.end
 	return log, nil
 }
 
 // GetBuffer returns the buffer to which the caller appends one whole record.
 func (l *Log) GetBuffer() *codec.Gather {
 	// Starting over whenever nothing is pending keeps a lightly loaded log within one chunk.
-	isDurable := l.buffer.gather.Len() == 0 && l.writer.getEnd() == l.GetEnd()
+	isDurable := l.buffer.gather.Len() == 0 && l.writer.end == l.GetEnd()
 	if isDurable || l.buffer.isChunkFull() {
-		l.buffer.switchChunk(l.writer.getEnd())
+		l.buffer.switchChunk(l.writer.end)
 	}
 	return &l.buffer.gather
 }
@@ -97,19 +101,25 @@ func (l *Log) GetEnd() Position { return l.buffer.getEnd() }
 // Flush hands the appended records to the writer, which commits them as soon as it is idle.
 func (l *Log) Flush() {
 	if parts := l.buffer.takeParts(); len(parts) > 0 {
-		l.writer.queueBuffers(parts)
+		l.writer.queuedBuffers = append(l.writer.queuedBuffers, parts...)
+		l.writer.trigger.Schedule()
 	}
 }
 
 // Release declares that Replay may begin at start, which is a record boundary. The
 // files before it are recycled once a frame has recorded that.
-func (l *Log) Release(start Position) { l.writer.queueRelease(start) }
+func (l *Log) Release(start Position) {
+	if start > l.writer.replayStart {
+		l.writer.replayStart = start
+		l.writer.trigger.Schedule()
+	}
+}
 
 // RemoveSpareFile unlinks one of the files that are kept for recycling, if any.
 func (l *Log) RemoveSpareFile() { l.allocator.queue.Post(l.allocator.removeSpareFile) }
 
 // GetStats returns the counters.
-func (l *Log) GetStats() Stats { return l.writer.getStats() }
+func (l *Log) GetStats() Stats { return l.writer.stats }
 
 // Close waits for the commit of what has been flushed and closes the files.
 func (l *Log) Close() error { return errors.Join(l.writer.close(), l.allocator.close()) }

@@ -57,7 +57,7 @@ func (l *testLog) openLog(fileSystem vfs.FS) {
 	l.bootID++
 	l.Log, err = Open(Config{
 		FS: fileSystem, Directory: l.directory, BootID: l.bootID, Random: l.simulator.NewRandom(),
-		Scheduler: l.process, FileBytes: l.fileBytes, MaxSpareFileCount: 2,
+		Scheduler: l.process, Loop: l.process.NewQueue("loop"), FileBytes: l.fileBytes, MaxSpareFileCount: 2,
 		OnDurable: func(end Position) { l.durableEnd = end },
 		OnFailure: func(err error) { l.t.Error(err) },
 	}, history, nil)

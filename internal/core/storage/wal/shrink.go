@@ -1,6 +1,9 @@
 package wal
 
-import "fmt"
+import (
+	"fmt"
+	"time"
+)
 
 // A file is oversized if it exceeds both the size of the first file and
 // maxFileToLogRatio times the unreleased bytes. The ratio exceeds fileGrowthFactor, so
@@ -11,20 +14,16 @@ const maxFileToLogRatio = 2 * fileGrowthFactor
 // rate: a current and a next file of the minimum size. It returns the position up to
 // which the caller should release the log, because oversized files hold those bytes.
 func (l *Log) ShrinkFiles() Position {
-	w := l.writer
-	w.queue.Post(w.shrinkFiles)
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	return w.oversizedEnd
+	l.writer.isShrinkRequested = true
+	l.writer.trigger.Schedule()
+	return l.writer.oversizedEnd
 }
 
 func (w *writer) shrinkFiles() {
-	w.mutex.Lock()
+	w.isShrinkRequested = false
 	maxFileBytes := max(w.config.getMinFileBytes(), maxFileToLogRatio*(int64(w.end)-int64(w.replayStart)))
-	w.mutex.Unlock()
-
 	switch isOversized := w.file.sizeBytes > maxFileBytes; {
-	case w.hasFailed || w.file.hasFailedFrame:
+	case w.file.hasUnfinishedFrame:
 		return
 	case !w.isNextRequested:
 		// Otherwise a full file becomes the next one, once it is released.
@@ -35,28 +34,28 @@ func (w *writer) shrinkFiles() {
 	case w.allocator.getReadyFileBytes() > maxFileBytes:
 		w.allocator.resizeFile(w.config.getMinFileBytes())
 	case isOversized:
-		if err := w.switchFile(); err != nil {
-			w.hasFailed = true
-			w.config.OnFailure(fmt.Errorf("close oversized WAL file: %w", err))
-			return
-		}
+		w.isBusy = true
+		w.blocking.StartOperation(w.switchFile, func(_ time.Duration, err error) {
+			if err != nil {
+				w.reportFailure(fmt.Errorf("close oversized WAL file: %w", err))
+				return
+			}
+			w.finishShrinkStep(maxFileBytes)
+			w.finishOperation()
+		})
+		return
 	}
+	w.finishShrinkStep(maxFileBytes)
+}
+
+func (w *writer) finishShrinkStep(maxFileBytes int64) {
 	if w.isNextRequested {
 		w.allocator.queue.Post(w.allocator.removeSpareFiles)
 	}
-	w.publishOversizedEnd(maxFileBytes)
-}
-
-func (w *writer) publishOversizedEnd(maxFileBytes int64) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
 	for _, file := range w.fullFiles {
 		if file.sizeBytes > maxFileBytes {
 			w.oversizedEnd = file.end
 		}
-	}
-	if w.canRecycleFile(w.replayStart) {
-		w.scheduleCommit()
 	}
 }
 

@@ -4,51 +4,63 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
-	"github.com/churnlog/churnlog/internal/base/codec"
 	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/core/storage/vfs"
 )
 
-// outputBytes is the largest frame that takes a single write system call.
+// outputBytes is the largest frame that takes a single write system call, and that
+// the event loop copies itself.
 const outputBytes = 1 << 20
 
-// writer commits flushed buffers on its own queue.
+// writer commits flushed buffers. It belongs to the event loop and runs one operation at a
+// time. An operation on the blocking queue owns fileState until it has completed.
 type writer struct {
-	config     Config
-	queue      sched.Queue
-	commitTask func() // w.commitQueued, allocated once
-	allocator  *allocator
+	config    Config
+	allocator *allocator
+	async     vfs.AsyncWriter
+	blocking  *vfs.QueueWriter
+	// trigger runs startOperation after the tasks that are queued, whose flushes so join the frame.
+	trigger *sched.Trigger
 
-	// The queue owns these fields.
+	fileState
+
+	queuedBuffers     [][]byte // the caller bounds them, from GetEnd and OnDurable
+	replayStart       Position
+	end               Position // durable
+	oversizedEnd      Position // see Log.ShrinkFiles
+	isShrinkRequested bool
+	isBusy            bool // an operation is running, or waits for its retry
+	hasFailed         bool
+	isClosed          bool
+	stats             Stats
+}
+
+type fileState struct {
 	fullFiles       []usedFile // unreleased files before file, oldest first
 	file            *logFile
 	fileStartTime   time.Time // when this process began to write to file
 	output          []byte
 	isNextRequested bool
-	hasFailed       bool
-
-	mutex         sync.Mutex
-	queuedBuffers [][]byte // the caller bounds them, from GetEnd and OnDurable
-	replayStart   Position
-	end           Position // durable; only the queue changes it
-	oversizedEnd  Position // see Log.ShrinkFiles
-	isScheduled   bool
-	stats         Stats
 }
 
 func newWriter(config Config, history *History, allocator *allocator) *writer {
 	w := &writer{
 		config:      config,
-		queue:       config.Scheduler.NewQueue("wal-writer"),
 		allocator:   allocator,
-		output:      make([]byte, min(outputBytes, (config.FileBytes/vfs.PageBytes+2)*vfs.PageBytes)),
+		blocking:    vfs.NewQueueWriter(config.Loop, config.Scheduler.NewQueue("wal-writer")),
 		end:         history.GetEnd(),
 		replayStart: history.lastFrame.replayStart,
+		fileState: fileState{
+			fileStartTime: config.Loop.Now(),
+			output:        make([]byte, min(outputBytes, (config.FileBytes/vfs.PageBytes+2)*vfs.PageBytes)),
+		},
 	}
-	w.commitTask, w.fileStartTime = w.commitQueued, w.queue.Now()
+	w.async, w.trigger = w.blocking, sched.NewTrigger(config.Loop, w.startOperation)
+	if config.NewAsyncWriter != nil {
+		w.async = config.NewAsyncWriter(w.blocking)
+	}
 	return w
 }
 
@@ -65,7 +77,8 @@ func (w *writer) writeStartFrame(history *History, records []byte) error {
 	if err := w.config.FS.SyncDirectory(w.config.Directory); err != nil {
 		return err
 	}
-	return w.writeFrame([][]byte{records}, w.replayStart)
+	w.queuedBuffers = [][]byte{records}
+	return w.commitSynchronously()
 }
 
 func (w *writer) openLastFile(history *History) (err error) {
@@ -90,48 +103,112 @@ func (w *writer) openLastFile(history *History) (err error) {
 	return nil
 }
 
-func (w *writer) queueBuffers(buffers [][]byte) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	w.queuedBuffers = append(w.queuedBuffers, buffers...)
-	w.scheduleCommit()
-}
-
-func (w *writer) queueRelease(start Position) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if start > w.replayStart {
-		w.replayStart = start
-		w.scheduleCommit()
+// startOperation starts what is due, unless an operation is running.
+func (w *writer) startOperation() {
+	if w.isIdle() && w.isShrinkRequested {
+		w.shrinkFiles()
+	}
+	if w.isIdle() && w.needsFrame() {
+		w.startCommit()
 	}
 }
 
-// scheduleCommit requires the mutex.
-func (w *writer) scheduleCommit() {
-	if !w.isScheduled {
-		w.isScheduled = true
-		w.queue.Post(w.commitTask)
+func (w *writer) isIdle() bool { return !w.isBusy && !w.hasFailed && !w.isClosed }
+
+func (w *writer) needsFrame() bool {
+	return len(w.queuedBuffers) > 0 || w.canRecycleFile(w.replayStart)
+}
+
+func (w *writer) finishOperation() {
+	w.isBusy = false
+	if w.needsFrame() || w.isShrinkRequested {
+		w.trigger.Schedule()
 	}
 }
 
-func (w *writer) commitQueued() {
-	w.mutex.Lock()
-	payload, replayStart := w.queuedBuffers, w.replayStart
-	w.queuedBuffers, w.isScheduled = nil, false
-	w.mutex.Unlock()
+func (w *writer) reportFailure(err error) {
+	w.hasFailed = true
+	w.config.OnFailure(err)
+}
 
-	if w.hasFailed || (len(payload) == 0 && !w.canRecycleFile(replayStart)) {
-		return
+func (w *writer) startCommit() {
+	next := w.takeFrame()
+	done := func(serviceTime time.Duration, err error) { w.finishCommit(next, serviceTime, err) }
+	w.isBusy = true
+	if w.file.fitsOneWrite(next, w.output) {
+		data, offset, _ := w.file.prepareLastWrite(next, w.output) // there is no earlier write to fail
+		w.async.StartSyncedWrite(w.file.File, data, offset, done)
+	} else {
+		w.blocking.StartOperation(func() error { return w.writeFrame(next) }, done)
 	}
-	if err := w.writeFrame(payload, replayStart); vfs.IsNoSpace(err) {
-		w.retryCommit(payload)
-		return
-	} else if err != nil {
-		w.hasFailed = true
-		w.config.OnFailure(fmt.Errorf("commit WAL frame at position %d: %w", w.end, err))
-		return
+}
+
+// commitSynchronously is for the times before the loop uses the log, and after.
+func (w *writer) commitSynchronously() error {
+	next, startTime := w.takeFrame(), w.config.Loop.Now()
+	err := w.writeFrame(next)
+	if err == nil {
+		w.recordCommit(next, w.config.Loop.Now().Sub(startTime))
 	}
-	w.config.OnDurable(w.end)
+	return err
+}
+
+func (w *writer) takeFrame() *frame {
+	header := frameHeader{position: w.end, bootID: w.config.BootID, version: formatVersion}
+	for _, part := range w.queuedBuffers {
+		header.payloadBytes += uint64(len(part))
+	}
+	// The caller may release bytes that it has not flushed yet.
+	header.replayStart = min(w.replayStart, header.getEnd())
+	next := &frame{frameHeader: header, payload: w.queuedBuffers}
+	w.queuedBuffers = nil
+	return next
+}
+
+// writeFrame blocks until next is durable.
+func (w *writer) writeFrame(next *frame) error {
+	if !w.file.hasSpace(next.getFrameBytes()) {
+		if err := w.switchFile(); err != nil {
+			return err
+		}
+	}
+	data, offset, err := w.file.prepareLastWrite(next, w.output)
+	if err != nil {
+		return err
+	}
+	return vfs.WriteSynced(w.file, data, offset)
+}
+
+func (w *writer) finishCommit(written *frame, serviceTime time.Duration, err error) {
+	switch {
+	case vfs.IsNoSpace(err):
+		// The next frame has the same position and is no shorter, so it covers
+		// whatever the failed write has left.
+		w.queuedBuffers = slices.Concat(written.payload, w.queuedBuffers)
+		w.waitForSpace()
+	case err != nil:
+		w.reportFailure(fmt.Errorf("commit WAL frame at position %d: %w", w.end, err))
+	default:
+		w.recordCommit(written, serviceTime)
+		w.config.OnDurable(w.end)
+		w.updateAllocator(written.replayStart)
+		w.finishOperation()
+	}
+}
+
+func (w *writer) recordCommit(written *frame, serviceTime time.Duration) {
+	if !w.file.hasSpace(written.getFrameBytes()) {
+		w.stats.AllocatingSyncCount++
+	}
+	w.file.finishFrame(written)
+	w.end = written.getEnd()
+	w.stats.SyncCount++
+	w.stats.SyncDuration += serviceTime
+	w.stats.WrittenBytes += written.getFrameBytes()
+}
+
+// updateAllocator follows a frame that has made replayStart durable.
+func (w *writer) updateAllocator(replayStart Position) {
 	for w.canRecycleFile(replayStart) {
 		w.allocator.recycleFile(w.fullFiles[0].id)
 		w.fullFiles = w.fullFiles[1:]
@@ -139,61 +216,23 @@ func (w *writer) commitQueued() {
 	// Waiting until a quarter is used keeps an idle log from preparing a file.
 	if !w.isNextRequested && w.file.isQuarterUsed() {
 		w.isNextRequested = true
-		expectedLifetime := 4 * w.queue.Now().Sub(w.fileStartTime)
+		expectedLifetime := 4 * w.config.Loop.Now().Sub(w.fileStartTime)
 		w.allocator.requestSuccessor(w.file.sizeBytes, expectedLifetime)
 	}
 }
 
-// retryCommit puts payload back at the front of the queue. The next frame has the same
-// position and is no shorter, so it covers whatever the failed write has left.
-func (w *writer) retryCommit(payload [][]byte) {
+func (w *writer) waitForSpace() {
 	delay := fullDiskRetryDelay
-	if w.config.ReclaimSpace != nil && w.config.ReclaimSpace() {
-		delay = 0
-	}
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	w.queuedBuffers = slices.Concat(payload, w.queuedBuffers)
-	if !w.isScheduled {
-		w.isScheduled = true
-		w.queue.PostAfter(delay, w.commitTask)
-	}
+	w.blocking.StartOperation(func() error {
+		if w.config.ReclaimSpace != nil && w.config.ReclaimSpace() {
+			delay = 0
+		}
+		return nil
+	}, func(time.Duration, error) { w.config.Loop.PostAfter(delay, w.finishOperation) })
 }
 
 func (w *writer) canRecycleFile(replayStart Position) bool {
 	return len(w.fullFiles) > 0 && w.fullFiles[0].end <= replayStart
-}
-
-func (w *writer) writeFrame(payload [][]byte, replayStart Position) error {
-	startTime := w.queue.Now()
-	header := frameHeader{position: w.end, bootID: w.config.BootID, version: formatVersion}
-	for _, part := range payload {
-		header.payloadBytes += uint64(len(part))
-		header.payloadChecksum = codec.ExtendChecksum(header.payloadChecksum, part)
-	}
-	// The caller may release bytes that it has not flushed yet.
-	header.replayStart = min(replayStart, header.getEnd())
-
-	if !w.file.hasSpace(header.getFrameBytes()) {
-		if err := w.switchFile(); err != nil {
-			return err
-		}
-	}
-	isAllocating := !w.file.hasSpace(header.getFrameBytes())
-	if err := w.file.appendFrame(w.output, header, payload); err != nil {
-		return err
-	}
-
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	w.end = header.getEnd()
-	w.stats.SyncCount++
-	w.stats.SyncDuration += w.queue.Now().Sub(startTime)
-	w.stats.WrittenBytes += header.getFrameBytes()
-	if isAllocating {
-		w.stats.AllocatingSyncCount++
-	}
-	return nil
 }
 
 // switchFile moves to the next file if it is ready. Otherwise the current file
@@ -205,8 +244,8 @@ func (w *writer) switchFile() error {
 	}
 	previous := w.file
 	w.fullFiles = append(w.fullFiles, usedFile{id: previous.id, end: w.end, sizeBytes: previous.sizeBytes})
-	w.file, w.fileStartTime, w.isNextRequested = next, w.queue.Now(), false
-	if previous.hasFailedFrame {
+	w.file, w.fileStartTime, w.isNextRequested = next, w.config.Loop.Now(), false
+	if previous.hasUnfinishedFrame {
 		// Replay would otherwise find two frames for one position. The cause is not
 		// wrapped, because no retry may skip this step.
 		if err := previous.shrinkTo(previous.offset); err != nil {
@@ -216,22 +255,16 @@ func (w *writer) switchFile() error {
 	return previous.Close()
 }
 
-func (w *writer) getEnd() Position {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	return w.end
-}
-
-func (w *writer) getStats() Stats {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	return w.stats
-}
-
 func (w *writer) close() error {
-	w.queue.Close()
+	w.isClosed = true
+	w.async.Close()
 	if w.file == nil {
 		return nil
+	}
+	if !w.hasFailed && len(w.queuedBuffers) > 0 {
+		if err := w.commitSynchronously(); err != nil && !vfs.IsNoSpace(err) {
+			w.reportFailure(fmt.Errorf("commit the last WAL frame: %w", err))
+		}
 	}
 	return w.file.Close()
 }
