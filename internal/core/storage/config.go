@@ -47,8 +47,6 @@ type Config struct {
 	Random    *rand.Rand
 	Scheduler sched.Scheduler
 	Loop      sched.Queue
-	// NewAsyncWriter is that of wal.Config, and optional.
-	NewAsyncWriter func(fallback vfs.AsyncWriter) vfs.AsyncWriter
 	// FileQueue is the queue on which state machines write their files.
 	FileQueue sched.Queue
 	Logger    *slog.Logger

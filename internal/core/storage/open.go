@@ -127,7 +127,6 @@ func (s *Store) openWAL() error {
 		Random:            s.config.Random,
 		Scheduler:         s.config.Scheduler,
 		Loop:              s.config.Loop,
-		NewAsyncWriter:    s.config.NewAsyncWriter,
 		FileBytes:         s.config.WALFileBytes,
 		MaxSpareFileCount: int(s.config.WALBudgetBytes / s.config.WALFileBytes),
 		OnDurable:         s.handleSync,

@@ -9,6 +9,8 @@ package vfs
 import (
 	"errors"
 	"io"
+
+	"github.com/churnlog/churnlog/internal/base/sched"
 )
 
 // PageBytes is the unit of the page cache and of direct writes.
@@ -43,6 +45,8 @@ type FS interface {
 	Map(path string, sizeBytes int) (Mapping, error)
 	// GetUsage describes the volume that contains path.
 	GetUsage(path string) (Usage, error)
+	// NewAsyncWriter returns fallback, or a cheaper writer for loop that owns fallback.
+	NewAsyncWriter(loop sched.Queue, fallback AsyncWriter) AsyncWriter
 }
 
 // File is an open file. It is safe for concurrent use.

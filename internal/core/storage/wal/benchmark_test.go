@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/churnlog/churnlog/internal/platform/eventloop"
 	"github.com/churnlog/churnlog/internal/platform/osfs"
 	"github.com/churnlog/churnlog/internal/platform/ossched"
 )
@@ -45,7 +46,8 @@ func BenchmarkGroupCommit(b *testing.B) {
 func openBenchmarkLog(b *testing.B) (commitRecords func(recordCount int)) {
 	results := make(chan error, 1)
 	source := rand.NewChaCha8([32]byte{})
-	loop := ossched.System{}.NewQueue("loop")
+	loop, err := eventloop.New()
+	require.NoError(b, err)
 	var durableEnd Position // owned by loop
 	log, err := Open(Config{
 		FS: osfs.FS, Directory: b.TempDir(), BootID: 1, Random: rand.New(source), Scheduler: ossched.System{},

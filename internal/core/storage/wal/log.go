@@ -34,8 +34,6 @@ type Config struct {
 	Scheduler sched.Scheduler
 	// Loop is the queue on which the methods of the Log are called.
 	Loop sched.Queue
-	// NewAsyncWriter, if set, returns a cheaper writer than fallback, and closes that with it.
-	NewAsyncWriter func(fallback vfs.AsyncWriter) vfs.AsyncWriter
 	// FileBytes is the size to which files are preallocated. The first files of a
 	// log are smaller, and a file grows to hold a frame of any size.
 	FileBytes int64

@@ -57,10 +57,8 @@ func newWriter(config Config, history *History, allocator *allocator) *writer {
 			output:        make([]byte, min(outputBytes, (config.FileBytes/vfs.PageBytes+2)*vfs.PageBytes)),
 		},
 	}
-	w.async, w.trigger = w.blocking, sched.NewTrigger(config.Loop, w.startOperation)
-	if config.NewAsyncWriter != nil {
-		w.async = config.NewAsyncWriter(w.blocking)
-	}
+	w.async = config.FS.NewAsyncWriter(config.Loop, w.blocking)
+	w.trigger = sched.NewTrigger(config.Loop, w.startOperation)
 	return w
 }
 

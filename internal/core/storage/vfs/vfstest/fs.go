@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/core/storage/vfs"
 )
 
@@ -187,6 +188,9 @@ func (f *FS) Map(path string, sizeBytes int) (mapping vfs.Mapping, err error) {
 	})
 	return mapping, err
 }
+
+// NewAsyncWriter implements vfs.FS.
+func (*FS) NewAsyncWriter(_ sched.Queue, fallback vfs.AsyncWriter) vfs.AsyncWriter { return fallback }
 
 // GetUsage implements vfs.FS. All paths are on one volume; see SetCapacity.
 func (f *FS) GetUsage(path string) (usage vfs.Usage, err error) {
