@@ -142,21 +142,37 @@ func (w *watcher) replaceSource(s *subscription, sourceID identity.NodeID) {
 }
 
 // drawSource returns a random one of the first eligible nodes that precede watcherID, or 0.
-// It avoids the controller leader, which has other work.
+// It prefers the zone of watcherID, so that the loss of another zone neither divides the tree nor
+// makes a node dial one silent source after another. It avoids the controller leader, which has other work.
 func (a *Agent) drawSource(watcherID identity.NodeID, isEligible func(identity.NodeID) bool) identity.NodeID {
-	ranks := newRanking(a.GetView())
-	candidateIDs := slices.DeleteFunc(a.GetView().ListNodeIDs(), func(nodeID identity.NodeID) bool {
+	view := a.GetView()
+	ranks := newRanking(view)
+	candidateIDs := slices.DeleteFunc(view.ListNodeIDs(), func(nodeID identity.NodeID) bool {
 		return ranks.compare(nodeID, watcherID) >= 0 || !isEligible(nodeID) || !a.watcher.canRelay(nodeID)
 	})
 	if len(candidateIDs) == 0 {
 		return 0
 	}
+	candidateIDs = preferSameZone(view, watcherID, candidateIDs)
 	if leaderID := a.GetLeader(identity.ControllerGroupID).NodeID; len(candidateIDs) > metadata.InternalReplicaCount {
 		candidateIDs = slices.DeleteFunc(candidateIDs, func(nodeID identity.NodeID) bool { return nodeID == leaderID })
 	}
 	slices.SortFunc(candidateIDs, ranks.compare)
 	choiceCount := max(len(candidateIDs)/sourceFanOut, min(len(candidateIDs), metadata.InternalReplicaCount))
 	return candidateIDs[a.config.Random.IntN(choiceCount)]
+}
+
+// preferSameZone returns those of nodeIDs that are in the zone of watcherID, or all if none is.
+func preferSameZone(view *metadata.View, watcherID identity.NodeID, nodeIDs []identity.NodeID) []identity.NodeID {
+	watcher, _ := view.GetNode(watcherID)
+	localIDs := slices.DeleteFunc(slices.Clone(nodeIDs), func(nodeID identity.NodeID) bool {
+		node, _ := view.GetNode(nodeID)
+		return node.Zone != watcher.Zone
+	})
+	if len(localIDs) == 0 {
+		return nodeIDs
+	}
+	return localIDs
 }
 
 func (a *Agent) isControllerVoter() bool {

@@ -1,0 +1,118 @@
+package cluster_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/core/coretest"
+)
+
+// failoverTimes are measured from a failure.
+type failoverTimes struct {
+	// suspicion ends when every other node suspects the failed ones.
+	suspicion time.Duration
+	// election ends when every partition has a leader.
+	election time.Duration
+	// distribution ends when every node knows those leaders.
+	distribution time.Duration
+}
+
+// measureFailover applies fail to the nodes that chooseNodes returns, in a cluster of three zones
+// with round trips of about 1.5 ms.
+func measureFailover(t testing.TB, seed uint64, nodeCount int, chooseNodes func(*coretest.Cluster) []*coretest.Node, fail func(*coretest.Node)) (times failoverTimes) {
+	c := coretest.NewCluster(t, coretest.Config{Seed: seed, NodeCount: nodeCount, Configure: configureZones()})
+	topic := c.CreateTopic("events", 2*nodeCount, metadata.TopicSettings{ReplicaCount: 5})
+	for _, node := range c.Nodes {
+		node.SetDelay(450 * time.Microsecond)
+	}
+	c.WaitUntilBalanced()
+	c.Simulator.RunFor(10*time.Second + drawDuration(c, time.Second)) // until the links of the joins have closed
+
+	var failedIDs []identity.NodeID
+	for _, node := range chooseNodes(c) {
+		failedIDs = append(failedIDs, node.Agent.GetNodeID())
+		fail(node)
+	}
+	survivors := c.ListRunningNodes()
+	isUnsuspecting := func(node *coretest.Node) bool { return slices.ContainsFunc(failedIDs, node.Agent.IsLive) }
+	isLeaderless := func(groupID identity.GroupID) bool { return c.FindLeader(groupID) == nil }
+	groupIDs := slices.DeleteFunc(slices.Clone(topic.Groups), func(groupID identity.GroupID) bool { return !isLeaderless(groupID) })
+	namesFailedLeader := func(node *coretest.Node) bool {
+		return slices.ContainsFunc(groupIDs, func(groupID identity.GroupID) bool {
+			return slices.Contains(failedIDs, node.Agent.GetLeader(groupID).NodeID)
+		})
+	}
+	for elapsed := time.Duration(0); elapsed == max(times.suspicion, times.election, times.distribution); c.Simulator.RunFor(time.Millisecond) {
+		elapsed += time.Millisecond
+		require.Less(t, elapsed, coretest.Timeout)
+		if slices.ContainsFunc(survivors, isUnsuspecting) {
+			times.suspicion = elapsed
+		}
+		if slices.ContainsFunc(groupIDs, isLeaderless) {
+			times.election = elapsed
+		}
+		if slices.ContainsFunc(survivors, namesFailedLeader) {
+			times.distribution = elapsed
+		}
+	}
+	return times
+}
+
+// chooseVoter returns a voter of the controller group, which is the source of many nodes.
+func chooseVoter(c *coretest.Cluster) []*coretest.Node {
+	voters := listVoters(c, identity.ControllerGroupID)
+	return []*coretest.Node{voters[c.Random.IntN(len(voters))]}
+}
+
+func chooseAnyNode(c *coretest.Cluster) []*coretest.Node {
+	return []*coretest.Node{c.Nodes[c.Random.IntN(len(c.Nodes))]}
+}
+
+func chooseZone(c *coretest.Cluster) []*coretest.Node {
+	zone := chooseAnyNode(c)[0].Config.Zone
+	return slices.DeleteFunc(slices.Clone(c.Nodes), func(node *coretest.Node) bool { return node.Config.Zone != zone })
+}
+
+func TestAllNodesLearnTheNewLeadersRightAfterTheLossOfAZone(t *testing.T) {
+	coretest.RunSeeds(t, seedCount, func(t *testing.T, seed uint64) {
+		times := measureFailover(t, seed, 30, chooseZone, (*coretest.Node).PowerOff)
+		require.Less(t, max(times.suspicion, times.election, times.distribution), 1300*time.Millisecond, "%+v", times)
+	})
+}
+
+// BenchmarkFailover reports the median and the maximum, over b.N seeds, of simulated times.
+func BenchmarkFailover(b *testing.B) {
+	for _, failure := range []struct {
+		name        string
+		chooseNodes func(*coretest.Cluster) []*coretest.Node
+		fail        func(*coretest.Node)
+	}{
+		{"kill", chooseAnyNode, (*coretest.Node).Kill},
+		{"kill-voter", chooseVoter, (*coretest.Node).Kill},
+		{"silent-voter", chooseVoter, (*coretest.Node).PowerOff},
+		{"silent-zone", chooseZone, (*coretest.Node).PowerOff},
+	} {
+		for _, nodeCount := range []int{12, 120} {
+			b.Run(fmt.Sprintf("%s/nodes=%d", failure.name, nodeCount), func(b *testing.B) {
+				samples := map[string][]time.Duration{}
+				for seed := uint64(1); b.Loop(); seed++ {
+					times := measureFailover(b, seed, nodeCount, failure.chooseNodes, failure.fail)
+					samples["suspicion"] = append(samples["suspicion"], times.suspicion)
+					samples["election"] = append(samples["election"], times.election)
+					samples["distribution"] = append(samples["distribution"], times.distribution)
+				}
+				for name, durations := range samples {
+					slices.Sort(durations)
+					b.ReportMetric(float64(durations[len(durations)/2].Milliseconds()), name+"-median-ms")
+					b.ReportMetric(float64(slices.Max(durations).Milliseconds()), name+"-max-ms")
+				}
+			})
+		}
+	}
+}
