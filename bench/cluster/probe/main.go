@@ -5,9 +5,12 @@
 // Start it on both machines within 5 s:
 //
 //	go run ./bench/cluster/probe -listen :9100 -peer host-2:9100 -directory /var/tmp
+//
+// With -sources it instead measures the rate at which plain TCP brings bytes to this machine.
 package main
 
 import (
+	"bufio"
 	"errors"
 	"flag"
 	"fmt"
@@ -15,6 +18,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -35,12 +39,17 @@ func main() {
 	peerAddress := flag.String("peer", "127.0.0.1:9100", "the -listen address of another probe")
 	directory := flag.String("directory", "/var/tmp", "a directory on the disk to measure")
 	duration := flag.Duration("duration", 30*time.Second, "length of the measurement")
+	sources := flag.String("sources", "", "comma-separated -listen addresses of probes that each send one stream at full speed")
 	flag.Parse()
 	listener, err := net.Listen("tcp", *listenAddress)
 	if err == nil {
-		go echoMessages(listener)
+		go serveProbes(listener)
 		time.Sleep(maxStartSkew)
-		err = measureAll(os.Stdout, *peerAddress, *directory, *duration)
+		if *sources == "" {
+			err = measureAll(os.Stdout, *peerAddress, *directory, *duration)
+		} else {
+			err = measureThroughput(os.Stdout, strings.Split(*sources, ","), *duration)
+		}
 		time.Sleep(maxStartSkew)
 	}
 	if err != nil {
@@ -49,15 +58,25 @@ func main() {
 	}
 }
 
-// echoMessages serves one connection at a time, until listener is closed.
-func echoMessages(listener net.Listener) {
+// serveProbes accepts connections until listener is closed.
+func serveProbes(listener net.Listener) {
 	for {
 		connection, err := listener.Accept()
 		if err != nil {
 			return
 		}
-		_, _ = io.Copy(connection, connection) // the peer reports a failure
-		connection.Close()
+		go serveConnection(connection)
+	}
+}
+
+// serveConnection ignores errors, because the peer reports them.
+func serveConnection(connection net.Conn) {
+	defer connection.Close()
+	input := bufio.NewReader(connection)
+	if first, err := input.Peek(1); err == nil && first[0] == streamRequest {
+		sendStream(connection)
+	} else {
+		_, _ = io.Copy(connection, input)
 	}
 }
 

@@ -15,12 +15,23 @@ func TestMeasureAllPrintsFiguresOrNamesTheMissingDirectory(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
-	go echoMessages(listener)
+	go serveProbes(listener)
 
 	var output strings.Builder
 	require.NoError(t, measureAll(&output, listener.Addr().String(), t.TempDir(), time.Millisecond))
 	require.Regexp(t, `^(round_trip_\w+_us=\d+\n){4}(fsync_\w+_us=\d+\n){4}$`, output.String())
 	require.ErrorContains(t, measureAll(&output, listener.Addr().String(), t.TempDir()+"/absent", time.Millisecond), "absent")
+}
+
+func TestMeasureThroughputReceivesFromAnotherProbe(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	go serveProbes(listener)
+
+	byteCount, err := receiveStream(listener.Addr().String(), time.Now())
+	require.NoError(t, err)
+	require.EqualValues(t, streamChunkBytes, byteCount)
 }
 
 func TestPrintPercentilesSortsSamples(t *testing.T) {
