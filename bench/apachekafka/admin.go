@@ -51,36 +51,33 @@ func NewAdmin(config AdminConfig) (*Admin, error) {
 // Close closes the connections.
 func (a *Admin) Close() { a.client.Close() }
 
-// DrainBroker reassigns every replica of a broker, and returns the moves for RefillBroker.
-func (a *Admin) DrainBroker(ctx context.Context, brokerID int32) ([]Move, error) {
-	metadata, err := a.waitForBrokers(ctx)
-	if err != nil {
-		return nil, err
-	}
-	var assignments []Assignment
-	metadata.Topics.EachPartition(func(partition kadm.PartitionDetail) {
-		assignments = append(assignments, Assignment{partition.Topic, partition.Partition, partition.Replicas})
-	})
-	moves, err := planDrain(assignments, metadata.Brokers.NodeIDs(), brokerID)
-	if err != nil {
-		return nil, err
-	}
-	return moves, a.applyMoves(ctx, moves)
+// WaitForBrokers waits until every broker is live.
+func (a *Admin) WaitForBrokers(ctx context.Context) error {
+	return a.waitForMetadata(ctx, func(kadm.Metadata) error { return nil })
 }
 
-// RefillBroker waits for a drained broker to register, and restores its replicas and leaderships.
-func (a *Admin) RefillBroker(ctx context.Context, drainMoves []Move) error {
-	if _, err := a.waitForBrokers(ctx); err != nil {
+// DrainBroker reassigns every replica of a broker.
+func (a *Admin) DrainBroker(ctx context.Context, brokerID int32) error {
+	current, err := a.readPlacement(ctx)
+	if err != nil {
 		return err
 	}
-	if err := a.applyMoves(ctx, reverseMoves(drainMoves)); err != nil {
+	moves, err := current.planDrain(brokerID)
+	if err != nil {
 		return err
 	}
-	return a.WaitUntilBalanced(ctx)
+	return a.applyMoves(ctx, moves)
 }
 
-// WaitUntilBalanced waits until every broker is live and every replica in sync, and elects the preferred leaders.
-func (a *Admin) WaitUntilBalanced(ctx context.Context) error {
+// BalanceCluster refills an empty broker, waits until every replica is in sync, and elects the preferred leaders.
+func (a *Admin) BalanceCluster(ctx context.Context) error {
+	current, err := a.readPlacement(ctx)
+	if err != nil {
+		return err
+	}
+	if err := a.applyMoves(ctx, current.planRefill()); err != nil {
+		return err
+	}
 	return a.waitForMetadata(ctx, func(metadata kadm.Metadata) (err error) {
 		var elections kadm.TopicsSet
 		metadata.Topics.EachPartition(func(partition kadm.PartitionDetail) {
@@ -98,12 +95,19 @@ func (a *Admin) WaitUntilBalanced(ctx context.Context) error {
 	})
 }
 
-func (a *Admin) waitForBrokers(ctx context.Context) (latest kadm.Metadata, err error) {
+// readPlacement first waits until every broker is live.
+func (a *Admin) readPlacement(ctx context.Context) (current *placement, err error) {
 	err = a.waitForMetadata(ctx, func(metadata kadm.Metadata) error {
-		latest = metadata
+		var assignments []assignment
+		for _, topic := range metadata.Topics.Sorted() {
+			for _, partition := range topic.Partitions.Sorted() {
+				assignments = append(assignments, assignment{partition.Topic, partition.Partition, partition.Replicas})
+			}
+		}
+		current = newPlacement(assignments, metadata.Brokers.NodeIDs())
 		return nil
 	})
-	return latest, err
+	return current, err
 }
 
 // waitForMetadata polls until the metadata lists every broker and check accepts it.
@@ -120,7 +124,7 @@ func (a *Admin) waitForMetadata(ctx context.Context, check func(kadm.Metadata) e
 	})
 }
 
-func (a *Admin) applyMoves(ctx context.Context, moves []Move) error {
+func (a *Admin) applyMoves(ctx context.Context, moves []reassignment) error {
 	for batch := range slices.Chunk(moves, cmp.Or(int(a.config.MaxMoveCount), math.MaxInt32)) {
 		if err := poll.WaitUntil(ctx, func() error { return a.startMoves(ctx, batch) }); err != nil {
 			return fmt.Errorf("start %d reassignments: %w", len(batch), err)
@@ -132,23 +136,23 @@ func (a *Admin) applyMoves(ctx context.Context, moves []Move) error {
 	return nil
 }
 
-func (a *Admin) startMoves(ctx context.Context, moves []Move) error {
+func (a *Admin) startMoves(ctx context.Context, moves []reassignment) error {
 	if err := a.throttleMoves(ctx, moves); err != nil {
 		return err
 	}
 	var request kadm.AlterPartitionAssignmentsReq
 	for _, move := range moves {
-		request.Assign(move.Topic, move.Partition, move.TargetReplicas)
+		request.Assign(move.topic, move.partition, move.targetReplicas)
 	}
 	responses, err := a.client.AlterPartitionAssignments(ctx, request)
 	return cmp.Or(err, responses.Error())
 }
 
 // checkMoves returns nil if all moves are complete. Until then a partition lists its old and its new replicas.
-func checkMoves(metadata kadm.Metadata, moves []Move) error {
+func checkMoves(metadata kadm.Metadata, moves []reassignment) error {
 	for _, move := range moves {
-		if actual := metadata.Topics[move.Topic].Partitions[move.Partition].Replicas; !slices.Equal(actual, move.TargetReplicas) {
-			return fmt.Errorf("replicas of partition %d of topic %q: expected %v, actual %v", move.Partition, move.Topic, move.TargetReplicas, actual)
+		if actual := metadata.Topics[move.topic].Partitions[move.partition].Replicas; !slices.Equal(actual, move.targetReplicas) {
+			return fmt.Errorf("replicas of partition %d of topic %q: expected %v, actual %v", move.partition, move.topic, move.targetReplicas, actual)
 		}
 	}
 	return nil

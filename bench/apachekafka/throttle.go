@@ -12,14 +12,14 @@ import (
 
 // throttleMoves limits the sources and the targets of moves. The settings remain afterwards,
 // because Kafka never delays a replica that is in sync.
-func (a *Admin) throttleMoves(ctx context.Context, moves []Move) error {
+func (a *Admin) throttleMoves(ctx context.Context, moves []reassignment) error {
 	if a.config.ThrottleBytesPerSecond == 0 {
 		return nil
 	}
 	sources, targets := map[string][]string{}, map[string][]string{} // by topic
 	for _, move := range moves {
-		sources[move.Topic] = appendReplicaNames(sources[move.Topic], move.Partition, move.Replicas)
-		targets[move.Topic] = appendReplicaNames(targets[move.Topic], move.Partition, subtractIDs(move.TargetReplicas, move.Replicas))
+		sources[move.topic] = appendReplicaNames(sources[move.topic], move.partition, move.replicas)
+		targets[move.topic] = appendReplicaNames(targets[move.topic], move.partition, subtractIDs(move.targetReplicas, move.replicas))
 	}
 	for topic := range sources {
 		settings := listThrottleSettings("replicas", strings.Join(sources[topic], ","), strings.Join(targets[topic], ","))

@@ -9,8 +9,8 @@
 #                             --controllers. PORT + 1 is for replication, and PORT + 2 for a controller.
 #   remove [FLAG...]          Reassigns the broker's replicas, stops it and wipes it. The flags are
 #                             those of `apache-kafka drain`, such as --throttle.
-#   rebuild [FLAG...]         Removes and starts the broker, reassigns its replicas back, and elects
-#                             the preferred leaders.
+#   rebuild [FLAG...]         Removes and starts the broker. It stays empty until the next drain or
+#                             `apache-kafka balance`.
 #
 # `apache-kafka` (see kafka/install.sh) and `java` must be in PATH. remove and rebuild need every
 # broker's address in CHURNLOG_BROKERS, and a secured cluster needs CHURNLOG_SECRET_FILE.
@@ -21,16 +21,10 @@ source "$(dirname -- "$0")/node.sh"
 
 remove_node() {
 	log_drain
-	"$program" drain "$(grep -e ^--node-id= "$directory/flags")" "$@" >"$directory/moves.json"
+	"$program" drain "$(grep -e ^--node-id= "$directory/flags")" "$@"
 	log_event drained
 	stop_node
 	wipe_node
-}
-
-rebuild_node() {
-	remove_node "$@"
-	start_node
-	"$program" refill "$@" <"$directory/moves.json"
 }
 
 run_action "$@"

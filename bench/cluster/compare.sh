@@ -12,11 +12,14 @@
 #
 # A PHASE is any name of letters and hyphens. These names also act on the servers:
 #
-#   churn  Rebuilds one server after another. The last rebuild may outlast the phase.
-#   kill   Sends SIGKILL to the last server, and starts it at the end of the phase.
-#   pause  Sends SIGSTOP to the server before it, and SIGCONT at the end of the phase.
+#   churn         Rebuilds one server after another. A drain starts when the previous server has joined.
+#   serial-churn  The same, but a drain starts when the previous server has been refilled.
+#   kill          Sends SIGKILL to the last server, and starts it at the end of the phase.
+#   pause         Sends SIGSTOP to the server before it, and SIGCONT at the end of the phase.
 #
-# `churnlog` must be in PATH, and for Kafka also `apache-kafka` and `java`. CHURNLOG_SECRET_FILE must
+# The last rebuild outlasts its phase, and includes the refill.
+#
+# `churnlog` and `curl` must be in PATH, and for Kafka also `apache-kafka` and `java`. CHURNLOG_SECRET_FILE must
 # have the same content on all machines. The optional variables follow.
 set -euo pipefail
 
@@ -27,7 +30,7 @@ set -euo pipefail
 : "${DROPS_PAGE_CACHE:=true}"              # on every server before each drain; needs root
 read -ra load_flags <<<"${LOAD_FLAGS:-}"   # of `churnlog bench`
 read -ra serve_flags <<<"${SERVE_FLAGS:-}" # of `churnlog serve` or `apache-kafka serve`
-read -ra drain_flags <<<"${DRAIN_FLAGS:-}" # of `apache-kafka drain` and `refill`
+read -ra drain_flags <<<"${DRAIN_FLAGS:-}" # of `apache-kafka drain` and `balance`
 
 fail() {
 	echo "compare.sh: $1" >&2
@@ -45,7 +48,7 @@ scripts=$(dirname -- "$0")
 
 [[ $index =~ ^(0|[1-9][0-9]*)$ && $index -lt ${#hosts[@]} ]] || fail "INDEX is \"$index\", expected 0 to $((${#hosts[@]} - 1))"
 is_kafka || [[ -x $system ]] || fail "SYSTEM is \"$system\", expected kafka-durable, kafka-default or an executable"
-hash churnlog
+hash churnlog curl
 if is_kafka; then hash apache-kafka java; fi
 [[ -f ${CHURNLOG_SECRET_FILE:-} ]] || fail "expected a file in CHURNLOG_SECRET_FILE"
 [[ ! -e $directory ]] || fail "\"$directory\" exists, expected a new DATA_DIRECTORY"
@@ -77,7 +80,8 @@ sleep_until() {
 }
 
 # Machines wait for each other through the topic "milestones", whose records are a name and a Unix time.
-publish_milestone() { until churnlog append milestones <<<"$1 $EPOCHSECONDS"; do sleep 1; done; }
+# publish_milestone NAME [UNIX_TIME]
+publish_milestone() { until churnlog append milestones <<<"$1 ${2:-$EPOCHSECONDS}"; do sleep 1; done; }
 
 # wait_for_milestone NAME DEADLINE prints the milestone's time, or fails at the Unix time DEADLINE.
 wait_for_milestone() {
@@ -106,13 +110,11 @@ start_process() {
 	operate_node start
 }
 
+wait_until_joined() { if is_kafka; then apache-kafka wait; else "$system" node wait "host-$index"; fi; }
+
 wait_until_balanced() {
-	if is_kafka; then
-		apache-kafka balance
-	else
-		"$system" node wait "host-$index"
-		"$system" status --wait-for balanced >/dev/null
-	fi
+	wait_until_joined
+	if is_kafka; then apache-kafka balance "${drain_flags[@]}"; else "$system" status --wait-for balanced >/dev/null; fi
 }
 
 # create_topic NAME FLAG...
@@ -129,6 +131,7 @@ create_cluster() {
 			sleep 1
 		done
 		for server_index in "${!servers[@]}"; do "$system" node wait "host-$server_index" "$timeout_flag"; done
+		"$system" user create metrics --role read --new-password-file - <<<"$metrics_password"
 	fi
 	create_topic events --partitions "$PARTITION_COUNT" --replicas "$REPLICA_COUNT" --retention-time "$RETENTION_TIME" "$timeout_flag"
 	create_topic milestones --replicas "$REPLICA_COUNT" "$timeout_flag"
@@ -162,27 +165,43 @@ run_load() {
 	publish_milestone "checked-$1-$index"
 }
 
-# run_churn END_TIME
+log_event() { echo "$EPOCHREALTIME host-$index $1" >>"$directory/events"; }
+
+# list_copy_metrics prints "REBUILD_INDEX PROCESS_ID NAME VALUE" for this machine's churnlog node.
+list_copy_metrics() {
+	curl --silent --show-error --max-time 5 --cacert <(churnlog secret export-ca "$CHURNLOG_SECRET_FILE") \
+		--config - "https://$(format_address "$index" 2)/metrics" <<<"user=metrics:$metrics_password" |
+		sed -nE "s/^churnlog_(catchup_received_bytes_total|refill_[a-z_]+) /$rebuild_index $(<"$directory/pid") &/p"
+}
+
+# run_churn PHASE END_TIME. All servers compare END_TIME with the time in a milestone, so they agree on the last rebuild.
 run_churn() {
-	local rebuild_count=0
-	while ((EPOCHSECONDS < $1)); do
+	local time=0
+	for (( ; time < $2; rebuild_index++)); do
 		if [[ $DROPS_PAGE_CACHE == true ]]; then echo 1 >/proc/sys/vm/drop_caches; fi
-		if ((rebuild_count++ % server_count == index)); then
+		if ((rebuild_index % server_count == index)); then
 			operate_node rebuild "${drain_flags[@]}"
-			wait_until_balanced
-			echo "$EPOCHREALTIME host-$index balanced" >>"$directory/events"
-			publish_milestone "rebuilt-$1-$rebuild_count"
+			wait_until_joined
+			log_event joined
+			time=$EPOCHSECONDS
+			if [[ $1 == serial-churn ]] || ((time >= $2)); then
+				wait_until_balanced
+				log_event balanced
+				time=$EPOCHSECONDS
+			fi
+			publish_milestone "rebuilt-$rebuild_index" "$time"
 		fi
-		wait_for_milestone "rebuilt-$1-$rebuild_count" "$1" >/dev/null || break
+		time=$(wait_for_milestone "rebuilt-$rebuild_index" $(($2 + TIMEOUT_SECONDS)))
+		if ! is_kafka; then list_copy_metrics >>"$output_directory/metrics"; fi
 	done
 }
 
 run_phases() {
-	local phase start_time end_time
+	local phase start_time end_time rebuild_index=0
 	while read -ru 3 _ _ phase start_time end_time; do
 		sleep_until "$start_time"
 		case $phase:$((server_count - index)) in
-		churn:*) run_churn "$end_time" ;;
+		churn:* | serial-churn:*) run_churn "$phase" "$end_time" ;;
 		kill:1)
 			operate_node stop KILL
 			sleep_until "$end_time"
@@ -218,12 +237,13 @@ clean_up() {
 
 CHURNLOG_BROKERS=$(list_server_addresses 0) CHURNLOG_JOIN=$(list_server_addresses 1) CHURNLOG_ADMIN=$(list_server_addresses 2)
 export CHURNLOG_BROKERS CHURNLOG_JOIN CHURNLOG_ADMIN
+metrics_password=$(sha256sum <"$CHURNLOG_SECRET_FILE" | cut -c1-32)
 mkdir -p "$output_directory"
 job_ids=()
 trap clean_up EXIT
 
 start_process
-start_job "$scripts/sample.sh" 2 "$directory" >"$output_directory/$( ((index < server_count)) && echo server || echo client).csv"
+start_job "$scripts/sample.sh" 1 "$directory" >"$output_directory/$( ((index < server_count)) && echo server || echo client).csv"
 if ((index == 0)); then create_cluster; fi
 creation_time=$(wait_for_milestone created $((EPOCHSECONDS + TIMEOUT_SECONDS))) || fail "the cluster did not start within $TIMEOUT_SECONDS s"
 list_phases "$creation_time" >"$output_directory/phases"

@@ -89,7 +89,7 @@ remove_node() {
 }
 
 rebuild_node() {
-	remove_node
+	remove_node "$@"
 	start_node
 }
 

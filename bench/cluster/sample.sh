@@ -3,16 +3,20 @@
 #
 # Usage: sample.sh INTERVAL_SECONDS [DIRECTORY]
 #
-# DIRECTORY is that of node.sh. Ticks are cumulative, in units of 1/`getconf CLK_TCK` s.
+# DIRECTORY is that of node.sh. The machine's columns are cumulative, with ticks in units of 1/`getconf CLK_TCK` s.
 # The node's columns are empty while it is not running.
 set -uo pipefail
 
 interval_seconds=${1:?expected INTERVAL_SECONDS} directory=${2:-}
 
 sample_machine() {
-	local user nice system idle iowait irq softirq steal
-	read -r _ user nice system idle iowait irq softirq steal _ </proc/stat
-	printf '%s,' "$EPOCHREALTIME" $((user + nice + system + irq + softirq)) $((idle + iowait)) "$steal"
+	awk -v time="$EPOCHREALTIME" '
+		$1 == "cpu" { busy = $2 + $3 + $4 + $7 + $8; idle = $5 + $6; steal = $9 }
+		$1 == "ctxt" { switches = $2 }
+		$1 == "Tcp:" { segments = $12 }
+		FILENAME == "/proc/diskstats" && $3 ~ /^(x?[sv]d[a-z]+|nvme[0-9]+n[0-9]+)$/ { writes += $8 }
+		END { printf "%s,%.0f,%.0f,%.0f,%.0f,%.0f,%.0f,", time, busy, idle, steal, switches, segments, writes }
+	' /proc/stat /proc/net/snmp /proc/diskstats
 }
 
 sample_node() {
@@ -23,7 +27,7 @@ sample_node() {
 }
 
 page_bytes=$(getconf PAGESIZE)
-echo time,busy_ticks,idle_ticks,steal_ticks,pid,node_ticks,resident_bytes,socket_count,data_bytes
+echo time,busy_ticks,idle_ticks,steal_ticks,context_switches,sent_tcp_segments,disk_writes,pid,node_ticks,resident_bytes,socket_count,data_bytes
 while true; do
 	sample_machine
 	sample_node 2>/dev/null || echo ,,,,

@@ -78,7 +78,7 @@ func (d *kafkaDriver) createGroups(ctx context.Context) (err error) {
 	if err := d.admin.CreateTopic(ctx, d.options.load.Topic, int32(d.options.load.PartitionCount), replicaCount, 0); err != nil {
 		return err
 	}
-	return d.admin.WaitUntilBalanced(ctx)
+	return d.admin.BalanceCluster(ctx)
 }
 
 func (d *kafkaDriver) runLoad(ctx context.Context, load bench.Config, _ time.Duration) (bench.Report, error) {
@@ -91,8 +91,7 @@ func runKafkaLoad(ctx context.Context, load bench.Config, cluster *devcluster.Cl
 }
 
 func (d *kafkaDriver) replaceNode(ctx context.Context, nodeIndex int) error {
-	moves, err := d.admin.DrainBroker(ctx, int32(nodeIndex))
-	if err != nil {
+	if err := d.admin.DrainBroker(ctx, int32(nodeIndex)); err != nil {
 		return err
 	}
 	// Node.Stop would refuse the exit status 143, which a JVM has after a graceful shutdown.
@@ -106,7 +105,7 @@ func (d *kafkaDriver) replaceNode(ctx context.Context, nodeIndex int) error {
 	if err := startEmpty(node); err != nil {
 		return err
 	}
-	return d.admin.RefillBroker(ctx, moves)
+	return d.admin.BalanceCluster(ctx)
 }
 
 func (d *kafkaDriver) close() {

@@ -4,7 +4,6 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"os"
 	"path/filepath"
 	"strings"
@@ -18,9 +17,11 @@ import (
 
 func main() {
 	root := &cobra.Command{Use: "apache-kafka", Short: "Run and operate Apache Kafka for benchmarks", SilenceUsage: true}
-	root.AddCommand(newServeCommand(), newCreateTopicCommand(), newDrainCommand(), newRefillCommand(),
-		newAdminCommand("balance", "Wait until all replicas are in sync, and elect the preferred leaders",
-			func(ctx context.Context, admin *apachekafka.Admin) error { return admin.WaitUntilBalanced(ctx) }))
+	root.AddCommand(newServeCommand(), newCreateTopicCommand(), newDrainCommand(),
+		newAdminCommand("wait", "Wait until every broker is live",
+			func(ctx context.Context, admin *apachekafka.Admin) error { return admin.WaitForBrokers(ctx) }),
+		newAdminCommand("balance", "Refill an empty broker, wait until all replicas are in sync, and elect the preferred leaders",
+			func(ctx context.Context, admin *apachekafka.Admin) error { return admin.BalanceCluster(ctx) }))
 	if root.Execute() != nil {
 		os.Exit(1)
 	}
@@ -109,24 +110,10 @@ func newCreateTopicCommand() *cobra.Command {
 
 func newDrainCommand() *cobra.Command {
 	var brokerID int32
-	command := newAdminCommand("drain", "Reassign all replicas of a broker, and print the moves as JSON", func(ctx context.Context, admin *apachekafka.Admin) error {
-		moves, err := admin.DrainBroker(ctx, brokerID)
-		if err != nil {
-			return err
-		}
-		return json.NewEncoder(os.Stdout).Encode(moves)
+	command := newAdminCommand("drain", "Reassign all replicas of a broker, to an empty broker if there is one", func(ctx context.Context, admin *apachekafka.Admin) error {
+		return admin.DrainBroker(ctx, brokerID)
 	})
 	command.Flags().Int32Var(&brokerID, "node-id", 0, "ID of the broker")
 	cobra.CheckErr(command.MarkFlagRequired("node-id"))
 	return command
-}
-
-func newRefillCommand() *cobra.Command {
-	return newAdminCommand("refill", "Reverse the moves on standard input, and elect the preferred leaders", func(ctx context.Context, admin *apachekafka.Admin) error {
-		var moves []apachekafka.Move
-		if err := json.NewDecoder(os.Stdin).Decode(&moves); err != nil {
-			return err
-		}
-		return admin.RefillBroker(ctx, moves)
-	})
 }

@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/churnlog/churnlog/internal/tool/bench"
 )
@@ -49,16 +50,21 @@ func writeSummary(output io.Writer, directories []string) error {
 	return errors.Join(errs...)
 }
 
+func writeHeader(output io.Writer, columns ...string) {
+	fmt.Fprintf(output, "\n| %s |\n%s|\n", strings.Join(columns, " | "), strings.Repeat("| --- ", len(columns)))
+}
+
 func writePhases(output io.Writer, measurements []*measurement) {
-	fmt.Fprintln(output, "| System | Appends/s | Phase | Acknowledged/s | Append p50 / p99 / p99.9 / max, ms | Reader, ms | Cores per node | Per server machine | Per client machine | Steal, % |")
-	fmt.Fprintln(output, "| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |")
+	writeHeader(output, "System", "Appends/s", "Phase", "Acknowledged/s", "Append p50 / p99 / p99.9 / max, ms", "Reader, ms",
+		"Cores per node, mean / max", "Cores per server / client machine", "Steal, %", "TCP segments / context switches / disk writes per s and server")
 	for _, m := range measurements {
 		for _, p := range m.phases {
 			servers, clients := computeUsage(m.serverSamples, p), computeUsage(m.clientSamples, p)
-			fmt.Fprintf(output, "| %s | %d | %s | %d | %s | %s | %.2f | %.2f | %.2f | %.1f |\n", m.name, p.rate, p.name,
+			fmt.Fprintf(output, "| %s | %d | %s | %d | %s | %s | %.2f / %.2f | %.2f / %.2f | %.1f | %.0f / %.0f / %.0f |\n", m.name, p.rate, p.name,
 				p.acknowledgedCount/(p.endTime-p.startTime),
 				formatLatency(p.latencies.AppendLatency.Latency), formatLatency(p.latencies.AppendToReaderLatency.Latency),
-				servers.nodeCores, servers.machineCores, clients.machineCores, servers.stealPercent)
+				servers.nodeCores, servers.maxNodeCores, servers.machineCores, clients.machineCores, servers.stealPercent,
+				servers.segmentRate, servers.switchRate, servers.writeRate)
 		}
 	}
 }
@@ -71,7 +77,7 @@ func formatLatency(l bench.Latency) string {
 }
 
 func writeLoads(output io.Writer, measurements []*measurement) {
-	fmt.Fprintln(output, "\n| System | Appends/s | Acknowledged | Failed sends | Check |\n| --- | --- | --- | --- | --- |")
+	writeHeader(output, "System", "Appends/s", "Acknowledged", "Failed sends", "Check")
 	for _, m := range measurements {
 		for _, report := range m.reports {
 			outcome := "passed"
@@ -84,14 +90,23 @@ func writeLoads(output io.Writer, measurements []*measurement) {
 }
 
 func writeRebuilds(output io.Writer, measurements []*measurement) {
-	fmt.Fprintln(output, "\n| System | Node | GB | Drain, s | Stop and wipe, s | Start and refill, s | Rebuild, s | Ended in its phase |")
-	fmt.Fprintln(output, "| --- | --- | --- | --- | --- | --- | --- | --- |")
+	writeHeader(output, "System", "Node", "GB", "Drain, s", "Drain, MB/s", "Stop, wipe and join, s", "Until balanced, s", "Rebuild, s", "Copied, GB", "Refill")
 	for _, m := range measurements {
 		for _, r := range m.rebuilds {
-			isInPhase := slices.ContainsFunc(m.phases, func(p *phase) bool { return p.name == "churn" && p.includesTime(r.times["balanced"]) })
-			fmt.Fprintf(output, "| %s | %s | %.2f | %s | %s | %s | %s | %t |\n", m.name, r.nodeName, r.byteCount/1e9,
-				r.formatDuration("draining", "drained"), r.formatDuration("drained", "started"),
-				r.formatDuration("started", "balanced"), r.formatDuration("draining", "balanced"), isInPhase)
+			drainSeconds := r.getSeconds("draining", "drained")
+			fmt.Fprintf(output, "| %s | %s | %.2f | %s | %s | %s | %s | %s | %s | %s |\n", m.name, r.nodeName, r.byteCount/1e9,
+				formatPositive("%.1f", drainSeconds), formatPositive("%.0f", r.byteCount/1e6/drainSeconds),
+				formatPositive("%.1f", r.getSeconds("drained", "joined")), formatPositive("%.1f", r.getSeconds("joined", "balanced")),
+				formatPositive("%.1f", max(r.getSeconds("draining", "joined"), r.getSeconds("draining", "balanced"))),
+				formatPositive("%.2f", r.copiedBytes/1e9), r.formatRefill())
 		}
 	}
+}
+
+// formatPositive prints a hyphen for a value that was not measured.
+func formatPositive(format string, value float64) string {
+	if value > 0 {
+		return fmt.Sprintf(format, value)
+	}
+	return "-"
 }

@@ -42,10 +42,14 @@ func readMeasurement(name string, directories []string) (*measurement, error) {
 	serverSamples, serverErr := parseFiles(directories, "server.csv", parseSamples)
 	clientSamples, clientErr := parseFiles(directories, "client.csv", parseSamples)
 	rebuilds, eventErr := parseFiles(directories, "events", parseRebuilds)
-	err := errors.Join(phaseErr, serverErr, clientErr, eventErr)
+	serverMetrics, metricErr := parseFiles(directories, "metrics", parseMetrics)
+	err := errors.Join(phaseErr, serverErr, clientErr, eventErr, metricErr)
 
 	m := &measurement{name: name, serverSamples: serverSamples, clientSamples: clientSamples, rebuilds: slices.Concat(rebuilds...)}
 	slices.SortFunc(m.rebuilds, func(left, right rebuild) int { return cmp.Compare(left.times["draining"], right.times["draining"]) })
+	for _, metrics := range serverMetrics {
+		err = errors.Join(err, addMetrics(m.rebuilds, metrics))
+	}
 	if len(schedules) == 0 || len(schedules[0]) == 0 {
 		return m, errors.Join(err, errors.New("no machine has started a phase"))
 	}

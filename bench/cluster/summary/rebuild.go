@@ -11,6 +11,10 @@ type rebuild struct {
 	byteCount float64
 	// times has the Unix time of the first occurrence of each event from "draining" on.
 	times map[string]float64
+	// copiedBytes is what all churnlog nodes received from the end of the previous rebuild to the end of this one.
+	copiedBytes float64
+	// refillBytes and refillSeconds are what the rebuilt node reported. Its refill can continue during later rebuilds.
+	refillBytes, refillSeconds float64
 }
 
 // parseRebuilds reads the events file of node.sh.
@@ -32,9 +36,55 @@ func parseRebuilds(text string) (rebuilds []rebuild, err error) {
 	return rebuilds, nil
 }
 
-func (r rebuild) formatDuration(startEvent, endEvent string) string {
-	if r.times[endEvent] == 0 {
+// getSeconds is not positive if endEvent did not occur.
+func (r rebuild) getSeconds(startEvent, endEvent string) float64 {
+	return r.times[endEvent] - r.times[startEvent]
+}
+
+func (r rebuild) formatRefill() string {
+	if r.refillSeconds == 0 {
 		return "-"
 	}
-	return fmt.Sprintf("%.1f", r.times[endEvent]-r.times[startEvent])
+	return fmt.Sprintf("%.2f GB in %.1f s, %.0f MB/s", r.refillBytes/1e9, r.refillSeconds, r.refillBytes/1e6/r.refillSeconds)
+}
+
+// metric is a value that one server reported at the end of a rebuild.
+type metric struct {
+	rebuildIndex, processID int
+	name                    string
+	value                   float64
+}
+
+func parseMetrics(text string) (metrics []metric, err error) {
+	for line := range strings.Lines(text) {
+		var m metric
+		if _, err := fmt.Sscan(line, &m.rebuildIndex, &m.processID, &m.name, &m.value); err != nil {
+			return nil, fmt.Errorf("line %q: %w", line, err)
+		}
+		metrics = append(metrics, m)
+	}
+	return metrics, nil
+}
+
+// addMetrics adds the metrics of one server to rebuilds, which is in the order of time.
+func addMetrics(rebuilds []rebuild, metrics []metric) error {
+	receivedBytes, firstRebuilds := map[int]float64{}, map[int]*rebuild{} // by process ID
+	for _, m := range metrics {
+		if m.rebuildIndex >= len(rebuilds) {
+			return fmt.Errorf("metric %s has rebuild index %d, but the events describe %d rebuilds", m.name, m.rebuildIndex, len(rebuilds))
+		}
+		if firstRebuilds[m.processID] == nil {
+			firstRebuilds[m.processID] = &rebuilds[m.rebuildIndex]
+		}
+		switch first := firstRebuilds[m.processID]; m.name {
+		case "churnlog_catchup_received_bytes_total":
+			rebuilds[m.rebuildIndex].copiedBytes += m.value - receivedBytes[m.processID]
+			receivedBytes[m.processID] = m.value
+		case "churnlog_refill_bytes_total":
+			first.refillBytes = max(first.refillBytes, m.value)
+		case "churnlog_refill_seconds_total":
+			first.refillSeconds = max(first.refillSeconds, m.value)
+		}
+	}
+	return nil
 }

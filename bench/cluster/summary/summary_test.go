@@ -7,16 +7,16 @@ import (
 )
 
 func TestUsageCoversOnlyThePhaseAndOmitsARestart(t *testing.T) {
-	samples, err := parseSamples(`time,busy_ticks,idle_ticks,steal_ticks,pid,node_ticks,resident_bytes,socket_count,data_bytes
-8.0,0,0,0,7,0,1,1,1
-10.0,1000,1000,100,7,900,1,1,1
-12.0,1400,1550,150,7,1200,1,1,1
-14.0,1800,2100,200,,,,,
-16.0,2200,2650,250,8,50,1,1,1
+	samples, err := parseSamples(`time,busy_ticks,idle_ticks,steal_ticks,context_switches,sent_tcp_segments,disk_writes,pid,node_ticks,resident_bytes,socket_count,data_bytes
+8.0,0,0,0,0,0,0,7,0,1,1,1
+10.0,1000,1000,100,100,100,100,7,900,1,1,1
+12.0,1400,1550,150,160,140,120,7,1200,1,1,1
+14.0,1800,2100,200,220,180,140,,,,,
+16.0,2200,2650,250,280,220,160,8,50,1,1,1
 18.0,26`)
 	require.NoError(t, err)
 	actual := computeUsage([][]sample{samples}, &phase{startTime: 10, endTime: 20})
-	require.Equal(t, usage{nodeCores: 1.5, machineCores: 2, stealPercent: 5}, actual)
+	require.Equal(t, usage{nodeCores: 1.5, maxNodeCores: 1.5, machineCores: 2, stealPercent: 5, switchRate: 30, segmentRate: 20, writeRate: 10}, actual)
 }
 
 func TestRebuildIgnoresStartsBeforeAndAfterIt(t *testing.T) {
@@ -30,7 +30,21 @@ func TestRebuildIgnoresStartsBeforeAndAfterIt(t *testing.T) {
 `)
 	require.NoError(t, err)
 	require.Len(t, rebuilds, 2)
-	require.Equal(t, rebuild{"host-0", 3000, map[string]float64{"draining": 10, "drained": 12.5, "started": 14, "balanced": 20}}, rebuilds[0])
-	require.Equal(t, "6.0", rebuilds[0].formatDuration("started", "balanced"))
-	require.Equal(t, "-", rebuilds[1].formatDuration("draining", "drained"))
+	require.Equal(t, rebuild{nodeName: "host-0", byteCount: 3000, times: map[string]float64{"draining": 10, "drained": 12.5, "started": 14, "balanced": 20}}, rebuilds[0])
+	require.InDelta(t, 6, rebuilds[0].getSeconds("started", "balanced"), 0)
+	require.Negative(t, rebuilds[1].getSeconds("draining", "drained"))
+}
+
+func TestCopiesBelongToTheCurrentRebuildAndARefillToTheOneThatStartedTheProcess(t *testing.T) {
+	metrics, err := parseMetrics(`0 7 churnlog_catchup_received_bytes_total 300
+1 8 churnlog_catchup_received_bytes_total 10
+2 8 churnlog_catchup_received_bytes_total 4e+03
+2 8 churnlog_refill_bytes_total 4e+03
+2 8 churnlog_refill_seconds_total 8
+`)
+	require.NoError(t, err)
+	rebuilds := make([]rebuild, 3)
+	require.NoError(t, addMetrics(rebuilds, metrics))
+	require.Equal(t, []rebuild{{copiedBytes: 300}, {copiedBytes: 10, refillBytes: 4000, refillSeconds: 8}, {copiedBytes: 3990}}, rebuilds)
+	require.ErrorContains(t, addMetrics(rebuilds[:2], metrics), "rebuild index 2")
 }
