@@ -47,8 +47,6 @@ type Environment struct {
 	OnRetired func()
 	// OnFailure is called on the loop with an error after which the node must stop.
 	OnFailure func(error)
-	// StartBatchPause is replica.Config.StartBatchPause.
-	StartBatchPause func(maxPause time.Duration) time.Duration
 	// MaxOpenSegmentCount is segment.Config.MaxOpenFileCount.
 	MaxOpenSegmentCount int
 }
@@ -184,7 +182,6 @@ func (c *Core) Start() error {
 		NewMachine:        c.newMachine,
 		GetAgreedTime:     c.Clock.GetAgreedTime,
 		GetUnwrittenBytes: c.Segments.GetUnwrittenBytes,
-		StartBatchPause:   environment.StartBatchPause,
 		IsDiskFaulty:      func() bool { return c.Repair.IsDiskFaulty() },
 		StartTransfer:     func(request catchup.Request) *catchup.Transfer { return c.CatchUp.Start(request) },
 		OnFailure:         environment.OnFailure,

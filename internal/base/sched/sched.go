@@ -15,9 +15,6 @@ import (
 	"time"
 )
 
-// MaxBatchInterval is the longest time for which an event loop lets requests accumulate.
-const MaxBatchInterval = 12 * time.Millisecond
-
 // Clock reports the current time. It is safe for concurrent use.
 //
 // On a Scheduler or Queue, the difference of two results is monotonic. Their absolute value

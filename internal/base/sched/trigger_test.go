@@ -108,3 +108,16 @@ func TestAlignedDelayIsAtLeastHalfTheInterval(t *testing.T) {
 func TestAlignedDelayKeepsThePhaseOfALongInterval(t *testing.T) {
 	require.Equal(t, 990*time.Millisecond, sched.GetAlignedDelay(time.UnixMilli(410), time.Second))
 }
+
+func TestAlarmRunsOnlyAtItsLastDeadline(t *testing.T) {
+	for lastSeconds, expected := range map[int][]int{0: nil, 2: {2}, 3: {3}, 5: {5}} {
+		require.Equal(t, expected, collectRunSeconds(func(queue sched.Queue, recordRun func()) {
+			alarm, deadline := sched.NewAlarm(queue, recordRun), time.Time{}
+			alarm.Set(queue.Now().Add(3 * time.Second))
+			if lastSeconds > 0 {
+				deadline = queue.Now().Add(time.Duration(lastSeconds) * time.Second)
+			}
+			alarm.Set(deadline)
+		}))
+	}
+}

@@ -42,8 +42,6 @@ type Node struct {
 	// OnFailure receives the fatal error of a process, which is then killed. By
 	// default it fails the test.
 	OnFailure func(error)
-	// BatchInterval stands for the load of the machine, as in ossched.Loop.StartBatchPause.
-	BatchInterval time.Duration
 
 	cluster     *Cluster
 	clockOffset time.Duration
@@ -112,7 +110,6 @@ func (n *Node) Start() {
 			n.OnFailure(err)
 			n.Loop.Post(n.Kill)
 		},
-		StartBatchPause: func(maxPause time.Duration) time.Duration { return min(n.BatchInterval, maxPause) },
 	}, n.Config)
 	require.NoError(cluster.t, err)
 	require.NoError(cluster.t, n.Core.Start())
@@ -154,6 +151,17 @@ func (n *Node) StallQueues(duration time.Duration, queueNames ...string) {
 			return 0
 		}
 		return max(endTime.Sub(simulator.Now()), 0)
+	})
+}
+
+// DelayQueues makes the named queues of the current process wait for delay whenever they
+// become busy, as if their disk needed that long.
+func (n *Node) DelayQueues(delay time.Duration, queueNames ...string) {
+	n.process.SetDelay(func(queueName string) time.Duration {
+		if !slices.Contains(queueNames, queueName) {
+			return 0
+		}
+		return delay
 	})
 }
 

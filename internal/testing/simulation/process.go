@@ -72,8 +72,7 @@ func (p *process) buildEnvironment() core.Environment {
 			p.checkRetirementNotice()
 			p.exitAfterGrace(func() { s.operator.handleRetirement(m) })
 		},
-		OnFailure:       p.handleFailure,
-		StartBatchPause: func(maxPause time.Duration) time.Duration { return min(s.scenario.batchInterval, maxPause) },
+		OnFailure: p.handleFailure,
 	}
 }
 

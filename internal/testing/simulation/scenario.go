@@ -4,7 +4,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/core/raft"
 )
 
@@ -20,7 +19,6 @@ type scenario struct {
 
 	deadNodeTimeout   time.Duration
 	maxTailAge        time.Duration
-	batchInterval     time.Duration
 	scrubInterval     time.Duration
 	walFileBytes      int64
 	walBudgetBytes    int64
@@ -86,7 +84,6 @@ func drawScenario(random *rand.Rand) scenario {
 		drawn.raftLimits.MaxLagBytes = chooseOne[int64](random, 512, 8<<10)
 	}
 	drawn.mutesProbes = drawBool(random, 0.3)
-	drawn.batchInterval = chooseOne(random, 0, sched.MaxBatchInterval)
 	return drawn
 }
 

@@ -1,7 +1,6 @@
 package replica_test
 
 import (
-	"strings"
 	"testing"
 	"time"
 
@@ -13,46 +12,49 @@ import (
 	"github.com/churnlog/churnlog/internal/core/raft"
 )
 
-// startPause commits a batch of requestCount requests on a leader that is short of CPU time.
-func (f *fixture) startPause(t *testing.T, requestCount int) {
-	f.leader.BatchInterval = time.Second
-	var last *pendingAppend
-	for range requestCount {
-		last = f.startAppend(f.leader, "early", nil)
-	}
-	require.NoError(t, f.waitForOutcome(last))
+// isSentAtOnce reports whether a new proposal leaves the leader without waiting.
+func (f *fixture) isSentAtOnce() (*pendingAppend, bool) {
+	lastIndex := f.getStatus(f.leader).LastPosition.Index
+	pending := f.startAppend(f.leader, "value", nil)
+	return pending, f.Simulator.RunUntil(200*time.Microsecond, func() bool { return f.getStatus(f.leader).LastPosition.Index > lastIndex })
 }
 
-// isSentAtOnce reports whether a proposal of value leaves the leader without a pause.
-func (f *fixture) isSentAtOnce(value string) bool {
-	sentBytes := f.leader.Transport.GetStats().SentBytes
-	f.startAppend(f.leader, value, nil)
-	return f.Simulator.RunUntil(time.Millisecond, func() bool { return f.leader.Transport.GetStats().SentBytes > sentBytes })
+func (f *fixture) startRead() *replica.Read {
+	reads := []replica.Read{{GroupID: f.groupID}}
+	f.leader.Host.ConfirmReads(reads, coretest.RequestTimeout, func() {})
+	return &reads[0]
 }
 
-func TestRequestsWaitForTheNextBatch(t *testing.T) {
+func TestRequestsWaitForTheBatchInFlight(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		f.startPause(t, 20)
-		require.False(t, f.isSentAtOnce("late"))
-		f.Simulator.RunFor(40 * time.Millisecond)
-		require.Contains(t, f.readValues(f.leader), "late")
-
-		f.startPause(t, 20)
-		probeCount, reads := f.leader.Host.GetStats().ReadProbeCount, []replica.Read{{GroupID: f.groupID}}
-		f.leader.Host.ConfirmReads(reads, coretest.RequestTimeout, func() {})
-		f.Simulator.RunFor(time.Millisecond)
+		f.leader.SetDelay(500 * time.Microsecond)
+		require.NoError(t, f.leader.Append(f.groupID, "earlier").Err)
+		first, _ := f.isSentAtOnce()
+		probeCount, read := f.leader.Host.GetStats().ReadProbeCount, f.startRead()
+		_, isSent := f.isSentAtOnce()
+		require.False(t, isSent)
 		require.Equal(t, probeCount, f.leader.Host.GetStats().ReadProbeCount)
-		f.Simulator.RunFor(40 * time.Millisecond)
-		require.NotNil(t, reads[0].Machine)
+
+		require.True(t, f.Simulator.RunUntil(time.Second, func() bool { return first.isDone }))
+		status := f.getStatus(f.leader)
+		require.Equal(t, status.AppliedIndex+1, status.LastPosition.Index, "the commit starts the next batch")
+		require.Greater(t, f.leader.Host.GetStats().ReadProbeCount, probeCount)
+		f.WaitUntil("the read is confirmed", func() bool { return read.Machine != nil })
 	})
 }
 
-func TestSynchronousClientAndFullBatchDoNotWait(t *testing.T) {
+func TestSynchronousProducerNeverWaits(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		f.startPause(t, 1)
-		require.True(t, f.isSentAtOnce("small"))
-		f.startPause(t, 20)
-		require.True(t, f.isSentAtOnce(strings.Repeat("v", largeValueBytes)))
+		for _, delay := range []time.Duration{0, time.Millisecond, 40 * time.Millisecond} {
+			f.leader.SetDelay(delay)
+			for range 10 {
+				f.startRead()
+				f.Simulator.RunFor(200 * time.Microsecond) // its probes are in flight
+				pending, isSent := f.isSentAtOnce()
+				require.True(t, isSent, "delay %s", delay)
+				require.True(t, f.Simulator.RunUntil(time.Second, func() bool { return pending.isDone }))
+			}
+		}
 	})
 }
 
@@ -66,11 +68,10 @@ func TestAppendAndReadShareOneFrameEachWay(t *testing.T) {
 				node.Host.HandleMessages(from, payload)
 			})
 		}
-		pending, reads := f.startAppend(f.leader, "value", nil), []replica.Read{{GroupID: f.groupID}}
-		f.leader.Host.ConfirmReads(reads, coretest.RequestTimeout, func() {})
+		pending, read := f.startAppend(f.leader, "value", nil), f.startRead()
 		f.Simulator.RunFor(raft.DefaultLimits().CommitDelay)
 		require.True(t, pending.isDone)
-		require.NotNil(t, reads[0].Machine)
+		require.NotNil(t, read.Machine)
 		require.Equal(t, 2*len(f.followers), frameCount)
 	})
 }

@@ -2,9 +2,9 @@
 //
 // Inputs (messages, proposals, completed writes, timers) only change memory and
 // mark a replica as ready. One iteration then takes the output of every ready
-// replica, and ends with one WAL commit and one frame per peer, so batches grow
-// with load. A replica that is idle is never visited, except by a maintenance
-// pass once a second.
+// replica, and ends with one WAL commit and one frame per peer. Package admission
+// decides which iterations append proposals. A replica that is idle is never
+// visited, except by a maintenance pass once a second.
 //
 // Unless a method says otherwise it must be called on the event loop, where all
 // callbacks run too.
@@ -20,6 +20,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/base/sched"
+	"github.com/churnlog/churnlog/internal/core/data/admission"
 	"github.com/churnlog/churnlog/internal/core/data/catchup"
 	"github.com/churnlog/churnlog/internal/core/data/pacing"
 	"github.com/churnlog/churnlog/internal/core/peer/health"
@@ -34,7 +35,7 @@ const (
 	// maxDiskBacklogBytes bounds the bytes that wait for the disk. Above it leaders
 	// hold proposals, and followers drop entries, which their leaders send again.
 	maxDiskBacklogBytes = 128 << 20
-	// Above maxDiskLagBytes, leaders hold only the proposals that need the window.
+	// Above maxDiskLagBytes, leaders hold only the proposals that need shared tokens.
 	maxDiskLagBytes = maxDiskBacklogBytes / 4
 )
 
@@ -56,8 +57,6 @@ type Config struct {
 	GetAgreedTime func() time.Time
 	// GetUnwrittenBytes returns the bytes that machines have applied but not written.
 	GetUnwrittenBytes func() int64
-	// StartBatchPause, if set, returns how long proposals should wait for each other, at most maxPause.
-	StartBatchPause func(maxPause time.Duration) time.Duration
 	// IsDiskFaulty reports whether damaged files cannot be overwritten.
 	IsDiskFaulty func() bool
 	// StartTransfer starts a catch-up.
@@ -88,7 +87,9 @@ type Host struct {
 	isRetired          func(identity.ReplicaID) bool
 	observers          []func(identity.GroupID)
 
-	iteration      *sched.Trigger
+	iteration *sched.Trigger
+	// wakeUp starts an iteration at the deadline of admission or prober.
+	wakeUp         *sched.Alarm
 	reconciliation *reconciliation // waits for the next iteration
 	readyReplicas  []*replica
 	replayQueue    deque.Deque[*replica]
@@ -98,8 +99,7 @@ type Host struct {
 	timers      *timerHeap
 	prober      *readProber
 	tail        tail
-	window      proposalWindow
-	batch       batcher
+	admission   admission.Queue
 	maintenance sched.Timer
 
 	isStopping bool
@@ -124,8 +124,8 @@ func NewHost(config Config) *Host {
 		tail:      tail{maxAge: cmp.Or(config.MaxTailAge, defaultMaxTailAge), maxBytes: cmp.Or(config.MaxTailBytes, defaultMaxTailBytes)},
 	}
 	host.iteration = sched.NewTrigger(config.Loop, host.runIteration)
-	host.batch = batcher{startPause: config.StartBatchPause, timer: sched.NewTrigger(config.Loop, host.iteration.Schedule)}
-	host.prober = newReadProber(host)
+	host.wakeUp = sched.NewAlarm(config.Loop, host.iteration.Schedule)
+	host.prober = &readProber{host: host}
 	host.maintenance = sched.RepeatAligned(config.Loop, maintenanceInterval, host.runMaintenance)
 	config.Transport.SetReceiver(host)
 	config.Transport.AddObserver(host)
@@ -138,7 +138,7 @@ func (h *Host) Close() {
 	h.iteration.Stop()
 	h.maintenance.Stop()
 	h.timers.trigger.Stop()
-	h.batch.timer.Stop()
+	h.wakeUp.Set(time.Time{})
 	h.prober.close()
 	for _, r := range h.sortedReplicas {
 		r.close()
@@ -154,28 +154,17 @@ func (h *Host) runIteration() {
 		h.applyAssignments(pending, now)
 	}
 	h.resumeReplays(now)
-	h.batch.startIteration(now)
-	h.processReplicas(now)
-	h.prober.advance(now)  // after the entries, so that a probe follows them in their frame
-	h.processReplicas(now) // those whose reads need a round of their own
-	h.batch.finishIteration(now)
+	h.processReadyReplicas(now) // first, because their commits can finish a batch
+	hasStartedBatch := h.admission.Admit(now, h.getDiskPressure())
+	h.processReadyReplicas(now)
+	probeDeadline := h.prober.advance(now, hasStartedBatch) // a probe follows the entries in their frame
+	h.processReadyReplicas(now)                             // those whose reads need a round of their own
+	h.wakeUp.Set(sched.GetEarlier(probeDeadline, h.admission.GetDeadline(now)))
 	h.announceDiskLevel()
 	h.config.Transport.Flush()
 	h.config.Store.Flush()
 	h.runCallbacks()
 	h.tail.evictEntries(now)
-}
-
-// processReplicas handles the ready replicas, and then those that the window admits.
-func (h *Host) processReplicas(now time.Time) {
-	h.window.isPaused = h.isDiskLagging()
-	h.processReadyReplicas(now)
-	for h.window.admitNext() {
-		h.processReadyReplicas(now)
-	}
-	if h.window.isPaused && h.window.waiting.Len() > 0 {
-		h.iteration.ScheduleAfter(overloadPause)
-	}
 }
 
 func (h *Host) processReadyReplicas(now time.Time) {
@@ -208,12 +197,11 @@ func (h *Host) runCallbacks() {
 func (h *Host) runMaintenance() {
 	now := h.config.Loop.Now()
 	h.sampleDisk(now)
-	h.window.startEpoch()
+	h.admission.RefillPool()
 	hasRecovered := h.nodeID != 0 && h.reconciliation == nil
 	for _, r := range h.sortedReplicas {
 		hasRecovered = hasRecovered && !r.group.IsRecovering()
 		r.throttle.measureRate(r.appliedBytes)
-		r.expireThrottle()
 		if r.hasObsoleteFiles {
 			r.hasObsoleteFiles = false
 			r.storage.RequestCheckpoint()
@@ -236,14 +224,14 @@ func (h *Host) ObserveBulkTransfer() (delaysAppends bool) {
 	return h.latency.ObserveBulkTransfer(h.config.Loop.Now())
 }
 
-func (h *Host) getDiskBacklogBytes() int64 {
-	return h.config.Store.GetQueuedBytes() + h.config.GetUnwrittenBytes()
-}
-
-func (h *Host) isDiskLagging() bool {
-	return h.getDiskBacklogBytes() > maxDiskLagBytes || h.config.Store.IsNearBudget()
-}
-
-func (h *Host) isDiskBacklogged() bool {
-	return h.getDiskBacklogBytes() > maxDiskBacklogBytes || h.config.Store.IsOverBudget()
+func (h *Host) getDiskPressure() admission.Pressure {
+	store := h.config.Store
+	switch backlogBytes := store.GetQueuedBytes() + h.config.GetUnwrittenBytes(); {
+	case backlogBytes > maxDiskBacklogBytes || store.IsOverBudget():
+		return admission.PressureCritical
+	case backlogBytes > maxDiskLagBytes || store.IsNearBudget():
+		return admission.PressureHigh
+	default:
+		return admission.PressureNone
+	}
 }

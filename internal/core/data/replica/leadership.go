@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core/data/admission"
 	"github.com/churnlog/churnlog/internal/core/peer/health"
 	"github.com/churnlog/churnlog/internal/core/raft"
 )
@@ -90,11 +91,11 @@ func (r *replica) isLeadershipMisplaced() bool {
 }
 
 func (r *replica) transferMisplacedLeadership(now time.Time) {
-	if !r.canServe() || r.proposals.awaitsBatch || !r.isLeadershipMisplaced() || now.Before(r.leadership.nextTransferAt) {
+	if !r.canServe() || !r.isLeadershipMisplaced() || now.Before(r.leadership.nextTransferAt) {
 		return
 	}
-	if !r.mustYield() && now.Before(r.leadership.earliestYieldAt) {
-		r.host.timers.schedule(r, r.leadership.earliestYieldAt)
+	if yieldAt := r.getYieldTime(); now.Before(yieldAt) {
+		r.host.timers.schedule(r, yieldAt)
 		return
 	}
 	// A transfer waits for the whole log, which a delayed node may append faster than it can replicate.
@@ -109,6 +110,18 @@ func (r *replica) transferMisplacedLeadership(now time.Time) {
 		r.leadership.nextTransferAt = now.Add(transferRetryInterval)
 		r.host.stats.LeaderTransferCount++
 	}
+}
+
+// getYieldTime returns the earliest start of a transfer. Proposals that only wait for
+// the next batch enter the log before it, and need no retry.
+func (r *replica) getYieldTime() (yieldAt time.Time) {
+	if held := &r.proposals.held; held.Len() > 0 {
+		yieldAt = held.Front().request.startTime.Add(admission.MaxBatchInterval)
+	}
+	if !r.mustYield() && yieldAt.Before(r.leadership.earliestYieldAt) {
+		return r.leadership.earliestYieldAt
+	}
+	return yieldAt
 }
 
 // chooseSuccessor returns one of the best voters that can lead, or zero if there is none

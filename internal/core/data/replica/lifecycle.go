@@ -7,6 +7,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core/data/admission"
 	"github.com/churnlog/churnlog/internal/core/raft"
 	"github.com/churnlog/churnlog/internal/core/statemachine"
 )
@@ -89,6 +90,7 @@ func (h *Host) openReplica(assignment Assignment, now time.Time) *replica {
 		host:       h,
 		assignment: Assignment{GroupID: assignment.GroupID, ReplicaID: assignment.ReplicaID, Kind: assignment.Kind},
 	}
+	r.proposals.flow = admission.NewFlow(r, getReservedBytes(assignment.Kind))
 	h.replicas[assignment.GroupID] = r
 	replicaStorage, stored := h.config.Store.OpenReplica(assignment.ReplicaID, r)
 	r.storage = replicaStorage

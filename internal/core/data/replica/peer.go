@@ -6,9 +6,13 @@ import (
 
 	"github.com/churnlog/churnlog/internal/base/codec"
 	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core/data/admission"
 	"github.com/churnlog/churnlog/internal/core/raft"
 	"github.com/churnlog/churnlog/internal/core/storage"
 )
+
+// maxDeferral is how long a deferrable message waits for another one to the same peer.
+const maxDeferral = 16 * time.Millisecond
 
 // peer is another node with which this one shares groups. It exists, and retains
 // the link, for exactly as long as that holds.
@@ -104,7 +108,7 @@ func (h *Host) handleLinkChange(nodeID identity.NodeID, notify func(*raft.Group,
 
 // HandleMessages implements transport.Receiver.
 func (h *Host) HandleMessages(from identity.NodeID, payload []byte) {
-	now, isDiskBacklogged := h.config.Loop.Now(), h.isDiskBacklogged()
+	now, isDiskBacklogged := h.config.Loop.Now(), h.getDiskPressure() == admission.PressureCritical
 	message, hasEntries := &h.message, false
 	for reader := codec.NewReader(payload); reader.Len() > 0; {
 		raft.ReadMessage(&reader, message)
@@ -129,6 +133,13 @@ func (h *Host) HandleMessages(from identity.NodeID, payload []byte) {
 		}
 		clear(message.Entries) // they reference payload
 	}
+}
+
+func getMaxMessageDelay(message *raft.Message) time.Duration {
+	if message.IsDeferrable {
+		return maxDeferral
+	}
+	return 0
 }
 
 func (r *replica) sendMessage(message *raft.Message) {

@@ -2,21 +2,20 @@ package replica
 
 import (
 	"errors"
+	"fmt"
+	"math"
 	"time"
 
 	"github.com/gammazero/deque"
 
 	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core/data/admission"
 	"github.com/churnlog/churnlog/internal/core/raft"
 	"github.com/churnlog/churnlog/internal/core/statemachine"
 )
 
-const (
-	// overloadPause is how long proposals wait before they check a full node again.
-	overloadPause         = 2 * time.Millisecond
-	plannedCommandTimeout = 30 * time.Second
-)
+const plannedCommandTimeout = 30 * time.Second
 
 // Proposal is one command for one group, and its outcome.
 type Proposal struct {
@@ -40,7 +39,7 @@ type Proposal struct {
 
 	request  *request
 	position raft.Position
-	charge   windowCharge
+	grant    admission.Grant
 }
 
 type proposalQueue struct {
@@ -49,12 +48,8 @@ type proposalQueue struct {
 	// appended proposals are in the log and not applied. Invariant: they have the same
 	// term, because a leader appends only after it has applied an entry of its own term.
 	appended deque.Deque[*Proposal]
-	// pausedUntil is when backpressure admits the next proposal.
-	pausedUntil time.Time
-	// awaitsWindow is set while the replica is in the queue of the proposalWindow.
-	awaitsWindow bool
-	// awaitsBatch is set while the batcher lists the replica.
-	awaitsBatch bool
+	// flow is in the admission queue whenever held has proposals that the group can append.
+	flow *admission.Flow
 	// hasPlannedCommand is set while a command from Machine.PlanCommand is pending.
 	hasPlannedCommand bool
 }
@@ -83,10 +78,12 @@ func (h *Host) Propose(proposals []*Proposal, timeout time.Duration, done func()
 func (r *replica) holdProposal(proposal *Proposal) {
 	r.proposals.held.PushBack(proposal)
 	r.trackDeadline(proposal.request)
-	r.host.batch.proposedBytes += len(proposal.Command)
-	if !r.canServe() || !r.host.batch.deferReplica(r) {
+	if !r.canAppend() {
 		r.markReady()
+		return
 	}
+	r.host.timers.schedule(r, r.requestDeadline)
+	r.host.admission.Enqueue(r.proposals.flow, len(proposal.Command))
 }
 
 func (h *Host) finishProposal(proposal *Proposal, leader Leader, err error) {
@@ -94,7 +91,7 @@ func (h *Host) finishProposal(proposal *Proposal, leader Leader, err error) {
 		h.stats.FailedProposalCount++
 	}
 	proposal.Leader, proposal.Err = leader, err
-	h.window.releaseCharge(proposal)
+	h.admission.Release(&proposal.grant)
 	h.finishPart(proposal.request)
 	proposal.request = nil
 }
@@ -105,37 +102,45 @@ func (r *replica) failProposals(queue *deque.Deque[*Proposal], err error) {
 	}
 }
 
-func (r *replica) appendHeldProposals(now time.Time) {
-	queue := &r.proposals
-	if queue.held.Len() == 0 || !r.canServe() || r.group.GetTerm() != r.observed.leader.Term || now.Before(queue.pausedUntil) {
-		return
+// getReservedBytes exempts the controller and the consumer groups from the limit that partitions share.
+func getReservedBytes(kind statemachine.Kind) int {
+	if kind == statemachine.KindPartition {
+		return admission.DefaultReservedBytes
 	}
-	if r.host.batch.deferReplica(r) {
-		return
+	return math.MaxInt
+}
+
+func (r *replica) canAppend() bool { return r.canServe() && !r.isLogFull() }
+
+// enqueueHeldProposals resumes the proposals that were held while the group could not append.
+func (r *replica) enqueueHeldProposals() {
+	if r.proposals.held.Len() > 0 && r.canAppend() {
+		r.host.admission.Enqueue(r.proposals.flow, 0)
 	}
-	if r.isOutOfSpace() {
+}
+
+// PrepareProposal implements admission.Source. It requires that r.observed is current.
+func (r *replica) PrepareProposal() (sizeBytes int, arrivedAt time.Time, exists bool) {
+	held := &r.proposals.held
+	if held.Len() > 0 && r.canServe() && r.isOutOfSpace() {
 		r.refuseLimitedProposals()
 	}
-	if r.host.isDiskBacklogged() || r.isLogFull() {
-		queue.pausedUntil = now.Add(overloadPause)
-		return
+	if held.Len() == 0 || !r.canAppend() {
+		return 0, time.Time{}, false
 	}
-	limit, appendedBytes := r.updateThrottle(), int64(0)
-	for queue.held.Len() > 0 && appendedBytes < limit.getBurstBytes() {
-		proposal := queue.held.Front()
-		if !r.host.window.chargeProposal(r, proposal) {
-			break
-		}
-		position, isAppended := r.group.Propose(proposal.Command)
-		if !isAppended {
-			r.host.window.releaseCharge(proposal)
-			break
-		}
-		proposal.position = position
-		appendedBytes += int64(len(proposal.Command))
-		queue.appended.PushBack(queue.held.PopFront())
+	return len(held.Front().Command), held.Front().request.startTime, true
+}
+
+// AppendProposal implements admission.Source.
+func (r *replica) AppendProposal(grant admission.Grant) {
+	proposal := r.proposals.held.PopFront()
+	position, isAppended := r.group.Propose(proposal.Command)
+	if !isAppended {
+		panic(fmt.Sprintf("group %d: a serving leader refused a proposal in term %d", r.assignment.GroupID, r.group.GetTerm()))
 	}
-	queue.pausedUntil = now.Add(limit.getPause(appendedBytes))
+	proposal.position, proposal.grant = position, grant
+	r.proposals.appended.PushBack(proposal)
+	r.addToReadyList()
 }
 
 func (r *replica) refuseLimitedProposals() {
@@ -158,8 +163,11 @@ func (r *replica) finishAppendedProposals(entry *raft.Entry, result statemachine
 	switch first := queue.appended.Front(); {
 	case first.position == raft.Position{Index: entry.Index, Term: entry.Term}:
 		first.Result = result
+		queueTime, serviceTime := first.grant.RecordCommit(now)
 		if r.assignment.Kind == statemachine.KindPartition {
-			r.host.latency.RecordAppend(first.request.startTime, now)
+			r.host.stats.AppendQueueTime += queueTime
+			r.host.stats.AppendServiceTime += serviceTime
+			r.host.latency.RecordAppend(now.Add(-serviceTime), now)
 		}
 		r.host.finishProposal(queue.appended.PopFront(), r.observed.leader, nil)
 	case first.position.Term < entry.Term:

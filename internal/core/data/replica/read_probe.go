@@ -6,16 +6,12 @@ import (
 
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/base/sched"
+	"github.com/churnlog/churnlog/internal/core/data/admission"
 	"github.com/churnlog/churnlog/internal/core/raft"
 )
 
-const (
-	// probeSpacing is the pause that each probe adds before the node's next round. It caps
-	// the packets that tailing readers cause, and hardly delays a read on a node that has few.
-	probeSpacing = 100 * time.Microsecond
-	// probeRetryInterval is how long a read waits before it replaces probes that may be lost.
-	probeRetryInterval = 50 * time.Millisecond
-)
+// probeRetryInterval is how long a read waits before it replaces probes that may be lost.
+const probeRetryInterval = 50 * time.Millisecond
 
 // readProber confirms the reads of all groups with one probe per peer. The response holds
 // the peer's followedDigest. If that equals the local ledDigest, then after the reads
@@ -24,12 +20,10 @@ const (
 // A read that the responses cannot confirm, as while digests differ during a membership
 // change, falls back to a round of its own group.
 type readProber struct {
-	host *Host
-	// timer starts an iteration when probes are due or a request expires.
-	timer       *sched.Trigger
-	calls       []pendingReads
+	host        *Host
+	calls       []pendingReads // in the order of their rounds
 	lastRound   uint64
-	pausedUntil time.Time
+	lastRoundAt time.Time
 }
 
 // pendingReads is the unfinished suffix of one call of ConfirmReads.
@@ -51,17 +45,12 @@ type probeState struct {
 // abandonProbes stops waiting for responses.
 func (s *probeState) abandonProbes() { s.answeredRound = s.probedRound }
 
-func newReadProber(host *Host) *readProber {
-	return &readProber{host: host, timer: sched.NewTrigger(host.config.Loop, host.iteration.Schedule)}
-}
-
 func (p *readProber) add(reads []Read, parent *request) {
 	p.calls = append(p.calls, pendingReads{reads: reads, request: parent, round: p.lastRound + 1})
 }
 
 // close passes all reads to their replicas.
 func (p *readProber) close() {
-	p.timer.Stop()
 	for _, pending := range p.calls {
 		for index := range pending.reads {
 			p.host.queueRead(&pending.reads[index], pending.request)
@@ -70,40 +59,54 @@ func (p *readProber) close() {
 	p.calls = nil
 }
 
-// advance runs once per iteration.
-func (p *readProber) advance(now time.Time) {
-	batch := &p.host.batch
-	if batch.isOpen && !now.Before(p.pausedUntil) {
-		p.startRoundIfDue(now)
+// advance runs once per iteration, and returns when it needs the next one, or zero.
+//
+// A round shares the frames of a batch of proposals. Between batches it starts only if neither
+// a batch nor a round is in flight, so responses set the pace of both. It never delays a proposal.
+func (p *readProber) advance(now time.Time, hasStartedBatch bool) (deadline time.Time) {
+	p.finishDecidedCalls(now)
+	if len(p.calls) == 0 {
+		return time.Time{}
 	}
-	var deadline time.Time
+	if hasStartedBatch || !now.Before(p.getNextRoundTime()) {
+		p.startRoundIfDue(now)
+		p.finishDecidedCalls(now) // those that need no peer, or can reach too few
+	}
+	nextRoundAt := p.getNextRoundTime()
 	for index := range p.calls {
-		pending := &p.calls[index]
-		switch {
-		case !pending.probeAt.IsZero() && p.finishDecidedReads(pending, now):
-		case pending.probeAt.After(now):
+		if pending := &p.calls[index]; pending.probeAt.After(now) {
 			deadline = sched.GetEarlier(deadline, sched.GetEarlier(pending.probeAt, pending.request.deadline))
-		case batch.isOpen:
-			deadline = sched.GetEarlier(deadline, p.pausedUntil)
-		default:
-			deadline = sched.GetEarlier(deadline, batch.pausedUntil)
+		} else {
+			deadline = sched.GetEarlier(deadline, nextRoundAt)
 		}
 	}
-	p.calls = slices.DeleteFunc(p.calls, func(pending pendingReads) bool { return len(pending.reads) == 0 })
-	if !deadline.IsZero() {
-		p.timer.ScheduleAfter(deadline.Sub(now))
+	return deadline
+}
+
+// getNextRoundTime returns when the batch and the round in flight stop delaying a round, or zero without either.
+func (p *readProber) getNextRoundTime() time.Time {
+	batchDeadline, roundDeadline := p.host.admission.GetBatchDeadline(), p.lastRoundAt.Add(admission.PipelinedInterval)
+	if len(p.calls) > 0 && p.calls[0].round <= p.lastRound && roundDeadline.After(batchDeadline) {
+		return roundDeadline
 	}
+	return batchDeadline
+}
+
+func (p *readProber) finishDecidedCalls(now time.Time) {
+	for index := 0; index < len(p.calls) && p.calls[index].round <= p.lastRound; index++ {
+		p.finishDecidedReads(&p.calls[index], now)
+	}
+	p.calls = slices.DeleteFunc(p.calls, func(pending pendingReads) bool { return len(pending.reads) == 0 })
 }
 
 func (p *readProber) startRoundIfDue(now time.Time) {
 	round, unprobedCount := p.lastRound+1, len(p.host.peers)
-	p.pausedUntil = now
 	for index := range p.calls {
 		pending := &p.calls[index]
 		if pending.probeAt.After(now) {
 			continue
 		}
-		p.lastRound, pending.probeAt = round, now.Add(probeRetryInterval)
+		p.lastRound, p.lastRoundAt, pending.probeAt = round, now, now.Add(probeRetryInterval)
 		for index := 0; index < len(pending.reads) && unprobedCount > 0; index++ {
 			if r := p.host.replicas[pending.reads[index].GroupID]; r != nil && r.observed.isServing {
 				unprobedCount -= p.probePeers(r)
@@ -126,14 +129,13 @@ func (p *readProber) probePeers(r *replica) (peerCount int) {
 			continue
 		}
 		p.host.stats.ReadProbeCount++
-		p.pausedUntil = p.pausedUntil.Add(probeSpacing)
 	}
 	return peerCount
 }
 
 // finishDecidedReads stops at the first read that depends on a missing response, so
 // that it examines each other read only once.
-func (p *readProber) finishDecidedReads(pending *pendingReads, now time.Time) (isFinished bool) {
+func (p *readProber) finishDecidedReads(pending *pendingReads, now time.Time) {
 	peers := p.host.peers
 	hasConfirmed := func(nodeID identity.NodeID) bool {
 		state := peers[nodeID]
@@ -149,12 +151,11 @@ func (p *readProber) finishDecidedReads(pending *pendingReads, now time.Time) (i
 		case r != nil && r.group.HasReadQuorum(hasConfirmed):
 			r.finishRead(readWaiter{read: read, request: pending.request}, Read{Machine: r.machine, AppliedIndex: r.appliedIndex})
 		case r != nil && r.group.HasReadQuorum(mayConfirm) && now.Before(pending.request.deadline):
-			return false
+			return
 		default:
 			p.host.queueRead(read, pending.request)
 		}
 	}
-	return true
 }
 
 // sendProbeMessage addresses message to the peer's current process, and reports whether the link took it.

@@ -66,13 +66,14 @@ func (r *replica) addToReadyList() {
 }
 
 func (r *replica) process(now time.Time) {
-	r.appendHeldProposals(now)
 	r.transferMisplacedLeadership(now)
 	r.startReadRound(now)
 	r.handleOutput(now, nil)
 	r.refuseUnservableRequests(now)
+	r.updateThrottle()
+	r.enqueueHeldProposals()
 	r.compactLog()
-	r.host.timers.schedule(r, r.getDeadline(now))
+	r.host.timers.schedule(r, r.getDeadline())
 }
 
 // handleOutput carries out everything that the group asks for. machineState
@@ -115,17 +116,13 @@ func (r *replica) applyEntries(entries []raft.Entry, now time.Time) {
 }
 
 // getDeadline returns when the replica needs processing without any input, or zero.
-func (r *replica) getDeadline(now time.Time) time.Time {
+func (r *replica) getDeadline() time.Time {
 	deadline := r.group.GetDeadline()
 	if !r.hasRequests() {
 		r.requestDeadline = time.Time{}
 		return deadline
 	}
-	deadline = sched.GetEarlier(deadline, sched.GetEarlier(r.requestDeadline, r.holdDeadline))
-	if r.proposals.pausedUntil.After(now) {
-		deadline = sched.GetEarlier(deadline, r.proposals.pausedUntil)
-	}
-	return deadline
+	return sched.GetEarlier(deadline, sched.GetEarlier(r.requestDeadline, r.holdDeadline))
 }
 
 func (r *replica) handleTimer(now time.Time) {

@@ -32,7 +32,6 @@ type request struct {
 // newRequest returns a request of partCount parts, which may be zero.
 func (h *Host) newRequest(partCount int, timeout time.Duration, done func()) *request {
 	h.iteration.Schedule()
-	h.batch.requestCount++
 	if partCount == 0 {
 		h.deferCallback(done)
 	}

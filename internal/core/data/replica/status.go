@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"github.com/churnlog/churnlog/internal/base/codec"
 	"github.com/churnlog/churnlog/internal/base/identity"
@@ -75,6 +76,9 @@ type Stats struct {
 	ReadProbeCount      uint64
 	ElectionWinCount    uint64
 	LeaderTransferCount uint64
+	// AppendQueueTime is the total time that the committed proposals of partitions waited
+	// for their admission, and AppendServiceTime the total from there to their commit.
+	AppendQueueTime, AppendServiceTime time.Duration
 	// StaleMessageCount counts messages that named an earlier incarnation or session.
 	StaleMessageCount uint64
 	// AppendRejectionCount counts the responses sent for appends that did not match the log.

@@ -1,7 +1,7 @@
 package replica
 
 import (
-	"math"
+	"cmp"
 	"time"
 
 	"github.com/churnlog/churnlog/internal/base/identity"
@@ -13,10 +13,7 @@ import (
 
 const (
 	minThrottledBytesPerSecond = 1 << 20
-	// A throttled leader appends in this many bursts per second, so that a backlog of
-	// proposals causes no long pause.
-	throttledBurstsPerSecond = 100
-	throttleRequestTimeout   = 10 * time.Second
+	throttleRequestTimeout     = 10 * time.Second
 )
 
 // throttleMethod tells a leader that a copy does not gain on the producers, although it
@@ -33,14 +30,9 @@ type throttleRequest struct {
 type throttle struct {
 	appliedBytes          int64 // at the last maintenance pass
 	appliedBytesPerSecond int64 // before it
-	throttleLimit
-}
-
-// throttleLimit is zero without a limit.
-type throttleLimit struct {
-	bytesPerSecond int64
-	followerID     identity.ReplicaID
-	missCount      int // the highest CatchUpMissCount that the limit reflects
+	// followerID is the cause of the limit, or 0 without one.
+	followerID identity.ReplicaID
+	missCount  int // the highest CatchUpMissCount that the limit reflects
 }
 
 func (t *throttle) measureRate(appliedBytes int64) {
@@ -48,44 +40,24 @@ func (t *throttle) measureRate(appliedBytes int64) {
 	t.appliedBytes = appliedBytes
 }
 
-func (t *throttle) halveRate(followerID identity.ReplicaID) {
-	if t.bytesPerSecond == 0 {
-		t.bytesPerSecond = t.appliedBytesPerSecond
-	}
-	t.bytesPerSecond, t.followerID = max(t.bytesPerSecond/2, minThrottledBytesPerSecond), followerID
+func (r *replica) halveRate(followerID identity.ReplicaID) {
+	flow := r.proposals.flow
+	flow.SetRate(max(cmp.Or(flow.GetRate(), r.throttle.appliedBytesPerSecond)/2, minThrottledBytesPerSecond))
+	r.throttle.followerID = followerID
 }
 
-func (l throttleLimit) getBurstBytes() int64 {
-	if l.bytesPerSecond == 0 {
-		return math.MaxInt64
-	}
-	return l.bytesPerSecond / throttledBurstsPerSecond
-}
-
-// getPause returns how long the leader must wait after it appended sizeBytes.
-func (l throttleLimit) getPause(sizeBytes int64) time.Duration {
-	if l.bytesPerSecond == 0 {
-		return 0
-	}
-	return time.Duration(sizeBytes) * time.Second / time.Duration(l.bytesPerSecond)
-}
-
-// updateThrottle returns the limit for the next appends.
-func (r *replica) updateThrottle() throttleLimit {
-	r.expireThrottle()
+// updateThrottle ends a limit that has no more use, and lowers it after a new miss.
+func (r *replica) updateThrottle() {
 	t := &r.throttle
+	if t.followerID != 0 && !r.isThrottled() {
+		t.followerID, t.missCount = 0, 0
+		r.proposals.flow.SetRate(0)
+	}
 	for follower := range r.group.Followers() {
 		if follower.CatchUpMissCount > t.missCount && r.benefitsFromThrottle(follower) {
 			t.missCount = follower.CatchUpMissCount
-			t.halveRate(follower.Member.ReplicaID)
+			r.halveRate(follower.Member.ReplicaID)
 		}
-	}
-	return t.throttleLimit
-}
-
-func (r *replica) expireThrottle() {
-	if !r.isThrottled() {
-		r.throttle.throttleLimit = throttleLimit{}
 	}
 }
 
@@ -119,8 +91,8 @@ func (r *replica) requestThrottle() {
 
 func (h *Host) handleThrottleRequest(from identity.NodeID, request throttleRequest, respond func(struct{}, error)) {
 	if r := h.replicas[request.GroupID]; from != 0 && r != nil && r.canThrottleFor(request.ReplicaID) {
-		r.expireThrottle()
-		r.throttle.halveRate(request.ReplicaID)
+		r.updateThrottle()
+		r.halveRate(request.ReplicaID)
 	}
 	respond(struct{}{}, nil)
 }

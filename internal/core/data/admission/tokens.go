@@ -1,0 +1,91 @@
+package admission
+
+import "time"
+
+const (
+	// sharedBytes is the size of the pool from which all flows take tokens. It keeps the excess of
+	// an overload out of the logs. There it would be copied to every follower and displace the
+	// applied entries, so that the slightest lag needed a catch-up. See journal/breadth.md.
+	sharedBytes = 4 << 20
+	// DefaultReservedBytes is enough that small appends do not wait behind large ones.
+	DefaultReservedBytes = 64 << 10
+	// maxRateCredit is how much unused time a flow with a rate limit can make up for. It
+	// exceeds MaxBatchInterval, so that waiting for a batch does not lower the rate.
+	maxRateCredit = 2 * MaxBatchInterval
+)
+
+// Pressure says which tokens the backlog of the node's disk withdraws.
+type Pressure uint8
+
+const (
+	// PressureNone withdraws no tokens.
+	PressureNone Pressure = iota
+	// PressureHigh withdraws the shared pool.
+	PressureHigh
+	// PressureCritical withdraws the reserves too.
+	PressureCritical
+)
+
+// Flow is the state of one group in a Queue.
+type Flow struct {
+	source    Source
+	isWaiting bool
+	// Until fastUntil, proposals are expected to commit within MaxBatchInterval.
+	fastUntil time.Time
+	// reservedBytes counts the unused tokens that only this flow can take.
+	reservedBytes int
+	// With a rate limit, the admitted proposals have used up the time until pacedUntil.
+	bytesPerSecond int64
+	pacedUntil     time.Time
+}
+
+// NewFlow returns a Flow that can have reservedBytes in flight without the shared pool.
+func NewFlow(source Source, reservedBytes int) *Flow {
+	return &Flow{source: source, reservedBytes: reservedBytes}
+}
+
+// SetRate limits the tokens that the flow takes per second. 0 removes the limit.
+func (f *Flow) SetRate(bytesPerSecond int64) { f.bytesPerSecond = bytesPerSecond }
+
+// GetRate returns the value of the last SetRate.
+func (f *Flow) GetRate() int64 { return f.bytesPerSecond }
+
+type sharedPool struct {
+	// takenBytes counts the unreturned tokens that were taken in this epoch. One
+	// proposal can raise it above sharedBytes, so that none is too large to be admitted.
+	takenBytes int
+	epoch      uint64
+}
+
+// RefillPool replaces the shared tokens that are in use. The caller does that periodically,
+// so that groups without a quorum do not block the others.
+func (q *Queue) RefillPool() { q.pool = sharedPool{epoch: q.pool.epoch + 1} }
+
+func (q *Queue) takeTokens(grant *Grant, pressure Pressure) bool {
+	flow, now := grant.flow, grant.admittedAt
+	switch {
+	case flow.bytesPerSecond > 0 && now.Before(flow.pacedUntil):
+		return false
+	case pressure < PressureCritical && grant.sizeBytes <= flow.reservedBytes:
+		flow.reservedBytes -= grant.sizeBytes
+	case pressure < PressureHigh && q.pool.takenBytes < sharedBytes:
+		q.pool.takenBytes += grant.sizeBytes
+		grant.isShared, grant.epoch = true, q.pool.epoch
+	default:
+		return false
+	}
+	if flow.bytesPerSecond > 0 {
+		cost := time.Duration(grant.sizeBytes) * time.Second / time.Duration(flow.bytesPerSecond)
+		flow.pacedUntil = now.Add(cost - min(now.Sub(flow.pacedUntil), maxRateCredit))
+	}
+	return true
+}
+
+func (q *Queue) returnTokens(grant *Grant) {
+	switch {
+	case !grant.isShared:
+		grant.flow.reservedBytes += grant.sizeBytes
+	case grant.epoch == q.pool.epoch:
+		q.pool.takenBytes -= grant.sizeBytes
+	}
+}

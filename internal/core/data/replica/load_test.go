@@ -1,0 +1,112 @@
+package replica_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core/coretest"
+	"github.com/churnlog/churnlog/internal/core/data/replica"
+	"github.com/churnlog/churnlog/internal/core/storage/recordbatch/recordbatchtest"
+)
+
+// load is an open-loop producer with Zipf keys, and readers that tail every partition as Fetch requests do.
+type load struct {
+	*coretest.Cluster
+	groupIDs         []identity.GroupID
+	appendsPerSecond float64
+	readerCount      int
+	// roundTripTime is added to that of the simulated network, between nodes and to readers.
+	roundTripTime time.Duration
+
+	leaders    map[identity.GroupID]*coretest.Node
+	startTimes map[*coretest.Node][]time.Time // of the acknowledged appends
+	endTime    time.Time
+	result     loadResult
+}
+
+type loadResult struct {
+	framesPerNodeSecond float64
+	// Both are sorted, and start at the proposal.
+	appendLatencies, readerLatencies []time.Duration
+}
+
+func getPercentile(sorted []time.Duration, fraction float64) time.Duration {
+	return sorted[int(fraction*float64(len(sorted)-1))]
+}
+
+func (l *load) run(duration time.Duration) loadResult {
+	l.leaders, l.startTimes = map[identity.GroupID]*coretest.Node{}, map[*coretest.Node][]time.Time{}
+	l.endTime = l.Simulator.Now().Add(duration)
+	ledReads := map[*coretest.Node][]replica.Read{}
+	for _, groupID := range l.groupIDs {
+		leader := l.WaitForLeader(groupID)
+		l.leaders[groupID], ledReads[leader] = leader, append(ledReads[leader], replica.Read{GroupID: groupID})
+	}
+	for _, node := range l.Nodes {
+		node.SetDelay(l.roundTripTime / 2)
+		for range l.readerCount {
+			l.fetchRecords(node, slices.Clone(ledReads[node]), 0)
+		}
+	}
+	startFrameCount := l.countFrames()
+	l.sendAppend(rand.NewZipf(l.Random, 1.1, 1, 1_000_000), recordbatchtest.EncodeValues("value"))
+	l.Simulator.RunFor(duration)
+	l.result.framesPerNodeSecond = float64(l.countFrames()-startFrameCount) / duration.Seconds() / float64(len(l.Nodes))
+	l.Simulator.RunFor(time.Second)
+	slices.Sort(l.result.appendLatencies)
+	slices.Sort(l.result.readerLatencies)
+	return l.result
+}
+
+func (l *load) countFrames() (frameCount uint64) {
+	for _, node := range l.Nodes {
+		frameCount += node.Transport.GetStats().SentFrameCount
+	}
+	return frameCount
+}
+
+func (l *load) sendAppend(keys *rand.Zipf, batch []byte) {
+	startTime, groupID := l.Simulator.Now(), l.groupIDs[keys.Uint64()%uint64(len(l.groupIDs))]
+	if startTime.After(l.endTime) {
+		return
+	}
+	leader, proposal := l.leaders[groupID], l.NewAppend(groupID, batch)
+	leader.Host.Propose([]*replica.Proposal{proposal}, coretest.RequestTimeout, func() {
+		if proposal.Err == nil {
+			l.result.appendLatencies = append(l.result.appendLatencies, l.Simulator.Now().Sub(startTime))
+			l.startTimes[leader] = append(l.startTimes[leader], startTime)
+		}
+	})
+	delay := time.Duration(l.Random.ExpFloat64() / l.appendsPerSecond * float64(time.Second))
+	l.Simulator.Schedule(delay, func() { l.sendAppend(keys, batch) })
+}
+
+// fetchRecords is a long poll for the appends of node after the first readCount.
+func (l *load) fetchRecords(node *coretest.Node, reads []replica.Read, readCount int) {
+	respond := func() {
+		startTimes := l.startTimes[node]
+		for _, startTime := range startTimes[readCount:] {
+			l.result.readerLatencies = append(l.result.readerLatencies, l.Simulator.Now().Sub(startTime))
+		}
+		l.Simulator.Schedule(l.roundTripTime, func() { l.fetchRecords(node, reads, len(startTimes)) })
+	}
+	node.Host.ConfirmReads(reads, coretest.RequestTimeout, func() {
+		if len(l.startTimes[node]) > readCount {
+			respond()
+			return
+		}
+		var watch *replica.Watch
+		isNotified := false
+		watch = node.Host.Watch(reads, func() {
+			if !isNotified {
+				isNotified = true
+				l.Simulator.Schedule(0, func() {
+					watch.Stop()
+					respond()
+				})
+			}
+		})
+	})
+}
