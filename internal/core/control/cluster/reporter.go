@@ -126,7 +126,7 @@ func (r *reporter) sendReport() {
 		return
 	}
 	r.isSending, r.isRenewalDue, r.sentObservation = true, false, r.buildObservation()
-	report.Observation = r.sentObservation
+	report.Observation, report.Transfers = r.sentObservation, a.config.ListTransfers()
 	exchange := a.config.Clock.StartExchange()
 	report.WallUnixMillis = exchange.WallUnixMillis
 	callLeader(a, reportMethod, recipient.NodeID, report, func(response controller.ReportResponse, err error) {

@@ -9,6 +9,7 @@ import (
 	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/core/data/catchup"
 	"github.com/churnlog/churnlog/internal/core/peer/health"
 )
 
@@ -32,6 +33,7 @@ type member struct {
 	downSince  time.Time
 	reportedAt time.Time
 	disk       DiskUsage
+	transfers  []catchup.Progress
 	// health is the result of the last reviewHealth.
 	health health.State
 

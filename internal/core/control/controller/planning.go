@@ -92,7 +92,7 @@ func (c *Controller) capturePlacementInput() placement.Input {
 			DiskCapacityBytes: m.disk.TotalBytes,
 		}
 	}
-	loads := maps.Clone(c.loads)
+	loads := c.captureLoads()
 	return placement.Input{
 		View:          c.view,
 		Limits:        c.config.Limits,
@@ -103,4 +103,18 @@ func (c *Controller) capturePlacementInput() placement.Input {
 			return load
 		},
 	}
+}
+
+func (c *Controller) captureLoads() map[identity.GroupID]placement.GroupLoad {
+	loads := maps.Clone(c.loads)
+	for nodeID, m := range c.members {
+		for _, transfer := range m.transfers {
+			group, _ := c.view.GetGroup(transfer.GroupID)
+			if load, isKnown := loads[group.ID]; isKnown && transfer.HasGap && group.Move.Add.NodeID == nodeID {
+				load.CopiedBytes = max(0, load.SizeBytes-transfer.RemainingBytes)
+				loads[group.ID] = load
+			}
+		}
+	}
+	return loads
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/control/clustertime"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/core/data/catchup"
 	"github.com/churnlog/churnlog/internal/core/peer/health"
 )
 
@@ -32,6 +33,8 @@ type Report struct {
 	Observation health.Observation `cbor:"4,keyasint"`
 	// WallUnixMillis is a reading of the node's own wall clock.
 	WallUnixMillis int64 `cbor:"20,keyasint,omitempty"`
+	// Transfers are the copies that the node receives.
+	Transfers []catchup.Progress `cbor:"30,keyasint,omitempty"`
 }
 
 // ReportResponse is the controller leader's answer to a Report.
@@ -62,7 +65,7 @@ func (c *Controller) HandleReport(from identity.NodeID, report Report) ReportRes
 	if sender == nil {
 		return ReportResponse{Time: &clustertime.Agreement{}}
 	}
-	sender.disk, sender.reportedAt = report.Disk, c.config.Loop.Now()
+	sender.disk, sender.transfers, sender.reportedAt = report.Disk, report.Transfers, c.config.Loop.Now()
 	c.updateLiveness(sender)
 	if c.health.RecordObservation(from, report.Observation, sender.reportedAt); sender.health == health.Unverified {
 		c.memberReview.ScheduleAfter(verificationDelay)

@@ -172,12 +172,7 @@ func TestLeaderOfHotPartitionShedsOthersUntilItCools(t *testing.T) {
 			const hotID, hotRate, otherRate = identity.GroupID(2), 7.4e6, 0.13e6
 			c := shape.buildCluster(t)
 			hot, _ := c.view.GetGroup(hotID)
-			setLoads := func(load GroupLoad) {
-				for g := range c.view.Groups() {
-					c.loads[g.ID] = load
-				}
-			}
-			setLoads(GroupLoad{BytesPerSecond: otherRate})
+			c.setLoads(GroupLoad{BytesPerSecond: otherRate})
 			c.loads[hotID] = GroupLoad{BytesPerSecond: hotRate}
 			require.Zero(t, c.settle())
 			meanLoad := (hotRate + otherRate*float64(shape.groupCount-1)) / float64(shape.nodeCount)
@@ -185,9 +180,9 @@ func TestLeaderOfHotPartitionShedsOthersUntilItCools(t *testing.T) {
 			t.Logf("%d leader changes, load %.2f times the mean", c.leaderChangeCount, actualLoad/meanLoad)
 			require.LessOrEqual(t, actualLoad, max(hotRate, 1.05*meanLoad))
 
-			setLoads(GroupLoad{IsUnknown: true})
+			c.setLoads(GroupLoad{IsUnknown: true})
 			require.Empty(t, c.executePlan().Operations, "plan of a new controller leader")
-			setLoads(GroupLoad{BytesPerSecond: otherRate})
+			c.setLoads(GroupLoad{BytesPerSecond: otherRate})
 			c.settle()
 			c.requireEven(c.countLeaders, 2)
 		})

@@ -12,11 +12,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/base/version"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/raft"
 )
 
 const testDeadNodeTimeout = 5 * time.Minute
+
+var testVersions = version.Range{Min: version.V2, Max: version.V2}
 
 // testCluster executes plans against real metadata and simulates the groups' reports.
 type testCluster struct {
@@ -27,12 +30,13 @@ type testCluster struct {
 	statuses map[identity.NodeID]NodeStatus
 	loads    map[identity.GroupID]GroupLoad
 
-	moveCount, leaderChangeCount int
+	// These count from the start of settle. copyCount counts the completed moves that added a replica.
+	moveCount, copyCount, leaderChangeCount int
 }
 
 // newTestCluster returns a settled cluster whose nodes are assigned in turn to zoneCount zones.
 func newTestCluster(t testing.TB, seed uint64, nodeCount, zoneCount int) *testCluster {
-	view, err := metadata.NewInitialView(identity.ClusterID{1}, metadata.Join{Name: "host-1", Zone: "zone-0"})
+	view, err := metadata.NewInitialView(identity.ClusterID{1}, metadata.Join{Name: "host-1", Zone: "zone-0", Versions: testVersions})
 	require.NoError(t, err)
 	c := &testCluster{
 		t: t, random: rand.New(rand.NewPCG(seed, 0)), view: view, limits: DefaultLimits(testDeadNodeTimeout),
@@ -66,7 +70,7 @@ func (c *testCluster) addNode(zone string) identity.NodeID {
 }
 
 func (c *testCluster) joinNode(join metadata.Join) identity.NodeID {
-	join.Token = identity.NewToken(c.random)
+	join.Token, join.Versions = identity.NewToken(c.random), testVersions
 	c.applyOperations(metadata.Operation{Join: &join})
 	c.restoreNode(c.view.LastNodeID)
 	return c.view.LastNodeID
@@ -143,6 +147,9 @@ func (c *testCluster) reportGroups(probability float64) (pendingCount int) {
 		}
 		if c.random.Float64() < probability {
 			operations = append(operations, metadata.Operation{ReportGroup: &report})
+			if !g.Move.IsAborting && !g.Move.Add.IsZero() {
+				c.copyCount++
+			}
 		}
 	}
 	c.applyOperations(operations...)
@@ -153,7 +160,7 @@ func (c *testCluster) reportGroups(probability float64) (pendingCount int) {
 // number of moves that it opened.
 func (c *testCluster) settle() int {
 	c.t.Helper()
-	c.moveCount, c.leaderChangeCount = 0, 0
+	c.moveCount, c.copyCount, c.leaderChangeCount = 0, 0, 0
 	for range 500 {
 		if isEmpty := c.executePlan().IsEmpty(); c.reportGroups(0.7) == 0 && isEmpty {
 			return c.moveCount

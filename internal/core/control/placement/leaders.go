@@ -58,7 +58,7 @@ func (p *planner) balanceLeaderCounts() {
 	p.transferExcessLeaders(meanCount+1, meanCount)
 	p.transferExcessLeaders(meanCount, meanCount+1)
 	// While moves are open, their targets will soon offer better choices.
-	for hasChanged := p.openMoveCount == 0; hasChanged; {
+	for hasChanged := !p.hasOpenMoves; hasChanged; {
 		hasChanged = p.transferExcessLeaders(0, math.MaxInt)
 	}
 }

@@ -13,12 +13,32 @@ import (
 // moves have closed. They live for one call.
 
 type zone struct {
+	nodes []*node
+	// share is the number of replicas in the zone per node that is not leaving, rounded up.
+	share int
 	// targetCount is the number of nodes that are targets.
 	targetCount int
 	// isExhaustedDonor caches, by node index, that no replica of the node can move
 	// into this zone. It is allocated on demand.
 	isExhaustedDonor []bool
 }
+
+// countNodes sets z.targetCount and z.share.
+func (z *zone) countNodes() {
+	stayingCount, replicaCount := 0, 0
+	for _, n := range z.nodes {
+		replicaCount += len(n.groups)
+		if !n.isLeaving {
+			stayingCount++
+		}
+		if n.isTarget {
+			z.targetCount++
+		}
+	}
+	z.share = divideRoundingUp(replicaCount, max(1, stayingCount))
+}
+
+func divideRoundingUp(dividend, divisor int) int { return (dividend + divisor - 1) / divisor }
 
 type node struct {
 	index int
@@ -31,6 +51,9 @@ type node struct {
 	isInMaintenance bool
 	// isRefilling holds from when the node is far below its share of replicas until the last move that fills it closes.
 	isRefilling bool
+	// successor is the refilling node that takes over the replicas of this leaving one, or nil.
+	successor   *node
+	isSuccessor bool
 
 	groups      []*group
 	shardCount  int // of groups
@@ -111,8 +134,10 @@ func (n *node) addSharedCount(peer *node, increment int32) {
 
 type group struct {
 	members []*node
-	// learner is the member that an open or planned move adds. It cannot lead yet.
-	learner *node
+	// An open or planned move removes donor, and adds the member learner, which cannot lead yet.
+	donor, learner *node
+	// laterLearners are the members whose moves cannot be opened yet.
+	laterLearners []*node
 	// leader is the preferred leader. It is nil only for a new group.
 	leader *node
 	// isMovable means that a move can be planned, and isTransferable that another
@@ -135,6 +160,11 @@ func (g *group) isShard() bool { return g.row.Kind == statemachine.KindCoordinat
 
 // mayHaveQuorum reports whether a majority of the voters runs, healthy or not.
 func (g *group) mayHaveQuorum() bool { return g.quorumMargin+g.unhealthyVoterCount >= 0 }
+
+// isChanging reports whether g has an open, planned or later move.
+func (g *group) isChanging() bool {
+	return g.row.IsMoving() || g.donor != nil || len(g.laterLearners) > 0
+}
 
 func (g *group) hasMember(n *node) bool { return slices.Contains(g.members, n) }
 
@@ -159,7 +189,9 @@ func (g *group) canMove(source, target *node) bool {
 	return g.isMovable && !g.hasMember(target) && g.keepsSpread(source, target.zone)
 }
 
-func (g *group) canBeLedBy(member *node) bool { return member.isInService() && member != g.learner }
+func (g *group) canBeLedBy(member *node) bool {
+	return member.isInService() && member != g.learner && !slices.Contains(g.laterLearners, member)
+}
 
 // minBusyIncomingBytes is the size of the open moves to a node from which balancing gives it
 // no leadership. A quorum hides a follower that a copy slows down, but not a leader.

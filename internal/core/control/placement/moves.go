@@ -12,23 +12,33 @@ import (
 func (p *planner) loadOpenMove(g *group) {
 	move := g.row.Move
 	source, target := p.nodesByID[move.Remove.NodeID], p.nodesByID[move.Add.NodeID]
-	// A move without a quorum makes no progress and must not hold up other groups.
-	if g.mayHaveQuorum() {
-		p.accountMove(g, source, target, g.row.MoveReason)
+	p.hasOpenMoves = p.hasOpenMoves || g.mayHaveQuorum()
+	switch {
+	case move.IsAborting:
+	case target != nil && p.hasTargetFailed(g, target) || hasReasonEnded(g, source):
+		p.abortMove(g)
+	default:
+		p.modelOpenMove(g)
+		if source != nil && target != nil && source.successor == nil && g.row.MoveReason != metadata.ReasonRebalance && target.canSucceed(source) {
+			source.setSuccessor(target)
+		}
 	}
-	if move.IsAborting {
-		return
-	}
-	if target != nil && p.hasTargetFailed(g, target) || hasReasonEnded(g, source) {
-		p.emitOperation(metadata.Operation{AbortMove: &metadata.AbortMove{GroupID: g.row.ID, MoveVersion: move.Version}})
-		return
-	}
-	if source != nil {
-		g.members = removeElement(g.members, source)
-	}
-	if target != nil {
-		g.members, g.learner = append(g.members, target), target
-	}
+}
+
+func (p *planner) abortMove(g *group) {
+	p.emitOperation(metadata.Operation{AbortMove: &metadata.AbortMove{GroupID: g.row.ID, MoveVersion: g.row.Move.Version}})
+}
+
+func (p *planner) modelOpenMove(g *group) {
+	p.modelMove(g, p.nodesByID[g.row.Move.Remove.NodeID], p.nodesByID[g.row.Move.Add.NodeID])
+	p.accountMove(g, g.row.MoveReason, 1)
+}
+
+// revertOpenMove is the inverse of modelOpenMove, for a move that has both nodes.
+func (p *planner) revertOpenMove(g *group) {
+	p.accountMove(g, g.row.MoveReason, -1)
+	p.modelMove(g, g.learner, g.donor)
+	g.donor, g.learner = nil, nil
 }
 
 func (p *planner) hasTargetFailed(g *group, target *node) bool {
@@ -59,20 +69,27 @@ func hasReasonEnded(g *group, source *node) bool {
 	}
 }
 
-// openMove plans a move and models it as completed. Either node may be nil.
-func (p *planner) openMove(g *group, source, target *node, reason metadata.MoveReason) {
+// modelMove models a move as completed. Either node may be nil.
+func (p *planner) modelMove(g *group, source, target *node) {
 	if source != nil {
 		p.removeMember(g, source)
 	}
 	if target != nil {
 		p.addMember(g, target)
 	}
-	if g.isNew {
+	if !g.isNew {
+		g.isMovable, g.donor, g.learner = false, source, target
+	}
+}
+
+// openMove plans a move and models it as completed.
+func (p *planner) openMove(g *group, source, target *node, reason metadata.MoveReason) {
+	if p.modelMove(g, source, target); g.isNew {
 		return
 	}
-	g.isMovable, g.learner = false, target
 	p.plannedMoveCount++
-	p.accountMove(g, source, target, reason)
+	p.hasOpenMoves = true
+	p.accountMove(g, reason, 1)
 	p.emitOperation(metadata.Operation{
 		OpenMove: &metadata.OpenMove{
 			GroupID: g.row.ID, Add: target.getID(), Remove: source.getID(), Reason: reason, IsRefill: target != nil && target.isRefilling,
@@ -80,17 +97,21 @@ func (p *planner) openMove(g *group, source, target *node, reason metadata.MoveR
 	})
 }
 
-func (p *planner) accountMove(g *group, source, target *node, reason metadata.MoveReason) {
-	p.openMoveCount++
+// accountMove adds the modeled move of g to the counts that the limits bound, or subtracts it if sign is -1.
+func (p *planner) accountMove(g *group, reason metadata.MoveReason, sign int) {
+	// A move without a quorum makes no progress and must not hold up other groups.
+	if !g.mayHaveQuorum() {
+		return
+	}
 	if reason == metadata.ReasonRepair {
-		p.openRepairCount++
+		p.openRepairCount += sign
 	}
-	if source != nil {
-		source.outgoingMoveCount++
+	if g.donor != nil {
+		g.donor.outgoingMoveCount += sign
 	}
-	if target != nil {
-		target.incomingMoveCount++
-		target.incomingBytes += g.SizeBytes
+	if g.learner != nil {
+		g.learner.incomingMoveCount += sign
+		g.learner.incomingBytes += int64(sign) * (g.SizeBytes - g.CopiedBytes)
 	}
 }
 

@@ -53,6 +53,8 @@ type GroupLoad struct {
 	SizeBytes int64
 	// BytesPerSecond is the append rate, averaged over at least tens of seconds.
 	BytesPerSecond float64
+	// CopiedBytes is the part of SizeBytes that the target of the open move has reported.
+	CopiedBytes int64
 }
 
 // Limits are the timeouts and bounds of placement.

@@ -40,11 +40,13 @@ type planner struct {
 	// slack is by how much more than 1 the replica counts of two nodes may differ.
 	slack          int
 	hasUnknownLoad bool
+	isOutage       bool
 
 	meanLeaderLoad, hotBytesPerSecond float64
 
-	// The first two include planned moves.
-	openMoveCount, openRepairCount, plannedMoveCount int
+	// hasOpenMoves and openRepairCount include planned moves.
+	hasOpenMoves                      bool
+	openRepairCount, plannedMoveCount int
 	// hasBacklog means that a limit postponed a move that outranks balancing.
 	hasBacklog     bool
 	blockerIndexes map[blockerKey]int
@@ -61,6 +63,7 @@ func PlanChanges(input Input) Plan {
 	p.retireNodes()
 	p.retireUnsealableGroups()
 	p.replaceCreatingGroups()
+	p.planSuccessions()
 	p.planRequiredMoves()
 	if !p.view.Settings.IsRebalancing {
 		p.evacuateLeaders()
@@ -72,7 +75,7 @@ func PlanChanges(input Input) Plan {
 	if !p.hasBacklog {
 		p.balanceReplicaCounts()
 	}
-	if p.openMoveCount == 0 && !p.hasUnknownLoad {
+	if !p.hasOpenMoves && !p.hasUnknownLoad {
 		p.balanceBytes()
 	}
 	p.evacuateLeaders()
@@ -94,13 +97,11 @@ func newPlanner(input Input, newReplicaCount int) *planner {
 	p.loadGroups(input.GetGroupLoad)
 	p.markWarmPartitions()
 	p.markRefillingNodes()
+	p.isOutage = p.detectOutage()
 
 	replicaCount := newReplicaCount
 	for _, n := range p.nodes {
 		replicaCount += len(n.groups)
-		if n.isTarget {
-			n.zone.targetCount++
-		}
 		if n.isInService() {
 			p.nodesByCount = append(p.nodesByCount, n)
 		}
@@ -112,6 +113,14 @@ func newPlanner(input Input, newReplicaCount int) *planner {
 	// Slack is only spent on avoiding new peers, which a small cluster never needs.
 	if p.stayingNodeCount > p.limits.SoftPeerLimit+1 {
 		p.slack = replicaCount / p.stayingNodeCount / slackDivisor
+	}
+	for _, g := range p.groups {
+		if g.row.IsMoving() {
+			p.loadOpenMove(g)
+		}
+	}
+	for _, z := range p.zones {
+		z.countNodes()
 	}
 	return p
 }
@@ -141,7 +150,7 @@ func (p *planner) loadNodes(getStatus func(identity.NodeID) NodeStatus) {
 		if row.State == metadata.NodeActive && (replicaCount > 0 || !n.isDownFor(p.limits.CreationTimeout)) {
 			internalHostCount++
 		}
-		p.nodes = append(p.nodes, n)
+		p.nodes, n.zone.nodes = append(p.nodes, n), append(n.zone.nodes, n)
 		p.nodesByID[row.ID] = n
 	}
 	p.plan.InternalReplicaCount = max(1, min(internalHostCount, metadata.InternalReplicaCount))
@@ -186,9 +195,6 @@ func (p *planner) loadMembers(g *group) {
 	g.setLeader(p.nodesByID[g.row.PreferredLeader])
 	g.isTransferable = !g.row.IsCreating
 	g.isMovable = !g.row.IsCreating && !g.row.IsMoving() && g.quorumMargin >= 0
-	if g.row.IsMoving() {
-		p.loadOpenMove(g)
-	}
 	for _, member := range g.members {
 		member.addGroup(g)
 		member.sizeBytes += g.SizeBytes
@@ -209,7 +215,9 @@ func (p *planner) loadPeers(n *node) {
 
 func (p *planner) addMember(g *group, n *node) {
 	// Swapping n with the last node of the same count keeps p.nodesByCount sorted.
-	p.swapNodes(n.countIndex, p.countNodesBelow(len(n.groups)+1)-1)
+	if n.isInService() {
+		p.swapNodes(n.countIndex, p.countNodesBelow(len(n.groups)+1)-1)
+	}
 	g.members = append(g.members, n)
 	n.addGroup(g)
 	accountMember(g, n, 1)

@@ -63,6 +63,11 @@ func (p *planner) balanceReplicaCounts() {
 	}
 }
 
+// improvesBalance reports whether balancing may move the replica of g on donor to receiver.
+func (p *planner) improvesBalance(g *group, donor, receiver *node) bool {
+	return g.countInZone(receiver.zone, donor) < g.countInZone(donor.zone, donor) || len(donor.groups)-len(receiver.groups) >= 2+p.slack
+}
+
 type donation struct {
 	donor *node
 	group *group

@@ -1,24 +1,127 @@
 package placement
 
+import (
+	"slices"
+
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
+)
+
+// A drain spreads the replicas of a node over its zone, and a refill collects as many from
+// there. When both happen at once, the refilling node becomes the successor of the leaving one
+// and receives its replicas directly. That copies each byte once, and keeps the copysets.
+
 // minFilledFraction of the mean replica count of its zone separates a node that refills from one that is balanced.
 const minFilledFraction = 0.8
 
-// markRefillingNodes sets node.isRefilling. Open moves store the result, so it outlasts the condition that caused it.
+// markRefillingNodes sets node.isRefilling, before the open moves are modeled. Those store
+// the result, so it outlasts the condition that caused it.
 func (p *planner) markRefillingNodes() {
-	type tally struct{ nodeCount, replicaCount int }
-	tallies := map[*zone]tally{}
-	for _, n := range p.nodes {
-		if len(n.groups) > 0 {
-			tallies[n.zone] = tally{tallies[n.zone].nodeCount + 1, tallies[n.zone].replicaCount + len(n.groups)}
+	for _, z := range p.zones {
+		hostCount, replicaCount := 0, 0
+		for _, n := range z.nodes {
+			hostCount, replicaCount = hostCount+min(1, len(n.groups)), replicaCount+len(n.groups)
 		}
-	}
-	for _, n := range p.nodes {
-		total := tallies[n.zone]
-		n.isRefilling = float64(len(n.groups)*total.nodeCount) <= minFilledFraction*float64(total.replicaCount)
+		for _, n := range z.nodes {
+			// In a balanced zone, a node may lack one replica.
+			n.isRefilling = len(n.groups) == 0 || float64((len(n.groups)+1)*hostCount) <= minFilledFraction*float64(replicaCount)
+		}
 	}
 	for _, g := range p.groups {
-		if g.learner != nil && g.row.IsRefill {
-			g.learner.isRefilling = true
+		if g.row.IsRefill {
+			p.nodesByID[g.row.Move.Add.NodeID].isRefilling = true
 		}
 	}
+}
+
+func (n *node) canSucceed(leaving *node) bool {
+	return leaving.isLeaving && n.isRefilling && n.isTarget && n.zone == leaving.zone
+}
+
+func (n *node) setSuccessor(successor *node) { n.successor, successor.isSuccessor = successor, true }
+
+// assignSuccessors pairs the leaving nodes that open moves have not paired yet.
+func (p *planner) assignSuccessors() {
+	for _, leaving := range p.nodes {
+		if !leaving.isLeaving || leaving.successor != nil || p.view.CountReplicas(leaving.id) == 0 || p.isRepairDeferred(leaving) {
+			continue
+		}
+		var choice selection[*node]
+		for _, n := range leaving.zone.nodes {
+			if n.canSucceed(leaving) {
+				completeCount := len(n.groups) - n.incomingMoveCount
+				choice.offerCandidate(n, rank{penalizeIf(n.name != leaving.name), penalizeIf(n.isSuccessor), int64(completeCount)})
+			}
+		}
+		if choice.isFound {
+			leaving.setSuccessor(choice.best)
+		}
+	}
+}
+
+// planSuccessions moves the replicas of leaving nodes to their successors, and aborts the
+// open moves that this makes unnecessary.
+func (p *planner) planSuccessions() {
+	p.assignSuccessors()
+	var suspended, candidates []*group
+	for _, g := range p.groups {
+		if g.isCancelable() && g.isIndirect() {
+			suspended = append(suspended, g)
+			p.revertOpenMove(g)
+		}
+		if slices.ContainsFunc(g.members, func(n *node) bool { return n.successor != nil }) {
+			candidates = append(candidates, g)
+		}
+	}
+	slices.SortFunc(candidates, compareUrgency)
+	hasPlanned := false
+	for _, g := range candidates {
+		for source := p.chooseSource(g); p.canMoveToSuccessor(g, source); source = p.chooseSource(g) {
+			p.moveToSuccessor(g, source)
+			hasPlanned = true
+		}
+	}
+	for _, g := range suspended {
+		source, target := p.nodesByID[g.row.Move.Remove.NodeID], p.nodesByID[g.row.Move.Add.NodeID]
+		if len(g.laterLearners) == 0 && (!hasPlanned || source.isLeaving || p.improvesBalance(g, source, target)) {
+			p.modelOpenMove(g)
+		} else {
+			p.abortMove(g)
+		}
+	}
+}
+
+// isCancelable reports whether g has an open move between two live nodes that has copied at most half of it.
+func (g *group) isCancelable() bool {
+	return g.learner != nil && g.donor != nil && g.donor.IsLive && 2*g.CopiedBytes <= g.SizeBytes
+}
+
+// isIndirect reports whether the open move of g is one of two that a succession replaces with one.
+func (g *group) isIndirect() bool {
+	if g.donor.isLeaving {
+		return g.donor.successor != nil && !g.learner.isRefilling
+	}
+	return g.learner.isSuccessor && g.row.MoveReason == metadata.ReasonRebalance
+}
+
+// canMoveToSuccessor accepts a nil source.
+func (p *planner) canMoveToSuccessor(g *group, source *node) bool {
+	if source == nil || source.successor == nil || g.row.IsCreating || !g.mayHaveQuorum() || len(g.members) != g.targetVoterCount {
+		return false
+	}
+	target := source.successor
+	return !p.isRepairDeferred(source) && !g.hasMember(target) && p.hasSpace(target, g) && len(target.groups) < target.zone.share+p.slack/2
+}
+
+func (p *planner) moveToSuccessor(g *group, source *node) {
+	if !g.isChanging() && p.canSend(source) && p.canReceive(source.successor) {
+		p.openMove(g, source, source.successor, getRequiredReason(source))
+		return
+	}
+	if !g.isChanging() {
+		p.addBlocker(CauseMoveLimit, source, g)
+	}
+	// A later plan opens the move. Modeling it now keeps other moves from filling the successor.
+	p.removeMember(g, source)
+	p.addMember(g, source.successor)
+	g.isMovable, g.laterLearners = false, append(g.laterLearners, source.successor)
 }

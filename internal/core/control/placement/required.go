@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 )
 
@@ -13,41 +14,42 @@ const (
 	nodesPerUnhealthyNode = 10
 )
 
-// planRequiredMoves plans evacuations, repairs and changes of the replica count,
-// starting with the groups that the fewest further failures would stop.
+// planRequiredMoves plans evacuations, repairs and changes of the replica count.
 func (p *planner) planRequiredMoves() {
 	var pending []*group
 	for _, g := range p.groups {
-		if !g.row.IsCreating && !g.row.IsMoving() &&
+		if !g.row.IsCreating && !g.isChanging() &&
 			(len(g.members) != g.targetVoterCount || slices.ContainsFunc(g.members, func(n *node) bool { return n.isLeaving })) {
 			pending = append(pending, g)
 		}
 	}
-	if len(pending) == 0 {
-		return
-	}
-	// The controller group has the lowest ID, so it wins a tie.
-	slices.SortFunc(pending, func(a, b *group) int {
-		return cmp.Or(a.quorumMargin-b.quorumMargin, cmp.Compare(a.row.ID, b.row.ID))
-	})
-	isOutage := p.detectOutage()
+	slices.SortFunc(pending, compareUrgency)
 	for _, g := range pending {
 		g.isMovable = false // an optional move would delay the required one
-		source := p.chooseSource(g, isOutage)
-		if cause := p.planRequiredMove(g, source, isOutage); cause != "" {
+		source := p.chooseSource(g)
+		if cause := p.planRequiredMove(g, source); cause != "" {
 			p.hasBacklog = p.hasBacklog || cause == CauseMoveLimit || cause == CauseOutage && p.openRepairCount > 0
 			p.addBlocker(cause, source, g)
 		}
 	}
 }
 
+// compareUrgency puts first the groups that the fewest further failures would stop. Of those, the
+// controller group is first, and then the largest, which would otherwise finish last and alone.
+func compareUrgency(a, b *group) int {
+	getRank := func(g *group) []int64 {
+		return []int64{int64(g.quorumMargin), penalizeIf(g.row.ID != identity.ControllerGroupID), -g.SizeBytes}
+	}
+	return cmp.Or(slices.Compare(getRank(a), getRank(b)), cmp.Compare(a.row.ID, b.row.ID))
+}
+
 // chooseSource returns the member that g should lose first, or nil if g only grows.
-func (p *planner) chooseSource(g *group, isOutage bool) *node {
+func (p *planner) chooseSource(g *group) *node {
 	var choice selection[*node]
 	for _, n := range g.members {
 		if n.isLeaving || len(g.members) > g.targetVoterCount {
 			choice.offerCandidate(n, rank{
-				penalizeIf(!n.isLeaving), penalizeIf(isOutage && p.isRepairDeferred(n)), penalizeIf(n.IsLive && !n.isInMaintenance),
+				penalizeIf(!n.isLeaving), penalizeIf(p.isRepairDeferred(n)), penalizeIf(n.IsLive && !n.isInMaintenance),
 				-int64(g.countInZone(n.zone, nil)), -int64(len(n.groups)),
 			})
 		}
@@ -56,12 +58,12 @@ func (p *planner) chooseSource(g *group, isOutage bool) *node {
 }
 
 // planRequiredMove opens the next move of g, or returns what prevents it.
-func (p *planner) planRequiredMove(g *group, source *node, isOutage bool) Cause {
+func (p *planner) planRequiredMove(g *group, source *node) Cause {
 	isOversized := len(g.members) > g.targetVoterCount
 	switch {
 	case !g.mayHaveQuorum():
 		return CauseNoQuorum
-	case source != nil && isOutage && p.isRepairDeferred(source):
+	case source != nil && p.isRepairDeferred(source):
 		return CauseOutage
 	case !p.canSend(source):
 		return CauseMoveLimit
@@ -164,7 +166,7 @@ func (p *planner) detectOutage() bool {
 // isRepairDeferred reports whether an outage postpones moves off n. It never postpones
 // a drain, a removal or a replacement.
 func (p *planner) isRepairDeferred(n *node) bool {
-	return n.isLeaving && n.state == metadata.NodeActive &&
+	return p.isOutage && n.isLeaving && n.state == metadata.NodeActive &&
 		(n.Downtime-p.limits.DeadNodeTimeout < p.limits.OutageDelay || p.openRepairCount >= p.limits.MaxOutageRepairs)
 }
 

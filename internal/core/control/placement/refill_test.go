@@ -1,0 +1,125 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
+)
+
+func (c *testCluster) listGroupIDs(id identity.NodeID) (groupIDs []identity.GroupID) {
+	for g := range c.view.GroupsOnNode(id) {
+		groupIDs = append(groupIDs, g.ID)
+	}
+	return groupIDs
+}
+
+func (c *testCluster) listNodesByZone() []metadata.Node {
+	return slices.SortedStableFunc(c.view.Nodes(), func(a, b metadata.Node) int { return cmp.Compare(a.Zone, b.Zone) })
+}
+
+func (c *testCluster) setLoads(load GroupLoad) {
+	for g := range c.view.Groups() {
+		c.loads[g.ID] = load
+	}
+}
+
+// exchangeNodes lets returning nodes join and start to refill, and then removes the leaving ones.
+func (c *testCluster) exchangeNodes(returning, leaving []metadata.Node) {
+	for _, row := range returning {
+		c.joinNode(metadata.Join{Name: row.Name, Zone: row.Zone})
+		c.executePlan()
+	}
+	for _, row := range leaving {
+		c.setState(row.ID, metadata.NodeRemoving)
+		c.executePlan()
+	}
+	c.settle()
+}
+
+func TestConsecutiveRebuildsCopyEachReplicaOnceAndKeepCopysets(t *testing.T) {
+	for shape, concurrency := range map[clusterShape]int{{8, 1, 400, 5}: 1, {12, 1, 400, 5}: 1, {12, 3, 400, 5}: 1, {120, 3, 400, 5}: 3} {
+		t.Run(shape.String(), func(t *testing.T) {
+			c := shape.buildCluster(t)
+			c.setNoisyLoad(c.drawZipfShares(), 60e6, 7e9)
+			zoneSize := shape.nodeCount / shape.zoneCount
+			batches := slices.Collect(slices.Chunk(c.listNodesByZone()[:zoneSize-zoneSize%concurrency], concurrency))
+			c.exchangeNodes(nil, batches[0])
+			expectedCount, actualCount, initialPeerCount := 0, 0, c.summarizeNodes(c.countPeers).mean
+			for index, leaving := range batches[1:] {
+				for _, row := range leaving {
+					expectedCount += c.view.CountReplicas(row.ID)
+				}
+				c.exchangeNodes(batches[index], leaving)
+				actualCount += c.copyCount
+			}
+			require.InEpsilon(t, expectedCount, actualCount, 0.05)
+			require.LessOrEqual(t, c.summarizeNodes(c.countPeers).mean, initialPeerCount+1)
+		})
+	}
+}
+
+func TestNodeThatJoinsDuringADrainTakesOverTheMovesThatHaveCopiedLittle(t *testing.T) {
+	c := clusterShape{12, 1, 100, 5}.buildCluster(t)
+	c.setLoads(GroupLoad{SizeBytes: 100})
+	groupIDs := c.listGroupIDs(9)
+	c.setState(9, metadata.NodeRemoving)
+	c.executePlan()
+	c.loads[groupIDs[0]], c.loads[groupIDs[1]] = GroupLoad{SizeBytes: 100, CopiedBytes: 51}, GroupLoad{SizeBytes: 100, CopiedBytes: 50}
+	c.addNode("zone-0")
+	c.executePlan()
+	for g := range c.view.GroupsOnNode(9) {
+		require.Equal(t, g.ID != groupIDs[0], g.Move.IsAborting, "group %d", g.ID)
+	}
+	c.settle()
+	require.InEpsilon(t, len(groupIDs), c.copyCount, 0.1)
+	c.requireEven(c.view.CountReplicas, 1)
+}
+
+func TestDrainCompletesARefillThatIsUnderWay(t *testing.T) {
+	c := clusterShape{11, 1, 400, 5}.buildCluster(t)
+	c.addNode("zone-0")
+	c.executePlan()
+	c.reportGroups(1)
+	c.executePlan()
+	expected := c.view.CountReplicas(9)
+	c.setState(9, metadata.NodeRemoving)
+	c.settle()
+	require.InEpsilon(t, expected, c.copyCount, 0.1)
+	c.requireEven(c.view.CountReplicas, 1)
+}
+
+func TestSuccessionEndsWhenEitherNodeChangesItsState(t *testing.T) {
+	const leavingID, successorID = 9, 12
+	for name, test := range map[string]struct {
+		interrupt                                    func(*testCluster)
+		expectedLeavingCount, expectedSuccessorCount int
+	}{
+		"drain is canceled": {func(c *testCluster) { c.setState(leavingID, metadata.NodeActive) }, 167, 167},
+		"successor dies":    {func(c *testCluster) { c.stopNode(successorID, testDeadNodeTimeout) }, 0, 0},
+		"successor drains":  {func(c *testCluster) { c.setState(successorID, metadata.NodeDraining) }, 0, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for planCount := range 6 {
+				c := clusterShape{11, 1, 400, 5}.buildCluster(t)
+				c.addNode("zone-0")
+				c.executePlan()
+				c.setState(leavingID, metadata.NodeDraining)
+				for range planCount {
+					c.reportGroups(0.5)
+					c.executePlan()
+				}
+				test.interrupt(c)
+				c.settle()
+				require.Empty(t, c.executePlan().Blockers)
+				require.InDelta(t, test.expectedLeavingCount, c.view.CountReplicas(leavingID), float64(min(1, test.expectedLeavingCount)))
+				require.InDelta(t, test.expectedSuccessorCount, c.view.CountReplicas(successorID), float64(min(1, test.expectedSuccessorCount)))
+				c.requireOptimalGroups()
+			}
+		})
+	}
+}
