@@ -69,14 +69,12 @@ func (p *planner) planRequiredMove(g *group, source *node) Cause {
 		return CauseMoveLimit
 	case isOversized && g.isNeededForMaintenance(source):
 		return CauseMaintenance
-	case isOversized && (!g.isInternal || p.hostsOnlyInternalGroups(source)):
-		// An internal group gives up a voter only as the last step of a drain, so a
-		// drain that is blocked anyway does not lower its fault tolerance.
+	case isOversized && (!g.isInternal || p.canShrinkInternalGroup(g, source)):
 		p.openMove(g, source, nil, metadata.ReasonResize)
 		return ""
 	}
 	switch target := p.chooseTarget(g, source); {
-	case target == nil && isOversized:
+	case target == nil && isOversized && !p.hostsOnlyInternalGroups(source):
 		return "" // the other groups of source report what blocks it
 	case target == nil && p.canShrinkForDrain(g, source):
 		p.openMove(g, source, nil, metadata.ReasonEvacuate)
@@ -91,17 +89,23 @@ func (p *planner) planRequiredMove(g *group, source *node) Cause {
 	}
 }
 
-// canShrinkForDrain reports whether the last step of a drain should not wait for a node that is
-// down or unhealthy to take over an internal group. The group grows again when that node recovers.
+// canShrinkInternalGroup reports whether g may lose its voter on source without a replacement. It
+// waits for each node that is down or unhealthy, but not dead yet. It also shrinks only as the
+// last step of a drain, so a drain that is blocked anyway does not lower its fault tolerance.
+func (p *planner) canShrinkInternalGroup(g *group, source *node) bool {
+	return len(g.members) > p.stayingNodeCount && p.hostsOnlyInternalGroups(source)
+}
+
+// canShrinkForDrain reports whether only a dead node, which still holds replicas, could take
+// over an internal group from source. The group grows again when that node recovers.
 func (p *planner) canShrinkForDrain(g *group, source *node) bool {
-	isSettled := func(n *node) bool {
-		if g.hasMember(n) {
-			return n.IsLive && !n.isInMaintenance
-		}
-		return n.isLeaving || n.isDownFor(p.limits.UnhealthyTargetTimeout) && !n.isInMaintenance
-	}
-	return g.isInternal && len(g.members) == metadata.InternalReplicaCount && source != nil && p.hostsOnlyInternalGroups(source) &&
-		!slices.ContainsFunc(p.nodes, func(n *node) bool { return !isSettled(n) })
+	return g.isInternal && len(g.members) == metadata.InternalReplicaCount && source != nil && p.canShrinkInternalGroup(g, source) &&
+		!slices.ContainsFunc(p.nodes, func(n *node) bool {
+			if g.hasMember(n) {
+				return !n.IsLive || n.isInMaintenance
+			}
+			return !n.isLeaving
+		})
 }
 
 func getRequiredReason(source *node) metadata.MoveReason {
