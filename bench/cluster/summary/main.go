@@ -1,12 +1,13 @@
 // Summary prints Markdown tables of the measurements of compare.sh.
 //
-// Usage: summary OUTPUT_DIRECTORY...
+// Usage: summary [-plot FILE] OUTPUT_DIRECTORY...
 //
 // Directories with the same last component are the machines of one measurement, which it names.
 package main
 
 import (
 	"errors"
+	"flag"
 	"fmt"
 	"io"
 	"maps"
@@ -19,14 +20,16 @@ import (
 )
 
 func main() {
-	if err := writeSummary(os.Stdout, os.Args[1:]); err != nil {
+	plotFile := flag.String("plot", "", "SVG file for the append latency before and during the rebuilds of each measurement")
+	flag.Parse()
+	if err := writeSummary(os.Stdout, *plotFile, flag.Args()); err != nil {
 		fmt.Fprintln(os.Stderr, "summary:", err)
 		os.Exit(1)
 	}
 }
 
 // writeSummary omits what it cannot read, and returns those errors at the end.
-func writeSummary(output io.Writer, directories []string) error {
+func writeSummary(output io.Writer, plotFile string, directories []string) error {
 	if len(directories) == 0 {
 		return errors.New("expected the output directories of compare.sh")
 	}
@@ -47,6 +50,9 @@ func writeSummary(output io.Writer, directories []string) error {
 	writePhases(output, measurements)
 	writeLoads(output, measurements)
 	writeRebuilds(output, measurements)
+	if plotFile != "" {
+		errs = append(errs, os.WriteFile(plotFile, renderRebuilds(measurements), 0o644))
+	}
 	return errors.Join(errs...)
 }
 

@@ -29,6 +29,7 @@ type phase struct {
 	name               string
 	startTime, endTime int64 // Unix seconds
 	acknowledgedCount  int64
+	seconds            []bench.SecondReport
 	latencies          bench.IntervalReport
 }
 
@@ -80,6 +81,7 @@ func (m *measurement) readLoad(directories []string, loadIndex int) error {
 		for _, second := range report.Timeline {
 			if interval.StartSecond <= second.Second && second.Second < interval.EndSecond {
 				p.acknowledgedCount += second.SampleCount
+				p.seconds = append(p.seconds, second)
 			}
 		}
 		if index == len(phases)-1 {

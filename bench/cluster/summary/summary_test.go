@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/churnlog/churnlog/internal/tool/bench"
 )
 
 func TestUsageCoversOnlyThePhaseAndOmitsARestart(t *testing.T) {
@@ -47,4 +49,18 @@ func TestCopiesBelongToTheCurrentRebuildAndARefillToTheOneThatStartedTheProcess(
 	require.NoError(t, addMetrics(rebuilds, metrics))
 	require.Equal(t, []rebuild{{copiedBytes: 300}, {copiedBytes: 10, refillBytes: 4000, refillSeconds: 8}, {copiedBytes: 3990}}, rebuilds)
 	require.ErrorContains(t, addMetrics(rebuilds[:2], metrics), "rebuild index 2")
+}
+
+func TestPlotStartsWithThePhaseBeforeChurn(t *testing.T) {
+	seconds := make([]bench.SecondReport, 5)
+	image := string(renderRebuilds([]*measurement{
+		{name: "without-rebuilds", phases: []*phase{{name: "steady"}}},
+		{
+			name:     "with-rebuilds",
+			phases:   []*phase{{name: "warm-up", startTime: 95, seconds: seconds}, {name: "steady", startTime: 100, seconds: seconds}, {name: "churn", startTime: 105, seconds: seconds}},
+			rebuilds: []rebuild{{times: map[string]float64{"draining": 105}}},
+		},
+	}))
+	require.NotContains(t, image, "without-rebuilds")
+	require.Contains(t, image, `<path d="M480.0 0V`, "the drain is at half of the width")
 }

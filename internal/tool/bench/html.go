@@ -48,6 +48,16 @@ func RenderHTML(title, summary string, sections ...Section) ([]byte, error) {
 	return page.Bytes(), err
 }
 
+// RenderSVG returns the plots of RenderHTML as one image.
+func RenderSVG(sections ...Section) []byte {
+	latencyAxis := buildLatencyAxis(sections)
+	var charts []plot.Chart
+	for _, section := range sections {
+		charts = append(charts, section.buildChart(latencyAxis))
+	}
+	return plot.Render(plot.Layout{ColumnCount: 1, Width: plotWidth, Height: plotHeight / 2}, charts...)
+}
+
 func (s Section) buildChart(latencyAxis plot.Axis) plot.Chart {
 	chart := plot.Chart{
 		Title: s.Title,
