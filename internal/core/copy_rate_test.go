@@ -12,7 +12,10 @@ import (
 	"github.com/churnlog/churnlog/internal/core/control/controller"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/coretest"
+	"github.com/churnlog/churnlog/internal/core/data/pacing"
 )
+
+const reservedBytesPerSecond = 250e6
 
 // rateFixture is a cluster of 7 nodes whose moves stay open.
 type rateFixture struct {
@@ -34,22 +37,12 @@ func newRateFixture(t *testing.T, replicaCount int) rateFixture {
 	return rateFixture{cluster, t}
 }
 
-// listIncomingGroups returns the groups without a move if target is nil.
-func (f rateFixture) listIncomingGroups(target *coretest.Node) (groupIDs []identity.GroupID) {
-	for group := range f.GetView().Groups() {
-		if f.FindNode(group.Move.Add.NodeID) == target {
-			groupIDs = append(groupIDs, group.ID)
-		}
-	}
-	require.NotEmpty(f.t, groupIDs)
-	return groupIDs
-}
-
-func (f rateFixture) requireDivisor(expected int, targets []*coretest.Node, otherGroupIDs ...identity.GroupID) {
+// requireDivisor checks by how much the reserved rate of each of targets is below that of a refill.
+func (f rateFixture) requireDivisor(expected int, targets []*coretest.Node) {
 	f.t.Helper()
 	f.Simulator.RunFor(15 * time.Second)
 	for _, target := range targets {
-		require.Equal(f.t, expected, core.GetMinRateDivisor(target.Core, slices.Concat(f.listIncomingGroups(target), otherGroupIDs)))
+		require.InEpsilon(f.t, reservedBytesPerSecond/float64(expected), target.CatchUp.GetStats().ReservedBytesPerSecond, 0.001)
 	}
 }
 
@@ -67,7 +60,6 @@ func TestTargetsOfADrainShareTheMinimumRateUnlessAGroupIsAtRisk(t *testing.T) {
 	}
 	require.Greater(t, len(targets), 1)
 	f.requireDivisor(len(targets), targets)
-	f.requireDivisor(1, targets, f.listIncomingGroups(nil)[0])
 	drained.Kill()
 	f.requireDivisor(1, targets)
 }
@@ -86,37 +78,25 @@ func TestReplacementGetsTheWholeMinimumRate(t *testing.T) {
 	f.requireDivisor(1, f.Nodes[6:])
 }
 
-func TestRefillKeepsTheWholeMinimumRateAfterAPauseAndARestart(t *testing.T) {
+func TestRefillKeepsTheWholeMinimumRateAfterARestartInItsLastFifth(t *testing.T) {
 	f := newRateFixture(t, 5)
 	added := f.AddNode("added")
 	added.Config.CatchUpBytesPerSecond = 100 // about one group per second
 	added.Start()
 	f.requireDivisor(1, f.Nodes[7:])
 	f.requireDivisor(1, f.Nodes[7:])
-
-	added.CatchUp.Close() // its transfers end, as if the remaining moves had opened later
-	f.requireDivisor(1, f.Nodes[7:])
+	f.WaitUntil("three moves remain", func() bool { return added.Agent.GetView().CountMoves() <= 3 })
 
 	added.Kill()
+	f.Simulator.RunFor(6 * time.Second)
 	added.Config.CatchUpBytesPerSecond = 1
 	added.Start()
 	f.requireDivisor(1, f.Nodes[7:])
-}
-
-func TestFilledNodeGetsAFractionOfTheMinimumRateForRebalancing(t *testing.T) {
-	f := newRateFixture(t, 5)
-	added := f.AddNode("added")
-	added.Config.CatchUpBytesPerSecond = 100
-	added.Start()
-	f.requireDivisor(1, f.Nodes[7:])
-	f.WaitUntil("three moves remain", func() bool { return added.Agent.GetView().CountMoves() <= 3 })
-	added.CatchUp.Close()
-	f.requireDivisor(6, f.Nodes[7:])
 }
 
 func TestNodeWithoutAViewCopiesAtTheWholeMinRate(t *testing.T) {
 	node := coretest.NewEmptyCluster(t, coretest.Config{Seed: 1}).AddNode("unjoined")
 	node.Start()
 	require.Nil(t, node.Agent.GetView())
-	require.Equal(t, 1, core.GetMinRateDivisor(node.Core, []identity.GroupID{identity.ControllerGroupID}))
+	require.Equal(t, []pacing.Policy{{ReservedFraction: 1}}, core.ListCopyPolicies(node.Core, []identity.GroupID{identity.ControllerGroupID}))
 }

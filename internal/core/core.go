@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/churnlog/churnlog/internal/base/identity"
@@ -18,6 +19,7 @@ import (
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/control/recovery"
 	"github.com/churnlog/churnlog/internal/core/data/catchup"
+	"github.com/churnlog/churnlog/internal/core/data/pacing"
 	"github.com/churnlog/churnlog/internal/core/data/partition"
 	"github.com/churnlog/churnlog/internal/core/data/repair"
 	"github.com/churnlog/churnlog/internal/core/data/replica"
@@ -106,7 +108,6 @@ type Core struct {
 	config      Config
 	bootID      identity.BootID
 	fileQueue   sched.Queue
-	refill      refillDetector
 	refills     refillMeter
 }
 
@@ -190,7 +191,6 @@ func (c *Core) Start() error {
 			c.Agent.ConfirmConfiguration(groupID, configuration, done)
 		},
 	})
-	c.refill = refillDetector{isRefilling: true, lastTransferAt: environment.Loop.Now()}
 	c.CatchUp = catchup.NewService(catchup.Config{
 		Loop:              environment.Loop,
 		Scheduler:         environment.Scheduler,
@@ -202,7 +202,7 @@ func (c *Core) Start() error {
 		Logger:            environment.Logger,
 		OnFailure:         c.Store.Fail,
 		ChunkBytes:        config.CatchUpChunkBytes,
-		GetMinRateDivisor: c.getMinRateDivisor,
+		ListPolicies:      c.listCopyPolicies,
 		MaxBytesPerSecond: config.CatchUpBytesPerSecond,
 	})
 	c.Repair = repair.NewService(repair.Config{
@@ -315,6 +315,14 @@ func (c *Core) newMachine(assignment replica.Assignment, directory string) state
 		GetPolicy: func() partition.Policy { return c.getPolicy(groupID) },
 		OnDamage:  func(fileName string) { c.Repair.ReportDamage(groupID, fileName) },
 	})
+}
+
+func (c *Core) listCopyPolicies(groupIDs []identity.GroupID) []pacing.Policy {
+	view := c.Agent.GetView()
+	if view == nil { // only a controller replica can be open
+		return slices.Repeat([]pacing.Policy{{ReservedFraction: 1}}, len(groupIDs))
+	}
+	return view.ListCopyPolicies(groupIDs, c.Agent.GetNodeID(), c.Agent.IsLive)
 }
 
 func (c *Core) observeView(view *metadata.View) {

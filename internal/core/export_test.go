@@ -1,4 +1,4 @@
 package core
 
-// GetMinRateDivisor is exported for package core_test, which can import coretest.
-var GetMinRateDivisor = (*Core).getMinRateDivisor
+// ListCopyPolicies is exported for package core_test, which can import coretest.
+var ListCopyPolicies = (*Core).listCopyPolicies

@@ -8,6 +8,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/base/version"
+	"github.com/churnlog/churnlog/internal/core/data/pacing"
 	"github.com/churnlog/churnlog/internal/core/raft"
 )
 
@@ -16,15 +17,16 @@ func TestCopyPolicyFollowsTheReasonOfTheMove(t *testing.T) {
 		reason             MoveReason
 		isRefill, isLegacy bool
 		downIDs            []identity.NodeID
-		expected           CopyPolicy
+		expectedPriority   pacing.Priority
+		expectedFraction   float64
 	}{
-		"drain":                {reason: ReasonEvacuate, expected: CopyPolicy{CopyPlanned, 0.5}},
-		"drain to empty node":  {reason: ReasonEvacuate, isRefill: true, expected: CopyPolicy{CopyPlanned, 1}},
-		"repair":               {reason: ReasonRepair, downIDs: []identity.NodeID{1}, expected: CopyPolicy{CopyRepair, 0.5}},
-		"two voters down":      {reason: ReasonRebalance, downIDs: []identity.NodeID{2, 3}, expected: CopyPolicy{CopyAtRisk, 1}},
-		"balance":              {reason: ReasonRebalance, expected: CopyPolicy{CopyBalance, balanceFraction}},
-		"refill":               {reason: ReasonRebalance, isRefill: true, expected: CopyPolicy{CopyPlanned, 1}},
-		"refill, in version 1": {reason: ReasonRebalance, isRefill: true, isLegacy: true, expected: CopyPolicy{CopyPlanned, 1}},
+		"drain":                {reason: ReasonEvacuate, expectedPriority: pacing.PriorityPlanned, expectedFraction: 0.5},
+		"drain to empty node":  {reason: ReasonEvacuate, isRefill: true, expectedPriority: pacing.PriorityPlanned, expectedFraction: 1},
+		"repair":               {reason: ReasonRepair, downIDs: []identity.NodeID{1}, expectedPriority: pacing.PriorityRepair, expectedFraction: 0.5},
+		"two voters down":      {reason: ReasonRebalance, downIDs: []identity.NodeID{2, 3}, expectedPriority: pacing.PriorityAtRisk, expectedFraction: 1},
+		"balance":              {reason: ReasonRebalance, expectedPriority: pacing.PriorityBalance, expectedFraction: balanceFraction},
+		"refill":               {reason: ReasonRebalance, isRefill: true, expectedPriority: pacing.PriorityPlanned, expectedFraction: 1},
+		"refill, in version 1": {reason: ReasonRebalance, isRefill: true, isLegacy: true, expectedPriority: pacing.PriorityPlanned, expectedFraction: 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, 7)
@@ -42,8 +44,10 @@ func TestCopyPolicyFollowsTheReasonOfTheMove(t *testing.T) {
 			view, err := DecodeView(f.Encode())
 			require.NoError(t, err)
 			isLive := func(nodeID identity.NodeID) bool { return !slices.Contains(test.downIDs, nodeID) }
-			require.Equal(t, test.expected, view.GetCopyPolicy(2, 6, isLive))
-			require.Equal(t, CopyPolicy{min(CopyRepair, test.expected.Priority), 1}, view.GetCopyPolicy(2, 5, isLive), "lagging voter")
+			expected := pacing.Policy{Priority: test.expectedPriority, ReservedFraction: test.expectedFraction}
+			require.Equal(t, []pacing.Policy{expected}, view.ListCopyPolicies([]identity.GroupID{2}, 6, isLive))
+			expected = pacing.Policy{Priority: min(pacing.PriorityRepair, test.expectedPriority), ReservedFraction: 1}
+			require.Equal(t, []pacing.Policy{expected}, view.ListCopyPolicies([]identity.GroupID{2}, 5, isLive), "lagging voter")
 		})
 	}
 }

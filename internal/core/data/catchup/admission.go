@@ -12,13 +12,9 @@ import (
 )
 
 const (
-	// minBytesPerSecond leaves a fifth of the promised 60 s per 10 GB for everything but the copy.
-	minBytesPerSecond = 200 << 20
-	// The promise counts from the process start, and so does the average rate of transfers that
-	// begin within maxStartupTime. They also run ahead by completionTime, which covers the
-	// final rounds and membership changes. A fifth of a short copy does not.
-	maxStartupTime = 10 * time.Second
-	completionTime = time.Second
+	// reservedBytesPerSecond copies 10 GB in 40 s. That leaves a third of the guaranteed 60 s
+	// for the join, stalls and membership changes.
+	reservedBytesPerSecond = 250e6
 	// smallGapChunks is the largest gap that needs no admission.
 	smallGapChunks = 4
 	// A chunk is in flight from its request until it is written. These two bound the chunks in
@@ -37,9 +33,6 @@ var errDiskExhausted = errors.New("the disk is exhausted")
 type admission struct {
 	trigger       *sched.Trigger // runs admitTransfers
 	inFlightBytes int64
-	// largestLeadBytes is how much more the largest transfer has requested than the others.
-	largestLeadBytes int64
-	deficit          *pacing.Deficit // nil while there are no transfers
 	pacing.Limiter
 }
 
@@ -66,44 +59,35 @@ func (t *Transfer) getPriority() priority {
 	}
 }
 
+// getSizeRank orders transfers of equal priority. Groups that lack a voter go smallest first,
+// which minimizes their total time at risk. Others go largest first, so that none is left to
+// finish alone, and keep that rank until their last round.
+func (t *Transfer) getSizeRank() int64 {
+	if t.getPriority() == priorityNormal && t.policy.Priority >= pacing.PriorityPlanned {
+		return -t.largestGapBytes
+	}
+	return t.getRemainingBytes()
+}
+
 func compareTransfers(left, right *Transfer) int {
 	return cmp.Or(
 		cmp.Compare(left.getPriority(), right.getPriority()),
-		cmp.Compare(left.getRemainingBytes(), right.getRemainingBytes()))
-}
-
-// sortTransfers orders the transfers for admission and returns the largest one of normal
-// priority, if any. That one gets half of the bytes. Otherwise it would run last and alone,
-// when the node already follows all other groups and has the least capacity.
-func (s *Service) sortTransfers() (largest *Transfer) {
-	slices.SortStableFunc(s.transfers, compareTransfers)
-	index := slices.IndexFunc(s.transfers, func(t *Transfer) bool { return t.getPriority() == priorityNormal })
-	if index < 0 || s.config.MaxActiveTransfers == 1 {
-		return nil
-	}
-	largest = s.transfers[len(s.transfers)-1]
-	if s.admission.largestLeadBytes < 0 {
-		s.transfers = slices.Insert(s.transfers[:len(s.transfers)-1], index, largest)
-	}
-	return largest
+		cmp.Compare(left.policy.Priority, right.policy.Priority),
+		cmp.Compare(left.getSizeRank(), right.getSizeRank()))
 }
 
 // admitTransfers hands out window space in priority order. Admission is derived
 // from that order on every run, so an urgent transfer preempts a running one
 // between two chunks, and no slot has to be released.
 func (s *Service) admitTransfers() {
-	if len(s.transfers) == 0 {
-		s.admission.deficit = nil
-		return
-	}
-	if s.admission.deficit == nil {
-		s.admission.deficit = s.createDeficit()
-	}
-	largest := s.sortTransfers()
 	now, activeCount := s.config.Loop.Now(), 0
-	if s.admission.IsAdjustmentDue(now) {
-		s.admission.AdjustRate(s.admission.deficit.ComputeRate(s.getMinRate(), now), float64(s.config.MaxBytesPerSecond), now)
+	if s.admission.IsAdjustmentDue(now) || slices.ContainsFunc(s.transfers, func(t *Transfer) bool { return t.policy == pacing.Policy{} }) {
+		s.updatePolicies()
 	}
+	if len(s.transfers) > 0 && s.admission.IsAdjustmentDue(now) {
+		s.admission.AdjustRate(s.getReservedRate(), float64(s.config.MaxBytesPerSecond), now)
+	}
+	slices.SortStableFunc(s.transfers, compareTransfers)
 	for _, t := range s.transfers {
 		if !t.hasDiskSpace() {
 			t.scheduleRetry(errDiskExhausted)
@@ -119,28 +103,26 @@ func (s *Service) admitTransfers() {
 			if !s.canRequestChunk(t.getPriority(), now) {
 				return
 			}
-			s.chargeChunk(t.round.requestChunk(), t == largest, now)
+			s.chargeChunk(t.round.requestChunk(), now)
 		}
 	}
 }
 
-// createDeficit starts the average rate of a series of transfers.
-func (s *Service) createDeficit() *pacing.Deficit {
-	if now := s.config.Loop.Now(); now.Sub(s.startedAt) > maxStartupTime {
-		return pacing.NewDeficit(now)
-	}
-	deficit := pacing.NewDeficit(s.startedAt.Add(-completionTime))
-	deficit.RecordTransfer(int64(s.stats.ReceivedBytes))
-	return deficit
-}
-
-// getMinRate returns the node's share of the promised rate.
-func (s *Service) getMinRate() float64 {
+func (s *Service) updatePolicies() {
 	groupIDs := make([]identity.GroupID, len(s.transfers))
 	for index, t := range s.transfers {
 		groupIDs[index] = t.request.GroupID
 	}
-	return minBytesPerSecond / float64(s.config.GetMinRateDivisor(groupIDs))
+	for index, policy := range s.config.ListPolicies(groupIDs) {
+		s.transfers[index].policy = policy
+	}
+}
+
+func (s *Service) getReservedRate() (bytesPerSecond float64) {
+	for _, t := range s.transfers {
+		bytesPerSecond = max(bytesPerSecond, t.policy.ReservedFraction*reservedBytesPerSecond)
+	}
+	return bytesPerSecond
 }
 
 // hasDiskSpace reports whether the round may continue. An exhausted disk takes only
@@ -173,17 +155,11 @@ func (s *Service) canRequestChunk(level priority, now time.Time) bool {
 	return true
 }
 
-func (s *Service) chargeChunk(sizeBytes int64, isOfLargest bool, now time.Time) {
+func (s *Service) chargeChunk(sizeBytes int64, now time.Time) {
 	a := &s.admission
-	if maxLeadBytes := maxPendingChunks * s.config.ChunkBytes; isOfLargest {
-		a.largestLeadBytes = min(a.largestLeadBytes+sizeBytes, maxLeadBytes)
-	} else {
-		a.largestLeadBytes = max(a.largestLeadBytes-sizeBytes, -maxLeadBytes)
-	}
 	a.inFlightBytes += sizeBytes
 	s.config.Volume.RecordGrowth(sizeBytes)
 	a.ChargeBytes(sizeBytes, now)
-	a.deficit.RecordTransfer(sizeBytes)
 }
 
 func (s *Service) releaseChunk(sizeBytes int64) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/base/codec"
 	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core/data/pacing"
 )
 
 func TestTransfersFinishInPriorityOrder(t *testing.T) {
@@ -87,39 +88,28 @@ func TestHundredsOfSmallTransfersFinishQuicklyWithinTheMemoryBounds(t *testing.T
 	})
 }
 
-func TestLargestTransferGetsHalfOfTheBytes(t *testing.T) {
-	const smallGroupCount, smallGroupBytes = 50, 20 * testChunkBytes
+func TestPolicyOrdersTransfersAndPlannedOnesGoLargestFirst(t *testing.T) {
 	runSeeds(t, 2, func(t *testing.T, c *testCluster) {
-		largest := c.addGroup(2, 2*smallGroupCount*smallGroupBytes).startTransfer()
-		for index := range identity.GroupID(smallGroupCount) {
-			c.addGroup(3+index, smallGroupBytes).startTransfer()
+		priorities := []pacing.Priority{
+			pacing.PriorityAtRisk, pacing.PriorityRepair, pacing.PriorityPlanned, pacing.PriorityPlanned, pacing.PriorityBalance,
 		}
-		c.waitUntil(testTimeout, func() bool { return c.receiver.stats.CompletedTransferCount == smallGroupCount })
-		require.InEpsilon(t, largest.log.end/2, largest.getRemainingBytes(), 0.1)
+		c.receiver.config.ListPolicies = func(groupIDs []identity.GroupID) (policies []pacing.Policy) {
+			for _, groupID := range groupIDs {
+				policies = append(policies, pacing.Policy{Priority: priorities[groupID-2], ReservedFraction: 1})
+			}
+			return policies
+		}
+		var expected []*testGroup
+		for index, chunkCount := range []int64{60, 30, 200, 50, 300} {
+			expected = append(expected, c.addGroup(identity.GroupID(2+index), chunkCount*testChunkBytes))
+		}
+		expected[2].startLoad(testBytesPerSecond/10, 0) // its second round is smaller than the next group
+		for _, g := range slices.Backward(expected) {
+			g.startTransfer()
+		}
+		for _, g := range expected {
+			require.False(t, g.isDone(), "group %d finished early", g.id)
+			g.requireDone(testTimeout)
+		}
 	})
 }
-
-func TestMinimumRateCountsFromARecentProcessStart(t *testing.T) {
-	const groupChunks, joinTime = 2000, 2 * time.Second
-	const copyTime = groupChunks * maxChunkBytes * time.Second / minBytesPerSecond
-	for uptime, expectedTime := range map[time.Duration]time.Duration{
-		joinTime:           copyTime - joinTime - completionTime,
-		2 * maxStartupTime: copyTime,
-	} {
-		runSeeds(t, 1, func(t *testing.T, c *testCluster) {
-			config := &c.receiver.config
-			config.MaxBytesPerSecond, config.Replicas = 1<<40, delayedReplicas{config.Replicas}
-			config.GetMinRateDivisor = func([]identity.GroupID) int { return maxChunkBytes / testChunkBytes }
-			c.addGroup(identity.ControllerGroupID, testChunkBytes).startTransfer()
-			c.RunFor(uptime)
-			startedAt := c.Now()
-			c.addGroup(2, groupChunks*testChunkBytes).startTransfer().requireDone(testTimeout)
-			require.InEpsilon(t, expectedTime, c.Now().Sub(startedAt), 0.05)
-		})
-	}
-}
-
-// delayedReplicas holds a receiver at its minimum rate.
-type delayedReplicas struct{ Replicas }
-
-func (delayedReplicas) ObserveBulkTransfer() bool { return true }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/base/sched/schedtest"
+	"github.com/churnlog/churnlog/internal/core/data/pacing"
 	"github.com/churnlog/churnlog/internal/core/peer/network"
 	"github.com/churnlog/churnlog/internal/core/peer/network/networktest"
 	"github.com/churnlog/churnlog/internal/core/peer/transport"
@@ -56,7 +58,7 @@ func (staticPeers) HandleHeartbeat(identity.NodeID, []byte)             {}
 func startService(
 	config Config, nodeID identity.NodeID, host network.Network, listenAddress string, peers staticPeers,
 ) (*Service, error) {
-	config.GetMinRateDivisor = func([]identity.GroupID) int { return 1 }
+	config.ListPolicies = repeatPolicy(pacing.Policy{Priority: pacing.PriorityRepair, ReservedFraction: 1})
 	config.Logger = slog.New(slog.DiscardHandler)
 	config.Transport = transport.New(transport.Config{
 		Loop: config.Loop, Network: host, Random: config.Random, Logger: config.Logger,
@@ -66,6 +68,12 @@ func startService(
 	config.Transport.SetReceiver(peers)
 	config.Transport.SetIdentity(identity.ClusterID{1}, nodeID)
 	return NewService(config), config.Transport.Listen()
+}
+
+func repeatPolicy(policy pacing.Policy) func([]identity.GroupID) []pacing.Policy {
+	return func(groupIDs []identity.GroupID) []pacing.Policy {
+		return slices.Repeat([]pacing.Policy{policy}, len(groupIDs))
+	}
 }
 
 type testNode struct {

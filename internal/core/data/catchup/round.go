@@ -76,7 +76,7 @@ func (r *round) planRanges() {
 		for _, missing := range missingRanges {
 			r.remainingBytes += missing.SizeBytes
 		}
-		r.gapBytes = r.remainingBytes
+		r.gapBytes, t.largestGapBytes = r.remainingBytes, max(t.largestGapBytes, r.remainingBytes)
 		t.progress.recordGap(r.gapBytes)
 		t.hasLargeGap = r.remainingBytes > smallGapChunks*t.service.config.ChunkBytes
 		if t.hasLargeGap && t.stagnantRoundCount+1 < maxStagnantRounds {

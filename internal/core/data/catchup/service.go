@@ -22,6 +22,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/base/sched"
+	"github.com/churnlog/churnlog/internal/core/data/pacing"
 	"github.com/churnlog/churnlog/internal/core/peer/transport"
 	"github.com/churnlog/churnlog/internal/core/raft"
 	"github.com/churnlog/churnlog/internal/core/statemachine"
@@ -72,9 +73,8 @@ type Config struct {
 	// OnFailure reports a failed sync, after which the node must exit. Other disk
 	// errors are retried.
 	OnFailure func(error)
-	// GetMinRateDivisor returns the number, at least 1, by which the promised rate is divided
-	// while the node copies groupIDs. It is called several times a second during transfers.
-	GetMinRateDivisor func(groupIDs []identity.GroupID) int
+	// ListPolicies returns the policy of each of groupIDs. It is called several times a second during transfers.
+	ListPolicies func(groupIDs []identity.GroupID) []pacing.Policy
 
 	// MaxBytesPerSecond limits what all transfers together receive. It defaults to 4 GiB/s.
 	MaxBytesPerSecond int64
@@ -92,6 +92,8 @@ type Stats struct {
 	TransferCount        int   // gauge
 	WaitingTransferCount int   // gauge: not admitted
 	RemainingBytes       int64 // gauge: not yet requested in the current rounds
+	// ReservedBytesPerSecond is a gauge of the rate that the transfers get regardless of the client load.
+	ReservedBytesPerSecond float64
 
 	CompletedTransferCount uint64
 	RoundCount             uint64
@@ -140,7 +142,7 @@ func (s *Service) GetStats() Stats {
 			largeGapCount++
 		}
 	}
-	stats.TransferCount = len(s.transfers)
+	stats.TransferCount, stats.ReservedBytesPerSecond = len(s.transfers), s.getReservedRate()
 	stats.WaitingTransferCount = max(largeGapCount-s.config.MaxActiveTransfers, 0)
 	return stats
 }

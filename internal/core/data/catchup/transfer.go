@@ -12,6 +12,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/base/sched"
+	"github.com/churnlog/churnlog/internal/core/data/pacing"
 	"github.com/churnlog/churnlog/internal/core/raft"
 	"github.com/churnlog/churnlog/internal/core/statemachine"
 	"github.com/churnlog/churnlog/internal/core/storage/vfs"
@@ -59,11 +60,13 @@ type Transfer struct {
 	disk        diskSequence
 	sources     sourceChooser
 	progress    progressMeter
+	policy      pacing.Policy // zero until the first admission
 
 	round *round // nil between a failure and the retry
 	// hasLargeGap keeps its value until the next round knows its gap, so a transfer
 	// stays admitted between rounds.
 	hasLargeGap        bool
+	largestGapBytes    int64
 	shortestRoundTime  time.Duration
 	stagnantRoundCount int
 	missingFileName    string // the last one that a source did not have
