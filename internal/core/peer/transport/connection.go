@@ -34,6 +34,7 @@ type connection struct {
 	session      session // nil on an accepted connection until isIdentified
 	remote       hello   // valid once isIdentified
 	deadline     sched.Timer
+	polledBytes  int64 // GetReceivedBytes at the last pollActivity
 	isIdentified bool
 	isClosed     bool
 	// isAnonymous marks a dialed connection that accepts any reply, and carries nothing else.
@@ -107,6 +108,13 @@ func (c *connection) attachSession() {
 	case purposeCall:
 		c.session = &callServer{connection: c}
 	}
+}
+
+// pollActivity reports whether bytes have arrived since its last call.
+func (c *connection) pollActivity() bool {
+	previousBytes := c.polledBytes
+	c.polledBytes = c.GetReceivedBytes()
+	return c.polledBytes != previousBytes
 }
 
 // setDeadline fails the connection after timeout. No deadline may be set already.

@@ -28,10 +28,9 @@ const (
 // process, which cannot echo, never displaces a working link.
 type link struct {
 	*connection
-	peer          *peer
-	isSelected    bool // by the local node, which has the lower NodeID
-	receivedBytes int64
-	silentTime    time.Duration // since receivedBytes last changed
+	peer       *peer
+	isSelected bool // by the local node, which has the lower NodeID
+	silentTime time.Duration
 }
 
 func (p *peer) attachLink(c *connection) {
@@ -112,11 +111,17 @@ func (l *link) handleFailure(err error) {
 	p.handleDialFailure(err)
 }
 
-// measureSilence returns how long no byte has arrived, given the time since its last call.
+// measureSilence returns how long no byte has arrived from the peer's process, given the time
+// since its last call. Streams count, because one that fills a slow path delays the heartbeats.
 func (l *link) measureSilence(interval time.Duration) time.Duration {
 	l.silentTime += interval
-	if receivedBytes := l.GetReceivedBytes(); receivedBytes != l.receivedBytes {
-		l.receivedBytes, l.silentTime = receivedBytes, 0
+	if l.pollActivity() {
+		l.silentTime = 0
+	}
+	for _, s := range l.peer.streams {
+		if s.remote.BootID == l.remote.BootID && s.pollActivity() {
+			l.silentTime = 0
+		}
 	}
 	return l.silentTime
 }

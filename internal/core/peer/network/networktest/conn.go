@@ -18,7 +18,8 @@ type conn struct {
 	remote  *conn // nil until the connection is accepted
 	handler network.Handler
 
-	packets       []packet // in transit to remote, in order
+	packets       []packet  // in transit to remote, in order
+	busyUntil     time.Time // no further packet leaves earlier
 	queuedBytes   int
 	receivedBytes int64
 	frameLimit    int
@@ -106,7 +107,12 @@ func (c *conn) abort() {
 // transmit runs arrive when a packet that is sent now reaches the remote host.
 func (c *conn) transmit(sizeBytes int, arrive func()) {
 	fabric := c.host.fabric
-	latency := fabric.drawLatency(c.route) + fabric.enqueuePacket(c.route.to, sizeBytes)
+	sendTime := max(c.busyUntil.Sub(fabric.simulator.Now()), 0)
+	if rate := fabric.ConnectionBytesPerSecond; rate > 0 {
+		sendTime += time.Duration(sizeBytes) * time.Second / time.Duration(rate)
+		c.busyUntil = fabric.simulator.Now().Add(sendTime)
+	}
+	latency := sendTime + fabric.drawLatency(c.route) + fabric.enqueuePacket(c.route.to, sizeBytes)
 	c.packets = append(c.packets, packet{fabric.simulator.Now().Add(latency), arrive})
 	fabric.simulator.Schedule(latency, c.deliverPackets)
 }

@@ -28,6 +28,10 @@ const defaultKeepAliveTimeout = 150 * time.Second
 type Fabric struct {
 	// KeepAliveTimeout is how long after the power loss of its peer a connection fails.
 	KeepAliveTimeout time.Duration
+	// ConnectTime delays each dial, as further handshakes and slow start do.
+	ConnectTime time.Duration
+	// ConnectionBytesPerSecond, unless zero, limits each direction of a connection, as its window does.
+	ConnectionBytesPerSecond int64
 
 	simulator   *schedtest.Simulator
 	random      *rand.Rand
@@ -77,6 +81,15 @@ func (f *Fabric) SetDelay(from, to string, delay time.Duration) { f.delays[route
 // positive. A frame then delays the later frames of all connections to that host.
 func (f *Fabric) SetReceiveRate(hostName string, bytesPerSecond int64) {
 	f.bottlenecks[hostName] = bottleneck{bytesPerSecond, f.bottlenecks[hostName].emptyAt}
+}
+
+// StallConnection withholds for duration what host from sends to host to on one random
+// connection, as retransmission timeouts do.
+func (f *Fabric) StallConnection(from, to string, duration time.Duration) {
+	candidates := slices.DeleteFunc(slices.Clone(f.hosts[from].conns), func(open *conn) bool { return open.route.to != to })
+	if len(candidates) > 0 {
+		candidates[f.random.IntN(len(candidates))].busyUntil = f.simulator.Now().Add(duration)
+	}
 }
 
 // Block loses what host from sends to host to. The other direction is unaffected.

@@ -75,7 +75,7 @@ func (h *Host) Listen(address string, accept func(network.Conn) network.Handler)
 func (h *Host) Dial(address string, handler network.Handler) network.Conn {
 	hostName, port, err := net.SplitHostPort(address)
 	dialer := h.newConn(hostName)
-	dialer.handler = handler
+	dialer.handler, dialer.busyUntil = handler, h.fabric.simulator.Now().Add(h.fabric.ConnectTime)
 	if err != nil {
 		dialer.postFailure(err)
 	} else {
