@@ -9,8 +9,9 @@ const (
 	adjustmentInterval = 200 * time.Millisecond
 	increaseFactor     = 1.15
 	decreaseFactor     = 0.6
-	// maxBurstTime is how much unused time a Limiter saves up, to absorb late timers.
-	maxBurstTime = 10 * time.Millisecond
+	// maxBurstTime is how much unused time a busy Limiter saves up. It covers the pauses of a
+	// saturated machine, which would otherwise keep the average below the rate.
+	maxBurstTime = 200 * time.Millisecond
 )
 
 // Limiter is a rate limit that rises until most of the transferred bytes delay appends.
@@ -54,6 +55,9 @@ func (l *Limiter) AdjustRate(minRate, maxRate float64, now time.Time) {
 	factor := increaseFactor
 	if 2*l.delayingBytes > l.transferredBytes {
 		factor = decreaseFactor
+	}
+	if l.transferredBytes == 0 && l.readyAt.Before(now) {
+		l.readyAt = now
 	}
 	achievedRate := float64(l.transferredBytes) / now.Sub(l.adjustedAt).Seconds()
 	l.bytesPerSecond = min(max(factor*min(l.bytesPerSecond, 2*achievedRate), minRate), maxRate)
