@@ -3,6 +3,7 @@ package catchup
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -19,6 +20,7 @@ const (
 	// connection carries only 1 to 3 MiB per round trip, which is 20 to 40 MB/s between
 	// distant or saturated machines; see journal/catch-up.md.
 	streamWindowChunks = 3
+	maxStreamCount     = 1 + maxPendingChunks/streamWindowChunks
 )
 
 // client is the connection to one source node, which the rounds of all groups share.
@@ -30,15 +32,22 @@ type client struct {
 	pending       map[uint64]pendingRequest // by request ID
 	lastRequestID uint64
 	idleCheck     *sched.Trigger
+	stallCheck    *sched.Trigger // runs while requests are pending
 }
 
 type stream struct {
 	network.Conn
 	pendingBytes int64 // of the ranges in client.pending
+	checkedBytes int64 // GetReceivedBytes at the last stall check
+	wasStalled   bool  // at that check
 }
+
+func (s *stream) isSilent() bool  { return s.GetReceivedBytes() == s.checkedBytes }
+func (s *stream) isStalled() bool { return s.wasStalled && s.isSilent() }
 
 type pendingRequest struct {
 	stream      *stream
+	encoded     []byte // nil once the request has been repeated
 	sizeBytes   int64
 	sentAt      time.Time
 	windowBytes int64 // the node's unanswered bytes at sentAt, including sizeBytes
@@ -61,6 +70,7 @@ func (s *Service) ensureClient(nodeID identity.NodeID) (*client, error) {
 		return nil, err
 	}
 	c.idleCheck = sched.NewTrigger(s.config.Loop, c.closeIfIdle)
+	c.stallCheck = sched.NewTrigger(s.config.Loop, c.repeatStalledRequests)
 	s.clients = append(s.clients, c)
 	return c, nil
 }
@@ -86,12 +96,40 @@ func (c *client) openStream() error {
 func (c *client) chooseStream() *stream {
 	streamWindowBytes := streamWindowChunks * c.service.config.ChunkBytes
 	maxCount := 1 + int(c.service.window.limitBytes/streamWindowBytes)
-	usable := c.streams[:min(len(c.streams), maxCount)]
-	best := slices.MinFunc(usable, func(left, right *stream) int { return cmp.Compare(left.pendingBytes, right.pendingBytes) })
-	if best.pendingBytes >= streamWindowBytes && len(c.streams) < maxCount && c.openStream() == nil {
+	usable := slices.DeleteFunc(slices.Clone(c.streams), (*stream).isStalled)
+	usable = usable[:min(len(usable), maxCount)]
+	hasRoom := slices.ContainsFunc(usable, func(open *stream) bool { return open.pendingBytes < streamWindowBytes })
+	if !hasRoom && len(usable) < maxCount && len(c.streams) < maxStreamCount && c.openStream() == nil || len(usable) == 0 {
 		return c.streams[len(c.streams)-1]
 	}
-	return best
+	return slices.MinFunc(usable, func(left, right *stream) int { return cmp.Compare(left.pendingBytes, right.pendingBytes) })
+}
+
+// repeatStalledRequests moves requests off the streams that were silent for a whole interval
+// although later requests were answered. TCP can take seconds to recover from repeated losses,
+// and all later chunks of a round wait meanwhile. The first response to a request counts.
+func (c *client) repeatStalledRequests() {
+	window, now := &c.service.window, c.service.config.Loop.Now()
+	for _, requestID := range slices.Sorted(maps.Keys(c.pending)) {
+		request := c.pending[requestID]
+		isLate := now.Sub(request.sentAt) >= window.getTargetResponseTime() && request.sentAt.Before(window.lastAnsweredSentAt)
+		if request.encoded == nil || !request.stream.isSilent() || !isLate && !request.stream.wasStalled {
+			continue
+		}
+		request.stream.wasStalled = true
+		request.stream.pendingBytes -= request.sizeBytes
+		request.stream = c.chooseStream()
+		request.stream.pendingBytes += request.sizeBytes
+		request.stream.Send(request.encoded)
+		request.encoded = nil
+		c.pending[requestID] = request
+	}
+	for _, open := range c.streams {
+		open.wasStalled, open.checkedBytes = open.isStalled(), open.GetReceivedBytes()
+	}
+	if len(c.pending) > 0 {
+		c.stallCheck.ScheduleAfter(window.getTargetResponseTime())
+	}
 }
 
 func (c *client) countPendingBytes() (sizeBytes int64) {
@@ -115,8 +153,10 @@ func (c *client) sendRequest(request sourceRequest, done func(result response, f
 	pending.stream.pendingBytes += pending.sizeBytes
 	c.service.window.pendingBytes += pending.sizeBytes
 	pending.windowBytes = c.service.window.pendingBytes
+	pending.encoded = codec.Marshal(request)
 	c.pending[request.ID] = pending
-	pending.stream.Send(codec.Marshal(request))
+	pending.stream.Send(pending.encoded)
+	c.stallCheck.ScheduleAfter(c.service.window.getTargetResponseTime())
 	return request.ID
 }
 
@@ -161,6 +201,7 @@ func (c *client) closeIfIdle() {
 func (c *client) close() {
 	s := c.service
 	c.idleCheck.Stop()
+	c.stallCheck.Stop()
 	for _, open := range c.streams {
 		open.Close()
 	}

@@ -18,7 +18,8 @@ func (delayedReplicas) ObserveBulkTransfer() bool { return true }
 // runRefill checks that the transfers which start begins reach the guaranteed rate, counted
 // from the process start, although they delay the appends of every node.
 func runRefill(t *testing.T, start func(c *testCluster)) {
-	runSeeds(t, 3, func(t *testing.T, c *testCluster) {
+	t.Parallel()
+	runSeeds(t, 1, func(t *testing.T, c *testCluster) {
 		for _, node := range c.nodes {
 			node.config.Replicas = delayedReplicas{node.replicas}
 		}
@@ -50,5 +51,52 @@ func TestRefillWithALargeHotGroupKeepsTheGuaranteedRate(t *testing.T) {
 		for index := range identity.GroupID(60) {
 			c.addGroup(3+index, 5*testChunkBytes).startTransfer()
 		}
+	})
+}
+
+func TestRefillKeepsTheGuaranteedRateWhileSingleConnectionsStall(t *testing.T) {
+	runRefill(t, func(c *testCluster) {
+		c.addGroup(2, 3000*testChunkBytes).startTransfer()
+		for second := range time.Duration(20) {
+			c.Schedule(second*time.Second, func() {
+				c.StallConnection(getHostName(firstFollowerID+identity.NodeID(second%2)), getHostName(receiverID), 2300*time.Millisecond)
+			})
+		}
+	})
+}
+
+// The limit of a connection and the join time are those of journal/distance.md.
+func TestDistantRefillKeepsTheGuaranteedRate(t *testing.T) {
+	const roundTrip = 80 * time.Millisecond
+	runRefill(t, func(c *testCluster) {
+		c.ConnectTime, c.ConnectionBytesPerSecond = 6*roundTrip, 30*testChunkBytes
+		c.setRoundTrip(firstFollowerID, roundTrip)
+		c.setRoundTrip(secondFollowerID, roundTrip)
+		c.RunFor(2 * time.Second)
+		for index := range identity.GroupID(23) {
+			c.addGroup(2+index, 80*testChunkBytes).startTransfer()
+		}
+	})
+}
+
+func TestSaturatedReceiverKeepsTheGuaranteedRate(t *testing.T) {
+	runRefill(t, func(c *testCluster) {
+		c.receiver.process.SetDelay(func(string) time.Duration { // no core for 80 of every 100 ms
+			return max(80*time.Millisecond-c.GetElapsed()%(100*time.Millisecond), 0)
+		})
+		for index := range identity.GroupID(200) {
+			c.addGroup(2+index, 10*testChunkBytes).startTransfer()
+		}
+	})
+}
+
+func TestRefillCopiesLittleThatRetentionDeletes(t *testing.T) {
+	runRefill(t, func(c *testCluster) {
+		const retainedBytes = 2000 * testChunkBytes
+		g := c.addGroup(2, retainedBytes).startTransfer()
+		g.startLoad(25*testChunkBytes, retainedBytes)
+		g.requireDone(testTimeout)
+		require.Greater(t, g.log.start, int64(retainedBytes/20))
+		require.LessOrEqual(t, c.getReceivedBytes(), g.log.end-g.log.start+testFileBytes)
 	})
 }

@@ -21,6 +21,8 @@ type requestWindow struct {
 	limitBytes   int64
 	pendingBytes int64         // of all streams
 	roundTrip    time.Duration // the shortest response time; zero before the first response
+	// lastAnsweredSentAt is when the newest of the answered requests was sent.
+	lastAnsweredSentAt time.Time
 }
 
 // restart discards all measurements. It must be called before the first request.
@@ -29,9 +31,12 @@ func (w *requestWindow) restart() {
 	w.setLimit(0)
 }
 
+func (w *requestWindow) getMinLimitBytes() int64 {
+	return minWindowRequests * max(w.chunkBytes/maxRequestsPerChunk, 1)
+}
+
 func (w *requestWindow) setLimit(limitBytes int64) {
-	minLimitBytes := minWindowRequests * max(w.chunkBytes/maxRequestsPerChunk, 1)
-	w.limitBytes = min(max(limitBytes, minLimitBytes), maxPendingChunks*w.chunkBytes)
+	w.limitBytes = min(max(limitBytes, w.getMinLimitBytes()), maxPendingChunks*w.chunkBytes)
 }
 
 // getRequestBytes returns the size of the next request. Halving keeps it aligned for direct I/O.
@@ -43,6 +48,8 @@ func (w *requestWindow) getRequestBytes() int64 {
 	return sizeBytes
 }
 
+func (w *requestWindow) getTargetResponseTime() time.Duration { return w.roundTrip + maxQueueTime }
+
 // isFull reports whether the unanswered bytes reach the limit plus extraRequestCount requests.
 func (w *requestWindow) isFull(extraRequestCount int64) bool {
 	return w.pendingBytes >= w.limitBytes+extraRequestCount*w.getRequestBytes()
@@ -52,11 +59,16 @@ func (w *requestWindow) isFull(extraRequestCount int64) bool {
 // most doubles or halves per window of responses, so one delayed stream has little effect.
 func (w *requestWindow) recordResponse(request pendingRequest, now time.Time) {
 	responseTime := max(now.Sub(request.sentAt), time.Microsecond)
-	if w.roundTrip == 0 || responseTime < w.roundTrip {
+	// A delay that persists with the smallest window is not its own queue, but distance or load.
+	hasEmptyQueue := max(w.limitBytes, request.windowBytes) == w.getMinLimitBytes()
+	if w.roundTrip == 0 || responseTime < w.roundTrip || hasEmptyQueue {
 		w.roundTrip = responseTime
 	}
+	if request.sentAt.After(w.lastAnsweredSentAt) {
+		w.lastAnsweredSentAt = request.sentAt
+	}
 	bytesPerSecond := float64(request.windowBytes) / responseTime.Seconds()
-	targetBytes := int64(bytesPerSecond * (w.roundTrip + maxQueueTime).Seconds())
+	targetBytes := int64(bytesPerSecond * w.getTargetResponseTime().Seconds())
 	w.setLimit(min(max(targetBytes, w.limitBytes-request.sizeBytes/2), w.limitBytes+request.sizeBytes))
 }
 

@@ -56,3 +56,14 @@ func TestSilentSourceOfLargeGapsDoesNotDelayASmallGap(t *testing.T) {
 		})
 	}
 }
+
+func TestWindowRecoversAfterTheRoundTripHasGrown(t *testing.T) {
+	runSeeds(t, 1, func(t *testing.T, c *testCluster) {
+		c.addGroup(2, 5000*testChunkBytes).startTransfer()
+		c.waitForChunks(100)
+		c.setRoundTrip(firstFollowerID, 2*maxQueueTime)
+		c.setRoundTrip(secondFollowerID, 2*maxQueueTime)
+		c.RunFor(15 * time.Second)
+		require.EqualValues(t, maxPendingChunks*testChunkBytes, c.receiver.window.limitBytes)
+	})
+}
