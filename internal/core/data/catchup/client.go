@@ -149,7 +149,7 @@ func (c *client) sendRequest(request sourceRequest, done func(result response, f
 		pending.stream.RecyclePayload(frame)
 	}
 	c.lastRequestID++
-	request.ID = c.lastRequestID
+	request.ID, request.IsReserved = c.lastRequestID, !c.service.admission.ExceedsReservation()
 	pending.stream.pendingBytes += pending.sizeBytes
 	c.service.window.pendingBytes += pending.sizeBytes
 	pending.windowBytes = c.service.window.pendingBytes

@@ -13,7 +13,7 @@ import (
 // delayedReplicas reports that every chunk delays appends.
 type delayedReplicas struct{ Replicas }
 
-func (delayedReplicas) ObserveBulkTransfer() bool { return true }
+func (delayedReplicas) ObserveTransfer(bool) bool { return true }
 
 // runRefill checks that the transfers which start begins reach the guaranteed rate, counted
 // from the process start, although they delay the appends of every node.

@@ -146,7 +146,7 @@ func (r testReplicas) CaptureSnapshot(groupID identity.GroupID, replicaID identi
 	return Capture{Checkpoint: raft.Checkpoint{Position: position}, Snapshot: snapshot}, nil
 }
 
-func (testReplicas) ObserveBulkTransfer() bool { return false }
+func (testReplicas) ObserveTransfer(bool) bool { return false }
 
 func (r testReplicas) GetMachine(groupID identity.GroupID, _ identity.ReplicaID) (statemachine.Machine, error) {
 	if machine := r[groupID]; machine != nil {

@@ -31,6 +31,8 @@ type sourceRequest struct {
 	ReplicaID identity.ReplicaID `cbor:"3,keyasint"` // of the source
 	// Range selects the bytes to read. Without it, the response is a manifest.
 	Range *fileRange `cbor:"4,keyasint,omitempty"`
+	// IsReserved says that the receiver is within its reserved rate, so it cannot yield any further.
+	IsReserved bool `cbor:"5,keyasint,omitempty"`
 }
 
 type fileRange struct {

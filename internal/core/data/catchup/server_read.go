@@ -52,7 +52,7 @@ func (s *session) respondFromDisk(request sourceRequest, readBody func() ([]byte
 		done: func(err error) {
 			result := response{requestID: request.ID, body: body, err: err}
 			if err == nil && request.Range != nil {
-				result.delaysAppends = s.server.config.Replicas.ObserveBulkTransfer()
+				result.delaysAppends = s.server.config.Replicas.ObserveTransfer(!request.IsReserved)
 				s.server.stats.SentBytes += uint64(len(body))
 			}
 			s.sendResponse(result)

@@ -48,8 +48,8 @@ type Capture struct {
 type Replicas interface {
 	CaptureSnapshot(identity.GroupID, identity.ReplicaID) (Capture, error)
 	GetMachine(identity.GroupID, identity.ReplicaID) (statemachine.Machine, error)
-	// ObserveBulkTransfer is called for each chunk, and reports whether copies delay the node's clients.
-	ObserveBulkTransfer() (delaysAppends bool)
+	// ObserveTransfer is called for each chunk, and reports whether copies delay the node's clients.
+	ObserveTransfer(exceedsReservation bool) (delaysAppends bool)
 }
 
 // Volume is the space accounting of the local disk. *storage.Store implements it.

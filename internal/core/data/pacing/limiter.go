@@ -1,5 +1,6 @@
-// Package pacing keeps bulk transfers, such as catch-up and backlog reads, from delaying
-// appends. A node's Meter detects the delay, and each Limiter adapts a rate to it.
+// Package pacing keeps background transfers (copies, repairs, the scrub and backlog reads) from
+// delaying appends. Each has a reserved rate, and its Limiter adds whatever capacity is spare
+// until the node's Meter finds that appends take longer.
 package pacing
 
 import "time"
@@ -7,7 +8,7 @@ import "time"
 const (
 	// The rate changes by one of these factors once per adjustmentInterval.
 	adjustmentInterval = 200 * time.Millisecond
-	increaseFactor     = 1.15
+	increaseFactor     = 1.25
 	decreaseFactor     = 0.6
 	// maxBurstTime is how much unused time a busy Limiter saves up. It covers the pauses of a
 	// saturated machine, which would otherwise keep the average below the rate.
@@ -18,6 +19,7 @@ const (
 // The zero value is due for an adjustment. It is not safe for concurrent use.
 type Limiter struct {
 	bytesPerSecond float64
+	reservedRate   float64
 	readyAt        time.Time
 
 	// The transfers that finished since adjustedAt.
@@ -27,6 +29,9 @@ type Limiter struct {
 
 // GetPause returns how long the next transfer must wait. It may be negative.
 func (l *Limiter) GetPause(now time.Time) time.Duration { return l.readyAt.Sub(now) }
+
+// ExceedsReservation reports whether the limit is above the reserved rate, and so can yield.
+func (l *Limiter) ExceedsReservation() bool { return l.bytesPerSecond > l.reservedRate }
 
 // ChargeBytes accounts for a transfer that starts now. AdjustRate must have been called.
 func (l *Limiter) ChargeBytes(sizeBytes int64, now time.Time) {
@@ -49,9 +54,9 @@ func (l *Limiter) IsAdjustmentDue(now time.Time) bool {
 	return now.Sub(l.adjustedAt) >= adjustmentInterval
 }
 
-// AdjustRate chooses a rate from minRate to maxRate, in bytes per second. A limit that is
+// AdjustRate chooses a rate from reservedRate to maxRate, in bytes per second. A limit that is
 // far above the achieved rate does not grow.
-func (l *Limiter) AdjustRate(minRate, maxRate float64, now time.Time) {
+func (l *Limiter) AdjustRate(reservedRate, maxRate float64, now time.Time) {
 	factor := increaseFactor
 	if 2*l.delayingBytes > l.transferredBytes {
 		factor = decreaseFactor
@@ -60,6 +65,6 @@ func (l *Limiter) AdjustRate(minRate, maxRate float64, now time.Time) {
 		l.readyAt = now
 	}
 	achievedRate := float64(l.transferredBytes) / now.Sub(l.adjustedAt).Seconds()
-	l.bytesPerSecond = min(max(factor*min(l.bytesPerSecond, 2*achievedRate), minRate), maxRate)
-	l.adjustedAt, l.transferredBytes, l.delayingBytes = now, 0, 0
+	l.bytesPerSecond = min(max(factor*min(l.bytesPerSecond, 2*achievedRate), reservedRate), maxRate)
+	l.reservedRate, l.adjustedAt, l.transferredBytes, l.delayingBytes = reservedRate, now, 0, 0
 }

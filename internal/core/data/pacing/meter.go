@@ -10,19 +10,17 @@ const (
 	// A window is slow if its mean exceeds the baseline by maxSlowdownFraction and by minSlowdown.
 	maxSlowdownFraction = 0.15
 	minSlowdown         = 500 * time.Microsecond
-	// The time constants of the baseline's moving average. The second is for windows
-	// with bulk transfers, so that the baseline follows the load even if transfers never end.
-	baselineWindowCount     = 20
-	bulkBaselineWindowCount = 6000
-	// A window counts as exceeding the baseline by at most the baseline or maxBaselineStep.
-	maxBaselineStep = 10 * time.Millisecond
+	// averageWindowCount is the time constant of the moving averages.
+	averageWindowCount = 10
 )
 
-// Meter tells whether bulk transfers delay a node's appends. It compares their latency with
-// a baseline from the windows without such transfers. The zero value is ready for use.
+// Meter tells whether background transfers delay a node's appends. It compares their service
+// time with a baseline from the windows in which no transfer exceeded its reserved rate. A
+// slowdown with another cause therefore becomes the baseline once all transfers have yielded.
+// The zero value is ready for use.
 type Meter struct {
-	hasBulkTransfer atomic.Bool // in the current window
-	slowUntil       atomic.Pointer[time.Time]
+	hasExcessTransfer atomic.Bool // in the current window
+	slowUntil         atomic.Pointer[time.Time]
 
 	baseline     time.Duration // zero before the first window
 	average      time.Duration // of all windows
@@ -41,16 +39,18 @@ func (m *Meter) RecordAppend(startTime, now time.Time) {
 	m.sampleCount++
 }
 
-// ObserveBulkTransfer records that the node sends or receives bulk data, and reports
-// whether appends are slower for it. It is safe for concurrent use.
-func (m *Meter) ObserveBulkTransfer(now time.Time) (delaysAppends bool) {
-	m.hasBulkTransfer.Store(true)
+// ObserveTransfer records a background transfer, and reports whether appends are slower than
+// the baseline. It is safe for concurrent use.
+func (m *Meter) ObserveTransfer(exceedsReservation bool, now time.Time) (delaysAppends bool) {
+	if exceedsReservation {
+		m.hasExcessTransfer.Store(true)
+	}
 	slowUntil := m.slowUntil.Load()
 	return slowUntil != nil && now.Before(*slowUntil)
 }
 
 func (m *Meter) finishWindow() {
-	hasBulkTransfer := m.hasBulkTransfer.Swap(false)
+	hasExcessTransfer := m.hasExcessTransfer.Swap(false)
 	m.slowUntil.Store(nil)
 	if m.sampleCount == 0 {
 		return
@@ -61,21 +61,19 @@ func (m *Meter) finishWindow() {
 		m.baseline, m.average = mean, mean
 	}
 	m.average = updateAverage(m.average, mean)
-	if !hasBulkTransfer {
-		m.baseline = updateAverage(m.baseline, mean)
-		return
-	}
-	slowdown := mean - m.baseline
-	if slowdown > max(minSlowdown, time.Duration(maxSlowdownFraction*float64(m.baseline))) {
+	if mean-m.baseline > max(minSlowdown, time.Duration(maxSlowdownFraction*float64(m.baseline))) {
 		// The next append finishes the next window, which may be late.
 		m.slowUntil.Store(new(m.windowEnd.Add(2 * latencyWindow)))
 	}
+	if !hasExcessTransfer {
+		m.baseline = updateAverage(m.baseline, mean)
+	}
 	// Following each fast window instead of the average would make all others look slow.
-	m.baseline = min(m.baseline+slowdown/bulkBaselineWindowCount, m.average)
+	m.baseline = min(m.baseline, m.average)
 }
 
-// updateAverage adds the mean of a window to a moving average. Its bound keeps a single
-// stall, such as an election, from hiding later slowdowns.
+// updateAverage adds the mean of a window to a moving average. It counts as at most twice the
+// average, so that a single stall, such as an election, does not hide later slowdowns.
 func updateAverage(average, mean time.Duration) time.Duration {
-	return average + min(mean-average, max(average, maxBaselineStep))/baselineWindowCount
+	return average + min(mean-average, average)/averageWindowCount
 }

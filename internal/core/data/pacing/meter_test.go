@@ -1,33 +1,35 @@
 package pacing
 
 import (
+	"math"
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 )
 
-func TestMeterComparesWithWindowsWithoutBulkTransfers(t *testing.T) {
+func TestMeterComparesWithWindowsAtTheReservedRate(t *testing.T) {
 	var meter Meter
 	now := time.Unix(1, 0)
-	runWindows := func(count int, latency time.Duration, hasBulkTransfer bool) (delaysAppends bool) {
+	runWindows := func(count int, latency time.Duration, exceedsReservation bool) (delaysAppends bool) {
 		for range count {
 			now = now.Add(latencyWindow)
 			meter.RecordAppend(now.Add(-latency), now)
-			delaysAppends = hasBulkTransfer && meter.ObserveBulkTransfer(now)
+			delaysAppends = meter.ObserveTransfer(exceedsReservation, now)
 		}
 		return delaysAppends
 	}
 	runWindows(10, 10*time.Millisecond, false)
 	runWindows(1, time.Second, false)
 	require.False(t, runWindows(10, 11*time.Millisecond, true))
-	require.True(t, runWindows(600, 13*time.Millisecond, true), "neither one stall nor a transfer of a minute may hide a slowdown")
-	require.False(t, meter.ObserveBulkTransfer(now.Add(time.Second)), "a node without appends delays none")
+	require.True(t, runWindows(600, 14*time.Millisecond, true), "neither one stall nor a transfer of a minute may hide a slowdown")
+	require.False(t, meter.ObserveTransfer(true, now.Add(time.Second)), "a node without appends delays none")
 
 	runWindows(100, 20*time.Millisecond, false)
 	require.False(t, runWindows(2, 21*time.Millisecond, true))
 	require.True(t, runWindows(2, 40*time.Millisecond, true))
-	require.False(t, runWindows(36_000, 40*time.Millisecond, true), "the baseline must follow the load within an hour")
+	require.False(t, runWindows(20, 40*time.Millisecond, false), "the baseline must follow the load within 2 s")
 }
 
 func TestMeterThatStartsDuringATransferToleratesNoise(t *testing.T) {
@@ -36,7 +38,7 @@ func TestMeterThatStartsDuringATransferToleratesNoise(t *testing.T) {
 	runWindow := func(latency time.Duration) (delaysAppends bool) {
 		now = now.Add(latencyWindow)
 		meter.RecordAppend(now.Add(-latency), now)
-		return meter.ObserveBulkTransfer(now)
+		return meter.ObserveTransfer(true, now)
 	}
 	for range 200 {
 		for _, latency := range []time.Duration{10 * time.Millisecond, 9 * time.Millisecond, 11 * time.Millisecond} {
@@ -45,4 +47,33 @@ func TestMeterThatStartsDuringATransferToleratesNoise(t *testing.T) {
 	}
 	runWindow(12 * time.Millisecond)
 	require.True(t, runWindow(12*time.Millisecond))
+}
+
+// The model is that of journal/background-transfers.md: the service time has 10% of noise,
+// grows with the square of the transfer rate, and by 40% when the node gains leaderships.
+func TestTransferUsesTheCapacityThatAppendsLeave(t *testing.T) {
+	const reservedRate, doublingRate, windowCount = 250e6, 1400e6, 6000
+	var meter Meter
+	var limiter Limiter
+	now, random := time.Unix(1, 0), rand.New(rand.NewPCG(1, 1))
+	runWindow := func(slowdown float64) {
+		now = now.Add(latencyWindow)
+		meter.RecordAppend(now.Add(-time.Duration(slowdown*(1+0.1*random.NormFloat64())*float64(5*time.Millisecond))), now)
+	}
+	for range 50 {
+		runWindow(1)
+	}
+	var meanRate, meanSlowdown float64
+	for range windowCount {
+		if limiter.IsAdjustmentDue(now) {
+			limiter.AdjustRate(reservedRate, math.Inf(1), now)
+		}
+		slowdown := 1 + math.Pow(limiter.bytesPerSecond/doublingRate, 2)
+		runWindow(1.4 * slowdown)
+		limiter.RecordTransfer(int64(limiter.bytesPerSecond*latencyWindow.Seconds()), meter.ObserveTransfer(limiter.ExceedsReservation(), now))
+		meanRate += limiter.bytesPerSecond / windowCount
+		meanSlowdown += slowdown / windowCount
+	}
+	require.Greater(t, meanRate, 2*reservedRate)
+	require.Less(t, meanSlowdown, 1.25)
 }

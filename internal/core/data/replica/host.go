@@ -219,9 +219,12 @@ func (h *Host) runMaintenance() {
 	h.iteration.Schedule()
 }
 
-// ObserveBulkTransfer is pacing.Meter.ObserveBulkTransfer. It is safe for concurrent use.
-func (h *Host) ObserveBulkTransfer() (delaysAppends bool) {
-	return h.latency.ObserveBulkTransfer(h.config.Loop.Now())
+// ObserveBulkTransfer is ObserveTransfer for a backlog read.
+func (h *Host) ObserveBulkTransfer() (delaysAppends bool) { return h.ObserveTransfer(true) }
+
+// ObserveTransfer is pacing.Meter.ObserveTransfer. It is safe for concurrent use.
+func (h *Host) ObserveTransfer(exceedsReservation bool) (delaysAppends bool) {
+	return h.latency.ObserveTransfer(exceedsReservation, h.config.Loop.Now())
 }
 
 func (h *Host) getDiskPressure() admission.Pressure {
