@@ -3,7 +3,10 @@
 // until the node's Meter finds that appends take longer.
 package pacing
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 const (
 	// The rate changes by one of these factors once per adjustmentInterval.
@@ -67,4 +70,14 @@ func (l *Limiter) AdjustRate(reservedRate, maxRate float64, now time.Time) {
 	achievedRate := float64(l.transferredBytes) / now.Sub(l.adjustedAt).Seconds()
 	l.bytesPerSecond = min(max(factor*min(l.bytesPerSecond, 2*achievedRate), reservedRate), maxRate)
 	l.reservedRate, l.adjustedAt, l.transferredBytes, l.delayingBytes = reservedRate, now, 0, 0
+}
+
+// ChargeStep accounts for a finished step of a sequential transfer that has no maximum rate.
+// observe is Meter.ObserveTransfer. The next step must wait for GetPause.
+func (l *Limiter) ChargeStep(sizeBytes int64, reservedRate float64, observe func(exceedsReservation bool) bool, now time.Time) {
+	if l.IsAdjustmentDue(now) {
+		l.AdjustRate(reservedRate, math.Inf(1), now)
+	}
+	l.ChargeBytes(sizeBytes, now)
+	l.RecordTransfer(sizeBytes, observe(l.ExceedsReservation()))
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/churnlog/churnlog/internal/base/codec"
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/base/sched"
+	"github.com/churnlog/churnlog/internal/core/data/pacing"
 	"github.com/churnlog/churnlog/internal/core/data/replica"
 	"github.com/churnlog/churnlog/internal/core/statemachine"
 )
@@ -18,6 +19,8 @@ const (
 	// maxDamagedFiles bounds the backlog. Beyond it the oldest report is dropped, and
 	// the next read or scrub of that file repeats it.
 	maxDamagedFiles = 4096
+	// reservedBytesPerSecond checks the largest segment in half a second. A consumer may wait for that.
+	reservedBytesPerSecond = 128 << 20
 
 	minRetryDelay = 10 * time.Millisecond
 	maxRetryDelay = 5 * time.Second
@@ -54,6 +57,7 @@ type repairer struct {
 	// client keeps asking for overtakes those that the scrub has found.
 	files     []*damagedFile
 	trigger   *sched.Trigger
+	limiter   pacing.Limiter
 	isRunning bool
 }
 
@@ -96,6 +100,10 @@ func (r *repairer) startStep() {
 		return
 	}
 	now, delay := r.config.Loop.Now(), maxRetryDelay
+	if pause := r.limiter.GetPause(now); pause > 0 {
+		r.trigger.ScheduleAfter(pause)
+		return
+	}
 	for _, file := range slices.Backward(r.files) {
 		if !file.retryAt.After(now) {
 			r.isRunning = true
@@ -156,6 +164,7 @@ func (r *repairer) verifyChunk(file *damagedFile, status replica.Status) {
 	offset := file.pendingOffsets[0]
 	chunk := chunkRequest{GroupID: file.groupID, FileName: file.name, Offset: offset, SizeBytes: min(r.config.ChunkBytes, file.sizeBytes-offset)}
 	r.runOnDisk(func() error { return file.machine.ReadFile(file.name, offset, make([]byte, chunk.SizeBytes)) }, func(err error) {
+		r.limiter.ChargeStep(chunk.SizeBytes, reservedBytesPerSecond, r.config.Host.ObserveTransfer, r.config.Loop.Now())
 		switch {
 		case err == nil:
 			r.completeChunk(file)

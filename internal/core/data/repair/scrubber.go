@@ -160,12 +160,18 @@ func (s *scrubber) readNextRange() {
 	})
 }
 
+// pauseAfterRead halves the rate while appends are delayed. A pass that was planned for half
+// of its interval still ends in time.
 func (s *scrubber) pauseAfterRead() {
+	pause := s.pause
+	if s.config.Host.ObserveTransfer(false) {
+		pause *= 2
+	}
 	if s.unsavedStepCount++; s.unsavedStepCount < cursorIntervalSteps {
-		s.trigger.ScheduleAfter(s.pause)
+		s.trigger.ScheduleAfter(pause)
 		return
 	}
-	s.saveCursor(func() { s.trigger.ScheduleAfter(s.pause) })
+	s.saveCursor(func() { s.trigger.ScheduleAfter(pause) })
 }
 
 func (s *scrubber) finishPass() {

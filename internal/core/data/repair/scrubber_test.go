@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/churnlog/churnlog/internal/core"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/coretest"
 )
 
@@ -68,5 +69,26 @@ func TestScrubOfFewBytesRunsBelowItsRateLimit(t *testing.T) {
 		startBytes := service.GetStats().ScrubbedBytes
 		f.Simulator.RunFor(duration)
 		require.InEpsilon(t, bytesPerSecond/maxSlowdown*duration.Seconds(), service.GetStats().ScrubbedBytes-startBytes, 0.1)
+	})
+}
+
+func TestScrubYieldsWhileAppendsAreDelayed(t *testing.T) {
+	const bytesPerSecond = 32 << 10
+	configure := func(config *core.Config) {
+		config.ScrubInterval, config.ScrubBytesPerSecond, config.CatchUpChunkBytes = time.Second, bytesPerSecond, 256
+	}
+	runWithFixture(t, 3, configure, func(t *testing.T, f *fixture) {
+		measureRate := func() uint64 {
+			f.Simulator.RunFor(500 * time.Millisecond)
+			startBytes := f.leader.Repair.GetStats().ScrubbedBytes
+			f.Simulator.RunFor(time.Second)
+			return f.leader.Repair.GetStats().ScrubbedBytes - startBytes
+		}
+		f.StartWorkload(f.CreateTopic("load", 6, metadata.TopicSettings{ReplicaCount: 3}).Groups)
+		require.Greater(t, measureRate(), uint64(bytesPerSecond*3/4))
+		for _, follower := range f.followers {
+			f.Fabric.SetDelay(f.leader.HostName, follower.HostName, 20*time.Millisecond)
+		}
+		require.InEpsilon(t, bytesPerSecond/2, measureRate(), 0.1)
 	})
 }
