@@ -63,9 +63,16 @@ func (m *progressMeter) getRate(now time.Time) int64 {
 // ListProgress describes the transfers that this node receives.
 func (s *Service) ListProgress() []Progress {
 	list, now := make([]Progress, len(s.transfers)), s.config.Loop.Now()
+	largeGapCount := 0
 	for index, t := range s.transfers {
 		m := &t.progress
-		list[index] = Progress{GroupID: t.request.GroupID, RemainingBytes: m.remainingBytes, HasGap: m.hasGap, BytesPerSecond: m.getRate(now)}
+		list[index] = Progress{GroupID: t.request.GroupID, RemainingBytes: m.remainingBytes, HasGap: m.hasGap}
+		if t.hasLargeGap {
+			largeGapCount++
+		}
+		if largeGapCount <= s.config.MaxActiveTransfers { // a preempted transfer has no rate
+			list[index].BytesPerSecond = m.getRate(now)
+		}
 		if t.failureCount >= minReportedFailureCount {
 			list[index].Failure = m.lastErr.Error()
 		}
