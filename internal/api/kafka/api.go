@@ -11,10 +11,9 @@ import (
 	"github.com/churnlog/churnlog/internal/base/account"
 )
 
-// startFunc begins a request on the reader. It sets started.respond and arranges
-// for the call to be marked ready. Byte slices in request, unlike strings, are
-// valid only until it returns.
-type startFunc func(c *connection, started *call, request kmsg.Request)
+// prepareFunc sets received.respond, and optionally received.start. It runs on the reader, which
+// may be offloaded. Byte slices in request, unlike strings, are valid only until it returns.
+type prepareFunc func(c *connection, received *call, request kmsg.Request)
 
 // api is one request type that the server implements and advertises.
 type api struct {
@@ -22,12 +21,12 @@ type api struct {
 	minVersion, maxVersion int16
 	minRole                account.Role
 	scanLayout             func(*layoutScanner)
-	start                  startFunc
+	prepare                prepareFunc
 	requestCount           atomic.Uint64
 }
 
-func newAPI(key kmsg.Key, minVersion, maxVersion int16, minRole account.Role, scanLayout func(*layoutScanner), start startFunc) *api {
-	return &api{key: key, minVersion: minVersion, maxVersion: maxVersion, minRole: minRole, scanLayout: scanLayout, start: start}
+func newAPI(key kmsg.Key, minVersion, maxVersion int16, minRole account.Role, scanLayout func(*layoutScanner), prepare prepareFunc) *api {
+	return &api{key: key, minVersion: minVersion, maxVersion: maxVersion, minRole: minRole, scanLayout: scanLayout, prepare: prepare}
 }
 
 // listAPIs returns the supported APIs by ascending key.
@@ -54,18 +53,25 @@ func (a *api) describeVersions() kmsg.ApiVersionsResponseApiKey {
 	return kmsg.ApiVersionsResponseApiKey{ApiKey: a.key.Int16(), MinVersion: a.minVersion, MaxVersion: a.maxVersion}
 }
 
-// serveInOrder runs serve on the writer after all earlier requests are answered.
-// serve may block, so their responses are flushed first.
-func serveInOrder[Request kmsg.Request](serve func(*connection, *call, Request) error) startFunc {
-	return func(c *connection, started *call, request kmsg.Request) {
-		started.respond = func() error {
+// serveOnLoop runs serve on the writer after all earlier requests are answered.
+// serve may wait, so their responses are flushed first.
+func serveOnLoop[Request kmsg.Request](serve func(*connection, *call, Request) error) prepareFunc {
+	return func(c *connection, received *call, request kmsg.Request) {
+		received.respond = func() error {
 			if err := c.output.flush(); err != nil {
 				return err
 			}
-			return serve(c, started, request.(Request))
+			return serve(c, received, request.(Request))
 		}
-		c.pipeline.markReady(started)
 	}
+}
+
+// serveOffloaded is serveOnLoop for a function that may block, and uses nothing that the loop owns.
+func serveOffloaded[Request kmsg.Request](serve func(*connection, *call, Request) error) prepareFunc {
+	return serveOnLoop(func(c *connection, current *call, request Request) (err error) {
+		c.writer.Offload(func() { err = serve(c, current, request) })
+		return err
+	})
 }
 
 func (c *connection) serveAPIVersions(current *call, request *kmsg.ApiVersionsRequest) error {
@@ -79,18 +85,9 @@ func (c *connection) serveAPIVersions(current *call, request *kmsg.ApiVersionsRe
 
 // refuseAPIVersions answers an ApiVersions request of an unknown version in the
 // format of version 0, so that the client can retry on the same connection.
-func (c *connection) refuseAPIVersions(apiVersions *api, correlationID int32) error {
-	refused, err := c.newCall(responseHeader{correlationID: correlationID}, 0)
-	if err != nil {
-		return err
-	}
-	refused.respond = func() error {
-		return c.output.writeResponse(refused.header, &kmsg.ApiVersionsResponse{
-			ErrorCode: kerr.UnsupportedVersion.Code,
-			ApiKeys:   []kmsg.ApiVersionsResponseApiKey{apiVersions.describeVersions()},
-		})
-	}
-	c.pipeline.push(refused)
-	c.pipeline.markReady(refused)
-	return nil
+func (c *connection) refuseAPIVersions(apiVersions *api, received *call) {
+	c.answerCall(received, &kmsg.ApiVersionsResponse{
+		ErrorCode: kerr.UnsupportedVersion.Code,
+		ApiKeys:   []kmsg.ApiVersionsResponseApiKey{apiVersions.describeVersions()},
+	})
 }

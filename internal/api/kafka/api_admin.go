@@ -9,16 +9,16 @@ import (
 // listAdminAPIs returns the APIs of admin programs.
 func listAdminAPIs() []*api {
 	return []*api{
-		newAPI(kmsg.CreateTopics, 0, 7, account.RoleAdmin, scanCreateTopics, serveInOrder((*connection).serveCreateTopics)),
-		newAPI(kmsg.DeleteTopics, 0, 6, account.RoleAdmin, scanDeleteTopics, serveInOrder((*connection).serveDeleteTopics)),
-		newAPI(kmsg.CreatePartitions, 0, 3, account.RoleAdmin, scanCreatePartitions, serveInOrder((*connection).serveCreatePartitions)),
-		newAPI(kmsg.DeleteRecords, 0, 2, account.RoleAdmin, scanDeleteRecords, serveInOrder((*connection).serveDeleteRecords)),
-		newAPI(kmsg.AlterConfigs, 0, 2, account.RoleAdmin, scanAlterConfigs, serveInOrder((*connection).serveAlterConfigs)),
+		newAPI(kmsg.CreateTopics, 0, 7, account.RoleAdmin, scanCreateTopics, serveOffloaded((*connection).serveCreateTopics)),
+		newAPI(kmsg.DeleteTopics, 0, 6, account.RoleAdmin, scanDeleteTopics, serveOffloaded((*connection).serveDeleteTopics)),
+		newAPI(kmsg.CreatePartitions, 0, 3, account.RoleAdmin, scanCreatePartitions, serveOffloaded((*connection).serveCreatePartitions)),
+		newAPI(kmsg.DeleteRecords, 0, 2, account.RoleAdmin, scanDeleteRecords, serveOnLoop((*connection).serveDeleteRecords)),
+		newAPI(kmsg.AlterConfigs, 0, 2, account.RoleAdmin, scanAlterConfigs, serveOffloaded((*connection).serveAlterConfigs)),
 		newAPI(kmsg.IncrementalAlterConfigs, 0, 1, account.RoleAdmin, scanIncrementalAlterConfigs,
-			serveInOrder((*connection).serveIncrementalAlterConfigs)),
-		newAPI(kmsg.DescribeConfigs, 0, 4, account.RoleMonitor, scanDescribeConfigs, serveInOrder((*connection).serveDescribeConfigs)),
-		newAPI(kmsg.DescribeLogDirs, 0, 4, account.RoleMonitor, scanDescribeLogDirs, serveInOrder((*connection).serveDescribeLogDirs)),
-		newAPI(kmsg.DescribeCluster, 0, 1, account.RoleMonitor, scanDescribeCluster, serveInOrder((*connection).serveDescribeCluster)),
+			serveOffloaded((*connection).serveIncrementalAlterConfigs)),
+		newAPI(kmsg.DescribeConfigs, 0, 4, account.RoleMonitor, scanDescribeConfigs, serveOffloaded((*connection).serveDescribeConfigs)),
+		newAPI(kmsg.DescribeLogDirs, 0, 4, account.RoleMonitor, scanDescribeLogDirs, serveOffloaded((*connection).serveDescribeLogDirs)),
+		newAPI(kmsg.DescribeCluster, 0, 1, account.RoleMonitor, scanDescribeCluster, serveOffloaded((*connection).serveDescribeCluster)),
 	}
 }
 

@@ -9,23 +9,23 @@ import (
 	"github.com/churnlog/churnlog/internal/base/account"
 )
 
-// startAuthorized starts request if the connection has the role that api requires.
+// prepareAuthorized prepares request if the connection has the role that api requires.
 // Otherwise the request has no effect.
-func (c *connection) startAuthorized(api *api, started *call, request kmsg.Request) {
-	principal := c.login.principal.Load()
+func (c *connection) prepareAuthorized(api *api, received *call, request kmsg.Request) {
+	principal := c.login.principal
 	if api.minRole == account.RoleNone || principal.Role.Includes(api.minRole) {
-		api.start(c, started, request)
+		api.prepare(c, received, request)
 		return
 	}
 	err := principal.CheckRole(api.minRole, api.key.Name())
 	c.server.config.Logger.Warn("refused a Kafka request", "client_address", c.socket.RemoteAddr().String(), "error", err)
 	if produce, isProduce := request.(*kmsg.ProduceRequest); isProduce && produce.Acks == 0 {
-		c.failCall(started, fmt.Errorf("%w: %w", errUnacknowledgedProduce, err))
+		received.fail(fmt.Errorf("%w: %w", errUnacknowledgedProduce, err))
 	} else if response := buildDenial(request, new(err.Error())); response != nil {
 		response.SetVersion(request.GetVersion())
-		c.answerCall(started, response)
+		c.answerCall(received, response)
 	} else {
-		c.failCall(started, err)
+		received.fail(err)
 	}
 }
 

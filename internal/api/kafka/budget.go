@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/churnlog/churnlog/internal/platform/eventloop"
 )
 
 // The upper bounds of the small and medium size classes. Tailing readers and
@@ -60,14 +62,16 @@ func newMemoryPool(capacityBytes int) *memoryPool {
 	return &memoryPool{capacityBytes: capacityBytes, semaphore: semaphore.NewWeighted(int64(capacityBytes))}
 }
 
-// reserve waits until sizeBytes are free or ctx ends.
-func (p *memoryPool) reserve(ctx context.Context, sizeBytes int) (reservation, error) {
+// reserve suspends waiter until sizeBytes are free or ctx ends.
+func (p *memoryPool) reserve(ctx context.Context, waiter *eventloop.Coroutine, sizeBytes int) (reservation, error) {
 	if granted, ok := p.tryReserve(sizeBytes); ok {
 		return granted, nil
 	}
 	p.waiterCount.Add(1)
 	defer p.waiterCount.Add(-1)
-	if err := p.semaphore.Acquire(ctx, p.getWeight(sizeBytes)); err != nil {
+	var err error
+	waiter.Offload(func() { err = p.semaphore.Acquire(ctx, p.getWeight(sizeBytes)) })
+	if err != nil {
 		return reservation{}, fmt.Errorf("reserve %d bytes: %w", sizeBytes, err)
 	}
 	return p.recordReservation(sizeBytes), nil

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/churnlog/churnlog/internal/base/identity"
-	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/core/control/controller"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/data/replica"
@@ -14,6 +13,7 @@ import (
 	"github.com/churnlog/churnlog/internal/core/service/forward"
 	"github.com/churnlog/churnlog/internal/core/storage/vfs"
 	"github.com/churnlog/churnlog/internal/platform/auth"
+	"github.com/churnlog/churnlog/internal/platform/eventloop"
 )
 
 // DefaultMaxConnectionCount allows for about 50 KB per busy TLS connection.
@@ -63,7 +63,7 @@ type Cluster interface {
 // Config holds the dependencies and limits of a Server. Every dependency but
 // Authenticator is required, and a zero limit selects the default.
 type Config struct {
-	Loop     sched.Queue
+	Loop     *eventloop.Loop
 	Replicas Replicas
 	Router   Router
 	Cluster  Cluster

@@ -5,19 +5,19 @@ import (
 	"context"
 	"errors"
 	"net"
-	"sync"
 	"time"
 
+	"github.com/churnlog/churnlog/internal/platform/eventloop"
 	"github.com/churnlog/churnlog/internal/platform/tlsconn"
-	"github.com/churnlog/churnlog/internal/platform/wakeup"
 )
 
 // connection is one client's socket.
 type connection struct {
-	server   *Server
-	socket   net.Conn
-	pipeline *pipeline
-	login    login
+	server         *Server
+	socket         net.Conn
+	reader, writer *eventloop.Coroutine
+	pipeline       pipeline
+	login          login
 
 	// readContext ends when no further request will be read: the client has closed
 	// its side or violated the protocol, or the server is shutting down. Optional
@@ -30,14 +30,15 @@ type connection struct {
 
 	readStall      stopwatch
 	idleTime       stopwatch
-	longPollSignal wakeup.Signal
 	proposals      unansweredProposals
 	handover       handover
+	hasWriterEnded bool
 
-	// Only the reader uses input, hasReceivedInput and isEstablished.
+	// Only the reader uses these fields.
 	input            *bufio.Reader
 	hasReceivedInput bool
 	isEstablished    bool // the client has sent a request beyond ApiVersions and its login
+	workBytes        int  // since the last yield
 
 	// Only the writer uses output, previousFetch and backlog.
 	output        responseWriter
@@ -47,55 +48,71 @@ type connection struct {
 
 func newConnection(server *Server, socket net.Conn) *connection {
 	c := &connection{
-		server:         server,
-		socket:         socket,
-		backlog:        backlogPacer{producedBytes: server.counters.producedBytes.Load(), sampledAt: time.Now()},
-		pipeline:       newPipeline(),
-		longPollSignal: wakeup.NewSignal(),
-		input:          bufio.NewReaderSize(socket, readBufferBytes),
-		output:         responseWriter{socket: socket},
+		server:    server,
+		socket:    socket,
+		backlog:   backlogPacer{producedBytes: server.counters.producedBytes.Load(), sampledAt: time.Now()},
+		proposals: unansweredProposals{},
+		input:     bufio.NewReaderSize(socket, readBufferBytes),
+		output:    responseWriter{socket: socket},
 	}
 	if server.config.Authenticator == nil {
-		c.login.principal.Store(&anonymousPrincipal)
+		c.login.principal = &anonymousPrincipal
 	}
 	c.closeContext, c.close = context.WithCancel(server.closeContext)
 	c.readContext, c.stopReading = context.WithCancel(c.closeContext)
 	return c
 }
 
-// serve runs the reader and the writer, and returns when both have ended and the
-// connection holds no memory.
-func (c *connection) serve() {
+// start runs on the loop.
+func (c *connection) start() {
+	c.server.connections[c] = struct{}{}
+	c.reader, c.writer = c.server.config.Loop.Go(c.runReader), c.server.config.Loop.Go(c.runWriter)
+	c.pipeline = pipeline{wakeReader: c.reader.Wake, wakeWriter: c.writer.Wake}
+	if eventloop.Bind(c.socket, c.reader, c.writer) != nil { // for example, the listener has evicted it
+		c.close()
+	}
+	context.AfterFunc(c.closeContext, func() { c.socket.Close() }) // wakes both coroutines
+	context.AfterFunc(c.readContext, func() { c.server.config.Loop.Post(c.interruptWaits) })
+}
+
+// interruptWaits makes both coroutines notice the end of readContext.
+func (c *connection) interruptWaits() {
+	if !c.pipeline.isClosed { // awaitClientClose sets a later deadline
+		_ = c.socket.SetReadDeadline(time.Now()) // fails only if the socket is closed
+	}
+	c.writer.Wake()
+}
+
+// runReader returns when the writer has ended too, and the connection holds no memory.
+func (c *connection) runReader(*eventloop.Coroutine) {
+	defer c.server.removeConnection(c)
 	defer c.close()
 	defer c.socket.Close()
 	cancelStop := context.AfterFunc(c.server.acceptContext, c.stopReading)
 	defer cancelStop()
-	context.AfterFunc(c.closeContext, func() { c.socket.Close() })
-
-	var tasks sync.WaitGroup
-	tasks.Add(1)
-	context.AfterFunc(c.readContext, func() {
-		defer tasks.Done()
-		_ = c.socket.SetReadDeadline(time.Now()) // fails only if the socket is closed
-	})
-	tasks.Go(func() {
-		if err := c.writeResponses(); err != nil {
-			c.server.config.Logger.Debug("closing a Kafka connection", "error", err)
-			c.selectCloseMode(err)
-			c.close()
-		}
-	})
 
 	err := c.readRequests()
 	c.reportClientFault(err)
 	c.stopReading()
 	c.pipeline.close()
-	tasks.Wait()
-	c.discardCalls()
+	for !c.hasWriterEnded {
+		c.reader.Suspend()
+	}
 	c.selectCloseMode(err)
 	if !errors.Is(err, errNotMember) {
 		c.awaitClientClose()
 	}
+}
+
+func (c *connection) runWriter(*eventloop.Coroutine) {
+	if err := c.writeResponses(); err != nil {
+		c.server.config.Logger.Debug("closing a Kafka connection", "error", err)
+		c.selectCloseMode(err)
+		c.close()
+		c.discardCalls()
+	}
+	c.hasWriterEnded = true
+	c.reader.Wake()
 }
 
 // reportClientFault counts and logs cause, which ended the input, if the client is at fault.
@@ -115,18 +132,21 @@ func (c *connection) reportClientFault(cause error) {
 // that are ready together share one write.
 func (c *connection) writeResponses() error {
 	for c.closeContext.Err() == nil {
-		ready, isFinished := c.pipeline.getFirstReady()
-		if ready != nil {
+		switch ready, isFinished := c.pipeline.getFirstReady(); {
+		case ready != nil:
 			if err := ready.respond(); err != nil {
 				return errors.Join(err, c.output.flush())
 			}
 			c.pipeline.removeFirst()
-			continue
+		case len(c.output.buffered) > 0:
+			if err := c.output.flush(); err != nil {
+				return err
+			}
+		case isFinished:
+			return nil
+		default:
+			c.writer.Suspend()
 		}
-		if err := c.output.flush(); err != nil || isFinished {
-			return err
-		}
-		c.pipeline.writerSignal.Wait(c.closeContext)
 	}
 	return c.closeContext.Err()
 }
@@ -135,15 +155,43 @@ func (c *connection) writeResponses() error {
 // proposals, or a client could exceed the memory budget by reconnecting.
 func (c *connection) discardCalls() {
 	shutdownContext := c.server.closeContext
+	cancelWake := context.AfterFunc(shutdownContext, c.writer.Wake)
+	defer cancelWake()
 	for {
 		switch ready, isFinished := c.pipeline.getFirstReady(); {
 		case isFinished:
 			return
-		case ready != nil || shutdownContext.Err() != nil:
+		case ready != nil, c.pipeline.callCount > 0 && shutdownContext.Err() != nil:
 			c.pipeline.removeFirst()
 		default:
-			c.pipeline.writerSignal.Wait(shutdownContext)
+			c.writer.Suspend()
 		}
+	}
+}
+
+// awaitCallback calls start, and suspends the writer until that calls done. It fails only if
+// the connection closes. The writer must be on the loop.
+func (c *connection) awaitCallback(start func(done func())) error {
+	isDone := false
+	start(c.newNotifier(&isDone))
+	for !isDone && c.closeContext.Err() == nil {
+		c.writer.Suspend()
+	}
+	return c.closeContext.Err()
+}
+
+// newNotifier returns a function for the loop that sets condition and wakes the writer.
+func (c *connection) newNotifier(condition *bool) func() {
+	return func() {
+		*condition = true
+		c.writer.Wake()
+	}
+}
+
+// sleepUntil suspends the writer until deadline or the end of readContext.
+func (c *connection) sleepUntil(deadline time.Time) {
+	for c.readContext.Err() == nil && time.Until(deadline) > 0 {
+		c.writer.SuspendUntil(deadline)
 	}
 }
 
@@ -151,6 +199,6 @@ func (c *connection) discardCalls() {
 // the requests behind it hold memory that others wait for, or they fill the
 // pipeline, so that the reader cannot detect a disconnect.
 func (c *connection) mustEndLongPoll() bool {
-	callCount, _ := c.pipeline.getSize()
+	callCount := c.pipeline.callCount
 	return callCount == maxPipelinedRequestCount || (callCount > 1 && c.server.pendingMemory.hasWaiters())
 }

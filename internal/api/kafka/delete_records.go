@@ -11,7 +11,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/churnlog/churnlog/internal/base/errcode"
-	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/core/data/partition"
 	"github.com/churnlog/churnlog/internal/core/data/replica"
 	"github.com/churnlog/churnlog/internal/core/service/forward"
@@ -52,7 +51,7 @@ func (c *connection) prepareTrims(request *kmsg.DeleteRecordsRequest) ([]target,
 		}
 	}
 	if !slices.Contains(offsets, partition.TrimToEnd) {
-		c.resolveTargets(set.targets)
+		c.resolveTargets(c.writer, set.targets)
 	} else if err := c.readOffsets(&set, func(int) forward.Query { return forward.Query{} }); err != nil || c.isClosed() {
 		return nil, nil, cmp.Or(err, net.ErrClosed)
 	}
@@ -79,10 +78,7 @@ func (c *connection) commitTrims(targets []target, trims []replica.Proposal, tim
 	if len(proposals) == 0 {
 		return nil
 	}
-	_, err := sched.Await(c.closeContext, c.server.config.Loop, func(done func(struct{}, error)) {
-		c.server.config.Router.Propose(proposals, timeout, func() { done(struct{}{}, nil) })
-	})
-	return err
+	return c.awaitCallback(func(done func()) { c.server.config.Router.Propose(proposals, timeout, done) })
 }
 
 func describeTrim(t *target, trim *replica.Proposal) kmsg.DeleteRecordsResponseTopicPartition {

@@ -42,7 +42,7 @@ func (s *Server) mustRedirectTopicChanges() bool {
 // request with errorCode NOT_LEADER_OR_FOLLOWER. A new node may have this node's broker ID, and
 // the Java client uses the new address of an ID only after a disconnect.
 func (c *connection) disconnectAfterRefusal(errorCode int16) {
-	if errorCode == kerr.NotLeaderForPartition.Code && c.server.hasReleasedBrokerID.Load() && !c.handover.forwardsProposals.Load() {
+	if errorCode == kerr.NotLeaderForPartition.Code && c.server.hasReleasedBrokerID && !c.handover.forwardsProposals {
 		c.stopReading()
 	}
 }
@@ -51,7 +51,7 @@ func (c *connection) disconnectAfterRefusal(errorCode int16) {
 // list of topics, or with an error for a topic that other nodes may know.
 func (c *connection) checkMetadataQuery(query metadataQuery, selectsAllTopics bool) error {
 	isUnusable := func(key topicKey) bool { return !isTopicUsable(query.view, key) }
-	if c.server.config.Cluster.IsRetired() && c.handover.hasSoftwareName.Load() && (selectsAllTopics || slices.ContainsFunc(query.keys, isUnusable)) {
+	if c.server.config.Cluster.IsRetired() && c.handover.hasSoftwareName && (selectsAllTopics || slices.ContainsFunc(query.keys, isUnusable)) {
 		return errExiting
 	}
 	return nil

@@ -1,7 +1,6 @@
 package kafka
 
 import (
-	"context"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -9,8 +8,6 @@ import (
 
 	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/core/data/partition"
-	"github.com/churnlog/churnlog/internal/core/data/replica"
-	"github.com/churnlog/churnlog/internal/platform/wakeup"
 )
 
 const (
@@ -38,6 +35,8 @@ type fetch struct {
 	recordBytes int
 	// hasMoreRecords means that a limit excluded records from the response.
 	hasMoreRecords bool
+	// needsFiles means that a read on the loop did not find its records in memory.
+	needsFiles bool
 }
 
 type fetchedPartition struct {
@@ -49,7 +48,7 @@ type fetchedPartition struct {
 	isSourceExhausted bool
 }
 
-func (c *connection) serveFetch(current *call, request *kmsg.FetchRequest) error {
+func (c *connection) serveFetch(current *call, request *kmsg.FetchRequest) (err error) {
 	f := &fetch{connection: c, call: current, request: request, startTime: time.Now()}
 	f.policy = c.handover.selectFetchPolicy(request.Version)
 	if f.policy != fetchForwarded {
@@ -61,7 +60,7 @@ func (c *connection) serveFetch(current *call, request *kmsg.FetchRequest) error
 	}
 	f.awaitBacklogPause()
 	f.listPartitions()
-	c.resolveTargets(f.targets)
+	c.resolveTargets(c.writer, f.targets)
 
 	defer f.records.release()
 	if err := f.collectRecords(); err != nil {
@@ -75,7 +74,8 @@ func (c *connection) serveFetch(current *call, request *kmsg.FetchRequest) error
 	}
 	f.chargeBacklogBytes()
 	c.server.counters.fetchedBytes.Add(uint64(f.recordBytes))
-	return f.writeResponse()
+	c.writer.Process(f.recordBytes+len(f.partitions)*maxFetchPartitionBytes, func() { err = f.writeResponse() })
+	return err
 }
 
 func (f *fetch) listPartitions() {
@@ -130,8 +130,13 @@ func (f *fetch) refreshOffsets() (hasAdvanced bool) {
 
 func (f *fetch) isComplete() bool {
 	return f.recordBytes >= int(f.request.MinBytes) || f.hasMoreRecords || len(f.targets) == 0 ||
-		f.hasError() || !time.Now().Before(f.getDeadline()) || f.connection.readContext.Err() != nil ||
-		f.connection.mustEndLongPoll() || f.connection.handover.isFetchFollowed.Load() || f.isForwardingComplete() || f.isDismissed()
+		f.hasError() || f.isForwardingComplete() || f.isWaitOver()
+}
+
+func (f *fetch) isWaitOver() bool {
+	c := f.connection
+	return c.readContext.Err() != nil || c.mustEndLongPoll() || c.handover.isFetchFollowed || f.isDismissed() ||
+		time.Until(f.getDeadline()) <= 0
 }
 
 // reserveLongPoll moves the call's memory to the pool for long polls, and reports
@@ -149,46 +154,37 @@ func (s *Server) reserveLongPoll(waiting *call) bool {
 	return ok
 }
 
-// pollRecords waits until the response is complete, or until something other than an
+// pollRecords waits until the response is complete, or until something other than a
 // local append happens to a partition, such as a leader change or a seal.
 //
 // New records need no new confirmation: they are committed, and the first confirmation
 // covers all that was acknowledged before the request.
 func (f *fetch) pollRecords() (needsConfirmation bool, err error) {
 	c, config := f.connection, &f.connection.server.config
-	// Watch and Stop are posted in this order, so the watch is stopped even if the
-	// connection closes before Await returns it.
-	var started *replica.Watch
-	var forwarded forwardedWatch
-	defer config.Loop.Post(func() {
-		started.Stop()
-		forwarded.stop()
-	})
-	watch, err := sched.Await(c.closeContext, config.Loop, func(done func(*replica.Watch, error)) {
-		c.longPollSignal.Clear() // the previous request's watch has stopped by now
-		started = config.Replicas.Watch(f.reads, c.longPollSignal.Notify)
-		forwarded.start(config.Router, f.forwardedReads, c.longPollSignal)
-		done(started, nil)
-	})
-	if err != nil {
-		return false, err
+	hasLocalChange, hasForwardedChange := false, false
+	watch := config.Replicas.Watch(f.reads, c.newNotifier(&hasLocalChange))
+	defer watch.Stop()
+	if len(f.forwardedReads) > 0 {
+		stop := config.Router.Watch(f.forwardedReads, c.newNotifier(&hasForwardedChange))
+		defer stop()
 	}
 
-	ctx, cancel := context.WithDeadline(c.readContext, f.getDeadline())
-	defer cancel()
-	for !f.isComplete() {
+	for {
 		f.records.release() // a waiting request holds no response memory
 		if f.recordBytes > 0 {
-			wakeup.Sleep(ctx, max(time.Since(f.startTime)/recheckPauseDivisor, minRecheckPause))
+			pause := max(time.Since(f.startTime)/recheckPauseDivisor, minRecheckPause)
+			c.sleepUntil(sched.GetEarlier(time.Now().Add(pause), f.getDeadline()))
 		}
-		c.longPollSignal.Wait(ctx)
+		for !hasLocalChange && !hasForwardedChange && !f.isWaitOver() {
+			c.writer.SuspendUntil(f.getDeadline())
+		}
 		hasAdvanced := f.refreshOffsets()
-		if watch.HasLostLeadership() || forwarded.hasChanged.Load() || (!hasAdvanced && ctx.Err() == nil) {
+		if watch.HasLostLeadership() || hasForwardedChange || (hasLocalChange && !hasAdvanced) {
 			return true, nil
 		}
-		if err := f.readRecords(); err != nil {
+		hasLocalChange = false
+		if err := f.readRecords(); err != nil || f.isComplete() {
 			return false, err
 		}
 	}
-	return false, nil
 }

@@ -13,7 +13,7 @@ func (f *fetch) readConfirmedRecords() error {
 		return err
 	}
 	if f.policy != fetchRefused && len(f.unconfirmedIndexes) > 0 {
-		memory, err := c.server.forwardedMemory.reserve(c.closeContext, forward.MaxReadBytes)
+		memory, err := c.server.forwardedMemory.reserve(c.closeContext, c.writer, forward.MaxReadBytes)
 		if err != nil {
 			return err
 		}
@@ -58,5 +58,5 @@ func (f *fetch) isForwardingComplete() bool {
 func (f *fetch) isDismissed() bool {
 	c := f.connection
 	return len(f.forwardedReads) > 0 && f.policy == fetchForwarded &&
-		c.server.listenContext.Err() != nil && !c.handover.forwardsProposals.Load()
+		c.server.listenContext.Err() != nil && !c.handover.forwardsProposals
 }

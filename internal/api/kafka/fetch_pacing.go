@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/churnlog/churnlog/internal/core/data/pacing"
-	"github.com/churnlog/churnlog/internal/platform/wakeup"
 )
 
 const (
@@ -31,7 +30,7 @@ type backlogPacer struct {
 func (f *fetch) awaitBacklogPause() {
 	c := f.connection
 	if pause := c.backlog.GetPause(f.startTime); pause > 0 {
-		wakeup.Sleep(c.readContext, pause)
+		c.sleepUntil(f.startTime.Add(pause))
 		f.request.MaxBytes = min(f.request.MaxBytes, maxPacedFetchBytes)
 		c.previousFetch.isBufferFull = true // the limit is the server's
 	}

@@ -14,7 +14,12 @@ const (
 	// maxFetchBytes bounds the records of one response, unless its only batch is larger.
 	maxFetchBytes            = maxMediumBytes
 	recordBufferGrowthFactor = 4
+	// maxLoopReadBytes is the largest buffer that is filled on the loop, which takes about 50 µs.
+	maxLoopReadBytes = 256 << 10
 )
+
+// readFunc is Read or ReadBuffered of partition.Machine.
+type readFunc func(machine *partition.Machine, destination []byte, offset, endOffset int64, maxBytes int, allowOversizedBatch bool) ([]byte, error)
 
 // fetchSummary is what a connection remembers about its last response with records.
 type fetchSummary struct {
@@ -100,7 +105,7 @@ func (f *fetch) tryReplaceBuffer(sizeBytes int) bool {
 
 func (f *fetch) replaceBuffer(sizeBytes int) error {
 	f.records.release() // waiting while holding response memory could deadlock
-	memory, err := f.connection.server.responseMemory.selectPool(sizeBytes).reserve(f.connection.closeContext, sizeBytes)
+	memory, err := f.connection.server.responseMemory.selectPool(sizeBytes).reserve(f.connection.closeContext, f.connection.writer, sizeBytes)
 	if err == nil {
 		f.records.replace(memory)
 	}
@@ -127,10 +132,22 @@ func (f *fetch) isReadable(index int) bool {
 	return f.targets[index].errorCode == 0 && f.partitions[index].offset < f.partitions[index].offsets.End
 }
 
-// fillBuffer reads each partition once, starting at firstIndex, and reports whether a
+// fillBuffer offloads readPartitions unless the buffer is small and all records are in memory.
+func (f *fetch) fillBuffer(firstIndex int) bool {
+	if f.records.memory.sizeBytes <= maxLoopReadBytes && !f.needsFiles {
+		if isBufferFull := f.readPartitions((*partition.Machine).ReadBuffered, firstIndex); !f.needsFiles {
+			return isBufferFull
+		}
+	}
+	var isBufferFull bool
+	f.connection.writer.Offload(func() { isBufferFull = f.readPartitions((*partition.Machine).Read, firstIndex) })
+	return isBufferFull
+}
+
+// readPartitions reads each partition once, starting at firstIndex, and reports whether a
 // larger buffer could hold more. As in Kafka, the first batch of a response may exceed
 // the request's limits, so that a consumer always advances.
-func (f *fetch) fillBuffer(firstIndex int) (isBufferFull bool) {
+func (f *fetch) readPartitions(read readFunc, firstIndex int) (isBufferFull bool) {
 	f.resetBatches()
 	for step := range f.partitions {
 		index := (firstIndex + step) % len(f.partitions)
@@ -140,9 +157,9 @@ func (f *fetch) fillBuffer(firstIndex int) (isBufferFull bool) {
 		fetched := &f.partitions[index]
 		free := f.records.buffer.bytes[f.recordBytes:]
 		requestedBytes := min(fetched.maxBytes, int(f.request.MaxBytes)-f.recordBytes)
-		f.readPartition(index, free[:max(min(requestedBytes, len(free)), 0)])
+		f.readPartition(read, index, free[:max(min(requestedBytes, len(free)), 0)])
 		if f.recordBytes == 0 && len(fetched.batches) == 0 && requestedBytes < len(free) {
-			if f.readPartition(index, free); len(fetched.batches) > 0 {
+			if f.readPartition(read, index, free); len(fetched.batches) > 0 {
 				fetched.batches = fetched.batches[:recordbatch.Header(fetched.batches).GetSizeBytes()]
 			}
 		}
@@ -159,7 +176,7 @@ func (f *fetch) fillBuffer(firstIndex int) (isBufferFull bool) {
 }
 
 // readPartition reads the whole batches that fit into destination.
-func (f *fetch) readPartition(index int, destination []byte) {
+func (f *fetch) readPartition(read readFunc, index int, destination []byte) {
 	t, fetched := &f.targets[index], &f.partitions[index]
 	if t.errorCode != 0 || len(destination) < recordbatch.HeaderBytes {
 		return
@@ -170,11 +187,13 @@ func (f *fetch) readPartition(index int, destination []byte) {
 		fetched.isSourceExhausted = len(fetched.batches) == len(source.forwarded.Batches)
 		return
 	}
-	batches, err := source.machine.Read(destination[:0], fetched.offset, fetched.offsets.End, len(destination), false)
+	batches, err := read(source.machine, destination[:0], fetched.offset, fetched.offsets.End, len(destination), false)
 	switch {
 	case err == nil:
 		fetched.batches = batches
 		fetched.isSourceExhausted = source.forwarded != nil && fetched.getNextOffset() >= source.machine.GetOffsets().End
+	case errors.Is(err, partition.ErrNotBuffered):
+		f.needsFiles = true
 	case errors.Is(err, partition.ErrClosed) && f.policy != fetchRefused:
 		fetched.isSourceExhausted = true // the replica has moved, so the next request is forwarded
 	default:

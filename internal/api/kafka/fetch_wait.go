@@ -3,7 +3,6 @@ package kafka
 import (
 	"maps"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -25,13 +24,13 @@ const (
 
 // leaderChanges tracks the partitions whose leader has recently changed. A consumer can follow
 // one only after its long poll on the new leader has ended, so that poll is shortened.
+// It belongs to the loop.
 type leaderChanges struct {
-	// recent is nil or points to a map that is never modified. Only the loop replaces it.
-	recent         atomic.Pointer[changeTimes]
-	shortWaitNanos atomic.Int64
-	// added and isUpdateScheduled belong to the loop.
-	added             changeTimes
-	isUpdateScheduled bool
+	// recent has the time of the last occurrence of each change.
+	recent    map[leaderChange]time.Time
+	shortWait time.Duration
+	// hasNewChange and hasNewLocalChange cover the time since the last updateLeaderChanges.
+	hasNewChange, hasNewLocalChange bool
 }
 
 type leaderChange struct {
@@ -40,9 +39,6 @@ type leaderChange struct {
 	// changes does not grow with the cluster.
 	localGroupID identity.GroupID
 }
-
-// changeTimes has the time of the last occurrence of each change.
-type changeTimes map[leaderChange]time.Time
 
 // HandleLeaderChange takes the node that has replaced the leader of a group. It is called on the loop.
 func (s *Server) HandleLeaderChange(groupID identity.GroupID, leaderID identity.NodeID) {
@@ -55,64 +51,49 @@ func (s *Server) HandleLeaderChange(groupID identity.GroupID, leaderID identity.
 	if !exists || topic.IsInternal() {
 		return
 	}
-	if changes.added == nil {
-		changes.added = changeTimes{}
+	if len(changes.recent) == 0 {
+		changes.recent = map[leaderChange]time.Time{}
+		s.config.Loop.Post(s.updateLeaderChanges)
 	}
 	change := leaderChange{topic: topicKey{name: topic.Name, id: topic.ID}}
 	if leaderID == s.config.Cluster.GetNodeID() {
-		change.localGroupID = groupID
+		change.localGroupID, changes.hasNewLocalChange = groupID, true
 	}
-	changes.added[change] = time.Now()
-	if !changes.isUpdateScheduled {
-		changes.isUpdateScheduled = true
-		s.config.Loop.Post(s.updateLeaderChanges)
-	}
+	changes.recent[change], changes.hasNewChange = time.Now(), true
+	changes.shortWait = max(minShortWait, time.Duration(len(s.connections))*shortWaitPerConnection)
 }
 
-// updateLeaderChanges publishes the added changes and drops the expired ones. It repeats while any remain.
+// updateLeaderChanges makes the polls that a new change may concern compute their deadline
+// again, and drops the expired changes. It repeats while any remain.
 func (s *Server) updateLeaderChanges() {
-	changes, recent := &s.leaderChanges, changeTimes{}
-	if previous := changes.recent.Load(); previous != nil {
-		maps.Copy(recent, *previous)
+	changes := &s.leaderChanges
+	if changes.hasNewChange {
+		for c := range s.connections {
+			if c.pipeline.callCount > 0 && (changes.hasNewLocalChange || c.handover.awaitsAllPolls) {
+				c.writer.Wake()
+			}
+		}
+		changes.hasNewChange, changes.hasNewLocalChange = false, false
 	}
 	expiryTime := time.Now().Add(-lateMoveTime)
-	maps.DeleteFunc(recent, func(_ leaderChange, changeTime time.Time) bool { return changeTime.Before(expiryTime) })
-	maps.Copy(recent, changes.added)
-	if changes.isUpdateScheduled = len(recent) > 0; !changes.isUpdateScheduled {
-		changes.recent.Store(nil)
-		return
-	}
-	changes.recent.Store(&recent)
-	if changes.added != nil {
-		s.interruptLongPolls(slices.ContainsFunc(slices.Collect(maps.Keys(changes.added)), leaderChange.isLocal))
-		changes.added = nil
-	}
-	s.config.Loop.PostAfter(time.Duration(changes.shortWaitNanos.Load()), s.updateLeaderChanges)
-}
-
-// interruptLongPolls makes the polls that a change may concern compute their deadline again.
-func (s *Server) interruptLongPolls(isChangeLocal bool) {
-	connections := s.listConnections()
-	s.leaderChanges.shortWaitNanos.Store(int64(max(minShortWait, time.Duration(len(connections))*shortWaitPerConnection)))
-	for _, c := range connections {
-		if isChangeLocal || c.handover.awaitsAllPolls.Load() {
-			c.longPollSignal.Notify()
-		}
+	maps.DeleteFunc(changes.recent, func(_ leaderChange, changeTime time.Time) bool { return changeTime.Before(expiryTime) })
+	if len(changes.recent) > 0 {
+		s.config.Loop.PostAfter(changes.shortWait, s.updateLeaderChanges)
 	}
 }
 
 func (f *fetch) getDeadline() time.Time {
 	changes, wait := &f.connection.server.leaderChanges, clampMillis(f.request.MaxWaitMillis, 0, maxFetchWait)
-	if recent := changes.recent.Load(); recent != nil && f.mayDelayMove(*recent) {
-		wait = min(wait, time.Duration(changes.shortWaitNanos.Load()))
+	if len(changes.recent) > 0 && f.mayDelayMove(changes.recent) {
+		wait = min(wait, changes.shortWait)
 	}
 	return f.startTime.Add(wait)
 }
 
 // mayDelayMove reports whether the client could follow a leader change in one of its topics
 // only after the response.
-func (f *fetch) mayDelayMove(changes changeTimes) bool {
-	minTime, awaitsAllPolls := f.startTime.Add(-promptMoveTime), f.connection.handover.awaitsAllPolls.Load()
+func (f *fetch) mayDelayMove(changes map[leaderChange]time.Time) bool {
+	minTime, awaitsAllPolls := f.startTime.Add(-promptMoveTime), f.connection.handover.awaitsAllPolls
 	if f.policy == fetchForwarded {
 		minTime = f.startTime.Add(-lateMoveTime)
 	}

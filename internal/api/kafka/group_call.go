@@ -58,8 +58,8 @@ type groupCall struct {
 	unreachableErr error
 }
 
-func serveGroupAPI[Request kmsg.Request](serve func(*groupCall, Request) kmsg.Response) startFunc {
-	return serveInOrder(func(c *connection, current *call, request Request) error {
+func serveGroupAPI[Request kmsg.Request](serve func(*groupCall, Request) kmsg.Response) prepareFunc {
+	return serveOffloaded(func(c *connection, current *call, request Request) error {
 		g := &groupCall{connection: c, call: current, allowedBytes: unreservedGroupBytes}
 		defer g.responseMemory.release()
 		response := serve(g, request)
@@ -76,7 +76,7 @@ func (g *groupCall) executeRequest(request coordinator.Request) (coordinator.Res
 	if request.Leave == nil || request.Sender.MemberID == "" { // a member that exits need not wait for its Leave
 		request.IsAbandoned = g.isClosed
 	}
-	if principal := g.login.principal.Load(); principal.Role != account.RoleAdmin {
+	if principal := g.login.principal; principal.Role != account.RoleAdmin {
 		request.UserName = principal.Name
 	}
 	response, err := g.receiveResponse(request)
@@ -116,7 +116,7 @@ func (g *groupCall) reserveResponse(sizeBytes int) (err error) {
 	g.responseMemory.release()
 	g.allowedBytes = min(2*g.usedBytes+sizeBytes+unreservedGroupBytes, maxGroupResponseBytes)
 	reservedBytes := g.allowedBytes * groupResponseCopyCount
-	g.responseMemory, err = g.server.responseMemory.selectPool(reservedBytes).reserve(g.closeContext, reservedBytes)
+	g.responseMemory, err = g.server.responseMemory.selectPool(reservedBytes).reserve(g.closeContext, g.writer, reservedBytes)
 	return err
 }
 
@@ -127,7 +127,8 @@ func (g *groupCall) awaitRebalance(request coordinator.Request) (coordinator.Res
 		canWait := g.server.reserveLongPoll(g.call)
 		response, err := g.executeRequest(request)
 		g.delayExit(heartbeatWaitTime)
-		if !errors.Is(err, coordinator.ErrPending) || !canWait || g.readContext.Err() != nil || g.mustEndLongPoll() {
+		g.server.runOnLoop(func() { canWait = canWait && !g.mustEndLongPoll() })
+		if !errors.Is(err, coordinator.ErrPending) || !canWait || g.readContext.Err() != nil {
 			return response, err
 		}
 	}

@@ -22,11 +22,11 @@ const (
 	heartbeatWaitTime = 3500 * time.Millisecond
 )
 
-func startJoinGroup(c *connection, started *call, message kmsg.Request) {
+func prepareJoinGroup(c *connection, received *call, message kmsg.Request) {
 	request := message.(*kmsg.JoinGroupRequest)
 	host, _, _ := net.SplitHostPort(c.socket.RemoteAddr().String()) // empty unless the address has a port
 	settings := coordinator.MemberSettings{
-		ClientID:         string(started.clientID[:min(len(started.clientID), coordinator.MaxNameBytes)]),
+		ClientID:         string(received.clientID[:min(len(received.clientID), coordinator.MaxNameBytes)]),
 		ClientHost:       host,
 		SessionTimeout:   time.Duration(request.SessionTimeoutMillis) * time.Millisecond,
 		RebalanceTimeout: time.Duration(request.RebalanceTimeoutMillis) * time.Millisecond,
@@ -40,7 +40,7 @@ func startJoinGroup(c *connection, started *call, message kmsg.Request) {
 	request.Protocols = nil // they would keep the receive buffer in memory
 	serveGroupAPI(func(g *groupCall, request *kmsg.JoinGroupRequest) kmsg.Response {
 		return g.joinGroup(request, &coordinator.Join{ProtocolType: request.ProtocolType, Member: settings})
-	})(c, started, request)
+	})(c, received, request)
 }
 
 func (g *groupCall) joinGroup(request *kmsg.JoinGroupRequest, join *coordinator.Join) kmsg.Response {
@@ -70,12 +70,12 @@ func (g *groupCall) joinGroup(request *kmsg.JoinGroupRequest, join *coordinator.
 	return response
 }
 
-func startSyncGroup(c *connection, started *call, message kmsg.Request) {
+func prepareSyncGroup(c *connection, received *call, message kmsg.Request) {
 	assignments := message.(*kmsg.SyncGroupRequest).GroupAssignment
 	for index := range assignments {
 		assignments[index].MemberAssignment = bytes.Clone(assignments[index].MemberAssignment)
 	}
-	serveGroupAPI((*groupCall).syncGroup)(c, started, message)
+	serveGroupAPI((*groupCall).syncGroup)(c, received, message)
 }
 
 func (g *groupCall) syncGroup(request *kmsg.SyncGroupRequest) kmsg.Response {

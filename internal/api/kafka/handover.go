@@ -42,31 +42,32 @@ const (
 // handover is the state with which a connection's client is moved to other nodes.
 type handover struct {
 	// hasNegotiated is set by ApiVersions. Unlike kafka-go, kafka-python omits that on most connections.
-	hasNegotiated atomic.Bool
+	hasNegotiated bool
 	// hasSoftwareName marks a client that names itself in ApiVersions. The known ones
 	// retry, and refresh their metadata, after a disconnect.
-	hasSoftwareName atomic.Bool
-	awaitsAllPolls  atomic.Bool
+	hasSoftwareName bool
+	awaitsAllPolls  bool
 	// forwardsProposals is set by the first Produce request that must not be refused.
 	// It is never cleared, or a later proposal could overtake a forwarded one.
-	forwardsProposals     atomic.Bool
-	refreshesPeriodically atomic.Bool
-	expectsNoResponse     atomic.Bool
+	forwardsProposals     bool
+	refreshesPeriodically bool
+	expectsNoResponse     bool
 	// mayOmitRetry marks what may be kafkajs. After a disconnect it reports success without
 	// repeating a batch, if the new leader has answered another part of the same send.
-	mayOmitRetry atomic.Bool
+	mayOmitRetry bool
 	// exitUnixNanos is when the client counts as moved, unless it sends another request.
+	// Offloaded handlers use it too.
 	exitUnixNanos atomic.Int64
 	// isDismissed is set when dismissProducer ends the connection.
-	isDismissed atomic.Bool
+	isDismissed bool
 	// isFetchFollowed means that the last Fetch request delays one of another API.
-	isFetchFollowed atomic.Bool
+	isFetchFollowed bool
 }
 
 func (h *handover) recordSoftwareName(name string) {
-	h.hasNegotiated.Store(true)
-	h.hasSoftwareName.Store(name != "")
-	h.awaitsAllPolls.Store(name == pollAwaitingSoftware)
+	h.hasNegotiated = true
+	h.hasSoftwareName = name != ""
+	h.awaitsAllPolls = name == pollAwaitingSoftware
 }
 
 // recordRequest ends a long poll that precedes the request. A consumer that moves asks for
@@ -75,23 +76,23 @@ func (c *connection) recordRequest(key kmsg.Key) {
 	switch key {
 	case kmsg.Produce:
 	case kmsg.Fetch:
-		c.handover.isFetchFollowed.Store(false)
+		c.handover.isFetchFollowed = false
 	default:
-		c.handover.isFetchFollowed.Store(true)
-		c.longPollSignal.Notify()
+		c.handover.isFetchFollowed = true
+		c.writer.Wake()
 	}
 }
 
-// recordProduce notes what request reveals about its client.
-func (c *connection) recordProduce(request *kmsg.ProduceRequest, now time.Time) {
+// recordProduce notes what the version and acks of a Produce request reveal about its client.
+func (c *connection) recordProduce(version, acks int16, now time.Time) {
 	h, idleTime := &c.handover, clientIdleTime
-	if request.Version < minRefusedProduceVersion || request.Acks == 0 { // with acks=0 a refusal loses the batch
-		h.forwardsProposals.Store(true)
-		h.expectsNoResponse.Store(request.Acks == 0)
-		h.mayOmitRetry.Store(request.Acks == -1 && request.Version < periodicRefreshProduceVersion && !h.hasSoftwareName.Load())
+	if version < minRefusedProduceVersion || acks == 0 { // with acks=0 a refusal loses the batch
+		h.forwardsProposals = true
+		h.expectsNoResponse = acks == 0
+		h.mayOmitRetry = acks == -1 && version < periodicRefreshProduceVersion && !h.hasSoftwareName
 	}
-	if request.Version == periodicRefreshProduceVersion && h.hasNegotiated.Load() && !h.hasSoftwareName.Load() {
-		h.refreshesPeriodically.Store(true)
+	if version == periodicRefreshProduceVersion && h.hasNegotiated && !h.hasSoftwareName {
+		h.refreshesPeriodically = true
 		idleTime = maxRefreshInterval
 	}
 	c.delayExitUntil(now.Add(idleTime))
@@ -99,12 +100,12 @@ func (c *connection) recordProduce(request *kmsg.ProduceRequest, now time.Time) 
 
 // movesOnlyByDisconnect reports whether waiting for the client gains nothing.
 func (h *handover) movesOnlyByDisconnect() bool {
-	return h.forwardsProposals.Load() && h.hasSoftwareName.Load()
+	return h.forwardsProposals && h.hasSoftwareName
 }
 
 // selectProposer returns what commits the batches of the connection.
 func (c *connection) selectProposer() Proposer {
-	if c.handover.forwardsProposals.Load() {
+	if c.handover.forwardsProposals {
 		return c.server.config.Router
 	}
 	return c.server.config.Replicas

@@ -17,6 +17,7 @@ import (
 	"github.com/churnlog/churnlog/internal/core/data/replica"
 	"github.com/churnlog/churnlog/internal/core/service/forward"
 	"github.com/churnlog/churnlog/internal/core/storage/recordbatch/recordbatchtest"
+	"github.com/churnlog/churnlog/internal/platform/eventloop"
 )
 
 // moveLeader makes node 2 the leader of a group.
@@ -194,7 +195,8 @@ func TestDismissalAnswersAProducerBeforeItCloses(t *testing.T) {
 		h.waitUntil("the batch is proposed", func() bool { return len(h.replicas.heldResults) == 1 })
 
 		h.loop.PostAfter(2*maxRequestWait, h.replicas.releaseResults)
-		h.server.listConnections()[0].dismissProducer(newTestContext(t))
+		producer, ctx := h.getConnection(), newTestContext(t)
+		h.loop.Go(func(waiter *eventloop.Coroutine) { producer.dismissProducer(ctx, waiter) })
 		if acks != 0 {
 			requireCode(t, nil, client.receiveProduceResults(request)[0].ErrorCode)
 		}
@@ -233,7 +235,7 @@ func TestRequestThatCrossesADismissalIsAppendedOnlyIfItsRetryMayBeOmitted(t *tes
 		client.callAPI(&kmsg.ApiVersionsRequest{Version: 3, ClientSoftwareName: softwareName})
 		request.Version = 7
 		client.callAPI(request)
-		h.server.listConnections()[0].closeProducer()
+		h.runOnLoop(h.getConnection().closeProducer)
 		client.requireClosed()
 		// The server may have closed its input too, so these can fail.
 		_, _ = client.socket.Write(slices.Repeat(encodeRequest(request, 0), 2))

@@ -3,7 +3,9 @@ package kafka
 import (
 	"context"
 	"log/slog"
+	"maps"
 	"net"
+	"slices"
 	"testing"
 	"time"
 
@@ -14,13 +16,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/churnlog/churnlog/internal/base/identity"
-	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/core/control/controller"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/data/partition"
 	"github.com/churnlog/churnlog/internal/core/storage/segment"
 	"github.com/churnlog/churnlog/internal/core/storage/vfs"
 	"github.com/churnlog/churnlog/internal/core/storage/vfs/vfstest"
+	"github.com/churnlog/churnlog/internal/platform/eventloop"
 	"github.com/churnlog/churnlog/internal/platform/ossched"
 )
 
@@ -36,7 +38,7 @@ type harness struct {
 	t        testing.TB
 	server   *Server
 	address  string
-	loop     sched.Queue
+	loop     *eventloop.Loop
 	cluster  *fakeCluster
 	replicas *fakeReplicas
 }
@@ -45,7 +47,9 @@ type harness struct {
 // server shuts down gracefully and has released all memory.
 func newHarness(t testing.TB, config Config) *harness {
 	listeners, addresses := openListeners(t)
-	loop, fileQueue := ossched.System{}.NewQueue("loop"), ossched.System{}.NewQueue("file")
+	loop, err := eventloop.New()
+	require.NoError(t, err)
+	fileQueue := ossched.System{}.NewQueue("file")
 	logger := slog.New(slog.DiscardHandler)
 	segments := segment.NewStore(segment.Config{
 		FS: vfstest.New(), FileQueue: fileQueue, OnFailure: func(err error) { t.Error(err) }, Logger: logger,
@@ -111,13 +115,14 @@ func (h *harness) setMaxBatchBytes(topic metadata.Topic, maxBatchBytes int) {
 	})
 }
 
-func (h *harness) runOnLoop(task func()) {
-	finished := make(chan struct{})
-	h.loop.Post(func() {
-		defer close(finished)
-		task()
-	})
-	<-finished
+func (h *harness) runOnLoop(task func()) { h.server.runOnLoop(task) }
+
+// getConnection returns the server's only connection.
+func (h *harness) getConnection() *connection {
+	var connections []*connection
+	h.runOnLoop(func() { connections = slices.Collect(maps.Keys(h.server.connections)) })
+	require.Len(h.t, connections, 1)
+	return connections[0]
 }
 
 func (h *harness) updateGroup(id identity.GroupID, update func(*fakeGroup)) {

@@ -2,14 +2,13 @@ package kafka
 
 import (
 	"context"
-	"maps"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/platform/eventloop"
 	"github.com/churnlog/churnlog/internal/platform/wakeup"
 )
 
@@ -38,22 +37,28 @@ const (
 // until the clients that move by themselves have done so. It then closes the listeners and
 // disconnects the others, which makes them refresh their metadata. It returns by the end of ctx.
 func (s *Server) MigrateClients(ctx context.Context) {
-	s.hasReleasedBrokerID.Store(s.config.Cluster.IsRetired())
+	s.runOnLoop(func() { s.hasReleasedBrokerID = s.config.Cluster.IsRetired() })
 	s.awaitMigration(ctx, func(c *connection) bool { return !c.handover.movesOnlyByDisconnect() })
 	// A refresh of kafka-go fails if the node that it last asked has restarted since.
-	s.awaitMigration(ctx, func(c *connection) bool { return c.handover.refreshesPeriodically.Load() })
+	s.awaitMigration(ctx, func(c *connection) bool { return c.handover.refreshesPeriodically })
 	s.stopListening() // kafkajs refreshes its metadata only if it cannot reconnect
 
 	dismissalContext, cancel := context.WithTimeout(ctx, maxDismissalTime)
 	defer cancel()
 	var dismissals sync.WaitGroup
-	for _, c := range s.listConnections() {
-		if c.handover.forwardsProposals.Load() {
-			dismissals.Go(func() { c.dismissProducer(dismissalContext) })
-		} else {
-			c.longPollSignal.Notify() // see fetch.isDismissed
+	s.runOnLoop(func() {
+		for c := range s.connections {
+			if c.handover.forwardsProposals {
+				dismissals.Add(1)
+				s.config.Loop.Go(func(waiter *eventloop.Coroutine) {
+					defer dismissals.Done()
+					c.dismissProducer(dismissalContext, waiter)
+				})
+			} else {
+				c.writer.Wake() // see fetch.isDismissed
+			}
 		}
-	}
+	})
 	dismissals.Wait()
 	if s.GetStats().ConnectionCount > 0 {
 		wakeup.Sleep(dismissalContext, maxRequestWait)
@@ -67,8 +72,13 @@ func (s *Server) awaitMigration(ctx context.Context, isSelected func(*connection
 		deadline = sched.GetEarlier(deadline, exitDeadline.Add(-maxDismissalTime))
 	}
 	for now := time.Now(); now.Before(deadline); now = time.Now() {
-		isActive := func(c *connection) bool { return isSelected(c) && c.handover.exitUnixNanos.Load() > now.UnixNano() }
-		if !slices.ContainsFunc(s.listConnections(), isActive) || !wakeup.Sleep(ctx, migrationPollInterval) {
+		isAnyActive := false
+		s.runOnLoop(func() {
+			for c := range s.connections {
+				isAnyActive = isAnyActive || isSelected(c) && c.handover.exitUnixNanos.Load() > now.UnixNano()
+			}
+		})
+		if !isAnyActive || !wakeup.Sleep(ctx, migrationPollInterval) {
 			return
 		}
 	}
@@ -78,12 +88,6 @@ func (s *Server) awaitMigration(ctx context.Context, isSelected func(*connection
 func (s *Server) isDeparting(nodeID identity.NodeID) bool {
 	node, exists := s.config.Cluster.GetView().GetNode(nodeID)
 	return !exists || node.State != metadata.NodeActive || s.config.Cluster.IsDeparting(nodeID)
-}
-
-func (s *Server) listConnections() []*connection {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return slices.Collect(maps.Keys(s.connections))
 }
 
 // delayExit makes MigrateClients wait for duration, within its limits, unless the connection closes.
@@ -97,49 +101,44 @@ func (c *connection) delayExitUntil(exitTime time.Time) {
 
 // dismissProducer closes the connection while it has no request, because kafka-python fails
 // the requests that a close leaves unanswered. No server can exclude that a request crosses the close.
-func (c *connection) dismissProducer(ctx context.Context) {
+func (c *connection) dismissProducer(ctx context.Context, waiter *eventloop.Coroutine) {
 	startTime := time.Now()
 	closeTime, lastExitUnixNanos := startTime.Add(maxRequestWait), c.handover.exitUnixNanos.Load()
 	if lastExitUnixNanos < time.Now().UnixNano() {
 		closeTime = time.Now()
 	}
-	for {
-		callCount, _ := c.pipeline.getSize()
-		if exitUnixNanos := c.handover.exitUnixNanos.Load(); callCount > 0 || exitUnixNanos != lastExitUnixNanos {
+	for ctx.Err() == nil {
+		if exitUnixNanos := c.handover.exitUnixNanos.Load(); c.pipeline.callCount > 0 || exitUnixNanos != lastExitUnixNanos {
 			remaining := maxDismissalTime - time.Since(startTime)
 			pause := max(minResponseReadTime, remaining/(maxDismissalTime/maxResponseReadTime))
 			closeTime, lastExitUnixNanos = time.Now().Add(pause), exitUnixNanos
 		}
-		isOverdue := c.handover.mayOmitRetry.Load() && time.Since(startTime) > maxDismissalTime-maxRequestWait
+		isOverdue := c.handover.mayOmitRetry && time.Since(startTime) > maxDismissalTime-maxRequestWait
 		if isOverdue || !time.Now().Before(closeTime) {
-			cancelAbort := context.AfterFunc(ctx, c.close) // a TLS close can block on a stalled client
 			c.closeProducer()
-			cancelAbort()
 			return
 		}
-		if !wakeup.Sleep(ctx, dismissalPollInterval) {
-			return
-		}
+		waiter.SuspendUntil(time.Now().Add(dismissalPollInterval))
 	}
 }
 
 // closeProducer chooses the close by which a request that crosses it does the least harm.
 func (c *connection) closeProducer() {
 	switch h := &c.handover; {
-	case h.expectsNoResponse.Load():
+	case h.expectsNoResponse:
 		// The client may never read. Its next write fails after a reset, but is silently
 		// lost after an orderly close.
 		c.close()
-	case h.mayOmitRetry.Load():
+	case h.mayOmitRetry:
 		// The request is still appended, because a duplicate is better than a loss.
-		h.isDismissed.Store(true)
+		h.isDismissed = true
 		c.selectCloseMode(errDismissed)
 	default:
 		// The request is not read, so its retry is no duplicate.
-		h.isDismissed.Store(true)
+		h.isDismissed = true
 		c.stopReading()
 	}
 }
 
 // isOutputClosed reports whether closeProducer has left only the input open.
-func (h *handover) isOutputClosed() bool { return h.isDismissed.Load() && h.mayOmitRetry.Load() }
+func (h *handover) isOutputClosed() bool { return h.isDismissed && h.mayOmitRetry }

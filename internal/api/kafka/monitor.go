@@ -1,14 +1,18 @@
 package kafka
 
 import (
+	"context"
 	"sync/atomic"
 	"time"
 
-	"github.com/churnlog/churnlog/internal/platform/wakeup"
+	"github.com/churnlog/churnlog/internal/base/sched"
+	"github.com/churnlog/churnlog/internal/platform/eventloop"
 )
 
 const (
 	monitorInterval = 200 * time.Millisecond
+	// maxChecksPerTask bounds the time for which the monitor occupies the loop.
+	maxChecksPerTask = 256
 	// progressBytes is how much a client must transfer to restart its stall timeout.
 	// A threshold of one byte would let a slow client hold memory indefinitely.
 	progressBytes = 256 << 10
@@ -19,7 +23,7 @@ const (
 
 // stopwatch measures a wait in runs of the monitor. Unlike a socket deadline it
 // costs one store per use, its limit can change during the wait, and it does not
-// advance while the process is paused.
+// advance while the process is paused. It is safe for concurrent use.
 type stopwatch struct {
 	// tickCount is 0 while stopped, and otherwise 1 more than the ticks since restart.
 	tickCount atomic.Int32
@@ -42,39 +46,37 @@ func (w *stopwatch) getElapsedTime() time.Duration {
 	return time.Duration(max(w.tickCount.Load()-2, 0)) * monitorInterval
 }
 
-// getIdleTime returns the time since the last request, or 0 while one is unanswered.
-func (c *connection) getIdleTime() time.Duration {
-	if callCount, _ := c.pipeline.getSize(); callCount > 0 {
-		return 0
+func (s *Server) monitorConnections(monitor *eventloop.Coroutine) {
+	defer s.monitorGroup.Done()
+	context.AfterFunc(s.closeContext, monitor.Wake)
+	for s.closeContext.Err() == nil {
+		now := time.Now()
+		monitor.SuspendUntil(now.Add(sched.GetAlignedDelay(now, monitorInterval)))
+		checkedCount := 0
+		for c := range s.connections {
+			c.enforceTimeouts()
+			if checkedCount++; checkedCount%maxChecksPerTask == 0 {
+				monitor.Yield()
+			}
+		}
 	}
-	return c.idleTime.getElapsedTime()
 }
 
-func (s *Server) monitorConnections() {
-	for wakeup.WaitForTick(s.closeContext, monitorInterval) {
-		s.enforceTimeouts()
-	}
-}
-
-// enforceTimeouts closes stalled, idle and revoked connections, and wakes the long
-// polls that must end early.
-func (s *Server) enforceTimeouts() {
+// enforceTimeouts closes a stalled, idle or revoked connection, and wakes a long poll that must end early.
+func (c *connection) enforceTimeouts() {
+	s := c.server
 	readTimeout := s.getStallTimeout(s.receiveMemory.hasWaiters())
 	writeTimeout := s.getStallTimeout(s.pendingMemory.hasWaiters() || s.responseMemory.hasWaiters())
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for c := range s.connections {
-		switch {
-		case c.closeContext.Err() != nil:
-		case c.readStall.advance() >= readTimeout || c.output.stall.advance() >= writeTimeout:
-			s.counters.stalledConnectionCount.Add(1)
-			s.config.Logger.Warn("closing a stalled Kafka connection", "client_address", c.socket.RemoteAddr().String())
-			c.close()
-		case c.idleTime.advance() >= s.config.IdleTimeout || c.isRevoked():
-			c.stopReading()
-		case c.mustEndLongPoll():
-			c.longPollSignal.Notify()
-		}
+	switch {
+	case c.closeContext.Err() != nil:
+	case c.readStall.advance() >= readTimeout || c.output.stall.advance() >= writeTimeout:
+		s.counters.stalledConnectionCount.Add(1)
+		s.config.Logger.Warn("closing a stalled Kafka connection", "client_address", c.socket.RemoteAddr().String())
+		c.close()
+	case c.pipeline.callCount == 0 && c.idleTime.advance() >= s.config.IdleTimeout, c.isRevoked():
+		c.stopReading()
+	case c.mustEndLongPoll():
+		c.writer.Wake()
 	}
 }
 

@@ -29,23 +29,32 @@ func (c *connection) serveListOffsets(current *call, request *kmsg.ListOffsetsRe
 	if err := c.readOffsets(&set, func(index int) forward.Query { return queries[index] }); err != nil {
 		return err
 	}
+	return c.respondOffloaded(current, func() kmsg.Response { return c.server.listOffsets(request, &set) })
+}
 
+func (s *Server) listOffsets(request *kmsg.ListOffsetsRequest, set *readSet) kmsg.Response {
 	response := request.ResponseKind().(*kmsg.ListOffsetsResponse)
 	index := 0
 	for _, topic := range request.Topics {
 		listed := kmsg.ListOffsetsResponseTopic{Topic: topic.Topic}
 		for _, requested := range topic.Partitions {
-			listed.Partitions = append(listed.Partitions, c.server.findOffset(&set.targets[index], set.sources[index], requested.Timestamp))
+			listed.Partitions = append(listed.Partitions, s.findOffset(&set.targets[index], set.sources[index], requested.Timestamp))
 			index++
 		}
 		response.Topics = append(response.Topics, listed)
 	}
-	return c.output.writeResponse(current.header, response)
+	return response
+}
+
+// respondOffloaded writes the result of build, which may read files.
+func (c *connection) respondOffloaded(current *call, build func() kmsg.Response) (err error) {
+	c.writer.Offload(func() { err = c.output.writeResponse(current.header, build()) })
+	return err
 }
 
 // readOffsets forwards in every version, because these APIs have no leader hints.
 func (c *connection) readOffsets(set *readSet, buildQuery func(index int) forward.Query) error {
-	c.resolveTargets(set.targets)
+	c.resolveTargets(c.writer, set.targets)
 	if err := c.confirmReads(set); err != nil {
 		return err
 	}
@@ -88,18 +97,21 @@ func (c *connection) serveOffsetForLeaderEpoch(current *call, request *kmsg.Offs
 	if err := c.readOffsets(&set, func(int) forward.Query { return forward.Query{} }); err != nil {
 		return err
 	}
+	return c.respondOffloaded(current, func() kmsg.Response { return c.server.listEpochEnds(request, &set) })
+}
 
+func (s *Server) listEpochEnds(request *kmsg.OffsetForLeaderEpochRequest, set *readSet) kmsg.Response {
 	response := request.ResponseKind().(*kmsg.OffsetForLeaderEpochResponse)
 	index := 0
 	for _, topic := range request.Topics {
 		listed := kmsg.OffsetForLeaderEpochResponseTopic{Topic: topic.Topic}
 		for _, requested := range topic.Partitions {
-			listed.Partitions = append(listed.Partitions, c.server.findEpochEnd(&set.targets[index], set.sources[index], requested.LeaderEpoch))
+			listed.Partitions = append(listed.Partitions, s.findEpochEnd(&set.targets[index], set.sources[index], requested.LeaderEpoch))
 			index++
 		}
 		response.Topics = append(response.Topics, listed)
 	}
-	return c.output.writeResponse(current.header, response)
+	return response
 }
 
 // findEpochEnd returns the high watermark as the end of every epoch since the last disaster

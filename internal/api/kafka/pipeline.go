@@ -1,10 +1,6 @@
 package kafka
 
-import (
-	"sync"
-
-	"github.com/churnlog/churnlog/internal/platform/wakeup"
-)
+import "github.com/twmb/franz-go/pkg/kmsg"
 
 // maxPipelinedRequestCount bounds the unanswered requests of one connection.
 const maxPipelinedRequestCount = 256
@@ -12,40 +8,38 @@ const maxPipelinedRequestCount = 256
 // call is one request from its start to its response.
 type call struct {
 	header responseHeader
-	// clientID is valid only while the request starts.
+	// clientID is valid only while the call is prepared.
 	clientID []byte
+	key      kmsg.Key
+	// precedingBytes is the size of the pipeline when the request began to arrive.
+	precedingBytes int
 	// memory covers the decoded request and a response that is proportional to it.
 	memory reservation
+	// start runs on the loop when the call joins the pipeline, and arranges for markReady.
+	// If it is nil, the call is ready at once.
+	start func()
 	// respond writes the response, if the request has one. It runs on the writer, and
 	// an error closes the connection.
 	respond func() error
 
-	// The pipeline's mutex guards the remaining fields.
+	// The pipeline owns the remaining fields.
 	sizeBytes int
 	isReady   bool
 	next      *call
 }
 
-// pipeline is the queue of a connection's unanswered calls. The writer is woken
-// only when the first call is ready, so a Produce request costs it one wakeup.
+// pipeline is the queue of a connection's unanswered calls. It belongs to the loop.
 type pipeline struct {
-	writerSignal wakeup.Signal // the first call became ready, or the pipeline was closed
-	readerSignal wakeup.Signal // the pipeline is no longer full
+	wakeWriter func() // the first call became ready, or the pipeline was closed
+	wakeReader func() // the pipeline is no longer full
 
-	mutex       sync.Mutex
 	first, last *call
 	callCount   int
 	sizeBytes   int // the sum over the calls
 	isClosed    bool
 }
 
-func newPipeline() *pipeline {
-	return &pipeline{writerSignal: wakeup.NewSignal(), readerSignal: wakeup.NewSignal()}
-}
-
 func (p *pipeline) push(added *call) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
 	if p.last == nil {
 		p.first = added
 	} else {
@@ -59,20 +53,15 @@ func (p *pipeline) push(added *call) {
 
 // markReady lets the writer run ready.respond once the earlier calls are answered.
 func (p *pipeline) markReady(ready *call) {
-	p.mutex.Lock()
 	ready.isReady = true
-	isFirst := ready == p.first
-	p.mutex.Unlock()
-	if isFirst {
-		p.writerSignal.Notify()
+	if ready == p.first {
+		p.wakeWriter()
 	}
 }
 
 // getFirstReady returns the first call if it is ready. isFinished means that the
 // pipeline is closed and empty.
 func (p *pipeline) getFirstReady() (ready *call, isFinished bool) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
 	if p.first != nil && p.first.isReady {
 		return p.first, false
 	}
@@ -81,31 +70,21 @@ func (p *pipeline) getFirstReady() (ready *call, isFinished bool) {
 
 // removeFirst releases the first call.
 func (p *pipeline) removeFirst() {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
 	removed := p.first
 	p.first, removed.next = removed.next, nil
 	if p.first == nil {
 		p.last = nil
 	}
 	if p.callCount == maxPipelinedRequestCount {
-		p.readerSignal.Notify()
+		p.wakeReader()
 	}
 	p.callCount--
 	p.sizeBytes -= removed.sizeBytes
 	removed.memory.release()
 }
 
-func (p *pipeline) getSize() (callCount, sizeBytes int) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.callCount, p.sizeBytes
-}
-
 // close announces that no call will be pushed.
 func (p *pipeline) close() {
-	p.mutex.Lock()
 	p.isClosed = true
-	p.mutex.Unlock()
-	p.writerSignal.Notify()
+	p.wakeWriter()
 }

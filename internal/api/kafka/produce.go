@@ -3,7 +3,6 @@ package kafka
 import (
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -23,13 +22,14 @@ const (
 	maxProduceTimeout = 30 * time.Second
 )
 
-// produce is a Produce request in progress. The reader builds it, the loop fills in
+// produce is a Produce request in progress. The reader builds it, the proposer fills in
 // the proposals, and the writer answers it.
 type produce struct {
 	connection *connection
 	call       *call
 	acks       int16
 	startedAt  time.Time
+	timeout    time.Duration
 	response   kmsg.ProduceResponse
 	batches    []producedBatch // one per partition, in request order
 }
@@ -42,30 +42,42 @@ type partitionKey struct {
 }
 
 type producedBatch struct {
-	key partitionKey
-	// proposal has a GroupID if the batch was proposed or refused with a retriable error.
+	key       partitionKey
 	proposal  replica.Proposal
 	sizeBytes int
 	result    *kmsg.ProduceResponseTopicPartition
 }
 
-func startProduce(c *connection, started *call, decoded kmsg.Request) {
+func prepareProduce(c *connection, received *call, decoded kmsg.Request) {
 	request := decoded.(*kmsg.ProduceRequest)
-	now := time.Now()
-	c.recordProduce(request, now)
+	p := &produce{
+		connection: c, call: received, acks: request.Acks, startedAt: time.Now(),
+		timeout: clampMillis(request.TimeoutMillis, minProduceTimeout, maxProduceTimeout),
+	}
+	received.start, received.respond = p.proposeBatches, p.writeResponse
+	p.prepareBatches(request, c.server.config.GetCommandTime())
+}
 
-	p := &produce{connection: c, call: started, acks: request.Acks, startedAt: now}
-	started.respond = p.writeResponse
-	proposals := p.prepareProposals(request, c.server.config.GetCommandTime())
+func (p *produce) proposeBatches() {
+	c := p.connection
+	c.recordProduce(p.response.Version, p.acks, p.startedAt)
+	proposals := make([]*replica.Proposal, 0, len(p.batches))
+	for index := range p.batches {
+		switch batch := &p.batches[index]; batch.result.ErrorCode {
+		case 0:
+			batch.proposal.Previous = c.proposals.replaceLast(batch)
+			proposals = append(proposals, &batch.proposal)
+		case kerr.NotLeaderForPartition.Code, kerr.UnknownTopicOrPartition.Code:
+			// The client will retry, so the batches behind this one must not overtake it.
+			batch.proposal.Err = errcode.ErrUnavailable
+			c.proposals.replaceLast(batch)
+		}
+	}
 	if len(proposals) == 0 {
-		c.pipeline.markReady(started)
+		c.pipeline.markReady(p.call)
 		return
 	}
-	timeout := clampMillis(request.TimeoutMillis, minProduceTimeout, maxProduceTimeout)
-	proposer := c.selectProposer()
-	c.server.config.Loop.Post(func() {
-		proposer.Propose(proposals, timeout, func() { c.pipeline.markReady(started) })
-	})
+	c.selectProposer().Propose(proposals, p.timeout, func() { c.pipeline.markReady(p.call) })
 }
 
 func clampMillis(millis int32, minimum, maximum time.Duration) time.Duration {
@@ -83,19 +95,18 @@ func appendProduceTargets(targets []target, request *kmsg.ProduceRequest) []targ
 	return targets
 }
 
-// prepareProposals lays out the response, enters the refusals in it, and returns the
-// proposals of the other batches.
-func (p *produce) prepareProposals(request *kmsg.ProduceRequest, now time.Time) []*replica.Proposal {
+// prepareBatches lays out the response, enters the refusals in it, and encodes the
+// commands of the other batches.
+func (p *produce) prepareBatches(request *kmsg.ProduceRequest, now time.Time) {
 	c := p.connection
 	targets := appendProduceTargets(make([]target, 0, 16), request) // on the stack for most requests
-	view := c.resolveTargets(targets)
+	view := c.resolveTargets(c.reader, targets)
 	requestRefusal := checkProduceRequest(request)
 
 	p.response.Version = request.Version
 	p.response.Topics = make([]kmsg.ProduceResponseTopic, len(request.Topics))
 	p.batches = make([]producedBatch, len(targets))
 	results := make([]kmsg.ProduceResponseTopicPartition, len(targets))
-	proposals := make([]*replica.Proposal, 0, len(targets))
 	index := 0
 	for topicIndex, topic := range request.Topics {
 		p.response.Topics[topicIndex] = kmsg.ProduceResponseTopic{Topic: topic.Topic, Partitions: results[index:][:len(topic.Partitions)]}
@@ -107,21 +118,13 @@ func (p *produce) prepareProposals(request *kmsg.ProduceRequest, now time.Time) 
 			batch.result.Partition, batch.result.BaseOffset = requested.Partition, noValue
 			index++
 
-			refused := checkBatch(t, requested.Records, requestRefusal)
+			refused := c.checkBatch(t, requested.Records, requestRefusal)
 			batch.result.ErrorCode, batch.result.ErrorMessage = refused.code, refused.message
-			switch refused.code {
-			case 0:
-				batch.proposal = replica.Proposal{GroupID: t.groupID, Command: encodeAppend(view, t, requested.Records, now)}
-				batch.proposal.Previous = c.proposals.replaceLast(batch)
-				proposals = append(proposals, &batch.proposal)
-			case kerr.NotLeaderForPartition.Code, kerr.UnknownTopicOrPartition.Code:
-				// The client will retry, so the batches behind this one must not overtake it.
-				batch.proposal = replica.Proposal{GroupID: t.groupID, Err: errcode.ErrUnavailable}
-				c.proposals.replaceLast(batch)
+			if batch.proposal.GroupID = t.groupID; refused.code == 0 {
+				batch.proposal.Command = encodeAppend(view, t, requested.Records, now)
 			}
 		}
 	}
-	return proposals
 }
 
 // checkProduceRequest returns the refusal that applies to all batches of request.
@@ -138,7 +141,7 @@ func checkProduceRequest(request *kmsg.ProduceRequest) refusal {
 	}
 }
 
-func checkBatch(t *target, batch []byte, requestRefusal refusal) refusal {
+func (c *connection) checkBatch(t *target, batch []byte, requestRefusal refusal) refusal {
 	switch {
 	case t.errorCode == kerr.MessageTooLarge.Code:
 		return newRefusal(kerr.MessageTooLarge, "batch of %d bytes exceeds the topic's limit of %d", len(batch), t.maxBatchBytes)
@@ -147,12 +150,17 @@ func checkBatch(t *target, batch []byte, requestRefusal refusal) refusal {
 	case requestRefusal.code != 0:
 		return requestRefusal
 	default:
-		return validateBatch(batch)
+		return c.validateBatch(batch)
 	}
 }
 
-func validateBatch(batch []byte) refusal {
-	err := recordbatch.Validate(batch)
+func (c *connection) validateBatch(batch recordbatch.Header) refusal {
+	var err error
+	if len(batch) >= recordbatch.HeaderBytes && batch.GetCompression() != recordbatch.CompressionNone {
+		c.reader.Offload(func() { err = recordbatch.Validate(batch) })
+	} else {
+		err = recordbatch.Validate(batch)
+	}
 	if errors.Is(err, recordbatch.ErrCorrupt) { // clients retry this code, so exclude a permanent cause
 		if batches, _ := recordbatch.Split(batch); len(batches) > 1 {
 			return newRefusal(kerr.InvalidRecord, "partition has %d record batches: expected 1 per request", len(batches))
@@ -220,28 +228,18 @@ func (b *producedBatch) completeResult(hints *leaderHints) {
 }
 
 // unansweredProposals holds, per partition, a connection's last proposal whose response
-// is not yet written. The pipeline bounds its size. It is safe for concurrent use.
-type unansweredProposals struct {
-	mutex sync.Mutex
-	last  map[partitionKey]*replica.Proposal
-}
+// is not yet written. The pipeline bounds its size.
+type unansweredProposals map[partitionKey]*replica.Proposal
 
 // replaceLast records the proposal of batch and returns its unanswered predecessor, or nil.
-func (u *unansweredProposals) replaceLast(batch *producedBatch) *replica.Proposal {
-	u.mutex.Lock()
-	defer u.mutex.Unlock()
-	if u.last == nil {
-		u.last = make(map[partitionKey]*replica.Proposal)
-	}
-	previous := u.last[batch.key]
-	u.last[batch.key] = &batch.proposal
+func (u unansweredProposals) replaceLast(batch *producedBatch) *replica.Proposal {
+	previous := u[batch.key]
+	u[batch.key] = &batch.proposal
 	return previous
 }
 
-func (u *unansweredProposals) remove(batch *producedBatch) {
-	u.mutex.Lock()
-	defer u.mutex.Unlock()
-	if u.last[batch.key] == &batch.proposal {
-		delete(u.last, batch.key)
+func (u unansweredProposals) remove(batch *producedBatch) {
+	if u[batch.key] == &batch.proposal {
+		delete(u, batch.key)
 	}
 }

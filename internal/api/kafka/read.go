@@ -8,7 +8,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"github.com/churnlog/churnlog/internal/base/errcode"
-	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/core/data/partition"
 	"github.com/churnlog/churnlog/internal/core/data/replica"
 	"github.com/churnlog/churnlog/internal/core/service/forward"
@@ -103,18 +102,7 @@ func (c *connection) confirmReads(set *readSet) error {
 func isReadDecided(read replica.Read) bool { return !errors.Is(read.Err, errcode.ErrUnavailable) }
 
 func (c *connection) awaitConfirmation(reads []replica.Read, timeout time.Duration) error {
-	_, err := sched.Await(c.closeContext, c.server.config.Loop, func(done func(struct{}, error)) {
-		c.server.config.Replicas.ConfirmReads(reads, timeout, func() {
-			// A stale view can lead to a deleted topic whose name belongs to a new one.
-			for index := range reads {
-				if read := &reads[index]; read.Err == nil && read.Machine.IsSealed() {
-					read.Err = errcode.ErrNotLeader
-				}
-			}
-			done(struct{}{}, nil)
-		})
-	})
-	return err
+	return c.awaitCallback(func(done func()) { c.server.config.Replicas.ConfirmReads(reads, timeout, done) })
 }
 
 func (s *readSet) applyReads() {
@@ -126,6 +114,9 @@ func (s *readSet) applyReads() {
 		}
 		read := &remaining[0]
 		remaining = remaining[1:]
+		if read.Err == nil && read.Machine.IsSealed() {
+			read.Err = errcode.ErrNotLeader // a stale view can lead to a deleted topic whose name belongs to a new one
+		}
 		source.leader, source.machine, source.forwarded = read.Leader, nil, nil
 		if read.Err != nil {
 			// Java and kafka-python throw the other retriable codes to the application.

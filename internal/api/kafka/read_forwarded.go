@@ -2,15 +2,12 @@ package kafka
 
 import (
 	"errors"
-	"sync/atomic"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
-	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/core/data/partition"
 	"github.com/churnlog/churnlog/internal/core/service/forward"
 	"github.com/churnlog/churnlog/internal/core/storage/recordbatch"
-	"github.com/churnlog/churnlog/internal/platform/wakeup"
 )
 
 // forwardedMemoryBytes bounds the batches that leaders have been asked for and that are
@@ -29,10 +26,7 @@ func (c *connection) forwardReads(set *readSet, buildQuery func(index int) forwa
 		reads[readIndex].Query = buildQuery(index)
 		reads[readIndex].GroupID = set.targets[index].groupID
 	}
-	_, err := sched.Await(c.closeContext, c.server.config.Loop, func(done func(struct{}, error)) {
-		c.server.config.Router.Read(reads, func() { done(struct{}{}, nil) })
-	})
-	if err != nil {
+	if err := c.awaitCallback(func(done func()) { c.server.config.Router.Read(reads, done) }); err != nil {
 		return err
 	}
 	set.forwardedReads = reads
@@ -47,27 +41,6 @@ func (c *connection) forwardReads(set *readSet, buildQuery func(index int) forwa
 		}
 	}
 	return nil
-}
-
-// forwardedWatch is the part of a long poll that waits on other nodes. Its methods run on the loop.
-type forwardedWatch struct {
-	hasChanged atomic.Bool
-	stopWatch  func() // nil if there is nothing to watch
-}
-
-func (w *forwardedWatch) start(router Router, reads []forward.Read, changed wakeup.Signal) {
-	if len(reads) > 0 {
-		w.stopWatch = router.Watch(reads, func() {
-			w.hasChanged.Store(true)
-			changed.Notify()
-		})
-	}
-}
-
-func (w *forwardedWatch) stop() {
-	if w.stopWatch != nil {
-		w.stopWatch()
-	}
 }
 
 // copyBatches appends the whole batches of source that fit into maxBytes to destination.

@@ -26,18 +26,29 @@ const (
 	// elementBytes is an upper estimate of the memory that one element needs: its
 	// decoded form, its state during the request, and its part of the response.
 	elementBytes = 512
+	// maxWorkBytes is the size of the requests after which a reader lets other tasks run.
+	maxWorkBytes = 256 << 10
 )
 
 // readRequests starts requests until an error ends the connection's input.
-func (c *connection) readRequests() error {
-	for c.readContext.Err() == nil {
-		if callCount, _ := c.pipeline.getSize(); callCount == maxPipelinedRequestCount {
-			c.pipeline.readerSignal.Wait(c.readContext)
-		} else if err := c.readRequest(); err != nil || c.login.failure != nil {
-			return cmp.Or(err, c.login.failure)
+func (c *connection) readRequests() (err error) {
+	if secured, isTLS := c.socket.(*tlsconn.Conn); isTLS {
+		c.reader.Offload(func() { err = secured.Handshake() })
+	}
+	for err == nil && c.readContext.Err() == nil {
+		switch {
+		case c.pipeline.callCount == maxPipelinedRequestCount:
+			c.reader.Suspend()
+		case c.workBytes >= maxWorkBytes:
+			c.workBytes = 0
+			c.reader.Yield()
+		default:
+			if err = c.readRequest(); err == nil {
+				err = c.login.failure
+			}
 		}
 	}
-	return c.readContext.Err()
+	return cmp.Or(err, c.readContext.Err())
 }
 
 func (c *connection) readRequest() error {
@@ -45,15 +56,31 @@ func (c *connection) readRequest() error {
 	if err != nil {
 		return err
 	}
+	received := &call{precedingBytes: c.pipeline.sizeBytes}
 	if len(start) == frameBytes {
-		if err := c.startMessage(start[sizePrefixBytes:]); err != nil {
-			return err
-		}
-		_, err := c.input.Discard(frameBytes)
+		err = c.prepareMessage(received, start[sizePrefixBytes:])
+		_, _ = c.input.Discard(frameBytes) // the bytes are buffered
+	} else {
+		c.reader.Process(frameBytes, func() { err = c.receiveRequest(received, frameBytes) })
+	}
+	if err != nil {
+		received.memory.release()
 		return err
 	}
+	c.workBytes += received.memory.sizeBytes
+	c.pipeline.push(received)
+	c.recordRequest(received.key)
+	if received.start != nil {
+		received.start()
+	} else {
+		c.pipeline.markReady(received)
+	}
+	return nil
+}
 
-	memory, err := c.server.receiveMemory.selectPool(frameBytes).reserve(c.readContext, frameBytes)
+// receiveRequest prepares a request whose frame exceeds the read buffer.
+func (c *connection) receiveRequest(received *call, frameBytes int) error {
+	memory, err := c.server.receiveMemory.selectPool(frameBytes).reserve(c.readContext, c.reader, frameBytes)
 	if err != nil {
 		return err
 	}
@@ -71,7 +98,7 @@ func (c *connection) readRequest() error {
 			return err
 		}
 	}
-	return c.startRequest(frame[sizePrefixBytes:])
+	return c.prepareRequest(received, frame[sizePrefixBytes:])
 }
 
 // peekFrame waits until the read buffer holds the next frame or is full, so that a
@@ -116,18 +143,19 @@ func (c *connection) receiveBytes(destination []byte) error {
 	return nil
 }
 
-// startRequest decodes message, which is valid only during the call, and adds the
-// request to the pipeline.
-func (c *connection) startRequest(message []byte) error {
+// prepareRequest decodes message, which is valid only until it returns. The reader may be offloaded.
+func (c *connection) prepareRequest(received *call, message []byte) error {
 	scanner := layoutScanner{reader: kbin.Reader{Src: message}}
 	key, version, correlationID := kmsg.Key(scanner.reader.Int16()), scanner.reader.Int16(), scanner.reader.Int32()
 	if !scanner.reader.Ok() {
 		return fmt.Errorf("header of %d bytes is incomplete: %w", len(message), errMalformedRequest)
 	}
+	received.key, received.header.correlationID = key, correlationID
 	api := c.server.findAPI(key)
 	switch {
 	case key == kmsg.ApiVersions && !api.supportsVersion(version):
-		return c.refuseAPIVersions(api, correlationID)
+		c.refuseAPIVersions(api, received)
+		return c.reserveCall(received, 0)
 	case api == nil || !api.supportsVersion(version):
 		return fmt.Errorf("API key %d (%s) version %d is not supported: %w", key, key.Name(), version, errMalformedRequest)
 	case api.minRole != account.RoleNone && !c.login.isComplete():
@@ -143,40 +171,33 @@ func (c *connection) startRequest(message []byte) error {
 		return fmt.Errorf("%s version %d: %w: %w", key.Name(), version, err, errMalformedRequest)
 	}
 	// A client parses an ApiVersions response before it knows the server's versions.
-	header := responseHeader{correlationID: correlationID, isFlexible: request.IsFlexible() && key != kmsg.ApiVersions}
-	started, err := c.newCall(header, len(message)+scanner.elementCount*elementBytes)
-	if err != nil {
+	received.header.isFlexible = request.IsFlexible() && key != kmsg.ApiVersions
+	if err := c.reserveCall(received, len(message)+scanner.elementCount*elementBytes); err != nil {
 		return err
 	}
 	if err := request.ReadFrom(body); err != nil {
-		started.memory.release()
 		return fmt.Errorf("%s version %d: %w: %w", key.Name(), version, err, errMalformedRequest)
 	}
 	api.requestCount.Add(1)
-	c.pipeline.push(started)
 	if !c.isEstablished && api.minRole != account.RoleNone {
 		c.isEstablished = true
-		connlimit.MarkEstablished(c.socket, c.getIdleTime)
+		connlimit.MarkEstablished(c.socket, c.idleTime.getElapsedTime)
 	}
-	c.recordRequest(key)
-	started.clientID = scanner.clientID
-	c.startAuthorized(api, started, request)
-	started.clientID = nil
+	received.clientID = scanner.clientID
+	c.prepareAuthorized(api, received, request)
+	received.clientID = nil
 	return nil
 }
 
-// newCall waits for the memory of a call whose request needs requestBytes. The size
+// reserveCall waits for the memory of a call whose request needs requestBytes. The size
 // class follows from all that the connection holds, so that one connection cannot
 // exhaust the small class with many small requests.
-func (c *connection) newCall(header responseHeader, requestBytes int) (*call, error) {
+func (c *connection) reserveCall(received *call, requestBytes int) (err error) {
 	if !c.login.isComplete() {
-		return &call{header: header}, nil // see maxLoginRequestBytes
+		return nil // see maxLoginRequestBytes
 	}
 	sizeBytes := elementBytes + requestBytes
-	_, heldBytes := c.pipeline.getSize()
-	memory, err := c.server.pendingMemory.selectPool(heldBytes+sizeBytes).reserve(c.readContext, sizeBytes)
-	if err != nil {
-		return nil, err
-	}
-	return &call{header: header, memory: memory}, nil
+	pool := c.server.pendingMemory.selectPool(received.precedingBytes + sizeBytes)
+	received.memory, err = pool.reserve(c.readContext, c.reader, sizeBytes)
+	return err
 }

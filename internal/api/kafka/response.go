@@ -42,7 +42,7 @@ func setSizePrefix(frame []byte, frameBytes int) {
 // its request. It fails only if the connection closes.
 func (c *connection) reserveResponseElements(elementCount int) (reservation, error) {
 	sizeBytes := elementCount * elementBytes
-	return c.server.responseMemory.selectPool(sizeBytes).reserve(c.closeContext, sizeBytes)
+	return c.server.responseMemory.selectPool(sizeBytes).reserve(c.closeContext, c.writer, sizeBytes)
 }
 
 // responseWriter coalesces responses into few writes. It holds a buffer only

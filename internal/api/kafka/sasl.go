@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"sync/atomic"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -35,7 +34,7 @@ var anonymousPrincipal = auth.Principal{Role: account.RoleAdmin}
 // login is the authentication state of a connection.
 type login struct {
 	// principal is nil until the connection has authenticated, and then never changes.
-	principal atomic.Pointer[auth.Principal]
+	principal *auth.Principal
 
 	// Only the reader uses the remaining fields.
 	requestCount int
@@ -48,31 +47,30 @@ type login struct {
 	failure error
 }
 
-func (l *login) isComplete() bool { return l.principal.Load() != nil }
+func (l *login) isComplete() bool { return l.principal != nil }
 
-// startMessage starts the request or the raw token in a frame that fits the read buffer.
-func (c *connection) startMessage(message []byte) error {
+// prepareMessage prepares the request or the raw token in a frame that fits the read buffer.
+func (c *connection) prepareMessage(received *call, message []byte) error {
 	if c.login.isComplete() {
-		return c.startRequest(message)
+		return c.prepareRequest(received, message)
 	}
 	if c.login.requestCount++; c.login.requestCount > maxLoginRequestCount {
 		return fmt.Errorf("%w: no login within %d requests", errAuthenticationFailed, maxLoginRequestCount)
 	}
 	if c.login.usesRawTokens {
-		c.startRawToken(message)
-		return nil
+		return c.prepareRawToken(received, message)
 	}
-	return c.startRequest(message)
+	return c.prepareRequest(received, message)
 }
 
 func scanSASLHandshake(s *layoutScanner) { s.skipString() }
 
-func startSASLHandshake(c *connection, started *call, decoded kmsg.Request) {
+func prepareSASLHandshake(c *connection, received *call, decoded kmsg.Request) {
 	request := decoded.(*kmsg.SASLHandshakeRequest)
 	response := &kmsg.SASLHandshakeResponse{Version: request.Version}
 	if c.login.isComplete() || c.login.exchange != nil {
 		response.ErrorCode = kerr.IllegalSaslState.Code
-		c.answerCall(started, response)
+		c.answerCall(received, response)
 		return
 	}
 	response.SupportedMechanisms = auth.ListMechanisms()
@@ -81,48 +79,48 @@ func startSASLHandshake(c *connection, started *call, decoded kmsg.Request) {
 	} else {
 		c.login.usesRawTokens = request.Version == 0
 	}
-	c.answerCall(started, response)
+	c.answerCall(received, response)
 }
 
 func scanSASLAuthenticate(s *layoutScanner) { s.skipBytes() }
 
-func startSASLAuthenticate(c *connection, started *call, decoded kmsg.Request) {
+func prepareSASLAuthenticate(c *connection, received *call, decoded kmsg.Request) {
 	request := decoded.(*kmsg.SASLAuthenticateRequest)
 	response := &kmsg.SASLAuthenticateResponse{Version: request.Version}
 	if c.login.exchange == nil {
 		response.ErrorCode, response.ErrorMessage = kerr.IllegalSaslState.Code, new("no SASL exchange is in progress")
-		c.answerCall(started, response)
+		c.answerCall(received, response)
 		return
 	}
 	response.SASLAuthBytes = c.answerToken(request.SASLAuthBytes)
 	switch failure := c.login.failure; {
 	case errcode.IsRetryable(failure):
-		c.failCall(started, failure) // clients retry after a reset, but not after any error code
+		received.fail(failure) // clients retry after a reset, but not after any error code
 		return
 	case failure != nil:
 		response.ErrorCode, response.ErrorMessage = kerr.SaslAuthenticationFailed.Code, new(failure.Error())
 	}
-	c.answerCall(started, response)
+	c.answerCall(received, response)
 }
 
-// startRawToken reports a failure only by closing the connection, because the reply has
+// prepareRawToken reports a failure only by closing the connection, because the reply has
 // no error code.
-func (c *connection) startRawToken(token []byte) {
+func (c *connection) prepareRawToken(received *call, token []byte) error {
 	reply := c.answerToken(token)
-	if c.login.failure != nil {
-		return
-	}
-	started := &call{respond: func() error {
+	received.key = kmsg.SASLAuthenticate
+	received.respond = func() error {
 		return errors.Join(c.output.flush(), c.output.writeParts(net.Buffers{binary.BigEndian.AppendUint32(nil, uint32(len(reply))), reply}))
-	}}
-	c.pipeline.push(started)
-	c.pipeline.markReady(started)
+	}
+	return c.login.failure
 }
 
-// answerToken advances the exchange, and records its outcome in c.login. It blocks the
+// answerToken advances the exchange, and records its outcome in c.login. It suspends the
 // reader, so a request behind the last token sees the principal.
 func (c *connection) answerToken(token []byte) []byte {
-	reply, principal, err := c.login.exchange(c.readContext, string(token))
+	var reply string
+	var principal auth.Principal
+	var err error
+	c.reader.Offload(func() { reply, principal, err = c.login.exchange(c.readContext, string(token)) })
 	switch {
 	case errcode.IsRetryable(err):
 		c.login.failure = err
@@ -130,26 +128,22 @@ func (c *connection) answerToken(token []byte) []byte {
 		c.login.failure = fmt.Errorf("%w: %w", errAuthenticationFailed, err)
 	case principal.Role != account.RoleNone:
 		c.login.exchange = nil
-		c.login.principal.Store(&principal)
+		c.login.principal = &principal
 		tlsconn.MarkAuthenticated(c.socket)
 	}
 	return []byte(reply)
 }
 
 // answerCall completes a call whose response is known on the reader.
-func (c *connection) answerCall(started *call, response kmsg.Response) {
-	started.respond = func() error { return c.output.writeResponse(started.header, response) }
-	c.pipeline.markReady(started)
+func (c *connection) answerCall(received *call, response kmsg.Response) {
+	received.respond = func() error { return c.output.writeResponse(received.header, response) }
 }
 
-// failCall closes the connection with err once the earlier calls are answered.
-func (c *connection) failCall(started *call, err error) {
-	started.respond = func() error { return err }
-	c.pipeline.markReady(started)
-}
+// fail closes the connection with err once the earlier calls are answered.
+func (c *call) fail(err error) { c.respond = func() error { return err } }
 
 // isRevoked reports whether the credentials of the connection have been deleted.
 func (c *connection) isRevoked() bool {
-	authenticator, principal := c.server.config.Authenticator, c.login.principal.Load()
+	authenticator, principal := c.server.config.Authenticator, c.login.principal
 	return authenticator != nil && principal != nil && authenticator.IsRevoked(*principal)
 }

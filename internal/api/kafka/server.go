@@ -1,10 +1,14 @@
 // Package kafka serves the Kafka wire protocol on top of a node's replicas.
 //
-// Each connection has two goroutines. The reader receives requests and starts
-// them in order: it validates a Produce request and posts it to the loop without
+// Each connection has two coroutines on the event loop. The reader receives requests and
+// starts them in order: it validates a Produce request and proposes it without
 // waiting for earlier ones. The writer answers requests in the same order, and
 // executes every API other than Produce when its turn comes, so a request
 // observes the appends that precede it on its connection.
+//
+// A small Produce request and a tailing Fetch request never leave the loop. Work that blocks
+// or takes long is offloaded, and then uses only its own coroutine's state and what is safe
+// for concurrent use.
 //
 // Memory is reserved before it is allocated, from server-wide budgets that are
 // always acquired in this order, which excludes deadlock:
@@ -27,7 +31,6 @@ import (
 	"fmt"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/churnlog/churnlog/internal/platform/connlimit"
@@ -58,7 +61,9 @@ type Server struct {
 
 	counters counters
 	// hasReleasedBrokerID is set when MigrateClients starts on a retired node.
-	hasReleasedBrokerID atomic.Bool
+	hasReleasedBrokerID bool
+	// connections belongs to the loop.
+	connections map[*connection]struct{}
 
 	// listenContext ends when the listeners close. It is a child of acceptContext.
 	listenContext context.Context
@@ -72,9 +77,9 @@ type Server struct {
 	connectionGroup  sync.WaitGroup
 	monitorGroup     sync.WaitGroup
 
-	mutex       sync.Mutex
-	connections map[*connection]struct{}
-	listeners   []*connlimit.Listener
+	// mutex guards listeners, and orders the additions to connectionGroup before Shutdown.
+	mutex     sync.Mutex
+	listeners []*connlimit.Listener
 }
 
 // NewServer returns a server without a listener. The caller must call Shutdown.
@@ -94,7 +99,8 @@ func NewServer(config Config) *Server {
 	s.closeContext, s.closeConnections = context.WithCancel(context.Background())
 	s.acceptContext, s.stopAccepting = context.WithCancel(s.closeContext)
 	s.listenContext, s.stopListening = context.WithCancel(s.acceptContext)
-	s.monitorGroup.Go(s.monitorConnections)
+	s.monitorGroup.Add(1)
+	config.Loop.Go(s.monitorConnections)
 	return s
 }
 
@@ -138,20 +144,31 @@ func (s *Server) startConnection(socket net.Conn) {
 		socket.Close()
 		return
 	}
-	c := newConnection(s, socket)
-	s.connections[c] = struct{}{}
-	s.connectionGroup.Go(func() {
-		c.serve()
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		delete(s.connections, c)
+	s.connectionGroup.Add(1)
+	s.counters.connectionCount.Add(1)
+	s.config.Loop.Post(newConnection(s, socket).start)
+}
+
+func (s *Server) removeConnection(c *connection) {
+	delete(s.connections, c)
+	s.counters.connectionCount.Add(-1)
+	s.connectionGroup.Done()
+}
+
+// runOnLoop returns after task has run. The caller must not be on the loop.
+func (s *Server) runOnLoop(task func()) {
+	finished := make(chan struct{})
+	s.config.Loop.Post(func() {
+		defer close(finished)
+		task()
 	})
+	<-finished
 }
 
 // Shutdown stops accepting connections and requests, ends long polls, answers the
 // requests that have started, and closes each connection. If ctx ends first, it
-// closes the remaining connections at once and returns the cause. No goroutine of
-// a connection is left when it returns.
+// closes the remaining connections at once and returns the cause. No coroutine
+// is left when it returns.
 func (s *Server) Shutdown(ctx context.Context) error {
 	s.mutex.Lock()
 	s.stopAccepting()

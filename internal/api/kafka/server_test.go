@@ -128,10 +128,8 @@ func TestIdleConnectionIsEvictedAtTheLimit(t *testing.T) {
 	requireCode(t, nil, idle.produceBatch("events", newSizedBatch(1)).ErrorCode)
 	silent.requireClosed()
 	h.waitUntil("the connection has been idle for a second", func() bool {
-		h.server.mutex.Lock()
-		defer h.server.mutex.Unlock()
 		for c := range h.server.connections {
-			if c.getIdleTime() >= time.Second {
+			if c.idleTime.getElapsedTime() >= time.Second {
 				return true
 			}
 		}

@@ -36,6 +36,7 @@ type Stats struct {
 }
 
 type counters struct {
+	connectionCount        atomic.Int64
 	producedBytes          atomic.Uint64
 	fetchedBytes           atomic.Uint64
 	produceErrorCount      atomic.Uint64
@@ -70,7 +71,7 @@ func (s *Server) GetStats() Stats {
 		refusedCount, evictedCount = refusedCount+stats.RefusedCount, evictedCount+stats.EvictedCount
 	}
 	return Stats{
-		ConnectionCount: len(s.connections),
+		ConnectionCount: int(s.counters.connectionCount.Load()),
 		RequestMemoryBytes: s.receiveMemory.getReservedBytes() + s.pendingMemory.getReservedBytes() +
 			s.longPollMemory.reservedBytes.Load(),
 		ResponseMemoryBytes:    s.responseMemory.getReservedBytes(),

@@ -7,6 +7,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/platform/eventloop"
 )
 
 // target is one partition that a request names.
@@ -25,11 +26,13 @@ type target struct {
 // resolveTargets finds the group of each target, or the reason to refuse it. A
 // refusal that follows from the view is final only if the view is current.
 // Otherwise it becomes NOT_LEADER_OR_FOLLOWER, which every client retries. It returns the view that it used.
-func (c *connection) resolveTargets(targets []target) *metadata.View {
+func (c *connection) resolveTargets(caller *eventloop.Coroutine, targets []target) *metadata.View {
 	view := c.server.config.Cluster.GetView()
 	if !lookUpTargets(view, targets) {
+		var synced *metadata.View
 		var isCurrent bool
-		view, isCurrent = c.server.views.syncView(c.closeContext)
+		caller.Offload(func() { synced, isCurrent = c.server.views.syncView(c.closeContext) })
+		view = synced
 		lookUpTargets(view, targets)
 		for index := range targets {
 			if targets[index].errorCode != 0 && !isCurrent {
