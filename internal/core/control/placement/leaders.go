@@ -9,6 +9,9 @@ import (
 // chooseLeader returns the member of g that leads the least, or nil if none can lead.
 func (p *planner) chooseLeader(g *group) *node {
 	leadsLess := func(a, b *node) bool {
+		if a.isBusy() != b.isBusy() {
+			return b.isBusy()
+		}
 		if g.isShard() {
 			return a.shardLeaderCount < b.shardLeaderCount
 		}

@@ -68,6 +68,8 @@ type node struct {
 
 	incomingMoveCount, outgoingMoveCount int
 	incomingBytes                        int64
+	// hasLaterMoves means that the node is in the laterLearners of a group.
+	hasLaterMoves bool
 
 	// peers lists the nodes that share a group with this one, and sharedCounts counts
 	// those groups by node index. Both are nil until planner.loadPeers.
@@ -193,14 +195,17 @@ func (g *group) canBeLedBy(member *node) bool {
 	return member.isInService() && member != g.learner && !slices.Contains(g.laterLearners, member)
 }
 
-// minBusyIncomingBytes is the size of the open moves to a node from which balancing gives it
-// no leadership. A quorum hides a follower that a copy slows down, but not a leader.
+// minBusyIncomingBytes is the size of the open moves to a node from which it is busy.
 const minBusyIncomingBytes = 32 << 20
 
-// canRebalanceTo reports whether an optional change may make member the leader of g.
-func (g *group) canRebalanceTo(member *node) bool {
-	return g.canBeLedBy(member) && member.incomingBytes < minBusyIncomingBytes
+// isBusy reports whether n receives copies that would delay the partitions it leads. A quorum
+// hides a follower that a copy slows down, but not a leader.
+func (n *node) isBusy() bool {
+	return n.incomingBytes >= minBusyIncomingBytes || n.isRefilling && (n.incomingMoveCount > 0 || n.hasLaterMoves)
 }
+
+// canRebalanceTo reports whether an optional change may make member the leader of g.
+func (g *group) canRebalanceTo(member *node) bool { return g.canBeLedBy(member) && !member.isBusy() }
 
 func (g *group) setLeader(leader *node) {
 	g.leader.countLeadership(g, -1)

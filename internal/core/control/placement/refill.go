@@ -123,5 +123,6 @@ func (p *planner) moveToSuccessor(g *group, source *node) {
 	// A later plan opens the move. Modeling it now keeps other moves from filling the successor.
 	p.removeMember(g, source)
 	p.addMember(g, source.successor)
+	source.successor.hasLaterMoves = true
 	g.isMovable, g.laterLearners = false, append(g.laterLearners, source.successor)
 }

@@ -123,3 +123,17 @@ func TestSuccessionEndsWhenEitherNodeChangesItsState(t *testing.T) {
 		})
 	}
 }
+
+func TestSuccessorLeadsNothingUntilItIsFilled(t *testing.T) {
+	c := clusterShape{7, 1, 200, 5}.buildCluster(t)
+	id := c.addNode("zone-0")
+	c.executePlan()
+	c.reportGroups(0.5)
+	c.setState(3, metadata.NodeRemoving)
+	for c.executePlan(); c.countGroups(func(g metadata.Group) bool { return g.Move.Add.NodeID == id }) > 0; c.executePlan() {
+		require.Empty(t, c.listLedGroups(id))
+		c.reportGroups(0.3)
+	}
+	c.settle()
+	c.requireEven(c.countLeaders, 1)
+}
