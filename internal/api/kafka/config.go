@@ -56,6 +56,7 @@ type Cluster interface {
 	GetSoftVersion() uint64
 
 	SyncView(done func(*metadata.View, error))
+	AwaitFailureDetection(nodeIDs []identity.NodeID, done func())
 	RefreshLeaders(groupIDs []identity.GroupID, done func())
 	Submit(request controller.Request, done func(*metadata.View, error))
 }

@@ -15,18 +15,36 @@ import (
 
 const (
 	leaderRefreshTimeout = 250 * time.Millisecond
-	// failureDetectionTime is how much earlier than this node a client may see a node crash.
-	failureDetectionTime = 10 * time.Millisecond
+	// maxDataConnectionDelay limits awaitFailureDetection where it also delays Produce or Fetch responses.
+	maxDataConnectionDelay = 10 * time.Millisecond
 	// maxElectionWait is how long after the first request that finds a group's leader down
 	// Metadata waits for its successor.
 	maxElectionWait      = time.Second
 	electionPollInterval = 5 * time.Millisecond
 )
 
-func (c *connection) awaitFailureDetection() {
-	if c.handover.exitUnixNanos.Load() != 0 { // not a client that is starting
-		wakeup.Sleep(c.readContext, failureDetectionTime)
+// awaitFailureDetection lets this node notice the crash of a leader of groupIDs, which may be why
+// the client asks for metadata.
+func (c *connection) awaitFailureDetection(groupIDs []identity.GroupID) {
+	cluster, ctx := c.server.config.Cluster, c.readContext
+	isLeader := map[identity.NodeID]bool{}
+	for _, groupID := range groupIDs {
+		isLeader[cluster.GetLeader(groupID).NodeID] = true
 	}
+	nodeIDs := slices.DeleteFunc(slices.Collect(maps.Keys(isLeader)), func(nodeID identity.NodeID) bool {
+		return nodeID == 0 || nodeID == cluster.GetNodeID() || !cluster.IsLive(nodeID)
+	})
+	if len(nodeIDs) == 0 {
+		return
+	}
+	if c.handover.exitUnixNanos.Load() != 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, maxDataConnectionDelay)
+		defer cancel()
+	}
+	_, _ = sched.Await(ctx, c.server.config.Loop, func(done func(struct{}, error)) {
+		cluster.AwaitFailureDetection(nodeIDs, func() { done(struct{}{}, nil) })
+	})
 }
 
 // awaitLeaders delays a Metadata response that would name a leader that has just failed.

@@ -26,6 +26,9 @@ type fakeCluster struct {
 }
 
 type clusterState struct {
+	// detectFailures, if set, replaces AwaitFailureDetection.
+	detectFailures func(nodeIDs []identity.NodeID, done func())
+
 	addresses                []string // by NodeID - 1
 	committedView, localView *metadata.View
 	leaders                  map[identity.GroupID]replica.Leader
@@ -193,6 +196,17 @@ func (c *fakeCluster) SyncView(done func(*metadata.View, error)) {
 	default:
 		c.localView = c.committedView
 		done(c.localView, nil)
+	}
+}
+
+func (c *fakeCluster) AwaitFailureDetection(nodeIDs []identity.NodeID, done func()) {
+	c.mutex.Lock()
+	detectFailures := c.detectFailures
+	c.mutex.Unlock()
+	if detectFailures == nil {
+		done()
+	} else {
+		detectFailures(nodeIDs, done)
 	}
 }
 

@@ -17,7 +17,13 @@ const typicalMetadataElementBytes = 64
 func (c *connection) serveMetadata(current *call, request *kmsg.MetadataRequest) error {
 	cluster := c.server.config.Cluster
 	view, keys, isCurrent := c.selectTopics(request)
-	c.awaitFailureDetection()
+	var groupIDs []identity.GroupID
+	for _, key := range keys {
+		if topic, ok := key.findServedTopic(view); ok {
+			groupIDs = append(groupIDs, topic.Groups...)
+		}
+	}
+	c.awaitFailureDetection(groupIDs)
 	query := metadataQuery{request.Version, keys, view, isCurrent, cluster.GetSoftVersion()}
 	if err := c.checkMetadataQuery(query, selectsAllTopics(request)); err != nil {
 		return err
@@ -31,12 +37,6 @@ func (c *connection) serveMetadata(current *call, request *kmsg.MetadataRequest)
 		return c.output.writeEncodedResponse(current.header, body)
 	}
 
-	var groupIDs []identity.GroupID
-	for _, key := range keys {
-		if topic, ok := key.findServedTopic(view); ok {
-			groupIDs = append(groupIDs, topic.Groups...)
-		}
-	}
 	elementCount := view.CountNodes() + len(keys) + len(groupIDs)
 	if groupIDs = slices.DeleteFunc(groupIDs, cluster.HasPlausibleLeader); len(groupIDs) > 0 {
 		c.awaitLeaders(groupIDs)

@@ -115,6 +115,26 @@ func TestMetadataWaitsForTheSuccessorOfAFailedLeader(t *testing.T) {
 	require.EqualValues(t, 3, client.receiveResponse(request).(*kmsg.MetadataResponse).Topics[0].Partitions[0].Leader)
 }
 
+func TestMetadataWaitsUntilTheNodeHasNoticedACrash(t *testing.T) {
+	h := newHarness(t, Config{})
+	groupIDs, client := h.createTopic("events", 2).Groups, h.connect()
+	h.cluster.updateState(func(state *clusterState) { state.leaders[groupIDs[0]] = replica.Leader{NodeID: 2, Term: 5} })
+	require.EqualValues(t, 2, client.getMetadata(12, "events").Topics[0].Partitions[0].Leader, "the response that the cache holds")
+
+	checkedNodeIDs := make(chan []identity.NodeID, 1)
+	h.cluster.mutex.Lock() // updateState would invalidate the cache
+	h.cluster.detectFailures = func(nodeIDs []identity.NodeID, done func()) {
+		checkedNodeIDs <- nodeIDs
+		h.cluster.updateState(func(state *clusterState) {
+			state.isDead[2], state.leaders[groupIDs[0]] = true, replica.Leader{NodeID: 3, Term: 6}
+		})
+		done()
+	}
+	h.cluster.mutex.Unlock()
+	require.EqualValues(t, 3, client.getMetadata(12, "events").Topics[0].Partitions[0].Leader)
+	require.Equal(t, []identity.NodeID{2}, <-checkedNodeIDs)
+}
+
 func TestMetadataReportsLastLeaderAndLiveController(t *testing.T) {
 	h := newHarness(t, Config{})
 	topic := h.createTopic("events", 2)

@@ -112,6 +112,7 @@ type Agent struct {
 	reporter     *reporter
 	relayBatch   *relayBatch
 	leaderFinder *leaderFinder
+	crashCheck   *crashCheck
 	viewSync     *sharedCall[*metadata.View]
 	viewEncoder  *sharedCall[[]byte]
 	statusPoll   *sharedCall[controller.Status]
@@ -144,6 +145,7 @@ func NewAgent(config Config) *Agent {
 	a.reporter = newReporter(a)
 	a.relayBatch = newRelayBatch(a)
 	a.leaderFinder = newLeaderFinder(a)
+	a.crashCheck = newCrashCheck(config.Loop, config.Transport)
 	a.viewSync = newSharedCall(a.config.Loop, 0, a.fetchLatestView)
 	a.statusPoll = newSharedCall(a.config.Loop, minStatusInterval, a.collectStatus)
 	a.viewEncoder = newSharedCall(a.config.Loop, 0, a.encodeView)
@@ -217,6 +219,7 @@ func (a *Agent) handleSoftChange(change softChange) {
 	if a.controller != nil && change.nodeID != 0 {
 		a.controller.HandleLivenessChange(change.nodeID)
 	}
+	a.crashCheck.recordChange()
 	a.watchServer.scheduleFlush()
 	a.watcher.step.Schedule()
 	a.reporter.followControllerLeader()

@@ -86,6 +86,32 @@ func TestAllNodesLearnTheNewLeadersRightAfterTheLossOfAZone(t *testing.T) {
 	})
 }
 
+func measureFailureDetection(c *coretest.Cluster, node *coretest.Node, nodeID identity.NodeID) time.Duration {
+	startTime := c.Simulator.Now()
+	_, _ = coretest.Await(node, func(done func(struct{}, error)) {
+		node.Agent.AwaitFailureDetection([]identity.NodeID{nodeID}, func() { done(struct{}{}, nil) })
+	})
+	return c.Simulator.Now().Sub(startTime)
+}
+
+func TestAwaitFailureDetectionEndsAfterAnEarlierCrashIsKnown(t *testing.T) {
+	const socketCloseDelay = 30 * time.Millisecond
+	c, leader := startSparseCluster(t)
+	node, source := findDistantNode(t, c)
+	require.Less(t, measureFailureDetection(c, node, source.Agent.GetNodeID()), 2*time.Millisecond, "a live node with a link")
+
+	unlinked := c.Nodes[slices.IndexFunc(c.Nodes, func(other *coretest.Node) bool {
+		return other != node && other != leader && len(other.Agent.ListLinkedNodes()) == 1
+	})]
+	for _, failed := range []*coretest.Node{unlinked, source} {
+		failedID := failed.Agent.GetNodeID()
+		failed.SetDelay(socketCloseDelay)
+		failed.Kill()
+		require.GreaterOrEqual(t, measureFailureDetection(c, node, failedID), socketCloseDelay)
+		require.False(t, node.Agent.IsLive(failedID), failed.Config.Name)
+	}
+}
+
 // BenchmarkFailover reports the median and the maximum, over b.N seeds, of simulated times.
 func BenchmarkFailover(b *testing.B) {
 	for _, failure := range []struct {
