@@ -11,8 +11,8 @@ import (
 const (
 	// The rate changes by one of these factors once per adjustmentInterval.
 	adjustmentInterval = 200 * time.Millisecond
-	increaseFactor     = 1.25
-	decreaseFactor     = 0.6
+	increaseFactor     = 1.4
+	decreaseFactor     = 0.7
 	// maxBurstTime is how much unused time a busy Limiter saves up. It covers the pauses of a
 	// saturated machine, which would otherwise keep the average below the rate.
 	maxBurstTime = 200 * time.Millisecond

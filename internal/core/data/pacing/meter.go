@@ -8,7 +8,8 @@ import (
 const (
 	latencyWindow = 100 * time.Millisecond
 	// A window is slow if its mean exceeds the baseline by maxSlowdownFraction and by minSlowdown.
-	maxSlowdownFraction = 0.15
+	// Less than that is within the noise of a loaded machine.
+	maxSlowdownFraction = 1.0 / 3
 	minSlowdown         = 500 * time.Microsecond
 	// averageWindowCount is the time constant of the moving averages.
 	averageWindowCount = 10

@@ -23,7 +23,7 @@ func TestMeterComparesWithWindowsAtTheReservedRate(t *testing.T) {
 	runWindows(10, 10*time.Millisecond, false)
 	runWindows(1, time.Second, false)
 	require.False(t, runWindows(10, 11*time.Millisecond, true))
-	require.True(t, runWindows(600, 14*time.Millisecond, true), "neither one stall nor a transfer of a minute may hide a slowdown")
+	require.True(t, runWindows(600, 15*time.Millisecond, true), "neither one stall nor a transfer of a minute may hide a slowdown")
 	require.False(t, meter.ObserveTransfer(true, now.Add(time.Second)), "a node without appends delays none")
 
 	runWindows(100, 20*time.Millisecond, false)
@@ -45,8 +45,8 @@ func TestMeterThatStartsDuringATransferToleratesNoise(t *testing.T) {
 			require.False(t, runWindow(latency))
 		}
 	}
-	runWindow(12 * time.Millisecond)
-	require.True(t, runWindow(12*time.Millisecond))
+	runWindow(14 * time.Millisecond)
+	require.True(t, runWindow(14*time.Millisecond))
 }
 
 // The model is that of journal/background-transfers.md: the service time has 10% of noise,
@@ -75,5 +75,5 @@ func TestTransferUsesTheCapacityThatAppendsLeave(t *testing.T) {
 		meanSlowdown += slowdown / windowCount
 	}
 	require.Greater(t, meanRate, 2*reservedRate)
-	require.Less(t, meanSlowdown, 1.25)
+	require.Less(t, meanSlowdown, 1+maxSlowdownFraction)
 }
