@@ -9,6 +9,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/churnlog/churnlog/internal/base/errcode"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/data/replica"
 	"github.com/churnlog/churnlog/internal/core/storage/recordbatch"
 )
@@ -20,18 +21,21 @@ const (
 	// all, so clients may send 0, but here every append waits for a quorum.
 	minProduceTimeout = time.Second
 	maxProduceTimeout = 30 * time.Second
+	// maxLoopDecompressionBytes is how much of one request is decompressed before the rest is offloaded.
+	maxLoopDecompressionBytes = 64 << 10
 )
 
 // produce is a Produce request in progress. The reader builds it, the proposer fills in
 // the proposals, and the writer answers it.
 type produce struct {
-	connection *connection
-	call       *call
-	acks       int16
-	startedAt  time.Time
-	timeout    time.Duration
-	response   kmsg.ProduceResponse
-	batches    []producedBatch // one per partition, in request order
+	connection     *connection
+	call           *call
+	acks           int16
+	startedAt      time.Time
+	timeout        time.Duration
+	response       kmsg.ProduceResponse
+	batches        []producedBatch // one per partition, in request order
+	requestRefusal refusal
 }
 
 // partitionKey is a partition as the client names it. Unlike the GroupID, it is known for
@@ -52,10 +56,17 @@ func prepareProduce(c *connection, received *call, decoded kmsg.Request) {
 	request := decoded.(*kmsg.ProduceRequest)
 	p := &produce{
 		connection: c, call: received, acks: request.Acks, startedAt: time.Now(),
-		timeout: clampMillis(request.TimeoutMillis, minProduceTimeout, maxProduceTimeout),
+		timeout: clampMillis(request.TimeoutMillis, minProduceTimeout, maxProduceTimeout), requestRefusal: checkProduceRequest(request),
 	}
 	received.start, received.respond = p.proposeBatches, p.writeResponse
-	p.prepareBatches(request, c.server.config.GetCommandTime())
+	targets := p.layOutResponse(request)
+	view := c.resolveTargets(c.reader, targets)
+
+	budget := recordbatch.Budget{RemainingBytes: maxLoopDecompressionBytes}
+	if index := p.encodeCommands(view, targets, 0, &budget); index < len(targets) {
+		c.reader.Offload(func() { p.encodeCommands(view, targets, index, nil) })
+	}
+	c.workBytes += maxLoopDecompressionBytes - budget.RemainingBytes
 }
 
 func (p *produce) proposeBatches() {
@@ -84,47 +95,50 @@ func clampMillis(millis int32, minimum, maximum time.Duration) time.Duration {
 	return min(max(time.Duration(millis)*time.Millisecond, minimum), maximum)
 }
 
-func appendProduceTargets(targets []target, request *kmsg.ProduceRequest) []target {
+// layOutResponse gives each partition of request a batch and a result, and returns their targets.
+func (p *produce) layOutResponse(request *kmsg.ProduceRequest) []target {
+	batchCount := 0
 	for _, topic := range request.Topics {
+		batchCount += len(topic.Partitions)
+	}
+	p.response.Version = request.Version
+	p.response.Topics = make([]kmsg.ProduceResponseTopic, len(request.Topics))
+	p.batches = make([]producedBatch, 0, batchCount)
+	targets, results := make([]target, 0, batchCount), make([]kmsg.ProduceResponseTopicPartition, batchCount)
+	for topicIndex, topic := range request.Topics {
+		p.response.Topics[topicIndex] = kmsg.ProduceResponseTopic{Topic: topic.Topic, Partitions: results[len(targets):][:len(topic.Partitions)]}
 		for _, requested := range topic.Partitions {
-			targets = append(targets, target{
-				topic: topicKey{name: topic.Topic}, partitionIndex: requested.Partition, batchBytes: len(requested.Records),
+			result := &results[len(targets)]
+			result.Default()
+			result.Partition, result.BaseOffset = requested.Partition, noValue
+			p.batches = append(p.batches, producedBatch{
+				key: partitionKey{topicName: topic.Topic, partitionIndex: requested.Partition}, sizeBytes: len(requested.Records), result: result,
 			})
+			targets = append(targets, target{topic: topicKey{name: topic.Topic}, partitionIndex: requested.Partition, batch: requested.Records})
 		}
 	}
 	return targets
 }
 
-// prepareBatches lays out the response, enters the refusals in it, and encodes the
-// commands of the other batches.
-func (p *produce) prepareBatches(request *kmsg.ProduceRequest, now time.Time) {
-	c := p.connection
-	targets := appendProduceTargets(make([]target, 0, 16), request) // on the stack for most requests
-	view := c.resolveTargets(c.reader, targets)
-	requestRefusal := checkProduceRequest(request)
-
-	p.response.Version = request.Version
-	p.response.Topics = make([]kmsg.ProduceResponseTopic, len(request.Topics))
-	p.batches = make([]producedBatch, len(targets))
-	results := make([]kmsg.ProduceResponseTopicPartition, len(targets))
-	index := 0
-	for topicIndex, topic := range request.Topics {
-		p.response.Topics[topicIndex] = kmsg.ProduceResponseTopic{Topic: topic.Topic, Partitions: results[index:][:len(topic.Partitions)]}
-		for _, requested := range topic.Partitions {
-			batch, t := &p.batches[index], &targets[index]
-			batch.key = partitionKey{topicName: topic.Topic, partitionIndex: requested.Partition}
-			batch.sizeBytes, batch.result = t.batchBytes, &results[index]
-			batch.result.Default()
-			batch.result.Partition, batch.result.BaseOffset = requested.Partition, noValue
-			index++
-
-			refused := c.checkBatch(t, requested.Records, requestRefusal)
-			batch.result.ErrorCode, batch.result.ErrorMessage = refused.code, refused.message
-			if batch.proposal.GroupID = t.groupID; refused.code == 0 {
-				batch.proposal.Command = encodeAppend(view, t, requested.Records, now)
-			}
+// encodeCommands gives the batches from firstIndex on a command or a refusal. It returns the
+// index of the first batch that exceeds budget, or else len(targets).
+func (p *produce) encodeCommands(view *metadata.View, targets []target, firstIndex int, budget *recordbatch.Budget) int {
+	now := p.connection.server.config.GetCommandTime()
+	for index := firstIndex; index < len(targets); index++ {
+		batch, t := &p.batches[index], &targets[index]
+		refused, isDecided := checkTarget(t, p.requestRefusal), true
+		if refused.code == 0 {
+			refused, isDecided = validateBatch(t.batch, budget)
+		}
+		if !isDecided {
+			return index
+		}
+		batch.result.ErrorCode, batch.result.ErrorMessage = refused.code, refused.message
+		if batch.proposal.GroupID = t.groupID; refused.code == 0 {
+			batch.proposal.Command = encodeAppend(view, t, t.batch, now)
 		}
 	}
+	return len(targets)
 }
 
 // checkProduceRequest returns the refusal that applies to all batches of request.
@@ -141,32 +155,25 @@ func checkProduceRequest(request *kmsg.ProduceRequest) refusal {
 	}
 }
 
-func (c *connection) checkBatch(t *target, batch []byte, requestRefusal refusal) refusal {
-	switch {
-	case t.errorCode == kerr.MessageTooLarge.Code:
-		return newRefusal(kerr.MessageTooLarge, "batch of %d bytes exceeds the topic's limit of %d", len(batch), t.maxBatchBytes)
-	case t.errorCode != 0:
-		return refusal{code: t.errorCode}
-	case requestRefusal.code != 0:
+func checkTarget(t *target, requestRefusal refusal) refusal {
+	switch t.errorCode {
+	case 0:
 		return requestRefusal
+	case kerr.MessageTooLarge.Code:
+		return newRefusal(kerr.MessageTooLarge, "batch of %d bytes exceeds the topic's limit of %d", len(t.batch), t.maxBatchBytes)
 	default:
-		return c.validateBatch(batch)
+		return refusal{code: t.errorCode}
 	}
 }
 
-func (c *connection) validateBatch(batch recordbatch.Header) refusal {
-	var err error
-	if len(batch) >= recordbatch.HeaderBytes && batch.GetCompression() != recordbatch.CompressionNone {
-		c.reader.Offload(func() { err = recordbatch.Validate(batch) })
-	} else {
-		err = recordbatch.Validate(batch)
-	}
+func validateBatch(batch []byte, budget *recordbatch.Budget) (refused refusal, isDecided bool) {
+	err := recordbatch.ValidateWithin(batch, budget)
 	if errors.Is(err, recordbatch.ErrCorrupt) { // clients retry this code, so exclude a permanent cause
 		if batches, _ := recordbatch.Split(batch); len(batches) > 1 {
-			return newRefusal(kerr.InvalidRecord, "partition has %d record batches: expected 1 per request", len(batches))
+			return newRefusal(kerr.InvalidRecord, "partition has %d record batches: expected 1 per request", len(batches)), true
 		}
 	}
-	return translateError(err, batchErrorCodes, kerr.InvalidRecord)
+	return translateError(err, batchErrorCodes, kerr.InvalidRecord), !errors.Is(err, recordbatch.ErrOverBudget)
 }
 
 func (p *produce) writeResponse() error {

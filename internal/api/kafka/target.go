@@ -14,7 +14,7 @@ import (
 type target struct {
 	topic          topicKey
 	partitionIndex int32
-	batchBytes     int // the size of the batch to append, or 0
+	batch          []byte // to append, or nil
 
 	// resolveTargets sets the remaining fields. groupID is 0 for an unknown partition.
 	groupID       identity.GroupID
@@ -72,7 +72,7 @@ func (t *target) lookUpPartition(view *metadata.View, topic *metadata.Topic) (gr
 	switch {
 	case view.HasCreatingGroups() && !isGroupUsable(view, groupID):
 		return groupID, kerr.NotLeaderForPartition.Code
-	case t.batchBytes > topic.Settings.MaxBatchBytes:
+	case len(t.batch) > topic.Settings.MaxBatchBytes:
 		return groupID, kerr.MessageTooLarge.Code
 	default:
 		return groupID, 0

@@ -56,6 +56,10 @@ var (
 	decompressorPool  = sync.Pool{New: func() any { return newDecompressor() }}
 )
 
+// Budget limits the decompression of a caller that must neither block nor compute for long.
+// A nil *Budget is unlimited.
+type Budget struct{ RemainingBytes int }
+
 // decompressor holds the reusable state of all codecs. Its decode methods fill
 // output, and return io.ErrShortBuffer if it is too small.
 type decompressor struct {
@@ -75,9 +79,14 @@ func newDecompressor() *decompressor {
 	return &decompressor{output: make([]byte, initialOutputBytes), lz4Reader: lz4.NewReader(nil), zstdDecoder: zstdDecoder}
 }
 
-func acquireDecompressor() *decompressor {
-	_ = decompressorSlots.Acquire(context.Background(), 1) // fails only when the context ends
-	return decompressorPool.Get().(*decompressor)
+// acquireDecompressor waits only if budget is nil.
+func acquireDecompressor(budget *Budget) (*decompressor, error) {
+	if budget == nil {
+		_ = decompressorSlots.Acquire(context.Background(), 1) // fails only when the context ends
+	} else if !decompressorSlots.TryAcquire(1) {
+		return nil, ErrOverBudget
+	}
+	return decompressorPool.Get().(*decompressor), nil
 }
 
 func (d *decompressor) release() {
@@ -89,9 +98,12 @@ func (d *decompressor) release() {
 }
 
 // decompress returns the records in input. They are valid until release.
-func (d *decompressor) decompress(compression Compression, input []byte) ([]byte, error) {
+func (d *decompressor) decompress(compression Compression, input []byte, budget *Budget) ([]byte, error) {
+	if budget != nil {
+		return d.decompressWithin(compression, input, budget)
+	}
 	for {
-		sizeBytes, err := d.decode(compression, input)
+		sizeBytes, err := d.decode(compression, d.output, input)
 		switch {
 		case err == nil:
 			return d.output[:sizeBytes], nil
@@ -104,45 +116,57 @@ func (d *decompressor) decompress(compression Compression, input []byte) ([]byte
 	}
 }
 
-func (d *decompressor) decode(compression Compression, input []byte) (int, error) {
+func (d *decompressor) decompressWithin(compression Compression, input []byte, budget *Budget) ([]byte, error) {
+	if len(input) > budget.RemainingBytes {
+		return nil, ErrOverBudget
+	}
+	sizeBytes, err := d.decode(compression, d.output[:min(budget.RemainingBytes, len(d.output))], input)
+	if err != nil {
+		return nil, ErrOverBudget
+	}
+	budget.RemainingBytes -= sizeBytes
+	return d.output[:sizeBytes], nil
+}
+
+func (d *decompressor) decode(compression Compression, output, input []byte) (int, error) {
 	d.input.Reset(input)
 	switch compression {
 	case CompressionGzip:
 		if err := d.gzipReader.Reset(&d.input); err != nil {
 			return 0, err
 		}
-		return d.decodeStream(&d.gzipReader)
+		return decodeStream(output, &d.gzipReader)
 	case CompressionSnappy:
 		if len(input) >= xerialHeaderBytes && bytes.HasPrefix(input, []byte(xerialMagic)) {
-			return d.decodeXerialBlocks(input[xerialHeaderBytes:])
+			return decodeXerialBlocks(output, input[xerialHeaderBytes:])
 		}
-		return decodeSnappyBlock(d.output, input)
+		return decodeSnappyBlock(output, input)
 	case CompressionLZ4:
 		d.lz4Reader.Reset(&d.input)
-		return d.decodeStream(d.lz4Reader)
+		return decodeStream(output, d.lz4Reader)
 	case CompressionZstd:
-		return d.decodeZstd(input)
+		return d.decodeZstd(output, input)
 	default:
 		return 0, ErrUnsupportedCompression
 	}
 }
 
-func (d *decompressor) decodeStream(stream io.WriterTo) (int, error) {
-	writer := boundedWriter{free: d.output}
+func decodeStream(output []byte, stream io.WriterTo) (int, error) {
+	writer := boundedWriter{free: output}
 	_, err := stream.WriteTo(&writer)
-	return len(d.output) - len(writer.free), err
+	return len(output) - len(writer.free), err
 }
 
-func (d *decompressor) decodeZstd(input []byte) (int, error) {
-	records, err := d.zstdDecoder.DecodeAll(input, d.output[:0])
-	if errors.Is(err, zstd.ErrDecoderSizeExceeded) || len(records) > len(d.output) {
+func (d *decompressor) decodeZstd(output, input []byte) (int, error) {
+	records, err := d.zstdDecoder.DecodeAll(input, output[:0:len(output)])
+	if errors.Is(err, zstd.ErrDecoderSizeExceeded) || len(records) > len(output) {
 		return 0, io.ErrShortBuffer
 	}
 	// The decoder reallocates when it nears the capacity. Otherwise this copies nothing.
-	return copy(d.output, records), err
+	return copy(output, records), err
 }
 
-func (d *decompressor) decodeXerialBlocks(input []byte) (int, error) {
+func decodeXerialBlocks(output, input []byte) (int, error) {
 	totalBytes := 0
 	for len(input) > 0 {
 		if len(input) < xerialLengthBytes {
@@ -152,7 +176,7 @@ func (d *decompressor) decodeXerialBlocks(input []byte) (int, error) {
 		if blockEnd > int64(len(input)) {
 			return 0, io.ErrUnexpectedEOF
 		}
-		sizeBytes, err := decodeSnappyBlock(d.output[totalBytes:], input[xerialLengthBytes:blockEnd])
+		sizeBytes, err := decodeSnappyBlock(output[totalBytes:], input[xerialLengthBytes:blockEnd])
 		if err != nil {
 			return 0, err
 		}

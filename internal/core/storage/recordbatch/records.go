@@ -12,12 +12,18 @@ const nullLength = -1
 // until visit returns false. The header of batch must be valid. The error wraps
 // ErrInvalidRecord or ErrTooLarge.
 func VisitRecords(batch []byte, visit func(offset, timestampMillis int64) bool) error {
+	return visitRecords(batch, nil, visit)
+}
+
+func visitRecords(batch []byte, budget *Budget, visit func(offset, timestampMillis int64) bool) error {
 	header, records := Header(batch), batch[HeaderBytes:]
 	if compression := header.GetCompression(); compression != CompressionNone {
-		decompressor := acquireDecompressor()
+		decompressor, err := acquireDecompressor(budget)
+		if err != nil {
+			return err
+		}
 		defer decompressor.release()
-		var err error
-		if records, err = decompressor.decompress(compression, records); err != nil {
+		if records, err = decompressor.decompress(compression, records, budget); err != nil {
 			return err
 		}
 	}

@@ -23,6 +23,9 @@ var (
 	ErrTooLarge = fmt.Errorf("records exceed %d bytes after decompression", MaxDecompressedBytes)
 )
 
+// ErrOverBudget means that only Validate can tell whether the batch is valid.
+var ErrOverBudget = errors.New("decompression exceeds its budget")
+
 // Split returns the batches that records concatenates. They alias records. It
 // checks only their magic and length.
 func Split(records []byte) ([][]byte, error) {
@@ -44,7 +47,10 @@ func Split(records []byte) ([][]byte, error) {
 // Time lookups depend on the header's maximum timestamp, which some producers
 // leave unset. If it disagrees with the records, Validate corrects it and the
 // checksum in place. It changes no other byte.
-func Validate(batch []byte) error {
+func Validate(batch []byte) error { return ValidateWithin(batch, nil) }
+
+// ValidateWithin is Validate with a limit. It subtracts the decompressed bytes from budget.
+func ValidateWithin(batch []byte, budget *Budget) error {
 	if err := validateFraming(batch); err != nil {
 		return err
 	}
@@ -53,7 +59,7 @@ func Validate(batch []byte) error {
 		return err
 	}
 	maxTimestamp := int64(math.MinInt64)
-	err := VisitRecords(batch, func(_, timestampMillis int64) bool {
+	err := visitRecords(batch, budget, func(_, timestampMillis int64) bool {
 		maxTimestamp = max(maxTimestamp, timestampMillis)
 		return true
 	})
