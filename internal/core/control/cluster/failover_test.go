@@ -94,16 +94,20 @@ func measureFailureDetection(c *coretest.Cluster, node *coretest.Node, nodeID id
 	return c.Simulator.Now().Sub(startTime)
 }
 
-func TestAwaitFailureDetectionEndsAfterAnEarlierCrashIsKnown(t *testing.T) {
-	const socketCloseDelay = 30 * time.Millisecond
-	c, leader := startSparseCluster(t)
+func TestAwaitFailureDetectionCoversACrashAndDelaysNoPlannedChange(t *testing.T) {
+	const socketCloseDelay, maxRoundTripTime = 10 * time.Millisecond, 2 * time.Millisecond
+	c, _ := startSparseCluster(t)
 	node, source := findDistantNode(t, c)
-	require.Less(t, measureFailureDetection(c, node, source.Agent.GetNodeID()), 2*time.Millisecond, "a live node with a link")
-
 	unlinked := c.Nodes[slices.IndexFunc(c.Nodes, func(other *coretest.Node) bool {
-		return other != node && other != leader && len(other.Agent.ListLinkedNodes()) == 1
+		return other != node && len(other.Agent.ListLinkedNodes()) == 1
 	})]
+	require.Less(t, measureFailureDetection(c, node, source.Agent.GetNodeID()), maxRoundTripTime, "a live node with a link")
+	source.Agent.AnnounceDeparture()
+	c.Simulator.RunFor(100 * time.Millisecond)
+	require.Less(t, measureFailureDetection(c, node, unlinked.Agent.GetNodeID()), maxRoundTripTime, "a node without a link, during a planned change")
+
 	for _, failed := range []*coretest.Node{unlinked, source} {
+		c.Simulator.RunFor(2 * time.Second)
 		failedID := failed.Agent.GetNodeID()
 		failed.SetDelay(socketCloseDelay)
 		failed.Kill()

@@ -106,6 +106,7 @@ func (a *Agent) publishView(view *metadata.View) bool {
 	}
 	a.config.Transport.SetMinVersion(view.ClusterVersion)
 	a.viewPublishedAt = a.now()
+	a.crashCheck.recordChange()
 	if previous := a.view.Swap(view); previous == nil || previous.Settings != view.Settings {
 		a.config.OnSettings(view.Settings)
 	}
