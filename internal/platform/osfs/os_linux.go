@@ -18,11 +18,25 @@ func (f osFile) StartWriteback(offset, length int64) error {
 	})
 }
 
-func (f osFile) DropCache(offset, length int64) {
-	// A failure only leaves the pages cached.
-	_ = callWithDescriptor(f.File, "fadvise", func(descriptor int) error {
-		return unix.Fadvise(descriptor, offset, length, unix.FADV_DONTNEED)
-	})
+func (f osFile) DropCache(offset, length int64) { f.adviseKernel(offset, length, unix.FADV_DONTNEED) }
+
+func (f osFile) DisableReadahead() { f.adviseKernel(0, 0, unix.FADV_RANDOM) }
+
+// adviseKernel ignores a failure, which only costs memory or time.
+func (f osFile) adviseKernel(offset, length int64, advice int) {
+	_ = callWithDescriptor(f.File, "fadvise", func(descriptor int) error { return unix.Fadvise(descriptor, offset, length, advice) })
+}
+
+func (f osFile) ReadDirect(destination []byte, offset int64) (int, error) {
+	f.BypassCache()
+	readBytes, readErr := f.ReadAt(destination, offset)
+	if err := f.setStatusFlags(0); err != nil {
+		return 0, err
+	}
+	if errors.Is(readErr, unix.EINVAL) { // the kernel has refused the alignment
+		return f.ReadAt(destination, offset)
+	}
+	return readBytes, readErr
 }
 
 func (f osFile) BypassCache() { _ = f.setStatusFlags(unix.O_DIRECT) }

@@ -16,3 +16,11 @@ func (osFile) BypassCache() {}
 
 // Allocate fails, for the same reason.
 func (osFile) Allocate(int64) error { return errors.ErrUnsupported }
+
+// DisableReadahead does nothing, for the same reason.
+func (osFile) DisableReadahead() {}
+
+// ReadDirect uses the cache, for the same reason.
+func (f osFile) ReadDirect(destination []byte, offset int64) (int, error) {
+	return f.ReadAt(destination, offset)
+}

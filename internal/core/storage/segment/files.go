@@ -28,6 +28,8 @@ type fileSet struct {
 	// hasReaders means that a client has read since the last sync. Written bytes then stay
 	// in pages for ReadBuffered, and in the page cache until the second sync after them.
 	hasReaders atomic.Bool
+	// isBacklogShared is the last result of replays.
+	isBacklogShared atomic.Bool
 
 	// The mutexes are acquired in the order of their declarations.
 
@@ -202,6 +204,7 @@ func (f *fileSet) useFile(baseOffset int64, open func(path string) (vfs.File, er
 		if err != nil {
 			return err
 		}
+		opened.DisableReadahead()
 		file = opened
 	}
 	return operation(file)

@@ -101,7 +101,7 @@ func (l *Log) readSegment(view *layout, segment segmentInfo, read *batchRead) er
 		read.output, data = read.output[:len(read.output)+sizeBytes], data[sizeBytes:]
 		read.offset, read.remainingBytes, read.allowOversizedBatch = cursor.offset, read.remainingBytes-int64(sizeBytes), false
 	}
-	l.files.finishClientRead(segment.baseOffset, start, cursor)
+	l.files.recordClientRead(segment.baseOffset, start, cursor)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.cursors.add(cursor)
@@ -114,7 +114,7 @@ func (l *Log) readCandidates(segment segmentInfo, start boundary, read *batchRea
 	readPrefix := func(sizeBytes int) ([]byte, error) {
 		read.output = slices.Grow(read.output, sizeBytes)
 		data := read.output[len(read.output):][:sizeBytes]
-		return data, l.files.readAt(read.mode, segment.baseOffset, start.position, data)
+		return data, l.files.readForClient(read.mode, segment.baseOffset, start.position, data)
 	}
 	availableBytes := segment.end.position - start.position
 	data, err := readPrefix(int(min(max(read.remainingBytes, recordbatch.HeaderBytes), availableBytes)))
@@ -162,8 +162,8 @@ func (l *Log) visitBlocks(mode readMode, index *blockIndex, firstBlock, lastBloc
 	buffer := acquireScratch()
 	defer buffer.release()
 	start, end := index.getStart(firstBlock), index.getEntry(lastBlock).end
-	data := buffer.resize(end.position - start.position)
-	if err := l.files.readAt(mode, index.baseOffset, start.position, data); err != nil {
+	data, err := l.files.readRange(mode, index.baseOffset, start.position, end.position, buffer)
+	if err != nil {
 		return err
 	}
 	return visitBatches(data, start, end, visit)

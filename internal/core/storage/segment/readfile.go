@@ -20,7 +20,6 @@ func (l *Log) ReadFile(name string, position int64, buffer []byte) error {
 	if err != nil {
 		return fmt.Errorf("read segment %q: %w", name, err)
 	}
-	defer l.files.finishFileRead(segment.baseOffset, position, requested.getEnd())
 	return l.classifyError(segment, l.readVerified(&view, segment, requested), fs.ErrNotExist)
 }
 

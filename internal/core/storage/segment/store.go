@@ -57,6 +57,7 @@ type Stats struct {
 type Store struct {
 	config      Config
 	descriptors *descriptorCache
+	directReads chan struct{} // a semaphore
 	isClosed    atomic.Bool
 
 	unwrittenBytes, bufferedBytes                        atomic.Int64
@@ -72,6 +73,7 @@ type Store struct {
 // NewStore returns a Store without logs. It runs no task while all logs are idle.
 func NewStore(config Config) *Store {
 	store := &Store{config: config, descriptors: newDescriptorCache(config.FileQueue, cmp.Or(config.MaxOpenFileCount, math.MaxInt))}
+	store.directReads = make(chan struct{}, maxDirectReadCount)
 	store.flushTrigger = sched.NewTrigger(config.FileQueue, store.runFlushes)
 	return store
 }

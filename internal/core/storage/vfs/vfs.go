@@ -74,6 +74,11 @@ type File interface {
 	// alignment of one. Address, offset and length should be multiples of PageBytes. Writes still need
 	// Sync. The file must not be read afterwards. It has no effect on a file system without direct I/O.
 	BypassCache()
+	// DisableReadahead makes reads fetch only the requested pages from the device.
+	DisableReadahead()
+	// ReadDirect is a ReadAt that bypasses the page cache, on the conditions of BypassCache.
+	// No other operation on the File may run meanwhile.
+	ReadDirect(destination []byte, offset int64) (int, error)
 }
 
 // Mapping is a shared memory mapping of a file. It is not safe for concurrent use.

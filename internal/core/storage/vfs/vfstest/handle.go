@@ -97,3 +97,9 @@ func (h *handle) runOperation(operation Operation, offset int64, action func()) 
 		return nil
 	})
 }
+
+func (*handle) DisableReadahead() {}
+
+func (h *handle) ReadDirect(destination []byte, offset int64) (int, error) {
+	return h.ReadAt(destination, offset)
+}
