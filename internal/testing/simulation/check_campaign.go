@@ -125,11 +125,15 @@ func (s *simulation) executeRequest(request controller.Request) {
 
 // waitForStep returns at the event that makes isDone true. The clients pause during a long step
 // if the scenario's flow control window is so small that a learner may never reach its leader.
+// An isolation lasts for the whole campaign, unless a group is too small for a quorum without that node.
 func (s *simulation) waitForStep(description string, isDone func() bool) {
 	if s.runUntil(maxOutageTime, isDone) {
 		return
 	}
 	s.isConverging = s.scenario.hasSmallWindow()
+	if slices.ContainsFunc(slices.Collect(s.view.Groups()), func(group metadata.Group) bool { return len(group.Voters) < minTolerantVoterCount }) {
+		s.fabric.Heal()
+	}
 	if !s.runUntil(convergenceTimeout, isDone) {
 		reportViolation(checkCampaign, "%s has not finished after %v", description, maxOutageTime+convergenceTimeout)
 	}
