@@ -2,7 +2,6 @@ package cli
 
 import (
 	"os"
-	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -12,10 +11,6 @@ import (
 	"github.com/churnlog/churnlog/internal/core"
 	"github.com/churnlog/churnlog/internal/node"
 )
-
-// defaultMemoryLimitBytes makes the garbage collector work harder when the node's
-// queues are full, instead of letting the heap grow to twice their bounds.
-const defaultMemoryLimitBytes = 768 << 20
 
 func newServeCommand() *cobra.Command {
 	config, logs := newDefaultNodeConfig(), logOptions{format: "text"}
@@ -49,7 +44,7 @@ After a reboot of all machines, four of five voters then recover without the fif
 			}
 			node.AbortOnCrash()
 			if os.Getenv("GOMEMLIMIT") == "" {
-				debug.SetMemoryLimit(defaultMemoryLimitBytes)
+				node.LimitMemory()
 			}
 			if os.Getenv("GOGC") == "" {
 				node.PostponeFirstCollection()
