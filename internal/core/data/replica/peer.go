@@ -99,6 +99,7 @@ func (h *Host) handleLinkChange(nodeID identity.NodeID, notify func(*raft.Group,
 	}
 	p.declinesLeadership = false
 	p.abandonProbes()
+	h.prober.hasChanged = true
 	now := h.config.Loop.Now()
 	for _, r := range p.replicas {
 		notify(r.group, nodeID, now)

@@ -35,10 +35,14 @@ type readWaiter struct {
 type readQueue struct {
 	// Invariant: waiters with a round come first, in the order of their rounds.
 	waiters deque.Deque[readWaiter]
+	// The readProber's last round that included the group, and one that a quorum has confirmed
+	// for the observed leader. With these, many readers of one group cost little more than one.
+	probedRound, confirmedProbeRound uint64
 }
 
 // forgetRounds makes every waiter need a new round, as a change of leader requires.
 func (q *readQueue) forgetRounds() {
+	q.confirmedProbeRound = 0
 	for index := range q.waiters.Len() {
 		q.setRound(index, 0)
 	}

@@ -24,6 +24,8 @@ type readProber struct {
 	calls       []pendingReads // in the order of their rounds
 	lastRound   uint64
 	lastRoundAt time.Time
+	// hasChanged means that a probeState or the observation of a replica changed since finishDecidedCalls.
+	hasChanged bool
 }
 
 // pendingReads is the unfinished suffix of one call of ConfirmReads.
@@ -92,45 +94,49 @@ func (p *readProber) getNextRoundTime() time.Time {
 	return batchDeadline
 }
 
+// finishDecidedCalls examines only the calls that may have an outcome, because most iterations change none.
 func (p *readProber) finishDecidedCalls(now time.Time) {
 	for index := 0; index < len(p.calls) && p.calls[index].round <= p.lastRound; index++ {
-		p.finishDecidedReads(&p.calls[index], now)
+		if pending := &p.calls[index]; p.hasChanged || !now.Before(pending.request.deadline) {
+			p.finishDecidedReads(pending, now)
+		}
 	}
+	p.hasChanged = false
 	p.calls = slices.DeleteFunc(p.calls, func(pending pendingReads) bool { return len(pending.reads) == 0 })
 }
 
 func (p *readProber) startRoundIfDue(now time.Time) {
-	round, unprobedCount := p.lastRound+1, len(p.host.peers)
+	round := p.lastRound + 1
 	for index := range p.calls {
 		pending := &p.calls[index]
 		if pending.probeAt.After(now) {
 			continue
 		}
-		p.lastRound, p.lastRoundAt, pending.probeAt = round, now, now.Add(probeRetryInterval)
-		for index := 0; index < len(pending.reads) && unprobedCount > 0; index++ {
-			if r := p.host.replicas[pending.reads[index].GroupID]; r != nil && r.observed.isServing {
-				unprobedCount -= p.probePeers(r)
+		p.lastRound, p.lastRoundAt, p.hasChanged = round, now, true
+		pending.probeAt = now.Add(probeRetryInterval)
+		for index := range pending.reads {
+			if r := p.host.replicas[pending.reads[index].GroupID]; r != nil && r.reads.probedRound != round && r.observed.isServing {
+				p.probePeers(r)
 			}
 		}
 	}
 }
 
-// probePeers sends the last round to those peers of r that have not had it, and counts them.
-func (p *readProber) probePeers(r *replica) (peerCount int) {
+// probePeers sends the last round to those peers of r that have not had it.
+func (p *readProber) probePeers(r *replica) {
+	r.reads.probedRound = p.lastRound
 	for _, nodeID := range r.peerIDs {
 		state := &p.host.peers[nodeID].probeState
 		if state.probedRound == p.lastRound {
 			continue
 		}
 		state.probedRound = p.lastRound
-		peerCount++
 		if !p.host.sendProbeMessage(nodeID, &raft.Message{Kind: raft.MessageReadProbe, ReadRound: p.lastRound}) {
 			state.abandonProbes()
 			continue
 		}
 		p.host.stats.ReadProbeCount++
 	}
-	return peerCount
 }
 
 // finishDecidedReads stops at the first read that depends on a missing response, so
@@ -148,7 +154,8 @@ func (p *readProber) finishDecidedReads(pending *pendingReads, now time.Time) {
 	for ; len(pending.reads) > 0; pending.reads = pending.reads[1:] {
 		read := &pending.reads[0]
 		switch r := p.host.replicas[read.GroupID]; {
-		case r != nil && r.group.HasReadQuorum(hasConfirmed):
+		case r != nil && (pending.round <= r.reads.confirmedProbeRound || r.group.HasReadQuorum(hasConfirmed)):
+			r.reads.confirmedProbeRound = max(r.reads.confirmedProbeRound, pending.round)
 			r.finishRead(readWaiter{read: read, request: pending.request}, Read{Machine: r.machine, AppliedIndex: r.appliedIndex})
 		case r != nil && r.group.HasReadQuorum(mayConfirm) && now.Before(pending.request.deadline):
 			return
@@ -185,7 +192,7 @@ func (h *Host) handleProbeMessage(message *raft.Message, followsEntries bool) {
 		}
 		h.sendProbeMessage(from, &response)
 	case p != nil && message.ReadRound <= p.probedRound:
-		p.answeredRound = max(p.answeredRound, message.ReadRound)
+		p.answeredRound, h.prober.hasChanged = max(p.answeredRound, message.ReadRound), true
 		if message.Digest == p.ledDigest {
 			p.confirmedRound = max(p.confirmedRound, message.ReadRound)
 		}
