@@ -91,7 +91,8 @@ func (g *Group) advanceLeader(now time.Time, output *Output) {
 	if min(g.commitIndex, g.writes.durableIndex) >= l.firstIndex {
 		g.endRecovery()
 	}
-	if !g.hasQuorumWith(g.getConfiguration(), (*follower).isResponsive) {
+	isUnresponsive := func(f *follower) bool { return !f.isResponsive() }
+	if slices.ContainsFunc(l.followers, isUnresponsive) && !g.hasQuorumWith(g.getConfiguration(), (*follower).isResponsive) {
 		g.stepDown(now)
 		return
 	}

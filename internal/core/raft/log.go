@@ -21,6 +21,9 @@ type entryLog struct {
 	// size of any range is one subtraction.
 	startOffsets []int64
 	endOffset    int64
+	// baseOffset and lastTerm repeat both ends of the arrays, which are rarely in the CPU's cache.
+	baseOffset int64
+	lastTerm   Term
 	// configurations is ordered by index and never empty. Its first element is committed.
 	configurations []indexedConfiguration
 	recoveries     recoveryTable
@@ -35,6 +38,7 @@ type indexedConfiguration struct {
 func newEntryLog(checkpoint Checkpoint) entryLog {
 	return entryLog{
 		base:           checkpoint.Position,
+		lastTerm:       checkpoint.Position.Term,
 		configurations: []indexedConfiguration{{checkpoint.Configuration, checkpoint.Position.Index}},
 		recoveries:     slices.Clone(checkpoint.Recoveries),
 	}
@@ -46,10 +50,14 @@ func (l *entryLog) getLastPosition() Position { return l.getPosition(l.getLastIn
 
 // getPosition requires an index from base.Index to the last index.
 func (l *entryLog) getPosition(index Index) Position {
-	if index == l.base.Index {
+	switch index {
+	case l.base.Index:
 		return l.base
+	case l.getLastIndex():
+		return Position{Index: index, Term: l.lastTerm}
+	default:
+		return l.entries[index-l.base.Index-1].getPosition()
 	}
-	return l.entries[index-l.base.Index-1].getPosition()
 }
 
 func (l *entryLog) hasPosition(position Position) bool {
@@ -88,11 +96,14 @@ func (l *entryLog) countBytes(afterIndex, lastIndex Index) int64 {
 }
 
 func (l *entryLog) getOffsetAfter(index Index) int64 {
-	index = max(index, l.base.Index)
-	if index >= l.getLastIndex() {
+	switch {
+	case index <= l.base.Index:
+		return l.baseOffset
+	case index >= l.getLastIndex():
 		return l.endOffset
+	default:
+		return l.startOffsets[index-l.base.Index]
 	}
-	return l.startOffsets[index-l.base.Index]
 }
 
 // getLatestConfiguration returns the configuration in effect, committed or not.
@@ -123,7 +134,7 @@ func (l *entryLog) appendEntry(entry Entry) {
 	if err := l.indexEntry(&entry); err != nil {
 		panic(fmt.Sprintf("append entry %d to the log: %v", entry.Index, err))
 	}
-	l.entries = append(l.entries, entry)
+	l.entries, l.lastTerm = append(l.entries, entry), entry.Term
 	l.startOffsets = append(l.startOffsets, l.endOffset)
 	l.endOffset += entryOverheadBytes + int64(len(entry.Data))
 }
@@ -157,7 +168,7 @@ func (l *entryLog) buildCheckpoint(index Index) Checkpoint {
 // truncateAfter drops the entries after index and reverts their configurations and recoveries.
 func (l *entryLog) truncateAfter(index Index) {
 	keptCount := index - l.base.Index
-	l.endOffset = l.getOffsetAfter(index)
+	l.endOffset, l.lastTerm = l.getOffsetAfter(index), l.getPosition(index).Term
 	clear(l.entries[keptCount:])
 	l.entries, l.startOffsets = l.entries[:keptCount], l.startOffsets[:keptCount]
 	l.configurations = slices.Delete(l.configurations, l.findConfiguration(index)+1, len(l.configurations))
@@ -167,7 +178,7 @@ func (l *entryLog) truncateAfter(index Index) {
 // compactThrough drops the entries up to index, which must be committed.
 func (l *entryLog) compactThrough(index Index) {
 	droppedCount := int(index - l.base.Index)
-	l.base = l.getPosition(index)
+	l.base, l.baseOffset = l.getPosition(index), l.getOffsetAfter(index)
 	l.entries, l.startOffsets = dropPrefix(l.entries, droppedCount), dropPrefix(l.startOffsets, droppedCount)
 	if offset := l.findConfiguration(index); offset > 0 {
 		// One always remains, and would keep the array of the last burst of changes.
