@@ -88,7 +88,7 @@ type Host struct {
 	observers          []func(identity.GroupID)
 
 	iteration *sched.Trigger
-	// wakeUp starts an iteration at the deadline of admission or prober.
+	// wakeUp starts an iteration at the deadline of timers, admission or prober.
 	wakeUp         *sched.Alarm
 	reconciliation *reconciliation // waits for the next iteration
 	readyReplicas  []*replica
@@ -96,7 +96,7 @@ type Host struct {
 	// callbacks run at the end of the iteration, when it is safe for them to call the Host.
 	callbacks []func()
 
-	timers      *timerHeap
+	timers      timerHeap
 	prober      *readProber
 	tail        tail
 	admission   admission.Queue
@@ -120,7 +120,6 @@ func NewHost(config Config) *Host {
 		replicas:  make(map[identity.GroupID]*replica),
 		peers:     make(map[identity.NodeID]*peer),
 		isRetired: func(identity.ReplicaID) bool { return false },
-		timers:    newTimerHeap(config.Loop),
 		tail:      tail{maxAge: cmp.Or(config.MaxTailAge, defaultMaxTailAge), maxBytes: cmp.Or(config.MaxTailBytes, defaultMaxTailBytes)},
 	}
 	host.iteration = sched.NewTrigger(config.Loop, host.runIteration)
@@ -137,7 +136,6 @@ func NewHost(config Config) *Host {
 func (h *Host) Close() {
 	h.iteration.Stop()
 	h.maintenance.Stop()
-	h.timers.trigger.Stop()
 	h.wakeUp.Set(time.Time{})
 	h.prober.close()
 	for _, r := range h.sortedReplicas {
@@ -153,13 +151,14 @@ func (h *Host) runIteration() {
 		h.reconciliation = nil
 		h.applyAssignments(pending, now)
 	}
+	h.timers.expireTimers(now)
 	h.resumeReplays(now)
 	h.processReadyReplicas(now) // first, because their commits can finish a batch
 	hasStartedBatch := h.admission.Admit(now, h.getDiskPressure())
 	h.processReadyReplicas(now)
 	probeDeadline := h.prober.advance(now, hasStartedBatch) // a probe follows the entries in their frame
 	h.processReadyReplicas(now)                             // those whose reads need a round of their own
-	h.wakeUp.Set(sched.GetEarlier(probeDeadline, h.admission.GetDeadline(now)))
+	h.wakeUp.Set(sched.GetEarlier(h.timers.getDeadline(), sched.GetEarlier(probeDeadline, h.admission.GetDeadline(now))))
 	h.announceDiskLevel()
 	h.config.Transport.Flush()
 	h.config.Store.Flush()

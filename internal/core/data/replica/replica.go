@@ -125,11 +125,6 @@ func (r *replica) getDeadline() time.Time {
 	return sched.GetEarlier(deadline, sched.GetEarlier(r.requestDeadline, r.holdDeadline))
 }
 
-func (r *replica) handleTimer(now time.Time) {
-	r.group.Tick(now)
-	r.markReady()
-}
-
 // HandleDurable implements storage.Owner.
 func (r *replica) HandleDurable(sequence uint64) {
 	r.group.AcknowledgeWrite(sequence, r.host.config.Loop.Now())

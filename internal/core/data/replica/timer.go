@@ -13,35 +13,24 @@ type timer struct {
 	heapIndex int
 }
 
-// timerHeap wakes replicas at their deadlines with a single timer. A deadline only
-// moves earlier, since a busy replica postpones its own on every append and an
-// early wake-up is harmless.
-type timerHeap struct {
-	clock    sched.Clock
-	trigger  *sched.Trigger
-	replicas []*replica
-}
+// timerSlack is how long an expired timer waits for an iteration that has another cause.
+// On a busy node nearly all of them find one, and so need no wake-up.
+const timerSlack = 2 * time.Millisecond
 
-func newTimerHeap(loop sched.Queue) *timerHeap {
-	timers := &timerHeap{clock: loop}
-	timers.trigger = sched.NewTrigger(loop, timers.fireTimers)
-	return timers
-}
+// timerHeap orders replicas by their deadlines. A deadline only moves earlier, since
+// a busy replica postpones its own on every append and an early call is harmless.
+type timerHeap struct{ replicas []*replica }
 
-// schedule calls r.handleTimer at or before deadline, unless deadline is zero.
+// schedule makes r expire at or before deadline, unless deadline is zero.
 func (t *timerHeap) schedule(r *replica, deadline time.Time) {
 	previous := r.timer.deadline
 	r.timer.deadline = sched.GetEarlier(previous, deadline)
 	switch {
 	case r.timer.deadline.Equal(previous):
-		return
 	case previous.IsZero():
 		heap.Push(t, r)
 	default:
 		heap.Fix(t, r.timer.heapIndex)
-	}
-	if r.timer.heapIndex == 0 {
-		t.trigger.ScheduleAfter(deadline.Sub(t.clock.Now()))
 	}
 }
 
@@ -51,17 +40,21 @@ func (t *timerHeap) cancel(r *replica) {
 	}
 }
 
-func (t *timerHeap) fireTimers() {
-	now := t.clock.Now()
-	for len(t.replicas) > 0 {
-		first := t.replicas[0]
-		if !sched.IsDue(first.timer.deadline, now) {
-			t.trigger.ScheduleAfter(first.timer.deadline.Sub(now))
-			return
-		}
-		heap.Pop(t)
-		first.handleTimer(now)
+// expireTimers runs at the start of each iteration.
+func (t *timerHeap) expireTimers(now time.Time) {
+	for len(t.replicas) > 0 && sched.IsDue(t.replicas[0].timer.deadline, now) {
+		r := heap.Pop(t).(*replica)
+		r.group.Tick(now)
+		r.addToReadyList()
 	}
+}
+
+// getDeadline returns when the heap needs an iteration, or zero if it is empty.
+func (t *timerHeap) getDeadline() time.Time {
+	if len(t.replicas) == 0 {
+		return time.Time{}
+	}
+	return t.replicas[0].timer.deadline.Add(timerSlack)
 }
 
 // The methods below implement heap.Interface.
