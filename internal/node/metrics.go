@@ -102,6 +102,8 @@ func (l *sampleList) addReplicas(stats replica.Stats) {
 		newGauge("raft_log_bytes", stats.LogBytes, "Size of the Raft entries in memory."),
 		newCounter("raft_proposals_total", stats.ProposalCount, "Commands proposed on this node."),
 		newCounter("raft_failed_proposals_total", stats.FailedProposalCount, "Proposals that were refused or whose outcome is unknown."),
+		newCounter("raft_append_queue_seconds_total", stats.AppendQueueTime.Seconds(), "Time that committed appends waited for their admission to the log."),
+		newCounter("raft_append_service_seconds_total", stats.AppendServiceTime.Seconds(), "Time from the admission of appends to their commit."),
 		newCounter("raft_applied_entries_total", stats.AppliedEntryCount, "Entries applied by this node's replicas."),
 		newCounter("raft_read_rounds_total", stats.ReadRoundCount, "Rounds that confirmed the leadership of a single group for reads."),
 		newCounter("raft_read_probes_total", stats.ReadProbeCount, "Probes that asked a peer to confirm all leaderships for reads."),
