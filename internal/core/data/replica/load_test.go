@@ -3,13 +3,47 @@ package replica_test
 import (
 	"math/rand/v2"
 	"slices"
+	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/coretest"
 	"github.com/churnlog/churnlog/internal/core/data/replica"
 	"github.com/churnlog/churnlog/internal/core/storage/recordbatch/recordbatchtest"
 )
+
+func TestRoundTripAndNotLoadDeterminesFramesAndLatency(t *testing.T) {
+	const appendsPerSecond = 25_000
+	for name, test := range map[string]struct {
+		roundTripTime, maxAppendLatency, maxReaderLatency time.Duration
+		maxFramesPerNodeSecond                            float64
+	}{
+		// A commit takes 3 to 4.5 ms. A node sends four frames for each batch and acknowledges four.
+		"near": {3 * time.Millisecond, 9 * time.Millisecond, 18 * time.Millisecond, 8 * 333},
+		// A batch starts every millisecond. A reader needs up to two more round trips.
+		"distant": {30 * time.Millisecond, 33 * time.Millisecond, 97 * time.Millisecond, 8 * 1000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: 5, Configure: func(config *core.Config) {
+				config.WALFileBytes, config.WALBudgetBytes = 1<<20, 64<<20
+			}})
+			topic := cluster.CreateTopic("events", 30, metadata.TopicSettings{ReplicaCount: 5})
+			cluster.WaitUntilBalanced()
+			workload := load{Cluster: cluster, groupIDs: topic.Groups, appendsPerSecond: appendsPerSecond, readerCount: 3, roundTripTime: test.roundTripTime}
+			result := workload.run(time.Second / 2)
+			require.InEpsilon(t, appendsPerSecond/2, len(result.appendLatencies), 0.05)
+			require.Len(t, result.readerLatencies, 3*len(result.appendLatencies))
+			require.Less(t, result.framesPerNodeSecond, test.maxFramesPerNodeSecond)
+			require.Less(t, getPercentile(result.appendLatencies, 0.999), test.maxAppendLatency)
+			require.Less(t, getPercentile(result.readerLatencies, 0.999), test.maxReaderLatency)
+		})
+	}
+}
 
 // load is an open-loop producer with Zipf keys, and readers that tail every partition as Fetch requests do.
 type load struct {

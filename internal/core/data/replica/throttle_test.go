@@ -34,26 +34,32 @@ func (p *fastProducer) sendBatch() {
 	}
 }
 
+// startThrottling returns once a leader throttles a fastProducer for a follower that copies at copyBytesPerSecond.
+func startThrottling(t *testing.T, retentionTime time.Duration, copyBytesPerSecond int64) (*fixture, *fastProducer) {
+	f := &fixture{Cluster: coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: 3, Configure: func(config *core.Config) {
+		config.WALFileBytes, config.WALBudgetBytes = 1<<20, 16<<20
+		config.CatchUpChunkBytes, config.CatchUpBytesPerSecond = 32<<10, copyBytesPerSecond
+		config.Instrumentation.MaxTailBytes = 256 << 10
+	}})}
+	f.groupID = f.CreateTopic("events", 1, metadata.TopicSettings{ReplicaCount: 3, RetentionTime: retentionTime}).Groups[0]
+	f.WaitUntilBalanced()
+	f.leader = f.WaitForLeader(f.groupID)
+	follower := f.Nodes[(slices.Index(f.Nodes, f.leader)+1)%len(f.Nodes)]
+	follower.Kill()
+	producer := &fastProducer{fixture: f, lastProgressTime: f.Simulator.Now()}
+	producer.sendBatch()
+	f.Simulator.RunFor(100*time.Millisecond + 2*retentionTime)
+	follower.Start()
+
+	f.WaitUntil("the leader throttles", func() bool { return f.leader.Host.GetStats().ThrottledGroupCount == 1 })
+	return f, producer
+}
+
 func TestProducersThatOutrunACatchUpAreThrottledUntilItEnds(t *testing.T) {
 	for name, retentionTime := range map[string]time.Duration{"every installation misses": 0, "retention ends every round": 2 * time.Second} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f := &fixture{Cluster: coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: 3, Configure: func(config *core.Config) {
-				config.WALFileBytes, config.WALBudgetBytes = 1<<20, 16<<20
-				config.CatchUpChunkBytes, config.CatchUpBytesPerSecond = 32<<10, 1_500_000
-				config.Instrumentation.MaxTailBytes = 256 << 10
-			}})}
-			f.groupID = f.CreateTopic("events", 1, metadata.TopicSettings{ReplicaCount: 3, RetentionTime: retentionTime}).Groups[0]
-			f.WaitUntilBalanced()
-			f.leader = f.WaitForLeader(f.groupID)
-			follower := f.Nodes[(slices.Index(f.Nodes, f.leader)+1)%len(f.Nodes)]
-			follower.Kill()
-			producer := &fastProducer{fixture: f, lastProgressTime: f.Simulator.Now()}
-			producer.sendBatch()
-			f.Simulator.RunFor(100*time.Millisecond + 2*retentionTime)
-			follower.Start()
-
-			f.WaitUntil("the leader throttles", func() bool { return f.leader.Host.GetStats().ThrottledGroupCount == 1 })
+			f, producer := startThrottling(t, retentionTime, 1_500_000)
 			f.WaitUntil("the follower has caught up", func() bool { return f.getStatus(f.leader).HealthyVoterCount == 3 })
 			require.Zero(t, f.leader.Host.GetStats().ThrottledGroupCount)
 			startBytes := producer.acknowledgedBytes
@@ -63,4 +69,17 @@ func TestProducersThatOutrunACatchUpAreThrottledUntilItEnds(t *testing.T) {
 			require.Equal(t, 3, f.getStatus(f.leader).HealthyVoterCount)
 		})
 	}
+}
+
+func TestThrottleAddsQueueTimeThatPacingIgnores(t *testing.T) {
+	t.Parallel()
+	f, _ := startThrottling(t, 0, 500_000)
+	before := f.leader.Host.GetStats()
+	for range 40 {
+		f.Simulator.RunFor(50 * time.Millisecond)
+		require.False(t, f.leader.Host.ObserveTransfer(true), "pacing has read the queue time")
+	}
+	after := f.leader.Host.GetStats()
+	require.Equal(t, 1, after.ThrottledGroupCount)
+	require.Greater(t, after.AppendQueueTime-before.AppendQueueTime, 100*(after.AppendServiceTime-before.AppendServiceTime))
 }
