@@ -237,7 +237,7 @@ func (c *Core) Start() error {
 		ListTransfers:     c.CatchUp.ListProgress,
 		OnView:            c.observeView,
 		OnSettings:        c.applySettings,
-		OnRetired:         environment.OnRetired,
+		OnRetired:         c.handleRetirement,
 		OnFailure:         environment.OnFailure,
 	})
 	c.Router = forward.NewRouter(forward.Config{
@@ -323,6 +323,11 @@ func (c *Core) listCopyPolicies(groupIDs []identity.GroupID) []pacing.Policy {
 		return slices.Repeat([]pacing.Policy{{ReservedFraction: 1}}, len(groupIDs))
 	}
 	return view.ListCopyPolicies(groupIDs, c.Agent.GetNodeID(), c.Agent.IsLive)
+}
+
+func (c *Core) handleRetirement() {
+	c.Transport.EndLinks()
+	c.environment.OnRetired()
 }
 
 func (c *Core) observeView(view *metadata.View) {

@@ -96,6 +96,8 @@ func (t *Transport) checkIdentity(remote hello) error {
 	case !t.isMember(remote) || remote.Destination != t.nodeID || remote.NodeID == t.nodeID:
 		return fmt.Errorf("node %d expected node %d, actual %d: %w",
 			remote.NodeID, remote.Destination, t.nodeID, ErrNodeMismatch)
+	case t.hasEndedLinks && remote.Purpose != purposeForwarding:
+		return fmt.Errorf("node %d has left the cluster: %w", t.nodeID, ErrNodeMismatch)
 	default:
 		return nil
 	}

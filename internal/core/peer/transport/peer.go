@@ -43,7 +43,7 @@ func (t *Transport) ensurePeer(nodeID identity.NodeID) *peer {
 	if p := t.peers[nodeID]; p != nil {
 		return p
 	}
-	if !t.canBePeer(nodeID) {
+	if !t.canBePeer(nodeID) || t.hasEndedLinks {
 		return nil
 	}
 	p := &peer{transport: t, nodeID: nodeID, calls: map[uint64]*call{}}
@@ -88,7 +88,7 @@ func (p *peer) tick() {
 func (p *peer) applyDirectory() {
 	t := p.transport
 	switch {
-	case !t.canBePeer(p.nodeID):
+	case !t.canBePeer(p.nodeID) || t.hasEndedLinks:
 		p.remove(errNotPeer)
 	case p.link == nil && t.directory.GetPeerAddress(p.nodeID) != p.dialedAddress:
 		p.dialBackoff = 0

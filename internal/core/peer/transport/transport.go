@@ -123,12 +123,13 @@ type Transport struct {
 	connections []*connection // every open connection
 	lastCallID  uint64
 
-	ticker       sched.Timer // nil until SetIdentity
-	delayedFlush *sched.Trigger
-	refresh      *sched.Trigger
-	stats        Stats
-	isRetired    bool
-	isClosed     bool
+	ticker        sched.Timer // nil until SetIdentity
+	delayedFlush  *sched.Trigger
+	refresh       *sched.Trigger
+	stats         Stats
+	isRetired     bool
+	hasEndedLinks bool
+	isClosed      bool
 }
 
 // New returns a Transport without an identity. The caller sets a Directory and
@@ -202,6 +203,13 @@ func (t *Transport) Release(nodeID identity.NodeID) {
 // RefreshPeers reports that the Directory changed. A later task drops retired
 // peers, retained or not, and dials unreachable peers whose address is new.
 func (t *Transport) RefreshPeers() { t.refresh.Schedule() }
+
+// EndLinks makes a later task close all links and streams, and refuses new ones. A retired node
+// calls it, because peers that have not learned of its retirement would wait for its answers.
+func (t *Transport) EndLinks() {
+	t.hasEndedLinks = true
+	t.RefreshPeers()
+}
 
 // GetBootID returns the BootID of nodeID, or 0 while its link is down.
 func (t *Transport) GetBootID(nodeID identity.NodeID) identity.BootID {
