@@ -38,8 +38,7 @@ type Replicas interface {
 	ConfirmReads(reads []replica.Read, timeout time.Duration, done func())
 	Watch(reads []replica.Read, notify func()) *replica.Watch
 	ListStatuses() []replica.Status
-	// ObserveBulkTransfer is called on any goroutine.
-	ObserveBulkTransfer() (delaysAppends bool)
+	ObserveTransfer(exceedsReservation bool) (delaysAppends bool)
 }
 
 // Cluster is the part of *cluster.Agent that the server uses. Methods that take

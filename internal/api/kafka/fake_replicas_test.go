@@ -142,4 +142,4 @@ func (r *fakeReplicas) ListStatuses() (statuses []replica.Status) {
 	return statuses
 }
 
-func (*fakeReplicas) ObserveBulkTransfer() bool { return false }
+func (*fakeReplicas) ObserveTransfer(bool) bool { return false }

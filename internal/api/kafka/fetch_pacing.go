@@ -21,40 +21,46 @@ const (
 // backlogPacer slows down a consumer that is far behind, while it delays appends.
 type backlogPacer struct {
 	pacing.Limiter
+	reservedRate float64
 	// producedBytes is the server's counter at sampledAt.
 	producedBytes uint64
 	sampledAt     time.Time
 }
 
+// planFetch returns how long a fetch that arrives now must wait, and the limit that replaces maxBytes.
+func (p *backlogPacer) planFetch(maxBytes int32, now time.Time) (pause time.Duration, pacedMaxBytes int32) {
+	if pause = p.GetPause(now); pause > 0 {
+		return pause, min(maxBytes, maxPacedFetchBytes)
+	}
+	return 0, maxBytes
+}
+
+// chargeResponse accounts for recordBytes of a backlog. producedBytes is the server's counter.
+func (p *backlogPacer) chargeResponse(recordBytes int, producedBytes uint64, observe func(bool) bool, now time.Time) {
+	if p.IsAdjustmentDue(now) {
+		p.reservedRate = math.Inf(1) // without producers, there is nothing to yield to
+		if producedBytes > p.producedBytes {
+			appendRate := float64(producedBytes-p.producedBytes) / now.Sub(p.sampledAt).Seconds()
+			p.reservedRate = minBacklogBytesPerSecond + minBacklogSpeedup*appendRate
+		}
+		p.producedBytes, p.sampledAt = producedBytes, now
+	}
+	p.ChargeStep(int64(recordBytes), p.reservedRate, observe, now)
+}
+
 // awaitBacklogPause waits for the pause that the connection's previous responses require.
 func (f *fetch) awaitBacklogPause() {
 	c := f.connection
-	if pause := c.backlog.GetPause(f.startTime); pause > 0 {
+	var pause time.Duration
+	if pause, f.request.MaxBytes = c.backlog.planFetch(f.request.MaxBytes, f.startTime); pause > 0 {
 		c.sleepUntil(f.startTime.Add(pause))
-		f.request.MaxBytes = min(f.request.MaxBytes, maxPacedFetchBytes)
 		c.previousFetch.isBufferFull = true // the limit is the server's
 	}
 }
 
 // chargeBacklogBytes accounts for the response.
 func (f *fetch) chargeBacklogBytes() {
-	if !f.hasMoreRecords || f.recordBytes < minBacklogBytes {
-		return
+	if c := f.connection; f.hasMoreRecords && f.recordBytes >= minBacklogBytes {
+		c.backlog.chargeResponse(f.recordBytes, c.server.counters.producedBytes.Load(), c.server.config.Replicas.ObserveTransfer, time.Now())
 	}
-	server, pacer, now := f.connection.server, &f.connection.backlog, time.Now()
-	if pacer.IsAdjustmentDue(now) {
-		pacer.AdjustRate(pacer.computeMinRate(server.counters.producedBytes.Load(), now), math.Inf(1), now)
-	}
-	pacer.ChargeBytes(int64(f.recordBytes), now)
-	pacer.RecordTransfer(int64(f.recordBytes), server.config.Replicas.ObserveBulkTransfer())
-}
-
-// computeMinRate is unlimited if nothing was appended since its last call.
-func (p *backlogPacer) computeMinRate(producedBytes uint64, now time.Time) float64 {
-	appendRate := float64(producedBytes-p.producedBytes) / now.Sub(p.sampledAt).Seconds()
-	p.producedBytes, p.sampledAt = producedBytes, now
-	if appendRate == 0 {
-		return math.Inf(1)
-	}
-	return minBacklogBytesPerSecond + minBacklogSpeedup*appendRate
 }

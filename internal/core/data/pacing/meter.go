@@ -1,9 +1,6 @@
 package pacing
 
-import (
-	"sync/atomic"
-	"time"
-)
+import "time"
 
 const (
 	latencyWindow = 100 * time.Millisecond
@@ -18,10 +15,10 @@ const (
 // Meter tells whether background transfers delay a node's appends. It compares their service
 // time with a baseline from the windows in which no transfer exceeded its reserved rate. A
 // slowdown with another cause therefore becomes the baseline once all transfers have yielded.
-// The zero value is ready for use.
+// The zero value is ready for use. It is not safe for concurrent use.
 type Meter struct {
-	hasExcessTransfer atomic.Bool // in the current window
-	slowUntil         atomic.Pointer[time.Time]
+	hasExcessTransfer bool // in the current window
+	slowUntil         time.Time
 
 	baseline     time.Duration // zero before the first window
 	average      time.Duration // of all windows
@@ -30,29 +27,26 @@ type Meter struct {
 	sampleCount  int
 }
 
-// RecordAppend adds an append that has just committed. Only one goroutine may call it.
-func (m *Meter) RecordAppend(startTime, now time.Time) {
+// RecordAppend adds an append that has just committed.
+func (m *Meter) RecordAppend(serviceTime time.Duration, now time.Time) {
 	if !now.Before(m.windowEnd) {
 		m.finishWindow()
 		m.windowEnd, m.totalLatency, m.sampleCount = now.Add(latencyWindow), 0, 0
 	}
-	m.totalLatency += now.Sub(startTime)
+	m.totalLatency += serviceTime
 	m.sampleCount++
 }
 
 // ObserveTransfer records a background transfer, and reports whether appends are slower than
-// the baseline. It is safe for concurrent use.
+// the baseline.
 func (m *Meter) ObserveTransfer(exceedsReservation bool, now time.Time) (delaysAppends bool) {
-	if exceedsReservation {
-		m.hasExcessTransfer.Store(true)
-	}
-	slowUntil := m.slowUntil.Load()
-	return slowUntil != nil && now.Before(*slowUntil)
+	m.hasExcessTransfer = m.hasExcessTransfer || exceedsReservation
+	return now.Before(m.slowUntil)
 }
 
 func (m *Meter) finishWindow() {
-	hasExcessTransfer := m.hasExcessTransfer.Swap(false)
-	m.slowUntil.Store(nil)
+	hasExcessTransfer := m.hasExcessTransfer
+	m.hasExcessTransfer, m.slowUntil = false, time.Time{}
 	if m.sampleCount == 0 {
 		return
 	}
@@ -64,7 +58,7 @@ func (m *Meter) finishWindow() {
 	m.average = updateAverage(m.average, mean)
 	if mean-m.baseline > max(minSlowdown, time.Duration(maxSlowdownFraction*float64(m.baseline))) {
 		// The next append finishes the next window, which may be late.
-		m.slowUntil.Store(new(m.windowEnd.Add(2 * latencyWindow)))
+		m.slowUntil = m.windowEnd.Add(2 * latencyWindow)
 	}
 	if !hasExcessTransfer {
 		m.baseline = updateAverage(m.baseline, mean)

@@ -15,7 +15,7 @@ func TestMeterComparesWithWindowsAtTheReservedRate(t *testing.T) {
 	runWindows := func(count int, latency time.Duration, exceedsReservation bool) (delaysAppends bool) {
 		for range count {
 			now = now.Add(latencyWindow)
-			meter.RecordAppend(now.Add(-latency), now)
+			meter.RecordAppend(latency, now)
 			delaysAppends = meter.ObserveTransfer(exceedsReservation, now)
 		}
 		return delaysAppends
@@ -37,7 +37,7 @@ func TestMeterThatStartsDuringATransferToleratesNoise(t *testing.T) {
 	now := time.Unix(1, 0)
 	runWindow := func(latency time.Duration) (delaysAppends bool) {
 		now = now.Add(latencyWindow)
-		meter.RecordAppend(now.Add(-latency), now)
+		meter.RecordAppend(latency, now)
 		return meter.ObserveTransfer(true, now)
 	}
 	for range 200 {
@@ -58,7 +58,7 @@ func TestTransferUsesTheCapacityThatAppendsLeave(t *testing.T) {
 	now, random := time.Unix(1, 0), rand.New(rand.NewPCG(1, 1))
 	runWindow := func(slowdown float64) {
 		now = now.Add(latencyWindow)
-		meter.RecordAppend(now.Add(-time.Duration(slowdown*(1+0.1*random.NormFloat64())*float64(5*time.Millisecond))), now)
+		meter.RecordAppend(time.Duration(slowdown*(1+0.1*random.NormFloat64())*float64(5*time.Millisecond)), now)
 	}
 	for range 50 {
 		runWindow(1)

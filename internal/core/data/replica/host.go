@@ -218,10 +218,7 @@ func (h *Host) runMaintenance() {
 	h.iteration.Schedule()
 }
 
-// ObserveBulkTransfer is ObserveTransfer for a backlog read.
-func (h *Host) ObserveBulkTransfer() (delaysAppends bool) { return h.ObserveTransfer(true) }
-
-// ObserveTransfer is pacing.Meter.ObserveTransfer. It is safe for concurrent use.
+// ObserveTransfer is pacing.Meter.ObserveTransfer.
 func (h *Host) ObserveTransfer(exceedsReservation bool) (delaysAppends bool) {
 	return h.latency.ObserveTransfer(exceedsReservation, h.config.Loop.Now())
 }

@@ -167,7 +167,7 @@ func (r *replica) finishAppendedProposals(entry *raft.Entry, result statemachine
 		if r.assignment.Kind == statemachine.KindPartition {
 			r.host.stats.AppendQueueTime += queueTime
 			r.host.stats.AppendServiceTime += serviceTime
-			r.host.latency.RecordAppend(now.Add(-serviceTime), now)
+			r.host.latency.RecordAppend(serviceTime, now)
 		}
 		r.host.finishProposal(queue.appended.PopFront(), r.observed.leader, nil)
 	case first.position.Term < entry.Term:
