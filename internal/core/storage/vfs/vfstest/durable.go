@@ -75,3 +75,5 @@ func (f durableFile) Size() (int64, error) {
 func (durableFile) Close() error { return nil }
 
 func (durableFile) DropCache(_, _ int64) {}
+
+func (durableFile) DisableReadahead() {}
