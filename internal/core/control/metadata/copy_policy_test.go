@@ -26,6 +26,7 @@ func TestCopyPolicyFollowsTheReasonOfTheMove(t *testing.T) {
 		"two voters down":      {reason: ReasonRebalance, downIDs: []identity.NodeID{2, 3}, expectedPriority: pacing.PriorityAtRisk, expectedFraction: 1},
 		"balance":              {reason: ReasonRebalance, expectedPriority: pacing.PriorityBalance, expectedFraction: balanceFraction},
 		"refill":               {reason: ReasonRebalance, isRefill: true, expectedPriority: pacing.PriorityPlanned, expectedFraction: 1},
+		"drain, in version 1":  {reason: ReasonEvacuate, isLegacy: true, expectedPriority: pacing.PriorityPlanned, expectedFraction: 0.5},
 		"refill, in version 1": {reason: ReasonRebalance, isRefill: true, isLegacy: true, expectedPriority: pacing.PriorityPlanned, expectedFraction: 1},
 	} {
 		t.Run(name, func(t *testing.T) {
