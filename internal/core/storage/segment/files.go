@@ -51,6 +51,7 @@ type fileSet struct {
 	tails         []*fileTail
 	usage         memoryUsage // the sum over tails
 	isScheduled   bool        // in Store.flushes, or about to be
+	hasAppends    bool        // since the last renewSchedule
 	isFlushPosted bool
 	replays       replayTracker
 
@@ -79,6 +80,7 @@ func (f *fileSet) appendAt(baseOffset, position int64, parts ...[]byte) {
 			tail.appendBytes(part)
 		}
 	})
+	f.hasAppends = true
 	if !f.isScheduled {
 		f.isScheduled = true
 		f.store.config.FileQueue.Post(func() { f.store.scheduleFlush(f) })
@@ -149,11 +151,12 @@ func (f *fileSet) isOpen() bool { return !f.isClosed.Load() && !f.store.isClosed
 func (f *fileSet) isDeleted(baseOffset int64) bool { return baseOffset < f.deletedBelow.Load() }
 
 // renewSchedule reports whether the set needs another periodic flush. If not, the
-// next append schedules one.
+// next append wakes FileQueue to schedule one.
 func (f *fileSet) renewSchedule() bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.isScheduled = f.isOpen() && f.usage.bufferedBytes > 0
+	f.isScheduled = f.isOpen() && (f.hasAppends || f.usage.bufferedBytes > 0)
+	f.hasAppends = false
 	return f.isScheduled
 }
 

@@ -7,6 +7,8 @@ import "time"
 const (
 	// flushInterval is the age of a log's oldest unwritten append at which the log is due.
 	flushInterval = time.Second
+	// Logs that are due within flushAdvance share a wake-up, which costs as much as several writes.
+	flushAdvance = flushInterval / 10
 	// flushThresholdBytes is the unwritten size at which a log is flushed earlier.
 	flushThresholdBytes = 256 << 10
 	// maxReaderLagBytes bounds the written bytes of a file that stay in memory for readers. A
@@ -25,7 +27,7 @@ const (
 	// started together do not occupy a core together in every interval.
 	flushStepDelay    = 10 * time.Millisecond
 	flushStepDivisor  = 32
-	minStepFlushCount = 8
+	minStepFlushCount = 64
 )
 
 type scheduledFlush struct {
@@ -42,7 +44,7 @@ func (s *Store) scheduleFlush(files *fileSet) {
 func (s *Store) runFlushes() {
 	now, hasSucceeded := s.config.FileQueue.Now(), true
 	for range max(s.flushes.Len()/flushStepDivisor, minStepFlushCount) {
-		if s.flushes.Len() > 0 && !s.flushes.Front().dueAt.After(now) {
+		if s.flushes.Len() > 0 && !s.flushes.Front().dueAt.After(now.Add(flushAdvance)) {
 			hasSucceeded = s.flushOldest()
 		}
 	}

@@ -65,7 +65,7 @@ type Store struct {
 
 	// Only FileQueue uses the remaining fields.
 
-	// flushes has one element for each file set that holds pages, earliest first.
+	// flushes has one element for each file set that holds pages or had recent appends, earliest first.
 	flushes      deque.Deque[scheduledFlush]
 	flushTrigger *sched.Trigger
 }
