@@ -161,6 +161,12 @@ func (c *testCluster) reportGroups(probability float64) (pendingCount int) {
 func (c *testCluster) settle() int {
 	c.t.Helper()
 	c.moveCount, c.copyCount, c.leaderChangeCount = 0, 0, 0
+	return c.finishChanges()
+}
+
+// finishChanges is settle without the reset of the counters.
+func (c *testCluster) finishChanges() int {
+	c.t.Helper()
 	for range 500 {
 		if isEmpty := c.executePlan().IsEmpty(); c.reportGroups(0.7) == 0 && isEmpty {
 			return c.moveCount

@@ -30,6 +30,7 @@ func (c *testCluster) setLoads(load GroupLoad) {
 
 // exchangeNodes lets returning nodes join and start to refill, and then removes the leaving ones.
 func (c *testCluster) exchangeNodes(returning, leaving []metadata.Node) {
+	c.moveCount, c.copyCount, c.leaderChangeCount = 0, 0, 0
 	for _, row := range returning {
 		c.joinNode(metadata.Join{Name: row.Name, Zone: row.Zone})
 		c.executePlan()
@@ -38,7 +39,7 @@ func (c *testCluster) exchangeNodes(returning, leaving []metadata.Node) {
 		c.setState(row.ID, metadata.NodeRemoving)
 		c.executePlan()
 	}
-	c.settle()
+	c.finishChanges()
 }
 
 func TestConsecutiveRebuildsCopyEachReplicaOnceAndKeepCopysets(t *testing.T) {
