@@ -17,7 +17,7 @@ func (c *Controller) createTopic(request *CreateTopic, done func(error)) {
 		done(err)
 		return
 	}
-	c.placeGroups(request.PartitionCount, settings.ReplicaCount, func(placements [][]identity.NodeID, err error) {
+	c.placeGroups(request.ID, request.PartitionCount, settings.ReplicaCount, func(placements [][]identity.NodeID, err error) {
 		if err != nil || request.ValidateOnly {
 			done(err)
 			return
@@ -42,14 +42,14 @@ func (c *Controller) alterTopic(alteration AlterTopic, done func(error)) {
 		proposeAlteration(nil, err)
 		return
 	}
-	c.placeGroups(addedCount, settings.ReplicaCount, proposeAlteration)
+	c.placeGroups(alteration.ID, addedCount, settings.ReplicaCount, proposeAlteration)
 }
 
 // placeGroups chooses the nodes of new groups off the loop, and calls done on the loop.
-func (c *Controller) placeGroups(groupCount, replicaCount int, done func([][]identity.NodeID, error)) {
+func (c *Controller) placeGroups(topicID identity.Token, groupCount, replicaCount int, done func([][]identity.NodeID, error)) {
 	input := c.capturePlacementInput()
 	c.config.WorkQueue.Post(func() {
-		placements, err := placement.PlaceGroups(input, groupCount, replicaCount)
+		placements, err := placement.PlaceGroups(input, topicID, groupCount, replicaCount)
 		c.config.Loop.Post(func() { done(placements, err) })
 	})
 }

@@ -234,8 +234,9 @@ func TestHeavySkewedLoadStopsMovingDespiteNoise(t *testing.T) {
 }
 
 // With 80 groups the loaded ones are hot, and their relief may leave leader counts uneven.
+// With 104, the 13 loaded ones have the same five voters, of which some must lead 3.
 func TestConcentratedLeaderLoadIsSpreadOnceAllLoadsAreKnown(t *testing.T) {
-	for groupCount, maxLeaderCountSpread := range map[int]int{80: 2, 96: 0} {
+	for groupCount, maxSpread := range map[int]struct{ leaderCount, loadedCount int }{80: {2, 2}, 104: {0, 3}} {
 		c := clusterShape{8, 1, groupCount, 5}.buildCluster(t)
 		for g := range c.view.Groups() {
 			if g.PreferredLeader == 3 {
@@ -246,10 +247,10 @@ func TestConcentratedLeaderLoadIsSpreadOnceAllLoadsAreKnown(t *testing.T) {
 		require.Empty(t, c.executePlan().Operations)
 		delete(c.loads, identity.ControllerGroupID)
 		require.Zero(t, c.settle())
-		c.requireEven(c.countLeaders, maxLeaderCountSpread)
+		c.requireEven(c.countLeaders, maxSpread.leaderCount)
 		c.requireEven(func(id identity.NodeID) int {
 			return c.countGroups(func(g metadata.Group) bool { return g.PreferredLeader == id && c.loads[g.ID].BytesPerSecond > 0 })
-		}, 2)
+		}, maxSpread.loadedCount)
 	}
 }
 
@@ -317,7 +318,7 @@ func (c *testCluster) injectRandomEvent(zoneCount int, topicIDs []identity.Token
 	case event == 5:
 		c.setReplicaCount(topicIDs[c.random.IntN(len(topicIDs))], replicaCount)
 	case event == 6:
-		if _, err := PlaceGroups(c.getInput(), 1, replicaCount); err == nil {
+		if _, err := PlaceGroups(c.getInput(), identity.Token{}, 1, replicaCount); err == nil {
 			topicIDs = append(topicIDs, c.startTopic(1+c.random.IntN(10), replicaCount))
 		}
 	case event == 7:

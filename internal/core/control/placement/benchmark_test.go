@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 )
 
@@ -53,7 +54,7 @@ func BenchmarkPlaceGroups(b *testing.B) {
 		b.Run(shape.String(), func(b *testing.B) {
 			c := newTestCluster(b, 1, shape.nodeCount, shape.zoneCount)
 			for b.Loop() {
-				_, err := PlaceGroups(c.getInput(), shape.groupCount, shape.replicaCount)
+				_, err := PlaceGroups(c.getInput(), identity.Token{}, shape.groupCount, shape.replicaCount)
 				require.NoError(b, err)
 			}
 		})

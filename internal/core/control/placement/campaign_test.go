@@ -2,24 +2,32 @@ package placement
 
 import (
 	"fmt"
+	"math"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/statemachine"
 )
 
-// measureFollowers returns the mean number of nodes to which a node sends the appends of its partitions.
-func (c *testCluster) measureFollowers() float64 {
-	links, leaders := map[[2]identity.NodeID]bool{}, map[identity.NodeID]bool{}
+// measureFollowers returns the mean number of nodes to which a leader sends a batch of
+// appends, if each partition is in a third of the batches.
+func (c *testCluster) measureFollowers() (total float64) {
+	partitionCounts, leaders := map[[2]identity.NodeID]float64{}, map[identity.NodeID]bool{}
 	for g := range c.view.Groups() {
 		for _, voter := range g.Voters {
 			if voter.NodeID != g.PreferredLeader && g.Kind == statemachine.KindPartition {
-				links[[2]identity.NodeID{g.PreferredLeader, voter.NodeID}], leaders[g.PreferredLeader] = true, true
+				partitionCounts[[2]identity.NodeID{g.PreferredLeader, voter.NodeID}]++
+				leaders[g.PreferredLeader] = true
 			}
 		}
 	}
-	return float64(len(links)) / float64(len(leaders))
+	for _, count := range partitionCounts {
+		total += 1 - math.Pow(2.0/3, count)
+	}
+	return total / float64(len(leaders))
 }
 
 // campaignResult has the means over a series of rebuilds.
@@ -53,6 +61,23 @@ func (c *testCluster) runCampaign(rebuildCount int, isSerial bool) (result campa
 	}
 	step(returning, nil)
 	return campaignResult{result.copyRatio / replicaCount, result.leaderChangeRatio / leaderCount, result.followerCount / float64(rebuildCount)}
+}
+
+func TestLeadersOfNewTopicsHaveFewFollowers(t *testing.T) {
+	for _, shape := range []clusterShape{{8, 1, 400, 5}, {10, 1, 400, 5}, {12, 1, 400, 5}, {12, 3, 400, 5}, {12, 3, 400, 3}, {40, 1, 400, 5}} {
+		c := shape.buildCluster(t)
+		c.createTopic(shape.groupCount, shape.replicaCount)
+		require.InDelta(t, shape.replicaCount-1, c.measureFollowers(), 0.5, shape)
+	}
+}
+
+func TestCampaignTakesFewCopiesLeaderChangesAndFollowers(t *testing.T) {
+	for _, shape := range []clusterShape{{12, 1, 400, 5}, {12, 3, 400, 5}} {
+		result := shape.buildCluster(t).runCampaign(10, false)
+		require.Less(t, result.copyRatio, 1.2, shape)
+		require.Less(t, result.leaderChangeRatio, 2.3, shape) // each leadership leaves and returns
+		require.Less(t, result.followerCount, 6.5, shape)
+	}
 }
 
 // BenchmarkCampaign reports what rebuilds cost, and what they do to the placement. Run it with -benchtime 1x.

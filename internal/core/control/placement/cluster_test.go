@@ -97,7 +97,7 @@ func (c *testCluster) pickNode() metadata.Node {
 }
 
 func (c *testCluster) startTopic(partitionCount, replicaCount int) identity.Token {
-	placements, err := PlaceGroups(c.getInput(), partitionCount, replicaCount)
+	placements, err := PlaceGroups(c.getInput(), identity.Token{}, partitionCount, replicaCount)
 	require.NoError(c.t, err)
 	id := identity.NewToken(c.random)
 	c.applyOperations(metadata.Operation{CreateTopic: &metadata.CreateTopic{

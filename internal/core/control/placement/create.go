@@ -9,10 +9,10 @@ import (
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 )
 
-// PlaceGroups returns the nodes of groupCount new groups, preferred leader first, for
-// metadata.CreateTopic. The counts must have passed View.ValidateNewTopic. The error
+// PlaceGroups returns the nodes of groupCount new groups of a topic, which may exist,
+// preferred leader first. The counts must have passed View.ValidateNewTopic. The error
 // wraps ErrInsufficientNodes.
-func PlaceGroups(input Input, groupCount, replicaCount int) ([][]identity.NodeID, error) {
+func PlaceGroups(input Input, topicID identity.Token, groupCount, replicaCount int) ([][]identity.NodeID, error) {
 	// A new replica copies nothing, so the move limits do not apply.
 	input.Limits.MaxIncomingMoves, input.Limits.MaxOutgoingMoves = math.MaxInt, math.MaxInt
 	input.Limits.MaxIncomingBytes = math.MaxInt64
@@ -24,15 +24,26 @@ func PlaceGroups(input Input, groupCount, replicaCount int) ([][]identity.NodeID
 	for _, g := range p.groups {
 		g.isMovable, g.isTransferable = false, false
 	}
+	t := p.getTopic(topicID)
+	t.totalReplicaCount += groupCount * replicaCount
 	newGroups := make([]*group, groupCount)
+	targets := p.newRing()
 	for i := range newGroups {
-		newGroups[i] = p.placeNewGroup(replicaCount)
+		// The ring changes with the membership, so in a large cluster each topic would add peers.
+		if newGroups[i] = newGroup(t); p.isSmall() {
+			p.placeOnNodes(newGroups[i], targets.takeNodes(replicaCount))
+		} else {
+			p.placeNewGroup(newGroups[i], replicaCount)
+		}
 	}
 	// Correcting the greedy choices is free now, and would take moves later.
 	p.groups = append(p.groups, newGroups...)
+	p.balanceTopics()
 	p.balanceReplicaCounts()
 	for _, g := range newGroups {
-		g.setLeader(p.chooseLeader(g))
+		if !g.hasMember(g.leader) {
+			g.setLeader(p.chooseLeader(g))
+		}
 	}
 	p.balanceLeaderCounts()
 
@@ -46,7 +57,7 @@ func PlaceGroups(input Input, groupCount, replicaCount int) ([][]identity.NodeID
 // PlaceInternalGroups is PlaceGroups for an internal topic.
 func PlaceInternalGroups(input Input, groupCount int) ([][]identity.NodeID, error) {
 	p := newPlanner(input, 0)
-	return PlaceGroups(input, groupCount, p.getInitialInternalCount(p.countNewGroupTargets()))
+	return PlaceGroups(input, identity.Token{}, groupCount, p.getInitialInternalCount(p.countNewGroupTargets()))
 }
 
 // getInitialInternalCount returns the number of voters of a new internal group. It may
@@ -65,13 +76,26 @@ func (p *planner) countNewGroupTargets() int {
 	return count
 }
 
+func newGroup(t *topic) *group {
+	return &group{topic: t, isNew: true, isMovable: true, isTransferable: true}
+}
+
 // placeNewGroup requires that countNewGroupTargets is at least replicaCount.
-func (p *planner) placeNewGroup(replicaCount int) *group {
-	g := &group{members: make([]*node, 0, replicaCount), isNew: true, isMovable: true, isTransferable: true}
+func (p *planner) placeNewGroup(g *group, replicaCount int) {
 	for range replicaCount {
 		p.addMember(g, p.chooseTarget(g, nil))
 	}
-	return g
+}
+
+// placeOnNodes puts a new group on nodes, leader first, as far as zone spread allows.
+func (p *planner) placeOnNodes(g *group, nodes []*node) {
+	for _, n := range nodes {
+		p.addMember(g, n)
+	}
+	g.setLeader(nodes[0])
+	for source := p.findCollocatedMember(g); source != nil; source = p.findCollocatedMember(g) {
+		p.modelMove(g, source, p.chooseTarget(g, source))
+	}
 }
 
 func listNodeIDs(g *group) []identity.NodeID {
@@ -116,7 +140,8 @@ func (p *planner) replaceGroup(g *group, voterCount int) {
 	for len(g.members) > 0 {
 		p.removeMember(g, g.members[0])
 	}
-	replacement := p.placeNewGroup(voterCount)
+	replacement := newGroup(g.topic)
+	p.placeNewGroup(replacement, voterCount)
 	replacement.setLeader(p.chooseLeader(replacement))
 	replacement.isMovable, replacement.isTransferable = false, false
 	p.plannedMoveCount++

@@ -2,34 +2,23 @@ package placement
 
 import (
 	"math"
+	"slices"
 
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 )
 
 // chooseLeader returns the member of g that leads the least, or nil if none can lead.
 func (p *planner) chooseLeader(g *group) *node {
-	leadsLess := func(a, b *node) bool {
-		if a.isBusy() != b.isBusy() {
-			return b.isBusy()
-		}
-		if g.isShard() {
-			return a.shardLeaderCount < b.shardLeaderCount
-		}
-		if accepts := p.acceptsLeadership(a, g); accepts != p.acceptsLeadership(b, g) {
-			return accepts
-		}
-		if g.isWarm && a.warmLeaderCount != b.warmLeaderCount {
-			return a.warmLeaderCount < b.warmLeaderCount
-		}
-		return a.leaderCount < b.leaderCount || a.leaderCount == b.leaderCount && a.leaderLoad < b.leaderLoad
-	}
-	var best *node
+	var choice selection[*node]
 	for _, n := range g.members {
-		if g.canBeLedBy(n) && (best == nil || leadsLess(n, best)) {
-			best = n
+		if g.canBeLedBy(n) {
+			choice.offerCandidate(n, rank{
+				penalizeIf(n.isBusy()), penalizeIf(!p.acceptsLeadership(n, g)), penalizeIf(g.isWarm) * int64(n.warmLeaderCount),
+				int64(g.topic.shares[n].leaderCount), int64(n.leaderCount), int64(n.leaderLoad),
+			})
 		}
 	}
-	return best
+	return choice.best
 }
 
 // evacuateLeaders takes leadership off the replicas that are going away, whether or
@@ -50,7 +39,7 @@ func canRebalanceLeader(g *group) bool {
 }
 
 // balanceLeaderCounts transfers leadership until no leader's node leads two more
-// groups than another voter's. Transfers across the mean come first, so that few
+// groups than another voter's, of a topic or in total. Transfers across the mean come first, so that few
 // nodes both lose and gain a group.
 func (p *planner) balanceLeaderCounts() {
 	totalCount := 0
@@ -61,25 +50,70 @@ func (p *planner) balanceLeaderCounts() {
 	p.transferExcessLeaders(meanCount+1, meanCount)
 	p.transferExcessLeaders(meanCount, meanCount+1)
 	// While moves are open, their targets will soon offer better choices.
-	for hasChanged := !p.hasOpenMoves; hasChanged; {
-		hasChanged = p.transferExcessLeaders(0, math.MaxInt)
+	if !p.hasOpenMoves {
+		p.transferExcessLeaders(0, math.MaxInt)
+		for p.isSmall() && slices.ContainsFunc(p.nodes, p.pullLeadershipIndirectly) {
+			p.transferExcessLeaders(0, math.MaxInt)
+		}
 	}
 }
 
-// transferExcessLeaders makes one pass over the groups and reports whether it changed
-// any. It takes no node below minCount leaders, and none above maxCount.
-func (p *planner) transferExcessLeaders(minCount, maxCount int) (hasChanged bool) {
-	for _, g := range p.groups {
-		if !canRebalanceLeader(g) || g.leader.leaderCount <= minCount {
-			continue
-		}
-		leader := p.chooseLeader(g)
-		if leader != nil && g.canRebalanceTo(leader) && p.acceptsLeadership(leader, g) && leader.leaderCount < min(maxCount, g.leader.leaderCount-1) {
-			g.setLeader(leader)
-			hasChanged = true
+// transferExcessLeaders lets the nodes take turns at pulling a leadership, until none can. It
+// takes no node below minCount leaders, and none above maxCount.
+func (p *planner) transferExcessLeaders(minCount, maxCount int) {
+	for hasChanged := true; hasChanged; {
+		hasChanged = false
+		for _, receiver := range p.nodes {
+			hasChanged = receiver.leaderCount < maxCount && p.pullLeadership(receiver, minCount) || hasChanged
 		}
 	}
-	return hasChanged
+}
+
+// pullLeadership makes receiver the leader of one more group, whose leader has over minCount, and reports whether it found one.
+func (p *planner) pullLeadership(receiver *node, minCount int) bool {
+	var choice selection[*group]
+	sampleGroups(receiver, receiver.leaderCount, func(g *group) bool {
+		if g.leader.leaderCount <= minCount || !g.topic.improvesLeaderBalance(g.leader, receiver) || !p.canTransfer(g, receiver) {
+			return false
+		}
+		choice.offerCandidate(g, rank{
+			-int64(g.topic.getLeaderSurplus(g.leader, receiver)), receiver.countNewFollowers(g), g.countWithRarestFollower(), -int64(g.leader.leaderCount),
+		})
+		return true
+	})
+	if choice.isFound {
+		choice.best.setLeader(receiver)
+	}
+	return choice.isFound
+}
+
+// pullLeadershipIndirectly is pullLeadership from a node that leads no group of receiver. A
+// third node gives one group to receiver and takes another of the same topic.
+func (p *planner) pullLeadershipIndirectly(receiver *node) bool {
+	var choice selection[[2]*group]
+	sampleGroups(receiver, receiver.leaderCount, func(given *group) bool {
+		isDonor := func(n *node) bool { return given.topic.improvesLeaderBalance(n, receiver) }
+		if given.leader == receiver || !p.canTransfer(given, receiver) || !slices.ContainsFunc(p.nodesByCount, isDonor) {
+			return false
+		}
+		sampleGroups(given.leader, 0, func(taken *group) bool {
+			if taken.topic != given.topic || !isDonor(taken.leader) || !p.canTransfer(taken, given.leader) {
+				return false
+			}
+			choice.offerCandidate([2]*group{given, taken}, rank{receiver.countNewFollowers(given) + given.leader.countNewFollowers(taken)})
+			return true
+		})
+		return true
+	})
+	if given, taken := choice.best[0], choice.best[1]; choice.isFound {
+		taken.setLeader(given.leader)
+		given.setLeader(receiver)
+	}
+	return choice.isFound
+}
+
+func (p *planner) canTransfer(g *group, receiver *node) bool {
+	return canRebalanceLeader(g) && g.canRebalanceTo(receiver) && p.acceptsLeadership(receiver, g)
 }
 
 // emitLeaders emits the net effect of the leader passes.

@@ -94,6 +94,39 @@ func offerExchange(choice *selection[exchange], candidate exchange, weight, gap,
 	}
 }
 
+// lightGroups holds the lightest groups that a partner can give in return for a heavy one
+// without making a topic less even.
+type lightGroups struct {
+	// getSurplus returns the partner's surplus in a topic over the overloaded node.
+	getSurplus func(*topic) int
+	byTopic    map[*topic]selection[*group]
+	ofSurplus  selection[*group]
+}
+
+func newLightGroups(getSurplus func(t *topic, a, b *node) int, partner, overloaded *node) *lightGroups {
+	return &lightGroups{getSurplus: func(t *topic) int { return getSurplus(t, partner, overloaded) }, byTopic: map[*topic]selection[*group]{}}
+}
+
+func (l *lightGroups) addGroup(g *group, weight int64) {
+	choice := l.byTopic[g.topic]
+	choice.offerCandidate(g, rank{weight})
+	if l.byTopic[g.topic] = choice; l.getSurplus(g.topic) > 0 {
+		l.ofSurplus.offerCandidate(g, rank{weight})
+	}
+}
+
+// findLightest returns the group to exchange for heavy, or nil. A nil l has no group.
+func (l *lightGroups) findLightest(heavy *group) *group {
+	if l == nil {
+		return nil
+	}
+	choice := l.byTopic[heavy.topic]
+	if l.ofSurplus.isFound && l.getSurplus(heavy.topic) < 0 {
+		choice.offerCandidate(l.ofSurplus.best, l.ofSurplus.rank)
+	}
+	return choice.best
+}
+
 func (p *planner) balanceBytes() {
 	var partners []*node
 	p.relieveNodes(bytesMeasure, func(overloaded *node, mean float64) bool {
@@ -119,16 +152,16 @@ func (p *planner) exchangeReplicas(overloaded *node, partners []*node, mean floa
 		if !partner.isTarget || float64(partner.sizeBytes) >= mean || !p.canSend(partner) || !p.canReceive(partner) {
 			continue
 		}
-		var light selection[*group]
+		offered := newLightGroups((*topic).getReplicaSurplus, partner, overloaded)
 		for _, g := range partner.groups {
 			if !g.isInternal && g.canMove(partner, overloaded) && p.hasSpace(overloaded, g) {
-				light.offerCandidate(g, rank{g.SizeBytes})
+				offered.addGroup(g, g.SizeBytes)
 			}
 		}
 		for _, g := range overloaded.groups {
-			if light.isFound && g.canMove(overloaded, partner) && p.hasSpace(partner, g) {
-				weight, gap := g.SizeBytes-light.best.SizeBytes, overloaded.sizeBytes-partner.sizeBytes
-				offerExchange(&choice, exchange{g, light.best, partner}, float64(weight), float64(gap), meanWeight)
+			if light := offered.findLightest(g); light != nil && g.canMove(overloaded, partner) && p.hasSpace(partner, g) {
+				weight, gap := g.SizeBytes-light.SizeBytes, overloaded.sizeBytes-partner.sizeBytes
+				offerExchange(&choice, exchange{g, light, partner}, float64(weight), float64(gap), meanWeight)
 			}
 		}
 	}
@@ -151,12 +184,13 @@ func (p *planner) balanceLeaderLoad() {
 }
 
 func exchangeLeaders(overloaded *node, mean float64) bool {
-	lightestByLeader := map[*node]*group{}
+	offered := map[*node]*lightGroups{}
 	for _, g := range overloaded.groups {
 		if canRebalanceLeader(g) && g.canBeLedBy(overloaded) {
-			if lightest := lightestByLeader[g.leader]; lightest == nil || g.BytesPerSecond < lightest.BytesPerSecond {
-				lightestByLeader[g.leader] = g
+			if offered[g.leader] == nil {
+				offered[g.leader] = newLightGroups((*topic).getLeaderSurplus, g.leader, overloaded)
 			}
+			offered[g.leader].addGroup(g, int64(g.BytesPerSecond))
 		}
 	}
 	var choice selection[exchange]
@@ -166,13 +200,13 @@ func exchangeLeaders(overloaded *node, mean float64) bool {
 			continue
 		}
 		for _, partner := range g.members {
-			if !g.canRebalanceTo(partner) || partner.leaderLoad >= mean {
+			if !g.canRebalanceTo(partner) {
 				continue
 			}
 			gap := overloaded.leaderLoad - partner.leaderLoad
-			if partner.leaderCount < overloaded.leaderCount {
+			if partner.leaderCount < overloaded.leaderCount && g.topic.getLeaderSurplus(overloaded, partner) > 0 {
 				offerExchange(&choice, exchange{g, nil, partner}, g.BytesPerSecond, gap, meanWeight)
-			} else if light := lightestByLeader[partner]; light != nil {
+			} else if light := offered[partner].findLightest(g); light != nil {
 				offerExchange(&choice, exchange{g, light, partner}, g.BytesPerSecond-light.BytesPerSecond, gap, meanWeight)
 			}
 		}

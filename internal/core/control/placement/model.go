@@ -1,12 +1,12 @@
 package placement
 
 import (
+	"math"
 	"slices"
 	"time"
 
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
-	"github.com/churnlog/churnlog/internal/core/statemachine"
 )
 
 // The types in this file model the cluster as it will be once all open and planned
@@ -23,8 +23,8 @@ type zone struct {
 	isExhaustedDonor []bool
 }
 
-// countNodes sets z.targetCount and z.share.
-func (z *zone) countNodes() {
+// countNodes sets z.targetCount and z.share, for a cluster whose nodes are about to gain newReplicasPerNode.
+func (z *zone) countNodes(newReplicasPerNode float64) {
 	stayingCount, replicaCount := 0, 0
 	for _, n := range z.nodes {
 		replicaCount += len(n.groups)
@@ -35,10 +35,8 @@ func (z *zone) countNodes() {
 			z.targetCount++
 		}
 	}
-	z.share = divideRoundingUp(replicaCount, max(1, stayingCount))
+	z.share = int(math.Ceil(float64(replicaCount)/float64(max(1, stayingCount)) + newReplicasPerNode))
 }
-
-func divideRoundingUp(dividend, divisor int) int { return (dividend + divisor - 1) / divisor }
 
 type node struct {
 	index int
@@ -56,12 +54,9 @@ type node struct {
 	isSuccessor bool
 
 	groups      []*group
-	shardCount  int // of groups
 	sizeBytes   int64
 	leaderCount int
 	leaderLoad  float64
-	// shardLeaderCount is not part of leaderCount.
-	shardLeaderCount int
 	// warmLeaderCount and leadsUnknownLoad describe the partitions that the node leads.
 	warmLeaderCount  int
 	leadsUnknownLoad bool
@@ -75,6 +70,8 @@ type node struct {
 	// those groups by node index. Both are nil until planner.loadPeers.
 	peers        []*node
 	sharedCounts []int32
+	// followerCounts is nil until countFollowedPartitions.
+	followerCounts map[*node]int
 	// countIndex is the node's index in planner.nodesByCount, if it is in service.
 	countIndex int
 	// lastVisit is the planner.visitCount at which visitPeers last reached the node.
@@ -109,16 +106,7 @@ func (n *node) isDiskWithin(maxFraction float64, addedBytes int64) bool {
 
 func (n *node) addGroup(g *group) {
 	n.groups = append(n.groups, g)
-	if g.isShard() {
-		n.shardCount++
-	}
-}
-
-func (n *node) removeGroup(g *group) {
-	n.groups = removeElement(n.groups, g)
-	if g.isShard() {
-		n.shardCount--
-	}
+	g.topic.addShare(n, 1, 0)
 }
 
 func (n *node) addSharedCount(peer *node, increment int32) {
@@ -135,9 +123,12 @@ func (n *node) addSharedCount(peer *node, increment int32) {
 }
 
 type group struct {
+	topic   *topic
 	members []*node
 	// An open or planned move removes donor, and adds the member learner, which cannot lead yet.
 	donor, learner *node
+	// plannedMove is the operation with which this plan opens a move, or nil.
+	plannedMove *metadata.OpenMove
 	// laterLearners are the members whose moves cannot be opened yet.
 	laterLearners []*node
 	// leader is the preferred leader. It is nil only for a new group.
@@ -156,9 +147,6 @@ type group struct {
 	GroupLoad
 	row metadata.Group
 }
-
-// isShard reports whether g is a shard of consumer groups.
-func (g *group) isShard() bool { return g.row.Kind == statemachine.KindCoordinator }
 
 // mayHaveQuorum reports whether a majority of the voters runs, healthy or not.
 func (g *group) mayHaveQuorum() bool { return g.quorumMargin+g.unhealthyVoterCount >= 0 }
@@ -187,6 +175,11 @@ func (g *group) keepsSpread(source *node, z *zone) bool {
 	return source.zone == z || g.countInZone(z, source) <= g.countInZone(source.zone, source)
 }
 
+// canRetarget reports whether the replica of g on member is only planned, so that moving it is free.
+func (g *group) canRetarget(member *node) bool {
+	return g.plannedMove != nil && g.plannedMove.Reason != metadata.ReasonRebalance && member == g.learner && (g.donor == nil || g.donor.isLeaving)
+}
+
 func (g *group) canMove(source, target *node) bool {
 	return g.isMovable && !g.hasMember(target) && g.keepsSpread(source, target.zone)
 }
@@ -207,19 +200,35 @@ func (n *node) isBusy() bool {
 // canRebalanceTo reports whether an optional change may make member the leader of g.
 func (g *group) canRebalanceTo(member *node) bool { return g.canBeLedBy(member) && !member.isBusy() }
 
+func (g *group) addMember(n *node) {
+	g.countFollowers(-1)
+	g.members = append(g.members, n)
+	g.countFollowers(1)
+	n.addGroup(g)
+}
+
+func (g *group) removeMember(n *node) {
+	g.countFollowers(-1)
+	g.members = removeElement(g.members, n)
+	g.countFollowers(1)
+	n.groups = removeElement(n.groups, g)
+	g.topic.addShare(n, -1, 0)
+}
+
 func (g *group) setLeader(leader *node) {
+	g.countFollowers(-1)
 	g.leader.countLeadership(g, -1)
 	leader.countLeadership(g, 1)
 	g.leader = leader
+	g.countFollowers(1)
 }
 
 // countLeadership keeps internal groups out of leaderCount, so that they displace no partition leader.
 func (n *node) countLeadership(g *group, increment int) {
-	switch {
-	case n == nil:
-	case g.isShard():
-		n.shardLeaderCount += increment
-	case !g.isInternal:
+	if n == nil {
+		return
+	}
+	if g.topic.addShare(n, 0, increment); !g.isInternal {
 		n.leaderCount += increment
 		n.leaderLoad += float64(increment) * g.BytesPerSecond
 		if g.isWarm {
@@ -236,7 +245,7 @@ func removeElement[T comparable](elements []T, element T) []T {
 }
 
 // rank orders candidates by criteria of decreasing priority. Lower is better.
-type rank [6]int64
+type rank [9]int64
 
 // selection keeps the candidate with the lowest rank, and the first one on a tie.
 type selection[T any] struct {

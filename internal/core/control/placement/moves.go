@@ -84,17 +84,28 @@ func (p *planner) modelMove(g *group, source, target *node) {
 
 // openMove plans a move and models it as completed.
 func (p *planner) openMove(g *group, source, target *node, reason metadata.MoveReason) {
+	if source != nil && g.canRetarget(source) {
+		p.retargetMove(g, target)
+		return
+	}
 	if p.modelMove(g, source, target); g.isNew {
 		return
 	}
 	p.plannedMoveCount++
 	p.hasOpenMoves = true
 	p.accountMove(g, reason, 1)
-	p.emitOperation(metadata.Operation{
-		OpenMove: &metadata.OpenMove{
-			GroupID: g.row.ID, Add: target.getID(), Remove: source.getID(), Reason: reason, IsRefill: target != nil && target.isRefilling,
-		},
-	})
+	g.plannedMove = &metadata.OpenMove{
+		GroupID: g.row.ID, Add: target.getID(), Remove: source.getID(), Reason: reason, IsRefill: target != nil && target.isRefilling,
+	}
+	p.emitOperation(metadata.Operation{OpenMove: g.plannedMove})
+}
+
+func (p *planner) retargetMove(g *group, target *node) {
+	p.accountMove(g, g.plannedMove.Reason, -1)
+	p.removeMember(g, g.learner)
+	p.addMember(g, target)
+	g.learner, g.plannedMove.Add, g.plannedMove.IsRefill = target, target.id, target.isRefilling
+	p.accountMove(g, g.plannedMove.Reason, 1)
 }
 
 // accountMove adds the modeled move of g to the counts that the limits bound, or subtracts it if sign is -1.

@@ -27,6 +27,7 @@ type planner struct {
 	nodesByID map[identity.NodeID]*node
 	zones     []*zone
 	groups    []*group
+	topics    map[identity.Token]*topic
 	// deletingGroups belong to deleting topics, and are not in groups.
 	deletingGroups []metadata.Group
 	// nodesByCount holds the nodes in service, by ascending replica count.
@@ -37,6 +38,8 @@ type planner struct {
 	// stayingNodeCount counts the nodes that are not leaving. Means are taken over
 	// those, so a restart changes no threshold.
 	stayingNodeCount int
+	// totalReplicaCount includes the replicas that are about to be created.
+	totalReplicaCount int
 	// slack is by how much more than 1 the replica counts of two nodes may differ.
 	slack          int
 	hasUnknownLoad bool
@@ -56,7 +59,8 @@ type planner struct {
 //
 // Planning converges. Apart from the moves that operators and failures require, each
 // change strictly improves one of these measures and worsens no earlier one: zone
-// spread, then the variance over nodes of replicas, bytes, leaders and leader load.
+// spread, then the variance over nodes of replicas within each topic, all replicas, bytes,
+// leaders within each topic, all leaders and leader load.
 // The exception is a node that leads a hot partition, whose load outranks its leader count.
 func PlanChanges(input Input) Plan {
 	p := newPlanner(input, 0)
@@ -64,6 +68,7 @@ func PlanChanges(input Input) Plan {
 	p.retireUnsealableGroups()
 	p.replaceCreatingGroups()
 	p.planSuccessions()
+	p.evacuateLeaders() // the new leaders determine which targets add no follower
 	p.planRequiredMoves()
 	if !p.view.Settings.IsRebalancing {
 		p.evacuateLeaders()
@@ -74,6 +79,7 @@ func PlanChanges(input Input) Plan {
 	// Balancing before a backlog has its targets would fill the same nodes twice.
 	if !p.hasBacklog {
 		p.balanceReplicaCounts()
+		p.balanceTopics()
 	}
 	if !p.hasOpenMoves && !p.hasUnknownLoad {
 		p.balanceBytes()
@@ -91,7 +97,7 @@ func PlanChanges(input Input) Plan {
 // newPlanner builds the model for a cluster that is about to gain newReplicaCount
 // replicas. It also plans aborts, because they decide how open moves are modeled.
 func newPlanner(input Input, newReplicaCount int) *planner {
-	p := &planner{view: input.View, limits: input.Limits, blockerIndexes: map[blockerKey]int{}}
+	p := &planner{view: input.View, limits: input.Limits, topics: map[identity.Token]*topic{}, blockerIndexes: map[blockerKey]int{}}
 	p.diskScale = float64(input.View.Settings.DiskLimitPercent) / float64(metadata.DefaultSettings().DiskLimitPercent)
 	p.loadNodes(input.GetNodeStatus)
 	p.loadGroups(input.GetGroupLoad)
@@ -99,9 +105,9 @@ func newPlanner(input Input, newReplicaCount int) *planner {
 	p.markRefillingNodes()
 	p.isOutage = p.detectOutage()
 
-	replicaCount := newReplicaCount
+	p.totalReplicaCount = newReplicaCount
 	for _, n := range p.nodes {
-		replicaCount += len(n.groups)
+		p.totalReplicaCount += len(n.groups)
 		if n.isInService() {
 			p.nodesByCount = append(p.nodesByCount, n)
 		}
@@ -111,8 +117,8 @@ func newPlanner(input Input, newReplicaCount int) *planner {
 		n.countIndex = i
 	}
 	// Slack is only spent on avoiding new peers, which a small cluster never needs.
-	if p.stayingNodeCount > p.limits.SoftPeerLimit+1 {
-		p.slack = replicaCount / p.stayingNodeCount / slackDivisor
+	if !p.isSmall() {
+		p.slack = p.totalReplicaCount / p.stayingNodeCount / slackDivisor
 	}
 	for _, g := range p.groups {
 		if g.row.IsMoving() {
@@ -120,10 +126,13 @@ func newPlanner(input Input, newReplicaCount int) *planner {
 		}
 	}
 	for _, z := range p.zones {
-		z.countNodes()
+		z.countNodes(float64(newReplicaCount) / float64(max(1, p.stayingNodeCount)))
 	}
 	return p
 }
+
+// isSmall reports whether no node can exceed the soft limit on peers.
+func (p *planner) isSmall() bool { return p.stayingNodeCount <= p.limits.SoftPeerLimit+1 }
 
 func (p *planner) loadNodes(getStatus func(identity.NodeID) NodeStatus) {
 	nodes := make([]node, 0, p.view.CountNodes())
@@ -169,13 +178,15 @@ func (p *planner) loadGroups(getLoad func(identity.GroupID) GroupLoad) {
 			continue // sealing needs the same quorum as a move, and frees all replicas
 		}
 		groups = append(groups, group{
-			isInternal: topic.IsInternal(), targetVoterCount: topic.Settings.ReplicaCount, GroupLoad: getLoad(row.ID), row: row,
+			topic: p.getTopic(row.TopicID), isInternal: topic.IsInternal(),
+			targetVoterCount: topic.Settings.ReplicaCount, GroupLoad: getLoad(row.ID), row: row,
 		})
 		g := &groups[len(groups)-1]
 		if g.isInternal {
 			g.targetVoterCount = p.plan.InternalReplicaCount
 		}
 		p.hasUnknownLoad = p.hasUnknownLoad || g.IsUnknown && !row.IsCreating
+		g.topic.totalReplicaCount += len(row.Voters)
 		p.loadMembers(g)
 		p.groups = append(p.groups, g)
 	}
@@ -218,8 +229,7 @@ func (p *planner) addMember(g *group, n *node) {
 	if n.isInService() {
 		p.swapNodes(n.countIndex, p.countNodesBelow(len(n.groups)+1)-1)
 	}
-	g.members = append(g.members, n)
-	n.addGroup(g)
+	g.addMember(n)
 	accountMember(g, n, 1)
 }
 
@@ -227,8 +237,7 @@ func (p *planner) removeMember(g *group, n *node) {
 	if n.isInService() {
 		p.swapNodes(n.countIndex, p.countNodesBelow(len(n.groups)))
 	}
-	g.members = removeElement(g.members, n)
-	n.removeGroup(g)
+	g.removeMember(n)
 	accountMember(g, n, -1)
 }
 

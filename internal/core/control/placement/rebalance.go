@@ -6,7 +6,7 @@ import (
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 )
 
-// groupSampleSize is the number of a donor's movable groups that compete for a move.
+// groupSampleSize is the number of a node's groups that compete for a move or a change of leader.
 const groupSampleSize = 64
 
 // spreadZones moves a replica of each group whose zone spread can be improved.
@@ -109,29 +109,35 @@ func (p *planner) offerDonations(choice *selection[donation], donor, receiver *n
 	if z.isExhaustedDonor[donor.index] {
 		return
 	}
-	isExhausted, sampleCount := true, 0
-	// Shards carry little load, so equal totals are not enough: the move takes the kind of
-	// replica in which the two nodes differ more.
-	needsShard := 2*(donor.shardCount-receiver.shardCount) > len(donor.groups)-len(receiver.groups)
-	// A start index that jumps with each move gives receiver groups of all topics.
-	const stride = 7919
-	startIndex := (len(receiver.groups) + receiver.index) * stride
-	for i := 0; i < len(donor.groups) && sampleCount < groupSampleSize; i++ {
-		g := donor.groups[(startIndex+i)%len(donor.groups)]
-		if !g.isMovable || !g.keepsSpread(donor, z) {
-			continue
+	isExhausted := true
+	sampleGroups(donor, len(receiver.groups)+receiver.index, func(g *group) bool {
+		if !g.isMovable && !g.canRetarget(donor) || !g.keepsSpread(donor, z) {
+			return false
 		}
 		isExhausted = false
-		if g.hasMember(receiver) || !p.hasSpace(receiver, g) {
-			continue
+		topicSurplus := g.topic.getReplicaSurplus(donor, receiver)
+		if topicSurplus < 1 || g.hasMember(receiver) || !p.hasSpace(receiver, g) {
+			return false
 		}
-		sampleCount++
 		excessPeerCount, gainedSharedCount := p.measureAffinity(g, donor, receiver)
 		_, lostSharedCount := p.measureAffinity(g, donor, donor)
 		choice.offerCandidate(donation{donor, g}, rank{
-			penalizeIf(!p.canSend(donor)), excessPeerCount, -int64(len(donor.groups)), penalizeIf(g.isShard() != needsShard),
-			penalizeIf(g.leader == donor || g.isInternal), lostSharedCount - gainedSharedCount,
+			penalizeIf(!p.canSend(donor)), penalizeIf(!g.canRetarget(donor)), excessPeerCount, -int64(len(donor.groups)), -int64(topicSurplus),
+			penalizeIf(g.leader == donor || g.isInternal || g.isWarm),
+			penalizeIf(g.leader.countFollowedPartitions(receiver) == 0), g.leader.countFollowedPartitions(donor), lostSharedCount - gainedSharedCount,
 		})
-	}
+		return true
+	})
 	z.isExhaustedDonor[donor.index] = isExhausted
+}
+
+// sampleGroups calls offer with the groups of n until it has accepted groupSampleSize of them.
+// Each seed starts at another group, so that all topics compete.
+func sampleGroups(n *node, seed int, offer func(*group) bool) {
+	const stride = 7919
+	for index, sampleCount := 0, 0; index < len(n.groups) && sampleCount < groupSampleSize; index++ {
+		if offer(n.groups[(seed*stride+index)%len(n.groups)]) {
+			sampleCount++
+		}
+	}
 }

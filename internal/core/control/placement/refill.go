@@ -109,7 +109,8 @@ func (p *planner) canMoveToSuccessor(g *group, source *node) bool {
 		return false
 	}
 	target := source.successor
-	return !p.isRepairDeferred(source) && !g.hasMember(target) && p.hasSpace(target, g) && len(target.groups) < target.zone.share+p.slack/2
+	return !p.isRepairDeferred(source) && !g.hasMember(target) && p.hasSpace(target, g) &&
+		len(target.groups) < target.zone.share+p.slack && p.getTopicExcess(g.topic, target) <= 2
 }
 
 func (p *planner) moveToSuccessor(g *group, source *node) {

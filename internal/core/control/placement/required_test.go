@@ -229,7 +229,7 @@ func TestFullDisksReceiveNothing(t *testing.T) {
 	require.Equal(t, 4, c.view.CountReplicas(id), "three partitions and the empty controller group")
 
 	c.statuses[id] = NodeStatus{IsLive: true, DiskUsedBytes: 900, DiskCapacityBytes: 1000}
-	_, err := PlaceGroups(c.getInput(), 1, 5)
+	_, err := PlaceGroups(c.getInput(), identity.Token{}, 1, 5)
 	require.ErrorIs(t, err, ErrInsufficientNodes)
 	require.ErrorContains(t, err, "at most 85% of their disks")
 }

@@ -17,6 +17,10 @@ func (p *planner) chooseTarget(g *group, source *node) *node {
 		return nil
 	}
 	zoneCount, maxReplicaCount := g.countInZone(first.zone, source), len(first.groups)+p.slack
+	if p.isSmall() {
+		// The order in which nodes reach their share does not affect the final balance.
+		maxReplicaCount = max(maxReplicaCount, first.zone.share-2)
+	}
 	var choice selection[*node]
 	offerIfEligible := func(n *node) bool {
 		if len(n.groups) > maxReplicaCount || g.hasMember(n) || g.countInZone(n.zone, source) > zoneCount || !p.hasSpace(n, g) {
@@ -26,7 +30,8 @@ func (p *planner) chooseTarget(g *group, source *node) *node {
 		// The copy and the appends of one warm partition would delay the clients of another.
 		delaysWarmLeader := g.isWarm && n.warmLeaderCount > 0
 		choice.offerCandidate(n, rank{
-			penalizeIf(!p.canReceive(n)), penalizeIf(delaysWarmLeader), excessPeerCount, int64(len(n.groups)), -sharedCount, n.sizeBytes,
+			penalizeIf(!p.canReceive(n)), penalizeIf(delaysWarmLeader), p.getTopicExcess(g.topic, n),
+			penalizeIf(g.leader.countFollowedPartitions(n) == 0), excessPeerCount, int64(len(n.groups)), -sharedCount, n.sizeBytes,
 		})
 		return true
 	}
