@@ -77,3 +77,7 @@ func (durableFile) Close() error { return nil }
 func (durableFile) DropCache(_, _ int64) {}
 
 func (durableFile) DisableReadahead() {}
+
+func (f durableFile) ReadDirect(buffer []byte, offset int64) (int, error) {
+	return f.ReadAt(buffer, offset)
+}
