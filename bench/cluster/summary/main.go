@@ -96,15 +96,15 @@ func writeLoads(output io.Writer, measurements []*measurement) {
 }
 
 func writeRebuilds(output io.Writer, measurements []*measurement) {
-	writeHeader(output, "System", "Node", "GB", "Drain, s", "Drain, MB/s", "Stop, wipe and join, s", "Until balanced, s", "Rebuild, s", "Copied, GB", "Refill")
+	writeHeader(output, "System", "Node", "GB", "Drain, s", "Drain, MB/s", "Stop, wipe and join, s", "Until balanced, s", "Rebuild, s", "Copied, GB", "Refill", "Append p50 / p99 / p99.9 / max, ms")
 	for _, m := range measurements {
 		for _, r := range m.rebuilds {
 			drainSeconds := r.getSeconds("draining", "drained")
-			fmt.Fprintf(output, "| %s | %s | %.2f | %s | %s | %s | %s | %s | %s | %s |\n", m.name, r.nodeName, r.byteCount/1e9,
+			fmt.Fprintf(output, "| %s | %s | %.2f | %s | %s | %s | %s | %s | %s | %s | %s |\n", m.name, r.nodeName, r.byteCount/1e9,
 				formatPositive("%.1f", drainSeconds), formatPositive("%.0f", r.byteCount/1e6/drainSeconds),
 				formatPositive("%.1f", r.getSeconds("drained", "joined")), formatPositive("%.1f", r.getSeconds("joined", "balanced")),
-				formatPositive("%.1f", max(r.getSeconds("draining", "joined"), r.getSeconds("draining", "balanced"))),
-				formatPositive("%.2f", r.copiedBytes/1e9), r.formatRefill())
+				formatPositive("%.1f", r.getEndTime()-r.times["draining"]),
+				formatPositive("%.2f", r.copiedBytes/1e9), r.formatRefill(), formatLatency(r.appendLatency))
 		}
 	}
 }

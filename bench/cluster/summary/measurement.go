@@ -94,7 +94,7 @@ func (m *measurement) readLoad(directories []string, loadIndex int) error {
 		p.latencies = report.Intervals[index]
 	}
 	m.reports = append(m.reports, report)
-	return nil
+	return addLatencies(m.rebuilds, report)
 }
 
 // parseFiles skips the directories that lack the file.

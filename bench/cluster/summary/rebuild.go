@@ -3,6 +3,8 @@ package main
 import (
 	"fmt"
 	"strings"
+
+	"github.com/churnlog/churnlog/internal/tool/bench"
 )
 
 type rebuild struct {
@@ -15,6 +17,7 @@ type rebuild struct {
 	copiedBytes float64
 	// refillBytes and refillSeconds are what the rebuilt node reported. Its refill can continue during later rebuilds.
 	refillBytes, refillSeconds float64
+	appendLatency              bench.Latency
 }
 
 // parseRebuilds reads the events file of node.sh.
@@ -39,6 +42,25 @@ func parseRebuilds(text string) (rebuilds []rebuild, err error) {
 // getSeconds is not positive if endEvent did not occur.
 func (r rebuild) getSeconds(startEvent, endEvent string) float64 {
 	return r.times[endEvent] - r.times[startEvent]
+}
+
+// getEndTime returns 0 for an unfinished rebuild.
+func (r rebuild) getEndTime() float64 { return max(r.times["joined"], r.times["balanced"]) }
+
+// addLatencies sets the append latency of each finished rebuild that started during report.
+func addLatencies(rebuilds []rebuild, report bench.Report) error {
+	origin := float64(report.StartTime.Unix())
+	for index, r := range rebuilds {
+		interval := bench.Interval{Name: r.nodeName, StartSecond: int(r.times["draining"] - origin), EndSecond: int(r.getEndTime()-origin) + 1}
+		if interval.Validate() != nil || interval.StartSecond >= len(report.Timeline) {
+			continue
+		}
+		if err := report.AddInterval(interval); err != nil {
+			return err
+		}
+		rebuilds[index].appendLatency = report.Intervals[len(report.Intervals)-1].AppendLatency.Latency
+	}
+	return nil
 }
 
 func (r rebuild) formatRefill() string {
