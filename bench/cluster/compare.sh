@@ -83,12 +83,12 @@ sleep_until() {
 # publish_milestone NAME [UNIX_TIME]
 publish_milestone() { until churnlog append milestones <<<"$1 ${2:-$EPOCHSECONDS}"; do sleep 1; done; }
 
-# wait_for_milestone NAME DEADLINE prints the milestone's time, or fails at the Unix time DEADLINE.
+# wait_for_milestone PATTERN DEADLINE [COUNT] prints the time of the COUNTth matching milestone, or fails at the Unix time DEADLINE.
 wait_for_milestone() {
-	local record
+	local record count=${3:-1}
 	while ((EPOCHSECONDS < $2)); do
 		{
-			record=$(grep -m1 -xE "$1 [0-9]+") || true
+			record=$(grep -m"$count" -xE "$1 [0-9]+" | tail -n "+$count") || true
 			kill $! 2>/dev/null || true
 		} < <(exec timeout --foreground $(($2 - EPOCHSECONDS)).1 churnlog read milestones --follow 2>/dev/null)
 		if [[ $record ]]; then echo "${record#* }" && return; fi
@@ -256,11 +256,7 @@ fi
 
 end_time=$(awk 'END { print $5 }' "$output_directory/phases")
 sleep_until "$end_time"
-for load_index in "${!loads[@]}"; do
-	for client_index in $(seq "$server_count" $((${#hosts[@]} - 1))); do
-		wait_for_milestone "checked-$load_index-$client_index" $((end_time + TIMEOUT_SECONDS)) >/dev/null ||
-			fail "machine $client_index did not finish load $load_index within $TIMEOUT_SECONDS s of the last phase"
-	done
-done
+wait_for_milestone 'checked-[0-9-]+' $((end_time + TIMEOUT_SECONDS)) $((${#loads[@]} * client_count)) >/dev/null ||
+	fail "not all clients finished their loads within $TIMEOUT_SECONDS s of the last phase"
 # The other machines need the cluster to read the last milestone.
 sleep "$((GAP_SECONDS / 2))"
