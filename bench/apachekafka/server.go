@@ -77,7 +77,7 @@ func (s *Server) Exec(ctx context.Context) error {
 		"java", "-Xms" + s.HeapSize, "-Xmx" + s.HeapSize,
 		"-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20", "-XX:InitiatingHeapOccupancyPercent=35", "-XX:G1HeapRegionSize=16M",
 		"-XX:MetaspaceSize=96m", "-XX:MinMetaspaceFreeRatio=50", "-XX:MaxMetaspaceFreeRatio=80", "-XX:+ExplicitGCInvokesConcurrent",
-		"-XX:+UseTransparentHugePages",
+		"-XX:+UseTransparentHugePages", "-XX:+AlwaysPreTouch",
 		"-XX:+PerfDisableSharedMem",     // a busy disk would otherwise prolong safepoints
 		"-Ddata-dir=" + s.DataDirectory, // identifies the process for node.sh
 		"-Dorg.slf4j.simpleLogger.defaultLogLevel=warn", "-Dorg.slf4j.simpleLogger.showDateTime=true",
