@@ -22,10 +22,12 @@ const maxBatchesPerPoll = 4
 // Events is a set of operations that may no longer block on a descriptor.
 type Events uint8
 
-// An error or a hang-up sets both events.
+// An error or a hang-up sets all events.
 const (
 	Readable Events = 1 << iota
 	Writable
+	// InputClosed means that no further event will announce input or its end.
+	InputClosed
 )
 
 // Loop implements sched.Queue. Its methods are safe for concurrent use.

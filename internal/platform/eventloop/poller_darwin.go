@@ -54,10 +54,12 @@ func (p *poller) waitForEvents(deadline time.Time) {
 		panic(err)
 	}
 	for _, event := range p.events[:max(eventCount, 0)] {
-		switch event.Filter {
-		case unix.EVFILT_READ:
+		switch {
+		case event.Flags&unix.EV_EOF != 0:
+			p.dispatch(int(event.Ident), Readable|Writable|InputClosed)
+		case event.Filter == unix.EVFILT_READ:
 			p.dispatch(int(event.Ident), Readable)
-		case unix.EVFILT_WRITE:
+		case event.Filter == unix.EVFILT_WRITE:
 			p.dispatch(int(event.Ident), Writable)
 		}
 	}

@@ -67,7 +67,7 @@ func (p *poller) close() {
 }
 
 func (p *poller) addDescriptor(descriptor int) error {
-	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLET, Fd: int32(descriptor)}
+	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET, Fd: int32(descriptor)}
 	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(p.epollDescriptor, unix.EPOLL_CTL_ADD, descriptor, &event))
 }
 
@@ -85,6 +85,9 @@ func (p *poller) collectEvents() bool {
 		}
 		if event.Events&^unix.EPOLLIN != 0 {
 			events |= Writable
+		}
+		if event.Events&^(unix.EPOLLIN|unix.EPOLLOUT) != 0 {
+			events |= InputClosed
 		}
 		p.dispatch(int(event.Fd), events)
 	}

@@ -119,6 +119,9 @@ func (s *Socket) TryRead(descriptor uintptr, destination []byte) (int, error) {
 	if readBytes == 0 && err == nil && len(destination) > 0 {
 		return 0, io.EOF
 	}
+	if 0 < readBytes && readBytes < len(destination) {
+		s.raw.recordShortRead()
+	}
 	return readBytes, s.convertError("read", err)
 }
 

@@ -86,6 +86,40 @@ func TestSuspendedOperationEndsWithItsCause(t *testing.T) {
 	}
 }
 
+func TestReadAfterAShortReadWaitsForAnEvent(t *testing.T) {
+	loop, buffer, attemptCount := startLoop(t), make([]byte, 10), 0
+	local, remote := connectSockets(t)
+	sendByte := func() { _, _ = remote.Write([]byte{1}) }
+	require.NoError(t, receiveValue(t, runBound(loop, local, func(*Coroutine) error {
+		loop.Post(sendByte)
+		if _, err := local.Read(buffer); err != nil {
+			return err
+		}
+		loop.Post(sendByte)
+		return local.raw.Read(func(descriptor uintptr) bool {
+			attemptCount++
+			readBytes, _ := local.TryRead(descriptor, buffer)
+			return readBytes > 0
+		})
+	})))
+	require.Equal(t, 1, attemptCount)
+}
+
+func TestEndOfInputThatSharesAnEventWithDataIsRead(t *testing.T) {
+	loop := startLoop(t)
+	local, remote := connectSockets(t)
+	var actual []byte
+	require.NoError(t, receiveValue(t, runBound(loop, local, func(*Coroutine) (err error) {
+		loop.Post(func() {
+			_, _ = remote.Write([]byte("last"))
+			remote.Close()
+		})
+		actual, err = io.ReadAll(local)
+		return err
+	})))
+	require.Equal(t, "last", string(actual))
+}
+
 func TestReaderWithEndlessInputLetsOtherTasksRun(t *testing.T) {
 	loop, readCount, readCounts := startLoop(t), 0, make(chan int, 1)
 	local, remote := connectSockets(t)

@@ -14,6 +14,7 @@ const maxReadsPerTask = 4
 type rawSocket struct {
 	syscall.RawConn
 	input, output direction
+	isInputClosed bool // loop only
 }
 
 func (r *rawSocket) Read(attempt func(uintptr) bool) error {
@@ -25,7 +26,16 @@ func (r *rawSocket) Read(attempt func(uintptr) bool) error {
 
 func (r *rawSocket) Write(attempt func(uintptr) bool) error { return r.output.repeatAttempt(attempt) }
 
+// recordShortRead saves the system call that would find no further input.
+func (r *rawSocket) recordShortRead() {
+	if r.input.isOnLoop() {
+		r.input.needsEvent = !r.isInputClosed
+	}
+}
+
 func (r *rawSocket) handleEvents(events Events) {
+	r.isInputClosed = r.isInputClosed || events&InputClosed != 0
+	r.input.needsEvent = r.input.needsEvent && events&Readable == 0
 	if events&Readable != 0 && r.input.isSuspended {
 		r.input.coroutine.Wake()
 	}
@@ -39,7 +49,9 @@ func (r *rawSocket) handleEvents(events Events) {
 type direction struct {
 	coroutine   *Coroutine // nil before Bind
 	isSuspended bool       // loop only
-	deadline    atomic.Pointer[time.Time]
+	// needsEvent means that an attempt would fail until the next event. Only the loop uses it.
+	needsEvent bool
+	deadline   atomic.Pointer[time.Time]
 	// operationCount restarts at each suspension.
 	operationCount int
 
@@ -54,10 +66,13 @@ func (d *direction) initialize(repeatBlocking func(func(uintptr) bool) error) {
 	d.deadline.Store(new(time.Time))
 	d.repeatBlocking = repeatBlocking
 	d.callback = func(descriptor uintptr) bool {
-		d.isDone = d.attempt(descriptor)
-		return d.isDone || d.coroutine != nil && !d.coroutine.isOffloaded
+		isOnLoop := d.isOnLoop()
+		d.isDone = (!isOnLoop || !d.needsEvent) && d.attempt(descriptor)
+		return d.isDone || isOnLoop
 	}
 }
+
+func (d *direction) isOnLoop() bool { return d.coroutine != nil && !d.coroutine.isOffloaded }
 
 // repeatAttempt calls attempt until it returns true, the deadline passes or the socket closes.
 func (d *direction) repeatAttempt(attempt func(descriptor uintptr) (isDone bool)) error {
