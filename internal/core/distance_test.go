@@ -46,6 +46,7 @@ func TestPipelinedAppendsTakeOneRoundTripToTheNearestMajority(t *testing.T) {
 	const appendCount = 200
 	t.Parallel()
 	cluster, topic := newDistantCluster(t)
+	cluster.Simulator.RunFor(time.Second) // five heartbeats measure the delays, which the links lacked at first
 	for _, groupID := range topic.Groups {
 		leader := cluster.WaitForLeader(groupID)
 		var roundTrips []time.Duration

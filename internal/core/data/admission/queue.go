@@ -19,11 +19,9 @@ import (
 const (
 	// MaxBatchInterval is the longest time for which an uncommitted batch delays the next one.
 	MaxBatchInterval = 8 * time.Millisecond
-	// PipelinedInterval replaces MaxBatchInterval for a batch that is not expected to commit
-	// within it, as between distant sites. The number of batches in flight then grows with the round trip.
+	// PipelinedInterval replaces MaxBatchInterval once a batch has only proposals of distant
+	// flows left. The number of batches in flight then grows with the round trip.
 	PipelinedInterval = time.Millisecond
-	// A flow is expected to commit within MaxBatchInterval for fastCommitValidity after it last did.
-	fastCommitValidity = 10 * time.Second
 	// fullBatchBytes is the size from which a batch starts at once, because its bytes cost
 	// more than its packets and its sync.
 	fullBatchBytes = 256 << 10
@@ -45,21 +43,16 @@ type Grant struct {
 	flow        *Flow
 	sizeBytes   int
 	batchNumber uint64
-	// isFast means that the proposal is expected to commit within MaxBatchInterval.
-	isFast bool
+	isDistant   bool // of flow, at the admission
 	// isShared means that the tokens are from the shared pool in epoch, and not from the flow's reserve.
 	isShared bool
 	epoch    uint64
 }
 
-// RecordCommit returns how long the proposal waited for its admission, and how long its commit
-// took from there. Only replication and the disks determine serviceTime, and no limit of the Queue.
-func (g *Grant) RecordCommit(now time.Time) (queueTime, serviceTime time.Duration) {
-	serviceTime = now.Sub(g.admittedAt)
-	if serviceTime < MaxBatchInterval {
-		g.flow.fastUntil = now.Add(fastCommitValidity)
-	}
-	return g.queueTime, serviceTime
+// GetTimes returns how long the proposal waited for its admission, and the time since. Only
+// replication and the disks determine serviceTime, and no limit of the Queue.
+func (g *Grant) GetTimes(now time.Time) (queueTime, serviceTime time.Duration) {
+	return g.queueTime, now.Sub(g.admittedAt)
 }
 
 // Queue admits the proposals of one node. The zero value is empty.
@@ -77,14 +70,14 @@ type Queue struct {
 type batch struct {
 	number    uint64
 	startedAt time.Time
-	// The unreleased grants, and those among them with isFast set.
-	grantCount, fastGrantCount int
+	// The unreleased grants, and those among them of flows that are not distant.
+	grantCount, nearGrantCount int
 }
 
 func (b *batch) countGrant(grant *Grant, delta int) {
 	b.grantCount += delta
-	if grant.isFast {
-		b.fastGrantCount += delta
+	if !grant.isDistant {
+		b.nearGrantCount += delta
 	}
 }
 
@@ -114,7 +107,7 @@ func (q *Queue) Admit(now time.Time, pressure Pressure) bool {
 		case !exists:
 			flow.isWaiting = false
 		case q.takeTokens(&grant, pressure):
-			grant.queueTime, grant.isFast = now.Sub(arrivedAt), now.Before(flow.fastUntil)
+			grant.queueTime, grant.isDistant = now.Sub(arrivedAt), flow.isDistant
 			next.countGrant(&grant, 1)
 			flow.source.AppendProposal(grant)
 			q.waiting.PushBack(flow)
@@ -150,7 +143,7 @@ func (q *Queue) Release(grant *Grant) {
 // GetBatchDeadline returns when the latest batch stops delaying the next, or zero if it has finished.
 func (q *Queue) GetBatchDeadline() time.Time {
 	switch {
-	case q.latest.fastGrantCount > 0:
+	case q.latest.nearGrantCount > 0:
 		return q.latest.startedAt.Add(MaxBatchInterval)
 	case q.latest.grantCount > 0:
 		return q.latest.startedAt.Add(PipelinedInterval)

@@ -62,36 +62,26 @@ func (s *source) AppendProposal(grant admission.Grant) {
 
 func (s *source) releaseGrants(count int) {
 	for index := range count {
-		s.grants[index].RecordCommit(s.fixture.now)
 		s.fixture.Release(&s.grants[index])
 	}
 	s.grants = s.grants[count:]
 }
 
-// newFastSource has committed one proposal without delay.
-func (f *fixture) newFastSource(proposalCount int) *source {
-	s := f.newSource(smallBytes, 1)
-	f.admitAfter(0)
-	s.releaseGrants(1)
-	s.addProposals(proposalCount)
-	return s
-}
-
-func TestSlowCommitsShortenTheInterval(t *testing.T) {
+func TestNextBatchDoesNotWaitForTheCommitOfADistantFlow(t *testing.T) {
 	f := newFixture()
-	s := f.newFastSource(1)
-	for _, expected := range []time.Duration{admission.MaxBatchInterval, admission.MaxBatchInterval, admission.PipelinedInterval} {
-		f.admitAfter(0)
-		require.Equal(t, expected, f.GetBatchDeadline().Sub(f.now))
-		f.admitAfter(6 * time.Second)
-		s.releaseGrants(1)
-		s.addProposals(1)
-	}
+	near, distant := f.newSource(smallBytes, 1), f.newSource(smallBytes, 1)
+	distant.flow.SetDistant(true)
+	f.admitAfter(0)
+	require.Equal(t, f.now.Add(admission.MaxBatchInterval), f.GetBatchDeadline())
+	near.releaseGrants(1)
+	require.Equal(t, f.now.Add(admission.PipelinedInterval), f.GetBatchDeadline())
+	distant.releaseGrants(1)
+	require.Zero(t, f.GetBatchDeadline())
 }
 
 func TestBatchStartsWhenThePreviousOneHasFinished(t *testing.T) {
 	f := newFixture()
-	first := f.newFastSource(2)
+	first := f.newSource(smallBytes, 2)
 	require.True(t, f.admitAfter(0))
 	require.Zero(t, f.GetDeadline(f.now), "an empty queue needs no timer")
 
@@ -101,14 +91,14 @@ func TestBatchStartsWhenThePreviousOneHasFinished(t *testing.T) {
 	first.releaseGrants(1)
 	require.True(t, f.admitAfter(0))
 	require.Len(t, second.grants, 3)
-	queueTime, serviceTime := second.grants[0].RecordCommit(f.now.Add(time.Second))
+	queueTime, serviceTime := second.grants[0].GetTimes(f.now.Add(time.Second))
 	require.Equal(t, time.Millisecond, queueTime)
 	require.Equal(t, time.Second, serviceTime)
 }
 
 func TestUnfinishedBatchDelaysOnlyTheNextOneUntilItsDeadline(t *testing.T) {
 	f := newFixture()
-	stalled := f.newFastSource(1)
+	stalled := f.newSource(smallBytes, 1)
 	f.admitAfter(0)
 	other := f.newSource(smallBytes, 1)
 	require.False(t, f.admitAfter(admission.MaxBatchInterval-1))
@@ -157,7 +147,7 @@ func TestPressureWithdrawsSharedTokensBeforeReservedOnes(t *testing.T) {
 		large, small := f.newSource(largeBytes, 100), f.newSource(smallBytes, 100)
 		f.admitAfter(0)
 		require.Equal(t, expectedCounts, [2]int{len(large.grants), len(small.grants)}, "pressure %d", pressure)
-		require.WithinRange(t, f.GetDeadline(f.now), f.now.Add(admission.PipelinedInterval), f.now.Add(admission.MaxBatchInterval))
+		require.Equal(t, f.now.Add(admission.MaxBatchInterval), f.GetDeadline(f.now))
 	}
 }
 

@@ -30,8 +30,7 @@ const (
 type Flow struct {
 	source    Source
 	isWaiting bool
-	// Until fastUntil, proposals are expected to commit within MaxBatchInterval.
-	fastUntil time.Time
+	isDistant bool
 	// reservedBytes counts the unused tokens that only this flow can take.
 	reservedBytes int
 	// With a rate limit, the admitted proposals have used up the time until pacedUntil.
@@ -43,6 +42,9 @@ type Flow struct {
 func NewFlow(source Source, reservedBytes int) *Flow {
 	return &Flow{source: source, reservedBytes: reservedBytes}
 }
+
+// SetDistant says whether the round trip to the flow's quorum is too long for the next batch to wait.
+func (f *Flow) SetDistant(isDistant bool) { f.isDistant = isDistant }
 
 // SetRate limits the tokens that the flow takes per second. 0 removes the limit.
 func (f *Flow) SetRate(bytesPerSecond int64) { f.bytesPerSecond = bytesPerSecond }

@@ -123,6 +123,7 @@ func (h *Host) HandleHeartbeat(from identity.NodeID, payload []byte) {
 	if p == nil {
 		return
 	}
+	p.recordRoundTrip(h.config.Health.GetRoundTripTime(from, now))
 	p.hasDigestMismatch = message.Digest != p.followedDigest
 	p.requestsHashes, p.declinesLeadership = message.RequestsHashes, message.DeclinesLeadership
 	p.announcedHealth = message.getHealth()

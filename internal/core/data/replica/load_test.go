@@ -72,6 +72,10 @@ func getPercentile(sorted []time.Duration, fraction float64) time.Duration {
 
 func (l *load) run(duration time.Duration) loadResult {
 	l.leaders, l.startTimes = map[identity.GroupID]*coretest.Node{}, map[*coretest.Node][]time.Time{}
+	for _, node := range l.Nodes {
+		node.SetDelay(l.roundTripTime / 2)
+	}
+	l.Simulator.RunFor(3 * time.Second) // the nodes measure their links
 	l.endTime = l.Simulator.Now().Add(duration)
 	ledReads := map[*coretest.Node][]replica.Read{}
 	for _, groupID := range l.groupIDs {
@@ -79,7 +83,6 @@ func (l *load) run(duration time.Duration) loadResult {
 		l.leaders[groupID], ledReads[leader] = leader, append(ledReads[leader], replica.Read{GroupID: groupID})
 	}
 	for _, node := range l.Nodes {
-		node.SetDelay(l.roundTripTime / 2)
 		for range l.readerCount {
 			l.fetchRecords(node, slices.Clone(ledReads[node]), 0)
 		}

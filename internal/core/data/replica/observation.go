@@ -71,6 +71,7 @@ func (r *replica) setObservation(current observation) {
 	r.observed = current
 	r.updatePeers()
 	r.toggleDigests()
+	r.updateDistance()
 	r.host.prober.hasChanged = true
 }
 

@@ -21,6 +21,8 @@ type peer struct {
 	bootID   identity.BootID // of the latest link
 	heartbeatState
 	probeState
+	// distantSampleCount counts the consecutive round trips of at least minDistantRoundTrip.
+	distantSampleCount int
 }
 
 // updatePeers derives r.peerIDs from r.observed: the other members, and the leader,

@@ -163,8 +163,8 @@ func (r *replica) finishAppendedProposals(entry *raft.Entry, result statemachine
 	switch first := queue.appended.Front(); {
 	case first.position == raft.Position{Index: entry.Index, Term: entry.Term}:
 		first.Result = result
-		queueTime, serviceTime := first.grant.RecordCommit(now)
 		if r.assignment.Kind == statemachine.KindPartition {
+			queueTime, serviceTime := first.grant.GetTimes(now)
 			r.host.stats.AppendQueueTime += queueTime
 			r.host.stats.AppendServiceTime += serviceTime
 			r.host.latency.RecordAppend(serviceTime, now)
