@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/churnlog/churnlog/internal/core"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/coretest"
 	"github.com/churnlog/churnlog/internal/core/raft"
@@ -20,7 +21,10 @@ const (
 
 // newGroupPair returns two partitions with the same leader.
 func newGroupPair(t *testing.T) (first, second *fixture) {
-	cluster := coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: 3})
+	cluster := coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: 3, Configure: func(config *core.Config) {
+		// A follower above its WAL budget would drop entries, and retransmissions would decide the order.
+		config.WALFileBytes, config.WALBudgetBytes = 1<<20, 64<<20
+	}})
 	topic := cluster.CreateTopic("events", 9, metadata.TopicSettings{ReplicaCount: 3})
 	cluster.WaitUntilBalanced()
 	var groups []*fixture
@@ -43,8 +47,10 @@ func TestWindowAdmitsGroupsInTurn(t *testing.T) {
 	t.Parallel()
 	busy, other := newGroupPair(t)
 	backlog := busy.startLargeAppends(3 * windowValueCount)
-	require.NoError(t, other.waitForOutcome(other.startLargeAppends(1)[0]))
-	require.False(t, backlog[len(backlog)-1].isDone)
+	late := other.startLargeAppends(1)[0]
+	require.True(t, other.Simulator.RunUntil(time.Second, func() bool { return late.isDone }))
+	require.NoError(t, late.Err)
+	require.False(t, backlog[windowValueCount].isDone)
 	for index, pending := range backlog {
 		require.NoError(t, busy.waitForOutcome(pending))
 		require.EqualValues(t, index, pending.Result.Value)
