@@ -12,6 +12,9 @@ func (f *fetch) readConfirmedRecords() error {
 	if err := c.confirmReads(&f.readSet); err != nil {
 		return err
 	}
+	if f.policy == fetchRefreshed {
+		f.planRefresh()
+	}
 	if f.policy != fetchRefused && len(f.unconfirmedIndexes) > 0 {
 		memory, err := c.server.forwardedMemory.reserve(c.closeContext, c.writer, forward.MaxReadBytes)
 		if err != nil {

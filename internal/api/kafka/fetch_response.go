@@ -100,7 +100,7 @@ func (e *fetchEncoder) appendPartition(t *target, fetched *fetchedPartition, pre
 }
 
 func (e *fetchEncoder) appendPartitionTags(t *target, source *readSource) {
-	if e.version >= minFetchEndpointsVersion && t.errorCode == kerr.NotLeaderForPartition.Code {
+	if e.version >= minFetchEndpointsVersion && t.errorCode == kerr.NotLeaderForPartition.Code && !source.omitsHint {
 		if brokerID, epoch := e.hints.addHint(t.groupID, source.leader); brokerID != noValue {
 			leader := kbin.AppendInt32(kbin.AppendInt32(nil, brokerID), epoch)
 			e.appendSingleTag(currentLeaderTag, kbin.AppendUvarint(leader, 0))

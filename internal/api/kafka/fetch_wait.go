@@ -8,6 +8,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/base/sched"
 )
 
 const (
@@ -87,7 +88,7 @@ func (f *fetch) getDeadline() time.Time {
 	if len(changes.recent) > 0 && f.mayDelayMove(changes.recent) {
 		wait = min(wait, changes.shortWait)
 	}
-	return f.startTime.Add(wait)
+	return sched.GetEarlier(f.startTime.Add(wait), f.connection.handover.refreshTime)
 }
 
 // mayDelayMove reports whether the client could follow a leader change in one of its topics

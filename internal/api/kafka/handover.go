@@ -24,6 +24,9 @@ const (
 	forwardedFetchVersion = 11
 	// pollAwaitingSoftware is the client whose metadata refresh waits for its long polls on all nodes.
 	pollAwaitingSoftware = "sarama"
+	// reconnectingSoftware is franz-go, whose consumer closes its connections to all nodes whenever it
+	// moves partitions. Hints would make it do so for each response that has one.
+	reconnectingSoftware = "kgo"
 )
 
 // fetchPolicy is the answer to a Fetch request for a partition that another node leads.
@@ -37,6 +40,8 @@ const (
 	// fetchRedirected also names the leader as the preferred read replica, to which
 	// sarama moves without its backoff of 2 s.
 	fetchRedirected
+	// fetchRefreshed forwards until the client refreshes its metadata, which moves all its partitions at once.
+	fetchRefreshed
 )
 
 // handover is the state with which a connection's client is moved to other nodes.
@@ -45,8 +50,11 @@ type handover struct {
 	hasNegotiated bool
 	// hasSoftwareName marks a client that names itself in ApiVersions. The known ones
 	// retry, and refresh their metadata, after a disconnect.
-	hasSoftwareName bool
-	awaitsAllPolls  bool
+	hasSoftwareName  bool
+	awaitsAllPolls   bool
+	reconnectsOnMove bool
+	// refreshTime is when planRefresh next refuses a partition. It is zero while none is forwarded.
+	refreshTime time.Time
 	// forwardsProposals is set by the first Produce request that must not be refused.
 	// It is never cleared, or a later proposal could overtake a forwarded one.
 	forwardsProposals     bool
@@ -68,6 +76,7 @@ func (h *handover) recordSoftwareName(name string) {
 	h.hasNegotiated = true
 	h.hasSoftwareName = name != ""
 	h.awaitsAllPolls = name == pollAwaitingSoftware
+	h.reconnectsOnMove = name == reconnectingSoftware
 }
 
 // recordRequest ends a long poll that precedes the request. A consumer that moves asks for
@@ -113,6 +122,8 @@ func (c *connection) selectProposer() Proposer {
 
 func (h *handover) selectFetchPolicy(version int16) fetchPolicy {
 	switch {
+	case version >= minFetchEndpointsVersion && h.reconnectsOnMove:
+		return fetchRefreshed
 	case version < forwardedFetchVersion || version >= minFetchEndpointsVersion:
 		return fetchRefused
 	case version == forwardedFetchVersion:

@@ -36,6 +36,7 @@ type readSet struct {
 
 type readSource struct {
 	clientEpoch int32 // the leader epoch that the client knows, or noValue
+	omitsHint   bool
 	leader      replica.Leader
 	// If the target has no error, forwarded is the answer of another node that leads
 	// the partition, or else machine is set. With both, machine supplies the records.
