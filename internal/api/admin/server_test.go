@@ -101,7 +101,8 @@ func TestDocumentsHaveTheDocumentedFields(t *testing.T) {
 func TestInvalidRequestsGetErrorBodies(t *testing.T) {
 	t.Parallel()
 	n := nodetest.StartCluster(t, 1)[0]
-	requireJSON(t, n, http.StatusOK, "POST /v1/topics", `{"name": "events", "partition_count": 1}`)
+	_, err := n.NewClient().CreateTopic(nodetest.NewContext(t), admin.CreateTopicRequest{Name: "events", PartitionCount: 1})
+	require.NoError(t, err)
 	for _, test := range []struct {
 		route, body    string
 		expectedStatus int
