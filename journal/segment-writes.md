@@ -71,3 +71,16 @@ writes, syncs and ext4's kernel threads. Pages were still kept for a second inte
 | No writes | 0.8 | 6,300 | 196 |
 
 So no way of writing segments has more than another 4% of the machine to gain.
+
+## Wake-ups
+
+Once sockets and the WAL had left Go's scheduler, the file queue was its main user. Each of a node's 167 logs woke it once a second to
+schedule a flush, and it woke every 10 ms to run them. Now an active log stays scheduled, and flushes that are due within 100 ms run
+together. On 12 eight-core machines, in cores per node, with one run each:
+
+| Appends/s | Before | After | Before, with huge pages | After, with huge pages |
+| --- | --- | --- | --- | --- |
+| 6,000 | 0.69 | 0.66 | 0.66 | 0.65 |
+| 60,000 | 1.04 | 0.99 | 0.98 | 0.98 |
+
+That is at most 5%, and near the noise.
