@@ -4,7 +4,7 @@ FUZZ_TIME ?= 1m
 PREVIOUS_RELEASE := cb59ee5
 CLIENTS_DIRECTORY := $(CURDIR)/bin/clients
 
-.PHONY: FORCE build binaries packages test-packages test install-clients test-clients test-upgrade test-peers test-peers-kafka test-monitoring race fuzz model lint
+.PHONY: FORCE build binaries packages test-packages test install-clients test-clients test-upgrade test-syncs test-peers test-peers-kafka test-monitoring race fuzz model lint
 
 build:
 	CGO_ENABLED=0 go build -o bin/churnlog ./cmd/churnlog
@@ -45,6 +45,10 @@ test-upgrade: bin/releases/$(PREVIOUS_RELEASE)/churnlog
 bin/releases/%/churnlog:
 	source=$$(mktemp -d) && trap 'rm -r "$$source"' EXIT && git archive $* | tar -x -C "$$source" && \
 		CGO_ENABLED=0 go build -C "$$source" -o "$(abspath $@)" ./cmd/churnlog
+
+# Traces the system calls of real nodes. Needs strace.
+test-syncs:
+	go test -count 1 -tags strace -run PrecedesItsSync ./test/e2e
 
 # Builds and tests the comparison with other systems, which is a module of its own.
 test-peers:
