@@ -88,6 +88,7 @@ func (s *Service) admitTransfers() {
 		s.admission.AdjustRate(s.getReservedRate(), float64(s.config.MaxBytesPerSecond), now)
 	}
 	slices.SortStableFunc(s.transfers, compareTransfers)
+	s.stripeActiveTransfers()
 	for _, t := range s.transfers {
 		if !t.hasDiskSpace() {
 			t.scheduleRetry(errDiskExhausted)
@@ -104,6 +105,20 @@ func (s *Service) admitTransfers() {
 				return
 			}
 			s.chargeChunk(t.round.requestChunk(), now)
+		}
+	}
+}
+
+// stripeActiveTransfers finds the sources of a transfer before its turn comes. It would otherwise
+// request a whole window from its first source, on streams that are still in slow start.
+func (s *Service) stripeActiveTransfers() {
+	activeCount := 0
+	for _, t := range s.transfers {
+		if !t.hasLargeGap || t.round == nil || activeCount == s.config.MaxActiveTransfers {
+			continue
+		}
+		if t.round.addStripeSources(); t.getRemainingBytes() > 0 {
+			activeCount++
 		}
 	}
 }

@@ -11,16 +11,14 @@ import (
 	"github.com/churnlog/churnlog/internal/core/statemachine"
 )
 
-// minStripedGapChunks is the gap from which a round is worth the manifests of further sources.
-const minStripedGapChunks = 16
-
 // round copies the snapshot of one source. Its steps are: request the manifest, plan the
 // missing ranges, request and write their chunks, and sync. A large gap is striped over
 // further sources, which divides their load and lets the fastest contribute most.
 type round struct {
 	transfer *Transfer
 	// sources is ordered from the least recently used. One of them has all of manifest.
-	sources []*source
+	sources   []*source
+	isStriped bool
 
 	manifest       manifest
 	manifestTime   time.Time
@@ -87,8 +85,12 @@ func (r *round) planRanges() {
 	})
 }
 
-// addStripeSources asks the other followers which ranges they have.
+// addStripeSources asks the other followers which ranges they have, unless it has done so.
 func (r *round) addStripeSources() {
+	if r.isStriped {
+		return
+	}
+	r.isStriped = true
 	t := r.transfer
 	for _, member := range t.sources.listStripeSources(t.request.Target.Sources) {
 		if added, err := openSource(t, member); err == nil {
@@ -112,9 +114,6 @@ func (r *round) chooseSource(byteRange fileRange) (best *source) {
 
 // requestChunk requests the start of the first missing range and returns its size.
 func (r *round) requestChunk() int64 {
-	if r.remainingBytes == r.gapBytes && r.gapBytes >= minStripedGapChunks*r.transfer.service.config.ChunkBytes {
-		r.addStripeSources()
-	}
 	missing := &r.missingRanges[0]
 	next := &chunk{fileRange: *missing}
 	next.SizeBytes = min(missing.SizeBytes, r.transfer.service.window.getRequestBytes())

@@ -76,3 +76,19 @@ func TestManyDistantGroupsKeepThePromisedRate(t *testing.T) {
 		require.Greater(t, groupCount*groupBytes/c.Now().Sub(startedAt).Seconds(), promisedBytesPerSecond)
 	})
 }
+
+// A new stream needs about eight round trips for its first chunks, and all later chunks wait for those.
+func TestNextTransferIsStripedFromItsFirstChunkAndOpensNoFurtherStreams(t *testing.T) {
+	runSeeds(t, 2, func(t *testing.T, c *testCluster) {
+		c.receiver.config.MaxBytesPerSecond = 1 << 40
+		c.setRoundTrip(firstFollowerID, 80*time.Millisecond)
+		c.setRoundTrip(secondFollowerID, 80*time.Millisecond)
+		for index := range identity.GroupID(10) {
+			c.addGroup(2+index, 80*testChunkBytes).startTransfer()
+		}
+		c.waitUntil(testTimeout, func() bool { return len(c.receiver.transfers) == 0 })
+		for _, open := range c.receiver.clients {
+			require.LessOrEqual(t, len(open.streams), 1+maxStreamCount/2)
+		}
+	})
+}

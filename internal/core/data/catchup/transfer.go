@@ -158,6 +158,7 @@ func (t *Transfer) startRound() {
 	}
 	t.service.stats.RoundCount++
 	t.round = startRound(t, first)
+	t.service.admission.trigger.Schedule()
 }
 
 func (t *Transfer) prepareDestination() {
