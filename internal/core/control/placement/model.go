@@ -62,7 +62,8 @@ type node struct {
 	leadsUnknownLoad bool
 
 	incomingMoveCount, outgoingMoveCount int
-	incomingBytes                        int64
+	// incomingBytes and outgoingBytes are what those moves have yet to copy.
+	incomingBytes, outgoingBytes int64
 	// hasLaterMoves means that the node is in the laterLearners of a group.
 	hasLaterMoves bool
 

@@ -117,12 +117,14 @@ func (p *planner) accountMove(g *group, reason metadata.MoveReason, sign int) {
 	if reason == metadata.ReasonRepair {
 		p.openRepairCount += sign
 	}
+	remainingBytes := int64(sign) * (g.SizeBytes - g.CopiedBytes)
 	if g.donor != nil {
 		g.donor.outgoingMoveCount += sign
+		g.donor.outgoingBytes += remainingBytes
 	}
 	if g.learner != nil {
 		g.learner.incomingMoveCount += sign
-		g.learner.incomingBytes += int64(sign) * (g.SizeBytes - g.CopiedBytes)
+		g.learner.incomingBytes += remainingBytes
 	}
 }
 

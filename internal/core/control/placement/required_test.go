@@ -1,6 +1,9 @@
 package placement
 
 import (
+	"maps"
+	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -249,4 +252,27 @@ func TestCreatingGroupIsReplacedWhenMemberIsUnreachable(t *testing.T) {
 	require.Zero(t, c.view.CountReplicas(6))
 	require.Equal(t, 13, c.view.CountGroups())
 	require.Zero(t, c.settle())
+}
+
+func TestDrainStartsWithTheLargestGroupsAndSpreadsTheirBytes(t *testing.T) {
+	c := clusterShape{12, 1, 400, 5}.buildCluster(t)
+	for g := range c.view.Groups() {
+		c.loads[g.ID] = GroupLoad{SizeBytes: int64(24e6 * c.random.ExpFloat64())}
+	}
+	delete(c.loads, identity.ControllerGroupID)
+	c.setState(9, metadata.NodeDraining)
+	receivedBytes, totalBytes, minOpenedBytes := map[identity.NodeID]int64{}, int64(0), int64(math.MaxInt64)
+	for c.view.CountReplicas(9) > 0 {
+		c.executePlan()
+		limitBytes := minOpenedBytes
+		for g := range c.view.GroupsOnNode(9) {
+			if sizeBytes := c.loads[g.ID].SizeBytes; g.IsMoving() {
+				require.Less(t, sizeBytes, limitBytes)
+				receivedBytes[g.Move.Add.NodeID] += sizeBytes
+				totalBytes, minOpenedBytes = totalBytes+sizeBytes, min(minOpenedBytes, sizeBytes)
+			}
+		}
+		c.reportGroups(1)
+	}
+	require.Less(t, float64(slices.Max(slices.Collect(maps.Values(receivedBytes))))/float64(totalBytes), 0.12)
 }

@@ -2,9 +2,13 @@ package placement
 
 import "math"
 
-// targetSampleSize is the number of least-loaded nodes that compete for a replica,
-// in addition to the peers of the group's members.
-const targetSampleSize = 4
+const (
+	// targetSampleSize is the number of least-loaded nodes that compete for a replica,
+	// in addition to the peers of the group's members.
+	targetSampleSize = 4
+	// drainTargetCount is the number of nodes over which a drain spreads its bytes. More would add peers.
+	drainTargetCount = 10
+)
 
 // chooseTarget returns the best node for a replica of g that replaces the one on
 // source, or that is added if source is nil. It returns nil if no node is eligible.
@@ -30,7 +34,7 @@ func (p *planner) chooseTarget(g *group, source *node) *node {
 		// The copy and the appends of one warm partition would delay the clients of another.
 		delaysWarmLeader := g.isWarm && n.warmLeaderCount > 0
 		choice.offerCandidate(n, rank{
-			penalizeIf(!p.canReceive(n)), penalizeIf(delaysWarmLeader), p.getTopicExcess(g.topic, n),
+			penalizeIf(!p.canReceive(n)), penalizeIf(delaysWarmLeader), p.getTopicExcess(g.topic, n), getExcessIncomingBytes(g, source, n),
 			penalizeIf(g.leader.countFollowedPartitions(n) == 0), excessPeerCount, int64(len(n.groups)), -sharedCount, n.sizeBytes,
 		})
 		return true
@@ -45,6 +49,15 @@ func (p *planner) chooseTarget(g *group, source *node) *node {
 	}
 	p.visitPeers(g, source, func(peer *node) { offerIfEligible(peer) })
 	return choice.best
+}
+
+// getExcessIncomingBytes returns by how much n would exceed its part of the bytes that have yet
+// to leave source, if it received g. The node that receives the most determines when a drain ends.
+func getExcessIncomingBytes(g *group, source, n *node) int64 {
+	if source == nil {
+		return 0
+	}
+	return max(0, n.incomingBytes+g.SizeBytes-(source.sizeBytes+source.outgoingBytes)/drainTargetCount)
 }
 
 // visitPeers calls visit once for each peer of the members of g other than source.
