@@ -12,32 +12,59 @@ import (
 	"github.com/churnlog/churnlog/internal/core/coretest"
 )
 
-func TestConsecutiveRebuildsTakeLittleLongerThanOneCopy(t *testing.T) {
-	t.Parallel()
-	const groupCount, groupBytes, bytesPerSecond = 240, 16 << 10, 512 << 10
-	c := coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: 8, Configure: func(config *core.Config) {
-		config.CatchUpBytesPerSecond = bytesPerSecond
-	}})
-	topic := c.CreateTopic("events", groupCount, metadata.TopicSettings{ReplicaCount: 3})
-	c.WaitUntilBalanced()
-	for _, groupID := range topic.Groups {
-		require.NoError(t, c.WaitForLeader(groupID).Append(groupID, strings.Repeat("x", groupBytes)).Err)
-	}
-	c.Simulator.RunFor(time.Minute) // the logs are compacted, so every move needs a transfer
-	sumTerms := func() (sum int) {
-		for _, groupID := range topic.Groups {
-			status, _ := c.WaitForLeader(groupID).Host.GetStatus(groupID)
-			sum += int(status.Term)
-		}
-		return sum
-	}
+const valueBytes = 16 << 10
 
-	c.Nodes[0].Rebuild()
-	for _, node := range c.Nodes[1:5] {
-		startTime, initialTermSum := c.Simulator.Now(), sumTerms()
-		copyTime := time.Duration(c.GetView().CountReplicas(node.Agent.GetNodeID())) * groupBytes * time.Second / bytesPerSecond
+// newCopyFixture returns a cluster with valueCount records in each partition, whose nodes copy at most bytesPerSecond.
+func newCopyFixture(t *testing.T, size layout, valueCount int, bytesPerSecond int64) *fixture {
+	t.Parallel()
+	f := &fixture{t: t, Cluster: coretest.NewCluster(t, coretest.Config{
+		Seed: 1, NodeCount: size.nodeCount, Configure: func(config *core.Config) { config.CatchUpBytesPerSecond = bytesPerSecond },
+	})}
+	f.topic = f.CreateTopic("events", size.partitionCount, metadata.TopicSettings{ReplicaCount: size.replicaCount})
+	f.WaitUntilBalanced()
+	for _, groupID := range f.topic.Groups {
+		for range valueCount {
+			require.NoError(t, f.WaitForLeader(groupID).Append(groupID, strings.Repeat("x", valueBytes)).Err)
+		}
+	}
+	f.Simulator.RunFor(time.Minute) // the logs are compacted, so every move needs a transfer
+	return f
+}
+
+func (f *fixture) sumTerms() (sum int) {
+	for _, groupID := range f.topic.Groups {
+		status, _ := f.WaitForLeader(groupID).Host.GetStatus(groupID)
+		sum += int(status.Term)
+	}
+	return sum
+}
+
+func TestConsecutiveRebuildsTakeLittleLongerThanOneCopy(t *testing.T) {
+	const nodeCount, partitionCount, bytesPerSecond = 8, 240, 512 << 10
+	f := newCopyFixture(t, layout{nodeCount, partitionCount, 3}, 1, bytesPerSecond)
+	f.Nodes[0].Rebuild()
+	for _, node := range f.Nodes[1:5] {
+		startTime, initialTermSum := f.Simulator.Now(), f.sumTerms()
+		copyTime := time.Duration(f.GetView().CountReplicas(node.Agent.GetNodeID())) * valueBytes * time.Second / bytesPerSecond
 		node.Rebuild()
-		require.Less(t, sumTerms()-initialTermSum, 3*groupCount/7, "leader changes")
-		require.InDelta(t, copyTime, c.Simulator.Now().Sub(startTime), float64(time.Second))
+		require.InDelta(t, copyTime, f.Simulator.Now().Sub(startTime), float64(time.Second))
+		require.Less(t, f.sumTerms()-initialTermSum, 3*partitionCount/(nodeCount-1), "leader changes")
+	}
+}
+
+func TestJoiningNodeTakesOverAMoveUnlessItHasCopiedHalf(t *testing.T) {
+	for joinDelay, expected := range map[time.Duration]bool{10 * time.Second: true, 45 * time.Second: false} {
+		t.Run(joinDelay.String(), func(t *testing.T) {
+			const valueCount, copySeconds = 600, 60
+			f := newCopyFixture(t, layout{5, 1, 3}, valueCount, valueCount*valueBytes/copySeconds)
+			groupID := f.topic.Groups[0]
+			f.drainNode(f.getGroup(groupID).Voters[1].NodeID)
+			f.Simulator.RunFor(joinDelay)
+			added := f.AddNode("added")
+			added.Start()
+			f.Simulator.RunFor(2 * time.Second)
+			require.True(t, f.getGroup(groupID).IsMoving())
+			require.Equal(t, expected, f.getGroup(groupID).Move.Add.NodeID == added.Agent.GetNodeID())
+		})
 	}
 }
