@@ -124,7 +124,7 @@ func (p *planner) offerDonations(choice *selection[donation], donor, receiver *n
 		choice.offerCandidate(donation{donor, g}, rank{
 			penalizeIf(!p.canSend(donor)), penalizeIf(!g.canRetarget(donor)), excessPeerCount, -int64(len(donor.groups)), -int64(topicSurplus),
 			penalizeIf(g.leader == donor || g.isInternal || g.isWarm),
-			penalizeIf(g.leader.countFollowedPartitions(receiver) == 0), g.leader.countFollowedPartitions(donor), lostSharedCount - gainedSharedCount,
+			penalizeIf(g.leader.countFollowedPartitions(receiver) == 0), lostSharedCount - gainedSharedCount,
 		})
 		return true
 	})

@@ -34,8 +34,8 @@ func (p *planner) chooseTarget(g *group, source *node) *node {
 		// The copy and the appends of one warm partition would delay the clients of another.
 		delaysWarmLeader := g.isWarm && n.warmLeaderCount > 0
 		choice.offerCandidate(n, rank{
-			penalizeIf(!p.canReceive(n)), penalizeIf(delaysWarmLeader), p.getTopicExcess(g.topic, n), getExcessIncomingBytes(g, source, n),
-			penalizeIf(g.leader.countFollowedPartitions(n) == 0), excessPeerCount, int64(len(n.groups)), -sharedCount, n.sizeBytes,
+			penalizeIf(!p.canReceive(n)), penalizeIf(delaysWarmLeader), p.getTopicExcess(g.topic, n), excessPeerCount,
+getExcessIncomingBytes(g, source, n), penalizeIf(g.leader.countFollowedPartitions(n) == 0), int64(len(n.groups)), -sharedCount, n.sizeBytes,
 		})
 		return true
 	}

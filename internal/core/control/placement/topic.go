@@ -51,7 +51,7 @@ func (p *planner) getTopicSlack(t *topic) int {
 
 // getTopicExcess is 0 while n can gain a replica of t and stay within its share, and then rises with each replica.
 func (p *planner) getTopicExcess(t *topic, n *node) int64 {
-	limit := max(0, n.zone.share-2)*t.totalReplicaCount/p.totalReplicaCount + p.getTopicSlack(t)
+	limit := max(0, n.zone.share-2+p.slack)*t.totalReplicaCount/p.totalReplicaCount + p.getTopicSlack(t)
 	return int64(max(0, t.shares[n].replicaCount-limit))
 }
 
