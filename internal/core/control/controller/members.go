@@ -77,16 +77,11 @@ func (c *Controller) isAwaitingContact(nodeID identity.NodeID) bool {
 	return !c.members[nodeID].wasLive && c.getDowntime(nodeID) < firstContactTimeout && c.config.SoftState.IsLive(nodeID)
 }
 
-// isReplacementConnecting reports whether a node has replaced another of its name and
-// awaits its first link. Plans count it as live. Otherwise the replicas of its
-// predecessor would be copied to other nodes, and then again to fill it.
+// isReplacementConnecting reports whether a node has joined while another is leaving, and
+// awaits its first link. Plans count it as live. Otherwise the replicas of the leaving
+// node would be copied to other nodes, and then again to fill it.
 func (c *Controller) isReplacementConnecting(nodeID identity.NodeID) bool {
-	if !c.isAwaitingContact(nodeID) {
-		return false
-	}
-	node, _ := c.view.GetNode(nodeID)
-	holders := c.view.FindNodes(node.Name)
-	return len(holders) > 1 && holders[0].ID == nodeID
+	return nodeID > c.initialLastNodeID && c.isAwaitingContact(nodeID) && c.view.CountActiveNodes() < c.view.CountNodes()
 }
 
 // AdmitNode calls done with the NodeID of the joining node, which replaces an

@@ -63,8 +63,9 @@ func (p *planner) balanceLeaderCounts() {
 func (p *planner) transferExcessLeaders(minCount, maxCount int) {
 	for hasChanged := true; hasChanged; {
 		hasChanged = false
-		for _, receiver := range p.nodes {
-			hasChanged = receiver.leaderCount < maxCount && p.pullLeadership(receiver, minCount) || hasChanged
+		for receivers := slices.Clone(p.nodes); len(receivers) > 0; {
+			receivers = slices.DeleteFunc(receivers, func(n *node) bool { return n.leaderCount >= maxCount || !p.pullLeadership(n, minCount) })
+			hasChanged = hasChanged || len(receivers) > 0
 		}
 	}
 }

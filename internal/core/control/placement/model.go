@@ -15,6 +15,7 @@ import (
 type zone struct {
 	nodes []*node
 	// share is the number of replicas in the zone per node that is not leaving, rounded up.
+	// It disregards open moves, so that an abort cannot change the reason for it.
 	share int
 	// targetCount is the number of nodes that are targets.
 	targetCount int
@@ -50,8 +51,11 @@ type node struct {
 	// isRefilling holds from when the node is far below its share of replicas until the last move that fills it closes.
 	isRefilling bool
 	// successor is the refilling node that takes over the replicas of this leaving one, or nil.
-	successor   *node
-	isSuccessor bool
+	successor *node
+	// successionVersion is the highest version of a successor and of the nodes that it succeeds, and otherwise 0.
+	successionVersion uint64
+	// isInheriting marks a successor that is to receive a replica whose move is not open yet.
+	isInheriting bool
 
 	groups      []*group
 	sizeBytes   int64
@@ -64,8 +68,6 @@ type node struct {
 	incomingMoveCount, outgoingMoveCount int
 	// incomingBytes and outgoingBytes are what those moves have yet to copy.
 	incomingBytes, outgoingBytes int64
-	// hasLaterMoves means that the node is in the laterLearners of a group.
-	hasLaterMoves bool
 
 	// peers lists the nodes that share a group with this one, and sharedCounts counts
 	// those groups by node index. Both are nil until planner.loadPeers.
@@ -78,9 +80,10 @@ type node struct {
 	// lastVisit is the planner.visitCount at which visitPeers last reached the node.
 	lastVisit int
 
-	id    identity.NodeID
-	name  string
-	state metadata.NodeState
+	id      identity.NodeID
+	name    string
+	state   metadata.NodeState
+	version uint64
 	NodeStatus
 }
 
@@ -137,7 +140,8 @@ type group struct {
 	// isMovable means that a move can be planned, and isTransferable that another
 	// leader can be preferred.
 	isMovable, isTransferable bool
-	// isNew marks a group that is not in the view yet, so that moving it is free.
+	// isNew marks a group that is not in the view yet, so that moving it is
+	// free. A replica stays on a successor, because the next plan would abort a move to another node.
 	isNew            bool
 	isInternal       bool
 	isWarm           bool
@@ -178,7 +182,7 @@ func (g *group) keepsSpread(source *node, z *zone) bool {
 
 // canRetarget reports whether the replica of g on member is only planned, so that moving it is free.
 func (g *group) canRetarget(member *node) bool {
-	return g.plannedMove != nil && g.plannedMove.Reason != metadata.ReasonRebalance && member == g.learner && (g.donor == nil || g.donor.isLeaving)
+	return g.plannedMove != nil && member == g.learner && (g.donor == nil || g.donor.isLeaving)
 }
 
 func (g *group) canMove(source, target *node) bool {
@@ -195,7 +199,7 @@ const minBusyIncomingBytes = 32 << 20
 // isBusy reports whether n receives copies that would delay the partitions it leads. A quorum
 // hides a follower that a copy slows down, but not a leader.
 func (n *node) isBusy() bool {
-	return n.incomingBytes >= minBusyIncomingBytes || n.isRefilling && (n.incomingMoveCount > 0 || n.hasLaterMoves)
+	return n.incomingBytes >= minBusyIncomingBytes || n.isRefilling && (n.incomingMoveCount > 0 || n.isInheriting)
 }
 
 // canRebalanceTo reports whether an optional change may make member the leader of g.

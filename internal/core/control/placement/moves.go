@@ -11,7 +11,7 @@ import (
 // as completed.
 func (p *planner) loadOpenMove(g *group) {
 	move := g.row.Move
-	source, target := p.nodesByID[move.Remove.NodeID], p.nodesByID[move.Add.NodeID]
+	source, target := p.getMoveNodes(g)
 	p.hasOpenMoves = p.hasOpenMoves || g.mayHaveQuorum()
 	switch {
 	case move.IsAborting:
@@ -25,12 +25,18 @@ func (p *planner) loadOpenMove(g *group) {
 	}
 }
 
+// getMoveNodes returns the nodes of the open move of g. Either may be nil.
+func (p *planner) getMoveNodes(g *group) (source, target *node) {
+	return p.nodesByID[g.row.Move.Remove.NodeID], p.nodesByID[g.row.Move.Add.NodeID]
+}
+
 func (p *planner) abortMove(g *group) {
 	p.emitOperation(metadata.Operation{AbortMove: &metadata.AbortMove{GroupID: g.row.ID, MoveVersion: g.row.Move.Version}})
 }
 
 func (p *planner) modelOpenMove(g *group) {
-	p.modelMove(g, p.nodesByID[g.row.Move.Remove.NodeID], p.nodesByID[g.row.Move.Add.NodeID])
+	source, target := p.getMoveNodes(g)
+	p.modelMove(g, source, target)
 	p.accountMove(g, g.row.MoveReason, 1)
 }
 

@@ -104,6 +104,9 @@ func newPlanner(input Input, newReplicaCount int) *planner {
 	p.markWarmPartitions()
 	p.markRefillingNodes()
 	p.isOutage = p.detectOutage()
+	for _, z := range p.zones {
+		z.countNodes(float64(newReplicaCount) / float64(max(1, p.stayingNodeCount)))
+	}
 
 	p.totalReplicaCount = newReplicaCount
 	for _, n := range p.nodes {
@@ -125,9 +128,6 @@ func newPlanner(input Input, newReplicaCount int) *planner {
 			p.loadOpenMove(g)
 		}
 	}
-	for _, z := range p.zones {
-		z.countNodes(float64(newReplicaCount) / float64(max(1, p.stayingNodeCount)))
-	}
 	return p
 }
 
@@ -147,7 +147,7 @@ func (p *planner) loadNodes(getStatus func(identity.NodeID) NodeStatus) {
 		replicaCount := p.view.CountReplicas(row.ID)
 		nodes = append(nodes, node{
 			index: len(nodes), zone: zonesByName[row.Zone], groups: make([]*group, 0, replicaCount),
-			id: row.ID, name: row.Name, state: row.State, NodeStatus: getStatus(row.ID),
+			id: row.ID, name: row.Name, state: row.State, version: row.Version, NodeStatus: getStatus(row.ID),
 		})
 		n := &nodes[len(nodes)-1]
 		n.isInMaintenance = row.IsInMaintenance()

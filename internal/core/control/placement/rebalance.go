@@ -63,11 +63,6 @@ func (p *planner) balanceReplicaCounts() {
 	}
 }
 
-// improvesBalance reports whether balancing may move the replica of g on donor to receiver.
-func (p *planner) improvesBalance(g *group, donor, receiver *node) bool {
-	return g.countInZone(receiver.zone, donor) < g.countInZone(donor.zone, donor) || len(donor.groups)-len(receiver.groups) >= 2+p.slack
-}
-
 type donation struct {
 	donor *node
 	group *group
@@ -106,7 +101,8 @@ func (p *planner) offerDonations(choice *selection[donation], donor, receiver *n
 	if z.isExhaustedDonor == nil {
 		z.isExhaustedDonor = make([]bool, len(p.nodes))
 	}
-	if z.isExhaustedDonor[donor.index] {
+	// A successor that gave a replica away would make the next plan abort a move to replace it.
+	if donor.isSuccessor() || z.isExhaustedDonor[donor.index] {
 		return
 	}
 	isExhausted := true

@@ -37,7 +37,11 @@ func (n *node) canSucceed(leaving *node) bool {
 	return leaving.isLeaving && n.isRefilling && n.isTarget && n.zone == leaving.zone
 }
 
-func (n *node) setSuccessor(successor *node) { n.successor, successor.isSuccessor = successor, true }
+func (n *node) setSuccessor(successor *node) {
+	n.successor, successor.successionVersion = successor, max(successor.successionVersion, successor.version, n.version)
+}
+
+func (n *node) isSuccessor() bool { return n.successionVersion != 0 }
 
 // assignSuccessors pairs the leaving nodes that open moves have not paired yet.
 func (p *planner) assignSuccessors() {
@@ -49,7 +53,7 @@ func (p *planner) assignSuccessors() {
 		for _, n := range leaving.zone.nodes {
 			if n.canSucceed(leaving) {
 				completeCount := len(n.groups) - n.incomingMoveCount
-				choice.offerCandidate(n, rank{penalizeIf(n.name != leaving.name), penalizeIf(n.isSuccessor), int64(completeCount)})
+				choice.offerCandidate(n, rank{penalizeIf(n.name != leaving.name), penalizeIf(n.isSuccessor()), int64(completeCount)})
 			}
 		}
 		if choice.isFound {
@@ -62,9 +66,13 @@ func (p *planner) assignSuccessors() {
 // open moves that this makes unnecessary.
 func (p *planner) planSuccessions() {
 	p.assignSuccessors()
-	var suspended, candidates []*group
+	var suspended, candidates, spreading []*group
 	for _, g := range p.groups {
-		if g.isCancelable() && g.isIndirect() {
+		switch {
+		case !g.isCancelable():
+		case g.donor.successor != nil && !g.learner.isRefilling && g.isMoveOlderThanSuccession(g.donor.successor):
+			spreading = append(spreading, g)
+		case g.row.MoveReason == metadata.ReasonRebalance && g.donor.successor != g.learner && g.isMoveOlderThanSuccession(g.learner):
 			suspended = append(suspended, g)
 			p.revertOpenMove(g)
 		}
@@ -73,16 +81,27 @@ func (p *planner) planSuccessions() {
 		}
 	}
 	slices.SortFunc(candidates, compareUrgency)
-	hasPlanned := false
 	for _, g := range candidates {
 		for source := p.chooseSource(g); p.canMoveToSuccessor(g, source); source = p.chooseSource(g) {
 			p.moveToSuccessor(g, source)
-			hasPlanned = true
 		}
 	}
+	for _, g := range spreading {
+		if source := g.donor; len(g.learner.groups) >= g.learner.zone.share-p.slack && p.canMoveToSuccessor(g, source) {
+			p.revertOpenMove(g)
+			p.abortMove(g)
+			p.moveToSuccessor(g, source)
+		}
+	}
+	p.resumeBalancingMoves(suspended)
+}
+
+// resumeBalancingMoves models each suspended move to a successor again, or aborts it if the succession has replaced it.
+func (p *planner) resumeBalancingMoves(suspended []*group) {
 	for _, g := range suspended {
-		source, target := p.nodesByID[g.row.Move.Remove.NodeID], p.nodesByID[g.row.Move.Add.NodeID]
-		if len(g.laterLearners) == 0 && (!hasPlanned || source.isLeaving || p.improvesBalance(g, source, target)) {
+		source, target := p.getMoveNodes(g)
+		improvesSpread := g.countInZone(target.zone, source) < g.countInZone(source.zone, source)
+		if len(g.laterLearners) == 0 && (source.isLeaving || improvesSpread || len(source.groups)-len(target.groups) >= 2+p.slack) {
 			p.modelOpenMove(g)
 		} else {
 			p.abortMove(g)
@@ -90,17 +109,15 @@ func (p *planner) planSuccessions() {
 	}
 }
 
-// isCancelable reports whether g has an open move between two live nodes that has copied at most half of it.
+// isCancelable reports whether g has an open move off a live node that has copied at most half of it.
 func (g *group) isCancelable() bool {
 	return g.learner != nil && g.donor != nil && g.donor.IsLive && 2*g.CopiedBytes <= g.SizeBytes
 }
 
-// isIndirect reports whether the open move of g is one of two that a succession replaces with one.
-func (g *group) isIndirect() bool {
-	if g.donor.isLeaving {
-		return g.donor.successor != nil && !g.learner.isRefilling
-	}
-	return g.learner.isSuccessor && g.row.MoveReason == metadata.ReasonRebalance
+// isMoveOlderThanSuccession reports whether the open move of g is older than the drain or join that made successor
+// one. No newer move is aborted for a succession, so plans cannot undo each other forever.
+func (g *group) isMoveOlderThanSuccession(successor *node) bool {
+	return g.row.Move.Version < successor.successionVersion
 }
 
 // canMoveToSuccessor accepts a nil source.
@@ -114,6 +131,7 @@ func (p *planner) canMoveToSuccessor(g *group, source *node) bool {
 }
 
 func (p *planner) moveToSuccessor(g *group, source *node) {
+	source.successor.isInheriting = true
 	if !g.isChanging() && p.canSend(source) && p.canReceive(source.successor) {
 		p.openMove(g, source, source.successor, getRequiredReason(source))
 		return
@@ -124,6 +142,5 @@ func (p *planner) moveToSuccessor(g *group, source *node) {
 	// A later plan opens the move. Modeling it now keeps other moves from filling the successor.
 	p.removeMember(g, source)
 	p.addMember(g, source.successor)
-	source.successor.hasLaterMoves = true
 	g.isMovable, g.laterLearners = false, append(g.laterLearners, source.successor)
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/core/raft"
 )
 
 func (c *testCluster) listGroupIDs(id identity.NodeID) (groupIDs []identity.GroupID) {
@@ -137,4 +138,36 @@ func TestSuccessorLeadsNothingUntilItIsFilled(t *testing.T) {
 	}
 	c.settle()
 	c.requireEven(c.countLeaders, 1)
+}
+
+// An abort takes milliseconds and a copy minutes, so a plan that aborts the moves of the previous one would never finish a copy.
+func TestPlansStopAbortingMovesWhileNoCopyFinishes(t *testing.T) {
+	for seed := range uint64(60) {
+		zoneCount := 1 + int(seed%3)
+		c := newTestCluster(t, seed, 7+int(seed%20), zoneCount)
+		for range 1 + c.random.IntN(4) {
+			c.createTopic(1+c.random.IntN(80), 1+c.random.IntN(5))
+		}
+		c.limits.MaxIncomingMoves = 2 + c.random.IntN(40)
+		for range 10 {
+			if row := c.pickNode(); c.random.IntN(2) == 0 || c.view.CountActiveNodes() < 7 {
+				c.addNode(row.Zone)
+			} else {
+				c.setState(row.ID, metadata.NodeRemoving)
+			}
+			shares := c.drawZipfShares()
+			for planCount := 0; !c.executePlan().IsEmpty(); planCount++ {
+				require.Less(t, planCount, 10, "seed %d", seed)
+				c.setNoisyLoad(shares, 0, 7e9)
+				for g := range c.view.Groups() {
+					if g.Move.IsAborting {
+						c.applyOperations(metadata.Operation{
+							ReportGroup: &metadata.ReportGroup{GroupID: g.ID, MoveVersion: g.Move.Version, MoveOutcome: raft.MoveAborted},
+						})
+					}
+				}
+			}
+			c.reportGroups(c.random.Float64())
+		}
+	}
 }

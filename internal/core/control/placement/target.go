@@ -35,7 +35,7 @@ func (p *planner) chooseTarget(g *group, source *node) *node {
 		delaysWarmLeader := g.isWarm && n.warmLeaderCount > 0
 		choice.offerCandidate(n, rank{
 			penalizeIf(!p.canReceive(n)), penalizeIf(delaysWarmLeader), p.getTopicExcess(g.topic, n), excessPeerCount,
-getExcessIncomingBytes(g, source, n), penalizeIf(g.leader.countFollowedPartitions(n) == 0), int64(len(n.groups)), -sharedCount, n.sizeBytes,
+			getExcessIncomingBytes(g, source, n), penalizeIf(g.leader.countFollowedPartitions(n) == 0), int64(len(n.groups)), -sharedCount, n.sizeBytes,
 		})
 		return true
 	}

@@ -62,7 +62,7 @@ func (p *planner) balanceTopics() {
 	minCounts, isFreeOnly := minCountCache{}, p.hasOpenMoves
 	for _, g := range p.groups {
 		for _, donor := range g.members {
-			if (isFreeOnly && !g.isNew || !g.isMovable) && !g.canRetarget(donor) || !donor.isInService() || !p.canSend(donor) {
+			if (isFreeOnly && !g.isNew || !g.isMovable) && !g.canRetarget(donor) || !donor.isInService() || donor.isSuccessor() || !p.canSend(donor) {
 				continue
 			}
 			if receiver := p.findTopicReceiver(g, donor, minCounts); receiver != nil {

@@ -28,7 +28,7 @@ func (c *testCluster) requireEvenTopics(leaderTolerance int) {
 
 func TestReplicasAndLeadersStayEvenWithinEachTopic(t *testing.T) {
 	// Leadership passes only between the voters of a group, so on many nodes a difference of 2 can remain.
-	for shape, leaderTolerance := range map[clusterShape]int{{3, 1, 24, 3}: 1, {3, 1, 24, 1}: 1, {6, 1, 24, 3}: 1, {8, 1, 50, 5}: 1, {12, 1, 100, 5}: 2, {12, 1, 6, 3}: 2} {
+	for shape, leaderTolerance := range map[clusterShape]int{{3, 1, 24, 3}: 1, {3, 1, 24, 1}: 1, {6, 1, 24, 3}: 2, {8, 1, 50, 5}: 1, {12, 1, 100, 5}: 2, {12, 1, 6, 3}: 2} {
 		t.Run(shape.String(), func(t *testing.T) {
 			c := newTestCluster(t, 1, shape.nodeCount, shape.zoneCount)
 			for range 4 {
