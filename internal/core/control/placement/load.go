@@ -174,8 +174,8 @@ func (p *planner) exchangeReplicas(overloaded *node, partners []*node, mean floa
 
 func (p *planner) balanceLeaderLoad() {
 	exchangeCount := 0
-	p.relieveNodes(leaderLoadMeasure, func(overloaded *node, mean float64) bool {
-		if exchangeCount >= maxMovesPerPlan || !exchangeLeaders(overloaded, mean) {
+	p.relieveNodes(leaderLoadMeasure, func(overloaded *node, _ float64) bool {
+		if exchangeCount >= maxMovesPerPlan || !exchangeLeaders(overloaded) {
 			return false
 		}
 		exchangeCount++
@@ -183,7 +183,7 @@ func (p *planner) balanceLeaderLoad() {
 	})
 }
 
-func exchangeLeaders(overloaded *node, mean float64) bool {
+func exchangeLeaders(overloaded *node) bool {
 	offered := map[*node]*lightGroups{}
 	for _, g := range overloaded.groups {
 		if canRebalanceLeader(g) && g.canBeLedBy(overloaded) {
