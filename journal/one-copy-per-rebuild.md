@@ -1,0 +1,64 @@
+# One copy per rebuild
+
+## Problem
+
+A rebuild wrote 1.9 times the node's data: a drain spread it, and a refill collected as much. Starting the next drain early did not
+help, because balancing had already opened moves to the empty node, and the planner counts open moves as completed.
+
+## Options
+
+| Option | Consequence |
+| --- | --- |
+| Leave a joined node empty for some seconds | Not built. The catch-up guarantee counts from the process start, and allows 6 s for 1 GB. |
+| A flag that names the replacement | Not built. Scripts and autoscalers would have to know both machines. |
+| **Pair a leaving node with a refilling one of its zone, and abort what that replaces** | Chosen. It needs no state but the open moves. |
+
+`BenchmarkCampaign` rebuilds every node once, and counts the first drain and last refill of each zone. Moves complete instantly, so it omits
+what aborted moves have copied.
+
+| Nodes, zones | Copies per replica: refill first | With successors |
+| --- | --- | --- |
+| 12, 1 | 2.00 | 1.08 |
+| 12, 3 | 2.08 | 1.13 |
+| 120, 3 | 1.88 | 1.02 |
+
+With three rebuilds at once among 120 nodes, the drains after the first three took 641 copies for 632 replicas.
+
+On 12 eight-core machines at 60,000 appends/s, in one run, seven nodes that used 1.8 to 3.2 GB of disk were rebuilt in 4.5 to 8.8 s each. Together
+they used 18.1 GB, and 16.1 GB were copied, without the last refill. Stop, wipe and join took 0.9 to 1.4 s of each.
+
+## Which moves to abort
+
+In bytes, an abort always wins: a balancing move that finishes forces a second copy, however little it has left. But a drain that is nearly done should not
+start again, and a canceled drain wastes the aborted bytes. So nodes add their progress to their reports, and a move that is past half stays.
+
+The first version could livelock. The tests closed most moves between two plans, while in a cluster an abort takes milliseconds and a copy minutes. A test that
+closes only aborted moves failed at its first seed. I fixed three causes one after another: balancing took replicas off the successor, a move was judged in another order
+than it had been planned in, and an abort changed the zone's share. A fourth appeared at seed 2,303. The rule that ended this needs no case analysis:
+only a move that is older than the join or the drain is aborted.
+
+Two leaving nodes often share groups, and a group has one open move. Modeling only that one let balancing fill the second successor with other groups. Moves that
+cannot open yet are now modeled too.
+
+## Leaders
+
+The successor led the fewest partitions, so it was the first choice for those of the draining node. On the cluster, their appends took 15 to 48 ms on average during the
+copy, and the others 5 ms. It now leads nothing until it is full, so each leadership changes twice.
+
+One change would do if the draining node led until the end. Its partitions would then either move last, onto a node that still copies, or have six voters
+meanwhile. A drain would also no longer take the leaders off a failing machine at once. I built neither.
+
+## Idle time and limits
+
+I expected pauses between waves of moves, and meant to raise the limits. In the simulated cluster, a node with about 180 empty replicas is retired 135 to 203 ms after the
+request, and a rebuild whose copy needs 3.25 s takes 3.46 to 3.54 s, of which the join is 0.21 s. The 64 open moves are topped up within 250 ms, and hold
+1.5 GB at the reference load. The limits stay.
+
+Required moves now open largest first. With exponentially distributed sizes on 12 nodes, the preference for existing followers then gave one target 18% of a drain's bytes.
+Preferring targets that have less than a tenth of the remaining bytes gives 10.7%, and an eighth gives 13%.
+
+## Internal groups
+
+They shrank from 5 voters to 4 once the only possible target had been down for 10 s, or 3 s if it was empty. In a campaign that target is the node that has
+just returned, and the script no longer waits for it. The drain now waits until that node is dead or removed. Waiting without a limit would let one terminated machine
+block a scale-in for the 24 hours until its retirement.
