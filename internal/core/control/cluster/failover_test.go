@@ -23,10 +23,29 @@ type failoverTimes struct {
 	distribution time.Duration
 }
 
-// measureFailover applies fail to the nodes that chooseNodes returns, in a cluster of three zones
-// with round trips of about 1.5 ms.
-func measureFailover(t testing.TB, seed uint64, nodeCount int, chooseNodes func(*coretest.Cluster) []*coretest.Node, fail func(*coretest.Node)) (times failoverTimes) {
-	c := coretest.NewCluster(t, coretest.Config{Seed: seed, NodeCount: nodeCount, Configure: configureZones()})
+// failure is a way in which nodes stop.
+type failure struct {
+	name        string
+	hasZones    bool
+	chooseNodes func(*coretest.Cluster) []*coretest.Node
+	stopNode    func(*coretest.Node)
+	// maxDuration bounds all failoverTimes.
+	maxDuration time.Duration
+}
+
+var failures = []failure{
+	{"kill-voter", true, chooseVoters(1), (*coretest.Node).Kill, 40 * time.Millisecond},
+	{"silent-two-voters", false, chooseVoters(2), (*coretest.Node).PowerOff, 1300 * time.Millisecond},
+	{"silent-zone", true, chooseZone, (*coretest.Node).PowerOff, 1300 * time.Millisecond},
+}
+
+// measureFailover uses a cluster with round trips of about 1.5 ms.
+func measureFailover(t testing.TB, seed uint64, nodeCount int, failure failure) (times failoverTimes) {
+	config := coretest.Config{Seed: seed, NodeCount: nodeCount}
+	if failure.hasZones {
+		config.Configure = configureZones()
+	}
+	c := coretest.NewCluster(t, config)
 	topic := c.CreateTopic("events", 2*nodeCount, metadata.TopicSettings{ReplicaCount: 5})
 	for _, node := range c.Nodes {
 		node.SetDelay(450 * time.Microsecond)
@@ -35,9 +54,9 @@ func measureFailover(t testing.TB, seed uint64, nodeCount int, chooseNodes func(
 	c.Simulator.RunFor(10*time.Second + drawDuration(c, time.Second)) // until the links of the joins have closed
 
 	var failedIDs []identity.NodeID
-	for _, node := range chooseNodes(c) {
+	for _, node := range failure.chooseNodes(c) {
 		failedIDs = append(failedIDs, node.Agent.GetNodeID())
-		fail(node)
+		failure.stopNode(node)
 	}
 	survivors := c.ListRunningNodes()
 	isUnsuspecting := func(node *coretest.Node) bool { return slices.ContainsFunc(failedIDs, node.Agent.IsLive) }
@@ -64,26 +83,29 @@ func measureFailover(t testing.TB, seed uint64, nodeCount int, chooseNodes func(
 	return times
 }
 
-// chooseVoter returns a voter of the controller group, which is the source of many nodes.
-func chooseVoter(c *coretest.Cluster) []*coretest.Node {
-	voters := listVoters(c, identity.ControllerGroupID)
-	return []*coretest.Node{voters[c.Random.IntN(len(voters))]}
-}
-
-func chooseAnyNode(c *coretest.Cluster) []*coretest.Node {
-	return []*coretest.Node{c.Nodes[c.Random.IntN(len(c.Nodes))]}
+// chooseVoters selects among the voters of the controller group, which are the sources of many nodes.
+func chooseVoters(voterCount int) func(*coretest.Cluster) []*coretest.Node {
+	return func(c *coretest.Cluster) []*coretest.Node {
+		voters := listVoters(c, identity.ControllerGroupID)
+		c.Random.Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
+		return voters[:voterCount]
+	}
 }
 
 func chooseZone(c *coretest.Cluster) []*coretest.Node {
-	zone := chooseAnyNode(c)[0].Config.Zone
+	zone := c.Nodes[c.Random.IntN(len(c.Nodes))].Config.Zone
 	return slices.DeleteFunc(slices.Clone(c.Nodes), func(node *coretest.Node) bool { return node.Config.Zone != zone })
 }
 
-func TestAllNodesLearnTheNewLeadersRightAfterTheLossOfAZone(t *testing.T) {
-	coretest.RunSeeds(t, seedCount, func(t *testing.T, seed uint64) {
-		times := measureFailover(t, seed, 30, chooseZone, (*coretest.Node).PowerOff)
-		require.Less(t, max(times.suspicion, times.election, times.distribution), 1300*time.Millisecond, "%+v", times)
-	})
+func TestAllNodesLearnTheNewLeadersRightAfterAFailure(t *testing.T) {
+	for _, failure := range failures {
+		t.Run(failure.name, func(t *testing.T) {
+			coretest.RunSeeds(t, seedCount, func(t *testing.T, seed uint64) {
+				times := measureFailover(t, seed, 30, failure)
+				require.Less(t, max(times.suspicion, times.election, times.distribution), failure.maxDuration, "%+v", times)
+			})
+		})
+	}
 }
 
 func measureFailureDetection(c *coretest.Cluster, node *coretest.Node, nodeID identity.NodeID) time.Duration {
@@ -118,21 +140,12 @@ func TestAwaitFailureDetectionCoversACrashAndDelaysNoPlannedChange(t *testing.T)
 
 // BenchmarkFailover reports the median and the maximum, over b.N seeds, of simulated times.
 func BenchmarkFailover(b *testing.B) {
-	for _, failure := range []struct {
-		name        string
-		chooseNodes func(*coretest.Cluster) []*coretest.Node
-		fail        func(*coretest.Node)
-	}{
-		{"kill", chooseAnyNode, (*coretest.Node).Kill},
-		{"kill-voter", chooseVoter, (*coretest.Node).Kill},
-		{"silent-voter", chooseVoter, (*coretest.Node).PowerOff},
-		{"silent-zone", chooseZone, (*coretest.Node).PowerOff},
-	} {
+	for _, failure := range failures {
 		for _, nodeCount := range []int{12, 120} {
 			b.Run(fmt.Sprintf("%s/nodes=%d", failure.name, nodeCount), func(b *testing.B) {
 				samples := map[string][]time.Duration{}
 				for seed := uint64(1); b.Loop(); seed++ {
-					times := measureFailover(b, seed, nodeCount, failure.chooseNodes, failure.fail)
+					times := measureFailover(b, seed, nodeCount, failure)
 					samples["suspicion"] = append(samples["suspicion"], times.suspicion)
 					samples["election"] = append(samples["election"], times.election)
 					samples["distribution"] = append(samples["distribution"], times.distribution)

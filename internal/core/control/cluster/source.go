@@ -18,6 +18,8 @@ const (
 	dialTimeout = time.Second
 	// fallbackDuration is how long a fallback source that delivers heartbeats is kept.
 	fallbackDuration = 5 * time.Second
+	// successorProbeCount covers a minority of the first five nodes, one of which has already failed.
+	successorProbeCount = 2
 )
 
 // ranking orders the nodes: voters of the controller group first, then by NodeID.
@@ -139,6 +141,25 @@ func (w *watcher) replaceSource(s *subscription, sourceID identity.NodeID) {
 			w.subscribe(sourceID, false)
 		}
 	})
+}
+
+// probeSuccessors subscribes to the first of several candidates that answers. The failure of a
+// source starts elections whose results must cross the tree, and other nodes may have failed with it.
+func (w *watcher) probeSuccessors() {
+	a, isProbed := w.agent, map[identity.NodeID]bool{}
+	for range successorProbeCount {
+		sourceID := a.drawSource(a.GetNodeID(), func(nodeID identity.NodeID) bool { return !isProbed[nodeID] && a.soft.isConfirmedLive(nodeID) })
+		if sourceID == 0 {
+			return
+		}
+		isProbed[sourceID] = true
+		probeMethod.Call(a.config.Transport, sourceID, a.describePresence(), dialTimeout, func(_ probeResponse, err error) {
+			hasLinkedSource := w.subscription != nil && a.soft.links[w.subscription.sourceID]
+			if err == nil && !hasLinkedSource && !a.isStopped && a.controller == nil {
+				w.subscribe(sourceID, false)
+			}
+		})
+	}
 }
 
 // drawSource returns a random one of the first eligible nodes that precede watcherID, or 0.

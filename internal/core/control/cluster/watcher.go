@@ -141,7 +141,7 @@ func (w *watcher) requestChanges(s *subscription) {
 		switch {
 		case !w.isCurrent(s):
 		case err != nil:
-			w.abandonSource(sourceRetryDelay)
+			w.handleCallFailure()
 		default:
 			w.applyChanges(s, response)
 		}
@@ -200,11 +200,19 @@ func (w *watcher) publishChanges(s *subscription) {
 		switch {
 		case !w.isCurrent(s):
 		case err != nil:
-			w.abandonSource(sourceRetryDelay)
+			w.handleCallFailure()
 		default:
 			w.publishChanges(s)
 		}
 	})
+}
+
+func (w *watcher) handleCallFailure() {
+	wasEstablished := w.subscription.isEstablished()
+	w.abandonSource(sourceRetryDelay)
+	if wasEstablished && w.agent.GetView() != nil {
+		w.probeSuccessors()
+	}
 }
 
 func (w *watcher) abandonSource(retryDelay time.Duration) {
