@@ -40,9 +40,10 @@ func (s *Server) mustRedirectTopicChanges() bool {
 
 // disconnectAfterRefusal makes a retired node close the connection once it has answered a
 // request with errorCode NOT_LEADER_OR_FOLLOWER. A new node may have this node's broker ID, and
-// the Java client uses the new address of an ID only after a disconnect.
+// the Java client uses the new address of an ID only after a disconnect. franz-go needs none, and
+// would pause for 250 ms after it.
 func (c *connection) disconnectAfterRefusal(errorCode int16) {
-	if errorCode == kerr.NotLeaderForPartition.Code && c.server.hasReleasedBrokerID && !c.handover.forwardsProposals {
+	if errorCode == kerr.NotLeaderForPartition.Code && c.server.hasReleasedBrokerID && !c.handover.forwardsProposals && !c.handover.isFranzGo {
 		c.stopReading()
 	}
 }

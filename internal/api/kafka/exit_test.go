@@ -97,7 +97,8 @@ func TestRetiredNodeDisconnectsRequestsThatNeedCurrentMetadata(t *testing.T) {
 func TestRetiredNodeDisconnectsAfterARefusal(t *testing.T) {
 	h := newHarness(t, Config{})
 	topic := h.createTopic("events", 1)
-	producer, consumer := h.connect(), h.connect()
+	producer, consumer, franzGo := h.connect(), h.connect(), h.connect()
+	franzGo.callAPI(&kmsg.ApiVersionsRequest{Version: 3, ClientSoftwareName: "kgo"})
 	requireCode(t, nil, producer.produceBatch("events", newSizedBatch(1)).ErrorCode)
 	requireCode(t, nil, consumer.fetchPartitions(newFetchRequest(topic, 0))[0].ErrorCode)
 	h.updateGroup(topic.Groups[0], func(group *fakeGroup) { group.err = errcode.ErrNotLeader })
@@ -110,4 +111,7 @@ func TestRetiredNodeDisconnectsAfterARefusal(t *testing.T) {
 	producer.requireClosed()
 	requireCode(t, kerr.NotLeaderForPartition, consumer.fetchPartitions(newFetchRequest(topic, 0))[0].ErrorCode)
 	consumer.requireClosed()
+	for range 2 {
+		requireCode(t, kerr.NotLeaderForPartition, franzGo.produceBatch("events", newSizedBatch(1)).ErrorCode)
+	}
 }

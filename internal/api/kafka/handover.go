@@ -24,9 +24,7 @@ const (
 	forwardedFetchVersion = 11
 	// pollAwaitingSoftware is the client whose metadata refresh waits for its long polls on all nodes.
 	pollAwaitingSoftware = "sarama"
-	// reconnectingSoftware is franz-go, whose consumer closes its connections to all nodes whenever it
-	// moves partitions. Hints would make it do so for each response that has one.
-	reconnectingSoftware = "kgo"
+	franzGoSoftware      = "kgo"
 )
 
 // fetchPolicy is the answer to a Fetch request for a partition that another node leads.
@@ -41,6 +39,7 @@ const (
 	// sarama moves without its backoff of 2 s.
 	fetchRedirected
 	// fetchRefreshed forwards until the client refreshes its metadata, which moves all its partitions at once.
+	// franz-go would otherwise reconnect to all nodes for each response that has a hint.
 	fetchRefreshed
 )
 
@@ -50,9 +49,9 @@ type handover struct {
 	hasNegotiated bool
 	// hasSoftwareName marks a client that names itself in ApiVersions. The known ones
 	// retry, and refresh their metadata, after a disconnect.
-	hasSoftwareName  bool
-	awaitsAllPolls   bool
-	reconnectsOnMove bool
+	hasSoftwareName bool
+	awaitsAllPolls  bool
+	isFranzGo       bool
 	// refreshTime is when planRefresh next refuses a partition. It is zero while none is forwarded.
 	refreshTime time.Time
 	// forwardsProposals is set by the first Produce request that must not be refused.
@@ -76,7 +75,7 @@ func (h *handover) recordSoftwareName(name string) {
 	h.hasNegotiated = true
 	h.hasSoftwareName = name != ""
 	h.awaitsAllPolls = name == pollAwaitingSoftware
-	h.reconnectsOnMove = name == reconnectingSoftware
+	h.isFranzGo = name == franzGoSoftware
 }
 
 // recordRequest ends a long poll that precedes the request. A consumer that moves asks for
@@ -122,7 +121,7 @@ func (c *connection) selectProposer() Proposer {
 
 func (h *handover) selectFetchPolicy(version int16) fetchPolicy {
 	switch {
-	case version >= minFetchEndpointsVersion && h.reconnectsOnMove:
+	case version >= minFetchEndpointsVersion && h.isFranzGo:
 		return fetchRefreshed
 	case version < forwardedFetchVersion || version >= minFetchEndpointsVersion:
 		return fetchRefused
