@@ -3,6 +3,8 @@ package node
 import (
 	"context"
 	"time"
+
+	"github.com/churnlog/churnlog/internal/platform/wakeup"
 )
 
 // minDepartureTime lets other nodes learn the new leaders before this one exits. A proposal
@@ -18,7 +20,8 @@ func (n *node) awaitExit(ctx context.Context) error {
 		n.config.Logger.Info("this node was removed from the cluster or replaced, and exits when client traffic stops; "+
 			"to join again, start it with an empty data directory",
 			"node_id", n.core.Agent.GetNodeID(), "data_directory", n.config.DataDirectory)
-		graceCtx, cancel := context.WithTimeout(ctx, n.config.RemovalGrace)
+		// A script stops the node right after its removal, when its clients may not have moved yet.
+		graceCtx, cancel := newGraceContext(ctx, n.config.RemovalGrace, n.config.ShutdownTimeout)
 		defer cancel()
 		n.loop.Post(n.core.Agent.AnnounceDeparture)
 		n.migrateClients(graceCtx)
@@ -32,6 +35,16 @@ func (n *node) awaitExit(ctx context.Context) error {
 		n.migrateClients(shutdownCtx)
 	}
 	return nil
+}
+
+// newGraceContext returns a context that ends after removalGrace, or shutdownTimeout after ctx.
+func newGraceContext(ctx context.Context, removalGrace, shutdownTimeout time.Duration) (context.Context, context.CancelFunc) {
+	graceCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), removalGrace)
+	context.AfterFunc(ctx, func() {
+		wakeup.Sleep(graceCtx, shutdownTimeout)
+		cancel()
+	})
+	return graceCtx, cancel
 }
 
 func (n *node) handOverLeadership(ctx context.Context) {
