@@ -35,6 +35,9 @@ commit, so that a busy loop does not look like a slow disk.
 Frames above 1 MiB, changes of file and a full disk still use the goroutine. Copying such a frame would delay the loop for about
 as long as the goroutine costs.
 
+On 12 eight-core machines at 60,000 appends/s, a node's CPU time fell from 1.63, 1.58 and 1.61 cores to 1.56, 1.50 and 1.54 in
+alternating runs, with the same latency.
+
 ## What is left
 
 One node of 12 at 60,000 appends/s and 900 commits/s, in cores, from one profile: the thread 0.12, waking it 0.03, encoding frames 0.02,
