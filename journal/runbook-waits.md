@@ -24,3 +24,15 @@ so the script now removes whichever node has the name, and stores no ID.
 
 `topic alter` needs `--yes` only where the result tolerates no failure. Requiring it from 5 to 3 replicas, or for a shorter retention,
 would have broken documented scripts that already say what they delete.
+
+## Back-to-back rebuilds
+
+An empty node now receives the next drain of its zone directly, so waiting for its refill would copy each byte twice. The rebuild
+script therefore waits only for each join, orders the hosts by zone, and waits until all have caught up at its end. This gives up the early
+stop of the chosen option above: if rebuilt hosts cannot copy data, the drains continue onto the other nodes until those are too few or too full.
+
+The simulator and the fault harness count full copies during such campaigns. To test the simulator's check, I let a leader promote
+its learner at once. Of seeds 1 to 24, six then failed `campaign`, one failed `convergence`, and none failed `durability`.
+
+Seed 8001148 failed at first through a fault of the scenario: it isolated one of a group's two voters for good and then
+required the removal of the other. The isolation now ends once a step has taken 30 s, but only if a group has fewer than three voters.
