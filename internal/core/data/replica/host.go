@@ -160,8 +160,8 @@ func (h *Host) runIteration() {
 	h.processReadyReplicas(now)                             // those whose reads need a round of their own
 	h.wakeUp.Set(sched.GetEarlier(h.timers.getDeadline(), sched.GetEarlier(probeDeadline, h.admission.GetDeadline(now))))
 	h.announceDiskLevel()
+	h.config.Store.Flush() // first, so that the disk works during the writes to the sockets
 	h.config.Transport.Flush()
-	h.config.Store.Flush()
 	h.runCallbacks()
 	h.tail.evictEntries(now)
 }
