@@ -22,6 +22,10 @@ const (
 	// PipelinedInterval replaces MaxBatchInterval once a batch has only proposals of distant
 	// flows left. The number of batches in flight then grows with the round trip.
 	PipelinedInterval = time.Millisecond
+	// After a commit that took less than fastServiceTime, fastInterval replaces both. The nodes
+	// are then near and not overloaded, and the WAL's own group commit forms the batches.
+	fastServiceTime = 2 * time.Millisecond
+	fastInterval    = 300 * time.Microsecond
 	// fullBatchBytes is the size from which a batch starts at once, because its bytes cost
 	// more than its packets and its sync.
 	fullBatchBytes = 256 << 10
@@ -49,12 +53,6 @@ type Grant struct {
 	epoch    uint64
 }
 
-// GetTimes returns how long the proposal waited for its admission, and the time since. Only
-// replication and the disks determine serviceTime, and no limit of the Queue.
-func (g *Grant) GetTimes(now time.Time) (queueTime, serviceTime time.Duration) {
-	return g.queueTime, now.Sub(g.admittedAt)
-}
-
 // Queue admits the proposals of one node. The zero value is empty.
 type Queue struct {
 	// waiting lists the flows whose isWaiting is set, in the order of their next turns.
@@ -65,6 +63,8 @@ type Queue struct {
 	waitingBytes int
 
 	latest batch
+	// isFast means that the last commit took less than fastServiceTime.
+	isFast bool
 }
 
 type batch struct {
@@ -128,6 +128,14 @@ func (q *Queue) Admit(now time.Time, pressure Pressure) bool {
 	return true
 }
 
+// RecordCommit returns how long a committed proposal waited for its admission, and the time since.
+// Only replication and the disks determine serviceTime, and no limit of the Queue.
+func (q *Queue) RecordCommit(grant *Grant, now time.Time) (queueTime, serviceTime time.Duration) {
+	serviceTime = now.Sub(grant.admittedAt)
+	q.isFast = serviceTime < fastServiceTime
+	return grant.queueTime, serviceTime
+}
+
 // Release returns the tokens of a proposal that has its outcome, and clears grant.
 func (q *Queue) Release(grant *Grant) {
 	if grant.flow == nil {
@@ -143,12 +151,14 @@ func (q *Queue) Release(grant *Grant) {
 // GetBatchDeadline returns when the latest batch stops delaying the next, or zero if it has finished.
 func (q *Queue) GetBatchDeadline() time.Time {
 	switch {
-	case q.latest.nearGrantCount > 0:
-		return q.latest.startedAt.Add(MaxBatchInterval)
-	case q.latest.grantCount > 0:
+	case q.latest.grantCount == 0:
+		return time.Time{}
+	case q.isFast:
+		return q.latest.startedAt.Add(fastInterval)
+	case q.latest.nearGrantCount == 0:
 		return q.latest.startedAt.Add(PipelinedInterval)
 	default:
-		return time.Time{}
+		return q.latest.startedAt.Add(MaxBatchInterval)
 	}
 }
 

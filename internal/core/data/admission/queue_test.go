@@ -91,7 +91,7 @@ func TestBatchStartsWhenThePreviousOneHasFinished(t *testing.T) {
 	first.releaseGrants(1)
 	require.True(t, f.admitAfter(0))
 	require.Len(t, second.grants, 3)
-	queueTime, serviceTime := second.grants[0].GetTimes(f.now.Add(time.Second))
+	queueTime, serviceTime := f.RecordCommit(&second.grants[0], f.now.Add(time.Second))
 	require.Equal(t, time.Millisecond, queueTime)
 	require.Equal(t, time.Second, serviceTime)
 }
@@ -110,6 +110,17 @@ func TestUnfinishedBatchDelaysOnlyTheNextOneUntilItsDeadline(t *testing.T) {
 	require.False(t, f.admitAfter(0), "an earlier batch does not finish the latest")
 	other.releaseGrants(1)
 	require.True(t, f.admitAfter(0))
+}
+
+func TestBatchesOverlapOnlyWhileCommitsAreFast(t *testing.T) {
+	f := newFixture()
+	for _, serviceTime := range []time.Duration{time.Millisecond, 3 * time.Millisecond, time.Millisecond} {
+		s := f.newSource(smallBytes, 1)
+		f.admitAfter(admission.MaxBatchInterval)
+		f.RecordCommit(&s.grants[0], f.now.Add(serviceTime))
+		s.addProposals(1)
+		require.Equal(t, serviceTime == time.Millisecond, f.admitAfter(time.Millisecond/2))
+	}
 }
 
 func TestFullBatchDoesNotWait(t *testing.T) {

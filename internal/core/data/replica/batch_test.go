@@ -27,7 +27,7 @@ func (f *fixture) startRead() *replica.Read {
 
 func TestRequestsWaitForTheBatchInFlight(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		f.leader.SetDelay(500 * time.Microsecond)
+		f.leader.SetDelay(time.Millisecond)
 		require.NoError(t, f.leader.Append(f.groupID, "earlier").Err)
 		first, _ := f.isSentAtOnce()
 		probeCount, read := f.leader.Host.GetStats().ReadProbeCount, f.startRead()

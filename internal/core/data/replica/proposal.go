@@ -164,7 +164,7 @@ func (r *replica) finishAppendedProposals(entry *raft.Entry, result statemachine
 	case first.position == raft.Position{Index: entry.Index, Term: entry.Term}:
 		first.Result = result
 		if r.assignment.Kind == statemachine.KindPartition {
-			queueTime, serviceTime := first.grant.GetTimes(now)
+			queueTime, serviceTime := r.host.admission.RecordCommit(&first.grant, now)
 			r.host.stats.AppendQueueTime += queueTime
 			r.host.stats.AppendServiceTime += serviceTime
 			r.host.latency.RecordAppend(serviceTime, now)
