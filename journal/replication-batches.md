@@ -1,5 +1,7 @@
 # Replication batches
 
+[Admission](admission.md) has replaced the pause that this entry chose.
+
 ## Problem
 
 Twelve 2-core servers were saturated by the reference workload: p50 / p99 / p99.9 of 33 / 122 / 180 ms without churn. Each

@@ -1,5 +1,7 @@
 # Coalescing the loop's wake-ups
 
+[Admission](admission.md) has replaced this mechanism.
+
 ## Problem
 
 Six nodes on 8 cores used five of them at any rate from 1,500 to 40,000 appends/s. Batches grow only when the loop is late,

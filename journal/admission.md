@@ -1,0 +1,115 @@
+# Admission: one queue, and batches that commits clock
+
+## Problem
+
+A proposal passed seven conditions in `appendHeldProposals`, and waited in one of three ways: for a batch, for the window, or for
+a timer of its replica. The [batch pause](replication-batches.md) followed `/proc/stat`. So it encoded one host's CPU quota, counted
+a container's neighbors, and cost 32 synchronous producers 25%. The simulator ran a constant in its place. Below 40% utilization
+it formed no batches, and a node on eight cores used 1.5 of them for 500 appends/s. Pacing measured appends from their arrival,
+so the catch-up throttle's own wait made the copy look harmful.
+
+## Design
+
+[Architecture](../docs/architecture.md#admission) describes the rule. The clock is per node and not per link. A window per link
+needs acknowledgements of frames, which the protocol lacks, and its links drift apart, so the leader's WAL commit and its
+responses to clients are not shared. A commit needs only a quorum, so one slow follower delays no batch.
+
+| On the path of an append | Before | After |
+| --- | --- | --- |
+| Ways to wait | 3 | 1 |
+| Timers of the host for appends, reads and replicas | 4 | 1 |
+| Mechanisms | 13 | 10 |
+| Constants | 20 | 15 |
+
+Removed: the pause by utilization, its cap per request, wake-up coalescing and the spacing of probes. The two pauses for the disk
+became one pressure level. Added: the commit clock and the test for distance. Kept, mostly as tokens: the full batch, the window, its
+exemption and its epoch, the throttle, the bound on logs, and deferred messages.
+
+## Frames
+
+Twelve simulated nodes, 400 partitions of 5 replicas, Zipf keys, 3 tailing readers and syncs of 0.5 ms, for one simulated second.
+The round trip is added to 0.2 to 1 ms. *Before* is 07e2f8c without a pause, as on an idle machine; its loop takes no time, which
+overstates its frames. The last column includes the placement that gives a leader's partitions the same followers (c2a8592).
+A cell has the frames per node and second, and the append's p50 in ms.
+
+| Round trip | Appends/s | Before | Commit clock (38229c8) | f18d287 |
+| --- | --- | --- | --- | --- |
+| 1 ms | 600 | 1,146; 2.4 | 1,147; 2.4 | 910; 2.5 |
+| 1 ms | 6,000 | 8,598; 2.3 | 5,450; 3.0 | 3,653; 3.5 |
+| 1 ms | 60,000 | 30,088; 2.2 | 5,798; 3.3 | 3,316; 3.9 |
+| 30 ms | 6,000 | 5,225; 31.3 | | 4,491; 31.8 |
+| 30 ms | 60,000 | 24,646; 31.2 | | 7,304; 32.2 |
+
+So a batch costs half a commit of latency, and up to 1 ms between distant sites. On 12 eight-core machines at 60,000/s, in three
+alternating runs, 38229c8 took a node from 1.50-1.56 to 1.31-1.46 cores, and the median p50 / p99 from 11.6 / 35 to 12.7 / 37 ms.
+
+## Variants on 12 machines
+
+One run of 5 to 7 s each, at a round trip of 2.9 ms. Tails follow the steal time, which was 2.5 to 6%, so only the cores and the
+p50 mean much. Latencies are p50 / p99.9 in ms. The second series has four followers per leader.
+
+| Variant | Cores at 60,000/s | Append | Reader | Cores at 6,000/s |
+| --- | --- | --- | --- | --- |
+| **A batch waits up to 8 ms** | 1.04 | 13.3 / 42 | 19.6 / 59 | 0.69 |
+| Up to 2 ms | 1.12 | 13.1 / 49 | 19.6 / 70 | |
+| A commit index waits 150 ms for an append, not 20 | 1.02 | 12.7 / 42 | 18.8 / 58 | |
+| **One batch in flight** | 0.91 | 9.7 / 31 | 15.2 / 45 | 0.62 |
+| Two | 0.99 | 11.3 / 49 | 17.8 / 69 | 0.71 |
+| Probes do not wait for a batch | 0.96 | 10.9 / 36 | 15.4 / 49 | 0.67 |
+
+I expected more batches in flight to lower the latency. They did not. The longer commit delay gains too little for its cost: a
+scenario showed that a follower which lacks the commit index is no source for a catch-up.
+
+**Readers miss their target.** Their p99.9 is 1.43 times the append's, against a target of 1.3, and 1.37 with probes of their own.
+A record that just misses a response needs the client's round trip and then a confirmation's. Answering a Fetch without
+the second would let a deposed leader report a stale end offset.
+
+Not built:
+
+- Sending promptly only to a quorum. [An earlier attempt](replication-batches.md#fastest-quorum-first) saved 7% of the packets, and
+  made each stall of a preferred follower a stall of the appends.
+- Holding an acknowledgement for the follower's own next batch. Two nodes that follow each other would wait for each other.
+- Heartbeats inside message frames. They are about 40 of a node's 2,800 frames a second.
+
+## Distance
+
+| Rule | Result |
+| --- | --- |
+| A batch waits up to 4 ms, at any distance | Adds 2 ms to the p50 and 4 ms to the p99 at a round trip of 30 ms. |
+| A group is distant if none of its commits in 10 s took under 8 ms | Saturated machines would count as distant, and get smaller batches and so more load. |
+| **A link is distant if five heartbeats in a row took 16 ms** | Load hardly lengthens the shortest round trip. Sites that are 8 to 16 ms apart wait 4 ms on average under load. |
+
+## Synchronous producers
+
+Six nodes and the clients on one 32-core machine, 12 partitions, 1 KiB records. Appends/s in three alternating runs of 3 s.
+Each series ran on another machine.
+
+| Producers | Variant | Appends/s | 410441f in the same series |
+| --- | --- | --- | --- |
+| 1 | One batch in flight | 1,263, 1,272, 1,263 | 1,004, 1,010, 987 |
+| 32 | One batch in flight | 13,460, 13,315, 13,392 | 16,134, 15,228, 16,248 |
+| 32 | No waiting | 15,583, 15,117, 16,781 | |
+| 32 | One | 12,744, 14,193, 11,800 | 15,620, 16,194, 15,028 |
+| 32 | Two | 15,520, 14,156, 13,397 | |
+| 32 | Four | 15,299, 15,532, 13,008 | |
+| 32 | One | 13,090, 13,707, 12,950 | 14,683, 15,357, 16,213 |
+| 32 | The WAL commit starts before the socket writes (25235c5) | 13,632, 13,817, 13,035 | |
+| 32 | **Also 0.3 ms between batches while commits take under 2 ms (f18d287)** | 15,336, 15,792, 15,284 | |
+
+A node has about three requests in flight both here and at 500 appends/s on 12 machines, so no count tells the two apart. The
+commit time does. The rule ends by itself when the machine saturates, but it has a cost on every fast network: 10,000 appends/s on
+six nodes that share 8 cores took 3 to 10% more CPU time, at a similar latency.
+
+## The loop's time
+
+At 60,000/s, `replica`, `raft` and `transport` took 0.17 of a node's 1.04 cores, without applying entries. The profile is flat, and mostly
+cache misses. Their allocations took 1% of the node's time. Three changes address the largest parts:
+
+| Change | Share of the node's profile before |
+| --- | --- |
+| One read quorum per group and round, and none in an iteration without a response (2d81ce5) | 1.5%; 3.3% at 6,000/s |
+| No access to the ends of the log's arrays, and no quorum check while all followers respond (8a84711) | 2.2% |
+| The timers of replicas expire in iterations that run anyway (a12b65e) | 0.5%, and their wake-ups |
+
+Together they gained nothing measurable: 0.99-1.05 cores before, and 0.99-1.02 after. The first should matter with more readers, which was not measured.
+At 400,000/s the loop of the node with the hottest partition was 64% busy. Iterations took 0.26 cores of it, half of them to apply entries.
