@@ -77,7 +77,7 @@ Not built:
 | --- | --- |
 | A batch waits up to 4 ms, at any distance | Adds 2 ms to the p50 and 4 ms to the p99 at a round trip of 30 ms. |
 | A group is distant if none of its commits in 10 s took under 8 ms | Saturated machines would count as distant, and get smaller batches and so more load. |
-| **A link is distant if five heartbeats in a row took 16 ms** | Load hardly lengthens the shortest round trip. Sites that are 8 to 16 ms apart wait 4 ms on average under load. |
+| **A link is distant if five heartbeats in a row took 16 ms** | Load should hardly lengthen the shortest round trip; this was not measured on saturated machines. By calculation, sites that are 8 to 16 ms apart wait 4 ms on average under load. |
 
 ## Synchronous producers
 
