@@ -76,3 +76,16 @@ shared a process, which may be why appends gained too.
 | The runbook's `systemctl stop` ended the removal grace at once. Default franz-go paused for 330 to 420 ms in three of six rebuilds on one machine. | After SIGTERM the grace continues for at most `--shutdown-timeout`. No request failed in six rebuilds. |
 | A removed node closes a connection after a refusal, and discards further requests for 100 ms before the reset. | franz-go, which needs no disconnect, is exempt. Not measured by itself. |
 | I tried an orderly close for franz-go, to save those 100 ms at every exit. Its worst append delay rose to 429 ms. | Dropped. The client keeps an idle dead connection until the node returns. After an orderly close its next write succeeds and the read fails, which costs a backoff. |
+
+## Result
+
+Three more runs of the four rebuilds, with all these changes. No send failed.
+
+| ms | Tuned franz-go | Default franz-go |
+| --- | --- | --- |
+| Worst append delay in 3 s without rebuilds | 48, 41, 43 | 57, 37, 41 |
+| Worst append delay | 110, 139, 111 | 165, 93, 112 |
+| Reader p99.9 | 158, 135, 159 | 163, 140, 120 |
+| Worst reader delay | 349, 286, 338 | 351, 250, 245 |
+
+The tuned client misses the goal of 100 ms. I did not trace its slowest appends. A reader still reconnects to every node once per set of leader changes.
