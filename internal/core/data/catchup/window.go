@@ -6,8 +6,12 @@ const (
 	// maxQueueTime is how long requested bytes may wait in the queues of the path. The
 	// heartbeats of links wait there too, so it is far below their silence timeout.
 	maxQueueTime = 200 * time.Millisecond
-	// maxPendingChunks is the largest window. It covers the minimum rate at a round trip of 160 ms.
-	maxPendingChunks = 32
+	// maxQueuedChunks shortens that wait on a fast path.
+	maxQueuedChunks = 32
+	// maxPendingChunks is the largest window. It covers the reserved rate at a round trip of 200 ms.
+	maxPendingChunks = 48
+	// maxGrowthFactor bounds the growth of the window per round trip.
+	maxGrowthFactor = 4
 	// A window holds at least minWindowRequests, so requests shrink with a small one, down
 	// to a chunk divided by maxRequestsPerChunk.
 	minWindowRequests   = 4
@@ -56,7 +60,7 @@ func (w *requestWindow) isFull(extraRequestCount int64) bool {
 }
 
 // recordResponse moves the limit toward the rate that request has measured. The limit at
-// most doubles or halves per window of responses, so one delayed stream has little effect.
+// most halves per window of responses, so one delayed stream has little effect.
 func (w *requestWindow) recordResponse(request pendingRequest, now time.Time) {
 	responseTime := max(now.Sub(request.sentAt), time.Microsecond)
 	// A delay that persists with the smallest window is not its own queue, but distance or load.
@@ -68,8 +72,9 @@ func (w *requestWindow) recordResponse(request pendingRequest, now time.Time) {
 		w.lastAnsweredSentAt = request.sentAt
 	}
 	bytesPerSecond := float64(request.windowBytes) / responseTime.Seconds()
-	targetBytes := int64(bytesPerSecond * w.getTargetResponseTime().Seconds())
-	w.setLimit(min(max(targetBytes, w.limitBytes-request.sizeBytes/2), w.limitBytes+request.sizeBytes))
+	queuedBytes := min(int64(bytesPerSecond*maxQueueTime.Seconds()), maxQueuedChunks*w.chunkBytes)
+	targetBytes := int64(bytesPerSecond*w.roundTrip.Seconds()) + queuedBytes
+	w.setLimit(min(max(targetBytes, w.limitBytes-request.sizeBytes/2), w.limitBytes+(maxGrowthFactor-1)*request.sizeBytes))
 }
 
 // recordCancellation lowers the limit by the size of request, whose response may still be queued.
