@@ -190,6 +190,8 @@ and the effect of concurrent drains was not isolated.
 
 ## Unsolved
 
+[Background transfers](background-transfers.md) continues with these.
+
 - **Links still time out at 100 Mbit/s.** I suspect that heartbeats are lost and TCP backs off, but did not trace it. Counting the bytes
   of a peer's streams against its silence timeout was not tried.
 - **Few sources miss the promise.** With 3 replicas, three nodes supplied a refill of 1.2 GB, at 141 MB/s before and 144 after. The
