@@ -67,7 +67,7 @@ rate from 306 to 620 MB/s.
 
 Tracking the deviation was no better than a higher constant. On the cluster, the first row drained 2.4 GB at 319 MB/s, and the chosen one 1.8 GB at 471.
 The six refills that followed had 315 to 485 MB/s. That campaign's p99.9 was 61 ms against 36 before it. Most seconds in the middle of a copy had 33 to 49 ms against
-32, and most peaks were at the starts and ends of drains. A drain of 800 MB/s would cost more than a quarter of the latency.
+32, and most peaks were at the starts and ends of drains. By the model, a drain of 800 MB/s would add more than a quarter to the service time.
 
 Not built: a rate per source, and avoiding sources that report a delay. The latter would concentrate the load on the others.
 
@@ -87,7 +87,7 @@ Simulated rates count from the process start, with every node reporting delayed 
 All now exceed 167 MB/s. Copying the newest file first already wastes at most one file to retention when producers have a tenth of the copy rate,
 so that needed no change.
 
-On real machines, three sources refilled 1.2 GB at 271 MB/s. The first release was faster, at about 375, and no stream stalled for it. At 100 Mbit/s,
+On real machines, three sources refilled 1.2 GB at 271 MB/s. The first release was faster, at about 375. That run predates the next section. At 100 Mbit/s,
 no link was lost in 19 s, against two with the first release.
 
 ## A round trip of 80 ms

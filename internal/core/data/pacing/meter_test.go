@@ -68,7 +68,8 @@ func TestTransferUsesTheCapacityThatAppendsLeave(t *testing.T) {
 		if limiter.IsAdjustmentDue(now) {
 			limiter.AdjustRate(reservedRate, math.Inf(1), now)
 		}
-		slowdown := 1 + math.Pow(limiter.bytesPerSecond/doublingRate, 2)
+		load := limiter.bytesPerSecond / doublingRate
+		slowdown := 1 + load*load
 		runWindow(1.4 * slowdown)
 		limiter.RecordTransfer(int64(limiter.bytesPerSecond*latencyWindow.Seconds()), meter.ObserveTransfer(limiter.ExceedsReservation(), now))
 		meanRate += limiter.bytesPerSecond / windowCount
