@@ -1,6 +1,8 @@
 package kafka
 
 import (
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -48,8 +50,25 @@ type fetchedPartition struct {
 	isSourceExhausted bool
 }
 
+// fetchPool saves allocating about 300 bytes for each partition of each request.
+var fetchPool = sync.Pool{New: func() any { return new(fetch) }}
+
+// release ends the use of f.
+func (f *fetch) release() {
+	f.records.release()
+	set := readSet{targets: emptySlice(f.targets), sources: emptySlice(f.sources), reads: emptySlice(f.reads)}
+	*f = fetch{readSet: set, partitions: emptySlice(f.partitions)}
+	fetchPool.Put(f)
+}
+
+// emptySlice keeps the capacity of elements, but no pointer in them.
+func emptySlice[Element any](elements []Element) []Element {
+	return slices.Delete(elements, 0, len(elements))
+}
+
 func (c *connection) serveFetch(current *call, request *kmsg.FetchRequest) (err error) {
-	f := &fetch{connection: c, call: current, request: request, startTime: time.Now()}
+	f := fetchPool.Get().(*fetch)
+	f.connection, f.call, f.request, f.startTime = c, current, request, time.Now()
 	f.policy = c.handover.selectFetchPolicy(request.Version)
 	if f.policy != fetchForwarded {
 		c.delayExitUntil(f.startTime.Add(clientIdleTime))
@@ -62,10 +81,11 @@ func (c *connection) serveFetch(current *call, request *kmsg.FetchRequest) (err 
 	f.listPartitions()
 	c.resolveTargets(c.writer, f.targets)
 
-	defer f.records.release()
 	if err := f.collectRecords(); err != nil {
-		return err
+		f.records.release()
+		return err // the replicas may still use f.reads
 	}
+	defer f.release()
 	if f.isDismissed() {
 		return errDismissed
 	}
@@ -79,13 +99,6 @@ func (c *connection) serveFetch(current *call, request *kmsg.FetchRequest) (err 
 }
 
 func (f *fetch) listPartitions() {
-	partitionCount := 0
-	for _, topic := range f.request.Topics {
-		partitionCount += len(topic.Partitions)
-	}
-	f.targets = make([]target, 0, partitionCount)
-	f.sources = make([]readSource, 0, partitionCount)
-	f.partitions = make([]fetchedPartition, 0, partitionCount)
 	for _, topic := range f.request.Topics {
 		for _, requested := range topic.Partitions {
 			f.addPartition(topicKey{name: topic.Topic, id: topic.TopicID}, requested.Partition, requested.CurrentLeaderEpoch)

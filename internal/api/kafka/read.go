@@ -81,7 +81,7 @@ func (s *readSet) hasError() bool {
 // confirmReads gives each resolved target of set an error, or a machine that reflects
 // every append acknowledged before the call. It fails only if the connection closes.
 func (c *connection) confirmReads(set *readSet) error {
-	set.reads, set.unconfirmedIndexes, set.forwardedReads = make([]replica.Read, 0, len(set.targets)), nil, nil
+	set.reads, set.unconfirmedIndexes, set.forwardedReads = emptySlice(set.reads), nil, nil
 	for _, t := range set.targets {
 		if t.errorCode == 0 {
 			set.reads = append(set.reads, replica.Read{GroupID: t.groupID})
