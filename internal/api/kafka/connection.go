@@ -67,7 +67,6 @@ func newConnection(server *Server, socket net.Conn) *connection {
 func (c *connection) start() {
 	c.server.connections[c] = struct{}{}
 	c.reader, c.writer = c.server.config.Loop.Go(c.runReader), c.server.config.Loop.Go(c.runWriter)
-	c.output.writer = c.writer
 	c.pipeline = pipeline{wakeReader: c.reader.Wake, wakeWriter: c.writer.Wake}
 	if eventloop.Bind(c.socket, c.reader, c.writer) != nil { // for example, the listener has evicted it
 		c.close()

@@ -66,7 +66,7 @@ func emptySlice[Element any](elements []Element) []Element {
 	return slices.Delete(elements, 0, len(elements))
 }
 
-func (c *connection) serveFetch(current *call, request *kmsg.FetchRequest) error {
+func (c *connection) serveFetch(current *call, request *kmsg.FetchRequest) (err error) {
 	f := fetchPool.Get().(*fetch)
 	f.connection, f.call, f.request, f.startTime = c, current, request, time.Now()
 	f.policy = c.handover.selectFetchPolicy(request.Version)
@@ -94,7 +94,8 @@ func (c *connection) serveFetch(current *call, request *kmsg.FetchRequest) error
 	}
 	f.chargeBacklogBytes()
 	c.server.counters.fetchedBytes.Add(uint64(f.recordBytes))
-	return f.writeResponse()
+	c.writer.Process(f.recordBytes+len(f.partitions)*maxFetchPartitionBytes, func() { err = f.writeResponse() })
+	return err
 }
 
 func (f *fetch) listPartitions() {

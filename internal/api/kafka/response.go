@@ -8,7 +8,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kbin"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"github.com/churnlog/churnlog/internal/platform/eventloop"
 	"github.com/churnlog/churnlog/internal/platform/tlsconn"
 )
 
@@ -50,7 +49,6 @@ func (c *connection) reserveResponseElements(elementCount int) (reservation, err
 // between a response and the next flush.
 type responseWriter struct {
 	socket net.Conn
-	writer *eventloop.Coroutine
 	stall  stopwatch
 
 	pooled   *buffer // nil if buffered is empty
@@ -92,18 +90,9 @@ func (w *responseWriter) flush() error {
 	return err
 }
 
-// writeParts writes parts directly, bypassing the buffer. It modifies the elements of parts.
-func (w *responseWriter) writeParts(parts net.Buffers) (err error) {
-	sizeBytes := 0
-	for _, part := range parts {
-		sizeBytes += len(part)
-	}
-	w.writer.ProcessInParallel(sizeBytes, func() { err = w.writeChunks(parts) })
-	return err
-}
-
-// writeChunks makes vectored writes of progressBytes.
-func (w *responseWriter) writeChunks(parts net.Buffers) error {
+// writeParts writes parts directly, bypassing the buffer, in vectored writes of
+// progressBytes. It modifies the elements of parts.
+func (w *responseWriter) writeParts(parts net.Buffers) error {
 	defer w.stall.stop()
 	for len(parts) > 0 {
 		partCount, sizeBytes := 0, 0

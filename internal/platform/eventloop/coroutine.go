@@ -14,10 +14,6 @@ import (
 // than a round trip to another thread takes.
 const minOffloadBytes = 64 << 10
 
-// minBurstTaskCount is the number of simultaneous tasks from which their offloaded work shares
-// the wake-ups of other threads.
-const minBurstTaskCount = 32
-
 // The values of Coroutine.state.
 const (
 	stateRunning int32 = iota
@@ -131,15 +127,5 @@ func (c *Coroutine) Process(sizeBytes int, work func()) {
 		work()
 	} else {
 		c.Offload(work)
-	}
-}
-
-// ProcessInParallel is a Process that offloads work of any size during a burst of tasks, whose
-// system calls would otherwise limit the process to the speed of one core.
-func (c *Coroutine) ProcessInParallel(sizeBytes int, work func()) {
-	if c.isOffloaded || c.loop.batchTaskCount >= minBurstTaskCount {
-		c.Offload(work)
-	} else {
-		c.Process(sizeBytes, work)
 	}
 }

@@ -35,8 +35,6 @@ type Loop struct {
 	poller     *poller
 	coroutines sync.WaitGroup
 	finished   chan struct{}
-	// batchTaskCount is the size of the running batch. Only the loop uses it.
-	batchTaskCount int
 
 	mutex    sync.Mutex
 	tasks    []func()
@@ -154,7 +152,6 @@ func (l *Loop) runBatch(spare []func()) []func() {
 	batch := l.tasks
 	l.tasks, l.isWaiting = spare, false
 	l.mutex.Unlock()
-	l.batchTaskCount = len(batch)
 	for _, task := range batch {
 		task()
 	}

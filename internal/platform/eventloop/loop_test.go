@@ -121,17 +121,3 @@ func TestLoopRunsWhileACoroutineIsOffloadedOrYields(t *testing.T) {
 	})
 	require.True(t, receiveValue(t, finished))
 }
-
-func TestProcessInParallelOffloadsSmallWorkOnlyInABurst(t *testing.T) {
-	for coroutineCount, expected := range map[int]bool{minBurstTaskCount - 1: false, minBurstTaskCount: true} {
-		loop, results := startLoop(t), make(chan bool, coroutineCount)
-		loop.Post(func() {
-			for range coroutineCount {
-				loop.Go(func(c *Coroutine) { c.ProcessInParallel(1, func() { results <- c.isOffloaded }) })
-			}
-		})
-		for range coroutineCount {
-			require.Equal(t, expected, receiveValue(t, results), "%d coroutines", coroutineCount)
-		}
-	}
-}
