@@ -114,6 +114,7 @@ func (c *Coroutine) Offload(work func()) {
 	c.isOffloaded = true
 	go func() {
 		pprof.SetGoroutineLabels(offloadLabels)
+		wakeMonitorThread() // or work could keep the last free processor from the loop
 		work()
 		c.loop.Post(c.resume)
 	}()

@@ -1,7 +1,9 @@
 package eventloop
 
 import (
+	"runtime"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -120,4 +122,23 @@ func TestLoopRunsWhileACoroutineIsOffloadedOrYields(t *testing.T) {
 		finished <- true
 	})
 	require.True(t, receiveValue(t, finished))
+}
+
+// A timer of the runtime would wake its monitor thread, so the test starts none.
+func TestOffloadedComputationDoesNotStarveTheLoopOnOneCore(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	loop, result := startLoop(t), make(chan bool, 1)
+	loop.Go(func(c *Coroutine) {
+		c.SuspendUntil(time.Now().Add(50 * time.Millisecond)) // the monitor thread goes to sleep
+		var hasExpired atomic.Bool
+		loop.PostAfter(time.Millisecond, func() { hasExpired.Store(true) })
+		c.Offload(func() {
+			isDone := false
+			for deadline := time.Now().Add(testTimeout / 4); !isDone && time.Now().Before(deadline); {
+				isDone = hasExpired.Load()
+			}
+			result <- isDone
+		})
+	})
+	require.True(t, <-result)
 }

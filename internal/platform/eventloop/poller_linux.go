@@ -94,14 +94,13 @@ func (p *poller) collectEvents() bool {
 	return eventCount > 0
 }
 
-// limitBusyTime keeps a loop that never waits from starving other goroutines. The monitor thread
-// would preempt it and poll their sockets, but sleeps until the runtime sees a system call.
+// limitBusyTime keeps a loop that never waits from starving other goroutines.
 func (p *poller) limitBusyTime() {
 	if now := time.Now(); p.busySince.IsZero() {
 		p.busySince = now
 	} else if now.Sub(p.busySince) > maxBusyTime {
 		p.busySince = now
-		_, _ = unix.Poll(nil, 0) // has no other effect
+		wakeMonitorThread()
 		runtime.Gosched()
 	}
 }
