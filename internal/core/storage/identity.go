@@ -68,7 +68,7 @@ func (s *Store) UpdateIdentity(change func(*Identity), done func()) {
 	write := func() (err error) {
 		// The marker comes first, so that no kill leaves a joined node without one.
 		if needsMarker {
-			if markerNodeIDs, err = s.marker.create(next); err != nil {
+			if markerNodeIDs, err = s.marker.create(next, unreachableEnd); err != nil {
 				return err
 			}
 		}

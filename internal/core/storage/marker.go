@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -37,6 +38,9 @@ const (
 
 	// markerSuffixFormat follows the ClusterID in the file name, and takes the NodeID.
 	markerSuffixFormat = "-%d.marker"
+
+	// unreachableEnd makes a marker prove nothing.
+	unreachableEnd wal.Position = math.MaxUint64
 )
 
 // errUnproven means that the WAL may lack writes that the node has acknowledged.
@@ -50,13 +54,17 @@ type marker struct {
 	dataPath   string
 	bootID     identity.BootID
 
+	// mutex is held during I/O.
 	mutex     sync.Mutex
-	path      string      // set by verify and create
-	mapping   vfs.Mapping // nil until create
-	owner     []byte      // set by create
-	end       wal.Position
+	path      string // set by verify and create
+	owner     []byte // set by create
 	isWritten bool
 	isInvalid bool
+
+	// endMutex is never held during a system call, because the event loop takes it. It follows mutex.
+	endMutex sync.Mutex
+	mapping  vfs.Mapping // nil until create
+	end      wal.Position
 }
 
 func (m *marker) getPath(clusterID identity.ClusterID, nodeID identity.NodeID) string {
@@ -104,15 +112,16 @@ func verifyMarkerFile(fileSystem vfs.FS, path string, history *wal.History) (own
 }
 
 // create atomically replaces the node's marker with one for this process. It returns
-// the other nodes of the cluster that have a marker in the directory.
-func (m *marker) create(node Identity) ([]identity.NodeID, error) {
+// the other nodes of the cluster that have a marker in the directory. initialEnd is the
+// end of the WAL, or unreachableEnd if that can advance during the call.
+func (m *marker) create(node Identity, initialEnd wal.Position) ([]identity.NodeID, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.isInvalid {
 		return nil, errors.New("create marker: an earlier write has failed")
 	}
 	m.path, m.owner = m.getPath(node.ClusterID, node.NodeID), m.encodeOwner(node)
-	if err := m.writeFile(); err != nil {
+	if err := m.writeFile(initialEnd); err != nil {
 		return nil, fmt.Errorf("create marker: %w", err)
 	}
 	return m.listOtherNodes(node)
@@ -135,23 +144,28 @@ func (m *marker) rewrite() error {
 	if m.isInvalid {
 		return nil
 	}
-	if err := m.writeFile(); err != nil {
+	if err := m.writeFile(unreachableEnd); err != nil {
 		return errors.Join(err, m.fileSystem.RemoveAll(m.path))
 	}
 	return nil
 }
 
-func (m *marker) writeFile() error {
+// writeFile leaves initialEnd in the file until it is mapped.
+func (m *marker) writeFile(initialEnd wal.Position) error {
 	m.isWritten = true
-	err := errors.Join(m.unmapFile(), vfs.ReplaceFile(m.fileSystem, m.path, m.encodeContent()))
-	if err == nil {
-		m.mapping, err = m.fileSystem.Map(m.path, markerBytes)
+	if err := errors.Join(m.replaceMapping(nil), vfs.ReplaceFile(m.fileSystem, m.path, m.encodeContent(initialEnd))); err != nil {
+		return err
 	}
-	return err
+	mapping, err := m.fileSystem.Map(m.path, markerBytes)
+	if err != nil {
+		return err
+	}
+	return m.replaceMapping(mapping)
 }
 
 // moveTo replaces the marker with a copy at path. The deletion is durable first, because
 // a process that resumed without a recovery would make the copy false and never revoke it.
+// The WAL must be closed.
 func (m *marker) moveTo(path string) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -164,14 +178,14 @@ func (m *marker) moveTo(path string) error {
 	if err := m.fileSystem.SyncDirectory(m.directory); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return vfs.ReplaceFile(m.fileSystem, path, m.encodeContent())
+	return vfs.ReplaceFile(m.fileSystem, path, m.encodeContent(m.end))
 }
 
-func (m *marker) encodeContent() []byte {
+func (m *marker) encodeContent(end wal.Position) []byte {
 	content := make([]byte, markerBytes)
 	binary.NativeEndian.PutUint32(content[markerVersionOffset:], markerVersion)
 	binary.NativeEndian.PutUint64(content[markerBootIDOffset:], uint64(m.bootID))
-	binary.NativeEndian.PutUint64(content[markerEndOffset:], uint64(m.end))
+	binary.NativeEndian.PutUint64(content[markerEndOffset:], uint64(end))
 	binary.NativeEndian.PutUint32(content, computeMarkerChecksum(content))
 	return append(content, m.owner...)
 }
@@ -194,8 +208,8 @@ func (m *marker) listOtherNodes(node Identity) ([]identity.NodeID, error) {
 
 // advance must run after the WAL is synced up to end and before that is acknowledged.
 func (m *marker) advance(end wal.Position) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
+	m.endMutex.Lock()
+	defer m.endMutex.Unlock()
 	m.end = end
 	if m.mapping != nil {
 		m.mapping.StoreUint64(markerEndOffset, uint64(end))
@@ -213,15 +227,21 @@ func (m *marker) invalidate() error {
 func (m *marker) close() error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.unmapFile()
+	return m.replaceMapping(nil)
 }
 
-func (m *marker) unmapFile() error {
-	mapping := m.mapping
-	if m.mapping = nil; mapping == nil {
+// replaceMapping stores the end in next, which may be nil, and closes the previous mapping.
+func (m *marker) replaceMapping(next vfs.Mapping) error {
+	m.endMutex.Lock()
+	previous := m.mapping
+	if m.mapping = next; next != nil {
+		next.StoreUint64(markerEndOffset, uint64(m.end))
+	}
+	m.endMutex.Unlock()
+	if previous == nil {
 		return nil
 	}
-	return mapping.Close()
+	return previous.Close()
 }
 
 // DeleteRetiredMarkers unlinks the markers that retired nodes, such as this node's

@@ -142,7 +142,7 @@ func (s *Store) openWAL() error {
 	s.commits.durableEnd = s.log.GetEnd()
 	s.marker.advance(s.log.GetEnd())
 	if s.identity.NodeID != 0 {
-		s.markerNodeIDs, err = s.marker.create(s.identity)
+		s.markerNodeIDs, err = s.marker.create(s.identity, s.log.GetEnd())
 	}
 	return err
 }

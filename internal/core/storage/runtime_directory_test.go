@@ -1,12 +1,14 @@
 package storage
 
 import (
+	"encoding/binary"
 	"errors"
 	"io/fs"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/churnlog/churnlog/internal/core/storage/vfs"
 	"github.com/churnlog/churnlog/internal/core/storage/vfs/vfstest"
 )
 
@@ -58,4 +60,27 @@ func TestRuntimeDirectoryThatFailsItsCheckIsRefused(t *testing.T) {
 	config.CheckRuntimeDirectory = func(string) error { return fs.ErrPermission }
 	_, err := Open(config)
 	require.ErrorIs(t, err, fs.ErrPermission)
+}
+
+// renameHookFS calls beforeRename within each Rename.
+type renameHookFS struct {
+	vfs.FS
+	beforeRename func()
+}
+
+func (f renameHookFS) Rename(oldPath, newPath string) error {
+	f.beforeRename()
+	return f.FS.Rename(oldPath, newPath)
+}
+
+// The loop advances the marker, so a wait for the rewrite would stop it for as long as that disk stalls.
+func TestMarkerAdvancesDuringItsRewrite(t *testing.T) {
+	node := startJoinedNode(t)
+	marker := node.store.marker
+	expected := marker.end + 1
+	marker.fileSystem = renameHookFS{node.fileSystem, func() { marker.advance(expected) }}
+	require.NoError(t, marker.rewrite())
+	content, err := vfs.ReadFile(node.fileSystem, marker.path)
+	require.NoError(t, err)
+	require.EqualValues(t, expected, binary.NativeEndian.Uint64(content[markerEndOffset:]))
 }
