@@ -291,6 +291,7 @@ func (c *Core) Stop() {
 	c.Verifier.Close()
 	c.Repair.Close()
 	c.Transport.Close()
+	c.Store.Stop()
 }
 
 // Close releases the data directory. The loop must have ended.

@@ -58,6 +58,7 @@ type Store struct {
 
 	usage     atomic.Pointer[vfs.Usage]
 	hasFailed atomic.Bool
+	isStopped atomic.Bool
 	isClosed  atomic.Bool
 
 	identity    Identity
@@ -120,12 +121,16 @@ func (s *Store) Fail(err error) {
 // If no reboot follows, that costs only the recovery.
 func (s *Store) RecordShutdownOnClose() { s.recordsShutdown = true }
 
+// Stop ends checkpoints and all callbacks, because the owners of the replicas have closed.
+func (s *Store) Stop() { s.isStopped.Store(true) }
+
 // Close waits for running disk operations and unlocks the directory. The loop must
 // have stopped. The next Open finishes pending deletions through DeleteRetired.
 func (s *Store) Close() error {
 	if s.isClosed.Swap(true) {
 		return nil
 	}
+	s.Stop()
 	var err error
 	if s.log != nil {
 		err = s.log.Close()
@@ -151,7 +156,7 @@ func (s *Store) postToLoop(task func()) {
 	})
 }
 
-func (s *Store) isRunning() bool { return !s.hasFailed.Load() && !s.isClosed.Load() }
+func (s *Store) isRunning() bool { return !s.hasFailed.Load() && !s.isStopped.Load() }
 
 // runCleanup runs an unlink in the background. A failure only wastes space.
 func (s *Store) runCleanup(unlink func() error) {
