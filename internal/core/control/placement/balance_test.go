@@ -29,6 +29,24 @@ func (s clusterShape) buildCluster(t testing.TB) *testCluster {
 	return c
 }
 
+// buildScatteredCluster returns a cluster in which each node follows every other.
+func (s clusterShape) buildScatteredCluster(t testing.TB) *testCluster {
+	c, placements := newTestCluster(t, 1, s.nodeCount, s.zoneCount), make([][]identity.NodeID, s.groupCount)
+	for index := range placements {
+		placements[index] = []identity.NodeID{identity.NodeID(1 + index%s.nodeCount)}
+		for followerIndex := range s.replicaCount - 1 {
+			distance := 1 + (index/s.nodeCount+followerIndex)%(s.nodeCount-1)
+			placements[index] = append(placements[index], identity.NodeID(1+(index+distance)%s.nodeCount))
+		}
+	}
+	c.applyOperations(metadata.Operation{CreateTopic: &metadata.CreateTopic{
+		ID: identity.NewToken(c.random), Name: "scattered", Placements: placements,
+		Settings: c.view.ApplyDefaults(metadata.TopicSettings{ReplicaCount: s.replicaCount}),
+	}})
+	c.reportGroups(1)
+	return c
+}
+
 func runWithEachShape(t *testing.T, test func(*testing.T, *testCluster)) {
 	for _, shape := range testShapes {
 		t.Run(shape.String(), func(t *testing.T) { test(t, shape.buildCluster(t)) })
@@ -234,10 +252,17 @@ func TestHeavySkewedLoadStopsMovingDespiteNoise(t *testing.T) {
 }
 
 // With 80 groups the loaded ones are hot, and their relief may leave leader counts uneven.
-// With 104, the 13 loaded ones have the same five voters, of which some must lead 3.
+// On the ring of a new topic they all have the same five voters, of which some must lead 3.
 func TestConcentratedLeaderLoadIsSpreadOnceAllLoadsAreKnown(t *testing.T) {
-	for groupCount, maxSpread := range map[int]struct{ leaderCount, loadedCount int }{80: {2, 2}, 104: {0, 3}} {
-		c := clusterShape{8, 1, groupCount, 5}.buildCluster(t)
+	for _, test := range []struct {
+		cluster                          *testCluster
+		maxLeaderSpread, maxLoadedSpread int
+	}{
+		{clusterShape{8, 1, 80, 5}.buildCluster(t), 2, 2},
+		{clusterShape{8, 1, 104, 5}.buildCluster(t), 0, 3},
+		{clusterShape{8, 1, 96, 5}.buildScatteredCluster(t), 0, 2},
+	} {
+		c := test.cluster
 		for g := range c.view.Groups() {
 			if g.PreferredLeader == 3 {
 				c.loads[g.ID] = GroupLoad{BytesPerSecond: 10e6}
@@ -247,10 +272,10 @@ func TestConcentratedLeaderLoadIsSpreadOnceAllLoadsAreKnown(t *testing.T) {
 		require.Empty(t, c.executePlan().Operations)
 		delete(c.loads, identity.ControllerGroupID)
 		require.Zero(t, c.settle())
-		c.requireEven(c.countLeaders, maxSpread.leaderCount)
+		c.requireEven(c.countLeaders, test.maxLeaderSpread)
 		c.requireEven(func(id identity.NodeID) int {
 			return c.countGroups(func(g metadata.Group) bool { return g.PreferredLeader == id && c.loads[g.ID].BytesPerSecond > 0 })
-		}, maxSpread.loadedCount)
+		}, test.maxLoadedSpread)
 	}
 }
 

@@ -174,8 +174,9 @@ func (p *planner) exchangeReplicas(overloaded *node, partners []*node, mean floa
 
 func (p *planner) balanceLeaderLoad() {
 	exchangeCount := 0
-	p.relieveNodes(leaderLoadMeasure, func(overloaded *node, _ float64) bool {
-		if exchangeCount >= maxMovesPerPlan || !exchangeLeaders(overloaded) {
+	p.relieveNodes(leaderLoadMeasure, func(overloaded *node, mean float64) bool {
+		// Partners above the mean are the last resort of a node with few followers.
+		if exchangeCount >= maxMovesPerPlan || !exchangeLeaders(overloaded, mean) && !exchangeLeaders(overloaded, overloaded.leaderLoad) {
 			return false
 		}
 		exchangeCount++
@@ -183,7 +184,8 @@ func (p *planner) balanceLeaderLoad() {
 	})
 }
 
-func exchangeLeaders(overloaded *node) bool {
+// exchangeLeaders considers the partners whose leader load is below loadLimit.
+func exchangeLeaders(overloaded *node, loadLimit float64) bool {
 	offered := map[*node]*lightGroups{}
 	for _, g := range overloaded.groups {
 		if canRebalanceLeader(g) && g.canBeLedBy(overloaded) {
@@ -200,7 +202,7 @@ func exchangeLeaders(overloaded *node) bool {
 			continue
 		}
 		for _, partner := range g.members {
-			if !g.canRebalanceTo(partner) {
+			if !g.canRebalanceTo(partner) || partner.leaderLoad >= loadLimit {
 				continue
 			}
 			gap := overloaded.leaderLoad - partner.leaderLoad
