@@ -21,6 +21,7 @@ func TestPacedReaderGainsOnTheProducersOfAHotPartition(t *testing.T) {
 				pacer.chargeResponse(int(fetchBytes), 1+uint64(appendRate*elapsed.Seconds()), reportDelayedAppends, startTime.Add(elapsed))
 			}
 			readRate := readBytes / elapsed.Seconds()
+			require.Greater(t, pacer.reservedRate, 2*appendRate, "client time of %s", clientTime)
 			require.Greater(t, readRate, 1.5*appendRate, "client time of %s", clientTime)
 			require.Less(t, readRate, 1.2*(minBacklogBytesPerSecond+minBacklogSpeedup*appendRate), "client time of %s", clientTime)
 		}

@@ -175,14 +175,22 @@ func TestInvalidInputClosesTheConnection(t *testing.T) {
 
 func TestCloseEndsAWriteThatThePeerDoesNotRead(t *testing.T) {
 	server, accepted := newEndpoint(t), newRecorder()
-	_, err := dialSocket(t, server.startListener(accepted.acceptConn)).Write(encodeFrame(nil))
+	listener := server.startListener(accepted.acceptConn)
+	_, err := dialSocket(t, listener).Write(encodeFrame(nil))
 	require.NoError(t, err)
 	receiveValue(t, accepted.frames)
 	server.runOnLoop(func() { accepted.conn.Send(make([]byte, network.MaxFrameBytes)) })
 
-	startTime := time.Now()
-	server.Close()
-	require.GreaterOrEqual(t, time.Since(startTime), lingerTimeout)
+	startTime, elapsed := time.Now(), make(chan time.Duration, 1)
+	server.runOnLoop(func() {
+		listener.Close()
+		accepted.conn.Close()
+	})
+	go func() {
+		server.goroutines.Wait()
+		elapsed <- time.Since(startTime)
+	}()
+	require.GreaterOrEqual(t, receiveValue(t, elapsed), lingerTimeout)
 }
 
 func TestRecycledPayloadIsReusedForASimilarFrame(t *testing.T) {
