@@ -90,6 +90,7 @@ func (s *simulation) scheduleReturnFault(drainedID identity.NodeID, returned *ma
 		injectKill, injectPowerLoss, injectOutage, injectDestruction, injectWipe, injectPause, injectIsolation, injectDiskStall)
 	s.simulator.Schedule(drawDuration(s.random, maxDisturbanceDelay), func() {
 		s.countDirectMoves(drainedID, returned)
+		s.faultyNodeID = returned.getNodeID()
 		inject(returned, func() {
 			s.logger.Info(counterNames[countReturnFault], "host", returned.hostName)
 			s.addCount(countReturnFault)
@@ -125,14 +126,16 @@ func (s *simulation) executeRequest(request controller.Request) {
 
 // waitForStep returns at the event that makes isDone true. The clients pause during a long step
 // if the scenario's flow control window is so small that a learner may never reach its leader.
-// An isolation lasts for the whole campaign, unless a group is too small for a quorum without that node.
+// An isolation lasts for the whole campaign, unless a group on that node is too small for a quorum without it.
 func (s *simulation) waitForStep(description string, isDone func() bool) {
 	if s.runUntil(maxOutageTime, isDone) {
 		return
 	}
 	s.isConverging = s.scenario.hasSmallWindow()
-	if slices.ContainsFunc(slices.Collect(s.view.Groups()), func(group metadata.Group) bool { return len(group.Voters) < minTolerantVoterCount }) {
-		s.fabric.Heal()
+	for group := range s.view.GroupsOnNode(s.faultyNodeID) {
+		if len(group.Voters) < minTolerantVoterCount {
+			s.fabric.Heal()
+		}
 	}
 	if !s.runUntil(convergenceTimeout, isDone) {
 		reportViolation(checkCampaign, "%s has not finished after %v", description, maxOutageTime+convergenceTimeout)

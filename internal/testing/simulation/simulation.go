@@ -84,8 +84,9 @@ type simulation struct {
 	drill    *drill
 	// impairRoutes belongs to setLastingFault.
 	impairRoutes func(*machine)
-	// fullCopies belongs to checkRebuildCampaign.
-	fullCopies map[identity.GroupID]fullCopies
+	// fullCopies and faultyNodeID belong to checkRebuildCampaign.
+	fullCopies   map[identity.GroupID]fullCopies
+	faultyNodeID identity.NodeID
 
 	isInjectingFaults bool
 	// isSuspendingFaults belongs to limitIsolation.
