@@ -1,5 +1,7 @@
 # The Kafka server's request path
 
+The reader and the writer have since [moved to the event loop](kafka-on-the-loop.md).
+
 ## Problem
 
 Producers without linger send many small requests, so system calls and goroutine wakeups cost more than bytes. Readers of a backlog are limited by copies. The protocol requires responses in request order.
