@@ -15,7 +15,7 @@ offloaded work uses them.
 | --- | --- |
 | TLS handshake, SASL, Metadata, group and admin APIs | Always |
 | Receiving, decoding and validating a request | From 64 KiB, in one step |
-| Decompression | Beyond 64 KiB of snappy or lz4 output per request, or 8 KiB of gzip or zstd |
+| Decompression | Beyond 64 KiB of output per request |
 | Reading records | If they need a file, or a buffer above 256 KiB |
 | Encoding and writing a Fetch response | From 64 KiB |
 | Waiting for memory or for the controller | Always |
@@ -31,15 +31,15 @@ alternating runs. The other commits between these two concern copies, placement 
 One loop limits the highest rate of small requests when cores are plentiful. Six nodes and a temporary closed-loop client shared a machine with
 32 cores, in plaintext, with 5 replicas. The client sent prebuilt batches for 2.5 s per row, and checked Produce error codes but not contents.
 "64 x 5" is 64 connections with 5 requests in flight each. Ranges cover three alternating runs, and cores are the median for all nodes.
-"After" is 80edf0e, or 20e0a90 in the last five rows, so it includes the changes to replication and storage.
+"After" is 80edf0e, or 20e0a90 for the codecs and in the last five rows, so it includes the changes to replication and storage.
 
 | Workload | 07e2f8c | Cores | After | Cores |
 | --- | --- | --- | --- | --- |
 | 32 x 1, 1 KiB, requests/s | 14,600-15,100 | 9.6 | 14,300-15,400 | 4.8 |
 | One partition, 64 x 5, 1 KiB | 72,400-80,600 | 7.3 | **46,900-53,500** | 2.9 |
 | 4,000 x 1, 1 KiB | 148,000-158,500 | 15.0 | **106,700-108,600** | 8.2 |
-| 64 x 2, 16 KB in gzip | 33,600-34,900 | 10.6 | **23,000-23,200** | 6.9 |
-| 64 x 2, 56 KB in zstd | 22,400-23,900 | 11.2 | **17,600-18,100** | 7.8 |
+| 64 x 2, 16 KB in gzip | 32,500-36,200 | 10.8 | **23,600-27,900** | 4.9 |
+| 64 x 2, 56 KB in zstd | 20,900-25,200 | 11.1 | **15,700-17,300** | 5.7 |
 | 100 tailing readers of 400 partitions, fetches/s | 43,600-47,100 | 11.5 | 45,500-50,000 | 5.7 |
 | 100 tailing readers of one partition | 20,100-22,300 | 5.0 | 18,000-20,900 | 1.5 |
 | 1 x 1, 1 KiB, requests/s | 960-1,040 | 2.6 | 1,170-1,220 | 1.6 |
@@ -58,7 +58,7 @@ still takes 100 times the 500 appends/s for which it is built. A second loop for
 | Reuse the per-partition state of a Fetch | 100 readers of 400 partitions: from 23,000, 34,800 and 32,700 to 24,500, 43,000 and 41,800 fetches/s | Yes |
 | After a short read, wait for the next event | One `read` per message instead of two. Not timed by itself. | Yes |
 | Offload every write while 32 or more tasks are queued (26403ad) | 4,000 x 1: from 75,000, 96,000 and 93,000 to 111,000, 115,000 and 87,000/s. One partition: from 43,000, 50,000 and 47,000 to 41,000, 39,000 and 37,000/s. Up to half more CPU time. | No |
-| Offload gzip and zstd from 8 KiB instead of 64 KiB | I blamed decompression on the loop for the loss with these codecs, as commit ff23e0d says. That was wrong: the ratio to 07e2f8c went from 0.76 to 0.67 for gzip and stayed at 0.76 for zstd, in separate series. | No |
+| Offload gzip and zstd from 8 KiB instead of 64 KiB | I blamed decompression on the loop for the loss with these codecs, as commit ff23e0d says. That was wrong: the ratio to 07e2f8c went from 0.76 to 0.67 for gzip and stayed at 0.76 for zstd, in separate series, with a third more CPU time. | No |
 | Fetch sessions | At 60,000 appends/s, the lookup of partitions takes 0.7% of a node's CPU time, and encoding Fetch responses 0.5%. With 100 readers, decoding, listing and lookup took 13%. | Not built |
 
 ## Why readers lag

@@ -35,8 +35,8 @@ func TestOnlyLongWorkLeavesTheLoop(t *testing.T) {
 	}{
 		"small":                     {newSizedBatch(1 << 10), 0},
 		"above the read buffer":     {newSizedBatch(readBufferBytes), 0},
-		"compressed":                {newCompressedBatch(1 << 10), 0},
-		"large after decompression": {newCompressedBatch(3 << 10), 1},
+		"compressed":                {newCompressedBatch(10 << 10), 0},
+		"large after decompression": {newCompressedBatch(maxLoopDecompressionBytes / 2), 1},
 		"large":                     {newSizedBatch(30 << 10), 2},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -21,7 +21,7 @@ const (
 	// all, so clients may send 0, but here every append waits for a quorum.
 	minProduceTimeout = time.Second
 	maxProduceTimeout = 30 * time.Second
-	// maxLoopDecompressionBytes is the recordbatch.Budget of one request. The remaining batches are offloaded.
+	// maxLoopDecompressionBytes is how much of one request is decompressed before the rest is offloaded.
 	maxLoopDecompressionBytes = 64 << 10
 )
 

@@ -38,9 +38,6 @@ const (
 	// grows by outputGrowthFactor and decompression starts again.
 	initialOutputBytes = 64 << 10
 	outputGrowthFactor = 4
-	// entropyCodingCostFactor is how many bytes of a Budget one byte of gzip or zstd output costs.
-	// They take several times as long as snappy and lz4.
-	entropyCodingCostFactor = 8
 	// maxZstdWindowBytes is the window that the highest compression level declares.
 	// The decoder uses the output buffer as its window and allocates no other.
 	maxZstdWindowBytes = 128 << 20
@@ -120,19 +117,14 @@ func (d *decompressor) decompress(compression Compression, input []byte, budget 
 }
 
 func (d *decompressor) decompressWithin(compression Compression, input []byte, budget *Budget) ([]byte, error) {
-	costFactor := 1
-	if compression == CompressionGzip || compression == CompressionZstd {
-		costFactor = entropyCodingCostFactor
-	}
-	maxBytes := min(budget.RemainingBytes/costFactor, len(d.output))
-	if len(input) > maxBytes {
+	if len(input) > budget.RemainingBytes {
 		return nil, ErrOverBudget
 	}
-	sizeBytes, err := d.decode(compression, d.output[:maxBytes], input)
+	sizeBytes, err := d.decode(compression, d.output[:min(budget.RemainingBytes, len(d.output))], input)
 	if err != nil {
 		return nil, ErrOverBudget
 	}
-	budget.RemainingBytes -= sizeBytes * costFactor
+	budget.RemainingBytes -= sizeBytes
 	return d.output[:sizeBytes], nil
 }
 

@@ -46,10 +46,8 @@ func TestValidateAcceptsFranzGoBatches(t *testing.T) {
 
 func TestValidateWithinSpendsItsBudgetOnDecompression(t *testing.T) {
 	plainBytes := len(encodeCompressed(recordbatch.CompressionNone, 10, 1000)) - recordbatch.HeaderBytes
-	for compression, costFactor := range map[recordbatch.Compression]int{
-		recordbatch.CompressionSnappy: 1, recordbatch.CompressionLZ4: 1, recordbatch.CompressionGzip: 8, recordbatch.CompressionZstd: 8,
-	} {
-		batch, budget := encodeCompressed(compression, 10, 1000), recordbatch.Budget{RemainingBytes: costFactor*plainBytes + 5000}
+	for compression := recordbatch.CompressionGzip; compression <= recordbatch.CompressionZstd; compression++ {
+		batch, budget := encodeCompressed(compression, 10, 1000), recordbatch.Budget{RemainingBytes: plainBytes + 5000}
 		require.NoError(t, recordbatch.ValidateWithin(batch, &budget), codecNames[compression])
 		require.Equal(t, 5000, budget.RemainingBytes)
 		require.ErrorIs(t, recordbatch.ValidateWithin(batch, &budget), recordbatch.ErrOverBudget, codecNames[compression])
