@@ -10,6 +10,9 @@ import (
 	"github.com/churnlog/churnlog/internal/base/codec"
 )
 
+// streamingSilenceFactor multiplies the silence timeout of a link while a stream from its peer is active.
+const streamingSilenceFactor = 5
+
 // The first byte of every frame on a link or in a call by address.
 const (
 	frameSelect    byte = 1
@@ -111,17 +114,17 @@ func (l *link) handleFailure(err error) {
 	p.handleDialFailure(err)
 }
 
-// measureSilence returns how long no byte has arrived from the peer's process, given the time
-// since its last call. Streams count, because one that fills a slow path delays the heartbeats.
+// measureSilence returns how long no byte has arrived, given the time since its last call. Time in which
+// a stream from the same process is active counts less, because one that fills a slow path delays the heartbeats.
 func (l *link) measureSilence(interval time.Duration) time.Duration {
-	l.silentTime += interval
-	if l.pollActivity() {
-		l.silentTime = 0
-	}
+	countedTime := interval
 	for _, s := range l.peer.streams {
 		if s.remote.BootID == l.remote.BootID && s.pollActivity() {
-			l.silentTime = 0
+			countedTime = interval / streamingSilenceFactor
 		}
+	}
+	if l.silentTime += countedTime; l.pollActivity() {
+		l.silentTime = 0
 	}
 	return l.silentTime
 }

@@ -56,3 +56,23 @@ func TestStreamDeliversNothingToAnotherIncarnation(t *testing.T) {
 	require.ErrorIs(t, dialed.err, ErrNodeMismatch)
 	require.Nil(t, accepted.conn)
 }
+
+func TestActiveStreamDelaysTheFailureOfASilentLinkForABoundedTime(t *testing.T) {
+	runSeeds(t, 10, func(t *testing.T, c *testCluster, local, remote *testNode) {
+		c.connectNodes(local, remote)
+		c.waitUntil(time.Minute, func() bool { return local.host.CountConnections() == 1 })
+		c.StallConnection(local.hostName, remote.hostName, time.Hour)
+		dialed, accepted := c.openStream(local, remote)
+		sendFrames := func(duration time.Duration) {
+			const frameCount = 100
+			for range frameCount {
+				dialed.conn.Send([]byte("request"))
+				c.RunFor(duration / frameCount)
+			}
+		}
+		sendFrames(2 * defaultSilenceTimeout)
+		require.NoError(t, accepted.err)
+		sendFrames(4 * defaultSilenceTimeout)
+		require.Error(t, accepted.err)
+	})
+}
