@@ -34,6 +34,10 @@ No change moved latency beyond the noise. p99 follows steal time: 21 to 30 ms be
 The goal of 0.4 is missed at both rates. The saving costs latency: at 60,000/s the median rose in every pair, from 9.5, 9.0 and 11.5 ms to 11.1, 10.8 and 14.0.
 [Performance](../docs/performance.md) has the campaigns of 2c089f9. The changes to copies and failover were not timed one by one here.
 
+On 2-core servers the saving did not appear. In one run each, b310e2d used 0.67 cores per node and the release 0.65, with the same packets,
+context switches and steady p99.9. Probably the release's pause already made batches that large on a busy machine. Under churn b310e2d was worse,
+with a p99.9 of 487 ms against 379, while its drains were faster. Whether the faster copies explain that was not tested.
+
 ## Do the clients limit the figures?
 
 Partly. The generator does not: up to 200,000/s its send lag has a median of 0.2 ms or less, and a client machine uses under 4 of its 8 cores. At
