@@ -89,23 +89,24 @@ func (p *planner) planRequiredMove(g *group, source *node) Cause {
 	}
 }
 
-// canShrinkInternalGroup reports whether g may lose its voter on source without a replacement. It
-// waits for each node that is down or unhealthy, but not dead yet. It also shrinks only as the
-// last step of a drain, so a drain that is blocked anyway does not lower its fault tolerance.
+// canShrinkInternalGroup reports whether too few nodes stay for g to keep its voter on source. It shrinks
+// only as the last step of a drain, so a drain that is blocked anyway does not lower its fault tolerance.
 func (p *planner) canShrinkInternalGroup(g *group, source *node) bool {
 	return len(g.members) > p.stayingNodeCount && p.hostsOnlyInternalGroups(source)
 }
 
-// canShrinkForDrain reports whether only a dead node, which still holds replicas, could take
-// over an internal group from source. The group grows again when that node recovers.
+// canShrinkForDrain reports whether the last step of a drain should not wait for a node that is
+// down or unhealthy to take over an internal group. The group grows again when that node recovers.
+// A refilling node is awaited until it is dead, so a series of rebuilds stops at a failed one.
 func (p *planner) canShrinkForDrain(g *group, source *node) bool {
-	return g.isInternal && len(g.members) == metadata.InternalReplicaCount && source != nil && p.canShrinkInternalGroup(g, source) &&
-		!slices.ContainsFunc(p.nodes, func(n *node) bool {
-			if g.hasMember(n) {
-				return !n.IsLive || n.isInMaintenance
-			}
-			return !n.isLeaving
-		})
+	isSettled := func(n *node) bool {
+		if g.hasMember(n) {
+			return n.IsLive && !n.isInMaintenance
+		}
+		return n.isLeaving || n.isDownFor(p.limits.UnhealthyTargetTimeout) && !n.isInMaintenance && !n.isRefilling
+	}
+	return g.isInternal && len(g.members) == metadata.InternalReplicaCount && source != nil && p.hostsOnlyInternalGroups(source) &&
+		!slices.ContainsFunc(p.nodes, func(n *node) bool { return !isSettled(n) })
 }
 
 func getRequiredReason(source *node) metadata.MoveReason {

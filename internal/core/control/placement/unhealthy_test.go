@@ -69,30 +69,44 @@ func TestManyUnhealthyNodesAreAnOutage(t *testing.T) {
 	require.Zero(t, c.countOpenMoves())
 }
 
-func TestInternalGroupShrinksOnlyOnceTheOnlyTargetOfADrainIsDead(t *testing.T) {
-	for name, isTargetEmpty := range map[string]bool{"filled target": false, "empty target": true} {
-		t.Run(name, func(t *testing.T) {
-			c := newTestCluster(t, 1, 5, 1)
-			c.createTopic(12, 3)
-			if c.addNode("zone-0"); !isTargetEmpty {
-				c.settle()
-			}
-			c.makeUnhealthy(6, testDeadNodeTimeout-1)
-			c.setState(2, metadata.NodeDraining)
-			c.settle()
-			requireBlocked(t, c.executePlan(), CauseNoTarget)
-			require.Equal(t, 1, c.view.CountReplicas(2))
+func TestInternalGroupShrinksIfOnlyAnUnhealthyNodeCouldReplaceADrainedVoter(t *testing.T) {
+	c := newTestCluster(t, 1, 6, 1)
+	c.createTopic(12, 3)
+	c.makeUnhealthy(6, time.Second)
+	c.setState(2, metadata.NodeDraining)
+	c.settle()
+	require.Equal(t, 1, c.view.CountReplicas(2))
 
-			c.makeUnhealthy(6, testDeadNodeTimeout)
-			c.executePlan()
-			require.True(t, c.executePlan().IsEmpty(), "the move is not aborted")
-			c.settle()
-			require.Zero(t, c.view.CountReplicas(2))
-			require.Equal(t, 4, c.countControllerVoters())
+	c.makeUnhealthy(6, c.limits.UnhealthyTargetTimeout)
+	c.executePlan()
+	require.True(t, c.executePlan().IsEmpty(), "the move is not aborted")
+	c.settle()
+	require.Zero(t, c.view.CountReplicas(2))
+	require.Equal(t, 4, c.countControllerVoters())
 
-			c.restoreNode(6)
-			c.settle()
-			require.Equal(t, 5, c.countControllerVoters())
-		})
-	}
+	c.restoreNode(6)
+	c.settle()
+	require.Equal(t, 5, c.countControllerVoters())
+}
+
+func TestInternalGroupWaitsForAFailedRefillUntilItsNodeIsDead(t *testing.T) {
+	c := newTestCluster(t, 1, 5, 1)
+	c.createTopic(12, 3)
+	c.addNode("zone-0")
+	c.makeUnhealthy(6, testDeadNodeTimeout-1)
+	c.setState(2, metadata.NodeDraining)
+	c.settle()
+	requireBlocked(t, c.executePlan(), CauseNoTarget)
+	require.Equal(t, 1, c.view.CountReplicas(2))
+
+	c.makeUnhealthy(6, testDeadNodeTimeout)
+	c.executePlan()
+	require.True(t, c.executePlan().IsEmpty(), "the move is not aborted")
+	c.settle()
+	require.Zero(t, c.view.CountReplicas(2))
+	require.Equal(t, 4, c.countControllerVoters())
+
+	c.restoreNode(6)
+	c.settle()
+	require.Equal(t, 5, c.countControllerVoters())
 }
