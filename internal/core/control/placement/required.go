@@ -97,13 +97,13 @@ func (p *planner) canShrinkInternalGroup(g *group, source *node) bool {
 
 // canShrinkForDrain reports whether the last step of a drain should not wait for a node that is
 // down or unhealthy to take over an internal group. The group grows again when that node recovers.
-// A refilling node is awaited until it is dead, so a series of rebuilds stops at a failed one.
+// A refilling node that is down is awaited until it is dead, so a series of rebuilds stops at a failed one.
 func (p *planner) canShrinkForDrain(g *group, source *node) bool {
 	isSettled := func(n *node) bool {
 		if g.hasMember(n) {
 			return n.IsLive && !n.isInMaintenance
 		}
-		return n.isLeaving || n.isDownFor(p.limits.UnhealthyTargetTimeout) && !n.isInMaintenance && !n.isRefilling
+		return n.isLeaving || n.isDownFor(p.limits.UnhealthyTargetTimeout) && !n.isInMaintenance && (n.isUnhealthy() || !n.isRefilling)
 	}
 	return g.isInternal && len(g.members) == metadata.InternalReplicaCount && source != nil && p.hostsOnlyInternalGroups(source) &&
 		!slices.ContainsFunc(p.nodes, func(n *node) bool { return !isSettled(n) })
