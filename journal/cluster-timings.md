@@ -46,3 +46,9 @@ Partly. The generator does not: up to 200,000/s its send lag has a median of 0.2
 That machine's network does. At 60,000/s a 1 KiB echo between it and a server took 5.2 to 5.8 ms, with a p99 of 14 to 15 ms, in three runs. Between
 servers it took 2 ms, with a p99 of 5. Its appends had the highest median at every rate of the run that was examined: 15 ms against 8 to 11 at 60,000/s, and 58 against 27 to 32 at 300,000/s.
 The floor has three connections per client machine and even traffic, so it avoids that queue, and some of the distance to it is not the servers'. More client machines were not tried.
+
+## A longer batch limit on two cores
+
+I guessed that the limit of 8 ms stops batches from clocking themselves on saturated machines. It made no difference. In three alternating
+runs of 10 s without churn, p99.9 was 86, 79 and 102 ms with 8 ms, and 85, 99 and 89 with 24 ms. Every run used 0.66 to 0.67 cores per node and 1.3 per machine,
+as the release does, so the machines are probably at their host's limit. The other half is outside the process.

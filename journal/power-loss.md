@@ -72,3 +72,13 @@ no log has an error, damage or a repair. The four that passed kept 114 topics an
 Runs C to E add `--request-timeout 1s --dial-timeout 500ms`. At the same rate that cut the longest append from 16.2 to 2.3 s, which
 supports the explanation above, although the builds differ too. The delays of run E were not diagnosed. It had three cuts of all nodes
 within 10 s, so one record may have waited through several.
+
+## Repeated at b310e2d, with the WAL's own thread
+
+Five 2-core machines per build, with `--secret-file`, 3,000 appends/s for 205 s and `--reread`. There were no rebuilds.
+
+| Build | Cuts of all nodes; of one | Acknowledged | Longest append | Result |
+| --- | --- | --- | --- | --- |
+| As committed | 12; 6 | 615,000 | 22 s | All reread, and `verify` passes |
+| Without direct I/O | 12; 4 | 615,000 | 15 s | The same |
+| Without direct I/O and the WAL's sync, on two machines | 12; 6 | 11,327 | | Both nodes logged an error, and appends stopped for good. Its check did not finish. |
