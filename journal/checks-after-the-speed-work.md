@@ -16,6 +16,16 @@ target was dead. The checker then found that a node with a faulty network blocke
 only for refilling nodes. But a node that is sick while a topic is created has few replicas, which probably made it count as refilling (seed 122). A drain now waits only
 for a refilling node that is down.
 
+## Fixed after reading the code
+
+| Commit | Fault |
+| --- | --- |
+| 8be1023 | On one core, offloaded computation kept the loop from running for a test's whole 15 s, because the runtime's monitor thread was asleep. |
+| 34512f6 | The loop took the marker's mutex, which a join or a rewrite holds across syncs. The first fix failed the crash test with seeds 1 and 5. |
+| f2f0360 | After `Core.Stop`, the store checkpointed closed replicas. No damage was seen. |
+| 62f1771 | Leader-load balancing filled one partner after another, which left 3 busy partitions on a node instead of 2. A loosened test had hidden that. |
+| cd31672 | Bytes of a stream reset a link's silence timeout, so a link whose packets alone were lost stayed up throughout a copy. A stream now extends the timeout fivefold. That factor is not tuned. |
+
 ## Open
 
 | Failure | What is known |
