@@ -4,7 +4,8 @@ package version
 const (
 	V1 Number = iota + 1
 	V2
+	V3
 )
 
 // Supported is the range of this release. CONTRIBUTING.md says how to extend it.
-var Supported = Range{Min: V1, Max: V2}
+var Supported = Range{Min: V1, Max: V3}
