@@ -59,42 +59,13 @@ func (s *simulation) checkGroupRow(group metadata.Group) {
 	}
 }
 
-// checkGroupDeletion requires that a group can acknowledge nothing once it is retired, unless
-// that would take an unreachable node that is being removed.
+// checkGroupDeletion requires that a group can acknowledge nothing once it is retired.
 func (s *simulation) checkGroupDeletion(group metadata.Group) {
 	if group.IsCreating {
 		s.addCount(countReplacedGroup)
-	} else if !s.histories[group.ID].reference.IsSealed() && s.hasSealingMajority(group.Voters) && s.hasSealingMajority(listTargetVoters(group)) {
+	} else if !s.histories[group.ID].reference.IsSealed() {
 		reportViolation(checkMembership, "group %d was retired before it committed its final entry", group.ID)
 	}
-}
-
-// auditReachability records the nodes that are down, or that a controller leader suspects and has no link to.
-func (s *simulation) auditReachability() {
-	leaders := slices.DeleteFunc(s.listProcesses(), func(p *process) bool {
-		status, _ := p.Host.GetStatus(identity.ControllerGroupID)
-		return status.Role != raft.RoleLeader
-	})
-	for node := range s.view.Nodes() {
-		isCutOff := slices.ContainsFunc(leaders, func(p *process) bool { return !p.Agent.IsLive(node.ID) })
-		if m := s.findMachine(node.ID); m == nil || !m.isRunning() || isCutOff {
-			s.lastUnreachableAt[node.ID] = s.getTime()
-		}
-	}
-}
-
-// hasSealingMajority excludes a removing node for maxFaultDuration after it was unreachable,
-// because a fault can delay the commit of the controller's decision for that long.
-func (s *simulation) hasSealingMajority(voters []identity.Member) bool {
-	sealingCount := 0
-	for _, voter := range voters {
-		unreachableAt, wasUnreachable := s.lastUnreachableAt[voter.NodeID]
-		isReachable := !wasUnreachable || s.getTime()-unreachableAt > maxFaultDuration
-		if node, _ := s.view.GetNode(voter.NodeID); node.State != metadata.NodeRemoving || isReachable {
-			sealingCount++
-		}
-	}
-	return sealingCount > len(voters)/2
 }
 
 func (s *simulation) checkNodeRetirement(nodeID identity.NodeID) {

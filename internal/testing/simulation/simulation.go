@@ -76,8 +76,6 @@ type simulation struct {
 	replicas  map[identity.ReplicaID]*replicaRecord
 	// hosts has the machine of every node that has had a replica.
 	hosts map[identity.NodeID]*machine
-	// lastUnreachableAt belongs to auditReachability.
-	lastUnreachableAt map[identity.NodeID]time.Duration
 
 	// Each of these is nil while there is none.
 	copyPair *copyPair
@@ -127,8 +125,6 @@ func newSimulation(seed uint64, logOutput io.Writer) *simulation {
 		replicas:  map[identity.ReplicaID]*replicaRecord{},
 		hosts:     map[identity.NodeID]*machine{},
 		counts:    make([]uint64, len(counterNames)),
-
-		lastUnreachableAt: map[identity.NodeID]time.Duration{},
 	}
 	s.fabric.KeepAliveTimeout = convergenceTimeout / 2
 	return s
@@ -204,7 +200,6 @@ func (s *simulation) runUntil(timeout time.Duration, isDone func() bool) (hasFin
 			s.auditFullCopies()
 			s.auditMetadata()
 			s.auditClocks()
-			s.auditReachability()
 			s.auditDrill()
 			s.discardUninformedCopy()
 			s.limitIsolation()

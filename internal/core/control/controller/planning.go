@@ -87,7 +87,6 @@ func (c *Controller) capturePlacementInput() placement.Input {
 			IsLive:            m.isLive && m.health.IsInService() || c.isReplacementConnecting(nodeID),
 			Health:            m.getHealth(),
 			Downtime:          downtime,
-			UnhealthyTime:     downtime - c.getDowntime(nodeID),
 			DiskUsedBytes:     m.disk.UsedBytes,
 			DiskCapacityBytes: m.disk.TotalBytes,
 		}

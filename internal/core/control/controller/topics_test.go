@@ -116,24 +116,6 @@ func TestDeletionWaitsForNoPeriodicCheck(t *testing.T) {
 	})
 }
 
-func TestDeletionCountsNoTimeForWhichRemovingNodeWasUnhealthy(t *testing.T) {
-	f := newFixture(t, 1, layout{nodeCount: 8, partitionCount: 1, replicaCount: 2})
-	node := f.FindNode(f.getGroup(f.topic.Groups[0]).Voters[0].NodeID)
-	node.CutOffExceptFrom(f.getController())
-	f.Simulator.RunFor(15*time.Second + deadNodeTimeout)
-	f.commitRequest(controller.Request{DeleteTopic: &controller.DeleteTopic{ID: f.topic.ID}})
-	f.commitRequest(controller.Request{RemoveNode: &controller.RemoveNode{NodeID: node.Agent.GetNodeID()}})
-	isDeleted := func() bool {
-		_, exists := f.GetView().GetTopicByID(f.topic.ID)
-		return !exists
-	}
-
-	node.Kill()
-	f.Simulator.RunFor(time.Second)
-	require.False(t, isDeleted(), "the name was released before the node was unreachable for SealTimeout")
-	f.WaitUntil("the topic is deleted", isDeleted)
-}
-
 func TestPlanRetiresNoGroupThatHasChangedSince(t *testing.T) {
 	f := newFixture(t, 1, layout{nodeCount: 3, partitionCount: 1, replicaCount: 2})
 	group := f.getGroup(f.topic.Groups[0])

@@ -37,8 +37,6 @@ type NodeStatus struct {
 	Health health.State
 	// Downtime is how long the node has not been live.
 	Downtime time.Duration
-	// UnhealthyTime is the part of Downtime that precedes the controller's loss of contact with the node.
-	UnhealthyTime time.Duration
 	// The disk is not limited if DiskCapacityBytes is zero.
 	DiskUsedBytes, DiskCapacityBytes int64
 }
@@ -71,8 +69,6 @@ type Limits struct {
 	// CreationTimeout is the downtime after which new replicas stop waiting for a node:
 	// its creating groups are replaced, and internal groups no longer expect to grow onto it.
 	CreationTimeout time.Duration
-	// SealTimeout is the downtime after which a topic deletion stops waiting for a removing node.
-	SealTimeout time.Duration
 	// RetirementTimeout is the downtime after which a node without replicas is retired.
 	RetirementTimeout time.Duration
 
@@ -98,7 +94,6 @@ func DefaultLimits(deadNodeTimeout time.Duration) Limits {
 		MoveTargetTimeout:      min(deadNodeTimeout, 30*time.Second),
 		UnhealthyTargetTimeout: min(deadNodeTimeout, 10*time.Second),
 		CreationTimeout:        min(deadNodeTimeout, 3*time.Second),
-		SealTimeout:            min(deadNodeTimeout, 10*time.Second),
 		RetirementTimeout:      max(deadNodeTimeout, 24*time.Hour),
 		MaxIncomingMoves:       64,
 		MaxOutgoingMoves:       128,

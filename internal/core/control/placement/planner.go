@@ -28,8 +28,6 @@ type planner struct {
 	zones     []*zone
 	groups    []*group
 	topics    map[identity.Token]*topic
-	// deletingGroups belong to deleting topics, and are not in groups.
-	deletingGroups []metadata.Group
 	// nodesByCount holds the nodes in service, by ascending replica count.
 	nodesByCount []*node
 	// visitCount is the number of calls of visitPeers.
@@ -65,7 +63,6 @@ type planner struct {
 func PlanChanges(input Input) Plan {
 	p := newPlanner(input, 0)
 	p.retireNodes()
-	p.retireUnsealableGroups()
 	p.replaceCreatingGroups()
 	p.planSuccessions()
 	p.evacuateLeaders() // the new leaders determine which targets add no follower
@@ -174,7 +171,6 @@ func (p *planner) loadGroups(getLoad func(identity.GroupID) GroupLoad) {
 			topic, _ = p.view.GetTopicByID(row.TopicID)
 		}
 		if topic.IsDeleting {
-			p.deletingGroups = append(p.deletingGroups, row)
 			continue // sealing needs the same quorum as a move, and frees all replicas
 		}
 		groups = append(groups, group{
