@@ -26,9 +26,19 @@ func (t *Transport) DialForwarding(to identity.NodeID, handler network.Handler, 
 
 // HandleForwarding sets the function that accepts the connections of DialForwarding.
 // While accept is nil, they are closed on arrival.
-func (t *Transport) HandleForwarding(accept func(network.Conn) network.Handler) {
+func (t *Transport) HandleForwarding(accept func(ForwardingConn) network.Handler) {
 	t.acceptForwarding = accept
 }
+
+// ForwardingConn is the type of the connections that HandleForwarding accepts.
+type ForwardingConn interface {
+	network.Conn
+	// GetRemoteBootID identifies the process at the other end.
+	GetRemoteBootID() identity.BootID
+}
+
+// GetRemoteBootID implements ForwardingConn.
+func (c *connection) GetRemoteBootID() identity.BootID { return c.remote.BootID }
 
 // forwarding is the session of a connection of DialForwarding, on either side.
 type forwarding struct {

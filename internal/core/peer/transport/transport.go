@@ -114,7 +114,7 @@ type Transport struct {
 	observers        []Observer
 	handlers         map[string]requestHandler // by method name
 	acceptStream     func(network.Conn) network.Handler
-	acceptForwarding func(network.Conn) network.Handler
+	acceptForwarding func(ForwardingConn) network.Handler
 
 	listener    network.Listener
 	peers       map[identity.NodeID]*peer

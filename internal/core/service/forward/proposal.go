@@ -15,6 +15,7 @@ import (
 type submission struct {
 	pendingCount int
 	deadline     time.Time
+	isAbandoned  func() bool // may be nil
 	done         func()
 }
 
@@ -27,6 +28,15 @@ type entry struct {
 	// proposal, because the proposals behind it fail if it has an error.
 	attempt    replica.Proposal
 	isAnswered bool
+	// isDelayed is set if the entry may be sent after the task that proposed it.
+	isDelayed bool
+}
+
+// mustRefuse reports whether e gets no further attempt.
+func (e *entry) mustRefuse(now time.Time) bool {
+	previous, parent := e.proposal.Previous, e.submission
+	return (previous != nil && previous.Err != nil) || sched.IsDue(parent.deadline, now) ||
+		(e.isDelayed && parent.isAbandoned != nil && parent.isAbandoned())
 }
 
 // lane keeps the proposals of one group in order.
@@ -46,14 +56,21 @@ type lane struct {
 // Propose is replica.Host.Propose for partitions that any node leads. proposals is not
 // empty. If a leader falls silent, the outcome may take silenceTimeout longer than timeout.
 func (r *Router) Propose(proposals []*replica.Proposal, timeout time.Duration, done func()) {
+	r.ProposeUnlessAbandoned(proposals, timeout, nil, done)
+}
+
+// ProposeUnlessAbandoned is Propose that calls isAbandoned before each delayed or repeated attempt,
+// and refuses the proposal if that returns true.
+func (r *Router) ProposeUnlessAbandoned(proposals []*replica.Proposal, timeout time.Duration, isAbandoned func() bool, done func()) {
 	now := r.config.Loop.Now()
-	parent := &submission{pendingCount: len(proposals), deadline: now.Add(timeout), done: done}
+	parent := &submission{pendingCount: len(proposals), deadline: now.Add(timeout), isAbandoned: isAbandoned, done: done}
 	entries := make([]entry, len(proposals))
 	for index, proposal := range proposals {
 		l := r.ensureLane(proposal.GroupID)
 		entries[index] = entry{proposal: proposal, submission: parent, lane: l}
 		l.unsent.PushBack(&entries[index])
 		l.sendEntries(now)
+		entries[index].isDelayed = true
 	}
 }
 
@@ -79,7 +96,7 @@ func (l *lane) measureIdleTime() time.Duration {
 func (l *lane) sendEntries(now time.Time) {
 	for !l.isPaused && l.unsent.Len() > 0 {
 		e := l.unsent.PopFront()
-		if previous := e.proposal.Previous; (previous != nil && previous.Err != nil) || sched.IsDue(e.submission.deadline, now) {
+		if e.mustRefuse(now) {
 			e.attempt.Err = errcode.ErrUnavailable
 			e.finish()
 		} else {

@@ -10,8 +10,10 @@ import (
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/control/controller"
 	"github.com/churnlog/churnlog/internal/core/coretest"
+	"github.com/churnlog/churnlog/internal/core/data/replica"
 	"github.com/churnlog/churnlog/internal/core/peer/transport"
 	"github.com/churnlog/churnlog/internal/core/service/forward"
+	"github.com/churnlog/churnlog/internal/core/storage/recordbatch/recordbatchtest"
 )
 
 func TestAppendsKeepTheirOrderWhileEveryNodeIsDrained(t *testing.T) {
@@ -140,4 +142,37 @@ func TestMethodCall(t *testing.T) {
 	_, err := call(f.outsider, f.leader, 0)
 	require.ErrorIs(t, err, errcode.ErrUnknownOutcome)
 	f.waitUntilStateless()
+}
+
+func TestAppendOnAFailedConnectionDoesNotFollowALaterOne(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		p := f.startProducer(f.outsider)
+		p.waitForOutcomes()
+		f.Fabric.SetDelay(f.outsider.HostName, f.leader.HostName, 500*time.Millisecond)
+		p.sendAppend()
+		f.Simulator.RunFor(time.Millisecond)
+		f.Fabric.Heal()
+		f.outsider.Router.CloseChannels()
+		p.waitForOutcomes()
+		require.ErrorIs(t, p.proposals[1].Err, errcode.ErrUnknownOutcome)
+
+		p.sendAppend()
+		f.waitUntilStateless()
+		require.NoError(t, p.proposals[2].Err)
+		records := f.leader.ReadRecords(f.groupID)
+		require.Equal(t, "2", string(records[len(records)-1].Value))
+	})
+}
+
+func TestAbandonedAppendIsNotRepeatedAtTheNextLeader(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.leader.Kill()
+		proposal, isAbandoned, isDone := f.NewAppend(f.groupID, recordbatchtest.EncodeValues("abandoned")), false, false
+		f.outsider.Router.ProposeUnlessAbandoned([]*replica.Proposal{proposal}, coretest.RequestTimeout,
+			func() bool { return isAbandoned }, func() { isDone = true })
+		isAbandoned = true
+		f.WaitUntil("the append has an outcome", func() bool { return isDone })
+		require.ErrorIs(t, proposal.Err, errcode.ErrUnavailable)
+		require.Empty(t, f.WaitForLeader(f.groupID).ReadRecords(f.groupID))
+	})
 }

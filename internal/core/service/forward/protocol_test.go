@@ -11,6 +11,7 @@ import (
 	"github.com/churnlog/churnlog/internal/core/coretest"
 	"github.com/churnlog/churnlog/internal/core/data/replica"
 	"github.com/churnlog/churnlog/internal/core/peer/network"
+	"github.com/churnlog/churnlog/internal/core/peer/transport"
 	"github.com/churnlog/churnlog/internal/core/service/forward"
 	"github.com/churnlog/churnlog/internal/core/storage/recordbatch/recordbatchtest"
 )
@@ -90,7 +91,7 @@ func FuzzResponseFrame(f *testing.F) {
 	f.Add(encodeMessage(kindResponse, []fields{{1: leader, 3: 4, 5: 1, 6: recordbatchtest.EncodeValues("value")}}, nil), true)
 	f.Fuzz(func(t *testing.T, frame []byte, isRead bool) {
 		cluster := newFixture(t, 1, 1)
-		cluster.leader.Transport.HandleForwarding(func(conn network.Conn) network.Handler {
+		cluster.leader.Transport.HandleForwarding(func(conn transport.ForwardingConn) network.Handler {
 			conn.Send(frame)
 			return frameHandler(func([]byte) {})
 		})

@@ -12,6 +12,7 @@ import (
 	"github.com/churnlog/churnlog/internal/core/data/partition"
 	"github.com/churnlog/churnlog/internal/core/data/replica"
 	"github.com/churnlog/churnlog/internal/core/peer/network"
+	"github.com/churnlog/churnlog/internal/core/peer/transport"
 	"github.com/churnlog/churnlog/internal/core/storage/recordbatch"
 )
 
@@ -45,7 +46,7 @@ type server struct {
 
 func newServer(config Config, onAccept func()) *server {
 	s := &server{config: config, methodHandlers: map[string]methodHandler{}, readQueue: config.Scheduler.NewQueue("forwarded-reads")}
-	config.Transport.HandleForwarding(func(conn network.Conn) network.Handler {
+	config.Transport.HandleForwarding(func(conn transport.ForwardingConn) network.Handler {
 		accepted := newSession(s, conn)
 		s.sessions = append(s.sessions, accepted)
 		onAccept()

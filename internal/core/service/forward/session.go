@@ -11,7 +11,7 @@ import (
 	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/core/data/partition"
 	"github.com/churnlog/churnlog/internal/core/data/replica"
-	"github.com/churnlog/churnlog/internal/core/peer/network"
+	"github.com/churnlog/churnlog/internal/core/peer/transport"
 )
 
 const (
@@ -23,11 +23,13 @@ const (
 
 // session serves the calls of one connection from another node.
 type session struct {
-	server   *server
-	endpoint *endpoint
+	server       *server
+	endpoint     *endpoint
+	originBootID identity.BootID
 	// stopWatches has the function that ends each unanswered watch, by call ID.
 	stopWatches   map[uint64]func()
 	responseCount uint64
+	hasProposed   bool
 	isClosed      bool
 
 	// lastProposals has the last proposal for each group, while it is unanswered or in
@@ -44,10 +46,11 @@ type failure struct {
 	responseCount uint64
 }
 
-func newSession(s *server, conn network.Conn) *session {
+func newSession(s *server, conn transport.ForwardingConn) *session {
 	return &session{
 		server:        s,
 		endpoint:      newEndpoint(s.config.Loop, conn),
+		originBootID:  conn.GetRemoteBootID(),
 		stopWatches:   map[uint64]func(){},
 		lastProposals: map[identity.GroupID]*replica.Proposal{},
 	}
@@ -109,7 +112,24 @@ func (s *session) sendResponse(callID uint64, response any) {
 	}
 }
 
+// closePredecessors closes the earlier sessions of the same process. That process has closed
+// their connections, and a proposal that is delayed in one must not follow those of s.
+func (s *session) closePredecessors() {
+	for _, other := range slices.Clone(s.server.sessions) {
+		if other == s {
+			return
+		}
+		if other.originBootID == s.originBootID {
+			other.HandleClose(errClosed)
+		}
+	}
+}
+
 func (s *session) serveProposal(m message, request proposeRequest) {
+	if !s.hasProposed { // a session without a request may stem from a delayed, abandoned dial
+		s.hasProposed = true
+		s.closePredecessors()
+	}
 	for s.failures.Len() > 0 && s.failures.Front().responseCount <= request.ResponseCount {
 		s.forgetProposal(s.failures.PopFront().proposal)
 	}
