@@ -43,6 +43,7 @@ var (
 	appendErrorCodes = []errorMapping{
 		{partition.ErrOutOfOrderSequence, kerr.OutOfOrderSequenceNumber},
 		{partition.ErrUnconfirmedSequence, kerr.NotEnoughReplicas}, // every client retries it, and assumes that nothing was appended
+		{partition.ErrSequenceConflict, kerr.NotEnoughReplicas},
 		{partition.ErrStaleProducerEpoch, kerr.InvalidProducerEpoch},
 		{partition.ErrSealed, kerr.NotLeaderForPartition}, // the name may belong to a new topic
 	}

@@ -127,15 +127,16 @@ func (p *produce) encodeCommands(view *metadata.View, targets []target, firstInd
 	for index := firstIndex; index < len(targets); index++ {
 		batch, t := &p.batches[index], &targets[index]
 		refused, isDecided := checkTarget(t, p.requestRefusal), true
+		var digest recordbatch.Digest
 		if refused.code == 0 {
-			refused, isDecided = validateBatch(t.batch, budget)
+			digest, refused, isDecided = validateBatch(t.batch, budget)
 		}
 		if !isDecided {
 			return index
 		}
 		batch.result.ErrorCode, batch.result.ErrorMessage = refused.code, refused.message
 		if batch.proposal.GroupID = t.groupID; refused.code == 0 {
-			batch.proposal.Command = encodeAppend(view, t, t.batch, now)
+			batch.proposal.Command = encodeAppend(view, t, t.batch, digest, now)
 		}
 	}
 	return len(targets)
@@ -166,14 +167,14 @@ func checkTarget(t *target, requestRefusal refusal) refusal {
 	}
 }
 
-func validateBatch(batch []byte, budget *recordbatch.Budget) (refused refusal, isDecided bool) {
-	err := recordbatch.ValidateWithin(batch, budget)
+func validateBatch(batch []byte, budget *recordbatch.Budget) (digest recordbatch.Digest, refused refusal, isDecided bool) {
+	digest, err := recordbatch.ValidateWithin(batch, budget)
 	if errors.Is(err, recordbatch.ErrCorrupt) { // clients retry this code, so exclude a permanent cause
 		if batches, _ := recordbatch.Split(batch); len(batches) > 1 {
-			return newRefusal(kerr.InvalidRecord, "partition has %d record batches: expected 1 per request", len(batches)), true
+			return 0, newRefusal(kerr.InvalidRecord, "partition has %d record batches: expected 1 per request", len(batches)), true
 		}
 	}
-	return translateError(err, batchErrorCodes, kerr.InvalidRecord), !errors.Is(err, recordbatch.ErrOverBudget)
+	return digest, translateError(err, batchErrorCodes, kerr.InvalidRecord), !errors.Is(err, recordbatch.ErrOverBudget)
 }
 
 func (p *produce) writeResponse() error {

@@ -37,7 +37,7 @@ func (c *connection) serveInitProducerID(current *call, request *kmsg.InitProduc
 }
 
 // encodeAppend returns the command for batch. t must have been resolved in view.
-func encodeAppend(view *metadata.View, t *target, batch recordbatch.Header, now time.Time) []byte {
+func encodeAppend(view *metadata.View, t *target, batch recordbatch.Header, digest recordbatch.Digest, now time.Time) []byte {
 	if !batch.IsIdempotent() || view.ClusterVersion < version.V2 {
 		return partition.EncodeAppend(batch, now)
 	}
@@ -46,7 +46,10 @@ func encodeAppend(view *metadata.View, t *target, batch recordbatch.Header, now 
 		PredatesTopic: view.IsProducerIDBefore(batch.GetProducerID(), t.topicEpoch),
 		Generation:    group.Origin.Generation,
 	}
-	return partition.EncodeIdempotentAppend(batch, origin, now)
+	if view.ClusterVersion < version.V3 {
+		return partition.EncodeIdempotentAppend(batch, origin, now)
+	}
+	return partition.EncodeAppendWithDigest(batch, origin, digest, now)
 }
 
 // newRandom returns a generator with a 128-bit seed, for use on one goroutine.

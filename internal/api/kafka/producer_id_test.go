@@ -44,3 +44,23 @@ func TestOnlyAProducerThatPredatesItsTopicStartsAtAnySequence(t *testing.T) {
 	requireCode(t, kerr.OutOfOrderSequenceNumber, produceSequence(lateID, 1))
 	requireCode(t, nil, produceSequence(lateID, 0))
 }
+
+func (h *harness) activateVersion(number version.Number) {
+	h.cluster.updateState(func(state *clusterState) {
+		state.mustCommit(metadata.Operation{ActivateVersion: &metadata.ActivateVersion{Version: number, LastNodeID: testNodeCount}})
+	})
+}
+
+func newSequencedBatch(sequence int32, values ...string) []byte {
+	return recordbatchtest.Batch{Records: recordbatchtest.NewRecords(values...), Producer: &recordbatchtest.Producer{ID: 7, Sequence: sequence}}.Encode()
+}
+
+func TestOtherBatchUnderAUsedSequenceIsRefused(t *testing.T) {
+	h := newHarness(t, Config{})
+	h.activateVersion(version.V3)
+	h.createTopic("events", 1)
+	client := h.connect()
+	requireCode(t, nil, client.produceBatch("events", newSequencedBatch(0, "a")).ErrorCode)
+	requireCode(t, kerr.NotEnoughReplicas, client.produceBatch("events", newSequencedBatch(0, "b")).ErrorCode)
+	requireCode(t, nil, client.produceBatch("events", newSequencedBatch(0, "a")).ErrorCode)
+}

@@ -170,7 +170,11 @@ func (p *producer) encodeAppend(b *batch, now time.Time) []byte {
 		return partition.EncodeAppend(b.encoded, now)
 	}
 	group, _ := p.simulation.view.GetGroup(p.groupID)
-	return partition.EncodeIdempotentAppend(b.encoded, partition.ProducerOrigin{Generation: group.Origin.Generation}, now)
+	digest, err := recordbatch.ValidateWithin(b.encoded, nil)
+	if err != nil {
+		panic(err)
+	}
+	return partition.EncodeAppendWithDigest(b.encoded, partition.ProducerOrigin{Generation: group.Origin.Generation}, digest, now)
 }
 
 func (s *simulation) findUnacknowledgedBatch() error {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/churnlog/churnlog/internal/base/codec"
+	"github.com/churnlog/churnlog/internal/core/storage/recordbatch"
 )
 
 // A command is its kind (1 byte), the cluster time in Unix milliseconds (8 bytes,
@@ -19,8 +20,12 @@ const (
 	// commandAppendIdempotent needs cluster version 2. The body is a ProducerOrigin, as a flag
 	// (1 byte) and a generation (4 bytes, little-endian), and a record batch.
 	commandAppendIdempotent commandKind = 4
+	// commandAppendWithDigest needs cluster version 3. It has a recordbatch.Digest (4 bytes,
+	// little-endian) between the origin and the batch.
+	commandAppendWithDigest commandKind = 5
 
 	producerOriginBytes = 5
+	digestBytes         = 4
 	commandHeaderBytes  = 9
 	trimBodyBytes       = 8
 )
@@ -41,8 +46,18 @@ func EncodeAppend(batch []byte, now time.Time) []byte {
 // EncodeIdempotentAppend replaces EncodeAppend for an idempotent batch from cluster version 2 on.
 // Result.Err may also wrap ErrUnconfirmedSequence.
 func EncodeIdempotentAppend(batch []byte, origin ProducerOrigin, now time.Time) []byte {
-	flag := codec.AppendBool(make([]byte, 0, producerOriginBytes), origin.PredatesTopic)
-	return encodeCommand(commandAppendIdempotent, now, binary.LittleEndian.AppendUint32(flag, uint32(origin.Generation)), batch)
+	return encodeCommand(commandAppendIdempotent, now, origin.appendTo(make([]byte, 0, producerOriginBytes)), batch)
+}
+
+// EncodeAppendWithDigest replaces EncodeIdempotentAppend from cluster version 3 on. digest is that
+// of batch. Result.Err may also wrap ErrSequenceConflict.
+func EncodeAppendWithDigest(batch []byte, origin ProducerOrigin, digest recordbatch.Digest, now time.Time) []byte {
+	prefix := origin.appendTo(make([]byte, 0, producerOriginBytes+digestBytes))
+	return encodeCommand(commandAppendWithDigest, now, binary.LittleEndian.AppendUint32(prefix, uint32(digest)), batch)
+}
+
+func (o ProducerOrigin) appendTo(buffer []byte) []byte {
+	return binary.LittleEndian.AppendUint32(codec.AppendBool(buffer, o.PredatesTopic), uint32(o.Generation))
 }
 
 // EncodeTrim returns the command that deletes the records before offset, which may be

@@ -20,22 +20,41 @@ const anySequence = -1
 // No element is ever overwritten, so a copy of the slice is a snapshot.
 type evictionFilter []uint32
 
-func computeFingerprint(producerID int64, sequence int32) uint32 {
+func computeFingerprint(producerID int64, sequence int32) uint64 {
 	var key [12]byte
 	binary.LittleEndian.PutUint64(key[:], uint64(producerID))
 	binary.LittleEndian.PutUint32(key[8:], uint32(sequence))
-	return uint32(xxhash.Sum64(key[:]))
+	return xxhash.Sum64(key[:])
 }
 
 func (f *evictionFilter) isFull() bool { return len(*f) >= maxFingerprintCount }
 
 func (f *evictionFilter) add(producerID int64, sequence int32) {
+	f.addFingerprint(uint32(computeFingerprint(producerID, sequence)))
+}
+
+func (f *evictionFilter) addFingerprint(fingerprint uint32) {
 	if f.isFull() {
 		*f = (*f)[1:]
 	}
-	*f = append(*f, computeFingerprint(producerID, sequence))
+	*f = append(*f, fingerprint)
 }
 
 func (f *evictionFilter) contains(producerID int64, sequence int32) bool {
-	return slices.Contains(*f, computeFingerprint(producerID, sequence))
+	return slices.Contains(*f, uint32(computeFingerprint(producerID, sequence)))
+}
+
+// recordFirstBatch reports whether it has had these arguments before. Their fingerprint takes two
+// adjacent elements, which lowers the false positive rate to 2^-46.
+func (f *evictionFilter) recordFirstBatch(producerID int64, sequence int32) (isRepeated bool) {
+	fingerprint := computeFingerprint(producerID, sequence)
+	low, high := uint32(fingerprint), uint32(fingerprint>>32)
+	for index := 1; index < len(*f); index++ {
+		if (*f)[index-1] == low && (*f)[index] == high {
+			return true
+		}
+	}
+	f.addFingerprint(low)
+	f.addFingerprint(high)
+	return false
 }

@@ -24,6 +24,8 @@ var (
 	ErrOutOfOrderSequence = errcode.New("out_of_order_sequence", "out of order sequence number")
 	// ErrUnconfirmedSequence marks a first batch that is accepted only if its producer sends it again.
 	ErrUnconfirmedSequence = errcode.New("unconfirmed_sequence", "the producer is unknown and must retry")
+	// ErrSequenceConflict marks a batch that has the sequences of a recent one, but other records.
+	ErrSequenceConflict = errcode.New("sequence_conflict", "an appended batch with other records has these sequence numbers")
 	// ErrStaleProducerEpoch marks a batch from an earlier epoch of its producer.
 	ErrStaleProducerEpoch = errcode.New("stale_producer_epoch", "stale producer epoch")
 	// ErrSealed marks a command for a partition whose topic is being deleted.
@@ -103,14 +105,19 @@ func (m *Machine) Apply(term uint64, command []byte) statemachine.Result {
 	kind, timeMillis := commandKind(reader.ReadUint8()), int64(reader.ReadUint64())
 	// The proposer of a commandAppend has not learned of cluster version 2, nor of any recovery since.
 	var origin ProducerOrigin
-	if kind == commandAppendIdempotent {
-		kind, origin = commandAppend, ProducerOrigin{PredatesTopic: reader.ReadBool(), Generation: raft.Generation(reader.ReadUint32())}
+	var digest recordbatch.Digest
+	if kind == commandAppendIdempotent || kind == commandAppendWithDigest {
+		origin = ProducerOrigin{PredatesTopic: reader.ReadBool(), Generation: raft.Generation(reader.ReadUint32())}
+		if kind == commandAppendWithDigest {
+			digest, m.producers.hasDigests = recordbatch.Digest(reader.ReadUint32()), true
+		}
+		kind = commandAppend
 		m.producers.enterGeneration(raft.Term(term).GetGeneration())
 	}
 	body := reader.ReadFixed(reader.Len())
 	switch {
 	case kind == commandAppend && isStorableBatch(body):
-		baseOffset, err := m.appendBatch(body, origin, raft.Term(term).GetLeaderEpoch(), m.advanceClock(timeMillis))
+		baseOffset, err := m.appendBatch(body, origin, digest, raft.Term(term).GetLeaderEpoch(), m.advanceClock(timeMillis))
 		return statemachine.Result{Value: uint64(baseOffset), Err: err}
 	case kind == commandMaintain:
 		step, err := codec.Unmarshal[maintenance](body)
@@ -133,15 +140,17 @@ func isStorableBatch(batch recordbatch.Header) bool {
 	return len(batch) >= recordbatch.HeaderBytes && batch.GetSizeBytes() == len(batch) && batch.GetRecordCount() > 0
 }
 
-func (m *Machine) appendBatch(batch recordbatch.Header, origin ProducerOrigin, leaderEpoch int32, nowMillis int64) (baseOffset int64, err error) {
+func (m *Machine) appendBatch(
+	batch recordbatch.Header, origin ProducerOrigin, digest recordbatch.Digest, leaderEpoch int32, nowMillis int64,
+) (baseOffset int64, err error) {
 	if !batch.IsIdempotent() {
 		return m.storeBatch(batch, leaderEpoch, nowMillis), nil
 	}
-	if originalOffset, isDuplicate, err := m.producers.checkBatch(batch, origin); isDuplicate || err != nil {
+	if originalOffset, isDuplicate, err := m.producers.checkBatch(batch, origin, digest, nowMillis); isDuplicate || err != nil {
 		return originalOffset, err
 	}
 	baseOffset = m.storeBatch(batch, leaderEpoch, nowMillis)
-	m.producers.recordBatch(batch, baseOffset, nowMillis)
+	m.producers.recordBatch(batch, digest, baseOffset, nowMillis)
 	return baseOffset, nil
 }
 

@@ -24,6 +24,7 @@ const (
 type recentBatch struct {
 	baseOffset                int64
 	baseSequence, endSequence int32
+	digest                    recordbatch.Digest
 }
 
 // producer has no pointers, so a table of them is copied with one memmove and is
@@ -31,6 +32,7 @@ type recentBatch struct {
 type producer struct {
 	id               int64
 	lastAppendMillis int64
+	conflictMillis   int64                         // of the first ErrSequenceConflict since the last append, or 0
 	batches          [recentBatchCount]recentBatch // of epoch, newest first
 	batchCount       uint8                         // at least 1
 	epoch            int16
@@ -51,6 +53,8 @@ type producerList struct {
 	// isUpgraded is false, and generation 0, while replicas of cluster version 1 may apply the same log.
 	isUpgraded bool
 	generation raft.Generation
+	// hasDigests is false while replicas of cluster version 2 may apply the same log. It implies isUpgraded.
+	hasDigests bool
 }
 
 // producerTable deduplicates the batches of idempotent producers.
@@ -71,15 +75,18 @@ func (t *producerTable) enterGeneration(generation raft.Generation) {
 }
 
 // recordBatch remembers a batch that passed checkBatch and was stored at baseOffset.
-func (t *producerTable) recordBatch(batch recordbatch.Header, baseOffset, nowMillis int64) {
+func (t *producerTable) recordBatch(batch recordbatch.Header, digest recordbatch.Digest, baseOffset, nowMillis int64) {
 	state := t.markUsed(batch.GetProducerID())
 	if epoch := batch.GetProducerEpoch(); epoch != state.epoch {
 		state.epoch, state.batchCount = epoch, 0
 	}
-	copy(state.batches[1:], state.batches[:])
-	state.batches[0] = recentBatch{baseOffset: baseOffset, baseSequence: batch.GetBaseSequence(), endSequence: batch.GetEndSequence()}
-	state.batchCount = min(state.batchCount+1, recentBatchCount)
-	state.lastAppendMillis, state.generation = nowMillis, t.generation
+	recent := state.findBatch(batch) // exists only after a conflict
+	if recent == nil {
+		copy(state.batches[1:], state.batches[:])
+		recent, state.batchCount = &state.batches[0], min(state.batchCount+1, recentBatchCount)
+	}
+	*recent = recentBatch{baseOffset: baseOffset, baseSequence: batch.GetBaseSequence(), endSequence: batch.GetEndSequence(), digest: digest}
+	state.lastAppendMillis, state.conflictMillis, state.generation = nowMillis, 0, t.generation
 	if len(t.slotsByID) > maxProducerCount {
 		t.evictOldest()
 	}
@@ -177,13 +184,21 @@ func (l *producerList) encode() []byte {
 		if l.isUpgraded {
 			encoded = appendVarints(encoded, int64(state.generation))
 		}
+		if l.hasDigests {
+			encoded = appendVarints(encoded, state.conflictMillis)
+			for _, recent := range state.batches[:state.batchCount] {
+				encoded = binary.LittleEndian.AppendUint32(encoded, uint32(recent.digest))
+			}
+		}
 	}
 	return encoded
 }
 
-func decodeProducers(encoded []byte, isUpgraded bool) (producerTable, error) {
+func decodeProducers(encoded []byte, version uint32) (producerTable, error) {
 	reader := codec.NewReader(encoded)
 	table := newProducerTable(reader.ReadVarint())
+	isUpgraded := version >= upgradedStateVersion
+	table.hasDigests = version >= digestStateVersion
 	if isUpgraded {
 		table.enterGeneration(raft.Generation(reader.ReadVarint()))
 		for count := reader.ReadVarint(); count > 0 && reader.Err() == nil; count-- {
@@ -204,6 +219,12 @@ func decodeProducers(encoded []byte, isUpgraded bool) (producerTable, error) {
 		}
 		if isUpgraded {
 			state.generation = raft.Generation(reader.ReadVarint())
+		}
+		if table.hasDigests {
+			state.conflictMillis = reader.ReadVarint()
+			for index := range state.batchCount {
+				state.batches[index].digest = recordbatch.Digest(reader.ReadUint32())
+			}
 		}
 	}
 	return table, reader.Finish()

@@ -3,10 +3,15 @@ package partition
 import (
 	"fmt"
 	"math"
+	"time"
 
 	"github.com/churnlog/churnlog/internal/core/raft"
 	"github.com/churnlog/churnlog/internal/core/storage/recordbatch"
 )
+
+// sequenceConflictTimeout is how long conflicting batches are refused. It is between the fourth
+// and the last retry of kafkajs, at about 4.5 s and 9.3 s.
+const sequenceConflictTimeout = 5 * time.Second
 
 // ProducerOrigin is what the proposer's metadata says about the producer of a batch.
 type ProducerOrigin struct {
@@ -24,7 +29,9 @@ func (o ProducerOrigin) mayPredateLog(generation raft.Generation) bool {
 
 // checkBatch decides whether batch is next in its producer's sequence, repeats a
 // recent batch, or must be refused.
-func (t *producerTable) checkBatch(batch recordbatch.Header, origin ProducerOrigin) (originalOffset int64, isDuplicate bool, err error) {
+func (t *producerTable) checkBatch(
+	batch recordbatch.Header, origin ProducerOrigin, digest recordbatch.Digest, nowMillis int64,
+) (originalOffset int64, isDuplicate bool, err error) {
 	slot, isKnown := t.slotsByID[batch.GetProducerID()]
 	if !isKnown {
 		return 0, false, t.checkFirstBatch(batch, origin)
@@ -36,10 +43,12 @@ func (t *producerTable) checkBatch(batch recordbatch.Header, origin ProducerOrig
 	expectedSequence := int32(0)
 	if epoch == state.epoch {
 		expectedSequence = state.batches[0].endSequence
-		for _, recent := range state.batches[:state.batchCount] {
-			if recent.baseSequence == baseSequence && recent.endSequence == batch.GetEndSequence() {
-				return recent.baseOffset, true, nil
-			}
+		switch recent := state.findBatch(batch); {
+		case recent == nil:
+		case recent.digest == digest || recent.digest == 0 || digest == 0:
+			return recent.baseOffset, true, nil
+		default:
+			return 0, false, state.checkConflict(batch, nowMillis)
 		}
 	}
 	// A disaster recovery may have lost the producer's latest batches.
@@ -49,22 +58,52 @@ func (t *producerTable) checkBatch(batch recordbatch.Header, origin ProducerOrig
 	return 0, false, newSequenceError(batch, expectedSequence, ErrOutOfOrderSequence)
 }
 
+// findBatch returns the recent batch that has the sequences of batch, or nil.
+func (p *producer) findBatch(batch recordbatch.Header) *recentBatch {
+	for index := range p.batchCount {
+		if recent := &p.batches[index]; recent.baseSequence == batch.GetBaseSequence() && recent.endSequence == batch.GetEndSequence() {
+			return recent
+		}
+	}
+	return nil
+}
+
+// checkConflict decides about a batch that has the sequences of a recent one, but other records.
+// kafkajs gives the sequences of a failed send to the next one, and advances when it has repeated
+// the failed one. If it never does, a permanent refusal would stop the producer.
+func (p *producer) checkConflict(batch recordbatch.Header, nowMillis int64) error {
+	if p.conflictMillis == 0 {
+		p.conflictMillis = nowMillis
+	}
+	if nowMillis-p.conflictMillis >= sequenceConflictTimeout.Milliseconds() {
+		return nil
+	}
+	return fmt.Errorf("producer %d in epoch %d, sequence %d: %w", p.id, p.epoch, batch.GetBaseSequence(), ErrSequenceConflict)
+}
+
 // checkFirstBatch requires sequence 0 of an unknown producer, unless it may have appended before.
 // Its second batch could otherwise overtake a first one that was lost.
 func (t *producerTable) checkFirstBatch(batch recordbatch.Header, origin ProducerOrigin) error {
-	switch id, sequence := batch.GetProducerID(), batch.GetBaseSequence(); {
-	case sequence == 0, origin.mayPredateLog(t.generation), id <= t.highestEvictedID, t.evicted.contains(id, anySequence):
+	id, sequence := batch.GetProducerID(), batch.GetBaseSequence()
+	if sequence == 0 {
 		return nil
-	case !t.evicted.isFull():
-		return newSequenceError(batch, 0, ErrOutOfOrderSequence)
-	case t.evicted.contains(id, sequence):
-		return nil
-	default:
-		// The filter may have dropped this producer. If so it retries the same batch, whereas a
-		// new producer goes back to sequence 0.
-		t.evicted.add(id, sequence)
-		return newSequenceError(batch, 0, ErrUnconfirmedSequence)
 	}
+	mayContinue := origin.mayPredateLog(t.generation) || id <= t.highestEvictedID || t.evicted.contains(id, anySequence)
+	if !mayContinue && !t.evicted.isFull() { // a full filter may have dropped this producer
+		return newSequenceError(batch, 0, ErrOutOfOrderSequence)
+	}
+	// A producer that continues retries the same batch, whereas a new one goes back to sequence 0.
+	if t.hasDigests {
+		if t.evicted.recordFirstBatch(id, sequence) {
+			return nil
+		}
+	} else {
+		if mayContinue || t.evicted.contains(id, sequence) {
+			return nil
+		}
+		t.evicted.add(id, sequence)
+	}
+	return newSequenceError(batch, 0, ErrUnconfirmedSequence)
 }
 
 // isSequenceAhead compares two sequences, which wrap around after math.MaxInt32.

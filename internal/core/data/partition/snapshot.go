@@ -11,11 +11,24 @@ import (
 )
 
 // The encoded state consists of its format version, the attributes, the producers and the state
-// of the log. A state has stateVersion once its producers are upgraded.
+// of the log. A state has the lowest version that can hold its producers.
 const (
-	initialStateVersion = 1
-	stateVersion        = 2
+	initialStateVersion  = 1
+	upgradedStateVersion = 2
+	digestStateVersion   = 3
+	stateVersion         = digestStateVersion
 )
+
+func (l *producerList) getStateVersion() uint32 {
+	switch {
+	case l.hasDigests:
+		return digestStateVersion
+	case l.isUpgraded:
+		return upgradedStateVersion
+	default:
+		return initialStateVersion
+	}
+}
 
 // snapshot adds the attributes and producers to the state of the log.
 type snapshot struct {
@@ -31,7 +44,7 @@ func (m *Machine) TakeSnapshot() statemachine.Snapshot {
 }
 
 func (s *snapshot) State() []byte {
-	return codec.AppendBytes(codec.AppendBytes(s.attributes.encode(s.producers.isUpgraded), s.producers.encode()), s.Snapshot.State())
+	return codec.AppendBytes(codec.AppendBytes(s.attributes.encode(s.producers.getStateVersion()), s.producers.encode()), s.Snapshot.State())
 }
 
 // stateParts is a state whose producers and log are still encoded.
@@ -60,7 +73,7 @@ func (m *Machine) Restore(state []byte) error {
 	if err != nil {
 		return fmt.Errorf("restore partition state: %w", err)
 	}
-	producers, err := decodeProducers(parts.producers, parts.version > initialStateVersion)
+	producers, err := decodeProducers(parts.producers, parts.version)
 	if err != nil {
 		return fmt.Errorf("restore producer state: %w", err)
 	}
@@ -83,14 +96,10 @@ func (m *Machine) DiscardFiles(laterState []byte) error {
 // GetMetadataBytes returns the size of the encoded state without the producers and
 // the segment list.
 func (m *Machine) GetMetadataBytes() int {
-	return len(m.attributes.encode(m.producers.isUpgraded)) + m.log.GetMetadataBytes()
+	return len(m.attributes.encode(m.producers.getStateVersion())) + m.log.GetMetadataBytes()
 }
 
-func (a attributes) encode(isUpgraded bool) []byte {
-	version := uint32(initialStateVersion)
-	if isUpgraded {
-		version = stateVersion
-	}
+func (a attributes) encode(version uint32) []byte {
 	encoded := binary.LittleEndian.AppendUint32(nil, version)
 	return codec.AppendBool(appendVarints(encoded, a.clockMillis, a.segmentBytes), a.isSealed)
 }

@@ -12,10 +12,11 @@ const nullLength = -1
 // until visit returns false. The header of batch must be valid. The error wraps
 // ErrInvalidRecord or ErrTooLarge.
 func VisitRecords(batch []byte, visit func(offset, timestampMillis int64) bool) error {
-	return visitRecords(batch, nil, visit)
+	return visitRecords(batch, nil, func(offset, timestampMillis int64, _ []byte) bool { return visit(offset, timestampMillis) })
 }
 
-func visitRecords(batch []byte, budget *Budget, visit func(offset, timestampMillis int64) bool) error {
+// visitRecords also passes the encoded key, value and headers of each record as content.
+func visitRecords(batch []byte, budget *Budget, visit func(offset, timestampMillis int64, content []byte) bool) error {
 	header, records := Header(batch), batch[HeaderBytes:]
 	if compression := header.GetCompression(); compression != CompressionNone {
 		decompressor, err := acquireDecompressor(budget)
@@ -30,14 +31,14 @@ func visitRecords(batch []byte, budget *Budget, visit func(offset, timestampMill
 	baseOffset, baseTimestamp := header.GetBaseOffset(), header.getInt64(baseTimestampPosition)
 	reader := fieldReader{input: records}
 	for index := range int64(header.GetRecordCount()) {
-		offsetDelta, timestampDelta, isValid := parseRecord(reader.readFixed(reader.readVarint()))
+		offsetDelta, timestampDelta, content, isValid := parseRecord(reader.readFixed(reader.readVarint()))
 		if !isValid {
 			return fmt.Errorf("record %d of %d has inconsistent field lengths: %w", index, header.GetRecordCount(), ErrInvalidRecord)
 		}
 		if offsetDelta != index {
 			return fmt.Errorf("expected offset delta %d, actual %d: %w", index, offsetDelta, ErrInvalidRecord)
 		}
-		if !visit(baseOffset+index, baseTimestamp+timestampDelta) {
+		if !visit(baseOffset+index, baseTimestamp+timestampDelta, content) {
 			return nil
 		}
 	}
@@ -48,11 +49,12 @@ func visitRecords(batch []byte, budget *Budget, visit func(offset, timestampMill
 }
 
 // parseRecord decodes the bytes that follow a record's length field.
-func parseRecord(record []byte) (offsetDelta, timestampDelta int64, isValid bool) {
+func parseRecord(record []byte) (offsetDelta, timestampDelta int64, content []byte, isValid bool) {
 	reader := fieldReader{input: record}
 	reader.readFixed(1) // attributes
 	timestampDelta = reader.readBoundedVarint(binary.MaxVarintLen64)
 	offsetDelta = reader.readVarint()
+	content = reader.input
 	reader.skipNullableBytes() // key
 	reader.skipNullableBytes() // value
 	headerCount := reader.readVarint()
@@ -60,7 +62,7 @@ func parseRecord(record []byte) (offsetDelta, timestampDelta int64, isValid bool
 		reader.readFixed(reader.readVarint()) // header key
 		reader.skipNullableBytes()            // header value
 	}
-	return offsetDelta, timestampDelta, !reader.hasFailed && headerCount >= 0 && len(reader.input) == 0
+	return offsetDelta, timestampDelta, content, !reader.hasFailed && headerCount >= 0 && len(reader.input) == 0
 }
 
 // fieldReader decodes record fields. Unlike codec.Reader it limits a 32-bit varint

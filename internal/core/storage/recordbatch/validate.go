@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"math"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 // Every error of Split and Validate wraps one of these. Each comment names the
@@ -47,19 +49,31 @@ func Split(records []byte) ([][]byte, error) {
 // Time lookups depend on the header's maximum timestamp, which some producers
 // leave unset. If it disagrees with the records, Validate corrects it and the
 // checksum in place. It changes no other byte.
-func Validate(batch []byte) error { return ValidateWithin(batch, nil) }
+func Validate(batch []byte) error {
+	_, err := ValidateWithin(batch, nil)
+	return err
+}
+
+// Digest is a hash of the keys, values and headers of a batch. It omits the timestamps and the
+// compression, which a client may change when it retries. The zero value is an unknown digest.
+// Digests are stored, so their definition is part of the data format.
+type Digest uint32
 
 // ValidateWithin is Validate with a limit. It subtracts the decompressed bytes from budget.
-func ValidateWithin(batch []byte, budget *Budget) error {
+// It returns the digest of an idempotent batch.
+func ValidateWithin(batch []byte, budget *Budget) (Digest, error) {
 	if err := validateFraming(batch); err != nil {
-		return err
+		return 0, err
 	}
 	header := Header(batch)
 	if err := validateHeader(header); err != nil {
-		return err
+		return 0, err
 	}
-	maxTimestamp := int64(math.MinInt64)
-	err := visitRecords(batch, budget, func(_, timestampMillis int64) bool {
+	maxTimestamp, isIdempotent, hash := int64(math.MinInt64), header.IsIdempotent(), xxhash.New()
+	err := visitRecords(batch, budget, func(_, timestampMillis int64, content []byte) bool {
+		if isIdempotent {
+			_, _ = hash.Write(content) // never fails
+		}
 		maxTimestamp = max(maxTimestamp, timestampMillis)
 		return true
 	})
@@ -67,7 +81,10 @@ func ValidateWithin(batch []byte, budget *Budget) error {
 		header.setMaxTimestamp(maxTimestamp)
 		header.SetChecksum(ComputeChecksum(batch))
 	}
-	return err
+	if err != nil || !isIdempotent {
+		return 0, err
+	}
+	return max(Digest(hash.Sum64()), 1), nil
 }
 
 // measureBatch returns the size of the first batch of input.

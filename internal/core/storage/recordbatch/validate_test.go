@@ -48,12 +48,12 @@ func TestValidateWithinSpendsItsBudgetOnDecompression(t *testing.T) {
 	plainBytes := len(encodeCompressed(recordbatch.CompressionNone, 10, 1000)) - recordbatch.HeaderBytes
 	for compression := recordbatch.CompressionGzip; compression <= recordbatch.CompressionZstd; compression++ {
 		batch, budget := encodeCompressed(compression, 10, 1000), recordbatch.Budget{RemainingBytes: plainBytes + 5000}
-		require.NoError(t, recordbatch.ValidateWithin(batch, &budget), codecNames[compression])
+		require.NoError(t, validateWithin(batch, &budget), codecNames[compression])
 		require.Equal(t, 5000, budget.RemainingBytes)
-		require.ErrorIs(t, recordbatch.ValidateWithin(batch, &budget), recordbatch.ErrOverBudget, codecNames[compression])
+		require.ErrorIs(t, validateWithin(batch, &budget), recordbatch.ErrOverBudget, codecNames[compression])
 		require.NoError(t, recordbatch.Validate(batch))
 	}
-	require.NoError(t, recordbatch.ValidateWithin(encodeCompressed(recordbatch.CompressionNone, 10, 1000), &recordbatch.Budget{}))
+	require.NoError(t, validateWithin(encodeCompressed(recordbatch.CompressionNone, 10, 1000), &recordbatch.Budget{}))
 }
 
 // The files hold what kcat 1.7.1 with librdkafka 2.0.2 sent: 40 records with a key and a header.
@@ -232,4 +232,9 @@ func BenchmarkValidate(b *testing.B) {
 			})
 		}
 	}
+}
+
+func validateWithin(batch []byte, budget *recordbatch.Budget) error {
+	_, err := recordbatch.ValidateWithin(batch, budget)
+	return err
 }
