@@ -83,13 +83,26 @@ func TestDeleteRecordsSetsExactStartOffsetInEveryVersion(t *testing.T) {
 	require.EqualValues(t, 10, client.produceBatch("events", newSizedBatch(1)).BaseOffset)
 }
 
+// failingRouter fails all proposals with err.
+type failingRouter struct {
+	Router
+	err error
+}
+
+func (r failingRouter) Propose(proposals []*replica.Proposal, _ time.Duration, done func()) {
+	for _, proposal := range proposals {
+		proposal.Err = r.err
+	}
+	done()
+}
+
 func TestDeleteRecordsDistinguishesRefusalFromUnknownOutcome(t *testing.T) {
 	h := newHarness(t, Config{})
-	topic, client := h.createTopic("events", 1), h.connect()
-	requireCode(t, kerr.UnknownTopicOrPartition, client.deleteRecords(2, 1, 0).ErrorCode)
+	h.createTopic("events", 1)
+	requireCode(t, kerr.UnknownTopicOrPartition, h.connect().deleteRecords(2, 1, 0).ErrorCode)
 	for err, expected := range map[error]error{errcode.ErrNotLeader: kerr.NotLeaderForPartition, errcode.ErrUnknownOutcome: kerr.RequestTimedOut} {
-		h.updateGroup(topic.Groups[0], func(group *fakeGroup) { group.err = err })
-		result := client.deleteRecords(2, 0, 0)
+		h.runOnLoop(func() { h.server.config.Router = failingRouter{h.server.config.Router, err} })
+		result := h.connect().deleteRecords(2, 0, 0)
 		requireCode(t, expected, result.ErrorCode)
 		require.EqualValues(t, noValue, result.LowWatermark)
 	}

@@ -15,6 +15,7 @@ import (
 type connection struct {
 	server         *Server
 	socket         net.Conn
+	tcp            *eventloop.Socket // within socket
 	reader, writer *eventloop.Coroutine
 	pipeline       pipeline
 	login          login
@@ -32,6 +33,7 @@ type connection struct {
 	idleTime       stopwatch
 	proposals      unansweredProposals
 	handover       handover
+	abandonment    abandonment
 	hasWriterEnded bool
 
 	// Only the reader uses these fields.
@@ -50,6 +52,7 @@ func newConnection(server *Server, socket net.Conn) *connection {
 	c := &connection{
 		server:    server,
 		socket:    socket,
+		tcp:       eventloop.FindSocket(socket),
 		backlog:   backlogPacer{producedBytes: server.counters.producedBytes.Load(), sampledAt: time.Now()},
 		proposals: unansweredProposals{},
 		input:     bufio.NewReaderSize(socket, readBufferBytes),
@@ -66,6 +69,7 @@ func newConnection(server *Server, socket net.Conn) *connection {
 // start runs on the loop.
 func (c *connection) start() {
 	c.server.connections[c] = struct{}{}
+	c.abandonment.observedAt = c.server.acceptQueueEmptyAt
 	c.reader, c.writer = c.server.config.Loop.Go(c.runReader), c.server.config.Loop.Go(c.runWriter)
 	c.pipeline = pipeline{wakeReader: c.reader.Wake, wakeWriter: c.writer.Wake}
 	if eventloop.Bind(c.socket, c.reader, c.writer) != nil { // for example, the listener has evicted it
@@ -134,6 +138,9 @@ func (c *connection) writeResponses() error {
 	for c.closeContext.Err() == nil {
 		switch ready, isFinished := c.pipeline.getFirstReady(); {
 		case ready != nil:
+			if err := c.checkPrincipal(); err != nil {
+				return err
+			}
 			if err := ready.respond(); err != nil {
 				return errors.Join(err, c.output.flush())
 			}

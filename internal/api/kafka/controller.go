@@ -2,7 +2,7 @@ package kafka
 
 import (
 	"context"
-	"net"
+	"errors"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -12,7 +12,6 @@ import (
 	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/core/control/controller"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
-	"github.com/churnlog/churnlog/internal/platform/tlsconn"
 	"github.com/churnlog/churnlog/internal/platform/wakeup"
 )
 
@@ -26,12 +25,12 @@ const (
 	maxConcurrentSubmissionCount = 8
 )
 
-// socketKey is the key of the client's net.Conn in the context of an admin request.
-type socketKey struct{}
+// connectionKey is the key of the client's *connection in the context of an admin request.
+type connectionKey struct{}
 
 // newAdminContext returns the context of a request that changes cluster metadata.
 func (c *connection) newAdminContext(timeoutMillis int32) (context.Context, context.CancelFunc) {
-	ctx := context.WithValue(c.readContext, socketKey{}, c.socket)
+	ctx := context.WithValue(c.readContext, connectionKey{}, c)
 	if timeoutMillis <= 0 {
 		return context.WithTimeout(ctx, defaultAdminTimeout)
 	}
@@ -48,7 +47,13 @@ func (c *connection) newTopicChangeContext(timeoutMillis int32) (context.Context
 }
 
 // callController repeats attempt on the loop until it has a final outcome, ctx ends or this node exits.
-func (s *Server) callController(ctx context.Context, attempt func(done func(*metadata.View, error))) (*metadata.View, error) {
+func (s *Server) callController(ctx context.Context, attempt func(done func(*metadata.View, error))) (_ *metadata.View, finalErr error) {
+	defer func() {
+		isTimeout := errcode.IsRetryable(finalErr) || errors.Is(finalErr, context.DeadlineExceeded)
+		if c, hasClient := ctx.Value(connectionKey{}).(*connection); hasClient && isTimeout {
+			c.suspectAbandonment()
+		}
+	}()
 	if err := context.Cause(ctx); err != nil {
 		return nil, err
 	}
@@ -60,6 +65,8 @@ func (s *Server) callController(ctx context.Context, attempt func(done func(*met
 		switch canRetry := wakeup.Sleep(ctx, adminRetryDelay); {
 		case s.isExiting():
 			return nil, errExiting
+		case errors.Is(ctx.Err(), context.Canceled):
+			return nil, ctx.Err()
 		case !canRetry:
 			return nil, err
 		}
@@ -67,8 +74,9 @@ func (s *Server) callController(ctx context.Context, attempt func(done func(*met
 }
 
 func (s *Server) submitRequest(ctx context.Context, request controller.Request) (*metadata.View, error) {
-	socket, _ := ctx.Value(socketKey{}).(net.Conn)
-	request.IsAbandoned = func() bool { return ctx.Err() != nil || tlsconn.IsClosed(socket) }
+	if c, hasClient := ctx.Value(connectionKey{}).(*connection); hasClient {
+		request.IsAbandoned = func() bool { return ctx.Err() != nil || c.isAbandoned() }
+	}
 	return s.callController(ctx, func(done func(*metadata.View, error)) { s.config.Cluster.Submit(request, done) })
 }
 

@@ -1,10 +1,7 @@
 package kafka
 
 import (
-	"cmp"
 	"errors"
-	"net"
-	"slices"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -30,7 +27,11 @@ func (c *connection) serveDeleteRecords(current *call, request *kmsg.DeleteRecor
 	for _, topic := range request.Topics {
 		listed := kmsg.DeleteRecordsResponseTopic{Topic: topic.Topic}
 		for range topic.Partitions {
-			listed.Partitions = append(listed.Partitions, describeTrim(&targets[index], &trims[index]))
+			result := describeTrim(&targets[index], &trims[index])
+			if result.ErrorCode == kerr.RequestTimedOut.Code {
+				c.suspectAbandonment()
+			}
+			listed.Partitions = append(listed.Partitions, result)
 			index++
 		}
 		response.Topics = append(response.Topics, listed)
@@ -38,9 +39,9 @@ func (c *connection) serveDeleteRecords(current *call, request *kmsg.DeleteRecor
 	return c.output.writeResponse(current.header, response)
 }
 
-// prepareTrims returns the partitions of request, and the proposal for each. It replaces
-// partition.TrimToEnd with the end offset of a moment at which the client still waited, so
-// that a trim which reaches the leader late deletes no later record.
+// prepareTrims returns the partitions of request, and the proposal for each. No proposal exceeds
+// the end offset of a moment at which the client still waited, so a trim that reaches the leader
+// late deletes no later record.
 func (c *connection) prepareTrims(request *kmsg.DeleteRecordsRequest) ([]target, []replica.Proposal, error) {
 	var set readSet
 	var offsets []int64
@@ -50,15 +51,20 @@ func (c *connection) prepareTrims(request *kmsg.DeleteRecordsRequest) ([]target,
 			offsets = append(offsets, requested.Offset)
 		}
 	}
-	if !slices.Contains(offsets, partition.TrimToEnd) {
-		c.resolveTargets(c.writer, set.targets)
-	} else if err := c.readOffsets(&set, func(int) forward.Query { return forward.Query{} }); err != nil || c.isClosed() {
-		return nil, nil, cmp.Or(err, net.ErrClosed)
+	if err := c.readOffsets(&set, func(int) forward.Query { return forward.Query{} }); err != nil {
+		return nil, nil, err
 	}
+	isAbandoned := c.isAbandoned()
 	trims, now := make([]replica.Proposal, len(offsets)), c.server.config.GetCommandTime()
 	for index, offset := range offsets {
-		if offset == partition.TrimToEnd && set.targets[index].errorCode == 0 {
-			offset = set.sources[index].getOffsets().End
+		switch t, source := &set.targets[index], &set.sources[index]; {
+		case t.errorCode != 0:
+		case isAbandoned:
+			t.errorCode = kerr.NotLeaderForPartition.Code
+		case offset == partition.TrimToEnd:
+			offset = source.getOffsets().End
+		case offset > source.getOffsets().End:
+			t.errorCode = kerr.OffsetOutOfRange.Code
 		}
 		trims[index] = replica.Proposal{Command: partition.EncodeTrim(offset, now), IgnoresDiskLimit: true}
 	}

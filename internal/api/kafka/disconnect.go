@@ -7,8 +7,6 @@ import (
 	"net"
 	"syscall"
 	"time"
-
-	"github.com/churnlog/churnlog/internal/platform/tlsconn"
 )
 
 // lingerTimeout is how long a closing connection leaves for its last responses to arrive.
@@ -19,6 +17,7 @@ var (
 	errDismissed             = errors.New("node is about to exit")
 	errMalformedRequest      = errors.New("malformed request")
 	errNotMember             = errors.New("node has not joined a cluster")
+	errRevoked               = errors.New("the credentials of the connection are revoked")
 	errUnacknowledgedProduce = errors.New("produce with acks=0 failed")
 )
 
@@ -55,9 +54,6 @@ func (c *connection) selectCloseMode(cause error) {
 		_ = socket.CloseWrite() // the socket is closed whatever the result
 	}
 }
-
-// isClosed reports whether the client can no longer be waiting for a response. It is safe for concurrent use.
-func (c *connection) isClosed() bool { return tlsconn.IsClosed(c.socket) }
 
 // awaitClientClose discards input for at most lingerTimeout, because a reset drops
 // the responses that the client has not yet received.

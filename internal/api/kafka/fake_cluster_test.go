@@ -224,6 +224,8 @@ func (c *fakeCluster) Submit(request controller.Request, done func(*metadata.Vie
 	err := c.controllerErr
 	switch {
 	case err != nil:
+	case request.IsAbandoned != nil && request.IsAbandoned():
+		err = errcode.ErrUnavailable
 	case request.CreateTopic != nil:
 		err = c.createTopic(*request.CreateTopic)
 	case request.AlterTopic != nil:

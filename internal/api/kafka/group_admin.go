@@ -23,7 +23,7 @@ func (g *groupCall) describeGroups(request *kmsg.DescribeGroupsRequest) kmsg.Res
 		case errors.Is(err, coordinator.ErrGroupNotFound):
 			described.State = deadGroupState
 		case err != nil:
-			described.ErrorCode = translateGroupError(err)
+			described.ErrorCode = g.reportError(err)
 		default:
 			setGroupDescription(&described, &result)
 		}
@@ -54,7 +54,7 @@ func (g *groupCall) deleteGroups(request *kmsg.DeleteGroupsRequest) kmsg.Respons
 	response := &kmsg.DeleteGroupsResponse{}
 	for _, name := range request.Groups {
 		_, err := g.executeRequest(coordinator.Request{Group: name, Delete: &coordinator.Delete{}})
-		response.Groups = append(response.Groups, kmsg.DeleteGroupsResponseGroup{Group: name, ErrorCode: translateGroupError(err, groupNotFoundCode)})
+		response.Groups = append(response.Groups, kmsg.DeleteGroupsResponseGroup{Group: name, ErrorCode: g.reportError(err, groupNotFoundCode)})
 	}
 	return response
 }
@@ -62,7 +62,7 @@ func (g *groupCall) deleteGroups(request *kmsg.DeleteGroupsRequest) kmsg.Respons
 func (g *groupCall) deleteOffsets(request *kmsg.OffsetDeleteRequest) kmsg.Response {
 	topics, err := g.deleteUnsubscribedOffsets(request)
 	if err != nil {
-		return &kmsg.OffsetDeleteResponse{ErrorCode: translateGroupError(err, groupNotFoundCode)}
+		return &kmsg.OffsetDeleteResponse{ErrorCode: g.reportError(err, groupNotFoundCode)}
 	}
 	return &kmsg.OffsetDeleteResponse{Topics: topics}
 }

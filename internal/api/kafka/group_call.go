@@ -41,10 +41,14 @@ var groupErrorCodes = []errorMapping{
 	{errcode.ErrInvalidArgument, kerr.InvalidRequest},
 }
 
-// translateGroupError reports every transient failure as NOT_COORDINATOR. Clients then look
-// for a coordinator again, whereas COORDINATOR_NOT_AVAILABLE restarts a kafkajs consumer.
-func translateGroupError(err error, overrides ...errorMapping) int16 {
-	return translateError(err, append(overrides, groupErrorCodes...), kerr.NotCoordinator).code
+// reportError returns the code for err, which is NOT_COORDINATOR for every transient failure. Clients
+// then look for a coordinator again, whereas COORDINATOR_NOT_AVAILABLE restarts a kafkajs consumer.
+func (g *groupCall) reportError(err error, overrides ...errorMapping) int16 {
+	code := translateError(err, append(overrides, groupErrorCodes...), kerr.NotCoordinator).code
+	if code == kerr.NotCoordinator.Code {
+		g.suspectAbandonment()
+	}
+	return code
 }
 
 // groupCall is a call of a group API while the writer serves it.
@@ -73,8 +77,11 @@ func (g *groupCall) executeRequest(request coordinator.Request) (coordinator.Res
 	if g.unreachableErr != nil {
 		return coordinator.Response{}, g.unreachableErr
 	}
-	if request.Leave == nil || request.Sender.MemberID == "" { // a member that exits need not wait for its Leave
-		request.IsAbandoned = g.isClosed
+	if request.IsChange() && (request.Leave == nil || request.Sender.MemberID == "") { // a member that exits need not wait for its Leave
+		if g.disconnectIfSuspected() { // saves the wait for a ticket
+			return coordinator.Response{}, errAbandoned
+		}
+		request.IsAbandoned = g.isAbandoned
 	}
 	if principal := g.login.principal; principal.Role != account.RoleAdmin {
 		request.UserName = principal.Name

@@ -57,7 +57,7 @@ func (g *groupCall) joinGroup(request *kmsg.JoinGroupRequest, join *coordinator.
 	}
 
 	result, err := g.awaitRebalance(coordinator.Request{Group: request.Group, Sender: sender, Join: join})
-	if response.ErrorCode = translateGroupError(err); err != nil {
+	if response.ErrorCode = g.reportError(err); err != nil {
 		return response
 	}
 	response.MemberID, response.Generation, response.LeaderID = sender.MemberID, result.Group.Generation, result.Group.LeaderID
@@ -87,7 +87,7 @@ func (g *groupCall) syncGroup(request *kmsg.SyncGroupRequest) kmsg.Response {
 		Group: request.Group, Sender: newSender(request.MemberID, request.InstanceID, request.Generation), Sync: sync,
 	})
 	return &kmsg.SyncGroupResponse{
-		ErrorCode:        translateGroupError(err),
+		ErrorCode:        g.reportError(err),
 		ProtocolType:     encodeNullable(result.Group.ProtocolType),
 		Protocol:         encodeNullable(result.Group.Protocol),
 		MemberAssignment: result.Assignment,
@@ -104,7 +104,7 @@ func (g *groupCall) extendSession(request *kmsg.HeartbeatRequest) kmsg.Response 
 		return &kmsg.HeartbeatResponse{ErrorCode: kerr.NotCoordinator.Code}
 	}
 	g.delayExit(heartbeatWaitTime)
-	return &kmsg.HeartbeatResponse{ErrorCode: translateGroupError(err)}
+	return &kmsg.HeartbeatResponse{ErrorCode: g.reportError(err)}
 }
 
 func (g *groupCall) leaveGroup(request *kmsg.LeaveGroupRequest) kmsg.Response {
@@ -126,5 +126,5 @@ func (g *groupCall) removeMember(groupName, memberID string, instanceID *string)
 	_, err := g.executeRequest(coordinator.Request{
 		Group: groupName, Sender: newSender(memberID, instanceID, coordinator.NoGeneration), Leave: &coordinator.Leave{},
 	})
-	return translateGroupError(err)
+	return g.reportError(err)
 }

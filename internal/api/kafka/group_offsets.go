@@ -56,7 +56,7 @@ func (g *groupCall) commitOffsets(request *kmsg.OffsetCommitRequest) kmsg.Respon
 	if errors.Is(err, metadata.ErrStale) {
 		response, err = g.tryCommit(request, g.syncResolver())
 	}
-	code := translateGroupError(err, errorMapping{coordinator.ErrLimitExceeded, kerr.InvalidCommitOffsetSize})
+	code := g.reportError(err, errorMapping{coordinator.ErrLimitExceeded, kerr.InvalidCommitOffsetSize})
 	for _, topic := range response.Topics {
 		for index := range topic.Partitions {
 			topic.Partitions[index].ErrorCode = cmp.Or(code, topic.Partitions[index].ErrorCode)
@@ -107,7 +107,7 @@ func (g *groupCall) fetchOffsets(request *kmsg.OffsetFetchRequest) kmsg.Response
 	if fetch.IncludesAll && err == nil {
 		topics, err = listOffsetPartitions(resolver.view, result.Offsets)
 	}
-	response := &kmsg.OffsetFetchResponse{ErrorCode: translateGroupError(err)}
+	response := &kmsg.OffsetFetchResponse{ErrorCode: g.reportError(err)}
 	for _, topic := range topics {
 		results := make([]kmsg.OffsetFetchResponseTopicPartition, len(topic.Partitions))
 		for index, partitionIndex := range topic.Partitions {

@@ -32,6 +32,8 @@ type stopwatch struct {
 func (w *stopwatch) restart() { w.tickCount.Store(1) }
 func (w *stopwatch) stop()    { w.tickCount.Store(0) }
 
+func (w *stopwatch) isRunning() bool { return w.tickCount.Load() > 0 }
+
 // advance counts one tick and returns a lower bound of the time since restart.
 func (w *stopwatch) advance() time.Duration {
 	tickCount := w.tickCount.Load()
@@ -49,11 +51,20 @@ func (w *stopwatch) getElapsedTime() time.Duration {
 func (s *Server) monitorConnections(monitor *eventloop.Coroutine) {
 	defer s.monitorGroup.Done()
 	context.AfterFunc(s.closeContext, monitor.Wake)
-	for s.closeContext.Err() == nil {
+	var resumedAt time.Time
+	for previousTick := time.Now(); s.closeContext.Err() == nil; {
 		now := time.Now()
 		monitor.SuspendUntil(now.Add(sched.GetAlignedDelay(now, monitorInterval)))
+		// The connections that arrived during a pause of the process start shortly after it.
+		if now = time.Now(); now.Sub(previousTick) > maxUnobservedTime {
+			resumedAt = now
+		} else if now.Sub(resumedAt) > maxUnobservedTime {
+			s.acceptQueueEmptyAt = now
+		}
+		previousTick = now
 		checkedCount := 0
 		for c := range s.connections {
+			c.observeSocket()
 			c.enforceTimeouts()
 			if checkedCount++; checkedCount%maxChecksPerTask == 0 {
 				monitor.Yield()
@@ -73,7 +84,9 @@ func (c *connection) enforceTimeouts() {
 		s.counters.stalledConnectionCount.Add(1)
 		s.config.Logger.Warn("closing a stalled Kafka connection", "client_address", c.socket.RemoteAddr().String())
 		c.close()
-	case c.pipeline.callCount == 0 && c.idleTime.advance() >= s.config.IdleTimeout, c.isRevoked():
+	case c.isRevoked():
+		c.close()
+	case c.pipeline.callCount == 0 && c.idleTime.advance() >= s.config.IdleTimeout:
 		c.stopReading()
 	case c.mustEndLongPoll():
 		c.writer.Wake()

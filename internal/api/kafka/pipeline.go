@@ -11,6 +11,9 @@ type call struct {
 	// clientID is valid only while the call is prepared.
 	clientID []byte
 	key      kmsg.Key
+	// startPosition is where the request begins in the TCP stream. It is below a result of
+	// connection.getReceivedBytes exactly if the request had begun to arrive before that call.
+	startPosition int64
 	// precedingBytes is the size of the pipeline when the request began to arrive.
 	precedingBytes int
 	// memory covers the decoded request and a response that is proportional to it.

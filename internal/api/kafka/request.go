@@ -52,18 +52,19 @@ func (c *connection) readRequests() (err error) {
 }
 
 func (c *connection) readRequest() error {
-	start, frameBytes, err := c.peekFrame()
+	received := &call{}
+	start, frameBytes, err := c.peekFrame(received)
 	if err != nil {
 		return err
 	}
-	received := &call{precedingBytes: c.pipeline.sizeBytes}
+	received.precedingBytes = c.pipeline.sizeBytes
 	if len(start) == frameBytes {
 		err = c.prepareMessage(received, start[sizePrefixBytes:])
 		_, _ = c.input.Discard(frameBytes) // the bytes are buffered
 	} else {
 		c.reader.Process(frameBytes, func() { err = c.receiveRequest(received, frameBytes) })
 	}
-	if err != nil {
+	if err = cmp.Or(err, c.checkPrincipal()); err != nil {
 		received.memory.release()
 		return err
 	}
@@ -102,10 +103,16 @@ func (c *connection) receiveRequest(received *call, frameBytes int) error {
 }
 
 // peekFrame waits until the read buffer holds the next frame or is full, so that a
-// declared size alone reserves nothing. Both results include the size prefix.
-func (c *connection) peekFrame() (start []byte, frameBytes int, err error) {
+// declared size alone reserves nothing. Both results include the size prefix. It sets
+// received.startPosition.
+func (c *connection) peekFrame(received *call) (start []byte, frameBytes int, err error) {
 	c.idleTime.restart()
 	defer c.idleTime.stop()
+	if _, err := c.input.Peek(1); err != nil {
+		return nil, 0, err
+	}
+	// No read was made for more than the previous frame or this byte, so all buffered bytes are from the last one.
+	received.startPosition = tlsconn.GetReadPosition(c.socket, c.input.Buffered())
 	prefix, err := c.input.Peek(sizePrefixBytes)
 	if err != nil {
 		return nil, 0, err

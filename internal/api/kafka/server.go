@@ -64,6 +64,8 @@ type Server struct {
 	hasReleasedBrokerID bool
 	// connections belongs to the loop.
 	connections map[*connection]struct{}
+	// acceptQueueEmptyAt precedes the arrival of the connections that have not started. It belongs to the loop.
+	acceptQueueEmptyAt time.Time
 
 	// listenContext ends when the listeners close. It is a child of acceptContext.
 	listenContext context.Context
@@ -95,6 +97,8 @@ func NewServer(config Config) *Server {
 		forwardedMemory: newMemoryPool(forwardedMemoryBytes),
 		responseMemory:  newBudget(config.ResponseMemoryBytes),
 		connections:     make(map[*connection]struct{}),
+
+		acceptQueueEmptyAt: time.Now(),
 	}
 	s.closeContext, s.closeConnections = context.WithCancel(context.Background())
 	s.acceptContext, s.stopAccepting = context.WithCancel(s.closeContext)

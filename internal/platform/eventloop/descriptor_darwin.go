@@ -5,6 +5,9 @@ import "golang.org/x/sys/unix"
 // maxVectorLength is IOV_MAX.
 const maxVectorLength = 1024
 
+// queuedInputRequest is FIONREAD.
+const queuedInputRequest = 0x4004667f
+
 // readDescriptor reads from a non-blocking descriptor.
 func readDescriptor(descriptor uintptr, destination []byte) (int, error) {
 	readBytes, err := unix.Read(int(descriptor), destination)

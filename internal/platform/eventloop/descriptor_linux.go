@@ -8,6 +8,9 @@ import (
 // maxVectorLength bounds the parts of one system call, whose vector is on the stack.
 const maxVectorLength = 128
 
+// queuedInputRequest is FIONREAD.
+const queuedInputRequest = syscall.TIOCINQ
+
 // The calls below bypass the Go scheduler, which would wake its monitor thread for each, and
 // another thread if one takes more than 20 µs.
 

@@ -8,8 +8,11 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // tcpConn has the methods of *net.TCPConn except those that would bypass Read and Write.
@@ -31,6 +34,10 @@ type Socket struct {
 	unwritten         net.Buffers
 	readErr, writeErr error
 	tryRead, tryWrite func(descriptor uintptr) (isDone bool)
+
+	totalReadBytes, totalWrittenBytes atomic.Int64
+	// readMutex makes a read of the descriptor and its addition to totalReadBytes one step.
+	readMutex sync.Mutex
 
 	// mutex guards stopWatching and the assignment of coroutines.
 	mutex        sync.Mutex
@@ -115,7 +122,10 @@ func (s *Socket) writeUnwritten(descriptor uintptr) (isDone bool) {
 
 // TryRead is a Read for the callbacks of SyscallConn. It returns 0 and nil instead of waiting.
 func (s *Socket) TryRead(descriptor uintptr, destination []byte) (int, error) {
+	s.readMutex.Lock()
 	readBytes, err := readDescriptor(descriptor, destination)
+	s.totalReadBytes.Add(int64(readBytes))
+	s.readMutex.Unlock()
 	if readBytes == 0 && err == nil && len(destination) > 0 {
 		return 0, io.EOF
 	}
@@ -132,6 +142,7 @@ func (s *Socket) TryWrite(descriptor uintptr, parts net.Buffers) (net.Buffers, e
 		if err != nil {
 			return parts, s.convertError("write", err)
 		}
+		s.totalWrittenBytes.Add(int64(writtenBytes))
 		for len(parts) > 0 && len(parts[0]) <= writtenBytes {
 			writtenBytes -= len(parts[0])
 			parts[0], parts = nil, parts[1:]
@@ -141,6 +152,22 @@ func (s *Socket) TryWrite(descriptor uintptr, parts net.Buffers) (net.Buffers, e
 		}
 	}
 	return nil, nil
+}
+
+// GetReadBytes returns the total size of all reads. It is safe for concurrent use.
+func (s *Socket) GetReadBytes() int64 { return s.totalReadBytes.Load() }
+
+// GetWrittenBytes returns the total size of all writes. It is safe for concurrent use.
+func (s *Socket) GetWrittenBytes() int64 { return s.totalWrittenBytes.Load() }
+
+// GetReceivedBytes returns GetReadBytes plus the input that the kernel holds. It is safe for concurrent use.
+func (s *Socket) GetReceivedBytes() int64 {
+	s.readMutex.Lock()
+	defer s.readMutex.Unlock()
+	queuedBytes := 0
+	// Both calls fail only for a closed socket, which has no queued input.
+	_ = s.raw.Control(func(descriptor uintptr) { queuedBytes, _ = unix.IoctlGetInt(int(descriptor), queuedInputRequest) })
+	return s.GetReadBytes() + int64(queuedBytes)
 }
 
 func (s *Socket) convertError(operation string, err error) error {

@@ -40,6 +40,16 @@ func MarkAuthenticated(conn net.Conn) {
 	}
 }
 
+// GetReadPosition returns the position in the TCP stream at which the last trailingBytes of the
+// latest Read of conn began to arrive. With TLS, that is the start of their record. conn must
+// wrap an eventloop.Socket, and only its reader may call the function.
+func GetReadPosition(conn net.Conn, trailingBytes int) int64 {
+	if secured, isTLS := conn.(*Conn); isTLS {
+		return secured.socket.record.startPosition
+	}
+	return eventloop.FindSocket(conn).GetReadBytes() - int64(trailingBytes)
+}
+
 // Close closes the socket at once. It sends no close_notify alert, which could block,
 // and which the peer would take for an orderly close whatever SetLinger selected.
 func (c *Conn) Close() error { return c.socket.Close() }

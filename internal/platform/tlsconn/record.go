@@ -15,6 +15,8 @@ type recordCursor struct {
 	header [recordHeaderBytes]byte
 	// position counts the bytes read since the start of the header.
 	position int
+	// streamBytes counts all bytes read, and startPosition those before the last record that was begun.
+	streamBytes, startPosition int64
 }
 
 // getRemainingBytes returns the distance to the end of the header, or else of the record.
@@ -27,6 +29,10 @@ func (c *recordCursor) getRemainingBytes() int {
 
 // skipBytes advances over data, which has at most getRemainingBytes bytes.
 func (c *recordCursor) skipBytes(data []byte) {
+	if c.position == 0 && len(data) > 0 {
+		c.startPosition = c.streamBytes
+	}
+	c.streamBytes += int64(len(data))
 	copy(c.header[min(c.position, recordHeaderBytes):], data)
 	if c.position += len(data); c.getRemainingBytes() == 0 {
 		c.position = 0

@@ -18,6 +18,11 @@ const ticketLifetime = 2 * time.Second
 
 var reserveMethod = forward.LeaderMethod[fence.Scope, fence.Ticket]{Name: "coordinator.reserve", IsRepeatable: func(*fence.Scope) bool { return true }}
 
+// IsChange reports whether r can modify its group.
+func (r *Request) IsChange() bool {
+	return r.CommitOffsets != nil || r.DeleteOffsets != nil || r.Delete != nil || r.Join != nil || r.Sync != nil || r.Leave != nil
+}
+
 // getScope returns what r changes, or false if it only reads. The parts are partition IDs or
 // the hash of a member. A collision only repeats a request.
 func (r *Request) getScope() (scope fence.Scope, isChange bool) {
@@ -33,11 +38,9 @@ func (r *Request) getScope() (scope fence.Scope, isChange bool) {
 		}
 	case r.Join != nil, r.Sync != nil, r.Leave != nil:
 		scope.Parts = []uint64{xxhash.Sum64String(cmp.Or(r.Sender.InstanceID, r.Sender.MemberID))}
-	case r.Delete == nil:
-		return fence.Scope{}, false
 	}
 	slices.Sort(scope.Parts)
-	return scope, true
+	return scope, r.IsChange()
 }
 
 // sendChange forwards request so that it cannot take effect after a later one of its client.

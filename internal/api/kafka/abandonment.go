@@ -1,0 +1,87 @@
+package kafka
+
+import (
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/base/errcode"
+	"github.com/churnlog/churnlog/internal/platform/tlsconn"
+)
+
+// This file decides whether a change may still take effect. Its client must not have continued
+// through another node, or the change could undo a later one.
+//
+// A client's FIN follows its unsent requests, so a full receive buffer hides it. The close
+// becomes visible a round trip after the server has read all input or has written a byte.
+const (
+	// minFullBufferBytes is less than a receive buffer holds when its window closes.
+	minFullBufferBytes = 32 << 10
+	// maxUnobservedTime is how long a close may be hidden. With monitorInterval it makes one second.
+	maxUnobservedTime = 800 * time.Millisecond
+)
+
+var errAbandoned = fmt.Errorf("the client may have abandoned the connection: %w", errcode.ErrUnavailable)
+
+// abandonment is the evidence that a client has left a connection whose socket seems open.
+type abandonment struct {
+	// isSuspected is never cleared, because no request shows which responses its client had processed.
+	isSuspected atomic.Bool
+
+	// observedAt is the last time at which a close was not hidden, and readBytes and
+	// writtenBytes are the totals of the socket at that time. They belong to the loop.
+	observedAt              time.Time
+	readBytes, writtenBytes int64
+}
+
+// isAbandoned is the check that every change other than an append passes last: after its names are
+// resolved and its ticket is reserved. It runs on the loop.
+func (c *connection) isAbandoned() bool {
+	c.detectHiddenClose(time.Now())
+	return c.disconnectIfSuspected() || c.isClosed() || c.isRevoked()
+}
+
+// isClosed reports whether either end has visibly closed the socket. It is safe for concurrent use.
+func (c *connection) isClosed() bool { return tlsconn.IsClosed(c.socket) }
+
+// getReceivedBytes returns the size of the TCP stream that has reached this host. It is safe for concurrent use.
+func (c *connection) getReceivedBytes() int64 { return c.tcp.GetReceivedBytes() }
+
+// suspectAbandonment refuses all further changes. It precedes a response after which clients
+// continue through another node, but keep the connection open. It is safe for concurrent use.
+func (c *connection) suspectAbandonment() { c.abandonment.isSuspected.Store(true) }
+
+// disconnectIfSuspected reports whether changes are refused. It then ends the connection after the
+// requests that have started, so that a client that still waits retries on a new one.
+func (c *connection) disconnectIfSuspected() bool {
+	isSuspected := c.abandonment.isSuspected.Load()
+	if isSuspected {
+		c.stopReading()
+	}
+	return isSuspected
+}
+
+func (c *connection) detectHiddenClose(now time.Time) {
+	a := &c.abandonment
+	if now.Sub(a.observedAt) > maxUnobservedTime && c.getReceivedBytes()-a.readBytes >= minFullBufferBytes {
+		c.suspectAbandonment()
+	}
+}
+
+// observeSocket runs at each tick of the monitor. Unlike a stopwatch, it counts pauses of the process.
+func (c *connection) observeSocket() {
+	a, now := &c.abandonment, time.Now()
+	c.detectHiddenClose(now)
+	isReading := c.idleTime.isRunning() || c.readStall.isRunning()
+	if writtenBytes := c.tcp.GetWrittenBytes(); isReading || writtenBytes > a.writtenBytes {
+		a.observedAt, a.readBytes, a.writtenBytes = now, c.tcp.GetReadBytes(), writtenBytes
+	}
+}
+
+// checkPrincipal precedes the start and the execution of each request.
+func (c *connection) checkPrincipal() error {
+	if c.isRevoked() {
+		return errRevoked
+	}
+	return nil
+}
