@@ -66,7 +66,7 @@ func TestDescribeConfigsReturnsCurrentTopicSettingsInEveryVersion(t *testing.T) 
 		entries := client.describeConfig(version, eventsResource).Configs
 		require.Len(t, entries, len(topicSettings))
 		changed := slices.DeleteFunc(entries, func(entry configEntry) bool { return entry.IsDefault || entry.Source == kmsg.ConfigSourceDefaultConfig })
-		require.Equal(t, fmt.Sprint("max.message.bytes=", 1000+version), formatEntries(changed))
+		require.Equal(t, fmt.Sprint("max.message.bytes=", 1000+version, " retention.ms=-1"), formatEntries(changed))
 
 		selected := client.describeConfig(version, eventsResource, "retention.ms", "absent", "min.insync.replicas").Configs
 		require.Equal(t, "min.insync.replicas=2 retention.ms=-1", formatEntries(selected))
@@ -174,4 +174,13 @@ func TestRefusedSettingIsNamedAndNothingChanges(t *testing.T) {
 	repeated.Resources = slices.Repeat(repeated.Resources, 2)
 	requireCode(t, kerr.InvalidRequest, client.alterIncrementally(repeated).ErrorCode)
 	require.Same(t, initialView, h.cluster.GetView())
+}
+
+// MirrorMaker 2 does not copy a default, and Kafka's own is 7 days.
+func TestUnlimitedRetentionTimeIsDescribedAsASettingOfTheTopic(t *testing.T) {
+	h := newHarness(t, Config{})
+	h.createTopic("events", 1)
+	client := h.connect()
+	require.False(t, client.describeConfig(0, eventsResource, "retention.ms").Configs[0].IsDefault)
+	require.Equal(t, kmsg.ConfigSourceDynamicTopicConfig, client.describeConfig(4, eventsResource, "retention.ms").Configs[0].Source)
 }

@@ -20,9 +20,10 @@ import (
 type topicSetting struct {
 	name string
 	// brokerName is the broker configuration entry that holds the default in Kafka.
-	brokerName string
-	valueType  kmsg.ConfigType
-	getValue   func(metadata.TopicSettings) string
+	brokerName             string
+	valueType              kmsg.ConfigType
+	getValue               func(metadata.TopicSettings) string
+	hasOtherDefaultInKafka bool
 	// storeValue enters the value of a stored setting in an alteration.
 	storeValue func(*metadata.AlterTopic, string) error
 	// checkValue accepts the values that a topic with the given settings satisfies
@@ -56,7 +57,8 @@ var topicSettings = []topicSetting{
 	},
 	{
 		name: "retention.ms", brokerName: "log.retention.ms", valueType: kmsg.ConfigTypeLong, storeValue: storeRetentionTime,
-		getValue: func(s metadata.TopicSettings) string { return formatRetentionLimit(s.RetentionTime.Milliseconds()) },
+		getValue:               func(s metadata.TopicSettings) string { return formatRetentionLimit(s.RetentionTime.Milliseconds()) },
+		hasOtherDefaultInKafka: true, // 7 days
 	},
 	newUpperBoundSetting("segment.bytes", "log.segment.bytes", kmsg.ConfigTypeInt, partition.MaxSegmentBytes),
 	{
