@@ -40,7 +40,7 @@ func describeReplicaSizes(
 	isRequested := make(map[partitionKey]bool)
 	for _, topic := range requested {
 		for _, partitionIndex := range topic.Partitions {
-			isRequested[partitionKey{topic.Topic, partitionIndex}] = true
+			isRequested[newPartitionKey(topic.Topic, partitionIndex)] = true
 		}
 	}
 	topicIndexes := make(map[identity.Token]int)

@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"fmt"
+	"math"
 
 	"github.com/twmb/franz-go/pkg/kbin"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -16,16 +17,20 @@ const (
 	uuidBytes  = 16
 )
 
+// maxStringBytes is the limit of the classic encoding. Kafka applies it to flexible versions too.
+const maxStringBytes = math.MaxInt16
+
 // layoutScanner counts the array elements and tagged fields of a request without
 // allocating. kmsg allocates a struct for each element and a map for each set of
 // tagged fields, which can take 100 times the size of the request. The count
 // bounds and reserves that memory before kmsg runs.
 type layoutScanner struct {
-	reader       kbin.Reader
-	version      int16
-	isFlexible   bool
-	elementCount int
-	clientID     []byte
+	reader             kbin.Reader
+	version            int16
+	isFlexible         bool
+	elementCount       int
+	longestStringBytes int
+	clientID           []byte
 }
 
 // scanRequest scans from the header's client ID to the end of the request, and
@@ -39,6 +44,9 @@ func (s *layoutScanner) scanRequest(request kmsg.Request, scanLayout func(*layou
 	s.skipTags()
 	if s.elementCount > maxElementCount {
 		return nil, fmt.Errorf("element count %d exceeds the limit of %d", s.elementCount, maxElementCount)
+	}
+	if s.longestStringBytes > maxStringBytes {
+		return nil, fmt.Errorf("string of %d bytes exceeds the limit of %d", s.longestStringBytes, maxStringBytes)
 	}
 	return body, s.reader.Complete()
 }
@@ -68,7 +76,9 @@ func (s *layoutScanner) skipBytes() { s.skip(s.readLength()) }
 
 func (s *layoutScanner) skipString() {
 	if s.isFlexible {
-		s.skipBytes()
+		sizeBytes := s.readLength()
+		s.longestStringBytes = max(s.longestStringBytes, sizeBytes)
+		s.skip(sizeBytes)
 	} else {
 		s.skip(int(s.reader.Int16()))
 	}

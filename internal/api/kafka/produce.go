@@ -45,6 +45,14 @@ type partitionKey struct {
 	partitionIndex int32
 }
 
+// newPartitionKey omits a name that no topic can have, which bounds the time to hash the key.
+func newPartitionKey(topicName string, partitionIndex int32) partitionKey {
+	if len(topicName) > metadata.MaxTopicNameBytes {
+		topicName = ""
+	}
+	return partitionKey{topicName, partitionIndex}
+}
+
 type producedBatch struct {
 	key       partitionKey
 	proposal  replica.Proposal
@@ -112,7 +120,7 @@ func (p *produce) layOutResponse(request *kmsg.ProduceRequest) []target {
 			result.Default()
 			result.Partition, result.BaseOffset = requested.Partition, noValue
 			p.batches = append(p.batches, producedBatch{
-				key: partitionKey{topicName: topic.Topic, partitionIndex: requested.Partition}, sizeBytes: len(requested.Records), result: result,
+				key: newPartitionKey(topic.Topic, requested.Partition), sizeBytes: len(requested.Records), result: result,
 			})
 			targets = append(targets, target{topic: topicKey{name: topic.Topic}, partitionIndex: requested.Partition, batch: requested.Records})
 		}
