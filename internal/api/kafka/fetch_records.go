@@ -157,8 +157,9 @@ func (f *fetch) readPartitions(read readFunc, firstIndex int) (isBufferFull bool
 		fetched := &f.partitions[index]
 		free := f.records.buffer.bytes[f.recordBytes:]
 		requestedBytes := min(fetched.maxBytes, int(f.request.MaxBytes)-f.recordBytes)
-		f.readPartition(read, index, free[:max(min(requestedBytes, len(free)), 0)])
-		if f.recordBytes == 0 && len(fetched.batches) == 0 && requestedBytes < len(free) {
+		permittedBytes := min(len(free), maxFetchBytes-f.recordBytes)
+		f.readPartition(read, index, free[:max(min(requestedBytes, permittedBytes), 0)])
+		if f.recordBytes == 0 && len(fetched.batches) == 0 && min(requestedBytes, permittedBytes) < len(free) {
 			if f.readPartition(read, index, free); len(fetched.batches) > 0 {
 				fetched.batches = fetched.batches[:recordbatch.Header(fetched.batches).GetSizeBytes()]
 			}
@@ -167,7 +168,7 @@ func (f *fetch) readPartitions(read readFunc, firstIndex int) (isBufferFull bool
 
 		if f.isReadable(index) && fetched.getNextOffset() < fetched.offsets.End {
 			f.hasMoreRecords = true
-			if (requestedBytes > len(free) || f.recordBytes == 0) && !fetched.isSourceExhausted {
+			if (requestedBytes > permittedBytes || f.recordBytes == 0) && !fetched.isSourceExhausted {
 				return true
 			}
 		}

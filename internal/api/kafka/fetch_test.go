@@ -238,3 +238,14 @@ func TestIncrementalFetchIsRefused(t *testing.T) {
 	response := newHarness(t, Config{}).connect().callAPI(&kmsg.FetchRequest{Version: 11, SessionID: 5, SessionEpoch: 1})
 	requireCode(t, kerr.FetchSessionIDNotFound, response.(*kmsg.FetchResponse).ErrorCode)
 }
+
+func TestBatchAboveTheResponseLimitIsReturnedAlone(t *testing.T) {
+	h := newHarness(t, Config{})
+	topic, largeBatch := h.createTopic("events", 2), newSizedBatch(maxFetchBytes)
+	h.appendBatches(topic.Groups[0], largeBatch, 1)
+	for _, groupID := range topic.Groups {
+		h.appendBatches(groupID, newSizedBatch(100), 2)
+	}
+	results := h.connect().fetchPartitions(newFetchRequest(topic, 0, 0))
+	require.Equal(t, []int{len(largeBatch), 0}, []int{len(results[0].RecordBatches), len(results[1].RecordBatches)})
+}
