@@ -77,6 +77,9 @@ func ValidateWithin(batch []byte, budget *Budget) (Digest, error) {
 		maxTimestamp = max(maxTimestamp, timestampMillis)
 		return true
 	})
+	if err == nil && header.GetCompression() == CompressionLZ4 {
+		err = validateLZ4Frame(batch[HeaderBytes:])
+	}
 	if err == nil && maxTimestamp != header.GetMaxTimestamp() {
 		header.setMaxTimestamp(maxTimestamp)
 		header.SetChecksum(ComputeChecksum(batch))
