@@ -51,6 +51,7 @@ type Cluster interface {
 	IsLive(identity.NodeID) bool
 	IsDeparting(identity.NodeID) bool
 	IsRetired() bool
+	HasControllerContact() bool
 	HasPlausibleLeader(identity.GroupID) bool
 	GetSoftVersion() uint64
 

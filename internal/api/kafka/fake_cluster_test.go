@@ -35,6 +35,7 @@ type clusterState struct {
 	isDead                   map[identity.NodeID]bool
 	departingNodeID          identity.NodeID
 	isRetired                bool
+	hasLostContact           bool
 	softVersion              uint64
 
 	// isViewStale keeps localView unchanged until SyncView or Submit.
@@ -165,6 +166,12 @@ func (c *fakeCluster) IsRetired() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.isRetired
+}
+
+func (c *fakeCluster) HasControllerContact() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return !c.hasLostContact
 }
 
 func (c *fakeCluster) GetSoftVersion() uint64 {

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/churnlog/churnlog/internal/base/identity"
@@ -61,7 +62,9 @@ type watcher struct {
 
 	heartbeat       heartbeat
 	contactDeadline time.Time
-	verdicts        verdictStore
+	// hadContact is hasContact as of the last tick or heartbeat, for other goroutines.
+	hadContact atomic.Bool
+	verdicts   verdictStore
 
 	discovery      *sched.Trigger
 	discoveryDelay time.Duration
@@ -85,6 +88,7 @@ func (w *watcher) tick() {
 	if leader := w.agent.controller; leader != nil {
 		w.observeHeartbeat(heartbeat{Term: leader.GetTerm(), Count: w.heartbeat.Count + 1}, 0)
 	}
+	w.hadContact.Store(w.hasContact())
 	w.step.Schedule()
 }
 
@@ -98,10 +102,15 @@ func (w *watcher) publishVerdicts(verdicts []health.Verdict) {
 func (w *watcher) observeHeartbeat(received heartbeat, roundTripTime time.Duration) {
 	if received.isAfter(w.heartbeat) {
 		w.heartbeat, w.contactDeadline = received, w.agent.now().Add(contactTimeout+roundTripTime)
+		w.hadContact.Store(true)
 		w.agent.watchServer.scheduleFlush()
 		w.agent.guard.Advance()
 	}
 }
+
+// HasControllerContact reports whether this node has recent news from the controller leader. It
+// notices a loss up to heartbeatInterval late, and is safe for concurrent use.
+func (a *Agent) HasControllerContact() bool { return a.watcher.hadContact.Load() }
 
 func (w *watcher) hasContact() bool { return w.agent.now().Before(w.contactDeadline) }
 
