@@ -42,10 +42,11 @@ type connection struct {
 	isEstablished    bool // the client has sent a request beyond ApiVersions and its login
 	workBytes        int  // since the last yield
 
-	// Only the writer uses output, previousFetch and backlog.
+	// Only the writer uses output, previousFetch, backlog and refusals.
 	output        responseWriter
 	previousFetch fetchSummary
 	backlog       backlogPacer
+	refusals      refusalTracker
 }
 
 func newConnection(server *Server, socket net.Conn) *connection {

@@ -15,6 +15,8 @@ import (
 // APIs that clients address to the controller, and a disconnect in the others.
 var errExiting = errors.New("this node is leaving the cluster or stopping")
 
+var errIsolated = errors.New("this node reaches neither the controller nor a majority of the nodes")
+
 var exitRefusal = newRefusal(kerr.NotController, "%v", errExiting)
 
 // isExiting reports whether this node's view no longer advances, or Shutdown has started.
@@ -38,22 +40,16 @@ func (s *Server) mustRedirectTopicChanges() bool {
 	return false
 }
 
-// disconnectAfterRefusal makes a retired node close the connection once it has answered a
-// request with errorCode NOT_LEADER_OR_FOLLOWER. A new node may have this node's broker ID, and
-// the Java client uses the new address of an ID only after a disconnect. franz-go needs none, and
-// would pause for 250 ms after it.
-func (c *connection) disconnectAfterRefusal(errorCode int16) {
-	if errorCode == kerr.NotLeaderForPartition.Code && c.server.hasReleasedBrokerID && !c.handover.forwardsProposals && !c.handover.isFranzGo {
-		c.stopReading()
-	}
-}
-
 // checkMetadataQuery returns errExiting if a retired node would answer query with an outdated
-// list of topics, or with an error for a topic that other nodes may know.
+// list of topics, or with an error for a topic that other nodes may know. An isolated node
+// refuses the list too, unless the client needs it for the partitions that this node still serves.
 func (c *connection) checkMetadataQuery(query metadataQuery, selectsAllTopics bool) error {
 	isUnusable := func(key topicKey) bool { return !isTopicUsable(query.view, key) }
 	if c.server.config.Cluster.IsRetired() && c.handover.hasSoftwareName && (selectsAllTopics || slices.ContainsFunc(query.keys, isUnusable)) {
 		return errExiting
+	}
+	if selectsAllTopics && !query.isViewCurrent && c.handover.routesWithoutTopicList && isIsolated(c.server.config.Cluster, query.view) {
+		return errIsolated
 	}
 	return nil
 }

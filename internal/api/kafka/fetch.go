@@ -90,7 +90,7 @@ func (c *connection) serveFetch(current *call, request *kmsg.FetchRequest) (err 
 		return errDismissed
 	}
 	for index := range f.targets {
-		c.disconnectAfterRefusal(f.targets[index].errorCode)
+		c.disconnectAfterRefusal(f.targets[index].groupID, f.targets[index].errorCode)
 	}
 	f.chargeBacklogBytes()
 	c.server.counters.fetchedBytes.Add(uint64(f.recordBytes))

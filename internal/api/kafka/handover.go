@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -25,6 +26,10 @@ const (
 	// pollAwaitingSoftware is the client whose metadata refresh waits for its long polls on all nodes.
 	pollAwaitingSoftware = "sarama"
 	franzGoSoftware      = "kgo"
+	javaSoftware         = "apache-kafka-java"
+	librdkafkaSoftware   = "librdkafka"
+	// confluentSoftwarePrefix starts the names of librdkafka's language bindings.
+	confluentSoftwarePrefix = "confluent-kafka-"
 )
 
 // fetchPolicy is the answer to a Fetch request for a partition that another node leads.
@@ -52,6 +57,8 @@ type handover struct {
 	hasSoftwareName bool
 	awaitsAllPolls  bool
 	isFranzGo       bool
+	// routesWithoutTopicList marks a client that asks for all topics only to list them or to match a pattern.
+	routesWithoutTopicList bool
 	// refreshTime is when planRefresh next refuses a partition. It is zero while none is forwarded.
 	refreshTime time.Time
 	// forwardsProposals is set by the first Produce request that must not be refused.
@@ -76,6 +83,7 @@ func (h *handover) recordSoftwareName(name string) {
 	h.hasSoftwareName = name != ""
 	h.awaitsAllPolls = name == pollAwaitingSoftware
 	h.isFranzGo = name == franzGoSoftware
+	h.routesWithoutTopicList = h.isFranzGo || name == javaSoftware || name == librdkafkaSoftware || strings.HasPrefix(name, confluentSoftwarePrefix)
 }
 
 // recordRequest ends a long poll that precedes the request. A consumer that moves asks for

@@ -24,7 +24,10 @@ func (c *connection) serveMetadata(current *call, request *kmsg.MetadataRequest)
 		}
 	}
 	c.awaitFailureDetection(groupIDs)
-	query := metadataQuery{request.Version, keys, view, isCurrent, cluster.GetSoftVersion()}
+	query := metadataQuery{
+		apiVersion: request.Version, keys: keys, view: view, isViewCurrent: isCurrent, softVersion: cluster.GetSoftVersion(),
+		hasControllerContact: cluster.HasControllerContact(), hidesDeposedLeader: c.handover.hasSoftwareName,
+	}
 	if err := c.checkMetadataQuery(query, selectsAllTopics(request)); err != nil {
 		return err
 	}
@@ -38,8 +41,16 @@ func (c *connection) serveMetadata(current *call, request *kmsg.MetadataRequest)
 	}
 
 	elementCount := view.CountNodes() + len(keys) + len(groupIDs)
-	if groupIDs = slices.DeleteFunc(groupIDs, cluster.HasPlausibleLeader); len(groupIDs) > 0 {
+	hasLeader := func(groupID identity.GroupID) bool {
+		return cluster.HasPlausibleLeader(groupID) && !isDeposed(cluster, groupID)
+	}
+	if groupIDs = slices.DeleteFunc(groupIDs, hasLeader); len(groupIDs) > 0 {
 		c.awaitLeaders(groupIDs)
+	}
+	for _, groupID := range groupIDs {
+		if !query.hasControllerContact && !hasLeader(groupID) {
+			c.recordFailure(groupID)
+		}
 	}
 	memory, err := c.reserveResponseElements(elementCount)
 	if err != nil {
@@ -47,16 +58,39 @@ func (c *connection) serveMetadata(current *call, request *kmsg.MetadataRequest)
 	}
 	defer memory.release()
 	response := buildMetadataResponse(cluster, query)
+	latest := cluster.GetView()
+	if latest != view {
+		response.Topics = query.withdrawDeletedTopics(response.Topics, latest, selectsAllTopics(request))
+	}
 	c.server.omittedNodes.recordResponse(view, response.Brokers, time.Now())
 	body := response.AppendTo(make([]byte, 0, elementCount*typicalMetadataElementBytes))
-	if len(groupIDs) == 0 {
+	if len(groupIDs) == 0 && latest == view {
 		c.server.metadataCache.storeBody(query, body)
 	}
 	return c.output.writeEncodedResponse(current.header, body)
 }
 
+// withdrawDeletedTopics takes one description per key of q. It withdraws those of the topics that
+// latest has deleted, because this node may have forgotten their leaders and epochs.
+func (q metadataQuery) withdrawDeletedTopics(
+	topics []kmsg.MetadataResponseTopic, latest *metadata.View, selectsAllTopics bool,
+) []kmsg.MetadataResponseTopic {
+	kept := topics[:0]
+	for index, topic := range topics {
+		if _, isServed := (topicKey{id: topic.TopicID}).findServedTopic(latest); topic.ErrorCode == 0 && !isServed {
+			if selectsAllTopics {
+				continue
+			}
+			topic.ErrorCode, topic.TopicID, topic.Partitions = q.keys[index].getUnknownCode(), q.keys[index].id, nil
+		}
+		kept = append(kept, topic)
+	}
+	return kept
+}
+
 func buildMetadataResponse(cluster Cluster, query metadataQuery) *kmsg.MetadataResponse {
 	builder := newMetadataBuilder(cluster, query.view, query.isViewCurrent)
+	builder.hidesDeposedLeader = query.hidesDeposedLeader
 	response := kmsg.NewPtrMetadataResponse()
 	response.Version, response.ClusterID = query.apiVersion, new(query.view.ClusterID.String())
 	for _, key := range query.keys {
@@ -105,10 +139,12 @@ func isTopicUsable(view *metadata.View, key topicKey) bool {
 
 // metadataBuilder describes topics and then the brokers that a client needs.
 type metadataBuilder struct {
-	cluster       Cluster
-	view          *metadata.View
-	isViewCurrent bool
-	brokers       map[identity.NodeID]*brokerState // one per node of view
+	cluster            Cluster
+	view               *metadata.View
+	isViewCurrent      bool
+	isIsolated         bool
+	hidesDeposedLeader bool
+	brokers            map[identity.NodeID]*brokerState // one per node of view
 }
 
 type brokerState struct {
@@ -124,13 +160,13 @@ func newMetadataBuilder(cluster Cluster, view *metadata.View, isViewCurrent bool
 	brokers := make(map[identity.NodeID]*brokerState, view.CountNodes())
 	owners := make(endpointOwners, view.CountNodes())
 	for node := range view.Nodes() {
-		broker := &brokerState{id: int32(node.BrokerID), isLive: node.ID == cluster.GetNodeID() || cluster.IsLive(node.ID)}
+		broker := &brokerState{id: int32(node.BrokerID), isLive: isNodeLive(cluster, node.ID)}
 		broker.isDeparting = node.State != metadata.NodeActive || cluster.IsDeparting(node.ID)
 		broker.endpoint, broker.hasEndpoint = describeBroker(cluster, node)
 		brokers[node.ID] = broker
 		owners.claimEndpoint(broker)
 	}
-	return &metadataBuilder{cluster: cluster, view: view, isViewCurrent: isViewCurrent, brokers: brokers}
+	return &metadataBuilder{cluster: cluster, view: view, isViewCurrent: isViewCurrent, isIsolated: isIsolated(cluster, view), brokers: brokers}
 }
 
 type endpointKey struct {
@@ -192,6 +228,9 @@ func (b *metadataBuilder) describePartition(group metadata.Group) kmsg.MetadataR
 	if !group.IsCreating {
 		known := b.cluster.GetLeader(group.ID)
 		leader, described.LeaderEpoch = b.brokers[known.NodeID], getLeaderEpoch(known)
+		if b.hidesDeposedLeader && isDeposed(b.cluster, group.ID) {
+			leader = nil // the client would reconnect to this node, and ask it again
+		}
 	}
 	if leader != nil && leader.hasEndpoint {
 		described.Leader, leader.isLeader = leader.id, true
@@ -245,7 +284,7 @@ func (b *metadataBuilder) isAdvertised(node metadata.Node) bool {
 	switch broker := b.brokers[node.ID]; {
 	case broker.isLeader:
 		return true
-	case !broker.isLive || !broker.hasEndpoint:
+	case !broker.hasEndpoint, !broker.isLive && !b.isIsolated:
 		return false
 	case broker.isDeparting:
 		return b.leadsAnyPartition(node.ID)

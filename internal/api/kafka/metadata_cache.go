@@ -9,16 +9,19 @@ import (
 
 // metadataQuery is everything that determines the body of a Metadata response.
 type metadataQuery struct {
-	apiVersion    int16
-	keys          []topicKey
-	view          *metadata.View
-	isViewCurrent bool
-	softVersion   uint64
+	apiVersion           int16
+	keys                 []topicKey
+	view                 *metadata.View
+	isViewCurrent        bool
+	softVersion          uint64
+	hasControllerContact bool
+	// hidesDeposedLeader affects only responses that are not cached.
+	hidesDeposedLeader bool
 }
 
 func (q metadataQuery) equals(other metadataQuery) bool {
 	return q.apiVersion == other.apiVersion && q.view == other.view && q.isViewCurrent == other.isViewCurrent &&
-		q.softVersion == other.softVersion && slices.Equal(q.keys, other.keys)
+		q.softVersion == other.softVersion && q.hasControllerContact == other.hasControllerContact && slices.Equal(q.keys, other.keys)
 }
 
 // metadataCache holds the last response that needed no search for a leader. Clients that

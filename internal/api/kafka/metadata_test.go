@@ -220,3 +220,23 @@ func TestOnlyOneRequestWaitsForSilentController(t *testing.T) {
 	})
 	requireCode(t, kerr.UnknownTopicOrPartition, client.getMetadata(12, "absent").Topics[0].ErrorCode)
 }
+
+func TestMetadataOmitsATopicThatIsDeletedDuringTheRequest(t *testing.T) {
+	h := newHarness(t, Config{})
+	getTopics := func(names ...string) []kmsg.MetadataResponseTopic {
+		topic := h.createTopic("events", 1)
+		h.cluster.updateState(func(state *clusterState) {
+			state.leaders[topic.Groups[0]] = replica.Leader{NodeID: 2, Term: 5}
+			state.detectFailures = func(_ []identity.NodeID, done func()) {
+				h.cluster.updateState(func(state *clusterState) {
+					state.deleteTopic(topic.ID)
+					state.leaders[topic.Groups[0]] = replica.Leader{}
+				})
+				done()
+			}
+		})
+		return h.connect().getMetadata(12, names...).Topics
+	}
+	requireCode(t, kerr.UnknownTopicOrPartition, getTopics("events")[0].ErrorCode)
+	require.Empty(t, getTopics())
+}

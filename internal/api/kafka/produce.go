@@ -194,11 +194,11 @@ func (p *produce) writeResponse() error {
 		batch := &p.batches[index]
 		c.proposals.remove(batch)
 		batch.completeResult(&hints)
+		c.disconnectAfterRefusal(batch.proposal.GroupID, batch.result.ErrorCode)
 		if batch.result.ErrorCode == 0 {
 			appendedBytes += batch.sizeBytes
 		} else {
 			lastErrorCode = batch.result.ErrorCode
-			c.disconnectAfterRefusal(lastErrorCode)
 			c.server.counters.produceErrorCount.Add(1)
 		}
 	}

@@ -1,0 +1,119 @@
+package kafka
+
+import (
+	"maps"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
+)
+
+// This file lets a client leave a node that cannot serve it. Clients ask for metadata on the
+// connections that they have, and the Java client keeps its connection to a broker ID whose
+// address has changed. Only a disconnect makes them dial another node.
+const (
+	// maxRefusalTime is how long a connection may get only refusals for a partition. It exceeds an election.
+	maxRefusalTime = 2 * time.Second
+	// maxRetryInterval separates unrelated refusals. It exceeds the default backoff of every client.
+	maxRetryInterval = 15 * time.Second
+	// unknownGroupID stands for every partition that the view lacks, as in target.groupID.
+	unknownGroupID identity.GroupID = 0
+)
+
+// refusalTracker has an entry for each group whose last answer on a connection was a recent refusal.
+type refusalTracker struct {
+	periods   map[identity.GroupID]refusalPeriod
+	pruneTime time.Time
+}
+
+type refusalPeriod struct{ firstTime, lastTime time.Time }
+
+func (p refusalPeriod) hasEnded(now time.Time) bool { return now.Sub(p.lastTime) > maxRetryInterval }
+
+// recordRefusal returns for how long groupID has been refused.
+func (t *refusalTracker) recordRefusal(groupID identity.GroupID, now time.Time) time.Duration {
+	if t.periods == nil {
+		t.periods = map[identity.GroupID]refusalPeriod{}
+	}
+	if now.After(t.pruneTime) {
+		t.pruneTime = now.Add(maxRetryInterval)
+		maps.DeleteFunc(t.periods, func(_ identity.GroupID, period refusalPeriod) bool { return period.hasEnded(now) })
+	}
+	period := t.periods[groupID]
+	if period.hasEnded(now) {
+		period.firstTime = now
+	}
+	period.lastTime = now
+	t.periods[groupID] = period
+	return now.Sub(period.firstTime)
+}
+
+// disconnectAfterRefusal takes the answer for a group. It closes the connection after the started
+// requests if the client would otherwise keep getting NOT_LEADER_OR_FOLLOWER. Only the writer calls it.
+func (c *connection) disconnectAfterRefusal(groupID identity.GroupID, errorCode int16) {
+	if errorCode != kerr.NotLeaderForPartition.Code {
+		delete(c.refusals.periods, groupID)
+		return
+	}
+	// A forwarded request succeeds on any node. franz-go follows a changed address by itself, and
+	// would pause for 250 ms after a disconnect.
+	mayHaveOldAddress := !c.handover.forwardsProposals && !c.handover.isFranzGo
+	isPersistent := c.recordFailure(groupID)
+	if mayHaveOldAddress && (c.server.hasReleasedBrokerID || isPersistent && hasRemoteLeader(c.server.config.Cluster, groupID)) {
+		c.stopReading()
+	}
+}
+
+// recordFailure notes that the client has reached no leader of a group. If that persists on a
+// node whose knowledge of leaders may be outdated, it closes the connection after the started requests.
+func (c *connection) recordFailure(groupID identity.GroupID) (isPersistent bool) {
+	isPersistent = c.refusals.recordRefusal(groupID, time.Now()) >= maxRefusalTime
+	if isPersistent && !c.server.config.Cluster.HasControllerContact() {
+		c.stopReading()
+	}
+	return isPersistent
+}
+
+func hasRemoteLeader(cluster Cluster, groupID identity.GroupID) bool {
+	return groupID != unknownGroupID && cluster.GetLeader(groupID).NodeID != cluster.GetNodeID() && cluster.HasPlausibleLeader(groupID)
+}
+
+func isNodeLive(cluster Cluster, nodeID identity.NodeID) bool {
+	return nodeID == cluster.GetNodeID() || cluster.IsLive(nodeID)
+}
+
+// isIsolated reports whether this node reaches neither the controller nor a majority of the nodes.
+// The nodes that it suspects may then be the working part of the cluster.
+func isIsolated(cluster Cluster, view *metadata.View) bool {
+	if cluster.HasControllerContact() {
+		return false
+	}
+	liveCount := 0
+	for node := range view.Nodes() {
+		if isNodeLive(cluster, node.ID) {
+			liveCount++
+		}
+	}
+	return liveCount <= view.CountNodes()/2
+}
+
+// isDeposed reports whether this node is the last known leader of a group, has lost its quorum,
+// and would not learn of a successor.
+func isDeposed(cluster Cluster, groupID identity.GroupID) bool {
+	if cluster.HasControllerContact() || cluster.GetLeader(groupID).NodeID != cluster.GetNodeID() {
+		return false
+	}
+	group, exists := cluster.GetView().GetGroup(groupID)
+	liveCount, voterCount := 0, len(group.Voters)
+	for member := range group.Members() {
+		if isNodeLive(cluster, member.NodeID) {
+			liveCount++
+		}
+	}
+	if group.Move.Remove.NodeID != 0 && group.Move.Add.NodeID == 0 {
+		voterCount-- // the group may have finished the move
+	}
+	return exists && liveCount <= voterCount/2
+}
