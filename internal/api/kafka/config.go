@@ -27,6 +27,7 @@ type Proposer interface {
 // Router is the part of *forward.Router that the server uses. Its methods are called on the loop.
 type Router interface {
 	Proposer
+	ProposeUnlessAbandoned(proposals []*replica.Proposal, timeout time.Duration, isAbandoned func() bool, done func())
 	Read(reads []forward.Read, done func())
 	Watch(reads []forward.Read, notify func()) (stop func())
 }

@@ -31,7 +31,7 @@ type connection struct {
 
 	readStall      stopwatch
 	idleTime       stopwatch
-	proposals      unansweredProposals
+	lastBatches    lastBatches
 	handover       handover
 	abandonment    abandonment
 	hasWriterEnded bool
@@ -51,13 +51,13 @@ type connection struct {
 
 func newConnection(server *Server, socket net.Conn) *connection {
 	c := &connection{
-		server:    server,
-		socket:    socket,
-		tcp:       eventloop.FindSocket(socket),
-		backlog:   backlogPacer{producedBytes: server.counters.producedBytes.Load(), sampledAt: time.Now()},
-		proposals: unansweredProposals{},
-		input:     bufio.NewReaderSize(socket, readBufferBytes),
-		output:    responseWriter{socket: socket},
+		server:      server,
+		socket:      socket,
+		tcp:         eventloop.FindSocket(socket),
+		backlog:     backlogPacer{producedBytes: server.counters.producedBytes.Load(), sampledAt: time.Now()},
+		lastBatches: lastBatches{},
+		input:       bufio.NewReaderSize(socket, readBufferBytes),
+		output:      responseWriter{socket: socket},
 	}
 	if server.config.Authenticator == nil {
 		c.login.principal = &anonymousPrincipal

@@ -24,6 +24,11 @@ func (r fakeRouter) Propose(proposals []*replica.Proposal, timeout time.Duration
 	r.replicas.Propose(local, timeout, done)
 }
 
+// ProposeUnlessAbandoned makes one immediate attempt, which needs no check.
+func (r fakeRouter) ProposeUnlessAbandoned(proposals []*replica.Proposal, timeout time.Duration, _ func() bool, done func()) {
+	r.Propose(proposals, timeout, done)
+}
+
 func (r fakeRouter) Read(reads []forward.Read, done func()) {
 	for index := range reads {
 		read := &reads[index]

@@ -66,6 +66,10 @@ type handover struct {
 	forwardsProposals     bool
 	refreshesPeriodically bool
 	expectsNoResponse     bool
+	// localProduceCount is the number of unanswered requests that a forwarded proposal could overtake.
+	localProduceCount int
+	// combinesPartitions is set by the first Produce request with several batches.
+	combinesPartitions bool
 	// mayOmitRetry marks what may be kafkajs. After a disconnect it reports success without
 	// repeating a batch, if the new leader has answered another part of the same send.
 	mayOmitRetry bool
@@ -99,32 +103,28 @@ func (c *connection) recordRequest(key kmsg.Key) {
 	}
 }
 
-// recordProduce notes what the version and acks of a Produce request reveal about its client.
-func (c *connection) recordProduce(version, acks int16, now time.Time) {
-	h, idleTime := &c.handover, clientIdleTime
-	if version < minRefusedProduceVersion || acks == 0 { // with acks=0 a refusal loses the batch
+// recordProduce notes what a Produce request reveals about its client.
+func (c *connection) recordProduce(p *produce) {
+	h, idleTime, version, acks := &c.handover, clientIdleTime, p.response.Version, p.acks
+	h.combinesPartitions = h.combinesPartitions || len(p.batches) > 1
+	if (version < minRefusedProduceVersion || acks == 0) && h.localProduceCount == 0 { // with acks=0 a refusal loses the batch
 		h.forwardsProposals = true
 		h.expectsNoResponse = acks == 0
 		h.mayOmitRetry = acks == -1 && version < periodicRefreshProduceVersion && !h.hasSoftwareName
+		if len(p.batches) == 1 && p.batches[0].baseSequence.isIdempotent && !h.combinesPartitions {
+			h.mayOmitRetry = false // kafkajs would give the sequences of an unanswered batch to another one
+		}
 	}
 	if version == periodicRefreshProduceVersion && h.hasNegotiated && !h.hasSoftwareName {
 		h.refreshesPeriodically = true
 		idleTime = maxRefreshInterval
 	}
-	c.delayExitUntil(now.Add(idleTime))
+	c.delayExitUntil(p.startedAt.Add(idleTime))
 }
 
 // movesOnlyByDisconnect reports whether waiting for the client gains nothing.
 func (h *handover) movesOnlyByDisconnect() bool {
 	return h.forwardsProposals && h.hasSoftwareName
-}
-
-// selectProposer returns what commits the batches of the connection.
-func (c *connection) selectProposer() Proposer {
-	if c.handover.forwardsProposals {
-		return c.server.config.Router
-	}
-	return c.server.config.Replicas
 }
 
 func (h *handover) selectFetchPolicy(version int16) fetchPolicy {

@@ -36,6 +36,7 @@ type produce struct {
 	response       kmsg.ProduceResponse
 	batches        []producedBatch // one per partition, in request order
 	requestRefusal refusal
+	isLocal        bool // proposed without the Router
 }
 
 // partitionKey is a partition as the client names it. Unlike the GroupID, it is known for
@@ -58,6 +59,10 @@ type producedBatch struct {
 	proposal  replica.Proposal
 	sizeBytes int
 	result    *kmsg.ProduceResponseTopicPartition
+
+	baseSequence producerSequence
+	endSequence  int32
+	isDivisible  bool
 }
 
 func prepareProduce(c *connection, received *call, decoded kmsg.Request) {
@@ -79,24 +84,30 @@ func prepareProduce(c *connection, received *call, decoded kmsg.Request) {
 
 func (p *produce) proposeBatches() {
 	c := p.connection
-	c.recordProduce(p.response.Version, p.acks, p.startedAt)
-	proposals := make([]*replica.Proposal, 0, len(p.batches))
+	c.recordProduce(p)
+	proposals, isAbandoned := make([]*replica.Proposal, 0, len(p.batches)), p.isAbandoned()
 	for index := range p.batches {
-		switch batch := &p.batches[index]; batch.result.ErrorCode {
-		case 0:
-			batch.proposal.Previous = c.proposals.replaceLast(batch)
+		batch := &p.batches[index]
+		switch {
+		case batch.result.ErrorCode != 0:
+		case isAbandoned:
+			batch.proposal.Err = errAbandoned
+		default:
+			batch.proposal.Previous = c.lastBatches.findPrevious(batch, p.call.startPosition)
 			proposals = append(proposals, &batch.proposal)
-		case kerr.NotLeaderForPartition.Code, kerr.UnknownTopicOrPartition.Code:
-			// The client will retry, so the batches behind this one must not overtake it.
-			batch.proposal.Err = errcode.ErrUnavailable
-			c.proposals.replaceLast(batch)
 		}
+		c.lastBatches.recordStart(batch)
 	}
-	if len(proposals) == 0 {
-		c.pipeline.markReady(p.call)
-		return
+	switch done := func() { c.pipeline.markReady(p.call) }; {
+	case len(proposals) == 0:
+		done()
+	case c.handover.forwardsProposals:
+		c.server.config.Router.ProposeUnlessAbandoned(proposals, p.timeout, p.isAbandoned, done)
+	default:
+		p.isLocal = true
+		c.handover.localProduceCount++
+		c.server.config.Replicas.Propose(proposals, p.timeout, done)
 	}
-	c.selectProposer().Propose(proposals, p.timeout, func() { c.pipeline.markReady(p.call) })
 }
 
 func clampMillis(millis int32, minimum, maximum time.Duration) time.Duration {
@@ -134,6 +145,7 @@ func (p *produce) encodeCommands(view *metadata.View, targets []target, firstInd
 	now := p.connection.server.config.GetCommandTime()
 	for index := firstIndex; index < len(targets); index++ {
 		batch, t := &p.batches[index], &targets[index]
+		batch.readHeader(t.batch)
 		refused, isDecided := checkTarget(t, p.requestRefusal), true
 		var digest recordbatch.Digest
 		if refused.code == 0 {
@@ -192,7 +204,6 @@ func (p *produce) writeResponse() error {
 	appendedBytes := 0
 	for index := range p.batches {
 		batch := &p.batches[index]
-		c.proposals.remove(batch)
 		batch.completeResult(&hints)
 		c.disconnectAfterRefusal(batch.proposal.GroupID, batch.result.ErrorCode)
 		if batch.result.ErrorCode == 0 {
@@ -201,6 +212,10 @@ func (p *produce) writeResponse() error {
 			lastErrorCode = batch.result.ErrorCode
 			c.server.counters.produceErrorCount.Add(1)
 		}
+	}
+	p.recordResults()
+	if p.isLocal {
+		c.handover.localProduceCount--
 	}
 	c.server.counters.recordProduce(appendedBytes, time.Since(p.startedAt))
 
@@ -240,22 +255,5 @@ func (b *producedBatch) completeResult(hints *leaderHints) {
 	}
 	if result.ErrorCode == kerr.NotLeaderForPartition.Code {
 		result.CurrentLeader.LeaderID, result.CurrentLeader.LeaderEpoch = hints.addHint(proposal.GroupID, proposal.Leader)
-	}
-}
-
-// unansweredProposals holds, per partition, a connection's last proposal whose response
-// is not yet written. The pipeline bounds its size.
-type unansweredProposals map[partitionKey]*replica.Proposal
-
-// replaceLast records the proposal of batch and returns its unanswered predecessor, or nil.
-func (u unansweredProposals) replaceLast(batch *producedBatch) *replica.Proposal {
-	previous := u[batch.key]
-	u[batch.key] = &batch.proposal
-	return previous
-}
-
-func (u unansweredProposals) remove(batch *producedBatch) {
-	if u[batch.key] == &batch.proposal {
-		delete(u, batch.key)
 	}
 }

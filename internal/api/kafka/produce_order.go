@@ -1,0 +1,125 @@
+package kafka
+
+import (
+	"errors"
+	"math"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"github.com/churnlog/churnlog/internal/base/errcode"
+	"github.com/churnlog/churnlog/internal/core/data/replica"
+	"github.com/churnlog/churnlog/internal/core/storage/recordbatch"
+)
+
+// This file keeps the batches of a connection in order. A batch is refused if its client sent it
+// before it saw the failure of its predecessor, whose retry it would overtake.
+
+// maxUnknownPartitionCount is how many more failures than the cluster has groups a connection may
+// remember. Beyond that it is closed.
+const maxUnknownPartitionCount = 4096
+
+// lastBatches holds, per partition, a connection's last batch if that is unanswered or has failed.
+type lastBatches map[partitionKey]lastBatch
+
+type lastBatch struct {
+	unanswered *producedBatch
+	failure    batchFailure
+}
+
+// batchFailure describes the successors of a failed batch. The zero value has none.
+type batchFailure struct {
+	// receivedBytes is the size of the input when the response was written. It is 0 unless the client may retry.
+	receivedBytes int64
+	// nextSequence also identifies a successor that was in transit at that time. If the retry has
+	// succeeded through another node, the next batch is refused once without need.
+	nextSequence producerSequence
+	isDiskFull   bool
+}
+
+// producerSequence is a position in the records of a producer. It is zero without idempotence.
+type producerSequence struct {
+	producerID   int64
+	sequence     int32
+	epoch        int16
+	isIdempotent bool
+}
+
+// readHeader notes what the order of b depends on. batch need not be valid.
+func (b *producedBatch) readHeader(batch recordbatch.Header) {
+	if len(batch) < recordbatch.HeaderBytes {
+		return
+	}
+	b.isDivisible = batch.GetRecordCount() > 1
+	if batch.IsIdempotent() {
+		b.baseSequence = producerSequence{batch.GetProducerID(), batch.GetBaseSequence(), batch.GetProducerEpoch(), true}
+		b.endSequence = batch.GetEndSequence()
+	}
+}
+
+// describeFailure requires that b.result has an error code.
+func (b *producedBatch) describeFailure(receivedBytes int64) batchFailure {
+	failure := batchFailure{nextSequence: b.baseSequence, isDiskFull: errors.Is(b.proposal.Err, replica.ErrDiskFull)}
+	failure.nextSequence.sequence = b.endSequence
+	// The Java client splits a batch that is too large, and sends the parts.
+	if code := b.result.ErrorCode; kerr.TypedErrorForCode(code).Retriable || code == kerr.MessageTooLarge.Code && b.isDivisible {
+		failure.receivedBytes = receivedBytes
+	}
+	return failure
+}
+
+// findPrevious returns the Previous of the proposal of batch. startPosition is that of its request.
+func (l lastBatches) findPrevious(batch *producedBatch, startPosition int64) *replica.Proposal {
+	last := l[batch.key]
+	isSuccessor := startPosition < last.failure.receivedBytes || batch.baseSequence.isIdempotent && batch.baseSequence == last.failure.nextSequence
+	switch {
+	case isSuccessor && last.failure.isDiskFull:
+		return &replica.Proposal{Err: replica.ErrDiskFull}
+	case isSuccessor:
+		return &replica.Proposal{Err: errcode.ErrUnavailable}
+	case last.unanswered == nil:
+		return nil
+	case last.unanswered.proposal.GroupID != batch.proposal.GroupID: // the topic was created again
+		return &replica.Proposal{Err: errcode.ErrUnavailable}
+	default:
+		return &last.unanswered.proposal
+	}
+}
+
+// recordStart follows findPrevious, or the refusal of an invalid batch.
+func (l lastBatches) recordStart(batch *producedBatch) {
+	last := lastBatch{unanswered: batch}
+	if batch.result.ErrorCode != 0 {
+		if last.failure = batch.describeFailure(math.MaxInt64); last.failure == (batchFailure{}) {
+			return
+		}
+	}
+	l[batch.key] = last
+}
+
+// recordResults follows completeResult for all batches.
+func (p *produce) recordResults() {
+	c, receivedBytes := p.connection, int64(0)
+	for index := range p.batches {
+		switch batch := &p.batches[index]; {
+		case c.lastBatches[batch.key].unanswered != batch:
+		case batch.result.ErrorCode == 0:
+			delete(c.lastBatches, batch.key)
+		default:
+			if receivedBytes == 0 {
+				receivedBytes = c.getReceivedBytes()
+			}
+			c.lastBatches[batch.key] = lastBatch{failure: batch.describeFailure(receivedBytes)}
+		}
+	}
+	if receivedBytes > 0 && len(c.lastBatches) > maxUnknownPartitionCount+c.server.config.Cluster.GetView().CountGroups() {
+		c.stopReading()
+	}
+}
+
+// isAbandoned reports whether the client has given up on p, and may have sent later batches to
+// another node. Unlike connection.isAbandoned it requires a visible close, because backpressure
+// resembles a hidden one.
+func (p *produce) isAbandoned() bool {
+	c := p.connection
+	return p.acks != 0 && !c.handover.isOutputClosed() && c.isClosed()
+}
