@@ -16,6 +16,13 @@ func (g *Group) SetMove(move Move, _ time.Time) {
 	}
 }
 
+// EndangersQuorum reports whether a move must wait that removes no voter that is down, and results in
+// voterCount voters of which downCount are down. One more failure would stop that configuration,
+// although the present one might survive it, and a joint configuration cannot be aborted.
+func EndangersQuorum(voterCount, downCount int) bool {
+	return downCount > 0 && 2*(voterCount-downCount-1) <= voterCount
+}
+
 // advanceMove appends the next configuration of the move, if the group is ready for it.
 func (g *Group) advanceMove() {
 	// Consecutive configurations have intersecting quorums. These two conditions ensure

@@ -18,6 +18,8 @@ const (
 	CauseMoveLimit Cause = "the limit on open moves per node is reached"
 
 	CauseMaintenance Cause = "the voter is needed for a quorum until the maintenance of another node ends"
+	CauseVoterDown   Cause = "another voter is down, and the move could cost the quorum; start or remove that node"
+	CauseStalled     Cause = "every eligible node has failed to receive replicas; check that it can dial its peers"
 )
 
 // Blocker counts the groups whose required change waits for one cause.

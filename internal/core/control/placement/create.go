@@ -66,10 +66,12 @@ func (p *planner) getInitialInternalCount(eligibleNodeCount int) int {
 	return min(max(eligibleNodeCount, p.plan.InternalReplicaCount/2+1), p.plan.InternalReplicaCount)
 }
 
+func (p *planner) acceptsNewGroups(n *node) bool { return p.hasSpace(n, &group{isNew: true}) }
+
 func (p *planner) countNewGroupTargets() int {
 	count := 0
 	for _, n := range p.nodesByCount {
-		if p.hasSpace(n, &group{}) {
+		if p.acceptsNewGroups(n) {
 			count++
 		}
 	}
@@ -93,8 +95,8 @@ func (p *planner) placeOnNodes(g *group, nodes []*node) {
 		p.addMember(g, n)
 	}
 	g.setLeader(nodes[0])
-	for source := p.findCollocatedMember(g); source != nil; source = p.findCollocatedMember(g) {
-		p.modelMove(g, source, p.chooseTarget(g, source))
+	for source, target := p.findSpreadingMove(g); target != nil; source, target = p.findSpreadingMove(g) {
+		p.modelMove(g, source, target)
 	}
 }
 

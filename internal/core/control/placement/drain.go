@@ -63,6 +63,8 @@ func (p *planner) previewMove(g *group, source *node) PendingMove {
 		p.openMove(g, source, nil, move.Reason)
 	case target == nil:
 		move.Cause = p.explainMissingTarget(g)
+	case !g.isChanging() && g.endangersQuorum(source, true, 0) && p.findReplaceableVoter(g) == nil:
+		move.Cause = CauseVoterDown
 	default:
 		move.Target, move.WorsensSpread = target.id, !g.keepsSpread(source, target.zone)
 		p.openMove(g, source, target, move.Reason)

@@ -64,8 +64,9 @@ type ring struct {
 func (p *planner) newRing() *ring {
 	r, positions := &ring{}, map[*node]float64{}
 	for _, z := range p.zones {
-		for index, n := range slices.DeleteFunc(slices.Clone(z.nodes), func(n *node) bool { return !n.isTarget }) {
-			r.nodes, positions[n] = append(r.nodes, n), (float64(index)+0.5)/float64(z.targetCount)
+		targets := slices.DeleteFunc(slices.Clone(z.nodes), func(n *node) bool { return !p.acceptsNewGroups(n) })
+		for index, n := range targets {
+			r.nodes, positions[n] = append(r.nodes, n), (float64(index)+0.5)/float64(len(targets))
 		}
 	}
 	slices.SortStableFunc(r.nodes, func(a, b *node) int { return cmp.Compare(positions[a], positions[b]) })

@@ -4,11 +4,16 @@ import (
 	"math"
 	"slices"
 
+	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 )
 
 // chooseLeader returns the member of g that leads the least, or nil if none can lead.
+// The controller group keeps its present leader, because a new one measures every downtime again.
 func (p *planner) chooseLeader(g *group) *node {
+	if leader := p.nodesByID[p.controllerLeaderID]; g.row.ID == identity.ControllerGroupID && g.hasMember(leader) && g.canBeLedBy(leader) {
+		return leader
+	}
 	var choice selection[*node]
 	for _, n := range g.members {
 		if g.canBeLedBy(n) {

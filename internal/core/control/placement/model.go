@@ -97,6 +97,9 @@ func (n *node) getID() identity.NodeID {
 
 func (n *node) isDownFor(timeout time.Duration) bool { return !n.IsLive && n.Downtime >= timeout }
 
+// isReplaceable reports whether a move that replaces or drops a replica on n has a reason to continue.
+func (n *node) isReplaceable() bool { return n.isLeaving || !n.IsLive && !n.isInMaintenance }
+
 // isUnhealthy reports whether n runs, but is not live.
 func (n *node) isUnhealthy() bool { return !n.Health.IsInService() }
 
@@ -149,6 +152,8 @@ type group struct {
 	// quorumMargin is the number of live voters beyond a majority.
 	quorumMargin        int
 	unhealthyVoterCount int
+	// downVoters are the voters of row that are not live.
+	downVoters []*node
 	GroupLoad
 	row metadata.Group
 }

@@ -15,7 +15,8 @@ func (p *planner) loadOpenMove(g *group) {
 	p.hasOpenMoves = p.hasOpenMoves || g.mayHaveQuorum()
 	switch {
 	case move.IsAborting:
-	case target != nil && p.hasTargetFailed(g, target) || hasReasonEnded(g, source):
+	case target != nil && p.hasTargetFailed(g, target) || hasReasonEnded(g, source),
+		g.mayHaveQuorum() && g.endangersQuorum(source, target != nil, p.limits.MoveTargetTimeout):
 		p.abortMove(g)
 	default:
 		p.modelOpenMove(g)
@@ -51,7 +52,7 @@ func (p *planner) hasTargetFailed(g *group, target *node) bool {
 	// The margin above MaxDiskFraction keeps an aborted move from being opened again.
 	abortDiskFraction := p.diskScale * (1 + p.limits.MaxDiskFraction) / 2
 	switch {
-	case target.isLeaving || !target.isDiskWithin(abortDiskFraction, 0):
+	case target.isLeaving || target.IsStalled || !target.isDiskWithin(abortDiskFraction, 0):
 		return true
 	case !target.Health.IsFailed():
 		return target.isDownFor(p.limits.MoveTargetTimeout)
@@ -69,9 +70,9 @@ func hasReasonEnded(g *group, source *node) bool {
 	case source == nil:
 		return len(g.row.Voters) >= g.targetVoterCount
 	case g.row.Move.Add.IsZero():
-		return len(g.row.Voters) <= g.targetVoterCount && (g.row.MoveReason != metadata.ReasonEvacuate || !source.isLeaving)
+		return len(g.row.Voters) <= g.targetVoterCount && (!g.isInternal || g.row.MoveReason == metadata.ReasonResize || !source.isReplaceable())
 	default:
-		return g.row.MoveReason != metadata.ReasonRebalance && !source.isLeaving && (source.IsLive || source.isInMaintenance)
+		return g.row.MoveReason != metadata.ReasonRebalance && !source.isReplaceable()
 	}
 }
 
@@ -146,7 +147,8 @@ func (p *planner) canReceive(target *node) bool {
 	return target.incomingMoveCount < p.limits.MaxIncomingMoves && target.incomingBytes < p.limits.MaxIncomingBytes
 }
 
-// hasSpace reports whether n is a target whose disk can also hold a replica of g.
+// hasSpace reports whether n is a target whose disk can also hold a replica of g. A stalled node
+// receives only new groups, which need no copy.
 func (p *planner) hasSpace(n *node, g *group) bool {
-	return n.isTarget && n.isDiskWithin(p.diskScale*p.limits.MaxDiskFraction, n.incomingBytes+g.SizeBytes)
+	return n.isTarget && (g.isNew || !n.IsStalled) && n.isDiskWithin(p.diskScale*p.limits.MaxDiskFraction, n.incomingBytes+g.SizeBytes)
 }

@@ -25,6 +25,8 @@ type Input struct {
 	GetNodeStatus func(identity.NodeID) NodeStatus
 	GetGroupLoad  func(identity.GroupID) GroupLoad
 	Limits        Limits
+	// ControllerLeaderID is the node that leads the controller group.
+	ControllerLeaderID identity.NodeID
 }
 
 // NodeStatus is what the controller has observed of a node. The zero value suits a
@@ -37,6 +39,8 @@ type NodeStatus struct {
 	Health health.State
 	// Downtime is how long the node has not been live.
 	Downtime time.Duration
+	// IsStalled means that the moves to the node have made no progress. They are aborted, and it gets no other.
+	IsStalled bool
 	// The disk is not limited if DiskCapacityBytes is zero.
 	DiskUsedBytes, DiskCapacityBytes int64
 }
@@ -62,9 +66,10 @@ type Limits struct {
 	// OutageDelay is added to DeadNodeTimeout while more than a third of the nodes
 	// or a whole zone is down, or many nodes are unhealthy.
 	OutageDelay time.Duration
-	// MoveTargetTimeout is the downtime after which moves to a node are aborted.
+	// MoveTargetTimeout is the downtime after which moves to a node, or that need it as a voter, are aborted.
 	MoveTargetTimeout time.Duration
 	// UnhealthyTargetTimeout replaces it for a failed node, for which no restart is under way.
+	// It is also the downtime after which a voter that holds up a required move is replaced.
 	UnhealthyTargetTimeout time.Duration
 	// CreationTimeout is the downtime after which new replicas stop waiting for a node:
 	// its creating groups are replaced, and internal groups no longer expect to grow onto it.
@@ -115,8 +120,10 @@ type Plan struct {
 	// BlockedMoves lists the changes that Blockers counts.
 	BlockedMoves []PendingMove
 	// InternalReplicaCount is the target size of internal groups. Unlike
-	// View.GetTargetReplicaCount, it does not count dead nodes that hold nothing.
+	// View.GetTargetReplicaCount, it counts dead nodes only if they hold replicas, and only up to a size of 3.
 	InternalReplicaCount int
+	// UnfilledNodeIDs are far below their share of replicas, and may get more once other moves have closed or their stall has ended.
+	UnfilledNodeIDs []identity.NodeID
 }
 
 // IsEmpty reports whether p changes nothing. A cluster is balanced if its plan is

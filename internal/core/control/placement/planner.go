@@ -7,6 +7,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/core/raft"
 )
 
 const (
@@ -20,6 +21,8 @@ type planner struct {
 	view   *metadata.View
 	limits Limits
 	plan   Plan
+
+	controllerLeaderID identity.NodeID
 	// diskScale is the ratio of the cluster's disk limit to the default. It multiplies each disk threshold.
 	diskScale float64
 
@@ -88,6 +91,7 @@ func PlanChanges(input Input) Plan {
 		p.relieveHotLeaders()
 	}
 	p.emitLeaders()
+	p.plan.UnfilledNodeIDs = p.listUnfilledNodes()
 	return p.plan
 }
 
@@ -95,6 +99,7 @@ func PlanChanges(input Input) Plan {
 // replicas. It also plans aborts, because they decide how open moves are modeled.
 func newPlanner(input Input, newReplicaCount int) *planner {
 	p := &planner{view: input.View, limits: input.Limits, topics: map[identity.Token]*topic{}, blockerIndexes: map[blockerKey]int{}}
+	p.controllerLeaderID = input.ControllerLeaderID
 	p.diskScale = float64(input.View.Settings.DiskLimitPercent) / float64(metadata.DefaultSettings().DiskLimitPercent)
 	p.loadNodes(input.GetNodeStatus)
 	p.loadGroups(input.GetGroupLoad)
@@ -135,7 +140,7 @@ func (p *planner) loadNodes(getStatus func(identity.NodeID) NodeStatus) {
 	nodes := make([]node, 0, p.view.CountNodes())
 	p.nodesByID = make(map[identity.NodeID]*node, cap(nodes))
 	zonesByName := map[string]*zone{}
-	internalHostCount := 0
+	internalHostCount, deadHostCount := 0, 0
 	for row := range p.view.Nodes() {
 		if zonesByName[row.Zone] == nil {
 			zonesByName[row.Zone] = &zone{}
@@ -155,10 +160,13 @@ func (p *planner) loadNodes(getStatus func(identity.NodeID) NodeStatus) {
 		}
 		if row.State == metadata.NodeActive && (replicaCount > 0 || !n.isDownFor(p.limits.CreationTimeout)) {
 			internalHostCount++
+			deadHostCount += int(penalizeIf(n.isLeaving))
 		}
 		p.nodes, n.zone.nodes = append(p.nodes, n), append(n.zone.nodes, n)
 		p.nodesByID[row.ID] = n
 	}
+	// A dead voter only raises the quorum, unless the group would otherwise be too small to tolerate a failure after its return.
+	internalHostCount = max(internalHostCount-deadHostCount, min(internalHostCount, minTolerantVoterCount))
 	p.plan.InternalReplicaCount = max(1, min(internalHostCount, metadata.InternalReplicaCount))
 }
 
@@ -195,13 +203,15 @@ func (p *planner) loadMembers(g *group) {
 		g.members[i] = p.nodesByID[voter.NodeID]
 		if g.members[i].IsLive {
 			g.quorumMargin++
-		} else if g.members[i].isUnhealthy() {
+			continue
+		}
+		if g.downVoters = append(g.downVoters, g.members[i]); g.members[i].isUnhealthy() {
 			g.unhealthyVoterCount++
 		}
 	}
 	g.setLeader(p.nodesByID[g.row.PreferredLeader])
 	g.isTransferable = !g.row.IsCreating
-	g.isMovable = !g.row.IsCreating && !g.row.IsMoving() && g.quorumMargin >= 0
+	g.isMovable = !g.row.IsCreating && !g.row.IsMoving() && !raft.EndangersQuorum(len(g.members), len(g.downVoters))
 	for _, member := range g.members {
 		member.addGroup(g)
 		member.sizeBytes += g.SizeBytes

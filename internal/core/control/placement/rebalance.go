@@ -19,13 +19,11 @@ func (p *planner) spreadZones() {
 		if p.isPlanFull() || postponedCount == maxMovesPerPlan {
 			return
 		}
-		source := p.findCollocatedMember(g)
-		if source == nil || !g.isMovable {
+		if !g.isMovable {
 			continue
 		}
-		switch target := p.chooseTarget(g, source); {
-		case target == nil || g.countInZone(target.zone, source) >= g.countInZone(source.zone, source):
-			// The better zones lack disk space.
+		switch source, target := p.findSpreadingMove(g); {
+		case target == nil:
 		case p.canSend(source) && p.canReceive(target):
 			p.openMove(g, source, target, metadata.ReasonRebalance)
 		default:
@@ -33,6 +31,17 @@ func (p *planner) spreadZones() {
 			postponedCount++
 		}
 	}
+}
+
+// findSpreadingMove returns a move that strictly improves the zone spread of g, or nil nodes.
+func (p *planner) findSpreadingMove(g *group) (source, target *node) {
+	if source = p.findCollocatedMember(g); source == nil {
+		return nil, nil
+	}
+	if target = p.chooseTarget(g, source); target == nil || g.countInZone(target.zone, source) >= g.countInZone(source.zone, source) {
+		return nil, nil // the better zones lack disk space
+	}
+	return source, target
 }
 
 // findCollocatedMember returns a live member whose zone holds at least two more

@@ -3,6 +3,7 @@ package placement
 import (
 	"slices"
 
+	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 )
 
@@ -33,8 +34,18 @@ func (p *planner) markRefillingNodes() {
 	}
 }
 
+// listUnfilledNodes returns Plan.UnfilledNodeIDs, after all moves are planned.
+func (p *planner) listUnfilledNodes() (nodeIDs []identity.NodeID) {
+	for _, n := range p.nodes {
+		if n.isRefilling && n.isTarget && (n.IsStalled || p.hasOpenMoves && len(n.groups) < int(minFilledFraction*float64(n.zone.share))) {
+			nodeIDs = append(nodeIDs, n.id)
+		}
+	}
+	return nodeIDs
+}
+
 func (n *node) canSucceed(leaving *node) bool {
-	return leaving.isLeaving && n.isRefilling && n.isTarget && n.zone == leaving.zone
+	return leaving.isLeaving && n.isRefilling && n.isTarget && !n.IsStalled && n.zone == leaving.zone
 }
 
 func (n *node) setSuccessor(successor *node) {
@@ -123,6 +134,9 @@ func (g *group) isMoveOlderThanSuccession(successor *node) bool {
 // canMoveToSuccessor accepts a nil source.
 func (p *planner) canMoveToSuccessor(g *group, source *node) bool {
 	if source == nil || source.successor == nil || g.row.IsCreating || !g.mayHaveQuorum() || len(g.members) != g.targetVoterCount {
+		return false
+	}
+	if !g.isChanging() && g.endangersQuorum(source, true, 0) {
 		return false
 	}
 	target := source.successor

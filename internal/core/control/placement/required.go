@@ -70,22 +70,17 @@ func (p *planner) planRequiredMove(g *group, source *node) Cause {
 	case isOversized && g.isNeededForMaintenance(source):
 		return CauseMaintenance
 	case isOversized && (!g.isInternal || p.canShrinkInternalGroup(g, source)):
-		p.openMove(g, source, nil, metadata.ReasonResize)
-		return ""
+		return p.openRequiredMove(g, source, nil, metadata.ReasonResize)
 	}
 	switch target := p.chooseTarget(g, source); {
 	case target == nil && isOversized && !p.hostsOnlyInternalGroups(source):
 		return "" // the other groups of source report what blocks it
 	case target == nil && p.canShrinkForDrain(g, source):
-		p.openMove(g, source, nil, metadata.ReasonEvacuate)
-		return ""
+		return p.openRequiredMove(g, source, nil, metadata.ReasonEvacuate)
 	case target == nil:
 		return p.explainMissingTarget(g)
-	case !p.canReceive(target):
-		return CauseMoveLimit
 	default:
-		p.openMove(g, source, target, getRequiredReason(source))
-		return ""
+		return p.openRequiredMove(g, source, target, getRequiredReason(source))
 	}
 }
 
@@ -97,15 +92,15 @@ func (p *planner) canShrinkInternalGroup(g *group, source *node) bool {
 
 // canShrinkForDrain reports whether the last step of a drain should not wait for a node that is
 // down or unhealthy to take over an internal group. The group grows again when that node recovers.
-// A refilling node that is down is awaited until it is dead, so a series of rebuilds stops at a failed one.
 func (p *planner) canShrinkForDrain(g *group, source *node) bool {
 	isSettled := func(n *node) bool {
 		if g.hasMember(n) {
-			return n.IsLive && !n.isInMaintenance
+			return !n.isInMaintenance
 		}
-		return n.isLeaving || n.isDownFor(p.limits.UnhealthyTargetTimeout) && !n.isInMaintenance && (n.isUnhealthy() || !n.isRefilling)
+		return n.isLeaving || n.IsStalled || n.isDownFor(p.limits.UnhealthyTargetTimeout) && !n.isInMaintenance
 	}
-	return g.isInternal && len(g.members) == metadata.InternalReplicaCount && source != nil && p.hostsOnlyInternalGroups(source) &&
+	return g.isInternal && source != nil && source.isLeaving && source.IsLive && g.countAvailableVoters(source) >= minTolerantVoterCount &&
+		p.hostsOnlyInternalGroups(source) &&
 		!slices.ContainsFunc(p.nodes, func(n *node) bool { return !isSettled(n) })
 }
 
@@ -130,6 +125,9 @@ func (p *planner) hostsOnlyInternalGroups(n *node) bool {
 }
 
 func (p *planner) explainMissingTarget(g *group) Cause {
+	if slices.ContainsFunc(p.nodesByCount, func(n *node) bool { return !g.hasMember(n) && n.IsStalled }) {
+		return CauseStalled
+	}
 	if slices.ContainsFunc(p.nodesByCount, func(n *node) bool { return !g.hasMember(n) }) {
 		return CauseDiskFull
 	}

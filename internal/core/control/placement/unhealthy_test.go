@@ -99,17 +99,17 @@ func TestUnhealthyNodeWithFewReplicasBlocksNoDrain(t *testing.T) {
 	require.Zero(t, c.view.CountReplicas(2))
 }
 
-func TestInternalGroupWaitsForAFailedRefillUntilItsNodeIsDead(t *testing.T) {
+func TestDownNodeWithFewReplicasDelaysADrainOnlyBriefly(t *testing.T) {
 	c := newTestCluster(t, 1, 5, 1)
 	c.createTopic(12, 3)
 	c.addNode("zone-0")
-	c.stopNode(6, testDeadNodeTimeout-1)
+	c.stopNode(6, c.limits.UnhealthyTargetTimeout-1)
 	c.setState(2, metadata.NodeDraining)
 	c.settle()
 	requireBlocked(t, c.executePlan(), CauseNoTarget)
 	require.Equal(t, 1, c.view.CountReplicas(2))
 
-	c.stopNode(6, testDeadNodeTimeout)
+	c.stopNode(6, c.limits.UnhealthyTargetTimeout)
 	c.executePlan()
 	require.True(t, c.executePlan().IsEmpty(), "the move is not aborted")
 	c.settle()
