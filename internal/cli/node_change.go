@@ -37,6 +37,9 @@ once what is missing, and the drain continues when that is added.`,
 			if err == nil {
 				err = call.printDrainObstacles(ctx, client, result)
 			}
+			if err == nil && call.isWaiting {
+				err = client.WaitUntilPredecessorsAreRemoved(ctx, result.NodeSelector)
+			}
 			if err != nil || result.IsRetired || !call.isWaiting {
 				return result, "draining", err
 			}
@@ -82,6 +85,9 @@ With --wait, it starts when enough nodes have joined.`,
 			result, err := call.startRemoval(ctx, client)
 			if err == nil {
 				err = call.printDrainObstacles(ctx, client, result)
+			}
+			if err == nil && call.isWaiting {
+				err = client.WaitUntilPredecessorsAreRemoved(ctx, result.NodeSelector)
 			}
 			if err != nil || result.IsRetired || !call.isWaiting {
 				return result, "being removed", err

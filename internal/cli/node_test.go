@@ -62,3 +62,23 @@ func TestTimeoutNamesWhatBlocks(t *testing.T) {
 	shell.requireExit(exitSuccess, "node remove host-2 --node-id 3 --wait")
 	require.Len(t, requireDocument[admin.Cluster](shell, "status --wait-healthy").Nodes, 3)
 }
+
+func TestRemovalByNameWaitsForAnEarlierIncarnation(t *testing.T) {
+	t.Parallel()
+	nodes := nodetest.StartCluster(t, 4)
+	shell := newTestShell(t, nodes[0].AdminListenAddress)
+	shell.requireExit(exitSuccess, "topic create events --partitions 4 --replicas 1")
+	shell.requireExit(exitSuccess, "status --wait-for balanced")
+	nodes[3].Stop()
+	withoutVolume := nodes[0].StartPeer("host-3")
+	shell.requireExit(exitSuccess, "node wait host-3")
+	withoutVolume.Stop()
+
+	for _, command := range []string{"drain", "remove"} {
+		outcome := shell.requireExit(exitFailure, "node "+command+" host-3 --wait --timeout 6s")
+		require.Contains(t, outcome.stderr, `the earlier node "host-3" (ID 4) still has`)
+	}
+	nodetest.StartNode(t, nodes[3].Config)
+	shell.requireExit(exitSuccess, "node remove host-3 --node-id 5 --wait")
+	require.Len(t, requireDocument[admin.NodeList](shell, "node list").Nodes, 3)
+}

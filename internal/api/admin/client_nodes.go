@@ -95,7 +95,7 @@ func (c *Client) postNodeChange(ctx context.Context, path string, body any, shou
 // incarnation that is being removed. It also returns for a retired NodeID.
 func (c *Client) WaitUntilLive(ctx context.Context, selector NodeSelector) (result NodeResult, err error) {
 	err = c.retry(ctx, func() error {
-		result, err = c.pollLiveNode(ctx, selector)
+		result, _, err = c.pollLiveNode(ctx, selector)
 		return err
 	})
 	return result, err
@@ -106,9 +106,11 @@ func (c *Client) WaitUntilLive(ctx context.Context, selector NodeSelector) (resu
 func (c *Client) WaitUntilCaughtUp(ctx context.Context, selector NodeSelector) (result NodeResult, err error) {
 	var steps stepCounter
 	err = c.retry(ctx, func() error {
-		if result, err = c.pollLiveNode(ctx, selector); err != nil || result.IsRetired {
+		var cluster Cluster
+		if result, cluster, err = c.pollLiveNode(ctx, selector); err != nil || result.IsRetired {
 			return err
 		}
+		node, _ := cluster.FindNode(result.NodeSelector)
 		var list MoveList
 		if err := c.callOnce(ctx, Request{Method: http.MethodGet, Path: movesPath}, &list); err != nil {
 			return err
@@ -119,31 +121,56 @@ func (c *Client) WaitUntilCaughtUp(ctx context.Context, selector NodeSelector) (
 		}
 		moveCount := len(slices.DeleteFunc(list.Moves, func(move Move) bool { return move.TargetNodeID != result.NodeID }))
 		if moveCount == 0 && check.LaggingReplicaCount == 0 {
-			return nil
+			return c.confirmCaughtUp(ctx, cluster, node)
 		}
 		summary := fmt.Sprintf("%s has %s and %s",
 			result.NodeSelector, english.Plural(moveCount, "incoming move", ""), english.Plural(check.LaggingReplicaCount, "lagging replica", ""))
-		return steps.reportPending(max(moveCount, check.LaggingReplicaCount), summary, c.listBlockers(ctx))
+		return steps.reportPending(max(moveCount, check.LaggingReplicaCount), summary, cluster.Blockers)
 	})
 	return result, err
 }
 
+// confirmCaughtUp returns a pendingError unless the absence of moves and lagging replicas shows that node is caught up.
+func (c *Client) confirmCaughtUp(ctx context.Context, cluster Cluster, node Node) error {
+	if node.IsAwaitingReplicas {
+		return &pendingError{Progress{Summary: fmt.Sprintf("%s has yet to receive its replicas", node.getSelector()), Blockers: cluster.Blockers}}
+	}
+	if node.IsConfirmed != nil || cluster.IsHealthy {
+		return nil
+	}
+	// The controller leader runs an earlier release, which may count no lagging replicas.
+	ctx, cancel := context.WithTimeout(ctx, 2*firstResponseTimeout)
+	defer cancel()
+	if err := c.CallNode(ctx, node.AdminAddress, Request{Method: http.MethodGet, Path: "/readyz/voters"}, &probeResult{}); err != nil {
+		return &pendingError{Progress{Summary: fmt.Sprintf("%s has not confirmed its voters: %v", node.getSelector(), err), Blockers: cluster.Blockers}}
+	}
+	return nil
+}
+
+// isConfirmedLive falls back on the disk usage, which a controller leader knows only from a report in its term.
+func (n Node) isConfirmedLive() bool {
+	if n.IsConfirmed == nil {
+		return n.IsLive && n.DiskTotalBytes > 0
+	}
+	return *n.IsConfirmed
+}
+
 // pollLiveNode returns a pendingError until the selected node is live or retired.
-func (c *Client) pollLiveNode(ctx context.Context, selector NodeSelector) (NodeResult, error) {
+func (c *Client) pollLiveNode(ctx context.Context, selector NodeSelector) (NodeResult, Cluster, error) {
 	cluster, err := c.pollCluster(ctx)
 	if err != nil {
-		return NodeResult{}, err
+		return NodeResult{}, cluster, err
 	}
 	switch node, exists := cluster.FindNode(selector); {
 	case selector.NodeID == 0 && (!exists || node.State == NodeRemoving):
-		return NodeResult{}, &pendingError{Progress{Summary: fmt.Sprintf("%s has not joined", selector)}}
+		return NodeResult{}, cluster, &pendingError{Progress{Summary: fmt.Sprintf("%s has not joined", selector)}}
 	case !exists || selector.Name != "" && selector.Name != node.Name:
 		preview, err := c.PreviewDrain(ctx, selector) // tells a retired ID from a wrong one
-		return preview.NodeResult, err
-	case !node.IsLive:
-		return NodeResult{}, &pendingError{Progress{Summary: fmt.Sprintf("%s is not live", node.getSelector())}}
+		return preview.NodeResult, cluster, err
+	case !node.isConfirmedLive():
+		return NodeResult{}, cluster, &pendingError{Progress{Summary: fmt.Sprintf("%s is not live", node.getSelector())}}
 	default:
-		return NodeResult{NodeSelector: node.getSelector()}, nil
+		return NodeResult{NodeSelector: node.getSelector()}, cluster, nil
 	}
 }
 
@@ -193,6 +220,21 @@ func (c *Client) WaitUntilDrained(ctx context.Context, nodeID identity.NodeID) e
 // WaitUntilRemoved returns once a node is retired.
 func (c *Client) WaitUntilRemoved(ctx context.Context, nodeID identity.NodeID) error {
 	return c.waitForDrain(ctx, nodeID, func(Node) bool { return false })
+}
+
+// WaitUntilPredecessorsAreRemoved returns once no earlier incarnation of selector is a member. The
+// machine may still have the disk of one, with the only copy of a partition.
+func (c *Client) WaitUntilPredecessorsAreRemoved(ctx context.Context, selector NodeSelector) error {
+	return c.retry(ctx, func() error {
+		cluster, err := c.pollCluster(ctx)
+		for _, node := range cluster.Nodes {
+			if err == nil && node.Name == selector.Name && node.NodeID < selector.NodeID {
+				summary := fmt.Sprintf("the earlier %s still has %s", node.getSelector(), english.Plural(node.ReplicaCount, "replica", ""))
+				return &pendingError{Progress{Summary: summary, Blockers: cluster.Blockers}}
+			}
+		}
+		return err
+	})
 }
 
 // waitForDrain polls a node that is being drained until it is retired or isFinished.

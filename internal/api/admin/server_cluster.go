@@ -55,6 +55,8 @@ func describeNode(node controller.NodeStatus) Node {
 		DiskTotalBytes: node.DiskTotalBytes,
 		Problems:       node.Problems,
 
+		IsConfirmed:              node.IsConfirmed,
+		IsAwaitingReplicas:       node.IsAwaitingReplicas,
 		ClockSkewMillis:          node.Clock.Skew.Milliseconds(),
 		MaintenanceEndUnixMillis: node.MaintenanceEndUnixMillis,
 	}

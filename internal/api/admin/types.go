@@ -59,8 +59,10 @@ type Node struct {
 	MaintenanceEndUnixMillis int64 `json:"maintenance_end_ms"`
 	// ClockSkewMillis is how far the node's clock is ahead of the cluster time.
 	ClockSkewMillis int64 `json:"clock_skew_ms"`
-	// Problems is that of controller.NodeStatus.
-	Problems []string `json:"problems,omitempty"`
+	// These are the fields of controller.NodeStatus.
+	Problems           []string `json:"problems,omitempty"`
+	IsConfirmed        *bool    `json:"confirmed,omitempty"`
+	IsAwaitingReplicas bool     `json:"awaiting_replicas"`
 }
 
 // NodeList is the response of GET /v1/nodes.

@@ -66,6 +66,11 @@ type NodeStatus struct {
 	Problems []string `cbor:"25,keyasint,omitempty"`
 	// Clock is zero unless the node has answered.
 	Clock clustertime.Health `cbor:"26,keyasint"`
+	// IsConfirmed is the positive form of IsLive, which also holds for a node that a new controller leader
+	// has yet to reach. It is nil in an estimate, and if the leader's release reports neither it nor IsAwaitingReplicas.
+	IsConfirmed *bool `cbor:"27,keyasint,omitempty"`
+	// IsAwaitingReplicas means that a move to the node is open or planned, or may still be planned.
+	IsAwaitingReplicas bool `cbor:"28,keyasint,omitempty"`
 }
 
 // The values in NodeStatus.Problems. Users see them unchanged. The name of a health.State is one too.
