@@ -2,6 +2,8 @@ package cli
 
 import (
 	"os"
+	"os/signal"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -10,6 +12,7 @@ import (
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core"
 	"github.com/churnlog/churnlog/internal/node"
+	"github.com/churnlog/churnlog/internal/platform/logging"
 )
 
 func newServeCommand() *cobra.Command {
@@ -50,7 +53,11 @@ After a reboot of all machines, four of five voters then recover without the fif
 				node.PostponeFirstCollection()
 			}
 			go node.ReleaseIdleMemory(command.Context())
-			config.Logger = logs.newLogger(command.ErrOrStderr())
+			signal.Ignore(syscall.SIGPIPE, syscall.SIGHUP) // either means only that the reader of the log has gone
+			logQueue := logging.NewQueue(command.ErrOrStderr(), logs.newHandler)
+			defer logQueue.Flush()
+			command.SetErr(logQueue)
+			config.Logger = logQueue.GetLogger()
 			return node.Run(command.Context(), config)
 		},
 	}

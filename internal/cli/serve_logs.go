@@ -27,10 +27,10 @@ func parseLogFormat(text string) (string, error) {
 	return format, nil
 }
 
-func (o *logOptions) newLogger(output io.Writer) *slog.Logger {
+func (o *logOptions) newHandler(output io.Writer) slog.Handler {
 	options := &slog.HandlerOptions{Level: o.level}
 	if o.format == "json" {
-		return slog.New(slog.NewJSONHandler(output, options))
+		return slog.NewJSONHandler(output, options)
 	}
-	return slog.New(slog.NewTextHandler(output, options))
+	return slog.NewTextHandler(output, options)
 }
