@@ -7,6 +7,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -29,6 +30,9 @@ func TestPreviousReleaseUpgradesUnderLoad(t *testing.T) {
 	s := startRunbookShell(t, 4, func(_ int, node *devcluster.Node) { node.BinaryPath = *previousBinaryPath })
 	s.addPackage("previous.deb", *previousBinaryPath)
 	s.addPackage("current.deb", binaryPath)
+	previousVersion, _, _ := strings.Cut(s.requireScript("churnlog upgrade status"), "\n")
+	require.Regexp(t, `^cluster version \d+$`, previousVersion)
+	require.NotContains(t, formatClusterVersion(version.Supported.Max), previousVersion)
 	stopCommits := s.startOffsetCommits()
 	install := readScript(t, upgradePage, "Install a release")
 
@@ -43,7 +47,7 @@ func TestPreviousReleaseUpgradesUnderLoad(t *testing.T) {
 	s.requireScript(install, "HOSTS=host-1 host-2", "PACKAGE=previous.deb")
 
 	output := s.requireScript(install, "HOSTS=host-1 host-2 host-3 host-4", "PACKAGE=current.deb")
-	require.Contains(t, output, formatClusterVersion(version.Supported.Max-1))
+	require.Contains(t, output, previousVersion)
 	require.Contains(t, s.requireScript(readScript(t, upgradePage, "Finalize")), formatClusterVersion(version.Supported.Max))
 	s.waitForAppends()
 	s.rebootAndRebuild(s.Nodes[3])

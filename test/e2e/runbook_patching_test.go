@@ -49,6 +49,18 @@ func TestRunbookRebuildsWithoutSpareNode(t *testing.T) {
 	s.finish()
 }
 
+func TestRunbookPatchScriptResumesWithTheHostThatItLeftStopped(t *testing.T) {
+	t.Parallel()
+	s := startRunbookShell(t, 3, nil)
+	patch, succeed := readScript(t, patchingPage, patchHeading), s.remoteCommands[upgradeCommand]
+	s.remoteCommands[upgradeCommand] = func(*devcluster.Node) error { return errors.New("interrupted") }
+	output, _ := s.runScript(s.ctx, s.directory, patch, "HOSTS=host-2")
+	require.Contains(t, output, "interrupted")
+	s.remoteCommands[upgradeCommand] = succeed
+	s.requireScript(patch, "HOSTS=host-1 host-2", shortWait)
+	s.finish()
+}
+
 func TestRunbookRemovesTerminatedNodeUnderCopyLimits(t *testing.T) {
 	t.Parallel()
 	s := startRunbookShell(t, 4, nil)

@@ -42,7 +42,8 @@ func TestRunbookUpgradesGoesBackAndFinalizes(t *testing.T) {
 	require.Equal(t, 1, exitStatus)
 	log, err := os.ReadFile(downgraded.LogPath)
 	require.NoError(t, err)
-	require.Contains(t, string(log), "the cluster has version 3, and the node supports 1 to 2; install a newer release")
+	require.Contains(t, string(log),
+		fmt.Sprintf("the cluster has version %d, and the node supports %s; install a newer release", version.Supported.Max+1, version.Supported))
 	downgraded.BinaryPath = nextBinaryPath
 	require.NoError(t, downgraded.Start())
 	s.finish()
