@@ -41,6 +41,9 @@ func (r fakeRouter) Read(reads []forward.Read, done func()) {
 			read.FoundOffset, read.FoundMillis, read.Err = group.machine.FindOffsetByTime(*read.TimestampMillis)
 		case read.MaxBytes > 0:
 			read.Batches, read.Err = group.machine.Read(nil, read.Offset, read.Offsets.End, min(read.MaxBytes, forward.MaxReadBytes), true)
+			if len(read.Batches) > max(forward.MaxReadBytes, read.ReservedBytes) {
+				read.Batches, read.WithheldBytes = nil, len(read.Batches)
+			}
 		}
 	}
 	done()

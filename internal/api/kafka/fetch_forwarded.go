@@ -1,7 +1,10 @@
 package kafka
 
 import (
+	"math/rand/v2"
 	"slices"
+
+	"github.com/twmb/franz-go/pkg/kerr"
 
 	"github.com/churnlog/churnlog/internal/core/service/forward"
 )
@@ -16,18 +19,51 @@ func (f *fetch) readConfirmedRecords() error {
 		f.planRefresh()
 	}
 	if f.policy != fetchRefused && len(f.unconfirmedIndexes) > 0 {
-		memory, err := c.server.forwardedMemory.reserve(c.closeContext, c.writer, forward.MaxReadBytes)
-		if err != nil {
-			return err
-		}
+		memory, err := f.forwardWithinMemory()
 		defer memory.release()
 		defer f.dropForwardedBatches()
-		if err := c.forwardReads(&f.readSet, f.buildQuery); err != nil {
+		if err != nil {
 			return err
 		}
 	}
 	f.refreshOffsets()
 	return f.readRecords()
+}
+
+// forwardWithinMemory forwards the unconfirmed reads, and returns the reservation of their batches. If
+// leaders withhold batches for their size, it repeats the reads with the memory for a random one of those.
+func (f *fetch) forwardWithinMemory() (reservation, error) {
+	c := f.connection
+	memory, err := c.server.forwardedMemory.reserve(c.closeContext, c.writer, forward.MaxReadBytes)
+	if err == nil {
+		err = c.forwardReads(&f.readSet, f.buildQuery)
+	}
+	var withheldCount, largeIndex, largeBytes int
+	for readIndex, read := range f.forwardedReads {
+		if read.WithheldBytes > 0 {
+			if withheldCount++; rand.IntN(withheldCount) == 0 {
+				largeIndex, largeBytes = f.unconfirmedIndexes[readIndex], read.WithheldBytes
+			}
+		}
+	}
+	if err != nil || withheldCount == 0 {
+		return memory, err
+	}
+	f.dropForwardedBatches()
+	memory.release() // waiting while holding it could deadlock
+	if memory, err = c.server.forwardedMemory.reserve(c.closeContext, c.writer, forward.MaxReadBytes+largeBytes); err != nil {
+		return memory, err
+	}
+	for _, index := range f.unconfirmedIndexes {
+		f.targets[index].errorCode = kerr.NotLeaderForPartition.Code
+	}
+	return memory, c.forwardReads(&f.readSet, func(index int) forward.Query {
+		query := f.buildQuery(index)
+		if index == largeIndex {
+			query.ReservedBytes = largeBytes
+		}
+		return query
+	})
 }
 
 // buildQuery asks for no records after a wait, which makes the client send a new request. It

@@ -83,18 +83,21 @@ type readRequest struct {
 	Queries []Query `cbor:"1,keyasint"`
 	// MaxBytes bounds the batches of all results, unless they are a single batch.
 	MaxBytes int `cbor:"2,keyasint"`
+	// IsLimitStrict asks for only the size of a single batch above MaxBytes.
+	IsLimitStrict bool `cbor:"3,keyasint,omitempty"`
 }
 
 // readResult is the outcome of a Read.
 type readResult struct {
-	Leader       replica.Leader `cbor:"1,keyasint"`
-	Err          *errcode.Error `cbor:"2,keyasint,omitempty"`
-	AppliedIndex raft.Index     `cbor:"3,keyasint,omitempty"`
-	StartOffset  int64          `cbor:"4,keyasint,omitempty"`
-	EndOffset    int64          `cbor:"5,keyasint,omitempty"`
-	Batches      []byte         `cbor:"6,keyasint,omitempty"`
-	FoundOffset  int64          `cbor:"7,keyasint,omitempty"`
-	FoundMillis  int64          `cbor:"8,keyasint,omitempty"`
+	Leader        replica.Leader `cbor:"1,keyasint"`
+	Err           *errcode.Error `cbor:"2,keyasint,omitempty"`
+	AppliedIndex  raft.Index     `cbor:"3,keyasint,omitempty"`
+	StartOffset   int64          `cbor:"4,keyasint,omitempty"`
+	EndOffset     int64          `cbor:"5,keyasint,omitempty"`
+	Batches       []byte         `cbor:"6,keyasint,omitempty"`
+	FoundOffset   int64          `cbor:"7,keyasint,omitempty"`
+	FoundMillis   int64          `cbor:"8,keyasint,omitempty"`
+	WithheldBytes int            `cbor:"9,keyasint,omitempty"`
 }
 
 // watchedGroup is the state of a group that a read has returned.

@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// MaxReadBytes bounds the batches that one call of Router.Read returns. The first
-	// batch from each leader may exceed it.
+	// MaxReadBytes bounds the batches that one call of Router.Read returns, besides those of
+	// Query.ReservedBytes. The first batch from a leader of an earlier release may exceed it.
 	MaxReadBytes = 1 << 20
 	// readTimeout is the time after which a read starts no further attempt.
 	readTimeout = 3 * time.Second
@@ -32,6 +32,8 @@ type Query struct {
 	MaxBytes int   `cbor:"3,keyasint,omitempty"`
 	// TimestampMillis, if set, asks for the result of partition.Machine.FindOffsetByTime.
 	TimestampMillis *int64 `cbor:"4,keyasint,omitempty"`
+	// ReservedBytes, if positive, asks for only the batch at Offset, up to that size.
+	ReservedBytes int `cbor:"5,keyasint,omitempty"`
 }
 
 // Read is a linearizable read of one partition. Router.Read sets all fields but Query.
@@ -46,6 +48,8 @@ type Read struct {
 	// has the leader's copy, as far as the limits allow.
 	Machine *partition.Machine
 	Batches []byte
+	// WithheldBytes is the size of the batch at Offset, if that needs Query.ReservedBytes.
+	WithheldBytes int
 
 	FoundOffset, FoundMillis int64
 
@@ -102,7 +106,7 @@ func findLocalCopy(status *replica.Status, query Query) *partition.Machine {
 
 func (o *readOperation) sendRequest(nodeID identity.NodeID, reads []*Read, maxBytes int) {
 	r := o.router
-	request := readRequest{Queries: make([]Query, len(reads)), MaxBytes: maxBytes}
+	request := readRequest{Queries: make([]Query, len(reads)), MaxBytes: maxBytes, IsLimitStrict: true}
 	for index, read := range reads {
 		if request.Queries[index] = read.Query; read.Machine != nil {
 			request.Queries[index].MaxBytes = 0
@@ -167,6 +171,7 @@ func (o *readOperation) handleResults(reads []*Read, results []readResult, maxBy
 func (r *Read) setResult(result *readResult) {
 	r.Err, r.Leader, r.appliedIndex = decodeError(result.Err), result.Leader, result.AppliedIndex
 	r.Offsets = partition.Offsets{Start: result.StartOffset, End: result.EndOffset}
+	r.WithheldBytes = result.WithheldBytes
 	r.Batches, r.FoundOffset, r.FoundMillis = result.Batches, result.FoundOffset, result.FoundMillis
 	if r.Err == nil && r.Machine != nil && r.generation != r.Leader.Term.GetGeneration() {
 		r.Err = fmt.Errorf("the local replica of group %d precedes a disaster recovery: %w", r.GroupID, errcode.ErrUnavailable)

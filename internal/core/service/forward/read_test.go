@@ -1,6 +1,7 @@
 package forward_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -71,4 +72,16 @@ func TestWatchReportsChangesUntilItIsStopped(t *testing.T) {
 		}
 		f.waitUntilStateless()
 	})
+}
+
+func TestBatchAboveTheLimitIsReturnedOnlyWithAReservation(t *testing.T) {
+	f := newFixture(t, 1, 1)
+	for _, value := range []string{strings.Repeat("x", forward.MaxReadBytes), "next"} {
+		require.NoError(t, f.leader.Append(f.groupID, value).Err)
+	}
+	withheld := f.readOnce(f.outsider, forward.Query{MaxBytes: 1 << 30})
+	require.NoError(t, withheld.Err)
+	require.Greater(t, withheld.WithheldBytes, forward.MaxReadBytes)
+	require.Nil(t, withheld.Batches)
+	require.Len(t, f.readOnce(f.outsider, forward.Query{MaxBytes: 1 << 30, ReservedBytes: withheld.WithheldBytes}).Batches, withheld.WithheldBytes)
 }

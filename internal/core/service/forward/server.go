@@ -94,7 +94,7 @@ func (s *server) executeRead(request readRequest, done func([]readResult)) {
 		case s.queuedReadCount >= maxQueuedReadCount:
 			done(refuseQueries(len(reads), errOverloaded))
 		default:
-			s.readFiles(fileReads, min(request.MaxBytes, MaxReadBytes), func() { done(results) })
+			s.readFiles(fileReads, min(request.MaxBytes, MaxReadBytes), request.IsLimitStrict, func() { done(results) })
 		}
 	})
 }
@@ -133,21 +133,35 @@ type fileRead struct {
 }
 
 // readFiles starts at a random element of reads, so that maxBytes starves no partition.
-func (s *server) readFiles(reads []fileRead, maxBytes int, done func()) {
+func (s *server) readFiles(reads []fileRead, maxBytes int, isLimitStrict bool, done func()) {
 	firstIndex := s.config.Random.IntN(len(reads))
 	s.queuedReadCount++
 	s.readQueue.Post(func() {
 		totalBytes := 0
 		for step := range reads {
 			read := reads[(firstIndex+step)%len(reads)]
+			if reservedBytes := read.query.ReservedBytes; reservedBytes > 0 {
+				read.result.Err = encodeError(read.execute(0, true))
+				read.result.withholdBatchAbove(reservedBytes)
+				continue
+			}
 			read.result.Err = encodeError(read.execute(maxBytes-totalBytes, totalBytes == 0))
 			totalBytes += len(read.result.Batches)
+			if isLimitStrict {
+				read.result.withholdBatchAbove(maxBytes)
+			}
 		}
 		s.config.Loop.Post(func() {
 			s.queuedReadCount--
 			done()
 		})
 	})
+}
+
+func (r *readResult) withholdBatchAbove(maxBytes int) {
+	if len(r.Batches) > maxBytes {
+		r.Batches, r.WithheldBytes = nil, len(r.Batches)
+	}
 }
 
 func (r fileRead) execute(maxBytes int, allowOversizedBatch bool) (err error) {

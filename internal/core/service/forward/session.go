@@ -189,8 +189,20 @@ func (s *session) serveRead(m message, request readRequest) {
 	s.server.servedBytes += sizeBytes
 	s.server.executeRead(request, func(results []readResult) {
 		s.server.servedBytes -= sizeBytes
+		if slices.ContainsFunc(results, func(result readResult) bool { return len(result.Batches) > 0 }) && !s.canQueueBatches() {
+			results = refuseQueries(len(results), errOverloaded)
+		}
 		s.sendResponse(m.callID, results)
 	})
+}
+
+// canQueueBatches bounds the send queues, which reads that arrive together all find empty.
+func (s *session) canQueueBatches() bool {
+	totalBytes := 0
+	for _, open := range s.server.sessions {
+		totalBytes += open.endpoint.conn.GetQueuedBytes()
+	}
+	return totalBytes < maxServedBytes
 }
 
 func (s *session) serveMethod(m message, name string) {
