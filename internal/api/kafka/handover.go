@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -57,6 +58,7 @@ type handover struct {
 	hasSoftwareName bool
 	awaitsAllPolls  bool
 	isFranzGo       bool
+	isLibrdkafka    bool
 	// routesWithoutTopicList marks a client that asks for all topics only to list them or to match a pattern.
 	routesWithoutTopicList bool
 	// refreshTime is when planRefresh next refuses a partition. It is zero while none is forwarded.
@@ -87,7 +89,8 @@ func (h *handover) recordSoftwareName(name string) {
 	h.hasSoftwareName = name != ""
 	h.awaitsAllPolls = name == pollAwaitingSoftware
 	h.isFranzGo = name == franzGoSoftware
-	h.routesWithoutTopicList = h.isFranzGo || name == javaSoftware || name == librdkafkaSoftware || strings.HasPrefix(name, confluentSoftwarePrefix)
+	h.isLibrdkafka = name == librdkafkaSoftware || strings.HasPrefix(name, confluentSoftwarePrefix)
+	h.routesWithoutTopicList = h.isFranzGo || h.isLibrdkafka || name == javaSoftware
 }
 
 // recordRequest ends a long poll that precedes the request. A consumer that moves asks for
@@ -107,11 +110,14 @@ func (c *connection) recordRequest(key kmsg.Key) {
 func (c *connection) recordProduce(p *produce) {
 	h, idleTime, version, acks := &c.handover, clientIdleTime, p.response.Version, p.acks
 	h.combinesPartitions = h.combinesPartitions || len(p.batches) > 1
-	if (version < minRefusedProduceVersion || acks == 0) && h.localProduceCount == 0 { // with acks=0 a refusal loses the batch
+	isIdempotent := slices.ContainsFunc(p.batches, func(batch producedBatch) bool { return batch.baseSequence.isIdempotent })
+	// Without idempotence, librdkafka sends to a new leader before the old one has refused its earlier batches.
+	isReorderedByRefusal := h.isLibrdkafka && !isIdempotent
+	if (version < minRefusedProduceVersion || acks == 0 || isReorderedByRefusal) && h.localProduceCount == 0 { // with acks=0 a refusal loses the batch
 		h.forwardsProposals = true
 		h.expectsNoResponse = acks == 0
 		h.mayOmitRetry = acks == -1 && version < periodicRefreshProduceVersion && !h.hasSoftwareName
-		if len(p.batches) == 1 && p.batches[0].baseSequence.isIdempotent && !h.combinesPartitions {
+		if isIdempotent && !h.combinesPartitions {
 			h.mayOmitRetry = false // kafkajs would give the sequences of an unanswered batch to another one
 		}
 	}

@@ -244,3 +244,12 @@ func TestRequestThatCrossesADismissalIsAppendedOnlyIfItsRetryMayBeOmitted(t *tes
 		require.Equal(t, expectedCount, h.connect().listOffset(6, 0, latestTimestamp).Offset)
 	}
 }
+
+func TestProduceOfLibrdkafkaIsForwardedUnlessItIsIdempotent(t *testing.T) {
+	h := newHarness(t, Config{})
+	h.moveLeader(h.createTopic("events", 1).Groups[0])
+	for _, name := range []string{"librdkafka", "confluent-kafka-python"} {
+		requireCode(t, nil, h.connectAs(name).produceBatch("events", newSizedBatch(1)).ErrorCode)
+		requireCode(t, kerr.NotLeaderForPartition, h.connectAs(name).produceBatch("events", newSequencedBatch(0, "a")).ErrorCode)
+	}
+}
