@@ -8,6 +8,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/core/data/partition"
 )
@@ -31,6 +32,9 @@ type fetch struct {
 	policy     fetchPolicy
 	hasWaited  bool
 	partitions []fetchedPartition // parallel to targets
+	// mayDelayMove builds these sets when it first needs them.
+	isTopicRequested map[topicKey]bool
+	isGroupRequested map[identity.GroupID]bool
 
 	// The result of the last readRecords.
 	records     recordBuffer

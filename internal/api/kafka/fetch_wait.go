@@ -2,10 +2,7 @@ package kafka
 
 import (
 	"maps"
-	"slices"
 	"time"
-
-	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/base/sched"
@@ -98,12 +95,20 @@ func (f *fetch) mayDelayMove(changes map[leaderChange]time.Time) bool {
 	if f.policy == fetchForwarded {
 		minTime = f.startTime.Add(-lateMoveTime)
 	}
+	if f.isTopicRequested == nil {
+		f.isTopicRequested, f.isGroupRequested = map[topicKey]bool{}, make(map[identity.GroupID]bool, len(f.targets))
+		for _, topic := range f.request.Topics {
+			f.isTopicRequested[topicKey{name: topic.Topic, id: topic.TopicID}] = true
+		}
+		for index := range f.targets {
+			f.isGroupRequested[f.targets[index].groupID] = true
+		}
+	}
 	for change, changeTime := range changes {
-		if changeTime.Before(minTime) || !slices.ContainsFunc(f.request.Topics, change.belongsTo) {
+		if changeTime.Before(minTime) || !f.isTopicRequested[topicKey{name: change.topic.name}] && !f.isTopicRequested[topicKey{id: change.topic.id}] {
 			continue
 		}
-		isMoved := func(t target) bool { return t.groupID == change.localGroupID }
-		if awaitsAllPolls || change.isLocal() && !slices.ContainsFunc(f.targets, isMoved) {
+		if awaitsAllPolls || change.isLocal() && !f.isGroupRequested[change.localGroupID] {
 			return true
 		}
 	}
@@ -111,7 +116,3 @@ func (f *fetch) mayDelayMove(changes map[leaderChange]time.Time) bool {
 }
 
 func (c leaderChange) isLocal() bool { return c.localGroupID != 0 }
-
-func (c leaderChange) belongsTo(topic kmsg.FetchRequestTopic) bool {
-	return topic.Topic == c.topic.name || topic.TopicID == c.topic.id
-}
