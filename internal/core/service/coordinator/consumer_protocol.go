@@ -1,9 +1,12 @@
 package coordinator
 
 import (
-	"slices"
+	"encoding/binary"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/twmb/franz-go/pkg/kbin"
+
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
 )
 
 // ConsumerProtocolType is the protocol type of consumers, whose metadata and assignments
@@ -11,27 +14,61 @@ import (
 // of that format start with, and are safe for concurrent use.
 const ConsumerProtocolType = "consumer"
 
-// ParseSubscription returns the topics in a consumer's protocol metadata.
-func ParseSubscription(metadata []byte) (topics []string, isValid bool) {
-	reader := kbin.Reader{Src: metadata}
-	reader.Int16() // version
-	for topicCount := reader.ArrayLen(); topicCount > 0 && reader.Ok(); topicCount-- {
-		topics = append(topics, reader.String())
+// maxElementCount bounds the topics and partitions of a subscription, or of a group's assignments.
+// More of them, or a name that no topic can have, make the input invalid.
+const maxElementCount = 1 << 19
+
+// protocolReader reads subscriptions and assignments within the limits.
+type protocolReader struct {
+	kbin.Reader
+	elementCount int
+	isOverLimit  bool
+}
+
+func (r *protocolReader) isValid() bool { return r.Ok() && !r.isOverLimit }
+
+func (r *protocolReader) readElementCount() int {
+	count := max(int(r.ArrayLen()), 0)
+	r.elementCount += count
+	r.isOverLimit = r.isOverLimit || r.elementCount > maxElementCount
+	return count
+}
+
+// visitTopics calls visit after each name in the array of topics with which message starts.
+func (r *protocolReader) visitTopics(message []byte, visit func(topic []byte)) (isValid bool) {
+	r.Reader = kbin.Reader{Src: message}
+	r.Int16() // version
+	for topicCount := r.readElementCount(); topicCount > 0 && r.isValid(); topicCount-- {
+		topic := r.Span(int(r.Int16()))
+		r.isOverLimit = len(topic) > metadata.MaxTopicNameBytes
+		visit(topic)
 	}
-	return topics, reader.Ok()
+	return r.isValid()
+}
+
+func (r *protocolReader) visitPartitions(visit func(partitionIndex int32)) {
+	for partitionCount := r.readElementCount(); partitionCount > 0 && r.isValid(); partitionCount-- {
+		visit(r.Int32())
+	}
+}
+
+// ParseSubscription returns the topics in a consumer's protocol metadata.
+func ParseSubscription(subscription []byte) (topics []string, isValid bool) {
+	var reader protocolReader
+	if !reader.visitTopics(subscription, func(topic []byte) { topics = append(topics, string(topic)) }) {
+		return nil, false
+	}
+	return topics, true
 }
 
 // ParseAssignment returns the partitions in a consumer's assignment, which may be empty.
 func ParseAssignment(assignment []byte) (partitions []TopicPartition, isValid bool) {
-	reader := kbin.Reader{Src: assignment}
-	reader.Int16() // version
-	for topicCount := reader.ArrayLen(); topicCount > 0 && reader.Ok(); topicCount-- {
-		topic := reader.String()
-		for partitionCount := reader.ArrayLen(); partitionCount > 0 && reader.Ok(); partitionCount-- {
-			partitions = append(partitions, TopicPartition{topic, reader.Int32()})
-		}
-	}
-	if !reader.Ok() {
+	var reader protocolReader
+	isValid = reader.visitTopics(assignment, func(topic []byte) {
+		name := string(topic)
+		reader.visitPartitions(func(partitionIndex int32) { partitions = append(partitions, TopicPartition{name, partitionIndex}) })
+	})
+	if !isValid {
 		return nil, len(assignment) == 0
 	}
 	return partitions, true
@@ -44,19 +81,24 @@ func (g *group) assignsSamePartitions(proposed []Assignment) bool {
 	for index := range g.Members {
 		current[index].Data = g.Members[index].Assignment
 	}
-	currentPartitions, isCurrentValid := listAssignedPartitions(current)
-	proposedPartitions, isProposedValid := listAssignedPartitions(proposed)
-	return isCurrentValid && isProposedValid && slices.Equal(currentPartitions, proposedPartitions)
+	currentHash, isCurrentValid := hashAssignedPartitions(current)
+	proposedHash, isProposedValid := hashAssignedPartitions(proposed)
+	return isCurrentValid && isProposedValid && currentHash == proposedHash
 }
 
-func listAssignedPartitions(assignments []Assignment) (sorted []TopicPartition, isValid bool) {
-	for _, assignment := range assignments {
-		partitions, isValid := ParseAssignment(assignment.Data)
-		if !isValid {
-			return nil, false
-		}
-		sorted = append(sorted, partitions...)
+// hashAssignedPartitions returns a sum over the partitions, which does not depend on their order.
+// It runs on the loop, so it takes linear time and allocates nothing.
+func hashAssignedPartitions(assignments []Assignment) (sum uint64, isValid bool) {
+	var reader protocolReader
+	addTopic := func(topic []byte) {
+		var buffer [12]byte
+		prefix := binary.BigEndian.AppendUint64(buffer[:0], xxhash.Sum64(topic))
+		reader.visitPartitions(func(partitionIndex int32) { sum += xxhash.Sum64(kbin.AppendInt32(prefix, partitionIndex)) })
 	}
-	slices.SortFunc(sorted, TopicPartition.Compare)
-	return sorted, true
+	for _, assignment := range assignments {
+		if len(assignment.Data) > 0 && !reader.visitTopics(assignment.Data, addTopic) {
+			return 0, false
+		}
+	}
+	return sum, true
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/base/codec"
 	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
 )
 
 // listCommands returns one command of each kind for the current state of the group.
@@ -104,6 +105,10 @@ func FuzzAssignment(f *testing.F) {
 		}
 		var expected []TopicPartition
 		for _, topic := range decoded.Topics {
+			if len(topic.Topic) > metadata.MaxTopicNameBytes {
+				require.False(t, isValid)
+				return
+			}
 			for _, partition := range topic.Partitions {
 				expected = append(expected, TopicPartition{topic.Topic, partition})
 			}
