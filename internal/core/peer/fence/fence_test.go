@@ -22,9 +22,9 @@ func TestRedeemingRevokesOnlyEarlierOverlappingTickets(t *testing.T) {
 		scope    Scope
 		expected error
 	}{
-		"shared part":   {Scope{"billing", []uint64{2, 3}}, ErrInvalidTicket},
+		"shared part":   {Scope{Subject: "billing", Parts: []uint64{2, 3}}, ErrInvalidTicket},
 		"whole subject": {Scope{Subject: "billing"}, ErrInvalidTicket},
-		"other parts":   {Scope{"billing", []uint64{2, 4}}, nil},
+		"other parts":   {Scope{Subject: "billing", Parts: []uint64{2, 4}}, nil},
 		"other subject": {Scope{Subject: "audit"}, nil},
 	} {
 		for _, scopes := range [][2]Scope{{testScope, test.scope}, {test.scope, testScope}} {

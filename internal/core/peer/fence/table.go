@@ -33,6 +33,8 @@ type Scope struct {
 	Subject string `cbor:"1,keyasint"`
 	// Parts is sorted, and narrows the scope to these parts of Subject. Empty means all of it.
 	Parts []uint64 `cbor:"2,keyasint,omitempty"`
+	// HasPriority marks the reservation of a request that has lost a ticket. See Table.MustWait.
+	HasPriority bool `cbor:"3,keyasint,omitempty"`
 }
 
 func (s Scope) overlaps(other Scope) bool {
@@ -76,6 +78,14 @@ func (t *Table) ReserveTicket(scope Scope, now time.Time) Ticket {
 	t.reservations = append(t.reservations, added)
 	t.sizeBytes += added.getSizeBytes()
 	return added.ticket
+}
+
+// MustWait reports whether redeeming ticket would revoke a valid ticket with priority. A leader
+// withholds ticket meanwhile, or a nearby client could revoke every ticket of a distant one.
+func (t *Table) MustWait(ticket Ticket, scope Scope, now time.Time) bool {
+	return slices.ContainsFunc(t.reservations, func(r *reservation) bool {
+		return r.scope.HasPriority && r.ticket.Sequence < ticket.Sequence && !now.After(r.expiresAt) && r.scope.overlaps(scope)
+	})
 }
 
 // RedeemTicket returns nil at most once for a reserved ticket, and always for the zero Ticket.

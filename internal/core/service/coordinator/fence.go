@@ -13,8 +13,11 @@ import (
 	"github.com/churnlog/churnlog/internal/core/service/forward"
 )
 
-// ticketLifetime is the longest round trip of which two fit into executeTimeout, with a commit.
-const ticketLifetime = 2 * time.Second
+const (
+	// ticketLifetime is the longest round trip of which two fit into executeTimeout, with a commit.
+	ticketLifetime       = 2 * time.Second
+	priorityPollInterval = 5 * time.Millisecond
+)
 
 var reserveMethod = forward.LeaderMethod[fence.Scope, fence.Ticket]{Name: "coordinator.reserve", IsRepeatable: func(*fence.Scope) bool { return true }}
 
@@ -46,13 +49,15 @@ func (r *Request) getScope() (scope fence.Scope, isChange bool) {
 // sendChange forwards request so that it cannot take effect after a later one of its client.
 func (s *Service) sendChange(shardID identity.GroupID, request Request, scope fence.Scope, deadline time.Time, done responder) {
 	loop, router := s.config.Loop, s.config.Router
+	isAbandoned := func() bool {
+		return sched.IsDue(deadline, loop.Now()) || request.IsAbandoned != nil && request.IsAbandoned()
+	}
 	fence.Call[Response]{
 		ReserveTicket: func(done func(fence.Ticket, error)) {
+			scope.HasPriority = request.Ticket != fence.Ticket{} && !isAbandoned()
 			reserveMethod.Call(router, shardID, scope, deadline.Sub(loop.Now()), done)
 		},
-		IsAbandoned: func() bool {
-			return sched.IsDue(deadline, loop.Now()) || request.IsAbandoned != nil && request.IsAbandoned()
-		},
+		IsAbandoned: isAbandoned,
 		SendRequest: func(ticket fence.Ticket, done responder) {
 			// The wait outlasts the ticket, so the leader does not accept a request that has timed out.
 			request.Ticket = ticket
@@ -67,5 +72,14 @@ func (s *Service) handleReservation(shardID identity.GroupID, scope *fence.Scope
 		respond(fence.Ticket{}, err)
 		return
 	}
-	respond(leader.tickets.ReserveTicket(*scope, s.config.Loop.Now()), nil)
+	leader.grantTicket(leader.tickets.ReserveTicket(*scope, s.config.Loop.Now()), *scope, respond)
+}
+
+// grantTicket responds within ticketLifetime, when all earlier tickets have expired.
+func (l *shardLeader) grantTicket(ticket fence.Ticket, scope fence.Scope, respond func(fence.Ticket, error)) {
+	if loop := l.service.config.Loop; !l.isClosed && l.tickets.MustWait(ticket, scope, loop.Now()) {
+		loop.PostAfter(priorityPollInterval, func() { l.grantTicket(ticket, scope, respond) })
+		return
+	}
+	respond(ticket, nil)
 }

@@ -91,3 +91,23 @@ func TestJoinThatTimedOutDoesNotReplaceStaticMember(t *testing.T) {
 	f.Simulator.RunFor(sessionTimeout / 2)
 	f.executeOnLeader(newHeartbeat("retry"))
 }
+
+func TestFrequentNearbyCommitsDoNotStarveADistantOne(t *testing.T) {
+	f := newFixture(t, 1, 3)
+	follower, leader := f.delayFollower(400*time.Millisecond), f.WaitForLeader(f.shardID)
+	nearby := newCommit(nonMember, 200)
+	nearby.Group = f.groupName
+	var commitRepeatedly func()
+	commitRepeatedly = func() {
+		leader.Groups.Execute(nearby, func(_ coordinator.Response, err error) {
+			if err == nil {
+				leader.Loop.PostAfter(20*time.Millisecond, commitRepeatedly)
+			}
+		})
+	}
+	commitRepeatedly()
+	_, err := f.executeOn(follower, newCommit(nonMember, 100))
+	require.NoError(t, err)
+	f.Simulator.RunFor(time.Second)
+	require.EqualValues(t, 200, f.executeOnLeader(fetchAll).Offsets[0].Offset, "no nearby commit has failed")
+}
