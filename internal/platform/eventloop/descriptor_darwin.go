@@ -19,3 +19,9 @@ func writeDescriptor(descriptor uintptr, parts [][]byte) (int, error) {
 	writtenBytes, err := unix.Writev(int(descriptor), parts[:min(len(parts), maxVectorLength)])
 	return max(writtenBytes, 0), err
 }
+
+// getQueuedOutputBytes returns the output of a TCP socket that is not yet acknowledged.
+func getQueuedOutputBytes(descriptor uintptr) int {
+	queuedBytes, _ := unix.GetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_NWRITE) // 0 after an error
+	return queuedBytes
+}

@@ -3,6 +3,8 @@ package eventloop
 import (
 	"syscall"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 // maxVectorLength bounds the parts of one system call, whose vector is on the stack.
@@ -10,6 +12,12 @@ const maxVectorLength = 128
 
 // queuedInputRequest is FIONREAD.
 const queuedInputRequest = syscall.TIOCINQ
+
+// getQueuedOutputBytes returns the output of a TCP socket that is not yet acknowledged.
+func getQueuedOutputBytes(descriptor uintptr) int {
+	queuedBytes, _ := unix.IoctlGetInt(int(descriptor), unix.SIOCOUTQ) // 0 after an error
+	return queuedBytes
+}
 
 // The calls below bypass the Go scheduler, which would wake its monitor thread for each, and
 // another thread if one takes more than 20 µs.

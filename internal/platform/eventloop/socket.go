@@ -154,6 +154,9 @@ func (s *Socket) TryWrite(descriptor uintptr, parts net.Buffers) (net.Buffers, e
 	return nil, nil
 }
 
+// YieldReader lets the loop's other tasks run if the caller, the socket's reader, is a coroutine.
+func (s *Socket) YieldReader() { s.raw.input.yieldCoroutine() }
+
 // GetReadBytes returns the total size of all reads. It is safe for concurrent use.
 func (s *Socket) GetReadBytes() int64 { return s.totalReadBytes.Load() }
 
@@ -168,6 +171,13 @@ func (s *Socket) GetReceivedBytes() int64 {
 	// Both calls fail only for a closed socket, which has no queued input.
 	_ = s.raw.Control(func(descriptor uintptr) { queuedBytes, _ = unix.IoctlGetInt(int(descriptor), queuedInputRequest) })
 	return s.GetReadBytes() + int64(queuedBytes)
+}
+
+// GetDeliveredBytes returns the part of GetWrittenBytes that the peer has acknowledged. It is safe for concurrent use.
+func (s *Socket) GetDeliveredBytes() int64 {
+	deliveredBytes := s.GetWrittenBytes()
+	_ = s.raw.Control(func(descriptor uintptr) { deliveredBytes -= int64(getQueuedOutputBytes(descriptor)) }) // fails only for a closed socket
+	return deliveredBytes
 }
 
 func (s *Socket) convertError(operation string, err error) error {

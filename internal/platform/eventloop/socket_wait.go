@@ -18,8 +18,8 @@ type rawSocket struct {
 }
 
 func (r *rawSocket) Read(attempt func(uintptr) bool) error {
-	if r.input.operationCount++; r.input.operationCount%maxReadsPerTask == 0 && r.input.coroutine != nil {
-		r.input.coroutine.Yield()
+	if r.input.operationCount++; r.input.operationCount%maxReadsPerTask == 0 {
+		r.input.yieldCoroutine()
 	}
 	return r.input.repeatAttempt(attempt)
 }
@@ -94,6 +94,12 @@ func (d *direction) repeatAttempt(attempt func(descriptor uintptr) (isDone bool)
 func (d *direction) setDeadline(deadline time.Time) {
 	d.deadline.Store(&deadline)
 	d.wakeCoroutine()
+}
+
+func (d *direction) yieldCoroutine() {
+	if d.coroutine != nil {
+		d.coroutine.Yield()
+	}
 }
 
 func (d *direction) wakeCoroutine() {

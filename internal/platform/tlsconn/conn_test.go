@@ -179,6 +179,53 @@ func TestFullListenerEvictsOnlyOldestUnauthenticatedConnection(t *testing.T) {
 	requireTransfer(t, newerClient, newerServer, []byte("open"))
 }
 
+func TestFullListenerSoonEvictsConnectionsWithoutClientHello(t *testing.T) {
+	f := newFixture(t)
+	f.listener.limits.maxCount, f.listener.limits.contendedTimeout = 3, testTimeout/2
+	oldestClient, oldestServer := f.connectTLS()
+	var handshakes errgroup.Group
+	var stalledClients []net.Conn
+	for _, input := range []string{"", "\x16\x03"} {
+		client, server := f.connectSocket()
+		_, err := io.WriteString(client, input)
+		require.NoError(t, err)
+		handshakes.Go(server.Handshake)
+		stalledClients = append(stalledClients, client)
+	}
+	f.connectTLS()
+	f.connectTLS()
+	requireTransfer(t, oldestClient, oldestServer, []byte("open"))
+	for _, client := range stalledClients {
+		requireClosed(t, client)
+	}
+	require.ErrorIs(t, handshakes.Wait(), net.ErrClosed)
+}
+
+func TestReaderYieldsBetweenTinyRecords(t *testing.T) {
+	const recordCount = 10 * maxRecordsPerTask
+	client, server := newFixture(t).connectTLS()
+	MarkAuthenticated(server)
+	for range recordCount {
+		require.NoError(t, client.writeRecord([]byte{0}))
+	}
+	require.NoError(t, client.socket.flushWrites())
+	loop, err := eventloop.New()
+	require.NoError(t, err)
+	maxRunLength, runLength := 0, 0
+	loop.Go(func(reader *eventloop.Coroutine) {
+		err = eventloop.Bind(server, reader, reader)
+		for index := 0; index < recordCount && err == nil; index++ {
+			_, err = server.Read(make([]byte, 1))
+			loop.Post(func() { runLength = 0 })
+			runLength++
+			maxRunLength = max(maxRunLength, runLength)
+		}
+	})
+	loop.Close()
+	require.NoError(t, err)
+	require.LessOrEqual(t, maxRunLength, maxRecordsPerTask)
+}
+
 func TestPlaintextClientGetsReply(t *testing.T) {
 	client, server := newFixture(t).connectSocket()
 	_, err := io.WriteString(client, "GET / HTTP/1.0\r\n\r\n")

@@ -8,10 +8,12 @@ import (
 	"net"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"github.com/churnlog/churnlog/internal/platform/eventloop"
 	"github.com/churnlog/churnlog/internal/platform/wakeup"
 )
 
@@ -22,6 +24,8 @@ const (
 	maxAcceptBurstCount     = 16
 )
 
+const evictionPollInterval = 10 * time.Millisecond
+
 // limits bounds the connections of one Listener that have not authenticated.
 type limits struct {
 	maxCount      int
@@ -30,9 +34,14 @@ type limits struct {
 	// contendedTimeout replaces timeout for the oldest connection while another one
 	// waits to be admitted. Evicting at once would make a burst of clients evict each other.
 	contendedTimeout time.Duration
+	// helloTimeout replaces contendedTimeout for a connection whose ClientHello is awaited. That
+	// follows the TCP handshake at once, so the timeout needs no allowance for round trips.
+	helloTimeout time.Duration
 }
 
-var defaultLimits = limits{maxCount: 1024, maxInputBytes: 32 << 10, timeout: 10 * time.Second, contendedTimeout: 3 * time.Second}
+var defaultLimits = limits{
+	maxCount: 1024, maxInputBytes: 32 << 10, timeout: 10 * time.Second, contendedTimeout: 3 * time.Second, helloTimeout: 200 * time.Millisecond,
+}
 
 // Listener accepts Conns. Until MarkAuthenticated, it limits their rate, number, input
 // and lifetime. Connections above the rate or the number wait in the kernel's backlog.
@@ -83,22 +92,33 @@ func (l *Listener) Close() error {
 }
 
 func (l *Listener) waitForCapacity() {
-	for oldest := l.getOldestIfFull(); oldest != nil; oldest = l.getOldestIfFull() {
-		ctx, cancel := context.WithDeadline(l.ctx, oldest.startTime.Add(l.limits.contendedTimeout))
-		if !l.released.Wait(ctx) {
-			oldest.evict()
+	for expired, isFull := l.selectEviction(); isFull; expired, isFull = l.selectEviction() {
+		if expired != nil {
+			expired.evict()
+			continue
 		}
+		ctx, cancel := context.WithTimeout(l.ctx, evictionPollInterval)
+		l.released.Wait(ctx)
 		cancel()
 	}
 }
 
-func (l *Listener) getOldestIfFull() *admission {
+// selectEviction returns the oldest connection of a full listener that has exceeded its timeout, or nil.
+func (l *Listener) selectEviction() (expired *admission, isFull bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.admissions.Len() < l.limits.maxCount {
-		return nil
+		return nil, false
 	}
-	return l.admissions.Front().Value.(*admission)
+	now, isClosed := time.Now(), l.ctx.Err() != nil
+	for element := l.admissions.Front(); element != nil; element = element.Next() {
+		admitted := element.Value.(*admission)
+		age := now.Sub(admitted.startTime)
+		if isClosed || age >= l.limits.contendedTimeout || age >= l.limits.helloTimeout && admitted.awaitsHello.Load() {
+			return admitted, true
+		}
+	}
+	return nil, true
 }
 
 // admission is the state of a connection that has not authenticated.
@@ -107,6 +127,8 @@ type admission struct {
 	tcp        tcpSocket
 	startTime  time.Time
 	inputBytes int // only the reader uses it
+	// awaitsHello is set during a read that precedes the server's first write.
+	awaitsHello atomic.Bool
 
 	// The listener's mutex guards the remaining fields.
 	element *list.Element // nil after release
@@ -139,7 +161,9 @@ func (a *admission) readLimited(destination []byte) (int, error) {
 		return 0, fmt.Errorf("the client sent %d bytes without authenticating", maxInputBytes)
 	}
 	isFirst := a.inputBytes == 0
+	a.awaitsHello.Store(eventloop.FindSocket(a.tcp).GetWrittenBytes() == 0)
 	readBytes, err := a.tcp.Read(destination[:min(len(destination), maxInputBytes-a.inputBytes)])
+	a.awaitsHello.Store(false)
 	a.inputBytes += readBytes
 	if isFirst && readBytes > 0 && destination[0] != handshakePrefix[0] {
 		sendLastReply(a.tcp, a.listener.plaintextReply)

@@ -17,6 +17,8 @@ const (
 	// maxBufferCount bounds the buffers in use in the process. A connection that gets
 	// none makes one system call per record.
 	maxBufferCount = 128
+	// maxRecordsPerTask keeps a buffer of tiny records from occupying the loop.
+	maxRecordsPerTask = 128
 )
 
 type buffer [bufferBytes]byte
@@ -72,6 +74,7 @@ type bufferedSocket struct {
 
 	// These belong to Read, whose calls crypto/tls serializes.
 	record       recordCursor
+	recordCount  int
 	readErr      error
 	readCallback func(uintptr) bool // fillInput, allocated once
 
@@ -97,6 +100,11 @@ func newBufferedSocket(tcp tcpSocket, admitted *admission) *bufferedSocket {
 }
 
 func (s *bufferedSocket) Read(destination []byte) (int, error) {
+	if s.record.position == 0 {
+		if s.recordCount++; s.recordCount%maxRecordsPerTask == 0 {
+			s.socket.YieldReader()
+		}
+	}
 	readBytes, err := s.readBytes(destination[:min(len(destination), s.record.getRemainingBytes())])
 	s.record.skipBytes(destination[:readBytes])
 	return readBytes, err
