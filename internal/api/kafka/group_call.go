@@ -28,6 +28,9 @@ type Groups interface {
 	Execute(request coordinator.Request, done func(coordinator.Response, error))
 }
 
+// errMustRestart ends an attempt to serve a call that only reads. No client gets its response.
+var errMustRestart = errors.New("the call must wait for response memory")
+
 var groupErrorCodes = []errorMapping{
 	{coordinator.ErrInvalidGroupName, kerr.InvalidGroupID},
 	{coordinator.ErrInvalidSessionTimeout, kerr.InvalidSessionTimeout},
@@ -45,7 +48,7 @@ var groupErrorCodes = []errorMapping{
 // then look for a coordinator again, whereas COORDINATOR_NOT_AVAILABLE restarts a kafkajs consumer.
 func (g *groupCall) reportError(err error, overrides ...errorMapping) int16 {
 	code := translateError(err, append(overrides, groupErrorCodes...), kerr.NotCoordinator).code
-	if code == kerr.NotCoordinator.Code {
+	if code == kerr.NotCoordinator.Code && !errors.Is(err, errMustRestart) {
 		g.suspectAbandonment()
 	}
 	return code
@@ -67,6 +70,13 @@ func serveGroupAPI[Request kmsg.Request](serve func(*groupCall, Request) kmsg.Re
 		g := &groupCall{connection: c, call: current, allowedBytes: unreservedGroupBytes}
 		defer g.responseMemory.release()
 		response := serve(g, request)
+		for errors.Is(g.unreachableErr, errMustRestart) { // allowedBytes grows geometrically
+			if err := g.awaitResponseMemory(); err != nil {
+				return err
+			}
+			g.usedBytes, g.unreachableErr = 0, nil
+			response = serve(g, request)
+		}
 		response.SetVersion(request.GetVersion())
 		return c.output.writeResponse(current.header, response)
 	})
@@ -88,7 +98,7 @@ func (g *groupCall) executeRequest(request coordinator.Request) (coordinator.Res
 	}
 	response, err := g.receiveResponse(request)
 	switch {
-	case errors.Is(err, errcode.ErrNotLeader), errors.Is(err, errcode.ErrUnavailable), errors.Is(err, errcode.ErrUnknownOutcome):
+	case errors.Is(err, errcode.ErrNotLeader), errors.Is(err, errcode.ErrUnavailable), errors.Is(err, errcode.ErrUnknownOutcome), errors.Is(err, errMustRestart):
 		g.unreachableErr = err
 	case errors.Is(err, coordinator.ErrLimitExceeded): // the protocol has no field for the message
 		g.server.config.Logger.Warn("refused a consumer group request", "consumer_group", request.Group, "error", err)
@@ -108,20 +118,31 @@ func (g *groupCall) receiveResponse(request coordinator.Request) (coordinator.Re
 			g.usedBytes += response.SizeBytes
 			return response, err
 		}
-		if err := g.reserveResponse(response.SizeBytes); err != nil {
+		if err := g.reserveResponse(response.SizeBytes, !request.IsChange()); err != nil {
 			return coordinator.Response{}, err
 		}
 	}
 }
 
-// reserveResponse releases the earlier reservation first, because two calls that each
-// held one could wait for each other.
-func (g *groupCall) reserveResponse(sizeBytes int) (err error) {
+// reserveResponse extends the reservation by a response of sizeBytes. A call that waits for memory
+// holds none, because two calls could wait for each other. If it has earlier results, it restarts without them.
+func (g *groupCall) reserveResponse(sizeBytes int, canRestart bool) error {
 	if g.usedBytes+sizeBytes > maxGroupResponseBytes {
 		return fmt.Errorf("%w: the response exceeds %d bytes", coordinator.ErrLimitExceeded, maxGroupResponseBytes)
 	}
 	g.responseMemory.release()
 	g.allowedBytes = min(2*g.usedBytes+sizeBytes+unreservedGroupBytes, maxGroupResponseBytes)
+	if g.usedBytes == 0 || !canRestart {
+		return g.awaitResponseMemory()
+	}
+	reservedBytes, isGranted := g.allowedBytes*groupResponseCopyCount, false
+	if g.responseMemory, isGranted = g.server.responseMemory.selectPool(reservedBytes).tryReserve(reservedBytes); !isGranted {
+		return errMustRestart
+	}
+	return nil
+}
+
+func (g *groupCall) awaitResponseMemory() (err error) {
 	reservedBytes := g.allowedBytes * groupResponseCopyCount
 	g.responseMemory, err = g.server.responseMemory.selectPool(reservedBytes).reserve(g.closeContext, g.writer, reservedBytes)
 	return err

@@ -44,6 +44,30 @@ func TestGroupResponsesAreReservedAndBounded(t *testing.T) {
 	require.Zero(t, unreservedBytes.Load())
 }
 
+func TestGroupCallDiscardsItsResultsBeforeItWaitsForMemory(t *testing.T) {
+	const sizeBytes, groupCount = 1 << 20, 3
+	var deliveryCount atomic.Int64
+	h := newHarness(t, Config{Groups: fakeGroups(func(request coordinator.Request) (coordinator.Response, error) {
+		if sizeBytes <= request.MaxResponseBytes {
+			deliveryCount.Add(1)
+		}
+		return coordinator.Response{SizeBytes: sizeBytes}, nil
+	})})
+	pool := h.server.responseMemory.large // the first group fits the medium class
+	competing, _ := pool.tryReserve(pool.capacityBytes)
+	client, request := h.connect(), &kmsg.DescribeGroupsRequest{Groups: slices.Repeat([]string{"large"}, groupCount)}
+	client.sendRequest(request)
+	h.waitUntil("the call waits", h.server.responseMemory.hasWaiters)
+	require.EqualValues(t, 1, deliveryCount.Swap(0))
+
+	competing.release()
+	groups := client.receiveResponse(request).(*kmsg.DescribeGroupsResponse).Groups
+	require.Len(t, groups, groupCount)
+	requireCode(t, nil, groups[groupCount-1].ErrorCode)
+	require.EqualValues(t, groupCount, deliveryCount.Load(), "the first group is fetched again")
+	require.False(t, h.getConnection().abandonment.isSuspected.Load())
+}
+
 func TestGroupCallTimesOutOnlyOnce(t *testing.T) {
 	var attemptCount atomic.Int64
 	h := newHarness(t, Config{Groups: fakeGroups(func(coordinator.Request) (coordinator.Response, error) {
