@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"github.com/churnlog/churnlog/internal/platform/eventloop"
@@ -36,6 +37,12 @@ type connection struct {
 	abandonment    abandonment
 	hasWriterEnded bool
 
+	// queueStall runs while the reader waits for memory. The input must reach awaitedPosition meanwhile.
+	queueStall      stopwatch
+	awaitedPosition atomic.Int64
+	// deliveredBytes is the acknowledged output at the monitor's last restart of output.stall.
+	deliveredBytes int64
+
 	// Only the reader uses these fields.
 	input            *bufio.Reader
 	hasReceivedInput bool
@@ -59,10 +66,12 @@ func newConnection(server *Server, socket net.Conn) *connection {
 		input:       bufio.NewReaderSize(socket, readBufferBytes),
 		output:      responseWriter{socket: socket},
 	}
+	c.closeContext, c.close = context.WithCancel(server.closeContext)
 	if server.config.Authenticator == nil {
 		c.login.principal = &anonymousPrincipal
+	} else {
+		c.closeContext = context.WithValue(c.closeContext, loginKey{}, &c.login)
 	}
-	c.closeContext, c.close = context.WithCancel(server.closeContext)
 	c.readContext, c.stopReading = context.WithCancel(c.closeContext)
 	return c
 }

@@ -80,7 +80,7 @@ func (c *connection) enforceTimeouts() {
 	writeTimeout := s.getStallTimeout(s.pendingMemory.hasWaiters() || s.responseMemory.hasWaiters())
 	switch {
 	case c.closeContext.Err() != nil:
-	case c.readStall.advance() >= readTimeout || c.output.stall.advance() >= writeTimeout:
+	case c.isInputStalled(readTimeout) || c.isOutputStalled(writeTimeout):
 		s.counters.stalledConnectionCount.Add(1)
 		s.config.Logger.Warn("closing a stalled Kafka connection", "client_address", c.socket.RemoteAddr().String())
 		c.close()
@@ -91,6 +91,24 @@ func (c *connection) enforceTimeouts() {
 	case c.mustEndLongPoll():
 		c.writer.Wake()
 	}
+}
+
+func (c *connection) isInputStalled(timeout time.Duration) bool {
+	return c.readStall.advance() >= timeout || c.queueStall.advance() >= timeout && c.getReceivedBytes() < c.awaitedPosition.Load()
+}
+
+// isOutputStalled counts acknowledged bytes, because the kernel resumes a writer only when a third
+// of a send buffer of megabytes is free.
+func (c *connection) isOutputStalled(timeout time.Duration) bool {
+	tickCount := c.output.stall.tickCount.Load()
+	if tickCount == 0 {
+		return false
+	}
+	if deliveredBytes := c.tcp.GetDeliveredBytes(); deliveredBytes-c.deliveredBytes >= progressBytes {
+		c.deliveredBytes = deliveredBytes
+		c.output.stall.tickCount.CompareAndSwap(tickCount, 1) // a restart, unless the writer has stopped it
+	}
+	return c.output.stall.advance() >= timeout
 }
 
 func (s *Server) getStallTimeout(isContended bool) time.Duration {

@@ -81,7 +81,11 @@ func (c *connection) readRequest() error {
 
 // receiveRequest prepares a request whose frame exceeds the read buffer.
 func (c *connection) receiveRequest(received *call, frameBytes int) error {
+	// Stalled clients time out together in the queue, instead of one after another with its memory.
+	c.awaitedPosition.Store(received.startPosition + int64(min(frameBytes, minFullBufferBytes)))
+	c.queueStall.restart()
 	memory, err := c.server.receiveMemory.selectPool(frameBytes).reserve(c.readContext, c.reader, frameBytes)
+	c.queueStall.stop()
 	if err != nil {
 		return err
 	}

@@ -24,7 +24,7 @@ func TestDeclaredSizeIsNotAllocated(t *testing.T) {
 	allocatedBytes := measureAllocatedBytes(func() {
 		for range 20 {
 			h.connect().sendBytes(newPartialFrame(maxRequestBytes, 0))
-			h.connect().sendBytes(newPartialFrame(maxRequestBytes, readBufferBytes))
+			h.connect().sendBytes(newPartialFrame(maxRequestBytes, minFullBufferBytes))
 		}
 		h.waitUntil("the requests wait for memory", func() bool { return h.server.receiveMemory.large.waiterCount.Load() >= 15 })
 	})
@@ -46,6 +46,43 @@ func TestStalledSenderLosesMemoryThatOthersNeed(t *testing.T) {
 	requireCode(t, nil, h.connect().produceBatch("events", newSizedBatch(900<<10)).ErrorCode)
 	stalled.requireClosed()
 	require.EqualValues(t, 1, h.server.GetStats().StalledConnectionCount)
+}
+
+func TestSendersThatStallInTheQueueForMemoryTimeOutThere(t *testing.T) {
+	h := newHarness(t, Config{})
+	h.createTopic("events", 1)
+	pool := h.server.receiveMemory.medium
+	competing, _ := pool.tryReserve(pool.capacityBytes)
+	defer competing.release()
+	stalled, sending, request := h.connect(), h.connect(), newProduceRequest("events", newSizedBatch(maxSmallBytes))
+	sending.sendRequest(request)
+	stalled.sendBytes(newPartialFrame(1<<20, readBufferBytes))
+	stalled.requireClosed()
+	competing.release()
+	requireCode(t, nil, sending.receiveProduceResults(request)[0].ErrorCode)
+}
+
+func TestStalledSendersOfOneUserDoNotBlockAnother(t *testing.T) {
+	const stalledCount = 200 // their turns with the memory would exceed testTimeout
+	h := newSecuredHarness(t, Config{})
+	h.createTopic("events", 1)
+	for range stalledCount {
+		h.logIn("monitor").sendBytes(newPartialFrame(maxMediumBytes-sizePrefixBytes, minFullBufferBytes))
+	}
+	requireCode(t, nil, h.logIn("write").produceBatch("events", newSizedBatch(900<<10)).ErrorCode)
+}
+
+func TestSlowReaderMakesProgressWhileItsWriterIsBlocked(t *testing.T) {
+	h := newHarness(t, Config{})
+	topic := h.createTopic("events", 1)
+	h.appendBatches(topic.Groups[0], newSizedBatch(15<<20), 1)
+	client := h.connect()
+	client.sendRequest(newFetchRequest(topic, 0))
+	_, err := client.input.Discard(2 * progressBytes)
+	require.NoError(t, err)
+	c := h.getConnection()
+	h.waitUntil("the monitor has counted the acknowledged bytes", func() bool { return c.deliveredBytes >= progressBytes })
+	require.Less(t, c.tcp.GetDeliveredBytes(), c.tcp.GetWrittenBytes())
 }
 
 func TestStalledReaderLosesMemoryThatOthersNeed(t *testing.T) {
