@@ -10,7 +10,9 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/churnlog/churnlog/internal/base/errcode"
@@ -20,7 +22,7 @@ import (
 const (
 	maxResponseBytes = 256 << 20
 	// firstResponseTimeout is how long a silent node delays the change to another.
-	// The timeout doubles, up to maxResponseTimeout, while no node answers in time.
+	// The timeout doubles, up to maxResponseTimeout, if a node that answers a probe exceeds it, or all do.
 	firstResponseTimeout  = 2 * time.Second
 	maxResponseTimeout    = requestTimeout + firstResponseTimeout
 	idleConnectionTimeout = 10 * time.Second
@@ -58,6 +60,8 @@ type Client struct {
 	addresses       []string
 	clusterID       string // empty until the first status
 	responseTimeout time.Duration
+	// silentAddresses has those that have exceeded the current responseTimeout.
+	silentAddresses []string
 }
 
 // NewClient returns a Client, which the caller must close.
@@ -88,6 +92,9 @@ type Request struct {
 	Path string
 	// Body is sent as JSON unless it is nil.
 	Body any
+
+	// firstViewVersion is set by newReversibleRequest. Its value is 0 until an outcome is unknown.
+	firstViewVersion *uint64
 }
 
 // Call sends an idempotent request and decodes its result into response.
@@ -97,13 +104,18 @@ func (c *Client) Call(ctx context.Context, request Request, response any) error 
 
 // callOnce makes one attempt, through the node at the head of the queue.
 func (c *Client) callOnce(ctx context.Context, request Request, response any) error {
-	return c.useNode(ctx, func(ctx context.Context, address string) error { return c.CallNode(ctx, address, request, response) })
+	return c.useNode(ctx, func(ctx context.Context, address string) error {
+		return c.attemptRequest(ctx, address, request, response)
+	})
 }
 
 // useNode runs attempt under the response timeout, and changes the node if it fails
 // with a retryable error.
 func (c *Client) useNode(ctx context.Context, attempt func(ctx context.Context, address string) error) error {
 	c.mutex.Lock()
+	if len(c.addresses) > 0 && slices.Contains(c.silentAddresses, c.addresses[0]) {
+		c.responseTimeout, c.silentAddresses = min(2*c.responseTimeout, maxResponseTimeout), nil
+	}
 	addresses, timeout := c.addresses, c.responseTimeout
 	c.mutex.Unlock()
 	if len(addresses) == 0 {
@@ -112,15 +124,23 @@ func (c *Client) useNode(ctx context.Context, attempt func(ctx context.Context, 
 	address := addresses[0]
 	attemptCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	var isRunning atomic.Bool
+	probe := time.AfterFunc(timeout/2, func() {
+		isRunning.Store(c.CallNode(attemptCtx, address, Request{Method: http.MethodGet, Path: "/healthz"}, &probeResult{}) == nil)
+	})
+	defer probe.Stop()
 	err := attempt(attemptCtx, address)
 
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	switch {
 	case err == nil:
-		c.responseTimeout = firstResponseTimeout
-	case attemptCtx.Err() != nil && ctx.Err() == nil:
+		c.responseTimeout, c.silentAddresses = firstResponseTimeout, nil
+	case attemptCtx.Err() == nil || ctx.Err() != nil:
+	case isRunning.Load():
 		c.responseTimeout = min(2*timeout, maxResponseTimeout)
+	default:
+		c.silentAddresses = append(c.silentAddresses, address)
 	}
 	if errcode.IsRetryable(err) && c.addresses[0] == address {
 		c.addresses = slices.Concat(c.addresses[1:], c.addresses[:1])
@@ -184,6 +204,9 @@ func (c *Client) encodeRequest(ctx context.Context, address string, request Requ
 		return nil, err
 	}
 	httpRequest.Header.Set("Content-Type", "application/json")
+	if request.firstViewVersion != nil {
+		httpRequest.Header.Set(firstViewVersionHeader, strconv.FormatUint(*request.firstViewVersion, 10))
+	}
 	if c.config.Credentials != nil {
 		httpRequest.SetBasicAuth(c.config.Credentials.GetLogin())
 	}

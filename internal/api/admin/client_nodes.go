@@ -81,8 +81,9 @@ func (c *Client) changeNode(ctx context.Context, path string, selector NodeSelec
 // postNodeChange also retries the refusals for which shouldWait holds.
 func (c *Client) postNodeChange(ctx context.Context, path string, body any, shouldWait func(error) bool) (NodeResult, error) {
 	var result NodeResult
+	request := newReversibleRequest(http.MethodPost, path, body)
 	err := c.retry(ctx, func() error {
-		err := c.callOnce(ctx, Request{Method: http.MethodPost, Path: path, Body: body}, &result)
+		err := c.callOnce(ctx, request, &result)
 		if err != nil && shouldWait(err) {
 			return &pendingError{Progress{Summary: err.Error()}}
 		}

@@ -33,7 +33,7 @@ func (c *Client) CreateTopic(ctx context.Context, request CreateTopicRequest) (T
 	if request.TopicID == "" {
 		request.TopicID = formatTopicID(newTopicID())
 	}
-	topic, err := c.sendSettings(ctx, Request{Method: http.MethodPost, Path: topicsPath, Body: request}, request.TopicSettings)
+	topic, err := c.sendSettings(ctx, newReversibleRequest(http.MethodPost, topicsPath, request), request.TopicSettings)
 	if err != nil {
 		return Topic{}, err
 	}
@@ -65,7 +65,7 @@ func (c *Client) AlterTopic(ctx context.Context, name string, request AlterTopic
 	if err != nil {
 		return Topic{}, err
 	}
-	topic, err = c.sendSettings(ctx, Request{Method: http.MethodPatch, Path: topic.formatPath(), Body: request}, request.TopicSettings)
+	topic, err = c.sendSettings(ctx, newReversibleRequest(http.MethodPatch, topic.formatPath(), request), request.TopicSettings)
 	if err != nil || request.PartitionCount == nil {
 		return topic, err
 	}

@@ -3,10 +3,13 @@ package admin
 import (
 	"context"
 	"errors"
+	"fmt"
+	"maps"
 	"net/http"
 	"net/url"
 	"strings"
 
+	"github.com/churnlog/churnlog/internal/core/control/controller"
 	"github.com/churnlog/churnlog/internal/core/service/coordinator"
 )
 
@@ -77,16 +80,41 @@ func (c *Client) DescribeConsumerGroup(ctx context.Context, name string) (Consum
 }
 
 // DeleteConsumerGroup deletes a consumer group that has no members, and returns its last description.
+// After an unknown outcome it retries only while the group is unchanged, because a commit creates it again.
 func (c *Client) DeleteConsumerGroup(ctx context.Context, name string) (ConsumerGroup, error) {
 	group, err := c.DescribeConsumerGroup(ctx, name)
 	if err != nil {
 		return ConsumerGroup{}, err
 	}
-	err = c.Call(ctx, Request{Method: http.MethodDelete, Path: formatConsumerGroupPath(name)}, &struct{}{})
+	path, mayBeDeleted := formatConsumerGroupPath(name), false
+	err = c.retry(ctx, func() error {
+		if mayBeDeleted {
+			var current ConsumerGroup
+			if err := c.callOnce(ctx, Request{Method: http.MethodGet, Path: path}, &current); err != nil {
+				return err
+			}
+			if current.ConsumerGroupSummary != group.ConsumerGroupSummary || !maps.Equal(current.collectOffsets(), group.collectOffsets()) {
+				return fmt.Errorf("delete consumer group %q: %w", name, controller.ErrSuperseded)
+			}
+		}
+		err := c.callOnce(ctx, Request{Method: http.MethodDelete, Path: path}, &struct{}{})
+		mayBeDeleted = mayBeDeleted || isOutcomeUnknown(err)
+		return err
+	})
 	if errors.Is(err, coordinator.ErrGroupNotFound) { // an earlier attempt has succeeded
 		return group, nil
 	}
 	return group, err
+}
+
+func (g *ConsumerGroup) collectOffsets() map[coordinator.TopicPartition]int64 {
+	offsets := map[coordinator.TopicPartition]int64{}
+	for _, partition := range g.Partitions {
+		if partition.CommittedOffset != nil {
+			offsets[partition.getKey()] = *partition.CommittedOffset
+		}
+	}
+	return offsets
 }
 
 // formatConsumerGroupPath also escapes dots, because "." and ".." are valid names.

@@ -51,7 +51,7 @@ func (c *Client) TransferLeader(ctx context.Context, topicName string, request T
 		}
 	}
 	path := formatTopicPath(topicName) + "/transfer-leader" + topic.formatQuery()
-	if err := c.Call(ctx, Request{Method: http.MethodPost, Path: path, Body: request}, &result); err != nil || request.IsUnpinned {
+	if err := c.Call(ctx, newReversibleRequest(http.MethodPost, path, request), &result); err != nil || request.IsUnpinned {
 		return result, err
 	}
 	_, err = c.waitForTopic(ctx, topic, func(topic Topic) error {

@@ -46,7 +46,7 @@ func (s *server) trustDisks(request *http.Request) (TrustDiskResult, error) {
 		return result, nil
 	}
 	s.getRequestLogger(request).Warn("an operator requested trust in unproven disks", "group_count", len(plan.Groups))
-	return sched.Await(request.Context(), s.Loop, func(done func(TrustDiskResult, error)) {
+	return commitChange(s, request, func(_ func() bool, done func(TrustDiskResult, error)) {
 		s.Core.Recovery.ApplyTrust(plan, func(err error) { done(result, err) })
 	})
 }

@@ -30,6 +30,7 @@ func (s *server) listRoutes() map[account.Role]map[string]http.HandlerFunc {
 			"GET /v1/cluster":        serveJSON(s.getCluster),
 			"GET /v1/nodes":          serveJSON(s.listNodes),
 			"GET /v1/upgrade":        serveJSON(s.getUpgrade),
+			"GET /v1/view-version":   serveJSON(s.getViewVersion),
 			"GET /v1/topics":         serveJSON(s.listTopics),
 			"GET /v1/topics/{name}":  serveJSON(s.getTopic),
 			"GET /v1/local/replicas": serveJSON(s.getLocalReplicas),

@@ -18,17 +18,16 @@ import (
 	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/core"
 	"github.com/churnlog/churnlog/internal/core/control/cluster"
-	"github.com/churnlog/churnlog/internal/core/control/controller"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/service/telemetry"
 	"github.com/churnlog/churnlog/internal/platform/auth"
-	"github.com/churnlog/churnlog/internal/platform/tlsconn"
 )
 
 const (
 	// requestReadTimeout limits the time to receive a request, with its body.
 	requestReadTimeout = 10 * time.Second
 	serverIdleTimeout  = 2 * time.Minute
+	maxHeaderBytes     = 16 << 10
 )
 
 // Config holds the dependencies of the server.
@@ -51,15 +50,18 @@ type server struct {
 	Config
 	mux    *http.ServeMux
 	voters *cluster.VoterCheck
+
+	responseMemory responseMemory
 }
 
 // NewServer returns a server of all routes, for a listener from Listen.
 func NewServer(config Config) *http.Server {
 	s := &server{Config: config, mux: http.NewServeMux()}
 	s.voters = cluster.NewVoterCheck(s.Name, s.Loop, s.Core.Host, s.Core.Transport, s.Core.Agent.GetView)
+	s.responseMemory.reservedAt = map[*connection]time.Time{}
 	for minRole, handlers := range s.listRoutes() {
 		for pattern, handler := range handlers {
-			s.mux.Handle(pattern, s.requireRole(minRole, handler))
+			s.mux.Handle(pattern, s.requireRole(minRole, s.admitChanges(limitBuilders(pattern, handler))))
 		}
 	}
 	return &http.Server{
@@ -68,6 +70,8 @@ func NewServer(config Config) *http.Server {
 		IdleTimeout: serverIdleTimeout,
 		ConnContext: attachConnection,
 		ErrorLog:    slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
+
+		MaxHeaderBytes: maxHeaderBytes,
 	}
 }
 
@@ -75,6 +79,8 @@ func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	client := getConnection(request)
 	client.startRequest()
 	defer client.finishRequest()
+	request.Body = http.MaxBytesReader(writer, request.Body, maxRequestBytes)
+	writer = &responseWriter{ResponseWriter: writer, request: request, memory: &s.responseMemory, onSend: func() {}}
 	writer.Header().Set("X-Content-Type-Options", "nosniff")
 	if err := s.checkRequest(request); err != nil {
 		writeError(writer, err)
@@ -84,7 +90,6 @@ func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		s.requireRole(account.RoleMonitor, s.refuseRoute)(writer, request)
 		return
 	}
-	request.Body = http.MaxBytesReader(writer, request.Body, maxRequestBytes)
 	s.mux.ServeHTTP(writer, request)
 }
 
@@ -126,17 +131,4 @@ func (s *server) getReadiness(*http.Request) (probeResult, error) {
 // syncView returns a view with every change that was committed before the call.
 func (s *server) syncView(ctx context.Context) (*metadata.View, error) {
 	return sched.Await(ctx, s.Loop, s.Core.Agent.SyncView)
-}
-
-// submitChange commits change, logs it with the given attributes, and returns a view
-// that includes it.
-func (s *server) submitChange(request *http.Request, change controller.Request, attributes ...any) (*metadata.View, error) {
-	change.IsAbandoned = func() bool { return request.Context().Err() != nil || tlsconn.IsClosed(getConnection(request).socket) }
-	view, err := sched.Await(request.Context(), s.Loop, func(done func(*metadata.View, error)) {
-		s.Core.Agent.Submit(change, done)
-	})
-	if err == nil {
-		s.getRequestLogger(request).Info("committed an admin request", attributes...)
-	}
-	return view, err
 }

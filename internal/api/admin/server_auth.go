@@ -3,19 +3,26 @@ package admin
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net/http"
+	"time"
 
 	"github.com/churnlog/churnlog/internal/base/account"
 	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/platform/auth"
 	"github.com/churnlog/churnlog/internal/platform/logging"
 	"github.com/churnlog/churnlog/internal/platform/tlsconn"
+	"github.com/churnlog/churnlog/internal/platform/wakeup"
 )
 
 // tlsRequiredReply answers a client that uses plaintext with auth.ErrTLSRequired.
 const tlsRequiredReply = "HTTP/1.0 400 Bad Request\r\nContent-Type: application/json\r\n\r\n" +
 	`{"code":"tls_required","message":"the node requires TLS (https) and credentials","retryable":false}` + "\n"
+
+const revocationPollInterval = 200 * time.Millisecond
+
+var errRevoked = fmt.Errorf("the credentials were revoked during the request: %w", errcode.ErrUnknownOutcome)
 
 var errCredentialsRequired = errcode.New("credentials_required", "the route requires a user name and password (HTTP Basic)")
 
@@ -44,8 +51,25 @@ func (s *server) requireRole(minRole account.Role, handler http.HandlerFunc) htt
 			s.refuseClient(writer, request, err)
 			return
 		}
-		handler(writer, request.WithContext(context.WithValue(request.Context(), principalKey{}, principal)))
+		ctx, cancel := context.WithCancelCause(context.WithValue(request.Context(), principalKey{}, principal))
+		defer cancel(nil)
+		go s.cancelOnRevocation(ctx, principal, cancel)
+		handler(writer, request.WithContext(ctx))
 	}
+}
+
+// cancelOnRevocation ends a long request, such as a verification or a profile, with its credentials.
+func (s *server) cancelOnRevocation(ctx context.Context, principal auth.Principal, cancel context.CancelCauseFunc) {
+	for wakeup.Sleep(ctx, revocationPollInterval) {
+		if s.Authenticator.IsRevoked(principal) {
+			cancel(errRevoked)
+		}
+	}
+}
+
+func (s *server) isRevoked(request *http.Request) bool {
+	principal, isAuthenticated := request.Context().Value(principalKey{}).(auth.Principal)
+	return isAuthenticated && s.Authenticator.IsRevoked(principal)
 }
 
 func (s *server) authenticateRequest(request *http.Request) (auth.Principal, error) {

@@ -3,12 +3,13 @@ package admin
 import (
 	"net/http"
 
+	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/core/control/controller"
 )
 
 func (s *server) initCluster(request *http.Request) (InitResult, error) {
-	clusterID, err := sched.Await(request.Context(), s.Loop, s.Core.Agent.Init)
+	clusterID, err := commitChange(s, request, func(_ func() bool, done func(identity.ClusterID, error)) { s.Core.Agent.Init(done) })
 	return InitResult{ClusterID: clusterID.String()}, err
 }
 

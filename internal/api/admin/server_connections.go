@@ -9,8 +9,12 @@ import (
 
 	"github.com/churnlog/churnlog/internal/platform/auth"
 	"github.com/churnlog/churnlog/internal/platform/connlimit"
+	"github.com/churnlog/churnlog/internal/platform/eventloop"
 	"github.com/churnlog/churnlog/internal/platform/tlsconn"
 )
+
+// maxPipelinedBytes is more than a header with TLS overhead, and less than a full receive buffer.
+const maxPipelinedBytes = 48 << 10
 
 // Listen returns the listener for a server with the given Config.Authenticator.
 func Listen(address string, authenticator *auth.Authenticator, maxConnectionCount int) (net.Listener, error) {
@@ -31,8 +35,10 @@ type connectionKey struct{}
 // connection is one client's socket.
 type connection struct {
 	socket net.Conn
-	// idleSince is nil during a request.
+	// idleSince is nil while the server works on a request.
 	idleSince atomic.Pointer[time.Time]
+	// consumedBytes counts the input before the current request, and the body of that request.
+	consumedBytes atomic.Int64
 }
 
 func attachConnection(ctx context.Context, socket net.Conn) context.Context {
@@ -49,7 +55,29 @@ func (c *connection) startRequest() {
 	connlimit.MarkEstablished(c.socket, c.getIdleTime)
 }
 
-func (c *connection) finishRequest() { c.idleSince.Store(new(time.Now())) }
+func (c *connection) finishRequest() {
+	c.markIdle()
+	c.extendWriteDeadline() // for the buffered end of the response
+	if tcp := eventloop.FindSocket(c.socket); tcp != nil {
+		c.consumedBytes.Store(tcp.GetReadBytes())
+	}
+}
+
+// markIdle lets a full listener evict the connection while it waits for its client, or in a queue.
+func (c *connection) markIdle() (markBusy func()) {
+	c.idleSince.Store(new(time.Now()))
+	return func() { c.idleSince.Store(nil) }
+}
+
+func (c *connection) extendWriteDeadline() {
+	_ = c.socket.SetWriteDeadline(time.Now().Add(writeTimeout)) // fails only if the socket is closed
+}
+
+// mayBeClosed reports whether the socket is closed, or its FIN may be queued behind pipelined requests.
+func (c *connection) mayBeClosed() bool {
+	tcp := eventloop.FindSocket(c.socket)
+	return tlsconn.IsClosed(c.socket) || tcp != nil && tcp.GetReceivedBytes()-c.consumedBytes.Load() > maxPipelinedBytes
+}
 
 func (c *connection) getIdleTime() time.Duration {
 	if idleSince := c.idleSince.Load(); idleSince != nil {

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 
+	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/service/coordinator"
@@ -45,10 +46,9 @@ func summarizeConsumerGroup(group coordinator.Summary) ConsumerGroupSummary {
 
 func (s *server) deleteConsumerGroup(request *http.Request) (struct{}, error) {
 	name := request.PathValue("name")
-	_, err := s.callCoordinator(request.Context(), coordinator.Request{Group: name, Delete: &coordinator.Delete{}})
-	if err == nil {
-		s.getRequestLogger(request).Info("committed an admin request", "consumer_group", name)
-	}
+	_, err := commitChange(s, request, func(isAbandoned func() bool, done func(coordinator.Response, error)) {
+		s.Core.Groups.Execute(coordinator.Request{Group: name, Delete: &coordinator.Delete{}, IsAbandoned: isAbandoned}, done)
+	}, "consumer_group", name)
 	return struct{}{}, err
 }
 
@@ -88,7 +88,7 @@ func describeConsumerGroup(view *metadata.View, described *coordinator.Response,
 		ConsumerGroupSummary: summarizeConsumerGroup(described.Group), Members: []ConsumerGroupMember{}, Partitions: []ConsumerGroupPartition{},
 	}
 	partitions := map[coordinator.TopicPartition]ConsumerGroupPartition{}
-	for name := range collectConsumedTopics(described, offsets) {
+	for name := range collectConsumedTopics(view, described, offsets) {
 		if topic, _ := view.GetTopic(name); !topic.IsInternal() && !topic.IsDeleting {
 			for index := range topic.Groups {
 				partitions[coordinator.TopicPartition{Topic: name, Partition: int32(index)}] = ConsumerGroupPartition{}
@@ -104,7 +104,9 @@ func describeConsumerGroup(view *metadata.View, described *coordinator.Response,
 			assigned, _ = coordinator.ParseAssignment(member.Assignment) // an invalid one assigns nothing
 		}
 		for _, key := range assigned {
-			partitions[key] = ConsumerGroupPartition{MemberID: member.ID, CommittedOffset: partitions[key].CommittedOffset}
+			if findPartitionID(view, key) != 0 { // any member can name any number of others
+				partitions[key] = ConsumerGroupPartition{MemberID: member.ID, CommittedOffset: partitions[key].CommittedOffset}
+			}
 		}
 		group.Members = append(group.Members, ConsumerGroupMember{
 			MemberID: member.ID, InstanceID: member.InstanceID, ClientID: member.ClientID, ClientHost: member.ClientHost, PartitionCount: len(assigned),
@@ -119,7 +121,7 @@ func describeConsumerGroup(view *metadata.View, described *coordinator.Response,
 }
 
 // collectConsumedTopics returns the names of the topics in which a group has an offset, or to which a member subscribes.
-func collectConsumedTopics(described *coordinator.Response, offsets map[coordinator.TopicPartition]coordinator.Offset) map[string]bool {
+func collectConsumedTopics(view *metadata.View, described *coordinator.Response, offsets map[coordinator.TopicPartition]coordinator.Offset) map[string]bool {
 	isConsumed := map[string]bool{}
 	for key := range offsets {
 		isConsumed[key.Topic] = true
@@ -130,7 +132,9 @@ func collectConsumedTopics(described *coordinator.Response, offsets map[coordina
 	for _, member := range described.Members {
 		names, _ := coordinator.ParseSubscription(member.Metadata) // an invalid one names no topic
 		for _, name := range names {
-			isConsumed[name] = true
+			if _, exists := view.GetTopic(name); exists {
+				isConsumed[name] = true
+			}
 		}
 	}
 	return isConsumed
@@ -171,13 +175,21 @@ func planOffsetReads(view *metadata.View, groups []ConsumerGroup) ([]forward.Rea
 			if _, isPlanned := indexes[partition.getKey()]; isPlanned {
 				continue
 			}
-			if topic, _ := view.GetTopic(partition.Topic); !topic.IsInternal() && 0 <= partition.Partition && int(partition.Partition) < len(topic.Groups) {
+			if groupID := findPartitionID(view, partition.getKey()); groupID != 0 {
 				indexes[partition.getKey()] = len(reads)
-				reads = append(reads, forward.Read{Query: forward.Query{GroupID: topic.Groups[partition.Partition]}})
+				reads = append(reads, forward.Read{Query: forward.Query{GroupID: groupID}})
 			}
 		}
 	}
 	return reads, indexes
+}
+
+// findPartitionID returns 0 unless view has the partition, in a topic that is not internal.
+func findPartitionID(view *metadata.View, key coordinator.TopicPartition) identity.GroupID {
+	if topic, _ := view.GetTopic(key.Topic); !topic.IsInternal() && 0 <= key.Partition && int(key.Partition) < len(topic.Groups) {
+		return topic.Groups[key.Partition]
+	}
+	return 0
 }
 
 func (p *ConsumerGroupPartition) getKey() coordinator.TopicPartition {

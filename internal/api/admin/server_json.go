@@ -48,6 +48,7 @@ var httpStatuses = map[string]int{
 	metadata.ErrLastNode.Code:          http.StatusConflict,
 	metadata.ErrTooFewNodes.Code:       http.StatusConflict,
 	controller.ErrQuorumAtRisk.Code:    http.StatusConflict,
+	controller.ErrSuperseded.Code:      http.StatusConflict,
 	recovery.ErrPlanChanged.Code:       http.StatusConflict,
 	ErrIneligibleLeader.Code:           http.StatusConflict,
 	coordinator.ErrGroupNotEmpty.Code:  http.StatusConflict,
@@ -69,14 +70,17 @@ func serveJSON[Response any](handle func(*http.Request) (Response, error)) http.
 		defer cancel()
 		_ = http.NewResponseController(writer).SetReadDeadline(deadline) // fails only on a closed connection
 		response, err := handle(request.WithContext(ctx))
-		switch {
-		case err == nil:
+		if err == nil {
 			writeJSON(writer, http.StatusOK, response)
-		case errors.Is(err, ctx.Err()):
-			writeError(writer, fmt.Errorf("no result within %s: %w", requestTimeout, errcode.ErrUnknownOutcome))
-		default:
-			writeError(writer, err)
+			return
 		}
+		if errors.Is(err, ctx.Err()) {
+			err = fmt.Errorf("no result within %s: %w", requestTimeout, errcode.ErrUnknownOutcome)
+		}
+		if isChange(request) && errcode.IsRetryable(err) { // the client continues elsewhere, which abandons its pipelined requests
+			writer.Header().Set("Connection", "close")
+		}
+		writeError(writer, err)
 	}
 }
 
@@ -84,11 +88,8 @@ func serveJSON[Response any](handle func(*http.Request) (Response, error)) http.
 func decodeBody[Body any](request *http.Request) (Body, error) {
 	var body Body
 	encoded, err := io.ReadAll(request.Body)
-	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
-		return body, fmt.Errorf("%w: the limit is %d bytes", errRequestTooLarge, maxRequestBytes)
-	}
 	if err != nil {
-		return body, fmt.Errorf("%w: read request body: %w", errcode.ErrUnavailable, err)
+		return body, err
 	}
 	encoded = bytes.TrimSpace(bytes.TrimPrefix(encoded, []byte(byteOrderMark)))
 	decoder := json.NewDecoder(bytes.NewReader(encoded))

@@ -36,7 +36,7 @@ func (c *Client) GetSettings(ctx context.Context) (Settings, error) {
 // ChangeSettings commits change and returns all settings.
 func (c *Client) ChangeSettings(ctx context.Context, change SettingsChange) (Settings, error) {
 	var settings Settings
-	err := c.Call(ctx, Request{Method: http.MethodPatch, Path: settingsPath, Body: change}, &settings)
+	err := c.Call(ctx, newReversibleRequest(http.MethodPatch, settingsPath, change), &settings)
 	return settings, err
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/data/partition"
 	"github.com/churnlog/churnlog/internal/core/data/replica"
+	"github.com/churnlog/churnlog/internal/core/service/forward"
 )
 
 // TrimRequest is the body of POST /v1/topics/{name}/trim. Both fields are required, so
@@ -56,10 +57,9 @@ func (s *server) trimTopic(request *http.Request) (TrimResult, error) {
 		return TrimResult{}, err
 	}
 	result := TrimResult{Topic: topic.Name, Partition: *body.Partition}
-	if result.LogStartOffset, err = s.commitTrim(request.Context(), groupID, *body.BeforeOffset); err != nil {
+	if result.LogStartOffset, err = s.commitTrim(request, groupID, *body.BeforeOffset, "topic", topic.Name, "partition", result.Partition); err != nil {
 		return TrimResult{}, fmt.Errorf("trim partition %d of topic %q: %w", result.Partition, topic.Name, err)
 	}
-	s.getRequestLogger(request).Info("committed a trim", "topic", topic.Name, "partition", result.Partition, "start_offset", result.LogStartOffset)
 	return result, nil
 }
 
@@ -78,13 +78,25 @@ func (r TrimRequest) selectGroup(view *metadata.View, topic metadata.Topic) (ide
 	return group.ID, metadata.ValidateTopicName(topic.Name) // refuses an internal topic
 }
 
-func (s *server) commitTrim(ctx context.Context, groupID identity.GroupID, beforeOffset int64) (startOffset int64, err error) {
-	startOffset, err = sched.Await(ctx, s.Loop, func(done func(int64, error)) {
+// commitTrim proposes no offset beyond the end of a moment at which the client still waited, so a
+// trim that reaches the leader late deletes no later record.
+func (s *server) commitTrim(request *http.Request, groupID identity.GroupID, beforeOffset int64, attributes ...any) (startOffset int64, err error) {
+	endOffset, err := sched.Await(request.Context(), s.Loop, func(done func(int64, error)) {
+		reads := []forward.Read{{Query: forward.Query{GroupID: groupID}}}
+		s.Core.Router.Read(reads, func() { done(reads[0].Offsets.End, reads[0].Err) })
+	})
+	switch {
+	case err != nil:
+		return 0, fmt.Errorf("read the end offset: %w", err)
+	case beforeOffset > endOffset:
+		return 0, fmt.Errorf("%w: expected at most the end offset %d, actual %d", partition.ErrOffsetOutOfRange, endOffset, beforeOffset)
+	}
+	startOffset, err = commitChange(s, request, func(_ func() bool, done func(int64, error)) {
 		trim := &replica.Proposal{GroupID: groupID, Command: partition.EncodeTrim(beforeOffset, s.Core.Clock.GetCommandTime()), IgnoresDiskLimit: true}
 		s.Core.Router.Propose([]*replica.Proposal{trim}, requestTimeout, func() {
 			done(int64(trim.Result.Value), cmp.Or(trim.Err, trim.Result.Err))
 		})
-	})
+	}, append(attributes, "before_offset", beforeOffset)...)
 	if errors.Is(err, partition.ErrSealed) {
 		return 0, metadata.ErrTopicNotFound
 	}

@@ -31,7 +31,7 @@ func (s *server) getUpgrade(request *http.Request) (Upgrade, error) {
 }
 
 func (s *server) finalizeUpgrade(request *http.Request) (Upgrade, error) {
-	return describeUpgrade(sched.Await(request.Context(), s.Loop, s.Core.Agent.FinalizeUpgrade))
+	return describeUpgrade(commitChange(s, request, s.Core.Agent.FinalizeUpgrade))
 }
 
 func describeUpgrade(survey cluster.ReleaseSurvey, err error) (Upgrade, error) {

@@ -123,7 +123,7 @@ func (c *Client) ListUsers(ctx context.Context) (UserList, error) {
 // exists with the same role and password.
 func (c *Client) CreateUser(ctx context.Context, request CreateUserRequest) (User, error) {
 	var user User
-	err := c.Call(ctx, Request{Method: http.MethodPost, Path: "/v1/users", Body: request}, &user)
+	err := c.Call(ctx, newReversibleRequest(http.MethodPost, "/v1/users", request), &user)
 	return user, err
 }
 

@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -49,7 +50,7 @@ func (c *connection) newTopicChangeContext(timeoutMillis int32) (context.Context
 // callController repeats attempt on the loop until it has a final outcome, ctx ends or this node exits.
 func (s *Server) callController(ctx context.Context, attempt func(done func(*metadata.View, error))) (_ *metadata.View, finalErr error) {
 	defer func() {
-		isTimeout := errcode.IsRetryable(finalErr) || errors.Is(finalErr, context.DeadlineExceeded)
+		isTimeout := errcode.IsRetryable(finalErr) || errors.Is(finalErr, context.DeadlineExceeded) || errors.Is(finalErr, controller.ErrSuperseded)
 		if c, hasClient := ctx.Value(connectionKey{}).(*connection); hasClient && isTimeout {
 			c.suspectAbandonment()
 		}
@@ -73,11 +74,20 @@ func (s *Server) callController(ctx context.Context, attempt func(done func(*met
 	}
 }
 
+// submitRequest commits request at most once.
 func (s *Server) submitRequest(ctx context.Context, request controller.Request) (*metadata.View, error) {
 	if c, hasClient := ctx.Value(connectionKey{}).(*connection); hasClient {
 		request.IsAbandoned = func() bool { return ctx.Err() != nil || c.isAbandoned() }
 	}
-	return s.callController(ctx, func(done func(*metadata.View, error)) { s.config.Cluster.Submit(request, done) })
+	return s.callController(ctx, func(done func(*metadata.View, error)) {
+		viewVersion := s.config.Cluster.GetView().Version
+		s.config.Cluster.Submit(request, func(view *metadata.View, err error) {
+			if errors.Is(err, errcode.ErrUnknownOutcome) {
+				request.FirstViewVersion = cmp.Or(request.FirstViewVersion, viewVersion)
+			}
+			done(view, err)
+		})
+	})
 }
 
 // topicCatalog is the view in which an admin request looks up its topics.

@@ -18,6 +18,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/platform/auth"
 	"github.com/churnlog/churnlog/internal/platform/auth/authtest"
+	"github.com/churnlog/churnlog/internal/testing/knownbug"
 )
 
 // runHandshake returns the errors of both ends of a connection that dial opens.
@@ -98,6 +99,15 @@ func TestCertificateCoversTheHostThatClientDialed(t *testing.T) {
 		err := connectWithConfig(t, keyring.NewServerTLSConfig(), &tls.Config{RootCAs: pool, ServerName: host})
 		require.Equal(t, isExpected, err == nil, "%s: %v", host, err)
 	}
+}
+
+func TestCertificateIsLimitedToConfiguredNames(t *testing.T) {
+	keyring := authtest.OpenKeyring(t, authtest.WriteFile(t, []byte(textSecret)))
+	pool := x509.NewCertPool()
+	require.True(t, pool.AppendCertsFromPEM([]byte(exportCA(t, textSecret))))
+	require.NoError(t, connectWithConfig(t, keyring.NewServerTLSConfig(), &tls.Config{RootCAs: pool, ServerName: "localhost"}))
+	err := connectWithConfig(t, keyring.NewServerTLSConfig(), &tls.Config{RootCAs: pool, ServerName: "unrelated.example"})
+	knownbug.ExpectFailure(t, "certificate-for-any-name", "An error is expected", func(t require.TestingT) { require.Error(t, err) })
 }
 
 func generateKeyPair(t *testing.T) (certificatePEM, keyPEM []byte) {

@@ -36,7 +36,8 @@ func (a *Agent) fetchLatestView(done func(*metadata.View, error)) {
 }
 
 // Submit sends request to the controller, and calls done once the change is committed
-// and in the local view. The caller may repeat it after a retryable error.
+// and in the local view. The caller may repeat it after a retryable error, with
+// request.FirstViewVersion once an error has wrapped errcode.ErrUnknownOutcome.
 func (a *Agent) Submit(request controller.Request, done func(*metadata.View, error)) {
 	scope, needsTicket := request.GetScope()
 	deadline := a.now().Add(linkCallTimeout)
@@ -55,7 +56,14 @@ func (a *Agent) Submit(request controller.Request, done func(*metadata.View, err
 		} else {
 			call.SendRequest(fence.Ticket{}, done)
 		}
-	}, a.newViewReceiver(done))
+	}, func(update viewUpdate, submissionErr error) {
+		a.newViewReceiver(func(view *metadata.View, err error) {
+			if err != nil && submissionErr == nil { // not wrapped, because its code would deny the commit
+				err = fmt.Errorf("update the view: %s: %w", err.Error(), errcode.ErrUnknownOutcome)
+			}
+			done(view, err)
+		})(update, submissionErr)
+	})
 }
 
 func (a *Agent) newViewReceiver(done func(*metadata.View, error)) func(viewUpdate, error) {

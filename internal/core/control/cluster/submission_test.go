@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/churnlog/churnlog/internal/base/account"
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/control/controller"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
@@ -61,4 +62,48 @@ func TestMaintenanceThatIsAbandonedDuringItsCheckDoesNotStartAfterItsEnd(t *test
 	c.Simulator.RunFor(10 * time.Second)
 	node, _ := c.GetView().GetNode(target.Agent.GetNodeID())
 	require.False(t, node.IsInMaintenance())
+}
+
+func TestRetryAfterUnknownOutcomeTakesEffectAtMostOnce(t *testing.T) {
+	c := coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: 4})
+	topic, newTopicID := c.CreateTopic("events", 1, metadata.TopicSettings{ReplicaCount: 3}), identity.Token{1}
+	c.WaitUntilBalanced()
+	group, _ := c.GetView().GetGroup(topic.Groups[0])
+	setRetention := func(retention time.Duration) controller.Request {
+		return controller.Request{AlterTopic: &controller.AlterTopic{ID: topic.ID, RetentionTime: &retention}}
+	}
+	pinLeader := func(index int) controller.Request {
+		return controller.Request{SetPreferredLeader: &metadata.SetPreferredLeader{GroupID: group.ID, NodeID: group.Voters[index].NodeID, IsPinned: true}}
+	}
+	setConcurrency := func(count int) controller.Request {
+		return controller.Request{ChangeSettings: &metadata.ChangeSettings{TransferConcurrency: &count}}
+	}
+	drain, undrain := controller.Request{DrainNode: &controller.DrainNode{NodeID: 2}}, controller.Request{UndrainNode: &controller.UndrainNode{NodeID: 2}}
+	start := controller.Request{StartMaintenance: &controller.StartMaintenance{NodeID: 2, TTL: time.Hour}}
+	end := controller.Request{EndMaintenance: &controller.EndMaintenance{NodeID: 2}}
+	for index, pair := range [][2]controller.Request{
+		{setRetention(time.Minute), setRetention(0)},
+		{pinLeader(0), pinLeader(1)},
+		{setConcurrency(1), setConcurrency(4)},
+		{{CreateUser: &metadata.CreateUser{Name: "new", Role: account.RoleRead}}, {DeleteUser: &metadata.DeleteUser{Name: "new"}}},
+		{{CreateTopic: &controller.CreateTopic{ID: newTopicID, Name: "new", PartitionCount: 1}}, {DeleteTopic: &controller.DeleteTopic{ID: newTopicID}}},
+		{start, end},
+		{drain, undrain},
+	} {
+		retry, reversal := pair[0], pair[1]
+		retry.FirstViewVersion = c.GetView().Version
+		for range 2 { // the first attempt had no effect, or its effect remains
+			view, err := c.Submit(retry)
+			require.NoError(t, err, index)
+			require.Greater(t, view.Version, retry.FirstViewVersion, index)
+			if user, exists := view.GetUser("new"); exists {
+				reversal.DeleteUser.Version = user.Version
+			}
+		}
+		_, err := c.Submit(reversal)
+		require.NoError(t, err, index)
+		c.Simulator.RunFor(5 * time.Second)
+		_, err = c.Submit(retry)
+		require.ErrorIs(t, err, controller.ErrSuperseded, index)
+	}
 }

@@ -47,8 +47,9 @@ func (a *Agent) SurveyReleases(done func(ReleaseSurvey, error)) {
 
 // FinalizeUpgrade activates the highest cluster version of any member. The error wraps
 // ErrUpgradeIncomplete unless every member answers and supports that version. A node
-// that is downgraded after its answer stops when it learns of the activation.
-func (a *Agent) FinalizeUpgrade(done func(ReleaseSurvey, error)) {
+// that is downgraded after its answer, while the client waits, stops when it learns of the activation.
+// isAbandoned is controller.Request.IsAbandoned.
+func (a *Agent) FinalizeUpgrade(isAbandoned func() bool, done func(ReleaseSurvey, error)) {
 	a.SurveyReleases(func(survey ReleaseSurvey, err error) {
 		if err == nil {
 			err = survey.CheckComplete()
@@ -58,7 +59,7 @@ func (a *Agent) FinalizeUpgrade(done func(ReleaseSurvey, error)) {
 			return
 		}
 		activation := metadata.ActivateVersion{Version: survey.GetHighestVersion(), LastNodeID: survey.View.LastNodeID}
-		a.Submit(controller.Request{ActivateVersion: &activation}, func(view *metadata.View, err error) {
+		a.Submit(controller.Request{ActivateVersion: &activation, IsAbandoned: isAbandoned}, func(view *metadata.View, err error) {
 			survey.View = view
 			done(survey, err)
 		})

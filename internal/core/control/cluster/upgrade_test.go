@@ -31,7 +31,7 @@ func restartWithVersions(node *coretest.Node, versions version.Range) {
 
 func finalizeUpgrade(c *coretest.Cluster) error {
 	_, err := coretest.Retry(c, func(node *coretest.Node) (cluster.ReleaseSurvey, error) {
-		return coretest.Await(node, node.Agent.FinalizeUpgrade)
+		return coretest.Await(node, func(done func(cluster.ReleaseSurvey, error)) { node.Agent.FinalizeUpgrade(nil, done) })
 	})
 	return err
 }
@@ -60,6 +60,21 @@ func TestUpgradeIsFinalizedOnlyOnceEveryMemberSupportsIt(t *testing.T) {
 		c.WaitUntil("the node knows version 2", func() bool { return node.Agent.GetView().ClusterVersion == 2 })
 	}
 	workload.Finish()
+}
+
+func TestFinalizationThatIsAbandonedDuringItsSurveyHasNoEffect(t *testing.T) {
+	c := newClusterWithVersions(t, oldVersions)
+	for _, node := range c.Nodes {
+		restartWithVersions(node, newVersions)
+	}
+	c.WaitUntilHealthy()
+	node, isAbandoned := c.Nodes[0], false
+	_, err := coretest.Await(node, func(done func(cluster.ReleaseSurvey, error)) {
+		node.Agent.FinalizeUpgrade(func() bool { return isAbandoned }, done)
+		isAbandoned = true
+	})
+	require.ErrorContains(t, err, "abandoned")
+	require.EqualValues(t, 1, c.GetView().ClusterVersion)
 }
 
 func TestNodeRefusesADataDirectoryOutsideItsVersions(t *testing.T) {

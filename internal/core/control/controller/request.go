@@ -10,7 +10,7 @@ import (
 )
 
 // Request is one change that a client or an operator asks for. Exactly one pointer
-// is set. Every request is idempotent, so a caller retries after an unknown outcome.
+// is set. A caller that retries after an unknown outcome sets FirstViewVersion.
 type Request struct {
 	CreateTopic *CreateTopic `cbor:"1,keyasint,omitempty"`
 	AlterTopic  *AlterTopic  `cbor:"2,keyasint,omitempty"`
@@ -33,6 +33,9 @@ type Request struct {
 
 	// Ticket is set by the node that submits the request.
 	Ticket fence.Ticket `cbor:"50,keyasint,omitzero"`
+	// FirstViewVersion, unless zero, is the version of a view from before an attempt whose outcome
+	// is unknown. The request then fails with ErrSuperseded instead of taking effect a second time.
+	FirstViewVersion uint64 `cbor:"51,keyasint,omitempty"`
 	// IsAbandoned, unless nil, reports whether the client has stopped waiting. It stays on that node.
 	IsAbandoned func() bool `cbor:"-" json:"-"`
 }
@@ -80,6 +83,8 @@ func (c *Controller) Submit(request Request, done func(error)) {
 	switch err := c.tickets.RedeemTicket(request.Ticket, c.config.Loop.Now()); {
 	case err != nil:
 		done(err)
+	case request.FirstViewVersion != 0 && request.getReversalVersion(c.view) > request.FirstViewVersion:
+		done(ErrSuperseded)
 	case request.CreateTopic != nil:
 		// A refusal is computed from the view, without a proposal, so the view must be current.
 		c.runConfirmed(done, func() { c.createTopic(request.CreateTopic, done) })
