@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"unsafe"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/churnlog/churnlog/internal/core/storage/vfs"
@@ -19,6 +20,9 @@ import (
 const (
 	fileMode      = 0o600
 	directoryMode = 0o700
+
+	// maxConcurrentSyncs lets the syncs of SyncPaths share flushes of the device's cache.
+	maxConcurrentSyncs = 16
 )
 
 // FS is the file system of the operating system.
@@ -50,6 +54,24 @@ func (osFS) SyncDirectory(path string) error {
 		return err
 	}
 	return errors.Join(file.Sync(), file.Close())
+}
+
+func (osFS) SyncPaths(paths []string) error {
+	var syncs errgroup.Group
+	syncs.SetLimit(maxConcurrentSyncs)
+	for _, path := range paths {
+		syncs.Go(func() error {
+			file, err := os.Open(path)
+			switch {
+			case errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) || vfs.IsUnreadable(err):
+				return nil
+			case err != nil:
+				return err
+			}
+			return errors.Join(file.Sync(), file.Close())
+		})
+	}
+	return syncs.Wait()
 }
 
 func (osFS) Lock(path string) (io.Closer, error) {
@@ -98,7 +120,7 @@ func (osFS) GetUsage(path string) (vfs.Usage, error) {
 	if err := unix.Statfs(path, &volume); err != nil {
 		return vfs.Usage{}, &fs.PathError{Op: "statfs", Path: path, Err: err}
 	}
-	blockBytes := uint64(volume.Bsize)
+	blockBytes := getBlockBytes(&volume)
 	return vfs.Usage{
 		TotalBytes:     int64((volume.Blocks - volume.Bfree + volume.Bavail) * blockBytes),
 		AvailableBytes: int64(volume.Bavail * blockBytes),
@@ -121,6 +143,12 @@ func (f osFile) Size() (int64, error) {
 		return 0, err
 	}
 	return info.Size(), nil
+}
+
+func (f osFile) IsLinked() bool {
+	opened, openedErr := f.Stat()
+	named, namedErr := os.Stat(f.Name())
+	return openedErr == nil && namedErr == nil && os.SameFile(opened, named)
 }
 
 // callWithDescriptor runs a system call on the descriptor of file, which stays

@@ -6,6 +6,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// getBlockBytes returns the unit of the block counts of volume. Bsize is only the preferred size of a transfer.
+func getBlockBytes(volume *unix.Statfs_t) uint64 { return uint64(volume.Frsize) }
+
 func (f osFile) Sync() error { return callWithDescriptor(f.File, "fdatasync", unix.Fdatasync) }
 
 func (f osFile) Allocate(sizeBytes int64) error {

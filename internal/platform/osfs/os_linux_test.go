@@ -52,3 +52,7 @@ func supportsDirectIO(path string) bool {
 	file, err := os.OpenFile(path, os.O_RDWR|unix.O_DIRECT, 0)
 	return err == nil && file.Close() == nil
 }
+
+func TestBlockCountsAreInUnitsOfTheFragmentSize(t *testing.T) {
+	require.EqualValues(t, 4096, getBlockBytes(&unix.Statfs_t{Bsize: 1 << 20, Frsize: 4096}))
+}

@@ -2,7 +2,14 @@
 
 package osfs
 
-import "errors"
+import (
+	"errors"
+
+	"golang.org/x/sys/unix"
+)
+
+// getBlockBytes returns the unit of the block counts of volume.
+func getBlockBytes(volume *unix.Statfs_t) uint64 { return uint64(volume.Bsize) }
 
 // StartWriteback does nothing, because only Linux has the system call. Sync is
 // that of os.File, which uses F_FULLFSYNC on macOS.

@@ -56,12 +56,7 @@ func (d *destination) loadCursor() error {
 }
 
 func (d *destination) hasBytes(name string, minBytes int64) bool {
-	file, err := d.config.FS.Open(d.getPath(name))
-	if err != nil {
-		return false
-	}
-	defer file.Close()
-	sizeBytes, err := file.Size()
+	sizeBytes, err := vfs.GetFileSize(d.config.FS, d.getPath(name))
 	return err == nil && sizeBytes >= minBytes
 }
 

@@ -29,6 +29,7 @@ func TestDamageThatAReadFindsIsRepairedDurably(t *testing.T) {
 		"rolled batch":      func(disk *vfstest.FS, rolled, _ string) error { return disk.FlipBit(rolled, 100_000) },
 		"active batch":      func(disk *vfstest.FS, _, active string) error { return disk.FlipBit(active, 100_000) },
 		"index":             func(disk *vfstest.FS, rolled, _ string) error { return disk.FlipBit(rolled, disk.CountBytes(rolled)-9) },
+		"medium error":      func(disk *vfstest.FS, rolled, _ string) error { return disk.MakeUnreadable(rolled, 100_000) },
 		"truncated rolled":  func(disk *vfstest.FS, rolled, _ string) error { return truncateFile(disk, rolled) },
 		"truncated active":  func(disk *vfstest.FS, _, active string) error { return truncateFile(disk, active) },
 		"missing rolled":    func(disk *vfstest.FS, rolled, _ string) error { return disk.Remove(rolled) },

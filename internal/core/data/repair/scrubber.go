@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/churnlog/churnlog/internal/base/codec"
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/core/statemachine"
@@ -152,8 +153,11 @@ func (s *scrubber) readNextRange() {
 	s.runOnDisk(func() error { return machine.ReadFile(file.Name, offset, buffer) }, func(err error) {
 		s.stats.ScrubbedBytes += uint64(len(buffer))
 		s.cursor.Offset = offset + int64(len(buffer))
-		// After an error the file is obsolete, or its repair reads the rest.
-		if err != nil || s.cursor.Offset == file.SizeBytes {
+		isFinished := errors.Is(err, fs.ErrNotExist) || errors.Is(err, codec.ErrCorruption) // the repair reads the rest
+		if err != nil && !isFinished {
+			s.config.Logger.Warn("the scrub cannot read a file", "group_id", s.cursor.GroupID, "file", file.Name, "byte_offset", offset, "error", err)
+		}
+		if isFinished || s.cursor.Offset == file.SizeBytes {
 			s.files = s.files[1:]
 		}
 		s.pauseAfterRead()

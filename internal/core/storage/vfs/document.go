@@ -43,6 +43,9 @@ func WriteDocument(fileSystem FS, path string, version uint32, document any) err
 func ReadDocument[T any](fileSystem FS, path string, version uint32) (T, error) {
 	var zero T
 	content, err := ReadFile(fileSystem, path)
+	if IsUnreadable(err) {
+		return zero, fmt.Errorf("%w: %w", err, codec.ErrCorruption)
+	}
 	if err != nil {
 		return zero, err
 	}

@@ -48,6 +48,39 @@ func ReadFile(fileSystem FS, path string) ([]byte, error) {
 	return content, nil
 }
 
+// ReadPages fills buffer from offset on, with zeros for the pages that are unreadable or beyond
+// the end of file. It returns the indexes of those pages, in ascending order.
+func ReadPages(file File, buffer []byte, offset int64) (missingPages []int64, err error) {
+	isMissing := func(err error) bool { return errors.Is(err, io.EOF) || IsUnreadable(err) }
+	if _, err := file.ReadAt(buffer, offset); !isMissing(err) {
+		return nil, err
+	}
+	// Readahead leaves large cache entries, which fail as a whole.
+	file.DisableReadahead()
+	file.DropCache(0, 0)
+	for len(buffer) > 0 {
+		page := buffer[:min(int64(len(buffer)), PageBytes-offset%PageBytes)]
+		if readBytes, err := file.ReadAt(page, offset); isMissing(err) {
+			clear(page[readBytes:])
+			missingPages = append(missingPages, offset/PageBytes)
+		} else if err != nil {
+			return nil, err
+		}
+		buffer, offset = buffer[len(page):], offset+int64(len(page))
+	}
+	return missingPages, nil
+}
+
+// GetFileSize returns the size of a file in bytes.
+func GetFileSize(fileSystem FS, path string) (int64, error) {
+	file, err := fileSystem.Open(path)
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	return file.Size()
+}
+
 // ReplaceFile durably sets the content of a file. After a crash the file has
 // either its previous content or the new one. Calls for one path must not overlap.
 func ReplaceFile(fileSystem FS, path string, content []byte) error {

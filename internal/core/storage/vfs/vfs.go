@@ -38,6 +38,8 @@ type FS interface {
 	List(directory string) ([]string, error)
 	// SyncDirectory makes the names in a directory durable.
 	SyncDirectory(path string) error
+	// SyncPaths syncs files and directories, in any order. It skips those that it cannot open.
+	SyncPaths(paths []string) error
 	// Lock creates the file if necessary and locks it until Close or the end of the
 	// process. It does not wait: the error wraps ErrLocked if the lock is held.
 	Lock(path string) (io.Closer, error)
@@ -57,6 +59,8 @@ type File interface {
 	io.Closer
 	// Size returns the size in bytes.
 	Size() (int64, error)
+	// IsLinked reports whether the path by which the file was opened still leads to it.
+	IsLinked() bool
 	// Sync makes the content and size durable, as fdatasync does.
 	Sync() error
 	// Truncate sets the size. Added bytes are zero.

@@ -72,6 +72,8 @@ func (f durableFile) Size() (int64, error) {
 	return int64(f.node.syncedBytes), nil
 }
 
+func (durableFile) IsLinked() bool { return true }
+
 func (durableFile) Close() error { return nil }
 
 func (durableFile) DropCache(_, _ int64) {}

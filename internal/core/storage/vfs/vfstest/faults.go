@@ -100,6 +100,13 @@ func (f *FS) Restore(backup *Backup) {
 	f.replaceTree(backup.directory, backup.root.cloneTree(map[*inode]*inode{}))
 }
 
+// RestoreUnsynced is Restore by a program that syncs nothing below the directory, such as tar.
+func (f *FS) RestoreUnsynced(backup *Backup) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.replaceTree(backup.directory, backup.root.copyUnsynced())
+}
+
 // Wipe durably removes directory and everything below it.
 func (f *FS) Wipe(directory string) {
 	f.mutex.Lock()
@@ -120,6 +127,17 @@ func (f *FS) FlipBit(path string, offset int64) error {
 	}
 	node.content[offset] ^= 1 << (offset % 8)
 	return nil
+}
+
+// MakeUnreadable fails the reads of the byte at offset with a medium error, until it is overwritten.
+func (f *FS) MakeUnreadable(path string, offset int64) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	node, err := f.findFile(path)
+	if err == nil {
+		node.unreadableOffsets = append(node.unreadableOffsets, offset)
+	}
+	return err
 }
 
 // AbandonWrites does to the file at path, if it exists, what Linux does when an fsync

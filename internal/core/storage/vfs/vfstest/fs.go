@@ -156,6 +156,23 @@ func (f *FS) SyncDirectory(path string) error {
 	})
 }
 
+// SyncPaths implements vfs.FS.
+func (f *FS) SyncPaths(paths []string) error {
+	for _, path := range paths {
+		err := f.runOperation(OperationSync, path, func() error {
+			if node, err := f.findInode(path); err == nil {
+				node.syncContent()
+				node.syncEntries()
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // Lock implements vfs.FS.
 func (f *FS) Lock(path string) (lock io.Closer, err error) {
 	err = f.runOperation(OperationLock, path, func() error {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"io"
 	"io/fs"
+	"slices"
 	"syscall"
 )
 
@@ -21,9 +22,15 @@ func (f *FS) openHandle(path string, node *inode) *handle {
 }
 
 func (h *handle) ReadAt(buffer []byte, offset int64) (byteCount int, err error) {
+	isReadable := true
 	err = h.runOperation(OperationRead, offset, func() {
-		byteCount = copy(buffer, h.node.content[min(int(offset), len(h.node.content)):])
+		if isReadable = !slices.ContainsFunc(h.node.unreadableOffsets, newRangeTest(offset, len(buffer))); isReadable {
+			byteCount = copy(buffer, h.node.content[min(int(offset), len(h.node.content)):])
+		}
 	})
+	if !isReadable {
+		return 0, &fs.PathError{Op: string(OperationRead), Path: h.path, Err: syscall.ENODATA}
+	}
 	if err == nil && byteCount < len(buffer) {
 		err = io.EOF
 	}
@@ -34,11 +41,23 @@ func (h *handle) WriteAt(data []byte, offset int64) (byteCount int, err error) {
 	err = h.runOperation(OperationWrite, offset, func() {
 		byteCount = h.countWritableBytes(offset, len(data))
 		h.node.writeContent(data[:byteCount], int(offset))
+		h.node.unreadableOffsets = slices.DeleteFunc(h.node.unreadableOffsets, newRangeTest(offset, byteCount))
 	})
 	if err == nil && byteCount < len(data) {
 		return 0, &fs.PathError{Op: string(OperationWrite), Path: h.path, Err: syscall.ENOSPC}
 	}
 	return byteCount, err
+}
+
+func newRangeTest(start int64, byteCount int) func(offset int64) bool {
+	return func(offset int64) bool { return start <= offset && offset < start+int64(byteCount) }
+}
+
+func (h *handle) IsLinked() bool {
+	h.fileSystem.mutex.Lock()
+	defer h.fileSystem.mutex.Unlock()
+	node, _ := h.fileSystem.findInode(h.path)
+	return node == h.node
 }
 
 func (h *handle) Size() (sizeBytes int64, err error) {

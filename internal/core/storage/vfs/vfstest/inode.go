@@ -19,7 +19,9 @@ type inode struct {
 	// abandonedSectors holds the immutable disk content of each sector whose write
 	// failed. No sync writes such a sector unless it changes again.
 	abandonedSectors map[int][]byte
-	lockHolder       *handle
+	// unreadableOffsets fail every read that includes one, until it is overwritten.
+	unreadableOffsets []int64
+	lockHolder        *handle
 
 	entries         map[string]*inode // nil for a file
 	syncedEntries   map[string]*inode
@@ -147,6 +149,18 @@ func (n *inode) syncTree() {
 	}
 }
 
+// copyUnsynced returns a copy of the tree at n in which nothing is synced.
+func (n *inode) copyUnsynced() *inode {
+	if !n.isDirectory() {
+		return &inode{content: slices.Clone(n.content)}
+	}
+	directory := newDirectory()
+	for _, name := range n.listNames() {
+		directory.changeEntries(link{name, n.entries[name].copyUnsynced()})
+	}
+	return directory
+}
+
 // cloneTree returns a deep copy of n. The map clones holds the copies made so far.
 func (n *inode) cloneTree(clones map[*inode]*inode) *inode {
 	if n == nil || clones[n] != nil {
@@ -160,7 +174,7 @@ func (n *inode) cloneTree(clones map[*inode]*inode) *inode {
 		return entries
 	}
 	clone := &inode{content: slices.Clone(n.content), syncedBytes: n.syncedBytes, syncedSectors: maps.Clone(n.syncedSectors)}
-	clone.abandonedSectors = maps.Clone(n.abandonedSectors)
+	clone.abandonedSectors, clone.unreadableOffsets = maps.Clone(n.abandonedSectors), slices.Clone(n.unreadableOffsets)
 	clones[n] = clone
 	clone.entries, clone.syncedEntries = cloneEntries(n.entries), cloneEntries(n.syncedEntries)
 	for _, change := range n.unsyncedChanges {
