@@ -43,7 +43,6 @@ func TestDamagedReplicaIsNamed(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			for _, nodeCount := range []int{1, 3} {
 				f := newIdleFixture(t, nodeCount)
-				f.Simulator.RunFor(2 * time.Minute) // closes the cached descriptors
 				damaged := f.Nodes[nodeCount-1]
 				path := f.listFilePaths(damaged)[0]
 				require.NoError(t, damageFile(damaged.FS, path))

@@ -15,19 +15,20 @@ const (
 	maxCachedDescriptors = 512
 	// An unused descriptor is closed after one to two times descriptorIdleTimeout.
 	descriptorIdleTimeout = 5 * time.Second
+	// unsyncedIdleTimeout replaces it for a file with unsynced writes. A checkpoint usually comes earlier.
+	unsyncedIdleTimeout = 2 * time.Minute
 )
 
 // fileID identifies a segment file within a node.
 type fileID struct {
 	files      *fileSet
 	baseOffset int64
-	generation uint64 // of files, before the descriptor was opened
 }
 
 // isObsolete reports whether a descriptor must be closed after use.
 func (id fileID) isObsolete() bool {
 	files := id.files
-	return !files.isOpen() || files.isDeleted(id.baseOffset) || id.generation != files.generation.Load()
+	return !files.isOpen() || files.isDeleted(id.baseOffset)
 }
 
 type cachedDescriptor struct {
@@ -85,7 +86,7 @@ func (c *descriptorCache) reserve(id fileID) (file, evicted vfs.File) {
 		return c.removeLocked(element), nil
 	}
 	if c.order.Len()+c.takenCount > c.maxOpenCount {
-		return nil, c.removeLocked(c.order.Front())
+		return nil, c.evictLocked(c.order.Front())
 	}
 	return nil, nil
 }
@@ -102,25 +103,32 @@ func (c *descriptorCache) insert(id fileID, file vfs.File) (evicted vfs.File) {
 	defer c.mutex.Unlock()
 	c.takenCount--
 	c.returned.Signal()
-	if file == nil || c.elements[id] != nil || id.isObsolete() {
+	if file == nil || c.elements[id] != nil {
+		return file
+	}
+	if id.isObsolete() {
+		id.files.recordClose(id.baseOffset)
 		return file
 	}
 	c.elements[id] = c.order.PushBack(cachedDescriptor{id: id, file: file, usedAt: c.queue.Now()})
 	c.scheduleExpiryLocked()
 	if c.order.Len() > maxCachedDescriptors {
-		return c.removeLocked(c.order.Front())
+		return c.evictLocked(c.order.Front())
 	}
 	return nil
 }
 
-// closeObsolete closes the descriptors of deleted files, and of closed or damaged logs.
+// closeObsolete closes the descriptors of deleted files, and of closed logs.
 func (c *descriptorCache) closeObsolete() {
 	c.closeMatching(func(cached cachedDescriptor) bool { return cached.id.isObsolete() })
 }
 
 func (c *descriptorCache) closeIdle() {
 	now := c.queue.Now()
-	c.closeMatching(func(cached cachedDescriptor) bool { return now.Sub(cached.usedAt) >= descriptorIdleTimeout })
+	c.closeMatching(func(cached cachedDescriptor) bool {
+		idleTime := now.Sub(cached.usedAt)
+		return idleTime >= unsyncedIdleTimeout || idleTime >= descriptorIdleTimeout && !cached.id.files.hasUnsyncedWrites(cached.id.baseOffset)
+	})
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.isExpiryScheduled = false
@@ -133,7 +141,7 @@ func (c *descriptorCache) closeMatching(matches func(cachedDescriptor) bool) {
 	for element := c.order.Front(); element != nil; {
 		next := element.Next()
 		if matches(element.Value.(cachedDescriptor)) {
-			evicted = append(evicted, c.removeLocked(element))
+			evicted = append(evicted, c.evictLocked(element))
 		}
 		element = next
 	}
@@ -150,11 +158,18 @@ func (c *descriptorCache) scheduleExpiryLocked() {
 	}
 }
 
+// evictLocked removes a descriptor that the caller closes.
+func (c *descriptorCache) evictLocked(element *list.Element) vfs.File {
+	id := element.Value.(cachedDescriptor).id
+	id.files.recordClose(id.baseOffset)
+	return c.removeLocked(element)
+}
+
 func (c *descriptorCache) removeLocked(element *list.Element) vfs.File {
 	cached := c.order.Remove(element).(cachedDescriptor)
 	delete(c.elements, cached.id)
 	return cached.file
 }
 
-// closeDescriptor ignores the error, because durability rests on Sync alone.
+// closeDescriptor ignores the error, because durability rests on Sync and checkWrittenBytes.
 func closeDescriptor(file vfs.File) { _ = file.Close() }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/churnlog/churnlog/internal/base/codec"
 	"github.com/churnlog/churnlog/internal/core/storage/vfs"
 )
 
@@ -30,4 +31,46 @@ func TestConcurrentOperationsStayWithinTheOpenFileLimit(t *testing.T) {
 			proceed <- nil
 		}
 	})
+}
+
+func TestSyncDetectsAWritebackThatFailedWhileTheFileWasClosed(t *testing.T) {
+	for name, closeFile := range map[string]func(*fixture){
+		"idle": func(f *fixture) { f.simulator.RunFor(2 * unsyncedIdleTimeout) },
+		"evicted": func(f *fixture) {
+			for index := range maxCachedDescriptors {
+				f.store.NewLog(fmt.Sprintf("/log-%d", index)).Append(encodeBatch(1), 1, 0)
+			}
+			f.waitUntilUnbuffered(t)
+		},
+	} {
+		f := newFixture()
+		writeAndClose := func() {
+			f.appendBatches(3, 1000)
+			f.waitUntilUnbuffered(t)
+			closeFile(f)
+		}
+		writeAndClose()
+		require.NoError(t, f.log.TakeSnapshot().Sync(), name)
+
+		writeAndClose()
+		// That is what a read returns after the eviction of the inode.
+		require.NoError(t, f.fileSystem.FlipBit(f.log.files.getPath(0), f.log.GetFileBytes()-1))
+		require.ErrorIs(t, f.log.TakeSnapshot().Sync(), codec.ErrCorruption, name)
+	}
+}
+
+func TestCachedDescriptorDoesNotHideADeletedFile(t *testing.T) {
+	for name, useFile := range map[string]func(*Log){
+		"ReadFile": func(log *Log) {
+			require.ErrorIs(t, log.ReadFile(formatFileName(0), 0, make([]byte, 100)), codec.ErrCorruption)
+		},
+		"Sync": func(log *Log) { require.NoError(t, log.TakeSnapshot().Sync()) },
+	} {
+		f := newFixture()
+		f.appendBatches(3, 100)
+		f.waitUntilUnbuffered(t)
+		require.NoError(t, f.fileSystem.Remove(f.log.files.getPath(0)))
+		useFile(f.log)
+		require.Positive(t, f.store.GetStats().CorruptionCount, name)
+	}
 }

@@ -2,6 +2,7 @@ package segment
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"path/filepath"
 	"slices"
@@ -20,9 +21,6 @@ type fileSet struct {
 	flushTask func()                // f.flush, allocated once
 	onDamage  func(fileName string) // may be nil
 
-	// generation increases when damage is found. A cached descriptor may then belong
-	// to a file that something else has unlinked or replaced.
-	generation atomic.Uint64
 	// damageLogMillis is when damage was last logged.
 	damageLogMillis atomic.Int64
 	// hasReaders means that a client has read since the last sync. Written bytes then stay
@@ -199,9 +197,15 @@ func (f *fileSet) getPath(baseOffset int64) string {
 
 // useFile runs operation with a cached descriptor, or with one from open.
 func (f *fileSet) useFile(baseOffset int64, open func(path string) (vfs.File, error), operation func(vfs.File) error) error {
-	id := fileID{files: f, baseOffset: baseOffset, generation: f.generation.Load()}
+	id := fileID{files: f, baseOffset: baseOffset}
 	file := f.store.descriptors.take(id)
 	defer func() { f.store.descriptors.put(id, file) }()
+	if file != nil && !file.IsLinked() {
+		closeDescriptor(file)
+		if file = nil; f.isOpen() && !f.isDeleted(baseOffset) {
+			f.reportDamage(baseOffset, fmt.Errorf("file %q was deleted or replaced", f.getPath(baseOffset)))
+		}
+	}
 	if file == nil {
 		opened, err := open(f.getPath(baseOffset))
 		if err != nil {

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/churnlog/churnlog/internal/base/codec"
 	"github.com/churnlog/churnlog/internal/core/storage/vfs"
 )
 
@@ -66,8 +67,9 @@ func (f *fileSet) writeTails() error {
 
 // tailPrefix is the part of a tail that had been appended at some instant.
 type tailPrefix struct {
-	tail *fileTail
-	end  int64
+	tail     *fileTail
+	end      int64
+	checksum uint32 // up to end; only syncRange sets it
 }
 
 func (f *fileSet) selectTails(matches func(*fileTail) bool) []tailPrefix {
@@ -82,7 +84,7 @@ func (f *fileSet) selectTails(matches func(*fileTail) bool) []tailPrefix {
 	return selected
 }
 
-// writeTail requires writeMutex, without which writtenEnd and writebackEnd never change.
+// writeTail requires writeMutex, without which writtenEnd, writtenChecksum and writebackEnd never change.
 func (f *fileSet) writeTail(file vfs.File, pending tailPrefix) error {
 	tail, buffer := pending.tail, acquireScratch()
 	defer buffer.release()
@@ -94,6 +96,7 @@ func (f *fileSet) writeTail(file vfs.File, pending tailPrefix) error {
 		}
 		f.store.writeCount.Add(1)
 		f.store.writtenBytes.Add(uint64(len(data)))
+		tail.writtenChecksum = codec.ExtendChecksum(tail.writtenChecksum, data)
 		f.mutex.Lock()
 		f.updateTailLocked(tail, func() { tail.writtenEnd += int64(len(data)) })
 		f.mutex.Unlock()
@@ -144,16 +147,25 @@ func (f *fileSet) syncRange(firstBaseOffset, lastBaseOffset, lastSizeBytes int64
 	if err := f.writeTails(); err != nil {
 		return err
 	}
+	f.extendToWrittenEnds(unsynced)
 	if err := f.syncTails(unsynced); err != nil {
 		return f.recordSyncFailure(err)
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for _, synced := range unsynced {
-		synced.tail.syncedEnd = synced.end
+		synced.tail.syncedEnd, synced.tail.syncedChecksum = synced.end, synced.checksum
 	}
 	f.tails = slices.DeleteFunc(f.tails, (*fileTail).isFinished)
 	return nil
+}
+
+func (f *fileSet) extendToWrittenEnds(prefixes []tailPrefix) {
+	f.writeMutex.Lock()
+	defer f.writeMutex.Unlock()
+	for index, prefix := range prefixes {
+		prefixes[index] = tailPrefix{tail: prefix.tail, end: prefix.tail.writtenEnd, checksum: prefix.tail.writtenChecksum}
+	}
 }
 
 func (f *fileSet) recordSyncFailure(err error) error {
@@ -171,7 +183,11 @@ func (f *fileSet) syncTails(unsynced []tailPrefix) error {
 		if hasReaders {
 			unneededEnd = pending.tail.syncedEnd
 		}
-		if err := f.syncFile(pending.tail.baseOffset, unneededEnd); err != nil {
+		err := f.syncFile(pending.tail.baseOffset, func(file vfs.File) error {
+			defer dropCacheBefore(file, unneededEnd)
+			return f.checkWrittenBytes(file, pending)
+		})
+		if err != nil {
 			return err
 		}
 		hasNewFile = hasNewFile || pending.tail.syncedEnd == 0
@@ -183,13 +199,14 @@ func (f *fileSet) syncTails(unsynced []tailPrefix) error {
 }
 
 // syncFile treats a file that has vanished as if it had vanished right after the
-// sync: as damage, and not as a reason to stop the node. The bytes before unneededEnd
-// leave the page cache.
-func (f *fileSet) syncFile(baseOffset, unneededEnd int64) error {
+// sync: as damage, and not as a reason to stop the node.
+func (f *fileSet) syncFile(baseOffset int64, afterSync func(vfs.File) error) error {
 	f.store.syncCount.Add(1)
 	err := f.useFile(baseOffset, f.store.config.FS.Open, func(file vfs.File) error {
-		defer dropCacheBefore(file, unneededEnd)
-		return file.Sync()
+		if err := file.Sync(); err != nil || afterSync == nil {
+			return err
+		}
+		return afterSync(file)
 	})
 	if errors.Is(err, fs.ErrNotExist) {
 		f.reportDamage(baseOffset, err)

@@ -31,8 +31,7 @@ func (l *Log) RepairFile(name string, position int64, data []byte) error {
 
 func (f *fileSet) reportDamage(baseOffset int64, cause error) {
 	f.store.corruptionCount.Add(1)
-	f.generation.Add(1)
-	f.store.descriptors.closeObsolete()
+	f.visitTails(baseOffset, func(tail *fileTail) { tail.isDamaged = true })
 	if now := f.store.config.FileQueue.Now(); now.Sub(time.UnixMilli(f.damageLogMillis.Load())) >= damageLogInterval {
 		f.damageLogMillis.Store(now.UnixMilli())
 		f.store.config.Logger.Error("segment is damaged", "error", cause)
@@ -49,7 +48,7 @@ func (f *fileSet) repairRange(baseOffset, position int64, data []byte) error {
 		return err
 	}
 	f.isDirectoryDurable = false // it may have been missing too
-	err := f.syncFile(baseOffset, 0)
+	err := f.syncFile(baseOffset, nil)
 	if err == nil {
 		err = f.syncNames()
 	}

@@ -55,11 +55,18 @@ func TestSyncDoesOnlyNecessaryIO(t *testing.T) {
 
 func TestIdleLogHoldsNoBufferOrDescriptor(t *testing.T) {
 	f := newFixture()
-	for range 2 {
+	for _, isSynced := range []bool{true, false, true} {
 		f.appendBatches(100, 1000)
 		f.waitUntilUnbuffered(t)
 		require.Equal(t, f.log.GetFileBytes(), f.fileSystem.CountBytes(logDirectory))
 		f.simulator.RunFor(2 * descriptorIdleTimeout)
+		require.Equal(t, 1, f.fileSystem.CountOpenFiles(), "the descriptor of unsynced writes stays open")
+		if isSynced {
+			require.NoError(t, f.log.TakeSnapshot().Sync())
+			f.simulator.RunFor(2 * descriptorIdleTimeout)
+		} else {
+			f.simulator.RunFor(unsyncedIdleTimeout)
+		}
 		require.Zero(t, f.fileSystem.CountOpenFiles())
 		require.Zero(t, f.store.flushes.Len())
 	}

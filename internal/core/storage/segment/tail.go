@@ -28,6 +28,12 @@ type fileTail struct {
 	writebackEnd  int64
 	writtenEnd    int64
 	end           int64
+	closedEnd     int64 // writtenEnd when the file last had no descriptor
+
+	// These are CRC-32Cs from the start of the tail to syncedEnd and to writtenEnd.
+	syncedChecksum, writtenChecksum uint32
+	// isDamaged means that a repair checks the file, so checkWrittenBytes does not.
+	isDamaged bool
 }
 
 func newFileTail(baseOffset, position int64) *fileTail {

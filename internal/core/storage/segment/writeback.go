@@ -1,0 +1,56 @@
+package segment
+
+import (
+	"fmt"
+
+	"github.com/churnlog/churnlog/internal/base/codec"
+	"github.com/churnlog/churnlog/internal/core/storage/vfs"
+)
+
+// Linux keeps the error of a failed writeback in the inode, which it may evict once the file has no
+// descriptor. A later sync then succeeds. The cached pages go with the inode, so a read reveals the loss.
+
+func (f *fileSet) hasUnsyncedWrites(baseOffset int64) (hasWrites bool) {
+	f.visitTails(baseOffset, func(tail *fileTail) { hasWrites = hasWrites || tail.syncedEnd < tail.writtenEnd })
+	return hasWrites
+}
+
+// recordClose precedes the closing of what may be the last descriptor of a file.
+func (f *fileSet) recordClose(baseOffset int64) {
+	f.visitTails(baseOffset, func(tail *fileTail) { tail.closedEnd = tail.writtenEnd })
+}
+
+func (f *fileSet) visitTails(baseOffset int64, visit func(*fileTail)) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, tail := range f.tails {
+		if tail.baseOffset == baseOffset {
+			visit(tail)
+		}
+	}
+}
+
+// checkWrittenBytes follows the sync of pending, and requires syncMutex. It reads the bytes back
+// if their file was closed before that.
+func (f *fileSet) checkWrittenBytes(file vfs.File, pending tailPrefix) error {
+	tail := pending.tail
+	f.mutex.Lock()
+	needsCheck := tail.closedEnd > tail.syncedEnd && !tail.isDamaged
+	f.mutex.Unlock()
+	if !needsCheck {
+		return nil
+	}
+	buffer, checksum := acquireScratch(), tail.syncedChecksum
+	defer buffer.release()
+	for position := tail.syncedEnd; position < pending.end; position += maxWriteBytes {
+		data := buffer.resize(min(pending.end-position, maxWriteBytes))
+		if _, err := file.ReadAt(data, position); err != nil {
+			return fmt.Errorf("read back %q at position %d: %w", f.getPath(tail.baseOffset), position, err)
+		}
+		checksum = codec.ExtendChecksum(checksum, data)
+	}
+	if checksum != pending.checksum {
+		return fmt.Errorf("%q has lost writes between positions %d and %d: %w", f.getPath(tail.baseOffset), tail.syncedEnd, pending.end, codec.ErrCorruption)
+	}
+	return nil
+}
