@@ -70,16 +70,16 @@ type Machine interface {
 	Close()
 }
 
-// FileEditor is implemented by a Machine that has files. Its methods block and are
-// safe for concurrent use.
+// FileEditor is implemented by a Machine that has files. Except for DiscardFiles, its methods
+// block and are safe for concurrent use.
 type FileEditor interface {
 	// RepairFile durably overwrites a range of a file with what ReadFile returned on
 	// another replica. It creates a missing file. The error wraps fs.ErrNotExist if
 	// the file is obsolete.
 	RepairFile(name string, offset int64, data []byte) error
-	// DiscardFiles unlinks the files that precede those of laterState, the State of a
-	// snapshot of any replica. It makes room for a catch-up to that snapshot. The
-	// machine may still list them, but serves no client before it has applied their deletion.
+	// DiscardFiles makes room for a catch-up to laterState, the State of a snapshot of any replica.
+	// It makes complete files obsolete that precede those of laterState, ahead of the committed
+	// command that does so. After that command, the state equals that of other replicas again.
 	DiscardFiles(laterState []byte) error
 }
 

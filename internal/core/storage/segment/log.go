@@ -30,7 +30,7 @@ type Offsets struct {
 
 // Log is the sequence of batches of one partition replica.
 //
-// GetOffsets, Read, ReadBuffered, FindOffsetByTime, ReadFile and the methods of
+// GetOffsets, Read, ReadBuffered, FindOffsetByTime, ReadFile and the blocking methods of
 // statemachine.FileEditor are safe for concurrent use. The other methods are
 // called on the event loop, and do no I/O.
 type Log struct {

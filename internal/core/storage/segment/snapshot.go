@@ -46,10 +46,23 @@ func (l *Log) DiscardFiles(laterState []byte) error {
 	if err != nil {
 		return fmt.Errorf("discard segments of %q: %w", l.files.directory, err)
 	}
-	return l.files.deleteBelow(later.getFirstBaseOffset())
+	// The active segment stays, because its start determines the files of later appends.
+	if count := len(l.layout.rolled); count > 0 {
+		l.TrimBefore(min(later.getFirstBaseOffset(), l.layout.rolled[count-1].end.offset))
+	}
+	return nil
 }
 
 // DeleteObsoleteFiles unlinks the segment files that precede Files.
 func (s *Snapshot) DeleteObsoleteFiles() error {
 	return s.files.deleteBelow(s.layout.getFirstBaseOffset())
+}
+
+// ListFiles returns the Files of the snapshot whose State is state.
+func ListFiles(state []byte) ([]statemachine.File, error) {
+	decoded, err := decodeLayout(state)
+	if err != nil {
+		return nil, err
+	}
+	return (&Snapshot{layout: decoded}).Files(), nil
 }
