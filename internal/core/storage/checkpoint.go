@@ -39,6 +39,7 @@ type checkpointState struct {
 	dueAt           int64
 	uncapturedBytes int64 // replay bytes since the last capture
 	stateBytes      int64 // machine state in the last checkpoint of this process
+	recordBytes     int64 // both records of that checkpoint
 	isPinned        bool
 	isRunning       bool
 	isRequested     bool // during the running checkpoint, which was captured too early
@@ -67,6 +68,7 @@ type checkpointer struct {
 
 	uncapturedBytes int64 // the sum over the pinned replicas
 	stateBytes      int64 // the sum over the pinned replicas
+	recordBytes     int64 // the sum over the pinned replicas
 	runningCount    int
 	runningBytes    int64 // the sum of their capturedBytes
 	startedCount    int64
@@ -141,7 +143,7 @@ func (c *checkpointer) releasePin(replica *Replica) {
 		c.byDueTime.Delete(replica)
 		c.cancelDeferral(replica)
 		c.addUncapturedBytes(replica, -replica.checkpoint.uncapturedBytes)
-		c.setStateBytes(replica, 0)
+		c.setCheckpointSize(replica, 0, 0)
 		c.store.log.Release(c.getReplayStart())
 	}
 }
@@ -193,6 +195,7 @@ func (c *checkpointer) startDueCheckpoints() {
 type checkpointRun struct {
 	replica    *Replica
 	base       pin
+	baseBytes  int64
 	checkpoint raft.Checkpoint
 	snapshot   statemachine.Snapshot
 	// capturedBytes is the replay bytes between the replica's previous capture and this one.
@@ -216,6 +219,7 @@ func (c *checkpointer) startCheckpoint(replica *Replica) {
 	run := &checkpointRun{
 		replica: replica, base: c.appendBase(replica, &state), checkpoint: state.Checkpoint, snapshot: snapshot, capturedBytes: capturedBytes,
 	}
+	run.baseBytes = int64(c.store.log.GetEnd() - run.base.position)
 	c.syncQueues[c.startedCount%syncQueueCount].Post(func() {
 		machineState, err := snapshot.State(), snapshot.Sync()
 		c.store.postToLoop(func() { c.appendCheckpoint(run, machineState, err) })
@@ -238,13 +242,9 @@ func (c *checkpointer) appendCheckpoint(run *checkpointRun, machineState []byte,
 	case syncErr != nil:
 		c.store.Fail(fmt.Errorf("sync files of replica %d at index %d: %w", run.replica.id, run.checkpoint.Position.Index, syncErr))
 	default:
-		c.setStateBytes(run.replica, int64(len(machineState)))
-		appendRecord(log.GetBuffer(), &record{
-			kind:         recordCheckpoint,
-			replicaID:    run.replica.id,
-			machineState: machineState,
-			write:        raft.Write{Checkpoint: &run.checkpoint},
-		})
+		start := log.GetEnd()
+		appendRecord(log.GetBuffer(), newCheckpointRecord(run.replica.id, &run.checkpoint, machineState))
+		c.setCheckpointSize(run.replica, int64(len(machineState)), run.baseBytes+int64(log.GetEnd()-start))
 		c.store.commits.waiters.PushBack(commitWaiter{end: log.GetEnd(), done: func() { c.finishCheckpoint(run) }})
 		log.Flush()
 	}
@@ -295,6 +295,7 @@ func (c *checkpointer) finishCheckpoint(run *checkpointRun) {
 	c.setPin(replica, run.base)
 	c.store.log.Release(c.getReplayStart())
 	c.store.runCleanup(run.snapshot.DeleteObsoleteFiles)
+	c.releaseSupersededCheckpoints()
 	if replica.checkpoint.isRequested {
 		c.requestCheckpoint(replica)
 	}

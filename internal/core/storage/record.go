@@ -68,3 +68,7 @@ func newBaseRecord(replicaID identity.ReplicaID, state *raft.State) *record {
 		CommitIndex:  state.CommitIndex,
 	}}
 }
+
+func newCheckpointRecord(replicaID identity.ReplicaID, checkpoint *raft.Checkpoint, machineState []byte) *record {
+	return &record{kind: recordCheckpoint, replicaID: replicaID, machineState: machineState, write: raft.Write{Checkpoint: checkpoint}}
+}

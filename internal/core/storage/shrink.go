@@ -1,6 +1,10 @@
 package storage
 
-import "github.com/churnlog/churnlog/internal/core/storage/wal"
+import (
+	"slices"
+
+	"github.com/churnlog/churnlog/internal/core/storage/wal"
+)
 
 const (
 	// The load is light after minLightIntervals maintenance intervals that each append at
@@ -23,6 +27,9 @@ const (
 	// idle WAL has bandwidth to spare, and retains only 1/idleTargetDivisor of that size.
 	shrinkTargetFactor = 4
 	idleTargetDivisor  = 16
+	// A pin moves under any load once it retains maxCheckpointRounds checkpoints of all replicas, and more than a file.
+	// Moving all pins writes only one, so checkpoints cannot cause each other without end.
+	maxCheckpointRounds = 3
 	// checkpointOverheadBytes approximates a checkpoint's records besides the machine state.
 	checkpointOverheadBytes = 512
 )
@@ -42,6 +49,7 @@ type shrinkPolicy struct {
 func (c *checkpointer) shrinkWAL() {
 	c.finishInterval()
 	if len(c.deferred) > 0 {
+		c.store.log.RemoveSpareFile()
 		return
 	}
 	checkpointBytes := c.stateBytes + checkpointOverheadBytes*int64(c.byPin.Len())
@@ -80,6 +88,25 @@ func (c *checkpointer) movePins(policy shrinkPolicy) {
 	})
 }
 
+// releaseSupersededCheckpoints bounds the records of checkpoints in the WAL, which appendedBytes omits.
+func (c *checkpointer) releaseSupersededCheckpoints() {
+	limitBytes := max(maxCheckpointRounds*(c.recordBytes+checkpointOverheadBytes*int64(c.byPin.Len())), c.store.config.WALFileBytes)
+	remainingCount := maxRunningCheckpoints
+	c.byPin.Ascend(func(replica *Replica) bool {
+		pin := replica.checkpoint.pin
+		retainedBytes := int64(c.store.log.GetEnd()-pin.position) - (c.appendedBytes - pin.appendedBytes)
+		// Behind a deferred checkpoint, another one would only take space.
+		if retainedBytes <= limitBytes || slices.Contains(c.deferred, replica) {
+			return false
+		}
+		if !replica.checkpoint.isRunning {
+			c.requestCheckpoint(replica)
+		}
+		remainingCount--
+		return remainingCount > 0
+	})
+}
+
 func (c *checkpointer) finishInterval() {
 	extendCount := func(intervalCount int, rateDivisor int64) int {
 		if c.appendedBytes-c.intervalStartBytes > c.store.config.WALFileBytes/rateDivisor || len(c.deferred) > 0 {
@@ -93,7 +120,9 @@ func (c *checkpointer) finishInterval() {
 	c.intervalStartBytes = c.appendedBytes
 }
 
-func (c *checkpointer) setStateBytes(replica *Replica, sizeBytes int64) {
-	c.stateBytes += sizeBytes - replica.checkpoint.stateBytes
-	replica.checkpoint.stateBytes = sizeBytes
+func (c *checkpointer) setCheckpointSize(replica *Replica, stateBytes, recordBytes int64) {
+	state := &replica.checkpoint
+	c.stateBytes += stateBytes - state.stateBytes
+	c.recordBytes += recordBytes - state.recordBytes
+	state.stateBytes, state.recordBytes = stateBytes, recordBytes
 }

@@ -55,3 +55,21 @@ func TestReplayDoesNotGrowWithAgeBelowBudget(t *testing.T) {
 		})
 	}
 }
+
+func TestFrequentCheckpointsDoNotGrowTheWAL(t *testing.T) {
+	node := startJoinedNode(t)
+	node.addReplica(1)
+	active := node.addReplica(2)
+	active.appendEntries(10) // each checkpoint repeats them
+	node.syncWAL()
+	node.fileSystem.SetCapacity(1)
+	for range 300 {
+		active.storage.RequestCheckpoint()
+		node.simulator.RunFor(maintenanceInterval / 10)
+		require.Less(t, node.store.GetStats().RetainedBytes, int64(testBudgetBytes))
+	}
+	node.simulator.RunFor(2 * maxPinIntervals * maintenanceInterval)
+	expectedCount := node.store.GetStats().CheckpointCount
+	node.simulator.RunFor(2 * maxPinIntervals * maintenanceInterval)
+	require.Equal(t, expectedCount, node.store.GetStats().CheckpointCount)
+}
