@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/churnlog/churnlog/internal/core/coretest"
 	"github.com/churnlog/churnlog/internal/core/data/replica"
 	"github.com/churnlog/churnlog/internal/core/raft"
+	"github.com/churnlog/churnlog/internal/core/storage/vfs"
 )
 
 // startPartition returns a cluster with one partition, and the partition's nodes, leader first.
@@ -83,7 +85,13 @@ func TestDamagedMetadataNeitherLeadsNorDeletesATopic(t *testing.T) {
 			names, err := node.FS.List(walPath)
 			require.NoError(t, err)
 			for _, name := range names {
-				require.NoError(t, node.FS.FlipBit(walPath+name, 20))
+				// Only the last frame of each file stays intact.
+				content, err := vfs.ReadFile(node.FS, walPath+name)
+				require.NoError(t, err)
+				const saltBytes = 8
+				for offset := range bytes.LastIndex(content, content[:saltBytes]) {
+					require.NoError(t, node.FS.FlipBit(walPath+name, int64(offset)))
+				}
 			}
 			require.NoError(t, node.FS.FlipBit(coretest.DataDirectory+"/view", 100))
 			node.Start()

@@ -1,7 +1,9 @@
 package node
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -38,7 +40,7 @@ func (c *Config) selectRuntimeDirectory(parent, memoryParent, bootName string) {
 	name := fmt.Sprintf("churnlog-%d", os.Geteuid())
 	directory := filepath.Join(memoryParent, name)
 	if bootName != "" && unix.Access(parent, unix.W_OK) == nil {
-		if checkPrivateDirectory(directory) == nil {
+		if err := checkPrivateDirectory(directory); err == nil || errors.Is(err, fs.ErrNotExist) {
 			c.PreviousRuntimeDirectory = directory
 		}
 		directory = filepath.Join(parent, name+"-"+bootName)

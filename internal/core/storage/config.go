@@ -8,6 +8,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/base/sched"
+	"github.com/churnlog/churnlog/internal/core/statemachine"
 	"github.com/churnlog/churnlog/internal/core/storage/vfs"
 )
 
@@ -24,8 +25,10 @@ const (
 	viewChangesFileName     = "view.changes"
 	shutdownFileName        = "shutdown"
 	reserveFileName         = "reserve"
+	consentFileName         = "accept-data-loss"
 	walDirectoryName        = "wal"
 	damagedWALDirectoryName = "wal.damaged"
+	orphanedDirectoryName   = "replicas.orphaned"
 	replicasDirectoryName   = "replicas"
 )
 
@@ -36,7 +39,7 @@ type Config struct {
 	// RuntimeDirectory holds the marker. It must survive a process restart, but
 	// neither a reboot nor a backup. Nodes may share it.
 	RuntimeDirectory string
-	// PreviousRuntimeDirectory is where an earlier release may have left the marker.
+	// PreviousRuntimeDirectory is where the first release keeps the marker; see Store.SetDowngradable.
 	PreviousRuntimeDirectory string
 	// CheckRuntimeDirectory vets RuntimeDirectory after each attempt to create it, on any goroutine.
 	CheckRuntimeDirectory func(path string) error
@@ -50,6 +53,8 @@ type Config struct {
 	// FileQueue is the queue on which state machines write their files.
 	FileQueue sched.Queue
 	Logger    *slog.Logger
+	// ListFiles, if set, returns the files that the machine state of a checkpoint refers to, oldest first.
+	ListFiles func(machineState []byte) []statemachine.File
 	// OnFailure runs on the loop, at most once, after a write or sync has failed.
 	// The store acknowledges nothing afterwards, so the node must exit. A write that
 	// only lacks space is repeated instead.

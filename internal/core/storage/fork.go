@@ -41,9 +41,13 @@ func Fork(fileSystem vfs.FS, dataDirectory, label string) (previous, forked Iden
 	if previous.ClusterID.IsZero() {
 		return previous, forked, fmt.Errorf("%w: node %q never joined one", ErrNoCluster, previous.Name)
 	}
+	// This also finishes an earlier call that ended before its last sync.
+	if err := errors.Join(vfs.CreateDirectory(fileSystem, dataDirectory), syncDataDirectory(fileSystem, dataDirectory)); err != nil {
+		return previous, forked, err
+	}
 	forked = previous
 	if forked.ClusterID = previous.ClusterID.DeriveFork(label); forked.ClusterID == previous.ClusterID {
-		return previous, forked, fileSystem.SyncDirectory(dataDirectory) // the earlier call may have ended before that
+		return previous, forked, nil
 	}
 	// What the original cluster has decided about this copy does not bind the fork.
 	forked.IsRetired, forked.Refusal, forked.Lineage = false, "", Lineage{}

@@ -50,12 +50,12 @@ var errUnproven = errors.New("the data directory may be outdated")
 // It is safe for concurrent use.
 type marker struct {
 	fileSystem vfs.FS
-	directory  string
 	dataPath   string
 	bootID     identity.BootID
 
 	// mutex is held during I/O.
 	mutex     sync.Mutex
+	directory string // once Open has returned, only documentQueue changes it
 	path      string // set by verify and create
 	owner     []byte // set by create
 	isWritten bool
@@ -67,8 +67,8 @@ type marker struct {
 	end      wal.Position
 }
 
-func (m *marker) getPath(clusterID identity.ClusterID, nodeID identity.NodeID) string {
-	return filepath.Join(m.directory, clusterID.String()+fmt.Sprintf(markerSuffixFormat, nodeID))
+func getMarkerPath(directory string, clusterID identity.ClusterID, nodeID identity.NodeID) string {
+	return filepath.Join(directory, clusterID.String()+fmt.Sprintf(markerSuffixFormat, nodeID))
 }
 
 // verify checks history against the marker of the previous process. The error wraps
@@ -76,7 +76,7 @@ func (m *marker) getPath(clusterID identity.ClusterID, nodeID identity.NodeID) s
 func (m *marker) verify(node Identity, history *wal.History) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.path = m.getPath(node.ClusterID, node.NodeID)
+	m.path = getMarkerPath(m.directory, node.ClusterID, node.NodeID)
 	owner, err := verifyMarkerFile(m.fileSystem, m.path, history)
 	if len(owner) > 0 && !slices.Equal(owner, m.encodeOwner(node)) {
 		return fmt.Errorf("%w: marker %q belongs to another path or lineage", errUnproven, m.path)
@@ -94,7 +94,7 @@ func verifyMarkerFile(fileSystem vfs.FS, path string, history *wal.History) (own
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%w: marker %q is missing, as after a reboot", errUnproven, path)
 	}
-	if err != nil {
+	if err != nil && !vfs.IsUnreadable(err) {
 		return nil, err
 	}
 	if len(content) < markerBytes || binary.NativeEndian.Uint32(content) != computeMarkerChecksum(content) {
@@ -120,7 +120,7 @@ func (m *marker) create(node Identity, initialEnd wal.Position) ([]identity.Node
 	if m.isInvalid {
 		return nil, errors.New("create marker: an earlier write has failed")
 	}
-	m.path, m.owner = m.getPath(node.ClusterID, node.NodeID), m.encodeOwner(node)
+	m.path, m.owner = getMarkerPath(m.directory, node.ClusterID, node.NodeID), m.encodeOwner(node)
 	if err := m.writeFile(initialEnd); err != nil {
 		return nil, fmt.Errorf("create marker: %w", err)
 	}
@@ -147,6 +147,17 @@ func (m *marker) rewrite() error {
 	if err := m.writeFile(unreachableEnd); err != nil {
 		return errors.Join(err, m.fileSystem.RemoveAll(m.path))
 	}
+	return nil
+}
+
+// changeDirectory deletes the file, which would prove a backup of this moment. rewrite then creates it in directory.
+func (m *marker) changeDirectory(directory string) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if err := m.fileSystem.RemoveAll(m.path); err != nil {
+		return err
+	}
+	m.directory, m.path = directory, filepath.Join(directory, filepath.Base(m.path))
 	return nil
 }
 
@@ -251,11 +262,14 @@ func (s *Store) DeleteRetiredMarkers(isRetired func(identity.NodeID) bool) {
 		if !isRetired(nodeID) {
 			return false
 		}
-		path := s.marker.getPath(s.identity.ClusterID, nodeID)
-		s.runCleanup(func() error {
-			// A kill during create leaves the temporary file, which no later NodeID reuses.
-			return errors.Join(s.config.FS.RemoveAll(path), s.config.FS.RemoveAll(path+vfs.TemporarySuffix))
-		})
+		for _, directory := range []string{s.config.RuntimeDirectory, s.config.PreviousRuntimeDirectory} {
+			if path := getMarkerPath(directory, s.identity.ClusterID, nodeID); directory != "" {
+				s.runCleanup(func() error {
+					// A kill during create leaves the temporary file, which no later NodeID reuses.
+					return errors.Join(s.config.FS.RemoveAll(path), s.config.FS.RemoveAll(path+vfs.TemporarySuffix))
+				})
+			}
+		}
 		return true
 	})
 }

@@ -55,7 +55,9 @@ func openStore(config Config) (*Store, error) {
 		store.loadView,
 		store.refreshUsage,
 		store.loadReplicaDirectories,
+		store.loadTruncatedLogs,
 		store.openWAL,
+		store.deleteConsent,
 	} {
 		if err := runStep(); err != nil {
 			return nil, errors.Join(err, store.Close())
@@ -83,7 +85,7 @@ func lockDirectory(config *Config) (io.Closer, error) {
 // createDirectories also makes an identity or view durable whose writer was killed
 // between its rename and its sync.
 func (s *Store) createDirectories() error {
-	if err := s.config.createRuntimeDirectory(); err != nil {
+	if err := s.config.createRuntimeDirectory(s.config.RuntimeDirectory); err != nil {
 		return err
 	}
 	if path, err := filepath.Rel(s.config.DataDirectory, s.config.RuntimeDirectory); err == nil && filepath.IsLocal(path) {
@@ -112,11 +114,21 @@ func (s *Store) loadReplicaDirectories() error {
 // openWAL replaces the marker last. Until then the previous marker still proves
 // what it proved before, so a kill at any point neither loses nor gains a proof.
 func (s *Store) openWAL() error {
-	history, err := s.replayWAL()
+	history, salvagedRecords, err := s.replayWAL()
 	if err != nil {
 		return err
 	}
-	startRecords, err := s.buildStartRecords(history)
+	proof, err := s.findProof(history)
+	if err != nil {
+		return err
+	}
+	if err := s.checkFiles(proof.kind == recordUnproven && salvagedRecords == nil); err != nil {
+		return err
+	}
+	if err := syncDataDirectory(s.config.FS, s.config.DataDirectory); err != nil {
+		return errors.Join(err, s.marker.invalidate())
+	}
+	startRecords, err := s.appendStartRecord(salvagedRecords, proof)
 	if err != nil {
 		return err
 	}
@@ -147,18 +159,25 @@ func (s *Store) openWAL() error {
 	return err
 }
 
-func (s *Store) replayWAL() (*wal.History, error) {
+// replayWAL loads the replicas. If the WAL is empty or damaged, it returns the records that a new one must begin with.
+func (s *Store) replayWAL() (history *wal.History, salvagedRecords []byte, err error) {
 	states := replayer{}
-	history, err := wal.Replay(s.config.FS, s.config.getPath(walDirectoryName), states.applyRecords)
+	history, err = wal.Replay(s.config.FS, s.config.getPath(walDirectoryName), states.applyRecords)
+	if err == nil && history.HasUnreadableEnd() {
+		var proof diskProof
+		if proof, err = s.findProof(history); proof.kind == recordUnproven {
+			err = fmt.Errorf("the page after position %d is unreadable: %w", history.GetEnd(), codec.ErrCorruption)
+		}
+	}
 	if errors.Is(err, codec.ErrCorruption) {
-		return &wal.History{}, s.quarantineWAL(err)
+		clear(states)
+		history, err = &wal.History{}, s.quarantineWAL(err)
 	}
-	if err != nil {
-		return nil, err
+	if err == nil && history.GetEnd() == 0 {
+		salvagedRecords, err = s.salvageWAL()
 	}
-	if history.GetEnd() == 0 && s.identity.NodeID != 0 {
-		s.config.Logger.Error("the WAL is missing: every replica restarts empty and recovers from its peers",
-			"directory", s.config.getPath(walDirectoryName))
+	if err = errors.Join(err, states.applyRecords(0, salvagedRecords)); err != nil {
+		return nil, nil, err
 	}
 	for id, state := range states.listComplete() {
 		replica := s.findOrAddReplica(id)
@@ -166,48 +185,39 @@ func (s *Store) replayWAL() (*wal.History, error) {
 		s.checkpoints.setPin(replica, pin{position: state.pin, appendedBytes: int64(state.pin)})
 		s.checkpoints.addUncapturedBytes(replica, countReplayBytes(state.Entries))
 	}
+	for id, replica := range s.replicas {
+		replica.isOrphaned = s.truncated != nil && (states[id] == nil || states[id].Checkpoint.Position.Index == 0)
+	}
 	// The clock counts all replayed bytes as appends, which can only make a checkpoint earlier.
-	s.checkpoints.startClock(int64(history.GetEnd()))
-	return history, nil
+	s.checkpoints.startClock(int64(history.GetEnd()) + int64(len(salvagedRecords)))
+	return history, salvagedRecords, nil
 }
 
-// quarantineWAL replaces a damaged WAL with an empty one. The damaged frame could
-// have held a record of any replica, so all of them start empty.
-func (s *Store) quarantineWAL(cause error) error {
-	damagedPath := s.config.getPath(damagedWALDirectoryName)
-	s.config.Logger.Error("the WAL is damaged: every replica restarts empty and recovers from its peers; "+
-		"the damaged copy is kept until all have recovered", "error", cause, "damaged_copy", damagedPath)
-	if err := s.config.FS.RemoveAll(damagedPath); err != nil {
-		return err
-	}
-	if err := s.config.FS.Rename(s.config.getPath(walDirectoryName), damagedPath); err != nil {
-		return err
-	}
-	return s.createDirectories()
+// diskProof is zero if the marker proves a WAL current.
+type diskProof struct {
+	kind  recordKind // recordShutdown or recordUnproven
+	cause error      // why the marker proves nothing
 }
 
-// DeleteDamagedWAL unlinks the WAL that this or an earlier process failed to replay, if
-// any. Until every replica has recovered, it may hold the only copy of some entries.
-func (s *Store) DeleteDamagedWAL() {
-	if !s.hasDeletedDamagedWAL {
-		s.hasDeletedDamagedWAL = true
-		s.runCleanup(func() error { return s.config.FS.RemoveAll(s.config.getPath(damagedWALDirectoryName)) })
-	}
-}
-
-// buildStartRecords flags all stored replicas unless the marker proves history.
-func (s *Store) buildStartRecords(history *wal.History) ([]byte, error) {
+func (s *Store) findProof(history *wal.History) (diskProof, error) {
 	cause := s.marker.verify(s.identity, history)
 	if !errors.Is(cause, errUnproven) {
-		return nil, cause
+		return diskProof{}, cause
+	}
+	_, err := verifyMarkerFile(s.config.FS, s.config.getPath(shutdownFileName), history)
+	if errors.Is(err, errUnproven) {
+		return diskProof{kind: recordUnproven, cause: cause}, nil
+	}
+	return diskProof{kind: recordShutdown, cause: cause}, err
+}
+
+// appendStartRecord flags all stored replicas unless the marker has proven the WAL.
+func (s *Store) appendStartRecord(earlierRecords []byte, proof diskProof) ([]byte, error) {
+	kind, cause := proof.kind, proof.cause
+	if cause == nil {
+		return earlierRecords, nil
 	}
 	if err := s.startLineage(); err != nil {
-		return nil, err
-	}
-	kind := recordShutdown
-	if _, err := verifyMarkerFile(s.config.FS, s.config.getPath(shutdownFileName), history); errors.Is(err, errUnproven) {
-		kind = recordUnproven
-	} else if err != nil {
 		return nil, err
 	}
 	flaggedCount := 0
@@ -221,7 +231,7 @@ func (s *Store) buildStartRecords(history *wal.History) ([]byte, error) {
 		s.config.Logger.Warn("replicas recover from their peers before they count toward a quorum",
 			"reason", cause, "replica_count", flaggedCount, "has_shutdown_record", kind == recordShutdown)
 	}
-	var records codec.Gather
+	records := codec.Gather{Tail: earlierRecords}
 	appendRecord(&records, &record{kind: kind})
 	return records.Tail, nil
 }

@@ -95,16 +95,18 @@ func buildMultiFileWAL(t *testing.T) *testNode {
 }
 
 // classifyDamage starts a damaged copy of node. It fails the test if a replica has
-// lost a write and is not recovering.
+// lost a write and is not recovering, or has lost entries before the last frame without a notice.
 func classifyDamage(node *testNode, damage func(*vfstest.FS) error) string {
 	damaged := newTestNode(node.t, 2, node.fileSystem.Clone())
 	require.NoError(node.t, damage(damaged.fileSystem))
 	damaged.startProcess()
 	damaged.restartProcess() // the new marker must not hide the damage
+	isQuarantined := damaged.fileSystem.CountBytes(dataDirectory+"/wal.damaged") > 0
 	outcome := "intact"
 	for _, replica := range node.replicas {
 		switch stored := damaged.loadStored(replica.id); {
 		case !stored.State.HardState.IsRecovering:
+			require.False(node.t, isQuarantined)
 			replica.requireVersion(damaged.fileSystem, stored)
 		case stored.State.HardState.Term == 0:
 			require.Equal(node.t, Stored{State: emptyState}, stored)
@@ -112,8 +114,14 @@ func classifyDamage(node *testNode, damage func(*vfstest.FS) error) string {
 		default:
 			written := replica.buildState(replica.getLatest(), stored.State.Checkpoint.Position.Index).Entries
 			require.Subset(node.t, written, stored.State.Entries)
+			if isQuarantined && !damaged.store.replicas[replica.id].MayBeTruncated(0) {
+				require.Equal(node.t, written, stored.State.Entries)
+			}
 			outcome = "truncated"
 		}
+	}
+	if isQuarantined {
+		return "salvaged"
 	}
 	return outcome
 }
@@ -127,7 +135,7 @@ func TestBitFlipInWALIsHarmlessOrDetected(t *testing.T) {
 		}
 	}
 	require.Len(t, outcomeCounts, 3)
-	require.Greater(t, outcomeCounts["empty"], 10*outcomeCounts["truncated"], "only the last frame can be torn")
+	require.Greater(t, outcomeCounts["salvaged"], 10*outcomeCounts["truncated"], "only the last frame can be torn")
 }
 
 func TestMissingWALFilesAreDetected(t *testing.T) {
@@ -138,8 +146,8 @@ func TestMissingWALFilesAreDetected(t *testing.T) {
 		outcomes[path] = classifyDamage(node, func(fileSystem *vfstest.FS) error { return fileSystem.RemoveAll(path) })
 	}
 	require.Equal(t, "empty", outcomes[walDirectory])
-	require.Equal(t, "empty", outcomes[paths[0]])
-	require.Equal(t, "empty", outcomes[paths[1]])
+	require.Equal(t, "salvaged", outcomes[paths[0]])
+	require.Equal(t, "salvaged", outcomes[paths[1]])
 	require.Contains(t, []string{outcomes[paths[len(paths)-2]], outcomes[paths[len(paths)-1]]}, "truncated")
 }
 
@@ -168,9 +176,9 @@ func TestDamagedWALIsKeptAndReplacedByUsableOne(t *testing.T) {
 	walBytes := node.fileSystem.CountBytes(walDirectory)
 	require.NoError(t, node.fileSystem.FlipBit(node.listPaths(walDirectory)[1], 100))
 	node.startProcess()
-	require.Equal(t, walBytes, node.fileSystem.CountBytes(dataDirectory+"/wal.damaged"))
+	require.Equal(t, walBytes, node.fileSystem.CountBytes(dataDirectory+"/wal.damaged")-node.fileSystem.CountBytes(node.store.getTruncatedPath()))
 
-	replica := node.addReplica(1)
+	replica := node.addReplica(3)
 	node.syncWAL()
 	node.restartProcess()
 	require.False(t, replica.openStorage().State.HardState.IsRecovering)

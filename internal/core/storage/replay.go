@@ -29,13 +29,18 @@ type replayedState struct {
 
 // applyRecords implements wal.Visitor.
 func (states replayer) applyRecords(start wal.Position, records []byte) error {
+	return visitRecords(start, records, states.applyRecord)
+}
+
+func visitRecords(start wal.Position, records []byte, visit func(wal.Position, *record)) error {
+	var next record // escapes to the heap
 	for reader := codec.NewReader(records); reader.Len() > 0; {
 		position := start + wal.Position(len(records)-reader.Len())
-		next, err := readRecord(&reader)
-		if err != nil {
+		var err error
+		if next, err = readRecord(&reader); err != nil {
 			return fmt.Errorf("decode WAL record at position %d: %w: %w", position, codec.ErrCorruption, err)
 		}
-		states.applyRecord(position, &next)
+		visit(position, &next)
 	}
 	return nil
 }

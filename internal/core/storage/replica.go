@@ -43,10 +43,13 @@ type Replica struct {
 	owner     Owner
 	isOpen    bool
 	isDeleted bool
+	// isOrphaned means that the replica has a directory, but has lost its checkpoint with a damaged WAL.
+	isOrphaned bool
 
 	// unreportedSequence is nonzero only while commitTracker processes a sync.
 	unreportedSequence uint64
 	checkpoint         checkpointState
+	shortFileNames     []string
 }
 
 // OpenReplica opens a replica that is not open, and returns its state. An unknown or
@@ -99,6 +102,7 @@ func (r *Replica) Append(write *raft.Write, machineState []byte) {
 		panic(fmt.Sprintf("append write %d to replica %d: replica is deleted", write.Sequence, r.id))
 	}
 	log, checkpoints := r.store.log, r.store.checkpoints
+	r.isOrphaned = r.isOrphaned && write.Checkpoint == nil
 	start := log.GetEnd()
 	if !r.checkpoint.isPinned {
 		checkpoints.setPin(r, checkpoints.appendBase(r, &emptyState))
@@ -137,7 +141,12 @@ func (r *Replica) Delete() {
 
 func (r *Replica) removeDirectory() {
 	r.store.config.FileQueue.Post(func() {
-		r.store.runCleanup(func() error { return r.store.config.FS.RemoveAll(r.Directory()) })
+		r.store.runCleanup(func() error {
+			if r.isOrphaned {
+				return r.keepOrphanedFiles()
+			}
+			return r.store.config.FS.RemoveAll(r.Directory())
+		})
 	})
 }
 

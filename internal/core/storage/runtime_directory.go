@@ -9,10 +9,10 @@ import (
 	"github.com/churnlog/churnlog/internal/core/storage/vfs"
 )
 
-func (c *Config) createRuntimeDirectory() error {
-	err := c.FS.MkdirAll(c.RuntimeDirectory)
+func (c *Config) createRuntimeDirectory(path string) error {
+	err := c.FS.MkdirAll(path)
 	if err == nil && c.CheckRuntimeDirectory != nil {
-		err = c.CheckRuntimeDirectory(c.RuntimeDirectory)
+		err = c.CheckRuntimeDirectory(path)
 	}
 	if err != nil {
 		return fmt.Errorf("create runtime directory: %w; set --runtime-dir to a writable directory", err)
@@ -20,25 +20,48 @@ func (c *Config) createRuntimeDirectory() error {
 	return nil
 }
 
-// adoptPreviousMarker moves the node's marker out of PreviousRuntimeDirectory. A copy
-// that stayed there would later prove a backup of this moment.
+// adoptPreviousMarker continues with a marker in PreviousRuntimeDirectory, which is later than any other.
 func (s *Store) adoptPreviousMarker() error {
-	if s.config.PreviousRuntimeDirectory == "" {
+	directory, node := s.config.PreviousRuntimeDirectory, s.identity
+	if directory == "" {
 		return nil
 	}
-	path := s.marker.getPath(s.identity.ClusterID, s.identity.NodeID)
-	previousPath := filepath.Join(s.config.PreviousRuntimeDirectory, filepath.Base(path))
-	content, err := vfs.ReadFile(s.config.FS, previousPath)
-	if errors.Is(err, fs.ErrNotExist) {
+	if _, err := vfs.GetFileSize(s.config.FS, getMarkerPath(directory, node.ClusterID, node.NodeID)); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	if err == nil {
-		err = vfs.ReplaceFile(s.config.FS, path, content)
+	s.marker.path = getMarkerPath(s.config.RuntimeDirectory, node.ClusterID, node.NodeID)
+	return s.moveMarker(directory)
+}
+
+// SetDowngradable says whether the first release can still run on the data directory. The marker
+// is then in PreviousRuntimeDirectory, because that release would leave it outdated anywhere else.
+func (s *Store) SetDowngradable(isDowngradable bool) {
+	directory := s.config.RuntimeDirectory
+	if isDowngradable {
+		directory = s.config.PreviousRuntimeDirectory
 	}
-	if err != nil {
-		return fmt.Errorf("move marker %q: %w", previousPath, err)
+	if s.config.PreviousRuntimeDirectory == "" || directory == s.requestedMarkerDirectory {
+		return
 	}
-	return s.config.FS.Remove(previousPath)
+	s.requestedMarkerDirectory = directory
+	s.documentQueue.Post(func() {
+		if err := s.moveMarker(directory); err != nil {
+			s.Fail(fmt.Errorf("move the marker to %q: %w", directory, err))
+		}
+	})
+}
+
+func (s *Store) moveMarker(directory string) error {
+	if directory == s.marker.directory {
+		return nil
+	}
+	if err := s.config.createRuntimeDirectory(directory); err != nil {
+		return err
+	}
+	if err := s.marker.changeDirectory(directory); err != nil || s.marker.getWrittenPath() == "" {
+		return err
+	}
+	return s.marker.rewrite()
 }
 
 // restoreMarker replaces a marker that something else has deleted, such as a cleaner of
@@ -51,7 +74,7 @@ func (s *Store) restoreMarker() {
 	if _, err := vfs.ReadFile(s.config.FS, path); !errors.Is(err, fs.ErrNotExist) {
 		return
 	}
-	err := s.config.createRuntimeDirectory()
+	err := s.config.createRuntimeDirectory(filepath.Dir(path))
 	if err == nil {
 		err = s.marker.rewrite()
 	}

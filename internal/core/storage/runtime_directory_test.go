@@ -39,17 +39,42 @@ func TestMarkerThatAFailureHasDeletedStaysDeleted(t *testing.T) {
 	require.Empty(t, node.listPaths(vfstest.RuntimeDirectory))
 }
 
+// restartWithNewRuntimeDirectory makes vfstest.RuntimeDirectory, which startProcess uses, that of the first release.
+func (n *testNode) restartWithNewRuntimeDirectory(isDowngradable bool) {
+	n.killProcess()
+	config := n.newConfig()
+	config.RuntimeDirectory, config.PreviousRuntimeDirectory = "/tmp/runtime", vfstest.RuntimeDirectory
+	var err error
+	n.store, err = Open(config)
+	require.NoError(n.t, err)
+	n.store.SetDowngradable(isDowngradable)
+	n.finishBackgroundWork()
+}
+
+func TestDowngradeLeavesNoMarkerThatProvesABackup(t *testing.T) {
+	node, replica := startNodeWithEntries(t)
+	node.restartWithNewRuntimeDirectory(false) // as on a node that has joined with this release
+	node.restartWithNewRuntimeDirectory(true)
+	backup := node.fileSystem.Backup(dataDirectory)
+
+	node.restartProcess()
+	isDowngradeUnproven := replica.openStorage().State.HardState.IsRecovering
+	replica.appendEntries(1)
+	node.syncWAL()
+	node.store.Fail(errors.New("sync failed"))
+
+	node.fileSystem.Restore(backup)
+	node.restartWithNewRuntimeDirectory(true)
+	require.True(t, node.loadStored(1).State.HardState.IsRecovering)
+	require.False(t, isDowngradeUnproven)
+}
+
 func TestMarkerInThePreviousRuntimeDirectoryIsMovedAndKeepsItsProof(t *testing.T) {
 	node := startJoinedNode(t)
 	node.addReplica(1)
 	node.syncWAL()
 	for range 2 {
-		node.killProcess()
-		config := node.newConfig()
-		config.RuntimeDirectory, config.PreviousRuntimeDirectory = "/tmp/runtime", vfstest.RuntimeDirectory
-		var err error
-		node.store, err = Open(config)
-		require.NoError(t, err)
+		node.restartWithNewRuntimeDirectory(false)
 		require.False(t, node.loadStored(1).State.HardState.IsRecovering)
 		require.Empty(t, node.listPaths(vfstest.RuntimeDirectory))
 	}

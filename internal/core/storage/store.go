@@ -74,9 +74,11 @@ type Store struct {
 	hasCreatedIdentity bool
 	// markerNodeIDs lists the other nodes of the cluster that had a marker in the
 	// runtime directory when this node created its own.
-	markerNodeIDs        []identity.NodeID
-	hasDeletedDamagedWAL bool
-	recordsShutdown      bool
+	markerNodeIDs            []identity.NodeID
+	requestedMarkerDirectory string
+	truncated                truncatedLogs // nil without a damaged WAL
+	hasDeletedDamagedWAL     bool
+	recordsShutdown          bool
 }
 
 // Flush hands everything that has been appended to the WAL writer. One sync covers

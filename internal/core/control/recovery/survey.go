@@ -198,6 +198,7 @@ func (s *Service) describeLocalNode() nodeSurvey {
 		BootID: s.config.BootID, View: agent.GetView().GetPosition(), StoredHistory: agent.GetStoredHistory(), LinkedNodeIDs: agent.ListLinkedNodes(),
 	}
 	for _, status := range s.config.Host.ListStatuses() {
+		status.CanCampaign = status.CanCampaign && !s.config.Host.IsSoleLogTruncated(status.GroupID)
 		answer.Replicas = append(answer.Replicas, describeReplica(agent.GetNodeID(), &status))
 	}
 	return answer

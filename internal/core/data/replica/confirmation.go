@@ -18,6 +18,9 @@ type configurationCheck struct {
 // failure, the next pre-vote repeats the check.
 func (r *replica) isConfigurationConfirmed(voterBootIDs []identity.BootID) bool {
 	check, config := &r.configurationCheck, &r.host.config
+	if r.host.IsSoleLogTruncated(r.assignment.GroupID) {
+		return false
+	}
 	if slices.Equal(voterBootIDs, check.confirmedBootIDs) {
 		return true
 	}

@@ -87,18 +87,17 @@ func parsePayload(content []byte, header frameHeader) ([]byte, bool) {
 	return payload, codec.Checksum(payload) == header.payloadChecksum
 }
 
-// hasLaterHeader reports whether an intact header begins after the first byte of content.
-func hasLaterHeader(content []byte, salt uint64) bool {
+// findHeader returns the first intact header with salt at or after start, and its offset in content or -1.
+func findHeader(content []byte, start int, salt uint64) (frameHeader, int) {
 	pattern := binary.LittleEndian.AppendUint64(nil, salt)
-	for len(content) > 0 {
-		index := bytes.Index(content[1:], pattern)
-		if index < 0 {
-			break
+	for ; ; start++ {
+		distance := bytes.Index(content[start:], pattern)
+		if distance < 0 {
+			return frameHeader{}, -1
 		}
-		content = content[1+index:]
-		if _, isIntact := parseHeader(content, salt); isIntact {
-			return true
+		start += distance
+		if header, isIntact := parseHeader(content[start:], salt); isIntact {
+			return header, start
 		}
 	}
-	return false
 }

@@ -228,13 +228,16 @@ func TestOnlyLastFrameCanBeTakenForTorn(t *testing.T) {
 	reader := logReader{fileSystem: log.fileSystem, directory: testDirectory}
 	require.Len(t, intact.usedFiles, 2)
 	for fileIndex, file := range intact.usedFiles {
-		usedBytes, err := reader.scanFile(file.id, func(frameHeader, []byte) error { return nil })
-		require.NoError(t, err)
+		var usedBytes int64
+		require.NoError(t, reader.scanFile(file.id, func(frame scannedFrame) error {
+			usedBytes += frame.getFrameBytes()
+			return nil
+		}))
 		for offset := range int64(testFileBytes) {
 			damaged := log.fileSystem.Clone()
 			require.NoError(t, damaged.FlipBit(file.id.getPath(testDirectory), offset))
 			switch history, _, err := log.replayStream(damaged); {
-			case offset >= usedBytes:
+			case offset >= usedBytes, fileIndex == 0 && offset < headerBytes: // the start frame has no payload
 				require.NoError(t, err)
 				require.True(t, history.Reaches(log.bootID, log.durableEnd))
 			case fileIndex == 1 && offset >= usedBytes-intact.lastFrame.getFrameBytes():

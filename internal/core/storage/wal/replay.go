@@ -3,9 +3,7 @@ package wal
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
-	"math"
 	"slices"
 
 	"github.com/churnlog/churnlog/internal/base/codec"
@@ -25,6 +23,8 @@ type History struct {
 	// lastBoots holds the last frame of the last process that wrote more than a
 	// start frame, and the start frames after it.
 	lastBoots []frameHeader
+	// hasUnreadableEnd means that a page is unreadable at which a frame after lastFrame could be.
+	hasUnreadableEnd bool
 }
 
 // usedFile is a file whose frames end at end.
@@ -37,6 +37,9 @@ type usedFile struct {
 // GetEnd returns the position after the last replayed byte.
 func (h *History) GetEnd() Position { return h.lastFrame.getEnd() }
 
+// HasUnreadableEnd reports whether a read error may hide further frames.
+func (h *History) HasUnreadableEnd() bool { return h.hasUnreadableEnd }
+
 // Reaches reports whether the log holds everything that the process bootID wrote
 // before end, and no later process wrote more than its start frame.
 func (h *History) Reaches(bootID identity.BootID, end Position) bool {
@@ -45,19 +48,20 @@ func (h *History) Reaches(bootID identity.BootID, end Position) bool {
 	})
 }
 
-func (h *History) recordBoot(frame frameHeader) {
-	if count := len(h.lastBoots); count > 0 && h.lastBoots[count-1].bootID == frame.bootID {
+func (h *History) recordBoot(frame scannedFrame) {
+	// The damaged bytes may have held the start frame of this process.
+	if count := len(h.lastBoots); frame.followsDamage || count > 0 && h.lastBoots[count-1].bootID == frame.bootID {
 		h.lastBoots = h.lastBoots[:0]
 	}
-	h.lastBoots = append(h.lastBoots, frame)
+	h.lastBoots = append(h.lastBoots, frame.frameHeader)
 }
 
 // Visitor receives whole records that begin at position. It must not retain them.
 type Visitor func(position Position, records []byte) error
 
 // Replay passes the unreleased part of the log in directory to visit, and changes
-// nothing. The error wraps codec.ErrCorruption if bytes before the last frame are
-// damaged or missing. A log that has lost its end looks like an older log, which
+// nothing. The error wraps codec.ErrCorruption if unreleased bytes before the last
+// frame are damaged, unreadable or missing. A log that has lost its end looks like an older log, which
 // only History.Reaches detects.
 func Replay(fileSystem vfs.FS, directory string, visit Visitor) (*History, error) {
 	files, err := listFiles(fileSystem, directory)
@@ -80,30 +84,31 @@ func Replay(fileSystem vfs.FS, directory string, visit Visitor) (*History, error
 	return reader.history, nil
 }
 
-type logReader struct {
-	fileSystem vfs.FS
-	directory  string
-	history    *History
-	buffer     []byte // holds one file at a time
-}
-
 // findLastFrame returns files up to the one that has the last intact frame.
 func (r *logReader) findLastFrame(files []fileID) ([]fileID, error) {
-	usedCount := len(files)
+	usedCount, h := len(files), r.history
+	var syncedEnd Position // a frame is written only after its predecessor's sync
 	for ; usedCount > 0; usedCount-- {
-		offset, err := r.scanFile(files[usedCount-1], func(header frameHeader, _ []byte) error {
-			r.history.lastFrame = header
+		nextFrameEnd := int64(headerBytes)
+		err := r.scanFile(files[usedCount-1], func(frame scannedFrame) error {
+			syncedEnd, nextFrameEnd = max(syncedEnd, frame.position), frame.offset+frame.getFrameBytes()
+			if frame.isIntact {
+				h.lastFrame, h.tailOffset = frame.frameHeader, nextFrameEnd
+				nextFrameEnd += headerBytes
+			}
 			return nil
 		})
 		if err != nil {
 			return nil, err
 		}
-		if offset > 0 {
-			r.history.tailOffset = offset
+		if h.hasUnreadableEnd = h.hasUnreadableEnd || r.hasMissingPage(h.tailOffset, nextFrameEnd); h.tailOffset > 0 {
 			break
 		}
 	}
-	r.history.unusedFiles = files[usedCount:]
+	if syncedEnd > h.GetEnd() {
+		return nil, fmt.Errorf("replay %q: the synced frame at position %d is damaged: %w", r.directory, h.GetEnd(), codec.ErrCorruption)
+	}
+	h.unusedFiles = files[usedCount:]
 	return files[:usedCount], nil
 }
 
@@ -126,18 +131,21 @@ func (r *logReader) replayFiles(files []fileID, visit Visitor) error {
 	start := r.history.lastFrame.replayStart
 	next := start
 	for _, id := range files {
-		_, err := r.scanFile(id, func(header frameHeader, payload []byte) error {
-			r.history.recordBoot(header)
-			position := max(header.position, start)
-			if position != next {
-				return fmt.Errorf("replay %q: expected a frame at position %d, actual %d: %w",
-					id.getPath(r.directory), next, header.position, codec.ErrCorruption)
-			}
-			if header.getEnd() <= position {
+		err := r.scanFile(id, func(frame scannedFrame) error {
+			if !frame.isIntact {
 				return nil
 			}
-			next = header.getEnd()
-			return visit(position, payload[position-header.position:])
+			r.history.recordBoot(frame)
+			position := max(frame.position, start)
+			if position != next {
+				return fmt.Errorf("replay %q: expected an intact frame at position %d, actual %d: %w",
+					id.getPath(r.directory), next, frame.position, codec.ErrCorruption)
+			}
+			if frame.getEnd() <= position {
+				return nil
+			}
+			next = frame.getEnd()
+			return visit(position, frame.payload[position-frame.position:])
 		})
 		if err != nil {
 			return err
@@ -145,54 +153,4 @@ func (r *logReader) replayFiles(files []fileID, visit Visitor) error {
 		r.history.usedFiles = append(r.history.usedFiles, usedFile{id: id, end: next, sizeBytes: int64(len(r.buffer))})
 	}
 	return nil
-}
-
-// scanFile visits the intact frames of a file and returns the offset of their end.
-func (r *logReader) scanFile(id fileID, visit func(header frameHeader, payload []byte) error) (int64, error) {
-	content, err := r.readFile(id, math.MaxInt64)
-	if err != nil {
-		return 0, err
-	}
-	path := id.getPath(r.directory)
-	var offset int64
-	for {
-		header, isIntact := parseHeader(content[offset:], id.salt)
-		if !isIntact {
-			break
-		}
-		if err := vfs.CheckVersion(path, header.version, formatVersion); err != nil {
-			return 0, err
-		}
-		payload, isIntact := parsePayload(content[offset:], header)
-		if !isIntact {
-			break
-		}
-		if err := visit(header, payload); err != nil {
-			return 0, err
-		}
-		offset += header.getFrameBytes()
-	}
-	// A later frame proves that the one at offset was synced, so it is not torn.
-	if hasLaterHeader(content[offset:], id.salt) {
-		return 0, fmt.Errorf("replay %q: the synced frame at byte offset %d fails its checksum: %w",
-			path, offset, codec.ErrCorruption)
-	}
-	return offset, nil
-}
-
-// readFile returns at most maxBytes of a file. The next call overwrites them.
-func (r *logReader) readFile(id fileID, maxBytes int64) ([]byte, error) {
-	file, err := r.fileSystem.Open(id.getPath(r.directory))
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	sizeBytes, err := file.Size()
-	if err != nil {
-		return nil, err
-	}
-	sizeBytes = min(sizeBytes, maxBytes)
-	r.buffer = slices.Grow(r.buffer[:0], int(sizeBytes))[:sizeBytes]
-	_, err = io.ReadFull(io.NewSectionReader(file, 0, sizeBytes), r.buffer)
-	return r.buffer, err
 }

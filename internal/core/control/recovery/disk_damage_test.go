@@ -1,0 +1,117 @@
+package recovery_test
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/churnlog/churnlog/internal/base/codec"
+	"github.com/churnlog/churnlog/internal/core/control/controller"
+	"github.com/churnlog/churnlog/internal/core/control/recovery"
+	"github.com/churnlog/churnlog/internal/core/coretest"
+	"github.com/churnlog/churnlog/internal/core/storage/vfs"
+	"github.com/churnlog/churnlog/internal/testing/knownbug"
+)
+
+// damageWAL flips a bit in each occurrence of pattern in the WAL of a stopped node.
+func damageWAL(t *testing.T, node *coretest.Node, pattern []byte) {
+	const directory = coretest.DataDirectory + "/wal/"
+	names, err := node.FS.List(directory)
+	require.NoError(t, err)
+	flipCount := 0
+	for _, name := range names {
+		for {
+			content, err := vfs.ReadFile(node.FS, directory+name)
+			require.NoError(t, err)
+			offset := bytes.Index(content, pattern)
+			if offset < 0 {
+				break
+			}
+			require.NoError(t, node.FS.FlipBit(directory+name, int64(offset)))
+			flipCount++
+		}
+	}
+	require.Positive(t, flipCount)
+}
+
+func TestSoleReplicaThatLostAnEntryWaitsForARecoveryAndKeepsEarlierRecords(t *testing.T) {
+	for name, nodeCount := range map[string]int{"one node": 1, "three nodes": 3} {
+		t.Run(name, func(t *testing.T) {
+			runDisaster(t, shape{nodeCount: nodeCount, partitionCount: 1, replicaCount: 1}, func(t *testing.T, f *fixture) {
+				groupID := f.groupIDs[0]
+				node := f.listVoters(groupID)[0]
+				for _, value := range []string{"earlier", "damaged", "later"} {
+					f.appendValue(f.Nodes, groupID, value)
+				}
+				node.Kill()
+				damageWAL(t, node, []byte("damaged"))
+				runOnEach(nodeList{node}, (*coretest.Node).Start, (*coretest.Node).Kill, (*coretest.Node).Start)
+				require.False(t, f.Simulator.RunUntil(20*time.Second, func() bool { return f.FindLeader(groupID) != nil }))
+
+				require.Equal(t, recovery.ActionRestartFromSurvivor, findGroupRecovery(f.runRecovery(node), groupID).Action)
+				f.appendValue(f.Nodes, groupID, "new")
+				f.requireConvergence()
+				f.requireValues(groupID, "earlier", "new")
+			})
+		})
+	}
+}
+
+func TestSoleReplicaSurvivesTheLossOfItsCheckpoints(t *testing.T) {
+	runDisaster(t, shape{nodeCount: 3, partitionCount: 1, replicaCount: 1}, func(t *testing.T, f *fixture) {
+		groupID := f.groupIDs[0]
+		node := f.listVoters(groupID)[0]
+		const recordCount = 4
+		for range recordCount {
+			f.appendValue(f.Nodes, groupID, strings.Repeat("v", 300_000))
+		}
+		f.Simulator.RunFor(time.Minute)
+		status, _ := node.Host.GetStatus(groupID)
+		node.Kill()
+		damageWAL(t, node, codec.Marshal(status.Configuration))
+		node.Start()
+		f.Simulator.RunFor(10 * time.Second)
+		if f.FindLeader(groupID) == nil {
+			f.runRecovery(node)
+		}
+		f.requireConvergence()
+		require.Equal(t, status.SizeBytes, node.FS.CountBytes(coretest.DataDirectory+"/replicas.orphaned"))
+		actualCount := len(readValues(f.WaitForLeader(groupID), groupID))
+		knownbug.ExpectFailure(t, "damaged-checkpoint-empties-sole-replica", `actual\s+: 0`, func(t require.TestingT) {
+			require.Equal(t, recordCount, actualCount)
+		})
+	})
+}
+
+func TestSurvivorListsNoSegmentThatItDiscardedForACatchUp(t *testing.T) {
+	const replicasDirectory, batchCount = coretest.DataDirectory + "/replicas", 20
+	runDisaster(t, shape{nodeCount: 3, partitionCount: 1, replicaCount: 3}, func(t *testing.T, f *fixture) {
+		groupID, survivor, lost := f.groupIDs[0], f.Nodes[0], f.Nodes[1:]
+		_, err := f.Submit(controller.Request{AlterTopic: &controller.AlterTopic{ID: f.getGroup(groupID).TopicID, RetentionBytes: new(int64(3 << 20))}})
+		require.NoError(t, err)
+		appendBatches := func() {
+			for range batchCount {
+				f.appendValue(f.Nodes, groupID, strings.Repeat("v", 100_000))
+			}
+			f.Simulator.RunFor(cleanupTime)
+		}
+		appendBatches()
+		survivor.Kill()
+		appendBatches()
+		initialBytes := survivor.FS.CountBytes(replicasDirectory)
+		survivor.FS.SetCapacity(1)
+		survivor.Start()
+		f.WaitUntil("the survivor discards a segment", func() bool { return survivor.FS.CountBytes(replicasDirectory) < initialBytes })
+		runOnEach(f.Nodes, (*coretest.Node).Kill)
+		survivor.FS.SetCapacity(1 << 40)
+		survivor.Start()
+
+		f.runRecovery(survivor)
+		require.NotEmpty(t, readValues(f.WaitForLeader(groupID), groupID))
+		replaceNodes(lost)
+		f.requireConvergence()
+	})
+}

@@ -1,0 +1,100 @@
+package storage
+
+import (
+	"errors"
+	"io/fs"
+	"path/filepath"
+
+	"github.com/churnlog/churnlog/internal/base/codec"
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core/raft"
+	"github.com/churnlog/churnlog/internal/core/storage/vfs"
+	"github.com/churnlog/churnlog/internal/core/storage/wal"
+)
+
+// A document in the directory of the damaged WAL holds truncatedLogs.
+const (
+	truncatedFileName = "truncated"
+	truncatedVersion  = 1
+)
+
+// truncatedLogs has the generation of each log that may have lost its end.
+type truncatedLogs map[identity.ReplicaID]raft.Generation
+
+// MayBeTruncated reports whether damage to the WAL may have removed the end of the replica's log
+// in generation. It stays true until DeleteDamagedWAL.
+func (r *Replica) MayBeTruncated(generation raft.Generation) bool {
+	truncatedGeneration, isListed := r.store.truncated[r.id]
+	return isListed && truncatedGeneration == generation
+}
+
+// DeleteDamagedWAL unlinks the WAL that this or an earlier process failed to replay, if
+// any. Until every replica has recovered, it may hold the only copy of some entries.
+func (s *Store) DeleteDamagedWAL() {
+	if !s.hasDeletedDamagedWAL {
+		s.hasDeletedDamagedWAL, s.truncated = true, nil
+		s.runCleanup(func() error {
+			return errors.Join(s.config.FS.RemoveAll(s.config.getPath(damagedWALDirectoryName)), s.config.FS.SyncDirectory(s.config.DataDirectory))
+		})
+	}
+}
+
+func (s *Store) getTruncatedPath() string {
+	return filepath.Join(s.config.getPath(damagedWALDirectoryName), truncatedFileName)
+}
+
+func (s *Store) loadTruncatedLogs() (err error) {
+	s.truncated, err = vfs.ReadDocument[truncatedLogs](s.config.FS, s.getTruncatedPath(), truncatedVersion)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, codec.ErrCorruption) {
+		return nil
+	}
+	return err
+}
+
+// quarantineWAL replaces a damaged WAL with an empty one.
+func (s *Store) quarantineWAL(cause error) error {
+	damagedPath := s.config.getPath(damagedWALDirectoryName)
+	s.config.Logger.Error("the WAL is damaged: every replica keeps what is intact and recovers the rest from its peers; "+
+		"run `churnlog recover plan` if a group stays without a leader", "error", cause, "damaged_copy", damagedPath)
+	if err := s.config.FS.RemoveAll(damagedPath); err != nil {
+		return err
+	}
+	if err := s.config.FS.Rename(s.config.getPath(walDirectoryName), damagedPath); err != nil {
+		return err
+	}
+	return s.createDirectories()
+}
+
+// salvageWAL returns the records with which an empty WAL starts. They go into a single frame,
+// so a crash leaves the WAL empty and the next start repeats the call.
+func (s *Store) salvageWAL() ([]byte, error) {
+	states := newSalvager()
+	err := wal.Salvage(s.config.FS, s.config.getPath(damagedWALDirectoryName), states.applyRecords, states.skipGap)
+	if errors.Is(err, fs.ErrNotExist) {
+		if s.identity.NodeID != 0 {
+			s.config.Logger.Error("the WAL is missing: every replica restarts empty and recovers from its peers",
+				"directory", s.config.getPath(walDirectoryName))
+		}
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	records, truncated := states.encodeStates()
+	for id, generation := range s.truncated {
+		truncated[id] = max(truncated[id], generation)
+	}
+	s.truncated = truncated
+	return records, vfs.WriteDocument(s.config.FS, s.getTruncatedPath(), truncatedVersion, truncated)
+}
+
+// keepOrphanedFiles replaces the removal of the directory, which may hold the only copy of its records.
+func (r *Replica) keepOrphanedFiles() error {
+	config := &r.store.config
+	path := filepath.Join(config.getPath(orphanedDirectoryName), filepath.Base(r.Directory()))
+	config.Logger.Warn("keeping the files of a removed replica whose checkpoint was damaged; delete them when they are no longer needed", "path", path)
+	if err := vfs.CreateDirectory(config.FS, filepath.Dir(path)); err != nil {
+		return err
+	}
+	return config.FS.Rename(r.Directory(), path)
+}

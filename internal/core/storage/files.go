@@ -1,0 +1,94 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"path/filepath"
+	"slices"
+
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core/storage/vfs"
+)
+
+// syncDataDirectory makes a node's files durable. The program that has restored or moved
+// them may have left them in the page cache. It ignores the files of other programs.
+func syncDataDirectory(fileSystem vfs.FS, dataDirectory string) error {
+	paths := []string{dataDirectory}
+	for _, name := range []string{identityFileName, viewFileName, viewChangesFileName, shutdownFileName} {
+		paths = append(paths, filepath.Join(dataDirectory, name))
+	}
+	var addTree func(path string, depth int)
+	addTree = func(path string, depth int) {
+		if paths = append(paths, path); depth > 0 {
+			names, _ := fileSystem.List(path) // its user reports a directory that is missing or unreadable
+			for _, name := range names {
+				addTree(filepath.Join(path, name), depth-1)
+			}
+		}
+	}
+	addTree(filepath.Join(dataDirectory, walDirectoryName), 1)
+	addTree(filepath.Join(dataDirectory, damagedWALDirectoryName), 1)
+	addTree(filepath.Join(dataDirectory, replicasDirectoryName), 2)
+	return fileSystem.SyncPaths(paths)
+}
+
+// TakeShortFiles returns, once, the files of a replica that Open found missing or shorter than in its checkpoint.
+func (s *Store) TakeShortFiles(id identity.ReplicaID) (names []string) {
+	if replica := s.replicas[id]; replica != nil {
+		names, replica.shortFileNames = replica.shortFileNames, nil
+	}
+	return names
+}
+
+// findShortFiles sets shortFileNames. It returns the path of one that no deletion explains, or "".
+func (r *Replica) findShortFiles(stored *Stored) (unexplainedPath string) {
+	// On a full disk, an entry deletes the oldest files before a checkpoint records that.
+	mayBeDeleted := len(stored.State.Entries) > 0
+	for _, file := range r.store.config.ListFiles(stored.MachineState) {
+		path := filepath.Join(r.Directory(), file.Name)
+		sizeBytes, err := vfs.GetFileSize(r.store.config.FS, path)
+		mayBeDeleted = mayBeDeleted && errors.Is(err, fs.ErrNotExist)
+		if sizeBytes >= file.SizeBytes {
+			continue
+		}
+		if r.shortFileNames = append(r.shortFileNames, file.Name); !mayBeDeleted {
+			unexplainedPath = path
+		}
+	}
+	return unexplainedPath
+}
+
+// checkFiles compares the checkpoints with the files. It refuses a possible copy that lacks
+// bytes, unless the node shares a group: its peers may then supply them, or need its vote.
+func (s *Store) checkFiles(mayBeCopy bool) error {
+	if s.config.ListFiles == nil {
+		return nil
+	}
+	var shortPaths []string
+	hasPeers := false
+	for _, id := range slices.Sorted(maps.Keys(s.replicas)) {
+		if dormant, isStored := s.replicas[id].owner.(*dormantOwner); isStored {
+			hasPeers = hasPeers || len(dormant.stored.State.Checkpoint.Configuration.ListMembers()) > 1
+			if path := s.replicas[id].findShortFiles(&dormant.stored); path != "" {
+				shortPaths = append(shortPaths, path)
+			}
+		}
+	}
+	if len(shortPaths) == 0 || hasPeers || !mayBeCopy {
+		return nil
+	}
+	names, err := s.config.FS.List(s.config.DataDirectory)
+	if err != nil || slices.Contains(names, consentFileName) {
+		return err
+	}
+	return fmt.Errorf("%w: %d of its replicas lack records, as in %q; a copy of a running node's files has that defect; "+
+		"restore a valid backup, or create the empty file %q to start without those records",
+		ErrRefusedCopy, len(shortPaths), shortPaths[0], s.config.getPath(consentFileName))
+}
+
+// deleteConsent makes an operator's consent apply to one start.
+func (s *Store) deleteConsent() error {
+	return s.config.FS.RemoveAll(s.config.getPath(consentFileName))
+}

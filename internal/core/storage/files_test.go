@@ -1,0 +1,68 @@
+package storage
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/churnlog/churnlog/internal/core/statemachine"
+	"github.com/churnlog/churnlog/internal/core/storage/vfs"
+	"github.com/churnlog/churnlog/internal/core/storage/vfs/vfstest"
+)
+
+func TestRestoredFilesSurviveAPowerLoss(t *testing.T) {
+	for name, useDirectory := range map[string]func(*testNode){
+		"start with a proof": (*testNode).startProcess,
+		"start without a proof": func(node *testNode) {
+			node.fileSystem.Wipe(vfstest.RuntimeDirectory)
+			node.startProcess()
+		},
+		"fork": func(node *testNode) {
+			_, _, err := Fork(node.fileSystem, dataDirectory, "restore")
+			require.NoError(node.t, err)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			node := buildMultiFileWAL(t)
+			node.startProcess()
+			node.store.SaveView(func() []byte { return []byte("view") }, func() {})
+			node.finishBackgroundWork()
+			node.killProcess()
+			node.fileSystem.RestoreUnsynced(node.fileSystem.Backup(dataDirectory))
+			useDirectory(node)
+			node.fileSystem.LosePower(nil)
+
+			node.restartProcess()
+			require.Equal(t, "view", string(node.store.TakeView()))
+			for _, replica := range node.replicas {
+				replica.openStorage()
+			}
+		})
+	}
+}
+
+func TestCopyThatLacksCheckpointedBytesNeedsConsent(t *testing.T) {
+	node, replica := startNodeWithEntries(t)
+	open := func() (err error) {
+		node.killProcess()
+		config := node.newConfig()
+		config.ListFiles = func(state []byte) []statemachine.File {
+			return []statemachine.File{{Name: string(state), SizeBytes: int64(len(state))}}
+		}
+		node.store, err = Open(config)
+		return err
+	}
+	node.fileSystem.LosePower(nil)
+	require.NoError(t, open())
+	require.Empty(t, node.store.TakeShortFiles(replica.id))
+
+	require.NoError(t, vfs.ReplaceFile(node.fileSystem, replica.newSnapshot(1).getPath(), nil))
+	for range 2 {
+		node.fileSystem.Wipe(vfstest.RuntimeDirectory)
+		require.ErrorIs(t, open(), ErrRefusedCopy)
+		require.ErrorContains(t, open(), consentFileName)
+		require.NoError(t, vfs.ReplaceFile(node.fileSystem, dataDirectory+"/"+consentFileName, nil))
+		require.NoError(t, open())
+		require.Equal(t, []string{"1"}, node.store.TakeShortFiles(replica.id))
+	}
+}
