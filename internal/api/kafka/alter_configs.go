@@ -88,9 +88,9 @@ func (s *Server) updateResource(ctx context.Context, topics topicCatalog, update
 	alteration := &metadata.AlterTopic{ID: topic.ID}
 	if update.resetsOthers {
 		alteration.RetentionTime, alteration.RetentionBytes = new(time.Duration), new(int64)
-		alteration.MaxBatchBytes = new(metadata.DefaultMaxBatchBytes)
+		alteration.MaxBatchBytes, alteration.MinQuorumSize = new(metadata.DefaultMaxBatchBytes), new(0)
 	}
-	if err := parseChanges(alteration, topic.Settings, update.changes); err != nil {
+	if err := parseChanges(topics.view, alteration, topic.Settings, update.changes); err != nil {
 		return newRefusal(kerr.InvalidConfig, "%v", err)
 	}
 	return s.alterTopic(ctx, topics.view, alteration, validateOnly)

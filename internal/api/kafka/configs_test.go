@@ -12,7 +12,9 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/churnlog/churnlog/internal/base/errcode"
+	"github.com/churnlog/churnlog/internal/base/version"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/testing/knownbug"
 )
 
 const (
@@ -183,4 +185,36 @@ func TestUnlimitedRetentionTimeIsDescribedAsASettingOfTheTopic(t *testing.T) {
 	client := h.connect()
 	require.False(t, client.describeConfig(0, eventsResource, "retention.ms").Configs[0].IsDefault)
 	require.Equal(t, kmsg.ConfigSourceDynamicTopicConfig, client.describeConfig(4, eventsResource, "retention.ms").Configs[0].Source)
+}
+
+func TestMinInSyncReplicasLimitsTheReplicaCountUntilItIsDeleted(t *testing.T) {
+	h := newHarness(t, Config{})
+	h.activateVersion(version.V3)
+	client, creation := h.connect(), newCreation("events", 1, 3)
+	creation.Configs = []kmsg.CreateTopicsRequestTopicConfig{{Name: "min.insync.replicas", Value: new("2")}}
+	topicID := client.createTopics(7, 0, creation)[0].TopicID
+	lowerReplicaCount := func() (err error) {
+		h.cluster.updateState(func(state *clusterState) {
+			err = state.alterTopic(metadata.AlterTopic{ID: topicID, ReplicaCount: new(1)})
+		})
+		return err
+	}
+	require.ErrorIs(t, lowerReplicaCount(), metadata.ErrInvalidReplicaCount)
+	require.Equal(t, kmsg.ConfigSourceDynamicTopicConfig, client.describeConfig(4, eventsResource, "min.insync.replicas").Configs[0].Source)
+
+	deletion := newIncrementalRequest(eventsResource, settingChange{"min.insync.replicas", nil, operationDelete})
+	requireCode(t, nil, client.alterIncrementally(deletion).ErrorCode)
+	require.NoError(t, lowerReplicaCount())
+}
+
+func TestSegmentTimeOutlastsALongerRetentionTime(t *testing.T) {
+	h := newHarness(t, Config{})
+	h.activateVersion(version.V3)
+	h.createTopic("events", 1)
+	client := h.connect()
+	for _, change := range []settingChange{{"segment.ms", new("1000"), operationSet}, {"retention.ms", new("8000"), operationSet}} {
+		requireCode(t, nil, client.alterIncrementally(newIncrementalRequest(eventsResource, change)).ErrorCode)
+	}
+	described := formatEntries(client.describeConfig(4, eventsResource, "segment.ms").Configs)
+	knownbug.ExpectFailure(t, "segment-ms-not-kept", "segment.ms=2000", func(t require.TestingT) { require.Equal(t, "segment.ms=1000", described) })
 }

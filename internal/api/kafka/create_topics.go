@@ -89,7 +89,7 @@ func parseCreation(view *metadata.View, topic *kmsg.CreateTopicsRequestTopic) (*
 		changes = append(changes, newAssignment(entry.Name, entry.Value))
 	}
 	var overrides metadata.AlterTopic
-	if err := parseChanges(&overrides, view.ApplyDefaults(creation.Settings), changes); err != nil {
+	if err := parseChanges(view, &overrides, view.ApplyDefaults(creation.Settings), changes); err != nil {
 		return nil, newRefusal(kerr.InvalidConfig, "%v", err)
 	}
 	creation.Settings = overrides.MergeSettings(creation.Settings)

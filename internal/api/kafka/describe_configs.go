@@ -103,13 +103,12 @@ func newReadOnlyEntry(name string, valueType kmsg.ConfigType, value any, source 
 }
 
 // describeTopicSettings marks only changed settings as dynamic, because tools list
-// those as the topic's own configuration and send them back in AlterConfigs. The exception is a
-// default that differs from Kafka's, since a tool that copies the topic would omit it.
+// those as the topic's own configuration and send them back in AlterConfigs.
 func describeTopicSettings(settings metadata.TopicSettings) []configEntry {
 	entries := make([]configEntry, len(topicSettings))
 	for index, setting := range topicSettings {
 		value, source := setting.getValue(settings), kmsg.ConfigSourceDefaultConfig
-		if setting.hasOtherDefaultInKafka || setting.isStored() && value != setting.getStoredDefault() {
+		if setting.isDynamic(settings) {
 			source = kmsg.ConfigSourceDynamicTopicConfig
 		}
 		entries[index] = newReadOnlyEntry(setting.name, setting.valueType, value, source)

@@ -143,7 +143,7 @@ func FuzzTopicSetting(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, name, value string, operation int8) {
 		var alteration, repetition metadata.AlterTopic
-		if parseChanges(&alteration, initial, []settingChange{{name: name, value: &value, operation: kmsg.IncrementalAlterConfigOp(operation)}}) != nil {
+		if parseChanges(&metadata.View{}, &alteration, initial, []settingChange{{name: name, value: &value, operation: kmsg.IncrementalAlterConfigOp(operation)}}) != nil {
 			return
 		}
 		expected := alteration.MergeSettings(initial)
@@ -151,7 +151,7 @@ func FuzzTopicSetting(f *testing.F) {
 		for _, setting := range topicSettings {
 			described = append(described, settingChange{name: setting.name, value: new(setting.getValue(expected))})
 		}
-		require.NoError(t, parseChanges(&repetition, expected, described))
+		require.NoError(t, parseChanges(&metadata.View{}, &repetition, expected, described))
 		require.Equal(t, expected, repetition.MergeSettings(expected))
 	})
 }

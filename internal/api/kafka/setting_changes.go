@@ -8,6 +8,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/churnlog/churnlog/internal/base/version"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 )
 
@@ -31,27 +32,31 @@ func normalizeSettingName(name string) string { return strings.ToLower(strings.T
 
 // parseChanges adds changes to alteration, which concerns a topic with the settings
 // current. It fails for any change that the topic would not honor.
-func parseChanges(alteration *metadata.AlterTopic, current metadata.TopicSettings, changes []settingChange) error {
+func parseChanges(view *metadata.View, alteration *metadata.AlterTopic, current metadata.TopicSettings, changes []settingChange) error {
 	values, err := resolveChanges(changes)
 	if err != nil {
 		return err
 	}
-	// Stored settings go first, because the checks of the others depend on them.
-	for _, isStored := range []bool{true, false} {
+	// All values are stored first, because the checks depend on them.
+	for _, isStoring := range []bool{true, false} {
 		for _, setting := range topicSettings {
-			value := values[setting.name]
+			value, isNamed := values[setting.name]
 			switch {
-			case value == nil || setting.isStored() != isStored:
-				continue
-			case isStored:
+			case value == nil && isNamed && setting.resetValue != nil:
+				setting.resetValue(alteration)
+			case value == nil:
+			case isStoring && setting.isStored():
 				err = setting.storeValue(alteration, *value)
-			default:
+			case !isStoring && setting.checkValue != nil:
 				err = setting.checkValue(alteration.MergeSettings(current), *value)
 			}
 			if err != nil {
 				return fmt.Errorf("%s is %.64q: %w", setting.name, *value, err)
 			}
 		}
+	}
+	if view.ClusterVersion < version.V3 {
+		alteration.MinQuorumSize = nil
 	}
 	return nil
 }
@@ -76,10 +81,10 @@ func resolveChanges(changes []settingChange) (map[string]*string, error) {
 	return values, nil
 }
 
-// resolveValue returns the value that c requests for setting, or nil if c has no effect.
+// resolveValue returns the value that c requests for setting, or nil if it requests none.
 func (c settingChange) resolveValue(setting *topicSetting) (*string, error) {
 	switch isReset := c.operation == kmsg.IncrementalAlterConfigOpDelete; {
-	case isReset && setting.isStored():
+	case isReset && setting.isStored() && setting.resetValue == nil:
 		return new(setting.getStoredDefault()), nil
 	case isReset:
 		return nil, nil

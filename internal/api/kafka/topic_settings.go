@@ -15,19 +15,21 @@ import (
 	"github.com/churnlog/churnlog/internal/core/data/partition"
 )
 
-// topicSetting is a Kafka topic configuration entry that churnlog honors. Exactly one
+// topicSetting is a Kafka topic configuration entry that churnlog honors. At least one
 // of storeValue and checkValue is set.
 type topicSetting struct {
 	name string
 	// brokerName is the broker configuration entry that holds the default in Kafka.
-	brokerName             string
-	valueType              kmsg.ConfigType
-	getValue               func(metadata.TopicSettings) string
-	hasOtherDefaultInKafka bool
+	brokerName string
+	valueType  kmsg.ConfigType
+	getValue   func(metadata.TopicSettings) string
 	// storeValue enters the value of a stored setting in an alteration.
 	storeValue func(*metadata.AlterTopic, string) error
+	// isSet and resetValue, if not nil, replace the uses of getStoredDefault.
+	isSet      func(metadata.TopicSettings) bool
+	resetValue func(*metadata.AlterTopic)
 	// checkValue accepts the values that a topic with the given settings satisfies
-	// anyway. They are not stored.
+	// anyway. Without storeValue they are not stored.
 	checkValue func(metadata.TopicSettings, string) error
 }
 
@@ -47,8 +49,13 @@ var topicSettings = []topicSetting{
 	newFixedSetting("message.timestamp.type", "log.message.timestamp.type", kmsg.ConfigTypeString, "CreateTime", "log append time"),
 	{
 		name: "min.insync.replicas", brokerName: "min.insync.replicas", valueType: kmsg.ConfigTypeInt,
-		getValue:   func(s metadata.TopicSettings) string { return strconv.FormatInt(getMajority(s), 10) },
-		checkValue: func(s metadata.TopicSettings, value string) error { return checkRange(value, 1, getMajority(s)) },
+		getValue:   func(s metadata.TopicSettings) string { return strconv.Itoa(cmp.Or(s.MinQuorumSize, s.GetQuorumSize())) },
+		storeValue: storeMinQuorumSize,
+		resetValue: func(alteration *metadata.AlterTopic) { alteration.MinQuorumSize = new(0) },
+		isSet:      func(s metadata.TopicSettings) bool { return s.MinQuorumSize != 0 },
+		checkValue: func(s metadata.TopicSettings, value string) error {
+			return checkRange(value, 1, int64(s.GetQuorumSize()))
+		},
 	},
 	newFixedSetting("remote.storage.enable", "remote.log.storage.system.enable", kmsg.ConfigTypeBoolean, "false", "tiered storage"),
 	{
@@ -57,8 +64,9 @@ var topicSettings = []topicSetting{
 	},
 	{
 		name: "retention.ms", brokerName: "log.retention.ms", valueType: kmsg.ConfigTypeLong, storeValue: storeRetentionTime,
-		getValue:               func(s metadata.TopicSettings) string { return formatRetentionLimit(s.RetentionTime.Milliseconds()) },
-		hasOtherDefaultInKafka: true, // 7 days
+		getValue: func(s metadata.TopicSettings) string { return formatRetentionLimit(s.RetentionTime.Milliseconds()) },
+		// Kafka's default is 7 days, and tools that copy a topic omit its defaults.
+		isSet: func(metadata.TopicSettings) bool { return true },
 	},
 	newUpperBoundSetting("segment.bytes", "log.segment.bytes", kmsg.ConfigTypeInt, partition.MaxSegmentBytes),
 	{
@@ -109,7 +117,13 @@ func (s *topicSetting) getStoredDefault() string {
 	return s.getValue(metadata.TopicSettings{MaxBatchBytes: metadata.DefaultMaxBatchBytes})
 }
 
-func getMajority(settings metadata.TopicSettings) int64 { return int64(settings.ReplicaCount/2 + 1) }
+// isDynamic reports whether a topic with settings has its own value of s.
+func (s *topicSetting) isDynamic(settings metadata.TopicSettings) bool {
+	if s.isSet != nil {
+		return s.isSet(settings)
+	}
+	return s.isStored() && s.getValue(settings) != s.getStoredDefault()
+}
 
 // getRollMillis returns the age at which a segment rolls. Without a retention time it
 // returns 0: the age of a segment then has no effect, so any limit on it is acceptable.
@@ -137,6 +151,12 @@ func storeMaxBatchBytes(alteration *metadata.AlterTopic, value string) error {
 	sizeBytes, err := parseInteger(value, 1, metadata.MaxBatchBytesLimit)
 	alteration.MaxBatchBytes = new(int(sizeBytes))
 	return err
+}
+
+func storeMinQuorumSize(alteration *metadata.AlterTopic, value string) error {
+	size, _ := strconv.Atoi(value) // checkValue reports an invalid value, with the topic's range
+	alteration.MinQuorumSize = &size
+	return nil
 }
 
 func storeRetentionBytes(alteration *metadata.AlterTopic, value string) error {

@@ -80,7 +80,12 @@ type TopicSettings struct {
 	RetentionTime  time.Duration `cbor:"2,keyasint"`
 	RetentionBytes int64         `cbor:"3,keyasint"`
 	MaxBatchBytes  int           `cbor:"4,keyasint"`
+	// MinQuorumSize is Kafka's min.insync.replicas, or 0. It needs cluster version 3.
+	MinQuorumSize int `cbor:"5,keyasint,omitempty"`
 }
+
+// GetQuorumSize returns the number of replicas that have an acknowledged record.
+func (s TopicSettings) GetQuorumSize() int { return s.ReplicaCount/2 + 1 }
 
 // Topic is a named sequence of partitions.
 type Topic struct {

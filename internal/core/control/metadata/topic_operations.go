@@ -67,7 +67,8 @@ type AlterTopic struct {
 	// PartitionCount is the new total, so a retry adds nothing. It cannot decrease.
 	PartitionCount *int `cbor:"6,keyasint,omitempty"`
 	// Placements lists the nodes of each added partition. The controller sets it.
-	Placements [][]identity.NodeID `cbor:"7,keyasint,omitempty"`
+	Placements    [][]identity.NodeID `cbor:"7,keyasint,omitempty"`
+	MinQuorumSize *int                `cbor:"20,keyasint,omitempty"`
 }
 
 // MergeSettings returns current with the changes of o.
@@ -77,6 +78,7 @@ func (o *AlterTopic) MergeSettings(current TopicSettings) TopicSettings {
 		RetentionTime:  dereferenceOr(o.RetentionTime, current.RetentionTime),
 		RetentionBytes: dereferenceOr(o.RetentionBytes, current.RetentionBytes),
 		MaxBatchBytes:  dereferenceOr(o.MaxBatchBytes, current.MaxBatchBytes),
+		MinQuorumSize:  dereferenceOr(o.MinQuorumSize, current.MinQuorumSize),
 	}
 }
 

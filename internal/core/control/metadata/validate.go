@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/churnlog/churnlog/internal/base/errcode"
+	"github.com/churnlog/churnlog/internal/base/version"
 	"github.com/churnlog/churnlog/internal/core/peer/network"
 )
 
@@ -139,6 +140,11 @@ func (v *View) validateSettings(settings TopicSettings, currentReplicaCount int)
 		return fmt.Errorf("%w %d: expected 1 to %d", ErrInvalidReplicaCount, settings.ReplicaCount, MaxReplicaCount)
 	case settings.ReplicaCount > max(v.activeNodeCount, currentReplicaCount):
 		return fmt.Errorf("%w %d: the number of active nodes is %d", ErrInvalidReplicaCount, settings.ReplicaCount, v.activeNodeCount)
+	case settings.MinQuorumSize != 0 && v.ClusterVersion < version.V3:
+		return fmt.Errorf("%w: min.insync.replicas needs cluster version %d", ErrInvalidTopicSettings, version.V3)
+	case settings.MinQuorumSize > settings.GetQuorumSize():
+		return fmt.Errorf("%w %d: its majority is below the topic's min.insync.replicas of %d; lower that setting with a Kafka admin client first",
+			ErrInvalidReplicaCount, settings.ReplicaCount, settings.MinQuorumSize)
 	case settings.RetentionTime < 0:
 		return fmt.Errorf("%w: retention time %v is negative", ErrInvalidTopicSettings, settings.RetentionTime)
 	case settings.RetentionBytes < 0:
