@@ -172,6 +172,7 @@ func (c *connection) prepareRequest(received *call, message []byte) error {
 	case api.minRole != account.RoleNone && !c.login.isComplete():
 		return fmt.Errorf("%w: the client sent %s without a SASL login", errAuthenticationFailed, key.Name())
 	case key != kmsg.ApiVersions && c.server.config.Cluster.GetView() == nil:
+		c.server.stopListeningUntilJoined()
 		return errNotMember // a disconnect makes the client try another bootstrap address
 	}
 

@@ -70,6 +70,9 @@ type Server struct {
 	// listenContext ends when the listeners close. It is a child of acceptContext.
 	listenContext context.Context
 	stopListening context.CancelFunc
+	// unjoinedListenContext ends with the first errNotMember.
+	unjoinedListenContext    context.Context
+	stopListeningUntilJoined context.CancelFunc
 	// acceptContext ends when Shutdown starts, and closeContext when it stops
 	// waiting for responses. The first is a child of the second.
 	acceptContext    context.Context
@@ -103,6 +106,7 @@ func NewServer(config Config) *Server {
 	s.closeContext, s.closeConnections = context.WithCancel(context.Background())
 	s.acceptContext, s.stopAccepting = context.WithCancel(s.closeContext)
 	s.listenContext, s.stopListening = context.WithCancel(s.acceptContext)
+	s.unjoinedListenContext, s.stopListeningUntilJoined = context.WithCancel(context.Background())
 	s.monitorGroup.Add(1)
 	config.Loop.Go(s.monitorConnections)
 	return s
@@ -110,7 +114,33 @@ func NewServer(config Config) *Server {
 
 // Serve accepts connections until MigrateClients or Shutdown closes listener, and
 // then returns nil. It returns an error if something else closes listener.
+//
+// Once a node has refused a client because it has not joined a cluster, Serve closes listener, and
+// listens again after the join. Some clients try their next address only if they cannot connect.
 func (s *Server) Serve(listener net.Listener) error {
+	closed := make(chan struct{})
+	cancelClose := context.AfterFunc(s.unjoinedListenContext, func() {
+		defer close(closed)
+		listener.Close()
+	})
+	err := s.acceptConnections(listener)
+	if cancelClose() || err == nil {
+		return err
+	}
+	for s.config.Cluster.GetView() == nil {
+		if !wakeup.Sleep(s.listenContext, viewPollInterval) {
+			return nil
+		}
+	}
+	<-closed
+	reopened, err := Listen(listener.Addr().String())
+	if err != nil {
+		return err
+	}
+	return s.acceptConnections(reopened)
+}
+
+func (s *Server) acceptConnections(listener net.Listener) error {
 	listener = s.limitConnections(listener)
 	if s.config.Authenticator != nil {
 		listener = tlsconn.NewListener(listener, s.config.Authenticator.NewServerTLSConfig(), tlsRequiredReply)

@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"net"
 	"testing"
 	"time"
 
@@ -112,4 +113,20 @@ func TestTopicListIsCompleteWithoutControllerContact(t *testing.T) {
 	h.createTopic("new", 1)
 	topics := h.connectAs("sarama").getMetadata(12).Topics
 	knownbug.ExpectFailure(t, "stale-topic-list", "should have 1 item", func(t require.TestingT) { require.Len(t, topics, 1) })
+}
+
+func TestNodeThatRefusedAClientListensAgainOnlyAfterItsJoin(t *testing.T) {
+	h := newHarness(t, Config{})
+	h.cluster.updateState(func(state *clusterState) { state.localView = nil })
+	client := h.connectAs("")
+	client.sendRequest(&kmsg.MetadataRequest{})
+	client.requireClosed()
+	isListening := func() bool {
+		socket, err := net.Dial("tcp", h.address)
+		return err == nil && socket.Close() == nil
+	}
+	h.waitUntil("dials fail", func() bool { return !isListening() })
+	h.cluster.updateState(func(state *clusterState) { state.localView = state.committedView })
+	h.waitUntil("dials succeed", isListening)
+	require.NotEmpty(t, h.connect().getMetadata(12).Brokers)
 }
