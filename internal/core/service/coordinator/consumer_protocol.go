@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"encoding/binary"
+	"fmt"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/twmb/franz-go/pkg/kbin"
@@ -17,6 +18,9 @@ const ConsumerProtocolType = "consumer"
 // maxElementCount bounds the topics and partitions of a subscription, or of a group's assignments.
 // More of them, or a name that no topic can have, make the input invalid.
 const maxElementCount = 1 << 19
+
+var errOversizedAssignment = fmt.Errorf("%w: an assignment may have %d topics and partitions, and topic names of %d bytes",
+	ErrLimitExceeded, maxElementCount, metadata.MaxTopicNameBytes)
 
 // protocolReader reads subscriptions and assignments within the limits.
 type protocolReader struct {
@@ -74,6 +78,13 @@ func ParseAssignment(assignment []byte) (partitions []TopicPartition, isValid bo
 	return partitions, true
 }
 
+// exceedsLimits is false for malformed assignments, which are stored as opaque bytes.
+func exceedsLimits(assignments []Assignment) bool {
+	var reader protocolReader
+	reader.hashPartitions(assignments)
+	return reader.isOverLimit
+}
+
 // assignsSamePartitions reports whether proposed distributes exactly the partitions that
 // the members of g have. The distribution may differ, because not every assignor is deterministic.
 func (g *group) assignsSamePartitions(proposed []Assignment) bool {
@@ -81,22 +92,21 @@ func (g *group) assignsSamePartitions(proposed []Assignment) bool {
 	for index := range g.Members {
 		current[index].Data = g.Members[index].Assignment
 	}
-	currentHash, isCurrentValid := hashAssignedPartitions(current)
-	proposedHash, isProposedValid := hashAssignedPartitions(proposed)
+	currentHash, isCurrentValid := new(protocolReader).hashPartitions(current)
+	proposedHash, isProposedValid := new(protocolReader).hashPartitions(proposed)
 	return isCurrentValid && isProposedValid && currentHash == proposedHash
 }
 
-// hashAssignedPartitions returns a sum over the partitions, which does not depend on their order.
+// hashPartitions returns a sum over the partitions, which does not depend on their order.
 // It runs on the loop, so it takes linear time and allocates nothing.
-func hashAssignedPartitions(assignments []Assignment) (sum uint64, isValid bool) {
-	var reader protocolReader
+func (r *protocolReader) hashPartitions(assignments []Assignment) (sum uint64, isValid bool) {
 	addTopic := func(topic []byte) {
 		var buffer [12]byte
 		prefix := binary.BigEndian.AppendUint64(buffer[:0], xxhash.Sum64(topic))
-		reader.visitPartitions(func(partitionIndex int32) { sum += xxhash.Sum64(kbin.AppendInt32(prefix, partitionIndex)) })
+		r.visitPartitions(func(partitionIndex int32) { sum += xxhash.Sum64(kbin.AppendInt32(prefix, partitionIndex)) })
 	}
 	for _, assignment := range assignments {
-		if len(assignment.Data) > 0 && !reader.visitTopics(assignment.Data, addTopic) {
+		if len(assignment.Data) > 0 && !r.visitTopics(assignment.Data, addTopic) {
 			return 0, false
 		}
 	}

@@ -288,3 +288,15 @@ func TestFullShardPassesCatchUpAndRestart(t *testing.T) {
 	require.Len(t, f.requireResponse(fetchAll).Offsets, 250)
 	require.Equal(t, expected, successor.Groups.GetStats())
 }
+
+func TestAssignmentOfAnOversizedTopicNameIsRefused(t *testing.T) {
+	f := newFixture(t, 1, 1)
+	f.formGroup()
+	sync := newSync(nil, nil)
+	sync.Sync.Assignments[0].Data = (&kmsg.ConsumerMemberAssignment{Topics: []kmsg.ConsumerMemberAssignmentTopic{
+		{Topic: strings.Repeat("x", metadata.MaxTopicNameBytes+1), Partitions: []int32{0}},
+	}}).AppendTo(nil)
+	_, err := f.executeWithRetries(sync)
+	require.ErrorIs(t, err, coordinator.ErrLimitExceeded)
+	require.Equal(t, coordinator.StateStable, f.describeGroup().State)
+}

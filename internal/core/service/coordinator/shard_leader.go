@@ -108,6 +108,8 @@ func (l *shardLeader) serveSync(request *Request, respond responder) {
 	switch assignments := request.Sync.Assignments; {
 	case g.checkSync(request.Sender, request.Sync) != nil || request.Sender.MemberID != g.LeaderID:
 		wait()
+	case g.ProtocolType == ConsumerProtocolType && exceedsLimits(assignments):
+		respond(Response{}, errOversizedAssignment)
 	case g.State == StateSyncing:
 		l.runCommitted(command{Request: request}, respond, wait)
 	case g.ProtocolType == ConsumerProtocolType && len(assignments) > 0 && !g.assignsSamePartitions(assignments):
