@@ -182,3 +182,12 @@ func TestConsumerGroupHasNoRowsForAbsentPartitions(t *testing.T) {
 	require.Contains(t, document, `"topic":"events","partition":0,"member_id":"a"`)
 	require.Equal(t, 1, strings.Count(document, `"topic"`), document)
 }
+
+func TestClusterIDIsNotRevealedWithoutALogin(t *testing.T) {
+	t.Parallel()
+	s, request, response := newSimulatedServer(t), httptest.NewRequest(http.MethodGet, "/healthz", nil), httptest.NewRecorder()
+	request.Header.Set("Churnlog-Cluster-Id", "other")
+	s.server.Handler.ServeHTTP(response, request.WithContext(s.server.ConnContext(t.Context(), s.socket)))
+	require.Contains(t, response.Body.String(), "wrong_cluster")
+	require.NotContains(t, response.Body.String(), s.cluster.GetView().ClusterID.String())
+}

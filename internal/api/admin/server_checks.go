@@ -48,6 +48,9 @@ func (s *server) checkHost(request *http.Request) error {
 func (s *server) checkClusterID(request *http.Request) error {
 	expected, view := request.Header.Get(clusterIDHeader), s.Core.Agent.GetView()
 	if expected != "" && view != nil && expected != view.ClusterID.String() {
+		if s.Authenticator != nil { // the client has not logged in yet
+			return errWrongCluster
+		}
 		return fmt.Errorf("%w: expected %q, actual %q", errWrongCluster, expected, view.ClusterID)
 	}
 	return nil
