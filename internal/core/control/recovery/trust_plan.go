@@ -59,12 +59,15 @@ func (p *Plan) addGroup(result *survey, groupID identity.GroupID) {
 // logs. The next leader then needs the vote of each, so an entry survives on a single
 // reachable voter even if all the other disks are old.
 func planGroup(replicas []Replica, hasAnswered func(identity.NodeID) bool) (plan GroupPlan, isWaiting bool) {
-	// Only these can be candidates. An empty replica has no configuration.
-	replicas = slices.DeleteFunc(slices.Clone(replicas), func(state Replica) bool { return !state.Configuration.IsVoter(state.Member.ReplicaID) })
-	if len(replicas) == 0 {
+	// The best candidate comes first. No later log would vote for it, and an empty one is never trusted.
+	replicas = slices.DeleteFunc(slices.SortedStableFunc(slices.Values(replicas), compareLogs), func(state Replica) bool {
+		return len(state.Configuration.Voters) == 0
+	})
+	candidateIndex := slices.IndexFunc(replicas, func(state Replica) bool { return state.Configuration.IsVoter(state.Member.ReplicaID) })
+	if candidateIndex < 0 {
 		return GroupPlan{}, false
 	}
-	slices.SortStableFunc(replicas, compareLogs)
+	replicas = replicas[candidateIndex:]
 	configuration := replicas[0].Configuration
 	plan.GroupID = replicas[0].GroupID
 	plan.Missing = slices.DeleteFunc(configuration.ListMembers(), func(member identity.Member) bool {

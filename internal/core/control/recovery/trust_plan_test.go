@@ -51,3 +51,23 @@ func TestOldDisksAreNotTrustedWithoutTheOutgoingVoterThatHasCommittedMore(t *tes
 	plan, _ = planGroup(replicas, hasAnswered)
 	require.Equal(t, listMembers(1, 2), plan.Trusted)
 }
+
+func TestTargetThatIsStillALearnerInItsOwnLogCountsAsAVoter(t *testing.T) {
+	committed := raft.Position{Index: 4, Term: 2}
+	var replicas []Replica
+	for _, member := range listMembers(2, 3, 4) {
+		replicas = append(replicas, Replica{
+			Member: member, IsRecovering: true, Log: raft.LogSummary{Last: committed, Committed: committed},
+			Configuration: raft.Configuration{Voters: listMembers(1, 2, 3), Learners: listMembers(4)},
+		})
+	}
+	replicas[0].Log.Last.Index++
+	replicas[0].Configuration = raft.Configuration{Voters: listMembers(1, 2, 4), OutgoingVoters: listMembers(1, 2, 3)}
+	hasAnswered := func(nodeID identity.NodeID) bool { return nodeID != 1 }
+	plan, _ := planGroup(replicas, hasAnswered)
+	require.ElementsMatch(t, listMembers(2, 3, 4), plan.Trusted)
+
+	replicas[2].Log, replicas[2].Configuration = raft.LogSummary{}, raft.Configuration{}
+	plan, _ = planGroup(replicas, hasAnswered)
+	require.Empty(t, plan.Trusted, "an empty replica was trusted")
+}
