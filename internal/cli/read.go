@@ -82,11 +82,12 @@ func runRead(command *cobra.Command, topic string, options *readOptions) error {
 	}
 	defer client.Close()
 	reader := &topicReader{
-		readOptions: options,
-		command:     command,
-		client:      client,
-		printer:     newRecordPrinter(command.OutOrStdout(), options),
-		unread:      map[int32]offsetRange{},
+		readOptions:  options,
+		command:      command,
+		client:       client,
+		printer:      newRecordPrinter(command.OutOrStdout(), options),
+		unread:       map[int32]offsetRange{},
+		fetchOffsets: map[int32]int64{},
 	}
 	if err := reader.assignPartitions(); err != nil {
 		return err
@@ -101,6 +102,8 @@ type topicReader struct {
 	printer *recordPrinter
 	// unread has the partitions with offsets left to print.
 	unread map[int32]offsetRange
+	// fetchOffsets has the offset of the next record that the client should return.
+	fetchOffsets map[int32]int64
 }
 
 func (r *topicReader) printRecords() error {
@@ -112,8 +115,11 @@ func (r *topicReader) printRecords() error {
 		ctx, cancel := context.WithTimeout(r.command.Context(), topicCheckInterval)
 		fetches := r.client.PollFetches(ctx)
 		cancel()
-		fetches.EachPartition(func(fetched kgo.FetchTopicPartition) { r.printPartition(fetched.Partition, fetched.Records) })
-		if err := cmp.Or(r.printer.flush(), r.checkFetches(fetches)); err != nil {
+		var printErr error
+		fetches.EachPartition(func(fetched kgo.FetchTopicPartition) {
+			printErr = cmp.Or(printErr, r.printPartition(fetched.Partition, fetched.Records))
+		})
+		if err := cmp.Or(r.printer.flush(), printErr, r.checkFetches(fetches)); err != nil {
 			return err
 		}
 		if fetches.NumRecords() > 0 {
@@ -144,10 +150,16 @@ func (r *topicReader) checkFetches(fetches kgo.Fetches) error {
 	return nil
 }
 
-func (r *topicReader) printPartition(partition int32, records []*kgo.Record) {
+func (r *topicReader) printPartition(partition int32, records []*kgo.Record) error {
 	if len(records) == 0 {
-		return
+		return nil
 	}
+	if records[0].Offset < r.fetchOffsets[partition] {
+		if err := r.rewindToOffset(partition, records[0].Offset); err != nil {
+			return err
+		}
+	}
+	r.fetchOffsets[partition] = records[len(records)-1].Offset + 1
 	r.skipToOffset(partition, records[0].Offset)
 	unread := r.unread[partition]
 	for _, record := range records {
@@ -155,7 +167,19 @@ func (r *topicReader) printPartition(partition int32, records []*kgo.Record) {
 			r.printer.printRecord(record)
 		}
 	}
-	r.advanceToOffset(partition, max(unread.start, records[len(records)-1].Offset+1))
+	r.advanceToOffset(partition, max(unread.start, r.fetchOffsets[partition]))
+	return nil
+}
+
+// rewindToOffset follows the client, which goes back only after a truncation.
+func (r *topicReader) rewindToOffset(partition int32, offset int64) error {
+	message := fmt.Sprintf("partition %d was truncated before offset %d by a recovery or a restore", partition, r.fetchOffsets[partition])
+	if !r.isFollowing {
+		return errors.New(message + "; read it again")
+	}
+	r.command.PrintErrf("%s; continuing at offset %d\n", message, offset)
+	r.advanceToOffset(partition, max(offset, r.startOffset))
+	return nil
 }
 
 // skipDeletedRecords finishes the partitions that retention or a trim has emptied, for which no fetch returns.

@@ -62,6 +62,10 @@ func (r *topicReader) assignPartitions() error {
 			// A fetch outside the available offsets would fail. printPartition reports or skips the difference.
 			fetchOffset := min(max(unread.start, available.start), available.end)
 			r.unread[partition], assigned[partition] = unread, kgo.NewOffset().At(fetchOffset)
+			if r.fetchOffsets[partition] = fetchOffset; fetchOffset == end.Offset {
+				// Without an epoch, the client detects no truncation until it has read a record.
+				assigned[partition] = assigned[partition].WithEpoch(end.LeaderEpoch)
+			}
 		}
 	}
 	r.client.AddConsumePartitions(map[string]map[int32]kgo.Offset{r.topic: assigned})
