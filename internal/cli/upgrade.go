@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/churnlog/churnlog/internal/api/admin"
+	"github.com/churnlog/churnlog/internal/base/version"
 )
 
 func newUpgradeCommand() *cobra.Command {
@@ -25,18 +26,29 @@ release. Afterwards they cannot. The command is refused while a node is down or 
 earlier release, and changes nothing if the release has no new format.`,
 		Example: "  churnlog upgrade finalize",
 	}
-	bindUpgradeCall(status, (*admin.Client).GetUpgrade)
-	bindUpgradeCall(finalize, (*admin.Client).FinalizeUpgrade)
+	bindUpgradeCall(status, func(ctx context.Context, client *admin.Client) (admin.Upgrade, error) { return client.GetUpgrade(ctx) })
+	bindUpgradeCall(finalize, finalizeThisRelease)
 	return newParentCommand("upgrade", "Follow and finish a rolling upgrade", status, finalize)
 }
 
-func bindUpgradeCall(command *cobra.Command, call func(*admin.Client, context.Context) (admin.Upgrade, error)) {
+// finalizeThisRelease refuses to finalize an earlier release, whose nodes know of no later cluster version.
+func finalizeThisRelease(ctx context.Context, client *admin.Client) (admin.Upgrade, error) {
+	upgrade, err := client.GetUpgrade(ctx)
+	if err == nil && upgrade.HighestVersion >= version.Supported.Max {
+		upgrade, err = client.FinalizeUpgrade(ctx)
+	}
+	if err == nil && upgrade.ClusterVersion < version.Supported.Max {
+		err = fmt.Errorf("no node runs this release: it has cluster version %d, and the nodes support at most %d; restart them with the new binary first",
+			version.Supported.Max, upgrade.HighestVersion)
+	}
+	return upgrade, err
+}
+
+func bindUpgradeCall(command *cobra.Command, call func(context.Context, *admin.Client) (admin.Upgrade, error)) {
 	options := addClientFlags(command)
 	command.Args = requireArguments()
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		upgrade, err := callCluster(command, options, func(ctx context.Context, client *admin.Client) (admin.Upgrade, error) {
-			return call(client, ctx)
-		})
+		upgrade, err := callCluster(command, options, call)
 		if err != nil {
 			return err
 		}
