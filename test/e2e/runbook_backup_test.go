@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -33,14 +34,55 @@ func (s *runbookShell) addLocalCommands(backupDirectory string, commandLines ...
 	}
 }
 
-func TestRunbookBacksUpAndRestores(t *testing.T) {
-	t.Parallel()
-	s, backupDirectory := startRunbookShell(t, 4, nil), t.TempDir()
+func startBackupShell(t *testing.T, nodeCount int) (s *runbookShell, backupDirectory string) {
+	s, backupDirectory = startRunbookShell(t, nodeCount, nil), t.TempDir()
 	s.addLocalCommands(backupDirectory,
-		"sudo tar -C /var/lib/churnlog -cf /var/backups/churnlog.tar .",
+		"sudo tar -C /var/lib/churnlog -cf /var/backups/churnlog.tar.new .",
+		"sudo sync /var/backups/churnlog.tar.new",
+		"sudo mv /var/backups/churnlog.tar.new /var/backups/churnlog.tar",
+		"sudo sync -f /var/backups/churnlog.tar",
 		"sudo tar -C /var/lib/churnlog -xf /var/backups/churnlog.tar",
 		"sudo tar -tf /var/backups/churnlog.tar ./identity",
+		`sudo env LC_ALL=C tar -tRf /var/backups/churnlog.tar ./identity | grep "Block of NULs"`,
 		"sudo -u churnlog churnlog fork restore-1 --data-dir /var/lib/churnlog --yes")
+	return s, backupDirectory
+}
+
+func TestRunbookBackupSurvivesAFailureAndRejectsATruncatedArchive(t *testing.T) {
+	t.Parallel()
+	s, backupDirectory := startBackupShell(t, 3)
+	backup, variables := readScript(t, backupPage, "Take a backup"), []string{"HOST=host-2", "HOSTS=host-1 host-2 host-3", "LABEL=restore-1"}
+	archivePath := filepath.Join(backupDirectory, "host-2.tar")
+	require.NoError(t, os.WriteFile(archivePath, []byte("previous"), 0o600))
+	s.requireScript("churnlog config set rebalancing=off")
+
+	// A directory in place of the new archive fails the copy, and leaves host-2 stopped.
+	require.NoError(t, os.Mkdir(archivePath+".new", 0o700))
+	output, err := s.runScript(s.ctx, s.directory, backup, variables...)
+	require.Error(t, err)
+	require.Contains(t, output, "Is a directory")
+	s.requireScript("grep -x previous " + archivePath)
+	require.NoError(t, os.Remove(archivePath+".new"))
+	s.requireScript(backup+"churnlog config get rebalancing | grep -x off", variables...)
+	s.finish()
+
+	require.NoError(t, s.Start(s.ctx))
+	s.requireScript("churnlog topic create pair --replicas 2\n"+backup, variables...)
+
+	// tar itself accepts an archive that ends before the header of a member.
+	s.requireScript(`truncate -s "$(LC_ALL=C tar -tRf "$ARCHIVE" | awk 'END { print $2 * 512 }')" "$ARCHIVE"
+		tar -tf "$ARCHIVE" ./identity`, "ARCHIVE="+archivePath)
+	for _, heading := range []string{"Restore one node", "Restore the whole cluster"} {
+		output, err = s.runScript(s.ctx, s.directory, readScript(t, backupPage, heading), variables...)
+		require.Error(t, err, heading)
+		require.Contains(t, output, "Block of NULs", heading)
+	}
+	s.waitFor(admin.Healthy)
+}
+
+func TestRunbookBacksUpAndRestores(t *testing.T) {
+	t.Parallel()
+	s, backupDirectory := startBackupShell(t, 4)
 	variables := []string{
 		"HOST=host-2", "HOSTS=host-1 host-2 host-3 host-4", "LABEL=restore-1", "TOPIC=ledger",
 		"BACKUPS=" + backupDirectory, fmt.Sprint("PORT=", nodetest.ReservePorts(t).FirstPort),
