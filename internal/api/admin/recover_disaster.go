@@ -83,8 +83,8 @@ func (s *server) applyRecovery(request *http.Request) (struct{}, error) {
 		return struct{}{}, fmt.Errorf("%w: a recovery can lose acknowledged records, so accept_data_loss must be true", errcode.ErrInvalidArgument)
 	}
 	s.getRequestLogger(request).Warn("an operator requested a disaster recovery", "lost_node_ids", body.LostNodeIDs)
-	return sched.Await(request.Context(), s.Loop, func(done func(struct{}, error)) {
-		s.Core.Recovery.ApplyDisaster(body.LostNodeIDs, func(err error) { done(struct{}{}, err) })
+	return commitChange(s, request, func(isAbandoned func() bool, done func(struct{}, error)) {
+		s.Core.Recovery.ApplyDisasterForClient(body.LostNodeIDs, isAbandoned, func(err error) { done(struct{}{}, err) })
 	})
 }
 

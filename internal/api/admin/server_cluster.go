@@ -3,13 +3,12 @@ package admin
 import (
 	"net/http"
 
-	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/core/control/controller"
 )
 
 func (s *server) initCluster(request *http.Request) (InitResult, error) {
-	clusterID, err := commitChange(s, request, func(_ func() bool, done func(identity.ClusterID, error)) { s.Core.Agent.Init(done) })
+	clusterID, err := commitChange(s, request, s.Core.Agent.InitForClient)
 	return InitResult{ClusterID: clusterID.String()}, err
 }
 

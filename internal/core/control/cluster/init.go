@@ -7,6 +7,7 @@ import (
 	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/core/peer/fence"
 )
 
 const (
@@ -23,6 +24,12 @@ var ErrAlreadyInitialized = errcode.New("already_initialized", "a cluster alread
 // Init creates a cluster whose first member is this node. It is refused if this node
 // or a reachable join address belongs to a cluster, or if a cluster ID is expected.
 func (a *Agent) Init(done func(identity.ClusterID, error)) {
+	a.InitForClient(func() bool { return false }, done)
+}
+
+// InitForClient is an Init that has no effect if isAbandoned holds after the probes, because the
+// client may have created the cluster on another node.
+func (a *Agent) InitForClient(isAbandoned func() bool, done func(identity.ClusterID, error)) {
 	e := a.enrollment
 	if err := e.checkCanInit(); err != nil {
 		done(identity.ClusterID{}, err)
@@ -38,6 +45,9 @@ func (a *Agent) Init(done func(identity.ClusterID, error)) {
 			refusal = fmt.Errorf("the --join node %s is creating or joining a cluster: %w", address, errcode.ErrUnavailable)
 		}
 	}, func() {
+		if refusal == nil && isAbandoned() {
+			refusal = fence.ErrAbandoned
+		}
 		if refusal == nil {
 			refusal = e.createCluster(done)
 		}

@@ -107,3 +107,15 @@ func TestRetryAfterUnknownOutcomeTakesEffectAtMostOnce(t *testing.T) {
 		require.ErrorIs(t, err, controller.ErrSuperseded, index)
 	}
 }
+
+func TestInitThatIsAbandonedDuringItsProbesCreatesNoCluster(t *testing.T) {
+	c := coretest.NewEmptyCluster(t, coretest.Config{Seed: 1, NodeCount: 3})
+	isAbandoned := false
+	_, err := coretest.Await(c.Nodes[0], func(done func(identity.ClusterID, error)) {
+		c.Nodes[0].Agent.InitForClient(func() bool { return isAbandoned }, done)
+		isAbandoned = true
+	})
+	require.ErrorContains(t, err, "abandoned")
+	_, err = coretest.Await(c.Nodes[1], c.Nodes[1].Agent.Init)
+	require.NoError(t, err)
+}

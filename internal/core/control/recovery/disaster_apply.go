@@ -9,6 +9,7 @@ import (
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/control/controller"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/core/peer/fence"
 )
 
 const (
@@ -28,6 +29,7 @@ type disasterRun struct {
 	// lostNodeIDs are the accepted nodes that some plan of this run has listed.
 	lostNodeIDs []identity.NodeID
 	deadline    time.Time
+	isAbandoned func() bool
 	done        func(error)
 }
 
@@ -35,11 +37,20 @@ type disasterRun struct {
 // leader. It declares no node lost that is not in acceptedNodeIDs. After a retryable error,
 // another call completes the work.
 func (s *Service) ApplyDisaster(acceptedNodeIDs []identity.NodeID, done func(error)) {
-	run := &disasterRun{Service: s, acceptedNodeIDs: acceptedNodeIDs, deadline: s.config.Loop.Now().Add(applyTimeout), done: done}
+	s.ApplyDisasterForClient(acceptedNodeIDs, func() bool { return false }, done)
+}
+
+// ApplyDisasterForClient is an ApplyDisaster that starts no step once isAbandoned holds.
+func (s *Service) ApplyDisasterForClient(acceptedNodeIDs []identity.NodeID, isAbandoned func() bool, done func(error)) {
+	run := &disasterRun{Service: s, acceptedNodeIDs: acceptedNodeIDs, deadline: s.config.Loop.Now().Add(applyTimeout), isAbandoned: isAbandoned, done: done}
 	s.planDisaster(run.runStep)
 }
 
 func (r *disasterRun) runStep(result *survey, plan DisasterPlan, err error) {
+	if r.isAbandoned() {
+		r.done(fence.ErrAbandoned)
+		return
+	}
 	if err == nil {
 		err = r.updateLostNodes(result, plan)
 	}

@@ -216,3 +216,16 @@ func TestRecoveredDrillStopsNoProductionNodeThatDialsIt(t *testing.T) {
 		f.WaitUntilHealthy()
 	})
 }
+
+func TestRecoveryThatIsAbandonedDuringItsSurveyGivesUpNoNode(t *testing.T) {
+	runDisaster(t, shape{nodeCount: 3, partitionCount: 1, replicaCount: 3}, func(t *testing.T, f *fixture) {
+		survivor, lostIDs, isAbandoned := f.Nodes[0], listNodeIDs(f.Nodes[1:]), false
+		replaceNodes(f.Nodes[1:])
+		_, err := coretest.Await(survivor, func(done func(struct{}, error)) {
+			survivor.Recovery.ApplyDisasterForClient(lostIDs, func() bool { return isAbandoned }, func(err error) { done(struct{}{}, err) })
+			isAbandoned = true
+		})
+		require.ErrorContains(t, err, "abandoned")
+		require.False(t, survivor.Agent.GetView().IsNodeExcluded(lostIDs[0]))
+	})
+}

@@ -24,7 +24,8 @@ import (
 	"github.com/churnlog/churnlog/internal/core/peer/transport"
 )
 
-var errAbandoned = fmt.Errorf("the request timed out or was abandoned before the leader accepted it: %w", errcode.ErrUnavailable)
+// ErrAbandoned ends a request whose client has stopped waiting.
+var ErrAbandoned = fmt.Errorf("the request timed out or was abandoned before it took effect: %w", errcode.ErrUnavailable)
 
 // Call is one request on the node that has its client.
 type Call[Response any] struct {
@@ -48,7 +49,7 @@ func (c Call[Response]) Start(done func(Response, error)) {
 		case err != nil && !errors.Is(err, transport.ErrUnknownMethod): // a release without tickets accepts the zero Ticket
 			done(noResponse, err)
 		case c.IsAbandoned():
-			done(noResponse, errAbandoned)
+			done(noResponse, ErrAbandoned)
 		default:
 			c.SendRequest(ticket, func(response Response, err error) {
 				if errors.Is(err, ErrInvalidTicket) {
