@@ -116,21 +116,6 @@ func TestForwardJumpOfBothClocksDeletesNothing(t *testing.T) {
 	f.requireRecordCount(0)
 }
 
-func TestRetentionWorksWithoutController(t *testing.T) {
-	cluster := coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: 3})
-	groupID := cluster.CreateTopic("events", 1, metadata.TopicSettings{ReplicaCount: 1, RetentionTime: time.Minute}).Groups[0]
-	cluster.Simulator.RunFor(controller.ReportInterval)
-	leader := cluster.WaitForLeader(groupID)
-	for _, node := range cluster.Nodes {
-		if node != leader {
-			node.Kill()
-		}
-	}
-	require.NoError(t, leader.Append(groupID, "value").Err)
-	age := cluster.WaitUntil("the record expires", func() bool { return len(leader.ReadRecords(groupID)) == 0 })
-	require.Greater(t, age, 59*time.Second)
-}
-
 func TestStatusWarnsWhileTwoClocksDisagree(t *testing.T) {
 	cluster := coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: 2})
 	cluster.Simulator.RunFor(controller.ReportInterval / 2) // no exchange is in progress

@@ -182,6 +182,7 @@ func (c *Core) Start() error {
 		IsInMaintenance:   c.isInMaintenance,
 		NewMachine:        c.newMachine,
 		GetAgreedTime:     c.Clock.GetAgreedTime,
+		SyncMetadata:      func(done func(error)) { c.Agent.SyncView(func(_ *metadata.View, err error) { done(err) }) },
 		GetUnwrittenBytes: c.Segments.GetUnwrittenBytes,
 		IsDiskFaulty:      func() bool { return c.Repair.IsDiskFaulty() },
 		StartTransfer:     func(request catchup.Request) *catchup.Transfer { return c.CatchUp.Start(request) },
@@ -353,5 +354,7 @@ func (c *Core) getPolicy(groupID identity.GroupID) partition.Policy {
 		RetentionTime:  topic.Settings.RetentionTime,
 		RetentionBytes: topic.Settings.RetentionBytes,
 		IsDeleting:     topic.IsDeleting,
+
+		ReplicatesLateCommits: view.ClusterVersion >= version.V3,
 	}
 }

@@ -66,6 +66,9 @@ func (g *fakeGroup) applyPolicy(policy partition.Policy, now time.Time) {
 	for command := g.machine.PlanCommand(now); command != nil; command = g.machine.PlanCommand(now) {
 		g.applyCommand(command)
 	}
+	if deletion, _ := g.machine.PlanDeletion(now); deletion != nil {
+		g.applyCommand(deletion)
+	}
 }
 
 func (g *fakeGroup) transferLeadership(leader replica.Leader) {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/control/controller"
+	"github.com/churnlog/churnlog/internal/core/data/replica"
 	"github.com/churnlog/churnlog/internal/core/statemachine"
 )
 
@@ -32,15 +33,18 @@ func (a *Agent) describeHealth() controller.NodeHealth {
 			groups = append(groups, controller.GroupHealth{
 				GroupID: status.GroupID, Term: status.Term, HealthyVoterCount: status.HealthyVoterCount,
 				IsPreferredLeaderDegraded: status.IsPreferredLeaderDegraded, IsOutOfSpace: status.IsOutOfSpace,
-				Warning: describeWarning(status.Machine),
+				Warning: describeWarning(&status),
 			})
 		}
 	}
 	return controller.NewNodeHealth(a.GetNodeID(), groups, a.config.Clock.GetHealth())
 }
 
-func describeWarning(machine statemachine.Machine) string {
-	if warner, isWarner := machine.(statemachine.Warner); isWarner {
+func describeWarning(status *replica.Status) string {
+	if status.IsRetentionPaused {
+		return controller.RetentionPausedWarning
+	}
+	if warner, isWarner := status.Machine.(statemachine.Warner); isWarner {
 		return warner.DescribeWarning()
 	}
 	return ""

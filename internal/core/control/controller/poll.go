@@ -212,5 +212,6 @@ func EstimateStatus(view *metadata.View, soft SoftState, getLocalStatus func(ide
 	controllerGroup, _ := view.GetGroup(identity.ControllerGroupID)
 	status := s.summarize(placement.Plan{InternalReplicaCount: view.GetTargetReplicaCount(controllerGroup)})
 	status.Blockers = append(status.Blockers, fmt.Sprintf("this status may be out of date, because no controller leader answered: %v", cause))
+	status.Warnings = append(status.Warnings, describePausedRetention(view)...)
 	return status
 }

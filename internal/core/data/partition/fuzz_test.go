@@ -86,7 +86,7 @@ func FuzzRestore(f *testing.F) {
 		require.Equal(t, expected, machine.TakeSnapshot().State())
 
 		replica.policy = Policy{RetentionTime: time.Hour, RetentionBytes: 1}
-		for _, command := range append(listSampleCommands(), machine.PlanCommand(replica.simulator.Now())) {
+		for _, command := range append(listSampleCommands(), planCommands(machine, replica.simulator.Now())...) {
 			machine.Apply(1, command)
 		}
 	})

@@ -50,7 +50,7 @@ type Config struct {
 	Segments *segment.Store
 	// Directory is created by the first write. Its parent must already be durable.
 	Directory string
-	// GetPolicy returns the topic's current settings. Only PlanCommand calls it.
+	// GetPolicy returns the topic's current settings. Only PlanCommand and PlanDeletion call it.
 	GetPolicy func() Policy
 	// OnDamage, if set, is called on any goroutine whenever a file is found damaged.
 	OnDamage func(fileName string)
@@ -62,6 +62,7 @@ type Config struct {
 type Machine struct {
 	getPolicy       func() Policy
 	rollAgeFraction float64
+	commits         commitObserver
 
 	attributes attributes
 	producers  producerTable
@@ -71,6 +72,7 @@ type Machine struct {
 var (
 	_ statemachine.Machine    = (*Machine)(nil)
 	_ statemachine.FileEditor = (*Machine)(nil)
+	_ statemachine.Retainer   = (*Machine)(nil)
 )
 
 // attributes is the replicated state besides producers and segments.

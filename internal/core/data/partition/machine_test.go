@@ -84,7 +84,7 @@ func TestReadersRunDuringAppendsRetentionCheckpointsAndRestores(t *testing.T) {
 	for offset := range 1800 {
 		record := recordbatchtest.Record{Key: []byte(strconv.Itoa(offset)), Value: make([]byte, 8000)}
 		command := EncodeAppend(recordbatchtest.Batch{Records: []recordbatchtest.Record{record}}.Encode(), now)
-		for ; command != nil; command = leader.PlanCommand(now) {
+		for _, command := range append(planCommands(leader, now), command) {
 			require.NoError(t, leader.Apply(1, command).Err)
 			if offset%300 < 250 {
 				require.NoError(t, follower.Apply(1, command).Err)

@@ -7,6 +7,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/churnlog/churnlog/internal/base/codec"
+	"github.com/churnlog/churnlog/internal/core/storage/segment"
 )
 
 const (
@@ -30,6 +31,9 @@ type Policy struct {
 	RetentionBytes int64
 	// IsDeleting makes the partition seal itself.
 	IsDeleting bool
+	// ReplicatesLateCommits means that all replicas apply maintenance.LateCommitMillis, as
+	// they do from cluster version 3.
+	ReplicatesLateCommits bool
 }
 
 func (p Policy) getSegmentBytes() int64 {
@@ -52,6 +56,9 @@ type maintenance struct {
 	StartOffset  int64 `cbor:"2,keyasint,omitempty"`
 	RollsSegment bool  `cbor:"3,keyasint,omitempty"`
 	Seals        bool  `cbor:"4,keyasint,omitempty"`
+	// LateCommitMillis raises the append time of the segment that starts at LateCommitOffset.
+	LateCommitOffset int64 `cbor:"5,keyasint,omitempty"`
+	LateCommitMillis int64 `cbor:"6,keyasint,omitempty"`
 }
 
 // PlanCommand implements statemachine.Machine.
@@ -77,18 +84,33 @@ func (m *Machine) planMaintenance(policy Policy, now time.Time) maintenance {
 	if segmentBytes < m.attributes.segmentBytes || (segmentBytes > m.attributes.segmentBytes && m.SizeBytes() >= minSegmentBytes/2) {
 		step.SegmentBytes = segmentBytes
 	}
-	if policy.RetentionBytes > 0 {
-		step.StartOffset = m.log.FindOffsetBySize(policy.RetentionBytes, segmentBytes)
-	}
 	if policy.RetentionTime > 0 && !now.IsZero() {
-		step.StartOffset = max(step.StartOffset, m.log.FindOffsetByAge(now.Add(-policy.RetentionTime).UnixMilli()))
 		rollAge := time.Duration(m.rollAgeFraction * float64(policy.RetentionTime/SegmentsPerRetentionTime))
 		step.RollsSegment = m.log.HasActiveAppendBefore(now.Add(-rollAge).UnixMilli())
-	}
-	if step.StartOffset <= m.GetOffsets().Start {
-		step.StartOffset = 0
+		if late := m.commits.lateCommits; len(late) > 0 && policy.ReplicatesLateCommits {
+			step.LateCommitOffset, step.LateCommitMillis = late[0].BaseOffset, late[0].LastAppendMillis
+		}
 	}
 	return step
+}
+
+// PlanDeletion implements statemachine.Retainer.
+func (m *Machine) PlanDeletion(now time.Time) (command []byte, isPolicyUnchanged func() bool) {
+	policy := m.getPolicy()
+	if m.attributes.isSealed || policy.IsDeleting {
+		return nil, nil
+	}
+	var step maintenance
+	if policy.RetentionBytes > 0 {
+		step.StartOffset = m.log.FindOffsetBySize(policy.RetentionBytes, policy.getSegmentBytes())
+	}
+	if policy.RetentionTime > 0 && !now.IsZero() {
+		step.StartOffset = max(step.StartOffset, m.findOffsetByAge(now.Add(-policy.RetentionTime).UnixMilli()))
+	}
+	if step.StartOffset <= m.GetOffsets().Start {
+		return nil, nil
+	}
+	return encodeCommand(commandMaintain, now, codec.Marshal(step)), func() bool { return m.getPolicy() == policy }
 }
 
 func (m *Machine) applyMaintenance(step maintenance) {
@@ -96,6 +118,10 @@ func (m *Machine) applyMaintenance(step maintenance) {
 		m.attributes.segmentBytes = step.SegmentBytes
 	}
 	m.log.TrimBefore(step.StartOffset)
+	if step.LateCommitMillis != 0 {
+		m.log.RaiseAppendTime(segment.AppendTime{BaseOffset: step.LateCommitOffset, LastAppendMillis: step.LateCommitMillis})
+		m.dropObsoleteLateCommits()
+	}
 	if step.RollsSegment {
 		m.log.Roll()
 	}

@@ -111,7 +111,7 @@ func TestCrashBetweenRetentionAndCheckpointFindsEverySegment(t *testing.T) {
 	replica.appendBytes(3<<20, 1000)
 	expected, snapshot := replica.readAll(), replica.machine.TakeSnapshot()
 	replica.policy.RetentionBytes = 1
-	require.NoError(t, replica.machine.Apply(1, replica.machine.PlanCommand(replica.simulator.Now())).Err)
+	replica.leadFor(time.Second)
 	require.Positive(t, replica.machine.GetOffsets().Start)
 	replica.saveCheckpoint(snapshot) // began before the retention step
 	replica.leadFor(time.Minute)

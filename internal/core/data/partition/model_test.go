@@ -123,7 +123,7 @@ func (m *model) commitMaintenance() {
 			{}, {RetentionBytes: 1 + m.random.Int64N(2<<20)}, {RetentionTime: time.Duration(1+m.random.IntN(1000)) * time.Millisecond},
 		}[m.random.IntN(3)]
 	}
-	if command := leader.machine.PlanCommand(leader.simulator.Now()); command != nil {
+	for _, command := range planCommands(leader.machine, leader.simulator.Now()) {
 		if m.random.IntN(2) == 0 {
 			m.appendBatch()
 		}

@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -100,11 +101,18 @@ func (r *testReplica) appendBytes(totalBytes, valueBytes int) {
 	}
 }
 
-// leadFor applies the planned command once a second, and returns how many there were.
+// planCommands returns what a leader proposes in one periodic check.
+func planCommands(machine *Machine, now time.Time) [][]byte {
+	machine.ObserveTime(now)
+	deletion, _ := machine.PlanDeletion(now)
+	return slices.DeleteFunc([][]byte{machine.PlanCommand(now), deletion}, func(command []byte) bool { return command == nil })
+}
+
+// leadFor applies the planned commands once a second, and returns how many there were.
 func (r *testReplica) leadFor(duration time.Duration) (commandCount int) {
 	for range duration / time.Second {
 		r.simulator.RunFor(time.Second)
-		if command := r.machine.PlanCommand(r.simulator.Now()); command != nil {
+		for _, command := range planCommands(r.machine, r.simulator.Now()) {
 			require.NoError(r.t, r.machine.Apply(1, command).Err)
 			commandCount++
 		}

@@ -55,6 +55,8 @@ type Config struct {
 	NewMachine func(assignment Assignment, directory string) statemachine.Machine
 	// GetAgreedTime returns the argument of Machine.PlanCommand.
 	GetAgreedTime func() time.Time
+	// SyncMetadata calls done once the node's metadata is as new as the controller's was at the call.
+	SyncMetadata func(done func(error))
 	// GetUnwrittenBytes returns the bytes that machines have applied but not written.
 	GetUnwrittenBytes func() int64
 	// IsDiskFaulty reports whether damaged files cannot be overwritten.
@@ -194,7 +196,7 @@ func (h *Host) runCallbacks() {
 }
 
 func (h *Host) runMaintenance() {
-	now := h.config.Loop.Now()
+	now, agreedTime := h.config.Loop.Now(), h.config.GetAgreedTime()
 	h.sampleDisk(now)
 	h.admission.RefillPool()
 	hasRecovered := h.nodeID != 0 && h.reconciliation == nil
@@ -205,6 +207,7 @@ func (h *Host) runMaintenance() {
 			r.hasObsoleteFiles = false
 			r.storage.RequestCheckpoint()
 		}
+		r.enforceRetention(agreedTime, now)
 		if r.observed.isServing {
 			r.proposePlannedCommand()
 			if r.isLeadershipMisplaced() {

@@ -196,6 +196,10 @@ func (r *replica) proposePlannedCommand() {
 		return
 	}
 	r.proposals.hasPlannedCommand = true
+	r.proposeOwnCommand(command, func() { r.proposals.hasPlannedCommand = false })
+}
+
+func (r *replica) proposeOwnCommand(command []byte, done func()) {
 	proposal := &Proposal{GroupID: r.assignment.GroupID, Command: command, IgnoresDiskLimit: true}
-	r.host.Propose([]*Proposal{proposal}, plannedCommandTimeout, func() { r.proposals.hasPlannedCommand = false })
+	r.host.Propose([]*Proposal{proposal}, plannedCommandTimeout, done)
 }

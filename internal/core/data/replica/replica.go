@@ -45,6 +45,7 @@ type replica struct {
 	log        logUsage
 	catchUp    catchUpState
 	throttle   throttle
+	retention  retentionState
 
 	configurationCheck configurationCheck
 }

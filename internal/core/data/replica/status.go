@@ -47,6 +47,8 @@ type Status struct {
 	IsPreferredLeaderDegraded bool
 	// IsOutOfSpace is set on a leader that refuses commands with ErrDiskFull.
 	IsOutOfSpace bool
+	// IsRetentionPaused is set on a leader whose deletions the controller has not confirmed for several seconds.
+	IsRetentionPaused bool
 	// SizeBytes is the size of the machine's files.
 	SizeBytes int64
 	// AppliedBytes counts the bytes of the commands that this process has applied.
@@ -126,6 +128,7 @@ func (r *replica) getStatus() Status {
 		HealthyVoterCount:         r.observed.healthyVoterCount,
 		IsPreferredLeaderDegraded: r.isPreferredLeaderDegraded(),
 		IsOutOfSpace:              r.isLeader() && r.isOutOfSpace(),
+		IsRetentionPaused:         r.isRetentionPaused(),
 		SizeBytes:                 r.sizeBytes,
 		AppliedBytes:              r.appliedBytes,
 		Machine:                   r.machine,

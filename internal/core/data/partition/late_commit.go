@@ -1,0 +1,61 @@
+package partition
+
+import (
+	"slices"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/core/storage/segment"
+)
+
+// maxCommitDelay is how much older than its observation the time of a new batch may be. It
+// includes the second between two observations.
+const maxCommitDelay = 2 * time.Second
+
+// commitObserver finds batches that committed long after the time in their command, for example
+// after a disk stall. No consumer could read them before, so they must age from their commit.
+// Its state is local to the process.
+type commitObserver struct {
+	// startMillis is the time of the first observation, or 0 before it. The process cannot
+	// tell when an earlier batch committed, because it may be replaying it.
+	startMillis int64
+	// endOffset is that of the log at the last observation.
+	endOffset int64
+	// lateCommits has the observed times that are not replicated yet, at most one per
+	// segment, by ascending offset.
+	lateCommits []segment.AppendTime
+}
+
+// ObserveTime implements statemachine.Retainer.
+func (m *Machine) ObserveTime(now time.Time) {
+	observer := &m.commits
+	if now.IsZero() {
+		return
+	}
+	if observer.startMillis == 0 {
+		observer.startMillis = now.UnixMilli()
+	}
+	for stored := range m.log.ListAppendTimes(observer.endOffset) {
+		deadline := time.UnixMilli(min(stored.LastAppendMillis, now.UnixMilli())).Add(maxCommitDelay)
+		if deadline.Before(now) && deadline.UnixMilli() >= observer.startMillis {
+			observer.lateCommits = slices.DeleteFunc(observer.lateCommits, func(late segment.AppendTime) bool { return late.BaseOffset == stored.BaseOffset })
+			observer.lateCommits = append(observer.lateCommits, segment.AppendTime{BaseOffset: stored.BaseOffset, LastAppendMillis: now.UnixMilli()})
+		}
+	}
+	observer.endOffset = m.GetOffsets().End
+	m.dropObsoleteLateCommits()
+}
+
+func (m *Machine) dropObsoleteLateCommits() {
+	m.commits.lateCommits = slices.DeleteFunc(m.commits.lateCommits, func(late segment.AppendTime) bool { return !m.log.CanRaiseAppendTime(late) })
+}
+
+// findOffsetByAge is segment.Log.FindOffsetByAge with the times of late commits.
+func (m *Machine) findOffsetByAge(limitMillis int64) int64 {
+	offset := m.log.FindOffsetByAge(limitMillis)
+	for _, late := range m.commits.lateCommits {
+		if late.LastAppendMillis >= limitMillis {
+			offset = min(offset, late.BaseOffset)
+		}
+	}
+	return offset
+}

@@ -1,0 +1,14 @@
+package statemachine
+
+import "time"
+
+// Retainer is implemented by a Machine that deletes data by a policy from the cluster metadata.
+// Its methods are called on the event loop, and now is that of Machine.PlanCommand.
+type Retainer interface {
+	// ObserveTime is called about once a second on every replica, and before each PlanDeletion.
+	ObserveTime(now time.Time)
+	// PlanDeletion returns a command that deletes what the policy does not retain, or nil. The local
+	// metadata may be outdated. So the leader must then synchronize it with the controller, and may
+	// propose command only if isPolicyUnchanged holds afterward.
+	PlanDeletion(now time.Time) (command []byte, isPolicyUnchanged func() bool)
+}
