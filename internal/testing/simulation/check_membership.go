@@ -76,9 +76,11 @@ func (s *simulation) checkNodeRetirement(nodeID identity.NodeID) {
 	}
 }
 
-// checkRetirementNotice requires that a join never ends in the exit of an earlier incarnation.
+// checkRetirementNotice requires that a join never ends in the exit of an earlier incarnation,
+// unless that is the same join and its node never reported.
 func (p *process) checkRetirementNotice() {
-	if nodeID := p.Agent.GetNodeID(); p.unjoinedView != nil && p.unjoinedView.IsNodeRetired(nodeID) {
+	nodeID, view := p.Agent.GetNodeID(), p.unjoinedView
+	if view != nil && view.IsNodeRetired(nodeID) && view.FindRetiredJoin(p.Store.GetIdentity().JoinToken) != nodeID {
 		reportViolation(checkMembership, "%s exits as node %d, which was retired before it began to join", p.machine.hostName, nodeID)
 	}
 }

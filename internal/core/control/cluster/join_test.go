@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/control/cluster"
 	"github.com/churnlog/churnlog/internal/core/coretest"
 )
@@ -43,6 +44,28 @@ func TestRetiredNodeIDFromAStalePeerIsDiscarded(t *testing.T) {
 	restored.WaitUntilReady()
 	require.Greater(t, restored.Agent.GetNodeID(), retiredID)
 	require.Len(t, c.WaitUntilBalanced().Nodes, 6)
+}
+
+func TestNodeThatIsRemovedBeforeItLearnsItsIDStaysRemoved(t *testing.T) {
+	c := coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: 3})
+	leader, node := c.WaitForLeader(identity.ControllerGroupID), c.AddNode("newcomer")
+	node.Start()
+	require.True(t, c.Simulator.RunUntil(coretest.Timeout, func() bool { return leader.Agent.GetView().CountNodes() == 4 }))
+	nodeID := leader.Agent.GetView().LastNodeID
+	require.Zero(t, node.Store.GetIdentity().NodeID)
+	node.Kill()
+	c.RemoveNode(nodeID)
+	for _, member := range c.ListRunningNodes() {
+		member.Kill()
+		member.Start()
+	}
+	c.WaitUntilHealthy()
+
+	node.Start()
+	c.WaitUntil("the join ends", func() bool { return node.Agent.GetNodeID() != 0 })
+	require.Equal(t, nodeID, node.Agent.GetNodeID())
+	c.WaitUntil("the node learns of its retirement", func() bool { return node.IsRetired })
+	require.Equal(t, 3, c.GetView().CountNodes())
 }
 
 func TestWaitingNodesDoNotPollEachOther(t *testing.T) {

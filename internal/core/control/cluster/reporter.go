@@ -112,7 +112,7 @@ func (r *reporter) sendReport() {
 	if r.isSending || recipient.NodeID == 0 {
 		return
 	}
-	if !a.IsLive(recipient.NodeID) {
+	if !a.IsLive(recipient.NodeID) || !a.HasFinalNodeID() { // the controller takes a report as proof of that ID
 		r.finishReport(errNoControllerLeader)
 		return
 	}

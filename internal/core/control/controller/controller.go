@@ -183,6 +183,7 @@ func (c *Controller) proposeCommand(command metadata.Command, done func(error)) 
 		done(errTermEnded)
 		return
 	}
+	c.markRepeatableJoins(command)
 	proposal := &replica.Proposal{GroupID: identity.ControllerGroupID, Command: command.Encode()}
 	c.config.Host.Propose([]*replica.Proposal{proposal}, quorumTimeout, func() {
 		done(cmp.Or(proposal.Err, proposal.Result.Err))

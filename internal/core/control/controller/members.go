@@ -8,6 +8,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/base/version"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/data/catchup"
 	"github.com/churnlog/churnlog/internal/core/peer/health"
@@ -26,8 +27,9 @@ const (
 type member struct {
 	id identity.NodeID
 	// isLive holds while the node is linked to the controller leader, or is reporting.
-	isLive  bool
-	wasLive bool // at some time in this term
+	isLive      bool
+	wasLive     bool // at some time in this term
+	hasReported bool // at some time in this term
 	// downSince is never before the start of the term, so every timeout starts anew
 	// under a new leader.
 	downSince  time.Time
@@ -88,6 +90,10 @@ func (c *Controller) isReplacementConnecting(nodeID identity.NodeID) bool {
 // unreachable holder of its name. While the holder is live, the error wraps
 // metadata.ErrNodeNameInUse.
 func (c *Controller) AdmitNode(join metadata.Join, done func(identity.NodeID, error)) {
+	if nodeID := c.view.FindRetiredJoin(join.Token); nodeID != 0 {
+		done(nodeID, nil) // its first handshake tells the node of its retirement
+		return
+	}
 	_, hasJoined := c.view.FindJoinedNode(join.Name, join.Token)
 	if holders := c.view.FindNodes(join.Name); len(holders) > 0 && !hasJoined {
 		holderID := holders[0].ID
@@ -109,6 +115,17 @@ func (c *Controller) AdmitNode(join metadata.Join, done func(identity.NodeID, er
 			done(node.ID, err)
 		})
 	})
+}
+
+// markRepeatableJoins sets RetireNode.MayRepeatJoin for the nodes without a report in this term.
+// Only a node with a final NodeID reports.
+func (c *Controller) markRepeatableJoins(command metadata.Command) {
+	for _, operation := range command.Operations {
+		if retirement := operation.RetireNode; retirement != nil && c.view.ClusterVersion >= version.V3 {
+			m := c.members[retirement.NodeID]
+			retirement.MayRepeatJoin = m != nil && !m.hasReported
+		}
+	}
 }
 
 // listAddressChanges returns the operations that store new addresses, so that a node

@@ -65,6 +65,7 @@ func (c *Controller) HandleReport(from identity.NodeID, report Report) ReportRes
 	if sender == nil {
 		return ReportResponse{Time: &clustertime.Agreement{}}
 	}
+	sender.hasReported = true
 	sender.disk, sender.transfers, sender.reportedAt = report.Disk, report.Transfers, c.config.Loop.Now()
 	c.updateLiveness(sender)
 	if c.health.RecordObservation(from, report.Observation, sender.reportedAt); sender.health == health.Unverified {

@@ -31,6 +31,8 @@ type Delta struct {
 
 	// Settings is nil if they are unchanged. They count as one row.
 	Settings *Settings `cbor:"20,keyasint,omitempty"`
+	// RetiredJoins is empty if they are unchanged, and otherwise complete.
+	RetiredJoins []RetiredJoin `cbor:"30,keyasint,omitempty"`
 }
 
 // CountRows returns the number of changed and deleted rows.
@@ -66,6 +68,9 @@ func (v *View) ApplyDelta(delta *Delta) (*View, error) {
 func (v *View) loadDelta(delta *Delta) error {
 	v.Version, v.Counters = delta.Version, delta.Counters
 	v.Settings = dereferenceOr(delta.Settings, v.Settings)
+	if len(delta.RetiredJoins) > 0 {
+		v.retiredJoins = delta.RetiredJoins
+	}
 	for _, id := range delta.DeletedGroups {
 		v.dropGroup(id)
 	}

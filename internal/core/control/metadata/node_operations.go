@@ -12,7 +12,7 @@ import (
 )
 
 // Join adds a node with a new NodeID, unless its Token has already joined.
-// View.FindJoinedNode returns the result.
+// View.FindJoinedNode or View.FindRetiredJoin returns the result.
 type Join struct {
 	Token     identity.Token    `cbor:"1,keyasint"`
 	Name      string            `cbor:"2,keyasint"`
@@ -36,7 +36,7 @@ func (o *Join) apply(t *transaction) error {
 	if err := o.Versions.Check(t.ClusterVersion); err != nil {
 		return fmt.Errorf("join node %q: %w", o.Name, err)
 	}
-	if _, hasJoined := t.FindJoinedNode(o.Name, o.Token); hasJoined {
+	if _, hasJoined := t.FindJoinedNode(o.Name, o.Token); hasJoined || t.FindRetiredJoin(o.Token) != 0 {
 		return nil
 	}
 	if err := t.checkUnchanged("table", "nodes", t.previous.NodeDeletionVersion); err != nil {
@@ -148,6 +148,9 @@ type RetireNode struct {
 	NodeID identity.NodeID `cbor:"1,keyasint"`
 	// IsDead is the controller's observation. Without it the node must be removing.
 	IsDead bool `cbor:"2,keyasint"`
+	// MayRepeatJoin means that the node is not known to have its NodeID, so a RetiredJoin
+	// must remain. The controller sets it from cluster version 3.
+	MayRepeatJoin bool `cbor:"3,keyasint,omitempty"`
 }
 
 func (o *RetireNode) apply(t *transaction) error {
@@ -160,6 +163,9 @@ func (o *RetireNode) apply(t *transaction) error {
 	}
 	if err := cmp.Or(t.checkNodeUnchanged(node.ID), t.checkNotLastNode(node)); err != nil {
 		return err
+	}
+	if o.MayRepeatJoin {
+		t.recordRetiredJoin(node)
 	}
 	t.deleteNode(node.ID)
 	return nil

@@ -94,6 +94,9 @@ func (t *transaction) buildDelta() *Delta {
 	if t.Settings != t.previous.Settings {
 		delta.Settings = new(t.Settings)
 	}
+	if !slices.Equal(t.retiredJoins, t.previous.retiredJoins) {
+		delta.RetiredJoins = t.retiredJoins
+	}
 	return delta
 }
 

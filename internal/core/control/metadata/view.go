@@ -46,6 +46,8 @@ type View struct {
 	topics table[identity.Token, *Topic]
 	groups table[identity.GroupID, *Group]
 	users  table[string, *account.User]
+	// retiredJoins is in the order of retirement. Views share it, so it is never modified.
+	retiredJoins []RetiredJoin
 
 	// The remaining fields are derived from the rows, by the functions in index.go.
 	nodesByName        table[nodeNameKey, *Node]
