@@ -23,8 +23,8 @@ func (v *View) ListCopyPolicies(groupIDs []identity.GroupID, receiverID identity
 		case group.isAtRisk(isLive):
 			policy.Priority = pacing.PriorityAtRisk
 		case isLagging, group.IsRefill:
-		case v.ClusterVersion < version.V2 && (group.MoveReason != ReasonEvacuate || !isLive(leavingID)):
-			// IsRefill is not stored, so any move but that of a drain may be part of a refill.
+		case v.ClusterVersion < version.V3 && (group.MoveReason != ReasonEvacuate || !isLive(leavingID)):
+			// IsRefill is not set, so any move but that of a drain may be part of a refill.
 		case group.MoveReason == ReasonRebalance:
 			policy.ReservedFraction = balanceFraction
 			policy.Priority = pacing.PriorityBalance

@@ -32,7 +32,7 @@ func TestCopyPolicyFollowsTheReasonOfTheMove(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, 7)
 			if !test.isLegacy {
-				f.ClusterVersion = version.V2
+				f.ClusterVersion = version.V3
 			}
 			voterIDs := []identity.NodeID{1, 2, 3, 4, 5}
 			f.mustApply(f.newCreateTopic("events", voterIDs, voterIDs))

@@ -3,6 +3,7 @@ package placement
 import (
 	"slices"
 
+	"github.com/churnlog/churnlog/internal/base/version"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/peer/health"
 )
@@ -102,16 +103,21 @@ func (p *planner) openMove(g *group, source, target *node, reason metadata.MoveR
 	p.hasOpenMoves = true
 	p.accountMove(g, reason, 1)
 	g.plannedMove = &metadata.OpenMove{
-		GroupID: g.row.ID, Add: target.getID(), Remove: source.getID(), Reason: reason, IsRefill: target != nil && target.isRefilling,
+		GroupID: g.row.ID, Add: target.getID(), Remove: source.getID(), Reason: reason, IsRefill: p.isRefillTarget(target),
 	}
 	p.emitOperation(metadata.Operation{OpenMove: g.plannedMove})
+}
+
+// isRefillTarget is false before cluster version 3, because builds of version 2 apply OpenMove.IsRefill differently.
+func (p *planner) isRefillTarget(target *node) bool {
+	return target != nil && target.isRefilling && p.view.ClusterVersion >= version.V3
 }
 
 func (p *planner) retargetMove(g *group, target *node) {
 	p.accountMove(g, g.plannedMove.Reason, -1)
 	p.removeMember(g, g.learner)
 	p.addMember(g, target)
-	g.learner, g.plannedMove.Add, g.plannedMove.IsRefill = target, target.id, target.isRefilling
+	g.learner, g.plannedMove.Add, g.plannedMove.IsRefill = target, target.id, p.isRefillTarget(target)
 	p.accountMove(g, g.plannedMove.Reason, 1)
 }
 
