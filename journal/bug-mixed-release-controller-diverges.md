@@ -12,4 +12,4 @@ A controller leader of c7eabd0 still proposes it.
 **Cost.** Until `upgrade finalize`, copies are paced as in version 1: each move but that of a drain gets the rate of a refill. A receiver of c7eabd0 paces a refill
 like rebalancing. The refill metrics stay at zero.
 
-**Test.** `TestNoMoveIsMarkedAsARefillInClusterVersion2`. Without the fix, a move has the flag. The tester's reproduction held in 3 of 3 runs.
+**Test.** `TestNoMoveIsMarkedAsARefillInClusterVersion2`. Without the fix, a move has the flag.

@@ -19,7 +19,7 @@ import (
 
 const testDeadNodeTimeout = 5 * time.Minute
 
-var testVersions = version.Range{Min: version.V2, Max: version.V2}
+var testVersions = version.Range{Min: version.V3, Max: version.V3}
 
 // testCluster executes plans against real metadata and simulates the groups' reports.
 type testCluster struct {
