@@ -1,6 +1,8 @@
 package storage
 
 import (
+	"fmt"
+
 	"github.com/gammazero/deque"
 
 	"github.com/churnlog/churnlog/internal/core/storage/wal"
@@ -27,10 +29,21 @@ type commitWaiter struct {
 
 // handleSync stores the marker before any replica can acknowledge a record before end.
 func (s *Store) handleSync(end wal.Position) {
-	s.marker.advance(end)
-	if s.isRunning() {
-		s.commits.advance(end)
+	report := func() {
+		if s.isRunning() {
+			s.commits.advance(max(end, s.commits.durableEnd))
+		}
 	}
+	if isStored := s.marker.advance(end); isStored {
+		report()
+		return
+	}
+	s.markerQueue.Post(func() {
+		if err := s.marker.writeEnd(); err != nil {
+			s.Fail(fmt.Errorf("write the marker: %w", err))
+		}
+		s.config.Loop.Post(report)
+	})
 }
 
 func (t *commitTracker) advance(durableEnd wal.Position) {

@@ -1,9 +1,11 @@
 package storage
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"math"
 	"path/filepath"
@@ -55,15 +57,17 @@ type marker struct {
 
 	// mutex is held during I/O.
 	mutex     sync.Mutex
-	directory string // once Open has returned, only documentQueue changes it
-	path      string // set by verify and create
-	owner     []byte // set by create
+	directory string   // once Open has returned, only documentQueue changes it
+	path      string   // set by verify and create
+	owner     []byte   // set by create
+	file      vfs.File // replaces mapping if the marker is on a disk
 	isWritten bool
 	isInvalid bool
 
 	// endMutex is never held during a system call, because the event loop takes it. It follows mutex.
 	endMutex sync.Mutex
 	mapping  vfs.Mapping // nil until create
+	hasFile  bool
 	end      wal.Position
 }
 
@@ -164,14 +168,18 @@ func (m *marker) changeDirectory(directory string) error {
 // writeFile leaves initialEnd in the file until it is mapped.
 func (m *marker) writeFile(initialEnd wal.Position) error {
 	m.isWritten = true
-	if err := errors.Join(m.replaceMapping(nil), vfs.ReplaceFile(m.fileSystem, m.path, m.encodeContent(initialEnd))); err != nil {
+	if err := errors.Join(m.replaceTarget(nil, nil), vfs.ReplaceFile(m.fileSystem, m.path, m.encodeContent(initialEnd))); err != nil {
 		return err
 	}
 	mapping, err := m.fileSystem.Map(m.path, markerBytes)
+	var file vfs.File
+	if errors.Is(err, errors.ErrUnsupported) {
+		file, err = m.fileSystem.Open(m.path)
+	}
 	if err != nil {
 		return err
 	}
-	return m.replaceMapping(mapping)
+	return errors.Join(m.replaceTarget(mapping, file), m.writeEndLocked())
 }
 
 // moveTo replaces the marker with a copy at path. The deletion is durable first, because
@@ -218,13 +226,33 @@ func (m *marker) listOtherNodes(node Identity) ([]identity.NodeID, error) {
 }
 
 // advance must run after the WAL is synced up to end and before that is acknowledged.
-func (m *marker) advance(end wal.Position) {
+// So must writeEnd, unless isStored.
+func (m *marker) advance(end wal.Position) (isStored bool) {
 	m.endMutex.Lock()
 	defer m.endMutex.Unlock()
 	m.end = end
 	if m.mapping != nil {
 		m.mapping.StoreUint64(markerEndOffset, uint64(end))
 	}
+	return !m.hasFile
+}
+
+// writeEnd blocks until a marker on a disk has the argument of the last advance.
+func (m *marker) writeEnd() error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.writeEndLocked()
+}
+
+func (m *marker) writeEndLocked() error {
+	if m.file == nil {
+		return nil
+	}
+	m.endMutex.Lock()
+	end := m.end
+	m.endMutex.Unlock()
+	_, err := m.file.WriteAt(binary.NativeEndian.AppendUint64(nil, uint64(end)), markerEndOffset)
+	return err
 }
 
 // invalidate deletes the marker, and keeps this process from creating another.
@@ -238,15 +266,15 @@ func (m *marker) invalidate() error {
 func (m *marker) close() error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.replaceMapping(nil)
+	return m.replaceTarget(nil, nil)
 }
 
-// replaceMapping stores the end in next, which may be nil, and closes the previous mapping.
-func (m *marker) replaceMapping(next vfs.Mapping) error {
+// replaceTarget requires mutex. It stores the end in mapping, and closes the previous mapping or file. Both may be nil.
+func (m *marker) replaceTarget(mapping vfs.Mapping, file vfs.File) error {
 	m.endMutex.Lock()
-	previous := m.mapping
-	if m.mapping = next; next != nil {
-		next.StoreUint64(markerEndOffset, uint64(m.end))
+	previous := cmp.Or[io.Closer](m.mapping, m.file)
+	if m.mapping, m.file, m.hasFile = mapping, file, file != nil; mapping != nil {
+		mapping.StoreUint64(markerEndOffset, uint64(m.end))
 	}
 	m.endMutex.Unlock()
 	if previous == nil {

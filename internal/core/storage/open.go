@@ -45,6 +45,7 @@ func openStore(config Config) (*Store, error) {
 		marker:        &marker{fileSystem: config.FS, directory: config.RuntimeDirectory, dataPath: dataPath, bootID: config.BootID},
 		documentQueue: config.Scheduler.NewQueue("storage-documents"),
 		cleanupQueue:  config.Scheduler.NewQueue("storage-cleanup"),
+		markerQueue:   config.Scheduler.NewQueue("storage-marker"),
 		replicas:      map[identity.ReplicaID]*Replica{},
 	}
 	store.checkpoints, store.reserve.config = newCheckpointer(store), &store.config
@@ -58,6 +59,7 @@ func openStore(config Config) (*Store, error) {
 		store.loadTruncatedLogs,
 		store.openWAL,
 		store.deleteConsent,
+		store.allocateReserve,
 	} {
 		if err := runStep(); err != nil {
 			return nil, errors.Join(err, store.Close())
@@ -143,6 +145,7 @@ func (s *Store) openWAL() error {
 		MaxSpareFileCount: int(s.config.WALBudgetBytes / s.config.WALFileBytes),
 		OnDurable:         s.handleSync,
 		OnFailure:         s.Fail,
+		IsSpaceReserved:   s.reserve.isIncomplete.Load,
 		ReclaimSpace:      s.reclaimSpace,
 	}, history, startRecords)
 	if vfs.IsNoSpace(err) {

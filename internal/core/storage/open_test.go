@@ -36,7 +36,7 @@ func TestFirstStartWritesLittleAndIgnoresLostAndFound(t *testing.T) {
 	require.Nil(t, node.store.TakeView())
 	node.addReplica(1)
 	node.finishBackgroundWork()
-	require.Less(t, node.fileSystem.CountBytes(dataDirectory), int64(300<<10))
+	require.Less(t, node.fileSystem.CountBytes(dataDirectory)-defaultWALFileBytes/reserveDivisor, int64(300<<10))
 }
 
 func TestOpenRefusalSaysWhatToDo(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -108,4 +109,34 @@ func TestMarkerAdvancesDuringItsRewrite(t *testing.T) {
 	content, err := vfs.ReadFile(node.fileSystem, marker.path)
 	require.NoError(t, err)
 	require.EqualValues(t, expected, binary.NativeEndian.Uint64(content[markerEndOffset:]))
+}
+
+func TestMarkerOnADiskIsWrittenOffTheLoopBeforeTheAcknowledgement(t *testing.T) {
+	node := newTestNode(t, 1, vfstest.New())
+	node.fileSystem.SetFault(func(operation vfstest.Operation, _ string) error {
+		if operation == vfstest.OperationMap {
+			return errors.ErrUnsupported
+		}
+		return nil
+	})
+	node.startProcess()
+	node.joinCluster(testNodeID)
+	replica := node.addReplica(1)
+	node.syncWAL()
+	node.restartProcess()
+	require.False(t, replica.openStorage().State.HardState.IsRecovering)
+
+	backup := node.fileSystem.Backup(dataDirectory)
+	replica.appendEntries(1)
+	node.syncWAL()
+	expectedCount := replica.durableCount
+	node.store.markerQueue.Close() // no write completes
+	replica.appendEntries(1)
+	node.finishBackgroundWork()
+	require.Equal(t, expectedCount, replica.durableCount)
+	require.Equal(t, time.Second, node.store.MeasureStall())
+
+	node.fileSystem.Restore(backup)
+	node.restartProcess()
+	require.True(t, node.loadStored(1).State.HardState.IsRecovering)
 }

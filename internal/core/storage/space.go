@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/churnlog/churnlog/internal/core/storage/vfs"
@@ -38,8 +39,6 @@ const (
 
 	// The reserve has 1/reserveDivisor of the size of a WAL file.
 	reserveDivisor = 8
-	// minReserveReleaseTime keeps the reserve from taking its space back under a quota.
-	minReserveReleaseTime = time.Minute
 )
 
 // spaceState belongs to the loop.
@@ -113,11 +112,7 @@ func (s *Store) updateDiskLevel() {
 // saveDocument runs on documentQueue. It repeats write while the disk has no space,
 // and then calls done on the loop or fails the store.
 func (s *Store) saveDocument(description string, write func() error, done func()) {
-	err := write()
-	if vfs.IsNoSpace(err) && s.reclaimSpace() {
-		err = write()
-	}
-	switch {
+	switch err := s.writeWithReserve(write); {
 	case vfs.IsNoSpace(err):
 		s.documentQueue.PostAfter(noSpaceRetryDelay, func() { s.saveDocument(description, write, done) })
 	case err != nil:
@@ -125,6 +120,25 @@ func (s *Store) saveDocument(description string, write func() error, done func()
 	default:
 		s.postToLoop(done)
 	}
+}
+
+// writeWithReserve repeats write with the space of the reserve, if it needs that. It blocks.
+func (s *Store) writeWithReserve(write func() error) error {
+	defer s.syncs.startOperation().finishOperation()
+	err := write()
+	if vfs.IsNoSpace(err) && s.reclaimSpace() {
+		defer s.reserve.allocate() // before another program takes the rest
+		return write()
+	}
+	return err
+}
+
+// allocateReserve keeps a node from joining a cluster without its reserve.
+func (s *Store) allocateReserve() error {
+	if s.reserve.allocate(); s.reserve.isIncomplete.Load() && s.identity.NodeID == 0 {
+		return vfs.NewNoSpaceError(s.config.getPath(reserveFileName))
+	}
+	return nil
 }
 
 // reclaimSpace follows a failed write that freeing space depends on. It reports
@@ -139,36 +153,43 @@ func (s *Store) reclaimSpace() bool {
 // are safe for concurrent use.
 type reserveFile struct {
 	config *Config
+	// isIncomplete means that any free space belongs to the reserve.
+	isIncomplete atomic.Bool
 
 	mutex       sync.Mutex
 	isAllocated bool
-	releaseTime time.Time
 }
 
-// allocate tries to give the file its size. It syncs nothing, since the next process repeats it.
+// allocate extends the file toward its size. It syncs nothing, since the next process repeats it.
 func (r *reserveFile) allocate() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.isAllocated || r.config.Scheduler.Now().Sub(r.releaseTime) < minReserveReleaseTime {
-		return
+	if !r.isAllocated {
+		err := r.extendFile()
+		r.isAllocated = err == nil
+		r.isIncomplete.Store(vfs.IsNoSpace(err))
 	}
+}
+
+func (r *reserveFile) extendFile() error {
 	file, err := r.config.FS.OpenOrCreate(r.config.getPath(reserveFileName))
 	if err != nil {
-		return
+		return err
 	}
 	defer file.Close()
 	sizeBytes, err := file.Size()
 	if missingBytes := r.config.WALFileBytes/reserveDivisor - sizeBytes; err == nil && missingBytes > 0 {
 		_, err = file.WriteAt(make([]byte, missingBytes), sizeBytes)
 	}
-	r.isAllocated = err == nil
+	return err
 }
 
 // release reports whether it removed the file.
 func (r *reserveFile) release() bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.isAllocated, r.releaseTime = false, r.config.Scheduler.Now()
+	r.isAllocated = false
+	r.isIncomplete.Store(true)
 	path := r.config.getPath(reserveFileName)
 	if file, err := r.config.FS.Open(path); err == nil {
 		_ = file.Truncate(0) // Remove frees the space too, but possibly after the caller's retry

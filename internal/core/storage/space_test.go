@@ -124,3 +124,46 @@ func TestReleasedReserveIsFreeAtOnceAlsoIfRemovalIsGradual(t *testing.T) {
 	require.Zero(t, sizeBytes)
 	require.False(t, reserve.release())
 }
+
+const reservePath = dataDirectory + "/" + reserveFileName
+
+func TestNewNodeStartsOnlyWithItsReserve(t *testing.T) {
+	node := newTestNode(t, 1, vfstest.New())
+	node.startProcess()
+	require.EqualValues(t, testFileBytes/reserveDivisor, node.fileSystem.CountBytes(reservePath))
+
+	full := newTestNode(t, 1, vfstest.New())
+	full.fileSystem.LimitCapacity(node.fileSystem.CountBytes("/") - 1)
+	_, err := Open(full.newConfig())
+	require.True(t, vfs.IsNoSpace(err), err)
+}
+
+func TestFilesOfMachinesLeaveTheReserveToTheView(t *testing.T) {
+	node := startJoinedNode(t)
+	node.simulator.RunFor(2 * maintenanceInterval)
+	node.fileSystem.LimitCapacity(node.fileSystem.CountBytes("/"))
+	file, err := node.store.GetMachineFS().OpenOrCreate("/segment")
+	require.NoError(t, err)
+	for range 3 {
+		isSaved := false
+		node.store.SaveView(func() []byte { return []byte("view") }, func() { isSaved = true })
+		node.waitUntil(func() bool { return isSaved })
+		node.store.reclaimSpace() // as for a commit
+		_, err = file.WriteAt(make([]byte, testFileBytes), 0)
+		require.True(t, vfs.IsNoSpace(err), err)
+	}
+	node.fileSystem.LimitCapacity(1 << 30)
+	node.simulator.RunFor(2 * maintenanceInterval)
+	_, err = file.WriteAt(make([]byte, testFileBytes), 0)
+	require.NoError(t, err)
+}
+
+func TestShutdownRecordUsesTheReserve(t *testing.T) {
+	node, replica := startNodeWithEntries(t)
+	node.simulator.RunFor(2 * maintenanceInterval)
+	node.fileSystem.LimitCapacity(node.fileSystem.CountBytes(dataDirectory))
+	require.NoError(t, node.shutDown())
+	node.fileSystem.LimitCapacity(1 << 30)
+	node.startProcess()
+	replica.requireRecovering(t, replica.getLastPosition())
+}

@@ -55,11 +55,15 @@ type Store struct {
 	// cleanupQueue, where one unlink can take seconds.
 	documentQueue sched.Queue
 	cleanupQueue  sched.Queue
+	markerQueue   sched.Queue // writes a marker that is not mapped
 
 	usage     atomic.Pointer[vfs.Usage]
 	hasFailed atomic.Bool
 	isStopped atomic.Bool
 	isClosed  atomic.Bool
+
+	// These observe the operations outside the WAL. syncs has all that may take seconds on a healthy disk.
+	opens, reads, writes, syncs operationTracker
 
 	identity    Identity
 	view        viewFile
@@ -85,7 +89,7 @@ type Store struct {
 // all flushes that the writer has not started on.
 func (s *Store) Flush() {
 	s.log.Flush()
-	s.MeasureStall()
+	s.measureAppendStall(s.config.Loop.Now())
 }
 
 // GetQueuedBytes returns how many appended bytes are not durable yet. The caller
@@ -138,10 +142,11 @@ func (s *Store) Close() error {
 		err = s.log.Close()
 	}
 	s.checkpoints.close()
+	s.markerQueue.Close()
 	s.documentQueue.Close()
 	s.cleanupQueue.Close()
 	if s.recordsShutdown && err == nil {
-		if err = s.marker.moveTo(s.config.getPath(shutdownFileName)); err != nil {
+		if err = s.writeWithReserve(func() error { return s.marker.moveTo(s.config.getPath(shutdownFileName)) }); err != nil {
 			err = fmt.Errorf("write the shutdown record: %w", err)
 		}
 	}
@@ -182,9 +187,7 @@ func (s *Store) scheduleMaintenance() {
 		// The last known usage stays in effect after an error.
 		_ = s.refreshUsage()
 		s.restoreMarker()
-		if s.GetUsage().GetUsedFraction() < exhaustedFraction {
-			s.reserve.allocate()
-		}
+		s.reserve.allocate()
 		s.postToLoop(func() {
 			s.updateDiskLevel()
 			s.checkpoints.resumeDeferred()

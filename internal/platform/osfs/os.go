@@ -104,6 +104,9 @@ func (osFS) Map(path string, sizeBytes int) (vfs.Mapping, error) {
 	} else if actualBytes < int64(sizeBytes) {
 		return nil, fmt.Errorf("map %d bytes of %q, which has %d: %w", sizeBytes, path, actualBytes, fs.ErrInvalid)
 	}
+	if !isInMemory(path) {
+		return nil, &fs.PathError{Op: "mmap", Path: path, Err: errors.ErrUnsupported}
+	}
 	var memory []byte
 	err = callWithDescriptor(file, "mmap", func(descriptor int) (err error) {
 		memory, err = unix.Mmap(descriptor, 0, sizeBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)

@@ -9,10 +9,21 @@ import (
 // getBlockBytes returns the unit of the block counts of volume. Bsize is only the preferred size of a transfer.
 func getBlockBytes(volume *unix.Statfs_t) uint64 { return uint64(volume.Frsize) }
 
+func isInMemory(path string) bool {
+	var volume unix.Statfs_t
+	return unix.Statfs(path, &volume) == nil && volume.Type == unix.TMPFS_MAGIC
+}
+
 func (f osFile) Sync() error { return callWithDescriptor(f.File, "fdatasync", unix.Fdatasync) }
 
 func (f osFile) Allocate(sizeBytes int64) error {
 	return callWithDescriptor(f.File, "fallocate", func(descriptor int) error { return unix.Fallocate(descriptor, 0, 0, sizeBytes) })
+}
+
+func (f osFile) PunchHole(offset, length int64) error {
+	return callWithDescriptor(f.File, "fallocate", func(descriptor int) error {
+		return unix.Fallocate(descriptor, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, length)
+	})
 }
 
 func (f osFile) StartWriteback(offset, length int64) error {

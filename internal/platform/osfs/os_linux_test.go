@@ -1,6 +1,8 @@
 package osfs
 
 import (
+	"encoding/binary"
+	"errors"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -55,4 +57,18 @@ func supportsDirectIO(path string) bool {
 
 func TestBlockCountsAreInUnitsOfTheFragmentSize(t *testing.T) {
 	require.EqualValues(t, 4096, getBlockBytes(&unix.Statfs_t{Bsize: 1 << 20, Frsize: 4096}))
+}
+
+func TestOnlyAFileInMemoryIsMapped(t *testing.T) {
+	file, err := os.CreateTemp("/dev/shm", "churnlog-test-")
+	require.NoError(t, err)
+	defer os.Remove(file.Name())
+	require.NoError(t, errors.Join(file.Truncate(16), file.Close()))
+	mapping, err := FS.Map(file.Name(), 16)
+	require.NoError(t, err)
+	mapping.StoreUint64(8, 42)
+	content, err := os.ReadFile(file.Name())
+	require.NoError(t, errors.Join(err, mapping.Close()))
+	require.EqualValues(t, 42, binary.NativeEndian.Uint64(content[8:]))
+	require.False(t, isInMemory("/proc"))
 }

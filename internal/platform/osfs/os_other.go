@@ -24,6 +24,9 @@ func (osFile) BypassCache() {}
 // Allocate fails, for the same reason.
 func (osFile) Allocate(int64) error { return errors.ErrUnsupported }
 
+// PunchHole fails, for the same reason.
+func (osFile) PunchHole(_, _ int64) error { return errors.ErrUnsupported }
+
 // DisableReadahead does nothing, for the same reason.
 func (osFile) DisableReadahead() {}
 
@@ -31,3 +34,6 @@ func (osFile) DisableReadahead() {}
 func (f osFile) ReadDirect(destination []byte, offset int64) (int, error) {
 	return f.ReadAt(destination, offset)
 }
+
+// isInMemory assumes a disk.
+func isInMemory(string) bool { return false }

@@ -24,6 +24,11 @@ func IsNoSpace(err error) bool {
 	return isRenameErr && isNoSpaceCode(renameErr)
 }
 
+// NewNoSpaceError returns the error of a write to path that lacks space.
+func NewNoSpaceError(path string) error {
+	return &fs.PathError{Op: "write", Path: path, Err: syscall.ENOSPC}
+}
+
 func isNoSpaceCode(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }

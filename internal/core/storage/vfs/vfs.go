@@ -43,7 +43,8 @@ type FS interface {
 	// Lock creates the file if necessary and locks it until Close or the end of the
 	// process. It does not wait: the error wraps ErrLocked if the lock is held.
 	Lock(path string) (io.Closer, error)
-	// Map maps the first sizeBytes of an existing file that has at least that size.
+	// Map maps the first sizeBytes of an existing file that has at least that size. The error
+	// wraps errors.ErrUnsupported if the file is on a disk, for which a store could wait.
 	Map(path string, sizeBytes int) (Mapping, error)
 	// GetUsage describes the volume that contains path.
 	GetUsage(path string) (Usage, error)
@@ -68,6 +69,8 @@ type File interface {
 	// Allocate extends the file to sizeBytes with zeros that have disk space but are not
 	// written. Not every file system supports it, and a failure may extend the file partly.
 	Allocate(sizeBytes int64) error
+	// PunchHole frees the disk space of a byte range, which then reads as zeros. Not every file system supports it.
+	PunchHole(offset, length int64) error
 	// StartWriteback starts to write a byte range to the disk, so that a later Sync
 	// has less to do. It does not wait and guarantees no durability.
 	StartWriteback(offset, length int64) error

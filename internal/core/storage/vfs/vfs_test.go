@@ -2,6 +2,7 @@ package vfs_test
 
 import (
 	"encoding/binary"
+	"errors"
 	"io"
 	"io/fs"
 	"math/rand/v2"
@@ -90,6 +91,10 @@ func TestStoreToMappingIsVisibleInFile(t *testing.T) {
 		_, err := fileSystem.Map(path, 24)
 		require.ErrorIs(t, err, fs.ErrInvalid)
 		mapping, err := fileSystem.Map(path, 16)
+		if errors.Is(err, errors.ErrUnsupported) { // package osfs tests a file in memory
+			require.Equal(t, osfs.FS, fileSystem)
+			return
+		}
 		require.NoError(t, err)
 		mapping.StoreUint64(8, 42)
 		content, err := vfs.ReadFile(fileSystem, path)

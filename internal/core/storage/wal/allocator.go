@@ -147,6 +147,8 @@ func (a *allocator) runPreparationStep(sizeBytes int64) (isReady bool, err error
 		}
 	}
 	switch file := a.pendingFile; {
+	case file.sizeBytes < sizeBytes && a.config.IsSpaceReserved != nil && a.config.IsSpaceReserved():
+		return false, vfs.NewNoSpaceError(file.id.getPath(a.config.Directory))
 	case file.sizeBytes < sizeBytes && a.skipsZeros.Load():
 		return false, file.allocate(sizeBytes)
 	case file.sizeBytes < sizeBytes:

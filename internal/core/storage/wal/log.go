@@ -47,6 +47,8 @@ type Config struct {
 	// ReclaimSpace, if set, runs on a queue that may block when a commit lacks disk space,
 	// and reports whether it freed some. The commit is repeated in either case.
 	ReclaimSpace func() bool
+	// IsSpaceReserved, if set, reports on any queue whether only commits may take further disk space.
+	IsSpaceReserved func() bool
 }
 
 func (c *Config) getMinFileBytes() int64 { return min(firstFileBytes, c.FileBytes) }

@@ -79,6 +79,14 @@ func (h *handle) Allocate(sizeBytes int64) error {
 	return err
 }
 
+func (h *handle) PunchHole(offset, length int64) error {
+	return h.runOperation(OperationTruncate, offset, func() {
+		end := min(int(offset+length), len(h.node.content))
+		h.node.writeContent(make([]byte, max(end-int(offset), 0)), int(offset))
+		h.node.holeStart, h.node.holeEnd = min(int(offset), end), end
+	})
+}
+
 func (h *handle) StartWriteback(offset, _ int64) error {
 	return h.runOperation(OperationWriteback, offset, func() {})
 }

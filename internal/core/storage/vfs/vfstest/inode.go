@@ -13,6 +13,8 @@ const sectorBytes = 512
 type inode struct {
 	content     []byte
 	syncedBytes int
+	// The last hole takes no space in its directory, until anything in it changes.
+	holeStart, holeEnd int
 	// syncedSectors holds the immutable synced content of each sector below
 	// syncedBytes that has changed since, by sector index.
 	syncedSectors map[int][]byte
@@ -45,7 +47,7 @@ func (n *inode) listNames() []string { return slices.Sorted(maps.Keys(n.entries)
 func (n *inode) countBytes() int64 {
 	byteCount := int64(len(n.content))
 	for _, child := range n.entries {
-		byteCount += child.countBytes()
+		byteCount += child.countBytes() - int64(child.holeEnd-child.holeStart)
 	}
 	return byteCount
 }
@@ -92,6 +94,9 @@ func (n *inode) resizeContent(sizeBytes int) {
 
 // saveSectors records the synced content of a byte range that is about to change.
 func (n *inode) saveSectors(start, end int) {
+	if start < n.holeEnd {
+		n.holeStart, n.holeEnd = 0, 0
+	}
 	for index := start / sectorBytes; index*sectorBytes < min(end, n.syncedBytes); index++ {
 		if n.syncedSectors == nil {
 			n.syncedSectors = map[int][]byte{}
