@@ -70,16 +70,29 @@ type Machine interface {
 	Close()
 }
 
-// FileEditor is implemented by a Machine that has files. Except for DiscardFiles, its methods
-// block and are safe for concurrent use.
+// FileEditor is implemented by a Machine that has files. Its methods block and are
+// safe for concurrent use.
 type FileEditor interface {
 	// RepairFile durably overwrites a range of a file with what ReadFile returned on
 	// another replica. It creates a missing file. The error wraps fs.ErrNotExist if
 	// the file is obsolete.
 	RepairFile(name string, offset int64, data []byte) error
-	// DiscardFiles makes room for a catch-up to laterState, the State of a snapshot of any replica.
-	// It makes complete files obsolete that precede those of laterState, ahead of the committed
-	// command that does so. After that command, the state equals that of other replicas again.
+	// ReadUnverifiedFile is ReadFile without checksums, and with zeros for missing and unreadable bytes.
+	ReadUnverifiedFile(name string, offset int64, buffer []byte) error
+	// PrepareMerge begins the repair of a range that no replica can verify. It rewrites what the rest of
+	// the file determines, and returns the possibly empty range that the other checksums cover.
+	PrepareMerge(name string, start, end int64) (mergeStart, mergeEnd int64, err error)
+	// MergeCopies repairs that range from its own intact parts and those of copies, which ReadUnverifiedFile
+	// returned on other replicas. The error wraps codec.ErrCorruption if damage remains.
+	MergeCopies(name string, mergeStart, mergeEnd int64, copies [][]byte) error
+	// FreeExpiredBytes frees the disk space of the bytes in listed files that an applied command has deleted.
+	// ReadFile may return zeros for such bytes, which releases before version.V3 take for damage.
+	FreeExpiredBytes() error
+	// HasOmittedBytes reports whether ReadFile may have returned such zeros at or after offset.
+	HasOmittedBytes(name string, offset int64) bool
+	// DiscardFiles unlinks the complete files that precede those of laterState, the State of a
+	// snapshot of any replica. It makes room for a catch-up to that snapshot. The machine lists them
+	// until it applies their deletion, which it plans itself if a disaster recovery has lost that command.
 	DiscardFiles(laterState []byte) error
 }
 

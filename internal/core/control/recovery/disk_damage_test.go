@@ -110,8 +110,8 @@ func TestSurvivorListsNoSegmentThatItDiscardedForACatchUp(t *testing.T) {
 		survivor.Start()
 
 		f.runRecovery(survivor)
-		require.NotEmpty(t, readValues(f.WaitForLeader(groupID), groupID))
 		replaceNodes(lost)
 		f.requireConvergence()
+		require.NotEmpty(t, readValues(survivor, groupID))
 	})
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/base/codec"
 	"github.com/churnlog/churnlog/internal/base/errcode"
+	"github.com/churnlog/churnlog/internal/core/statemachine"
 )
 
 // round copies the snapshot of one source. Its steps are: request the manifest, plan the
@@ -54,15 +55,17 @@ func startRound(t *Transfer, first *source) *round {
 
 func (r *round) planRanges() {
 	t := r.transfer
-	if t.service.config.Volume.IsExhausted() && t.request.DiscardFiles != nil {
-		if err := t.request.DiscardFiles(r.manifest.MachineState); err != nil {
-			t.scheduleRetry(err)
-			return
-		}
-	}
 	local := t.request.Machine.TakeSnapshot()
+	editor, hasEditor := t.request.Machine.(statemachine.FileEditor)
+	needsSpace := t.service.config.Volume.IsExhausted()
 	var missingRanges []fileRange
 	t.runOnDisk(func() error {
+		// The files that retention has passed may be all that keeps the copy from fitting.
+		if hasEditor && needsSpace {
+			if err := editor.DiscardFiles(r.manifest.MachineState); err != nil {
+				return err
+			}
+		}
 		t.destination.observeLocalFiles(local.Files())
 		missingRanges = t.destination.listMissingRanges(r.manifest.Files)
 		return t.destination.deleteObsoleteFiles(r.manifest)

@@ -47,9 +47,6 @@ type Request struct {
 	// Done receives a checkpoint at or above the latest Target.MinIndex. All files
 	// that machineState refers to are durable, and nothing writes to Directory any more.
 	Done func(checkpoint raft.Checkpoint, machineState []byte)
-	// DiscardFiles, if set, receives the source's state in each round on an exhausted disk.
-	// The files that retention has passed may be all that keeps the copy from fitting.
-	DiscardFiles func(laterState []byte) error
 	// OnStagnation, if set, is called repeatedly while retention ends every round and the
 	// gap does not shrink. Only slower producers can then let the transfer finish.
 	OnStagnation func()

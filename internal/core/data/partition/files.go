@@ -14,3 +14,26 @@ func ListFiles(state []byte) []statemachine.File {
 	files, _ := segment.ListFiles(parts.log)
 	return files
 }
+
+// ReadUnverifiedFile implements statemachine.FileEditor.
+func (m *Machine) ReadUnverifiedFile(name string, offset int64, buffer []byte) error {
+	return m.log.ReadUnverifiedFile(name, offset, buffer)
+}
+
+// PrepareMerge implements statemachine.FileEditor.
+func (m *Machine) PrepareMerge(name string, start, end int64) (mergeStart, mergeEnd int64, err error) {
+	return m.log.PrepareMerge(name, start, end)
+}
+
+// MergeCopies implements statemachine.FileEditor.
+func (m *Machine) MergeCopies(name string, mergeStart, mergeEnd int64, copies [][]byte) error {
+	return m.log.MergeCopies(name, mergeStart, mergeEnd, copies)
+}
+
+// FreeExpiredBytes implements statemachine.FileEditor.
+func (m *Machine) FreeExpiredBytes() error { return m.log.FreeExpiredBytes() }
+
+// HasOmittedBytes implements statemachine.FileEditor.
+func (m *Machine) HasOmittedBytes(name string, offset int64) bool {
+	return m.log.HasOmittedBytes(name, offset)
+}

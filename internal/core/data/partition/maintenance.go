@@ -67,6 +67,10 @@ func (m *Machine) PlanCommand(now time.Time) []byte {
 		return nil
 	}
 	step := m.planMaintenance(m.getPolicy(), now)
+	// A leader has applied the command that deleted these files, unless a disaster recovery has lost it.
+	if offset := m.log.GetDiscardedOffset(); offset > m.GetOffsets().Start {
+		step.StartOffset = offset
+	}
 	// An empty step still advances replicated time.
 	if step == (maintenance{}) && (now.IsZero() || !m.needsTime(now.UnixMilli())) {
 		return nil

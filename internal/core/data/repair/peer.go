@@ -11,6 +11,7 @@ import (
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/data/replica"
 	"github.com/churnlog/churnlog/internal/core/peer/transport"
+	"github.com/churnlog/churnlog/internal/core/statemachine"
 )
 
 const (
@@ -34,6 +35,8 @@ type chunkRequest struct {
 	FileName  string             `cbor:"3,keyasint"`
 	Offset    int64              `cbor:"4,keyasint"`
 	SizeBytes int64              `cbor:"5,keyasint"`
+	// IsUnverified asks for the bytes even if they are damaged. A release that ignores it answers only if they are not.
+	IsUnverified bool `cbor:"6,keyasint,omitempty"`
 }
 
 func (s *Service) serveChunk(from identity.NodeID, request chunkRequest, respond func([]byte, error)) {
@@ -48,7 +51,11 @@ func (s *Service) serveChunk(from identity.NodeID, request chunkRequest, respond
 	default:
 		s.pendingReadCount++
 		data := make([]byte, request.SizeBytes)
-		s.runOnDisk(func() error { return machine.ReadFile(request.FileName, request.Offset, data) }, func(err error) {
+		read := machine.ReadFile
+		if editor, isEditor := machine.(statemachine.FileEditor); isEditor && request.IsUnverified {
+			read = editor.ReadUnverifiedFile
+		}
+		s.runOnDisk(func() error { return read(request.FileName, request.Offset, data) }, func(err error) {
 			s.pendingReadCount--
 			respond(data, err)
 		})

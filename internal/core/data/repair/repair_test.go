@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/churnlog/churnlog/internal/base/codec"
 	"github.com/churnlog/churnlog/internal/core/control/controller"
 	"github.com/churnlog/churnlog/internal/core/coretest"
 	"github.com/churnlog/churnlog/internal/core/storage/vfs"
@@ -43,7 +44,7 @@ func TestDamageThatAReadFindsIsRepairedDurably(t *testing.T) {
 				require.NoError(t, injectFault(disk, paths[0], paths[1]))
 				replicas := filepath.Dir(filepath.Dir(paths[0]))
 				disk.Restore(disk.Backup(replicas)) // makes the damage durable
-				require.False(t, f.isReadable(f.leader))
+				require.Equal(t, name == "index", f.isReadable(f.leader))
 
 				require.Less(t, f.waitForRepairs(f.leader), time.Second)
 				require.True(t, f.isReadable(f.leader))
@@ -59,7 +60,7 @@ func TestDamageThatAReadFindsIsRepairedDurably(t *testing.T) {
 func TestDamagedIndexCostsOneChunk(t *testing.T) {
 	runWithFixture(t, 3, nil, func(t *testing.T, f *fixture) {
 		f.flipBit(f.leader, 0, f.leader.FS.CountBytes(f.listPaths(f.leader)[0])-1)
-		require.False(t, f.isReadable(f.leader))
+		require.True(t, f.isReadable(f.leader))
 		f.waitForRepairs(f.leader)
 		require.LessOrEqual(t, int64(f.leader.Repair.GetStats().RepairedBytes), f.leader.Config.CatchUpChunkBytes)
 	})
@@ -211,4 +212,33 @@ func TestRepairEndsWithItsFile(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestReplicasWithDamageInDifferentPartsOfOneBatchRepairEachOther(t *testing.T) {
+	for _, replicaCount := range []int{2, 3} {
+		runWithFixture(t, replicaCount, nil, func(t *testing.T, f *fixture) {
+			require.NoError(t, f.leader.Append(f.groupID, strings.Repeat("v", 1_000_000)).Err)
+			f.Simulator.RunFor(cacheExpiryTime)
+			for index, node := range f.Nodes {
+				f.flipBit(node, 2, int64(index+1)*300_000)
+				_, err := f.getMachine(node).Read(nil, recordCount, recordCount+1, 1, true)
+				require.ErrorIs(t, err, codec.ErrCorruption)
+			}
+			for _, node := range f.Nodes {
+				f.waitForRepairs(node)
+				require.Len(t, node.ReadRecords(f.groupID), recordCount+1)
+			}
+		})
+	}
+}
+
+func TestSoleReplicaRebuildsItsHeaderAndIndex(t *testing.T) {
+	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
+		original := &coretest.Node{Core: f.leader.Core, FS: f.leader.FS.Clone()}
+		f.flipBit(f.leader, 0, 0)
+		f.flipBit(f.leader, 0, f.leader.FS.CountBytes(f.listPaths(f.leader)[0])-1)
+		require.True(t, f.isReadable(f.leader))
+		f.waitForRepairs(f.leader)
+		f.requireEqualFiles(original, f.leader)
+	})
 }

@@ -183,7 +183,7 @@ func (r *repairer) replaceChunk(file *damagedFile, chunk chunkRequest, sources [
 	timeout := computeBackoff(minFetchTimeout, maxFetchTimeout, file.failureCount)
 	r.fetchChunk(chunk, sources, timeout, func(data []byte, source identity.Member, err error) {
 		if err != nil {
-			r.deferChunk(file, err)
+			r.mergeChunk(file, chunk, sources, timeout, err)
 			return
 		}
 		file.source = source

@@ -13,6 +13,7 @@ package repair
 import (
 	"cmp"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/churnlog/churnlog/internal/base/identity"
@@ -40,6 +41,8 @@ type Config struct {
 	Transport     *transport.Transport
 	Host          *replica.Host
 	Logger        *slog.Logger
+	// MayFreeExpiredBytes, if set, reports whether to call statemachine.FileEditor.FreeExpiredBytes now.
+	MayFreeExpiredBytes func() bool
 
 	// ChunkBytes is the unit of a repair. The default and maximum is 256 KiB.
 	ChunkBytes int64
@@ -86,6 +89,9 @@ func NewService(config Config) *Service {
 	s := &Service{config: config, queue: config.Scheduler.NewQueue("repair")}
 	s.repairer, s.scrubber = newRepairer(s), startScrubber(s)
 	readMethod.Handle(config.Transport, s.serveChunk)
+	if config.MayFreeExpiredBytes != nil {
+		s.scheduleFreeing()
+	}
 	return s
 }
 
@@ -98,6 +104,15 @@ func (s *Service) ReportDamage(groupID identity.GroupID, fileName string) {
 // IsDiskFaulty reports whether a file stays damaged although a peer has supplied its
 // bytes. Another node would then serve the clients better.
 func (s *Service) IsDiskFaulty() bool { return s.repairer.hasIneffectiveWrites() }
+
+// ListDamagedGroups returns, in order, the groups whose local replicas have a file that awaits its repair.
+func (s *Service) ListDamagedGroups() (groupIDs []identity.GroupID) {
+	for _, file := range s.repairer.files {
+		groupIDs = append(groupIDs, file.groupID)
+	}
+	slices.Sort(groupIDs)
+	return slices.Compact(groupIDs)
+}
 
 // GetStats returns the current gauges and counters.
 func (s *Service) GetStats() Stats {

@@ -48,23 +48,9 @@ func (r *replica) updateCatchUp(target *raft.CatchUp) {
 			Machine:      r.machine,
 			Target:       *target,
 			Done:         r.finishCatchUp,
-			DiscardFiles: r.discardFiles,
 			OnStagnation: r.requestThrottle,
 		})
 	}
-}
-
-func (r *replica) discardFiles(laterState []byte) error {
-	editor, hasFiles := r.machine.(statemachine.FileEditor)
-	if !hasFiles {
-		return nil
-	}
-	err := editor.DiscardFiles(laterState)
-	if sizeBytes := r.machine.SizeBytes(); sizeBytes < r.sizeBytes {
-		r.sizeBytes = sizeBytes
-		r.storage.RequestCheckpoint()
-	}
-	return err
 }
 
 func (r *replica) finishCatchUp(checkpoint raft.Checkpoint, machineState []byte) {

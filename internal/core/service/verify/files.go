@@ -60,7 +60,8 @@ func digestRanges(machine statemachine.Machine, ranges []fileRange) ([]rangeDige
 		digest, err := digestRange(machine, requested, buffer)
 		switch {
 		case err == nil:
-			digests[index].Digest = digest
+			editor, isEditor := machine.(statemachine.FileEditor)
+			digests[index] = rangeDigest{Digest: digest, IsObsolete: isEditor && editor.HasOmittedBytes(requested.Name, requested.Start)}
 		case errors.Is(err, codec.ErrCorruption):
 			return nil, fmt.Errorf("%w: %w", errDamaged, err)
 		case errors.Is(err, fs.ErrNotExist):

@@ -75,6 +75,6 @@ type fileRange struct {
 
 type rangeDigest struct {
 	Digest uint64 `cbor:"1,keyasint"`
-	// IsObsolete means that retention has deleted the file since the read index.
+	// IsObsolete means that retention has deleted the file since the read index, or has freed part of the range.
 	IsObsolete bool `cbor:"2,keyasint,omitempty"`
 }

@@ -32,7 +32,7 @@ func (t *replayTracker) recordRead(startOffset, endOffset int64) (isShared bool)
 
 // readRange returns the bytes between the positions start and end, within buffer.
 func (f *fileSet) readRange(mode readMode, baseOffset, start, end int64, buffer *scratch) ([]byte, error) {
-	if mode != fromMemory && f.isBulkRead(baseOffset, start, end) {
+	if mode == fromMemoryOrFile && f.isBulkRead(baseOffset, start, end) {
 		return f.readDirect(baseOffset, start, end, buffer)
 	}
 	data := buffer.resize(end - start)
@@ -42,7 +42,7 @@ func (f *fileSet) readRange(mode readMode, baseOffset, start, end int64, buffer 
 // readForClient is readAt, except that a bulk read is direct unless another consumer may need its pages.
 func (f *fileSet) readForClient(mode readMode, baseOffset, start int64, destination []byte) error {
 	end := start + int64(len(destination))
-	if mode == fromMemory || f.isBacklogShared.Load() || !f.isBulkRead(baseOffset, start, end) {
+	if mode != fromMemoryOrFile || f.isBacklogShared.Load() || !f.isBulkRead(baseOffset, start, end) {
 		return f.readAt(mode, baseOffset, start, destination)
 	}
 	buffer := acquireScratch()

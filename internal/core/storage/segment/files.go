@@ -89,12 +89,14 @@ func (f *fileSet) appendAt(baseOffset, position int64, parts ...[]byte) {
 	}
 }
 
-// readMode says whether a read may block.
+// readMode says whether a read may block, and how it handles damage.
 type readMode uint8
 
 const (
 	fromMemoryOrFile readMode = iota
 	fromMemory
+	// aroundDamage repeats a read that has found damage. Missing and unreadable pages read as zeros.
+	aroundDamage
 )
 
 // readAt fills destination from memory where possible, and otherwise from the file.
@@ -110,8 +112,12 @@ func (f *fileSet) readAt(mode readMode, baseOffset, position int64, destination 
 			if mode == fromMemory {
 				return ErrNotBuffered
 			}
-			err := f.useFile(baseOffset, f.store.config.FS.Open, func(file vfs.File) error {
-				_, err := file.ReadAt(destination[:prefixBytes], position)
+			err := f.useFile(baseOffset, f.store.config.FS.Open, func(file vfs.File) (err error) {
+				if mode == aroundDamage {
+					_, err = vfs.ReadPages(file, destination[:prefixBytes], position)
+				} else {
+					_, err = file.ReadAt(destination[:prefixBytes], position)
+				}
 				return err
 			})
 			if err != nil {

@@ -30,16 +30,17 @@ type Offsets struct {
 
 // Log is the sequence of batches of one partition replica.
 //
-// GetOffsets, Read, ReadBuffered, FindOffsetByTime, ReadFile and the blocking methods of
+// GetOffsets, Read, ReadBuffered, FindOffsetByTime, ReadFile and the methods of
 // statemachine.FileEditor are safe for concurrent use. The other methods are
 // called on the event loop, and do no I/O.
 type Log struct {
 	files *fileSet
 
 	// Only the event loop writes layout, so it reads layout without the mutex.
-	mutex   sync.Mutex
-	layout  layout
-	cursors cursorCache
+	mutex        sync.Mutex
+	layout       layout
+	cursors      cursorCache
+	largeBatches []*largeBatch // oldest first
 
 	// header is Append's work area. A local array would escape to the heap.
 	header [recordbatch.HeaderBytes]byte
@@ -48,6 +49,13 @@ type Log struct {
 	// trimming; see FindOffsetBySize.
 	retentionIndex          atomic.Pointer[blockIndex]
 	isRetentionIndexLoading atomic.Bool
+
+	// freedOffset is the start offset for which FreeExpiredBytes has finished.
+	freedOffset atomic.Int64
+	// omittedPrefix is what ReadFile has last replaced with zeros.
+	omittedPrefix atomic.Pointer[expiredPrefix]
+	// rebuiltIndex is the result of the last rebuildIndex since a repair.
+	rebuiltIndex atomic.Pointer[blockIndex]
 }
 
 // NewLog returns an empty log. The first write creates directory, whose parent

@@ -155,6 +155,7 @@ func (f *fileSet) syncRange(firstBaseOffset, lastBaseOffset, lastSizeBytes int64
 	defer f.mutex.Unlock()
 	for _, synced := range unsynced {
 		synced.tail.syncedEnd, synced.tail.syncedChecksum = synced.end, synced.checksum
+		synced.tail.skipsCheck = synced.tail.skipsCheck && synced.end < synced.tail.writtenEnd
 	}
 	f.tails = slices.DeleteFunc(f.tails, (*fileTail).isFinished)
 	return nil
@@ -233,7 +234,8 @@ func (f *fileSet) syncNames() error {
 // deleteBelow unlinks the files whose base offset is below limit. It lists the
 // directory, because an earlier process or a catch-up may have left such files. It
 // syncs nothing: a file that returns after a power loss is deleted again.
-func (f *fileSet) deleteBelow(limit int64) error {
+// It also unlinks the tombstones up to limit, except for keptName.
+func (f *fileSet) deleteBelow(limit int64, keptName string) error {
 	f.syncMutex.Lock()
 	defer f.syncMutex.Unlock()
 	// An equal limit repeats the listing, since an unlink may have failed.
@@ -247,8 +249,10 @@ func (f *fileSet) deleteBelow(limit int64) error {
 		return fmt.Errorf("list segments: %w", err)
 	}
 	for _, name := range names {
-		if baseOffset, isSegment := parseFileName(name); isSegment && baseOffset < limit {
-			if err := f.store.config.FS.Remove(f.getPath(baseOffset)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		baseOffset, isSegment := parseFileName(name)
+		tombstoneOffset, isTombstone := parseTombstoneName(name)
+		if isSegment && baseOffset < limit || isTombstone && tombstoneOffset <= limit && name != keptName {
+			if err := f.store.config.FS.Remove(filepath.Join(f.directory, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 				return fmt.Errorf("delete segment: %w", err)
 			}
 		}

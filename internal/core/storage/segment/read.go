@@ -60,7 +60,15 @@ func (l *Log) readBatches(mode readMode, destination []byte, offset, endOffset i
 		if err != nil && mode == fromMemory {
 			return destination, ErrNotBuffered
 		}
+		if err != nil && read.offset < l.GetOffsets().Start {
+			err = ErrOffsetOutOfRange // the read may have found a new hole
+		}
 		err = l.classifyError(segment, err, ErrOffsetOutOfRange)
+		if errors.Is(err, codec.ErrCorruption) && len(read.output) == len(destination) {
+			read.mode = aroundDamage
+			_ = l.readSegment(&view, segment, &read) // err describes the damage
+			read.mode = mode
+		}
 		if err != nil && len(read.output) == len(destination) {
 			return destination, err
 		}
@@ -144,8 +152,14 @@ func (l *Log) locateBatch(mode readMode, view *layout, segment segmentInfo, offs
 		return boundary{}, err
 	}
 	block := index.findByOffset(offset)
-	if start = index.getStart(block); start.offset == offset {
+	start, end := index.getStart(block), index.getEntry(block).end
+	switch {
+	case offset >= end.offset:
+		return boundary{}, fmt.Errorf("the rebuilt index ends before offset %d: %w", offset, codec.ErrCorruption)
+	case start.offset == offset || end.position-start.position > maxBlockBytes: // such a block is a single batch
 		return start, nil
+	case mode == aroundDamage:
+		return l.locateAfterDamage(segment, start, end, offset)
 	}
 	err = l.visitBlocks(mode, &index, block, block, func(batch recordbatch.Header) bool {
 		if batch.GetEndOffset() > offset {
@@ -173,7 +187,11 @@ func (l *Log) getIndex(mode readMode, view *layout, segment segmentInfo) (blockI
 	if segment.indexBytes == 0 {
 		return view.activeIndex, nil
 	}
-	return l.readIndex(mode, segment)
+	index, err := l.readIndex(mode, segment)
+	if mode == aroundDamage && errors.Is(err, codec.ErrCorruption) {
+		return l.rebuildIndex(segment)
+	}
+	return index, err
 }
 
 // readIndex reads the index of a rolled segment.
@@ -196,7 +214,8 @@ func (l *Log) classifyError(segment segmentInfo, err, errDeleted error) error {
 		return nil
 	case !l.files.isOpen():
 		err = ErrClosed
-	case segment.end.offset <= l.GetOffsets().Start || l.files.isDeleted(segment.baseOffset):
+	case segment.end.offset <= l.GetOffsets().Start || l.files.isDeleted(segment.baseOffset),
+		errors.Is(err, fs.ErrNotExist) && l.files.isDiscarded(segment.baseOffset):
 		err = errDeleted
 	case errors.Is(err, fs.ErrNotExist):
 		err = fmt.Errorf("file is missing: %w", codec.ErrCorruption)

@@ -2,25 +2,30 @@ package segment
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io/fs"
 
 	"github.com/churnlog/churnlog/internal/base/codec"
 	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/core/storage/recordbatch"
+	"github.com/churnlog/churnlog/internal/core/storage/vfs"
 )
 
 // ReadFile fills buffer with the stored bytes of a segment file from position on.
 // It verifies every header, batch and index that the range overlaps. The error
 // wraps fs.ErrNotExist if the log has no such segment, and codec.ErrCorruption
-// if the file is damaged.
+// if the file is damaged. Expired blocks may be returned as zeros instead.
 func (l *Log) ReadFile(name string, position int64, buffer []byte) error {
 	view, requested := l.copyLayout(), fileRange{position, buffer}
 	segment, err := l.resolveRange(&view, name, requested)
 	if err != nil {
 		return fmt.Errorf("read segment %q: %w", name, err)
 	}
-	return l.classifyError(segment, l.readVerified(&view, segment, requested), fs.ErrNotExist)
+	if err = l.readVerified(&view, segment, requested); errors.Is(err, codec.ErrCorruption) || vfs.IsUnreadable(err) {
+		err = l.readAroundExpired(name, requested, err)
+	}
+	return l.classifyError(segment, err, fs.ErrNotExist)
 }
 
 // resolveRange returns the segment that has name and contains requested.
@@ -77,6 +82,17 @@ func (l *Log) readVerified(view *layout, segment segmentInfo, requested fileRang
 	}
 	firstBlock := index.findByPosition(requested.start)
 	lastBlock := max(firstBlock, index.findByPosition(requested.getEnd()-1))
+	if isPartOfLargeBatch(&index, firstBlock, requested) {
+		err = l.readLargeBatch(&index, firstBlock, requested)
+		firstBlock++
+	}
+	if err == nil && firstBlock <= lastBlock && isPartOfLargeBatch(&index, lastBlock, requested) {
+		err = l.readLargeBatch(&index, lastBlock, requested)
+		lastBlock--
+	}
+	if err != nil || firstBlock > lastBlock {
+		return err
+	}
 	position := index.getStart(firstBlock).position
 	return l.visitBlocks(fromMemoryOrFile, &index, firstBlock, lastBlock, func(batch recordbatch.Header) bool {
 		toggleChecksumMask(batch)

@@ -22,6 +22,7 @@ func (l *Log) RepairFile(name string, position int64, data []byte) error {
 	segment, err := l.resolveRange(&view, name, fileRange{position, data})
 	if err == nil {
 		err = l.files.repairRange(segment.baseOffset, position, data)
+		l.rebuiltIndex.Store(nil)
 	}
 	if err != nil {
 		return fmt.Errorf("repair segment %q: %w", name, err)
@@ -31,7 +32,7 @@ func (l *Log) RepairFile(name string, position int64, data []byte) error {
 
 func (f *fileSet) reportDamage(baseOffset int64, cause error) {
 	f.store.corruptionCount.Add(1)
-	f.visitTails(baseOffset, func(tail *fileTail) { tail.isDamaged = true })
+	f.visitTails(baseOffset, func(tail *fileTail) { tail.skipsCheck = true })
 	if now := f.store.config.FileQueue.Now(); now.Sub(time.UnixMilli(f.damageLogMillis.Load())) >= damageLogInterval {
 		f.damageLogMillis.Store(now.UnixMilli())
 		f.store.config.Logger.Error("segment is damaged", "error", cause)

@@ -1,8 +1,6 @@
 package segment
 
 import (
-	"fmt"
-
 	"github.com/churnlog/churnlog/internal/core/statemachine"
 )
 
@@ -40,22 +38,9 @@ func (s *Snapshot) Sync() error {
 	return s.files.syncRange(s.layout.getFirstBaseOffset(), last.baseOffset, last.getFileBytes())
 }
 
-// DiscardFiles implements statemachine.FileEditor.
-func (l *Log) DiscardFiles(laterState []byte) error {
-	later, err := decodeLayout(laterState)
-	if err != nil {
-		return fmt.Errorf("discard segments of %q: %w", l.files.directory, err)
-	}
-	// The active segment stays, because its start determines the files of later appends.
-	if count := len(l.layout.rolled); count > 0 {
-		l.TrimBefore(min(later.getFirstBaseOffset(), l.layout.rolled[count-1].end.offset))
-	}
-	return nil
-}
-
 // DeleteObsoleteFiles unlinks the segment files that precede Files.
 func (s *Snapshot) DeleteObsoleteFiles() error {
-	return s.files.deleteBelow(s.layout.getFirstBaseOffset())
+	return s.files.deleteBelow(s.layout.getFirstBaseOffset(), "")
 }
 
 // ListFiles returns the Files of the snapshot whose State is state.

@@ -12,6 +12,7 @@ import (
 	"cmp"
 	"log/slog"
 	"math"
+	"sync"
 	"sync/atomic"
 
 	"github.com/gammazero/deque"
@@ -55,10 +56,11 @@ type Stats struct {
 // Store owns the resources that the logs of a node share. It is safe for
 // concurrent use.
 type Store struct {
-	config      Config
-	descriptors *descriptorCache
-	directReads chan struct{} // a semaphore
-	isClosed    atomic.Bool
+	config                    Config
+	descriptors               *descriptorCache
+	directReads, timeSearches chan struct{} // semaphores
+	scanMutex                 sync.Mutex    // bounds the memory of rebuildIndex
+	isClosed                  atomic.Bool
 
 	unwrittenBytes, bufferedBytes                        atomic.Int64
 	writeCount, writtenBytes, syncCount, corruptionCount atomic.Uint64
@@ -74,6 +76,7 @@ type Store struct {
 func NewStore(config Config) *Store {
 	store := &Store{config: config, descriptors: newDescriptorCache(config.FileQueue, cmp.Or(config.MaxOpenFileCount, math.MaxInt))}
 	store.directReads = make(chan struct{}, maxDirectReadCount)
+	store.timeSearches = make(chan struct{}, maxTimeSearchCount)
 	store.flushTrigger = sched.NewTrigger(config.FileQueue, store.runFlushes)
 	return store
 }

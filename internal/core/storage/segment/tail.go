@@ -32,8 +32,8 @@ type fileTail struct {
 
 	// These are CRC-32Cs from the start of the tail to syncedEnd and to writtenEnd.
 	syncedChecksum, writtenChecksum uint32
-	// isDamaged means that a repair checks the file, so checkWrittenBytes does not.
-	isDamaged bool
+	// skipsCheck disables checkWrittenBytes, because the file is damaged or has a new hole.
+	skipsCheck bool
 }
 
 func newFileTail(baseOffset, position int64) *fileTail {

@@ -5,8 +5,12 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/churnlog/churnlog/internal/base/codec"
 	"github.com/churnlog/churnlog/internal/core/storage/recordbatch"
 )
+
+// maxTimeSearchCount bounds the searches of a node that run at the same time. Each holds one block.
+const maxTimeSearchCount = 4
 
 // timeSearch is the progress of one call to FindOffsetByTime.
 type timeSearch struct {
@@ -27,7 +31,10 @@ func (l *Log) FindOffsetByTime(timestampMillis int64) (offset, foundMillis int64
 		if !search.canMatch(segment.end.offset, segment.maxTimestamp) {
 			continue
 		}
-		err := l.classifyError(segment, l.searchSegment(&view, segment, &search), ErrOffsetOutOfRange)
+		err := l.classifyError(segment, l.searchSegment(fromMemoryOrFile, &view, segment, &search), ErrOffsetOutOfRange)
+		if errors.Is(err, codec.ErrCorruption) && l.searchSegment(aroundDamage, &view, segment, &search) == nil && search.isDone() {
+			break
+		}
 		if err != nil && !errors.Is(err, ErrOffsetOutOfRange) { // a deleted segment has no retained record
 			return -1, -1, err
 		}
@@ -35,19 +42,21 @@ func (l *Log) FindOffsetByTime(timestampMillis int64) (offset, foundMillis int64
 	return search.foundOffset, search.foundMillis, nil
 }
 
-func (l *Log) searchSegment(view *layout, segment segmentInfo, search *timeSearch) error {
-	index, err := l.getIndex(fromMemoryOrFile, view, segment)
+func (l *Log) searchSegment(mode readMode, view *layout, segment segmentInfo, search *timeSearch) error {
+	l.files.store.timeSearches <- struct{}{}
+	defer func() { <-l.files.store.timeSearches }()
+	index, err := l.getIndex(mode, view, segment)
 	for block := 0; err == nil && block < index.countBlocks() && !search.isDone(); block++ {
 		if entry := index.getEntry(block); search.canMatch(entry.end.offset, entry.maxTimestamp) {
-			err = l.searchBlock(&index, block, search)
+			err = l.searchBlock(mode, &index, block, search)
 		}
 	}
 	return err
 }
 
-func (l *Log) searchBlock(index *blockIndex, block int, search *timeSearch) error {
+func (l *Log) searchBlock(mode readMode, index *blockIndex, block int, search *timeSearch) error {
 	var decodeErr error
-	readErr := l.visitBlocks(fromMemoryOrFile, index, block, block, func(batch recordbatch.Header) bool {
+	readErr := l.visitBlocks(mode, index, block, block, func(batch recordbatch.Header) bool {
 		if search.canMatch(batch.GetEndOffset(), batch.GetMaxTimestamp()) {
 			decodeErr = recordbatch.VisitRecords(batch, search.visitRecord)
 		}

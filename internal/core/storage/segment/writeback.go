@@ -35,7 +35,7 @@ func (f *fileSet) visitTails(baseOffset int64, visit func(*fileTail)) {
 func (f *fileSet) checkWrittenBytes(file vfs.File, pending tailPrefix) error {
 	tail := pending.tail
 	f.mutex.Lock()
-	needsCheck := tail.closedEnd > tail.syncedEnd && !tail.isDamaged
+	needsCheck := tail.closedEnd > tail.syncedEnd && !tail.skipsCheck
 	f.mutex.Unlock()
 	if !needsCheck {
 		return nil

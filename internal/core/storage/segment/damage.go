@@ -1,0 +1,110 @@
+package segment
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+
+	"github.com/churnlog/churnlog/internal/base/codec"
+	"github.com/churnlog/churnlog/internal/core/storage/recordbatch"
+)
+
+// scanStepBytes is the least that rebuildIndex reads at a time.
+const scanStepBytes = 1 << 20
+
+// locateAfterDamage is locateBatch for the block from start to end, in which any header may be
+// damaged. It uses the longest chain of headers that reaches end. The read then verifies the batch.
+func (l *Log) locateAfterDamage(segment segmentInfo, start, end boundary, offset int64) (boundary, error) {
+	buffer := acquireScratch()
+	defer buffer.release()
+	data, err := l.files.readRange(aroundDamage, segment.baseOffset, start.position, end.position, buffer)
+	if err != nil {
+		return boundary{}, err
+	}
+	// The intact batches before the damage need no such chain.
+	cursor, isFound := start, false
+	_ = visitBatches(bytes.Clone(data), start, end, func(batch recordbatch.Header) bool {
+		if isFound = batch.GetEndOffset() > offset; !isFound {
+			cursor = cursor.skipBatch(batch)
+		}
+		return !isFound
+	})
+	for position := cursor.position; !isFound && position+recordbatch.HeaderBytes <= end.position; position++ {
+		suffix := data[position-start.position:]
+		if first := (boundary{offset: recordbatch.Header(suffix).GetBaseOffset(), position: position}); start.offset <= first.offset && first.offset <= offset {
+			cursor, isFound = followHeaders(suffix, first, end, offset)
+		}
+	}
+	if !isFound {
+		return boundary{}, fmt.Errorf("the batch with offset %d is damaged: %w", offset, codec.ErrCorruption)
+	}
+	return cursor, nil
+}
+
+// followHeaders returns the start of the batch with offset, if the headers in data lead from start to end.
+func followHeaders(data []byte, start, end boundary, offset int64) (found boundary, reachesEnd bool) {
+	for len(data) > 0 {
+		sizeBytes, err := measureBatch(data, start, end)
+		if err != nil {
+			return boundary{}, false
+		}
+		if start.offset <= offset {
+			found = start
+		}
+		data, start = data[sizeBytes:], start.skipBatch(data)
+	}
+	return found, true
+}
+
+// rebuildIndex derives the index of a rolled segment from its batches, up to the first damaged one.
+func (l *Log) rebuildIndex(segment segmentInfo) (blockIndex, error) {
+	l.files.store.scanMutex.Lock()
+	defer l.files.store.scanMutex.Unlock()
+	index := l.rebuiltIndex.Load()
+	if index == nil || index.baseOffset != segment.baseOffset {
+		index = &blockIndex{baseOffset: segment.baseOffset}
+		if err := l.scanBatches(segment, index); err != nil && !errors.Is(err, codec.ErrCorruption) {
+			return blockIndex{}, err
+		}
+		l.rebuiltIndex.Store(index)
+	}
+	if index.last.end.position == 0 {
+		return blockIndex{}, fmt.Errorf("the index and the first batch are damaged: %w", codec.ErrCorruption)
+	}
+	return *index, nil
+}
+
+// scanBatches verifies the batches of segment and adds them to index, which has none.
+func (l *Log) scanBatches(segment segmentInfo, index *blockIndex) error {
+	buffer, cursor := acquireScratch(), index.getStart(0)
+	defer buffer.release()
+	var data []byte // from cursor on
+	load := func(sizeBytes int) (err error) {
+		if len(data) < sizeBytes {
+			end := min(cursor.position+int64(max(sizeBytes, scanStepBytes)), segment.end.position)
+			data, err = l.files.readRange(aroundDamage, segment.baseOffset, cursor.position, end, buffer)
+		}
+		return err
+	}
+	for cursor != segment.end {
+		if err := load(recordbatch.HeaderBytes); err != nil {
+			return err
+		}
+		sizeBytes, err := measureBatch(data, cursor, segment.end)
+		if err = cmp.Or(err, load(sizeBytes)); err != nil {
+			return err
+		}
+		if err := unmaskBatch(data[:sizeBytes]); err != nil {
+			return err
+		}
+		entry := indexEntry{end: cursor.skipBatch(data), maxTimestamp: recordbatch.Header(data).GetMaxTimestamp()}
+		if cursor.position == fileHeaderBytes {
+			index.last = entry
+		} else {
+			index.addBatch(entry)
+		}
+		data, cursor = data[sizeBytes:], entry.end
+	}
+	return nil
+}

@@ -1,0 +1,56 @@
+package segment
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/churnlog/churnlog/internal/base/codec"
+	"github.com/churnlog/churnlog/internal/core/storage/recordbatch"
+	"github.com/churnlog/churnlog/internal/core/storage/vfs"
+)
+
+// requireOnlyDamagedBatchesFail seeks to each batch of valueBytes. The bytes from damageStart to damageEnd are damaged.
+func (f *fixture) requireOnlyDamagedBatchesFail(t *testing.T, valueBytes int, damageStart, damageEnd int64) {
+	t.Helper()
+	batchBytes := int64(len(encodeBatch(valueBytes)))
+	for offset := range f.log.GetOffsets().End {
+		f.log.cursors = cursorCache{}
+		batches, err := f.readFrom(offset)
+		if start := fileHeaderBytes + offset*batchBytes; start < damageEnd && damageStart < start+batchBytes {
+			require.ErrorIs(t, err, codec.ErrCorruption, "offset %d, damage at %d", offset, damageStart)
+		} else {
+			require.NoError(t, err, "offset %d, damage at %d", offset, damageStart)
+			require.Equal(t, offset, recordbatch.Header(batches).GetBaseOffset())
+		}
+	}
+}
+
+func TestDamagedByteHidesNoIntactBatch(t *testing.T) {
+	const valueBytes = 10
+	f := newFixture()
+	f.appendBatches(5, valueBytes)
+	f.log.Roll()
+	f.waitUntilUnbuffered(t)
+	for position := range f.log.GetFileBytes() {
+		require.NoError(t, f.fileSystem.FlipBit(f.log.files.getPath(0), position))
+		f.requireOnlyDamagedBatchesFail(t, valueBytes, position, position+1)
+		require.NoError(t, f.fileSystem.FlipBit(f.log.files.getPath(0), position))
+	}
+}
+
+func TestMissingPagesHideNoIntactBatch(t *testing.T) {
+	const valueBytes, damageStart = 1000, 20 * vfs.PageBytes
+	f := newFixture()
+	f.appendBatches(150, valueBytes)
+	f.log.Roll()
+	f.waitUntilUnbuffered(t)
+	path := f.log.files.getPath(0)
+	content, err := vfs.ReadFile(f.fileSystem, path)
+	require.NoError(t, err)
+	require.NoError(t, f.fileSystem.MakeUnreadable(path, damageStart))
+	f.requireOnlyDamagedBatchesFail(t, valueBytes, damageStart, damageStart+vfs.PageBytes)
+
+	require.NoError(t, vfs.ReplaceFile(f.fileSystem, path, content[:damageStart]))
+	f.requireOnlyDamagedBatchesFail(t, valueBytes, damageStart, f.log.GetFileBytes())
+}

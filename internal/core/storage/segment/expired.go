@@ -1,0 +1,84 @@
+package segment
+
+import (
+	"io/fs"
+
+	"github.com/churnlog/churnlog/internal/core/storage/vfs"
+)
+
+// The blocks of the first segment that end at or before the start offset are expired. No client
+// reads them, so they may be a hole on one replica, and zeros on those that have copied from it.
+
+// expiredPrefix is the batches of a file before the position end.
+type expiredPrefix struct {
+	name string
+	end  int64
+}
+
+// findExpiredEnd returns the position of the first block of segment that has not expired.
+func (l *Log) findExpiredEnd(view *layout, segment segmentInfo) (int64, error) {
+	if view.startOffset <= segment.baseOffset {
+		return fileHeaderBytes, nil
+	}
+	index, err := l.getIndex(fromMemoryOrFile, view, segment)
+	if err != nil {
+		return fileHeaderBytes, err
+	}
+	return index.getStart(index.findByOffset(view.startOffset)).position, nil
+}
+
+// FreeExpiredBytes implements statemachine.FileEditor.
+func (l *Log) FreeExpiredBytes() error {
+	view := l.copyLayout()
+	if view.startOffset == view.getFirstBaseOffset() || view.startOffset == l.freedOffset.Load() || !l.files.isOpen() {
+		return nil
+	}
+	segment := view.getSegment(0)
+	expiredEnd, err := l.findExpiredEnd(&view, segment)
+	if err != nil {
+		_ = l.classifyError(segment, err, fs.ErrNotExist) // a later call follows the repair
+		return nil
+	}
+	end := expiredEnd
+	l.files.syncMutex.Lock() // excludes checkWrittenBytes
+	defer l.files.syncMutex.Unlock()
+	l.files.visitTails(segment.baseOffset, func(tail *fileTail) {
+		end = min(end, tail.writtenEnd)
+		tail.skipsCheck = tail.skipsCheck || end > tail.syncedEnd
+	})
+	if end == expiredEnd {
+		l.freedOffset.Store(view.startOffset)
+	}
+	if end &^= vfs.PageBytes - 1; end <= vfs.PageBytes || l.files.isDeleted(segment.baseOffset) {
+		return nil
+	}
+	return l.files.useFile(segment.baseOffset, l.files.store.config.FS.Open, func(file vfs.File) error {
+		return file.PunchHole(vfs.PageBytes, end-vfs.PageBytes)
+	})
+}
+
+// readAroundExpired follows a readVerified that failed with cause. It repeats it with zeros for expired blocks.
+func (l *Log) readAroundExpired(name string, requested fileRange, cause error) error {
+	view := l.copyLayout() // the start offset may have risen during the read
+	segment, err := l.resolveRange(&view, name, requested)
+	if err != nil {
+		return cause
+	}
+	end, _ := l.findExpiredEnd(&view, segment)
+	if end <= max(requested.start, fileHeaderBytes) {
+		return cause
+	}
+	l.omittedPrefix.Store(&expiredPrefix{name: name, end: end})
+	clear(requested.buffer)
+	header, err := l.readFileHeader(segment)
+	if requested.fill(0, header); err != nil || requested.getEnd() <= end {
+		return err
+	}
+	return l.readVerified(&view, segment, fileRange{end, requested.buffer[end-requested.start:]})
+}
+
+// HasOmittedBytes implements statemachine.FileEditor.
+func (l *Log) HasOmittedBytes(name string, position int64) bool {
+	prefix := l.omittedPrefix.Load()
+	return prefix != nil && (name < prefix.name || name == prefix.name && position < prefix.end)
+}
