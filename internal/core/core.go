@@ -180,6 +180,7 @@ func (c *Core) Start() error {
 		Transport:         c.Transport,
 		Health:            c.Health,
 		IsInMaintenance:   c.isInMaintenance,
+		IsNodeDown:        func(nodeID identity.NodeID) bool { return c.Agent.IsDownForMoves(nodeID) },
 		NewMachine:        c.newMachine,
 		GetAgreedTime:     c.Clock.GetAgreedTime,
 		SyncMetadata:      func(done func(error)) { c.Agent.SyncView(func(_ *metadata.View, err error) { done(err) }) },

@@ -23,8 +23,11 @@ type Config struct {
 	BootID    identity.BootID
 	LineageID identity.LineageID
 	Peers     Peers
-	Random    *rand.Rand
-	Limits    *Limits
+	// IsNodeDown reports whether the cluster, and not only this node, has lost contact with a node.
+	// A move may wait while it holds, so the caller takes the output periodically while HasOpenMove holds.
+	IsNodeDown func(identity.NodeID) bool
+	Random     *rand.Rand
+	Limits     *Limits
 	// IsConfigurationConfirmed reports whether a source outside the group has vouched for the
 	// configuration since the given processes started. It must not call the Group's inputs.
 	IsConfigurationConfirmed func(voterBootIDs []identity.BootID) bool

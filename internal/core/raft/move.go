@@ -42,11 +42,27 @@ func (g *Group) advanceMove() {
 	}
 	next := latest.planNextStep(g.move)
 	// A joint configuration cannot be aborted, so it must be able to commit.
-	if next.IsJoint() && !g.hasQuorumWith(&next, (*follower).isHealthy) {
+	if next.IsJoint() && (!g.hasQuorumWith(&next, (*follower).isHealthy) || g.endangersQuorum(&next)) {
 		return
 	}
 	g.appendEntry(EntryConfiguration, codec.Marshal(next))
 	g.deriveFollowers()
+}
+
+// HasOpenMove reports whether the latest configuration has a successor.
+func (g *Group) HasOpenMove() bool { return g.log.getLatestConfiguration().hasNextStep(g.move) }
+
+func (g *Group) endangersQuorum(joint *Configuration) bool {
+	if !g.move.Remove.IsZero() && g.config.IsNodeDown(g.move.Remove.NodeID) {
+		return false
+	}
+	downCount := 0
+	for _, voter := range joint.Voters {
+		if g.config.IsNodeDown(voter.NodeID) && voter != g.move.Add {
+			downCount++
+		}
+	}
+	return EndangersQuorum(len(joint.Voters), downCount)
 }
 
 // hasNextStep reports whether c has a successor. A joint configuration determines

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/base/version"
 	"github.com/churnlog/churnlog/internal/core/peer/network"
 )
 
@@ -28,6 +29,13 @@ func (a *Agent) GetAddresses(nodeID identity.NodeID) network.Addresses {
 func (a *Agent) IsLive(nodeID identity.NodeID) bool {
 	// All peers refuse a retired node, which must still direct its clients to them.
 	return !a.isNodeExcluded(nodeID) && (a.isRetired.Load() || a.soft.isLive(nodeID))
+}
+
+// IsDownForMoves implements raft.Config.IsNodeDown. It is false before cluster version 3,
+// because the controller leader might never abort a move that waits for a dead voter.
+func (a *Agent) IsDownForMoves(nodeID identity.NodeID) bool {
+	view := a.GetView()
+	return view != nil && view.ClusterVersion >= version.V3 && (!a.IsLive(nodeID) || a.config.Health.GetState(nodeID).IsFailed())
 }
 
 // GetSoftVersion returns a number that increases whenever addresses, liveness or leaders

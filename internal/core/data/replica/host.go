@@ -51,6 +51,8 @@ type Config struct {
 	Health *health.Monitor
 	// IsInMaintenance reports whether a node is about to stop, so that others should lead.
 	IsInMaintenance func(identity.NodeID) bool
+	// IsNodeDown is that of raft.Config.
+	IsNodeDown func(identity.NodeID) bool
 	// NewMachine returns an empty state machine whose files belong in directory.
 	NewMachine func(assignment Assignment, directory string) statemachine.Machine
 	// GetAgreedTime returns the argument of Machine.PlanCommand.
@@ -210,7 +212,7 @@ func (h *Host) runMaintenance() {
 		r.enforceRetention(agreedTime, now)
 		if r.observed.isServing {
 			r.proposePlannedCommand()
-			if r.isLeadershipMisplaced() {
+			if r.isLeadershipMisplaced() || r.group.HasOpenMove() {
 				r.markReady()
 			}
 		}

@@ -104,6 +104,7 @@ func (h *Host) openReplica(assignment Assignment, now time.Time) *replica {
 		Limits:  h.limits,
 
 		LineageID:                h.config.Store.GetIdentity().GetLineageID(),
+		IsNodeDown:               h.config.IsNodeDown,
 		IsConfigurationConfirmed: r.isConfigurationConfirmed,
 	}, stored.State, now)
 	h.tail.addEntries(r, stored.State.Entries, now)
