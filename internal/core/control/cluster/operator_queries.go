@@ -49,7 +49,12 @@ func (a *Agent) registerOperatorQueries() {
 }
 
 func (a *Agent) handleInspection(_ identity.NodeID, groupIDs []identity.GroupID, respond func(controller.NodeInspection, error)) {
-	response := controller.NodeInspection{Transfers: a.config.ListTransfers()}
+	lag := a.startLagCheck(groupIDs)
+	lag.waitForFollowers(func() { respond(a.inspectGroups(groupIDs, lag), nil) })
+}
+
+func (a *Agent) inspectGroups(groupIDs []identity.GroupID, lag *lagCheck) controller.NodeInspection {
+	response := controller.NodeInspection{Transfers: a.config.ListTransfers(), IsDeparting: a.isDeparting, DiskLevel: a.config.Store.GetDiskLevel()}
 	for _, groupID := range groupIDs {
 		status, _ := a.config.Host.GetStatus(groupID)
 		if !status.IsServing {
@@ -57,12 +62,12 @@ func (a *Agent) handleInspection(_ identity.NodeID, groupIDs []identity.GroupID,
 		}
 		healthyIDs := []identity.ReplicaID{status.ReplicaID}
 		for _, follower := range a.config.Host.ListFollowers(groupID) {
-			if follower.IsHealthy {
+			if lag.isCaughtUp(groupID, follower) {
 				healthyIDs = append(healthyIDs, follower.Member.ReplicaID)
 			}
 		}
 		response.Groups = append(response.Groups,
 			controller.GroupInspection{GroupID: groupID, Term: status.Term, SizeBytes: status.SizeBytes, HealthyReplicaIDs: healthyIDs})
 	}
-	respond(response, nil)
+	return response
 }

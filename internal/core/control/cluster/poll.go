@@ -21,17 +21,22 @@ func (a *Agent) handlePoll(_ identity.NodeID, poll controller.Poll, respond func
 	watcherIDs := slices.DeleteFunc(a.watchServer.listWatchers(), func(nodeID identity.NodeID) bool {
 		return a.config.Health.GetState(nodeID).MayBeDelayed()
 	})
+	var groupIDs []identity.GroupID
+	for _, assignment := range a.reconciler.assignments {
+		groupIDs = append(groupIDs, assignment.GroupID)
+	}
+	lag := a.startLagCheck(groupIDs)
 	poll.Forward(a.config.Transport, watcherIDs, func(answers []controller.NodeHealth) {
-		respond(append(answers, a.describeHealth()), nil)
+		lag.waitForFollowers(func() { respond(append(answers, a.describeHealth(lag)), nil) })
 	})
 }
 
-func (a *Agent) describeHealth() controller.NodeHealth {
+func (a *Agent) describeHealth(lag *lagCheck) controller.NodeHealth {
 	var groups []controller.GroupHealth
 	for _, assignment := range a.reconciler.assignments {
 		if status, _ := a.config.Host.GetStatus(assignment.GroupID); status.IsServing {
 			groups = append(groups, controller.GroupHealth{
-				GroupID: status.GroupID, Term: status.Term, HealthyVoterCount: status.HealthyVoterCount,
+				GroupID: status.GroupID, Term: status.Term, HealthyVoterCount: lag.countCaughtUpVoters(status.GroupID),
 				IsPreferredLeaderDegraded: status.IsPreferredLeaderDegraded, IsOutOfSpace: status.IsOutOfSpace,
 				Warning: describeWarning(&status),
 			})

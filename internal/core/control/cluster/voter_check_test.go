@@ -1,6 +1,7 @@
 package cluster_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -73,4 +74,16 @@ func TestWipedNodeIsReadyOnlyOnceTheVotersOfItsPredecessorAreReplaced(t *testing
 	node.WaitUntilReady()
 	c.WaitUntil("the voters are ready", func() bool { return areVotersReady(node) })
 	require.Zero(t, node.Agent.GetView().CountReplicas(predecessorID))
+}
+
+func TestVotersOnAStalledDiskAreNotReady(t *testing.T) {
+	c := coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: 3})
+	groupID := c.CreateTopic("events", 1, metadata.TopicSettings{ReplicaCount: 3}).Groups[0]
+	c.WaitUntilBalanced()
+	leader := c.WaitForLeader(groupID)
+	node := c.Nodes[(slices.Index(c.Nodes, leader)+1)%len(c.Nodes)]
+	require.True(t, areVotersReady(node))
+	node.StallQueues(time.Minute, "wal-writer")
+	require.NoError(t, leader.Append(groupID, "value").Err)
+	require.False(t, areVotersReady(node))
 }

@@ -38,6 +38,7 @@ var errTermEnded = fmt.Errorf("the controller leader's term has ended: %w", errc
 type SoftState interface {
 	GetAddresses(identity.NodeID) network.Addresses
 	IsLive(identity.NodeID) bool
+	IsDeparting(identity.NodeID) bool
 	GetLeader(identity.GroupID) replica.Leader
 }
 
@@ -74,6 +75,7 @@ type Controller struct {
 	initialLastNodeID identity.NodeID
 	memberReview      *sched.Trigger
 	reviewTicker      sched.Timer
+	movesReviewedAt   time.Time
 	exitingNodes      exitingNodes
 	pollCount         uint64
 	clocks            *clustertime.Tally

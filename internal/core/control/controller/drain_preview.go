@@ -34,19 +34,20 @@ func (c *Controller) PreviewDrain(nodeID identity.NodeID, done func(DrainPreview
 			fail(err)
 			return
 		}
-		input := c.capturePlacementInput()
+		current, _ := c.view.GetNode(nodeID)
+		input, nodeCountErr := c.capturePlacementInput(), c.checkNodeCountWithout(current)
 		input.View = view
 		groups := slices.Collect(view.GroupsOnNode(nodeID))
 		c.inspectGroups(groups, func(result inspection) {
 			c.config.WorkQueue.Post(func() {
-				preview := moveDescriber{result, input}.previewDrain(node, groups)
+				preview := moveDescriber{result, input}.previewDrain(node, groups, nodeCountErr)
 				c.config.Loop.Post(func() { done(preview, nil) })
 			})
 		})
 	})
 }
 
-func (d moveDescriber) previewDrain(node metadata.Node, groups []metadata.Group) DrainPreview {
+func (d moveDescriber) previewDrain(node metadata.Node, groups []metadata.Group, nodeCountErr error) DrainPreview {
 	input := d.Input
 	input.GetGroupLoad = func(groupID identity.GroupID) placement.GroupLoad {
 		load := d.GetGroupLoad(groupID)
@@ -63,11 +64,11 @@ func (d moveDescriber) previewDrain(node metadata.Node, groups []metadata.Group)
 		}
 		preview.Moves = append(preview.Moves, status)
 	}
-	preview.Shortages, preview.Warnings = d.explainDrain(node, pending)
+	preview.Shortages, preview.Warnings = d.explainDrain(node, pending, nodeCountErr)
 	return preview
 }
 
-func (d moveDescriber) explainDrain(node metadata.Node, pending []placement.PendingMove) (shortages, warnings []string) {
+func (d moveDescriber) explainDrain(node metadata.Node, pending []placement.PendingMove, nodeCountErr error) (shortages, warnings []string) {
 	causeCounts, collocatedCount, unplacedBytes := map[placement.Cause]int{}, 0, int64(0)
 	for _, move := range pending {
 		causeCounts[move.Cause]++
@@ -79,8 +80,8 @@ func (d moveDescriber) explainDrain(node metadata.Node, pending []placement.Pend
 		}
 	}
 	if count := causeCounts[placement.CauseNoTarget]; count > 0 {
-		if err := d.View.CheckNodeCountWithout(node); err != nil {
-			shortages = append(shortages, err.Error())
+		if nodeCountErr != nil {
+			shortages = append(shortages, nodeCountErr.Error())
 		} else {
 			warnings = append(warnings, fmt.Sprintf("every node that could receive %s is unreachable or in maintenance", english.Plural(count, "replica", "")))
 		}
@@ -89,8 +90,10 @@ func (d moveDescriber) explainDrain(node metadata.Node, pending []placement.Pend
 		shortages = append(shortages, fmt.Sprintf("too little disk space: no eligible node has room for %s with %s",
 			english.Plural(count, "replica", ""), humanize.IBytes(uint64(unplacedBytes))))
 	}
-	if count := causeCounts[placement.CauseNoQuorum]; count > 0 {
-		warnings = append(warnings, fmt.Sprintf("%s cannot move: %s", english.Plural(count, "replica", ""), placement.CauseNoQuorum))
+	for _, cause := range []placement.Cause{placement.CauseNoQuorum, placement.CauseVoterDown, placement.CauseStalled} {
+		if count := causeCounts[cause]; count > 0 {
+			warnings = append(warnings, fmt.Sprintf("%s cannot move: %s", english.Plural(count, "replica", ""), cause))
+		}
 	}
 	if collocatedCount > 0 {
 		warnings = append(warnings, fmt.Sprintf("zone %q has too few eligible nodes, which worsens the zone spread of %s",

@@ -10,6 +10,7 @@ import (
 	"github.com/churnlog/churnlog/internal/core/data/catchup"
 	"github.com/churnlog/churnlog/internal/core/peer/transport"
 	"github.com/churnlog/churnlog/internal/core/raft"
+	"github.com/churnlog/churnlog/internal/core/storage"
 )
 
 // InspectMethod asks a node about some of the groups that it hosts. Unlike PollMethod,
@@ -21,6 +22,9 @@ type NodeInspection struct {
 	// Groups has the requested groups of which the node is the serving leader.
 	Groups    []GroupInspection  `cbor:"1,keyasint"`
 	Transfers []catchup.Progress `cbor:"2,keyasint"`
+	// IsDeparting means that the process is about to exit.
+	IsDeparting bool              `cbor:"3,keyasint,omitempty"`
+	DiskLevel   storage.DiskLevel `cbor:"4,keyasint,omitempty"`
 }
 
 // GroupInspection is a leader's description of its group.
@@ -35,6 +39,7 @@ type GroupInspection struct {
 // inspection merges the responses of all inspected nodes.
 type inspection struct {
 	hasAnswered map[identity.NodeID]bool
+	nodes       map[identity.NodeID]NodeInspection
 	// groups has, for each group whose leader answered, the description with the highest term.
 	groups    map[identity.GroupID]GroupInspection
 	transfers map[transferKey]catchup.Progress
@@ -56,10 +61,17 @@ func (c *Controller) inspectGroups(groups []metadata.Group, done func(inspection
 			}
 		}
 	}
-	result := inspection{map[identity.NodeID]bool{}, map[identity.GroupID]GroupInspection{}, map[transferKey]catchup.Progress{}}
+	result := inspection{
+		map[identity.NodeID]bool{}, map[identity.NodeID]NodeInspection{}, map[identity.GroupID]GroupInspection{}, map[transferKey]catchup.Progress{},
+	}
 	sched.RunForEach(slices.Sorted(maps.Keys(requests)), func(_ int, nodeID identity.NodeID, finish func()) {
 		InspectMethod.Call(c.config.Transport, nodeID, requests[nodeID], pollTimeout, func(response NodeInspection, err error) {
-			if err == nil {
+			if m := c.members[nodeID]; err == nil && m != nil {
+				// A node of an earlier release sends neither field.
+				response.IsDeparting = response.IsDeparting || c.config.SoftState.IsDeparting(nodeID)
+				if m.disk.isFull(c.view) {
+					response.DiskLevel = max(response.DiskLevel, storage.DiskFull)
+				}
 				result.recordResponse(nodeID, response)
 			}
 			finish()
@@ -68,7 +80,7 @@ func (c *Controller) inspectGroups(groups []metadata.Group, done func(inspection
 }
 
 func (i inspection) recordResponse(nodeID identity.NodeID, response NodeInspection) {
-	i.hasAnswered[nodeID] = true
+	i.hasAnswered[nodeID], i.nodes[nodeID] = true, response
 	for _, group := range response.Groups {
 		if group.Term > i.groups[group.GroupID].Term {
 			i.groups[group.GroupID] = group
@@ -81,4 +93,8 @@ func (i inspection) recordResponse(nodeID identity.NodeID, response NodeInspecti
 
 func (i inspection) isHealthy(groupID identity.GroupID, member identity.Member) bool {
 	return i.hasAnswered[member.NodeID] && slices.Contains(i.groups[groupID].HealthyReplicaIDs, member.ReplicaID)
+}
+
+func (u DiskUsage) isFull(view *metadata.View) bool {
+	return u.TotalBytes > 0 && 100*u.UsedBytes >= int64(view.Settings.DiskLimitPercent)*u.TotalBytes
 }

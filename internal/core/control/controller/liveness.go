@@ -83,6 +83,7 @@ func (c *Controller) reviewMembers() {
 		c.config.Transport.Retain(m.id)
 	}
 	c.reviewHealth()
+	c.reviewMoves()
 }
 
 func (c *Controller) releaseLink(m *member) {

@@ -36,6 +36,7 @@ type member struct {
 	reportedAt time.Time
 	disk       DiskUsage
 	transfers  []catchup.Progress
+	moves      moveProgress
 	// health is the result of the last reviewHealth.
 	health health.State
 

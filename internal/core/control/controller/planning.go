@@ -87,15 +87,17 @@ func (c *Controller) capturePlacementInput() placement.Input {
 			IsLive:            m.isLive && m.health.IsInService() || c.isReplacementConnecting(nodeID),
 			Health:            m.getHealth(),
 			Downtime:          downtime,
+			IsStalled:         m.moves.isStalled(),
 			DiskUsedBytes:     m.disk.UsedBytes,
 			DiskCapacityBytes: m.disk.TotalBytes,
 		}
 	}
 	loads := c.captureLoads()
 	return placement.Input{
-		View:          c.view,
-		Limits:        c.config.Limits,
-		GetNodeStatus: func(nodeID identity.NodeID) placement.NodeStatus { return nodes[nodeID] },
+		View:               c.view,
+		Limits:             c.config.Limits,
+		ControllerLeaderID: c.config.NodeID,
+		GetNodeStatus:      func(nodeID identity.NodeID) placement.NodeStatus { return nodes[nodeID] },
 		GetGroupLoad: func(groupID identity.GroupID) placement.GroupLoad {
 			load, isKnown := loads[groupID]
 			load.IsUnknown = !isKnown

@@ -165,10 +165,15 @@ func (c *Controller) summarizePoll(responses pollResponses, done func(Status, er
 		m := c.members[nodeID]
 		node.isConfirmed = hasAnswered && m.isLive
 		node.IsLive = m.isLive || c.isAwaitingContact(nodeID)
+		// The poll does not wait for a node whose network has failed.
+		node.IsConfirmed = new(node.isConfirmed || m.getHealth().HasFailedNetwork())
+		// Placement decides nothing about a node before it is in service.
+		node.IsAwaitingReplicas = node.State == metadata.NodeActive.String() && !input.GetNodeStatus(nodeID).IsLive
 		node.health, node.healthReason = m.getHealth(), c.explainHealth(nodeID)
 		node.Clock = responses[nodeID].Clock
 		node.DiskUsedBytes, node.DiskTotalBytes = m.disk.UsedBytes, m.disk.TotalBytes
 	}
+	s.warnings = append(s.warnings, c.describeStalledTargets()...)
 	c.config.WorkQueue.Post(func() {
 		for nodeID, answer := range responses {
 			groups, _ := codec.Unmarshal[[]GroupHealth](answer.EncodedGroups) // a malformed answer claims no group

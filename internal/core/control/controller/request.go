@@ -101,7 +101,7 @@ func (c *Controller) Submit(request Request, done func(error)) {
 	case request.UndrainNode != nil:
 		c.setNodeState(request.UndrainNode.NodeID, metadata.NodeActive, done)
 	case request.RemoveNode != nil:
-		c.removeNode(*request.RemoveNode, done)
+		c.runConfirmed(done, func() { c.removeNode(*request.RemoveNode, done) })
 	case request.StartMaintenance != nil:
 		scope, _ := request.GetScope()
 		ticket := c.ReserveTicket(scope)
@@ -123,12 +123,4 @@ func (c *Controller) Submit(request Request, done func(error)) {
 
 func (c *Controller) setNodeState(nodeID identity.NodeID, state metadata.NodeState, done func(error)) {
 	c.proposeOperation(metadata.Operation{SetNodeState: &metadata.SetNodeState{NodeID: nodeID, State: state}}, done)
-}
-
-func (c *Controller) removeNode(request RemoveNode, done func(error)) {
-	m := c.members[request.NodeID]
-	mayBeLive := m != nil && (m.isLive || c.isAwaitingContact(request.NodeID))
-	c.proposeOperation(metadata.Operation{SetNodeState: &metadata.SetNodeState{
-		NodeID: request.NodeID, State: metadata.NodeRemoving, ChecksNodeCount: request.ChecksNodeCount && mayBeLive,
-	}}, done)
 }

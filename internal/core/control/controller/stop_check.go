@@ -9,6 +9,7 @@ import (
 	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/core/storage"
 )
 
 var (
@@ -63,9 +64,9 @@ func (c *Controller) CheckStop(nodeIDs []identity.NodeID, done func(StopCheck, e
 }
 
 func (c *Controller) checkStop(view *metadata.View, nodeIDs []identity.NodeID, done func(StopCheck)) {
-	checker := stopChecker{view: view, isStopping: map[identity.NodeID]bool{}, isExplained: map[identity.NodeID]bool{}}
+	checker := stopChecker{view: view, nodeIDs: nodeIDs, isStopping: map[identity.NodeID]bool{}, isExplained: map[identity.NodeID]bool{}}
 	var groups []metadata.Group
-	for _, nodeID := range slices.Compact(slices.Sorted(slices.Values(nodeIDs))) {
+	for _, nodeID := range slices.Compact(slices.Sorted(slices.Values(c.addRunningPredecessors(view, nodeIDs)))) {
 		checker.isStopping[nodeID] = true
 		groups = slices.AppendSeq(groups, view.GroupsOnNode(nodeID))
 	}
@@ -83,10 +84,26 @@ func (c *Controller) checkStop(view *metadata.View, nodeIDs []identity.NodeID, d
 	})
 }
 
+// addRunningPredecessors returns nodeIDs and the earlier incarnations of their names that may be live.
+// An operator stops a machine, and that may have returned to its earlier disk.
+func (c *Controller) addRunningPredecessors(view *metadata.View, nodeIDs []identity.NodeID) []identity.NodeID {
+	result := slices.Clone(nodeIDs)
+	for _, nodeID := range nodeIDs {
+		for _, node := range view.FindNodes(getNodeName(view, nodeID).Name) {
+			if m := c.members[node.ID]; node.ID < nodeID && m != nil && (m.isLive || c.isAwaitingContact(node.ID)) {
+				result = append(result, node.ID)
+			}
+		}
+	}
+	return result
+}
+
 // stopChecker turns an inspection into a StopCheck.
 type stopChecker struct {
 	inspection
-	view       *metadata.View
+	view *metadata.View
+	// nodeIDs are those of the request, and isStopping also has their predecessors.
+	nodeIDs    []identity.NodeID
 	isStopping map[identity.NodeID]bool
 	// isExplained has the nodes of missingNodes.
 	isExplained  map[identity.NodeID]bool
@@ -99,13 +116,15 @@ func (s *stopChecker) checkGroups(groups []metadata.Group) StopCheck {
 	lacksLiveVoters := false
 	for _, group := range groups {
 		for member := range group.Members() {
-			if s.isStopping[member.NodeID] && !s.isHealthy(group.ID, member) {
+			if slices.Contains(s.nodeIDs, member.NodeID) && !s.isHealthy(group.ID, member) {
 				check.LaggingReplicaCount++
 			}
 		}
+		isFull := s.getFullDiskCheck(group)
+		staysUsable := func(member identity.Member) bool { return s.staysLive(member) && !isFull(member) }
 		// The replica that a move adds starts to vote only once it has caught up.
 		isCounted := func(member identity.Member) bool {
-			return s.staysLive(member) && (member == group.Move.Add || s.isHealthy(group.ID, member))
+			return staysUsable(member) && (member == group.Move.Add || s.isHealthy(group.ID, member))
 		}
 		if !group.IsCreating && hasQuorum(group, isCounted) {
 			continue
@@ -117,8 +136,8 @@ func (s *stopChecker) checkGroups(groups []metadata.Group) StopCheck {
 		if !hasLeader {
 			leaderless.add("%s/%d", name.Topic, name.Partition)
 		}
-		lacksLiveVoters = lacksLiveVoters || !hasQuorum(group, s.staysLive)
-		s.explainMissingMembers(group, hasLeader)
+		lacksLiveVoters = lacksLiveVoters || !hasQuorum(group, staysUsable)
+		s.explainMissingMembers(group, hasLeader, isFull)
 	}
 	check.IsTransient = atRisk.count > 0 && !lacksLiveVoters
 	check.Blockers = slices.Concat(
@@ -130,20 +149,44 @@ func (s *stopChecker) checkGroups(groups []metadata.Group) StopCheck {
 
 func (s *stopChecker) staysLive(member identity.Member) bool {
 	node, _ := s.view.GetNode(member.NodeID)
-	return s.hasAnswered[node.ID] && !s.isStopping[node.ID] && !node.IsInMaintenance()
+	return s.hasAnswered[node.ID] && !s.isStopping[node.ID] && !s.isInMaintenance(node) && !s.nodes[node.ID].IsDeparting
 }
 
-func (s *stopChecker) explainMissingMembers(group metadata.Group, hasLeader bool) {
+// isInMaintenance includes the maintenance of a later incarnation, which covers node.
+func (s *stopChecker) isInMaintenance(node metadata.Node) bool {
+	return slices.ContainsFunc(s.view.FindNodes(node.Name), func(other metadata.Node) bool { return other.ID >= node.ID && other.IsInMaintenance() })
+}
+
+// getFullDiskCheck returns whether a member's disk keeps it from counting toward the quorum of an append.
+// That is false for all members of a group that refuses appends already, because freeing space may need a stop.
+func (s *stopChecker) getFullDiskCheck(group metadata.Group) func(identity.Member) bool {
+	refusalLevel := storage.DiskFull
+	if topic, _ := s.view.GetTopicByID(group.TopicID); topic.IsInternal() {
+		refusalLevel = storage.DiskExhausted
+	}
+	isFull := func(member identity.Member) bool { return s.nodes[member.NodeID].DiskLevel >= refusalLevel }
+	if group.ID == identity.ControllerGroupID ||
+		!hasQuorum(group, func(member identity.Member) bool { return s.hasAnswered[member.NodeID] && !isFull(member) }) {
+		return func(identity.Member) bool { return false }
+	}
+	return isFull
+}
+
+func (s *stopChecker) explainMissingMembers(group metadata.Group, hasLeader bool, isFull func(identity.Member) bool) {
 	for member := range group.Members() {
 		var cause string
 		node, _ := s.view.GetNode(member.NodeID)
 		switch {
 		case s.isStopping[node.ID] || s.isExplained[node.ID]:
 			continue
-		case node.IsInMaintenance():
+		case s.isInMaintenance(node):
 			cause = "in maintenance"
 		case !s.hasAnswered[node.ID]:
 			cause = "unreachable"
+		case s.nodes[node.ID].IsDeparting:
+			cause = "exiting"
+		case isFull(member):
+			cause = "out of disk space"
 		case hasLeader && member != group.Move.Add && !s.isHealthy(group.ID, member):
 			cause = "catching up"
 		default:

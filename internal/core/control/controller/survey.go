@@ -98,13 +98,18 @@ func (s *survey) summarize(plan placement.Plan) Status {
 		switch {
 		case operation.OpenMove != nil:
 			plannedMoves[operation.OpenMove.GroupID] = true
+			s.markAwaitingReplicas(operation.OpenMove.Add)
 		case operation.SetPreferredLeader != nil:
 			plannedLeaders[operation.SetPreferredLeader.GroupID] = true
 		case operation.RetireNode != nil:
 			s.addNode(&s.retiringNodes, operation.RetireNode.NodeID)
 		}
 	}
+	for _, nodeID := range plan.UnfilledNodeIDs {
+		s.markAwaitingReplicas(nodeID)
+	}
 	for group := range s.view.Groups() {
+		s.markAwaitingReplicas(group.Move.Add.NodeID)
 		s.inspectGroup(group, plan.InternalReplicaCount, plannedMoves[group.ID], plannedLeaders[group.ID])
 	}
 	status := Status{
@@ -120,6 +125,13 @@ func (s *survey) summarize(plan placement.Plan) Status {
 	status.Warnings = append(append(s.describeUnhealthyNodes(status.Nodes), describeClocks(status.Nodes)...), s.warnings...)
 	s.evaluateConditions(&status, plan)
 	return status
+}
+
+// markAwaitingReplicas accepts a zero nodeID.
+func (s *survey) markAwaitingReplicas(nodeID identity.NodeID) {
+	if node := s.nodes[nodeID]; node != nil {
+		node.IsAwaitingReplicas = true
+	}
 }
 
 func (s *survey) inspectGroup(group metadata.Group, internalReplicaCount int, isMovePlanned, isLeaderPlanned bool) {
@@ -201,7 +213,7 @@ func (s *survey) inspectNodes() []NodeStatus {
 		if node.health > health.Unverified {
 			node.Problems = append(node.Problems, node.health.String())
 		}
-		if node.IsLive && node.DiskTotalBytes > 0 && 100*node.DiskUsedBytes >= int64(s.view.Settings.DiskLimitPercent)*node.DiskTotalBytes {
+		if node.IsLive && (DiskUsage{node.DiskUsedBytes, node.DiskTotalBytes}).isFull(s.view) {
 			s.addNode(&s.fullNodes, row.ID)
 			node.Problems = append(node.Problems, ProblemDiskFull)
 		}

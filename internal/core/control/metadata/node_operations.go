@@ -105,7 +105,7 @@ func (o *SetNodeState) apply(t *transaction) error {
 		return err
 	}
 	if o.ChecksNodeCount {
-		if err := t.CheckNodeCountWithout(node); err != nil {
+		if err := t.CheckNodeCountWithout(node, 0); err != nil {
 			return fmt.Errorf("node %q cannot leave: %w", node.Name, err)
 		}
 	}

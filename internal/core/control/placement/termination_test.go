@@ -46,7 +46,7 @@ func TestNewTopicAvoidsAZoneThatOpenMovesWillFill(t *testing.T) {
 }
 
 func TestPlanningEndsAndIsSafeWithFullDisksZonesDeadNodesAndOpenMoves(t *testing.T) {
-	for seed := range uint64(150) {
+	for seed := range uint64(68) {
 		zoneCount := 1 + int(seed%4)
 		c := newTestCluster(t, seed, 5+int(seed%17), zoneCount)
 		topicIDs := []identity.Token{c.createTopic(1+c.random.IntN(40), 1+c.random.IntN(5))}

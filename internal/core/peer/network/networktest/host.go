@@ -12,6 +12,9 @@ import (
 
 // Host is the network.Network of one process. Others reach it at NAME:PORT.
 type Host struct {
+	// AreDialsLost makes the connections that the process opens time out, as an egress rule does.
+	AreDialsLost bool
+
 	fabric       *Fabric
 	name         string
 	loop         sched.Queue
@@ -78,7 +81,7 @@ func (h *Host) Dial(address string, handler network.Handler) network.Conn {
 	dialer.handler, dialer.busyUntil = handler, h.fabric.simulator.Now().Add(h.fabric.ConnectTime)
 	if err != nil {
 		dialer.postFailure(err)
-	} else {
+	} else if !h.AreDialsLost {
 		dialer.transmit(0, func() { h.fabric.connect(dialer, port) })
 	}
 	return dialer

@@ -1,0 +1,67 @@
+package cluster
+
+import (
+	"time"
+
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core/raft"
+)
+
+const (
+	// maxFollowerLag is the time within which a follower that is caught up syncs a committed entry.
+	maxFollowerLag      = time.Second
+	minLagCheckInterval = 4 * time.Millisecond
+)
+
+// lagCheck tells which followers have synced all that was committed before an operator's query arrived.
+type lagCheck struct {
+	agent         *Agent
+	startTime     time.Time
+	commitIndexes map[identity.GroupID]raft.Index
+}
+
+func (a *Agent) startLagCheck(groupIDs []identity.GroupID) *lagCheck {
+	c := &lagCheck{agent: a, startTime: a.now(), commitIndexes: map[identity.GroupID]raft.Index{}}
+	for _, groupID := range groupIDs {
+		status, _ := a.config.Host.GetStatus(groupID)
+		c.commitIndexes[groupID] = status.CommittedPosition.Index
+	}
+	return c
+}
+
+// waitForFollowers calls done once the healthy followers are caught up, or maxFollowerLag after the start.
+func (c *lagCheck) waitForFollowers(done func()) {
+	elapsed := c.agent.now().Sub(c.startTime)
+	if elapsed < 0 || elapsed >= maxFollowerLag || !c.hasLaggingFollower() {
+		done()
+		return
+	}
+	c.agent.config.Loop.PostAfter(min(max(elapsed/2, minLagCheckInterval), maxFollowerLag-elapsed), func() { c.waitForFollowers(done) })
+}
+
+func (c *lagCheck) hasLaggingFollower() bool {
+	config := &c.agent.config
+	for groupID := range c.commitIndexes {
+		for _, follower := range config.Host.ListFollowers(groupID) {
+			if follower.IsHealthy && !c.isCaughtUp(groupID, follower) && !config.Health.GetState(follower.Member.NodeID).IsFailed() {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (c *lagCheck) isCaughtUp(groupID identity.GroupID, follower raft.FollowerStatus) bool {
+	return follower.IsHealthy && follower.MatchIndex >= c.commitIndexes[groupID]
+}
+
+// countCaughtUpVoters includes the local leader.
+func (c *lagCheck) countCaughtUpVoters(groupID identity.GroupID) int {
+	count := 1
+	for _, follower := range c.agent.config.Host.ListFollowers(groupID) {
+		if follower.IsVoter && c.isCaughtUp(groupID, follower) {
+			count++
+		}
+	}
+	return count
+}

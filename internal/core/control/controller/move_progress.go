@@ -1,0 +1,93 @@
+package controller
+
+import (
+	"slices"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/base/version"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/core/data/catchup"
+)
+
+const (
+	// minStallTimeout spans several reports, which are the only evidence of a copy's progress.
+	minStallTimeout = 3 * ReportInterval
+	// The time for which a stalled node gets no move doubles with each stall, up to maxStallBackoffShift times.
+	maxStallBackoffShift = 2
+)
+
+// moveProgress tracks the open moves to one node.
+type moveProgress struct {
+	// groups are those of the last review.
+	groups []metadata.Group
+	// idleTime is how long the node has been in service with open moves, and has neither run a copy nor completed a move.
+	idleTime     time.Duration
+	stallCount   int // since the last completed move
+	stalledUntil time.Time
+}
+
+func (p *moveProgress) isStalled() bool { return !p.stalledUntil.IsZero() }
+
+// reviewMoves marks the targets whose moves make no progress, whatever the cause, so that placement selects others.
+func (c *Controller) reviewMoves() {
+	now := c.config.Loop.Now()
+	elapsed := min(now.Sub(c.movesReviewedAt), memberReviewInterval) // a pause of this process is no evidence
+	c.movesReviewedAt = now
+	incoming, timeout := c.listIncomingMoves(), max(c.config.Limits.MoveTargetTimeout, minStallTimeout)
+	for node := range c.view.Nodes() {
+		m := c.members[node.ID]
+		p := &m.moves
+		hasCompletedMove := slices.ContainsFunc(p.groups, func(earlier metadata.Group) bool {
+			group, _ := c.view.GetGroup(earlier.ID)
+			return slices.Contains(group.Voters, earlier.Move.Add)
+		})
+		switch {
+		case hasCompletedMove:
+			p.idleTime, p.stallCount = 0, 0
+		case len(incoming[node.ID]) == 0 || slices.ContainsFunc(m.transfers, isCopying):
+			p.idleTime = 0
+		case m.isLive && m.health.IsInService():
+			p.idleTime += elapsed
+		}
+		p.groups = incoming[node.ID]
+		if p.idleTime >= timeout {
+			p.idleTime, p.stalledUntil = 0, now.Add(timeout<<min(p.stallCount, maxStallBackoffShift))
+			p.stallCount++
+			c.config.Logger.Warn("aborting the moves to a node, because they make no progress", "target_name", node.Name, "target_node_id", node.ID)
+			c.requestPlan()
+		} else if p.isStalled() && !now.Before(p.stalledUntil) {
+			p.stalledUntil = time.Time{}
+			c.requestPlan()
+		}
+	}
+}
+
+// listIncomingMoves returns, by target, the groups whose open move has a live majority to advance it.
+func (c *Controller) listIncomingMoves() map[identity.NodeID][]metadata.Group {
+	if c.view.CountMoves() == 0 || c.view.ClusterVersion < version.V2 { // a node of version 1 reports no transfers
+		return nil
+	}
+	incoming := map[identity.NodeID][]metadata.Group{}
+	isLive := func(member identity.Member) bool { return c.members[member.NodeID].isLive }
+	for group := range c.view.Groups() {
+		if target := group.Move.Add; !target.IsZero() && !group.Move.IsAborting &&
+			hasQuorum(group, func(member identity.Member) bool { return member == target || isLive(member) }) {
+			incoming[target.NodeID] = append(incoming[target.NodeID], group)
+		}
+	}
+	return incoming
+}
+
+// isCopying disregards the rate, which `transfer-rate` can make arbitrarily low. A source that is silent causes a Failure.
+func isCopying(transfer catchup.Progress) bool { return transfer.HasGap && transfer.Failure == "" }
+
+func (c *Controller) describeStalledTargets() []string {
+	var stalled findings
+	for _, nodeID := range c.selectMembers(func(m *member) bool {
+		return m.moves.isStalled() || m.moves.stallCount > 0 && m.moves.idleTime > 0
+	}) {
+		stalled.add("%s (ID %d)", getNodeName(c.view, nodeID).Name, nodeID)
+	}
+	return stalled.describe("nodes whose incoming moves made no progress and were aborted (check that they can dial their peers)")
+}
