@@ -205,6 +205,9 @@ func (p *produce) writeResponse() error {
 	for index := range p.batches {
 		batch := &p.batches[index]
 		batch.completeResult(&hints)
+		if c.handover.isLibrdkafka {
+			c.lastBatches.deferSequenceError(batch)
+		}
 		c.disconnectAfterRefusal(batch.proposal.GroupID, batch.result.ErrorCode)
 		if batch.result.ErrorCode == 0 {
 			appendedBytes += batch.sizeBytes

@@ -24,6 +24,8 @@ type lastBatches map[partitionKey]lastBatch
 type lastBatch struct {
 	unanswered *producedBatch
 	failure    batchFailure
+	// gapSequence is that of the first batch that deferSequenceError has seen since the last success.
+	gapSequence producerSequence
 }
 
 // batchFailure describes the successors of a failed batch. The zero value has none.
@@ -87,10 +89,29 @@ func (l lastBatches) findPrevious(batch *producedBatch, startPosition int64) *re
 
 // recordStart follows findPrevious, or the refusal of an invalid batch.
 func (l lastBatches) recordStart(batch *producedBatch) {
-	last := lastBatch{unanswered: batch}
+	last := lastBatch{unanswered: batch, gapSequence: l[batch.key].gapSequence}
 	if batch.result.ErrorCode != 0 {
 		if last.failure = batch.describeFailure(math.MaxInt64); last.failure == (batchFailure{}) {
 			return
+		}
+	}
+	l[batch.key] = last
+}
+
+// deferSequenceError follows completeResult. It makes OUT_OF_ORDER_SEQUENCE_NUMBER retriable until the
+// client repeats that batch. librdkafka can send a batch to a new leader before the retry of its predecessor,
+// and answers this error with a new epoch, which duplicates the unacknowledged batches of all partitions.
+func (l lastBatches) deferSequenceError(batch *producedBatch) {
+	last, exists := l[batch.key]
+	switch gap, sequence := last.gapSequence, batch.baseSequence; {
+	case !exists:
+		return
+	case batch.result.ErrorCode == 0:
+		last.gapSequence = producerSequence{}
+	case batch.result.ErrorCode == kerr.OutOfOrderSequenceNumber.Code && sequence != gap:
+		batch.result.ErrorCode = kerr.NotEnoughReplicas.Code
+		if !gap.isIdempotent || gap.producerID != sequence.producerID || gap.epoch != sequence.epoch || sequence.sequence < gap.sequence {
+			last.gapSequence = sequence
 		}
 	}
 	l[batch.key] = last
@@ -100,15 +121,16 @@ func (l lastBatches) recordStart(batch *producedBatch) {
 func (p *produce) recordResults() {
 	c, receivedBytes := p.connection, int64(0)
 	for index := range p.batches {
-		switch batch := &p.batches[index]; {
-		case c.lastBatches[batch.key].unanswered != batch:
+		batch := &p.batches[index]
+		switch last := c.lastBatches[batch.key]; {
+		case last.unanswered != batch:
 		case batch.result.ErrorCode == 0:
 			delete(c.lastBatches, batch.key)
 		default:
 			if receivedBytes == 0 {
 				receivedBytes = c.getReceivedBytes()
 			}
-			c.lastBatches[batch.key] = lastBatch{failure: batch.describeFailure(receivedBytes)}
+			c.lastBatches[batch.key] = lastBatch{failure: batch.describeFailure(receivedBytes), gapSequence: last.gapSequence}
 		}
 	}
 	if receivedBytes > 0 && len(c.lastBatches) > maxUnknownPartitionCount+c.server.config.Cluster.GetView().CountGroups() {

@@ -148,3 +148,18 @@ func TestConnectionWithTooManyFailedPartitionsIsClosed(t *testing.T) {
 	client.callAPI(newProduceRequest("absent", make([][]byte, 2*maxUnknownPartitionCount)...))
 	client.requireClosed()
 }
+
+func TestLibrdkafkaGetsASequenceErrorOnlyForARepeatedGap(t *testing.T) {
+	h := newHarness(t, Config{})
+	h.createTopic("events", 1)
+	client := h.connectAs("confluent-kafka-python")
+	for index, step := range []struct {
+		sequence int32
+		expected error
+	}{
+		{0, nil}, {2, kerr.NotEnoughReplicas}, {1, nil}, {2, nil},
+		{5, kerr.NotEnoughReplicas}, {6, kerr.NotLeaderForPartition}, {5, kerr.OutOfOrderSequenceNumber},
+	} {
+		requireCode(t, step.expected, client.produceBatch("events", newSequencedBatch(step.sequence, "a")).ErrorCode, "step %d", index)
+	}
+}
