@@ -26,10 +26,11 @@ func (s *Server) isExiting() bool {
 
 // mustRedirectTopicChanges reports whether this node is departing, and one that is not can serve
 // as the controller. A change that an exit interrupts has an unknown outcome, and its repetition
-// can get a fatal code such as TOPIC_ALREADY_EXISTS, so a departing node starts none.
-func (s *Server) mustRedirectTopicChanges() bool {
-	cluster := s.config.Cluster
-	if !s.isDeparting(cluster.GetNodeID()) {
+// can get a fatal code such as TOPIC_ALREADY_EXISTS, so a departing node starts none. librdkafka is the
+// exception: it neither repeats the request nor looks for another controller until it is disconnected.
+func (c *connection) mustRedirectTopicChanges() bool {
+	s, cluster := c.server, c.server.config.Cluster
+	if !s.isDeparting(cluster.GetNodeID()) || c.handover.isLibrdkafka && !s.isExiting() {
 		return false
 	}
 	for node := range cluster.GetView().Nodes() {

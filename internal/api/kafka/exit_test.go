@@ -115,3 +115,17 @@ func TestRetiredNodeDisconnectsAfterARefusal(t *testing.T) {
 		requireCode(t, kerr.NotLeaderForPartition, franzGo.produceBatch("events", newSizedBatch(1)).ErrorCode)
 	}
 }
+
+func TestLibrdkafkaChangesTopicsUntilTheNodeIsRetiredAndIsThenDisconnected(t *testing.T) {
+	h := newHarness(t, Config{})
+	h.cluster.updateState(func(state *clusterState) { state.departingNodeID = localNodeID })
+	active, idle := h.connectAs("confluent-kafka-python"), h.connectAs("librdkafka")
+	requireCode(t, nil, active.createTopics(7, 0, newCreation("first", 1, 1))[0].ErrorCode)
+	requireCode(t, nil, idle.createTopics(7, 0, newCreation("second", 1, 1))[0].ErrorCode)
+
+	h.cluster.updateState((*clusterState).retireLocalNode)
+	requireCode(t, kerr.NotController, active.createTopics(7, 0, newCreation("third", 1, 1))[0].ErrorCode)
+	active.requireClosed()
+	h.startMigration()
+	idle.requireClosed()
+}

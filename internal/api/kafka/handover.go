@@ -78,6 +78,8 @@ type handover struct {
 	// exitUnixNanos is when the client counts as moved, unless it sends another request.
 	// Offloaded handlers use it too.
 	exitUnixNanos atomic.Int64
+	// changesTopics is set by the first request that clients address to the controller.
+	changesTopics atomic.Bool
 	// isDismissed is set when dismissProducer ends the connection.
 	isDismissed bool
 	// isFetchFollowed means that the last Fetch request delays one of another API.

@@ -37,7 +37,15 @@ const (
 // until the clients that move by themselves have done so. It then closes the listeners and
 // disconnects the others, which makes them refresh their metadata. It returns by the end of ctx.
 func (s *Server) MigrateClients(ctx context.Context) {
-	s.runOnLoop(func() { s.hasReleasedBrokerID = s.config.Cluster.IsRetired() })
+	s.runOnLoop(func() {
+		s.hasReleasedBrokerID = s.config.Cluster.IsRetired()
+		for c := range s.connections {
+			// A librdkafka admin client would fail its next topic change; see mustRedirectTopicChanges.
+			if s.hasReleasedBrokerID && c.handover.isLibrdkafka && c.handover.changesTopics.Load() {
+				c.stopReading()
+			}
+		}
+	})
 	s.awaitMigration(ctx, func(c *connection) bool { return !c.handover.movesOnlyByDisconnect() })
 	// A refresh of kafka-go fails if the node that it last asked has restarted since.
 	s.awaitMigration(ctx, func(c *connection) bool { return c.handover.refreshesPeriodically })
