@@ -63,6 +63,6 @@ func (d userDirectory) GetUser(name string) (account.User, bool) {
 }
 
 func (d userDirectory) SyncUsers(ctx context.Context) error {
-	_, err := sched.Await(ctx, d.node.loop, d.node.core.Agent.SyncView)
+	_, err := sched.Await(ctx, d.node.loop, d.node.core.Agent.SyncUsers)
 	return err
 }

@@ -169,7 +169,7 @@ func (a *Agent) Start() { a.enrollment.start() }
 // Close ends all activity. Operations that are in progress fail.
 func (a *Agent) Close() {
 	if a.IsReady() {
-		a.reconciler.saveView() // a fork of this directory would lack the changes of the last lazySaveDelay
+		a.reconciler.saveView() // stop cancels a save that is scheduled
 	}
 	a.stop()
 	a.workQueue.Close()

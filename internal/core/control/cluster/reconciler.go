@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/base/sched"
@@ -13,9 +12,6 @@ import (
 	"github.com/churnlog/churnlog/internal/core/statemachine"
 	"github.com/churnlog/churnlog/internal/core/storage"
 )
-
-// lazySaveDelay is how long a view that changes none of the node's replicas stays unsaved.
-const lazySaveDelay = 2 * time.Second
 
 // reconciler stores the view and passes the node's assignments to the host.
 //
@@ -30,7 +26,7 @@ type reconciler struct {
 	durableAssignments []replica.Assignment
 	isSaving           bool
 	// isRecoveringView is set while the view may be as old as the checkpoint of the local
-	// controller replica. It is then neither stored nor used: it could revive a retention limit.
+	// controller replica. It is then neither stored nor used: it could revive a deleted replica.
 	isRecoveringView bool
 
 	// What the host has, and the version of the view from which it came.
@@ -85,32 +81,10 @@ func (r *reconciler) handleViewChange(delta *metadata.Delta) {
 	if r.isRecoveringView {
 		return
 	}
-	r.save.ScheduleAfter(lazySaveDelay)
-	if r.durableView != nil && r.durableView.ClusterVersion != r.agent.GetView().ClusterVersion {
-		r.save.Schedule() // so that an earlier release refuses the data directory
-	}
-	if r.hasUnsavedAddress(delta) {
-		r.save.Schedule() // a restart on a new address may have no other way to find its peers
-	}
+	r.save.Schedule()
 	if delta == nil || !r.agent.IsReady() || r.isAffectedBy(delta) {
 		r.reconciliation.Schedule()
 	}
-}
-
-func (r *reconciler) hasUnsavedAddress(delta *metadata.Delta) bool {
-	if r.durableView == nil {
-		return false
-	}
-	nodes := r.agent.GetView().Nodes()
-	if delta != nil {
-		nodes = slices.Values(delta.Nodes)
-	}
-	for node := range nodes {
-		if stored, exists := r.durableView.GetNode(node.ID); exists && stored.Addresses.Peer != node.Addresses.Peer {
-			return true
-		}
-	}
-	return false
 }
 
 func (r *reconciler) isAffectedBy(delta *metadata.Delta) bool {

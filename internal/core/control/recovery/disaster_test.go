@@ -220,6 +220,9 @@ func runAtMoveStages(t *testing.T, test func(t *testing.T, f *fixture, staying n
 				f.appendValue(f.Nodes, groupID, "value")
 				leader := f.FindLeader(groupID)
 				followers := omitNodes(f.listVoters(groupID), leader)
+				for _, node := range (nodeList{leader, followers[1]}) {
+					node.StallQueues(coretest.Timeout, "storage-documents") // their stored views precede the move
+				}
 				drain := controller.Request{DrainNode: &controller.DrainNode{NodeID: followers[0].Agent.GetNodeID()}}
 				leader.Agent.Submit(drain, func(*metadata.View, error) {})
 				var addedID identity.NodeID
