@@ -110,11 +110,17 @@ func (t *Transport) isMember(remote hello) bool {
 
 // canBeRetiredBy is false for the nodes that a disaster recovery has left behind. They may
 // have formed a controller of their own, and retired the survivors. So may a copy of the cluster.
+// Within one History, only a newer view can have a retirement that the local one lacks.
 func (t *Transport) canBeRetiredBy(remote hello) bool {
-	history := t.directory.GetViewPosition().History
-	isLeftBehind := remote.View.History.Token != history.Token && t.directory.IsRetired(remote.NodeID)
-	return t.isMember(remote) && remote.View.History.CanRetire(history) && !isLeftBehind &&
-		t.guard.CanBeRetiredBy(remote.describeProcess()) && t.checkNotDuplicate(remote) == nil
+	local, peer := t.directory.GetViewPosition(), remote.describeProcess()
+	switch {
+	case !t.isMember(remote) || t.directory.IsRetired(remote.NodeID) || t.checkNotDuplicate(remote) != nil:
+		return false
+	case remote.View.History.Token == local.History.Token:
+		return remote.View.Version >= local.Version && t.guard.CheckPeer(peer, true) == nil
+	default:
+		return remote.View.History.CanRetire(local.History) && t.guard.CanBeRetiredBy(peer)
+	}
 }
 
 // answerHello is the acceptor's half of the handshake.
