@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/dustin/go-humanize/english"
@@ -76,7 +77,7 @@ func formatTrustResult(result admin.TrustDiskResult) string {
 	}
 	rows := [][]any{{"TOPIC", "PARTITION", "MISSING NODES", "TRUSTED NODES"}}
 	for _, group := range result.Groups {
-		rows = append(rows, []any{group.Topic, group.Partition, joinNodeNames(group.MissingNodes), joinNodeNames(group.TrustedNodes)})
+		rows = append(rows, []any{group.Topic, group.Partition, joinNodeNames(group.MissingNodes, group.SilentPeers...), joinNodeNames(group.TrustedNodes)})
 	}
 	trustedCount := len(result.Groups) - countLostGroups(result)
 	groups := english.Plural(trustedCount, "group", "")
@@ -92,10 +93,10 @@ func formatTrustResult(result admin.TrustDiskResult) string {
 	return formatTable(rows) + "\n" + summary
 }
 
-func joinNodeNames(nodes []admin.NodeSelector) string {
+func joinNodeNames(nodes []admin.NodeSelector, otherNames ...string) string {
 	names := make([]string, len(nodes))
 	for index, node := range nodes {
 		names[index] = fmt.Sprintf("%s (ID %d)", node.Name, node.NodeID)
 	}
-	return cmp.Or(strings.Join(names, ", "), "none")
+	return cmp.Or(strings.Join(slices.Concat(names, otherNames), ", "), "none")
 }

@@ -28,6 +28,8 @@ type WaitingGroup struct {
 	Partition    int32            `json:"partition"`
 	GroupID      identity.GroupID `json:"group_id"`
 	MissingNodes []NodeSelector   `json:"missing_nodes"`
+	// SilentPeers are the peer addresses or names of other nodes for which the controller group waits.
+	SilentPeers []string `json:"silent_peers,omitempty"`
 	// TrustedNodes is empty if the group has lost its majority, and so keeps waiting.
 	TrustedNodes []NodeSelector `json:"trusted_nodes"`
 }
@@ -68,6 +70,7 @@ func describeWaitingGroups(view *metadata.View, plan recovery.Plan) []WaitingGro
 			Partition:    group.Partition,
 			GroupID:      planned.GroupID,
 			MissingNodes: describeNodes(planned.Missing),
+			SilentPeers:  planned.SilentPeers,
 			TrustedNodes: describeNodes(planned.Trusted),
 		}
 	}

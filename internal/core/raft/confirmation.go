@@ -6,19 +6,16 @@ import (
 	"github.com/churnlog/churnlog/internal/base/identity"
 )
 
-// MaxOldDiskCount is the number of old disks that a group of five tolerates. They can
-// be all the voters of a configuration that the group had before it grew.
-const MaxOldDiskCount = 2
-
 // isElectorateCurrent reports whether the granted ballots, which are a quorum, may
-// elect this replica. A half of the configuration in which old disks could have cast
-// every vote has no voter that would remember its successor, so the host must confirm it.
+// elect this replica. A majority of each half commits the successor of a configuration. If the
+// voters without a proof can be that majority, none may remember it, so the host must confirm it.
 func (g *Group) isElectorateCurrent() bool {
 	isTrusted := func(voter identity.Member) bool {
-		return g.candidacy.findBallot(voter.ReplicaID).proof == proofComplete
+		b := g.candidacy.findBallot(voter.ReplicaID)
+		return b.state == ballotGranted && b.proof == proofComplete
 	}
 	mayBeObsolete := func(voters []identity.Member) bool {
-		return len(voters) > 0 && len(voters) <= MaxOldDiskCount && !slices.ContainsFunc(voters, isTrusted)
+		return len(slices.DeleteFunc(slices.Clone(voters), isTrusted)) > len(voters)/2
 	}
 	if configuration := g.getConfiguration(); !mayBeObsolete(configuration.Voters) && !mayBeObsolete(configuration.OutgoingVoters) {
 		return true

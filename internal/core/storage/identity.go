@@ -43,6 +43,8 @@ type Identity struct {
 	Lineage   Lineage `cbor:"20,keyasint,omitzero"`
 	// DeletionView is the last view that has deleted a replica of this node.
 	DeletionView identity.ViewPosition `cbor:"22,keyasint,omitzero"`
+	// VacatedAddresses is a comma-separated list of join addresses that a member has had and left.
+	VacatedAddresses string `cbor:"40,keyasint,omitempty"`
 	// Refusal, unless it is empty, is why no process may use this directory again.
 	Refusal string `cbor:"21,keyasint,omitempty"`
 }

@@ -88,7 +88,8 @@ func (p *process) findRetiredState() error {
 	view, disk := p.machine.simulation.view, p.machine.disk
 	replicaCount, peerCount := view.CountReplicas(p.Agent.GetNodeID()), view.CountNodes()-1
 	agentStats, hostStats := p.Agent.GetStats(), p.Host.GetStats()
-	markerNames, err := disk.List(vfstest.RuntimeDirectory)
+	runtimeNames, err := disk.List(vfstest.RuntimeDirectory)
+	markerNames := slices.DeleteFunc(slices.Clone(runtimeNames), func(name string) bool { return strings.Contains(name, ".voters") })
 	if err != nil {
 		return err
 	}
@@ -108,6 +109,7 @@ func (p *process) findRetiredState() error {
 		{"forwarding lanes", p.Router.GetStats().LaneCount, 0},
 		{"bytes of forwarded calls", p.Router.GetStats().ServedBytes, 0},
 		{"markers", len(markerNames), 1},
+		{"files of voter addresses, with their temporary file", len(runtimeNames) - len(markerNames), 2},
 	} {
 		if resource.actualCount > resource.maxCount {
 			return fmt.Errorf("%s: expected at most %d, actual %d", resource.name, resource.maxCount, resource.actualCount)

@@ -7,7 +7,6 @@ import (
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/control/controller"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
-	"github.com/churnlog/churnlog/internal/core/raft"
 )
 
 const (
@@ -120,7 +119,7 @@ func (o *operator) createTopic() bool {
 	o.topicLimits[topicID] = limits
 	settings := o.drawSettings(limits)
 	if drawBool(o.random, 0.2) { // alterTopic makes it grow
-		settings.ReplicaCount = min(settings.ReplicaCount, drawInt(o.random, 1, raft.MaxOldDiskCount))
+		settings.ReplicaCount = min(settings.ReplicaCount, drawInt(o.random, 1, maxSmallVoterCount))
 	}
 	o.request = &controller.Request{CreateTopic: &controller.CreateTopic{
 		ID: topicID, Name: name, PartitionCount: drawInt(o.random, 1, maxPartitionCount), Settings: settings,

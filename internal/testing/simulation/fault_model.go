@@ -2,17 +2,13 @@ package simulation
 
 import (
 	"slices"
-	"time"
 
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
-	"github.com/churnlog/churnlog/internal/core/raft"
 )
 
-// maxIsolationTime leaves a survey of 20 s enough time for tasks and packets that are already delayed.
-const maxIsolationTime = 5 * time.Second
-
-var countFaultSuspension = newCounter("path.faults_suspended_for_small_controller")
+// maxSmallVoterCount is the largest group that tolerates no old disk.
+const maxSmallVoterCount = 2
 
 // lossExtent is how much a voter has lost. Each extent includes the lower ones.
 type lossExtent int
@@ -78,28 +74,6 @@ func (s *simulation) getLossExtent(member identity.Member) lossExtent {
 	}
 }
 
-// canRestore applies the first rule of canLose to the former configurations that b brings
-// back, except for those so small that their elections need a confirmation.
-func (s *simulation) canRestore(b *backup) bool {
-	for _, image := range b.replicas {
-		r := s.replicas[image.replicaID]
-		for index := image.checkpointIndex; r != nil && index <= r.history.getLastIndex(); index++ {
-			committed := r.history.getCommit(index)
-			voters := committed.configuration.Voters
-			if index > image.checkpointIndex && committed.Kind != raft.EntryConfiguration || !slices.Contains(voters, r.member) {
-				continue
-			}
-			intactVoters := slices.DeleteFunc(slices.Clone(voters), func(voter identity.Member) bool {
-				return voter == r.member || s.getLossExtent(voter) == lossOfState
-			})
-			if len(voters) > raft.MaxOldDiskCount && 2*len(intactVoters) <= len(voters) {
-				return false
-			}
-		}
-	}
-	return true
-}
-
 // tryLosing prepares a change to the disk of m, if the fault model allows it: it records
 // what the replicas have synced, stops the machine and schedules its restart.
 func (m *machine) tryLosing(extent lossExtent) bool {
@@ -122,38 +96,4 @@ func (m *machine) tryLosing(extent lossExtent) bool {
 	m.disk.resetInspector()
 	m.scheduleRestart()
 	return true
-}
-
-// limitIsolation keeps the one assumption about time: a restored disk that has the whole
-// controller group reaches a node with newer metadata before its survey gives up.
-func (s *simulation) limitIsolation() {
-	s.isSuspendingFaults = false
-	for _, p := range s.listProcesses() {
-		if !p.hasUndetectedObsoleteController() {
-			p.lastInformedAt = s.getTime()
-		} else if s.getTime()-p.lastInformedAt > maxIsolationTime {
-			s.isSuspendingFaults = true
-		}
-	}
-	if s.isSuspendingFaults {
-		s.addCount(countFaultSuspension)
-		s.repairFaults()
-	}
-}
-
-func (p *process) hasUndetectedObsoleteController() bool {
-	localView := p.Agent.GetView()
-	if localView == nil { // an agent that stops during the recovery of its view confirms no configuration
-		return false
-	}
-	status, _ := p.Host.GetStatus(identity.ControllerGroupID)
-	configuration := status.Configuration
-	return status.IsRecovering && hasSmallHalf(configuration) &&
-		p.machine.simulation.view.IsConfigurationObsolete(status.GroupID, configuration) &&
-		!localView.IsConfigurationObsolete(status.GroupID, configuration)
-}
-
-func hasSmallHalf(configuration raft.Configuration) bool {
-	isSmall := func(voters []identity.Member) bool { return len(voters) > 0 && len(voters) <= raft.MaxOldDiskCount }
-	return isSmall(configuration.Voters) || isSmall(configuration.OutgoingVoters)
 }

@@ -81,7 +81,7 @@ func (s *simulation) chooseFaultTarget() *machine {
 }
 
 func (s *simulation) injectFault(m *machine) {
-	if !s.isInjectingFaults || s.isSuspendingFaults {
+	if !s.isInjectingFaults {
 		return
 	}
 	kind := faultKinds[s.scenario.faultWeights.drawIndex(s.random)]

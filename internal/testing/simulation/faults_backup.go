@@ -16,14 +16,7 @@ type backup struct {
 	joinToken identity.Token
 	// finalNodeID is 0 if the image has no NodeID or a provisional one.
 	finalNodeID identity.NodeID
-	replicas    []replicaImage
-}
-
-// replicaImage is a replica in a backup.
-type replicaImage struct {
-	replicaID identity.ReplicaID
-	// checkpointIndex is the earliest index whose configuration the image can have.
-	checkpointIndex raft.Index
+	replicaIDs  []identity.ReplicaID
 }
 
 func (m *machine) newBackup() *backup {
@@ -39,14 +32,14 @@ func (m *machine) newBackup() *backup {
 		if r := s.replicas[replicaID]; r != nil && r.process.machine == m {
 			index := m.disk.readDurableState(replicaID).State.Checkpoint.Position.Index
 			if index > 0 || !s.view.IsReplicaRetired(replicaID) {
-				b.replicas = append(b.replicas, replicaImage{replicaID, max(index, 1)})
+				b.replicaIDs = append(b.replicaIDs, replicaID)
 			}
 		}
 	}
 	// The stored view alone re-creates a replica that has yet to start.
 	for group := range s.view.GroupsOnNode(m.getNodeID()) {
 		if member, _ := group.FindMember(m.getNodeID()); s.replicas[member.ReplicaID] == nil {
-			b.replicas = append(b.replicas, replicaImage{member.ReplicaID, 1})
+			b.replicaIDs = append(b.replicaIDs, member.ReplicaID)
 		}
 	}
 	return b
@@ -55,7 +48,7 @@ func (m *machine) newBackup() *backup {
 // considerSmallGroupBackup may take a backup soon after r has written a configuration or a vote.
 func (r *replicaRecord) considerSmallGroupBackup() {
 	m := r.process.machine
-	if s := m.simulation; len(r.group.GetConfiguration().Voters) <= raft.MaxOldDiskCount && r.group.GetLastIndex() > 0 && drawBool(s.random, 0.3) {
+	if s := m.simulation; len(r.group.GetConfiguration().Voters) <= maxSmallVoterCount && r.group.GetLastIndex() > 0 && drawBool(s.random, 0.3) {
 		s.simulator.Schedule(drawDuration(s.random, 2*s.scenario.maxDiskLatency), func() {
 			if m.isRunning() {
 				m.smallGroupBackup = m.newBackup()
@@ -70,7 +63,7 @@ func injectSmallGroupDisk(m *machine, record func()) { m.restoreBackup(m.smallGr
 
 // restoreBackup restores b, which may be nil or belong to an earlier NodeID, if the fault model allows that.
 func (m *machine) restoreBackup(b *backup, record func()) {
-	if b == nil || !m.simulation.canRestore(b) {
+	if b == nil {
 		return
 	}
 	extent, isRetired := lossOfState, m.simulation.view.IsNodeRetired(b.finalNodeID)
@@ -83,9 +76,9 @@ func (m *machine) restoreBackup(b *backup, record func()) {
 	record()
 	m.disk.Restore(b.Backup)
 	m.joinToken, m.hasDamagedIdentity, m.hasRetiredImage = b.joinToken, false, isRetired
-	for _, image := range b.replicas {
+	for _, replicaID := range b.replicaIDs {
 		// This also marks the replicas that had left their groups.
-		if r := m.simulation.replicas[image.replicaID]; r != nil {
+		if r := m.simulation.replicas[replicaID]; r != nil {
 			r.lostStates = append(r.lostStates, raft.State{})
 		}
 	}

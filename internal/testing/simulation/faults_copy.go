@@ -40,7 +40,7 @@ func injectCopy(original *machine, record func()) {
 		return
 	}
 	b := chooseOne(s.random, original.newBackup(), original.backup, original.shutdownBackup)
-	if b == nil || b.finalNodeID != nodeID || !s.canRestore(b) {
+	if b == nil || b.finalNodeID != nodeID {
 		return
 	}
 	record()
@@ -51,8 +51,8 @@ func injectCopy(original *machine, record func()) {
 	duplicate.zone, duplicate.joinToken, duplicate.isUnproven = original.zone, b.joinToken, true
 	duplicate.disk.mayLackExpiredSegments = original.disk.mayLackExpiredSegments
 	s.copyPair = &copyPair{nodeID: nodeID, machines: [2]*machine{original, duplicate}, records: map[identity.ReplicaID][2]*replicaRecord{}}
-	for _, image := range b.replicas {
-		if r := s.selectRecord(duplicate, image.replicaID); r != nil {
+	for _, replicaID := range b.replicaIDs {
+		if r := s.selectRecord(duplicate, replicaID); r != nil {
 			r.lostStates = append(r.lostStates, raft.State{})
 		}
 	}
@@ -62,7 +62,7 @@ func injectCopy(original *machine, record func()) {
 // mayHaveSmallGroups excludes a copy, because a group that tolerates no old disk could move to its node.
 func (s *simulation) mayHaveSmallGroups() bool {
 	for group := range s.view.Groups() {
-		if group.IsCreating || min(len(group.Voters), s.operator.getMinReplicaCount(group)) <= raft.MaxOldDiskCount {
+		if group.IsCreating || min(len(group.Voters), s.operator.getMinReplicaCount(group)) <= maxSmallVoterCount {
 			return true
 		}
 	}

@@ -37,8 +37,6 @@ type process struct {
 	bootID identity.BootID
 	// unjoinedView is the committed view at the start of a process without a NodeID, or nil.
 	unjoinedView *metadata.View
-	// lastInformedAt is the start, or the last audit without hasUndetectedObsoleteController.
-	lastInformedAt time.Duration
 	// hasDiskError is set once an operation has failed, after which the process may exit.
 	hasDiskError bool
 	isExiting    bool
@@ -50,7 +48,7 @@ func (p *process) isAlive() bool { return p != nil && !p.hasEnded }
 
 func (m *machine) newProcess() *process {
 	s := m.simulation
-	p := &process{machine: m, scheduler: s.simulator.NewProcess(), lastInformedAt: s.getTime()}
+	p := &process{machine: m, scheduler: s.simulator.NewProcess()}
 	p.scheduler.SetClockOffset(m.clockOffset + m.clockSkew)
 	p.scheduler.SetDelay(m.drawQueueDelay)
 	p.loop = p.scheduler.NewQueue(loopQueueName)

@@ -87,9 +87,7 @@ type simulation struct {
 	faultyNodeID identity.NodeID
 
 	isInjectingFaults bool
-	// isSuspendingFaults belongs to limitIsolation.
-	isSuspendingFaults bool
-	isConverging       bool
+	isConverging      bool
 	// clusterShutdownCount is the number of calls of shutDownCluster.
 	clusterShutdownCount int
 	// lastActivityAt is when a replica last sent a message or wrote.
@@ -202,7 +200,6 @@ func (s *simulation) runUntil(timeout time.Duration, isDone func() bool) (hasFin
 			s.auditClocks()
 			s.auditDrill()
 			s.discardUninformedCopy()
-			s.limitIsolation()
 		}
 	}
 	return hasFinished

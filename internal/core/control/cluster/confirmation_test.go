@@ -12,6 +12,7 @@ import (
 	"github.com/churnlog/churnlog/internal/core/control/controller"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/coretest"
+	"github.com/churnlog/churnlog/internal/testing/knownbug"
 )
 
 // takeBackups returns a function that reboots nodes on images of their present disks.
@@ -95,9 +96,9 @@ func TestBackupsOfAllFormerVotersElectNoController(t *testing.T) {
 		isolationTime time.Duration
 	}{
 		"founder":                        {1, []string{coretest.JoinAddress}, 0},
-		"isolated founder":               {1, []string{coretest.JoinAddress}, 15 * time.Second},
+		"isolated founder":               {1, []string{coretest.JoinAddress}, time.Minute},
 		"founder without join addresses": {1, nil, 0},
-		"two isolated voters":            {2, []string{coretest.JoinAddress}, 15 * time.Second},
+		"two isolated voters":            {2, []string{coretest.JoinAddress}, time.Minute},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: test.formerCount})
@@ -128,6 +129,115 @@ func TestSingleNodeClusterSurvivesAReboot(t *testing.T) {
 		return c.WaitUntil("the partition has a leader", func() bool { return c.FindLeader(groupID) != nil })
 	}
 	require.Less(t, rebootNode(), 3*time.Second)
-	node.Config.JoinAddresses = append(node.Config.JoinAddresses, "dead:9093")
-	require.Less(t, rebootNode(), 21*time.Second)
+	node.Config.JoinAddresses = append(node.Config.JoinAddresses, node.GetPeerAddress())
+	node.HostName = "moved"
+	require.Less(t, rebootNode(), 5*time.Second, "its former address must not be awaited")
+}
+
+func TestTwoBackupsAndALaggingVoterElectNoLeader(t *testing.T) {
+	for name, nodeCount := range map[string]int{"partition": 5, "partition and controller": 3} {
+		t.Run(name, func(t *testing.T) {
+			c := coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: nodeCount})
+			topic := c.CreateTopic("events", 1, metadata.TopicSettings{ReplicaCount: 3})
+			c.WaitUntilBalanced()
+			groupID := topic.Groups[0]
+			former := listVoters(c, groupID)
+			restore := takeBackups(former[:2]...)
+			former[2].Kill()
+			for len(c.Nodes) < 6 {
+				node := c.AddNode(fmt.Sprintf("host-%d", len(c.Nodes)+1))
+				node.Start()
+				node.WaitUntilReady()
+			}
+			_, err := c.Submit(controller.Request{AlterTopic: &controller.AlterTopic{ID: topic.ID, ReplicaCount: new(5)}})
+			require.NoError(t, err)
+			c.WaitUntil("the groups have five voters", func() bool {
+				return len(listVoters(c, groupID)) == 5 && len(listVoters(c, identity.ControllerGroupID)) == 5
+			})
+			require.NoError(t, c.WaitForLeader(groupID).Append(groupID, "acknowledged").Err)
+
+			separateNodes(c, former...)
+			restore()
+			former[2].Start()
+			requireNoLeadership(t, c, groupID, 30*time.Second, former...)
+			requireNoLeadership(t, c, identity.ControllerGroupID, time.Second, former...)
+			c.Fabric.Heal()
+			c.WaitUntilBalanced()
+			require.Len(t, former[0].ReadRecords(groupID), 1)
+		})
+	}
+}
+
+func TestSingleNodeRebootsAfterTheRemovalOfTheNodeThatItJoined(t *testing.T) {
+	c := coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: 2})
+	c.RemoveNode(c.Nodes[0].Agent.GetNodeID())
+	c.Nodes[0].Kill()
+	for range 2 {
+		c.Simulator.RunFor(time.Second)
+		c.Nodes[1].PowerOff()
+		c.Nodes[1].Start()
+		c.WaitUntilBalanced()
+	}
+}
+
+// restoreFounder stops a cluster that has grown from one node to five, and starts only a
+// backup of that node, without join addresses.
+func restoreFounder(t *testing.T, stopNode func(*coretest.Node)) *coretest.Cluster {
+	c := coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: 1})
+	founder := c.Nodes[0]
+	backup := founder.FS.Backup(coretest.DataDirectory)
+	growCluster(c, 5)
+	for _, node := range c.Nodes {
+		stopNode(node)
+	}
+	founder.FS.Restore(backup)
+	founder.Config.JoinAddresses = nil
+	founder.Start()
+	return c
+}
+
+func TestFounderThatIsRestoredInPlaceWaitsForTheLaterVoters(t *testing.T) {
+	c := restoreFounder(t, (*coretest.Node).Kill)
+	requireNoLeadership(t, c, identity.ControllerGroupID, time.Minute, c.Nodes[0])
+	for _, node := range c.Nodes[1:] {
+		node.Start()
+	}
+	require.Len(t, c.WaitUntilBalanced().Nodes, 5)
+}
+
+func TestRebootedFounderImageWithoutJoinAddressesElectsNoController(t *testing.T) {
+	c := restoreFounder(t, (*coretest.Node).PowerOff)
+	c.Simulator.RunFor(10 * time.Second)
+	knownbug.ExpectFailure(t, "founder-image-without-join", "the image leads", func(t require.TestingT) {
+		require.False(t, c.Nodes[0].Agent.GetStats().IsControllerLeader, "the image leads")
+	})
+}
+
+func TestFounderImageRetiresNoNodeOfTheLaterCluster(t *testing.T) {
+	for _, isFounderRemoved := range []bool{false, true} {
+		c := coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: 1})
+		founder := c.Nodes[0]
+		restore := takeBackups(founder)
+		growCluster(c, 5)
+		if isFounderRemoved {
+			founder.Rebuild()
+			c.WaitUntilBalanced()
+		}
+		temporary := c.AddNode("temporary")
+		separateNodes(c, founder, temporary)
+		founder.Config.JoinAddresses, temporary.Config.JoinAddresses = nil, []string{founder.GetPeerAddress()}
+		restore()
+		temporary.Start()
+		temporary.WaitUntilReady()
+		require.Equal(t, c.Nodes[1].Agent.GetNodeID(), temporary.Agent.GetNodeID())
+		c.Simulator.RunFor(time.Second)
+		founder.Agent.Submit(controller.Request{RemoveNode: &controller.RemoveNode{NodeID: temporary.Agent.GetNodeID()}}, func(*metadata.View, error) {})
+		c.WaitUntil("the temporary node is retired", func() bool { return temporary.IsRetired })
+		temporary.Kill()
+
+		c.Fabric.Heal()
+		founder.CutOffExceptFrom(c.Nodes[1])
+		c.Simulator.RunFor(15 * time.Second)
+		require.False(t, c.Nodes[1].IsRetired)
+	}
 }

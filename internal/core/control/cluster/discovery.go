@@ -113,6 +113,7 @@ func (w *watcher) considerSource(response probeResponse, err error) {
 		return
 	}
 	a.mergeSoftUpdate(response.Soft, response.NodeID)
+	a.survey.observeProbe(response)
 	s := w.subscription
 	isAwaitingSource := s != nil && !s.isEstablished() && a.soft.links[s.sourceID]
 	isUseful := response.HasContact || response.ViewVersion > a.getViewVersion() || !s.isEstablished()

@@ -115,6 +115,7 @@ func (e *enrollment) assumeIdentity(view *metadata.View) {
 		a.viewWaiters.answerAll()
 		a.reconciler.adoptDurableView(view)
 	}
+	a.seeds.resolveNames()
 	a.watcher.start()
 	a.addTimer(sched.Repeat(a.config.Loop, controller.ReportInterval, a.reporter.sampleLoad))
 	a.addTimer(sched.RepeatAligned(a.config.Loop, clustertime.CheckInterval, a.reporter.checkClock))

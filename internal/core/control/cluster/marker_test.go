@@ -1,6 +1,8 @@
 package cluster_test
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -16,7 +18,7 @@ func TestRestartFinishesTheDeletionOfARetiredMarkerWithoutAViewChange(t *testing
 	listMarkers := func() []string {
 		names, err := node.FS.List(vfstest.RuntimeDirectory)
 		require.NoError(t, err)
-		return names
+		return slices.DeleteFunc(names, func(name string) bool { return strings.HasSuffix(name, ".voters") })
 	}
 	c.RemoveNode(node.Agent.GetNodeID())
 	node.Kill()

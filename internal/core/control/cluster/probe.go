@@ -36,6 +36,8 @@ type probeResponse struct {
 	ViewVersion uint64     `cbor:"5,keyasint"`
 	HasContact  bool       `cbor:"6,keyasint"`
 	Soft        softUpdate `cbor:"7,keyasint"`
+	// SilentPeers is the result of Agent.ListSilentPeers.
+	SilentPeers []string `cbor:"8,keyasint,omitempty"`
 }
 
 func (a *Agent) handleProbe(from identity.NodeID, update softUpdate, respond func(probeResponse, error)) {
@@ -50,6 +52,7 @@ func (a *Agent) handleProbe(from identity.NodeID, update softUpdate, respond fun
 		ViewVersion: a.getViewVersion(),
 		HasContact:  a.watcher.hasContact(),
 		Soft:        a.describePresence(),
+		SilentPeers: a.ListSilentPeers(),
 	}, a.checkRunning())
 }
 
@@ -65,6 +68,7 @@ func (a *Agent) describePresence() softUpdate {
 type seed struct {
 	name        string
 	addresses   []string // of the last successful resolution; at first the name itself
+	isResolved  bool
 	isResolving bool
 }
 
@@ -141,6 +145,10 @@ func (p *seedProber) listAddresses() []string {
 	return slices.Compact(addresses)
 }
 
+func (p *seedProber) includesAddress(address string) bool {
+	return slices.ContainsFunc(p.seeds, func(s *seed) bool { return s.name == address || slices.Contains(s.addresses, address) })
+}
+
 func (p *seedProber) resolveNames() {
 	for _, s := range p.seeds {
 		if s.isResolving {
@@ -150,7 +158,7 @@ func (p *seedProber) resolveNames() {
 		p.agent.config.Transport.Resolve(s.name, func(addresses []string, err error) {
 			s.isResolving = false
 			if err == nil {
-				s.addresses = addresses
+				s.addresses, s.isResolved = addresses, true
 			}
 		})
 	}

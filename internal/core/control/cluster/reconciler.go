@@ -25,6 +25,7 @@ type reconciler struct {
 	durableView        *metadata.View // nil until one is loaded or saved
 	durableAssignments []replica.Assignment
 	isSaving           bool
+	voterAddresses     storage.VoterAddresses // the last that this process has stored
 	// isRecoveringView is set while the view may be as old as the checkpoint of the local
 	// controller replica. It is then neither stored nor used: it could revive a deleted replica.
 	isRecoveringView bool
@@ -124,6 +125,7 @@ func (r *reconciler) saveView() {
 		return
 	}
 	r.isSaving = true
+	r.recordAddresses(view)
 	if slices.ContainsFunc(r.durableAssignments, func(assignment replica.Assignment) bool { return view.IsReplicaRetired(assignment.ReplicaID) }) {
 		a.config.Store.UpdateIdentity(func(stored *storage.Identity) { stored.DeletionView = view.GetPosition() }, func() {})
 	}

@@ -44,6 +44,8 @@ type Replica struct {
 	EndOffset int64 `cbor:"9,keyasint,omitempty"`
 	// IsFrozen means that the replica has not entered Generation, and so cannot vote.
 	IsFrozen bool `cbor:"10,keyasint,omitempty"`
+	// SilentPeers is that of cluster.Agent.ListSilentPeers for a replica of the controller group.
+	SilentPeers []string `cbor:"30,keyasint,omitempty"`
 }
 
 func isLeader(state Replica) bool { return state.IsLeader }
@@ -199,7 +201,11 @@ func (s *Service) describeLocalNode() nodeSurvey {
 	}
 	for _, status := range s.config.Host.ListStatuses() {
 		status.CanCampaign = status.CanCampaign && !s.config.Host.IsSoleLogTruncated(status.GroupID)
-		answer.Replicas = append(answer.Replicas, describeReplica(agent.GetNodeID(), &status))
+		state := describeReplica(agent.GetNodeID(), &status)
+		if status.GroupID == identity.ControllerGroupID {
+			state.SilentPeers = agent.ListSilentPeers()
+		}
+		answer.Replicas = append(answer.Replicas, state)
 	}
 	return answer
 }

@@ -21,6 +21,8 @@ type GroupPlan struct {
 	GroupID identity.GroupID
 	// Missing are the voters whose nodes did not answer.
 	Missing []identity.Member
+	// SilentPeers are other nodes or join addresses for which the controller group waits.
+	SilentPeers []string
 	// Trusted is empty if the voters that answered and have a log are no majority, or if that
 	// majority would discard a committed entry.
 	Trusted []identity.Member
@@ -73,7 +75,10 @@ func planGroup(replicas []Replica, hasAnswered func(identity.NodeID) bool) (plan
 	plan.Missing = slices.DeleteFunc(configuration.ListMembers(), func(member identity.Member) bool {
 		return hasAnswered(member.NodeID) || !configuration.IsVoter(member.ReplicaID)
 	})
-	if len(plan.Missing) == 0 {
+	for _, state := range replicas {
+		plan.SilentPeers = slices.Compact(slices.Sorted(slices.Values(append(plan.SilentPeers, state.SilentPeers...))))
+	}
+	if len(plan.Missing)+len(plan.SilentPeers) == 0 {
 		return GroupPlan{}, false
 	}
 	if !plan.completeMajority(configuration.Voters, replicas) ||
