@@ -11,5 +11,5 @@ in which all downtimes are zero.
 
 **Cost.** None.
 
-**Test.** `TestRepairOfTheControllerLeaderKeepsItsSuccessor`. Its first two forms passed without the fix, because the election and placement
+**Test.** `TestRepairOfTheControllerLeaderKeepsItsSuccessor`. Its first forms passed without the fix, because the election and placement
 chose the same node. It now pauses that node, and fails without the fix.
