@@ -36,6 +36,9 @@ func NewClient(socket *net.TCPConn, config *tls.Config) *Conn {
 // effect on any other connection.
 func MarkAuthenticated(conn net.Conn) {
 	if secured, isTLS := conn.(*Conn); isTLS {
+		if admitted := secured.socket.admission.Load(); admitted != nil {
+			admitted.recordLogin()
+		}
 		secured.socket.endAdmission()
 	}
 }

@@ -43,7 +43,7 @@ func newFixture(t *testing.T) fixture {
 	tcp, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	listener := NewListener(connlimit.NewListener(tcp, 100), source.TLS, "use TLS")
-	listener.limits.timeout, listener.limits.contendedTimeout = time.Hour, time.Hour
+	listener.limits.timeout, listener.limits.contendedTimeout, listener.limits.silenceTimeout = time.Hour, time.Hour, time.Hour
 	t.Cleanup(func() {
 		listener.Close()
 		require.Zero(t, usedBufferCount.Load())
@@ -199,6 +199,20 @@ func TestFullListenerSoonEvictsConnectionsWithoutClientHello(t *testing.T) {
 		requireClosed(t, client)
 	}
 	require.ErrorIs(t, handshakes.Wait(), net.ErrClosed)
+}
+
+func TestConnectionThatIsSilentAfterItsHandshakeExpiresUnlessOthersLogIn(t *testing.T) {
+	f := newFixture(t)
+	f.listener.limits.silenceTimeout = time.Second
+	_, server := f.connectTLS()
+	admitted := server.socket.admission.Load()
+	go server.Read(make([]byte, 1)) //nolint:errcheck // it ends when the cleanup closes server
+	require.Eventually(t, func() bool { return admitted.currentRead.Load() != nil }, testTimeout, time.Millisecond)
+	startTime := admitted.currentRead.Load().startTime
+	require.False(t, f.listener.isExpired(admitted, startTime.Add(time.Second/2)))
+	require.True(t, f.listener.isExpired(admitted, startTime.Add(time.Second)))
+	f.listener.lastLoginTime = startTime.Add(time.Second)
+	require.False(t, f.listener.isExpired(admitted, startTime.Add(time.Second)))
 }
 
 func TestReaderYieldsBetweenTinyRecords(t *testing.T) {

@@ -24,7 +24,11 @@ const (
 	maxAcceptBurstCount     = 16
 )
 
-const evictionPollInterval = 10 * time.Millisecond
+const (
+	evictionPollInterval = 10 * time.Millisecond
+	// maxBurstLoginInterval is the longest time between two authentications of one burst.
+	maxBurstLoginInterval = 100 * time.Millisecond
+)
 
 // limits bounds the connections of one Listener that have not authenticated.
 type limits struct {
@@ -37,10 +41,14 @@ type limits struct {
 	// helloTimeout replaces contendedTimeout for a connection whose ClientHello is awaited. That
 	// follows the TCP handshake at once, so the timeout needs no allowance for round trips.
 	helloTimeout time.Duration
+	// silenceTimeout limits each later wait for input likewise, unless other connections are
+	// authenticating: the clients of a burst may compete for one machine's CPU.
+	silenceTimeout time.Duration
 }
 
 var defaultLimits = limits{
-	maxCount: 1024, maxInputBytes: 32 << 10, timeout: 10 * time.Second, contendedTimeout: 3 * time.Second, helloTimeout: 200 * time.Millisecond,
+	maxCount: 1024, maxInputBytes: 32 << 10, timeout: 10 * time.Second,
+	contendedTimeout: 3 * time.Second, helloTimeout: 200 * time.Millisecond, silenceTimeout: time.Second,
 }
 
 // Listener accepts Conns. Until MarkAuthenticated, it limits their rate, number, input
@@ -57,6 +65,8 @@ type Listener struct {
 
 	mutex      sync.Mutex
 	admissions list.List // of *admission, oldest first
+	// lastLoginTime is that of the latest MarkAuthenticated.
+	lastLoginTime time.Time
 }
 
 // NewListener wraps a connlimit.Listener. A client that does not start with a TLS handshake
@@ -112,13 +122,31 @@ func (l *Listener) selectEviction() (expired *admission, isFull bool) {
 	}
 	now, isClosed := time.Now(), l.ctx.Err() != nil
 	for element := l.admissions.Front(); element != nil; element = element.Next() {
-		admitted := element.Value.(*admission)
-		age := now.Sub(admitted.startTime)
-		if isClosed || age >= l.limits.contendedTimeout || age >= l.limits.helloTimeout && admitted.awaitsHello.Load() {
+		if admitted := element.Value.(*admission); isClosed || l.isExpired(admitted, now) {
 			return admitted, true
 		}
 	}
 	return nil, true
+}
+
+func (l *Listener) isExpired(admitted *admission, now time.Time) bool {
+	switch age, read := now.Sub(admitted.startTime), admitted.currentRead.Load(); {
+	case age >= l.limits.contendedTimeout:
+		return true
+	case read == nil:
+		return false
+	case read.awaitsHello:
+		return age >= l.limits.helloTimeout
+	default:
+		return now.Sub(read.startTime) >= l.limits.silenceTimeout && now.Sub(l.lastLoginTime) > maxBurstLoginInterval
+	}
+}
+
+// pendingRead is a wait for the input of a connection that has not authenticated.
+type pendingRead struct {
+	startTime time.Time
+	// awaitsHello means that the server has written nothing yet.
+	awaitsHello bool
 }
 
 // admission is the state of a connection that has not authenticated.
@@ -127,8 +155,8 @@ type admission struct {
 	tcp        tcpSocket
 	startTime  time.Time
 	inputBytes int // only the reader uses it
-	// awaitsHello is set during a read that precedes the server's first write.
-	awaitsHello atomic.Bool
+	// currentRead is nil between reads.
+	currentRead atomic.Pointer[pendingRead]
 
 	// The listener's mutex guards the remaining fields.
 	element *list.Element // nil after release
@@ -149,6 +177,12 @@ func (a *admission) release() bool {
 	return true
 }
 
+func (a *admission) recordLogin() {
+	a.listener.mutex.Lock()
+	defer a.listener.mutex.Unlock()
+	a.listener.lastLoginTime = time.Now()
+}
+
 func (a *admission) evict() {
 	if a.release() {
 		a.tcp.Close()
@@ -161,9 +195,9 @@ func (a *admission) readLimited(destination []byte) (int, error) {
 		return 0, fmt.Errorf("the client sent %d bytes without authenticating", maxInputBytes)
 	}
 	isFirst := a.inputBytes == 0
-	a.awaitsHello.Store(eventloop.FindSocket(a.tcp).GetWrittenBytes() == 0)
+	a.currentRead.Store(&pendingRead{startTime: time.Now(), awaitsHello: eventloop.FindSocket(a.tcp).GetWrittenBytes() == 0})
 	readBytes, err := a.tcp.Read(destination[:min(len(destination), maxInputBytes-a.inputBytes)])
-	a.awaitsHello.Store(false)
+	a.currentRead.Store(nil)
 	a.inputBytes += readBytes
 	if isFirst && readBytes > 0 && destination[0] != handshakePrefix[0] {
 		sendLastReply(a.tcp, a.listener.plaintextReply)
