@@ -76,7 +76,7 @@ func newDefaultNodeConfig() node.Config {
 		},
 		KafkaListenAddress: defaultKafkaAddress,
 		AdminListenAddress: defaultAdminAddress,
-		ShutdownTimeout:    8 * time.Second,
+		ShutdownTimeout:    15 * time.Second, // covers two metadata refreshes of kafka-go
 		RemovalGrace:       30 * time.Second,
 	}
 }

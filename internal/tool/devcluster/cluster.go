@@ -23,7 +23,7 @@ import (
 )
 
 // stopTimeout is how long Stop lets a node hand over leadership before it is killed.
-const stopTimeout = 10 * time.Second
+const stopTimeout = 20 * time.Second
 
 // Config describes a Cluster.
 type Config struct {

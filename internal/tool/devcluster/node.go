@@ -148,7 +148,7 @@ func (n *Node) Kill() {
 	}
 }
 
-// Stop ends the process with SIGTERM, or with SIGKILL after 10 s. It fails unless the
+// Stop ends the process with SIGTERM, or with SIGKILL after stopTimeout. It fails unless the
 // exit status is 0.
 func (n *Node) Stop() error {
 	defer n.Kill()
