@@ -10,6 +10,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/testing/knownbug"
 )
 
 func (s *clusterState) retireLocalNode() {
@@ -128,4 +129,16 @@ func TestLibrdkafkaChangesTopicsUntilTheNodeIsRetiredAndIsThenDisconnected(t *te
 	active.requireClosed()
 	h.startMigration()
 	idle.requireClosed()
+}
+
+func TestRetiredNodeReportsTheCurrentPartitionCount(t *testing.T) {
+	h := newHarness(t, Config{})
+	topic := h.createTopic("events", 1)
+	h.cluster.updateState(func(state *clusterState) {
+		state.retireLocalNode()
+		state.isViewStale = true
+		require.NoError(t, state.alterTopic(metadata.AlterTopic{ID: topic.ID, PartitionCount: new(2)}))
+	})
+	partitions := h.connectAs(javaSoftware).getMetadata(12, "events").Topics[0].Partitions
+	knownbug.ExpectFailure(t, "removed-node-reports-old-partition-count", "should have 2 item", func(t require.TestingT) { require.Len(t, partitions, 2) })
 }
