@@ -130,6 +130,7 @@ func Open(environment Environment, config Config) (*Core, error) {
 		FileQueue:        fileQueue,
 		Logger:           environment.Logger,
 		OnFailure:        environment.OnFailure,
+		ListFiles:        partition.ListFiles,
 		WALFileBytes:     config.WALFileBytes,
 		WALBudgetBytes:   config.WALBudgetBytes,
 
@@ -141,7 +142,7 @@ func Open(environment Environment, config Config) (*Core, error) {
 		return nil, err
 	}
 	segments := segment.NewStore(segment.Config{
-		FS:        environment.FS,
+		FS:        store.GetMachineFS(),
 		FileQueue: fileQueue,
 		OnFailure: store.Fail,
 		OnNoSpace: store.ReportNoSpace,
@@ -196,7 +197,7 @@ func (c *Core) Start() error {
 	c.CatchUp = catchup.NewService(catchup.Config{
 		Loop:              environment.Loop,
 		Scheduler:         environment.Scheduler,
-		FS:                environment.FS,
+		FS:                c.Store.GetMachineFS(),
 		Transport:         c.Transport,
 		Volume:            c.Store,
 		Replicas:          c.Host,
@@ -210,12 +211,13 @@ func (c *Core) Start() error {
 	c.Repair = repair.NewService(repair.Config{
 		Loop:                environment.Loop,
 		Scheduler:           environment.Scheduler,
-		FS:                  environment.FS,
+		FS:                  c.Store.GetMachineFS(),
 		DataDirectory:       config.DataDirectory,
 		Transport:           c.Transport,
 		Host:                c.Host,
 		Logger:              environment.Logger,
 		ChunkBytes:          config.CatchUpChunkBytes,
+		MayFreeExpiredBytes: c.mayFreeExpiredBytes,
 		ScrubInterval:       config.ScrubInterval,
 		ScrubBytesPerSecond: config.ScrubBytesPerSecond,
 	})
@@ -312,6 +314,9 @@ func (c *Core) newMachine(assignment replica.Assignment, directory string) state
 		return coordinator.NewMachine(c.Agent.GetView)
 	}
 	groupID := assignment.GroupID
+	for _, fileName := range c.Store.TakeShortFiles(assignment.ReplicaID) {
+		c.Repair.ReportDamage(groupID, fileName)
+	}
 	return partition.NewMachine(partition.Config{
 		Segments:  c.Segments,
 		Directory: directory,
@@ -328,12 +333,18 @@ func (c *Core) listCopyPolicies(groupIDs []identity.GroupID) []pacing.Policy {
 	return view.ListCopyPolicies(groupIDs, c.Agent.GetNodeID(), c.Agent.IsLive)
 }
 
+func (c *Core) mayFreeExpiredBytes() bool {
+	view := c.Agent.GetView()
+	return c.Store.GetDiskLevel() != storage.DiskNormal && view != nil && view.ClusterVersion >= version.V3
+}
+
 func (c *Core) handleRetirement() {
 	c.Transport.EndLinks()
 	c.environment.OnRetired()
 }
 
 func (c *Core) observeView(view *metadata.View) {
+	c.Store.SetDowngradable(view.ClusterVersion < version.V2)
 	c.refills.observeView(view, c.Agent.GetNodeID(), c.CatchUp.GetStats().ReceivedBytes, c.environment.Loop.Now())
 }
 

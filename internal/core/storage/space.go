@@ -124,7 +124,7 @@ func (s *Store) saveDocument(description string, write func() error, done func()
 
 // writeWithReserve repeats write with the space of the reserve, if it needs that. It blocks.
 func (s *Store) writeWithReserve(write func() error) error {
-	defer s.syncs.startOperation().finishOperation()
+	defer s.saves.startOperation().finishOperation()
 	err := write()
 	if vfs.IsNoSpace(err) && s.reclaimSpace() {
 		defer s.reserve.allocate() // before another program takes the rest

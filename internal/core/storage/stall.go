@@ -80,8 +80,13 @@ func (t *operationTracker) measure(now time.Time) (stallTime, hungTime time.Dura
 // IsOverBudget, or other callers for the disk. A wait counts from the first Flush or call during it.
 func (s *Store) MeasureStall() time.Duration {
 	now := s.config.Loop.Now()
+	// A save includes syncs, which a busy disk may delay while it completes commits.
+	if s.measuredEnd != s.commits.durableEnd {
+		s.measuredEnd = s.commits.durableEnd
+		s.saves.startOperation().finishOperation()
+	}
 	_, longest := s.syncs.measure(now)
-	for _, tracker := range []*operationTracker{&s.opens, &s.reads, &s.writes} {
+	for _, tracker := range []*operationTracker{&s.opens, &s.reads, &s.writes, &s.saves} {
 		stallTime, hungTime := tracker.measure(now)
 		longest = max(longest, stallTime, hungTime)
 	}

@@ -23,3 +23,14 @@ func TestOneLongOperationIsAStallOnlyAfterItsTimeout(t *testing.T) {
 		require.Zero(t, store.MeasureStall())
 	}
 }
+
+func TestHungSaveOfTheViewIsAStallWhileTheWALIsIdle(t *testing.T) {
+	node := startJoinedNode(t)
+	require.NoError(t, node.store.writeWithReserve(func() error {
+		require.Zero(t, node.store.MeasureStall())
+		node.simulator.RunFor(3 * time.Second)
+		require.Equal(t, 3*time.Second, node.store.MeasureStall())
+		return nil
+	}))
+	require.Zero(t, node.store.MeasureStall())
+}
