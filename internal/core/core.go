@@ -182,6 +182,7 @@ func (c *Core) Start() error {
 		Health:            c.Health,
 		IsInMaintenance:   c.isInMaintenance,
 		IsNodeDown:        func(nodeID identity.NodeID) bool { return c.Agent.IsDownForMoves(nodeID) },
+		IsAppendSuspended: c.isAppendSuspended,
 		NewMachine:        c.newMachine,
 		GetAgreedTime:     c.Clock.GetAgreedTime,
 		SyncMetadata:      func(done func(error)) { c.Agent.SyncView(func(_ *metadata.View, err error) { done(err) }) },
@@ -239,6 +240,7 @@ func (c *Core) Start() error {
 		ExpectedClusterID: config.ExpectedClusterID,
 		DeadNodeTimeout:   config.DeadNodeTimeout,
 		ListTransfers:     c.CatchUp.ListProgress,
+		ResetOffsets:      c.resetOffsets,
 		OnView:            c.observeView,
 		OnSettings:        c.applySettings,
 		OnRetired:         c.handleRetirement,
@@ -346,6 +348,15 @@ func (c *Core) handleRetirement() {
 func (c *Core) observeView(view *metadata.View) {
 	c.Store.SetDowngradable(view.ClusterVersion < version.V2)
 	c.refills.observeView(view, c.Agent.GetNodeID(), c.CatchUp.GetStats().ReceivedBytes, c.environment.Loop.Now())
+}
+
+func (c *Core) resetOffsets(partitionIDs []identity.GroupID, done func([]identity.GroupID, error)) {
+	c.Groups.ResetOffsets(partitionIDs, done)
+}
+
+func (c *Core) isAppendSuspended(groupID identity.GroupID) bool {
+	view := c.Agent.GetView()
+	return view != nil && view.NeedsOffsetReset(groupID)
 }
 
 func (c *Core) isInMaintenance(nodeID identity.NodeID) bool {

@@ -47,6 +47,8 @@ type Config struct {
 	Clock     *clustertime.Clock
 	// ListTransfers describes the copies that the node receives.
 	ListTransfers func() []catchup.Progress
+	// ResetOffsets is that of controller.Config.
+	ResetOffsets func([]identity.GroupID, func([]identity.GroupID, error))
 
 	Zone      string
 	Addresses network.Addresses

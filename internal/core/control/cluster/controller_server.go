@@ -59,6 +59,8 @@ func (a *Agent) updateController(status replica.Status) {
 			Limits:     placement.DefaultLimits(a.config.DeadNodeTimeout),
 			Verdicts:   a.watcher.verdicts.verdicts,
 			OnVerdicts: a.watcher.publishVerdicts,
+
+			ResetOffsets: a.config.ResetOffsets,
 		}, a.GetView())
 		a.watcher.tick()
 		a.reconciler.finishViewRecovery()

@@ -79,13 +79,18 @@ func (r *reconciler) finishViewRecovery() {
 }
 
 func (r *reconciler) handleViewChange(delta *metadata.Delta) {
-	if r.isRecoveringView {
+	if r.isRecoveringView || r.keepsCopiedView() {
 		return
 	}
 	r.save.Schedule()
 	if delta == nil || !r.agent.IsReady() || r.isAffectedBy(delta) {
 		r.reconciliation.Schedule()
 	}
+}
+
+// keepsCopiedView holds until a fork has decided, from the replicas of all copies, which of them to keep.
+func (r *reconciler) keepsCopiedView() bool {
+	return r.durableView != nil && r.agent.GetView().IsForking()
 }
 
 func (r *reconciler) isAffectedBy(delta *metadata.Delta) bool {
@@ -121,7 +126,7 @@ func isEqualAfterRestart(left, right replica.Assignment) bool {
 
 func (r *reconciler) saveView() {
 	a, view := r.agent, r.agent.GetView()
-	if r.isSaving || view == r.durableView {
+	if r.isSaving || view == r.durableView || r.keepsCopiedView() {
 		return
 	}
 	r.isSaving = true

@@ -27,6 +27,14 @@ func (a *Agent) GetStoredHistory() identity.History {
 	return a.reconciler.durableView.GetPosition().History
 }
 
+// GetStoredLastGroupID returns the LastGroupID with which this node would restart, or 0.
+func (a *Agent) GetStoredLastGroupID() identity.GroupID {
+	if a.reconciler.durableView == nil {
+		return 0
+	}
+	return a.reconciler.durableView.LastGroupID
+}
+
 // ListLinkedNodes returns the peers whose link is up, sorted.
 func (a *Agent) ListLinkedNodes() []identity.NodeID { return slices.Sorted(maps.Keys(a.soft.links)) }
 
@@ -38,11 +46,11 @@ func (a *Agent) IsRetired() bool { return a.isRetired.Load() }
 
 // StartHistory makes this node the only controller voter, as metadata.View.StartHistory
 // describes. It fails unless base is still the current view and lists this node.
-func (a *Agent) StartHistory(base *metadata.View, lostNodeIDs []identity.NodeID) error {
+func (a *Agent) StartHistory(base *metadata.View, lostNodeIDs []identity.NodeID, overrides []metadata.GroupOverride) error {
 	if _, isMember := base.GetNode(a.GetNodeID()); !isMember || a.GetView() != base {
 		return fmt.Errorf("recover the controller from view version %d: %w", base.Version, metadata.ErrStale)
 	}
-	a.advanceView(base.StartHistory(a.GetNodeID(), lostNodeIDs, identity.NewToken(a.config.Random)), nil)
+	a.advanceView(base.StartHistory(a.GetNodeID(), lostNodeIDs, identity.NewToken(a.config.Random), overrides...), nil)
 	a.enrollment.foundedVersion = a.getViewVersion()
 	a.reconciler.finishViewRecovery()
 	return a.checkRunning()

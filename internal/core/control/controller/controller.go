@@ -59,6 +59,8 @@ type Config struct {
 	// Verdicts are those of the previous leader, and OnVerdicts receives each change.
 	Verdicts   []health.Verdict
 	OnVerdicts func([]health.Verdict)
+	// ResetOffsets is coordinator.Service.ResetOffsets.
+	ResetOffsets func(partitionIDs []identity.GroupID, done func(finishedIDs []identity.GroupID, err error))
 }
 
 // Controller is the active controller of a cluster.
@@ -85,6 +87,7 @@ type Controller struct {
 
 	reportCommit       *sched.Trigger
 	isCommittingReport bool
+	offsetResets       offsetResets
 
 	isCreatingCoordinators bool
 	maintenanceExpiry      *sched.Trigger
@@ -109,6 +112,7 @@ func Start(config Config, view *metadata.View) *Controller {
 	}
 	c.clocks = clustertime.NewTally(config.Clock, c.listClockNodeIDs)
 	c.reportCommit = sched.NewTrigger(config.Loop, c.commitReports)
+	c.offsetResets = offsetResets{reports: map[identity.GroupID]metadata.ReportGroup{}, start: sched.NewTrigger(config.Loop, c.startOffsetReset)}
 	c.maintenanceExpiry = sched.NewTrigger(config.Loop, c.expireMaintenance)
 	c.planning = sched.NewTrigger(config.Loop, c.startPlan)
 	c.memberReview = sched.NewTrigger(config.Loop, c.reviewMembers)
@@ -125,6 +129,7 @@ func (c *Controller) GetTerm() raft.Term { return c.config.Term }
 func (c *Controller) Close() {
 	c.isClosed = true
 	c.reportCommit.Stop()
+	c.offsetResets.start.Stop()
 	c.maintenanceExpiry.Stop()
 	c.planning.Stop()
 	c.memberReview.Stop()

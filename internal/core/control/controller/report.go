@@ -94,10 +94,21 @@ func (c *Controller) recordGroupReport(report GroupReport) {
 	}
 	c.loads[groupID] = load
 
+	switch {
+	case !c.view.NeedsReport(report.Committed):
+	case c.view.NeedsOffsetReset(groupID) && !report.Committed.IsSealed:
+		c.offsetResets.reports[groupID] = report.Committed
+		c.offsetResets.start.ScheduleAfter(offsetResetDelay)
+	default:
+		c.queueReport(report.Committed)
+	}
+}
+
+func (c *Controller) queueReport(report metadata.ReportGroup) {
 	// A seal is final, so the late report of an earlier leader must not displace it.
-	if c.view.NeedsReport(report.Committed) && !c.unappliedReports[groupID].IsSealed {
-		c.unappliedReports[groupID] = report.Committed
-		c.reportCommit.ScheduleAfter(c.getReportDelay(report.Committed))
+	if c.view.NeedsReport(report) && !c.unappliedReports[report.GroupID].IsSealed {
+		c.unappliedReports[report.GroupID] = report
+		c.reportCommit.ScheduleAfter(c.getReportDelay(report))
 	}
 }
 
@@ -116,9 +127,15 @@ func (c *Controller) commitReports() {
 		return
 	}
 	groupIDs := slices.Sorted(maps.Keys(c.unappliedReports))
-	operations := make([]metadata.Operation, min(len(groupIDs), maxReportsPerCommand))
-	for index := range operations {
-		operations[index].ReportGroup = new(c.unappliedReports[groupIDs[index]])
+	var operations []metadata.Operation
+	for _, groupID := range groupIDs[:min(len(groupIDs), maxReportsPerCommand)] {
+		report := c.unappliedReports[groupID]
+		group, _ := c.view.GetGroup(groupID)
+		// A seal proves a deletion, also one that a fork or a recovery of the controller has lost.
+		if topic, _ := c.view.GetTopicByID(group.TopicID); report.IsSealed && !topic.IsDeleting {
+			operations = append(operations, metadata.Operation{DeleteTopic: &metadata.DeleteTopic{ID: topic.ID}})
+		}
+		operations = append(operations, metadata.Operation{ReportGroup: &report})
 	}
 	c.isCommittingReport = true
 	c.proposeCommand(c.view.NewCommand(operations...), func(err error) {

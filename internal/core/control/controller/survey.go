@@ -25,7 +25,7 @@ type survey struct {
 	writes   WriteStatus
 	warnings []string
 
-	awaitedNodes, withoutMajority, fullNodes, outOfSpace                     findings
+	awaitedNodes, withoutMajority, fullNodes, outOfSpace, resetting          findings
 	leaderless, underReplicated, reconfiguring, misplacedLeaders, unreported findings
 	unreachableNodes, unhealthyNodes, unconfirmedNodes, retiringNodes        findings
 }
@@ -153,8 +153,12 @@ func (s *survey) inspectGroup(group metadata.Group, internalReplicaCount int, is
 	// voters may already differ from those of the view.
 	leader, hasLeader := s.leaders[group.ID]
 	hasLeader = hasLeader && (group.IsMoving() || 2*healthyCount > len(group.Voters))
+	needsOffsetReset := s.view.NeedsOffsetReset(group.ID)
+	if hasLeader && needsOffsetReset {
+		s.addGroup(&s.resetting, group)
+	}
 	if !topic.IsInternal() && !topic.IsDeleting {
-		s.writes.addPartition(hasLeader, leader.IsOutOfSpace)
+		s.writes.addPartition(hasLeader && !needsOffsetReset, leader.IsOutOfSpace)
 	}
 	if hasLeader {
 		s.nodes[leader.nodeID].LeaderCount++
@@ -240,12 +244,13 @@ func (s *survey) evaluateConditions(status *Status, plan placement.Plan) {
 		s.withoutMajority.describe("groups without a majority (start their nodes or, if those are lost for good, run `churnlog recover plan`)"),
 		describeIncompleteRecovery(s.view),
 		s.awaitedNodes.describe("nodes that these groups need if their other voters have rebooted (see `churnlog recover trust-disk --help`)"),
+		s.describeOffsetResets(),
 		s.outOfSpace.describe("partitions that refuse appends for lack of disk space"),
 		s.underReplicated.describe("groups with too few live, caught-up voters"),
 		s.reconfiguring.describe("groups that are being created, moved or deleted"),
 		s.retiringNodes.describe("nodes that are being retired"),
 	)
-	status.IsAvailable, status.IsHealthy = s.leaderless.count == 0, len(status.Blockers) == 0
+	status.IsAvailable, status.IsHealthy = s.leaderless.count+s.resetting.count == 0, len(status.Blockers) == 0
 	status.Blockers = append(status.Blockers,
 		s.fullNodes.describe("nodes with a full disk, which can stop appends (shorten retention, grow the disk or drain the node)")...)
 	for _, blocker := range plan.Blockers[:min(len(plan.Blockers), maxExamples)] {

@@ -170,10 +170,11 @@ type ReportGroup struct {
 	Voters [MaxReplicaCount]identity.Member `cbor:"5,keyasint,omitzero"`
 }
 
-// NeedsReport reports whether applying report would change v.
+// NeedsReport reports whether v lacks a fact of report. That includes the seal of a topic that is
+// not deleting, because a new History has lost its DeleteTopic.
 func (v *View) NeedsReport(report ReportGroup) bool {
-	group, _ := v.GetGroup(report.GroupID)
-	return group.IsCreating || report.closesMove(group) || report.retiresGroup(v, group)
+	group, exists := v.GetGroup(report.GroupID)
+	return group.IsCreating || report.closesMove(group) || exists && report.IsSealed
 }
 
 func (o *ReportGroup) closesMove(group Group) bool {

@@ -105,9 +105,13 @@ func (t *transaction) restartGroup(restart GroupRestart) {
 			voters[index], _ = group.FindMember(nodeID)
 		}
 	}
-	group.Voters, group.PreferredLeader, group.IsLeaderPinned = voters, restart.NodeIDs[0], false
+	t.startGeneration(group, voters, restart.Log)
+}
+
+func (t *transaction) startGeneration(group Group, voters []identity.Member, log raft.LogSummary) {
+	group.Voters, group.PreferredLeader, group.IsLeaderPinned = voters, voters[0].NodeID, false
 	group.setMove(raft.Move{Version: t.Version}, ReasonRecover)
-	group.Origin = raft.Origin{Generation: group.Origin.Generation + 1, MoveVersion: t.Version, Log: restart.Log}
+	group.Origin = raft.Origin{Generation: group.Origin.Generation + 1, MoveVersion: t.Version, Log: log}
 	t.writeGroup(group)
 }
 

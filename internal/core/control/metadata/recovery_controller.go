@@ -22,16 +22,24 @@ func (v *View) GetPosition() identity.ViewPosition {
 	return identity.ViewPosition{History: v.History, Version: v.Version}
 }
 
+// GroupOverride is a GroupRestart at the start of a History.
+type GroupOverride struct {
+	GroupID identity.GroupID
+	// Voters may be retired. If there are none, the group restarts empty.
+	Voters []identity.Member
+	Log    raft.LogSummary
+}
+
 // StartHistory returns the successor of v for a cluster that has lost its controller. It is
 // the only view after the first that no Raft log has committed. founderID, a node of v that
 // is not lost, becomes the only controller voter.
-func (v *View) StartHistory(founderID identity.NodeID, lostNodeIDs []identity.NodeID, token identity.Token) *View {
+func (v *View) StartHistory(founderID identity.NodeID, lostNodeIDs []identity.NodeID, token identity.Token, overrides ...GroupOverride) *View {
 	nodes := slices.Collect(v.Nodes())
 	founderIndex := slices.IndexFunc(nodes, func(node Node) bool { return node.ID == founderID })
 
 	t := beginTransaction(v, v.Version)
 	t.History.RecoveryCount++
-	t.History.BaseVersion, t.History.Token = v.Version, token
+	t.History.BaseVersion, t.History.Token = v.Version, v.markHistoryToken(token)
 	if v.IsForking() {
 		t.History.CompletedCount = t.History.RecoveryCount // a fork has no previous controller that could return
 	}
@@ -44,11 +52,24 @@ func (v *View) StartHistory(founderID identity.NodeID, lostNodeIDs []identity.No
 	t.declareLost(lostNodeIDs, nodes[founderIndex])
 	t.restartGroup(GroupRestart{GroupID: identity.ControllerGroupID, NodeIDs: []identity.NodeID{founderID}})
 	for group := range v.Groups() {
-		if group.ID != identity.ControllerGroupID && !group.IsCreating {
+		if group.ID != identity.ControllerGroupID {
+			// The group may have served clients after a report that v lacks, so placement must not replace it.
+			group.IsCreating = false
 			t.writeGroup(t.openVoterQuery(group))
 		}
 	}
+	for _, override := range overrides {
+		t.overrideGroup(override)
+	}
 	return t.View
+}
+
+func (t *transaction) overrideGroup(override GroupOverride) {
+	group, _ := t.GetGroup(override.GroupID)
+	if len(override.Voters) == 0 {
+		override.Voters = []identity.Member{t.issueMember(group.PreferredLeader)}
+	}
+	t.startGeneration(group, override.Voters, override.Log)
 }
 
 // skipCounter gives each founder its own range, in case another one starts a History

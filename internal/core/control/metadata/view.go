@@ -205,6 +205,9 @@ func (v *View) IsConfigurationObsolete(id identity.GroupID, configuration raft.C
 	if !exists {
 		return id <= v.LastGroupID
 	}
+	if configuration.MoveVersion < group.Origin.MoveVersion {
+		return true // it belongs to an earlier generation
+	}
 	if group.MoveReason == ReasonRecover && !group.IsRestarting() {
 		return false // v may lack moves of the previous History
 	}

@@ -113,7 +113,7 @@ func (r *disasterRun) restartController(result *survey, plan DisasterPlan) {
 		if err == nil {
 			r.config.Logger.Warn("restarting the controller from the newest view, as an operator requested",
 				"view_version", plan.View.Version, "lost_node_ids", plan.LostNodeIDs)
-			err = r.config.Agent.StartHistory(plan.View, plan.LostNodeIDs)
+			err = r.config.Agent.StartHistory(plan.View, plan.LostNodeIDs, result.listOverrides())
 		}
 		r.finishStep(err)
 	})
@@ -132,11 +132,18 @@ func (r *disasterRun) commitRecovery(view *metadata.View, operation metadata.Rec
 
 func (r *disasterRun) awaitLeaders(result *survey) {
 	for group := range result.view.Groups() {
-		if result.isLeaderless(group) {
-			topic, _ := result.view.GetTopicByID(group.TopicID)
-			r.finishStep(fmt.Errorf("%s/%d has not elected a leader yet: %w", topic.Name, group.Partition, errcode.ErrUnavailable))
-			return
+		var reason string
+		switch {
+		case !group.IsCreating && result.isLeaderless(group):
+			reason = "has not elected a leader yet"
+		case result.view.NeedsOffsetReset(group.ID):
+			reason = "waits for the reset of the consumer groups' offsets"
+		default:
+			continue
 		}
+		topic, _ := result.view.GetTopicByID(group.TopicID)
+		r.finishStep(fmt.Errorf("%s/%d %s: %w", topic.Name, group.Partition, reason, errcode.ErrUnavailable))
+		return
 	}
 	r.done(nil)
 }

@@ -70,6 +70,10 @@ func (s *survey) buildDisasterPlan() DisasterPlan {
 	plan := DisasterPlan{View: s.view, SurvivingNodeIDs: s.listAnsweringNodes()}
 	isMissed := map[identity.NodeID]bool{}
 	for group := range s.view.Groups() {
+		// A creating group has no data, and placement replaces it, unless the controller's log is lost.
+		if group.IsCreating && group.ID != identity.ControllerGroupID && plan.getControllerAction() != ActionRestartFromView {
+			continue
+		}
 		if planned, isNeeded := s.planGroupRecovery(group); isNeeded {
 			plan.Groups = append(plan.Groups, planned)
 			for _, nodeID := range planned.LostNodeIDs {
@@ -111,7 +115,7 @@ func (s *survey) planGroupRecovery(group metadata.Group) (planned GroupRecovery,
 		return !state.CanCampaign || s.view.IsConfigurationObsolete(group.ID, state.Configuration)
 	})
 	canElect := slices.ContainsFunc(candidates, func(candidate Replica) bool { return canWinElection(candidate, replicas) })
-	if canElect || len(planned.LostNodeIDs) == 0 && !s.isSettled(group) {
+	if canElect || len(planned.LostNodeIDs) == 0 && !s.isSettled(group) && !s.view.IsForking() {
 		return GroupRecovery{}, false
 	}
 
@@ -132,9 +136,8 @@ func (s *survey) planGroupRecovery(group metadata.Group) (planned GroupRecovery,
 	return planned, true
 }
 
-// isLeaderless is false for a creating group, which has no data and which placement replaces.
 func (s *survey) isLeaderless(group metadata.Group) bool {
-	return !group.IsCreating && !slices.ContainsFunc(s.replicas[group.ID], isLeader)
+	return !slices.ContainsFunc(s.replicas[group.ID], isLeader)
 }
 
 // isSettled reports whether the answers of the members reflect the row of group. Others

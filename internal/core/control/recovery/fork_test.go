@@ -120,7 +120,7 @@ func TestForkContinuesFromTheNewestCopy(t *testing.T) {
 	})
 }
 
-// A voter that an earlier copy lists may be deleted in a later one. Its group then needs `recover apply`.
+// A voter that an earlier copy lists may be deleted in a later one.
 func TestForkOfCopiesTakenDuringMovesSurvivesPowerLosses(t *testing.T) {
 	runDisaster(t, shape{nodeCount: 4, partitionCount: 8, replicaCount: 3}, func(t *testing.T, f *fixture) {
 		for _, groupID := range f.groupIDs {
@@ -139,12 +139,35 @@ func TestForkOfCopiesTakenDuringMovesSurvivesPowerLosses(t *testing.T) {
 			runOnEach(nodeList{fork.Nodes[f.Random.IntN(len(fork.Nodes))]}, (*coretest.Node).PowerOff, (*coretest.Node).Start)
 		}
 		fork.waitForForkedController()
-		require.Empty(t, fork.runRecovery(fork.Nodes[0]).LostNodeIDs)
 		fork.requireConvergence()
 		for _, groupID := range f.groupIDs {
 			fork.requireValues(groupID, "before")
 		}
 	})
+}
+
+func TestForkKeepsAReplicaThatMovedBetweenTheCopies(t *testing.T) {
+	for _, replicaCount := range []int{1, 3} {
+		t.Run(fmt.Sprint("replicaCount=", replicaCount), func(t *testing.T) {
+			runDisaster(t, shape{nodeCount: 5, partitionCount: 1, replicaCount: replicaCount}, func(_ *testing.T, f *fixture) {
+				groupID := f.groupIDs[0]
+				f.appendValue(f.Nodes, groupID, "before")
+				early, fork, source := f.newFork(), f.newFork(), f.listVoters(groupID)[0]
+				early.addForkedCopies("drill", f.Nodes...)
+				f.commitRequest(controller.Request{DrainNode: &controller.DrainNode{NodeID: source.Agent.GetNodeID()}})
+				f.WaitUntilBalanced()
+				f.Simulator.RunFor(3 * time.Second)
+				// The late copy retires the only log, or has deleted a voter that the other logs wait for.
+				late := source
+				if replicaCount == 1 {
+					late = omitNodes(f.Nodes, source, f.listVoters(groupID)[0])[0]
+				}
+				fork.addForkedCopies("drill", append(omitNodes(early.Nodes, early.Nodes[slices.Index(f.Nodes, late)]), late)...)
+				fork.startFork()
+				fork.requireValues(groupID, "before")
+			})
+		})
+	}
 }
 
 func TestForkWaitsForAMissingCopyUntilTheOperatorGivesItUp(t *testing.T) {

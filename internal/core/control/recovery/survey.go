@@ -27,6 +27,8 @@ type nodeSurvey struct {
 	StoredHistory identity.History      `cbor:"3,keyasint"`
 	LinkedNodeIDs []identity.NodeID     `cbor:"4,keyasint"`
 	Replicas      []Replica             `cbor:"5,keyasint"`
+	// StoredLastGroupID is 0 from a node without a stored view, or that supports no cluster version above 2.
+	StoredLastGroupID identity.GroupID `cbor:"20,keyasint,omitempty"`
 }
 
 // Replica is the state of a replica at the time of a survey.
@@ -198,6 +200,7 @@ func (s *Service) describeLocalNode() nodeSurvey {
 	agent := s.config.Agent
 	answer := nodeSurvey{
 		BootID: s.config.BootID, View: agent.GetView().GetPosition(), StoredHistory: agent.GetStoredHistory(), LinkedNodeIDs: agent.ListLinkedNodes(),
+		StoredLastGroupID: agent.GetStoredLastGroupID(),
 	}
 	for _, status := range s.config.Host.ListStatuses() {
 		status.CanCampaign = status.CanCampaign && !s.config.Host.IsSoleLogTruncated(status.GroupID)

@@ -53,6 +53,8 @@ type Config struct {
 	IsInMaintenance func(identity.NodeID) bool
 	// IsNodeDown is that of raft.Config.
 	IsNodeDown func(identity.NodeID) bool
+	// IsAppendSuspended reports whether a group refuses all proposals without IgnoresDiskLimit.
+	IsAppendSuspended func(identity.GroupID) bool
 	// NewMachine returns an empty state machine whose files belong in directory.
 	NewMachine func(assignment Assignment, directory string) statemachine.Machine
 	// GetAgreedTime returns the argument of Machine.PlanCommand.

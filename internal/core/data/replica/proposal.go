@@ -65,6 +65,8 @@ func (h *Host) Propose(proposals []*Proposal, timeout time.Duration, done func()
 		switch r := h.replicas[proposal.GroupID]; {
 		case r == nil:
 			h.finishProposal(proposal, Leader{}, errcode.ErrNotLeader)
+		case !proposal.IgnoresDiskLimit && h.config.IsAppendSuspended(proposal.GroupID):
+			h.finishProposal(proposal, r.observed.leader, errcode.ErrUnavailable)
 		case previous == nil || previous.Err == nil:
 			r.holdProposal(proposal)
 		case errors.Is(previous.Err, errcode.ErrNotLeader), errors.Is(previous.Err, ErrDiskFull):

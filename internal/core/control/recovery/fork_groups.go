@@ -1,0 +1,70 @@
+package recovery
+
+import (
+	"slices"
+
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
+)
+
+// listOverrides restarts the groups of a fork that were created or moved during the backup, where that loses
+// nothing from before it. Until the history starts, each copy has the replicas of its own stored view.
+func (s *survey) listOverrides() (overrides []metadata.GroupOverride) {
+	if !s.view.IsForking() {
+		return nil
+	}
+	copied := map[identity.GroupID][]Replica{}
+	for node := range s.view.Nodes() {
+		for _, state := range s.answers[node.ID].Replicas {
+			copied[state.GroupID] = append(copied[state.GroupID], state)
+		}
+	}
+	for group := range s.view.Groups() {
+		replicas := slices.DeleteFunc(copied[group.ID], func(state Replica) bool { return state.Generation != group.Origin.Generation })
+		switch {
+		case group.ID == identity.ControllerGroupID:
+		case len(replicas) == 0 && s.wereMembersCopiedBefore(group):
+			overrides = append(overrides, metadata.GroupOverride{GroupID: group.ID})
+		case hasOtherVoters(replicas, group) && isLatestLogComplete(replicas):
+			// A copy may have deleted a voter that the others wait for. Former voters could also elect a leader
+			// in a term that a later copy has from the original cluster.
+			survivors := chooseSurvivors(replicas)
+			override := metadata.GroupOverride{GroupID: group.ID, Log: survivors[0].Log}
+			for _, survivor := range survivors {
+				override.Voters = append(override.Voters, survivor.Member)
+			}
+			overrides = append(overrides, override)
+		}
+	}
+	return overrides
+}
+
+// wereMembersCopiedBefore reports whether the stored view of each member precedes the creation of group.
+// Empty logs would not prove that, because a damaged WAL leaves them too.
+func (s *survey) wereMembersCopiedBefore(group metadata.Group) bool {
+	for member := range group.Members() {
+		if lastID := s.answers[member.NodeID].StoredLastGroupID; lastID == 0 || lastID >= group.ID {
+			return false
+		}
+	}
+	return true
+}
+
+// hasOtherVoters reports whether a log disagrees with the voters of group.
+func hasOtherVoters(replicas []Replica, group metadata.Group) bool {
+	return slices.ContainsFunc(replicas, func(state Replica) bool {
+		return state.Log.Last.Index > 0 && (state.Configuration.IsJoint() || !slices.Equal(state.Configuration.Voters, group.Voters))
+	})
+}
+
+// isLatestLogComplete reports whether the replicas with a log intersect every majority of the latest log's voters.
+// That log then has every entry that was committed before the first of them was copied.
+func isLatestLogComplete(replicas []Replica) bool {
+	voters, logCount := slices.MinFunc(replicas, compareLogs).Configuration.Voters, 0
+	for _, state := range replicas {
+		if state.Log.Last.Index > 0 && slices.Contains(voters, state.Member) {
+			logCount++
+		}
+	}
+	return 2*logCount >= len(voters)
+}
