@@ -143,6 +143,8 @@ func (h *handover) selectFetchPolicy(version int16) fetchPolicy {
 		return fetchRefused
 	case version == forwardedFetchVersion:
 		return fetchForwarded
+	case h.hasSoftwareName && !h.awaitsAllPolls: // Java 3.1 repeats the request at once if its metadata lacks the replica
+		return fetchRefused
 	default:
 		return fetchRedirected
 	}

@@ -253,3 +253,13 @@ func TestProduceOfLibrdkafkaIsForwardedUnlessItIsIdempotent(t *testing.T) {
 		requireCode(t, kerr.NotLeaderForPartition, h.connectAs(name).produceBatch("events", newSequencedBatch(0, "a")).ErrorCode)
 	}
 }
+
+func TestFetchOfAJavaClientIsRefusedInsteadOfRedirected(t *testing.T) {
+	h := newHarness(t, Config{})
+	topic := h.createTopic("events", 1)
+	h.moveLeader(topic.Groups[0])
+	request := newFetchRequest(topic, 0)
+	request.Version = 13
+	requireCode(t, kerr.NotLeaderForPartition, h.connectAs(javaSoftware).fetchPartitions(request)[0].ErrorCode)
+	require.EqualValues(t, 2, h.connectAs("sarama").fetchPartitions(request)[0].PreferredReadReplica)
+}
