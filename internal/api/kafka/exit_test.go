@@ -10,6 +10,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/core/data/replica"
 	"github.com/churnlog/churnlog/internal/testing/knownbug"
 )
 
@@ -141,4 +142,16 @@ func TestRetiredNodeReportsTheCurrentPartitionCount(t *testing.T) {
 	})
 	partitions := h.connectAs(javaSoftware).getMetadata(12, "events").Topics[0].Partitions
 	knownbug.ExpectFailure(t, "removed-node-reports-old-partition-count", "should have 2 item", func(t require.TestingT) { require.Len(t, partitions, 2) })
+}
+
+func TestRetiredNodeNamesAMemberInPlaceOfALeaderThatJoinedLater(t *testing.T) {
+	h := newHarness(t, Config{})
+	groupID := h.createTopic("events", 1).Groups[0]
+	h.cluster.updateState(func(state *clusterState) {
+		state.mustCommit(metadata.Operation{SetPreferredLeader: &metadata.SetPreferredLeader{GroupID: groupID, NodeID: 2}})
+		state.retireLocalNode()
+		state.leaders[groupID] = replica.Leader{NodeID: testNodeCount + 1, Term: 5}
+	})
+	require.EqualValues(t, 2, h.connect().getMetadata(8, "events").Topics[0].Partitions[0].Leader)
+	require.EqualValues(t, noValue, h.connectAs(javaSoftware).getMetadata(8, "events").Topics[0].Partitions[0].Leader)
 }

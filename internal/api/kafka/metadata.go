@@ -26,7 +26,7 @@ func (c *connection) serveMetadata(current *call, request *kmsg.MetadataRequest)
 	c.awaitFailureDetection(groupIDs)
 	query := metadataQuery{
 		apiVersion: request.Version, keys: keys, view: view, isViewCurrent: isCurrent, softVersion: cluster.GetSoftVersion(),
-		hasControllerContact: cluster.HasControllerContact(), hidesDeposedLeader: c.handover.hasSoftwareName,
+		hasControllerContact: cluster.HasControllerContact(), acceptsMissingLeader: c.handover.hasSoftwareName,
 	}
 	if err := c.checkMetadataQuery(query, selectsAllTopics(request)); err != nil {
 		return err
@@ -90,7 +90,7 @@ func (q metadataQuery) withdrawDeletedTopics(
 
 func buildMetadataResponse(cluster Cluster, query metadataQuery) *kmsg.MetadataResponse {
 	builder := newMetadataBuilder(cluster, query.view, query.isViewCurrent)
-	builder.hidesDeposedLeader = query.hidesDeposedLeader
+	builder.acceptsMissingLeader = query.acceptsMissingLeader
 	response := kmsg.NewPtrMetadataResponse()
 	response.Version, response.ClusterID = query.apiVersion, new(query.view.ClusterID.String())
 	for _, key := range query.keys {
@@ -139,12 +139,12 @@ func isTopicUsable(view *metadata.View, key topicKey) bool {
 
 // metadataBuilder describes topics and then the brokers that a client needs.
 type metadataBuilder struct {
-	cluster            Cluster
-	view               *metadata.View
-	isViewCurrent      bool
-	isIsolated         bool
-	hidesDeposedLeader bool
-	brokers            map[identity.NodeID]*brokerState // one per node of view
+	cluster              Cluster
+	view                 *metadata.View
+	isViewCurrent        bool
+	isIsolated           bool
+	acceptsMissingLeader bool
+	brokers              map[identity.NodeID]*brokerState // one per node of view
 }
 
 type brokerState struct {
@@ -228,7 +228,10 @@ func (b *metadataBuilder) describePartition(group metadata.Group) kmsg.MetadataR
 	if !group.IsCreating {
 		known := b.cluster.GetLeader(group.ID)
 		leader, described.LeaderEpoch = b.brokers[known.NodeID], getLeaderEpoch(known)
-		if b.hidesDeposedLeader && isDeposed(b.cluster, group.ID) {
+		if known.NodeID > b.view.LastNodeID && b.cluster.IsRetired() && !b.acceptsMissingLeader {
+			leader = b.brokers[group.PreferredLeader] // it forwards to the new node
+		}
+		if b.acceptsMissingLeader && isDeposed(b.cluster, group.ID) {
 			leader = nil // the client would reconnect to this node, and ask it again
 		}
 	}

@@ -15,13 +15,14 @@ type metadataQuery struct {
 	isViewCurrent        bool
 	softVersion          uint64
 	hasControllerContact bool
-	// hidesDeposedLeader affects only responses that are not cached.
-	hidesDeposedLeader bool
+	// acceptsMissingLeader means that the client asks again after LEADER_NOT_AVAILABLE for one partition.
+	acceptsMissingLeader bool
 }
 
 func (q metadataQuery) equals(other metadataQuery) bool {
 	return q.apiVersion == other.apiVersion && q.view == other.view && q.isViewCurrent == other.isViewCurrent &&
-		q.softVersion == other.softVersion && q.hasControllerContact == other.hasControllerContact && slices.Equal(q.keys, other.keys)
+		q.softVersion == other.softVersion && q.hasControllerContact == other.hasControllerContact &&
+		q.acceptsMissingLeader == other.acceptsMissingLeader && slices.Equal(q.keys, other.keys)
 }
 
 // metadataCache holds the last response that needed no search for a leader. Clients that

@@ -7,6 +7,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/data/replica"
+	"github.com/churnlog/churnlog/internal/core/peer/network"
 	"github.com/churnlog/churnlog/internal/core/peer/transport"
 )
 
@@ -28,6 +29,13 @@ func (a *Agent) GetLeader(groupID identity.GroupID) replica.Leader { return a.so
 // ObserveLeader records a leader that a replica of the group has named.
 func (a *Agent) ObserveLeader(groupID identity.GroupID, leader replica.Leader) {
 	a.mergeLeaderHint(leaderHint{GroupID: groupID, Leader: leader}, 0)
+}
+
+// ObserveNewNode gives a retired node, which receives no metadata, the addresses of a member that has joined since.
+func (a *Agent) ObserveNewNode(nodeID identity.NodeID, addresses network.Addresses) {
+	if view := a.GetView(); a.IsRetired() && addresses.Peer != "" && view != nil && nodeID > view.LastNodeID {
+		a.soft.setAddresses(nodeID, addresses)
+	}
 }
 
 // SetLeaderObserver sets a function that is called when another node replaces the known leader of a group.

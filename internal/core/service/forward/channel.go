@@ -156,7 +156,7 @@ func (c *channel) runTick() {
 		if err := c.endpoint.exchangeHeartbeats(); err != nil {
 			c.HandleClose(err)
 		}
-	case c.age > silenceTimeout:
+	case c.age > handshakeTimeout, c.age > silenceTimeout && !c.router.config.Cluster.IsLive(c.nodeID):
 		c.HandleClose(errConnecting)
 	case c.age > tickInterval:
 		c.failCalls(errConnecting) // their groups may have other leaders by now

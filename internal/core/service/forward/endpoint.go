@@ -12,6 +12,8 @@ import (
 const (
 	// silenceTimeout is how long a connection may deliver no byte before it is closed.
 	silenceTimeout = time.Second
+	// handshakeTimeout allows for TCP, TLS and the hellos at a round trip of 2 s.
+	handshakeTimeout = 7 * time.Second
 	// targetFrameBytes is the size from which a frame is sent at once. A command in the
 	// leader's log pins the memory of its whole frame.
 	targetFrameBytes = 256 << 10

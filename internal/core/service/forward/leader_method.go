@@ -7,6 +7,7 @@ import (
 	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/data/replica"
+	"github.com/churnlog/churnlog/internal/core/peer/network"
 )
 
 // LeaderMethod is a Method that the leader of a group serves.
@@ -22,9 +23,10 @@ type leaderRequest[Request any] struct {
 }
 
 type leaderResponse[Response any] struct {
-	Response Response       `cbor:"1,keyasint"`
-	Err      *errcode.Error `cbor:"2,keyasint,omitempty"`
-	Leader   replica.Leader `cbor:"3,keyasint,omitzero"`
+	Response        Response          `cbor:"1,keyasint"`
+	Err             *errcode.Error    `cbor:"2,keyasint,omitempty"`
+	Leader          replica.Leader    `cbor:"3,keyasint,omitzero"`
+	LeaderAddresses network.Addresses `cbor:"10,keyasint,omitzero"`
 }
 
 func (m LeaderMethod[Request, Response]) getMethod() Method[leaderRequest[Request], leaderResponse[Response]] {
@@ -36,7 +38,8 @@ func (m LeaderMethod[Request, Response]) getMethod() Method[leaderRequest[Reques
 func (m LeaderMethod[Request, Response]) Handle(r *Router, handler func(groupID identity.GroupID, request *Request, respond func(Response, error))) {
 	m.getMethod().Handle(r, func(received leaderRequest[Request], respond func(leaderResponse[Response], error)) {
 		handler(received.GroupID, &received.Request, func(response Response, err error) {
-			respond(leaderResponse[Response]{response, encodeError(err), r.server.addHint(received.GroupID, replica.Leader{}, err)}, nil)
+			leader, addresses := r.server.addHint(received.GroupID, replica.Leader{}, err)
+			respond(leaderResponse[Response]{response, encodeError(err), leader, addresses}, nil)
 		})
 	})
 }
@@ -59,7 +62,11 @@ func (m LeaderMethod[Request, Response]) Call(r *Router, groupID identity.GroupI
 			if errors.Is(err, errcode.ErrUnknownOutcome) && m.IsRepeatable(&request) {
 				outcome = errcode.ErrUnavailable
 			}
+			r.config.Cluster.ObserveNewNode(received.Leader.NodeID, received.LeaderAddresses)
 			search.recordOutcome(chosen, received.Leader, outcome)
+			if !loop.Now().Before(deadline) {
+				search.awaitedChannel = nil
+			}
 			if delay, isRetried := search.planRetry(); isRetried && isRefusal(outcome) {
 				loop.PostAfter(delay, sendRequest)
 				return

@@ -126,6 +126,7 @@ func (l *lane) sendEntry(e *entry, timeout time.Duration) {
 	startCall(c, messagePropose, request, e.attempt.Command, func(response proposeResponse, err error) {
 		if e.attempt.Err = err; err == nil {
 			response.copyTo(&e.attempt)
+			r.config.Cluster.ObserveNewNode(response.Leader.NodeID, response.LeaderAddresses)
 		}
 		e.handleAnswer()
 	})

@@ -176,3 +176,32 @@ func TestAbandonedAppendIsNotRepeatedAtTheNextLeader(t *testing.T) {
 		require.Empty(t, f.WaitForLeader(f.groupID).ReadRecords(f.groupID))
 	})
 }
+
+func TestAppendWaitsForTheHandshakeWithADistantLeader(t *testing.T) {
+	for _, roundTripTime := range []time.Duration{300 * time.Millisecond, 700 * time.Millisecond} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			for _, node := range f.Nodes {
+				f.Fabric.SetDelay(f.outsider.HostName, node.HostName, roundTripTime/2)
+				f.Fabric.SetDelay(node.HostName, f.outsider.HostName, roundTripTime/2)
+			}
+			proposal, _ := f.appendOnce(f.outsider)
+			require.NoError(t, proposal.Err, "round trip of %v", roundTripTime)
+		})
+	}
+}
+
+func TestRetiredNodeReachesALeaderThatJoinedLater(t *testing.T) {
+	coretest.RunSeeds(t, seedCount, func(t *testing.T, seed uint64) {
+		f := newFixture(t, seed, 1)
+		f.RemoveNode(f.outsider.Agent.GetNodeID())
+		f.WaitUntil("the node knows of its retirement", func() bool { return f.outsider.IsRetired })
+		added := f.AddNode("added")
+		added.Start()
+		added.WaitUntilReady()
+		_, err := f.Submit(controller.Request{DrainNode: &controller.DrainNode{NodeID: f.leader.Agent.GetNodeID()}})
+		require.NoError(t, err)
+		f.WaitUntil("the new node leads", func() bool { return f.leader.Agent.GetLeader(f.groupID).NodeID == added.Agent.GetNodeID() })
+		proposal, _ := f.appendOnce(f.outsider)
+		require.NoError(t, proposal.Err)
+	})
+}

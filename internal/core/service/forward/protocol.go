@@ -8,6 +8,7 @@ import (
 	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/data/replica"
+	"github.com/churnlog/churnlog/internal/core/peer/network"
 	"github.com/churnlog/churnlog/internal/core/raft"
 	"github.com/churnlog/churnlog/internal/core/statemachine"
 )
@@ -68,10 +69,11 @@ type proposeRequest struct {
 
 // proposeResponse is the outcome of a replica.Proposal.
 type proposeResponse struct {
-	Leader      replica.Leader `cbor:"1,keyasint"`
-	Err         *errcode.Error `cbor:"2,keyasint,omitempty"`
-	ResultValue uint64         `cbor:"3,keyasint,omitempty"`
-	ResultErr   *errcode.Error `cbor:"4,keyasint,omitempty"`
+	Leader          replica.Leader    `cbor:"1,keyasint"`
+	Err             *errcode.Error    `cbor:"2,keyasint,omitempty"`
+	ResultValue     uint64            `cbor:"3,keyasint,omitempty"`
+	ResultErr       *errcode.Error    `cbor:"4,keyasint,omitempty"`
+	LeaderAddresses network.Addresses `cbor:"10,keyasint,omitzero"`
 }
 
 func (r *proposeResponse) copyTo(proposal *replica.Proposal) {
@@ -89,15 +91,16 @@ type readRequest struct {
 
 // readResult is the outcome of a Read.
 type readResult struct {
-	Leader        replica.Leader `cbor:"1,keyasint"`
-	Err           *errcode.Error `cbor:"2,keyasint,omitempty"`
-	AppliedIndex  raft.Index     `cbor:"3,keyasint,omitempty"`
-	StartOffset   int64          `cbor:"4,keyasint,omitempty"`
-	EndOffset     int64          `cbor:"5,keyasint,omitempty"`
-	Batches       []byte         `cbor:"6,keyasint,omitempty"`
-	FoundOffset   int64          `cbor:"7,keyasint,omitempty"`
-	FoundMillis   int64          `cbor:"8,keyasint,omitempty"`
-	WithheldBytes int            `cbor:"9,keyasint,omitempty"`
+	Leader          replica.Leader    `cbor:"1,keyasint"`
+	Err             *errcode.Error    `cbor:"2,keyasint,omitempty"`
+	AppliedIndex    raft.Index        `cbor:"3,keyasint,omitempty"`
+	StartOffset     int64             `cbor:"4,keyasint,omitempty"`
+	EndOffset       int64             `cbor:"5,keyasint,omitempty"`
+	Batches         []byte            `cbor:"6,keyasint,omitempty"`
+	FoundOffset     int64             `cbor:"7,keyasint,omitempty"`
+	FoundMillis     int64             `cbor:"8,keyasint,omitempty"`
+	WithheldBytes   int               `cbor:"9,keyasint,omitempty"`
+	LeaderAddresses network.Addresses `cbor:"10,keyasint,omitzero"`
 }
 
 // watchedGroup is the state of a group that a read has returned.

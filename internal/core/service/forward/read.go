@@ -150,6 +150,7 @@ func (o *readOperation) handleResults(reads []*Read, results []readResult, maxBy
 	var retryDelay time.Duration
 	for index, read := range reads {
 		read.setResult(&results[index])
+		o.router.config.Cluster.ObserveNewNode(read.Leader.NodeID, results[index].LeaderAddresses)
 		maxBytes -= len(read.Batches)
 		l := o.router.ensureLane(read.GroupID)
 		l.recordOutcome(read.destination, read.Leader, read.Err)

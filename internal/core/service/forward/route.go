@@ -28,6 +28,14 @@ type route struct {
 	// the destination only if its term exceeds refusedTerm.
 	refusedTerm    raft.Term
 	searchDeadline time.Time
+	// awaitedChannel leads to the leader of refusedTerm, if only its incomplete handshake has refused.
+	awaitedChannel *channel
+}
+
+// awaitsLeader reports whether the known leader has yet to answer, and may still do so.
+func (r *route) awaitsLeader() bool {
+	c, cluster := r.awaitedChannel, r.router.config.Cluster
+	return c != nil && r.router.channels[c.nodeID] == c && cluster.GetLeader(r.groupID).NodeID == c.nodeID && cluster.IsLive(c.nodeID)
 }
 
 // destination is the node of an attempt, and the group's known term when it was chosen.
@@ -46,7 +54,7 @@ func isRefusal(err error) bool {
 func (r *route) chooseDestination() destination {
 	config := &r.router.config
 	leader := config.Cluster.GetLeader(r.groupID)
-	if leader.Term > r.refusedTerm {
+	if leader.Term > r.refusedTerm || r.awaitsLeader() && r.awaitedChannel.isOpen {
 		return destination{leader.NodeID, leader.Term}
 	}
 	candidateIDs := []identity.NodeID{leader.NodeID}
@@ -64,8 +72,15 @@ func (r *route) recordOutcome(attempted destination, leader replica.Leader, err 
 	config := &r.router.config
 	config.Cluster.ObserveLeader(r.groupID, leader)
 	if !isRefusal(err) {
-		r.refusedTerm, r.searchDeadline = 0, time.Time{}
+		r.refusedTerm, r.searchDeadline, r.awaitedChannel = 0, time.Time{}, nil
 		return
+	}
+	switch c := r.router.channels[attempted.nodeID]; {
+	case c == nil:
+	case !c.isOpen && attempted.term > r.refusedTerm:
+		r.awaitedChannel = c
+	case c.isOpen && c == r.awaitedChannel:
+		r.awaitedChannel = nil
 	}
 	r.refusedTerm = max(r.refusedTerm, attempted.term)
 	if r.searchDeadline.IsZero() {
@@ -82,6 +97,6 @@ func (r *route) planRetry() (delay time.Duration, isRetried bool) {
 	case config.Cluster.GetLeader(r.groupID).Term > r.refusedTerm:
 		return 0, true
 	default:
-		return leaderSearchInterval, !sched.IsDue(r.searchDeadline, config.Loop.Now())
+		return leaderSearchInterval, r.awaitsLeader() || !sched.IsDue(r.searchDeadline, config.Loop.Now())
 	}
 }

@@ -26,6 +26,7 @@ import (
 	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/data/replica"
+	"github.com/churnlog/churnlog/internal/core/peer/network"
 	"github.com/churnlog/churnlog/internal/core/peer/transport"
 )
 
@@ -45,6 +46,8 @@ type Cluster interface {
 	IsLive(identity.NodeID) bool
 	GetLeader(identity.GroupID) replica.Leader
 	ObserveLeader(identity.GroupID, replica.Leader)
+	GetAddresses(identity.NodeID) network.Addresses
+	ObserveNewNode(identity.NodeID, network.Addresses)
 }
 
 // Config holds the dependencies of a Router.

@@ -64,13 +64,15 @@ func (s *server) close() {
 }
 
 // addHint replaces the leader of a failed request with a newer one, if this node knows one.
-func (s *server) addHint(groupID identity.GroupID, observed replica.Leader, err error) replica.Leader {
-	if err != nil {
-		if known := s.config.Cluster.GetLeader(groupID); observed.NodeID == 0 || known.Term > observed.Term {
-			return known
-		}
+// It also returns its addresses, which a retired origin has no other way to learn.
+func (s *server) addHint(groupID identity.GroupID, observed replica.Leader, err error) (replica.Leader, network.Addresses) {
+	if err == nil {
+		return observed, network.Addresses{}
 	}
-	return observed
+	if known := s.config.Cluster.GetLeader(groupID); observed.NodeID == 0 || known.Term > observed.Term {
+		observed = known
+	}
+	return observed, s.config.Cluster.GetAddresses(observed.NodeID)
 }
 
 // executeRead calls done, in a later task, with one result per query.
@@ -101,7 +103,7 @@ func (s *server) executeRead(request readRequest, done func([]readResult)) {
 
 // describePartition sets the fields of result that need no file. It returns nil after an error.
 func (s *server) describePartition(read *replica.Read, result *readResult) *partition.Machine {
-	result.Leader = s.addHint(read.GroupID, read.Leader, read.Err)
+	result.Leader, result.LeaderAddresses = s.addHint(read.GroupID, read.Leader, read.Err)
 	switch machine, isPartition := read.Machine.(*partition.Machine); {
 	case read.Err != nil:
 		result.Err = encodeError(read.Err)

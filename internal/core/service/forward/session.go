@@ -3,6 +3,7 @@ package forward
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/gammazero/deque"
 
@@ -31,6 +32,8 @@ type session struct {
 	responseCount uint64
 	hasProposed   bool
 	isClosed      bool
+	// firstFrameTimeout is the remaining wait for the origin, whose handshake ends later.
+	firstFrameTimeout time.Duration
 
 	// lastProposals has the last proposal for each group, while it is unanswered or in
 	// failures. The next one names it as Previous. So a proposal that was sent before the
@@ -48,16 +51,18 @@ type failure struct {
 
 func newSession(s *server, conn transport.ForwardingConn) *session {
 	return &session{
-		server:        s,
-		endpoint:      newEndpoint(s.config.Loop, conn),
-		originBootID:  conn.GetRemoteBootID(),
-		stopWatches:   map[uint64]func(){},
-		lastProposals: map[identity.GroupID]*replica.Proposal{},
+		server:            s,
+		endpoint:          newEndpoint(s.config.Loop, conn),
+		originBootID:      conn.GetRemoteBootID(),
+		firstFrameTimeout: handshakeTimeout / 3,
+		stopWatches:       map[uint64]func(){},
+		lastProposals:     map[identity.GroupID]*replica.Proposal{},
 	}
 }
 
 // HandleFrame implements network.Handler.
 func (s *session) HandleFrame(frame []byte) {
+	s.firstFrameTimeout = 0
 	if err := visitMessages(frame, s.handleRequest); err != nil {
 		s.HandleClose(err)
 	}
@@ -74,6 +79,11 @@ func (s *session) HandleClose(error) {
 }
 
 func (s *session) runTick() {
+	if s.firstFrameTimeout > 0 {
+		s.firstFrameTimeout -= tickInterval
+		s.endpoint.sendFrame()
+		return
+	}
 	if err := s.endpoint.exchangeHeartbeats(); err != nil {
 		s.HandleClose(err)
 	}
@@ -160,11 +170,13 @@ func (s *session) admitProposal(groupID identity.GroupID) error {
 }
 
 func (s *session) answerProposal(callID uint64, proposal *replica.Proposal) {
+	leader, addresses := s.server.addHint(proposal.GroupID, proposal.Leader, proposal.Err)
 	s.sendResponse(callID, proposeResponse{
-		Leader:      s.server.addHint(proposal.GroupID, proposal.Leader, proposal.Err),
-		Err:         encodeError(proposal.Err),
-		ResultValue: proposal.Result.Value,
-		ResultErr:   encodeError(proposal.Result.Err),
+		Leader:          leader,
+		LeaderAddresses: addresses,
+		Err:             encodeError(proposal.Err),
+		ResultValue:     proposal.Result.Value,
+		ResultErr:       encodeError(proposal.Result.Err),
 	})
 	if proposal.Err == nil {
 		s.forgetProposal(proposal)
