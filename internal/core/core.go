@@ -241,6 +241,7 @@ func (c *Core) Start() error {
 		DeadNodeTimeout:   config.DeadNodeTimeout,
 		ListTransfers:     c.CatchUp.ListProgress,
 		ResetOffsets:      c.resetOffsets,
+		ListDamagedGroups: c.Repair.ListDamagedGroups,
 		OnView:            c.observeView,
 		OnSettings:        c.applySettings,
 		OnRetired:         c.handleRetirement,

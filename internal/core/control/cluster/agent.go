@@ -62,6 +62,8 @@ type Config struct {
 	// DeadNodeTimeout applies while this node leads the controller group.
 	DeadNodeTimeout time.Duration
 
+	// ListDamagedGroups returns the groups whose local replicas await a repair.
+	ListDamagedGroups func() []identity.GroupID
 	// OnView receives each view that the node adopts.
 	OnView func(*metadata.View)
 	// OnSettings receives the cluster settings of the first view, and each change.

@@ -42,7 +42,14 @@ func (a *Agent) describeHealth(lag *lagCheck) controller.NodeHealth {
 			})
 		}
 	}
-	return controller.NewNodeHealth(a.GetNodeID(), groups, a.config.Clock.GetHealth())
+	health := controller.NewNodeHealth(a.GetNodeID(), groups, a.config.Clock.GetHealth())
+	health.DamagedGroupIDs = a.config.ListDamagedGroups()
+	for _, assignment := range a.reconciler.assignments {
+		if a.config.Host.IsSoleLogTruncated(assignment.GroupID) {
+			health.TruncatedGroupIDs = append(health.TruncatedGroupIDs, assignment.GroupID)
+		}
+	}
+	return health
 }
 
 func describeWarning(status *replica.Status) string {

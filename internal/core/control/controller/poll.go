@@ -69,6 +69,10 @@ type NodeHealth struct {
 	// EncodedGroups is a list of GroupHealth, which no event loop has to decode.
 	EncodedGroups []byte             `cbor:"2,keyasint"`
 	Clock         clustertime.Health `cbor:"20,keyasint"`
+	// DamagedGroupIDs lists the node's replicas with a file that awaits its repair.
+	DamagedGroupIDs []identity.GroupID `cbor:"60,keyasint,omitempty"`
+	// TruncatedGroupIDs lists those for which replica.Host.IsSoleLogTruncated holds.
+	TruncatedGroupIDs []identity.GroupID `cbor:"61,keyasint,omitempty"`
 }
 
 // NewNodeHealth returns the answer of a node that leads groups.
@@ -175,6 +179,7 @@ func (c *Controller) summarizePoll(responses pollResponses, done func(Status, er
 	}
 	s.warnings = append(s.warnings, c.describeStalledTargets()...)
 	c.config.WorkQueue.Post(func() {
+		s.recordDamage(responses)
 		for nodeID, answer := range responses {
 			groups, _ := codec.Unmarshal[[]GroupHealth](answer.EncodedGroups) // a malformed answer claims no group
 			for _, group := range groups {

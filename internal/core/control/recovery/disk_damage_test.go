@@ -50,6 +50,11 @@ func TestSoleReplicaThatLostAnEntryWaitsForARecoveryAndKeepsEarlierRecords(t *te
 				damageWAL(t, node, []byte("damaged"))
 				runOnEach(nodeList{node}, (*coretest.Node).Start, (*coretest.Node).Kill, (*coretest.Node).Start)
 				require.False(t, f.Simulator.RunUntil(20*time.Second, func() bool { return f.FindLeader(groupID) != nil }))
+				if nodeCount > 1 {
+					f.WaitForStatus("the status names the command", func(status controller.Status) bool {
+						return strings.Contains(strings.Join(status.Blockers, ""), "damaged WAL (run `churnlog recover plan`): events/0")
+					})
+				}
 
 				require.Equal(t, recovery.ActionRestartFromSurvivor, findGroupRecovery(f.runRecovery(node), groupID).Action)
 				f.appendValue(f.Nodes, groupID, "new")

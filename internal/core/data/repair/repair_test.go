@@ -242,3 +242,22 @@ func TestSoleReplicaRebuildsItsHeaderAndIndex(t *testing.T) {
 		f.requireEqualFiles(original, f.leader)
 	})
 }
+
+func TestShortSegmentIsFoundAtStartAndKeepsTheClusterUnhealthyUntilItsRepair(t *testing.T) {
+	for _, replicaCount := range []int{1, 3} {
+		runWithFixture(t, replicaCount, nil, func(t *testing.T, f *fixture) {
+			path := f.listPaths(f.leader)[0]
+			f.leader.Kill()
+			require.NoError(t, truncateFile(f.leader.FS, path))
+			f.leader.Start()
+			if replicaCount > 1 {
+				f.WaitUntilHealthy()
+				f.requireEqualFiles(f.followers[0], f.leader)
+				return
+			}
+			status := f.WaitForStatus("the cluster is available", func(status controller.Status) bool { return status.IsAvailable })
+			require.False(t, status.IsHealthy)
+			require.Regexp(t, "damaged segments.*events/0 on host-1", status.Blockers)
+		})
+	}
+}
