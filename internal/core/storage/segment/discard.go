@@ -50,9 +50,11 @@ func (l *Log) DiscardFiles(laterState []byte) error {
 // isDiscarded reports whether a tombstone, which an earlier process may have left, explains a missing file.
 func (f *fileSet) isDiscarded(baseOffset int64) bool {
 	names, _ := f.store.config.FS.List(f.directory) // a missing directory has no tombstone
+	f.syncMutex.Lock()
+	defer f.syncMutex.Unlock()
 	for _, name := range names {
-		if limit, isTombstone := parseTombstoneName(name); isTombstone && baseOffset < limit {
-			_ = f.deleteBelow(limit, name) // the checkpoint that omits the files repeats it
+		if limit, isTombstone := parseTombstoneName(name); isTombstone && limit > f.deletedBelow.Load() {
+			f.discardTailsBelow(limit)
 		}
 	}
 	return f.isDeleted(baseOffset)
