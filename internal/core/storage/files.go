@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core/raft"
 	"github.com/churnlog/churnlog/internal/core/storage/vfs"
 )
 
@@ -42,27 +43,28 @@ func (s *Store) TakeShortFiles(id identity.ReplicaID) (names []string) {
 	return names
 }
 
-// findShortFiles sets shortFileNames. It returns the path of one that no deletion explains, or "".
-func (r *Replica) findShortFiles(stored *Stored) (unexplainedPath string) {
+// findShortFiles sets shortFileNames. It returns the path of the newest file if that is
+// among them and no deletion explains it, and otherwise "".
+func (r *Replica) findShortFiles(stored *Stored) (newestPath string) {
 	// On a full disk, an entry deletes the oldest files before a checkpoint records that.
 	mayBeDeleted := len(stored.State.Entries) > 0
 	for _, file := range r.store.config.ListFiles(stored.MachineState) {
 		path := filepath.Join(r.Directory(), file.Name)
 		sizeBytes, err := vfs.GetFileSize(r.store.config.FS, path)
-		mayBeDeleted = mayBeDeleted && errors.Is(err, fs.ErrNotExist)
+		newestPath, mayBeDeleted = "", mayBeDeleted && errors.Is(err, fs.ErrNotExist)
 		if sizeBytes >= file.SizeBytes {
 			continue
 		}
 		if r.shortFileNames = append(r.shortFileNames, file.Name); !mayBeDeleted {
-			unexplainedPath = path
+			newestPath = path
 		}
 	}
-	return unexplainedPath
+	return newestPath
 }
 
-// checkFiles compares the checkpoints with the files. It refuses a possible copy that lacks
-// bytes, unless the node shares a group: its peers may then supply them, or need its vote.
-func (s *Store) checkFiles(mayBeCopy bool) error {
+// checkFiles compares the checkpoints with the files. It refuses a directory that lacks the newest bytes, as an
+// inconsistent copy does, unless the node shares a group: its peers may then supply them, or need its vote.
+func (s *Store) checkFiles() error {
 	if s.config.ListFiles == nil {
 		return nil
 	}
@@ -70,25 +72,27 @@ func (s *Store) checkFiles(mayBeCopy bool) error {
 	hasPeers := false
 	for _, id := range slices.Sorted(maps.Keys(s.replicas)) {
 		if dormant, isStored := s.replicas[id].owner.(*dormantOwner); isStored {
-			hasPeers = hasPeers || len(dormant.stored.State.Checkpoint.Configuration.ListMembers()) > 1
+			hasPeers = hasPeers || mayHavePeers(&dormant.stored.State)
 			if path := s.replicas[id].findShortFiles(&dormant.stored); path != "" {
 				shortPaths = append(shortPaths, path)
 			}
 		}
 	}
-	if len(shortPaths) == 0 || hasPeers || !mayBeCopy {
-		return nil
+	consentPath := s.config.getPath(consentFileName)
+	// A salvaged checkpoint may list files that a lost entry has deleted.
+	if len(shortPaths) == 0 || hasPeers || s.truncated != nil {
+		return s.config.FS.RemoveAll(consentPath)
 	}
 	names, err := s.config.FS.List(s.config.DataDirectory)
 	if err != nil || slices.Contains(names, consentFileName) {
 		return err
 	}
-	return fmt.Errorf("%w: %d of its replicas lack records, as in %q; a copy of a running node's files has that defect; "+
+	return fmt.Errorf("%w: %d of its replicas lack their newest records, as in %q; a copy of a running node's files has that defect; "+
 		"restore a valid backup, or create the empty file %q to start without those records",
-		ErrRefusedCopy, len(shortPaths), shortPaths[0], s.config.getPath(consentFileName))
+		ErrRefusedCopy, len(shortPaths), shortPaths[0], consentPath)
 }
 
-// deleteConsent makes an operator's consent apply to one start.
-func (s *Store) deleteConsent() error {
-	return s.config.FS.RemoveAll(s.config.getPath(consentFileName))
+func mayHavePeers(state *raft.State) bool {
+	return len(state.Checkpoint.Configuration.ListMembers()) > 1 ||
+		slices.ContainsFunc(state.Entries, func(entry raft.Entry) bool { return entry.Kind == raft.EntryConfiguration })
 }

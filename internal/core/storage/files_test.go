@@ -56,13 +56,14 @@ func TestCopyThatLacksCheckpointedBytesNeedsConsent(t *testing.T) {
 	require.NoError(t, open())
 	require.Empty(t, node.store.TakeShortFiles(replica.id))
 
-	require.NoError(t, vfs.ReplaceFile(node.fileSystem, replica.newSnapshot(1).getPath(), nil))
 	for range 2 {
-		node.fileSystem.Wipe(vfstest.RuntimeDirectory)
+		require.NoError(t, vfs.ReplaceFile(node.fileSystem, replica.newSnapshot(1).getPath(), nil))
 		require.ErrorIs(t, open(), ErrRefusedCopy)
 		require.ErrorContains(t, open(), consentFileName)
 		require.NoError(t, vfs.ReplaceFile(node.fileSystem, dataDirectory+"/"+consentFileName, nil))
 		require.NoError(t, open())
 		require.Equal(t, []string{"1"}, node.store.TakeShortFiles(replica.id))
+		require.NoError(t, replica.newSnapshot(1).Sync())
+		require.NoError(t, open()) // deletes the consent
 	}
 }

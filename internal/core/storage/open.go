@@ -58,7 +58,6 @@ func openStore(config Config) (*Store, error) {
 		store.loadReplicaDirectories,
 		store.loadTruncatedLogs,
 		store.openWAL,
-		store.deleteConsent,
 		store.allocateReserve,
 	} {
 		if err := runStep(); err != nil {
@@ -124,7 +123,7 @@ func (s *Store) openWAL() error {
 	if err != nil {
 		return err
 	}
-	if err := s.checkFiles(proof.kind == recordUnproven && salvagedRecords == nil); err != nil {
+	if err := s.checkFiles(); err != nil {
 		return err
 	}
 	if err := syncDataDirectory(s.config.FS, s.config.DataDirectory); err != nil {
