@@ -13,6 +13,7 @@ import (
 	"github.com/churnlog/churnlog/internal/api/admin"
 	"github.com/churnlog/churnlog/internal/core/control/controller"
 	"github.com/churnlog/churnlog/internal/node/nodetest"
+	"github.com/churnlog/churnlog/internal/platform/auth/authtest"
 )
 
 func discardResult[Result any](_ Result, err error) error { return err }
@@ -62,4 +63,15 @@ func TestRetryAfterLostResponseDoesNotUndoLaterChange(t *testing.T) {
 		client := nodetest.NewClient(t, startLossyProxy(t, n, test.method, func() { assert.NoError(t, test.reverse()) }))
 		require.ErrorIs(t, test.change(client), controller.ErrSuperseded, test.method)
 	}
+}
+
+func TestEmptyNodeRefersAUserToAMember(t *testing.T) {
+	t.Parallel()
+	ctx, nodes := nodetest.NewContext(t), nodetest.StartSecuredCluster(t, 2)
+	creation := admin.CreateUserRequest{Name: "operator", Role: "admin", Password: authtest.Password}
+	require.NoError(t, discardResult(nodes[0].NewClient().CreateUser(ctx, creation)))
+	nodes[1].Stop() // without a quorum, the next node cannot join
+	empty := nodes[0].StartPeer("host-2")
+	client := empty.NewClientAs(authtest.LoadUser(t, empty.SecretFile, creation.Name, creation.Password))
+	require.NoError(t, discardResult(client.TrustDisks(ctx, admin.TrustDiskRequest{IsDryRun: true})))
 }

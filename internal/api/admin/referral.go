@@ -3,6 +3,7 @@ package admin
 import (
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/churnlog/churnlog/internal/base/sched"
 )
@@ -12,9 +13,17 @@ const memberAddressHeader = "Churnlog-Member-Address"
 
 // referToMember adds memberAddressHeader to the responses of an empty node. It is for
 // recovery routes, because such a node cannot join until the recovery is over. Other
-// routes make the client wait for the join instead.
-func (s *server) referToMember(handler http.HandlerFunc) http.HandlerFunc {
+// routes make the client wait for the join instead. It precedes the login, because an
+// empty node knows no user.
+func (s *server) referToMember(pattern string, handler http.HandlerFunc) http.HandlerFunc {
+	if !strings.Contains(pattern, " /v1/recover/") {
+		return handler
+	}
 	return func(writer http.ResponseWriter, request *http.Request) {
+		if s.Core.Agent.GetView() != nil {
+			handler(writer, request)
+			return
+		}
 		address, err := sched.Await(request.Context(), s.Loop, func(done func(string, error)) {
 			done(s.Core.Agent.GetMemberAdminAddress(), nil)
 		})

@@ -74,9 +74,9 @@ func (s *server) listRoutes() map[account.Role]map[string]http.HandlerFunc {
 
 			"DELETE /v1/consumer-groups/{name...}": serveJSON(s.deleteConsumerGroup),
 
-			"POST /v1/recover/trust-disk": s.referToMember(serveJSON(s.trustDisks)),
-			"GET /v1/recover/plan":        s.referToMember(serveJSON(s.planRecovery)),
-			"POST /v1/recover/apply":      s.referToMember(serveJSON(s.applyRecovery)),
+			"POST /v1/recover/trust-disk": serveJSON(s.trustDisks),
+			"GET /v1/recover/plan":        serveJSON(s.planRecovery),
+			"POST /v1/recover/apply":      serveJSON(s.applyRecovery),
 		},
 	}
 }

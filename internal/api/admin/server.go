@@ -61,7 +61,7 @@ func NewServer(config Config) *http.Server {
 	s.responseMemory.reservedAt = map[*connection]time.Time{}
 	for minRole, handlers := range s.listRoutes() {
 		for pattern, handler := range handlers {
-			s.mux.Handle(pattern, s.requireRole(minRole, s.admitChanges(limitBuilders(pattern, handler))))
+			s.mux.Handle(pattern, s.referToMember(pattern, s.requireRole(minRole, s.admitChanges(limitBuilders(pattern, handler)))))
 		}
 	}
 	return &http.Server{
