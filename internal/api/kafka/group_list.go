@@ -46,12 +46,25 @@ func (g *groupCall) listGroups(request *kmsg.ListGroupsRequest) kmsg.Response {
 	return response
 }
 
-// canRelyOnLister reports whether an older node lists the groups, and the clients that have
-// their Metadata from this node know it.
+// canRelyOnLister reports whether an older node lists the groups, and no recent Metadata has omitted it.
 func (s *Server) canRelyOnLister(view *metadata.View) bool {
-	s.omittedNodes.recordResponse(view, buildMetadataResponse(s.config.Cluster, metadataQuery{view: view}).Brokers, time.Now())
+	s.recordOmissions(view)
 	listerID := selectLister(view)
 	return listerID != 0 && listerID < s.config.Cluster.GetNodeID() && !s.omittedNodes.contains(listerID)
+}
+
+// recordOmissions also runs without a request, because a client can have its Metadata from any node.
+func (s *Server) recordOmissions(view *metadata.View) {
+	s.omittedNodes.recordResponse(view, buildMetadataResponse(s.config.Cluster, metadataQuery{view: view}).Brokers, time.Now())
+}
+
+// observeOmissions calls recordOmissions after each change of the cluster. It runs on the loop.
+func (s *Server) observeOmissions() {
+	o, view, softVersion := &s.omittedNodes, s.config.Cluster.GetView(), s.config.Cluster.GetSoftVersion()
+	if view != nil && (view != o.observedView || softVersion != o.observedSoftVersion) {
+		o.observedView, o.observedSoftVersion = view, softVersion
+		s.recordOmissions(view)
+	}
 }
 
 // selectLister returns the oldest active node that has a replica, or 0. The oldest node is in
@@ -67,9 +80,13 @@ func selectLister(view *metadata.View) identity.NodeID {
 	return 0
 }
 
-// omittedNodes has the members that a client may not know, because a Metadata response of this
-// node omitted them. It is safe for concurrent use.
+// omittedNodes has the members that a client may not know, because a Metadata response
+// would have omitted them. It is safe for concurrent use.
 type omittedNodes struct {
+	// Only observeOmissions uses these fields.
+	observedView        *metadata.View
+	observedSoftVersion uint64
+
 	mutex sync.Mutex
 	// returnTimes has the time of the first response that listed the node again, or zero until then.
 	returnTimes map[identity.NodeID]time.Time

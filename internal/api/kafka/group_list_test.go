@@ -1,10 +1,12 @@
 package kafka
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/churnlog/churnlog/internal/base/identity"
 )
@@ -28,4 +30,25 @@ func TestNodeListsGroupsWhileItsClientsMayNotKnowTheLister(t *testing.T) {
 	}
 	second.omittedNodes.recordResponse(view, buildMetadataResponse(h.cluster, metadataQuery{view: view}).Brokers, time.Now().Add(maxClientMetadataAge))
 	require.True(t, second.canRelyOnLister(view))
+}
+
+func TestNodeRecordsAnOmittedListerWithoutAnyRequest(t *testing.T) {
+	const otherNodeID = 2
+	h := newHarness(t, Config{})
+	h.cluster.updateState(func(state *clusterState) { state.isDead[otherNodeID] = true })
+	h.waitUntil("the monitor has recorded the node", func() bool { return h.server.omittedNodes.contains(otherNodeID) })
+}
+
+func TestMetadataNamesItsSenderOrTheLister(t *testing.T) {
+	h := newHarness(t, Config{})
+	isSenderListed := func(senderID identity.NodeID) bool {
+		h.cluster.updateState(func(state *clusterState) { state.departingNodeID = senderID })
+		sender, _ := h.cluster.GetView().GetNode(senderID)
+		brokers := buildMetadataResponse(clusterOfNode{h.cluster, senderID}, metadataQuery{view: h.cluster.GetView()}).Brokers
+		return slices.ContainsFunc(brokers, func(broker kmsg.MetadataResponseBroker) bool { return broker.NodeID == int32(sender.BrokerID) })
+	}
+	require.True(t, isSenderListed(localNodeID), "the lister")
+	require.False(t, isSenderListed(2))
+	h.cluster.updateState(func(state *clusterState) { state.isDead[localNodeID] = true })
+	require.True(t, isSenderListed(2))
 }

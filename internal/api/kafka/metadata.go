@@ -261,7 +261,7 @@ func (b *metadataBuilder) listBrokers() (endpoints []kmsg.MetadataResponseBroker
 	var controller *brokerState
 	for node := range b.view.Nodes() {
 		broker := b.brokers[node.ID]
-		if !b.isAdvertised(node) {
+		if !b.isAdvertised(node) && (broker != self || !b.omitsLister()) {
 			continue
 		}
 		endpoints = append(endpoints, broker.endpoint)
@@ -277,6 +277,13 @@ func (b *metadataBuilder) listBrokers() (endpoints []kmsg.MetadataResponseBroker
 	default:
 		return endpoints, noValue
 	}
+}
+
+// omitsLister reports whether this node must be in its response to list the consumer groups. The
+// other nodes may not know why the lister is omitted.
+func (b *metadataBuilder) omitsLister() bool {
+	lister, exists := b.view.GetNode(selectLister(b.view))
+	return exists && !b.isAdvertised(lister) && b.brokers[b.cluster.GetNodeID()].hasEndpoint
 }
 
 // isAdvertised reports whether clients should know node. They disconnect from a broker

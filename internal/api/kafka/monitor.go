@@ -62,6 +62,7 @@ func (s *Server) monitorConnections(monitor *eventloop.Coroutine) {
 			s.acceptQueueEmptyAt = now
 		}
 		previousTick = now
+		s.observeOmissions()
 		checkedCount := 0
 		for c := range s.connections {
 			c.observeSocket()
