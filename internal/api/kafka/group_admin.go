@@ -13,6 +13,10 @@ import (
 // deadGroupState is how DescribeGroups reports a group that does not exist.
 const deadGroupState = "Dead"
 
+const maxOffsetDeletionAttempts = 8
+
+var errGenerationChanged = errors.New("the group started a generation after its subscriptions were read")
+
 var groupNotFoundCode = errorMapping{coordinator.ErrGroupNotFound, kerr.GroupIDNotFound}
 
 func (g *groupCall) describeGroups(request *kmsg.DescribeGroupsRequest) kmsg.Response {
@@ -61,6 +65,10 @@ func (g *groupCall) deleteGroups(request *kmsg.DeleteGroupsRequest) kmsg.Respons
 
 func (g *groupCall) deleteOffsets(request *kmsg.OffsetDeleteRequest) kmsg.Response {
 	topics, err := g.deleteUnsubscribedOffsets(request)
+	for attemptCount := 1; errors.Is(err, errGenerationChanged) && attemptCount < maxOffsetDeletionAttempts; attemptCount++ {
+		g.usedBytes = 0 // the subscriptions of the last attempt are garbage
+		topics, err = g.deleteUnsubscribedOffsets(request)
+	}
 	if err != nil {
 		return &kmsg.OffsetDeleteResponse{ErrorCode: g.reportError(err, groupNotFoundCode)}
 	}
@@ -68,11 +76,11 @@ func (g *groupCall) deleteOffsets(request *kmsg.OffsetDeleteRequest) kmsg.Respon
 }
 
 func (g *groupCall) deleteUnsubscribedOffsets(request *kmsg.OffsetDeleteRequest) (topics []kmsg.OffsetDeleteResponseTopic, err error) {
+	resolver, deletion := g.syncResolver(), &coordinator.DeleteOffsets{}
 	isSubscribed, generation, err := g.readSubscriptions(request.Group)
 	if err != nil {
 		return nil, err
 	}
-	resolver, deletion := g.syncResolver(), &coordinator.DeleteOffsets{}
 	for _, topic := range request.Topics {
 		results := make([]kmsg.OffsetDeleteResponseTopicPartition, len(topic.Partitions))
 		for index, requested := range topic.Partitions {
@@ -91,6 +99,9 @@ func (g *groupCall) deleteUnsubscribedOffsets(request *kmsg.OffsetDeleteRequest)
 	_, err = g.executeResolved(resolver, coordinator.Request{
 		Group: request.Group, Sender: coordinator.Sender{Generation: generation}, DeleteOffsets: deletion,
 	})
+	if errors.Is(err, coordinator.ErrGroupNotEmpty) {
+		return nil, errGenerationChanged
+	}
 	return topics, err
 }
 

@@ -63,6 +63,8 @@ type groupCall struct {
 	responseMemory          reservation
 	// unreachableErr answers the remaining requests, or a call for many groups would time out once for each.
 	unreachableErr error
+	// hasJoined means that a coordinator has applied the Join of the call.
+	hasJoined bool
 }
 
 func serveGroupAPI[Request kmsg.Request](serve func(*groupCall, Request) kmsg.Response) prepareFunc {
@@ -93,6 +95,7 @@ func (g *groupCall) executeRequest(request coordinator.Request) (coordinator.Res
 		}
 		request.IsAbandoned = g.isAbandoned
 	}
+	g.handover.hasGroupMember = g.handover.hasGroupMember || request.Sender.MemberID != ""
 	if principal := g.login.principal; principal.Role != account.RoleAdmin {
 		request.UserName = principal.Name
 	}
@@ -111,9 +114,15 @@ func (g *groupCall) executeRequest(request coordinator.Request) (coordinator.Res
 func (g *groupCall) receiveResponse(request coordinator.Request) (coordinator.Response, error) {
 	for {
 		request.MaxResponseBytes = max(g.allowedBytes-g.usedBytes, 1)
+		if g.hasJoined && request.Join != nil { // a new member would replace its own successor
+			request.Join = &coordinator.Join{ProtocolType: request.Join.ProtocolType, Member: request.Join.Member}
+		}
 		response, err := sched.Await(g.closeContext, g.server.config.Loop, func(done func(coordinator.Response, error)) {
 			g.server.config.Groups.Execute(request, done)
 		})
+		if request.Join != nil && (err == nil || errors.Is(err, coordinator.ErrPending)) {
+			g.hasJoined = true
+		}
 		if response.SizeBytes <= request.MaxResponseBytes {
 			g.usedBytes += response.SizeBytes
 			return response, err

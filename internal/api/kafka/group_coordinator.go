@@ -96,3 +96,9 @@ func (s *Server) mustRedirectMembers(groupName string) bool {
 	successor, ok := s.selectCoordinator(view, coordinator.FindShard(view, groupName))
 	return ok && !s.isDeparting(successor.ID)
 }
+
+// isAboutToExit is false for a node that is only drained.
+func (s *Server) isAboutToExit() bool {
+	cluster := s.config.Cluster
+	return cluster.IsRetired() || cluster.IsDeparting(cluster.GetNodeID())
+}

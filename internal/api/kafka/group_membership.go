@@ -3,12 +3,14 @@ package kafka
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"net"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/core/service/coordinator"
 )
 
@@ -20,6 +22,8 @@ const (
 	// heartbeatWaitTime is how long an exiting node waits for a member's next heartbeat, to
 	// redirect it. By default, all clients send one every 3 s.
 	heartbeatWaitTime = 3500 * time.Millisecond
+	// minCommitPause is the time for which the Java client's heartbeat thread leaves a response unread.
+	minCommitPause = 100 * time.Millisecond
 )
 
 func prepareJoinGroup(c *connection, received *call, message kmsg.Request) {
@@ -58,6 +62,9 @@ func (g *groupCall) joinGroup(request *kmsg.JoinGroupRequest, join *coordinator.
 
 	result, err := g.awaitRebalance(coordinator.Request{Group: request.Group, Sender: sender, Join: join})
 	if response.ErrorCode = g.reportError(err); err != nil {
+		if request.MemberID == "" && sender.InstanceID == "" && (g.hasJoined || errors.Is(err, errcode.ErrUnknownOutcome)) {
+			g.withdrawJoin(coordinator.Request{Group: request.Group, Sender: sender, Leave: &coordinator.Leave{}})
+		}
 		return response
 	}
 	response.MemberID, response.Generation, response.LeaderID = sender.MemberID, result.Group.Generation, result.Group.LeaderID
@@ -68,6 +75,15 @@ func (g *groupCall) joinGroup(request *kmsg.JoinGroupRequest, join *coordinator.
 		})
 	}
 	return response
+}
+
+// withdrawJoin removes a member whose ID no client knows. It does not wait for an unreachable coordinator again.
+func (g *groupCall) withdrawJoin(leave coordinator.Request) {
+	if g.unreachableErr == nil {
+		_, _ = g.executeRequest(leave) // after a failure, the member's session times out
+		return
+	}
+	g.server.config.Loop.Post(func() { g.server.config.Groups.Execute(leave, func(coordinator.Response, error) {}) })
 }
 
 func prepareSyncGroup(c *connection, received *call, message kmsg.Request) {
@@ -100,11 +116,17 @@ func (g *groupCall) extendSession(request *kmsg.HeartbeatRequest) kmsg.Response 
 	_, err := g.executeRequest(coordinator.Request{
 		Group: request.Group, Sender: newSender(request.MemberID, request.InstanceID, request.Generation), Heartbeat: &coordinator.Heartbeat{},
 	})
-	if err == nil && g.server.mustRedirectMembers(request.Group) {
+	if err == nil && g.server.mustRedirectMembers(request.Group) && !g.mayPostponeRedirection() {
 		return &kmsg.HeartbeatResponse{ErrorCode: kerr.NotCoordinator.Code}
 	}
 	g.delayExit(heartbeatWaitTime)
 	return &kmsg.HeartbeatResponse{ErrorCode: g.reportError(err)}
+}
+
+// mayPostponeRedirection reports whether the Java client is committing, and this node is not yet about
+// to exit. That client disconnects after NOT_COORDINATOR, which fails its asynchronous commits.
+func (g *groupCall) mayPostponeRedirection() bool {
+	return g.handover.isJava && time.Since(g.handover.lastCommitTime) < minCommitPause && !g.server.isAboutToExit()
 }
 
 func (g *groupCall) leaveGroup(request *kmsg.LeaveGroupRequest) kmsg.Response {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -46,6 +47,13 @@ func (g *groupCall) executeResolved(resolver *partitionResolver, request coordin
 	if resolver.err != nil {
 		return coordinator.Response{}, resolver.err
 	}
+	if g.handover.isFranzGo && request.Sender.MemberID == "" && !g.handover.hasGroupMember {
+		// Without heartbeats, nothing else redirects it, and it fails a request whose coordinator has exited.
+		if g.server.isAboutToExit() && g.server.mustRedirectMembers(request.Group) {
+			return coordinator.Response{}, errExiting
+		}
+		g.delayExit(heartbeatWaitTime)
+	}
 	request.ViewVersion = resolver.view.Version
 	return g.executeRequest(request)
 }
@@ -56,6 +64,7 @@ func (g *groupCall) commitOffsets(request *kmsg.OffsetCommitRequest) kmsg.Respon
 	if errors.Is(err, metadata.ErrStale) {
 		response, err = g.tryCommit(request, g.syncResolver())
 	}
+	g.handover.lastCommitTime = time.Now()
 	code := g.reportError(err, errorMapping{coordinator.ErrLimitExceeded, kerr.InvalidCommitOffsetSize})
 	for _, topic := range response.Topics {
 		for index := range topic.Partitions {
@@ -99,7 +108,9 @@ func (g *groupCall) fetchOffsets(request *kmsg.OffsetFetchRequest) kmsg.Response
 	resolver, fetch := g.syncResolver(), &coordinator.FetchOffsets{IncludesAll: request.Topics == nil && request.Version >= 2}
 	for _, topic := range request.Topics {
 		for _, partitionIndex := range topic.Partitions {
-			fetch.PartitionIDs = append(fetch.PartitionIDs, resolver.findID(topic.Topic, partitionIndex))
+			if partitionID := resolver.findID(topic.Topic, partitionIndex); partitionID != 0 {
+				fetch.PartitionIDs = append(fetch.PartitionIDs, partitionID)
+			}
 		}
 	}
 	result, err := g.executeResolved(resolver, coordinator.Request{Group: request.Group, FetchOffsets: fetch})

@@ -59,6 +59,11 @@ type handover struct {
 	awaitsAllPolls  bool
 	isFranzGo       bool
 	isLibrdkafka    bool
+	isJava          bool
+	// hasGroupMember is set by the first request with a member ID. Only the writer uses it.
+	hasGroupMember bool
+	// lastCommitTime is the end of the latest OffsetCommit request. Only the writer uses it.
+	lastCommitTime time.Time
 	// routesWithoutTopicList marks a client that asks for all topics only to list them or to match a pattern.
 	routesWithoutTopicList bool
 	// refreshTime is when planRefresh next refuses a partition. It is zero while none is forwarded.
@@ -92,7 +97,8 @@ func (h *handover) recordSoftwareName(name string) {
 	h.awaitsAllPolls = name == pollAwaitingSoftware
 	h.isFranzGo = name == franzGoSoftware
 	h.isLibrdkafka = name == librdkafkaSoftware || strings.HasPrefix(name, confluentSoftwarePrefix)
-	h.routesWithoutTopicList = h.isFranzGo || h.isLibrdkafka || name == javaSoftware
+	h.isJava = name == javaSoftware
+	h.routesWithoutTopicList = h.isFranzGo || h.isLibrdkafka || h.isJava
 }
 
 // recordRequest ends a long poll that precedes the request. A consumer that moves asks for

@@ -28,6 +28,9 @@ var (
 // GetUser returns the user with the given name.
 func (v *View) GetUser(name string) (account.User, bool) { return getRow(v.users, name) }
 
+// CountUsers returns the number of users.
+func (v *View) CountUsers() int { return v.users.tree.Len() }
+
 // Users yields all users by ascending name.
 func (v *View) Users() iter.Seq[account.User] { return iterateRows(v.users) }
 

@@ -19,12 +19,16 @@ const ConsumerProtocolType = "consumer"
 // More of them, or a name that no topic can have, make the input invalid.
 const maxElementCount = 1 << 19
 
+// minOwnedPartitionsVersion is the first version of a subscription that lists its member's partitions.
+const minOwnedPartitionsVersion = 1
+
 var errOversizedAssignment = fmt.Errorf("%w: an assignment may have %d topics and partitions, and topic names of %d bytes",
 	ErrLimitExceeded, maxElementCount, metadata.MaxTopicNameBytes)
 
 // protocolReader reads subscriptions and assignments within the limits.
 type protocolReader struct {
 	kbin.Reader
+	version      int16
 	elementCount int
 	isOverLimit  bool
 }
@@ -41,7 +45,11 @@ func (r *protocolReader) readElementCount() int {
 // visitTopics calls visit after each name in the array of topics with which message starts.
 func (r *protocolReader) visitTopics(message []byte, visit func(topic []byte)) (isValid bool) {
 	r.Reader = kbin.Reader{Src: message}
-	r.Int16() // version
+	r.version = r.Int16()
+	return r.visitTopicArray(visit)
+}
+
+func (r *protocolReader) visitTopicArray(visit func(topic []byte)) (isValid bool) {
 	for topicCount := r.readElementCount(); topicCount > 0 && r.isValid(); topicCount-- {
 		topic := r.Span(int(r.Int16()))
 		r.isOverLimit = len(topic) > metadata.MaxTopicNameBytes
@@ -53,6 +61,15 @@ func (r *protocolReader) visitTopics(message []byte, visit func(topic []byte)) (
 func (r *protocolReader) visitPartitions(visit func(partitionIndex int32)) {
 	for partitionCount := r.readElementCount(); partitionCount > 0 && r.isValid(); partitionCount-- {
 		visit(r.Int32())
+	}
+}
+
+// newHashVisitor returns a visitor of topics that passes a hash of each of their partitions to visit.
+func (r *protocolReader) newHashVisitor(visit func(hash uint64)) func(topic []byte) {
+	return func(topic []byte) {
+		var buffer [12]byte
+		prefix := binary.BigEndian.AppendUint64(buffer[:0], xxhash.Sum64(topic))
+		r.visitPartitions(func(partitionIndex int32) { visit(xxhash.Sum64(kbin.AppendInt32(prefix, partitionIndex))) })
 	}
 }
 
@@ -100,11 +117,7 @@ func (g *group) assignsSamePartitions(proposed []Assignment) bool {
 // hashPartitions returns a sum over the partitions, which does not depend on their order.
 // It runs on the loop, so it takes linear time and allocates nothing.
 func (r *protocolReader) hashPartitions(assignments []Assignment) (sum uint64, isValid bool) {
-	addTopic := func(topic []byte) {
-		var buffer [12]byte
-		prefix := binary.BigEndian.AppendUint64(buffer[:0], xxhash.Sum64(topic))
-		r.visitPartitions(func(partitionIndex int32) { sum += xxhash.Sum64(kbin.AppendInt32(prefix, partitionIndex)) })
-	}
+	addTopic := r.newHashVisitor(func(hash uint64) { sum += hash })
 	for _, assignment := range assignments {
 		if len(assignment.Data) > 0 && !r.visitTopics(assignment.Data, addTopic) {
 			return 0, false

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/churnlog/churnlog/internal/base/errcode"
@@ -54,6 +55,9 @@ func (s *Service) sendRequest(request Request, deadline time.Time, done responde
 	if view.ClusterVersion < version.V2 { // a replica of an earlier release would accept what the others refuse
 		request.UserName = ""
 	}
+	if view.ClusterVersion >= version.V3 && request.UserName != "" {
+		request.UserCount = view.CountUsers()
+	}
 	shardID := FindShard(view, request.Group)
 	if request.List != nil {
 		shardID = request.List.ShardID
@@ -73,13 +77,20 @@ func (s *Service) sendRequest(request Request, deadline time.Time, done responde
 }
 
 func (s *Service) handleRequest(shardID identity.GroupID, request *Request, respond responder) {
+	view := s.config.Agent.GetView()
+	isViewStale := request.ViewVersion != 0 && request.ViewVersion < view.TopicDeletionVersion
 	switch leader, err := s.findLeader(shardID); {
 	case err != nil:
 		respond(Response{}, err)
-	case request.ViewVersion != 0 && request.ViewVersion < s.config.Agent.GetView().TopicDeletionVersion:
+	case isViewStale && slices.ContainsFunc(request.listPartitionIDs(), view.IsGroupRetired):
 		respond(Response{}, fmt.Errorf("a topic was deleted after view version %d: %w", request.ViewVersion, metadata.ErrStale))
 	default:
-		leader.serveRequest(request, func(response Response, err error) { respond(response.limitSize(request.MaxResponseBytes), err) })
+		leader.serveRequest(request, func(response Response, err error) {
+			if isViewStale { // the sender would attribute a deleted topic's offsets to its successor
+				response.Offsets = slices.DeleteFunc(slices.Clone(response.Offsets), func(o Offset) bool { return view.IsGroupRetired(o.PartitionID) })
+			}
+			respond(response.limitSize(request.MaxResponseBytes), err)
+		})
 	}
 }
 

@@ -31,12 +31,8 @@ func (r *Request) IsChange() bool {
 func (r *Request) getScope() (scope fence.Scope, isChange bool) {
 	scope.Subject = r.Group
 	switch {
-	case r.CommitOffsets != nil:
-		for _, offset := range r.CommitOffsets.Offsets {
-			scope.Parts = append(scope.Parts, uint64(offset.PartitionID))
-		}
-	case r.DeleteOffsets != nil:
-		for _, partitionID := range r.DeleteOffsets.PartitionIDs {
+	case r.CommitOffsets != nil, r.DeleteOffsets != nil:
+		for _, partitionID := range r.listPartitionIDs() {
 			scope.Parts = append(scope.Parts, uint64(partitionID))
 		}
 	case r.Join != nil, r.Sync != nil, r.Leave != nil:

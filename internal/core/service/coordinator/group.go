@@ -55,6 +55,11 @@ func (m *member) findProtocol(name string) int {
 	return slices.IndexFunc(m.Settings.Protocols, func(protocol Protocol) bool { return protocol.Name == name })
 }
 
+// getMetadata returns the metadata for a protocol, or for the member's first if it lacks that one.
+func (m *member) getMetadata(protocolName string) []byte {
+	return m.Settings.Protocols[max(m.findProtocol(protocolName), 0)].Metadata
+}
+
 func (m *member) hasProtocols(protocols []Protocol) bool {
 	return slices.EqualFunc(m.Settings.Protocols, protocols, func(a, b Protocol) bool {
 		return a.Name == b.Name && bytes.Equal(a.Metadata, b.Metadata)

@@ -47,7 +47,9 @@ type groupMonitor struct {
 	review    *sched.Trigger
 
 	// contactTimes has an entry for each member as of the last review.
-	contactTimes   map[string]time.Time
+	contactTimes map[string]time.Time
+	// orphanIDs has the new members whose Join began in an earlier term, and was not repeated in this one.
+	orphanIDs      []string
 	lastArrivalAt  time.Time // of a new member
 	phase          phase
 	phaseStartedAt time.Time
@@ -68,7 +70,7 @@ func newGroupMonitor(leader *shardLeader, groupName string) *groupMonitor {
 
 func (m *groupMonitor) close() {
 	m.review.Stop()
-	m.failWaiters(errTermEnded)
+	m.failWaiters(ErrPending)
 	delete(m.leader.monitors, m.groupName)
 }
 
@@ -78,6 +80,7 @@ func (m *groupMonitor) extendSession(memberID string) {
 	if _, isMember := m.contactTimes[memberID]; isMember {
 		m.contactTimes[memberID] = m.now()
 	}
+	m.orphanIDs = slices.DeleteFunc(m.orphanIDs, func(orphanID string) bool { return orphanID == memberID })
 }
 
 // addWaiter ends an earlier request of the same member, which the client has abandoned.

@@ -1,13 +1,9 @@
 package coordinator
 
-import (
-	"fmt"
+import "fmt"
 
-	"github.com/churnlog/churnlog/internal/base/errcode"
-)
-
-// errJoinSuperseded makes the Service repeat a Join whose generation ended before it was answered.
-var errJoinSuperseded = fmt.Errorf("the next rebalance has started: %w", errcode.ErrUnavailable)
+// errJoinSuperseded makes the caller repeat a Join whose generation ended before it was answered.
+var errJoinSuperseded = fmt.Errorf("the next rebalance has started: %w", ErrPending)
 
 // Read returns the response to request that the current state implies, and changes
 // nothing. A Join or Sync is assumed to be applied. The response is valid until the next command.

@@ -17,10 +17,12 @@ type Request struct {
 	// MaxResponseBytes, unless zero, is the Response.SizeBytes above which the response is omitted.
 	MaxResponseBytes int `cbor:"3,keyasint,omitempty"`
 	// ViewVersion, unless zero, is the version of the view that translated topic names to
-	// partition IDs. The request fails with metadata.ErrStale if a topic was deleted since.
+	// partition IDs. The request fails with metadata.ErrStale if one of those topics was deleted since.
 	ViewVersion uint64 `cbor:"4,keyasint,omitempty"`
 	// UserName, unless empty, is the user whose share of the shard limits the request. Cluster version 1 ignores it.
 	UserName string `cbor:"16,keyasint,omitempty"`
+	// UserCount, unless zero, is the number of users that have a guaranteed share. The Service sets it from cluster version 3.
+	UserCount int `cbor:"20,keyasint,omitempty"`
 	// IsAbandoned, unless nil, reports whether the client has stopped waiting. It stays on the node that has the client.
 	IsAbandoned func() bool `cbor:"-"`
 	// Ticket is set by the Service for a request that changes its group.
@@ -39,9 +41,28 @@ type Request struct {
 }
 
 // isRepeatable reports whether the request may be sent again after an unknown outcome.
-// The first copy of a commit could take effect after a later commit, and undo it.
+// The first copy of a commit could take effect after a later commit, and undo it. A second
+// copy of a static member's first Join could replace its successor.
 func (r *Request) isRepeatable() bool {
+	if r.Join != nil {
+		return !r.Join.IsNew || r.Sender.InstanceID == ""
+	}
 	return r.CommitOffsets == nil && r.DeleteOffsets == nil && r.Delete == nil && r.Leave == nil
+}
+
+// listPartitionIDs returns the partitions that r names.
+func (r *Request) listPartitionIDs() (partitionIDs []identity.GroupID) {
+	switch {
+	case r.CommitOffsets != nil:
+		for _, offset := range r.CommitOffsets.Offsets {
+			partitionIDs = append(partitionIDs, offset.PartitionID)
+		}
+	case r.DeleteOffsets != nil:
+		return r.DeleteOffsets.PartitionIDs
+	case r.FetchOffsets != nil:
+		return r.FetchOffsets.PartitionIDs
+	}
+	return partitionIDs
 }
 
 // Sender is the member from which a request comes.
@@ -56,7 +77,7 @@ type Sender struct {
 // response has Group, and for the group's leader Members.
 type Join struct {
 	// IsNew admits a member ID that the group does not have. It replaces the member that
-	// has the same instance ID.
+	// has the same instance ID, so a repetition after any response must clear it.
 	IsNew        bool           `cbor:"1,keyasint,omitempty"`
 	ProtocolType string         `cbor:"2,keyasint"`
 	Member       MemberSettings `cbor:"3,keyasint"`

@@ -99,7 +99,7 @@ func (g *group) describeMembers() []MemberDescription {
 		m := &g.Members[index]
 		descriptions[index] = MemberDescription{
 			ID: m.ID, InstanceID: m.InstanceID, ClientID: m.Settings.ClientID, ClientHost: m.Settings.ClientHost,
-			Metadata: m.Settings.Protocols[max(m.findProtocol(g.Protocol), 0)].Metadata,
+			Metadata: m.getMetadata(g.Protocol),
 		}
 		if g.State == StateStable {
 			descriptions[index].Assignment = m.Assignment

@@ -243,14 +243,21 @@ func TestShardIsCreatedDespiteDeadNodeAndGrows(t *testing.T) {
 
 func TestRequestFromBeforeTopicDeletionIsStale(t *testing.T) {
 	f := newFixture(t, 1, 1)
-	topic, commit := f.CreateTopic("events", 1, metadata.TopicSettings{}), newCommit(nonMember, 1)
+	topic, commit, unrelated, fetch := f.CreateTopic("events", 1, metadata.TopicSettings{}), newCommit(nonMember, 1), newCommit(nonMember, 2), fetchAll
+	commit.CommitOffsets.Offsets[0].PartitionID = topic.Groups[0]
 	commit.ViewVersion = f.GetView().Version
+	unrelated.ViewVersion, fetch.ViewVersion = commit.ViewVersion, commit.ViewVersion
 	f.requireResponse(commit)
 	_, err := f.Submit(controller.Request{DeleteTopic: &controller.DeleteTopic{ID: topic.ID}})
 	require.NoError(t, err)
 	f.WaitUntil("the topic is deleted", func() bool { return f.GetView().IsGroupRetired(topic.Groups[0]) })
 	_, err = f.executeOn(f.Nodes[0], commit)
 	require.ErrorIs(t, err, metadata.ErrStale)
+	_, err = f.executeOn(f.Nodes[0], coordinator.Request{ViewVersion: commit.ViewVersion, FetchOffsets: &coordinator.FetchOffsets{PartitionIDs: topic.Groups}})
+	require.ErrorIs(t, err, metadata.ErrStale)
+
+	f.executeOnLeader(unrelated)
+	require.Equal(t, unrelated.CommitOffsets.Offsets, f.executeOnLeader(fetch).Offsets)
 }
 
 func TestLargeResponseIsReplacedByItsSize(t *testing.T) {

@@ -41,6 +41,7 @@ func newShardLeader(service *Service, status replica.Status, machine *Machine) *
 	for g := range machine.visitGroups {
 		if g.State != StateEmpty {
 			l.scheduleReview(g.Name)
+			l.monitors[g.Name].orphanIDs = g.listNewMembers()
 		}
 	}
 	return l
@@ -95,9 +96,14 @@ func (l *shardLeader) serveHeartbeat(request *Request, respond responder) {
 
 func (l *shardLeader) serveJoin(request *Request, respond responder) {
 	wait := func() { l.awaitRebalance(request, respond) }
-	if g, _ := l.machine.getGroup(request.Group); g.hasPendingJoin(request.Sender, request.Join) {
+	g, _ := l.machine.getGroup(request.Group)
+	if g.hasPendingJoin(request.Sender, request.Join) {
 		wait()
 		return
+	}
+	if orphanIDs := l.takeOrphan(g, request); orphanIDs != nil || g.needsRebalance(request.Sender, request.Join) {
+		// The transition precedes the Join in the log. It fails only with the Join, or if the phase has ended.
+		l.runCommitted(l.newTransition(g, orphanIDs), func(Response, error) {}, func() {})
 	}
 	l.runCommitted(command{Request: request}, respond, wait)
 }
@@ -122,7 +128,7 @@ func (l *shardLeader) serveSync(request *Request, respond responder) {
 // awaitRebalance answers a Join or Sync as soon as the state of its group permits.
 func (l *shardLeader) awaitRebalance(request *Request, respond responder) {
 	if l.isClosed {
-		respond(Response{}, errTermEnded)
+		respond(Response{}, ErrPending) // the request is applied, so the Service must not repeat it unchanged
 	} else if w := (waiter{request, respond}); !w.tryRespond(l.machine) {
 		l.monitors[request.Group].addWaiter(w)
 	}

@@ -12,6 +12,9 @@ import (
 // warningUsage is the fraction of a shard or of a share from which status warns.
 const warningUsage = 0.8
 
+// guaranteedShardBytes is divided equally between the cluster's users. No user can take another's part.
+const guaranteedShardBytes = 2 << 20
+
 // userUsage has the total size of the groups of each owner, other than the empty name.
 type userUsage map[string]int
 
@@ -58,7 +61,17 @@ func (m *Machine) getFreeShareBytes(r *Request) int {
 	} else if r.CommitOffsets == nil {
 		reserveBytes = rebalanceReserveBytes
 	}
-	return getShareBytes(shardBytes, ownedBytes) + reserveBytes - ownedBytes
+	freeBytes := getShareBytes(shardBytes, ownedBytes) + reserveBytes - ownedBytes
+	if r.UserCount <= 0 {
+		return freeBytes
+	}
+	guaranteedBytes, unclaimedBytes := guaranteedShardBytes/r.UserCount, guaranteedShardBytes
+	for _, userBytes := range m.userUsage { // a sum does not depend on the order
+		unclaimedBytes -= min(userBytes, guaranteedBytes)
+	}
+	// Members may use their reserve only below the capacity, or they would take the unclaimed parts.
+	commonBytes := shardCapacityBytes - rebalanceReserveBytes + reserveBytes - max(unclaimedBytes, 0) - shardBytes
+	return max(min(freeBytes, commonBytes), guaranteedBytes-ownedBytes)
 }
 
 var _ statemachine.Warner = (*Machine)(nil)

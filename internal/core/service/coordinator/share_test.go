@@ -59,3 +59,25 @@ func TestGroupCountsForTheLastUserThatEnlargedIt(t *testing.T) {
 	require.NoError(t, f.submitRequest(Request{Delete: &Delete{}}))
 	require.Empty(t, f.userUsage)
 }
+
+func TestNoUsersCanTakeTheGuaranteedShareOfAnother(t *testing.T) {
+	const userCount = 12
+	f := newMachineFixture(t)
+	for userIndex := range userCount {
+		userName := fmt.Sprint("user-", userIndex)
+		request := Request{UserName: userName, UserCount: userCount, Sender: nonMember, CommitOffsets: &CommitOffsets{Offsets: newOffsets(400)}}
+		for index, err := 0, error(nil); err == nil; index++ {
+			f.groupName = fmt.Sprint(userName, "-", index)
+			err = f.submitRequest(request)
+		}
+		require.Greater(t, f.userUsage[userName], guaranteedShardBytes/userCount*9/10, userName)
+
+		f.groupName, request.CommitOffsets, request.Join = userName+"-0", nil, newJoin("range")
+		request.Join.Member.Protocols[0].Metadata = make([]byte, 16<<10)
+		for index, err := 0, error(nil); err == nil; index++ {
+			request.Sender = Sender{MemberID: fmt.Sprint(index)}
+			err = f.submitRequest(request)
+		}
+	}
+	requireConsistentState(t, f.Machine)
+}

@@ -1,0 +1,77 @@
+package coordinator_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/churnlog/churnlog/internal/base/errcode"
+	"github.com/churnlog/churnlog/internal/core/coretest"
+	"github.com/churnlog/churnlog/internal/core/service/coordinator"
+)
+
+func newStaticJoin(memberID string, subscription kmsg.ConsumerMemberMetadata) coordinator.Request {
+	request := newJoin(memberID)
+	request.Sender.InstanceID, request.Join.Member.Protocols[0].Metadata = "pod-0", subscription.AppendTo(nil)
+	return request
+}
+
+func TestServiceNeverRepeatsTheAppliedJoinOfANewStaticMember(t *testing.T) {
+	for _, endTerm := range []func(*coretest.Node){(*coretest.Node).Kill, func(node *coretest.Node) { node.HandOverLeadership() }} {
+		f := newFixture(t, 1, 3)
+		f.formGroup()
+		leader, join := f.WaitForLeader(f.shardID), newStaticJoin("first", kmsg.ConsumerMemberMetadata{})
+		join.Group = f.groupName
+		var joinErr error
+		ticketCount := 0
+		join.IsAbandoned = func() bool { ticketCount++; return false }
+		f.Nodes[(slices.Index(f.Nodes, leader)+1)%3].Groups.Execute(join, func(_ coordinator.Response, err error) { joinErr = err })
+		f.Simulator.RunFor(100 * time.Millisecond)
+		endTerm(leader)
+		f.WaitUntil("the join has ended", func() bool { return joinErr != nil })
+		require.True(t, errors.Is(joinErr, coordinator.ErrPending) || errors.Is(joinErr, errcode.ErrUnknownOutcome), joinErr)
+		require.Equal(t, 1, ticketCount)
+	}
+}
+
+func TestRejoinWithAnAssignmentOutsideTheSubscriptionRebalances(t *testing.T) {
+	for topic, expectedGeneration := range map[string]int32{"events": 1, "other": 2} {
+		f := newFixture(t, 1, 1)
+		f.requireResponse(newStaticJoin("a", kmsg.ConsumerMemberMetadata{Topics: []string{"events", "other"}}))
+		f.requireResponse(newSync([]int32{0}, nil))
+		restarted := newStaticJoin("restarted", kmsg.ConsumerMemberMetadata{Topics: []string{topic}})
+		require.EqualValues(t, 1, f.requireResponse(restarted).Group.Generation)
+		restarted.Join.IsNew = false
+		require.Equal(t, expectedGeneration, f.requireResponse(restarted).Group.Generation)
+	}
+}
+
+func TestStaticRestartDuringACooperativeRevocationRebalances(t *testing.T) {
+	for expectedGeneration, assigned := range map[int32][]int32{1: {0, 1, 2}, 2: {0}} {
+		f, subscription := newFixture(t, 1, 1), kmsg.ConsumerMemberMetadata{Version: 1, Topics: []string{"events"}}
+		restarted := newStaticJoin("restarted", subscription)
+		subscription.OwnedPartitions = []kmsg.ConsumerMemberMetadataOwnedPartition{{Topic: "events", Partitions: []int32{0, 1}}}
+		f.requireResponse(newStaticJoin("a", subscription))
+		f.requireResponse(newSync(assigned, nil))
+		require.Equal(t, expectedGeneration, f.requireResponse(restarted).Group.Generation)
+	}
+}
+
+func TestNewMemberReplacesItsJoinThatACrashInterrupted(t *testing.T) {
+	for isFirstJoinRepeated, expectedCount := range map[bool]int{false: 3, true: 4} {
+		f := newFixture(t, 1, 3)
+		f.formGroup()
+		f.startJoin("first")
+		f.WaitForLeader(f.shardID).Kill()
+		f.describeGroup()
+		if isFirstJoinRepeated {
+			f.startJoin("first")
+		}
+		f.startJoin("second")
+		require.Equal(t, expectedCount, f.describeGroup().MemberCount)
+	}
+}

@@ -1,0 +1,46 @@
+package groups
+
+import (
+	"net"
+	"slices"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"github.com/twmb/franz-go/pkg/kadm"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/churnlog/churnlog/internal/api/admin"
+	"github.com/churnlog/churnlog/internal/node/nodetest"
+)
+
+func TestCoordinatorExitFailsNoCommitOfAClientWithoutMembership(t *testing.T) {
+	f, offsets := newFixture(t, 3, 1), kadm.Offsets{}
+	offsets.AddOffset(topicName, 0, 1, -1)
+	require.NoError(t, f.admin.CommitAllOffsets(f.ctx, "billing", offsets))
+	_, err := f.nodes[0].NewClient().WaitForCondition(f.ctx, admin.Balanced)
+	require.NoError(t, err)
+	committer := kadm.NewClient(f.newClient())
+	require.NoError(t, committer.CommitAllOffsets(f.ctx, "billing", offsets))
+	found := committer.FindGroupCoordinators(f.ctx, "billing")["billing"]
+	address := net.JoinHostPort(found.Host, strconv.Itoa(int(found.Port)))
+
+	exited := make(chan struct{})
+	var commits errgroup.Group
+	commits.Go(func() error {
+		for remainingCount := 3; remainingCount > 0; {
+			if err := committer.CommitAllOffsets(f.ctx, "billing", offsets); err != nil {
+				return err
+			}
+			select {
+			case <-exited:
+				remainingCount--
+			default:
+			}
+		}
+		return nil
+	})
+	f.nodes[slices.IndexFunc(f.nodes, func(n *nodetest.Node) bool { return n.KafkaListenAddress == address })].Stop()
+	close(exited)
+	require.NoError(t, commits.Wait())
+}
