@@ -121,6 +121,8 @@ func (s *Server) findEpochEnd(t *target, source readSource, epoch int32) kmsg.Of
 	result.Partition, result.ErrorCode = t.partitionIndex, t.errorCode
 	switch {
 	case t.errorCode != 0 || epoch < 0 || epoch > getLeaderEpoch(source.leader):
+	case epoch > 0 && epoch < t.initialLeaderEpoch: // the client's position is in a deleted topic
+		result.LeaderEpoch, result.EndOffset = epoch, 0
 	case !source.precedesRecovery(epoch):
 		result.LeaderEpoch, result.EndOffset = epoch, source.getOffsets().End
 	case source.forwarded != nil:

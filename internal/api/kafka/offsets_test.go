@@ -9,6 +9,8 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/churnlog/churnlog/internal/base/errcode"
+	"github.com/churnlog/churnlog/internal/base/version"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/data/partition"
 	"github.com/churnlog/churnlog/internal/core/storage/recordbatch/recordbatchtest"
 )
@@ -73,5 +75,24 @@ func TestOffsetForLeaderEpochNeverReportsTruncation(t *testing.T) {
 			Version: version, Topics: []kmsg.OffsetForLeaderEpochRequestTopic{{Topic: "events", Partitions: partitions}},
 		}
 		require.Equal(t, expected, client.callAPI(request).(*kmsg.OffsetForLeaderEpochResponse).Topics[0].Partitions)
+	}
+}
+
+func TestEpochOfADeletedTopicEndsAtOffsetZeroOfItsSuccessor(t *testing.T) {
+	h := newHarness(t, Config{})
+	h.activateVersion(version.V3)
+	deleted := h.createTopic("events", 1)
+	h.cluster.updateState(func(state *clusterState) {
+		state.mustCommit(metadata.Operation{DeleteTopic: &metadata.DeleteTopic{ID: deleted.ID}})
+		state.mustCommit(metadata.Operation{ReportGroup: &metadata.ReportGroup{GroupID: deleted.Groups[0], IsSealed: true, SealedTerm: 7}})
+	})
+	topic := h.createTopic("events", 1)
+	h.updateGroup(topic.Groups[0], func(group *fakeGroup) { group.leader.Term = topic.InitialTerm + 1 })
+	h.appendBatches(topic.Groups[0], newSizedBatch(1), 3)
+	for epoch, expected := range map[int32]int64{7: 0, int32(topic.InitialTerm) + 1: 3} {
+		request := &kmsg.OffsetForLeaderEpochRequest{Version: 4, Topics: []kmsg.OffsetForLeaderEpochRequestTopic{
+			{Topic: "events", Partitions: []kmsg.OffsetForLeaderEpochRequestTopicPartition{{CurrentLeaderEpoch: noValue, LeaderEpoch: epoch}}},
+		}}
+		require.Equal(t, expected, h.connect().callAPI(request).(*kmsg.OffsetForLeaderEpochResponse).Topics[0].Partitions[0].EndOffset)
 	}
 }

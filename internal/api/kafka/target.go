@@ -17,10 +17,12 @@ type target struct {
 	batch          []byte // to append, or nil
 
 	// resolveTargets sets the remaining fields. groupID is 0 for an unknown partition.
-	groupID       identity.GroupID
-	topicEpoch    metadata.TopicEpoch
-	maxBatchBytes int
-	errorCode     int16
+	groupID    identity.GroupID
+	topicEpoch metadata.TopicEpoch
+	// initialLeaderEpoch is below the epochs of the topic, and above those of its deleted predecessors.
+	initialLeaderEpoch int32
+	maxBatchBytes      int
+	errorCode          int16
 }
 
 // resolveTargets finds the group of each target, or the reason to refuse it. A
@@ -56,6 +58,7 @@ func lookUpTargets(view *metadata.View, targets []target) bool {
 		if isTopicServed {
 			t.groupID, t.errorCode = t.lookUpPartition(view, &topic)
 			t.topicEpoch, t.maxBatchBytes = topic.Epoch, topic.Settings.MaxBatchBytes
+			t.initialLeaderEpoch = topic.InitialTerm.GetLeaderEpoch()
 		} else {
 			t.groupID, t.errorCode = 0, t.topic.getUnknownCode()
 		}

@@ -72,7 +72,7 @@ func (h *history) recordInitialState(checkpoint *raft.Checkpoint, machine statem
 	if err := h.reference.Restore(machine.TakeSnapshot().State()); err != nil {
 		reportViolation(checkOrder, "restore the initial state of group %d: %v", h.groupID, err)
 	}
-	h.appendCommit(raft.Entry{Index: 1, Term: 1}, 1)
+	h.appendCommit(raft.Entry{Index: 1, Term: checkpoint.Position.Term}, checkpoint.Position.Term)
 }
 
 func (h *history) appendCommit(entry raft.Entry, leaderTerm raft.Term) {

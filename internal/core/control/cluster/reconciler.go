@@ -183,7 +183,8 @@ func listAssignments(view *metadata.View, nodeID identity.NodeID) []replica.Assi
 		switch {
 		case !group.IsCreating && !group.IsRestarting():
 		case group.ID != identity.ControllerGroupID:
-			assignment.InitialVoters = group.Voters
+			topic, _ := view.GetTopicByID(group.TopicID)
+			assignment.InitialVoters, assignment.InitialTerm = group.Voters, topic.InitialTerm
 		case view.Version == max(1, group.Origin.MoveVersion): // a later view already includes entries of the log
 			assignment.InitialVoters, assignment.InitialState = group.Voters, view.Encode()
 		}

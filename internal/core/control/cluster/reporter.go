@@ -173,8 +173,12 @@ func (r *reporter) takeChangedGroups() []controller.GroupReport {
 
 func (r *reporter) describeGroup(status *replica.Status) controller.GroupReport {
 	bytesPerSecond, hasRate := r.rates[status.GroupID].getRate()
+	committed := metadata.NewGroupReport(status.GroupID, status.CommittedConfiguration, status.IsSealed)
+	if status.IsSealed {
+		committed.SealedTerm = status.Term
+	}
 	return controller.GroupReport{
-		Committed:      metadata.NewGroupReport(status.GroupID, status.CommittedConfiguration, status.IsSealed),
+		Committed:      committed,
 		SizeBytes:      status.SizeBytes,
 		BytesPerSecond: bytesPerSecond,
 		HasRate:        hasRate,

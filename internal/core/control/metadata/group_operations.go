@@ -168,6 +168,8 @@ type ReportGroup struct {
 	IsSealed    bool             `cbor:"4,keyasint"`
 	// Voters are those of the configuration if the move was aborted. The other elements are zero.
 	Voters [MaxReplicaCount]identity.Member `cbor:"5,keyasint,omitzero"`
+	// SealedTerm is the term of the leader if IsSealed. It has no effect before cluster version 3.
+	SealedTerm raft.Term `cbor:"42,keyasint,omitempty"`
 }
 
 // NeedsReport reports whether v lacks a fact of report. That includes the seal of a topic that is
@@ -195,6 +197,9 @@ func (o *ReportGroup) apply(t *transaction) error {
 		// A plan may have relied on the dead target of a move that has closed since.
 		if err := t.checkUnchanged("group", group.ID, group.Version); err != nil && t.ClusterVersion >= version.V2 {
 			return err
+		}
+		if t.ClusterVersion >= version.V3 && o.SealedTerm <= maxSealedTerm {
+			t.LastSealedTerm = max(t.LastSealedTerm, o.SealedTerm)
 		}
 		t.deleteGroup(group)
 	case group.IsCreating:

@@ -100,6 +100,9 @@ type Topic struct {
 	Version uint64 `cbor:"6,keyasint"`
 	// Epoch began with the topic's creation or the latest disaster recovery of one of its groups.
 	Epoch TopicEpoch `cbor:"40,keyasint,omitempty"`
+	// InitialTerm, unless it is 0, is the term of the first entry of each group. It keeps leader epochs
+	// above those of a deleted topic with the same name, because librdkafka ignores lower ones.
+	InitialTerm raft.Term `cbor:"42,keyasint,omitempty"`
 }
 
 // IsInternal reports whether the cluster owns t.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core/raft"
 	"github.com/churnlog/churnlog/internal/core/statemachine"
 )
 
@@ -47,7 +48,7 @@ func (t *transaction) writeTopicWithPartitions(topic Topic, placements [][]ident
 		}
 	}
 	if len(topic.Groups) == 0 {
-		topic.Epoch = t.advanceTopicEpoch(1)
+		topic.Epoch, topic.InitialTerm = t.advanceTopicEpoch(1), t.getInitialTerm()
 	}
 	topic.Groups = slices.Grow(slices.Clip(topic.Groups), len(placements)) // a published slice is immutable
 	for _, nodeIDs := range placements {
@@ -55,6 +56,20 @@ func (t *transaction) writeTopicWithPartitions(topic Topic, placements [][]ident
 	}
 	t.writeTopic(topic)
 	return nil
+}
+
+const (
+	// sealedTermMargin covers the elections between the report of a seal and the retirement of its group.
+	sealedTermMargin = 4
+	// maxSealedTerm leaves half of the leader epochs of generation 0 for the elections of a new group.
+	maxSealedTerm = 1 << 21
+)
+
+func (v *View) getInitialTerm() raft.Term {
+	if v.LastSealedTerm == 0 {
+		return 0
+	}
+	return v.LastSealedTerm + sealedTermMargin
 }
 
 // AlterTopic changes the properties whose fields are not nil, all or none.

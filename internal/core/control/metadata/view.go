@@ -31,6 +31,8 @@ type Counters struct {
 	LastTopicEpoch TopicEpoch `cbor:"40,keyasint,omitempty"`
 	// InitialClusterVersion is the ClusterVersion of the first view, or 0 if that was version 1.
 	InitialClusterVersion version.Number `cbor:"41,keyasint,omitempty"`
+	// LastSealedTerm is the highest term in which a deleted partition has reported its seal.
+	LastSealedTerm raft.Term `cbor:"42,keyasint,omitempty"`
 }
 
 // View is one version of the cluster metadata. It is immutable, shares unchanged

@@ -28,6 +28,8 @@ type Assignment struct {
 	InitialVoters []identity.Member
 	// InitialState is the machine's state at InitialVoters; nil is an empty machine.
 	InitialState []byte
+	// InitialTerm is a lower bound for the term of the entry at InitialVoters.
+	InitialTerm raft.Term
 }
 
 type reconciliation struct {
@@ -138,7 +140,9 @@ func (r *replica) bootstrap(assignment Assignment, now time.Time) error {
 	if state == nil {
 		state = r.machine.TakeSnapshot().State()
 	}
-	if err := r.installCheckpoint(assignment.Origin.NewInitialCheckpoint(assignment.InitialVoters), state, now); err != nil {
+	checkpoint := assignment.Origin.NewInitialCheckpoint(assignment.InitialVoters)
+	checkpoint.Position.Term = max(checkpoint.Position.Term, assignment.InitialTerm)
+	if err := r.installCheckpoint(checkpoint, state, now); err != nil {
 		return err
 	}
 	if assignment.PreferredLeader == r.host.nodeID {
