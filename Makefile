@@ -29,9 +29,10 @@ test-packages: dist/churnlog-$(shell go env GOARCH).deb dist/churnlog-darwin-arm
 test:
 	go test -timeout 30m ./...
 
-# Installs other Kafka clients in bin/clients. The script names what it needs.
+# Installs other Kafka clients in bin/clients. The scripts name what they need.
 install-clients:
 	test/clients/install "$(CLIENTS_DIRECTORY)"
+	test/clients/drivers/java/install "$(CLIENTS_DIRECTORY)"
 
 # Runs the tests that need those clients.
 test-clients: build install-clients

@@ -31,8 +31,8 @@ var (
 	rejoinsGroup = defect{rejoin, plannedChanges}
 	// kafka-go stops committing before it stops delivering, when it joins again.
 	repeatsLastDelivery = defect{repeatedLastDelivery, plannedChanges}
-	// kafka-go requests no acknowledgement, and may need 12 s to leave a node.
-	ignoresLoss = defect{lostRecord, []string{"restart", "crash"}}
+	// kafka-go requests no acknowledgement.
+	ignoresLoss = defect{lostRecord, []string{"crash"}}
 	// The client stays with a node until it is disconnected, which can interrupt a request.
 	// kafka-python 2.0 then fails the send, and others repeat it.
 	failsAtDisconnect   = defect{disconnectedSend, plannedChanges}
@@ -50,8 +50,15 @@ var (
 	kafkajsCommand           = []string{"node", "kafkajs_driver.js"}
 )
 
+// javaClient limits the memory and the compiler threads of the JVM, because a run starts several.
+var javaClient = Client{
+	Name: "java", isIdempotent: true,
+	command: []string{"java", "-Xmx256m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-XX:-UsePerfData", "-cp", "java:java/*", "JavaDriver"},
+}
+
 // defaultClients have no settings.
 var defaultClients = []Client{
+	javaClient,
 	{Name: "franz-go", command: []string{"./go_driver", "franz-go"}, isIdempotent: true},
 	{Name: "sarama", command: saramaCommand},
 	{Name: "kafka-go", command: kafkaGoCommand, defects: []defect{rejoinsGroup, repeatsLastDelivery, ignoresLoss}},

@@ -4,13 +4,10 @@ package clients
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/churnlog/churnlog/internal/testing/poll"
 )
 
 // librdkafka treats OUT_OF_ORDER_SEQUENCE_NUMBER as fatal, and keeps its sequences in both events.
@@ -37,38 +34,18 @@ func requireProducerOutlivesItsLog(t *testing.T, client Client) {
 	producer, err := testbed.startProducer(ctx, client, testbed.login)
 	require.NoError(t, err)
 
-	sentCount := 0
-	sendRecords := func() (keys []int) {
-		for range recordsPerStep {
-			_, err := fmt.Fprintln(producer.input, sentCount, formatValue(sentCount))
-			require.NoError(t, err)
-			keys = append(keys, sentCount)
-			sentCount++
-		}
-		require.NoError(t, poll.WaitUntil(ctx, func() error {
-			events := producer.getEvents()
-			for _, event := range events {
-				require.Equal(t, acknowledged, event.kind, event.message)
-			}
-			if len(events) < sentCount {
-				return fmt.Errorf("expected %d acknowledgements, actual %d", sentCount, len(events))
-			}
-			return nil
-		}))
-		return keys
-	}
-	sendRecords()
+	sendRecords(ctx, t, producer, recordsPerStep)
 	_, err = testbed.admin.DeleteTopic(ctx, client.Name)
 	require.NoError(t, err)
 	require.NoError(t, testbed.createTopic(ctx, client.Name))
-	recreatedKeys := sendRecords()
+	recreatedKeys := sendRecords(ctx, t, producer, recordsPerStep)
 	log, err := testbed.readLog(ctx, client.Name)
 	require.NoError(t, err)
 	require.ElementsMatch(t, recreatedKeys, slices.Concat(log...))
 
 	survivor, lostNodes := testbed.cluster.Nodes[0], testbed.cluster.Nodes[1:]
 	require.NoError(t, survivor.Stop())
-	lostKeys := sendRecords()
+	lostKeys := sendRecords(ctx, t, producer, recordsPerStep)
 	for _, node := range lostNodes {
 		node.Kill()
 	}
@@ -77,7 +54,7 @@ func requireProducerOutlivesItsLog(t *testing.T, client Client) {
 	plan, err := testbed.admin.PlanRecovery(ctx)
 	require.NoError(t, err)
 	require.NoError(t, testbed.admin.ApplyRecovery(ctx, plan))
-	recoveredKeys := sendRecords()
+	recoveredKeys := sendRecords(ctx, t, producer, recordsPerStep)
 	log, err = testbed.readLog(ctx, client.Name)
 	require.NoError(t, err)
 	require.Subset(t, slices.Concat(log...), recoveredKeys)
