@@ -27,6 +27,8 @@ const (
 	// Without an agreed time, the delay between exchanges doubles up to that of periodic reports.
 	minRetryDelay = 20 * time.Millisecond
 	maxRetryDelay = 5 * time.Second
+	// minSupportDelay replaces minRetryDelay on a node that has the time while the leader needs more readings.
+	minSupportDelay = 250 * time.Millisecond
 )
 
 // Cluster is what a Clock needs from the node's metadata. It is zero without metadata.
@@ -51,7 +53,7 @@ type Clock struct {
 
 	// monotonicJumpCount increases whenever monotonic readings stop being comparable to earlier ones.
 	monotonicJumpCount int
-	retryDelay         time.Duration // 0 if the last exchange left an agreed time
+	retryDelay         time.Duration // 0 if the last exchange had an agreement and left an agreed time
 	hasLoggedSkew      bool
 }
 
@@ -107,7 +109,7 @@ type Health struct {
 
 // GetHealth must be called on the event loop.
 func (c *Clock) GetHealth() Health {
-	return Health{Skew: c.GetSkew(), LacksAgreement: c.retryDelay == maxRetryDelay}
+	return Health{Skew: c.GetSkew(), LacksAgreement: c.retryDelay == maxRetryDelay && c.GetAgreedTime().IsZero()}
 }
 
 // IsSkewed reports whether a result of GetSkew indicates a wrong clock.
@@ -175,9 +177,13 @@ func (c *Clock) StartExchange() Exchange {
 // agreement is nil if a node of cluster version 1 has answered or relayed the request.
 func (c *Clock) FinishExchange(exchange Exchange, agreement *Agreement) (retryDelay time.Duration) {
 	c.applyAgreement(exchange, agreement)
-	if !c.GetAgreedTime().IsZero() {
+	hasTime, minDelay := !c.GetAgreedTime().IsZero(), minRetryDelay
+	if hasTime {
+		minDelay = minSupportDelay
+	}
+	if hasTime && (agreement == nil || !agreement.IsZero()) {
 		c.retryDelay = 0
-	} else if c.retryDelay = min(max(2*c.retryDelay, minRetryDelay), maxRetryDelay); c.retryDelay < maxRetryDelay {
+	} else if c.retryDelay = min(max(2*c.retryDelay, minDelay), maxRetryDelay); c.retryDelay < maxRetryDelay {
 		return c.retryDelay
 	}
 	return 0

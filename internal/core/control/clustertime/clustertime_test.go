@@ -10,6 +10,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/base/sched/schedtest"
+	"github.com/churnlog/churnlog/internal/testing/knownbug"
 )
 
 const wrongOffset = 8 * 24 * time.Hour
@@ -139,7 +140,7 @@ func TestTimeOfFounderEndsWhenSecondNodeJoins(t *testing.T) {
 	f.runRounds(3, 0, 1)
 	require.Zero(t, f.tally.GetAgreement())
 	f.addNode(0)
-	f.runRounds(3, 0, 1, 2)
+	f.runRounds(4, 0, 1, 2) // the first reading of a clock confirms nothing
 	f.requireCorrectTime(t, 0, 1, 2)
 }
 
@@ -174,4 +175,32 @@ func TestReadingInTransitFormsNoMajorityWithALaterJump(t *testing.T) {
 	f.tally.AddReading(1, delayed.WallUnixMillis)
 	f.runRounds(3, 2, 0)
 	f.requireCorrectTime(t, 0)
+}
+
+// readClocksThatAreWrongInTurn gives a new leader a first reading from each of two clocks, one of them late.
+func readClocksThatAreWrongInTurn(initialLeaderOffset time.Duration) *fixture {
+	f := newFixture(initialLeaderOffset, 0, 0)
+	f.processes[0].SetWallOffset(0) // its estimate keeps the offset
+	f.processes[1].SetWallOffset(wrongOffset)
+	delayed := f.clocks[1].StartExchange()
+	f.processes[1].SetWallOffset(0)
+	f.processes[2].SetWallOffset(wrongOffset)
+	f.runRounds(1, 2)
+	f.tally.AddReading(1, delayed.WallUnixMillis)
+	f.runRounds(3, 2, 0)
+	return f
+}
+
+func TestFirstReadingsOfANewLeaderFormNoWrongMajority(t *testing.T) {
+	f := readClocksThatAreWrongInTurn(0)
+	require.Zero(t, f.tally.GetAgreement())
+	f.runRounds(4, 0, 1, 2)
+	f.requireCorrectTime(t, 0, 1, 2)
+}
+
+func TestThreeClocksThatAreWrongInTurnFormNoMajority(t *testing.T) {
+	f := readClocksThatAreWrongInTurn(wrongOffset)
+	knownbug.ExpectFailure(t, "three-wrong-clocks", "Should be zero", func(t require.TestingT) {
+		require.Zero(t, f.tally.GetAgreement())
+	})
 }

@@ -38,8 +38,8 @@ type sample struct {
 	receivedAt time.Time
 	// The readings with this offset arrived between these values of Tally.readingCount. Both are 0 if the node sends none.
 	firstReading, lastReading uint64
-	// The clock still had the offset at confirmedReading. That precedes lastReading if another clock
-	// has jumped since the previous reading, because the last one may have been in transit then.
+	// The clock had the offset from firstReading to confirmedReading, which is the reading before the last.
+	// It may have changed while the last was in transit, but a node takes a reading only after the previous one has arrived.
 	confirmedReading uint64
 }
 
@@ -52,7 +52,6 @@ type Tally struct {
 	monotonicJumpCount int // of clock, when samples were taken
 	samples            map[identity.NodeID]sample
 	readingCount       uint64
-	lastJumpReading    uint64
 
 	cached      Agreement // of offsets
 	cachedUntil time.Time
@@ -68,7 +67,7 @@ func (t *Tally) readMonotonicTime() time.Time {
 	now := t.clock.updateState().monotonic
 	if t.samples == nil || t.monotonicJumpCount != t.clock.monotonicJumpCount {
 		t.origin, t.cachedUntil, t.monotonicJumpCount = now, now, t.clock.monotonicJumpCount
-		t.samples, t.lastJumpReading = map[identity.NodeID]sample{}, 0
+		t.samples = map[identity.NodeID]sample{}
 	}
 	return now
 }
@@ -81,16 +80,9 @@ func (t *Tally) AddReading(nodeID identity.NodeID, wallUnixMillis int64) {
 	if wallUnixMillis != 0 {
 		t.readingCount++
 		added.offset = wallUnixMillis - now.Sub(t.origin).Milliseconds()
-		added.firstReading, added.lastReading, added.confirmedReading = t.readingCount, t.readingCount, t.readingCount
 		previous := t.samples[nodeID]
-		if previous.lastReading < t.lastJumpReading {
-			added.confirmedReading = previous.lastReading
-		}
-		switch change := added.offset - previous.offset; {
-		case previous.lastReading == 0:
-		case max(change, -change) > MaxSkew.Milliseconds():
-			t.lastJumpReading = t.readingCount
-		default:
+		added.firstReading, added.lastReading, added.confirmedReading = t.readingCount, t.readingCount, previous.lastReading
+		if change := added.offset - previous.offset; previous.lastReading != 0 && max(change, -change) <= MaxSkew.Milliseconds() {
 			added.firstReading = previous.firstReading
 		}
 	}
