@@ -12,7 +12,8 @@ import (
 )
 
 // checkConvergence is the promise that faults cost only time. Once they stop, the cluster
-// becomes balanced and idle with no help except the removal of destroyed nodes.
+// becomes balanced and idle with no help except the removal of destroyed nodes, and
+// trustWithoutDestroyedNodes if that removal lacks a controller.
 const checkConvergence = "convergence"
 
 const (
@@ -24,7 +25,12 @@ const (
 
 func (s *simulation) checkConvergence() {
 	probe := &statusProbe{simulation: s}
+	nextTrustAt := s.getTime() + trustDelay
 	findUnfinishedWork := func() error {
+		if s.getTime() >= nextTrustAt {
+			nextTrustAt = s.getTime() + trustDelay
+			s.trustWithoutDestroyedNodes()
+		}
 		return cmp.Or(s.operator.findUnfinishedWork(), s.findUnacknowledgedBatch(), s.findActiveConsumerGroup(), probe.findBlocker())
 	}
 	s.waitUntil(checkConvergence, findUnfinishedWork)

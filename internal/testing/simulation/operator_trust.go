@@ -1,0 +1,37 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/core/control/recovery"
+)
+
+// trustDelay is how long the operator lets a controller group wait for silent peers after the faults have ended.
+const trustDelay = 20 * time.Second
+
+var countTrustedController = newCounter("path.controller_trusted_without_destroyed_node")
+
+// trustWithoutDestroyedNodes runs `recover trust-disk` if the controller group waits for
+// no voter, and only for peers that no machine has.
+func (s *simulation) trustWithoutDestroyedNodes() {
+	exists := func(peer string) bool {
+		return slices.ContainsFunc(s.machines, func(m *machine) bool {
+			return peer == m.hostName+peerPort || peer == m.name && m.getNodeID() != 0
+		})
+	}
+	for _, p := range s.listProcesses() {
+		if peers := p.Agent.ListSilentPeers(); len(peers) == 0 || slices.ContainsFunc(peers, exists) {
+			continue
+		}
+		p.postTask(func() {
+			p.Recovery.PlanTrust(func(plan recovery.Plan, err error) {
+				if err == nil && len(plan.Groups) == 1 && len(plan.Groups[0].Missing) == 0 {
+					s.addCount(countTrustedController)
+					p.Recovery.ApplyTrust(plan, func(error) {})
+				}
+			})
+		})
+		return
+	}
+}
