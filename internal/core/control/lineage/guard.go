@@ -219,6 +219,10 @@ func (g *Guard) CheckPeer(peer transport.Process, isDialer bool) error {
 	if err := checkHistory(g.view, peer, g.config.HasContact()); err != nil || !isDialer {
 		return err
 	}
+	// After all addresses have changed, an old backup knows none at which it could dial in.
+	if g.state.IsPending && g.hasMoved && !g.config.HasContact() && !mayBeCopiedSince(g.view, peer.ViewVersion) {
+		return nil
+	}
 	return checkAcceptor(g.view, peer, g.config.Transport.GetPeerAddress(peer.NodeID))
 }
 
@@ -241,6 +245,10 @@ func (g *Guard) HandleReply(peer transport.Process, refusal error, knownAddress 
 	switch {
 	case isInOwnHistory && errors.Is(refusal, transport.ErrLineageSuperseded):
 		g.refuseAsSuperseded()
+	case isInOwnHistory && errors.Is(refusal, version.ErrUnsupported) && peer.ViewVersion > g.view.Version && !g.isRefused:
+		g.isRefused = true
+		g.config.OnRefused() // no peer sends it the view that has the new cluster version
+		g.config.OnFailure(fmt.Errorf("run release %s: %w", version.GetRelease(), refusal))
 	case isInOwnHistory || g.view == nil || peer.PeerAddress == node.Addresses.Peer || g.state.IsPending && g.hasMoved:
 		g.rivals.probeAddress(knownAddress)
 	}

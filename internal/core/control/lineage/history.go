@@ -1,12 +1,18 @@
 package lineage
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/churnlog/churnlog/internal/base/errcode"
+	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/peer/transport"
 )
+
+// ErrOutdatedAcceptor marks a dialed process that is accepted only if it dials in.
+var ErrOutdatedAcceptor = errors.New("the peer is an old backup or belongs to the original of this cluster; " +
+	"if it is a backup, restart it with the address of this node in --join")
 
 var (
 	errMayBeCopy = fmt.Errorf("the data directory may be a copy of a running node: %w", errcode.ErrUnavailable)
@@ -41,9 +47,22 @@ func checkAcceptor(view *metadata.View, peer transport.Process, knownAddress str
 	node, _ := view.GetNode(peer.NodeID)
 	last := node.GetLastLineageCommit()
 	if last.LineageID != peer.Lineage.ID && last.ViewVersion > peer.Lineage.Commit.ViewVersion && peer.PeerAddress != knownAddress {
-		return describeRefusal(peer, errLineageUnknown)
+		return fmt.Errorf("%w: %w", ErrOutdatedAcceptor, describeRefusal(peer, errLineageUnknown))
 	}
 	return nil
+}
+
+// mayBeCopiedSince reports whether view can belong to a cluster of copies that were taken at
+// viewVersion. Its controller would have needed new lineages on a majority of its voters.
+func mayBeCopiedSince(view *metadata.View, viewVersion uint64) bool {
+	commitCount := 0
+	for node := range view.Nodes() {
+		if node.GetLastLineageCommit().ViewVersion > viewVersion {
+			commitCount++
+		}
+	}
+	group, _ := view.GetGroup(identity.ControllerGroupID)
+	return commitCount > len(group.Voters)/2
 }
 
 func describeRefusal(peer transport.Process, reason error) error {

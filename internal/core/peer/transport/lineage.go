@@ -30,6 +30,7 @@ type Process struct {
 	BootID      identity.BootID
 	PeerAddress string
 	Lineage     Lineage
+	ViewVersion uint64
 }
 
 // Guard takes part in every handshake between two members.
@@ -65,7 +66,7 @@ func (t *Transport) GetLineageID(nodeID identity.NodeID) identity.LineageID {
 }
 
 func (h *hello) describeProcess() Process {
-	return Process{ClusterID: h.ClusterID, NodeID: h.NodeID, BootID: h.BootID, PeerAddress: h.Addresses.Peer, Lineage: h.Lineage}
+	return Process{ClusterID: h.ClusterID, NodeID: h.NodeID, BootID: h.BootID, PeerAddress: h.Addresses.Peer, Lineage: h.Lineage, ViewVersion: h.View.Version}
 }
 
 // checkLineage requires that remote is a member.
