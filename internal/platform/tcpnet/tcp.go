@@ -21,7 +21,8 @@ const (
 	// DefaultMaxConnectionCount is the maxConnectionCount of a process with enough descriptors.
 	DefaultMaxConnectionCount = 8192
 
-	resolveTimeout = 5 * time.Second
+	// resolveTimeout exceeds the resolver's default of 5 s for each of three name servers.
+	resolveTimeout = 20 * time.Second
 	// acceptRetryDelay follows a failed accept, typically for lack of descriptors.
 	acceptRetryDelay = 50 * time.Millisecond
 )
@@ -70,6 +71,9 @@ func (t *TCP) Dial(address string, handler network.Handler) network.Conn {
 			return
 		}
 		socket, err := t.dialSocket(conn.ctx, address)
+		if cause := (*net.OpError)(nil); errors.As(err, &cause) && cause.Op == "dial" {
+			err = fmt.Errorf("%w: %w", network.ErrNotConnected, err)
+		}
 		if err != nil {
 			conn.reportFailure(err)
 			return
@@ -109,6 +113,9 @@ func (t *TCP) lookUpAddresses(address string) ([]string, error) {
 	ctx, cancel := context.WithTimeout(t.ctx, resolveTimeout)
 	defer cancel()
 	addresses, err := net.DefaultResolver.LookupHost(ctx, host)
+	if lookupErr := (*net.DNSError)(nil); errors.As(err, &lookupErr) && lookupErr.IsNotFound {
+		return nil, fmt.Errorf("%w: %w", network.ErrHostNotFound, err)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -73,15 +72,27 @@ func (w *watcher) runDiscovery() {
 	} else if a.now().Before(w.restartDeadline) {
 		return
 	}
-	a.seeds.probeSome(seedCount, func(_ string, response probeResponse, err error) { w.considerSource(response, err) })
+	a.seeds.probeSome(seedCount, func(address string, response probeResponse, err error) {
+		a.seeds.logRefusal(address, err)
+		w.considerSource(response, err)
+	})
 	w.probeMembers()
 }
 
+// probeMembers includes the linked nodes that are newer than the view, because all
+// members of the view may have been replaced.
 func (w *watcher) probeMembers() {
-	a, peerIDs := w.agent, w.listKnownPeers()
-	shuffleList(a.config.Random, peerIDs)
-	for _, nodeID := range peerIDs[:min(len(peerIDs), discoveryProbeCount)] {
-		probeMethod.Call(a.config.Transport, nodeID, a.describePresence(), probeTimeout, w.considerSource)
+	a, newerIDs := w.agent, w.agent.ListLinkedNodes()
+	var memberIDs []identity.NodeID
+	if view := a.GetView(); view != nil {
+		memberIDs = slices.DeleteFunc(view.ListNodeIDs(), func(nodeID identity.NodeID) bool { return nodeID == a.GetNodeID() })
+		newerIDs = slices.DeleteFunc(newerIDs, func(nodeID identity.NodeID) bool { return nodeID <= view.LastNodeID })
+	}
+	for _, peerIDs := range [][]identity.NodeID{memberIDs, newerIDs} {
+		shuffleList(a.config.Random, peerIDs)
+		for _, nodeID := range peerIDs[:min(len(peerIDs), discoveryProbeCount)] {
+			probeMethod.Call(a.config.Transport, nodeID, a.describePresence(), probeTimeout, w.considerSource)
+		}
 	}
 }
 
@@ -89,21 +100,6 @@ func (w *watcher) probeMembers() {
 func (w *watcher) mustSearch() bool {
 	a := w.agent
 	return a.GetView() == nil || w.isRoot || a.isControllerVoter() || w.hasNewAddress() && !w.subscription.isEstablished()
-}
-
-// listKnownPeers returns the other members or, without a view, those that have dialed this node.
-func (w *watcher) listKnownPeers() []identity.NodeID {
-	a, view := w.agent, w.agent.GetView()
-	if view == nil {
-		return slices.Sorted(maps.Keys(a.soft.links))
-	}
-	var peerIDs []identity.NodeID
-	for node := range view.Nodes() {
-		if node.ID != a.GetNodeID() {
-			peerIDs = append(peerIDs, node.ID)
-		}
-	}
-	return peerIDs
 }
 
 // considerSource subscribes to a probed member that has something this node lacks.

@@ -1,6 +1,7 @@
 package cluster_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -8,9 +9,11 @@ import (
 
 	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/base/version"
 	"github.com/churnlog/churnlog/internal/core/control/cluster"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/coretest"
+	"github.com/churnlog/churnlog/internal/core/peer/network"
 	"github.com/churnlog/churnlog/internal/core/peer/transport"
 	"github.com/churnlog/churnlog/internal/core/storage/vfs/vfstest"
 )
@@ -49,6 +52,28 @@ func TestInitIsRefusedWhereClusterExists(t *testing.T) {
 	for _, node := range []*coretest.Node{waiting, expecting, c.Nodes[0], c.Nodes[1]} {
 		_, err := coretest.Await(node, node.Agent.Init)
 		require.ErrorIs(t, err, cluster.ErrAlreadyInitialized, node.HostName)
+	}
+}
+
+func TestInitIsRefusedWhileItCannotCheckItsJoinAddresses(t *testing.T) {
+	for name, injectFault := range map[string]func(*coretest.Node){
+		"failed lookup":     func(node *coretest.Node) { node.Network.LookupErr = errors.New("i/o timeout") },
+		"silent nodes":      func(node *coretest.Node) { node.CutOffExceptFrom() },
+		"refused handshake": func(*coretest.Node) {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: 2})
+			node := c.AddNode("newcomer")
+			node.Config.Versions = version.Range{Min: 1, Max: 1} // so that it cannot join
+			node.Start()
+			injectFault(node)
+			_, err := coretest.Await(node, node.Agent.Init)
+			require.ErrorIs(t, err, errcode.ErrUnavailable)
+
+			node.Network.LookupErr = network.ErrHostNotFound
+			_, err = coretest.Await(node, node.Agent.Init)
+			require.NoError(t, err)
+		})
 	}
 }
 

@@ -22,7 +22,8 @@ const (
 var ErrAlreadyInitialized = errcode.New("already_initialized", "a cluster already exists")
 
 // Init creates a cluster whose first member is this node. It is refused if this node
-// or a reachable join address belongs to a cluster, or if a cluster ID is expected.
+// or a reachable join address belongs to a cluster, if a cluster ID is expected, or if too few
+// join addresses can be checked.
 func (a *Agent) Init(done func(identity.ClusterID, error)) {
 	a.InitForClient(func() bool { return false }, done)
 }
@@ -44,7 +45,11 @@ func (a *Agent) InitForClient(isAbandoned func() bool, done func(identity.Cluste
 		case refusal == nil && response.IsEnrolling && response.Epoch != a.soft.cursor.Epoch:
 			refusal = fmt.Errorf("the --join node %s is creating or joining a cluster: %w", address, errcode.ErrUnavailable)
 		}
-	}, func() {
+	}, func(err error) {
+		if refusal == nil && err != nil {
+			refusal = fmt.Errorf("%w: cannot tell whether the --join nodes have a cluster; make them reachable, or remove them from --join: %s",
+				errcode.ErrUnavailable, err.Error())
+		}
 		if refusal == nil && isAbandoned() {
 			refusal = fence.ErrAbandoned
 		}

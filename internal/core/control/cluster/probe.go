@@ -2,10 +2,13 @@ package cluster
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core/control/lineage"
+	"github.com/churnlog/churnlog/internal/core/peer/network"
 	"github.com/churnlog/churnlog/internal/core/peer/transport"
 )
 
@@ -87,7 +90,8 @@ type seedProber struct {
 	// unanswered has the newest unanswered probe per address.
 	unanswered map[string]*unansweredProbe
 	// awaited has the addresses with a pending awaitView, at most joinProbeCount.
-	awaited map[string]bool
+	awaited         map[string]bool
+	refusalLoggedAt time.Time
 }
 
 func newSeedProber(a *Agent) *seedProber {
@@ -164,22 +168,49 @@ func (p *seedProber) resolveNames() {
 	}
 }
 
-// probeAll probes every address of every seed. It calls handle for each response,
-// and then done.
-func (p *seedProber) probeAll(timeout time.Duration, handle func(address string, response probeResponse), done func()) {
-	t := p.agent.config.Transport
-	pending := newCountdown(done)
+// logRefusal reports the refusals of a member's probe that need an operator.
+func (p *seedProber) logRefusal(address string, err error) {
+	needsOperator := errors.Is(err, lineage.ErrOutdatedAcceptor) || errors.Is(err, transport.ErrCopiedCluster) || errors.Is(err, transport.ErrHistoryMismatch)
+	if now := p.agent.now(); needsOperator && now.Sub(p.refusalLoggedAt) >= joinLogInterval {
+		p.refusalLoggedAt = now
+		p.agent.config.Logger.Warn("peer is incompatible", "address", address, "error", err)
+	}
+}
+
+// probeAll probes every address of every seed, and calls handle for each response. The error
+// for done means that too little is known: a lookup or a handshake has failed, or at least half of
+// the probes have timed out.
+func (p *seedProber) probeAll(timeout time.Duration, handle func(address string, response probeResponse), done func(error)) {
+	a, t := p.agent, p.agent.config.Transport
+	var failure, timeoutErr error
+	addressCount, timeoutCount := 0, 0
+	pending := newCountdown(func() {
+		if 2*timeoutCount < addressCount {
+			timeoutErr = nil
+		}
+		done(cmp.Or(failure, timeoutErr))
+	})
 	defer pending.finish()
 	for _, s := range p.seeds {
 		pending.add()
-		t.Resolve(s.name, func(addresses []string, _ error) {
+		t.Resolve(s.name, func(addresses []string, err error) {
 			defer pending.finish()
+			if !errors.Is(err, network.ErrHostNotFound) {
+				failure = cmp.Or(failure, err)
+			}
+			addressCount += len(addresses)
+			deadline := a.now().Add(timeout)
 			for _, address := range addresses {
 				pending.add()
 				probeMethod.CallAddress(t, address, softUpdate{}, timeout, func(response probeResponse, err error) {
 					defer pending.finish()
-					if err == nil {
+					switch {
+					case err == nil:
 						handle(address, response)
+					case !a.now().Before(deadline):
+						timeoutCount, timeoutErr = timeoutCount+1, err
+					case !errors.Is(err, network.ErrNotConnected):
+						failure = cmp.Or(failure, err)
 					}
 				})
 			}

@@ -22,6 +22,12 @@ const (
 // ErrFrameTooLarge marks a frame above the limit of the connection that received it.
 var ErrFrameTooLarge = errors.New("frame too large")
 
+// ErrHostNotFound marks a name that is known to have no address. Other errors of Resolve prove nothing.
+var ErrHostNotFound = errors.New("host not found")
+
+// ErrNotConnected marks a Dial that no process has accepted.
+var ErrNotConnected = errors.New("cannot connect")
+
 // Network creates the connections of one process. Addresses are HOST:PORT pairs.
 type Network interface {
 	// Listen calls accept for each connection to address until the result is

@@ -12,6 +12,9 @@ import (
 
 // Host is the network.Network of one process. Others reach it at NAME:PORT.
 type Host struct {
+	// LookupErr, if set, is the result of every Resolve.
+	LookupErr error
+
 	// AreDialsLost makes the connections that the process opens time out, as an egress rule does.
 	AreDialsLost bool
 
@@ -94,6 +97,9 @@ func (h *Host) Resolve(address string, done func([]string, error)) {
 	for _, hostName := range h.fabric.aliases[alias] {
 		addresses = append(addresses, net.JoinHostPort(hostName, port))
 	}
+	if h.LookupErr != nil {
+		addresses, err = nil, h.LookupErr
+	}
 	if err == nil && addresses == nil {
 		addresses = []string{address}
 	}
@@ -110,7 +116,7 @@ func (h *Host) newConn(remoteName string) *conn {
 func (f *Fabric) connect(dialer *conn, port string) {
 	host := f.hosts[dialer.route.to]
 	if host == nil || host.listeners[port] == nil {
-		dialer.postFailure(fmt.Errorf("dial %s:%s: %w", dialer.route.to, port, syscall.ECONNREFUSED))
+		dialer.postFailure(fmt.Errorf("%w: dial %s:%s: %w", network.ErrNotConnected, dialer.route.to, port, syscall.ECONNREFUSED))
 		return
 	}
 	accepted := host.newConn(dialer.route.from)
