@@ -157,8 +157,13 @@ func TestLibrdkafkaGetsASequenceErrorOnlyForARepeatedGap(t *testing.T) {
 		sequence int32
 		expected error
 	}{
-		{0, nil}, {2, kerr.NotEnoughReplicas}, {1, nil}, {2, nil},
-		{5, kerr.NotEnoughReplicas}, {6, kerr.NotLeaderForPartition}, {5, kerr.OutOfOrderSequenceNumber},
+		{0, nil},
+		{2, kerr.NotEnoughReplicas},
+		{1, nil},
+		{2, nil},
+		{5, kerr.NotEnoughReplicas},
+		{6, kerr.NotLeaderForPartition},
+		{5, kerr.OutOfOrderSequenceNumber},
 	} {
 		requireCode(t, step.expected, client.produceBatch("events", newSequencedBatch(step.sequence, "a")).ErrorCode, "step %d", index)
 	}

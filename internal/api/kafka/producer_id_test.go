@@ -14,9 +14,7 @@ import (
 
 func TestOnlyAProducerThatPredatesItsTopicStartsAtAnySequence(t *testing.T) {
 	h := newHarness(t, Config{})
-	h.cluster.updateState(func(state *clusterState) {
-		state.mustCommit(metadata.Operation{ActivateVersion: &metadata.ActivateVersion{Version: version.V2, LastNodeID: testNodeCount}})
-	})
+	h.activateVersion(version.V2)
 	topic, client := h.createTopic("events", 1), h.connect()
 	initProducer := func() int64 {
 		response := client.callAPI(kmsg.NewPtrInitProducerIDRequest()).(*kmsg.InitProducerIDResponse)
