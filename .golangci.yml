@@ -115,8 +115,8 @@ linters:
           deny:
             - { pkg: github.com/churnlog/churnlog/internal/testing/, desc: a higher layer }
         deterministic:
-          # The simulated file system and network, and vfs.IsNoSpace, use the operating system's error values.
-          files: ["**/internal/{base,core}/**", "!$test", "!**/{network,vfs}test/*", "!**/vfs/errors.go"]
+          # The simulated file system and network, vfs.IsNoSpace and network.IsRefused use the operating system's error values.
+          files: ["**/internal/{base,core}/**", "!$test", "!**/{network,vfs}test/*", "!**/{network,vfs}/errors.go"]
           deny:
             - { pkg: crypto/rand, desc: it belongs in internal/platform }
             - { pkg: github.com/prometheus/procfs, desc: it belongs in internal/platform }

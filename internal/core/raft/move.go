@@ -52,8 +52,9 @@ func (g *Group) advanceMove() {
 // HasOpenMove reports whether the latest configuration has a successor.
 func (g *Group) HasOpenMove() bool { return g.log.getLatestConfiguration().hasNextStep(g.move) }
 
+// endangersQuorum leaves growth to placement, which knows the final size.
 func (g *Group) endangersQuorum(joint *Configuration) bool {
-	if !g.move.Remove.IsZero() && g.config.IsNodeDown(g.move.Remove.NodeID) {
+	if g.move.Remove.IsZero() || g.config.IsNodeDown(g.move.Remove.NodeID) {
 		return false
 	}
 	downCount := 0

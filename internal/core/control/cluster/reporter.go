@@ -119,7 +119,9 @@ func (r *reporter) sendReport() {
 	usage := a.config.Store.GetUsage()
 	report := controller.Report{
 		IsComplete: r.sentGroups == nil,
-		Disk:       controller.DiskUsage{UsedBytes: usage.TotalBytes - usage.AvailableBytes, TotalBytes: usage.TotalBytes},
+		Disk: controller.DiskUsage{
+			UsedBytes: usage.TotalBytes - usage.AvailableBytes, TotalBytes: usage.TotalBytes, IsExhausted: a.config.Store.IsExhausted(),
+		},
 	}
 	report.Groups = r.takeChangedGroups()
 	if !report.IsComplete && len(report.Groups) == 0 && !r.isRenewalDue {

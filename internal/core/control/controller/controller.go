@@ -90,7 +90,9 @@ type Controller struct {
 	offsetResets       offsetResets
 
 	isCreatingCoordinators bool
-	maintenanceExpiry      *sched.Trigger
+	// isCheckingRemoval holds from the check of a removal until its command is applied.
+	isCheckingRemoval bool
+	maintenanceExpiry *sched.Trigger
 
 	planning   *sched.Trigger
 	isPlanning bool      // from the capture of the input until its plan is applied

@@ -24,10 +24,9 @@ func (f *fixture) requireStopRefused(nodeID identity.NodeID, expectedBlocker str
 	require.ErrorIs(f.t, err, controller.ErrQuorumAtRisk)
 }
 
-// setDiskUsage makes node's files the given fraction of its disk.
+// setDiskUsage fills fraction of the node's disk with the files of another program.
 func (f *fixture) setDiskUsage(node *coretest.Node, fraction float64) {
-	usage := node.Store.GetUsage()
-	node.FS.SetCapacity(int64(float64(usage.TotalBytes-usage.AvailableBytes) / fraction))
+	node.FS.SetForeignBytes(int64(fraction * float64(node.Store.GetUsage().TotalBytes)))
 	f.Simulator.RunFor(2 * controller.ReportInterval)
 }
 
@@ -90,15 +89,11 @@ func TestShortNetworkPartitionDoesNotSkipTheRemovalCheck(t *testing.T) {
 	nodeID := node.Agent.GetNodeID()
 	f.Fabric.Isolate(node.HostName)
 	f.Simulator.RunFor(3 * time.Second)
-	leader := f.getController()
-	_, err := coretest.Await(leader, func(done func(*metadata.View, error)) { leader.Agent.Submit(newCheckedRemoval(nodeID), done) })
-	require.ErrorContains(t, err, "too few nodes")
-	f.Fabric.Heal()
-	_, err = f.Submit(newCheckedRemoval(nodeID))
+	_, err := f.Submit(newCheckedRemoval(nodeID))
 	require.ErrorIs(t, err, metadata.ErrTooFewNodes)
 
-	node.PowerOff()
-	f.Simulator.RunFor(3 * time.Second)
+	f.Fabric.Heal()
+	node.Kill()
 	f.commitRequest(newCheckedRemoval(nodeID))
 }
 
@@ -130,4 +125,13 @@ func TestNewNodeAwaitsReplicasUntilItHasItsShare(t *testing.T) {
 		})
 		require.GreaterOrEqual(t, status.ReplicaCount, 8)
 	})
+}
+
+func TestStopCheckNeedsAQuorumWhoseVotersReachEachOther(t *testing.T) {
+	f := newFixture(t, 1, layout{nodeCount: 3, partitionCount: 1, replicaCount: 3})
+	left, right := f.FindNode(2), f.FindNode(3)
+	f.Fabric.Block(left.HostName, right.HostName)
+	f.waitForProblems(map[string]string{left.HostName: "link-faulty", right.HostName: "link-faulty"})
+	f.requireStopRefused(1, "(ID 2) is without a working link to another voter")
+	require.Empty(t, f.checkStop(2).Groups)
 }

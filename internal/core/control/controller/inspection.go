@@ -96,5 +96,5 @@ func (i inspection) isHealthy(groupID identity.GroupID, member identity.Member) 
 }
 
 func (u DiskUsage) isFull(view *metadata.View) bool {
-	return u.TotalBytes > 0 && 100*u.UsedBytes >= int64(view.Settings.DiskLimitPercent)*u.TotalBytes
+	return u.IsExhausted || u.TotalBytes > 0 && 100*u.UsedBytes >= int64(view.Settings.DiskLimitPercent)*u.TotalBytes
 }

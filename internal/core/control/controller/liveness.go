@@ -57,6 +57,9 @@ func (c *Controller) isReporting(m *member, maxAge time.Duration) bool {
 func (c *Controller) updateLiveness(m *member) {
 	if isLive := c.isLinked(m) || c.isReporting(m, leaseDuration); isLive != m.isLive {
 		m.isLive, m.wasLive, m.downSince = isLive, true, c.config.Loop.Now()
+		if !isLive {
+			m.moves.interruptionCount++
+		}
 		c.requestPlan()
 	}
 }

@@ -84,7 +84,11 @@ func (c *Controller) isAwaitingContact(nodeID identity.NodeID) bool {
 // awaits its first link. Plans count it as live. Otherwise the replicas of the leaving
 // node would be copied to other nodes, and then again to fill it.
 func (c *Controller) isReplacementConnecting(nodeID identity.NodeID) bool {
-	return nodeID > c.initialLastNodeID && c.isAwaitingContact(nodeID) && c.view.CountActiveNodes() < c.view.CountNodes()
+	return c.isReplacement(nodeID) && c.isAwaitingContact(nodeID)
+}
+
+func (c *Controller) isReplacement(nodeID identity.NodeID) bool {
+	return nodeID > c.initialLastNodeID && c.view.CountActiveNodes() < c.view.CountNodes()
 }
 
 // AdmitNode calls done with the NodeID of the joining node, which replaces an

@@ -13,8 +13,8 @@ import (
 const (
 	// minStallTimeout spans several reports, which are the only evidence of a copy's progress.
 	minStallTimeout = 3 * ReportInterval
-	// The time for which a stalled node gets no move doubles with each stall, up to maxStallBackoffShift times.
-	maxStallBackoffShift = 2
+	// A target that goes down maxInterruptionCount times without completing a move is in a crash loop.
+	maxInterruptionCount = 3
 )
 
 // moveProgress tracks the open moves to one node.
@@ -22,9 +22,10 @@ type moveProgress struct {
 	// groups are those of the last review.
 	groups []metadata.Group
 	// idleTime is how long the node has been in service with open moves, and has neither run a copy nor completed a move.
-	idleTime     time.Duration
-	stallCount   int // since the last completed move
-	stalledUntil time.Time
+	idleTime time.Duration
+	// The counts start at the last completed move.
+	interruptionCount, stallCount int
+	stalledUntil                  time.Time
 }
 
 func (p *moveProgress) isStalled() bool { return !p.stalledUntil.IsZero() }
@@ -44,15 +45,17 @@ func (c *Controller) reviewMoves() {
 		})
 		switch {
 		case hasCompletedMove:
-			p.idleTime, p.stallCount = 0, 0
-		case len(incoming[node.ID]) == 0 || slices.ContainsFunc(m.transfers, isCopying):
+			p.idleTime, p.interruptionCount, p.stallCount = 0, 0, 0
+		case len(incoming[node.ID]) == 0:
+			p.idleTime, p.interruptionCount = 0, 0
+		case slices.ContainsFunc(m.transfers, isCopying):
 			p.idleTime = 0
 		case m.isLive && m.health.IsInService():
 			p.idleTime += elapsed
 		}
 		p.groups = incoming[node.ID]
-		if p.idleTime >= timeout {
-			p.idleTime, p.stalledUntil = 0, now.Add(timeout<<min(p.stallCount, maxStallBackoffShift))
+		if p.idleTime >= timeout || p.interruptionCount >= maxInterruptionCount {
+			p.idleTime, p.interruptionCount, p.stalledUntil = 0, 0, now.Add(timeout)
 			p.stallCount++
 			c.config.Logger.Warn("aborting the moves to a node, because they make no progress", "target_name", node.Name, "target_node_id", node.ID)
 			c.requestPlan()
@@ -85,7 +88,8 @@ func isCopying(transfer catchup.Progress) bool { return transfer.HasGap && trans
 func (c *Controller) describeStalledTargets() []string {
 	var stalled findings
 	for _, nodeID := range c.selectMembers(func(m *member) bool {
-		return m.moves.isStalled() || m.moves.stallCount > 0 && m.moves.idleTime > 0
+		// A failed node has a more specific warning.
+		return !m.health.IsFailed() && (m.moves.isStalled() || m.moves.stallCount > 0 && m.moves.idleTime > 0)
 	}) {
 		stalled.add("%s (ID %d)", getNodeName(c.view, nodeID).Name, nodeID)
 	}

@@ -34,6 +34,23 @@ func TestTargetThatCannotDialBlocksNoDrain(t *testing.T) {
 	f.requireConvergence()
 }
 
+func TestTargetInACrashLoopBlocksNoDrain(t *testing.T) {
+	f := newFixture(t, 1, layout{nodeCount: 7, partitionCount: 1, replicaCount: 3})
+	f.slowDownCopies()
+	f.Simulator.RunFor(15 * time.Second)
+	drainedID := f.getGroup(f.topic.Groups[0]).Voters[0].NodeID
+	f.drainNode(drainedID)
+	f.Simulator.RunFor(time.Second)
+	target := f.FindNode(f.getGroup(f.topic.Groups[0]).Move.Add.NodeID)
+	for range 20 {
+		target.Kill()
+		f.Simulator.RunFor(2 * time.Second)
+		target.Start()
+		f.Simulator.RunFor(time.Second)
+	}
+	require.Zero(t, f.GetView().CountReplicas(drainedID))
+}
+
 func TestSlowCopyIsNotAStall(t *testing.T) {
 	f := newFixture(t, 1, layout{nodeCount: 4, partitionCount: 12, replicaCount: 3})
 	f.slowDownCopies()

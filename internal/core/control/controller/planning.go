@@ -90,6 +90,8 @@ func (c *Controller) capturePlacementInput() placement.Input {
 			IsStalled:         m.moves.isStalled(),
 			DiskUsedBytes:     m.disk.UsedBytes,
 			DiskCapacityBytes: m.disk.TotalBytes,
+			IsDiskUnknown:     m.disk == DiskUsage{} && m.reportedAt.IsZero() && !c.isReplacement(nodeID),
+			IsDiskExhausted:   m.isLive && m.disk.IsExhausted,
 		}
 	}
 	loads := c.captureLoads()

@@ -176,6 +176,7 @@ func (c *Controller) summarizePoll(responses pollResponses, done func(Status, er
 		node.health, node.healthReason = m.getHealth(), c.explainHealth(nodeID)
 		node.Clock = responses[nodeID].Clock
 		node.DiskUsedBytes, node.DiskTotalBytes = m.disk.UsedBytes, m.disk.TotalBytes
+		node.isDiskFull = m.disk.isFull(c.view)
 	}
 	s.warnings = append(s.warnings, c.describeStalledTargets()...)
 	c.config.WorkQueue.Post(func() {

@@ -1,28 +1,74 @@
 package controller
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/core/control/placement"
+	"github.com/churnlog/churnlog/internal/core/peer/network"
 )
 
-// removeNode needs a confirmed view.
+// removeNode needs a confirmed view. A removal cannot be canceled, so a node that
+// may run is removed only if the others can take its replicas.
 func (c *Controller) removeNode(request RemoveNode, done func(error)) {
 	node, exists := c.view.GetNode(request.NodeID)
-	checksNodeCount := request.ChecksNodeCount && exists && node.State != metadata.NodeRemoving && !c.hasStopped(c.members[node.ID])
-	if err := c.checkNodeCountWithout(node); checksNodeCount && err != nil {
-		if !c.members[node.ID].isLive {
-			// The cause is not wrapped, because its code is not retryable.
-			err = fmt.Errorf("%w: node %q has been unreachable for less than %s, and cannot be removed if it runs: %s",
-				errcode.ErrUnavailable, node.Name, c.config.Limits.UnhealthyTargetTimeout, err.Error())
+	isChecked := request.ChecksNodeCount && exists && node.State != metadata.NodeRemoving && !c.hasStopped(c.members[node.ID])
+	removal := metadata.Operation{SetNodeState: &metadata.SetNodeState{NodeID: request.NodeID, State: metadata.NodeRemoving, ChecksNodeCount: isChecked}}
+	if !isChecked {
+		c.proposeOperation(removal, done)
+		return
+	}
+	if c.isCheckingRemoval {
+		done(fmt.Errorf("remove node %q: %w: another removal is being checked", node.Name, errcode.ErrUnavailable))
+		return
+	}
+	c.isCheckingRemoval = true
+	finish := func(err error) {
+		c.isCheckingRemoval = false
+		done(err)
+	}
+	isLive := c.members[node.ID].isLive
+	c.checkCapacityWithout(node, removal, func(err error) {
+		switch {
+		case err == nil:
+			c.proposeOperation(removal, finish)
+		case !isLive && errors.Is(err, metadata.ErrTooFewNodes):
+			address := c.config.SoftState.GetAddresses(node.ID).Peer
+			InspectMethod.CallAddress(c.config.Transport, address, nil, exitProbeTimeout, func(_ NodeInspection, dialErr error) {
+				if network.IsRefused(dialErr) {
+					c.setNodeState(node.ID, metadata.NodeRemoving, finish)
+					return
+				}
+				finish(fmt.Errorf("%w; node %q counts as running until it has been unreachable for %s", err, node.Name, c.config.Limits.UnhealthyTargetTimeout))
+			})
+		default:
+			finish(err)
 		}
+	})
+}
+
+// checkCapacityWithout calls done with the shortage of nodes or disk space that removal would cause, or nil.
+func (c *Controller) checkCapacityWithout(node metadata.Node, removal metadata.Operation, done func(error)) {
+	view, _, err := c.view.ApplyCommand(c.view.NewCommand(removal))
+	if err = cmp.Or(err, c.checkNodeCountWithout(node)); err != nil || view.IsNodeRetired(node.ID) {
 		done(err)
 		return
 	}
-	c.proposeOperation(metadata.Operation{SetNodeState: &metadata.SetNodeState{
-		NodeID: request.NodeID, State: metadata.NodeRemoving, ChecksNodeCount: checksNodeCount,
-	}}, done)
+	input := c.capturePlacementInput()
+	input.View = view
+	c.config.WorkQueue.Post(func() {
+		pending := placement.PreviewDrain(input, node.ID)
+		if slices.ContainsFunc(pending, func(move placement.PendingMove) bool { return move.Cause == placement.CauseDiskUnknown }) {
+			err = fmt.Errorf("remove node %q: %w: %s", node.Name, errcode.ErrUnavailable, placement.CauseDiskUnknown)
+		} else if shortages, _ := (moveDescriber{Input: input}).explainDrain(node, pending, nil); len(shortages) > 0 {
+			err = fmt.Errorf("%w: %s", metadata.ErrTooFewNodes, shortages[0])
+		}
+		c.config.Loop.Post(func() { done(err) })
+	})
 }
 
 // hasStopped reports whether m has exited as it announced, or has been unreachable for longer than a brief fault lasts.

@@ -47,6 +47,8 @@ type ReportResponse struct {
 type DiskUsage struct {
 	UsedBytes  int64 `cbor:"1,keyasint"`
 	TotalBytes int64 `cbor:"2,keyasint"`
+	// IsExhausted also covers inodes and quotas, which the sizes do not show.
+	IsExhausted bool `cbor:"3,keyasint,omitempty"`
 }
 
 // GroupReport is the state of one group according to its leader.

@@ -9,6 +9,7 @@ import (
 	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/core/peer/health"
 	"github.com/churnlog/churnlog/internal/core/storage"
 )
 
@@ -64,7 +65,9 @@ func (c *Controller) CheckStop(nodeIDs []identity.NodeID, done func(StopCheck, e
 }
 
 func (c *Controller) checkStop(view *metadata.View, nodeIDs []identity.NodeID, done func(StopCheck)) {
-	checker := stopChecker{view: view, nodeIDs: nodeIDs, isStopping: map[identity.NodeID]bool{}, isExplained: map[identity.NodeID]bool{}}
+	checker := stopChecker{
+		view: view, nodeIDs: nodeIDs, health: c.health, isStopping: map[identity.NodeID]bool{}, isExplained: map[identity.NodeID]bool{},
+	}
 	var groups []metadata.Group
 	for _, nodeID := range slices.Compact(slices.Sorted(slices.Values(c.addRunningPredecessors(view, nodeIDs)))) {
 		checker.isStopping[nodeID] = true
@@ -101,7 +104,8 @@ func (c *Controller) addRunningPredecessors(view *metadata.View, nodeIDs []ident
 // stopChecker turns an inspection into a StopCheck.
 type stopChecker struct {
 	inspection
-	view *metadata.View
+	view   *metadata.View
+	health *health.Tracker
 	// nodeIDs are those of the request, and isStopping also has their predecessors.
 	nodeIDs    []identity.NodeID
 	isStopping map[identity.NodeID]bool
@@ -126,7 +130,7 @@ func (s *stopChecker) checkGroups(groups []metadata.Group) StopCheck {
 		isCounted := func(member identity.Member) bool {
 			return staysUsable(member) && (member == group.Move.Add || s.isHealthy(group.ID, member))
 		}
-		if !group.IsCreating && hasQuorum(group, isCounted) {
+		if !group.IsCreating && s.hasConnectedQuorum(group, isCounted) {
 			continue
 		}
 		name := getGroupName(s.view, group)
@@ -136,7 +140,7 @@ func (s *stopChecker) checkGroups(groups []metadata.Group) StopCheck {
 		if !hasLeader {
 			leaderless.add("%s/%d", name.Topic, name.Partition)
 		}
-		lacksLiveVoters = lacksLiveVoters || !hasQuorum(group, staysUsable)
+		lacksLiveVoters = lacksLiveVoters || !s.hasConnectedQuorum(group, staysUsable)
 		s.explainMissingMembers(group, hasLeader, isFull)
 	}
 	check.IsTransient = atRisk.count > 0 && !lacksLiveVoters
@@ -150,6 +154,18 @@ func (s *stopChecker) checkGroups(groups []metadata.Group) StopCheck {
 func (s *stopChecker) staysLive(member identity.Member) bool {
 	node, _ := s.view.GetNode(member.NodeID)
 	return s.hasAnswered[node.ID] && !s.isStopping[node.ID] && !s.isInMaintenance(node) && !s.nodes[node.ID].IsDeparting
+}
+
+// hasConnectedQuorum reports whether some counted voter has working links to a quorum of counted members.
+func (s *stopChecker) hasConnectedQuorum(group metadata.Group, isCounted func(identity.Member) bool) bool {
+	return slices.ContainsFunc(group.Voters, func(leader identity.Member) bool {
+		return isCounted(leader) && hasQuorum(group, func(member identity.Member) bool { return isCounted(member) && !s.isLinkFaulty(leader, member) })
+	})
+}
+
+func (s *stopChecker) isLinkFaulty(a, b identity.Member) bool {
+	return slices.Contains(s.health.GetAssessment(a.NodeID).FaultyPeerIDs, b.NodeID) ||
+		slices.Contains(s.health.GetAssessment(b.NodeID).FaultyPeerIDs, a.NodeID)
 }
 
 // isInMaintenance includes the maintenance of a later incarnation, which covers node.
@@ -187,6 +203,8 @@ func (s *stopChecker) explainMissingMembers(group metadata.Group, hasLeader bool
 			cause = "exiting"
 		case isFull(member):
 			cause = "out of disk space"
+		case slices.ContainsFunc(group.Voters, func(voter identity.Member) bool { return s.staysLive(voter) && s.isLinkFaulty(voter, member) }):
+			cause = "without a working link to another voter"
 		case hasLeader && member != group.Move.Add && !s.isHealthy(group.ID, member):
 			cause = "catching up"
 		default:

@@ -40,6 +40,7 @@ type surveyedNode struct {
 	// health is that of a live node.
 	health       health.State
 	healthReason string
+	isDiskFull   bool
 }
 
 type surveyedLeader struct {
@@ -218,7 +219,7 @@ func (s *survey) inspectNodes() []NodeStatus {
 		if node.health > health.Unverified {
 			node.Problems = append(node.Problems, node.health.String())
 		}
-		if node.IsLive && (DiskUsage{node.DiskUsedBytes, node.DiskTotalBytes}).isFull(s.view) {
+		if node.IsLive && node.isDiskFull {
 			s.addNode(&s.fullNodes, row.ID)
 			node.Problems = append(node.Problems, ProblemDiskFull)
 		}

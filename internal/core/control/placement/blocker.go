@@ -19,6 +19,7 @@ const (
 
 	CauseMaintenance Cause = "the voter is needed for a quorum until the maintenance of another node ends"
 	CauseVoterDown   Cause = "another voter is down, and the move could cost the quorum; start or remove that node"
+	CauseDiskUnknown Cause = "an eligible node has yet to report its disk usage"
 	CauseStalled     Cause = "every eligible node has failed to receive replicas; check that it can dial its peers"
 )
 

@@ -241,8 +241,20 @@ func (c *testCluster) requireEven(measureNode func(identity.NodeID) int, toleran
 // active, and that no active node could improve its zone spread.
 func (c *testCluster) requireOptimalGroups() {
 	c.t.Helper()
+	zoneSizes, multiNodeZoneCount := map[string]int{}, 0
+	for row := range c.view.Nodes() {
+		if row.State == metadata.NodeActive {
+			if zoneSizes[row.Zone]++; zoneSizes[row.Zone] == 2 {
+				multiNodeZoneCount++
+			}
+		}
+	}
 	for g := range c.view.Groups() {
-		require.Len(c.t, g.Voters, c.view.GetTargetReplicaCount(g))
+		expectedCount := c.view.GetTargetReplicaCount(g)
+		if topic, _ := c.view.GetTopicByID(g.TopicID); topic.IsInternal() && len(zoneSizes) == 3 && multiNodeZoneCount == 1 {
+			expectedCount = 3 // a fourth voter would make the one large zone necessary
+		}
+		require.Len(c.t, g.Voters, expectedCount)
 		zoneCounts := map[string]int{}
 		for _, voter := range g.Voters {
 			row, _ := c.view.GetNode(voter.NodeID)

@@ -110,7 +110,7 @@ func listNodeIDs(g *group) []identity.NodeID {
 	return nodeIDs
 }
 
-// replaceCreatingGroups replaces each creating group that has an unreachable member.
+// replaceCreatingGroups replaces each creating group that has a member which is unreachable or cannot write.
 // New replicas are recovering, so the first election needs all of them.
 func (p *planner) replaceCreatingGroups() {
 	eligibleNodeCount := p.countNewGroupTargets()
@@ -119,7 +119,7 @@ func (p *planner) replaceCreatingGroups() {
 			continue
 		}
 		downIndex := slices.IndexFunc(g.members, func(n *node) bool {
-			return n.isDownFor(p.limits.CreationTimeout) || !n.IsLive && n.state == metadata.NodeRemoving
+			return n.isDownFor(p.limits.CreationTimeout) || n.IsDiskExhausted || !n.IsLive && n.state == metadata.NodeRemoving
 		})
 		voterCount := g.targetVoterCount
 		if g.isInternal {

@@ -55,7 +55,7 @@ func (p *planner) emptyNode(source *node) []PendingMove {
 
 func (p *planner) previewMove(g *group, source *node) PendingMove {
 	move := PendingMove{GroupID: g.row.ID, Source: source.id, Reason: getRequiredReason(source)}
-	switch target := p.chooseTarget(g, source); {
+	switch target := p.chooseRequiredTarget(g, source); {
 	case !g.mayHaveQuorum():
 		move.Cause = CauseNoQuorum
 	case len(g.members) > g.targetVoterCount:

@@ -108,8 +108,11 @@ func (n *node) isInService() bool { return n.IsLive && !n.isLeaving && !n.isInMa
 
 // isDiskWithin reports whether disk usage plus addedBytes is at most maxFraction.
 func (n *node) isDiskWithin(maxFraction float64, addedBytes int64) bool {
-	return n.DiskCapacityBytes == 0 || float64(n.DiskUsedBytes+addedBytes) <= maxFraction*float64(n.DiskCapacityBytes)
+	return !n.IsDiskExhausted && (n.DiskCapacityBytes == 0 || float64(n.DiskUsedBytes+addedBytes) <= maxFraction*float64(n.DiskCapacityBytes))
 }
+
+// acceptsMoves reports whether n may receive copies, given the space.
+func (n *node) acceptsMoves() bool { return !n.IsStalled && !n.IsDiskUnknown }
 
 func (n *node) addGroup(g *group) {
 	n.groups = append(n.groups, g)

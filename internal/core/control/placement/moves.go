@@ -53,7 +53,8 @@ func (p *planner) hasTargetFailed(g *group, target *node) bool {
 	// The margin above MaxDiskFraction keeps an aborted move from being opened again.
 	abortDiskFraction := p.diskScale * (1 + p.limits.MaxDiskFraction) / 2
 	switch {
-	case target.isLeaving || target.IsStalled || !target.isDiskWithin(abortDiskFraction, 0):
+	case target.isLeaving || target.IsStalled || target.IsDiskExhausted,
+		!target.isDiskWithin(abortDiskFraction, 0) && (!g.isInternal || g.row.MoveReason == metadata.ReasonRebalance):
 		return true
 	case !target.Health.IsFailed():
 		return target.isDownFor(p.limits.MoveTargetTimeout)
@@ -153,8 +154,7 @@ func (p *planner) canReceive(target *node) bool {
 	return target.incomingMoveCount < p.limits.MaxIncomingMoves && target.incomingBytes < p.limits.MaxIncomingBytes
 }
 
-// hasSpace reports whether n is a target whose disk can also hold a replica of g. A stalled node
-// receives only new groups, which need no copy.
+// hasSpace reports whether n is a target whose disk can also hold a replica of g. A new group needs no copy.
 func (p *planner) hasSpace(n *node, g *group) bool {
-	return n.isTarget && (g.isNew || !n.IsStalled) && n.isDiskWithin(p.diskScale*p.limits.MaxDiskFraction, n.incomingBytes+g.SizeBytes)
+	return n.isTarget && (g.isNew || n.acceptsMoves()) && n.isDiskWithin(p.diskScale*p.limits.MaxDiskFraction, n.incomingBytes+g.SizeBytes)
 }

@@ -103,6 +103,10 @@ func TestDrainPreviewReportsZonesAndTheDiskLimit(t *testing.T) {
 	}
 	c.changeSettings(metadata.ChangeSettings{DiskLimitPercent: new(55)})
 	for _, move := range PreviewDrain(c.getInput(), 2) {
-		require.Equal(t, CauseDiskFull, move.Cause)
+		if move.GroupID == identity.ControllerGroupID {
+			require.NotZero(t, move.Target, "the controller group has no files")
+		} else {
+			require.Equal(t, CauseDiskFull, move.Cause)
+		}
 	}
 }

@@ -43,6 +43,10 @@ type NodeStatus struct {
 	IsStalled bool
 	// The disk is not limited if DiskCapacityBytes is zero.
 	DiskUsedBytes, DiskCapacityBytes int64
+	// IsDiskUnknown means that the node has yet to report those. It gets no move until then.
+	IsDiskUnknown bool
+	// IsDiskExhausted means that writes fail or are about to, possibly for lack of inodes or quota.
+	IsDiskExhausted bool
 }
 
 // GroupLoad is what the controller has observed of a group. Keep the last value
@@ -121,8 +125,9 @@ type Plan struct {
 	BlockedMoves []PendingMove
 	// InternalReplicaCount is the target size of internal groups. Unlike
 	// View.GetTargetReplicaCount, it counts dead nodes only if they hold replicas, and only up to a size of 3.
+	// It is also 3 if only that size survives the loss of any one zone.
 	InternalReplicaCount int
-	// UnfilledNodeIDs are far below their share of replicas, and may get more once other moves have closed or their stall has ended.
+	// UnfilledNodeIDs are far below their share of replicas, and may get more once other moves have closed, reports have arrived or their stall has ended.
 	UnfilledNodeIDs []identity.NodeID
 }
 

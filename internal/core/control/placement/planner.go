@@ -45,6 +45,8 @@ type planner struct {
 	slack          int
 	hasUnknownLoad bool
 	isOutage       bool
+	// isLimitedByZones means that a larger internal group would have half of its voters in one zone.
+	isLimitedByZones bool
 
 	meanLeaderLoad, hotBytesPerSecond float64
 
@@ -168,6 +170,9 @@ func (p *planner) loadNodes(getStatus func(identity.NodeID) NodeStatus) {
 	// A dead voter only raises the quorum, unless the group would otherwise be too small to tolerate a failure after its return.
 	internalHostCount = max(internalHostCount-deadHostCount, min(internalHostCount, minTolerantVoterCount))
 	p.plan.InternalReplicaCount = max(1, min(internalHostCount, metadata.InternalReplicaCount))
+	if count := p.plan.InternalReplicaCount; count > minTolerantVoterCount && !p.canSurviveZoneLoss(count) && p.canSurviveZoneLoss(minTolerantVoterCount) {
+		p.plan.InternalReplicaCount, p.isLimitedByZones = minTolerantVoterCount, true
+	}
 }
 
 func (p *planner) loadGroups(getLoad func(identity.GroupID) GroupLoad) {
@@ -211,7 +216,7 @@ func (p *planner) loadMembers(g *group) {
 	}
 	g.setLeader(p.nodesByID[g.row.PreferredLeader])
 	g.isTransferable = !g.row.IsCreating
-	g.isMovable = !g.row.IsCreating && !g.row.IsMoving() && !raft.EndangersQuorum(len(g.members), len(g.downVoters))
+	g.isMovable = !g.row.IsCreating && !g.row.IsMoving() && !g.IsUnknown && !raft.EndangersQuorum(len(g.members), len(g.downVoters))
 	for _, member := range g.members {
 		member.addGroup(g)
 		member.sizeBytes += g.SizeBytes

@@ -20,7 +20,10 @@ func (g *group) endangersQuorum(source *node, isAdding bool, minDowntime time.Du
 	for _, n := range g.downVoters {
 		downCount += int(penalizeIf(n.isDownFor(minDowntime)))
 	}
-	return raft.EndangersQuorum(len(g.row.Voters)+int(penalizeIf(isAdding)-penalizeIf(source != nil)), downCount)
+	if source == nil {
+		return raft.EndangersQuorum(g.targetVoterCount, downCount) // growth from 3 to 5 has no other path than 4
+	}
+	return raft.EndangersQuorum(len(g.row.Voters)-int(penalizeIf(!isAdding)), downCount)
 }
 
 // countAvailableVoters returns the number of live members other than excluded that are not in maintenance.
@@ -31,6 +34,19 @@ func (g *group) countAvailableVoters(excluded *node) (count int) {
 		}
 	}
 	return count
+}
+
+// canSurviveZoneLoss reports whether voterCount voters fit on the staying nodes with a minority in each zone.
+func (p *planner) canSurviveZoneLoss(voterCount int) bool {
+	capacity := 0
+	for _, z := range p.zones {
+		stayingCount := 0
+		for _, n := range z.nodes {
+			stayingCount += int(penalizeIf(!n.isLeaving))
+		}
+		capacity += min(stayingCount, (voterCount-1)/2)
+	}
+	return capacity >= voterCount
 }
 
 // findReplaceableVoter returns a voter that is neither restarting nor in maintenance, but down, or nil.
@@ -52,7 +68,7 @@ func (p *planner) openRequiredMove(g *group, source, target *node, reason metada
 			return CauseVoterDown
 		}
 		if source, reason = downVoter, metadata.ReasonRepair; target != nil {
-			target = p.chooseTarget(g, source)
+			target = p.chooseRequiredTarget(g, source)
 		}
 	}
 	if !p.canSend(source) || target != nil && !p.canReceive(target) {

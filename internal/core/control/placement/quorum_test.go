@@ -21,8 +21,13 @@ func (c *testCluster) requireSafeMoves(baseVersion uint64) {
 			continue
 		}
 		voters := slices.DeleteFunc(slices.Collect(g.Members()), func(member identity.Member) bool { return member == g.Move.Remove })
-		if liveCount := len(slices.DeleteFunc(slices.Clone(voters), isDown)); liveCount < len(voters) {
-			require.Greater(c.t, 2*(liveCount-1), len(voters), "group %d would have %d live voters of %d", g.ID, liveCount, len(voters))
+		voterCount := len(voters)
+		downCount := voterCount - len(slices.DeleteFunc(voters, isDown))
+		if g.Move.Remove.IsZero() {
+			voterCount = c.view.GetTargetReplicaCount(g) // the end of the growth
+		}
+		if liveCount := voterCount - downCount; downCount > 0 {
+			require.Greater(c.t, 2*(liveCount-1), voterCount, "group %d would have %d live voters of %d", g.ID, liveCount, voterCount)
 		}
 	}
 }
@@ -96,6 +101,16 @@ func TestMoveIsAbortedOnceItWouldEndangerTheQuorum(t *testing.T) {
 	require.Equal(t, 1, c.view.CountReplicas(5), "only the controller group")
 }
 
+func TestGroupGrowsToFiveBesideADownVoter(t *testing.T) {
+	c := newTestCluster(t, 1, 5, 1)
+	topicID := c.createTopic(5, 3)
+	replicaCount := c.view.CountReplicas(2)
+	c.stopNode(2, time.Minute)
+	c.setReplicaCount(topicID, 5)
+	c.settleSafely()
+	require.Equal(t, replicaCount, c.countGroups(func(g metadata.Group) bool { return len(g.Voters) == 5 }))
+}
+
 func TestEarlyReplacementTakesOverTheInternalReplicasOfADeadNode(t *testing.T) {
 	for _, nodeCount := range []int{3, 4} {
 		c := newTestCluster(t, 1, nodeCount, 1)
@@ -108,4 +123,22 @@ func TestEarlyReplacementTakesOverTheInternalReplicasOfADeadNode(t *testing.T) {
 		require.Equal(t, nodeCount, c.countControllerVoters())
 		require.Empty(t, c.executePlan().Blockers)
 	}
+}
+
+func TestInternalGroupsSurviveTheLossOfAnyZone(t *testing.T) {
+	c := newTestCluster(t, 1, 3, 3)
+	c.createTopic(6, 3)
+	for _, step := range []struct {
+		zone          string
+		expectedCount int
+	}{{"zone-0", 3}, {"zone-0", 3}, {"zone-1", 5}} {
+		c.addNode(step.zone)
+		c.settleSafely()
+		require.Equal(t, step.expectedCount, c.countControllerVoters())
+		c.requireOptimalGroups()
+	}
+	c.setState(c.view.LastNodeID, metadata.NodeRemoving)
+	c.settleSafely()
+	require.Equal(t, 3, c.countControllerVoters())
+	c.requireOptimalGroups()
 }

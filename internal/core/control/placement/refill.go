@@ -36,8 +36,9 @@ func (p *planner) markRefillingNodes() {
 
 // listUnfilledNodes returns Plan.UnfilledNodeIDs, after all moves are planned.
 func (p *planner) listUnfilledNodes() (nodeIDs []identity.NodeID) {
+	isPending := p.hasOpenMoves || slices.ContainsFunc(p.groups, func(g *group) bool { return g.IsUnknown && len(g.downVoters) == 0 })
 	for _, n := range p.nodes {
-		if n.isRefilling && n.isTarget && (n.IsStalled || p.hasOpenMoves && len(n.groups) < int(minFilledFraction*float64(n.zone.share))) {
+		if n.isRefilling && n.isTarget && (!n.acceptsMoves() || isPending && len(n.groups) < int(minFilledFraction*float64(n.zone.share))) {
 			nodeIDs = append(nodeIDs, n.id)
 		}
 	}
@@ -45,7 +46,7 @@ func (p *planner) listUnfilledNodes() (nodeIDs []identity.NodeID) {
 }
 
 func (n *node) canSucceed(leaving *node) bool {
-	return leaving.isLeaving && n.isRefilling && n.isTarget && !n.IsStalled && n.zone == leaving.zone
+	return leaving.isLeaving && n.isRefilling && n.isTarget && n.acceptsMoves() && n.zone == leaving.zone
 }
 
 func (n *node) setSuccessor(successor *node) {

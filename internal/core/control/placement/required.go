@@ -72,7 +72,7 @@ func (p *planner) planRequiredMove(g *group, source *node) Cause {
 	case isOversized && (!g.isInternal || p.canShrinkInternalGroup(g, source)):
 		return p.openRequiredMove(g, source, nil, metadata.ReasonResize)
 	}
-	switch target := p.chooseTarget(g, source); {
+	switch target := p.chooseRequiredTarget(g, source); {
 	case target == nil && isOversized && !p.hostsOnlyInternalGroups(source):
 		return "" // the other groups of source report what blocks it
 	case target == nil && p.canShrinkForDrain(g, source):
@@ -84,10 +84,10 @@ func (p *planner) planRequiredMove(g *group, source *node) Cause {
 	}
 }
 
-// canShrinkInternalGroup reports whether too few nodes stay for g to keep its voter on source. It shrinks
+// canShrinkInternalGroup reports whether too few nodes stay for g to keep its voter on source. Unless zones require it, it shrinks
 // only as the last step of a drain, so a drain that is blocked anyway does not lower its fault tolerance.
 func (p *planner) canShrinkInternalGroup(g *group, source *node) bool {
-	return len(g.members) > p.stayingNodeCount && p.hostsOnlyInternalGroups(source)
+	return p.isLimitedByZones || len(g.members) > p.stayingNodeCount && p.hostsOnlyInternalGroups(source)
 }
 
 // canShrinkForDrain reports whether the last step of a drain should not wait for a node that is
@@ -125,13 +125,19 @@ func (p *planner) hostsOnlyInternalGroups(n *node) bool {
 }
 
 func (p *planner) explainMissingTarget(g *group) Cause {
-	if slices.ContainsFunc(p.nodesByCount, func(n *node) bool { return !g.hasMember(n) && n.IsStalled }) {
-		return CauseStalled
+	cause := CauseNoTarget
+	for _, n := range p.nodesByCount {
+		switch {
+		case g.hasMember(n):
+		case n.IsDiskUnknown:
+			return CauseDiskUnknown
+		case n.IsStalled:
+			return CauseStalled
+		default:
+			cause = CauseDiskFull
+		}
 	}
-	if slices.ContainsFunc(p.nodesByCount, func(n *node) bool { return !g.hasMember(n) }) {
-		return CauseDiskFull
-	}
-	return CauseNoTarget
+	return cause
 }
 
 // detectOutage reports whether more than a third of the nodes, or all nodes of a zone

@@ -51,6 +51,20 @@ func (p *planner) chooseTarget(g *group, source *node) *node {
 	return choice.best
 }
 
+// chooseRequiredTarget is chooseTarget, but an internal group, which has no files, also takes a disk that is too full for a partition.
+func (p *planner) chooseRequiredTarget(g *group, source *node) *node {
+	if target := p.chooseTarget(g, source); target != nil || !g.isInternal {
+		return target
+	}
+	var choice selection[*node]
+	for _, n := range p.nodesByCount {
+		if !g.hasMember(n) && n.acceptsMoves() && !n.IsDiskExhausted {
+			choice.offerCandidate(n, rank{int64(g.countInZone(n.zone, source))})
+		}
+	}
+	return choice.best
+}
+
 // getExcessIncomingBytes returns by how much n would exceed its part of the bytes that have yet
 // to leave source, if it received g. The node that receives the most determines when a drain ends.
 func getExcessIncomingBytes(g *group, source, n *node) int64 {

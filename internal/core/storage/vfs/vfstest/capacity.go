@@ -10,12 +10,29 @@ func (f *FS) LimitCapacity(capacityBytes int64) {
 	f.capacityBytes, f.isCapacityEnforced = capacityBytes, true
 }
 
+// SetForeignBytes makes GetUsage count sizeBytes of files that belong to other programs.
+func (f *FS) SetForeignBytes(sizeBytes int64) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.foreignBytes = sizeBytes
+}
+
+// SetQuotaExceeded makes each write that grows a file fail with ENOSPC, whatever GetUsage reports.
+func (f *FS) SetQuotaExceeded(isExceeded bool) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.isQuotaExceeded = isExceeded
+}
+
 // countWritableBytes returns how many of byteCount bytes fit at offset. It requires the mutex.
 func (h *handle) countWritableBytes(offset int64, byteCount int) int {
 	f := h.fileSystem
-	if !f.isCapacityEnforced || strings.HasPrefix(h.path, RuntimeDirectory+"/") {
+	if !f.isCapacityEnforced && !f.isQuotaExceeded || strings.HasPrefix(h.path, RuntimeDirectory+"/") {
 		return byteCount
 	}
-	maxEnd := int64(len(h.node.content)) + max(f.capacityBytes-f.root.countBytes(), 0)
+	maxEnd := int64(len(h.node.content))
+	if !f.isQuotaExceeded {
+		maxEnd += max(f.capacityBytes-f.root.countBytes(), 0)
+	}
 	return int(min(max(maxEnd-offset, 0), int64(byteCount)))
 }

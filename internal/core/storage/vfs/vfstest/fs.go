@@ -33,7 +33,9 @@ type FS struct {
 	root               *inode
 	handles            map[*handle]struct{} // open files, locks and mappings
 	capacityBytes      int64
+	foreignBytes       int64
 	isCapacityEnforced bool
+	isQuotaExceeded    bool
 }
 
 var _ vfs.FS = (*FS)(nil)
@@ -212,7 +214,7 @@ func (*FS) NewAsyncWriter(_ sched.Queue, fallback vfs.AsyncWriter) vfs.AsyncWrit
 // GetUsage implements vfs.FS. All paths are on one volume; see SetCapacity.
 func (f *FS) GetUsage(path string) (usage vfs.Usage, err error) {
 	err = f.runOperation(OperationGetUsage, path, func() error {
-		usage = vfs.Usage{TotalBytes: f.capacityBytes, AvailableBytes: max(f.capacityBytes-f.root.countBytes(), 0)}
+		usage = vfs.Usage{TotalBytes: f.capacityBytes, AvailableBytes: max(f.capacityBytes-f.foreignBytes-f.root.countBytes(), 0)}
 		return nil
 	})
 	return usage, err
