@@ -18,6 +18,9 @@ The leader asks whether the cluster suspects the node, not whether its own link 
 the controller considers safe. It does so only from cluster version 3, because an earlier controller would never abort the waiting move.
 Aborting at once instead would discard all copies at each change of the controller leader, which starts without contact to any node.
 
+Growth is judged by its final size. Judging each step kept a group of three from reaching five while one voter was down, so that
+one step, through four voters, still needs its target.
+
 **Cost.** With three replicas, a drain waits up to 10 s for a voter that is down, and for the whole of its maintenance. It then copies those
 partitions twice. A voter that fails within the failure detection time before the joint entry is still not seen. Groups of five with one
 voter down are unaffected.

@@ -6,10 +6,10 @@
 
 **Cause.** Every node without a link counted as dead.
 
-**Fix.** If too few nodes would remain, the removal gets a retryable error until the node has announced its exit or has been unreachable for
-10 s.
+**Fix.** The check is skipped only for a node that has announced its exit, whose address refuses connections, or that has been unreachable
+for 10 s. My first form returned a retryable error meanwhile. The reproduction still failed, because the command outwaited those 10 s.
 
-**Cost.** Removing a crashed node from a cluster without a spare takes up to 10 s longer. A longer network partition still looks like a
+**Cost.** In a cluster without a spare, the removal of a silent node is refused for 10 s. A longer network partition still looks like a
 death: the node then stays `removing`, and keeps its replicas until another joins.
 
 **Test.** `TestShortNetworkPartitionDoesNotSkipTheRemovalCheck` failed without the fix: the removal succeeded.

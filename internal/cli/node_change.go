@@ -73,8 +73,8 @@ func newNodeRemoveCommand() *cobra.Command {
 
 The node may be dead. If it runs, it exits with status 0 afterwards. A removal cannot be
 canceled: the machine returns as a new incarnation, with an empty data directory. So it is
-refused for a live node if fewer active nodes would remain than a topic has replicas.
-With --wait, it starts when enough nodes have joined.`,
+refused for a live node if fewer active nodes would remain than a topic has replicas, or
+if their disks are too full. With --wait, it starts when enough nodes have joined.`,
 		Example: `  churnlog node remove host-3 --wait
 
   # Safe to repeat after host-3 was rebuilt
