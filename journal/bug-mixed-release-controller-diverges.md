@@ -13,3 +13,5 @@ A controller leader of c7eabd0 still proposes it.
 like rebalancing. The refill metrics stay at zero.
 
 **Test.** `TestNoMoveIsMarkedAsARefillInClusterVersion2`. Without the fix, a move has the flag.
+The tester's reproduction cannot set up, because this release creates clusters at version 3. A copy that creates the cluster with c7eabd0 and then upgrades its
+controller leader held in 3 of 3 runs.

@@ -42,6 +42,7 @@ func startBackupShell(t *testing.T, nodeCount int) (s *runbookShell, backupDirec
 		"sudo mv /var/backups/churnlog.tar.new /var/backups/churnlog.tar",
 		"sudo sync -f /var/backups/churnlog.tar",
 		"sudo tar -C /var/lib/churnlog -xf /var/backups/churnlog.tar",
+		"sudo tar -C /var/lib/churnlog -xf /var/backups/churnlog.tar --exclude ./shutdown",
 		"sudo tar -tf /var/backups/churnlog.tar ./identity",
 		`sudo env LC_ALL=C tar -tRf /var/backups/churnlog.tar ./identity | grep "Block of NULs"`,
 		"sudo -u churnlog churnlog fork restore-1 --data-dir /var/lib/churnlog --yes")

@@ -197,7 +197,7 @@ func (m *marker) moveTo(path string) error {
 	if err := m.fileSystem.SyncDirectory(m.directory); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return vfs.ReplaceFile(m.fileSystem, path, m.encodeContent(m.end))
+	return writeShutdownRecord(m.fileSystem, path, m.encodeContent(m.end))
 }
 
 func (m *marker) encodeContent(end wal.Position) []byte {

@@ -153,6 +153,7 @@ func (s *Store) openWAL() error {
 	if err != nil {
 		return errors.Join(err, s.marker.invalidate())
 	}
+	s.deleteShutdownRecord()
 	s.commits.durableEnd = s.log.GetEnd()
 	s.marker.advance(s.log.GetEnd())
 	if s.identity.NodeID != 0 {
@@ -206,7 +207,7 @@ func (s *Store) findProof(history *wal.History) (diskProof, error) {
 	if !errors.Is(cause, errUnproven) {
 		return diskProof{}, cause
 	}
-	_, err := verifyMarkerFile(s.config.FS, s.config.getPath(shutdownFileName), history)
+	err := verifyShutdownRecord(s.config.FS, s.config.getPath(shutdownFileName), history)
 	if errors.Is(err, errUnproven) {
 		return diskProof{kind: recordUnproven, cause: cause}, nil
 	}

@@ -1,0 +1,16 @@
+package osfs
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// GetBirthTime implements vfs.BirthTimeReader.
+func (osFS) GetBirthTime(path string) int64 {
+	var status unix.Statx_t
+	if err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME, &status); err != nil || status.Mask&unix.STATX_BTIME == 0 {
+		return 0
+	}
+	return time.Unix(status.Btime.Sec, int64(status.Btime.Nsec)).UnixNano()
+}
