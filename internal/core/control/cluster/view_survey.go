@@ -11,6 +11,7 @@ import (
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/core/peer/network"
 	"github.com/churnlog/churnlog/internal/core/peer/transport"
 	"github.com/churnlog/churnlog/internal/core/storage"
 )
@@ -174,8 +175,8 @@ func (s *viewSurvey) probeAddress(run *surveyRun, address string) {
 	}
 	run.probedAt[address] = a.now()
 	probeMethod.CallAddress(a.config.Transport, address, a.describePresence(), probeTimeout, func(response probeResponse, err error) {
-		if errors.Is(err, transport.ErrClusterMismatch) {
-			run.isSettled[address] = true
+		if err != nil && !errors.Is(err, network.ErrNotConnected) {
+			s.identifyProcess(run, address)
 		}
 		if hasLostView := response.NodeID != 0 && response.ViewVersion == 0; err != nil || hasLostView {
 			return
@@ -183,6 +184,17 @@ func (s *viewSurvey) probeAddress(run *surveyRun, address string) {
 		isSettled := response.ViewVersion <= a.getViewVersion()
 		if run.isSettled[address], run.isNodeSettled[response.NodeID] = isSettled, isSettled; !isSettled {
 			a.watcher.considerSource(response, nil)
+		}
+	})
+}
+
+// identifyProcess settles a process that refuses probes, such as a copy that waits for its original.
+func (s *viewSurvey) identifyProcess(run *surveyRun, address string) {
+	a := s.agent
+	a.config.Transport.IdentifyProcess(address, func(process transport.Process, err error) {
+		hasNoNewerView := process.ViewVersion != 0 && process.ViewVersion <= a.getViewVersion()
+		if err == nil && (process.ClusterID != a.enrollment.clusterID || hasNoNewerView) {
+			run.isSettled[address] = true
 		}
 	})
 }
