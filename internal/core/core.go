@@ -109,6 +109,7 @@ type Core struct {
 	bootID      identity.BootID
 	fileQueue   sched.Queue
 	refills     refillMeter
+	userPoll    userPoll
 }
 
 // Open loads the data directory. It blocks, so it must not be called on the loop.
@@ -173,24 +174,25 @@ func (c *Core) Start() error {
 	})
 	c.Health = health.NewMonitor(environment.Loop.Now())
 	c.Host = replica.NewHost(replica.Config{
-		BootID:            c.bootID,
-		Loop:              environment.Loop,
-		Random:            environment.Random,
-		Logger:            environment.Logger,
-		Store:             c.Store,
-		Transport:         c.Transport,
-		Health:            c.Health,
-		IsInMaintenance:   c.isInMaintenance,
-		IsNodeDown:        func(nodeID identity.NodeID) bool { return c.Agent.IsDownForMoves(nodeID) },
-		IsAppendSuspended: c.isAppendSuspended,
-		NewMachine:        c.newMachine,
-		GetAgreedTime:     c.Clock.GetAgreedTime,
-		SyncMetadata:      func(done func(error)) { c.Agent.SyncView(func(_ *metadata.View, err error) { done(err) }) },
-		GetUnwrittenBytes: c.Segments.GetUnwrittenBytes,
-		IsDiskFaulty:      func() bool { return c.Repair.IsDiskFaulty() },
-		StartTransfer:     func(request catchup.Request) *catchup.Transfer { return c.CatchUp.Start(request) },
-		OnFailure:         environment.OnFailure,
-		Instrumentation:   config.Instrumentation,
+		BootID:                c.bootID,
+		Loop:                  environment.Loop,
+		Random:                environment.Random,
+		Logger:                environment.Logger,
+		Store:                 c.Store,
+		Transport:             c.Transport,
+		Health:                c.Health,
+		IsInMaintenance:       c.isInMaintenance,
+		IsNodeDown:            func(nodeID identity.NodeID) bool { return c.Agent.IsDownForMoves(nodeID) },
+		IsAppendSuspended:     c.isAppendSuspended,
+		NewMachine:            c.newMachine,
+		GetAgreedTime:         c.Clock.GetAgreedTime,
+		SyncMetadata:          func(done func(error)) { c.Agent.SyncView(func(_ *metadata.View, err error) { done(err) }) },
+		GetUnwrittenBytes:     c.Segments.GetUnwrittenBytes,
+		IsDiskFaulty:          func() bool { return c.Repair.IsDiskFaulty() },
+		StartTransfer:         func(request catchup.Request) *catchup.Transfer { return c.CatchUp.Start(request) },
+		OnFailure:             environment.OnFailure,
+		Instrumentation:       config.Instrumentation,
+		IsSoleReplicaOutdated: func(groupID identity.GroupID) bool { return c.Agent.IsSoleReplicaOutdated(groupID) },
 		ConfirmConfiguration: func(groupID identity.GroupID, configuration raft.Configuration, done func(bool)) {
 			c.Agent.ConfirmConfiguration(groupID, configuration, done)
 		},
@@ -278,6 +280,7 @@ func (c *Core) Start() error {
 		Host:   c.Host,
 		Agent:  c.Agent,
 	})
+	c.startUserPoll()
 	if err := c.Transport.Listen(); err != nil {
 		return err
 	}
@@ -288,6 +291,7 @@ func (c *Core) Start() error {
 
 // Stop ends all activity on the loop, where it runs.
 func (c *Core) Stop() {
+	c.userPoll.step.Stop()
 	c.Groups.Close()
 	c.Agent.Close()
 	// Closing the service first keeps the cursors of transfers for the next process.
@@ -343,6 +347,7 @@ func (c *Core) mayFreeExpiredBytes() bool {
 
 func (c *Core) handleRetirement() {
 	c.Transport.EndLinks()
+	c.userPoll.step.Schedule()
 	c.environment.OnRetired()
 }
 

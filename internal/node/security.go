@@ -55,12 +55,7 @@ func (d userDirectory) GetClusterID() identity.ClusterID {
 	return identity.ClusterID{}
 }
 
-func (d userDirectory) GetUser(name string) (account.User, bool) {
-	if view := d.node.core.Agent.GetView(); view != nil {
-		return view.GetUser(name)
-	}
-	return account.User{}, false
-}
+func (d userDirectory) GetUser(name string) (account.User, bool) { return d.node.core.GetUser(name) }
 
 func (d userDirectory) SyncUsers(ctx context.Context) error {
 	_, err := sched.Await(ctx, d.node.loop, d.node.core.Agent.SyncUsers)

@@ -104,6 +104,7 @@ type Agent struct {
 	guard        *lineage.Guard
 	soft         *softState
 	history      deltaHistory
+	soleCommits  soleCommits
 	viewStorage  *viewStorage
 	seeds        *seedProber
 	survey       *viewSurvey

@@ -20,7 +20,8 @@ func (a *Agent) ConfirmConfiguration(groupID identity.GroupID, configuration raf
 		done(false)
 	case groupID != identity.ControllerGroupID:
 		a.SyncView(func(_ *metadata.View, err error) {
-			if err != nil {
+			hasSoftState := a.controller != nil || a.watcher.subscription.isEstablished()
+			if err != nil || a.isSoleVoter(groupID) && !hasSoftState { // IsSoleReplicaOutdated needs it
 				a.config.Loop.PostAfter(syncRetryDelay, func() { a.ConfirmConfiguration(groupID, configuration, done) })
 				return
 			}

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -46,6 +47,7 @@ func (a *Agent) GetSoftVersion() uint64 { return a.soft.version.Load() }
 // stop directing clients to it.
 func (a *Agent) AnnounceDeparture() {
 	a.isDeparting = true
+	a.updateSoleCommit()
 	if nodeID := a.GetNodeID(); nodeID != 0 {
 		a.announcePresence(a.soft.presences[nodeID].Generation)
 	}
@@ -64,7 +66,9 @@ func (a *Agent) isNodeRetired(nodeID identity.NodeID) bool {
 // supersededGeneration. The clock only saves the refutation after a restart.
 func (a *Agent) announcePresence(supersededGeneration uint64) {
 	generation := max(supersededGeneration+1, uint64(a.now().UnixMilli()))
-	a.soft.mergePresence(presence{NodeID: a.GetNodeID(), Generation: generation, Addresses: a.config.Addresses, IsDeparting: a.isDeparting}, 0)
+	a.soft.mergePresence(presence{
+		NodeID: a.GetNodeID(), Generation: generation, Addresses: a.config.Addresses, IsDeparting: a.isDeparting, SoleCommit: a.soleCommits.latest,
+	}, 0)
 }
 
 // suspectNode tells the cluster that a node is down, unless its link is up or the fault is this node's.
@@ -90,6 +94,7 @@ func (a *Agent) mergeSoftUpdate(update softUpdate, origin identity.NodeID) {
 	for _, entry := range update.Presences {
 		switch {
 		case entry.NodeID == a.GetNodeID():
+			a.soleCommits.inherited = cmp.Or(a.soleCommits.inherited, entry.SoleCommit)
 			if entry.supersedes(a.soft.presences[entry.NodeID]) {
 				a.announcePresence(entry.Generation)
 			}

@@ -119,7 +119,11 @@ func (e *enrollment) assumeIdentity(view *metadata.View) {
 	a.watcher.start()
 	a.addTimer(sched.Repeat(a.config.Loop, controller.ReportInterval, a.reporter.sampleLoad))
 	a.addTimer(sched.RepeatAligned(a.config.Loop, clustertime.CheckInterval, a.reporter.checkClock))
-	a.addTimer(sched.RepeatAligned(a.config.Loop, suspicionInterval, a.suspectUnreachablePeers))
+	a.addTimer(sched.RepeatAligned(a.config.Loop, suspicionInterval, func() {
+		a.suspectUnreachablePeers()
+		a.joiner.inviteEmptyNodes()
+		a.announceSoleCommit()
+	}))
 }
 
 func (e *enrollment) describeNode() metadata.Join {

@@ -72,6 +72,7 @@ func newJoiner(a *Agent) *joiner {
 	j := &joiner{agent: a, loggedAt: map[string]time.Time{}}
 	j.round = a.newTrigger(j.runRound)
 	joinMethod.Handle(a.config.Transport, j.forwardJoin)
+	inviteMethod.Handle(a.config.Transport, j.handleInvitation)
 	return j
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core"
 	"github.com/churnlog/churnlog/internal/core/control/cluster"
 	"github.com/churnlog/churnlog/internal/core/coretest"
 )
@@ -66,6 +67,26 @@ func TestNodeThatIsRemovedBeforeItLearnsItsIDStaysRemoved(t *testing.T) {
 	require.Equal(t, nodeID, node.Agent.GetNodeID())
 	c.WaitUntil("the node learns of its retirement", func() bool { return node.IsRetired })
 	require.Equal(t, 3, c.GetView().CountNodes())
+}
+
+func TestNodesJoinAfterAllJoinHostsWereRebuiltAtOnce(t *testing.T) {
+	c := coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: 5, Configure: func(config *core.Config) {
+		config.JoinAddresses = []string{"host-1:9093", "host-2:9093", "unrelated:9093"}
+	}})
+	rebuilt, unrelated := c.Nodes[:2], c.AddNode("unrelated")
+	unrelated.Config.JoinAddresses = []string{"other:9093"}
+	unrelated.Start()
+	for _, node := range rebuilt {
+		c.RemoveNode(node.Agent.GetNodeID())
+		node.Kill()
+		node.Wipe()
+	}
+	c.Simulator.RunFor(20 * time.Second)
+	for _, node := range rebuilt {
+		node.Start()
+	}
+	require.Less(t, c.WaitUntil("both are ready", func() bool { return rebuilt[0].Agent.IsReady() && rebuilt[1].Agent.IsReady() }), 10*time.Second)
+	require.Zero(t, unrelated.Agent.GetNodeID())
 }
 
 func TestWaitingNodesDoNotPollEachOther(t *testing.T) {

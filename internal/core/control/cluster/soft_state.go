@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -28,6 +29,8 @@ type presence struct {
 	Addresses   network.Addresses `cbor:"4,keyasint"`
 	// IsDeparting means that the process is about to exit.
 	IsDeparting bool `cbor:"5,keyasint,omitempty"`
+	// SoleCommit remains until the node announces another.
+	SoleCommit soleCommit `cbor:"20,keyasint,omitzero"`
 }
 
 func (p presence) supersedes(other presence) bool {
@@ -154,6 +157,7 @@ func (s *softState) mergePresence(entry presence, origin identity.NodeID) {
 	if entry.Generation == current.Generation {
 		entry.Addresses, entry.IsDeparting = current.Addresses, current.IsDeparting // a suspicion has neither
 	}
+	entry.SoleCommit = cmp.Or(entry.SoleCommit, current.SoleCommit)
 	s.storePresence(entry)
 	s.recordChange(softChange{nodeID: entry.NodeID, origin: origin})
 }

@@ -45,6 +45,8 @@ type Config struct {
 
 	// HasContact reports whether the node has a recent heartbeat of the controller leader.
 	HasContact func() bool
+	// LacksSoleData reports whether the disk lacks commits that no other node has.
+	LacksSoleData func() bool
 	// Commit sends operation to the controller, and calls done whatever the outcome.
 	Commit func(operation metadata.CommitLineage, done func())
 	// OnAddressesTrusted is called when TrustsViewAddresses becomes true.
@@ -161,6 +163,9 @@ func (g *Guard) Advance() {
 	node, exists := g.findNode(g.getNodeID())
 	if !exists || g.isRefused || g.isAdvancing || g.isHolding || g.rivals.isWaiting() || !g.config.HasContact() {
 		return
+	}
+	if g.state.IsPending && g.config.LacksSoleData() {
+		return // the original, which has that data, must keep its precedence
 	}
 	needsCommit := node.GetLineageID() != g.id && g.view.ClusterVersion >= version.V2
 	next := g.state

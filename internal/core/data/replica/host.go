@@ -70,6 +70,8 @@ type Config struct {
 	// ConfirmConfiguration calls done with true if the group had not left configuration
 	// at the time of the call. It must not rely on the disks of that configuration.
 	ConfirmConfiguration func(groupID identity.GroupID, configuration raft.Configuration, done func(isCurrent bool))
+	// IsSoleReplicaOutdated reports whether other nodes know that the only voter of a group has an old disk.
+	IsSoleReplicaOutdated func(identity.GroupID) bool
 	// OnFailure receives an error after which the node must stop.
 	OnFailure func(error)
 

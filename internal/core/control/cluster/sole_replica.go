@@ -1,0 +1,88 @@
+package cluster
+
+import (
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core/raft"
+)
+
+// No other replica can tell that the only voter of a group runs on an old disk. The soft state
+// can, while any node that has received it keeps running: it has the voter's last term, and a soleCommit.
+
+// soleCommit is a recent commit in a group whose only voter is on the announcing node. A disk
+// that lacks it may also lack commits of the node's other such groups.
+type soleCommit struct {
+	GroupID identity.GroupID `cbor:"1,keyasint"`
+	Term    raft.Term        `cbor:"2,keyasint"`
+	Index   raft.Index       `cbor:"3,keyasint"`
+}
+
+// soleCommits tracks the groups of which this node has the only voter.
+type soleCommits struct {
+	// latest belongs in the node's presence. inherited is that of an earlier process, as a peer has kept it.
+	latest, inherited soleCommit
+	// indexes has the commit indexes at the last update.
+	indexes map[identity.GroupID]raft.Index
+}
+
+func (a *Agent) isSoleVoter(groupID identity.GroupID) bool {
+	view := a.GetView()
+	if view == nil || groupID == identity.ControllerGroupID {
+		return false
+	}
+	group, _ := view.GetGroup(groupID)
+	return len(group.Voters) == 1 && group.Voters[0].NodeID == a.GetNodeID()
+}
+
+// updateSoleCommit reports whether any such group has committed since the last call.
+func (a *Agent) updateSoleCommit() (hasChanged bool) {
+	indexes := map[identity.GroupID]raft.Index{}
+	for _, assignment := range a.reconciler.assignments {
+		if !a.isSoleVoter(assignment.GroupID) {
+			continue
+		}
+		if status, _ := a.config.Host.GetStatus(assignment.GroupID); status.IsServing {
+			position := status.CommittedPosition
+			if indexes[status.GroupID] = position.Index; position.Index != a.soleCommits.indexes[status.GroupID] {
+				a.soleCommits.latest, hasChanged = soleCommit{GroupID: status.GroupID, Term: position.Term, Index: position.Index}, true
+			}
+		}
+	}
+	a.soleCommits.indexes = indexes
+	return hasChanged
+}
+
+func (a *Agent) announceSoleCommit() {
+	if a.updateSoleCommit() {
+		a.announcePresence(a.soft.presences[a.GetNodeID()].Generation)
+	}
+}
+
+// IsSoleReplicaOutdated reports whether this node has the only voter of a group, on a disk that
+// is known to precede a later state of the node.
+func (a *Agent) IsSoleReplicaOutdated(groupID identity.GroupID) bool {
+	status, exists := a.config.Host.GetStatus(groupID)
+	if !a.isSoleVoter(groupID) || exists && !status.IsRecovering {
+		return false
+	}
+	if hint := a.soft.leaders[groupID]; hint.NodeID == a.GetNodeID() && hint.Term > status.Term && a.isInCurrentGeneration(groupID, hint.Term) {
+		return true
+	}
+	commit := a.soleCommits.inherited
+	witnessed, _ := a.config.Host.GetStatus(commit.GroupID)
+	return a.isSoleVoter(commit.GroupID) && a.isInCurrentGeneration(commit.GroupID, commit.Term) && witnessed.LastPosition.Index < commit.Index
+}
+
+// isInCurrentGeneration is false once a disaster recovery has accepted the loss of what term has committed.
+func (a *Agent) isInCurrentGeneration(groupID identity.GroupID, term raft.Term) bool {
+	group, _ := a.GetView().GetGroup(groupID)
+	return term.GetGeneration() >= group.Origin.Generation
+}
+
+func (a *Agent) hasOutdatedSoleReplica() bool {
+	for group := range a.GetView().GroupsOnNode(a.GetNodeID()) {
+		if a.IsSoleReplicaOutdated(group.ID) {
+			return true
+		}
+	}
+	return false
+}
