@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core/storage/wal"
 )
 
 // ErrRefusedCopy marks a data directory whose node runs, or has run, on another copy of it.
@@ -24,6 +25,17 @@ type Lineage struct {
 	// JoinChecksum identifies the join addresses of the last process that was not pending.
 	JoinChecksum uint32 `cbor:"5,keyasint,omitempty"`
 }
+
+// DiskPosition identifies the state of the data directory in which a process has started.
+type DiskPosition struct {
+	// WALEnd never decreases from one process to the next, unless the disk is restored or damaged.
+	WALEnd wal.Position
+	// PreviousBootID is the process that had written last.
+	PreviousBootID identity.BootID
+}
+
+// GetInitialPosition returns the DiskPosition of this process.
+func (s *Store) GetInitialPosition() DiskPosition { return s.initialPosition }
 
 // GetLineageID returns the ID of the current lineage, which is never zero.
 func (i Identity) GetLineageID() identity.LineageID {

@@ -119,6 +119,7 @@ func (s *Store) openWAL() error {
 	if err != nil {
 		return err
 	}
+	s.initialPosition = DiskPosition{WALEnd: history.GetEnd(), PreviousBootID: history.GetLastBootID()}
 	proof, err := s.findProof(history)
 	if err != nil {
 		return err

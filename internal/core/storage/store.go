@@ -65,13 +65,14 @@ type Store struct {
 	// These observe the operations outside the WAL. syncs has all that may take seconds on a healthy disk.
 	opens, reads, writes, saves, syncs operationTracker
 
-	identity    Identity
-	view        viewFile
-	space       spaceState
-	replicas    map[identity.ReplicaID]*Replica
-	commits     commitTracker
-	measuredEnd wal.Position // commits.durableEnd at the last MeasureStall
-	checkpoints *checkpointer
+	identity        Identity
+	view            viewFile
+	space           spaceState
+	replicas        map[identity.ReplicaID]*Replica
+	commits         commitTracker
+	initialPosition DiskPosition
+	measuredEnd     wal.Position // commits.durableEnd at the last MeasureStall
+	checkpoints     *checkpointer
 	// requestedIdentity is the result of the last UpdateIdentity, or zero.
 	requestedIdentity Identity
 	// queuedIdentity is the same for documentQueue, which owns it.

@@ -170,7 +170,8 @@ func (p *seedProber) resolveNames() {
 
 // logRefusal reports the refusals of a member's probe that need an operator.
 func (p *seedProber) logRefusal(address string, err error) {
-	needsOperator := errors.Is(err, lineage.ErrOutdatedAcceptor) || errors.Is(err, transport.ErrCopiedCluster) || errors.Is(err, transport.ErrHistoryMismatch)
+	needsOperator := errors.Is(err, lineage.ErrOutdatedAcceptor) || errors.Is(err, lineage.ErrCopiedMajority) ||
+		errors.Is(err, transport.ErrCopiedCluster) || errors.Is(err, transport.ErrHistoryMismatch)
 	if now := p.agent.now(); needsOperator && now.Sub(p.refusalLoggedAt) >= joinLogInterval {
 		p.refusalLoggedAt = now
 		p.agent.config.Logger.Warn("peer is incompatible", "address", address, "error", err)

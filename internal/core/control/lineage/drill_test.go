@@ -6,7 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/churnlog/churnlog/internal/base/version"
 	"github.com/churnlog/churnlog/internal/core/coretest"
+	"github.com/churnlog/churnlog/internal/testing/knownbug"
 )
 
 func TestDrillIsRefusedWhileItsOriginalsRun(t *testing.T) {
@@ -158,5 +160,50 @@ func TestDrillOfAMajorityNeverDialsTheNodeThatWasNotCopied(t *testing.T) {
 		for _, workload := range workloads {
 			workload.Finish()
 		}
+	})
+}
+
+// newDrillThatDialsProduction returns stopped copies of two of three nodes, whose join addresses include the third.
+func (f *fixture) newDrillThatDialsProduction() *coretest.Cluster {
+	drill := f.newDrill(f.Nodes[:2]...)
+	setJoinAddresses(drill.Nodes, drill.Nodes[0], drill.Nodes[1], f.Nodes[2])
+	return drill
+}
+
+func (f *fixture) replaceOriginals(drill *coretest.Cluster) {
+	stopNodes((*coretest.Node).Kill, f.Nodes[:2]...)
+	startNodes(drill.Nodes...)
+	f.Simulator.RunFor(4 * settleTime)
+}
+
+func TestProductionNodeJoinsOldCopiesOfAMajorityOnlyAfterItsRestart(t *testing.T) {
+	for _, areOriginalsLost := range []bool{false, true} {
+		runWithFixture(t, 3, func(t *testing.T, f *fixture) {
+			drill, originals, uncopied := f.newDrillThatDialsProduction(), f.Nodes[:2], f.Nodes[2]
+			stopNodes((*coretest.Node).Kill, originals...)
+			startNodes(originals...)
+			f.WaitUntilHealthy()
+			f.replaceOriginals(drill)
+			require.Empty(t, uncopied.Agent.ListLinkedNodes())
+
+			if areOriginalsLost {
+				uncopied.Kill()
+				uncopied.Start()
+			} else {
+				startNodes(originals...)
+				f.awaitRefusal("already running", drill.Nodes...)
+			}
+			f.WaitUntilHealthy()
+		})
+	}
+}
+
+func TestProductionNodeJoinsNoDrillOfSnapshots(t *testing.T) {
+	f := newFixture(t, 1, 3, version.Supported.Max)
+	drill := f.newDrillThatDialsProduction()
+	require.NoError(t, f.WaitForLeader(f.groupIDs[0]).Append(f.groupIDs[0], "late").Err)
+	f.replaceOriginals(drill)
+	knownbug.ExpectFailure(t, "production-node-joins-drill", "Should be empty", func(t require.TestingT) {
+		require.Empty(t, f.Nodes[2].Agent.ListLinkedNodes())
 	})
 }

@@ -68,6 +68,7 @@ type Guard struct {
 
 	rivals    *rivalProber
 	inherited *inheritedAddresses
+	oldCopies oldCopies
 	// lastCommit caches FindLastLineageCommit for the view with lastCommitVersion.
 	lastCommit        identity.LineageCommit
 	lastCommitVersion uint64
@@ -90,6 +91,7 @@ func NewGuard(config Config) *Guard {
 		g.endHold()
 		g.Advance()
 	})
+	g.oldCopies = oldCopies{}
 	g.inherited = newInheritedAddresses(config.Loop, config.OnAddressesTrusted)
 	config.Transport.SetGuard(g)
 	return g
@@ -192,6 +194,8 @@ func (g *Guard) Advance() {
 // DescribeLineage implements transport.Guard.
 func (g *Guard) DescribeLineage() transport.Lineage {
 	lineage := transport.Lineage{ID: g.id, Rank: g.state.Rank, IsPending: g.state.IsPending, HasMoved: g.hasMoved, HasContact: g.config.HasContact()}
+	position := g.config.Store.GetInitialPosition()
+	lineage.WALEnd, lineage.PreviousBootID = uint64(position.WALEnd), position.PreviousBootID
 	lineage.IsRefused = g.isRefused // it answers probes until the refusal is durable
 	node, exists := g.findNode(g.getNodeID())
 	lineage.IsCommitted, lineage.Commit = exists && node.GetLineageID() == g.id, node.GetLastLineageCommit()
@@ -221,7 +225,10 @@ func (g *Guard) CheckPeer(peer transport.Process, isDialer bool) error {
 	case g.view == nil || peer.Lineage.ID == 0:
 		return nil
 	}
-	if err := checkHistory(g.view, peer, g.config.HasContact()); err != nil || !isDialer {
+	if err := checkHistory(g.view, peer, g.config.HasContact()); err != nil {
+		return err
+	}
+	if err := g.oldCopies.checkPeer(g.view, peer, g.config.Loop.Now()); err != nil || !isDialer {
 		return err
 	}
 	// After all addresses have changed, an old backup knows none at which it could dial in.

@@ -21,6 +21,10 @@ type Lineage struct {
 	HasMoved   bool   `cbor:"6,keyasint,omitempty"`
 	IsRefused  bool   `cbor:"8,keyasint,omitempty"`
 	HasContact bool   `cbor:"7,keyasint,omitempty"`
+
+	// These describe the disk on which the process has started.
+	WALEnd         uint64          `cbor:"20,keyasint,omitempty"`
+	PreviousBootID identity.BootID `cbor:"21,keyasint,omitempty"`
 }
 
 // Process describes the sender of a hello.
