@@ -101,27 +101,28 @@ type Agent struct {
 	isRetired      atomic.Bool
 	hasFinalNodeID atomic.Bool
 
-	guard        *lineage.Guard
-	soft         *softState
-	history      deltaHistory
-	soleCommits  soleCommits
-	viewStorage  *viewStorage
-	seeds        *seedProber
-	survey       *viewSurvey
-	enrollment   *enrollment
-	joiner       *joiner
-	viewWaiters  *viewWaiters
-	reconciler   *reconciler
-	watcher      *watcher
-	watchServer  *watchServer
-	reporter     *reporter
-	relayBatch   *relayBatch
-	leaderFinder *leaderFinder
-	crashCheck   *crashCheck
-	viewSync     *sharedCall[*metadata.View]
-	viewEncoder  *sharedCall[[]byte]
-	statusPoll   *sharedCall[controller.Status]
-	lastPollID   controller.PollID
+	guard           *lineage.Guard
+	soft            *softState
+	history         deltaHistory
+	soleCommits     soleCommits
+	viewStorage     *viewStorage
+	seeds           *seedProber
+	survey          *viewSurvey
+	enrollment      *enrollment
+	joiner          *joiner
+	viewWaiters     *viewWaiters
+	reconciler      *reconciler
+	watcher         *watcher
+	watchServer     *watchServer
+	reporter        *reporter
+	relayBatch      *relayBatch
+	leaderFinder    *leaderFinder
+	crashCheck      *crashCheck
+	viewSync        *sharedCall[*metadata.View]
+	viewEncoder     *sharedCall[[]byte]
+	statusPoll      *sharedCall[controller.Status]
+	allButOneSurvey *sharedCall[bool]
+	lastPollID      controller.PollID
 
 	// controller is not nil exactly while this node is the serving controller leader.
 	controller *controller.Controller
@@ -140,7 +141,8 @@ func NewAgent(config Config) *Agent {
 	a.guard = newGuard(a)
 	a.viewStorage = &viewStorage{agent: a}
 	a.seeds = newSeedProber(a)
-	a.survey = newViewSurvey(a)
+	a.survey = newViewSurvey(a, 0)
+	a.allButOneSurvey = newAllButOneSurvey(a)
 	a.enrollment = newEnrollment(a)
 	a.joiner = newJoiner(a)
 	a.viewWaiters = newViewWaiters(a)

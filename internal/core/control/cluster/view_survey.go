@@ -34,6 +34,8 @@ type viewSurvey struct {
 	agent *Agent
 	step  *sched.Trigger
 	run   *surveyRun // nil between two surveys
+	// maxSilentCount is the number of peers without whose answer a survey completes.
+	maxSilentCount int
 	// remoteSilentPeers are those of another node's survey, and are valid until remoteDeadline.
 	remoteSilentPeers []string
 	remoteDeadline    time.Time
@@ -54,8 +56,8 @@ type surveyRun struct {
 	silentPeers []string
 }
 
-func newViewSurvey(a *Agent) *viewSurvey {
-	s := &viewSurvey{agent: a}
+func newViewSurvey(a *Agent, maxSilentCount int) *viewSurvey {
+	s := &viewSurvey{agent: a, maxSilentCount: maxSilentCount}
 	s.step = a.newTrigger(s.runStep)
 	return s
 }
@@ -73,7 +75,6 @@ func (a *Agent) ListSilentPeers() []string {
 // if the controller group gets a leader without it.
 func (s *viewSurvey) start(onComplete, onAborted func()) {
 	a := s.agent
-	a.config.Logger.Info("the disks of the controller group may be outdated; asking all known nodes for newer metadata before its election")
 	s.run = &surveyRun{
 		onComplete: onComplete, onAborted: onAborted, initialHeartbeat: a.watcher.heartbeat, probedAt: map[string]time.Time{},
 		isSettled: map[string]bool{a.config.Addresses.Peer: true}, isNodeSettled: map[identity.NodeID]bool{a.GetNodeID(): true},
@@ -103,13 +104,13 @@ func (s *viewSurvey) runStep() {
 	addresses, names := s.listUnsettledPeers()
 	if run.stepCount >= minSurveySteps {
 		silentPeers := slices.Compact(slices.Sorted(slices.Values(slices.Concat(addresses, names))))
-		if run.silentPeers = silentPeers[:min(len(silentPeers), maxNamedPeerCount)]; len(silentPeers) == 0 {
+		if run.silentPeers = silentPeers[:min(len(silentPeers), maxNamedPeerCount)]; len(silentPeers) <= s.maxSilentCount {
 			s.run = nil
 			run.onComplete()
 			return
 		}
 	}
-	if run.stepCount++; run.stepCount%surveyLogSteps == 0 {
+	if run.stepCount++; run.stepCount%surveyLogSteps == 0 && s.maxSilentCount == 0 {
 		a.config.Logger.Warn(describeSilentPeers(run.silentPeers))
 	}
 	for _, address := range slices.Concat(addresses, a.seeds.listAddresses()) {
