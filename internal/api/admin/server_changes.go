@@ -2,11 +2,14 @@ package admin
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/churnlog/churnlog/internal/base/errcode"
@@ -48,7 +51,7 @@ func (s *server) admitChanges(handler http.HandlerFunc) http.HandlerFunc {
 		if isChange(request) {
 			err := receiveBody(writer, request)
 			if err == nil {
-				err = s.checkClient(request)
+				err = cmp.Or(s.checkClient(request), checkQuery(request))
 			}
 			if err != nil {
 				writer.Header().Set("Connection", "close")
@@ -59,6 +62,23 @@ func (s *server) admitChanges(handler http.HandlerFunc) http.HandlerFunc {
 		}
 		handler(writer, request)
 	}
+}
+
+// checkQuery refuses a parameter that the route of a change would ignore. The client may rely on it
+// to exclude a later topic or user of the same name.
+func checkQuery(request *http.Request) error {
+	query, err := url.ParseQuery(request.URL.RawQuery)
+	if err != nil {
+		return fmt.Errorf("%w: parse the query: %w", errcode.ErrInvalidArgument, err)
+	}
+	for name, values := range query {
+		isKnown := name == topicIDParameter && strings.Contains(request.Pattern, " /v1/topics/") ||
+			name == "version" && strings.Contains(request.Pattern, " /v1/users/")
+		if !isKnown || len(values) != 1 || values[0] == "" {
+			return fmt.Errorf("%w: parameter %.40q is unknown, repeated or empty", errcode.ErrInvalidArgument, name)
+		}
+	}
+	return nil
 }
 
 // receiveBody replaces the body of request with a copy in memory.
