@@ -1,8 +1,10 @@
 package kafka
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -11,6 +13,7 @@ import (
 	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/core/service/coordinator"
+	"github.com/churnlog/churnlog/internal/platform/wakeup"
 )
 
 const (
@@ -21,6 +24,9 @@ const (
 	maxGroupResponseBytes = 32 << 20
 	// groupResponseCopyCount counts a response as received, as converted and as encoded.
 	groupResponseCopyCount = 3
+	// shutdownWaitTime ends a Join or List during Shutdown, which would otherwise close its connection
+	// without a response, and without withdrawing the Join.
+	shutdownWaitTime = 250 * time.Millisecond
 )
 
 // Groups is the part of *coordinator.Service that the server uses. Its method is called on the loop.
@@ -112,12 +118,20 @@ func (g *groupCall) executeRequest(request coordinator.Request) (coordinator.Res
 // receiveResponse cannot know the size of a response in advance, so it repeats the request
 // for a large one once it has reserved the memory.
 func (g *groupCall) receiveResponse(request coordinator.Request) (coordinator.Response, error) {
+	ctx, cancel := context.WithCancelCause(g.closeContext)
+	defer cancel(nil)
+	if request.Join != nil || request.List != nil {
+		defer context.AfterFunc(g.server.acceptContext, func() {
+			wakeup.Sleep(ctx, shutdownWaitTime)
+			cancel(errExiting)
+		})()
+	}
 	for {
 		request.MaxResponseBytes = max(g.allowedBytes-g.usedBytes, 1)
 		if g.hasJoined && request.Join != nil { // a new member would replace its own successor
 			request.Join = &coordinator.Join{ProtocolType: request.Join.ProtocolType, Member: request.Join.Member}
 		}
-		response, err := sched.Await(g.closeContext, g.server.config.Loop, func(done func(coordinator.Response, error)) {
+		response, err := sched.Await(ctx, g.server.config.Loop, func(done func(coordinator.Response, error)) {
 			g.server.config.Groups.Execute(request, done)
 		})
 		if request.Join != nil && (err == nil || errors.Is(err, coordinator.ErrPending)) {

@@ -62,7 +62,8 @@ func (g *groupCall) joinGroup(request *kmsg.JoinGroupRequest, join *coordinator.
 
 	result, err := g.awaitRebalance(coordinator.Request{Group: request.Group, Sender: sender, Join: join})
 	if response.ErrorCode = g.reportError(err); err != nil {
-		if request.MemberID == "" && sender.InstanceID == "" && (g.hasJoined || errors.Is(err, errcode.ErrUnknownOutcome)) {
+		mayHaveJoined := g.hasJoined || errors.Is(err, errcode.ErrUnknownOutcome) || errors.Is(err, errExiting)
+		if request.MemberID == "" && sender.InstanceID == "" && mayHaveJoined {
 			g.withdrawJoin(coordinator.Request{Group: request.Group, Sender: sender, Leave: &coordinator.Leave{}})
 		}
 		return response

@@ -5,9 +5,13 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/core/data/replica"
 	"github.com/churnlog/churnlog/internal/core/service/coordinator"
+	"github.com/churnlog/churnlog/internal/testing/knownbug"
 )
 
 func TestOnlyTheFirstAttemptOfAJoinIsNew(t *testing.T) {
@@ -29,20 +33,25 @@ func TestOnlyTheFirstAttemptOfAJoinIsNew(t *testing.T) {
 	require.Equal(t, []bool{true, false, true, false}, areNew)
 }
 
+// joinHoldingGroups answers only a Leave.
+type joinHoldingGroups struct{ joinedID, leftID string }
+
+func (g *joinHoldingGroups) Execute(request coordinator.Request, done func(coordinator.Response, error)) {
+	if request.Leave == nil {
+		g.joinedID = request.Sender.MemberID
+		return
+	}
+	g.leftID = request.Sender.MemberID
+	done(coordinator.Response{}, nil)
+}
+
 func TestShutdownRemovesAMemberWhoseClientLacksItsID(t *testing.T) {
-	var joinedID, leftID string
-	h := newHarness(t, Config{Groups: fakeGroups(func(request coordinator.Request) (coordinator.Response, error) {
-		if request.Leave != nil {
-			leftID = request.Sender.MemberID
-			return coordinator.Response{}, nil
-		}
-		joinedID = request.Sender.MemberID
-		return coordinator.Response{}, coordinator.ErrPending
-	})})
+	groups := &joinHoldingGroups{}
+	h := newHarness(t, Config{Groups: groups})
 	h.connect().sendRequest(&kmsg.JoinGroupRequest{Version: minMemberIDRequiredVersion - 1, Group: "billing"})
-	h.waitUntil("the member has joined", func() bool { return joinedID != "" })
+	h.waitUntil("the member has joined", func() bool { return groups.joinedID != "" })
 	require.NoError(t, h.server.Shutdown(newTestContext(t)))
-	require.Equal(t, joinedID, leftID)
+	require.Equal(t, groups.joinedID, groups.leftID)
 }
 
 func TestOffsetDeletionIsRepeatedAfterANewGeneration(t *testing.T) {
@@ -57,15 +66,24 @@ func TestOffsetDeletionIsRepeatedAfterANewGeneration(t *testing.T) {
 	requireCode(t, nil, h.connect().callAPI(&kmsg.OffsetDeleteRequest{Group: "billing"}).(*kmsg.OffsetDeleteResponse).ErrorCode)
 }
 
-func TestCommittingJavaClientIsRedirectedOnlyByAnExitingNode(t *testing.T) {
-	h := newHarness(t, Config{})
+func TestCommittingJavaClientIsNotRedirected(t *testing.T) {
+	h := newHarness(t, Config{Groups: fakeGroups(func(coordinator.Request) (coordinator.Response, error) { return coordinator.Response{}, nil })})
+	h.cluster.updateState(func(state *clusterState) {
+		state.leaders[coordinator.FindShard(state.committedView, "billing")] = replica.Leader{NodeID: 2}
+		state.mustCommit(metadata.Operation{SetNodeState: &metadata.SetNodeState{NodeID: localNodeID, State: metadata.NodeDraining}})
+	})
 	client := h.connect()
 	client.callAPI(&kmsg.ApiVersionsRequest{Version: 3, ClientSoftwareName: javaSoftware})
-	g := &groupCall{connection: h.getConnection()}
-	require.False(t, g.mayPostponeRedirection())
+	sendHeartbeat := func() error {
+		return kerr.ErrorForCode(client.callAPI(&kmsg.HeartbeatRequest{Group: "billing"}).(*kmsg.HeartbeatResponse).ErrorCode)
+	}
+	require.ErrorIs(t, sendHeartbeat(), kerr.NotCoordinator)
 	client.callAPI(&kmsg.OffsetCommitRequest{Version: 8, Group: "billing"})
-	h.runOnLoop(func() { g.handover.lastCommitTime = g.handover.lastCommitTime.Add(time.Hour) })
-	require.True(t, g.mayPostponeRedirection())
+	c := h.getConnection()
+	h.runOnLoop(func() { c.handover.lastCommitTime = c.handover.lastCommitTime.Add(time.Hour) }) // the commit stays recent
+	require.NoError(t, sendHeartbeat())
+
 	h.cluster.updateState(func(state *clusterState) { state.departingNodeID = localNodeID })
-	require.False(t, g.mayPostponeRedirection())
+	err := sendHeartbeat()
+	knownbug.ExpectFailure(t, "exit-fails-java-async-commits", "NOT_COORDINATOR", func(t require.TestingT) { require.NoError(t, err) })
 }
