@@ -135,7 +135,7 @@ func (l *Listener) isExpired(admitted *admission, now time.Time) bool {
 		return true
 	case read == nil:
 		return false
-	case read.awaitsHello:
+	case read.writtenBytes == 0:
 		return age >= l.limits.helloTimeout
 	default:
 		return now.Sub(read.startTime) >= l.limits.silenceTimeout && now.Sub(l.lastLoginTime) > maxBurstLoginInterval
@@ -144,9 +144,9 @@ func (l *Listener) isExpired(admitted *admission, now time.Time) bool {
 
 // pendingRead is a wait for the input of a connection that has not authenticated.
 type pendingRead struct {
-	startTime time.Time
-	// awaitsHello means that the server has written nothing yet.
-	awaitsHello bool
+	// startTime is that of the first read since the server wrote writtenBytes, so a partial message does not restart it.
+	startTime    time.Time
+	writtenBytes int64
 }
 
 // admission is the state of a connection that has not authenticated.
@@ -157,6 +157,7 @@ type admission struct {
 	inputBytes int // only the reader uses it
 	// currentRead is nil between reads.
 	currentRead atomic.Pointer[pendingRead]
+	lastRead    *pendingRead // only the reader uses it
 
 	// The listener's mutex guards the remaining fields.
 	element *list.Element // nil after release
@@ -195,7 +196,10 @@ func (a *admission) readLimited(destination []byte) (int, error) {
 		return 0, fmt.Errorf("the client sent %d bytes without authenticating", maxInputBytes)
 	}
 	isFirst := a.inputBytes == 0
-	a.currentRead.Store(&pendingRead{startTime: time.Now(), awaitsHello: eventloop.FindSocket(a.tcp).GetWrittenBytes() == 0})
+	if writtenBytes := eventloop.FindSocket(a.tcp).GetWrittenBytes(); a.lastRead == nil || a.lastRead.writtenBytes != writtenBytes {
+		a.lastRead = &pendingRead{startTime: time.Now(), writtenBytes: writtenBytes}
+	}
+	a.currentRead.Store(a.lastRead)
 	readBytes, err := a.tcp.Read(destination[:min(len(destination), maxInputBytes-a.inputBytes)])
 	a.currentRead.Store(nil)
 	a.inputBytes += readBytes
