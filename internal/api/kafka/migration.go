@@ -33,6 +33,9 @@ const (
 	dismissalPollInterval = time.Millisecond
 )
 
+// MaxMigrationTime is the longest time that MigrateClients needs.
+const MaxMigrationTime = 2*maxRefreshInterval + maxDismissalTime
+
 // MigrateClients precedes Shutdown on a node that has handed over its leadership. It serves
 // until the clients that move by themselves have done so. It then closes the listeners and
 // disconnects the others, which makes them refresh their metadata. It returns by the end of ctx.
