@@ -1,0 +1,20 @@
+# Another batch was acknowledged as a duplicate
+
+**Found by.** An independent tester (a model), in the area reports.
+
+**Symptom.** With concurrent sends, idempotent kafkajs lost and duplicated records at crashes and at SIGTERM.
+
+**Cause.** kafkajs gives the sequences of a failed send to the next one, and the partition compared only sequences. An exiting node provoked
+that by appending a request without answering it.
+
+**Fix.** In cluster version 3, a partition keeps a digest of each recent batch, and refuses other records retriably. The digest omits
+timestamps, which a retry may change. Once kafkajs repeats the failed send, both are stored once. It may never do so, for example if its
+partitioner chooses another partition, so after 5 s of conflicts the batch is appended as a new one. An exiting node leaves a crossing
+request of an idempotent producer unread, unless its connection has had several partitions in one request: kafkajs may skip that retry.
+Concurrent sends with different record counts still get a visible OUT_OF_ORDER_SEQUENCE_NUMBER. A send that spans brokers with one partition
+on each can lose its crossing request, through the client's skipped retry.
+
+**Cost.** A hash of every idempotent batch, and 4 bytes per command and remembered batch. Not timed.
+
+**Test.** `TestOtherBatchUnderAUsedSequenceIsRefused` and `TestIdempotentBatchThatCrossesADismissalIsNotAppended` fail without the fix. The
+tester's reproduction held in 3 of 3 runs with SIGKILL, and 3 of 3 with SIGTERM.

@@ -1,0 +1,21 @@
+# Planned exits harm some default producers
+
+**Found by.** Recorded in docs/clients.md and client-harness.md.
+
+**Symptom.** kafka-go lost records in a rolling restart. kafkajs, kafka-python and librdkafka 2.0 duplicate, reorder or fail sends at an
+exit. kafka-go and kafkajs lose records in a crash.
+
+**Cause.** kafka-go can need two refreshes of 6 s, and the default `--shutdown-timeout` was 8 s. The others leave only after an error or a
+disconnect, and a request can cross any close.
+
+**Fix.** The default is 15 s, and the client tests allow kafka-go no loss in a restart. The loss is rare: neither c7eabd0 nor this build
+showed it in 21 restarts at 400 records/s. The rest is open. In those runs, c7eabd0 and this build duplicated 28 and 12 records of kafkajs,
+and 1 and 9 of kafka-python 2.3. They reordered 2 and 0 of librdkafka 2.0, and 0 and 2 of kafka-python 2.3. handover.md has the earlier
+attempts: refusals, and leaving kafkajs's request unread, lose records. A delayed close was rejected from reading: kafka-python puts each
+retried batch at the front of its queue, so more unread requests mean more reordering. No server can help `acks=0` or a skipped retry in a
+crash.
+
+**Cost.** An exit under kafka-go producers can take 13 s, which exceeds Docker's default stop timeout.
+
+**Test.** `TestDefaultShutdownTimeoutCoversTheMigrationOfClients` fails with 8 s. `TestRequestThatCrossesADismissalIsAnswered` is an
+expected failure.
