@@ -112,6 +112,7 @@ func verifyMarkerFile(fileSystem vfs.FS, path string, history *wal.History) (own
 	if !history.Reaches(bootID, end) {
 		return nil, fmt.Errorf("%w: the WAL does not end with boot %016x at or after position %d", errUnproven, bootID, end)
 	}
+	history.RecordSync(bootID, end)
 	return content[markerBytes:], nil
 }
 

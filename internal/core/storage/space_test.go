@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -166,4 +167,35 @@ func TestShutdownRecordUsesTheReserve(t *testing.T) {
 	node.fileSystem.LimitCapacity(1 << 30)
 	node.startProcess()
 	replica.requireRecovering(t, replica.getLastPosition())
+}
+
+// Under copy-on-write, that would need as much free space as the frame has.
+func TestStartDoesNotRewriteAnAcknowledgedFrame(t *testing.T) {
+	node, replica := startNodeWithEntries(t)
+	replica.appendEntries(1)
+	node.syncWAL()
+	writeCount := 0
+	node.fileSystem.SetFault(func(operation vfstest.Operation, path string) error {
+		if operation == vfstest.OperationWrite && strings.HasPrefix(path, walDirectory) {
+			writeCount++
+		}
+		return nil
+	})
+	node.restartProcess()
+	require.Equal(t, 1, writeCount)
+}
+
+func TestStartWithoutSpaceDeletesUnusedWALFiles(t *testing.T) {
+	node, replica := startNodeWithEntries(t)
+	node.simulator.RunFor(20 * maintenanceInterval)
+	node.killProcess()
+	require.Len(t, node.listPaths(walDirectory), 2)
+	node.failWithoutSpace(vfstest.OperationWrite)
+	_, err := Open(node.newConfig())
+	require.True(t, vfs.IsNoSpace(err), err)
+	require.Len(t, node.listPaths(walDirectory), 1)
+
+	node.fileSystem.SetFault(nil)
+	node.startProcess()
+	require.False(t, replica.openStorage().State.HardState.IsRecovering)
 }

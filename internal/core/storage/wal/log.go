@@ -73,12 +73,17 @@ type Log struct {
 
 // Open continues the log that history describes. It blocks until everything that
 // was replayed is durable, followed by a start frame that holds startRecords, which
-// may be empty. It does not call OnDurable for that frame.
+// may be empty. It does not call OnDurable for that frame. If it lacks disk space,
+// it deletes the files that have no frame, so that a later call may succeed.
 func Open(config Config, history *History, startRecords []byte) (*Log, error) {
 	allocator := newAllocator(config, history)
 	writer := newWriter(config, history, allocator)
 	log := &Log{writer: writer, allocator: allocator}
 	if err := writer.writeStartFrame(history, startRecords); err != nil {
+		if vfs.IsNoSpace(err) {
+			allocator.spareFiles = allocator.spareFiles[len(history.releasedFiles):] // their release may not be durable
+			allocator.removeSpareFiles()
+		}
 		return nil, errors.Join(err, log.Close())
 	}
 	log.buffer.gatherStart = writer.end

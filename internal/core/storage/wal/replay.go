@@ -24,7 +24,8 @@ type History struct {
 	// start frame, and the start frames after it.
 	lastBoots []frameHeader
 	// hasUnreadableEnd means that a page is unreadable at which a frame after lastFrame could be.
-	hasUnreadableEnd bool
+	hasUnreadableEnd  bool
+	isLastFrameSynced bool
 }
 
 // usedFile is a file whose frames end at end.
@@ -39,6 +40,12 @@ func (h *History) GetEnd() Position { return h.lastFrame.getEnd() }
 
 // HasUnreadableEnd reports whether a read error may hide further frames.
 func (h *History) HasUnreadableEnd() bool { return h.hasUnreadableEnd }
+
+// RecordSync declares that the process bootID has synced the log up to end.
+func (h *History) RecordSync(bootID identity.BootID, end Position) {
+	last := h.lastFrame
+	h.isLastFrameSynced = h.isLastFrameSynced || last.bootID == bootID && last.payloadBytes > 0 && last.getEnd() == end
+}
 
 // Reaches reports whether the log holds everything that the process bootID wrote
 // before end, and no later process wrote more than its start frame.

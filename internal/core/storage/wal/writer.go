@@ -91,7 +91,11 @@ func (w *writer) openLastFile(history *History) (err error) {
 	if w.file, err = openLogFile(w.config.FS, w.config.Directory, history.usedFiles[lastIndex].id); err != nil {
 		return err
 	}
-	if err := w.file.resumeAfterFrame(history.tailOffset, history.lastFrame.getFrameBytes()); err != nil {
+	unsyncedBytes := history.lastFrame.getFrameBytes()
+	if history.isLastFrameSynced {
+		unsyncedBytes = 0 // under copy-on-write, a rewrite may need more space than a full disk has
+	}
+	if err := w.file.resumeAfterFrame(history.tailOffset, unsyncedBytes); err != nil {
 		return err
 	}
 	if w.file.isQuarterUsed() {
