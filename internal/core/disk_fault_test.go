@@ -3,6 +3,7 @@ package core_test
 import (
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -55,10 +56,7 @@ func TestLeaderWithAHungSegmentOperationHandsOver(t *testing.T) {
 
 func TestRetentionWithinTheActiveSegmentFreesFullDisks(t *testing.T) {
 	runWithSmallDisks(t, 4, func(t *testing.T, f *spaceFixture) {
-		f.appendRecords(30)
-		f.Simulator.RunFor(2 * time.Second) // the segment size rises
-		f.appendRecords(250)
-		f.Simulator.RunFor(20 * time.Second) // the WAL shrinks
+		f.fillActiveSegment()
 		f.fillDisks(0.97, f.members...)
 		require.ErrorIs(t, f.appendRecord(), replica.ErrDiskFull)
 		_, err := f.Submit(controller.Request{AlterTopic: &controller.AlterTopic{ID: f.topicID, RetentionBytes: new(int64(1 << 20))}})
@@ -92,5 +90,41 @@ func TestExhaustedFollowerThatIsBehindCompletesAQuorum(t *testing.T) {
 		})
 		f.setUsage(0, f.members[1])
 		f.requireReadable()
+	})
+}
+
+// fillActiveSegment appends more than a segment of the initial size holds, and waits for a checkpoint.
+func (f *spaceFixture) fillActiveSegment() {
+	f.appendRecords(30)
+	f.Simulator.RunFor(2 * time.Second) // the segment size rises
+	f.appendRecords(250)
+	f.Simulator.RunFor(20 * time.Second)
+}
+
+// expireAllRecords requires a running leader.
+func (f *spaceFixture) expireAllRecords() {
+	f.setRetention(time.Second)
+	f.Simulator.RunFor(15 * time.Second) // the entries also leave memory
+	f.setRetention(0)
+}
+
+func TestExhaustedFollowerFreesItsExpiredActiveSegmentToCatchUp(t *testing.T) {
+	runWithSmallDisks(t, 3, func(_ *testing.T, f *spaceFixture) {
+		follower := f.members[1]
+		f.fillActiveSegment()
+		f.appendRecords(5)
+		follower.Kill()
+		f.expireAllRecords()
+		f.appendRecords(retainedRecordCount)
+		f.setUsage(0.995, follower)
+		// Under copy-on-write, even the replay of bytes that the file already has needs space.
+		follower.FS.SetFault(func(operation vfstest.Operation, path string) error {
+			if operation == vfstest.OperationWrite && strings.HasSuffix(path, "00000.segment") && getUsedFraction(follower) > 0.9 {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		follower.Start()
+		f.waitUntilCurrent(follower)
 	})
 }

@@ -90,7 +90,7 @@ type FileEditor interface {
 	FreeExpiredBytes() error
 	// HasOmittedBytes reports whether ReadFile may have returned such zeros at or after offset.
 	HasOmittedBytes(name string, offset int64) bool
-	// DiscardFiles unlinks the complete files that precede those of laterState, the State of a
+	// DiscardFiles frees the space of the files that precede those of laterState, the State of a
 	// snapshot of any replica. It makes room for a catch-up to that snapshot. The machine lists them
 	// until it applies their deletion, which it plans itself if a disaster recovery has lost that command.
 	DiscardFiles(laterState []byte) error

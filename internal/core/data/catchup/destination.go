@@ -41,6 +41,7 @@ type destination struct {
 	unsavedBytes  int64 // written since the cursor was saved
 	syncErr       error
 
+	isPrepared       bool
 	hasDirectory     bool
 	hasUnsyncedNames bool
 	hasCursorFile    bool
@@ -50,18 +51,26 @@ func newDestination(config *Config, directory string, generation raft.Generation
 	return &destination{config: config, directory: directory, progress: cursor{Generation: generation, Files: map[string]fileProgress{}}}
 }
 
-// prepare finds the durable prefixes that the machine and earlier transfers wrote.
-func (d *destination) prepare(local statemachine.Snapshot) error {
-	if err := local.Sync(); vfs.IsNoSpace(err) {
-		return err
-	} else if err != nil {
+// prepare finds, once, the durable prefixes that the machine and earlier transfers wrote.
+func (d *destination) prepare(local statemachine.Snapshot, neededFiles []statemachine.File) error {
+	if d.isPrepared {
+		return nil
+	}
+	durableFiles := local.Files()
+	switch err := local.Sync(); {
+	case err == nil:
+	case !vfs.IsNoSpace(err):
 		return d.recordSyncResult(err)
+	case len(neededFiles) > 0 && slices.ContainsFunc(durableFiles, func(file statemachine.File) bool { return file.Name == neededFiles[0].Name }):
+		return err
+	default: // the installation makes all files of the machine obsolete, which frees the space
+		durableFiles = nil
 	}
 	if err := d.loadCursor(); err != nil {
 		return err
 	}
-	d.localFiles = local.Files()
-	for _, file := range d.localFiles {
+	d.localFiles, d.isPrepared = local.Files(), true
+	for _, file := range durableFiles {
 		d.progress.Files[file.Name] = fileProgress{SizeBytes: max(file.SizeBytes, d.progress.Files[file.Name].SizeBytes)}
 	}
 	return nil

@@ -66,6 +66,9 @@ func (r *round) planRanges() {
 				return err
 			}
 		}
+		if err := t.destination.prepare(local, r.manifest.Files); err != nil {
+			return err
+		}
 		t.destination.observeLocalFiles(local.Files())
 		missingRanges = t.destination.listMissingRanges(r.manifest.Files)
 		return t.destination.deleteObsoleteFiles(r.manifest)

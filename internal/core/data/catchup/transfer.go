@@ -163,7 +163,13 @@ func (t *Transfer) startRound() {
 
 func (t *Transfer) prepareDestination() {
 	local := t.request.Machine.TakeSnapshot()
-	t.runOnDisk(func() error { return t.destination.prepare(local) }, func() {
+	t.runOnDisk(func() error {
+		// Without space, each round repeats it after discarding files.
+		if err := t.destination.prepare(local, local.Files()); !vfs.IsNoSpace(err) {
+			return err
+		}
+		return nil
+	}, func() {
 		t.isPrepared = true
 		t.startRound()
 	})

@@ -54,3 +54,27 @@ func TestMissingPagesHideNoIntactBatch(t *testing.T) {
 	require.NoError(t, vfs.ReplaceFile(f.fileSystem, path, content[:damageStart]))
 	f.requireOnlyDamagedBatchesFail(t, valueBytes, damageStart, f.log.GetFileBytes())
 }
+
+func TestLogContinuesAfterItsActiveSegmentWasDiscarded(t *testing.T) {
+	source, f := newFixture(), newFixture()
+	source.appendBatches(300, 1000)
+	source.log.TrimBefore(300)
+	f.appendBatches(200, 1000)
+	snapshot := f.log.TakeSnapshot()
+	require.NoError(t, snapshot.Sync())
+	require.NoError(t, f.log.DiscardFiles(source.log.TakeSnapshot().State()))
+	require.Less(t, f.fileSystem.CountBytes(logDirectory), int64(maxBlockBytes))
+
+	f.log = f.store.NewLog(logDirectory)
+	require.NoError(t, f.log.Restore(snapshot.State()))
+	f.appendBatches(1, 1000)
+	_, err := f.readFrom(100)
+	require.ErrorIs(t, err, ErrOffsetOutOfRange)
+	f.log.TrimBefore(f.log.GetDiscardedOffset())
+	offsets := f.log.GetOffsets()
+	batches, err := f.readFrom(offsets.Start)
+	require.NoError(t, err)
+	require.Len(t, batches, int(offsets.End-offsets.Start)*len(encodeBatch(1000)))
+	require.NoError(t, f.log.ReadFile(formatFileName(0), 0, make([]byte, f.log.GetFileBytes())))
+	require.Zero(t, f.store.GetStats().CorruptionCount)
+}

@@ -8,7 +8,7 @@ import (
 )
 
 // A tombstone is an empty file that is named like a segment, but with tombstoneSuffix. It records that
-// the segments before its offset were discarded, until a checkpoint no longer lists them.
+// the batches before its offset were discarded, until a checkpoint no longer lists them.
 const tombstoneSuffix = ".discarded"
 
 func parseTombstoneName(name string) (offset int64, isTombstone bool) {
@@ -17,45 +17,55 @@ func parseTombstoneName(name string) (offset int64, isTombstone bool) {
 	return offset, hasSuffix && isOffset
 }
 
-// GetDiscardedOffset returns the offset before which the files are unlinked. It exceeds
-// the start offset only after DiscardFiles. It is safe for concurrent use.
-func (l *Log) GetDiscardedOffset() int64 { return l.files.deletedBelow.Load() }
+// GetDiscardedOffset returns the offset before which DiscardFiles has removed batches. That of
+// an earlier process is known once a read has failed. It is safe for concurrent use.
+func (l *Log) GetDiscardedOffset() int64 { return l.discardedOffset.Load() }
 
-// DiscardFiles implements statemachine.FileEditor. The active segment stays, because later appends may extend it.
+// DiscardFiles implements statemachine.FileEditor. The last block of the active segment stays, because later appends may extend it.
 func (l *Log) DiscardFiles(laterState []byte) error {
 	later, err := decodeLayout(laterState)
 	if err != nil {
 		return fmt.Errorf("discard segments of %q: %w", l.files.directory, err)
 	}
 	view := l.copyLayout()
-	discardedCount := min(view.findSegment(later.startOffset), len(view.rolled))
-	if discardedCount == 0 {
+	limit := min(later.getFirstBaseOffset(), view.endOffset)
+	if limit == view.endOffset && view.hasActive() {
+		limit = view.activeIndex.getStart(view.activeIndex.countBlocks() - 1).offset
+	}
+	if limit <= view.startOffset {
 		return nil
 	}
-	limit := view.rolled[discardedCount-1].end.offset
 	tombstoneName := strings.TrimSuffix(formatFileName(limit), fileSuffix) + tombstoneSuffix
 	if limit > l.GetDiscardedOffset() {
-		fileSystem := l.files.store.config.FS
 		file, err := l.files.openOrCreate(filepath.Join(l.files.directory, tombstoneName))
 		if err == nil {
-			err = errors.Join(file.Close(), fileSystem.SyncDirectory(l.files.directory))
+			err = errors.Join(file.Close(), l.files.store.config.FS.SyncDirectory(l.files.directory))
 		}
 		if err != nil {
 			return err
 		}
+		l.loadTombstones()
 	}
-	return l.files.deleteBelow(limit, tombstoneName)
+	view.trimBefore(limit)
+	if err := l.files.deleteBelow(view.getFirstBaseOffset(), tombstoneName); err != nil {
+		return err
+	}
+	return l.freePrefix(&view)
 }
 
-// isDiscarded reports whether a tombstone, which an earlier process may have left, explains a missing file.
-func (f *fileSet) isDiscarded(baseOffset int64) bool {
-	names, _ := f.store.config.FS.List(f.directory) // a missing directory has no tombstone
-	f.syncMutex.Lock()
-	defer f.syncMutex.Unlock()
+// isDiscarded reports whether a tombstone explains a failed read of segment.
+func (l *Log) isDiscarded(segment segmentInfo) bool {
+	l.loadTombstones()
+	return l.GetDiscardedOffset() > max(segment.baseOffset, l.GetOffsets().Start)
+}
+
+func (l *Log) loadTombstones() {
+	names, _ := l.files.store.config.FS.List(l.files.directory) // a missing directory has no tombstone
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	for _, name := range names {
-		if limit, isTombstone := parseTombstoneName(name); isTombstone && limit > f.deletedBelow.Load() {
-			f.discardTailsBelow(limit)
+		if limit, isTombstone := parseTombstoneName(name); isTombstone && limit > l.GetDiscardedOffset() {
+			l.discardedOffset.Store(limit)
 		}
 	}
-	return f.isDeleted(baseOffset)
 }

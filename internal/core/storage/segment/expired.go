@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"errors"
 	"io/fs"
 
 	"github.com/churnlog/churnlog/internal/core/storage/vfs"
@@ -30,11 +31,16 @@ func (l *Log) findExpiredEnd(view *layout, segment segmentInfo) (int64, error) {
 // FreeExpiredBytes implements statemachine.FileEditor.
 func (l *Log) FreeExpiredBytes() error {
 	view := l.copyLayout()
-	if view.startOffset == view.getFirstBaseOffset() || view.startOffset == l.freedOffset.Load() || !l.files.isOpen() {
+	return l.freePrefix(&view)
+}
+
+// freePrefix punches a hole before the start offset of view, if the file system can.
+func (l *Log) freePrefix(view *layout) error {
+	if view.startOffset == view.getFirstBaseOffset() || view.startOffset <= l.freedOffset.Load() || !l.files.isOpen() {
 		return nil
 	}
 	segment := view.getSegment(0)
-	expiredEnd, err := l.findExpiredEnd(&view, segment)
+	expiredEnd, err := l.findExpiredEnd(view, segment)
 	if err != nil {
 		_ = l.classifyError(segment, err, fs.ErrNotExist) // a later call follows the repair
 		return nil
@@ -52,9 +58,16 @@ func (l *Log) FreeExpiredBytes() error {
 	if end &^= vfs.PageBytes - 1; end <= vfs.PageBytes || l.files.isDeleted(segment.baseOffset) {
 		return nil
 	}
-	return l.files.useFile(segment.baseOffset, l.files.store.config.FS.Open, func(file vfs.File) error {
+	err = l.files.useFile(segment.baseOffset, l.files.store.config.FS.Open, func(file vfs.File) error {
 		return file.PunchHole(vfs.PageBytes, end-vfs.PageBytes)
 	})
+	if errors.Is(err, errors.ErrUnsupported) || errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err != nil {
+		l.freedOffset.Store(0)
+	}
+	return err
 }
 
 // readAroundExpired follows a readVerified that failed with cause. It repeats it with zeros for expired blocks.

@@ -50,7 +50,8 @@ type Log struct {
 	retentionIndex          atomic.Pointer[blockIndex]
 	isRetentionIndexLoading atomic.Bool
 
-	// freedOffset is the start offset for which FreeExpiredBytes has finished.
+	discardedOffset atomic.Int64 // written under mutex
+	// freedOffset is the start offset for which freePrefix has finished.
 	freedOffset atomic.Int64
 	// omittedPrefix is what ReadFile has last replaced with zeros.
 	omittedPrefix atomic.Pointer[expiredPrefix]

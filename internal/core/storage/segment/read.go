@@ -214,8 +214,7 @@ func (l *Log) classifyError(segment segmentInfo, err, errDeleted error) error {
 		return nil
 	case !l.files.isOpen():
 		err = ErrClosed
-	case segment.end.offset <= l.GetOffsets().Start || l.files.isDeleted(segment.baseOffset),
-		errors.Is(err, fs.ErrNotExist) && l.files.isDiscarded(segment.baseOffset):
+	case segment.end.offset <= l.GetOffsets().Start || l.files.isDeleted(segment.baseOffset) || l.isDiscarded(segment):
 		err = errDeleted
 	case errors.Is(err, fs.ErrNotExist):
 		err = fmt.Errorf("file is missing: %w", codec.ErrCorruption)
