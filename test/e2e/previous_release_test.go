@@ -8,6 +8,7 @@ import (
 	"flag"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -33,7 +34,8 @@ func TestPreviousReleaseUpgradesUnderLoad(t *testing.T) {
 	previousVersion, _, _ := strings.Cut(s.requireScript("churnlog upgrade status"), "\n")
 	require.Regexp(t, `^cluster version \d+$`, previousVersion)
 	require.NotContains(t, formatClusterVersion(version.Supported.Max), previousVersion)
-	stopCommits := s.startOffsetCommits()
+	var areExitsOrderly atomic.Bool
+	stopCommits := s.startOffsetCommits(&areExitsOrderly)
 	install := readScript(t, upgradePage, "Install a release")
 
 	// Each release recovers through the other one, and copies its files.
@@ -44,7 +46,9 @@ func TestPreviousReleaseUpgradesUnderLoad(t *testing.T) {
 	// The previous release opens a directory that this one has changed, and one that it has created.
 	require.NoError(t, rebootMachine(s.Nodes[0]))
 	s.waitFor(admin.Healthy)
+	areExitsOrderly.Store(true)
 	s.requireScript(install, "HOSTS=host-1 host-2", "PACKAGE=previous.deb")
+	areExitsOrderly.Store(false)
 
 	output := s.requireScript(install, "HOSTS=host-1 host-2 host-3 host-4", "PACKAGE=current.deb")
 	require.Contains(t, output, previousVersion)
@@ -67,7 +71,7 @@ func (s *runbookShell) rebootAndRebuild(node *devcluster.Node) {
 }
 
 // startOffsetCommits commits increasing offsets and fetches each. stop returns the first failure.
-func (c *loadedCluster) startOffsetCommits() (stop func() error) {
+func (c *loadedCluster) startOffsetCommits(areExitsOrderly *atomic.Bool) (stop func() error) {
 	client, err := kadm.NewOptClient(append(c.Credentials.ListKafkaOptions(), kgo.SeedBrokers(c.ListKafkaAddresses()...))...)
 	require.NoError(c.t, err)
 	c.t.Cleanup(client.Close)
@@ -76,8 +80,9 @@ func (c *loadedCluster) startOffsetCommits() (stop func() error) {
 	committer.Go(func() error {
 		for offset := int64(1); wakeup.Sleep(stopCtx, 20*time.Millisecond); offset++ {
 			// franz-go does not retry a refused connection to the coordinator that it has cached, and
-			// the previous release exits without naming another one.
-			if err := commitAndFetchOffset(c.ctx, client, offset); err != nil && !errors.Is(err, syscall.ECONNREFUSED) {
+			// neither a rebooted machine nor an exit of the previous release names another one.
+			mayBeRefused := !areExitsOrderly.Load()
+			if err := commitAndFetchOffset(c.ctx, client, offset); err != nil && (!mayBeRefused || !errors.Is(err, syscall.ECONNREFUSED)) {
 				return err
 			}
 		}
