@@ -9,6 +9,7 @@ import (
 	"github.com/churnlog/churnlog/internal/base/version"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/coretest"
+	"github.com/churnlog/churnlog/internal/testing/knownbug"
 )
 
 // runWithOutdatedCopy starts a copy that lacks the second of two records, while its original is down.
@@ -60,5 +61,17 @@ func TestOutdatedSoleReplicaResumesAfterARecovery(t *testing.T) {
 		f.WaitUntilHealthy()
 		require.Len(f.t, duplicate.ReadRecords(groupID), 1)
 		f.reboot(duplicate)
+	})
+}
+
+func TestOutdatedCopyIsDetectedAfterAllNodesWereDown(t *testing.T) {
+	runWithOutdatedCopy(t, func(f *fixture, groupID identity.GroupID, _, _ *coretest.Node) {
+		nodes := f.ListRunningNodes()
+		stopNodes((*coretest.Node).Kill, nodes...)
+		startNodes(nodes...)
+		f.Simulator.RunFor(2 * settleTime)
+		knownbug.ExpectFailure(f.t, "copy-rolls-back-sole-replica", "the copy leads", func(t require.TestingT) {
+			require.True(t, f.FindLeader(groupID) == nil, "the copy leads")
+		})
 	})
 }

@@ -1,0 +1,19 @@
+# An old copy rolled back a sole replica
+
+**Found by** an independent tester (a model) of the recorded limits; `docs/copies.md` had it.
+
+**Symptom.** A copy replaced a stopped node. 100 records disappeared, and the original, which had them, was refused.
+
+**Cause.** Nothing compared a sole voter's disk with what it had committed.
+
+**Fix.** Soft state is the witness. Leader hints have the voter's last term, and its presence has a recent commit, updated every 3 s and at an exit. A
+recovering sole voter that is behind either elects nobody, and its lineage stays pending, so the original wins when it returns. `status` names
+`recover plan`, and `recover apply` accepts the loss.
+
+**Cost.** A restored node with sole replicas needs that command. A node that appends to such replicas spreads one presence per 3 s.
+
+**Limit.** Nobody witnesses commits of the last 3 s before a crash, unless appends wait for another node. The evidence also ends when all other nodes
+are down together.
+
+**Test.** `TestOutdatedCopyYieldsToTheOriginalOfASoleReplica` and `TestOutdatedSoleReplicaResumesAfterARecovery`. Without the fix, the copy leads.
+`TestOutdatedCopyIsDetectedAfterAllNodesWereDown` is an expected failure. The tester's reproduction held in 3 of 3 runs.
