@@ -87,7 +87,7 @@ func (p *planner) planRequiredMove(g *group, source *node) Cause {
 // canShrinkInternalGroup reports whether too few nodes stay for g to keep its voter on source. Unless zones require it, it shrinks
 // only as the last step of a drain, so a drain that is blocked anyway does not lower its fault tolerance.
 func (p *planner) canShrinkInternalGroup(g *group, source *node) bool {
-	return p.isLimitedByZones || len(g.members) > p.stayingNodeCount && p.hostsOnlyInternalGroups(source)
+	return p.isLimitedByZones && !source.isLeaving || len(g.members) > p.stayingNodeCount && p.hostsOnlyInternalGroups(source)
 }
 
 // canShrinkForDrain reports whether the last step of a drain should not wait for a node that is
