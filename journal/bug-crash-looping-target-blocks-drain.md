@@ -11,5 +11,6 @@ without completing a move. The replicas that the node already has are not rebuil
 
 **Cost.** Three restarts of a target during one copy discard that copy.
 
-**Test.** `TestTargetInACrashLoopBlocksNoDrain` fails without the stall rule. The count of restarts covers a process that lives long enough
-to report a running copy, which no test shows yet.
+**Test.** `TestTargetInACrashLoopBlocksNoDrain` fails without the fix. With 1 s of uptime it passed without it, so the process runs for 100 ms.
+That form failed with the stall rule too: the target was the controller's preferred leader, took the leadership at each start, and so reset
+every timer. The controller group now prefers its present leader whenever the preferred one is down.

@@ -6,8 +6,9 @@
 
 **Cause.** Internal groups had four voters, two of them in that zone.
 
-**Fix.** Internal groups have three voters if only that size survives the loss of any zone.
+**Fix.** Four nodes in three zones keep three internal voters, which tolerate as many node failures.
+[Larger clusters with uneven zones](bug-uneven-zones-stop-internal-groups.md) remain open.
 
-**Cost.** Such clusters tolerate one node failure, where five voters would tolerate two.
+**Cost.** None.
 
 **Test.** `TestInternalGroupsSurviveTheLossOfAnyZone` failed without the fix.

@@ -46,9 +46,9 @@ func TestTargetInACrashLoopBlocksNoDrain(t *testing.T) {
 		target.Kill()
 		f.Simulator.RunFor(2 * time.Second)
 		target.Start()
-		f.Simulator.RunFor(time.Second)
+		f.Simulator.RunFor(100 * time.Millisecond)
 	}
-	require.Zero(t, f.GetView().CountReplicas(drainedID))
+	require.Zero(t, f.GetView().CountReplicas(drainedID), f.getStatus().Blockers)
 }
 
 func TestSlowCopyIsNotAStall(t *testing.T) {

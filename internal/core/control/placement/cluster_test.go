@@ -241,17 +241,15 @@ func (c *testCluster) requireEven(measureNode func(identity.NodeID) int, toleran
 // active, and that no active node could improve its zone spread.
 func (c *testCluster) requireOptimalGroups() {
 	c.t.Helper()
-	zoneSizes, multiNodeZoneCount := map[string]int{}, 0
+	zoneNames := map[string]bool{}
 	for row := range c.view.Nodes() {
 		if row.State == metadata.NodeActive {
-			if zoneSizes[row.Zone]++; zoneSizes[row.Zone] == 2 {
-				multiNodeZoneCount++
-			}
+			zoneNames[row.Zone] = true
 		}
 	}
 	for g := range c.view.Groups() {
 		expectedCount := c.view.GetTargetReplicaCount(g)
-		if topic, _ := c.view.GetTopicByID(g.TopicID); topic.IsInternal() && len(zoneSizes) == 3 && multiNodeZoneCount == 1 {
+		if topic, _ := c.view.GetTopicByID(g.TopicID); topic.IsInternal() && expectedCount == 4 && len(zoneNames) == 3 {
 			expectedCount = 3 // a fourth voter would make the one large zone necessary
 		}
 		require.Len(c.t, g.Voters, expectedCount)

@@ -9,11 +9,7 @@ import (
 )
 
 // chooseLeader returns the member of g that leads the least, or nil if none can lead.
-// The controller group keeps its present leader, because a new one measures every downtime again.
 func (p *planner) chooseLeader(g *group) *node {
-	if leader := p.nodesByID[p.controllerLeaderID]; g.row.ID == identity.ControllerGroupID && g.hasMember(leader) && g.canBeLedBy(leader) {
-		return leader
-	}
 	var choice selection[*node]
 	for _, n := range g.members {
 		if g.canBeLedBy(n) {
@@ -30,7 +26,12 @@ func (p *planner) chooseLeader(g *group) *node {
 // not their moves have started, and off nodes in maintenance. A node that is only restarting stays preferred.
 func (p *planner) evacuateLeaders() {
 	for _, g := range p.groups {
-		if g.isTransferable && (g.leader.isLeaving || g.leader.isInMaintenance || !g.hasMember(g.leader)) {
+		isVacant := g.isTransferable && (g.leader.isLeaving || g.leader.isInMaintenance || !g.hasMember(g.leader))
+		// The controller group keeps its present leader, because a new one measures every downtime and stall again.
+		if present := p.nodesByID[p.controllerLeaderID]; g.row.ID == identity.ControllerGroupID && g.hasMember(present) && g.canBeLedBy(present) &&
+			(isVacant || !g.leader.IsLive && !g.row.IsLeaderPinned) {
+			g.setLeader(present)
+		} else if isVacant {
 			if leader := p.chooseLeader(g); leader != nil {
 				g.setLeader(leader)
 			}

@@ -125,7 +125,7 @@ type Plan struct {
 	BlockedMoves []PendingMove
 	// InternalReplicaCount is the target size of internal groups. Unlike
 	// View.GetTargetReplicaCount, it counts dead nodes only if they hold replicas, and only up to a size of 3.
-	// It is also 3 if only that size survives the loss of any one zone.
+	// It is 3 instead of 4 if only that size survives the loss of any one zone.
 	InternalReplicaCount int
 	// UnfilledNodeIDs are far below their share of replicas, and may get more once other moves have closed, reports have arrived or their stall has ended.
 	UnfilledNodeIDs []identity.NodeID

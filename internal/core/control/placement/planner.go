@@ -45,7 +45,7 @@ type planner struct {
 	slack          int
 	hasUnknownLoad bool
 	isOutage       bool
-	// isLimitedByZones means that a larger internal group would have half of its voters in one zone.
+	// isLimitedByZones means that a fourth internal voter, which tolerates no further failure, would make one zone necessary.
 	isLimitedByZones bool
 
 	meanLeaderLoad, hotBytesPerSecond float64
@@ -170,7 +170,7 @@ func (p *planner) loadNodes(getStatus func(identity.NodeID) NodeStatus) {
 	// A dead voter only raises the quorum, unless the group would otherwise be too small to tolerate a failure after its return.
 	internalHostCount = max(internalHostCount-deadHostCount, min(internalHostCount, minTolerantVoterCount))
 	p.plan.InternalReplicaCount = max(1, min(internalHostCount, metadata.InternalReplicaCount))
-	if count := p.plan.InternalReplicaCount; count > minTolerantVoterCount && !p.canSurviveZoneLoss(count) && p.canSurviveZoneLoss(minTolerantVoterCount) {
+	if count := p.plan.InternalReplicaCount; count == minTolerantVoterCount+1 && !p.canSurviveZoneLoss(count) && p.canSurviveZoneLoss(minTolerantVoterCount) {
 		p.plan.InternalReplicaCount, p.isLimitedByZones = minTolerantVoterCount, true
 	}
 }

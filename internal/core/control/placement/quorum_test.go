@@ -9,6 +9,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/testing/knownbug"
 )
 
 // requireSafeMoves checks each move that was opened after baseVersion, keeps a down voter and removes none:
@@ -131,7 +132,7 @@ func TestInternalGroupsSurviveTheLossOfAnyZone(t *testing.T) {
 	for _, step := range []struct {
 		zone          string
 		expectedCount int
-	}{{"zone-0", 3}, {"zone-0", 3}, {"zone-1", 5}} {
+	}{{"zone-0", 3}, {"zone-1", 5}} {
 		c.addNode(step.zone)
 		c.settleSafely()
 		require.Equal(t, step.expectedCount, c.countControllerVoters())
@@ -141,4 +142,14 @@ func TestInternalGroupsSurviveTheLossOfAnyZone(t *testing.T) {
 	c.settleSafely()
 	require.Equal(t, 3, c.countControllerVoters())
 	c.requireOptimalGroups()
+}
+
+func TestInternalGroupsSurviveTheLossOfTheOnlyZoneWithSeveralNodes(t *testing.T) {
+	c := newTestCluster(t, 1, 3, 3)
+	c.addNode("zone-0")
+	c.addNode("zone-0")
+	c.settle()
+	knownbug.ExpectFailure(t, "uneven-zones-stop-internal-groups", "zone-0 has a majority", func(t require.TestingT) {
+		require.Equal(t, 3, c.countControllerVoters(), "zone-0 has a majority")
+	})
 }
