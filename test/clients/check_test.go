@@ -87,7 +87,7 @@ func TestCrashAllowsDuplicatesOnlyWithoutIdempotenceAndNeverLoss(t *testing.T) {
 }
 
 func TestDefectAllowsOnlyItsAnomalyInItsScenarios(t *testing.T) {
-	client := Client{defects: []defect{ignoresLoss}}
+	client := Client{defects: []defect{{lostRecord, []string{"restart"}}}}
 	require.True(t, Scenario{Name: "restart", isPlanned: true}.allowsAnomaly(lostRecord, client))
 	require.False(t, Scenario{Name: "restart", isPlanned: true}.allowsAnomaly(duplicateRecord, client))
 	require.False(t, Scenario{Name: "rebuild", isPlanned: true}.allowsAnomaly(lostRecord, client))

@@ -95,6 +95,8 @@ func formatHost(number int) string { return fmt.Sprintf("host-%d", number) }
 
 func (mockCluster) GetAddresses(identity.NodeID) network.Addresses { return network.Addresses{} }
 
+func (mockCluster) IsDeparting(identity.NodeID) bool { return false }
+
 func (mockCluster) IsLive(nodeID identity.NodeID) bool { return nodeID%300 != 0 }
 
 func (m mockCluster) GetLeader(groupID identity.GroupID) replica.Leader {
