@@ -13,4 +13,4 @@ without completing a move. The replicas that the node already has are not rebuil
 
 **Test.** `TestTargetInACrashLoopBlocksNoDrain` fails without the fix. With 1 s of uptime it passed without it, so the process runs for 100 ms.
 That form failed with the stall rule too: the target was the controller's preferred leader, took the leadership at each start, and so reset
-every timer. The controller group now prefers its present leader whenever the preferred one is down.
+every timer. The controller group now prefers its present leader while moves are open and the preferred one is down.

@@ -29,7 +29,7 @@ func (p *planner) evacuateLeaders() {
 		isVacant := g.isTransferable && (g.leader.isLeaving || g.leader.isInMaintenance || !g.hasMember(g.leader))
 		// The controller group keeps its present leader, because a new one measures every downtime and stall again.
 		if present := p.nodesByID[p.controllerLeaderID]; g.row.ID == identity.ControllerGroupID && g.hasMember(present) && g.canBeLedBy(present) &&
-			(isVacant || !g.leader.IsLive && !g.row.IsLeaderPinned) {
+			(isVacant || p.hasOpenMoves && !g.leader.IsLive && !g.row.IsLeaderPinned) {
 			g.setLeader(present)
 		} else if isVacant {
 			if leader := p.chooseLeader(g); leader != nil {
