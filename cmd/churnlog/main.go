@@ -11,7 +11,8 @@ import (
 )
 
 func main() {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	// The handler stays until the process ends. Otherwise a late SIGTERM would replace the exit status.
+	ctx, _ := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// The first signal starts a graceful exit. A SIGINT after it ends the process at once.
 	context.AfterFunc(ctx, func() { signal.Reset(os.Interrupt) })
 	exitStatus := cli.Run(ctx, cli.Process{
@@ -21,6 +22,5 @@ func main() {
 		Stdout:    os.Stdout,
 		Stderr:    os.Stderr,
 	})
-	stop()
 	os.Exit(exitStatus)
 }

@@ -34,3 +34,20 @@ func TestSystemdUnitRestartsACrashButNotAUsageError(t *testing.T) {
 	require.NoError(t, err)
 	require.NotContains(t, append(finalStatuses, "0"), strconv.Itoa(exitStatus))
 }
+
+func TestSIGTERMDuringTheExitKeepsStatusZero(t *testing.T) {
+	t.Parallel()
+	ctx := newTestContext(t)
+	cluster, err := devcluster.New(devcluster.Config{BinaryPath: binaryPath, Directory: t.TempDir(), NodeCount: 1})
+	require.NoError(t, err)
+	defer cluster.Close()
+	for range 5 {
+		require.NoError(t, cluster.Start(ctx))
+		for cluster.Nodes[0].IsRunning() && ctx.Err() == nil {
+			_ = cluster.Nodes[0].Signal(syscall.SIGTERM) // fails once the process has ended
+		}
+		exitStatus, err := cluster.Nodes[0].WaitForExit(ctx)
+		require.NoError(t, err)
+		require.Zero(t, exitStatus)
+	}
+}
