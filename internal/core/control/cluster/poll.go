@@ -33,8 +33,13 @@ func (a *Agent) handlePoll(_ identity.NodeID, poll controller.Poll, respond func
 
 func (a *Agent) describeHealth(lag *lagCheck) controller.NodeHealth {
 	var groups []controller.GroupHealth
+	recoveringIDs := []identity.GroupID{}
 	for _, assignment := range a.reconciler.assignments {
-		if status, _ := a.config.Host.GetStatus(assignment.GroupID); status.IsServing {
+		status, _ := a.config.Host.GetStatus(assignment.GroupID)
+		if status.IsRecovering {
+			recoveringIDs = append(recoveringIDs, status.GroupID)
+		}
+		if status.IsServing {
 			groups = append(groups, controller.GroupHealth{
 				GroupID: status.GroupID, Term: status.Term, HealthyVoterCount: lag.countCaughtUpVoters(status.GroupID),
 				IsPreferredLeaderDegraded: status.IsPreferredLeaderDegraded, IsOutOfSpace: status.IsOutOfSpace,
@@ -43,6 +48,7 @@ func (a *Agent) describeHealth(lag *lagCheck) controller.NodeHealth {
 		}
 	}
 	health := controller.NewNodeHealth(a.GetNodeID(), groups, a.config.Clock.GetHealth())
+	health.RecoveringGroupIDs = &recoveringIDs
 	health.DamagedGroupIDs = a.config.ListDamagedGroups()
 	for _, assignment := range a.reconciler.assignments {
 		if a.config.Host.IsSoleLogTruncated(assignment.GroupID) {

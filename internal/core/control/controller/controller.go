@@ -40,6 +40,7 @@ type SoftState interface {
 	IsLive(identity.NodeID) bool
 	IsDeparting(identity.NodeID) bool
 	GetLeader(identity.GroupID) replica.Leader
+	HasControllerContact() bool
 }
 
 // Config holds the dependencies of a Controller.

@@ -73,6 +73,8 @@ type NodeHealth struct {
 	DamagedGroupIDs []identity.GroupID `cbor:"60,keyasint,omitempty"`
 	// TruncatedGroupIDs lists those for which replica.Host.IsSoleLogTruncated holds.
 	TruncatedGroupIDs []identity.GroupID `cbor:"61,keyasint,omitempty"`
+	// RecoveringGroupIDs is sorted. It is nil from a node that supports no cluster version above 2.
+	RecoveringGroupIDs *[]identity.GroupID `cbor:"60,keyasint,omitzero"`
 }
 
 // NewNodeHealth returns the answer of a node that leads groups.
@@ -174,7 +176,7 @@ func (c *Controller) summarizePoll(responses pollResponses, done func(Status, er
 		// Placement decides nothing about a node before it is in service.
 		node.IsAwaitingReplicas = node.State == metadata.NodeActive.String() && !input.GetNodeStatus(nodeID).IsLive
 		node.health, node.healthReason = m.getHealth(), c.explainHealth(nodeID)
-		node.Clock = responses[nodeID].Clock
+		node.Clock, node.recoveringGroupIDs = responses[nodeID].Clock, responses[nodeID].RecoveringGroupIDs
 		node.DiskUsedBytes, node.DiskTotalBytes = m.disk.UsedBytes, m.disk.TotalBytes
 		node.isDiskFull = m.disk.isFull(c.view)
 	}
@@ -211,6 +213,9 @@ func EstimateStatus(view *metadata.View, soft SoftState, getLocalStatus func(ide
 	for nodeID, node := range s.nodes {
 		node.IsLive = soft.IsLive(nodeID)
 		node.isConfirmed = node.IsLive
+		if soft.HasControllerContact() { // an ordinary election ends before the contact expires
+			node.recoveringGroupIDs = &[]identity.GroupID{}
+		}
 	}
 	for group := range view.Groups() {
 		if leader := soft.GetLeader(group.ID); group.ID != identity.ControllerGroupID {

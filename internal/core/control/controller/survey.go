@@ -35,8 +35,10 @@ type surveyedNode struct {
 	NodeStatus
 	// isConfirmed means that the node's replicas count as live.
 	isConfirmed bool
-	// isAwaited means that a leaderless group has a majority of its voters, but not this one.
+	// isAwaited means that a leaderless group needs this node, because its other voters may be recovering.
 	isAwaited bool
+	// recoveringGroupIDs is that of NodeHealth, or nil if it is unknown.
+	recoveringGroupIDs *[]identity.GroupID
 	// health is that of a live node.
 	health       health.State
 	healthReason string
@@ -173,14 +175,7 @@ func (s *survey) inspectGroup(group metadata.Group, internalReplicaCount int, is
 		}
 	} else {
 		s.addGroup(&s.leaderless, group)
-		if 2*healthyCount <= len(group.Voters) && !group.IsCreating {
-			s.addGroup(&s.withoutMajority, group)
-		}
-		for _, voter := range group.Voters {
-			if node := s.nodes[voter.NodeID]; !node.IsLive && 2*healthyCount > len(group.Voters) {
-				node.isAwaited = true
-			}
-		}
+		s.explainMissingLeader(group)
 	}
 	if healthyCount < max(targetCount, len(group.Voters)) {
 		s.addGroup(&s.underReplicated, group)
@@ -190,6 +185,29 @@ func (s *survey) inspectGroup(group metadata.Group, internalReplicaCount int, is
 	}
 	if (leader.nodeID != group.PreferredLeader && !leader.IsPreferredLeaderDegraded) || isLeaderPlanned {
 		s.addGroup(&s.misplacedLeaders, group)
+	}
+}
+
+// explainMissingLeader records the cause, unless the group can elect a leader or placement replaces it.
+func (s *survey) explainMissingLeader(group metadata.Group) {
+	isConfirmed := func(member identity.Member) bool { return s.nodes[member.NodeID].isConfirmed }
+	isProven := func(member identity.Member) bool {
+		node := s.nodes[member.NodeID]
+		if !node.isConfirmed || node.recoveringGroupIDs == nil {
+			return false
+		}
+		_, isRecovering := slices.BinarySearch(*node.recoveringGroupIDs, group.ID)
+		return !isRecovering
+	}
+	switch {
+	case group.IsCreating:
+	case !hasQuorum(group, isConfirmed):
+		s.addGroup(&s.withoutMajority, group)
+	case !hasQuorum(group, isProven):
+		for member := range group.Members() {
+			node := s.nodes[member.NodeID]
+			node.isAwaited = !node.IsLive
+		}
 	}
 }
 
