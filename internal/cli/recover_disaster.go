@@ -52,7 +52,8 @@ are reused. The lost nodes can never return, except with an empty data directory
 that have a quorum lose nothing. This cannot be undone: run "churnlog recover plan" first.
 
 Never run it because of a network partition. The nodes on the other side would be declared
-lost, with everything that they have acknowledged since.
+lost, with everything that they have acknowledged since. If lost nodes that are a majority of a
+group do not even refuse connections, the command therefore needs --lost-nodes-are-off.
 
 The command returns when every group has a leader. Repeat it after an interruption. The
 cluster then rebuilds its replicas by itself.`,
@@ -62,6 +63,7 @@ cluster then rebuilds its replicas by itself.`,
 		Args: requireArguments(),
 	}
 	acceptsDataLoss := command.Flags().Bool("accept-data-loss", false, "consent to the loss that the plan describes")
+	areLostNodesOff := command.Flags().Bool("lost-nodes-are-off", false, "confirm that the lost nodes are powered off or destroyed, and not just cut off")
 	options := addClientFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if !*acceptsDataLoss {
@@ -72,7 +74,7 @@ cluster then rebuilds its replicas by itself.`,
 			if err != nil {
 				return plan, err
 			}
-			return plan, client.ApplyRecovery(ctx, plan)
+			return plan, client.ApplyConfirmedRecovery(ctx, plan, *areLostNodesOff)
 		})
 		if err != nil {
 			return err
@@ -100,12 +102,15 @@ func formatRecoveryPlan(plan admin.RecoveryPlan, nextStep string) string {
 	if emptyCount > 0 {
 		groups += fmt.Sprintf(", %d with NO SURVIVOR and the loss of all data", emptyCount)
 	}
-	summary := formatTable([][]any{
+	summary := [][]any{
 		{"Without a quorum:", groups},
 		{"Surviving nodes:", joinNodeNames(plan.SurvivingNodes)},
 		{"Lost nodes:", joinNodeNames(plan.LostNodes)},
-	})
-	return formatTable(rows) + "\n" + summary + "\n" + nextStep
+	}
+	if len(plan.SilentNodes) > 0 {
+		summary = append(summary, []any{"May still run:", joinNodeNames(plan.SilentNodes) + "; this needs --lost-nodes-are-off"})
+	}
+	return formatTable(rows) + "\n" + formatTable(summary) + "\n" + nextStep
 }
 
 func describeBestSurvivor(group admin.GroupRecovery) string {

@@ -21,6 +21,8 @@ type RecoveryPlan struct {
 	SurvivingNodes []NodeSelector `json:"surviving_nodes"`
 	// LostNodes are the absent nodes that the recovery excludes for good.
 	LostNodes []NodeSelector `json:"lost_nodes"`
+	// SilentNodes are the LostNodes that may still run and form a quorum.
+	SilentNodes []NodeSelector `json:"silent_nodes"`
 	// Groups cannot elect a leader without LostNodes.
 	Groups []GroupRecovery `json:"groups"`
 }
@@ -55,6 +57,8 @@ type RecoveryRequest struct {
 	AcceptsDataLoss bool `json:"accept_data_loss"`
 	// LostNodeIDs are those of the plan. The request is refused if it would exclude another node.
 	LostNodeIDs []identity.NodeID `json:"lost_node_ids"`
+	// AreLostNodesOff must be true if the plan has SilentNodes.
+	AreLostNodesOff bool `json:"lost_nodes_are_off,omitempty"`
 }
 
 func (s *server) planRecovery(request *http.Request) (RecoveryPlan, error) {
@@ -66,6 +70,7 @@ func (s *server) planRecovery(request *http.Request) (RecoveryPlan, error) {
 		ViewVersion:    plan.View.Version,
 		SurvivingNodes: selectNodes(plan.View, plan.SurvivingNodeIDs),
 		LostNodes:      selectNodes(plan.View, plan.LostNodeIDs),
+		SilentNodes:    selectNodes(plan.View, plan.SilentNodeIDs),
 		Groups:         make([]GroupRecovery, len(plan.Groups)),
 	}
 	for index, planned := range plan.Groups {
@@ -82,9 +87,9 @@ func (s *server) applyRecovery(request *http.Request) (struct{}, error) {
 	if !body.AcceptsDataLoss {
 		return struct{}{}, fmt.Errorf("%w: a recovery can lose acknowledged records, so accept_data_loss must be true", errcode.ErrInvalidArgument)
 	}
-	s.getRequestLogger(request).Warn("an operator requested a disaster recovery", "lost_node_ids", body.LostNodeIDs)
+	s.getRequestLogger(request).Warn("an operator requested a disaster recovery", "lost_node_ids", body.LostNodeIDs, "lost_nodes_are_off", body.AreLostNodesOff)
 	return commitChange(s, request, func(isAbandoned func() bool, done func(struct{}, error)) {
-		s.Core.Recovery.ApplyDisasterForClient(body.LostNodeIDs, isAbandoned, func(err error) { done(struct{}{}, err) })
+		s.Core.Recovery.ApplyDisasterForClient(body.LostNodeIDs, body.AreLostNodesOff, isAbandoned, func(err error) { done(struct{}{}, err) })
 	})
 }
 
@@ -146,7 +151,13 @@ func (c *Client) PlanRecovery(ctx context.Context) (RecoveryPlan, error) {
 // ApplyRecovery excludes the lost nodes of plan, and returns once every group has a leader.
 // Acknowledged records may be lost. See package recovery.
 func (c *Client) ApplyRecovery(ctx context.Context, plan RecoveryPlan) error {
-	body := RecoveryRequest{AcceptsDataLoss: true}
+	return c.ApplyConfirmedRecovery(ctx, plan, false)
+}
+
+// ApplyConfirmedRecovery is an ApplyRecovery that, if areLostNodesOff, also excludes plan.SilentNodes.
+func (c *Client) ApplyConfirmedRecovery(ctx context.Context, plan RecoveryPlan, areLostNodesOff bool) error {
+	// A node of an earlier release omits SilentNodes, and refuses the field.
+	body := RecoveryRequest{AcceptsDataLoss: true, AreLostNodesOff: areLostNodesOff && plan.SilentNodes != nil}
 	for _, node := range plan.LostNodes {
 		body.LostNodeIDs = append(body.LostNodeIDs, node.NodeID)
 	}

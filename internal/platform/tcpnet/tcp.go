@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/churnlog/churnlog/internal/base/sched"
@@ -71,6 +72,9 @@ func (t *TCP) Dial(address string, handler network.Handler) network.Conn {
 			return
 		}
 		socket, err := t.dialSocket(conn.ctx, address)
+		if errors.Is(err, syscall.ECONNREFUSED) {
+			err = fmt.Errorf("%w: %w", network.ErrConnectionRefused, err)
+		}
 		if cause := (*net.OpError)(nil); errors.As(err, &cause) && cause.Op == "dial" {
 			err = fmt.Errorf("%w: %w", network.ErrNotConnected, err)
 		}

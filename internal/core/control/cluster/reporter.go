@@ -116,12 +116,9 @@ func (r *reporter) sendReport() {
 		r.finishReport(errNoControllerLeader)
 		return
 	}
-	usage := a.config.Store.GetUsage()
 	report := controller.Report{
 		IsComplete: r.sentGroups == nil,
-		Disk: controller.DiskUsage{
-			UsedBytes: usage.TotalBytes - usage.AvailableBytes, TotalBytes: usage.TotalBytes, IsExhausted: a.config.Store.IsExhausted(),
-		},
+		Disk:       a.GetDiskUsage(),
 	}
 	report.Groups = r.takeChangedGroups()
 	if !report.IsComplete && len(report.Groups) == 0 && !r.isRenewalDue {
@@ -141,6 +138,12 @@ func (r *reporter) sendReport() {
 			r.finishReport(err)
 		}
 	})
+}
+
+// GetDiskUsage returns a recent usage of the node's data volume.
+func (a *Agent) GetDiskUsage() controller.DiskUsage {
+	usage := a.config.Store.GetUsage()
+	return controller.DiskUsage{UsedBytes: usage.TotalBytes - usage.AvailableBytes, TotalBytes: usage.TotalBytes, IsExhausted: a.config.Store.IsExhausted()}
 }
 
 func (r *reporter) finishReport(err error) {

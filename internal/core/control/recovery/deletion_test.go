@@ -13,11 +13,10 @@ import (
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 )
 
-func (f *fixture) commitRequest(request controller.Request) *metadata.View {
+func (f *fixture) commitRequest(request controller.Request) {
 	f.t.Helper()
-	view, err := f.Submit(request)
+	_, err := f.Submit(request)
 	require.NoError(f.t, err)
-	return view
 }
 
 func (f *fixture) hasTopic(topicID identity.Token) bool {

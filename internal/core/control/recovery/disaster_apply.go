@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -27,22 +28,27 @@ type disasterRun struct {
 	*Service
 	acceptedNodeIDs []identity.NodeID
 	// lostNodeIDs are the accepted nodes that some plan of this run has listed.
-	lostNodeIDs []identity.NodeID
-	deadline    time.Time
-	isAbandoned func() bool
-	done        func(error)
+	lostNodeIDs     []identity.NodeID
+	deadline        time.Time
+	areLostNodesOff bool
+	isAbandoned     func() bool
+	done            func(error)
 }
 
 // ApplyDisaster carries out the current plan, and calls done with nil once every group has a
 // leader. It declares no node lost that is not in acceptedNodeIDs. After a retryable error,
 // another call completes the work.
 func (s *Service) ApplyDisaster(acceptedNodeIDs []identity.NodeID, done func(error)) {
-	s.ApplyDisasterForClient(acceptedNodeIDs, func() bool { return false }, done)
+	s.ApplyDisasterForClient(acceptedNodeIDs, true, func() bool { return false }, done)
 }
 
 // ApplyDisasterForClient is an ApplyDisaster that starts no step once isAbandoned holds.
-func (s *Service) ApplyDisasterForClient(acceptedNodeIDs []identity.NodeID, isAbandoned func() bool, done func(error)) {
-	run := &disasterRun{Service: s, acceptedNodeIDs: acceptedNodeIDs, deadline: s.config.Loop.Now().Add(applyTimeout), isAbandoned: isAbandoned, done: done}
+// Unless areLostNodesOff, it fails with ErrNodesMayRun for a plan that has SilentNodeIDs.
+func (s *Service) ApplyDisasterForClient(acceptedNodeIDs []identity.NodeID, areLostNodesOff bool, isAbandoned func() bool, done func(error)) {
+	run := &disasterRun{
+		Service: s, acceptedNodeIDs: acceptedNodeIDs, deadline: s.config.Loop.Now().Add(applyTimeout),
+		areLostNodesOff: areLostNodesOff, isAbandoned: isAbandoned, done: done,
+	}
 	s.planDisaster(run.runStep)
 }
 
@@ -53,6 +59,9 @@ func (r *disasterRun) runStep(result *survey, plan DisasterPlan, err error) {
 	}
 	if err == nil {
 		err = r.updateLostNodes(result, plan)
+	}
+	if err == nil && !r.areLostNodesOff {
+		err = plan.checkNoSilentQuorum()
 	}
 	if err != nil {
 		r.finishStep(err)
@@ -81,7 +90,8 @@ func (r *disasterRun) finishStep(err error) {
 	if err == nil {
 		err = fmt.Errorf("the recovery has not finished yet: %w", errcode.ErrUnavailable)
 	}
-	if !errcode.IsRetryable(err) || r.config.Loop.Now().After(r.deadline) {
+	// A later survey may find that a silent node has stopped.
+	if !errcode.IsRetryable(err) && !errors.Is(err, ErrNodesMayRun) || r.config.Loop.Now().After(r.deadline) {
 		r.done(err)
 		return
 	}
@@ -136,6 +146,8 @@ func (r *disasterRun) awaitLeaders(result *survey) {
 		switch {
 		case !group.IsCreating && result.isLeaderless(group):
 			reason = "has not elected a leader yet"
+		case group.IsRestarting() && !result.hasCommittedInGeneration(group):
+			reason = "waits for its second voter to catch up"
 		case result.view.NeedsOffsetReset(group.ID):
 			reason = "waits for the reset of the consumer groups' offsets"
 		default:
@@ -146,6 +158,12 @@ func (r *disasterRun) awaitLeaders(result *survey) {
 		return
 	}
 	r.done(nil)
+}
+
+func (s *survey) hasCommittedInGeneration(group metadata.Group) bool {
+	return slices.ContainsFunc(s.replicas[group.ID], func(state Replica) bool {
+		return state.Log.Committed.Term.GetGeneration() == group.Origin.Generation
+	})
 }
 
 // findUnsavedHistory returns a node that has not stored the History of the view, or 0.

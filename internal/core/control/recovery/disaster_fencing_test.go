@@ -222,7 +222,7 @@ func TestRecoveryThatIsAbandonedDuringItsSurveyGivesUpNoNode(t *testing.T) {
 		survivor, lostIDs, isAbandoned := f.Nodes[0], listNodeIDs(f.Nodes[1:]), false
 		replaceNodes(f.Nodes[1:])
 		_, err := coretest.Await(survivor, func(done func(struct{}, error)) {
-			survivor.Recovery.ApplyDisasterForClient(lostIDs, func() bool { return isAbandoned }, func(err error) { done(struct{}{}, err) })
+			survivor.Recovery.ApplyDisasterForClient(lostIDs, true, func() bool { return isAbandoned }, func(err error) { done(struct{}{}, err) })
 			isAbandoned = true
 		})
 		require.ErrorContains(t, err, "abandoned")

@@ -33,6 +33,8 @@ type DisasterPlan struct {
 	// SurvivingNodeIDs have answered. LostNodeIDs have not, and must never return. Other
 	// absent nodes are in neither list. Both are sorted.
 	SurvivingNodeIDs, LostNodeIDs []identity.NodeID
+	// SilentNodeIDs are the lost nodes that may still run and form a quorum. They are sorted.
+	SilentNodeIDs []identity.NodeID
 	// Groups cannot elect a leader. They are sorted by ID, so the controller group is first.
 	Groups []GroupRecovery
 }
@@ -88,6 +90,7 @@ func (s *survey) buildDisasterPlan() DisasterPlan {
 			plan.LostNodeIDs = append(plan.LostNodeIDs, node.ID)
 		}
 	}
+	plan.SilentNodeIDs = s.listSilentQuorumNodes(plan.LostNodeIDs)
 	return plan
 }
 
@@ -183,7 +186,8 @@ func chooseSurvivors(replicas []Replica) []Replica {
 	for index, best := range replicas {
 		// The replica with the highest commit index always qualifies.
 		if !slices.ContainsFunc(replicas, func(other Replica) bool { return !best.Log.Includes(other.Log.Committed) }) {
-			others := slices.Delete(replicas, index, index+1)
+			// The generation commits nothing, not even a move, until its second voter has caught up.
+			others := slices.DeleteFunc(slices.Delete(replicas, index, index+1), func(other Replica) bool { return other.lacksSpace })
 			return append([]Replica{best}, others[:min(len(others), 1)]...)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/base/sched"
+	"github.com/churnlog/churnlog/internal/core/control/controller"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/data/partition"
 	"github.com/churnlog/churnlog/internal/core/data/replica"
@@ -29,6 +30,8 @@ type nodeSurvey struct {
 	Replicas      []Replica             `cbor:"5,keyasint"`
 	// StoredLastGroupID is 0 from a node without a stored view, or that supports no cluster version above 2.
 	StoredLastGroupID identity.GroupID `cbor:"20,keyasint,omitempty"`
+	// Disk is zero from a node that supports no cluster version above 2.
+	Disk controller.DiskUsage `cbor:"21,keyasint,omitzero"`
 }
 
 // Replica is the state of a replica at the time of a survey.
@@ -48,6 +51,10 @@ type Replica struct {
 	IsFrozen bool `cbor:"10,keyasint,omitempty"`
 	// SilentPeers is that of cluster.Agent.ListSilentPeers for a replica of the controller group.
 	SilentPeers []string `cbor:"30,keyasint,omitempty"`
+	SizeBytes   int64    `cbor:"20,keyasint,omitempty"`
+
+	// lacksSpace is set by the coordinator.
+	lacksSpace bool
 }
 
 func isLeader(state Replica) bool { return state.IsLeader }
@@ -96,6 +103,7 @@ func (s *Service) extendSurvey(result *survey, done func(*survey, error)) {
 			}
 		})
 	default:
+		result.markReplicasWithoutSpace()
 		result.indexReplicas()
 		done(result, nil)
 	}
@@ -201,6 +209,7 @@ func (s *Service) describeLocalNode() nodeSurvey {
 	answer := nodeSurvey{
 		BootID: s.config.BootID, View: agent.GetView().GetPosition(), StoredHistory: agent.GetStoredHistory(), LinkedNodeIDs: agent.ListLinkedNodes(),
 		StoredLastGroupID: agent.GetStoredLastGroupID(),
+		Disk:              agent.GetDiskUsage(),
 	}
 	for _, status := range s.config.Host.ListStatuses() {
 		status.CanCampaign = status.CanCampaign && !s.config.Host.IsSoleLogTruncated(status.GroupID)
@@ -223,6 +232,7 @@ func describeReplica(nodeID identity.NodeID, status *replica.Status) Replica {
 		IsRecovering:  status.IsRecovering,
 		Log:           raft.LogSummary{Last: status.LastPosition, Committed: status.CommittedPosition},
 		Configuration: status.Configuration,
+		SizeBytes:     status.SizeBytes,
 		IsFrozen:      status.AssignedGeneration != status.Term.GetGeneration(),
 	}
 	if machine, isPartition := status.Machine.(*partition.Machine); isPartition {

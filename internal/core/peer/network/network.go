@@ -25,6 +25,9 @@ var ErrFrameTooLarge = errors.New("frame too large")
 // ErrHostNotFound marks a name that is known to have no address. Other errors of Resolve prove nothing.
 var ErrHostNotFound = errors.New("host not found")
 
+// ErrConnectionRefused accompanies ErrNotConnected if the host has answered that no process listens.
+var ErrConnectionRefused = errors.New("no process listens")
+
 // ErrNotConnected marks a Dial that no process has accepted.
 var ErrNotConnected = errors.New("cannot connect")
 

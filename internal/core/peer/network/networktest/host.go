@@ -116,7 +116,8 @@ func (h *Host) newConn(remoteName string) *conn {
 func (f *Fabric) connect(dialer *conn, port string) {
 	host := f.hosts[dialer.route.to]
 	if host == nil || host.listeners[port] == nil {
-		dialer.postFailure(fmt.Errorf("%w: dial %s:%s: %w", network.ErrNotConnected, dialer.route.to, port, syscall.ECONNREFUSED))
+		refusal := fmt.Errorf("%w: %w", network.ErrConnectionRefused, syscall.ECONNREFUSED)
+		dialer.postFailure(fmt.Errorf("%w: dial %s:%s: %w", network.ErrNotConnected, dialer.route.to, port, refusal))
 		return
 	}
 	accepted := host.newConn(dialer.route.from)
