@@ -9,5 +9,7 @@ Known from `upgrades.md`: franz-go failed a commit because its cached coordinato
 
 **Cost.** Up to 3.5 s more per exit. A client that commits less often than that is not redirected.
 
-**Tests.** `TestCoordinatorExitFailsNoCommitOfAClientWithoutMembership`. The upgrade test tolerates no refused connection while
-nodes of this release exit, and passed once with each earlier release. It still does at reboots and at exits of those releases.
+**Tests.** `TestExitingNodeRedirectsFranzGoWithoutMembership` fails with the fix disabled. I could not reproduce the client's
+failure itself: `TestCoordinatorExitFailsNoRequestOfAClientWithoutMembership` also passes without the fix, and two upgrades
+from c7eabd0 that tolerated no refused connection passed. In the source of franz-go 1.22.3, only OffsetFetch lacks the retry. The upgrade
+test tolerates that error only at reboots and at exits of earlier releases, and passed once with each.

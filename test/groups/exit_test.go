@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"github.com/twmb/franz-go/pkg/kadm"
@@ -14,7 +15,7 @@ import (
 	"github.com/churnlog/churnlog/internal/node/nodetest"
 )
 
-func TestCoordinatorExitFailsNoCommitOfAClientWithoutMembership(t *testing.T) {
+func TestCoordinatorExitFailsNoRequestOfAClientWithoutMembership(t *testing.T) {
 	f, offsets := newFixture(t, 3, 1), kadm.Offsets{}
 	offsets.AddOffset(topicName, 0, 1, -1)
 	require.NoError(t, f.admin.CommitAllOffsets(f.ctx, "billing", offsets))
@@ -25,17 +26,21 @@ func TestCoordinatorExitFailsNoCommitOfAClientWithoutMembership(t *testing.T) {
 	found := committer.FindGroupCoordinators(f.ctx, "billing")["billing"]
 	address := net.JoinHostPort(found.Host, strconv.Itoa(int(found.Port)))
 
+	const commitInterval = 200 * time.Millisecond // franz-go retries a request that is in flight at the exit
 	exited := make(chan struct{})
 	var commits errgroup.Group
 	commits.Go(func() error {
 		for remainingCount := 3; remainingCount > 0; {
+			if _, err := committer.FetchOffsets(f.ctx, "billing"); err != nil {
+				return err
+			}
 			if err := committer.CommitAllOffsets(f.ctx, "billing", offsets); err != nil {
 				return err
 			}
 			select {
 			case <-exited:
 				remainingCount--
-			default:
+			case <-time.After(commitInterval):
 			}
 		}
 		return nil

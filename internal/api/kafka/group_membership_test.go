@@ -66,14 +66,28 @@ func TestOffsetDeletionIsRepeatedAfterANewGeneration(t *testing.T) {
 	requireCode(t, nil, h.connect().callAPI(&kmsg.OffsetDeleteRequest{Group: "billing"}).(*kmsg.OffsetDeleteResponse).ErrorCode)
 }
 
-func TestCommittingJavaClientIsNotRedirected(t *testing.T) {
+func connectToDrainingCoordinator(t *testing.T, softwareName string) (*harness, *rawClient) {
 	h := newHarness(t, Config{Groups: fakeGroups(func(coordinator.Request) (coordinator.Response, error) { return coordinator.Response{}, nil })})
 	h.cluster.updateState(func(state *clusterState) {
 		state.leaders[coordinator.FindShard(state.committedView, "billing")] = replica.Leader{NodeID: 2}
 		state.mustCommit(metadata.Operation{SetNodeState: &metadata.SetNodeState{NodeID: localNodeID, State: metadata.NodeDraining}})
 	})
 	client := h.connect()
-	client.callAPI(&kmsg.ApiVersionsRequest{Version: 3, ClientSoftwareName: javaSoftware})
+	client.callAPI(&kmsg.ApiVersionsRequest{Version: 3, ClientSoftwareName: softwareName})
+	return h, client
+}
+
+func TestExitingNodeRedirectsFranzGoWithoutMembership(t *testing.T) {
+	h, client := connectToDrainingCoordinator(t, franzGoSoftware)
+	request := &kmsg.OffsetFetchRequest{Version: 7, Group: "billing"}
+	requireCode(t, nil, client.callAPI(request).(*kmsg.OffsetFetchResponse).ErrorCode)
+	require.NotZero(t, h.getConnection().handover.exitUnixNanos.Load())
+	h.cluster.updateState(func(state *clusterState) { state.departingNodeID = localNodeID })
+	requireCode(t, kerr.NotCoordinator, client.callAPI(request).(*kmsg.OffsetFetchResponse).ErrorCode)
+}
+
+func TestCommittingJavaClientIsNotRedirected(t *testing.T) {
+	h, client := connectToDrainingCoordinator(t, javaSoftware)
 	sendHeartbeat := func() error {
 		return kerr.ErrorForCode(client.callAPI(&kmsg.HeartbeatRequest{Group: "billing"}).(*kmsg.HeartbeatResponse).ErrorCode)
 	}
