@@ -51,6 +51,14 @@ func (c *connection) getReceivedBytes() int64 { return c.tcp.GetReceivedBytes() 
 // continue through another node, but keep the connection open. It is safe for concurrent use.
 func (c *connection) suspectAbandonment() { c.abandonment.isSuspected.Store(true) }
 
+// abandonQueuedChanges precedes REQUEST_TIMED_OUT, and runs on the loop. A client without a further
+// request keeps its connection, because admin clients retry neither a refusal nor a disconnect.
+func (c *connection) abandonQueuedChanges() {
+	if c.pipeline.callCount > 1 || !c.idleTime.isRunning() {
+		c.suspectAbandonment()
+	}
+}
+
 // disconnectIfSuspected reports whether changes are refused. It then ends the connection after the
 // requests that have started, so that a client that still waits retries on a new one.
 func (c *connection) disconnectIfSuspected() bool {

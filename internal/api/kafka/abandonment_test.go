@@ -174,6 +174,31 @@ func TestPauseRefusesChangesOnlyBeforeMuchInput(t *testing.T) {
 	}
 }
 
+func TestTimeoutRefusesOnlyTheChangesQueuedBehindIt(t *testing.T) {
+	for isQueued, expected := range map[bool]error{false: nil, true: kerr.NotController} {
+		h := newHarness(t, Config{})
+		h.createTopic("events", 1)
+		client, later := h.connect(), &kmsg.CreateTopicsRequest{Topics: []kmsg.CreateTopicsRequestTopic{newCreation("later", 1, 1)}}
+		h.cluster.updateState(func(state *clusterState) { state.isControllerSilent = true }) // only the deletion waits for a view
+		h.runOnLoop(func() { h.replicas.areResultsHeld = true })
+		held, deletion := newProduceRequest("events", newSizedBatch(1)), &kmsg.DeleteTopicsRequest{TimeoutMillis: 30, TopicNames: []string{"events"}}
+		client.sendRequest(held)
+		if client.sendRequest(deletion); isQueued {
+			client.sendRequest(later)
+		}
+		h.waitUntil("the append has started", func() bool { return len(h.replicas.heldResults) == 1 })
+		c := h.getConnection()
+		h.waitUntil("all requests have started", func() bool { return c.pipeline.callCount == int(client.sentCount) })
+		h.runOnLoop(h.replicas.releaseResults)
+		client.receiveResponse(held)
+		requireCode(t, kerr.RequestTimedOut, client.receiveResponse(deletion).(*kmsg.DeleteTopicsResponse).Topics[0].ErrorCode)
+		if !isQueued {
+			client.sendRequest(later)
+		}
+		requireCode(t, expected, client.receiveResponse(later).(*kmsg.CreateTopicsResponse).Topics[0].ErrorCode)
+	}
+}
+
 func TestTrimBeyondTheEndIsNeverProposed(t *testing.T) {
 	h := newChangeHarness(t)
 	effectCount := h.countEffects()

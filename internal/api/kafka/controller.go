@@ -56,7 +56,7 @@ func (s *Server) callController(ctx context.Context, attempt func(done func(*met
 	defer func() {
 		isTimeout := errcode.IsRetryable(finalErr) || errors.Is(finalErr, context.DeadlineExceeded) || errors.Is(finalErr, controller.ErrSuperseded)
 		if c, hasClient := ctx.Value(connectionKey{}).(*connection); hasClient && isTimeout {
-			c.suspectAbandonment()
+			s.runOnLoop(c.abandonQueuedChanges)
 		}
 	}()
 	if err := context.Cause(ctx); err != nil {

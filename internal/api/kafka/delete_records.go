@@ -29,7 +29,7 @@ func (c *connection) serveDeleteRecords(current *call, request *kmsg.DeleteRecor
 		for range topic.Partitions {
 			result := describeTrim(&targets[index], &trims[index])
 			if result.ErrorCode == kerr.RequestTimedOut.Code {
-				c.suspectAbandonment()
+				c.abandonQueuedChanges()
 			}
 			listed.Partitions = append(listed.Partitions, result)
 			index++
