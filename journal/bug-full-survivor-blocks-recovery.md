@@ -11,3 +11,4 @@
 **Cost.** Such a group has one replica until it is rebuilt.
 
 **Tests.** `TestRecoveryDoesNotWaitForASurvivorWithAFullDisk`. Without the fix, it times out.
+The tester's reproduction held in 3 of 3 runs.

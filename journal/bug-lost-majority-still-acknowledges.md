@@ -16,3 +16,4 @@ messages as without a recovery, where they must serve. A lease from the controll
 
 **Tests.** `TestRecoveryRequiresAConfirmationWhileTheLostMajorityMayRun`; without the fix, `apply` succeeds.
 `TestIsolatedMajorityAcknowledgesNothingAfterARecovery` is the expected failure of the open part.
+The tester's reproduction held in 3 of 3 runs.
