@@ -75,6 +75,9 @@ func startStoredCluster(t *testing.T, directory string) storedCluster {
 // writeContent leaves partition 0 with a checkpoint and rolled segments, and the records
 // of partition 1 in the WAL.
 func (c storedCluster) writeContent() {
+	// The predecessor raises the first leader epoch of the topic.
+	c.runCommand("topic create events --partitions 1", "")
+	c.runCommand("topic delete events --yes", "")
 	c.runCommand("topic create events --partitions 2 --replicas 3 --retention-bytes 2MiB", "")
 	client, err := kgo.NewClient(append(c.Credentials.ListKafkaOptions(), kgo.SeedBrokers(c.ListKafkaAddresses()...),
 		kgo.RecordPartitioner(kgo.ManualPartitioner()), kgo.ProducerBatchCompression(kgo.NoCompression()), kgo.ProducerBatchMaxBytes(32<<10))...)
