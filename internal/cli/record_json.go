@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"regexp"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -18,6 +19,9 @@ const (
 	minTimestampMillis = -1                                      // Kafka's absent timestamp
 	maxTimestampMillis = math.MaxInt64 / int64(time.Millisecond) // franz-go computes in nanoseconds
 )
+
+// jsonEscapePattern matches a surrogate pair, an unpaired surrogate (group 1), or the start of any other escape.
+var jsonEscapePattern = regexp.MustCompile(`\\(?:u(?i:d[89ab][0-9a-f]{2})\\u(?i:d[c-f][0-9a-f]{2})|(u(?i:d[89a-f][0-9a-f]{2}))|.)`)
 
 // recordDocument is a line of `read --json` and `append --json`.
 type recordDocument struct {
@@ -84,7 +88,23 @@ func parseRecordDocument(line []byte) (*kgo.Record, error) {
 	case decoder.InputOffset() < int64(len(line)):
 		return nil, fmt.Errorf("unexpected text after the JSON object, at byte offset %d", decoder.InputOffset())
 	}
+	if escape := findUnpairedSurrogate(line); escape != nil { // the decoder has replaced it with U+FFFD
+		return nil, fmt.Errorf("%s is an unpaired surrogate; binary data belongs in key_base64 or value_base64", escape)
+	}
 	return document.buildRecord()
+}
+
+// findUnpairedSurrogate returns the first escape in the valid JSON text that has no UTF-8 encoding, or nil.
+func findUnpairedSurrogate(text []byte) []byte {
+	if !bytes.Contains(text, []byte(`\ud`)) && !bytes.Contains(text, []byte(`\uD`)) {
+		return nil
+	}
+	for _, match := range jsonEscapePattern.FindAllSubmatch(text, -1) {
+		if match[1] != nil {
+			return match[0]
+		}
+	}
+	return nil
 }
 
 func (d *recordDocument) buildRecord() (*kgo.Record, error) {

@@ -64,3 +64,13 @@ func FuzzRecordDocument(f *testing.F) {
 		require.Equal(t, expected, actual)
 	})
 }
+
+func TestUnpairedSurrogateEscapeIsRefused(t *testing.T) {
+	for _, text := range []string{`\udc80`, `\uD83D`, `\ud83d\u0041`, `\ud83d\ud83d\ude00`, `\ude00\ud83d`, `\\\udcff`} {
+		_, err := parseRecordDocument([]byte(`{"key":"` + text + `"}`))
+		require.ErrorContains(t, err, "unpaired surrogate", text)
+	}
+	record, err := parseRecordDocument([]byte(`{"key":"\ud83d\uDE00\\udc80\ufffd"}`))
+	require.NoError(t, err)
+	require.Equal(t, "\U0001f600\\udc80\ufffd", string(record.Key))
+}
