@@ -25,26 +25,30 @@ type refillMeter struct {
 	// startTime is zero while the node has partitions and no refill. startBytes is what it had copied by then.
 	startTime  time.Time
 	startBytes uint64
+	// isAborting means that all open moves of the refill are aborting, so their end completes nothing.
+	isAborting bool
 }
 
 // observeView is called with each view, and with the bytes that the process has copied so far.
 func (m *refillMeter) observeView(view *metadata.View, nodeID identity.NodeID, copiedBytes uint64, now time.Time) {
-	isRefilling, hasPartitions := false, false
+	isRefilling, isAborting, hasPartitions := false, true, false
 	for group := range view.GroupsOnNode(nodeID) {
-		isRefilling = isRefilling || group.IsRefill && group.Move.Add.NodeID == nodeID
+		if group.IsRefill && group.Move.Add.NodeID == nodeID {
+			isRefilling, isAborting = true, isAborting && group.Move.IsAborting
+		}
 		hasPartitions = hasPartitions || group.ID != identity.ControllerGroupID
 	}
 	switch {
 	case isRefilling && m.startTime.IsZero():
 		m.startTime, m.startBytes = now, copiedBytes
 	case isRefilling:
-	case m.stats.IsRefilling:
+	case m.stats.IsRefilling && !m.isAborting:
 		m.recordRefill(copiedBytes-m.startBytes, now.Sub(m.startTime))
 		m.startTime = time.Time{}
 	case hasPartitions:
 		m.startTime = time.Time{}
 	}
-	m.stats.IsRefilling = isRefilling
+	m.stats.IsRefilling, m.isAborting = isRefilling, isAborting
 }
 
 func (m *refillMeter) recordRefill(copiedBytes uint64, duration time.Duration) {
