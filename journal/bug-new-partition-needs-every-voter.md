@@ -1,4 +1,4 @@
-# A new partition had no leader with two of three voters (open)
+# A new partition had no leader with two of three voters
 
 **Found by** an independent tester (a model) who reproduced the known bugs.
 
@@ -6,8 +6,12 @@
 
 **Cause.** New replicas start as recovering. The leader reported the group before its followers had recovered, after which placement no longer replaced it.
 
-**Tried.** The leader reports a new group only when all its voters are healthy, unless its row precedes the history. The test below passed with that, and the tester's
-reproduction held in 3 of 3 runs. It is not included, because `TestThreeRebuildsAtOnceAmong120NodesKeepTheGuaranteedRate` then fails: a node's first refill ends after
-279 MB instead of 1 GB or more. That failure has not been traced.
+**Fix.** The leader reports a new group only when all its voters are healthy. A group from an earlier history always reports, because it may have records.
 
-**Test.** `TestCreatedGroupElectsALeaderWithoutOneVoter` is the expected failure.
+**Cost.** A creation waits for one more sync on its slowest voter.
+
+**Tests.** `TestCreatedGroupElectsALeaderWithoutOneVoter`. Without the fix, it times out.
+The tester's reproduction held in 10 of 10 runs.
+
+The changed timing made `TestThreeRebuildsAtOnceAmong120NodesKeepTheGuaranteedRate` fail. A removal aborted all 14 moves to a refilling node, and its meter counted
+their end as a completed refill. The meter records no refill whose moves were all aborted. The test is unchanged.

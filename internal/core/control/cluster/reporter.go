@@ -167,13 +167,23 @@ func (r *reporter) takeChangedGroups() []controller.GroupReport {
 	var reports []controller.GroupReport
 	for _, groupID := range slices.Sorted(maps.Keys(r.changedGroupIDs)) {
 		status, _ := r.agent.config.Host.GetStatus(groupID)
-		if report := r.describeGroup(&status); status.IsServing && report != r.sentGroups[groupID] {
+		if report := r.describeGroup(&status); status.IsServing && report != r.sentGroups[groupID] && !r.isCreationUnfinished(&status) {
 			r.sentGroups[groupID] = report
 			reports = append(reports, report)
 		}
 	}
 	r.changedGroupIDs = map[identity.GroupID]bool{}
 	return reports
+}
+
+// isCreationUnfinished reports whether a new group has a voter that may still be recovering. The group would not
+// survive the loss of another one, and placement replaces it only before its first report. A group whose row
+// precedes the History may have served clients, so it always reports.
+func (r *reporter) isCreationUnfinished(status *replica.Status) bool {
+	view := r.agent.GetView()
+	group, _ := view.GetGroup(status.GroupID)
+	controllerGroup, _ := view.GetGroup(identity.ControllerGroupID)
+	return group.IsCreating && group.Version > controllerGroup.Origin.MoveVersion && status.HealthyVoterCount < len(group.Voters)
 }
 
 func (r *reporter) describeGroup(status *replica.Status) controller.GroupReport {
