@@ -10,7 +10,7 @@
 A controller leader of c7eabd0 still proposes it.
 
 **Cost.** Until `upgrade finalize`, copies are paced as in version 1: each move but that of a drain gets the rate of a refill. A receiver of c7eabd0 paces a refill
-like rebalancing. The refill metrics stay at zero.
+like rebalancing. The refill metrics stay at zero. Consecutive rebuilds exceed the limits of their placement test, and a successor can lead before it is filled.
 
 **Test.** `TestNoMoveIsMarkedAsARefillInClusterVersion2`. Without the fix, a move has the flag.
 The tester's reproduction cannot set up, because this release creates clusters at version 3. A copy that creates the cluster with c7eabd0 and then upgrades its

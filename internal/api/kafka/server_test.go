@@ -24,6 +24,7 @@ func TestDeclaredSizeIsNotAllocated(t *testing.T) {
 	allocatedBytes := measureAllocatedBytes(func() {
 		for range 20 {
 			h.connect().sendBytes(newPartialFrame(maxRequestBytes, 0))
+			// A sender of fewer bytes would time out in the queue, possibly before the check below.
 			h.connect().sendBytes(newPartialFrame(maxRequestBytes, minFullBufferBytes))
 		}
 		h.waitUntil("the requests wait for memory", func() bool { return h.server.receiveMemory.large.waiterCount.Load() >= 15 })

@@ -117,10 +117,12 @@ func classifyDamage(node *testNode, damage func(*vfstest.FS) error) string {
 			if isQuarantined && !damaged.store.replicas[replica.id].MayBeTruncated(0) {
 				require.Equal(node.t, written, stored.State.Entries)
 			}
-			outcome = "truncated"
+			if outcome != "empty" {
+				outcome = "truncated"
+			}
 		}
 	}
-	if isQuarantined {
+	if isQuarantined && outcome != "empty" {
 		return "salvaged"
 	}
 	return outcome
@@ -134,7 +136,8 @@ func TestBitFlipInWALIsHarmlessOrDetected(t *testing.T) {
 			outcomeCounts[classifyDamage(node, func(fileSystem *vfstest.FS) error { return fileSystem.FlipBit(path, offset) })]++
 		}
 	}
-	require.Len(t, outcomeCounts, 3)
+	require.Len(t, outcomeCounts, 4)
+	require.Greater(t, outcomeCounts["salvaged"], 10*outcomeCounts["empty"], "only the loss of a checkpoint empties a replica")
 	require.Greater(t, outcomeCounts["salvaged"], 10*outcomeCounts["truncated"], "only the last frame can be torn")
 }
 
@@ -146,7 +149,7 @@ func TestMissingWALFilesAreDetected(t *testing.T) {
 		outcomes[path] = classifyDamage(node, func(fileSystem *vfstest.FS) error { return fileSystem.RemoveAll(path) })
 	}
 	require.Equal(t, "empty", outcomes[walDirectory])
-	require.Equal(t, "salvaged", outcomes[paths[0]])
+	require.Equal(t, "empty", outcomes[paths[0]])
 	require.Equal(t, "salvaged", outcomes[paths[1]])
 	require.Contains(t, []string{outcomes[paths[len(paths)-2]], outcomes[paths[len(paths)-1]]}, "truncated")
 }

@@ -88,7 +88,7 @@ func (s *simulation) handleReplicaStart(r *replicaRecord, p *process, trace repl
 	if r.appliedIndex > 0 {
 		r.checkMachineState(r.appliedIndex, trace.Machine.TakeSnapshot().State())
 	}
-	if configuration := r.group.GetConfiguration(); s.view != nil && s.view.IsConfigurationObsolete(trace.GroupID, configuration) {
+	if configuration := r.group.GetConfiguration(); s.view != nil && hasSmallHalf(configuration) && s.view.IsConfigurationObsolete(trace.GroupID, configuration) {
 		s.addCount(countObsoleteStart)
 	}
 	s.checkRestartedReplica(r)
@@ -144,4 +144,9 @@ func (s *simulation) extendTraceHash(values ...uint64) {
 	for _, value := range values {
 		s.traceHash = (s.traceHash ^ value) * traceHashMultiplier
 	}
+}
+
+func hasSmallHalf(configuration raft.Configuration) bool {
+	isSmall := func(voters []identity.Member) bool { return len(voters) > 0 && len(voters) <= maxSmallVoterCount }
+	return isSmall(configuration.Voters) || isSmall(configuration.OutgoingVoters)
 }

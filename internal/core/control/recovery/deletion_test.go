@@ -34,15 +34,25 @@ func (f *fixture) waitForBlocker(text string) controller.Status {
 
 func TestDeletionWithoutAQuorumWaitsForARecovery(t *testing.T) {
 	t.Parallel()
-	for _, replicaCount := range []int{1, 3} {
-		t.Run(fmt.Sprint("replicaCount=", replicaCount), func(t *testing.T) {
+	for _, test := range []struct {
+		replicaCount int
+		deletesFirst bool
+	}{{1, false}, {1, true}, {3, false}, {3, true}} {
+		replicaCount := test.replicaCount
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			f := newFixture(t, 1, shape{nodeCount: 6, partitionCount: 6, replicaCount: replicaCount})
 			topicID, isolated := f.getGroup(f.groupIDs[0]).TopicID, f.listVoters(f.groupIDs[0])[:replicaCount/2+1]
 			f.cutOff(isolated...)
+			deletion := controller.Request{DeleteTopic: &controller.DeleteTopic{ID: topicID}}
+			if test.deletesFirst {
+				f.commitRequest(deletion)
+			}
 			for _, nodeID := range listNodeIDs(isolated) {
 				f.commitRequest(controller.Request{RemoveNode: &controller.RemoveNode{NodeID: nodeID}})
 			}
-			f.commitRequest(controller.Request{DeleteTopic: &controller.DeleteTopic{ID: topicID}})
+			if !test.deletesFirst {
+				f.commitRequest(deletion)
+			}
 			f.Simulator.RunFor(time.Minute)
 			f.appendValue(isolated, f.groupIDs[0], "late")
 			require.True(t, f.hasTopic(topicID), "the name was released while a partition acknowledges appends")

@@ -212,7 +212,7 @@ var moveStages = map[string]func(raft.Configuration) bool{
 
 // runAtMoveStages drains a follower of a group of three. It calls test at the instant at
 // which the other follower has appended each configuration of that move.
-func runAtMoveStages(t *testing.T, test func(t *testing.T, f *fixture, staying nodeList, added *coretest.Node)) {
+func runAtMoveStages(t *testing.T, stallsViewWrites bool, test func(t *testing.T, f *fixture, staying nodeList, added *coretest.Node)) {
 	for name, hasReached := range moveStages {
 		t.Run(name, func(t *testing.T) {
 			runDisaster(t, shape{nodeCount: 5, partitionCount: 1, replicaCount: 3}, func(t *testing.T, f *fixture) {
@@ -221,7 +221,9 @@ func runAtMoveStages(t *testing.T, test func(t *testing.T, f *fixture, staying n
 				leader := f.FindLeader(groupID)
 				followers := omitNodes(f.listVoters(groupID), leader)
 				for _, node := range (nodeList{leader, followers[1]}) {
-					node.StallQueues(coretest.Timeout, "storage-documents") // their stored views precede the move
+					if stallsViewWrites { // so that their stored views precede the move
+						node.StallQueues(coretest.Timeout, "storage-documents")
+					}
 				}
 				drain := controller.Request{DrainNode: &controller.DrainNode{NodeID: followers[0].Agent.GetNodeID()}}
 				leader.Agent.Submit(drain, func(*metadata.View, error) {})
@@ -241,7 +243,7 @@ func runAtMoveStages(t *testing.T, test func(t *testing.T, f *fixture, staying n
 }
 
 func TestTargetOfAnOpenMoveIsASurvivor(t *testing.T) {
-	runAtMoveStages(t, func(_ *testing.T, f *fixture, _ nodeList, added *coretest.Node) {
+	runAtMoveStages(t, false, func(_ *testing.T, f *fixture, _ nodeList, added *coretest.Node) {
 		f.Simulator.RunUntil(coretest.Timeout, func() bool {
 			status, _ := added.Host.GetStatus(f.groupIDs[0])
 			return status.SizeBytes > 0
@@ -252,7 +254,7 @@ func TestTargetOfAnOpenMoveIsASurvivor(t *testing.T) {
 }
 
 func TestGroupWithAQuorumKeepsAMoveThatNoViewHas(t *testing.T) {
-	runAtMoveStages(t, func(t *testing.T, f *fixture, staying nodeList, _ *coretest.Node) {
+	runAtMoveStages(t, true, func(t *testing.T, f *fixture, staying nodeList, _ *coretest.Node) {
 		replaceNodes(omitNodes(f.Nodes, staying...))
 		runOnEach(staying, (*coretest.Node).Kill, (*coretest.Node).Start, (*coretest.Node).WaitUntilReady)
 		f.WaitForLeader(f.groupIDs[0])
