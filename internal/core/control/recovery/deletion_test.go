@@ -24,10 +24,10 @@ func (f *fixture) hasTopic(topicID identity.Token) bool {
 	return exists
 }
 
-// waitForBlocker returns the first status that has text in its blockers.
-func (f *fixture) waitForBlocker(text string) controller.Status {
+// waitForBlocker polls the status until its blockers contain text.
+func (f *fixture) waitForBlocker(text string) {
 	f.t.Helper()
-	return f.WaitForStatus("reporting "+text, func(status controller.Status) bool {
+	f.WaitForStatus("reporting "+text, func(status controller.Status) bool {
 		return strings.Contains(strings.Join(status.Blockers, "\n"), text)
 	})
 }
