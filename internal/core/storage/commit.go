@@ -5,6 +5,7 @@ import (
 
 	"github.com/gammazero/deque"
 
+	"github.com/churnlog/churnlog/internal/core/storage/vfs"
 	"github.com/churnlog/churnlog/internal/core/storage/wal"
 )
 
@@ -38,12 +39,20 @@ func (s *Store) handleSync(end wal.Position) {
 		report()
 		return
 	}
-	s.markerQueue.Post(func() {
-		if err := s.marker.writeEnd(); err != nil {
-			s.Fail(fmt.Errorf("write the marker: %w", err))
-		}
-		s.config.Loop.Post(report)
-	})
+	s.markerQueue.Post(func() { s.writeMarker(report) })
+}
+
+// writeMarker runs on markerQueue. It repeats the write while the disk has no space,
+// and then calls done on the loop or fails the store.
+func (s *Store) writeMarker(done func()) {
+	switch err := s.writeWithReserve(s.marker.writeEnd); {
+	case vfs.IsNoSpace(err):
+		s.markerQueue.PostAfter(noSpaceRetryDelay, func() { s.writeMarker(done) })
+	case err != nil:
+		s.Fail(fmt.Errorf("write the marker: %w", err))
+	default:
+		s.config.Loop.Post(done)
+	}
 }
 
 func (t *commitTracker) advance(durableEnd wal.Position) {
