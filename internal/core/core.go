@@ -137,6 +137,7 @@ func Open(environment Environment, config Config) (*Core, error) {
 
 		PreviousRuntimeDirectory: config.PreviousRuntimeDirectory,
 		CheckRuntimeDirectory:    config.CheckRuntimeDirectory,
+		NewRetiredPredicate:      cluster.NewRetiredPredicate,
 	})
 	if err != nil {
 		fileQueue.Close()

@@ -55,6 +55,8 @@ type Config struct {
 	Logger    *slog.Logger
 	// ListFiles, if set, returns the files that the machine state of a checkpoint refers to, oldest first.
 	ListFiles func(machineState []byte) []statemachine.File
+	// NewRetiredPredicate, if set, returns a function that reports whether a stored view and its changes retire a replica.
+	NewRetiredPredicate func(view []byte, changes [][]byte) func(identity.ReplicaID) bool
 	// OnFailure runs on the loop, at most once, after a write or sync has failed.
 	// The store acknowledges nothing afterwards, so the node must exit. A write that
 	// only lacks space is repeated instead.

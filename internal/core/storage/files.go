@@ -68,12 +68,17 @@ func (s *Store) checkFiles() error {
 	if s.config.ListFiles == nil {
 		return nil
 	}
+	// The WAL keeps the checkpoint of a deleted replica for longer than its files exist.
+	isRetired := func(identity.ReplicaID) bool { return false }
+	if s.config.NewRetiredPredicate != nil {
+		isRetired = s.config.NewRetiredPredicate(s.view.loaded, s.view.loadedChanges)
+	}
 	var shortPaths []string
 	hasPeers := false
 	for _, id := range slices.Sorted(maps.Keys(s.replicas)) {
 		if dormant, isStored := s.replicas[id].owner.(*dormantOwner); isStored {
 			hasPeers = hasPeers || mayHavePeers(&dormant.stored.State)
-			if path := s.replicas[id].findShortFiles(&dormant.stored); path != "" {
+			if path := s.replicas[id].findShortFiles(&dormant.stored); path != "" && !isRetired(id) {
 				shortPaths = append(shortPaths, path)
 			}
 		}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/statemachine"
 	"github.com/churnlog/churnlog/internal/core/storage/vfs"
 	"github.com/churnlog/churnlog/internal/core/storage/vfs/vfstest"
@@ -41,14 +42,35 @@ func TestRestoredFilesSurviveAPowerLoss(t *testing.T) {
 	}
 }
 
+func listModelFiles(state []byte) []statemachine.File {
+	return []statemachine.File{{Name: string(state), SizeBytes: int64(len(state))}}
+}
+
+func TestSingleNodeStartsAfterReplicaDeletion(t *testing.T) {
+	node := startJoinedNode(t)
+	node.addReplica(1)
+	deleted := node.addReplica(2)
+	node.store.SaveView(func() []byte { return []byte{byte(deleted.id)} }, deleted.storage.Delete)
+	node.finishBackgroundWork()
+	node.killProcess()
+
+	config := node.newConfig()
+	config.ListFiles = listModelFiles
+	_, err := Open(config)
+	require.ErrorIs(t, err, ErrRefusedCopy)
+	config.NewRetiredPredicate = func(view []byte, _ [][]byte) func(identity.ReplicaID) bool {
+		return func(id identity.ReplicaID) bool { return id == identity.ReplicaID(view[0]) }
+	}
+	_, err = Open(config)
+	require.NoError(t, err)
+}
+
 func TestCopyThatLacksCheckpointedBytesNeedsConsent(t *testing.T) {
 	node, replica := startNodeWithEntries(t)
 	open := func() (err error) {
 		node.killProcess()
 		config := node.newConfig()
-		config.ListFiles = func(state []byte) []statemachine.File {
-			return []statemachine.File{{Name: string(state), SizeBytes: int64(len(state))}}
-		}
+		config.ListFiles = listModelFiles
 		node.store, err = Open(config)
 		return err
 	}

@@ -3,6 +3,7 @@ package cluster
 import (
 	"errors"
 
+	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 )
 
@@ -18,28 +19,43 @@ type viewStorage struct {
 	baseBytes   int
 }
 
-// loadView also returns the history, so that nodes that restart together exchange only deltas.
-func (s *viewStorage) loadView() (*metadata.View, deltaHistory, error) {
-	store := s.agent.config.Store
-	encodedView, encodedDeltas := store.TakeView(), store.TakeViewChanges()
-	base, err := metadata.DecodeView(encodedView)
+// NewRetiredPredicate implements storage.Config.NewRetiredPredicate. A missing or damaged view retires no replica.
+func NewRetiredPredicate(encodedView []byte, encodedDeltas [][]byte) func(identity.ReplicaID) bool {
+	_, view, _, err := decodeStoredView(encodedView, encodedDeltas)
+	return func(id identity.ReplicaID) bool { return err == nil && view.IsReplicaRetired(id) }
+}
+
+// decodeStoredView returns encodedView as base, and the result of applying encodedDeltas to it as view.
+func decodeStoredView(encodedView []byte, encodedDeltas [][]byte) (base, view *metadata.View, history deltaHistory, err error) {
+	base, err = metadata.DecodeView(encodedView)
 	if err != nil {
-		return nil, deltaHistory{}, err
+		return nil, nil, deltaHistory{}, err
 	}
-	view, history := base, deltaHistory{}
+	view = base
 	for _, encoded := range encodedDeltas {
 		delta, err := metadata.DecodeDelta(encoded)
 		if err != nil {
-			return nil, deltaHistory{}, err
+			return nil, nil, deltaHistory{}, err
 		}
 		next, err := view.ApplyDelta(delta)
 		if errors.Is(err, metadata.ErrVersionGap) {
 			break // the deltas belong to an earlier base
 		} else if err != nil {
-			return nil, deltaHistory{}, err
+			return nil, nil, deltaHistory{}, err
 		}
 		view = next
 		history.append(delta, countRows(view))
+	}
+	return base, view, history, nil
+}
+
+// loadView also returns the history, so that nodes that restart together exchange only deltas.
+func (s *viewStorage) loadView() (*metadata.View, deltaHistory, error) {
+	store := s.agent.config.Store
+	encodedView, encodedDeltas := store.TakeView(), store.TakeViewChanges()
+	base, view, history, err := decodeStoredView(encodedView, encodedDeltas)
+	if err != nil {
+		return nil, deltaHistory{}, err
 	}
 	switch clusterID := store.GetIdentity().ClusterID; {
 	case clusterID.IsForkOf(base.ClusterID):
