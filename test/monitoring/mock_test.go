@@ -95,6 +95,8 @@ func formatHost(number int) string { return fmt.Sprintf("host-%d", number) }
 
 func (mockCluster) GetAddresses(identity.NodeID) network.Addresses { return network.Addresses{} }
 
+func (mockCluster) HasControllerContact() bool { return true }
+
 func (mockCluster) IsDeparting(identity.NodeID) bool { return false }
 
 func (mockCluster) IsLive(nodeID identity.NodeID) bool { return nodeID%300 != 0 }

@@ -74,7 +74,7 @@ type NodeHealth struct {
 	// TruncatedGroupIDs lists those for which replica.Host.IsSoleLogTruncated holds.
 	TruncatedGroupIDs []identity.GroupID `cbor:"61,keyasint,omitempty"`
 	// RecoveringGroupIDs is sorted. It is nil from a node that supports no cluster version above 2.
-	RecoveringGroupIDs *[]identity.GroupID `cbor:"60,keyasint,omitzero"`
+	RecoveringGroupIDs *[]identity.GroupID `cbor:"62,keyasint,omitzero"`
 }
 
 // NewNodeHealth returns the answer of a node that leads groups.
