@@ -11,6 +11,7 @@ import (
 	"github.com/churnlog/churnlog/internal/core"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/coretest"
+	"github.com/churnlog/churnlog/internal/testing/knownbug"
 )
 
 // fastProducer offers 4 MB/s, with at most 2 MB in flight.
@@ -82,4 +83,13 @@ func TestThrottleAddsQueueTimeThatPacingIgnores(t *testing.T) {
 	after := f.leader.Host.GetStats()
 	require.Equal(t, 1, after.ThrottledGroupCount)
 	require.Greater(t, after.AppendQueueTime-before.AppendQueueTime, 100*(after.AppendServiceTime-before.AppendServiceTime))
+}
+
+func TestCopyBelowTheLowestThrottledRateCatchesUp(t *testing.T) {
+	t.Parallel()
+	f, _ := startThrottling(t, 0, 500_000)
+	hasCaughtUp := f.Simulator.RunUntil(coretest.Timeout, func() bool { return f.getStatus(f.leader).HealthyVoterCount == 3 })
+	knownbug.ExpectFailure(t, "slow-learner-never-finishes", "the follower is still behind", func(t require.TestingT) {
+		require.True(t, hasCaughtUp, "the follower is still behind")
+	})
 }

@@ -28,8 +28,9 @@ type conn struct {
 }
 
 type packet struct {
-	dueAt  time.Time
-	arrive func()
+	dueAt     time.Time
+	sizeBytes int
+	arrive    func()
 }
 
 func (c *conn) Send(parts ...[]byte) {
@@ -62,8 +63,17 @@ func (c *conn) NotifySent(sent func()) {
 }
 
 func (c *conn) GetQueuedBytes() int               { return c.queuedBytes }
-func (c *conn) GetReceivedBytes() int64           { return c.receivedBytes }
 func (c *conn) SetFrameLimit(maxPayloadBytes int) { c.frameLimit = maxPayloadBytes }
+
+func (c *conn) GetReceivedBytes() int64 {
+	fabric, sender := c.host.fabric, c.remote
+	if !fabric.CountsPartialFrames || sender == nil || len(sender.packets) == 0 || !fabric.isReachable(sender.route) {
+		return c.receivedBytes
+	}
+	next := sender.packets[0]
+	remainingBytes := int64(max(next.dueAt.Sub(fabric.simulator.Now()), 0).Seconds() * float64(fabric.ConnectionBytesPerSecond))
+	return c.receivedBytes + max(int64(next.sizeBytes)-remainingBytes, 0)
+}
 
 // RecyclePayload overwrites payload, which exposes a caller that still uses it.
 func (c *conn) RecyclePayload(payload []byte) { clear(payload) }
@@ -113,14 +123,15 @@ func (c *conn) transmit(sizeBytes int, arrive func()) {
 		c.busyUntil = fabric.simulator.Now().Add(sendTime)
 	}
 	latency := sendTime + fabric.drawLatency(c.route) + fabric.enqueuePacket(c.route.to, sizeBytes)
-	c.packets = append(c.packets, packet{fabric.simulator.Now().Add(latency), arrive})
+	c.packets = append(c.packets, packet{fabric.simulator.Now().Add(latency), sizeBytes, arrive})
 	fabric.simulator.Schedule(latency, c.deliverPackets)
 }
 
 func (c *conn) deliverPackets() {
 	fabric := c.host.fabric
 	for !c.isStalled && len(c.packets) > 0 && !c.packets[0].dueAt.After(fabric.simulator.Now()) {
-		if !fabric.isReachable(c.route) {
+		maxBytes, isLimited := fabric.frameLimits[c.route]
+		if !fabric.isReachable(c.route) || isLimited && c.packets[0].sizeBytes > maxBytes {
 			c.isStalled = true
 			fabric.stalled = append(fabric.stalled, c)
 			return

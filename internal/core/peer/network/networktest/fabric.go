@@ -32,6 +32,8 @@ type Fabric struct {
 	ConnectTime time.Duration
 	// ConnectionBytesPerSecond, unless zero, limits each direction of a connection, as its window does.
 	ConnectionBytesPerSecond int64
+	// CountsPartialFrames makes the received bytes grow while ConnectionBytesPerSecond delays a frame.
+	CountsPartialFrames bool
 
 	simulator   *schedtest.Simulator
 	random      *rand.Rand
@@ -39,6 +41,7 @@ type Fabric struct {
 	aliases     map[string][]string
 	delays      map[route]time.Duration
 	blocked     map[route]bool
+	frameLimits map[route]int
 	isolated    map[string]bool
 	bottlenecks map[string]bottleneck // by receiving host
 	stalled     []*conn               // those whose next packet cannot reach its destination
@@ -64,6 +67,7 @@ func NewFabric(simulator *schedtest.Simulator) *Fabric {
 		aliases:     map[string][]string{},
 		delays:      map[route]time.Duration{},
 		blocked:     map[route]bool{},
+		frameLimits: map[route]int{},
 		isolated:    map[string]bool{},
 		bottlenecks: map[string]bottleneck{},
 	}
@@ -95,6 +99,11 @@ func (f *Fabric) StallConnection(from, to string, duration time.Duration) {
 // Block loses what host from sends to host to. The other direction is unaffected.
 func (f *Fabric) Block(from, to string) { f.blocked[route{from, to}] = true }
 
+// BlockLargeFrames is Block for frames above maxBytes, as on a path with too small an MTU. Only Heal reverts it.
+func (f *Fabric) BlockLargeFrames(from, to string, maxBytes int) {
+	f.frameLimits[route{from, to}] = maxBytes
+}
+
 // Unblock reverts Block.
 func (f *Fabric) Unblock(from, to string) {
 	delete(f.blocked, route{from, to})
@@ -118,6 +127,7 @@ func (f *Fabric) Isolate(hostName string) { f.isolated[hostName] = true }
 // are in transit keep their delay.
 func (f *Fabric) Heal() {
 	clear(f.blocked)
+	clear(f.frameLimits)
 	clear(f.isolated)
 	clear(f.delays)
 	clear(f.bottlenecks)
