@@ -1,6 +1,6 @@
 # Two simulated clusters did not recover (open)
 
-**Found by** the simulator, on intermediate commits of the change that adds round trips to election timeouts. Both are liveness failures.
+**Found by** the simulator, on intermediate commits of the change that adds round trips to election timeouts. Both are liveness failures. They were seeds 68 and 36; commit 659c649 has that change on a later base.
 
 | Check | State after 60 s without faults |
 | --- | --- |

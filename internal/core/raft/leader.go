@@ -43,8 +43,7 @@ func (l *leadership) getDeadline() time.Time {
 	return deadline
 }
 
-func (g *Group) expireLeaderTimers(now time.Time) {
-	l := g.leadership
+func (l *leadership) expireTimers(now time.Time) {
 	if sched.IsDue(l.transfer.deadline, now) {
 		l.transfer = transfer{}
 	}
@@ -55,7 +54,7 @@ func (g *Group) expireLeaderTimers(now time.Time) {
 		if sched.IsDue(f.retryDeadline, now) {
 			f.retryDeadline, f.isMessageDue = time.Time{}, true
 			f.retryCount++
-			f.recordTimeout(g.config.GetRoundTripTime(f.member.NodeID), now)
+			f.unansweredCount++
 		}
 	}
 }
@@ -94,10 +93,6 @@ func (g *Group) advanceLeader(now time.Time, output *Output) {
 	}
 	isUnresponsive := func(f *follower) bool { return !f.isResponsive() }
 	if slices.ContainsFunc(l.followers, isUnresponsive) && !g.hasQuorumWith(g.getConfiguration(), (*follower).isResponsive) {
-		if g.hasQuorumWith(g.getConfiguration(), (*follower).isAnswering) {
-			// Votes would arrive although entries do not, so the longer log would win again.
-			g.delayCandidacy(now)
-		}
 		g.stepDown(now)
 		return
 	}
