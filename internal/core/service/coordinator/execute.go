@@ -77,8 +77,8 @@ func (s *Service) sendRequest(request Request, deadline time.Time, done responde
 }
 
 func (s *Service) handleRequest(shardID identity.GroupID, request *Request, respond responder) {
-	view := s.config.Agent.GetView()
-	isViewStale := request.ViewVersion != 0 && request.ViewVersion < view.TopicDeletionVersion
+	view := s.config.Agent.GetView() // nil on a node that has just joined, which leads no shard
+	isViewStale := view != nil && request.ViewVersion != 0 && request.ViewVersion < view.TopicDeletionVersion
 	switch leader, err := s.findLeader(shardID); {
 	case err != nil:
 		respond(Response{}, err)
