@@ -1,7 +1,4 @@
-# A delayed leader resigned and won again without end (open)
-
-Commit 659c649 has the fix below, and the next commit reverts it, because [a simulated cluster did not recover](bug-simulated-recovery-stalls.md)
-with it. The test is an expected failure.
+# A delayed leader resigned and won again without end
 
 **Found by** an independent tester (a model) of membership. With two of three voters at a round trip of 1.2 s, no append succeeded in 18 terms.
 

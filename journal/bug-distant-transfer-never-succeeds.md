@@ -1,7 +1,4 @@
-# A transfer to a distant node repeated without end (open)
-
-Commit 659c649 has the fix below, and the next commit reverts it, because [a simulated cluster did not recover](bug-simulated-recovery-stalls.md)
-with it. The test is an expected failure.
+# A transfer to a distant node repeated without end
 
 **Found by** an independent tester (a model) of membership. With sites 450 ms apart, a partition started about 46 terms in 40 s.
 

@@ -1,7 +1,4 @@
-# A batch that took over 2.55 s to replicate deposed each leader (open)
-
-Commit 659c649 has the fix below, and the next commit reverts it, because [a simulated cluster did not recover](bug-simulated-recovery-stalls.md)
-with it. The test is an expected failure.
+# A batch that took over 2.55 s to replicate deposed each leader
 
 **Found by** an independent tester (a model) who followed up reports. A 16 MB append at 100 Mbit/s failed after 60 s and 11 or more terms.
 

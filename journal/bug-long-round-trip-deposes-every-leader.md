@@ -1,7 +1,4 @@
-# No leader served at a round trip of 3 s (open)
-
-Commit 659c649 has the fix below, and the next commit reverts it, because [a simulated cluster did not recover](bug-simulated-recovery-stalls.md)
-with it. The test is an expected failure.
+# No leader served at a round trip of 3 s
 
 **Found by** an independent tester (a model). An append timed out after 100 s, in term 22.
 

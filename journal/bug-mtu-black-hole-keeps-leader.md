@@ -1,7 +1,4 @@
-# A leader whose large packets were lost was never replaced (open)
-
-Commit 659c649 has the fix below, and the next commit reverts it, because [a simulated cluster did not recover](bug-simulated-recovery-stalls.md)
-with it. The test is an expected failure.
+# A leader whose large packets were lost was never replaced
 
 **Found by** an independent tester (a model) who followed up reports. Its partitions kept their terms, and appends failed after 40 s.
 

@@ -1,7 +1,4 @@
-# Consumers never received a partition with a distant quorum (open)
-
-Commit 659c649 has the fix below, and the next commit reverts it, because [a simulated cluster did not recover](bug-simulated-recovery-stalls.md)
-with it. The test is an expected failure.
+# Consumers never received a partition with a distant quorum
 
 **Found by** an independent tester (a model) of clients. At a round trip of 300 ms, three clients received nothing from 6 of 20 partitions.
 

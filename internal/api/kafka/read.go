@@ -15,9 +15,10 @@ import (
 
 const (
 	// confirmTimeout is how long a partition without a quorum delays the others of its request.
+	// Replicas.ConfirmReads adds the round trips to a quorum that is reachable.
 	confirmTimeout = 250 * time.Millisecond
 	// slowConfirmTimeout applies to a second attempt after every partition has timed
-	// out, so that reads work over links that are slower than confirmTimeout.
+	// out, so that a brief stall of the followers fails no request.
 	slowConfirmTimeout = 3 * time.Second
 )
 

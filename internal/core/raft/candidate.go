@@ -68,7 +68,7 @@ func (g *Group) startElection(now time.Time) {
 	g.enterTerm(g.hardState.Term + 1)
 	g.hardState.Vote = Vote{ReplicaID: g.config.Self.ReplicaID, BootID: g.config.BootID}
 	g.candidacy = &candidacy{kind: MessageVote, sessionID: g.issueSessionID()}
-	g.awaitElectionResult(now)
+	g.awaitElectionResult(0, now)
 	g.requestVotes(now)
 }
 

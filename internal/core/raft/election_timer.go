@@ -12,6 +12,8 @@ type electionTimer struct {
 	// Invariant: deadline is set if and only if the replica is a voter that knows no
 	// leader. Nothing else would wake a group that has lost its leader.
 	deadline time.Time
+	// earliestDeadline enforces Limits.CandidacyDelay.
+	earliestDeadline time.Time
 	// preVoteCount and electionCount are the attempts so far, for backoff.
 	preVoteCount, electionCount int
 }
@@ -31,8 +33,16 @@ func (g *Group) SuspectLeader(now time.Time) {
 func (g *Group) scheduleElection(deadline time.Time) {
 	if !g.CanCampaign() {
 		deadline = time.Time{}
+	} else if deadline.Before(g.election.earliestDeadline) {
+		deadline = g.election.earliestDeadline
 	}
 	g.election.deadline = deadline
+}
+
+// delayCandidacy leaves the next election to the other voters.
+func (g *Group) delayCandidacy(now time.Time) {
+	const electionRoundTripCount = 5 // the wait of awaitOtherCandidates, a pre-vote and a vote
+	g.election.earliestDeadline = now.Add(g.config.Limits.CandidacyDelay + electionRoundTripCount*g.GetQuorumRoundTripTime())
 }
 
 // scheduleFirstElection leaves time for an existing leader, or the preferred one, to make contact.
@@ -51,24 +61,36 @@ func (g *Group) expediteElection(skippedID identity.ReplicaID, now time.Time) {
 	g.Tick(now)
 }
 
-// awaitElectionResult leaves time for the election of the current term to finish.
-func (g *Group) awaitElectionResult(now time.Time) {
-	g.scheduleElection(now.Add(g.addJitter(g.config.Limits.Election.getDelay(g.election.electionCount))))
+// awaitOtherCandidates leaves time for the winner of an election, or an earlier voter, to make contact.
+func (g *Group) awaitOtherCandidates(now time.Time) {
+	roundTripTime := g.GetQuorumRoundTripTime()
+	stagger := time.Duration(g.countEarlierVoters(0)) * roundTripTime
+	g.scheduleElection(now.Add(g.addJitter(g.config.Limits.Retry.Initial+roundTripTime) + stagger))
+}
+
+// awaitElectionResult leaves time for the election of the current term to finish. candidateRoundTripTime
+// is the round trip to the candidate, whose quorum is at most that much further away than this replica's.
+func (g *Group) awaitElectionResult(candidateRoundTripTime time.Duration, now time.Time) {
+	transitTime := 2 * (candidateRoundTripTime + g.GetQuorumRoundTripTime())
+	g.scheduleElection(now.Add(transitTime + g.addJitter(g.config.Limits.Election.getDelay(g.election.electionCount))))
 	g.election.electionCount++
 }
 
-// getStagger returns one ElectionStagger for each voter before this one, other than skippedID.
+// getStagger returns one ElectionStagger and one round trip for each voter before this one, other than skippedID.
 func (g *Group) getStagger(skippedID identity.ReplicaID) time.Duration {
-	var stagger time.Duration
+	return time.Duration(g.countEarlierVoters(skippedID)) * (g.config.Limits.ElectionStagger + g.GetQuorumRoundTripTime())
+}
+
+func (g *Group) countEarlierVoters(skippedID identity.ReplicaID) (count int) {
 	for _, voter := range g.getConfiguration().Voters {
 		if voter.ReplicaID == g.config.Self.ReplicaID {
 			break
 		}
 		if voter.ReplicaID != skippedID {
-			stagger += g.config.Limits.ElectionStagger
+			count++
 		}
 	}
-	return stagger
+	return count
 }
 
 // addJitter returns a random duration in [delay, 2*delay].

@@ -23,6 +23,9 @@ type Config struct {
 	BootID    identity.BootID
 	LineageID identity.LineageID
 	Peers     Peers
+	// GetRoundTripTime returns the current round trip of the link to a node, which is up. It includes
+	// the time for which messages wait behind earlier ones.
+	GetRoundTripTime func(identity.NodeID) time.Duration
 	// IsNodeDown reports whether the cluster, and not only this node, has lost contact with a node.
 	// A move may wait while it holds, so the caller takes the output periodically while HasOpenMove holds.
 	IsNodeDown func(identity.NodeID) bool
@@ -131,7 +134,7 @@ func (g *Group) GetDeadline() time.Time {
 func (g *Group) Tick(now time.Time) {
 	switch {
 	case g.leadership != nil:
-		g.leadership.expireTimers(now)
+		g.expireLeaderTimers(now)
 	case sched.IsDue(g.election.deadline, now):
 		g.startPreVote(now)
 	}
@@ -183,7 +186,7 @@ func (g *Group) enterTerm(term Term) {
 // stepDown makes the replica a follower that knows no leader.
 func (g *Group) stepDown(now time.Time) {
 	g.leader, g.leadership, g.candidacy = identity.Member{}, nil, nil
-	g.scheduleElection(now.Add(g.addJitter(g.config.Limits.Retry.Initial)))
+	g.awaitOtherCandidates(now)
 }
 
 func (g *Group) issueSessionID() identity.SessionID {

@@ -43,7 +43,8 @@ func (l *leadership) getDeadline() time.Time {
 	return deadline
 }
 
-func (l *leadership) expireTimers(now time.Time) {
+func (g *Group) expireLeaderTimers(now time.Time) {
+	l := g.leadership
 	if sched.IsDue(l.transfer.deadline, now) {
 		l.transfer = transfer{}
 	}
@@ -54,7 +55,7 @@ func (l *leadership) expireTimers(now time.Time) {
 		if sched.IsDue(f.retryDeadline, now) {
 			f.retryDeadline, f.isMessageDue = time.Time{}, true
 			f.retryCount++
-			f.unansweredCount++
+			f.recordTimeout(g.config.GetRoundTripTime(f.member.NodeID), now)
 		}
 	}
 }
@@ -93,6 +94,10 @@ func (g *Group) advanceLeader(now time.Time, output *Output) {
 	}
 	isUnresponsive := func(f *follower) bool { return !f.isResponsive() }
 	if slices.ContainsFunc(l.followers, isUnresponsive) && !g.hasQuorumWith(g.getConfiguration(), (*follower).isResponsive) {
+		if g.hasQuorumWith(g.getConfiguration(), (*follower).isAnswering) {
+			// Votes would arrive although entries do not, so the longer log would win again.
+			g.delayCandidacy(now)
+		}
 		g.stepDown(now)
 		return
 	}

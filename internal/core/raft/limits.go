@@ -24,6 +24,8 @@ type Limits struct {
 	Election Backoff
 	// ElectionStagger separates the first pre-votes of consecutive voters.
 	ElectionStagger time.Duration
+	// CandidacyDelay is how long a leader that resigned, or whose entries reached no quorum, leaves the election to others.
+	CandidacyDelay time.Duration
 	// StartupDelay is how long a new Group waits for a leader to contact it.
 	StartupDelay time.Duration
 	// TransferTimeout bounds how long a leader transfer waits for its target, and then
@@ -41,6 +43,7 @@ func DefaultLimits() *Limits {
 		Retry:            Backoff{Initial: 50 * time.Millisecond, Max: time.Second},
 		Election:         Backoff{Initial: 200 * time.Millisecond, Max: 4 * time.Second},
 		ElectionStagger:  25 * time.Millisecond,
+		CandidacyDelay:   3 * time.Second,
 		StartupDelay:     300 * time.Millisecond,
 		TransferTimeout:  500 * time.Millisecond,
 	}

@@ -125,6 +125,7 @@ func (n *node) deleteReplica() {
 func (n *node) openReplica() {
 	c := n.cluster
 	config := Config{GroupID: testGroupID, Self: n.member, BootID: n.bootID, LineageID: n.lineageID, Peers: n, Random: c.random, Limits: c.limits}
+	config.GetRoundTripTime = func(identity.NodeID) time.Duration { return 0 }
 	config.IsNodeDown = func(identity.NodeID) bool { return false }
 	config.IsConfigurationConfirmed = func([]identity.BootID) bool { return true }
 	n.process = process{

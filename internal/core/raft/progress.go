@@ -19,6 +19,9 @@ const (
 type follower struct {
 	member  identity.Member
 	isVoter bool
+	// stalledBootID is the process whose last session ended with entries in flight, until it accepts
+	// one. A link that loses only large packets is redialed at once, and then answers empty appends.
+	stalledBootID identity.BootID
 	session
 }
 
@@ -64,12 +67,26 @@ type session struct {
 	retryCount      int // timeouts since the last progress
 	unansweredCount int // timeouts since the last response
 	rejectionCount  int // rejections since matchIndex last advanced
+	// unansweredSince is the first timeout of unansweredCount.
+	unansweredSince time.Time
 	// pauseDeadline is set while no entries may be sent.
 	pauseDeadline time.Time
 }
 
-func (f *follower) isResponsive() bool {
+func (f *follower) isResponsive() bool { return f.isAnswering() && f.bootID != f.stalledBootID }
+
+func (f *follower) isAnswering() bool {
 	return f.bootID != 0 && f.unansweredCount < maxUnansweredCount
+}
+
+// recordTimeout omits the timeout that makes the follower unresponsive until a response has had two round trips to arrive.
+func (s *session) recordTimeout(roundTripTime time.Duration, now time.Time) {
+	if s.unansweredCount == 0 {
+		s.unansweredSince = now
+	}
+	if s.unansweredCount < maxUnansweredCount-1 || now.Sub(s.unansweredSince) >= 2*roundTripTime {
+		s.unansweredCount++
+	}
 }
 
 // canVote reports whether f would answer a candidate, with a vote that counts toward a majority.
@@ -108,6 +125,9 @@ func (g *Group) deriveFollowers() {
 func (g *Group) restartSessions(nodeID identity.NodeID, bootID identity.BootID) {
 	for _, f := range g.leadership.followers {
 		if f.member.NodeID == nodeID {
+			if !f.isCatchingUp && f.nextIndex > max(f.acceptedIndex, f.rewindIndex)+1 {
+				f.stalledBootID = f.bootID
+			}
 			f.session = g.newSession(nodeID, bootID)
 		}
 	}
@@ -135,6 +155,9 @@ func (g *Group) handleAppendResponse(response *Message, now time.Time) {
 		return
 	}
 	f.recordResponse(response, g.getFollowerProof(f, response))
+	if f.isCatchingUp || f.acceptedIndex >= min(f.rewindIndex+1, g.log.getLastIndex()) {
+		f.stalledBootID = 0
+	}
 	switch {
 	case f.isCatchingUp:
 		g.handleCatchUpResponse(f)

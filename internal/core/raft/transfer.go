@@ -36,17 +36,20 @@ func (g *Group) TransferLeadership(target identity.ReplicaID, roundTripTime time
 	return true
 }
 
-// Resign makes a leader step down, if its followers can elect another without it. Its pre-vote
+// Resign makes a leader step down, if its followers on eligible nodes are a quorum. Its pre-vote
 // tells them so. Unlike a transfer this waits for no follower to catch up, but it leaves the group
 // without a leader for one message delay, and may discard uncommitted entries.
-func (g *Group) Resign(now time.Time) bool {
+func (g *Group) Resign(isEligible func(identity.NodeID) bool, now time.Time) bool {
 	canBeReplaced := g.leadership != nil && hasQuorum(g.getConfiguration(), func(replicaID identity.ReplicaID) (bool, diskProof) {
 		f := g.leadership.findFollower(replicaID)
-		return f != nil && f.canVote(), proofComplete
+		return f != nil && f.canVote() && isEligible(f.member.NodeID), proofComplete
 	})
 	if canBeReplaced {
+		g.delayCandidacy(now)
 		g.stepDown(now)
-		g.Campaign(now)
+		if g.Campaign(now); g.candidacy != nil {
+			g.candidacy.isDeferred = true
+		}
 	}
 	return canBeReplaced
 }

@@ -13,7 +13,30 @@ const (
 	// a busy cluster keeps its large batches.
 	minDistantRoundTrip   = 2 * admission.MaxBatchInterval
 	minDistantSampleCount = 5
+	// maxHeartbeatGap is the time since a heartbeat, two of its intervals, after which the next one is overdue.
+	maxHeartbeatGap = 400 * time.Millisecond
 )
+
+// roundTrip is the round trip of a link as of the peer's last heartbeat.
+type roundTrip struct {
+	duration   time.Duration
+	measuredAt time.Time
+}
+
+// getOverdueTime returns for how long the peer's next heartbeat has been overdue. The transport closes
+// a silent link, so on one that stays up the heartbeat is queued behind a frame that is still arriving.
+func (r roundTrip) getOverdueTime(now time.Time) time.Duration {
+	return max(now.Sub(r.measuredAt)-maxHeartbeatGap, 0)
+}
+
+// getRoundTripTime implements raft.Config.GetRoundTripTime.
+func (h *Host) getRoundTripTime(nodeID identity.NodeID) time.Duration {
+	p := h.peers[nodeID]
+	if p == nil {
+		return 0
+	}
+	return p.roundTrip.duration + p.roundTrip.getOverdueTime(h.config.Loop.Now())
+}
 
 func (p *peer) isDistant() bool { return p.distantSampleCount >= minDistantSampleCount }
 

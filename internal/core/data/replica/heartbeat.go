@@ -3,11 +3,13 @@ package replica
 import (
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/churnlog/churnlog/internal/base/codec"
 	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/base/version"
 	"github.com/churnlog/churnlog/internal/core/peer/health"
 	"github.com/churnlog/churnlog/internal/core/storage"
 )
@@ -32,6 +34,8 @@ type heartbeat struct {
 	// verdicts, because they or their source run an earlier release. That release also uses key 8.
 	IsSlow bool        `cbor:"9,keyasint,omitempty"`
 	Echo   health.Echo `cbor:"10,keyasint"`
+	// OverdueTime is for how long the receiver's next heartbeat has been overdue. It needs version.V3.
+	OverdueTime time.Duration `cbor:"11,keyasint,omitempty"`
 }
 
 // getHealth returns what the sender says of itself.
@@ -93,6 +97,9 @@ func (h *Host) BuildHeartbeat(to identity.NodeID) []byte {
 	}
 	if p := h.peers[to]; p != nil {
 		message.Digest, message.RequestsHashes, message.HasHashes = p.ledDigest, p.hasDigestMismatch, p.requestsHashes
+		if h.config.Transport.GetMinVersion() >= version.V3 {
+			message.OverdueTime = p.roundTrip.getOverdueTime(h.config.Loop.Now())
+		}
 		if message.HasHashes {
 			message.Hashes = p.listLeadershipHashes()
 		}
@@ -123,7 +130,13 @@ func (h *Host) HandleHeartbeat(from identity.NodeID, payload []byte) {
 	if p == nil {
 		return
 	}
-	p.recordRoundTrip(h.config.Health.GetRoundTripTime(from, now))
+	roundTripTime := h.config.Health.GetRoundTripTime(from, now)
+	p.recordRoundTrip(roundTripTime)
+	if message.Echo.Returned == 0 {
+		// The age of a new link includes the wait for the first heartbeat that returns an Echo.
+		roundTripTime = max(roundTripTime-maxHeartbeatGap, 0)
+	}
+	p.roundTrip = roundTrip{duration: roundTripTime + max(message.OverdueTime, 0), measuredAt: now}
 	p.hasDigestMismatch = message.Digest != p.followedDigest
 	p.requestsHashes, p.declinesLeadership = message.RequestsHashes, message.DeclinesLeadership
 	p.announcedHealth = message.getHealth()

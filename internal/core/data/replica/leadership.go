@@ -98,8 +98,9 @@ func (r *replica) transferMisplacedLeadership(now time.Time) {
 		r.host.timers.schedule(r, yieldAt)
 		return
 	}
+	isWorking := func(nodeID identity.NodeID) bool { return !r.host.getHealth(nodeID).IsFailed() }
 	// A transfer waits for the whole log, which a delayed node may append faster than it can replicate.
-	if r.isQuorumDelayed(now) && r.hasBetterCandidate() && r.group.Resign(now) {
+	if r.isQuorumDelayed(now) && r.hasBetterCandidate() && r.group.Resign(isWorking, now) {
 		return
 	}
 	successor := r.chooseSuccessor()

@@ -106,6 +106,7 @@ func (h *Host) openReplica(assignment Assignment, now time.Time) *replica {
 		Limits:  h.limits,
 
 		LineageID:                h.config.Store.GetIdentity().GetLineageID(),
+		GetRoundTripTime:         h.getRoundTripTime,
 		IsNodeDown:               h.config.IsNodeDown,
 		IsConfigurationConfirmed: r.isConfigurationConfirmed,
 	}, stored.State, now)

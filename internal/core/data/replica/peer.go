@@ -21,6 +21,7 @@ type peer struct {
 	bootID   identity.BootID // of the latest link
 	heartbeatState
 	probeState
+	roundTrip roundTrip
 	// distantSampleCount counts the consecutive round trips of at least minDistantRoundTrip.
 	distantSampleCount int
 }
@@ -52,7 +53,7 @@ func (r *replica) updatePeers() {
 func (h *Host) attachPeer(nodeID identity.NodeID, r *replica) {
 	p := h.peers[nodeID]
 	if p == nil {
-		p = &peer{bootID: h.config.Transport.GetBootID(nodeID)}
+		p = &peer{bootID: h.config.Transport.GetBootID(nodeID), roundTrip: roundTrip{measuredAt: h.config.Loop.Now()}}
 		h.peers[nodeID] = p
 		h.config.Transport.Retain(nodeID)
 	}
@@ -83,7 +84,7 @@ func (h *Host) HandlePeerUp(nodeID identity.NodeID) {
 		if p.bootID == bootID {
 			h.config.Health.RecordReconnection(nodeID, now)
 		}
-		p.bootID = bootID
+		p.bootID, p.roundTrip = bootID, roundTrip{measuredAt: now}
 	}
 	h.handleLinkChange(nodeID, (*raft.Group).HandlePeerUp)
 }

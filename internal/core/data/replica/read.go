@@ -55,9 +55,18 @@ func (q *readQueue) setRound(index int, round uint64) {
 }
 
 // ConfirmReads confirms with a quorum that this node leads each group, and calls
-// done when every element of reads has its outcome, which takes at most timeout.
+// done when every element of reads has its outcome. That takes at most timeout plus two
+// round trips to the most distant of the quorums.
 func (h *Host) ConfirmReads(reads []Read, timeout time.Duration, done func()) {
 	h.prober.add(reads, h.newRequest(len(reads), timeout, done))
+}
+
+// getReadDeadline returns the deadline of a read, or an earlier time that is still to come.
+func (r *replica) getReadDeadline(parent *request, now time.Time) time.Time {
+	if now.Before(parent.deadline) || !r.observed.isServing {
+		return parent.deadline
+	}
+	return parent.deadline.Add(2 * r.group.GetQuorumRoundTripTime())
 }
 
 // queueRead confirms read with a round of its own group, for when probes cannot.

@@ -36,6 +36,8 @@ type pendingReads struct {
 	round uint64
 	// probeAt is when the reads need a round. It is zero until their first.
 	probeAt time.Time
+	// deadline is the latest result of getReadDeadline for the first of reads.
+	deadline time.Time
 }
 
 // probeState is what a node keeps per peer for probes.
@@ -48,7 +50,7 @@ type probeState struct {
 func (s *probeState) abandonProbes() { s.answeredRound = s.probedRound }
 
 func (p *readProber) add(reads []Read, parent *request) {
-	p.calls = append(p.calls, pendingReads{reads: reads, request: parent, round: p.lastRound + 1})
+	p.calls = append(p.calls, pendingReads{reads: reads, request: parent, round: p.lastRound + 1, deadline: parent.deadline})
 }
 
 // close passes all reads to their replicas.
@@ -77,7 +79,7 @@ func (p *readProber) advance(now time.Time, hasStartedBatch bool) (deadline time
 	nextRoundAt := p.getNextRoundTime()
 	for index := range p.calls {
 		if pending := &p.calls[index]; pending.probeAt.After(now) {
-			deadline = sched.GetEarlier(deadline, sched.GetEarlier(pending.probeAt, pending.request.deadline))
+			deadline = sched.GetEarlier(deadline, sched.GetEarlier(pending.probeAt, pending.deadline))
 		} else {
 			deadline = sched.GetEarlier(deadline, nextRoundAt)
 		}
@@ -97,7 +99,7 @@ func (p *readProber) getNextRoundTime() time.Time {
 // finishDecidedCalls examines only the calls that may have an outcome, because most iterations change none.
 func (p *readProber) finishDecidedCalls(now time.Time) {
 	for index := 0; index < len(p.calls) && p.calls[index].round <= p.lastRound; index++ {
-		if pending := &p.calls[index]; p.hasChanged || !now.Before(pending.request.deadline) {
+		if pending := &p.calls[index]; p.hasChanged || !now.Before(pending.deadline) {
 			p.finishDecidedReads(pending, now)
 		}
 	}
@@ -157,7 +159,8 @@ func (p *readProber) finishDecidedReads(pending *pendingReads, now time.Time) {
 		case r != nil && (pending.round <= r.reads.confirmedProbeRound || r.group.HasReadQuorum(hasConfirmed)):
 			r.reads.confirmedProbeRound = max(r.reads.confirmedProbeRound, pending.round)
 			r.finishRead(readWaiter{read: read, request: pending.request}, Read{Machine: r.machine, AppliedIndex: r.appliedIndex})
-		case r != nil && r.group.HasReadQuorum(mayConfirm) && now.Before(pending.request.deadline):
+		case r != nil && r.group.HasReadQuorum(mayConfirm) && now.Before(r.getReadDeadline(pending.request, now)):
+			pending.deadline = r.getReadDeadline(pending.request, now)
 			return
 		default:
 			p.host.queueRead(read, pending.request)

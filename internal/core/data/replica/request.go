@@ -94,10 +94,10 @@ func (r *replica) refuseUnservableRequests(now time.Time) {
 func (r *replica) failExpiredRequests(now time.Time) {
 	r.requestDeadline = time.Time{}
 	for range r.reads.waiters.Len() {
-		if waiter := r.reads.waiters.Front(); sched.IsDue(waiter.request.deadline, now) {
+		if deadline := r.getReadDeadline(r.reads.waiters.Front().request, now); sched.IsDue(deadline, now) {
 			r.finishFirstRead(Read{Err: errcode.ErrUnavailable})
 		} else {
-			r.trackDeadline(waiter.request)
+			r.requestDeadline = sched.GetEarlier(r.requestDeadline, deadline)
 			r.reads.waiters.Rotate(1)
 		}
 	}

@@ -13,7 +13,6 @@ import (
 	"github.com/churnlog/churnlog/internal/core/coretest"
 	"github.com/churnlog/churnlog/internal/core/data/replica"
 	"github.com/churnlog/churnlog/internal/core/peer/health"
-	"github.com/churnlog/churnlog/internal/testing/knownbug"
 )
 
 // newPartialFixture returns a partition that has replicas on replicaCount of the nodes.
@@ -30,19 +29,15 @@ func newPartialFixture(t *testing.T, config coretest.Config, replicaCount int) *
 	return f
 }
 
-// hasStableLeader reports whether one leader acknowledges every append for 20 s.
-func (f *fixture) hasStableLeader() bool {
-	leader := f.FindLeader(f.groupID)
-	if leader == nil {
-		return false
-	}
+// requireStableLeader requires that one leader acknowledges every append for 20 s.
+func (f *fixture) requireStableLeader(t *testing.T) {
+	t.Helper()
+	leader := f.WaitForLeader(f.groupID)
 	term := f.getStatus(leader).Term
 	for endTime := f.Simulator.Now().Add(20 * time.Second); f.Simulator.Now().Before(endTime); f.Simulator.RunFor(time.Second) {
-		if leader.Append(f.groupID, "value").Err != nil {
-			return false
-		}
+		require.NoError(t, leader.Append(f.groupID, "value").Err)
 	}
-	return f.getStatus(leader).Term == term
+	require.Equal(t, term, f.getStatus(leader).Term)
 }
 
 func TestReadTimeoutCoversTheRoundTripToTheQuorum(t *testing.T) {
@@ -56,10 +51,7 @@ func TestReadTimeoutCoversTheRoundTripToTheQuorum(t *testing.T) {
 	}
 	delayMessages(f.Cluster, 140*time.Millisecond, f.Nodes...)
 	f.Simulator.RunFor(time.Second)
-	err := confirmRead()
-	knownbug.ExpectFailure(t, "slow-quorum-starves-consumer", "the read has timed out", func(t require.TestingT) {
-		require.NoError(t, err, "the read has timed out")
-	})
+	require.NoError(t, confirmRead())
 	f.leader.CutOffExceptFrom()
 	require.True(t, errcode.IsRetryable(confirmRead()))
 }
@@ -77,10 +69,8 @@ func TestTransferToADistantVoterTakesOneElection(t *testing.T) {
 		f.leader.Kill()
 		term := f.getStatus(f.waitForNewLeader()).Term
 		f.leader.Start()
-		isLeading := f.Simulator.RunUntil(coretest.Timeout, func() bool { return f.FindLeader(f.groupID) == f.leader })
-		knownbug.ExpectFailure(t, "distant-transfer-never-succeeds", "the first election has failed", func(t require.TestingT) {
-			require.True(t, isLeading && f.getStatus(f.leader).Term == term+1, "the first election has failed")
-		})
+		f.WaitUntil("the preferred leader leads", func() bool { return f.FindLeader(f.groupID) == f.leader })
+		require.Equal(t, term+1, f.getStatus(f.leader).Term)
 	})
 }
 
@@ -90,10 +80,9 @@ func TestGroupElectsAStableLeaderAtRoundTripsOfSeconds(t *testing.T) {
 		delayMessages(f.Cluster, []time.Duration{1500 * time.Millisecond, 4 * time.Second}[seed/2%2], f.Nodes...)
 		f.leader.Kill()
 		f.leader.Start()
+		f.WaitForLeader(f.groupID)
 		f.Simulator.RunFor(2 * time.Minute) // for the recovery of the restarted voter, and a transfer to it
-		knownbug.ExpectFailure(t, "long-round-trip-deposes-every-leader", "no leader stays", func(t require.TestingT) {
-			require.True(t, f.hasStableLeader(), "no leader stays")
-		})
+		f.requireStableLeader(t)
 	})
 }
 
@@ -104,10 +93,9 @@ func TestGroupWithADelayedMajorityKeepsItsLeader(t *testing.T) {
 		f.leader.SetDelay(600 * time.Millisecond)
 		f.followers[0].SetDelay(600 * time.Millisecond)
 		f.WaitUntil("the leader is delayed", func() bool { return f.leader.Health.GetLocalState() == health.Delayed })
-		isLeading := f.Simulator.RunUntil(coretest.Timeout, func() bool { return f.FindLeader(f.groupID) == f.followers[1] })
-		knownbug.ExpectFailure(t, "delayed-leader-resigns-forever", "one election gave no stable leader", func(t require.TestingT) {
-			require.True(t, isLeading && f.hasStableLeader() && f.getStatus(f.leader).Term == term+1, "one election gave no stable leader")
-		})
+		f.WaitUntil("the healthy voter leads", func() bool { return f.FindLeader(f.groupID) == f.followers[1] })
+		f.requireStableLeader(t)
+		require.Equal(t, term+1, f.getStatus(f.leader).Term)
 	})
 }
 
@@ -118,10 +106,9 @@ func TestLeaderStaysWhileALargeEntryCrossesSlowLinks(t *testing.T) {
 	}}, 5)
 	term := f.getStatus(f.leader).Term
 	f.Fabric.ConnectionBytesPerSecond, f.Fabric.CountsPartialFrames = 100_000, true
-	err := f.leader.Append(f.groupID, strings.Repeat("v", 800_000)).Err
-	knownbug.ExpectFailure(t, "large-batch-election-loop", "the entry has deposed its leader", func(t require.TestingT) {
-		require.True(t, err == nil && f.hasStableLeader() && f.getStatus(f.leader).Term == term, "the entry has deposed its leader")
-	})
+	require.NoError(t, f.leader.Append(f.groupID, strings.Repeat("v", 800_000)).Err)
+	f.requireStableLeader(t)
+	require.Equal(t, term, f.getStatus(f.leader).Term)
 }
 
 // blockLargeFrames makes the leader's links stall on its entries, at different times.
@@ -138,9 +125,7 @@ func TestLeaderWhoseLargeFramesAreLostIsReplaced(t *testing.T) {
 		f := newFixture(t, seed, []int{3, 5}[seed%2])
 		f.blockLargeFrames()
 		hasNewLeader := func() bool { return f.FindLeader(f.groupID) != nil && f.FindLeader(f.groupID) != f.leader }
-		knownbug.ExpectFailure(t, "mtu-black-hole-keeps-leader", "the leader stays", func(t require.TestingT) {
-			require.True(t, f.Simulator.RunUntil(3*time.Second, hasNewLeader), "the leader stays")
-			require.NoError(t, f.FindLeader(f.groupID).Append(f.groupID, strings.Repeat("v", 3000)).Err)
-		})
+		require.True(t, f.Simulator.RunUntil(3*time.Second, hasNewLeader))
+		require.NoError(t, f.FindLeader(f.groupID).Append(f.groupID, strings.Repeat("v", 3000)).Err)
 	})
 }

@@ -182,6 +182,9 @@ func (t *Transport) SetMinVersion(clusterVersion version.Number) {
 	t.config.Versions.Min = clusterVersion
 }
 
+// GetMinVersion returns the lowest version that a peer may have, which is the cluster version once that is known.
+func (t *Transport) GetMinVersion() version.Number { return t.config.Versions.Min }
+
 // Retain keeps a link to nodeID, and redials it with backoff, until the matching
 // Release. It has no effect for the local node or a retired one.
 func (t *Transport) Retain(nodeID identity.NodeID) {
