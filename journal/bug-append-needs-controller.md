@@ -1,5 +1,14 @@
-# append-needs-controller (open)
+# `append` needed the controller for a small batch limit
 
-An independent tester (a model) found it. Without a controller, `append` times out on a topic whose batch limit is below the default. Pass that limit as `--max-batch-bytes`.
+**Found by.** An independent tester (a model), in the area operator.
 
-`fetchBatchLimit` falls back to the default, which also sizes the batches. No fix has been tried yet. It has no test yet.
+**Symptom.** Without a controller, `append` timed out on a topic whose batch limit is below the default.
+
+**Cause.** DescribeConfigs answers only from a current view, so `append` sized its batches by the default. The node refused them retriably.
+
+**Fix.** A node that cannot synchronize its view within 500 ms gives `append` the last known settings, which are those that it enforces. It
+recognizes the command by its software name. Other clients still get an error, because they may write back what they have described.
+
+**Cost.** `append` waits 2 s instead of 1 s for a node that does not answer this request.
+
+**Test.** `TestAppendCommandGetsTheBatchLimitWithoutAController` fails without the fix. The tester's reproduction held in 3 of 3 runs.

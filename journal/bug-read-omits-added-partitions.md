@@ -1,5 +1,20 @@
-# read-omits-added-partitions (open)
+# `read` omitted added partitions
 
-An independent tester (a model) found it. Through a node that has missed `topic alter --partitions`, `read` omits the new partitions with exit status 0, and `append` misroutes keys. Keep nodes that were just paused or cut off out of `--brokers`.
+**Found by.** An independent tester (a model), in the area operator.
 
-Both take the partition count once from Metadata, which uses the local view. No fix has been tried yet. It has no test yet.
+**Symptom.** Through a node that had missed `topic alter --partitions`, `read` omitted the new partitions with exit status 0, and `append`
+misrouted keys.
+
+**Cause.** Both took the count from Metadata, which uses the local view.
+
+**Fix.** They ask every node for its count, and for the offsets of the next partition. A node reports that partition as unknown only from a
+current view, so this answer confirms the count. `read` does that after it has printed the known partitions, and fails without it.
+Synchronizing the view for every Metadata request was rejected: a silent controller leader would delay each producer's failover.
+
+**Open.** Appends need no controller, so after 2 s `append` warns and uses the highest reported count. That is outdated only if all nodes
+that answer have missed the change. They cannot tell that from a controller outage. This case has no test.
+
+**Cost.** Two requests per node. Without a controller, `read` needs `--partition` to succeed, and `append` with keys starts 2 s later.
+
+**Test.** `TestReadThroughAStaleNodePrintsAddedPartitions`, `TestReadFailsWithoutAConfirmedPartitionCount` and
+`TestAppendThroughAStaleNodeRoutesKeysToAddedPartitions` fail without the fix. The tester's reproduction held in 3 of 3 runs.

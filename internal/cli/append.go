@@ -14,6 +14,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
 
+	"github.com/churnlog/churnlog/internal/api/kafka"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 )
 
@@ -29,8 +30,10 @@ const (
 	// maxJSONExpansion bounds the size of a JSON line relative to its record. The worst
 	// case is a list of empty headers.
 	maxJSONExpansion = 12
-	// batchLimitTimeout is how long append waits for the controller, which it does not need.
-	batchLimitTimeout = time.Second
+	// batchLimitTimeout exceeds a node's wait for the controller, which append does not need.
+	batchLimitTimeout = 2 * time.Second
+	// partitionCountTimeout is how long append waits for the controller before it routes keys.
+	partitionCountTimeout = 2 * time.Second
 )
 
 type appendOptions struct {
@@ -121,6 +124,14 @@ func runAppend(command *cobra.Command, topic string, options *appendOptions) err
 	if options.maxBatchBytes == 0 {
 		options.maxBatchBytes = max(options.fetchBatchLimit(command.Context(), client), minBatchBytes)
 	}
+	if !options.hasPartition && (options.key != nil || options.keySeparator != "" || options.isJSON) {
+		if err := options.confirmPartitionCount(command.Context(), client, partitionCountTimeout); errors.Is(err, errUnconfirmedPartitionCount) {
+			command.PrintErrln(err)
+		} else if err != nil {
+			client.Close()
+			return err
+		}
+	}
 	appender := newLineAppender(options, client)
 	err = appender.appendInput(command.Context(), command.InOrStdin())
 	client.Close()
@@ -134,10 +145,9 @@ func runAppend(command *cobra.Command, topic string, options *appendOptions) err
 }
 
 // fetchBatchLimit returns the topic's limit on a batch, or the default limit if the
-// controller does not answer. producer must have received a response.
+// node does not answer. producer must have received a response.
 func (o *appendOptions) fetchBatchLimit(ctx context.Context, producer *kgo.Client) int {
-	// An unanswered request would delay the producer's own on a shared connection.
-	client, err := kgo.NewClient(append(producer.Opts(), kgo.SeedBrokers(*o.monitor.responsiveAddress.Load()))...)
+	client, err := o.newSecondaryClient(producer, kgo.SoftwareNameAndVersion(kafka.AppendSoftware, "1"))
 	if err != nil {
 		return metadata.DefaultMaxBatchBytes
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"strings"
 	"time"
 
@@ -45,7 +46,7 @@ type brokerOptions struct {
 	timeout      time.Duration
 
 	monitor        *brokerMonitor // set by newClient
-	partitionCount int32          // as of the last successful checkTopic
+	partitionCount int32          // as of the last successful checkTopic, or confirmPartitionCount
 }
 
 // addBrokerFlags adds --brokers, --timeout and the credential flags. The commands describe the others.
@@ -97,6 +98,12 @@ func (o *brokerOptions) newClient(command *cobra.Command, options ...kgo.Opt) (*
 		kgo.ClientID("churnlog-"+command.Name()),
 		kgo.RetryBackoffFn(func(int) time.Duration { return brokerRetryDelay }),
 		kgo.MetadataMinAge(brokerRetryDelay))...)
+}
+
+// newSecondaryClient returns a client for requests that wait for the controller, which would delay
+// those of mainClient on a shared connection. mainClient must have received a response.
+func (o *brokerOptions) newSecondaryClient(mainClient *kgo.Client, options ...kgo.Opt) (*kgo.Client, error) {
+	return kgo.NewClient(append(slices.Concat(mainClient.Opts(), options), kgo.SeedBrokers(*o.monitor.responsiveAddress.Load()))...)
 }
 
 func (o *brokerOptions) waitForTopic(command *cobra.Command, client *kgo.Client) error {

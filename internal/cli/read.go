@@ -89,10 +89,22 @@ func runRead(command *cobra.Command, topic string, options *readOptions) error {
 		unread:       map[int32]offsetRange{},
 		fetchOffsets: map[int32]int64{},
 	}
-	if err := reader.assignPartitions(); err != nil {
+	if err := reader.printNewPartitions(); err != nil || options.hasPartition {
 		return err
 	}
-	return reader.printRecords()
+	// In this order, the known partitions are printed without a controller.
+	if err := options.confirmPartitionCount(command.Context(), client, options.timeout); err != nil || reader.assignedCount >= options.partitionCount {
+		return err
+	}
+	return reader.printNewPartitions()
+}
+
+// printNewPartitions prints the partitions from r.assignedCount on.
+func (r *topicReader) printNewPartitions() error {
+	if err := r.assignPartitions(); err != nil {
+		return err
+	}
+	return r.printRecords()
 }
 
 type topicReader struct {
@@ -104,6 +116,8 @@ type topicReader struct {
 	unread map[int32]offsetRange
 	// fetchOffsets has the offset of the next record that the client should return.
 	fetchOffsets map[int32]int64
+	// assignedCount is the number of partitions that assignPartitions has seen.
+	assignedCount int32
 }
 
 func (r *topicReader) printRecords() error {

@@ -31,6 +31,10 @@ func (r *topicReader) listOffsets(query offsetQuery) (map[int32]kadm.ListedOffse
 			listed[r.topic] = map[int32]kadm.ListedOffset{r.partition: selected}
 			return selected.Err
 		}
+		followsAddedPartitions := r.isFollowing && !r.hasPartition
+		if listedCount := len(listed[r.topic]); cmp.Or(err, listed.Error()) == nil && !followsAddedPartitions && listedCount < int(r.partitionCount) {
+			return fmt.Errorf("a node lists %d of %d partitions", listedCount, r.partitionCount)
+		}
 		return cmp.Or(err, listed.Error())
 	})
 	return listed[r.topic], err
@@ -57,6 +61,9 @@ func (r *topicReader) assignPartitions() error {
 	}
 	assigned := map[int32]kgo.Offset{}
 	for partition, end := range ends {
+		if partition < r.assignedCount {
+			continue
+		}
 		available := offsetRange{start: min(starts[partition].Offset, end.Offset), end: end.Offset}
 		if unread := r.selectRange(available); unread.start < unread.end {
 			// A fetch outside the available offsets would fail. printPartition reports or skips the difference.
@@ -68,6 +75,7 @@ func (r *topicReader) assignPartitions() error {
 			}
 		}
 	}
+	r.assignedCount = int32(len(ends))
 	r.client.AddConsumePartitions(map[string]map[int32]kgo.Offset{r.topic: assigned})
 	return nil
 }

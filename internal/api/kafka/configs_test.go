@@ -218,3 +218,13 @@ func TestSegmentTimeOutlastsALongerRetentionTime(t *testing.T) {
 	described := formatEntries(client.describeConfig(4, eventsResource, "segment.ms").Configs)
 	knownbug.ExpectFailure(t, "segment-ms-not-kept", "segment.ms=2000", func(t require.TestingT) { require.Equal(t, "segment.ms=1000", described) })
 }
+
+func TestAppendCommandGetsTheBatchLimitWithoutAController(t *testing.T) {
+	h := newHarness(t, Config{})
+	h.createTopic("events", 1)
+	change := settingChange{"max.message.bytes", new("16000"), operationSet}
+	requireCode(t, nil, h.connect().alterIncrementally(newIncrementalRequest(eventsResource, change)).ErrorCode)
+	h.cluster.updateState((*clusterState).loseController)
+	described := h.connectAs(AppendSoftware).describeConfig(4, eventsResource, change.name)
+	require.Equal(t, "max.message.bytes=16000", formatEntries(described.Configs))
+}

@@ -29,7 +29,9 @@ func (c *connection) serveDescribeConfigs(current *call, request *kmsg.DescribeC
 	}
 	// A client that alters what it has described must not start from stale settings.
 	topics := topicCatalog{view: c.server.config.Cluster.GetView()}
-	if hasTopic {
+	if hasTopic && c.handover.acceptsStaleSettings {
+		topics.view, _ = c.server.views.syncView(ctx)
+	} else if hasTopic {
 		topics = c.server.syncTopics(ctx)
 	}
 	if c.server.isExiting() {

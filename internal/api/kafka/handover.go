@@ -33,6 +33,9 @@ const (
 	confluentSoftwarePrefix = "confluent-kafka-"
 )
 
+// AppendSoftware is the software name with which `churnlog append` asks for a topic's batch limit.
+const AppendSoftware = "churnlog-append"
+
 // fetchPolicy is the answer to a Fetch request for a partition that another node leads.
 type fetchPolicy uint8
 
@@ -60,6 +63,8 @@ type handover struct {
 	isFranzGo       bool
 	isLibrdkafka    bool
 	isJava          bool
+	// acceptsStaleSettings marks a client that alters no setting, and must work without a controller.
+	acceptsStaleSettings bool
 	// hasGroupMember is set by the first request with a member ID. Only the writer uses it.
 	hasGroupMember bool
 	// lastCommitTime is the end of the latest OffsetCommit request. Only the writer uses it.
@@ -98,6 +103,7 @@ func (h *handover) recordSoftwareName(name string) {
 	h.isFranzGo = name == franzGoSoftware
 	h.isLibrdkafka = name == librdkafkaSoftware || strings.HasPrefix(name, confluentSoftwarePrefix)
 	h.isJava = name == javaSoftware
+	h.acceptsStaleSettings = name == AppendSoftware
 	h.routesWithoutTopicList = h.isFranzGo || h.isLibrdkafka || h.isJava
 }
 

@@ -1,0 +1,86 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/churnlog/churnlog/internal/platform/wakeup"
+)
+
+var errUnconfirmedPartitionCount = errors.New("no node has confirmed the partition count with the controller")
+
+// partitionCountReport is the partition count in the view of one node, or 0 if that is unknown.
+type partitionCountReport struct {
+	partitionCount int32
+	isCurrent      bool
+}
+
+// confirmPartitionCount raises o.partitionCount to include every partition that was added before
+// the call. After an error, o.partitionCount is the highest count that any node has reported.
+func (o *brokerOptions) confirmPartitionCount(commandCtx context.Context, mainClient *kgo.Client, timeout time.Duration) error {
+	client, err := o.newSecondaryClient(mainClient)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(commandCtx, timeout)
+	defer cancel()
+	reports := make(chan partitionCountReport)
+	pollBroker := func(broker *kgo.Broker) {
+		for isActive := true; isActive; isActive = wakeup.Sleep(ctx, brokerRetryDelay) {
+			select {
+			case reports <- queryPartitionCount(ctx, broker, o.topic):
+			case <-ctx.Done():
+			}
+		}
+	}
+	for len(client.DiscoveredBrokers()) == 0 && ctx.Err() == nil {
+		if _, err := client.Request(ctx, newTopicMetadataRequest(o.topic)); err != nil || len(client.DiscoveredBrokers()) == 0 {
+			wakeup.Sleep(ctx, brokerRetryDelay)
+		}
+	}
+	for _, broker := range client.DiscoveredBrokers() {
+		go pollBroker(broker)
+	}
+	for {
+		select {
+		case report := <-reports:
+			if o.partitionCount = max(o.partitionCount, report.partitionCount); report.isCurrent {
+				return nil
+			}
+		case <-ctx.Done():
+			if commandCtx.Err() != nil {
+				return errInterrupted
+			}
+			return fmt.Errorf("topic %q may have partitions above %d: %w within %s", o.topic, o.partitionCount-1, errUnconfirmedPartitionCount, timeout)
+		}
+	}
+}
+
+func newTopicMetadataRequest(topic string) *kmsg.MetadataRequest {
+	return &kmsg.MetadataRequest{Topics: []kmsg.MetadataRequestTopic{{Topic: &topic}}}
+}
+
+// queryPartitionCount also asks for the partition after the last one. Metadata may come from an
+// outdated view, but a node reports a partition as unknown only after it has synchronized its view.
+func queryPartitionCount(ctx context.Context, broker kmsg.Requestor, topic string) (report partitionCountReport) {
+	described, err := newTopicMetadataRequest(topic).RequestWith(ctx, broker)
+	if err != nil || len(described.Topics) != 1 {
+		return report
+	}
+	report.partitionCount = int32(len(described.Topics[0].Partitions))
+	next := kmsg.NewListOffsetsRequestTopicPartition()
+	next.Partition = report.partitionCount
+	request := kmsg.NewPtrListOffsetsRequest()
+	request.Topics = []kmsg.ListOffsetsRequestTopic{{Topic: topic, Partitions: []kmsg.ListOffsetsRequestTopicPartition{next}}}
+	listed, err := request.RequestWith(ctx, broker)
+	report.isCurrent = err == nil && len(listed.Topics) == 1 && len(listed.Topics[0].Partitions) == 1 &&
+		listed.Topics[0].Partitions[0].ErrorCode == kerr.UnknownTopicOrPartition.Code
+	return report
+}

@@ -1,0 +1,77 @@
+package cli
+
+import (
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kfake"
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/churnlog/churnlog/internal/node/nodetest"
+)
+
+// startStaleBroker stores one record in each of 4 partitions. The broker's Metadata then has only
+// partition 0, until a request for another partition synchronizes its view, which needs hasController.
+func startStaleBroker(t *testing.T, hasController bool) testShell {
+	cluster, err := kfake.NewCluster(kfake.NumBrokers(1), kfake.SeedTopics(4, "events"))
+	require.NoError(t, err)
+	t.Cleanup(cluster.Close)
+	address := cluster.ListenAddrs()[0]
+	shell := newTestShell(t, address)
+	shell.environment["CHURNLOG_BROKERS"] = address
+	shell.requireAppend(exitSuccess, "--spread", "a\na\na\na\n")
+	client, err := kgo.NewClient(kgo.SeedBrokers(address))
+	require.NoError(t, err)
+	defer client.Close()
+	stale, err := (&kmsg.MetadataRequest{}).RequestWith(nodetest.NewContext(t), client.SeedBrokers()[0])
+	require.NoError(t, err)
+	stale.Topics[0].Partitions = slices.DeleteFunc(stale.Topics[0].Partitions, func(p kmsg.MetadataResponseTopicPartition) bool { return p.Partition > 0 })
+
+	var isCurrent atomic.Bool
+	cluster.Control(func(request kmsg.Request) (kmsg.Response, error, bool) {
+		cluster.KeepControl()
+		switch request := request.(type) {
+		case *kmsg.MetadataRequest:
+			response := *stale
+			response.Version = request.Version
+			return &response, nil, !isCurrent.Load()
+		case *kmsg.ListOffsetsRequest:
+			if partition := request.Topics[0].Partitions[0].Partition; partition > 0 {
+				isCurrent.Store(hasController)
+				refused := []kmsg.ListOffsetsResponseTopicPartition{{Partition: partition, ErrorCode: kerr.NotLeaderForPartition.Code}}
+				topics := []kmsg.ListOffsetsResponseTopic{{Topic: "events", Partitions: refused}}
+				return &kmsg.ListOffsetsResponse{Version: request.Version, Topics: topics}, nil, !hasController
+			}
+		}
+		return nil, nil, false
+	})
+	return shell
+}
+
+func TestReadThroughAStaleNodePrintsAddedPartitions(t *testing.T) {
+	t.Parallel()
+	require.Equal(t, "a\na\na\na\n", startStaleBroker(t, true).requireExit(exitSuccess, "read events").stdout)
+}
+
+func TestReadFailsWithoutAConfirmedPartitionCount(t *testing.T) {
+	t.Parallel()
+	startStaleBroker(t, false).requireExit(exitFailure, "read events --timeout 1s")
+}
+
+func TestAppendThroughAStaleNodeRoutesKeysToAddedPartitions(t *testing.T) {
+	t.Parallel()
+	shell := startStaleBroker(t, true)
+	for ctx := nodetest.NewContext(t); ; { // a busy machine can exceed partitionCountTimeout
+		stderr := shell.requireAppend(exitSuccess, "--key-separator =", "a=b\nb=b\nc=b\nd=b\ne=b\nf=b\ng=b\nh=b\n")
+		if !strings.Contains(stderr, "may have partitions") {
+			break
+		}
+		require.NoError(t, ctx.Err())
+	}
+	require.Greater(t, strings.Count(shell.requireExit(exitSuccess, "read events --tail 1").stdout, "b"), 1)
+}
