@@ -1,6 +1,7 @@
 package soak
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,6 +31,8 @@ type group struct {
 	partition int32
 	// members includes the target of an open move.
 	members []admin.Member
+	// moveSourceID is the node whose replica the open move removes, or 0.
+	moveSourceID identity.NodeID
 }
 
 func (g group) listVoters() []admin.Member {
@@ -55,9 +58,17 @@ func (t *testbed) readLayout(ctx context.Context) (current layout, err error) {
 		if len(local.Replicas) == 0 || local.Replicas[0].GroupID != identity.ControllerGroupID {
 			return errors.Join(err, fmt.Errorf("%s reports no replica of the controller group", leader.Name))
 		}
-		current = layout{status: status, groups: []group{{controllerPartition, local.Replicas[0].Members}}}
+		var moves admin.MoveList
+		if err := t.admin.CallNode(ctx, leader.AdminAddress, admin.Request{Method: http.MethodGet, Path: "/v1/moves"}, &moves); err != nil {
+			return err
+		}
+		sourceIDs := map[identity.GroupID]identity.NodeID{}
+		for _, move := range slices.Backward(moves.Moves) { // the open move of a group is its first
+			sourceIDs[move.GroupID] = move.SourceNodeID
+		}
+		current = layout{status: status, groups: []group{{controllerPartition, local.Replicas[0].Members, sourceIDs[identity.ControllerGroupID]}}}
 		for index, partition := range topic.Partitions {
-			current.groups = append(current.groups, group{int32(index), partition.Members})
+			current.groups = append(current.groups, group{int32(index), partition.Members, sourceIDs[partition.GroupID]})
 		}
 		return nil
 	})
@@ -124,24 +135,64 @@ func (l layout) chooseMinority(maxNodeCount int) (best map[identity.NodeID]bool)
 	return best
 }
 
-// countNewMoves counts the replicas that were created between two layouts. The preparation
-// of a storm leaves nodes below the mean replica count, and placement may fill each up to
-// the mean. Any further replica is unexplained.
-func countNewMoves(before, after layout) (rebalanceCount, unexplainedCount int) {
-	existed, replicaCounts := map[identity.ReplicaID]bool{}, map[identity.NodeID]int{}
-	for _, member := range before.listMembers() {
-		existed[member.ReplicaID] = true
-		replicaCounts[member.NodeID]++
-	}
-	members := after.listMembers()
+// replicaCounts has the number of all replicas, and of those of partitions, on each node.
+type replicaCounts map[identity.NodeID]struct{ totalCount, partitionCount int }
+
+func (c replicaCounts) addMembers(g group, increment int, members ...admin.Member) {
 	for _, member := range members {
-		switch {
-		case existed[member.ReplicaID]:
-		case replicaCounts[member.NodeID] < len(members)/len(after.status.Nodes):
-			replicaCounts[member.NodeID]++
-			rebalanceCount++
-		default:
+		counts := c[member.NodeID]
+		if counts.totalCount += increment; g.partition != controllerPartition {
+			counts.partitionCount += increment
+		}
+		c[member.NodeID] = counts
+	}
+}
+
+// improvesBalance reports whether a move of g makes the totals, or the partitions of the topic, more even.
+func (c replicaCounts) improvesBalance(g group, sourceID, targetID identity.NodeID) bool {
+	source, target := c[sourceID], c[targetID]
+	return source.totalCount-target.totalCount >= 2 || g.partition != controllerPartition && source.partitionCount-target.partitionCount >= 2
+}
+
+// listMembersNotIn returns the members of g whose replicas other lacks.
+func (g group) listMembersNotIn(other group) []admin.Member {
+	return slices.DeleteFunc(slices.Clone(g.members), func(member admin.Member) bool {
+		return slices.ContainsFunc(other.members, func(m admin.Member) bool { return m.ReplicaID == member.ReplicaID })
+	})
+}
+
+// countNewMoves replays the moves that were opened between two layouts, in the order of their replica IDs.
+// The preparation of a storm leaves an imbalance. A move that does not reduce it is unexplained.
+func countNewMoves(before, after layout) (rebalanceCount, unexplainedCount int) {
+	counts, sources := replicaCounts{}, make([][]admin.Member, len(before.groups))
+	targets, groupIndexes := make([][]admin.Member, len(before.groups)), map[identity.ReplicaID]int{}
+	for index, g := range before.groups {
+		counts.addMembers(g, 1, g.members...)
+		for _, member := range g.listMembersNotIn(after.groups[index]) {
+			if member.IsVoter && member.NodeID != g.moveSourceID {
+				sources[index] = append(sources[index], member)
+			} else {
+				counts.addMembers(g, -1, member) // the open move has closed, or was aborted
+			}
+		}
+		targets[index] = after.groups[index].listMembersNotIn(g)
+		slices.SortFunc(targets[index], func(a, b admin.Member) int { return cmp.Compare(a.ReplicaID, b.ReplicaID) })
+		for _, target := range targets[index] {
+			groupIndexes[target.ReplicaID] = index
+		}
+	}
+	for _, replicaID := range slices.Sorted(maps.Keys(groupIndexes)) {
+		index := groupIndexes[replicaID]
+		g, target := before.groups[index], targets[index][0]
+		targets[index] = targets[index][1:]
+		if !slices.ContainsFunc(sources[index], func(source admin.Member) bool { return counts.improvesBalance(g, source.NodeID, target.NodeID) }) {
 			unexplainedCount++
+			continue
+		}
+		rebalanceCount++
+		// The layouts do not show in which order a group lost several replicas.
+		if counts.addMembers(g, 1, target); len(targets[index]) == 0 {
+			counts.addMembers(g, -1, sources[index]...)
 		}
 	}
 	return rebalanceCount, unexplainedCount

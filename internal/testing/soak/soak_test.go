@@ -49,6 +49,29 @@ func TestOnlyMovesTowardMeanAreExplained(t *testing.T) {
 	require.Equal(t, 2, unexplainedCount)
 }
 
+func TestMoveBetweenBalancedNodesIsUnexplained(t *testing.T) {
+	before := newLayout(3, []identity.NodeID{1, 2}, []identity.NodeID{1, 2}, []identity.NodeID{1, 3})
+	after := newLayout(3, []identity.NodeID{1, 3}, []identity.NodeID{1, 2}, []identity.NodeID{1, 3})
+	_, unexplainedCount := countNewMoves(before, after)
+	require.Equal(t, 1, unexplainedCount)
+}
+
+func TestOpenMoveCountsAsCompleted(t *testing.T) {
+	before := newLayout(3, []identity.NodeID{1, 2}, []identity.NodeID{1}, []identity.NodeID{1}, []identity.NodeID{3})
+	before.groups[0].members[1].IsVoter, before.groups[0].moveSourceID = false, 1
+	after := newLayout(3, []identity.NodeID{2}, []identity.NodeID{3}, []identity.NodeID{1}, []identity.NodeID{3})
+	_, unexplainedCount := countNewMoves(before, after)
+	require.Equal(t, 1, unexplainedCount)
+}
+
+func TestMoveThatEvensTheTopicIsExplained(t *testing.T) {
+	before := newLayout(2, []identity.NodeID{2}, []identity.NodeID{1}, []identity.NodeID{1})
+	before.groups[0].partition = controllerPartition
+	rebalanceCount, unexplainedCount := countNewMoves(before, newLayout(2, []identity.NodeID{2}, []identity.NodeID{1}, []identity.NodeID{2}))
+	require.Equal(t, 1, rebalanceCount)
+	require.Zero(t, unexplainedCount)
+}
+
 func TestMinorityCoversGroupsWithoutMajority(t *testing.T) {
 	l := newLayout(5, []identity.NodeID{1, 2, 3}, []identity.NodeID{1, 2, 4}, []identity.NodeID{1, 3, 4}, []identity.NodeID{2, 3, 5})
 	isChosen := l.chooseMinority(5)
