@@ -7,7 +7,7 @@
 **Cause.** A first reading counted as valid until its arrival.
 
 **Fix.** A node takes a reading only after the previous one has arrived. So a clock counts from the arrival of its first reading to that of its last
-but one, whether or not a jump was seen. [A case with three clocks](bug-three-wrong-clocks.md) remains.
+but one, whether or not a jump was seen. [A case with three clocks](bug-three-wrong-clocks.md) needed another fix.
 
 **Cost.** Changing the leader's estimate can take one more round, as it does in `TestTimeOfFounderEndsWhenSecondNodeJoins`. Nodes that have the time
 therefore repeat a report after 250 ms if the leader has no agreement.

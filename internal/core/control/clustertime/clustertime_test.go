@@ -10,7 +10,6 @@ import (
 
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/base/sched/schedtest"
-	"github.com/churnlog/churnlog/internal/testing/knownbug"
 )
 
 const wrongOffset = 8 * 24 * time.Hour
@@ -91,8 +90,8 @@ func TestChangingMinorityNeverAffectsAgreedTime(t *testing.T) {
 				}
 			},
 		})
-		if IsSkewed(f.clocks[0].Now().Sub(f.simulator.Now())) {
-			f.runRounds(1, f.nodeIDs...) // a change of the leader's estimate needs confirmed readings
+		if f.clocks[0].GetAgreedTime().IsZero() {
+			f.runRounds(1, f.nodeIDs...) // a leader without an agreed time needs confirmed readings
 		}
 		f.runRounds(3, f.nodeIDs...)
 		f.requireCorrectTime(t, f.nodeIDs...)
@@ -200,7 +199,7 @@ func TestFirstReadingsOfANewLeaderFormNoWrongMajority(t *testing.T) {
 
 func TestThreeClocksThatAreWrongInTurnFormNoMajority(t *testing.T) {
 	f := readClocksThatAreWrongInTurn(wrongOffset)
-	knownbug.ExpectFailure(t, "three-wrong-clocks", "Should be zero", func(t require.TestingT) {
-		require.Zero(t, f.tally.GetAgreement())
-	})
+	require.Zero(t, f.tally.GetAgreement())
+	f.runRounds(4, 0, 1, 2)
+	f.requireCorrectTime(t, 0, 1, 2)
 }

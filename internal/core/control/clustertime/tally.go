@@ -104,12 +104,14 @@ func (t *Tally) GetAgreement() Agreement {
 	return agreement
 }
 
-// findAgreement lets unconfirmed readings support the leader's estimate of the time, but not change it.
+// findAgreement lets unconfirmed readings support the leader's agreed time, but not set or change it.
 func (t *Tally) findAgreement(now time.Time) Agreement {
-	agreement := t.evaluateSamples(func(s sample) uint64 { return s.lastReading })
-	estimate := t.clock.Now().UnixMilli() - now.Sub(t.origin).Milliseconds()
-	if max(agreement.EarliestUnixMillis-estimate, estimate-agreement.LatestUnixMillis) <= MaxSkew.Milliseconds() {
-		return agreement
+	if agreedTime := t.clock.GetAgreedTime(); !agreedTime.IsZero() {
+		agreement := t.evaluateSamples(func(s sample) uint64 { return s.lastReading })
+		offset := agreedTime.UnixMilli() - now.Sub(t.origin).Milliseconds()
+		if max(agreement.EarliestUnixMillis-offset, offset-agreement.LatestUnixMillis) <= MaxSkew.Milliseconds() {
+			return agreement
+		}
 	}
 	return t.evaluateSamples(func(s sample) uint64 { return s.confirmedReading })
 }
@@ -124,13 +126,17 @@ func (t *Tally) evaluateSamples(getEndReading func(sample) uint64) Agreement {
 			clockCount++
 		case s.lastReading != 0:
 			clockCount++
-			s.lastReading = getEndReading(s)
 			samples = append(samples, s)
 		}
 	}
 	majority := clockCount/2 + 1
 	if len(samples) < majority {
 		return Agreement{}
+	}
+	if majority > 1 { // a single reading needs no evidence of simultaneity
+		for index, s := range samples {
+			samples[index].lastReading = getEndReading(s)
+		}
 	}
 	slices.SortFunc(samples, func(a, b sample) int { return cmp.Compare(a.offset, b.offset) })
 	earliest, latest := samples[len(samples)-majority].offset, samples[majority-1].offset
