@@ -9,10 +9,11 @@ that by appending a request without answering it.
 
 **Fix.** In cluster version 3, a partition keeps a digest of each recent batch, and refuses other records retriably. The digest omits
 timestamps, which a retry may change. Once kafkajs repeats the failed send, both are stored once. It may never do so, for example if its
-partitioner chooses another partition, so after 5 s of conflicts the batch is appended as a new one. An exiting node leaves a crossing
+partitioner chooses another partition, so after 5 s of conflicts the batch is appended as a new one. Before version 3, an exiting node leaves a crossing
 request of an idempotent producer unread, unless its connection has had several partitions in one request: kafkajs may skip that retry.
-Concurrent sends with different record counts still get a visible OUT_OF_ORDER_SEQUENCE_NUMBER. A send that spans brokers with one partition
-on each can lose its crossing request, through the client's skipped retry.
+Concurrent sends with different record counts still get a visible OUT_OF_ORDER_SEQUENCE_NUMBER. If the failed send returns after those 5 s,
+it has new sequences and is stored twice. Matching it by its digest alone would lose a new record with the same content.
+bug-planned-exit-harms-default-clients.md covers sends that span brokers.
 
 **Cost.** A hash of every idempotent batch, and 4 bytes per command and remembered batch. Not timed.
 

@@ -15,7 +15,14 @@ attempts: refusals, and leaving kafkajs's request unread, lose records. A delaye
 retried batch at the front of its queue, so more unread requests mean more reordering. No server can help `acks=0` or a skipped retry in a
 crash.
 
+An earlier fix left idempotent kafkajs's crossing request unread, which lost it if the send spanned brokers. In cluster version 3 it is
+appended again, because digests detect the reuse of its sequences. The client can still omit a retry. With sends to 3 partitions on 3 nodes
+and 8 exits per run, one sender lost 1 record on c7eabd0, 1 with the unread request, and 0 and 1 now. Four concurrent senders lost 10 and 15
+with the unread request, and 15, 19 and 26 now. From reading, sends that wait for the client's lock on the exiting broker never reach it.
+Four senders to one partition lost and duplicated nothing in 3 of 3 runs.
+
 **Cost.** An exit under kafka-go producers can take 13 s, which exceeds Docker's default stop timeout.
 
-**Test.** `TestDefaultShutdownTimeoutCoversTheMigrationOfClients` fails with 8 s. `TestRequestThatCrossesADismissalIsAnswered` is an
+**Test.** `TestDefaultShutdownTimeoutCoversTheMigrationOfClients` fails with 8 s, and
+`TestIdempotentBatchThatCrossesADismissalIsAppendedWithDigests` with an unread request. `TestRequestThatCrossesADismissalIsAnswered` is an
 expected failure.

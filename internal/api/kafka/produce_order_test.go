@@ -9,6 +9,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"github.com/churnlog/churnlog/internal/base/errcode"
+	"github.com/churnlog/churnlog/internal/base/version"
 	"github.com/churnlog/churnlog/internal/core/storage/recordbatch/recordbatchtest"
 )
 
@@ -128,7 +129,18 @@ func TestBatchOfAClosedConnectionIsAppendedOnlyWithoutAcknowledgement(t *testing
 }
 
 func TestIdempotentBatchThatCrossesADismissalIsNotAppended(t *testing.T) {
+	require.EqualValues(t, 1, newHarness(t, Config{}).produceAcrossDismissal())
+}
+
+// kafkajs omits the retry if the new leader has answered another part of the same send.
+func TestIdempotentBatchThatCrossesADismissalIsAppendedWithDigests(t *testing.T) {
 	h := newHarness(t, Config{})
+	h.activateVersion(version.V3)
+	require.EqualValues(t, 2, h.produceAcrossDismissal())
+}
+
+// produceAcrossDismissal sends one idempotent batch before a dismissal, and one after it.
+func (h *harness) produceAcrossDismissal() (endOffset int64) {
 	h.createTopic("events", 1)
 	client, request := h.connect(), newProduceRequest("events", newSequencedBatch(0, "a"))
 	request.Version = 7
@@ -140,7 +152,7 @@ func TestIdempotentBatchThatCrossesADismissalIsNotAppended(t *testing.T) {
 	_, _ = client.socket.Write(encodeRequest(request, 0))
 	_ = client.socket.CloseWrite()
 	h.waitUntil("the connection has ended", func() bool { return h.server.GetStats().ConnectionCount == 0 })
-	require.EqualValues(t, 1, h.connect().listOffset(6, 0, latestTimestamp).Offset)
+	return h.connect().listOffset(6, 0, latestTimestamp).Offset
 }
 
 func TestConnectionWithTooManyFailedPartitionsIsClosed(t *testing.T) {
