@@ -130,9 +130,13 @@ func (r *topicReader) printRecords() error {
 		fetches := r.client.PollFetches(ctx)
 		cancel()
 		var printErr error
-		fetches.EachPartition(func(fetched kgo.FetchTopicPartition) {
-			printErr = cmp.Or(printErr, r.printPartition(fetched.Partition, fetched.Records))
-		})
+		for _, fetch := range fetches {
+			for _, topic := range fetch.Topics {
+				if printErr == nil {
+					printErr = r.printTopic(topic)
+				}
+			}
+		}
 		if err := cmp.Or(r.printer.flush(), printErr, r.checkFetches(fetches)); err != nil {
 			return err
 		}
@@ -162,6 +166,18 @@ func (r *topicReader) checkFetches(fetches kgo.Fetches) error {
 		}
 	}
 	return nil
+}
+
+func (r *topicReader) printTopic(topic kgo.FetchTopic) (err error) {
+	if r.isJSON {
+		if err := r.restoreTimestamps(topic); err != nil {
+			return err
+		}
+	}
+	for _, fetched := range topic.Partitions {
+		err = cmp.Or(err, r.printPartition(fetched.Partition, fetched.Records))
+	}
+	return err
 }
 
 func (r *topicReader) printPartition(partition int32, records []*kgo.Record) error {
