@@ -1,13 +1,15 @@
-# segment.ms is checked only once
+# segment.ms was checked only once
 
 **Found by.** An independent tester (a model), together with bug-min-insync-replicas-not-enforced.md.
 
-**Symptom.** After a later, longer `retention.ms`, segments roll later than the accepted `segment.ms`. Expired records stay for up to a
+**Symptom.** After a later, longer `retention.ms`, segments rolled later than the accepted `segment.ms`. Expired records stayed for up to a
 quarter of the retention time.
 
-**Cause.** The value is not stored.
+**Cause.** The value was not stored.
 
-**Open.** Nothing was built. Refusing the longer retention would hit tools that send back all described values, and keep deleting records.
-Honoring a small value under a long retention would make the segment list unbounded.
+**Fix.** Cluster version 3 stores it, and it limits the age at which a segment rolls. A retention time above 1,024 times the value is
+refused, which bounds the segment list. A limit of 4 times would have hit tools that send back all described values.
 
-**Test.** `TestSegmentTimeOutlastsALongerRetentionTime` is an expected failure.
+**Cost.** That refusal, and a field in the topic settings of version 3.
+
+**Test.** `TestSegmentTimeOutlastsALongerRetentionTime` and `TestSegmentTimeBoundsTheAgeOfExpiredRecords` fail without the fix.

@@ -382,6 +382,7 @@ func (c *Core) getPolicy(groupID identity.GroupID) partition.Policy {
 	topic, _ := view.GetTopicByID(group.TopicID)
 	return partition.Policy{
 		RetentionTime:  topic.Settings.RetentionTime,
+		SegmentMillis:  topic.Settings.SegmentMillis,
 		RetentionBytes: topic.Settings.RetentionBytes,
 		IsDeleting:     topic.IsDeleting,
 

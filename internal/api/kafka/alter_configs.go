@@ -87,7 +87,7 @@ func (s *Server) updateResource(ctx context.Context, topics topicCatalog, update
 	}
 	alteration := &metadata.AlterTopic{ID: topic.ID}
 	if update.resetsOthers {
-		alteration.RetentionTime, alteration.RetentionBytes = new(time.Duration), new(int64)
+		alteration.RetentionTime, alteration.RetentionBytes, alteration.SegmentMillis = new(time.Duration), new(int64), new(int64)
 		alteration.MaxBatchBytes, alteration.MinQuorumSize = new(metadata.DefaultMaxBatchBytes), new(0)
 	}
 	if err := parseChanges(topics.view, alteration, topic.Settings, update.changes); err != nil {

@@ -14,7 +14,6 @@ import (
 	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/base/version"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
-	"github.com/churnlog/churnlog/internal/testing/knownbug"
 )
 
 const (
@@ -216,7 +215,9 @@ func TestSegmentTimeOutlastsALongerRetentionTime(t *testing.T) {
 		requireCode(t, nil, client.alterIncrementally(newIncrementalRequest(eventsResource, change)).ErrorCode)
 	}
 	described := formatEntries(client.describeConfig(4, eventsResource, "segment.ms").Configs)
-	knownbug.ExpectFailure(t, "segment-ms-not-kept", "segment.ms=2000", func(t require.TestingT) { require.Equal(t, "segment.ms=1000", described) })
+	require.Equal(t, "segment.ms=1000", described)
+	unbounded := settingChange{"retention.ms", new("2000000"), operationSet}
+	requireCode(t, kerr.InvalidConfig, client.alterIncrementally(newIncrementalRequest(eventsResource, unbounded)).ErrorCode)
 }
 
 func TestAppendCommandGetsTheBatchLimitWithoutAController(t *testing.T) {

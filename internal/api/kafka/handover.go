@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	clusterversion "github.com/churnlog/churnlog/internal/base/version"
 )
 
 // This file decides what a request gets from a node that does not lead its partition.
@@ -131,8 +133,9 @@ func (c *connection) recordProduce(p *produce) {
 		h.forwardsProposals = true
 		h.expectsNoResponse = acks == 0
 		h.mayOmitRetry = acks == -1 && version < periodicRefreshProduceVersion && !h.hasSoftwareName
-		if isIdempotent && !h.combinesPartitions {
-			h.mayOmitRetry = false // kafkajs would give the sequences of an unanswered batch to another one
+		// kafkajs gives the sequences of an unanswered batch to another one, which only digests detect.
+		if isIdempotent && !h.combinesPartitions && c.server.config.Cluster.GetView().ClusterVersion < clusterversion.V3 {
+			h.mayOmitRetry = false
 		}
 	}
 	if version == periodicRefreshProduceVersion && h.hasNegotiated && !h.hasSoftwareName {

@@ -54,9 +54,9 @@ func parseChanges(view *metadata.View, alteration *metadata.AlterTopic, current 
 				return fmt.Errorf("%s is %.64q: %w", setting.name, *value, err)
 			}
 		}
-	}
-	if view.ClusterVersion < version.V3 {
-		alteration.MinQuorumSize = nil
+		if view.ClusterVersion < version.V3 {
+			alteration.MinQuorumSize, alteration.SegmentMillis = nil, nil
+		}
 	}
 	return nil
 }

@@ -72,10 +72,13 @@ var topicSettings = []topicSetting{
 	{
 		name: "segment.ms", brokerName: "log.roll.ms", valueType: kmsg.ConfigTypeLong,
 		getValue: func(s metadata.TopicSettings) string {
-			return strconv.FormatInt(cmp.Or(getRollMillis(s), math.MaxInt64), 10)
+			return strconv.FormatInt(cmp.Or(s.SegmentMillis, getRollMillis(s), math.MaxInt64), 10)
 		},
+		storeValue: storeSegmentMillis,
+		resetValue: func(alteration *metadata.AlterTopic) { alteration.SegmentMillis = new(int64) },
+		isSet:      func(s metadata.TopicSettings) bool { return s.SegmentMillis != 0 },
 		checkValue: func(s metadata.TopicSettings, value string) error {
-			return checkRange(value, getRollMillis(s), math.MaxInt64)
+			return checkRange(value, cmp.Or(s.SegmentMillis, getRollMillis(s)), math.MaxInt64)
 		},
 	},
 	newFixedSetting("unclean.leader.election.enable", "unclean.leader.election.enable", kmsg.ConfigTypeBoolean, "false", "unclean elections"),
@@ -125,7 +128,7 @@ func (s *topicSetting) isDynamic(settings metadata.TopicSettings) bool {
 	return s.isStored() && s.getValue(settings) != s.getStoredDefault()
 }
 
-// getRollMillis returns the age at which a segment rolls. Without a retention time it
+// getRollMillis returns the age at which a segment rolls by default. Without a retention time it
 // returns 0: the age of a segment then has no effect, so any limit on it is acceptable.
 func getRollMillis(settings metadata.TopicSettings) int64 {
 	return settings.RetentionTime.Milliseconds() / partition.SegmentsPerRetentionTime
@@ -157,6 +160,12 @@ func storeMinQuorumSize(alteration *metadata.AlterTopic, value string) error {
 	size, _ := strconv.Atoi(value) // checkValue reports an invalid value, with the topic's range
 	alteration.MinQuorumSize = &size
 	return nil
+}
+
+func storeSegmentMillis(alteration *metadata.AlterTopic, value string) error {
+	millis, err := parseInteger(value, 0, math.MaxInt64)
+	alteration.SegmentMillis = &millis
+	return err
 }
 
 func storeRetentionBytes(alteration *metadata.AlterTopic, value string) error {

@@ -82,6 +82,8 @@ type TopicSettings struct {
 	MaxBatchBytes  int           `cbor:"4,keyasint"`
 	// MinQuorumSize is Kafka's min.insync.replicas, or 0. It needs cluster version 3.
 	MinQuorumSize int `cbor:"5,keyasint,omitempty"`
+	// SegmentMillis is Kafka's segment.ms, or 0. It needs cluster version 3.
+	SegmentMillis int64 `cbor:"6,keyasint,omitempty"`
 }
 
 // GetQuorumSize returns the number of replicas that have an acknowledged record.

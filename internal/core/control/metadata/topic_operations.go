@@ -84,6 +84,7 @@ type AlterTopic struct {
 	// Placements lists the nodes of each added partition. The controller sets it.
 	Placements    [][]identity.NodeID `cbor:"7,keyasint,omitempty"`
 	MinQuorumSize *int                `cbor:"20,keyasint,omitempty"`
+	SegmentMillis *int64              `cbor:"21,keyasint,omitempty"`
 }
 
 // MergeSettings returns current with the changes of o.
@@ -94,6 +95,7 @@ func (o *AlterTopic) MergeSettings(current TopicSettings) TopicSettings {
 		RetentionBytes: dereferenceOr(o.RetentionBytes, current.RetentionBytes),
 		MaxBatchBytes:  dereferenceOr(o.MaxBatchBytes, current.MaxBatchBytes),
 		MinQuorumSize:  dereferenceOr(o.MinQuorumSize, current.MinQuorumSize),
+		SegmentMillis:  dereferenceOr(o.SegmentMillis, current.SegmentMillis),
 	}
 }
 

@@ -132,6 +132,9 @@ func (v *View) validatePartitionCount(count, currentCount int) error {
 	return nil
 }
 
+// maxSegmentsPerRetentionTime bounds the segments that roll by age, which every checkpoint lists.
+const maxSegmentsPerRetentionTime = 1024
+
 // validateSettings accepts any replica count up to currentReplicaCount, so that a
 // topic can still be altered while a drain leaves too few active nodes for it.
 func (v *View) validateSettings(settings TopicSettings, currentReplicaCount int) error {
@@ -147,6 +150,11 @@ func (v *View) validateSettings(settings TopicSettings, currentReplicaCount int)
 			ErrInvalidReplicaCount, settings.ReplicaCount, settings.MinQuorumSize)
 	case settings.RetentionTime < 0:
 		return fmt.Errorf("%w: retention time %v is negative", ErrInvalidTopicSettings, settings.RetentionTime)
+	case settings.SegmentMillis != 0 && v.ClusterVersion < version.V3:
+		return fmt.Errorf("%w: segment.ms needs cluster version %d", ErrInvalidTopicSettings, version.V3)
+	case settings.SegmentMillis != 0 && settings.SegmentMillis < settings.RetentionTime.Milliseconds()/maxSegmentsPerRetentionTime:
+		return fmt.Errorf("%w: retention time %v exceeds %d times the topic's segment.ms of %d; raise that setting with a Kafka admin client",
+			ErrInvalidTopicSettings, settings.RetentionTime, maxSegmentsPerRetentionTime, settings.SegmentMillis)
 	case settings.RetentionBytes < 0:
 		return fmt.Errorf("%w: retention of %d bytes is negative", ErrInvalidTopicSettings, settings.RetentionBytes)
 	case settings.MaxBatchBytes < 1 || settings.MaxBatchBytes > MaxBatchBytesLimit:

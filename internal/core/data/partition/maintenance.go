@@ -29,6 +29,8 @@ type Policy struct {
 	// RetentionBytes is the size of the latest batches beyond which older ones are
 	// deleted. 0 is unlimited.
 	RetentionBytes int64
+	// SegmentMillis, unless it is 0, limits the age at which a segment rolls under a RetentionTime.
+	SegmentMillis int64
 	// IsDeleting makes the partition seal itself.
 	IsDeleting bool
 	// ReplicatesLateCommits means that all replicas apply maintenance.LateCommitMillis, as
@@ -41,6 +43,14 @@ func (p Policy) getSegmentBytes() int64 {
 		return MaxSegmentBytes
 	}
 	return min(max(p.RetentionBytes/segmentsPerRetentionBytes, minSegmentBytes), MaxSegmentBytes)
+}
+
+func (p Policy) getRollAge() time.Duration {
+	rollAge := p.RetentionTime / SegmentsPerRetentionTime
+	if p.SegmentMillis > 0 && p.SegmentMillis < rollAge.Milliseconds() {
+		return time.Duration(p.SegmentMillis) * time.Millisecond
+	}
+	return rollAge
 }
 
 // chooseRollAgeFraction returns a value from 0.75 to 1 that differs between replicas.
@@ -89,7 +99,7 @@ func (m *Machine) planMaintenance(policy Policy, now time.Time) maintenance {
 		step.SegmentBytes = segmentBytes
 	}
 	if policy.RetentionTime > 0 && !now.IsZero() {
-		rollAge := time.Duration(m.rollAgeFraction * float64(policy.RetentionTime/SegmentsPerRetentionTime))
+		rollAge := time.Duration(m.rollAgeFraction * float64(policy.getRollAge()))
 		step.RollsSegment = m.log.HasActiveAppendBefore(now.Add(-rollAge).UnixMilli())
 		if late := m.commits.lateCommits; len(late) > 0 && policy.ReplicatesLateCommits {
 			step.LateCommitOffset, step.LateCommitMillis = late[0].BaseOffset, late[0].LastAppendMillis

@@ -130,3 +130,15 @@ func TestSealedPartitionRefusesAppends(t *testing.T) {
 	require.ErrorIs(t, replica.applyBatch(encodeBatch(1)).Err, ErrSealed)
 	require.Zero(t, replica.machine.GetOffsets())
 }
+
+func TestSegmentTimeBoundsTheAgeOfExpiredRecords(t *testing.T) {
+	replica := newTestReplica(t)
+	replica.policy.RetentionTime, replica.policy.SegmentMillis = 100*time.Second, 5000
+	for second := range int64(200) {
+		replica.appendBytes(10, 10)
+		replica.leadFor(time.Second)
+		offsets := replica.machine.GetOffsets()
+		require.GreaterOrEqual(t, offsets.End-offsets.Start, min(second+1, 100))
+		require.LessOrEqual(t, offsets.End-offsets.Start, int64(105))
+	}
+}
