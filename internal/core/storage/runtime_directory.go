@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -45,7 +46,8 @@ func (s *Store) SetDowngradable(isDowngradable bool) {
 	}
 	s.requestedMarkerDirectory = directory
 	s.documentQueue.Post(func() {
-		if err := s.moveMarker(directory); err != nil {
+		// Without space, restoreMarker repeats the write.
+		if err := s.moveMarker(directory); err != nil && !vfs.IsNoSpace(err) {
 			s.Fail(fmt.Errorf("move the marker to %q: %w", directory, err))
 		}
 	})
@@ -55,10 +57,11 @@ func (s *Store) moveMarker(directory string) error {
 	if directory == s.marker.directory {
 		return nil
 	}
-	if err := s.config.createRuntimeDirectory(directory); err != nil {
-		return err
+	createErr := s.config.createRuntimeDirectory(directory)
+	if createErr != nil && !vfs.IsNoSpace(createErr) {
+		return createErr
 	}
-	if err := s.marker.changeDirectory(directory); err != nil || s.marker.getWrittenPath() == "" {
+	if err := cmp.Or(s.marker.changeDirectory(directory), createErr); err != nil || s.marker.getWrittenPath() == "" {
 		return err
 	}
 	return s.marker.rewrite()

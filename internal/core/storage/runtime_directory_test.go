@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"io/fs"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -139,4 +141,23 @@ func TestMarkerOnADiskIsWrittenOffTheLoopBeforeTheAcknowledgement(t *testing.T) 
 	node.fileSystem.Restore(backup)
 	node.restartProcess()
 	require.True(t, node.loadStored(1).State.HardState.IsRecovering)
+}
+
+func TestMarkerMovesAfterTheRuntimeDirectoryHasSpaceAgain(t *testing.T) {
+	node, replica := startNodeWithEntries(t)
+	node.restartWithNewRuntimeDirectory(false)
+	node.fileSystem.SetFault(func(operation vfstest.Operation, path string) error {
+		if operation == vfstest.OperationWrite && strings.HasPrefix(path, vfstest.RuntimeDirectory) {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	node.store.SetDowngradable(true)
+	node.finishBackgroundWork()
+	require.Empty(t, node.failures)
+
+	node.fileSystem.SetFault(nil)
+	node.simulator.RunFor(2 * maintenanceInterval)
+	node.restartProcess()
+	require.False(t, replica.openStorage().State.HardState.IsRecovering)
 }
