@@ -222,6 +222,9 @@ func (c *checkpointer) startCheckpoint(replica *Replica) {
 	run.baseBytes = int64(c.store.log.GetEnd() - run.base.position)
 	c.syncQueues[c.startedCount%syncQueueCount].Post(func() {
 		machineState, err := snapshot.State(), snapshot.Sync()
+		if err == nil {
+			replica.updateCheckpointCopy(&run.checkpoint, machineState)
+		}
 		c.store.postToLoop(func() { c.appendCheckpoint(run, machineState, err) })
 	})
 }

@@ -19,17 +19,18 @@ const (
 
 // The names in a data directory.
 const (
-	lockFileName            = "lock"
-	identityFileName        = "identity"
-	viewFileName            = "view"
-	viewChangesFileName     = "view.changes"
-	shutdownFileName        = "shutdown"
-	reserveFileName         = "reserve"
-	consentFileName         = "accept-data-loss"
-	walDirectoryName        = "wal"
-	damagedWALDirectoryName = "wal.damaged"
-	orphanedDirectoryName   = "replicas.orphaned"
-	replicasDirectoryName   = "replicas"
+	lockFileName             = "lock"
+	identityFileName         = "identity"
+	viewFileName             = "view"
+	viewChangesFileName      = "view.changes"
+	shutdownFileName         = "shutdown"
+	reserveFileName          = "reserve"
+	consentFileName          = "accept-data-loss"
+	walDirectoryName         = "wal"
+	damagedWALDirectoryName  = "wal.damaged"
+	orphanedDirectoryName    = "replicas.orphaned"
+	checkpointsDirectoryName = "checkpoints"
+	replicasDirectoryName    = "replicas"
 )
 
 // Config configures a Store. The sizes and the two fields after RuntimeDirectory are optional.

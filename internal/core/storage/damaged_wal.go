@@ -68,8 +68,12 @@ func (s *Store) quarantineWAL(cause error) error {
 // salvageWAL returns the records with which an empty WAL starts. They go into a single frame,
 // so a crash leaves the WAL empty and the next start repeats the call.
 func (s *Store) salvageWAL() ([]byte, error) {
-	states := newSalvager()
-	err := wal.Salvage(s.config.FS, s.config.getPath(damagedWALDirectoryName), states.applyRecords, states.skipGap)
+	copies, err := s.readCheckpointCopies()
+	if err != nil {
+		return nil, err
+	}
+	states := newSalvager(copies)
+	err = wal.Salvage(s.config.FS, s.config.getPath(damagedWALDirectoryName), states.applyRecords, states.skipGap)
 	if errors.Is(err, fs.ErrNotExist) {
 		if s.identity.NodeID != 0 {
 			s.config.Logger.Error("the WAL is missing: every replica restarts empty and recovers from its peers",

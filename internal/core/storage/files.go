@@ -31,6 +31,7 @@ func syncDataDirectory(fileSystem vfs.FS, dataDirectory string) error {
 	}
 	addTree(filepath.Join(dataDirectory, walDirectoryName), 1)
 	addTree(filepath.Join(dataDirectory, damagedWALDirectoryName), 1)
+	addTree(filepath.Join(dataDirectory, checkpointsDirectoryName), 1)
 	addTree(filepath.Join(dataDirectory, replicasDirectoryName), 2)
 	return fileSystem.SyncPaths(paths)
 }

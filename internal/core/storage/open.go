@@ -56,6 +56,7 @@ func openStore(config Config) (*Store, error) {
 		store.loadView,
 		store.refreshUsage,
 		store.loadReplicaDirectories,
+		store.registerCheckpointCopies,
 		store.loadTruncatedLogs,
 		store.openWAL,
 		store.allocateReserve,
@@ -92,7 +93,7 @@ func (s *Store) createDirectories() error {
 	if path, err := filepath.Rel(s.config.DataDirectory, s.config.RuntimeDirectory); err == nil && filepath.IsLocal(path) {
 		s.config.Logger.Warn("--runtime-dir is inside --data-dir, so a restored backup cannot be detected")
 	}
-	for _, name := range []string{walDirectoryName, replicasDirectoryName} {
+	for _, name := range []string{walDirectoryName, replicasDirectoryName, checkpointsDirectoryName} {
 		if err := s.config.FS.MkdirAll(s.config.getPath(name)); err != nil {
 			return err
 		}

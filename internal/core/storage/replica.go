@@ -49,6 +49,7 @@ type Replica struct {
 	// unreportedSequence is nonzero only while commitTracker processes a sync.
 	unreportedSequence uint64
 	checkpoint         checkpointState
+	checkpointCopy     checkpointCopy
 	shortFileNames     []string
 }
 
@@ -142,6 +143,9 @@ func (r *Replica) Delete() {
 func (r *Replica) removeDirectory() {
 	r.store.config.FileQueue.Post(func() {
 		r.store.runCleanup(func() error {
+			if err := r.deleteCheckpointCopy(); err != nil {
+				return err
+			}
 			if r.isOrphaned {
 				return r.keepOrphanedFiles()
 			}

@@ -23,13 +23,18 @@ type salvager struct {
 	entryGapCount int
 	// coveredGapCounts has the entryGapCount at which each state was last connected.
 	coveredGapCounts map[identity.ReplicaID]int
+	// checkpointCopies may each replace a record that is missing.
+	checkpointCopies []record
 }
 
-func newSalvager() *salvager {
-	return &salvager{
+func newSalvager(checkpointCopies []record) *salvager {
+	s := &salvager{
 		connected: replayer{}, interrupted: replayer{},
 		lastIndexes: map[identity.ReplicaID]raft.Index{}, coveredGapCounts: map[identity.ReplicaID]int{},
+		checkpointCopies: checkpointCopies,
 	}
+	s.skipGap(wal.Gap{IsReleased: true})
+	return s
 }
 
 // applyRecords implements wal.Visitor.
@@ -41,10 +46,21 @@ func (s *salvager) applyRecords(start wal.Position, records []byte) error {
 }
 
 func (s *salvager) skipGap(gap wal.Gap) {
+	for _, r := range s.checkpointCopies {
+		state, position := s.connected[r.replicaID], r.write.Checkpoint.Position
+		if state != nil && (state.baseIndex == position.Index && !state.isComplete() || state.baseIndex < position.Index && state.hasPosition(position)) {
+			state.applyCheckpoint(&r)
+		}
+	}
 	for id, state := range s.connected.listComplete() {
 		s.interrupted[id], s.coveredGapCounts[id] = state, s.entryGapCount
 	}
 	clear(s.connected)
+	for _, r := range s.checkpointCopies {
+		if state := s.interrupted[r.replicaID]; state == nil || state.baseIndex < r.write.Checkpoint.Position.Index {
+			s.applyDisconnectedCheckpoint(&r)
+		}
+	}
 	if !gap.IsReleased && mayHaveEntries(gap.DamagedRecords) {
 		s.entryGapCount++
 	}
@@ -71,14 +87,19 @@ func (s *salvager) applyRecord(position wal.Position, r *record) {
 		case state != nil && state.isContinuedBy(r):
 			s.connected[id] = state
 		case r.kind != recordBase && write.Checkpoint != nil && (state == nil || write.Checkpoint.Position.Index >= state.baseIndex):
-			if state == nil || !state.hasPosition(write.Checkpoint.Position) {
-				state = &replayedState{}
-			}
-			state.applyCheckpoint(r)
-			s.interrupted[id] = state
+			s.applyDisconnectedCheckpoint(r)
 		}
 	}
 	s.connected.applyRecord(position, r)
+}
+
+func (s *salvager) applyDisconnectedCheckpoint(r *record) {
+	state := s.interrupted[r.replicaID]
+	if state == nil || !state.hasPosition(r.write.Checkpoint.Position) {
+		state = &replayedState{}
+	}
+	state.applyCheckpoint(r)
+	s.interrupted[r.replicaID] = state
 }
 
 // isContinuedBy reports whether r replaces all of the log that is not known to equal its
@@ -117,7 +138,7 @@ func (s *salvager) encodeStates() (records []byte, truncated truncatedLogs) {
 		if lastTerm := state.getTerm(lastIndex); state.HardState.Term < lastTerm {
 			state.HardState = raft.HardState{Term: lastTerm}
 		}
-		if lastIndex < s.lastIndexes[id] || s.coveredGapCounts[id] < s.entryGapCount {
+		if lastIndex != s.lastIndexes[id] || s.coveredGapCounts[id] < s.entryGapCount {
 			truncated[id] = state.HardState.Term.GetGeneration()
 		}
 		state.HardState.IsRecovering, state.HardState.ShutdownPosition = true, raft.Position{}

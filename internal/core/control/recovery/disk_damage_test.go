@@ -13,7 +13,6 @@ import (
 	"github.com/churnlog/churnlog/internal/core/control/recovery"
 	"github.com/churnlog/churnlog/internal/core/coretest"
 	"github.com/churnlog/churnlog/internal/core/storage/vfs"
-	"github.com/churnlog/churnlog/internal/testing/knownbug"
 )
 
 // damageWAL flips a bit in each occurrence of pattern in the WAL of a stopped node.
@@ -65,29 +64,49 @@ func TestSoleReplicaThatLostAnEntryWaitsForARecoveryAndKeepsEarlierRecords(t *te
 	}
 }
 
+// damageCheckpoints appends recordCount records, kills the sole voter, and damages its checkpoints in the WAL.
+func (f *fixture) damageCheckpoints(t *testing.T, recordCount int) (node *coretest.Node, sizeBytes int64) {
+	groupID := f.groupIDs[0]
+	node = f.listVoters(groupID)[0]
+	for range recordCount {
+		f.appendValue(f.Nodes, groupID, strings.Repeat("v", 300_000))
+	}
+	f.Simulator.RunFor(time.Minute)
+	status, _ := node.Host.GetStatus(groupID)
+	node.Kill()
+	damageWAL(t, node, codec.Marshal(status.Configuration))
+	return node, status.SizeBytes
+}
+
+func (f *fixture) startAndRecover(node *coretest.Node) {
+	node.Start()
+	f.Simulator.RunFor(10 * time.Second)
+	if f.FindLeader(f.groupIDs[0]) == nil {
+		f.runRecovery(node)
+	}
+	f.requireConvergence()
+}
+
 func TestSoleReplicaSurvivesTheLossOfItsCheckpoints(t *testing.T) {
-	runDisaster(t, shape{nodeCount: 3, partitionCount: 1, replicaCount: 1}, func(t *testing.T, f *fixture) {
-		groupID := f.groupIDs[0]
-		node := f.listVoters(groupID)[0]
-		const recordCount = 4
-		for range recordCount {
-			f.appendValue(f.Nodes, groupID, strings.Repeat("v", 300_000))
-		}
-		f.Simulator.RunFor(time.Minute)
-		status, _ := node.Host.GetStatus(groupID)
-		node.Kill()
-		damageWAL(t, node, codec.Marshal(status.Configuration))
-		node.Start()
-		f.Simulator.RunFor(10 * time.Second)
-		if f.FindLeader(groupID) == nil {
-			f.runRecovery(node)
-		}
-		f.requireConvergence()
-		require.Equal(t, status.SizeBytes, node.FS.CountBytes(coretest.DataDirectory+"/replicas.orphaned"))
-		actualCount := len(readValues(f.WaitForLeader(groupID), groupID))
-		knownbug.ExpectFailure(t, "damaged-checkpoint-empties-sole-replica", `actual\s+: 0`, func(t require.TestingT) {
-			require.Equal(t, recordCount, actualCount)
+	for name, nodeCount := range map[string]int{"one node": 1, "three nodes": 3} {
+		t.Run(name, func(t *testing.T) {
+			runDisaster(t, shape{nodeCount: nodeCount, partitionCount: 1, replicaCount: 1}, func(t *testing.T, f *fixture) {
+				const recordCount = 4
+				node, _ := f.damageCheckpoints(t, recordCount)
+				f.startAndRecover(node)
+				actualCount := len(readValues(f.WaitForLeader(f.groupIDs[0]), f.groupIDs[0]))
+				require.Equal(t, recordCount, actualCount)
+			})
 		})
+	}
+}
+
+func TestSegmentsAreKeptAfterTheLossOfAllCheckpointsAndTheirCopy(t *testing.T) {
+	runDisaster(t, shape{nodeCount: 3, partitionCount: 1, replicaCount: 1}, func(t *testing.T, f *fixture) {
+		node, sizeBytes := f.damageCheckpoints(t, 4)
+		require.NoError(t, node.FS.RemoveAll(coretest.DataDirectory+"/checkpoints"))
+		f.startAndRecover(node)
+		require.Equal(t, sizeBytes, node.FS.CountBytes(coretest.DataDirectory+"/replicas.orphaned"))
 	})
 }
 
