@@ -131,6 +131,7 @@ func Open(environment Environment, config Config) (*Core, error) {
 		FileQueue:        fileQueue,
 		Logger:           environment.Logger,
 		OnFailure:        environment.OnFailure,
+		HasTombstone:     segment.HasTombstone,
 		ListFiles:        partition.ListFiles,
 		WALFileBytes:     config.WALFileBytes,
 		WALBudgetBytes:   config.WALBudgetBytes,

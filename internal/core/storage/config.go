@@ -56,6 +56,8 @@ type Config struct {
 	Logger    *slog.Logger
 	// ListFiles, if set, returns the files that the machine state of a checkpoint refers to, oldest first.
 	ListFiles func(machineState []byte) []statemachine.File
+	// HasTombstone, if set, reports whether such a file was deleted on purpose.
+	HasTombstone func(fileSystem vfs.FS, path string) bool
 	// NewRetiredPredicate, if set, returns a function that reports whether a stored view and its changes retire a replica.
 	NewRetiredPredicate func(view []byte, changes [][]byte) func(identity.ReplicaID) bool
 	// OnFailure runs on the loop, at most once, after a write or sync has failed.

@@ -56,7 +56,10 @@ func (r *Replica) findShortFiles(stored *Stored) (newestPath string) {
 		if sizeBytes >= file.SizeBytes {
 			continue
 		}
-		if r.shortFileNames = append(r.shortFileNames, file.Name); !mayBeDeleted {
+		if config := &r.store.config; !errors.Is(err, fs.ErrNotExist) || config.HasTombstone == nil || !config.HasTombstone(config.FS, path) {
+			r.shortFileNames = append(r.shortFileNames, file.Name)
+		}
+		if !mayBeDeleted {
 			newestPath = path
 		}
 	}

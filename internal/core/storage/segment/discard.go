@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"path/filepath"
 	"strings"
+
+	"github.com/churnlog/churnlog/internal/core/storage/vfs"
 )
 
 // A tombstone is an empty file that is named like a segment, but with tombstoneSuffix. It records that
@@ -15,6 +17,35 @@ func parseTombstoneName(name string) (offset int64, isTombstone bool) {
 	stem, hasSuffix := strings.CutSuffix(name, tombstoneSuffix)
 	offset, isOffset := parseFileName(stem + fileSuffix)
 	return offset, hasSuffix && isOffset
+}
+
+func formatTombstoneName(offset int64) string {
+	return strings.TrimSuffix(formatFileName(offset), fileSuffix) + tombstoneSuffix
+}
+
+func (f *fileSet) createTombstone(offset int64) error {
+	file, err := f.openOrCreate(filepath.Join(f.directory, formatTombstoneName(offset)))
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Close(), f.store.config.FS.SyncDirectory(f.directory))
+}
+
+// readDiscardedOffset returns the highest offset of a tombstone in directory, or 0.
+func readDiscardedOffset(fileSystem vfs.FS, directory string) (offset int64) {
+	names, _ := fileSystem.List(directory) // a missing directory has no tombstone
+	for _, name := range names {
+		if limit, isTombstone := parseTombstoneName(name); isTombstone {
+			offset = max(offset, limit)
+		}
+	}
+	return offset
+}
+
+// HasTombstone reports whether a tombstone explains the absence of the segment file at path. It blocks.
+func HasTombstone(fileSystem vfs.FS, path string) bool {
+	baseOffset, isSegment := parseFileName(filepath.Base(path))
+	return isSegment && baseOffset < readDiscardedOffset(fileSystem, filepath.Dir(path))
 }
 
 // GetDiscardedOffset returns the offset before which DiscardFiles has removed batches. That of
@@ -35,19 +66,14 @@ func (l *Log) DiscardFiles(laterState []byte) error {
 	if limit <= view.startOffset {
 		return nil
 	}
-	tombstoneName := strings.TrimSuffix(formatFileName(limit), fileSuffix) + tombstoneSuffix
 	if limit > l.GetDiscardedOffset() {
-		file, err := l.files.openOrCreate(filepath.Join(l.files.directory, tombstoneName))
-		if err == nil {
-			err = errors.Join(file.Close(), l.files.store.config.FS.SyncDirectory(l.files.directory))
-		}
-		if err != nil {
+		if err := l.files.createTombstone(limit); err != nil {
 			return err
 		}
 		l.loadTombstones()
 	}
 	view.trimBefore(limit)
-	if err := l.files.deleteBelow(view.getFirstBaseOffset(), tombstoneName); err != nil {
+	if err := l.files.deleteBelow(view.getFirstBaseOffset(), formatTombstoneName(limit)); err != nil {
 		return err
 	}
 	return l.freePrefix(&view)
@@ -60,12 +86,8 @@ func (l *Log) isDiscarded(segment segmentInfo) bool {
 }
 
 func (l *Log) loadTombstones() {
-	names, _ := l.files.store.config.FS.List(l.files.directory) // a missing directory has no tombstone
+	offset := readDiscardedOffset(l.files.store.config.FS, l.files.directory)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for _, name := range names {
-		if limit, isTombstone := parseTombstoneName(name); isTombstone && limit > l.GetDiscardedOffset() {
-			l.discardedOffset.Store(limit)
-		}
-	}
+	l.discardedOffset.Store(max(offset, l.GetDiscardedOffset()))
 }

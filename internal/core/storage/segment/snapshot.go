@@ -1,6 +1,8 @@
 package segment
 
 import (
+	"sync/atomic"
+
 	"github.com/churnlog/churnlog/internal/core/statemachine"
 )
 
@@ -9,6 +11,8 @@ import (
 type Snapshot struct {
 	files  *fileSet
 	layout layout
+	// isUnsynced means that the last Sync failed, so no checkpoint has this state.
+	isUnsynced atomic.Bool
 }
 
 // TakeSnapshot captures the log in constant time.
@@ -35,12 +39,23 @@ func (s *Snapshot) Sync() error {
 		return nil
 	}
 	last := s.layout.getSegment(s.layout.countSegments() - 1)
-	return s.files.syncRange(s.layout.getFirstBaseOffset(), last.baseOffset, last.getFileBytes())
+	err := s.files.syncRange(s.layout.getFirstBaseOffset(), last.baseOffset, last.getFileBytes())
+	s.isUnsynced.Store(err != nil)
+	return err
 }
 
-// DeleteObsoleteFiles unlinks the segment files that precede Files.
+// DeleteObsoleteFiles unlinks the segment files that precede Files. After a failed Sync the
+// stored checkpoint still lists them, so it leaves a tombstone.
 func (s *Snapshot) DeleteObsoleteFiles() error {
-	return s.files.deleteBelow(s.layout.getFirstBaseOffset(), "")
+	limit := s.layout.getFirstBaseOffset()
+	if !s.isUnsynced.Load() || limit == 0 || !s.files.isOpen() {
+		return s.files.deleteBelow(limit, "")
+	}
+	createErr := s.files.createTombstone(limit)
+	if err := s.files.deleteBelow(limit, formatTombstoneName(limit)); err != nil || createErr == nil {
+		return err
+	}
+	return s.files.createTombstone(limit) // the deletion may have freed the space for it
 }
 
 // ListFiles returns the Files of the snapshot whose State is state.
