@@ -8,7 +8,7 @@ misrouted keys.
 **Cause.** Both took the count from Metadata, which uses the local view.
 
 **Fix.** They ask every node for its count, and for the offsets of the next partition. A node reports that partition as unknown only from a
-current view, so this answer confirms the count. `read` does that after it has printed the known partitions, and fails without it.
+current view, so this answer confirms the count. `read` fails without it (bug-read-prints-records-after-its-start.md).
 Synchronizing the view for every Metadata request was rejected: a silent controller leader would delay each producer's failover.
 
 **Open.** Appends need no controller, so after 2 s `append` warns and uses the highest reported count. That is outdated only if all nodes

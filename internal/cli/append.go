@@ -32,8 +32,6 @@ const (
 	maxJSONExpansion = 12
 	// batchLimitTimeout exceeds a node's wait for the controller, which append does not need.
 	batchLimitTimeout = 2 * time.Second
-	// partitionCountTimeout is how long append waits for the controller before it routes keys.
-	partitionCountTimeout = 2 * time.Second
 )
 
 type appendOptions struct {

@@ -13,6 +13,9 @@ import (
 	"github.com/churnlog/churnlog/internal/platform/wakeup"
 )
 
+// partitionCountTimeout is how long append and read wait for the controller before their first record.
+const partitionCountTimeout = 2 * time.Second
+
 var errUnconfirmedPartitionCount = errors.New("no node has confirmed the partition count with the controller")
 
 // partitionCountReport is the partition count in the view of one node, or 0 if that is unknown.

@@ -17,7 +17,7 @@ import (
 
 // startStaleBroker stores one record in each of 4 partitions. The broker's Metadata then has only
 // partition 0, until a request for another partition synchronizes its view, which needs hasController.
-func startStaleBroker(t *testing.T, hasController bool) testShell {
+func startStaleBroker(t *testing.T, hasController func() bool) testShell {
 	cluster, err := kfake.NewCluster(kfake.NumBrokers(1), kfake.SeedTopics(4, "events"))
 	require.NoError(t, err)
 	t.Cleanup(cluster.Close)
@@ -42,10 +42,10 @@ func startStaleBroker(t *testing.T, hasController bool) testShell {
 			return &response, nil, !isCurrent.Load()
 		case *kmsg.ListOffsetsRequest:
 			if partition := request.Topics[0].Partitions[0].Partition; partition > 0 {
-				isCurrent.Store(hasController)
+				isCurrent.Store(hasController())
 				refused := []kmsg.ListOffsetsResponseTopicPartition{{Partition: partition, ErrorCode: kerr.NotLeaderForPartition.Code}}
 				topics := []kmsg.ListOffsetsResponseTopic{{Topic: "events", Partitions: refused}}
-				return &kmsg.ListOffsetsResponse{Version: request.Version, Topics: topics}, nil, !hasController
+				return &kmsg.ListOffsetsResponse{Version: request.Version, Topics: topics}, nil, !isCurrent.Load()
 			}
 		}
 		return nil, nil, false
@@ -55,17 +55,35 @@ func startStaleBroker(t *testing.T, hasController bool) testShell {
 
 func TestReadThroughAStaleNodePrintsAddedPartitions(t *testing.T) {
 	t.Parallel()
-	require.Equal(t, "a\na\na\na\n", startStaleBroker(t, true).requireExit(exitSuccess, "read events").stdout)
+	for ctx := nodetest.NewContext(t); ; { // a busy machine can exceed partitionCountTimeout
+		var stdout strings.Builder
+		outcome := startStaleBroker(t, func() bool { return true }).runWithStreams(ctx, "read events", strings.NewReader(""), &stdout)
+		if !strings.Contains(outcome.stderr, "read it again") {
+			require.Equal(t, exitSuccess, outcome.exitStatus, outcome.stderr)
+			require.Equal(t, "a\na\na\na\n", stdout.String())
+			return
+		}
+	}
+}
+
+func TestReadFailsIfItFindsPartitionsAfterItsFirstRecord(t *testing.T) {
+	t.Parallel()
+	var hasController atomic.Bool
+	stdout := &callbackWriter{beforeFirstWrite: func() { hasController.Store(true) }}
+	outcome := startStaleBroker(t, hasController.Load).runWithStreams(nodetest.NewContext(t), "read events", strings.NewReader(""), stdout)
+	require.Equal(t, "a\n", stdout.written.String())
+	require.Equal(t, exitFailure, outcome.exitStatus)
+	require.Contains(t, outcome.stderr, "partitions [1 2 3]")
 }
 
 func TestReadFailsWithoutAConfirmedPartitionCount(t *testing.T) {
 	t.Parallel()
-	startStaleBroker(t, false).requireExit(exitFailure, "read events --timeout 1s")
+	startStaleBroker(t, func() bool { return false }).requireExit(exitFailure, "read events --timeout 1s")
 }
 
 func TestAppendThroughAStaleNodeRoutesKeysToAddedPartitions(t *testing.T) {
 	t.Parallel()
-	shell := startStaleBroker(t, true)
+	shell := startStaleBroker(t, func() bool { return true })
 	for ctx := nodetest.NewContext(t); ; { // a busy machine can exceed partitionCountTimeout
 		stderr := shell.requireAppend(exitSuccess, "--key-separator =", "a=b\nb=b\nc=b\nd=b\ne=b\nf=b\ng=b\nh=b\n")
 		if !strings.Contains(stderr, "may have partitions") {

@@ -89,22 +89,41 @@ func runRead(command *cobra.Command, topic string, options *readOptions) error {
 		unread:       map[int32]offsetRange{},
 		fetchOffsets: map[int32]int64{},
 	}
-	if err := reader.printNewPartitions(); err != nil || options.hasPartition {
+	if err := reader.assignPartitions(); err != nil {
 		return err
 	}
-	// In this order, the known partitions are printed without a controller.
-	if err := options.confirmPartitionCount(command.Context(), client, options.timeout); err != nil || reader.assignedCount >= options.partitionCount {
-		return err
+	if options.hasPartition || options.isFollowing {
+		return reader.printRecords()
 	}
-	return reader.printNewPartitions()
+	return reader.printAllPartitions()
 }
 
-// printNewPartitions prints the partitions from r.assignedCount on.
-func (r *topicReader) printNewPartitions() error {
-	if err := r.assignPartitions(); err != nil {
+// printAllPartitions fixes the end of every partition before it prints the first record.
+// Without a controller it prints the known partitions, and then waits for the confirmation.
+func (r *topicReader) printAllPartitions() error {
+	err := r.assignConfirmedPartitions(min(partitionCountTimeout, r.timeout))
+	if err == nil {
+		return r.printRecords()
+	}
+	if !errors.Is(err, errUnconfirmedPartitionCount) {
 		return err
 	}
-	return r.printRecords()
+	if err := r.printRecords(); err != nil {
+		return err
+	}
+	if err := r.assignConfirmedPartitions(r.timeout); err != nil || len(r.unread) == 0 {
+		return err
+	}
+	return fmt.Errorf("partitions %v of topic %q were found after the command had started, and were not printed; read it again",
+		slices.Sorted(maps.Keys(r.unread)), r.topic)
+}
+
+// assignConfirmedPartitions assigns the partitions from r.assignedCount on, once their count is confirmed.
+func (r *topicReader) assignConfirmedPartitions(timeout time.Duration) error {
+	if err := r.confirmPartitionCount(r.command.Context(), r.client, timeout); err != nil || r.assignedCount >= r.partitionCount {
+		return err
+	}
+	return r.assignPartitions()
 }
 
 type topicReader struct {

@@ -118,3 +118,30 @@ func TestFollowWaitsForItsOffsetAndFindsAddedPartitions(t *testing.T) {
 	follower.cancel()
 	follower.waitForExit(exitSuccess)
 }
+
+func TestReadOmitsAPartitionThatIsAddedAfterItsFirstRecord(t *testing.T) {
+	t.Parallel()
+	shell, _ := startTopic(t, 1)
+	shell.requireAppend(exitSuccess, "", "earlier\n")
+	stdout := &callbackWriter{beforeFirstWrite: func() {
+		shell.requireExit(exitSuccess, "topic alter events --partitions 5")
+		shell.requireAppend(exitSuccess, "--partition 4", "later\n")
+	}}
+	outcome := shell.runWithStreams(nodetest.NewContext(t), "read events", strings.NewReader(""), stdout)
+	require.Equal(t, "earlier\n", stdout.written.String())
+	if !strings.Contains(outcome.stderr, "read it again") { // a busy machine can exceed partitionCountTimeout
+		require.Equal(t, exitSuccess, outcome.exitStatus, outcome.stderr)
+	}
+}
+
+type callbackWriter struct {
+	beforeFirstWrite func()
+	written          strings.Builder
+}
+
+func (w *callbackWriter) Write(data []byte) (int, error) {
+	if w.written.Len() == 0 {
+		w.beforeFirstWrite()
+	}
+	return w.written.Write(data)
+}
