@@ -8,6 +8,7 @@ elsewhere. The commits behind the refused one then succeeded.
 **Fix.** After NOT_COORDINATOR for a failure, or a timeout of the controller or a trim, a connection refuses all changes and
 closes at the next one. Refusing only those that had already arrived would miss one that the client sent before it read the
 response. The redirection of a heartbeat is exempt, because kafka-go and kafkajs commit on the old connection after it.
+bug-admin-change-fails-after-group-outage.md has since narrowed the rule for admin requests.
 
 **Cost.** A client that returns to such a connection gets one more retriable error, and reconnects.
 

@@ -5,7 +5,7 @@ CreateTopics request had timed out, the next one failed on a healthy cluster, in
 
 **Cause.** Every timeout made its connection refuse the next change, and these clients retry neither that nor a disconnect.
 
-**Fix.** A timeout does so only if another request is already behind it. NOT_COORDINATOR still always does.
+**Fix.** A timeout does so only if another request is already behind it. bug-admin-change-fails-after-group-outage.md narrows that further.
 
 **Cost.** A change that crosses the timeout's response counts as awaited.
 

@@ -2,8 +2,12 @@ package kafka
 
 import (
 	"fmt"
+	"math"
+	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/platform/tlsconn"
@@ -25,13 +29,22 @@ var errAbandoned = fmt.Errorf("the client may have abandoned the connection: %w"
 
 // abandonment is the evidence that a client has left a connection whose socket seems open.
 type abandonment struct {
-	// isSuspected is never cleared, because no request shows which responses its client had processed.
-	isSuspected atomic.Bool
+	// The writer's current request begins at servedPosition in the TCP stream, and makes no change if
+	// that is below suspectedEndPosition. Only the loop stores them.
+	servedPosition, suspectedEndPosition atomic.Int64
+	// hasLostCoordinator refuses the changes of consumers. It is never cleared, because they send
+	// without reading, so no request shows which responses they had processed. Only the writer uses it.
+	hasLostCoordinator bool
 
 	// observedAt is the last time at which a close was not hidden, and readBytes and
 	// writtenBytes are the totals of the socket at that time. They belong to the loop.
 	observedAt              time.Time
 	readBytes, writtenBytes int64
+}
+
+// isSuspected is safe for concurrent use.
+func (a *abandonment) isSuspected() bool {
+	return a.servedPosition.Load() < a.suspectedEndPosition.Load()
 }
 
 // isAbandoned is the check that every change other than an append passes last: after its names are
@@ -47,22 +60,32 @@ func (c *connection) isClosed() bool { return tlsconn.IsClosed(c.socket) }
 // getReceivedBytes returns the size of the TCP stream that has reached this host. It is safe for concurrent use.
 func (c *connection) getReceivedBytes() int64 { return c.tcp.GetReceivedBytes() }
 
-// suspectAbandonment refuses all further changes. It precedes a response after which clients
-// continue through another node, but keep the connection open. It is safe for concurrent use.
-func (c *connection) suspectAbandonment() { c.abandonment.isSuspected.Store(true) }
+// suspectAbandonment refuses the changes whose requests begin before endPosition. It runs on the loop.
+func (c *connection) suspectAbandonment(endPosition int64) {
+	c.abandonment.suspectedEndPosition.Store(max(endPosition, c.abandonment.suspectedEndPosition.Load()))
+}
 
-// abandonQueuedChanges precedes REQUEST_TIMED_OUT, and runs on the loop. A client without a further
-// request keeps its connection, because admin clients retry neither a refusal nor a disconnect.
+// abandonQueuedChanges precedes a response after which clients may continue through another node, but keep
+// the connection open. Later requests are served, because admin clients retry neither a refusal nor a
+// disconnect. It runs on the loop.
 func (c *connection) abandonQueuedChanges() {
-	if c.pipeline.callCount > 1 || !c.idleTime.isRunning() {
-		c.suspectAbandonment()
+	switch receivedBytes := c.getReceivedBytes(); {
+	case receivedBytes-c.tcp.GetReadBytes() >= minFullBufferBytes: // the queue may continue in the client's send buffer
+		c.suspectAbandonment(math.MaxInt64)
+	case c.pipeline.callCount > 1 || !c.idleTime.isRunning():
+		c.suspectAbandonment(receivedBytes)
 	}
+}
+
+// isConsumerAPI reports whether consumers send key to their coordinator. They retry NOT_COORDINATOR.
+func isConsumerAPI(key kmsg.Key) bool {
+	return slices.Contains([]kmsg.Key{kmsg.OffsetCommit, kmsg.OffsetFetch, kmsg.JoinGroup, kmsg.SyncGroup, kmsg.Heartbeat, kmsg.LeaveGroup}, key)
 }
 
 // disconnectIfSuspected reports whether changes are refused. It then ends the connection after the
 // requests that have started, so that a client that still waits retries on a new one.
 func (c *connection) disconnectIfSuspected() bool {
-	isSuspected := c.abandonment.isSuspected.Load()
+	isSuspected := c.abandonment.isSuspected()
 	if isSuspected {
 		c.stopReading()
 	}
@@ -72,7 +95,7 @@ func (c *connection) disconnectIfSuspected() bool {
 func (c *connection) detectHiddenClose(now time.Time) {
 	a := &c.abandonment
 	if now.Sub(a.observedAt) > maxUnobservedTime && c.getReceivedBytes()-a.readBytes >= minFullBufferBytes {
-		c.suspectAbandonment()
+		c.suspectAbandonment(math.MaxInt64)
 	}
 }
 

@@ -42,7 +42,8 @@ func listChangeRequests() []kmsg.Request {
 	}
 }
 
-// changeHarness counts the effects of requests. It answers a Heartbeat only in releaseHeartbeat.
+// changeHarness counts the effects of requests. It answers a Heartbeat, or a Describe of the
+// group "held", only in releaseHeartbeat.
 type changeHarness struct {
 	securedHarness
 	topic metadata.Topic
@@ -61,7 +62,7 @@ func newChangeHarness(t *testing.T) *changeHarness {
 
 func (h *changeHarness) Execute(request coordinator.Request, done func(coordinator.Response, error)) {
 	switch {
-	case request.Heartbeat != nil:
+	case request.Heartbeat != nil, request.Group == "held":
 		h.answerHeartbeat = done
 	case request.IsAbandoned != nil && request.IsAbandoned():
 		done(coordinator.Response{}, errcode.ErrUnavailable)
@@ -130,7 +131,7 @@ func TestNoAPIChangesAnythingForAClientThatMayHaveLeft(t *testing.T) {
 			}
 			h.waitUntil("the pipeline is full", func() bool { return c.pipeline.callCount == maxPipelinedRequestCount })
 			client.sendRequest(newProduceRequest("absent", newSizedBatch(minFullBufferBytes)))
-			h.waitUntil("a close may be hidden", c.abandonment.isSuspected.Load)
+			h.waitUntil("a close may be hidden", c.abandonment.isSuspected)
 			return nil
 		},
 		"earlier NOT_COORDINATOR": func(*changeHarness, *rawClient, *connection) error { return errcode.ErrUnavailable },
@@ -250,5 +251,29 @@ func TestStartPositionOrdersRequestsAroundReceivedBytes(t *testing.T) {
 			require.Less(t, positions[2*index+1], c.getReceivedBytes())
 		}
 		h.runOnLoop(h.replicas.releaseResults)
+	}
+}
+
+func TestNotCoordinatorRefusesOnlyLaterChangesOfAConsumer(t *testing.T) {
+	for _, failed := range []kmsg.Request{&kmsg.DescribeGroupsRequest{Groups: []string{"held"}}, &kmsg.HeartbeatRequest{Group: "billing"}} {
+		for _, request := range listChangeRequests() {
+			t.Run(kmsg.NameForKey(failed.Key())+"/"+kmsg.NameForKey(request.Key()), func(t *testing.T) {
+				t.Parallel()
+				h := newChangeHarness(t)
+				effectCount, client := h.countEffects(), h.logIn("admin")
+				client.sendRequest(failed)
+				client.sendRequest(&kmsg.ApiVersionsRequest{})
+				c := h.getConnection()
+				h.waitUntil("both requests have started", func() bool { return h.answerHeartbeat != nil && c.pipeline.callCount == 2 })
+				h.releaseHeartbeat(errcode.ErrUnavailable)
+				client.receiveResponse(failed)
+				client.receiveResponse(&kmsg.ApiVersionsRequest{})
+
+				client.callAPI(request)
+				consumerKeys := []kmsg.Key{kmsg.OffsetCommit, kmsg.JoinGroup, kmsg.SyncGroup, kmsg.LeaveGroup}
+				isRefused := failed.Key() == kmsg.Heartbeat.Int16() && slices.Contains(consumerKeys, kmsg.Key(request.Key()))
+				require.Equal(t, isRefused, h.countEffects() == effectCount)
+			})
+		}
 	}
 }

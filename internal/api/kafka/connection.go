@@ -151,6 +151,7 @@ func (c *connection) writeResponses() error {
 			if err := c.checkPrincipal(); err != nil {
 				return err
 			}
+			c.abandonment.servedPosition.Store(ready.startPosition)
 			if err := ready.respond(); err != nil {
 				return errors.Join(err, c.output.flush())
 			}

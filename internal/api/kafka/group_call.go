@@ -55,7 +55,7 @@ var groupErrorCodes = []errorMapping{
 func (g *groupCall) reportError(err error, overrides ...errorMapping) int16 {
 	code := translateError(err, append(overrides, groupErrorCodes...), kerr.NotCoordinator).code
 	if code == kerr.NotCoordinator.Code && !errors.Is(err, errMustRestart) {
-		g.suspectAbandonment()
+		g.hasFailed = true
 	}
 	return code
 }
@@ -71,6 +71,8 @@ type groupCall struct {
 	unreachableErr error
 	// hasJoined means that a coordinator has applied the Join of the call.
 	hasJoined bool
+	// hasFailed means that the response has NOT_COORDINATOR for a failure.
+	hasFailed bool
 }
 
 func serveGroupAPI[Request kmsg.Request](serve func(*groupCall, Request) kmsg.Response) prepareFunc {
@@ -85,6 +87,10 @@ func serveGroupAPI[Request kmsg.Request](serve func(*groupCall, Request) kmsg.Re
 			g.usedBytes, g.unreachableErr = 0, nil
 			response = serve(g, request)
 		}
+		if g.hasFailed {
+			c.abandonment.hasLostCoordinator = c.abandonment.hasLostCoordinator || isConsumerAPI(current.key)
+			c.server.runOnLoop(c.abandonQueuedChanges)
+		}
 		response.SetVersion(request.GetVersion())
 		return c.output.writeResponse(current.header, response)
 	})
@@ -96,6 +102,10 @@ func (g *groupCall) executeRequest(request coordinator.Request) (coordinator.Res
 		return coordinator.Response{}, g.unreachableErr
 	}
 	if request.IsChange() && (request.Leave == nil || request.Sender.MemberID == "") { // a member that exits need not wait for its Leave
+		if g.abandonment.hasLostCoordinator && isConsumerAPI(g.call.key) {
+			g.stopReading()
+			return coordinator.Response{}, errAbandoned
+		}
 		if g.disconnectIfSuspected() { // saves the wait for a ticket
 			return coordinator.Response{}, errAbandoned
 		}

@@ -65,7 +65,7 @@ func TestGroupCallDiscardsItsResultsBeforeItWaitsForMemory(t *testing.T) {
 	require.Len(t, groups, groupCount)
 	requireCode(t, nil, groups[groupCount-1].ErrorCode)
 	require.EqualValues(t, groupCount, deliveryCount.Load(), "the first group is fetched again")
-	require.False(t, h.getConnection().abandonment.isSuspected.Load())
+	require.False(t, h.getConnection().abandonment.isSuspected())
 }
 
 func TestGroupCallTimesOutOnlyOnce(t *testing.T) {
