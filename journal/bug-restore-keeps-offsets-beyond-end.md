@@ -15,7 +15,7 @@ evicted the members that subscribe to the topic, which hold positions in memory.
 | Store a generation with each offset | It needs a new cluster version, and a running member commits its old position again. |
 | Start after a gap in the offsets | Offsets are dense, and lags depend on that. |
 
-A consumer that keeps its own position outside a group, and sends no leader epoch, can still skip: its Fetch equals that of one that has read the new records.
+A consumer that keeps its own position outside a group [can still skip](bug-assigned-consumer-keeps-old-position.md). The fix had [three gaps](bug-offset-reset-is-omitted.md).
 
 **Cost.** A restored or recovered partition accepts appends only once the controller and all shards have leaders. Its groups rebalance. All nodes must run this release.
 

@@ -114,3 +114,6 @@ func (a *Agent) publishView(view *metadata.View) bool {
 	a.config.OnView(view)
 	return true
 }
+
+// GetMaxVersion returns the highest cluster version that this node supports.
+func (a *Agent) GetMaxVersion() version.Number { return a.config.Versions.Max }

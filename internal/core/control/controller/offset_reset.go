@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -22,6 +23,8 @@ type offsetResets struct {
 	reports   map[identity.GroupID]metadata.ReportGroup
 	start     *sched.Trigger
 	isRunning bool
+	// lastErr is the outcome of the last reset, until no report waits.
+	lastErr error
 }
 
 func (c *Controller) startOffsetReset() {
@@ -29,6 +32,9 @@ func (c *Controller) startOffsetReset() {
 	maps.DeleteFunc(resets.reports, func(groupID identity.GroupID, report metadata.ReportGroup) bool {
 		return !c.view.NeedsReport(report) || !c.view.NeedsOffsetReset(groupID)
 	})
+	if len(resets.reports) == 0 {
+		resets.lastErr = nil
+	}
 	if resets.isRunning || len(resets.reports) == 0 {
 		return
 	}
@@ -36,7 +42,7 @@ func (c *Controller) startOffsetReset() {
 	reports := maps.Clone(resets.reports)
 	resets.isRunning = true
 	c.config.ResetOffsets(slices.Sorted(maps.Keys(reports)), func(finishedIDs []identity.GroupID, err error) {
-		if resets.isRunning = false; c.isClosed {
+		if resets.isRunning, resets.lastErr = false, err; c.isClosed {
 			return
 		}
 		if err != nil {
@@ -56,5 +62,9 @@ func (c *Controller) startOffsetReset() {
 
 // describeOffsetResets returns one sentence of Status.Blockers, or none.
 func (s *survey) describeOffsetResets() []string {
-	return s.resetting.describe("partitions that refuse appends until the controller has reset the offsets in all shards of " + metadata.CoordinatorTopicName)
+	subject := "partitions that refuse appends until the controller has reset the offsets in all shards of " + metadata.CoordinatorTopicName
+	if s.offsetResetErr != nil {
+		subject += fmt.Sprintf(" (last attempt: %v)", s.offsetResetErr)
+	}
+	return s.resetting.describe(subject)
 }

@@ -166,6 +166,7 @@ func (r *pollRun) finishRound() {
 
 func (c *Controller) summarizePoll(responses pollResponses, done func(Status, error)) {
 	input, s := c.capturePlacementInput(), newSurvey(c.view, c.config.SoftState)
+	s.offsetResetErr = c.offsetResets.lastErr
 	for nodeID, node := range s.nodes {
 		_, hasAnswered := responses[nodeID]
 		m := c.members[nodeID]

@@ -24,6 +24,8 @@ type survey struct {
 	leaders  map[identity.GroupID]surveyedLeader
 	writes   WriteStatus
 	warnings []string
+	// offsetResetErr is offsetResets.lastErr, which only the controller leader knows.
+	offsetResetErr error
 
 	awaitedNodes, withoutMajority, fullNodes, outOfSpace, resetting          findings
 	leaderless, underReplicated, reconfiguring, misplacedLeaders, unreported findings

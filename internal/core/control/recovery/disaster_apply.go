@@ -11,6 +11,7 @@ import (
 	"github.com/churnlog/churnlog/internal/core/control/controller"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/peer/fence"
+	"github.com/churnlog/churnlog/internal/core/statemachine"
 )
 
 const (
@@ -60,6 +61,9 @@ func (r *disasterRun) runStep(result *survey, plan DisasterPlan, err error) {
 	if err == nil {
 		err = r.updateLostNodes(result, plan)
 	}
+	if err == nil && plan.needsOffsetReset() {
+		err = r.checkOffsetResetSupport(result)
+	}
 	if err == nil && !r.areLostNodesOff {
 		err = plan.checkNoSilentQuorum()
 	}
@@ -83,6 +87,14 @@ func (r *disasterRun) runStep(result *survey, plan DisasterPlan, err error) {
 	default:
 		r.awaitLeaders(result)
 	}
+}
+
+// needsOffsetReset reports whether p can shorten a partition.
+func (p DisasterPlan) needsOffsetReset() bool {
+	return p.View.IsForking() || slices.ContainsFunc(p.Groups, func(planned GroupRecovery) bool {
+		group, _ := p.View.GetGroup(planned.GroupID)
+		return group.Kind == statemachine.KindPartition && planned.Action != ActionTrustDisk
+	})
 }
 
 // finishStep starts the next step, unless err is final or the deadline has passed.
@@ -149,7 +161,7 @@ func (r *disasterRun) awaitLeaders(result *survey) {
 		case group.IsRestarting() && !result.hasCommittedInGeneration(group):
 			reason = "waits for its second voter to catch up"
 		case result.view.NeedsOffsetReset(group.ID):
-			reason = "waits for the reset of the consumer groups' offsets"
+			reason = "waits for the reset of the consumer groups' offsets (see `churnlog status`)"
 		default:
 			continue
 		}

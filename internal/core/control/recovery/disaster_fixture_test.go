@@ -10,6 +10,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/base/version"
 	"github.com/churnlog/churnlog/internal/core"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/control/recovery"
@@ -27,7 +28,11 @@ type nodeList = []*coretest.Node
 type shape struct{ nodeCount, partitionCount, replicaCount int }
 
 func newFixture(t *testing.T, seed uint64, size shape) *fixture {
-	configure := func(config *core.Config) { config.DeadNodeTimeout = 10 * time.Second }
+	return newFixtureWithVersions(t, seed, size, version.Supported)
+}
+
+func newFixtureWithVersions(t *testing.T, seed uint64, size shape, versions version.Range) *fixture {
+	configure := func(config *core.Config) { config.DeadNodeTimeout, config.Versions = 10*time.Second, versions }
 	f := &fixture{t: t, Cluster: coretest.NewCluster(t, coretest.Config{Seed: seed, NodeCount: size.nodeCount, Configure: configure})}
 	f.groupIDs = f.CreateTopic("events", size.partitionCount, metadata.TopicSettings{ReplicaCount: size.replicaCount}).Groups
 	f.WaitUntilBalanced()

@@ -52,6 +52,9 @@ func (r *forkRun) startController(result *survey, err error) {
 	if err == nil {
 		err = result.checkAllAnswered()
 	}
+	if err == nil {
+		err = r.checkOffsetResetSupport(result)
+	}
 	if err != nil || !result.view.IsForking() {
 		r.finishStep(err)
 		return

@@ -131,6 +131,7 @@ func TestForkRefusesAppendsWhileItsOffsetsAreUnavailable(t *testing.T) {
 	fork.Simulator.RunFor(8 * time.Second)
 	require.ErrorIs(t, fork.WaitForLeader(groupID).Append(groupID, "early").Err, errcode.ErrUnavailable)
 	fork.waitForBlocker("partitions that refuse appends until")
+	fork.waitForBlocker("last attempt: " + metadata.CoordinatorTopicName + "/0: ")
 
 	fork.startFork()
 	fork.requireOffsets("ahead", coordinator.Offset{PartitionID: groupID, LeaderEpoch: -1})

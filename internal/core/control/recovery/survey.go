@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/base/sched"
+	"github.com/churnlog/churnlog/internal/base/version"
 	"github.com/churnlog/churnlog/internal/core/control/controller"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/data/partition"
@@ -19,6 +21,9 @@ import (
 
 // The request of surveyMethod is the caller's view, which a node fetches if it is behind.
 var surveyMethod = transport.Method[identity.ViewPosition, nodeSurvey]{Name: "recovery.survey"}
+
+// ErrUpgradeRequired marks a recovery or a fork after which consumer groups could skip records.
+var ErrUpgradeRequired = errcode.New("upgrade_required", "nodes run an earlier release")
 
 var errNoView = fmt.Errorf("this node is empty or retired; set --admin to a node that has kept its data: %w", errcode.ErrUnavailable)
 
@@ -32,6 +37,8 @@ type nodeSurvey struct {
 	StoredLastGroupID identity.GroupID `cbor:"20,keyasint,omitempty"`
 	// Disk is zero from a node that supports no cluster version above 2.
 	Disk controller.DiskUsage `cbor:"21,keyasint,omitzero"`
+	// MaxVersion is 0 from a node that supports no cluster version above 2.
+	MaxVersion version.Number `cbor:"22,keyasint,omitempty"`
 }
 
 // Replica is the state of a replica at the time of a survey.
@@ -185,6 +192,21 @@ func (s *survey) checkAbsentNodesAreDown() error {
 	return nil
 }
 
+// checkOffsetResetSupport fails if this node implements metadata.View.NeedsOffsetReset and a node of result does
+// not. That one would omit the reset as the controller's leader, and accept appends before it as a partition's.
+func (s *Service) checkOffsetResetSupport(result *survey) error {
+	var names []string
+	for _, nodeID := range result.listAnsweringNodes() {
+		if result.answers[nodeID].MaxVersion < min(version.V3, s.config.Agent.GetMaxVersion()) {
+			names = append(names, describeNode(result.view, nodeID))
+		}
+	}
+	if len(names) > 0 {
+		return fmt.Errorf("%w, which lets consumer groups skip records; restart %s with this release", ErrUpgradeRequired, strings.Join(names, ", "))
+	}
+	return nil
+}
+
 func describeNode(view *metadata.View, nodeID identity.NodeID) string {
 	node, _ := view.GetNode(nodeID)
 	return fmt.Sprintf("%q (ID %d)", node.Name, nodeID)
@@ -210,6 +232,7 @@ func (s *Service) describeLocalNode() nodeSurvey {
 		BootID: s.config.BootID, View: agent.GetView().GetPosition(), StoredHistory: agent.GetStoredHistory(), LinkedNodeIDs: agent.ListLinkedNodes(),
 		StoredLastGroupID: agent.GetStoredLastGroupID(),
 		Disk:              agent.GetDiskUsage(),
+		MaxVersion:        agent.GetMaxVersion(),
 	}
 	for _, status := range s.config.Host.ListStatuses() {
 		status.CanCampaign = status.CanCampaign && !s.config.Host.IsSoleLogTruncated(status.GroupID)

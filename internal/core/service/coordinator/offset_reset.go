@@ -17,11 +17,9 @@ import (
 const (
 	// maxConcurrentResets bounds the consumer groups, and the members of each, that a reset changes at once.
 	maxConcurrentResets = 16
-	// maxResetSteps bounds the inspections of one group that keeps rebalancing.
+	// maxResetSteps bounds the inspections of one group that keeps rebalancing, or committing beyond the end.
 	maxResetSteps = 16
-	// maxResetCommits keeps a client that repeats its commit beyond the end from blocking all appends.
-	maxResetCommits = 4
-	noLeaderEpoch   = -1
+	noLeaderEpoch = -1
 )
 
 // offsetReset is one call of ResetOffsets. It uses only the requests of clients, so a shard of
@@ -97,9 +95,22 @@ func (r *offsetReset) executeStep(request Request, done func(error), proceed fun
 	})
 }
 
+// wrapErrors returns a done that prefixes each error with subject.
+func wrapErrors(subject string, done func(error)) func(error) {
+	return func(err error) {
+		if err != nil {
+			err = fmt.Errorf("%s: %w", subject, err)
+		}
+		done(err)
+	}
+}
+
 func (r *offsetReset) resetShard(shardID identity.GroupID, done func(error)) {
+	shard, _ := r.config.Agent.GetView().GetGroup(shardID)
+	done = wrapErrors(fmt.Sprintf("%s/%d", metadata.CoordinatorTopicName, shard.Partition), done)
 	r.executeStep(Request{List: &List{ShardID: shardID}}, done, func(listed Response) {
 		runBounded(listed.Groups, maxConcurrentResets, func(summary Summary, done func(error)) {
+			done = wrapErrors(fmt.Sprintf("consumer group %q", summary.Name), done)
 			(&groupReset{offsetReset: r, name: summary.Name, done: done}).inspectGroup()
 		}, done)
 	})
@@ -109,9 +120,9 @@ func (r *offsetReset) resetShard(shardID identity.GroupID, done func(error)) {
 // can therefore fetch no such offset, and an earlier one can commit none.
 type groupReset struct {
 	*offsetReset
-	name        string
-	stepCount   int
-	commitCount int
+	name         string
+	stepCount    int
+	hasCommitted bool
 	// hasEvicted is false from the start, and from each commit, until the next eviction.
 	hasEvicted bool
 	done       func(error)
@@ -119,19 +130,16 @@ type groupReset struct {
 
 func (g *groupReset) inspectGroup() {
 	if g.stepCount++; g.stepCount > maxResetSteps {
-		g.done(fmt.Errorf("consumer group %q rebalanced during %d steps: %w", g.name, maxResetSteps, errcode.ErrUnavailable))
+		g.done(fmt.Errorf("its consumers rebalanced or committed beyond the end during %d steps, so stop them: %w", maxResetSteps, errcode.ErrUnavailable))
 		return
 	}
 	// In this order, the offsets include the last commit of a member that leaves in between.
 	g.executeStep(Request{Group: g.name, Describe: &Describe{}}, g.done, func(described Response) {
 		g.executeStep(Request{Group: g.name, FetchOffsets: &FetchOffsets{IncludesAll: true}}, g.done, func(fetched Response) {
 			switch lowered := g.lowerOffsets(fetched.Offsets); {
-			case len(lowered) > 0 && g.commitCount == maxResetCommits:
-				g.config.Logger.Error("a client keeps committing offsets beyond the end, and will skip records", "group", g.name)
-				g.done(nil)
-			case len(lowered) > 0 && (g.commitCount == 0 || g.hasEvicted):
+			case len(lowered) > 0 && (!g.hasCommitted || g.hasEvicted):
 				g.confirmReset(func() { g.commitOffsets(described, lowered) })
-			case !g.hasEvicted && (g.commitCount > 0 || g.hasSubscriber(described)):
+			case !g.hasEvicted && (g.hasCommitted || g.hasSubscriber(described)):
 				g.confirmReset(func() { g.evictMembers(described.Members) })
 			default:
 				g.done(nil)
@@ -186,7 +194,7 @@ func (g *groupReset) commitOffsets(described Response, offsets []Offset) {
 	g.Execute(Request{Group: g.name, Sender: sender, CommitOffsets: &CommitOffsets{Offsets: offsets}}, func(_ Response, err error) {
 		switch {
 		case err == nil:
-			g.commitCount, g.hasEvicted = g.commitCount+1, false
+			g.hasCommitted, g.hasEvicted = true, false
 			g.config.Logger.Warn("lowered committed offsets to the ends of restored or recovered partitions", "group", g.name, "offset_count", len(offsets))
 			g.inspectGroup()
 		case errors.Is(err, ErrRebalanceInProgress), errors.Is(err, ErrIllegalGeneration), errors.Is(err, ErrUnknownMember):

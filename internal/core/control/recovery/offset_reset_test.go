@@ -1,0 +1,108 @@
+package recovery_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/churnlog/churnlog/internal/base/errcode"
+	"github.com/churnlog/churnlog/internal/base/version"
+	"github.com/churnlog/churnlog/internal/core/coretest"
+	"github.com/churnlog/churnlog/internal/core/service/coordinator"
+	"github.com/churnlog/churnlog/internal/testing/knownbug"
+)
+
+// newForkBehindOffset returns a stopped fork whose partition is empty, and the offset 1 that the group "assigned" has in it.
+func newForkBehindOffset(t *testing.T, versions version.Range) (*fixture, coordinator.Offset) {
+	f := newFixtureWithVersions(t, 1, shape{nodeCount: 4, partitionCount: 1, replicaCount: 1}, versions)
+	groupID, fork := f.groupIDs[0], f.newFork()
+	f.createShard()
+	fork.addForkedCopies("restore", f.listVoters(groupID)...)
+	f.appendValue(f.Nodes, groupID, "discarded")
+	offset := coordinator.Offset{PartitionID: groupID, Offset: 1, LeaderEpoch: -1}
+	require.NoError(t, f.commitOffset("assigned", nonMember, offset))
+	fork.addForkedCopies("restore", omitNodes(f.Nodes, f.listVoters(groupID)...)...)
+	return fork, offset
+}
+
+func TestForkRefusesAppendsWhileAClientUndoesTheReset(t *testing.T) {
+	t.Parallel()
+	fork, offset := newForkBehindOffset(t, version.Supported)
+	runOnEach(fork.Nodes, (*coretest.Node).Start)
+	isCommitting := true
+	for _, node := range fork.Nodes {
+		var repeatCommit func()
+		repeatCommit = func() {
+			commit := &coordinator.CommitOffsets{Offsets: []coordinator.Offset{offset}}
+			node.Groups.Execute(coordinator.Request{Group: "assigned", Sender: nonMember, CommitOffsets: commit}, func(_ coordinator.Response, err error) {
+				switch {
+				case !isCommitting:
+				case err != nil:
+					node.Loop.PostAfter(10*time.Millisecond, repeatCommit)
+				default:
+					repeatCommit()
+				}
+			})
+		}
+		node.Loop.PostAfter(100*time.Millisecond, repeatCommit)
+	}
+	fork.Simulator.RunFor(5 * time.Second)
+	require.ErrorIs(t, fork.WaitForLeader(offset.PartitionID).Append(offset.PartitionID, "early").Err, errcode.ErrUnavailable)
+	fork.waitForBlocker(`consumer group "assigned": its consumers rebalanced or committed beyond the end`)
+
+	isCommitting = false
+	require.Zero(t, fork.appendValue(fork.Nodes, offset.PartitionID, "new"))
+	fork.requireOffsets("assigned", coordinator.Offset{PartitionID: offset.PartitionID, LeaderEpoch: -1})
+}
+
+func TestForkRefusesAnOldPositionOfAConsumerWithoutMembership(t *testing.T) {
+	t.Parallel()
+	fork, offset := newForkBehindOffset(t, version.Supported)
+	fork.startFork()
+	require.Zero(t, fork.appendValue(fork.Nodes, offset.PartitionID, "new"))
+	fork.requireOffsets("assigned", coordinator.Offset{PartitionID: offset.PartitionID, LeaderEpoch: -1})
+	err := fork.commitOffset("assigned", nonMember, offset)
+	knownbug.ExpectFailure(t, "assigned-consumer-keeps-old-position", "An error is expected but got nil", func(t require.TestingT) {
+		require.Error(t, err)
+	})
+}
+
+var earlierVersions = version.Range{Min: version.V1, Max: version.V2}
+
+func upgradeNode(node *coretest.Node) { node.Config.Versions = version.Supported }
+
+func TestRecoveryRestartsNoPartitionBesideAnEarlierRelease(t *testing.T) {
+	t.Parallel()
+	f := newFixtureWithVersions(t, 1, shape{nodeCount: 4, partitionCount: 1, replicaCount: 1}, earlierVersions)
+	groupID := f.groupIDs[0]
+	f.createShard()
+	f.appendValue(f.Nodes, groupID, "lost")
+	require.NoError(t, f.commitOffset("ahead", nonMember, coordinator.Offset{PartitionID: groupID, Offset: 1}))
+	lost := f.listVoters(groupID)
+	survivors := omitNodes(f.Nodes, lost...)
+	runOnEach(survivors[1:], (*coretest.Node).Kill, upgradeNode, (*coretest.Node).Start, (*coretest.Node).WaitUntilReady)
+	runOnEach(lost, (*coretest.Node).Kill)
+
+	require.ErrorContains(t, f.applyDisaster(survivors[1], f.planDisaster(survivors[1]).LostNodeIDs), "earlier release")
+	require.Zero(t, f.getGroup(groupID).Origin.Generation)
+
+	runOnEach(survivors[:1], (*coretest.Node).Kill, upgradeNode, (*coretest.Node).Start, (*coretest.Node).WaitUntilReady)
+	f.runRecovery(survivors[1])
+	require.Zero(t, f.appendValue(f.Nodes, groupID, "new"))
+	f.requireOffsets("ahead", coordinator.Offset{PartitionID: groupID, LeaderEpoch: -1})
+}
+
+func TestForkWaitsForTheUpgradeOfAnEarlierRelease(t *testing.T) {
+	t.Parallel()
+	fork, offset := newForkBehindOffset(t, earlierVersions)
+	runOnEach(fork.Nodes[:3], upgradeNode)
+	fork.Nodes[3].Config.Versions = earlierVersions
+	runOnEach(fork.Nodes, (*coretest.Node).Start)
+	fork.Simulator.RunFor(5 * time.Second)
+	require.True(t, fork.Nodes[0].Agent.GetView().IsForking())
+
+	runOnEach(fork.Nodes[3:], (*coretest.Node).Kill, upgradeNode)
+	fork.startFork()
+	fork.requireOffsets("assigned", coordinator.Offset{PartitionID: offset.PartitionID, LeaderEpoch: -1})
+}
