@@ -135,3 +135,45 @@ func TestStopCheckNeedsAQuorumWhoseVotersReachEachOther(t *testing.T) {
 	f.requireStopRefused(1, "(ID 2) is without a working link to another voter")
 	require.Empty(t, f.checkStop(2).Groups)
 }
+
+func TestRestartInMaintenanceDoesNotSkipTheRemovalCheck(t *testing.T) {
+	for name, stopNode := range map[string]func(*fixture, *coretest.Node){
+		"announced exit": func(f *fixture, node *coretest.Node) {
+			node.Agent.AnnounceDeparture()
+			f.Simulator.RunFor(time.Second)
+			node.Kill()
+		},
+		"refused connections": func(_ *fixture, node *coretest.Node) { node.Kill() },
+		"long reboot": func(f *fixture, node *coretest.Node) {
+			node.PowerOff()
+			f.Simulator.RunFor(2 * deadNodeTimeout)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 1, layout{nodeCount: 3, partitionCount: 1, replicaCount: 3})
+			node := f.listControllerFollowers()[0]
+			nodeID := node.Agent.GetNodeID()
+			f.commitRequest(newMaintenanceRequest(nodeID, time.Hour))
+			f.Simulator.RunFor(time.Second)
+			stopNode(f, node)
+			f.Simulator.RunFor(time.Second)
+			_, err := f.Submit(newCheckedRemoval(nodeID))
+			require.ErrorIs(t, err, metadata.ErrTooFewNodes)
+			require.ErrorContains(t, err, "until its maintenance ends")
+
+			f.commitRequest(controller.Request{EndMaintenance: &controller.EndMaintenance{NodeID: nodeID}})
+			f.commitRequest(newCheckedRemoval(nodeID))
+		})
+	}
+}
+
+func TestNodeThatIsDownInMaintenanceIsRemovedBesideASpare(t *testing.T) {
+	f := newFixture(t, 1, layout{nodeCount: 4, partitionCount: 4, replicaCount: 3})
+	node := f.listControllerFollowers()[0]
+	nodeID := node.Agent.GetNodeID()
+	f.commitRequest(newMaintenanceRequest(nodeID, time.Hour))
+	node.PowerOff()
+	f.Simulator.RunFor(2 * deadNodeTimeout)
+	f.commitRequest(newCheckedRemoval(nodeID))
+	f.WaitUntil("the node is retired", func() bool { return f.GetView().IsNodeRetired(nodeID) })
+}

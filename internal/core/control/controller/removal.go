@@ -16,7 +16,7 @@ import (
 // may run is removed only if the others can take its replicas.
 func (c *Controller) removeNode(request RemoveNode, done func(error)) {
 	node, exists := c.view.GetNode(request.NodeID)
-	isChecked := request.ChecksNodeCount && exists && node.State != metadata.NodeRemoving && !c.hasStopped(c.members[node.ID])
+	isChecked := request.ChecksNodeCount && exists && node.State != metadata.NodeRemoving && !c.hasStopped(node)
 	removal := metadata.Operation{SetNodeState: &metadata.SetNodeState{NodeID: request.NodeID, State: metadata.NodeRemoving, ChecksNodeCount: isChecked}}
 	if !isChecked {
 		c.proposeOperation(removal, done)
@@ -36,7 +36,11 @@ func (c *Controller) removeNode(request RemoveNode, done func(error)) {
 		switch {
 		case err == nil:
 			c.proposeOperation(removal, finish)
-		case !isLive && errors.Is(err, metadata.ErrTooFewNodes):
+		case isLive || !errors.Is(err, metadata.ErrTooFewNodes):
+			finish(err)
+		case node.IsInMaintenance():
+			finish(fmt.Errorf("%w; node %q counts as running until its maintenance ends", err, node.Name))
+		default:
 			address := c.config.SoftState.GetAddresses(node.ID).Peer
 			InspectMethod.CallAddress(c.config.Transport, address, nil, exitProbeTimeout, func(_ NodeInspection, dialErr error) {
 				if network.IsRefused(dialErr) {
@@ -45,8 +49,6 @@ func (c *Controller) removeNode(request RemoveNode, done func(error)) {
 				}
 				finish(fmt.Errorf("%w; node %q counts as running until it has been unreachable for %s", err, node.Name, c.config.Limits.UnhealthyTargetTimeout))
 			})
-		default:
-			finish(err)
 		}
 	})
 }
@@ -71,9 +73,11 @@ func (c *Controller) checkCapacityWithout(node metadata.Node, removal metadata.O
 	})
 }
 
-// hasStopped reports whether m has exited as it announced, or has been unreachable for longer than a brief fault lasts.
-func (c *Controller) hasStopped(m *member) bool {
-	return !m.isLive && (c.config.SoftState.IsDeparting(m.id) || c.getDowntime(m.id) >= c.config.Limits.UnhealthyTargetTimeout)
+// hasStopped reports whether node has exited as it announced, or has been unreachable for longer than
+// a brief fault lasts. A node in maintenance is expected to return.
+func (c *Controller) hasStopped(node metadata.Node) bool {
+	return !c.members[node.ID].isLive && !node.IsInMaintenance() &&
+		(c.config.SoftState.IsDeparting(node.ID) || c.getDowntime(node.ID) >= c.config.Limits.UnhealthyTargetTimeout)
 }
 
 // checkNodeCountWithout is View.CheckNodeCountWithout, but does not count the other nodes that
