@@ -7,7 +7,7 @@
 **Cause.** The value was checked once and not stored.
 
 **Fix.** Cluster version 3 stores it, and the metadata refuses a replica count with a lower majority. Earlier values are not known, and must
-be set again. A raised replica count takes effect only as its moves finish.
+be set again. bug-min-insync-ignored-while-replicas-grow.md covers a raised replica count.
 
 **Cost.** Only a Kafka admin client can lower the setting.
 

@@ -12,8 +12,10 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/churnlog/churnlog/internal/base/errcode"
+	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/base/version"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/core/raft"
 )
 
 const (
@@ -228,4 +230,69 @@ func TestAppendCommandGetsTheBatchLimitWithoutAController(t *testing.T) {
 	h.cluster.updateState((*clusterState).loseController)
 	described := h.connectAs(AppendSoftware).describeConfig(4, eventsResource, change.name)
 	require.Equal(t, "max.message.bytes=16000", formatEntries(described.Configs))
+}
+
+func TestMinInSyncReplicasIsRefusedUntilTheReplicasHaveGrown(t *testing.T) {
+	h := newHarness(t, Config{})
+	h.activateVersion(version.V3)
+	client := h.connect()
+	topicID := client.createTopics(7, 0, newCreation("events", 1, 1))[0].TopicID
+	alterReplicaCount := func(count int) {
+		h.cluster.updateState(func(state *clusterState) {
+			require.NoError(t, state.alterTopic(metadata.AlterTopic{ID: topicID, ReplicaCount: &count}))
+		})
+	}
+	topic, _ := h.cluster.GetView().GetTopicByID(topicID)
+	change := newIncrementalRequest(eventsResource, settingChange{"min.insync.replicas", new("2"), operationSet})
+	openMove := func(move metadata.OpenMove) {
+		move.GroupID, move.Reason = topic.Groups[0], metadata.ReasonResize
+		h.cluster.updateState(func(state *clusterState) { state.mustCommit(metadata.Operation{OpenMove: &move}) })
+	}
+	closeMove := func(outcome raft.MoveOutcome) {
+		h.cluster.updateState(func(state *clusterState) {
+			group, _ := state.committedView.GetGroup(topic.Groups[0])
+			report := metadata.ReportGroup{GroupID: group.ID, MoveVersion: group.Move.Version, MoveOutcome: outcome}
+			state.mustCommit(metadata.Operation{ReportGroup: &report})
+		})
+	}
+	alterReplicaCount(3)
+	requireCode(t, kerr.InvalidConfig, client.alterIncrementally(change).ErrorCode)
+	openMove(metadata.OpenMove{Add: 2})
+	requireCode(t, kerr.InvalidConfig, client.alterIncrementally(change).ErrorCode)
+	closeMove(raft.MoveCompleted)
+
+	alterReplicaCount(1)
+	openMove(metadata.OpenMove{Remove: 2})
+	alterReplicaCount(3)
+	requireCode(t, kerr.InvalidConfig, client.alterIncrementally(change).ErrorCode)
+	closeMove(raft.MoveCompleted)
+	openMove(metadata.OpenMove{Add: 2})
+	closeMove(raft.MoveCompleted)
+	requireCode(t, nil, client.alterIncrementally(change).ErrorCode)
+}
+
+func TestMinInSyncReplicasRefusesAcksAllAfterARecoveryWithFewerReplicas(t *testing.T) {
+	h := newHarness(t, Config{})
+	h.activateVersion(version.V3)
+	topic, client := h.createTopic("events", 1), h.connect()
+	change := newIncrementalRequest(eventsResource, settingChange{"min.insync.replicas", new("2"), operationSet})
+	requireCode(t, nil, client.alterIncrementally(change).ErrorCode)
+	produceWithAcks := func(acks int16) int16 {
+		request := newProduceRequest("events", newSizedBatch(1))
+		request.Acks = acks
+		client.sendRequest(request)
+		return client.receiveProduceResults(request)[0].ErrorCode
+	}
+	requireCode(t, nil, produceWithAcks(-1))
+	h.cluster.updateState(func(state *clusterState) {
+		state.mustCommit(metadata.Operation{Recover: &metadata.Recover{
+			LostNodeIDs: []identity.NodeID{2, 3}, Groups: []metadata.GroupRestart{{GroupID: topic.Groups[0], NodeIDs: []identity.NodeID{1}}},
+		}})
+	})
+	requireCode(t, kerr.NotEnoughReplicas, produceWithAcks(-1))
+	requireCode(t, nil, produceWithAcks(1))
+
+	change = newIncrementalRequest(eventsResource, settingChange{"min.insync.replicas", new("1"), operationSet})
+	requireCode(t, nil, client.alterIncrementally(change).ErrorCode)
+	requireCode(t, nil, produceWithAcks(-1))
 }

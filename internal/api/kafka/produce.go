@@ -133,7 +133,9 @@ func (p *produce) layOutResponse(request *kmsg.ProduceRequest) []target {
 			p.batches = append(p.batches, producedBatch{
 				key: newPartitionKey(topic.Topic, requested.Partition), sizeBytes: len(requested.Records), result: result,
 			})
-			targets = append(targets, target{topic: topicKey{name: topic.Topic}, partitionIndex: requested.Partition, batch: requested.Records})
+			targets = append(targets, target{
+				topic: topicKey{name: topic.Topic}, partitionIndex: requested.Partition, batch: requested.Records, needsMinQuorum: request.Acks == -1,
+			})
 		}
 	}
 	return targets
@@ -182,6 +184,8 @@ func checkTarget(t *target, requestRefusal refusal) refusal {
 		return requestRefusal
 	case kerr.MessageTooLarge.Code:
 		return newRefusal(kerr.MessageTooLarge, "batch of %d bytes exceeds the topic's limit of %d", len(t.batch), t.maxBatchBytes)
+	case kerr.NotEnoughReplicas.Code:
+		return newRefusal(kerr.NotEnoughReplicas, "the majority of the partition's replicas is below the topic's min.insync.replicas")
 	default:
 		return refusal{code: t.errorCode}
 	}

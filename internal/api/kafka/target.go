@@ -15,6 +15,8 @@ type target struct {
 	topic          topicKey
 	partitionIndex int32
 	batch          []byte // to append, or nil
+	// needsMinQuorum marks a batch with acks=all, to which min.insync.replicas applies.
+	needsMinQuorum bool
 
 	// resolveTargets sets the remaining fields. groupID is 0 for an unknown partition.
 	groupID    identity.GroupID
@@ -77,6 +79,8 @@ func (t *target) lookUpPartition(view *metadata.View, topic *metadata.Topic) (gr
 		return groupID, kerr.NotLeaderForPartition.Code
 	case len(t.batch) > topic.Settings.MaxBatchBytes:
 		return groupID, kerr.MessageTooLarge.Code
+	case t.needsMinQuorum && !hasQuorumSize(view, groupID, topic.Settings.MinQuorumSize):
+		return groupID, kerr.NotEnoughReplicas.Code
 	default:
 		return groupID, 0
 	}
@@ -85,6 +89,15 @@ func (t *target) lookUpPartition(view *metadata.View, topic *metadata.Topic) (gr
 func isGroupUsable(view *metadata.View, groupID identity.GroupID) bool {
 	group, ok := view.GetGroup(groupID)
 	return ok && !group.IsCreating
+}
+
+// hasQuorumSize is false for the topic's own minimum only after a disaster recovery, until the replicas are restored.
+func hasQuorumSize(view *metadata.View, groupID identity.GroupID, minSize int) bool {
+	if minSize <= 1 {
+		return true
+	}
+	group, _ := view.GetGroup(groupID)
+	return group.GetQuorumSize() >= minSize
 }
 
 // refuseDuplicateTargets refuses every occurrence of a repeated partition, because a

@@ -175,6 +175,15 @@ type Group struct {
 // IsMoving reports whether g has an open move.
 func (g Group) IsMoving() bool { return g.Move.Version != 0 }
 
+// GetQuorumSize returns the lowest number of replicas that acknowledge a record until the next move opens.
+func (g Group) GetQuorumSize() int {
+	voterCount := len(g.Voters)
+	if g.Move.Add.IsZero() && !g.Move.Remove.IsZero() {
+		voterCount--
+	}
+	return voterCount/2 + 1
+}
+
 func (g *Group) setMove(move raft.Move, reason MoveReason) {
 	g.Move, g.MoveReason, g.IsRefill = move, reason, false
 }

@@ -111,7 +111,8 @@ func (v *View) ValidateAlteration(alteration *AlterTopic) (settings TopicSetting
 	return settings, partitionCount - len(topic.Groups), cmp.Or(
 		ValidateTopicName(topic.Name),
 		v.validatePartitionCount(partitionCount, len(topic.Groups)),
-		v.validateSettings(settings, topic.Settings.ReplicaCount))
+		v.validateSettings(settings, topic.Settings.ReplicaCount),
+		v.validateMinQuorumSize(topic, settings.MinQuorumSize))
 }
 
 func (o *AlterTopic) apply(t *transaction) error {

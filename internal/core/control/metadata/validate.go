@@ -163,3 +163,18 @@ func (v *View) validateSettings(settings TopicSettings, currentReplicaCount int)
 	}
 	return nil
 }
+
+// validateMinQuorumSize refuses to raise the setting of topic above the current quorum of a partition,
+// because a leader whose view lacks the change would keep acknowledging with that quorum.
+func (v *View) validateMinQuorumSize(topic Topic, size int) error {
+	if size <= topic.Settings.MinQuorumSize {
+		return nil
+	}
+	for _, groupID := range topic.Groups {
+		if group, _ := v.GetGroup(groupID); group.GetQuorumSize() < size {
+			return fmt.Errorf("%w: min.insync.replicas of %d exceeds the majority of %d that partition %d has until its replicas are added; set it afterwards",
+				ErrInvalidTopicSettings, size, group.GetQuorumSize(), group.Partition)
+		}
+	}
+	return nil
+}
