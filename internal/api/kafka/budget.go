@@ -90,9 +90,7 @@ func (p *memoryPool) reserve(ctx context.Context, waiter *eventloop.Coroutine, s
 		p.closeShare(share, weight)
 		return reservation{}, err
 	}
-	granted := p.recordReservation(sizeBytes)
-	granted.share = share
-	return granted, nil
+	return p.recordReservation(sizeBytes, share), nil
 }
 
 func (p *memoryPool) acquireWeight(ctx context.Context, waiter *eventloop.Coroutine, source *semaphore.Weighted, weight int64) error {
@@ -142,18 +140,25 @@ func (p *memoryPool) getShareWeight(weight int64) int64 {
 	return min(weight, int64(p.capacityBytes)/4*3)
 }
 
-func (p *memoryPool) tryReserve(sizeBytes int) (reservation, bool) {
-	if !p.semaphore.TryAcquire(p.getWeight(sizeBytes)) {
+// tryReserve fails where reserve would wait.
+func (p *memoryPool) tryReserve(ctx context.Context, sizeBytes int) (reservation, bool) {
+	share, weight := p.openShare(ctx), p.getWeight(sizeBytes)
+	if share != nil && !share.semaphore.TryAcquire(p.getShareWeight(weight)) {
+		p.closeShare(share, 0)
 		return reservation{}, false
 	}
-	return p.recordReservation(sizeBytes), true
+	if !p.semaphore.TryAcquire(weight) {
+		p.closeShare(share, weight)
+		return reservation{}, false
+	}
+	return p.recordReservation(sizeBytes, share), true
 }
 
 func (p *memoryPool) getWeight(sizeBytes int) int64 { return int64(min(sizeBytes, p.capacityBytes)) }
 
-func (p *memoryPool) recordReservation(sizeBytes int) reservation {
+func (p *memoryPool) recordReservation(sizeBytes int, share *userShare) reservation {
 	p.reservedBytes.Add(int64(sizeBytes))
-	return reservation{pool: p, sizeBytes: sizeBytes}
+	return reservation{pool: p, share: share, sizeBytes: sizeBytes}
 }
 
 // reservation is a share of a memoryPool. The zero value holds nothing.

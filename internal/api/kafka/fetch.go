@@ -118,7 +118,7 @@ func (f *fetch) listPartitions() {
 // collectRecords returns when the response is complete or its wait is over.
 func (f *fetch) collectRecords() error {
 	for {
-		if err := f.readConfirmedRecords(); err != nil || f.isComplete() || !f.connection.server.reserveLongPoll(f.call) {
+		if err := f.readConfirmedRecords(); err != nil || f.isComplete() || !f.connection.reserveLongPoll(f.call) {
 			return err
 		}
 		if needsConfirmation, err := f.pollRecords(); err != nil || !needsConfirmation {
@@ -158,12 +158,12 @@ func (f *fetch) isWaitOver() bool {
 
 // reserveLongPoll moves the call's memory to the pool for long polls, and reports
 // whether that pool had the capacity.
-func (s *Server) reserveLongPoll(waiting *call) bool {
-	pool := s.longPollMemory
+func (c *connection) reserveLongPoll(waiting *call) bool {
+	pool := c.server.longPollMemory
 	if waiting.memory.pool == pool {
 		return true
 	}
-	memory, ok := pool.tryReserve(waiting.memory.sizeBytes)
+	memory, ok := pool.tryReserve(c.closeContext, waiting.memory.sizeBytes)
 	if ok {
 		waiting.memory.release()
 		waiting.memory = memory

@@ -96,7 +96,7 @@ func (f *fetch) growBuffer() (hasGrown bool, err error) {
 }
 
 func (f *fetch) tryReplaceBuffer(sizeBytes int) bool {
-	memory, ok := f.connection.server.responseMemory.selectPool(sizeBytes).tryReserve(sizeBytes)
+	memory, ok := f.connection.server.responseMemory.selectPool(sizeBytes).tryReserve(f.connection.closeContext, sizeBytes)
 	if ok {
 		f.records.replace(memory)
 	}

@@ -169,7 +169,7 @@ func (g *groupCall) reserveResponse(sizeBytes int, canRestart bool) error {
 		return g.awaitResponseMemory()
 	}
 	reservedBytes, isGranted := g.allowedBytes*groupResponseCopyCount, false
-	if g.responseMemory, isGranted = g.server.responseMemory.selectPool(reservedBytes).tryReserve(reservedBytes); !isGranted {
+	if g.responseMemory, isGranted = g.server.responseMemory.selectPool(reservedBytes).tryReserve(g.closeContext, reservedBytes); !isGranted {
 		return errMustRestart
 	}
 	return nil
@@ -185,7 +185,7 @@ func (g *groupCall) awaitResponseMemory() (err error) {
 // take minutes. Meanwhile the call is a long poll, so that it delays no other connection.
 func (g *groupCall) awaitRebalance(request coordinator.Request) (coordinator.Response, error) {
 	for {
-		canWait := g.server.reserveLongPoll(g.call)
+		canWait := g.reserveLongPoll(g.call)
 		response, err := g.executeRequest(request)
 		g.delayExit(heartbeatWaitTime)
 		g.server.runOnLoop(func() { canWait = canWait && !g.mustEndLongPoll() })

@@ -54,7 +54,7 @@ func TestGroupCallDiscardsItsResultsBeforeItWaitsForMemory(t *testing.T) {
 		return coordinator.Response{SizeBytes: sizeBytes}, nil
 	})})
 	pool := h.server.responseMemory.large // the first group fits the medium class
-	competing, _ := pool.tryReserve(pool.capacityBytes)
+	competing, _ := pool.tryReserve(t.Context(), pool.capacityBytes)
 	client, request := h.connect(), &kmsg.DescribeGroupsRequest{Groups: slices.Repeat([]string{"large"}, groupCount)}
 	client.sendRequest(request)
 	h.waitUntil("the call waits", h.server.responseMemory.hasWaiters)

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"github.com/twmb/franz-go/pkg/kmsg"
 	"golang.org/x/sync/errgroup"
@@ -53,7 +54,7 @@ func TestSendersThatStallInTheQueueForMemoryTimeOutThere(t *testing.T) {
 	h := newHarness(t, Config{})
 	h.createTopic("events", 1)
 	pool := h.server.receiveMemory.medium
-	competing, _ := pool.tryReserve(pool.capacityBytes)
+	competing, _ := pool.tryReserve(t.Context(), pool.capacityBytes)
 	defer competing.release()
 	stalled, sending, request := h.connect(), h.connect(), newProduceRequest("events", newSizedBatch(maxSmallBytes))
 	sending.sendRequest(request)
@@ -227,4 +228,38 @@ func TestProposalsHoldMemoryAfterTheirConnectionCloses(t *testing.T) {
 	h.connect().callAPI(kmsg.NewPtrApiVersionsRequest())
 	require.Greater(t, h.server.GetStats().RequestMemoryBytes, int64(5000))
 	h.runOnLoop(h.replicas.releaseResults)
+}
+
+func TestReservationsThatDoNotWaitKeepToTheShareOfTheirUser(t *testing.T) {
+	h := newSecuredHarness(t, Config{})
+	h.logIn("read").callAPI(&kmsg.ApiVersionsRequest{})
+	c, pool := h.getConnection(), h.server.responseMemory.medium
+	share, err := pool.reserve(c.closeContext, nil, pool.capacityBytes/4*3)
+	require.NoError(t, err)
+	defer share.release()
+	g := &groupCall{connection: c, usedBytes: 1}
+	defer g.responseMemory.release()
+	f := &fetch{connection: c}
+	defer f.records.release()
+	assert.ErrorIs(t, g.reserveResponse(maxSmallBytes, true), errMustRestart)
+	assert.False(t, f.tryReplaceBuffer(maxMediumBytes))
+
+	share.release()
+	require.NoError(t, g.reserveResponse(maxSmallBytes, true))
+	require.True(t, f.tryReplaceBuffer(maxMediumBytes))
+}
+
+func TestLongPollsOfOneUserDoNotEndThoseOfAnother(t *testing.T) {
+	h := newSecuredHarness(t, Config{})
+	topic, pool := h.createTopic("events", 1), h.server.longPollMemory
+	client, request := h.logIn("read"), newFetchRequest(topic, 0)
+	client.callAPI(&kmsg.ApiVersionsRequest{})
+	share, err := pool.reserve(h.getConnection().closeContext, nil, pool.capacityBytes/4*3)
+	require.NoError(t, err)
+	defer share.release()
+	request.MinBytes, request.MaxWaitMillis = 1, int32(maxFetchWait.Milliseconds())
+	require.Empty(t, client.fetchPartitions(request)[0].RecordBatches)
+
+	h.logIn("admin").sendRequest(request)
+	h.waitUntil("the other user's poll waits", func() bool { return pool.reservedBytes.Load() > int64(share.sizeBytes) })
 }
