@@ -40,6 +40,8 @@ import (
 
 const (
 	acceptRetryDelay = 50 * time.Millisecond
+	// maxListenAttemptCount lasts 5 s. A node must not lead partitions for longer without a listener.
+	maxListenAttemptCount = 100
 )
 
 // Server answers Kafka clients. Its methods are safe for concurrent use.
@@ -133,11 +135,21 @@ func (s *Server) Serve(listener net.Listener) error {
 		}
 	}
 	<-closed
-	reopened, err := Listen(listener.Addr().String())
-	if err != nil {
-		return err
+	return s.listenAgain(listener.Addr().String())
+}
+
+// listenAgain retries, because an outgoing connection may have taken the port since its listener was closed.
+func (s *Server) listenAgain(address string) error {
+	for attemptCount := 1; ; attemptCount++ {
+		switch listener, err := Listen(address); {
+		case err == nil:
+			return s.acceptConnections(listener)
+		case attemptCount == maxListenAttemptCount:
+			return fmt.Errorf("listen for Kafka clients after the join, in %d attempts: %w", attemptCount, err)
+		case !wakeup.Sleep(s.listenContext, acceptRetryDelay):
+			return nil
+		}
 	}
-	return s.acceptConnections(reopened)
 }
 
 func (s *Server) acceptConnections(listener net.Listener) error {

@@ -121,12 +121,30 @@ func TestNodeThatRefusedAClientListensAgainOnlyAfterItsJoin(t *testing.T) {
 	client := h.connectAs("")
 	client.sendRequest(&kmsg.MetadataRequest{})
 	client.requireClosed()
-	isListening := func() bool {
-		socket, err := net.Dial("tcp", h.address)
-		return err == nil && socket.Close() == nil
-	}
+	isListening := func() bool { return canDial(h.address) }
 	h.waitUntil("dials fail", func() bool { return !isListening() })
 	h.cluster.updateState(func(state *clusterState) { state.localView = state.committedView })
 	h.waitUntil("dials succeed", isListening)
 	require.NotEmpty(t, h.connect().getMetadata(12).Brokers)
+}
+
+func TestNodeListensAgainAfterItsAddressWasInUseAtItsJoin(t *testing.T) {
+	h := newHarness(t, Config{})
+	h.cluster.updateState(func(state *clusterState) { state.localView = nil })
+	h.connectAs("").sendRequest(&kmsg.MetadataRequest{})
+	var competing net.Listener
+	h.waitUntil("the address is free", func() bool {
+		var err error
+		competing, err = net.Listen("tcp", h.address)
+		return err == nil
+	})
+	h.cluster.updateState(func(state *clusterState) { state.localView = state.committedView })
+	time.Sleep(2 * acceptRetryDelay) // the server's first attempts fail
+	require.NoError(t, competing.Close())
+	h.waitUntil("dials succeed", func() bool { return canDial(h.address) })
+}
+
+func canDial(address string) bool {
+	socket, err := net.Dial("tcp", address)
+	return err == nil && socket.Close() == nil
 }
