@@ -13,7 +13,10 @@ import (
 )
 
 const (
-	viewSyncTimeout = 500 * time.Millisecond
+	// viewSyncTimeout is extended for a distant controller, by at most maxViewSyncExtension. Their
+	// sum is below the 5 s for which kafka-go waits for a response.
+	viewSyncTimeout      = 500 * time.Millisecond
+	maxViewSyncExtension = 4 * time.Second
 	// viewSyncSuspension is how long requests stop waiting for the controller after
 	// one of them has timed out, unless it answers earlier.
 	viewSyncSuspension = 5 * time.Second
@@ -27,6 +30,12 @@ type viewSynchronizer struct {
 	// suspendedUntil is nil while the controller answers.
 	suspendedUntil atomic.Pointer[time.Time]
 	isProbing      atomic.Bool
+	// timeoutExtension is a time.Duration.
+	timeoutExtension atomic.Int64
+
+	// The last measured sync took lastSyncDuration and ended at lastSyncEndedAt. They belong to the loop.
+	lastSyncDuration time.Duration
+	lastSyncEndedAt  time.Time
 }
 
 // syncView returns the newest view that it can obtain. isCurrent means that the view
@@ -36,9 +45,9 @@ func (v *viewSynchronizer) syncView(ctx context.Context) (view *metadata.View, i
 		v.probeController()
 		return v.cluster.GetView(), false
 	}
-	timeoutContext, cancel := context.WithTimeout(ctx, viewSyncTimeout)
+	timeoutContext, cancel := context.WithTimeout(ctx, viewSyncTimeout+time.Duration(v.timeoutExtension.Load()))
 	defer cancel()
-	view, err := sched.Await(timeoutContext, v.loop, v.cluster.SyncView)
+	view, err := sched.Await(timeoutContext, v.loop, v.startSync)
 	if err == nil {
 		return view, true
 	}
@@ -54,13 +63,31 @@ func (v *viewSynchronizer) probeController() {
 		return
 	}
 	v.loop.Post(func() {
-		v.cluster.SyncView(func(_ *metadata.View, err error) {
-			if err == nil {
-				v.suspendedUntil.Store(nil)
-			}
-			v.isProbing.Store(false)
-		})
+		v.startSync(func(*metadata.View, error) { v.isProbing.Store(false) })
 	})
+}
+
+// startSync ends the suspension if the controller answers, however late. It runs on the loop.
+func (v *viewSynchronizer) startSync(done func(*metadata.View, error)) {
+	startedAt := time.Now()
+	v.cluster.SyncView(func(view *metadata.View, err error) {
+		if err == nil {
+			v.recordSync(startedAt, time.Now())
+			v.suspendedUntil.Store(nil)
+		}
+		done(view, err)
+	})
+}
+
+// recordSync uses the faster of the last two syncs that did not overlap, so that an election extends
+// no timeout. The factor covers a sync that first waits for the one in progress.
+func (v *viewSynchronizer) recordSync(startedAt, endedAt time.Time) {
+	if startedAt.Before(v.lastSyncEndedAt) {
+		return
+	}
+	duration := endedAt.Sub(startedAt)
+	v.timeoutExtension.Store(int64(min(2*min(duration, v.lastSyncDuration), maxViewSyncExtension)))
+	v.lastSyncDuration, v.lastSyncEndedAt = duration, endedAt
 }
 
 // topicKey is how a request names a topic: by id if that is not zero.
