@@ -241,7 +241,7 @@ func (l *sampleList) addConsumerGroups(stats coordinator.Stats) {
 		newGauge("consumer_groups", stats.GroupCount, "Consumer groups in the shards that this node leads."),
 		newGauge("consumer_group_members", stats.MemberCount, "Members of the consumer groups in the shards that this node leads."),
 		newGauge("consumer_group_offsets", stats.OffsetCount, "Committed offsets in the shards that this node leads."),
-		newGauge("consumer_group_shard_usage_ratio", stats.MaxShardUsage, "Size of the largest shard that this node leads. At 1 it refuses new groups and offsets."),
+		newGauge("consumer_group_shard_usage_ratio", stats.MaxShardUsage, "Size of the largest shard that this node leads. From 1 it may refuse new groups and offsets."),
 		newCounter("consumer_group_rebalances_total", stats.RebalanceCount, "Generations that started while this node led their shard."),
 		newCounter("consumer_group_expired_members_total", stats.ExpiredMemberCount, "Members that were removed after their session timeout."),
 	)

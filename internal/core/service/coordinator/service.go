@@ -28,8 +28,8 @@ type Stats struct {
 	GroupCount  int
 	MemberCount int
 	OffsetCount int
-	// MaxShardUsage is the size of the largest shard, as a fraction of the size at which
-	// it refuses new groups and offsets.
+	// MaxShardUsage is the size of the largest shard, as a fraction of the size from which
+	// it may refuse new groups and offsets.
 	MaxShardUsage float64
 
 	RebalanceCount     uint64
@@ -66,7 +66,7 @@ func (s *Service) Close() {
 func (s *Service) GetStats() Stats {
 	stats := s.stats
 	for _, leader := range s.leaders {
-		stats.MaxShardUsage = max(stats.MaxShardUsage, float64(leader.machine.sizeBytes)/shardCapacityBytes)
+		stats.MaxShardUsage = max(stats.MaxShardUsage, leader.machine.getUsageRatio())
 		for g := range leader.machine.visitGroups {
 			stats.GroupCount++
 			stats.MemberCount += len(g.Members)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/churnlog/churnlog/internal/core/statemachine"
 )
@@ -74,19 +75,34 @@ func (m *Machine) getFreeShareBytes(r *Request) int {
 	return max(min(freeBytes, commonBytes), guaranteedBytes-ownedBytes)
 }
 
+// getUsageRatio returns the size as a fraction of the lowest one at which the shard may refuse new groups and offsets.
+// For users that is the case in which nobody has claimed a guaranteed part.
+func (m *Machine) getUsageRatio() float64 {
+	limitBytes := shardCapacityBytes
+	if len(m.userUsage) > 0 {
+		limitBytes -= rebalanceReserveBytes + guaranteedShardBytes
+	}
+	return float64(m.sizeBytes) / float64(limitBytes)
+}
+
 var _ statemachine.Warner = (*Machine)(nil)
 
 // DescribeWarning returns a sentence for the cluster status, or "" while no limit is near.
 // It omits what differs between shards, so that the status can merge their warnings.
 func (m *Machine) DescribeWarning() string {
 	const remedy = "new consumer groups and offsets are refused at the limit, so delete unused groups"
-	if float64(m.sizeBytes) > warningUsage*shardCapacityBytes {
-		return "a consumer group shard is full or nearly full: " + remedy
+	var conditions []string
+	if m.getUsageRatio() > warningUsage {
+		conditions = append(conditions, "a consumer group shard is full or nearly full")
 	}
 	for _, userName := range slices.Sorted(maps.Keys(m.userUsage)) {
 		if ownedBytes := m.userUsage[userName]; float64(ownedBytes) > warningUsage*float64(getShareBytes(m.sizeBytes, ownedBytes)) {
-			return fmt.Sprintf("the share of user %q in a consumer group shard is full or nearly full: %s", userName, remedy)
+			conditions = append(conditions, fmt.Sprintf("the share of user %q in a consumer group shard is full or nearly full", userName))
+			break
 		}
 	}
-	return ""
+	if len(conditions) == 0 {
+		return ""
+	}
+	return strings.Join(conditions, ", and ") + ": " + remedy
 }

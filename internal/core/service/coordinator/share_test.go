@@ -81,3 +81,15 @@ func TestNoUsersCanTakeTheGuaranteedShareOfAnother(t *testing.T) {
 	}
 	requireConsistentState(t, f.Machine)
 }
+
+func TestShardWarnsBeforeItRefusesUsersWithinTheirShares(t *testing.T) {
+	f := newMachineFixture(t)
+	request := Request{UserCount: 40, Sender: nonMember, CommitOffsets: &CommitOffsets{Offsets: newOffsets(1000)}}
+	for index, err := 0, error(nil); err == nil; index++ {
+		f.groupName, request.UserName = fmt.Sprint(index), fmt.Sprint("user-", index%8)
+		if err = f.submitRequest(request); f.sizeBytes > 9<<20 {
+			require.Regexp(t, "^a consumer group shard is full", f.DescribeWarning())
+		}
+	}
+	require.InDelta(t, 1, f.getUsageRatio(), 0.05)
+}
