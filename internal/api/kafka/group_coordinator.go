@@ -59,7 +59,12 @@ func (c *connection) prepareShards(coordinatorType int8) (*metadata.View, refusa
 }
 
 func (s *Server) findCoordinator(view *metadata.View, groupName string) (kmsg.MetadataResponseBroker, refusal) {
-	if node, ok := s.selectCoordinator(view, coordinator.FindShard(view, groupName)); ok {
+	shardID := coordinator.FindShard(view, groupName)
+	node, ok := view.GetNode(selectUnreachableMember(s.config.Cluster, shardID))
+	if !ok {
+		node, ok = s.selectCoordinator(view, shardID)
+	}
+	if ok {
 		if broker, ok := describeBroker(s.config.Cluster, node); ok {
 			return broker, refusal{}
 		}

@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -231,8 +232,11 @@ func (b *metadataBuilder) describePartition(group metadata.Group) kmsg.MetadataR
 		if known.NodeID > b.view.LastNodeID && b.cluster.IsRetired() && !b.acceptsMissingLeader {
 			leader = b.brokers[group.PreferredLeader] // it forwards to the new node
 		}
-		if b.acceptsMissingLeader && isDeposed(b.cluster, group.ID) {
+		if isDeposed(b.cluster, group.ID) {
 			leader = nil // the client would reconnect to this node, and ask it again
+		}
+		if !b.acceptsMissingLeader && (leader == nil || !leader.isLive) {
+			leader = cmp.Or(b.brokers[selectUnreachableMember(b.cluster, group.ID)], leader)
 		}
 	}
 	if leader != nil && leader.hasEndpoint {

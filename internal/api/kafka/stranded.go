@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"maps"
+	"math/rand/v2"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -102,18 +103,30 @@ func isIsolated(cluster Cluster, view *metadata.View) bool {
 // isDeposed reports whether this node is the last known leader of a group, has lost its quorum,
 // and would not learn of a successor.
 func isDeposed(cluster Cluster, groupID identity.GroupID) bool {
-	if cluster.HasControllerContact() || cluster.GetLeader(groupID).NodeID != cluster.GetNodeID() {
-		return false
+	return cluster.GetLeader(groupID).NodeID == cluster.GetNodeID() && selectUnreachableMember(cluster, groupID) != 0
+}
+
+// selectUnreachableMember returns 0 unless this node reaches neither the controller nor a quorum of a group. It
+// then returns a member that it cannot reach, at random, so that a client that asks again finds the one that leads.
+func selectUnreachableMember(cluster Cluster, groupID identity.GroupID) identity.NodeID {
+	if cluster.HasControllerContact() {
+		return 0
 	}
-	group, exists := cluster.GetView().GetGroup(groupID)
+	group, _ := cluster.GetView().GetGroup(groupID)
+	var unreachableIDs []identity.NodeID
 	liveCount, voterCount := 0, len(group.Voters)
 	for member := range group.Members() {
 		if isNodeLive(cluster, member.NodeID) {
 			liveCount++
+		} else {
+			unreachableIDs = append(unreachableIDs, member.NodeID)
 		}
 	}
 	if group.Move.Remove.NodeID != 0 && group.Move.Add.NodeID == 0 {
 		voterCount-- // the group may have finished the move
 	}
-	return exists && liveCount <= voterCount/2
+	if liveCount > voterCount/2 || len(unreachableIDs) == 0 {
+		return 0
+	}
+	return unreachableIDs[rand.IntN(len(unreachableIDs))]
 }

@@ -1,7 +1,9 @@
 package kafka
 
 import (
+	"fmt"
 	"net"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,6 +13,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/data/replica"
 	"github.com/churnlog/churnlog/internal/testing/knownbug"
 )
@@ -95,6 +98,48 @@ func TestIsolatedNodeListsAllBrokersAndClaimsNoLeadership(t *testing.T) {
 	requireCode(t, kerr.LeaderNotAvailable, response.Topics[0].Partitions[0].ErrorCode)
 	require.EqualValues(t, noValue, client.produceBatch("events", newSizedBatch(1)).CurrentLeader.LeaderID)
 	requireCode(t, nil, h.connect().getMetadata(12, "events").Topics[0].Partitions[0].ErrorCode, "kafkajs would reject the response")
+}
+
+// collectAnswers repeats a request whose answer is random until it has had expectedCount different ones.
+func collectAnswers(expectedCount int, getBrokerID func() int32) (brokerIDs []int32) {
+	for attemptCount := 0; attemptCount < 100 && len(brokerIDs) < expectedCount; attemptCount++ {
+		if brokerID := getBrokerID(); !slices.Contains(brokerIDs, brokerID) {
+			brokerIDs = append(brokerIDs, brokerID)
+		}
+	}
+	return brokerIDs
+}
+
+func TestIsolatedNodeNamesTheOtherReplicasToClientsThatNeedALeader(t *testing.T) {
+	for _, lastLeaderID := range []identity.NodeID{localNodeID, 2, 0} {
+		t.Run(fmt.Sprint("last leader ", lastLeaderID), func(t *testing.T) {
+			t.Parallel()
+			h := newHarness(t, Config{})
+			groupID := h.createTopic("events", 1).Groups[0]
+			h.cluster.updateState(func(state *clusterState) {
+				state.leaders[groupID] = replica.Leader{NodeID: lastLeaderID, Term: initialTerm}
+				state.isolateLocalNode()
+			})
+			getLeader := func() int32 { return h.connect().getMetadata(6, "events").Topics[0].Partitions[0].Leader }
+			require.ElementsMatch(t, []int32{2, 3}, collectAnswers(2, getLeader))
+		})
+	}
+}
+
+func TestIsolatedNodeNamesTheOtherReplicasAsCoordinators(t *testing.T) {
+	h := newHarness(t, Config{})
+	h.cluster.updateState(func(state *clusterState) {
+		placements := slices.Repeat([][]identity.NodeID{{1, 2, 3}}, metadata.CoordinatorShardCount)
+		state.mustCommit(metadata.Operation{CreateCoordinators: &metadata.CreateCoordinators{Placements: placements}})
+	})
+	client := h.connect()
+	findCoordinator := func() int32 {
+		return client.callAPI(&kmsg.FindCoordinatorRequest{CoordinatorKey: "billing"}).(*kmsg.FindCoordinatorResponse).NodeID
+	}
+	h.cluster.updateState((*clusterState).loseController)
+	require.EqualValues(t, localNodeID, findCoordinator())
+	h.cluster.updateState((*clusterState).isolateLocalNode)
+	require.ElementsMatch(t, []int32{2, 3}, collectAnswers(2, findCoordinator))
 }
 
 func TestIsolatedNodeRefusesToListTopics(t *testing.T) {
