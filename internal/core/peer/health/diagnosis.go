@@ -34,14 +34,14 @@ type diagnosis struct {
 func (t *Tracker) diagnoseNodes(running []*node) {
 	t.collectFaultyLinks(running)
 	blameFaultyLinks(running)
-	failedCount := 0
+	affectedCount := 0
 	for _, n := range running {
-		if n.suspected = max(n.suspected, n.observation.DiskState); n.suspected.IsFailed() {
-			failedCount++
+		if n.suspected = max(n.suspected, n.observation.DiskState); n.suspected.IsFailed() || n.mayShareFault() {
+			affectedCount++
 		}
 	}
 	// A fault of half of the nodes has a common cause, such as overload, which no move can avoid.
-	if 2*failedCount >= len(running) {
+	if 2*affectedCount >= len(running) {
 		for _, n := range running {
 			n.diagnosis = diagnosis{}
 		}
@@ -49,6 +49,12 @@ func (t *Tracker) diagnoseNodes(running []*node) {
 	}
 	blameOutliers(running, Slow, minRoundTripSlowdown, func(n *node) time.Duration { return n.observation.RoundTripTime })
 	blameOutliers(running, DiskSlow, minSyncSlowdown, func(n *node) time.Duration { return n.observation.SyncTime })
+}
+
+// mayShareFault reports whether a delay of all nodes would explain what is known of n. Its first Observation
+// arrives a round trip after that of the controller leader, and blameFaultyLinks never blames the last two nodes.
+func (n *node) mayShareFault() bool {
+	return n.observedAt.IsZero() || len(n.observation.DelayedIDs) > 0 && len(n.observation.WorkingIDs) == 0
 }
 
 // collectFaultyLinks sets faultyPeers at both ends of each faulty link. If the two ends

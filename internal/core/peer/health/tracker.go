@@ -93,7 +93,7 @@ func (t *Tracker) UpdateStates(members []Member, now time.Time) (hasChanged bool
 			running = append(running, n)
 			continue
 		}
-		n.observation, n.pending = Observation{}, Healthy
+		n.observation, n.observedAt, n.pending = Observation{}, time.Time{}, Healthy
 		if member.Downtime >= t.deadNodeTimeout || member.Downtime >= maxTrustedDowntime && !member.IsNew {
 			n.enterState(Unverified, now.Add(-member.Downtime), now)
 		}

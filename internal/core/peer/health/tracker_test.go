@@ -25,7 +25,9 @@ type model struct {
 	// These are applied to both orders of a pair.
 	sharesGroup, isCut, isDelayed func(left, right nodeID) bool
 	editObservation               func(nodeID, *health.Observation)
-	changeCount                   int
+	// isSilent, if set, selects the running nodes whose Observations do not arrive.
+	isSilent    func(nodeID) bool
+	changeCount int
 }
 
 func matchNoPair(_, _ nodeID) bool { return false }
@@ -66,7 +68,7 @@ func (m *model) runSeconds(secondCount int) states {
 		for id := nodeID(1); id <= m.nodeCount; id++ {
 			if _, isDown := m.downtimes[id]; isDown {
 				m.downtimes[id] += time.Second
-			} else {
+			} else if m.isSilent == nil || !m.isSilent(id) {
 				m.RecordObservation(id, m.buildObservation(id), m.now)
 			}
 			members = append(members, health.Member{ID: id, Downtime: m.downtimes[id]})
@@ -280,4 +282,23 @@ func TestInheritedVerdictOfRetiredNodeIsDiscarded(t *testing.T) {
 	require.Empty(t, m.runSeconds(10))
 	require.Empty(t, m.ListVerdicts())
 	require.Zero(t, m.GetAssessment(retiredID))
+}
+
+func TestEquallyDelayedNodesAreNotBlamed(t *testing.T) {
+	for nodeCount := nodeID(2); nodeCount <= 9; nodeCount++ {
+		m := newModel(nodeCount)
+		m.isDelayed = func(_, _ nodeID) bool { return true }
+		// The Observation of the controller leader precedes the others by a round trip.
+		m.isSilent = func(id nodeID) bool { return id != 1 }
+		require.Empty(t, m.runSeconds(8), "%d nodes", nodeCount)
+		m.isSilent = nil
+		require.Empty(t, m.runSeconds(30), "%d nodes", nodeCount)
+	}
+}
+
+func TestDelayedNodeIsBlamedWithoutItsObservation(t *testing.T) {
+	m := newModel(3)
+	m.isDelayed = func(left, _ nodeID) bool { return left == 3 }
+	m.isSilent = func(id nodeID) bool { return id == 3 }
+	require.Equal(t, states{3: health.Delayed}, m.runSeconds(5))
 }
