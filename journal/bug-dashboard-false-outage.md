@@ -1,5 +1,14 @@
-# dashboard-false-outage (open)
+# The dashboard reports an outage after a pause
 
-It was reported without a reproduction script. For 2 s after a paused node resumes, its dashboard says "Writes failing" while writes work. Compare with the page of another node.
+**Found by.** An independent tester (a model) of the dashboard, without a script.
 
-The cause is not confirmed. No fix has been tried yet. It has no test yet.
+**Symptom.** A request that reached a node during a pause of 11 s got "6 of 6 partitions refuse appends", 21 ms after SIGCONT.
+
+**Cause.** The peers had closed their links. The call to the controller leader ended with EOF, and the node counted every peer as down
+until it had redialed. The document then kept that estimate for 2 s.
+
+**Fix.** The overview asks again for 1 s before it shows an estimate. `status` still prints the first estimate, and says that it may be out of date.
+
+**Cost.** In a real outage of the controller, a refresh takes 1 s longer.
+
+**Test.** `TestOverviewReportsOnlyAnOutageThatOutlastsARedial` fails without the retries.

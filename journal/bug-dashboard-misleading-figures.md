@@ -1,5 +1,14 @@
-# dashboard-misleading-figures (open)
+# The dashboard shows 0 ms and "online" while appends are refused
 
-It was reported without a reproduction script. While all appends are refused, Nodes shows a p99 of 0 ms and Topics says "online". Rely on the "Writes failing" banner.
+**Found by.** An independent tester (a model) of the dashboard, without a script.
 
-The Topics document has no disk state. The cause of the p99 is not confirmed. No fix has been tried yet. It has no test yet.
+**Symptom.** While all appends were refused, Nodes showed a p99 of 0 ms and Topics said "online".
+
+**Cause.** The quantile of an empty histogram is 0, and the Topics page did not consider disks.
+
+**Fix.** A node without appends has no p99. A partition, and its topic, is `disk-full` if its leader is full or its quorum needs a full voter.
+
+**Cost.** None.
+
+**Test.** `TestNodeWithoutAppendsHasNoLatency` and `TestPartitionWithAFullLeaderOrMajorityIsNotOnline` fail without the fix.
+`TestDashboardSaysThatWritesFailOnFullDisks` checks the Topics page of real nodes.

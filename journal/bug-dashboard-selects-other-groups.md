@@ -1,5 +1,13 @@
-# dashboard-selects-other-groups (open)
+# A click on a consumer group selects other groups
 
-It was reported without a reproduction script. A click on a consumer group also shows groups with a matching topic or name prefix, and groups beyond 100 are not measured. Use the `consumer-group` command.
+**Found by.** An independent tester (a model) of the dashboard, without a script.
 
-The link sets a text filter over all columns, and groups with members are measured first. No fix has been tried yet. It has no test yet.
+**Symptom.** A click on `orders` showed every group that reads the topic `orders`, and one on `app` also showed `app/eu`.
+
+**Cause.** The link set a text filter over all columns. The links of topics did the same.
+
+**Fix.** Both set `="NAME"`, which compares only the row's own name, exactly. The report's [second part](bug-dashboard-omits-group-lag.md) is open.
+
+**Cost.** None.
+
+**Test.** `TestLinkSelectsOnlyItsOwnGroupOrTopic` fails without the fix.

@@ -1,5 +1,14 @@
-# dashboard-undercounts-refusals (open)
+# Without a controller, too few partitions count as refusing appends
 
-It was reported without a reproduction script. With full disks and no controller, the dashboard counts too few partitions that refuse appends. Check `churnlog_disk_level`.
+**Found by.** An independent tester (a model) of the dashboard, without a script.
 
-`EstimateStatus` reads only local replicas. No fix has been tried yet. It has no test yet.
+**Symptom.** With every disk over `disk-limit` and no controller, the page said that 21 of 41 partitions refuse appends.
+
+**Cause.** `EstimateStatus` knew of a lack of space only for the partitions that the node leads.
+
+**Fix.** It applies the leader's rule to the disk levels in the peers' heartbeats. It cannot know the disk of a node with which it shares
+no group, so the summary of a partial count says "at least". `status` gains the same.
+
+**Cost.** None.
+
+**Test.** `TestStatusWithoutAControllerLeaderCountsTheFullPartitionsOfPeers` fails without the fix.

@@ -79,6 +79,14 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} runs, but is not a serving member."
 
+      # A node with a wrong secret fails the TLS handshake of a scrape, so it has no series but "up".
+      - alert: ChurnlogTargetsNotMembers
+        expr: count by (job) (up{job=~"churnlog.*"}) - max by (job) (sum by (job, instance) (churnlog_cluster_nodes)) > 0
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} targets of {{ $labels.job }} are not members."
+
       # Counting members instead of failed targets ignores machines that are down on purpose, and finds missing targets.
       - alert: ChurnlogNodesNotScraped
         expr: |

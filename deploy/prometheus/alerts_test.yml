@@ -307,3 +307,18 @@ tests:
       - { series: 'churnlog_metadata_version{job="churnlog", instance="a"}', values: 1x30 2+1x30 }
     promql_expr_test:
       - { expr: 'count_over_time(ALERTS{alertstate="firing"}[1h])', eval_time: 60m, exp_samples: [] }
+
+  - name: one member is down, and then a target with a wrong secret is added
+    interval: 1m
+    input_series:
+      - { series: 'churnlog_cluster_nodes{job="churnlog", instance="a", state="active"}', values: 2x50 }
+      - { series: 'up{job="churnlog", instance="a"}', values: 1x50 }
+      - { series: 'up{job="churnlog", instance="b"}', values: 0x50 }
+      - { series: 'up{job="churnlog", instance="c"}', values: _x10 0x40 }
+    alert_rule_test:
+      - { alertname: ChurnlogTargetsNotMembers, eval_time: 39m }
+      - alertname: ChurnlogTargetsNotMembers
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: { job: churnlog, severity: warning }
+            exp_annotations: { summary: "1 targets of churnlog are not members." }

@@ -53,3 +53,28 @@ func TestStatusWithoutAControllerLeaderCountsTheNodesOwnFullPartitions(t *testin
 		})
 	})
 }
+
+func TestStatusWithoutAControllerLeaderCountsTheFullPartitionsOfPeers(t *testing.T) {
+	runWithSmallDisks(t, 5, func(t *testing.T, f *spaceFixture) {
+		groupID := f.CreateTopic("pair", 1, metadata.TopicSettings{ReplicaCount: 2}).Groups[0]
+		f.WaitUntilBalanced()
+		leader := f.WaitForLeader(groupID)
+		group, _ := leader.Agent.GetView().GetGroup(groupID)
+		var follower *coretest.Node
+		for _, node := range f.Nodes {
+			if _, isMember := group.FindMember(node.Agent.GetNodeID()); !isMember {
+				node.Kill()
+			} else if node != leader {
+				follower = node
+			}
+		}
+		f.fillDisks(0.96, leader, follower)
+		for _, node := range []*coretest.Node{leader, follower} {
+			f.WaitUntil("the status counts the full partition", func() bool {
+				status, err := coretest.Await(node, node.Agent.GetClusterStatus)
+				require.NoError(t, err)
+				return status.ControllerLeader == "" && *status.Writes == controller.WriteStatus{PartitionCount: 2, LeaderlessCount: 1, OutOfSpaceCount: 1}
+			})
+		}
+	})
+}

@@ -35,7 +35,8 @@ type securedCluster struct {
 	kafka      *kgo.Client
 }
 
-func startSecuredCluster(t *testing.T, nodeCount int) *securedCluster {
+// newSecuredCluster starts no node.
+func newSecuredCluster(t *testing.T, nodeCount int) *securedCluster {
 	c := &securedCluster{t: t, ctx: newTestContext(t), secretFile: authtest.GenerateSecretFile(t)}
 	var err error
 	c.Cluster, err = devcluster.New(devcluster.Config{BinaryPath: binaryPath, NodeCount: nodeCount, SecretFile: c.secretFile})
@@ -44,11 +45,16 @@ func startSecuredCluster(t *testing.T, nodeCount int) *securedCluster {
 	for index, node := range c.Nodes {
 		node.ServeArguments = []string{"--zone", "zone-" + string(rune('a'+index)), "--log-format", "json"}
 	}
+	return c
+}
+
+func startSecuredCluster(t *testing.T, nodeCount int) *securedCluster {
+	c := newSecuredCluster(t, nodeCount)
 	require.NoError(t, c.Start(c.ctx))
 
 	c.admin = c.NewAdminClient()
 	t.Cleanup(c.admin.Close)
-	_, err = c.admin.CreateUser(c.ctx, admin.CreateUserRequest{Name: readerName, Role: "monitor", Password: authtest.Password})
+	_, err := c.admin.CreateUser(c.ctx, admin.CreateUserRequest{Name: readerName, Role: "monitor", Password: authtest.Password})
 	require.NoError(t, err)
 	_, err = c.admin.CreateTopic(c.ctx, admin.CreateTopicRequest{Name: topicName, PartitionCount: 2, TopicSettings: admin.TopicSettings{ReplicaCount: new(3)}})
 	require.NoError(t, err)

@@ -134,6 +134,7 @@ func TestDashboardSaysThatWritesFailOnFullDisks(t *testing.T) {
 	b.saveScreenshot("real-full-disks")
 	b.openPage("topics")
 	b.waitForText("#notices", "^Writes failing: ")
+	b.waitForText("tbody", "^events disk-full .* events/0 disk-full .* events/1 disk-full .* __controller/0 online")
 
 	c.changeSetting("disk-limit", "97%")
 	b.openPage("overview")

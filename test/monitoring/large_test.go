@@ -100,7 +100,7 @@ func logResponseTimes(b *browser) {
 			lines.push(name + ": median " + times[4] + " ms, maximum " + times[8] + " ms");
 		}
 		for (const [name, source] of [["overview"], ["nodes", "overview"], ["moves"], ["consumers"], ["topics"]]) {
-			const page = Object.values(await import("./assets/" + name + ".js"))[0]();
+			const page = Object.values(await import("./assets/" + name + ".js"))[0]({});
 			const text = await (await fetch("dashboard/" + (source ?? name))).text();
 			main.replaceChildren(...page.elements);
 			measureAction("refresh " + name, () => page.update(JSON.parse(text).content, Date.now()));

@@ -186,3 +186,13 @@ func TestPrometheusScrapesASecuredClusterAndAlerts(t *testing.T) {
 	p.waitForSeries(`ALERTS{alertname="ChurnlogControllerLeaderless", alertstate="firing"}`)
 	p.waitForSeries(`ALERTS{alertname="ChurnlogGroupsLeaderless", alertstate="firing"}`)
 }
+
+func TestNotReadyAlertFiresForASecuredNodeWithoutMetadata(t *testing.T) {
+	t.Parallel()
+	c := newSecuredCluster(t, 1)
+	require.NoError(t, c.Nodes[0].Start())
+	p := startPrometheus(c)
+	p.waitForSeries(`ALERTS{alertname="ChurnlogNodeNotReady", alertstate="firing"}`)
+	// The node could not check the password, so it reveals nothing else.
+	p.waitForSeries(`count({__name__=~"(churnlog|go|process)_.*"}) == 1`)
+}

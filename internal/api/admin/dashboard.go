@@ -3,10 +3,18 @@ package admin
 import (
 	"context"
 	"net/http"
+	"time"
 
 	"github.com/churnlog/churnlog/internal/api/dashboard"
 	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/core/service/telemetry"
+	"github.com/churnlog/churnlog/internal/platform/wakeup"
+)
+
+const (
+	// outageConfirmationTime is how long the overview asks again before it reports that no controller leader answers.
+	outageConfirmationTime = time.Second
+	outageRetryInterval    = 200 * time.Millisecond
 )
 
 // DashboardOverview is the content of GET /dashboard/overview. The documents under
@@ -39,8 +47,24 @@ func (s *server) countNodes() int {
 	return 0
 }
 
+// getConfirmedCluster returns a node's own estimate only if no controller leader answers for outageConfirmationTime.
+// A node that resumes from a pause finds all its links closed, and counts every peer as down until it has redialed.
+func getConfirmedCluster(ctx context.Context, getCluster func(context.Context) (Cluster, error)) (Cluster, error) {
+	cluster, err := getCluster(ctx)
+	ctx, cancel := context.WithTimeout(ctx, outageConfirmationTime)
+	defer cancel()
+	for err == nil && cluster.ControllerLeader == "" && wakeup.Sleep(ctx, outageRetryInterval) {
+		if newer, retryErr := getCluster(ctx); retryErr == nil {
+			cluster = newer
+		}
+	}
+	return cluster, err
+}
+
 func (s *server) collectOverview(ctx context.Context) (DashboardOverview, error) {
-	cluster, err := s.getCluster(new(http.Request).WithContext(ctx))
+	cluster, err := getConfirmedCluster(ctx, func(ctx context.Context) (Cluster, error) {
+		return s.getCluster(new(http.Request).WithContext(ctx))
+	})
 	if err != nil {
 		return DashboardOverview{}, err
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/api/admin"
 	"github.com/churnlog/churnlog/internal/node/nodetest"
+	"github.com/churnlog/churnlog/internal/testing/knownbug"
 	"github.com/churnlog/churnlog/internal/testing/poll"
 )
 
@@ -36,6 +37,7 @@ func TestDashboardBoundsTheConsumerGroupsThatItMeasures(t *testing.T) {
 	require.NoError(t, n.NewClient().Call(ctx, admin.Request{Method: http.MethodGet, Path: "/dashboard/consumers"}, &response))
 	require.Len(t, response.Content.Measured, 100)
 	require.Len(t, response.Content.Unmeasured, 2)
+	knownbug.ExpectFailure(t, "dashboard-omits-group-lag", "Should be empty", func(t require.TestingT) { require.Empty(t, response.Content.Unmeasured) })
 	for _, group := range response.Content.Measured {
 		require.EqualValues(t, 1, group.Lag)
 		require.Len(t, group.Partitions, 50)

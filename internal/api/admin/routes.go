@@ -25,7 +25,7 @@ func (s *server) listRoutes() map[account.Role]map[string]http.HandlerFunc {
 			"GET /dashboard/topics":    serveDocument(s, s.collectTopics),
 			"GET /dashboard/consumers": serveDocument(s, s.collectConsumers),
 
-			"GET /metrics": s.Metrics.ServeHTTP,
+			metricsRoute: s.Metrics.ServeHTTP,
 
 			"GET /v1/cluster":        serveJSON(s.getCluster),
 			"GET /v1/nodes":          serveJSON(s.listNodes),

@@ -20,6 +20,8 @@ import (
 const tlsRequiredReply = "HTTP/1.0 400 Bad Request\r\nContent-Type: application/json\r\n\r\n" +
 	`{"code":"tls_required","message":"the node requires TLS (https) and credentials","retryable":false}` + "\n"
 
+const metricsRoute = "GET /metrics"
+
 const revocationPollInterval = 200 * time.Millisecond
 
 var errRevoked = fmt.Errorf("the credentials were revoked during the request: %w", errcode.ErrUnknownOutcome)
@@ -47,6 +49,10 @@ func (s *server) requireRole(minRole account.Role, handler http.HandlerFunc) htt
 			tlsconn.MarkAuthenticated(getConnection(request).socket)
 			err = principal.CheckRole(minRole, request.Pattern)
 		}
+		if errors.Is(err, auth.ErrUnconfirmedCredentials) && request.Pattern == metricsRoute && s.Core.Agent.GetView() == nil {
+			writeUnreadyMetric(writer)
+			return
+		}
 		if err != nil {
 			s.refuseClient(writer, request, err)
 			return
@@ -56,6 +62,12 @@ func (s *server) requireRole(minRole account.Role, handler http.HandlerFunc) htt
 		go s.cancelOnRevocation(ctx, principal, cancel)
 		handler(writer, request.WithContext(ctx))
 	}
+}
+
+// writeUnreadyMetric answers a scrape on a node that has no metadata, and so knows no user. It reveals no more than /readyz.
+func writeUnreadyMetric(writer http.ResponseWriter) {
+	writer.Header().Set("Content-Type", "text/plain; version=0.0.4")
+	_, _ = fmt.Fprint(writer, "# TYPE churnlog_node_ready gauge\nchurnlog_node_ready 0\n") // fails only if the client has disconnected
 }
 
 // cancelOnRevocation ends a long request, such as a verification or a profile, with its credentials.

@@ -27,6 +27,9 @@ func describeWrites(status controller.Status) *Writes {
 	summary := summarizeWrites(*counts)
 	if status.ControllerLeader == "" {
 		summary += ", as far as this node knows"
+		if counts.OutOfSpaceCount > 0 && counts.LeaderlessCount+counts.OutOfSpaceCount < counts.PartitionCount {
+			summary = "at least " + summary // a node knows only the disks of the nodes with which it shares a group
+		}
 	}
 	return &Writes{
 		IsWorking:       counts.LeaderlessCount+counts.OutOfSpaceCount == 0,

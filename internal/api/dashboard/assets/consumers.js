@@ -2,7 +2,7 @@
 
 /** @import {Column} from "./table.js" */
 import { formatCount, formatPartition } from "./format.js";
-import { quoteName } from "./rows.js";
+import { formatNameFilter } from "./rows.js";
 import { Table } from "./table.js";
 import { STATE_COLUMN, createLink } from "./widgets.js";
 
@@ -11,7 +11,7 @@ const GROUP_COLUMNS = [
   {
     title: "Name",
     getValue: (group) => group.name,
-    render: (group) => createLink("consumers", quoteName(group.name), group.name),
+    render: (group) => createLink("consumers", formatNameFilter(group.name), group.name),
   },
   STATE_COLUMN,
   { title: "Assignor", getValue: (group) => group.protocol },

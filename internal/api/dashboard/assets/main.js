@@ -16,6 +16,7 @@ import { createTopicsPage } from "./topics.js";
  * @typedef {object} Page
  * @property {HTMLElement[]} elements
  * @property {(content: Content, timeMillis: number) => void} update
+ * @property {() => string} [getDependencyKey] changes with the inputs of `update` other than its content
  * @property {(filter: string) => void} [setFilter] follows a link to some of the page's rows
  */
 
@@ -24,7 +25,7 @@ const routes = [
   createRoute("#overview", overview, createOverviewPage()),
   createRoute("#nodes", overview, createNodesPage()),
   createRoute("#moves", new Source("moves"), createMovesPage()),
-  createRoute("#topics", new Source("topics"), createTopicsPage()),
+  createRoute("#topics", new Source("topics"), createTopicsPage(overview)),
   createRoute("#consumers", new Source("consumers"), createConsumersPage()),
 ];
 let route = routes[0];
@@ -38,8 +39,11 @@ let route = routes[0];
 function createRoute(hash, source, page) {
   /** @type {unknown} */
   let renderedEnvelope;
+  let renderedKey = "";
   function update() {
-    if (source.envelope && source.envelope !== renderedEnvelope) {
+    const key = page.getDependencyKey?.() ?? "";
+    if (source.envelope && (source.envelope !== renderedEnvelope || key !== renderedKey)) {
+      renderedKey = key;
       renderedEnvelope = source.envelope;
       page.update(source.envelope.content, source.envelope.time_ms);
     }

@@ -28,7 +28,7 @@ const COLUMNS = [
   { title: "Leaders", isNumeric: true, getValue: (node) => node.leader_count },
   { title: "Requests", isNumeric: true, getValue: (node) => node.requests_per_second, format: formatRate },
   { title: "Appended", isNumeric: true, getValue: (node) => node.bytes_per_second, format: formatByteRate },
-  { title: "p99", isNumeric: true, getValue: (node) => node.p99_us, format: formatLatency },
+  { title: "p99", isNumeric: true, getValue: (node) => node.p99_us || null, format: formatLatency },
   { title: "Disk", isNumeric: true, getValue: getDiskFraction, render: createDiskMeter },
 ];
 

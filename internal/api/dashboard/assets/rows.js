@@ -7,14 +7,20 @@ export const compareText = new Intl.Collator("en", { numeric: true }).compare;
 
 /**
  * Returns the rows whose text has every word of `filter`, in any letter case. A phrase in double quotes must
- * match whole words, where "/" also ends a word.
+ * match whole words, where "/" also ends a word. A phrase after "=" is a JSON string that must equal the row's name,
+ * which the first column supplies.
  * @template Row
  * @param {Row[]} rows
  * @param {Column<Row>[]} columns
  * @param {string} filter
  */
 export function filterRows(rows, columns, filter) {
-  const matches = [...filter.matchAll(/"([^"]+)"|[^\s"]+/g)];
+  const [nameFilter] = filter.match(/="(?:[^"\\]|\\.)*"/) ?? [""];
+  if (nameFilter) {
+    const getName = columns[0].getName ?? columns[0].getValue;
+    rows = rows.filter((row) => formatNameFilter(String(getName(row))) === nameFilter);
+  }
+  const matches = [...filter.replace(nameFilter, " ").matchAll(/"([^"]+)"|[^\s"]+/g)];
   const terms = matches.map(([word, phrase]) => normalizeText(phrase ? ` ${phrase} ` : word));
   if (terms.length === 0) {
     return rows;
@@ -37,6 +43,14 @@ function normalizeText(text) {
  */
 export function quoteName(name) {
   return `"${name.replaceAll('"', " ")}"`;
+}
+
+/**
+ * Returns the filter for the rows whose name is exactly `name`.
+ * @param {string} name
+ */
+export function formatNameFilter(name) {
+  return `=${JSON.stringify(name)}`;
 }
 
 /**

@@ -12,6 +12,7 @@ import { createCard } from "./widgets.js";
  * @property {string} title
  * @property {(row: Row) => string | number | null | undefined} getValue the sort key
  * @property {(row: Row) => string} [getText] what the filter searches; by default the sort key
+ * @property {(row: Row) => string} [getName] what a name filter compares in the first column; by default the sort key
  * @property {(row: Row) => Child} [render] by default the formatted sort key
  * @property {(value: number) => string} [format] of a numeric sort key; by default `formatCount`
  * @property {boolean} [isNumeric] aligns right, sorts in descending order first, and is not searched

@@ -3,7 +3,7 @@
 /** @import {Column} from "./table.js" */
 import { createElement } from "./dom.js";
 import { formatBytes, formatDuration, formatPartition } from "./format.js";
-import { quoteName } from "./rows.js";
+import { formatNameFilter } from "./rows.js";
 import { Table } from "./table.js";
 import { STATE_COLUMN, createLink } from "./widgets.js";
 
@@ -14,7 +14,7 @@ const TOPIC_COLUMNS = [
   {
     title: "Name",
     getValue: (topic) => topic.name,
-    render: (topic) => createLink("topics", quoteName(topic.name), topic.name),
+    render: (topic) => createLink("topics", formatNameFilter(topic.name), topic.name),
   },
   STATE_COLUMN,
   { title: "Partitions", isNumeric: true, getValue: (topic) => topic.partition_count },
@@ -27,7 +27,7 @@ const TOPIC_COLUMNS = [
 
 /** @type {Column<PartitionRow>[]} */
 const PARTITION_COLUMNS = [
-  { title: "Partition", getValue: formatPartition },
+  { title: "Partition", getValue: formatPartition, getName: (row) => row.topic },
   STATE_COLUMN,
   { title: "Leader", getValue: (row) => row.nodes[row.leader_id]?.name ?? "" },
   {
@@ -59,12 +59,18 @@ function createMember(row, nodeId) {
   return createElement("span", { class: "neutral", title: `#${nodeId}` }, name);
 }
 
-/** @type {(partition: api.Partition, nodes: api.Topics["nodes"]) => string} */
-function getPartitionState(partition, nodes) {
+/** @type {(partition: api.Partition, nodes: api.Topics["nodes"], fullNodeIds: Set<number>) => string} */
+function getPartitionState(partition, nodes, fullNodeIds) {
   const liveCount = partition.voter_ids.filter((nodeId) => nodes[nodeId].live).length;
   // During a move, the leader's voters may already differ from `voter_ids`.
   if (!partition.leader_id || (!partition.moving && 2 * liveCount <= partition.voter_ids.length)) {
     return "leaderless";
+  }
+  const writableCount = partition.voter_ids.filter((nodeId) => nodes[nodeId].live && !fullNodeIds.has(nodeId)).length;
+  const lacksQuorum = writableCount < liveCount && 2 * writableCount <= partition.voter_ids.length;
+  // Internal groups keep committing at the disk limit.
+  if ((fullNodeIds.has(partition.leader_id) || lacksQuorum) && !partition.topic.startsWith("__")) {
+    return "disk-full";
   }
   if (liveCount < partition.voter_ids.length) {
     return "degraded";
@@ -73,25 +79,34 @@ function getPartitionState(partition, nodes) {
 }
 
 /**
- * Returns `topic` with the state of its worst partition, if that is leaderless or degraded.
+ * Returns `topic` with the state of its worst partition, if that is leaderless, disk-full or degraded.
  * @param {api.Topic} topic
  * @param {PartitionRow[]} partitions
  */
 function summarizeTopic(topic, partitions) {
-  const { leaderless = [], degraded = [] } = Object.groupBy(partitions, (partition) => partition.state);
-  const { state } = leaderless.at(0) ?? degraded.at(0) ?? topic;
+  const { leaderless = [], "disk-full": full = [], degraded = [] } = Object.groupBy(partitions, (row) => row.state);
+  const { state } = leaderless.at(0) ?? full.at(0) ?? degraded.at(0) ?? topic;
   return { ...topic, state, leaderlessCount: leaderless.length, degradedCount: degraded.length };
 }
 
-/** @returns {import("./main.js").Page<api.Topics>} */
-export function createTopicsPage() {
+/**
+ * @param {import("./source.js").Source<"overview">} overview names the nodes with a full disk
+ * @returns {import("./main.js").Page<api.Topics>}
+ */
+export function createTopicsPage(overview) {
   const topicTable = new Table("Topics", TOPIC_COLUMNS, { sortTitle: "Partitions", rowsPerPage: 10 });
   const partitionTable = new Table("Partitions", PARTITION_COLUMNS, { sortTitle: "State" });
+  function listFullNodeIds() {
+    const nodes = overview.envelope?.content.cluster.nodes ?? [];
+    return nodes.filter((node) => node.problems?.includes("disk-full")).map((node) => node.node_id);
+  }
   return {
+    getDependencyKey: () => listFullNodeIds().join(),
     elements: [topicTable.element, partitionTable.element],
     setFilter: partitionTable.setFilter,
     update({ topics, partitions, nodes }) {
-      const rows = partitions.map((partition) => ({ ...partition, nodes, state: getPartitionState(partition, nodes) }));
+      const fullNodeIds = new Set(listFullNodeIds());
+      const rows = partitions.map((row) => ({ ...row, nodes, state: getPartitionState(row, nodes, fullNodeIds) }));
       const rowsByTopic = Map.groupBy(rows, (row) => row.topic);
       partitionTable.setRows(rows);
       topicTable.setRows(topics.map((topic) => summarizeTopic(topic, rowsByTopic.get(topic.name) ?? [])));

@@ -92,7 +92,7 @@ func (a *Agent) newViewReceiver(done func(*metadata.View, error)) func(viewUpdat
 func (a *Agent) GetClusterStatus(done func(controller.Status, error)) {
 	callController(a, statusMethod, struct{}{}, func(status controller.Status, err error) {
 		if err != nil && a.checkMember() == nil {
-			status, err = controller.EstimateStatus(a.GetView(), a, a.config.Host.GetStatus, err), nil
+			status, err = controller.EstimateStatus(a.GetView(), a, a.config.Host, err), nil
 			status.Blockers = append(a.survey.describeWait(), status.Blockers...)
 		}
 		done(status, err)

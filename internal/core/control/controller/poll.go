@@ -15,6 +15,7 @@ import (
 	"github.com/churnlog/churnlog/internal/core/peer/health"
 	"github.com/churnlog/churnlog/internal/core/peer/transport"
 	"github.com/churnlog/churnlog/internal/core/raft"
+	"github.com/churnlog/churnlog/internal/core/storage"
 )
 
 const (
@@ -208,21 +209,23 @@ func (c *Controller) summarizePoll(responses pollResponses, done func(Status, er
 }
 
 // EstimateStatus describes a cluster from one node's knowledge, after cause has
-// prevented an answer from the controller leader. getLocalStatus is replica.Host.GetStatus.
-func EstimateStatus(view *metadata.View, soft SoftState, getLocalStatus func(identity.GroupID) (replica.Status, bool), cause error) Status {
+// prevented an answer from the controller leader.
+func EstimateStatus(view *metadata.View, soft SoftState, host *replica.Host, cause error) Status {
 	s := newSurvey(view, soft)
 	for nodeID, node := range s.nodes {
 		node.IsLive = soft.IsLive(nodeID)
 		node.isConfirmed = node.IsLive
+		node.isDiskFull = host.GetDiskLevel(nodeID) >= storage.DiskFull
 		if soft.HasControllerContact() { // an ordinary election ends before the contact expires
 			node.recoveringGroupIDs = &[]identity.GroupID{}
 		}
 	}
 	for group := range view.Groups() {
 		if leader := soft.GetLeader(group.ID); group.ID != identity.ControllerGroupID {
-			local, _ := getLocalStatus(group.ID)
+			local, _ := host.GetStatus(group.ID)
+			isOutOfSpace := local.IsOutOfSpace || !local.IsServing && s.isPartitionOutOfSpace(group, leader.NodeID)
 			s.recordLeader(leader.NodeID, GroupHealth{
-				GroupID: group.ID, Term: leader.Term, HealthyVoterCount: len(group.Voters), IsOutOfSpace: local.IsOutOfSpace,
+				GroupID: group.ID, Term: leader.Term, HealthyVoterCount: len(group.Voters), IsOutOfSpace: isOutOfSpace,
 			})
 		}
 	}
@@ -231,4 +234,23 @@ func EstimateStatus(view *metadata.View, soft SoftState, getLocalStatus func(ide
 	status.Blockers = append(status.Blockers, fmt.Sprintf("this status may be out of date, because no controller leader answered: %v", cause))
 	status.Warnings = append(status.Warnings, describePausedRetention(view)...)
 	return status
+}
+
+// isPartitionOutOfSpace estimates replica.Status.IsOutOfSpace of the leader on another node. It is false for an internal group.
+func (s *survey) isPartitionOutOfSpace(group metadata.Group, leaderID identity.NodeID) bool {
+	if topic, _ := s.view.GetTopicByID(group.TopicID); topic.IsInternal() {
+		return false
+	}
+	hasFullVoter, writableCount := false, 0
+	for _, voter := range group.Voters {
+		switch node := s.nodes[voter.NodeID]; {
+		case node.isDiskFull && voter.NodeID == leaderID:
+			return true
+		case node.isDiskFull:
+			hasFullVoter = true
+		case node.IsLive:
+			writableCount++
+		}
+	}
+	return hasFullVoter && 2*writableCount <= len(group.Voters)
 }

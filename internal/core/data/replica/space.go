@@ -23,6 +23,14 @@ import (
 // ErrDiskFull marks a proposal that had no effect because its group is short of disk space.
 var ErrDiskFull = errcode.NewRetryable("disk_full", "too few replicas have free disk space")
 
+// GetDiskLevel returns the last known level of a node's disk. It is DiskNormal for a node that shares no group with this one.
+func (h *Host) GetDiskLevel(nodeID identity.NodeID) storage.DiskLevel {
+	if nodeID == h.nodeID {
+		return h.config.Store.GetDiskLevel()
+	}
+	return h.getPeerDiskLevel(nodeID)
+}
+
 func (h *Host) getPeerDiskLevel(nodeID identity.NodeID) storage.DiskLevel {
 	if h.fullPeerCount > 0 {
 		if p := h.peers[nodeID]; p != nil {
