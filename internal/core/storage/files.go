@@ -49,17 +49,19 @@ func (s *Store) TakeShortFiles(id identity.ReplicaID) (names []string) {
 func (r *Replica) findShortFiles(stored *Stored) (newestPath string) {
 	// On a full disk, an entry deletes the oldest files before a checkpoint records that.
 	mayBeDeleted := len(stored.State.Entries) > 0
-	for _, file := range r.store.config.ListFiles(stored.MachineState) {
+	config := &r.store.config
+	for _, file := range config.ListFiles(stored.MachineState) {
 		path := filepath.Join(r.Directory(), file.Name)
-		sizeBytes, err := vfs.GetFileSize(r.store.config.FS, path)
-		newestPath, mayBeDeleted = "", mayBeDeleted && errors.Is(err, fs.ErrNotExist)
-		if sizeBytes >= file.SizeBytes {
+		sizeBytes, err := vfs.GetFileSize(config.FS, path)
+		// A replay that precedes the deletion creates the file again, and may fail to write it.
+		isEmpty := errors.Is(err, fs.ErrNotExist) || err == nil && sizeBytes == 0
+		if newestPath = ""; isEmpty && config.HasTombstone != nil && config.HasTombstone(config.FS, path) {
 			continue
 		}
-		if config := &r.store.config; !errors.Is(err, fs.ErrNotExist) || config.HasTombstone == nil || !config.HasTombstone(config.FS, path) {
-			r.shortFileNames = append(r.shortFileNames, file.Name)
+		if mayBeDeleted = mayBeDeleted && errors.Is(err, fs.ErrNotExist); sizeBytes >= file.SizeBytes {
+			continue
 		}
-		if !mayBeDeleted {
+		if r.shortFileNames = append(r.shortFileNames, file.Name); !mayBeDeleted {
 			newestPath = path
 		}
 	}

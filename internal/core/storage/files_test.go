@@ -89,3 +89,18 @@ func TestCopyThatLacksCheckpointedBytesNeedsConsent(t *testing.T) {
 		require.NoError(t, open()) // deletes the consent
 	}
 }
+
+func TestEmptyFileWithATombstoneCountsAsDeleted(t *testing.T) {
+	node, replica := startNodeWithEntries(t)
+	node.killProcess()
+	require.NoError(t, vfs.ReplaceFile(node.fileSystem, replica.newSnapshot(1).getPath(), nil))
+
+	config := node.newConfig()
+	config.ListFiles = listModelFiles
+	_, err := Open(config)
+	require.ErrorIs(t, err, ErrRefusedCopy)
+	config.HasTombstone = func(vfs.FS, string) bool { return true }
+	store, err := Open(config)
+	require.NoError(t, err)
+	require.Empty(t, store.TakeShortFiles(replica.id))
+}
