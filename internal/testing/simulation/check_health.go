@@ -138,8 +138,7 @@ func (s *simulation) findBlockedWork(verdict *expectedVerdict, drainedID identit
 	faultyID := verdict.faultyID
 	hasMovableReplica := func(nodeID identity.NodeID) bool {
 		return slices.ContainsFunc(slices.Collect(s.view.GroupsOnNode(nodeID)), func(group metadata.Group) bool {
-			_, hasFaultyMember := group.FindMember(faultyID)
-			return (!hasFaultyMember || len(group.Voters) >= minTolerantVoterCount) && !s.isLearnerOverloaded(group, faultyID, learners)
+			return verdict.permitsMove(group, drainedID) && !s.isLearnerOverloaded(group, faultyID, learners)
 		})
 	}
 	switch {
@@ -216,6 +215,19 @@ type expectedVerdict struct {
 // recordStates takes the State of faultyID according to each other node.
 func (e *expectedVerdict) recordStates(states []health.State) {
 	e.wasBlamed = e.wasBlamed || !slices.ContainsFunc(states, func(state health.State) bool { return !state.HasFailedNetwork() })
+}
+
+// permitsMove reports whether the routes that work connect a quorum of group with a possible target.
+func (e *expectedVerdict) permitsMove(group metadata.Group, drainedID identity.NodeID) bool {
+	otherVoters := slices.DeleteFunc(slices.Clone(group.Voters), func(voter identity.Member) bool { return voter.NodeID == e.faultyID })
+	switch {
+	case len(e.reachableIDs) == 0, 2*len(otherVoters) > len(group.Voters): // a delay cuts no route
+		return true
+	case len(otherVoters) == 0:
+		return slices.ContainsFunc(e.reachableIDs, func(nodeID identity.NodeID) bool { return nodeID != drainedID })
+	default:
+		return slices.Contains(e.reachableIDs, otherVoters[0].NodeID)
+	}
 }
 
 // isRequired reports whether a faulty link is in use: to a voter of groups, which are those on

@@ -90,7 +90,7 @@ func (d moveDescriber) explainDrain(node metadata.Node, pending []placement.Pend
 		shortages = append(shortages, fmt.Sprintf("too little disk space: no eligible node has room for %s with %s",
 			english.Plural(count, "replica", ""), humanize.IBytes(uint64(unplacedBytes))))
 	}
-	for _, cause := range []placement.Cause{placement.CauseNoQuorum, placement.CauseVoterDown, placement.CauseStalled} {
+	for _, cause := range []placement.Cause{placement.CauseNoQuorum, placement.CauseVoterDown, placement.CauseStalled, placement.CauseDisconnected} {
 		if count := causeCounts[cause]; count > 0 {
 			warnings = append(warnings, fmt.Sprintf("%s cannot move: %s", english.Plural(count, "replica", ""), cause))
 		}

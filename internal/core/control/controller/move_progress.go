@@ -72,14 +72,19 @@ func (c *Controller) listIncomingMoves() map[identity.NodeID][]metadata.Group {
 		return nil
 	}
 	incoming := map[identity.NodeID][]metadata.Group{}
-	isLive := func(member identity.Member) bool { return c.members[member.NodeID].isLive }
 	for group := range c.view.Groups() {
 		if target := group.Move.Add; !target.IsZero() && !group.Move.IsAborting &&
-			hasQuorum(group, func(member identity.Member) bool { return member == target || isLive(member) }) {
+			hasQuorum(group, func(member identity.Member) bool { return member == target || c.canAdvanceMove(group, member.NodeID) }) {
 			incoming[target.NodeID] = append(incoming[target.NodeID], group)
 		}
 	}
 	return incoming
+}
+
+// canAdvanceMove reports whether the voter of group on nodeID runs and may reach another. A disconnected
+// node is suspected every few seconds, and is not live until its refutation arrives.
+func (c *Controller) canAdvanceMove(group metadata.Group, nodeID identity.NodeID) bool {
+	return c.getDowntime(nodeID) < memberReviewInterval && !c.health.GetReachability(nodeID).IsCutOffFrom(group.Voters, nodeID)
 }
 
 // isCopying disregards the rate, which `transfer-rate` can make arbitrarily low. A source that is silent causes a Failure.

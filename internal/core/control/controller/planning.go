@@ -86,6 +86,7 @@ func (c *Controller) capturePlacementInput() placement.Input {
 		nodes[nodeID] = placement.NodeStatus{
 			IsLive:            m.isLive && m.health.IsInService() || c.isReplacementConnecting(nodeID),
 			Health:            m.getHealth(),
+			Reachability:      c.health.GetReachability(nodeID),
 			Downtime:          downtime,
 			IsStalled:         m.moves.isStalled(),
 			DiskUsedBytes:     m.disk.UsedBytes,

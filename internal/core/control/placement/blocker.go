@@ -21,6 +21,8 @@ const (
 	CauseVoterDown   Cause = "another voter is down, and the move could cost the quorum; start or remove that node"
 	CauseDiskUnknown Cause = "an eligible node has yet to report its disk usage"
 	CauseStalled     Cause = "every eligible node has failed to receive replicas; check that it can dial its peers"
+
+	CauseDisconnected Cause = "its node has no link to any eligible node; repair its network"
 )
 
 // Blocker counts the groups whose required change waits for one cause.

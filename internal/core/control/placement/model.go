@@ -157,11 +157,14 @@ type group struct {
 	unhealthyVoterCount int
 	// downVoters are the voters of row that are not live.
 	downVoters []*node
+	// disconnectedVoters is empty if a voter is live. needsWorkingLink means that they all have a working link to an eligible target.
+	disconnectedVoters []*node
+	needsWorkingLink   bool
 	GroupLoad
 	row metadata.Group
 }
 
-// mayHaveQuorum reports whether a majority of the voters runs, healthy or not.
+// mayHaveQuorum reports whether a majority of the voters runs, healthy or not, and is not cut off from the others.
 func (g *group) mayHaveQuorum() bool { return g.quorumMargin+g.unhealthyVoterCount >= 0 }
 
 // isChanging reports whether g has an open, planned or later move.

@@ -53,7 +53,7 @@ func (p *planner) hasTargetFailed(g *group, target *node) bool {
 	// The margin above MaxDiskFraction keeps an aborted move from being opened again.
 	abortDiskFraction := p.diskScale * (1 + p.limits.MaxDiskFraction) / 2
 	switch {
-	case target.isLeaving || target.IsStalled || target.IsDiskExhausted,
+	case target.isLeaving || target.IsStalled || target.IsDiskExhausted || g.isCutOffFrom(target),
 		!target.isDiskWithin(abortDiskFraction, 0) && (!g.isInternal || g.row.MoveReason == metadata.ReasonRebalance):
 		return true
 	case !target.Health.IsFailed():
@@ -154,7 +154,7 @@ func (p *planner) canReceive(target *node) bool {
 	return target.incomingMoveCount < p.limits.MaxIncomingMoves && target.incomingBytes < p.limits.MaxIncomingBytes
 }
 
-// hasSpace reports whether n is a target whose disk can also hold a replica of g. A new group needs no copy.
+// hasSpace reports whether n is a target that g can reach, and whose disk can also hold a replica of g. A new group needs no copy.
 func (p *planner) hasSpace(n *node, g *group) bool {
-	return n.isTarget && (g.isNew || n.acceptsMoves()) && n.isDiskWithin(p.diskScale*p.limits.MaxDiskFraction, n.incomingBytes+g.SizeBytes)
+	return n.isTarget && (g.isNew || n.acceptsMoves() && g.canReach(n)) && n.isDiskWithin(p.diskScale*p.limits.MaxDiskFraction, n.incomingBytes+g.SizeBytes)
 }

@@ -36,7 +36,8 @@ type NodeStatus struct {
 	IsLive bool
 	// Health is set only for a node that runs. One that is not in service is treated as down,
 	// except that it may complete the quorum of a move and is never retired.
-	Health health.State
+	Health       health.State
+	Reachability health.Reachability
 	// Downtime is how long the node has not been live.
 	Downtime time.Duration
 	// IsStalled means that the moves to the node have made no progress. They are aborted, and it gets no other.

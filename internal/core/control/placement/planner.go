@@ -132,6 +132,9 @@ func newPlanner(input Input, newReplicaCount int) *planner {
 			p.loadOpenMove(g)
 		}
 	}
+	for _, g := range p.groups {
+		p.preferWorkingLinks(g)
+	}
 	return p
 }
 
@@ -210,10 +213,12 @@ func (p *planner) loadMembers(g *group) {
 			g.quorumMargin++
 			continue
 		}
-		if g.downVoters = append(g.downVoters, g.members[i]); g.members[i].isUnhealthy() {
+		g.downVoters = append(g.downVoters, g.members[i])
+		if g.members[i].isUnhealthy() && !g.members[i].Reachability.IsCutOffFrom(g.row.Voters, voter.NodeID) {
 			g.unhealthyVoterCount++
 		}
 	}
+	g.markDisconnectedVoters()
 	g.setLeader(p.nodesByID[g.row.PreferredLeader])
 	g.isTransferable = !g.row.IsCreating
 	g.isMovable = !g.row.IsCreating && !g.row.IsMoving() && !g.IsUnknown && !raft.EndangersQuorum(len(g.members), len(g.downVoters))

@@ -129,6 +129,10 @@ func (p *planner) explainMissingTarget(g *group) Cause {
 	for _, n := range p.nodesByCount {
 		switch {
 		case g.hasMember(n):
+		case g.isCutOffFrom(n):
+			if cause == CauseNoTarget {
+				cause = CauseDisconnected
+			}
 		case n.IsDiskUnknown:
 			return CauseDiskUnknown
 		case n.IsStalled:

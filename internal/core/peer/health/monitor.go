@@ -155,6 +155,13 @@ func (m *Monitor) BuildObservation(localID identity.NodeID, peerIDs []identity.N
 			observation.WorkingIDs = append(observation.WorkingIDs, peerID)
 		}
 	}
+	if m.localState == Disconnected {
+		for _, peerID := range slices.Sorted(maps.Keys(m.links)) {
+			if m.links[peerID].isMeasured && !m.isDelayed(peerID, now) && !slices.Contains(observation.WorkingIDs, peerID) {
+				observation.OtherWorkingIDs = append(observation.OtherWorkingIDs, peerID)
+			}
+		}
+	}
 	return observation
 }
 

@@ -25,14 +25,18 @@ type Observation struct {
 	// DiskState is Healthy, DiskFaulty or DiskStalled.
 	DiskState  State `cbor:"6,keyasint,omitempty"`
 	IsFlapping bool  `cbor:"7,keyasint,omitempty"`
+	// OtherWorkingIDs are the sorted peers of the remaining working links, which nothing keeps
+	// open. Only a Disconnected node lists them, and no State depends on them.
+	OtherWorkingIDs []identity.NodeID `cbor:"30,keyasint,omitempty"`
 }
 
-// DiffersFrom reports whether o could lead to other verdicts than previous.
+// DiffersFrom reports whether o could lead to other verdicts or another Reachability than previous.
 func (o *Observation) DiffersFrom(previous *Observation) bool {
 	hasChanged := func(left, right, minSlowdown time.Duration) bool {
 		return (left - right).Abs() > max(left, right, minSlowdown)/changeDivisor
 	}
 	return !slices.Equal(o.WorkingIDs, previous.WorkingIDs) ||
+		!slices.Equal(o.OtherWorkingIDs, previous.OtherWorkingIDs) ||
 		!slices.Equal(o.UnreachableIDs, previous.UnreachableIDs) ||
 		!slices.Equal(o.DelayedIDs, previous.DelayedIDs) ||
 		(o.RoundTripTime == 0) != (previous.RoundTripTime == 0) ||

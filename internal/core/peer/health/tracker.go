@@ -35,6 +35,8 @@ type node struct {
 	// faultyPeerIDs are the faultyPeers as of the latest diagnosis that suspected a fault.
 	faultyPeerIDs []identity.NodeID
 	witnessIDs    []identity.NodeID
+	// outages is nil unless the node is Disconnected or is suspected of that.
+	outages map[identity.NodeID]linkOutage
 }
 
 // Tracker derives the State of every node.
@@ -102,6 +104,7 @@ func (t *Tracker) UpdateStates(members []Member, now time.Time) (hasChanged bool
 	t.diagnoseNodes(running)
 	for _, n := range running {
 		n.applyDiagnosis(now)
+		n.recordOutages(now)
 	}
 	var verdicts []Verdict
 	for _, member := range members {
