@@ -177,3 +177,28 @@ func TestNodeThatIsDownInMaintenanceIsRemovedBesideASpare(t *testing.T) {
 	f.commitRequest(newCheckedRemoval(nodeID))
 	f.WaitUntil("the node is retired", func() bool { return f.GetView().IsNodeRetired(nodeID) })
 }
+
+func TestStopCheckSeesABrokenLinkBeforeItsVerdict(t *testing.T) {
+	f := newFixture(t, 1, layout{nodeCount: 3, partitionCount: 1, replicaCount: 3})
+	left, right := f.FindNode(2), f.FindNode(3)
+	requireUnconfirmed := func() {
+		t.Helper()
+		check := f.checkStop(1)
+		require.Contains(t, strings.Join(check.Blockers, "; "), "(ID 2) is without a working link to another voter")
+		require.True(t, check.IsTransient, "the link may only await its first dial")
+	}
+	f.Fabric.Block(left.HostName, right.HostName)
+	f.Simulator.RunFor(2 * time.Second)
+	requireUnconfirmed()
+
+	// The restart of one end discards the evidence of the health tracker.
+	f.Simulator.RunFor(4 * time.Second)
+	left.Kill()
+	f.Simulator.RunFor(3 * time.Second)
+	left.Start()
+	f.Simulator.RunFor(4 * time.Second)
+	requireUnconfirmed()
+
+	f.Fabric.Heal()
+	f.WaitUntil("the stop is safe", func() bool { return len(f.checkStop(1).Groups) == 0 })
+}

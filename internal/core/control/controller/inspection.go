@@ -8,6 +8,7 @@ import (
 	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/data/catchup"
+	"github.com/churnlog/churnlog/internal/core/peer/health"
 	"github.com/churnlog/churnlog/internal/core/peer/transport"
 	"github.com/churnlog/churnlog/internal/core/raft"
 	"github.com/churnlog/churnlog/internal/core/storage"
@@ -25,6 +26,8 @@ type NodeInspection struct {
 	// IsDeparting means that the process is about to exit.
 	IsDeparting bool              `cbor:"3,keyasint,omitempty"`
 	DiskLevel   storage.DiskLevel `cbor:"4,keyasint,omitempty"`
+	// Observation describes the links as of the response. It is nil from an earlier release.
+	Observation *health.Observation `cbor:"5,keyasint,omitempty"`
 }
 
 // GroupInspection is a leader's description of its group.
@@ -93,6 +96,12 @@ func (i inspection) recordResponse(nodeID identity.NodeID, response NodeInspecti
 
 func (i inspection) isHealthy(groupID identity.GroupID, member identity.Member) bool {
 	return i.hasAnswered[member.NodeID] && slices.Contains(i.groups[groupID].HealthyReplicaIDs, member.ReplicaID)
+}
+
+// lacksLink reports whether the node of from has answered with an Observation in which its link to that of to does not work.
+func (i inspection) lacksLink(from, to identity.Member) bool {
+	observation := i.nodes[from.NodeID].Observation
+	return from != to && observation != nil && !slices.Contains(observation.WorkingIDs, to.NodeID)
 }
 
 func (u DiskUsage) isFull(view *metadata.View) bool {

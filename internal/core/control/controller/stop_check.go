@@ -26,7 +26,7 @@ type StopCheck struct {
 	Groups []GroupName `cbor:"1,keyasint"`
 	// Blockers names the first of those groups, and the other nodes that they lack.
 	Blockers []string `cbor:"2,keyasint"`
-	// IsTransient means that Groups have enough live voters, and only wait for an election or a catch-up.
+	// IsTransient means that Groups have enough live voters, and only wait for an election, a catch-up or a link.
 	IsTransient bool `cbor:"3,keyasint"`
 	// LaggingReplicaCount counts the replicas on the nodes that no leader has confirmed as caught up.
 	LaggingReplicaCount int `cbor:"8,keyasint,omitempty"`
@@ -130,7 +130,7 @@ func (s *stopChecker) checkGroups(groups []metadata.Group) StopCheck {
 		isCounted := func(member identity.Member) bool {
 			return staysUsable(member) && (member == group.Move.Add || s.isHealthy(group.ID, member))
 		}
-		if !group.IsCreating && s.hasConnectedQuorum(group, isCounted) {
+		if !group.IsCreating && hasConnectedQuorum(group, isCounted, s.isLinkUnconfirmed) {
 			continue
 		}
 		name := getGroupName(s.view, group)
@@ -140,7 +140,7 @@ func (s *stopChecker) checkGroups(groups []metadata.Group) StopCheck {
 		if !hasLeader {
 			leaderless.add("%s/%d", name.Topic, name.Partition)
 		}
-		lacksLiveVoters = lacksLiveVoters || !s.hasConnectedQuorum(group, staysUsable)
+		lacksLiveVoters = lacksLiveVoters || !hasConnectedQuorum(group, staysUsable, s.isLinkFaulty)
 		s.explainMissingMembers(group, hasLeader, isFull)
 	}
 	check.IsTransient = atRisk.count > 0 && !lacksLiveVoters
@@ -157,10 +157,15 @@ func (s *stopChecker) staysLive(member identity.Member) bool {
 }
 
 // hasConnectedQuorum reports whether some counted voter has working links to a quorum of counted members.
-func (s *stopChecker) hasConnectedQuorum(group metadata.Group, isCounted func(identity.Member) bool) bool {
+func hasConnectedQuorum(group metadata.Group, isCounted func(identity.Member) bool, lacksLink func(a, b identity.Member) bool) bool {
 	return slices.ContainsFunc(group.Voters, func(leader identity.Member) bool {
-		return isCounted(leader) && hasQuorum(group, func(member identity.Member) bool { return isCounted(member) && !s.isLinkFaulty(leader, member) })
+		return isCounted(leader) && hasQuorum(group, func(member identity.Member) bool { return isCounted(member) && !lacksLink(leader, member) })
 	})
+}
+
+// isLinkUnconfirmed also holds for a link that is down now, but has no verdict yet: that takes 10 s, anew after each restart of an end.
+func (s *stopChecker) isLinkUnconfirmed(a, b identity.Member) bool {
+	return s.isLinkFaulty(a, b) || s.lacksLink(a, b) || s.lacksLink(b, a)
 }
 
 func (s *stopChecker) isLinkFaulty(a, b identity.Member) bool {
@@ -203,7 +208,7 @@ func (s *stopChecker) explainMissingMembers(group metadata.Group, hasLeader bool
 			cause = "exiting"
 		case isFull(member):
 			cause = "out of disk space"
-		case slices.ContainsFunc(group.Voters, func(voter identity.Member) bool { return s.staysLive(voter) && s.isLinkFaulty(voter, member) }):
+		case slices.ContainsFunc(group.Voters, func(voter identity.Member) bool { return s.staysLive(voter) && s.isLinkUnconfirmed(voter, member) }):
 			cause = "without a working link to another voter"
 		case hasLeader && member != group.Move.Add && !s.isHealthy(group.ID, member):
 			cause = "catching up"
