@@ -25,5 +25,7 @@ unless the node becomes healthy.
 `TestSoleReplicaLeavesADisconnectedNode` timed out on all three seeds, `TestDrainThatPrecedesTheVerdictChangesItsTarget` saw a healthy target
 blamed, and `TestSoleReplicaWaitsForATargetThatItsNodeReaches` and `TestTwoReplicasWithoutALinkBlameNoTarget` got no blocker.
 
-The simulator's health check now exempts a small group only if no route connects its quorum with a target. Its campaign check still ends the
+The simulator's health check now exempts a small group only if no undelayed route connects its quorum with a target. Without the exemption for
+delays, 3 of 120 seeds with a lasting fault missed the deadline of one minute: two were still copying chunks of 1 KiB over a round trip of seconds, and one
+had an aborted move (see [bug-faulty-source-blames-target.md](bug-faulty-source-blames-target.md)). Its campaign check still ends the
 isolation of a node with a small group, because that node reaches nobody.

@@ -218,10 +218,11 @@ func (e *expectedVerdict) recordStates(states []health.State) {
 }
 
 // permitsMove reports whether the routes that work connect a quorum of group with a possible target.
+// No delayed route counts: a copy in the scenario's small chunks needs too many round trips for convergenceTimeout.
 func (e *expectedVerdict) permitsMove(group metadata.Group, drainedID identity.NodeID) bool {
 	otherVoters := slices.DeleteFunc(slices.Clone(group.Voters), func(voter identity.Member) bool { return voter.NodeID == e.faultyID })
 	switch {
-	case len(e.reachableIDs) == 0, 2*len(otherVoters) > len(group.Voters): // a delay cuts no route
+	case 2*len(otherVoters) > len(group.Voters):
 		return true
 	case len(otherVoters) == 0:
 		return slices.ContainsFunc(e.reachableIDs, func(nodeID identity.NodeID) bool { return nodeID != drainedID })

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/churnlog/churnlog/internal/core/control/controller"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/coretest"
 )
@@ -37,4 +38,25 @@ func TestCreatedGroupElectsALeaderWithoutOneVoter(t *testing.T) {
 		crashed.Start()
 		f.WaitForLeader(groupID)
 	})
+}
+
+func TestDeletedTopicThatAwaitsItsFirstElectionBlocksNoRemoval(t *testing.T) {
+	f := newFixture(t, 1, layout{nodeCount: 3, partitionCount: 1, replicaCount: 1})
+	dead := f.listControllerFollowers()[0]
+	if dead == f.WaitForLeader(f.topic.Groups[0]) {
+		dead = f.listControllerFollowers()[1]
+	}
+	deadID := dead.Agent.GetNodeID()
+	dead.PowerOff()
+	f.commitRequest(newCreation("new", 3, 3))
+	f.Simulator.RunFor(2 * deadNodeTimeout)
+	topic, _ := f.GetView().GetTopic("new")
+	require.True(t, f.getGroup(topic.Groups[0]).IsCreating)
+
+	f.commitRequest(newCheckedRemoval(deadID))
+	f.commitRequest(controller.Request{DeleteTopic: &controller.DeleteTopic{ID: topic.ID}})
+	f.AddNode("successor").Start()
+	f.WaitUntil("the dead node is retired", func() bool { return f.GetView().IsNodeRetired(deadID) })
+	_, exists := f.GetView().GetTopicByID(topic.ID)
+	require.False(t, exists)
 }

@@ -1,6 +1,7 @@
 package controller_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -14,7 +15,7 @@ import (
 	"github.com/churnlog/churnlog/internal/core/coretest"
 )
 
-// newSmallGroupFixture returns a node without a controller replica, and its only group with replicaCount voters.
+// newSmallGroupFixture returns a node without a controller replica, and one of its groups with replicaCount voters.
 // It is a voter of groups with five replicas too, whose links show its faults.
 func newSmallGroupFixture(t *testing.T, seed uint64, replicaCount int) (*fixture, *coretest.Node, identity.GroupID) {
 	f := newFixture(t, seed, layout{nodeCount: 7, partitionCount: 4, replicaCount: 5})
@@ -28,7 +29,8 @@ func newSmallGroupFixture(t *testing.T, seed uint64, replicaCount int) (*fixture
 
 func (f *fixture) requireGroupLeaves(groupID identity.GroupID, node *coretest.Node) {
 	f.t.Helper()
-	f.WaitUntil("the replica has left the disconnected node", func() bool {
+	f.WaitUntil("the replica has left the faulty node", func() bool {
+		f.Simulator.RunFor(time.Second) // a status is expensive
 		f.requireNoStalledTarget()
 		_, isMember := f.getGroup(groupID).FindMember(node.Agent.GetNodeID())
 		return !isMember
@@ -43,7 +45,10 @@ func (f *fixture) requireNoStalledTarget() {
 
 func (f *fixture) waitForBlocker(cause placement.Cause) {
 	f.t.Helper()
-	f.WaitUntil("the status names the cause", func() bool { return strings.Contains(strings.Join(f.getStatus().Blockers, "; "), string(cause)) })
+	f.WaitUntil("the status names the cause", func() bool {
+		f.Simulator.RunFor(time.Second)
+		return strings.Contains(strings.Join(f.getStatus().Blockers, "; "), string(cause))
+	})
 }
 
 func TestSoleReplicaLeavesADisconnectedNode(t *testing.T) {
@@ -93,4 +98,16 @@ func TestTwoReplicasWithoutALinkBlameNoTarget(t *testing.T) {
 	}
 	f.Fabric.Heal()
 	f.requireConvergence()
+}
+
+func TestDelayedSourceGetsNoTargetBlamed(t *testing.T) {
+	for _, replicaCount := range []int{1, 2} {
+		t.Run(fmt.Sprint("replicas=", replicaCount), func(t *testing.T) {
+			t.Parallel()
+			f, node, groupID := newSmallGroupFixture(t, 1, replicaCount)
+			f.Simulator.RunFor(15 * time.Second) // the leader drops its log, so that the move must copy files
+			node.SetDelay(2 * time.Second)
+			f.requireGroupLeaves(groupID, node)
+		})
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/churnlog/churnlog/internal/base/version"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/data/catchup"
+	"github.com/churnlog/churnlog/internal/core/peer/health"
 )
 
 const (
@@ -30,7 +31,7 @@ type moveProgress struct {
 
 func (p *moveProgress) isStalled() bool { return !p.stalledUntil.IsZero() }
 
-// reviewMoves marks the targets whose moves make no progress, whatever the cause, so that placement selects others.
+// reviewMoves marks the targets whose moves make no progress although their groups could advance them, so that placement selects others.
 func (c *Controller) reviewMoves() {
 	now := c.config.Loop.Now()
 	elapsed := min(now.Sub(c.movesReviewedAt), memberReviewInterval) // a pause of this process is no evidence
@@ -66,7 +67,7 @@ func (c *Controller) reviewMoves() {
 	}
 }
 
-// listIncomingMoves returns, by target, the groups whose open move has a live majority to advance it.
+// listIncomingMoves returns, by target, the groups whose open move has a majority that can advance it.
 func (c *Controller) listIncomingMoves() map[identity.NodeID][]metadata.Group {
 	if c.view.CountMoves() == 0 || c.view.ClusterVersion < version.V2 { // a node of version 1 reports no transfers
 		return nil
@@ -81,9 +82,13 @@ func (c *Controller) listIncomingMoves() map[identity.NodeID][]metadata.Group {
 	return incoming
 }
 
-// canAdvanceMove reports whether the voter of group on nodeID runs and may reach another. A disconnected
-// node is suspected every few seconds, and is not live until its refutation arrives.
+// canAdvanceMove reports whether the voter of group on nodeID has no known fault that would explain a lack of progress.
 func (c *Controller) canAdvanceMove(group metadata.Group, nodeID identity.NodeID) bool {
+	m := c.members[nodeID]
+	if m.health != health.Disconnected {
+		return m.isLive && !m.health.IsFailed()
+	}
+	// Such a node is suspected every few seconds, and is not live until its refutation arrives.
 	return c.getDowntime(nodeID) < memberReviewInterval && !c.health.GetReachability(nodeID).IsCutOffFrom(group.Voters, nodeID)
 }
 
