@@ -355,6 +355,9 @@ func (c *Core) handleRetirement() {
 
 func (c *Core) observeView(view *metadata.View) {
 	c.Store.SetDowngradable(view.ClusterVersion < version.V2)
+	if view.ClusterVersion >= version.V3 {
+		c.Store.EnableCheckpointCopies()
+	}
 	c.refills.observeView(view, c.Agent.GetNodeID(), c.CatchUp.GetStats().ReceivedBytes, c.environment.Loop.Now())
 }
 

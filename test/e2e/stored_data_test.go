@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"archive/zip"
+	"errors"
 	"flag"
 	"fmt"
 	"os"
@@ -16,6 +17,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/churnlog/churnlog/internal/base/version"
+	"github.com/churnlog/churnlog/internal/testing/poll"
 	"github.com/churnlog/churnlog/internal/tool/devcluster"
 )
 
@@ -27,6 +29,9 @@ const (
 	storedCommittedOffset = 900
 	storedPassword        = "fixture-password"
 )
+
+// The retention time of 100 years keeps the records of a fixture.
+var storedTopicConfigs = map[string]string{"retention.ms": "3153600000000", "segment.ms": "31536000000"}
 
 // Each fixture holds the files of a cluster as a release left them, and never changes.
 func TestDataOfEveryReleaseOpens(t *testing.T) {
@@ -40,7 +45,11 @@ func TestDataOfEveryReleaseOpens(t *testing.T) {
 			defer fixture.Close()
 			directory := t.TempDir()
 			require.NoError(t, os.CopyFS(directory, fixture))
-			startStoredCluster(t, directory).checkContent()
+			cluster := startStoredCluster(t, directory)
+			if filepath.Base(path) >= "cluster-version-3.zip" {
+				cluster.checkVersion3Content()
+			}
+			cluster.checkContent()
 		})
 	}
 }
@@ -48,12 +57,15 @@ func TestDataOfEveryReleaseOpens(t *testing.T) {
 func TestDataOfThisBuildOpens(t *testing.T) {
 	directory := t.TempDir()
 	writer := startStoredCluster(t, directory)
+	writer.writeVersion3Content()
 	writer.writeContent()
 	writer.stopInThreeWays()
 	if *newFixturePath != "" {
 		writeArchive(t, *newFixturePath, directory)
 	}
-	startStoredCluster(t, directory).checkContent()
+	reader := startStoredCluster(t, directory)
+	reader.checkVersion3Content()
+	reader.checkContent()
 }
 
 type storedCluster struct {
@@ -102,6 +114,41 @@ func (c storedCluster) writeContent() {
 
 	c.runCommand("append events --partition 1", formatStoredRecords(0, 10))
 	c.runCommand("status --wait-for balanced", "")
+}
+
+func (c storedCluster) newKafkaAdmin() *kadm.Client {
+	client, err := kadm.NewOptClient(append(c.Credentials.ListKafkaOptions(), kgo.SeedBrokers(c.ListKafkaAddresses()...))...)
+	require.NoError(c.t, err)
+	c.t.Cleanup(client.Close)
+	return client
+}
+
+// writeVersion3Content leaves a topic with storedTopicConfigs, and the checkpoint copy of its sole replica.
+func (c storedCluster) writeVersion3Content() {
+	configs := map[string]*string{}
+	for name, value := range storedTopicConfigs {
+		configs[name] = &value
+	}
+	_, err := c.newKafkaAdmin().CreateTopic(newTestContext(c.t), 1, 1, configs, "sole")
+	require.NoError(c.t, err)
+	c.runCommand("append sole", formatStoredRecords(0, 10))
+	require.NoError(c.t, poll.WaitUntil(newTestContext(c.t), func() error {
+		if paths, err := filepath.Glob(filepath.Join(c.Directory, "*", "*", "checkpoints", "*[0-9]")); err != nil || len(paths) > 0 {
+			return err
+		}
+		return errors.New("no node has a checkpoint copy")
+	}))
+}
+
+func (c storedCluster) checkVersion3Content() {
+	require.Equal(c.t, formatStoredRecords(0, 10), c.runCommand("read sole", ""))
+	topics, err := c.newKafkaAdmin().DescribeTopicConfigs(newTestContext(c.t), "sole")
+	require.NoError(c.t, err)
+	actual := map[string]string{}
+	for _, config := range topics[0].Configs {
+		actual[config.Key] = config.MaybeValue()
+	}
+	require.Subset(c.t, actual, storedTopicConfigs)
 }
 
 // stopInThreeWays leaves the files of a crash, an exit and a shutdown of the machine.

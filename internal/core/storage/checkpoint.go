@@ -43,6 +43,7 @@ type checkpointState struct {
 	isPinned        bool
 	isRunning       bool
 	isRequested     bool // during the running checkpoint, which was captured too early
+	isSole          bool // the last replayed or captured checkpoint has one member
 }
 
 // checkpointer moves the replicas' pins forward, which keeps the WAL within its budget.
@@ -212,7 +213,7 @@ func (c *checkpointer) startCheckpoint(replica *Replica) {
 	capturedBytes := replica.checkpoint.uncapturedBytes
 	c.runningBytes += capturedBytes
 	c.addUncapturedBytes(replica, -capturedBytes)
-	replica.checkpoint.isRequested = false
+	replica.checkpoint.isRequested, replica.checkpoint.isSole = false, hasOneMember(&state.Checkpoint)
 	if state.Checkpoint.Position.Index == 0 {
 		snapshot = durableSnapshot(nil)
 	}

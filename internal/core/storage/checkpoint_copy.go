@@ -26,6 +26,23 @@ type checkpointCopy struct {
 	position raft.Position // zero until this process has written it
 }
 
+// EnableCheckpointCopies requires a cluster version that no release without copies supports,
+// because such a release would leave them outdated.
+func (s *Store) EnableCheckpointCopies() {
+	if s.copiesCheckpoints.Swap(true) {
+		return
+	}
+	for _, id := range slices.Sorted(maps.Keys(s.replicas)) {
+		if r := s.replicas[id]; r.checkpoint.isSole && (r.checkpoint.isRunning || !r.checkpointCopy.mayExist) {
+			r.RequestCheckpoint()
+		}
+	}
+}
+
+func hasOneMember(checkpoint *raft.Checkpoint) bool {
+	return len(checkpoint.Configuration.ListMembers()) == 1
+}
+
 func (r *Replica) getCheckpointCopyPath() string {
 	return filepath.Join(r.store.config.getPath(checkpointsDirectoryName), strconv.FormatUint(uint64(r.id), 10))
 }
@@ -35,9 +52,11 @@ func (r *Replica) getCheckpointCopyPath() string {
 func (r *Replica) updateCheckpointCopy(checkpoint *raft.Checkpoint, machineState []byte) {
 	defer r.store.syncs.startOperation().finishOperation()
 	var err error
-	if len(checkpoint.Configuration.ListMembers()) != 1 {
+	// An existing copy proves that an earlier process has called EnableCheckpointCopies.
+	isEnabled := r.store.copiesCheckpoints.Load() || r.checkpointCopy.mayExist
+	if !hasOneMember(checkpoint) {
 		err = r.deleteCheckpointCopy()
-	} else if checkpoint.Position != r.checkpointCopy.position {
+	} else if isEnabled && checkpoint.Position != r.checkpointCopy.position {
 		err = r.writeCheckpointCopy(checkpoint, machineState)
 	}
 	if err != nil {

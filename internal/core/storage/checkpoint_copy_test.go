@@ -39,6 +39,7 @@ func (r *modelReplica) damageCheckpoints() {
 
 func TestSalvageContinuesTheCheckpointCopyWithLaterEntries(t *testing.T) {
 	node, replica := startNodeWithEntries(t)
+	node.store.EnableCheckpointCopies()
 	replica.replaceCheckpoints()
 	replica.damageCheckpoints()
 	node.startProcess()
@@ -51,6 +52,7 @@ func TestSalvageContinuesTheCheckpointCopyWithLaterEntries(t *testing.T) {
 
 func TestOutdatedCheckpointCopyCountsAsTruncated(t *testing.T) {
 	node, replica := startNodeWithEntries(t)
+	node.store.EnableCheckpointCopies()
 	replica.replaceCheckpoints()
 	outdatedIndex := replica.appliedIndex
 	outdatedCopy, err := vfs.ReadFile(node.fileSystem, checkpointCopyPath)
@@ -61,4 +63,32 @@ func TestOutdatedCheckpointCopyCountsAsTruncated(t *testing.T) {
 	node.startProcess()
 	require.Equal(t, outdatedIndex, node.loadStored(1).State.Checkpoint.Position.Index)
 	require.True(t, node.store.replicas[1].MayBeTruncated(0))
+}
+
+func TestCheckpointIsCopiedOnceCopiesAreEnabled(t *testing.T) {
+	for name, restartsFirst := range map[string]bool{"captured checkpoint": false, "replayed checkpoint": true} {
+		t.Run(name, func(t *testing.T) {
+			node, replica := startNodeWithEntries(t)
+			replica.replaceCheckpoints()
+			require.Empty(t, node.listPaths(dataDirectory+"/checkpoints"))
+			if restartsFirst {
+				node.restartProcess()
+			}
+			node.store.EnableCheckpointCopies()
+			node.finishBackgroundWork()
+			require.Equal(t, []string{checkpointCopyPath}, node.listPaths(dataDirectory+"/checkpoints"))
+		})
+	}
+}
+
+func TestExistingCheckpointCopyIsUpdatedBeforeCopiesAreEnabled(t *testing.T) {
+	node, replica := startNodeWithEntries(t)
+	node.store.EnableCheckpointCopies()
+	replica.replaceCheckpoints()
+	node.restartProcess()
+	replica.openStorage()
+	replica.replaceCheckpoints()
+	copies, err := node.store.readCheckpointCopies()
+	require.NoError(t, err)
+	require.Equal(t, replica.appliedIndex, copies[0].write.Checkpoint.Position.Index)
 }

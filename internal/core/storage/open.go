@@ -186,7 +186,7 @@ func (s *Store) replayWAL() (history *wal.History, salvagedRecords []byte, err e
 	}
 	for id, state := range states.listComplete() {
 		replica := s.findOrAddReplica(id)
-		replica.owner = &dormantOwner{stored: state.getStored()}
+		replica.owner, replica.checkpoint.isSole = &dormantOwner{stored: state.getStored()}, hasOneMember(&state.Checkpoint)
 		s.checkpoints.setPin(replica, pin{position: state.pin, appendedBytes: int64(state.pin)})
 		s.checkpoints.addUncapturedBytes(replica, countReplayBytes(state.Entries))
 	}

@@ -62,6 +62,8 @@ type Store struct {
 	isStopped atomic.Bool
 	isClosed  atomic.Bool
 
+	copiesCheckpoints atomic.Bool
+
 	// These observe the operations outside the WAL. syncs has all that may take seconds on a healthy disk.
 	opens, reads, writes, saves, syncs operationTracker
 

@@ -9,7 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/churnlog/churnlog/internal/base/codec"
+	"github.com/churnlog/churnlog/internal/base/version"
+	"github.com/churnlog/churnlog/internal/core"
 	"github.com/churnlog/churnlog/internal/core/control/controller"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/control/recovery"
 	"github.com/churnlog/churnlog/internal/core/coretest"
 	"github.com/churnlog/churnlog/internal/core/storage/vfs"
@@ -99,6 +102,18 @@ func TestSoleReplicaSurvivesTheLossOfItsCheckpoints(t *testing.T) {
 			})
 		})
 	}
+}
+
+// An earlier release would leave the copy outdated after a downgrade.
+func TestCheckpointIsNotCopiedBeforeVersion3(t *testing.T) {
+	t.Parallel()
+	configure := func(config *core.Config) { config.Versions = version.Range{Min: version.V1, Max: version.V2} }
+	f := &fixture{t: t, Cluster: coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: 1, Configure: configure})}
+	f.groupIDs = f.CreateTopic("events", 1, metadata.TopicSettings{ReplicaCount: 1}).Groups
+	f.appendValue(f.Nodes, f.groupIDs[0], strings.Repeat("v", 300_000))
+	f.Simulator.RunFor(time.Minute)
+	require.Positive(t, f.Nodes[0].Store.GetStats().CheckpointCount)
+	require.Zero(t, f.Nodes[0].FS.CountBytes(coretest.DataDirectory+"/checkpoints"))
 }
 
 func TestSegmentsAreKeptAfterTheLossOfAllCheckpointsAndTheirCopy(t *testing.T) {
