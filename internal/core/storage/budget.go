@@ -1,6 +1,10 @@
 package storage
 
-import "github.com/churnlog/churnlog/internal/core/raft"
+import (
+	"slices"
+
+	"github.com/churnlog/churnlog/internal/core/raft"
+)
 
 // Two quantities are bounded, as fractions of Config.WALBudgetBytes. The age of the
 // oldest pin is the size of the WAL. The replay bytes are the entries that no durable
@@ -63,11 +67,16 @@ func (c *checkpointer) needsEarlyCheckpoints() bool {
 	return c.exceedsBudget(c.uncapturedBytes, maxUncapturedFraction) && c.canStartCheckpoint()
 }
 
+// isDeferredAndDormant reports whether another request would be deferred at once.
+func (c *checkpointer) isDeferredAndDormant(replica *Replica) bool {
+	return !replica.isOpen && slices.Contains(c.deferred, replica)
+}
+
 // requestEarlyCheckpoints selects the oldest replicas among those with at least the mean size.
 func (c *checkpointer) requestEarlyCheckpoints() {
 	meanBytes, selectedBytes := c.uncapturedBytes/int64(c.byPin.Len()), int64(0)
 	c.byPin.Ascend(func(replica *Replica) bool {
-		if state := &replica.checkpoint; state.uncapturedBytes >= meanBytes && !state.isRunning {
+		if state := &replica.checkpoint; state.uncapturedBytes >= meanBytes && !state.isRunning && !c.isDeferredAndDormant(replica) {
 			selectedBytes += state.uncapturedBytes
 			c.requestCheckpoint(replica)
 		}

@@ -64,7 +64,7 @@ type checkpointer struct {
 	appendedBytes int64
 	byPin         *btree.BTreeG[*Replica] // all pinned replicas
 	byDueTime     *btree.BTreeG[*Replica] // those without a running or deferred checkpoint
-	// deferred holds the replicas whose last checkpoint found no space for their files.
+	// deferred holds the replicas whose last checkpoint found no space for their files or entries.
 	deferred []*Replica
 
 	uncapturedBytes int64 // the sum over the pinned replicas
@@ -205,6 +205,10 @@ type checkpointRun struct {
 
 func (c *checkpointer) startCheckpoint(replica *Replica) {
 	c.byDueTime.Delete(replica)
+	if !c.reserveSpaceForEntries(replica) {
+		c.deferred = append(c.deferred, replica)
+		return
+	}
 	replica.checkpoint.isRunning = true
 	c.runningCount++
 	c.startedCount++
@@ -228,6 +232,22 @@ func (c *checkpointer) startCheckpoint(replica *Replica) {
 		}
 		c.store.postToLoop(func() { c.appendCheckpoint(run, machineState, err) })
 	})
+}
+
+// reserveSpaceForEntries reports whether the replica's checkpoint may start. That of a replica that is not open
+// copies all its entries, and a commit that exceeds the free space would block those of all other replicas.
+func (c *checkpointer) reserveSpaceForEntries(replica *Replica) bool {
+	dormant, isDormant := replica.owner.(*dormantOwner)
+	usage := c.store.GetUsage()
+	if !isDormant || len(dormant.stored.State.Entries) == 0 || usage.TotalBytes == 0 {
+		return true
+	}
+	entryBytes := countReplayBytes(dormant.stored.State.Entries)
+	if c.store.GetQueuedBytes()+entryBytes > max(usage.AvailableBytes/2, c.store.config.WALFileBytes/reserveDivisor) {
+		return false
+	}
+	c.store.RecordGrowth(entryBytes)
+	return true
 }
 
 func (c *checkpointer) appendBase(replica *Replica, state *raft.State) pin {

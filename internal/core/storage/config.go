@@ -28,6 +28,7 @@ const (
 	consentFileName          = "accept-data-loss"
 	walDirectoryName         = "wal"
 	damagedWALDirectoryName  = "wal.damaged"
+	salvagedWALDirectoryName = "wal.salvaged"
 	orphanedDirectoryName    = "replicas.orphaned"
 	checkpointsDirectoryName = "checkpoints"
 	replicasDirectoryName    = "replicas"

@@ -34,7 +34,11 @@ func (s *Store) DeleteDamagedWAL() {
 	if !s.hasDeletedDamagedWAL {
 		s.hasDeletedDamagedWAL, s.truncated = true, nil
 		s.runCleanup(func() error {
-			return errors.Join(s.config.FS.RemoveAll(s.config.getPath(damagedWALDirectoryName)), s.config.FS.SyncDirectory(s.config.DataDirectory))
+			return errors.Join(
+				s.config.FS.RemoveAll(s.config.getPath(damagedWALDirectoryName)),
+				s.config.FS.RemoveAll(s.config.getPath(salvagedWALDirectoryName)), // an earlier release abandons a move
+				s.config.FS.SyncDirectory(s.config.DataDirectory),
+			)
 		})
 	}
 }
@@ -85,11 +89,15 @@ func (s *Store) salvageWAL() ([]byte, error) {
 		return nil, err
 	}
 	records, truncated := states.encodeStates()
+	return records, s.addTruncatedLogs(truncated)
+}
+
+func (s *Store) addTruncatedLogs(truncated truncatedLogs) error {
 	for id, generation := range s.truncated {
 		truncated[id] = max(truncated[id], generation)
 	}
 	s.truncated = truncated
-	return records, vfs.WriteDocument(s.config.FS, s.getTruncatedPath(), truncatedVersion, truncated)
+	return vfs.WriteDocument(s.config.FS, s.getTruncatedPath(), truncatedVersion, truncated)
 }
 
 // keepOrphanedFiles replaces the removal of the directory, which may hold the only copy of its records.

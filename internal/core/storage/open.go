@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -149,6 +150,9 @@ func (s *Store) openWAL() error {
 		IsSpaceReserved:   s.reserve.isIncomplete.Load,
 		ReclaimSpace:      s.reclaimSpace,
 	}, history, startRecords)
+	if vfs.IsNoSpace(err) && len(salvagedRecords) > 0 {
+		return cmp.Or(s.planSalvageMove(salvagedRecords), err)
+	}
 	if vfs.IsNoSpace(err) {
 		return err
 	}
@@ -179,6 +183,11 @@ func (s *Store) replayWAL() (history *wal.History, salvagedRecords []byte, err e
 		history, err = &wal.History{}, s.quarantineWAL(err)
 	}
 	if err == nil && history.GetEnd() == 0 {
+		if hasMoved, err := s.finishSalvageMove(); err != nil {
+			return nil, nil, err
+		} else if hasMoved {
+			return s.replayWAL()
+		}
 		salvagedRecords, err = s.salvageWAL()
 	}
 	if err = errors.Join(err, states.applyRecords(0, salvagedRecords)); err != nil {

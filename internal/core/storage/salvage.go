@@ -142,8 +142,13 @@ func (s *salvager) encodeStates() (records []byte, truncated truncatedLogs) {
 			truncated[id] = state.HardState.Term.GetGeneration()
 		}
 		state.HardState.IsRecovering, state.HardState.ShutdownPosition = true, raft.Position{}
-		appendRecord(&buffer, newBaseRecord(id, &state.State))
-		appendRecord(&buffer, newCheckpointRecord(id, &state.Checkpoint, state.machineState))
+		state.appendRecords(&buffer, id)
 	}
 	return slices.Concat(buffer.TakeBuffers()...), truncated
+}
+
+// appendRecords encodes the records whose replay results in s.
+func (s *replayedState) appendRecords(buffer *codec.Gather, id identity.ReplicaID) {
+	appendRecord(buffer, newBaseRecord(id, &s.State))
+	appendRecord(buffer, newCheckpointRecord(id, &s.Checkpoint, s.machineState))
 }

@@ -1,44 +1,147 @@
 package storage
 
 import (
+	"bytes"
+	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/churnlog/churnlog/internal/core/raft"
+	"github.com/churnlog/churnlog/internal/core/storage/vfs"
 	"github.com/churnlog/churnlog/internal/core/storage/vfs/vfstest"
-	"github.com/churnlog/churnlog/internal/testing/knownbug"
 )
 
-func TestSalvageSucceedsAtThreeQuartersDiskUsage(t *testing.T) {
-	node := newTestNode(t, 1, vfstest.New())
-	openStore := func() (err error) {
-		config := node.newConfig()
+const damagedWALDirectory = dataDirectory + "/wal.damaged"
+
+// openWithRetries repeats Open while it lacks space, as a node does. No checkpoint becomes due.
+func (n *testNode) openWithRetries() {
+	const maxAttemptCount = 4
+	var err error
+	for range maxAttemptCount {
+		config := n.newConfig()
 		config.WALBudgetBytes = defaultWALBudgetBytes
-		node.store, err = Open(config)
-		return err
+		if n.store, err = Open(config); !vfs.IsNoSpace(err) {
+			break
+		}
+		n.killProcess()
 	}
-	require.NoError(t, openStore())
+	require.NoError(n.t, err)
+}
+
+// damageWALAtThreeQuartersUsage leaves a stopped node whose disk has mostly unapplied entries. Replica 1
+// has lost entry 2 and keeps entry 3. Replica 2 is intact, and has replaced entries in several terms.
+func damageWALAtThreeQuartersUsage(t *testing.T, writeCount int) (node *testNode, intact *modelReplica) {
+	node = newTestNode(t, 1, vfstest.New())
+	node.openWithRetries()
 	node.joinCluster(testNodeID)
-	damaged, other := node.addReplica(1), node.addReplica(2)
-	node.syncWAL()
-	damaged.appendEntries(1)
-	for range 100 {
+	damaged, intact := node.addReplica(1), node.addReplica(2)
+	for range 2 {
 		node.syncWAL()
-		other.appendEntries(10)
+		damaged.appendEntries(1)
 	}
+	for number := range writeCount {
+		node.syncWAL()
+		if intact.appendEntries(10); number%10 == 5 {
+			intact.castVote()
+			intact.replaceEntries(intact.getLastIndex()-3, 2)
+			intact.appliedIndex = intact.getLastIndex() - 5
+		}
+	}
+	node.syncWAL()
 	node.killProcess()
 	require.NoError(t, node.fileSystem.FlipBit(node.findInWAL("1/2/1;")))
-	usedBytes := node.fileSystem.CountBytes("/")
-	node.fileSystem.LimitCapacity(usedBytes * 4 / 3)
-	err := openStore()
-	for retryCount := 0; err != nil && retryCount < 3; retryCount++ {
-		node.killProcess()
-		err = openStore()
-	}
-	knownbug.ExpectFailure(t, "wal-salvage-needs-space", "no space left", func(t require.TestingT) { require.NoError(t, err) })
+	node.fileSystem.LimitCapacity(node.fileSystem.CountBytes("/") * 4 / 3)
+	return node, intact
+}
+
+func (n *testNode) requireSalvagedLogs(intact *modelReplica) {
+	expected, actual := intact.buildState(intact.getLatest(), 1), n.loadStored(intact.id).State
+	expected.HardState.IsRecovering, expected.CommitIndex = true, intact.appliedIndex
+	require.Equal(n.t, expected, actual)
+	require.False(n.t, n.store.replicas[intact.id].MayBeTruncated(0))
+	require.Empty(n.t, n.loadStored(1).State.Entries)
+	require.True(n.t, n.store.replicas[1].MayBeTruncated(0))
+	require.True(n.t, slices.ContainsFunc(n.listPaths(damagedWALDirectory), func(path string) bool {
+		content, err := vfs.ReadFile(n.fileSystem, path)
+		return err == nil && bytes.Contains(content, []byte("1/3/1;"))
+	}), "the entry after the damage was deleted")
+}
+
+func TestSalvageSucceedsAtThreeQuartersDiskUsage(t *testing.T) {
+	node, intact := damageWALAtThreeQuartersUsage(t, 100)
+	node.openWithRetries()
+	node.requireSalvagedLogs(intact)
 
 	node.killProcess()
-	node.fileSystem.LimitCapacity(usedBytes * 4)
-	require.NoError(t, openStore())
-	other.openStorage()
+	node.openWithRetries()
+	intact.openStorage()
+	intact.appendEntries(10)
+	node.syncWAL()
+	node.killProcess()
+	node.openWithRetries()
+	intact.openStorage()
+}
+
+func TestSalvageMoveSurvivesACrashAtEveryOperation(t *testing.T) {
+	node, intact := damageWALAtThreeQuartersUsage(t, 30)
+	var interrupted []*vfstest.FS
+	node.fileSystem.SetFault(func(operation vfstest.Operation, _ string) error {
+		if operation != vfstest.OperationRead && operation != vfstest.OperationOpen {
+			interrupted = append(interrupted, node.fileSystem.Clone())
+		}
+		return nil
+	})
+	node.openWithRetries()
+	require.Contains(t, node.listPaths(damagedWALDirectory), filepath.Join(damagedWALDirectory, movePlanFileName))
+
+	for _, fileSystem := range interrupted {
+		for _, losesPower := range []bool{false, true} {
+			node.fileSystem = fileSystem.Clone()
+			if node.killProcess(); losesPower {
+				node.fileSystem.LosePower(node.random)
+			}
+			node.openWithRetries()
+			node.requireSalvagedLogs(intact)
+		}
+	}
+}
+
+func TestDamageDuringASalvageMoveMarksTheLogAsTruncated(t *testing.T) {
+	node, intact := damageWALAtThreeQuartersUsage(t, 30)
+	_, err := Open(node.newConfig())
+	require.True(t, vfs.IsNoSpace(err))
+	node.killProcess()
+	paths := slices.DeleteFunc(node.listPaths(damagedWALDirectory), func(path string) bool { return !strings.HasSuffix(path, ".wal") })
+	require.NoError(t, node.fileSystem.Remove(paths[len(paths)/2]))
+
+	node.openWithRetries()
+	state := node.loadStored(intact.id).State
+	require.Equal(t, intact.buildState(intact.getLatest(), 1).Entries[:len(state.Entries)], state.Entries)
+	require.LessOrEqual(t, state.CommitIndex, 1+raft.Index(len(state.Entries)))
+	require.True(t, node.store.replicas[intact.id].MayBeTruncated(0))
+}
+
+func TestCheckpointOfADormantReplicaWaitsForSpaceForItsEntries(t *testing.T) {
+	for name, budgetBytes := range map[string]int64{"idle WAL": defaultWALBudgetBytes, "over budget": testBudgetBytes} {
+		t.Run(name, func(t *testing.T) {
+			node, intact := damageWALAtThreeQuartersUsage(t, 100)
+			node.openWithRetries()
+			node.killProcess()
+			config := node.newConfig()
+			config.WALBudgetBytes = budgetBytes
+			var err error
+			node.store, err = Open(config)
+			require.NoError(t, err)
+			node.simulator.RunFor(20 * maintenanceInterval)
+			node.addReplica(3)
+			node.syncWAL()
+
+			node.fileSystem.LimitCapacity(10 * node.fileSystem.CountBytes("/"))
+			node.waitUntil(func() bool { return node.store.replicas[intact.id].checkpoint.pin.intervalNumber > 0 })
+			intact.openStorage()
+		})
+	}
 }
