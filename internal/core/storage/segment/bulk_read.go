@@ -1,6 +1,10 @@
 package segment
 
-import "github.com/churnlog/churnlog/internal/core/storage/vfs"
+import (
+	"time"
+
+	"github.com/churnlog/churnlog/internal/core/storage/vfs"
+)
 
 // Copies, scrubs and backlog readers pass over their bytes once, and a sync of the WAL waits
 // at the device behind what they have requested; see journal/cold-reads.md.
@@ -9,10 +13,31 @@ const (
 	minBulkReadBytes = 256 << 10
 	// maxDirectReadCount bounds those reads of a node that run at the same time.
 	maxDirectReadCount = 2
+	// directReadWaitTimeout is the wait after which a read assumes that a running one has hung.
+	directReadWaitTimeout = 10 * time.Second
 	// sharedReadCount is the number of bulk reads that use the page cache after one has
 	// revealed a second consumer.
 	sharedReadCount = 8
 )
+
+// readSemaphore limits concurrent reads, but a hung read does not keep its permit.
+type readSemaphore chan struct{}
+
+// acquire takes over the permit of a running read after directReadWaitTimeout.
+func (s readSemaphore) acquire() {
+	select {
+	case s <- struct{}{}:
+	case <-time.After(directReadWaitTimeout): //nolint:forbidigo // a simulation has no concurrent reads, so it never waits
+	}
+}
+
+// release does not block, because another read may have returned the permit.
+func (s readSemaphore) release() {
+	select {
+	case <-s:
+	default:
+	}
+}
 
 // replayTracker detects that several consumers read the backlog of a log. The reads of a
 // single one never start before the end of the previous read.
@@ -74,8 +99,8 @@ func (f *fileSet) isBulkRead(baseOffset, start, end int64) bool {
 // readDirect returns the synced bytes between the positions start and end, within buffer.
 // Like every allocation above 32 KiB, that starts at a page boundary.
 func (f *fileSet) readDirect(baseOffset, start, end int64, buffer *scratch) ([]byte, error) {
-	f.store.directReads <- struct{}{}
-	defer func() { <-f.store.directReads }()
+	f.store.directReads.acquire()
+	defer f.store.directReads.release()
 	pagesStart := start &^ (vfs.PageBytes - 1)
 	pages := buffer.resize((end - pagesStart + vfs.PageBytes - 1) &^ (vfs.PageBytes - 1))
 	err := f.useFile(baseOffset, f.store.config.FS.Open, func(file vfs.File) error {

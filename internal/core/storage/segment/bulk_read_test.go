@@ -2,6 +2,8 @@ package segment
 
 import (
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -20,4 +22,24 @@ func TestReplayIsSharedOnlyWhileSeveralConsumersRead(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestHungDirectReadsDelayOnlyTheNextRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		semaphore := make(readSemaphore, maxDirectReadCount)
+		for range maxDirectReadCount {
+			semaphore.acquire()
+		}
+		startTime := time.Now()
+		for range 3 {
+			semaphore.acquire()
+			semaphore.release()
+		}
+		require.Equal(t, directReadWaitTimeout, time.Since(startTime))
+
+		for range maxDirectReadCount {
+			semaphore.release()
+		}
+		require.Empty(t, semaphore)
+	})
 }

@@ -56,11 +56,12 @@ type Stats struct {
 // Store owns the resources that the logs of a node share. It is safe for
 // concurrent use.
 type Store struct {
-	config                    Config
-	descriptors               *descriptorCache
-	directReads, timeSearches chan struct{} // semaphores
-	scanMutex                 sync.Mutex    // bounds the memory of rebuildIndex
-	isClosed                  atomic.Bool
+	config       Config
+	descriptors  *descriptorCache
+	directReads  readSemaphore
+	timeSearches chan struct{} // a semaphore
+	scanMutex    sync.Mutex    // bounds the memory of rebuildIndex
+	isClosed     atomic.Bool
 
 	unwrittenBytes, bufferedBytes                        atomic.Int64
 	writeCount, writtenBytes, syncCount, corruptionCount atomic.Uint64
@@ -75,7 +76,7 @@ type Store struct {
 // NewStore returns a Store without logs. It runs no task while all logs are idle.
 func NewStore(config Config) *Store {
 	store := &Store{config: config, descriptors: newDescriptorCache(config.FileQueue, cmp.Or(config.MaxOpenFileCount, math.MaxInt))}
-	store.directReads = make(chan struct{}, maxDirectReadCount)
+	store.directReads = make(readSemaphore, maxDirectReadCount)
 	store.timeSearches = make(chan struct{}, maxTimeSearchCount)
 	store.flushTrigger = sched.NewTrigger(config.FileQueue, store.runFlushes)
 	return store
