@@ -7,9 +7,13 @@
 **Cause.** The next leader must commit an entry of its term before it serves, so the exhausted voter must store the gap first. In the reproduction
 that is 30 MB, and the disk has about 15 MB. A trim is an entry too.
 
+**Tried.**
+- Giving the copy all free space, instead of half, does not fit that gap either: the expected failure remains.
+- Sending records to an exhausted follower leaves the expected failure, and fails `TestFullFollowerNeitherStopsItsGroupNorRunsOutOfSpace`.
+- Refusing appends while a voter is exhausted lets one full disk stop a partition. It fails that test, `TestFullLeaderHandsOverUntilItHasSpace` and
+  `TestFullNodesCanBeDrained`.
+
 **Considered, and not built.**
-- Giving the copy all free space, instead of half, does not fit that gap either.
-- Refusing appends once the gap exceeds the free space lets one full disk stop a partition.
 - A vote on a log without its records would count a copy that does not exist, and that voter could become the leader.
 - Rebuilding the replica elsewhere needs a fourth node. It would shorten the exposure in larger clusters.
 

@@ -15,6 +15,7 @@ import (
 	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/platform/auth"
 	"github.com/churnlog/churnlog/internal/platform/auth/authtest"
+	"github.com/churnlog/churnlog/internal/testing/knownbug"
 )
 
 func newAuthenticator(t testing.TB) (*auth.Authenticator, *authtest.Directory) {
@@ -82,19 +83,30 @@ func TestEveryMechanismFollowsChangesOfUsers(t *testing.T) {
 	}
 }
 
+func getKeyFactors(t *testing.T, authenticator *auth.Authenticator, userName string) string {
+	reply, _, err := authenticator.StartExchange("SCRAM-SHA-256")(t.Context(), "n,,n="+userName+",r=nonce")
+	require.NoError(t, err)
+	_, factors, _ := strings.Cut(reply, ",")
+	return factors
+}
+
 func TestSCRAMSaltDoesNotRevealWhetherUserExists(t *testing.T) {
 	authenticator, directory := newAuthenticator(t)
-	getKeyFactors := func(userName string) string {
-		reply, _, err := authenticator.StartExchange("SCRAM-SHA-256")(t.Context(), "n,,n="+userName+",r=nonce")
-		require.NoError(t, err)
-		_, factors, _ := strings.Cut(reply, ",")
-		return factors
-	}
-	expected := getKeyFactors("read")
+	expected := getKeyFactors(t, authenticator, "read")
 	directory.DeleteUser("read")
 	require.NoError(t, directory.SyncUsers(t.Context()))
-	require.Equal(t, expected, getKeyFactors("read"))
-	require.NotEqual(t, expected, getKeyFactors("write"))
+	require.Equal(t, expected, getKeyFactors(t, authenticator, "read"))
+	require.NotEqual(t, expected, getKeyFactors(t, authenticator, "write"))
+}
+
+func TestSCRAMSaltChangesWithThePassword(t *testing.T) {
+	authenticator, directory := newAuthenticator(t)
+	previous := getKeyFactors(t, authenticator, "read")
+	directory.DeleteUser("read")
+	directory.PutUser("read", account.RoleRead, "new password")
+	require.NoError(t, directory.SyncUsers(t.Context()))
+	actual := getKeyFactors(t, authenticator, "read")
+	knownbug.ExpectFailure(t, "certificate-for-any-name", "Should not be", func(t require.TestingT) { require.NotEqual(t, previous, actual) })
 }
 
 func TestInvalidSASLMessagesAreRefusedAndNotQuoted(t *testing.T) {
