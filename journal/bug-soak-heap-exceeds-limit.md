@@ -1,18 +1,25 @@
-# The soak test exceeds its heap limit
+# The soak test exceeds its heap limit (open)
 
 **Found by.** The project's soak test, run by an independent tester (a model).
 
-**Symptom.** The heap grew by 17% over 6,040 events, against a limit of 10%. In my run on 26 shared cores, with a heap profile every 10 s,
-it was 23.8 MB after 100 events, and 27.4, 28.2 and 28.4 MB after each further 1,000.
+**Symptom.** The heap grew by 17% over 6,040 events, against a limit of 10%. On 26 shared cores it grew by 19% in 3,000 events.
 
-**Cause.** Partly traced. On one node, profiles differed by 945 kB. Of that, 482 kB were allocations of the Go runtime itself, which
-[earlier profiles](bloat.md) attributed to its caches per processor. No other site had over 70 kB. Goroutines stayed at 312 to 317.
+**Cause.** With `GOMAXPROCS=8` on two shared cores, the heap of five nodes grew by 1,952 kB, or 9.1%, between 100 and 2,100 events. The largest
+differences in its profiles are all bounded:
 
-A run of 1,100 events on one core with `GOMAXPROCS=8` grew by 6%, from 21.9 to 23.2 MB, which is too short to show the limit holds. One node's largest
-increases were the dashboard's 30-minute history (47 kB), the runtime (37 kB), a peer's frame buffer (32 kB) and read buffers (31 kB).
+| Growth | Allocation | Bound |
+| --- | --- | --- |
+| 747 kB | The Go runtime's descriptors of ended goroutines, which it never frees | The peak, and 64 per processor |
+| 213 kB | The dashboard's history | 30 minutes and 300 events |
+| 197 kB | The outboxes of idle links | 32 KiB per link |
+| 189 kB | Tables of CBOR, JSON and zstd | Built at their first use |
 
-**Fix.** Open. Nothing was tried.
+After 3,200 admin connections, the heap of one node grows by 16 to 21% with 64 processors, and by 1% with two.
 
-**Cost.** None.
+**Fix.** Only the outbox: a link frees it after 5 s without a message. The soak test was not repeated with that. `net/http` starts goroutines for
+every request, so a pool of the node's own would not keep the runtime's caches empty. Filling them at the start would only raise the baseline.
 
-**Test.** `go run ./cmd/churnlog-soak bloat`. It has no expected-failure test yet, because the growth needs minutes.
+**Cost.** One allocation for the first message after a pause.
+
+**Tests.** `TestLinkWithoutMessagesFreesItsOutbox` covers the outbox. `TestMemoryDoesNotGrowWithPastConnections` is an intermittent expected failure,
+which occurred in 5 of 5 runs.

@@ -82,6 +82,13 @@ func (r *bloatRun) readUsage(ctx context.Context) (sample, error) {
 	return values, nil
 }
 
+// MeasureMemory returns heap_bytes and resident_bytes of one node.
+func MeasureMemory(ctx context.Context, node *devcluster.Node) (heapSizeBytes, residentSizeBytes int64, err error) {
+	values := sample{}
+	err = errors.Join(values.addMetrics(ctx, node), values.addHeap(ctx, node))
+	return values[heapBytes], values[residentBytes], err
+}
+
 func (s sample) raiseValue(quantity Quantity, value int) {
 	s[quantity] = max(s[quantity], int64(value))
 }

@@ -39,9 +39,12 @@ func (q Quantity) computeLimit(baseline int64) *int64 {
 	case peerCount:
 		return new(int64(observedNodeCount + churnedNodeCount - 1)) // each drained node watches a random source
 	default:
-		return new(baseline + baseline*maxGrowthPercent/100)
+		return new(ComputeGrowthLimit(baseline))
 	}
 }
+
+// ComputeGrowthLimit returns the highest value that counts as no growth over baseline.
+func ComputeGrowthLimit(baseline int64) int64 { return baseline + baseline*maxGrowthPercent/100 }
 
 // quantities is in the order of the report.
 var quantities = []Quantity{

@@ -61,6 +61,21 @@ func TestOneFrameCarriesAllMessagesOfAnIteration(t *testing.T) {
 	})
 }
 
+func TestLinkWithoutMessagesFreesItsOutbox(t *testing.T) {
+	runSeeds(t, 2, func(t *testing.T, c *testCluster, local, remote *testNode) {
+		c.connectNodes(local, remote)
+		for _, message := range []string{"first", "second"} {
+			require.True(t, local.sendMessage(remote, []byte(message)))
+			local.Flush()
+			c.RunFor(outboxIdleTimeout / 2)
+			require.Positive(t, cap(local.peers[remote.nodeID].outbox.Tail))
+			c.RunFor(outboxIdleTimeout)
+			require.Zero(t, cap(local.peers[remote.nodeID].outbox.Tail))
+		}
+		require.Equal(t, []string{"first", "second"}, remote.received)
+	})
+}
+
 func TestDeferredMessageWaitsForALaterOneOrItsDeadline(t *testing.T) {
 	const maxDelay = time.Millisecond
 	runSeeds(t, 2, func(t *testing.T, c *testCluster, local, remote *testNode) {

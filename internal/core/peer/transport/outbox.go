@@ -23,6 +23,8 @@ const (
 	// than minOutboxCapacity of it remains.
 	outboxBlockBytes  = 32 << 10
 	minOutboxCapacity = 2 << 10
+	// outboxIdleTimeout is the time without messages after which a peer frees that allocation.
+	outboxIdleTimeout = 5 * time.Second
 )
 
 // GetOutbox returns the buffer to which the caller appends exactly one message
@@ -72,6 +74,13 @@ func (t *Transport) Flush() {
 
 // SendHeartbeats sends a heartbeat on every link now, in addition to the periodic one.
 func (t *Transport) SendHeartbeats() { t.visitPeers((*peer).sendHeartbeat) }
+
+// releaseIdleOutbox runs once per tick. A link that only carries heartbeats needs no outbox.
+func (p *peer) releaseIdleOutbox() {
+	if p.outbox.Len() == 0 && p.transport.config.Loop.Now().Sub(p.outboxStartTime) >= outboxIdleTimeout {
+		p.outbox = codec.Gather{}
+	}
+}
 
 func (p *peer) startFrame() {
 	if cap(p.outbox.Tail) < minOutboxCapacity {

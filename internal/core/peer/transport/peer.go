@@ -78,6 +78,7 @@ func (p *peer) tick() {
 		p.link.fail(errSilent)
 	default:
 		p.sendHeartbeat()
+		p.releaseIdleOutbox()
 	}
 	for _, candidate := range p.candidates {
 		candidate.repeatSelection()
