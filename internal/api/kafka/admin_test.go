@@ -151,7 +151,7 @@ func TestLateTrimToEndKeepsLaterRecords(t *testing.T) {
 	h := newHarness(t, Config{})
 	topic := h.createTopic("events", 1)
 	h.appendBatches(topic.Groups[0], newSizedBatch(1), 2)
-	h.runOnLoop(func() { h.server.config.Router = overtakenRouter{fakeRouter{h.replicas}} })
+	h.runOnLoop(func() { h.server.config.Router = overtakenRouter{fakeRouter{h.replicas, h.cluster}} })
 	require.EqualValues(t, 2, h.connect().deleteRecords(2, 0, partition.TrimToEnd).LowWatermark)
 }
 

@@ -1,10 +1,14 @@
 package kafka
 
 import (
+	"context"
 	"errors"
 	"slices"
 
 	"github.com/twmb/franz-go/pkg/kerr"
+
+	"github.com/churnlog/churnlog/internal/base/sched"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
 )
 
 // This file moves clients off a node that is about to exit, in ways that they retry. The Java
@@ -42,15 +46,35 @@ func (c *connection) mustRedirectTopicChanges() bool {
 }
 
 // checkMetadataQuery returns errExiting if a retired node would answer query with an outdated
-// list of topics, or with an error for a topic that other nodes may know. An isolated node
-// refuses the list too, unless the client needs it for the partitions that this node still serves.
+// list of topics or partitions, or with an error for a topic that other nodes may know. An isolated node
+// refuses the list of topics too, unless the client needs it for the partitions that this node still serves.
 func (c *connection) checkMetadataQuery(query metadataQuery, selectsAllTopics bool) error {
 	isUnusable := func(key topicKey) bool { return !isTopicUsable(query.view, key) }
-	if c.server.config.Cluster.IsRetired() && c.handover.hasSoftwareName && (selectsAllTopics || slices.ContainsFunc(query.keys, isUnusable)) {
+	if c.server.config.Cluster.IsRetired() && c.handover.hasSoftwareName &&
+		(selectsAllTopics || slices.ContainsFunc(query.keys, isUnusable) || c.hasMissedPartitions(query)) {
 		return errExiting
 	}
 	if selectsAllTopics && !query.isViewCurrent && c.handover.routesWithoutTopicList && isIsolated(c.server.config.Cluster, query.view) {
 		return errIsolated
 	}
 	return nil
+}
+
+// hasMissedPartitions reports whether a member knows of more partitions for the usable topics of query. It
+// is false without an answer, and if the disconnect could interrupt forwarded appends.
+func (c *connection) hasMissedPartitions(query metadataQuery) bool {
+	topics := make([]metadata.Topic, len(query.keys))
+	for index, key := range query.keys {
+		topics[index], _ = key.findServedTopic(query.view)
+	}
+	ctx, cancel := context.WithTimeout(c.readContext, leaderRefreshTimeout)
+	defer cancel()
+	hasMissed, _ := sched.Await(ctx, c.server.config.Loop, func(done func(bool, error)) {
+		if len(topics) == 0 || c.handover.forwardsProposals {
+			done(false, nil)
+			return
+		}
+		c.server.config.Router.DetectAddedPartitions(topics, leaderRefreshTimeout, done)
+	})
+	return hasMissed
 }

@@ -135,12 +135,18 @@ func TestLibrdkafkaChangesTopicsUntilTheNodeIsRetiredAndIsThenDisconnected(t *te
 func TestRetiredNodeReportsTheCurrentPartitionCount(t *testing.T) {
 	h := newHarness(t, Config{})
 	topic := h.createTopic("events", 1)
+	h.createTopic("unchanged", 1)
 	h.cluster.updateState(func(state *clusterState) {
 		state.retireLocalNode()
 		state.isViewStale = true
 		require.NoError(t, state.alterTopic(metadata.AlterTopic{ID: topic.ID, PartitionCount: new(2)}))
 	})
-	partitions := h.connectAs(javaSoftware).getMetadata(12, "events").Topics[0].Partitions
+	client := h.connectAs(javaSoftware)
+	require.Len(t, client.getMetadata(12, "unchanged").Topics[0].Partitions, 1)
+	client.sendRequest(&kmsg.MetadataRequest{Version: 12, Topics: []kmsg.MetadataRequestTopic{{Topic: new("unchanged")}, {Topic: new("events")}}})
+	client.requireClosed()
+
+	partitions := h.connect().getMetadata(8, "events").Topics[0].Partitions
 	knownbug.ExpectFailure(t, "removed-node-reports-old-partition-count", "should have 2 item", func(t require.TestingT) { require.Len(t, partitions, 2) })
 }
 

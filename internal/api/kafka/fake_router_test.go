@@ -1,16 +1,30 @@
 package kafka
 
 import (
+	"slices"
 	"time"
 
 	"github.com/churnlog/churnlog/internal/base/errcode"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/data/replica"
 	"github.com/churnlog/churnlog/internal/core/service/forward"
 )
 
 // fakeRouter reaches the groups of fakeReplicas that have isLedRemotely set, and passes
 // other proposals through. Only the loop uses it.
-type fakeRouter struct{ replicas *fakeReplicas }
+type fakeRouter struct {
+	replicas *fakeReplicas
+	cluster  *fakeCluster
+}
+
+func (r fakeRouter) DetectAddedPartitions(topics []metadata.Topic, _ time.Duration, done func(bool, error)) {
+	r.cluster.mutex.Lock()
+	defer r.cluster.mutex.Unlock()
+	done(slices.ContainsFunc(topics, func(topic metadata.Topic) bool {
+		current, _ := r.cluster.committedView.GetTopic(topic.Name)
+		return len(current.Groups) > len(topic.Groups)
+	}), nil)
+}
 
 func (r fakeRouter) Propose(proposals []*replica.Proposal, timeout time.Duration, done func()) {
 	var local []*replica.Proposal

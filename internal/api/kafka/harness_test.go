@@ -63,7 +63,7 @@ func newHarness(t testing.TB, config Config) *harness {
 	if config.Replicas == nil {
 		config.Replicas = h.replicas
 	}
-	config.Router = fakeRouter{h.replicas}
+	config.Router = fakeRouter{h.replicas, h.cluster}
 	if config.Groups == nil {
 		config.Groups = unavailableGroups
 	}

@@ -44,6 +44,7 @@ type Cluster interface {
 	GetNodeID() identity.NodeID
 	GetView() *metadata.View
 	IsLive(identity.NodeID) bool
+	IsRetired() bool
 	GetLeader(identity.GroupID) replica.Leader
 	ObserveLeader(identity.GroupID, replica.Leader)
 	GetAddresses(identity.NodeID) network.Addresses
@@ -89,6 +90,7 @@ func NewRouter(config Config) *Router {
 	r := &Router{config: config, lanes: map[identity.GroupID]*lane{}, channels: map[identity.NodeID]*channel{}}
 	r.ticker = sched.NewTrigger(config.Loop, r.runTick)
 	r.server = newServer(config, r.scheduleTick)
+	addedPartitionsMethod.Handle(r, r.compareTopicSizes)
 	return r
 }
 
