@@ -9,6 +9,7 @@ import (
 	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/coretest"
+	"github.com/churnlog/churnlog/internal/core/peer/health"
 	"github.com/churnlog/churnlog/internal/core/service/coordinator"
 )
 
@@ -110,4 +111,10 @@ func TestFrequentNearbyCommitsDoNotStarveADistantOne(t *testing.T) {
 	require.NoError(t, err)
 	f.Simulator.RunFor(time.Second)
 	require.EqualValues(t, 200, f.executeOnLeader(fetchAll).Offsets[0].Offset, "no nearby commit has failed")
+}
+
+func TestCommitSucceedsAtTheLongestRoundTripOfAHealthyLink(t *testing.T) {
+	f := newFixture(t, 1, 3)
+	_, err := f.executeOn(f.delayFollower(health.MaxRoundTripTime), newCommit(nonMember, 100))
+	require.NoError(t, err)
 }

@@ -75,3 +75,24 @@ func TestNewMemberReplacesItsJoinThatACrashInterrupted(t *testing.T) {
 		require.Equal(t, expectedCount, f.describeGroup().MemberCount)
 	}
 }
+
+func TestNewMemberReplacesNoMemberWithAnAssignmentAndTheReplacedOneCanRejoin(t *testing.T) {
+	f := newFixture(t, 1, 3)
+	f.formGroup()
+	f.startJoin("first")
+	f.startJoin("a")
+	f.WaitForLeader(f.shardID).Kill()
+	f.describeGroup()
+	f.startJoin("second")
+	f.startJoin("third")
+	repeated := newJoin("first")
+	repeated.Join.IsNew = false
+	_, err := f.executeOn(f.WaitForLeader(f.shardID), repeated)
+	require.ErrorIs(t, err, coordinator.ErrUnknownMember)
+	f.startJoin("rejoined")
+	var memberIDs []string
+	for _, member := range f.requireResponse(coordinator.Request{Describe: &coordinator.Describe{}}).Members {
+		memberIDs = append(memberIDs, member.ID)
+	}
+	require.ElementsMatch(t, []string{"a", "b", "second", "third", "rejoined"}, memberIDs)
+}
