@@ -184,6 +184,22 @@ func TestSkewedNoisyLoadMovesNoReplicaAndReturnsNoLeader(t *testing.T) {
 	})
 }
 
+func TestLeadersOfHotPartitionsPassNoLeadershipBackAndForth(t *testing.T) {
+	c := clusterShape{5, 1, 40, 3}.buildCluster(t)
+	shares := slices.Repeat([]float64{0.3 / 40}, 40)
+	for _, partition := range []int{0, 2, 3} {
+		shares[partition] = 0.33
+	}
+	lateChangeCount := 0
+	for index := range 400 {
+		c.setNoisyLoad(shares, 60e6, 7e9)
+		if c.settle(); index >= 300 {
+			lateChangeCount += c.leaderChangeCount
+		}
+	}
+	require.Zero(t, lateChangeCount)
+}
+
 func TestLeaderOfHotPartitionShedsOthersUntilItCools(t *testing.T) {
 	for _, shape := range []clusterShape{{6, 1, 400, 5}, {12, 3, 400, 5}, {120, 3, 400, 5}} {
 		t.Run(shape.String(), func(t *testing.T) {

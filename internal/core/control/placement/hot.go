@@ -72,7 +72,9 @@ func (p *planner) shedLeaders(n *node, busiestFirst []*group) {
 		}
 		var choice selection[*node]
 		for _, member := range g.members {
-			if g.canRebalanceTo(member) && g.BytesPerSecond <= maxGapFraction*(n.leaderLoad-member.leaderLoad) {
+			// The leader of another warm partition could otherwise shed g back at the next peak of its rate.
+			isEligible := g.isWarm || member.warmLeaderCount == 0 || member.leaderLoad+g.BytesPerSecond <= relievedRatio*p.meanLeaderLoad
+			if isEligible && g.canRebalanceTo(member) && g.BytesPerSecond <= maxGapFraction*(n.leaderLoad-member.leaderLoad) {
 				choice.offerCandidate(member, rank{int64(member.leaderLoad) * penalizeIf(member.warmLeaderCount > 0), int64(member.leaderCount)})
 			}
 		}
