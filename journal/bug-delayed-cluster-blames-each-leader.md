@@ -8,9 +8,11 @@ called itself `delayed` after 3 s, before the rule for a fault of half of the no
 successor did the same. Three equally delayed nodes never reached that rule, because the last two nodes are never blamed: one was
 called `delayed`, and leadership took up to 155 s to settle.
 
-**Fix.** A node counts toward that half if it has not reported to this leader, or if it has delayed links and no working one.
-With only the first condition, five nodes settled and three did not improve. With both, 24 seeds at round trips of 3 s and 8 s
-kept one leader from 62 s at the latest until the end at 200 s.
+**Fix.** A node counts toward that half if it has not reported to this leader. With that alone, five nodes settled and three did not
+improve. So no node is blamed either while all links are delayed.
+
+**Failed attempt.** Counting each node without a working link toward the half also counted the healthy voter beside two delayed ones,
+and failed `TestGroupWithADelayedMajorityKeepsItsLeader`.
 
 **Cost.** A new controller leader blames no further node until more than half of the running nodes have reported.
 

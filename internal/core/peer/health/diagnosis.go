@@ -36,12 +36,14 @@ func (t *Tracker) diagnoseNodes(running []*node) {
 	blameFaultyLinks(running)
 	affectedCount := 0
 	for _, n := range running {
-		if n.suspected = max(n.suspected, n.observation.DiskState); n.suspected.IsFailed() || n.mayShareFault() {
+		if n.suspected = max(n.suspected, n.observation.DiskState); n.suspected.IsFailed() || n.observedAt.IsZero() {
 			affectedCount++
 		}
 	}
-	// A fault of half of the nodes has a common cause, such as overload, which no move can avoid.
-	if 2*affectedCount >= len(running) {
+	// A fault of half of the nodes has a common cause, such as overload, which no move can avoid. A node
+	// without an Observation may share the fault, because the controller leader's own arrives a round trip earlier.
+	// blameFaultyLinks never blames the last two nodes, so a delay of all links does not reach half of three nodes.
+	if 2*affectedCount >= len(running) || !slices.ContainsFunc(running, (*node).mayHaveFastLink) {
 		for _, n := range running {
 			n.diagnosis = diagnosis{}
 		}
@@ -51,10 +53,8 @@ func (t *Tracker) diagnoseNodes(running []*node) {
 	blameOutliers(running, DiskSlow, minSyncSlowdown, func(n *node) time.Duration { return n.observation.SyncTime })
 }
 
-// mayShareFault reports whether a delay of all nodes would explain what is known of n. Its first Observation
-// arrives a round trip after that of the controller leader, and blameFaultyLinks never blames the last two nodes.
-func (n *node) mayShareFault() bool {
-	return n.observedAt.IsZero() || len(n.observation.DelayedIDs) > 0 && len(n.observation.WorkingIDs) == 0
+func (n *node) mayHaveFastLink() bool {
+	return len(n.observation.DelayedIDs) == 0 || len(n.observation.WorkingIDs) > 0
 }
 
 // collectFaultyLinks sets faultyPeers at both ends of each faulty link. If the two ends
