@@ -45,6 +45,7 @@ func parseFlags() (faulttest.Config, error) {
 	pflag.DurationVar(&config.Duration, "duration", config.Duration, "time after which no further round of faults starts")
 	pflag.Uint64Var(&config.Seed, "seed", 0, "seed of the fault schedule (default random)")
 	pflag.StringSliceVar(&config.FaultNames, "faults", config.FaultNames, "faults to inject")
+	pflag.IntVar(&config.ChangingTopicCount, "changing-topics", 0, "number of topics to alter, extend, trim and re-create during the faults")
 	pflag.IntVar(&config.StaleRejoinCount, "stale-rejoins", 0, "run this many group rejoins with stale acknowledgements, instead of --faults for --duration")
 	pflag.IntVar(&config.NodeCount, "nodes", config.NodeCount, "number of nodes")
 	pflag.IntVar(&config.PartitionCount, "partitions", config.PartitionCount, "number of partitions")

@@ -33,6 +33,8 @@ type Config struct {
 	// StaleRejoinCount, if positive, replaces Duration and FaultNames: nodes rejoin their
 	// groups until this many rejoins have had a stale acknowledgement.
 	StaleRejoinCount int
+	// ChangingTopicCount is the number of topics that are altered, extended, trimmed and re-created during the faults.
+	ChangingTopicCount int
 
 	NodeCount      int
 	PartitionCount int
@@ -55,6 +57,8 @@ func (c Config) Validate() error {
 	// Churn and a disk fault can each remove one node at the same time.
 	minNodeCount := c.ReplicaCount + 2
 	switch {
+	case c.ChangingTopicCount < 0:
+		return fmt.Errorf("changing topic count is %d, expected at least 0", c.ChangingTopicCount)
 	case c.Duration <= 0:
 		return fmt.Errorf("duration is %s, expected a positive value", c.Duration)
 	case c.StaleRejoinCount < 0:

@@ -48,10 +48,16 @@ func (r *run) runRound(ctx context.Context, roundIndex int) error {
 		}
 		group.Go(func() error { return r.injectFaults(faultCtx, choices[class], template) })
 	}
+	group.Go(func() error { return r.runTopicClients(faultCtx, (*topicClient).changeTopic) })
 	if err := group.Wait(); err != nil {
 		return err
 	}
 	if err := errors.Join(r.testbed.checkRecovery(ctx), r.testbed.checkProcesses()); err != nil {
+		return err
+	}
+	checkCtx, cancelCheck := context.WithTimeout(ctx, convergenceTimeout)
+	defer cancelCheck()
+	if err := r.runTopicClients(checkCtx, (*topicClient).checkStartOffsets); err != nil {
 		return err
 	}
 	for _, node := range nodes {

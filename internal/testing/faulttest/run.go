@@ -27,6 +27,8 @@ type run struct {
 	recorder *history.Recorder
 	testbed  *testbed
 
+	topicClients []*topicClient
+
 	faultCountMutex sync.Mutex
 	summary         Summary
 }
@@ -107,6 +109,7 @@ func (r *run) recordHistory(ctx context.Context, directory string) (err error) {
 }
 
 func (r *run) runRounds(ctx context.Context) error {
+	r.topicClients = r.newTopicClients()
 	for endTime := time.Now().Add(r.config.Duration); time.Now().Before(endTime); r.summary.RoundCount++ {
 		if err := r.runRound(ctx, r.summary.RoundCount); err != nil {
 			return fmt.Errorf("round %d: %w", r.summary.RoundCount, err)

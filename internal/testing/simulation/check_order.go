@@ -89,8 +89,8 @@ func (s *simulation) checkCommittedCommand(h *history, entry raft.Entry, wasSeal
 	if offsets.Start != h.records.startOffset {
 		s.addCount(countRetention)
 		h.records.startOffset = offsets.Start
-		if !s.operator.topicLimits[h.topicID].allowsRetention {
-			reportViolation(checkDurability, "group %d has reached no retention limit but starts at offset %d", h.groupID, offsets.Start)
+		if err := h.deletions.CheckStartOffset(offsets.Start); err != nil {
+			reportViolation(checkDurability, "group %d of topic %v at index %d: %v", h.groupID, h.topicID, entry.Index, err)
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/churnlog/churnlog/internal/core/control/clustertime"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
 )
 
 // checkTime requires that a minority of wrong clocks neither expires state early nor stops retention.
@@ -14,6 +15,10 @@ const checkTime = "time"
 const longRetentionTime = time.Hour
 
 var countAppendWithoutTime = newCounter("path.append_without_time")
+
+func hasShortRetentionTime(topic metadata.Topic) bool {
+	return topic.Settings.RetentionTime > 0 && topic.Settings.RetentionTime < longRetentionTime
+}
 
 // auditClocks bounds the error of the time by which nodes expire state. Besides the offsets
 // of correct clocks, it includes the delay of a reading on its way to the controller leader.
@@ -30,7 +35,7 @@ func (s *simulation) auditClocks() {
 // deleted, and every node with a wrong clock has detected that.
 func (s *simulation) findStalledExpiry() error {
 	for topic := range s.view.Topics() {
-		if retentionTime := topic.Settings.RetentionTime; retentionTime == 0 || retentionTime == longRetentionTime {
+		if !hasShortRetentionTime(topic) {
 			continue
 		}
 		for _, groupID := range topic.Groups {

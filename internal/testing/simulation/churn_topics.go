@@ -41,6 +41,22 @@ func createsGroups(request controller.Request) bool {
 	return request.CreateTopic != nil || request.AlterTopic != nil && request.AlterTopic.PartitionCount != nil
 }
 
+// recordRetentionLimits follows each commit of metadata. A limit ends with the commit of its
+// removal, whichever view a leader has.
+func (s *simulation) recordRetentionLimits() {
+	for topic := range s.view.Topics() {
+		for _, groupID := range topic.Groups {
+			switch h := s.histories[groupID]; {
+			case h == nil:
+			case topic.Settings.RetentionBytes > 0 || hasShortRetentionTime(topic):
+				h.deletions.SetRetentionLimit()
+			default:
+				h.deletions.RemoveRetentionLimit(h.records.getEndOffset())
+			}
+		}
+	}
+}
+
 // trimPartition makes one attempt, on any topic: a trim needs no retention setting.
 func (o *operator) trimPartition() bool {
 	groupID := o.choosePartition()

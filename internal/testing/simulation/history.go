@@ -13,6 +13,7 @@ import (
 	"github.com/churnlog/churnlog/internal/core/storage/segment"
 	"github.com/churnlog/churnlog/internal/core/storage/vfs"
 	"github.com/churnlog/churnlog/internal/core/storage/vfs/vfstest"
+	"github.com/churnlog/churnlog/internal/testing/deletion"
 )
 
 // history is everything that one group has committed. An entry is committed from the
@@ -27,6 +28,7 @@ type history struct {
 	// reference applies each entry once and never restarts.
 	reference statemachine.Machine
 	records   recordModel
+	deletions deletion.Permission
 
 	leaders map[raft.Term]*raft.Group
 	votes   map[vote]voteProof
@@ -111,10 +113,12 @@ func (s *simulation) handleViewChange(view *metadata.View, delta *metadata.Delta
 	s.checkMaintenance(view)
 	previous := s.view
 	s.view = view
+	s.recordRetentionLimits()
 	if delta == nil {
 		return
 	}
 	s.logger.Info("committed metadata", "delta", delta)
+	s.checkSettingsChanges(previous)
 	s.counts[countRetiredNode] += uint64(len(delta.DeletedNodes))
 	for _, group := range delta.Groups {
 		if group.Kind == statemachine.KindCoordinator && s.histories[group.ID] == nil {

@@ -28,6 +28,8 @@ type operator struct {
 	topicLimits map[identity.Token]topicLimits
 	// trims has every trim that was proposed, by the hash of its command.
 	trims map[uint64]*trim
+	// openAlterations has, by topic ID, the changes of settings that were sent since the last acknowledgement of one.
+	openAlterations map[identity.Token][]*controller.AlterTopic
 
 	request      *controller.Request
 	attemptCount int
@@ -42,6 +44,7 @@ type topicLimits struct {
 
 func (s *simulation) startOperator() {
 	o := &operator{simulation: s, topicLimits: map[identity.Token]topicLimits{}, trims: map[uint64]*trim{}}
+	o.openAlterations = map[identity.Token][]*controller.AlterTopic{}
 	s.operator = o
 	s.repeatAction(operatorInterval, o.runStep)
 	s.repeatAction(s.scenario.churnInterval, o.causeChurn)
@@ -83,8 +86,19 @@ func (o *operator) sendRequest() {
 		return
 	}
 	o.attemptCount++
+	submitted := *request
+	submitted.IsAbandoned = o.scheduleAbandonment()
+	if changesTopicSettings(request) {
+		o.openAlterations[request.AlterTopic.ID] = append(o.openAlterations[request.AlterTopic.ID], request.AlterTopic)
+	}
 	p.postTask(func() {
-		p.Agent.Submit(*request, func(_ *metadata.View, err error) {
+		p.Agent.Submit(submitted, func(_ *metadata.View, err error) {
+			if submitted.IsAbandoned() {
+				return
+			}
+			if err == nil && changesTopicSettings(request) {
+				delete(o.openAlterations, request.AlterTopic.ID)
+			}
 			if o.server = nil; o.request != request {
 				return // checkLastingFault has replaced the request
 			}

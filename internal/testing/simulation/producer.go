@@ -23,7 +23,12 @@ const (
 	maxBatchRecords    = 3
 	// meanSessionBatches is the number of batches after which a producer changes its partition and ID.
 	meanSessionBatches = 50
+	// One of version2AppendPeriod attempts has no digest, as from a node that has yet to learn of
+	// cluster version 3. A batch and its retry thus occur in each combination of the two commands.
+	version2AppendPeriod = 3
 )
+
+var countVersion2Append = newCounter("path.idempotent_append_without_digest")
 
 var requestTimeouts = []time.Duration{200 * time.Millisecond, 5 * time.Second}
 
@@ -170,11 +175,16 @@ func (p *producer) encodeAppend(b *batch, now time.Time) []byte {
 		return partition.EncodeAppend(b.encoded, now)
 	}
 	group, _ := p.simulation.view.GetGroup(p.groupID)
+	origin := partition.ProducerOrigin{Generation: group.Origin.Generation}
+	if len(p.simulation.attempts)%version2AppendPeriod == 0 {
+		p.simulation.addCount(countVersion2Append)
+		return partition.EncodeIdempotentAppend(b.encoded, origin, now)
+	}
 	digest, err := recordbatch.ValidateWithin(b.encoded, nil)
 	if err != nil {
 		panic(err)
 	}
-	return partition.EncodeAppendWithDigest(b.encoded, partition.ProducerOrigin{Generation: group.Origin.Generation}, digest, now)
+	return partition.EncodeAppendWithDigest(b.encoded, origin, digest, now)
 }
 
 func (s *simulation) findUnacknowledgedBatch() error {

@@ -28,7 +28,9 @@ func TestFixedSeedsPassEveryCheck(t *testing.T) {
 		},
 	}.Run(t.Context())
 	require.EqualValues(t, fixedSeedCount, summary.SeedCount)
-	require.Positive(t, summary.Coverage[counterNames[countAcknowledgement]].Count)
+	for _, covered := range []counter{countAcknowledgement, countVersion2Append, countRetention, countAbandonedRequest, countSettingsChange} {
+		require.Positive(t, summary.Coverage[counterNames[covered]].Count, counterNames[covered])
+	}
 }
 
 func TestSeedRepeatsExactlyWithAndWithoutLogs(t *testing.T) {
