@@ -17,3 +17,7 @@ second. `TestRetentionWorksWithoutController` asserted the unsafe behavior, and 
 
 **Test.** `TestRemovedRetentionLimitDeletesNoLaterRecord`. With a failed confirmation ignored, 0 and 3 of 8 records remain. Four reproductions and two
 variants each held in 3 of 3 runs.
+
+**Fault tests.** The simulator and the fault harness share `internal/testing/deletion`, which knows the permitted deletions. On 2456da6 with these checks and
+without the call of `SyncMetadata`, the simulator did not find the loss in 541 seeds. One run of
+`churnlog-faults --seed 1 --duration 150s --nodes 5 --replicas 3 --partitions 3 --faults partition,partial-partition,kill,kill-all --changing-topics 24` reported it after 90 s.
