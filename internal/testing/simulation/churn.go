@@ -35,6 +35,7 @@ var churnOperations = []struct {
 	{newCounter("churn.add_new_name"), (*operator).addNode},
 	{newCounter("churn.create_topic"), (*operator).createTopic},
 	{newCounter("churn.alter_topic"), (*operator).alterTopic},
+	{newCounter("churn.toggle_retention"), (*operator).toggleRetention},
 	{newCounter("churn.delete_topic"), (*operator).deleteTopic},
 	{newCounter("churn.add_partitions"), (*operator).addPartitions},
 	{newCounter("churn.trim_partition"), (*operator).trimPartition},

@@ -2,11 +2,13 @@ package simulation
 
 import (
 	"errors"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/core/control/controller"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/data/partition"
 	"github.com/churnlog/churnlog/internal/core/data/replica"
 	"github.com/churnlog/churnlog/internal/core/raft"
@@ -41,6 +43,27 @@ func createsGroups(request controller.Request) bool {
 	return request.CreateTopic != nil || request.AlterTopic != nil && request.AlterTopic.PartitionCount != nil
 }
 
+func hasRetentionLimit(topic metadata.Topic) bool {
+	return topic.Settings.RetentionBytes > 0 || hasShortRetentionTime(topic)
+}
+
+// toggleRetention gives the topic of a producer a short retention time, or removes its limits
+// while the producer's partition keeps a quorum that cannot learn of the removal.
+func (o *operator) toggleRetention() bool {
+	group, _ := o.view.GetGroup(chooseOne(o.random, o.producers...).groupID)
+	topic, _ := o.view.GetTopicByID(group.TopicID)
+	if !o.topicLimits[topic.ID].allowsRetention || topic.IsDeleting {
+		return false
+	}
+	retentionTime := time.Second
+	if hasRetentionLimit(topic) {
+		retentionTime = 0
+		o.isolateQuorum(group)
+	}
+	o.request = &controller.Request{AlterTopic: &controller.AlterTopic{ID: topic.ID, RetentionTime: &retentionTime, RetentionBytes: new(int64(0))}}
+	return true
+}
+
 // recordRetentionLimits follows each commit of metadata. A limit ends with the commit of its
 // removal, whichever view a leader has.
 func (s *simulation) recordRetentionLimits() {
@@ -48,7 +71,7 @@ func (s *simulation) recordRetentionLimits() {
 		for _, groupID := range topic.Groups {
 			switch h := s.histories[groupID]; {
 			case h == nil:
-			case topic.Settings.RetentionBytes > 0 || hasShortRetentionTime(topic):
+			case hasRetentionLimit(topic):
 				h.deletions.SetRetentionLimit()
 			default:
 				h.deletions.RemoveRetentionLimit(h.records.getEndOffset())

@@ -1,6 +1,12 @@
 package simulation
 
-import "time"
+import (
+	"time"
+
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
+)
+
+var countIsolatedQuorum = newCounter("fault.quorum_isolated_at_retention_removal")
 
 // scheduleNetworkRepair calls repair after duration, unless stopFaults has healed the network
 // by then. A later call would end the fault of checkLastingFault.
@@ -44,6 +50,16 @@ func injectPartition(m *machine, record func()) {
 	record()
 	side := m.drawSide()
 	m.simulation.blockRoutes(func(from, to *machine) bool { return side[from] != side[to] })
+}
+
+// isolateQuorum separates the smallest majority of the voters of group from all other machines.
+func (s *simulation) isolateQuorum(group metadata.Group) {
+	s.addCount(countIsolatedQuorum)
+	side := map[*machine]bool{}
+	for _, index := range s.random.Perm(len(group.Voters))[:len(group.Voters)/2+1] {
+		side[s.hosts[group.Voters[index].NodeID]] = true
+	}
+	s.blockRoutes(func(from, to *machine) bool { return side[from] != side[to] })
 }
 
 func injectOneWayPartition(m *machine, record func()) {

@@ -45,7 +45,8 @@ func (s *simulation) checkSettingsChanges(previous *metadata.View) {
 		s.addCount(countSettingsChange)
 		actual := topic.Settings
 		if !slices.ContainsFunc(s.operator.openAlterations[topic.ID], func(a *controller.AlterTopic) bool {
-			return *a.ReplicaCount == actual.ReplicaCount && *a.RetentionTime == actual.RetentionTime && *a.RetentionBytes == actual.RetentionBytes
+			hasReplicaCount := a.ReplicaCount == nil || *a.ReplicaCount == actual.ReplicaCount
+			return hasReplicaCount && *a.RetentionTime == actual.RetentionTime && *a.RetentionBytes == actual.RetentionBytes
 		}) {
 			reportViolation(checkOrder, "topic %q changed to %+v, which no request since the last acknowledged one asked for", topic.Name, actual)
 		}

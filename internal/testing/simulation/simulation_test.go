@@ -28,7 +28,7 @@ func TestFixedSeedsPassEveryCheck(t *testing.T) {
 		},
 	}.Run(t.Context())
 	require.EqualValues(t, fixedSeedCount, summary.SeedCount)
-	for _, covered := range []counter{countAcknowledgement, countVersion2Append, countRetention, countAbandonedRequest, countSettingsChange} {
+	for _, covered := range []counter{countAcknowledgement, countVersion2Append, countRetention, countAbandonedRequest, countSettingsChange, countIsolatedQuorum} {
 		require.Positive(t, summary.Coverage[counterNames[covered]].Count, counterNames[covered])
 	}
 }
