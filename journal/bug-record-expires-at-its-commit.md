@@ -10,7 +10,7 @@
 of this check. In cluster version 3 the leader also replicates that time.
 
 **Rejected by reasoning.** Appends without a time would take that of the next command, which the same stall delays. Counting replayed batches would
-let every restart extend retention, so a process ignores batches from before its start.
+let every restart extend retention, so a process ignores those. Its first rule for that [was too wide](bug-late-commit-expires-after-restart.md).
 
 **Cost.** One further command per late segment. A delay below 2 s still counts toward the age.
 

@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -12,6 +13,8 @@ import (
 	"github.com/churnlog/churnlog/internal/core/control/controller"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/coretest"
+	"github.com/churnlog/churnlog/internal/core/data/replica"
+	"github.com/churnlog/churnlog/internal/core/storage/recordbatch/recordbatchtest"
 )
 
 func TestRemovedRetentionLimitDeletesNoLaterRecord(t *testing.T) {
@@ -85,4 +88,65 @@ func TestRecordIsRetainedFromItsCommitAfterADiskStall(t *testing.T) {
 	require.Greater(t, cluster.Simulator.Now().Sub(startTime), retentionTime)
 	age := cluster.WaitUntil("the record expires", func() bool { return len(node.ReadRecords(groupID)) == 0 })
 	require.GreaterOrEqual(t, age, retentionTime)
+}
+
+const outageRetentionTime = 20 * time.Second
+
+// newRetainedPartition returns a partition of three replicas, its leader and its followers.
+func newRetainedPartition(t *testing.T) (*coretest.Cluster, identity.GroupID, *coretest.Node, []*coretest.Node) {
+	cluster := coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: 3})
+	groupID := cluster.CreateTopic("events", 1, metadata.TopicSettings{ReplicaCount: 3, RetentionTime: outageRetentionTime}).Groups[0]
+	cluster.WaitUntilBalanced()
+	leader := cluster.WaitForLeader(groupID)
+	return cluster, groupID, leader, slices.DeleteFunc(slices.Clone(cluster.Nodes), func(node *coretest.Node) bool { return node == leader })
+}
+
+func waitForStoredRecords(cluster *coretest.Cluster, node *coretest.Node, groupID identity.GroupID, recordCount int) time.Duration {
+	return cluster.WaitUntil(fmt.Sprintf("%s has %d records", node.HostName, recordCount), func() bool {
+		_, exists := node.Host.GetStatus(groupID)
+		return exists && len(node.ReadRecords(groupID)) == recordCount
+	})
+}
+
+func TestRecordIsRetainedFromItsCommitAfterAnOutage(t *testing.T) {
+	for name, isLeaderReplaced := range map[string]bool{"by the leader": false, "by its successor": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster, groupID, leader, followers := newRetainedPartition(t)
+			leader.CutOffExceptFrom()
+			leader.Host.Propose([]*replica.Proposal{cluster.NewAppend(groupID, recordbatchtest.EncodeValues("value"))}, time.Second, func() {})
+			cluster.Simulator.RunFor(100 * time.Millisecond)
+			for _, node := range cluster.Nodes {
+				node.Kill()
+			}
+			cluster.Fabric.Heal()
+			cluster.Simulator.RunFor(2 * outageRetentionTime)
+			leader.Start()
+			followers[0].Start()
+			waitForStoredRecords(cluster, followers[0], groupID, 1)
+			if isLeaderReplaced {
+				leader.Kill()
+				followers[1].Start()
+			}
+			age := waitForStoredRecords(cluster, followers[0], groupID, 0)
+			require.GreaterOrEqual(t, age, outageRetentionTime-time.Second)
+		})
+	}
+}
+
+func TestRestartsDoNotExtendRetention(t *testing.T) {
+	t.Parallel()
+	cluster, groupID, leader, followers := newRetainedPartition(t)
+	returning := followers[0]
+	returning.Kill()
+	require.NoError(t, leader.Append(groupID, "value").Err)
+	appendTime := cluster.Simulator.Now()
+	cluster.Simulator.RunFor(outageRetentionTime / 2)
+	returning.Start()
+	waitForStoredRecords(cluster, returning, groupID, 1)
+	leader.Kill()
+	followers[1].Kill()
+	followers[1].Start()
+	waitForStoredRecords(cluster, returning, groupID, 0)
+	require.Less(t, cluster.Simulator.Now().Sub(appendTime), outageRetentionTime*5/4)
 }

@@ -5,6 +5,9 @@ import "time"
 // Retainer is implemented by a Machine that deletes data by a policy from the cluster metadata.
 // Its methods are called on the event loop, and now is that of Machine.PlanCommand.
 type Retainer interface {
+	// ObserveReplayEnd is called once, before the first command that may have committed after the
+	// start of this process. The machine cannot tell when an earlier one did.
+	ObserveReplayEnd()
 	// ObserveTime is called about once a second on every replica, and before each PlanDeletion.
 	ObserveTime(now time.Time)
 	// PlanDeletion returns a command that deletes what the policy does not retain, or nil. The local

@@ -15,9 +15,7 @@ const maxCommitDelay = 2 * time.Second
 // after a disk stall. No consumer could read them before, so they must age from their commit.
 // Its state is local to the process.
 type commitObserver struct {
-	// startMillis is the time of the first observation, or 0 before it. The process cannot
-	// tell when an earlier batch committed, because it may be replaying it.
-	startMillis int64
+	hasReplayEnded bool
 	// endOffset is that of the log at the last observation.
 	endOffset int64
 	// lateCommits has the observed times that are not replicated yet, at most one per
@@ -25,18 +23,20 @@ type commitObserver struct {
 	lateCommits []segment.AppendTime
 }
 
+// ObserveReplayEnd implements statemachine.Retainer.
+func (m *Machine) ObserveReplayEnd() {
+	m.commits.hasReplayEnded, m.commits.endOffset = true, m.GetOffsets().End
+}
+
 // ObserveTime implements statemachine.Retainer.
 func (m *Machine) ObserveTime(now time.Time) {
 	observer := &m.commits
-	if now.IsZero() {
+	if now.IsZero() || !observer.hasReplayEnded {
 		return
-	}
-	if observer.startMillis == 0 {
-		observer.startMillis = now.UnixMilli()
 	}
 	for stored := range m.log.ListAppendTimes(observer.endOffset) {
 		deadline := time.UnixMilli(min(stored.LastAppendMillis, now.UnixMilli())).Add(maxCommitDelay)
-		if deadline.Before(now) && deadline.UnixMilli() >= observer.startMillis {
+		if deadline.Before(now) {
 			observer.lateCommits = slices.DeleteFunc(observer.lateCommits, func(late segment.AppendTime) bool { return late.BaseOffset == stored.BaseOffset })
 			observer.lateCommits = append(observer.lateCommits, segment.AppendTime{BaseOffset: stored.BaseOffset, LastAppendMillis: now.UnixMilli()})
 		}

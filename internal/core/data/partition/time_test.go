@@ -50,6 +50,7 @@ func TestLateBatchAgesFromItsCommit(t *testing.T) {
 		replica.policy = Policy{RetentionTime: 20 * time.Second, ReplicatesLateCommits: isReplicated}
 		command := EncodeAppend(encodeBatch(minSegmentBytes), replica.simulator.Now())
 		replica.leadFor(25 * time.Second)
+		replica.machine.ObserveReplayEnd()
 		for range 3 {
 			require.NoError(t, replica.machine.Apply(1, command).Err)
 		}
@@ -72,6 +73,7 @@ func TestReplayDoesNotExtendRetention(t *testing.T) {
 	replica.losePower(nil)
 	replica.leadFor(5 * time.Second)
 	require.NoError(t, replica.machine.Apply(1, command).Err)
+	replica.machine.ObserveReplayEnd()
 	replica.leadFor(6 * time.Second)
 	require.Equal(t, Offsets{Start: 1, End: 1}, replica.machine.GetOffsets())
 }

@@ -110,6 +110,7 @@ func (h *Host) openReplica(assignment Assignment, now time.Time) *replica {
 		IsNodeDown:               h.config.IsNodeDown,
 		IsConfigurationConfirmed: r.isConfigurationConfirmed,
 	}, stored.State, now)
+	r.retention.replayEndIndex = r.group.GetCommitIndex()
 	h.tail.addEntries(r, stored.State.Entries, now)
 	if stored.State.CommitIndex > stored.State.Checkpoint.Position.Index {
 		r.queueReplay()

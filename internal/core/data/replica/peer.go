@@ -131,6 +131,8 @@ func (h *Host) HandleMessages(from identity.NodeID, payload []byte) {
 		default:
 			if isStale := r.group.Step(message, now); isStale {
 				h.stats.StaleMessageCount++
+			} else {
+				r.observeMessage(message)
 			}
 			hasEntries = hasEntries || len(message.Entries) > 0
 			r.markReady()

@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"github.com/churnlog/churnlog/internal/core/raft"
 	"github.com/churnlog/churnlog/internal/core/statemachine"
 )
 
@@ -15,6 +16,28 @@ type retentionState struct {
 	isDeleting bool
 	// unconfirmedSince is when the first of consecutive unconfirmed deletions was planned, or zero.
 	unconfirmedSince time.Time
+
+	// replayEndIndex is the last index known to have committed before this process took part in the
+	// group: the stored commit index, or that of the first append from a leader.
+	replayEndIndex            raft.Index
+	hasAppend, hasReplayEnded bool
+}
+
+// observeMessage receives each message that the group has accepted.
+func (r *replica) observeMessage(message *raft.Message) {
+	if state := &r.retention; !state.hasAppend && message.Kind == raft.MessageAppend && message.Term == r.group.GetTerm() {
+		state.hasAppend, state.replayEndIndex = true, max(state.replayEndIndex, message.CommitIndex)
+	}
+}
+
+// detectReplayEnd precedes the application of the command at index.
+func (r *replica) detectReplayEnd(index raft.Index) {
+	if state := &r.retention; !state.hasReplayEnded && index > state.replayEndIndex {
+		state.hasReplayEnded = true
+		if retainer, isRetainer := r.machine.(statemachine.Retainer); isRetainer {
+			retainer.ObserveReplayEnd()
+		}
+	}
 }
 
 // enforceRetention confirms the policy after planning a deletion, and proposes that same
