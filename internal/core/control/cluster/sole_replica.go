@@ -8,8 +8,8 @@ import (
 // No other replica can tell that the only voter of a group runs on an old disk. The soft state
 // can, while any node that has received it keeps running: it has the voter's last term, and a soleCommit.
 
-// soleCommit is a recent commit in a group whose only voter is on the announcing node. A disk
-// that lacks it may also lack commits of the node's other such groups.
+// soleCommit is the last commit among the groups whose only voter is on the announcing node. They
+// share a WAL, so a disk that lacks any of their commits lacks this one.
 type soleCommit struct {
 	GroupID identity.GroupID `cbor:"1,keyasint"`
 	Term    raft.Term        `cbor:"2,keyasint"`
@@ -20,8 +20,8 @@ type soleCommit struct {
 type soleCommits struct {
 	// latest belongs in the node's presence. inherited is that of an earlier process, as a peer has kept it.
 	latest, inherited soleCommit
-	// indexes has the commit indexes at the last update.
-	indexes map[identity.GroupID]raft.Index
+	// applySequence is the replica.Status.ApplySequence of latest.
+	applySequence uint64
 }
 
 func (a *Agent) isSoleVoter(groupID identity.GroupID) bool {
@@ -33,22 +33,32 @@ func (a *Agent) isSoleVoter(groupID identity.GroupID) bool {
 	return len(group.Voters) == 1 && group.Voters[0].NodeID == a.GetNodeID()
 }
 
-// updateSoleCommit reports whether any such group has committed since the last call.
+// updateSoleCommit reports whether it has replaced soleCommits.latest.
 func (a *Agent) updateSoleCommit() (hasChanged bool) {
-	indexes := map[identity.GroupID]raft.Index{}
+	next := a.soleCommits
 	for _, assignment := range a.reconciler.assignments {
 		if !a.isSoleVoter(assignment.GroupID) {
 			continue
 		}
-		if status, _ := a.config.Host.GetStatus(assignment.GroupID); status.IsServing {
+		if status, _ := a.config.Host.GetStatus(assignment.GroupID); status.IsServing && status.ApplySequence > next.applySequence {
 			position := status.CommittedPosition
-			if indexes[status.GroupID] = position.Index; position.Index != a.soleCommits.indexes[status.GroupID] {
-				a.soleCommits.latest, hasChanged = soleCommit{GroupID: status.GroupID, Term: position.Term, Index: position.Index}, true
-			}
+			next.latest, next.applySequence = soleCommit{GroupID: status.GroupID, Term: position.Term, Index: position.Index}, status.ApplySequence
 		}
 	}
-	a.soleCommits.indexes = indexes
-	return hasChanged
+	// Peers must keep the commit that an outdated disk lacks, for the next process.
+	if next == a.soleCommits || a.hasOutdatedSoleReplica() {
+		return false
+	}
+	a.soleCommits = next
+	return true
+}
+
+// replaceObsoleteSoleCommit follows each view. A commit proves nothing once its group has other voters or is deleted.
+func (a *Agent) replaceObsoleteSoleCommit() {
+	if commits := &a.soleCommits; commits.applySequence != 0 && !a.isSoleVoter(commits.latest.GroupID) {
+		commits.latest, commits.applySequence = soleCommit{}, 0
+		a.announceSoleCommit()
+	}
 }
 
 func (a *Agent) announceSoleCommit() {

@@ -112,6 +112,7 @@ func (a *Agent) publishView(view *metadata.View) bool {
 		a.config.OnSettings(view.Settings)
 	}
 	a.config.OnView(view)
+	a.replaceObsoleteSoleCommit()
 	return true
 }
 

@@ -1,14 +1,17 @@
 package lineage_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/base/version"
+	"github.com/churnlog/churnlog/internal/core/control/controller"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/coretest"
+	"github.com/churnlog/churnlog/internal/core/storage/vfs/vfstest"
 	"github.com/churnlog/churnlog/internal/testing/knownbug"
 )
 
@@ -74,4 +77,100 @@ func TestOutdatedCopyIsDetectedAfterAllNodesWereDown(t *testing.T) {
 			require.True(t, f.FindLeader(groupID) == nil, "the copy leads")
 		})
 	})
+}
+
+// soleReplicas is a node that has the only replica of the partition eventsID, and of the later partition scratchID.
+type soleReplicas struct {
+	*fixture
+	node                *coretest.Node
+	eventsID, scratchID identity.GroupID
+}
+
+func newSoleReplicas(t *testing.T) soleReplicas {
+	f := newFixture(t, 1, 3, version.Supported.Max)
+	s := soleReplicas{fixture: f, node: f.Nodes[2]}
+	s.eventsID, s.scratchID = s.createSoleReplica("events-sole"), s.createSoleReplica("scratch")
+	f.Simulator.RunFor(settleTime)
+	return s
+}
+
+func (s soleReplicas) createSoleReplica(topicName string) identity.GroupID {
+	groupIDs := s.CreateTopic(topicName, 2*len(s.Nodes), metadata.TopicSettings{ReplicaCount: 1}).Groups
+	return groupIDs[slices.IndexFunc(groupIDs, func(groupID identity.GroupID) bool { return s.WaitForLeader(groupID) == s.node })]
+}
+
+func (s soleReplicas) appendRecord(groupID identity.GroupID) {
+	require.NoError(s.t, s.node.Append(groupID, "value").Err)
+}
+
+func (s soleReplicas) restoreNode(backup *vfstest.Backup) {
+	s.node.PowerOff()
+	s.node.FS.Restore(backup)
+	s.node.Start()
+	s.requireEventsWait()
+}
+
+func (s soleReplicas) requireEventsWait() {
+	s.t.Helper()
+	s.Simulator.RunFor(2 * settleTime)
+	require.True(s.t, s.FindLeader(s.eventsID) == nil, "the restored replica leads")
+}
+
+func TestRestoredSoleReplicaWaitsAfterTheLastCommittingGroupHasLeft(t *testing.T) {
+	for name, newRequest := range map[string]func(identity.Token) controller.Request{
+		"deleted": func(topicID identity.Token) controller.Request {
+			return controller.Request{DeleteTopic: &controller.DeleteTopic{ID: topicID}}
+		},
+		"replicated": func(topicID identity.Token) controller.Request {
+			return controller.Request{AlterTopic: &controller.AlterTopic{ID: topicID, ReplicaCount: new(3)}}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newSoleReplicas(t)
+			backup := takeBackup(s.node)
+			s.appendRecord(s.eventsID)
+			s.Simulator.RunFor(settleTime)
+			s.appendRecord(s.scratchID)
+			s.Simulator.RunFor(settleTime)
+			scratch, _ := s.GetView().GetGroup(s.scratchID)
+			_, err := s.Submit(newRequest(scratch.TopicID))
+			require.NoError(t, err)
+			s.WaitUntilHealthy()
+			s.Simulator.RunFor(settleTime)
+			s.restoreNode(backup)
+		})
+	}
+}
+
+func TestRestoredSoleReplicaWaitsIfAnotherCommittedJustBeforeTheSnapshot(t *testing.T) {
+	t.Parallel()
+	s := newSoleReplicas(t)
+	s.appendRecord(s.scratchID)
+	backup := takeBackup(s.node)
+	s.appendRecord(s.eventsID)
+	s.Simulator.RunFor(settleTime)
+	s.restoreNode(backup)
+}
+
+func TestRestoredSoleReplicaWaitsAfterAnotherGroupHasShrunkToItsNode(t *testing.T) {
+	t.Parallel()
+	s := newSoleReplicas(t)
+	backup := takeBackup(s.node)
+	s.appendRecord(s.eventsID)
+	s.Simulator.RunFor(settleTime)
+	s.restoreNode(backup)
+	topic := s.CreateTopic("shrinking", 2*len(s.Nodes), metadata.TopicSettings{ReplicaCount: 3})
+	_, err := s.Submit(controller.Request{AlterTopic: &controller.AlterTopic{ID: topic.ID, ReplicaCount: new(1)}})
+	require.NoError(t, err)
+	s.WaitUntil("the node has another sole replica", func() bool {
+		return slices.ContainsFunc(topic.Groups, func(groupID identity.GroupID) bool {
+			status, _ := s.node.Host.GetStatus(groupID)
+			return status.IsServing && len(status.Configuration.Voters) == 1
+		})
+	})
+	s.Simulator.RunFor(settleTime)
+	s.node.Kill()
+	s.node.Start()
+	s.requireEventsWait()
 }

@@ -28,6 +28,7 @@ type replica struct {
 	peerIDs  []identity.NodeID
 
 	appliedIndex     raft.Index
+	applySequence    uint64
 	appliedBytes     int64
 	sizeBytes        int64 // of machine, after the last command
 	hasObsoleteFiles bool  // a checkpoint would free disk space
@@ -114,6 +115,7 @@ func (r *replica) applyEntries(entries []raft.Entry, now time.Time) {
 		r.finishAppendedProposals(entry, result, now)
 	}
 	r.host.stats.AppliedEntryCount += uint64(len(entries))
+	r.applySequence = r.host.stats.AppliedEntryCount
 	r.notifyWatches()
 }
 

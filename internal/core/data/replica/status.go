@@ -40,6 +40,8 @@ type Status struct {
 	LastPosition           raft.Position
 	CommittedPosition      raft.Position
 	AppliedIndex           raft.Index
+	// ApplySequence orders the replicas of a Host by their last applied entry. It is 0 before the first one.
+	ApplySequence uint64
 	// HealthyVoterCount is, on a leader, the number of voters that are reachable,
 	// caught up and not recovering.
 	HealthyVoterCount int
@@ -125,6 +127,7 @@ func (r *replica) getStatus() Status {
 		CanCampaign:               r.group.CanCampaign(),
 		AssignedGeneration:        r.getAssignedGeneration(),
 		AppliedIndex:              r.appliedIndex,
+		ApplySequence:             r.applySequence,
 		HealthyVoterCount:         r.observed.healthyVoterCount,
 		IsPreferredLeaderDegraded: r.isPreferredLeaderDegraded(),
 		IsOutOfSpace:              r.isLeader() && r.isOutOfSpace(),
