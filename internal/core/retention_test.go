@@ -150,3 +150,14 @@ func TestRestartsDoNotExtendRetention(t *testing.T) {
 	waitForStoredRecords(cluster, returning, groupID, 0)
 	require.Less(t, cluster.Simulator.Now().Sub(appendTime), outageRetentionTime*5/4)
 }
+
+func TestPauseDoesNotExtendRetention(t *testing.T) {
+	t.Parallel()
+	cluster := coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: 1})
+	groupID := cluster.CreateTopic("events", 1, metadata.TopicSettings{ReplicaCount: 1, RetentionTime: outageRetentionTime}).Groups[0]
+	cluster.Simulator.RunFor(controller.ReportInterval)
+	node := cluster.Nodes[0]
+	require.NoError(t, node.Append(groupID, "value").Err)
+	node.StallQueues(outageRetentionTime*3/4, "loop")
+	require.Less(t, waitForStoredRecords(cluster, node, groupID, 0), outageRetentionTime*5/4)
+}

@@ -8,8 +8,9 @@ type Retainer interface {
 	// ObserveReplayEnd is called once, before the first command that may have committed after the
 	// start of this process. The machine cannot tell when an earlier one did.
 	ObserveReplayEnd()
-	// ObserveTime is called about once a second on every replica, and before each PlanDeletion.
-	ObserveTime(now time.Time)
+	// ObserveTime reports when the last command was applied. From ObserveReplayEnd on, it is called about
+	// once a second on every replica that has the time, and before each PlanDeletion that has one.
+	ObserveTime(appliedAt time.Time)
 	// PlanDeletion returns a command that deletes what the policy does not retain, or nil. The local
 	// metadata may be outdated. So the leader must then synchronize it with the controller, and may
 	// propose command only if isPolicyUnchanged holds afterward.

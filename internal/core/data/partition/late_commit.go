@@ -7,8 +7,7 @@ import (
 	"github.com/churnlog/churnlog/internal/core/storage/segment"
 )
 
-// maxCommitDelay is how much older than its observation the time of a new batch may be. It
-// includes the second between two observations.
+// maxCommitDelay is how much older than its application the time of a new batch may be.
 const maxCommitDelay = 2 * time.Second
 
 // commitObserver finds batches that committed long after the time in their command, for example
@@ -29,16 +28,16 @@ func (m *Machine) ObserveReplayEnd() {
 }
 
 // ObserveTime implements statemachine.Retainer.
-func (m *Machine) ObserveTime(now time.Time) {
+func (m *Machine) ObserveTime(appliedAt time.Time) {
 	observer := &m.commits
-	if now.IsZero() || !observer.hasReplayEnded {
+	if !observer.hasReplayEnded {
 		return
 	}
 	for stored := range m.log.ListAppendTimes(observer.endOffset) {
-		deadline := time.UnixMilli(min(stored.LastAppendMillis, now.UnixMilli())).Add(maxCommitDelay)
-		if deadline.Before(now) {
+		deadline := time.UnixMilli(min(stored.LastAppendMillis, appliedAt.UnixMilli())).Add(maxCommitDelay)
+		if deadline.Before(appliedAt) {
 			observer.lateCommits = slices.DeleteFunc(observer.lateCommits, func(late segment.AppendTime) bool { return late.BaseOffset == stored.BaseOffset })
-			observer.lateCommits = append(observer.lateCommits, segment.AppendTime{BaseOffset: stored.BaseOffset, LastAppendMillis: now.UnixMilli()})
+			observer.lateCommits = append(observer.lateCommits, segment.AppendTime{BaseOffset: stored.BaseOffset, LastAppendMillis: appliedAt.UnixMilli()})
 		}
 	}
 	observer.endOffset = m.GetOffsets().End

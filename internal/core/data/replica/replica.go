@@ -104,7 +104,7 @@ func (r *replica) applyEntries(entries []raft.Entry, now time.Time) {
 		entry := &entries[index]
 		var result statemachine.Result
 		if entry.Kind == raft.EntryCommand {
-			r.detectReplayEnd(entry.Index)
+			r.observeCommand(entry.Index, now)
 			result = r.machine.Apply(uint64(entry.Term), entry.Data)
 			r.appliedBytes += int64(len(entry.Data))
 			sizeBytes := r.machine.SizeBytes()

@@ -19,8 +19,10 @@ type retentionState struct {
 
 	// replayEndIndex is the last index known to have committed before this process took part in the
 	// group: the stored commit index, or that of the first append from a leader.
-	replayEndIndex            raft.Index
-	hasAppend, hasReplayEnded bool
+	replayEndIndex raft.Index
+	hasAppend      bool
+	// lastAppliedAt is the time of the last command, or zero until the replay has ended.
+	lastAppliedAt time.Time
 }
 
 // observeMessage receives each message that the group has accepted.
@@ -30,14 +32,17 @@ func (r *replica) observeMessage(message *raft.Message) {
 	}
 }
 
-// detectReplayEnd precedes the application of the command at index.
-func (r *replica) detectReplayEnd(index raft.Index) {
-	if state := &r.retention; !state.hasReplayEnded && index > state.replayEndIndex {
-		state.hasReplayEnded = true
-		if retainer, isRetainer := r.machine.(statemachine.Retainer); isRetainer {
-			retainer.ObserveReplayEnd()
+// observeCommand precedes the application of the command at index.
+func (r *replica) observeCommand(index raft.Index, now time.Time) {
+	state := &r.retention
+	if state.lastAppliedAt.IsZero() {
+		retainer, isRetainer := r.machine.(statemachine.Retainer)
+		if !isRetainer || index <= state.replayEndIndex {
+			return
 		}
+		retainer.ObserveReplayEnd()
 	}
+	state.lastAppliedAt = now
 }
 
 // enforceRetention confirms the policy after planning a deletion, and proposes that same
@@ -47,8 +52,10 @@ func (r *replica) enforceRetention(agreedTime, now time.Time) {
 	if !isRetainer {
 		return
 	}
-	retainer.ObserveTime(agreedTime)
 	state := &r.retention
+	if !agreedTime.IsZero() && !state.lastAppliedAt.IsZero() {
+		retainer.ObserveTime(agreedTime.Add(-now.Sub(state.lastAppliedAt)))
+	}
 	if state.isDeleting {
 		return
 	}
