@@ -19,5 +19,6 @@ second. `TestRetentionWorksWithoutController` asserted the unsafe behavior, and 
 variants each held in 3 of 3 runs.
 
 **Fault tests.** The simulator and the fault harness share `internal/testing/deletion`, which knows the permitted deletions. On 2456da6 with these checks and
-without the call of `SyncMetadata`, the simulator did not find the loss in 541 seeds. One run of
+without the call of `SyncMetadata`, the simulator did not find the loss in 541 seeds, because random faults rarely hide a removal for long enough. It now also cuts off a
+quorum at the commit of a removal, and found the loss in 1 of 200 seeds. One run of
 `churnlog-faults --seed 1 --duration 150s --nodes 5 --replicas 3 --partitions 3 --faults partition,partial-partition,kill,kill-all --changing-topics 24` reported it after 90 s.

@@ -47,8 +47,7 @@ func hasRetentionLimit(topic metadata.Topic) bool {
 	return topic.Settings.RetentionBytes > 0 || hasShortRetentionTime(topic)
 }
 
-// toggleRetention gives the topic of a producer a short retention time, or removes its limits
-// while the producer's partition keeps a quorum that cannot learn of the removal.
+// toggleRetention gives the topic of a producer a short retention time, or removes its limits.
 func (o *operator) toggleRetention() bool {
 	group, _ := o.view.GetGroup(chooseOne(o.random, o.producers...).groupID)
 	topic, _ := o.view.GetTopicByID(group.TopicID)
@@ -58,7 +57,6 @@ func (o *operator) toggleRetention() bool {
 	retentionTime := time.Second
 	if hasRetentionLimit(topic) {
 		retentionTime = 0
-		o.isolateQuorum(group)
 	}
 	o.request = &controller.Request{AlterTopic: &controller.AlterTopic{ID: topic.ID, RetentionTime: &retentionTime, RetentionBytes: new(int64(0))}}
 	return true

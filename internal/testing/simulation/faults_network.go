@@ -3,6 +3,7 @@ package simulation
 import (
 	"time"
 
+	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 )
 
@@ -52,12 +53,28 @@ func injectPartition(m *machine, record func()) {
 	m.simulation.blockRoutes(func(from, to *machine) bool { return side[from] != side[to] })
 }
 
-// isolateQuorum separates the smallest majority of the voters of group from all other machines.
+// hideRetentionRemoval follows each commit of metadata. If that removes the retention limit of a producer's
+// partition, it may cut off a quorum of the partition before the controller leader has told any node.
+func (s *simulation) hideRetentionRemoval(previous *metadata.View) {
+	for _, p := range s.producers {
+		group, _ := s.view.GetGroup(p.groupID)
+		topic, exists := s.view.GetTopicByID(group.TopicID)
+		earlier, _ := previous.GetTopicByID(group.TopicID)
+		if s.isInjectingFaults && exists && hasRetentionLimit(earlier) && !hasRetentionLimit(topic) && drawBool(s.random, 0.5) {
+			s.isolateQuorum(group)
+			return
+		}
+	}
+}
+
+// isolateQuorum separates at most the smallest majority of the voters of group from all other machines. It omits the controller leader.
 func (s *simulation) isolateQuorum(group metadata.Group) {
 	s.addCount(countIsolatedQuorum)
-	side := map[*machine]bool{}
-	for _, index := range s.random.Perm(len(group.Voters))[:len(group.Voters)/2+1] {
-		side[s.hosts[group.Voters[index].NodeID]] = true
+	side, controllerLeader := map[*machine]bool{}, s.chooseServer(identity.ControllerGroupID)
+	for _, voter := range group.Voters {
+		if m := s.hosts[voter.NodeID]; m != nil && m.process != controllerLeader && len(side) <= len(group.Voters)/2 {
+			side[m] = true
+		}
 	}
 	s.blockRoutes(func(from, to *machine) bool { return side[from] != side[to] })
 }

@@ -119,6 +119,7 @@ func (s *simulation) handleViewChange(view *metadata.View, delta *metadata.Delta
 	}
 	s.logger.Info("committed metadata", "delta", delta)
 	s.checkSettingsChanges(previous)
+	s.hideRetentionRemoval(previous)
 	s.counts[countRetiredNode] += uint64(len(delta.DeletedNodes))
 	for _, group := range delta.Groups {
 		if group.Kind == statemachine.KindCoordinator && s.histories[group.ID] == nil {
