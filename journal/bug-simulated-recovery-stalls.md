@@ -1,12 +1,12 @@
-# Two simulated clusters did not recover (open)
+# A simulated cluster did not recover from a reboot (open)
 
-**Found by** the simulator, on intermediate commits of the change that adds round trips to election timeouts. Both are liveness failures. They were seeds 68 and 36; commit 659c649 has that change on a later base.
+**Found by** the simulator, in seed 36 of an intermediate commit of the change that adds round trips to election timeouts. Commit 659c649 has that change
+on a later base. Seed 68 had [another stall](bug-refused-copy-blocks-original.md), which is fixed.
 
-| Check | State after 60 s without faults |
-| --- | --- |
-| `convergence` | After a copy ran beside its original, a peer kept refusing the original's catch-up as a possible copy. The controller had a leader that stayed recovering. |
-| `shutdown` | After a reboot of all nodes but one, neither the controller nor a group with four of its five voters elected a leader. |
+**Symptom.** The `shutdown` check failed. For 60 s after a reboot of all nodes but one, neither the controller nor a group with four of its five voters elected a leader.
 
-**Cause.** Unknown. Whether the change causes them or only alters the schedules of those seeds was not determined.
+**Cause.** Unknown. Whether the change causes it or only alters the schedule of that seed was not determined. The records of old copies, which
+caused the other stall, are ruled out: every process had restarted, and they are only in memory.
 
-**Fix.** None was tried. No test forces either state, because a seed repeats only with the same source code.
+**Test.** No test forces this state, so there is no expected failure. A seed repeats only with the same source code, and that commit was not kept.
+The `shutdown` check, which found it, still runs in the fixed seeds.

@@ -228,7 +228,7 @@ func (g *Guard) CheckPeer(peer transport.Process, isDialer bool) error {
 	if err := checkHistory(g.view, peer, g.config.HasContact()); err != nil {
 		return err
 	}
-	if err := g.oldCopies.checkPeer(g.view, peer, g.config.Loop.Now()); err != nil || !isDialer {
+	if err := g.oldCopies.checkPeer(g.view, peer, g.config.Transport.GetLineageID(peer.NodeID), g.config.Loop.Now()); err != nil || !isDialer {
 		return err
 	}
 	// After all addresses have changed, an old backup knows none at which it could dial in.

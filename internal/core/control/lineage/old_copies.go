@@ -32,6 +32,8 @@ type voterRecord struct {
 	original transport.Process
 	// copySeenAt and copyLastSeenAt span the recent handshakes of old copies.
 	copySeenAt, copyLastSeenAt time.Time
+	// acceptedBootID is the last old copy that has passed the hold.
+	acceptedBootID identity.BootID
 }
 
 func (r *voterRecord) isOldCopy(peer transport.Process) bool {
@@ -41,7 +43,8 @@ func (r *voterRecord) isOldCopy(peer transport.Process) bool {
 }
 
 // checkPeer refuses old copies while they are a majority, whether or not their originals run.
-func (c oldCopies) checkPeer(view *metadata.View, peer transport.Process, now time.Time) error {
+// linkedID is the lineage to which the node of peer has a link, or 0.
+func (c oldCopies) checkPeer(view *metadata.View, peer transport.Process, linkedID identity.LineageID, now time.Time) error {
 	group, _ := view.GetGroup(identity.ControllerGroupID)
 	isVoter := func(nodeID identity.NodeID) bool {
 		return slices.ContainsFunc(group.Voters, func(voter identity.Member) bool { return voter.NodeID == nodeID })
@@ -53,7 +56,9 @@ func (c oldCopies) checkPeer(view *metadata.View, peer transport.Process, now ti
 	node, _ := view.GetNode(peer.NodeID)
 	record := c[peer.NodeID]
 	if record == nil || node.GetLineageID() == peer.Lineage.ID || !record.isOldCopy(peer) {
-		c[peer.NodeID] = &voterRecord{original: peer}
+		if linkedID == 0 || linkedID == peer.Lineage.ID { // the transport refuses any other as a duplicate
+			c[peer.NodeID] = &voterRecord{original: peer}
+		}
 		return nil
 	}
 	if now.Sub(record.copyLastSeenAt) > oldCopyTimeout {
@@ -69,9 +74,10 @@ func (c oldCopies) checkPeer(view *metadata.View, peer transport.Process, now ti
 	switch {
 	case copyCount > len(group.Voters)/2:
 		return ErrCopiedMajority
-	case now.Sub(record.copySeenAt) < oldCopyHoldTime:
+	case peer.BootID != record.acceptedBootID && now.Sub(record.copySeenAt) < oldCopyHoldTime:
 		return errMayBeCopy
 	default:
+		record.acceptedBootID = peer.BootID
 		return nil
 	}
 }
