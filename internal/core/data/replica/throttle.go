@@ -14,6 +14,8 @@ import (
 const (
 	minThrottledBytesPerSecond = 1 << 20
 	throttleRequestTimeout     = 10 * time.Second
+	// learnerReviewInterval is the time in which a learner that follows the log must gain on the producers.
+	learnerReviewInterval = 5 * time.Second
 )
 
 // throttleMethod tells a leader that a copy does not gain on the producers, although it
@@ -25,14 +27,22 @@ type throttleRequest struct {
 	ReplicaID identity.ReplicaID `cbor:"2,keyasint"` // of the sender
 }
 
-// throttle limits a leader's append rate while producers outrun a catch-up. Each miss
-// or request halves the rate, and the limit ends when that follower reaches the tail.
+// throttle limits a leader's append rate while producers outrun a catch-up. Each miss, request or
+// failed review of a learner halves the rate, and the limit ends when that follower reaches the tail.
 type throttle struct {
 	appliedBytes          int64 // at the last maintenance pass
 	appliedBytesPerSecond int64 // before it
 	// followerID is the cause of the limit, or 0 without one.
 	followerID identity.ReplicaID
 	missCount  int // the highest CatchUpMissCount that the limit reflects
+	learner    learnerSample
+}
+
+// learnerSample is the position of a learner that follows the log and has not reached its tail.
+type learnerSample struct {
+	replicaID                identity.ReplicaID // 0 without such a learner
+	matchIndex, appliedIndex raft.Index
+	takenAt                  time.Time
 }
 
 func (t *throttle) measureRate(appliedBytes int64) {
@@ -58,6 +68,30 @@ func (r *replica) updateThrottle() {
 			t.missCount = follower.CatchUpMissCount
 			r.halveRate(follower.Member.ReplicaID)
 		}
+		if !follower.IsVoter {
+			r.reviewLearner(follower)
+		}
+	}
+}
+
+// reviewLearner lowers the rate for a learner that advances, but not faster than the producers. Its
+// copies may all succeed and so cause no miss, but it would never become a voter.
+func (r *replica) reviewLearner(learner raft.FollowerStatus) {
+	sample, now := &r.throttle.learner, r.host.config.Loop.Now()
+	if !r.benefitsFromThrottle(learner) {
+		*sample = learnerSample{}
+		return
+	}
+	if sample.replicaID == learner.Member.ReplicaID && learner.MatchIndex >= sample.matchIndex {
+		if !learner.IsCatchingUp && now.Sub(sample.takenAt) < learnerReviewInterval {
+			return
+		}
+		if syncedCount := learner.MatchIndex - sample.matchIndex; syncedCount > 0 && syncedCount <= r.appliedIndex-sample.appliedIndex {
+			r.halveRate(sample.replicaID)
+		}
+	}
+	if *sample = (learnerSample{}); !learner.IsCatchingUp && learner.MatchIndex > 0 {
+		*sample = learnerSample{learner.Member.ReplicaID, learner.MatchIndex, r.appliedIndex, now}
 	}
 }
 

@@ -9,8 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/churnlog/churnlog/internal/core"
+	"github.com/churnlog/churnlog/internal/core/control/controller"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/coretest"
+	"github.com/churnlog/churnlog/internal/core/raft"
 	"github.com/churnlog/churnlog/internal/testing/knownbug"
 )
 
@@ -92,4 +94,29 @@ func TestCopyBelowTheLowestThrottledRateCatchesUp(t *testing.T) {
 	knownbug.ExpectFailure(t, "slow-learner-never-finishes", "the follower is still behind", func(t require.TestingT) {
 		require.True(t, hasCaughtUp, "the follower is still behind")
 	})
+}
+
+// The windows and the lag limit are a sixteenth of the defaults, so 4 MB/s stand for 64 MB/s.
+func TestDistantLearnerThatFollowsTheLogTooSlowlyBecomesAVoter(t *testing.T) {
+	t.Parallel()
+	f := &fixture{Cluster: coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: 2, Configure: func(config *core.Config) {
+		limits := raft.DefaultLimits()
+		limits.MaxMessageBytes, limits.MaxInflightBytes, limits.MaxLagBytes = 64<<10, 512<<10, 256<<10
+		config.Instrumentation.RaftLimits, config.CatchUpChunkBytes = limits, 64<<10
+	}})}
+	f.groupID = f.CreateTopic("events", 1, metadata.TopicSettings{ReplicaCount: 1, RetentionTime: 10 * time.Second}).Groups[0]
+	f.WaitUntilBalanced()
+	f.leader = f.WaitForLeader(f.groupID)
+	f.leader.SetDelay(80 * time.Millisecond)
+	producer := &fastProducer{fixture: f, lastProgressTime: f.Simulator.Now()}
+	producer.sendBatch()
+	f.Simulator.RunFor(time.Second)
+
+	_, err := f.Submit(controller.Request{DrainNode: &controller.DrainNode{NodeID: f.leader.Agent.GetNodeID()}})
+	require.NoError(t, err)
+	require.True(t, f.Simulator.RunUntil(25*time.Second, func() bool {
+		return slices.ContainsFunc(f.leader.Host.ListFollowers(f.groupID), func(follower raft.FollowerStatus) bool { return follower.IsVoter })
+	}), "the learner is still behind")
+	require.Less(t, producer.maxPause, 100*time.Millisecond)
+	require.Zero(t, f.leader.Host.GetStats().ThrottledGroupCount)
 }
