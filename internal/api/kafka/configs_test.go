@@ -117,6 +117,16 @@ func TestIncrementalAlterConfigsChangesOnlyNamedSettingsInEveryVersion(t *testin
 	}
 }
 
+// MirrorMaker 2 resets every setting that the source topic does not override.
+func TestResetOfAnUnknownSettingDoesNotBlockOtherChanges(t *testing.T) {
+	h := newHarness(t, Config{})
+	h.createTopic("events", 1)
+	request := newIncrementalRequest(eventsResource,
+		settingChange{"share.auto.offset.reset", nil, operationDelete}, settingChange{"retention.ms", new("60000"), operationSet})
+	requireCode(t, nil, h.connect().alterIncrementally(request).ErrorCode)
+	require.Equal(t, time.Minute, h.getEventsSettings().RetentionTime)
+}
+
 func TestAlterConfigsReplacesAllSettingsInEveryVersion(t *testing.T) {
 	h := newHarness(t, Config{})
 	topic, client := h.createTopic("events", 1), h.connect()
@@ -150,7 +160,7 @@ func TestRefusedSettingIsNamedAndNothingChanges(t *testing.T) {
 	valid := settingChange{"retention.bytes", new("1000"), operationSet}
 	for expectedMessage, change := range map[string]settingChange{
 		`the topic setting "preallocate"`:           {"preallocate", new("true"), operationSet},
-		`the topic setting "retention.hours"`:       {"retention.hours", nil, operationDelete},
+		`the topic setting "retention.hours"`:       {"retention.hours", new("1"), operationSet},
 		`"retention.bytes" more than once`:          {"Retention.Bytes", new("1"), operationSet},
 		`retention.ms: the value is null`:           {"retention.ms", nil, operationSet},
 		`retention.ms: operation 2 (APPEND)`:        {"retention.ms", new("1"), operationAppend},

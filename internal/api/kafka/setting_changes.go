@@ -67,6 +67,9 @@ func resolveChanges(changes []settingChange) (map[string]*string, error) {
 	for _, change := range changes {
 		name := normalizeSettingName(change.name)
 		index := slices.IndexFunc(topicSettings, func(setting topicSetting) bool { return setting.name == name })
+		if index < 0 && change.operation == kmsg.IncrementalAlterConfigOpDelete {
+			continue // no topic has it
+		}
 		if index < 0 {
 			return nil, fmt.Errorf("churnlog does not support the topic setting %.64q", name)
 		}
