@@ -104,6 +104,7 @@ func requireConsistentState(t require.TestingT, m *Machine) (restored *Machine) 
 	require.True(t, slices.Equal(state, restored.TakeSnapshot().State()))
 	require.Equal(t, restored.sizeBytes, m.sizeBytes)
 	require.Equal(t, restored.userUsage, m.userUsage)
+	require.Equal(t, restored.userMemberBytes, m.userMemberBytes)
 	return restored
 }
 

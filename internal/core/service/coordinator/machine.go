@@ -44,6 +44,8 @@ type Machine struct {
 	sizeBytes     int // the sum over groups
 	userUsage     userUsage
 	snapshotCount uint64
+	// userMemberBytes is the sum of getUserMemberBytes over groups.
+	userMemberBytes int
 
 	// The remaining fields do not affect the replicated state.
 	expiryPlanner expiryPlanner
@@ -86,7 +88,7 @@ func (m *Machine) Apply(term uint64, encoded []byte) statemachine.Result {
 	case c.Request != nil:
 		err = m.applyRequest(c.Request, c.UnixMillis)
 	case c.Transition != nil:
-		err = m.changeMembership(c.Transition.Group, c.UnixMillis, func(g *group, _ int) error { return g.applyTransition(term, c.Transition) })
+		err = m.changeMembership(c.Transition.Group, c.UnixMillis, 0, func(g *group, _ int) error { return g.applyTransition(term, c.Transition) })
 	case c.Expiry != nil:
 		m.applyExpiry(c.Expiry, c.UnixMillis)
 	default:
@@ -104,19 +106,19 @@ func (m *Machine) applyRequest(r *Request, unixMillis int64) error {
 	case r.List != nil:
 		return errUnknownOperation
 	case r.CommitOffsets != nil:
-		return m.changeGroup(r.Group, unixMillis, rebalanceReserveBytes, m.limitToShare(r, func(g *group, freeBytes int) error {
+		return m.changeGroup(r.Group, unixMillis, m.getReservedBytes(r), m.limitToShare(r, func(g *group, freeBytes int) error {
 			return g.applyCommit(r.Sender, r.CommitOffsets.Offsets, freeBytes)
 		}))
 	case r.Join != nil:
-		return m.changeMembership(r.Group, unixMillis, m.limitToShare(r, func(g *group, freeBytes int) error {
+		return m.changeMembership(r.Group, unixMillis, m.getReservedBytes(r), m.limitToShare(r, func(g *group, freeBytes int) error {
 			return g.applyJoin(r.Sender, r.Join, freeBytes)
 		}))
 	case r.Sync != nil:
-		return m.changeMembership(r.Group, unixMillis, m.limitToShare(r, func(g *group, freeBytes int) error {
+		return m.changeMembership(r.Group, unixMillis, m.getReservedBytes(r), m.limitToShare(r, func(g *group, freeBytes int) error {
 			return g.applySync(r.Sender, r.Sync, freeBytes)
 		}))
 	case r.Leave != nil:
-		return m.changeMembership(r.Group, unixMillis, func(g *group, _ int) error { return g.applyLeave(r.Sender) })
+		return m.changeMembership(r.Group, unixMillis, 0, func(g *group, _ int) error { return g.applyLeave(r.Sender) })
 	default:
 		return m.applyDeletion(r, unixMillis)
 	}
@@ -143,8 +145,8 @@ func (m *Machine) applyDeletion(r *Request, unixMillis int64) error {
 // groupChange modifies g, which may grow by freeBytes, or returns an error and leaves it unchanged.
 type groupChange func(g *group, freeBytes int) error
 
-func (m *Machine) changeMembership(name string, unixMillis int64, change groupChange) error {
-	err := m.changeGroup(name, unixMillis, 0, change)
+func (m *Machine) changeMembership(name string, unixMillis int64, reservedBytes int, change groupChange) error {
+	err := m.changeGroup(name, unixMillis, reservedBytes, change)
 	if err == nil && m.onMembershipChange != nil {
 		m.onMembershipChange(name)
 	}
@@ -154,11 +156,9 @@ func (m *Machine) changeMembership(name string, unixMillis int64, change groupCh
 // changeGroup creates the group if change succeeds. reservedBytes of the shard stay free.
 func (m *Machine) changeGroup(name string, unixMillis int64, reservedBytes int, change groupChange) error {
 	g, exists := m.getGroup(name)
-	otherBytes, previousOwnerName := m.sizeBytes, g.OwnerName
+	otherBytes, previousOwnerName, previousMemberBytes := m.sizeBytes, g.OwnerName, g.getUserMemberBytes()
 	if exists {
 		otherBytes -= g.getSizeBytes()
-	} else {
-		reservedBytes = rebalanceReserveBytes
 	}
 	if g.snapshotCount != m.snapshotCount {
 		g = g.clone()
@@ -175,6 +175,7 @@ func (m *Machine) changeGroup(name string, unixMillis int64, reservedBytes int, 
 	m.groups.ReplaceOrInsert(g)
 	m.userUsage.addBytes(previousOwnerName, otherBytes-m.sizeBytes)
 	m.userUsage.addBytes(g.OwnerName, g.getSizeBytes())
+	m.userMemberBytes += g.getUserMemberBytes() - previousMemberBytes
 	m.sizeBytes = otherBytes + g.getSizeBytes()
 	return nil
 }
@@ -182,6 +183,7 @@ func (m *Machine) changeGroup(name string, unixMillis int64, reservedBytes int, 
 func (m *Machine) deleteGroup(g *group) {
 	m.groups.Delete(g)
 	m.userUsage.addBytes(g.OwnerName, -g.getSizeBytes())
+	m.userMemberBytes -= g.getUserMemberBytes()
 	m.sizeBytes -= g.getSizeBytes()
 }
 

@@ -25,6 +25,31 @@ func (u userUsage) addBytes(userName string, addedBytes int) {
 	}
 }
 
+// getUserMemberBytes returns what joins and assignments have added to g if a user owns it, or 0.
+func (g *group) getUserMemberBytes() int {
+	if g.OwnerName == "" {
+		return 0
+	}
+	return len(g.ProtocolType) + g.memberBytes
+}
+
+// getReservedBytes returns the part of maxShardBytes that r must leave free.
+func (m *Machine) getReservedBytes(r *Request) int {
+	switch _, exists := m.getGroup(r.Group); {
+	case exists && r.CommitOffsets == nil:
+		return 0
+	case r.UserCount > 0: // members within the reserve must not displace a guaranteed part
+		return m.getFreeReserveBytes()
+	default:
+		return rebalanceReserveBytes
+	}
+}
+
+// getFreeReserveBytes returns what the members of users' groups leave of rebalanceReserveBytes.
+func (m *Machine) getFreeReserveBytes() int {
+	return max(rebalanceReserveBytes-m.userMemberBytes, 0)
+}
+
 // getShareBytes returns how much of a shard one user may own: half of what the others leave.
 // So several users that exhaust their shares still leave room for a further one.
 func getShareBytes(shardBytes, ownedBytes int) int {
@@ -70,8 +95,9 @@ func (m *Machine) getFreeShareBytes(r *Request) int {
 	for _, userBytes := range m.userUsage { // a sum does not depend on the order
 		unclaimedBytes -= min(userBytes, guaranteedBytes)
 	}
-	// Members may use their reserve only below the capacity, or they would take the unclaimed parts.
 	commonBytes := shardCapacityBytes - rebalanceReserveBytes + reserveBytes - max(unclaimedBytes, 0) - shardBytes
+	// Admins, and users before cluster version 3, can fill the shard beyond the common limit. Members keep their reserve.
+	commonBytes = max(commonBytes, min(reserveBytes, m.getFreeReserveBytes()))
 	return max(min(freeBytes, commonBytes), guaranteedBytes-ownedBytes)
 }
 

@@ -93,3 +93,40 @@ func TestShardWarnsBeforeItRefusesUsersWithinTheirShares(t *testing.T) {
 	}
 	require.InDelta(t, 1, f.getUsageRatio(), 0.05)
 }
+
+func TestMembersKeepTheirReserveInAShardThatAnAdminFilled(t *testing.T) {
+	const userCount = 40
+	for _, filledBytes := range []int{12 << 20, 13 << 20, shardCapacityBytes - 100<<10} {
+		t.Run(fmt.Sprint(filledBytes), func(t *testing.T) {
+			f := newMachineFixture(t)
+			submitAs := func(userName string, request Request) error {
+				f.groupName, request.UserName, request.UserCount = userName, userName, userCount
+				return f.submitRequest(request)
+			}
+			commitAs := func(userName string, partitionCount int) error {
+				return submitAs(userName, Request{Sender: nonMember, CommitOffsets: &CommitOffsets{Offsets: newOffsets(partitionCount)}})
+			}
+			userNames := []string{"alice", "bob"}
+			for _, userName := range userNames {
+				require.NoError(t, commitAs(userName, 2000))
+				require.Greater(t, f.userUsage[userName], guaranteedShardBytes/userCount)
+			}
+			for index := 0; f.sizeBytes < filledBytes; index++ {
+				f.groupName = fmt.Sprint(index)
+				require.NoError(t, f.commitAs("", 1000))
+			}
+
+			previousBytes, join := f.sizeBytes, newJoin("range")
+			join.Member.Protocols[0].Metadata = make([]byte, 16<<10)
+			for _, userName := range userNames {
+				for index, err := 0, error(nil); err == nil; index++ {
+					err = submitAs(userName, Request{Sender: Sender{MemberID: fmt.Sprint(index)}, Join: join})
+				}
+			}
+			require.InDelta(t, rebalanceReserveBytes, f.sizeBytes-previousBytes, 17<<10)
+			require.NoError(t, commitAs("carol", 1000), "the members took a guaranteed part")
+			require.ErrorIs(t, commitAs("carol", 2000), ErrLimitExceeded)
+			requireConsistentState(t, f.Machine)
+		})
+	}
+}

@@ -46,7 +46,7 @@ func (m *Machine) Restore(state []byte) error {
 	if document.FormatVersion != formatVersion {
 		return fmt.Errorf("coordinator state: expected format version %d, actual %d: %w", formatVersion, document.FormatVersion, codec.ErrMalformed)
 	}
-	groups, sizeBytes, usage := newGroupTree(), 0, userUsage{}
+	groups, sizeBytes, usage, userMemberBytes := newGroupTree(), 0, userUsage{}, 0
 	for _, g := range document.Groups { // a copy, so that no group keeps the others in memory
 		if _, isDuplicate := groups.ReplaceOrInsert(&g); isDuplicate || !g.isWellFormed() {
 			return fmt.Errorf("coordinator state: group %q is duplicate or inconsistent: %w", g.Name, codec.ErrMalformed)
@@ -55,8 +55,9 @@ func (m *Machine) Restore(state []byte) error {
 		g.snapshotCount = m.snapshotCount
 		sizeBytes += g.getSizeBytes()
 		usage.addBytes(g.OwnerName, g.getSizeBytes())
+		userMemberBytes += g.getUserMemberBytes()
 	}
-	m.groups, m.sizeBytes, m.userUsage = groups, sizeBytes, usage
+	m.groups, m.sizeBytes, m.userUsage, m.userMemberBytes = groups, sizeBytes, usage, userMemberBytes
 	return nil
 }
 
