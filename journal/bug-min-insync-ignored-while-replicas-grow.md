@@ -13,7 +13,7 @@ each append would not suffice, because a leader without controller contact never
 gets NOT_ENOUGH_REPLICAS, as in Kafka.
 
 **Cost.** The setting must be raised after the moves. After a recovery, such a topic takes `acks=all` only once its replicas are restored or
-the setting is lowered, and `status` does not count that as a refusal.
+the setting is lowered. bug-status-ignores-min-insync-refusal.md covers `status`.
 
 **Test.** `TestMinInSyncReplicasIsRefusedUntilTheReplicasHaveGrown` and `TestMinInSyncReplicasRefusesAcksAllAfterARecoveryWithFewerReplicas`.
 Without the fix, the setting and the append are accepted.

@@ -16,6 +16,8 @@ type Writes struct {
 	PartitionCount  int    `json:"partition_count"`
 	LeaderlessCount int    `json:"leaderless_count"`
 	OutOfSpaceCount int    `json:"out_of_space_count"`
+	// BelowMinQuorumCount counts partitions that refuse only appends with acks=all.
+	BelowMinQuorumCount int `json:"below_min_insync_count"`
 }
 
 // describeWrites returns nil if the controller leader runs a release that does not report writes.
@@ -27,16 +29,17 @@ func describeWrites(status controller.Status) *Writes {
 	summary := summarizeWrites(*counts)
 	if status.ControllerLeader == "" {
 		summary += ", as far as this node knows"
-		if counts.OutOfSpaceCount > 0 && counts.LeaderlessCount+counts.OutOfSpaceCount < counts.PartitionCount {
+		if counts.OutOfSpaceCount > 0 && counts.CountRefusals() < counts.PartitionCount {
 			summary = "at least " + summary // a node knows only the disks of the nodes with which it shares a group
 		}
 	}
 	return &Writes{
-		IsWorking:       counts.LeaderlessCount+counts.OutOfSpaceCount == 0,
-		Summary:         summary,
-		PartitionCount:  counts.PartitionCount,
-		LeaderlessCount: counts.LeaderlessCount,
-		OutOfSpaceCount: counts.OutOfSpaceCount,
+		IsWorking:           counts.CountRefusals() == 0,
+		Summary:             summary,
+		PartitionCount:      counts.PartitionCount,
+		LeaderlessCount:     counts.LeaderlessCount,
+		OutOfSpaceCount:     counts.OutOfSpaceCount,
+		BelowMinQuorumCount: counts.BelowMinQuorumCount,
 	}
 }
 
@@ -48,6 +51,9 @@ func summarizeWrites(counts controller.WriteStatus) string {
 	if counts.OutOfSpaceCount > 0 {
 		causes = append(causes, fmt.Sprintf("%d out of disk space", counts.OutOfSpaceCount))
 	}
+	if counts.BelowMinQuorumCount > 0 {
+		causes = append(causes, fmt.Sprintf("%d below min.insync.replicas, for acks=all", counts.BelowMinQuorumCount))
+	}
 	switch {
 	case counts.PartitionCount == 0:
 		return "no topic exists"
@@ -55,6 +61,6 @@ func summarizeWrites(counts controller.WriteStatus) string {
 		return "all partitions accept appends"
 	default:
 		return fmt.Sprintf("%d of %d partitions refuse appends (%s)",
-			counts.LeaderlessCount+counts.OutOfSpaceCount, counts.PartitionCount, strings.Join(causes, ", "))
+			counts.CountRefusals(), counts.PartitionCount, strings.Join(causes, ", "))
 	}
 }

@@ -30,7 +30,7 @@ type survey struct {
 	awaitedNodes, withoutMajority, fullNodes, outOfSpace, resetting          findings
 	leaderless, underReplicated, reconfiguring, misplacedLeaders, unreported findings
 	unreachableNodes, unhealthyNodes, unconfirmedNodes, retiringNodes        findings
-	damagedReplicas, truncatedReplicas                                       findings
+	damagedReplicas, truncatedReplicas, belowMinQuorum                       findings
 }
 
 type surveyedNode struct {
@@ -164,7 +164,11 @@ func (s *survey) inspectGroup(group metadata.Group, internalReplicaCount int, is
 		s.addGroup(&s.resetting, group)
 	}
 	if !topic.IsInternal() && !topic.IsDeleting {
-		s.writes.addPartition(hasLeader && !needsOffsetReset, leader.IsOutOfSpace)
+		isBelowMinQuorum := group.GetQuorumSize() < topic.Settings.MinQuorumSize
+		if isBelowMinQuorum {
+			s.addGroup(&s.belowMinQuorum, group)
+		}
+		s.writes.addPartition(hasLeader && !needsOffsetReset, leader.IsOutOfSpace, isBelowMinQuorum)
 	}
 	if hasLeader {
 		s.nodes[leader.nodeID].LeaderCount++
@@ -270,6 +274,7 @@ func (s *survey) evaluateConditions(status *Status, plan placement.Plan) {
 		s.truncatedReplicas.describe("sole replicas that may have lost records to a restore or a damaged WAL (run `churnlog recover plan`)"),
 		s.damagedReplicas.describe("replicas with damaged segments (if no other replica repairs them, restore a backup or trim the damaged records)"),
 		s.outOfSpace.describe("partitions that refuse appends for lack of disk space"),
+		s.belowMinQuorum.describe("partitions that refuse appends with acks=all (add nodes, or lower their topic's min.insync.replicas with a Kafka admin client)"),
 		s.underReplicated.describe("groups with too few live, caught-up voters"),
 		s.reconfiguring.describe("groups that are being created, moved or deleted"),
 		s.retiringNodes.describe("nodes that are being retired"),

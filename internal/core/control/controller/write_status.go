@@ -7,13 +7,23 @@ type WriteStatus struct {
 	LeaderlessCount int `cbor:"2,keyasint"`
 	// OutOfSpaceCount counts partitions whose leader refuses appends with replica.ErrDiskFull.
 	OutOfSpaceCount int `cbor:"3,keyasint"`
+	// BelowMinQuorumCount counts the other partitions that refuse acks=all because of TopicSettings.MinQuorumSize.
+	BelowMinQuorumCount int `cbor:"4,keyasint,omitempty"`
 }
 
-func (w *WriteStatus) addPartition(hasLeader, isOutOfSpace bool) {
+// CountRefusals returns the number of partitions that refuse appends for any cause.
+func (w *WriteStatus) CountRefusals() int {
+	return w.LeaderlessCount + w.OutOfSpaceCount + w.BelowMinQuorumCount
+}
+
+func (w *WriteStatus) addPartition(hasLeader, isOutOfSpace, isBelowMinQuorum bool) {
 	w.PartitionCount++
-	if !hasLeader {
+	switch {
+	case !hasLeader:
 		w.LeaderlessCount++
-	} else if isOutOfSpace {
+	case isOutOfSpace:
 		w.OutOfSpaceCount++
+	case isBelowMinQuorum:
+		w.BelowMinQuorumCount++
 	}
 }
