@@ -127,7 +127,7 @@ func (r *reporter) sendReport() {
 	r.isSending, r.isRenewalDue, r.sentObservation = true, false, r.buildObservation()
 	report.Observation, report.Transfers = r.sentObservation, a.config.ListTransfers()
 	exchange := a.config.Clock.StartExchange()
-	report.WallUnixMillis = exchange.WallUnixMillis
+	report.WallUnixMillis, report.WallJumpCount = exchange.WallUnixMillis, exchange.WallJumpCount
 	callLeader(a, reportMethod, recipient.NodeID, report, func(response controller.ReportResponse, err error) {
 		if err == nil {
 			if delay := a.config.Clock.FinishExchange(exchange, response.Time); delay > 0 {

@@ -50,6 +50,8 @@ type Config struct {
 type Clock struct {
 	config Config
 	state  atomic.Pointer[clockState]
+	// wallJumpCount increases whenever a reading shows that the wall clock has jumped.
+	wallJumpCount atomic.Uint64
 
 	// monotonicJumpCount increases whenever monotonic readings stop being comparable to earlier ones.
 	monotonicJumpCount int
@@ -122,7 +124,9 @@ func (c *Clock) readState() clockState {
 	state := clockState{monotonic: c.config.Local.Now(), wall: c.config.Local.GetWallTime()}
 	elapsed := state.monotonic.Sub(last.monotonic)
 	state.cluster = last.cluster.Add(elapsed)
-	if !isJump(elapsed) && !IsSkewed(state.wall.Sub(last.wall.Add(elapsed))) {
+	if IsSkewed(state.wall.Sub(last.wall.Add(elapsed))) {
+		c.wallJumpCount.Add(1)
+	} else if !isJump(elapsed) {
 		state.maxNodeCount = last.maxNodeCount
 	}
 	return state
@@ -161,8 +165,9 @@ func (c *Clock) logSkewChange() {
 
 // Exchange is one round trip to the controller leader.
 type Exchange struct {
-	// WallUnixMillis is the reading for Tally.AddReading.
+	// WallUnixMillis and WallJumpCount are the reading for Tally.AddReading.
 	WallUnixMillis     int64
+	WallJumpCount      uint64
 	startTime          time.Time
 	monotonicJumpCount int
 }
@@ -170,7 +175,10 @@ type Exchange struct {
 // StartExchange reads the local clocks for a request that is sent at once.
 func (c *Clock) StartExchange() Exchange {
 	state := c.updateState()
-	return Exchange{WallUnixMillis: state.wall.UnixMilli(), startTime: state.monotonic, monotonicJumpCount: c.monotonicJumpCount}
+	return Exchange{
+		WallUnixMillis: state.wall.UnixMilli(), WallJumpCount: c.wallJumpCount.Load(),
+		startTime: state.monotonic, monotonicJumpCount: c.monotonicJumpCount,
+	}
 }
 
 // FinishExchange applies a response, and returns the delay after which to repeat the exchange, or 0.

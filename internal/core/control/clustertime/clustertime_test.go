@@ -50,7 +50,7 @@ func (f *fixture) runRounds(roundCount int, nodeIDs ...identity.NodeID) {
 		}
 		for _, nodeID := range nodeIDs {
 			exchange := f.clocks[nodeID].StartExchange()
-			f.tally.AddReading(nodeID, exchange.WallUnixMillis)
+			f.tally.AddReading(nodeID, exchange.WallUnixMillis, exchange.WallJumpCount)
 			f.clocks[nodeID].FinishExchange(exchange, new(f.tally.GetAgreement()))
 		}
 	}
@@ -157,8 +157,8 @@ func TestDelayedResponseIsNoSkewAndExpires(t *testing.T) {
 
 func TestNodesOfVersion1DoNotPreventAgreedTime(t *testing.T) {
 	f := newFixture(0, 0, 0)
-	f.tally.AddReading(1, 0)
-	f.tally.AddReading(2, 0)
+	f.tally.AddReading(1, 0, 0)
+	f.tally.AddReading(2, 0, 0)
 	f.runRounds(1, 0)
 	f.clocks[1].FinishExchange(f.clocks[1].StartExchange(), nil)
 	f.requireCorrectTime(t, 0, 1)
@@ -171,7 +171,7 @@ func TestReadingInTransitFormsNoMajorityWithALaterJump(t *testing.T) {
 	f.processes[1].SetWallOffset(0)
 	f.processes[2].SetWallOffset(wrongOffset)
 	f.runRounds(1, 2)
-	f.tally.AddReading(1, delayed.WallUnixMillis)
+	f.tally.AddReading(1, delayed.WallUnixMillis, delayed.WallJumpCount)
 	f.runRounds(3, 2, 0)
 	f.requireCorrectTime(t, 0)
 }
@@ -185,7 +185,7 @@ func readClocksThatAreWrongInTurn(initialLeaderOffset time.Duration) *fixture {
 	f.processes[1].SetWallOffset(0)
 	f.processes[2].SetWallOffset(wrongOffset)
 	f.runRounds(1, 2)
-	f.tally.AddReading(1, delayed.WallUnixMillis)
+	f.tally.AddReading(1, delayed.WallUnixMillis, delayed.WallJumpCount)
 	f.runRounds(3, 2, 0)
 	return f
 }
@@ -201,5 +201,20 @@ func TestThreeClocksThatAreWrongInTurnFormNoMajority(t *testing.T) {
 	f := readClocksThatAreWrongInTurn(wrongOffset)
 	require.Zero(t, f.tally.GetAgreement())
 	f.runRounds(4, 0, 1, 2)
+	f.requireCorrectTime(t, 0, 1, 2)
+}
+
+func TestClocksThatAreRepeatedlyWrongInTurnFormNoMajority(t *testing.T) {
+	f := newFixture(0, 0, 0)
+	f.runRounds(3, 0, 1, 2)
+	for range 4 {
+		for _, nodeID := range f.nodeIDs[1:] { // each reports only while it is wrong
+			f.processes[nodeID].SetWallOffset(wrongOffset)
+			f.runRounds(1, nodeID, 0)
+			f.processes[nodeID].SetWallOffset(0)
+			f.requireCorrectTime(t, 0)
+		}
+	}
+	f.runRounds(3, 0, 1, 2)
 	f.requireCorrectTime(t, 0, 1, 2)
 }

@@ -34,8 +34,9 @@ func (a Agreement) IsZero() bool { return a == Agreement{} }
 // sample describes the wall clock of one node.
 type sample struct {
 	// offset is the node's wall clock minus the local monotonic time since Tally.origin, in milliseconds.
-	offset     int64
-	receivedAt time.Time
+	offset        int64
+	receivedAt    time.Time
+	wallJumpCount uint64
 	// The readings with this offset arrived between these values of Tally.readingCount. Both are 0 if the node sends none.
 	firstReading, lastReading uint64
 	// The clock had the offset from firstReading to confirmedReading, which is the reading before the last.
@@ -73,16 +74,18 @@ func (t *Tally) readMonotonicTime() time.Time {
 }
 
 // AddReading records the Exchange.WallUnixMillis of a member. It is 0 for a node of
-// cluster version 1, which then counts toward no majority.
-func (t *Tally) AddReading(nodeID identity.NodeID, wallUnixMillis int64) {
+// cluster version 1, which then counts toward no majority. If wallJumpCount has changed,
+// the clock may have had another offset since the previous reading, even if both are equal.
+func (t *Tally) AddReading(nodeID identity.NodeID, wallUnixMillis int64, wallJumpCount uint64) {
 	now := t.readMonotonicTime()
-	added := sample{receivedAt: now}
+	added := sample{receivedAt: now, wallJumpCount: wallJumpCount}
 	if wallUnixMillis != 0 {
 		t.readingCount++
 		added.offset = wallUnixMillis - now.Sub(t.origin).Milliseconds()
 		previous := t.samples[nodeID]
 		added.firstReading, added.lastReading, added.confirmedReading = t.readingCount, t.readingCount, previous.lastReading
-		if change := added.offset - previous.offset; previous.lastReading != 0 && max(change, -change) <= MaxSkew.Milliseconds() {
+		isContinuous := previous.lastReading != 0 && previous.wallJumpCount == wallJumpCount
+		if change := added.offset - previous.offset; isContinuous && max(change, -change) <= MaxSkew.Milliseconds() {
 			added.firstReading = previous.firstReading
 		}
 	}

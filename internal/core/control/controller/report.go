@@ -33,6 +33,8 @@ type Report struct {
 	Observation health.Observation `cbor:"4,keyasint"`
 	// WallUnixMillis is a reading of the node's own wall clock.
 	WallUnixMillis int64 `cbor:"20,keyasint,omitempty"`
+	// WallJumpCount changes whenever the node has seen that clock jump. An earlier release omits it.
+	WallJumpCount uint64 `cbor:"21,keyasint,omitempty"`
 	// Transfers are the copies that the node receives.
 	Transfers []catchup.Progress `cbor:"30,keyasint,omitempty"`
 }
@@ -83,7 +85,7 @@ func (c *Controller) HandleReport(from identity.NodeID, report Report) ReportRes
 	} else {
 		c.planning.ScheduleAfter(loadPlanDelay)
 	}
-	c.clocks.AddReading(from, report.WallUnixMillis)
+	c.clocks.AddReading(from, report.WallUnixMillis, report.WallJumpCount)
 	return ReportResponse{Time: new(c.clocks.GetAgreement())}
 }
 
