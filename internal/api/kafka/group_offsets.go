@@ -21,7 +21,9 @@ type partitionResolver struct {
 	view *metadata.View
 	// isCurrent means that view includes every change that was committed before the request.
 	isCurrent bool
-	// err is metadata.ErrStale after a lookup has failed in a view that is not current.
+	// isSynced means that the controller was asked for view, even if it did not answer.
+	isSynced bool
+	// err is metadata.ErrStale if the request needs a more recent view.
 	err error
 }
 
@@ -39,7 +41,7 @@ func (r *partitionResolver) findID(topicName string, partitionIndex int32) ident
 
 func (g *groupCall) syncResolver() *partitionResolver {
 	view, isCurrent := g.server.views.syncView(g.closeContext)
-	return &partitionResolver{view: view, isCurrent: isCurrent}
+	return &partitionResolver{view: view, isCurrent: isCurrent, isSynced: true}
 }
 
 // executeResolved executes a request whose partition IDs come from resolver.
@@ -84,6 +86,9 @@ func (g *groupCall) tryCommit(request *kmsg.OffsetCommitRequest, resolver *parti
 			offset := coordinator.Offset{
 				PartitionID: resolver.findID(topic.Topic, requested.Partition),
 				Offset:      requested.Offset, LeaderEpoch: requested.LeaderEpoch, Metadata: decodeNullable(requested.Metadata),
+			}
+			if offset.Offset < 0 && !resolver.isSynced { // the view may lack the recovery that has caused this commit
+				resolver.err = metadata.ErrStale
 			}
 			switch {
 			case offset.PartitionID == 0:

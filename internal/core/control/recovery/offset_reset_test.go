@@ -106,3 +106,34 @@ func TestForkWaitsForTheUpgradeOfAnEarlierRelease(t *testing.T) {
 	fork.startFork()
 	fork.requireOffsets("assigned", coordinator.Offset{PartitionID: offset.PartitionID, LeaderEpoch: -1})
 }
+
+func TestForkRefusesANegativeOffsetUntilTheReset(t *testing.T) {
+	t.Parallel()
+	fork, offset := newForkBehindOffset(t, version.Supported)
+	runOnEach(fork.Nodes, (*coretest.Node).Start)
+	isResetPending := func() bool {
+		view := fork.Nodes[0].Agent.GetView()
+		return view == nil || view.NeedsOffsetReset(offset.PartitionID)
+	}
+	// kafkajs commits -1 after OFFSET_OUT_OF_RANGE, and resolves it to the end offset at its next join.
+	latest := coordinator.Offset{PartitionID: offset.PartitionID, Offset: -1, LeaderEpoch: -1}
+	attemptCount := 0
+	var repeatCommit func()
+	repeatCommit = func() {
+		if isResetPending() {
+			attemptCount++
+			commit := &coordinator.CommitOffsets{Offsets: []coordinator.Offset{latest}}
+			fork.Nodes[0].Groups.Execute(coordinator.Request{Group: "assigned", Sender: nonMember, CommitOffsets: commit}, func(coordinator.Response, error) {
+				fork.Nodes[0].Loop.PostAfter(10*time.Millisecond, repeatCommit)
+			})
+		}
+	}
+	fork.Nodes[0].Loop.PostAfter(100*time.Millisecond, repeatCommit)
+	require.Zero(t, fork.appendValue(fork.Nodes, offset.PartitionID, "new"))
+	require.Positive(t, attemptCount)
+	fork.requireOffsets("assigned", coordinator.Offset{PartitionID: offset.PartitionID, LeaderEpoch: -1})
+
+	fork.requireConvergence()
+	require.NoError(t, fork.commitOffset("assigned", nonMember, latest))
+	fork.requireOffsets("assigned", latest)
+}

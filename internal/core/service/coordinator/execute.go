@@ -52,6 +52,10 @@ func (s *Service) Execute(request Request, done func(Response, error)) {
 // sendRequest waits while the shard is being created, because the controller may still discard it.
 func (s *Service) sendRequest(request Request, deadline time.Time, done responder) {
 	view := s.config.Agent.GetView()
+	if err := checkNegativeOffsets(view, request.CommitOffsets); err != nil {
+		done(Response{}, err)
+		return
+	}
 	if view.ClusterVersion < version.V2 { // a replica of an earlier release would accept what the others refuse
 		request.UserName = ""
 	}

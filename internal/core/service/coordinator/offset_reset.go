@@ -63,6 +63,20 @@ func (s *Service) ResetOffsets(partitionIDs []identity.GroupID, done func([]iden
 	})
 }
 
+// checkNegativeOffsets refuses a negative offset in a partition that awaits its reset. kafkajs commits one after
+// OFFSET_OUT_OF_RANGE, and would resolve it to a later end offset after its eviction. commit may be nil.
+func checkNegativeOffsets(view *metadata.View, commit *CommitOffsets) error {
+	if commit == nil {
+		return nil
+	}
+	for _, offset := range commit.Offsets {
+		if offset.Offset < 0 && view.NeedsOffsetReset(offset.PartitionID) {
+			return fmt.Errorf("commit offset %d before the offset reset of partition group %d: %w", offset.Offset, offset.PartitionID, errcode.ErrUnavailable)
+		}
+	}
+	return nil
+}
+
 // runBounded runs task for at most maxCount of elements at once, and starts none after an error.
 func runBounded[T any](elements []T, maxCount int, task func(T, func(error)), done func(error)) {
 	var firstErr error
@@ -152,7 +166,7 @@ func (g *groupReset) inspectGroup() {
 // have no leader epoch, because a client rejects a leader whose epoch is below the committed one.
 func (r *offsetReset) lowerOffsets(offsets []Offset) (lowered []Offset) {
 	for _, offset := range offsets {
-		if end, exists := r.ends[offset.PartitionID]; exists && (offset.Offset > end.Offset || offset.LeaderEpoch > end.LeaderEpoch) {
+		if end, exists := r.ends[offset.PartitionID]; exists && offset.Offset >= 0 && (offset.Offset > end.Offset || offset.LeaderEpoch > end.LeaderEpoch) {
 			offset.Offset, offset.LeaderEpoch = min(offset.Offset, end.Offset), noLeaderEpoch
 			lowered = append(lowered, offset)
 		}
