@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -8,6 +9,8 @@ import (
 	"github.com/churnlog/churnlog/internal/base/codec"
 	"github.com/churnlog/churnlog/internal/core/storage/recordbatch"
 	"github.com/churnlog/churnlog/internal/core/storage/vfs"
+	"github.com/churnlog/churnlog/internal/core/storage/vfs/vfstest"
+	"github.com/churnlog/churnlog/internal/testing/knownbug"
 )
 
 // requireOnlyDamagedBatchesFail seeks to each batch of valueBytes. The bytes from damageStart to damageEnd are damaged.
@@ -77,4 +80,52 @@ func TestLogContinuesAfterItsActiveSegmentWasDiscarded(t *testing.T) {
 	require.Len(t, batches, int(offsets.End-offsets.Start)*len(encodeBatch(1000)))
 	require.NoError(t, f.log.ReadFile(formatFileName(0), 0, make([]byte, f.log.GetFileBytes())))
 	require.Zero(t, f.store.GetStats().CorruptionCount)
+}
+
+// reopenBeforeTombstone returns a log that ends at offset 200, in a directory with a tombstone at offset 300.
+func reopenBeforeTombstone(t *testing.T) *fixture {
+	source, f := newFixture(), newFixture()
+	source.appendBatches(400, 1000)
+	source.log.TrimBefore(400)
+	f.appendBatches(200, 1000)
+	snapshot := f.log.TakeSnapshot()
+	require.NoError(t, snapshot.Sync())
+	f.appendBatches(100, 1000)
+	f.log.Roll()
+	require.NoError(t, f.log.DiscardFiles(source.log.TakeSnapshot().State()))
+	f.log.Close()
+	f.log = f.store.NewLog(logDirectory)
+	require.NoError(t, f.log.Restore(snapshot.State()))
+	return f
+}
+
+func TestTombstoneBeyondTheEndDiscardsNoLaterSegment(t *testing.T) {
+	f := reopenBeforeTombstone(t)
+	f.log.Roll()
+	f.appendBatches(150, 1000)
+	_, err := f.readFrom(0)
+	require.ErrorIs(t, err, ErrOffsetOutOfRange)
+	require.EqualValues(t, 200, f.log.GetDiscardedOffset())
+}
+
+func TestTombstoneBeyondTheEndDiscardsNoLaterBatchOfTheActiveSegment(t *testing.T) {
+	f := reopenBeforeTombstone(t)
+	f.appendBatches(150, 1000)
+	_, err := f.readFrom(0)
+	require.ErrorIs(t, err, ErrOffsetOutOfRange)
+	knownbug.ExpectFailure(t, "tombstone-trims-new-records", `actual\s*: int64\(244\)`, func(t require.TestingT) {
+		require.EqualValues(t, 200, f.log.GetDiscardedOffset())
+	})
+}
+
+func TestTombstoneDiscardsNoIntactBatchAfterATransientError(t *testing.T) {
+	f := newFixture()
+	f.appendBatches(200, 1000)
+	require.NoError(t, f.log.TakeSnapshot().Sync())
+	f.waitUntilUnbuffered(t)
+	require.NoError(t, f.log.files.createTombstone(300)) // as after an archive was extracted over the directory
+	f.failOperation(vfstest.OperationRead, syscall.ENOMEM)
+	_, err := f.readFrom(0)
+	require.ErrorIs(t, err, syscall.ENOMEM)
+	require.Zero(t, f.log.GetDiscardedOffset())
 }

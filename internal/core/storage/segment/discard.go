@@ -3,9 +3,13 @@ package segment
 import (
 	"errors"
 	"fmt"
+	"io"
+	"io/fs"
 	"path/filepath"
 	"strings"
 
+	"github.com/churnlog/churnlog/internal/base/codec"
+	"github.com/churnlog/churnlog/internal/core/storage/recordbatch"
 	"github.com/churnlog/churnlog/internal/core/storage/vfs"
 )
 
@@ -70,7 +74,7 @@ func (l *Log) DiscardFiles(laterState []byte) error {
 		if err := l.files.createTombstone(limit); err != nil {
 			return err
 		}
-		l.loadTombstones()
+		l.raiseDiscardedOffset(limit)
 	}
 	view.trimBefore(limit)
 	if err := l.files.deleteBelow(view.getFirstBaseOffset(), formatTombstoneName(limit)); err != nil {
@@ -81,12 +85,50 @@ func (l *Log) DiscardFiles(laterState []byte) error {
 
 // isDiscarded reports whether a tombstone explains a failed read of segment.
 func (l *Log) isDiscarded(segment segmentInfo) bool {
-	l.loadTombstones()
+	if limit := readDiscardedOffset(l.files.store.config.FS, l.files.directory); l.GetDiscardedOffset() < min(limit, segment.end.offset) {
+		l.raiseDiscardedOffset(l.findMissingEnd(segment.baseOffset, limit))
+	}
 	return l.GetDiscardedOffset() > max(segment.baseOffset, l.GetOffsets().Start)
 }
 
-func (l *Log) loadTombstones() {
-	offset := readDiscardedOffset(l.files.store.config.FS, l.files.directory)
+// findMissingEnd returns the offset, at most limit, that follows the last missing block in the consecutive
+// incomplete segments from baseOffset on, or 0. The offset of a tombstone is only an upper bound: a crash may
+// have lost the entries before it, and a disaster recovery then assigns their offsets to new records.
+func (l *Log) findMissingEnd(baseOffset, limit int64) (offset int64) {
+	view := l.copyLayout()
+	for index := view.findSegment(baseOffset); index < view.countSegments() && offset < limit; index++ {
+		end := l.findMissingEndInSegment(&view, view.getSegment(index), limit)
+		if end == 0 {
+			break
+		}
+		offset = end
+	}
+	return min(offset, limit)
+}
+
+func (l *Log) findMissingEndInSegment(view *layout, segment segmentInfo, limit int64) int64 {
+	index, err := l.getIndex(fromMemoryOrFile, view, segment)
+	if isMissing(err) {
+		return segment.end.offset
+	}
+	if err != nil {
+		return 0
+	}
+	for block := index.countBlocks() - 1; block >= 0; block-- {
+		if index.getStart(block).offset < limit &&
+			isMissing(l.visitBlocks(fromMemoryOrFile, &index, block, block, func(recordbatch.Header) bool { return true })) {
+			return index.getEntry(block).end.offset
+		}
+	}
+	return 0
+}
+
+// isMissing reports whether an unlink or a hole can cause err, the result of a read.
+func isMissing(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, codec.ErrCorruption)
+}
+
+func (l *Log) raiseDiscardedOffset(offset int64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.discardedOffset.Store(max(offset, l.GetDiscardedOffset()))
