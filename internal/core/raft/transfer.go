@@ -72,10 +72,15 @@ func (g *Group) isTimeoutNowDue(f *follower) bool {
 // reachesQuorum reports whether the links to a majority of the voters are up. Otherwise the
 // election of a transfer's target, which has no pre-vote, would only depose the leader.
 func (g *Group) reachesQuorum() bool {
+	return g.ReachesQuorumOf(func(identity.NodeID) bool { return true })
+}
+
+// ReachesQuorumOf reports whether the voters on eligible nodes to which a link is up, this one included, are a majority.
+func (g *Group) ReachesQuorumOf(isEligible func(identity.NodeID) bool) bool {
 	configuration := g.getConfiguration()
 	members := configuration.ListMembers()
 	return hasQuorum(configuration, func(replicaID identity.ReplicaID) (bool, diskProof) {
 		voter := members[findMember(members, replicaID)]
-		return voter == g.config.Self || g.config.Peers.GetBootID(voter.NodeID) != 0, proofComplete
+		return isEligible(voter.NodeID) && (voter == g.config.Self || g.config.Peers.GetBootID(voter.NodeID) != 0), proofComplete
 	})
 }

@@ -141,6 +141,7 @@ func (h *Host) HandleHeartbeat(from identity.NodeID, payload []byte) {
 	p.requestsHashes, p.declinesLeadership = message.RequestsHashes, message.DeclinesLeadership
 	p.announcedHealth = message.getHealth()
 	h.setPeerDiskLevel(p, message.DiskLevel)
+	h.suspectDelayedLeader(from, p, now)
 	if !p.hasDigestMismatch || !message.HasHashes {
 		return
 	}

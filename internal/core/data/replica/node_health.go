@@ -9,6 +9,9 @@ import (
 	"github.com/churnlog/churnlog/internal/core/raft"
 )
 
+// maxResignationDelay is the round trip up to which followers wait for a delayed leader to resign.
+const maxResignationDelay = 3 * health.MaxRoundTripTime
+
 // sampleDisk ends a window of the health monitor.
 func (h *Host) sampleDisk(now time.Time) {
 	monitor, wal := h.config.Health, h.config.Store.GetStats().WAL
@@ -47,6 +50,21 @@ func (r *replica) isQuorumDelayed(now time.Time) bool {
 	return monitor.GetLocalState() == health.Delayed && !r.group.HasHealthyQuorum(func(nodeID identity.NodeID) bool {
 		return monitor.GetRoundTripTime(nodeID, now) < health.MaxRoundTripTime
 	})
+}
+
+// suspectDelayedLeader makes the followers of a delayed node elect another leader, if the voters that have not
+// failed are a quorum. The node would resign, but its verdict or its resignation may wait behind a backlog.
+func (h *Host) suspectDelayedLeader(nodeID identity.NodeID, p *peer, now time.Time) {
+	if h.config.Health.GetState(nodeID) != health.Delayed || p.roundTrip.duration < maxResignationDelay {
+		return
+	}
+	isWorking := func(voterID identity.NodeID) bool { return !h.getHealth(voterID).IsFailed() }
+	for _, r := range p.replicas {
+		if r.observed.leader == (Leader{NodeID: nodeID, Term: r.group.GetTerm()}) && isWorking(h.nodeID) && r.group.ReachesQuorumOf(isWorking) {
+			r.group.SuspectLeader(now)
+			r.markReady()
+		}
+	}
 }
 
 // selectSources removes the followers on failed nodes from the sources of a catch-up. The last source is the leader.

@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/churnlog/churnlog/internal/base/errcode"
+	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/coretest"
@@ -127,5 +129,32 @@ func TestLeaderWhoseLargeFramesAreLostIsReplaced(t *testing.T) {
 		hasNewLeader := func() bool { return f.FindLeader(f.groupID) != nil && f.FindLeader(f.groupID) != f.leader }
 		require.True(t, f.Simulator.RunUntil(3*time.Second, hasNewLeader))
 		require.NoError(t, f.FindLeader(f.groupID).Append(f.groupID, strings.Repeat("v", 3000)).Err)
+	})
+}
+
+func TestLeaderWithGrowingInboundDelayIsReplaced(t *testing.T) {
+	coretest.RunSeeds(t, seedCount, func(t *testing.T, seed uint64) {
+		nodeCount := []int{3, 5}[seed%2]
+		c := coretest.NewCluster(t, coretest.Config{Seed: seed, NodeCount: nodeCount})
+		groupIDs := c.CreateTopic("events", nodeCount, metadata.TopicSettings{ReplicaCount: nodeCount}).Groups
+		c.WaitUntilBalanced()
+		// The controller leader would have its own verdict without delay.
+		groupID := groupIDs[slices.IndexFunc(groupIDs, func(id identity.GroupID) bool {
+			return c.WaitForLeader(id) != c.WaitForLeader(identity.ControllerGroupID)
+		})]
+		leader := c.WaitForLeader(groupID)
+		// It receives at a quarter of the sending rate, so a verdict after 6 s arrives after 24 s.
+		for step := range 150 {
+			for _, node := range c.Nodes {
+				c.Fabric.SetDelay(node.HostName, leader.HostName, time.Duration(step)*300*time.Millisecond)
+			}
+			c.Simulator.RunFor(100 * time.Millisecond)
+		}
+		index := slices.IndexFunc(c.Nodes, func(node *coretest.Node) bool {
+			status, _ := node.Host.GetStatus(groupID)
+			return node != leader && status.IsServing
+		})
+		require.NotEqual(t, -1, index, "no other node leads after 15 s")
+		require.NoError(t, c.Nodes[index].Append(groupID, "value").Err)
 	})
 }
