@@ -3,7 +3,9 @@ package cli
 import (
 	"net"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/churnlog/churnlog/internal/node/nodetest"
@@ -17,9 +19,12 @@ func TestRecoveryRequiresAConfirmationWhileTheLostMajorityMayRun(t *testing.T) {
 	// A socket that never answers is what a survivor sees of a node that is cut off or paused.
 	for _, node := range nodes[1:] {
 		node.Stop()
-		listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", node.PeerListenAddress)
-		require.NoError(t, err)
-		t.Cleanup(func() { listener.Close() })
+		// Stop does not wait for the goroutine that closes the listener of the node.
+		require.EventuallyWithT(t, func(attempt *assert.CollectT) {
+			listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", node.PeerListenAddress)
+			require.NoError(attempt, err)
+			t.Cleanup(func() { listener.Close() })
+		}, nodetest.Timeout, 10*time.Millisecond)
 	}
 	require.Regexp(t, `host-1.*host-2.*--lost-nodes-are-off`, shell.requireExit(exitFailure, "recover apply --accept-data-loss").stderr)
 	require.Regexp(t, `May still run: +host-. \(ID .\), host-. `, shell.requireExit(exitSuccess, "recover plan").stdout)

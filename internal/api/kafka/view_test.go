@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -15,14 +16,20 @@ import (
 type delayedController struct {
 	Cluster
 	sched.Queue
-	delay time.Duration
+	delay     time.Duration
+	loopMutex sync.Mutex
 }
 
-func (*delayedController) Post(task func())        { task() }
+func (c *delayedController) Post(task func()) {
+	c.loopMutex.Lock()
+	defer c.loopMutex.Unlock()
+	task()
+}
+
 func (*delayedController) GetView() *metadata.View { return nil }
 
 func (c *delayedController) SyncView(done func(*metadata.View, error)) {
-	time.AfterFunc(c.delay, func() { done(nil, nil) })
+	time.AfterFunc(c.delay, func() { c.Post(func() { done(nil, nil) }) })
 }
 
 // measureSync returns after the controller has answered too.
