@@ -5,6 +5,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -57,8 +58,9 @@ func TestReadThroughAStaleNodePrintsAddedPartitions(t *testing.T) {
 	t.Parallel()
 	for ctx := nodetest.NewContext(t); ; { // a busy machine can exceed partitionCountTimeout
 		var stdout strings.Builder
-		outcome := startStaleBroker(t, func() bool { return true }).runWithStreams(ctx, "read events", strings.NewReader(""), &stdout)
-		if !strings.Contains(outcome.stderr, "read it again") {
+		shell, startedAt := startStaleBroker(t, func() bool { return true }), time.Now()
+		outcome := shell.runWithStreams(ctx, "read events", strings.NewReader(""), &stdout)
+		if !strings.Contains(outcome.stderr, "read it again") || time.Since(startedAt) < partitionCountTimeout {
 			require.Equal(t, exitSuccess, outcome.exitStatus, outcome.stderr)
 			require.Equal(t, "a\na\na\na\n", stdout.String())
 			return
