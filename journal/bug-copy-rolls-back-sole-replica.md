@@ -13,7 +13,7 @@ recovering sole voter that is behind either elects nobody, and its lineage stays
 **Cost.** A restored node with sole replicas needs that command. A node that appends to such replicas spreads one presence per 3 s.
 
 **Limit.** Nobody witnesses commits of the last 3 s before a crash, unless appends wait for another node. The evidence also ends when all other nodes
-are down together.
+are down together. Nor does anybody witness the commits of a node that is cut off: an independent tester (a model) lost 100 such records in 2 of 2 runs.
 
 **Test.** `TestOutdatedCopyYieldsToTheOriginalOfASoleReplica` and `TestOutdatedSoleReplicaResumesAfterARecovery`. Without the fix, the copy leads.
 `TestOutdatedCopyIsDetectedAfterAllNodesWereDown` is an expected failure. The tester's reproduction held in 3 of 3 runs.

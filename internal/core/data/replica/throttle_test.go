@@ -96,9 +96,9 @@ func TestCopyBelowTheLowestThrottledRateCatchesUp(t *testing.T) {
 	})
 }
 
-// The windows and the lag limit are a sixteenth of the defaults, so 4 MB/s stand for 64 MB/s.
-func TestDistantLearnerThatFollowsTheLogTooSlowlyBecomesAVoter(t *testing.T) {
-	t.Parallel()
+// startDistantDrain drains a sole replica whose messages take delay. The windows and the lag
+// limit are a sixteenth of the defaults, so 4 MB/s stand for 64 MB/s.
+func startDistantDrain(t *testing.T, delay time.Duration) (*fixture, *fastProducer) {
 	f := &fixture{Cluster: coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: 2, Configure: func(config *core.Config) {
 		limits := raft.DefaultLimits()
 		limits.MaxMessageBytes, limits.MaxInflightBytes, limits.MaxLagBytes = 64<<10, 512<<10, 256<<10
@@ -107,13 +107,44 @@ func TestDistantLearnerThatFollowsTheLogTooSlowlyBecomesAVoter(t *testing.T) {
 	f.groupID = f.CreateTopic("events", 1, metadata.TopicSettings{ReplicaCount: 1, RetentionTime: 10 * time.Second}).Groups[0]
 	f.WaitUntilBalanced()
 	f.leader = f.WaitForLeader(f.groupID)
-	f.leader.SetDelay(80 * time.Millisecond)
+	f.leader.SetDelay(delay)
 	producer := &fastProducer{fixture: f, lastProgressTime: f.Simulator.Now()}
 	producer.sendBatch()
 	f.Simulator.RunFor(time.Second)
 
 	_, err := f.Submit(controller.Request{DrainNode: &controller.DrainNode{NodeID: f.leader.Agent.GetNodeID()}})
 	require.NoError(t, err)
+	return f, producer
+}
+
+func TestMoveOfAnAdvancingLearnerIsNotAborted(t *testing.T) {
+	t.Parallel()
+	f, _ := startDistantDrain(t, 160*time.Millisecond)
+	var learner raft.FollowerStatus
+	f.WaitUntil("the learner follows the log", func() bool {
+		if followers := f.leader.Host.ListFollowers(f.groupID); len(followers) > 0 {
+			learner = followers[0]
+		}
+		return learner.MatchIndex > 0 && !learner.IsCatchingUp
+	})
+	advancedAt := f.Simulator.Now()
+	isAborted := f.Simulator.RunUntil(time.Minute, func() bool {
+		for _, follower := range f.leader.Host.ListFollowers(f.groupID) {
+			if follower.MatchIndex > learner.MatchIndex {
+				learner, advancedAt = follower, f.Simulator.Now()
+			}
+		}
+		group, _ := f.leader.Agent.GetView().GetGroup(f.groupID)
+		return group.Move.IsAborting
+	})
+	knownbug.ExpectFailure(t, "stall-rule-aborts-advancing-learner", "the move is aborted", func(t require.TestingT) {
+		require.False(t, isAborted && f.Simulator.Now().Sub(advancedAt) < 5*time.Second, "the move is aborted although its learner advances")
+	})
+}
+
+func TestDistantLearnerThatFollowsTheLogTooSlowlyBecomesAVoter(t *testing.T) {
+	t.Parallel()
+	f, producer := startDistantDrain(t, 80*time.Millisecond)
 	require.True(t, f.Simulator.RunUntil(25*time.Second, func() bool {
 		return slices.ContainsFunc(f.leader.Host.ListFollowers(f.groupID), func(follower raft.FollowerStatus) bool { return follower.IsVoter })
 	}), "the learner is still behind")

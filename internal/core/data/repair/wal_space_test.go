@@ -1,0 +1,65 @@
+package repair_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/core/coretest"
+	"github.com/churnlog/churnlog/internal/testing/knownbug"
+)
+
+// In each case the free space and the 6 MB of WAL, which the node can release, together exceed what it has missed.
+func TestNodeReleasesWALSpaceToCatchUp(t *testing.T) {
+	const walDirectory, batchBytes = coretest.DataDirectory + "/wal/", 100_000
+	for bugName, test := range map[string]struct {
+		missedBytes, freeBytes int
+		isWALDamaged           bool
+	}{
+		"damaged-wal-pins-full-disk": {missedBytes: 2_000_000, freeBytes: 6 << 20, isWALDamaged: true},
+		"unwritten-segment-pins-wal": {missedBytes: 4_000_000, freeBytes: 512 << 10},
+	} {
+		t.Run(bugName, func(t *testing.T) {
+			t.Parallel()
+			c := coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: 3, Configure: func(config *core.Config) {
+				config.WALFileBytes, config.WALBudgetBytes = 1<<20, 64<<20
+			}})
+			groupIDs, node := c.CreateTopic("events", 6, metadata.TopicSettings{ReplicaCount: 3}).Groups, c.Nodes[2]
+			c.WaitUntilBalanced()
+			appendBytes := func(totalBytes int) {
+				for index := range totalBytes / batchBytes {
+					groupID := groupIDs[index%len(groupIDs)]
+					require.NoError(t, c.WaitForLeader(groupID).Append(groupID, strings.Repeat("v", batchBytes)).Err)
+				}
+			}
+			appendBytes(5_000_000)
+			node.Kill()
+			c.Simulator.RunFor(time.Second)
+			appendBytes(test.missedBytes)
+			c.Simulator.RunFor(5 * time.Second)
+			if test.isWALDamaged {
+				names, err := node.FS.List(walDirectory)
+				require.NoError(t, err)
+				require.NoError(t, node.FS.FlipBit(walDirectory+names[len(names)-3], 500_000))
+			}
+			node.FS.LimitCapacity(node.FS.CountBytes(coretest.DataDirectory) + int64(test.freeBytes))
+			node.Start()
+
+			hasCaughtUp := c.Simulator.RunUntil(time.Minute, func() bool {
+				return !slices.ContainsFunc(groupIDs, func(groupID identity.GroupID) bool {
+					status, _ := c.WaitForLeader(groupID).Host.GetStatus(groupID)
+					return status.HealthyVoterCount < len(c.Nodes)
+				})
+			})
+			knownbug.ExpectFailure(t, bugName, "the node is still behind", func(t require.TestingT) {
+				require.True(t, hasCaughtUp, "the node is still behind")
+			})
+		})
+	}
+}
