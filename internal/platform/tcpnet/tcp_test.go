@@ -71,7 +71,8 @@ type recorder struct {
 }
 
 func newRecorder() *recorder {
-	return &recorder{frames: make(chan []byte, 1024), closed: make(chan error, 1)}
+	// A recorder may serve several connections, and a full channel would block the loop.
+	return &recorder{frames: make(chan []byte, 1024), closed: make(chan error, 1024)}
 }
 
 func (r *recorder) acceptConn(conn network.Conn) network.Handler {
