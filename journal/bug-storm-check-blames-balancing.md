@@ -10,6 +10,7 @@ within a topic requires that move, with or without a restart. The check knew onl
 
 **Fix.** The check replays the new moves in the order of their replica IDs, with the open moves completed. Each must reduce the imbalance of the
 totals or of the topic. It now accepts such a move to a node at the mean, and refuses a move to a node below the mean that reduces no imbalance.
+Since [its review](review-of-changed-checks.md), each removed replica explains only one move.
 
 **Failed attempt.** Another choice among the fullest donors can save the third move. That made
 `TestReplicasAndLeadersStayEvenWithinEachTopic` fail, and was removed.

@@ -149,6 +149,7 @@ func (c replicaCounts) addMembers(g group, increment int, members ...admin.Membe
 }
 
 // improvesBalance reports whether a move of g makes the totals, or the partitions of the topic, more even.
+// It cannot make the other less even, because the two counts of a node differ by at most its controller replica.
 func (c replicaCounts) improvesBalance(g group, sourceID, targetID identity.NodeID) bool {
 	source, target := c[sourceID], c[targetID]
 	return source.totalCount-target.totalCount >= 2 || g.partition != controllerPartition && source.partitionCount-target.partitionCount >= 2
@@ -181,21 +182,42 @@ func countNewMoves(before, after layout) (rebalanceCount, unexplainedCount int) 
 			groupIndexes[target.ReplicaID] = index
 		}
 	}
+	// The layouts do not show in which order a group lost several replicas, so each move has candidate sources.
+	candidates := make([][][]admin.Member, len(before.groups))
 	for _, replicaID := range slices.Sorted(maps.Keys(groupIndexes)) {
 		index := groupIndexes[replicaID]
 		g, target := before.groups[index], targets[index][0]
 		targets[index] = targets[index][1:]
-		if !slices.ContainsFunc(sources[index], func(source admin.Member) bool { return counts.improvesBalance(g, source.NodeID, target.NodeID) }) {
-			unexplainedCount++
+		improving := slices.DeleteFunc(slices.Clone(sources[index]), func(source admin.Member) bool {
+			return !counts.improvesBalance(g, source.NodeID, target.NodeID)
+		})
+		if len(improving) == 0 {
 			continue
 		}
-		rebalanceCount++
-		// The layouts do not show in which order a group lost several replicas.
+		candidates[index] = append(candidates[index], improving)
 		if counts.addMembers(g, 1, target); len(targets[index]) == 0 {
 			counts.addMembers(g, -1, sources[index]...)
 		}
 	}
-	return rebalanceCount, unexplainedCount
+	for _, groupCandidates := range candidates {
+		rebalanceCount += countMatchedMoves(groupCandidates, nil)
+	}
+	return rebalanceCount, len(groupIndexes) - rebalanceCount
+}
+
+// countMatchedMoves returns the size of a maximum matching of the moves of one group with
+// their candidate sources, without those on usedNodeIDs.
+func countMatchedMoves(candidates [][]admin.Member, usedNodeIDs []identity.NodeID) int {
+	if len(candidates) == 0 {
+		return 0
+	}
+	maxCount := countMatchedMoves(candidates[1:], usedNodeIDs)
+	for _, source := range candidates[0] {
+		if !slices.Contains(usedNodeIDs, source.NodeID) {
+			maxCount = max(maxCount, 1+countMatchedMoves(candidates[1:], append(usedNodeIDs, source.NodeID)))
+		}
+	}
+	return maxCount
 }
 
 // checkPeers adds a failure for each trace of a node that was no member before the storm.

@@ -72,6 +72,25 @@ func TestMoveThatEvensTheTopicIsExplained(t *testing.T) {
 	require.Zero(t, unexplainedCount)
 }
 
+func TestEachSourceExplainsOnlyOneMoveOfItsGroup(t *testing.T) {
+	// Group 0 moves from nodes 1 and 2 to the empty nodes 3 and 4.
+	for expectedCount, otherNodeIDs := range [][]identity.NodeID{{1, 2}, {1}} {
+		before, after := newLayout(4, []identity.NodeID{1, 2}, otherNodeIDs), newLayout(4, []identity.NodeID{3, 4}, otherNodeIDs)
+		rebalanceCount, unexplainedCount := countNewMoves(before, after)
+		require.Equal(t, expectedCount, unexplainedCount)
+		require.Equal(t, 2-expectedCount, rebalanceCount)
+	}
+}
+
+func TestSourcesOfAGroupExplainItsMovesInAnyOrder(t *testing.T) {
+	// Both sources explain the move to node 3, but only node 1 explains the later move to node 4.
+	before := newLayout(4, []identity.NodeID{1, 2}, []identity.NodeID{1, 2}, []identity.NodeID{1, 4})
+	after := newLayout(4, []identity.NodeID{3, 4}, []identity.NodeID{1, 2}, []identity.NodeID{1, 4})
+	rebalanceCount, unexplainedCount := countNewMoves(before, after)
+	require.Equal(t, 2, rebalanceCount)
+	require.Zero(t, unexplainedCount)
+}
+
 func TestMinorityCoversGroupsWithoutMajority(t *testing.T) {
 	l := newLayout(5, []identity.NodeID{1, 2, 3}, []identity.NodeID{1, 2, 4}, []identity.NodeID{1, 3, 4}, []identity.NodeID{2, 3, 5})
 	isChosen := l.chooseMinority(5)
