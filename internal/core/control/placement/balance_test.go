@@ -171,15 +171,20 @@ func TestSkewedNoisyLoadMovesNoReplicaAndReturnsNoLeader(t *testing.T) {
 		for range 5 {
 			shares := c.drawZipfShares()
 			leaderHistories := map[identity.GroupID][]identity.NodeID{}
+			leaderChangeCount, changingRoundCount := 0, 0
 			for range 40 {
 				c.setNoisyLoad(shares, 60e6, 7e9)
 				require.Zero(t, c.settle())
+				leaderChangeCount += c.leaderChangeCount
+				changingRoundCount += min(c.leaderChangeCount, 1)
 				for g := range c.view.Groups() {
 					history := slices.Compact(append(leaderHistories[g.ID], g.PreferredLeader))
 					require.Equal(t, len(history)-1, slices.Index(history, g.PreferredLeader), "leaders of group %d", g.ID)
 					leaderHistories[g.ID] = history
 				}
 			}
+			require.LessOrEqual(t, leaderChangeCount, len(shares)/2)
+			require.LessOrEqual(t, changingRoundCount, 6, "rounds that changed a leader")
 		}
 	})
 }

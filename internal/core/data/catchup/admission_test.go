@@ -68,16 +68,18 @@ func TestFailingTransferHoldsNoAdmission(t *testing.T) {
 func TestHundredsOfSmallTransfersFinishQuicklyWithinTheMemoryBounds(t *testing.T) {
 	runSeeds(t, 1, func(t *testing.T, c *testCluster) {
 		const groupCount = 600
+		// The limits of docs/peer-protocol.md in MiB. They must not follow a change of the implementation's constants.
+		const maxInFlightChunks, maxSourceChunks, maxStreamChunks, maxReadingChunks = 128, 32, 4, 5
 		c.receiver.config.MaxBytesPerSecond = 1 << 40
 		for index := range groupCount {
 			c.addGroup(identity.GroupID(2+index), int64(index%3*testChunkBytes)).startTransfer()
 		}
 		c.waitUntil(200*time.Millisecond, func() bool {
-			require.LessOrEqual(t, c.receiver.admission.inFlightBytes, int64(nodeWindowChunks*testChunkBytes))
+			require.LessOrEqual(t, c.receiver.admission.inFlightBytes, int64(maxInFlightChunks*testChunkBytes))
 			source := c.nodes[firstFollowerID].server
-			require.Less(t, source.unsentBytes, int64((serverUnsentChunks+readQueueCount+1)*testChunkBytes))
+			require.Less(t, source.unsentBytes, int64((maxSourceChunks+maxReadingChunks)*testChunkBytes))
 			for _, open := range source.sessions {
-				require.Less(t, open.unsentBytes, int64((sessionUnsentChunks+readQueueCount+1)*testChunkBytes))
+				require.Less(t, open.unsentBytes, int64((maxStreamChunks+maxReadingChunks)*testChunkBytes))
 			}
 			return c.receiver.stats.CompletedTransferCount == groupCount
 		})

@@ -21,10 +21,10 @@ func TestTailingReaderIsServedFromMemory(t *testing.T) {
 	counts := f.countOperations(func() {
 		for offset := range int64(1000) {
 			f.appendBatches(1, 1000)
+			f.simulator.RunFor(5 * time.Millisecond)
 			batch, err := f.readFrom(offset)
 			require.NoError(t, err)
 			require.Len(t, batch, len(encodeBatch(1000)))
-			f.simulator.RunFor(5 * time.Millisecond)
 		}
 	})
 	require.NotZero(t, counts[vfstest.OperationWrite])
