@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -66,8 +65,12 @@ func (a *Agent) isNodeRetired(nodeID identity.NodeID) bool {
 // supersededGeneration. The clock only saves the refutation after a restart.
 func (a *Agent) announcePresence(supersededGeneration uint64) {
 	generation := max(supersededGeneration+1, uint64(a.now().UnixMilli()))
+	commit := a.soleCommits.latest
+	if commit != (soleCommit{}) {
+		commit.Generation = generation
+	}
 	a.soft.mergePresence(presence{
-		NodeID: a.GetNodeID(), Generation: generation, Addresses: a.config.Addresses, IsDeparting: a.isDeparting, SoleCommit: a.soleCommits.latest,
+		NodeID: a.GetNodeID(), Generation: generation, Addresses: a.config.Addresses, IsDeparting: a.isDeparting, SoleCommit: commit,
 	}, 0)
 }
 
@@ -94,7 +97,7 @@ func (a *Agent) mergeSoftUpdate(update softUpdate, origin identity.NodeID) {
 	for _, entry := range update.Presences {
 		switch {
 		case entry.NodeID == a.GetNodeID():
-			a.soleCommits.inherited = cmp.Or(a.soleCommits.inherited, entry.SoleCommit)
+			a.soleCommits.inherited = selectLaterCommit(a.soleCommits.inherited, entry.SoleCommit)
 			if entry.supersedes(a.soft.presences[entry.NodeID]) {
 				a.announcePresence(entry.Generation)
 			}

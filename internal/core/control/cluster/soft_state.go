@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -151,14 +150,22 @@ func (s *softState) storePresence(entry presence) {
 
 func (s *softState) mergePresence(entry presence, origin identity.NodeID) {
 	current := s.presences[entry.NodeID]
-	if !entry.supersedes(current) {
-		return
+	merged, superseded := current, entry
+	if entry.supersedes(current) {
+		merged, superseded = entry, current
 	}
 	if entry.Generation == current.Generation {
-		entry.Addresses, entry.IsDeparting = current.Addresses, current.IsDeparting // a suspicion has neither
+		merged.Addresses, merged.IsDeparting = current.Addresses, current.IsDeparting // a suspicion has neither
 	}
-	entry.SoleCommit = cmp.Or(entry.SoleCommit, current.SoleCommit)
-	s.storePresence(entry)
+	// A peer that has missed announcements attaches an old commit to a new presence.
+	merged.SoleCommit = selectLaterCommit(merged.SoleCommit, superseded.SoleCommit)
+	if merged == current {
+		return
+	}
+	if merged.SoleCommit != entry.SoleCommit {
+		origin = 0 // the sender lacks the commit
+	}
+	s.storePresence(merged)
 	s.recordChange(softChange{nodeID: entry.NodeID, origin: origin})
 }
 

@@ -1,6 +1,8 @@
 package cluster
 
 import (
+	"cmp"
+
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/raft"
 )
@@ -14,11 +16,21 @@ type soleCommit struct {
 	GroupID identity.GroupID `cbor:"1,keyasint"`
 	Term    raft.Term        `cbor:"2,keyasint"`
 	Index   raft.Index       `cbor:"3,keyasint"`
+	// Generation is that of the last presence with which the node has announced it.
+	Generation uint64 `cbor:"4,keyasint,omitempty"`
+}
+
+// selectLaterCommit returns the one that was announced last, or else the first that is not zero.
+func selectLaterCommit(first, second soleCommit) soleCommit {
+	if second.Generation > first.Generation {
+		return second
+	}
+	return cmp.Or(first, second)
 }
 
 // soleCommits tracks the groups of which this node has the only voter.
 type soleCommits struct {
-	// latest belongs in the node's presence. inherited is that of an earlier process, as a peer has kept it.
+	// latest belongs in the node's presence. inherited is the last one that any peer has kept.
 	latest, inherited soleCommit
 	// applySequence is the replica.Status.ApplySequence of latest.
 	applySequence uint64

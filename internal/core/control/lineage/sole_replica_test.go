@@ -174,3 +174,23 @@ func TestRestoredSoleReplicaWaitsAfterAnotherGroupHasShrunkToItsNode(t *testing.
 	s.node.Start()
 	s.requireEventsWait()
 }
+
+func TestRestoredSoleReplicaWaitsIfItsFirstPeerKnowsOnlyAnOldCommit(t *testing.T) {
+	t.Parallel()
+	s := newSoleReplicas(t)
+	informed, uninformed := s.Nodes[0], s.Nodes[1]
+	s.appendRecord(s.eventsID)
+	s.Simulator.RunFor(settleTime)
+	backup := takeBackup(s.node)
+	uninformed.CutOffExceptFrom()
+	s.appendRecord(s.eventsID)
+	s.Simulator.RunFor(settleTime)
+	s.node.PowerOff()
+	s.Fabric.Heal()
+	informed.CutOffExceptFrom()
+	s.node.FS.Restore(backup)
+	s.node.Start()
+	s.requireEventsWait()
+	s.Fabric.Heal()
+	s.requireEventsWait()
+}
