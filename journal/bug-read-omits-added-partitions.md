@@ -12,7 +12,8 @@ current view, so this answer confirms the count. `read` fails without it (bug-re
 Synchronizing the view for every Metadata request was rejected: a silent controller leader would delay each producer's failover.
 
 **Open.** Appends need no controller, so after 2 s `append` warns and uses the highest reported count. That is outdated only if all nodes
-that answer have missed the change. They cannot tell that from a controller outage. This case has no test.
+that answer have missed the change. They cannot tell that from a controller outage.
+`TestAppendWithoutAControllerRoutesKeysToAddedPartitions` is the expected failure.
 
 **Cost.** Two requests per node. Without a controller, `read` needs `--partition` to succeed, and `append` with keys starts 2 s later.
 

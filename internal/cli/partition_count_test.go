@@ -14,6 +14,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/churnlog/churnlog/internal/node/nodetest"
+	"github.com/churnlog/churnlog/internal/testing/knownbug"
 )
 
 // startStaleBroker stores one record in each of 4 partitions. The broker's Metadata then has only
@@ -94,4 +95,14 @@ func TestAppendThroughAStaleNodeRoutesKeysToAddedPartitions(t *testing.T) {
 		require.NoError(t, ctx.Err())
 	}
 	require.Greater(t, strings.Count(shell.requireExit(exitSuccess, "read events --tail 1").stdout, "b"), 1)
+}
+
+func TestAppendWithoutAControllerRoutesKeysToAddedPartitions(t *testing.T) {
+	t.Parallel()
+	shell := startStaleBroker(t, func() bool { return false })
+	shell.requireAppend(exitSuccess, "--key-separator =", "a=b\nb=b\nc=b\nd=b\ne=b\nf=b\ng=b\nh=b\n")
+	recordCount := strings.Count(shell.requireExit(exitSuccess, "read events --partition 0").stdout, "b")
+	knownbug.ExpectFailure(t, "read-omits-added-partitions", "partition 0 has all keys", func(t require.TestingT) {
+		require.Less(t, recordCount, 8, "partition 0 has all keys")
+	})
 }
