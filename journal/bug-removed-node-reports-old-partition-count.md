@@ -1,19 +1,19 @@
-# A removed node reports an outdated partition count
+# A removed node reported an outdated partition count
 
 **Found by.** An independent tester (a model), in the area clients.
 
-**Symptom.** While a removed node exits, its Metadata omits partitions that were added after its removal.
+**Symptom.** While a removed node exited, its Metadata omitted partitions that were added after its removal.
 
 **Cause.** It receives no metadata, and Metadata cannot mark a count as uncertain.
 
-**Partial fix.** Before it answers a client with a software name, it asks a member whether the topics have more partitions, and then
-disconnects, as for an unknown topic. Disconnecting every Metadata request would disturb every removal.
+**Fix.** Before each answer it asks a member for the partitions that the topics have gained. It disconnects a client with a software name, as
+for an unknown topic, unless that would interrupt forwarded appends. Every other client gets the added partitions, with a member that forwards
+in place of a leader that joined later. If no member answers within 250 ms, the node answers like [any isolated one](bug-read-omits-added-partitions.md).
 
-**Open.** The old count remains for clients without a software name, for connections that forward appends, and if no member of this release
-answers within 250 ms. A disconnect would interrupt those appends, and delay the move of a kafka-go producer, which loses records if the node
-exits first. A complete fix is to send views to removed nodes.
+**Failed attempt.** A first fix only disconnected, so it could not cover kafkajs, kafka-go, kafka-python or running librdkafka producers.
+Sending views to removed nodes was rejected by reasoning: they have no links, and no view contains them.
 
-**Cost.** A round trip to a member for such a request on a removed node.
+**Cost.** A round trip to a member for each Metadata request on a removed node.
 
-**Test.** `TestRetiredNodeDetectsAddedPartitions` covers the call. `TestRetiredNodeReportsTheCurrentPartitionCount` gets no disconnect without the
-fix, and its end is an expected failure.
+**Test.** `TestRetiredNodeDetectsAddedPartitions` covers the call. Without the fix, `TestRetiredNodeReportsTheCurrentPartitionCount` gets no
+disconnect for Java, and one partition of two for a client without a software name.

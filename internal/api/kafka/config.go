@@ -30,7 +30,7 @@ type Router interface {
 	ProposeUnlessAbandoned(proposals []*replica.Proposal, timeout time.Duration, isAbandoned func() bool, done func())
 	Read(reads []forward.Read, done func())
 	Watch(reads []forward.Read, notify func()) (stop func())
-	DetectAddedPartitions(topics []metadata.Topic, timeout time.Duration, done func(hasAdded bool, err error))
+	ListAddedPartitions(topics []metadata.Topic, timeout time.Duration, done func(forward.AddedPartitions, error))
 }
 
 // Replicas is the part of *replica.Host that the server uses. Its methods are

@@ -9,6 +9,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/core/service/forward"
 )
 
 // This file moves clients off a node that is about to exit, in ways that they retry. The Java
@@ -46,12 +47,11 @@ func (c *connection) mustRedirectTopicChanges() bool {
 }
 
 // checkMetadataQuery returns errExiting if a retired node would answer query with an outdated
-// list of topics or partitions, or with an error for a topic that other nodes may know. An isolated node
+// list of topics, or with an error for a topic that other nodes may know. An isolated node
 // refuses the list of topics too, unless the client needs it for the partitions that this node still serves.
 func (c *connection) checkMetadataQuery(query metadataQuery, selectsAllTopics bool) error {
 	isUnusable := func(key topicKey) bool { return !isTopicUsable(query.view, key) }
-	if c.server.config.Cluster.IsRetired() && c.handover.hasSoftwareName &&
-		(selectsAllTopics || slices.ContainsFunc(query.keys, isUnusable) || c.hasMissedPartitions(query)) {
+	if c.server.config.Cluster.IsRetired() && c.handover.hasSoftwareName && (selectsAllTopics || slices.ContainsFunc(query.keys, isUnusable)) {
 		return errExiting
 	}
 	if selectsAllTopics && !query.isViewCurrent && c.handover.routesWithoutTopicList && isIsolated(c.server.config.Cluster, query.view) {
@@ -60,21 +60,33 @@ func (c *connection) checkMetadataQuery(query metadataQuery, selectsAllTopics bo
 	return nil
 }
 
-// hasMissedPartitions reports whether a member knows of more partitions for the usable topics of query. It
-// is false without an answer, and if the disconnect could interrupt forwarded appends.
-func (c *connection) hasMissedPartitions(query metadataQuery) bool {
-	topics := make([]metadata.Topic, len(query.keys))
-	for index, key := range query.keys {
-		topics[index], _ = key.findServedTopic(query.view)
+// listAddedPartitions returns the partitions that the topics of query have gained since the retirement of this node,
+// or none if no member answers. It returns errExiting instead if the client can repeat the query on another node,
+// which knows all brokers, and the disconnect interrupts no forwarded append.
+func (c *connection) listAddedPartitions(query metadataQuery) (forward.AddedPartitions, error) {
+	var topics []metadata.Topic
+	if c.server.config.Cluster.IsRetired() {
+		for _, key := range query.keys {
+			if topic, ok := key.findServedTopic(query.view); ok {
+				topics = append(topics, topic)
+			}
+		}
+	}
+	if len(topics) == 0 {
+		return forward.AddedPartitions{}, nil
 	}
 	ctx, cancel := context.WithTimeout(c.readContext, leaderRefreshTimeout)
 	defer cancel()
-	hasMissed, _ := sched.Await(ctx, c.server.config.Loop, func(done func(bool, error)) {
-		if len(topics) == 0 || c.handover.forwardsProposals {
-			done(false, nil)
-			return
-		}
-		c.server.config.Router.DetectAddedPartitions(topics, leaderRefreshTimeout, done)
+	added, err := sched.Await(ctx, c.server.config.Loop, func(done func(forward.AddedPartitions, error)) {
+		c.server.config.Router.ListAddedPartitions(topics, leaderRefreshTimeout, func(added forward.AddedPartitions, err error) {
+			if len(added) > 0 && query.acceptsMissingLeader && !c.handover.forwardsProposals {
+				err = errExiting
+			}
+			done(added, err)
+		})
 	})
-	return hasMissed
+	if errors.Is(err, errExiting) {
+		return nil, err
+	}
+	return added, nil
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/data/replica"
-	"github.com/churnlog/churnlog/internal/testing/knownbug"
 )
 
 func (s *clusterState) retireLocalNode() {
@@ -146,8 +145,14 @@ func TestRetiredNodeReportsTheCurrentPartitionCount(t *testing.T) {
 	client.sendRequest(&kmsg.MetadataRequest{Version: 12, Topics: []kmsg.MetadataRequestTopic{{Topic: new("unchanged")}, {Topic: new("events")}}})
 	client.requireClosed()
 
+	require.Len(t, h.connect().getMetadata(8, "events").Topics[0].Partitions, 2)
+	h.cluster.updateState(func(state *clusterState) {
+		require.NoError(t, state.alterTopic(metadata.AlterTopic{ID: topic.ID, PartitionCount: new(3)}))
+	})
 	partitions := h.connect().getMetadata(8, "events").Topics[0].Partitions
-	knownbug.ExpectFailure(t, "removed-node-reports-old-partition-count", "should have 2 item", func(t require.TestingT) { require.Len(t, partitions, 2) })
+	require.Len(t, partitions, 3, "the response must not come from the cache")
+	require.EqualValues(t, 2, partitions[2].Partition)
+	require.Zero(t, partitions[2].ErrorCode)
 }
 
 func TestRetiredNodeNamesAMemberInPlaceOfALeaderThatJoinedLater(t *testing.T) {

@@ -1,7 +1,6 @@
 package kafka
 
 import (
-	"slices"
 	"time"
 
 	"github.com/churnlog/churnlog/internal/base/errcode"
@@ -17,13 +16,18 @@ type fakeRouter struct {
 	cluster  *fakeCluster
 }
 
-func (r fakeRouter) DetectAddedPartitions(topics []metadata.Topic, _ time.Duration, done func(bool, error)) {
+func (r fakeRouter) ListAddedPartitions(topics []metadata.Topic, _ time.Duration, done func(forward.AddedPartitions, error)) {
 	r.cluster.mutex.Lock()
 	defer r.cluster.mutex.Unlock()
-	done(slices.ContainsFunc(topics, func(topic metadata.Topic) bool {
+	added := forward.AddedPartitions{}
+	for _, topic := range topics {
 		current, _ := r.cluster.committedView.GetTopic(topic.Name)
-		return len(current.Groups) > len(topic.Groups)
-	}), nil)
+		for _, groupID := range current.Groups[min(len(topic.Groups), len(current.Groups)):] {
+			group, _ := r.cluster.committedView.GetGroup(groupID)
+			added[topic.Name] = append(added[topic.Name], group)
+		}
+	}
+	done(added, nil)
 }
 
 func (r fakeRouter) Propose(proposals []*replica.Proposal, timeout time.Duration, done func()) {

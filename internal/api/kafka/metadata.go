@@ -10,6 +10,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/core/service/forward"
 )
 
 // typicalMetadataElementBytes is the encoded size of a partition of 5 replicas.
@@ -32,6 +33,11 @@ func (c *connection) serveMetadata(current *call, request *kmsg.MetadataRequest)
 	if err := c.checkMetadataQuery(query, selectsAllTopics(request)); err != nil {
 		return err
 	}
+	added, err := c.listAddedPartitions(query)
+	if err != nil {
+		return err
+	}
+	query.addedPartitions = added
 	if body := c.server.metadataCache.findBody(query); body != nil {
 		memory, err := c.reserveResponseElements(len(body) / elementBytes)
 		if err != nil {
@@ -91,7 +97,7 @@ func (q metadataQuery) withdrawDeletedTopics(
 
 func buildMetadataResponse(cluster Cluster, query metadataQuery) *kmsg.MetadataResponse {
 	builder := newMetadataBuilder(cluster, query.view, query.isViewCurrent)
-	builder.acceptsMissingLeader = query.acceptsMissingLeader
+	builder.acceptsMissingLeader, builder.addedPartitions = query.acceptsMissingLeader, query.addedPartitions
 	response := kmsg.NewPtrMetadataResponse()
 	response.Version, response.ClusterID = query.apiVersion, new(query.view.ClusterID.String())
 	for _, key := range query.keys {
@@ -145,6 +151,7 @@ type metadataBuilder struct {
 	isViewCurrent        bool
 	isIsolated           bool
 	acceptsMissingLeader bool
+	addedPartitions      forward.AddedPartitions
 	brokers              map[identity.NodeID]*brokerState // one per node of view
 }
 
@@ -204,6 +211,9 @@ func (b *metadataBuilder) describeTopic(key topicKey) kmsg.MetadataResponseTopic
 			group, _ := b.view.GetGroup(groupID) // only a deleting topic has retired groups
 			described.Partitions[index] = b.describePartition(group)
 		}
+		for _, group := range b.addedPartitions[topic.Name] {
+			described.Partitions = append(described.Partitions, b.describePartition(group))
+		}
 	case !key.hasID() && !metadata.IsLegalTopicName(key.name):
 		described.ErrorCode = kerr.InvalidTopicException.Code // a producer would wait for an unknown topic to appear
 	case b.isViewCurrent:
@@ -230,7 +240,7 @@ func (b *metadataBuilder) describePartition(group metadata.Group) kmsg.MetadataR
 		known := b.cluster.GetLeader(group.ID)
 		leader, described.LeaderEpoch = b.brokers[known.NodeID], getLeaderEpoch(known)
 		if known.NodeID > b.view.LastNodeID && b.cluster.IsRetired() && !b.acceptsMissingLeader {
-			leader = b.brokers[group.PreferredLeader] // it forwards to the new node
+			leader = cmp.Or(b.brokers[group.PreferredLeader], b.findStayingBroker()) // it forwards to the new node
 		}
 		if isDeposed(b.cluster, group.ID) {
 			leader = nil // the client would reconnect to this node, and ask it again
@@ -246,6 +256,9 @@ func (b *metadataBuilder) describePartition(group metadata.Group) kmsg.MetadataR
 	}
 	for member := range group.Members() {
 		broker := b.brokers[member.NodeID]
+		if broker == nil {
+			continue // the group is in addedPartitions
+		}
 		described.Replicas = append(described.Replicas, broker.id)
 		switch {
 		case broker == leader || (broker.isLive && member != group.Move.Add):
@@ -255,6 +268,16 @@ func (b *metadataBuilder) describePartition(group metadata.Group) kmsg.MetadataR
 		}
 	}
 	return described
+}
+
+// findStayingBroker returns another live broker that is not departing, or nil.
+func (b *metadataBuilder) findStayingBroker() *brokerState {
+	for node := range b.view.Nodes() {
+		if broker := b.brokers[node.ID]; broker.isLive && !broker.isDeparting && node.ID != b.cluster.GetNodeID() {
+			return broker
+		}
+	}
+	return nil
 }
 
 // listBrokers returns the brokers to advertise, and a live one as the controller.

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/core/service/forward"
 )
 
 // metadataQuery is everything that determines the body of a Metadata response.
@@ -17,12 +18,14 @@ type metadataQuery struct {
 	hasControllerContact bool
 	// acceptsMissingLeader means that the client asks again after LEADER_NOT_AVAILABLE for one partition.
 	acceptsMissingLeader bool
+	// addedPartitions is empty unless this node is retired. A query that has any equals no other.
+	addedPartitions forward.AddedPartitions
 }
 
 func (q metadataQuery) equals(other metadataQuery) bool {
 	return q.apiVersion == other.apiVersion && q.view == other.view && q.isViewCurrent == other.isViewCurrent &&
 		q.softVersion == other.softVersion && q.hasControllerContact == other.hasControllerContact &&
-		q.acceptsMissingLeader == other.acceptsMissingLeader && slices.Equal(q.keys, other.keys)
+		q.acceptsMissingLeader == other.acceptsMissingLeader && slices.Equal(q.keys, other.keys) && len(q.addedPartitions)+len(other.addedPartitions) == 0
 }
 
 // metadataCache holds the last response that needed no search for a leader. Clients that
