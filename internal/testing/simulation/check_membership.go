@@ -77,7 +77,7 @@ func (s *simulation) checkNodeRetirement(nodeID identity.NodeID) {
 }
 
 // checkRetirementNotice requires that a join never ends in the exit of an earlier incarnation,
-// unless that is the same join and its node never reported.
+// unless that is the same join and the controller leader that retired it had no report from it.
 func (p *process) checkRetirementNotice() {
 	nodeID, view := p.Agent.GetNodeID(), p.unjoinedView
 	if view != nil && view.IsNodeRetired(nodeID) && view.FindRetiredJoin(p.Store.GetIdentity().JoinToken) != nodeID {
