@@ -131,7 +131,7 @@ func (s *simulation) waitForStep(description string, isDone func() bool) {
 	if s.runUntil(maxOutageTime, isDone) {
 		return
 	}
-	s.isConverging = s.scenario.hasSmallWindow()
+	s.isConverging = s.scenario.mayOverloadLearner()
 	for group := range s.view.GroupsOnNode(s.faultyNodeID) {
 		if len(group.Voters) < minTolerantVoterCount {
 			s.fabric.Heal()

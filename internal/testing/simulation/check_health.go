@@ -157,7 +157,7 @@ func (s *simulation) findBlockedWork(verdict *expectedVerdict, drainedID identit
 // scenario's small flow control window lets a healthy learner sync less than its healthy leader appends.
 func (s *simulation) isLearnerOverloaded(group metadata.Group, faultyID identity.NodeID, learners learnerTracker) bool {
 	const minLagEntryCount = 100
-	if !s.scenario.hasSmallWindow() || group.Move.Add.NodeID == faultyID {
+	if !s.scenario.mayOverloadLearner() || group.Move.Add.NodeID == faultyID {
 		return false
 	}
 	return slices.ContainsFunc(s.listProcesses(), func(p *process) bool {

@@ -36,7 +36,7 @@ func (c *copyPair) includes(m *machine) bool { return c != nil && slices.Contain
 // original runs, is paused, is cut off, restarts or reboots.
 func injectCopy(original *machine, record func()) {
 	s, nodeID := original.simulation, original.getNodeID()
-	if s.copyPair != nil || nodeID == 0 || !original.isRunning() || !original.canLose(lossOfState) || s.mayHaveSmallGroups() {
+	if s.copyPair != nil || nodeID == 0 || !original.isRunning() || !original.canLose(lossOfState) {
 		return
 	}
 	b := chooseOne(s.random, original.newBackup(), original.backup, original.shutdownBackup)
@@ -57,16 +57,6 @@ func injectCopy(original *machine, record func()) {
 		}
 	}
 	chooseOne(s.random, func(*machine, func()) {}, injectPause, injectPartition, injectKill, injectPowerLoss)(original, func() {})
-}
-
-// mayHaveSmallGroups excludes a copy, because a group that tolerates no old disk could move to its node.
-func (s *simulation) mayHaveSmallGroups() bool {
-	for group := range s.view.Groups() {
-		if group.IsCreating || min(len(group.Voters), s.operator.getMinReplicaCount(group)) <= maxSmallVoterCount {
-			return true
-		}
-	}
-	return s.operator.request != nil && createsGroups(*s.operator.request)
 }
 
 // selectRecord returns the record of a replica on m, or nil, and makes it that of s.replicas.

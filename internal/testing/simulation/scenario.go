@@ -87,7 +87,8 @@ func drawScenario(random *rand.Rand) scenario {
 	return drawn
 }
 
-// hasSmallWindow reports whether the flow control window of a follower is below the default.
-func (s *scenario) hasSmallWindow() bool {
-	return s.raftLimits.MaxInflightBytes < raft.DefaultLimits().MaxInflightBytes
+// mayOverloadLearner reports whether the known issue slow-learner-never-finishes can occur: a reduced flow
+// control window may admit only one entry per sync, and the producers append more than one per maxDiskLatency.
+func (s *scenario) mayOverloadLearner() bool {
+	return s.raftLimits.MaxInflightBytes < raft.DefaultLimits().MaxInflightBytes && s.appendInterval < time.Duration(s.producerCount)*s.maxDiskLatency
 }
