@@ -43,6 +43,7 @@ type authority struct {
 	certificate *x509.Certificate
 	// password is that of secretUserName.
 	password string
+	proofKey []byte
 }
 
 // authorities has one element per secret of a file, the current one first.
@@ -74,13 +75,14 @@ func parseAuthorities(content []byte) (authorities, error) {
 func deriveAuthority(secret []byte) (*authority, error) {
 	id, idErr := hkdf.Key(sha256.New, secret, nil, "churnlog 1 secret ID", 8)
 	password, passwordErr := hkdf.Key(sha256.New, secret, nil, "churnlog 1 admin password", 32)
+	proofKey, proofErr := hkdf.Key(sha256.New, secret, nil, "churnlog 1 proof key", 32)
 	scalar, scalarErr := hkdf.Key(sha256.New, secret, nil, "churnlog 1 CA key", 32)
 	// One secret in 2^32 is refused, because its scalar exceeds the order of the curve.
 	key, keyErr := ecdsa.ParseRawPrivateKey(elliptic.P256(), scalar)
-	if err := errors.Join(idErr, passwordErr, scalarErr, keyErr); err != nil {
+	if err := errors.Join(idErr, passwordErr, proofErr, scalarErr, keyErr); err != nil {
 		return nil, err
 	}
-	derived := &authority{id: hex.EncodeToString(id), key: key, password: hex.EncodeToString(password)}
+	derived := &authority{id: hex.EncodeToString(id), key: key, password: hex.EncodeToString(password), proofKey: proofKey}
 	template := &x509.Certificate{
 		SerialNumber: big.NewInt(1),
 		Subject:      pkix.Name{CommonName: "churnlog CA " + derived.id},

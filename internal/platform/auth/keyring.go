@@ -45,6 +45,8 @@ type nodeKeys struct {
 	authorities authorities
 	certificate *tls.Certificate
 	peerConfig  *tls.Config
+	ctx         context.Context // ends when the next version is loaded
+	cancel      context.CancelFunc
 }
 
 // OpenKeyring reads the files and issues the node's certificate.
@@ -82,7 +84,10 @@ func (k *Keyring) deriveKeys(contents [][]byte) (*nodeKeys, error) {
 	config.Certificates = []tls.Certificate{*certificate}
 	config.ServerName, config.RootCAs = clusterServerName, pool
 	config.ClientAuth, config.ClientCAs = tls.RequireAndVerifyClientCert, pool
-	return &nodeKeys{authorities: all, certificate: certificate, peerConfig: config}, nil
+	config.NextProtos = []string{proofProtocol}
+	keys := &nodeKeys{authorities: all, certificate: certificate, peerConfig: config}
+	keys.ctx, keys.cancel = context.WithCancel(context.Background())
+	return keys, nil
 }
 
 // newTLSConfig disables resumption, so every connection proves a current secret, and
@@ -100,7 +105,10 @@ func (k *Keyring) WatchFiles(ctx context.Context) {
 
 // ReloadFiles applies changes to the files. An invalid file is logged and has no effect.
 func (k *Keyring) ReloadFiles() {
-	k.reloadFile(k.config.SecretFile, k.keys.reload)
+	previous := k.keys.current.Load()
+	if k.reloadFile(k.config.SecretFile, k.keys.reload); k.keys.current.Load() != previous {
+		previous.cancel()
+	}
 	if k.providedCertificate != nil {
 		k.reloadFile(k.config.CertificateFile, k.providedCertificate.reload)
 	}
@@ -128,11 +136,8 @@ func (k *Keyring) ListSecretIDs() []string {
 // GetPeerTLSConfig implements network.Security.
 func (k *Keyring) GetPeerTLSConfig() *tls.Config { return k.keys.current.Load().peerConfig }
 
-// IsPeerTrusted implements network.Security.
-func (k *Keyring) IsPeerTrusted(state tls.ConnectionState) bool {
-	chain := state.VerifiedChains[0]
-	return slices.ContainsFunc(k.keys.current.Load().authorities, func(a *authority) bool { return a.certificate.Equal(chain[len(chain)-1]) })
-}
+// GetSecretsContext implements network.Security.
+func (k *Keyring) GetSecretsContext() context.Context { return k.keys.current.Load().ctx }
 
 // ReportPeerRefusal implements network.Security.
 func (k *Keyring) ReportPeerRefusal(err error) {

@@ -13,20 +13,24 @@ import (
 // checksum, a damaged length would make the reader wait for bytes that never come.
 const headerBytes = 12
 
+// proofFlag is added to the length of a frame whose payload comes from Security.ProveSecrets.
+const proofFlag = 1 << 31
+
 // frameHeader precedes each payload in a byte stream.
 type frameHeader struct {
 	payloadBytes    int
 	payloadChecksum uint32
+	isProof         bool
 }
 
 // encodeHeader fills destination with the header of the concatenation of parts.
-func encodeHeader(destination *[headerBytes]byte, parts [][]byte) {
+func encodeHeader(destination *[headerBytes]byte, parts [][]byte, flags uint32) {
 	var header frameHeader
 	for _, part := range parts {
 		header.payloadBytes += len(part)
 		header.payloadChecksum = codec.ExtendChecksum(header.payloadChecksum, part)
 	}
-	binary.LittleEndian.PutUint32(destination[0:], uint32(header.payloadBytes))
+	binary.LittleEndian.PutUint32(destination[0:], uint32(header.payloadBytes)|flags)
 	binary.LittleEndian.PutUint32(destination[4:], header.payloadChecksum)
 	binary.LittleEndian.PutUint32(destination[8:], codec.Checksum(destination[:8]))
 }
@@ -35,12 +39,13 @@ func decodeHeader(encoded *[headerBytes]byte, maxPayloadBytes int64) (frameHeade
 	if err := verifyChecksum("header", encoded[:8], binary.LittleEndian.Uint32(encoded[8:])); err != nil {
 		return frameHeader{}, err
 	}
-	payloadBytes := int64(binary.LittleEndian.Uint32(encoded[0:]))
+	length := binary.LittleEndian.Uint32(encoded[0:])
+	payloadBytes := int64(length &^ proofFlag)
 	if payloadBytes > maxPayloadBytes {
 		return frameHeader{}, fmt.Errorf("payload of %d bytes exceeds the limit of %d: %w",
 			payloadBytes, maxPayloadBytes, network.ErrFrameTooLarge)
 	}
-	return frameHeader{int(payloadBytes), binary.LittleEndian.Uint32(encoded[4:])}, nil
+	return frameHeader{int(payloadBytes), binary.LittleEndian.Uint32(encoded[4:]), length&proofFlag != 0}, nil
 }
 
 func verifyChecksum(section string, data []byte, expected uint32) error {

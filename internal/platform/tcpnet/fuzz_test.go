@@ -19,7 +19,8 @@ func FuzzReadFrame(f *testing.F) {
 	f.Add(uint32(7), []byte("payload and the next frame"), uint16(8*headerBytes))
 	f.Add(uint32(limitBytes), []byte("truncated"), uint16(32))
 	f.Add(uint32(limitBytes+1), make([]byte, limitBytes+1), uint16(64))
-	f.Fuzz(func(t *testing.T, declaredBytes uint32, body []byte, bitIndex uint16) {
+	f.Fuzz(func(t *testing.T, lengthField uint32, body []byte, bitIndex uint16) {
+		declaredBytes := lengthField &^ proofFlag
 		readFrame := func(source *bytes.Reader) ([]byte, error) {
 			reader := frameReader{source: source, frameLimit: limitBytes}
 			if reader.readHeader(); reader.err == nil {
@@ -28,7 +29,7 @@ func FuzzReadFrame(f *testing.F) {
 			return reader.payload, reader.err
 		}
 		expected := body[:min(int(declaredBytes), len(body))]
-		stream := binary.LittleEndian.AppendUint32(nil, declaredBytes)
+		stream := binary.LittleEndian.AppendUint32(nil, lengthField)
 		stream = binary.LittleEndian.AppendUint32(stream, codec.Checksum(expected))
 		stream = append(binary.LittleEndian.AppendUint32(stream, codec.Checksum(stream)), body...)
 

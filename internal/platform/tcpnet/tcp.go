@@ -64,7 +64,7 @@ func (t *TCP) Close() {
 // Dial implements Network.
 func (t *TCP) Dial(address string, handler network.Handler) network.Conn {
 	conn := newTCPConn(t)
-	conn.handler = handler
+	conn.handler, conn.isDialer = handler, true
 	t.goroutines.Go(func() {
 		defer t.dialedCount.Add(-1)
 		if t.dialedCount.Add(1) > int64(t.maxConnectionCount) {

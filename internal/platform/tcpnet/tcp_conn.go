@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/churnlog/churnlog/internal/core/peer/network"
@@ -17,9 +18,11 @@ const lingerTimeout = time.Second
 
 // tcpConn implements Conn. Its two directions are in tcp_send.go and tcp_receive.go.
 type tcpConn struct {
-	tcp    *TCP
-	ctx    context.Context // ends when the connection closes or fails
-	cancel context.CancelFunc
+	tcp       *TCP
+	ctx       context.Context // ends when the connection closes or fails
+	cancel    context.CancelFunc
+	isDialer  bool
+	peerProof atomic.Pointer[[]byte] // the payload of the last frame with proofFlag
 
 	// The loop owns the remaining fields.
 	handler  network.Handler
@@ -31,6 +34,7 @@ type tcpConn struct {
 func newTCPConn(tcp *TCP) *tcpConn {
 	conn := &tcpConn{tcp: tcp, reader: frameReader{frameLimit: network.InitialFrameLimit}}
 	conn.ctx, conn.cancel = context.WithCancel(tcp.ctx)
+	conn.peerProof.Store(new([]byte))
 	return conn
 }
 
@@ -60,7 +64,7 @@ func (c *tcpConn) serveSocket(socket net.Conn) {
 		c.writeFrames(writer, socket)
 	})
 	if secured, isTLS := socket.(*tlsconn.Conn); isTLS {
-		c.closeWhenUntrusted(secured)
+		c.maintainTrust(secured)
 	}
 	<-c.ctx.Done()
 	_ = socket.SetWriteDeadline(time.Now().Add(lingerTimeout)) // fails only on a closed socket

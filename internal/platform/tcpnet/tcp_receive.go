@@ -71,6 +71,8 @@ func (c *tcpConn) readFrames(coroutine *eventloop.Coroutine, socket net.Conn) er
 			return cmp.Or(detectTLSMismatch(socket, &r.encodedHeader), r.err)
 		case r.err != nil:
 			return r.err
+		case r.header.isProof:
+			c.peerProof.Store(new(r.payload))
 		case !c.isClosed:
 			c.handler.HandleFrame(r.payload)
 		}

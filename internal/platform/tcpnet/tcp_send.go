@@ -23,10 +23,15 @@ type sendBatch struct {
 
 type queuedFrame struct {
 	partCount int
+	flags     uint32
 	header    [headerBytes]byte // filled by appendFrames
 }
 
-func (c *tcpConn) Send(parts ...[]byte) {
+func (c *tcpConn) Send(parts ...[]byte) { c.queueFrame(0, parts...) }
+
+func (c *tcpConn) sendProof(proof []byte) { c.queueFrame(proofFlag, proof) }
+
+func (c *tcpConn) queueFrame(flags uint32, parts ...[]byte) {
 	if c.isClosed {
 		return
 	}
@@ -35,7 +40,7 @@ func (c *tcpConn) Send(parts ...[]byte) {
 	for _, part := range parts {
 		w.queuedBytes += len(part)
 	}
-	w.queued.frames = append(w.queued.frames, queuedFrame{partCount: len(parts)})
+	w.queued.frames = append(w.queued.frames, queuedFrame{partCount: len(parts), flags: flags})
 	w.queued.parts = append(w.queued.parts, parts...)
 	w.wakeCoroutine()
 }
@@ -97,7 +102,7 @@ func (b *sendBatch) appendFrames(vector net.Buffers) net.Buffers {
 	parts := b.parts
 	for index := range b.frames {
 		frame := &b.frames[index]
-		encodeHeader(&frame.header, parts[:frame.partCount])
+		encodeHeader(&frame.header, parts[:frame.partCount], frame.flags)
 		vector = append(append(vector, frame.header[:]), parts[:frame.partCount]...)
 		parts = parts[frame.partCount:]
 	}

@@ -106,7 +106,7 @@ func dialSocket(t *testing.T, listener network.Listener) net.Conn {
 
 func encodeFrame(payload []byte) []byte {
 	var header [headerBytes]byte
-	encodeHeader(&header, [][]byte{payload})
+	encodeHeader(&header, [][]byte{payload}, 0)
 	return append(header[:], payload...)
 }
 

@@ -29,8 +29,12 @@ const (
 type Security interface {
 	// GetPeerTLSConfig returns the configuration for either end of a new connection.
 	GetPeerTLSConfig() *tls.Config
-	// IsPeerTrusted reports whether the peer of an established connection would still be accepted.
-	IsPeerTrusted(tls.ConnectionState) bool
+	// GetSecretsContext returns a context that ends at the next change of the secrets.
+	GetSecretsContext() context.Context
+	// ProveSecrets returns evidence that this end of a connection holds its secrets, or nil if the peer reads none.
+	ProveSecrets(state tls.ConnectionState, isDialer bool) []byte
+	// IsPeerTrusted reports whether the handshake or the last proof of a peer shows an accepted secret.
+	IsPeerTrusted(state tls.ConnectionState, isPeerDialer bool, proof []byte) bool
 	// ReportPeerRefusal receives the failed handshakes that point to a misconfiguration.
 	ReportPeerRefusal(error)
 }
@@ -81,10 +85,28 @@ func (t *TCP) authenticatePeer(ctx context.Context, socket *tlsconn.Conn) error 
 	return err
 }
 
-// closeWhenUntrusted returns when the connection ends.
-func (c *tcpConn) closeWhenUntrusted(socket *tlsconn.Conn) {
-	for wakeup.Sleep(c.ctx, rand.N(c.tcp.maxTrustCheckInterval)) {
-		if !c.tcp.security.IsPeerTrusted(socket.ConnectionState()) {
+// maintainTrust sends a proof after each change of the secrets, so that a rotation interrupts no
+// request and causes no election. It returns when the connection ends.
+func (c *tcpConn) maintainTrust(socket *tlsconn.Conn) {
+	secretsContext := c.tcp.security.GetSecretsContext()
+	for {
+		if c.closeWhenUntrusted(secretsContext, socket); c.ctx.Err() != nil {
+			return
+		}
+		secretsContext = c.tcp.security.GetSecretsContext()
+		if proof := c.tcp.security.ProveSecrets(socket.ConnectionState(), c.isDialer); proof != nil {
+			c.tcp.loop.Post(func() { c.sendProof(proof) })
+		}
+	}
+}
+
+// closeWhenUntrusted returns when secretsContext or the connection ends.
+func (c *tcpConn) closeWhenUntrusted(secretsContext context.Context, socket *tlsconn.Conn) {
+	ctx, cancel := context.WithCancel(c.ctx)
+	defer cancel()
+	defer context.AfterFunc(secretsContext, cancel)()
+	for wakeup.Sleep(ctx, rand.N(c.tcp.maxTrustCheckInterval)) {
+		if !c.tcp.security.IsPeerTrusted(socket.ConnectionState(), !c.isDialer, *c.peerProof.Load()) {
 			socket.Close()
 		}
 	}

@@ -2,7 +2,11 @@ package tcpnet
 
 import (
 	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
 	"os"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,6 +15,7 @@ import (
 	"github.com/churnlog/churnlog/internal/platform/auth"
 	"github.com/churnlog/churnlog/internal/platform/auth/authtest"
 	"github.com/churnlog/churnlog/internal/platform/tlsconn"
+	"github.com/churnlog/churnlog/internal/testing/poll"
 )
 
 // newSecuredEndpoint uses plaintext if secretFile is empty.
@@ -56,4 +61,85 @@ func TestTLSConnectionCarriesFramesUntilItsSecretIsReplaced(t *testing.T) {
 	server.security.(*auth.Keyring).ReloadFiles()
 	require.Error(t, receiveValue(t, accepted.closed))
 	require.Error(t, receiveValue(t, dialed.closed))
+}
+
+func TestTLSConnectionOutlastsARotationOnlyIfBothEndsHaveTheNewSecret(t *testing.T) {
+	serverFile, clientFile := authtest.GenerateSecretFile(t), authtest.GenerateSecretFile(t)
+	server, client, accepted := newSecuredEndpoint(t, serverFile), newSecuredEndpoint(t, clientFile), newRecorder()
+	server.maxTrustCheckInterval, client.maxTrustCheckInterval = time.Millisecond, time.Millisecond
+	keyrings := map[string]*checkCountingKeyring{serverFile: {Keyring: server.security.(*auth.Keyring)}, clientFile: {Keyring: client.security.(*auth.Keyring)}}
+	server.security, client.security = keyrings[serverFile], keyrings[clientFile]
+	secrets := auth.GenerateSecrets()
+	loadSecrets := func(files ...string) {
+		for _, file := range files {
+			require.NoError(t, os.WriteFile(file, secrets.Encode(), 0o600))
+			keyrings[file].ReloadFiles()
+		}
+	}
+	rotateSecret := func(files ...string) {
+		for _, runStep := range []func() error{secrets.PrepareRotation, secrets.ActivateRotation, secrets.FinishRotation} {
+			require.NoError(t, runStep())
+			previousProofs := map[*tcpConn]*[]byte{}
+			for _, file := range files {
+				receiver := keyrings[file].remoteEnd
+				previousProofs[receiver] = receiver.peerProof.Load()
+			}
+			loadSecrets(files...)
+			for receiver, previous := range previousProofs {
+				waitUntil(t, func() bool { return receiver.peerProof.Load() != previous || receiver.ctx.Err() != nil })
+			}
+		}
+	}
+	loadSecrets(serverFile, clientFile)
+	dialed := client.dialRecorder(server.startListener(accepted.acceptConn).GetAddress())
+	requireOpen := func() {
+		for _, keyring := range keyrings {
+			checkCount := keyring.checkCount.Load()
+			waitUntil(t, func() bool { return keyring.checkCount.Load() > checkCount+1 || len(dialed.closed) > 0 })
+		}
+		require.Empty(t, dialed.closed, "the connection has closed")
+		client.runOnLoop(func() { dialed.conn.Send([]byte("frame")) })
+		require.Equal(t, "frame", string(receiveValue(t, accepted.frames)))
+	}
+	requireOpen()
+	keyrings[serverFile].remoteEnd, keyrings[clientFile].remoteEnd = dialed.conn.(*tcpConn), accepted.conn.(*tcpConn)
+	for range 2 {
+		rotateSecret(serverFile, clientFile)
+		requireOpen()
+	}
+
+	// The client lacks the next secret, and returns the server's own proof of it.
+	clientEnd, serverEnd := keyrings[serverFile].remoteEnd, keyrings[clientFile].remoteEnd
+	previousProof := clientEnd.peerProof.Load()
+	require.NoError(t, secrets.PrepareRotation())
+	loadSecrets(serverFile)
+	waitUntil(t, func() bool { return clientEnd.peerProof.Load() != previousProof })
+	client.runOnLoop(func() { clientEnd.sendProof(*clientEnd.peerProof.Load()) })
+	waitUntil(t, func() bool { return bytes.Equal(*serverEnd.peerProof.Load(), *clientEnd.peerProof.Load()) })
+	require.NoError(t, errors.Join(secrets.ActivateRotation(), secrets.FinishRotation()))
+	loadSecrets(serverFile)
+	require.Error(t, receiveValue(t, accepted.closed))
+}
+
+func waitUntil(t *testing.T, condition func() bool) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	require.NoError(t, poll.WaitUntil(ctx, func() error {
+		if !condition() {
+			return errors.New("the condition is false")
+		}
+		return nil
+	}))
+}
+
+type checkCountingKeyring struct {
+	*auth.Keyring
+	checkCount atomic.Int64
+	remoteEnd  *tcpConn
+}
+
+func (k *checkCountingKeyring) IsPeerTrusted(state tls.ConnectionState, isPeerDialer bool, proof []byte) bool {
+	defer k.checkCount.Add(1)
+	return k.Keyring.IsPeerTrusted(state, isPeerDialer, proof)
 }
