@@ -80,12 +80,15 @@ groups:
           summary: "{{ $labels.instance }} runs, but is not a serving member."
 
       # A node with a wrong secret fails the TLS handshake of a scrape, so it has no series but "up".
+      # Each target has its own alert, so machines that are rebuilt in turn fire none.
       - alert: ChurnlogTargetsNotMembers
-        expr: count by (job) (up{job=~"churnlog.*"}) - max by (job) (sum by (job, instance) (churnlog_cluster_nodes)) > 0
+        expr: |
+          (count by (job) (up{job=~"churnlog.*"}) - max by (job) (sum by (job, instance) (churnlog_cluster_nodes)) > 0)
+            + on (job) group_right () (up{job=~"churnlog.*"} == 0)
         for: 30m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $value }} targets of {{ $labels.job }} are not members."
+          summary: "{{ $labels.instance }} fails its scrapes, and {{ $value }} targets of {{ $labels.job }} are not members."
 
       # Counting members instead of failed targets ignores machines that are down on purpose, and finds missing targets.
       - alert: ChurnlogNodesNotScraped

@@ -320,5 +320,17 @@ tests:
       - alertname: ChurnlogTargetsNotMembers
         eval_time: 40m
         exp_alerts:
-          - exp_labels: { job: churnlog, severity: warning }
-            exp_annotations: { summary: "1 targets of churnlog are not members." }
+          - exp_labels: { job: churnlog, instance: b, severity: warning }
+            exp_annotations: { summary: "b fails its scrapes, and 1 targets of churnlog are not members." }
+          - exp_labels: { job: churnlog, instance: c, severity: warning }
+            exp_annotations: { summary: "c fails its scrapes, and 1 targets of churnlog are not members." }
+
+  - name: two machines are rebuilt in turn
+    interval: 1m
+    input_series:
+      - { series: 'churnlog_cluster_nodes{job="churnlog", instance="a", state="active"}', values: 2x40 }
+      - { series: 'up{job="churnlog", instance="a"}', values: 1x40 }
+      - { series: 'up{job="churnlog", instance="b"}', values: 0x19 1x20 }
+      - { series: 'up{job="churnlog", instance="c"}', values: 1x19 0x20 }
+    alert_rule_test:
+      - { alertname: ChurnlogTargetsNotMembers, eval_time: 39m }
