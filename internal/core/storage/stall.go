@@ -93,6 +93,11 @@ func (s *Store) MeasureStall() time.Duration {
 	return max(longest, s.measureAppendStall(now))
 }
 
+// MeasureCommitStall is the part of MeasureStall that also delays a vote.
+func (s *Store) MeasureCommitStall() time.Duration {
+	return s.commits.stall.measure(s.GetQueuedBytes() > 0, s.config.Loop.Now())
+}
+
 func (s *Store) measureAppendStall(now time.Time) time.Duration {
-	return max(s.commits.stall.measure(s.GetQueuedBytes() > 0, now), s.checkpoints.stall.measure(s.IsOverBudget(), now))
+	return max(s.MeasureCommitStall(), s.checkpoints.stall.measure(s.IsOverBudget(), now))
 }

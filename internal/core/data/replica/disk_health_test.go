@@ -9,6 +9,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/coretest"
+	"github.com/churnlog/churnlog/internal/core/storage/vfs/vfstest"
 )
 
 func stallDisk(node *coretest.Node, duration time.Duration) {
@@ -66,5 +67,45 @@ func TestFollowerWithStalledDiskDoesNotDelayAnElection(t *testing.T) {
 		f.Simulator.RunFor(4 * time.Second)
 		f.leader.Kill()
 		require.Equal(t, status.Term+1, f.getStatus(f.waitForNewLeader()).Term)
+	})
+}
+
+func TestNodeWithAHungReadWinsTheElectionThatNoOtherVoterCan(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		followers := slices.DeleteFunc(slices.Clone(f.Nodes), func(node *coretest.Node) bool {
+			_, hasReplica := node.Host.GetStatus(f.groupID)
+			return node == f.leader || !hasReplica
+		})
+		require.Len(t, followers, 4)
+		stalled, current, lagging := followers[0], followers[1], followers[2:]
+		for _, node := range lagging {
+			node.Kill()
+		}
+		require.NoError(t, f.leader.Append(f.groupID, "value").Err)
+		file, err := stalled.Store.GetMachineFS().OpenOrCreate("/hung")
+		require.NoError(t, err)
+		defer file.Close()
+		isHung, release, hasReturned := make(chan struct{}), make(chan struct{}), make(chan struct{})
+		stalled.FS.SetFault(func(operation vfstest.Operation, path string) error {
+			if path == "/hung" && operation == vfstest.OperationRead {
+				close(isHung)
+				<-release
+			}
+			return nil
+		})
+		go func() {
+			defer close(hasReturned)
+			_, _ = file.ReadAt(make([]byte, 1), 0)
+		}()
+		<-isHung
+		defer func() { close(release); <-hasReturned }()
+		f.WaitUntil("the disk counts as stalled", stalled.Health.HasRecentDiskFault)
+		f.leader.Kill()
+		current.Kill()
+		for _, node := range lagging {
+			node.Start()
+		}
+		f.WaitUntil("a healthy voter leads", func() bool { return slices.Contains(lagging, f.FindLeader(f.groupID)) })
+		require.Len(t, f.FindLeader(f.groupID).ReadRecords(f.groupID), 1)
 	})
 }

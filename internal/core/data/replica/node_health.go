@@ -12,6 +12,9 @@ import (
 // maxResignationDelay is the round trip up to which followers wait for a delayed leader to resign.
 const maxResignationDelay = 3 * health.MaxRoundTripTime
 
+// stalledCandidacyDelay is how long after its holdDeadline a replica on a stalled disk leaves elections to the others.
+const stalledCandidacyDelay = 2 * time.Second
+
 // sampleDisk ends a window of the health monitor.
 func (h *Host) sampleDisk(now time.Time) {
 	monitor, wal := h.config.Health, h.config.Store.GetStats().WAL
@@ -76,8 +79,14 @@ func (h *Host) selectSources(sources []identity.Member) []identity.Member {
 
 func (h *Host) isDiskStalled() bool { return h.config.Health.GetDiskState() == health.DiskStalled }
 
-// isUnwinnablePreVote reports whether message would start an election in which this node cannot
-// store its own vote, and that would take the votes which another candidate needs.
-func (h *Host) isUnwinnablePreVote(message *raft.Message) bool {
-	return message.Kind == raft.MessagePreVote && h.isDiskStalled()
+// isUnwinnablePreVote reports whether message would start an election in which this node may be unable to
+// store its own vote, and that would take the votes which another candidate needs. If no other voter wins
+// within stalledCandidacyDelay, this log may be the only one that can, so only a stalled WAL counts then.
+func (r *replica) isUnwinnablePreVote(message *raft.Message) bool {
+	h := r.host
+	if message.Kind != raft.MessagePreVote || !h.isDiskStalled() {
+		return false
+	}
+	isOverdue := !r.holdDeadline.IsZero() && h.config.Loop.Now().Sub(r.holdDeadline) > stalledCandidacyDelay
+	return !isOverdue || h.config.Store.MeasureCommitStall() > h.limits.Election.Initial
 }

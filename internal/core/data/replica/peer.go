@@ -150,7 +150,7 @@ func getMaxMessageDelay(message *raft.Message) time.Duration {
 
 func (r *replica) sendMessage(message *raft.Message) {
 	var outbox *codec.Gather
-	if !r.isWithheld(message) && !r.host.isUnwinnablePreVote(message) {
+	if !r.isWithheld(message) && !r.isUnwinnablePreVote(message) {
 		outbox = r.host.config.Transport.GetOutbox(message.To.NodeID, getMaxMessageDelay(message))
 	}
 	if outbox == nil {
