@@ -5,6 +5,9 @@
 **Symptom.** A consumer uses `assign()`, sends no leader epoch, and has position 100 in memory. A recovery cuts its partition at 50. If it does not
 fetch before the log has 100 records again, it skips the new records 50 to 99. Its next commit also undoes the reset of its group.
 
+An independent tester (a model) of the clients showed it with sarama's `ConsumePartition` too, which the runbook had called safe. sarama sends
+the leader epoch of its latest metadata, not that of its position, and never OffsetForLeaderEpoch. The runbook now names it.
+
 **Cause.** The reset makes a member forget its position by evicting it. This consumer has no membership.
 
 **Why the server cannot fix it.** Once the log has grown, the consumer's Fetch and OffsetCommit are byte for byte those of one that has read the new
