@@ -119,3 +119,74 @@ func TestInitThatIsAbandonedDuringItsProbesCreatesNoCluster(t *testing.T) {
 	_, err = coretest.Await(c.Nodes[1], c.Nodes[1].Agent.Init)
 	require.NoError(t, err)
 }
+
+// submitAndAbandon gives request up after clientTimeout, and then has the controller leader commit later.
+func submitAndAbandon(t *testing.T, c *coretest.Cluster, node *coretest.Node, clientTimeout time.Duration, request, later controller.Request) {
+	isAbandoned := false
+	request.IsAbandoned = func() bool { return isAbandoned }
+	node.Agent.Submit(request, func(*metadata.View, error) {})
+	c.Simulator.RunFor(clientTimeout)
+	isAbandoned = true
+	leader := c.WaitForLeader(identity.ControllerGroupID)
+	_, err := coretest.Await(leader, func(done func(*metadata.View, error)) { leader.Agent.Submit(later, done) })
+	require.NoError(t, err)
+	c.Simulator.RunFor(10 * time.Second)
+}
+
+func TestRequestThatIsAbandonedDuringItsPlacementDoesNotUndoALaterOne(t *testing.T) {
+	c := coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: 4})
+	topic := c.CreateTopic("events", 1, metadata.TopicSettings{ReplicaCount: 3})
+	c.WaitUntilBalanced()
+	leader := c.WaitForLeader(identity.ControllerGroupID)
+	submitDuringStall := func(t *testing.T, request, later controller.Request) {
+		leader.StallQueues(time.Second, "control-plane")
+		submitAndAbandon(t, c, leader, 100*time.Millisecond, request, later)
+	}
+	t.Run("added partitions", func(t *testing.T) {
+		submitDuringStall(t,
+			controller.Request{AlterTopic: &controller.AlterTopic{ID: topic.ID, PartitionCount: new(2), RetentionTime: new(time.Minute)}},
+			controller.Request{AlterTopic: &controller.AlterTopic{ID: topic.ID, RetentionTime: new(topic.Settings.RetentionTime)}})
+		altered, _ := c.GetView().GetTopic("events")
+		require.Equal(t, topic.Settings, altered.Settings)
+	})
+	t.Run("removal", func(t *testing.T) {
+		nodeID := leader.Agent.GetNodeID()%4 + 1
+		submitDuringStall(t,
+			controller.Request{RemoveNode: &controller.RemoveNode{NodeID: nodeID, ChecksNodeCount: true}},
+			controller.Request{UndrainNode: &controller.UndrainNode{NodeID: nodeID}})
+		node, exists := c.GetView().GetNode(nodeID)
+		require.True(t, exists && node.State == metadata.NodeActive, "the node was removed")
+	})
+}
+
+func TestAbandonedCreationDoesNotUndoADeletion(t *testing.T) {
+	const delay = 400 * time.Millisecond
+	c := coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: 3})
+	topic := c.CreateTopic("events", 1, metadata.TopicSettings{})
+	c.WaitUntilBalanced()
+	leader, partitionLeader := c.WaitForLeader(identity.ControllerGroupID), c.WaitForLeader(topic.Groups[0])
+	follower := c.Nodes[slices.IndexFunc(c.Nodes, func(node *coretest.Node) bool { return node != leader && node != partitionLeader })]
+	c.Fabric.SetDelay(follower.HostName, leader.HostName, delay)
+	submitAndAbandon(t, c, follower, delay*9/8,
+		controller.Request{CreateTopic: &controller.CreateTopic{ID: identity.Token{1}, Name: "events", PartitionCount: 1}},
+		controller.Request{DeleteTopic: &controller.DeleteTopic{ID: topic.ID}})
+	_, exists := c.GetView().GetTopic("events")
+	require.False(t, exists, "the topic was created again")
+}
+
+func TestConcurrentRequestsWithSlowPlacementsAllFinish(t *testing.T) {
+	c := coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: 3})
+	c.WaitUntilBalanced()
+	c.WaitForLeader(identity.ControllerGroupID).DelayQueues(200*time.Millisecond, "control-plane")
+	var outcomes []error
+	for index, node := range c.Nodes {
+		node.Agent.Submit(controller.Request{CreateTopic: &controller.CreateTopic{ID: identity.Token{byte(index + 1)}, Name: "events", PartitionCount: 1}},
+			func(_ *metadata.View, err error) { outcomes = append(outcomes, err) })
+	}
+	c.WaitUntil("all requests have finished", func() bool { return len(outcomes) == len(c.Nodes) })
+	refusals := slices.DeleteFunc(outcomes, func(err error) bool { return err == nil })
+	require.Len(t, refusals, len(c.Nodes)-1)
+	for _, err := range refusals {
+		require.ErrorIs(t, err, metadata.ErrTopicExists)
+	}
+}

@@ -183,10 +183,6 @@ func (c *Controller) runConfirmed(fail func(error), proceed func()) {
 	})
 }
 
-func (c *Controller) proposeOperation(operation metadata.Operation, done func(error)) {
-	c.proposeCommand(c.view.NewCommand(operation), done)
-}
-
 // proposeCommand calls done with the failure to commit, or else the first refusal.
 func (c *Controller) proposeCommand(command metadata.Command, done func(error)) {
 	if c.isClosed {

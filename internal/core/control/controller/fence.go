@@ -5,12 +5,16 @@ import (
 	"time"
 
 	"github.com/churnlog/churnlog/internal/base/errcode"
+	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/peer/fence"
 )
 
 // ticketLifetime covers the round trip of a relayed call from a node with seconds of delay.
 const ticketLifetime = 10 * time.Second
+
+// maxPreparationTime is how long the ticket of a request that has arrived stays valid. No caller waits longer.
+const maxPreparationTime = 30 * time.Second
 
 // ErrSuperseded refuses a retry that could undo a later change.
 var ErrSuperseded = errcode.New("possibly_superseded",
@@ -21,18 +25,42 @@ func (c *Controller) ReserveTicket(scope fence.Scope) fence.Ticket {
 	return c.tickets.ReserveTicket(scope, c.config.Loop.Now())
 }
 
-// GetScope returns what r changes, or false if r cannot undo a later request.
-func (r *Request) GetScope() (scope fence.Scope, needsTicket bool) {
+// proposer is Controller.proposeCommand for one Request.
+type proposer func(command metadata.Command, done func(error))
+
+// newProposer redeems ticket only at the proposal, so that a request which overtakes the preparation revokes it.
+func (c *Controller) newProposer(ticket fence.Ticket) proposer {
+	return func(command metadata.Command, done func(error)) {
+		if err := c.tickets.RedeemTicket(ticket, c.config.Loop.Now()); err != nil {
+			done(err)
+			return
+		}
+		c.proposeCommand(command, done)
+	}
+}
+
+// GetScope returns what r changes, or false if r cannot undo a later request. view, which may be
+// nil, is that in which the caller has found the objects of r, or a later one.
+func (r *Request) GetScope(view *metadata.View) (scope fence.Scope, needsTicket bool) {
 	newScope := func(kind string, key any) (fence.Scope, bool) {
 		return fence.Scope{Subject: fmt.Sprintf("%s %v", kind, key)}, true
+	}
+	// A creation has only the name in common with the topic whose deletion it could undo.
+	newTopicScope := func(topicID identity.Token) (fence.Scope, bool) {
+		if view != nil {
+			if topic, exists := view.GetTopicByID(topicID); exists {
+				return newScope("topic name", topic.Name)
+			}
+		}
+		return newScope("topic ID", topicID)
 	}
 	switch {
 	case r.CreateTopic != nil:
 		return newScope("topic name", r.CreateTopic.Name)
 	case r.AlterTopic != nil:
-		return newScope("topic ID", r.AlterTopic.ID)
+		return newTopicScope(r.AlterTopic.ID)
 	case r.DeleteTopic != nil:
-		return newScope("topic ID", r.DeleteTopic.ID)
+		return newTopicScope(r.DeleteTopic.ID)
 	case r.DrainNode != nil:
 		return newScope("node", r.DrainNode.NodeID)
 	case r.UndrainNode != nil:

@@ -8,7 +8,6 @@ import (
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
-	"github.com/churnlog/churnlog/internal/core/peer/fence"
 )
 
 // maintenanceCheckInterval separates the checks for expiry. They are periodic because the
@@ -29,8 +28,7 @@ type EndMaintenance struct {
 
 // startMaintenance bases its command on the view from before the inspection. A maintenance
 // that ends in between would otherwise count a node that answered and then stopped.
-// A request for the same node that overtakes the inspection revokes ticket.
-func (c *Controller) startMaintenance(request StartMaintenance, ticket fence.Ticket, done func(error)) {
+func (c *Controller) startMaintenance(request StartMaintenance, propose proposer, done func(error)) {
 	view := c.view
 	node, exists := view.GetNode(request.NodeID)
 	if !exists {
@@ -45,15 +43,8 @@ func (c *Controller) startMaintenance(request StartMaintenance, ticket fence.Tic
 	command := view.NewCommand(metadata.Operation{SetMaintenance: &metadata.SetMaintenance{
 		NodeID: node.ID, EndUnixMillis: now.Add(request.TTL).UnixMilli(),
 	}})
-	proposeStart := func() {
-		if err := c.tickets.RedeemTicket(ticket, c.config.Loop.Now()); err != nil {
-			done(err)
-			return
-		}
-		c.proposeCommand(command, done)
-	}
 	if node.IsInMaintenance() && !c.members[node.ID].isLive && !c.isAwaitingContact(node.ID) {
-		proposeStart() // the node has stopped already
+		propose(command, done) // the node has stopped already
 		return
 	}
 	c.checkStop(view, []identity.NodeID{node.ID}, func(check StopCheck) {
@@ -61,12 +52,12 @@ func (c *Controller) startMaintenance(request StartMaintenance, ticket fence.Tic
 			done(fmt.Errorf("node %q is %w", node.Name, err))
 			return
 		}
-		proposeStart()
+		propose(command, done)
 	})
 }
 
-func (c *Controller) endMaintenance(nodeID identity.NodeID, done func(error)) {
-	c.proposeOperation(metadata.Operation{SetMaintenance: &metadata.SetMaintenance{NodeID: nodeID}}, done)
+func (c *Controller) endMaintenance(nodeID identity.NodeID, propose proposer, done func(error)) {
+	propose(c.view.NewCommand(metadata.Operation{SetMaintenance: &metadata.SetMaintenance{NodeID: nodeID}}), done)
 }
 
 // expireMaintenance ends each maintenance whose end the cluster time has passed.
@@ -77,7 +68,7 @@ func (c *Controller) expireMaintenance() {
 			continue
 		}
 		if now.UnixMilli() >= node.MaintenanceEndUnixMillis {
-			c.endMaintenance(node.ID, func(err error) {
+			c.endMaintenance(node.ID, c.proposeCommand, func(err error) {
 				if err == nil {
 					c.config.Logger.Warn("the maintenance of a node expired", "target_name", node.Name, "target_node_id", node.ID)
 				}

@@ -14,12 +14,12 @@ import (
 
 // removeNode needs a confirmed view. A removal cannot be canceled, so a node that
 // may run is removed only if the others can take its replicas.
-func (c *Controller) removeNode(request RemoveNode, done func(error)) {
+func (c *Controller) removeNode(request RemoveNode, propose proposer, done func(error)) {
 	node, exists := c.view.GetNode(request.NodeID)
 	isChecked := request.ChecksNodeCount && exists && node.State != metadata.NodeRemoving && !c.hasStopped(node)
 	removal := metadata.Operation{SetNodeState: &metadata.SetNodeState{NodeID: request.NodeID, State: metadata.NodeRemoving, ChecksNodeCount: isChecked}}
 	if !isChecked {
-		c.proposeOperation(removal, done)
+		propose(c.view.NewCommand(removal), done)
 		return
 	}
 	if c.isCheckingRemoval {
@@ -35,7 +35,7 @@ func (c *Controller) removeNode(request RemoveNode, done func(error)) {
 	c.checkCapacityWithout(node, removal, func(err error) {
 		switch {
 		case err == nil:
-			c.proposeOperation(removal, finish)
+			propose(c.view.NewCommand(removal), finish)
 		case isLive || !errors.Is(err, metadata.ErrTooFewNodes):
 			finish(err)
 		case node.IsInMaintenance():
@@ -44,7 +44,8 @@ func (c *Controller) removeNode(request RemoveNode, done func(error)) {
 			address := c.config.SoftState.GetAddresses(node.ID).Peer
 			InspectMethod.CallAddress(c.config.Transport, address, nil, exitProbeTimeout, func(_ NodeInspection, dialErr error) {
 				if network.IsRefused(dialErr) {
-					c.setNodeState(node.ID, metadata.NodeRemoving, finish)
+					removal.SetNodeState.ChecksNodeCount = false
+					propose(c.view.NewCommand(removal), finish)
 					return
 				}
 				finish(fmt.Errorf("%w; node %q counts as running until it has been unreachable for %s", err, node.Name, c.config.Limits.UnhealthyTargetTimeout))

@@ -80,47 +80,54 @@ type RemoveNode struct {
 
 // Submit calls done once request is committed and applied, or has failed.
 func (c *Controller) Submit(request Request, done func(error)) {
-	switch err := c.tickets.RedeemTicket(request.Ticket, c.config.Loop.Now()); {
-	case err != nil:
+	if err := c.tickets.ExtendTicket(request.Ticket, c.config.Loop.Now(), maxPreparationTime); err != nil {
 		done(err)
+		return
+	}
+	c.executeRequest(request, c.newProposer(request.Ticket), func(err error) {
+		// A final answer without a proposal revokes the earlier tickets too. Repeated attempts would revoke each other's.
+		if !errcode.IsRetryable(err) {
+			_ = c.tickets.RedeemTicket(request.Ticket, c.config.Loop.Now()) // fails after a proposal
+		}
+		done(err)
+	})
+}
+
+func (c *Controller) executeRequest(request Request, propose proposer, done func(error)) {
+	proposeOperation := func(operation metadata.Operation) { propose(c.view.NewCommand(operation), done) }
+	switch {
 	case request.FirstViewVersion != 0 && request.getReversalVersion(c.view) > request.FirstViewVersion:
 		done(ErrSuperseded)
 	case request.CreateTopic != nil:
 		// A refusal is computed from the view, without a proposal, so the view must be current.
-		c.runConfirmed(done, func() { c.createTopic(request.CreateTopic, done) })
+		c.runConfirmed(done, func() { c.createTopic(request.CreateTopic, propose, done) })
 	case request.AlterTopic != nil:
-		c.runConfirmed(done, func() { c.alterTopic(*request.AlterTopic, done) })
+		c.runConfirmed(done, func() { c.alterTopic(*request.AlterTopic, propose, done) })
 	case request.DeleteTopic != nil:
-		c.proposeOperation(metadata.Operation{DeleteTopic: request.DeleteTopic}, done)
+		proposeOperation(metadata.Operation{DeleteTopic: request.DeleteTopic})
 	case request.Recover != nil:
 		c.recoverGroups(request.Recover, done)
 	case request.CreateCoordinators != nil:
 		c.createCoordinators(request.CreateCoordinators, done)
 	case request.DrainNode != nil:
-		c.setNodeState(request.DrainNode.NodeID, metadata.NodeDraining, done)
+		proposeOperation(metadata.Operation{SetNodeState: &metadata.SetNodeState{NodeID: request.DrainNode.NodeID, State: metadata.NodeDraining}})
 	case request.UndrainNode != nil:
-		c.setNodeState(request.UndrainNode.NodeID, metadata.NodeActive, done)
+		proposeOperation(metadata.Operation{SetNodeState: &metadata.SetNodeState{NodeID: request.UndrainNode.NodeID, State: metadata.NodeActive}})
 	case request.RemoveNode != nil:
-		c.runConfirmed(done, func() { c.removeNode(*request.RemoveNode, done) })
+		c.runConfirmed(done, func() { c.removeNode(*request.RemoveNode, propose, done) })
 	case request.StartMaintenance != nil:
-		scope, _ := request.GetScope()
-		ticket := c.ReserveTicket(scope)
-		c.runConfirmed(done, func() { c.startMaintenance(*request.StartMaintenance, ticket, done) })
+		c.runConfirmed(done, func() { c.startMaintenance(*request.StartMaintenance, propose, done) })
 	case request.EndMaintenance != nil:
-		c.endMaintenance(request.EndMaintenance.NodeID, done)
+		c.endMaintenance(request.EndMaintenance.NodeID, propose, done)
 	case request.ChangeSettings != nil || request.SetPreferredLeader != nil:
-		c.proposeOperation(metadata.Operation{ChangeSettings: request.ChangeSettings, SetPreferredLeader: request.SetPreferredLeader}, done)
+		proposeOperation(metadata.Operation{ChangeSettings: request.ChangeSettings, SetPreferredLeader: request.SetPreferredLeader})
 	case request.CreateUser != nil || request.DeleteUser != nil:
-		c.proposeOperation(metadata.Operation{CreateUser: request.CreateUser, DeleteUser: request.DeleteUser}, done)
+		proposeOperation(metadata.Operation{CreateUser: request.CreateUser, DeleteUser: request.DeleteUser})
 	case request.CommitLineage != nil:
-		c.proposeOperation(metadata.Operation{CommitLineage: request.CommitLineage}, done)
+		proposeOperation(metadata.Operation{CommitLineage: request.CommitLineage})
 	case request.ActivateVersion != nil:
-		c.proposeOperation(metadata.Operation{ActivateVersion: request.ActivateVersion}, done)
+		proposeOperation(metadata.Operation{ActivateVersion: request.ActivateVersion})
 	default:
 		done(fmt.Errorf("%w: controller request has no known field", errcode.ErrInvalidArgument))
 	}
-}
-
-func (c *Controller) setNodeState(nodeID identity.NodeID, state metadata.NodeState, done func(error)) {
-	c.proposeOperation(metadata.Operation{SetNodeState: &metadata.SetNodeState{NodeID: nodeID, State: state}}, done)
 }

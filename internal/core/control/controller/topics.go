@@ -6,7 +6,7 @@ import (
 	"github.com/churnlog/churnlog/internal/core/control/placement"
 )
 
-func (c *Controller) createTopic(request *CreateTopic, done func(error)) {
+func (c *Controller) createTopic(request *CreateTopic, propose proposer, done func(error)) {
 	view := c.view
 	if topic, exists := view.GetTopicByID(request.ID); exists && topic.Name == request.Name {
 		done(nil)
@@ -23,11 +23,11 @@ func (c *Controller) createTopic(request *CreateTopic, done func(error)) {
 			return
 		}
 		creation := &metadata.CreateTopic{ID: request.ID, Name: request.Name, Settings: settings, Placements: placements}
-		c.proposeCommand(view.NewCommand(metadata.Operation{CreateTopic: creation}), done)
+		propose(view.NewCommand(metadata.Operation{CreateTopic: creation}), done)
 	})
 }
 
-func (c *Controller) alterTopic(alteration AlterTopic, done func(error)) {
+func (c *Controller) alterTopic(alteration AlterTopic, propose proposer, done func(error)) {
 	view := c.view
 	proposeAlteration := func(placements [][]identity.NodeID, err error) {
 		if err != nil {
@@ -35,7 +35,7 @@ func (c *Controller) alterTopic(alteration AlterTopic, done func(error)) {
 			return
 		}
 		alteration.Placements = placements
-		c.proposeCommand(view.NewCommand(metadata.Operation{AlterTopic: &alteration}), done)
+		propose(view.NewCommand(metadata.Operation{AlterTopic: &alteration}), done)
 	}
 	settings, addedCount, err := view.ValidateAlteration(&alteration)
 	if err != nil || addedCount == 0 {

@@ -94,9 +94,9 @@ func (t *Table) RedeemTicket(ticket Ticket, now time.Time) error {
 	if ticket == (Ticket{}) {
 		return nil
 	}
-	index := slices.IndexFunc(t.reservations, func(r *reservation) bool { return r.ticket == ticket })
-	if index < 0 || now.After(t.reservations[index].expiresAt) {
-		return fmt.Errorf("redeem ticket %d of term %d in term %d: %w", ticket.Sequence, ticket.Term, t.lastTicket.Term, ErrInvalidTicket)
+	index, err := t.findReservation(ticket, now)
+	if err != nil {
+		return err
 	}
 	for scope := t.reservations[index].scope; index >= 0; index-- {
 		if r := t.reservations[index]; r.ticket == ticket || r.scope.overlaps(scope) {
@@ -104,6 +104,27 @@ func (t *Table) RedeemTicket(ticket Ticket, now time.Time) error {
 		}
 	}
 	return nil
+}
+
+// ExtendTicket keeps a valid ticket from expiring for duration, in which the leader prepares
+// the proposal. A later request can still revoke it.
+func (t *Table) ExtendTicket(ticket Ticket, now time.Time, duration time.Duration) error {
+	if ticket == (Ticket{}) {
+		return nil
+	}
+	index, err := t.findReservation(ticket, now)
+	if err == nil {
+		t.reservations[index].expiresAt = now.Add(duration)
+	}
+	return err
+}
+
+func (t *Table) findReservation(ticket Ticket, now time.Time) (index int, err error) {
+	index = slices.IndexFunc(t.reservations, func(r *reservation) bool { return r.ticket == ticket })
+	if index < 0 || now.After(t.reservations[index].expiresAt) {
+		return 0, fmt.Errorf("redeem ticket %d of term %d in term %d: %w", ticket.Sequence, ticket.Term, t.lastTicket.Term, ErrInvalidTicket)
+	}
+	return index, nil
 }
 
 func (t *Table) removeReservation(index int) {
