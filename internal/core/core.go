@@ -6,6 +6,7 @@ package core
 
 import (
 	"cmp"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -153,6 +154,14 @@ func Open(environment Environment, config Config) (*Core, error) {
 
 		MaxOpenFileCount: environment.MaxOpenSegmentCount,
 	})
+	err = store.VisitDormantReplicas(func(directory string, machineState []byte) error {
+		return partition.LoadTombstones(segments, directory, machineState)
+	})
+	if err != nil {
+		fileQueue.Close()
+		segments.Close()
+		return nil, errors.Join(err, store.Close())
+	}
 	return &Core{
 		Store: store, Segments: segments,
 		environment: environment, config: config, bootID: bootID, fileQueue: fileQueue, refills: refills,

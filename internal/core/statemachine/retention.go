@@ -15,4 +15,9 @@ type Retainer interface {
 	// metadata may be outdated. So the leader must then synchronize it with the controller, and may
 	// propose command only if isPolicyUnchanged holds afterward.
 	PlanDeletion(now time.Time) (command []byte, isPolicyUnchanged func() bool)
+	// ObserveLeadership is called when the replica starts to serve in the Raft term.
+	ObserveLeadership(term uint64)
+	// HasUnappliedDeletion reports whether the machine lists bytes that FileEditor.DiscardFiles has freed. PlanCommand
+	// then returns their deletion. Until that applies, the leader must take no client's command, which it could delete too.
+	HasUnappliedDeletion() bool
 }

@@ -2,6 +2,7 @@ package recovery_test
 
 import (
 	"bytes"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -9,12 +10,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/churnlog/churnlog/internal/base/codec"
+	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/base/version"
 	"github.com/churnlog/churnlog/internal/core"
 	"github.com/churnlog/churnlog/internal/core/control/controller"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/control/recovery"
 	"github.com/churnlog/churnlog/internal/core/coretest"
+	"github.com/churnlog/churnlog/internal/core/data/partition"
+	"github.com/churnlog/churnlog/internal/core/data/replica"
+	"github.com/churnlog/churnlog/internal/core/storage/recordbatch/recordbatchtest"
 	"github.com/churnlog/churnlog/internal/core/storage/vfs"
 )
 
@@ -152,5 +157,66 @@ func TestSurvivorListsNoSegmentThatItDiscardedForACatchUp(t *testing.T) {
 		replaceNodes(lost)
 		f.requireConvergence()
 		require.NotEmpty(t, readValues(survivor, groupID))
+	})
+}
+
+// crashAfterDiscard kills all nodes, and restarts survivor with a tombstone in place of its active segment.
+func (f *fixture) crashAfterDiscard(survivor *coretest.Node, groupID identity.GroupID) {
+	f.appendValue(f.Nodes, groupID, strings.Repeat("v", 20_000))
+	f.Simulator.RunFor(20 * time.Second) // a checkpoint lists the segment
+	f.appendValue(f.Nodes, groupID, "replayed")
+	f.Simulator.RunFor(100 * time.Millisecond)
+	status, _ := survivor.Host.GetStatus(groupID)
+	directory := fmt.Sprintf("%s/replicas/%d/", coretest.DataDirectory, status.ReplicaID)
+	segmentName := status.Machine.TakeSnapshot().Files()[0].Name
+	runOnEach(f.Nodes, (*coretest.Node).Kill)
+	// The crash has followed a discard up to offset 100, and has lost the entries before that offset.
+	require.NoError(f.t, vfs.ReplaceFile(survivor.FS, directory+strings.Replace(segmentName, "000.segment", "100.discarded", 1), nil))
+	require.NoError(f.t, survivor.FS.Remove(directory+segmentName))
+	survivor.Start()
+}
+
+func TestSurvivorTrimsItsDiscardedActiveSegmentBeforeTheFirstAppend(t *testing.T) {
+	runDisaster(t, shape{nodeCount: 3, partitionCount: 1, replicaCount: 3}, func(t *testing.T, f *fixture) {
+		groupID, survivor := f.groupIDs[0], f.Nodes[0]
+		f.crashAfterDiscard(survivor, groupID)
+
+		// A proposal that waits for the election precedes the leader's planned command.
+		var early *replica.Proposal
+		survivor.Host.AddObserver(func(identity.GroupID) {
+			if status, _ := survivor.Host.GetStatus(groupID); early == nil && status.Leader.NodeID == survivor.Agent.GetNodeID() {
+				early = f.NewAppend(groupID, recordbatchtest.EncodeValues("early"))
+				survivor.Host.Propose([]*replica.Proposal{early}, coretest.RequestTimeout, func() {})
+			}
+		})
+		f.runRecovery(survivor)
+		f.appendValue(nodeList{survivor}, groupID, "new")
+		expected := []string{"new"}
+		if early.Err == nil {
+			expected = []string{"early", "new"}
+		}
+		replaceNodes(f.Nodes[1:])
+		f.requireConvergence()
+		f.requireValues(groupID, expected...)
+	})
+}
+
+func TestSurvivorTrimsNoRecordThatAnotherSurvivorAppendedToItsDiscardedBlock(t *testing.T) {
+	runDisaster(t, shape{nodeCount: 5, partitionCount: 1, replicaCount: 5}, func(t *testing.T, f *fixture) {
+		groupID, intact, survivor := f.groupIDs[0], f.Nodes[0], f.Nodes[1]
+		f.crashAfterDiscard(survivor, groupID)
+		intact.Start()
+		f.runRecovery(intact)
+		offset := f.appendValue(nodeList{intact, survivor}, groupID, "new")
+		intact.HandOverLeadership()
+		f.appendValue(nodeList{survivor}, groupID, "later")
+		status, _ := survivor.Host.GetStatus(groupID)
+		machine := status.Machine.(*partition.Machine)
+		require.LessOrEqual(t, machine.GetOffsets().Start, int64(offset))
+		f.WaitUntil("the retained records are readable", func() bool {
+			_, err := machine.Read(nil, machine.GetOffsets().Start, machine.GetOffsets().End, 1<<20, true)
+			return err == nil
+		})
+		require.Subset(t, readValues(survivor, groupID), []string{"new", "later"})
 	})
 }

@@ -15,6 +15,14 @@ func ListFiles(state []byte) []statemachine.File {
 	return files
 }
 
+// LoadTombstones calls segment.Store.LoadTombstones if state is that of a partition.
+func LoadTombstones(segments *segment.Store, directory string, state []byte) error {
+	if parts, err := splitState(state); err == nil {
+		return segments.LoadTombstones(directory, parts.log)
+	}
+	return nil
+}
+
 // ReadUnverifiedFile implements statemachine.FileEditor.
 func (m *Machine) ReadUnverifiedFile(name string, offset int64, buffer []byte) error {
 	return m.log.ReadUnverifiedFile(name, offset, buffer)

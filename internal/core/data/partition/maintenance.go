@@ -7,6 +7,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/churnlog/churnlog/internal/base/codec"
+	"github.com/churnlog/churnlog/internal/core/raft"
 	"github.com/churnlog/churnlog/internal/core/storage/segment"
 )
 
@@ -78,14 +79,26 @@ func (m *Machine) PlanCommand(now time.Time) []byte {
 	}
 	step := m.planMaintenance(m.getPolicy(), now)
 	// A leader has applied the command that deleted these files, unless a disaster recovery has lost it.
-	if offset := m.log.GetDiscardedOffset(); offset > m.GetOffsets().Start {
-		step.StartOffset = offset
+	if m.HasUnappliedDeletion() {
+		step.StartOffset = m.log.GetDiscardedOffset()
 	}
 	// An empty step still advances replicated time.
 	if step == (maintenance{}) && (now.IsZero() || !m.needsTime(now.UnixMilli())) {
 		return nil
 	}
 	return encodeCommand(commandMaintain, now, codec.Marshal(step))
+}
+
+// ObserveLeadership implements statemachine.Retainer. Only a disaster recovery can lose a deletion, which thus covers
+// no batch of the current generation. The leader that has appended such a batch had its whole block, and can repair it.
+func (m *Machine) ObserveLeadership(term uint64) {
+	m.log.RetainBatchesFromEpoch(raft.Term(term).GetGeneration().GetFirstTerm().GetLeaderEpoch())
+}
+
+// HasUnappliedDeletion implements statemachine.Retainer.
+func (m *Machine) HasUnappliedDeletion() bool {
+	offset := m.log.GetDiscardedOffset()
+	return offset > 0 && offset > m.GetOffsets().Start && !m.attributes.isSealed
 }
 
 func (m *Machine) planMaintenance(policy Policy, now time.Time) maintenance {

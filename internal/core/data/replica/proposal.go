@@ -124,8 +124,12 @@ func (r *replica) enqueueHeldProposals() {
 // PrepareProposal implements admission.Source. It requires that r.observed is current.
 func (r *replica) PrepareProposal() (sizeBytes int, arrivedAt time.Time, exists bool) {
 	held := &r.proposals.held
-	if held.Len() > 0 && r.canServe() && r.isOutOfSpace() {
-		r.refuseLimitedProposals()
+	if held.Len() > 0 && r.canServe() {
+		if r.isOutOfSpace() {
+			r.refuseLimitedProposals(ErrDiskFull)
+		} else if retainer, isRetainer := r.machine.(statemachine.Retainer); isRetainer && retainer.HasUnappliedDeletion() {
+			r.refuseLimitedProposals(errcode.ErrUnavailable)
+		}
 	}
 	if held.Len() == 0 || !r.canAppend() {
 		return 0, time.Time{}, false
@@ -145,13 +149,13 @@ func (r *replica) AppendProposal(grant admission.Grant) {
 	r.addToReadyList()
 }
 
-func (r *replica) refuseLimitedProposals() {
+func (r *replica) refuseLimitedProposals(err error) {
 	held := &r.proposals.held
 	for range held.Len() {
 		if proposal := held.PopFront(); proposal.IgnoresDiskLimit {
 			held.PushBack(proposal)
 		} else {
-			r.host.finishProposal(proposal, r.observed.leader, ErrDiskFull)
+			r.host.finishProposal(proposal, r.observed.leader, err)
 		}
 	}
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/churnlog/churnlog/internal/core/storage/recordbatch"
 	"github.com/churnlog/churnlog/internal/core/storage/vfs"
 	"github.com/churnlog/churnlog/internal/core/storage/vfs/vfstest"
-	"github.com/churnlog/churnlog/internal/testing/knownbug"
 )
 
 // requireOnlyDamagedBatchesFail seeks to each batch of valueBytes. The bytes from damageStart to damageEnd are damaged.
@@ -58,6 +57,13 @@ func TestMissingPagesHideNoIntactBatch(t *testing.T) {
 	f.requireOnlyDamagedBatchesFail(t, valueBytes, damageStart, f.log.GetFileBytes())
 }
 
+func (f *fixture) reopenWithTombstones(t *testing.T, snapshot *Snapshot) {
+	f.log.Close()
+	require.NoError(t, f.store.LoadTombstones(logDirectory, snapshot.State()))
+	f.log = f.store.NewLog(logDirectory)
+	require.NoError(t, f.log.Restore(snapshot.State()))
+}
+
 func TestLogContinuesAfterItsActiveSegmentWasDiscarded(t *testing.T) {
 	source, f := newFixture(), newFixture()
 	source.appendBatches(300, 1000)
@@ -68,8 +74,7 @@ func TestLogContinuesAfterItsActiveSegmentWasDiscarded(t *testing.T) {
 	require.NoError(t, f.log.DiscardFiles(source.log.TakeSnapshot().State()))
 	require.Less(t, f.fileSystem.CountBytes(logDirectory), int64(maxBlockBytes))
 
-	f.log = f.store.NewLog(logDirectory)
-	require.NoError(t, f.log.Restore(snapshot.State()))
+	f.reopenWithTombstones(t, snapshot)
 	f.appendBatches(1, 1000)
 	_, err := f.readFrom(100)
 	require.ErrorIs(t, err, ErrOffsetOutOfRange)
@@ -93,9 +98,7 @@ func reopenBeforeTombstone(t *testing.T) *fixture {
 	f.appendBatches(100, 1000)
 	f.log.Roll()
 	require.NoError(t, f.log.DiscardFiles(source.log.TakeSnapshot().State()))
-	f.log.Close()
-	f.log = f.store.NewLog(logDirectory)
-	require.NoError(t, f.log.Restore(snapshot.State()))
+	f.reopenWithTombstones(t, snapshot)
 	return f
 }
 
@@ -108,14 +111,18 @@ func TestTombstoneBeyondTheEndDiscardsNoLaterSegment(t *testing.T) {
 	require.EqualValues(t, 200, f.log.GetDiscardedOffset())
 }
 
-func TestTombstoneBeyondTheEndDiscardsNoLaterBatchOfTheActiveSegment(t *testing.T) {
+func TestTombstoneBeyondTheEndDiscardsNoLaterBatchThatIsDamaged(t *testing.T) {
 	f := reopenBeforeTombstone(t)
+	require.EqualValues(t, 200, f.log.GetDiscardedOffset())
+	f.log.TrimBefore(200)
 	f.appendBatches(150, 1000)
-	_, err := f.readFrom(0)
-	require.ErrorIs(t, err, ErrOffsetOutOfRange)
-	knownbug.ExpectFailure(t, "tombstone-trims-new-records", `actual\s*: int64\(244\)`, func(t require.TestingT) {
-		require.EqualValues(t, 200, f.log.GetDiscardedOffset())
-	})
+	snapshot := f.log.TakeSnapshot()
+	require.NoError(t, snapshot.Sync())
+	require.NoError(t, f.fileSystem.FlipBit(f.log.files.getPath(200), 500))
+	f.reopenWithTombstones(t, snapshot)
+	_, err := f.readFrom(200)
+	require.ErrorIs(t, err, codec.ErrCorruption)
+	require.Zero(t, f.log.GetDiscardedOffset())
 }
 
 func TestTombstoneDiscardsNoIntactBatchAfterATransientError(t *testing.T) {
@@ -128,4 +135,10 @@ func TestTombstoneDiscardsNoIntactBatchAfterATransientError(t *testing.T) {
 	_, err := f.readFrom(0)
 	require.ErrorIs(t, err, syscall.ENOMEM)
 	require.Zero(t, f.log.GetDiscardedOffset())
+
+	require.ErrorIs(t, f.store.LoadTombstones(logDirectory, f.log.TakeSnapshot().State()), syscall.ENOMEM)
+	f.fileSystem.SetFault(nil)
+	f.reopenWithTombstones(t, f.log.TakeSnapshot())
+	require.Zero(t, f.log.GetDiscardedOffset())
+	require.Zero(t, readDiscardedOffset(f.fileSystem, logDirectory))
 }

@@ -3,13 +3,9 @@ package segment
 import (
 	"errors"
 	"fmt"
-	"io"
-	"io/fs"
 	"path/filepath"
 	"strings"
 
-	"github.com/churnlog/churnlog/internal/base/codec"
-	"github.com/churnlog/churnlog/internal/core/storage/recordbatch"
 	"github.com/churnlog/churnlog/internal/core/storage/vfs"
 )
 
@@ -52,8 +48,8 @@ func HasTombstone(fileSystem vfs.FS, path string) bool {
 	return isSegment && baseOffset < readDiscardedOffset(fileSystem, filepath.Dir(path))
 }
 
-// GetDiscardedOffset returns the offset before which DiscardFiles has removed batches. That of
-// an earlier process is known once a read has failed. It is safe for concurrent use.
+// GetDiscardedOffset returns the offset before which this or an earlier process has removed batches.
+// It is safe for concurrent use.
 func (l *Log) GetDiscardedOffset() int64 { return l.discardedOffset.Load() }
 
 // DiscardFiles implements statemachine.FileEditor. The last block of the active segment stays, because later appends may extend it.
@@ -70,7 +66,7 @@ func (l *Log) DiscardFiles(laterState []byte) error {
 	if limit <= view.startOffset {
 		return nil
 	}
-	if limit > l.GetDiscardedOffset() {
+	if limit >= l.GetDiscardedOffset() {
 		if err := l.files.createTombstone(limit); err != nil {
 			return err
 		}
@@ -85,51 +81,41 @@ func (l *Log) DiscardFiles(laterState []byte) error {
 
 // isDiscarded reports whether a tombstone explains a failed read of segment.
 func (l *Log) isDiscarded(segment segmentInfo) bool {
-	if limit := readDiscardedOffset(l.files.store.config.FS, l.files.directory); l.GetDiscardedOffset() < min(limit, segment.end.offset) {
-		l.raiseDiscardedOffset(l.findMissingEnd(segment.baseOffset, limit))
-	}
 	return l.GetDiscardedOffset() > max(segment.baseOffset, l.GetOffsets().Start)
-}
-
-// findMissingEnd returns the offset, at most limit, that follows the last missing block in the consecutive
-// incomplete segments from baseOffset on, or 0. The offset of a tombstone is only an upper bound: a crash may
-// have lost the entries before it, and a disaster recovery then assigns their offsets to new records.
-func (l *Log) findMissingEnd(baseOffset, limit int64) (offset int64) {
-	view := l.copyLayout()
-	for index := view.findSegment(baseOffset); index < view.countSegments() && offset < limit; index++ {
-		end := l.findMissingEndInSegment(&view, view.getSegment(index), limit)
-		if end == 0 {
-			break
-		}
-		offset = end
-	}
-	return min(offset, limit)
-}
-
-func (l *Log) findMissingEndInSegment(view *layout, segment segmentInfo, limit int64) int64 {
-	index, err := l.getIndex(fromMemoryOrFile, view, segment)
-	if isMissing(err) {
-		return segment.end.offset
-	}
-	if err != nil {
-		return 0
-	}
-	for block := index.countBlocks() - 1; block >= 0; block-- {
-		if index.getStart(block).offset < limit &&
-			isMissing(l.visitBlocks(fromMemoryOrFile, &index, block, block, func(recordbatch.Header) bool { return true })) {
-			return index.getEntry(block).end.offset
-		}
-	}
-	return 0
-}
-
-// isMissing reports whether an unlink or a hole can cause err, the result of a read.
-func isMissing(err error) bool {
-	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, codec.ErrCorruption)
 }
 
 func (l *Log) raiseDiscardedOffset(offset int64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.discardedOffset.Store(max(offset, l.GetDiscardedOffset()))
+}
+
+// discardedBlock is the last block that an earlier process has discarded. Appends may have extended it
+// since. A block is verified as a whole, so those batches count as discarded too.
+type discardedBlock struct {
+	Offsets
+	// leaderEpoch is that of the last batch, or -1 if that is missing.
+	leaderEpoch int32
+}
+
+func (l *Log) setDiscardedBlockLocked(block discardedBlock) {
+	l.lastDiscardedBlock = block
+	l.discardedOffset.Store(block.End)
+}
+
+func (l *Log) extendDiscardedBlockLocked(leaderEpoch int32) {
+	index := &l.layout.activeIndex
+	if start := index.getStart(index.countBlocks() - 1).offset; start < l.GetDiscardedOffset() {
+		l.setDiscardedBlockLocked(discardedBlock{Offsets{start, l.layout.endOffset}, leaderEpoch})
+	}
+}
+
+// RetainBatchesFromEpoch lowers the discarded offset by one block if that has a batch of at least
+// leaderEpoch. The missing part of that block then counts as damage.
+func (l *Log) RetainBatchesFromEpoch(leaderEpoch int32) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if block := l.lastDiscardedBlock; block.leaderEpoch >= leaderEpoch {
+		l.discardedOffset.CompareAndSwap(block.End, block.Start)
+	}
 }

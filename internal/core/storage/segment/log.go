@@ -50,7 +50,8 @@ type Log struct {
 	retentionIndex          atomic.Pointer[blockIndex]
 	isRetentionIndexLoading atomic.Bool
 
-	discardedOffset atomic.Int64 // written under mutex
+	discardedOffset    atomic.Int64   // written under mutex
+	lastDiscardedBlock discardedBlock // guarded by mutex
 	// freedOffset is the start offset for which freePrefix has finished.
 	freedOffset atomic.Int64
 	// omittedPrefix is what ReadFile has last replaced with zeros.
@@ -61,7 +62,13 @@ type Log struct {
 
 // NewLog returns an empty log. The first write creates directory, whose parent
 // must already be durable.
-func (s *Store) NewLog(directory string) *Log { return &Log{files: newFileSet(s, directory)} }
+func (s *Store) NewLog(directory string) *Log {
+	log := &Log{files: newFileSet(s, directory)}
+	if block, isLoaded := s.discardedBlocks.LoadAndDelete(directory); isLoaded {
+		log.setDiscardedBlockLocked(block.(discardedBlock))
+	}
+	return log
+}
 
 // GetOffsets returns the range of retained records.
 func (l *Log) GetOffsets() Offsets {
@@ -109,6 +116,7 @@ func (l *Log) Append(batch []byte, leaderEpoch int32, nowMillis int64) int64 {
 		l.layout.activeIndex = newBlockIndex(baseOffset, entry)
 	} else {
 		l.layout.activeIndex.addBatch(entry)
+		l.extendDiscardedBlockLocked(leaderEpoch)
 	}
 	return baseOffset
 }

@@ -62,6 +62,8 @@ type Store struct {
 	timeSearches chan struct{} // a semaphore
 	scanMutex    sync.Mutex    // bounds the memory of rebuildIndex
 	isClosed     atomic.Bool
+	// discardedBlocks maps a directory to the result of LoadTombstones, until NewLog takes it.
+	discardedBlocks sync.Map
 
 	unwrittenBytes, bufferedBytes                        atomic.Int64
 	writeCount, writtenBytes, syncCount, corruptionCount atomic.Uint64
