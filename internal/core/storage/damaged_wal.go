@@ -43,6 +43,27 @@ func (s *Store) DeleteDamagedWAL() {
 	}
 }
 
+// DeleteDamagedRecords frees the space of that WAL, but does not affect MayBeTruncated.
+func (s *Store) DeleteDamagedRecords() {
+	if s.hasDeletedDamagedRecords {
+		return
+	}
+	s.hasDeletedDamagedRecords = true
+	s.runCleanup(func() error {
+		directory := s.config.getPath(damagedWALDirectoryName)
+		names, err := s.config.FS.List(directory)
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		for _, name := range names {
+			if name != truncatedFileName {
+				err = errors.Join(err, s.config.FS.RemoveAll(filepath.Join(directory, name)))
+			}
+		}
+		return err
+	})
+}
+
 func (s *Store) getTruncatedPath() string {
 	return filepath.Join(s.config.getPath(damagedWALDirectoryName), truncatedFileName)
 }

@@ -188,7 +188,12 @@ func (s *Store) replayWAL() (history *wal.History, salvagedRecords []byte, err e
 		} else if hasMoved {
 			return s.replayWAL()
 		}
-		salvagedRecords, err = s.salvageWAL()
+		if salvagedRecords, err = s.salvageWAL(); err == nil && s.prefersSalvageMove(int64(len(salvagedRecords))) {
+			if err := s.planSalvageMove(salvagedRecords); err != nil {
+				return nil, nil, err
+			}
+			return s.replayWAL()
+		}
 	}
 	if err = errors.Join(err, states.applyRecords(0, salvagedRecords)); err != nil {
 		return nil, nil, err

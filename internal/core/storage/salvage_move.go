@@ -59,7 +59,14 @@ func (s *Store) getMovePlanPath() string {
 	return filepath.Join(s.config.getPath(damagedWALDirectoryName), movePlanFileName)
 }
 
-// planSalvageMove follows a failure to write salvagedRecords, and makes the next Open move them.
+// prefersSalvageMove reports whether a copy of copyBytes would take more than half of the free space,
+// which the recovery needs too, and more than the one WAL file that a move takes.
+func (s *Store) prefersSalvageMove(copyBytes int64) bool {
+	usage := s.GetUsage()
+	return usage.TotalBytes > 0 && copyBytes > max(usage.AvailableBytes/2, s.config.WALFileBytes)
+}
+
+// planSalvageMove makes the next Open move salvagedRecords.
 func (s *Store) planSalvageMove(salvagedRecords []byte) error {
 	states, fileSystem, directory := replayer{}, s.config.FS, s.config.getPath(salvagedWALDirectoryName)
 	if err := errors.Join(

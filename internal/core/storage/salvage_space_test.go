@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,7 +15,10 @@ import (
 	"github.com/churnlog/churnlog/internal/core/storage/vfs/vfstest"
 )
 
-const damagedWALDirectory = dataDirectory + "/wal.damaged"
+const (
+	damagedWALDirectory  = dataDirectory + "/wal.damaged"
+	salvagedWALDirectory = dataDirectory + "/wal.salvaged"
+)
 
 // openWithRetries repeats Open while it lacks space, as a node does. No checkpoint becomes due.
 func (n *testNode) openWithRetries() {
@@ -109,11 +113,25 @@ func TestSalvageMoveSurvivesACrashAtEveryOperation(t *testing.T) {
 	}
 }
 
+// interruptSalvageMove leaves a stopped node whose new WAL has fileCount files.
+func (n *testNode) interruptSalvageMove(fileCount int) {
+	n.fileSystem.SetFault(func(operation vfstest.Operation, path string) error {
+		if operation == vfstest.OperationWrite && strings.HasPrefix(path, salvagedWALDirectory) {
+			if fileCount--; fileCount < 0 {
+				return syscall.ENOSPC
+			}
+		}
+		return nil
+	})
+	_, err := Open(n.newConfig())
+	require.True(n.t, vfs.IsNoSpace(err))
+	n.fileSystem.SetFault(nil)
+	n.killProcess()
+}
+
 func TestDamageDuringASalvageMoveMarksTheLogAsTruncated(t *testing.T) {
 	node, intact := damageWALAtThreeQuartersUsage(t, 30)
-	_, err := Open(node.newConfig())
-	require.True(t, vfs.IsNoSpace(err))
-	node.killProcess()
+	node.interruptSalvageMove(1)
 	paths := slices.DeleteFunc(node.listPaths(damagedWALDirectory), func(path string) bool { return !strings.HasSuffix(path, ".wal") })
 	require.NoError(t, node.fileSystem.Remove(paths[len(paths)/2]))
 

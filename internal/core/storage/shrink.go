@@ -32,6 +32,8 @@ const (
 	maxCheckpointRounds = 3
 	// checkpointOverheadBytes approximates a checkpoint's records besides the machine state.
 	checkpointOverheadBytes = 512
+	// preallocatedFileCount counts the current and the next WAL file.
+	preallocatedFileCount = 2
 )
 
 // shrinkPolicy selects the pins that move in one maintenance interval.
@@ -86,6 +88,35 @@ func (c *checkpointer) movePins(policy shrinkPolicy) {
 		remainingCount--
 		return remainingCount > 0
 	})
+}
+
+// limitWALToFreeSpace bounds both the retained appends and the spare files by the free space. A checkpoint
+// needs space for its files, so the WAL has to shrink before the disk is full.
+func (c *checkpointer) limitWALToFreeSpace() {
+	usage, config := c.store.GetUsage(), &c.store.config
+	// A deferred checkpoint gets the preallocated space if it releases more than that.
+	oldest, _ := c.byPin.Min()
+	c.store.log.SetMinimalPreallocation(slices.Contains(c.deferred, oldest) && oldest.isOpen &&
+		c.countRetainedAppendBytes(oldest) > preallocatedFileCount*config.WALFileBytes)
+	if usage.TotalBytes == 0 || usage.AvailableBytes >= config.WALBudgetBytes {
+		return
+	}
+	c.store.log.LimitSpareFiles(int(usage.AvailableBytes / config.WALFileBytes))
+	c.byPin.Ascend(func(replica *Replica) bool {
+		// A replica that is not open would copy its entries. Behind it or a deferred one, a checkpoint frees nothing.
+		if c.countRetainedAppendBytes(replica) <= max(usage.AvailableBytes, config.WALFileBytes) ||
+			!replica.isOpen || slices.Contains(c.deferred, replica) {
+			return false
+		}
+		if !replica.checkpoint.isRunning {
+			c.requestCheckpoint(replica)
+		}
+		return true
+	})
+}
+
+func (c *checkpointer) countRetainedAppendBytes(replica *Replica) int64 {
+	return c.appendedBytes - replica.checkpoint.pin.appendedBytes
 }
 
 // releaseSupersededCheckpoints bounds the records of checkpoints in the WAL, which appendedBytes omits.

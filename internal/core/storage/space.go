@@ -39,6 +39,8 @@ const (
 
 	// The reserve has 1/reserveDivisor of the size of a WAL file.
 	reserveDivisor = 8
+	// Queued entries may have 1/backlogDivisor of the free space, which they take in both the WAL and the segments.
+	backlogDivisor = 4
 )
 
 // spaceState belongs to the loop.
@@ -61,6 +63,13 @@ func (s *Store) GetDiskLevel() DiskLevel { return s.space.level }
 // IsExhausted reports whether the level is DiskExhausted.
 func (s *Store) IsExhausted() bool { return s.space.level == DiskExhausted }
 
+// IsBacklogNearFreeSpace reports whether further entries could make a commit exceed the free space.
+// That commit would block the checkpoints that free space.
+func (s *Store) IsBacklogNearFreeSpace() bool {
+	usage := s.GetUsage()
+	return usage.TotalBytes > 0 && s.GetQueuedBytes() > max(usage.AvailableBytes/backlogDivisor, s.config.WALFileBytes/reserveDivisor)
+}
+
 // RecordGrowth announces a write to the data volume, so that a fast writer cannot
 // pass a threshold unnoticed between two periodic measurements.
 func (s *Store) RecordGrowth(sizeBytes int64) {
@@ -72,9 +81,15 @@ func (s *Store) RecordGrowth(sizeBytes int64) {
 	s.space.unmeasuredBytes = 0
 	s.documentQueue.Post(func() {
 		if s.refreshUsage() == nil {
-			s.postToLoop(s.updateDiskLevel)
+			s.postToLoop(s.applyUsage)
 		}
 	})
+}
+
+// applyUsage follows a measurement.
+func (s *Store) applyUsage() {
+	s.updateDiskLevel()
+	s.checkpoints.limitWALToFreeSpace()
 }
 
 // ReportNoSpace records that vfs.IsNoSpace held for a write. It is safe for concurrent use.

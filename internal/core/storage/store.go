@@ -86,6 +86,7 @@ type Store struct {
 	requestedMarkerDirectory string
 	truncated                truncatedLogs // nil without a damaged WAL
 	hasDeletedDamagedWAL     bool
+	hasDeletedDamagedRecords bool
 	recordsShutdown          bool
 }
 
@@ -193,7 +194,7 @@ func (s *Store) scheduleMaintenance() {
 		s.restoreMarker()
 		s.reserve.allocate()
 		s.postToLoop(func() {
-			s.updateDiskLevel()
+			s.applyUsage()
 			s.checkpoints.resumeDeferred()
 			s.checkpoints.shrinkWAL()
 			s.checkpoints.scheduleIfDue() // a WAL that starts over budget gets no append to do so

@@ -18,14 +18,19 @@ import (
 // In each case the free space and the 6 MB of WAL, which the node can release, together exceed what it has missed.
 func TestNodeReleasesWALSpaceToCatchUp(t *testing.T) {
 	const walDirectory, batchBytes = coretest.DataDirectory + "/wal/", 100_000
-	for bugName, test := range map[string]struct {
+	for name, test := range map[string]struct {
 		missedBytes, freeBytes int
-		isWALDamaged           bool
+		// damagedFileIndex, unless 0, selects a WAL file. A negative value counts from the end.
+		damagedFileIndex int
+		openBugName      string
 	}{
-		"damaged-wal-pins-full-disk": {missedBytes: 2_000_000, freeBytes: 6 << 20, isWALDamaged: true},
-		"unwritten-segment-pins-wal": {missedBytes: 4_000_000, freeBytes: 512 << 10},
+		"late damage":                           {missedBytes: 2_000_000, freeBytes: 6 << 20, damagedFileIndex: -3},
+		"early damage":                          {missedBytes: 4_000_000, freeBytes: 2 << 20, damagedFileIndex: 1},
+		"catch-up exceeds the free space":       {missedBytes: 4_000_000, freeBytes: 2 << 20},
+		"replay exceeds the preallocated space": {missedBytes: 2_000_000, openBugName: "unwritten-segment-pins-wal"},
+		"replay exceeds the free space":         {missedBytes: 4_000_000, freeBytes: 512 << 10},
 	} {
-		t.Run(bugName, func(t *testing.T) {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: 3, Configure: func(config *core.Config) {
 				config.WALFileBytes, config.WALBudgetBytes = 1<<20, 64<<20
@@ -43,10 +48,10 @@ func TestNodeReleasesWALSpaceToCatchUp(t *testing.T) {
 			c.Simulator.RunFor(time.Second)
 			appendBytes(test.missedBytes)
 			c.Simulator.RunFor(5 * time.Second)
-			if test.isWALDamaged {
+			if test.damagedFileIndex != 0 {
 				names, err := node.FS.List(walDirectory)
 				require.NoError(t, err)
-				require.NoError(t, node.FS.FlipBit(walDirectory+names[len(names)-3], 500_000))
+				require.NoError(t, node.FS.FlipBit(walDirectory+names[(len(names)+test.damagedFileIndex)%len(names)], 500_000))
 			}
 			node.FS.LimitCapacity(node.FS.CountBytes(coretest.DataDirectory) + int64(test.freeBytes))
 			node.Start()
@@ -57,9 +62,12 @@ func TestNodeReleasesWALSpaceToCatchUp(t *testing.T) {
 					return status.HealthyVoterCount < len(c.Nodes)
 				})
 			})
-			knownbug.ExpectFailure(t, bugName, "the node is still behind", func(t require.TestingT) {
-				require.True(t, hasCaughtUp, "the node is still behind")
-			})
+			check := func(t require.TestingT) { require.True(t, hasCaughtUp, "the node is still behind") }
+			if test.openBugName == "" {
+				check(t)
+			} else {
+				knownbug.ExpectFailure(t, test.openBugName, "the node is still behind", check)
+			}
 		})
 	}
 }

@@ -205,9 +205,7 @@ func (h *Host) runMaintenance() {
 	now, agreedTime := h.config.Loop.Now(), h.config.GetAgreedTime()
 	h.sampleDisk(now)
 	h.admission.RefillPool()
-	hasRecovered := h.nodeID != 0 && h.reconciliation == nil
 	for _, r := range h.sortedReplicas {
-		hasRecovered = hasRecovered && !r.group.IsRecovering()
 		r.throttle.measureRate(r.appliedBytes)
 		if r.hasObsoleteFiles {
 			r.hasObsoleteFiles = false
@@ -221,9 +219,7 @@ func (h *Host) runMaintenance() {
 			}
 		}
 	}
-	if hasRecovered {
-		h.config.Store.DeleteDamagedWAL()
-	}
+	h.releaseDamagedWAL()
 	h.iteration.Schedule()
 }
 
@@ -235,7 +231,7 @@ func (h *Host) ObserveTransfer(exceedsReservation bool) (delaysAppends bool) {
 func (h *Host) getDiskPressure() admission.Pressure {
 	store := h.config.Store
 	switch backlogBytes := store.GetQueuedBytes() + h.config.GetUnwrittenBytes(); {
-	case backlogBytes > maxDiskBacklogBytes || store.IsOverBudget():
+	case backlogBytes > maxDiskBacklogBytes || store.IsOverBudget() || store.IsBacklogNearFreeSpace():
 		return admission.PressureCritical
 	case backlogBytes > maxDiskLagBytes || store.IsNearBudget():
 		return admission.PressureHigh

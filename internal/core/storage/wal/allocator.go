@@ -43,6 +43,8 @@ type allocator struct {
 	readyFile atomic.Pointer[logFile]
 	// skipsZeros means that the latest write rate exceeded maxFillBytesPerSecond.
 	skipsZeros atomic.Bool
+	// isPreallocationMinimal is the argument of Log.SetMinimalPreallocation.
+	isPreallocationMinimal atomic.Bool
 
 	// The queue owns these fields.
 	random      *rand.Rand
@@ -122,6 +124,9 @@ func (a *allocator) removeSpareFile() {
 }
 
 func (a *allocator) prepareFile(sizeBytes int64) {
+	if a.isPreallocationMinimal.Load() {
+		sizeBytes = min(sizeBytes, a.config.getMinFileBytes())
+	}
 	resume := func() { a.prepareFile(sizeBytes) }
 	switch isReady, err := a.runPreparationStep(sizeBytes); {
 	case vfs.IsNoSpace(err) && a.pendingFile != nil && a.pendingFile.sizeBytes >= vfs.PageBytes && a.pendingFile.sizeBytes < sizeBytes:

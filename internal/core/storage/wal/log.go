@@ -123,6 +123,15 @@ func (l *Log) Release(start Position) {
 // RemoveSpareFile unlinks one of the files that are kept for recycling, if any.
 func (l *Log) RemoveSpareFile() { l.allocator.queue.Post(l.allocator.removeSpareFile) }
 
+// LimitSpareFiles unlinks all but maxCount of those files.
+func (l *Log) LimitSpareFiles(maxCount int) {
+	l.allocator.queue.Post(func() {
+		for len(l.allocator.spareFiles) > maxCount {
+			l.allocator.removeSpareFile()
+		}
+	})
+}
+
 // GetStats returns the counters.
 func (l *Log) GetStats() Stats { return l.writer.stats }
 

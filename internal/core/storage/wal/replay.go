@@ -33,6 +33,7 @@ type usedFile struct {
 	id        fileID
 	end       Position
 	sizeBytes int64
+	usedBytes int64
 }
 
 // GetEnd returns the position after the last replayed byte.
@@ -138,11 +139,13 @@ func (r *logReader) replayFiles(files []fileID, visit Visitor) error {
 	start := r.history.lastFrame.replayStart
 	next := start
 	for _, id := range files {
+		var usedBytes int64
 		err := r.scanFile(id, func(frame scannedFrame) error {
 			if !frame.isIntact {
 				return nil
 			}
 			r.history.recordBoot(frame)
+			usedBytes = frame.offset + frame.getFrameBytes()
 			position := max(frame.position, start)
 			if position != next {
 				return fmt.Errorf("replay %q: expected an intact frame at position %d, actual %d: %w",
@@ -157,7 +160,7 @@ func (r *logReader) replayFiles(files []fileID, visit Visitor) error {
 		if err != nil {
 			return err
 		}
-		r.history.usedFiles = append(r.history.usedFiles, usedFile{id: id, end: next, sizeBytes: int64(len(r.buffer))})
+		r.history.usedFiles = append(r.history.usedFiles, usedFile{id: id, end: next, sizeBytes: int64(len(r.buffer)), usedBytes: usedBytes})
 	}
 	return nil
 }

@@ -1,8 +1,11 @@
 package wal
 
 import (
+	"errors"
 	"fmt"
 	"time"
+
+	"github.com/churnlog/churnlog/internal/core/storage/vfs"
 )
 
 // A file is oversized if it exceeds both the size of the first file and
@@ -19,8 +22,58 @@ func (l *Log) ShrinkFiles() Position {
 	return l.writer.oversizedEnd
 }
 
+// SetMinimalPreallocation sets whether the log gives up the unused space in its files. The current and the next
+// file keep that of a file of the minimum size.
+func (l *Log) SetMinimalPreallocation(isMinimal bool) {
+	if l.allocator.isPreallocationMinimal.Store(isMinimal); isMinimal {
+		l.ShrinkFiles()
+	}
+}
+
+func (w *writer) releasePreallocatedSpace() {
+	if w.file.hasUnfinishedFrame {
+		return // its commit may need the next file
+	}
+	if minBytes := w.config.getMinFileBytes(); w.allocator.getReadyFileBytes() > minBytes {
+		w.allocator.resizeFile(minBytes)
+	}
+	w.isBusy = true
+	w.blocking.StartOperation(w.truncateFiles, func(_ time.Duration, err error) {
+		if err != nil && !vfs.IsNoSpace(err) {
+			w.reportFailure(fmt.Errorf("release preallocated WAL space: %w", err))
+			return
+		}
+		w.finishOperation()
+	})
+}
+
+// truncateFiles changes no page that holds a frame.
+func (w *writer) truncateFiles() error {
+	roundUpToPage := func(sizeBytes int64) int64 { return (sizeBytes + vfs.PageBytes - 1) &^ (vfs.PageBytes - 1) }
+	for index, full := range w.fullFiles {
+		if sizeBytes := roundUpToPage(full.usedBytes); sizeBytes < full.sizeBytes {
+			file, err := w.config.FS.Open(full.id.getPath(w.config.Directory))
+			if err != nil {
+				return err
+			}
+			if err := errors.Join(file.Truncate(sizeBytes), file.Close()); err != nil {
+				return err
+			}
+			w.fullFiles[index].sizeBytes = sizeBytes
+		}
+	}
+	if sizeBytes := roundUpToPage(w.file.offset + w.config.getMinFileBytes()); sizeBytes < w.file.sizeBytes {
+		return w.file.shrinkTo(sizeBytes)
+	}
+	return nil
+}
+
 func (w *writer) shrinkFiles() {
 	w.isShrinkRequested = false
+	if w.allocator.isPreallocationMinimal.Load() {
+		w.releasePreallocatedSpace()
+		return
+	}
 	maxFileBytes := max(w.config.getMinFileBytes(), maxFileToLogRatio*(int64(w.end)-int64(w.replayStart)))
 	switch isOversized := w.file.sizeBytes > maxFileBytes; {
 	case w.file.hasUnfinishedFrame:

@@ -245,7 +245,7 @@ func (w *writer) switchFile() error {
 		return nil
 	}
 	previous := w.file
-	w.fullFiles = append(w.fullFiles, usedFile{id: previous.id, end: w.end, sizeBytes: previous.sizeBytes})
+	w.fullFiles = append(w.fullFiles, usedFile{id: previous.id, end: w.end, sizeBytes: previous.sizeBytes, usedBytes: previous.offset})
 	w.file, w.fileStartTime, w.isNextRequested = next, w.config.Loop.Now(), false
 	if previous.hasUnfinishedFrame {
 		// Replay would otherwise find two frames for one position. The cause is not
