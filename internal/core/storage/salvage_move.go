@@ -107,6 +107,9 @@ type salvageMove struct {
 // finishSalvageMove replaces the empty WAL with the result of the stored movePlan, if there is one.
 func (s *Store) finishSalvageMove() (hasMoved bool, err error) {
 	directory, states := s.config.getPath(salvagedWALDirectoryName), replayer{}
+	if err := s.quarantineUnusableFiles(directory); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return false, err
+	}
 	history, err := wal.Replay(s.config.FS, directory, states.applyRecords)
 	if err != nil || history.GetEnd() == 0 {
 		return false, err
@@ -117,11 +120,33 @@ func (s *Store) finishSalvageMove() (hasMoved bool, err error) {
 	}
 	if err == nil {
 		err = s.moveEntries(plan, history, states)
+	} else if errors.Is(err, codec.ErrCorruption) || vfs.IsUnreadable(err) {
+		s.config.Logger.Error("the plan of the salvage is damaged: every replica keeps only the entries that have been moved", "error", err)
+		err = s.markLogsTruncated(states, func(identity.ReplicaID) bool { return true })
 	}
 	if err == nil {
 		err = s.replaceEmptyWAL(directory)
 	}
 	return err == nil, err
+}
+
+// quarantineUnusableFiles makes the new WAL in directory end before its first damaged file.
+func (s *Store) quarantineUnusableFiles(directory string) error {
+	fileSystem, damagedDirectory := s.config.FS, s.config.getPath(damagedWALDirectoryName)
+	names, err := wal.ListUnusableFiles(fileSystem, directory)
+	if len(names) == 0 {
+		return err
+	}
+	s.config.Logger.Error("the salvaged WAL is damaged too", "path", filepath.Join(directory, names[0]))
+	if err := vfs.CreateDirectory(fileSystem, damagedDirectory); err != nil {
+		return err
+	}
+	for _, name := range names {
+		if err := fileSystem.Rename(filepath.Join(directory, name), filepath.Join(damagedDirectory, name+unsalvagedSuffix)); err != nil {
+			return err
+		}
+	}
+	return errors.Join(fileSystem.SyncDirectory(damagedDirectory), fileSystem.SyncDirectory(directory))
 }
 
 // moveEntries continues the new WAL, whose replay has resulted in history and states.
@@ -151,9 +176,16 @@ func (s *Store) moveEntries(plan movePlan, history *wal.History, states replayer
 		return err
 	}
 	// Further damage may have destroyed entries since the salvage.
+	return s.markLogsTruncated(states, func(id identity.ReplicaID) bool {
+		_, isMissing := move.Logs[id].findTerm(move.lastIndexes[id] + 1)
+		return isMissing
+	})
+}
+
+func (s *Store) markLogsTruncated(states replayer, isTruncated func(identity.ReplicaID) bool) error {
 	truncated := truncatedLogs{}
 	for id, state := range states {
-		if _, isMissing := move.Logs[id].findTerm(move.lastIndexes[id] + 1); isMissing {
+		if isTruncated(id) {
 			truncated[id] = state.HardState.Term.GetGeneration()
 		}
 	}
@@ -178,9 +210,11 @@ func (m *salvageMove) selectEntries(start wal.Position, records []byte) error {
 		var selected []raft.Entry
 		for _, entry := range r.write.Entries {
 			term, isPlanned := planned.findTerm(entry.Index)
-			if isSalvaged = isPlanned; isPlanned && entry.Term == term && entry.Index == m.lastIndexes[r.replicaID]+1 {
+			if isPlanned && entry.Term == term && entry.Index == m.lastIndexes[r.replicaID]+1 {
 				selected, m.lastIndexes[r.replicaID] = append(selected, entry), entry.Index
 			}
+			// A planned entry that follows a missing one is not salvaged. One of another term is obsolete.
+			isSalvaged = isPlanned && (entry.Index <= m.lastIndexes[r.replicaID] || entry.Term != term)
 		}
 		if len(selected) > 0 {
 			write := raft.Write{Entries: selected, CommitIndex: min(planned.CommitIndex, m.lastIndexes[r.replicaID])}

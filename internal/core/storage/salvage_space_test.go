@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -68,10 +69,14 @@ func (n *testNode) requireSalvagedLogs(intact *modelReplica) {
 	require.False(n.t, n.store.replicas[intact.id].MayBeTruncated(0))
 	require.Empty(n.t, n.loadStored(1).State.Entries)
 	require.True(n.t, n.store.replicas[1].MayBeTruncated(0))
-	require.True(n.t, slices.ContainsFunc(n.listPaths(damagedWALDirectory), func(path string) bool {
+	require.True(n.t, n.damagedWALContains([]byte("1/3/1;")), "the entry after the damage was deleted")
+}
+
+func (n *testNode) damagedWALContains(data []byte) bool {
+	return slices.ContainsFunc(n.listPaths(damagedWALDirectory), func(path string) bool {
 		content, err := vfs.ReadFile(n.fileSystem, path)
-		return err == nil && bytes.Contains(content, []byte("1/3/1;"))
-	}), "the entry after the damage was deleted")
+		return err == nil && bytes.Contains(content, data)
+	})
 }
 
 func TestSalvageSucceedsAtThreeQuartersDiskUsage(t *testing.T) {
@@ -140,6 +145,34 @@ func TestDamageDuringASalvageMoveMarksTheLogAsTruncated(t *testing.T) {
 	require.Equal(t, intact.buildState(intact.getLatest(), 1).Entries[:len(state.Entries)], state.Entries)
 	require.LessOrEqual(t, state.CommitIndex, 1+raft.Index(len(state.Entries)))
 	require.True(t, node.store.replicas[intact.id].MayBeTruncated(0))
+}
+
+func TestDamageToTheFilesOfASalvageMoveFailsNoStart(t *testing.T) {
+	const fileCount = 4
+	for index := range fileCount + 1 {
+		t.Run(strconv.Itoa(index), func(t *testing.T) {
+			node, intact := damageWALAtThreeQuartersUsage(t, 60)
+			node.interruptSalvageMove(fileCount)
+			path := append(node.listPaths(salvagedWALDirectory)[:fileCount], filepath.Join(damagedWALDirectory, movePlanFileName))[index]
+			sizeBytes, err := vfs.GetFileSize(node.fileSystem, path)
+			require.NoError(t, err)
+			require.NoError(t, node.fileSystem.FlipBit(path, sizeBytes/2))
+
+			node.openWithRetries()
+			node.killProcess()
+			node.openWithRetries()
+			expected, state := intact.buildState(intact.getLatest(), 1).Entries, node.loadStored(intact.id).State
+			require.True(t, state.HardState.IsRecovering)
+			if index == 0 { // that file has the checkpoints
+				require.Equal(t, emptyState, state)
+			} else {
+				require.Equal(t, append([]raft.Entry(nil), expected[:len(state.Entries)]...), state.Entries)
+				require.Equal(t, index > 1, len(state.Entries) > 0)
+				require.True(t, node.store.replicas[intact.id].MayBeTruncated(0))
+			}
+			require.True(t, node.damagedWALContains(expected[len(expected)-1].Data), "the last entry was deleted")
+		})
+	}
 }
 
 func TestCheckpointOfADormantReplicaWaitsForSpaceForItsEntries(t *testing.T) {

@@ -104,3 +104,30 @@ func AppendFile(fileSystem vfs.FS, directory string, history *History, label Fil
 	history.lastFrame, history.lastFileNumber = header, id.number
 	return nil
 }
+
+// ListUnusableFiles returns the names of the files of AppendFile in directory, from the first one
+// that is damaged or follows a missing one.
+func ListUnusableFiles(fileSystem vfs.FS, directory string) (names []string, err error) {
+	files, err := listFiles(fileSystem, directory)
+	if err != nil {
+		return nil, err
+	}
+	reader := logReader{fileSystem: fileSystem, directory: directory}
+	var next Position
+	for _, id := range files {
+		start := next
+		err := reader.scanFile(id, func(frame scannedFrame) error {
+			if frame.isIntact && frame.position == next {
+				next = frame.getEnd()
+			}
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+		if next == start {
+			names = append(names, id.getPath(""))
+		}
+	}
+	return names, nil
+}
