@@ -11,4 +11,4 @@ records once each recovering replica follows a leader, which has the committed e
 
 **Cost.** If the other voters are then lost too, the entries after the damage cannot be extracted by hand. No command reads them.
 
-**Test.** `TestNodeReleasesWALSpaceToCatchUp`, with late and early damage. Without the fix the node stays behind. The tester's reproduction held with each.
+**Test.** `TestNodeReleasesWALSpaceToCatchUp`, with late and early damage. The first was the expected failure. The tester's reproduction held with each.

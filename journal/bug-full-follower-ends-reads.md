@@ -15,6 +15,8 @@ that is 30 MB, and the disk has about 15 MB. A trim is an entry too.
 
 **Considered, and not built.**
 - A vote on a log without its records would count a copy that does not exist, and that voter could become the leader.
+- A new leader could serve reads without a commit if it knows its whole earlier log to be committed. A crash under load leaves entries whose outcome
+  it cannot know, and trims would still wait.
 - Rebuilding the replica elsewhere needs a fourth node. It would shorten the exposure in larger clusters.
 
 Freeing space on that disk, or the return of the third voter, ends the outage.

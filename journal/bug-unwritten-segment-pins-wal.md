@@ -4,20 +4,22 @@
 In 4 of 4 runs its disk filled up and it stayed behind. With 25 MB more it caught up, and then freed 160 MB.
 
 **Cause.** A checkpoint first writes the replica's segments. Without space it is deferred, and its pin keeps all later WAL files. Nothing made the WAL
-shrink before that. A burst of entries from the leaders could also exceed the free space, and its commit then blocked all checkpoints.
+shrink before that.
 
-**Fix.** Free space bounds the WAL: a replica is checkpointed when it holds back more than that, and spare files beyond it are unlinked. A node takes no
-entries while its queued ones exceed a quarter of it. If the oldest pin is deferred all the same, the WAL gives up the unused space in its files.
+**Fix.** Free space bounds the WAL: a replica is checkpointed when it holds back more than that, and spare files beyond it are unlinked.
+If the oldest pin is deferred all the same, the WAL gives up the unused space in its files.
 
 **Cost.** More checkpoints and less recycling below 512 MiB of free space, which was not measured. Another program can take the space that the WAL gives up,
 which leaves it 512 KiB and the reserve.
 
-**Still open.** If another program fills the disk, the unwritten records may exceed that unused space. Adding space cures it.
+**Still open.** If another program fills the disk, the unwritten records may exceed that unused space. A burst of entries that exceeds the free space
+also blocks the WAL, and so all checkpoints. Refusing entries while the queued ones exceed a quarter of the free space was tried: the node stayed behind, also in a
+case that had passed.
 
 | Rejected by reasoning | Reason |
 | --- | --- |
 | A checkpoint of only the written records | Its base record copies the others, which takes the same space. |
 | Punch holes in unneeded WAL records | A frame has one checksum for the records of all replicas. |
 
-**Test.** `TestNodeReleasesWALSpaceToCatchUp`. Without the fix the node stays behind. Its case without any free space is an expected failure.
+**Test.** `TestNodeReleasesWALSpaceToCatchUp`. Without the fix the node stays behind. The two open cases are expected failures.
 The tester's reproduction held.

@@ -18,7 +18,8 @@ into half of the free space, or into the reserve.
 A new WAL that refers to the damaged one would be unreadable for earlier releases.
 
 **Cost.** One more start attempt, 2 s later. The move still needs space for the checkpoints and the largest WAL file. An earlier release that starts
-during the move finds an empty WAL, as after its own handling of damage.
+during the move finds an empty WAL, as after its own handling of damage. Its replicas are empty and `recovering`, so they do not vote: in one run with c7eabd0, such a
+node and an outdated one served no read, and all 8,000 records were there once the third returned.
 
 **Tests.** `TestSalvageSucceedsAtThreeQuartersDiskUsage` was the expected failure. `TestSalvageMoveSurvivesACrashAtEveryOperation` and
 `TestDamageDuringASalvageMoveMarksTheLogAsTruncated` cover interruptions. Without the second fix, the disk of

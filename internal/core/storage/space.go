@@ -39,8 +39,6 @@ const (
 
 	// The reserve has 1/reserveDivisor of the size of a WAL file.
 	reserveDivisor = 8
-	// Queued entries may have 1/backlogDivisor of the free space, which they take in both the WAL and the segments.
-	backlogDivisor = 4
 )
 
 // spaceState belongs to the loop.
@@ -62,13 +60,6 @@ func (s *Store) GetDiskLevel() DiskLevel { return s.space.level }
 
 // IsExhausted reports whether the level is DiskExhausted.
 func (s *Store) IsExhausted() bool { return s.space.level == DiskExhausted }
-
-// IsBacklogNearFreeSpace reports whether further entries could make a commit exceed the free space.
-// That commit would block the checkpoints that free space.
-func (s *Store) IsBacklogNearFreeSpace() bool {
-	usage := s.GetUsage()
-	return usage.TotalBytes > 0 && s.GetQueuedBytes() > max(usage.AvailableBytes/backlogDivisor, s.config.WALFileBytes/reserveDivisor)
-}
 
 // RecordGrowth announces a write to the data volume, so that a fast writer cannot
 // pass a threshold unnoticed between two periodic measurements.

@@ -177,7 +177,7 @@ func (f *fixture) crashAfterDiscard(survivor *coretest.Node, groupID identity.Gr
 }
 
 func TestSurvivorTrimsItsDiscardedActiveSegmentBeforeTheFirstAppend(t *testing.T) {
-	runDisaster(t, shape{nodeCount: 3, partitionCount: 1, replicaCount: 3}, func(t *testing.T, f *fixture) {
+	runDisaster(t, shape{nodeCount: 3, partitionCount: 1, replicaCount: 3}, func(_ *testing.T, f *fixture) {
 		groupID, survivor := f.groupIDs[0], f.Nodes[0]
 		f.crashAfterDiscard(survivor, groupID)
 

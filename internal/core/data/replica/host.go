@@ -231,7 +231,7 @@ func (h *Host) ObserveTransfer(exceedsReservation bool) (delaysAppends bool) {
 func (h *Host) getDiskPressure() admission.Pressure {
 	store := h.config.Store
 	switch backlogBytes := store.GetQueuedBytes() + h.config.GetUnwrittenBytes(); {
-	case backlogBytes > maxDiskBacklogBytes || store.IsOverBudget() || store.IsBacklogNearFreeSpace():
+	case backlogBytes > maxDiskBacklogBytes || store.IsOverBudget():
 		return admission.PressureCritical
 	case backlogBytes > maxDiskLagBytes || store.IsNearBudget():
 		return admission.PressureHigh
