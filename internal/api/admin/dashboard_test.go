@@ -11,11 +11,10 @@ import (
 
 	"github.com/churnlog/churnlog/internal/api/admin"
 	"github.com/churnlog/churnlog/internal/node/nodetest"
-	"github.com/churnlog/churnlog/internal/testing/knownbug"
 	"github.com/churnlog/churnlog/internal/testing/poll"
 )
 
-func TestDashboardBoundsTheConsumerGroupsThatItMeasures(t *testing.T) {
+func TestDashboardMeasuresMoreConsumerGroupsThanItDetails(t *testing.T) {
 	t.Parallel()
 	const groupCount, partitionCount = 102, 52
 	ctx, n := nodetest.NewContext(t), nodetest.StartCluster(t, 1)[0]
@@ -33,14 +32,19 @@ func TestDashboardBoundsTheConsumerGroupsThatItMeasures(t *testing.T) {
 		require.NoError(t, poll.WaitUntil(ctx, func() error { return kadm.NewClient(client).CommitAllOffsets(ctx, fmt.Sprint(index), offsets) }))
 	}
 
-	var response struct{ Content admin.DashboardConsumers }
-	require.NoError(t, n.NewClient().Call(ctx, admin.Request{Method: http.MethodGet, Path: "/dashboard/consumers"}, &response))
-	require.Len(t, response.Content.Measured, 100)
-	require.Len(t, response.Content.Unmeasured, 2)
-	knownbug.ExpectFailure(t, "dashboard-omits-group-lag", "Should be empty", func(t require.TestingT) { require.Empty(t, response.Content.Unmeasured) })
-	for _, group := range response.Content.Measured {
+	var content admin.DashboardConsumers
+	require.NoError(t, poll.WaitUntil(ctx, func() error { // a slow refresh leaves groups to the next one
+		var response struct{ Content admin.DashboardConsumers }
+		err := n.NewClient().Call(ctx, admin.Request{Method: http.MethodGet, Path: "/dashboard/consumers"}, &response)
+		if content = response.Content; len(content.Unmeasured) > 0 {
+			return fmt.Errorf("%d groups are not measured", len(content.Unmeasured))
+		}
+		return err
+	}))
+	require.Len(t, content.Measured, groupCount)
+	for index, group := range content.Measured {
 		require.EqualValues(t, 1, group.Lag)
-		require.Len(t, group.Partitions, 50)
+		require.Len(t, group.Partitions, map[bool]int{true: 50, false: 1}[index < 100])
 		require.EqualValues(t, partitionCount-1, group.Partitions[0].Partition)
 	}
 }

@@ -23,7 +23,7 @@ func (s *server) listRoutes() map[account.Role]map[string]http.HandlerFunc {
 			"GET /dashboard/overview":  serveDocument(s, s.collectOverview),
 			"GET /dashboard/moves":     serveDocument(s, s.collectMoves),
 			"GET /dashboard/topics":    serveDocument(s, s.collectTopics),
-			"GET /dashboard/consumers": serveDocument(s, s.collectConsumers),
+			"GET /dashboard/consumers": serveDocument(s, s.newConsumersCollector()),
 
 			metricsRoute: s.Metrics.ServeHTTP,
 
