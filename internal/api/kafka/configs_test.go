@@ -306,3 +306,24 @@ func TestMinInSyncReplicasRefusesAcksAllAfterARecoveryWithFewerReplicas(t *testi
 	requireCode(t, nil, client.alterIncrementally(change).ErrorCode)
 	requireCode(t, nil, produceWithAcks(-1))
 }
+
+func TestDefaultMinInSyncReplicasIsTheQuorumInEffect(t *testing.T) {
+	h := newHarness(t, Config{})
+	client := h.connect()
+	topicID := client.createTopics(7, 0, newCreation("events", 1, 1))[0].TopicID
+	h.cluster.updateState(func(state *clusterState) {
+		require.NoError(t, state.alterTopic(metadata.AlterTopic{ID: topicID, ReplicaCount: new(3)}))
+	})
+	require.Equal(t, "min.insync.replicas=1", formatEntries(client.describeConfig(4, eventsResource, "min.insync.replicas").Configs))
+}
+
+func TestSegmentTimeOfZeroIsTheLowestLimit(t *testing.T) {
+	h := newHarness(t, Config{})
+	h.activateVersion(version.V3)
+	h.createTopic("events", 1)
+	client := h.connect()
+	zero, retention := settingChange{"segment.ms", new("0"), operationSet}, settingChange{"retention.ms", new("8000"), operationSet}
+	requireCode(t, kerr.InvalidConfig, client.alterIncrementally(newIncrementalRequest(eventsResource, zero, retention)).ErrorCode)
+	requireCode(t, nil, client.alterIncrementally(newIncrementalRequest(eventsResource, zero)).ErrorCode)
+	require.Equal(t, "segment.ms=1", formatEntries(client.describeConfig(4, eventsResource, "segment.ms").Configs))
+}

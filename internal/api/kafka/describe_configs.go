@@ -72,12 +72,22 @@ func (s *Server) describeResource(topics topicCatalog, resource configResource) 
 		if refused.code != 0 {
 			return nil, refused
 		}
-		return describeTopicSettings(topic.Settings), refusal{}
+		return describeTopicSettings(getSettingsInEffect(topics.view, topic)), refusal{}
 	case kmsg.ConfigResourceTypeBroker:
 		return s.describeBrokerSettings(topics.view, resource.name)
 	default:
 		return nil, newRefusal(kerr.InvalidRequest, "churnlog has no settings for resource type %d (%v)", resource.kind, resource.kind)
 	}
+}
+
+// getSettingsInEffect lowers ReplicaCount, which is a target, until its majority exceeds that of no partition.
+func getSettingsInEffect(view *metadata.View, topic metadata.Topic) metadata.TopicSettings {
+	settings := topic.Settings
+	for _, groupID := range topic.Groups {
+		group, _ := view.GetGroup(groupID)
+		settings.ReplicaCount = min(settings.ReplicaCount, 2*group.GetQuorumSize()-1)
+	}
+	return settings
 }
 
 // selectEntries keeps the entries that names lists. As in Kafka, no names select all.

@@ -78,7 +78,10 @@ var topicSettings = []topicSetting{
 		resetValue: func(alteration *metadata.AlterTopic) { alteration.SegmentMillis = new(int64) },
 		isSet:      func(s metadata.TopicSettings) bool { return s.SegmentMillis != 0 },
 		checkValue: func(s metadata.TopicSettings, value string) error {
-			return checkRange(value, cmp.Or(s.SegmentMillis, getRollMillis(s)), math.MaxInt64)
+			if s.SegmentMillis != 0 { // the metadata validates a stored value
+				return nil
+			}
+			return checkRange(value, getRollMillis(s), math.MaxInt64)
 		},
 	},
 	newFixedSetting("unclean.leader.election.enable", "unclean.leader.election.enable", kmsg.ConfigTypeBoolean, "false", "unclean elections"),
@@ -164,7 +167,7 @@ func storeMinQuorumSize(alteration *metadata.AlterTopic, value string) error {
 
 func storeSegmentMillis(alteration *metadata.AlterTopic, value string) error {
 	millis, err := parseInteger(value, 0, math.MaxInt64)
-	alteration.SegmentMillis = &millis
+	alteration.SegmentMillis = new(max(millis, 1)) // 0 means unset in TopicSettings
 	return err
 }
 
