@@ -54,6 +54,9 @@ type connection struct {
 	previousFetch fetchSummary
 	backlog       backlogPacer
 	refusals      refusalTracker
+
+	// successorRefusals has the groups whose last batch was refused for its predecessor. The loop owns it.
+	successorRefusals refusalTracker
 }
 
 func newConnection(server *Server, socket net.Conn) *connection {

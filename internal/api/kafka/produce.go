@@ -94,6 +94,7 @@ func (p *produce) proposeBatches() {
 			batch.proposal.Err = errAbandoned
 		default:
 			batch.proposal.Previous = c.lastBatches.findPrevious(batch, p.call.startPosition)
+			c.limitSuccessorRefusals(&batch.proposal, p.startedAt)
 			proposals = append(proposals, &batch.proposal)
 		}
 		c.lastBatches.recordStart(batch)

@@ -3,6 +3,7 @@ package kafka
 import (
 	"errors"
 	"math"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
@@ -84,6 +85,17 @@ func (l lastBatches) findPrevious(batch *producedBatch, startPosition int64) *re
 		return &replica.Proposal{Err: errcode.ErrUnavailable}
 	default:
 		return &last.unanswered.proposal
+	}
+}
+
+// limitSuccessorRefusals closes the connection after the started requests if, for maxRefusalTime, every
+// batch of a group has followed a failed one. A client whose backoff is shorter than the delay of
+// the responses would sustain that forever. On a new connection it starts with its oldest batch.
+func (c *connection) limitSuccessorRefusals(proposal *replica.Proposal, now time.Time) {
+	if proposal.Previous == nil || proposal.Previous.Err == nil {
+		delete(c.successorRefusals.periods, proposal.GroupID)
+	} else if c.successorRefusals.recordRefusal(proposal.GroupID, now) >= maxRefusalTime {
+		c.stopReading()
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -179,4 +180,34 @@ func TestLibrdkafkaGetsASequenceErrorOnlyForARepeatedGap(t *testing.T) {
 	} {
 		requireCode(t, step.expected, client.produceBatch("events", newSequencedBatch(step.sequence, "a")).ErrorCode, "step %d", index)
 	}
+}
+
+// Each retry arrives while the refusal of its predecessor waits behind other responses.
+func TestConnectionWhoseRetriesOnlyFollowRefusalsIsClosed(t *testing.T) {
+	h := newHarness(t, Config{})
+	groupID, client := h.createTopic("events", 1).Groups[0], h.connect()
+	request := newProduceRequest("events", newSizedBatch(1))
+	sendBatch := func(heldCount int) {
+		client.sendRequest(request)
+		h.waitUntil("the batch is proposed", func() bool { return len(h.replicas.heldResults) == heldCount })
+	}
+	receiveRefusal := func() {
+		h.runOnLoop(func() {
+			h.replicas.heldResults[0]()
+			h.replicas.heldResults = h.replicas.heldResults[1:]
+		})
+		requireCode(t, kerr.NotLeaderForPartition, client.receiveProduceResults(request)[0].ErrorCode)
+	}
+	h.updateGroup(groupID, func(group *fakeGroup) { group.err, h.replicas.areResultsHeld = errcode.ErrUnavailable, true })
+	sendBatch(1)
+	h.updateGroup(groupID, func(group *fakeGroup) { group.err = nil })
+	for _, pause := range []time.Duration{0, maxRefusalTime} {
+		time.Sleep(pause)
+		sendBatch(2)
+		receiveRefusal()
+	}
+	receiveRefusal()
+	client.requireClosed()
+	h.runOnLoop(h.replicas.releaseResults)
+	require.Zero(t, h.connect().produceBatch("events", newSizedBatch(1)).BaseOffset)
 }
