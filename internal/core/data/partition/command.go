@@ -23,6 +23,9 @@ const (
 	// commandAppendWithDigest needs cluster version 3. It has a recordbatch.Digest (4 bytes,
 	// little-endian) between the origin and the batch.
 	commandAppendWithDigest commandKind = 5
+	// commandAppendInOrder replaces commandAppendWithDigest, whose format it has. A gap in its
+	// sequences needs producerTable.confirmGap.
+	commandAppendInOrder commandKind = 6
 
 	producerOriginBytes = 5
 	digestBytes         = 4
@@ -53,7 +56,7 @@ func EncodeIdempotentAppend(batch []byte, origin ProducerOrigin, now time.Time) 
 // of batch. Result.Err may also wrap ErrSequenceConflict.
 func EncodeAppendWithDigest(batch []byte, origin ProducerOrigin, digest recordbatch.Digest, now time.Time) []byte {
 	prefix := origin.appendTo(make([]byte, 0, producerOriginBytes+digestBytes))
-	return encodeCommand(commandAppendWithDigest, now, binary.LittleEndian.AppendUint32(prefix, uint32(digest)), batch)
+	return encodeCommand(commandAppendInOrder, now, binary.LittleEndian.AppendUint32(prefix, uint32(digest)), batch)
 }
 
 func (o ProducerOrigin) appendTo(buffer []byte) []byte {

@@ -44,17 +44,37 @@ func (f *evictionFilter) contains(producerID int64, sequence int32) bool {
 	return slices.Contains(*f, uint32(computeFingerprint(producerID, sequence)))
 }
 
-// recordFirstBatch reports whether it has had these arguments before. Their fingerprint takes two
-// adjacent elements, which lowers the false positive rate to 2^-46.
+// recordFirstBatch reports whether it has had these arguments before.
 func (f *evictionFilter) recordFirstBatch(producerID int64, sequence int32) (isRepeated bool) {
-	fingerprint := computeFingerprint(producerID, sequence)
+	return f.recordFingerprint(computeFingerprint(producerID, sequence), *f)
+}
+
+// listSinceEviction returns the elements that follow the last eviction of producerID, or all.
+func (f *evictionFilter) listSinceEviction(producerID int64) evictionFilter {
+	eviction, index := uint32(computeFingerprint(producerID, anySequence)), len(*f)
+	for index > 0 && (*f)[index-1] != eviction {
+		index--
+	}
+	return (*f)[index:]
+}
+
+// recordFingerprint adds fingerprint to f unless searched has it. It takes two adjacent elements,
+// which lowers the false positive rate to 2^-46.
+func (f *evictionFilter) recordFingerprint(fingerprint uint64, searched evictionFilter) (isRepeated bool) {
+	if searched.hasFingerprint(fingerprint) {
+		return true
+	}
+	f.addFingerprint(uint32(fingerprint))
+	f.addFingerprint(uint32(fingerprint >> 32))
+	return false
+}
+
+func (f *evictionFilter) hasFingerprint(fingerprint uint64) bool {
 	low, high := uint32(fingerprint), uint32(fingerprint>>32)
 	for index := 1; index < len(*f); index++ {
 		if (*f)[index-1] == low && (*f)[index] == high {
 			return true
 		}
 	}
-	f.addFingerprint(low)
-	f.addFingerprint(high)
 	return false
 }

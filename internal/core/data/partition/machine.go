@@ -23,7 +23,7 @@ var (
 	// ErrOutOfOrderSequence marks a batch that neither follows nor repeats its producer's latest ones.
 	ErrOutOfOrderSequence = errcode.New("out_of_order_sequence", "out of order sequence number")
 	// ErrUnconfirmedSequence marks a first batch that is accepted only if its producer sends it again.
-	ErrUnconfirmedSequence = errcode.New("unconfirmed_sequence", "the producer is unknown and must retry")
+	ErrUnconfirmedSequence = errcode.New("unconfirmed_sequence", "the producer's previous batch is unknown, so it must retry")
 	// ErrSequenceConflict marks a batch that has the sequences of a recent one, but other records.
 	ErrSequenceConflict = errcode.New("sequence_conflict", "an appended batch with other records has these sequence numbers")
 	// ErrStaleProducerEpoch marks a batch from an earlier epoch of its producer.
@@ -108,9 +108,10 @@ func (m *Machine) Apply(term uint64, command []byte) statemachine.Result {
 	// The proposer of a commandAppend has not learned of cluster version 2, nor of any recovery since.
 	var origin ProducerOrigin
 	var digest recordbatch.Digest
-	if kind == commandAppendIdempotent || kind == commandAppendWithDigest {
+	if kind == commandAppendIdempotent || kind == commandAppendWithDigest || kind == commandAppendInOrder {
 		origin = ProducerOrigin{PredatesTopic: reader.ReadBool(), Generation: raft.Generation(reader.ReadUint32())}
-		if kind == commandAppendWithDigest {
+		origin.mustConfirmGap = kind == commandAppendInOrder
+		if kind != commandAppendIdempotent {
 			digest, m.producers.hasDigests = recordbatch.Digest(reader.ReadUint32()), true
 		}
 		kind = commandAppend

@@ -20,6 +20,8 @@ type ProducerOrigin struct {
 	PredatesTopic bool
 	// Generation is that of the partition in the same metadata.
 	Generation raft.Generation
+	// mustConfirmGap is set by Apply for a commandAppendInOrder.
+	mustConfirmGap bool
 }
 
 // mayPredateLog also holds if the proposer had not learned of the recovery that started generation.
@@ -52,7 +54,11 @@ func (t *producerTable) checkBatch(
 		}
 	}
 	// A disaster recovery may have lost the producer's latest batches.
-	if baseSequence == expectedSequence || state.generation < t.generation && isSequenceAhead(baseSequence, expectedSequence) {
+	isPermittedGap := state.generation < t.generation && isSequenceAhead(baseSequence, expectedSequence)
+	if isPermittedGap && origin.mustConfirmGap {
+		return 0, false, t.confirmGap(batch, expectedSequence)
+	}
+	if baseSequence == expectedSequence || isPermittedGap {
 		return 0, false, nil
 	}
 	return 0, false, newSequenceError(batch, expectedSequence, ErrOutOfOrderSequence)
@@ -93,6 +99,9 @@ func (t *producerTable) checkFirstBatch(batch recordbatch.Header, origin Produce
 		return newSequenceError(batch, 0, ErrOutOfOrderSequence)
 	}
 	// A producer that continues retries the same batch, whereas a new one goes back to sequence 0.
+	if origin.mustConfirmGap {
+		return t.confirmGap(batch, 0)
+	}
 	if t.hasDigests {
 		if t.evicted.recordFirstBatch(id, sequence) {
 			return nil
