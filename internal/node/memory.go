@@ -19,6 +19,9 @@ const (
 	// the binary, socket buffers and unwritten pages.
 	softLimitPercent = 75
 
+	// maxProcessorCount leaves seven processors to the work that the event loop offloads.
+	maxProcessorCount = 8
+
 	// startupGCPercent puts the first garbage collection at a heap of 16 MiB.
 	startupGCPercent = 400
 
@@ -43,6 +46,14 @@ func computeSoftLimit(getCgroupLimit memlimit.Provider) (limitBytes int64) {
 		processBytes = min(processBytes, cgroupBytes)
 	}
 	return int64(processBytes * softLimitPercent / 100)
+}
+
+// LimitProcessors lowers GOMAXPROCS to maxProcessorCount. Each processor caches the descriptors of
+// up to 63 ended goroutines and 128 channel waits. Churn fills those caches, and nothing frees them.
+func LimitProcessors() {
+	if runtime.GOMAXPROCS(0) > maxProcessorCount { // otherwise the runtime keeps following the cgroup's limit
+		runtime.GOMAXPROCS(maxProcessorCount)
+	}
 }
 
 // PostponeFirstCollection saves the several collections in which a new process would

@@ -45,9 +45,8 @@ func TestMemoryDoesNotGrowWithPastConnections(t *testing.T) {
 	baselineHeapBytes, baselineResidentBytes := measureAfterConnections(baselineConnectionCount)
 	heapBytes, residentBytes := measureAfterConnections(laterConnectionCount)
 
-	knownbug.ExpectIntermittentFailure(t, "soak-heap-exceeds-limit", "is not less than or equal to", func(t require.TestingT) {
-		require.LessOrEqual(t, heapBytes, soak.ComputeGrowthLimit(baselineHeapBytes))
-	})
+	t.Logf("heap: %d to %d bytes; resident: %d to %d bytes", baselineHeapBytes, heapBytes, baselineResidentBytes, residentBytes)
+	require.LessOrEqual(t, heapBytes, soak.ComputeGrowthLimit(baselineHeapBytes))
 	knownbug.ExpectIntermittentFailure(t, "resident-memory-grows", "is not less than or equal to", func(t require.TestingT) {
 		require.LessOrEqual(t, residentBytes, soak.ComputeGrowthLimit(baselineResidentBytes))
 	})

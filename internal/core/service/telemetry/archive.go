@@ -3,6 +3,7 @@ package telemetry
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/base/identity"
@@ -20,8 +21,11 @@ type shareRequest struct {
 
 // archive is this node's copy of the history. It is empty unless the node is a holder.
 type archive struct {
-	config  Config
-	history History
+	config Config
+	// history lacks olderPoints, which precede all its points.
+	history     History
+	olderPoints pointBlocks
+	compactedAt time.Time
 	// observations is nil exactly if the node was no holder at the last tick.
 	observations []observation
 	// syncedBootIDs has, on the leader, the processes of other holders that have all its points.
@@ -41,7 +45,7 @@ func (a *archive) updateHistory(ended slot, points []Point) {
 		return !isLeader || !slices.Contains(holderIDs, nodeID)
 	})
 	if !slices.Contains(holderIDs, a.config.Agent.GetNodeID()) {
-		a.history, a.observations = History{}, nil
+		a.history, a.olderPoints, a.observations = History{}, nil, nil
 		return
 	}
 	observations, endMillis := observeNodes(a.config.Agent), ended.getEnd().UnixMilli()
@@ -51,13 +55,36 @@ func (a *archive) updateHistory(ended slot, points []Point) {
 		a.history.Events = append(a.history.Events, listEvents(a.observations, observations, endMillis)...)
 	}
 	a.observations = observations
-	a.history.merge(History{Points: points})
-	a.history.dropExpired(ended.getEnd())
+	a.mergeHistory(History{Points: points})
+	a.compactHistory(ended.getEnd())
 	if isLeader {
 		for _, nodeID := range holderIDs {
 			a.shareHistory(nodeID, points)
 		}
 	}
+}
+
+func (a *archive) getHistory() History {
+	history := a.history
+	history.Points = append(a.olderPoints.listPoints(), history.Points...)
+	history.dropExpired(a.compactedAt)
+	return history
+}
+
+func (a *archive) mergeHistory(other History) {
+	if len(other.Points) > 0 && !a.olderPoints.isBefore(other.Points[0]) {
+		a.history = a.getHistory()
+		a.olderPoints = nil
+	}
+	a.history.merge(other)
+}
+
+// compactHistory drops what has expired, and packs all but the latest points.
+func (a *archive) compactHistory(now time.Time) {
+	a.compactedAt = now
+	a.history.dropExpired(now)
+	a.history.Points = a.olderPoints.packPoints(a.history.Points)
+	a.olderPoints.dropExpired(now)
 }
 
 func (a *archive) shareHistory(nodeID identity.NodeID, newPoints []Point) {
@@ -68,7 +95,7 @@ func (a *archive) shareHistory(nodeID identity.NodeID, newPoints []Point) {
 		delete(a.syncedBootIDs, nodeID)
 		return
 	case a.syncedBootIDs[nodeID] != bootID:
-		request = shareRequest{History: a.history, IsComplete: true}
+		request = shareRequest{History: a.getHistory(), IsComplete: true}
 	case len(newPoints) == 0:
 		return
 	}
@@ -78,7 +105,7 @@ func (a *archive) shareHistory(nodeID identity.NodeID, newPoints []Point) {
 			delete(a.syncedBootIDs, nodeID)
 			return
 		}
-		a.history.merge(response)
+		a.mergeHistory(response)
 	})
 }
 
@@ -88,9 +115,9 @@ func (a *archive) handleShare(_ identity.NodeID, request shareRequest, respond f
 		respond(History{}, errcode.ErrUnavailable)
 		return
 	case request.IsComplete:
-		respond(a.history, nil)
+		respond(a.getHistory(), nil)
 	default:
 		respond(History{}, nil)
 	}
-	a.history.merge(request.History)
+	a.mergeHistory(request.History)
 }

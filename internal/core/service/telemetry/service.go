@@ -64,7 +64,7 @@ func Start(config Config) *Service {
 	s := &Service{config: config, sampler: newSampler(config), archive: newArchive(config)}
 	s.collector = newCollector(config, s.archive)
 	readMethod.Handle(config.Transport, func(_ identity.NodeID, _ struct{}, respond func(Snapshot, error)) {
-		respond(Snapshot{History: s.archive.history, Loads: s.collector.listLoads()}, nil)
+		respond(Snapshot{History: s.archive.getHistory(), Loads: s.collector.listLoads()}, nil)
 	})
 	s.tick = sched.NewTrigger(config.Loop, s.endInterval)
 	s.scheduleTick()
