@@ -7,10 +7,11 @@
 
 **Cause.** [Mostly heap fragmentation and the profiler](bloat.md).
 
-**Fix.** Open. With `GOMAXPROCS=2`, one node still grew by 12 to 14% over 3,200 admin connections while its heap grew by 1%, so a smaller
-heap does not suffice. Turning off the profiler would remove the heap profiles of the admin API.
+**Fix.** Open. With the fixes of the heap, the soak test still went from 179 MB after 100 events to 191, 198 and 199 MB, or 11%, after 3,070.
+Turning off the profiler saved one node about 3 MB, but would remove the heap profiles of the admin API. The soak test was not run that way.
 
 **Cost.** None.
 
 **Test.** `go run ./cmd/churnlog-soak bloat` prints it, without a limit. `TestMemoryDoesNotGrowWithPastConnections` is an
-intermittent expected failure, which occurred in 5 of 5 runs.
+intermittent expected failure, which occurred in 12 of 12 runs. It measures right after a burst, and so shows memory that the node has yet
+to release. With 15 s of rest before each sample, it showed no growth in 3 runs. Only the soak test shows the lasting growth.

@@ -1,4 +1,4 @@
-# The soak test exceeds its heap limit (open)
+# The soak test exceeded its heap limit
 
 **Found by.** The project's soak test, run by an independent tester (a model).
 
@@ -14,12 +14,18 @@ differences in its profiles are all bounded:
 | 197 kB | The outboxes of idle links | 32 KiB per link |
 | 189 kB | Tables of CBOR, JSON and zstd | Built at their first use |
 
-After 3,200 admin connections, the heap of one node grows by 16 to 21% with 64 processors, and by 1% with two.
+After 3,200 admin connections, the heap of one node grew by 16 to 21% with 64 processors, and by 1% with two.
 
-**Fix.** Only the outbox: a link frees it after 5 s without a message. The soak test was not repeated with that. `net/http` starts goroutines for
+**Fix.** A node uses at most 8 processors, so the runtime's caches do not grow with the machine. The history holds its older points as varints,
+in under 32 bytes each instead of 72 and a string. A link frees its outbox after 5 s without a message. `net/http` starts goroutines for
 every request, so a pool of the node's own would not keep the runtime's caches empty. Filling them at the start would only raise the baseline.
 
-**Cost.** One allocation for the first message after a pause.
+**Result.** `bloat --time-limit 24m` passed, in one run with `GOMAXPROCS=8` on two cores of an overloaded machine. The heap had grown by 6.3, 7.1
+and 8.6% after 1,090, 2,080 and 3,070 events. **It was still rising, and the full 10,000 events were not run.** With only the outbox fix and
+the same processors, it had grown by 6.1% after 1,100 events, so the smaller history was not visible at that point.
 
-**Tests.** `TestLinkWithoutMessagesFreesItsOutbox` covers the outbox. `TestMemoryDoesNotGrowWithPastConnections` is an intermittent expected failure,
-which occurred in 5 of 5 runs.
+**Cost.** TLS handshakes, password checks and decompression share 8 cores, whatever `GOMAXPROCS` says. That was not measured on a larger machine.
+The first message of a link after a pause needs an allocation.
+
+**Tests.** In `TestMemoryDoesNotGrowWithPastConnections`, which failed in 5 of 5 runs, the heap now grows by 3.1 to 4.3% in 12 runs.
+`TestArchivePacksItsPointsWithoutChangingTheHistory` and `TestLinkWithoutMessagesFreesItsOutbox` cover the other parts.

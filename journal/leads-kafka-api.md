@@ -13,3 +13,4 @@ Code review and testers (all models) raised these without a reproduction. Those 
 | LEADER_NOT_AVAILABLE from an outdated view stops Kafka Streams | Not tried. |
 | Default sarama duplicates records at planned changes | Not reproduced in one run each of `rebuild` and `restart`, of 150 s at 1,000 records/s. The tester saw it in 2 of 12 runs, so that does not refute it. |
 | CORRUPT_MESSAGE or `acks=0` is overtaken; commits fail beside topic deletions; the forwarding handshake times out; `mayDelayMove` is quadratic; `init` has no audit record; the cluster ID needs no login; group lists have no budget | Fixed earlier. |
+| `TestGroupLifecycleInEveryVersion` once got NOT_COORDINATOR at a load average above 100 | Not reproduced in 15 runs at about 150. That code is the documented answer after a stall of 2 s, and the test's raw member does not retry. This cause is not confirmed. |
