@@ -2,13 +2,19 @@ package simulation
 
 import (
 	"fmt"
+	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 
+	"github.com/churnlog/churnlog/internal/core/statemachine"
 	"github.com/churnlog/churnlog/internal/core/storage/vfs"
 )
 
-const segmentSuffix = ".segment"
+const (
+	segmentSuffix      = ".segment"
+	segmentHeaderBytes = 16
+)
 
 // damage is a byte of a segment in which a bit was flipped.
 type damage struct {
@@ -64,12 +70,38 @@ func (d damage) isPresent() bool {
 // findDamage returns an error while a replica of the process has a damaged segment.
 func (p *process) findDamage() error {
 	for _, status := range p.Host.ListStatuses() {
-		for _, d := range p.machine.simulation.replicas[status.ReplicaID].damages {
-			// The durable view may lack an unlink or a rewrite for good, since no kernel writes back here.
-			if value, exists := readByte(d.disk, d.path, d.offset); exists && value == d.damagedValue {
-				return fmt.Errorf("byte %d of %s is still damaged", d.offset, d.path)
-			}
+		if err := p.machine.simulation.replicas[status.ReplicaID].findDamage(status.Machine); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+// findDamage accepts a damaged byte only if its batch is deleted, and stateMachine has found the damage and omits it from reads.
+func (r *replicaRecord) findDamage(stateMachine statemachine.Machine) error {
+	editor, isEditor := stateMachine.(statemachine.FileEditor)
+	for _, d := range r.damages {
+		if isEditor && editor.HasOmittedBytes(filepath.Base(d.path), d.offset) && d.isInDeletedBatch(&r.history.records) {
+			continue
+		}
+		// The durable view may lack an unlink or a rewrite for good, since no kernel writes back here.
+		if value, exists := readByte(d.disk, d.path, d.offset); exists && value == d.damagedValue {
+			return fmt.Errorf("byte %d of %s is still damaged", d.offset, d.path)
+		}
+	}
+	return nil
+}
+
+// isInDeletedBatch reports whether d is in a batch that ends at or before the start offset of model.
+func (d damage) isInDeletedBatch(model *recordModel) bool {
+	offset, err := strconv.ParseInt(strings.TrimSuffix(filepath.Base(d.path), segmentSuffix), 10, 64)
+	if err != nil {
+		return false
+	}
+	endPosition := int64(segmentHeaderBytes)
+	for offset < model.startOffset && model.batches[offset].GetEndOffset() <= model.startOffset {
+		endPosition += int64(len(model.batches[offset]))
+		offset = model.batches[offset].GetEndOffset()
+	}
+	return segmentHeaderBytes <= d.offset && d.offset < endPosition
 }
