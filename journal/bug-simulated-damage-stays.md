@@ -9,6 +9,7 @@ a peer may have freed them, so they are not repaired.
 
 **Fix.** The `convergence` check accepts a damaged byte under two conditions. The simulator's own model of the records places it in a batch
 that ends at or before the committed start offset, and the replica reports that its reads omit it. All other damage must be repaired, as before.
+With this check, the seed passes at 01b08bd.
 
 **Cost.** None. The system is unchanged.
 

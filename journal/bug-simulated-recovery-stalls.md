@@ -19,4 +19,4 @@ the `campaign` check with four controller voters, under the rule for uneven zone
 **Cost.** None beyond that survey, which takes at least 2 s.
 
 **Test.** `TestPartitionRecoversFromAnOrderlyRebootWithoutAnyOneNode` forces the state with four nodes in three zones, which still have three controller voters.
-Without the survey, the partition gets no leader whenever the absent node is one of those.
+Without the survey, the partition gets no leader, whichever node is absent.
