@@ -64,7 +64,7 @@ func (c *Controller) explainHealth(nodeID identity.NodeID) string {
 	case health.LinkFaulty:
 		return namePeers("its link to one peer is down or delayed")
 	case health.Flapping:
-		return "most of its links fail and return repeatedly"
+		return "most of its links, or those to its followers, fail and return repeatedly"
 	case health.DiskFaulty:
 		return "its disk cannot overwrite damaged files"
 	case health.DiskStalled:

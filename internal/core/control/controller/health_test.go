@@ -15,7 +15,9 @@ import (
 	"github.com/churnlog/churnlog/internal/core/control/controller"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/coretest"
+	"github.com/churnlog/churnlog/internal/core/data/replica"
 	"github.com/churnlog/churnlog/internal/core/raft"
+	"github.com/churnlog/churnlog/internal/core/storage/recordbatch/recordbatchtest"
 )
 
 // lastingFault makes one node unhealthy until the fabric is healed.
@@ -312,6 +314,48 @@ func TestNodeWithFlappingLinksReceivesNoLeaders(t *testing.T) {
 			require.Equal(t, map[string]string{node.HostName: "flapping"}, f.listProblems())
 			require.Regexp(t, "is flapping: most of its links", f.getStatus().Warnings[0])
 			f.WaitUntil("the leader returns", func() bool { return f.FindLeader(f.topic.Groups[0]) == node })
+		})
+	}
+}
+
+// appendLargeRecords proposes a record of 3000 bytes to each partition per interval, until isDone
+// returns true or timeout elapses. It reports the last result of isDone.
+func (f *fixture) appendLargeRecords(interval, timeout time.Duration, isDone func() bool) bool {
+	for range timeout / interval {
+		for _, groupID := range f.topic.Groups {
+			if leader := f.FindLeader(groupID); leader != nil {
+				proposal := f.NewAppend(groupID, recordbatchtest.EncodeValues(strings.Repeat("v", 3000)))
+				leader.Host.Propose([]*replica.Proposal{proposal}, coretest.RequestTimeout, func() {})
+			}
+		}
+		if f.Simulator.RunFor(interval); isDone() {
+			return true
+		}
+	}
+	return false
+}
+
+func TestLeadershipStopsReturningToANodeWhoseLargeFramesAreLost(t *testing.T) {
+	for _, interval := range []time.Duration{500 * time.Millisecond, 20 * time.Second} {
+		t.Run(interval.String(), func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, 1, layout{nodeCount: 6, partitionCount: 6, replicaCount: 3})
+			// Only the links to the two followers of this partition fail.
+			f.topic.Groups = f.topic.Groups[:1]
+			groupID := f.topic.Groups[0]
+			node := f.FindLeader(groupID)
+			for _, peer := range f.listNodesExcept(node) {
+				f.Fabric.BlockLargeFrames(node.HostName, peer.HostName, 1450)
+			}
+			hasHighTerm := func() bool {
+				status, _ := node.Host.GetStatus(groupID)
+				return status.Term > 16
+			}
+			require.False(t, f.appendLargeRecords(interval, 4*time.Minute, hasHighTerm), "the term exceeds 16")
+			require.Equal(t, map[string]string{node.HostName: "flapping"}, f.listProblems())
+
+			f.Fabric.Heal()
+			require.True(t, f.Simulator.RunUntil(5*time.Minute, func() bool { return f.FindLeader(groupID) == node }))
 		})
 	}
 }

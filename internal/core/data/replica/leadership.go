@@ -26,6 +26,8 @@ type leadershipTimes struct {
 	// which allows one more transfer per change and so cannot cause a loop.
 	earliestYieldAt time.Time
 	nextTransferAt  time.Time
+	// wasLeader is the result of isLeader at the last detectLeadershipLoss.
+	wasLeader bool
 }
 
 // HandOverLeadership makes the node decline leadership from now on. It calls done
@@ -90,7 +92,16 @@ func (r *replica) isLeadershipMisplaced() bool {
 		r.host.config.Health.GetLocalState() != health.Healthy
 }
 
+// detectLeadershipLoss reports a leadership that has ended without a transfer to the health monitor.
+func (r *replica) detectLeadershipLoss(now time.Time) {
+	if r.leadership.wasLeader && !r.isLeader() && !now.Before(r.leadership.nextTransferAt) {
+		r.host.config.Health.RecordLeadershipLoss(now)
+	}
+	r.leadership.wasLeader = r.isLeader()
+}
+
 func (r *replica) transferMisplacedLeadership(now time.Time) {
+	r.detectLeadershipLoss(now)
 	if !r.canServe() || !r.isLeadershipMisplaced() || now.Before(r.leadership.nextTransferAt) {
 		return
 	}

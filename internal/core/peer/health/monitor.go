@@ -39,6 +39,7 @@ type Monitor struct {
 	startedAt     time.Time
 	links         map[identity.NodeID]*link         // exactly the links that are up
 	reconnections map[identity.NodeID]reconnections // for maxFlapInterval
+	losses        leadershipLosses
 
 	// The results of the last window.
 	roundTripTime, syncTime time.Duration
@@ -70,6 +71,7 @@ func (m *Monitor) CloseLink(peerID identity.NodeID) { delete(m.links, peerID) }
 // RecordReconnection notes that a link which was in use has returned, although neither end has restarted.
 func (m *Monitor) RecordReconnection(peerID identity.NodeID, now time.Time) {
 	m.reconnections[peerID] = reconnections{count: m.reconnections[peerID].count + 1, lastAt: now}
+	m.updateLossBackoff(now)
 }
 
 // BuildEcho returns the Echo for a heartbeat to a peer.
@@ -99,6 +101,7 @@ func (m *Monitor) GetRoundTripTime(peerID identity.NodeID, now time.Time) time.D
 // FinishWindow ends the period over which latencies are averaged. It is called once a second.
 func (m *Monitor) FinishWindow(disk DiskSample, now time.Time) {
 	maps.DeleteFunc(m.reconnections, func(_ identity.NodeID, r reconnections) bool { return now.Sub(r.lastAt) > maxFlapInterval })
+	m.updateLossBackoff(now)
 	var means []time.Duration
 	for _, l := range m.links {
 		if mean := l.finishWindow(); mean > 0 {
@@ -165,7 +168,8 @@ func (m *Monitor) BuildObservation(localID identity.NodeID, peerIDs []identity.N
 	return observation
 }
 
-// isFlapping reports whether the links to a majority of peerIDs, which includes the local node, flap.
+// isFlapping reports whether the links to a majority of peerIDs, which includes the local node, flap,
+// or fewer links have repeatedly ended its leaderships.
 func (m *Monitor) isFlapping(peerIDs []identity.NodeID) bool {
 	flappingCount := 0
 	for _, peerID := range peerIDs {
@@ -173,7 +177,7 @@ func (m *Monitor) isFlapping(peerIDs []identity.NodeID) bool {
 			flappingCount++
 		}
 	}
-	return 2*flappingCount > len(peerIDs)
+	return 2*flappingCount > len(peerIDs) || m.losses.isBackingOff
 }
 
 func (m *Monitor) isDelayed(peerID identity.NodeID, now time.Time) bool {
@@ -198,10 +202,14 @@ func (m *Monitor) SetVerdicts(localID identity.NodeID, verdicts []Verdict) []ide
 // GetState returns the State of a node according to the Verdicts.
 func (m *Monitor) GetState(nodeID identity.NodeID) State { return m.states[nodeID] }
 
-// GetLocalState is GetState for this node. A fault of its disk counts at once, without a controller.
+// GetLocalState is GetState for this node. A fault of its disk and repeated losses of leadership
+// count at once, without a controller.
 func (m *Monitor) GetLocalState() State {
 	if m.hasRecentDiskFault {
 		return max(m.localState, DiskFaulty)
+	}
+	if m.losses.isBackingOff {
+		return max(m.localState, Flapping)
 	}
 	return m.localState
 }

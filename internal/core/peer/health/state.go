@@ -25,7 +25,7 @@ const (
 	DiskSlow
 	// LinkFaulty means that its link to one peer is down or delayed. Either of the two may be the cause.
 	LinkFaulty
-	// Flapping means that most of its links fail and return repeatedly.
+	// Flapping means that most of its links, or those to its followers, fail and return repeatedly.
 	Flapping
 	// DiskFaulty means that it cannot overwrite damaged files.
 	DiskFaulty
