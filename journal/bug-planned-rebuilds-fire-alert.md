@@ -2,7 +2,8 @@
 
 **Found by** an independent tester (a model) of the operator's tools, in [the fix that added the rule](bug-not-ready-alert-never-fires.md).
 
-**Symptom.** Machines were rebuilt in turn, each for 11 minutes. The alert fired after 30.
+**Symptom.** Machines were rebuilt in turn, each for 11 minutes. The alert fired after 30, in 2 of 2 runs with all times
+divided by 15. One run in real time fired none, which was not traced.
 
 **Cause.** It compared two counts per job, so its timer ran on while different machines were absent.
 

@@ -31,6 +31,16 @@ func (l *shardLeader) takeOrphan(g *group, request *Request) (memberIDs []string
 	return nil
 }
 
+// recordDeparture keeps a member whose ID is recent enough for Join.IsNew from returning under it. A
+// cooperative consumer would not notice its eviction, and would keep its position through an offset reset.
+func (l *shardLeader) recordDeparture(request *Request) {
+	memberID := request.Sender.MemberID
+	if g, _ := l.machine.getGroup(request.Group); g.findMember(memberID) != nil && !l.departedIDs[memberID] {
+		l.departedIDs[memberID] = true
+		l.service.config.Loop.PostAfter(MinSessionTimeout, func() { delete(l.departedIDs, memberID) })
+	}
+}
+
 // needsRebalance reports whether partitions would have no consumer if join kept the generation.
 func (g *group) needsRebalance(sender Sender, join *Join) bool {
 	if g.State != StateStable || g.ProtocolType != ConsumerProtocolType {

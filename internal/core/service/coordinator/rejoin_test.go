@@ -96,3 +96,14 @@ func TestNewMemberReplacesNoMemberWithAnAssignmentAndTheReplacedOneCanRejoin(t *
 	}
 	require.ElementsMatch(t, []string{"a", "b", "second", "third", "rejoined"}, memberIDs)
 }
+
+func TestEvictedMemberDoesNotRejoinUnderItsRecentID(t *testing.T) {
+	f := newFixture(t, 1, 1)
+	f.requireResponse(newJoin("a"))
+	f.requireResponse(coordinator.Request{Sender: coordinator.Sender{MemberID: "a"}, Leave: &coordinator.Leave{}})
+	rejoin := newJoin("a")
+	rejoin.Group = f.groupName
+	_, err := coretest.Await(f.Nodes[0], func(done func(coordinator.Response, error)) { f.Nodes[0].Groups.Execute(rejoin, done) })
+	require.ErrorIs(t, err, coordinator.ErrUnknownMember)
+	f.requireResponse(newJoin("b"))
+}

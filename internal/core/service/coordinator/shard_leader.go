@@ -31,12 +31,14 @@ type shardLeader struct {
 	isClosed bool
 	// monitors has the groups with members, and those that have just lost their last.
 	monitors map[string]*groupMonitor
+	// departedIDs has the members that have left within MinSessionTimeout.
+	departedIDs map[string]bool
 }
 
 // newShardLeader gives every member a full session timeout from now.
 func newShardLeader(service *Service, status replica.Status, machine *Machine) *shardLeader {
 	l := &shardLeader{service: service, shardID: status.GroupID, term: status.Term, machine: machine, monitors: map[string]*groupMonitor{}}
-	l.tickets = fence.NewTable(l.term, ticketLifetime)
+	l.tickets, l.departedIDs = fence.NewTable(l.term, ticketLifetime), map[string]bool{}
 	machine.onMembershipChange = l.scheduleReview
 	for g := range machine.visitGroups {
 		if g.State != StateEmpty {
@@ -70,9 +72,14 @@ func (l *shardLeader) serveRequest(request *Request, respond responder) {
 	if monitor := l.monitors[request.Group]; monitor != nil {
 		monitor.extendSession(request.Sender.MemberID)
 	}
+	if request.Leave != nil {
+		l.recordDeparture(request)
+	}
 	switch {
 	case request.Heartbeat != nil:
 		l.serveHeartbeat(request, respond)
+	case request.Join != nil && l.departedIDs[request.Sender.MemberID]:
+		respond(Response{}, ErrUnknownMember)
 	case request.Join != nil:
 		l.serveJoin(request, respond)
 	case request.Sync != nil:
