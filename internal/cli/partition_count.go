@@ -10,6 +10,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/platform/wakeup"
 )
 
@@ -24,8 +25,8 @@ type partitionCountReport struct {
 	isCurrent      bool
 }
 
-// confirmPartitionCount raises o.partitionCount to include every partition that was added before
-// the call. After an error, o.partitionCount is the highest count that any node has reported.
+// confirmPartitionCount sets o.partitionCount to include every change of the topic that preceded the
+// call, also its deletion. After an error, o.partitionCount is the highest count that any node has reported.
 func (o *brokerOptions) confirmPartitionCount(commandCtx context.Context, mainClient *kgo.Client, timeout time.Duration) error {
 	client, err := o.newSecondaryClient(mainClient)
 	if err != nil {
@@ -54,7 +55,13 @@ func (o *brokerOptions) confirmPartitionCount(commandCtx context.Context, mainCl
 	for {
 		select {
 		case report := <-reports:
-			if o.partitionCount = max(o.partitionCount, report.partitionCount); report.isCurrent {
+			switch {
+			case !report.isCurrent:
+				o.partitionCount = max(o.partitionCount, report.partitionCount)
+			case report.partitionCount == 0:
+				return fmt.Errorf("topic %q: %w", o.topic, metadata.ErrTopicNotFound)
+			default:
+				o.partitionCount = report.partitionCount // a higher count belongs to a deleted topic
 				return nil
 			}
 		case <-ctx.Done():
@@ -72,18 +79,31 @@ func newTopicMetadataRequest(topic string) *kmsg.MetadataRequest {
 
 // queryPartitionCount also asks for the partition after the last one. Metadata may come from an
 // outdated view, but a node reports a partition as unknown only after it has synchronized its view.
+// That is only an upper bound, so the synchronized view must then have the same count.
 func queryPartitionCount(ctx context.Context, broker kmsg.Requestor, topic string) (report partitionCountReport) {
-	described, err := newTopicMetadataRequest(topic).RequestWith(ctx, broker)
-	if err != nil || len(described.Topics) != 1 {
+	var ok bool
+	if report.partitionCount, ok = fetchPartitionCount(ctx, broker, topic); !ok {
 		return report
 	}
-	report.partitionCount = int32(len(described.Topics[0].Partitions))
 	next := kmsg.NewListOffsetsRequestTopicPartition()
 	next.Partition = report.partitionCount
 	request := kmsg.NewPtrListOffsetsRequest()
 	request.Topics = []kmsg.ListOffsetsRequestTopic{{Topic: topic, Partitions: []kmsg.ListOffsetsRequestTopicPartition{next}}}
 	listed, err := request.RequestWith(ctx, broker)
-	report.isCurrent = err == nil && len(listed.Topics) == 1 && len(listed.Topics[0].Partitions) == 1 &&
-		listed.Topics[0].Partitions[0].ErrorCode == kerr.UnknownTopicOrPartition.Code
+	if err == nil && len(listed.Topics) == 1 && len(listed.Topics[0].Partitions) == 1 &&
+		listed.Topics[0].Partitions[0].ErrorCode == kerr.UnknownTopicOrPartition.Code {
+		syncedCount, ok := fetchPartitionCount(ctx, broker, topic)
+		report.isCurrent = ok && syncedCount == report.partitionCount
+	}
 	return report
+}
+
+// fetchPartitionCount returns 0 and true if broker reports that topic does not exist.
+func fetchPartitionCount(ctx context.Context, broker kmsg.Requestor, topic string) (partitionCount int32, ok bool) {
+	described, err := newTopicMetadataRequest(topic).RequestWith(ctx, broker)
+	if err != nil || len(described.Topics) != 1 {
+		return 0, false
+	}
+	partitionCount = int32(len(described.Topics[0].Partitions))
+	return partitionCount, partitionCount > 0 || described.Topics[0].ErrorCode == kerr.UnknownTopicOrPartition.Code
 }

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -20,6 +22,23 @@ import (
 // startStaleBroker stores one record in each of 4 partitions. The broker's Metadata then has only
 // partition 0, until a request for another partition synchronizes its view, which needs hasController.
 func startStaleBroker(t *testing.T, hasController func() bool) testShell {
+	return startBrokerWithStaleTopic(t, hasController, func(topic *kmsg.MetadataResponseTopic) {
+		topic.Partitions = slices.DeleteFunc(topic.Partitions, func(p kmsg.MetadataResponseTopicPartition) bool { return p.Partition > 0 })
+	})
+}
+
+// startBrokerWithDeletedTopic is like startStaleBroker, but the outdated Metadata has a topic of 7 partitions.
+func startBrokerWithDeletedTopic(t *testing.T) testShell {
+	return startBrokerWithStaleTopic(t, func() bool { return true }, func(topic *kmsg.MetadataResponseTopic) {
+		topic.TopicID[0]++
+		for added := topic.Partitions[0]; len(topic.Partitions) < 7; {
+			added.Partition = int32(len(topic.Partitions))
+			topic.Partitions = append(topic.Partitions, added)
+		}
+	})
+}
+
+func startBrokerWithStaleTopic(t *testing.T, hasController func() bool, editTopic func(*kmsg.MetadataResponseTopic)) testShell {
 	cluster, err := kfake.NewCluster(kfake.NumBrokers(1), kfake.SeedTopics(4, "events"))
 	require.NoError(t, err)
 	t.Cleanup(cluster.Close)
@@ -32,7 +51,7 @@ func startStaleBroker(t *testing.T, hasController func() bool) testShell {
 	defer client.Close()
 	stale, err := (&kmsg.MetadataRequest{}).RequestWith(nodetest.NewContext(t), client.SeedBrokers()[0])
 	require.NoError(t, err)
-	stale.Topics[0].Partitions = slices.DeleteFunc(stale.Topics[0].Partitions, func(p kmsg.MetadataResponseTopicPartition) bool { return p.Partition > 0 })
+	editTopic(&stale.Topics[0])
 
 	var isCurrent atomic.Bool
 	cluster.Control(func(request kmsg.Request) (kmsg.Response, error, bool) {
@@ -105,4 +124,39 @@ func TestAppendWithoutAControllerRoutesKeysToAddedPartitions(t *testing.T) {
 	knownbug.ExpectFailure(t, "read-omits-added-partitions", "partition 0 has all keys", func(t require.TestingT) {
 		require.Less(t, recordCount, 8, "partition 0 has all keys")
 	})
+}
+
+func TestAppendIgnoresThePartitionCountOfADeletedTopic(t *testing.T) {
+	t.Parallel()
+	const keys = "abcdefgh"
+	input := strings.Join(strings.Split(keys, ""), "=b\n") + "=b\n"
+	for ctx := nodetest.NewContext(t); ; { // a busy machine can exceed partitionCountTimeout
+		shell := startBrokerWithDeletedTopic(t)
+		outcome := shell.runWithStreams(ctx, "append events --key-separator =", strings.NewReader(input), io.Discard)
+		if strings.Contains(outcome.stderr, "may have partitions") {
+			continue
+		}
+		require.Equal(t, exitSuccess, outcome.exitStatus, outcome.stderr)
+		partitioner := kgo.StickyKeyPartitioner(nil).ForTopic("events")
+		for _, key := range []byte(keys) {
+			command := fmt.Sprint("read events --key-separator = --partition ", partitioner.Partition(&kgo.Record{Key: []byte{key}}, 4))
+			require.Contains(t, shell.requireExit(exitSuccess, command).stdout, string(key)+"=b")
+		}
+		return
+	}
+}
+
+func TestReadIgnoresThePartitionCountOfADeletedTopic(t *testing.T) {
+	t.Parallel()
+	for ctx := nodetest.NewContext(t); ; { // a busy machine can exceed partitionCountTimeout
+		var stdout strings.Builder
+		shell, startedAt := startBrokerWithDeletedTopic(t), time.Now()
+		outcome := shell.runWithStreams(ctx, "read events --timeout 5s", strings.NewReader(""), &stdout)
+		if outcome.exitStatus == exitSuccess || time.Since(startedAt) < partitionCountTimeout {
+			require.Equal(t, exitSuccess, outcome.exitStatus, outcome.stderr)
+			require.Equal(t, "a\na\na\na\n", stdout.String())
+			return
+		}
+		require.NoError(t, ctx.Err(), outcome.stderr)
+	}
 }

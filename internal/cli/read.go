@@ -75,7 +75,19 @@ The output of --json has every part of a record, and "churnlog append --json" ac
 	return command
 }
 
+// errOutdatedTopicID marks a read that has printed nothing, and whose client has the ID of a deleted topic.
+var errOutdatedTopicID = errors.New("a node has described a deleted topic")
+
+// runRead replaces a client with an outdated topic ID, because a client keeps the first one that it gets.
 func runRead(command *cobra.Command, topic string, options *readOptions) error {
+	for deadline := time.Now().Add(options.timeout); ; {
+		if err := readWithNewClient(command, topic, options); !errors.Is(err, errOutdatedTopicID) || time.Now().After(deadline) {
+			return err
+		}
+	}
+}
+
+func readWithNewClient(command *cobra.Command, topic string, options *readOptions) error {
 	client, err := options.connectToTopic(command, topic, kgo.FetchMaxWait(readFetchWait), kgo.ConsumeResetOffset(kgo.NewOffset().AtStart()))
 	if err != nil {
 		return err
@@ -89,26 +101,28 @@ func runRead(command *cobra.Command, topic string, options *readOptions) error {
 		unread:       map[int32]offsetRange{},
 		fetchOffsets: map[int32]int64{},
 	}
-	if err := reader.assignPartitions(); err != nil {
-		return err
+	if !options.hasPartition && !options.isFollowing {
+		err = reader.printAllPartitions()
+	} else if err = reader.assignPartitions(); err == nil {
+		err = reader.printRecords()
 	}
-	if options.hasPartition || options.isFollowing {
-		return reader.printRecords()
+	if errors.Is(err, kerr.UnknownTopicID) && !reader.hasFetchedRecords && !options.isFollowing {
+		return fmt.Errorf("%w: %w", errOutdatedTopicID, err)
 	}
-	return reader.printAllPartitions()
+	return err
 }
 
 // printAllPartitions fixes the end of every partition before it prints the first record.
 // Without a controller it prints the known partitions, and then waits for the confirmation.
 func (r *topicReader) printAllPartitions() error {
-	err := r.assignConfirmedPartitions(min(partitionCountTimeout, r.timeout))
-	if err == nil {
-		return r.printRecords()
+	countErr := r.confirmPartitionCount(r.command.Context(), r.client, min(partitionCountTimeout, r.timeout))
+	if countErr != nil && !errors.Is(countErr, errUnconfirmedPartitionCount) {
+		return countErr
 	}
-	if !errors.Is(err, errUnconfirmedPartitionCount) {
+	if err := r.assignPartitions(); err != nil {
 		return err
 	}
-	if err := r.printRecords(); err != nil {
+	if err := r.printRecords(); err != nil || countErr == nil {
 		return err
 	}
 	if err := r.assignConfirmedPartitions(r.timeout); err != nil || len(r.unread) == 0 {
@@ -136,7 +150,8 @@ type topicReader struct {
 	// fetchOffsets has the offset of the next record that the client should return.
 	fetchOffsets map[int32]int64
 	// assignedCount is the number of partitions that assignPartitions has seen.
-	assignedCount int32
+	assignedCount     int32
+	hasFetchedRecords bool
 }
 
 func (r *topicReader) printRecords() error {
@@ -203,6 +218,7 @@ func (r *topicReader) printPartition(partition int32, records []*kgo.Record) err
 	if len(records) == 0 {
 		return nil
 	}
+	r.hasFetchedRecords = true
 	if records[0].Offset < r.fetchOffsets[partition] {
 		if err := r.rewindToOffset(partition, records[0].Offset); err != nil {
 			return err

@@ -23,7 +23,8 @@ func (r *topicReader) listOffsets(query offsetQuery) (map[int32]kadm.ListedOffse
 	var listed kadm.ListedOffsets
 	err := r.retryRequest(r.command, func(ctx context.Context) (err error) {
 		listed, err = query(kadm.NewClient(r.client), ctx, r.topic)
-		if errors.Is(cmp.Or(err, listed.Error()), kerr.UnknownTopicOrPartition) {
+		// kadm lists an unknown topic as partition -1. An unknown partition above 0 may be that of a deleted predecessor.
+		if errors.Is(cmp.Or(listed[r.topic][-1].Err, listed[r.topic][0].Err), kerr.UnknownTopicOrPartition) {
 			return fmt.Errorf("topic %q: %w", r.topic, metadata.ErrTopicNotFound)
 		}
 		if selected, exists := listed.Lookup(r.topic, r.partition); r.hasPartition && exists {
