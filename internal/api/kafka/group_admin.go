@@ -85,12 +85,12 @@ func (g *groupCall) deleteUnsubscribedOffsets(request *kmsg.OffsetDeleteRequest)
 		results := make([]kmsg.OffsetDeleteResponseTopicPartition, len(topic.Partitions))
 		for index, requested := range topic.Partitions {
 			results[index].Partition = requested.Partition
-			switch partitionID := resolver.findID(topic.Topic, requested.Partition); {
-			case partitionID == 0:
+			switch partitionID, exists := resolver.findID(topic.Topic, requested.Partition); {
+			case !exists:
 				results[index].ErrorCode = kerr.UnknownTopicOrPartition.Code
 			case isSubscribed[topic.Topic]:
 				results[index].ErrorCode = kerr.GroupSubscribedToTopic.Code
-			default:
+			case partitionID != 0:
 				deletion.PartitionIDs = append(deletion.PartitionIDs, partitionID)
 			}
 		}

@@ -137,3 +137,35 @@ func TestGroupRequestIsAbandonedOnceItsClientCloses(t *testing.T) {
 		require.Eventually(t, request.IsAbandoned, testTimeout, time.Millisecond)
 	}
 }
+
+func TestOffsetRequestsDoNotDenyACreatingPartition(t *testing.T) {
+	var offsetCount atomic.Int64
+	h := newHarness(t, Config{Groups: fakeGroups(func(request coordinator.Request) (coordinator.Response, error) {
+		if request.CommitOffsets != nil {
+			offsetCount.Add(int64(len(request.CommitOffsets.Offsets)))
+		}
+		return coordinator.Response{}, nil
+	})})
+	h.cluster.updateState(func(state *clusterState) { state.areReportsHeld = true })
+	h.createTopic("events", 1)
+	commit := &kmsg.OffsetCommitRequest{Version: 2, Group: "billing", Generation: -1, Topics: []kmsg.OffsetCommitRequestTopic{
+		{Topic: "events", Partitions: []kmsg.OffsetCommitRequestTopicPartition{{Partition: 0}, {Partition: 1}}},
+	}}
+	deletion := &kmsg.OffsetDeleteRequest{Group: "billing", Topics: []kmsg.OffsetDeleteRequestTopic{
+		{Topic: "events", Partitions: []kmsg.OffsetDeleteRequestTopicPartition{{Partition: 0}, {Partition: 1}}},
+	}}
+	var committed []kmsg.OffsetCommitResponseTopicPartition
+	var deleted *kmsg.OffsetDeleteResponse
+	for deadline := time.Now().Add(testTimeout); time.Now().Before(deadline); { // a busy machine can exceed viewSyncTimeout
+		committed = h.connect().callAPI(commit).(*kmsg.OffsetCommitResponse).Topics[0].Partitions
+		deleted = h.connect().callAPI(deletion).(*kmsg.OffsetDeleteResponse)
+		if committed[0].ErrorCode != kerr.NotCoordinator.Code && deleted.ErrorCode == 0 {
+			break
+		}
+	}
+	requireCode(t, kerr.CoordinatorLoadInProgress, committed[0].ErrorCode)
+	requireCode(t, kerr.UnknownTopicOrPartition, committed[1].ErrorCode)
+	require.Zero(t, offsetCount.Load())
+	requireCode(t, nil, deleted.Topics[0].Partitions[0].ErrorCode)
+	requireCode(t, kerr.UnknownTopicOrPartition, deleted.Topics[0].Partitions[1].ErrorCode)
+}

@@ -27,16 +27,17 @@ type partitionResolver struct {
 	err error
 }
 
-// findID returns 0 for an unknown partition, and for one whose ID may still change.
-func (r *partitionResolver) findID(topicName string, partitionIndex int32) identity.GroupID {
+// findID returns 0 for an unknown partition, and for one that exists but whose ID may still change. Neither has an offset.
+func (r *partitionResolver) findID(topicName string, partitionIndex int32) (partitionID identity.GroupID, exists bool) {
 	topic, ok := topicKey{name: topicName}.findServedTopic(r.view)
-	if ok && 0 <= partitionIndex && int(partitionIndex) < len(topic.Groups) && isGroupUsable(r.view, topic.Groups[partitionIndex]) {
-		return topic.Groups[partitionIndex]
+	exists = ok && 0 <= partitionIndex && int(partitionIndex) < len(topic.Groups)
+	if exists && isGroupUsable(r.view, topic.Groups[partitionIndex]) {
+		return topic.Groups[partitionIndex], true
 	}
 	if !r.isCurrent {
 		r.err = metadata.ErrStale
 	}
-	return 0
+	return 0, exists
 }
 
 func (g *groupCall) syncResolver() *partitionResolver {
@@ -83,16 +84,18 @@ func (g *groupCall) tryCommit(request *kmsg.OffsetCommitRequest, resolver *parti
 		results := make([]kmsg.OffsetCommitResponseTopicPartition, len(topic.Partitions))
 		for index, requested := range topic.Partitions {
 			results[index].Partition = requested.Partition
+			partitionID, exists := resolver.findID(topic.Topic, requested.Partition)
 			offset := coordinator.Offset{
-				PartitionID: resolver.findID(topic.Topic, requested.Partition),
-				Offset:      requested.Offset, LeaderEpoch: requested.LeaderEpoch, Metadata: decodeNullable(requested.Metadata),
+				PartitionID: partitionID, Offset: requested.Offset, LeaderEpoch: requested.LeaderEpoch, Metadata: decodeNullable(requested.Metadata),
 			}
 			if offset.Offset < 0 && !resolver.isSynced { // the view may lack the recovery that has caused this commit
 				resolver.err = metadata.ErrStale
 			}
 			switch {
-			case offset.PartitionID == 0:
+			case !exists:
 				results[index].ErrorCode = kerr.UnknownTopicOrPartition.Code
+			case partitionID == 0:
+				results[index].ErrorCode = kerr.CoordinatorLoadInProgress.Code
 			case len(offset.Metadata) > coordinator.MaxOffsetMetadataBytes:
 				results[index].ErrorCode = kerr.OffsetMetadataTooLarge.Code
 			default:
@@ -113,7 +116,7 @@ func (g *groupCall) fetchOffsets(request *kmsg.OffsetFetchRequest) kmsg.Response
 	resolver, fetch := g.syncResolver(), &coordinator.FetchOffsets{IncludesAll: request.Topics == nil && request.Version >= 2}
 	for _, topic := range request.Topics {
 		for _, partitionIndex := range topic.Partitions {
-			if partitionID := resolver.findID(topic.Topic, partitionIndex); partitionID != 0 {
+			if partitionID, _ := resolver.findID(topic.Topic, partitionIndex); partitionID != 0 {
 				fetch.PartitionIDs = append(fetch.PartitionIDs, partitionID)
 			}
 		}
@@ -127,7 +130,8 @@ func (g *groupCall) fetchOffsets(request *kmsg.OffsetFetchRequest) kmsg.Response
 	for _, topic := range topics {
 		results := make([]kmsg.OffsetFetchResponseTopicPartition, len(topic.Partitions))
 		for index, partitionIndex := range topic.Partitions {
-			offset := takeOffset(result.Offsets, resolver.findID(topic.Topic, partitionIndex))
+			partitionID, _ := resolver.findID(topic.Topic, partitionIndex)
+			offset := takeOffset(result.Offsets, partitionID)
 			results[index] = kmsg.OffsetFetchResponseTopicPartition{
 				Partition: partitionIndex, Offset: offset.Offset, LeaderEpoch: offset.LeaderEpoch, Metadata: &offset.Metadata, ErrorCode: response.ErrorCode,
 			}
