@@ -20,6 +20,12 @@ func (r *reconciler) recordAddresses(view *metadata.View) {
 	if r.durableView != nil {
 		a.recordVacatedAddresses(r.durableView, view)
 	}
+	if original := a.viewStorage.originalView; original != nil {
+		a.recordVacatedAddresses(original, view) // repeated, because a join address may resolve after the first save
+		if !view.IsForking() {
+			a.viewStorage.originalView = nil
+		}
+	}
 	addresses := storage.VoterAddresses{}
 	group, _ := view.GetGroup(identity.ControllerGroupID)
 	for member := range group.Members() {

@@ -17,6 +17,8 @@ type viewStorage struct {
 	// baseVersion and baseBytes describe the older view. They are 0 if it is not known.
 	baseVersion uint64
 	baseBytes   int
+	// originalView is the stored view of the original cluster, until its fork has a controller.
+	originalView *metadata.View
 }
 
 // NewRetiredPredicate implements storage.Config.NewRetiredPredicate. A missing or damaged view retires no replica.
@@ -59,6 +61,7 @@ func (s *viewStorage) loadView() (*metadata.View, deltaHistory, error) {
 	}
 	switch clusterID := store.GetIdentity().ClusterID; {
 	case clusterID.IsForkOf(base.ClusterID):
+		s.originalView = view
 		return view.Fork(clusterID), deltaHistory{}, nil
 	case clusterID == base.ClusterID:
 		s.baseVersion, s.baseBytes = base.Version, len(encodedView)

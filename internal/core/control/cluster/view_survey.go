@@ -119,13 +119,17 @@ func (s *viewSurvey) runStep() {
 	s.step.ScheduleAfter(surveyInterval)
 }
 
+// MayBecomeVoter reports whether a successor of view can add nodeID to the controller group.
+func MayBecomeVoter(view *metadata.View, nodeID identity.NodeID) bool {
+	node, _ := view.GetNode(nodeID)
+	return node.State != metadata.NodeRemoving && !view.IsNodeExcluded(nodeID)
+}
+
 // listUnsettledPeers returns addresses, and the names of members and join addresses that have none yet.
 func (s *viewSurvey) listUnsettledPeers() (addresses, names []string) {
 	a, run, view := s.agent, s.run, s.agent.GetView()
 	isAwaited := func(nodeID identity.NodeID) bool {
-		node, _ := view.GetNode(nodeID)
-		mayHaveBecomeVoter := node.State != metadata.NodeRemoving && !view.IsNodeExcluded(nodeID)
-		return !run.isNodeSettled[nodeID] && (mayHaveBecomeVoter || a.soft.links[nodeID])
+		return !run.isNodeSettled[nodeID] && (MayBecomeVoter(view, nodeID) || a.soft.links[nodeID])
 	}
 	vacated := listVacatedAddresses(a.config.Store.GetIdentity())
 	for node := range view.Nodes() {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core/control/cluster"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 )
 
@@ -43,7 +44,7 @@ type DisasterPlan struct {
 type GroupRecovery struct {
 	GroupID identity.GroupID
 	Action  Action
-	// LostNodeIDs host the members that did not answer.
+	// LostNodeIDs did not answer. They host a member or, for the controller group, may host one.
 	LostNodeIDs []identity.NodeID
 	// Survivors are the replicas that form the next quorum, the best one first. A group
 	// that restarts empty or from a view has none.
@@ -118,11 +119,13 @@ func (s *survey) planGroupRecovery(group metadata.Group) (planned GroupRecovery,
 		return !state.CanCampaign || s.view.IsConfigurationObsolete(group.ID, state.Configuration)
 	})
 	canElect := slices.ContainsFunc(candidates, func(candidate Replica) bool { return canWinElection(candidate, replicas) })
-	if canElect || len(planned.LostNodeIDs) == 0 && !s.isSettled(group) && !s.view.IsForking() {
+	trust, _ := planGroup(replicas, s.hasAnswered)
+	if canElect && len(trust.SilentPeers) > 0 && len(trust.Trusted) > 0 {
+		planned.LostNodeIDs = s.addPossibleVoters(planned.LostNodeIDs)
+	} else if canElect || len(planned.LostNodeIDs) == 0 && !s.isSettled(group) && !s.view.IsForking() {
 		return GroupRecovery{}, false
 	}
 
-	trust, _ := planGroup(replicas, s.hasAnswered)
 	switch survivors := chooseSurvivors(replicas); {
 	case len(candidates) > 0 && len(trust.Trusted) > 0:
 		planned.Action = ActionTrustDisk
@@ -137,6 +140,18 @@ func (s *survey) planGroupRecovery(group metadata.Group) (planned GroupRecovery,
 		planned.Action, planned.Survivors = ActionRestartFromSurvivor, survivors
 	}
 	return planned, true
+}
+
+// addPossibleVoters adds to nodeIDs the absent nodes for which a rebooted controller group waits, because
+// they may have become its voters. The result is sorted.
+func (s *survey) addPossibleVoters(nodeIDs []identity.NodeID) []identity.NodeID {
+	for node := range s.view.Nodes() {
+		if !s.hasAnswered(node.ID) && cluster.MayBecomeVoter(s.view, node.ID) {
+			nodeIDs = append(nodeIDs, node.ID)
+		}
+	}
+	slices.Sort(nodeIDs)
+	return slices.Compact(nodeIDs)
 }
 
 func (s *survey) isLeaderless(group metadata.Group) bool {

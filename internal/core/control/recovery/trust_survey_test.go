@@ -8,7 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core/control/controller"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/core/control/recovery"
 	"github.com/churnlog/churnlog/internal/core/coretest"
 )
 
@@ -35,4 +37,60 @@ func TestRebootedControllerGroupWaitsForASilentJoinAddressUntilItIsTrusted(t *te
 		require.NoError(t, f.applyTrust(plan))
 		f.WaitUntilBalanced()
 	}
+}
+
+func TestRecoveryTrustsAControllerGroupThatWaitsForASilentJoinAddress(t *testing.T) {
+	f := newFixture(t, 1, shape{nodeCount: 3, partitionCount: 1, replicaCount: 3})
+	f.appendValue(f.Nodes, f.groupIDs[0], "before")
+	f.cutPower()
+	for _, node := range f.Nodes {
+		node.Config.JoinAddresses = append(node.Config.JoinAddresses, "dead:9093")
+		node.Start()
+	}
+	f.Simulator.RunFor(10 * time.Second)
+	require.Nil(t, f.FindLeader(identity.ControllerGroupID))
+
+	plan := f.planDisaster(f.Nodes[0])
+	require.Equal(t, recovery.ActionTrustDisk, findGroupRecovery(plan, identity.ControllerGroupID).Action)
+	require.Empty(t, plan.LostNodeIDs)
+	require.NoError(t, f.applyDisaster(f.Nodes[0], nil))
+	f.requireValues(f.groupIDs[0], "before")
+}
+
+func TestRecoveryListsTheMemberForWhichTheControllerGroupWaits(t *testing.T) {
+	f := newFixture(t, 1, shape{nodeCount: 4, partitionCount: 1, replicaCount: 3})
+	f.appendValue(f.Nodes, f.groupIDs[0], "before")
+	lostNodeIDs := listNodeIDs(f.Nodes[3:])
+	_, err := f.Submit(controller.Request{DrainNode: &controller.DrainNode{NodeID: lostNodeIDs[0]}})
+	require.NoError(t, err)
+	f.WaitUntil("the node is drained", func() bool { return f.Nodes[3].Host.GetStats().ReplicaCount == 0 })
+	f.Simulator.RunFor(10 * time.Second)
+	f.cutPower()
+	runOnEach(f.Nodes[:3], (*coretest.Node).Start)
+	f.Simulator.RunFor(10 * time.Second)
+	require.Nil(t, f.FindLeader(identity.ControllerGroupID))
+
+	require.Equal(t, lostNodeIDs, f.planDisaster(f.Nodes[0]).LostNodeIDs)
+	require.ErrorIs(t, f.applyDisaster(f.Nodes[0], nil), recovery.ErrPlanChanged)
+	require.Nil(t, f.FindLeader(identity.ControllerGroupID))
+	require.NoError(t, f.applyDisaster(f.Nodes[0], lostNodeIDs))
+	f.requireValues(f.groupIDs[0], "before")
+}
+
+func TestRebootedForkDoesNotWaitForTheJoinAddressOfALostCopy(t *testing.T) {
+	f := newFixture(t, 1, shape{nodeCount: 3, partitionCount: 1, replicaCount: 3})
+	missingAddress := f.Nodes[0].Agent.GetAddresses(f.Nodes[2].Agent.GetNodeID()).Peer
+	f.Simulator.RunFor(10 * time.Second)
+	fork := f.newFork()
+	fork.addForkedCopies("restore", f.Nodes[:2]...)
+	for _, node := range fork.Nodes {
+		node.Config.JoinAddresses = append(node.Config.JoinAddresses, missingAddress)
+		node.Start()
+	}
+	fork.Simulator.RunFor(10 * time.Second)
+	fork.runRecovery(fork.Nodes[0])
+	fork.Simulator.RunFor(10 * time.Second)
+	fork.cutPower()
+	runOnEach(fork.Nodes, (*coretest.Node).Start)
+	fork.waitForForkedController()
 }
