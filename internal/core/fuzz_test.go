@@ -53,7 +53,7 @@ func listSampleRequests() map[string]any {
 		"recovery.survey":       fields{},
 		"recovery.trust":        fields{1: 1, 2: fields{2: 2}},
 		"repair.read":           fields{1: 2, 2: 2, 3: fileName, 4: 1, 5: 30},
-		"replica.throttle":      fields{1: 2, 2: 2, 3: 1000},
+		"replica.throttle":      fields{1: 2, 2: 2, 4: fields{1: 2, 2: 1000}},
 		"verify.compare_states": 2,
 		"verify.digest_files":   fields{1: 2, 2: 2, 3: []fields{{1: fileName, 2: 1, 3: 30}}},
 		"verify.digest_state":   fields{1: 2, 2: 2, 3: 1},

@@ -144,8 +144,11 @@ func (g *Group) newSession(nodeID identity.NodeID, bootID identity.BootID) sessi
 }
 
 // isNearTail reports whether waiting for f would delay a commit only briefly.
-func (g *Group) isNearTail(f *follower) bool {
-	return f.matchIndex >= g.log.base.Index && g.log.countBytes(f.matchIndex, g.commitIndex) <= g.config.Limits.MaxLagBytes
+func (g *Group) isNearTail(f *follower) bool { return g.IsWithinMaxLag(f.matchIndex) }
+
+// IsWithinMaxLag reports whether the committed entries after matchIndex are in memory and have at most MaxLagBytes.
+func (g *Group) IsWithinMaxLag(matchIndex Index) bool {
+	return matchIndex >= g.log.base.Index && g.log.countBytes(matchIndex, g.commitIndex) <= g.config.Limits.MaxLagBytes
 }
 
 func (g *Group) handleAppendResponse(response *Message, now time.Time) {

@@ -74,6 +74,11 @@ func (g *Group) GetCommittedConfiguration() Configuration {
 // GetLogBytes returns the memory that the entries occupy, with a fixed overhead for each.
 func (g *Group) GetLogBytes() int64 { return g.log.countBytes(0, g.log.getLastIndex()) }
 
+// CountLogBytes is GetLogBytes for the entries in (afterIndex, lastIndex].
+func (g *Group) CountLogBytes(afterIndex, lastIndex Index) int64 {
+	return g.log.countBytes(afterIndex, lastIndex)
+}
+
 // CountHealthyVoters counts the leader and its healthy voters. It is 0 on other replicas.
 func (g *Group) CountHealthyVoters() int {
 	if g.leadership == nil {

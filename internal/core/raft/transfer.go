@@ -30,10 +30,15 @@ func (g *Group) TransferLeadership(target identity.ReplicaID, roundTripTime time
 	if f == nil || g.leadership.transfer.target != nil || !f.isVoter || !f.isHealthy() || !g.isNearTail(f) {
 		return false
 	}
-	timeout := g.config.Limits.TransferTimeout + 2*roundTripTime
+	timeout := g.GetTransferTimeout(roundTripTime)
 	g.leadership.transfer = transfer{target: f, deadline: now.Add(timeout), phaseTimeout: timeout, startIndex: g.log.getLastIndex()}
 	g.advanceTransfer(now)
 	return true
+}
+
+// GetTransferTimeout returns the time for each phase of a transfer over a link with roundTripTime.
+func (g *Group) GetTransferTimeout(roundTripTime time.Duration) time.Duration {
+	return g.config.Limits.TransferTimeout + 2*roundTripTime
 }
 
 // Resign makes a leader step down, if its followers on eligible nodes are a quorum. Its pre-vote

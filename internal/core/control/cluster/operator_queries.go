@@ -55,7 +55,7 @@ func (a *Agent) handleInspection(_ identity.NodeID, groupIDs []identity.GroupID,
 
 func (a *Agent) inspectGroups(groupIDs []identity.GroupID, lag *lagCheck) controller.NodeInspection {
 	response := controller.NodeInspection{Transfers: a.config.ListTransfers(), IsDeparting: a.isDeparting, DiskLevel: a.config.Store.GetDiskLevel()}
-	response.Observation = new(a.reporter.buildObservation())
+	response.Observation, response.AdvancingTargets = new(a.reporter.buildObservation()), a.config.Host.ListAdvancingTargets()
 	for _, groupID := range groupIDs {
 		status, _ := a.config.Host.GetStatus(groupID)
 		if !status.IsServing {

@@ -126,6 +126,7 @@ func (r *reporter) sendReport() {
 	}
 	r.isSending, r.isRenewalDue, r.sentObservation = true, false, r.buildObservation()
 	report.Observation, report.Transfers = r.sentObservation, a.config.ListTransfers()
+	report.AdvancingTargets = a.config.Host.ListAdvancingTargets()
 	exchange := a.config.Clock.StartExchange()
 	report.WallUnixMillis, report.WallJumpCount = exchange.WallUnixMillis, exchange.WallJumpCount
 	callLeader(a, reportMethod, recipient.NodeID, report, func(response controller.ReportResponse, err error) {

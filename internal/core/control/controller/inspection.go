@@ -28,6 +28,8 @@ type NodeInspection struct {
 	DiskLevel   storage.DiskLevel `cbor:"4,keyasint,omitempty"`
 	// Observation describes the links as of the response. It is nil from an earlier release.
 	Observation *health.Observation `cbor:"5,keyasint,omitempty"`
+	// AdvancingTargets is as in Report.
+	AdvancingTargets []catchup.Progress `cbor:"31,keyasint,omitempty"`
 }
 
 // GroupInspection is a leader's description of its group.
@@ -46,6 +48,8 @@ type inspection struct {
 	// groups has, for each group whose leader answered, the description with the highest term.
 	groups    map[identity.GroupID]GroupInspection
 	transfers map[transferKey]catchup.Progress
+	// advancingTargets has the groups whose move is past its transfer.
+	advancingTargets map[identity.GroupID]catchup.Progress
 }
 
 type transferKey struct {
@@ -66,6 +70,7 @@ func (c *Controller) inspectGroups(groups []metadata.Group, done func(inspection
 	}
 	result := inspection{
 		map[identity.NodeID]bool{}, map[identity.NodeID]NodeInspection{}, map[identity.GroupID]GroupInspection{}, map[transferKey]catchup.Progress{},
+		map[identity.GroupID]catchup.Progress{},
 	}
 	sched.RunForEach(slices.Sorted(maps.Keys(requests)), func(_ int, nodeID identity.NodeID, finish func()) {
 		InspectMethod.Call(c.config.Transport, nodeID, requests[nodeID], pollTimeout, func(response NodeInspection, err error) {
@@ -88,6 +93,9 @@ func (i inspection) recordResponse(nodeID identity.NodeID, response NodeInspecti
 		if group.Term > i.groups[group.GroupID].Term {
 			i.groups[group.GroupID] = group
 		}
+	}
+	for _, target := range response.AdvancingTargets {
+		i.advancingTargets[target.GroupID] = target
 	}
 	for _, transfer := range response.Transfers {
 		i.transfers[transferKey{transfer.GroupID, nodeID}] = transfer

@@ -129,7 +129,10 @@ func (d moveDescriber) describeOpenMove(group metadata.Group) MoveStatus {
 	status := d.describePendingMove(placement.PendingMove{
 		GroupID: group.ID, Source: group.Move.Remove.NodeID, Target: added.NodeID, Reason: group.MoveReason,
 	})
-	transfer := d.transfers[transferKey{group.ID, added.NodeID}]
+	transfer, hasTransfer := d.transfers[transferKey{group.ID, added.NodeID}]
+	if !hasTransfer {
+		transfer = d.advancingTargets[group.ID]
+	}
 	if transfer.HasGap {
 		status.RemainingBytes, status.BytesPerSecond = min(transfer.RemainingBytes, status.TotalBytes), transfer.BytesPerSecond
 	} else if d.isHealthy(group.ID, added) {

@@ -22,8 +22,11 @@ const (
 type moveProgress struct {
 	// groups are those of the last review.
 	groups []metadata.Group
-	// idleTime is how long the node has been in service with open moves, and has neither run a copy nor completed a move.
+	// idleTime is how long the node has been in service with open moves, without running a copy,
+	// syncing a backlog from a log or completing a move.
 	idleTime time.Duration
+	// advancedAt is when a leader last listed the node in Report.AdvancingTargets.
+	advancedAt time.Time
 	// The counts start at the last completed move.
 	interruptionCount, stallCount int
 	stalledUntil                  time.Time
@@ -49,7 +52,7 @@ func (c *Controller) reviewMoves() {
 			p.idleTime, p.interruptionCount, p.stallCount = 0, 0, 0
 		case len(incoming[node.ID]) == 0:
 			p.idleTime, p.interruptionCount = 0, 0
-		case slices.ContainsFunc(m.transfers, isCopying):
+		case slices.ContainsFunc(m.transfers, isCopying) || now.Sub(p.advancedAt) < overdueReportAge:
 			p.idleTime = 0
 		case m.isLive && m.health.IsInService():
 			p.idleTime += elapsed
@@ -63,6 +66,15 @@ func (c *Controller) reviewMoves() {
 		} else if p.isStalled() && !now.Before(p.stalledUntil) {
 			p.stalledUntil = time.Time{}
 			c.requestPlan()
+		}
+	}
+}
+
+func (c *Controller) recordAdvancingTargets(targets []catchup.Progress) {
+	for _, target := range targets {
+		group, _ := c.view.GetGroup(target.GroupID)
+		if m := c.members[group.Move.Add.NodeID]; m != nil {
+			m.moves.advancedAt = c.config.Loop.Now()
 		}
 	}
 }

@@ -37,6 +37,8 @@ type Report struct {
 	WallJumpCount uint64 `cbor:"21,keyasint,omitempty"`
 	// Transfers are the copies that the node receives.
 	Transfers []catchup.Progress `cbor:"30,keyasint,omitempty"`
+	// AdvancingTargets is replica.Host.ListAdvancingTargets. An earlier release omits it.
+	AdvancingTargets []catchup.Progress `cbor:"31,keyasint,omitempty"`
 }
 
 // ReportResponse is the controller leader's answer to a Report.
@@ -72,6 +74,7 @@ func (c *Controller) HandleReport(from identity.NodeID, report Report) ReportRes
 	sender.hasReported = true
 	sender.disk, sender.transfers, sender.reportedAt = report.Disk, report.Transfers, c.config.Loop.Now()
 	c.updateLiveness(sender)
+	c.recordAdvancingTargets(report.AdvancingTargets)
 	if c.health.RecordObservation(from, report.Observation, sender.reportedAt); sender.health == health.Unverified {
 		c.memberReview.ScheduleAfter(verificationDelay)
 	}

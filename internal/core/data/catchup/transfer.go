@@ -50,6 +50,9 @@ type Request struct {
 	// OnStagnation, if set, is called repeatedly while retention ends every round and the
 	// gap does not shrink. Only slower producers can then let the transfer finish.
 	OnStagnation func()
+	// OnRate, if set, is called every few seconds while chunks arrive. It receives the rate of all
+	// transfers of the node, because each gets that in its turn, and Config.MaxBytesPerSecond.
+	OnRate func(bytesPerSecond, maxBytesPerSecond int64)
 }
 
 // Transfer is the catch-up of one replica. It retries until Done or Cancel.
@@ -60,6 +63,7 @@ type Transfer struct {
 	disk        diskSequence
 	sources     sourceChooser
 	progress    progressMeter
+	nodeRate    pacing.RateSampler
 	policy      pacing.Policy // zero until the first admission
 
 	round *round // nil between a failure and the retry
@@ -260,6 +264,14 @@ func (t *Transfer) recordExpiredRound(gapBytes int64) {
 	if t.stagnantExpiryCount == maxStagnantRounds && t.request.OnStagnation != nil {
 		t.expiredGapBytes = 0 // the next gap still results from the present rate
 		t.request.OnStagnation()
+	}
+}
+
+// sampleRate follows the arrival of a chunk.
+func (t *Transfer) sampleRate() {
+	s := t.service
+	if rate := t.nodeRate.RecordArrival(int64(s.stats.ReceivedBytes), t.getTime()); rate > 0 && t.request.OnRate != nil {
+		t.request.OnRate(rate, s.config.MaxBytesPerSecond)
 	}
 }
 

@@ -16,6 +16,8 @@ type catchUpState struct {
 	// minIndex is the index that transfer must reach. It never rises although the
 	// leader's log moves on: only an installation tells the leader about a miss.
 	minIndex raft.Index
+	// sources are those of the latest target: the leader, and the voters that could succeed it.
+	sources []identity.Member
 	// isStopping is set while a canceled transfer may still write to the directory.
 	isStopping bool
 	// onStopped runs once, when that transfer has stopped. It is nil unless isStopping is set.
@@ -28,6 +30,7 @@ func (r *replica) updateCatchUp(target *raft.CatchUp) {
 	state := &r.catchUp
 	if target != nil {
 		target.Sources = r.host.selectSources(target.Sources)
+		state.sources = target.Sources
 	}
 	switch {
 	case state.isStopping: // the leader repeats its target
@@ -49,6 +52,7 @@ func (r *replica) updateCatchUp(target *raft.CatchUp) {
 			Target:       *target,
 			Done:         r.finishCatchUp,
 			OnStagnation: r.requestThrottle,
+			OnRate:       r.announceCopyRate,
 		})
 	}
 }

@@ -48,6 +48,7 @@ type replica struct {
 	throttle   throttle
 	retention  retentionState
 
+	targetProgress     targetProgress
 	configurationCheck configurationCheck
 }
 
@@ -72,7 +73,8 @@ func (r *replica) process(now time.Time) {
 	r.startReadRound(now)
 	r.handleOutput(now, nil)
 	r.refuseUnservableRequests(now)
-	r.updateThrottle()
+	r.measureTargetProgress(now)
+	r.updateThrottle(now)
 	r.enqueueHeldProposals()
 	r.compactLog()
 	r.host.timers.schedule(r, r.getDeadline())

@@ -29,8 +29,10 @@ func (p *fastProducer) sendBatch() {
 	const valueBytes, maxInFlightCount = 40_000, 50
 	p.Simulator.Schedule(10*time.Millisecond, p.sendBatch)
 	p.maxPause = max(p.maxPause, p.Simulator.Now().Sub(p.lastProgressTime))
-	for ; len(p.inFlight) > 0 && p.inFlight[0].isDone && p.inFlight[0].Err == nil; p.inFlight = p.inFlight[1:] {
-		p.acknowledgedBytes, p.lastProgressTime = p.acknowledgedBytes+valueBytes, p.Simulator.Now()
+	for ; len(p.inFlight) > 0 && p.inFlight[0].isDone; p.inFlight = p.inFlight[1:] {
+		if p.inFlight[0].Err == nil {
+			p.acknowledgedBytes, p.lastProgressTime = p.acknowledgedBytes+valueBytes, p.Simulator.Now()
+		}
 	}
 	if len(p.inFlight) < maxInFlightCount {
 		p.inFlight = append(p.inFlight, p.startAppend(p.leader, strings.Repeat("v", valueBytes), nil))
@@ -87,67 +89,144 @@ func TestThrottleAddsQueueTimeThatPacingIgnores(t *testing.T) {
 	require.Greater(t, after.AppendQueueTime-before.AppendQueueTime, 100*(after.AppendServiceTime-before.AppendServiceTime))
 }
 
-func TestCopyBelowTheLowestThrottledRateCatchesUp(t *testing.T) {
+func TestCopyBelowOneMebibytePerSecondCatchesUp(t *testing.T) {
 	t.Parallel()
 	f, _ := startThrottling(t, 0, 500_000)
-	hasCaughtUp := f.Simulator.RunUntil(coretest.Timeout, func() bool { return f.getStatus(f.leader).HealthyVoterCount == 3 })
-	knownbug.ExpectFailure(t, "slow-learner-never-finishes", "the follower is still behind", func(t require.TestingT) {
-		require.True(t, hasCaughtUp, "the follower is still behind")
+	f.WaitUntil("the follower has caught up", func() bool { return f.getStatus(f.leader).HealthyVoterCount == 3 })
+	require.Zero(t, f.leader.Host.GetStats().ThrottledGroupCount)
+}
+
+// measureRate returns the acknowledged bytes per second of the next 5 s.
+func (p *fastProducer) measureRate() int {
+	const seconds = 5
+	startBytes := p.acknowledgedBytes
+	p.Simulator.RunFor(seconds * time.Second)
+	return (p.acknowledgedBytes - startBytes) / seconds
+}
+
+func TestCopyBelowTheLowestThrottledRateGainsOnProducers(t *testing.T) {
+	t.Parallel()
+	const copyBytesPerSecond = 50_000
+	_, producer := startThrottling(t, 2*time.Second, copyBytesPerSecond)
+	bytesPerSecond := producer.measureRate()
+	knownbug.ExpectFailure(t, "slow-learner-never-finishes", "the gap grows", func(t require.TestingT) {
+		require.Less(t, bytesPerSecond, copyBytesPerSecond, "the gap grows")
 	})
 }
 
-// startDistantDrain drains a sole replica whose messages take delay. The windows and the lag
-// limit are a sixteenth of the defaults, so 4 MB/s stand for 64 MB/s.
-func startDistantDrain(t *testing.T, delay time.Duration) (*fixture, *fastProducer) {
-	f := &fixture{Cluster: coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: 2, Configure: func(config *core.Config) {
+// startDistantDrain drains a replica, a follower if possible, to a node whose messages take delay.
+// The windows and the lag limit are a sixteenth of the defaults, so 4 MB/s stand for 64 MB/s.
+func startDistantDrain(t *testing.T, replicaCount int, delay time.Duration) (*fixture, *fastProducer) {
+	f := &fixture{Cluster: coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: replicaCount + 1, Configure: func(config *core.Config) {
 		limits := raft.DefaultLimits()
 		limits.MaxMessageBytes, limits.MaxInflightBytes, limits.MaxLagBytes = 64<<10, 512<<10, 256<<10
 		config.Instrumentation.RaftLimits, config.CatchUpChunkBytes = limits, 64<<10
 	}})}
-	f.groupID = f.CreateTopic("events", 1, metadata.TopicSettings{ReplicaCount: 1, RetentionTime: 10 * time.Second}).Groups[0]
+	f.groupID = f.CreateTopic("events", 1, metadata.TopicSettings{ReplicaCount: replicaCount, RetentionTime: 10 * time.Second}).Groups[0]
 	f.WaitUntilBalanced()
 	f.leader = f.WaitForLeader(f.groupID)
-	f.leader.SetDelay(delay)
+	drained := f.leader
+	for _, node := range f.Nodes {
+		if _, hasReplica := node.Host.GetStatus(f.groupID); !hasReplica {
+			node.SetDelay(delay)
+		} else if node != f.leader {
+			drained = node
+		}
+	}
 	producer := &fastProducer{fixture: f, lastProgressTime: f.Simulator.Now()}
 	producer.sendBatch()
 	f.Simulator.RunFor(time.Second)
 
-	_, err := f.Submit(controller.Request{DrainNode: &controller.DrainNode{NodeID: f.leader.Agent.GetNodeID()}})
+	_, err := f.Submit(controller.Request{DrainNode: &controller.DrainNode{NodeID: drained.Agent.GetNodeID()}})
 	require.NoError(t, err)
 	return f, producer
 }
 
+// requireMoveCompletes requires that the open or next move is not aborted.
+func (f *fixture) requireMoveCompletes(t *testing.T) {
+	t.Helper()
+	var group metadata.Group
+	isMoving := func() bool {
+		group, _ = f.leader.Agent.GetView().GetGroup(f.groupID)
+		return group.IsMoving()
+	}
+	f.WaitUntil("the move has opened", isMoving)
+	target := group.Move.Add
+	f.WaitUntil("the move has closed", func() bool { return !isMoving() || group.Move.IsAborting })
+	require.Contains(t, group.Voters, target, "the move was aborted")
+}
+
 func TestMoveOfAnAdvancingLearnerIsNotAborted(t *testing.T) {
+	for _, delay := range []time.Duration{160 * time.Millisecond, 350 * time.Millisecond} {
+		t.Run(delay.String(), func(t *testing.T) {
+			t.Parallel()
+			f, _ := startDistantDrain(t, 1, delay)
+			f.requireMoveCompletes(t)
+		})
+	}
+}
+
+func TestBacklogThatOutlastsTheStallTimeoutCountsAsACopy(t *testing.T) {
 	t.Parallel()
-	f, _ := startDistantDrain(t, 160*time.Millisecond)
-	var learner raft.FollowerStatus
-	f.WaitUntil("the learner follows the log", func() bool {
-		if followers := f.leader.Host.ListFollowers(f.groupID); len(followers) > 0 {
-			learner = followers[0]
-		}
-		return learner.MatchIndex > 0 && !learner.IsCatchingUp
+	f := newPartialFixture(t, coretest.Config{Seed: 1, NodeCount: 2, Configure: func(config *core.Config) {
+		limits := raft.DefaultLimits()
+		limits.MaxMessageBytes, limits.MaxInflightBytes, limits.MaxLagBytes = 1, 1, 1<<10 // one entry per round trip
+		config.Instrumentation.RaftLimits = limits
+	}}, 1)
+	f.leader.SetDelay(100 * time.Millisecond)
+	_, err := f.Submit(controller.Request{DrainNode: &controller.DrainNode{NodeID: f.leader.Agent.GetNodeID()}})
+	require.NoError(t, err)
+	target := f.Nodes[1-slices.Index(f.Nodes, f.leader)]
+	f.WaitUntil("the target has state", func() bool {
+		status, _ := target.Host.GetStatus(f.groupID)
+		return status.AppliedIndex > 0
 	})
-	advancedAt := f.Simulator.Now()
-	isAborted := f.Simulator.RunUntil(time.Minute, func() bool {
-		for _, follower := range f.leader.Host.ListFollowers(f.groupID) {
-			if follower.MatchIndex > learner.MatchIndex {
-				learner, advancedAt = follower, f.Simulator.Now()
-			}
-		}
-		group, _ := f.leader.Agent.GetView().GetGroup(f.groupID)
-		return group.Move.IsAborting
+	for range 300 {
+		f.startAppend(f.leader, "value", nil)
+	}
+	f.Simulator.RunFor(20 * time.Second)
+	moves, err := coretest.Await(f.leader, f.leader.Agent.ListMoves)
+	require.NoError(t, err)
+
+	f.requireMoveCompletes(t)
+	require.Len(t, moves, 1)
+	require.Equal(t, controller.MoveCopying, moves[0].State)
+}
+
+func TestNewLeaderContinuesTheThrottle(t *testing.T) {
+	t.Parallel()
+	f, producer := startDistantDrain(t, 3, 160*time.Millisecond)
+	f.WaitUntil("the leader has measured the learner", func() bool {
+		targets := f.leader.Host.ListAdvancingTargets()
+		return len(targets) == 1 && targets[0].BytesPerSecond > 0
 	})
-	knownbug.ExpectFailure(t, "stall-rule-aborts-advancing-learner", "the move is aborted", func(t require.TestingT) {
-		require.False(t, isAborted && f.Simulator.Now().Sub(advancedAt) < 5*time.Second, "the move is aborted although its learner advances")
-	})
+	f.leader.HandOverLeadership()
+	f.leader = f.WaitForLeader(f.groupID)
+	require.Equal(t, 1, f.leader.Host.GetStats().ThrottledGroupCount)
+	startBytes := producer.acknowledgedBytes
+	f.Simulator.RunFor(time.Second)
+	require.InDelta(t, 800_000, producer.acknowledgedBytes-startBytes, 200_000, "half of 512 KiB per round trip")
+
+	f.requireMoveCompletes(t)
+	require.Zero(t, f.leader.Host.GetStats().ThrottledGroupCount)
+}
+
+func TestVoterWithASlowLinkLeavesProducersOneMebibytePerSecond(t *testing.T) {
+	t.Parallel()
+	f, producer := startThrottling(t, 0, 1_500_000)
+	follower := f.Nodes[(slices.Index(f.Nodes, f.leader)+1)%len(f.Nodes)]
+	f.Fabric.SetReceiveRate(follower.HostName, 600_000)
+	f.Simulator.RunFor(7 * time.Second)
+	require.InEpsilon(t, 1<<20, producer.measureRate(), 0.05)
 }
 
 func TestDistantLearnerThatFollowsTheLogTooSlowlyBecomesAVoter(t *testing.T) {
 	t.Parallel()
-	f, producer := startDistantDrain(t, 80*time.Millisecond)
+	f, producer := startDistantDrain(t, 1, 80*time.Millisecond)
 	require.True(t, f.Simulator.RunUntil(25*time.Second, func() bool {
 		return slices.ContainsFunc(f.leader.Host.ListFollowers(f.groupID), func(follower raft.FollowerStatus) bool { return follower.IsVoter })
 	}), "the learner is still behind")
 	require.Less(t, producer.maxPause, 100*time.Millisecond)
+	f.requireMoveCompletes(t)
 	require.Zero(t, f.leader.Host.GetStats().ThrottledGroupCount)
 }
