@@ -1,17 +1,28 @@
-# A copy below 1 MiB/s never catches up (open)
+# A copy below 1 MiB/s never catches up (open below 64 KiB/s)
 
 **Found by** a developer (a model), and recorded in [stalls-and-throttling.md](stalls-and-throttling.md).
 
 **Cause.** A leader never throttles producers below 1 MiB/s, so a slower copy does not gain on them. It also never throttled them for a learner
 whose copies succeeded, but whose window was too small to follow the log.
 
-**Fix.** Only of the second part: a learner that advances and gains nothing in 5 s halves the rate, down to the same floor.
+The throttle also came too late: it halved the rate once per miss, and the gap multiplied in each of the three rounds before a miss.
 
-**Failed attempt.** Without the floor, a copy at 500 kB/s beside producers at 4 MB/s caught up in 59 s with a retention of 2 s. Without retention
-it was still behind after 2 minutes, and so was a copy at 50 kB/s with retention. One follower on a poor link could then also throttle a partition
-with a healthy quorum without a bound, so the floor stays.
+**Fix.** The rate of a catch-up is measured from its fourth second, in both of its phases, and producers that outrun it get half of that rate.
+The limit has no floor of 1 MiB/s for a move, or for a copy that `transfer-rate` limits.
 
-**Cost.** A move to a distant or slow target throttles its partition until the target has reached the tail.
+**Still open.** A gap shrinks only while producers are slower than the copy, so each remaining case is a choice between the catch-up and the appends
+of a group that has a quorum. The floor of 1 MiB/s stays:
 
-**Test.** `TestDistantLearnerThatFollowsTheLogTooSlowlyBecomesAVoter` failed without the fix: the learner's lag grew. `TestCopyBelowTheLowestThrottledRateCatchesUp`
-is an expected failure. The simulator still exempts learners with its small windows, whose rates are below the floor.
+- below 64 KiB/s, where one batch of 1 MiB would block the partition for longer than a default request timeout;
+- for a voter whose own link or disk is the limit, which would fall behind again and so throttle the group for good;
+- for a failed node, which repair replaces.
+
+**Failed attempt.** With the floor removed and nothing else changed, a copy at 500 kB/s beside producers at 4 MB/s caught up in 59 s with a retention
+of 2 s. Without retention it was still behind after 2 minutes, and so was a copy at 50 kB/s with retention.
+
+**Cost.** A move to a slow target, also one that only improves the balance, can throttle its partition down to 32 KiB/s until it closes. So can a
+low `transfer-rate`. Producers that keep offering more then see timeouts. The throttle also starts after 4 s instead of after three rounds.
+
+**Tests.** `TestCopyBelowOneMebibytePerSecondCatchesUp` was the expected failure: the follower was still behind after 2 minutes.
+`TestDistantLearnerThatFollowsTheLogTooSlowlyBecomesAVoter` covers the small window, and `TestVoterWithASlowLinkLeavesProducersOneMebibytePerSecond` the floor.
+`TestCopyBelowTheLowestThrottledRateGainsOnProducers` is an expected failure. The simulator still exempts learners with its small windows.
