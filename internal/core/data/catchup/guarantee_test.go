@@ -8,6 +8,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/data/pacing"
+	"github.com/churnlog/churnlog/internal/testing/knownbug"
 )
 
 // delayedReplicas reports that every chunk delays appends.
@@ -20,16 +21,20 @@ func (delayedReplicas) ObserveTransfer(bool) bool { return true }
 func runRefill(t *testing.T, start func(c *testCluster)) {
 	t.Parallel()
 	runSeeds(t, 1, func(t *testing.T, c *testCluster) {
-		for _, node := range c.nodes {
-			node.config.Replicas = delayedReplicas{node.replicas}
-		}
-		c.useScaledReservedRate()
-		startedAt := c.Now()
-		start(c)
-		c.waitUntil(2*testTimeout, func() bool { return len(c.receiver.transfers) == 0 })
-		require.Greater(t, float64(c.getReceivedBytes())/c.Now().Sub(startedAt).Seconds(), promisedBytesPerSecond)
-		require.Zero(t, c.receiver.stats.FailedRoundCount)
+		require.Greater(t, c.measureRefillRate(start), promisedBytesPerSecond)
 	})
+}
+
+func (c *testCluster) measureRefillRate(start func(c *testCluster)) (bytesPerSecond float64) {
+	for _, node := range c.nodes {
+		node.config.Replicas = delayedReplicas{node.replicas}
+	}
+	c.useScaledReservedRate()
+	startedAt := c.Now()
+	start(c)
+	c.waitUntil(2*testTimeout, func() bool { return len(c.receiver.transfers) == 0 })
+	require.Zero(c.t, c.receiver.stats.FailedRoundCount)
+	return float64(c.getReceivedBytes()) / c.Now().Sub(startedAt).Seconds()
 }
 
 // useScaledReservedRate removes the receiver's rate limit and gives it the policy of a refill.
@@ -87,6 +92,26 @@ func TestSaturatedReceiverKeepsTheGuaranteedRate(t *testing.T) {
 		for index := range identity.GroupID(200) {
 			c.addGroup(2+index, 10*testChunkBytes).startTransfer()
 		}
+	})
+}
+
+// startDelayedRefill makes each thread of each node wait for schedulingDelay whenever it wakes up.
+func (c *testCluster) startDelayedRefill(schedulingDelay time.Duration) {
+	for _, node := range c.nodes {
+		node.process.SetDelay(func(string) time.Duration { return schedulingDelay })
+	}
+	c.addGroup(2, 2000*testChunkBytes).startTransfer()
+}
+
+func TestRefillOnBusyCoresKeepsTheGuaranteedRate(t *testing.T) {
+	runRefill(t, func(c *testCluster) { c.startDelayedRefill(20 * time.Millisecond) })
+}
+
+func TestRefillOnOverloadedCoresKeepsTheGuaranteedRate(t *testing.T) {
+	t.Parallel()
+	bytesPerSecond := newTestCluster(t, 0).measureRefillRate(func(c *testCluster) { c.startDelayedRefill(40 * time.Millisecond) })
+	knownbug.ExpectFailure(t, "slow-refill-on-two-cores", "the refill is too slow", func(t require.TestingT) {
+		require.Greater(t, bytesPerSecond, promisedBytesPerSecond, "the refill is too slow")
 	})
 }
 
