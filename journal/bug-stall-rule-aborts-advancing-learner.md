@@ -17,3 +17,5 @@ so a new leader continues the throttle, which now lasts until the move closes.
 
 **Tests.** `TestMoveOfAnAdvancingLearnerIsNotAborted`, `TestBacklogThatOutlastsTheStallTimeoutCountsAsACopy` and `TestNewLeaderContinuesTheThrottle`.
 `TestDistantLearnerThatFollowsTheLogTooSlowlyBecomesAVoter` now expects the end of the throttle when the move closes, instead of at the promotion.
+Without the fix, the moves were aborted or still open after 2 minutes, and the new leader throttled nothing.
+The tester's reproduction finished in 13, 16 and 20 s without an abort. Three more runs timed out in `init`, on an overloaded machine.
