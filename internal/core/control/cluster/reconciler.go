@@ -179,6 +179,7 @@ func listAssignments(view *metadata.View, nodeID identity.NodeID) []replica.Assi
 		assignment := replica.Assignment{
 			GroupID: group.ID, ReplicaID: member.ReplicaID, Kind: group.Kind,
 			Move: group.Move, PreferredLeader: group.PreferredLeader, Origin: group.Origin,
+			IsMoveOptional: group.MoveReason == metadata.ReasonRebalance,
 		}
 		switch {
 		case !group.IsCreating && !group.IsRestarting():

@@ -19,6 +19,8 @@ type Assignment struct {
 	Kind      statemachine.Kind
 	// Move is the group's open move, or zero.
 	Move raft.Move
+	// IsMoveOptional means that Move only improves the placement.
+	IsMoveOptional bool
 	// PreferredLeader receives the leadership whenever it is a healthy voter.
 	PreferredLeader identity.NodeID
 	// Origin is the start of the group's generation.
@@ -165,7 +167,7 @@ func (r *replica) updateAssignment(assignment Assignment, now time.Time) {
 	if assignment.Move == r.assignment.Move && assignment.PreferredLeader == r.assignment.PreferredLeader {
 		return
 	}
-	r.assignment.Move, r.assignment.PreferredLeader = assignment.Move, assignment.PreferredLeader
+	r.assignment.Move, r.assignment.IsMoveOptional, r.assignment.PreferredLeader = assignment.Move, assignment.IsMoveOptional, assignment.PreferredLeader
 	r.leadership.earliestYieldAt = time.Time{}
 	r.group.SetMove(assignment.Move, now)
 	r.markReady()

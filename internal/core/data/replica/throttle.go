@@ -113,10 +113,14 @@ func (r *replica) getLowestRateLimit() (lowest int64) {
 	return lowest
 }
 
-// getRateLimit goes below minThrottledBytesPerSecond only where that has a lasting result: a move ends, or a voter
+// getRateLimit goes below minThrottledBytesPerSecond only where that has a lasting result: a required move ends, or a voter
 // escapes `transfer-rate`. A voter with a slow link or disk would fall behind again, and so starve its group for good.
 func (r *replica) getRateLimit(follower raft.FollowerStatus, rate catchUpRate) int64 {
-	if (r.isMoveTarget(follower) || rate.IsLimitedBySetting) && rate.BytesPerSecond >= minCatchUpBytesPerSecond &&
+	isNeeded := rate.IsLimitedBySetting
+	if r.isMoveTarget(follower) {
+		isNeeded = !r.assignment.IsMoveOptional
+	}
+	if isNeeded && rate.BytesPerSecond >= minCatchUpBytesPerSecond &&
 		!r.host.config.Health.GetState(follower.Member.NodeID).IsFailed() {
 		return rate.BytesPerSecond / 2
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core"
 	"github.com/churnlog/churnlog/internal/core/control/controller"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
@@ -229,4 +230,30 @@ func TestDistantLearnerThatFollowsTheLogTooSlowlyBecomesAVoter(t *testing.T) {
 	require.Less(t, producer.maxPause, 100*time.Millisecond)
 	f.requireMoveCompletes(t)
 	require.Zero(t, f.leader.Host.GetStats().ThrottledGroupCount)
+}
+
+func TestSlowMoveForBalanceLeavesProducersOneMebibytePerSecond(t *testing.T) {
+	t.Parallel()
+	f := &fixture{Cluster: coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: 1, Configure: func(config *core.Config) {
+		config.CatchUpChunkBytes, config.CatchUpBytesPerSecond = 32<<10, 200_000
+	}})}
+	groupIDs := f.CreateTopic("events", 2, metadata.TopicSettings{ReplicaCount: 1}).Groups
+	for _, groupID := range groupIDs {
+		f.leader = f.WaitForLeader(groupID)
+		for range 20 {
+			require.NoError(t, f.leader.Append(groupID, strings.Repeat("v", 40_000)).Err)
+		}
+	}
+	f.AddNode("added").Start()
+	f.WaitUntil("a partition moves", func() bool {
+		return slices.ContainsFunc(groupIDs, func(groupID identity.GroupID) bool {
+			group, _ := f.GetView().GetGroup(groupID)
+			f.groupID = groupID
+			return group.IsMoving()
+		})
+	})
+	producer := &fastProducer{fixture: f, lastProgressTime: f.Simulator.Now()}
+	producer.sendBatch()
+	f.WaitUntil("the leader throttles", func() bool { return f.leader.Host.GetStats().ThrottledGroupCount == 1 })
+	require.InEpsilon(t, 1<<20, producer.measureRate(), 0.1)
 }
