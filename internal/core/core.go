@@ -109,6 +109,7 @@ type Core struct {
 	config      Config
 	bootID      identity.BootID
 	fileQueue   sched.Queue
+	indexQueue  sched.ReadQueue
 	refills     refillMeter
 	userPoll    userPoll
 }
@@ -145,9 +146,11 @@ func Open(environment Environment, config Config) (*Core, error) {
 		fileQueue.Close()
 		return nil, err
 	}
+	indexQueue := environment.Scheduler.NewReadQueue("retention-indexes")
 	segments := segment.NewStore(segment.Config{
 		FS:        store.GetMachineFS(),
 		FileQueue: fileQueue,
+		ReadQueue: indexQueue,
 		OnFailure: store.Fail,
 		OnNoSpace: store.ReportNoSpace,
 		Logger:    environment.Logger,
@@ -164,7 +167,7 @@ func Open(environment Environment, config Config) (*Core, error) {
 	}
 	return &Core{
 		Store: store, Segments: segments,
-		environment: environment, config: config, bootID: bootID, fileQueue: fileQueue, refills: refills,
+		environment: environment, config: config, bootID: bootID, fileQueue: fileQueue, indexQueue: indexQueue, refills: refills,
 	}, nil
 }
 
@@ -319,6 +322,7 @@ func (c *Core) Stop() {
 // Close releases the data directory. The loop must have ended.
 func (c *Core) Close() error {
 	err := c.Store.Close()
+	c.indexQueue.Close()
 	c.fileQueue.Close()
 	c.Segments.Close()
 	return err

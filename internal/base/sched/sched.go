@@ -35,6 +35,17 @@ type Scheduler interface {
 	MachineClock
 	// NewQueue returns a running queue. The name labels it in profiles.
 	NewQueue(name string) Queue
+	// NewReadQueue is NewQueue for tasks that read files.
+	NewReadQueue(name string) ReadQueue
+}
+
+// HungReadTimeout is the longest time for which one file read holds a resource that reads of other files need.
+const HungReadTimeout = 10 * time.Second
+
+// ReadQueue is like a Queue, but starts the next task beside one that has run for HungReadTimeout.
+type ReadQueue interface {
+	Post(task func())
+	Close()
 }
 
 // Queue runs tasks one at a time, in the order in which they were posted. It

@@ -35,6 +35,9 @@ func (p *Process) NewQueue(name string) sched.Queue {
 	return q
 }
 
+// NewReadQueue implements sched.Scheduler. A simulated task takes no time, so it never hangs.
+func (p *Process) NewReadQueue(name string) sched.ReadQueue { return p.NewQueue(name) }
+
 // SetClockOffset sets how far both clocks of the process are ahead of the simulator's.
 // After the first task, that is a fault of the monotonic clock.
 func (p *Process) SetClockOffset(offset time.Duration) { p.clockOffset, p.wallOffset = offset, offset }

@@ -2,11 +2,15 @@ package catchup
 
 import (
 	"slices"
+	"time"
 
 	"github.com/gammazero/deque"
 
 	"github.com/churnlog/churnlog/internal/base/sched"
 )
+
+// maxHungTaskCount bounds the buffers that reclaimed queues leave behind on a disk where every read hangs.
+const maxHungTaskCount = 64
 
 // diskTask is blocking work and the callback that follows it on the loop.
 type diskTask struct {
@@ -14,25 +18,44 @@ type diskTask struct {
 	done func(error)
 }
 
+// diskQueue is one unit of a diskPool's concurrency.
+type diskQueue struct {
+	sched.ReadQueue
+	// submittedAt is when the queue got its latest task.
+	submittedAt time.Time
+}
+
 // diskPool bounds disk concurrency: each of its queues runs one task at a time.
 // Its users bound the number of tasks that wait.
 type diskPool struct {
-	loop       sched.Queue
-	queues     []sched.Queue
-	idleQueues []sched.Queue // empty while tasks wait
-	waiting    deque.Deque[diskTask]
-	isClosed   bool
+	loop          sched.Queue
+	queues        []*diskQueue
+	idleQueues    []*diskQueue // empty while tasks wait
+	waiting       deque.Deque[diskTask]
+	hungTaskCount int
+	isClosed      bool
 }
 
 func newDiskPool(config *Config, name string, queueCount int) *diskPool {
-	queues := make([]sched.Queue, queueCount)
+	queues := make([]*diskQueue, queueCount)
 	for index := range queues {
-		queues[index] = config.Scheduler.NewQueue(name)
+		queues[index] = &diskQueue{ReadQueue: config.Scheduler.NewReadQueue(name)}
 	}
 	return &diskPool{loop: config.Loop, queues: queues, idleQueues: slices.Clone(queues)}
 }
 
 func (p *diskPool) hasIdleQueue() bool { return len(p.idleQueues) > 0 }
+
+// reclaimHungQueues makes the queues idle whose task has run for sched.HungReadTimeout. No task may be waiting.
+func (p *diskPool) reclaimHungQueues() {
+	for index, queue := range p.queues {
+		if p.hungTaskCount < maxHungTaskCount && !slices.Contains(p.idleQueues, queue) && p.loop.Now().Sub(queue.submittedAt) >= sched.HungReadTimeout {
+			p.hungTaskCount++
+			p.queues[index] = &diskQueue{ReadQueue: queue.ReadQueue}
+			p.idleQueues = append(p.idleQueues, p.queues[index])
+		}
+	}
+}
 
 func (p *diskPool) submit(task diskTask) {
 	if !p.hasIdleQueue() {
@@ -42,17 +65,22 @@ func (p *diskPool) submit(task diskTask) {
 	lastIndex := len(p.idleQueues) - 1
 	queue := p.idleQueues[lastIndex]
 	p.idleQueues = p.idleQueues[:lastIndex]
+	queue.submittedAt = p.loop.Now()
 	queue.Post(func() {
 		err := task.run()
 		p.loop.Post(func() { p.finishTask(queue, task, err) })
 	})
 }
 
-func (p *diskPool) finishTask(queue sched.Queue, task diskTask, err error) {
+func (p *diskPool) finishTask(queue *diskQueue, task diskTask, err error) {
 	if p.isClosed {
 		return
 	}
-	p.idleQueues = append(p.idleQueues, queue)
+	if slices.Contains(p.queues, queue) { // otherwise it has been reclaimed
+		p.idleQueues = append(p.idleQueues, queue)
+	} else {
+		p.hungTaskCount--
+	}
 	if p.waiting.Len() > 0 {
 		p.submit(p.waiting.PopFront())
 	}

@@ -3,6 +3,11 @@ package catchup
 import (
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/churnlog/churnlog/internal/base/sched"
+	"github.com/churnlog/churnlog/internal/base/sched/schedtest"
 )
 
 // With a visit to the loop after each write, 100 chunks per second would be the limit.
@@ -17,4 +22,26 @@ func TestBusyLoopDoesNotLimitTheWriteRate(t *testing.T) {
 		})
 		c.addGroup(2, 1000*testChunkBytes).requirePromisedRate()
 	})
+}
+
+func TestDiskPoolReclaimsTheQueueOfAHungTask(t *testing.T) {
+	simulator := schedtest.NewSimulator(1)
+	process := simulator.NewProcess()
+	pool := newDiskPool(&Config{Scheduler: process, Loop: process.NewQueue("loop")}, "reads", 1)
+	finishedCount := 0
+	countTask := func(error) { finishedCount++ }
+	pool.submit(diskTask{done: countTask, run: func() error { // the simulation continues within this task
+		pool.reclaimHungQueues()
+		require.False(t, pool.hasIdleQueue())
+		simulator.RunFor(sched.HungReadTimeout)
+		pool.reclaimHungQueues()
+		pool.submit(diskTask{done: countTask, run: func() error { return nil }})
+		simulator.RunFor(time.Second)
+		require.Equal(t, 1, finishedCount)
+		return nil
+	}})
+	simulator.RunFor(time.Minute)
+	require.Equal(t, 2, finishedCount)
+	require.Len(t, pool.idleQueues, 1)
+	require.Zero(t, pool.hungTaskCount)
 }

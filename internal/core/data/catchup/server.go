@@ -52,6 +52,7 @@ func (s *server) acceptStream(stream network.Conn) network.Handler {
 }
 
 func (s *server) serveRequests() {
+	s.readers.reclaimHungQueues()
 	for s.readers.hasIdleQueue() && s.unsentBytes < serverUnsentChunks*s.config.ChunkBytes {
 		index := slices.IndexFunc(s.sessions, (*session).canServe)
 		if index < 0 {

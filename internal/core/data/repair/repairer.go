@@ -45,20 +45,23 @@ type damagedFile struct {
 	dirtyPassCount int
 	source         identity.Member // supplied the last chunk
 
+	// stepDeadline is zero between two steps. After it, the steps of other files no longer wait for the running one.
+	stepDeadline     time.Time
 	retryAt          time.Time
 	failureCount     uint // since the last overwritten chunk
 	failedWriteCount int  // likewise
 }
 
-// repairer works on one chunk at a time.
+func (f *damagedFile) isStepRunning() bool { return !f.stepDeadline.IsZero() }
+
+// repairer works on one chunk at a time, not counting those whose read may have hung.
 type repairer struct {
 	*Service
 	// files is ordered by the latest report. The last goes first, so a file that a
 	// client keeps asking for overtakes those that the scrub has found.
-	files     []*damagedFile
-	trigger   *sched.Trigger
-	limiter   pacing.Limiter
-	isRunning bool
+	files   []*damagedFile
+	trigger *sched.Trigger
+	limiter pacing.Limiter
 }
 
 func newRepairer(service *Service) *repairer {
@@ -96,17 +99,31 @@ func (r *repairer) hasIneffectiveWrites() bool {
 
 // startStep advances the first file that is due. Every step ends with finishStep.
 func (r *repairer) startStep() {
-	if r.isRunning || len(r.files) == 0 {
+	if len(r.files) == 0 {
 		return
 	}
 	now, delay := r.config.Loop.Now(), maxRetryDelay
-	if pause := r.limiter.GetPause(now); pause > 0 {
+	pause := r.limiter.GetPause(now)
+	for _, file := range r.files {
+		if file.isStepRunning() {
+			if len(r.files) == 1 {
+				return
+			}
+			pause = max(pause, file.stepDeadline.Sub(now))
+		}
+	}
+	if pause > 0 {
 		r.trigger.ScheduleAfter(pause)
 		return
 	}
 	for _, file := range slices.Backward(r.files) {
+		if file.isStepRunning() {
+			continue
+		}
 		if !file.retryAt.After(now) {
-			r.isRunning = true
+			if file.stepDeadline = now.Add(sched.HungReadTimeout); len(r.files) > 1 {
+				r.trigger.ScheduleAfter(sched.HungReadTimeout)
+			}
 			r.advanceFile(file)
 			return
 		}
@@ -115,14 +132,14 @@ func (r *repairer) startStep() {
 	r.trigger.ScheduleAfter(delay)
 }
 
-func (r *repairer) finishStep() {
-	r.isRunning = false
+func (r *repairer) finishStep(file *damagedFile) {
+	file.stepDeadline = time.Time{}
 	r.trigger.Schedule()
 }
 
 func (r *repairer) finishFile(file *damagedFile) {
 	r.removeFile(file)
-	r.finishStep()
+	r.finishStep(file)
 }
 
 func (r *repairer) advanceFile(file *damagedFile) {
@@ -156,7 +173,7 @@ func (r *repairer) startPass(file *damagedFile) {
 			file.pendingOffsets = append(file.pendingOffsets, offset)
 		}
 		slices.Reverse(file.pendingOffsets)
-		r.finishStep()
+		r.finishStep(file)
 	})
 }
 
@@ -207,7 +224,7 @@ func (r *repairer) completeChunk(file *damagedFile) {
 		r.delayFile(file, uint(file.dirtyPassCount)) // the disk may lose every write
 		file.dirtyPassCount++
 	}
-	r.finishStep()
+	r.finishStep(file)
 }
 
 // deferChunk retries a chunk after the file's others, for which a source may exist.
@@ -222,7 +239,7 @@ func (r *repairer) deferChunk(file *damagedFile, cause error) {
 		r.config.Logger.Warn("cannot repair a damaged file yet", "group_id", file.groupID, "file", file.name,
 			"byte_offset", offset, "failure_count", file.failureCount, "error", cause)
 	}
-	r.finishStep()
+	r.finishStep(file)
 }
 
 func (r *repairer) delayFile(file *damagedFile, attemptCount uint) {

@@ -73,7 +73,7 @@ type Service struct {
 	config Config
 	// queue runs all disk operations. The repairer and the scrubber each have one
 	// there at a time, and peers at most maxPendingReads.
-	queue            sched.Queue
+	queue            sched.ReadQueue
 	pendingReadCount int
 	repairer         *repairer
 	scrubber         *scrubber
@@ -86,7 +86,7 @@ func NewService(config Config) *Service {
 	config.ChunkBytes = min(cmp.Or(config.ChunkBytes, maxChunkBytes), maxChunkBytes)
 	config.ScrubInterval = cmp.Or(config.ScrubInterval, defaultScrubInterval)
 	config.ScrubBytesPerSecond = cmp.Or(config.ScrubBytesPerSecond, defaultScrubBytesPerSecond)
-	s := &Service{config: config, queue: config.Scheduler.NewQueue("repair")}
+	s := &Service{config: config, queue: config.Scheduler.NewReadQueue("repair")}
 	s.repairer, s.scrubber = newRepairer(s), startScrubber(s)
 	readMethod.Handle(config.Transport, s.serveChunk)
 	if config.MayFreeExpiredBytes != nil {

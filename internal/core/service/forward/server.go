@@ -40,12 +40,12 @@ type server struct {
 	servedBytes int
 
 	// readQueue runs the reads of segment files, which may block.
-	readQueue       sched.Queue
+	readQueue       sched.ReadQueue
 	queuedReadCount int
 }
 
 func newServer(config Config, onAccept func()) *server {
-	s := &server{config: config, methodHandlers: map[string]methodHandler{}, readQueue: config.Scheduler.NewQueue("forwarded-reads")}
+	s := &server{config: config, methodHandlers: map[string]methodHandler{}, readQueue: config.Scheduler.NewReadQueue("forwarded-reads")}
 	config.Transport.HandleForwarding(func(conn transport.ForwardingConn) network.Handler {
 		accepted := newSession(s, conn)
 		s.sessions = append(s.sessions, accepted)

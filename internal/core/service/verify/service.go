@@ -42,7 +42,7 @@ type Config struct {
 // Service coordinates the runs of one node and answers those of all nodes.
 type Service struct {
 	config          Config
-	digestQueue     sched.Queue
+	digestQueue     sched.ReadQueue
 	queuedTaskCount int
 	runCount        int
 	isClosed        bool
@@ -50,7 +50,7 @@ type Service struct {
 
 // NewService returns a Service that is registered with the transport.
 func NewService(config Config) *Service {
-	service := &Service{config: config, digestQueue: config.Scheduler.NewQueue("verify")}
+	service := &Service{config: config, digestQueue: config.Scheduler.NewReadQueue("verify")}
 	compareStatesMethod.Handle(config.Transport, service.handleCompareStates)
 	digestStateMethod.Handle(config.Transport, service.handleDigestState)
 	digestFilesMethod.Handle(config.Transport, service.handleDigestFiles)

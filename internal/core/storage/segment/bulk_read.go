@@ -1,8 +1,6 @@
 package segment
 
 import (
-	"time"
-
 	"github.com/churnlog/churnlog/internal/core/storage/vfs"
 )
 
@@ -13,31 +11,10 @@ const (
 	minBulkReadBytes = 256 << 10
 	// maxDirectReadCount bounds those reads of a node that run at the same time.
 	maxDirectReadCount = 2
-	// directReadWaitTimeout is the wait after which a read assumes that a running one has hung.
-	directReadWaitTimeout = 10 * time.Second
 	// sharedReadCount is the number of bulk reads that use the page cache after one has
 	// revealed a second consumer.
 	sharedReadCount = 8
 )
-
-// readSemaphore limits concurrent reads, but a hung read does not keep its permit.
-type readSemaphore chan struct{}
-
-// acquire takes over the permit of a running read after directReadWaitTimeout.
-func (s readSemaphore) acquire() {
-	select {
-	case s <- struct{}{}:
-	case <-time.After(directReadWaitTimeout): //nolint:forbidigo // a simulation has no concurrent reads, so it never waits
-	}
-}
-
-// release does not block, because another read may have returned the permit.
-func (s readSemaphore) release() {
-	select {
-	case <-s:
-	default:
-	}
-}
 
 // replayTracker detects that several consumers read the backlog of a log. The reads of a
 // single one never start before the end of the previous read.
@@ -103,7 +80,7 @@ func (f *fileSet) readDirect(baseOffset, start, end int64, buffer *scratch) ([]b
 	defer f.store.directReads.release()
 	pagesStart := start &^ (vfs.PageBytes - 1)
 	pages := buffer.resize((end - pagesStart + vfs.PageBytes - 1) &^ (vfs.PageBytes - 1))
-	err := f.useFile(baseOffset, f.store.config.FS.Open, func(file vfs.File) error {
+	err := f.runRead(baseOffset, start, end, func(file vfs.File) error {
 		// The file may end within the last page.
 		if readBytes, err := file.ReadDirect(pages, pagesStart); int64(readBytes) < end-pagesStart {
 			return err

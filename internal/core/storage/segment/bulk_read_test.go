@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/churnlog/churnlog/internal/base/sched"
 )
 
 func TestReplayIsSharedOnlyWhileSeveralConsumersRead(t *testing.T) {
@@ -26,7 +28,7 @@ func TestReplayIsSharedOnlyWhileSeveralConsumersRead(t *testing.T) {
 
 func TestHungDirectReadsDelayOnlyTheNextRead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		semaphore := make(readSemaphore, maxDirectReadCount)
+		semaphore := newReadSemaphore(maxDirectReadCount)
 		for range maxDirectReadCount {
 			semaphore.acquire()
 		}
@@ -35,11 +37,11 @@ func TestHungDirectReadsDelayOnlyTheNextRead(t *testing.T) {
 			semaphore.acquire()
 			semaphore.release()
 		}
-		require.Equal(t, directReadWaitTimeout, time.Since(startTime))
+		require.Equal(t, sched.HungReadTimeout, time.Since(startTime))
 
 		for range maxDirectReadCount {
 			semaphore.release()
 		}
-		require.Empty(t, semaphore)
+		require.Empty(t, semaphore.permits)
 	})
 }

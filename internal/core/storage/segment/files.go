@@ -52,6 +52,7 @@ type fileSet struct {
 	hasAppends    bool        // since the last renewSchedule
 	isFlushPosted bool
 	replays       replayTracker
+	runningReads  []runningRead
 
 	// These two are written under mutex and also read without it.
 	isClosed     atomic.Bool
@@ -112,7 +113,7 @@ func (f *fileSet) readAt(mode readMode, baseOffset, position int64, destination 
 			if mode == fromMemory {
 				return ErrNotBuffered
 			}
-			err := f.useFile(baseOffset, f.store.config.FS.Open, func(file vfs.File) (err error) {
+			err := f.runRead(baseOffset, position, position+int64(prefixBytes), func(file vfs.File) (err error) {
 				if mode == aroundDamage {
 					_, err = vfs.ReadPages(file, destination[:prefixBytes], position)
 				} else {

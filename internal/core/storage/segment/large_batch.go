@@ -48,6 +48,9 @@ func isPartOfLargeBatch(index *blockIndex, block int, requested fileRange) bool 
 func (l *Log) readLargeBatch(index *blockIndex, block int, requested fileRange) error {
 	batch := l.findOrAddLargeBatch(index.getStart(block))
 	batchStart := batch.start.position
+	if err := l.files.checkNoHungRead(index.baseOffset, batchStart, index.getEntry(block).end.position); err != nil {
+		return err // that read may hold batch.mutex
+	}
 	batch.mutex.Lock()
 	if batch.pieceChecksums == nil {
 		defer batch.mutex.Unlock()

@@ -52,7 +52,7 @@ func (l *Log) FindOffsetByAge(limitMillis int64) int64 {
 // or the current one if the log is smaller.
 //
 // It prefers the start of a segment. If that retains more than slackBytes too much,
-// it returns the start of a block. The index that this needs is loaded on FileQueue,
+// it returns the start of a block. The index that this needs is loaded on ReadQueue,
 // and the result stays the start of the segment until it has arrived.
 func (l *Log) FindOffsetBySize(minBytes, slackBytes int64) int64 {
 	excessBytes := l.layout.rolledBatchBytes + l.layout.active.getBatchBytes() - minBytes
@@ -83,7 +83,7 @@ func (l *Log) requestIndex(segment segmentInfo) *blockIndex {
 		return index
 	}
 	if l.isRetentionIndexLoading.CompareAndSwap(false, true) {
-		l.files.store.config.FileQueue.Post(func() {
+		l.files.store.config.ReadQueue.Post(func() {
 			defer l.isRetentionIndexLoading.Store(false)
 			// After an error the segment is retained until it can be dropped whole.
 			if index, err := l.readIndex(fromMemoryOrFile, segment); l.classifyError(segment, err, ErrOffsetOutOfRange) == nil {

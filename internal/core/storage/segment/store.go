@@ -26,6 +26,8 @@ type Config struct {
 	FS vfs.FS
 	// FileQueue runs the writes and closes unused descriptors.
 	FileQueue sched.Queue
+	// ReadQueue loads the indexes that retention needs. It defaults to FileQueue.
+	ReadQueue sched.ReadQueue
 	// OnFailure is called, on any goroutine, when a write on FileQueue fails. The
 	// node must then stop.
 	OnFailure func(error)
@@ -58,9 +60,9 @@ type Stats struct {
 type Store struct {
 	config       Config
 	descriptors  *descriptorCache
-	directReads  readSemaphore
-	timeSearches chan struct{} // a semaphore
-	scanMutex    sync.Mutex    // bounds the memory of rebuildIndex
+	directReads  *readSemaphore
+	timeSearches *readSemaphore
+	indexScans   *readSemaphore // bounds the memory of rebuildIndex
 	isClosed     atomic.Bool
 	// discardedBlocks maps a directory to the result of LoadTombstones, until NewLog takes it.
 	discardedBlocks sync.Map
@@ -77,9 +79,11 @@ type Store struct {
 
 // NewStore returns a Store without logs. It runs no task while all logs are idle.
 func NewStore(config Config) *Store {
+	config.ReadQueue = cmp.Or[sched.ReadQueue](config.ReadQueue, config.FileQueue)
 	store := &Store{config: config, descriptors: newDescriptorCache(config.FileQueue, cmp.Or(config.MaxOpenFileCount, math.MaxInt))}
-	store.directReads = make(readSemaphore, maxDirectReadCount)
-	store.timeSearches = make(chan struct{}, maxTimeSearchCount)
+	store.directReads = newReadSemaphore(maxDirectReadCount)
+	store.timeSearches = newReadSemaphore(maxTimeSearchCount)
+	store.indexScans = newReadSemaphore(1)
 	store.flushTrigger = sched.NewTrigger(config.FileQueue, store.runFlushes)
 	return store
 }

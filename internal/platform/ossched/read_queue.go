@@ -1,0 +1,38 @@
+package ossched
+
+import (
+	"sync"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/base/sched"
+)
+
+// NewReadQueue implements Scheduler.
+func (s System) NewReadQueue(name string) sched.ReadQueue {
+	return &readQueue{dispatcher: s.NewQueue(name)}
+}
+
+// readQueue runs each task on its own goroutine, for which dispatcher waits up to sched.HungReadTimeout.
+type readQueue struct {
+	dispatcher   sched.Queue
+	runningTasks sync.WaitGroup
+}
+
+func (q *readQueue) Post(task func()) {
+	q.dispatcher.Post(func() {
+		finished := make(chan struct{})
+		q.runningTasks.Go(func() {
+			defer close(finished)
+			task()
+		})
+		select {
+		case <-finished:
+		case <-time.After(sched.HungReadTimeout):
+		}
+	})
+}
+
+func (q *readQueue) Close() {
+	q.dispatcher.Close()
+	q.runningTasks.Wait()
+}
