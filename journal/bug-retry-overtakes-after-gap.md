@@ -18,3 +18,4 @@ whose predecessor was acknowledged and forgotten, which must be served.
 
 **Tests.** `TestRetryAfterAGapDoesNotOvertakeItsPredecessor`. `TestStoredCommandOfKind5KeepsItsOutcomeAfterAGap` shows both symptoms with
 the former command.
+`TestBatchThatArrivesTwiceBeforeItsPredecessorDoesNotOvertakeIt` is the expected failure of the remaining case.

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/churnlog/churnlog/internal/core/raft"
+	"github.com/churnlog/churnlog/internal/testing/knownbug"
 )
 
 // applySequence applies one record of producer 7 as a command of kind, which has a digest.
@@ -60,4 +61,15 @@ func TestStoredCommandOfKind5KeepsItsOutcomeAfterAGap(t *testing.T) {
 	require.ErrorIs(t, replica.applySequence(commandAppendWithDigest, 1, 4), ErrUnconfirmedSequence)
 	require.ErrorIs(t, replica.applySequence(commandAppendWithDigest, 1, 5), ErrUnconfirmedSequence)
 	require.NoError(t, replica.applySequence(commandAppendWithDigest, 1, 5))
+}
+
+func TestBatchThatArrivesTwiceBeforeItsPredecessorDoesNotOvertakeIt(t *testing.T) {
+	replica := newTestReplica(t)
+	require.NoError(t, replica.applySequence(commandAppendInOrder, 0, 0))
+	replica.expireProducers()
+	require.ErrorIs(t, replica.applySequence(commandAppendInOrder, 0, 2), ErrUnconfirmedSequence)
+	err := replica.applySequence(commandAppendInOrder, 0, 2)
+	knownbug.ExpectFailure(t, "retry-overtakes-after-gap", "sequence 2 precedes 1", func(t require.TestingT) {
+		require.Error(t, err, "sequence 2 precedes 1")
+	})
 }
