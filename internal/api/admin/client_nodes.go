@@ -106,6 +106,7 @@ func (c *Client) WaitUntilLive(ctx context.Context, selector NodeSelector) (resu
 // all that it has are caught up. Other nodes matter only if its groups need them for a quorum.
 func (c *Client) WaitUntilCaughtUp(ctx context.Context, selector NodeSelector) (result NodeResult, err error) {
 	var steps stepCounter
+	targets := catchUpTargets{}
 	err = c.retry(ctx, func() error {
 		var cluster Cluster
 		if result, cluster, err = c.pollLiveNode(ctx, selector); err != nil || result.IsRetired {
@@ -122,7 +123,7 @@ func (c *Client) WaitUntilCaughtUp(ctx context.Context, selector NodeSelector) (
 		}
 		moveCount := len(slices.DeleteFunc(list.Moves, func(move Move) bool { return move.TargetNodeID != result.NodeID }))
 		if moveCount == 0 && check.LaggingReplicaCount == 0 {
-			return c.confirmCaughtUp(ctx, cluster, node)
+			return c.confirmCaughtUp(ctx, cluster, node, targets)
 		}
 		summary := fmt.Sprintf("%s has %s and %s",
 			result.NodeSelector, english.Plural(moveCount, "incoming move", ""), english.Plural(check.LaggingReplicaCount, "lagging replica", ""))
@@ -132,7 +133,7 @@ func (c *Client) WaitUntilCaughtUp(ctx context.Context, selector NodeSelector) (
 }
 
 // confirmCaughtUp returns a pendingError unless the absence of moves and lagging replicas shows that node is caught up.
-func (c *Client) confirmCaughtUp(ctx context.Context, cluster Cluster, node Node) error {
+func (c *Client) confirmCaughtUp(ctx context.Context, cluster Cluster, node Node, targets catchUpTargets) error {
 	if node.IsAwaitingReplicas {
 		return &pendingError{Progress{Summary: fmt.Sprintf("%s has yet to receive its replicas", node.getSelector()), Blockers: cluster.Blockers}}
 	}
@@ -142,7 +143,11 @@ func (c *Client) confirmCaughtUp(ctx context.Context, cluster Cluster, node Node
 	// The controller leader runs an earlier release, which may count no lagging replicas.
 	ctx, cancel := context.WithTimeout(ctx, 2*firstResponseTimeout)
 	defer cancel()
-	if err := c.CallNode(ctx, node.AdminAddress, Request{Method: http.MethodGet, Path: "/readyz/voters"}, &probeResult{}); err != nil {
+	err := c.CallNode(ctx, node.AdminAddress, Request{Method: http.MethodGet, Path: "/readyz/voters"}, &probeResult{})
+	if errors.Is(err, errRouteNotFound) {
+		err = c.compareWithLeaders(ctx, cluster, node, targets)
+	}
+	if err != nil {
 		return &pendingError{Progress{Summary: fmt.Sprintf("%s has not confirmed its voters: %v", node.getSelector(), err), Blockers: cluster.Blockers}}
 	}
 	return nil
