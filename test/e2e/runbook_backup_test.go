@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -45,6 +46,8 @@ func startBackupShell(t *testing.T, nodeCount int) (s *runbookShell, backupDirec
 		"sudo tar -C /var/lib/churnlog -xf /var/backups/churnlog.tar --exclude ./shutdown",
 		"sudo tar -tf /var/backups/churnlog.tar ./identity",
 		`sudo env LC_ALL=C tar -tRf /var/backups/churnlog.tar ./identity | grep "Block of NULs"`,
+		"sudo tar -xOf /var/backups/churnlog.tar ./identity | od -An -v -tx1 | tr -dc 0-9a-f | grep -o "+s.waitFor(admin.Healthy).ClusterID,
+		"sudo find /var/lib/churnlog -maxdepth 0 -empty | grep .",
 		"sudo -u churnlog churnlog fork restore-1 --data-dir /var/lib/churnlog --yes")
 	return s, backupDirectory
 }
@@ -107,7 +110,40 @@ func TestRunbookBacksUpAndRestores(t *testing.T) {
 	s.client.Close()
 	s.client = s.NewAdminClient() // the first one is bound to originalID
 	require.NotEqual(t, originalID, s.waitFor(admin.Healthy).ClusterID)
+
+	// The archives have originalID.
+	s.remoteCommands[stopCommand] = func(*devcluster.Node) error { return errors.New("the node must keep running") }
+	output, err := s.runScript(s.ctx, s.directory, readScript(t, backupPage, "Restore one node"), variables...)
+	require.Error(t, err)
+	require.Contains(t, output, "the archive of host-2 is not from cluster")
 	s.startLoad()
 	s.requireScript("churnlog topic delete ledger --yes")
 	s.finish()
+}
+
+func TestRunbookRestoreRefusesWhileALaterMemberHasData(t *testing.T) {
+	t.Parallel()
+	s, _ := startBackupShell(t, 3)
+	restore, variables := readScript(t, backupPage, "Restore the whole cluster"), []string{"HOSTS=host-1 host-2 host-3", "LABEL=restore-1"}
+	variables = append(variables, "CHURNLOG_ADMIN="+strings.Join(s.ListAdminAddresses(), ",")) // omits the later member
+	requireRefusal := func(preamble, expectedMessage string) {
+		t.Helper()
+		output, err := s.runScript(s.ctx, s.directory, preamble+"\n"+restore, variables...)
+		require.Error(t, err, output)
+		require.Contains(t, output, expectedMessage)
+		require.NoError(t, s.Nodes[0].CheckRunning())
+	}
+	s.finish()
+	require.NoError(t, s.Start(s.ctx))
+	s.requireScript(readScript(t, backupPage, "Take a backup"), variables...)
+	_, err := s.AddNode()
+	require.NoError(t, err)
+	require.NoError(t, s.Start(s.ctx))
+
+	const hasData, hideCluster = "host-4 is not in HOSTS", "churnlog() { return 1; }"
+	requireRefusal("", hasData)
+	requireRefusal(hideCluster, "INVENTORY")
+	requireRefusal(hideCluster+"; INVENTORY='host-1 host-4'", hasData)
+	requireRefusal("ssh host-4 "+stopCommand, hasData) // a reboot would start it again
+	s.requireScript("ssh host-4 sudo find /var/lib/churnlog -mindepth 1 -delete\n"+restore, variables...)
 }
