@@ -20,9 +20,10 @@ const (
 
 // moveProgress tracks the open moves to one node.
 type moveProgress struct {
-	// groups are those of the last review.
-	groups []metadata.Group
-	// idleTime is how long the node has been in service with open moves, without running a copy,
+	// groups and transfers are those of the last review.
+	groups    []metadata.Group
+	transfers []catchup.Progress
+	// idleTime is how long the node has been in service with open moves, without advancing the copy of one,
 	// syncing a backlog from a log or completing a move.
 	idleTime time.Duration
 	// advancedAt is when a leader last listed the node in Report.AdvancingTargets.
@@ -40,6 +41,7 @@ func (c *Controller) reviewMoves() {
 	elapsed := min(now.Sub(c.movesReviewedAt), memberReviewInterval) // a pause of this process is no evidence
 	c.movesReviewedAt = now
 	incoming, timeout := c.listIncomingMoves(), max(c.config.Limits.MoveTargetTimeout, minStallTimeout)
+	maxIdleTime := timeout + catchup.ComputeMaxPause(c.view.Settings.TransferBytesPerSecond) // for nodes that do not report IsPaused
 	for node := range c.view.Nodes() {
 		m := c.members[node.ID]
 		p := &m.moves
@@ -52,13 +54,13 @@ func (c *Controller) reviewMoves() {
 			p.idleTime, p.interruptionCount, p.stallCount = 0, 0, 0
 		case len(incoming[node.ID]) == 0:
 			p.idleTime, p.interruptionCount = 0, 0
-		case slices.ContainsFunc(m.transfers, isCopying) || now.Sub(p.advancedAt) < overdueReportAge:
+		case c.hasAdvancedCopy(node.ID) || now.Sub(p.advancedAt) < overdueReportAge:
 			p.idleTime = 0
 		case m.isLive && m.health.IsInService():
 			p.idleTime += elapsed
 		}
-		p.groups = incoming[node.ID]
-		if p.idleTime >= timeout || p.interruptionCount >= maxInterruptionCount {
+		p.groups, p.transfers = incoming[node.ID], m.transfers
+		if p.idleTime >= maxIdleTime || p.interruptionCount >= maxInterruptionCount {
 			p.idleTime, p.interruptionCount, p.stalledUntil = 0, 0, now.Add(timeout)
 			p.stallCount++
 			c.config.Logger.Warn("aborting the moves to a node, because they make no progress", "target_name", node.Name, "target_node_id", node.ID)
@@ -104,8 +106,28 @@ func (c *Controller) canAdvanceMove(group metadata.Group, nodeID identity.NodeID
 	return c.getDowntime(nodeID) < memberReviewInterval && !c.health.GetReachability(nodeID).IsCutOffFrom(group.Voters, nodeID)
 }
 
-// isCopying disregards the rate, which `transfer-rate` can make arbitrarily low. A source that is silent causes a Failure.
-func isCopying(transfer catchup.Progress) bool { return transfer.HasGap && transfer.Failure == "" }
+// hasAdvancedCopy reports whether the copy of a move to nodeID has received bytes since the last review, waits for the rate limit, or
+// is syncing its last ones. The catch-up of another replica does not count, because it may preempt the moves indefinitely.
+func (c *Controller) hasAdvancedCopy(nodeID identity.NodeID) bool {
+	m := c.members[nodeID]
+	reviewed := make(map[identity.GroupID]catchup.Progress, len(m.moves.transfers))
+	for _, transfer := range m.moves.transfers {
+		reviewed[transfer.GroupID] = transfer
+	}
+	return slices.ContainsFunc(m.transfers, func(current catchup.Progress) bool {
+		if group, _ := c.view.GetGroup(current.GroupID); group.Move.Add.NodeID != nodeID || !current.HasGap || current.Failure != "" {
+			return false
+		}
+		if current.IsPaused {
+			return true
+		}
+		previous := reviewed[current.GroupID]
+		if current.RemainingBytes > previous.RemainingBytes { // a new round
+			return current.BytesPerSecond > previous.BytesPerSecond
+		}
+		return current.RemainingBytes < previous.RemainingBytes || current.RemainingBytes == 0
+	})
+}
 
 func (c *Controller) describeStalledTargets() []string {
 	var stalled findings
@@ -115,5 +137,5 @@ func (c *Controller) describeStalledTargets() []string {
 	}) {
 		stalled.add("%s (ID %d)", getNodeName(c.view, nodeID).Name, nodeID)
 	}
-	return stalled.describe("nodes whose incoming moves made no progress and were aborted (check that they can dial their peers)")
+	return stalled.describe("nodes whose incoming moves made no progress and were aborted (check that they can dial their peers and receive large packets)")
 }

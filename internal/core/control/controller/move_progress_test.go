@@ -9,7 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core"
 	"github.com/churnlog/churnlog/internal/core/control/controller"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/coretest"
 )
 
@@ -97,4 +99,38 @@ func TestRepairOfTheControllerLeaderKeepsItsSuccessor(t *testing.T) {
 		f.WaitUntil("the dead node is repaired", func() bool { return f.GetView().CountReplicas(deadID) == 0 })
 		require.Equal(t, successorID, f.getGroup(identity.ControllerGroupID).PreferredLeader)
 	})
+}
+
+func TestTargetThatReceivesNoLargeFramesBlocksNoDrain(t *testing.T) {
+	t.Parallel()
+	const appendInterval = 250 * time.Millisecond
+	f := newFixture(t, 1, layout{nodeCount: 5, partitionCount: 20, replicaCount: 3})
+	target := f.FindNode(1)
+	for _, peer := range f.listNodesExcept(target) {
+		f.Fabric.BlockLargeFrames(peer.HostName, target.HostName, 1450)
+	}
+	// Once all its replicas need a catch-up, its links stay up and it is healthy.
+	f.appendLargeRecords(appendInterval, 40*time.Second, func() bool { return false })
+	f.drainNode(3)
+	require.True(t, f.appendLargeRecords(appendInterval, 50*time.Second, func() bool { return f.GetView().CountReplicas(3) == 0 }),
+		"the drain has not finished")
+	require.Regexp(t, "made no progress.*"+target.HostName, strings.Join(f.getStatus().Warnings, "\n"))
+}
+
+func TestPauseOfTheTransferRateIsNotAStall(t *testing.T) {
+	t.Parallel()
+	f := &fixture{t: t, Cluster: coretest.NewCluster(t, coretest.Config{
+		Seed: 1, NodeCount: 4, Configure: func(config *core.Config) { config.CatchUpChunkBytes = 1 << 20 },
+	})}
+	f.topic = f.CreateTopic("events", 1, metadata.TopicSettings{ReplicaCount: 3})
+	f.WaitUntilBalanced()
+	f.slowDownCopies()
+	f.commitRequest(controller.Request{ChangeSettings: &metadata.ChangeSettings{TransferBytesPerSecond: new(int64(1000))}})
+	f.Simulator.RunFor(15 * time.Second)
+	groupID := f.topic.Groups[0]
+	f.drainNode(f.getGroup(groupID).Voters[0].NodeID)
+	f.WaitUntil("the move is open", func() bool { return f.getGroup(groupID).IsMoving() })
+	expected := f.getGroup(groupID).Move
+	f.Simulator.RunFor(3 * time.Minute)
+	require.Equal(t, expected, f.getGroup(groupID).Move)
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/base/version"
 	"github.com/churnlog/churnlog/internal/core/data/pacing"
 )
 
@@ -24,6 +25,8 @@ type Progress struct {
 	BytesPerSecond int64 `cbor:"4,keyasint"`
 	// Failure is the last error of a transfer that fails repeatedly, and otherwise empty.
 	Failure string `cbor:"5,keyasint,omitempty"`
+	// IsPaused means that Config.MaxBytesPerSecond delays the next chunk by more than rateWindow. It requires version.V3.
+	IsPaused bool `cbor:"6,keyasint,omitempty"`
 }
 
 // progressMeter records what Progress reports. No decision depends on it.
@@ -63,10 +66,11 @@ func (m *progressMeter) getRate(now time.Time) int64 {
 // ListProgress describes the transfers that this node receives.
 func (s *Service) ListProgress() []Progress {
 	list, now := make([]Progress, len(s.transfers)), s.config.Loop.Now()
+	isPaused := s.admission.GetPause(now) > rateWindow && s.config.Transport.GetMinVersion() >= version.V3
 	largeGapCount := 0
 	for index, t := range s.transfers {
 		m := &t.progress
-		list[index] = Progress{GroupID: t.request.GroupID, RemainingBytes: m.remainingBytes, HasGap: m.hasGap}
+		list[index] = Progress{GroupID: t.request.GroupID, RemainingBytes: m.remainingBytes, HasGap: m.hasGap, IsPaused: isPaused}
 		if t.hasLargeGap {
 			largeGapCount++
 		}
@@ -78,6 +82,11 @@ func (s *Service) ListProgress() []Progress {
 		}
 	}
 	return list
+}
+
+// ComputeMaxPause returns the longest time between two chunks that Config.MaxBytesPerSecond causes.
+func ComputeMaxPause(maxBytesPerSecond int64) time.Duration {
+	return maxChunkBytes * time.Second / time.Duration(cmp.Or(maxBytesPerSecond, defaultMaxBytesPerSecond))
 }
 
 // SetLimits replaces Config.MaxBytesPerSecond and Config.MaxActiveTransfers, also for
