@@ -21,6 +21,9 @@ const (
 // truncatedLogs has the generation of each log that may have lost its end.
 type truncatedLogs map[identity.ReplicaID]raft.Generation
 
+// allReplicasKey is a key of truncatedLogs that replaces the content of a damaged document.
+const allReplicasKey identity.ReplicaID = 0
+
 // MayBeTruncated reports whether damage to the WAL may have removed the end of the replica's log
 // in generation. It stays true until DeleteDamagedWAL.
 func (r *Replica) MayBeTruncated(generation raft.Generation) bool {
@@ -70,10 +73,24 @@ func (s *Store) getTruncatedPath() string {
 
 func (s *Store) loadTruncatedLogs() (err error) {
 	s.truncated, err = vfs.ReadDocument[truncatedLogs](s.config.FS, s.getTruncatedPath(), truncatedVersion)
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, codec.ErrCorruption) {
+	if errors.Is(err, codec.ErrCorruption) {
+		s.config.Logger.Error("the list of truncated logs is damaged: every log counts as truncated", "error", err)
+		s.truncated = truncatedLogs{allReplicasKey: 0}
+		return nil
+	}
+	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	return err
+}
+
+// expandAllReplicasKey lists each log of states if t has allReplicasKey.
+func (t truncatedLogs) expandAllReplicasKey(states replayer) {
+	if _, hasKey := t[allReplicasKey]; hasKey {
+		for id, state := range states {
+			t[id] = state.HardState.Term.GetGeneration()
+		}
+	}
 }
 
 // quarantineWAL replaces a damaged WAL with an empty one.

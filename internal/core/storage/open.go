@@ -198,6 +198,7 @@ func (s *Store) replayWAL() (history *wal.History, salvagedRecords []byte, err e
 	if err = errors.Join(err, states.applyRecords(0, salvagedRecords)); err != nil {
 		return nil, nil, err
 	}
+	s.truncated.expandAllReplicasKey(states)
 	for id, state := range states.listComplete() {
 		replica := s.findOrAddReplica(id)
 		replica.owner, replica.checkpoint.isSole = &dormantOwner{stored: state.getStored()}, hasOneMember(&state.Checkpoint)

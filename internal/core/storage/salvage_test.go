@@ -116,3 +116,26 @@ func TestSalvageJoinsNoLogsAcrossALostTruncation(t *testing.T) {
 	node.restartProcess()
 	require.Equal(t, expected, node.loadStored(1).State.Entries)
 }
+
+func TestDamagedTruncationListMarksAllLogsAsTruncated(t *testing.T) {
+	for name, damage := range map[string]func(*vfstest.FS, string, int64) error{
+		"flipped bit": (*vfstest.FS).FlipBit, "unreadable sector": (*vfstest.FS).MakeUnreadable,
+	} {
+		t.Run(name, func(t *testing.T) {
+			node := startJoinedNode(t)
+			replica := node.addReplica(1)
+			for range 5 {
+				replica.appendEntries(1)
+				node.syncWAL()
+			}
+			require.NoError(t, node.fileSystem.FlipBit(node.findInWAL("1/4/1;")))
+			node.restartProcess()
+			require.NoError(t, damage(node.fileSystem, node.store.getTruncatedPath(), 10))
+			for range 2 {
+				node.restartProcess()
+				require.True(t, node.store.replicas[1].MayBeTruncated(0))
+				require.False(t, node.store.replicas[1].MayBeTruncated(1), "a disaster recovery must end the wait")
+			}
+		})
+	}
+}
