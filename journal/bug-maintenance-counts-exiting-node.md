@@ -11,3 +11,4 @@
 **Cost.** None.
 
 **Test.** `TestStopCheckDoesNotCountAnExitingNode` failed without the fix on all three seeds.
+The tester's reproduction cannot set up, because the exiting node disconnects its consumer. A copy whose consumer reconnects held in 3 of 3 runs.
