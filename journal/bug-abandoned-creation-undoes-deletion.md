@@ -6,7 +6,10 @@
 
 **Cause.** The [ticket](abandoned-requests.md) of a creation covered the name, and that of a deletion the ID, so neither revoked the other.
 
-**Fix.** Every ticket for an existing topic has the scope of its name.
+**Fix.** A deletion also revokes the earlier tickets for the topic's name.
+
+**Failed attempt.** Giving every ticket for a topic the scope of its name caused [a loss](bug-mixed-release-tickets-do-not-overlap.md) and
+[a starvation](bug-refused-creations-starve-alteration.md).
 
 **Cost.** None.
 

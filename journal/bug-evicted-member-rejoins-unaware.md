@@ -7,7 +7,10 @@ again without an error. A cooperative consumer then keeps its position beyond th
 
 **Cause.** A member ID counts as new for 5 s after its issue, so that no node keeps a table of the IDs that have yet to join.
 
-**Fix.** The shard's leader refuses the ID of a member that has left, for 6 s. A change of that leader within those seconds forgets it.
+**Fix.** The shard's leader refuses the ID of a member that has left, for 6 s.
+
+**Open.** A new leader does not know these IDs, which another independent tester (a model) showed with a crash. Replicating them was not tried.
+`TestEvictedMemberDoesNotRejoinAfterAFailover` is the expected failure.
 
 **Cost.** One ID and one timer per departure.
 

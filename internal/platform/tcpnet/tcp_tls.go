@@ -12,7 +12,6 @@ import (
 	"github.com/churnlog/churnlog/internal/platform/connlimit"
 	"github.com/churnlog/churnlog/internal/platform/eventloop"
 	"github.com/churnlog/churnlog/internal/platform/tlsconn"
-	"github.com/churnlog/churnlog/internal/platform/wakeup"
 )
 
 const (
@@ -86,28 +85,24 @@ func (t *TCP) authenticatePeer(ctx context.Context, socket *tlsconn.Conn) error 
 }
 
 // maintainTrust sends a proof after each change of the secrets, so that a rotation interrupts no
-// request and causes no election. It returns when the connection ends.
+// request and causes no election. It closes the socket of an untrusted peer, and returns when the connection ends.
 func (c *tcpConn) maintainTrust(socket *tlsconn.Conn) {
-	secretsContext := c.tcp.security.GetSecretsContext()
+	security := c.tcp.security
+	secretsContext, trustCheck := security.GetSecretsContext(), time.After(rand.N(c.tcp.maxTrustCheckInterval))
 	for {
-		if c.closeWhenUntrusted(secretsContext, socket); c.ctx.Err() != nil {
+		select {
+		case <-c.ctx.Done():
 			return
-		}
-		secretsContext = c.tcp.security.GetSecretsContext()
-		if proof := c.tcp.security.ProveSecrets(socket.ConnectionState(), c.isDialer); proof != nil {
-			c.tcp.loop.Post(func() { c.sendProof(proof) })
-		}
-	}
-}
-
-// closeWhenUntrusted returns when secretsContext or the connection ends.
-func (c *tcpConn) closeWhenUntrusted(secretsContext context.Context, socket *tlsconn.Conn) {
-	ctx, cancel := context.WithCancel(c.ctx)
-	defer cancel()
-	defer context.AfterFunc(secretsContext, cancel)()
-	for wakeup.Sleep(ctx, rand.N(c.tcp.maxTrustCheckInterval)) {
-		if !c.tcp.security.IsPeerTrusted(socket.ConnectionState(), !c.isDialer, *c.peerProof.Load()) {
-			socket.Close()
+		case <-secretsContext.Done():
+			secretsContext = security.GetSecretsContext()
+			if proof := security.ProveSecrets(socket.ConnectionState(), c.isDialer); proof != nil {
+				c.tcp.loop.Post(func() { c.sendProof(proof) })
+			}
+		case <-trustCheck:
+			trustCheck = time.After(rand.N(c.tcp.maxTrustCheckInterval))
+			if !security.IsPeerTrusted(socket.ConnectionState(), !c.isDialer, *c.peerProof.Load()) {
+				socket.Close()
+			}
 		}
 	}
 }

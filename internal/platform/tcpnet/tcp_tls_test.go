@@ -143,3 +143,30 @@ func (k *checkCountingKeyring) IsPeerTrusted(state tls.ConnectionState, isPeerDi
 	defer k.checkCount.Add(1)
 	return k.Keyring.IsPeerTrusted(state, isPeerDialer, proof)
 }
+
+// changingKeyring reports a change of its secrets at most once per millisecond.
+type changingKeyring struct {
+	checkCountingKeyring
+	// changeCount ends at the first check.
+	changeCount atomic.Int64
+}
+
+func (k *changingKeyring) GetSecretsContext() context.Context {
+	if time.Sleep(time.Millisecond); k.checkCount.Load() == 0 {
+		k.changeCount.Add(1)
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	return ctx
+}
+
+func TestChangesOfTheSecretsDoNotPostponeTheTrustCheck(t *testing.T) {
+	const checkInterval, maxChangeCount = 200 * time.Millisecond, 300
+	secretFile := authtest.GenerateSecretFile(t)
+	server, client := newSecuredEndpoint(t, secretFile), newSecuredEndpoint(t, secretFile)
+	keyring := &changingKeyring{checkCountingKeyring: checkCountingKeyring{Keyring: server.security.(*auth.Keyring)}}
+	server.security, server.maxTrustCheckInterval = keyring, checkInterval
+	client.dialRecorder(server.startListener(newRecorder().acceptConn).GetAddress())
+	waitUntil(t, func() bool { return keyring.checkCount.Load() > 0 || keyring.changeCount.Load() >= maxChangeCount })
+	require.Less(t, keyring.changeCount.Load(), int64(maxChangeCount))
+}

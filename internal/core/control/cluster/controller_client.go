@@ -39,7 +39,7 @@ func (a *Agent) fetchLatestView(done func(*metadata.View, error)) {
 // and in the local view. The caller may repeat it after a retryable error, with
 // request.FirstViewVersion once an error has wrapped errcode.ErrUnknownOutcome.
 func (a *Agent) Submit(request controller.Request, done func(*metadata.View, error)) {
-	scope, needsTicket := request.GetScope(a.GetView())
+	scope, needsTicket := request.GetScope()
 	deadline := a.now().Add(linkCallTimeout)
 	call := fence.Call[viewUpdate]{
 		ReserveTicket: func(done func(fence.Ticket, error)) { callControllerOnce(a, reserveMethod, scope, done) },

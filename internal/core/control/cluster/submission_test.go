@@ -190,3 +190,36 @@ func TestConcurrentRequestsWithSlowPlacementsAllFinish(t *testing.T) {
 		require.ErrorIs(t, err, metadata.ErrTopicExists)
 	}
 }
+
+func TestRefusedCreationsDoNotStarveADistantAlteration(t *testing.T) {
+	c := coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: 3})
+	topic := c.CreateTopic("events", 1, metadata.TopicSettings{})
+	c.WaitUntilBalanced()
+	leader := c.WaitForLeader(identity.ControllerGroupID)
+	distant := c.Nodes[(slices.Index(c.Nodes, leader)+1)%3]
+	c.Fabric.SetDelay(distant.HostName, leader.HostName, 150*time.Millisecond)
+	var repeatCreation func()
+	repeatCreation = func() {
+		creation := &controller.CreateTopic{ID: identity.Token{1}, Name: "events", PartitionCount: 1}
+		leader.Agent.Submit(controller.Request{CreateTopic: creation}, func(*metadata.View, error) {})
+		c.Simulator.Schedule(50*time.Millisecond, repeatCreation)
+	}
+	repeatCreation()
+	_, err := coretest.Await(distant, func(done func(*metadata.View, error)) {
+		distant.Agent.Submit(controller.Request{AlterTopic: &controller.AlterTopic{ID: topic.ID, RetentionTime: new(time.Hour)}}, done)
+	})
+	require.NoError(t, err)
+}
+
+// Tickets of different releases must revoke each other.
+func TestTopicScopesEqualThoseOfTheSecondRelease(t *testing.T) {
+	const idSubject = "topic ID [1 0 0 0 0 0 0 0 0 0 0 0 0 0 0 0]"
+	for request, expected := range map[*controller.Request]string{
+		{CreateTopic: &controller.CreateTopic{Name: "events"}}:        "topic name events",
+		{AlterTopic: &controller.AlterTopic{ID: identity.Token{1}}}:   idSubject,
+		{DeleteTopic: &controller.DeleteTopic{ID: identity.Token{1}}}: idSubject,
+	} {
+		scope, _ := request.GetScope()
+		require.Equal(t, expected, scope.Subject)
+	}
+}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/churnlog/churnlog/internal/base/errcode"
-	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/peer/fence"
 )
@@ -28,39 +27,34 @@ func (c *Controller) ReserveTicket(scope fence.Scope) fence.Ticket {
 // proposer is Controller.proposeCommand for one Request.
 type proposer func(command metadata.Command, done func(error))
 
-// newProposer redeems ticket only at the proposal, so that a request which overtakes the preparation revokes it.
-func (c *Controller) newProposer(ticket fence.Ticket) proposer {
+// newProposer redeems the ticket of request only at the proposal, so that a request which overtakes the preparation revokes it.
+func (c *Controller) newProposer(request Request) proposer {
 	return func(command metadata.Command, done func(error)) {
-		if err := c.tickets.RedeemTicket(ticket, c.config.Loop.Now()); err != nil {
+		if err := c.tickets.RedeemTicket(request.Ticket, c.config.Loop.Now()); err != nil {
 			done(err)
 			return
+		}
+		if request.DeleteTopic != nil { // a creation has another scope, but would undo it too
+			topic, _ := c.view.GetTopicByID(request.DeleteTopic.ID)
+			creationScope, _ := (&Request{CreateTopic: &CreateTopic{Name: topic.Name}}).GetScope()
+			c.tickets.RevokeEarlierTickets(request.Ticket, creationScope)
 		}
 		c.proposeCommand(command, done)
 	}
 }
 
-// GetScope returns what r changes, or false if r cannot undo a later request. view, which may be
-// nil, is that in which the caller has found the objects of r, or a later one.
-func (r *Request) GetScope(view *metadata.View) (scope fence.Scope, needsTicket bool) {
+// GetScope returns what r changes, or false if r cannot undo a later request. The subjects are part of the peer protocol.
+func (r *Request) GetScope() (scope fence.Scope, needsTicket bool) {
 	newScope := func(kind string, key any) (fence.Scope, bool) {
 		return fence.Scope{Subject: fmt.Sprintf("%s %v", kind, key)}, true
-	}
-	// A creation has only the name in common with the topic whose deletion it could undo.
-	newTopicScope := func(topicID identity.Token) (fence.Scope, bool) {
-		if view != nil {
-			if topic, exists := view.GetTopicByID(topicID); exists {
-				return newScope("topic name", topic.Name)
-			}
-		}
-		return newScope("topic ID", topicID)
 	}
 	switch {
 	case r.CreateTopic != nil:
 		return newScope("topic name", r.CreateTopic.Name)
 	case r.AlterTopic != nil:
-		return newTopicScope(r.AlterTopic.ID)
+		return newScope("topic ID", r.AlterTopic.ID)
 	case r.DeleteTopic != nil:
-		return newTopicScope(r.DeleteTopic.ID)
+		return newScope("topic ID", r.DeleteTopic.ID)
 	case r.DrainNode != nil:
 		return newScope("node", r.DrainNode.NodeID)
 	case r.UndrainNode != nil:

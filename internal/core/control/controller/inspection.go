@@ -69,8 +69,11 @@ func (c *Controller) inspectGroups(groups []metadata.Group, done func(inspection
 		}
 	}
 	result := inspection{
-		map[identity.NodeID]bool{}, map[identity.NodeID]NodeInspection{}, map[identity.GroupID]GroupInspection{},
-		map[transferKey]catchup.Progress{}, map[identity.GroupID]catchup.Progress{},
+		map[identity.NodeID]bool{},
+		map[identity.NodeID]NodeInspection{},
+		map[identity.GroupID]GroupInspection{},
+		map[transferKey]catchup.Progress{},
+		map[identity.GroupID]catchup.Progress{},
 	}
 	sched.RunForEach(slices.Sorted(maps.Keys(requests)), func(_ int, nodeID identity.NodeID, finish func()) {
 		InspectMethod.Call(c.config.Transport, nodeID, requests[nodeID], pollTimeout, func(response NodeInspection, err error) {

@@ -84,7 +84,7 @@ func (c *Controller) Submit(request Request, done func(error)) {
 		done(err)
 		return
 	}
-	c.executeRequest(request, c.newProposer(request.Ticket), func(err error) {
+	c.executeRequest(request, c.newProposer(request), func(err error) {
 		// A final answer without a proposal revokes the earlier tickets too. Repeated attempts would revoke each other's.
 		if !errcode.IsRetryable(err) {
 			_ = c.tickets.RedeemTicket(request.Ticket, c.config.Loop.Now()) // fails after a proposal

@@ -1,6 +1,7 @@
 package fence
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -98,12 +99,22 @@ func (t *Table) RedeemTicket(ticket Ticket, now time.Time) error {
 	if err != nil {
 		return err
 	}
-	for scope := t.reservations[index].scope; index >= 0; index-- {
-		if r := t.reservations[index]; r.ticket == ticket || r.scope.overlaps(scope) {
+	scope := t.reservations[index].scope
+	t.removeReservation(index)
+	t.RevokeEarlierTickets(ticket, scope)
+	return nil
+}
+
+// RevokeEarlierTickets revokes the tickets before ticket that overlap scope.
+func (t *Table) RevokeEarlierTickets(ticket Ticket, scope Scope) {
+	earlierCount, _ := slices.BinarySearchFunc(t.reservations, ticket.Sequence, func(r *reservation, sequence uint64) int {
+		return cmp.Compare(r.ticket.Sequence, sequence)
+	})
+	for index := earlierCount - 1; index >= 0; index-- {
+		if t.reservations[index].scope.overlaps(scope) {
 			t.removeReservation(index)
 		}
 	}
-	return nil
 }
 
 // ExtendTicket keeps a valid ticket from expiring for duration, in which the leader prepares

@@ -12,6 +12,7 @@ import (
 	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/core/coretest"
 	"github.com/churnlog/churnlog/internal/core/service/coordinator"
+	"github.com/churnlog/churnlog/internal/testing/knownbug"
 )
 
 func newStaticJoin(memberID string, subscription kmsg.ConsumerMemberMetadata) coordinator.Request {
@@ -106,4 +107,17 @@ func TestEvictedMemberDoesNotRejoinUnderItsRecentID(t *testing.T) {
 	_, err := coretest.Await(f.Nodes[0], func(done func(coordinator.Response, error)) { f.Nodes[0].Groups.Execute(rejoin, done) })
 	require.ErrorIs(t, err, coordinator.ErrUnknownMember)
 	f.requireResponse(newJoin("b"))
+}
+
+func TestEvictedMemberDoesNotRejoinAfterAFailover(t *testing.T) {
+	f := newFixture(t, 1, 3)
+	f.requireResponse(newJoin("a"))
+	f.requireResponse(coordinator.Request{Sender: coordinator.Sender{MemberID: "a"}, Leave: &coordinator.Leave{}})
+	f.WaitForLeader(f.shardID).Kill()
+	leader, rejoin := f.WaitForLeader(f.shardID), newJoin("a")
+	rejoin.Group = f.groupName
+	_, err := coretest.Await(leader, func(done func(coordinator.Response, error)) { leader.Groups.Execute(rejoin, done) })
+	knownbug.ExpectFailure(t, "evicted-member-rejoins-unaware", "but got nil", func(t require.TestingT) {
+		require.ErrorIs(t, err, coordinator.ErrUnknownMember)
+	})
 }
