@@ -8,4 +8,4 @@
 
 **Cost.** Moves that wait for 30 s behind other catch-ups of their target are aborted too. The node's health state stays `healthy`, so its own replicas are not rebuilt elsewhere, and it gets moves again after 30 s.
 
-**Test.** `TestTargetThatReceivesNoLargeFramesBlocksNoDrain` fails without the fix, because the drain does not finish. The drain of the tester's reproduction took 149 s without the fix and 32 s with it, in one run each. `TestPauseOfTheTransferRateIsNotAStall` covers the longer timeout. A simulated link of 50 kB/s made the node `delayed` on 4 of 4 seeds, so that variant has no test.
+**Test.** `TestTargetThatReceivesNoLargeFramesBlocksNoDrain` fails without the fix, because the drain does not finish. Its check of the health state is an expected failure. The drain of the tester's reproduction took 149 s without the fix and 32 s with it, in one run each. `TestPauseOfTheTransferRateIsNotAStall` covers the longer timeout. A simulated link of 50 kB/s made the node `delayed` on 4 of 4 seeds, so that variant has no test.

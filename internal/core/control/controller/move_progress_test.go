@@ -13,6 +13,7 @@ import (
 	"github.com/churnlog/churnlog/internal/core/control/controller"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/coretest"
+	"github.com/churnlog/churnlog/internal/testing/knownbug"
 )
 
 func TestTargetThatCannotDialBlocksNoDrain(t *testing.T) {
@@ -111,6 +112,9 @@ func TestTargetThatReceivesNoLargeFramesBlocksNoDrain(t *testing.T) {
 	}
 	// Once all its replicas need a catch-up, its links stay up and it is healthy.
 	f.appendLargeRecords(appendInterval, 40*time.Second, func() bool { return false })
+	knownbug.ExpectFailure(t, "mtu-black-hole-target-blocks-drain", "replicates nothing but is healthy", func(t require.TestingT) {
+		require.True(t, target.Health.GetLocalState().IsFailed(), "the node replicates nothing but is healthy")
+	})
 	f.drainNode(3)
 	require.True(t, f.appendLargeRecords(appendInterval, 50*time.Second, func() bool { return f.GetView().CountReplicas(3) == 0 }),
 		"the drain has not finished")

@@ -27,9 +27,10 @@ func TestNodeReleasesWALSpaceToCatchUp(t *testing.T) {
 	}{
 		"late damage":                           {missedBytes: 2_000_000, freeBytes: 6 << 20, damagedFileIndex: -3},
 		"early damage":                          {missedBytes: 2_000_000, freeBytes: 2 << 20, damagedFileIndex: 1},
+		"catch-up exceeds the free space":       {missedBytes: 4_000_000, freeBytes: 2 << 20},
 		"replay exceeds the free space":         {missedBytes: 4_000_000, freeBytes: 512 << 10},
 		"replay exceeds the preallocated space": {missedBytes: 2_000_000, expectFailure: knownbug.ExpectFailure},
-		"one commit may exceed the free space":  {missedBytes: 4_000_000, freeBytes: 2 << 20, damagedFileIndex: 1, expectFailure: knownbug.ExpectIntermittentFailure},
+		"one commit may exceed the free space":  {missedBytes: 4_000_000, freeBytes: 2 << 20, damagedFileIndex: 1, expectFailure: knownbug.ExpectFailure},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
