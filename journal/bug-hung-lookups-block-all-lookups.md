@@ -22,4 +22,4 @@ Without the fix, the second operation of each test waits for the hung read, or f
 **Cost.** A goroutine and a timer per queued read, and a clock reading per file read. A disk that needs 5 s for a read causes retriable errors.
 
 **Limits.** Each hung range of bytes causes its own delay and keeps a descriptor. The scrub, and the pass that frees expired blocks on a full disk,
-still wait for a read of their own.
+have [their own timeout](bug-hung-read-stops-scrub.md).

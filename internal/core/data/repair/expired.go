@@ -18,15 +18,15 @@ func (s *Service) scheduleFreeing() {
 }
 
 func (s *Service) freeExpiredBytes() {
-	if s.isClosed || !s.config.MayFreeExpiredBytes() {
+	if s.isClosed || !s.config.MayFreeExpiredBytes() || s.freeingRunner.isAtLimit() {
 		s.scheduleFreeing()
 		return
 	}
 	statuses := s.config.Host.ListStatuses()
-	s.runOnDisk(func() (err error) {
+	s.freeingRunner.runTask(func() (err error) {
 		for _, status := range statuses {
 			if editor, isEditor := status.Machine.(statemachine.FileEditor); isEditor {
-				err = cmp.Or(err, editor.FreeExpiredBytes())
+				err = cmp.Or(err, s.freeReplicaBytes(editor))
 			}
 		}
 		return err
@@ -36,4 +36,13 @@ func (s *Service) freeExpiredBytes() {
 		}
 		s.scheduleFreeing()
 	})
+}
+
+// freeReplicaBytes skips an editor in which an earlier pass hangs. It runs off the loop.
+func (s *Service) freeReplicaBytes(editor statemachine.FileEditor) error {
+	if _, isRunning := s.freeingEditors.LoadOrStore(editor, nil); isRunning {
+		return nil
+	}
+	defer s.freeingEditors.Delete(editor)
+	return editor.FreeExpiredBytes()
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/churnlog/churnlog/internal/base/codec"
+	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/core/statemachine"
@@ -48,6 +49,7 @@ type scrubCursor struct {
 type scrubber struct {
 	*Service
 	trigger          *sched.Trigger
+	runner           timeoutRunner
 	cursor           scrubCursor
 	unsavedStepCount int
 
@@ -60,7 +62,7 @@ type scrubber struct {
 }
 
 func startScrubber(service *Service) *scrubber {
-	s := &scrubber{Service: service}
+	s := &scrubber{Service: service, runner: timeoutRunner{service: service}}
 	s.trigger = sched.NewTrigger(s.config.Loop, s.runStep)
 	var stored scrubCursor
 	s.runOnDisk(func() (err error) {
@@ -87,6 +89,8 @@ func (s *scrubber) getCursorPath() string {
 
 func (s *scrubber) runStep() {
 	switch {
+	case s.runner.isAtLimit():
+		s.trigger.ScheduleAfter(sched.HungReadTimeout)
 	case s.buffer == nil:
 		s.startPassIfDue()
 	case len(s.files) > 0:
@@ -150,14 +154,18 @@ func (s *scrubber) readNextRange() {
 	}
 	offset := min(s.cursor.Offset, file.SizeBytes)
 	buffer := s.buffer[:min(int64(len(s.buffer)), file.SizeBytes-offset)]
-	s.runOnDisk(func() error { return machine.ReadFile(file.Name, offset, buffer) }, func(err error) {
+	s.runner.runTask(func() error { return machine.ReadFile(file.Name, offset, buffer) }, func(err error) {
 		s.stats.ScrubbedBytes += uint64(len(buffer))
 		s.cursor.Offset = offset + int64(len(buffer))
 		isFinished := errors.Is(err, fs.ErrNotExist) || errors.Is(err, codec.ErrCorruption) // the repair reads the rest
 		if err != nil && !isFinished {
 			s.config.Logger.Warn("the scrub cannot read a file", "group_id", s.cursor.GroupID, "file", file.Name, "byte_offset", offset, "error", err)
 		}
-		if isFinished || s.cursor.Offset == file.SizeBytes {
+		isHung := errors.Is(err, errcode.ErrUnavailable) // this read or an overlapping one, so the next range may hang too
+		if isHung {
+			s.buffer = make([]byte, len(s.buffer)) // the read may still write to buffer
+		}
+		if isFinished || isHung || s.cursor.Offset == file.SizeBytes {
 			s.files = s.files[1:]
 		}
 		s.pauseAfterRead()

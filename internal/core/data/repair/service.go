@@ -14,6 +14,7 @@ import (
 	"cmp"
 	"log/slog"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/churnlog/churnlog/internal/base/identity"
@@ -79,6 +80,10 @@ type Service struct {
 	scrubber         *scrubber
 	stats            Stats
 	isClosed         bool
+
+	freeingRunner timeoutRunner
+	// freeingEditors is the set of statemachine.FileEditor whose FreeExpiredBytes is running.
+	freeingEditors sync.Map
 }
 
 // NewService returns a Service that answers on config.Transport, and starts its scrub.
@@ -90,6 +95,7 @@ func NewService(config Config) *Service {
 	s.repairer, s.scrubber = newRepairer(s), startScrubber(s)
 	readMethod.Handle(config.Transport, s.serveChunk)
 	if config.MayFreeExpiredBytes != nil {
+		s.freeingRunner = timeoutRunner{service: s}
 		s.scheduleFreeing()
 	}
 	return s
