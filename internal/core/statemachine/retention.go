@@ -20,4 +20,6 @@ type Retainer interface {
 	// HasUnappliedDeletion reports whether the machine lists bytes that FileEditor.DiscardFiles has freed. PlanCommand
 	// then returns their deletion. Until that applies, the leader must take no client's command, which it could delete too.
 	HasUnappliedDeletion() bool
+	// CancelUnappliedDeletion reports those bytes as damaged instead, because another leader has retained them.
+	CancelUnappliedDeletion()
 }

@@ -3,6 +3,7 @@ package recovery_test
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -21,7 +22,10 @@ import (
 	"github.com/churnlog/churnlog/internal/core/data/replica"
 	"github.com/churnlog/churnlog/internal/core/storage/recordbatch/recordbatchtest"
 	"github.com/churnlog/churnlog/internal/core/storage/vfs"
+	"github.com/churnlog/churnlog/internal/testing/knownbug"
 )
+
+const replicasDirectory = coretest.DataDirectory + "/replicas"
 
 // damageWAL flips a bit in each occurrence of pattern in the WAL of a stopped node.
 func damageWAL(t *testing.T, node *coretest.Node, pattern []byte) {
@@ -131,7 +135,7 @@ func TestSegmentsAreKeptAfterTheLossOfAllCheckpointsAndTheirCopy(t *testing.T) {
 }
 
 func TestSurvivorListsNoSegmentThatItDiscardedForACatchUp(t *testing.T) {
-	const replicasDirectory, batchCount = coretest.DataDirectory + "/replicas", 20
+	const batchCount = 20
 	runDisaster(t, shape{nodeCount: 3, partitionCount: 1, replicaCount: 3}, func(t *testing.T, f *fixture) {
 		groupID, survivor, lost := f.groupIDs[0], f.Nodes[0], f.Nodes[1:]
 		_, err := f.Submit(controller.Request{AlterTopic: &controller.AlterTopic{ID: f.getGroup(groupID).TopicID, RetentionBytes: new(int64(3 << 20))}})
@@ -218,5 +222,107 @@ func TestSurvivorTrimsNoRecordThatAnotherSurvivorAppendedToItsDiscardedBlock(t *
 			return err == nil
 		})
 		require.Subset(t, readValues(survivor, groupID), []string{"new", "later"})
+	})
+}
+
+// recoverBesideDiscardingFollower recovers from two survivors. The follower has discarded segments for a deletion that the leader lacks.
+func (f *fixture) recoverBesideDiscardingFollower(restartsFollower bool) (leader, follower *coretest.Node) {
+	groupID, leader, follower := f.groupIDs[0], f.Nodes[0], f.Nodes[1]
+	_, err := f.Submit(controller.Request{AlterTopic: &controller.AlterTopic{ID: f.getGroup(groupID).TopicID, RetentionBytes: new(int64(3 << 20))}})
+	require.NoError(f.t, err)
+	appendBatches := func(batchCount int) {
+		for range batchCount {
+			f.appendValue(f.Nodes, groupID, strings.Repeat("v", 100_000))
+		}
+		f.Simulator.RunFor(cleanupTime)
+	}
+	appendBatches(20)
+	follower.Kill()
+	appendBatches(1)
+	leader.Kill()
+	appendBatches(20)
+	initialBytes := follower.FS.CountBytes(replicasDirectory)
+	follower.FS.SetCapacity(1)
+	follower.Start()
+	f.WaitUntil("the follower discards a segment", func() bool { return follower.FS.CountBytes(replicasDirectory) < initialBytes })
+	runOnEach(f.Nodes[2:], (*coretest.Node).Kill)
+	follower.FS.SetCapacity(1 << 40)
+	if restartsFollower {
+		follower.Kill()
+		follower.Start()
+	}
+	leader.Start()
+	f.Simulator.RunFor(10 * time.Second) // the survivors connect, and the disk is no longer exhausted
+	require.True(f.t, getPartition(follower, groupID).HasUnappliedDeletion())
+	require.Len(f.t, f.runRecovery(leader).LostNodeIDs, 3)
+	f.WaitUntil("the longer survivor serves", func() bool { return findServingNode(nodeList{leader}, groupID) != nil })
+	f.Simulator.RunFor(100 * time.Millisecond)
+	return leader, follower
+}
+
+// runDiscardDisaster uses one seed, because each run replicates 4 MB to five nodes.
+func runDiscardDisaster(t *testing.T, test func(*testing.T, *fixture)) {
+	t.Parallel()
+	test(t, newFixture(t, 1, shape{nodeCount: 5, partitionCount: 1, replicaCount: 5}))
+}
+
+func getPartition(node *coretest.Node, groupID identity.GroupID) *partition.Machine {
+	status, _ := node.Host.GetStatus(groupID)
+	return status.Machine.(*partition.Machine)
+}
+
+func TestFollowerRepairsDiscardedSegmentsThatARecoveryRetains(t *testing.T) {
+	for name, restartsFollower := range map[string]bool{"same process": false, "restarted": true} {
+		t.Run(name, func(t *testing.T) {
+			runDiscardDisaster(t, func(t *testing.T, f *fixture) {
+				groupID := f.groupIDs[0]
+				leader, follower := f.recoverBesideDiscardingFollower(restartsFollower)
+				expected := append(readValues(leader, groupID), "later")
+				require.Len(t, expected, 22)
+				f.WaitUntil("the follower has all segments", func() bool {
+					return follower.FS.CountBytes(replicasDirectory) >= getPartition(leader, groupID).SizeBytes() && len(follower.Repair.ListDamagedGroups()) == 0
+				})
+				status, _ := follower.Host.GetStatus(groupID)
+				names, err := follower.FS.List(fmt.Sprintf("%s/%d", replicasDirectory, status.ReplicaID))
+				require.NoError(t, err)
+				require.NotContains(t, strings.Join(names, " "), ".discarded")
+				leader.HandOverLeadership()
+				f.appendValue(nodeList{follower}, groupID, "later")
+				require.True(t, slices.Equal(expected, readValues(follower, groupID)), "the new leader lacks records")
+			})
+		})
+	}
+}
+
+func TestFollowerThatLeadsBeforeItsRepairTrimsNoRetainedRecord(t *testing.T) {
+	runDiscardDisaster(t, func(t *testing.T, f *fixture) {
+		leader, follower := f.recoverBesideDiscardingFollower(false)
+		leader.HandOverLeadership()
+		f.appendValue(nodeList{follower}, f.groupIDs[0], "later")
+		require.Zero(t, getPartition(follower, f.groupIDs[0]).GetOffsets().Start)
+	})
+}
+
+func TestFollowerThatRestartsBeforeItsRepairTrimsNoRetainedRecord(t *testing.T) {
+	runDiscardDisaster(t, func(t *testing.T, f *fixture) {
+		groupID := f.groupIDs[0]
+		leader, follower := f.recoverBesideDiscardingFollower(false)
+		f.appendValue(nodeList{leader}, groupID, "new")
+		runOnEach(nodeList{follower, leader}, (*coretest.Node).Kill, (*coretest.Node).Start)
+		leader.HandOverLeadership()
+		f.appendValue(nodeList{follower}, groupID, "later")
+		require.Zero(t, getPartition(follower, groupID).GetOffsets().Start)
+	})
+}
+
+func TestFollowerThatRestartsBeforeTheFirstAppendTrimsNoRetainedRecord(t *testing.T) {
+	runDiscardDisaster(t, func(t *testing.T, f *fixture) {
+		leader, follower := f.recoverBesideDiscardingFollower(false)
+		runOnEach(nodeList{follower, leader}, (*coretest.Node).Kill, (*coretest.Node).Start)
+		leader.HandOverLeadership()
+		f.appendValue(nodeList{follower}, f.groupIDs[0], "later")
+		knownbug.ExpectFailure(t, "recovered-follower-keeps-discarded-range", "Should be zero", func(t require.TestingT) {
+			require.Zero(t, getPartition(follower, f.groupIDs[0]).GetOffsets().Start)
+		})
 	})
 }

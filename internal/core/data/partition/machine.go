@@ -63,6 +63,8 @@ type Machine struct {
 	getPolicy       func() Policy
 	rollAgeFraction float64
 	commits         commitObserver
+	// lastAppendGeneration is that of the last append command that this process has applied.
+	lastAppendGeneration raft.Generation
 
 	attributes attributes
 	producers  producerTable
@@ -120,6 +122,7 @@ func (m *Machine) Apply(term uint64, command []byte) statemachine.Result {
 	body := reader.ReadFixed(reader.Len())
 	switch {
 	case kind == commandAppend && isStorableBatch(body):
+		m.lastAppendGeneration = raft.Term(term).GetGeneration()
 		baseOffset, err := m.appendBatch(body, origin, digest, raft.Term(term).GetLeaderEpoch(), m.advanceClock(timeMillis))
 		return statemachine.Result{Value: uint64(baseOffset), Err: err}
 	case kind == commandMaintain:

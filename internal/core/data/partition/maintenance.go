@@ -90,9 +90,13 @@ func (m *Machine) PlanCommand(now time.Time) []byte {
 }
 
 // ObserveLeadership implements statemachine.Retainer. Only a disaster recovery can lose a deletion, which thus covers
-// no batch of the current generation. The leader that has appended such a batch had its whole block, and can repair it.
+// no batch of the current generation. The leader that has appended such a batch had all retained ones, and can repair them.
 func (m *Machine) ObserveLeadership(term uint64) {
-	m.log.RetainBatchesFromEpoch(raft.Term(term).GetGeneration().GetFirstTerm().GetLeaderEpoch())
+	generation := raft.Term(term).GetGeneration()
+	if generation > 0 && m.lastAppendGeneration == generation && m.HasUnappliedDeletion() {
+		m.CancelUnappliedDeletion()
+	}
+	m.log.RetainBatchesFromEpoch(generation.GetFirstTerm().GetLeaderEpoch())
 }
 
 // HasUnappliedDeletion implements statemachine.Retainer.
@@ -100,6 +104,9 @@ func (m *Machine) HasUnappliedDeletion() bool {
 	offset := m.log.GetDiscardedOffset()
 	return offset > 0 && offset > m.GetOffsets().Start && !m.attributes.isSealed
 }
+
+// CancelUnappliedDeletion implements statemachine.Retainer.
+func (m *Machine) CancelUnappliedDeletion() { m.log.CancelDiscard() }
 
 func (m *Machine) planMaintenance(policy Policy, now time.Time) maintenance {
 	if policy.IsDeleting {

@@ -31,6 +31,7 @@ func (r *replica) updateCatchUp(target *raft.CatchUp) {
 	if target != nil {
 		target.Sources = r.host.selectSources(target.Sources)
 		state.sources = target.Sources
+		r.raiseDiscardCheckIndex(target.MinIndex)
 	}
 	switch {
 	case state.isStopping: // the leader repeats its target
@@ -43,7 +44,7 @@ func (r *replica) updateCatchUp(target *raft.CatchUp) {
 		state.minIndex = min(state.minIndex, target.MinIndex)
 		state.transfer.Update(raft.CatchUp{Sources: target.Sources, MinIndex: state.minIndex, IsUrgent: target.IsUrgent})
 	default:
-		state.minIndex = target.MinIndex
+		state.minIndex, r.discard.caughtUpAt = target.MinIndex, time.Time{}
 		state.transfer = r.host.config.StartTransfer(catchup.Request{
 			GroupID:      r.assignment.GroupID,
 			Generation:   r.group.GetTerm().GetGeneration(),

@@ -80,6 +80,7 @@ func (r *replica) startServing(now time.Time) {
 	r.host.stats.ElectionWinCount++
 	r.leadership = leadershipTimes{earliestYieldAt: now.Add(minLeadershipTime)}
 	if retainer, isRetainer := r.machine.(statemachine.Retainer); isRetainer {
+		r.cancelLostDeletion(retainer)
 		retainer.ObserveLeadership(uint64(r.group.GetTerm()))
 	}
 	r.proposePlannedCommand()

@@ -47,6 +47,7 @@ type replica struct {
 	catchUp    catchUpState
 	throttle   throttle
 	retention  retentionState
+	discard    discardCheck
 
 	targetProgress     targetProgress
 	configurationCheck configurationCheck
@@ -72,6 +73,7 @@ func (r *replica) process(now time.Time) {
 	r.transferMisplacedLeadership(now)
 	r.startReadRound(now)
 	r.handleOutput(now, nil)
+	r.updateDiscardCheck(now)
 	r.refuseUnservableRequests(now)
 	r.measureTargetProgress(now)
 	r.updateThrottle(now)

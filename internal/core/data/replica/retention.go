@@ -27,7 +27,11 @@ type retentionState struct {
 
 // observeMessage receives each message that the group has accepted.
 func (r *replica) observeMessage(message *raft.Message) {
-	if state := &r.retention; !state.hasAppend && message.Kind == raft.MessageAppend && message.Term == r.group.GetTerm() {
+	if message.Kind != raft.MessageAppend || message.Term != r.group.GetTerm() {
+		return
+	}
+	r.raiseDiscardCheckIndex(message.CommitIndex)
+	if state := &r.retention; !state.hasAppend {
 		state.hasAppend, state.replayEndIndex = true, max(state.replayEndIndex, message.CommitIndex)
 	}
 }
@@ -51,6 +55,9 @@ func (r *replica) enforceRetention(agreedTime, now time.Time) {
 	retainer, isRetainer := r.machine.(statemachine.Retainer)
 	if !isRetainer {
 		return
+	}
+	if now.Sub(r.discard.caughtUpAt) >= lostDeletionDelay {
+		r.cancelLostDeletion(retainer)
 	}
 	state := &r.retention
 	if !agreedTime.IsZero() && !state.lastAppliedAt.IsZero() {

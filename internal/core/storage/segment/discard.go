@@ -58,6 +58,8 @@ func (l *Log) DiscardFiles(laterState []byte) error {
 	if err != nil {
 		return fmt.Errorf("discard segments of %q: %w", l.files.directory, err)
 	}
+	l.tombstoneMutex.Lock()
+	defer l.tombstoneMutex.Unlock()
 	view := l.copyLayout()
 	limit := min(later.getFirstBaseOffset(), view.endOffset)
 	if limit == view.endOffset && view.hasActive() {
@@ -77,6 +79,39 @@ func (l *Log) DiscardFiles(laterState []byte) error {
 		return err
 	}
 	return l.freePrefix(&view)
+}
+
+// CancelDiscard reports the listed segments that have discarded batches as damaged. No DiscardFiles may be running.
+func (l *Log) CancelDiscard() {
+	l.mutex.Lock()
+	limit := l.GetDiscardedOffset()
+	l.setDiscardedBlockLocked(discardedBlock{})
+	l.mutex.Unlock()
+	l.hasCanceledTombstone.Store(true)
+	l.freedOffset.Store(0)
+	if firstBaseOffset := l.layout.getFirstBaseOffset(); l.files.isDeleted(firstBaseOffset) {
+		l.files.deletedBelow.Store(firstBaseOffset)
+	}
+	for index := range l.layout.countSegments() {
+		if baseOffset := l.layout.getSegment(index).baseOffset; baseOffset < limit {
+			l.files.reportDamage(baseOffset, fmt.Errorf("%q lacks batches before offset %d, whose deletion a disaster recovery has lost",
+				l.files.getPath(baseOffset), limit))
+		}
+	}
+}
+
+// lowerCanceledTombstones makes CancelDiscard durable. A tombstone still covers the applied deletions.
+func (l *Log) lowerCanceledTombstones() error {
+	if !l.hasCanceledTombstone.Swap(false) {
+		return nil
+	}
+	l.tombstoneMutex.Lock()
+	defer l.tombstoneMutex.Unlock()
+	err := l.files.lowerTombstones(max(l.GetDiscardedOffset(), l.GetOffsets().Start))
+	if err != nil {
+		l.hasCanceledTombstone.Store(true)
+	}
+	return err
 }
 
 // isDiscarded reports whether a tombstone explains a failed read of segment.

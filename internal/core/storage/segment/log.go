@@ -52,6 +52,10 @@ type Log struct {
 
 	discardedOffset    atomic.Int64   // written under mutex
 	lastDiscardedBlock discardedBlock // guarded by mutex
+	// hasCanceledTombstone is set from CancelDiscard until the next repair.
+	hasCanceledTombstone atomic.Bool
+	// tombstoneMutex serializes DiscardFiles and lowerCanceledTombstones. It is held during I/O.
+	tombstoneMutex sync.Mutex
 	// freedOffset is the start offset for which freePrefix has finished.
 	freedOffset atomic.Int64
 	// omittedPrefix is what ReadFile has last replaced with zeros.

@@ -24,6 +24,9 @@ func (l *Log) RepairFile(name string, position int64, data []byte) error {
 		err = l.files.repairRange(segment.baseOffset, position, data)
 		l.rebuiltIndex.Store(nil)
 	}
+	if err == nil {
+		err = l.lowerCanceledTombstones()
+	}
 	if err != nil {
 		return fmt.Errorf("repair segment %q: %w", name, err)
 	}
