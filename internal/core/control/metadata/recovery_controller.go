@@ -28,6 +28,8 @@ type GroupOverride struct {
 	// Voters may be retired. If there are none, the group restarts empty.
 	Voters []identity.Member
 	Log    raft.LogSummary
+	// IsRestartDeferred makes Voters the only members, but starts no generation. That is left to Recover.
+	IsRestartDeferred bool
 }
 
 // StartHistory returns the successor of v for a cluster that has lost its controller. It is
@@ -66,6 +68,12 @@ func (v *View) StartHistory(founderID identity.NodeID, lostNodeIDs []identity.No
 
 func (t *transaction) overrideGroup(override GroupOverride) {
 	group, _ := t.GetGroup(override.GroupID)
+	if override.IsRestartDeferred {
+		group.Voters, group.PreferredLeader, group.IsLeaderPinned = override.Voters, override.Voters[0].NodeID, false
+		group.setMove(raft.Move{}, 0)
+		t.writeGroup(t.openVoterQuery(group))
+		return
+	}
 	if len(override.Voters) == 0 {
 		override.Voters = []identity.Member{t.issueMember(group.PreferredLeader)}
 	}

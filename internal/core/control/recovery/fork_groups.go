@@ -34,6 +34,10 @@ func (s *survey) listOverrides() (overrides []metadata.GroupOverride) {
 				override.Voters = append(override.Voters, survivor.Member)
 			}
 			overrides = append(overrides, override)
+		case s.isBestLogRetired(replicas) && !isLatestLogComplete(replicas):
+			// The view would delete that log. It may lack committed entries, so a restart needs the operator's consent.
+			voters := []identity.Member{chooseSurvivors(replicas)[0].Member}
+			overrides = append(overrides, metadata.GroupOverride{GroupID: group.ID, Voters: voters, IsRestartDeferred: true})
 		}
 	}
 	return overrides
@@ -48,6 +52,14 @@ func (s *survey) wereMembersCopiedBefore(group metadata.Group) bool {
 		}
 	}
 	return true
+}
+
+// isBestLogRetired reports whether replicas have a log, and the view retires all that have the best one.
+func (s *survey) isBestLogRetired(replicas []Replica) bool {
+	survivors := chooseSurvivors(replicas)
+	return len(survivors) > 0 && !slices.ContainsFunc(replicas, func(state Replica) bool {
+		return compareLogs(state, survivors[0]) == 0 && !s.view.IsReplicaRetired(state.Member.ReplicaID)
+	})
 }
 
 // hasOtherVoters reports whether a log disagrees with the voters of group.
