@@ -12,6 +12,7 @@ import (
 	"github.com/churnlog/churnlog/internal/core/control/controller"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/coretest"
+	"github.com/churnlog/churnlog/internal/testing/knownbug"
 )
 
 func TestAbandonedSubmissionDoesNotUndoLaterOne(t *testing.T) {
@@ -191,24 +192,37 @@ func TestConcurrentRequestsWithSlowPlacementsAllFinish(t *testing.T) {
 	}
 }
 
-func TestRefusedCreationsDoNotStarveADistantAlteration(t *testing.T) {
+// alterBesideRepetitions alters a topic through a distant node, while the controller leader repeats another request.
+func alterBesideRepetitions(t *testing.T, newRequest func(metadata.Topic) controller.Request) error {
 	c := coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: 3})
 	topic := c.CreateTopic("events", 1, metadata.TopicSettings{})
 	c.WaitUntilBalanced()
 	leader := c.WaitForLeader(identity.ControllerGroupID)
 	distant := c.Nodes[(slices.Index(c.Nodes, leader)+1)%3]
 	c.Fabric.SetDelay(distant.HostName, leader.HostName, 150*time.Millisecond)
-	var repeatCreation func()
-	repeatCreation = func() {
-		creation := &controller.CreateTopic{ID: identity.Token{1}, Name: "events", PartitionCount: 1}
-		leader.Agent.Submit(controller.Request{CreateTopic: creation}, func(*metadata.View, error) {})
-		c.Simulator.Schedule(50*time.Millisecond, repeatCreation)
+	var repeatRequest func()
+	repeatRequest = func() {
+		leader.Agent.Submit(newRequest(topic), func(*metadata.View, error) {})
+		c.Simulator.Schedule(50*time.Millisecond, repeatRequest)
 	}
-	repeatCreation()
+	repeatRequest()
 	_, err := coretest.Await(distant, func(done func(*metadata.View, error)) {
 		distant.Agent.Submit(controller.Request{AlterTopic: &controller.AlterTopic{ID: topic.ID, RetentionTime: new(time.Hour)}}, done)
 	})
-	require.NoError(t, err)
+	return err
+}
+
+func TestRefusedCreationsDoNotStarveADistantAlteration(t *testing.T) {
+	require.NoError(t, alterBesideRepetitions(t, func(topic metadata.Topic) controller.Request {
+		return controller.Request{CreateTopic: &controller.CreateTopic{ID: identity.Token{1}, Name: topic.Name, PartitionCount: 1}}
+	}))
+}
+
+func TestRepeatedAlterationsDoNotStarveADistantOne(t *testing.T) {
+	err := alterBesideRepetitions(t, func(topic metadata.Topic) controller.Request {
+		return controller.Request{AlterTopic: &controller.AlterTopic{ID: topic.ID, RetentionTime: new(topic.Settings.RetentionTime)}}
+	})
+	knownbug.ExpectFailure(t, "repeated-requests-starve-distant-change", "timed out or was abandoned", func(t require.TestingT) { require.NoError(t, err) })
 }
 
 // Tickets of different releases must revoke each other.
