@@ -6,6 +6,4 @@ Both come from code review (a model).
 below the start offset of its source's applied state, so their deletion is committed. A replica that wins an election has that entry, and applies it
 before it serves. Only a disaster recovery can lose the entry, and [that case is fixed](bug-survivor-lists-discarded-segments.md).
 
-**A topic of one replica is not created beside an outdated disk.** Seen once in a simulated cluster, and not traced. While a restored node waited for
-`recover apply`, a new topic with a sole replica per node was still being created after 2 minutes. Probably the check for an outdated disk also holds new
-replicas. Nothing is lost, and `status` names `recover plan` in that state.
+**A topic of one replica is not created beside an outdated disk.** Reproduced, and [still open](bug-topic-creation-waits-for-restored-node.md).

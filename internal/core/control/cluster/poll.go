@@ -51,7 +51,7 @@ func (a *Agent) describeHealth(lag *lagCheck) controller.NodeHealth {
 	health.RecoveringGroupIDs = &recoveringIDs
 	health.DamagedGroupIDs = a.config.ListDamagedGroups()
 	for _, assignment := range a.reconciler.assignments {
-		if a.config.Host.IsSoleLogTruncated(assignment.GroupID) {
+		if a.config.Host.IsSoleLogTruncated(assignment.GroupID) || a.isSoleLogMissing(assignment.GroupID) {
 			health.TruncatedGroupIDs = append(health.TruncatedGroupIDs, assignment.GroupID)
 		}
 	}

@@ -94,6 +94,16 @@ func (a *Agent) IsSoleReplicaOutdated(groupID identity.GroupID) bool {
 	return a.isSoleVoter(commit.GroupID) && a.isInCurrentGeneration(commit.GroupID, commit.Term) && witnessed.LastPosition.Index < commit.Index
 }
 
+// isSoleLogMissing reports whether this node has the only voter of a group, but no log for it, as after the
+// restore of a backup that precedes the replica. An initial voter gets its log when it is opened.
+func (a *Agent) isSoleLogMissing(groupID identity.GroupID) bool {
+	if !a.isSoleVoter(groupID) {
+		return false
+	}
+	status, exists := a.config.Host.GetStatus(groupID)
+	return exists && status.LastPosition.Index == 0
+}
+
 // isInCurrentGeneration is false once a disaster recovery has accepted the loss of what term has committed.
 func (a *Agent) isInCurrentGeneration(groupID identity.GroupID, term raft.Term) bool {
 	group, _ := a.GetView().GetGroup(groupID)

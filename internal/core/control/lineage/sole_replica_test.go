@@ -194,3 +194,51 @@ func TestRestoredSoleReplicaWaitsIfItsFirstPeerKnowsOnlyAnOldCommit(t *testing.T
 	s.Fabric.Heal()
 	s.requireEventsWait()
 }
+
+func TestStatusNamesTheRecoveryOfASoleReplicaThatIsNewerThanTheBackup(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1, 3, version.Supported.Max)
+	s := soleReplicas{fixture: f, node: f.Nodes[2]}
+	backup := takeBackup(s.node)
+	s.eventsID = s.createSoleReplica("events-sole")
+	s.appendRecord(s.eventsID)
+	s.Simulator.RunFor(settleTime)
+	s.restoreNode(backup)
+
+	status, err := coretest.Await(s.node, s.node.Agent.GetClusterStatus)
+	require.NoError(t, err)
+	require.Regexp(t, "recover plan`\\): events-sole/", status.Blockers)
+	s.applyRecovery()
+}
+
+func (s soleReplicas) applyRecovery() {
+	_, err := coretest.Await(s.node, func(done func(struct{}, error)) {
+		s.node.Recovery.ApplyDisaster(nil, func(err error) { done(struct{}{}, err) })
+	})
+	require.NoError(s.t, err)
+	s.WaitUntilHealthy()
+}
+
+func TestTopicOfOneReplicaIsCreatedWhileANodeAwaitsARecovery(t *testing.T) {
+	t.Parallel()
+	s := newSoleReplicas(t)
+	backup := takeBackup(s.node)
+	s.appendRecord(s.eventsID)
+	s.Simulator.RunFor(settleTime)
+	s.restoreNode(backup)
+
+	topicID := identity.NewToken(s.Random)
+	_, err := s.Submit(controller.Request{CreateTopic: &controller.CreateTopic{
+		ID: topicID, Name: "later", PartitionCount: 2 * len(s.Nodes), Settings: metadata.TopicSettings{ReplicaCount: 1},
+	}})
+	require.NoError(t, err)
+	s.Simulator.RunFor(2 * settleTime)
+	topic, exists := s.GetView().GetTopicByID(topicID)
+	require.True(t, exists)
+	isLeaderless := func(groupID identity.GroupID) bool { return s.FindLeader(groupID) == nil }
+	knownbug.ExpectFailure(t, "topic-creation-waits-for-restored-node", "a partition has no leader", func(t require.TestingT) {
+		require.False(t, slices.ContainsFunc(topic.Groups, isLeaderless), "a partition has no leader")
+	})
+	s.applyRecovery()
+	require.False(t, slices.ContainsFunc(topic.Groups, isLeaderless))
+}
