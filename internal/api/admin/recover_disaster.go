@@ -48,7 +48,7 @@ type Survivor struct {
 	IsRecovering bool       `json:"recovering"`
 	CommitIndex  raft.Index `json:"commit_index"`
 	LastIndex    raft.Index `json:"last_index"`
-	// HighWatermark follows the last record that a partition has applied. Its log may hold more.
+	// HighWatermark follows the last record that a partition keeps if it continues from this log.
 	HighWatermark int64 `json:"high_watermark"`
 }
 

@@ -63,6 +63,12 @@ func (g *Group) GetLastIndex() Index { return g.log.getLastIndex() }
 // GetLastPosition returns the position of the last entry, or zero for an empty replica.
 func (g *Group) GetLastPosition() Position { return g.log.getLastPosition() }
 
+// GetEntriesAfter returns the entries in memory that follow index. The result aliases the log.
+func (g *Group) GetEntriesAfter(index Index) []Entry {
+	lastIndex := g.log.getLastIndex()
+	return g.log.getEntries(min(max(index, g.log.base.Index), lastIndex), lastIndex)
+}
+
 // GetConfiguration returns the configuration in effect, which may be uncommitted.
 func (g *Group) GetConfiguration() Configuration { return *g.getConfiguration() }
 

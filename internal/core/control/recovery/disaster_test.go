@@ -350,3 +350,21 @@ func TestInterruptedRecoveryIsCompletedByAnotherNode(t *testing.T) {
 		})
 	}
 }
+
+func TestPlanCountsTheUnappliedRecordsOfARestartedSurvivor(t *testing.T) {
+	t.Parallel()
+	const recordCount = 10
+	f := newFixture(t, 1, shape{nodeCount: 3, partitionCount: 1, replicaCount: 3})
+	groupID := f.groupIDs[0]
+	survivor := f.WaitForLeader(groupID)
+	lost := omitNodes(f.Nodes, survivor)
+	lost[0].Kill() // every quorum now includes the survivor
+	require.NoError(t, survivor.Append(groupID, slices.Repeat([]string{"kept"}, recordCount)...).Err)
+	runOnEach(nodeList{lost[1], survivor}, (*coretest.Node).Kill)
+	runOnEach(nodeList{survivor}, (*coretest.Node).Start, (*coretest.Node).WaitUntilReady)
+	f.Simulator.RunFor(time.Second)
+
+	best := findGroupRecovery(f.runRecovery(survivor), groupID).Survivors[0]
+	require.Equal(t, recordCount, f.appendValue(f.Nodes, groupID, "after"))
+	require.EqualValues(t, recordCount, best.EndOffset)
+}

@@ -52,7 +52,7 @@ type Replica struct {
 	IsRecovering  bool               `cbor:"6,keyasint,omitempty"`
 	Log           raft.LogSummary    `cbor:"7,keyasint"`
 	Configuration raft.Configuration `cbor:"8,keyasint"`
-	// EndOffset follows the last record that a partition has applied.
+	// EndOffset follows the last record in a partition's log, applied or not.
 	EndOffset int64 `cbor:"9,keyasint,omitempty"`
 	// IsFrozen means that the replica has not entered Generation, and so cannot vote.
 	IsFrozen bool `cbor:"10,keyasint,omitempty"`
@@ -240,13 +240,16 @@ func (s *Service) describeLocalNode() nodeSurvey {
 		if status.GroupID == identity.ControllerGroupID {
 			state.SilentPeers = agent.ListSilentPeers()
 		}
+		if machine, isPartition := status.Machine.(*partition.Machine); isPartition {
+			state.EndOffset = machine.PredictEndOffset(s.config.Host.ListUnappliedEntries(status.GroupID))
+		}
 		answer.Replicas = append(answer.Replicas, state)
 	}
 	return answer
 }
 
 func describeReplica(nodeID identity.NodeID, status *replica.Status) Replica {
-	state := Replica{
+	return Replica{
 		GroupID:       status.GroupID,
 		Member:        identity.Member{ReplicaID: status.ReplicaID, NodeID: nodeID},
 		Generation:    status.AssignedGeneration,
@@ -258,8 +261,4 @@ func describeReplica(nodeID identity.NodeID, status *replica.Status) Replica {
 		SizeBytes:     status.SizeBytes,
 		IsFrozen:      status.AssignedGeneration != status.Term.GetGeneration(),
 	}
-	if machine, isPartition := status.Machine.(*partition.Machine); isPartition {
-		state.EndOffset = machine.GetOffsets().End
-	}
-	return state
 }

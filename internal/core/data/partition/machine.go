@@ -69,6 +69,8 @@ type Machine struct {
 	attributes attributes
 	producers  producerTable
 	log        *segment.Log
+	// dryRunEndOffset replaces log if isDryRun holds.
+	dryRunEndOffset int64
 }
 
 var (
@@ -125,6 +127,9 @@ func (m *Machine) Apply(term uint64, command []byte) statemachine.Result {
 		m.lastAppendGeneration = raft.Term(term).GetGeneration()
 		baseOffset, err := m.appendBatch(body, origin, digest, raft.Term(term).GetLeaderEpoch(), m.advanceClock(timeMillis))
 		return statemachine.Result{Value: uint64(baseOffset), Err: err}
+	case m.isDryRun():
+		m.advanceClock(timeMillis)
+		return statemachine.Result{}
 	case kind == commandMaintain:
 		step, err := codec.Unmarshal[maintenance](body)
 		if err == nil {
@@ -161,6 +166,11 @@ func (m *Machine) appendBatch(
 }
 
 func (m *Machine) storeBatch(batch []byte, leaderEpoch int32, nowMillis int64) (baseOffset int64) {
+	if m.isDryRun() {
+		baseOffset = m.dryRunEndOffset
+		m.dryRunEndOffset += int64(recordbatch.Header(batch).GetRecordCount())
+		return baseOffset
+	}
 	if m.log.GetActiveBytes()+int64(len(batch)) > m.attributes.segmentBytes {
 		m.log.Roll()
 	}

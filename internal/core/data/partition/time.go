@@ -12,7 +12,9 @@ func (m *Machine) advanceClock(commandMillis int64) (storedMillis int64) {
 		return statemachine.UnknownMillis
 	}
 	nowMillis := max(m.attributes.clockMillis, commandMillis)
-	m.log.SetUnknownAppendTimes(nowMillis)
+	if !m.isDryRun() {
+		m.log.SetUnknownAppendTimes(nowMillis)
+	}
 	m.producers.setUnknownAppendTimes(nowMillis)
 	if nowMillis > m.attributes.clockMillis {
 		m.attributes.clockMillis = nowMillis

@@ -147,6 +147,15 @@ func (h *Host) ListFollowers(groupID identity.GroupID) []raft.FollowerStatus {
 	return slices.Collect(r.group.Followers())
 }
 
+// ListUnappliedEntries returns the rest of a replica's log, committed or not. The result is valid until the log changes.
+func (h *Host) ListUnappliedEntries(groupID identity.GroupID) []raft.Entry {
+	r := h.replicas[groupID]
+	if r == nil {
+		return nil
+	}
+	return r.group.GetEntriesAfter(r.appliedIndex)
+}
+
 // GetMetadataBytes returns the encoded size of the Raft state that a replica
 // persists besides its entries, or 0 if the node has no replica of the group.
 func (h *Host) GetMetadataBytes(groupID identity.GroupID) int {
