@@ -13,7 +13,7 @@ waits for `recover apply`, whose plan names the possible loss.
 **Rejected.** An automatic restart from that log could silently lose records from before the backup.
 
 **Limit.** No archive has a log that moved from a node that was copied later to one that was copied earlier. That partition still restarts empty.
-[restore-ignores-removed-node](bug-restore-ignores-removed-node.md) is open.
+[restore-ignores-removed-node](bug-restore-ignores-removed-node.md) covers the archive of a removed node.
 
 **Cost.** Such a group needs `recover apply` even if members with older logs could have elected a leader. It restarts with one replica.
 

@@ -1,15 +1,20 @@
-# A restore ignores the archive of a node that was removed during the backup
+# A restore ignored the archive of a node that was removed during the backup
 
-**Found by** code review (a model) of [restore-deletes-only-log](bug-restore-deletes-only-log.md). **Open.**
+**Found by** code review (a model) of [restore-deletes-only-log](bug-restore-deletes-only-log.md).
 
-**Symptom.** A sole replica's node and its successor are copied, the former is removed, and a third node is copied. After the restore, `recover plan` announces
-the loss of all records and `recover apply` restarts the partition empty, although the removed node's archive has its log.
+**Symptom.** A sole replica's node and its successor were copied, the former was removed, and a third node was copied. After the restore, `recover apply`
+restarted the partition empty, although the removed node's archive had its log.
 
-**Cause.** The newest view retires that node, so the fork does not survey it.
+**Cause.** The newest view retires that node, so the other copies refused it and the fork did not survey it.
 
-**Why it is open.** Keeping retired replicas does not help, because only surveyed ones can be kept. A fix must suspend the retirement of nodes until the fork
-has a controller, and add the node to the view again, where another may have its name and broker ID. That has not been tried.
+**Fix.** No retirement is final until the fork has a controller. Each copy reports the nodes of its stored view that the newest one retires. If the members lack a
+complete log of some group, the fork waits for those nodes and counts their logs. A node whose log is kept returns in state `removing`, with a free broker ID.
 
-**Avoid it.** Remove no node during a backup. To get the records, restore only the archives from before the removal, and run `recover apply`.
+**Cost.** In that case, a fork without the removed node's archive needs `recover apply` before it has a controller. A survey of a fork starts again after each newer view.
 
-**Test.** `TestForkKeepsTheOnlyLogOnANodeThatWasRemovedDuringTheBackup` is the expected failure. It also checks that the earlier archives yield the records.
+**Limits.** If another archive is missing too, `recover plan` lists only the members' logs, so it can announce an empty restart for a partition that `recover apply` then keeps.
+The fork does not wait for a node that no other copy's view lists.
+
+**Tests.** Without the fix, the partition stays leaderless in `TestForkKeepsTheOnlyLogOnANodeThatWasRemovedDuringTheBackup`, and is empty in
+`TestForkKeepsTheOnlyLogOnANodeThatWasRebuiltDuringTheBackup`. `TestForkWaitsForARemovedNodeUntilTheOperatorAcceptsTheLoss` and
+`TestForkNeedsNoRemovedNodeIfTheMembersHaveAllRecords` cover a missing archive.

@@ -58,7 +58,7 @@ func (a *Agent) IsDeparting(nodeID identity.NodeID) bool { return a.soft.isDepar
 
 func (a *Agent) isNodeRetired(nodeID identity.NodeID) bool {
 	view := a.GetView()
-	return view != nil && view.IsNodeRetired(nodeID)
+	return view != nil && view.IsNodeRetirementFinal(nodeID)
 }
 
 // announcePresence publishes this node's addresses in a generation above

@@ -35,6 +35,19 @@ func (a *Agent) GetStoredLastGroupID() identity.GroupID {
 	return a.reconciler.durableView.LastGroupID
 }
 
+// ListRemovedNodes returns the nodes of a forked copy's stored view that a later copy's view has retired.
+// It omits lost nodes, and returns nil once the fork has a controller.
+func (a *Agent) ListRemovedNodes() (nodes []metadata.Node) {
+	if view, stored := a.GetView(), a.reconciler.durableView; stored != nil && view.IsForking() {
+		for node := range stored.Nodes() {
+			if view.IsNodeRetired(node.ID) && !node.IsLost {
+				nodes = append(nodes, node)
+			}
+		}
+	}
+	return nodes
+}
+
 // ListLinkedNodes returns the peers whose link is up, sorted.
 func (a *Agent) ListLinkedNodes() []identity.NodeID { return slices.Sorted(maps.Keys(a.soft.links)) }
 

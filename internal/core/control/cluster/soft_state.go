@@ -234,7 +234,7 @@ func (s *softState) dropRetired(view *metadata.View, delta *metadata.Delta) {
 	s.mutex.Lock()
 	defer s.finishWrite()
 	if delta == nil {
-		maps.DeleteFunc(s.presences, func(id identity.NodeID, _ presence) bool { return view.IsNodeRetired(id) })
+		maps.DeleteFunc(s.presences, func(id identity.NodeID, _ presence) bool { return view.IsNodeRetirementFinal(id) })
 		maps.DeleteFunc(s.leaders, func(id identity.GroupID, _ replica.Leader) bool { return view.IsGroupRetired(id) })
 		return
 	}

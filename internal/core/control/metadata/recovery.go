@@ -118,10 +118,16 @@ func (t *transaction) startGeneration(group Group, voters []identity.Member, log
 // IsRestarting reports whether g has yet to report the first configuration of its generation.
 func (g Group) IsRestarting() bool { return g.IsMoving() && g.Move.Version == g.Origin.MoveVersion }
 
-// IsNodeExcluded reports whether a node is retired or lost. Both are permanent.
+// IsNodeRetirementFinal is IsNodeRetired, but false until a fork has a controller. A node that
+// was removed during the backup may have a log that StartHistory keeps.
+func (v *View) IsNodeRetirementFinal(id identity.NodeID) bool {
+	return v.IsNodeRetired(id) && !v.IsForking()
+}
+
+// IsNodeExcluded reports whether a node is lost, or its retirement is final. Both are permanent.
 func (v *View) IsNodeExcluded(id identity.NodeID) bool {
 	if node, exists := v.nodes.get(id); exists {
 		return node.IsLost
 	}
-	return v.IsNodeRetired(id)
+	return v.IsNodeRetirementFinal(id)
 }

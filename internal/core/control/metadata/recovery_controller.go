@@ -30,6 +30,8 @@ type GroupOverride struct {
 	Log    raft.LogSummary
 	// IsRestartDeferred makes Voters the only members, but starts no generation. That is left to Recover.
 	IsRestartDeferred bool
+	// RemovedNodes are the retired nodes of Voters. They become members again, in state NodeRemoving.
+	RemovedNodes []Node
 }
 
 // StartHistory returns the successor of v for a cluster that has lost its controller. It is
@@ -67,6 +69,12 @@ func (v *View) StartHistory(founderID identity.NodeID, lostNodeIDs []identity.No
 }
 
 func (t *transaction) overrideGroup(override GroupOverride) {
+	for _, node := range override.RemovedNodes {
+		if t.IsNodeRetired(node.ID) {
+			node.State, node.BrokerID = NodeRemoving, t.findFreeBrokerID(nil)
+			t.writeNode(node)
+		}
+	}
 	group, _ := t.GetGroup(override.GroupID)
 	if override.IsRestartDeferred {
 		group.Voters, group.PreferredLeader, group.IsLeaderPinned = override.Voters, override.Voters[0].NodeID, false

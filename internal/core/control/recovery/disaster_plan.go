@@ -70,7 +70,7 @@ func (s *Service) planDisaster(done func(*survey, DisasterPlan, error)) {
 }
 
 func (s *survey) buildDisasterPlan() DisasterPlan {
-	plan := DisasterPlan{View: s.view, SurvivingNodeIDs: s.listAnsweringNodes()}
+	plan := DisasterPlan{View: s.view, SurvivingNodeIDs: s.listAnsweringMembers()}
 	isMissed := map[identity.NodeID]bool{}
 	for group := range s.view.Groups() {
 		// A creating group has no data, and placement replaces it, unless the controller's log is lost.

@@ -2,6 +2,8 @@ package recovery
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -59,7 +61,7 @@ func (r *forkRun) startController(result *survey, err error) {
 		r.finishStep(err)
 		return
 	}
-	r.acquireLeases(result.listAnsweringNodes(), result.view.Version, func(err error) {
+	r.acquireLeases(result.listAnsweringMembers(), result.view.Version, func(err error) {
 		if err == nil {
 			r.config.Logger.Info("starting the controller of the forked cluster from the newest view",
 				"cluster_id", result.view.ClusterID.String(), "view_version", result.view.Version)
@@ -82,6 +84,11 @@ func (s *survey) checkAllAnswered() error {
 	for node := range s.view.Nodes() {
 		if !node.IsLost && !s.hasAnswered(node.ID) {
 			absentNodes = append(absentNodes, describeNode(s.view, node.ID))
+		}
+	}
+	if len(s.removedNodes) > 0 && s.needsRemovedNodes() {
+		for _, nodeID := range slices.DeleteFunc(slices.Sorted(maps.Keys(s.removedNodes)), s.hasAnswered) {
+			absentNodes = append(absentNodes, fmt.Sprintf("%q (ID %d, removed during the backup)", s.removedNodes[nodeID].Name, nodeID))
 		}
 	}
 	if len(absentNodes) > 0 {

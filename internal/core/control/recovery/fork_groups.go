@@ -13,14 +13,12 @@ func (s *survey) listOverrides() (overrides []metadata.GroupOverride) {
 	if !s.view.IsForking() {
 		return nil
 	}
-	copied := map[identity.GroupID][]Replica{}
-	for node := range s.view.Nodes() {
-		for _, state := range s.answers[node.ID].Replicas {
-			copied[state.GroupID] = append(copied[state.GroupID], state)
-		}
-	}
+	copied := s.collectCopiedReplicas()
 	for group := range s.view.Groups() {
-		replicas := slices.DeleteFunc(copied[group.ID], func(state Replica) bool { return state.Generation != group.Origin.Generation })
+		replicas := copied[group.ID]
+		if !s.mayMembersLackEntries(group, replicas) {
+			replicas = s.omitRemovedNodes(replicas)
+		}
 		switch {
 		case group.ID == identity.ControllerGroupID:
 		case len(replicas) == 0 && s.wereMembersCopiedBefore(group):
@@ -40,7 +38,52 @@ func (s *survey) listOverrides() (overrides []metadata.GroupOverride) {
 			overrides = append(overrides, metadata.GroupOverride{GroupID: group.ID, Voters: voters, IsRestartDeferred: true})
 		}
 	}
+	for index, override := range overrides {
+		for _, voter := range override.Voters {
+			if node, isRemoved := s.removedNodes[voter.NodeID]; isRemoved {
+				overrides[index].RemovedNodes = append(overrides[index].RemovedNodes, node)
+			}
+		}
+	}
 	return overrides
+}
+
+// collectCopiedReplicas returns the replicas of each group's generation on members and removed nodes, even retired replicas.
+func (s *survey) collectCopiedReplicas() map[identity.GroupID][]Replica {
+	copied := map[identity.GroupID][]Replica{}
+	for _, nodeID := range s.listAnsweringNodes() {
+		_, isRemoved := s.removedNodes[nodeID]
+		if _, isMember := s.view.GetNode(nodeID); !isMember && !isRemoved {
+			continue
+		}
+		for _, state := range s.answers[nodeID].Replicas {
+			if group, _ := s.view.GetGroup(state.GroupID); state.Generation == group.Origin.Generation {
+				copied[state.GroupID] = append(copied[state.GroupID], state)
+			}
+		}
+	}
+	return copied
+}
+
+func (s *survey) omitRemovedNodes(replicas []Replica) []Replica {
+	return slices.DeleteFunc(slices.Clone(replicas), func(state Replica) bool { return s.view.IsNodeRetired(state.Member.NodeID) })
+}
+
+// needsRemovedNodes reports whether only the copy of a removed node may have an entry from before the backup.
+func (s *survey) needsRemovedNodes() bool {
+	copied := s.collectCopiedReplicas()
+	for group := range s.view.Groups() {
+		if group.ID != identity.ControllerGroupID && !s.wereMembersCopiedBefore(group) && s.mayMembersLackEntries(group, copied[group.ID]) {
+			return true
+		}
+	}
+	return false
+}
+
+// mayMembersLackEntries reports whether those of replicas that are on nodes of the view have no complete log of group.
+func (s *survey) mayMembersLackEntries(group metadata.Group, replicas []Replica) bool {
+	replicas = s.omitRemovedNodes(replicas)
+	return !group.IsCreating && (len(chooseSurvivors(replicas)) == 0 || !isLatestLogComplete(replicas))
 }
 
 // wereMembersCopiedBefore reports whether the stored view of each member precedes the creation of group.

@@ -1,6 +1,7 @@
 package recovery_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -10,7 +11,6 @@ import (
 	"github.com/churnlog/churnlog/internal/core/control/controller"
 	"github.com/churnlog/churnlog/internal/core/control/recovery"
 	"github.com/churnlog/churnlog/internal/core/coretest"
-	"github.com/churnlog/churnlog/internal/testing/knownbug"
 )
 
 func (f *fixture) drainNodes(nodes ...*coretest.Node) {
@@ -82,30 +82,77 @@ func TestForkKeepsTheLogOfAMinorityOfFormerVoters(t *testing.T) {
 	})
 }
 
-func TestForkKeepsTheOnlyLogOnANodeThatWasRemovedDuringTheBackup(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, 1, shape{nodeCount: 4, partitionCount: 1, replicaCount: 1})
+// forkAroundRemoval copies one node after remove has retired the node of the first voter, and all others before.
+// The first node of the result is the copy of the retired one.
+func (f *fixture) forkAroundRemoval(remove func(*coretest.Node)) *fixture {
 	groupID := f.groupIDs[0]
 	f.appendValue(f.Nodes, groupID, "before")
 	early, fork, source := f.newFork(), f.newFork(), f.listVoters(groupID)[0]
 	early.addForkedCopies("drill", f.Nodes...)
-	f.RemoveNode(source.Agent.GetNodeID())
+	fork.addForkedCopies("drill", source)
+	remove(source)
 	f.waitForStoredMoves()
 	late := omitNodes(f.Nodes, source, f.listVoters(groupID)[0])[0]
-	earlyCopies := omitNodes(early.Nodes, early.Nodes[slices.Index(f.Nodes, late)])
+	fork.addForkedCopies("drill", late)
+	fork.addForkedCopies("drill", omitNodes(early.Nodes, early.Nodes[slices.Index(f.Nodes, source)], early.Nodes[slices.Index(f.Nodes, late)])...)
+	return fork
+}
 
-	partial := f.newFork()
-	partial.addForkedCopies("drill", earlyCopies...)
-	runOnEach(partial.Nodes, (*coretest.Node).Start)
-	partial.Simulator.RunFor(cleanupTime)
-	partial.runRecovery(partial.Nodes[0])
-	partial.requireConvergence()
-	partial.requireValues(groupID, "before")
+func (f *fixture) removeMember(node *coretest.Node) { f.RemoveNode(node.Agent.GetNodeID()) }
 
-	fork.addForkedCopies("drill", append(nodeList{late}, earlyCopies...)...)
-	fork.recoverFork()
-	values := readValues(fork.WaitForLeader(groupID), groupID)
-	knownbug.ExpectFailure(t, "restore-ignores-removed-node", `does not contain "before"`, func(t require.TestingT) {
-		require.Contains(t, values, "before")
+// requireRecordsAfterRetirement requires that the first node is removed again, and that its record outlasts it.
+func (f *fixture) requireRecordsAfterRetirement() {
+	f.WaitUntil("the removed node is retired", func() bool { return f.Nodes[0].IsRetired })
+	f.Nodes[0].Kill()
+	f.requireConvergence()
+	f.requireValues(f.groupIDs[0], "before")
+}
+
+func TestForkKeepsTheOnlyLogOnANodeThatWasRemovedDuringTheBackup(t *testing.T) {
+	for _, startDelay := range []time.Duration{0, cleanupTime} {
+		t.Run(fmt.Sprint("startDelay=", startDelay), func(t *testing.T) {
+			runDisaster(t, shape{nodeCount: 4, partitionCount: 1, replicaCount: 1}, func(_ *testing.T, f *fixture) {
+				fork := f.forkAroundRemoval(f.removeMember)
+				runOnEach(fork.Nodes[1:], (*coretest.Node).Start)
+				fork.Simulator.RunFor(startDelay)
+				fork.Nodes[0].Start()
+				fork.waitForForkedController()
+				fork.requireRecordsAfterRetirement()
+			})
+		})
+	}
+}
+
+// The successor has the name of the removed node, and no copy.
+func TestForkKeepsTheOnlyLogOnANodeThatWasRebuiltDuringTheBackup(t *testing.T) {
+	runDisaster(t, shape{nodeCount: 4, partitionCount: 1, replicaCount: 1}, func(t *testing.T, f *fixture) {
+		fork := f.forkAroundRemoval((*coretest.Node).Rebuild)
+		runOnEach(fork.Nodes, (*coretest.Node).Start)
+		fork.Simulator.RunFor(cleanupTime)
+		plan := fork.runRecovery(fork.Nodes[1])
+		require.Len(t, plan.LostNodeIDs, 1)
+		fork.requireRecordsAfterRetirement()
+	})
+}
+
+func TestForkWaitsForARemovedNodeUntilTheOperatorAcceptsTheLoss(t *testing.T) {
+	runDisaster(t, shape{nodeCount: 4, partitionCount: 1, replicaCount: 1}, func(t *testing.T, f *fixture) {
+		fork := f.forkAroundRemoval(f.removeMember)
+		runOnEach(fork.Nodes[1:], (*coretest.Node).Start)
+		fork.Simulator.RunFor(cleanupTime)
+		plan := fork.runRecovery(fork.Nodes[1])
+		require.True(t, plan.View.IsForking())
+		require.Equal(t, recovery.ActionRestartEmpty, findGroupRecovery(plan, f.groupIDs[0]).Action)
+		fork.requireConvergence()
+	})
+}
+
+func TestForkNeedsNoRemovedNodeIfTheMembersHaveAllRecords(t *testing.T) {
+	runDisaster(t, shape{nodeCount: 4, partitionCount: 1, replicaCount: 3}, func(_ *testing.T, f *fixture) {
+		fork := f.forkAroundRemoval(f.removeMember)
+		runOnEach(fork.Nodes[1:], (*coretest.Node).Start)
+		fork.waitForForkedController()
+		fork.Nodes[0].Start()
+		fork.requireRecordsAfterRetirement()
 	})
 }

@@ -39,6 +39,8 @@ type nodeSurvey struct {
 	Disk controller.DiskUsage `cbor:"21,keyasint,omitzero"`
 	// MaxVersion is 0 from a node that supports no cluster version above 2.
 	MaxVersion version.Number `cbor:"22,keyasint,omitempty"`
+	// RemovedNodes is the result of cluster.Agent.ListRemovedNodes.
+	RemovedNodes []metadata.Node `cbor:"23,keyasint,omitempty"`
 }
 
 // Replica is the state of a replica at the time of a survey.
@@ -78,22 +80,29 @@ type survey struct {
 	failures map[identity.NodeID]error
 	// replicas omits retired ones, and is ordered by NodeID within a group.
 	replicas map[identity.GroupID][]Replica
+	// removedNodes is the union of the RemovedNodes of answers.
+	removedNodes map[identity.NodeID]metadata.Node
 }
 
 // surveyNodes asks every node that is not lost, and advances the views on both sides.
 func (s *Service) surveyNodes(done func(*survey, error)) {
-	s.extendSurvey(&survey{answers: map[identity.NodeID]nodeSurvey{}, failures: map[identity.NodeID]error{}}, done)
+	s.extendSurvey(&survey{
+		view: s.config.Agent.GetView(), answers: map[identity.NodeID]nodeSurvey{}, failures: map[identity.NodeID]error{},
+		removedNodes: map[identity.NodeID]metadata.Node{},
+	}, done)
 }
 
 // extendSurvey repeats until the answers reveal no further node and no newer view.
 func (s *Service) extendSurvey(result *survey, done func(*survey, error)) {
-	agent := s.config.Agent
-	if result.view = agent.GetView(); result.view == nil || agent.IsRetired() {
+	agent, previousView := s.config.Agent, result.view
+	if result.view = agent.GetView(); result.view == nil || agent.IsRetired() || result.view.IsNodeRetired(agent.GetNodeID()) {
 		done(nil, errNoView)
 		return
 	}
 	unaskedIDs, sourceID := result.listUnaskedNodes(), result.findNewestView()
 	switch newestVersion := result.answers[sourceID].View.Version; {
+	case result.view != previousView && result.view.IsForking():
+		s.surveyNodes(done) // RemovedNodes depends on the view of the request
 	case len(unaskedIDs) > 0:
 		s.askNodes(unaskedIDs, result, func() { s.extendSurvey(result, done) })
 	case !result.hasAnswered(agent.GetNodeID()):
@@ -128,6 +137,9 @@ func (s *Service) askNodes(nodeIDs []identity.NodeID, result *survey, done func(
 				s.config.Agent.ReportFailedCall(nodeID) // the next survey waits less
 			} else {
 				result.answers[nodeID] = answer
+				for _, node := range answer.RemovedNodes {
+					result.removedNodes[node.ID] = node
+				}
 			}
 			finish()
 		})
@@ -138,6 +150,9 @@ func (s *survey) listUnaskedNodes() []identity.NodeID {
 	isKnown := s.collectLinkedNodes()
 	for node := range s.view.Nodes() {
 		isKnown[node.ID] = true
+	}
+	for nodeID := range s.removedNodes {
+		isKnown[nodeID] = true
 	}
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(isKnown)), func(nodeID identity.NodeID) bool {
 		return s.hasAnswered(nodeID) || s.failures[nodeID] != nil || s.view.IsNodeExcluded(nodeID)
@@ -175,6 +190,11 @@ func (s *survey) indexReplicas() {
 }
 
 func (s *survey) listAnsweringNodes() []identity.NodeID { return slices.Sorted(maps.Keys(s.answers)) }
+
+// listAnsweringMembers omits the copies of removed nodes, which answer until a fork has a controller.
+func (s *survey) listAnsweringMembers() []identity.NodeID {
+	return slices.DeleteFunc(s.listAnsweringNodes(), s.view.IsNodeRetired)
+}
 
 func (s *survey) hasAnswered(nodeID identity.NodeID) bool { return s.answers[nodeID].BootID != 0 }
 
@@ -233,6 +253,7 @@ func (s *Service) describeLocalNode() nodeSurvey {
 		StoredLastGroupID: agent.GetStoredLastGroupID(),
 		Disk:              agent.GetDiskUsage(),
 		MaxVersion:        agent.GetMaxVersion(),
+		RemovedNodes:      agent.ListRemovedNodes(),
 	}
 	for _, status := range s.config.Host.ListStatuses() {
 		status.CanCampaign = status.CanCampaign && !s.config.Host.IsSoleLogTruncated(status.GroupID)
