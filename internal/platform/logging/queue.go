@@ -2,6 +2,7 @@ package logging
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"log/slog"
 	"slices"
@@ -39,7 +40,7 @@ type queuedRecord struct {
 func NewQueue(output io.Writer, newHandler func(io.Writer) slog.Handler) *Queue {
 	q := &Queue{output: output}
 	q.hasSpace.L = &q.mutex
-	q.logger = slog.New(auditRouter{newHandler(droppingWriter{q}), newHandler(q)})
+	q.logger = slog.New(auditRouter{newHandler(droppingWriter{q}), allLevelsHandler{newHandler(q)}})
 	return q
 }
 
@@ -141,4 +142,20 @@ func (r auditRouter) WithAttrs(attributes []slog.Attr) slog.Handler {
 // WithGroup implements slog.Handler.
 func (r auditRouter) WithGroup(name string) slog.Handler {
 	return auditRouter{r.Handler.WithGroup(name), r.auditHandler.WithGroup(name)}
+}
+
+// allLevelsHandler ignores the minimum level of its Handler.
+type allLevelsHandler struct{ slog.Handler }
+
+// Enabled implements slog.Handler.
+func (allLevelsHandler) Enabled(context.Context, slog.Level) bool { return true }
+
+// WithAttrs implements slog.Handler.
+func (h allLevelsHandler) WithAttrs(attributes []slog.Attr) slog.Handler {
+	return allLevelsHandler{h.Handler.WithAttrs(attributes)}
+}
+
+// WithGroup implements slog.Handler.
+func (h allLevelsHandler) WithGroup(name string) slog.Handler {
+	return allLevelsHandler{h.Handler.WithGroup(name)}
 }

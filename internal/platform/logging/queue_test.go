@@ -33,3 +33,18 @@ func TestBlockedOutputDropsAndCountsAllButAuditRecords(t *testing.T) {
 		require.Contains(t, lines[5], "dropped_count=6")
 	})
 }
+
+func TestLogLevelDiscardsNoAuditRecord(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var output strings.Builder
+		queue := NewQueue(&output, func(output io.Writer) slog.Handler {
+			return slog.NewTextHandler(output, &slog.HandlerOptions{Level: slog.LevelError})
+		})
+		logger := NewLimiter(queue.GetLogger().Handler()).NewLogger()
+		logger.Info("ordinary")
+		logger.With(Audit).With("user", "ops").WithGroup("topic").Info("change", "name", "shipments")
+		queue.Flush()
+		require.NotContains(t, output.String(), "ordinary")
+		require.Contains(t, output.String(), "msg=change audit=true user=ops topic.name=shipments")
+	})
+}
