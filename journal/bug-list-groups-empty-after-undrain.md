@@ -13,7 +13,7 @@ without a request.
 cluster.
 
 **Cost.** The oldest node stays in its own Metadata while it exits. All nodes list for 10 minutes after it was down or drained. A
-listing can still be empty if its client keeps such Metadata while every broker in it restarts.
+listing could still be [empty after a restart of every broker](bug-list-groups-empty-after-rolling-restart.md).
 
 **Tests.** `TestMetadataNamesItsSenderOrTheLister` fails without the fix. `TestNodeRecordsAnOmittedListerWithoutAnyRequest` covers
 the recording. Two reproductions held in 3 of 3 runs, and that with SIGTERM in 10 of 10.

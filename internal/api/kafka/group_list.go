@@ -50,7 +50,20 @@ func (g *groupCall) listGroups(request *kmsg.ListGroupsRequest) kmsg.Response {
 func (s *Server) canRelyOnLister(view *metadata.View) bool {
 	s.recordOmissions(view)
 	listerID := selectLister(view)
-	return listerID != 0 && listerID < s.config.Cluster.GetNodeID() && !s.omittedNodes.contains(listerID)
+	return listerID != 0 && listerID < s.config.Cluster.GetNodeID() && !s.omittedNodes.contains(listerID) && !s.mayHaveMissedOmission(view)
+}
+
+// mayHaveMissedOmission reports whether a client can know this node's address from Metadata that precedes
+// this process. That requires an earlier process at the address: of this node, or of an older one that has left.
+func (s *Server) mayHaveMissedOmission(view *metadata.View) bool {
+	nodeID := s.config.Cluster.GetNodeID()
+	removedCount := nodeID - 1 // node IDs are consecutive from 1
+	for node := range view.Nodes() {
+		if node.ID < nodeID && node.State != metadata.NodeRemoving {
+			removedCount--
+		}
+	}
+	return (s.isRestart || removedCount > 0) && time.Since(s.startTime) < maxClientMetadataAge
 }
 
 // recordOmissions also runs without a request, because a client can have its Metadata from any node.

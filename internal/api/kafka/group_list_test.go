@@ -32,6 +32,26 @@ func TestNodeListsGroupsWhileItsClientsMayNotKnowTheLister(t *testing.T) {
 	require.True(t, second.canRelyOnLister(view))
 }
 
+func TestRestartedNodeListsGroups(t *testing.T) {
+	h := newHarness(t, Config{})
+	config := h.server.config
+	config.Cluster = clusterOfNode{h.cluster, 2}
+	restarted := NewServer(config)
+	defer func() { require.NoError(t, restarted.Shutdown(t.Context())) }()
+	require.False(t, restarted.canRelyOnLister(h.cluster.GetView()))
+	restarted.startTime = restarted.startTime.Add(-maxClientMetadataAge)
+	require.True(t, restarted.canRelyOnLister(h.cluster.GetView()))
+}
+
+func TestNewNodeListsGroupsOnlyIfAnOlderNodeHasLeft(t *testing.T) {
+	h := newHarness(t, Config{})
+	view := h.cluster.GetView()
+	for retiredCount := range identity.NodeID(2) {
+		server := &Server{config: Config{Cluster: clusterOfNode{h.cluster, view.LastNodeID + retiredCount + 1}}, startTime: time.Now()}
+		require.Equal(t, retiredCount == 0, server.canRelyOnLister(view))
+	}
+}
+
 func TestNodeRecordsAnOmittedListerWithoutAnyRequest(t *testing.T) {
 	const otherNodeID = 2
 	h := newHarness(t, Config{})

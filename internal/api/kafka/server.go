@@ -54,6 +54,10 @@ type Server struct {
 	metadataCache metadataCache
 	omittedNodes  omittedNodes
 
+	startTime time.Time
+	// isRestart is true if the node was already a member at startTime.
+	isRestart bool
+
 	receiveMemory  *budget
 	pendingMemory  *budget
 	responseMemory *budget
@@ -103,6 +107,8 @@ func NewServer(config Config) *Server {
 		responseMemory:  newBudget(config.ResponseMemoryBytes),
 		connections:     make(map[*connection]struct{}),
 
+		startTime:          time.Now(),
+		isRestart:          config.Cluster.GetNodeID() != 0,
 		acceptQueueEmptyAt: time.Now(),
 	}
 	s.closeContext, s.closeConnections = context.WithCancel(context.Background())
