@@ -59,7 +59,7 @@ groups:
   - name: churnlog-nodes
     rules:
       - alert: ChurnlogNodeUnreachable
-        expr: max by (job, node_name, node_id) (churnlog_cluster_unreachable_replicas{state!="maintenance"}) > 0
+        expr: max by (job, node_name, node_id) (churnlog_cluster_unreachable_replicas{state!~"maintenance|replaced"}) > 0
         for: 2m
         labels: { severity: warning }
         annotations:

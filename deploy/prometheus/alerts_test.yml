@@ -301,6 +301,7 @@ tests:
       - { series: 'churnlog_cluster_nodes{job="churnlog", instance="a", state="maintenance"}', values: 1x60 }
       - { series: 'churnlog_cluster_unreachable_replicas{job="churnlog", instance="a", node_id="2", state="drained"}', values: 0x60 }
       - { series: 'churnlog_cluster_unreachable_replicas{job="churnlog", instance="a", node_id="3", state="maintenance"}', values: 17x60 }
+      - { series: 'churnlog_cluster_unreachable_replicas{job="churnlog", instance="a", node_id="4", state="replaced"}', values: 17x60 }
       - { series: 'churnlog_cluster_under_replicated_groups{job="churnlog", instance="a"}', values: 17x60 }
       - { series: 'churnlog_cluster_reconfiguring_groups{job="churnlog", instance="a"}', values: 8x60 }
       - { series: 'churnlog_catchup_received_bytes_total{job="churnlog", instance="a"}', values: 0+1x30 30x30 }

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -52,8 +53,12 @@ func (l *sampleList) addMembers(members []controller.NodeStatus) {
 	for _, member := range members {
 		counts[member.State]++
 		if !member.IsLive {
+			state := member.State
+			if slices.ContainsFunc(members, func(other controller.NodeStatus) bool { return other.Name == member.Name && other.ID > member.ID }) {
+				state = "replaced"
+			}
 			*l = append(*l, newGauge("cluster_unreachable_replicas", member.ReplicaCount, "Replicas on each member that the controller leader cannot reach.").
-				addLabel("node_name", member.Name).addLabel("node_id", fmt.Sprint(member.ID)).addLabel("state", member.State))
+				addLabel("node_name", member.Name).addLabel("node_id", fmt.Sprint(member.ID)).addLabel("state", state))
 		}
 		for _, problem := range member.Problems {
 			*l = append(*l, newFlag("cluster_node_problem", true, "1 for each problem of a live member, such as its health state.").

@@ -17,6 +17,8 @@ func TestMemberMetricsNameUnreachableAndUnhealthyNodes(t *testing.T) {
 		{ID: 1, Name: "a", State: admin.NodeActive, IsLive: true},
 		{ID: 2, Name: "b", State: admin.NodeActive, IsLive: true, Problems: []string{controller.ProblemDiskFull, controller.ProblemClockSkew}},
 		{ID: 3, Name: "c", State: admin.NodeRemoving, ReplicaCount: 7},
+		{ID: 4, Name: "d", State: admin.NodeRemoving, ReplicaCount: 5},
+		{ID: 5, Name: "d", State: admin.NodeActive, IsLive: true},
 	})
 	var actual []string
 	for _, s := range samples {
@@ -29,5 +31,6 @@ func TestMemberMetricsNameUnreachableAndUnhealthyNodes(t *testing.T) {
 		"churnlog_cluster_node_problem [node_name node_id problem] [b 2 disk-full] 1",
 		"churnlog_cluster_node_problem [node_name node_id problem] [b 2 clock-skew] 1",
 		"churnlog_cluster_unreachable_replicas [node_name node_id state] [c 3 removing] 7",
+		"churnlog_cluster_unreachable_replicas [node_name node_id state] [d 4 replaced] 5",
 	}, actual)
 }
