@@ -49,6 +49,16 @@ func TestRunbookUpgradesGoesBackAndFinalizes(t *testing.T) {
 	s.finish()
 }
 
+func TestRunbookUpgradesWithATopicOfTwoReplicas(t *testing.T) {
+	t.Parallel()
+	s := startRunbookShell(t, 3, nil)
+	s.addPackage("current.deb", binaryPath)
+	script := "churnlog topic create pair --replicas 2\n" + readScript(t, upgradePage, "Install a release")
+	require.Contains(t, s.requireScript(script, "HOSTS=host-1 host-2 host-3", "PACKAGE=current.deb"), formatClusterVersion(version.Supported.Max))
+	s.requireScript("churnlog topic delete pair --yes")
+	s.finish()
+}
+
 // addPackage lets scripts install a package that has the executable at path.
 func (s *runbookShell) addPackage(name, path string) {
 	s.remoteCommands["sudo dpkg --install --force-confold "+name] = func(node *devcluster.Node) error {
