@@ -46,9 +46,13 @@ func startBackupShell(t *testing.T, nodeCount int) (s *runbookShell, backupDirec
 		"sudo tar -C /var/lib/churnlog -xf /var/backups/churnlog.tar --exclude ./shutdown",
 		"sudo tar -tf /var/backups/churnlog.tar ./identity",
 		`sudo env LC_ALL=C tar -tRf /var/backups/churnlog.tar ./identity | grep "Block of NULs"`,
-		"sudo tar -xOf /var/backups/churnlog.tar ./identity | od -An -v -tx1 | tr -dc 0-9a-f | grep -o "+s.waitFor(admin.Healthy).ClusterID,
 		"sudo find /var/lib/churnlog -maxdepth 0 -empty | grep .",
 		"sudo -u churnlog churnlog fork restore-1 --data-dir /var/lib/churnlog --yes")
+	matchCluster := "sudo tar -xOf /var/backups/churnlog.tar ./identity | od -An -v -tx1 | tr -dc 0-9a-f | grep -o " + s.waitFor(admin.Healthy).ClusterID
+	s.addLocalCommands(backupDirectory, matchCluster)
+	for nodeID := 1; nodeID <= nodeCount+1; nodeID++ {
+		s.addLocalCommands(backupDirectory, fmt.Sprintf("%s04%02x", matchCluster, nodeID))
+	}
 	return s, backupDirectory
 }
 
@@ -102,6 +106,10 @@ func TestRunbookBacksUpAndRestores(t *testing.T) {
 	followStep("Take a backup", "echo later | churnlog append ledger")
 	followStep("Run a drill", checkLedger+"echo drill | churnlog append ledger")
 	followStep("Restore one node", "churnlog read ledger | cmp - <(seq 1000; echo later)")
+	s.requireScript(readScript(t, patchingPage, "Rebuild machines"), "HOSTS=host-2")
+	output, err := s.runScript(s.ctx, s.directory, readScript(t, backupPage, "Restore one node"), variables...)
+	require.Error(t, err)
+	require.Contains(t, output, "the archive of host-2 is not from its member with ID 5")
 	s.requireScript("churnlog topic delete ledger --yes")
 	s.finish()
 
@@ -113,7 +121,7 @@ func TestRunbookBacksUpAndRestores(t *testing.T) {
 
 	// The archives have originalID.
 	s.remoteCommands[stopCommand] = func(*devcluster.Node) error { return errors.New("the node must keep running") }
-	output, err := s.runScript(s.ctx, s.directory, readScript(t, backupPage, "Restore one node"), variables...)
+	output, err = s.runScript(s.ctx, s.directory, readScript(t, backupPage, "Restore one node"), variables...)
 	require.Error(t, err)
 	require.Contains(t, output, "the archive of host-2 is not from cluster")
 	s.startLoad()
