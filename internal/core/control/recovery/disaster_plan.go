@@ -57,6 +57,7 @@ func (s *Service) PlanDisaster(done func(DisasterPlan, error)) {
 }
 
 func (s *Service) planDisaster(done func(*survey, DisasterPlan, error)) {
+	terms := s.captureLeaderTerms()
 	s.surveyNodes(func(result *survey, err error) {
 		if err == nil {
 			err = result.checkAbsentNodesAreDown()
@@ -65,11 +66,11 @@ func (s *Service) planDisaster(done func(*survey, DisasterPlan, error)) {
 			done(nil, DisasterPlan{}, err)
 			return
 		}
-		done(result, result.buildDisasterPlan(), nil)
+		done(result, result.buildDisasterPlan(terms), nil)
 	})
 }
 
-func (s *survey) buildDisasterPlan() DisasterPlan {
+func (s *survey) buildDisasterPlan(terms leaderTerms) DisasterPlan {
 	plan := DisasterPlan{View: s.view, SurvivingNodeIDs: s.listAnsweringMembers()}
 	isMissed := map[identity.NodeID]bool{}
 	for group := range s.view.Groups() {
@@ -77,7 +78,7 @@ func (s *survey) buildDisasterPlan() DisasterPlan {
 		if group.IsCreating && group.ID != identity.ControllerGroupID && plan.getControllerAction() != ActionRestartFromView {
 			continue
 		}
-		if planned, isNeeded := s.planGroupRecovery(group); isNeeded {
+		if planned, isNeeded := s.planGroupRecovery(group, terms); isNeeded {
 			plan.Groups = append(plan.Groups, planned)
 			for _, nodeID := range planned.LostNodeIDs {
 				isMissed[nodeID] = true
@@ -103,7 +104,7 @@ func (p DisasterPlan) getControllerAction() Action {
 	return p.Groups[0].Action
 }
 
-func (s *survey) planGroupRecovery(group metadata.Group) (planned GroupRecovery, isNeeded bool) {
+func (s *survey) planGroupRecovery(group metadata.Group, terms leaderTerms) (planned GroupRecovery, isNeeded bool) {
 	if !s.isLeaderless(group) {
 		return GroupRecovery{}, false
 	}
@@ -127,7 +128,7 @@ func (s *survey) planGroupRecovery(group metadata.Group) (planned GroupRecovery,
 	}
 
 	switch survivors := chooseSurvivors(replicas); {
-	case len(candidates) > 0 && len(trust.Trusted) > 0:
+	case len(candidates) > 0 && len(trust.Trusted) > 0 && !terms.isRolledBack(s, group.ID):
 		planned.Action = ActionTrustDisk
 		planned.Survivors = slices.DeleteFunc(slices.SortedStableFunc(slices.Values(replicas), compareLogs), func(state Replica) bool {
 			return !state.CanCampaign || state.IsRecovering && !slices.Contains(trust.Trusted, state.Member)

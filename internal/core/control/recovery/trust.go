@@ -20,12 +20,13 @@ type trustRequest struct {
 
 // PlanTrust surveys all nodes and changes nothing.
 func (s *Service) PlanTrust(done func(Plan, error)) {
+	terms := s.captureLeaderTerms()
 	s.surveyNodes(func(result *survey, err error) {
 		if err != nil {
 			done(Plan{}, err)
 			return
 		}
-		done(buildPlan(result), nil)
+		done(buildPlan(result, terms), nil)
 	})
 }
 

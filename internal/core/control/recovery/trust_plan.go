@@ -24,15 +24,21 @@ type GroupPlan struct {
 	// SilentPeers are other nodes or join addresses for which the controller group waits.
 	SilentPeers []string
 	// Trusted is empty if the voters that answered and have a log are no majority, or if that
-	// majority would discard a committed entry.
+	// majority would discard a committed entry or a known term.
 	Trusted []identity.Member
 }
 
-func buildPlan(result *survey) Plan {
+func buildPlan(result *survey, terms leaderTerms) Plan {
 	var plan Plan
 	for _, groupID := range slices.Sorted(maps.Keys(result.replicas)) {
-		if !slices.ContainsFunc(result.replicas[groupID], isLeader) {
+		if slices.ContainsFunc(result.replicas[groupID], isLeader) {
+			continue
+		}
+		if !terms.isRolledBack(result, groupID) {
 			plan.addGroup(result, groupID)
+		} else if group, isWaiting := planGroup(result.replicas[groupID], result.hasAnswered); isWaiting {
+			group.Trusted = nil
+			plan.Groups = append(plan.Groups, group)
 		}
 	}
 	return plan
