@@ -28,6 +28,7 @@ const (
 	consentFileName          = "accept-data-loss"
 	walDirectoryName         = "wal"
 	damagedWALDirectoryName  = "wal.damaged"
+	earlierWALPrefix         = "wal.damaged.earlier-"
 	salvagedWALDirectoryName = "wal.salvaged"
 	orphanedDirectoryName    = "replicas.orphaned"
 	checkpointsDirectoryName = "checkpoints"

@@ -4,6 +4,9 @@ import (
 	"errors"
 	"io/fs"
 	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/churnlog/churnlog/internal/base/codec"
 	"github.com/churnlog/churnlog/internal/base/identity"
@@ -12,7 +15,8 @@ import (
 	"github.com/churnlog/churnlog/internal/core/storage/wal"
 )
 
-// A document in the directory of the damaged WAL holds truncatedLogs.
+// A document in the data directory holds truncatedLogs, so that it survives the removal of the damaged WAL.
+// The directory of that WAL has a copy, which is all that earlier releases read and write.
 const (
 	truncatedFileName = "truncated"
 	truncatedVersion  = 1
@@ -38,7 +42,9 @@ func (s *Store) DeleteDamagedWAL() {
 		s.hasDeletedDamagedWAL, s.truncated = true, nil
 		s.runCleanup(func() error {
 			return errors.Join(
+				s.deleteEarlierDamagedWALs(),
 				s.config.FS.RemoveAll(s.config.getPath(damagedWALDirectoryName)),
+				s.config.FS.RemoveAll(s.config.getPath(truncatedFileName)),
 				s.config.FS.RemoveAll(s.config.getPath(salvagedWALDirectoryName)), // an earlier release abandons a move
 				s.config.FS.SyncDirectory(s.config.DataDirectory),
 			)
@@ -56,32 +62,95 @@ func (s *Store) DeleteDamagedRecords() {
 		directory := s.config.getPath(damagedWALDirectoryName)
 		names, err := s.config.FS.List(directory)
 		if errors.Is(err, fs.ErrNotExist) {
-			return nil
+			err = nil
 		}
 		for _, name := range names {
 			if name != truncatedFileName {
 				err = errors.Join(err, s.config.FS.RemoveAll(filepath.Join(directory, name)))
 			}
 		}
-		return err
+		return errors.Join(err, s.deleteEarlierDamagedWALs())
 	})
+}
+
+// findEarlierDamagedWALs sets earlierWALNumbers.
+func (s *Store) findEarlierDamagedWALs() error {
+	names, err := s.config.FS.List(s.config.DataDirectory)
+	for _, name := range names {
+		suffix, hasPrefix := strings.CutPrefix(name, earlierWALPrefix)
+		if number, err := strconv.Atoi(suffix); hasPrefix && err == nil {
+			s.earlierWALNumbers = append(s.earlierWALNumbers, number)
+		}
+	}
+	slices.Sort(s.earlierWALNumbers)
+	return err
+}
+
+func (s *Store) getEarlierWALPath(number int) string {
+	return s.config.getPath(earlierWALPrefix + strconv.Itoa(number))
+}
+
+// keepEarlierDamagedWAL renames the damaged WAL, if there is one. It may have the only intact copy of salvaged entries.
+func (s *Store) keepEarlierDamagedWAL() error {
+	number := 1
+	if len(s.earlierWALNumbers) > 0 {
+		number += slices.Max(s.earlierWALNumbers)
+	}
+	switch err := s.config.FS.Rename(s.config.getPath(damagedWALDirectoryName), s.getEarlierWALPath(number)); {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case err != nil:
+		return err
+	}
+	s.earlierWALNumbers = append(s.earlierWALNumbers, number)
+	return s.config.FS.SyncDirectory(s.config.DataDirectory)
+}
+
+func (s *Store) deleteEarlierDamagedWALs() (err error) {
+	for _, number := range s.earlierWALNumbers {
+		err = errors.Join(err, s.config.FS.RemoveAll(s.getEarlierWALPath(number)))
+	}
+	return err
 }
 
 func (s *Store) getTruncatedPath() string {
 	return filepath.Join(s.config.getPath(damagedWALDirectoryName), truncatedFileName)
 }
 
-func (s *Store) loadTruncatedLogs() (err error) {
-	s.truncated, err = vfs.ReadDocument[truncatedLogs](s.config.FS, s.getTruncatedPath(), truncatedVersion)
+// loadTruncatedLogs merges both documents, and creates the one in the data directory if only its copy exists.
+func (s *Store) loadTruncatedLogs() error {
+	if err := s.readTruncatedLogs(s.getTruncatedPath()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	path := s.config.getPath(truncatedFileName)
+	if err := s.readTruncatedLogs(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if s.truncated == nil {
+		return nil
+	}
+	return vfs.WriteDocument(s.config.FS, path, truncatedVersion, s.truncated)
+}
+
+func (s *Store) readTruncatedLogs(path string) error {
+	truncated, err := vfs.ReadDocument[truncatedLogs](s.config.FS, path, truncatedVersion)
 	if errors.Is(err, codec.ErrCorruption) {
 		s.config.Logger.Error("the list of truncated logs is damaged: every log counts as truncated", "error", err)
-		s.truncated = truncatedLogs{allReplicasKey: 0}
-		return nil
+		truncated, err = truncatedLogs{allReplicasKey: 0}, nil
 	}
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+	if err == nil {
+		s.mergeTruncatedLogs(truncated)
 	}
 	return err
+}
+
+func (s *Store) mergeTruncatedLogs(truncated truncatedLogs) {
+	if s.truncated == nil {
+		s.truncated = truncatedLogs{}
+	}
+	for id, generation := range truncated {
+		s.truncated[id] = max(s.truncated[id], generation)
+	}
 }
 
 // expandAllReplicasKey lists each log of states if t has allReplicasKey.
@@ -98,7 +167,7 @@ func (s *Store) quarantineWAL(cause error) error {
 	damagedPath := s.config.getPath(damagedWALDirectoryName)
 	s.config.Logger.Error("the WAL is damaged: every replica keeps what is intact and recovers the rest from its peers; "+
 		"run `churnlog recover plan` if a group stays without a leader", "error", cause, "damaged_copy", damagedPath)
-	if err := s.config.FS.RemoveAll(damagedPath); err != nil {
+	if err := s.keepEarlierDamagedWAL(); err != nil {
 		return err
 	}
 	if err := s.config.FS.Rename(s.config.getPath(walDirectoryName), damagedPath); err != nil {
@@ -115,6 +184,12 @@ func (s *Store) salvageWAL() ([]byte, error) {
 		return nil, err
 	}
 	states := newSalvager(copies)
+	for _, number := range s.earlierWALNumbers {
+		if err := wal.Salvage(s.config.FS, s.getEarlierWALPath(number), states.applyRecords, states.skipGap); err != nil {
+			return nil, err
+		}
+		states.skipGap(wal.Gap{}) // files at its end may have been deleted
+	}
 	err = wal.Salvage(s.config.FS, s.config.getPath(damagedWALDirectoryName), states.applyRecords, states.skipGap)
 	if errors.Is(err, fs.ErrNotExist) {
 		if s.identity.NodeID != 0 {
@@ -131,11 +206,11 @@ func (s *Store) salvageWAL() ([]byte, error) {
 }
 
 func (s *Store) addTruncatedLogs(truncated truncatedLogs) error {
-	for id, generation := range s.truncated {
-		truncated[id] = max(truncated[id], generation)
+	s.mergeTruncatedLogs(truncated)
+	if err := vfs.WriteDocument(s.config.FS, s.config.getPath(truncatedFileName), truncatedVersion, s.truncated); err != nil {
+		return err
 	}
-	s.truncated = truncated
-	return vfs.WriteDocument(s.config.FS, s.getTruncatedPath(), truncatedVersion, truncated)
+	return vfs.WriteDocument(s.config.FS, s.getTruncatedPath(), truncatedVersion, s.truncated)
 }
 
 // keepOrphanedFiles replaces the removal of the directory, which may hold the only copy of its records.

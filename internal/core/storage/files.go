@@ -17,7 +17,7 @@ import (
 // them may have left them in the page cache. It ignores the files of other programs.
 func syncDataDirectory(fileSystem vfs.FS, dataDirectory string) error {
 	paths := []string{dataDirectory}
-	for _, name := range []string{identityFileName, viewFileName, viewChangesFileName, shutdownFileName} {
+	for _, name := range []string{identityFileName, viewFileName, viewChangesFileName, shutdownFileName, truncatedFileName} {
 		paths = append(paths, filepath.Join(dataDirectory, name))
 	}
 	var addTree func(path string, depth int)

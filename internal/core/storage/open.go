@@ -58,6 +58,7 @@ func openStore(config Config) (*Store, error) {
 		store.refreshUsage,
 		store.loadReplicaDirectories,
 		store.registerCheckpointCopies,
+		store.findEarlierDamagedWALs,
 		store.loadTruncatedLogs,
 		store.openWAL,
 		store.allocateReserve,

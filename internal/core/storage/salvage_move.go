@@ -161,7 +161,7 @@ func (s *Store) moveEntries(plan movePlan, history *wal.History, states replayer
 	if err := fileSystem.SyncDirectory(directory); err != nil {
 		return err
 	}
-	err := wal.ConsumeFiles(fileSystem, s.config.getPath(damagedWALDirectoryName), move.selectEntries, func(path string) error {
+	commitFile := func(path string) error {
 		if move.unsalvaged.Len() > 0 {
 			if err := vfs.ReplaceFile(fileSystem, path+unsalvagedSuffix, slices.Concat(move.unsalvaged.TakeBuffers()...)); err != nil {
 				return err
@@ -171,8 +171,13 @@ func (s *Store) moveEntries(plan movePlan, history *wal.History, states replayer
 			return nil
 		}
 		return wal.AppendFile(fileSystem, directory, history, move.Label, slices.Concat(move.moved.TakeBuffers()...))
-	})
-	if err != nil {
+	}
+	for _, number := range s.earlierWALNumbers {
+		if err := wal.ConsumeFiles(fileSystem, s.getEarlierWALPath(number), move.selectEntries, commitFile); err != nil {
+			return err
+		}
+	}
+	if err := wal.ConsumeFiles(fileSystem, s.config.getPath(damagedWALDirectoryName), move.selectEntries, commitFile); err != nil {
 		return err
 	}
 	// Further damage may have destroyed entries since the salvage.

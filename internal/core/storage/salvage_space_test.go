@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/raft"
 	"github.com/churnlog/churnlog/internal/core/storage/vfs"
 	"github.com/churnlog/churnlog/internal/core/storage/vfs/vfstest"
@@ -195,4 +196,21 @@ func TestCheckpointOfADormantReplicaWaitsForSpaceForItsEntries(t *testing.T) {
 			intact.openStorage()
 		})
 	}
+}
+
+func TestSalvageMoveReadsEarlierDamagedWALs(t *testing.T) {
+	node, intact := damageWALAtThreeQuartersUsage(t, 60)
+	node.fileSystem.LimitCapacity(1 << 40)
+	for id := range identity.ReplicaID(2) {
+		node.openWithRetries()
+		node.addReplica(3 + id)
+		node.syncWAL()
+		node.killProcess()
+		require.NoError(t, node.fileSystem.FlipBit(node.findInWAL("2/2/1;")))
+	}
+	node.fileSystem.LimitCapacity(node.fileSystem.CountBytes("/") + 4*testFileBytes)
+	node.openWithRetries()
+	require.Contains(t, node.listPaths(damagedWALDirectory), filepath.Join(damagedWALDirectory, movePlanFileName))
+	require.Equal(t, intact.buildState(intact.getLatest(), 1).Entries, node.loadStored(intact.id).State.Entries)
+	require.True(t, node.store.replicas[intact.id].MayBeTruncated(0), "the damaged frames may have had later entries")
 }

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -122,14 +123,7 @@ func TestDamagedTruncationListMarksAllLogsAsTruncated(t *testing.T) {
 		"flipped bit": (*vfstest.FS).FlipBit, "unreadable sector": (*vfstest.FS).MakeUnreadable,
 	} {
 		t.Run(name, func(t *testing.T) {
-			node := startJoinedNode(t)
-			replica := node.addReplica(1)
-			for range 5 {
-				replica.appendEntries(1)
-				node.syncWAL()
-			}
-			require.NoError(t, node.fileSystem.FlipBit(node.findInWAL("1/4/1;")))
-			node.restartProcess()
+			node := startNodeWithTruncatedLog(t)
 			require.NoError(t, damage(node.fileSystem, node.store.getTruncatedPath(), 10))
 			for range 2 {
 				node.restartProcess()
@@ -138,4 +132,68 @@ func TestDamagedTruncationListMarksAllLogsAsTruncated(t *testing.T) {
 			}
 		})
 	}
+}
+
+// startNodeWithTruncatedLog returns a node whose replica 1 has kept entries 2 and 3, and has lost entry 4.
+func startNodeWithTruncatedLog(t *testing.T) *testNode {
+	node := startJoinedNode(t)
+	replica := node.addReplica(1)
+	for range 5 {
+		replica.appendEntries(1)
+		node.syncWAL()
+	}
+	require.NoError(t, node.fileSystem.FlipBit(node.findInWAL("1/4/1;")))
+	node.restartProcess()
+	return node
+}
+
+func TestLogStaysTruncatedAfterTheDamagedWALIsRemoved(t *testing.T) {
+	for name, isUpgraded := range map[string]bool{"own salvage": false, "salvage of an earlier release": true} {
+		t.Run(name, func(t *testing.T) {
+			node := startNodeWithTruncatedLog(t)
+			if isUpgraded {
+				require.NoError(t, node.fileSystem.RemoveAll(dataDirectory+"/"+truncatedFileName))
+				node.restartProcess()
+			}
+			require.NoError(t, node.fileSystem.RemoveAll(damagedWALDirectory))
+			node.restartProcess()
+			require.True(t, node.store.replicas[1].MayBeTruncated(0))
+
+			node.store.DeleteDamagedWAL()
+			node.finishBackgroundWork()
+			node.restartProcess()
+			require.False(t, node.store.replicas[1].MayBeTruncated(0))
+		})
+	}
+}
+
+func TestSecondSalvageKeepsTheEntriesOfTheFirstDamagedWAL(t *testing.T) {
+	node := startNodeWithTruncatedLog(t)
+	expected := node.loadStored(1).State.Entries
+	require.Len(t, expected, 2)
+	node.restartProcess()
+	other := node.addReplica(2)
+	node.syncWAL()
+	node.killProcess()
+	require.NoError(t, node.fileSystem.FlipBit(node.findInWAL("1/2/1;")))
+	var interrupted []*vfstest.FS
+	node.fileSystem.SetFault(func(operation vfstest.Operation, _ string) error {
+		if operation != vfstest.OperationRead && operation != vfstest.OperationOpen {
+			interrupted = append(interrupted, node.fileSystem.Clone())
+		}
+		return nil
+	})
+	node.startProcess()
+
+	for _, node.fileSystem = range interrupted {
+		node.fileSystem.LosePower(node.random)
+		node.restartProcess()
+		require.Equal(t, expected, node.loadStored(1).State.Entries)
+		require.True(t, node.store.replicas[1].MayBeTruncated(0))
+		require.False(t, node.store.replicas[other.id].MayBeTruncated(0))
+	}
+	node.restartProcess()
+	node.store.DeleteDamagedWAL()
+	node.finishBackgroundWork()
+	require.NotContains(t, strings.Join(node.listPaths(dataDirectory), " "), damagedWALDirectoryName)
 }

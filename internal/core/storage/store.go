@@ -85,6 +85,7 @@ type Store struct {
 	markerNodeIDs            []identity.NodeID
 	requestedMarkerDirectory string
 	truncated                truncatedLogs // nil without a damaged WAL
+	earlierWALNumbers        []int         // of the damaged WALs before the last one, ascending; constant after Open
 	hasDeletedDamagedWAL     bool
 	hasDeletedDamagedRecords bool
 	recordsShutdown          bool
