@@ -42,6 +42,7 @@ type node struct {
 	kafka       *kafka.Server
 	telemetry   *telemetry.Service
 	logLimiter  *logging.Limiter
+	watchdog    exitWatchdog
 	// authenticator is nil without a secret file.
 	authenticator *auth.Authenticator
 
@@ -51,18 +52,20 @@ type node struct {
 
 // Run runs a node until ctx ends, the node is retired, or a fatal error occurs. It
 // returns nil in the first two cases, after clients have had time to move elsewhere.
+// After any other result the process must exit, because a disk operation may still be running.
 func Run(ctx context.Context, config Config) error {
 	logLimiter := logging.NewLimiter(config.Logger.Handler())
 	defer logLimiter.Flush()
 	config.Logger = logLimiter.NewLogger()
 	for {
-		if err := runIncarnation(ctx, config, logLimiter); !errors.Is(err, cluster.ErrMustRejoin) {
+		err := runWithExitWatchdog(func(watchdog exitWatchdog) error { return runIncarnation(ctx, config, logLimiter, watchdog) })
+		if !errors.Is(err, cluster.ErrMustRejoin) || errors.Is(err, errExitTimeout) {
 			return err
 		}
 	}
 }
 
-func runIncarnation(ctx context.Context, config Config, logLimiter *logging.Limiter) (err error) {
+func runIncarnation(ctx context.Context, config Config, logLimiter *logging.Limiter, watchdog exitWatchdog) (err error) {
 	if err := config.Validate(); err != nil {
 		return err
 	}
@@ -76,6 +79,7 @@ func runIncarnation(ctx context.Context, config Config, logLimiter *logging.Limi
 	machine := watchMachine(ctx)
 	defer machine.stop()
 	ctx = machine.exitCtx
+	watchdog.startTimeoutAfter(ctx, config.ShutdownTimeout)
 	loop, err := eventloop.New()
 	if err != nil {
 		return err
@@ -85,6 +89,7 @@ func runIncarnation(ctx context.Context, config Config, logLimiter *logging.Limi
 		config:      config,
 		descriptors: descriptors,
 		logLimiter:  logLimiter,
+		watchdog:    watchdog,
 		loop:        loop,
 		retired:     make(chan struct{}),
 		failures:    make(chan error, 1),
@@ -112,6 +117,7 @@ func runIncarnation(ctx context.Context, config Config, logLimiter *logging.Limi
 		return err
 	}
 	defer func() {
+		watchdog.startTimeout(err)
 		n.loop.Post(n.core.Stop)
 		tcp.Close()
 		n.loop.Close()
@@ -178,6 +184,7 @@ func (n *node) serveClients(ctx context.Context) error {
 		"kafka_address", addresses.Kafka, "peer_address", addresses.Peer, "admin_address", addresses.Admin)
 
 	err = n.awaitExit(ctx)
+	n.watchdog.startTimeout(err)
 
 	closeCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), closeTimeout)
 	defer cancel()

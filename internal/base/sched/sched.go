@@ -45,6 +45,7 @@ const HungReadTimeout = 10 * time.Second
 // ReadQueue is like a Queue, but starts the next task beside one that has run for HungReadTimeout.
 type ReadQueue interface {
 	Post(task func())
+	// Close does not wait for a task that has run for HungReadTimeout.
 	Close()
 }
 

@@ -1,7 +1,6 @@
 package ossched
 
 import (
-	"sync"
 	"time"
 
 	"github.com/churnlog/churnlog/internal/base/sched"
@@ -14,17 +13,16 @@ func (s System) NewReadQueue(name string) sched.ReadQueue {
 
 // readQueue runs each task on its own goroutine, for which dispatcher waits up to sched.HungReadTimeout.
 type readQueue struct {
-	dispatcher   sched.Queue
-	runningTasks sync.WaitGroup
+	dispatcher sched.Queue
 }
 
 func (q *readQueue) Post(task func()) {
 	q.dispatcher.Post(func() {
 		finished := make(chan struct{})
-		q.runningTasks.Go(func() {
+		go func() {
 			defer close(finished)
 			task()
-		})
+		}()
 		select {
 		case <-finished:
 		case <-time.After(sched.HungReadTimeout):
@@ -32,7 +30,4 @@ func (q *readQueue) Post(task func()) {
 	})
 }
 
-func (q *readQueue) Close() {
-	q.dispatcher.Close()
-	q.runningTasks.Wait()
-}
+func (q *readQueue) Close() { q.dispatcher.Close() }

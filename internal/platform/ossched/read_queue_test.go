@@ -22,8 +22,9 @@ func TestReadQueueContinuesSeriallyBesideAHungTask(t *testing.T) {
 				time.Sleep(time.Second)
 			})
 		}
+		defer time.Sleep(time.Hour)
 		queue.Close()
-		require.Equal(t, time.Hour, time.Since(startTime))
+		require.Equal(t, sched.HungReadTimeout+taskCount*time.Second, time.Since(startTime), "Close must wait for all tasks but the hung one")
 		for index := range taskCount {
 			require.Equal(t, sched.HungReadTimeout+time.Duration(index)*time.Second, <-delays)
 		}

@@ -36,12 +36,12 @@ type diskPool struct {
 	isClosed      bool
 }
 
-func newDiskPool(config *Config, name string, queueCount int) *diskPool {
+func newDiskPool[Q sched.ReadQueue](loop sched.Queue, newQueue func(name string) Q, name string, queueCount int) *diskPool {
 	queues := make([]*diskQueue, queueCount)
 	for index := range queues {
-		queues[index] = &diskQueue{ReadQueue: config.Scheduler.NewReadQueue(name)}
+		queues[index] = &diskQueue{ReadQueue: newQueue(name)}
 	}
-	return &diskPool{loop: config.Loop, queues: queues, idleQueues: slices.Clone(queues)}
+	return &diskPool{loop: loop, queues: queues, idleQueues: slices.Clone(queues)}
 }
 
 func (p *diskPool) hasIdleQueue() bool { return len(p.idleQueues) > 0 }
@@ -87,7 +87,7 @@ func (p *diskPool) finishTask(queue *diskQueue, task diskTask, err error) {
 	task.done(err)
 }
 
-// close waits for the running tasks. No other task or callback runs afterwards.
+// close waits for the running tasks, except hung ones of Scheduler.NewReadQueue. No other task or callback runs afterwards.
 func (p *diskPool) close() {
 	p.isClosed = true
 	for _, queue := range p.queues {

@@ -27,7 +27,7 @@ func TestBusyLoopDoesNotLimitTheWriteRate(t *testing.T) {
 func TestDiskPoolReclaimsTheQueueOfAHungTask(t *testing.T) {
 	simulator := schedtest.NewSimulator(1)
 	process := simulator.NewProcess()
-	pool := newDiskPool(&Config{Scheduler: process, Loop: process.NewQueue("loop")}, "reads", 1)
+	pool := newDiskPool(process.NewQueue("loop"), process.NewReadQueue, "reads", 1)
 	finishedCount := 0
 	countTask := func(error) { finishedCount++ }
 	pool.submit(diskTask{done: countTask, run: func() error { // the simulation continues within this task

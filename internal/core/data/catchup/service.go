@@ -125,8 +125,8 @@ func NewService(config Config) *Service {
 	s := &Service{config: config, startedAt: config.Loop.Now(), window: requestWindow{chunkBytes: config.ChunkBytes}}
 	s.window.restart()
 	s.admission.trigger = sched.NewTrigger(config.Loop, s.admitTransfers)
-	s.writers = newDiskPool(&s.config, "catchup-write", writeQueueCount)
-	s.server = &server{config: &s.config, stats: &s.stats, readers: newDiskPool(&s.config, "catchup-read", readQueueCount)}
+	s.writers = newDiskPool(config.Loop, config.Scheduler.NewQueue, "catchup-write", writeQueueCount)
+	s.server = &server{config: &s.config, stats: &s.stats, readers: newDiskPool(config.Loop, config.Scheduler.NewReadQueue, "catchup-read", readQueueCount)}
 	s.server.spareBuffers = bufferPool{sizeBytes: config.ChunkBytes, maxCount: serverUnsentChunks}
 	s.spareFrames = bufferPool{sizeBytes: responseTrailerBytes + config.ChunkBytes, maxCount: nodeWindowChunks}
 	config.Transport.HandleStreams(s.server.acceptStream)

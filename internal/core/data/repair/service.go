@@ -130,7 +130,7 @@ func (s *Service) GetStats() Stats {
 	return stats
 }
 
-// Close waits for the queued disk operations and starts no more.
+// Close waits for the queued disk operations, except hung ones, and starts no more.
 func (s *Service) Close() {
 	s.isClosed = true
 	s.repairer.trigger.Stop()
