@@ -76,8 +76,8 @@ func (f *fileSet) isBulkRead(baseOffset, start, end int64) bool {
 // readDirect returns the synced bytes between the positions start and end, within buffer.
 // Like every allocation above 32 KiB, that starts at a page boundary.
 func (f *fileSet) readDirect(baseOffset, start, end int64, buffer *scratch) ([]byte, error) {
-	f.store.directReads.acquire()
-	defer f.store.directReads.release()
+	release := f.store.directReads.acquire()
+	defer release()
 	pagesStart := start &^ (vfs.PageBytes - 1)
 	pages := buffer.resize((end - pagesStart + vfs.PageBytes - 1) &^ (vfs.PageBytes - 1))
 	err := f.runRead(baseOffset, start, end, func(file vfs.File) error {

@@ -29,18 +29,19 @@ func TestReplayIsSharedOnlyWhileSeveralConsumersRead(t *testing.T) {
 func TestHungDirectReadsDelayOnlyTheNextRead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		semaphore := newReadSemaphore(maxDirectReadCount)
+		var releases []func()
 		for range maxDirectReadCount {
-			semaphore.acquire()
+			releases = append(releases, semaphore.acquire())
 		}
 		startTime := time.Now()
 		for range 3 {
-			semaphore.acquire()
-			semaphore.release()
+			release := semaphore.acquire()
+			release()
 		}
 		require.Equal(t, sched.HungReadTimeout, time.Since(startTime))
 
-		for range maxDirectReadCount {
-			semaphore.release()
+		for _, release := range releases {
+			release()
 		}
 		require.Empty(t, semaphore.permits)
 	})

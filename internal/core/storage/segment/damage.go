@@ -59,8 +59,8 @@ func followHeaders(data []byte, start, end boundary, offset int64) (found bounda
 
 // rebuildIndex derives the index of a rolled segment from its batches, up to the first damaged one.
 func (l *Log) rebuildIndex(segment segmentInfo) (blockIndex, error) {
-	l.files.store.indexScans.acquire()
-	defer l.files.store.indexScans.release()
+	release := l.files.store.indexScans.acquire()
+	defer release()
 	index := l.rebuiltIndex.Load()
 	if index == nil || index.baseOffset != segment.baseOffset {
 		index = &blockIndex{baseOffset: segment.baseOffset}

@@ -3,6 +3,7 @@ package segment
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -25,27 +26,27 @@ func newReadSemaphore(permitCount int) *readSemaphore {
 	return &readSemaphore{permits: make(chan struct{}, permitCount)}
 }
 
-// acquire takes over the permit of a running read if none has been released for sched.HungReadTimeout.
-func (s *readSemaphore) acquire() {
+// acquire returns the function that releases the permit. Otherwise that happens after sched.HungReadTimeout.
+// The waiting reads may hang too, so it returns without a permit if no read has released one for that long.
+//
+//nolint:forbidigo // a simulation has no concurrent reads, so it never waits
+func (s *readSemaphore) acquire() (release func()) {
 	for {
 		releaseCount := s.releaseCount.Load()
 		select {
 		case s.permits <- struct{}{}:
-			return
-		case <-time.After(sched.HungReadTimeout): //nolint:forbidigo // a simulation has no concurrent reads, so it never waits
+			releasePermit := sync.OnceFunc(func() { <-s.permits })
+			expiry := time.AfterFunc(sched.HungReadTimeout, releasePermit)
+			return func() {
+				expiry.Stop()
+				s.releaseCount.Add(1)
+				releasePermit()
+			}
+		case <-time.After(sched.HungReadTimeout):
 			if s.releaseCount.Load() == releaseCount {
-				return
+				return func() {}
 			}
 		}
-	}
-}
-
-// release does not block, because another read may have returned the permit.
-func (s *readSemaphore) release() {
-	s.releaseCount.Add(1)
-	select {
-	case <-s.permits:
-	default:
 	}
 }
 

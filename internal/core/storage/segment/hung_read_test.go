@@ -91,3 +91,32 @@ func TestHungIndexReadOfRetentionDelaysNoWrite(t *testing.T) {
 		require.Zero(t, intact.files.store.GetUnwrittenBytes())
 	})
 }
+
+func TestHungDirectReadKeepsNoPermitWhileTheOtherIsBusy(t *testing.T) {
+	runWithHungLog(t, func(t *testing.T, hung, intact *Log) {
+		hung.files.store.config.FS.(*vfstest.FS).SetFault(func(operation vfstest.Operation, path string) error {
+			if operation == vfstest.OperationRead {
+				time.Sleep(map[string]time.Duration{hung.files.getPath(0): hangDuration, intact.files.getPath(0): time.Second}[path])
+			}
+			return nil
+		})
+		read := func(log *Log) error {
+			buffer := acquireScratch()
+			defer buffer.release()
+			_, err := log.files.readDirect(0, 0, vfs.PageBytes, buffer)
+			return err
+		}
+		go func() { _ = read(hung) }()
+		for range 2 * sched.HungReadTimeout / time.Second {
+			require.NoError(t, read(intact))
+		}
+		startTime, results := time.Now(), make(chan error)
+		for range maxDirectReadCount {
+			go func() { results <- read(intact) }()
+		}
+		for range maxDirectReadCount {
+			require.NoError(t, <-results)
+		}
+		require.Equal(t, time.Second, time.Since(startTime))
+	})
+}

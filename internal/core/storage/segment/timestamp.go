@@ -43,8 +43,8 @@ func (l *Log) FindOffsetByTime(timestampMillis int64) (offset, foundMillis int64
 }
 
 func (l *Log) searchSegment(mode readMode, view *layout, segment segmentInfo, search *timeSearch) error {
-	l.files.store.timeSearches.acquire()
-	defer l.files.store.timeSearches.release()
+	release := l.files.store.timeSearches.acquire()
+	defer release()
 	index, err := l.getIndex(mode, view, segment)
 	for block := 0; err == nil && block < index.countBlocks() && !search.isDone(); block++ {
 		if entry := index.getEntry(block); search.canMatch(entry.end.offset, entry.maxTimestamp) {
