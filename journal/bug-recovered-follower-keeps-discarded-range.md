@@ -9,7 +9,7 @@ It counted as healthy without 988 records. `verify` missed those, and a bit flip
 
 **Fix.** A follower that has applied all that a leader has committed, and still lists discarded records, cancels the discard: after 0.5 s, or when it
 starts to lead. So does a new leader that has applied an append of its generation. The segments then count as damaged, and the first write of their repair
-removes the tombstone. Until a follower has caught up, its tombstone still hides damage in the same segment.
+removes the tombstone.
 
 **Cost.** The follower copies the range again. If the only replica that has it is lost first, the range stays damaged until a trim or retention passes it.
 

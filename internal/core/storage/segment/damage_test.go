@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"io/fs"
 	"syscall"
 	"testing"
 
@@ -141,4 +142,50 @@ func TestTombstoneDiscardsNoIntactBatchAfterATransientError(t *testing.T) {
 	f.reopenWithTombstones(t, f.log.TakeSnapshot())
 	require.Zero(t, f.log.GetDiscardedOffset())
 	require.Zero(t, readDiscardedOffset(f.fileSystem, logDirectory))
+}
+
+// discardActivePrefix returns a log that has discarded all but the last block of 200 batches, and appended 200 more.
+func discardActivePrefix(t *testing.T) *fixture {
+	source, f := newFixture(), newFixture()
+	source.appendBatches(300, 1000)
+	source.log.TrimBefore(300)
+	f.appendBatches(200, 1000)
+	require.NoError(t, f.log.TakeSnapshot().Sync())
+	require.NoError(t, f.log.DiscardFiles(source.log.TakeSnapshot().State()))
+	f.appendBatches(200, 1000)
+	f.waitUntilUnbuffered(t)
+	return f
+}
+
+func TestTombstoneHidesNoDamageAfterItsOffset(t *testing.T) {
+	readFileFrom := func(position int64) func(*fixture) error {
+		return func(f *fixture) error {
+			return f.log.ReadFile(formatFileName(0), position, make([]byte, f.log.GetFileBytes()-position))
+		}
+	}
+	for name, read := range map[string]func(*fixture) error{
+		"range after the hole":  readFileFrom(300_000),
+		"range across the hole": readFileFrom(0),
+		"batch": func(f *fixture) error {
+			_, err := f.readFrom(399)
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := discardActivePrefix(t)
+			require.NotErrorIs(t, read(f), codec.ErrCorruption)
+			require.NoError(t, f.fileSystem.FlipBit(f.log.files.getPath(0), f.log.GetFileBytes()-10))
+			require.ErrorIs(t, f.log.ReadFile(formatFileName(0), 0, make([]byte, maxBlockBytes)), fs.ErrNotExist)
+			require.Zero(t, f.store.GetStats().CorruptionCount)
+			require.ErrorIs(t, read(f), codec.ErrCorruption)
+			require.Positive(t, f.store.GetStats().CorruptionCount)
+		})
+	}
+}
+
+func TestTimestampSearchFindsTheFirstRecordAfterATombstone(t *testing.T) {
+	f := discardActivePrefix(t)
+	offset, _, err := f.log.FindOffsetByTime(0)
+	require.NoError(t, err)
+	require.Equal(t, f.log.GetDiscardedOffset(), offset)
 }

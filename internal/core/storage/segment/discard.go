@@ -3,6 +3,7 @@ package segment
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
 	"strings"
 
@@ -24,7 +25,11 @@ func formatTombstoneName(offset int64) string {
 }
 
 func (f *fileSet) createTombstone(offset int64) error {
-	file, err := f.openOrCreate(filepath.Join(f.directory, formatTombstoneName(offset)))
+	return f.createTombstoneWith(f.openOrCreate, offset)
+}
+
+func (f *fileSet) createTombstoneWith(create func(path string) (vfs.File, error), offset int64) error {
+	file, err := create(filepath.Join(f.directory, formatTombstoneName(offset)))
 	if err != nil {
 		return err
 	}
@@ -114,9 +119,27 @@ func (l *Log) lowerCanceledTombstones() error {
 	return err
 }
 
-// isDiscarded reports whether a tombstone explains a failed read of segment.
-func (l *Log) isDiscarded(segment segmentInfo) bool {
-	return l.GetDiscardedOffset() > max(segment.baseOffset, l.GetOffsets().Start)
+// isDiscarded reports whether a tombstone explains a failed read from offset on.
+func (l *Log) isDiscarded(offset int64) bool {
+	return l.GetDiscardedOffset() > max(offset, l.GetOffsets().Start)
+}
+
+// verifyUndiscardedBlocks reads the part of requested that follows the discarded offset, if that is within segment.
+func (l *Log) verifyUndiscardedBlocks(view *layout, segment segmentInfo, requested fileRange) error {
+	offset := l.GetDiscardedOffset()
+	if offset <= max(segment.baseOffset, view.startOffset) || offset >= segment.end.offset {
+		return nil
+	}
+	index, err := l.getIndex(fromMemoryOrFile, view, segment)
+	if err == nil {
+		if start := max(requested.start, index.getEntry(index.findByOffset(offset-1)).end.position); start < requested.getEnd() {
+			err = l.readVerified(view, segment, fileRange{start, requested.buffer[start-requested.start:]})
+		}
+	}
+	if l.GetOffsets().Start >= offset { // a trim during the read may have extended the hole
+		return nil
+	}
+	return l.classifyErrorFrom(offset, segment, err, fs.ErrNotExist)
 }
 
 func (l *Log) raiseDiscardedOffset(offset int64) {

@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 
@@ -16,16 +17,17 @@ type expiredPrefix struct {
 	end  int64
 }
 
-// findExpiredEnd returns the position of the first block of segment that has not expired.
-func (l *Log) findExpiredEnd(view *layout, segment segmentInfo) (int64, error) {
+// findExpiredEnd returns the start of the first block of segment that has not expired.
+func (l *Log) findExpiredEnd(view *layout, segment segmentInfo) (boundary, error) {
+	first := boundary{offset: segment.baseOffset, position: fileHeaderBytes}
 	if view.startOffset <= segment.baseOffset {
-		return fileHeaderBytes, nil
+		return first, nil
 	}
 	index, err := l.getIndex(fromMemoryOrFile, view, segment)
 	if err != nil {
-		return fileHeaderBytes, err
+		return first, err
 	}
-	return index.getStart(index.findByOffset(view.startOffset)).position, nil
+	return index.getStart(index.findByOffset(view.startOffset)), nil
 }
 
 // FreeExpiredBytes implements statemachine.FileEditor.
@@ -45,21 +47,21 @@ func (l *Log) freePrefix(view *layout) error {
 		_ = l.classifyError(segment, err, fs.ErrNotExist) // a later call follows the repair
 		return nil
 	}
-	end := expiredEnd
+	end := expiredEnd.position
 	l.files.syncMutex.Lock() // excludes checkWrittenBytes
 	defer l.files.syncMutex.Unlock()
 	l.files.visitTails(segment.baseOffset, func(tail *fileTail) {
 		end = min(end, tail.writtenEnd)
 		tail.skipsCheck = tail.skipsCheck || end > tail.syncedEnd
 	})
-	if end == expiredEnd {
+	if end == expiredEnd.position {
 		l.freedOffset.Store(view.startOffset)
 	}
 	if end &^= vfs.PageBytes - 1; end <= vfs.PageBytes || l.files.isDeleted(segment.baseOffset) {
 		return nil
 	}
 	err = l.files.useFile(segment.baseOffset, l.files.store.config.FS.Open, func(file vfs.File) error {
-		return file.PunchHole(vfs.PageBytes, end-vfs.PageBytes)
+		return l.files.punchPrefix(file, end, expiredEnd.offset)
 	})
 	if errors.Is(err, errors.ErrUnsupported) || errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -70,6 +72,23 @@ func (l *Log) freePrefix(view *layout) error {
 	return err
 }
 
+// punchPrefix frees the pages of file between its first page and the position end, whose batches precede offset.
+// It leaves a tombstone, because a crash may lose the entry that has deleted them.
+func (f *fileSet) punchPrefix(file vfs.File, end, offset int64) error {
+	create := f.store.config.FS.OpenOrCreate // must not create the directory of a deleted replica again
+	createErr := f.createTombstoneWith(create, offset)
+	if createErr != nil && !vfs.IsNoSpace(createErr) {
+		return createErr
+	}
+	punchErr := file.PunchHole(vfs.PageBytes, end-vfs.PageBytes)
+	if createErr != nil { // the hole may have freed the space for it
+		if err := f.createTombstoneWith(create, offset); err != nil {
+			return cmp.Or(punchErr, err)
+		}
+	}
+	return cmp.Or(f.deleteTombstonesBelow(offset), punchErr)
+}
+
 // readAroundExpired follows a readVerified that failed with cause. It repeats it with zeros for expired blocks.
 func (l *Log) readAroundExpired(name string, requested fileRange, cause error) error {
 	view := l.copyLayout() // the start offset may have risen during the read
@@ -77,7 +96,8 @@ func (l *Log) readAroundExpired(name string, requested fileRange, cause error) e
 	if err != nil {
 		return cause
 	}
-	end, _ := l.findExpiredEnd(&view, segment)
+	expiredEnd, _ := l.findExpiredEnd(&view, segment)
+	end := expiredEnd.position
 	if end <= max(requested.start, fileHeaderBytes) {
 		return cause
 	}

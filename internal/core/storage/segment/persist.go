@@ -244,14 +244,27 @@ func (f *fileSet) deleteBelow(limit int64, keptName string) error {
 	}
 	f.discardTailsBelow(limit)
 	f.store.descriptors.closeObsolete()
+	return f.deleteMatchingFiles(func(name string) bool {
+		baseOffset, isSegment := parseFileName(name)
+		tombstoneOffset, isTombstone := parseTombstoneName(name)
+		return isSegment && baseOffset < limit || isTombstone && tombstoneOffset <= limit && name != keptName
+	})
+}
+
+func (f *fileSet) deleteTombstonesBelow(limit int64) error {
+	return f.deleteMatchingFiles(func(name string) bool {
+		offset, isTombstone := parseTombstoneName(name)
+		return isTombstone && offset < limit
+	})
+}
+
+func (f *fileSet) deleteMatchingFiles(matches func(name string) bool) error {
 	names, err := f.store.config.FS.List(f.directory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("list segments: %w", err)
 	}
 	for _, name := range names {
-		baseOffset, isSegment := parseFileName(name)
-		tombstoneOffset, isTombstone := parseTombstoneName(name)
-		if isSegment && baseOffset < limit || isTombstone && tombstoneOffset <= limit && name != keptName {
+		if matches(name) {
 			if err := f.store.config.FS.Remove(filepath.Join(f.directory, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 				return fmt.Errorf("delete segment: %w", err)
 			}

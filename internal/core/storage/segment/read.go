@@ -63,7 +63,7 @@ func (l *Log) readBatches(mode readMode, destination []byte, offset, endOffset i
 		if err != nil && read.offset < l.GetOffsets().Start {
 			err = ErrOffsetOutOfRange // the read may have found a new hole
 		}
-		err = l.classifyError(segment, err, ErrOffsetOutOfRange)
+		err = l.classifyErrorFrom(read.offset, segment, err, ErrOffsetOutOfRange)
 		if errors.Is(err, codec.ErrCorruption) && len(read.output) == len(destination) {
 			read.mode = aroundDamage
 			_ = l.readSegment(&view, segment, &read) // err describes the damage
@@ -209,12 +209,17 @@ func (l *Log) readIndex(mode readMode, segment segmentInfo) (blockIndex, error) 
 // pins nothing, so the log may have been closed meanwhile, or the segment deleted,
 // for which the result wraps errDeleted. Otherwise missing bytes are damage.
 func (l *Log) classifyError(segment segmentInfo, err, errDeleted error) error {
+	return l.classifyErrorFrom(segment.baseOffset, segment, err, errDeleted)
+}
+
+// classifyErrorFrom is classifyError for a read that needs no batch before offset.
+func (l *Log) classifyErrorFrom(offset int64, segment segmentInfo, err, errDeleted error) error {
 	switch {
 	case err == nil:
 		return nil
 	case !l.files.isOpen():
 		err = ErrClosed
-	case segment.end.offset <= l.GetOffsets().Start || l.files.isDeleted(segment.baseOffset) || l.isDiscarded(segment):
+	case segment.end.offset <= l.GetOffsets().Start || l.files.isDeleted(segment.baseOffset) || l.isDiscarded(offset):
 		err = errDeleted
 	case errors.Is(err, fs.ErrNotExist):
 		err = fmt.Errorf("file is missing: %w", codec.ErrCorruption)

@@ -25,7 +25,12 @@ func (l *Log) ReadFile(name string, position int64, buffer []byte) error {
 	if err = l.readVerified(&view, segment, requested); errors.Is(err, codec.ErrCorruption) || vfs.IsUnreadable(err) {
 		err = l.readAroundExpired(name, requested, err)
 	}
-	return l.classifyError(segment, err, fs.ErrNotExist)
+	if err = l.classifyError(segment, err, fs.ErrNotExist); errors.Is(err, fs.ErrNotExist) {
+		if damageErr := l.verifyUndiscardedBlocks(&view, segment, requested); errors.Is(damageErr, codec.ErrCorruption) {
+			return damageErr
+		}
+	}
+	return err
 }
 
 // resolveRange returns the segment that has name and contains requested.

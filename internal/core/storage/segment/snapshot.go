@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"errors"
 	"sync/atomic"
 
 	"github.com/churnlog/churnlog/internal/core/statemachine"
@@ -48,6 +49,9 @@ func (s *Snapshot) Sync() error {
 // stored checkpoint still lists them, so it leaves a tombstone.
 func (s *Snapshot) DeleteObsoleteFiles() error {
 	limit := s.layout.getFirstBaseOffset()
+	if !s.isUnsynced.Load() && s.layout.startOffset > limit {
+		return errors.Join(s.files.deleteBelow(limit, ""), s.files.deleteTombstonesBelow(s.layout.startOffset+1))
+	}
 	if !s.isUnsynced.Load() || limit == 0 || !s.files.isOpen() {
 		return s.files.deleteBelow(limit, "")
 	}

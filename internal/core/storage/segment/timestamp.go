@@ -25,13 +25,13 @@ func (l *Log) FindOffsetByTime(timestampMillis int64) (offset, foundMillis int64
 		return -1, -1, fmt.Errorf("find timestamp %d: %w", timestampMillis, ErrClosed)
 	}
 	view := l.copyLayout()
-	search := timeSearch{minOffset: view.startOffset, minMillis: timestampMillis, foundOffset: -1, foundMillis: -1}
+	search := timeSearch{minOffset: max(view.startOffset, l.GetDiscardedOffset()), minMillis: timestampMillis, foundOffset: -1, foundMillis: -1}
 	for index := 0; index < view.countSegments() && !search.isDone(); index++ {
 		segment := view.getSegment(index)
 		if !search.canMatch(segment.end.offset, segment.maxTimestamp) {
 			continue
 		}
-		err := l.classifyError(segment, l.searchSegment(fromMemoryOrFile, &view, segment, &search), ErrOffsetOutOfRange)
+		err := l.classifyErrorFrom(max(search.minOffset, segment.baseOffset), segment, l.searchSegment(fromMemoryOrFile, &view, segment, &search), ErrOffsetOutOfRange)
 		if errors.Is(err, codec.ErrCorruption) && l.searchSegment(aroundDamage, &view, segment, &search) == nil && search.isDone() {
 			break
 		}
