@@ -120,6 +120,11 @@ func describeGroupRecovery(view *metadata.View, planned recovery.GroupRecovery) 
 			NodeSelector: newNodeSelector(view, survivor.Member.NodeID), IsRecovering: survivor.IsRecovering,
 			CommitIndex: survivor.Log.Committed.Index, LastIndex: survivor.Log.Last.Index, HighWatermark: survivor.EndOffset,
 		}
+		for _, node := range planned.RemovedNodes {
+			if node.ID == survivor.Member.NodeID {
+				described.Survivors[index].Name = node.Name
+			}
+		}
 	}
 	return described
 }

@@ -49,6 +49,8 @@ type GroupRecovery struct {
 	// Survivors are the replicas that form the next quorum, the best one first. A group
 	// that restarts empty or from a view has none.
 	Survivors []Replica
+	// RemovedNodes are the nodes of Survivors that the view of a fork has retired.
+	RemovedNodes []metadata.Node
 }
 
 // PlanDisaster surveys all nodes and changes nothing.
@@ -85,6 +87,7 @@ func (s *survey) buildDisasterPlan(terms leaderTerms) DisasterPlan {
 			}
 		}
 	}
+	s.describeOverrides(plan.Groups)
 	// Any absent node may have a view that the new controller lacks.
 	isEveryAbsentNodeLost := plan.getControllerAction() == ActionRestartFromView
 	for node := range s.view.Nodes() {

@@ -48,6 +48,25 @@ func (s *survey) listOverrides() (overrides []metadata.GroupOverride) {
 	return overrides
 }
 
+// describeOverrides sets the survivors of those groups whose voters the start of a fork's history selects.
+func (s *survey) describeOverrides(groups []GroupRecovery) {
+	overrides := map[identity.GroupID]metadata.GroupOverride{}
+	for _, override := range s.listOverrides() {
+		overrides[override.GroupID] = override
+	}
+	for index := range groups {
+		planned, override := &groups[index], overrides[groups[index].GroupID]
+		if len(override.Voters) == 0 {
+			continue
+		}
+		planned.Action, planned.Survivors, planned.RemovedNodes = ActionRestartFromSurvivor, nil, override.RemovedNodes
+		for _, voter := range override.Voters {
+			replicas := s.answers[voter.NodeID].Replicas
+			planned.Survivors = append(planned.Survivors, replicas[slices.IndexFunc(replicas, func(state Replica) bool { return state.Member == voter })])
+		}
+	}
+}
+
 // collectCopiedReplicas returns the replicas of each group's generation on members and removed nodes, even retired replicas.
 func (s *survey) collectCopiedReplicas() map[identity.GroupID][]Replica {
 	copied := map[identity.GroupID][]Replica{}

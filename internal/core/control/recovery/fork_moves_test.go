@@ -131,6 +131,7 @@ func TestForkKeepsTheOnlyLogOnANodeThatWasRebuiltDuringTheBackup(t *testing.T) {
 		fork.Simulator.RunFor(cleanupTime)
 		plan := fork.runRecovery(fork.Nodes[1])
 		require.Len(t, plan.LostNodeIDs, 1)
+		require.Equal(t, recovery.ActionRestartFromSurvivor, findGroupRecovery(plan, f.groupIDs[0]).Action)
 		fork.requireRecordsAfterRetirement()
 	})
 }
