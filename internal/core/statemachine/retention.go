@@ -22,4 +22,6 @@ type Retainer interface {
 	HasUnappliedDeletion() bool
 	// CancelUnappliedDeletion reports those bytes as damaged instead, because another leader has retained them.
 	CancelUnappliedDeletion()
+	// CancelStoredDeletion is a CancelUnappliedDeletion that affects only later processes. It writes in the background.
+	CancelStoredDeletion()
 }

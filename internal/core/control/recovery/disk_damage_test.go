@@ -225,8 +225,8 @@ func TestSurvivorTrimsNoRecordThatAnotherSurvivorAppendedToItsDiscardedBlock(t *
 	})
 }
 
-// recoverBesideDiscardingFollower recovers from two survivors. The follower has discarded segments for a deletion that the leader lacks.
-func (f *fixture) recoverBesideDiscardingFollower(restartsFollower bool) (leader, follower *coretest.Node) {
+// loseDeletionOfDiscardedSegments leaves two survivors. The follower has discarded segments for a deletion that the leader lacks.
+func (f *fixture) loseDeletionOfDiscardedSegments(restartsFollower bool) (leader, follower *coretest.Node) {
 	groupID, leader, follower := f.groupIDs[0], f.Nodes[0], f.Nodes[1]
 	_, err := f.Submit(controller.Request{AlterTopic: &controller.AlterTopic{ID: f.getGroup(groupID).TopicID, RetentionBytes: new(int64(3 << 20))}})
 	require.NoError(f.t, err)
@@ -254,8 +254,13 @@ func (f *fixture) recoverBesideDiscardingFollower(restartsFollower bool) (leader
 	leader.Start()
 	f.Simulator.RunFor(10 * time.Second) // the survivors connect, and the disk is no longer exhausted
 	require.True(f.t, getPartition(follower, groupID).HasUnappliedDeletion())
+	return leader, follower
+}
+
+func (f *fixture) recoverBesideDiscardingFollower(restartsFollower bool) (leader, follower *coretest.Node) {
+	leader, follower = f.loseDeletionOfDiscardedSegments(restartsFollower)
 	require.Len(f.t, f.runRecovery(leader).LostNodeIDs, 3)
-	f.WaitUntil("the longer survivor serves", func() bool { return findServingNode(nodeList{leader}, groupID) != nil })
+	f.WaitUntil("the longer survivor serves", func() bool { return findServingNode(nodeList{leader}, f.groupIDs[0]) != nil })
 	f.Simulator.RunFor(100 * time.Millisecond)
 	return leader, follower
 }
@@ -318,6 +323,27 @@ func TestFollowerThatRestartsBeforeItsRepairTrimsNoRetainedRecord(t *testing.T) 
 func TestFollowerThatRestartsBeforeTheFirstAppendTrimsNoRetainedRecord(t *testing.T) {
 	runDiscardDisaster(t, func(t *testing.T, f *fixture) {
 		leader, follower := f.recoverBesideDiscardingFollower(false)
+		runOnEach(nodeList{follower, leader}, (*coretest.Node).Kill, (*coretest.Node).Start)
+		leader.HandOverLeadership()
+		f.appendValue(nodeList{follower}, f.groupIDs[0], "later")
+		require.Zero(t, getPartition(follower, f.groupIDs[0]).GetOffsets().Start)
+		f.WaitUntil("the follower has all segments", func() bool {
+			return follower.FS.CountBytes(replicasDirectory) >= getPartition(leader, f.groupIDs[0]).SizeBytes() && len(follower.Repair.ListDamagedGroups()) == 0
+		})
+		require.Len(t, readValues(follower, f.groupIDs[0]), 22)
+	})
+}
+
+func TestFollowerThatCrashesDuringTheRecoveryTrimsNoRetainedRecord(t *testing.T) {
+	runDiscardDisaster(t, func(t *testing.T, f *fixture) {
+		leader, follower := f.loseDeletionOfDiscardedSegments(false)
+		lostNodeIDs := f.planDisaster(leader).LostNodeIDs
+		_, err := coretest.Await(leader, func(done func(struct{}, error)) {
+			leader.Recovery.ApplyDisaster(lostNodeIDs, func(error) {})
+			done(struct{}{}, nil)
+		})
+		require.NoError(t, err)
+		require.True(t, f.Simulator.RunUntil(coretest.Timeout, func() bool { return findServingNode(nodeList{leader}, f.groupIDs[0]) != nil }))
 		runOnEach(nodeList{follower, leader}, (*coretest.Node).Kill, (*coretest.Node).Start)
 		leader.HandOverLeadership()
 		f.appendValue(nodeList{follower}, f.groupIDs[0], "later")

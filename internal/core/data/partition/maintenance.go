@@ -108,6 +108,9 @@ func (m *Machine) HasUnappliedDeletion() bool {
 // CancelUnappliedDeletion implements statemachine.Retainer.
 func (m *Machine) CancelUnappliedDeletion() { m.log.CancelDiscard() }
 
+// CancelStoredDeletion implements statemachine.Retainer.
+func (m *Machine) CancelStoredDeletion() { m.log.CancelStoredDiscard() }
+
 func (m *Machine) planMaintenance(policy Policy, now time.Time) maintenance {
 	if policy.IsDeleting {
 		return maintenance{Seals: true}

@@ -37,6 +37,9 @@ func (r *replica) updateDiscardCheck(now time.Time) {
 	// A leader's commit index is complete only once it has committed an entry of its term.
 	if committed := r.group.GetCommittedPosition(); committed.Term == term && r.appliedIndex >= max(committed.Index, check.commitIndex) {
 		check.caughtUpAt = now
+		if retainer, isRetainer := r.machine.(statemachine.Retainer); isRetainer && retainer.HasUnappliedDeletion() {
+			retainer.CancelStoredDeletion() // a restart loses caughtUpAt
+		}
 	}
 }
 
