@@ -6,4 +6,4 @@ Both come from code review (a model).
 below the start offset of its source's applied state, so their deletion is committed. A replica that wins an election has that entry, and applies it
 before it serves. Only a disaster recovery can lose the entry, and [that case is fixed](bug-survivor-lists-discarded-segments.md).
 
-**A topic of one replica is not created beside an outdated disk.** Reproduced, and [still open](bug-topic-creation-waits-for-restored-node.md).
+**A topic of one replica is not created beside an outdated disk.** Reproduced, and [fixed](bug-topic-creation-waits-for-restored-node.md).

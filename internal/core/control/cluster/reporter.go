@@ -33,6 +33,7 @@ type reporter struct {
 
 	recipient       replica.Leader
 	sentObservation health.Observation
+	isDiskOutdated  bool // as of the last reviewObservation
 	// sentGroups is what recipient has. While it is nil, a complete report is due.
 	sentGroups      map[identity.GroupID]controller.GroupReport
 	changedGroupIDs map[identity.GroupID]bool
@@ -54,7 +55,9 @@ func (r *reporter) buildObservation() health.Observation {
 
 // reviewObservation reports a change of the links or the disk before the next renewal is due.
 func (r *reporter) reviewObservation() {
-	if observation := r.buildObservation(); observation.DiffersFrom(&r.sentObservation) {
+	wasDiskOutdated := r.isDiskOutdated
+	r.isDiskOutdated = r.agent.GetView() != nil && r.agent.hasOutdatedSoleReplica()
+	if observation := r.buildObservation(); observation.DiffersFrom(&r.sentObservation) || r.isDiskOutdated != wasDiskOutdated {
 		r.isRenewalDue = true
 		r.send.ScheduleAfter(r.retryDelay)
 	}
@@ -120,6 +123,7 @@ func (r *reporter) sendReport() {
 		IsComplete: r.sentGroups == nil,
 		Disk:       a.GetDiskUsage(),
 	}
+	report.Disk.IsOutdated = r.isDiskOutdated
 	report.Groups = r.takeChangedGroups()
 	if !report.IsComplete && len(report.Groups) == 0 && !r.isRenewalDue {
 		return

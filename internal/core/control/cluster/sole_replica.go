@@ -112,7 +112,7 @@ func (a *Agent) isInCurrentGeneration(groupID identity.GroupID, term raft.Term) 
 
 func (a *Agent) hasOutdatedSoleReplica() bool {
 	for group := range a.GetView().GroupsOnNode(a.GetNodeID()) {
-		if a.IsSoleReplicaOutdated(group.ID) {
+		if len(group.Voters) == 1 && a.IsSoleReplicaOutdated(group.ID) {
 			return true
 		}
 	}

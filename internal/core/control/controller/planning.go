@@ -93,6 +93,7 @@ func (c *Controller) capturePlacementInput() placement.Input {
 			DiskCapacityBytes: m.disk.TotalBytes,
 			IsDiskUnknown:     m.disk == DiskUsage{} && m.reportedAt.IsZero() && !c.isReplacement(nodeID),
 			IsDiskExhausted:   m.isLive && m.disk.IsExhausted,
+			IsDiskOutdated:    m.isLive && m.disk.IsOutdated,
 		}
 	}
 	loads := c.captureLoads()

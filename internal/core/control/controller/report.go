@@ -53,6 +53,8 @@ type DiskUsage struct {
 	TotalBytes int64 `cbor:"2,keyasint"`
 	// IsExhausted also covers inodes and quotas, which the sizes do not show.
 	IsExhausted bool `cbor:"3,keyasint,omitempty"`
+	// IsOutdated means that peers know of a later state of one of the node's sole replicas. An earlier release omits it.
+	IsOutdated bool `cbor:"20,keyasint,omitempty"`
 }
 
 // GroupReport is the state of one group according to its leader.

@@ -236,9 +236,9 @@ func TestTopicOfOneReplicaIsCreatedWhileANodeAwaitsARecovery(t *testing.T) {
 	topic, exists := s.GetView().GetTopicByID(topicID)
 	require.True(t, exists)
 	isLeaderless := func(groupID identity.GroupID) bool { return s.FindLeader(groupID) == nil }
-	knownbug.ExpectFailure(t, "topic-creation-waits-for-restored-node", "a partition has no leader", func(t require.TestingT) {
-		require.False(t, slices.ContainsFunc(topic.Groups, isLeaderless), "a partition has no leader")
-	})
+	require.False(t, slices.ContainsFunc(topic.Groups, isLeaderless), "a partition has no leader")
+	isOnRestoredNode := func(groupID identity.GroupID) bool { return s.FindLeader(groupID) == s.node }
+	require.False(t, slices.ContainsFunc(topic.Groups, isOnRestoredNode), "a partition has moved to the outdated disk")
 	s.applyRecovery()
-	require.False(t, slices.ContainsFunc(topic.Groups, isLeaderless))
+	s.WaitUntil("the recovered node has a partition of the topic", func() bool { return slices.ContainsFunc(topic.Groups, isOnRestoredNode) })
 }

@@ -17,7 +17,7 @@ func PlaceGroups(input Input, topicID identity.Token, groupCount, replicaCount i
 	input.Limits.MaxIncomingMoves, input.Limits.MaxOutgoingMoves = math.MaxInt, math.MaxInt
 	input.Limits.MaxIncomingBytes = math.MaxInt64
 	p := newPlanner(input, groupCount*replicaCount)
-	if targetCount := p.countNewGroupTargets(); targetCount < replicaCount {
+	if targetCount := p.countNewGroupTargets(replicaCount); targetCount < replicaCount {
 		return nil, fmt.Errorf("%w: the replica count is %d, and %d nodes are live, active and use at most %.0f%% of their disks",
 			ErrInsufficientNodes, replicaCount, targetCount, 100*p.diskScale*p.limits.MaxDiskFraction)
 	}
@@ -27,10 +27,10 @@ func PlaceGroups(input Input, topicID identity.Token, groupCount, replicaCount i
 	t := p.getTopic(topicID)
 	t.totalReplicaCount += groupCount * replicaCount
 	newGroups := make([]*group, groupCount)
-	targets := p.newRing()
+	targets := p.newRing(replicaCount)
 	for i := range newGroups {
 		// The ring changes with the membership, so in a large cluster each topic would add peers.
-		if newGroups[i] = newGroup(t); p.isSmall() {
+		if newGroups[i] = newGroup(t, replicaCount); p.isSmall() {
 			p.placeOnNodes(newGroups[i], targets.takeNodes(replicaCount))
 		} else {
 			p.placeNewGroup(newGroups[i], replicaCount)
@@ -57,7 +57,7 @@ func PlaceGroups(input Input, topicID identity.Token, groupCount, replicaCount i
 // PlaceInternalGroups is PlaceGroups for an internal topic.
 func PlaceInternalGroups(input Input, groupCount int) ([][]identity.NodeID, error) {
 	p := newPlanner(input, 0)
-	return PlaceGroups(input, identity.Token{}, groupCount, p.getInitialInternalCount(p.countNewGroupTargets()))
+	return PlaceGroups(input, identity.Token{}, groupCount, p.getInitialInternalCount(p.countNewGroupTargets(p.plan.InternalReplicaCount)))
 }
 
 // getInitialInternalCount returns the number of voters of a new internal group. It may
@@ -66,20 +66,22 @@ func (p *planner) getInitialInternalCount(eligibleNodeCount int) int {
 	return min(max(eligibleNodeCount, p.plan.InternalReplicaCount/2+1), p.plan.InternalReplicaCount)
 }
 
-func (p *planner) acceptsNewGroups(n *node) bool { return p.hasSpace(n, &group{isNew: true}) }
+func (p *planner) acceptsNewGroups(n *node, voterCount int) bool {
+	return p.hasSpace(n, newGroup(nil, voterCount))
+}
 
-func (p *planner) countNewGroupTargets() int {
+func (p *planner) countNewGroupTargets(voterCount int) int {
 	count := 0
 	for _, n := range p.nodesByCount {
-		if p.acceptsNewGroups(n) {
+		if p.acceptsNewGroups(n, voterCount) {
 			count++
 		}
 	}
 	return count
 }
 
-func newGroup(t *topic) *group {
-	return &group{topic: t, isNew: true, isMovable: true, isTransferable: true}
+func newGroup(t *topic, voterCount int) *group {
+	return &group{topic: t, targetVoterCount: voterCount, isNew: true, isMovable: true, isTransferable: true}
 }
 
 // placeNewGroup requires that countNewGroupTargets is at least replicaCount.
@@ -110,23 +112,24 @@ func listNodeIDs(g *group) []identity.NodeID {
 	return nodeIDs
 }
 
-// replaceCreatingGroups replaces each creating group that has a member which is unreachable or cannot write.
+// replaceCreatingGroups replaces each creating group that has a member which is unreachable, cannot write or cannot elect itself.
 // New replicas are recovering, so the first election needs all of them.
 func (p *planner) replaceCreatingGroups() {
-	eligibleNodeCount := p.countNewGroupTargets()
 	for _, g := range p.groups {
 		if !g.row.IsCreating || g.row.ID == identity.ControllerGroupID || p.isPlanFull() {
 			continue
 		}
 		downIndex := slices.IndexFunc(g.members, func(n *node) bool {
-			return n.isDownFor(p.limits.CreationTimeout) || n.IsDiskExhausted || !n.IsLive && n.state == metadata.NodeRemoving
+			return n.isDownFor(p.limits.CreationTimeout) || n.IsDiskExhausted || g.isBlockedOn(n) || !n.IsLive && n.state == metadata.NodeRemoving
 		})
-		voterCount := g.targetVoterCount
+		if downIndex < 0 {
+			continue
+		}
+		voterCount, eligibleNodeCount := g.targetVoterCount, p.countNewGroupTargets(g.targetVoterCount)
 		if g.isInternal {
 			voterCount = p.getInitialInternalCount(eligibleNodeCount)
 		}
 		switch {
-		case downIndex < 0:
 		case len(p.nodesByCount) < voterCount:
 			p.addBlocker(CauseNoTarget, g.members[downIndex], g)
 		case eligibleNodeCount < voterCount:
@@ -142,7 +145,7 @@ func (p *planner) replaceGroup(g *group, voterCount int) {
 	for len(g.members) > 0 {
 		p.removeMember(g, g.members[0])
 	}
-	replacement := newGroup(g.topic)
+	replacement := newGroup(g.topic, voterCount)
 	p.placeNewGroup(replacement, voterCount)
 	replacement.setLeader(p.chooseLeader(replacement))
 	replacement.isMovable, replacement.isTransferable = false, false

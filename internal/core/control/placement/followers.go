@@ -61,10 +61,10 @@ type ring struct {
 	nextIndex int
 }
 
-func (p *planner) newRing() *ring {
+func (p *planner) newRing(voterCount int) *ring {
 	r, positions := &ring{}, map[*node]float64{}
 	for _, z := range p.zones {
-		targets := slices.DeleteFunc(slices.Clone(z.nodes), func(n *node) bool { return !p.acceptsNewGroups(n) })
+		targets := slices.DeleteFunc(slices.Clone(z.nodes), func(n *node) bool { return !p.acceptsNewGroups(n, voterCount) })
 		for index, n := range targets {
 			r.nodes, positions[n] = append(r.nodes, n), (float64(index)+0.5)/float64(len(targets))
 		}

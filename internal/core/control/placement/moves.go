@@ -154,7 +154,11 @@ func (p *planner) canReceive(target *node) bool {
 	return target.incomingMoveCount < p.limits.MaxIncomingMoves && target.incomingBytes < p.limits.MaxIncomingBytes
 }
 
+// isBlockedOn reports whether n would be the only voter of g, and could not elect itself.
+func (g *group) isBlockedOn(n *node) bool { return n.IsDiskOutdated && g.targetVoterCount == 1 }
+
 // hasSpace reports whether n is a target that g can reach, and whose disk can also hold a replica of g. A new group needs no copy.
 func (p *planner) hasSpace(n *node, g *group) bool {
-	return n.isTarget && (g.isNew || n.acceptsMoves() && g.canReach(n)) && n.isDiskWithin(p.diskScale*p.limits.MaxDiskFraction, n.incomingBytes+g.SizeBytes)
+	return n.isTarget && !g.isBlockedOn(n) && (g.isNew || n.acceptsMoves() && g.canReach(n)) &&
+		n.isDiskWithin(p.diskScale*p.limits.MaxDiskFraction, n.incomingBytes+g.SizeBytes)
 }

@@ -48,6 +48,8 @@ type NodeStatus struct {
 	IsDiskUnknown bool
 	// IsDiskExhausted means that writes fail or are about to, possibly for lack of inodes or quota.
 	IsDiskExhausted bool
+	// IsDiskOutdated means that the node's sole replicas await a disaster recovery. It gets no other until then.
+	IsDiskOutdated bool
 }
 
 // GroupLoad is what the controller has observed of a group. Keep the last value

@@ -120,3 +120,19 @@ func TestDownNodeWithFewReplicasDelaysADrainOnlyBriefly(t *testing.T) {
 	c.settle()
 	require.Equal(t, 5, c.countControllerVoters())
 }
+
+func TestOutdatedDiskGetsNoSoleReplica(t *testing.T) {
+	const outdatedID = 3
+	c := newTestCluster(t, 1, 3, 1)
+	c.settle()
+	initialCount := c.view.CountReplicas(outdatedID)
+	c.startTopic(6, 1)
+	require.Greater(t, c.view.CountReplicas(outdatedID), initialCount)
+
+	c.statuses[outdatedID] = NodeStatus{IsLive: true, IsDiskOutdated: true}
+	c.executePlan()
+	c.createTopic(6, 1)
+	c.createTopic(2, 3)
+	c.finishChanges()
+	require.Equal(t, initialCount+2, c.view.CountReplicas(outdatedID))
+}
