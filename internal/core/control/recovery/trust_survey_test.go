@@ -1,6 +1,7 @@
 package recovery_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core"
 	"github.com/churnlog/churnlog/internal/core/control/controller"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/control/recovery"
@@ -93,4 +95,36 @@ func TestRebootedForkDoesNotWaitForTheJoinAddressOfALostCopy(t *testing.T) {
 	fork.cutPower()
 	runOnEach(fork.Nodes, (*coretest.Node).Start)
 	fork.waitForForkedController()
+}
+
+// Four nodes in three zones have three controller voters. Two silent peers could be the later voters of any group.
+func TestTrustEndsTheWaitForAnAbsentNodeAndASilentJoinAddress(t *testing.T) {
+	for absentIndex := range 4 {
+		nodeIndex := 0
+		f := &fixture{t: t, Cluster: coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: 4, Configure: func(config *core.Config) {
+			config.Zone = fmt.Sprint("zone-", nodeIndex%3)
+			nodeIndex++
+		}})}
+		groupID := f.CreateTopic("events", 1, metadata.TopicSettings{ReplicaCount: 4}).Groups[0]
+		f.WaitUntilBalanced()
+		f.appendValue(f.Nodes, groupID, "before")
+		for _, node := range f.Nodes {
+			node.Store.RecordShutdownOnClose()
+			require.NoError(t, node.Store.Close())
+			node.PowerOff()
+		}
+		f.Nodes = omitNodes(f.Nodes, f.Nodes[absentIndex])
+		for _, node := range f.Nodes {
+			node.Config.JoinAddresses = append(node.Config.JoinAddresses, "dead:9093")
+			node.Start()
+		}
+		f.Simulator.RunFor(cleanupTime)
+		require.Nil(t, f.FindLeader(groupID))
+		status, err := coretest.Await(f.Nodes[0], f.Nodes[0].Agent.GetClusterStatus)
+		require.NoError(t, err)
+		require.Regexp(t, "trust-disk", status.Blockers)
+
+		require.NoError(t, f.applyTrust(f.planTrust()))
+		require.Equal(t, 1, f.appendValue(f.Nodes, groupID, "after"))
+	}
 }
