@@ -6,6 +6,6 @@
 
 **Fix.** A node counts the leaderships that it loses without a transfer while two of its links reconnect. From the third loss it is `flapping`, for a backoff that doubles from 15 s to 4 minutes. Links to peers that are already blamed do not count. No format changes.
 
-**Cost.** A repaired node gets its leaders back up to about 4 minutes later. A node that still has the fault leads once after each backoff, which interrupts its partitions for about 1.6 s. A preferred leader that restarts whenever it leads still has no backoff.
+**Cost.** A repaired node gets its leaders back up to about 4 minutes later. A node that still has the fault leads once after each backoff, which interrupts its partitions for about 1.6 s. A leader that crashes has [its own count](bug-crashing-leader-returns.md).
 
 **Test.** `TestLeadershipStopsReturningToANodeWhoseLargeFramesAreLost` fails without the fix, because the term exceeds 16. The tester's reproduction held in 1 of 1 runs, with epoch 9 after 60 s.

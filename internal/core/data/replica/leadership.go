@@ -120,6 +120,7 @@ func (r *replica) transferMisplacedLeadership(now time.Time) {
 	}
 	if r.group.TransferLeadership(successor.ReplicaID, r.host.config.Health.GetRoundTripTime(successor.NodeID, now), now) {
 		r.leadership.nextTransferAt = now.Add(transferRetryInterval)
+		r.host.peers[successor.NodeID].transferDeadline = r.leadership.nextTransferAt
 		r.host.stats.LeaderTransferCount++
 	}
 }

@@ -122,3 +122,42 @@ func TestIdleGroupsSendNoMessagesAndKeepNoEntries(t *testing.T) {
 		}
 	})
 }
+
+func TestLeadershipStopsReturningToAPreferredLeaderThatCrashes(t *testing.T) {
+	// With a leadingTime of 0, no follower learns that the node has won its election.
+	for _, leadingTime := range []time.Duration{0, 2 * time.Second} {
+		t.Run(leadingTime.String(), func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				isLeading := func() bool { return f.getStatus(f.leader).Leader.NodeID == f.leader.Agent.GetNodeID() }
+				crashCount, wasDegraded, deadline := 0, false, f.Simulator.Now().Add(2*time.Minute)
+				for f.Simulator.RunUntil(deadline.Sub(f.Simulator.Now()), isLeading) {
+					if leadingTime > 0 {
+						f.Simulator.RunFor(leadingTime)
+					}
+					f.leader.Kill()
+					crashCount++
+					newLeader := f.waitForNewLeader()
+					f.leader.Start()
+					f.Simulator.RunFor(500 * time.Millisecond)
+					wasDegraded = wasDegraded || f.getStatus(newLeader).IsPreferredLeaderDegraded
+				}
+				require.LessOrEqual(t, crashCount, 12)
+				require.True(t, wasDegraded, "the group counts as balanced during a backoff")
+				require.True(t, f.Simulator.RunUntil(4*time.Minute, isLeading), "the backoff ends")
+			})
+		})
+	}
+}
+
+func TestPlannedRestartsDoNotDelayThePreferredLeader(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		for range 5 {
+			f.leader.Host.HandOverLeadership(func() {})
+			f.Simulator.RunFor(100 * time.Millisecond)
+			f.leader.Kill()
+			f.leader.Start()
+			elapsed := f.WaitUntil("the preferred leader leads", func() bool { return f.FindLeader(f.groupID) == f.leader })
+			require.Less(t, elapsed, 5*time.Second)
+		}
+	})
+}

@@ -15,6 +15,32 @@ const maxResignationDelay = 3 * health.MaxRoundTripTime
 // stalledCandidacyDelay is how long after its holdDeadline a replica on a stalled disk leaves elections to the others.
 const stalledCandidacyDelay = 2 * time.Second
 
+// crashHistory detects a peer that crashes whenever it leads. The peer cannot count that across its restarts,
+// and neither can the controller, which it may lead.
+type crashHistory struct {
+	// Until transferDeadline, the peer may have received a leadership from this node without having announced it.
+	transferDeadline time.Time
+	// wasLeadingAtLinkLoss is false for a peer that had announced its exit.
+	wasLeadingAtLinkLoss bool
+	crashBackoff         health.LossBackoff
+}
+
+// recordRestart is called at the first link to a new process of a peer.
+func (h *Host) recordRestart(nodeID identity.NodeID, p *peer, now time.Time) {
+	if !p.wasLeadingAtLinkLoss {
+		return
+	}
+	if p.crashBackoff.RecordLoss(now); p.crashBackoff.IsActive(now) {
+		h.config.Logger.Warn("a peer has repeatedly crashed as a leader: delaying the return of its leaderships",
+			"peer_node_id", nodeID, "backoff", p.crashBackoff.GetDuration())
+	}
+}
+
+func (h *Host) isInCrashBackoff(nodeID identity.NodeID) bool {
+	p := h.peers[nodeID]
+	return p != nil && p.crashBackoff.IsActive(h.config.Loop.Now())
+}
+
 // sampleDisk ends a window of the health monitor.
 func (h *Host) sampleDisk(now time.Time) {
 	monitor, wal := h.config.Health, h.config.Store.GetStats().WAL
@@ -37,13 +63,16 @@ func (h *Host) getHealth(nodeID identity.NodeID) health.State {
 	if p := h.peers[nodeID]; p != nil {
 		state = max(state, p.announcedHealth)
 	}
+	if h.isInCrashBackoff(nodeID) {
+		state = max(state, health.Flapping)
+	}
 	return state
 }
 
 // isPreferredLeaderDegraded ignores a brief disk fault, for which the controller has no verdict.
 func (r *replica) isPreferredLeaderDegraded() bool {
 	nodeID := r.assignment.PreferredLeader
-	return r.host.config.Health.GetState(nodeID).IsDegraded() || r.host.getHealth(nodeID) == health.Slow
+	return r.host.config.Health.GetState(nodeID).IsDegraded() || r.host.getHealth(nodeID) == health.Slow || r.host.isInCrashBackoff(nodeID)
 }
 
 // isQuorumDelayed reports whether this leader is the cause of delay on the links of every quorum.

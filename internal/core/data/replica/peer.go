@@ -21,6 +21,7 @@ type peer struct {
 	bootID   identity.BootID // of the latest link
 	heartbeatState
 	probeState
+	crashHistory
 	roundTrip roundTrip
 	// distantSampleCount counts the consecutive round trips of at least minDistantRoundTrip.
 	distantSampleCount int
@@ -83,6 +84,8 @@ func (h *Host) HandlePeerUp(nodeID identity.NodeID) {
 	if p := h.peers[nodeID]; p != nil {
 		if p.bootID == bootID {
 			h.config.Health.RecordReconnection(nodeID, now)
+		} else {
+			h.recordRestart(nodeID, p, now)
 		}
 		p.bootID, p.roundTrip = bootID, roundTrip{measuredAt: now}
 	}
@@ -92,6 +95,9 @@ func (h *Host) HandlePeerUp(nodeID identity.NodeID) {
 // HandlePeerDown implements transport.Observer.
 func (h *Host) HandlePeerDown(nodeID identity.NodeID) {
 	h.config.Health.CloseLink(nodeID)
+	if p := h.peers[nodeID]; p != nil {
+		p.wasLeadingAtLinkLoss = !p.declinesLeadership && (p.followedDigest != 0 || h.config.Loop.Now().Before(p.transferDeadline))
+	}
 	h.handleLinkChange(nodeID, (*raft.Group).HandlePeerDown)
 }
 

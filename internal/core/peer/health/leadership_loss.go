@@ -14,14 +14,37 @@ const (
 	lossResetTime = time.Minute
 )
 
+// LossBackoff counts the leaderships that one node has lost through its own fault.
+type LossBackoff struct {
+	count     int
+	countedAt time.Time
+	duration  time.Duration
+}
+
+// RecordLoss counts a loss. From the third, it starts a backoff, or restarts the one that is active.
+func (b *LossBackoff) RecordLoss(now time.Time) {
+	if now.Sub(b.countedAt) > b.duration+lossResetTime {
+		*b = LossBackoff{}
+	}
+	if b.count++; b.count >= minFlapCount && !b.IsActive(now) {
+		b.duration = min(max(2*b.duration, minLossBackoff), maxLossBackoff)
+	}
+	b.countedAt = now
+}
+
+// IsActive reports whether the node counts as Flapping.
+func (b *LossBackoff) IsActive(now time.Time) bool { return now.Sub(b.countedAt) < b.duration }
+
+// GetDuration returns the length of the backoff that the latest loss started, or 0.
+func (b *LossBackoff) GetDuration() time.Duration { return b.duration }
+
 // leadershipLosses detects links that fail only while the local node leads, as when its large packets are
 // lost. They may be a minority of its links, and they show no fault once other nodes lead.
 type leadershipLosses struct {
-	// lostAt is the latest loss, and countedAt is when count last increased.
-	lostAt, countedAt time.Time
-	count             int
-	backoff           time.Duration
-	isBackingOff      bool
+	// lostAt is the latest loss, whether or not backoff has counted it.
+	lostAt       time.Time
+	backoff      LossBackoff
+	isBackingOff bool
 }
 
 // RecordLeadershipLoss notes that the local node has stopped leading a group without a transfer.
@@ -32,19 +55,14 @@ func (m *Monitor) RecordLeadershipLoss(now time.Time) {
 
 func (m *Monitor) updateLossBackoff(now time.Time) {
 	l := &m.losses
-	if now.Sub(l.countedAt) > l.backoff+lossResetTime {
-		l.count, l.backoff = 0, 0
-	}
 	if l.isNewEvidence(l.lostAt, now) && m.countUnexplainedReconnections(now) >= minFaultyLinkCount {
-		if l.count, l.countedAt = l.count+1, now; l.count >= minFlapCount && !l.isBackingOff {
-			l.backoff = min(max(2*l.backoff, minLossBackoff), maxLossBackoff)
-		}
+		l.backoff.RecordLoss(now)
 	}
-	l.isBackingOff = now.Sub(l.countedAt) < l.backoff
+	l.isBackingOff = l.backoff.IsActive(now)
 }
 
 func (l *leadershipLosses) isNewEvidence(eventTime, now time.Time) bool {
-	return now.Sub(eventTime) <= lossEvidenceWindow && eventTime.Sub(l.countedAt) >= minLossInterval
+	return now.Sub(eventTime) <= lossEvidenceWindow && eventTime.Sub(l.backoff.countedAt) >= minLossInterval
 }
 
 // countUnexplainedReconnections counts the links that have just returned, to peers that are neither Flapping nor worse.
