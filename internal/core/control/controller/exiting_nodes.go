@@ -26,6 +26,14 @@ type exitingNodes struct {
 	loop      sched.Queue
 	transport *transport.Transport
 	nodes     []metadata.Node // in the order of their retirement
+	// probes holds the pending probe of each address, which all its retired nodes and concurrent joins share.
+	// Otherwise the connections of a join would grow with the rate of rebuilds.
+	probes []*exitProbe
+}
+
+type exitProbe struct {
+	address   string
+	callbacks []func(isServing bool)
 }
 
 // recordRetirements takes a delta, which may be nil, and the view before it.
@@ -36,6 +44,8 @@ func (e *exitingNodes) recordRetirements(previous *metadata.View, delta *metadat
 	for _, nodeID := range delta.DeletedNodes {
 		node, _ := previous.GetNode(nodeID)
 		e.nodes = append(e.nodes, node)
+		// An earlier probe may have reached the node before its retirement.
+		e.probes = slices.DeleteFunc(e.probes, func(probe *exitProbe) bool { return probe.address == node.Addresses.Peer })
 		e.loop.PostAfter(maxExitTime, func() { e.nodes = slices.Delete(e.nodes, 0, 1) })
 	}
 }
@@ -44,12 +54,28 @@ func (e *exitingNodes) recordRetirements(previous *metadata.View, delta *metadat
 func (e *exitingNodes) listServedBrokerIDs(done func([]identity.BrokerID)) {
 	var brokerIDs []identity.BrokerID
 	sched.RunForEach(e.nodes, func(_ int, node metadata.Node, finish func()) {
-		// The handshake identifies a retired node, so the method does not matter.
-		InspectMethod.CallAddress(e.transport, node.Addresses.Peer, nil, exitProbeTimeout, func(_ NodeInspection, err error) {
-			if errors.Is(err, transport.ErrRetired) {
+		e.probeAddress(node.Addresses.Peer, func(isServing bool) {
+			if isServing {
 				brokerIDs = append(brokerIDs, node.BrokerID)
 			}
 			finish()
 		})
 	}, func() { done(brokerIDs) })
+}
+
+// probeAddress calls done with whether the process of a retired node answers at address.
+func (e *exitingNodes) probeAddress(address string, done func(isServing bool)) {
+	if index := slices.IndexFunc(e.probes, func(probe *exitProbe) bool { return probe.address == address }); index >= 0 {
+		e.probes[index].callbacks = append(e.probes[index].callbacks, done)
+		return
+	}
+	probe := &exitProbe{address: address, callbacks: []func(bool){done}}
+	e.probes = append(e.probes, probe)
+	// The handshake identifies a retired node, so the method does not matter.
+	InspectMethod.CallAddress(e.transport, address, nil, exitProbeTimeout, func(_ NodeInspection, err error) {
+		e.probes = slices.DeleteFunc(e.probes, func(other *exitProbe) bool { return other == probe })
+		for _, callback := range probe.callbacks {
+			callback(errors.Is(err, transport.ErrRetired))
+		}
+	})
 }

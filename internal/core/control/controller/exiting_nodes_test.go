@@ -27,3 +27,19 @@ func TestBrokerIDIsReusedOnlyAfterItsProcessHasExited(t *testing.T) {
 		require.Equal(t, original.BrokerID, f.joinForBrokerID("second", "second"))
 	})
 }
+
+// The Go runtime never frees the descriptors of the goroutines that a burst of connections needs.
+func TestDialsOfAJoinDoNotGrowWithPastRebuilds(t *testing.T) {
+	f := newFixture(t, 1, layout{nodeCount: 6, partitionCount: 1, replicaCount: 3})
+	node := f.AddNode("rebuilt")
+	node.Start()
+	node.WaitUntilReady()
+	const rebuildCount = 20
+	for range rebuildCount {
+		node.Rebuild()
+	}
+	leader := f.getController()
+	initialDialCount := leader.Transport.GetStats().DialCount
+	node.Rebuild()
+	require.Less(t, leader.Transport.GetStats().DialCount-initialDialCount, uint64(rebuildCount/2))
+}
