@@ -76,6 +76,24 @@ func TestLinkWithoutMessagesFreesItsOutbox(t *testing.T) {
 	})
 }
 
+func TestLinkWithFewMessagesShrinksItsOutbox(t *testing.T) {
+	runSeeds(t, 2, func(t *testing.T, c *testCluster, local, remote *testNode) {
+		c.connectNodes(local, remote)
+		sendMessages := func(sizeBytes int, interval time.Duration) {
+			for range 20 {
+				require.True(t, local.sendMessage(remote, make([]byte, sizeBytes)))
+				local.Flush()
+				c.RunFor(interval)
+			}
+		}
+		sendMessages(256, time.Millisecond)
+		require.Greater(t, cap(local.peers[remote.nodeID].outbox.Tail), firstOutboxBytes)
+		sendMessages(8, outboxIdleTimeout/10)
+		require.LessOrEqual(t, cap(local.peers[remote.nodeID].outbox.Tail), firstOutboxBytes)
+		require.Len(t, remote.received, 40)
+	})
+}
+
 func TestDeferredMessageWaitsForALaterOneOrItsDeadline(t *testing.T) {
 	const maxDelay = time.Millisecond
 	runSeeds(t, 2, func(t *testing.T, c *testCluster, local, remote *testNode) {

@@ -23,8 +23,9 @@ const (
 	// than minOutboxCapacity of it remains.
 	outboxBlockBytes  = 32 << 10
 	minOutboxCapacity = 2 << 10
-	// outboxIdleTimeout is the time without messages after which a peer frees that allocation.
+	// A peer frees an allocation that it has not filled within outboxIdleTimeout. The next has firstOutboxBytes.
 	outboxIdleTimeout = 5 * time.Second
+	firstOutboxBytes  = 4 << 10
 )
 
 // GetOutbox returns the buffer to which the caller appends exactly one message
@@ -75,16 +76,21 @@ func (t *Transport) Flush() {
 // SendHeartbeats sends a heartbeat on every link now, in addition to the periodic one.
 func (t *Transport) SendHeartbeats() { t.visitPeers((*peer).sendHeartbeat) }
 
-// releaseIdleOutbox runs once per tick. A link that only carries heartbeats needs no outbox.
+// releaseIdleOutbox runs once per tick. A link that only carries heartbeats needs no outbox,
+// and one with few messages a small one.
 func (p *peer) releaseIdleOutbox() {
-	if p.outbox.Len() == 0 && p.transport.config.Loop.Now().Sub(p.outboxStartTime) >= outboxIdleTimeout {
+	if p.outbox.Len() == 0 && p.transport.config.Loop.Now().Sub(p.outboxAllocatedAt) >= outboxIdleTimeout {
 		p.outbox = codec.Gather{}
 	}
 }
 
 func (p *peer) startFrame() {
 	if cap(p.outbox.Tail) < minOutboxCapacity {
-		p.outbox.Tail = make([]byte, 0, outboxBlockBytes)
+		sizeBytes := outboxBlockBytes
+		if p.outbox.Tail == nil {
+			sizeBytes = firstOutboxBytes
+		}
+		p.outbox.Tail, p.outboxAllocatedAt = make([]byte, 0, sizeBytes), p.transport.config.Loop.Now()
 	}
 	p.outbox.Tail = append(p.outbox.Tail, frameMessages)
 }

@@ -23,8 +23,9 @@ type peer struct {
 	candidates []*link // connections that may become the link, oldest first
 	streams    []*stream
 
-	outbox      codec.Gather // empty while the peer is down
-	isUnflushed bool
+	outbox            codec.Gather // empty while the peer is down
+	outboxAllocatedAt time.Time
+	isUnflushed       bool
 	// While isUnflushed is set, the outbox is due maxOutboxDelay after outboxStartTime.
 	outboxStartTime time.Time
 	maxOutboxDelay  time.Duration
