@@ -28,7 +28,7 @@ A second run, at 4333d95 on 8 shared cores, exceeded the limit: 6.9, 7.7, 9.3, 1
 It ended after 7,030, when other programs filled the disk. In a profiled run, 1,102 kB of the 1,593 kB of growth up to 1,090 events were allocations
 of the runtime itself. Reusing the goroutines of connections and calls is left to try. Only the soak test shows this failure.
 
-**Cost.** TLS handshakes, password checks and decompression share 8 cores, whatever `GOMAXPROCS` says. That was not measured on a larger machine.
+**Cost.** TLS handshakes, password checks and decompression share 8 cores, unless `GOMAXPROCS` is set. That was not measured on a larger machine.
 The first message of a link after a pause needs an allocation.
 
 **Tests.** In `TestMemoryDoesNotGrowWithPastConnections`, which failed in 5 of 5 runs, the heap now grows by 3.1 to 4.3% in 12 runs.

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"os"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
@@ -48,10 +49,11 @@ func computeSoftLimit(getCgroupLimit memlimit.Provider) (limitBytes int64) {
 	return int64(processBytes * softLimitPercent / 100)
 }
 
-// LimitProcessors lowers GOMAXPROCS to maxProcessorCount. Each processor caches the descriptors of
+// LimitProcessors lowers the default of GOMAXPROCS to maxProcessorCount. Each processor caches the descriptors of
 // up to 63 ended goroutines and 128 channel waits. Churn fills those caches, and nothing frees them.
 func LimitProcessors() {
-	if runtime.GOMAXPROCS(0) > maxProcessorCount { // otherwise the runtime keeps following the cgroup's limit
+	// Without a call that sets it, the default keeps following the cgroup's limit.
+	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > maxProcessorCount {
 		runtime.GOMAXPROCS(maxProcessorCount)
 	}
 }
