@@ -25,30 +25,39 @@ type refillMeter struct {
 	// startTime is zero while the node has partitions and no refill. startBytes is what it had copied by then.
 	startTime  time.Time
 	startBytes uint64
-	// isAborting means that all open moves of the refill are aborting, so their end completes nothing.
-	isAborting bool
+	// startVoterCount is the number of groups in which the node was a voter at startTime.
+	startVoterCount int
+	// abortingCount is the number of open moves of the refill if all of them are aborting, and otherwise 0.
+	// Their end completes the refill only if more moves than that have finished.
+	abortingCount int
 }
 
 // observeView is called with each view, and with the bytes that the process has copied so far.
 func (m *refillMeter) observeView(view *metadata.View, nodeID identity.NodeID, copiedBytes uint64, now time.Time) {
 	isRefilling, isAborting, hasPartitions := false, true, false
+	moveCount, voterCount := 0, 0
 	for group := range view.GroupsOnNode(nodeID) {
-		if group.IsRefill && group.Move.Add.NodeID == nodeID {
+		if group.Move.Add.NodeID != nodeID {
+			voterCount++
+		} else if group.IsRefill {
+			moveCount++
 			isRefilling, isAborting = true, isAborting && group.Move.IsAborting
 		}
 		hasPartitions = hasPartitions || group.ID != identity.ControllerGroupID
 	}
 	switch {
 	case isRefilling && m.startTime.IsZero():
-		m.startTime, m.startBytes = now, copiedBytes
+		m.startTime, m.startBytes, m.startVoterCount = now, copiedBytes, voterCount
 	case isRefilling:
-	case m.stats.IsRefilling && !m.isAborting:
+	case m.stats.IsRefilling && (m.abortingCount == 0 || voterCount-m.startVoterCount > m.abortingCount):
 		m.recordRefill(copiedBytes-m.startBytes, now.Sub(m.startTime))
 		m.startTime = time.Time{}
 	case hasPartitions:
 		m.startTime = time.Time{}
 	}
-	m.stats.IsRefilling, m.isAborting = isRefilling, isAborting
+	if m.stats.IsRefilling, m.abortingCount = isRefilling, 0; isAborting {
+		m.abortingCount = moveCount
+	}
 }
 
 func (m *refillMeter) recordRefill(copiedBytes uint64, duration time.Duration) {
