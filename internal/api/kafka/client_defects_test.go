@@ -11,6 +11,7 @@ import (
 	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/core/data/replica"
 	"github.com/churnlog/churnlog/internal/core/storage/recordbatch/recordbatchtest"
+	"github.com/churnlog/churnlog/internal/platform/auth/authtest"
 	"github.com/churnlog/churnlog/internal/testing/knownbug"
 )
 
@@ -65,4 +66,16 @@ func TestDefaultProducerLeavesASilentLeaderBeforeItsRequestTimeout(t *testing.T)
 			require.Fail(t, "the producer still waits for the former leader")
 		}
 	})
+}
+
+// kafkajs tries another broker after a reset that precedes the SaslHandshake response. Every later failure is fatal.
+func TestLoginOfANewUserOnAnIsolatedNodeDoesNotFailInsideTheExchange(t *testing.T) {
+	h := newSecuredHarness(t, Config{})
+	h.users.SetSyncError(errcode.ErrUnavailable)
+	h.cluster.updateState((*clusterState).isolateLocalNode)
+	client := h.connectTLS()
+	requireCode(t, nil, client.selectMechanism(1, "PLAIN"))
+	client.sendRequest(newPlainRequest("new", authtest.Password))
+	_, err := client.input.ReadByte()
+	knownbug.ExpectFailure(t, "unconfirmed-login-is-fatal-in-kafkajs", "connection reset", func(t require.TestingT) { require.NoError(t, err) })
 }

@@ -15,6 +15,8 @@ import (
 	"github.com/churnlog/churnlog/internal/core/coretest"
 	"github.com/churnlog/churnlog/internal/core/data/replica"
 	"github.com/churnlog/churnlog/internal/core/peer/health"
+	"github.com/churnlog/churnlog/internal/core/storage/recordbatch/recordbatchtest"
+	"github.com/churnlog/churnlog/internal/testing/knownbug"
 )
 
 // newPartialFixture returns a partition that has replicas on replicaCount of the nodes.
@@ -157,4 +159,45 @@ func TestLeaderWithGrowingInboundDelayIsReplaced(t *testing.T) {
 		require.NotEqual(t, -1, index, "no other node leads after 15 s")
 		require.NoError(t, c.Nodes[index].Append(groupID, "value").Err)
 	})
+}
+
+// measureHealthAfterBurst makes two of three nodes append 400 kB to each partition that they lead. Either all links
+// carry 100 kB/s, or only those of the third node. It returns that node's worst verdict within 10 s.
+func measureHealthAfterBurst(t *testing.T, areAllLinksSlow bool) (worstState health.State) {
+	c := coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: 3, Configure: func(config *core.Config) {
+		config.WALFileBytes, config.WALBudgetBytes = 1<<20, 16<<20
+	}})
+	groupIDs := c.CreateTopic("events", 9, metadata.TopicSettings{ReplicaCount: 3}).Groups
+	c.WaitUntilBalanced()
+	controllerLeader := c.WaitForLeader(identity.ControllerGroupID)
+	receiver := c.Nodes[(slices.Index(c.Nodes, controllerLeader)+1)%len(c.Nodes)]
+	c.Fabric.ConnectionBytesPerSecond, c.Fabric.CountsPartialFrames = 100_000, true
+	if !areAllLinksSlow {
+		c.Fabric.RateLimitedHostName = receiver.HostName
+	}
+	for _, groupID := range groupIDs {
+		if leader := c.WaitForLeader(groupID); leader != receiver {
+			proposal := c.NewAppend(groupID, recordbatchtest.EncodeValues(strings.Repeat("v", 400_000)))
+			leader.Host.Propose([]*replica.Proposal{proposal}, coretest.RequestTimeout, func() {})
+		}
+	}
+	for range 10 {
+		c.Simulator.RunFor(time.Second)
+		worstState = max(worstState, controllerLeader.Health.GetState(receiver.Agent.GetNodeID()))
+	}
+	return worstState
+}
+
+func TestNodeBehindASendBacklogIsDelayed(t *testing.T) {
+	t.Parallel()
+	state := measureHealthAfterBurst(t, false)
+	knownbug.ExpectFailure(t, "send-backlog-hides-delayed-node", "the slow node is healthy", func(t require.TestingT) {
+		require.Equal(t, health.Delayed, state, "the slow node is %s", state)
+	})
+}
+
+func TestSendBacklogOnEquallySlowLinksDoesNotFailTheReceiver(t *testing.T) {
+	t.Parallel()
+	state := measureHealthAfterBurst(t, true)
+	require.False(t, state.IsFailed(), "the receiver is %s", state)
 }

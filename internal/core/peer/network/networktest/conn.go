@@ -71,7 +71,7 @@ func (c *conn) GetReceivedBytes() int64 {
 		return c.receivedBytes
 	}
 	next := sender.packets[0]
-	remainingBytes := int64(max(next.dueAt.Sub(fabric.simulator.Now()), 0).Seconds() * float64(fabric.ConnectionBytesPerSecond))
+	remainingBytes := int64(max(next.dueAt.Sub(fabric.simulator.Now()), 0).Seconds() * float64(fabric.getConnectionRate(sender.route)))
 	return c.receivedBytes + max(int64(next.sizeBytes)-remainingBytes, 0)
 }
 
@@ -118,7 +118,7 @@ func (c *conn) abort() {
 func (c *conn) transmit(sizeBytes int, arrive func()) {
 	fabric := c.host.fabric
 	sendTime := max(c.busyUntil.Sub(fabric.simulator.Now()), 0)
-	if rate := fabric.ConnectionBytesPerSecond; rate > 0 {
+	if rate := fabric.getConnectionRate(c.route); rate > 0 {
 		sendTime += time.Duration(sizeBytes) * time.Second / time.Duration(rate)
 		c.busyUntil = fabric.simulator.Now().Add(sendTime)
 	}

@@ -32,6 +32,8 @@ type Fabric struct {
 	ConnectTime time.Duration
 	// ConnectionBytesPerSecond, unless zero, limits each direction of a connection, as its window does.
 	ConnectionBytesPerSecond int64
+	// RateLimitedHostName, unless empty, restricts ConnectionBytesPerSecond to the connections of that host.
+	RateLimitedHostName string
 	// CountsPartialFrames makes the received bytes grow while ConnectionBytesPerSecond delays a frame.
 	CountsPartialFrames bool
 
@@ -85,6 +87,14 @@ func (f *Fabric) SetDelay(from, to string, delay time.Duration) { f.delays[route
 // positive. A frame then delays the later frames of all connections to that host.
 func (f *Fabric) SetReceiveRate(hostName string, bytesPerSecond int64) {
 	f.bottlenecks[hostName] = bottleneck{bytesPerSecond, f.bottlenecks[hostName].emptyAt}
+}
+
+// getConnectionRate returns the limit of a connection on path in bytes per second, or 0 if it has none.
+func (f *Fabric) getConnectionRate(path route) int64 {
+	if name := f.RateLimitedHostName; name != "" && name != path.from && name != path.to {
+		return 0
+	}
+	return f.ConnectionBytesPerSecond
 }
 
 // StallConnection withholds for duration what host from sends to host to on one random
