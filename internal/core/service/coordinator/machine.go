@@ -27,6 +27,9 @@ type command struct {
 	Request    *Request    `cbor:"3,keyasint,omitzero"`
 	Transition *transition `cbor:"4,keyasint,omitzero"`
 	Expiry     *expiry     `cbor:"5,keyasint,omitzero"`
+	// DepartureCount, if positive, makes a successful Request append its sender to Machine.departures,
+	// and keep that many elements. The leader sets it for a Leave, from cluster version 3.
+	DepartureCount int `cbor:"6,keyasint,omitempty"`
 }
 
 func (c command) encode(now time.Time) []byte {
@@ -46,6 +49,9 @@ type Machine struct {
 	snapshotCount uint64
 	// userMemberBytes is the sum of getUserMemberBytes over groups.
 	userMemberBytes int
+	// departures has the Request.hashMemberID of the members that left last, oldest first.
+	// Snapshots share its elements, which are never modified.
+	departures []uint64
 
 	// The remaining fields do not affect the replicated state.
 	expiryPlanner expiryPlanner
@@ -87,6 +93,9 @@ func (m *Machine) Apply(term uint64, encoded []byte) statemachine.Result {
 	case err != nil:
 	case c.Request != nil:
 		err = m.applyRequest(c.Request, c.UnixMillis)
+		if err == nil && c.DepartureCount > 0 {
+			m.departures = append(m.departures[max(len(m.departures)+1-c.DepartureCount, 0):], c.Request.hashMemberID())
+		}
 	case c.Transition != nil:
 		err = m.changeMembership(c.Transition.Group, c.UnixMillis, 0, func(g *group, _ int) error { return g.applyTransition(term, c.Transition) })
 	case c.Expiry != nil:

@@ -1,8 +1,17 @@
 package coordinator
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/churnlog/churnlog/internal/base/version"
+)
 
 // This file has what the leader of a shard decides before it proposes a Join.
+
+// maxDepartureCount bounds Machine.departures, at 8 bytes each.
+const maxDepartureCount = 1 << 16
 
 // listNewMembers returns the dynamic members that wait for their first assignment.
 func (g *group) listNewMembers() (memberIDs []string) {
@@ -33,12 +42,38 @@ func (l *shardLeader) takeOrphan(g *group, request *Request) (memberIDs []string
 
 // recordDeparture keeps a member whose ID is recent enough for Join.IsNew from returning under it. A
 // cooperative consumer would not notice its eviction, and would keep its position through an offset reset.
-func (l *shardLeader) recordDeparture(request *Request) {
-	memberID := request.Sender.MemberID
-	if g, _ := l.machine.getGroup(request.Group); g.findMember(memberID) != nil && !l.departedIDs[memberID] {
-		l.departedIDs[memberID] = true
-		l.service.config.Loop.PostAfter(MinSessionTimeout, func() { delete(l.departedIDs, memberID) })
+// It returns the command.DepartureCount for request.
+func (l *shardLeader) recordDeparture(request *Request) (departureCount int) {
+	if g, _ := l.machine.getGroup(request.Group); g.findMember(request.Sender.MemberID) == nil {
+		return 0
 	}
+	l.refuseRejoins([]uint64{request.hashMemberID()})
+	if view := l.service.config.Agent.GetView(); view == nil || view.ClusterVersion < version.V3 {
+		return 0
+	}
+	return min(l.departureCount, maxDepartureCount)
+}
+
+// refuseRejoins adds hashes to l.departedIDs for MinSessionTimeout.
+func (l *shardLeader) refuseRejoins(hashes []uint64) {
+	if len(hashes) == 0 {
+		return
+	}
+	l.departureCount += len(hashes)
+	for _, hash := range hashes {
+		l.departedIDs[hash] = true
+	}
+	l.service.config.Loop.PostAfter(MinSessionTimeout, func() {
+		l.departureCount -= len(hashes)
+		for _, hash := range hashes {
+			delete(l.departedIDs, hash)
+		}
+	})
+}
+
+// hashMemberID is part of the stored format. A collision only makes a client request another ID.
+func (r *Request) hashMemberID() uint64 {
+	return xxhash.Sum64String(r.Group + "\x00" + r.Sender.MemberID)
 }
 
 // needsRebalance reports whether partitions would have no consumer if join kept the generation.

@@ -12,7 +12,6 @@ import (
 	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/core/coretest"
 	"github.com/churnlog/churnlog/internal/core/service/coordinator"
-	"github.com/churnlog/churnlog/internal/testing/knownbug"
 )
 
 func newStaticJoin(memberID string, subscription kmsg.ConsumerMemberMetadata) coordinator.Request {
@@ -98,6 +97,11 @@ func TestNewMemberReplacesNoMemberWithAnAssignmentAndTheReplacedOneCanRejoin(t *
 	require.ElementsMatch(t, []string{"a", "b", "second", "third", "rejoined"}, memberIDs)
 }
 
+func (f *fixture) joinAndLeave(memberID string) {
+	f.startJoin(memberID)
+	f.requireResponse(coordinator.Request{Sender: coordinator.Sender{MemberID: memberID}, Leave: &coordinator.Leave{}})
+}
+
 func TestEvictedMemberDoesNotRejoinUnderItsRecentID(t *testing.T) {
 	f := newFixture(t, 1, 1)
 	f.requireResponse(newJoin("a"))
@@ -111,13 +115,36 @@ func TestEvictedMemberDoesNotRejoinUnderItsRecentID(t *testing.T) {
 
 func TestEvictedMemberDoesNotRejoinAfterAFailover(t *testing.T) {
 	f := newFixture(t, 1, 3)
-	f.requireResponse(newJoin("a"))
-	f.requireResponse(coordinator.Request{Sender: coordinator.Sender{MemberID: "a"}, Leave: &coordinator.Leave{}})
-	f.WaitForLeader(f.shardID).Kill()
-	leader, rejoin := f.WaitForLeader(f.shardID), newJoin("a")
-	rejoin.Group = f.groupName
-	_, err := coretest.Await(leader, func(done func(coordinator.Response, error)) { leader.Groups.Execute(rejoin, done) })
-	knownbug.ExpectFailure(t, "evicted-member-rejoins-unaware", "but got nil", func(t require.TestingT) {
-		require.ErrorIs(t, err, coordinator.ErrUnknownMember)
-	})
+	f.WaitUntilHealthy()
+	memberIDs := []string{"a", "b"}
+	for index, memberID := range memberIDs {
+		f.joinAndLeave(memberID)
+		previous := f.WaitForLeader(f.shardID)
+		previous.Kill()
+		leader := f.WaitForLeader(f.shardID)
+		for _, departedID := range memberIDs[:index+1] {
+			_, err := f.executeOn(leader, newJoin(departedID))
+			require.ErrorIs(t, err, coordinator.ErrUnknownMember, departedID)
+		}
+		previous.Start()
+		f.WaitUntilHealthy()
+	}
+	f.requireResponse(newJoin("c"))
+}
+
+func TestShardStoresOnlyRecentDepartures(t *testing.T) {
+	f := newFixture(t, 1, 1)
+	f.WaitUntilHealthy()
+	var stateSizes []int
+	for _, memberID := range []string{"a", "b", "c"} {
+		f.joinAndLeave(memberID)
+		status, _ := f.Nodes[0].Host.GetStatus(f.shardID)
+		state, restored := status.Machine.TakeSnapshot().State(), coordinator.NewMachine(nil)
+		require.NotEqual(t, state, restored.TakeSnapshot().State())
+		require.NoError(t, restored.Restore(state))
+		require.Equal(t, state, restored.TakeSnapshot().State())
+		stateSizes = append(stateSizes, len(state))
+		f.Simulator.RunFor(coordinator.MinSessionTimeout)
+	}
+	require.Len(t, slices.Compact(stateSizes), 1)
 }

@@ -31,14 +31,18 @@ type shardLeader struct {
 	isClosed bool
 	// monitors has the groups with members, and those that have just lost their last.
 	monitors map[string]*groupMonitor
-	// departedIDs has the members that have left within MinSessionTimeout.
-	departedIDs map[string]bool
+	// departedIDs has the Request.hashMemberID of each member that has left within MinSessionTimeout.
+	// Those of Machine.departures count from the start of the term.
+	departedIDs map[uint64]bool
+	// departureCount is the number of additions to departedIDs within that time, including repeated ones.
+	departureCount int
 }
 
 // newShardLeader gives every member a full session timeout from now.
 func newShardLeader(service *Service, status replica.Status, machine *Machine) *shardLeader {
 	l := &shardLeader{service: service, shardID: status.GroupID, term: status.Term, machine: machine, monitors: map[string]*groupMonitor{}}
-	l.tickets, l.departedIDs = fence.NewTable(l.term, ticketLifetime), map[string]bool{}
+	l.tickets, l.departedIDs = fence.NewTable(l.term, ticketLifetime), map[uint64]bool{}
+	l.refuseRejoins(machine.departures)
 	machine.onMembershipChange = l.scheduleReview
 	for g := range machine.visitGroups {
 		if g.State != StateEmpty {
@@ -72,13 +76,12 @@ func (l *shardLeader) serveRequest(request *Request, respond responder) {
 	if monitor := l.monitors[request.Group]; monitor != nil {
 		monitor.extendSession(request.Sender.MemberID)
 	}
-	if request.Leave != nil {
-		l.recordDeparture(request)
-	}
 	switch {
 	case request.Heartbeat != nil:
 		l.serveHeartbeat(request, respond)
-	case request.Join != nil && l.departedIDs[request.Sender.MemberID]:
+	case request.Leave != nil:
+		l.runCommitted(command{Request: request, DepartureCount: l.recordDeparture(request)}, respond, func() { respond(Response{}, nil) })
+	case request.Join != nil && l.departedIDs[request.hashMemberID()]:
 		respond(Response{}, ErrUnknownMember)
 	case request.Join != nil:
 		l.serveJoin(request, respond)

@@ -10,22 +10,24 @@ import (
 )
 
 type stateDocument struct {
-	FormatVersion uint32  `cbor:"1,keyasint"`
-	Groups        []group `cbor:"2,keyasint,omitempty"`
+	FormatVersion uint32   `cbor:"1,keyasint"`
+	Groups        []group  `cbor:"2,keyasint,omitempty"`
+	Departures    []uint64 `cbor:"3,keyasint,omitempty"`
 }
 
 type snapshot struct {
-	groups *btree.BTreeG[*group]
+	groups     *btree.BTreeG[*group]
+	departures []uint64
 }
 
 // TakeSnapshot takes constant time. Afterwards, the first command for a group copies it.
 func (m *Machine) TakeSnapshot() statemachine.Snapshot {
 	m.snapshotCount++
-	return snapshot{m.groups.Clone()}
+	return snapshot{m.groups.Clone(), m.departures}
 }
 
 func (s snapshot) State() []byte {
-	document := stateDocument{FormatVersion: formatVersion, Groups: make([]group, 0, s.groups.Len())}
+	document := stateDocument{FormatVersion: formatVersion, Groups: make([]group, 0, s.groups.Len()), Departures: s.departures}
 	s.groups.Ascend(func(g *group) bool {
 		document.Groups = append(document.Groups, *g)
 		return true
@@ -58,6 +60,7 @@ func (m *Machine) Restore(state []byte) error {
 		userMemberBytes += g.getUserMemberBytes()
 	}
 	m.groups, m.sizeBytes, m.userUsage, m.userMemberBytes = groups, sizeBytes, usage, userMemberBytes
+	m.departures = document.Departures
 	return nil
 }
 
