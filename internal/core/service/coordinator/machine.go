@@ -61,7 +61,7 @@ type Machine struct {
 
 var _ statemachine.Machine = (*Machine)(nil)
 
-// NewMachine returns an empty machine. Only PlanCommand calls getView.
+// NewMachine returns an empty machine. Commands and snapshots do not call getView.
 func NewMachine(getView func() *metadata.View) *Machine {
 	return &Machine{groups: newGroupTree(), userUsage: userUsage{}, expiryPlanner: expiryPlanner{getView: getView}}
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/churnlog/churnlog/internal/base/account"
 	"github.com/churnlog/churnlog/internal/core/statemachine"
 )
 
@@ -105,10 +106,22 @@ func (m *Machine) getFreeShareBytes(r *Request) int {
 // For users that is the case in which nobody has claimed a guaranteed part.
 func (m *Machine) getUsageRatio() float64 {
 	limitBytes := shardCapacityBytes
-	if len(m.userUsage) > 0 {
+	if len(m.userUsage) > 0 || m.hasUserWithShare() {
 		limitBytes -= rebalanceReserveBytes + guaranteedShardBytes
 	}
 	return float64(m.sizeBytes) / float64(limitBytes)
+}
+
+// hasUserWithShare reports whether the cluster has a user other than an admin.
+func (m *Machine) hasUserWithShare() bool {
+	if view := m.expiryPlanner.getView(); view != nil {
+		for user := range view.Users() {
+			if user.Role != account.RoleAdmin {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 var _ statemachine.Warner = (*Machine)(nil)

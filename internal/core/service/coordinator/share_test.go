@@ -5,6 +5,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/churnlog/churnlog/internal/base/account"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
 )
 
 func (f *machineFixture) commitAs(userName string, partitionCount int) error {
@@ -92,6 +95,24 @@ func TestShardWarnsBeforeItRefusesUsersWithinTheirShares(t *testing.T) {
 		}
 	}
 	require.InDelta(t, 1, f.getUsageRatio(), 0.05)
+}
+
+func TestShardThatOnlyAdminsFilledWarnsBeforeItRefusesAUser(t *testing.T) {
+	f := newMachineFixture(t)
+	for index := 0; f.sizeBytes < 10<<20; index++ {
+		f.groupName = fmt.Sprint(index)
+		require.NoError(t, f.commitAs("", 1000))
+	}
+	for _, creation := range []metadata.CreateUser{{Name: "operator", Role: account.RoleAdmin}, {Name: "alice", Role: account.RoleRead}} {
+		require.Empty(t, f.DescribeWarning())
+		var err error
+		f.view, _, err = f.view.ApplyCommand(f.view.NewCommand(metadata.Operation{CreateUser: &creation}))
+		require.NoError(t, err)
+	}
+	f.groupName = "first"
+	commit := Request{UserName: "alice", UserCount: 40, Sender: nonMember, CommitOffsets: &CommitOffsets{Offsets: newOffsets(2000)}}
+	require.ErrorIs(t, f.submitRequest(commit), ErrLimitExceeded)
+	require.Regexp(t, "^a consumer group shard is full", f.DescribeWarning())
 }
 
 func TestMembersKeepTheirReserveInAShardThatAnAdminFilled(t *testing.T) {
