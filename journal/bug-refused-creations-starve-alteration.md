@@ -6,7 +6,8 @@
 
 **Cause.** Both had the same scope, so each refusal revoked the alteration's ticket.
 
-**Fix.** They have separate scopes again.
+**Fix.** They have separate scopes again. Since a refused creation [must revoke a deletion](bug-abandoned-change-follows-refused-one.md),
+[priority](bug-repeated-requests-starve-distant-change.md) protects the alteration instead.
 
 **Cost.** None.
 

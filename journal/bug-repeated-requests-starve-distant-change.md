@@ -1,4 +1,4 @@
-# Repeated requests starve a change through a distant node (open)
+# Repeated requests starved a change through a distant node
 
 **Found by** an independent tester (a model) of the fixes of admin requests. c7eabd0 has it too.
 
@@ -7,7 +7,11 @@ retriable error after 20 s.
 
 **Cause.** Each repetition revokes the distant request's [ticket](abandoned-requests.md).
 
-**Not tried yet.** The shards of consumer groups give [priority to a request that has lost a ticket](bug-offset-writer-starves.md). In the controller,
-the loss of that request's node would then delay the others for the 10 s of its ticket.
+**Fix.** Like the shards of consumer groups, the controller gives [priority to a request that has lost a ticket](bug-offset-writer-starves.md).
+It withholds later tickets for at most 2 s, because the node with priority may have crashed.
 
-**Test.** `TestRepeatedAlterationsDoNotStarveADistantOne` is an expected failure.
+**Cost.** After such a crash, each change of that object takes 2 s longer, for 10 s. Priority does not help a node of an earlier release, or a request
+whose round trip and preparation exceed 2 s.
+
+**Test.** `TestRepeatedAlterationsDoNotStarveADistantOne`. Without the fix, the alteration times out. `TestUnusedTicketWithPriorityDelaysOthersBriefly`
+checks the 2 s.

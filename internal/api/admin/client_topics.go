@@ -28,6 +28,21 @@ func (c *Client) GetTopic(ctx context.Context, name string) (Topic, error) {
 	return topic, err
 }
 
+// getChangedTopic is GetTopic for a change. No abandoned creation follows its ErrTopicNotFound.
+func (c *Client) getChangedTopic(ctx context.Context, name string) (Topic, error) {
+	topic, err := c.GetTopic(ctx, name)
+	if !errors.Is(err, metadata.ErrTopicNotFound) {
+		return topic, err
+	}
+	// An empty alteration of an unused ID only revokes the earlier tickets for name.
+	absent := Topic{Name: name, TopicID: formatTopicID(newTopicID())}
+	err = c.Call(ctx, Request{Method: http.MethodPatch, Path: absent.formatPath(), Body: AlterTopicRequest{}}, &absent)
+	if err != nil && !errors.Is(err, metadata.ErrTopicNotFound) {
+		return Topic{}, err
+	}
+	return c.GetTopic(ctx, name)
+}
+
 // CreateTopic creates a topic, and returns it once every partition has a leader.
 func (c *Client) CreateTopic(ctx context.Context, request CreateTopicRequest) (Topic, error) {
 	if request.TopicID == "" {
@@ -61,7 +76,7 @@ func (c *Client) waitForLeaders(ctx context.Context, topic Topic) (Topic, error)
 // returns once every partition has a leader. After a change of the replica count, the
 // replicas move in the background.
 func (c *Client) AlterTopic(ctx context.Context, name string, request AlterTopicRequest) (Topic, error) {
-	topic, err := c.GetTopic(ctx, name)
+	topic, err := c.getChangedTopic(ctx, name)
 	if err != nil {
 		return Topic{}, err
 	}
@@ -74,7 +89,7 @@ func (c *Client) AlterTopic(ctx context.Context, name string, request AlterTopic
 
 // DeleteTopic deletes a topic, and returns once its name is free.
 func (c *Client) DeleteTopic(ctx context.Context, name string) (Topic, error) {
-	topic, err := c.GetTopic(ctx, name)
+	topic, err := c.getChangedTopic(ctx, name)
 	if err != nil {
 		return Topic{}, err
 	}

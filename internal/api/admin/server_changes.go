@@ -3,6 +3,7 @@ package admin
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -144,4 +145,9 @@ func (s *server) submitChange(request *http.Request, change controller.Request, 
 		change.IsAbandoned = isAbandoned
 		s.Core.Agent.Submit(change, done)
 	}, attributes...)
+}
+
+// submitBarrier submits a request that only revokes earlier tickets, and so has no audit record.
+func (s *server) submitBarrier(ctx context.Context, barrier controller.Request) (*metadata.View, error) {
+	return sched.Await(ctx, s.Loop, func(done func(*metadata.View, error)) { s.Core.Agent.Submit(barrier, done) })
 }

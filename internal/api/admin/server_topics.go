@@ -84,7 +84,7 @@ func (s *server) alterTopic(request *http.Request) (Topic, error) {
 	if err != nil {
 		return Topic{}, err
 	}
-	_, topic, err := s.selectTopic(request)
+	_, topic, err := s.selectChangedTopic(request)
 	if err != nil {
 		return Topic{}, err
 	}
@@ -99,7 +99,7 @@ func (s *server) alterTopic(request *http.Request) (Topic, error) {
 }
 
 func (s *server) deleteTopic(request *http.Request) (Topic, error) {
-	view, topic, err := s.selectTopic(request)
+	view, topic, err := s.selectChangedTopic(request)
 	if err != nil {
 		return Topic{}, err
 	}
@@ -126,6 +126,23 @@ func (s *server) selectTopic(request *http.Request) (*metadata.View, metadata.To
 	if err != nil {
 		return nil, metadata.Topic{}, err
 	}
+	return findRequestedTopic(view, request)
+}
+
+// selectChangedTopic is selectTopic for a change. No abandoned change of the topic takes effect afterwards.
+func (s *server) selectChangedTopic(request *http.Request) (*metadata.View, metadata.Topic, error) {
+	name := request.PathValue("name")
+	if metadata.ValidateTopicName(name) != nil {
+		return s.selectTopic(request)
+	}
+	view, err := s.submitBarrier(request.Context(), controller.NewTopicBarrier(name))
+	if err != nil {
+		return nil, metadata.Topic{}, err
+	}
+	return findRequestedTopic(view, request)
+}
+
+func findRequestedTopic(view *metadata.View, request *http.Request) (*metadata.View, metadata.Topic, error) {
 	name, query := request.PathValue("name"), request.URL.Query()
 	topic, exists := view.GetTopic(name)
 	if query.Has(topicIDParameter) {

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -101,7 +102,8 @@ func (s *server) selectUserVersion(request *http.Request, name string) (uint64, 
 		}
 		return version, nil
 	}
-	view, err := s.syncView(request.Context())
+	// No user has version 0, so this only keeps an abandoned creation from following the lookup.
+	view, err := s.submitBarrier(request.Context(), controller.Request{DeleteUser: &metadata.DeleteUser{Name: name}})
 	if err != nil {
 		return 0, err
 	}
@@ -129,6 +131,24 @@ func (c *Client) CreateUser(ctx context.Context, request CreateUserRequest) (Use
 
 // DeleteUser resolves name once, so a retry cannot delete a later user of that name.
 func (c *Client) DeleteUser(ctx context.Context, name string) (User, error) {
+	user, err := c.findUser(ctx, name)
+	if errors.Is(err, metadata.ErrUserNotFound) { // unlike a lookup, a deletion revokes an abandoned creation
+		if err = c.deleteUserVersion(ctx, name, 0); err == nil {
+			user, err = c.findUser(ctx, name)
+		}
+	}
+	if err != nil {
+		return User{}, err
+	}
+	return user, c.deleteUserVersion(ctx, name, user.Version)
+}
+
+func (c *Client) deleteUserVersion(ctx context.Context, name string, version uint64) error {
+	path := fmt.Sprintf("/v1/users/%s?version=%d", url.PathEscape(name), version)
+	return c.Call(ctx, Request{Method: http.MethodDelete, Path: path}, &struct{}{})
+}
+
+func (c *Client) findUser(ctx context.Context, name string) (User, error) {
 	list, err := c.ListUsers(ctx)
 	if err != nil {
 		return User{}, err
@@ -137,6 +157,5 @@ func (c *Client) DeleteUser(ctx context.Context, name string) (User, error) {
 	if index < 0 {
 		return User{}, fmt.Errorf("user %q: %w", name, metadata.ErrUserNotFound)
 	}
-	path := fmt.Sprintf("/v1/users/%s?version=%d", url.PathEscape(name), list.Users[index].Version)
-	return list.Users[index], c.Call(ctx, Request{Method: http.MethodDelete, Path: path}, &struct{}{})
+	return list.Users[index], nil
 }

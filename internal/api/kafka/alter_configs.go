@@ -61,11 +61,11 @@ func (c *connection) updateResources(updates []resourceUpdate, validateOnly bool
 	ctx, cancel := c.newAdminContext(0)
 	defer cancel()
 	resourceCounts := countByKey(updates, func(update resourceUpdate) configResource { return update.configResource })
-	topics, results := c.server.syncTopics(ctx), make([]kmsg.AlterConfigsResponseResource, len(updates))
+	getCatalog, results := c.server.newCatalogSource(ctx, validateOnly), make([]kmsg.AlterConfigsResponseResource, len(updates))
 	submitConcurrently(len(updates), func(index int) {
 		update, refused := &updates[index], duplicateResourceRefusal
 		if resourceCounts[update.configResource] == 1 {
-			refused = c.server.updateResource(ctx, topics, update, validateOnly)
+			refused = c.server.updateResource(ctx, getCatalog(update.name), update, validateOnly)
 		}
 		results[index] = kmsg.AlterConfigsResponseResource{
 			ErrorCode: refused.code, ErrorMessage: refused.message, ResourceType: update.kind, ResourceName: update.name,

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -103,7 +104,22 @@ type topicCatalog struct {
 
 // syncTopics returns the topics as of every change that was committed before the call.
 func (s *Server) syncTopics(ctx context.Context) topicCatalog {
-	view, err := s.callController(ctx, s.config.Cluster.SyncView)
+	return s.newCatalog(s.callController(ctx, s.config.Cluster.SyncView))
+}
+
+// newCatalogSource returns the function that supplies the catalog for a change of one topic. No abandoned
+// change of that topic takes effect afterwards, so this node may refuse the change by itself.
+func (s *Server) newCatalogSource(ctx context.Context, validateOnly bool) func(topicName string) topicCatalog {
+	syncOnce := sync.OnceValue(func() topicCatalog { return s.syncTopics(ctx) })
+	return func(topicName string) topicCatalog {
+		if validateOnly || metadata.ValidateTopicName(topicName) != nil {
+			return syncOnce()
+		}
+		return s.newCatalog(s.submitRequest(ctx, controller.NewTopicBarrier(topicName)))
+	}
+}
+
+func (s *Server) newCatalog(view *metadata.View, err error) topicCatalog {
 	if err != nil {
 		return topicCatalog{view: s.config.Cluster.GetView(), syncRefusal: translateControllerError(err)}
 	}

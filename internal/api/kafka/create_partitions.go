@@ -15,12 +15,12 @@ func (c *connection) serveCreatePartitions(current *call, request *kmsg.CreatePa
 	defer cancel()
 	nameCounts := countByKey(request.Topics, func(topic kmsg.CreatePartitionsRequestTopic) string { return topic.Topic })
 
-	topics := c.server.syncTopics(ctx)
+	getCatalog := c.server.newCatalogSource(ctx, request.ValidateOnly)
 	topicIDs, refusals := make([]identity.Token, len(request.Topics)), make([]refusal, len(request.Topics))
 	submitConcurrently(len(request.Topics), func(index int) {
 		refusals[index] = duplicateResourceRefusal
 		if requested := &request.Topics[index]; nameCounts[requested.Topic] == 1 {
-			topicIDs[index], refusals[index] = c.server.addPartitions(ctx, topics, requested, request.ValidateOnly)
+			topicIDs[index], refusals[index] = c.server.addPartitions(ctx, getCatalog(requested.Topic), requested, request.ValidateOnly)
 		}
 	})
 	response := request.ResponseKind().(*kmsg.CreatePartitionsResponse)

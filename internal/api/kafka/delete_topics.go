@@ -22,15 +22,15 @@ func (c *connection) serveDeleteTopics(current *call, request *kmsg.DeleteTopics
 		keys = append(keys, newTopicKey(topic.Topic, topic.TopicID))
 	}
 
-	// In a stale view, a name may be missing or belong to an earlier topic.
-	view, err := c.server.callController(ctx, c.server.config.Cluster.SyncView)
+	getCatalog := c.server.newCatalogSource(ctx, false)
 	results := make([]kmsg.DeleteTopicsResponseTopic, len(keys))
 	submitConcurrently(len(keys), func(index int) {
 		key, result := keys[index], &results[index]
 		result.Topic, result.TopicID = new(key.name), key.id
-		refused := translateControllerError(err)
-		if err == nil {
-			refused = c.server.deleteTopic(ctx, view, key, result)
+		topics := getCatalog(key.name)
+		refused := topics.syncRefusal
+		if refused.code == 0 {
+			refused = c.server.deleteTopic(ctx, topics.view, key, result)
 		}
 		result.ErrorCode, result.ErrorMessage = refused.code, refused.message
 	})

@@ -38,6 +38,8 @@ type clusterState struct {
 	hasLostContact           bool
 	softVersion              uint64
 
+	// barrierNames has the topic of each submitted barrier.
+	barrierNames []string
 	// isViewStale keeps localView unchanged until SyncView or Submit.
 	isViewStale bool
 	// isControllerSilent moves the callbacks of SyncView to heldSyncs.
@@ -226,6 +228,13 @@ func (c *fakeCluster) RefreshLeaders(_ []identity.GroupID, done func()) {
 }
 
 func (c *fakeCluster) Submit(request controller.Request, done func(*metadata.View, error)) {
+	if name := request.BarrierTopicName; name != "" {
+		c.mutex.Lock()
+		c.barrierNames = append(c.barrierNames, name)
+		c.mutex.Unlock()
+		c.SyncView(done)
+		return
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	err := c.controllerErr

@@ -111,6 +111,18 @@ func TestDeleteTopicsReleasesNameInEveryVersion(t *testing.T) {
 	requireCode(t, kerr.UnknownTopicID, client.callAPI(request).(*kmsg.DeleteTopicsResponse).Topics[0].ErrorCode)
 }
 
+func TestChangesThatANodeRefusesByItselfRevokeEarlierTickets(t *testing.T) {
+	h := newHarness(t, Config{})
+	client, growth := h.connect(), kmsg.CreatePartitionsRequestTopic{Topic: "grown", Count: 1}
+	h.createTopic("grown", 1)
+	requireCode(t, kerr.UnknownTopicOrPartition, client.deleteTopic(6, 0, "absent"))
+	requireCode(t, kerr.UnknownTopicOrPartition, client.alterIncrementally(newIncrementalRequest(eventsResource)).ErrorCode)
+	for _, validateOnly := range []bool{false, true} {
+		requireCode(t, kerr.InvalidPartitions, client.createPartitions(kmsg.CreatePartitionsRequest{ValidateOnly: validateOnly}, growth))
+	}
+	h.cluster.updateState(func(state *clusterState) { require.Equal(t, []string{"absent", "events", "grown"}, state.barrierNames) })
+}
+
 func TestTopicRequestsRetryUnknownOutcomes(t *testing.T) {
 	h := newHarness(t, Config{})
 	client := h.connect()

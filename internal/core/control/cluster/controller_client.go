@@ -41,9 +41,13 @@ func (a *Agent) fetchLatestView(done func(*metadata.View, error)) {
 func (a *Agent) Submit(request controller.Request, done func(*metadata.View, error)) {
 	scope, needsTicket := request.GetScope()
 	deadline := a.now().Add(linkCallTimeout)
+	isAbandoned := func() bool { return a.now().After(deadline) || request.IsAbandoned != nil && request.IsAbandoned() }
 	call := fence.Call[viewUpdate]{
-		ReserveTicket: func(done func(fence.Ticket, error)) { callControllerOnce(a, reserveMethod, scope, done) },
-		IsAbandoned:   func() bool { return a.now().After(deadline) || request.IsAbandoned != nil && request.IsAbandoned() },
+		ReserveTicket: func(done func(fence.Ticket, error)) {
+			scope.HasPriority = request.Ticket != fence.Ticket{} && !isAbandoned()
+			callControllerOnce(a, reserveMethod, scope, done)
+		},
+		IsAbandoned: isAbandoned,
 		SendRequest: func(ticket fence.Ticket, done func(viewUpdate, error)) {
 			request.Ticket = ticket
 			callControllerOnce(a, submitMethod, submission{Request: request, ViewVersion: a.getViewVersion()}, done)

@@ -77,7 +77,7 @@ func (a *Agent) registerControllerMethods() {
 		a.controller.AdmitNode(join, respond)
 	})
 	handleAsLeader(a, reserveMethod, func(_ identity.NodeID, scope fence.Scope, respond func(fence.Ticket, error)) {
-		respond(a.controller.ReserveTicket(scope), nil)
+		a.controller.ReserveTicket(scope, func(ticket fence.Ticket) { respond(ticket, nil) })
 	})
 	handleAsLeader(a, submitMethod, func(_ identity.NodeID, request submission, respond func(viewUpdate, error)) {
 		a.controller.Submit(request.Request, a.newViewResponder(request.ViewVersion, respond))

@@ -12,7 +12,6 @@ import (
 	"github.com/churnlog/churnlog/internal/core/control/controller"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/coretest"
-	"github.com/churnlog/churnlog/internal/testing/knownbug"
 )
 
 func TestAbandonedSubmissionDoesNotUndoLaterOne(t *testing.T) {
@@ -175,6 +174,47 @@ func TestAbandonedCreationDoesNotUndoADeletion(t *testing.T) {
 	require.False(t, exists, "the topic was created again")
 }
 
+func TestAbandonedDeletionDoesNotFollowARefusedCreation(t *testing.T) {
+	const delay = 400 * time.Millisecond
+	c := coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: 3})
+	topic := c.CreateTopic("events", 1, metadata.TopicSettings{})
+	c.WaitUntilBalanced()
+	leader, isAbandoned := c.WaitForLeader(identity.ControllerGroupID), false
+	follower := c.Nodes[(slices.Index(c.Nodes, leader)+1)%3]
+	c.Fabric.SetDelay(follower.HostName, leader.HostName, delay)
+	follower.Agent.Submit(controller.Request{
+		DeleteTopic: &controller.DeleteTopic{ID: topic.ID}, IsAbandoned: func() bool { return isAbandoned },
+	}, func(*metadata.View, error) {})
+	c.Simulator.RunFor(delay * 9 / 8)
+	isAbandoned = true
+
+	_, err := submitOn(leader, controller.Request{CreateTopic: &controller.CreateTopic{ID: identity.Token{1}, Name: "events", PartitionCount: 1}})
+	require.ErrorIs(t, err, metadata.ErrTopicExists)
+	c.Simulator.RunFor(10 * time.Second)
+	topic, exists := c.GetView().GetTopic("events")
+	require.True(t, exists && !topic.IsDeleting, "the topic was deleted")
+}
+
+func submitOn(node *coretest.Node, request controller.Request) (*metadata.View, error) {
+	return coretest.Await(node, func(done func(*metadata.View, error)) { node.Agent.Submit(request, done) })
+}
+
+func TestRefusalWaitsForAnEarlierProposal(t *testing.T) {
+	c := coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: 3})
+	topic := c.CreateTopic("events", 1, metadata.TopicSettings{})
+	c.WaitUntilBalanced()
+	leader := c.WaitForLeader(identity.ControllerGroupID)
+	for _, node := range c.Nodes {
+		node.StallQueues(300*time.Millisecond, "wal-writer")
+	}
+	leader.Agent.Submit(controller.Request{DeleteTopic: &controller.DeleteTopic{ID: topic.ID}}, func(*metadata.View, error) {})
+	c.Simulator.RunFor(50 * time.Millisecond)
+
+	_, err := submitOn(leader, controller.Request{CreateTopic: &controller.CreateTopic{ID: identity.Token{1}, Name: "events", PartitionCount: 1}})
+	topic, exists := leader.Agent.GetView().GetTopicByID(topic.ID)
+	require.True(t, !exists || topic.IsDeleting, "the deletion is uncommitted after the answer %v", err)
+}
+
 func TestConcurrentRequestsWithSlowPlacementsAllFinish(t *testing.T) {
 	c := coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: 3})
 	c.WaitUntilBalanced()
@@ -222,7 +262,32 @@ func TestRepeatedAlterationsDoNotStarveADistantOne(t *testing.T) {
 	err := alterBesideRepetitions(t, func(topic metadata.Topic) controller.Request {
 		return controller.Request{AlterTopic: &controller.AlterTopic{ID: topic.ID, RetentionTime: new(topic.Settings.RetentionTime)}}
 	})
-	knownbug.ExpectFailure(t, "repeated-requests-starve-distant-change", "timed out or was abandoned", func(t require.TestingT) { require.NoError(t, err) })
+	require.NoError(t, err)
+}
+
+func TestUnusedTicketWithPriorityDelaysOthersBriefly(t *testing.T) {
+	const delay = 150 * time.Millisecond
+	c := coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: 3})
+	c.WaitUntilBalanced()
+	leader := c.WaitForLeader(identity.ControllerGroupID)
+	distant := c.Nodes[(slices.Index(c.Nodes, leader)+1)%3]
+	c.Fabric.SetDelay(distant.HostName, leader.HostName, delay)
+	request := controller.Request{ChangeSettings: &metadata.ChangeSettings{TransferConcurrency: new(1)}}
+	abandoned, isAbandoned := request, false
+	abandoned.IsAbandoned = func() bool { return isAbandoned }
+	distant.Agent.Submit(abandoned, func(*metadata.View, error) {})
+	c.Simulator.RunFor(delay * 3 / 2)
+	_, err := submitOn(leader, request) // revokes the first ticket
+	require.NoError(t, err)
+	c.Simulator.RunFor(delay)
+	isAbandoned = true // during the second reservation
+	c.Simulator.RunFor(delay)
+
+	var outcomes []error
+	leader.Agent.Submit(request, func(_ *metadata.View, err error) { outcomes = append(outcomes, err) })
+	duration := c.WaitUntil("the request has finished", func() bool { return len(outcomes) > 0 })
+	require.NoError(t, outcomes[0])
+	require.InDelta(t, 2, duration.Seconds(), 0.5)
 }
 
 // Tickets of different releases must revoke each other.

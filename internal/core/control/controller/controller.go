@@ -70,6 +70,10 @@ type Controller struct {
 	view     *metadata.View
 	isClosed bool
 	tickets  *fence.Table
+	// proposalCount counts the proposals of requests. The first settledProposalCount are applied or never will be.
+	proposalCount, settledProposalCount uint64
+	// lastProposals has the proposalCount of the last proposal, by the hash of a fence.Scope.Subject. A collision costs one commit.
+	lastProposals [256]uint64
 
 	// Invariant: members has exactly the nodes of view.
 	members map[identity.NodeID]*member

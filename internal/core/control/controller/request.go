@@ -36,6 +36,8 @@ type Request struct {
 	// FirstViewVersion, unless zero, is the version of a view from before an attempt whose outcome
 	// is unknown. The request then fails with ErrSuperseded instead of taking effect a second time.
 	FirstViewVersion uint64 `cbor:"51,keyasint,omitempty"`
+	// BarrierTopicName is set by NewTopicBarrier.
+	BarrierTopicName string `cbor:"52,keyasint,omitempty"`
 	// IsAbandoned, unless nil, reports whether the client has stopped waiting. It stays on that node.
 	IsAbandoned func() bool `cbor:"-" json:"-"`
 }
@@ -84,11 +86,8 @@ func (c *Controller) Submit(request Request, done func(error)) {
 		done(err)
 		return
 	}
-	c.executeRequest(request, c.newProposer(request), func(err error) {
-		// A final answer without a proposal revokes the earlier tickets too. Repeated attempts would revoke each other's.
-		if !errcode.IsRetryable(err) {
-			_ = c.tickets.RedeemTicket(request.Ticket, c.config.Loop.Now()) // fails after a proposal
-		}
+	c.executeInOrder(request, false, func(err error) {
+		c.tickets.ReleaseTicket(request.Ticket, c.config.Loop.Now())
 		done(err)
 	})
 }
@@ -98,6 +97,8 @@ func (c *Controller) executeRequest(request Request, propose proposer, done func
 	switch {
 	case request.FirstViewVersion != 0 && request.getReversalVersion(c.view) > request.FirstViewVersion:
 		done(ErrSuperseded)
+	case request.BarrierTopicName != "":
+		c.runConfirmed(done, func() { done(nil) })
 	case request.CreateTopic != nil:
 		// A refusal is computed from the view, without a proposal, so the view must be current.
 		c.runConfirmed(done, func() { c.createTopic(request.CreateTopic, propose, done) })

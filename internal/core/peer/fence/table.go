@@ -117,6 +117,13 @@ func (t *Table) RevokeEarlierTickets(ticket Ticket, scope Scope) {
 	}
 }
 
+// ReleaseTicket ends ticket, and with it its priority, and revokes no other.
+func (t *Table) ReleaseTicket(ticket Ticket, now time.Time) {
+	if index, err := t.findReservation(ticket, now); err == nil {
+		t.removeReservation(index)
+	}
+}
+
 // ExtendTicket keeps a valid ticket from expiring for duration, in which the leader prepares
 // the proposal. A later request can still revoke it.
 func (t *Table) ExtendTicket(ticket Ticket, now time.Time, duration time.Duration) error {
