@@ -44,6 +44,11 @@ func TestClientsNoticeTheRecordsThatADisasterRecoveryLoses(t *testing.T) {
 	groups, committed := kadm.NewClient(newClient()), kadm.Offsets{}
 	committed.AddOffset(topicName, 0, 7, -1)
 	require.NoError(t, groups.CommitAllOffsets(ctx, "readers", committed))
+	// A replica stores its commit index with its next entry. Otherwise the cut depends on whether the survivor leads.
+	var unchangedStart kadm.Offsets
+	unchangedStart.AddOffset(topicName, 0, 0, -1)
+	trimmed, err := groups.DeleteRecords(ctx, unchangedStart)
+	require.NoError(t, errors.Join(err, trimmed.Error()))
 	runCommand(0, "status --wait-healthy")
 	runCommand(0, "verify") // every replica has applied the records
 	require.Contains(t, runCommand(0, "recover apply --accept-data-loss"), "nothing to recover")

@@ -128,11 +128,16 @@ func (s *Server) findEpochEnd(t *target, source readSource, epoch int32) kmsg.Of
 	case source.forwarded != nil:
 		result.ErrorCode = kerr.NotLeaderForPartition.Code
 	default:
-		if endOffset, err := source.machine.FindEpochEnd(epoch); err != nil {
+		endOffset, hasEpoch, err := source.machine.FindEpochEnd(epoch)
+		if err != nil {
 			result.ErrorCode = s.translateReadError(t, err)
-		} else {
-			result.LeaderEpoch, result.EndOffset = epoch, endOffset
+			break
 		}
+		if !hasEpoch { // a record of epoch proves that its leader had the same log up to there
+			group, _ := s.config.Cluster.GetView().GetGroup(t.groupID)
+			endOffset = max(group.LimitEpochEnd(endOffset, epoch), source.getOffsets().Start)
+		}
+		result.LeaderEpoch, result.EndOffset = epoch, endOffset
 	}
 	return result
 }

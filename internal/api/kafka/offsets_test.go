@@ -9,9 +9,11 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/churnlog/churnlog/internal/base/errcode"
+	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/base/version"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/data/partition"
+	"github.com/churnlog/churnlog/internal/core/raft"
 	"github.com/churnlog/churnlog/internal/core/storage/recordbatch/recordbatchtest"
 )
 
@@ -75,6 +77,34 @@ func TestOffsetForLeaderEpochNeverReportsTruncation(t *testing.T) {
 			Version: version, Topics: []kmsg.OffsetForLeaderEpochRequestTopic{{Topic: "events", Partitions: partitions}},
 		}
 		require.Equal(t, expected, client.callAPI(request).(*kmsg.OffsetForLeaderEpochResponse).Topics[0].Partitions)
+	}
+}
+
+func TestEpochOfALostLeaderEndsBeforeTheUncommittedTail(t *testing.T) {
+	h := newHarness(t, Config{})
+	h.activateVersion(version.V3)
+	groupID := h.createTopic("events", 1).Groups[0]
+	recoveredTerm := raft.Generation(1).GetFirstTerm() + 1
+	for _, term := range []raft.Term{5, 7, recoveredTerm, raft.Generation(2).GetFirstTerm() + 1} {
+		h.updateGroup(groupID, func(group *fakeGroup) { group.leader.Term = term })
+		h.appendBatches(groupID, newSizedBatch(1), 2)
+	}
+	for _, tail := range []*metadata.UncommittedTail{{StartOffset: 1, LeaderEpoch: 8}, nil} {
+		group, _ := h.cluster.GetView().GetGroup(groupID)
+		restart := metadata.GroupRestart{
+			GroupID: groupID, NodeIDs: []identity.NodeID{group.PreferredLeader}, UncommittedTail: tail,
+			Log: raft.LogSummary{Last: raft.Position{Index: 9, Term: 8}},
+		}
+		h.cluster.updateState(func(state *clusterState) {
+			state.mustCommit(metadata.Operation{Recover: &metadata.Recover{Groups: []metadata.GroupRestart{restart}}})
+		})
+	}
+	for epoch, expected := range map[int32]int64{5: 2, 6: 1, 7: 4, 8: 4, 9: 1, recoveredTerm.GetLeaderEpoch() + 1: 6} {
+		request := &kmsg.OffsetForLeaderEpochRequest{Version: 4, Topics: []kmsg.OffsetForLeaderEpochRequestTopic{
+			{Topic: "events", Partitions: []kmsg.OffsetForLeaderEpochRequestTopicPartition{{CurrentLeaderEpoch: noValue, LeaderEpoch: epoch}}},
+		}}
+		actual := h.connect().callAPI(request).(*kmsg.OffsetForLeaderEpochResponse).Topics[0].Partitions[0].EndOffset
+		require.Equal(t, expected, actual, "end of epoch %d", epoch)
 	}
 }
 

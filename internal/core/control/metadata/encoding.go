@@ -76,7 +76,7 @@ func DecodeDelta(encoded []byte) (*Delta, error) {
 }
 
 // The size of an encoded Group is groupHeaderBytes, plus memberBytes per voter. The Origin
-// follows unless it is zero.
+// and the UncommittedTails follow unless both are zero.
 const (
 	groupHeaderBytes = 90
 	memberBytes      = 16
@@ -101,10 +101,14 @@ func (g Group) MarshalBinary() ([]byte, error) {
 	}
 	encoded = codec.AppendBool(appendUint64(encoded, g.PreferredLeader), g.IsLeaderPinned)
 	encoded = append(appendUint64(encoded, g.Version), byte(len(g.Voters)))
-	if encoded = appendMembers(encoded, g.Voters...); g.Origin.Generation == 0 {
+	if encoded = appendMembers(encoded, g.Voters...); g.Origin.Generation == 0 && len(g.UncommittedTails) == 0 {
 		return encoded, nil
 	}
-	return binary.Append(encoded, binary.LittleEndian, g.Origin)
+	encoded, err := binary.Append(encoded, binary.LittleEndian, g.Origin)
+	if err != nil {
+		return nil, err
+	}
+	return binary.Append(encoded, binary.LittleEndian, g.UncommittedTails)
 }
 
 // UnmarshalBinary is the inverse of MarshalBinary.
@@ -125,10 +129,20 @@ func (g *Group) UnmarshalBinary(encoded []byte) error {
 	if err := reader.Err(); err != nil {
 		return fmt.Errorf("decode group %d: %w", g.ID, err)
 	}
-	if origin := reader.ReadFixed(reader.Len()); len(origin) > 0 {
-		if _, err := binary.Decode(origin, binary.LittleEndian, &g.Origin); err != nil {
-			return fmt.Errorf("decode the origin of group %d: %w", g.ID, err)
+	remaining := reader.ReadFixed(reader.Len())
+	if len(remaining) == 0 {
+		return nil
+	}
+	decodedBytes, err := binary.Decode(remaining, binary.LittleEndian, &g.Origin)
+	if err != nil {
+		return fmt.Errorf("decode the origin of group %d: %w", g.ID, err)
+	}
+	for remaining = remaining[decodedBytes:]; len(remaining) > 0; remaining = remaining[decodedBytes:] {
+		var tail UncommittedTail
+		if decodedBytes, err = binary.Decode(remaining, binary.LittleEndian, &tail); err != nil {
+			return fmt.Errorf("decode an uncommitted tail of group %d: %w", g.ID, err)
 		}
+		g.UncommittedTails = append(g.UncommittedTails, tail)
 	}
 	return nil
 }

@@ -24,6 +24,8 @@ type GroupRestart struct {
 	NodeIDs []identity.NodeID `cbor:"2,keyasint"`
 	// Log is that of the first voter, or zero if the group restarts empty.
 	Log raft.LogSummary `cbor:"3,keyasint"`
+	// UncommittedTail is that of Log, or nil.
+	UncommittedTail *UncommittedTail `cbor:"4,keyasint,omitempty"`
 }
 
 func (o *Recover) apply(t *transaction) error {
@@ -49,6 +51,7 @@ func (o *Recover) apply(t *transaction) error {
 	t.declareLost(o.LostNodeIDs, newestSurvivor)
 	for _, restart := range o.Groups {
 		t.restartGroup(restart)
+		t.addUncommittedTail(restart.GroupID, restart.UncommittedTail)
 	}
 	t.renewTopicEpochs(o.Groups)
 	if !t.History.IsComplete() {

@@ -32,6 +32,8 @@ type GroupOverride struct {
 	IsRestartDeferred bool
 	// RemovedNodes are the retired nodes of Voters. They become members again, in state NodeRemoving.
 	RemovedNodes []Node
+	// UncommittedTail, if set, is the only change. Such an override follows any other of its group.
+	UncommittedTail *UncommittedTail
 }
 
 // StartHistory returns the successor of v for a cluster that has lost its controller. It is
@@ -69,6 +71,10 @@ func (v *View) StartHistory(founderID identity.NodeID, lostNodeIDs []identity.No
 }
 
 func (t *transaction) overrideGroup(override GroupOverride) {
+	if override.UncommittedTail != nil {
+		t.addUncommittedTail(override.GroupID, override.UncommittedTail)
+		return
+	}
 	for _, node := range override.RemovedNodes {
 		if t.IsNodeRetired(node.ID) {
 			node.State, node.BrokerID = NodeRemoving, t.findFreeBrokerID(nil)
@@ -106,6 +112,7 @@ func (t *transaction) openVoterQuery(group Group) Group {
 // metadata never listed with one move each, and queries the voters again after each.
 func (t *transaction) closeRecoveryMove(group Group, report *ReportGroup) Group {
 	closed := closeMove(group, raft.MoveAborted)
+	closed.UncommittedTails = finishTailResets(group.UncommittedTails)
 	if group.IsRestarting() {
 		return closed
 	}

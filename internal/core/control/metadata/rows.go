@@ -168,6 +168,8 @@ type Group struct {
 	IsLeaderPinned bool
 	// Origin is zero until the first disaster recovery of the group.
 	Origin raft.Origin
+	// UncommittedTails has at most one element per generation, besides those of forks that await their offset reset.
+	UncommittedTails []UncommittedTail
 	// Version is the View.Version that last changed this row.
 	Version uint64
 }

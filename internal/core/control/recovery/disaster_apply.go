@@ -135,7 +135,7 @@ func (r *disasterRun) restartController(result *survey, plan DisasterPlan) {
 		if err == nil {
 			r.config.Logger.Warn("restarting the controller from the newest view, as an operator requested",
 				"view_version", plan.View.Version, "lost_node_ids", plan.LostNodeIDs)
-			err = r.config.Agent.StartHistory(plan.View, plan.LostNodeIDs, result.listOverrides())
+			err = r.config.Agent.StartHistory(plan.View, plan.LostNodeIDs, result.appendCopiedTails(result.listOverrides()))
 		}
 		r.finishStep(err)
 	})
@@ -199,7 +199,7 @@ func (s *survey) listRestarts(plan DisasterPlan) []metadata.GroupRestart {
 		case planned.Action == ActionRestartEmpty:
 			restart.NodeIDs = []identity.NodeID{plan.SurvivingNodeIDs[len(restarts)%len(plan.SurvivingNodeIDs)]}
 		case planned.Action == ActionRestartFromSurvivor:
-			restart.Log = planned.Survivors[0].Log
+			restart.Log, restart.UncommittedTail = planned.Survivors[0].Log, s.findUncommittedTail(s.replicas[group.ID])
 			for _, survivor := range planned.Survivors {
 				restart.NodeIDs = append(restart.NodeIDs, survivor.Member.NodeID)
 			}

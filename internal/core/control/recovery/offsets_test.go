@@ -107,7 +107,8 @@ func TestRecoveryLowersOffsetsAndFencesMembersOfRestartedPartitions(t *testing.T
 
 		f.runRecovery(voters[0])
 		require.Equal(t, 1, f.appendValue(f.Nodes, groupID, "new"))
-		f.requireOffsets("committed", coordinator.Offset{PartitionID: groupID, Offset: 1, LeaderEpoch: -1})
+		// The stored commit index of the survivor omits "kept", and the committed epoch is not that of its log.
+		f.requireOffsets("committed", coordinator.Offset{PartitionID: groupID, Offset: 0, LeaderEpoch: -1})
 		require.ErrorIs(t, f.commitOffset("committed", committer, lostOffset), coordinator.ErrUnknownMember)
 		require.ErrorIs(t, f.commitOffset("uncommitted", reader, lostOffset), coordinator.ErrUnknownMember)
 		f.requireOffsets("unrelated", otherOffset)

@@ -41,6 +41,8 @@ type nodeSurvey struct {
 	MaxVersion version.Number `cbor:"22,keyasint,omitempty"`
 	// RemovedNodes is the result of cluster.Agent.ListRemovedNodes.
 	RemovedNodes []metadata.Node `cbor:"23,keyasint,omitempty"`
+	// CanStoreTails is false from a node that would drop metadata.Group.UncommittedTails.
+	CanStoreTails bool `cbor:"40,keyasint,omitempty"`
 }
 
 // Replica is the state of a replica at the time of a survey.
@@ -61,6 +63,10 @@ type Replica struct {
 	// SilentPeers is that of cluster.Agent.ListSilentPeers for a replica of the controller group.
 	SilentPeers []string `cbor:"30,keyasint,omitempty"`
 	SizeBytes   int64    `cbor:"20,keyasint,omitempty"`
+	// UncommittedRecordCount is the number of records between the commit index and EndOffset.
+	UncommittedRecordCount int64 `cbor:"40,keyasint,omitempty"`
+	// Term is 0 from a node without CanStoreTails.
+	Term raft.Term `cbor:"41,keyasint,omitempty"`
 
 	// lacksSpace is set by the coordinator.
 	lacksSpace bool
@@ -254,19 +260,29 @@ func (s *Service) describeLocalNode() nodeSurvey {
 		Disk:              agent.GetDiskUsage(),
 		MaxVersion:        agent.GetMaxVersion(),
 		RemovedNodes:      agent.ListRemovedNodes(),
+		CanStoreTails:     true,
 	}
 	for _, status := range s.config.Host.ListStatuses() {
 		status.CanCampaign = status.CanCampaign && !s.config.Host.IsSoleLogTruncated(status.GroupID)
-		state := describeReplica(agent.GetNodeID(), &status)
+		state := s.describeReplicaWithOffsets(&status)
 		if status.GroupID == identity.ControllerGroupID {
 			state.SilentPeers = agent.ListSilentPeers()
-		}
-		if machine, isPartition := status.Machine.(*partition.Machine); isPartition {
-			state.EndOffset = machine.PredictEndOffset(s.config.Host.ListUnappliedEntries(status.GroupID))
 		}
 		answer.Replicas = append(answer.Replicas, state)
 	}
 	return answer
+}
+
+func (s *Service) describeReplicaWithOffsets(status *replica.Status) Replica {
+	state := describeReplica(s.config.Agent.GetNodeID(), status)
+	if machine, isPartition := status.Machine.(*partition.Machine); isPartition {
+		entries := s.config.Host.ListUnappliedEntries(status.GroupID)
+		state.EndOffset = machine.PredictEndOffset(entries)
+		if count := slices.IndexFunc(entries, func(entry raft.Entry) bool { return entry.Index > state.Log.Committed.Index }); count >= 0 {
+			state.UncommittedRecordCount = state.EndOffset - machine.PredictEndOffset(entries[:count])
+		}
+	}
+	return state
 }
 
 func describeReplica(nodeID identity.NodeID, status *replica.Status) Replica {
@@ -274,6 +290,7 @@ func describeReplica(nodeID identity.NodeID, status *replica.Status) Replica {
 		GroupID:       status.GroupID,
 		Member:        identity.Member{ReplicaID: status.ReplicaID, NodeID: nodeID},
 		Generation:    status.AssignedGeneration,
+		Term:          status.Term,
 		IsLeader:      status.Leader.NodeID == nodeID,
 		CanCampaign:   status.CanCampaign,
 		IsRecovering:  status.IsRecovering,

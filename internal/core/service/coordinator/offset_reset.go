@@ -26,14 +26,20 @@ const (
 // any release can serve it.
 type offsetReset struct {
 	*Service
-	// ends has the end offset and the leader epoch of each partition.
-	ends       map[identity.GroupID]Offset
+	ends       map[identity.GroupID]partitionEnd
 	topicNames map[string]bool
 }
 
-// ResetOffsets lowers each committed offset in partitionIDs to the end of its partition, and evicts
-// the members that may have read beyond it. It calls done with the partitions for which it has
-// finished. Each of partitionIDs, which is not empty, must satisfy metadata.View.NeedsOffsetReset.
+// partitionEnd is the state of a partition that refuses appends.
+type partitionEnd struct {
+	group                  metadata.Group
+	startOffset, endOffset int64
+	leaderEpoch            int32
+}
+
+// ResetOffsets lowers each committed offset in partitionIDs to the end of its partition, or the start of its
+// metadata.UncommittedTail, and evicts the members that may have read beyond it. It calls done with the partitions
+// for which it has finished. Each of partitionIDs, which is not empty, must satisfy metadata.View.NeedsOffsetReset.
 func (s *Service) ResetOffsets(partitionIDs []identity.GroupID, done func([]identity.GroupID, error)) {
 	reads := make([]forward.Read, len(partitionIDs))
 	for index, partitionID := range partitionIDs {
@@ -41,12 +47,13 @@ func (s *Service) ResetOffsets(partitionIDs []identity.GroupID, done func([]iden
 	}
 	s.config.Router.Read(reads, func() {
 		view := s.config.Agent.GetView()
-		r := &offsetReset{Service: s, ends: map[identity.GroupID]Offset{}, topicNames: map[string]bool{}}
+		r := &offsetReset{Service: s, ends: map[identity.GroupID]partitionEnd{}, topicNames: map[string]bool{}}
 		for _, read := range reads {
 			partition, _ := view.GetGroup(read.GroupID)
 			if term := read.Leader.Term; read.Err == nil && term.GetGeneration() == partition.Origin.Generation {
 				topic, _ := view.GetTopicByID(partition.TopicID)
-				r.ends[read.GroupID], r.topicNames[topic.Name] = Offset{Offset: read.Offsets.End, LeaderEpoch: term.GetLeaderEpoch()}, true
+				r.topicNames[topic.Name] = true
+				r.ends[read.GroupID] = partitionEnd{group: partition, startOffset: read.Offsets.Start, endOffset: read.Offsets.End, leaderEpoch: term.GetLeaderEpoch()}
 			}
 		}
 		if len(r.ends) == 0 {
@@ -166,8 +173,10 @@ func (g *groupReset) inspectGroup() {
 // have no leader epoch, because a client rejects a leader whose epoch is below the committed one.
 func (r *offsetReset) lowerOffsets(offsets []Offset) (lowered []Offset) {
 	for _, offset := range offsets {
-		if end, exists := r.ends[offset.PartitionID]; exists && offset.Offset >= 0 && (offset.Offset > end.Offset || offset.LeaderEpoch > end.LeaderEpoch) {
-			offset.Offset, offset.LeaderEpoch = min(offset.Offset, end.Offset), noLeaderEpoch
+		end, exists := r.ends[offset.PartitionID]
+		maxOffset := max(end.startOffset, end.group.LimitCommittedOffset(end.endOffset, offset.LeaderEpoch))
+		if exists && offset.Offset >= 0 && (offset.Offset > maxOffset || offset.LeaderEpoch > end.leaderEpoch) {
+			offset.Offset, offset.LeaderEpoch = min(offset.Offset, maxOffset), noLeaderEpoch
 			lowered = append(lowered, offset)
 		}
 	}
