@@ -94,16 +94,29 @@ func (c *Controller) Submit(request Request, done func(error)) {
 
 func (c *Controller) executeRequest(request Request, propose proposer, done func(error)) {
 	proposeOperation := func(operation metadata.Operation) { propose(c.view.NewCommand(operation), done) }
+	// The check must use the view from which the command is built, whose version fences later changes.
+	isSuperseded := func() bool {
+		return request.FirstViewVersion != 0 && request.getReversalVersion(c.view) > request.FirstViewVersion
+	}
+	confirmAndProceed := func(proceed func()) {
+		c.runConfirmed(done, func() {
+			if isSuperseded() {
+				done(ErrSuperseded)
+			} else {
+				proceed()
+			}
+		})
+	}
 	switch {
-	case request.FirstViewVersion != 0 && request.getReversalVersion(c.view) > request.FirstViewVersion:
+	case isSuperseded():
 		done(ErrSuperseded)
 	case request.BarrierTopicName != "":
-		c.runConfirmed(done, func() { done(nil) })
+		confirmAndProceed(func() { done(nil) })
 	case request.CreateTopic != nil:
 		// A refusal is computed from the view, without a proposal, so the view must be current.
-		c.runConfirmed(done, func() { c.createTopic(request.CreateTopic, propose, done) })
+		confirmAndProceed(func() { c.createTopic(request.CreateTopic, propose, done) })
 	case request.AlterTopic != nil:
-		c.runConfirmed(done, func() { c.alterTopic(*request.AlterTopic, propose, done) })
+		confirmAndProceed(func() { c.alterTopic(*request.AlterTopic, propose, done) })
 	case request.DeleteTopic != nil:
 		proposeOperation(metadata.Operation{DeleteTopic: request.DeleteTopic})
 	case request.Recover != nil:
@@ -115,9 +128,9 @@ func (c *Controller) executeRequest(request Request, propose proposer, done func
 	case request.UndrainNode != nil:
 		proposeOperation(metadata.Operation{SetNodeState: &metadata.SetNodeState{NodeID: request.UndrainNode.NodeID, State: metadata.NodeActive}})
 	case request.RemoveNode != nil:
-		c.runConfirmed(done, func() { c.removeNode(*request.RemoveNode, propose, done) })
+		confirmAndProceed(func() { c.removeNode(*request.RemoveNode, propose, done) })
 	case request.StartMaintenance != nil:
-		c.runConfirmed(done, func() { c.startMaintenance(*request.StartMaintenance, propose, done) })
+		confirmAndProceed(func() { c.startMaintenance(*request.StartMaintenance, propose, done) })
 	case request.EndMaintenance != nil:
 		c.endMaintenance(request.EndMaintenance.NodeID, propose, done)
 	case request.ChangeSettings != nil || request.SetPreferredLeader != nil:
