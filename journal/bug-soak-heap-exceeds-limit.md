@@ -14,10 +14,10 @@ The history holds its older points as varints. A link with few messages has an o
 
 **Result.** The growth of the heap in one `bloat` run each, on 8 cores of an overloaded machine. The second had a finer heap profile and a goroutine sampler.
 
-| Events | 1,090 | 2,080 | 3,070 | 4,060 | 5,050 | 7,030 |
-| --- | --- | --- | --- | --- | --- | --- |
-| At 4333d95, without the shared probes and the small outboxes | 6.9% | 7.7% | 9.3% | 11.1% | 11.9% | 12.7% |
-| With them | 3.4% | 4.1% | 4.5% | | | |
+| Events | 1,090 | 2,080 | 3,070 | 4,060 | 5,050 | 6,040 | 7,030 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| At 4333d95, without the shared probes and the small outboxes | 6.9% | 7.7% | 9.3% | 11.1% | 11.9% | 11.8% | 12.7% |
+| With them | 3.4% | 4.1% | 4.5% | 5.0% | 4.9% | 5.1% |  |
 
 The second run was stopped for lack of time. **The full 10,000 events were not run.**
 
