@@ -73,6 +73,7 @@ func TestLoginOfANewUserOnAnIsolatedNodeDoesNotFailInsideTheExchange(t *testing.
 	h := newSecuredHarness(t, Config{})
 	h.users.SetSyncError(errcode.ErrUnavailable)
 	h.cluster.updateState((*clusterState).isolateLocalNode)
+	h.logIn("read") // a fix must keep the logins of known users
 	client := h.connectTLS()
 	requireCode(t, nil, client.selectMechanism(1, "PLAIN"))
 	client.sendRequest(newPlainRequest("new", authtest.Password))
