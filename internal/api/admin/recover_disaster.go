@@ -142,7 +142,7 @@ func describePossibleLoss(view *metadata.View, kind statemachine.Kind, planned r
 	case isEmpty:
 		return "ALL records: it restarts empty at offset 0"
 	default:
-		return fmt.Sprintf("records from offset %d on", planned.Survivors[0].EndOffset)
+		return fmt.Sprintf("records from offset %d on", planned.CommittedEndOffset)
 	}
 }
 

@@ -51,6 +51,8 @@ type GroupRecovery struct {
 	Survivors []Replica
 	// RemovedNodes are the nodes of Survivors that the view of a fork has retired.
 	RemovedNodes []metadata.Node
+	// CommittedEndOffset is the first offset at which an acknowledged record may be lost.
+	CommittedEndOffset int64
 }
 
 // PlanDisaster surveys all nodes and changes nothing.
@@ -142,6 +144,7 @@ func (s *survey) planGroupRecovery(group metadata.Group, terms leaderTerms) (pla
 		planned.Action = ActionRestartEmpty
 	default:
 		planned.Action, planned.Survivors = ActionRestartFromSurvivor, survivors
+		planned.CommittedEndOffset = computeCommittedEndOffset(survivors[0], replicas)
 	}
 	return planned, true
 }

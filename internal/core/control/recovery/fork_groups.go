@@ -64,6 +64,7 @@ func (s *survey) describeOverrides(groups []GroupRecovery) {
 			replicas := s.answers[voter.NodeID].Replicas
 			planned.Survivors = append(planned.Survivors, replicas[slices.IndexFunc(replicas, func(state Replica) bool { return state.Member == voter })])
 		}
+		planned.CommittedEndOffset = computeCommittedEndOffset(planned.Survivors[0], planned.Survivors)
 	}
 }
 
@@ -92,7 +93,7 @@ func (s *survey) omitRemovedNodes(replicas []Replica) []Replica {
 func (s *survey) needsRemovedNodes() bool {
 	copied := s.collectCopiedReplicas()
 	for group := range s.view.Groups() {
-		if group.ID != identity.ControllerGroupID && !s.wereMembersCopiedBefore(group) && s.mayMembersLackEntries(group, copied[group.ID]) {
+		if group.ID != identity.ControllerGroupID && !s.wasAnyMemberCopiedBefore(group) && s.mayMembersLackEntries(group, copied[group.ID]) {
 			return true
 		}
 	}
@@ -109,11 +110,21 @@ func (s *survey) mayMembersLackEntries(group metadata.Group, replicas []Replica)
 // Empty logs would not prove that, because a damaged WAL leaves them too.
 func (s *survey) wereMembersCopiedBefore(group metadata.Group) bool {
 	for member := range group.Members() {
-		if lastID := s.answers[member.NodeID].StoredLastGroupID; lastID == 0 || lastID >= group.ID {
+		if !s.wasCopiedBefore(member, group) {
 			return false
 		}
 	}
 	return true
+}
+
+// wasAnyMemberCopiedBefore implies that group has no entry from before the backup.
+func (s *survey) wasAnyMemberCopiedBefore(group metadata.Group) bool {
+	return slices.ContainsFunc(group.Voters, func(voter identity.Member) bool { return s.wasCopiedBefore(voter, group) })
+}
+
+func (s *survey) wasCopiedBefore(member identity.Member, group metadata.Group) bool {
+	lastID := s.answers[member.NodeID].StoredLastGroupID
+	return lastID != 0 && lastID < group.ID
 }
 
 // isBestLogRetired reports whether replicas have a log, and the view retires all that have the best one.

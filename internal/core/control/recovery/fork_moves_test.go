@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/churnlog/churnlog/internal/core/control/controller"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/control/recovery"
 	"github.com/churnlog/churnlog/internal/core/coretest"
 )
@@ -156,4 +157,20 @@ func TestForkNeedsNoRemovedNodeIfTheMembersHaveAllRecords(t *testing.T) {
 		fork.Nodes[0].Start()
 		fork.requireRecordsAfterRetirement()
 	})
+}
+
+func TestForkNeedsNoRemovedNodeForAGroupThatWasCreatedDuringTheBackup(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1, shape{nodeCount: 4, partitionCount: 1, replicaCount: 3})
+	drained, fork := f.Nodes[3], f.newFork()
+	f.drainNodes(drained)
+	f.WaitUntil("the node is drained", func() bool { return f.GetView().CountReplicas(drained.Agent.GetNodeID()) == 0 })
+	f.Simulator.RunFor(5 * time.Second)
+	fork.addForkedCopies("drill", f.Nodes[:2]...)
+	f.removeMember(drained)
+	f.CreateTopic("later", 1, metadata.TopicSettings{ReplicaCount: 3})
+	f.Simulator.RunFor(5 * time.Second)
+	fork.addForkedCopies("drill", f.Nodes[2])
+	runOnEach(fork.Nodes, (*coretest.Node).Start)
+	fork.waitForForkedController()
 }

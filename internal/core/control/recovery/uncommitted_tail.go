@@ -39,17 +39,23 @@ func (s *survey) findUncommittedTail(replicas []Replica) *metadata.UncommittedTa
 	if len(survivors) == 0 {
 		return nil
 	}
-	best, startOffset := survivors[0], int64(0)
-	for _, state := range replicas {
-		startOffset = max(startOffset, state.EndOffset-state.UncommittedRecordCount)
-		if compareLogs(best, state) <= 0 && isAcceptedByMajority(state, replicas) {
-			startOffset = max(startOffset, state.EndOffset)
-		}
-	}
+	best := survivors[0]
+	startOffset := computeCommittedEndOffset(best, replicas)
 	if startOffset >= best.EndOffset || !s.canStoreTails() {
 		return nil
 	}
 	return &metadata.UncommittedTail{StartOffset: startOffset, LeaderEpoch: best.Log.Last.Term.GetLeaderEpoch()}
+}
+
+// computeCommittedEndOffset returns the end of those records of best that replicas prove to be committed.
+func computeCommittedEndOffset(best Replica, replicas []Replica) (offset int64) {
+	for _, state := range replicas {
+		offset = max(offset, state.EndOffset-state.UncommittedRecordCount)
+		if compareLogs(best, state) <= 0 && isAcceptedByMajority(state, replicas) {
+			offset = max(offset, state.EndOffset)
+		}
+	}
+	return min(offset, best.EndOffset)
 }
 
 // isAcceptedByMajority applies Raft's commit rule to the last entry of state. A stored commit index

@@ -163,3 +163,13 @@ func TestForkFencesTheLeaderEpochsOfItsOriginal(t *testing.T) {
 		require.Positive(t, status.Term.GetGeneration(), "the fork reuses leader epochs")
 	})
 }
+
+func TestPlanNamesTheStartOfAnUncommittedTail(t *testing.T) {
+	t.Parallel()
+	f := newTailFixture(t, version.Supported)
+	f.consumeReplacement()
+	runOnEach(f.followers, (*coretest.Node).Kill)
+	f.Fabric.Heal()
+	f.Simulator.RunFor(3 * time.Second)
+	require.EqualValues(t, 1, findGroupRecovery(f.planDisaster(f.deposed), f.groupIDs[0]).CommittedEndOffset)
+}
