@@ -61,11 +61,13 @@ func (c *connection) updateResources(updates []resourceUpdate, validateOnly bool
 	ctx, cancel := c.newAdminContext(0)
 	defer cancel()
 	resourceCounts := countByKey(updates, func(update resourceUpdate) configResource { return update.configResource })
-	getCatalog, results := c.server.newCatalogSource(ctx, validateOnly), make([]kmsg.AlterConfigsResponseResource, len(updates))
+	changeTopic, results := c.server.newTopicChanger(ctx, validateOnly), make([]kmsg.AlterConfigsResponseResource, len(updates))
 	submitConcurrently(len(updates), func(index int) {
 		update, refused := &updates[index], duplicateResourceRefusal
 		if resourceCounts[update.configResource] == 1 {
-			refused = c.server.updateResource(ctx, getCatalog(update.name), update, validateOnly)
+			refused = changeTopic(update.name, func(ctx context.Context, topics topicCatalog) refusal {
+				return c.server.updateResource(ctx, topics, update, validateOnly)
+			})
 		}
 		results[index] = kmsg.AlterConfigsResponseResource{
 			ErrorCode: refused.code, ErrorMessage: refused.message, ResourceType: update.kind, ResourceName: update.name,

@@ -30,6 +30,9 @@ const (
 // connectionKey is the key of the client's *connection in the context of an admin request.
 type connectionKey struct{}
 
+// submissionKey is the key of an optional *bool in such a context, which submitRequest sets.
+type submissionKey struct{}
+
 // newAdminContext returns the context of a request that changes cluster metadata.
 func (c *connection) newAdminContext(timeoutMillis int32) (context.Context, context.CancelFunc) {
 	ctx := context.WithValue(c.readContext, connectionKey{}, c)
@@ -81,6 +84,9 @@ func (s *Server) callController(ctx context.Context, attempt func(done func(*met
 
 // submitRequest commits request at most once.
 func (s *Server) submitRequest(ctx context.Context, request controller.Request) (*metadata.View, error) {
+	if hasSubmitted, isTracked := ctx.Value(submissionKey{}).(*bool); isTracked {
+		*hasSubmitted = true
+	}
 	if c, hasClient := ctx.Value(connectionKey{}).(*connection); hasClient {
 		request.IsAbandoned = func() bool { return ctx.Err() != nil || c.isAbandoned() }
 	}
@@ -107,15 +113,20 @@ func (s *Server) syncTopics(ctx context.Context) topicCatalog {
 	return s.newCatalog(s.callController(ctx, s.config.Cluster.SyncView))
 }
 
-// newCatalogSource returns the function that supplies the catalog for a change of one topic. No abandoned
-// change of that topic takes effect afterwards, so this node may refuse the change by itself.
-func (s *Server) newCatalogSource(ctx context.Context, validateOnly bool) func(topicName string) topicCatalog {
+// topicChange looks up one topic, and either submits its change or answers by itself.
+type topicChange func(context.Context, topicCatalog) refusal
+
+// newTopicChanger returns the function that runs the topicChanges of one request, which share a catalog. It repeats
+// one that has submitted nothing after a barrier, so that no abandoned change of that topic follows the answer.
+func (s *Server) newTopicChanger(ctx context.Context, validateOnly bool) func(topicName string, change topicChange) refusal {
 	syncOnce := sync.OnceValue(func() topicCatalog { return s.syncTopics(ctx) })
-	return func(topicName string) topicCatalog {
-		if validateOnly || metadata.ValidateTopicName(topicName) != nil {
-			return syncOnce()
+	return func(topicName string, change topicChange) refusal {
+		topics, hasSubmitted := syncOnce(), false
+		refused := change(context.WithValue(ctx, submissionKey{}, &hasSubmitted), topics)
+		if hasSubmitted || validateOnly || topics.syncRefusal.code != 0 || metadata.ValidateTopicName(topicName) != nil {
+			return refused
 		}
-		return s.newCatalog(s.submitRequest(ctx, controller.NewTopicBarrier(topicName)))
+		return change(ctx, s.newCatalog(s.submitRequest(ctx, controller.NewTopicBarrier(topicName))))
 	}
 }
 

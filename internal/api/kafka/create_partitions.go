@@ -15,12 +15,15 @@ func (c *connection) serveCreatePartitions(current *call, request *kmsg.CreatePa
 	defer cancel()
 	nameCounts := countByKey(request.Topics, func(topic kmsg.CreatePartitionsRequestTopic) string { return topic.Topic })
 
-	getCatalog := c.server.newCatalogSource(ctx, request.ValidateOnly)
+	changeTopic := c.server.newTopicChanger(ctx, request.ValidateOnly)
 	topicIDs, refusals := make([]identity.Token, len(request.Topics)), make([]refusal, len(request.Topics))
 	submitConcurrently(len(request.Topics), func(index int) {
 		refusals[index] = duplicateResourceRefusal
 		if requested := &request.Topics[index]; nameCounts[requested.Topic] == 1 {
-			topicIDs[index], refusals[index] = c.server.addPartitions(ctx, getCatalog(requested.Topic), requested, request.ValidateOnly)
+			refusals[index] = changeTopic(requested.Topic, func(ctx context.Context, topics topicCatalog) (refused refusal) {
+				topicIDs[index], refused = c.server.addPartitions(ctx, topics, requested, request.ValidateOnly)
+				return refused
+			})
 		}
 	})
 	response := request.ResponseKind().(*kmsg.CreatePartitionsResponse)

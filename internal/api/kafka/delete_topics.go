@@ -22,16 +22,17 @@ func (c *connection) serveDeleteTopics(current *call, request *kmsg.DeleteTopics
 		keys = append(keys, newTopicKey(topic.Topic, topic.TopicID))
 	}
 
-	getCatalog := c.server.newCatalogSource(ctx, false)
+	changeTopic := c.server.newTopicChanger(ctx, false)
 	results := make([]kmsg.DeleteTopicsResponseTopic, len(keys))
 	submitConcurrently(len(keys), func(index int) {
 		key, result := keys[index], &results[index]
 		result.Topic, result.TopicID = new(key.name), key.id
-		topics := getCatalog(key.name)
-		refused := topics.syncRefusal
-		if refused.code == 0 {
-			refused = c.server.deleteTopic(ctx, topics.view, key, result)
-		}
+		refused := changeTopic(key.name, func(ctx context.Context, topics topicCatalog) refusal {
+			if topics.syncRefusal.code != 0 {
+				return topics.syncRefusal
+			}
+			return c.server.deleteTopic(ctx, topics.view, key, result)
+		})
 		result.ErrorCode, result.ErrorMessage = refused.code, refused.message
 	})
 	for index := range results {

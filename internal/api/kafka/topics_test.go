@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -121,6 +122,15 @@ func TestChangesThatANodeRefusesByItselfRevokeEarlierTickets(t *testing.T) {
 		requireCode(t, kerr.InvalidPartitions, client.createPartitions(kmsg.CreatePartitionsRequest{ValidateOnly: validateOnly}, growth))
 	}
 	h.cluster.updateState(func(state *clusterState) { require.Equal(t, []string{"absent", "events", "grown"}, state.barrierNames) })
+}
+
+func TestSubmittedTopicChangesNeedNoBarrier(t *testing.T) {
+	h := newHarness(t, Config{})
+	client := h.connect()
+	h.createTopic("events", 1)
+	require.Zero(t, client.createPartitions(kmsg.CreatePartitionsRequest{}, kmsg.CreatePartitionsRequestTopic{Topic: "events", Count: 2}))
+	require.Zero(t, client.deleteTopic(6, 0, "events"))
+	h.cluster.updateState(func(state *clusterState) { assert.Empty(t, state.barrierNames) })
 }
 
 func TestTopicRequestsRetryUnknownOutcomes(t *testing.T) {
