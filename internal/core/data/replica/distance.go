@@ -38,6 +38,11 @@ func (h *Host) getRoundTripTime(nodeID identity.NodeID) time.Duration {
 	return p.roundTrip.duration + p.roundTrip.getOverdueTime(h.config.Loop.Now())
 }
 
+// GetMeasuredRoundTripTime returns the latest round trip of the link to any node, or 0 without a link.
+func (h *Host) GetMeasuredRoundTripTime(nodeID identity.NodeID) time.Duration {
+	return h.config.Health.GetRoundTripTime(nodeID, h.config.Loop.Now())
+}
+
 func (p *peer) isDistant() bool { return p.distantSampleCount >= minDistantSampleCount }
 
 func (p *peer) recordRoundTrip(roundTripTime time.Duration) {

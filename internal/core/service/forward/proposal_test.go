@@ -205,3 +205,17 @@ func TestRetiredNodeReachesALeaderThatJoinedLater(t *testing.T) {
 		require.NoError(t, proposal.Err)
 	})
 }
+
+func TestLeaderSearchOutlastsAnElectionBetweenDistantNodes(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		for _, node := range f.Nodes {
+			node.SetDelay(250 * time.Millisecond)
+		}
+		f.Simulator.RunFor(10 * time.Second)
+		leader, origin := f.WaitForLeader(f.groupID), f.followers[0]
+		require.NotSame(t, leader, origin)
+		leader.Kill()
+		proposal, delay := f.appendOnce(origin)
+		require.NoError(t, proposal.Err, "after %s", delay)
+	})
+}

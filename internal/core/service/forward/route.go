@@ -16,6 +16,9 @@ const (
 	// a leader. Later ones get one attempt, so a group that stays without a leader
 	// delays the other requests on a client's connection only once.
 	leaderSearchTimeout = time.Second
+	// searchRoundTripCount extends the search by a handover, a handshake and the attempts on other members.
+	searchRoundTripCount   = 10
+	maxLeaderSearchTimeout = 5 * time.Second
 	// leaderSearchInterval separates the attempts while no newer leader is known.
 	leaderSearchInterval = 10 * time.Millisecond
 )
@@ -84,8 +87,17 @@ func (r *route) recordOutcome(attempted destination, leader replica.Leader, err 
 	}
 	r.refusedTerm = max(r.refusedTerm, attempted.term)
 	if r.searchDeadline.IsZero() {
-		r.searchDeadline = config.Loop.Now().Add(leaderSearchTimeout)
+		r.searchDeadline = config.Loop.Now().Add(r.computeSearchTimeout())
 	}
+}
+
+func (r *route) computeSearchTimeout() time.Duration {
+	config, roundTripTime := &r.router.config, time.Duration(0)
+	group, _ := config.Cluster.GetView().GetGroup(r.groupID)
+	for member := range group.Members() {
+		roundTripTime = max(roundTripTime, config.Host.GetMeasuredRoundTripTime(member.NodeID))
+	}
+	return min(leaderSearchTimeout+searchRoundTripCount*roundTripTime, maxLeaderSearchTimeout)
 }
 
 // planRetry decides whether and when a refused request gets another attempt.
