@@ -136,3 +136,15 @@ func TestOutdatedDiskGetsNoSoleReplica(t *testing.T) {
 	c.finishChanges()
 	require.Equal(t, initialCount+2, c.view.CountReplicas(outdatedID))
 }
+
+func TestShrinkLeavesNoSoleReplicaOnAnOutdatedDisk(t *testing.T) {
+	const outdatedID = 3
+	c := newTestCluster(t, 1, 3, 1)
+	c.settle()
+	initialCount := c.view.CountReplicas(outdatedID)
+	topicID := c.createTopic(6, 3)
+	c.statuses[outdatedID] = NodeStatus{IsLive: true, IsDiskOutdated: true}
+	c.setReplicaCount(topicID, 1)
+	c.settle()
+	require.Equal(t, initialCount, c.view.CountReplicas(outdatedID))
+}
