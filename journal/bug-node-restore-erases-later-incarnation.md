@@ -10,6 +10,8 @@
 
 **Cost.** One more request and one more read of the archive.
 
-**Failed attempts.** None.
+**Failed attempts.** For sole replicas that wait for the earlier member, the runbook first said to remove the later one. Another tester (a model) showed that
+this cannot finish without a spare node (`node-restore-remedy-cannot-finish`). It now starts the archive beside the later member. That returned all 160 records in
+three runs on real nodes, and has no automatic test.
 
 **Test.** `TestRunbookBacksUpAndRestores` rebuilds a node after the backup, and expects the refusal. It fails without the fix, because the script erases that node.
