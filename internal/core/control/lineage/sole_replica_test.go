@@ -241,4 +241,5 @@ func TestTopicOfOneReplicaIsCreatedWhileANodeAwaitsARecovery(t *testing.T) {
 	require.False(t, slices.ContainsFunc(topic.Groups, isOnRestoredNode), "a partition has moved to the outdated disk")
 	s.applyRecovery()
 	s.WaitUntil("the recovered node has a partition of the topic", func() bool { return slices.ContainsFunc(topic.Groups, isOnRestoredNode) })
+	require.False(t, slices.ContainsFunc(topic.Groups, isLeaderless))
 }

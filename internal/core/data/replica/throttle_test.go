@@ -20,6 +20,7 @@ import (
 // fastProducer offers 4 MB/s, with at most 2 MB in flight.
 type fastProducer struct {
 	*fixture
+	skipsFailures     bool
 	inFlight          []*pendingAppend
 	acknowledgedBytes int
 	lastProgressTime  time.Time
@@ -33,6 +34,8 @@ func (p *fastProducer) sendBatch() {
 	for ; len(p.inFlight) > 0 && p.inFlight[0].isDone; p.inFlight = p.inFlight[1:] {
 		if p.inFlight[0].Err == nil {
 			p.acknowledgedBytes, p.lastProgressTime = p.acknowledgedBytes+valueBytes, p.Simulator.Now()
+		} else if !p.skipsFailures {
+			break
 		}
 	}
 	if len(p.inFlight) < maxInFlightCount {
@@ -201,6 +204,7 @@ func TestNewLeaderContinuesTheThrottle(t *testing.T) {
 		targets := f.leader.Host.ListAdvancingTargets()
 		return len(targets) == 1 && targets[0].BytesPerSecond > 0
 	})
+	producer.skipsFailures = true
 	f.leader.HandOverLeadership()
 	f.leader = f.WaitForLeader(f.groupID)
 	require.Equal(t, 1, f.leader.Host.GetStats().ThrottledGroupCount)
