@@ -14,4 +14,4 @@
 this cannot finish without a spare node (`node-restore-remedy-cannot-finish`). It now starts the archive beside the later member. That returned all 160 records in
 three runs on real nodes, and has no automatic test.
 
-**Test.** `TestRunbookBacksUpAndRestores` rebuilds a node after the backup, and expects the refusal. It fails without the fix, because the script erases that node.
+**Test.** `TestRunbookBacksUpAndRestores` rebuilds a node after the backup, and expects the refusal. Without the fix, the script erases that node and hangs in `node wait`.

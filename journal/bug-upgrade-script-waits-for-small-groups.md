@@ -12,4 +12,4 @@
 
 **Failed attempts.** None.
 
-**Test.** `TestRunbookUpgradesWithATopicOfTwoReplicas` times out without the fix.
+**Test.** `TestRunbookUpgradesWithATopicOfTwoReplicas` hangs in `node maintenance --wait` without the fix.

@@ -26,12 +26,10 @@ func newForkBehindOffset(t *testing.T, versions version.Range) (*fixture, coordi
 	return fork, offset
 }
 
-func TestForkRefusesAppendsWhileAClientUndoesTheReset(t *testing.T) {
-	t.Parallel()
-	fork, offset := newForkBehindOffset(t, version.Supported)
-	runOnEach(fork.Nodes, (*coretest.Node).Start)
+// startCommits repeats a commit of the group "assigned" through every node.
+func (f *fixture) startCommits(offset coordinator.Offset) (stop func()) {
 	isCommitting := true
-	for _, node := range fork.Nodes {
+	for _, node := range f.Nodes {
 		var repeatCommit func()
 		repeatCommit = func() {
 			commit := &coordinator.CommitOffsets{Offsets: []coordinator.Offset{offset}}
@@ -47,11 +45,19 @@ func TestForkRefusesAppendsWhileAClientUndoesTheReset(t *testing.T) {
 		}
 		node.Loop.PostAfter(100*time.Millisecond, repeatCommit)
 	}
+	return func() { isCommitting = false }
+}
+
+func TestForkRefusesAppendsWhileAClientUndoesTheReset(t *testing.T) {
+	t.Parallel()
+	fork, offset := newForkBehindOffset(t, version.Supported)
+	runOnEach(fork.Nodes, (*coretest.Node).Start)
+	stopCommits := fork.startCommits(offset)
 	fork.Simulator.RunFor(5 * time.Second)
 	require.ErrorIs(t, fork.WaitForLeader(offset.PartitionID).Append(offset.PartitionID, "early").Err, errcode.ErrUnavailable)
 	fork.waitForBlocker(`consumer group "assigned": its consumers rebalanced or committed beyond the end`)
 
-	isCommitting = false
+	stopCommits()
 	require.Zero(t, fork.appendValue(fork.Nodes, offset.PartitionID, "new"))
 	fork.requireOffsets("assigned", coordinator.Offset{PartitionID: offset.PartitionID, LeaderEpoch: -1})
 }

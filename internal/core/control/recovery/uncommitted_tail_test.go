@@ -173,3 +173,12 @@ func TestPlanNamesTheStartOfAnUncommittedTail(t *testing.T) {
 	f.Simulator.RunFor(3 * time.Second)
 	require.EqualValues(t, 1, findGroupRecovery(f.planDisaster(f.deposed), f.groupIDs[0]).CommittedEndOffset)
 }
+
+func TestRecoveryFinishesWhileAClientCommitsTheEndOfTheTail(t *testing.T) {
+	t.Parallel()
+	f := newTailFixture(t, version.Supported)
+	stopCommits := f.startCommits(coordinator.Offset{PartitionID: f.groupIDs[0], Offset: 2, LeaderEpoch: -1})
+	f.recoverFromDeposedLeader()
+	stopCommits()
+	require.Equal(t, []int64{1, 1}, f.fetchPositions())
+}

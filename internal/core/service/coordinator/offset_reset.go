@@ -144,6 +144,9 @@ type groupReset struct {
 	name         string
 	stepCount    int
 	hasCommitted bool
+	// hasCommittedWhileEmpty means that every later member starts before the uncommitted tails, and so may commit
+	// an offset within them. A client without membership keeps its position in any case.
+	hasCommittedWhileEmpty bool
 	// hasEvicted is false from the start, and from each commit, until the next eviction.
 	hasEvicted bool
 	done       func(error)
@@ -171,10 +174,13 @@ func (g *groupReset) inspectGroup() {
 
 // lowerOffsets returns the replacements of the offsets that refer to a discarded part of a log. They
 // have no leader epoch, because a client rejects a leader whose epoch is below the committed one.
-func (r *offsetReset) lowerOffsets(offsets []Offset) (lowered []Offset) {
+func (g *groupReset) lowerOffsets(offsets []Offset) (lowered []Offset) {
 	for _, offset := range offsets {
-		end, exists := r.ends[offset.PartitionID]
-		maxOffset := max(end.startOffset, end.group.LimitCommittedOffset(end.endOffset, offset.LeaderEpoch))
+		end, exists := g.ends[offset.PartitionID]
+		maxOffset := end.endOffset
+		if !g.hasCommittedWhileEmpty || offset.Offset > end.endOffset {
+			maxOffset = max(end.startOffset, end.group.LimitCommittedOffset(end.endOffset, offset.LeaderEpoch))
+		}
 		if exists && offset.Offset >= 0 && (offset.Offset > maxOffset || offset.LeaderEpoch > end.leaderEpoch) {
 			offset.Offset, offset.LeaderEpoch = min(offset.Offset, maxOffset), noLeaderEpoch
 			lowered = append(lowered, offset)
@@ -218,6 +224,7 @@ func (g *groupReset) commitOffsets(described Response, offsets []Offset) {
 		switch {
 		case err == nil:
 			g.hasCommitted, g.hasEvicted = true, false
+			g.hasCommittedWhileEmpty = len(described.Members) == 0
 			g.config.Logger.Warn("lowered committed offsets to the ends of restored or recovered partitions", "group", g.name, "offset_count", len(offsets))
 			g.inspectGroup()
 		case errors.Is(err, ErrRebalanceInProgress), errors.Is(err, ErrIllegalGeneration), errors.Is(err, ErrUnknownMember):
