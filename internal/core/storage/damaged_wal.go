@@ -216,10 +216,20 @@ func (s *Store) addTruncatedLogs(truncated truncatedLogs) error {
 // keepOrphanedFiles replaces the removal of the directory, which may hold the only copy of its records.
 func (r *Replica) keepOrphanedFiles() error {
 	config := &r.store.config
-	path := filepath.Join(config.getPath(orphanedDirectoryName), filepath.Base(r.Directory()))
-	config.Logger.Warn("keeping the files of a removed replica whose checkpoint was damaged; delete them when they are no longer needed", "path", path)
-	if err := vfs.CreateDirectory(config.FS, filepath.Dir(path)); err != nil {
+	parentPath, baseName := config.getPath(orphanedDirectoryName), filepath.Base(r.Directory())
+	if err := vfs.CreateDirectory(config.FS, parentPath); err != nil {
 		return err
 	}
+	// After a crash, the directory can exist both there and under its previous path.
+	usedNames, err := config.FS.List(parentPath)
+	if err != nil {
+		return err
+	}
+	name := baseName
+	for suffix := 1; slices.Contains(usedNames, name); suffix++ {
+		name = baseName + "." + strconv.Itoa(suffix)
+	}
+	path := filepath.Join(parentPath, name)
+	config.Logger.Warn("keeping the files of a removed replica whose checkpoint was damaged; delete them when they are no longer needed", "path", path)
 	return config.FS.Rename(r.Directory(), path)
 }
