@@ -12,4 +12,4 @@ tester's script demands a complete copy, and still fails for that refusal.
 
 **Cost.** One more request per fetch of `read --json`. Not timed.
 
-**Test.** `TestReadPrintsLargeTimestampExactly` fails without the fix.
+**Test.** `TestReadPrintsLargeTimestampExactly` fails without the fix. The refusal has no expected failure.

@@ -66,3 +66,16 @@ two counts differ by at most its controller replica. Neither version counts the 
 Without the small-window exemptions, all 50 fixed seeds with such a window passed. So did 180 of 183 seeds that were selected for high load and
 forced through both checks. In the other three, a learner was 61 to 442 entries behind at the deadline. Each had a window of 512 bytes, syncs of up
 to 100 ms and at least four producers at 40 ms. The exemptions now apply only where appends arrive faster than syncs.
+
+## Later changes
+
+Three independent testers (models) reviewed the tests that the fixes up to 9eeafec changed.
+
+| Change | Verdict |
+| --- | --- |
+| The throttle tests' producer skipped failed appends. | Looser. Restored, except in the test of a handover. |
+| A lineage test lost its check for leaders after the recovery. | Restored. |
+| A fork test lost its case without the late copy. | Restored as `TestForkWithoutTheCopyFromAfterARemovalKeepsTheOnlyLog`. |
+| The heap's growth with 64 processors became an expected failure. | Partly justified. On 8 cores, only a unit test covers the default limit on processors. |
+| Two recovery tests avoid or expect an uncommitted tail. | Justified. One cannot tell the cut from a reset to 0, which the tests of the tail can. |
+| `Close` of a read queue no longer waits for a hung read. | Deliberate, and as exact. |

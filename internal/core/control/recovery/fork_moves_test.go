@@ -174,3 +174,14 @@ func TestForkNeedsNoRemovedNodeForAGroupThatWasCreatedDuringTheBackup(t *testing
 	runOnEach(fork.Nodes, (*coretest.Node).Start)
 	fork.waitForForkedController()
 }
+
+func TestForkWithoutTheCopyFromAfterARemovalKeepsTheOnlyLog(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1, shape{nodeCount: 4, partitionCount: 1, replicaCount: 1})
+	fork := f.forkAroundRemoval(f.removeMember)
+	runOnEach(omitNodes(fork.Nodes, fork.Nodes[1]), (*coretest.Node).Start)
+	fork.Simulator.RunFor(cleanupTime)
+	fork.runRecovery(fork.Nodes[0])
+	fork.requireConvergence()
+	fork.requireValues(f.groupIDs[0], "before")
+}
