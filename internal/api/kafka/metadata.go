@@ -85,10 +85,13 @@ func (q metadataQuery) withdrawDeletedTopics(
 	kept := topics[:0]
 	for index, topic := range topics {
 		if _, isServed := (topicKey{id: topic.TopicID}).findServedTopic(latest); topic.ErrorCode == 0 && !isServed {
-			if selectsAllTopics {
+			key := q.keys[index]
+			topic.ErrorCode, topic.TopicID, topic.Partitions = key.getUnknownCode(), key.id, nil
+			if _, isRecreated := key.findServedTopic(latest); isRecreated {
+				topic.ErrorCode = kerr.LeaderNotAvailable.Code
+			} else if selectsAllTopics {
 				continue
 			}
-			topic.ErrorCode, topic.TopicID, topic.Partitions = q.keys[index].getUnknownCode(), q.keys[index].id, nil
 		}
 		kept = append(kept, topic)
 	}

@@ -240,3 +240,21 @@ func TestMetadataOmitsATopicThatIsDeletedDuringTheRequest(t *testing.T) {
 	requireCode(t, kerr.UnknownTopicOrPartition, getTopics("events")[0].ErrorCode)
 	require.Empty(t, getTopics())
 }
+
+func TestMetadataDeniesNoTopicThatIsRecreatedDuringTheRequest(t *testing.T) {
+	for _, names := range [][]string{{"events"}, nil} {
+		h := newHarness(t, Config{})
+		topic := h.createTopic("events", 1)
+		h.cluster.updateState(func(state *clusterState) {
+			state.leaders[topic.Groups[0]] = replica.Leader{NodeID: 2, Term: 5}
+			state.detectFailures = func(_ []identity.NodeID, done func()) {
+				h.cluster.updateState(func(state *clusterState) { state.deleteTopic(topic.ID) })
+				h.createTopic("events", 1)
+				done()
+			}
+		})
+		topics := h.connect().getMetadata(12, names...).Topics
+		require.Len(t, topics, 1)
+		requireCode(t, kerr.LeaderNotAvailable, topics[0].ErrorCode)
+	}
+}
