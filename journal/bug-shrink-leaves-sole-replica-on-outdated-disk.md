@@ -6,7 +6,7 @@
 
 **Cause.** Only the choice of a target avoided such a node, not the choice of the voter to remove.
 
-**Fix.** A group that shrinks to one voter removes that node before other live, active ones. It still keeps that node if all others are leaving or down.
+**Fix.** A group that shrinks to one voter removes that node before other live, active ones. It still keeps that node if all others are leaving, down or in maintenance.
 
 **Cost.** None.
 

@@ -122,9 +122,14 @@ func (s *Server) newTopicChanger(ctx context.Context, validateOnly bool) func(to
 	syncOnce := sync.OnceValue(func() topicCatalog { return s.syncTopics(ctx) })
 	return func(topicName string, change topicChange) refusal {
 		topics, hasSubmitted := syncOnce(), false
-		refused := change(context.WithValue(ctx, submissionKey{}, &hasSubmitted), topics)
-		if hasSubmitted || validateOnly || topics.syncRefusal.code != 0 || metadata.ValidateTopicName(topicName) != nil {
-			return refused
+		if validateOnly || topics.syncRefusal.code != 0 || metadata.ValidateTopicName(topicName) != nil {
+			return change(ctx, topics)
+		}
+		// The controller may no longer know the name of a topic that is being deleted.
+		if topic, _ := topics.view.GetTopic(topicName); !topic.IsDeleting {
+			if refused := change(context.WithValue(ctx, submissionKey{}, &hasSubmitted), topics); hasSubmitted {
+				return refused
+			}
 		}
 		return change(ctx, s.newCatalog(s.submitRequest(ctx, controller.NewTopicBarrier(topicName))))
 	}

@@ -133,6 +133,16 @@ func TestSubmittedTopicChangesNeedNoBarrier(t *testing.T) {
 	h.cluster.updateState(func(state *clusterState) { assert.Empty(t, state.barrierNames) })
 }
 
+func TestRepeatedDeletionRevokesTheTicketsOfItsName(t *testing.T) {
+	h := newHarness(t, Config{})
+	topic := h.createTopic("events", 1)
+	h.cluster.updateState(func(state *clusterState) {
+		state.mustCommit(metadata.Operation{DeleteTopic: &metadata.DeleteTopic{ID: topic.ID}})
+	})
+	require.Zero(t, h.connect().deleteTopic(6, 0, "events"))
+	h.cluster.updateState(func(state *clusterState) { assert.Equal(t, []string{"events"}, state.barrierNames) })
+}
+
 func TestTopicRequestsRetryUnknownOutcomes(t *testing.T) {
 	h := newHarness(t, Config{})
 	client := h.connect()
