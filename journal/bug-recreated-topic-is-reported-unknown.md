@@ -6,10 +6,10 @@
 
 **Cause.** If a topic's ID disappeared during the request, the node reported its name as unknown.
 
-**Fix.** If the latest view has that name, the topic gets the retriable LEADER_NOT_AVAILABLE, also in a list of all topics.
+**Fix.** The node first updates its view from the controller. If that fails, or the view has that name, the topic gets the retriable LEADER_NOT_AVAILABLE, also in a list of all topics.
 
-**Cost.** None.
+**Cost.** One round trip to the controller for such a request.
 
-**Failed attempts.** None.
+**Failed attempts.** The first fix used the local view. Another tester (a model) showed that a distant node gets the deletion before the creation (`distant-node-denies-recreated-topic`).
 
 **Test.** `TestMetadataDeniesNoTopicThatIsRecreatedDuringTheRequest` gets UNKNOWN_TOPIC_OR_PARTITION without the fix.

@@ -67,6 +67,14 @@ func (c *connection) serveMetadata(current *call, request *kmsg.MetadataRequest)
 	response := buildMetadataResponse(cluster, query)
 	latest := cluster.GetView()
 	if latest != view {
+		isWithdrawn := func(key topicKey) bool {
+			_, wasServed := key.findServedTopic(view)
+			_, isServed := key.findServedTopic(latest)
+			return wasServed && !isServed
+		}
+		if !isCurrent && slices.ContainsFunc(keys, isWithdrawn) {
+			latest, query.isViewCurrent = c.server.views.syncView(c.closeContext)
+		}
 		response.Topics = query.withdrawDeletedTopics(response.Topics, latest, selectsAllTopics(request))
 	}
 	c.server.omittedNodes.recordResponse(view, response.Brokers, time.Now())
@@ -87,10 +95,12 @@ func (q metadataQuery) withdrawDeletedTopics(
 		if _, isServed := (topicKey{id: topic.TopicID}).findServedTopic(latest); topic.ErrorCode == 0 && !isServed {
 			key := q.keys[index]
 			topic.ErrorCode, topic.TopicID, topic.Partitions = key.getUnknownCode(), key.id, nil
-			if _, isRecreated := key.findServedTopic(latest); isRecreated {
-				topic.ErrorCode = kerr.LeaderNotAvailable.Code
-			} else if selectsAllTopics {
+			_, isRecreated := key.findServedTopic(latest)
+			if selectsAllTopics && !isRecreated {
 				continue
+			}
+			if isRecreated || !q.isViewCurrent {
+				topic.ErrorCode = kerr.LeaderNotAvailable.Code
 			}
 		}
 		kept = append(kept, topic)

@@ -242,18 +242,22 @@ func TestMetadataOmitsATopicThatIsDeletedDuringTheRequest(t *testing.T) {
 }
 
 func TestMetadataDeniesNoTopicThatIsRecreatedDuringTheRequest(t *testing.T) {
-	for _, names := range [][]string{{"events"}, nil} {
+	for _, test := range []struct {
+		names             []string
+		isCreationDelayed bool
+	}{{[]string{"events"}, false}, {[]string{"events"}, true}, {nil, false}} {
 		h := newHarness(t, Config{})
 		topic := h.createTopic("events", 1)
 		h.cluster.updateState(func(state *clusterState) {
 			state.leaders[topic.Groups[0]] = replica.Leader{NodeID: 2, Term: 5}
 			state.detectFailures = func(_ []identity.NodeID, done func()) {
 				h.cluster.updateState(func(state *clusterState) { state.deleteTopic(topic.ID) })
+				h.cluster.updateState(func(state *clusterState) { state.isViewStale = test.isCreationDelayed })
 				h.createTopic("events", 1)
 				done()
 			}
 		})
-		topics := h.connect().getMetadata(12, names...).Topics
+		topics := h.connect().getMetadata(12, test.names...).Topics
 		require.Len(t, topics, 1)
 		requireCode(t, kerr.LeaderNotAvailable, topics[0].ErrorCode)
 	}
