@@ -13,3 +13,4 @@
 **Failed attempts.** None.
 
 **Test.** `TestShrinkLeavesNoSoleReplicaOnAnOutdatedDisk` fails without the fix, with replicas on that node.
+`TestRestoredSoleReplicaWaitsAfterAnotherGroupHasShrunkToItsNode` used this bug for its set-up. It now drains the other nodes first.

@@ -161,6 +161,13 @@ func TestRestoredSoleReplicaWaitsAfterAnotherGroupHasShrunkToItsNode(t *testing.
 	s.Simulator.RunFor(settleTime)
 	s.restoreNode(backup)
 	topic := s.CreateTopic("shrinking", 2*len(s.Nodes), metadata.TopicSettings{ReplicaCount: 3})
+	// A group keeps an outdated disk as its last voter only if the others are leaving.
+	for _, node := range s.Nodes {
+		if node != s.node {
+			_, err := s.Submit(controller.Request{DrainNode: &controller.DrainNode{NodeID: node.Agent.GetNodeID()}})
+			require.NoError(t, err)
+		}
+	}
 	_, err := s.Submit(controller.Request{AlterTopic: &controller.AlterTopic{ID: topic.ID, ReplicaCount: new(1)}})
 	require.NoError(t, err)
 	s.WaitUntil("the node has another sole replica", func() bool {
