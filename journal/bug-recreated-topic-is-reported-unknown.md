@@ -6,7 +6,7 @@
 
 **Cause.** If a topic's ID disappeared during the request, the node reported its name as unknown.
 
-**Fix.** The node first updates its view from the controller. If that fails, or the view has that name, the topic gets the retriable LEADER_NOT_AVAILABLE, also in a list of all topics.
+**Fix.** The node first updates its view from the controller. If that fails, or the view has that name, the topic gets the retriable LEADER_NOT_AVAILABLE. A list of all topics includes it if the view has that name.
 
 **Cost.** One round trip to the controller for such a request.
 

@@ -103,7 +103,7 @@ func (s *server) deleteTopic(request *http.Request) (Topic, error) {
 	if err != nil {
 		return Topic{}, err
 	}
-	_, err = s.submitChange(request, controller.Request{DeleteTopic: &controller.DeleteTopic{ID: topic.ID}}, "topic", topic.Name)
+	_, err = s.submitChange(request, controller.Request{DeleteTopic: &controller.DeleteTopic{ID: topic.ID}, DeletedTopicName: topic.Name}, "topic", topic.Name)
 	topic.IsDeleting = true // the resulting view may no longer have the topic
 	return describeTopic(view, topic), err
 }

@@ -51,7 +51,7 @@ func (s *Server) deleteTopic(ctx context.Context, view *metadata.View, key topic
 		return refusal{code: key.getUnknownCode()}
 	}
 	result.Topic, result.TopicID = new(topic.Name), topic.ID
-	_, err := s.submitRequest(ctx, controller.Request{DeleteTopic: &controller.DeleteTopic{ID: topic.ID}})
+	_, err := s.submitRequest(ctx, controller.Request{DeleteTopic: &controller.DeleteTopic{ID: topic.ID}, DeletedTopicName: topic.Name})
 	return translateControllerError(err)
 }
 

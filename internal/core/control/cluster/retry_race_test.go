@@ -49,3 +49,17 @@ func TestRetryDoesNotUndoAChangeThatCommitsDuringItsPreparation(t *testing.T) {
 		}
 	}
 }
+
+func TestDeletionOfAVanishedTopicRevokesAnAbandonedCreation(t *testing.T) {
+	const delay = 400 * time.Millisecond
+	c := coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: 3})
+	c.WaitUntilBalanced()
+	leader := c.WaitForLeader(identity.ControllerGroupID)
+	follower := c.FindNode(leader.Agent.GetNodeID()%3 + 1)
+	c.Fabric.SetDelay(follower.HostName, leader.HostName, delay)
+	submitAndAbandon(t, c, follower, delay*3/2,
+		controller.Request{CreateTopic: &controller.CreateTopic{ID: identity.Token{2}, Name: "events", PartitionCount: 1}},
+		controller.Request{DeleteTopic: &controller.DeleteTopic{ID: identity.Token{1}}, DeletedTopicName: "events"})
+	_, exists := c.GetView().GetTopic("events")
+	require.False(t, exists, "the abandoned creation took effect")
+}

@@ -74,6 +74,8 @@ func (c *Controller) revokeEarlierTickets(request Request) (indexes []uint64) {
 	if request.DeleteTopic != nil {
 		if topic, exists := c.view.GetTopicByID(request.DeleteTopic.ID); exists {
 			scope = formatScope(topicNameKind, topic.Name)
+		} else if request.DeletedTopicName != "" {
+			scope = formatScope(topicNameKind, request.DeletedTopicName)
 		}
 	}
 	for _, revoked := range c.expandScope(scope) {

@@ -38,6 +38,8 @@ type Request struct {
 	FirstViewVersion uint64 `cbor:"51,keyasint,omitempty"`
 	// BarrierTopicName is set by NewTopicBarrier.
 	BarrierTopicName string `cbor:"52,keyasint,omitempty"`
+	// DeletedTopicName accompanies DeleteTopic, whose ID the controller may no longer know.
+	DeletedTopicName string `cbor:"53,keyasint,omitempty"`
 	// IsAbandoned, unless nil, reports whether the client has stopped waiting. It stays on that node.
 	IsAbandoned func() bool `cbor:"-" json:"-"`
 }
