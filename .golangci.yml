@@ -88,6 +88,7 @@ linters:
           allow:
             - github.com/churnlog/churnlog/internal/base/
             - github.com/churnlog/churnlog/internal/core/peer/network
+            - github.com/churnlog/churnlog/internal/core/storage/objectstore
             - github.com/churnlog/churnlog/internal/core/storage/vfs
             - github.com/churnlog/churnlog/internal/platform/
         api:
@@ -117,6 +118,9 @@ linters:
         deterministic:
           # The simulated file system and network, vfs.IsNoSpace and network.IsRefused use the operating system's error values.
           files: ["**/internal/{base,core}/**", "!$test", "!**/{network,vfs}test/*", "!**/{network,vfs}/errors.go"]
+          list-mode: lax
+          allow:
+            - net/url # only parses text
           deny:
             - { pkg: crypto/rand, desc: it belongs in internal/platform }
             - { pkg: github.com/prometheus/procfs, desc: it belongs in internal/platform }
