@@ -1,7 +1,7 @@
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := bin/tools/$(GOLANGCI_LINT_VERSION)/golangci-lint
 FUZZ_TIME ?= 1m
-PREVIOUS_RELEASES := cb59ee5 c7eabd0
+PREVIOUS_RELEASE := 00061e2
 CLIENTS_DIRECTORY := $(CURDIR)/bin/clients
 
 .PHONY: FORCE build binaries packages test-packages test install-clients test-clients test-upgrade test-syncs test-peers test-peers-kafka test-monitoring race fuzz model lint
@@ -39,10 +39,8 @@ test-clients: build install-clients
 	PATH="$(CLIENTS_DIRECTORY)/bin:$$PATH" NODE_PATH="$(CLIENTS_DIRECTORY)/node_modules" \
 		go test -count 1 -timeout 30m -tags clients -run '^TestClient(s|Kcat|.*Example)' ./test/clients ./test/e2e ./examples
 
-# Upgrades a running cluster of each previous release. Needs the Git history.
-test-upgrade: $(addprefix test-upgrade-,$(PREVIOUS_RELEASES))
-
-test-upgrade-%: bin/releases/%/churnlog FORCE
+# Upgrades a running cluster of the previous release. Needs the Git history.
+test-upgrade: bin/releases/$(PREVIOUS_RELEASE)/churnlog
 	go test -count 1 -tags upgrade -run PreviousRelease ./test/e2e -previous-binary "$(abspath $<)"
 
 .PRECIOUS: bin/releases/%/churnlog

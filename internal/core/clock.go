@@ -14,7 +14,7 @@ func (c *Core) newClock() *clustertime.Clock {
 			if view == nil {
 				return clustertime.Cluster{}
 			}
-			return clustertime.Cluster{NodeCount: view.CountNodes(), AcceptsUnknownTime: view.ClusterVersion >= version.V2}
+			return clustertime.Cluster{NodeCount: view.CountNodes(), AcceptsUnknownTime: view.Supports(version.UnknownClusterTime)}
 		},
 	})
 }

@@ -356,8 +356,7 @@ func (c *Core) listCopyPolicies(groupIDs []identity.GroupID) []pacing.Policy {
 }
 
 func (c *Core) mayFreeExpiredBytes() bool {
-	view := c.Agent.GetView()
-	return c.Store.GetDiskLevel() != storage.DiskNormal && view != nil && view.ClusterVersion >= version.V3
+	return c.Store.GetDiskLevel() != storage.DiskNormal && c.Agent.GetView().Supports(version.ExpiredByteHoles)
 }
 
 func (c *Core) handleRetirement() {
@@ -368,7 +367,7 @@ func (c *Core) handleRetirement() {
 
 func (c *Core) observeView(view *metadata.View) {
 	c.Store.SetDowngradable(view.ClusterVersion < version.V2)
-	if view.ClusterVersion >= version.V3 {
+	if view.Supports(version.CheckpointCopies) {
 		c.Store.EnableCheckpointCopies()
 	}
 	c.refills.observeView(view, c.Agent.GetNodeID(), c.CatchUp.GetStats().ReceivedBytes, c.environment.Loop.Now())
@@ -403,6 +402,6 @@ func (c *Core) getPolicy(groupID identity.GroupID) partition.Policy {
 		RetentionBytes: topic.Settings.RetentionBytes,
 		IsDeleting:     topic.IsDeleting,
 
-		ReplicatesLateCommits: view.ClusterVersion >= version.V3,
+		ReplicatesLateCommits: view.Supports(version.LateCommits),
 	}
 }

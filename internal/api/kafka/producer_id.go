@@ -38,7 +38,7 @@ func (c *connection) serveInitProducerID(current *call, request *kmsg.InitProduc
 
 // encodeAppend returns the command for batch. t must have been resolved in view.
 func encodeAppend(view *metadata.View, t *target, batch recordbatch.Header, digest recordbatch.Digest, now time.Time) []byte {
-	if !batch.IsIdempotent() || view.ClusterVersion < version.V2 {
+	if !batch.IsIdempotent() || !view.Supports(version.ProducerOrigins) {
 		return partition.EncodeAppend(batch, now)
 	}
 	group, _ := view.GetGroup(t.groupID)
@@ -46,7 +46,7 @@ func encodeAppend(view *metadata.View, t *target, batch recordbatch.Header, dige
 		PredatesTopic: view.IsProducerIDBefore(batch.GetProducerID(), t.topicEpoch),
 		Generation:    group.Origin.Generation,
 	}
-	if view.ClusterVersion < version.V3 {
+	if !view.Supports(version.BatchDigests) {
 		return partition.EncodeIdempotentAppend(batch, origin, now)
 	}
 	return partition.EncodeAppendWithDigest(batch, origin, digest, now)

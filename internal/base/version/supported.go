@@ -1,11 +1,12 @@
 package version
 
-// The cluster versions. CHANGELOG.md lists what each one adds.
+// The cluster versions. features.go lists what each one adds.
 const (
 	V1 Number = iota + 1
 	V2
 	V3
+	V4
 )
 
 // Supported is the range of this release. CONTRIBUTING.md says how to extend it.
-var Supported = Range{Min: V1, Max: V3}
+var Supported = Range{Min: V1, Max: V4}

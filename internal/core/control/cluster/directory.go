@@ -34,8 +34,7 @@ func (a *Agent) IsLive(nodeID identity.NodeID) bool {
 // IsDownForMoves implements raft.Config.IsNodeDown. It is false before cluster version 3,
 // because the controller leader might never abort a move that waits for a dead voter.
 func (a *Agent) IsDownForMoves(nodeID identity.NodeID) bool {
-	view := a.GetView()
-	return view != nil && view.ClusterVersion >= version.V3 && (!a.IsLive(nodeID) || a.config.Health.GetState(nodeID).IsFailed())
+	return a.GetView().Supports(version.DownVoterWait) && (!a.IsLive(nodeID) || a.config.Health.GetState(nodeID).IsFailed())
 }
 
 // GetSoftVersion returns a number that increases whenever addresses, liveness or leaders

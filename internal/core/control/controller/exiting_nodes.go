@@ -38,7 +38,7 @@ type exitProbe struct {
 
 // recordRetirements takes a delta, which may be nil, and the view before it.
 func (e *exitingNodes) recordRetirements(previous *metadata.View, delta *metadata.Delta) {
-	if delta == nil || previous.ClusterVersion < version.V2 { // see metadata.Join.ReservedBrokerIDs
+	if delta == nil || !previous.Supports(version.ReservedBrokerIDs) { // see metadata.Join.ReservedBrokerIDs
 		return
 	}
 	for _, nodeID := range delta.DeletedNodes {

@@ -126,7 +126,7 @@ func (c *Controller) AdmitNode(join metadata.Join, done func(identity.NodeID, er
 // Only a node with a final NodeID reports.
 func (c *Controller) markRepeatableJoins(command metadata.Command) {
 	for _, operation := range command.Operations {
-		if retirement := operation.RetireNode; retirement != nil && c.view.ClusterVersion >= version.V3 {
+		if retirement := operation.RetireNode; retirement != nil && c.view.Supports(version.RepeatedJoins) {
 			m := c.members[retirement.NodeID]
 			retirement.MayRepeatJoin = m != nil && !m.hasReported
 		}

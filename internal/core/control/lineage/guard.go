@@ -169,7 +169,7 @@ func (g *Guard) Advance() {
 	if g.state.IsPending && g.config.LacksSoleData() {
 		return // the original, which has that data, must keep its precedence
 	}
-	needsCommit := node.GetLineageID() != g.id && g.view.ClusterVersion >= version.V2
+	needsCommit := node.GetLineageID() != g.id && g.view.Supports(version.CommittedLineages)
 	next := g.state
 	next.JoinChecksum = computeJoinChecksum(g.config.JoinAddresses)
 	// A lineage must outrank the one that it supersedes, or each could refuse the other.

@@ -24,3 +24,8 @@ func (o *ActivateVersion) apply(t *transaction) error {
 	t.ClusterVersion = o.Version
 	return nil
 }
+
+// Supports reports whether the cluster has activated feature. A nil view supports nothing.
+func (v *View) Supports(feature version.Feature) bool {
+	return v != nil && v.ClusterVersion.Supports(feature)
+}

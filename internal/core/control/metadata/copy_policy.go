@@ -23,7 +23,7 @@ func (v *View) ListCopyPolicies(groupIDs []identity.GroupID, receiverID identity
 		case group.isAtRisk(isLive):
 			policy.Priority = pacing.PriorityAtRisk
 		case isLagging, group.IsRefill:
-		case v.ClusterVersion < version.V3 && (group.MoveReason != ReasonEvacuate || !isLive(leavingID)):
+		case !v.Supports(version.RefillPlacement) && (group.MoveReason != ReasonEvacuate || !isLive(leavingID)):
 			// IsRefill is not set, so any move but that of a drain may be part of a refill.
 		case group.MoveReason == ReasonRebalance:
 			policy.ReservedFraction = balanceFraction

@@ -102,7 +102,7 @@ func (o *OpenMove) apply(t *transaction) error {
 		return err
 	}
 	group.setMove(raft.Move{Version: t.Version}, o.Reason)
-	group.IsRefill = o.IsRefill && t.ClusterVersion >= version.V2
+	group.IsRefill = o.IsRefill && t.Supports(version.RefillFlag)
 	group.Move.Remove, _ = group.FindMember(o.Remove)
 	if o.Add != 0 {
 		group.Move.Add = t.issueMember(o.Add)
@@ -195,10 +195,10 @@ func (o *ReportGroup) apply(t *transaction) error {
 	switch group, _ := t.GetGroup(o.GroupID); {
 	case o.retiresGroup(t.View, group):
 		// A plan may have relied on the dead target of a move that has closed since.
-		if err := t.checkUnchanged("group", group.ID, group.Version); err != nil && t.ClusterVersion >= version.V2 {
+		if err := t.checkUnchanged("group", group.ID, group.Version); err != nil && t.Supports(version.CheckedGroupRetirement) {
 			return err
 		}
-		if t.ClusterVersion >= version.V3 && o.SealedTerm <= maxSealedTerm {
+		if t.Supports(version.SealedTerms) && o.SealedTerm <= maxSealedTerm {
 			t.LastSealedTerm = max(t.LastSealedTerm, o.SealedTerm)
 		}
 		t.deleteGroup(group)

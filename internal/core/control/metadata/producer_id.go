@@ -31,7 +31,7 @@ const (
 
 // NewProducerID returns an ID that any node can issue without coordination.
 func (v *View) NewProducerID(now time.Time, random *rand.Rand) int64 {
-	if v.ClusterVersion < version.V2 {
+	if !v.Supports(version.ProducerOrigins) {
 		issueTime := min(max((now.Unix()-timedIDStartSeconds)/timedIDUnitSeconds, 0), producerIDEpochFlag>>timedIDRandomBits-1)
 		return issueTime<<timedIDRandomBits | random.Int64N(1<<timedIDRandomBits)
 	}
@@ -42,7 +42,7 @@ func (v *View) NewProducerID(now time.Time, random *rand.Rand) int64 {
 // includes an ID from a node that had not learned of epoch yet.
 func (v *View) IsProducerIDBefore(producerID int64, epoch TopicEpoch) bool {
 	if producerID&producerIDEpochFlag == 0 {
-		return v.InitialClusterVersion < version.V2 && epoch > 0
+		return !v.InitialClusterVersion.Supports(version.ProducerOrigins) && epoch > 0
 	}
 	latest := v.LastTopicEpoch + maxEpochLead
 	age := TopicEpoch(uint16(latest) - uint16(producerID>>producerIDRandomBits))
@@ -50,7 +50,7 @@ func (v *View) IsProducerIDBefore(producerID int64, epoch TopicEpoch) bool {
 }
 
 func (t *transaction) advanceTopicEpoch(step TopicEpoch) TopicEpoch {
-	if t.ClusterVersion >= version.V2 {
+	if t.Supports(version.ProducerOrigins) {
 		t.LastTopicEpoch += step
 	}
 	return t.LastTopicEpoch

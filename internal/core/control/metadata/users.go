@@ -60,8 +60,8 @@ func (o *CreateUser) apply(t *transaction) error {
 		return fmt.Errorf("create user %q: %w", o.Name, ErrUserExists)
 	case !slices.Contains(account.UserRoles, o.Role):
 		return fmt.Errorf("%w: role %d is unknown", errcode.ErrInvalidArgument, o.Role)
-	case o.Role == account.RoleMonitor && t.ClusterVersion < version.V2: // an earlier release would take it for admin
-		return fmt.Errorf("%w: the role %s needs cluster version %d: run `churnlog upgrade finalize` first", errcode.ErrInvalidArgument, o.Role, version.V2)
+	case o.Role == account.RoleMonitor && !t.Supports(version.MonitorRole):
+		return fmt.Errorf("%w: %w", errcode.ErrInvalidArgument, t.ClusterVersion.CheckSupport(version.MonitorRole))
 	case t.users.tree.Len() >= MaxUserCount:
 		return fmt.Errorf("%w: the limit is %d", ErrTooManyUsers, MaxUserCount)
 	}

@@ -143,15 +143,15 @@ func (v *View) validateSettings(settings TopicSettings, currentReplicaCount int)
 		return fmt.Errorf("%w %d: expected 1 to %d", ErrInvalidReplicaCount, settings.ReplicaCount, MaxReplicaCount)
 	case settings.ReplicaCount > max(v.activeNodeCount, currentReplicaCount):
 		return fmt.Errorf("%w %d: the number of active nodes is %d", ErrInvalidReplicaCount, settings.ReplicaCount, v.activeNodeCount)
-	case settings.MinQuorumSize != 0 && v.ClusterVersion < version.V3:
-		return fmt.Errorf("%w: min.insync.replicas needs cluster version %d", ErrInvalidTopicSettings, version.V3)
+	case settings.MinQuorumSize != 0 && !v.Supports(version.MinQuorumSize):
+		return fmt.Errorf("%w: %w", ErrInvalidTopicSettings, v.ClusterVersion.CheckSupport(version.MinQuorumSize))
 	case settings.MinQuorumSize > settings.GetQuorumSize():
 		return fmt.Errorf("%w %d: its majority is below the topic's min.insync.replicas of %d; lower that setting with a Kafka admin client first",
 			ErrInvalidReplicaCount, settings.ReplicaCount, settings.MinQuorumSize)
 	case settings.RetentionTime < 0:
 		return fmt.Errorf("%w: retention time %v is negative", ErrInvalidTopicSettings, settings.RetentionTime)
-	case settings.SegmentMillis != 0 && v.ClusterVersion < version.V3:
-		return fmt.Errorf("%w: segment.ms needs cluster version %d", ErrInvalidTopicSettings, version.V3)
+	case settings.SegmentMillis != 0 && !v.Supports(version.SegmentMillis):
+		return fmt.Errorf("%w: %w", ErrInvalidTopicSettings, v.ClusterVersion.CheckSupport(version.SegmentMillis))
 	case settings.SegmentMillis != 0 && settings.SegmentMillis < settings.RetentionTime.Milliseconds()/maxSegmentsPerRetentionTime:
 		return fmt.Errorf("%w: retention time %v exceeds %d times the topic's segment.ms of %d; raise that setting with a Kafka admin client",
 			ErrInvalidTopicSettings, settings.RetentionTime, maxSegmentsPerRetentionTime, settings.SegmentMillis)

@@ -111,7 +111,7 @@ func (p *planner) openMove(g *group, source, target *node, reason metadata.MoveR
 
 // isRefillTarget is false before cluster version 3, because builds of version 2 apply OpenMove.IsRefill differently.
 func (p *planner) isRefillTarget(target *node) bool {
-	return target != nil && target.isRefilling && p.view.ClusterVersion >= version.V3
+	return target != nil && target.isRefilling && p.view.Supports(version.RefillPlacement)
 }
 
 func (p *planner) retargetMove(g *group, target *node) {

@@ -76,5 +76,5 @@ func (s *survey) canStoreTails() bool {
 			return false
 		}
 	}
-	return s.view.ClusterVersion >= version.V3
+	return s.view.Supports(version.UncommittedTails)
 }

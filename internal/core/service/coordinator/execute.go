@@ -56,10 +56,10 @@ func (s *Service) sendRequest(request Request, deadline time.Time, done responde
 		done(Response{}, err)
 		return
 	}
-	if view.ClusterVersion < version.V2 { // a replica of an earlier release would accept what the others refuse
+	if !view.Supports(version.ShardShares) {
 		request.UserName = ""
 	}
-	if view.ClusterVersion >= version.V3 && request.UserName != "" {
+	if view.Supports(version.ShardReserves) && request.UserName != "" {
 		request.UserCount = view.CountUsers()
 	}
 	shardID := FindShard(view, request.Group)

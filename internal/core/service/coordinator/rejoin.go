@@ -48,7 +48,7 @@ func (l *shardLeader) recordDeparture(request *Request) (departureCount int) {
 		return 0
 	}
 	l.refuseRejoins([]uint64{request.hashMemberID()})
-	if view := l.service.config.Agent.GetView(); view == nil || view.ClusterVersion < version.V3 {
+	if !l.service.config.Agent.GetView().Supports(version.DepartureCounts) {
 		return 0
 	}
 	return min(l.departureCount, maxDepartureCount)

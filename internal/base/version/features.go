@@ -1,0 +1,57 @@
+package version
+
+import "fmt"
+
+// Feature is a format, command or behavior that nodes use only once their cluster has activated its Version.
+type Feature struct {
+	// Name completes the error message "Name needs cluster version N".
+	Name    string
+	Version Number
+}
+
+// Supports reports whether a cluster at version n may use feature.
+func (n Number) Supports(feature Feature) bool { return n >= feature.Version }
+
+// CheckSupport returns an error that names the operator's next step, unless a cluster at version n may use feature.
+// The caller adds the error class.
+func (n Number) CheckSupport(feature Feature) error {
+	if n.Supports(feature) {
+		return nil
+	}
+	return fmt.Errorf("%s needs cluster version %d, and the cluster has version %d: run `churnlog upgrade finalize` first", feature.Name, feature.Version, n)
+}
+
+// The features of version 2.
+var (
+	CheckedGroupRetirement = Feature{"a version check when a group is retired", V2}
+	CommittedLineages      = Feature{"a committed lineage", V2}
+	MonitorRole            = Feature{"the role monitor", V2}
+	ProducerOrigins        = Feature{"a producer ID with a topic epoch", V2}
+	RefillFlag             = Feature{"the refill flag of a move", V2}
+	ReservedBrokerIDs      = Feature{"a reserved broker ID", V2}
+	ShardShares            = Feature{"a user's share of a coordinator shard", V2}
+	UnknownClusterTime     = Feature{"a command without a cluster time", V2}
+)
+
+// The features of version 3.
+var (
+	BatchDigests     = Feature{"a batch digest", V3}
+	CheckpointCopies = Feature{"a checkpoint copy", V3}
+	DepartureCounts  = Feature{"the departure count of a consumer group", V3}
+	DownVoterWait    = Feature{"a move that waits for a down voter", V3}
+	ExpiredByteHoles = Feature{"a hole for the expired bytes of a segment", V3}
+	LateCommits      = Feature{"the replicated time of a late commit", V3}
+	MinQuorumSize    = Feature{"min.insync.replicas", V3}
+	RefillPlacement  = Feature{"the placement of a refill", V3}
+	RepeatedJoins    = Feature{"the record of a retired join", V3}
+	SealedTerms      = Feature{"the term of a sealed partition", V3}
+	SegmentMillis    = Feature{"segment.ms", V3}
+	ShardReserves    = Feature{"a user's reserve in a coordinator shard", V3}
+	UncommittedTails = Feature{"the uncommitted tail of a recovery", V3}
+)
+
+// The features of version 4.
+var (
+	Compaction    = Feature{"a compacted topic", V4}
+	RemoteStorage = Feature{"remote storage", V4}
+)
