@@ -118,17 +118,19 @@ func TestIncrementalAlterConfigsChangesOnlyNamedSettingsInEveryVersion(t *testin
 }
 
 // MirrorMaker 2 resets every setting that the source topic does not override.
-func TestResetOfAnUnknownSettingDoesNotBlockOtherChanges(t *testing.T) {
+func TestResetOfAnotherServersSettingDoesNotBlockOtherChanges(t *testing.T) {
 	h := newHarness(t, Config{})
 	h.createTopic("events", 1)
 	request := newIncrementalRequest(eventsResource,
-		settingChange{"share.auto.offset.reset", nil, operationDelete}, settingChange{"retention.ms", new("60000"), operationSet})
+		settingChange{"segment.jitter.ms", nil, operationDelete}, settingChange{"confluent.tier.enable", nil, operationDelete},
+		settingChange{"segment.ms", nil, operationDelete}, settingChange{"retention.ms", new("60000"), operationSet})
 	requireCode(t, nil, h.connect().alterIncrementally(request).ErrorCode)
 	require.Equal(t, time.Minute, h.getEventsSettings().RetentionTime)
 }
 
 func TestAlterConfigsReplacesAllSettingsInEveryVersion(t *testing.T) {
 	h := newHarness(t, Config{})
+	h.activateVersion(version.V3)
 	topic, client := h.createTopic("events", 1), h.connect()
 	for _, version := range listVersions(kmsg.AlterConfigs) {
 		replaceSettings := func(entries ...configEntry) {
@@ -147,20 +149,38 @@ func TestAlterConfigsReplacesAllSettingsInEveryVersion(t *testing.T) {
 
 		// Older clients change one setting by sending back all that they have described.
 		replaceSettings(client.describeConfig(0, eventsResource).Configs...)
+		expected.MinQuorumSize, expected.SegmentMillis = 2, 250
 		require.Equal(t, expected, h.getEventsSettings())
 		replaceSettings()
 		require.Equal(t, topic.Settings, h.getEventsSettings())
 	}
 }
 
+func TestSettingIsRefusedBeforeItsClusterVersion(t *testing.T) {
+	h := newHarness(t, Config{})
+	h.createTopic("events", 1)
+	client := h.connect()
+	for name, value := range map[string]string{"min.insync.replicas": "2", "segment.ms": "60000"} {
+		altered := client.alterIncrementally(newIncrementalRequest(eventsResource, settingChange{name, &value, operationSet}))
+		requireCode(t, kerr.InvalidConfig, altered.ErrorCode, name)
+		require.Contains(t, *altered.ErrorMessage, "upgrade finalize")
+
+		creation := newCreation("other", 1, 3)
+		creation.Configs = []kmsg.CreateTopicsRequestTopicConfig{{Name: name, Value: &value}}
+		requireCode(t, kerr.InvalidConfig, client.createTopics(7, 0, creation)[0].ErrorCode, name)
+	}
+}
+
 func TestRefusedSettingIsNamedAndNothingChanges(t *testing.T) {
 	h := newHarness(t, Config{})
+	h.activateVersion(version.V3)
 	h.createTopic("events", 1)
 	client, initialView := h.connect(), h.cluster.GetView()
 	valid := settingChange{"retention.bytes", new("1000"), operationSet}
 	for expectedMessage, change := range map[string]settingChange{
 		`the topic setting "preallocate"`:           {"preallocate", new("true"), operationSet},
 		`the topic setting "retention.hours"`:       {"retention.hours", new("1"), operationSet},
+		`the topic setting "retension.ms"`:          {"retension.ms", nil, operationDelete},
 		`"retention.bytes" more than once`:          {"Retention.Bytes", new("1"), operationSet},
 		`retention.ms: the value is null`:           {"retention.ms", nil, operationSet},
 		`retention.ms: operation 2 (APPEND)`:        {"retention.ms", new("1"), operationAppend},

@@ -14,6 +14,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kbin"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/churnlog/churnlog/internal/base/version"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/storage/recordbatch"
 )
@@ -141,9 +142,11 @@ func FuzzTopicSetting(f *testing.F) {
 			f.Add(setting.name, value, int8(kmsg.IncrementalAlterConfigOpSet))
 		}
 	}
+	view := &metadata.View{}
+	view.ClusterVersion = version.Supported.Max
 	f.Fuzz(func(t *testing.T, name, value string, operation int8) {
 		var alteration, repetition metadata.AlterTopic
-		if parseChanges(&metadata.View{}, &alteration, initial, []settingChange{{name: name, value: &value, operation: kmsg.IncrementalAlterConfigOp(operation)}}) != nil {
+		if parseChanges(view, &alteration, initial, []settingChange{{name: name, value: &value, operation: kmsg.IncrementalAlterConfigOp(operation)}}) != nil {
 			return
 		}
 		expected := alteration.MergeSettings(initial)
@@ -151,7 +154,9 @@ func FuzzTopicSetting(f *testing.F) {
 		for _, setting := range topicSettings {
 			described = append(described, settingChange{name: setting.name, value: new(setting.getValue(expected))})
 		}
-		require.NoError(t, parseChanges(&metadata.View{}, &repetition, expected, described))
-		require.Equal(t, expected, repetition.MergeSettings(expected))
+		require.NoError(t, parseChanges(view, &repetition, expected, described))
+		for index, setting := range topicSettings {
+			require.Equal(t, *described[index].value, setting.getValue(repetition.MergeSettings(expected)), setting.name)
+		}
 	})
 }

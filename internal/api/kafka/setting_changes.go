@@ -8,7 +8,6 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"github.com/churnlog/churnlog/internal/base/version"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 )
 
@@ -30,6 +29,25 @@ func newAssignment(name string, value *string) settingChange {
 
 func normalizeSettingName(name string) string { return strings.ToLower(strings.TrimSpace(name)) }
 
+// kafkaSettingNames are topic settings of Apache Kafka up to 4.4 that topicSettings may lack.
+var kafkaSettingNames = strings.Fields(`
+	compression.gzip.level compression.lz4.level compression.zstd.level delete.retention.ms errors.deadletterqueue.group.enable
+	file.delete.delay.ms follower.replication.throttled.replicas index.interval.bytes internal.segment.bytes
+	leader.replication.throttled.replicas local.retention.bytes local.retention.ms max.compaction.lag.ms
+	max.decompressed.message.bytes message.downconversion.enable message.format.version min.cleanable.dirty.ratio
+	min.compaction.lag.ms preallocate remote.copy.lag.bytes remote.copy.lag.ms remote.log.copy.disable
+	remote.log.delete.on.disable segment.index.bytes segment.jitter.ms`)
+
+// vendorSettingPrefixes start the topic settings that other servers of the Kafka protocol add.
+var vendorSettingPrefixes = []string{"confluent.", "redpanda."}
+
+// isKafkaSetting tells a setting of another server from a misspelled name. MirrorMaker 2 resets every
+// setting that the source topic does not override, in the same request as the values that it copies.
+func isKafkaSetting(name string) bool {
+	return slices.Contains(kafkaSettingNames, name) ||
+		slices.ContainsFunc(vendorSettingPrefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
+}
+
 // parseChanges adds changes to alteration, which concerns a topic with the settings
 // current. It fails for any change that the topic would not honor.
 func parseChanges(view *metadata.View, alteration *metadata.AlterTopic, current metadata.TopicSettings, changes []settingChange) error {
@@ -37,25 +55,28 @@ func parseChanges(view *metadata.View, alteration *metadata.AlterTopic, current 
 	if err != nil {
 		return err
 	}
-	// All values are stored first, because the checks depend on them.
-	for _, isStoring := range []bool{true, false} {
-		for _, setting := range topicSettings {
-			value, isNamed := values[setting.name]
-			switch {
-			case value == nil && isNamed && setting.resetValue != nil:
-				setting.resetValue(alteration)
-			case value == nil:
-			case isStoring && setting.isStored():
-				err = setting.storeValue(alteration, *value)
-			case !isStoring && setting.checkValue != nil:
-				err = setting.checkValue(alteration.MergeSettings(current), *value)
+	for _, setting := range topicSettings {
+		value, isNamed := values[setting.name]
+		switch {
+		case !view.Supports(setting.feature):
+			if value != nil { // a reset needs no change, because no topic has the setting yet
+				err = view.ClusterVersion.CheckSupport(setting.feature)
 			}
-			if err != nil {
+		case value == nil && isNamed && setting.resetValue != nil:
+			setting.resetValue(alteration)
+		case value != nil && setting.isStored():
+			err = setting.storeValue(alteration, *value)
+		}
+		if err != nil {
+			return fmt.Errorf("%s is %.64q: %w", setting.name, *value, err)
+		}
+	}
+	// The checks depend on all stored values.
+	for _, setting := range topicSettings {
+		if value := values[setting.name]; value != nil && setting.checkValue != nil {
+			if err := setting.checkValue(alteration.MergeSettings(current), *value); err != nil {
 				return fmt.Errorf("%s is %.64q: %w", setting.name, *value, err)
 			}
-		}
-		if view.ClusterVersion < version.V3 {
-			alteration.MinQuorumSize, alteration.SegmentMillis = nil, nil
 		}
 	}
 	return nil
@@ -67,7 +88,7 @@ func resolveChanges(changes []settingChange) (map[string]*string, error) {
 	for _, change := range changes {
 		name := normalizeSettingName(change.name)
 		index := slices.IndexFunc(topicSettings, func(setting topicSetting) bool { return setting.name == name })
-		if index < 0 && change.operation == kmsg.IncrementalAlterConfigOpDelete {
+		if index < 0 && change.operation == kmsg.IncrementalAlterConfigOpDelete && isKafkaSetting(name) {
 			continue // no topic has it
 		}
 		if index < 0 {

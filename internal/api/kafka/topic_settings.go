@@ -11,6 +11,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/churnlog/churnlog/internal/base/version"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/data/partition"
 )
@@ -22,7 +23,9 @@ type topicSetting struct {
 	// brokerName is the broker configuration entry that holds the default in Kafka.
 	brokerName string
 	valueType  kmsg.ConfigType
-	getValue   func(metadata.TopicSettings) string
+	// feature, if set, is what the cluster needs to store the setting. Without it, every value is refused.
+	feature  version.Feature
+	getValue func(metadata.TopicSettings) string
 	// storeValue enters the value of a stored setting in an alteration.
 	storeValue func(*metadata.AlterTopic, string) error
 	// isSet and resetValue, if not nil, replace the uses of getStoredDefault.
@@ -48,7 +51,7 @@ var topicSettings = []topicSetting{
 	newTimestampLimitSetting("message.timestamp.difference.max.ms"),
 	newFixedSetting("message.timestamp.type", "log.message.timestamp.type", kmsg.ConfigTypeString, "CreateTime", "log append time"),
 	{
-		name: "min.insync.replicas", brokerName: "min.insync.replicas", valueType: kmsg.ConfigTypeInt,
+		name: "min.insync.replicas", brokerName: "min.insync.replicas", valueType: kmsg.ConfigTypeInt, feature: version.MinQuorumSize,
 		getValue:   func(s metadata.TopicSettings) string { return strconv.Itoa(cmp.Or(s.MinQuorumSize, s.GetQuorumSize())) },
 		storeValue: storeMinQuorumSize,
 		resetValue: func(alteration *metadata.AlterTopic) { alteration.MinQuorumSize = new(0) },
@@ -70,19 +73,13 @@ var topicSettings = []topicSetting{
 	},
 	newUpperBoundSetting("segment.bytes", "log.segment.bytes", kmsg.ConfigTypeInt, partition.MaxSegmentBytes),
 	{
-		name: "segment.ms", brokerName: "log.roll.ms", valueType: kmsg.ConfigTypeLong,
+		name: "segment.ms", brokerName: "log.roll.ms", valueType: kmsg.ConfigTypeLong, feature: version.SegmentMillis,
 		getValue: func(s metadata.TopicSettings) string {
 			return strconv.FormatInt(cmp.Or(s.SegmentMillis, getRollMillis(s), math.MaxInt64), 10)
 		},
 		storeValue: storeSegmentMillis,
 		resetValue: func(alteration *metadata.AlterTopic) { alteration.SegmentMillis = new(int64) },
 		isSet:      func(s metadata.TopicSettings) bool { return s.SegmentMillis != 0 },
-		checkValue: func(s metadata.TopicSettings, value string) error {
-			if s.SegmentMillis != 0 { // the metadata validates a stored value
-				return nil
-			}
-			return checkRange(value, getRollMillis(s), math.MaxInt64)
-		},
 	},
 	newFixedSetting("unclean.leader.election.enable", "unclean.leader.election.enable", kmsg.ConfigTypeBoolean, "false", "unclean elections"),
 }
@@ -131,8 +128,7 @@ func (s *topicSetting) isDynamic(settings metadata.TopicSettings) bool {
 	return s.isStored() && s.getValue(settings) != s.getStoredDefault()
 }
 
-// getRollMillis returns the age at which a segment rolls by default. Without a retention time it
-// returns 0: the age of a segment then has no effect, so any limit on it is acceptable.
+// getRollMillis returns the age at which a segment rolls by default, or 0 without a retention time.
 func getRollMillis(settings metadata.TopicSettings) int64 {
 	return settings.RetentionTime.Milliseconds() / partition.SegmentsPerRetentionTime
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/churnlog/churnlog/internal/base/errcode"
+	"github.com/churnlog/churnlog/internal/base/version"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/control/placement"
 )
@@ -38,8 +39,9 @@ func (c *rawClient) deleteTopic(version int16, timeoutMillis int32, name string)
 
 func TestCreateTopicsAppliesSettingsInEveryVersion(t *testing.T) {
 	h := newHarness(t, Config{})
+	h.activateVersion(version.V3)
 	client := h.connect()
-	expected := metadata.TopicSettings{ReplicaCount: 3, RetentionTime: time.Minute, MaxBatchBytes: 2_000_000}
+	expected := metadata.TopicSettings{ReplicaCount: 3, RetentionTime: time.Minute, MaxBatchBytes: 2_000_000, MinQuorumSize: 2, SegmentMillis: 604800000}
 	for _, version := range listVersions(kmsg.CreateTopics) {
 		name := fmt.Sprint("topic-", version)
 		creation := newCreation(name, -1, -1,
@@ -62,6 +64,7 @@ func TestRetentionLimitsKeepTheirKafkaMeaning(t *testing.T) {
 
 func TestCreateTopicsExplainsRefusals(t *testing.T) {
 	h := newHarness(t, Config{})
+	h.activateVersion(version.V3)
 	h.createTopic("events", 1)
 	client, initialView := h.connect(), h.cluster.GetView()
 	assigned := newCreation("new", -1, -1)
@@ -80,7 +83,7 @@ func TestCreateTopicsExplainsRefusals(t *testing.T) {
 		{assigned, kerr.InvalidReplicaAssignment, "replication factor"},
 		{newCreation("new", 1, 1, "cleanup.policy", "delete,compact"), kerr.InvalidConfig, "compacted topics"},
 		{newCreation("new", 1, 1, "segment.jitter.ms", "1"), kerr.InvalidConfig, "segment.jitter.ms"},
-		{newCreation("new", 1, 1, "segment.ms", "1", "retention.ms", "4000"), kerr.InvalidConfig, `segment.ms is "1": expected an integer of at least 1000`},
+		{newCreation("new", 1, 1, "segment.ms", "1", "retention.ms", "4000"), kerr.InvalidConfig, "segment.ms of 1"},
 		{newCreation("new", 1, -1, "min.insync.replicas", "3"), kerr.InvalidConfig, "from 1 to 2"},
 		{newCreation("new", 1, 1, "compression.type", "gzip"), kerr.InvalidConfig, "producer"},
 		{newCreation("new", 1, 1, "retention.ms", "1h"), kerr.InvalidConfig, "1h"},
