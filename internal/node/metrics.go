@@ -39,6 +39,7 @@ func (n *node) newMetricsHandler() http.Handler {
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 		collector{n},
 		clusterCollector{n},
+		timingCollector{n},
 	)
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
 }
@@ -80,7 +81,7 @@ func (c collector) Collect(output chan<- prometheus.Metric) {
 	samples.addLogs(c.node.logLimiter.GetStats())
 	samples.addIdentity(c.node)
 	samples.sendAll(output)
-	output <- newHistogram("kafka_produce_duration_seconds", kafkaStats.ProduceLatencies, "Time from the decoding of a Produce request to its response.")
+	output <- newHistogram("kafka_produce_duration_seconds", kafkaStats.ProduceLatencies, "Time from the decoding of a Produce request to its response.", nil)
 }
 
 func (l *sampleList) addIdentity(n *node) {

@@ -32,8 +32,8 @@ func newFlag(name string, isSet bool, help string) sample {
 	return newGauge(name, 0, help)
 }
 
-func newHistogram(name string, snapshot latency.Snapshot, help string) prometheus.Metric {
-	description := prometheus.NewDesc(metricPrefix+name, help, nil, nil)
+func newHistogram(name string, snapshot latency.Snapshot, help string, labels prometheus.Labels) prometheus.Metric {
+	description := prometheus.NewDesc(metricPrefix+name, help, nil, labels)
 	return prometheus.MustNewConstHistogram(description, snapshot.Histogram.CountAll(), snapshot.SumSeconds, snapshot.Histogram.CountByDoubling())
 }
 

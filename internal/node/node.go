@@ -25,6 +25,7 @@ import (
 	"github.com/churnlog/churnlog/internal/platform/osfs"
 	"github.com/churnlog/churnlog/internal/platform/ossched"
 	"github.com/churnlog/churnlog/internal/platform/tcpnet"
+	"github.com/churnlog/churnlog/internal/platform/tracing"
 )
 
 const (
@@ -41,6 +42,7 @@ type node struct {
 	core        *core.Core
 	kafka       *kafka.Server
 	telemetry   *telemetry.Service
+	traces      tracing.Collector
 	logLimiter  *logging.Limiter
 	watchdog    exitWatchdog
 	// authenticator is nil without a secret file.
@@ -202,6 +204,7 @@ func (n *node) newKafkaServer() *kafka.Server {
 		Router:   n.core.Router,
 		Cluster:  n.core.Agent,
 		Groups:   n.core.Groups,
+		Traces:   &n.traces,
 		Logger:   n.config.Logger,
 
 		GetCommandTime: n.core.Clock.GetCommandTime,

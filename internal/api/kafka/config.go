@@ -14,6 +14,7 @@ import (
 	"github.com/churnlog/churnlog/internal/core/storage/vfs"
 	"github.com/churnlog/churnlog/internal/platform/auth"
 	"github.com/churnlog/churnlog/internal/platform/eventloop"
+	"github.com/churnlog/churnlog/internal/platform/tracing"
 )
 
 // DefaultMaxConnectionCount allows for about 50 KB per busy TLS connection.
@@ -64,7 +65,7 @@ type Cluster interface {
 }
 
 // Config holds the dependencies and limits of a Server. Every dependency but
-// Authenticator is required, and a zero limit selects the default.
+// Authenticator and Traces is required, and a zero limit selects the default.
 type Config struct {
 	Loop     *eventloop.Loop
 	Replicas Replicas
@@ -72,6 +73,8 @@ type Config struct {
 	Cluster  Cluster
 	Groups   Groups
 	Logger   *slog.Logger
+	// Traces receives the stages of Produce and Fetch requests.
+	Traces *tracing.Collector
 	// GetCommandTime is clustertime.Clock.GetCommandTime.
 	GetCommandTime func() time.Time
 	// Authenticator makes clients use TLS and SASL. If it is nil, they use plaintext and
@@ -99,6 +102,7 @@ type Config struct {
 }
 
 func (c *Config) applyDefaults() {
+	c.Traces = cmp.Or(c.Traces, &tracing.Collector{})
 	c.MaxConnectionCount = cmp.Or(c.MaxConnectionCount, DefaultMaxConnectionCount)
 	c.RequestMemoryBytes = cmp.Or(c.RequestMemoryBytes, 192<<20)
 	c.ResponseMemoryBytes = cmp.Or(c.ResponseMemoryBytes, 96<<20)

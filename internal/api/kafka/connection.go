@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/churnlog/churnlog/internal/base/stage"
 	"github.com/churnlog/churnlog/internal/platform/eventloop"
 	"github.com/churnlog/churnlog/internal/platform/tlsconn"
 )
@@ -67,7 +68,7 @@ func newConnection(server *Server, socket net.Conn) *connection {
 		backlog:     backlogPacer{producedBytes: server.counters.producedBytes.Load(), sampledAt: time.Now()},
 		lastBatches: lastBatches{},
 		input:       bufio.NewReaderSize(socket, readBufferBytes),
-		output:      responseWriter{socket: socket},
+		output:      responseWriter{socket: socket, traces: responseTraces{recorder: server.recorder}},
 	}
 	c.closeContext, c.close = context.WithCancel(server.closeContext)
 	if server.config.Authenticator == nil {
@@ -155,9 +156,11 @@ func (c *connection) writeResponses() error {
 				return err
 			}
 			c.abandonment.servedPosition.Store(ready.startPosition)
+			ready.trace.EndStage(stage.Pipeline)
 			if err := ready.respond(); err != nil {
 				return errors.Join(err, c.output.flush())
 			}
+			c.output.finishTrace(&ready.trace, &c.login)
 			c.pipeline.removeFirst()
 		case len(c.output.buffered) > 0:
 			if err := c.output.flush(); err != nil {

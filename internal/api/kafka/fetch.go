@@ -10,6 +10,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/base/sched"
+	"github.com/churnlog/churnlog/internal/base/stage"
 	"github.com/churnlog/churnlog/internal/core/data/partition"
 )
 
@@ -82,6 +83,7 @@ func (c *connection) serveFetch(current *call, request *kmsg.FetchRequest) (err 
 		return c.output.writeResponse(current.header, response)
 	}
 	f.awaitBacklogPause()
+	current.trace.EndStage(stage.Pacing)
 	f.listPartitions()
 	c.resolveTargets(c.writer, f.targets)
 
@@ -97,6 +99,7 @@ func (c *connection) serveFetch(current *call, request *kmsg.FetchRequest) (err 
 		c.disconnectAfterRefusal(f.targets[index].groupID, f.targets[index].errorCode)
 	}
 	f.chargeBacklogBytes()
+	f.traceOutcome()
 	c.server.counters.fetchedBytes.Add(uint64(f.recordBytes))
 	c.writer.Process(f.recordBytes+len(f.partitions)*maxFetchPartitionBytes, func() { err = f.writeResponse() })
 	return err
@@ -195,6 +198,7 @@ func (f *fetch) pollRecords() (needsConfirmation bool, err error) {
 		for !hasLocalChange && !hasForwardedChange && !f.isWaitOver() {
 			c.writer.SuspendUntil(f.getDeadline())
 		}
+		f.call.trace.EndStage(stage.Wait)
 		hasAdvanced := f.refreshOffsets()
 		if watch.HasLostLeadership() || hasForwardedChange || (hasLocalChange && !hasAdvanced) {
 			return true, nil

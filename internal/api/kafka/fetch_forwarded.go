@@ -6,6 +6,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
+	"github.com/churnlog/churnlog/internal/base/stage"
 	"github.com/churnlog/churnlog/internal/core/service/forward"
 )
 
@@ -15,11 +16,13 @@ func (f *fetch) readConfirmedRecords() error {
 	if err := c.confirmReads(&f.readSet); err != nil {
 		return err
 	}
+	f.call.trace.EndStage(stage.Confirm)
 	if f.policy == fetchRefreshed {
 		f.planRefresh()
 	}
 	if f.policy != fetchRefused && len(f.unconfirmedIndexes) > 0 {
 		memory, err := f.forwardWithinMemory()
+		f.call.trace.EndStage(stage.Forward)
 		defer memory.release()
 		defer f.dropForwardedBatches()
 		if err != nil {

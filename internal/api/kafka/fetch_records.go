@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"math/rand/v2"
 
+	"github.com/churnlog/churnlog/internal/base/stage"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/data/partition"
 	"github.com/churnlog/churnlog/internal/core/storage/recordbatch"
@@ -56,6 +57,7 @@ func (f *fetch) readRecords() error {
 	if f.resetBatches(); !f.hasUnreadRecords() {
 		return nil
 	}
+	defer f.call.trace.EndStage(stage.Read)
 	previous := &f.connection.previousFetch
 	// Clients reorder partitions for fairness under their own limit, but not under ours.
 	firstIndex := 0

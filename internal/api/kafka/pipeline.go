@@ -1,6 +1,10 @@
 package kafka
 
-import "github.com/twmb/franz-go/pkg/kmsg"
+import (
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/churnlog/churnlog/internal/platform/tracing"
+)
 
 // maxPipelinedRequestCount bounds the unanswered requests of one connection.
 const maxPipelinedRequestCount = 256
@@ -24,6 +28,7 @@ type call struct {
 	// respond writes the response, if the request has one. It runs on the writer, and
 	// an error closes the connection.
 	respond func() error
+	trace   tracing.Trace
 
 	// The pipeline owns the remaining fields.
 	sizeBytes int

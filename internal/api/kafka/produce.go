@@ -99,9 +99,13 @@ func (p *produce) proposeBatches() {
 		}
 		c.lastBatches.recordStart(batch)
 	}
-	switch done := func() { c.pipeline.markReady(p.call) }; {
+	done := func() {
+		p.traceProposals(proposals)
+		c.pipeline.markReady(p.call)
+	}
+	switch {
 	case len(proposals) == 0:
-		done()
+		c.pipeline.markReady(p.call)
 	case c.handover.forwardsProposals:
 		c.server.config.Router.ProposeUnlessAbandoned(proposals, p.timeout, p.isAbandoned, done)
 	default:
@@ -222,6 +226,7 @@ func (p *produce) writeResponse() error {
 		}
 	}
 	p.recordResults()
+	p.traceOutcome(appendedBytes, lastErrorCode != 0)
 	if p.isLocal {
 		c.handover.localProduceCount--
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/churnlog/churnlog/internal/base/account"
+	"github.com/churnlog/churnlog/internal/base/stage"
 	"github.com/churnlog/churnlog/internal/platform/connlimit"
 	"github.com/churnlog/churnlog/internal/platform/tlsconn"
 )
@@ -68,6 +69,7 @@ func (c *connection) readRequest() error {
 		received.memory.release()
 		return err
 	}
+	received.trace.EndStage(stage.Receive)
 	c.workBytes += received.memory.sizeBytes
 	c.pipeline.push(received)
 	c.recordRequest(received.key)
@@ -115,6 +117,7 @@ func (c *connection) peekFrame(received *call) (start []byte, frameBytes int, er
 	if _, err := c.input.Peek(1); err != nil {
 		return nil, 0, err
 	}
+	received.trace.Start()
 	// No read was made for more than the previous frame or this byte, so all buffered bytes are from the last one.
 	received.startPosition = tlsconn.GetReadPosition(c.socket, c.input.Buffered())
 	prefix, err := c.input.Peek(sizePrefixBytes)

@@ -50,6 +50,7 @@ func (c *connection) reserveResponseElements(elementCount int) (reservation, err
 type responseWriter struct {
 	socket net.Conn
 	stall  stopwatch
+	traces responseTraces
 
 	pooled   *buffer // nil if buffered is empty
 	buffered []byte  // starts in pooled, and moves to the heap if it outgrows that
@@ -85,6 +86,7 @@ func (w *responseWriter) flush() error {
 		return nil
 	}
 	err := w.writeParts(net.Buffers{w.buffered})
+	w.traces.recordUnsent()
 	w.pooled.release()
 	w.pooled, w.buffered = nil, nil
 	return err

@@ -35,6 +35,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/platform/connlimit"
 	"github.com/churnlog/churnlog/internal/platform/tlsconn"
+	"github.com/churnlog/churnlog/internal/platform/tracing"
 	"github.com/churnlog/churnlog/internal/platform/wakeup"
 )
 
@@ -66,6 +67,7 @@ type Server struct {
 	forwardedMemory *memoryPool
 
 	counters counters
+	recorder *tracing.Recorder
 	// hasReleasedBrokerID is set when MigrateClients starts on a retired node.
 	hasReleasedBrokerID bool
 	// connections belongs to the loop.
@@ -99,6 +101,7 @@ func NewServer(config Config) *Server {
 	s := &Server{
 		config:          config,
 		apis:            listAPIs(),
+		recorder:        config.Traces.NewRecorder(),
 		views:           viewSynchronizer{loop: config.Loop, cluster: config.Cluster},
 		receiveMemory:   newBudget(config.RequestMemoryBytes / 8 * 3),
 		pendingMemory:   newBudget(config.RequestMemoryBytes / 8 * 3),

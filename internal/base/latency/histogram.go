@@ -15,19 +15,21 @@ import (
 const (
 	subBucketBits      = 3
 	bucketsPerDoubling = 1 << subBucketBits
-	bucketCount        = 20 * bucketsPerDoubling
+	// BucketCount is the number of buckets.
+	BucketCount = 20 * bucketsPerDoubling
 	// resolution is the width of the first buckets.
 	resolution = 125 * time.Microsecond / bucketsPerDoubling
 )
 
-func findBucket(duration time.Duration) int {
+// FindBucket returns the number of the bucket that counts duration.
+func FindBucket(duration time.Duration) int {
 	units := uint64(max(duration, 0) / resolution)
 	shift := max(bits.Len64(units)-subBucketBits-1, 0)
-	return min(shift*bucketsPerDoubling+int(units>>shift), bucketCount-1)
+	return min(shift*bucketsPerDoubling+int(units>>shift), BucketCount-1)
 }
 
-// getLowerBound returns the shortest duration of bucket, which is the end of its predecessor.
-func getLowerBound(bucket int) time.Duration {
+// GetLowerBound returns the shortest duration of bucket, which is the end of its predecessor.
+func GetLowerBound(bucket int) time.Duration {
 	shift := max(bucket/bucketsPerDoubling-1, 0)
 	return time.Duration(bucket-shift*bucketsPerDoubling) << shift * resolution
 }
@@ -71,7 +73,7 @@ func (h Histogram) EstimateQuantile(quantile float64) time.Duration {
 	for _, bucket := range slices.Sorted(maps.Keys(h)) {
 		count := float64(h[bucket])
 		if count > 0 && rank <= count {
-			lower, upper := getLowerBound(int(bucket)), getLowerBound(int(bucket)+1)
+			lower, upper := GetLowerBound(int(bucket)), GetLowerBound(int(bucket)+1)
 			return lower + time.Duration(float64(upper-lower)*rank/count)
 		}
 		rank -= count
@@ -83,10 +85,10 @@ func (h Histogram) EstimateQuantile(quantile float64) time.Duration {
 // it up to 32.768 s. The keys are in seconds, as in a Prometheus histogram.
 func (h Histogram) CountByDoubling() map[float64]uint64 {
 	counts, total := map[float64]uint64{}, uint64(0)
-	for bucket := range bucketCount - bucketsPerDoubling {
+	for bucket := range BucketCount - bucketsPerDoubling {
 		total += h[uint8(bucket)]
 		if (bucket+1)%bucketsPerDoubling == 0 {
-			counts[float64(getLowerBound(bucket+1))/float64(time.Second)] = total
+			counts[float64(GetLowerBound(bucket+1))/float64(time.Second)] = total
 		}
 	}
 	return counts

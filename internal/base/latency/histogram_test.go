@@ -19,13 +19,13 @@ func recordDurations(durations ...time.Duration) Histogram {
 }
 
 func TestBucketsAreContiguous(t *testing.T) {
-	for bucket := range bucketCount {
-		require.Equal(t, bucket, findBucket(getLowerBound(bucket)))
-		require.Equal(t, bucket, findBucket(getLowerBound(bucket+1)-1))
+	for bucket := range BucketCount {
+		require.Equal(t, bucket, FindBucket(GetLowerBound(bucket)))
+		require.Equal(t, bucket, FindBucket(GetLowerBound(bucket+1)-1))
 	}
-	require.Equal(t, 0, findBucket(-time.Second))
-	require.Equal(t, bucketCount-1, findBucket(math.MaxInt64))
-	require.Equal(t, 65536*time.Millisecond, getLowerBound(bucketCount))
+	require.Equal(t, 0, FindBucket(-time.Second))
+	require.Equal(t, BucketCount-1, FindBucket(math.MaxInt64))
+	require.Equal(t, 65536*time.Millisecond, GetLowerBound(BucketCount))
 }
 
 func TestQuantilesOfMergedHistograms(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 // Recorder accumulates durations without a lock or an allocation. The zero value is empty.
 // It is safe for concurrent use.
 type Recorder struct {
-	counts [bucketCount]atomic.Uint64
+	counts [BucketCount]atomic.Uint64
 	// A sum of nanoseconds would overflow within a year at 600 requests in progress.
 	sumMicroseconds atomic.Int64
 }
@@ -26,7 +26,7 @@ func (s Snapshot) Add(other Snapshot) Snapshot {
 
 // Observe records one duration.
 func (r *Recorder) Observe(duration time.Duration) {
-	r.counts[findBucket(duration)].Add(1)
+	r.counts[FindBucket(duration)].Add(1)
 	r.sumMicroseconds.Add(duration.Microseconds())
 }
 

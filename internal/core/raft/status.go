@@ -32,6 +32,9 @@ func (g *Group) GetRole() Role {
 	}
 }
 
+// GetDurableIndex returns the end of the part of the log that is on this replica's disk.
+func (g *Group) GetDurableIndex() Index { return g.writes.durableIndex }
+
 // GetTerm returns the current term, which may not be durable yet.
 func (g *Group) GetTerm() Term { return g.hardState.Term }
 

@@ -12,6 +12,7 @@ import (
 	"os"
 	"runtime/pprof"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -35,11 +36,15 @@ type Loop struct {
 	poller     *poller
 	coroutines sync.WaitGroup
 	finished   chan struct{}
+	meter      meter
 
-	mutex    sync.Mutex
-	tasks    []func()
-	timers   timerQueue
-	handlers map[int]func(Events) // by descriptor
+	mutex sync.Mutex
+	tasks []func()
+	// firstPostedAt is the meter's time of tasks[0], and interruptedAt that of the Post that ended the last wait.
+	firstPostedAt time.Duration
+	interruptedAt atomic.Int64
+	timers        timerQueue
+	handlers      map[int]func(Events) // by descriptor
 	// isWaiting means that the loop sees new work only if the poller is interrupted.
 	isWaiting bool
 	isClosed  bool
@@ -48,6 +53,7 @@ type Loop struct {
 // New returns a running Loop.
 func New() (*Loop, error) {
 	l := &Loop{finished: make(chan struct{}), timers: newTimerQueue(), handlers: map[int]func(Events){}}
+	l.meter.startedAt = time.Now()
 	var err error
 	if l.poller, err = newPoller(l.dispatchEvents); err != nil {
 		return nil, fmt.Errorf("create the event loop: %w", err)
@@ -63,6 +69,12 @@ func (*Loop) Now() time.Time { return time.Now() }
 func (l *Loop) Post(task func()) {
 	l.mutex.Lock()
 	if !l.isClosed {
+		if len(l.tasks) == 0 {
+			l.firstPostedAt = l.meter.readClock()
+		}
+		if l.isWaiting {
+			l.interruptedAt.Store(int64(l.firstPostedAt))
+		}
 		l.tasks = append(l.tasks, task)
 	}
 	l.unlockAndWake()
@@ -121,6 +133,7 @@ func (l *Loop) run(context.Context) {
 
 // pollEvents waits only if no task is queued. It returns false if the loop has finished.
 func (l *Loop) pollEvents() bool {
+	l.meter.endPass()
 	l.mutex.Lock()
 	hasTasks, isClosed, deadline := len(l.tasks) > 0, l.isClosed, l.timers.getDeadline()
 	l.isWaiting = !hasTasks && !isClosed
@@ -132,6 +145,7 @@ func (l *Loop) pollEvents() bool {
 		l.poller.collectEvents()
 	default:
 		l.poller.waitForEvents(deadline)
+		l.meter.endWait(time.Duration(l.interruptedAt.Swap(0)), deadline)
 	}
 	return true
 }
@@ -149,9 +163,12 @@ func (l *Loop) dispatchEvents(descriptor int, events Events) {
 // runBatch exchanges the queued tasks for the empty slice spare, runs them, and returns their slice empty.
 func (l *Loop) runBatch(spare []func()) []func() {
 	l.mutex.Lock()
-	batch := l.tasks
+	batch, postedAt := l.tasks, l.firstPostedAt
 	l.tasks, l.isWaiting = spare, false
 	l.mutex.Unlock()
+	if len(batch) > 0 {
+		l.meter.queueDelays.Observe(l.meter.readClock() - postedAt)
+	}
 	for _, task := range batch {
 		task()
 	}

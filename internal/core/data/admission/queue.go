@@ -53,6 +53,9 @@ type Grant struct {
 	epoch    uint64
 }
 
+// GetAdmissionTime returns the start of the batch that admitted the proposal.
+func (g *Grant) GetAdmissionTime() time.Time { return g.admittedAt }
+
 // Queue admits the proposals of one node. The zero value is empty.
 type Queue struct {
 	// waiting lists the flows whose isWaiting is set, in the order of their next turns.

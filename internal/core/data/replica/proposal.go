@@ -10,6 +10,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/core/data/admission"
 	"github.com/churnlog/churnlog/internal/core/raft"
 	"github.com/churnlog/churnlog/internal/core/statemachine"
@@ -36,10 +37,19 @@ type Proposal struct {
 	Err error
 	// Leader is the group's leader as this node knew it when the proposal finished.
 	Leader Leader
+	Times  ProposalTimes
 
 	request  *request
 	position raft.Position
 	grant    admission.Grant
+}
+
+// ProposalTimes has the progress of a proposal on this node. A step that it has not reached is zero.
+type ProposalTimes struct {
+	AdmittedAt time.Time
+	// DurableAt is the end of the leader's WAL sync, or CommittedAt if the followers were faster.
+	DurableAt   time.Time
+	CommittedAt time.Time
 }
 
 type proposalQueue struct {
@@ -144,7 +154,7 @@ func (r *replica) AppendProposal(grant admission.Grant) {
 	if !isAppended {
 		panic(fmt.Sprintf("group %d: a serving leader refused a proposal in term %d", r.assignment.GroupID, r.group.GetTerm()))
 	}
-	proposal.position, proposal.grant = position, grant
+	proposal.position, proposal.grant, proposal.Times = position, grant, ProposalTimes{AdmittedAt: grant.GetAdmissionTime()}
 	r.proposals.appended.PushBack(proposal)
 	r.addToReadyList()
 }
@@ -160,6 +170,15 @@ func (r *replica) refuseLimitedProposals(err error) {
 	}
 }
 
+// recordDurability sets the DurableAt of the appended proposals up to durableIndex.
+func (q *proposalQueue) recordDurability(durableIndex raft.Index, now time.Time) {
+	for index := q.appended.Len() - 1; index >= 0 && q.appended.At(index).Times.DurableAt.IsZero(); index-- {
+		if proposal := q.appended.At(index); proposal.position.Index <= durableIndex {
+			proposal.Times.DurableAt = now
+		}
+	}
+}
+
 // finishAppendedProposals finishes the proposals whose outcome the applied entry decides.
 func (r *replica) finishAppendedProposals(entry *raft.Entry, result statemachine.Result, now time.Time) {
 	queue := &r.proposals
@@ -169,6 +188,7 @@ func (r *replica) finishAppendedProposals(entry *raft.Entry, result statemachine
 	switch first := queue.appended.Front(); {
 	case first.position == raft.Position{Index: entry.Index, Term: entry.Term}:
 		first.Result = result
+		first.Times.DurableAt, first.Times.CommittedAt = sched.GetEarlier(first.Times.DurableAt, now), now
 		if r.assignment.Kind == statemachine.KindPartition {
 			queueTime, serviceTime := r.host.admission.RecordCommit(&first.grant, now)
 			r.host.stats.AppendQueueTime += queueTime

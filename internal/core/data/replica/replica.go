@@ -135,7 +135,9 @@ func (r *replica) getDeadline() time.Time {
 
 // HandleDurable implements storage.Owner.
 func (r *replica) HandleDurable(sequence uint64) {
-	r.group.AcknowledgeWrite(sequence, r.host.config.Loop.Now())
+	now := r.host.config.Loop.Now()
+	r.group.AcknowledgeWrite(sequence, now)
+	r.proposals.recordDurability(r.group.GetDurableIndex(), now)
 	r.markReady()
 }
 

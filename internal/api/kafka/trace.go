@@ -1,0 +1,87 @@
+package kafka
+
+import (
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/base/stage"
+	"github.com/churnlog/churnlog/internal/core/data/replica"
+	"github.com/churnlog/churnlog/internal/platform/tracing"
+)
+
+// maxSpareTraceCount bounds the capacity of responseTraces.unsent that an idle connection keeps.
+const maxSpareTraceCount = 8
+
+// responseTraces holds the traces of a connection's answered calls until their responses are written.
+type responseTraces struct {
+	recorder *tracing.Recorder
+	user     string
+	unsent   []tracing.Trace
+}
+
+func (r *responseTraces) recordUnsent() {
+	if len(r.unsent) == 0 {
+		return
+	}
+	r.recorder.RecordTraces(r.user, r.unsent)
+	if r.unsent = r.unsent[:0]; cap(r.unsent) > maxSpareTraceCount {
+		r.unsent = nil
+	}
+}
+
+// finishTrace records the trace of an answered call now or, if its response is buffered, at the next flush.
+func (w *responseWriter) finishTrace(trace *tracing.Trace, login *login) {
+	if trace.IsSelected() {
+		w.traces.user, w.traces.unsent = login.principal.Name, append(w.traces.unsent, *trace)
+		if len(w.buffered) == 0 {
+			w.traces.recordUnsent()
+		}
+	}
+}
+
+// traceProposals ends the stages up to the outcome of all proposals. They are those of the last one.
+func (p *produce) traceProposals(proposals []*replica.Proposal) {
+	trace, last := &p.call.trace, proposals[0]
+	for _, proposal := range proposals[1:] {
+		if last.Err == nil && (proposal.Err != nil || proposal.Times.CommittedAt.After(last.Times.CommittedAt)) {
+			last = proposal
+		}
+	}
+	trace.SetPartition(last.GroupID)
+	if !p.isLocal {
+		trace.EndStage(stage.Forward)
+		return
+	}
+	trace.EndStageAt(stage.Admission, last.Times.AdmittedAt)
+	trace.EndStageAt(stage.WALSync, last.Times.DurableAt)
+	trace.EndStageAt(stage.Replication, last.Times.CommittedAt)
+	trace.EndStage(stage.Apply)
+}
+
+// traceOutcome follows completeResult for all batches.
+func (p *produce) traceOutcome(appendedBytes int, hasError bool) {
+	p.call.trace.SetOutcome(stage.Produce, appendedBytes, hasError)
+	p.connection.output.traces.recorder.RecordTraffic(stage.Produce, func(yield func(identity.GroupID, int) bool) {
+		for index := range p.batches {
+			if batch := &p.batches[index]; batch.result.ErrorCode == 0 && !yield(batch.proposal.GroupID, batch.sizeBytes) {
+				return
+			}
+		}
+	})
+}
+
+// traceOutcome attributes the request to the first partition with an error, or else to that with the most bytes.
+func (f *fetch) traceOutcome() {
+	trace, hasError, maxBytes := &f.call.trace, false, -1
+	f.connection.output.traces.recorder.RecordTraffic(stage.Fetch, func(yield func(identity.GroupID, int) bool) {
+		for index := range f.partitions {
+			t, sizeBytes := &f.targets[index], len(f.partitions[index].batches)
+			if !hasError && (t.errorCode != 0 || sizeBytes > maxBytes) {
+				trace.SetPartition(t.groupID)
+				hasError, maxBytes = t.errorCode != 0, sizeBytes
+			}
+			if sizeBytes > 0 && !yield(t.groupID, sizeBytes) {
+				return
+			}
+		}
+	})
+	trace.SetOutcome(stage.Fetch, f.recordBytes, hasError)
+}

@@ -1,0 +1,125 @@
+package tracing
+
+import (
+	"iter"
+	"sync"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/base/latency"
+	"github.com/churnlog/churnlog/internal/base/stage"
+)
+
+// maxSlowTraceCount bounds the traces of each kind that a Recorder keeps until the next collection.
+const maxSlowTraceCount = 4
+
+// Recorder accumulates finished requests. It is safe for concurrent use, but each loop should
+// have its own from Collector.NewRecorder, so that its mutex is not contended.
+type Recorder struct {
+	mutex sync.Mutex
+	kinds [stage.KindCount]kindTotals
+	// traffic covers the time since the last collection.
+	traffic Traffic
+}
+
+type kindTotals struct {
+	// byLatency and stageCounts are indexed by latency.FindBucket.
+	byLatency [latency.BucketCount]struct {
+		requestCount uint64
+		seconds      stage.Seconds
+	}
+	stageCounts [stage.Count][latency.BucketCount]uint64
+	// slowest covers the time since the last collection. Invariant: its first element has the lowest latency.
+	slowest [maxSlowTraceCount]slowTrace
+}
+
+type slowTrace struct {
+	Trace
+	latency time.Duration
+	user    string
+}
+
+// Traffic has the bytes of record batches by stage.Kind.
+type Traffic struct {
+	Partitions map[identity.GroupID]*[stage.KindCount]uint64
+	Users      map[string]*[stage.KindCount]uint64
+}
+
+func addBytes[Key comparable](table *map[Key]*[stage.KindCount]uint64, key Key, kind stage.Kind, sizeBytes uint64) {
+	counts := (*table)[key]
+	if counts == nil {
+		if *table == nil {
+			*table = map[Key]*[stage.KindCount]uint64{}
+		}
+		counts = new([stage.KindCount]uint64)
+		(*table)[key] = counts
+	}
+	counts[kind] += sizeBytes
+}
+
+// RecordTraffic adds the bytes of record batches that one request has appended or fetched, by partition.
+func (r *Recorder) RecordTraffic(kind stage.Kind, partitionBytes iter.Seq2[identity.GroupID, int]) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for groupID, sizeBytes := range partitionBytes {
+		addBytes(&r.traffic.Partitions, groupID, kind, uint64(sizeBytes))
+	}
+}
+
+// RecordTraces ends the stage.Respond of requests that user has sent, and records them.
+func (r *Recorder) RecordTraces(user string, traces []Trace) {
+	now := time.Since(epoch)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for index := range traces {
+		trace := &traces[index]
+		trace.endStage(stage.Respond, now)
+		r.kinds[trace.kind].addTrace(trace, user)
+		if trace.sizeBytes > 0 {
+			addBytes(&r.traffic.Users, user, trace.kind, uint64(trace.sizeBytes))
+		}
+	}
+}
+
+func (k *kindTotals) addTrace(trace *Trace, user string) {
+	requestLatency := trace.durations.GetLatency()
+	sum := &k.byLatency[latency.FindBucket(requestLatency)]
+	sum.requestCount++
+	for index, duration := range &trace.durations {
+		if duration > 0 {
+			sum.seconds[index] += float64(duration) * 1e-9
+			k.stageCounts[index][latency.FindBucket(duration)]++
+		}
+	}
+	if requestLatency > k.slowest[0].latency {
+		k.slowest[0] = slowTrace{Trace: *trace, latency: requestLatency, user: user}
+		for index := 1; index < len(k.slowest) && k.slowest[index].latency < requestLatency; index++ {
+			k.slowest[index-1], k.slowest[index] = k.slowest[index], k.slowest[index-1]
+		}
+	}
+}
+
+func (r *Recorder) getBreakdown(kind stage.Kind) stage.Breakdown {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	breakdown := stage.Breakdown{}
+	for bucket := range r.kinds[kind].byLatency {
+		if sum := &r.kinds[kind].byLatency[bucket]; sum.requestCount > 0 {
+			breakdown[uint8(bucket)] = stage.Sum{RequestCount: sum.requestCount, Seconds: new(sum.seconds)}
+		}
+	}
+	return breakdown
+}
+
+func (r *Recorder) getStageLatencies(kind stage.Kind, selected stage.Stage) latency.Snapshot {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	totals, snapshot := &r.kinds[kind], latency.Snapshot{Histogram: latency.Histogram{}}
+	for bucket, count := range &totals.stageCounts[selected] {
+		snapshot.SumSeconds += totals.byLatency[bucket].seconds[selected]
+		if count > 0 {
+			snapshot.Histogram[uint8(bucket)] = count
+		}
+	}
+	return snapshot
+}
