@@ -11,11 +11,11 @@ misrouted keys.
 current view, so this answer confirms the count. `read` fails without it (bug-read-prints-records-after-its-start.md).
 Synchronizing the view for every Metadata request was rejected: a silent controller leader would delay each producer's failover.
 
-**Open.** Appends need no controller, so after 2 s `append` warns and uses the highest reported count. That is outdated only if all nodes
-that answer have missed the change. They cannot tell that from a controller outage.
-`TestAppendWithoutAControllerRoutesKeysToAddedPartitions` is the expected failure.
+**Without a controller.** At first `append` warned after 2 s and used the highest reported count. That misrouted keys if all nodes that answered had
+missed the change, which they cannot tell from a controller outage. It now waits for the confirmation before the first key that it must hash, and fails after
+`--timeout` unless `--allow-stale` is set (`TestAppendWithoutAControllerHashesKeysOnlyIfStaleDataIsAllowed`). `node list`, `status` and `secret check` have the same flag.
 
-**Cost.** Two requests per node. Without a controller, `read` needs `--partition` to succeed, and `append` with keys starts 2 s later.
+**Cost.** Two requests per node. Without a controller, `read` and `append` with keys need a flag.
 
 **Test.** `TestReadThroughAStaleNodePrintsAddedPartitions`, `TestReadFailsWithoutAConfirmedPartitionCount` and
 `TestAppendThroughAStaleNodeRoutesKeysToAddedPartitions` fail without the fix. The tester's reproduction held in 3 of 3 runs.

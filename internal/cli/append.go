@@ -41,6 +41,7 @@ type appendOptions struct {
 	isSpread      bool
 	isRaw         bool
 	isJSON        bool
+	allowsStale   bool
 	maxBatchBytes int
 }
 
@@ -51,7 +52,8 @@ func newAppendCommand() *cobra.Command {
 		Long: `Append each line of standard input as a record.
 
 A key selects the partition, so records with equal keys keep their order. Records without
-a key go to partition 0, so read returns them in their order.
+a key go to partition 0, so read returns them in their order. Keys need a partition count
+that the controller has confirmed, unless --allow-stale is set.
 
 With --json each line is an object as "churnlog read --json" prints it, such as
 {"key":"k","value":"v","headers":[{"key":"source","value":"depot-4"}]}. It may also have
@@ -76,6 +78,7 @@ are kept. The exit status is 0 once every record is durable on a majority of its
 	flags.BoolVar(&options.isJSON, "json", false, "read each line as a JSON object with the parts of a record")
 	flags.BoolVar(&options.isSpread, "spread", false, "distribute the lines evenly over all partitions, which loses their order")
 	flags.BoolVar(&options.isRaw, "raw", false, "keep empty lines, carriage returns and a byte order mark")
+	flags.BoolVar(&options.allowsStale, allowStaleFlag, false, "without a controller, hash keys over the last known partition count")
 	flags.Var(newSizeValue(&options.maxBatchBytes), "max-batch-bytes", "limit on a record batch and thus on a record (default: the topic's limit)")
 	options.addBrokerFlags(flags)
 	command.ValidArgsFunction = options.completeTopic
@@ -122,15 +125,7 @@ func runAppend(command *cobra.Command, topic string, options *appendOptions) err
 	if options.maxBatchBytes == 0 {
 		options.maxBatchBytes = max(options.fetchBatchLimit(command.Context(), client), minBatchBytes)
 	}
-	if !options.hasPartition && (options.key != nil || options.keySeparator != "" || options.isJSON) {
-		if err := options.confirmPartitionCount(command.Context(), client, partitionCountTimeout); errors.Is(err, errUnconfirmedPartitionCount) {
-			command.PrintErrln(err)
-		} else if err != nil {
-			client.Close()
-			return err
-		}
-	}
-	appender := newLineAppender(options, client)
+	appender := newLineAppender(options, client, command.ErrOrStderr())
 	err = appender.appendInput(command.Context(), command.InOrStdin())
 	client.Close()
 	acknowledgedCount, sentCount := appender.acknowledgedCount.Load(), appender.sentCount.Load()

@@ -16,6 +16,9 @@ const (
 	noPartition = -1
 )
 
+var errLoneCarriageReturn = errors.New("a carriage return (CR) without a line feed (LF) seems to end a line; " +
+	`convert the input with tr '\r' '\n', or use --raw if the CR is part of a record`)
+
 // lineFormat says how append turns its input into records.
 type lineFormat struct {
 	// isRaw keeps empty lines, carriage returns and a byte order mark.
@@ -30,13 +33,19 @@ type lineFormat struct {
 func (f lineFormat) scanRecords(input io.Reader, visit func(lineNumber int64, record *kgo.Record) error) error {
 	scanner := bufio.NewScanner(input)
 	scanner.Buffer(make([]byte, min(streamBufferBytes, f.maxLineBytes)), f.maxLineBytes)
-	scanner.Split(splitAtNewline)
-	lineNumber := int64(1)
+	lineNumber, hasRecord := int64(1), false
+	scanner.Split(func(data []byte, isAtEOF bool) (int, []byte, error) {
+		// Input whose lines end in CR is one line, which may be endless or above maxLineBytes.
+		if line, _, _ := bytes.Cut(data, []byte("\n")); !hasRecord && !f.isRaw && !hasUTF16Mark(line) && len(cutAtCarriageReturn(line)) > 0 {
+			return 0, nil, errLoneCarriageReturn
+		}
+		return splitAtNewline(data, isAtEOF)
+	})
 	// After a read error the scanner still yields the incomplete last line.
 	for ; scanner.Scan() && scanner.Err() == nil; lineNumber++ {
 		record, err := f.parseLine(scanner.Bytes(), lineNumber == 1)
 		if err == nil && record != nil {
-			err = visit(lineNumber, record)
+			hasRecord, err = true, visit(lineNumber, record)
 		}
 		if err != nil {
 			return fmt.Errorf("line %d: %w", lineNumber, err)
@@ -45,6 +54,8 @@ func (f lineFormat) scanRecords(input io.Reader, visit func(lineNumber int64, re
 	switch err := scanner.Err(); {
 	case errors.Is(err, bufio.ErrTooLong):
 		return fmt.Errorf("line %d exceeds the %d bytes that the batch limit allows", lineNumber, f.maxLineBytes)
+	case errors.Is(err, errLoneCarriageReturn):
+		return fmt.Errorf("line %d: %w", lineNumber, err)
 	case err != nil:
 		return fmt.Errorf("read line %d: %w", lineNumber, err)
 	}
@@ -57,20 +68,36 @@ func (f lineFormat) parseLine(line []byte, isFirst bool) (*kgo.Record, error) {
 		return f.splitLine(line)
 	}
 	if isFirst {
-		if bytes.HasPrefix(line, []byte("\xff\xfe")) || bytes.HasPrefix(line, []byte("\xfe\xff")) {
+		if hasUTF16Mark(line) {
 			return nil, errors.New("the input has a UTF-16 byte order mark; convert it to UTF-8, or use --raw")
 		}
 		line = bytes.TrimPrefix(line, []byte("\ufeff"))
 	}
-	line = bytes.TrimSuffix(line, []byte("\r"))
+	line = bytes.TrimRight(line, "\r")
 	switch text := bytes.TrimSpace(line); {
 	case len(line) == 0, len(text) == 0 && (f.isJSON || f.keySeparator != ""): // white space alone is only a plain value
 		return nil, nil
 	case f.isJSON:
-		return parseRecordDocument(text)
+		record, err := parseRecordDocument(text)
+		if err != nil && len(cutAtCarriageReturn(text)) > 0 {
+			return nil, errLoneCarriageReturn
+		}
+		return record, err
+	case f.keySeparator != "" && bytes.Contains(cutAtCarriageReturn(line), []byte(f.keySeparator)):
+		return nil, errLoneCarriageReturn
 	default:
 		return f.splitLine(line)
 	}
+}
+
+func hasUTF16Mark(line []byte) bool {
+	return bytes.HasPrefix(line, []byte("\xff\xfe")) || bytes.HasPrefix(line, []byte("\xfe\xff"))
+}
+
+// cutAtCarriageReturn returns what follows the first run of carriage returns in line.
+func cutAtCarriageReturn(line []byte) []byte {
+	_, rest, _ := bytes.Cut(line, []byte("\r"))
+	return bytes.TrimLeft(rest, "\r")
 }
 
 func (f lineFormat) splitLine(line []byte) (*kgo.Record, error) {

@@ -22,13 +22,16 @@ type lineAppender struct {
 	client                       *kgo.Client
 	keyPartitioner               kgo.TopicPartitioner
 	maxRecordBytes               int
+	warnings                     io.Writer
+	hasRequestedPartitionCount   bool
 	sentCount, acknowledgedCount atomic.Int64
 }
 
-func newLineAppender(options *appendOptions, client *kgo.Client) *lineAppender {
+func newLineAppender(options *appendOptions, client *kgo.Client, warnings io.Writer) *lineAppender {
 	return &lineAppender{
 		options:        options,
 		client:         client,
+		warnings:       warnings,
 		keyPartitioner: kgo.StickyKeyPartitioner(nil).ForTopic(options.topic), // the hash of the Java client
 		maxRecordBytes: options.maxBatchBytes - batchOverheadBytes,
 	}
@@ -70,7 +73,7 @@ func (a *lineAppender) produceRecords(ctx context.Context, abort context.CancelC
 		format.maxLineBytes *= maxJSONExpansion
 	}
 	scanErr := format.scanRecords(input, func(lineNumber int64, record *kgo.Record) error {
-		if err := cmp.Or(ctx.Err(), a.completeRecord(record)); err != nil {
+		if err := cmp.Or(ctx.Err(), a.completeRecord(ctx, record)); err != nil {
 			return err
 		}
 		a.sentCount.Add(1)
@@ -90,11 +93,18 @@ func (a *lineAppender) produceRecords(ctx context.Context, abort context.CancelC
 }
 
 // completeRecord applies the flags to the record of a line, and checks that the topic accepts it.
-func (a *lineAppender) completeRecord(record *kgo.Record) error {
+func (a *lineAppender) completeRecord(ctx context.Context, record *kgo.Record) error {
 	options := a.options
 	record.Topic, record.Headers = options.topic, append(record.Headers, options.headers...)
 	if options.key != nil {
 		record.Key = options.key
+	}
+	isHashed := record.Key != nil && record.Partition == noPartition
+	if !options.hasPartition && !a.hasRequestedPartitionCount && (isHashed || record.Partition >= options.partitionCount) {
+		a.hasRequestedPartitionCount = true
+		if err := a.confirmPartitionCount(ctx); err != nil {
+			return err
+		}
 	}
 	if record.Partition = a.selectPartition(record); record.Partition >= options.partitionCount {
 		return fmt.Errorf("partition is %d, and topic %q has partitions 0 to %d; remove the field or use --partition",
@@ -104,6 +114,19 @@ func (a *lineAppender) completeRecord(record *kgo.Record) error {
 		return fmt.Errorf("the record has %d bytes, and the batch limit of %d allows %d", sizeBytes, options.maxBatchBytes, a.maxRecordBytes)
 	}
 	return nil
+}
+
+// confirmPartitionCount precedes the first record that depends on the count. With an outdated
+// count, records with equal keys would go to different partitions and lose their order.
+func (a *lineAppender) confirmPartitionCount(ctx context.Context) error {
+	if !a.options.allowsStale {
+		return a.options.confirmPartitionCount(ctx, a.client, a.options.timeout)
+	}
+	err := a.options.confirmPartitionCount(ctx, a.client, partitionCountTimeout)
+	if errors.Is(err, errUnconfirmedPartitionCount) {
+		_, err = fmt.Fprintln(a.warnings, "warning:", err)
+	}
+	return err
 }
 
 func (a *lineAppender) selectPartition(record *kgo.Record) int32 {

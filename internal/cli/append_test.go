@@ -59,11 +59,35 @@ func scanValues(format lineFormat, input io.Reader) (values []string, err error)
 }
 
 func TestInputAsEditorsSaveItEqualsCleanInput(t *testing.T) {
-	for _, input := range []string{"a\n b \n", "a\n b ", "a\r\n b \r\n", "\ufeffa\n b \n", "\ufeff\r\n\na\n\r\n b \n\n"} {
+	for _, input := range []string{"a\n b \n", "a\n b ", "a\r\n b \r\n", "a\r\r\n b \r\r\n", "\ufeffa\n b \n", "\ufeff\r\n\na\n\r\n b \n\n"} {
 		actual, err := scanValues(lineFormat{}, iotest.OneByteReader(strings.NewReader(input)))
 		require.NoError(t, err)
 		require.Equal(t, []string{"a", " b "}, actual, "input %q", input)
 	}
+}
+
+func TestLinesThatEndInACarriageReturnAreRefused(t *testing.T) {
+	plain, keyed, document := lineFormat{}, lineFormat{keySeparator: "="}, lineFormat{isJSON: true}
+	for _, test := range []struct {
+		format              lineFormat
+		input, expectedLine string
+		expectedCount       int
+	}{
+		{plain, "a\rb\r", "line 1", 0},
+		{plain, "\na\rb\n", "line 2", 0},
+		{plain, strings.Repeat("a\r", 100), "line 1", 0},
+		{keyed, "k=a\rk=b\r", "line 1", 0},
+		{keyed, "k=a\nk=b\rk=c\n", "line 2", 1},
+		{document, "{}\n{}\r{}\r", "line 2", 1},
+	} {
+		actual, err := scanValues(test.format, iotest.OneByteReader(strings.NewReader(test.input)))
+		require.ErrorIs(t, err, errLoneCarriageReturn, "input %q", test.input)
+		require.ErrorContains(t, err, test.expectedLine+":")
+		require.Len(t, actual, test.expectedCount)
+	}
+	actual, err := scanValues(plain, strings.NewReader("copying\n10%\r20%\n"))
+	require.NoError(t, err)
+	require.Equal(t, []string{"copying", "10%\r20%"}, actual)
 }
 
 func TestRawInputKeepsEveryByte(t *testing.T) {

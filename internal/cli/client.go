@@ -16,6 +16,9 @@ const (
 	defaultPeerAddress  = "127.0.0.1:9093"
 	defaultAdminAddress = "127.0.0.1:9094"
 
+	// allowStaleFlag accepts a result that the controller has not confirmed.
+	allowStaleFlag = "allow-stale"
+
 	defaultTimeout = 30 * time.Second
 	// defaultWaitTimeout applies to commands whose duration depends on the amount of data.
 	defaultWaitTimeout = time.Hour
@@ -48,6 +51,10 @@ func addClientFlags(command *cobra.Command) *clientOptions {
 func (o *clientOptions) addWaitFlag(command *cobra.Command, condition string) {
 	usage := fmt.Sprintf("wait until %s, for up to %s unless --timeout is set", condition, formatDuration(defaultWaitTimeout))
 	command.Flags().BoolVar(&o.isWaiting, "wait", false, usage)
+}
+
+func addAllowStaleFlag(command *cobra.Command) *bool {
+	return command.Flags().Bool(allowStaleFlag, false, "without a controller, accept the last state that one node knows")
 }
 
 // callCluster runs operation under --timeout, and shows its progress on standard error.

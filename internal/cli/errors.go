@@ -68,6 +68,8 @@ var errorHints = []struct {
 	{metadata.ErrTopicExists, "Run `churnlog topic describe NAME` to see it, or `churnlog topic alter NAME` to change it."},
 	{metadata.ErrInvalidReplicaCount, "Lower --replicas, or add nodes with `churnlog serve --join`."},
 	{placement.ErrInsufficientNodes, "Run `churnlog node list` to see which nodes are live and active."},
+	{admin.ErrNoController, "`churnlog status` names the cause. Where --allow-stale exists, it accepts the last state that one node knows."},
+	{errUnconfirmedPartitionCount, "Run `churnlog status` to see the controller. --partition needs no count, and `append --allow-stale` uses the last known one."},
 	{errNoAcknowledgement, "Run `churnlog status` to see groups without a leader, and disks above `churnlog config get disk-limit`."},
 	{syscall.EADDRINUSE, "Another process listens on that port. Stop it or choose another port."},
 	{context.DeadlineExceeded, "Raise --timeout to wait longer. A timeout cancels no change in the cluster."},

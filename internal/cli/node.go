@@ -23,10 +23,13 @@ func newNodeListCommand() *cobra.Command {
 		Example: "  churnlog node list\n  churnlog node list --json",
 		Args:    requireArguments(),
 	}
-	options := addClientFlags(command)
+	options, allowsStale := addClientFlags(command), addAllowStaleFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		cluster, err := callCluster(command, options, func(ctx context.Context, client *admin.Client) (admin.Cluster, error) {
-			return client.GetCluster(ctx)
+			if *allowsStale {
+				return client.GetCluster(ctx)
+			}
+			return client.GetConfirmedCluster(ctx)
 		})
 		if err != nil {
 			return err

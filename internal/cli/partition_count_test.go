@@ -2,7 +2,6 @@ package cli
 
 import (
 	"fmt"
-	"io"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -16,7 +15,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/churnlog/churnlog/internal/node/nodetest"
-	"github.com/churnlog/churnlog/internal/testing/knownbug"
 )
 
 // startStaleBroker stores one record in each of 4 partitions. The broker's Metadata then has only
@@ -106,43 +104,32 @@ func TestReadFailsWithoutAConfirmedPartitionCount(t *testing.T) {
 func TestAppendThroughAStaleNodeRoutesKeysToAddedPartitions(t *testing.T) {
 	t.Parallel()
 	shell := startStaleBroker(t, func() bool { return true })
-	for ctx := nodetest.NewContext(t); ; { // a busy machine can exceed partitionCountTimeout
-		stderr := shell.requireAppend(exitSuccess, "--key-separator =", "a=b\nb=b\nc=b\nd=b\ne=b\nf=b\ng=b\nh=b\n")
-		if !strings.Contains(stderr, "may have partitions") {
-			break
-		}
-		require.NoError(t, ctx.Err())
-	}
+	shell.requireAppend(exitSuccess, "--key-separator =", "a=b\nb=b\nc=b\nd=b\ne=b\nf=b\ng=b\nh=b\n")
 	require.Greater(t, strings.Count(shell.requireExit(exitSuccess, "read events --tail 1").stdout, "b"), 1)
 }
 
-func TestAppendWithoutAControllerRoutesKeysToAddedPartitions(t *testing.T) {
+func TestAppendWithoutAControllerHashesKeysOnlyIfStaleDataIsAllowed(t *testing.T) {
 	t.Parallel()
 	shell := startStaleBroker(t, func() bool { return false })
-	shell.requireAppend(exitSuccess, "--key-separator =", "a=b\nb=b\nc=b\nd=b\ne=b\nf=b\ng=b\nh=b\n")
-	recordCount := strings.Count(shell.requireExit(exitSuccess, "read events --partition 0").stdout, "b")
-	knownbug.ExpectFailure(t, "read-omits-added-partitions", "partition 0 has all keys", func(t require.TestingT) {
-		require.Less(t, recordCount, 8, "partition 0 has all keys")
-	})
+	for flags, input := range map[string]string{"--key k": "b\n", "--key-separator =": "k=b\n", "--json": `{"key": "k", "value": "b"}`} {
+		require.Contains(t, shell.requireAppend(exitFailure, flags+" --timeout 1s", input), "--allow-stale")
+	}
+	require.NotContains(t, shell.requireExit(exitSuccess, "read events --partition 0").stdout, "b")
+
+	shell.requireAppend(exitSuccess, "--json", `{"key": "k", "value": "b", "partition": 0}`+"\n"+`{"value": "c"}`)
+	require.Contains(t, shell.requireAppend(exitSuccess, "--key k --allow-stale", "d\n"), "may have partitions above 0")
+	require.Equal(t, "a\nb\nc\nd\n", shell.requireExit(exitSuccess, "read events --partition 0").stdout)
 }
 
 func TestAppendIgnoresThePartitionCountOfADeletedTopic(t *testing.T) {
 	t.Parallel()
 	const keys = "abcdefgh"
-	input := strings.Join(strings.Split(keys, ""), "=b\n") + "=b\n"
-	for ctx := nodetest.NewContext(t); ; { // a busy machine can exceed partitionCountTimeout
-		shell := startBrokerWithDeletedTopic(t)
-		outcome := shell.runWithStreams(ctx, "append events --key-separator =", strings.NewReader(input), io.Discard)
-		if strings.Contains(outcome.stderr, "may have partitions") {
-			continue
-		}
-		require.Equal(t, exitSuccess, outcome.exitStatus, outcome.stderr)
-		partitioner := kgo.StickyKeyPartitioner(nil).ForTopic("events")
-		for _, key := range []byte(keys) {
-			command := fmt.Sprint("read events --key-separator = --partition ", partitioner.Partition(&kgo.Record{Key: []byte{key}}, 4))
-			require.Contains(t, shell.requireExit(exitSuccess, command).stdout, string(key)+"=b")
-		}
-		return
+	shell := startBrokerWithDeletedTopic(t)
+	shell.requireAppend(exitSuccess, "--key-separator =", strings.Join(strings.Split(keys, ""), "=b\n")+"=b\n")
+	partitioner := kgo.StickyKeyPartitioner(nil).ForTopic("events")
+	for _, key := range []byte(keys) {
+		command := fmt.Sprint("read events --key-separator = --partition ", partitioner.Partition(&kgo.Record{Key: []byte{key}}, 4))
+		require.Contains(t, shell.requireExit(exitSuccess, command).stdout, string(key)+"=b")
 	}
 }
 

@@ -101,14 +101,14 @@ func newSecretCheckCommand() *cobra.Command {
 		Example: "  churnlog secret check --secret-file secret --admin host-1:9094",
 		Args:    requireArguments(),
 	}
-	options := addClientFlags(command)
+	options, allowsStale := addClientFlags(command), addAllowStaleFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		keyring, err := auth.OpenKeyring(auth.KeyringConfig{SecretFile: options.secretFile})
 		if err != nil {
 			return err
 		}
 		list, err := callCluster(command, options, func(ctx context.Context, client *admin.Client) (admin.NodeList, error) {
-			return client.WaitForSecrets(ctx, keyring.ListSecretIDs())
+			return client.WaitForSecrets(ctx, keyring.ListSecretIDs(), *allowsStale)
 		})
 		if err != nil {
 			return err

@@ -27,7 +27,8 @@ every partition accepts appends.
   balanced   Placement also plans no move.
 
 A wait lasts up to 1h unless --timeout is set. On timeout it names what blocks the
-condition and exits with status 1. Without a wait, the status is 0 in any condition.`,
+condition and exits with status 1. Without a wait, the status is 0 in any condition that
+the controller has confirmed, and with --allow-stale in any other too.`,
 		Example: `  churnlog status
   churnlog status --wait-healthy --timeout 10m
   churnlog status --wait-for balanced --json`,
@@ -38,7 +39,7 @@ condition and exits with status 1. Without a wait, the status is 0 in any condit
 	conditions := []string{string(admin.Available), string(admin.Healthy), string(admin.Balanced)}
 	cobra.CheckErr(command.RegisterFlagCompletionFunc("wait-for", cobra.FixedCompletions(conditions, cobra.ShellCompDirectiveNoFileComp)))
 	waitsForHealth := command.Flags().Bool("wait-healthy", false, "the same as --wait-for healthy")
-	options := addClientFlags(command)
+	options, allowsStale := addClientFlags(command), addAllowStaleFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if *waitsForHealth && condition != admin.Balanced {
 			condition = admin.Healthy
@@ -52,6 +53,9 @@ condition and exits with status 1. Without a wait, the status is 0 in any condit
 		})
 		if cluster.ClusterID == "" {
 			return err
+		}
+		if err == nil && cluster.IsEstimate() && !*allowsStale {
+			err = admin.ErrNoController
 		}
 		return cmp.Or(err, options.printResult(command, cluster, formatCluster(cluster)))
 	}

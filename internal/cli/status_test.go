@@ -2,12 +2,14 @@ package cli
 
 import (
 	"fmt"
+	"net/http"
 	"regexp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/churnlog/churnlog/internal/api/admin"
+	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/node/nodetest"
 	"github.com/churnlog/churnlog/internal/testing/poll"
 )
@@ -15,7 +17,7 @@ import (
 func (s testShell) waitForStatusOutput(pattern string) {
 	s.t.Helper()
 	require.NoError(s.t, poll.WaitUntil(nodetest.NewContext(s.t), func() error {
-		if output := s.requireExit(exitSuccess, "status").stdout; !regexp.MustCompile(pattern).MatchString(output) {
+		if output := s.requireExit(exitSuccess, "status --allow-stale").stdout; !regexp.MustCompile(pattern).MatchString(output) {
 			return fmt.Errorf("expected a match of %q, actual:\n%s", pattern, output)
 		}
 		return nil
@@ -38,4 +40,25 @@ func TestStatusSaysWhetherWritesWork(t *testing.T) {
 	nodes[1].Stop()
 	nodes[2].Stop()
 	shell.waitForStatusOutput(`Writes: +FAILING: 4 of 4 partitions refuse appends \(4 without a leader\), as far as this node knows\n`)
+}
+
+func TestCommandsFailWithoutAControllerUnlessStaleDataIsAllowed(t *testing.T) {
+	t.Parallel()
+	nodes := nodetest.StartCluster(t, 3)
+	shell := newTestShell(t, nodes[0].AdminListenAddress)
+	shell.requireExit(exitSuccess, "status --wait-healthy")
+	nodes[1].Stop()
+	nodes[2].Stop()
+	shell.waitForStatusOutput(`Controller: +unreachable`)
+
+	require.Contains(t, shell.requireExit(exitFailure, "status").stdout, "host-2")
+	refused := shell.requireExit(exitFailure, "node list --json --timeout 5s")
+	require.Empty(t, refused.stdout)
+	require.Contains(t, refused.stderr, "--allow-stale")
+	require.Len(t, requireDocument[admin.NodeList](shell, "node list --allow-stale").Nodes, 3)
+
+	client := admin.NewClient(admin.ClientConfig{})
+	defer client.Close()
+	request := admin.Request{Method: http.MethodGet, Path: "/v1/nodes"}
+	require.ErrorIs(t, client.CallNode(nodetest.NewContext(t), nodes[0].AdminListenAddress, request, &admin.NodeList{}), errcode.ErrUnavailable)
 }

@@ -65,7 +65,7 @@ func TestClientsNoticeTheRecordsThatADisasterRecoveryLoses(t *testing.T) {
 	require.NoError(t, errors.Join(lost[0].Start(), survivor.Start()))
 
 	require.Regexp(t, `events +0 +host-1,host-2 +host-3 +records from offset \d+ on`, runCommand(0, "recover plan"))
-	require.Contains(t, runCommand(0, "status"), "run `churnlog recover plan`")
+	require.Contains(t, runCommand(1, "status"), "run `churnlog recover plan`")
 	require.Contains(t, runCommand(2, "recover apply"), "add --accept-data-loss")
 	require.Contains(t, runCommand(0, "recover apply --accept-data-loss --json"), `"action": "restart_from_survivor"`)
 

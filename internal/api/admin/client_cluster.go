@@ -8,6 +8,9 @@ import (
 	"github.com/churnlog/churnlog/internal/base/errcode"
 )
 
+// ErrNoController marks the refusal of an estimate.
+var ErrNoController = fmt.Errorf("%w: no controller leader has confirmed the state of the cluster", errcode.ErrUnavailable)
+
 // Condition is a state of the cluster to wait for. Each implies those before it.
 type Condition string
 
@@ -64,6 +67,15 @@ func (c *Client) GetCluster(ctx context.Context) (Cluster, error) {
 	return latest, err
 }
 
+// GetConfirmedCluster is GetCluster, but it retries until the controller leader answers.
+func (c *Client) GetConfirmedCluster(ctx context.Context) (cluster Cluster, err error) {
+	err = c.retry(ctx, func() error {
+		cluster, err = c.pollCluster(ctx)
+		return err
+	})
+	return cluster, err
+}
+
 // WaitForCondition polls the status until it satisfies condition. With an error it
 // returns the last status that it received, whose ClusterID is empty if there was none.
 func (c *Client) WaitForCondition(ctx context.Context, condition Condition) (Cluster, error) {
@@ -104,7 +116,7 @@ func (c *Client) pollCluster(ctx context.Context) (Cluster, error) {
 		c.learnCluster(cluster)
 		if cluster.IsEstimate() {
 			summary := fmt.Sprintf("the node at %s reaches no controller leader", address)
-			return fmt.Errorf("%w: %w", errcode.ErrUnavailable, &pendingError{Progress{Summary: summary, Blockers: cluster.Blockers}})
+			return fmt.Errorf("%w: %w", ErrNoController, &pendingError{Progress{Summary: summary, Blockers: cluster.Blockers}})
 		}
 		return nil
 	})

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -21,12 +22,13 @@ func (s *server) getLocalSecrets(*http.Request) (LocalSecrets, error) {
 }
 
 // WaitForSecrets returns the live nodes once each has loaded exactly the secrets with expectedIDs.
-func (c *Client) WaitForSecrets(ctx context.Context, expectedIDs []string) (NodeList, error) {
+// allowsEstimate accepts a list of nodes that the controller has not confirmed, and that may omit a member.
+func (c *Client) WaitForSecrets(ctx context.Context, expectedIDs []string, allowsEstimate bool) (NodeList, error) {
 	var list NodeList
 	var steps stepCounter
 	err := c.retry(ctx, func() error {
-		var cluster Cluster
-		if err := c.callOnce(ctx, Request{Method: http.MethodGet, Path: "/v1/cluster"}, &cluster); err != nil {
+		cluster, err := c.pollCluster(ctx)
+		if err != nil && (!allowsEstimate || !errors.Is(err, ErrNoController)) {
 			return err
 		}
 		// A node that is cut off from the controller cannot tell which nodes are live.

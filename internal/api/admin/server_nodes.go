@@ -13,6 +13,9 @@ import (
 
 func (s *server) listNodes(request *http.Request) (NodeList, error) {
 	cluster, err := s.getCluster(request)
+	if err == nil && cluster.IsEstimate() { // unlike Cluster, NodeList cannot mark an estimate
+		err = ErrNoController
+	}
 	return NodeList{Nodes: cluster.Nodes}, err
 }
 
