@@ -112,7 +112,7 @@ func TestEveryChangingAPIIsListedAndHasAnEffect(t *testing.T) {
 		keys = append(keys, kmsg.Key(request.Key()))
 	}
 	for _, api := range listAPIs() {
-		if !account.RoleMonitor.Includes(api.minRole) {
+		if !account.RoleMonitor.Includes(getMinRole(api)) {
 			require.Contains(t, keys, api.key, api.key.Name())
 		}
 	}

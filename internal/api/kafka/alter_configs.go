@@ -29,7 +29,7 @@ func (c *connection) serveAlterConfigs(current *call, request *kmsg.AlterConfigs
 			update.changes = append(update.changes, newAssignment(entry.Name, entry.Value))
 		}
 	}
-	results, err := c.updateResources(updates, request.ValidateOnly)
+	results, err := c.updateResources(current, updates, request.ValidateOnly)
 	if err != nil {
 		return err
 	}
@@ -45,7 +45,7 @@ func (c *connection) serveIncrementalAlterConfigs(current *call, request *kmsg.I
 			update.changes = append(update.changes, settingChange{name: entry.Name, value: entry.Value, operation: entry.Op})
 		}
 	}
-	results, err := c.updateResources(updates, request.ValidateOnly)
+	results, err := c.updateResources(current, updates, request.ValidateOnly)
 	if err != nil {
 		return err
 	}
@@ -57,14 +57,19 @@ func (c *connection) serveIncrementalAlterConfigs(current *call, request *kmsg.I
 }
 
 // updateResources fails only with errExiting. The updates are idempotent, so the client can repeat all.
-func (c *connection) updateResources(updates []resourceUpdate, validateOnly bool) ([]kmsg.AlterConfigsResponseResource, error) {
+func (c *connection) updateResources(current *call, updates []resourceUpdate, validateOnly bool) ([]kmsg.AlterConfigsResponseResource, error) {
 	ctx, cancel := c.newAdminContext(0)
 	defer cancel()
 	resourceCounts := countByKey(updates, func(update resourceUpdate) configResource { return update.configResource })
 	changeTopic, results := c.server.newTopicChanger(ctx, validateOnly), make([]kmsg.AlterConfigsResponseResource, len(updates))
 	submitConcurrently(len(updates), func(index int) {
-		update, refused := &updates[index], duplicateResourceRefusal
-		if resourceCounts[update.configResource] == 1 {
+		update := &updates[index]
+		refused := current.authorizeConfig(update.configResource)
+		switch {
+		case refused.code != 0:
+		case resourceCounts[update.configResource] > 1:
+			refused = duplicateResourceRefusal
+		default:
 			refused = changeTopic(update.name, func(ctx context.Context, topics topicCatalog) refusal {
 				return c.server.updateResource(ctx, topics, update, validateOnly)
 			})

@@ -8,7 +8,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"github.com/churnlog/churnlog/internal/base/account"
+	"github.com/churnlog/churnlog/internal/core/service/access"
 )
 
 // prepareFunc sets received.respond, and optionally received.start. It runs on the reader, which
@@ -19,14 +19,15 @@ type prepareFunc func(c *connection, received *call, request kmsg.Request)
 type api struct {
 	key                    kmsg.Key
 	minVersion, maxVersion int16
-	minRole                account.Role
-	scanLayout             func(*layoutScanner)
-	prepare                prepareFunc
-	requestCount           atomic.Uint64
+	// permission is what a request needs for each resource that it names. It is zero for the APIs of the login.
+	permission   access.Permission
+	scanLayout   func(*layoutScanner)
+	prepare      prepareFunc
+	requestCount atomic.Uint64
 }
 
-func newAPI(key kmsg.Key, minVersion, maxVersion int16, minRole account.Role, scanLayout func(*layoutScanner), prepare prepareFunc) *api {
-	return &api{key: key, minVersion: minVersion, maxVersion: maxVersion, minRole: minRole, scanLayout: scanLayout, prepare: prepare}
+func newAPI(key kmsg.Key, minVersion, maxVersion int16, permission access.Permission, scanLayout func(*layoutScanner), prepare prepareFunc) *api {
+	return &api{key: key, minVersion: minVersion, maxVersion: maxVersion, permission: permission, scanLayout: scanLayout, prepare: prepare}
 }
 
 // listAPIs returns the supported APIs by ascending key.
@@ -44,6 +45,8 @@ func (s *Server) findAPI(key kmsg.Key) *api {
 	}
 	return nil
 }
+
+func (a *api) requiresLogin() bool { return a.permission != access.Permission{} }
 
 func (a *api) supportsVersion(version int16) bool {
 	return a.minVersion <= version && version <= a.maxVersion
@@ -75,7 +78,6 @@ func serveOffloaded[Request kmsg.Request](serve func(*connection, *call, Request
 }
 
 func (c *connection) serveAPIVersions(current *call, request *kmsg.ApiVersionsRequest) error {
-	c.handover.recordSoftwareName(request.ClientSoftwareName)
 	response := request.ResponseKind().(*kmsg.ApiVersionsResponse)
 	for _, api := range c.server.apis {
 		response.ApiKeys = append(response.ApiKeys, api.describeVersions())

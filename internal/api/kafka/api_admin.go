@@ -3,22 +3,22 @@ package kafka
 import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"github.com/churnlog/churnlog/internal/base/account"
+	"github.com/churnlog/churnlog/internal/core/service/access"
 )
 
 // listAdminAPIs returns the APIs of admin programs.
 func listAdminAPIs() []*api {
 	return []*api{
-		newAPI(kmsg.CreateTopics, 0, 7, account.RoleAdmin, scanCreateTopics, serveOffloaded((*connection).serveCreateTopics)),
-		newAPI(kmsg.DeleteTopics, 0, 6, account.RoleAdmin, scanDeleteTopics, serveOffloaded((*connection).serveDeleteTopics)),
-		newAPI(kmsg.CreatePartitions, 0, 3, account.RoleAdmin, scanCreatePartitions, serveOffloaded((*connection).serveCreatePartitions)),
-		newAPI(kmsg.DeleteRecords, 0, 2, account.RoleAdmin, scanDeleteRecords, serveOnLoop((*connection).serveDeleteRecords)),
-		newAPI(kmsg.AlterConfigs, 0, 2, account.RoleAdmin, scanAlterConfigs, serveOffloaded((*connection).serveAlterConfigs)),
-		newAPI(kmsg.IncrementalAlterConfigs, 0, 1, account.RoleAdmin, scanIncrementalAlterConfigs,
+		newAPI(kmsg.CreateTopics, 0, 7, access.CreateTopic, scanCreateTopics, serveOffloaded((*connection).serveCreateTopics)),
+		newAPI(kmsg.DeleteTopics, 0, 6, access.DeleteTopic, scanDeleteTopics, serveOffloaded((*connection).serveDeleteTopics)),
+		newAPI(kmsg.CreatePartitions, 0, 3, access.AlterTopic, scanCreatePartitions, serveOffloaded((*connection).serveCreatePartitions)),
+		newAPI(kmsg.DeleteRecords, 0, 2, access.DeleteTopic, scanDeleteRecords, serveOnLoop((*connection).serveDeleteRecords)),
+		newAPI(kmsg.AlterConfigs, 0, 2, access.AlterTopicConfigs, scanAlterConfigs, serveOffloaded((*connection).serveAlterConfigs)),
+		newAPI(kmsg.IncrementalAlterConfigs, 0, 1, access.AlterTopicConfigs, scanIncrementalAlterConfigs,
 			serveOffloaded((*connection).serveIncrementalAlterConfigs)),
-		newAPI(kmsg.DescribeConfigs, 0, 4, account.RoleMonitor, scanDescribeConfigs, serveOffloaded((*connection).serveDescribeConfigs)),
-		newAPI(kmsg.DescribeLogDirs, 0, 4, account.RoleMonitor, scanDescribeLogDirs, serveOffloaded((*connection).serveDescribeLogDirs)),
-		newAPI(kmsg.DescribeCluster, 0, 1, account.RoleMonitor, scanDescribeCluster, serveOffloaded((*connection).serveDescribeCluster)),
+		newAPI(kmsg.DescribeConfigs, 0, 4, access.DescribeTopicConfigs, scanDescribeConfigs, serveOffloaded((*connection).serveDescribeConfigs)),
+		newAPI(kmsg.DescribeLogDirs, 0, 4, access.DescribeCluster, scanDescribeLogDirs, serveOffloaded((*connection).serveDescribeLogDirs)),
+		newAPI(kmsg.DescribeCluster, 0, 1, access.DescribeCluster, scanDescribeCluster, serveOffloaded((*connection).serveDescribeCluster)),
 	}
 }
 

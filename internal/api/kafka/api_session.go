@@ -3,14 +3,14 @@ package kafka
 import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"github.com/churnlog/churnlog/internal/base/account"
+	"github.com/churnlog/churnlog/internal/core/service/access"
 )
 
 // listSessionAPIs returns the APIs that set up a connection.
 func listSessionAPIs() []*api {
 	return []*api{
-		newAPI(kmsg.ApiVersions, 0, 4, account.RoleNone, scanAPIVersions, serveOnLoop((*connection).serveAPIVersions)),
-		newAPI(kmsg.SASLHandshake, 0, 1, account.RoleNone, scanSASLHandshake, prepareSASLHandshake),
-		newAPI(kmsg.SASLAuthenticate, 0, 2, account.RoleNone, scanSASLAuthenticate, prepareSASLAuthenticate),
+		newAPI(kmsg.ApiVersions, 0, 4, access.Permission{}, scanAPIVersions, prepareAPIVersions),
+		newAPI(kmsg.SASLHandshake, 0, 1, access.Permission{}, scanSASLHandshake, prepareSASLHandshake),
+		newAPI(kmsg.SASLAuthenticate, 0, 2, access.Permission{}, scanSASLAuthenticate, prepareSASLAuthenticate),
 	}
 }

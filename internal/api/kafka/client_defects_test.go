@@ -25,7 +25,7 @@ func TestRequestThatCrossesADismissalIsAnswered(t *testing.T) {
 	producer := h.getConnection()
 	h.runOnLoop(func() {
 		client.sendRequest(request)
-		producer.closeProducer()
+		producer.closeProducerConnection()
 	})
 	_, err := client.input.ReadByte()
 	knownbug.ExpectFailure(t, "planned-exit-harms-default-clients", "EOF", func(t require.TestingT) { require.NoError(t, err) })

@@ -10,6 +10,7 @@ import (
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/data/replica"
 	"github.com/churnlog/churnlog/internal/core/peer/network"
+	"github.com/churnlog/churnlog/internal/core/service/access"
 	"github.com/churnlog/churnlog/internal/core/service/forward"
 	"github.com/churnlog/churnlog/internal/core/storage/vfs"
 	"github.com/churnlog/churnlog/internal/platform/auth"
@@ -80,6 +81,8 @@ type Config struct {
 	// Authenticator makes clients use TLS and SASL. If it is nil, they use plaintext and
 	// may do everything.
 	Authenticator *auth.Authenticator
+	// AccessPolicy decides what each user may do. The default is access.CheckRole.
+	AccessPolicy access.Policy
 	// DataDirectory and GetDiskUsage, which is called on any goroutine, are only reported to clients.
 	DataDirectory string
 	GetDiskUsage  func() vfs.Usage
@@ -102,6 +105,9 @@ type Config struct {
 }
 
 func (c *Config) applyDefaults() {
+	if c.AccessPolicy == nil {
+		c.AccessPolicy = access.CheckRole
+	}
 	c.Traces = cmp.Or(c.Traces, &tracing.Collector{})
 	c.MaxConnectionCount = cmp.Or(c.MaxConnectionCount, DefaultMaxConnectionCount)
 	c.RequestMemoryBytes = cmp.Or(c.RequestMemoryBytes, 192<<20)

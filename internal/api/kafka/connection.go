@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/churnlog/churnlog/internal/api/kafka/handover"
 	"github.com/churnlog/churnlog/internal/base/stage"
 	"github.com/churnlog/churnlog/internal/platform/eventloop"
 	"github.com/churnlog/churnlog/internal/platform/tlsconn"
@@ -34,7 +35,7 @@ type connection struct {
 	readStall      stopwatch
 	idleTime       stopwatch
 	lastBatches    lastBatches
-	handover       handover
+	handover       handover.State
 	abandonment    abandonment
 	hasWriterEnded bool
 

@@ -45,11 +45,11 @@ func (c *connection) newAdminContext(timeoutMillis int32) (context.Context, cont
 // newTopicChangeContext is newAdminContext for a request that clients address to the
 // controller. It has already ended, with the cause errExiting, if another node should serve it.
 func (c *connection) newTopicChangeContext(timeoutMillis int32) (context.Context, context.CancelFunc) {
-	c.handover.changesTopics.Store(true)
+	c.handover.RecordTopicChange()
 	if !c.mustRedirectTopicChanges() {
 		return c.newAdminContext(timeoutMillis)
 	}
-	if c.handover.isLibrdkafka {
+	if c.handover.GetProfile().KeepsController {
 		c.stopReading()
 	}
 	return context.WithTimeoutCause(c.closeContext, 0, errExiting)

@@ -18,8 +18,12 @@ func (c *connection) serveCreatePartitions(current *call, request *kmsg.CreatePa
 	changeTopic := c.server.newTopicChanger(ctx, request.ValidateOnly)
 	topicIDs, refusals := make([]identity.Token, len(request.Topics)), make([]refusal, len(request.Topics))
 	submitConcurrently(len(request.Topics), func(index int) {
-		refusals[index] = duplicateResourceRefusal
-		if requested := &request.Topics[index]; nameCounts[requested.Topic] == 1 {
+		requested := &request.Topics[index]
+		switch refusals[index] = current.authorize(requested.Topic); {
+		case refusals[index].code != 0:
+		case nameCounts[requested.Topic] > 1:
+			refusals[index] = duplicateResourceRefusal
+		default:
 			refusals[index] = changeTopic(requested.Topic, func(ctx context.Context, topics topicCatalog) (refused refusal) {
 				topicIDs[index], refused = c.server.addPartitions(ctx, topics, requested, request.ValidateOnly)
 				return refused

@@ -23,8 +23,12 @@ func (c *connection) serveCreateTopics(current *call, request *kmsg.CreateTopics
 		topic, result := &request.Topics[index], &results[index]
 		result.Default()
 		result.Topic = topic.Topic
-		refused := duplicateResourceRefusal
-		if nameCounts[topic.Topic] == 1 {
+		refused := current.authorize(topic.Topic)
+		switch {
+		case refused.code != 0:
+		case nameCounts[topic.Topic] > 1:
+			refused = duplicateResourceRefusal
+		default:
 			refused = c.server.createTopic(ctx, topic, request.ValidateOnly, result)
 		}
 		result.ErrorCode, result.ErrorMessage = refused.code, refused.message

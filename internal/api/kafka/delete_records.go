@@ -14,7 +14,7 @@ import (
 )
 
 func (c *connection) serveDeleteRecords(current *call, request *kmsg.DeleteRecordsRequest) error {
-	targets, trims, err := c.prepareTrims(request)
+	targets, trims, err := c.prepareTrims(current, request)
 	if err != nil {
 		return err
 	}
@@ -42,7 +42,7 @@ func (c *connection) serveDeleteRecords(current *call, request *kmsg.DeleteRecor
 // prepareTrims returns the partitions of request, and the proposal for each. No proposal exceeds
 // the end offset of a moment at which the client still waited, so a trim that reaches the leader
 // late deletes no later record.
-func (c *connection) prepareTrims(request *kmsg.DeleteRecordsRequest) ([]target, []replica.Proposal, error) {
+func (c *connection) prepareTrims(current *call, request *kmsg.DeleteRecordsRequest) ([]target, []replica.Proposal, error) {
 	var set readSet
 	var offsets []int64
 	for _, topic := range request.Topics {
@@ -51,7 +51,7 @@ func (c *connection) prepareTrims(request *kmsg.DeleteRecordsRequest) ([]target,
 			offsets = append(offsets, requested.Offset)
 		}
 	}
-	if err := c.readOffsets(&set, func(int) forward.Query { return forward.Query{} }); err != nil {
+	if err := c.readOffsets(current, &set, func(int) forward.Query { return forward.Query{} }); err != nil {
 		return nil, nil, err
 	}
 	isAbandoned := c.isAbandoned()

@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -27,12 +28,16 @@ func (c *connection) serveDeleteTopics(current *call, request *kmsg.DeleteTopics
 	submitConcurrently(len(keys), func(index int) {
 		key, result := keys[index], &results[index]
 		result.Topic, result.TopicID = new(key.name), key.id
-		refused := changeTopic(key.name, func(ctx context.Context, topics topicCatalog) refusal {
-			if topics.syncRefusal.code != 0 {
-				return topics.syncRefusal
-			}
-			return c.server.deleteTopic(ctx, topics.view, key, result)
-		})
+		refused := current.authorizeTopic(c.server.config.Cluster.GetView(), key)
+		if refused.code == 0 {
+			refused = changeTopic(key.name, func(ctx context.Context, topics topicCatalog) refusal {
+				// Only the current view has the name of every topic ID.
+				if refused := cmp.Or(topics.syncRefusal, current.authorizeTopic(topics.view, key)); refused.code != 0 {
+					return refused
+				}
+				return c.server.deleteTopic(ctx, topics.view, key, result)
+			})
+		}
 		result.ErrorCode, result.ErrorMessage = refused.code, refused.message
 	})
 	for index := range results {

@@ -29,7 +29,7 @@ func (c *connection) serveDescribeConfigs(current *call, request *kmsg.DescribeC
 	}
 	// A client that alters what it has described must not start from stale settings.
 	topics := topicCatalog{view: c.server.config.Cluster.GetView()}
-	if hasTopic && c.handover.acceptsStaleSettings {
+	if hasTopic && c.handover.GetProfile().AcceptsStaleSettings {
 		topics.view, _ = c.server.views.syncView(ctx)
 	} else if hasTopic {
 		topics = c.server.syncTopics(ctx)
@@ -52,8 +52,13 @@ func (c *connection) serveDescribeConfigs(current *call, request *kmsg.DescribeC
 	response := request.ResponseKind().(*kmsg.DescribeConfigsResponse)
 	for _, requested := range request.Resources {
 		var entries []configEntry
-		refused := duplicateResourceRefusal
-		if resource := (configResource{requested.ResourceType, requested.ResourceName}); resourceCounts[resource] == 1 {
+		resource := configResource{requested.ResourceType, requested.ResourceName}
+		refused := current.authorizeConfig(resource)
+		switch {
+		case refused.code != 0:
+		case resourceCounts[resource] > 1:
+			refused = duplicateResourceRefusal
+		default:
 			entries, refused = c.server.describeResource(topics, resource)
 		}
 		response.Resources = append(response.Resources, kmsg.DescribeConfigsResponseResource{

@@ -10,6 +10,9 @@ import (
 )
 
 func (c *connection) serveDescribeLogDirs(current *call, request *kmsg.DescribeLogDirsRequest) error {
+	if denied := current.authorize(""); denied.code != 0 {
+		return c.output.writeResponse(current.header, &kmsg.DescribeLogDirsResponse{Version: request.Version, ErrorCode: denied.code})
+	}
 	config := &c.server.config
 	view := config.Cluster.GetView()
 	memory, err := c.reserveResponseElements(view.CountReplicas(config.Cluster.GetNodeID()))

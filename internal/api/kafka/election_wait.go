@@ -37,7 +37,7 @@ func (c *connection) awaitFailureDetection(groupIDs []identity.GroupID) {
 	if len(nodeIDs) == 0 {
 		return
 	}
-	if c.handover.exitUnixNanos.Load() != 0 {
+	if !c.handover.GetExitTime().IsZero() {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, maxDataConnectionDelay)
 		defer cancel()

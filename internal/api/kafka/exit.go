@@ -35,7 +35,7 @@ func (s *Server) isExiting() bool {
 // exception: it neither repeats the request nor looks for another controller until it is disconnected.
 func (c *connection) mustRedirectTopicChanges() bool {
 	s, cluster := c.server, c.server.config.Cluster
-	if !s.isDeparting(cluster.GetNodeID()) || c.handover.isLibrdkafka && !s.isExiting() {
+	if !s.isDeparting(cluster.GetNodeID()) || c.handover.GetProfile().KeepsController && !s.isExiting() {
 		return false
 	}
 	for node := range cluster.GetView().Nodes() {
@@ -51,10 +51,10 @@ func (c *connection) mustRedirectTopicChanges() bool {
 // refuses the list of topics too, unless the client needs it for the partitions that this node still serves.
 func (c *connection) checkMetadataQuery(query metadataQuery, selectsAllTopics bool) error {
 	isUnusable := func(key topicKey) bool { return !isTopicUsable(query.view, key) }
-	if c.server.config.Cluster.IsRetired() && c.handover.hasSoftwareName && (selectsAllTopics || slices.ContainsFunc(query.keys, isUnusable)) {
+	if c.server.config.Cluster.IsRetired() && c.handover.GetProfile().RetriesAfterDisconnect && (selectsAllTopics || slices.ContainsFunc(query.keys, isUnusable)) {
 		return errExiting
 	}
-	if selectsAllTopics && !query.isViewCurrent && c.handover.routesWithoutTopicList && isIsolated(c.server.config.Cluster, query.view) {
+	if selectsAllTopics && !query.isViewCurrent && c.handover.GetProfile().RoutesWithoutTopicList && isIsolated(c.server.config.Cluster, query.view) {
 		return errIsolated
 	}
 	return nil
@@ -79,7 +79,7 @@ func (c *connection) listAddedPartitions(query metadataQuery) (forward.AddedPart
 	defer cancel()
 	added, err := sched.Await(ctx, c.server.config.Loop, func(done func(forward.AddedPartitions, error)) {
 		c.server.config.Router.ListAddedPartitions(topics, leaderRefreshTimeout, func(added forward.AddedPartitions, err error) {
-			if len(added) > 0 && query.acceptsMissingLeader && !c.handover.forwardsProposals {
+			if len(added) > 0 && query.acceptsMissingLeader && !c.handover.Producer.IsForwarded() {
 				err = errExiting
 			}
 			done(added, err)

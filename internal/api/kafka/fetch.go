@@ -8,6 +8,8 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/churnlog/churnlog/internal/api/kafka/clientprofile"
+	"github.com/churnlog/churnlog/internal/api/kafka/handover"
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/base/stage"
@@ -30,7 +32,7 @@ type fetch struct {
 	call       *call
 	request    *kmsg.FetchRequest
 	startTime  time.Time
-	policy     fetchPolicy
+	policy     clientprofile.FetchPolicy
 	hasWaited  bool
 	partitions []fetchedPartition // parallel to targets
 	// mayDelayMove builds these sets when it first needs them.
@@ -74,9 +76,9 @@ func emptySlice[Element any](elements []Element) []Element {
 func (c *connection) serveFetch(current *call, request *kmsg.FetchRequest) (err error) {
 	f := fetchPool.Get().(*fetch)
 	f.connection, f.call, f.request, f.startTime = c, current, request, time.Now()
-	f.policy = c.handover.selectFetchPolicy(request.Version)
-	if f.policy != fetchForwarded {
-		c.delayExitUntil(f.startTime.Add(clientIdleTime))
+	f.policy = c.handover.GetProfile().SelectFetchPolicy(request.Version)
+	if f.policy != clientprofile.FetchForwarded {
+		c.handover.DelayExit(f.startTime.Add(handover.IdleTime))
 	}
 	if request.SessionEpoch > 0 { // an incremental fetch, although no response opens a session
 		response := &kmsg.FetchResponse{Version: request.Version, ErrorCode: kerr.FetchSessionIDNotFound.Code}
@@ -85,7 +87,7 @@ func (c *connection) serveFetch(current *call, request *kmsg.FetchRequest) (err 
 	f.awaitBacklogPause()
 	current.trace.EndStage(stage.Pacing)
 	f.listPartitions()
-	c.resolveTargets(c.writer, f.targets)
+	c.resolveTargets(c.writer, current, f.targets)
 
 	if err := f.collectRecords(); err != nil {
 		f.records.release()
@@ -155,7 +157,7 @@ func (f *fetch) isComplete() bool {
 
 func (f *fetch) isWaitOver() bool {
 	c := f.connection
-	return c.readContext.Err() != nil || c.mustEndLongPoll() || c.handover.isFetchFollowed || f.isDismissed() ||
+	return c.readContext.Err() != nil || c.mustEndLongPoll() || c.handover.Poller.IsFollowed() || f.isDismissed() ||
 		time.Until(f.getDeadline()) <= 0
 }
 

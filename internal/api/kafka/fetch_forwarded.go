@@ -6,6 +6,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
+	"github.com/churnlog/churnlog/internal/api/kafka/clientprofile"
 	"github.com/churnlog/churnlog/internal/base/stage"
 	"github.com/churnlog/churnlog/internal/core/service/forward"
 )
@@ -17,10 +18,10 @@ func (f *fetch) readConfirmedRecords() error {
 		return err
 	}
 	f.call.trace.EndStage(stage.Confirm)
-	if f.policy == fetchRefreshed {
+	if f.policy == clientprofile.FetchRefreshed {
 		f.planRefresh()
 	}
-	if f.policy != fetchRefused && len(f.unconfirmedIndexes) > 0 {
+	if f.policy != clientprofile.FetchRefused && len(f.unconfirmedIndexes) > 0 {
 		memory, err := f.forwardWithinMemory()
 		f.call.trace.EndStage(stage.Forward)
 		defer memory.release()
@@ -90,7 +91,7 @@ func (f *fetch) dropForwardedBatches() {
 // isForwardingComplete reports whether a forwarded partition has records or a redirection.
 func (f *fetch) isForwardingComplete() bool {
 	return slices.ContainsFunc(f.forwardedReads, func(read forward.Read) bool {
-		return read.Offset < read.Offsets.End || f.policy == fetchRedirected
+		return read.Offset < read.Offsets.End || f.policy == clientprofile.FetchRedirected
 	})
 }
 
@@ -99,6 +100,6 @@ func (f *fetch) isForwardingComplete() bool {
 // also lose the responses to pipelined Produce requests, so a producer is exempt.
 func (f *fetch) isDismissed() bool {
 	c := f.connection
-	return len(f.forwardedReads) > 0 && f.policy == fetchForwarded &&
-		c.server.listenContext.Err() != nil && !c.handover.forwardsProposals
+	return len(f.forwardedReads) > 0 && f.policy == clientprofile.FetchForwarded &&
+		c.server.listenContext.Err() != nil && !c.handover.Producer.IsForwarded()
 }

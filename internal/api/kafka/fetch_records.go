@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"math/rand/v2"
 
+	"github.com/churnlog/churnlog/internal/api/kafka/clientprofile"
 	"github.com/churnlog/churnlog/internal/base/stage"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/data/partition"
@@ -197,7 +198,7 @@ func (f *fetch) readPartition(read readFunc, index int, destination []byte) {
 		fetched.isSourceExhausted = source.forwarded != nil && fetched.getNextOffset() >= source.machine.GetOffsets().End
 	case errors.Is(err, partition.ErrNotBuffered):
 		f.needsFiles = true
-	case errors.Is(err, partition.ErrClosed) && f.policy != fetchRefused:
+	case errors.Is(err, partition.ErrClosed) && f.policy != clientprofile.FetchRefused:
 		fetched.isSourceExhausted = true // the replica has moved, so the next request is forwarded
 	default:
 		t.errorCode = f.connection.server.translateReadError(t, err)

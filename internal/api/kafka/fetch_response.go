@@ -6,6 +6,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kbin"
 	"github.com/twmb/franz-go/pkg/kerr"
 
+	"github.com/churnlog/churnlog/internal/api/kafka/clientprofile"
 	"github.com/churnlog/churnlog/internal/base/codec"
 )
 
@@ -75,7 +76,7 @@ func (e *fetchEncoder) appendBody(f *fetch) {
 // findPreferredReplica returns the broker to which the partition at index is redirected, or noValue.
 func (f *fetch) findPreferredReplica(index int) (brokerID int32) {
 	cluster, source := f.connection.server.config.Cluster, &f.sources[index]
-	if f.policy == fetchRedirected && source.forwarded != nil && source.leader.NodeID != cluster.GetNodeID() {
+	if f.policy == clientprofile.FetchRedirected && source.forwarded != nil && source.leader.NodeID != cluster.GetNodeID() {
 		if node, exists := cluster.GetView().GetNode(source.leader.NodeID); exists {
 			return int32(node.BrokerID)
 		}

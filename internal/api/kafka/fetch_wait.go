@@ -4,6 +4,8 @@ import (
 	"maps"
 	"time"
 
+	"github.com/churnlog/churnlog/internal/api/kafka/clientprofile"
+	"github.com/churnlog/churnlog/internal/api/kafka/handover"
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/base/sched"
 )
@@ -13,7 +15,7 @@ const (
 	// These are how long after a leader change consumers may still move to the new leader:
 	// those that are refused or redirected, and those that are forwarded until a node exits.
 	promptMoveTime = 2 * time.Second
-	lateMoveTime   = maxRefreshInterval + promptMoveTime
+	lateMoveTime   = handover.MaxRefreshInterval + promptMoveTime
 	// minShortWait is the length of a shortened long poll. With many connections it is
 	// shortWaitPerConnection for each, which bounds the added requests to 5,000 per second.
 	minShortWait           = 20 * time.Millisecond
@@ -67,7 +69,7 @@ func (s *Server) updateLeaderChanges() {
 	changes := &s.leaderChanges
 	if changes.hasNewChange {
 		for c := range s.connections {
-			if c.pipeline.callCount > 0 && (changes.hasNewLocalChange || c.handover.awaitsAllPolls) {
+			if c.pipeline.callCount > 0 && (changes.hasNewLocalChange || c.handover.GetProfile().AwaitsAllPolls) {
 				c.writer.Wake()
 			}
 		}
@@ -85,14 +87,14 @@ func (f *fetch) getDeadline() time.Time {
 	if len(changes.recent) > 0 && f.mayDelayMove(changes.recent) {
 		wait = min(wait, changes.shortWait)
 	}
-	return sched.GetEarlier(f.startTime.Add(wait), f.connection.handover.refreshTime)
+	return sched.GetEarlier(f.startTime.Add(wait), f.connection.handover.Poller.GetRefreshTime())
 }
 
 // mayDelayMove reports whether the client could follow a leader change in one of its topics
 // only after the response.
 func (f *fetch) mayDelayMove(changes map[leaderChange]time.Time) bool {
-	minTime, awaitsAllPolls := f.startTime.Add(-promptMoveTime), f.connection.handover.awaitsAllPolls
-	if f.policy == fetchForwarded {
+	minTime, awaitsAllPolls := f.startTime.Add(-promptMoveTime), f.connection.handover.GetProfile().AwaitsAllPolls
+	if f.policy == clientprofile.FetchForwarded {
 		minTime = f.startTime.Add(-lateMoveTime)
 	}
 	if f.isTopicRequested == nil {

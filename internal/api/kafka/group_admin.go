@@ -7,6 +7,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/churnlog/churnlog/internal/core/service/access"
 	"github.com/churnlog/churnlog/internal/core/service/coordinator"
 )
 
@@ -83,8 +84,11 @@ func (g *groupCall) deleteUnsubscribedOffsets(request *kmsg.OffsetDeleteRequest)
 	}
 	for _, topic := range request.Topics {
 		results := make([]kmsg.OffsetDeleteResponseTopicPartition, len(topic.Partitions))
+		denied := g.call.authorizePermission(access.ReadTopic, topic.Topic)
 		for index, requested := range topic.Partitions {
-			results[index].Partition = requested.Partition
+			if results[index].Partition, results[index].ErrorCode = requested.Partition, denied.code; denied.code != 0 {
+				continue
+			}
 			switch partitionID, exists := resolver.findID(topic.Topic, requested.Partition); {
 			case !exists:
 				results[index].ErrorCode = kerr.UnknownTopicOrPartition.Code

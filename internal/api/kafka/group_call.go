@@ -13,6 +13,7 @@ import (
 	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/core/service/coordinator"
+	"github.com/churnlog/churnlog/internal/platform/auth"
 	"github.com/churnlog/churnlog/internal/platform/wakeup"
 )
 
@@ -38,6 +39,7 @@ type Groups interface {
 var errMustRestart = errors.New("the call must wait for response memory")
 
 var groupErrorCodes = []errorMapping{
+	{auth.ErrPermissionDenied, kerr.GroupAuthorizationFailed},
 	{coordinator.ErrInvalidGroupName, kerr.InvalidGroupID},
 	{coordinator.ErrInvalidSessionTimeout, kerr.InvalidSessionTimeout},
 	{coordinator.ErrInconsistentProtocol, kerr.InconsistentGroupProtocol},
@@ -96,8 +98,20 @@ func serveGroupAPI[Request kmsg.Request](serve func(*groupCall, Request) kmsg.Re
 	})
 }
 
+func (g *groupCall) authorizeGroup(groupName string) error {
+	if g.call.authorize(groupName).code != 0 {
+		return auth.ErrPermissionDenied
+	}
+	return nil
+}
+
 // executeRequest returns the response of the group's coordinator.
 func (g *groupCall) executeRequest(request coordinator.Request) (coordinator.Response, error) {
+	if request.List == nil { // listGroups authorizes each group of the response
+		if err := g.authorizeGroup(request.Group); err != nil {
+			return coordinator.Response{}, err
+		}
+	}
 	if g.unreachableErr != nil {
 		return coordinator.Response{}, g.unreachableErr
 	}
@@ -111,7 +125,7 @@ func (g *groupCall) executeRequest(request coordinator.Request) (coordinator.Res
 		}
 		request.IsAbandoned = g.isAbandoned
 	}
-	g.handover.hasGroupMember = g.handover.hasGroupMember || request.Sender.MemberID != ""
+	g.handover.Member.RecordSender(request.Sender.MemberID)
 	if principal := g.login.principal; principal.Role != account.RoleAdmin {
 		request.UserName = principal.Name
 	}

@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -16,14 +17,19 @@ import (
 const (
 	coordinatorTypeGroup       = 0
 	coordinatorTypeTransaction = 1
+	minBatchCoordinatorVersion = 4
 	// shardCreationTimeout is how long the first FindCoordinator of a cluster may wait.
 	shardCreationTimeout = 4 * time.Second
 )
 
 func (c *connection) serveFindCoordinator(current *call, request *kmsg.FindCoordinatorRequest) error {
-	view, refused := c.prepareShards(request.CoordinatorType)
+	prepareShards := sync.OnceValues(func() (*metadata.View, refusal) { return c.prepareShards(request.CoordinatorType) })
 	describe := func(groupName string) kmsg.FindCoordinatorResponseCoordinator {
-		refused, broker := refused, kmsg.MetadataResponseBroker{NodeID: noValue, Port: noValue}
+		var view *metadata.View
+		refused, broker := current.authorize(groupName), kmsg.MetadataResponseBroker{NodeID: noValue, Port: noValue}
+		if refused.code == 0 {
+			view, refused = prepareShards()
+		}
 		if refused.code == 0 {
 			broker, refused = c.server.findCoordinator(view, groupName)
 		}
@@ -31,10 +37,11 @@ func (c *connection) serveFindCoordinator(current *call, request *kmsg.FindCoord
 			Key: groupName, ErrorCode: refused.code, ErrorMessage: refused.message, NodeID: broker.NodeID, Host: broker.Host, Port: broker.Port,
 		}
 	}
-	// Versions 0 to 3 encode the top-level fields, and version 4 encodes Coordinators.
-	only := describe(request.CoordinatorKey)
-	response := &kmsg.FindCoordinatorResponse{
-		Version: request.Version, ErrorCode: only.ErrorCode, ErrorMessage: only.ErrorMessage, NodeID: only.NodeID, Host: only.Host, Port: only.Port,
+	response := &kmsg.FindCoordinatorResponse{Version: request.Version}
+	if request.Version < minBatchCoordinatorVersion {
+		only := describe(request.CoordinatorKey)
+		response.ErrorCode, response.ErrorMessage = only.ErrorCode, only.ErrorMessage
+		response.NodeID, response.Host, response.Port = only.NodeID, only.Host, only.Port
 	}
 	for _, key := range request.CoordinatorKeys {
 		response.Coordinators = append(response.Coordinators, describe(key))

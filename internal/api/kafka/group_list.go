@@ -10,6 +10,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/core/service/access"
 	"github.com/churnlog/churnlog/internal/core/service/coordinator"
 )
 
@@ -22,7 +23,7 @@ const maxClientMetadataAge = 10 * time.Minute
 func (g *groupCall) listGroups(request *kmsg.ListGroupsRequest) kmsg.Response {
 	view, isCurrent := g.server.views.syncView(g.closeContext)
 	response, shardIDs := &kmsg.ListGroupsResponse{}, coordinator.ListShards(view)
-	if isCurrent && g.server.canRelyOnLister(view) {
+	if isCurrent && g.server.isListGroupsDelegated(view) {
 		return response
 	}
 	if !isCurrent && shardIDs == nil {
@@ -38,7 +39,7 @@ func (g *groupCall) listGroups(request *kmsg.ListGroupsRequest) kmsg.Response {
 			return &kmsg.ListGroupsResponse{ErrorCode: kerr.CoordinatorNotAvailable.Code}
 		}
 		for _, group := range result.Groups {
-			if state := group.State.String(); len(isSelected) == 0 || isSelected[strings.ToLower(state)] {
+			if state := group.State.String(); (len(isSelected) == 0 || isSelected[strings.ToLower(state)]) && g.call.mayList(access.DescribeGroup, group.Name) {
 				response.Groups = append(response.Groups, kmsg.ListGroupsResponseGroup{Group: group.Name, ProtocolType: group.ProtocolType, GroupState: state})
 			}
 		}
@@ -46,8 +47,8 @@ func (g *groupCall) listGroups(request *kmsg.ListGroupsRequest) kmsg.Response {
 	return response
 }
 
-// canRelyOnLister reports whether an older node lists the groups, and no recent Metadata has omitted it.
-func (s *Server) canRelyOnLister(view *metadata.View) bool {
+// isListGroupsDelegated reports whether an older node lists the groups, and no recent Metadata has omitted it.
+func (s *Server) isListGroupsDelegated(view *metadata.View) bool {
 	s.recordOmissions(view)
 	listerID := selectLister(view)
 	return listerID != 0 && listerID < s.config.Cluster.GetNodeID() && !s.omittedNodes.contains(listerID) && !s.mayHaveMissedOmission(view)

@@ -22,14 +22,14 @@ func (c clusterOfNode) GetNodeID() identity.NodeID { return c.nodeID }
 func TestNodeListsGroupsWhileItsClientsMayNotKnowTheLister(t *testing.T) {
 	h := newHarness(t, Config{})
 	view, second := h.cluster.GetView(), &Server{config: Config{Cluster: clusterOfNode{h.cluster, 2}}}
-	require.False(t, h.server.canRelyOnLister(view))
-	require.True(t, second.canRelyOnLister(view))
+	require.False(t, h.server.isListGroupsDelegated(view))
+	require.True(t, second.isListGroupsDelegated(view))
 	for _, isDead := range []bool{true, false} {
 		h.cluster.updateState(func(state *clusterState) { state.isDead[localNodeID] = isDead })
-		require.False(t, second.canRelyOnLister(view))
+		require.False(t, second.isListGroupsDelegated(view))
 	}
 	second.omittedNodes.recordResponse(view, buildMetadataResponse(h.cluster, metadataQuery{view: view}).Brokers, time.Now().Add(maxClientMetadataAge))
-	require.True(t, second.canRelyOnLister(view))
+	require.True(t, second.isListGroupsDelegated(view))
 }
 
 func TestRestartedNodeListsGroups(t *testing.T) {
@@ -38,9 +38,9 @@ func TestRestartedNodeListsGroups(t *testing.T) {
 	config.Cluster = clusterOfNode{h.cluster, 2}
 	restarted := NewServer(config)
 	defer func() { require.NoError(t, restarted.Shutdown(t.Context())) }()
-	require.False(t, restarted.canRelyOnLister(h.cluster.GetView()))
+	require.False(t, restarted.isListGroupsDelegated(h.cluster.GetView()))
 	restarted.startTime = restarted.startTime.Add(-maxClientMetadataAge)
-	require.True(t, restarted.canRelyOnLister(h.cluster.GetView()))
+	require.True(t, restarted.isListGroupsDelegated(h.cluster.GetView()))
 }
 
 func TestNewNodeListsGroupsOnlyIfAnOlderNodeHasLeft(t *testing.T) {
@@ -48,7 +48,7 @@ func TestNewNodeListsGroupsOnlyIfAnOlderNodeHasLeft(t *testing.T) {
 	view := h.cluster.GetView()
 	for retiredCount := range identity.NodeID(2) {
 		server := &Server{config: Config{Cluster: clusterOfNode{h.cluster, view.LastNodeID + retiredCount + 1}}, startTime: time.Now()}
-		require.Equal(t, retiredCount == 0, server.canRelyOnLister(view))
+		require.Equal(t, retiredCount == 0, server.isListGroupsDelegated(view))
 	}
 }
 

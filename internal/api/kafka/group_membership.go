@@ -22,8 +22,6 @@ const (
 	// heartbeatWaitTime is how long an exiting node waits for a member's next heartbeat, to
 	// redirect it. By default, all clients send one every 3 s.
 	heartbeatWaitTime = 3500 * time.Millisecond
-	// minCommitPause is the time for which the Java client's heartbeat thread leaves a response unread.
-	minCommitPause = 100 * time.Millisecond
 )
 
 func prepareJoinGroup(c *connection, received *call, message kmsg.Request) {
@@ -49,6 +47,9 @@ func prepareJoinGroup(c *connection, received *call, message kmsg.Request) {
 
 func (g *groupCall) joinGroup(request *kmsg.JoinGroupRequest, join *coordinator.Join) kmsg.Response {
 	response := &kmsg.JoinGroupResponse{Generation: coordinator.NoGeneration, MemberID: request.MemberID}
+	if response.ErrorCode = g.call.authorize(request.Group).code; response.ErrorCode != 0 {
+		return response
+	}
 	sender := newSender(request.MemberID, request.InstanceID, coordinator.NoGeneration)
 	switch isDynamic := sender.InstanceID == ""; {
 	case sender.MemberID != "":
@@ -127,11 +128,14 @@ func (g *groupCall) extendSession(request *kmsg.HeartbeatRequest) kmsg.Response 
 // mayPostponeRedirection reports whether the Java client is committing, and this node is not yet about
 // to exit. That client disconnects after NOT_COORDINATOR, which fails its asynchronous commits.
 func (g *groupCall) mayPostponeRedirection() bool {
-	return g.handover.isJava && time.Since(g.handover.lastCommitTime) < minCommitPause && !g.server.isAboutToExit()
+	return g.handover.GetProfile().FailsCommitsAfterRedirection && g.handover.Member.IsCommitting(time.Now()) && !g.server.isAboutToExit()
 }
 
 func (g *groupCall) leaveGroup(request *kmsg.LeaveGroupRequest) kmsg.Response {
-	response := &kmsg.LeaveGroupResponse{}
+	response := &kmsg.LeaveGroupResponse{ErrorCode: g.call.authorize(request.Group).code}
+	if response.ErrorCode != 0 {
+		return response
+	}
 	if request.Version < minBatchLeaveVersion {
 		response.ErrorCode = g.removeMember(request.Group, request.MemberID, nil)
 	}

@@ -81,7 +81,7 @@ func TestExitingNodeRedirectsFranzGoWithoutMembership(t *testing.T) {
 	h, client := connectToDrainingCoordinator(t, franzGoSoftware)
 	request := &kmsg.OffsetFetchRequest{Version: 7, Group: "billing"}
 	requireCode(t, nil, client.callAPI(request).(*kmsg.OffsetFetchResponse).ErrorCode)
-	require.NotZero(t, h.getConnection().handover.exitUnixNanos.Load())
+	require.NotZero(t, h.getConnection().handover.GetExitTime())
 	h.cluster.updateState(func(state *clusterState) { state.departingNodeID = localNodeID })
 	requireCode(t, kerr.NotCoordinator, client.callAPI(request).(*kmsg.OffsetFetchResponse).ErrorCode)
 }
@@ -94,7 +94,7 @@ func TestCommittingJavaClientIsNotRedirected(t *testing.T) {
 	require.ErrorIs(t, sendHeartbeat(), kerr.NotCoordinator)
 	client.callAPI(&kmsg.OffsetCommitRequest{Version: 8, Group: "billing"})
 	c := h.getConnection()
-	h.runOnLoop(func() { c.handover.lastCommitTime = c.handover.lastCommitTime.Add(time.Hour) }) // the commit stays recent
+	h.runOnLoop(func() { c.handover.Member.RecordCommit(time.Now().Add(time.Hour)) }) // the commit stays recent
 	require.NoError(t, sendHeartbeat())
 
 	h.cluster.updateState(func(state *clusterState) { state.departingNodeID = localNodeID })

@@ -12,6 +12,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/core/service/access"
 	"github.com/churnlog/churnlog/internal/core/service/coordinator"
 )
 
@@ -47,10 +48,10 @@ func (g *groupCall) syncResolver() *partitionResolver {
 
 // executeResolved executes a request whose partition IDs come from resolver.
 func (g *groupCall) executeResolved(resolver *partitionResolver, request coordinator.Request) (coordinator.Response, error) {
-	if resolver.err != nil {
-		return coordinator.Response{}, resolver.err
+	if err := cmp.Or(g.authorizeGroup(request.Group), resolver.err); err != nil {
+		return coordinator.Response{}, err
 	}
-	if g.handover.isFranzGo && request.Sender.MemberID == "" && !g.handover.hasGroupMember {
+	if g.handover.GetProfile().FailsAfterCoordinatorExit && request.Sender.MemberID == "" && !g.handover.Member.SendsHeartbeats() {
 		// Without heartbeats, nothing else redirects it, and it fails a request whose coordinator has exited.
 		if g.server.isAboutToExit() && g.server.mustRedirectMembers(request.Group) {
 			return coordinator.Response{}, errExiting
@@ -67,7 +68,7 @@ func (g *groupCall) commitOffsets(request *kmsg.OffsetCommitRequest) kmsg.Respon
 	if errors.Is(err, metadata.ErrStale) {
 		response, err = g.tryCommit(request, g.syncResolver())
 	}
-	g.handover.lastCommitTime = time.Now()
+	g.handover.Member.RecordCommit(time.Now())
 	code := g.reportError(err, errorMapping{coordinator.ErrLimitExceeded, kerr.InvalidCommitOffsetSize})
 	for _, topic := range response.Topics {
 		for index := range topic.Partitions {
@@ -82,8 +83,11 @@ func (g *groupCall) tryCommit(request *kmsg.OffsetCommitRequest, resolver *parti
 	response, commit := &kmsg.OffsetCommitResponse{}, &coordinator.CommitOffsets{}
 	for _, topic := range request.Topics {
 		results := make([]kmsg.OffsetCommitResponseTopicPartition, len(topic.Partitions))
+		denied := g.call.authorizePermission(access.ReadTopic, topic.Topic)
 		for index, requested := range topic.Partitions {
-			results[index].Partition = requested.Partition
+			if results[index].Partition, results[index].ErrorCode = requested.Partition, denied.code; denied.code != 0 {
+				continue
+			}
 			partitionID, exists := resolver.findID(topic.Topic, requested.Partition)
 			offset := coordinator.Offset{
 				PartitionID: partitionID, Offset: requested.Offset, LeaderEpoch: requested.LeaderEpoch, Metadata: decodeNullable(requested.Metadata),
@@ -114,7 +118,12 @@ func (g *groupCall) tryCommit(request *kmsg.OffsetCommitRequest, resolver *parti
 // that was created again at the offsets of its predecessor.
 func (g *groupCall) fetchOffsets(request *kmsg.OffsetFetchRequest) kmsg.Response {
 	resolver, fetch := g.syncResolver(), &coordinator.FetchOffsets{IncludesAll: request.Topics == nil && request.Version >= 2}
+	topicCodes := map[string]int16{} // by topic name
 	for _, topic := range request.Topics {
+		if denied := g.call.authorizePermission(access.DescribeTopic, topic.Topic); denied.code != 0 {
+			topicCodes[topic.Topic] = denied.code
+			continue
+		}
 		for _, partitionIndex := range topic.Partitions {
 			if partitionID, _ := resolver.findID(topic.Topic, partitionIndex); partitionID != 0 {
 				fetch.PartitionIDs = append(fetch.PartitionIDs, partitionID)
@@ -125,6 +134,9 @@ func (g *groupCall) fetchOffsets(request *kmsg.OffsetFetchRequest) kmsg.Response
 	topics := request.Topics
 	if fetch.IncludesAll && err == nil {
 		topics, err = listOffsetPartitions(resolver.view, result.Offsets)
+		topics = slices.DeleteFunc(topics, func(topic kmsg.OffsetFetchRequestTopic) bool {
+			return !g.call.mayList(access.DescribeTopic, topic.Topic)
+		})
 	}
 	response := &kmsg.OffsetFetchResponse{ErrorCode: g.reportError(err)}
 	for _, topic := range topics {
@@ -133,7 +145,8 @@ func (g *groupCall) fetchOffsets(request *kmsg.OffsetFetchRequest) kmsg.Response
 			partitionID, _ := resolver.findID(topic.Topic, partitionIndex)
 			offset := takeOffset(result.Offsets, partitionID)
 			results[index] = kmsg.OffsetFetchResponseTopicPartition{
-				Partition: partitionIndex, Offset: offset.Offset, LeaderEpoch: offset.LeaderEpoch, Metadata: &offset.Metadata, ErrorCode: response.ErrorCode,
+				Partition: partitionIndex, Offset: offset.Offset, LeaderEpoch: offset.LeaderEpoch, Metadata: &offset.Metadata,
+				ErrorCode: cmp.Or(response.ErrorCode, topicCodes[topic.Topic]),
 			}
 		}
 		response.Topics = append(response.Topics, kmsg.OffsetFetchResponseTopic{Topic: topic.Topic, Partitions: results})

@@ -196,7 +196,7 @@ func TestDismissalAnswersAProducerBeforeItCloses(t *testing.T) {
 
 		h.loop.PostAfter(2*maxRequestWait, h.replicas.releaseResults)
 		producer, ctx := h.getConnection(), newTestContext(t)
-		h.loop.Go(func(waiter *eventloop.Coroutine) { producer.dismissProducer(ctx, waiter) })
+		h.loop.Go(func(waiter *eventloop.Coroutine) { producer.closeIdleProducerConnection(ctx, waiter) })
 		if acks != 0 {
 			requireCode(t, nil, client.receiveProduceResults(request)[0].ErrorCode)
 		}
@@ -235,7 +235,7 @@ func TestRequestThatCrossesADismissalIsAppendedOnlyIfItsRetryMayBeOmitted(t *tes
 		client.callAPI(&kmsg.ApiVersionsRequest{Version: 3, ClientSoftwareName: softwareName})
 		request.Version = 7
 		client.callAPI(request)
-		h.runOnLoop(h.getConnection().closeProducer)
+		h.runOnLoop(h.getConnection().closeProducerConnection)
 		client.requireClosed()
 		// The server may have closed its input too, so these can fail.
 		_, _ = client.socket.Write(slices.Repeat(encodeRequest(request, 0), 2))

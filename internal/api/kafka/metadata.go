@@ -10,6 +10,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/core/service/access"
 	"github.com/churnlog/churnlog/internal/core/service/forward"
 )
 
@@ -19,6 +20,7 @@ const typicalMetadataElementBytes = 64
 func (c *connection) serveMetadata(current *call, request *kmsg.MetadataRequest) error {
 	cluster := c.server.config.Cluster
 	view, keys, isCurrent := c.selectTopics(request)
+	keys, deniedTopics := authorizeTopics(&current.authorizer, view, keys, selectsAllTopics(request))
 	var groupIDs []identity.GroupID
 	for _, key := range keys {
 		if topic, ok := key.findServedTopic(view); ok {
@@ -28,7 +30,7 @@ func (c *connection) serveMetadata(current *call, request *kmsg.MetadataRequest)
 	c.awaitFailureDetection(groupIDs)
 	query := metadataQuery{
 		apiVersion: request.Version, keys: keys, view: view, isViewCurrent: isCurrent, softVersion: cluster.GetSoftVersion(),
-		hasControllerContact: cluster.HasControllerContact(), acceptsMissingLeader: c.handover.hasSoftwareName,
+		hasControllerContact: cluster.HasControllerContact(), acceptsMissingLeader: c.handover.GetProfile().RetriesAfterDisconnect,
 	}
 	if err := c.checkMetadataQuery(query, selectsAllTopics(request)); err != nil {
 		return err
@@ -38,7 +40,7 @@ func (c *connection) serveMetadata(current *call, request *kmsg.MetadataRequest)
 		return err
 	}
 	query.addedPartitions = added
-	if body := c.server.metadataCache.findBody(query); body != nil {
+	if body := c.server.metadataCache.findBody(query); body != nil && len(deniedTopics) == 0 {
 		memory, err := c.reserveResponseElements(len(body) / elementBytes)
 		if err != nil {
 			return err
@@ -47,7 +49,7 @@ func (c *connection) serveMetadata(current *call, request *kmsg.MetadataRequest)
 		return c.output.writeEncodedResponse(current.header, body)
 	}
 
-	elementCount := view.CountNodes() + len(keys) + len(groupIDs)
+	elementCount := view.CountNodes() + len(keys) + len(deniedTopics) + len(groupIDs)
 	hasLeader := func(groupID identity.GroupID) bool {
 		return cluster.HasPlausibleLeader(groupID) && !isDeposed(cluster, groupID)
 	}
@@ -77,12 +79,32 @@ func (c *connection) serveMetadata(current *call, request *kmsg.MetadataRequest)
 		}
 		response.Topics = query.withdrawDeletedTopics(response.Topics, latest, selectsAllTopics(request))
 	}
+	response.Topics = append(response.Topics, deniedTopics...)
 	c.server.omittedNodes.recordResponse(view, response.Brokers, time.Now())
 	body := response.AppendTo(make([]byte, 0, elementCount*typicalMetadataElementBytes))
-	if len(groupIDs) == 0 && latest == view {
+	if len(groupIDs) == 0 && len(deniedTopics) == 0 && latest == view {
 		c.server.metadataCache.storeBody(query, body)
 	}
 	return c.output.writeEncodedResponse(current.header, body)
+}
+
+// authorizeTopics removes the keys that the user may not describe. It returns their descriptions, unless the request selects all topics.
+func authorizeTopics(
+	authorizer *authorizer, view *metadata.View, keys []topicKey, selectsAllTopics bool,
+) (permittedKeys []topicKey, deniedTopics []kmsg.MetadataResponseTopic) {
+	permittedKeys = slices.DeleteFunc(keys, func(key topicKey) bool {
+		if selectsAllTopics {
+			return !authorizer.mayList(access.DescribeTopic, key.name)
+		}
+		denied := authorizer.authorizeTopic(view, key)
+		if denied.code != 0 {
+			described := kmsg.NewMetadataResponseTopic()
+			described.Topic, described.TopicID, described.ErrorCode = new(key.name), key.id, denied.code
+			deniedTopics = append(deniedTopics, described)
+		}
+		return denied.code != 0
+	})
+	return permittedKeys, deniedTopics
 }
 
 // withdrawDeletedTopics takes one description per key of q. It withdraws those of the topics that

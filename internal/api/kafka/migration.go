@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/churnlog/churnlog/internal/api/kafka/handover"
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
@@ -13,12 +14,6 @@ import (
 )
 
 const (
-	// clientIdleTime is how long after its last request a client counts as moved. It
-	// exceeds the 500 ms for which clients long-poll by default.
-	clientIdleTime = 750 * time.Millisecond
-	// maxRefreshInterval covers the metadata timer of kafka-go. By default other clients
-	// refresh every 5 minutes, so a longer wait would move few of them.
-	maxRefreshInterval    = 6250 * time.Millisecond
 	migrationPollInterval = 20 * time.Millisecond
 
 	// maxDismissalTime bounds the wait for a pause between the requests of a producer.
@@ -34,7 +29,7 @@ const (
 )
 
 // MaxMigrationTime is the longest time that MigrateClients needs.
-const MaxMigrationTime = 2*maxRefreshInterval + maxDismissalTime
+const MaxMigrationTime = 2*handover.MaxRefreshInterval + maxDismissalTime
 
 // MigrateClients precedes Shutdown on a node that has handed over its leadership. It serves
 // until the clients that move by themselves have done so. It then closes the listeners and
@@ -44,14 +39,14 @@ func (s *Server) MigrateClients(ctx context.Context) {
 		s.hasReleasedBrokerID = s.config.Cluster.IsRetired()
 		for c := range s.connections {
 			// A librdkafka admin client would fail its next topic change; see mustRedirectTopicChanges.
-			if s.hasReleasedBrokerID && c.handover.isLibrdkafka && c.handover.changesTopics.Load() {
+			if s.hasReleasedBrokerID && c.handover.HasStaleController() {
 				c.stopReading()
 			}
 		}
 	})
-	s.awaitMigration(ctx, func(c *connection) bool { return !c.handover.movesOnlyByDisconnect() })
+	s.awaitMigration(ctx, func(c *connection) bool { return !c.handover.MovesOnlyByDisconnect() })
 	// A refresh of kafka-go fails if the node that it last asked has restarted since.
-	s.awaitMigration(ctx, func(c *connection) bool { return c.handover.refreshesPeriodically })
+	s.awaitMigration(ctx, func(c *connection) bool { return c.handover.Producer.RefreshesPeriodically() })
 	s.stopListening() // kafkajs refreshes its metadata only if it cannot reconnect
 
 	dismissalContext, cancel := context.WithTimeout(ctx, maxDismissalTime)
@@ -59,11 +54,11 @@ func (s *Server) MigrateClients(ctx context.Context) {
 	var dismissals sync.WaitGroup
 	s.runOnLoop(func() {
 		for c := range s.connections {
-			if c.handover.forwardsProposals {
+			if c.handover.Producer.IsForwarded() {
 				dismissals.Add(1)
 				s.config.Loop.Go(func(waiter *eventloop.Coroutine) {
 					defer dismissals.Done()
-					c.dismissProducer(dismissalContext, waiter)
+					c.closeIdleProducerConnection(dismissalContext, waiter)
 				})
 			} else {
 				c.writer.Wake() // see fetch.isDismissed
@@ -76,9 +71,9 @@ func (s *Server) MigrateClients(ctx context.Context) {
 	}
 }
 
-// awaitMigration waits at most maxRefreshInterval for the selected connections to become idle or close.
+// awaitMigration waits at most handover.MaxRefreshInterval for the selected connections to become idle or close.
 func (s *Server) awaitMigration(ctx context.Context, isSelected func(*connection) bool) {
-	deadline := time.Now().Add(maxRefreshInterval)
+	deadline := time.Now().Add(handover.MaxRefreshInterval)
 	if exitDeadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		deadline = sched.GetEarlier(deadline, exitDeadline.Add(-maxDismissalTime))
 	}
@@ -86,7 +81,7 @@ func (s *Server) awaitMigration(ctx context.Context, isSelected func(*connection
 		isAnyActive := false
 		s.runOnLoop(func() {
 			for c := range s.connections {
-				isAnyActive = isAnyActive || isSelected(c) && c.handover.exitUnixNanos.Load() > now.UnixNano()
+				isAnyActive = isAnyActive || isSelected(c) && c.handover.GetExitTime().After(now)
 			}
 		})
 		if !isAnyActive || !wakeup.Sleep(ctx, migrationPollInterval) {
@@ -101,55 +96,36 @@ func (s *Server) isDeparting(nodeID identity.NodeID) bool {
 	return !exists || node.State != metadata.NodeActive || s.config.Cluster.IsDeparting(nodeID)
 }
 
-// delayExit makes MigrateClients wait for duration, within its limits, unless the connection closes.
-func (c *connection) delayExit(duration time.Duration) { c.delayExitUntil(time.Now().Add(duration)) }
-
-func (c *connection) delayExitUntil(exitTime time.Time) {
-	if unixNanos := exitTime.UnixNano(); unixNanos > c.handover.exitUnixNanos.Load() {
-		c.handover.exitUnixNanos.Store(unixNanos)
-	}
-}
-
-// dismissProducer closes the connection while it has no request, because kafka-python fails
+// closeIdleProducerConnection closes the connection while it has no request, because kafka-python fails
 // the requests that a close leaves unanswered. No server can exclude that a request crosses the close.
-func (c *connection) dismissProducer(ctx context.Context, waiter *eventloop.Coroutine) {
+func (c *connection) closeIdleProducerConnection(ctx context.Context, waiter *eventloop.Coroutine) {
 	startTime := time.Now()
-	closeTime, lastExitUnixNanos := startTime.Add(maxRequestWait), c.handover.exitUnixNanos.Load()
-	if lastExitUnixNanos < time.Now().UnixNano() {
+	closeTime, lastExitTime := startTime.Add(maxRequestWait), c.handover.GetExitTime()
+	if lastExitTime.Before(time.Now()) {
 		closeTime = time.Now()
 	}
 	for ctx.Err() == nil {
-		if exitUnixNanos := c.handover.exitUnixNanos.Load(); c.pipeline.callCount > 0 || exitUnixNanos != lastExitUnixNanos {
+		if exitTime := c.handover.GetExitTime(); c.pipeline.callCount > 0 || !exitTime.Equal(lastExitTime) {
 			remaining := maxDismissalTime - time.Since(startTime)
 			pause := max(minResponseReadTime, remaining/(maxDismissalTime/maxResponseReadTime))
-			closeTime, lastExitUnixNanos = time.Now().Add(pause), exitUnixNanos
+			closeTime, lastExitTime = time.Now().Add(pause), exitTime
 		}
-		isOverdue := c.handover.mayOmitRetry && time.Since(startTime) > maxDismissalTime-maxRequestWait
+		isOverdue := c.handover.Producer.GetCloseMode() == handover.CloseOutput && time.Since(startTime) > maxDismissalTime-maxRequestWait
 		if isOverdue || !time.Now().Before(closeTime) {
-			c.closeProducer()
+			c.closeProducerConnection()
 			return
 		}
 		waiter.SuspendUntil(time.Now().Add(dismissalPollInterval))
 	}
 }
 
-// closeProducer chooses the close by which a request that crosses it does the least harm.
-func (c *connection) closeProducer() {
-	switch h := &c.handover; {
-	case h.expectsNoResponse:
-		// The client may never read. Its next write fails after a reset, but is silently
-		// lost after an orderly close.
+func (c *connection) closeProducerConnection() {
+	switch c.handover.Producer.Dismiss() {
+	case handover.CloseWithReset:
 		c.close()
-	case h.mayOmitRetry:
-		// The request is still appended, because a duplicate is better than a loss.
-		h.isDismissed = true
+	case handover.CloseOutput:
 		c.selectCloseMode(errDismissed)
-	default:
-		// The request is not read, so its retry is no duplicate.
-		h.isDismissed = true
+	case handover.CloseInput:
 		c.stopReading()
 	}
 }
-
-// isOutputClosed reports whether closeProducer has left only the input open.
-func (h *handover) isOutputClosed() bool { return h.isDismissed && h.mayOmitRetry }

@@ -26,7 +26,7 @@ func (c *connection) serveListOffsets(current *call, request *kmsg.ListOffsetsRe
 			queries = append(queries, query)
 		}
 	}
-	if err := c.readOffsets(&set, func(index int) forward.Query { return queries[index] }); err != nil {
+	if err := c.readOffsets(current, &set, func(index int) forward.Query { return queries[index] }); err != nil {
 		return err
 	}
 	return c.respondOffloaded(current, func() kmsg.Response { return c.server.listOffsets(request, &set) })
@@ -53,8 +53,8 @@ func (c *connection) respondOffloaded(current *call, build func() kmsg.Response)
 }
 
 // readOffsets forwards in every version, because these APIs have no leader hints.
-func (c *connection) readOffsets(set *readSet, buildQuery func(index int) forward.Query) error {
-	c.resolveTargets(c.writer, set.targets)
+func (c *connection) readOffsets(current *call, set *readSet, buildQuery func(index int) forward.Query) error {
+	c.resolveTargets(c.writer, current, set.targets)
 	if err := c.confirmReads(set); err != nil {
 		return err
 	}
@@ -94,7 +94,7 @@ func (c *connection) serveOffsetForLeaderEpoch(current *call, request *kmsg.Offs
 			set.addPartition(topicKey{name: topic.Topic}, requested.Partition, requested.CurrentLeaderEpoch)
 		}
 	}
-	if err := c.readOffsets(&set, func(int) forward.Query { return forward.Query{} }); err != nil {
+	if err := c.readOffsets(current, &set, func(int) forward.Query { return forward.Query{} }); err != nil {
 		return err
 	}
 	return c.respondOffloaded(current, func() kmsg.Response { return c.server.listEpochEnds(request, &set) })

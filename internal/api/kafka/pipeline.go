@@ -11,6 +11,7 @@ const maxPipelinedRequestCount = 256
 
 // call is one request from its start to its response.
 type call struct {
+	authorizer
 	header responseHeader
 	// clientID is valid only while the call is prepared.
 	clientID []byte

@@ -73,7 +73,7 @@ func prepareProduce(c *connection, received *call, decoded kmsg.Request) {
 	}
 	received.start, received.respond = p.proposeBatches, p.writeResponse
 	targets := p.layOutResponse(request)
-	view := c.resolveTargets(c.reader, targets)
+	view := c.resolveTargets(c.reader, received, targets)
 
 	budget := recordbatch.Budget{RemainingBytes: maxLoopDecompressionBytes}
 	if index := p.encodeCommands(view, targets, 0, &budget); index < len(targets) {
@@ -106,11 +106,11 @@ func (p *produce) proposeBatches() {
 	switch {
 	case len(proposals) == 0:
 		c.pipeline.markReady(p.call)
-	case c.handover.forwardsProposals:
+	case c.handover.Producer.IsForwarded():
 		c.server.config.Router.ProposeUnlessAbandoned(proposals, p.timeout, p.isAbandoned, done)
 	default:
 		p.isLocal = true
-		c.handover.localProduceCount++
+		c.handover.Producer.StartLocalRequest()
 		c.server.config.Replicas.Propose(proposals, p.timeout, done)
 	}
 }
@@ -192,7 +192,7 @@ func checkTarget(t *target, requestRefusal refusal) refusal {
 	case kerr.NotEnoughReplicas.Code:
 		return newRefusal(kerr.NotEnoughReplicas, "the majority of the partition's replicas is below the topic's min.insync.replicas")
 	default:
-		return refusal{code: t.errorCode}
+		return refusal{code: t.errorCode, message: t.denial}
 	}
 }
 
@@ -214,7 +214,7 @@ func (p *produce) writeResponse() error {
 	for index := range p.batches {
 		batch := &p.batches[index]
 		batch.completeResult(&hints)
-		if c.handover.isLibrdkafka {
+		if c.handover.GetProfile().BumpsEpochAfterSequenceError {
 			c.lastBatches.deferSequenceError(batch)
 		}
 		c.disconnectAfterRefusal(batch.proposal.GroupID, batch.result.ErrorCode)
@@ -228,7 +228,7 @@ func (p *produce) writeResponse() error {
 	p.recordResults()
 	p.traceOutcome(appendedBytes, lastErrorCode != 0)
 	if p.isLocal {
-		c.handover.localProduceCount--
+		c.handover.Producer.FinishLocalRequest()
 	}
 	c.server.counters.recordProduce(appendedBytes, time.Since(p.startedAt))
 
@@ -238,7 +238,7 @@ func (p *produce) writeResponse() error {
 		}
 		return nil
 	}
-	if c.handover.isOutputClosed() { // a failed write would end the input too
+	if c.handover.Producer.IsOutputClosed() { // a failed write would end the input too
 		return nil
 	}
 	for _, broker := range hints.brokers {

@@ -155,5 +155,5 @@ func (p *produce) recordResults() {
 // resembles a hidden one.
 func (p *produce) isAbandoned() bool {
 	c := p.connection
-	return p.acks != 0 && !c.handover.isOutputClosed() && c.isClosed()
+	return p.acks != 0 && !c.handover.Producer.IsOutputClosed() && c.isClosed()
 }

@@ -146,7 +146,7 @@ func (h *harness) produceAcrossDismissal() (endOffset int64) {
 	client, request := h.connect(), newProduceRequest("events", newSequencedBatch(0, "a"))
 	request.Version = 7
 	client.callAPI(request)
-	h.runOnLoop(h.getConnection().closeProducer)
+	h.runOnLoop(h.getConnection().closeProducerConnection)
 	client.requireClosed()
 	request.Topics[0].Partitions[0].Records = newSequencedBatch(1, "b")
 	// The server may have closed its input too, so these can fail.

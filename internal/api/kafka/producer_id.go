@@ -27,7 +27,9 @@ func isTransactional(transactionalID *string) bool {
 // higher epoch gets a new ID, as it does from Kafka.
 func (c *connection) serveInitProducerID(current *call, request *kmsg.InitProducerIDRequest) error {
 	response := request.ResponseKind().(*kmsg.InitProducerIDResponse)
-	if isTransactional(request.TransactionalID) {
+	if denied := current.authorize(""); denied.code != 0 {
+		response.ErrorCode, response.ProducerEpoch = denied.code, noValue
+	} else if isTransactional(request.TransactionalID) {
 		response.ErrorCode, response.ProducerEpoch = transactionRefusal.code, noValue
 	} else {
 		view, _ := c.server.views.syncView(c.closeContext)

@@ -10,7 +10,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kbin"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"github.com/churnlog/churnlog/internal/base/account"
 	"github.com/churnlog/churnlog/internal/base/stage"
 	"github.com/churnlog/churnlog/internal/platform/connlimit"
 	"github.com/churnlog/churnlog/internal/platform/tlsconn"
@@ -172,7 +171,7 @@ func (c *connection) prepareRequest(received *call, message []byte) error {
 		return c.reserveCall(received, 0)
 	case api == nil || !api.supportsVersion(version):
 		return fmt.Errorf("API key %d (%s) version %d is not supported: %w", key, key.Name(), version, errMalformedRequest)
-	case api.minRole != account.RoleNone && !c.login.isComplete():
+	case api.requiresLogin() && !c.login.isComplete():
 		return fmt.Errorf("%w: the client sent %s without a SASL login", errAuthenticationFailed, key.Name())
 	case key != kmsg.ApiVersions && c.server.config.Cluster.GetView() == nil:
 		c.server.stopListeningUntilJoined()
@@ -194,7 +193,7 @@ func (c *connection) prepareRequest(received *call, message []byte) error {
 		return fmt.Errorf("%s version %d: %w: %w", key.Name(), version, err, errMalformedRequest)
 	}
 	api.requestCount.Add(1)
-	if !c.isEstablished && api.minRole != account.RoleNone {
+	if !c.isEstablished && api.requiresLogin() {
 		c.isEstablished = true
 		connlimit.MarkEstablished(c.socket, c.idleTime.getElapsedTime)
 	}

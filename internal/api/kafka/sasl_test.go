@@ -99,6 +99,13 @@ func TestEveryAPIButTheLoginRequiresALogin(t *testing.T) {
 	}
 }
 
+func getMinRole(api *api) account.Role {
+	if !api.requiresLogin() {
+		return account.RoleNone
+	}
+	return api.permission.GetMinRole()
+}
+
 // An API that is added requires the role admin until it is listed here.
 func TestOnlyListedAPIsAreOpenToLowerRoles(t *testing.T) {
 	allowedKeys := map[account.Role][]kmsg.Key{
@@ -111,8 +118,8 @@ func TestOnlyListedAPIsAreOpenToLowerRoles(t *testing.T) {
 		account.RoleWrite: {kmsg.Produce, kmsg.InitProducerID},
 	}
 	for _, api := range listAPIs() {
-		if api.minRole != account.RoleAdmin {
-			require.Contains(t, allowedKeys[api.minRole], api.key, api.key.Name())
+		if minRole := getMinRole(api); minRole != account.RoleAdmin {
+			require.Contains(t, allowedKeys[minRole], api.key, api.key.Name())
 		}
 	}
 }
@@ -124,7 +131,7 @@ func TestEveryAPIRefusesLowerRolesWithoutEffect(t *testing.T) {
 	for _, role := range []account.Role{account.RoleMonitor, account.RoleRead, account.RoleWrite} {
 		client := h.logIn(role.String())
 		for _, request := range listPopulatedRequests() {
-			if role.Includes(h.server.findAPI(kmsg.Key(request.Key())).minRole) {
+			if role.Includes(getMinRole(h.server.findAPI(kmsg.Key(request.Key())))) {
 				continue
 			}
 			if produce, isProduce := request.(*kmsg.ProduceRequest); isProduce {

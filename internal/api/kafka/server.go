@@ -22,7 +22,7 @@
 // holds memory without making progress is disconnected.
 //
 // To add an API, add a row to a table in api_*.go, and a function that scans its layout.
-// If it requires more than auth.RoleMonitor, add its refusal to buildDenial.
+// Its handler must authorize each resource of a request; see authorize.go.
 package kafka
 
 import (

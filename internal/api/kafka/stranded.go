@@ -60,7 +60,7 @@ func (c *connection) disconnectAfterRefusal(groupID identity.GroupID, errorCode 
 	}
 	// A forwarded request succeeds on any node. franz-go follows a changed address by itself, and
 	// would pause for 250 ms after a disconnect.
-	mayHaveOldAddress := !c.handover.forwardsProposals && !c.handover.isFranzGo
+	mayHaveOldAddress := !c.handover.Producer.IsForwarded() && !c.handover.GetProfile().FollowsAddressChange
 	isPersistent := c.recordFailure(groupID)
 	if mayHaveOldAddress && (c.server.hasReleasedBrokerID || isPersistent && hasRemoteLeader(c.server.config.Cluster, groupID)) {
 		c.stopReading()

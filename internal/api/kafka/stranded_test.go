@@ -29,6 +29,8 @@ func (s *clusterState) isolateLocalNode() {
 	}
 }
 
+const franzGoSoftware, javaSoftware = "kgo", "apache-kafka-java"
+
 func (h *harness) connectAs(softwareName string) *rawClient {
 	client := h.connect()
 	client.callAPI(&kmsg.ApiVersionsRequest{Version: 3, ClientSoftwareName: softwareName})

@@ -25,22 +25,24 @@ type target struct {
 	initialLeaderEpoch int32
 	maxBatchBytes      int
 	errorCode          int16
+	// denial is the message of TOPIC_AUTHORIZATION_FAILED, and otherwise nil.
+	denial *string
 }
 
-// resolveTargets finds the group of each target, or the reason to refuse it. A
+// resolveTargets finds the group of each target that current may access, or the reason to refuse it. Another
 // refusal that follows from the view is final only if the view is current.
 // Otherwise it becomes NOT_LEADER_OR_FOLLOWER, which every client retries. It returns the view that it used.
-func (c *connection) resolveTargets(caller *eventloop.Coroutine, targets []target) *metadata.View {
+func (c *connection) resolveTargets(caller *eventloop.Coroutine, current *call, targets []target) *metadata.View {
 	view := c.server.config.Cluster.GetView()
-	if !lookUpTargets(view, targets) {
+	if !lookUpTargets(view, &current.authorizer, targets) {
 		var synced *metadata.View
 		var isCurrent bool
 		caller.Offload(func() { synced, isCurrent = c.server.views.syncView(c.closeContext) })
 		view = synced
-		lookUpTargets(view, targets)
+		lookUpTargets(view, &current.authorizer, targets)
 		for index := range targets {
-			if targets[index].errorCode != 0 && !isCurrent {
-				targets[index].errorCode = kerr.NotLeaderForPartition.Code
+			if t := &targets[index]; t.errorCode != 0 && t.denial == nil && !isCurrent {
+				t.errorCode = kerr.NotLeaderForPartition.Code
 			}
 		}
 	}
@@ -48,14 +50,20 @@ func (c *connection) resolveTargets(caller *eventloop.Coroutine, targets []targe
 	return view
 }
 
-// lookUpTargets resolves targets in view and reports whether it accepts them all.
-func lookUpTargets(view *metadata.View, targets []target) bool {
+// lookUpTargets resolves targets in view and reports whether it accepts all that are not denied.
+func lookUpTargets(view *metadata.View, authorizer *authorizer, targets []target) bool {
 	var topic metadata.Topic
+	var denied refusal
 	isTopicServed, areAllAccepted := false, true
 	for index := range targets {
 		t := &targets[index]
 		if index == 0 || t.topic != targets[index-1].topic {
 			topic, isTopicServed = t.topic.findServedTopic(view)
+			denied = authorizer.authorizeTopic(view, t.topic)
+		}
+		if t.denial = denied.message; denied.code != 0 {
+			t.groupID, t.errorCode = 0, denied.code
+			continue
 		}
 		if isTopicServed {
 			t.groupID, t.errorCode = t.lookUpPartition(view, &topic)

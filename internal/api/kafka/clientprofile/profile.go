@@ -1,0 +1,45 @@
+// Package clientprofile identifies Kafka client libraries, and states the behaviors of each that the
+// server must accommodate. Handlers test a behavior, never a library's name. To support another
+// library, add a row to the table in table.go. docs/handover.md describes the effects.
+package clientprofile
+
+// Profile is the behavior of one client library with its default settings. Profiles are immutable.
+type Profile struct {
+	// Name identifies the library in logs and tests.
+	Name string
+
+	// RetriesAfterDisconnect means that the client repeats its unanswered requests, and refreshes
+	// its metadata, after a disconnect or after LEADER_NOT_AVAILABLE for one partition.
+	RetriesAfterDisconnect bool
+	// RoutesWithoutTopicList means that the client asks for all topics only to list them or to match a pattern.
+	RoutesWithoutTopicList bool
+	// FollowsAddressChange means that the client reconnects when a broker ID gets a new address.
+	FollowsAddressChange bool
+	// KeepsController means that the client neither repeats a request after NOT_CONTROLLER nor looks
+	// for another controller until it is disconnected.
+	KeepsController bool
+	// AcceptsStaleSettings means that the client alters no setting, and must work without a controller.
+	AcceptsStaleSettings bool
+
+	// ReordersAfterRefusal means that, without idempotence, the client sends to a new leader before
+	// the old one has refused its earlier batches.
+	ReordersAfterRefusal bool
+	// BumpsEpochAfterSequenceError means that the client can send a batch before the retry of its predecessor,
+	// and answers OUT_OF_ORDER_SEQUENCE_NUMBER with a new epoch, which duplicates its unacknowledged batches.
+	BumpsEpochAfterSequenceError bool
+
+	// AwaitsAllPolls means that a metadata refresh waits for the client's long polls on all nodes.
+	AwaitsAllPolls bool
+	// FollowsPreferredReplica means that the client moves to a preferred read replica without a backoff,
+	// even if its metadata lacks that replica.
+	FollowsPreferredReplica bool
+	// ReconnectsAfterFetchHint means that each Fetch response with a leader hint makes the client reconnect to all nodes.
+	ReconnectsAfterFetchHint bool
+
+	// FailsAfterCoordinatorExit means that a client without a group membership fails an offset request
+	// whose coordinator has exited, instead of looking for another one.
+	FailsAfterCoordinatorExit bool
+	// FailsCommitsAfterRedirection means that the client disconnects after NOT_COORDINATOR, which fails
+	// its asynchronous commits.
+	FailsCommitsAfterRedirection bool
+}
