@@ -1,0 +1,53 @@
+//go:build linux
+
+package main
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+const (
+	valueBytes = 1024
+	// maxInFlightCount is the limit of Kafka's idempotent producers.
+	maxInFlightCount = 5
+)
+
+// workload is a closed loop of Produce requests. Its counts are totals over all nodes.
+type workload struct {
+	name              string
+	partitionCount    int
+	connectionCount   int
+	batchesPerRequest int
+	recordsPerBatch   int
+	// pause, if set, precedes each request of a connection.
+	pause time.Duration
+}
+
+var workloads = []workload{
+	{name: "requests", partitionCount: 96, connectionCount: 192, batchesPerRequest: 1, recordsPerBatch: 1},
+	{name: "batches", partitionCount: 96, connectionCount: 48, batchesPerRequest: 24, recordsPerBatch: 1},
+	{name: "bytes", partitionCount: 96, connectionCount: 48, batchesPerRequest: 1, recordsPerBatch: 64},
+	{name: "hot", partitionCount: 1, connectionCount: 48, batchesPerRequest: 1, recordsPerBatch: 16},
+	{name: "light", partitionCount: 96, connectionCount: 24, batchesPerRequest: 1, recordsPerBatch: 1, pause: 10 * time.Millisecond},
+	{name: "idle", partitionCount: 96},
+}
+
+func listWorkloadNames() (names []string) {
+	for _, load := range workloads {
+		names = append(names, load.name)
+	}
+	return names
+}
+
+func selectWorkloads(names []string) (selected []workload, err error) {
+	for _, name := range names {
+		index := slices.Index(listWorkloadNames(), name)
+		if index < 0 {
+			return nil, fmt.Errorf("--workloads: expected any of %q, actual %q", listWorkloadNames(), name)
+		}
+		selected = append(selected, workloads[index])
+	}
+	return selected, nil
+}
