@@ -93,13 +93,9 @@ func formatCluster(cluster admin.Cluster) string {
 	return formatTable(rows) + "\n" + formatNodes(cluster.Nodes)
 }
 
-func formatWrites(writes *admin.Writes) string {
-	switch {
-	case writes == nil:
-		return "not reported by the earlier release that answered"
-	case writes.IsWorking:
+func formatWrites(writes admin.Writes) string {
+	if writes.IsWorking {
 		return "working: " + writes.Summary
-	default:
-		return "FAILING: " + writes.Summary
 	}
+	return "FAILING: " + writes.Summary
 }

@@ -60,9 +60,8 @@ type Config struct {
 	Zone             string
 	DataDirectory    string
 	RuntimeDirectory string
-	// PreviousRuntimeDirectory and CheckRuntimeDirectory are those of storage.Config.
-	PreviousRuntimeDirectory string
-	CheckRuntimeDirectory    func(path string) error
+	// CheckRuntimeDirectory returns an error if another user could forge a marker in path.
+	CheckRuntimeDirectory func(path string) error
 
 	PeerListenAddress   string
 	AdvertisedAddresses network.Addresses
@@ -138,9 +137,8 @@ func Open(environment Environment, config Config) (*Core, error) {
 		WALFileBytes:     config.WALFileBytes,
 		WALBudgetBytes:   config.WALBudgetBytes,
 
-		PreviousRuntimeDirectory: config.PreviousRuntimeDirectory,
-		CheckRuntimeDirectory:    config.CheckRuntimeDirectory,
-		NewRetiredPredicate:      cluster.NewRetiredPredicate,
+		CheckRuntimeDirectory: config.CheckRuntimeDirectory,
+		NewRetiredPredicate:   cluster.NewRetiredPredicate,
 	})
 	if err != nil {
 		fileQueue.Close()
@@ -328,13 +326,22 @@ func (c *Core) Close() error {
 	return err
 }
 
-func (c *Core) newMachine(assignment replica.Assignment, directory string) statemachine.Machine {
-	if assignment.Kind == statemachine.KindMetadata {
+// machineFactories has the constructor of each kind of machine. directory is that of the replica.
+var machineFactories = map[statemachine.Kind]func(c *Core, assignment replica.Assignment, directory string) statemachine.Machine{
+	statemachine.KindMetadata: func(c *Core, _ replica.Assignment, _ string) statemachine.Machine {
 		return c.Agent.NewMetadataMachine()
-	}
-	if assignment.Kind == statemachine.KindCoordinator {
+	},
+	statemachine.KindPartition: (*Core).newPartitionMachine,
+	statemachine.KindCoordinator: func(c *Core, _ replica.Assignment, _ string) statemachine.Machine {
 		return coordinator.NewMachine(c.Agent.GetView)
-	}
+	},
+}
+
+func (c *Core) newMachine(assignment replica.Assignment, directory string) statemachine.Machine {
+	return machineFactories[assignment.Kind](c, assignment, directory)
+}
+
+func (c *Core) newPartitionMachine(assignment replica.Assignment, directory string) statemachine.Machine {
 	groupID := assignment.GroupID
 	for _, fileName := range c.Store.TakeShortFiles(assignment.ReplicaID) {
 		c.Repair.ReportDamage(groupID, fileName)
@@ -366,7 +373,6 @@ func (c *Core) handleRetirement() {
 }
 
 func (c *Core) observeView(view *metadata.View) {
-	c.Store.SetDowngradable(view.ClusterVersion < version.V2)
 	if view.Supports(version.CheckpointCopies) {
 		c.Store.EnableCheckpointCopies()
 	}

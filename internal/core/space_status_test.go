@@ -16,10 +16,10 @@ func TestStatusIsUnhealthyWhileAPartitionRefusesAppendsForSpace(t *testing.T) {
 		status := f.WaitForStatus("available", func(status controller.Status) bool { return status.IsAvailable })
 		require.False(t, status.IsHealthy)
 		require.Contains(t, status.Blockers, "partitions that refuse appends for lack of disk space: events/0")
-		require.Equal(t, &controller.WriteStatus{PartitionCount: 1, OutOfSpaceCount: 1}, status.Writes)
+		require.Equal(t, controller.WriteStatus{PartitionCount: 1, OutOfSpaceCount: 1}, status.Writes)
 
 		f.setUsage(0, f.members...)
-		require.Equal(t, &controller.WriteStatus{PartitionCount: 1}, f.WaitUntilHealthy().Writes)
+		require.Equal(t, controller.WriteStatus{PartitionCount: 1}, f.WaitUntilHealthy().Writes)
 		require.NoError(t, f.appendRecord())
 	})
 }
@@ -31,7 +31,7 @@ func TestStatusIsHealthyAndNamesTheNodeWhileAFullDiskStopsNoAppend(t *testing.T)
 		require.Equal(t, []string{controller.ProblemDiskFull}, status.Nodes[1].Problems)
 		require.Empty(t, status.Nodes[0].Problems)
 		require.True(t, status.IsHealthy)
-		require.Equal(t, &controller.WriteStatus{PartitionCount: 1}, status.Writes)
+		require.Equal(t, controller.WriteStatus{PartitionCount: 1}, status.Writes)
 		require.NoError(t, f.appendRecord())
 	})
 }
@@ -49,7 +49,7 @@ func TestStatusWithoutAControllerLeaderCountsTheNodesOwnFullPartitions(t *testin
 		f.WaitUntil("the status counts both partitions", func() bool {
 			status, err := coretest.Await(survivor, survivor.Agent.GetClusterStatus)
 			require.NoError(t, err)
-			return *status.Writes == controller.WriteStatus{PartitionCount: 2, LeaderlessCount: 1, OutOfSpaceCount: 1}
+			return status.Writes == controller.WriteStatus{PartitionCount: 2, LeaderlessCount: 1, OutOfSpaceCount: 1}
 		})
 	})
 }
@@ -73,7 +73,7 @@ func TestStatusWithoutAControllerLeaderCountsTheFullPartitionsOfPeers(t *testing
 			f.WaitUntil("the status counts the full partition", func() bool {
 				status, err := coretest.Await(node, node.Agent.GetClusterStatus)
 				require.NoError(t, err)
-				return status.ControllerLeader == "" && *status.Writes == controller.WriteStatus{PartitionCount: 2, LeaderlessCount: 1, OutOfSpaceCount: 1}
+				return status.ControllerLeader == "" && status.Writes == controller.WriteStatus{PartitionCount: 2, LeaderlessCount: 1, OutOfSpaceCount: 1}
 			})
 		}
 	})

@@ -31,7 +31,7 @@ func (c clusterCollector) Collect(output chan<- prometheus.Metric) {
 			done(controller.Status{}, nil)
 		}
 	})
-	if err != nil || status.ControllerLeader != c.node.config.Name || status.Writes == nil {
+	if err != nil || status.ControllerLeader != c.node.config.Name {
 		return
 	}
 	samples := sampleList{

@@ -1,9 +1,7 @@
 package node
 
 import (
-	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -34,15 +32,11 @@ func (c *Config) UseDefaultRuntimeDirectory() {
 	}
 }
 
-// selectRuntimeDirectory prefers parent, which a reboot need not clear, to memoryParent,
-// which earlier releases used.
+// selectRuntimeDirectory prefers parent, which a reboot need not clear, to memoryParent, a tmpfs.
 func (c *Config) selectRuntimeDirectory(parent, memoryParent, bootName string) {
 	name := fmt.Sprintf("churnlog-%d", os.Geteuid())
 	directory := filepath.Join(memoryParent, name)
 	if bootName != "" && unix.Access(parent, unix.W_OK) == nil {
-		if err := checkPrivateDirectory(directory); err == nil || errors.Is(err, fs.ErrNotExist) {
-			c.PreviousRuntimeDirectory = directory
-		}
 		directory = filepath.Join(parent, name+"-"+bootName)
 	}
 	c.RuntimeDirectory, c.CheckRuntimeDirectory = directory, checkPrivateDirectory

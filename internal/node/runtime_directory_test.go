@@ -23,9 +23,9 @@ func TestDefaultRuntimeDirectoryChangesWithTheBootAndFallsBackToMemory(t *testin
 	require.Equal(t, memoryDirectory, selectConfig(filepath.Join(parent, "absent"), "first").RuntimeDirectory)
 
 	require.NoError(t, os.Mkdir(memoryDirectory, 0o700))
-	require.Equal(t, memoryDirectory, selectConfig(parent, "first").PreviousRuntimeDirectory)
+	require.NoError(t, first.CheckRuntimeDirectory(memoryDirectory))
 	require.NoError(t, os.Chmod(memoryDirectory, 0o777))
-	require.Empty(t, selectConfig(parent, "first").PreviousRuntimeDirectory, "another user could have forged its markers")
+	require.Error(t, first.CheckRuntimeDirectory(memoryDirectory), "another user could forge its markers")
 
 	require.NoError(t, os.Symlink(t.TempDir(), first.RuntimeDirectory))
 	require.ErrorContains(t, first.CheckRuntimeDirectory(first.RuntimeDirectory), "expected a directory that only user")

@@ -21,7 +21,7 @@ func (c *Client) attemptRequest(ctx context.Context, address string, request Req
 	}
 	var current viewVersion
 	err := c.CallNode(ctx, address, Request{Method: http.MethodGet, Path: viewVersionPath}, &current)
-	if err != nil && !errors.Is(err, errRouteNotFound) { // an earlier release lacks the route
+	if err != nil {
 		return err
 	}
 	if err = c.CallNode(ctx, address, request, response); isOutcomeUnknown(err) {

@@ -106,7 +106,6 @@ func (c *Client) WaitUntilLive(ctx context.Context, selector NodeSelector) (resu
 // all that it has are caught up. Other nodes matter only if its groups need them for a quorum.
 func (c *Client) WaitUntilCaughtUp(ctx context.Context, selector NodeSelector) (result NodeResult, err error) {
 	var steps stepCounter
-	targets := catchUpTargets{}
 	err = c.retry(ctx, func() error {
 		var cluster Cluster
 		if result, cluster, err = c.pollLiveNode(ctx, selector); err != nil || result.IsRetired {
@@ -123,42 +122,16 @@ func (c *Client) WaitUntilCaughtUp(ctx context.Context, selector NodeSelector) (
 		}
 		moveCount := len(slices.DeleteFunc(list.Moves, func(move Move) bool { return move.TargetNodeID != result.NodeID }))
 		if moveCount == 0 && check.LaggingReplicaCount == 0 {
-			return c.confirmCaughtUp(ctx, cluster, node, targets)
+			if node.IsAwaitingReplicas {
+				return &pendingError{Progress{Summary: fmt.Sprintf("%s has yet to receive its replicas", node.getSelector()), Blockers: cluster.Blockers}}
+			}
+			return nil
 		}
 		summary := fmt.Sprintf("%s has %s and %s",
 			result.NodeSelector, english.Plural(moveCount, "incoming move", ""), english.Plural(check.LaggingReplicaCount, "lagging replica", ""))
 		return steps.reportPending(max(moveCount, check.LaggingReplicaCount), summary, cluster.Blockers)
 	})
 	return result, err
-}
-
-// confirmCaughtUp returns a pendingError unless the absence of moves and lagging replicas shows that node is caught up.
-func (c *Client) confirmCaughtUp(ctx context.Context, cluster Cluster, node Node, targets catchUpTargets) error {
-	if node.IsAwaitingReplicas {
-		return &pendingError{Progress{Summary: fmt.Sprintf("%s has yet to receive its replicas", node.getSelector()), Blockers: cluster.Blockers}}
-	}
-	if node.IsConfirmed != nil || cluster.IsHealthy {
-		return nil
-	}
-	// The controller leader runs an earlier release, which may count no lagging replicas.
-	ctx, cancel := context.WithTimeout(ctx, 2*firstResponseTimeout)
-	defer cancel()
-	err := c.CallNode(ctx, node.AdminAddress, Request{Method: http.MethodGet, Path: "/readyz/voters"}, &probeResult{})
-	if errors.Is(err, errRouteNotFound) {
-		err = c.compareWithLeaders(ctx, cluster, node, targets)
-	}
-	if err != nil {
-		return &pendingError{Progress{Summary: fmt.Sprintf("%s has not confirmed its voters: %v", node.getSelector(), err), Blockers: cluster.Blockers}}
-	}
-	return nil
-}
-
-// isConfirmedLive falls back on the disk usage, which a controller leader knows only from a report in its term.
-func (n Node) isConfirmedLive() bool {
-	if n.IsConfirmed == nil {
-		return n.IsLive && n.DiskTotalBytes > 0
-	}
-	return *n.IsConfirmed
 }
 
 // pollLiveNode returns a pendingError until the selected node is live or retired.
@@ -173,7 +146,7 @@ func (c *Client) pollLiveNode(ctx context.Context, selector NodeSelector) (NodeR
 	case !exists || selector.Name != "" && selector.Name != node.Name:
 		preview, err := c.PreviewDrain(ctx, selector) // tells a retired ID from a wrong one
 		return preview.NodeResult, cluster, err
-	case !node.isConfirmedLive():
+	case node.IsConfirmed == nil || !*node.IsConfirmed:
 		return NodeResult{}, cluster, &pendingError{Progress{Summary: fmt.Sprintf("%s is not live", node.getSelector())}}
 	default:
 		return NodeResult{NodeSelector: node.getSelector()}, cluster, nil

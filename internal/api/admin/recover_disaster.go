@@ -161,8 +161,7 @@ func (c *Client) ApplyRecovery(ctx context.Context, plan RecoveryPlan) error {
 
 // ApplyConfirmedRecovery is an ApplyRecovery that, if areLostNodesOff, also excludes plan.SilentNodes.
 func (c *Client) ApplyConfirmedRecovery(ctx context.Context, plan RecoveryPlan, areLostNodesOff bool) error {
-	// A node of an earlier release omits SilentNodes, and refuses the field.
-	body := RecoveryRequest{AcceptsDataLoss: true, AreLostNodesOff: areLostNodesOff && plan.SilentNodes != nil}
+	body := RecoveryRequest{AcceptsDataLoss: true, AreLostNodesOff: areLostNodesOff}
 	for _, node := range plan.LostNodes {
 		body.LostNodeIDs = append(body.LostNodeIDs, node.NodeID)
 	}

@@ -49,7 +49,6 @@ var httpStatuses = map[string]int{
 	metadata.ErrTooFewNodes.Code:       http.StatusConflict,
 	controller.ErrQuorumAtRisk.Code:    http.StatusConflict,
 	controller.ErrSuperseded.Code:      http.StatusConflict,
-	recovery.ErrUpgradeRequired.Code:   http.StatusConflict,
 	recovery.ErrNodesMayRun.Code:       http.StatusConflict,
 	recovery.ErrPlanChanged.Code:       http.StatusConflict,
 	ErrIneligibleLeader.Code:           http.StatusConflict,

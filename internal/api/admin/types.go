@@ -8,8 +8,7 @@ type Cluster struct {
 	IsAvailable bool   `json:"available"`
 	IsHealthy   bool   `json:"healthy"`
 	IsBalanced  bool   `json:"balanced"`
-	// Writes is nil if a node of an earlier release supplied the status.
-	Writes *Writes `json:"writes"`
+	Writes      Writes `json:"writes"`
 	// ControllerLeader is a node name. It is empty in an estimate.
 	ControllerLeader string `json:"controller_leader"`
 

@@ -20,20 +20,16 @@ type Writes struct {
 	BelowMinQuorumCount int `json:"below_min_insync_count"`
 }
 
-// describeWrites returns nil if the controller leader runs a release that does not report writes.
-func describeWrites(status controller.Status) *Writes {
+func describeWrites(status controller.Status) Writes {
 	counts := status.Writes
-	if counts == nil {
-		return nil
-	}
-	summary := summarizeWrites(*counts)
+	summary := summarizeWrites(counts)
 	if status.ControllerLeader == "" {
 		summary += ", as far as this node knows"
 		if counts.OutOfSpaceCount > 0 && counts.CountRefusals() < counts.PartitionCount {
 			summary = "at least " + summary // a node knows only the disks of the nodes with which it shares a group
 		}
 	}
-	return &Writes{
+	return Writes{
 		IsWorking:           counts.CountRefusals() == 0,
 		Summary:             summary,
 		PartitionCount:      counts.PartitionCount,

@@ -10,3 +10,6 @@ const (
 
 // Supported is the range of this release. CONTRIBUTING.md says how to extend it.
 var Supported = Range{Min: V1, Max: V4}
+
+// previousReleaseMax is Supported.Max of the oldest release beside which this one runs.
+const previousReleaseMax = V3

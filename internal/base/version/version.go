@@ -44,11 +44,15 @@ func (r Range) Check(clusterVersion Number) error {
 	return fmt.Errorf("%w: the cluster has version %d, and the node supports %s; %s", ErrUnsupported, clusterVersion, r, advice)
 }
 
-// Negotiate returns the highest version that is in both ranges.
+// Negotiate returns the highest version that is in both ranges. It refuses a peer that predates the previous release.
 func Negotiate(offered, accepted Range) (Number, error) {
 	highest := min(offered.Max, accepted.Max)
 	if highest < max(offered.Min, accepted.Min) {
 		return 0, fmt.Errorf("%w: the dialing node offers %s, and its peer accepts %s; upgrade the older one", ErrUnsupported, offered, accepted)
+	}
+	if highest < min(previousReleaseMax, accepted.Max) {
+		return 0, fmt.Errorf("%w: the peer supports no version above %d; upgrade all nodes to a release with version %d first",
+			ErrUnsupported, highest, previousReleaseMax)
 	}
 	return highest, nil
 }

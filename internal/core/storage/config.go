@@ -42,8 +42,6 @@ type Config struct {
 	// RuntimeDirectory holds the marker. It must survive a process restart, but
 	// neither a reboot nor a backup. Nodes may share it.
 	RuntimeDirectory string
-	// PreviousRuntimeDirectory is where the first release keeps the marker; see Store.SetDowngradable.
-	PreviousRuntimeDirectory string
 	// CheckRuntimeDirectory vets RuntimeDirectory after each attempt to create it, on any goroutine.
 	CheckRuntimeDirectory func(path string) error
 	// Name must equal the name with which DataDirectory was created.

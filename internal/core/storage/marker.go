@@ -52,12 +52,12 @@ var errUnproven = errors.New("the data directory may be outdated")
 // It is safe for concurrent use.
 type marker struct {
 	fileSystem vfs.FS
+	directory  string
 	dataPath   string
 	bootID     identity.BootID
 
 	// mutex is held during I/O.
 	mutex     sync.Mutex
-	directory string   // once Open has returned, only documentQueue changes it
 	path      string   // set by verify and create
 	owner     []byte   // set by create
 	file      vfs.File // replaces mapping if the marker is on a disk
@@ -152,17 +152,6 @@ func (m *marker) rewrite() error {
 	if err := m.writeFile(unreachableEnd); err != nil {
 		return errors.Join(err, m.fileSystem.RemoveAll(m.path))
 	}
-	return nil
-}
-
-// changeDirectory deletes the file, which would prove a backup of this moment. rewrite then creates it in directory.
-func (m *marker) changeDirectory(directory string) error {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if err := m.fileSystem.RemoveAll(m.path); err != nil {
-		return err
-	}
-	m.directory, m.path = directory, filepath.Join(directory, filepath.Base(m.path))
 	return nil
 }
 
@@ -291,14 +280,11 @@ func (s *Store) DeleteRetiredMarkers(isRetired func(identity.NodeID) bool) {
 		if !isRetired(nodeID) {
 			return false
 		}
-		for _, directory := range []string{s.config.RuntimeDirectory, s.config.PreviousRuntimeDirectory} {
-			if path := getMarkerPath(directory, s.identity.ClusterID, nodeID); directory != "" {
-				s.runCleanup(func() error {
-					// A kill during create leaves the temporary file, which no later NodeID reuses.
-					return errors.Join(s.config.FS.RemoveAll(path), s.config.FS.RemoveAll(path+vfs.TemporarySuffix))
-				})
-			}
-		}
+		path := getMarkerPath(s.config.RuntimeDirectory, s.identity.ClusterID, nodeID)
+		s.runCleanup(func() error {
+			// A kill during create leaves the temporary file, which no later NodeID reuses.
+			return errors.Join(s.config.FS.RemoveAll(path), s.config.FS.RemoveAll(path+vfs.TemporarySuffix))
+		})
 		return true
 	})
 }

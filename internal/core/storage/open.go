@@ -53,7 +53,6 @@ func openStore(config Config) (*Store, error) {
 	for _, runStep := range []func() error{
 		store.loadIdentity,
 		store.createDirectories,
-		store.adoptPreviousMarker,
 		store.loadView,
 		store.refreshUsage,
 		store.loadReplicaDirectories,

@@ -4,8 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"io/fs"
-	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -40,47 +38,6 @@ func TestMarkerThatAFailureHasDeletedStaysDeleted(t *testing.T) {
 	node.store.Fail(errors.New("sync failed"))
 	node.simulator.RunFor(2 * maintenanceInterval)
 	require.Empty(t, node.listPaths(vfstest.RuntimeDirectory))
-}
-
-// restartWithNewRuntimeDirectory makes vfstest.RuntimeDirectory, which startProcess uses, that of the first release.
-func (n *testNode) restartWithNewRuntimeDirectory(isDowngradable bool) {
-	n.killProcess()
-	config := n.newConfig()
-	config.RuntimeDirectory, config.PreviousRuntimeDirectory = "/tmp/runtime", vfstest.RuntimeDirectory
-	var err error
-	n.store, err = Open(config)
-	require.NoError(n.t, err)
-	n.store.SetDowngradable(isDowngradable)
-	n.finishBackgroundWork()
-}
-
-func TestDowngradeLeavesNoMarkerThatProvesABackup(t *testing.T) {
-	node, replica := startNodeWithEntries(t)
-	node.restartWithNewRuntimeDirectory(false) // as on a node that has joined with this release
-	node.restartWithNewRuntimeDirectory(true)
-	backup := node.fileSystem.Backup(dataDirectory)
-
-	node.restartProcess()
-	isDowngradeUnproven := replica.openStorage().State.HardState.IsRecovering
-	replica.appendEntries(1)
-	node.syncWAL()
-	node.store.Fail(errors.New("sync failed"))
-
-	node.fileSystem.Restore(backup)
-	node.restartWithNewRuntimeDirectory(true)
-	require.True(t, node.loadStored(1).State.HardState.IsRecovering)
-	require.False(t, isDowngradeUnproven)
-}
-
-func TestMarkerInThePreviousRuntimeDirectoryIsMovedAndKeepsItsProof(t *testing.T) {
-	node := startJoinedNode(t)
-	node.addReplica(1)
-	node.syncWAL()
-	for range 2 {
-		node.restartWithNewRuntimeDirectory(false)
-		require.False(t, node.loadStored(1).State.HardState.IsRecovering)
-		require.Empty(t, node.listPaths(vfstest.RuntimeDirectory))
-	}
 }
 
 func TestRuntimeDirectoryThatFailsItsCheckIsRefused(t *testing.T) {
@@ -141,23 +98,4 @@ func TestMarkerOnADiskIsWrittenOffTheLoopBeforeTheAcknowledgement(t *testing.T) 
 	node.fileSystem.Restore(backup)
 	node.restartProcess()
 	require.True(t, node.loadStored(1).State.HardState.IsRecovering)
-}
-
-func TestMarkerMovesAfterTheRuntimeDirectoryHasSpaceAgain(t *testing.T) {
-	node, replica := startNodeWithEntries(t)
-	node.restartWithNewRuntimeDirectory(false)
-	node.fileSystem.SetFault(func(operation vfstest.Operation, path string) error {
-		if operation == vfstest.OperationWrite && strings.HasPrefix(path, vfstest.RuntimeDirectory) {
-			return syscall.ENOSPC
-		}
-		return nil
-	})
-	node.store.SetDowngradable(true)
-	node.finishBackgroundWork()
-	require.Empty(t, node.failures)
-
-	node.fileSystem.SetFault(nil)
-	node.simulator.RunFor(2 * maintenanceInterval)
-	node.restartProcess()
-	require.False(t, replica.openStorage().State.HardState.IsRecovering)
 }

@@ -83,7 +83,6 @@ type Store struct {
 	// markerNodeIDs lists the other nodes of the cluster that had a marker in the
 	// runtime directory when this node created its own.
 	markerNodeIDs            []identity.NodeID
-	requestedMarkerDirectory string
 	truncated                truncatedLogs // nil without a damaged WAL
 	earlierWALNumbers        []int         // of the damaged WALs before the last one, ascending; constant after Open
 	hasDeletedDamagedWAL     bool

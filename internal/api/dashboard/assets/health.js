@@ -6,7 +6,7 @@ import { createFigure, createLink } from "./widgets.js";
 
 /** @param {api.Cluster} cluster */
 export function describeHealth(cluster) {
-  if (cluster.writes && !cluster.writes.working) {
+  if (!cluster.writes.working) {
     return { title: "Writes failing", severity: "critical", text: `${cluster.writes.summary}.` };
   }
   if (!cluster.controller_leader) {
@@ -16,24 +16,23 @@ export function describeHealth(cluster) {
       text: "Writes work as far as this node knows, but nothing is repaired.",
     };
   }
-  const writes = cluster.writes ? "Writes work." : "The controller's release does not report writes.";
   if (!cluster.available) {
-    return { title: "Unavailable", severity: "critical", text: `${writes} Some groups have no leader.` };
+    return { title: "Unavailable", severity: "critical", text: "Writes work. Some groups have no leader." };
   }
   if (cluster.under_replicated_group_count > 0) {
-    return { title: "Degraded", severity: "warning", text: `${writes} Some groups lack voters.` };
+    return { title: "Degraded", severity: "warning", text: "Writes work. Some groups lack voters." };
   }
   if (!cluster.healthy) {
     return {
       title: "Changing",
       severity: "info",
-      text: `${writes} Fully replicated, and healthy once the change ends.`,
+      text: "Writes work. Fully replicated, and healthy once the change ends.",
     };
   }
   return {
     title: "Healthy",
     severity: "ok",
-    text: `${writes} Fully replicated and ${cluster.balanced ? "balanced" : "not yet balanced"}.`,
+    text: `Writes work. Fully replicated and ${cluster.balanced ? "balanced" : "not yet balanced"}.`,
   };
 }
 

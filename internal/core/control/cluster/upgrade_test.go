@@ -15,8 +15,8 @@ import (
 )
 
 var (
-	oldVersions = version.Range{Min: 1, Max: 1}
-	newVersions = version.Range{Min: 1, Max: 2}
+	oldVersions = version.Range{Min: 1, Max: 3}
+	newVersions = version.Range{Min: 1, Max: 4}
 )
 
 func newClusterWithVersions(t *testing.T, versions version.Range) *coretest.Cluster {
@@ -46,10 +46,10 @@ func TestUpgradeIsFinalizedOnlyOnceEveryMemberSupportsIt(t *testing.T) {
 	last := c.Nodes[6]
 	restartWithVersions(last, oldVersions)
 	c.WaitUntilHealthy()
-	require.ErrorContains(t, finalizeUpgrade(c), `"host-7" runs release (devel), which does not support cluster version 2`)
+	require.ErrorContains(t, finalizeUpgrade(c), `"host-7" runs release (devel), which does not support cluster version 4`)
 	last.Kill()
 	require.ErrorContains(t, finalizeUpgrade(c), `"host-7" did not answer`)
-	require.EqualValues(t, 1, c.GetView().ClusterVersion)
+	require.EqualValues(t, 3, c.GetView().ClusterVersion)
 
 	last.Config.Versions = newVersions
 	last.Start()
@@ -57,7 +57,7 @@ func TestUpgradeIsFinalizedOnlyOnceEveryMemberSupportsIt(t *testing.T) {
 	require.NoError(t, finalizeUpgrade(c))
 	require.NoError(t, finalizeUpgrade(c))
 	for _, node := range c.Nodes {
-		c.WaitUntil("the node knows version 2", func() bool { return node.Agent.GetView().ClusterVersion == 2 })
+		c.WaitUntil("the node knows version 4", func() bool { return node.Agent.GetView().ClusterVersion == 4 })
 	}
 	workload.Finish()
 }
@@ -74,13 +74,13 @@ func TestFinalizationThatIsAbandonedDuringItsSurveyHasNoEffect(t *testing.T) {
 		isAbandoned = true
 	})
 	require.ErrorContains(t, err, "abandoned")
-	require.EqualValues(t, 1, c.GetView().ClusterVersion)
+	require.EqualValues(t, 3, c.GetView().ClusterVersion)
 }
 
 func TestNodeRefusesADataDirectoryOutsideItsVersions(t *testing.T) {
 	for expected, versions := range map[string]version.Range{
-		"the cluster has version 2, and the node supports 1; install a newer release":       oldVersions,
-		"the cluster has version 2, and the node supports 3 to 4; install an older release": {Min: 3, Max: 4},
+		"the cluster has version 4, and the node supports 1 to 3; install a newer release":  oldVersions,
+		"the cluster has version 4, and the node supports 5 to 6; install an older release": {Min: 5, Max: 6},
 	} {
 		c := newClusterWithVersions(t, newVersions)
 		var failure error
@@ -116,10 +116,10 @@ func TestOlderReleaseCannotJoin(t *testing.T) {
 
 func TestActivationIsRefusedAfterAJoinThatItsSurveyMissed(t *testing.T) {
 	view := newClusterWithVersions(t, oldVersions).GetView()
-	activation := metadata.ActivateVersion{Version: 2, LastNodeID: view.LastNodeID - 1}
+	activation := metadata.ActivateVersion{Version: 4, LastNodeID: view.LastNodeID - 1}
 	next, _, err := view.ApplyCommand(view.NewCommand(metadata.Operation{ActivateVersion: &activation}))
 	require.ErrorIs(t, err, metadata.ErrStale)
-	require.EqualValues(t, 1, next.ClusterVersion)
+	require.EqualValues(t, 3, next.ClusterVersion)
 }
 
 func TestNodeThatWasDowngradedAfterTheSurveyStops(t *testing.T) {
@@ -130,8 +130,22 @@ func TestNodeThatWasDowngradedAfterTheSurveyStops(t *testing.T) {
 	c.WaitUntilHealthy()
 	var failure error
 	c.Nodes[6].OnFailure = func(err error) { failure = err }
-	_, err := c.Submit(controller.Request{ActivateVersion: &metadata.ActivateVersion{Version: 2, LastNodeID: 7}})
+	_, err := c.Submit(controller.Request{ActivateVersion: &metadata.ActivateVersion{Version: 4, LastNodeID: 7}})
 	require.NoError(t, err)
 	c.WaitUntil("the node fails", func() bool { return failure != nil })
 	require.ErrorIs(t, failure, version.ErrUnsupported)
+}
+
+func TestNodeDoesNotRunBesideTheSecondRelease(t *testing.T) {
+	c := newClusterWithVersions(t, version.Range{Min: version.V1, Max: version.V2})
+	upgraded := c.Nodes[6]
+	restartWithVersions(upgraded, version.Supported)
+	c.Simulator.RunFor(10 * time.Second)
+	require.False(t, c.Nodes[0].Agent.IsLive(upgraded.Agent.GetNodeID()))
+
+	for _, node := range c.Nodes[:6] {
+		restartWithVersions(node, version.Supported)
+	}
+	c.WaitUntilHealthy()
+	require.NoError(t, finalizeUpgrade(c))
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/churnlog/churnlog/internal/base/identity"
-	"github.com/churnlog/churnlog/internal/base/version"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/data/catchup"
 	"github.com/churnlog/churnlog/internal/core/peer/health"
@@ -83,7 +82,7 @@ func (c *Controller) recordAdvancingTargets(targets []catchup.Progress) {
 
 // listIncomingMoves returns, by target, the groups whose open move has a majority that can advance it.
 func (c *Controller) listIncomingMoves() map[identity.NodeID][]metadata.Group {
-	if c.view.CountMoves() == 0 || c.view.ClusterVersion < version.V2 { // a node of version 1 reports no transfers
+	if c.view.CountMoves() == 0 {
 		return nil
 	}
 	incoming := map[identity.NodeID][]metadata.Group{}

@@ -33,11 +33,11 @@ type Report struct {
 	Observation health.Observation `cbor:"4,keyasint"`
 	// WallUnixMillis is a reading of the node's own wall clock.
 	WallUnixMillis int64 `cbor:"20,keyasint,omitempty"`
-	// WallJumpCount changes whenever the node has seen that clock jump. An earlier release omits it.
+	// WallJumpCount changes whenever the node has seen that clock jump.
 	WallJumpCount uint64 `cbor:"21,keyasint,omitempty"`
 	// Transfers are the copies that the node receives.
 	Transfers []catchup.Progress `cbor:"30,keyasint,omitempty"`
-	// AdvancingTargets is replica.Host.ListAdvancingTargets. An earlier release omits it.
+	// AdvancingTargets is replica.Host.ListAdvancingTargets.
 	AdvancingTargets []catchup.Progress `cbor:"31,keyasint,omitempty"`
 }
 
@@ -53,7 +53,7 @@ type DiskUsage struct {
 	TotalBytes int64 `cbor:"2,keyasint"`
 	// IsExhausted also covers inodes and quotas, which the sizes do not show.
 	IsExhausted bool `cbor:"3,keyasint,omitempty"`
-	// IsOutdated means that peers know of a later state of one of the node's sole replicas. An earlier release omits it.
+	// IsOutdated means that peers know of a later state of one of the node's sole replicas.
 	IsOutdated bool `cbor:"20,keyasint,omitempty"`
 }
 

@@ -40,9 +40,8 @@ type Status struct {
 	ReconfiguringGroupCount int `cbor:"11,keyasint"`
 
 	// Nodes is sorted by name, then newest incarnation first.
-	Nodes []NodeStatus `cbor:"12,keyasint"`
-	// Writes is nil if the controller leader runs a release that does not report it.
-	Writes *WriteStatus `cbor:"13,keyasint"`
+	Nodes  []NodeStatus `cbor:"12,keyasint"`
+	Writes WriteStatus  `cbor:"13,keyasint"`
 }
 
 // NodeStatus describes one member.

@@ -126,7 +126,7 @@ func (s *survey) summarize(plan placement.Plan) Status {
 		UnderReplicatedGroupCount: s.underReplicated.count,
 		ReconfiguringGroupCount:   s.reconfiguring.count,
 		Nodes:                     s.inspectNodes(),
-		Writes:                    new(s.writes),
+		Writes:                    s.writes,
 	}
 	status.Warnings = append(append(s.describeUnhealthyNodes(status.Nodes), describeClocks(status.Nodes)...), s.warnings...)
 	s.evaluateConditions(&status, plan)

@@ -41,7 +41,7 @@ func TestStatusCountsPartitionsBelowMinInSyncReplicas(t *testing.T) {
 		return s.summarize(placement.Plan{InternalReplicaCount: 1})
 	}
 	applyOperation(metadata.Operation{ReportGroup: &metadata.ReportGroup{GroupID: groupID}})
-	require.Equal(t, &WriteStatus{PartitionCount: 1}, getStatus().Writes)
+	require.Equal(t, WriteStatus{PartitionCount: 1}, getStatus().Writes)
 
 	applyOperation(metadata.Operation{Recover: &metadata.Recover{
 		LostNodeIDs: []identity.NodeID{2, 3}, Groups: []metadata.GroupRestart{{GroupID: groupID, NodeIDs: []identity.NodeID{1}}},
@@ -49,6 +49,6 @@ func TestStatusCountsPartitionsBelowMinInSyncReplicas(t *testing.T) {
 	group, _ := view.GetGroup(groupID)
 	applyOperation(metadata.Operation{ReportGroup: &metadata.ReportGroup{GroupID: groupID, MoveVersion: group.Move.Version, MoveOutcome: raft.MoveCompleted}})
 	status := getStatus()
-	require.Equal(t, &WriteStatus{PartitionCount: 1, BelowMinQuorumCount: 1}, status.Writes)
+	require.Equal(t, WriteStatus{PartitionCount: 1, BelowMinQuorumCount: 1}, status.Writes)
 	require.Regexp(t, `min\.insync\.replicas[^:]*: events/0`, fmt.Sprint(status.Blockers))
 }

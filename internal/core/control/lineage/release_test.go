@@ -11,7 +11,7 @@ import (
 )
 
 func TestImageOfAnEarlierReleaseStopsBesideAFinalizedCluster(t *testing.T) {
-	f := newFixture(t, 1, 3, version.V2)
+	f := newFixture(t, 1, 3, version.V3)
 	restored := f.Nodes[0]
 	backup, earlierVersions := takeBackup(restored), restored.Config.Versions
 	for _, node := range f.Nodes {
@@ -19,7 +19,7 @@ func TestImageOfAnEarlierReleaseStopsBesideAFinalizedCluster(t *testing.T) {
 		node.Config.Versions = version.Supported
 		node.Start()
 	}
-	_, err := f.Submit(controller.Request{ActivateVersion: &metadata.ActivateVersion{Version: version.V3, LastNodeID: f.GetView().LastNodeID}})
+	_, err := f.Submit(controller.Request{ActivateVersion: &metadata.ActivateVersion{Version: version.V4, LastNodeID: f.GetView().LastNodeID}})
 	require.NoError(t, err)
 	f.WaitUntilHealthy()
 

@@ -61,9 +61,6 @@ func (r *disasterRun) runStep(result *survey, plan DisasterPlan, err error) {
 	if err == nil {
 		err = r.updateLostNodes(result, plan)
 	}
-	if err == nil && plan.needsOffsetReset() {
-		err = r.checkOffsetResetSupport(result)
-	}
 	if err == nil && !r.areLostNodesOff {
 		err = plan.checkNoSilentQuorum()
 	}

@@ -54,9 +54,6 @@ func (r *forkRun) startController(result *survey, err error) {
 	if err == nil {
 		err = result.checkAllAnswered()
 	}
-	if err == nil {
-		err = r.checkOffsetResetSupport(result)
-	}
 	if err != nil || !result.view.IsForking() {
 		r.finishStep(err)
 		return

@@ -74,45 +74,6 @@ func TestForkRefusesAnOldPositionOfAConsumerWithoutMembership(t *testing.T) {
 	})
 }
 
-var earlierVersions = version.Range{Min: version.V1, Max: version.V2}
-
-func upgradeNode(node *coretest.Node) { node.Config.Versions = version.Supported }
-
-func TestRecoveryRestartsNoPartitionBesideAnEarlierRelease(t *testing.T) {
-	t.Parallel()
-	f := newFixtureWithVersions(t, 1, shape{nodeCount: 4, partitionCount: 1, replicaCount: 1}, earlierVersions)
-	groupID := f.groupIDs[0]
-	f.createShard()
-	f.appendValue(f.Nodes, groupID, "lost")
-	require.NoError(t, f.commitOffset("ahead", nonMember, coordinator.Offset{PartitionID: groupID, Offset: 1}))
-	lost := f.listVoters(groupID)
-	survivors := omitNodes(f.Nodes, lost...)
-	runOnEach(survivors[1:], (*coretest.Node).Kill, upgradeNode, (*coretest.Node).Start, (*coretest.Node).WaitUntilReady)
-	runOnEach(lost, (*coretest.Node).Kill)
-
-	require.ErrorContains(t, f.applyDisaster(survivors[1], f.planDisaster(survivors[1]).LostNodeIDs), "earlier release")
-	require.Zero(t, f.getGroup(groupID).Origin.Generation)
-
-	runOnEach(survivors[:1], (*coretest.Node).Kill, upgradeNode, (*coretest.Node).Start, (*coretest.Node).WaitUntilReady)
-	f.runRecovery(survivors[1])
-	require.Zero(t, f.appendValue(f.Nodes, groupID, "new"))
-	f.requireOffsets("ahead", coordinator.Offset{PartitionID: groupID, LeaderEpoch: -1})
-}
-
-func TestForkWaitsForTheUpgradeOfAnEarlierRelease(t *testing.T) {
-	t.Parallel()
-	fork, offset := newForkBehindOffset(t, earlierVersions)
-	runOnEach(fork.Nodes[:3], upgradeNode)
-	fork.Nodes[3].Config.Versions = earlierVersions
-	runOnEach(fork.Nodes, (*coretest.Node).Start)
-	fork.Simulator.RunFor(5 * time.Second)
-	require.True(t, fork.Nodes[0].Agent.GetView().IsForking())
-
-	runOnEach(fork.Nodes[3:], (*coretest.Node).Kill, upgradeNode)
-	fork.startFork()
-	fork.requireOffsets("assigned", coordinator.Offset{PartitionID: offset.PartitionID, LeaderEpoch: -1})
-}
-
 func TestForkRefusesANegativeOffsetUntilTheReset(t *testing.T) {
 	t.Parallel()
 	fork, offset := newForkBehindOffset(t, version.Supported)

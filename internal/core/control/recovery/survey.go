@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/base/identity"
@@ -22,9 +21,6 @@ import (
 // The request of surveyMethod is the caller's view, which a node fetches if it is behind.
 var surveyMethod = transport.Method[identity.ViewPosition, nodeSurvey]{Name: "recovery.survey"}
 
-// ErrUpgradeRequired marks a recovery or a fork after which consumer groups could skip records.
-var ErrUpgradeRequired = errcode.New("upgrade_required", "nodes run an earlier release")
-
 var errNoView = fmt.Errorf("this node is empty or retired; set --admin to a node that has kept its data: %w", errcode.ErrUnavailable)
 
 type nodeSurvey struct {
@@ -37,11 +33,11 @@ type nodeSurvey struct {
 	StoredLastGroupID identity.GroupID `cbor:"20,keyasint,omitempty"`
 	// Disk is zero from a node that supports no cluster version above 2.
 	Disk controller.DiskUsage `cbor:"21,keyasint,omitzero"`
-	// MaxVersion is 0 from a node that supports no cluster version above 2.
+	// The third release refuses a recovery beside a node whose MaxVersion is below 3.
 	MaxVersion version.Number `cbor:"22,keyasint,omitempty"`
 	// RemovedNodes is the result of cluster.Agent.ListRemovedNodes.
 	RemovedNodes []metadata.Node `cbor:"23,keyasint,omitempty"`
-	// CanStoreTails is false from a node that would drop metadata.Group.UncommittedTails.
+	// CanStoreTails is always true. The third release records no uncommitted tail without it.
 	CanStoreTails bool `cbor:"40,keyasint,omitempty"`
 }
 
@@ -64,9 +60,8 @@ type Replica struct {
 	SilentPeers []string `cbor:"30,keyasint,omitempty"`
 	SizeBytes   int64    `cbor:"20,keyasint,omitempty"`
 	// UncommittedRecordCount is the number of records between the commit index and EndOffset.
-	UncommittedRecordCount int64 `cbor:"40,keyasint,omitempty"`
-	// Term is 0 from a node without CanStoreTails.
-	Term raft.Term `cbor:"41,keyasint,omitempty"`
+	UncommittedRecordCount int64     `cbor:"40,keyasint,omitempty"`
+	Term                   raft.Term `cbor:"41,keyasint,omitempty"`
 
 	// lacksSpace is set by the coordinator.
 	lacksSpace bool
@@ -214,21 +209,6 @@ func (s *survey) checkAbsentNodesAreDown() error {
 			return fmt.Errorf("%w: node %s is running, but did not answer; repair its connection or stop it: %s",
 				ErrNodeRunning, describeNode(s.view, nodeID), failure.Error())
 		}
-	}
-	return nil
-}
-
-// checkOffsetResetSupport fails if this node implements metadata.View.NeedsOffsetReset and a node of result does
-// not. That one would omit the reset as the controller's leader, and accept appends before it as a partition's.
-func (s *Service) checkOffsetResetSupport(result *survey) error {
-	var names []string
-	for _, nodeID := range result.listAnsweringNodes() {
-		if result.answers[nodeID].MaxVersion < min(version.V3, s.config.Agent.GetMaxVersion()) {
-			names = append(names, describeNode(result.view, nodeID))
-		}
-	}
-	if len(names) > 0 {
-		return fmt.Errorf("%w, which lets consumer groups skip records; restart %s with this release", ErrUpgradeRequired, strings.Join(names, ", "))
 	}
 	return nil
 }

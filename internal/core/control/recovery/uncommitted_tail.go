@@ -70,11 +70,4 @@ func isAcceptedByMajority(state Replica, replicas []Replica) bool {
 	return !state.Configuration.IsJoint() && 2*acceptedCount > len(voters)
 }
 
-func (s *survey) canStoreTails() bool {
-	for _, answer := range s.answers {
-		if !answer.CanStoreTails {
-			return false
-		}
-	}
-	return s.view.Supports(version.UncommittedTails)
-}
+func (s *survey) canStoreTails() bool { return s.view.Supports(version.UncommittedTails) }

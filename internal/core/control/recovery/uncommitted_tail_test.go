@@ -92,7 +92,7 @@ func TestRecoveryLowersOffsetsToTheStartOfAnUncommittedTail(t *testing.T) {
 
 func TestRecoveryAtClusterVersion2LowersOffsetsToTheStartOfAnUncommittedTail(t *testing.T) {
 	t.Parallel()
-	f := newTailFixture(t, earlierVersions)
+	f := newTailFixture(t, version.Range{Min: version.V1, Max: version.V2})
 	f.recoverFromDeposedLeader()
 	require.Empty(t, f.getGroup(f.groupIDs[0]).UncommittedTails)
 	positions := f.fetchPositions()
