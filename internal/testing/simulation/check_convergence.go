@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/churnlog/churnlog/internal/core/control/controller"
-	"github.com/churnlog/churnlog/internal/core/data/partition"
 	"github.com/churnlog/churnlog/internal/core/peer/health"
 )
 
@@ -31,7 +30,7 @@ func (s *simulation) checkConvergence() {
 			nextTrustAt = s.getTime() + trustDelay
 			s.trustWithoutDestroyedNodes()
 		}
-		return cmp.Or(s.operator.findUnfinishedWork(), s.findUnacknowledgedBatch(), s.findActiveConsumerGroup(), probe.findBlocker())
+		return cmp.Or(s.operator.findUnfinishedWork(), s.findUnfinishedWorkload(), probe.findBlocker())
 	}
 	s.waitUntil(checkConvergence, findUnfinishedWork)
 	s.waitUntil(checkTime, s.findStalledExpiry)
@@ -45,10 +44,10 @@ func (s *simulation) checkConvergence() {
 		p.checkHostMetadata()
 		for _, status := range p.Host.ListStatuses() {
 			s.replicas[status.ReplicaID].checkMachineState(status.AppliedIndex, status.Machine.TakeSnapshot().State())
-			if machine, isPartition := status.Machine.(*partition.Machine); isPartition {
-				s.checkServedRecords(&status, machine.GetOffsets())
-			}
 		}
+	}
+	for _, w := range s.workloads {
+		w.checkFinalState()
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/core/control/controller"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/core/raft"
 	"github.com/churnlog/churnlog/internal/core/service/coordinator"
 )
 
@@ -34,8 +35,22 @@ type consumer struct {
 	sync *coordinator.Sync
 }
 
-// startConsumers leaves some runs without shards, so that their few groups get all faults.
-func (s *simulation) startConsumers() {
+// consumerWorkload runs consumer groups.
+type consumerWorkload struct{ baseWorkload }
+
+func newConsumerWorkload(s *simulation) workload { return consumerWorkload{baseWorkload{s}} }
+
+func (w consumerWorkload) observeCommand(h *history, entry raft.Entry, _ bool) {
+	if _, isShard := h.reference.(*coordinator.Machine); isShard {
+		w.simulation.checkShardCommand(h, entry.Index)
+	}
+}
+
+func (w consumerWorkload) findUnfinishedWork() error { return w.simulation.findActiveConsumerGroup() }
+
+// start leaves some runs without shards, so that their few groups get all faults.
+func (w consumerWorkload) start() {
+	s := w.simulation
 	for groupIndex := range chooseOne(s.random, 0, 0, 1, 2) {
 		group := newConsumerGroup(fmt.Sprint("consumers-", groupIndex))
 		s.consumerGroups = append(s.consumerGroups, group)

@@ -63,7 +63,7 @@ func (d *drill) restartMachine(m *machine) {
 	chooseOne(s.random, m.killProcess, m.cutPower)()
 	p := m.newProcess()
 	exit := func() { p.scheduleExit(func() {}) }
-	environment, config := p.buildEnvironment(), p.buildConfig()
+	environment, config := p.buildArguments()
 	environment.OnRetired, environment.OnFailure = exit, func(error) { exit() }
 	config.JoinAddresses, config.Instrumentation = []string{d.joinHostName + peerPort}, replica.Instrumentation{}
 	var err error

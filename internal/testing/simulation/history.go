@@ -89,11 +89,8 @@ func (s *simulation) recordCommit(r *replicaRecord, entry raft.Entry) {
 	case raft.EntryCommand:
 		wasSealed := h.reference.IsSealed()
 		h.reference.Apply(uint64(entry.Term), entry.Data)
-		switch h.reference.(type) {
-		case *partition.Machine:
-			s.checkCommittedCommand(h, entry, wasSealed)
-		case *coordinator.Machine:
-			s.checkShardCommand(h, entry.Index)
+		for _, w := range s.workloads {
+			w.observeCommand(h, entry, wasSealed)
 		}
 	case raft.EntryConfiguration:
 		next, err := codec.Unmarshal[raft.Configuration](entry.Data)
@@ -136,5 +133,8 @@ func (s *simulation) handleViewChange(view *metadata.View, delta *metadata.Delta
 	}
 	for _, nodeID := range delta.DeletedNodes {
 		s.checkNodeRetirement(nodeID)
+	}
+	for _, w := range s.workloads {
+		w.observeView(previous, delta)
 	}
 }

@@ -74,9 +74,18 @@ func (p *process) buildEnvironment() core.Environment {
 	}
 }
 
+// buildArguments returns the arguments of core.Open.
+func (p *process) buildArguments() (core.Environment, core.Config) {
+	environment, config := p.buildEnvironment(), p.buildConfig()
+	for _, w := range p.machine.simulation.workloads {
+		w.configureProcess(p, &environment, &config)
+	}
+	return environment, config
+}
+
 func (m *machine) startProcess() {
 	s, p := m.simulation, m.newProcess()
-	opened, err := core.Open(p.buildEnvironment(), p.buildConfig())
+	opened, err := core.Open(p.buildArguments())
 	if err != nil {
 		p.handleRefusedStart(err)
 		return

@@ -70,7 +70,19 @@ type attempt struct {
 	isFinished bool
 }
 
-func (s *simulation) startProducers() {
+// appendWorkload runs the producers, and builds the record model of each partition.
+type appendWorkload struct{ baseWorkload }
+
+func newAppendWorkload(s *simulation) workload { return appendWorkload{baseWorkload{s}} }
+
+func (w appendWorkload) observeCommand(h *history, entry raft.Entry, wasSealed bool) {
+	if _, isPartition := h.reference.(*partition.Machine); isPartition {
+		w.simulation.checkCommittedCommand(h, entry, wasSealed)
+	}
+}
+
+func (w appendWorkload) start() {
+	s := w.simulation
 	for range s.scenario.producerCount {
 		p := &producer{simulation: s}
 		s.producers = append(s.producers, p)
@@ -187,8 +199,8 @@ func (p *producer) encodeAppend(b *batch, now time.Time) []byte {
 	return partition.EncodeAppendWithDigest(b.encoded, origin, digest, now)
 }
 
-func (s *simulation) findUnacknowledgedBatch() error {
-	for _, p := range s.producers {
+func (w appendWorkload) findUnfinishedWork() error {
+	for _, p := range w.simulation.producers {
 		if len(p.unacknowledged) > 0 {
 			return fmt.Errorf("group %d has not acknowledged %d batches", p.groupID, len(p.unacknowledged))
 		}

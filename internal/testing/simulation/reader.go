@@ -16,7 +16,24 @@ const (
 	maxReadRecords      = 50
 )
 
-func (s *simulation) startReaders() {
+// readWorkload reads records and metadata through every path of the core.
+type readWorkload struct{ baseWorkload }
+
+func newReadWorkload(s *simulation) workload { return readWorkload{baseWorkload{s}} }
+
+// checkFinalState reads all records of every replica.
+func (w readWorkload) checkFinalState() {
+	for _, p := range w.simulation.listProcesses() {
+		for _, status := range p.Host.ListStatuses() {
+			if machine, isPartition := status.Machine.(*partition.Machine); isPartition {
+				w.simulation.checkServedRecords(&status, machine.GetOffsets())
+			}
+		}
+	}
+}
+
+func (w readWorkload) start() {
+	s := w.simulation
 	// A scenario with few appends has few reads too, so that its groups become idle.
 	s.repeatAction(s.scenario.appendInterval, s.readPartitions)
 	s.repeatAction(2*s.scenario.appendInterval, s.readThroughAnyNode)

@@ -55,6 +55,7 @@ type Result struct {
 }
 
 type simulation struct {
+	seed      uint64
 	scenario  scenario
 	simulator *schedtest.Simulator
 	fabric    *networktest.Fabric
@@ -64,6 +65,7 @@ type simulation struct {
 	machines  []*machine
 	hostNames hostNamePool
 	operator  *operator
+	workloads []workload
 	producers []*producer
 	// attempts has every append that a producer sent, by the hash of its command.
 	attempts map[uint64]*attempt
@@ -113,6 +115,7 @@ func Run(seed uint64, logOutput io.Writer) Result {
 func newSimulation(seed uint64, logOutput io.Writer) *simulation {
 	simulator := schedtest.NewSimulator(seed)
 	s := &simulation{
+		seed:      seed,
 		scenario:  drawScenario(simulator.NewRandom()),
 		simulator: simulator,
 		fabric:    networktest.NewFabric(simulator),
@@ -125,6 +128,9 @@ func newSimulation(seed uint64, logOutput io.Writer) *simulation {
 		counts:    make([]uint64, len(counterNames)),
 	}
 	s.fabric.KeepAliveTimeout = convergenceTimeout / 2
+	for _, newWorkload := range workloadFactories {
+		s.workloads = append(s.workloads, newWorkload(s))
+	}
 	return s
 }
 
@@ -141,9 +147,9 @@ func (s *simulation) runPhases() (violation *Violation) {
 	s.logger.Info("scenario", "settings", fmt.Sprintf("%+v", s.scenario))
 	s.createCluster()
 	s.startOperator()
-	s.startProducers()
-	s.startReaders()
-	s.startConsumers()
+	for _, w := range s.workloads {
+		w.start()
+	}
 	s.runFor(s.scenario.warmUpTime)
 
 	s.startFaults()
@@ -200,6 +206,9 @@ func (s *simulation) runUntil(timeout time.Duration, isDone func() bool) (hasFin
 			s.auditClocks()
 			s.auditDrill()
 			s.discardUninformedCopy()
+			for _, w := range s.workloads {
+				w.audit()
+			}
 		}
 	}
 	return hasFinished
@@ -222,9 +231,14 @@ func (s *simulation) getTime() time.Duration { return s.simulator.GetElapsed() }
 
 // repeatAction runs action for the rest of the run, at random intervals of at least a millisecond.
 func (s *simulation) repeatAction(meanInterval time.Duration, action func()) {
+	s.repeatActionWith(s.random, meanInterval, action)
+}
+
+// repeatActionWith is repeatAction with intervals from random.
+func (s *simulation) repeatActionWith(random *rand.Rand, meanInterval time.Duration, action func()) {
 	var runAction func()
 	scheduleAction := func() {
-		s.simulator.Schedule(time.Millisecond+time.Duration(s.random.Int64N(int64(2*meanInterval))), runAction)
+		s.simulator.Schedule(time.Millisecond+time.Duration(random.Int64N(int64(2*meanInterval))), runAction)
 	}
 	runAction = func() {
 		scheduleAction()
