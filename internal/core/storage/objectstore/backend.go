@@ -1,7 +1,7 @@
 // Package objectstore connects the core to a bucket or a shared directory.
 //
 // A Backend is the blocking interface that a platform package implements. The core
-// calls it only through a Client, which runs each request on a queue of its own and
+// calls it only through a Pool, which runs each request on a queue of its own and
 // delivers the result on the event loop.
 package objectstore
 

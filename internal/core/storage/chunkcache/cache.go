@@ -1,0 +1,234 @@
+// Package chunkcache serves reads of immutable objects from memory, without blocking.
+//
+// A read that misses returns a Miss and starts to load its range. The reader repeats it
+// when the load has ended. Loads start in FIFO order, and each reserves its whole range at
+// once. The range then stays pinned until it is read, so readers make progress even if their
+// ranges together exceed the cache.
+package chunkcache
+
+import (
+	"cmp"
+	"container/list"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/gammazero/deque"
+
+	"github.com/churnlog/churnlog/internal/base/errcode"
+	"github.com/churnlog/churnlog/internal/base/sched"
+)
+
+const (
+	defaultChunkBytes    = 1 << 20
+	defaultCapacityBytes = 128 << 20
+	// prefetchChunkCount is how far the cache loads ahead of a sequential reader.
+	prefetchChunkCount = 8
+	// pinTimeout ends the pin of a chunk whose reader has not returned.
+	pinTimeout = 5 * time.Second
+	// failureTimeout is how long reads get the error of a load, instead of starting another.
+	failureTimeout = time.Second
+	// idleTimeout frees a chunk that nobody has read.
+	idleTimeout    = 30 * time.Second
+	expiryInterval = 500 * time.Millisecond
+	// maxWaitingMissCount bounds the ranges that wait for space.
+	maxWaitingMissCount = 1 << 16
+)
+
+var errOverloaded = fmt.Errorf("%d reads of remote segments are waiting: %w", maxWaitingMissCount, errcode.ErrUnavailable)
+
+// Object is the key and the size of an object whose bytes never change.
+type Object struct {
+	Key       string
+	SizeBytes int64
+}
+
+// Config holds the dependencies of a Cache.
+type Config struct {
+	Loop sched.Queue
+	// LoadRange starts to fill destination. It and done are called on Loop, in separate tasks.
+	LoadRange func(key string, position int64, destination []byte, done func(error))
+	// Zero selects the default of each size.
+	ChunkBytes, CapacityBytes int64
+}
+
+// Stats holds the gauges and counters of a Cache.
+type Stats struct {
+	CachedBytes int64
+	// MissCount is the number of ranges for which readers have waited.
+	MissCount   uint64
+	LoadedBytes uint64
+}
+
+// Cache is safe for concurrent use. An empty Cache has no timer.
+type Cache struct {
+	config Config
+	// maintenance starts loads and expires chunks. Only Loop uses it.
+	maintenance *sched.Trigger
+
+	mutex  sync.Mutex
+	chunks map[chunkID]*chunk
+	// Invariant: a chunk is in pinned or evictable unless it is loading or has misses. Both lists are ordered by updatedAt.
+	pinned, evictable list.List
+	evictableBytes    int64
+	// unstartedLoads are the loading chunks that Loop has yet to pass to Config.LoadRange.
+	unstartedLoads []*chunk
+	misses         map[chunkRange]*Miss
+	waitingMisses  deque.Deque[*Miss]
+	// failures has the objects whose load has failed within failureTimeout.
+	failures map[string]failure
+	isPosted bool
+	stats    Stats
+}
+
+type chunkID struct {
+	key   string
+	index int64
+}
+
+type chunkRange struct {
+	object                Object
+	firstIndex, lastIndex int64
+}
+
+type chunk struct {
+	id        chunkID
+	sizeBytes int64
+	data      []byte // nil while the chunk is loading; never modified afterward
+	// owner is the list that has element, or nil.
+	owner     *list.List
+	element   *list.Element
+	updatedAt time.Time
+	// misses are the unfinished ones that have reserved the chunk.
+	misses []*Miss
+}
+
+type failure struct {
+	err      error
+	deadline time.Time
+}
+
+// New returns an empty Cache.
+func New(config Config) *Cache {
+	config.ChunkBytes, config.CapacityBytes = cmp.Or(config.ChunkBytes, defaultChunkBytes), cmp.Or(config.CapacityBytes, defaultCapacityBytes)
+	cache := &Cache{config: config, chunks: map[chunkID]*chunk{}, misses: map[chunkRange]*Miss{}, failures: map[string]failure{}}
+	cache.maintenance = sched.NewTrigger(config.Loop, cache.runMaintenance)
+	return cache
+}
+
+// ReadAt fills destination with the bytes of object from position on. The error is a *Miss if
+// that needs a load, or else the cause for which a recent load of the object has failed.
+func (c *Cache) ReadAt(object Object, position int64, destination []byte) error {
+	end, chunkBytes := position+int64(len(destination)), c.config.ChunkBytes
+	if position < 0 || end > object.SizeBytes {
+		return fmt.Errorf("bytes %d to %d of %q exceed its size of %d: %w", position, end, object.Key, object.SizeBytes, errcode.ErrInvalidArgument)
+	}
+	if len(destination) == 0 {
+		return nil
+	}
+	parts, err := c.findChunks(chunkRange{object: object, firstIndex: position / chunkBytes, lastIndex: (end - 1) / chunkBytes})
+	skippedBytes := position % chunkBytes
+	for _, part := range parts {
+		destination, skippedBytes = destination[copy(destination, part[skippedBytes:]):], 0
+	}
+	return err
+}
+
+// ReportDamage drops the chunks of object, whose reads then fail with err as after a failed load.
+func (c *Cache) ReportDamage(object Object, err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for index := int64(0); index*c.config.ChunkBytes < object.SizeBytes; index++ {
+		if cached := c.chunks[chunkID{object.Key, index}]; cached != nil && cached.owner != nil {
+			c.dropLocked(cached)
+		}
+	}
+	c.recordFailureLocked(object.Key, err)
+	c.postMaintenanceLocked()
+}
+
+// GetStats returns the current statistics.
+func (c *Cache) GetStats() Stats {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.stats
+}
+
+// Close stops the timer. It runs on the loop.
+func (c *Cache) Close() { c.maintenance.Stop() }
+
+func (c *Cache) findChunks(requested chunkRange) ([][]byte, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	key := requested.object.Key
+	parts := make([][]byte, 0, requested.lastIndex-requested.firstIndex+1)
+	for index := requested.firstIndex; index <= requested.lastIndex; index++ {
+		cached := c.chunks[chunkID{key, index}]
+		if cached == nil || cached.data == nil {
+			return nil, c.recordMissLocked(requested)
+		}
+		parts = append(parts, cached.data)
+	}
+	for index := requested.firstIndex; index <= requested.lastIndex; index++ {
+		if cached := c.chunks[chunkID{key, index}]; len(cached.misses) == 0 {
+			c.moveLocked(cached, &c.evictable)
+		}
+	}
+	if c.prefetchLocked(requested); c.waitingMisses.Len() > 0 {
+		c.postMaintenanceLocked()
+	}
+	return parts, nil
+}
+
+func (c *Cache) recordMissLocked(requested chunkRange) error {
+	if recent, hasFailed := c.failures[requested.object.Key]; hasFailed {
+		return recent.err
+	}
+	if miss := c.misses[requested]; miss != nil {
+		return miss
+	}
+	if c.waitingMisses.Len() >= maxWaitingMissCount {
+		return errOverloaded
+	}
+	miss := &Miss{requested: requested, loaded: make(chan struct{})}
+	c.misses[requested] = miss
+	c.waitingMisses.PushBack(miss)
+	c.stats.MissCount++
+	c.postMaintenanceLocked()
+	return miss
+}
+
+func (c *Cache) recordFailureLocked(key string, err error) {
+	c.failures[key] = failure{err: err, deadline: c.config.Loop.Now().Add(failureTimeout)}
+}
+
+// moveLocked makes cached the newest element of destination. nil removes it from its list.
+func (c *Cache) moveLocked(cached *chunk, destination *list.List) {
+	if cached.owner == &c.evictable {
+		c.evictableBytes -= cached.sizeBytes
+	}
+	if cached.owner != nil {
+		cached.owner.Remove(cached.element)
+	}
+	if cached.owner = destination; destination != nil {
+		cached.element, cached.updatedAt = destination.PushBack(cached), c.config.Loop.Now()
+	}
+	if destination == &c.evictable {
+		c.evictableBytes += cached.sizeBytes
+	}
+}
+
+func (c *Cache) dropLocked(cached *chunk) {
+	c.moveLocked(cached, nil)
+	delete(c.chunks, cached.id)
+	c.stats.CachedBytes -= cached.sizeBytes
+}
+
+func (c *Cache) getReservedBytesLocked() int64 { return c.stats.CachedBytes - c.evictableBytes }
+
+// GetMiss returns the Miss in the chain of err, or nil.
+func GetMiss(err error) *Miss {
+	miss, _ := errors.AsType[*Miss](err)
+	return miss
+}

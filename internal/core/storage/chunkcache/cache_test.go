@@ -1,0 +1,137 @@
+package chunkcache_test
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/churnlog/churnlog/internal/base/sched"
+	"github.com/churnlog/churnlog/internal/base/sched/schedtest"
+	"github.com/churnlog/churnlog/internal/core/storage/chunkcache"
+)
+
+const (
+	chunkBytes  = 100
+	objectBytes = 40*chunkBytes + 7
+	loadLatency = 30 * time.Millisecond
+)
+
+type fixture struct {
+	*chunkcache.Cache
+	t         *testing.T
+	simulator *schedtest.Simulator
+	loop      sched.Queue
+	loadCount int
+	loadErr   error
+}
+
+func newFixture(t *testing.T, seed uint64, capacityChunkCount int64) *fixture {
+	f := &fixture{t: t, simulator: schedtest.NewSimulator(seed)}
+	f.loop = f.simulator.NewProcess().NewQueue("loop")
+	f.Cache = chunkcache.New(chunkcache.Config{
+		Loop: f.loop, ChunkBytes: chunkBytes, CapacityBytes: capacityChunkCount * chunkBytes,
+		LoadRange: func(key string, position int64, destination []byte, done func(error)) {
+			f.loadCount++
+			copy(destination, generateBytes(key, position, len(destination)))
+			f.loop.PostAfter(loadLatency, func() { done(f.loadErr) })
+		},
+	})
+	return f
+}
+
+func generateBytes(key string, position int64, sizeBytes int) []byte {
+	content := make([]byte, sizeBytes)
+	for index := range content {
+		content[index] = byte((position+int64(index))%251) ^ key[len(key)-1]
+	}
+	return content
+}
+
+// startReader reads an object in order. It repeats a missed read only after delay.
+func (f *fixture) startReader(key string, getReadBytes func() int, delay time.Duration, done func()) {
+	var readFrom func(position int64, sizeBytes int, hasMissed bool)
+	readFrom = func(position int64, sizeBytes int, hasMissed bool) {
+		buffer := make([]byte, min(int64(sizeBytes), objectBytes-position))
+		err := f.ReadAt(chunkcache.Object{Key: key, SizeBytes: objectBytes}, position, buffer)
+		if miss := chunkcache.GetMiss(err); miss != nil {
+			require.False(f.t, hasMissed, "a loaded range was evicted before its read")
+			miss.Notify(func() { f.loop.PostAfter(delay, func() { readFrom(position, sizeBytes, true) }) })
+			return
+		}
+		require.NoError(f.t, err)
+		require.Equal(f.t, generateBytes(key, position, len(buffer)), buffer)
+		if position += int64(len(buffer)); position == objectBytes {
+			done()
+		} else {
+			f.loop.Post(func() { readFrom(position, getReadBytes(), false) })
+		}
+	}
+	readFrom(0, getReadBytes(), false)
+}
+
+func TestSequentialReaderLoadsEachChunkOnceAndAhead(t *testing.T) {
+	f, isFinished := newFixture(t, 1, 32), false
+	f.startReader("a", func() int { return 90 }, 0, func() { isFinished = true })
+	require.True(t, f.simulator.RunUntil(7*loadLatency, func() bool { return isFinished }), "41 chunks need 5 or 6 rounds of 8")
+	require.Equal(t, 41, f.loadCount)
+
+	f.simulator.RunFor(time.Minute)
+	require.Zero(t, f.GetStats().CachedBytes)
+	eventCount := f.simulator.CountEvents()
+	f.simulator.RunFor(time.Minute)
+	require.Equal(t, eventCount, f.simulator.CountEvents(), "an empty cache has no timer")
+}
+
+func TestReadersWhoseRangesExceedTheCacheFinish(t *testing.T) {
+	const readerCount, capacityChunkCount = 20, 6
+	for seed := range uint64(10) {
+		f, finishedCount, random := newFixture(t, seed, capacityChunkCount), 0, rand.New(rand.NewPCG(seed, 0))
+		for index := range readerCount {
+			f.startReader(fmt.Sprintf("%c", 'a'+index), func() int { return 1 + random.IntN(4*chunkBytes) }, loadLatency*time.Duration(random.IntN(4)), func() { finishedCount++ })
+		}
+		require.True(t, f.simulator.RunUntil(10*time.Minute, func() bool {
+			return finishedCount == readerCount || f.GetStats().CachedBytes > (capacityChunkCount+capacityChunkCount/2)*chunkBytes
+		}))
+		require.Equal(t, readerCount, finishedCount)
+	}
+}
+
+func TestRangeAboveTheCapacityIsLoadedAlone(t *testing.T) {
+	f, isFinished := newFixture(t, 1, 4), false
+	f.startReader("a", func() int { return objectBytes }, 0, func() { isFinished = true })
+	require.True(t, f.simulator.RunUntil(time.Second, func() bool { return isFinished }))
+}
+
+func TestPinOfAnAbsentReaderExpires(t *testing.T) {
+	f, isFinished := newFixture(t, 1, 4), false
+	require.NotNil(t, chunkcache.GetMiss(f.ReadAt(chunkcache.Object{Key: "absent", SizeBytes: objectBytes}, 0, make([]byte, 4*chunkBytes))))
+	f.startReader("a", func() int { return chunkBytes }, 0, func() { isFinished = true })
+	require.True(t, f.simulator.RunUntil(10*time.Second, func() bool { return isFinished }))
+}
+
+func TestFailuresAndDamageAreReportedBrieflyAndThenLoadedAgain(t *testing.T) {
+	f, object, errLoad := newFixture(t, 1, 32), chunkcache.Object{Key: "a", SizeBytes: chunkBytes}, errors.New("load failed")
+	read := func() error {
+		if miss := chunkcache.GetMiss(f.ReadAt(object, 0, make([]byte, 1))); miss != nil {
+			require.True(t, f.simulator.RunUntil(time.Second, miss.IsFinished))
+		}
+		return f.ReadAt(object, 0, make([]byte, 1))
+	}
+	f.loadErr = errLoad
+	require.ErrorIs(t, read(), errLoad)
+	f.loadErr = nil
+	require.ErrorIs(t, read(), errLoad)
+	f.simulator.RunFor(2 * time.Second)
+	require.NoError(t, read())
+	require.Equal(t, 2, f.loadCount)
+
+	f.ReportDamage(object, errLoad)
+	require.ErrorIs(t, read(), errLoad)
+	f.simulator.RunFor(2 * time.Second)
+	require.NoError(t, read())
+	require.Equal(t, 3, f.loadCount)
+}

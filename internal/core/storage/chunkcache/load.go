@@ -1,0 +1,167 @@
+package chunkcache
+
+import (
+	"container/list"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/base/sched"
+)
+
+func (c *Cache) postMaintenanceLocked() {
+	if !c.isPosted {
+		c.isPosted = true
+		c.config.Loop.Post(c.maintenance.Schedule)
+	}
+}
+
+func (c *Cache) runMaintenance() {
+	c.mutex.Lock()
+	c.expireLocked(c.config.Loop.Now())
+	finished := c.admitMissesLocked()
+	loads, isEmpty := c.unstartedLoads, len(c.chunks) == 0 && len(c.failures) == 0
+	c.unstartedLoads, c.isPosted = nil, false
+	c.mutex.Unlock()
+
+	if !isEmpty {
+		c.maintenance.ScheduleAfter(expiryInterval)
+	}
+	for _, loading := range loads {
+		data := make([]byte, loading.sizeBytes)
+		c.config.LoadRange(loading.id.key, loading.id.index*c.config.ChunkBytes, data, func(err error) { c.finishLoad(loading, data, err) })
+	}
+	for _, miss := range finished {
+		miss.finish()
+	}
+}
+
+func (c *Cache) expireLocked(now time.Time) {
+	getExpired := func(chunks *list.List, timeout time.Duration) *chunk {
+		if oldest := chunks.Front(); oldest != nil && now.Sub(oldest.Value.(*chunk).updatedAt) >= timeout {
+			return oldest.Value.(*chunk)
+		}
+		return nil
+	}
+	for expired := getExpired(&c.pinned, pinTimeout); expired != nil; expired = getExpired(&c.pinned, pinTimeout) {
+		c.moveLocked(expired, &c.evictable)
+	}
+	for expired := getExpired(&c.evictable, idleTimeout); expired != nil; expired = getExpired(&c.evictable, idleTimeout) {
+		c.dropLocked(expired)
+	}
+	maps.DeleteFunc(c.failures, func(_ string, recent failure) bool { return sched.IsDue(recent.deadline, now) })
+}
+
+// admitMissesLocked reserves the ranges of the oldest misses, and returns those that need no load.
+// A range that exceeds the capacity is admitted alone.
+func (c *Cache) admitMissesLocked() (finished []*Miss) {
+	for c.waitingMisses.Len() > 0 {
+		miss := c.waitingMisses.Front()
+		requested := miss.requested
+		reservedBytes, addedBytes := c.getReservedBytesLocked(), int64(0)
+		for index := requested.firstIndex; index <= requested.lastIndex; index++ {
+			if cached := c.chunks[chunkID{requested.object.Key, index}]; cached == nil || cached.owner == &c.evictable {
+				addedBytes += c.getChunkBytes(requested.object, index)
+			}
+		}
+		if addedBytes > 0 && reservedBytes > 0 && reservedBytes+addedBytes > c.config.CapacityBytes {
+			break
+		}
+		_ = c.waitingMisses.PopFront()
+		for index := requested.firstIndex; index <= requested.lastIndex; index++ {
+			cached := c.ensureChunkLocked(requested.object, index)
+			c.moveLocked(cached, nil)
+			cached.misses, miss.chunks = append(cached.misses, miss), append(miss.chunks, cached)
+		}
+		if c.prefetchLocked(requested); miss.isLoaded() {
+			c.releaseMissLocked(miss)
+			finished = append(finished, miss)
+		}
+	}
+	c.evictLocked()
+	return finished
+}
+
+// prefetchLocked loads ahead of a read that starts an object or continues a cached chunk. It leaves half
+// of the capacity to the ranges for which readers wait, because its reader may never return.
+func (c *Cache) prefetchLocked(read chunkRange) {
+	object := read.object
+	isSequential := read.firstIndex == 0 || read.lastIndex > read.firstIndex || c.chunks[chunkID{object.Key, read.firstIndex - 1}] != nil
+	if _, hasFailed := c.failures[object.Key]; hasFailed || !isSequential || c.waitingMisses.Len() > 0 {
+		return
+	}
+	for index := read.lastIndex + 1; index <= read.lastIndex+prefetchChunkCount && index*c.config.ChunkBytes < object.SizeBytes; index++ {
+		if c.getReservedBytesLocked()+c.config.ChunkBytes > c.config.CapacityBytes/2 {
+			break
+		}
+		c.ensureChunkLocked(object, index)
+	}
+	if len(c.unstartedLoads) > 0 {
+		c.postMaintenanceLocked()
+	}
+}
+
+func (c *Cache) getChunkBytes(object Object, index int64) int64 {
+	return min(c.config.ChunkBytes, object.SizeBytes-index*c.config.ChunkBytes)
+}
+
+func (c *Cache) ensureChunkLocked(object Object, index int64) *chunk {
+	id := chunkID{object.Key, index}
+	if c.chunks[id] == nil {
+		c.chunks[id] = &chunk{id: id, sizeBytes: c.getChunkBytes(object, index)}
+		c.stats.CachedBytes += c.chunks[id].sizeBytes
+		c.unstartedLoads = append(c.unstartedLoads, c.chunks[id])
+	}
+	return c.chunks[id]
+}
+
+func (c *Cache) evictLocked() {
+	for c.stats.CachedBytes > c.config.CapacityBytes && c.evictable.Len() > 0 {
+		c.dropLocked(c.evictable.Front().Value.(*chunk))
+	}
+}
+
+func (c *Cache) finishLoad(loading *chunk, data []byte, err error) {
+	c.mutex.Lock()
+	if err != nil {
+		c.dropLocked(loading)
+		c.recordFailureLocked(loading.id.key, err)
+	} else {
+		loading.data = data
+		c.stats.LoadedBytes += uint64(len(data))
+		c.pinLocked(loading)
+	}
+	var finished []*Miss
+	for _, miss := range slices.Clone(loading.misses) {
+		if err != nil || miss.isLoaded() {
+			c.releaseMissLocked(miss)
+			finished = append(finished, miss)
+		}
+	}
+	if c.mutex.Unlock(); err != nil {
+		c.maintenance.Schedule()
+	}
+	for _, miss := range finished {
+		miss.finish()
+	}
+}
+
+func (m *Miss) isLoaded() bool {
+	return !slices.ContainsFunc(m.chunks, func(reserved *chunk) bool { return reserved.data == nil })
+}
+
+// releaseMissLocked replaces the reservations of miss with pins.
+func (c *Cache) releaseMissLocked(miss *Miss) {
+	delete(c.misses, miss.requested)
+	for _, reserved := range miss.chunks {
+		reserved.misses = slices.DeleteFunc(reserved.misses, func(other *Miss) bool { return other == miss })
+		c.pinLocked(reserved)
+	}
+	miss.chunks = nil
+}
+
+func (c *Cache) pinLocked(cached *chunk) {
+	if cached.data != nil && len(cached.misses) == 0 {
+		c.moveLocked(cached, &c.pinned)
+	}
+}

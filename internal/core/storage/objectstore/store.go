@@ -1,0 +1,174 @@
+package objectstore
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"sync/atomic"
+
+	"github.com/churnlog/churnlog/internal/base/errcode"
+	"github.com/churnlog/churnlog/internal/base/identity"
+)
+
+var (
+	// ErrWrongStore marks a Location whose store-id is missing or differs from the cluster's.
+	ErrWrongStore = errcode.NewRetryable("wrong_object_store", "the location is not the cluster's object store")
+	// ErrDamaged marks an object whose bytes are not the uploaded ones.
+	ErrDamaged = errcode.NewRetryable("object_damaged", "the object is damaged")
+)
+
+// maxStoreIDBytes bounds the read of a store-id.
+const maxStoreIDBytes = 64
+
+// Store is an immutable handle of one Location.
+type Store struct {
+	Location Location
+	// ID is the expected content of the object store-id. It tells this store from another
+	// bucket, and from a directory that is local to each node.
+	ID identity.Token
+
+	backend Backend
+	openErr error
+}
+
+// NewStore does no I/O. If open is nil or fails, so does every request.
+func NewStore(open Opener, location Location, id identity.Token) *Store {
+	store := &Store{Location: location, ID: id, openErr: fmt.Errorf("%w: this node has no backend", ErrDenied)}
+	if open != nil {
+		store.backend, store.openErr = open(location)
+	}
+	return store
+}
+
+// Session is the access of one operation of a Pool to its Store. Its methods block.
+type Session struct {
+	ctx   context.Context
+	store *Store
+	// progress increases with every finished request and every part of a body.
+	progress atomic.Uint64
+}
+
+// PutStream is Backend.PutObject.
+func (s *Session) PutStream(key string, body io.Reader, sizeBytes int64) error {
+	defer s.progress.Add(1)
+	return s.store.backend.PutObject(s.ctx, key, progressReader{body, s}, sizeBytes)
+}
+
+// PutBytes is Backend.PutObject.
+func (s *Session) PutBytes(key string, content []byte) error {
+	return s.PutStream(key, bytes.NewReader(content), int64(len(content)))
+}
+
+func (s *Session) readBody(key string, position, maxBytes int64, read func(io.Reader) error) error {
+	defer s.progress.Add(1)
+	body, err := s.store.backend.GetObject(s.ctx, key, position, maxBytes)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	return read(progressReader{body, s})
+}
+
+// GetBytes returns the first maxBytes of an object.
+func (s *Session) GetBytes(key string, maxBytes int64) (content []byte, err error) {
+	err = s.readBody(key, 0, maxBytes, func(body io.Reader) (err error) {
+		content, err = io.ReadAll(body)
+		return err
+	})
+	return content, err
+}
+
+// ReadRange fills destination from position on. The error wraps ErrDamaged if the object ends before.
+func (s *Session) ReadRange(key string, position int64, destination []byte) error {
+	return s.readBody(key, position, int64(len(destination)), func(body io.Reader) error {
+		_, err := io.ReadFull(body, destination)
+		if isShort := errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF); isShort && !errors.Is(err, ErrUnavailable) {
+			return fmt.Errorf("%w: %q has fewer than %d bytes", ErrDamaged, key, position+int64(len(destination)))
+		}
+		return err
+	})
+}
+
+// VerifySegment reads a whole object. The error wraps ErrDamaged unless it has sizeBytes and the digest in its key.
+func (s *Session) VerifySegment(key SegmentKey, sizeBytes int64) error {
+	return s.readBody(key.String(), 0, sizeBytes+1, func(body io.Reader) error {
+		hash := sha256.New()
+		actualBytes, err := io.Copy(hash, body)
+		if actual := Digest(hash.Sum(nil)); err == nil && (actualBytes != sizeBytes || actual != key.Digest) {
+			return fmt.Errorf("%w: %q: expected %d bytes, actual %d with digest %x", ErrDamaged, key, sizeBytes, actualBytes, actual)
+		}
+		return err
+	})
+}
+
+// VisitObjects calls visit for each object whose key has prefix, in the order of the keys.
+func (s *Session) VisitObjects(prefix string, visit func(ObjectInfo)) error {
+	for startAfter := ""; ; s.progress.Add(1) {
+		page, err := s.store.backend.ListObjects(s.ctx, prefix, startAfter)
+		if err != nil || len(page) == 0 {
+			return err
+		}
+		for _, object := range page {
+			if object.Key <= startAfter {
+				return fmt.Errorf("%w: the listing of %q is not in key order: %q follows %q", ErrDenied, prefix, object.Key, startAfter)
+			}
+			visit(object)
+			startAfter = object.Key
+		}
+	}
+}
+
+// DeleteObjects deletes any number of objects.
+func (s *Session) DeleteObjects(keys []string) error {
+	for ; len(keys) > 0; s.progress.Add(1) {
+		count := min(len(keys), MaxKeysPerRequest)
+		if err := s.store.backend.DeleteObjects(s.ctx, keys[:count]); err != nil {
+			return err
+		}
+		keys = keys[count:]
+	}
+	return nil
+}
+
+// ReadStoreID returns the content of store-id.
+func (s *Session) ReadStoreID() (identity.Token, error) {
+	content, err := s.GetBytes(storeIDKey, maxStoreIDBytes)
+	if err != nil {
+		return identity.Token{}, err
+	}
+	id, err := identity.ParseClusterID(string(bytes.TrimSpace(content)))
+	if err != nil {
+		return identity.Token{}, fmt.Errorf("%w: the object %s in %s is malformed", ErrWrongStore, storeIDKey, s.store.Location.URL)
+	}
+	return identity.Token(id), nil
+}
+
+// WriteStoreID creates or replaces store-id.
+func (s *Session) WriteStoreID(id identity.Token) error {
+	return s.PutBytes(storeIDKey, fmt.Appendf(nil, "%x\n", id[:]))
+}
+
+// CheckStoreID returns an error that wraps ErrWrongStore if store-id is missing or is not Store.ID.
+func (s *Session) CheckStoreID() error {
+	switch actual, err := s.ReadStoreID(); {
+	case errors.Is(err, ErrNotFound):
+		return fmt.Errorf("%w: %s has no object %s", ErrWrongStore, s.store.Location.URL, storeIDKey)
+	case err == nil && actual != s.store.ID:
+		return fmt.Errorf("%w: %s of %s: expected %x, actual %x", ErrWrongStore, storeIDKey, s.store.Location.URL, s.store.ID[:], actual[:])
+	default:
+		return err
+	}
+}
+
+type progressReader struct {
+	source  io.Reader
+	session *Session
+}
+
+func (r progressReader) Read(buffer []byte) (int, error) {
+	defer r.session.progress.Add(1)
+	return r.source.Read(buffer)
+}
