@@ -5,12 +5,12 @@ import "github.com/churnlog/churnlog/internal/core/storage/recordbatch"
 // FindEpochEnd returns the first retained offset whose leader epoch is above leaderEpoch,
 // or else the end offset, and whether a retained record has leaderEpoch. It searches the batches, so that
 // the partition needs no table that grows with each election. It may block, and is safe for concurrent use.
-func (m *Machine) FindEpochEnd(leaderEpoch int32) (endOffset int64, hasEpoch bool, err error) {
-	remaining := m.GetOffsets()
+func (r *Reader) FindEpochEnd(leaderEpoch int32) (endOffset int64, hasEpoch bool, err error) {
+	remaining := r.GetOffsets()
 	var batch recordbatch.Header
 	for remaining.Start < remaining.End {
 		middle := remaining.Start + (remaining.End-remaining.Start)/2
-		if batch, err = m.Read(batch[:0], middle, middle+1, 0, true); err != nil {
+		if batch, err = r.Read(batch[:0], middle, middle+1, 0, true); err != nil {
 			return 0, false, err
 		}
 		if batch.GetLeaderEpoch() > leaderEpoch {

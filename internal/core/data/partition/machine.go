@@ -32,19 +32,6 @@ var (
 	ErrSealed = errcode.New("partition_sealed", "partition is sealed")
 )
 
-// Errors of reads.
-var (
-	// ErrOffsetOutOfRange marks a read before the start offset, or a read or trim after the end offset.
-	ErrOffsetOutOfRange = segment.ErrOffsetOutOfRange
-	// ErrClosed marks a read of a closed machine.
-	ErrClosed = segment.ErrClosed
-	// ErrNotBuffered is the error of a ReadBuffered that needs a file.
-	ErrNotBuffered = segment.ErrNotBuffered
-)
-
-// Offsets is the range of retained records.
-type Offsets = segment.Offsets
-
 // Config holds the dependencies of a Machine.
 type Config struct {
 	Segments *segment.Store
@@ -56,10 +43,11 @@ type Config struct {
 	OnDamage func(fileName string)
 }
 
-// Machine implements statemachine.Machine. GetOffsets, Read, ReadBuffered, FindOffsetByTime, ReadFile
-// and the methods of statemachine.FileEditor are safe for concurrent use. The other
-// methods run on the event loop.
+// Machine implements statemachine.Machine. ReadFile and the methods of Reader and of
+// statemachine.FileEditor are safe for concurrent use. The other methods run on the event loop.
 type Machine struct {
+	*Reader
+
 	getPolicy       func() Policy
 	rollAgeFraction float64
 	commits         commitObserver
@@ -93,6 +81,7 @@ func NewMachine(config Config) *Machine {
 	log := config.Segments.NewLog(config.Directory)
 	log.SetDamageHandler(config.OnDamage)
 	return &Machine{
+		Reader:          &Reader{log: log},
 		getPolicy:       config.GetPolicy,
 		rollAgeFraction: chooseRollAgeFraction(config.Directory),
 		// Until the leader has replicated a size, segments suit the lowest retention.
@@ -188,27 +177,6 @@ func (m *Machine) trimBefore(offset int64) (startOffset int64, err error) {
 	return m.GetOffsets().Start, nil
 }
 
-// GetOffsets returns the range of retained records.
-func (m *Machine) GetOffsets() Offsets { return m.log.GetOffsets() }
-
-// Read appends whole batches in wire format to destination; see segment.Log.Read.
-// It may block.
-func (m *Machine) Read(destination []byte, offset, endOffset int64, maxBytes int, allowOversizedBatch bool) ([]byte, error) {
-	return m.log.Read(destination, offset, endOffset, maxBytes, allowOversizedBatch)
-}
-
-// ReadBuffered is Read for the event loop. It serves tailing readers from memory, and
-// returns ErrNotBuffered where Read would block.
-func (m *Machine) ReadBuffered(destination []byte, offset, endOffset int64, maxBytes int, allowOversizedBatch bool) ([]byte, error) {
-	return m.log.ReadBuffered(destination, offset, endOffset, maxBytes, allowOversizedBatch)
-}
-
-// FindOffsetByTime returns the offset and timestamp of the first retained record
-// whose timestamp is at least timestampMillis, or -1 twice. It may block.
-func (m *Machine) FindOffsetByTime(timestampMillis int64) (offset, foundMillis int64, err error) {
-	return m.log.FindOffsetByTime(timestampMillis)
-}
-
 // ReadFile implements statemachine.Machine.
 func (m *Machine) ReadFile(name string, offset int64, buffer []byte) error {
 	return m.log.ReadFile(name, offset, buffer)
@@ -221,9 +189,6 @@ func (m *Machine) RepairFile(name string, offset int64, data []byte) error {
 
 // SizeBytes implements statemachine.Machine.
 func (m *Machine) SizeBytes() int64 { return m.log.GetFileBytes() }
-
-// IsSealed implements statemachine.Machine.
-func (m *Machine) IsSealed() bool { return m.attributes.isSealed }
 
 // Close implements statemachine.Machine. Snapshots stay usable.
 func (m *Machine) Close() { m.log.Close() }

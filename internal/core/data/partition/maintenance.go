@@ -163,4 +163,5 @@ func (m *Machine) applyMaintenance(step maintenance) {
 		m.log.Roll()
 	}
 	m.attributes.isSealed = step.Seals
+	m.isSealed.Store(step.Seals)
 }

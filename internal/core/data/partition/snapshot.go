@@ -81,6 +81,7 @@ func (m *Machine) Restore(state []byte) error {
 		return err
 	}
 	m.attributes, m.producers = parts.attributes, producers
+	m.isSealed.Store(m.attributes.isSealed)
 	m.commits.endOffset = m.GetOffsets().End // the copied batches committed before
 	return nil
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/core/data/admission"
 	"github.com/churnlog/churnlog/internal/core/data/catchup"
+	"github.com/churnlog/churnlog/internal/core/data/leadertask"
 	"github.com/churnlog/churnlog/internal/core/data/pacing"
 	"github.com/churnlog/churnlog/internal/core/peer/health"
 	"github.com/churnlog/churnlog/internal/core/peer/transport"
@@ -57,6 +58,8 @@ type Config struct {
 	IsAppendSuspended func(identity.GroupID) bool
 	// NewMachine returns an empty state machine whose files belong in directory.
 	NewMachine func(assignment Assignment, directory string) statemachine.Machine
+	// NewTasks, if set, returns what the leader of a group does besides the commands that machine plans.
+	NewTasks func(assignment Assignment, machine statemachine.Machine) []leadertask.Task
 	// GetAgreedTime returns the argument of Machine.PlanCommand.
 	GetAgreedTime func() time.Time
 	// SyncMetadata calls done once the node's metadata is as new as the controller's was at the call.
@@ -80,9 +83,10 @@ type Config struct {
 
 // Host owns the replicas of one node.
 type Host struct {
-	config Config
-	limits *raft.Limits
-	nodeID identity.NodeID
+	config     Config
+	taskConfig leadertask.Config
+	limits     *raft.Limits
+	nodeID     identity.NodeID
 
 	// Invariant: sortedReplicas holds the values of replicas, ordered by GroupID.
 	replicas       map[identity.GroupID]*replica
@@ -130,6 +134,7 @@ func NewHost(config Config) *Host {
 		isRetired: func(identity.ReplicaID) bool { return false },
 		tail:      tail{maxAge: cmp.Or(config.MaxTailAge, defaultMaxTailAge), maxBytes: cmp.Or(config.MaxTailBytes, defaultMaxTailBytes)},
 	}
+	host.taskConfig = leadertask.Config{Clock: config.Loop, GetAgreedTime: config.GetAgreedTime, SyncMetadata: config.SyncMetadata}
 	host.iteration = sched.NewTrigger(config.Loop, host.runIteration)
 	host.wakeUp = sched.NewAlarm(config.Loop, host.iteration.Schedule)
 	host.prober = &readProber{host: host}
@@ -211,9 +216,9 @@ func (h *Host) runMaintenance() {
 			r.hasObsoleteFiles = false
 			r.storage.RequestCheckpoint()
 		}
-		r.enforceRetention(agreedTime, now)
+		r.observeRetentionTime(agreedTime, now)
 		if r.observed.isServing {
-			r.proposePlannedCommand()
+			r.tasks.startSteps()
 			if r.isLeadershipMisplaced() || r.group.HasOpenMove() {
 				r.markReady()
 			}

@@ -99,6 +99,7 @@ func (h *Host) openReplica(assignment Assignment, now time.Time) *replica {
 	replicaStorage, stored := h.config.Store.OpenReplica(assignment.ReplicaID, r)
 	r.storage = replicaStorage
 	r.machine = h.config.NewMachine(assignment, replicaStorage.Directory())
+	r.tasks = h.newLeaderTasks(assignment, r.machine)
 	r.group = raft.NewGroup(raft.Config{
 		GroupID: assignment.GroupID,
 		Self:    identity.Member{ReplicaID: assignment.ReplicaID, NodeID: h.nodeID},
@@ -191,6 +192,7 @@ func (r *replica) close() {
 	r.host.timers.cancel(r)
 	r.abandonRequests(errcode.ErrNotLeader)
 	r.endWatches()
+	r.tasks.endLeadership()
 	r.cancelCatchUp()
 	r.setObservation(observation{})
 	r.setLogBytes(0)

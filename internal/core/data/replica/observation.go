@@ -58,6 +58,7 @@ func (r *replica) observeGroup(now time.Time) {
 		if hasLeaderChanged {
 			r.reads.forgetRounds()
 			r.endWatches()
+			r.tasks.endLeadership()
 		}
 		if hasStartedServing {
 			r.startServing(now)
@@ -83,7 +84,7 @@ func (r *replica) startServing(now time.Time) {
 		r.cancelLostDeletion(retainer)
 		retainer.ObserveLeadership(uint64(r.group.GetTerm()))
 	}
-	r.proposePlannedCommand()
+	r.tasks.plannedCommands.StartStep()
 	r.markReady()
 }
 

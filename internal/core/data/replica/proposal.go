@@ -16,8 +16,6 @@ import (
 	"github.com/churnlog/churnlog/internal/core/statemachine"
 )
 
-const plannedCommandTimeout = 30 * time.Second
-
 // Proposal is one command for one group, and its outcome.
 type Proposal struct {
 	GroupID identity.GroupID
@@ -60,8 +58,6 @@ type proposalQueue struct {
 	appended deque.Deque[*Proposal]
 	// flow is in the admission queue whenever held has proposals that the group can append.
 	flow *admission.Flow
-	// hasPlannedCommand is set while a command from Machine.PlanCommand is pending.
-	hasPlannedCommand bool
 }
 
 // Propose replicates the commands, in order within each group, and calls done when
@@ -201,31 +197,4 @@ func (r *replica) finishAppendedProposals(entry *raft.Entry, result statemachine
 		r.failProposals(&queue.appended, errcode.ErrNotLeader)
 		r.failProposals(&queue.held, errcode.ErrNotLeader)
 	}
-}
-
-// ProposePlannedCommands makes the leaders of the given groups on this node plan a
-// command now, instead of at their next periodic check.
-func (h *Host) ProposePlannedCommands(groupIDs []identity.GroupID) {
-	for _, groupID := range groupIDs {
-		if r := h.replicas[groupID]; r != nil && r.observed.isServing {
-			r.proposePlannedCommand()
-		}
-	}
-}
-
-func (r *replica) proposePlannedCommand() {
-	if r.proposals.hasPlannedCommand {
-		return
-	}
-	command := r.machine.PlanCommand(r.host.config.GetAgreedTime())
-	if command == nil {
-		return
-	}
-	r.proposals.hasPlannedCommand = true
-	r.proposeOwnCommand(command, func() { r.proposals.hasPlannedCommand = false })
-}
-
-func (r *replica) proposeOwnCommand(command []byte, done func()) {
-	proposal := &Proposal{GroupID: r.assignment.GroupID, Command: command, IgnoresDiskLimit: true}
-	r.host.Propose([]*Proposal{proposal}, plannedCommandTimeout, done)
 }

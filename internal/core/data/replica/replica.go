@@ -46,6 +46,7 @@ type replica struct {
 	log        logUsage
 	catchUp    catchUpState
 	throttle   throttle
+	tasks      leaderTasks
 	retention  retentionState
 	discard    discardCheck
 

@@ -131,7 +131,7 @@ func (r *replica) getStatus() Status {
 		HealthyVoterCount:         r.observed.healthyVoterCount,
 		IsPreferredLeaderDegraded: r.isPreferredLeaderDegraded(),
 		IsOutOfSpace:              r.isLeader() && r.isOutOfSpace(),
-		IsRetentionPaused:         r.isRetentionPaused(),
+		IsRetentionPaused:         r.tasks.isRetentionPaused(),
 		SizeBytes:                 r.sizeBytes,
 		AppliedBytes:              r.appliedBytes,
 		Machine:                   r.machine,

@@ -86,8 +86,8 @@ func (s *server) executeRead(request readRequest, done func([]readResult)) {
 		var fileReads []fileRead
 		for index, query := range request.Queries {
 			result := &results[index]
-			if machine := s.describePartition(&reads[index], result); machine != nil && query.needsFiles(result) {
-				fileReads = append(fileReads, fileRead{machine, query, result})
+			if reader := s.describePartition(&reads[index], result); reader != nil && query.needsFiles(result) {
+				fileReads = append(fileReads, fileRead{reader, query, result})
 			}
 		}
 		switch {
@@ -102,19 +102,19 @@ func (s *server) executeRead(request readRequest, done func([]readResult)) {
 }
 
 // describePartition sets the fields of result that need no file. It returns nil after an error.
-func (s *server) describePartition(read *replica.Read, result *readResult) *partition.Machine {
+func (s *server) describePartition(read *replica.Read, result *readResult) *partition.Reader {
 	result.Leader, result.LeaderAddresses = s.addHint(read.GroupID, read.Leader, read.Err)
-	switch machine, isPartition := read.Machine.(*partition.Machine); {
+	switch reader := partition.GetReader(read.Machine); {
 	case read.Err != nil:
 		result.Err = encodeError(read.Err)
-	case !isPartition:
+	case reader == nil:
 		result.Err = encodeError(errNotPartition)
-	case machine.IsSealed(): // the name of its topic may belong to a new one
+	case reader.IsSealed(): // the name of its topic may belong to a new one
 		result.Err = partition.ErrSealed
 	default:
-		offsets := machine.GetOffsets()
+		offsets := reader.GetOffsets()
 		result.AppliedIndex, result.StartOffset, result.EndOffset = read.AppliedIndex, offsets.Start, offsets.End
-		return machine
+		return reader
 	}
 	return nil
 }
@@ -129,9 +129,9 @@ func (q Query) needsBatches(result *readResult) bool {
 
 // fileRead is the part of a query that may block.
 type fileRead struct {
-	machine *partition.Machine
-	query   Query
-	result  *readResult
+	reader *partition.Reader
+	query  Query
+	result *readResult
 }
 
 // readFiles starts at a random element of reads, so that maxBytes starves no partition.
@@ -169,11 +169,11 @@ func (r *readResult) withholdBatchAbove(maxBytes int) {
 func (r fileRead) execute(maxBytes int, allowOversizedBatch bool) (err error) {
 	query, result := r.query, r.result
 	if query.TimestampMillis != nil {
-		result.FoundOffset, result.FoundMillis, err = r.machine.FindOffsetByTime(*query.TimestampMillis)
+		result.FoundOffset, result.FoundMillis, err = r.reader.FindOffsetByTime(*query.TimestampMillis)
 	}
 	if err == nil && query.needsBatches(result) {
 		maxBytes = max(min(maxBytes, query.MaxBytes), recordbatch.HeaderBytes)
-		result.Batches, err = r.machine.Read(nil, query.Offset, result.EndOffset, maxBytes, allowOversizedBatch)
+		result.Batches, err = r.reader.Read(nil, query.Offset, result.EndOffset, maxBytes, allowOversizedBatch)
 	}
 	if err != nil && !errors.Is(err, partition.ErrOffsetOutOfRange) {
 		// The replica has moved since the confirmation, or its file awaits repair.

@@ -160,7 +160,7 @@ func (s *session) serveProposal(m message, request proposeRequest) {
 // admitProposal keeps the origin, which may be retired, away from the internal groups.
 func (s *session) admitProposal(groupID identity.GroupID) error {
 	status, exists := s.server.config.Host.GetStatus(groupID)
-	if _, isPartition := status.Machine.(*partition.Machine); exists && !isPartition {
+	if exists && partition.GetReader(status.Machine) == nil {
 		return errNotPartition
 	}
 	if s.server.servedBytes >= maxServedBytes {

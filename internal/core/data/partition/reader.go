@@ -1,0 +1,64 @@
+package partition
+
+import (
+	"sync/atomic"
+
+	"github.com/churnlog/churnlog/internal/core/statemachine"
+	"github.com/churnlog/churnlog/internal/core/storage/segment"
+)
+
+// Errors of reads.
+var (
+	// ErrOffsetOutOfRange marks a read before the start offset, or a read or trim after the end offset.
+	ErrOffsetOutOfRange = segment.ErrOffsetOutOfRange
+	// ErrClosed marks a read of a closed machine.
+	ErrClosed = segment.ErrClosed
+	// ErrNotBuffered is the error of a ReadBuffered that needs a file.
+	ErrNotBuffered = segment.ErrNotBuffered
+)
+
+// Offsets is the range of retained records.
+type Offsets = segment.Offsets
+
+// Reader gives access to the applied records of one replica. Unlike its Machine, it is safe
+// for concurrent use, and it stays usable after the replica has closed.
+type Reader struct {
+	log      *segment.Log
+	isSealed atomic.Bool
+}
+
+// GetReader returns the Reader of machine, or nil if machine is nil or not a partition. It is safe for concurrent use.
+func GetReader(machine statemachine.Machine) *Reader {
+	if partition, isPartition := machine.(*Machine); isPartition {
+		return partition.Reader
+	}
+	return nil
+}
+
+// IsSealed reports whether the partition has applied its final command, because its topic is being deleted.
+func (r *Reader) IsSealed() bool { return r.isSealed.Load() }
+
+// GetLastStableOffset returns the offset before which every record is decided. Partitions
+// accept no transactions, so that is the end offset. It never exceeds a later result of GetOffsets.
+func (r *Reader) GetLastStableOffset() int64 { return r.log.GetOffsets().End }
+
+// GetOffsets returns the range of retained records.
+func (r *Reader) GetOffsets() Offsets { return r.log.GetOffsets() }
+
+// Read appends whole batches in wire format to destination; see segment.Log.Read.
+// It may block.
+func (r *Reader) Read(destination []byte, offset, endOffset int64, maxBytes int, allowOversizedBatch bool) ([]byte, error) {
+	return r.log.Read(destination, offset, endOffset, maxBytes, allowOversizedBatch)
+}
+
+// ReadBuffered is Read for the event loop. It serves tailing readers from memory, and
+// returns ErrNotBuffered where Read would block.
+func (r *Reader) ReadBuffered(destination []byte, offset, endOffset int64, maxBytes int, allowOversizedBatch bool) ([]byte, error) {
+	return r.log.ReadBuffered(destination, offset, endOffset, maxBytes, allowOversizedBatch)
+}
+
+// FindOffsetByTime returns the offset and timestamp of the first retained record
+// whose timestamp is at least timestampMillis, or -1 twice. It may block.
+func (r *Reader) FindOffsetByTime(timestampMillis int64) (offset, foundMillis int64, err error) {
+	return r.log.FindOffsetByTime(timestampMillis)
+}
