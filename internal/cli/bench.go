@@ -6,6 +6,7 @@ import (
 	"errors"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -130,15 +131,30 @@ func runBench(command *cobra.Command, config bench.Config) (bench.Report, error)
 
 // addLoadFlags adds the flags that bench and demo share. config holds their defaults.
 func addLoadFlags(flags *pflag.FlagSet, config *bench.Config) {
-	flags.IntVar(&config.PartitionCount, "partitions", config.PartitionCount, "number of partitions of a new topic")
+	flags.IntVar(&config.PartitionCount, "partitions", config.PartitionCount, "number of partitions of each new topic")
+	flags.IntVar(&config.TopicCount, "topics", config.TopicCount, "number of topics; several get the suffixes -0, -1 and so on")
+	flags.IntVar(&config.TopicsPerProducer, "topics-per-producer", 0, "number of topics to which one producer writes (default: all)")
 	flags.IntVar(&config.ReplicaCount, "replicas", config.ReplicaCount, "replicas per partition of a new topic")
 	flags.Var(newDurationValue(&config.RetentionTime), "retention-time", "how long a new topic keeps records; 0 is unlimited")
 	flags.IntVar(&config.RecordsPerSecond, "rate", config.RecordsPerSecond, "appends per second, of all producers together")
+	flags.Var(newDurationValue(&config.BurstInterval), "burst-interval", "send the records of each such interval within its first --burst-length; 0 sends evenly")
+	flags.Var(newDurationValue(&config.BurstLength), "burst-length", "length of each burst; 0 sends its records at once")
 	flags.Var(newSizeValue(&config.ValueBytes), "value-size", "size of each value")
+	flags.IntVar(&config.CompressiblePercent, "compressible", 0, "`percentage` of each value that is text instead of random bytes")
+	flags.Func("compression", "`codec` of the producers: "+strings.Join(bench.ListCompressions(), ", ")+" (default snappy)", func(text string) error {
+		config.Compression = strings.ToLower(trimInput(text))
+		return nil
+	})
+	flags.Func("linger", "how long producers wait to fill a batch, as a `duration` (default: that of --client)", func(text string) error {
+		config.Linger = new(time.Duration)
+		return newDurationValue(config.Linger).Set(text)
+	})
 	flags.Var(newDurationValue(&config.WarmUp), "warm-up", "time of checked but unmeasured load before a measurement")
 	flags.Var(newDurationValue(&config.Duration), "duration", "length of a measurement")
 	flags.IntVar(&config.ProducerCount, "producers", config.ProducerCount, "number of idempotent producers")
 	flags.IntVar(&config.ReaderCount, "readers", config.ReaderCount, "number of tailing readers, each of which reads every record")
+	flags.IntVar(&config.ConsumerCount, "consumers", config.ConsumerCount, "number of clients that divide the partitions of each reader")
+	flags.BoolVar(&config.UsesGroups, "consumer-groups", false, "make each reader a consumer group with --consumers members")
 	flags.BoolVar(&config.HasBacklogReader, "backlog-reader", config.HasBacklogReader, "add a reader that replays the topic from its start")
 	flags.Var(newClientProfileValue(&config.UsesClientDefaults), "client", "franz-go options: tuned (no linger, fast retries) or default")
 	flags.Uint64Var(&config.Seed, "seed", config.Seed, "seed of the keys and values")
@@ -171,8 +187,11 @@ func newShareValue(share *bench.Share) pflag.Value {
 }
 
 func checkLoad(config *bench.Config) error {
+	if err := checkCount("topics", config.TopicCount, bench.MaxTopicCount); err != nil {
+		return err
+	}
 	return cmp.Or(
-		metadata.ValidateTopicName(config.Topic),
+		metadata.ValidateTopicName(config.ListTopics()[config.TopicCount-1]),
 		checkCount("partitions", config.PartitionCount, metadata.MaxPartitionCount),
 		checkCount("replicas", cmp.Or(config.ReplicaCount, metadata.DefaultReplicaCount), metadata.MaxReplicaCount),
 		config.Validate())

@@ -52,6 +52,7 @@ a node crashes.`,
 	flags.IntVar(&config.Cluster.BasePort, "base-port", 0, "Kafka port of the first node (default: any free ports)")
 	flags.Var(newDurationValue(&config.StepTimeout), "timeout", "limit on the start of the cluster, each rebuild and the comparison")
 	flags.StringVar(&config.Cluster.SecretFile, "secret-file", "", "secure the cluster with the secret in this `file`")
+	flags.StringVar(&config.Cluster.BinaryPath, "server-binary", "", "run the nodes from this `file`, such as an earlier release (default: this program)")
 	isJSON := flags.Bool("json", false, "print the report as JSON")
 	printsFigures := flags.Bool("figures", false, "end the text report with one name=number line per figure")
 	page := addHTMLFlag(command)
@@ -100,8 +101,10 @@ func runDemo(command *cobra.Command, config demo.Config) (report demo.Report, er
 	if entries, _ := os.ReadDir(config.Cluster.Directory); len(entries) > 0 {
 		return report, fmt.Errorf("--data-dir %q is not empty", config.Cluster.Directory)
 	}
-	if config.Cluster.BinaryPath, err = os.Executable(); err != nil {
-		return report, err
+	if config.Cluster.BinaryPath == "" {
+		if config.Cluster.BinaryPath, err = os.Executable(); err != nil {
+			return report, err
+		}
 	}
 	output := command.ErrOrStderr()
 	observer := &demoObserver{output: output, display: newProgressDisplay(output)}

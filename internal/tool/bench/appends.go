@@ -19,7 +19,7 @@ type Producer interface {
 // records of a Kafka run at the same times, with their Partition set, and is closed
 // at the end. Nothing is read, so the only violation is FailedSend.
 func RunAppends(ctx context.Context, config Config, producer Producer) (Report, error) {
-	config.ProducerCount, config.ReaderCount, config.HasBacklogReader = 1, 0, false
+	config.TopicCount, config.ProducerCount, config.ReaderCount, config.HasBacklogReader = 1, 1, 0, false
 	err := config.Validate()
 	var r *run
 	if err == nil {

@@ -36,6 +36,7 @@ func newTestWorkload() *workload {
 	return &workload{
 		schedule:       schedule{recordsPerSecond: 8, warmUp: time.Second},
 		runID:          testRunID,
+		topics:         newTopicSet([]string{"events"}, 2),
 		partitionCount: 2,
 		producerCount:  2,
 		violations:     newViolationLog(),

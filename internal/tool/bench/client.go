@@ -3,7 +3,9 @@ package bench
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -17,6 +19,14 @@ const (
 	tunedMetadataMinAge = 50 * time.Millisecond
 )
 
+var compressionCodecs = map[string]kgo.CompressionCodec{
+	"none": kgo.NoCompression(), "gzip": kgo.GzipCompression(), "snappy": kgo.SnappyCompression(),
+	"lz4": kgo.Lz4Compression(), "zstd": kgo.ZstdCompression(),
+}
+
+// ListCompressions returns the values of Config.Compression.
+func ListCompressions() []string { return slices.Sorted(maps.Keys(compressionCodecs)) }
+
 func newClient(config *Config, options ...kgo.Opt) (*kgo.Client, error) {
 	options = append(options, kgo.SeedBrokers(config.Brokers...), kgo.ClientID("churnlog-bench"))
 	options = append(options, config.Credentials.ListKafkaOptions()...)
@@ -25,6 +35,12 @@ func newClient(config *Config, options ...kgo.Opt) (*kgo.Client, error) {
 			kgo.ProducerLinger(0),
 			kgo.RetryBackoffFn(func(int) time.Duration { return tunedRetryBackoff }),
 			kgo.MetadataMinAge(tunedMetadataMinAge))
+	}
+	if config.Linger != nil {
+		options = append(options, kgo.ProducerLinger(*config.Linger))
+	}
+	if codec, exists := compressionCodecs[config.Compression]; exists {
+		options = append(options, kgo.ProducerBatchCompression(codec))
 	}
 	if config.RequestTimeout != 0 {
 		// franz-go waits for the sum of the overhead and the timeout in a request.
@@ -44,7 +60,7 @@ func newClient(config *Config, options ...kgo.Opt) (*kgo.Client, error) {
 func newProducers(config *Config, count int) ([]Producer, error) {
 	var producers []Producer
 	for range count {
-		producer, err := newClient(config, kgo.DefaultProduceTopic(config.Topic), kgo.MaxBufferedBytes(config.ProducerBufferBytes))
+		producer, err := newClient(config, kgo.MaxBufferedBytes(config.ProducerBufferBytes))
 		if err != nil {
 			closeProducers(producers)
 			return nil, err
@@ -66,4 +82,9 @@ func closeProducers(producers []Producer) {
 func isRetriable(err error) bool {
 	_, isNetworkError := errors.AsType[net.Error](err)
 	return isNetworkError || kerr.IsRetriable(err) || kgo.IsRetryableBrokerErr(err)
+}
+
+// isRebalance accepts the loss of a group membership, after which the client joins again.
+func isRebalance(err error) bool {
+	return errors.Is(err, kerr.UnknownMemberID) || errors.Is(err, kerr.IllegalGeneration) || errors.Is(err, kerr.RebalanceInProgress)
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"strings"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -17,11 +18,15 @@ import (
 const (
 	maxRecordsPerSecond = 10_000_000
 	maxValueBytes       = 1_000_000 - 1024 // franz-go's default batch limit, less framing and key
-	maxClientCount      = 1024
+	maxClientCount      = 10_000
+	maxLinger           = time.Minute // franz-go's limit
 	maxDuration         = 30 * 24 * time.Hour
 	minRequestTimeout   = 200 * time.Millisecond // franz-go's limits for the two halves
 	maxRequestTimeout   = 30 * time.Minute
 )
+
+// MaxTopicCount limits Config.TopicCount.
+const MaxTopicCount = 10_000
 
 // Config describes one run. Start from DefaultConfig: no zero field is replaced
 // by a default.
@@ -33,7 +38,11 @@ type Config struct {
 	// Topic may also hold records of earlier or concurrent runs, or of other
 	// producers. It must not be compacted or transactional.
 	Topic string
-	// CreatesTopic creates Topic with PartitionCount, ReplicaCount and
+	// TopicCount above 1 replaces Topic with those of ListTopics, which have equal partition counts.
+	TopicCount int
+	// TopicsPerProducer limits the topics among which the keys of one producer are spread. 0 means all.
+	TopicsPerProducer int
+	// CreatesTopic creates each topic with PartitionCount, ReplicaCount and
 	// RetentionTime, unless it exists.
 	CreatesTopic   bool
 	PartitionCount int
@@ -44,8 +53,12 @@ type Config struct {
 
 	// RecordsPerSecond is the offered rate of all producers together.
 	RecordsPerSecond int
+	// With a BurstInterval, the records of each such interval are due within its first BurstLength.
+	BurstInterval, BurstLength time.Duration
 	// ValueBytes is the size of each value, at least 24.
 	ValueBytes int
+	// CompressiblePercent is the part of each value that is constant text instead of random bytes.
+	CompressiblePercent int
 	// Seed determines the keys and the random bytes of the values.
 	Seed uint64
 	// SkippedKeyCount omits that many of the most frequent keys. The others share their rate.
@@ -58,6 +71,10 @@ type Config struct {
 	// ReaderCount is the number of tailing readers. Each reads every record. With
 	// no reader at all, only the acknowledgements are checked.
 	ReaderCount int
+	// ConsumerCount is the number of clients that divide the partitions of each tailing reader.
+	ConsumerCount int
+	// UsesGroups makes each tailing reader a consumer group, which may repeat records after a rebalance.
+	UsesGroups bool
 	// HasBacklogReader adds a reader that starts after the warm-up at the oldest
 	// retained record, replays at full speed and then follows the tail. It is
 	// checked like the others, but its latency is not reported.
@@ -68,6 +85,10 @@ type Config struct {
 	// UsesClientDefaults leaves franz-go's options at their defaults. Otherwise
 	// clients have no linger, a 10 ms retry backoff and a MetadataMinAge of 50 ms.
 	UsesClientDefaults bool
+	// Linger, if not nil, overrides that of the producers.
+	Linger *time.Duration
+	// Compression is one of ListCompressions, or empty for franz-go's default, which is snappy.
+	Compression string
 	// RequestTimeout bounds a client's wait for a Produce or Fetch response, and DialTimeout that
 	// for a connection. They determine the delay that a silent node causes. 0 keeps franz-go's
 	// 20 s, 15 s and 10 s.
@@ -102,6 +123,7 @@ func DefaultConfig() Config {
 	return Config{
 		Brokers:             []string{"127.0.0.1:9092"},
 		Topic:               "bench",
+		TopicCount:          1,
 		PartitionCount:      400,
 		RecordsPerSecond:    5000,
 		ValueBytes:          1024,
@@ -109,6 +131,7 @@ func DefaultConfig() Config {
 		ProducerCount:       16,
 		ProducerBufferBytes: 16 << 20,
 		ReaderCount:         3,
+		ConsumerCount:       1,
 		WarmUp:              5 * time.Second,
 		Duration:            15 * time.Second,
 		Timeout:             30 * time.Second,
@@ -127,6 +150,12 @@ func (c *Config) Validate() error {
 		checkRange("producer count", c.ProducerCount, 1, maxClientCount),
 		checkRange("producer buffer bytes", c.ProducerBufferBytes, c.ValueBytes+maxKeyBytes, math.MaxInt32),
 		checkRange("reader count", c.ReaderCount, 0, maxClientCount),
+		checkRange("consumer count", c.ConsumerCount, 1, maxClientCount),
+		checkRange("topic count", c.TopicCount, 1, MaxTopicCount),
+		checkRange("topics per producer", c.TopicsPerProducer, 0, max(c.TopicCount, 1)),
+		checkRange("compressible percentage", c.CompressiblePercent, 0, 100),
+		checkRange("burst interval", c.BurstInterval, 0, maxDuration),
+		checkRange("burst length, which the burst interval limits,", c.BurstLength, 0, max(c.BurstInterval, 0)),
 		checkRange("warm-up", c.WarmUp, 0, maxDuration),
 		checkRange("timeout", c.Timeout, time.Millisecond, maxDuration),
 		checkRange("dial timeout", c.DialTimeout, 0, maxDuration),
@@ -138,6 +167,12 @@ func (c *Config) Validate() error {
 	if c.RequestTimeout != 0 {
 		errs = append(errs, checkRange("request timeout", c.RequestTimeout, minRequestTimeout, maxRequestTimeout))
 	}
+	if c.Linger != nil {
+		errs = append(errs, checkRange("linger", *c.Linger, 0, maxLinger))
+	}
+	if _, exists := compressionCodecs[c.Compression]; !exists && c.Compression != "" {
+		errs = append(errs, fmt.Errorf("compression is %q, expected one of %q: %w", c.Compression, ListCompressions(), errcode.ErrInvalidArgument))
+	}
 	if c.CreatesTopic {
 		errs = append(errs,
 			checkRange("partition count", c.PartitionCount, 1, math.MaxInt32),
@@ -145,6 +180,27 @@ func (c *Config) Validate() error {
 			checkRange("retention time", c.RetentionTime, 0, math.MaxInt64))
 	}
 	return errors.Join(errs...)
+}
+
+// describeOptions lists the settings that change the load and that Parameters has no field for.
+func (c *Config) describeOptions() string {
+	var options []string
+	if c.TopicsPerProducer > 0 {
+		options = append(options, fmt.Sprintf("%d topics per producer", c.TopicsPerProducer))
+	}
+	if c.Linger != nil {
+		options = append(options, fmt.Sprintf("linger %s", *c.Linger))
+	}
+	if c.Compression != "" {
+		options = append(options, "compression "+c.Compression)
+	}
+	if c.CompressiblePercent > 0 {
+		options = append(options, fmt.Sprintf("%d%% compressible", c.CompressiblePercent))
+	}
+	if c.BurstInterval > 0 {
+		options = append(options, fmt.Sprintf("a burst of %s every %s", c.BurstLength, c.BurstInterval))
+	}
+	return strings.Join(options, ", ")
 }
 
 func checkRange[T cmp.Ordered](name string, value, minimum, maximum T) error {

@@ -9,17 +9,34 @@ import (
 // workload is what all parts of a run share. Its fields are immutable.
 type workload struct {
 	schedule
-	runID          uint64
-	partitionCount int
-	producerCount  int
-	violations     *violationLog
-	share          Share
+	runID  uint64
+	topics topicSet
+	// partitionCount is that of all topics.
+	partitionCount    int
+	topicsPerProducer int
+	producerCount     int
+	violations        *violationLog
+	share             Share
 	// isKeyExcluded marks, by index, the keys of other shares. It is nil in a whole run.
 	isKeyExcluded []bool
 }
 
 func (w *workload) getProducerIndex(sequence int64) int {
 	return int(sequence % int64(w.producerCount))
+}
+
+// selectTopic gives each producer consecutive topics, and each key one of those.
+func (w *workload) selectTopic(sequence int64, keyIndex uint64) string {
+	names, firstIndex := w.topics.names, 0
+	if w.topicsPerProducer < len(names) {
+		firstIndex = w.getProducerIndex(sequence) * w.topicsPerProducer
+	}
+	return names[(firstIndex+int(keyIndex)%w.topicsPerProducer)%len(names)]
+}
+
+// includesPartition reports whether the partition with that number of topicSet belongs to the share.
+func (w *workload) includesPartition(number int) bool {
+	return w.share.includesPartition(number % w.topics.partitionCount)
 }
 
 // history is a digest of the records that were acknowledged, or that one reader

@@ -113,6 +113,7 @@ func (c *CheckReport) addShare(share *CheckReport) {
 	c.ReadCount += share.ReadCount
 	c.RereadCount += share.RereadCount
 	c.ForeignReadCount += share.ForeignReadCount
+	c.RepeatedReadCount += share.RepeatedReadCount
 	c.FailedSendCount += share.FailedSendCount
 	c.FetchErrorCount += share.FetchErrorCount
 	for kind, count := range share.ViolationCounts {

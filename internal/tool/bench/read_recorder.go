@@ -13,14 +13,17 @@ type readRecorder struct {
 	// readsBacklog means that the reader starts at the oldest record, where retention
 	// may overtake it. It may miss whatever precedes a partition's first measured record.
 	readsBacklog bool
+	// isGroup means that the reader is a consumer group, whose members may repeat each other's records.
+	isGroup bool
 	// timeline is shared by the tailing readers, and nil in the others.
 	timeline *timeline
 
-	mutex        sync.Mutex
-	cursors      []cursor // by partition
-	history      history
-	foreignCount int64
-	latencies    histogram
+	mutex         sync.Mutex
+	cursors       []cursor // by partition
+	history       history
+	foreignCount  int64
+	repeatedCount int64
+	latencies     histogram
 }
 
 type cursor struct {
@@ -46,10 +49,12 @@ func (r *readRecorder) addFetches(fetches kgo.Fetches, now time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	fetches.EachPartition(func(partition kgo.FetchTopicPartition) {
-		if err := partition.Err; err != nil && !isRetriable(err) {
-			r.workload.violations.add(FetchError, 1, "%s, partition %d: %v", r.history.name, partition.Partition, err)
+		number := r.workload.topics.getNumber(partition.Topic, partition.Partition)
+		if err := partition.Err; err != nil && !isRetriable(err) && !isRebalance(err) {
+			r.workload.violations.add(FetchError, 1, "%s, partition %d: %v", r.history.name, number, err)
 		}
 		for _, record := range partition.Records {
+			record.Partition = number
 			r.addRecord(record, now)
 		}
 	})
@@ -57,6 +62,10 @@ func (r *readRecorder) addFetches(fetches kgo.Fetches, now time.Duration) {
 
 func (r *readRecorder) addRecord(record *kgo.Record, now time.Duration) {
 	position := &r.cursors[record.Partition]
+	if r.isGroup && record.Offset < position.nextOffset {
+		r.repeatedCount++
+		return
+	}
 	if record.Offset < position.nextOffset || (record.Offset > position.nextOffset && !position.maySkip) {
 		r.workload.violations.add(OffsetGap, 1, "%s, partition %d: expected offset %d, actual %d",
 			r.history.name, record.Partition, position.nextOffset, record.Offset)

@@ -9,56 +9,87 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 )
 
-// readerSet runs the readers, each with its own client and goroutine.
+// readerSet runs the readers, each of whose consumers has its own client and goroutine.
 type readerSet struct {
 	config            *Config
 	workload          *workload
 	includesPartition func(partition int) bool
 	timeline          *timeline
 	recorders         []*readRecorder
+	groupNames        []string
 	cancels           []context.CancelFunc
 	running           sync.WaitGroup
 }
 
 func newReaderSet(config *Config, workload *workload) *readerSet {
-	return &readerSet{config: config, workload: workload, includesPartition: workload.share.includesPartition, timeline: newTimeline()}
+	return &readerSet{config: config, workload: workload, includesPartition: workload.includesPartition, timeline: newTimeline()}
 }
 
-func (s *readerSet) startTailingReaders(startOffsets []int64) error {
-	for index := range s.config.ReaderCount {
-		recorder := newReadRecorder(s.workload, fmt.Sprintf("reader %d", index), startOffsets, false)
+func (s *readerSet) startTailingReaders(ctx context.Context, startOffsets []int64) (err error) {
+	for index := 0; index < s.config.ReaderCount && err == nil; index++ {
+		recorder := s.addRecorder(fmt.Sprintf("reader %d", index), startOffsets, false)
 		recorder.timeline = s.timeline
-		if err := s.startReader(recorder, kgo.NoResetOffset()); err != nil {
+		if s.config.UsesGroups {
+			err = s.startGroup(ctx, recorder)
+		} else {
+			err = s.startReader(recorder, s.config.ConsumerCount, kgo.NoResetOffset())
+		}
+	}
+	return err
+}
+
+func (s *readerSet) startBacklogReader(startOffsets []int64) error {
+	return s.startReader(s.addRecorder("backlog reader", startOffsets, true), 1, kgo.NewOffset().AtStart())
+}
+
+func (s *readerSet) addRecorder(name string, startOffsets []int64, readsBacklog bool) *readRecorder {
+	recorder := newReadRecorder(s.workload, name, startOffsets, readsBacklog)
+	s.recorders = append(s.recorders, recorder)
+	return recorder
+}
+
+// startReader reads from the cursors of recorder, with consumers that each have consecutive partitions,
+// and so as few topics as possible. After OFFSET_OUT_OF_RANGE they continue at resetOffset.
+func (s *readerSet) startReader(recorder *readRecorder, consumerCount int, resetOffset kgo.Offset) error {
+	var numbers []int
+	for number := range recorder.cursors {
+		if s.includesPartition(number) {
+			numbers = append(numbers, number)
+		}
+	}
+	consumerCount = min(consumerCount, len(numbers))
+	assignments := make([]map[string]map[int32]kgo.Offset, consumerCount)
+	for index := range assignments {
+		assignments[index] = map[string]map[int32]kgo.Offset{}
+	}
+	for index, number := range numbers {
+		topic, partitionIndex := s.workload.topics.getPartition(number)
+		offsets := assignments[index*consumerCount/len(numbers)]
+		if offsets[topic] == nil {
+			offsets[topic] = map[int32]kgo.Offset{}
+		}
+		offsets[topic][partitionIndex] = kgo.NewOffset().At(recorder.cursors[number].nextOffset)
+	}
+	for _, offsets := range assignments {
+		if err := s.startConsumer(recorder, kgo.ConsumePartitions(offsets), kgo.ConsumeResetOffset(resetOffset)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (s *readerSet) startBacklogReader(startOffsets []int64) error {
-	return s.startReader(newReadRecorder(s.workload, "backlog reader", startOffsets, true), kgo.NewOffset().AtStart())
-}
-
-// startReader reads from the cursors of recorder. After OFFSET_OUT_OF_RANGE it continues at resetOffset.
-func (s *readerSet) startReader(recorder *readRecorder, resetOffset kgo.Offset) error {
-	offsets := make(map[int32]kgo.Offset, len(recorder.cursors))
-	for partition, position := range recorder.cursors {
-		if s.includesPartition(partition) {
-			offsets[int32(partition)] = kgo.NewOffset().At(position.nextOffset)
-		}
-	}
-	client, err := newClient(s.config,
-		kgo.ConsumePartitions(map[string]map[int32]kgo.Offset{s.config.Topic: offsets}),
-		kgo.ConsumeResetOffset(resetOffset))
+func (s *readerSet) startConsumer(recorder *readRecorder, options ...kgo.Opt) error {
+	client, err := newClient(s.config, options...)
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	s.recorders, s.cancels = append(s.recorders, recorder), append(s.cancels, cancel)
+	s.cancels = append(s.cancels, cancel)
 	s.running.Go(func() {
-		defer client.Close()
+		defer client.CloseAllowingRebalance()
 		for fetches := client.PollFetches(ctx); ctx.Err() == nil; fetches = client.PollFetches(ctx) {
 			recorder.addFetches(fetches, s.workload.getElapsed())
+			client.AllowRebalance()
 		}
 	})
 	return nil
@@ -98,6 +129,7 @@ func (s *readerSet) fillReport(report *Report) {
 	for _, recorder := range s.recorders {
 		report.Check.ReadCount += recorder.history.recordCount
 		report.Check.ForeignReadCount += recorder.foreignCount
+		report.Check.RepeatedReadCount += recorder.repeatedCount
 		if !recorder.readsBacklog {
 			latencies.addHistogram(recorder.latencies)
 		}

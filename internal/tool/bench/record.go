@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math/rand/v2"
 	"strconv"
@@ -26,14 +27,19 @@ const (
 	headerBytes      = 24
 )
 
+const fillerText = `{"event":"scanned","status":"in transit","depot":"north"},`
+
 // generator builds the records of one run. Only recycleRecord is safe for concurrent use.
 type generator struct {
 	runID  uint64
 	source *rand.PCG
 	keys   *rand.Zipf
 	pool   sync.Pool // of *kgo.Record
-	// isKeyExcluded is that of the workload.
+	// isKeyExcluded and selectTopic are those of the workload. Both may be nil.
 	isKeyExcluded []bool
+	selectTopic   func(sequence int64, keyIndex uint64) string
+	// compressibleBytes at the end of each value keep the text with which the value was allocated.
+	compressibleBytes int
 }
 
 func newGenerator(runID, seed uint64, valueBytes int) *generator {
@@ -42,7 +48,9 @@ func newGenerator(runID, seed uint64, valueBytes int) *generator {
 		runID:  runID,
 		source: source,
 		keys:   rand.NewZipf(rand.New(source), zipfExponent, 1, keyCount-1),
-		pool:   sync.Pool{New: func() any { return &kgo.Record{Value: make([]byte, valueBytes)} }},
+		pool: sync.Pool{New: func() any {
+			return &kgo.Record{Value: bytes.Repeat([]byte(fillerText), valueBytes/len(fillerText)+1)[:valueBytes]}
+		}},
 	}
 }
 
@@ -53,8 +61,11 @@ func (g *generator) buildRecord(sequence int64) *kgo.Record {
 		keyIndex = g.keys.Uint64()
 	}
 	*record = kgo.Record{Key: formatKey(record.Key, keyIndex), Value: record.Value}
+	if g.selectTopic != nil {
+		record.Topic = g.selectTopic(sequence, keyIndex)
+	}
 	// Filling from the end lets the last word overlap the header when the size is not a multiple of 8.
-	for end := len(record.Value); end > headerBytes; end -= 8 {
+	for end := len(record.Value) - g.compressibleBytes; end > headerBytes; end -= 8 {
 		binary.LittleEndian.PutUint64(record.Value[end-8:], g.source.Uint64())
 	}
 	binary.LittleEndian.PutUint64(record.Value[runIDPosition:], g.runID)

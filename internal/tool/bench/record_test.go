@@ -43,6 +43,11 @@ func TestKeysFollowZipfDistribution(t *testing.T) {
 func TestCountDueBeforeInvertsGetDueTime(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		s := schedule{recordsPerSecond: rapid.Int64Range(1, maxRecordsPerSecond).Draw(t, "recordsPerSecond")}
+		if rapid.Bool().Draw(t, "hasBursts") {
+			s.burstInterval = time.Duration(rapid.Int64Range(1, int64(time.Hour)).Draw(t, "burstInterval"))
+			s.burstLength = time.Duration(rapid.Int64Range(0, int64(s.burstInterval)).Draw(t, "burstLength"))
+			require.LessOrEqual(t, s.getDueTime(rapid.Int64Range(0, 1e6).Draw(t, "sequence"))%s.burstInterval, s.burstLength)
+		}
 		elapsed := time.Duration(rapid.Int64Range(1, int64(2*maxDuration)).Draw(t, "elapsed"))
 		count := s.countDueBefore(elapsed)
 		require.Less(t, s.getDueTime(count-1), elapsed)

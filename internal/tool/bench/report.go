@@ -57,6 +57,12 @@ type Parameters struct {
 	ReaderCount        int       `json:"reader_count"`
 	HasBacklogReader   bool      `json:"has_backlog_reader"`
 	UsesClientDefaults bool      `json:"uses_client_defaults"`
+	// With several topics, the partitions of a Report are numbered through all of them.
+	TopicCount    int  `json:"topic_count,omitempty"`
+	ConsumerCount int  `json:"consumer_count,omitempty"`
+	UsesGroups    bool `json:"uses_groups,omitempty"`
+	// Options describes the linger, compression and bursts, if any are set.
+	Options string `json:"options,omitempty"`
 }
 
 // Latency summarizes times that start at a record's intended send time.
@@ -102,8 +108,10 @@ type CheckReport struct {
 	RereadCount int64 `json:"reread_count"`
 	// ForeignReadCount counts all other records, summed over all readers.
 	ForeignReadCount int64 `json:"foreign_read_count"`
-	FailedSendCount  int64 `json:"failed_send_count"`
-	FetchErrorCount  int64 `json:"fetch_error_count"`
+	// RepeatedReadCount counts the records that a consumer group received again after a rebalance.
+	RepeatedReadCount int64 `json:"repeated_read_count,omitempty"`
+	FailedSendCount   int64 `json:"failed_send_count"`
+	FetchErrorCount   int64 `json:"fetch_error_count"`
 	// ViolationCounts has the kinds that occurred, failed sends and fetch errors included.
 	ViolationCounts map[ViolationKind]int64 `json:"violation_counts"`
 	// Violations describes the first few of each kind.
@@ -127,8 +135,8 @@ func (r *Report) FormatText() string {
 	writeRow := func(label, format string, arguments ...any) {
 		fmt.Fprintf(&text, "%-18s%s\n", label, fmt.Sprintf(format, arguments...))
 	}
-	writeRow("Workload", "topic %q, %d partitions, %s values, %.1f s measured",
-		r.Topic, len(r.Partitions), humanize.IBytes(uint64(r.ValueBytes)), float64(r.DurationMillis)/1000)
+	writeRow("Workload", "%s, %d partitions, %s values, %.1f s measured",
+		describeTopics(listTopics(r.Topic, r.TopicCount)), len(r.Partitions), humanize.IBytes(uint64(r.ValueBytes)), float64(r.DurationMillis)/1000)
 	if r.Share.isPartial() {
 		writeRow("Share", "%s of the partitions", r.Share)
 	}
@@ -138,7 +146,7 @@ func (r *Report) FormatText() string {
 	writeRow("Append", "%s", r.AppendLatency)
 	writeRow("Append to reader", "%s", r.AppendToReaderLatency)
 	writeRow("Send lag", "%s", r.SendLag)
-	writeRow("Worst delay", "%s on partition %d", formatMicros(r.WorstPartition.MaxLatencyMicros), r.WorstPartition.Partition)
+	writeRow("Worst delay", "%s on %s", formatMicros(r.WorstPartition.MaxLatencyMicros), r.describePartition(r.WorstPartition.Partition))
 	for _, interval := range r.Intervals {
 		writeRow("Interval", "%q, %d to %d s", interval.Name, interval.StartSecond, interval.EndSecond)
 		writeRow("  Append", "%s", interval.AppendLatency)
@@ -153,6 +161,14 @@ func (r *Report) FormatText() string {
 
 func (r *Report) describeReaders() string {
 	description := fmt.Sprintf("%d tailing readers", r.ReaderCount)
+	if r.UsesGroups {
+		description += fmt.Sprintf(" (consumer groups of %d members)", r.ConsumerCount)
+	} else if r.ConsumerCount > 1 {
+		description += fmt.Sprintf(" of %d consumers", r.ConsumerCount)
+	}
+	if r.Options != "" {
+		description += ", " + r.Options
+	}
 	if r.HasBacklogReader {
 		description += ", 1 backlog reader"
 	}
@@ -176,6 +192,9 @@ func (c *CheckReport) summarize() string {
 		humanize.Comma(c.AcknowledgedCount), humanize.Comma(c.ReadCount))
 	if c.RereadCount > 0 {
 		counts += fmt.Sprintf(", %s records reread", humanize.Comma(c.RereadCount))
+	}
+	if c.RepeatedReadCount > 0 {
+		counts += fmt.Sprintf(", %s repeated after rebalances", humanize.Comma(c.RepeatedReadCount))
 	}
 	if c.HasPassed {
 		return "passed: " + counts

@@ -69,10 +69,10 @@ func (r *run) reread(ctx context.Context) error {
 	}
 	startOffsets := r.appends.blocks.skipBlocks(r.startOffsets, minDueTime)
 	expected := r.appends.blocks.sumDigests(startOffsets)
-	recorder := newReadRecorder(r.workload, "rereader", startOffsets, false)
 	readers := newReaderSet(r.config, r.workload)
+	recorder := readers.addRecorder("rereader", startOffsets, false)
 	readers.includesPartition = func(partition int) bool { return expected[partition].recordCount > 0 }
-	if err := readers.startReader(recorder, kgo.NoResetOffset()); err != nil {
+	if err := readers.startReader(recorder, 1, kgo.NoResetOffset()); err != nil {
 		return err
 	}
 	err := r.waitForZero(ctx, func() int64 { return readers.countUnreadOffsets(r.appends.endOffsets) })

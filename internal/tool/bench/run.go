@@ -82,7 +82,7 @@ func startRun(ctx context.Context, config *Config) (*run, error) {
 		r.appends.blocks = blockIndex{}
 	}
 	var producers []Producer
-	if err = r.readers.startTailingReaders(startOffsets); err == nil {
+	if err = r.readers.startTailingReaders(ctx, startOffsets); err == nil {
 		producers, err = newProducers(config, r.workload.producerCount)
 	}
 	if err != nil {
@@ -96,12 +96,17 @@ func startRun(ctx context.Context, config *Config) (*run, error) {
 // newRun fixes the schedule. The caller starts the sender at once.
 func newRun(config *Config, partitionCount int) (*run, error) {
 	workload := &workload{
-		schedule: schedule{recordsPerSecond: int64(config.RecordsPerSecond), warmUp: config.WarmUp},
+		schedule: schedule{
+			recordsPerSecond: int64(config.RecordsPerSecond), warmUp: config.WarmUp,
+			burstInterval: config.BurstInterval, burstLength: config.BurstLength,
+		},
 		// The ID is independent of the seed, so runs with equal seeds can share a topic.
-		runID:          rand.Uint64(),
-		partitionCount: partitionCount,
-		producerCount:  config.ProducerCount,
-		violations:     newViolationLog(),
+		runID:             rand.Uint64(),
+		topics:            newTopicSet(config.ListTopics(), partitionCount/config.TopicCount),
+		partitionCount:    partitionCount,
+		topicsPerProducer: cmp.Or(config.TopicsPerProducer, config.TopicCount),
+		producerCount:     config.ProducerCount,
+		violations:        newViolationLog(),
 	}
 	if err := cmp.Or(workload.restrictKeys(config.Share, config.SkippedKeyCount), workload.setStart(config.StartTime)); err != nil {
 		return nil, err
@@ -117,6 +122,7 @@ func newRun(config *Config, partitionCount int) (*run, error) {
 
 // complete runs steps, and closes the sender and the readers.
 func (r *run) complete(ctx context.Context, steps ...func(context.Context) error) (Report, error) {
+	defer r.readers.deleteGroups(ctx)
 	defer r.readers.close()
 	defer r.sender.close()
 	for _, step := range steps {
@@ -192,7 +198,7 @@ func (r *run) finishReads(ctx context.Context) error {
 func (r *run) listOffsets(ctx context.Context, query offsetQuery) ([]int64, error) {
 	offsets, err := listOffsets(ctx, r.config, query)
 	if err == nil && len(offsets) != r.workload.partitionCount {
-		return nil, fmt.Errorf("topic %q: expected %d partitions, actual %d", r.config.Topic, r.workload.partitionCount, len(offsets))
+		return nil, fmt.Errorf("%s: expected %d partitions, actual %d", r.config.DescribeTopics(), r.workload.partitionCount, len(offsets))
 	}
 	return offsets, err
 }
@@ -248,6 +254,11 @@ func (r *run) buildReport() Report {
 			ReaderCount:        r.config.ReaderCount,
 			HasBacklogReader:   r.config.HasBacklogReader,
 			UsesClientDefaults: r.config.UsesClientDefaults,
+
+			TopicCount:    r.config.TopicCount,
+			ConsumerCount: r.config.ConsumerCount,
+			UsesGroups:    r.config.UsesGroups,
+			Options:       r.config.describeOptions(),
 		},
 		Share:                   r.workload.share,
 		ProducerCount:           r.workload.producerCount,

@@ -46,7 +46,8 @@ func (r *run) startSender(producers []Producer) {
 		lags:      newHistogram(),
 		cancel:    cancel,
 	}
-	s.generator.isKeyExcluded = r.workload.isKeyExcluded
+	s.generator.isKeyExcluded, s.generator.selectTopic = r.workload.isKeyExcluded, r.workload.selectTopic
+	s.generator.compressibleBytes = r.config.ValueBytes * r.config.CompressiblePercent / 100
 	s.setEndTime(r.endTime)
 	s.running.Go(func() { s.sendRecords(ctx) })
 	r.sender = s
@@ -55,6 +56,7 @@ func (r *run) startSender(producers []Producer) {
 func (s *sender) sendRecords(ctx context.Context) {
 	defer s.hasFinished.Store(true)
 	handleOutcome := func(record *kgo.Record, err error) {
+		record.Partition = s.workload.topics.getNumber(record.Topic, record.Partition)
 		s.recorder.addOutcome(record, err, s.workload.getElapsed())
 		s.generator.recycleRecord(record)
 	}

@@ -33,6 +33,8 @@ func (c *Config) validateShare() error {
 	switch {
 	case c.Share == Share{}:
 		return nil
+	case c.Share.isPartial() && c.UsesGroups:
+		return fmt.Errorf("share %s reads only some partitions, and a consumer group reads all: %w", c.Share, errcode.ErrInvalidArgument)
 	case c.Share.isPartial() && c.StartTime.IsZero():
 		return fmt.Errorf("share %s needs the start time that all shares use: %w", c.Share, errcode.ErrInvalidArgument)
 	}
@@ -58,7 +60,7 @@ func (w *workload) restrictKeys(share Share, skippedKeyCount int) error {
 		record.Key = formatKey(record.Key, uint64(keyIndex))
 		weight := math.Pow(float64(keyIndex+1), -zipfExponent)
 		totalWeight += weight
-		if share.includesPartition(partitioner.Partition(&record, w.partitionCount)) {
+		if share.includesPartition(partitioner.Partition(&record, w.topics.partitionCount)) {
 			includedWeight += weight
 		} else {
 			w.isKeyExcluded[keyIndex] = true
@@ -69,7 +71,7 @@ func (w *workload) restrictKeys(share Share, skippedKeyCount int) error {
 	}
 	w.recordsPerSecond = int64(math.Round(float64(w.recordsPerSecond) * includedWeight / totalWeight))
 	if w.recordsPerSecond == 0 {
-		return fmt.Errorf("share %s of %d partitions has less than one record per second: %w", share, w.partitionCount, errcode.ErrInvalidArgument)
+		return fmt.Errorf("share %s of %d partitions has less than one record per second: %w", share, w.topics.partitionCount, errcode.ErrInvalidArgument)
 	}
 	return nil
 }

@@ -30,11 +30,13 @@ func prepareTopic(ctx context.Context, config *Config) error {
 	}
 	var topics kadm.TopicDetails
 	err := retryAdminRequest(ctx, config, "describe", func(ctx context.Context, admin *kadm.Client) (err error) {
-		topics, err = admin.ListTopics(ctx, config.Topic)
+		topics, err = admin.ListTopics(ctx, config.ListTopics()...)
 		return err
 	})
-	if errors.Is(topics.Error(), kerr.UnknownTopicOrPartition) {
-		return cmp.Or(createErr, fmt.Errorf("topic %q does not exist: %w", config.Topic, topics.Error()))
+	for _, topic := range topics.Sorted() {
+		if errors.Is(topic.Err, kerr.UnknownTopicOrPartition) {
+			return cmp.Or(createErr, fmt.Errorf("topic %q does not exist: %w", topic.Topic, topic.Err))
+		}
 	}
 	return err
 }
@@ -46,36 +48,45 @@ func createTopic(ctx context.Context, config *Config) error {
 	}
 	replicaCount := int16(cmp.Or(config.ReplicaCount, defaultReplicaCount))
 	return retryAdminRequest(ctx, config, "create", func(ctx context.Context, admin *kadm.Client) error {
-		response, err := admin.CreateTopic(ctx, int32(config.PartitionCount), replicaCount, settings, config.Topic)
-		switch {
-		case errors.Is(err, kerr.TopicAlreadyExists):
-			return nil
-		case err != nil && response.ErrMessage != "":
-			return fmt.Errorf("%s: %w", response.ErrMessage, err)
-		default:
-			return err
+		responses, err := admin.CreateTopics(ctx, int32(config.PartitionCount), replicaCount, settings, config.ListTopics()...)
+		for _, response := range responses.Sorted() {
+			switch {
+			case response.Err == nil, errors.Is(response.Err, kerr.TopicAlreadyExists):
+			case response.ErrMessage != "":
+				return fmt.Errorf("%s: %w", response.ErrMessage, response.Err)
+			default:
+				return response.Err
+			}
 		}
+		return err
 	})
 }
 
 // offsetQuery is (*kadm.Client).ListStartOffsets or (*kadm.Client).ListEndOffsets.
 type offsetQuery func(*kadm.Client, context.Context, ...string) (kadm.ListedOffsets, error)
 
-// listOffsets returns an offset for every partition of the topic.
+// listOffsets returns an offset for every partition, in the order of topicSet.
 func listOffsets(ctx context.Context, config *Config, query offsetQuery) ([]int64, error) {
 	var offsets []int64
 	err := retryAdminRequest(ctx, config, "list the offsets of", func(ctx context.Context, admin *kadm.Client) error {
-		listed, err := query(admin, ctx, config.Topic)
+		names := config.ListTopics()
+		listed, err := query(admin, ctx, names...)
 		if err = cmp.Or(err, listed.Error()); err != nil {
 			return err
 		}
-		offsets = make([]int64, max(len(listed[config.Topic]), 1))
-		for partition := range offsets {
-			result, ok := listed.Lookup(config.Topic, int32(partition))
-			if !ok {
-				return fmt.Errorf("the response omits partition %d", partition)
+		partitionCount := max(len(listed[names[0]]), 1)
+		offsets = nil
+		for _, name := range names {
+			if count := len(listed[name]); count > 0 && count != partitionCount {
+				return fmt.Errorf("topic %q has %d partitions, expected %d as in %q: %w", name, count, partitionCount, names[0], kerr.InvalidPartitions)
 			}
-			offsets[partition] = result.Offset
+			for partition := range int32(partitionCount) {
+				result, ok := listed.Lookup(name, partition)
+				if !ok {
+					return fmt.Errorf("the response omits partition %d of %q", partition, name)
+				}
+				offsets = append(offsets, result.Offset)
+			}
 		}
 		return nil
 	})
@@ -100,7 +111,7 @@ func retryAdminRequest(ctx context.Context, config *Config, operation string, re
 			return nil
 		}
 		if refusal, ok := errors.AsType[*kerr.Error](err); ok && !refusal.Retriable {
-			return fmt.Errorf("%s topic %q: %w", operation, config.Topic, err)
+			return fmt.Errorf("%s %s: %w", operation, config.DescribeTopics(), err)
 		}
 		select {
 		case <-ctx.Done():
@@ -108,5 +119,5 @@ func retryAdminRequest(ctx context.Context, config *Config, operation string, re
 			lastErr = err
 		}
 	}
-	return fmt.Errorf("%s topic %q within %s: %w", operation, config.Topic, config.Timeout, cmp.Or(lastErr, ctx.Err()))
+	return fmt.Errorf("%s %s within %s: %w", operation, config.DescribeTopics(), config.Timeout, cmp.Or(lastErr, ctx.Err()))
 }

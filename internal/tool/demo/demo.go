@@ -116,16 +116,18 @@ func (r *run) startCluster(ctx context.Context) error {
 	if err := r.cluster.Start(ctx); err != nil {
 		return err
 	}
-	_, err := r.client.CreateTopic(ctx, admin.CreateTopicRequest{
-		Name:           r.Load.Topic,
-		PartitionCount: r.Load.PartitionCount,
-		TopicSettings:  admin.TopicSettings{ReplicaCount: &r.Load.ReplicaCount, RetentionMillis: new(r.Load.RetentionTime.Milliseconds())},
-	})
-	if err != nil {
-		return err
+	for _, name := range r.Load.ListTopics() {
+		_, err := r.client.CreateTopic(ctx, admin.CreateTopicRequest{
+			Name:           name,
+			PartitionCount: r.Load.PartitionCount,
+			TopicSettings:  admin.TopicSettings{ReplicaCount: &r.Load.ReplicaCount, RetentionMillis: new(r.Load.RetentionTime.Milliseconds())},
+		})
+		if err != nil {
+			return err
+		}
 	}
 	first := r.cluster.Nodes[0]
-	r.reportEvent("created topic %q; use --brokers %s or --admin %s to inspect it", r.Load.Topic, first.KafkaAddress, first.AdminAddress)
+	r.reportEvent("created %s; use --brokers %s or --admin %s to inspect it", r.Load.DescribeTopics(), first.KafkaAddress, first.AdminAddress)
 	r.reportEvent("dashboard: %s", r.cluster.GetDashboardURL(r.cluster.Nodes[len(r.cluster.Nodes)-1])) // that node is rebuilt last
 	return r.waitUntilBalanced(ctx)
 }

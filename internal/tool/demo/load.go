@@ -53,6 +53,7 @@ func (r *run) preloadTopic(ctx context.Context) error {
 	// Few producers that linger send large batches.
 	load.ProducerCount, load.UsesClientDefaults = 2, true
 	load.ReaderCount, load.HasBacklogReader = 0, false
+	load.TopicsPerProducer, load.Linger, load.BurstInterval, load.BurstLength = 0, nil, 0, 0
 	recordCount := int64(topicBytes) / int64(load.ValueBytes)
 	_, err := r.runLoad(ctx, load, func(progress bench.Progress) {
 		r.Observer.ReportProgress(admin.Progress{
