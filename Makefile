@@ -4,7 +4,7 @@ FUZZ_TIME ?= 1m
 PREVIOUS_RELEASE := 00061e2
 CLIENTS_DIRECTORY := $(CURDIR)/bin/clients
 
-.PHONY: FORCE build binaries packages test-packages test install-clients test-clients test-upgrade test-syncs test-peers test-peers-kafka test-monitoring race fuzz model lint
+.PHONY: FORCE build binaries packages test-packages check test test-simulated test-real-time previous-release install-clients test-clients test-upgrade test-syncs test-peers test-peers-kafka test-monitoring race fuzz model lint lint-go
 
 build:
 	CGO_ENABLED=0 go build -o bin/churnlog ./cmd/churnlog
@@ -26,8 +26,24 @@ dist/churnlog-%.deb: dist/churnlog-linux-%
 test-packages: dist/churnlog-$(shell go env GOARCH).deb dist/churnlog-darwin-arm64
 	test/package $<
 
-test:
-	go test -timeout 30m ./...
+# The tests of these packages depend on no real clock.
+SIMULATED_TESTS := ./internal/base/... ./internal/core/... ./internal/testing/simulation ./cmd/churnlog-sim
+
+# The quick check before a commit. It starts no node as a process.
+check: lint-go
+	go build ./...
+	go test ./internal/base/... ./internal/core/... ./internal/platform/... ./internal/api/kafka/... ./test/docs
+	go run ./cmd/churnlog-sim run --seeds 10 >/dev/null
+
+# The simulations would starve the nodes of the other tests, so the two never overlap.
+test: test-simulated
+	$(MAKE) test-real-time
+
+test-simulated:
+	go test -timeout 30m $(SIMULATED_TESTS)
+
+test-real-time:
+	go test -timeout 30m $(filter-out $(shell go list $(SIMULATED_TESTS)),$(shell go list ./...))
 
 # Installs other Kafka clients in bin/clients. The scripts name what they need.
 install-clients:
@@ -43,9 +59,11 @@ test-clients: build install-clients
 test-upgrade: bin/releases/$(PREVIOUS_RELEASE)/churnlog
 	go test -count 1 -tags upgrade -run PreviousRelease ./test/e2e -previous-binary "$(abspath $<)"
 
+previous-release: bin/releases/$(PREVIOUS_RELEASE)/churnlog
+
 .PRECIOUS: bin/releases/%/churnlog
 bin/releases/%/churnlog:
-	source=$$(mktemp -d) && trap 'rm -r "$$source"' EXIT && git archive $* | tar -x -C "$$source" && \
+	source=$$(mktemp -d) && trap 'rm -r "$$source"' EXIT && git archive --output "$$source/source.tar" $* && tar -xf "$$source/source.tar" -C "$$source" && \
 		CGO_ENABLED=0 go build -C "$$source" -o "$(abspath $@)" ./cmd/churnlog
 
 # Traces the system calls of real nodes. Needs strace.
@@ -80,8 +98,10 @@ fuzz:
 model:
 	model/run
 
-lint: $(GOLANGCI_LINT)
+lint-go: $(GOLANGCI_LINT)
 	$(GOLANGCI_LINT) run ./...
+
+lint: lint-go
 	cd test/clients/drivers/go && "$(abspath $(GOLANGCI_LINT))" run ./...
 	cd bench/peers && CGO_ENABLED=0 "$(abspath $(GOLANGCI_LINT))" run ./...
 	cd test/monitoring && "$(abspath $(GOLANGCI_LINT))" run ./...
