@@ -37,7 +37,7 @@ func (w readWorkload) start() {
 	// A scenario with few appends has few reads too, so that its groups become idle.
 	s.repeatAction(s.scenario.appendInterval, s.readPartitions)
 	s.repeatAction(2*s.scenario.appendInterval, s.readThroughAnyNode)
-	s.repeatAction(viewReadInterval, s.readView)
+	s.repeatActionWith(s.newRandomStream("view reads"), viewReadInterval, s.readView)
 	s.repeatAction(replicaReadInterval, s.readAnyReplica)
 }
 

@@ -11,7 +11,6 @@ import (
 	"github.com/churnlog/churnlog/internal/core/control/controller"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/peer/fence"
-	"github.com/churnlog/churnlog/internal/core/statemachine"
 )
 
 const (
@@ -84,14 +83,6 @@ func (r *disasterRun) runStep(result *survey, plan DisasterPlan, err error) {
 	default:
 		r.awaitLeaders(result)
 	}
-}
-
-// needsOffsetReset reports whether p can shorten a partition.
-func (p DisasterPlan) needsOffsetReset() bool {
-	return p.View.IsForking() || slices.ContainsFunc(p.Groups, func(planned GroupRecovery) bool {
-		group, _ := p.View.GetGroup(planned.GroupID)
-		return group.Kind == statemachine.KindPartition && planned.Action != ActionTrustDisk
-	})
 }
 
 // finishStep starts the next step, unless err is final or the deadline has passed.
