@@ -1,9 +1,12 @@
 // Package statemachine defines what a Raft group replicates.
 //
 // The state of a machine is a small encoded value, which checkpoints store, and
-// any number of files in the replica's directory. The files are append-only, and
-// their names and contents are a function of the applied commands, so they are
-// identical on all replicas. Three things follow:
+// a list of files in the replica's directory. Commands add files to the list, append
+// to them and remove them, in any order. A name never gets different bytes and never
+// returns to the list: a machine replaces a file by listing one with a new name. Names
+// and contents are a function of the applied commands, so they are identical on all
+// replicas. Data that the state refers to elsewhere, such as in an object store, is
+// no file. Four things follow:
 //
 //   - A restart truncates nothing. Bytes beyond the checkpoint's sizes are never
 //     read, and replay overwrites them.
@@ -11,6 +14,8 @@
 //   - Catch-up may write to the directory while the machine is open, because both
 //     write the same bytes at the same positions. A machine therefore never
 //     truncates a file, and accepts that a file it creates already exists.
+//   - A file is obsolete once it has left the list, and is unlinked once a checkpoint
+//     without it is durable. Readers pin nothing, and repeat a read that loses its file.
 package statemachine
 
 import (
@@ -61,7 +66,7 @@ type Machine interface {
 	// fs.ErrNotExist if the file is obsolete, and codec.ErrCorruption if the bytes
 	// fail their checksum.
 	ReadFile(name string, offset int64, buffer []byte) error
-	// SizeBytes returns the total size of the files.
+	// SizeBytes returns the total size of the files, which is what the replica needs on its disk.
 	SizeBytes() int64
 	// IsSealed reports whether the machine has applied its final command, after
 	// which it refuses all others and its group can be deleted.
@@ -90,9 +95,9 @@ type FileEditor interface {
 	FreeExpiredBytes() error
 	// HasOmittedBytes reports whether ReadFile may have returned such zeros at or after offset.
 	HasOmittedBytes(name string, offset int64) bool
-	// DiscardFiles frees the space of the files that precede those of laterState, the State of a
-	// snapshot of any replica. It makes room for a catch-up to that snapshot. The machine lists them
-	// until it applies their deletion, which it plans itself if a disaster recovery has lost that command.
+	// DiscardFiles frees the space of the data that laterState, the State of a snapshot of any replica, has
+	// deleted, but not of data that it has only moved. It makes room for a catch-up to that snapshot. The machine lists
+	// those files until it applies their deletion, which it plans itself if a disaster recovery has lost that command.
 	DiscardFiles(laterState []byte) error
 }
 
@@ -107,12 +112,12 @@ type File struct {
 type Snapshot interface {
 	// State returns the value that Restore accepts.
 	State() []byte
-	// Files lists the files that State refers to, oldest first.
+	// Files lists the files that State refers to. The last one has the newest data.
 	Files() []File
 	// Sync makes every byte of Files, and their names, durable. It blocks.
 	Sync() error
-	// DeleteObsoleteFiles unlinks the files that precede Files. It is called only
-	// after a checkpoint of this snapshot is durable, or has failed for lack of disk
-	// space. It blocks.
+	// DeleteObsoleteFiles unlinks the files that neither this nor a later snapshot lists. It is
+	// called only after a checkpoint of this snapshot is durable, or after Sync has failed for lack
+	// of disk space. It then keeps the files whose data was moved, and not deleted. It blocks.
 	DeleteObsoleteFiles() error
 }

@@ -118,7 +118,7 @@ func (m *Machine) planMaintenance(policy Policy, now time.Time) maintenance {
 	var step maintenance
 	// The size has no effect on a nearly empty partition, which thus needs no command.
 	segmentBytes := policy.getSegmentBytes()
-	if segmentBytes < m.attributes.segmentBytes || (segmentBytes > m.attributes.segmentBytes && m.SizeBytes() >= minSegmentBytes/2) {
+	if segmentBytes < m.attributes.segmentBytes || (segmentBytes > m.attributes.segmentBytes && m.log.GetRetainedBytes() >= minSegmentBytes/2) {
 		step.SegmentBytes = segmentBytes
 	}
 	if policy.RetentionTime > 0 && !now.IsZero() {

@@ -1,9 +1,6 @@
 package segment
 
-import (
-	"iter"
-	"slices"
-)
+import "iter"
 
 // AppendTime is the replicated time from which a segment ages.
 type AppendTime struct {
@@ -27,14 +24,17 @@ func (l *Log) RaiseAppendTime(raised AppendTime) {
 	if !l.CanRaiseAppendTime(raised) {
 		return
 	}
-	rolled, segment := l.layout.rolled, &l.layout.active
-	if index := l.layout.findSegment(raised.BaseOffset); index < len(rolled) {
-		rolled = slices.Clone(rolled) // snapshots and readers share the original
-		segment = &rolled[index]
-	}
+	index := l.layout.findSegment(raised.BaseOffset)
+	l.editTimes(index, index+1, func(segment *segmentInfo) { segment.lastAppendMillis = raised.LastAppendMillis })
+}
+
+// editTimes calls layout.editTimes, whose copying does not block readers.
+func (l *Log) editTimes(firstIndex, endIndex int, edit func(*segmentInfo)) {
+	edited := l.layout
+	edited.editTimes(firstIndex, endIndex, edit)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.layout.rolled, segment.lastAppendMillis = rolled, raised.LastAppendMillis
+	l.layout = edited
 }
 
 // CanRaiseAppendTime reports whether RaiseAppendTime would have an effect.

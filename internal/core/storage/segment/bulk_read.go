@@ -33,54 +33,58 @@ func (t *replayTracker) recordRead(startOffset, endOffset int64) (isShared bool)
 }
 
 // readRange returns the bytes between the positions start and end, within buffer.
-func (f *fileSet) readRange(mode readMode, baseOffset, start, end int64, buffer *scratch) ([]byte, error) {
-	if mode == fromMemoryOrFile && f.isBulkRead(baseOffset, start, end) {
-		return f.readDirect(baseOffset, start, end, buffer)
+func (r segmentReader) readRange(start, end int64, buffer *scratch) ([]byte, error) {
+	if r.mayReadDirect(start, end) {
+		return r.files.readDirect(r.segment.fileKey, start, end, buffer)
 	}
 	data := buffer.resize(end - start)
-	return data, f.readAt(mode, baseOffset, start, data)
+	return data, r.readAt(start, data)
 }
 
 // readForClient is readAt, except that a bulk read is direct unless another consumer may need its pages.
-func (f *fileSet) readForClient(mode readMode, baseOffset, start int64, destination []byte) error {
+func (r segmentReader) readForClient(start int64, destination []byte) error {
 	end := start + int64(len(destination))
-	if mode != fromMemoryOrFile || f.isBacklogShared.Load() || !f.isBulkRead(baseOffset, start, end) {
-		return f.readAt(mode, baseOffset, start, destination)
+	if r.files.isBacklogShared.Load() || !r.mayReadDirect(start, end) {
+		return r.readAt(start, destination)
 	}
 	buffer := acquireScratch()
 	defer buffer.release()
-	data, err := f.readDirect(baseOffset, start, end, buffer)
+	data, err := r.files.readDirect(r.segment.fileKey, start, end, buffer)
 	copy(destination, data)
 	return err
 }
 
+func (r segmentReader) mayReadDirect(start, end int64) bool {
+	return r.mode == fromMemoryOrFile && !r.segment.isRemote && r.files.isBulkRead(r.segment.fileKey, start, end)
+}
+
 // recordClientRead follows a consumer's read of the batches from start to end.
-func (f *fileSet) recordClientRead(baseOffset int64, start, end boundary) {
-	if f.isBulkRead(baseOffset, start.position, end.position) {
+func (f *fileSet) recordClientRead(key fileKey, start, end boundary) {
+	if f.isBulkRead(key, start.position, end.position) {
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
 		f.isBacklogShared.Store(f.replays.recordRead(start.offset, end.offset))
 	}
 }
 
-func (f *fileSet) isBulkRead(baseOffset, start, end int64) bool {
+func (f *fileSet) isBulkRead(key fileKey, start, end int64) bool {
 	if end-start < minBulkReadBytes {
 		return false
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	tail := f.findTailLocked(baseOffset)
+	tail := f.findTailLocked(key)
 	return tail == nil || end <= tail.syncedEnd
 }
 
 // readDirect returns the synced bytes between the positions start and end, within buffer.
 // Like every allocation above 32 KiB, that starts at a page boundary.
-func (f *fileSet) readDirect(baseOffset, start, end int64, buffer *scratch) ([]byte, error) {
+func (f *fileSet) readDirect(key fileKey, start, end int64, buffer *scratch) ([]byte, error) {
 	release := f.store.directReads.acquire()
 	defer release()
 	pagesStart := start &^ (vfs.PageBytes - 1)
 	pages := buffer.resize((end - pagesStart + vfs.PageBytes - 1) &^ (vfs.PageBytes - 1))
-	err := f.runRead(baseOffset, start, end, func(file vfs.File) error {
+	err := f.runRead(key, start, end, func(file vfs.File) error {
 		// The file may end within the last page.
 		if readBytes, err := file.ReadDirect(pages, pagesStart); int64(readBytes) < end-pagesStart {
 			return err

@@ -15,10 +15,10 @@ const scanStepBytes = 1 << 20
 
 // locateAfterDamage is locateBatch for the block from start to end, in which any header may be
 // damaged. It uses the longest chain of headers that reaches end. The read then verifies the batch.
-func (l *Log) locateAfterDamage(segment segmentInfo, start, end boundary, offset int64) (boundary, error) {
+func (r segmentReader) locateAfterDamage(start, end boundary, offset int64) (boundary, error) {
 	buffer := acquireScratch()
 	defer buffer.release()
-	data, err := l.files.readRange(aroundDamage, segment.baseOffset, start.position, end.position, buffer)
+	data, err := r.tolerateDamage().readRange(start.position, end.position, buffer)
 	if err != nil {
 		return boundary{}, err
 	}
@@ -57,17 +57,17 @@ func followHeaders(data []byte, start, end boundary, offset int64) (found bounda
 	return found, true
 }
 
-// rebuildIndex derives the index of a rolled segment from its batches, up to the first damaged one.
-func (l *Log) rebuildIndex(segment segmentInfo) (blockIndex, error) {
-	release := l.files.store.indexScans.acquire()
+// rebuildIndex derives the index of the rolled segment from its batches, up to the first damaged one.
+func (r segmentReader) rebuildIndex() (blockIndex, error) {
+	release := r.files.store.indexScans.acquire()
 	defer release()
-	index := l.rebuiltIndex.Load()
-	if index == nil || index.baseOffset != segment.baseOffset {
-		index = &blockIndex{baseOffset: segment.baseOffset}
-		if err := l.scanBatches(segment, index); err != nil && !errors.Is(err, codec.ErrCorruption) {
+	index := r.cache.rebuiltIndex.Load()
+	if index == nil || index.fileKey != r.segment.fileKey {
+		index = &blockIndex{fileKey: r.segment.fileKey}
+		if err := r.scanBatches(index); err != nil && !errors.Is(err, codec.ErrCorruption) {
 			return blockIndex{}, err
 		}
-		l.rebuiltIndex.Store(index)
+		r.cache.rebuiltIndex.Store(index)
 	}
 	if index.last.end.position == 0 {
 		return blockIndex{}, fmt.Errorf("the index and the first batch are damaged: %w", codec.ErrCorruption)
@@ -75,23 +75,23 @@ func (l *Log) rebuildIndex(segment segmentInfo) (blockIndex, error) {
 	return *index, nil
 }
 
-// scanBatches verifies the batches of segment and adds them to index, which has none.
-func (l *Log) scanBatches(segment segmentInfo, index *blockIndex) error {
+// scanBatches verifies the batches of the segment and adds them to index, which has none.
+func (r segmentReader) scanBatches(index *blockIndex) error {
 	buffer, cursor := acquireScratch(), index.getStart(0)
 	defer buffer.release()
 	var data []byte // from cursor on
 	load := func(sizeBytes int) (err error) {
 		if len(data) < sizeBytes {
-			end := min(cursor.position+int64(max(sizeBytes, scanStepBytes)), segment.end.position)
-			data, err = l.files.readRange(aroundDamage, segment.baseOffset, cursor.position, end, buffer)
+			end := min(cursor.position+int64(max(sizeBytes, scanStepBytes)), r.segment.end.position)
+			data, err = r.tolerateDamage().readRange(cursor.position, end, buffer)
 		}
 		return err
 	}
-	for cursor != segment.end {
+	for cursor != r.segment.end {
 		if err := load(recordbatch.HeaderBytes); err != nil {
 			return err
 		}
-		sizeBytes, err := measureBatch(data, cursor, segment.end)
+		sizeBytes, err := measureBatch(data, cursor, r.segment.end)
 		if err = cmp.Or(err, load(sizeBytes)); err != nil {
 			return err
 		}

@@ -18,7 +18,7 @@ func (f *fixture) requireOnlyDamagedBatchesFail(t *testing.T, valueBytes int, da
 	t.Helper()
 	batchBytes := int64(len(encodeBatch(valueBytes)))
 	for offset := range f.log.GetOffsets().End {
-		f.log.cursors = cursorCache{}
+		clear(f.log.cache.cursors[:])
 		batches, err := f.readFrom(offset)
 		if start := fileHeaderBytes + offset*batchBytes; start < damageEnd && damageStart < start+batchBytes {
 			require.ErrorIs(t, err, codec.ErrCorruption, "offset %d, damage at %d", offset, damageStart)
@@ -36,9 +36,9 @@ func TestDamagedByteHidesNoIntactBatch(t *testing.T) {
 	f.log.Roll()
 	f.waitUntilUnbuffered(t)
 	for position := range f.log.GetFileBytes() {
-		require.NoError(t, f.fileSystem.FlipBit(f.log.files.getPath(0), position))
+		require.NoError(t, f.fileSystem.FlipBit(f.log.files.getPath(fileKey{baseOffset: 0}), position))
 		f.requireOnlyDamagedBatchesFail(t, valueBytes, position, position+1)
-		require.NoError(t, f.fileSystem.FlipBit(f.log.files.getPath(0), position))
+		require.NoError(t, f.fileSystem.FlipBit(f.log.files.getPath(fileKey{baseOffset: 0}), position))
 	}
 }
 
@@ -48,7 +48,7 @@ func TestMissingPagesHideNoIntactBatch(t *testing.T) {
 	f.appendBatches(150, valueBytes)
 	f.log.Roll()
 	f.waitUntilUnbuffered(t)
-	path := f.log.files.getPath(0)
+	path := f.log.files.getPath(fileKey{baseOffset: 0})
 	content, err := vfs.ReadFile(f.fileSystem, path)
 	require.NoError(t, err)
 	require.NoError(t, f.fileSystem.MakeUnreadable(path, damageStart))
@@ -119,7 +119,7 @@ func TestTombstoneBeyondTheEndDiscardsNoLaterBatchThatIsDamaged(t *testing.T) {
 	f.appendBatches(150, 1000)
 	snapshot := f.log.TakeSnapshot()
 	require.NoError(t, snapshot.Sync())
-	require.NoError(t, f.fileSystem.FlipBit(f.log.files.getPath(200), 500))
+	require.NoError(t, f.fileSystem.FlipBit(f.log.files.getPath(fileKey{baseOffset: 200}), 500))
 	f.reopenWithTombstones(t, snapshot)
 	_, err := f.readFrom(200)
 	require.ErrorIs(t, err, codec.ErrCorruption)
@@ -174,7 +174,7 @@ func TestTombstoneHidesNoDamageAfterItsOffset(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := discardActivePrefix(t)
 			require.NotErrorIs(t, read(f), codec.ErrCorruption)
-			require.NoError(t, f.fileSystem.FlipBit(f.log.files.getPath(0), f.log.GetFileBytes()-10))
+			require.NoError(t, f.fileSystem.FlipBit(f.log.files.getPath(fileKey{baseOffset: 0}), f.log.GetFileBytes()-10))
 			require.ErrorIs(t, f.log.ReadFile(formatFileName(0), 0, make([]byte, maxBlockBytes)), fs.ErrNotExist)
 			require.Zero(t, f.store.GetStats().CorruptionCount)
 			require.ErrorIs(t, read(f), codec.ErrCorruption)

@@ -21,14 +21,14 @@ const (
 
 // fileID identifies a segment file within a node.
 type fileID struct {
-	files      *fileSet
-	baseOffset int64
+	files *fileSet
+	key   fileKey
 }
 
 // isObsolete reports whether a descriptor must be closed after use.
 func (id fileID) isObsolete() bool {
 	files := id.files
-	return !files.isOpen() || files.isDeleted(id.baseOffset)
+	return !files.isOpen() || files.deleted.contains(id.key)
 }
 
 type cachedDescriptor struct {
@@ -107,7 +107,7 @@ func (c *descriptorCache) insert(id fileID, file vfs.File) (evicted vfs.File) {
 		return file
 	}
 	if id.isObsolete() {
-		id.files.recordClose(id.baseOffset)
+		id.files.recordClose(id.key)
 		return file
 	}
 	c.elements[id] = c.order.PushBack(cachedDescriptor{id: id, file: file, usedAt: c.queue.Now()})
@@ -127,7 +127,7 @@ func (c *descriptorCache) closeIdle() {
 	now := c.queue.Now()
 	c.closeMatching(func(cached cachedDescriptor) bool {
 		idleTime := now.Sub(cached.usedAt)
-		return idleTime >= unsyncedIdleTimeout || idleTime >= descriptorIdleTimeout && !cached.id.files.hasUnsyncedWrites(cached.id.baseOffset)
+		return idleTime >= unsyncedIdleTimeout || idleTime >= descriptorIdleTimeout && !cached.id.files.hasUnsyncedWrites(cached.id.key)
 	})
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -161,7 +161,7 @@ func (c *descriptorCache) scheduleExpiryLocked() {
 // evictLocked removes a descriptor that the caller closes.
 func (c *descriptorCache) evictLocked(element *list.Element) vfs.File {
 	id := element.Value.(cachedDescriptor).id
-	id.files.recordClose(id.baseOffset)
+	id.files.recordClose(id.key)
 	return c.removeLocked(element)
 }
 

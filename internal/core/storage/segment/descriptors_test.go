@@ -21,8 +21,8 @@ func TestConcurrentOperationsStayWithinTheOpenFileLimit(t *testing.T) {
 		for index := range 4 * maxOpenCount {
 			files := f.store.NewLog(fmt.Sprintf("/log-%d", index)).files
 			go func() {
-				assert.ErrorIs(t, files.useFile(0, f.fileSystem.Open, nil), fs.ErrNotExist)
-				assert.NoError(t, files.useFile(0, files.openOrCreate, func(vfs.File) error { return <-proceed }))
+				assert.ErrorIs(t, files.useFile(fileKey{}, f.fileSystem.Open, nil), fs.ErrNotExist)
+				assert.NoError(t, files.useFile(fileKey{}, files.openOrCreate, func(vfs.File) error { return <-proceed }))
 			}()
 		}
 		for range 4 * maxOpenCount {
@@ -54,7 +54,7 @@ func TestSyncDetectsAWritebackThatFailedWhileTheFileWasClosed(t *testing.T) {
 
 		writeAndClose()
 		// That is what a read returns after the eviction of the inode.
-		require.NoError(t, f.fileSystem.FlipBit(f.log.files.getPath(0), f.log.GetFileBytes()-1))
+		require.NoError(t, f.fileSystem.FlipBit(f.log.files.getPath(fileKey{baseOffset: 0}), f.log.GetFileBytes()-1))
 		require.ErrorIs(t, f.log.TakeSnapshot().Sync(), codec.ErrCorruption, name)
 	}
 }
@@ -69,7 +69,7 @@ func TestCachedDescriptorDoesNotHideADeletedFile(t *testing.T) {
 		f := newFixture()
 		f.appendBatches(3, 100)
 		f.waitUntilUnbuffered(t)
-		require.NoError(t, f.fileSystem.Remove(f.log.files.getPath(0)))
+		require.NoError(t, f.fileSystem.Remove(f.log.files.getPath(fileKey{baseOffset: 0})))
 		useFile(f.log)
 		require.Positive(t, f.store.GetStats().CorruptionCount, name)
 	}

@@ -16,12 +16,12 @@ const tombstoneSuffix = ".discarded"
 
 func parseTombstoneName(name string) (offset int64, isTombstone bool) {
 	stem, hasSuffix := strings.CutSuffix(name, tombstoneSuffix)
-	offset, isOffset := parseFileName(stem + fileSuffix)
-	return offset, hasSuffix && isOffset
+	key, isOffset := parseFileName(stem + fileSuffix)
+	return key.baseOffset, hasSuffix && isOffset && key.rewriteID == 0
 }
 
 func formatTombstoneName(offset int64) string {
-	return strings.TrimSuffix(formatFileName(offset), fileSuffix) + tombstoneSuffix
+	return strings.TrimSuffix(fileKey{baseOffset: offset}.formatName(), fileSuffix) + tombstoneSuffix
 }
 
 func (f *fileSet) createTombstone(offset int64) error {
@@ -49,8 +49,8 @@ func readDiscardedOffset(fileSystem vfs.FS, directory string) (offset int64) {
 
 // HasTombstone reports whether a tombstone explains the absence of the segment file at path. It blocks.
 func HasTombstone(fileSystem vfs.FS, path string) bool {
-	baseOffset, isSegment := parseFileName(filepath.Base(path))
-	return isSegment && baseOffset < readDiscardedOffset(fileSystem, filepath.Dir(path))
+	key, isSegment := parseFileName(filepath.Base(path))
+	return isSegment && key.baseOffset < readDiscardedOffset(fileSystem, filepath.Dir(path))
 }
 
 // GetDiscardedOffset returns the offset before which this or an earlier process has removed batches.
@@ -66,7 +66,7 @@ func (l *Log) DiscardFiles(laterState []byte) error {
 	l.tombstoneMutex.Lock()
 	defer l.tombstoneMutex.Unlock()
 	view := l.copyLayout()
-	limit := min(later.getFirstBaseOffset(), view.endOffset)
+	limit := min(later.getFirstRetainedOffset(), view.endOffset)
 	if limit == view.endOffset && view.hasActive() {
 		limit = view.activeIndex.getStart(view.activeIndex.countBlocks() - 1).offset
 	}
@@ -80,13 +80,13 @@ func (l *Log) DiscardFiles(laterState []byte) error {
 		l.raiseDiscardedOffset(limit)
 	}
 	view.trimBefore(limit)
-	if err := l.files.deleteBelow(view.getFirstBaseOffset(), formatTombstoneName(limit)); err != nil {
+	if err := l.files.deleteFiles(view.getFirstRetainedOffset(), nil, formatTombstoneName(limit)); err != nil {
 		return err
 	}
 	return l.freePrefix(&view)
 }
 
-// CancelDiscard reports the listed segments that have discarded batches as damaged. No DiscardFiles may be running.
+// CancelDiscard reports the listed files that have discarded batches as damaged. No DiscardFiles may be running.
 func (l *Log) CancelDiscard() {
 	l.mutex.Lock()
 	limit := l.GetDiscardedOffset()
@@ -94,13 +94,13 @@ func (l *Log) CancelDiscard() {
 	l.mutex.Unlock()
 	l.hasCanceledTombstone.Store(true)
 	l.freedOffset.Store(0)
-	if firstBaseOffset := l.layout.getFirstBaseOffset(); l.files.isDeleted(firstBaseOffset) {
-		l.files.deletedBelow.Store(firstBaseOffset)
+	if firstOffset := l.layout.getFirstRetainedOffset(); firstOffset < l.files.deleted.trimOffset.Load() {
+		l.files.deleted.trimOffset.Store(firstOffset)
 	}
-	for index := range l.layout.countSegments() {
-		if baseOffset := l.layout.getSegment(index).baseOffset; baseOffset < limit {
-			l.files.reportDamage(baseOffset, fmt.Errorf("%q lacks batches before offset %d, whose deletion a disaster recovery has lost",
-				l.files.getPath(baseOffset), limit))
+	for segment := range l.layout.listFiles() {
+		if segment.baseOffset < limit {
+			l.files.reportDamage(segment.fileKey, fmt.Errorf("%q lacks batches before offset %d, whose deletion a disaster recovery has lost",
+				l.files.getPath(segment.fileKey), limit))
 		}
 	}
 }
@@ -130,10 +130,11 @@ func (l *Log) verifyUndiscardedBlocks(view *layout, segment segmentInfo, request
 	if offset <= max(segment.baseOffset, view.startOffset) || offset >= segment.end.offset {
 		return nil
 	}
-	index, err := l.getIndex(fromMemoryOrFile, view, segment)
+	reader := l.newReader(fromMemoryOrFile, view, segment)
+	index, err := reader.getIndex()
 	if err == nil {
 		if start := max(requested.start, index.getEntry(index.findByOffset(offset-1)).end.position); start < requested.getEnd() {
-			err = l.readVerified(view, segment, fileRange{start, requested.buffer[start-requested.start:]})
+			err = reader.readVerified(fileRange{start, requested.buffer[start-requested.start:]})
 		}
 	}
 	if l.GetOffsets().Start >= offset { // a trim during the read may have extended the hole

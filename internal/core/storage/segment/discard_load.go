@@ -53,16 +53,17 @@ func (f *fileSet) lowerTombstones(offset int64) error {
 	return errors.Join(err, fileSystem.SyncDirectory(f.directory))
 }
 
-// findLastMissingBlock searches the retained blocks that start before limit. It returns zero if none is missing.
+// findLastMissingBlock searches the retained local blocks that start before limit. It returns zero if none is missing.
 func (l *Log) findLastMissingBlock(limit int64) (block discardedBlock, err error) {
-	for index := min(l.layout.findSegment(limit-1), l.layout.countSegments()-1); index >= 0 && block.End == 0 && err == nil; index-- {
+	for index := min(l.layout.findSegment(limit-1), l.layout.countSegments()-1); index >= len(l.layout.remote) && block.End == 0 && err == nil; index-- {
 		block, err = l.findLastMissingBlockInSegment(l.layout.getSegment(index), limit)
 	}
 	return block, err
 }
 
 func (l *Log) findLastMissingBlockInSegment(segment segmentInfo, limit int64) (discardedBlock, error) {
-	index, err := l.getIndex(fromMemoryOrFile, &l.layout, segment)
+	reader := l.newReader(fromMemoryOrFile, &l.layout, segment)
+	index, err := reader.getIndex()
 	switch {
 	case isMissing(err):
 		return discardedBlock{Offsets{segment.baseOffset, min(segment.end.offset, limit)}, -1}, nil
@@ -72,10 +73,10 @@ func (l *Log) findLastMissingBlockInSegment(segment segmentInfo, limit int64) (d
 		return discardedBlock{}, err
 	}
 	for block := index.findByOffset(limit - 1); block >= index.findByOffset(l.layout.startOffset); block-- {
-		switch err := l.visitBlocks(fromMemoryOrFile, &index, block, block, func(recordbatch.Header) bool { return true }); {
+		switch err := reader.visitBlocks(&index, block, block, acceptBatch); {
 		case isMissing(err):
 			start, end := index.getStart(block), index.getEntry(block).end
-			return discardedBlock{Offsets{start.offset, end.offset}, l.readLastLeaderEpoch(segment, start, end)}, nil
+			return discardedBlock{Offsets{start.offset, end.offset}, reader.readLastLeaderEpoch(start, end)}, nil
 		case err != nil && !vfs.IsUnreadable(err):
 			return discardedBlock{}, err
 		}
@@ -84,10 +85,10 @@ func (l *Log) findLastMissingBlockInSegment(segment segmentInfo, limit int64) (d
 }
 
 // readLastLeaderEpoch returns the epoch of the last batch of the damaged block from start to end, or -1 if that is missing.
-func (l *Log) readLastLeaderEpoch(segment segmentInfo, start, end boundary) int32 {
+func (r segmentReader) readLastLeaderEpoch(start, end boundary) int32 {
 	header := make(recordbatch.Header, recordbatch.HeaderBytes)
-	last, err := l.locateAfterDamage(segment, start, end, end.offset-1)
-	if err != nil || l.files.readAt(fromMemoryOrFile, segment.baseOffset, last.position, header) != nil {
+	last, err := r.locateAfterDamage(start, end, end.offset-1)
+	if err != nil || r.readAt(last.position, header) != nil {
 		return -1
 	}
 	return header.GetLeaderEpoch()

@@ -13,8 +13,8 @@ import (
 
 // expiredPrefix is the batches of a file before the position end.
 type expiredPrefix struct {
-	name string
-	end  int64
+	key fileKey
+	end int64
 }
 
 // findExpiredEnd returns the start of the first block of segment that has not expired.
@@ -23,7 +23,7 @@ func (l *Log) findExpiredEnd(view *layout, segment segmentInfo) (boundary, error
 	if view.startOffset <= segment.baseOffset {
 		return first, nil
 	}
-	index, err := l.getIndex(fromMemoryOrFile, view, segment)
+	index, err := l.newReader(fromMemoryOrFile, view, segment).getIndex()
 	if err != nil {
 		return first, err
 	}
@@ -36,9 +36,9 @@ func (l *Log) FreeExpiredBytes() error {
 	return l.freePrefix(&view)
 }
 
-// freePrefix punches a hole before the start offset of view, if the file system can.
+// freePrefix punches a hole before the start offset of view, if that is in a local segment and the file system can.
 func (l *Log) freePrefix(view *layout) error {
-	if view.startOffset == view.getFirstBaseOffset() || view.startOffset <= l.freedOffset.Load() || !l.files.isOpen() {
+	if view.startOffset <= view.getFirstLocalOffset() || view.startOffset <= l.freedOffset.Load() || !l.files.isOpen() {
 		return nil
 	}
 	segment := view.getSegment(0)
@@ -50,17 +50,17 @@ func (l *Log) freePrefix(view *layout) error {
 	end := expiredEnd.position
 	l.files.syncMutex.Lock() // excludes checkWrittenBytes
 	defer l.files.syncMutex.Unlock()
-	l.files.visitTails(segment.baseOffset, func(tail *fileTail) {
+	l.files.visitTails(segment.fileKey, func(tail *fileTail) {
 		end = min(end, tail.writtenEnd)
 		tail.skipsCheck = tail.skipsCheck || end > tail.syncedEnd
 	})
 	if end == expiredEnd.position {
 		l.freedOffset.Store(view.startOffset)
 	}
-	if end &^= vfs.PageBytes - 1; end <= vfs.PageBytes || l.files.isDeleted(segment.baseOffset) {
+	if end &^= vfs.PageBytes - 1; end <= vfs.PageBytes || l.files.deleted.contains(segment.fileKey) {
 		return nil
 	}
-	err = l.files.useFile(segment.baseOffset, l.files.store.config.FS.Open, func(file vfs.File) error {
+	err = l.files.useFile(segment.fileKey, l.files.store.config.FS.Open, func(file vfs.File) error {
 		return l.files.punchPrefix(file, end, expiredEnd.offset)
 	})
 	if errors.Is(err, errors.ErrUnsupported) || errors.Is(err, fs.ErrNotExist) {
@@ -101,17 +101,22 @@ func (l *Log) readAroundExpired(name string, requested fileRange, cause error) e
 	if end <= max(requested.start, fileHeaderBytes) {
 		return cause
 	}
-	l.omittedPrefix.Store(&expiredPrefix{name: name, end: end})
+	l.omittedPrefix.Store(&expiredPrefix{key: segment.fileKey, end: end})
 	clear(requested.buffer)
-	header, err := l.readFileHeader(segment)
+	reader := l.newReader(fromMemoryOrFile, &view, segment)
+	header, err := reader.readFileHeader()
 	if requested.fill(0, header); err != nil || requested.getEnd() <= end {
 		return err
 	}
-	return l.readVerified(&view, segment, fileRange{end, requested.buffer[end-requested.start:]})
+	return reader.readVerified(fileRange{end, requested.buffer[end-requested.start:]})
 }
 
 // HasOmittedBytes implements statemachine.FileEditor.
 func (l *Log) HasOmittedBytes(name string, position int64) bool {
 	prefix := l.omittedPrefix.Load()
-	return prefix != nil && (name < prefix.name || name == prefix.name && position < prefix.end)
+	if prefix == nil {
+		return false
+	}
+	key, _ := parseFileName(name)
+	return cmp.Or(cmp.Compare(key.baseOffset, prefix.key.baseOffset), cmp.Compare(key.rewriteID, prefix.key.rewriteID), cmp.Compare(position, prefix.end)) < 0
 }

@@ -13,8 +13,7 @@ import (
 )
 
 // fileSet buffers appends to the files of one directory, and does not interpret
-// their bytes. A file is identified by its segment's base offset. It is safe for
-// concurrent use.
+// their bytes. It is safe for concurrent use.
 type fileSet struct {
 	store     *Store
 	directory string
@@ -28,6 +27,8 @@ type fileSet struct {
 	hasReaders atomic.Bool
 	// isBacklogShared is the last result of replays.
 	isBacklogShared atomic.Bool
+
+	runningReads runningReads
 
 	// The mutexes are acquired in the order of their declarations.
 
@@ -45,18 +46,17 @@ type fileSet struct {
 	// mutex guards the remaining fields and the tails. The event loop acquires it, so
 	// it is never held during I/O or a reader's copy of more than one page.
 	mutex sync.Mutex
-	// tails is ordered by file and position. Only a Restore leaves two for one file.
+	// tails is ordered by creation. Only a Restore leaves two for one file.
 	tails         []*fileTail
 	usage         memoryUsage // the sum over tails
 	isScheduled   bool        // in Store.flushes, or about to be
 	hasAppends    bool        // since the last renewSchedule
 	isFlushPosted bool
 	replays       replayTracker
-	runningReads  []runningRead
 
 	// These two are written under mutex and also read without it.
-	isClosed     atomic.Bool
-	deletedBelow atomic.Int64 // files with a lower base offset are deleted
+	isClosed atomic.Bool
+	deleted  deletedFiles
 }
 
 func newFileSet(store *Store, directory string) *fileSet {
@@ -66,12 +66,12 @@ func newFileSet(store *Store, directory string) *fileSet {
 }
 
 // appendAt copies parts to the end of a file, which is at position.
-func (f *fileSet) appendAt(baseOffset, position int64, parts ...[]byte) {
+func (f *fileSet) appendAt(key fileKey, position int64, parts ...[]byte) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	tail := f.findTailLocked(baseOffset)
+	tail := f.findTailLocked(key)
 	if tail == nil || tail.end != position {
-		tail = newFileTail(baseOffset, position)
+		tail = newFileTail(key, position)
 		f.tails = append(f.tails, tail)
 	}
 	f.updateTailLocked(tail, func() {
@@ -90,22 +90,12 @@ func (f *fileSet) appendAt(baseOffset, position int64, parts ...[]byte) {
 	}
 }
 
-// readMode says whether a read may block, and how it handles damage.
-type readMode uint8
-
-const (
-	fromMemoryOrFile readMode = iota
-	fromMemory
-	// aroundDamage repeats a read that has found damage. Missing and unreadable pages read as zeros.
-	aroundDamage
-)
-
 // readAt fills destination from memory where possible, and otherwise from the file.
-func (f *fileSet) readAt(mode readMode, baseOffset, position int64, destination []byte) error {
+func (f *fileSet) readAt(mode readMode, key fileKey, position int64, destination []byte) error {
 	for len(destination) > 0 {
 		prefixBytes, isCopied := len(destination), false
 		f.mutex.Lock()
-		if tail := f.findTailLocked(baseOffset); tail != nil {
+		if tail := f.findTailLocked(key); tail != nil {
 			prefixBytes, isCopied = tail.copyBuffered(destination, position)
 		}
 		f.mutex.Unlock()
@@ -113,7 +103,7 @@ func (f *fileSet) readAt(mode readMode, baseOffset, position int64, destination 
 			if mode == fromMemory {
 				return ErrNotBuffered
 			}
-			err := f.runRead(baseOffset, position, position+int64(prefixBytes), func(file vfs.File) (err error) {
+			err := f.runRead(key, position, position+int64(prefixBytes), func(file vfs.File) (err error) {
 				if mode == aroundDamage {
 					_, err = vfs.ReadPages(file, destination[:prefixBytes], position)
 				} else {
@@ -153,8 +143,6 @@ func (f *fileSet) finishClose() {
 
 func (f *fileSet) isOpen() bool { return !f.isClosed.Load() && !f.store.isClosed.Load() }
 
-func (f *fileSet) isDeleted(baseOffset int64) bool { return baseOffset < f.deletedBelow.Load() }
-
 // renewSchedule reports whether the set needs another periodic flush. If not, the
 // next append wakes FileQueue to schedule one.
 func (f *fileSet) renewSchedule() bool {
@@ -178,9 +166,9 @@ func (f *fileSet) releasePages(getEnd func(*fileTail) int64) {
 }
 
 // findTailLocked returns the latest tail of a file, or nil.
-func (f *fileSet) findTailLocked(baseOffset int64) *fileTail {
+func (f *fileSet) findTailLocked(key fileKey) *fileTail {
 	for _, tail := range slices.Backward(f.tails) {
-		if tail.baseOffset == baseOffset {
+		if tail.key == key {
 			return tail
 		}
 	}
@@ -198,23 +186,23 @@ func (f *fileSet) updateTailLocked(tail *fileTail, update func()) {
 	}
 }
 
-func (f *fileSet) getPath(baseOffset int64) string {
-	return filepath.Join(f.directory, formatFileName(baseOffset))
+func (f *fileSet) getPath(key fileKey) string {
+	return filepath.Join(f.directory, key.formatName())
 }
 
 // useFile runs operation with a cached descriptor, or with one from open.
-func (f *fileSet) useFile(baseOffset int64, open func(path string) (vfs.File, error), operation func(vfs.File) error) error {
-	id := fileID{files: f, baseOffset: baseOffset}
+func (f *fileSet) useFile(key fileKey, open func(path string) (vfs.File, error), operation func(vfs.File) error) error {
+	id := fileID{files: f, key: key}
 	file := f.store.descriptors.take(id)
 	defer func() { f.store.descriptors.put(id, file) }()
 	if file != nil && !file.IsLinked() {
 		closeDescriptor(file)
-		if file = nil; f.isOpen() && !f.isDeleted(baseOffset) {
-			f.reportDamage(baseOffset, fmt.Errorf("file %q was deleted or replaced", f.getPath(baseOffset)))
+		if file = nil; f.isOpen() && !f.deleted.contains(key) {
+			f.reportDamage(key, fmt.Errorf("file %q was deleted or replaced", f.getPath(key)))
 		}
 	}
 	if file == nil {
-		opened, err := open(f.getPath(baseOffset))
+		opened, err := open(f.getPath(key))
 		if err != nil {
 			return err
 		}

@@ -79,3 +79,6 @@ func (f *fixture) failOperation(failing vfstest.Operation, err error) {
 		return nil
 	})
 }
+
+// formatFileName returns the name of a segment that no rewrite has produced.
+func formatFileName(baseOffset int64) string { return fileKey{baseOffset: baseOffset}.formatName() }

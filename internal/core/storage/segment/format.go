@@ -3,8 +3,6 @@ package segment
 import (
 	"encoding/binary"
 	"fmt"
-	"strconv"
-	"strings"
 
 	"github.com/churnlog/churnlog/internal/base/codec"
 	"github.com/churnlog/churnlog/internal/core/storage/recordbatch"
@@ -18,24 +16,16 @@ import (
 //	index   per block: end offset, end position, max timestamp (8 bytes each);
 //	        then the CRC-32C of these entries (4 bytes)
 //
-// Integers outside the batches are little-endian.
+// Integers outside the batches are little-endian. The segment list has the size of each part, so a
+// later part of the footer, such as aborted transactions, needs only a field there; see decodeLayout.
 const (
-	// formatVersion covers the files and the encoded state that refers to them.
-	formatVersion   = 1
+	fileVersion     = 1
 	fileMagic       = "CHSG"
 	fileHeaderBytes = 16
-	fileSuffix      = ".segment"
 )
 
-func formatFileName(baseOffset int64) string { return fmt.Sprintf("%020d%s", baseOffset, fileSuffix) }
-
-func parseFileName(name string) (baseOffset int64, isSegment bool) {
-	parsed, err := strconv.ParseUint(strings.TrimSuffix(name, fileSuffix), 10, 63)
-	return int64(parsed), err == nil && formatFileName(int64(parsed)) == name
-}
-
 func encodeFileHeader(baseOffset int64) []byte {
-	header := binary.LittleEndian.AppendUint32([]byte(fileMagic), formatVersion)
+	header := binary.LittleEndian.AppendUint32([]byte(fileMagic), fileVersion)
 	return binary.LittleEndian.AppendUint64(header, uint64(baseOffset))
 }
 

@@ -50,38 +50,55 @@ func (s *readSemaphore) acquire() (release func()) {
 	}
 }
 
-// runningRead covers the positions from start to end of the file with baseOffset.
+// runningRead covers the positions from start to end of the file with key.
 type runningRead struct {
-	baseOffset, start, end int64
-	startedAt              time.Time
+	key        fileKey
+	start, end int64
+	startedAt  time.Time
 }
 
-// runRead is useFile for an operation that reads the positions from start to end.
-func (f *fileSet) runRead(baseOffset, start, end int64, operation func(vfs.File) error) error {
-	if err := f.checkNoHungRead(baseOffset, start, end); err != nil {
-		return err
-	}
-	read := runningRead{baseOffset: baseOffset, start: start, end: end, startedAt: f.store.config.FileQueue.Now()}
-	f.mutex.Lock()
-	f.runningReads = append(f.runningReads, read)
-	f.mutex.Unlock()
-	defer func() {
-		f.mutex.Lock()
-		defer f.mutex.Unlock()
-		index := slices.Index(f.runningReads, read)
-		f.runningReads = slices.Delete(f.runningReads, index, index+1)
-	}()
-	return f.useFile(baseOffset, f.store.config.FS.Open, operation)
+// runningReads is the set of the file reads of one log that have not returned. It is safe for concurrent use.
+type runningReads struct {
+	mutex sync.Mutex
+	reads []runningRead
 }
 
-// checkNoHungRead keeps each retry of a hung read from holding another thread, descriptor and buffer.
-func (f *fileSet) checkNoHungRead(baseOffset, start, end int64) error {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	for _, read := range f.runningReads {
-		if read.baseOffset == baseOffset && read.start < end && start < read.end && f.store.config.FileQueue.Now().Sub(read.startedAt) >= overlapTimeout {
+func (r *runningReads) add(read runningRead) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.reads = append(r.reads, read)
+}
+
+func (r *runningReads) remove(read runningRead) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	index := slices.Index(r.reads, read)
+	r.reads = slices.Delete(r.reads, index, index+1)
+}
+
+// checkNoneHung keeps each retry of a hung read from holding another thread, descriptor and buffer.
+func (r *runningReads) checkNoneHung(next runningRead) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, read := range r.reads {
+		if read.key == next.key && read.start < next.end && next.start < read.end && next.startedAt.Sub(read.startedAt) >= overlapTimeout {
 			return fmt.Errorf("a read of positions %d to %d has not returned within %s: %w", read.start, read.end, overlapTimeout, errcode.ErrUnavailable)
 		}
 	}
 	return nil
+}
+
+func (f *fileSet) describeRead(key fileKey, start, end int64) runningRead {
+	return runningRead{key: key, start: start, end: end, startedAt: f.store.config.FileQueue.Now()}
+}
+
+// runRead is useFile for an operation that reads the positions from start to end.
+func (f *fileSet) runRead(key fileKey, start, end int64, operation func(vfs.File) error) error {
+	read := f.describeRead(key, start, end)
+	if err := f.runningReads.checkNoneHung(read); err != nil {
+		return err
+	}
+	f.runningReads.add(read)
+	defer f.runningReads.remove(read)
+	return f.useFile(key, f.store.config.FS.Open, operation)
 }

@@ -51,7 +51,7 @@ func TestHungReadsKeepNoPermit(t *testing.T) {
 			return err
 		},
 		"index scan": func(log *Log) error {
-			_, err := log.rebuildIndex(log.layout.getSegment(0))
+			_, err := log.newReader(aroundDamage, &log.layout, log.layout.getSegment(0)).rebuildIndex()
 			return err
 		},
 	} {
@@ -84,7 +84,7 @@ func TestRetryOfAHungReadFailsUntilThatReturns(t *testing.T) {
 
 func TestHungIndexReadOfRetentionDelaysNoWrite(t *testing.T) {
 	runWithHungLog(t, func(t *testing.T, hung, intact *Log) {
-		require.Zero(t, hung.FindOffsetBySize(hung.layout.rolledBatchBytes/2, 0))
+		require.Zero(t, hung.FindOffsetBySize(hung.layout.closedBatchBytes/2, 0))
 		intact.Append(encodeBatch(1), 1, 0)
 		time.Sleep(3 * flushInterval)
 		require.True(t, hung.isRetentionIndexLoading.Load())
@@ -96,14 +96,14 @@ func TestHungDirectReadKeepsNoPermitWhileTheOtherIsBusy(t *testing.T) {
 	runWithHungLog(t, func(t *testing.T, hung, intact *Log) {
 		hung.files.store.config.FS.(*vfstest.FS).SetFault(func(operation vfstest.Operation, path string) error {
 			if operation == vfstest.OperationRead {
-				time.Sleep(map[string]time.Duration{hung.files.getPath(0): hangDuration, intact.files.getPath(0): time.Second}[path])
+				time.Sleep(map[string]time.Duration{hung.files.getPath(fileKey{baseOffset: 0}): hangDuration, intact.files.getPath(fileKey{baseOffset: 0}): time.Second}[path])
 			}
 			return nil
 		})
 		read := func(log *Log) error {
 			buffer := acquireScratch()
 			defer buffer.release()
-			_, err := log.files.readDirect(0, 0, vfs.PageBytes, buffer)
+			_, err := log.files.readDirect(fileKey{}, 0, vfs.PageBytes, buffer)
 			return err
 		}
 		go func() { _ = read(hung) }()

@@ -45,13 +45,9 @@ type indexEntry struct {
 // blockIndex is the sparse offset and time index of a segment that has at least
 // one batch. A copy is unaffected by later additions to the original.
 type blockIndex struct {
-	baseOffset int64
-	complete   []indexEntry
-	last       indexEntry // the only block that can still grow
-}
-
-func newBlockIndex(baseOffset int64, first indexEntry) blockIndex {
-	return blockIndex{baseOffset: baseOffset, last: first}
+	fileKey
+	complete []indexEntry
+	last     indexEntry // the only block that can still grow
 }
 
 // addBatch extends the last block with batch, or starts a block with it.
@@ -119,7 +115,7 @@ func decodeIndex(encoded []byte, segment segmentInfo) (blockIndex, error) {
 	if actual := entries[lastBlock].end; actual != segment.end {
 		return blockIndex{}, fmt.Errorf("index: expected end %+v, actual %+v: %w", segment.end, actual, codec.ErrCorruption)
 	}
-	index := blockIndex{baseOffset: segment.baseOffset, complete: entries[:lastBlock], last: entries[lastBlock]}
+	index := blockIndex{fileKey: segment.fileKey, complete: entries[:lastBlock], last: entries[lastBlock]}
 	for block, entry := range entries {
 		if start := index.getStart(block); !start.isBefore(entry.end) {
 			return blockIndex{}, fmt.Errorf("index: block %d starts at %+v and ends at %+v: %w", block, start, entry.end, codec.ErrCorruption)

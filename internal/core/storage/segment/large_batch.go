@@ -19,23 +19,10 @@ const (
 )
 
 type largeBatch struct {
-	start boundary
+	start cursor
 
 	mutex          sync.Mutex
 	pieceChecksums []uint32 // nil until the batch has been verified
-}
-
-func (l *Log) findOrAddLargeBatch(start boundary) *largeBatch {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if index := slices.IndexFunc(l.largeBatches, func(batch *largeBatch) bool { return batch.start == start }); index >= 0 {
-		return l.largeBatches[index]
-	}
-	if len(l.largeBatches) == maxLargeBatchCount {
-		l.largeBatches = slices.Delete(l.largeBatches, 0, 1)
-	}
-	l.largeBatches = append(l.largeBatches, &largeBatch{start: start})
-	return l.largeBatches[len(l.largeBatches)-1]
 }
 
 // isPartOfLargeBatch reports whether block is a large batch that extends beyond requested.
@@ -45,16 +32,16 @@ func isPartOfLargeBatch(index *blockIndex, block int, requested fileRange) bool 
 }
 
 // readLargeBatch fills the part of requested that overlaps block, which is a single batch.
-func (l *Log) readLargeBatch(index *blockIndex, block int, requested fileRange) error {
-	batch := l.findOrAddLargeBatch(index.getStart(block))
+func (r segmentReader) readLargeBatch(index *blockIndex, block int, requested fileRange) error {
+	batch := r.cache.findOrAddLargeBatch(cursor{index.fileKey, index.getStart(block)})
 	batchStart := batch.start.position
-	if err := l.files.checkNoHungRead(index.baseOffset, batchStart, index.getEntry(block).end.position); err != nil {
+	if err := r.files.runningReads.checkNoneHung(r.files.describeRead(index.fileKey, batchStart, index.getEntry(block).end.position)); err != nil {
 		return err // that read may hold batch.mutex
 	}
 	batch.mutex.Lock()
 	if batch.pieceChecksums == nil {
 		defer batch.mutex.Unlock()
-		return l.visitBlocks(fromMemoryOrFile, index, block, block, func(data recordbatch.Header) bool {
+		return r.visitBlocks(index, block, block, func(data recordbatch.Header) bool {
 			toggleChecksumMask(data)
 			requested.fill(batchStart, data)
 			for piece := range slices.Chunk(data, pieceBytes) {
@@ -70,7 +57,7 @@ func (l *Log) readLargeBatch(index *blockIndex, block int, requested fileRange) 
 	end := min(batchStart+(requested.getEnd()-batchStart+pieceBytes-1)/pieceBytes*pieceBytes, index.getEntry(block).end.position)
 	buffer := acquireScratch()
 	defer buffer.release()
-	data, err := l.files.readRange(fromMemoryOrFile, index.baseOffset, start, end, buffer)
+	data, err := r.readRange(start, end, buffer)
 	if err != nil {
 		return err
 	}

@@ -50,7 +50,7 @@ func TestCopyReadsALargeBatchAboutTwiceAndDetectsLaterDamage(t *testing.T) {
 	f.store.config.FS = counter
 	f.appendBatches(2, largeValueBytes)
 	f.waitUntilUnbuffered(t)
-	expected, err := vfs.ReadFile(f.fileSystem, f.log.files.getPath(0))
+	expected, err := vfs.ReadFile(f.fileSystem, f.log.files.getPath(fileKey{baseOffset: 0}))
 	require.NoError(t, err)
 	actual := make([]byte, len(expected))
 	for position := 0; position < len(actual); position += chunkBytes {
@@ -59,7 +59,7 @@ func TestCopyReadsALargeBatchAboutTwiceAndDetectsLaterDamage(t *testing.T) {
 	require.Equal(t, codec.Checksum(expected), codec.Checksum(actual))
 	require.Less(t, counter.readBytes, len(expected)*21/10)
 
-	require.NoError(t, f.fileSystem.FlipBit(f.log.files.getPath(0), chunkBytes))
+	require.NoError(t, f.fileSystem.FlipBit(f.log.files.getPath(fileKey{baseOffset: 0}), chunkBytes))
 	require.ErrorIs(t, f.log.ReadFile(formatFileName(0), chunkBytes, actual[:1]), codec.ErrCorruption)
 }
 

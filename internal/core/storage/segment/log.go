@@ -3,7 +3,6 @@ package segment
 import (
 	"errors"
 	"fmt"
-	"math"
 	"sync"
 	"sync/atomic"
 
@@ -35,14 +34,15 @@ type Offsets struct {
 // called on the event loop, and do no I/O.
 type Log struct {
 	files *fileSet
+	cache readCache
 
 	// Only the event loop writes layout, so it reads layout without the mutex.
-	mutex        sync.Mutex
-	layout       layout
-	cursors      cursorCache
-	largeBatches []*largeBatch // oldest first
+	mutex  sync.Mutex
+	layout layout
+	// snapshotCount numbers the snapshots.
+	snapshotCount atomic.Uint64
 
-	// header is Append's work area. A local array would escape to the heap.
+	// header is the work area of storeBatch. A local array would escape to the heap.
 	header [recordbatch.HeaderBytes]byte
 
 	// retentionIndex caches the index of the rolled segment that retention by bytes is
@@ -60,8 +60,6 @@ type Log struct {
 	freedOffset atomic.Int64
 	// omittedPrefix is what ReadFile has last replaced with zeros.
 	omittedPrefix atomic.Pointer[expiredPrefix]
-	// rebuiltIndex is the result of the last rebuildIndex since a repair.
-	rebuiltIndex atomic.Pointer[blockIndex]
 }
 
 // NewLog returns an empty log. The first write creates directory, whose parent
@@ -81,9 +79,6 @@ func (l *Log) GetOffsets() Offsets {
 	return Offsets{Start: l.layout.startOffset, End: l.layout.endOffset}
 }
 
-// GetFileBytes returns the total size of the retained segment files.
-func (l *Log) GetFileBytes() int64 { return l.layout.rolledFileBytes + l.layout.active.getFileBytes() }
-
 // GetActiveBytes returns the size of the batches in the active segment.
 func (l *Log) GetActiveBytes() int64 { return l.layout.active.getBatchBytes() }
 
@@ -96,33 +91,31 @@ func (l *Log) GetMetadataBytes() int { return len(l.layout.appendOffsets(nil)) }
 func (l *Log) Append(batch []byte, leaderEpoch int32, nowMillis int64) int64 {
 	baseOffset, active, isNewSegment := l.layout.endOffset, l.layout.active, !l.layout.hasActive()
 	if isNewSegment {
-		active = segmentInfo{baseOffset: baseOffset, maxTimestamp: math.MinInt64, firstAppendMillis: nowMillis}
-		active.end.position = fileHeaderBytes
-		l.files.appendAt(baseOffset, 0, encodeFileHeader(baseOffset))
+		active = newSegmentInfo(fileKey{baseOffset: baseOffset}, nowMillis)
+	}
+	entry := l.storeBatch(active.fileKey, active.end.position, batch, baseOffset, leaderEpoch)
+
+	// Readers learn of the batch only now that its bytes are readable.
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.layout.appendBatch(entry, nowMillis); !isNewSegment {
+		l.extendDiscardedBlockLocked(leaderEpoch)
+	}
+	return baseOffset
+}
+
+// storeBatch copies batch in stored format to position, the end of a file. The first batch gets the file header.
+func (l *Log) storeBatch(key fileKey, position int64, batch []byte, baseOffset int64, leaderEpoch int32) indexEntry {
+	if position == fileHeaderBytes {
+		l.files.appendAt(key, 0, encodeFileHeader(key.baseOffset))
 	}
 	header := recordbatch.Header(l.header[:])
 	copy(header, batch)
 	header.SetBaseOffset(baseOffset)
 	header.SetLeaderEpoch(leaderEpoch)
 	toggleChecksumMask(header)
-	l.files.appendAt(active.baseOffset, active.end.position, header, batch[len(header):])
-
-	active.end = boundary{offset: header.GetEndOffset(), position: active.end.position + int64(len(batch))}
-	active.maxTimestamp = max(active.maxTimestamp, header.GetMaxTimestamp())
-	active.lastAppendMillis = nowMillis
-	entry := indexEntry{end: active.end, maxTimestamp: header.GetMaxTimestamp()}
-
-	// Readers learn of the batch only now that its bytes are readable.
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.layout.active, l.layout.endOffset = active, active.end.offset
-	if isNewSegment {
-		l.layout.activeIndex = newBlockIndex(baseOffset, entry)
-	} else {
-		l.layout.activeIndex.addBatch(entry)
-		l.extendDiscardedBlockLocked(leaderEpoch)
-	}
-	return baseOffset
+	l.files.appendAt(key, position, header, batch[len(header):])
+	return indexEntry{end: boundary{offset: header.GetEndOffset(), position: position + int64(len(batch))}, maxTimestamp: header.GetMaxTimestamp()}
 }
 
 // Roll ends the active segment, if there is one, by appending its index.
@@ -130,13 +123,11 @@ func (l *Log) Roll() {
 	if !l.layout.hasActive() {
 		return
 	}
-	segment, index := l.layout.active, l.layout.activeIndex.encode()
-	l.files.appendAt(segment.baseOffset, segment.end.position, index)
-	segment.indexBytes = int64(len(index))
+	index := l.layout.activeIndex.encode()
+	l.files.appendAt(l.layout.active.fileKey, l.layout.active.end.position, index)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.layout.addRolled(segment)
-	l.layout.clearActive()
+	l.layout.rollActive(int64(len(index)))
 }
 
 // TrimBefore raises the start offset to offset, at most to the end offset. The

@@ -22,17 +22,17 @@ func (l *Log) ReadUnverifiedFile(name string, position int64, buffer []byte) err
 	if err != nil {
 		return fmt.Errorf("read segment %q: %w", name, err)
 	}
-	return l.classifyError(segment, l.files.readAt(aroundDamage, segment.baseOffset, position, buffer), fs.ErrNotExist)
+	return l.classifyError(segment, l.files.readAt(aroundDamage, segment.fileKey, position, buffer), fs.ErrNotExist)
 }
 
 // PrepareMerge implements statemachine.FileEditor. It rewrites a damaged header or index, and returns whole blocks.
 func (l *Log) PrepareMerge(name string, start, end int64) (mergeStart, mergeEnd int64, err error) {
-	segment, index, err := l.restoreIndex(name)
-	if err != nil || start >= segment.end.position {
+	reader, index, err := l.restoreIndex(name)
+	if err != nil || start >= reader.segment.end.position {
 		return 0, 0, err
 	}
-	if _, err := l.readFileHeader(segment); err != nil {
-		if err := l.RepairFile(name, 0, encodeFileHeader(segment.baseOffset)); err != nil {
+	if _, err := reader.readFileHeader(); err != nil {
+		if err := l.RepairFile(name, 0, encodeFileHeader(index.baseOffset)); err != nil {
 			return 0, 0, err
 		}
 	}
@@ -40,34 +40,36 @@ func (l *Log) PrepareMerge(name string, start, end int64) (mergeStart, mergeEnd 
 }
 
 // restoreIndex returns the index of a segment, which it rewrites if that is damaged.
-func (l *Log) restoreIndex(name string) (segment segmentInfo, index blockIndex, err error) {
+func (l *Log) restoreIndex(name string) (reader segmentReader, index blockIndex, err error) {
 	view := l.copyLayout()
-	if segment, err = l.resolveRange(&view, name, fileRange{}); err != nil {
-		return segment, index, err
+	segment, err := l.resolveRange(&view, name, fileRange{})
+	if err != nil {
+		return reader, index, err
 	}
-	if index, err = l.getIndex(fromMemoryOrFile, &view, segment); err == nil {
-		return segment, index, nil
+	reader = l.newReader(fromMemoryOrFile, &view, segment)
+	if index, err = reader.getIndex(); err == nil {
+		return reader, index, nil
 	}
-	if index, err = l.rebuildIndex(segment); err != nil {
-		return segment, index, err
+	if index, err = reader.rebuildIndex(); err != nil {
+		return reader, index, err
 	}
 	if index.last.end != segment.end {
-		return segment, index, fmt.Errorf("the index and the batch at offset %d are damaged: %w", index.last.end.offset, codec.ErrCorruption)
+		return reader, index, fmt.Errorf("the index and the batch at offset %d are damaged: %w", index.last.end.offset, codec.ErrCorruption)
 	}
-	return segment, index, l.RepairFile(name, segment.end.position, index.encode())
+	return reader, index, l.RepairFile(name, segment.end.position, index.encode())
 }
 
 // MergeCopies implements statemachine.FileEditor.
 func (l *Log) MergeCopies(name string, mergeStart, mergeEnd int64, copies [][]byte) error {
 	local := make([]byte, mergeEnd-mergeStart)
-	_, index, err := l.restoreIndex(name)
+	reader, index, err := l.restoreIndex(name)
 	if err = cmp.Or(err, l.ReadUnverifiedFile(name, mergeStart, local)); err != nil {
 		return err
 	}
 	for position := mergeStart; position < mergeEnd; {
 		block := index.findByPosition(position)
 		start, end := index.getStart(block), index.getEntry(block).end
-		if position = end.position; l.visitBlocks(fromMemoryOrFile, &index, block, block, acceptBatch) == nil {
+		if position = end.position; reader.visitBlocks(&index, block, block, acceptBatch) == nil {
 			continue
 		}
 		if end.position > mergeEnd {

@@ -53,13 +53,13 @@ func (f *fileSet) writeTails() error {
 		if f.failure != nil {
 			break
 		}
-		baseOffset := pending.tail.baseOffset
-		err := f.useFile(baseOffset, f.openOrCreate, func(file vfs.File) error { return f.writeTail(file, pending) })
+		key := pending.tail.key
+		err := f.useFile(key, f.openOrCreate, func(file vfs.File) error { return f.writeTail(file, pending) })
 		if vfs.IsNoSpace(err) {
 			return err
 		}
 		if err != nil {
-			f.failure = fmt.Errorf("write segment %q: %w", f.getPath(baseOffset), err)
+			f.failure = fmt.Errorf("write segment %q: %w", f.getPath(key), err)
 		}
 	}
 	return f.failure
@@ -69,7 +69,7 @@ func (f *fileSet) writeTails() error {
 type tailPrefix struct {
 	tail     *fileTail
 	end      int64
-	checksum uint32 // up to end; only syncRange sets it
+	checksum uint32 // up to end; only syncListedFiles sets it
 }
 
 func (f *fileSet) selectTails(matches func(*fileTail) bool) []tailPrefix {
@@ -130,16 +130,13 @@ func (f *fileSet) gatherUnwritten(tail *fileTail, destination []byte) {
 	}
 }
 
-// syncRange makes the files from firstBaseOffset to lastBaseOffset durable, the
-// last one up to lastSizeBytes.
-func (f *fileSet) syncRange(firstBaseOffset, lastBaseOffset, lastSizeBytes int64) error {
+// syncListedFiles makes the files of view durable.
+func (f *fileSet) syncListedFiles(view *layout) error {
 	f.syncMutex.Lock()
 	defer f.syncMutex.Unlock()
 	unsynced := f.selectTails(func(tail *fileTail) bool {
-		if tail.baseOffset == lastBaseOffset {
-			return tail.syncedEnd < min(tail.end, lastSizeBytes)
-		}
-		return firstBaseOffset <= tail.baseOffset && tail.baseOffset < lastBaseOffset && tail.syncedEnd < tail.end
+		segment, isListed := view.findFile(tail.key)
+		return isListed && tail.syncedEnd < min(tail.end, segment.getFileBytes())
 	})
 	if len(unsynced) == 0 {
 		return nil
@@ -184,7 +181,7 @@ func (f *fileSet) syncTails(unsynced []tailPrefix) error {
 		if hasReaders {
 			unneededEnd = pending.tail.syncedEnd
 		}
-		err := f.syncFile(pending.tail.baseOffset, func(file vfs.File) error {
+		err := f.syncFile(pending.tail.key, func(file vfs.File) error {
 			defer dropCacheBefore(file, unneededEnd)
 			return f.checkWrittenBytes(file, pending)
 		})
@@ -201,16 +198,16 @@ func (f *fileSet) syncTails(unsynced []tailPrefix) error {
 
 // syncFile treats a file that has vanished as if it had vanished right after the
 // sync: as damage, and not as a reason to stop the node.
-func (f *fileSet) syncFile(baseOffset int64, afterSync func(vfs.File) error) error {
+func (f *fileSet) syncFile(key fileKey, afterSync func(vfs.File) error) error {
 	f.store.syncCount.Add(1)
-	err := f.useFile(baseOffset, f.store.config.FS.Open, func(file vfs.File) error {
+	err := f.useFile(key, f.store.config.FS.Open, func(file vfs.File) error {
 		if err := file.Sync(); err != nil || afterSync == nil {
 			return err
 		}
 		return afterSync(file)
 	})
 	if errors.Is(err, fs.ErrNotExist) {
-		f.reportDamage(baseOffset, err)
+		f.reportDamage(key, err)
 		return nil
 	}
 	return err
@@ -229,65 +226,4 @@ func (f *fileSet) syncNames() error {
 	}
 	f.isDirectoryDurable = true
 	return nil
-}
-
-// deleteBelow unlinks the files whose base offset is below limit. It lists the
-// directory, because an earlier process or a catch-up may have left such files. It
-// syncs nothing: a file that returns after a power loss is deleted again.
-// It also unlinks the tombstones up to limit, except for keptName.
-func (f *fileSet) deleteBelow(limit int64, keptName string) error {
-	f.syncMutex.Lock()
-	defer f.syncMutex.Unlock()
-	// An equal limit repeats the listing, since an unlink may have failed.
-	if limit == 0 || limit < f.deletedBelow.Load() {
-		return nil
-	}
-	f.discardTailsBelow(limit)
-	f.store.descriptors.closeObsolete()
-	return f.deleteMatchingFiles(func(name string) bool {
-		baseOffset, isSegment := parseFileName(name)
-		tombstoneOffset, isTombstone := parseTombstoneName(name)
-		return isSegment && baseOffset < limit || isTombstone && tombstoneOffset <= limit && name != keptName
-	})
-}
-
-func (f *fileSet) deleteTombstonesBelow(limit int64) error {
-	return f.deleteMatchingFiles(func(name string) bool {
-		offset, isTombstone := parseTombstoneName(name)
-		return isTombstone && offset < limit
-	})
-}
-
-func (f *fileSet) deleteMatchingFiles(matches func(name string) bool) error {
-	names, err := f.store.config.FS.List(f.directory)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("list segments: %w", err)
-	}
-	for _, name := range names {
-		if matches(name) {
-			if err := f.store.config.FS.Remove(filepath.Join(f.directory, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-				return fmt.Errorf("delete segment: %w", err)
-			}
-		}
-	}
-	return nil
-}
-
-// discardTailsBelow ensures that no later write creates a deleted file again.
-func (f *fileSet) discardTailsBelow(limit int64) {
-	f.writeMutex.Lock()
-	defer f.writeMutex.Unlock()
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	f.deletedBelow.Store(limit)
-	f.tails = slices.DeleteFunc(f.tails, func(tail *fileTail) bool {
-		if tail.baseOffset >= limit {
-			return false
-		}
-		f.updateTailLocked(tail, func() {
-			tail.writtenEnd = tail.end
-			tail.releasePages(tail.end)
-		})
-		return true
-	})
 }

@@ -76,7 +76,7 @@ func TestEveryDamagedByteIsDetected(t *testing.T) {
 	f.waitUntilUnbuffered(t)
 	expected, err := f.readFrom(0)
 	require.NoError(t, err)
-	path, batchBytes := f.log.files.getPath(0), int64(len(encodeBatch(valueBytes)))
+	path, batchBytes := f.log.files.getPath(fileKey{baseOffset: 0}), int64(len(encodeBatch(valueBytes)))
 
 	for position := range f.log.GetFileBytes() {
 		require.NoError(t, f.fileSystem.FlipBit(path, position))
@@ -103,7 +103,7 @@ func TestMissingBytesAreCorruption(t *testing.T) {
 		f := newFixture()
 		f.appendBatches(3, 100)
 		f.simulator.RunFor(time.Minute)
-		require.NoError(t, damage(f.fileSystem, f.log.files.getPath(0)))
+		require.NoError(t, damage(f.fileSystem, f.log.files.getPath(fileKey{baseOffset: 0})))
 		_, err := f.readFrom(0)
 		require.ErrorIs(t, err, codec.ErrCorruption, name)
 		_, _, err = f.log.FindOffsetByTime(0)

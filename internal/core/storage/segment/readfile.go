@@ -14,7 +14,7 @@ import (
 
 // ReadFile fills buffer with the stored bytes of a segment file from position on.
 // It verifies every header, batch and index that the range overlaps. The error
-// wraps fs.ErrNotExist if the log has no such segment, and codec.ErrCorruption
+// wraps fs.ErrNotExist if the log lists no such local file, and codec.ErrCorruption
 // if the file is damaged. Expired blocks may be returned as zeros instead.
 func (l *Log) ReadFile(name string, position int64, buffer []byte) error {
 	view, requested := l.copyLayout(), fileRange{position, buffer}
@@ -22,7 +22,7 @@ func (l *Log) ReadFile(name string, position int64, buffer []byte) error {
 	if err != nil {
 		return fmt.Errorf("read segment %q: %w", name, err)
 	}
-	if err = l.readVerified(&view, segment, requested); errors.Is(err, codec.ErrCorruption) || vfs.IsUnreadable(err) {
+	if err = l.newReader(fromMemoryOrFile, &view, segment).readVerified(requested); errors.Is(err, codec.ErrCorruption) || vfs.IsUnreadable(err) {
 		err = l.readAroundExpired(name, requested, err)
 	}
 	if err = l.classifyError(segment, err, fs.ErrNotExist); errors.Is(err, fs.ErrNotExist) {
@@ -33,17 +33,16 @@ func (l *Log) ReadFile(name string, position int64, buffer []byte) error {
 	return err
 }
 
-// resolveRange returns the segment that has name and contains requested.
+// resolveRange returns the local file that has name and contains requested.
 func (l *Log) resolveRange(view *layout, name string, requested fileRange) (segmentInfo, error) {
 	if !l.files.isOpen() {
 		return segmentInfo{}, ErrClosed
 	}
-	baseOffset, isSegment := parseFileName(name)
-	index := view.findSegment(baseOffset)
-	if !isSegment || index == view.countSegments() || view.getSegment(index).baseOffset != baseOffset {
+	key, isSegment := parseFileName(name)
+	segment, isListed := view.findFile(key)
+	if !isSegment || !isListed {
 		return segmentInfo{}, fs.ErrNotExist
 	}
-	segment := view.getSegment(index)
 	if requested.start < 0 || int64(len(requested.buffer)) > segment.getFileBytes()-requested.start {
 		return segmentInfo{}, fmt.Errorf("%d bytes at position %d exceed the size of %d: %w",
 			len(requested.buffer), requested.start, segment.getFileBytes(), errcode.ErrInvalidArgument)
@@ -67,39 +66,39 @@ func (r fileRange) fill(position int64, data []byte) {
 	}
 }
 
-func (l *Log) readVerified(view *layout, segment segmentInfo, requested fileRange) error {
+func (r segmentReader) readVerified(requested fileRange) error {
 	if requested.start < fileHeaderBytes {
-		header, err := l.readFileHeader(segment)
+		header, err := r.readFileHeader()
 		if err != nil {
 			return err
 		}
 		requested.fill(0, header)
 	}
-	index, err := l.getIndex(fromMemoryOrFile, view, segment)
+	index, err := r.getIndex()
 	if err != nil {
 		return err
 	}
-	if requested.getEnd() > segment.end.position {
-		requested.fill(segment.end.position, index.encode())
+	if requested.getEnd() > r.segment.end.position {
+		requested.fill(r.segment.end.position, index.encode())
 	}
-	if requested.start >= segment.end.position {
+	if requested.start >= r.segment.end.position {
 		return nil
 	}
 	firstBlock := index.findByPosition(requested.start)
 	lastBlock := max(firstBlock, index.findByPosition(requested.getEnd()-1))
 	if isPartOfLargeBatch(&index, firstBlock, requested) {
-		err = l.readLargeBatch(&index, firstBlock, requested)
+		err = r.readLargeBatch(&index, firstBlock, requested)
 		firstBlock++
 	}
 	if err == nil && firstBlock <= lastBlock && isPartOfLargeBatch(&index, lastBlock, requested) {
-		err = l.readLargeBatch(&index, lastBlock, requested)
+		err = r.readLargeBatch(&index, lastBlock, requested)
 		lastBlock--
 	}
 	if err != nil || firstBlock > lastBlock {
 		return err
 	}
 	position := index.getStart(firstBlock).position
-	return l.visitBlocks(fromMemoryOrFile, &index, firstBlock, lastBlock, func(batch recordbatch.Header) bool {
+	return r.visitBlocks(&index, firstBlock, lastBlock, func(batch recordbatch.Header) bool {
 		toggleChecksumMask(batch)
 		requested.fill(position, batch)
 		position += int64(len(batch))
@@ -107,9 +106,9 @@ func (l *Log) readVerified(view *layout, segment segmentInfo, requested fileRang
 	})
 }
 
-func (l *Log) readFileHeader(segment segmentInfo) ([]byte, error) {
-	expected, actual := encodeFileHeader(segment.baseOffset), make([]byte, fileHeaderBytes)
-	if err := l.files.readAt(fromMemoryOrFile, segment.baseOffset, 0, actual); err != nil {
+func (r segmentReader) readFileHeader() ([]byte, error) {
+	expected, actual := encodeFileHeader(r.segment.baseOffset), make([]byte, fileHeaderBytes)
+	if err := r.readAt(0, actual); err != nil {
 		return nil, err
 	}
 	// Restore has accepted the format version, so a different one here is damage too.

@@ -21,8 +21,8 @@ func (l *Log) RepairFile(name string, position int64, data []byte) error {
 	view := l.copyLayout()
 	segment, err := l.resolveRange(&view, name, fileRange{position, data})
 	if err == nil {
-		err = l.files.repairRange(segment.baseOffset, position, data)
-		l.rebuiltIndex.Store(nil)
+		err = l.files.repairRange(segment.fileKey, position, data)
+		l.cache.rebuiltIndex.Store(nil)
 	}
 	if err == nil {
 		err = l.lowerCanceledTombstones()
@@ -33,26 +33,26 @@ func (l *Log) RepairFile(name string, position int64, data []byte) error {
 	return nil
 }
 
-func (f *fileSet) reportDamage(baseOffset int64, cause error) {
+func (f *fileSet) reportDamage(key fileKey, cause error) {
 	f.store.corruptionCount.Add(1)
-	f.visitTails(baseOffset, func(tail *fileTail) { tail.skipsCheck = true })
+	f.visitTails(key, func(tail *fileTail) { tail.skipsCheck = true })
 	if now := f.store.config.FileQueue.Now(); now.Sub(time.UnixMilli(f.damageLogMillis.Load())) >= damageLogInterval {
 		f.damageLogMillis.Store(now.UnixMilli())
 		f.store.config.Logger.Error("segment is damaged", "error", cause)
 	}
 	if f.onDamage != nil {
-		f.onDamage(formatFileName(baseOffset))
+		f.onDamage(key.formatName())
 	}
 }
 
-func (f *fileSet) repairRange(baseOffset, position int64, data []byte) error {
+func (f *fileSet) repairRange(key fileKey, position int64, data []byte) error {
 	f.syncMutex.Lock()
 	defer f.syncMutex.Unlock()
-	if err := f.overwriteRange(baseOffset, position, data); err != nil {
+	if err := f.overwriteRange(key, position, data); err != nil {
 		return err
 	}
 	f.isDirectoryDurable = false // it may have been missing too
-	err := f.syncFile(baseOffset, nil)
+	err := f.syncFile(key, nil)
 	if err == nil {
 		err = f.syncNames()
 	}
@@ -65,7 +65,7 @@ func (f *fileSet) repairRange(baseOffset, position int64, data []byte) error {
 	return nil
 }
 
-func (f *fileSet) overwriteRange(baseOffset, position int64, data []byte) error {
+func (f *fileSet) overwriteRange(key fileKey, position int64, data []byte) error {
 	f.writeMutex.Lock()
 	defer f.writeMutex.Unlock()
 	switch {
@@ -73,10 +73,10 @@ func (f *fileSet) overwriteRange(baseOffset, position int64, data []byte) error 
 		return f.failure
 	case !f.isOpen():
 		return ErrClosed
-	case f.isDeleted(baseOffset):
+	case f.deleted.contains(key):
 		return fs.ErrNotExist
 	}
-	return f.useFile(baseOffset, f.openOrCreate, func(file vfs.File) error {
+	return f.useFile(key, f.openOrCreate, func(file vfs.File) error {
 		_, err := file.WriteAt(data, position)
 		return err
 	})

@@ -1,10 +1,6 @@
 package segment
 
-import (
-	"slices"
-
-	"github.com/churnlog/churnlog/internal/core/statemachine"
-)
+import "github.com/churnlog/churnlog/internal/core/statemachine"
 
 // HasUnknownAppendTime reports whether the last batch was appended at statemachine.UnknownMillis.
 func (l *Log) HasUnknownAppendTime() bool {
@@ -17,18 +13,10 @@ func (l *Log) SetUnknownAppendTimes(nowMillis int64) {
 	if !l.HasUnknownAppendTime() {
 		return
 	}
-	limitTimes := func(segment *segmentInfo) {
+	l.editTimes(0, l.layout.countSegments(), func(segment *segmentInfo) {
 		segment.firstAppendMillis = min(segment.firstAppendMillis, nowMillis)
 		segment.lastAppendMillis = min(segment.lastAppendMillis, nowMillis)
-	}
-	rolled := slices.Clone(l.layout.rolled) // snapshots and readers share the original
-	for index := range rolled {
-		limitTimes(&rolled[index])
-	}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.layout.rolled = rolled
-	limitTimes(&l.layout.active)
+	})
 }
 
 // HasActiveAppendBefore reports whether the active segment holds a batch that was
@@ -55,7 +43,7 @@ func (l *Log) FindOffsetByAge(limitMillis int64) int64 {
 // it returns the start of a block. The index that this needs is loaded on ReadQueue,
 // and the result stays the start of the segment until it has arrived.
 func (l *Log) FindOffsetBySize(minBytes, slackBytes int64) int64 {
-	excessBytes := l.layout.rolledBatchBytes + l.layout.active.getBatchBytes() - minBytes
+	excessBytes := l.layout.closedBatchBytes + l.layout.active.getBatchBytes() - minBytes
 	for segmentIndex := range l.layout.countSegments() {
 		segment := l.layout.getSegment(segmentIndex)
 		if excessBytes >= segment.getBatchBytes() {
@@ -76,17 +64,18 @@ func (l *Log) FindOffsetBySize(minBytes, slackBytes int64) int64 {
 // requestIndex returns the index of segment if it is in memory. Otherwise it starts
 // to load the index and returns nil.
 func (l *Log) requestIndex(segment segmentInfo) *blockIndex {
-	if segment.indexBytes == 0 {
+	if !segment.isRolled() {
 		return &l.layout.activeIndex
 	}
-	if index := l.retentionIndex.Load(); index != nil && index.baseOffset == segment.baseOffset {
+	if index := l.retentionIndex.Load(); index != nil && index.fileKey == segment.fileKey {
 		return index
 	}
 	if l.isRetentionIndexLoading.CompareAndSwap(false, true) {
+		reader := l.newReader(fromMemoryOrFile, &l.layout, segment)
 		l.files.store.config.ReadQueue.Post(func() {
 			defer l.isRetentionIndexLoading.Store(false)
 			// After an error the segment is retained until it can be dropped whole.
-			if index, err := l.readIndex(fromMemoryOrFile, segment); l.classifyError(segment, err, ErrOffsetOutOfRange) == nil {
+			if index, err := reader.readIndex(); l.classifyError(segment, err, ErrOffsetOutOfRange) == nil {
 				l.retentionIndex.Store(&index)
 			}
 		})

@@ -12,22 +12,24 @@ import (
 type Snapshot struct {
 	files  *fileSet
 	layout layout
+	number uint64
 	// isUnsynced means that the last Sync failed, so no checkpoint has this state.
 	isUnsynced atomic.Bool
 }
 
 // TakeSnapshot captures the log in constant time.
-func (l *Log) TakeSnapshot() *Snapshot { return &Snapshot{files: l.files, layout: l.layout} }
+func (l *Log) TakeSnapshot() *Snapshot {
+	return &Snapshot{files: l.files, layout: l.layout, number: l.snapshotCount.Add(1)}
+}
 
 // State returns the value that Log.Restore accepts.
 func (s *Snapshot) State() []byte { return s.layout.encode() }
 
-// Files lists the segment files, oldest first.
+// Files lists the output of a rewrite, and then the files of the local segments, oldest first.
 func (s *Snapshot) Files() []statemachine.File {
-	files := make([]statemachine.File, s.layout.countSegments())
-	for index := range files {
-		segment := s.layout.getSegment(index)
-		files[index] = statemachine.File{Name: formatFileName(segment.baseOffset), SizeBytes: segment.getFileBytes()}
+	files := make([]statemachine.File, 0, s.layout.countSegments()-len(s.layout.remote))
+	for segment := range s.layout.listFiles() {
+		files = append(files, statemachine.File{Name: segment.formatName(), SizeBytes: segment.getFileBytes()})
 	}
 	return files
 }
@@ -39,24 +41,33 @@ func (s *Snapshot) Sync() error {
 	if s.layout.countSegments() == 0 {
 		return nil
 	}
-	last := s.layout.getSegment(s.layout.countSegments() - 1)
-	err := s.files.syncRange(s.layout.getFirstBaseOffset(), last.baseOffset, last.getFileBytes())
+	err := s.files.syncListedFiles(&s.layout)
 	s.isUnsynced.Store(err != nil)
 	return err
 }
 
-// DeleteObsoleteFiles unlinks the segment files that precede Files. After a failed Sync the
-// stored checkpoint still lists them, so it leaves a tombstone.
+// DeleteObsoleteFiles unlinks the files that neither this snapshot nor a later one lists.
+//
+// After a failed Sync the stored checkpoint still lists them. It then unlinks only the files whose
+// records are deleted, and leaves a tombstone. A restart needs those that were replaced or uploaded.
 func (s *Snapshot) DeleteObsoleteFiles() error {
-	limit := s.layout.getFirstBaseOffset()
-	if !s.isUnsynced.Load() && s.layout.startOffset > limit {
-		return errors.Join(s.files.deleteBelow(limit, ""), s.files.deleteTombstonesBelow(s.layout.startOffset+1))
+	limit := s.layout.getFirstRetainedOffset()
+	if !s.isUnsynced.Load() {
+		var durable *durableLayout
+		if s.layout.getVersion() > initialLayoutVersion {
+			durable = &durableLayout{layout: s.layout, snapshotNumber: s.number}
+		}
+		err := s.files.deleteFiles(limit, durable, "")
+		if s.layout.startOffset > limit {
+			err = errors.Join(err, s.files.deleteTombstonesBelow(s.layout.startOffset+1))
+		}
+		return err
 	}
-	if !s.isUnsynced.Load() || limit == 0 || !s.files.isOpen() {
-		return s.files.deleteBelow(limit, "")
+	if limit == 0 || !s.files.isOpen() {
+		return s.files.deleteFiles(limit, nil, "")
 	}
 	createErr := s.files.createTombstone(limit)
-	if err := s.files.deleteBelow(limit, formatTombstoneName(limit)); err != nil || createErr == nil {
+	if err := s.files.deleteFiles(limit, nil, formatTombstoneName(limit)); err != nil || createErr == nil {
 		return err
 	}
 	return s.files.createTombstone(limit) // the deletion may have freed the space for it

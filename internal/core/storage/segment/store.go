@@ -1,6 +1,7 @@
 // Package segment stores the committed record batches of partitions.
 //
-// A Log is the sequence of segment files of one partition replica. Its changes
+// A Log is the list of segments of one partition replica. Appends, rolls, trims,
+// rewrites and uploads edit that list, and a name never gets different bytes. Changes
 // are made in memory, on the event loop, and the names and bytes of its files
 // depend only on the sequence of those changes. The Store, which all logs of a
 // node share, writes the bytes later and bounds their buffers and descriptors.

@@ -214,6 +214,6 @@ func TestRestoreDoesNoIOAndRefusesNewerFormat(t *testing.T) {
 	state := source.log.TakeSnapshot().State()
 	require.Empty(t, f.countOperations(func() { require.NoError(t, f.log.Restore(state)) }))
 	require.Equal(t, Offsets{End: 6}, f.log.GetOffsets())
-	state[0]++
+	state[0] = flaggedLayoutVersion + 1
 	require.ErrorIs(t, f.log.Restore(state), vfs.ErrUnsupportedVersion)
 }

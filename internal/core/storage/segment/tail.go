@@ -18,8 +18,8 @@ var pagePool = sync.Pool{New: func() any { return new(page) }}
 // Invariants: syncedEnd <= writtenEnd <= end, and bufferStart <= writtenEnd. So
 // each byte before end is in pages, in the file, or in both.
 type fileTail struct {
-	baseOffset int64   // identifies the file
-	pages      []*page // the bytes from bufferStart to end
+	key   fileKey
+	pages []*page // the bytes from bufferStart to end
 
 	// Byte positions in the file.
 	bufferStart   int64
@@ -36,9 +36,9 @@ type fileTail struct {
 	skipsCheck bool
 }
 
-func newFileTail(baseOffset, position int64) *fileTail {
+func newFileTail(key fileKey, position int64) *fileTail {
 	return &fileTail{
-		baseOffset:  baseOffset,
+		key:         key,
 		bufferStart: position, syncedEnd: position, writebackEnd: position, writtenEnd: position, end: position,
 	}
 }

@@ -24,6 +24,14 @@ func (l *Log) FindOffsetByTime(timestampMillis int64) (offset, foundMillis int64
 	if !l.files.isOpen() {
 		return -1, -1, fmt.Errorf("find timestamp %d: %w", timestampMillis, ErrClosed)
 	}
+	for {
+		if offset, foundMillis, err = l.searchCurrentLayout(timestampMillis); !errors.Is(err, errSuperseded) {
+			return offset, foundMillis, err
+		}
+	}
+}
+
+func (l *Log) searchCurrentLayout(timestampMillis int64) (offset, foundMillis int64, err error) {
 	view := l.copyLayout()
 	search := timeSearch{minOffset: max(view.startOffset, l.GetDiscardedOffset()), minMillis: timestampMillis, foundOffset: -1, foundMillis: -1}
 	for index := 0; index < view.countSegments() && !search.isDone(); index++ {
@@ -31,8 +39,9 @@ func (l *Log) FindOffsetByTime(timestampMillis int64) (offset, foundMillis int64
 		if !search.canMatch(segment.end.offset, segment.maxTimestamp) {
 			continue
 		}
-		err := l.classifyErrorFrom(max(search.minOffset, segment.baseOffset), segment, l.searchSegment(fromMemoryOrFile, &view, segment, &search), ErrOffsetOutOfRange)
-		if errors.Is(err, codec.ErrCorruption) && l.searchSegment(aroundDamage, &view, segment, &search) == nil && search.isDone() {
+		reader := l.newReader(fromMemoryOrFile, &view, segment)
+		err := l.classifyErrorFrom(max(search.minOffset, segment.baseOffset), segment, reader.searchBlocks(&search), ErrOffsetOutOfRange)
+		if errors.Is(err, codec.ErrCorruption) && reader.tolerateDamage().searchBlocks(&search) == nil && search.isDone() {
 			break
 		}
 		if err != nil && !errors.Is(err, ErrOffsetOutOfRange) { // a deleted segment has no retained record
@@ -42,21 +51,21 @@ func (l *Log) FindOffsetByTime(timestampMillis int64) (offset, foundMillis int64
 	return search.foundOffset, search.foundMillis, nil
 }
 
-func (l *Log) searchSegment(mode readMode, view *layout, segment segmentInfo, search *timeSearch) error {
-	release := l.files.store.timeSearches.acquire()
+func (r segmentReader) searchBlocks(search *timeSearch) error {
+	release := r.files.store.timeSearches.acquire()
 	defer release()
-	index, err := l.getIndex(mode, view, segment)
+	index, err := r.getIndex()
 	for block := 0; err == nil && block < index.countBlocks() && !search.isDone(); block++ {
 		if entry := index.getEntry(block); search.canMatch(entry.end.offset, entry.maxTimestamp) {
-			err = l.searchBlock(mode, &index, block, search)
+			err = r.searchBlock(&index, block, search)
 		}
 	}
 	return err
 }
 
-func (l *Log) searchBlock(mode readMode, index *blockIndex, block int, search *timeSearch) error {
+func (r segmentReader) searchBlock(index *blockIndex, block int, search *timeSearch) error {
 	var decodeErr error
-	readErr := l.visitBlocks(mode, index, block, block, func(batch recordbatch.Header) bool {
+	readErr := r.visitBlocks(index, block, block, func(batch recordbatch.Header) bool {
 		if search.canMatch(batch.GetEndOffset(), batch.GetMaxTimestamp()) {
 			decodeErr = recordbatch.VisitRecords(batch, search.visitRecord)
 		}
