@@ -1,9 +1,7 @@
 package catchup
 
 import (
-	"cmp"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/churnlog/churnlog/internal/base/identity"
@@ -25,71 +23,36 @@ const (
 	// Only transfers that precede priorityNormal get reservedChunks, beyond the requestWindow and
 	// within nodeWindowChunks. One silent source can make the others use all the rest.
 	reservedChunks = 4
+	// startSlotCount bounds the transfers that are in their first round without a large gap. Thousands
+	// of them would all take the time of all, and so end with checkpoints behind the leader's log.
+	startSlotCount = 256
 )
 
 var errDiskExhausted = errors.New("the disk is exhausted")
 
-// admission is the node-wide state that decides which transfer requests the next chunk.
+// admission is the node-wide state that decides which transfer starts, and which requests the next chunk.
 type admission struct {
-	trigger       *sched.Trigger // runs admitTransfers
-	inFlightBytes int64
+	trigger *sched.Trigger // runs admitTransfers
+	// unstarted wait for a start slot. requesting have a round with unrequested bytes or a large gap.
+	unstarted, requesting transferQueue
+	usedStartSlotCount    int
+	inFlightBytes         int64
 	pacing.Limiter
 }
 
-// priority orders transfers; a lower value goes first.
-type priority int
-
-const (
-	priorityController priority = iota
-	prioritySmallGap            // delays the others by almost nothing, and may be a final round
-	priorityUrgent
-	priorityNormal
-)
-
-func (t *Transfer) getPriority() priority {
-	switch {
-	case t.request.GroupID == identity.ControllerGroupID:
-		return priorityController
-	case !t.hasLargeGap:
-		return prioritySmallGap
-	case t.request.Target.IsUrgent:
-		return priorityUrgent
-	default:
-		return priorityNormal
-	}
-}
-
-// getSizeRank orders transfers of equal priority. Groups that lack a voter go smallest first,
-// which minimizes their total time at risk. Others go largest first, so that none is left to
-// finish alone, and keep that rank until their last round.
-func (t *Transfer) getSizeRank() int64 {
-	if t.getPriority() == priorityNormal && t.policy.Priority >= pacing.PriorityPlanned {
-		return -t.largestGapBytes
-	}
-	return t.getRemainingBytes()
-}
-
-func compareTransfers(left, right *Transfer) int {
-	return cmp.Or(
-		cmp.Compare(left.getPriority(), right.getPriority()),
-		cmp.Compare(left.policy.Priority, right.policy.Priority),
-		cmp.Compare(left.getSizeRank(), right.getSizeRank()))
-}
-
-// admitTransfers hands out window space in priority order. Admission is derived
-// from that order on every run, so an urgent transfer preempts a running one
-// between two chunks, and no slot has to be released.
+// admitTransfers hands out window space in rank order. Admission is derived from that order
+// on every run, so an urgent transfer preempts a running one between two chunks.
 func (s *Service) admitTransfers() {
 	now, activeCount := s.config.Loop.Now(), 0
-	if s.admission.IsAdjustmentDue(now) || slices.ContainsFunc(s.transfers, func(t *Transfer) bool { return t.policy == pacing.Policy{} }) {
-		s.updatePolicies()
-	}
+	s.startTransfers()
 	if len(s.transfers) > 0 && s.admission.IsAdjustmentDue(now) {
+		s.updatePolicies(s.transfers)
 		s.admission.AdjustRate(s.getReservedRate(), float64(s.config.MaxBytesPerSecond), now)
 	}
-	slices.SortStableFunc(s.transfers, compareTransfers)
 	s.stripeActiveTransfers()
-	for _, t := range s.transfers {
+	// A request only lowers the rank of its transfer, so none is visited twice.
+	for next, exists := s.admission.requesting.Min(); exists; next, exists = s.admission.requesting.findNext(next.rank) {
+		t := next.transfer
 		if !t.hasDiskSpace() {
 			t.scheduleRetry(errDiskExhausted)
 			continue
@@ -105,31 +68,69 @@ func (s *Service) admitTransfers() {
 				return
 			}
 			s.chargeChunk(t.round.requestChunk(), now)
+			t.updateRank()
 		}
+	}
+}
+
+// startTransfers fills the start slots. The controller's transfer needs none.
+func (s *Service) startTransfers() {
+	a, startedCount := &s.admission, len(s.transfers)
+	for next, exists := a.unstarted.Min(); exists; next, exists = a.unstarted.Min() {
+		if a.usedStartSlotCount >= startSlotCount && next.rank.priority != priorityController {
+			break
+		}
+		t := next.transfer
+		t.isStarted, t.hasStartSlot = true, true
+		a.usedStartSlotCount++
+		s.transfers = append(s.transfers, t)
+		t.startRound()
+	}
+	if len(s.transfers) > startedCount {
+		s.updatePolicies(s.transfers[startedCount:])
+	}
+}
+
+// releaseStartSlot is called when a transfer ends, fails or finds a large gap.
+func (t *Transfer) releaseStartSlot() {
+	if t.hasStartSlot {
+		t.hasStartSlot = false
+		t.service.admission.usedStartSlotCount--
 	}
 }
 
 // stripeActiveTransfers finds the sources of a transfer before its turn comes. It would otherwise
 // request a whole window from its first source, on streams that are still in slow start.
 func (s *Service) stripeActiveTransfers() {
-	activeCount := 0
-	for _, t := range s.transfers {
-		if !t.hasLargeGap || t.round == nil || activeCount == s.config.MaxActiveTransfers {
-			continue
-		}
-		if t.round.addStripeSources(); t.getRemainingBytes() > 0 {
-			activeCount++
-		}
+	for _, t := range s.listActiveTransfers() {
+		t.round.addStripeSources()
 	}
 }
 
-func (s *Service) updatePolicies() {
-	groupIDs := make([]identity.GroupID, len(s.transfers))
-	for index, t := range s.transfers {
+// listActiveTransfers returns the transfers with a large gap that no others preempt.
+func (s *Service) listActiveTransfers() (active []*Transfer) {
+	activeCount := 0
+	s.admission.requesting.Ascend(func(next rankedTransfer) bool {
+		if t := next.transfer; t.hasLargeGap {
+			if active = append(active, t); t.getRemainingBytes() > 0 {
+				activeCount++
+			}
+		}
+		return activeCount < s.config.MaxActiveTransfers
+	})
+	return active
+}
+
+func (s *Service) updatePolicies(transfers []*Transfer) {
+	groupIDs := make([]identity.GroupID, len(transfers))
+	for index, t := range transfers {
 		groupIDs[index] = t.request.GroupID
 	}
 	for index, policy := range s.config.ListPolicies(groupIDs) {
-		s.transfers[index].policy = policy
+		if t := transfers[index]; t.policy != policy {
+			t.policy = policy
+			t.updateRank()
+		}
 	}
 }
 

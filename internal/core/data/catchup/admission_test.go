@@ -115,3 +115,31 @@ func TestPolicyOrdersTransfersAndPlannedOnesGoLargestFirst(t *testing.T) {
 		}
 	})
 }
+
+func TestThousandsOfSmallGapsNeedOneRoundEachOnASlowDisk(t *testing.T) {
+	const groupCount = 3000
+	c := newTestCluster(t, 1)
+	c.receiver.config.MaxBytesPerSecond = 1 << 40
+	c.receiver.process.SetDelay(func(queueName string) time.Duration {
+		return map[string]time.Duration{"catchup-write": 5 * time.Millisecond}[queueName]
+	})
+	groups := make([]*testGroup, groupCount)
+	for index := range groups {
+		groups[index] = c.addGroup(identity.GroupID(2+index), 100).startTransfer()
+	}
+	c.waitUntil(testTimeout, groups[0].isDone)
+	require.Len(t, c.receiver.ListProgress(), groupCount-int(c.receiver.stats.CompletedTransferCount))
+
+	isCanceled := false
+	groups[groupCount-2].Cancel(func() { isCanceled = true })
+	urgent := groups[groupCount-1]
+	urgent.target.IsUrgent = true
+	urgent.Update(urgent.target)
+	urgent.requireDone(2 * time.Second)
+	require.False(t, groups[groupCount/2].isDone())
+
+	c.waitUntil(testTimeout, func() bool { return c.receiver.stats.CompletedTransferCount == groupCount-1 })
+	require.True(t, isCanceled)
+	require.EqualValues(t, groupCount-1, c.receiver.stats.RoundCount)
+	c.requireNoResources()
+}

@@ -158,7 +158,8 @@ func (c *testCluster) requireNoResources() {
 	c.RunFor(testTimeout)
 	for nodeID, node := range c.nodes {
 		actual := map[string]int{
-			"transfers": len(node.transfers), "clients": len(node.clients), "sessions": len(node.server.sessions),
+			"transfers": len(node.listTransfers()), "ranks": node.admission.requesting.Len(), "start slots": node.admission.usedStartSlotCount,
+			"clients": len(node.clients), "sessions": len(node.server.sessions),
 			"in-flight bytes": int(node.admission.inFlightBytes), "unsent bytes": int(node.server.unsentBytes),
 			"buffers": len(node.server.spareBuffers.buffers) + len(node.spareFrames.buffers), "open files": node.disk.CountOpenFiles(),
 			"pending bytes": int(node.window.pendingBytes), "connections": node.host.CountConnections(),

@@ -177,14 +177,11 @@ func (d *destination) openFile(name string) error {
 	if err := d.finishFile(); err != nil {
 		return err
 	}
-	if err := d.ensureDirectory(); err != nil {
-		return err
-	}
-	file, err := d.config.FS.OpenOrCreate(d.getPath(name))
+	file, err := d.openOrCreateFile(name)
 	if err != nil {
 		return err
 	}
-	d.file, d.fileName, d.hasUnsyncedNames = file, name, true
+	d.file, d.fileName = file, name
 	if _, isKnown := d.progress.Files[name]; !isKnown {
 		isLocal := slices.ContainsFunc(d.localFiles, func(local statemachine.File) bool { return local.Name == name })
 		d.progress.Files[name] = fileProgress{IsExclusive: !isLocal}
@@ -195,6 +192,21 @@ func (d *destination) openFile(name string) error {
 		file.BypassCache()
 	}
 	return nil
+}
+
+// openOrCreateFile causes no directory sync for a file with a valid prefix. Its name
+// is durable, or else hasUnsyncedNames is set already.
+func (d *destination) openOrCreateFile(name string) (vfs.File, error) {
+	if d.progress.Files[name].SizeBytes > 0 {
+		if file, err := d.config.FS.Open(d.getPath(name)); !errors.Is(err, fs.ErrNotExist) {
+			return file, err
+		}
+	}
+	if err := d.ensureDirectory(); err != nil {
+		return nil, err
+	}
+	d.hasUnsyncedNames = true
+	return d.config.FS.OpenOrCreate(d.getPath(name))
 }
 
 func (d *destination) ensureDirectory() error {

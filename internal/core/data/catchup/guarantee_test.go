@@ -32,7 +32,7 @@ func (c *testCluster) measureRefillRate(start func(c *testCluster)) (bytesPerSec
 	c.useScaledReservedRate()
 	startedAt := c.Now()
 	start(c)
-	c.waitUntil(2*testTimeout, func() bool { return len(c.receiver.transfers) == 0 })
+	c.waitUntil(2*testTimeout, func() bool { return c.receiver.GetStats().TransferCount == 0 })
 	require.Zero(c.t, c.receiver.stats.FailedRoundCount)
 	return float64(c.getReceivedBytes()) / c.Now().Sub(startedAt).Seconds()
 }

@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/churnlog/churnlog/internal/base/identity"
@@ -65,16 +66,14 @@ func (m *progressMeter) getRate(now time.Time) int64 {
 
 // ListProgress describes the transfers that this node receives.
 func (s *Service) ListProgress() []Progress {
-	list, now := make([]Progress, len(s.transfers)), s.config.Loop.Now()
+	transfers, active := s.listTransfers(), s.listActiveTransfers()
+	slices.SortFunc(transfers, func(left, right *Transfer) int { return compareRanks(left.rank, right.rank) })
+	list, now := make([]Progress, len(transfers)), s.config.Loop.Now()
 	isPaused := s.admission.GetPause(now) > rateWindow && s.config.Transport.GetMinVersion() >= version.V3
-	largeGapCount := 0
-	for index, t := range s.transfers {
+	for index, t := range transfers {
 		m := &t.progress
 		list[index] = Progress{GroupID: t.request.GroupID, RemainingBytes: m.remainingBytes, HasGap: m.hasGap, IsPaused: isPaused}
-		if t.hasLargeGap {
-			largeGapCount++
-		}
-		if largeGapCount <= s.config.MaxActiveTransfers { // a preempted transfer has no rate
+		if !t.hasLargeGap || slices.Contains(active, t) { // a preempted transfer has no rate
 			list[index].BytesPerSecond = m.getRate(now)
 		}
 		if t.failureCount >= minReportedFailureCount {

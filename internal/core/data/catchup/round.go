@@ -83,6 +83,10 @@ func (r *round) planRanges() {
 		if t.hasLargeGap && t.stagnantRoundCount+1 < maxStagnantRounds {
 			r.manifest.MachineState = nil // this round cannot be the last, and may wait long for admission
 		}
+		if t.hasLargeGap {
+			t.releaseStartSlot()
+		}
+		t.updateRank()
 		t.service.admission.trigger.Schedule()
 		r.completeIfWritten()
 	})

@@ -106,7 +106,7 @@ type Stats struct {
 type Service struct {
 	config    Config
 	startedAt time.Time
-	transfers []*Transfer // in the order of the last admission
+	transfers []*Transfer // all but those in admission.unstarted
 	clients   []*client   // at most one per source node
 	admission admission
 	window    requestWindow // restarts when the last client closes
@@ -115,6 +115,8 @@ type Service struct {
 	stats     Stats
 	// spareFrames holds the frames of written chunks. It is empty while there are no clients.
 	spareFrames bufferPool
+
+	lastTransferNumber uint64
 }
 
 // NewService returns a Service that serves the streams of config.Transport.
@@ -125,6 +127,7 @@ func NewService(config Config) *Service {
 	s := &Service{config: config, startedAt: config.Loop.Now(), window: requestWindow{chunkBytes: config.ChunkBytes}}
 	s.window.restart()
 	s.admission.trigger = sched.NewTrigger(config.Loop, s.admitTransfers)
+	s.admission.unstarted, s.admission.requesting = newTransferQueue(), newTransferQueue()
 	s.writers = newDiskPool(config.Loop, config.Scheduler.NewQueue, "catchup-write", writeQueueCount)
 	s.server = &server{config: &s.config, stats: &s.stats, readers: newDiskPool(config.Loop, config.Scheduler.NewReadQueue, "catchup-read", readQueueCount)}
 	s.server.spareBuffers = bufferPool{sizeBytes: config.ChunkBytes, maxCount: serverUnsentChunks}
@@ -142,8 +145,8 @@ func (s *Service) GetStats() Stats {
 			largeGapCount++
 		}
 	}
-	stats.TransferCount, stats.ReservedBytesPerSecond = len(s.transfers), s.getReservedRate()
-	stats.WaitingTransferCount = max(largeGapCount-s.config.MaxActiveTransfers, 0)
+	stats.TransferCount, stats.ReservedBytesPerSecond = len(s.transfers)+s.admission.unstarted.Len(), s.getReservedRate()
+	stats.WaitingTransferCount = max(largeGapCount-s.config.MaxActiveTransfers, 0) + s.admission.unstarted.Len()
 	return stats
 }
 
@@ -154,7 +157,9 @@ func (s *Service) Close() {
 	s.admission.trigger.Stop()
 	s.server.close()
 	s.writers.close()
-	for _, t := range slices.Clone(s.transfers) {
+	transfers := s.listTransfers()
+	s.transfers = nil // so that no release has to search it
+	for _, t := range transfers {
 		t.stop()
 		t.destination.closeFile()
 		t.release()
@@ -162,6 +167,15 @@ func (s *Service) Close() {
 	for _, c := range slices.Clone(s.clients) {
 		c.close()
 	}
+}
+
+func (s *Service) listTransfers() []*Transfer {
+	transfers := slices.Clone(s.transfers)
+	s.admission.unstarted.Ascend(func(next rankedTransfer) bool {
+		transfers = append(transfers, next.transfer)
+		return true
+	})
+	return transfers
 }
 
 // deleteElement removes element from list and keeps the order of the others.

@@ -64,7 +64,8 @@ type Transfer struct {
 	sources     sourceChooser
 	progress    progressMeter
 	nodeRate    pacing.RateSampler
-	policy      pacing.Policy // zero until the first admission
+	policy      pacing.Policy // zero until isStarted
+	rank        rank
 
 	round *round // nil between a failure and the retry
 	// hasLargeGap keeps its value until the next round knows its gap, so a transfer
@@ -84,15 +85,19 @@ type Transfer struct {
 	failureCount    uint // since the last written chunk
 	responseTimeout time.Duration
 
-	isPrepared bool
-	isStopped  bool     // no round runs or will start
-	isReleased bool     // and no disk task either
-	onReleased []func() // the callbacks of Cancel
+	isStarted    bool // it has left admission.unstarted
+	hasStartSlot bool
+	isPrepared   bool
+	isStopped    bool     // no round runs or will start
+	isReleased   bool     // and no disk task either
+	onReleased   []func() // the callbacks of Cancel
 }
 
 // Start begins a transfer. At most one may use a directory at a time.
 func (s *Service) Start(request Request) *Transfer {
+	s.lastTransferNumber++
 	t := &Transfer{
+		rank:              rank{transferNumber: s.lastTransferNumber},
 		service:           s,
 		request:           request,
 		destination:       newDestination(&s.config, request.Directory, request.Generation),
@@ -103,8 +108,6 @@ func (s *Service) Start(request Request) *Transfer {
 	}
 	t.Update(request.Target)
 	t.retry = sched.NewTrigger(s.config.Loop, t.startRound)
-	t.retry.Schedule()
-	s.transfers = append(s.transfers, t)
 	return t
 }
 
@@ -112,6 +115,7 @@ func (s *Service) Start(request Request) *Transfer {
 func (t *Transfer) Update(target raft.CatchUp) {
 	target.Sources = slices.Clone(target.Sources)
 	t.request.Target = target
+	t.updateRank()
 	t.service.admission.trigger.Schedule()
 }
 
@@ -129,7 +133,9 @@ func (t *Transfer) Cancel(done func()) {
 	if t.isStopped {
 		return
 	}
-	t.stop()
+	if t.stop(); !t.isStarted {
+		t.service.transfers = append(t.service.transfers, t) // Service.Close releases it
+	}
 	t.disk.submit(diskTask{run: t.destination.cleanUp, done: func(err error) {
 		if err != nil {
 			t.service.config.Logger.Warn("failed to remove a catch-up cursor", "group_id", t.request.GroupID, "error", err)
@@ -162,6 +168,7 @@ func (t *Transfer) startRound() {
 	}
 	t.service.stats.RoundCount++
 	t.round = startRound(t, first)
+	t.updateRank()
 	t.service.admission.trigger.Schedule()
 }
 
@@ -184,6 +191,7 @@ func (t *Transfer) endRound() {
 		t.round.abandon()
 		t.round = nil
 	}
+	t.updateRank()
 }
 
 // runOnDisk runs work after the transfer's earlier disk tasks. If it succeeds and
@@ -285,6 +293,7 @@ func (t *Transfer) scheduleRetry(err error) {
 	s := t.service
 	t.endRound()
 	t.hasLargeGap = false
+	t.releaseStartSlot()
 	s.admission.trigger.Schedule()
 	t.retryDelay = min(max(2*t.retryDelay, minRetryDelay), maxRetryDelay)
 	t.retry.ScheduleAfter(t.retryDelay)
@@ -302,6 +311,7 @@ func (t *Transfer) scheduleRetry(err error) {
 
 func (t *Transfer) stop() {
 	t.isStopped = true
+	t.releaseStartSlot()
 	t.retry.Stop()
 	t.endRound()
 }
