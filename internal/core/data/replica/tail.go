@@ -14,6 +14,12 @@ const (
 	// behind needs no catch-up. These limits are for all groups of the node together.
 	defaultMaxTailBytes = 48 << 20
 	defaultMaxTailAge   = 10 * time.Second
+	// While a peer that shares minOutageGroupCount groups is unreachable, entries stay for up to
+	// maxOutageTailAge. Each group would otherwise need its own transfer, with several syncs,
+	// whereas entries of all groups share frames and commits.
+	minOutageGroupCount = 256
+	maxOutageTailAge    = 2 * time.Minute
+	outageCheckInterval = time.Second
 	// A full tail frees this fraction at once, so that each log is compacted less often.
 	evictionStepDivisor = 16
 	// Up to a total log size of maxPinnedLogFactor times that of the tail, leaders keep
@@ -36,6 +42,10 @@ type tail struct {
 	spanBytes int64
 	// logBytes is the sum of log.sizeBytes over the open replicas.
 	logBytes int64
+
+	// isInOutage is the last result of Host.hasLargeOutage, which holds until outageCheckAt.
+	isInOutage    bool
+	outageCheckAt time.Time
 }
 
 // tailSpan is the entries of one write.
@@ -71,7 +81,7 @@ func (t *tail) evictEntries(now time.Time) {
 		maxBytes -= maxBytes / evictionStepDivisor
 	}
 	var affected []*replica
-	for t.spans.Len() > 0 && (t.spanBytes > maxBytes || sched.IsDue(t.spans.Front().expiresAt, now)) {
+	for t.spans.Len() > 0 && (t.spanBytes > maxBytes || t.isExpired(t.spans.Front(), now)) {
 		span := t.spans.PopFront()
 		t.spanBytes -= span.sizeBytes
 		if r := span.replica; !r.isClosed {
@@ -84,6 +94,25 @@ func (t *tail) evictEntries(now time.Time) {
 			r.compactLog()
 		}
 	}
+}
+
+func (t *tail) isExpired(span tailSpan, now time.Time) bool {
+	if !sched.IsDue(span.expiresAt, now) {
+		return false
+	}
+	if !now.Before(t.outageCheckAt) {
+		t.isInOutage, t.outageCheckAt = span.replica.host.hasLargeOutage(), now.Add(outageCheckInterval)
+	}
+	return !t.isInOutage || now.Sub(span.expiresAt) >= maxOutageTailAge-t.maxAge
+}
+
+func (h *Host) hasLargeOutage() bool {
+	for nodeID, p := range h.peers {
+		if len(p.replicas) >= minOutageGroupCount && !h.isReachable(nodeID) {
+			return true
+		}
+	}
+	return false
 }
 
 // compactLog frees the evicted entries that are applied and not pinned.

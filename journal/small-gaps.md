@@ -1,0 +1,30 @@
+# Many small gaps after a short outage
+
+## Problem
+
+Six nodes had 50,000 partitions of three replicas and 3,000 appends/s of 200 bytes. After one node had been down for 15 s,
+it needed 124 s for 26 MB. Leaders had dropped their entries after 10 s, so every written partition became a transfer.
+
+- Each admission sorted all transfers.
+- All transfers started together, and advanced step by step through one disk queue. Every round then took longer than the 1 s that
+  lets a transfer end, so each needed three rounds.
+- A gap of 200 bytes synced its file twice and two directories.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| A request that names many groups | Frames already share a socket write, and the syncs would remain. |
+| One `syncfs` for many transfers | It also waits for the dirty pages of every other program on the volume. |
+| Always keep entries for minutes | A quiet node would hold 48 MiB for nothing. |
+| **Keep entries during the outage of a peer with many groups** | The gaps then travel in append frames, with one WAL commit for all. The byte limit is unchanged. |
+
+Below 256 shared groups, transfers take under a second, so the age limit stays there.
+
+Longer or busier outages still need transfers. They now wait in a B-tree, and 256 start at a time. A file that
+already has a durable prefix causes no directory sync.
+
+## Result
+
+One run on five cores of a busy machine: the cluster was healthy 12.8 s after the node's start, with no transfer.
+In a simulation of 3,000 small gaps with 5 ms per disk task, each transfer now takes one round.
