@@ -26,6 +26,8 @@ const (
 	// commandAppendInOrder replaces commandAppendWithDigest, whose format it has. A gap in its
 	// sequences needs producerTable.confirmGap.
 	commandAppendInOrder commandKind = 6
+	// commandCommitUploads needs version.RemoteStorage. The body is a list of uploadRecord.
+	commandCommitUploads commandKind = 10
 
 	producerOriginBytes = 5
 	digestBytes         = 4

@@ -41,6 +41,8 @@ type Config struct {
 	GetPolicy func() Policy
 	// OnDamage, if set, is called on any goroutine whenever a file is found damaged.
 	OnDamage func(fileName string)
+	// RemoteReader, if set, serves the reads of remote segments.
+	RemoteReader segment.RemoteReader
 }
 
 // Machine implements statemachine.Machine. ReadFile and the methods of Reader and of
@@ -80,6 +82,9 @@ type attributes struct {
 func NewMachine(config Config) *Machine {
 	log := config.Segments.NewLog(config.Directory)
 	log.SetDamageHandler(config.OnDamage)
+	if config.RemoteReader != nil {
+		log.SetRemoteReader(config.RemoteReader)
+	}
 	return &Machine{
 		Reader:          &Reader{log: log},
 		getPolicy:       config.GetPolicy,
@@ -126,6 +131,9 @@ func (m *Machine) Apply(term uint64, command []byte) statemachine.Result {
 			m.applyMaintenance(step)
 		}
 		return statemachine.Result{Err: err}
+	case kind == commandCommitUploads:
+		m.advanceClock(timeMillis)
+		return m.applyUploads(body)
 	case kind == commandTrim && len(body) == trimBodyBytes:
 		m.advanceClock(timeMillis)
 		startOffset, err := m.trimBefore(int64(binary.LittleEndian.Uint64(body)))

@@ -33,8 +33,9 @@ type Offsets struct {
 // statemachine.FileEditor are safe for concurrent use. The other methods are
 // called on the event loop, and do no I/O.
 type Log struct {
-	files *fileSet
-	cache readCache
+	files  *fileSet
+	remote RemoteReader
+	cache  readCache
 
 	// Only the event loop writes layout, so it reads layout without the mutex.
 	mutex  sync.Mutex
@@ -65,7 +66,7 @@ type Log struct {
 // NewLog returns an empty log. The first write creates directory, whose parent
 // must already be durable.
 func (s *Store) NewLog(directory string) *Log {
-	log := &Log{files: newFileSet(s, directory)}
+	log := &Log{files: newFileSet(s, directory), remote: absentRemoteReader{}}
 	if block, isLoaded := s.discardedBlocks.LoadAndDelete(directory); isLoaded {
 		log.setDiscardedBlockLocked(block.(discardedBlock))
 	}

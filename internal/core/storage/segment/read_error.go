@@ -38,6 +38,9 @@ func (l *Log) classifyErrorFrom(offset int64, segment segmentInfo, err, errDelet
 	case l.files.deleted.isTrimmed(segment.fileKey) || l.isDiscarded(offset):
 		err = errDeleted
 	case segment.isRemote: // no replica can repair an object
+		if errors.Is(err, codec.ErrCorruption) {
+			err = l.remote.ReportDamage(segment.describe(), err)
+		}
 		return fmt.Errorf("read remote segment %q: %w", l.files.getPath(segment.fileKey), err)
 	case errors.Is(err, fs.ErrNotExist):
 		err = fmt.Errorf("file is missing: %w", codec.ErrCorruption)

@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	"github.com/churnlog/churnlog/internal/base/codec"
-	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/core/storage/recordbatch"
 )
 
@@ -24,6 +23,7 @@ const (
 type segmentReader struct {
 	files     *fileSet
 	cache     *readCache
+	remote    RemoteReader
 	mode      readMode
 	segment   segmentInfo
 	openIndex blockIndex // zero if segment is rolled
@@ -31,7 +31,7 @@ type segmentReader struct {
 
 // newReader requires that view lists segment.
 func (l *Log) newReader(mode readMode, view *layout, segment segmentInfo) segmentReader {
-	reader := segmentReader{files: l.files, cache: &l.cache, mode: mode, segment: segment}
+	reader := segmentReader{files: l.files, cache: &l.cache, remote: l.remote, mode: mode, segment: segment}
 	if !segment.isRolled() {
 		reader.openIndex = view.getOpenIndex(segment.fileKey)
 	}
@@ -47,14 +47,9 @@ func (r segmentReader) tolerateDamage() segmentReader {
 // readAt fills destination with the stored bytes from position on.
 func (r segmentReader) readAt(position int64, destination []byte) error {
 	if r.segment.isRemote {
-		return r.readRemote(position, destination)
+		return r.remote.ReadAt(r.segment.describe(), position, destination)
 	}
 	return r.files.readAt(r.mode, r.segment.fileKey, position, destination)
-}
-
-// readRemote is readAt for a remote segment.
-func (r segmentReader) readRemote(position int64, destination []byte) error {
-	return fmt.Errorf("no object store serves %d bytes at position %d: %w", len(destination), position, errcode.ErrUnavailable)
 }
 
 // getIndex returns the index of the segment.
