@@ -47,6 +47,7 @@ const (
 // a magic and two version numbers, then blocks that each follow their length.
 const (
 	xerialMagic       = "\x82SNAPPY\x00"
+	xerialVersions    = "\x00\x00\x00\x01\x00\x00\x00\x01"
 	xerialHeaderBytes = 16
 	xerialLengthBytes = 4
 )
@@ -68,6 +69,8 @@ type decompressor struct {
 	gzipReader  gzip.Reader
 	lz4Reader   *lz4.Reader
 	zstdDecoder *zstd.Decoder
+	// isStrict refuses a second gzip member, whose records librdkafka would skip.
+	isStrict bool
 }
 
 func newDecompressor() *decompressor {
@@ -135,9 +138,14 @@ func (d *decompressor) decode(compression Compression, output, input []byte) (in
 		if err := d.gzipReader.Reset(&d.input); err != nil {
 			return 0, err
 		}
-		return decodeStream(output, &d.gzipReader)
+		d.gzipReader.Multistream(!d.isStrict)
+		sizeBytes, err := decodeStream(output, &d.gzipReader)
+		if err == nil && d.input.Len() > 0 {
+			err = fmt.Errorf("expected one gzip member, but %d bytes follow it", d.input.Len())
+		}
+		return sizeBytes, err
 	case CompressionSnappy:
-		if len(input) >= xerialHeaderBytes && bytes.HasPrefix(input, []byte(xerialMagic)) {
+		if isXerial(input) {
 			return decodeXerialBlocks(output, input[xerialHeaderBytes:])
 		}
 		return decodeSnappyBlock(output, input)
@@ -149,6 +157,10 @@ func (d *decompressor) decode(compression Compression, output, input []byte) (in
 	default:
 		return 0, ErrUnsupportedCompression
 	}
+}
+
+func isXerial(input []byte) bool {
+	return len(input) >= xerialHeaderBytes && bytes.HasPrefix(input, []byte(xerialMagic))
 }
 
 func decodeStream(output []byte, stream io.WriterTo) (int, error) {

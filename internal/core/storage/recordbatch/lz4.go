@@ -20,6 +20,17 @@ const (
 	lz4UncompressedFlag    = 1 << 31
 )
 
+// The LZ4 block format: sequences of a token with two lengths, literals, and the offset of a match.
+// The last sequence has only literals.
+const (
+	lz4MinMatchBytes = 4
+	lz4LongLength    = 15
+	// The decoders in C and Java copy whole words, so they need this many literals after the last match,
+	// and this much space in their buffer from the start of that match.
+	lz4LastLiteralBytes = 5
+	lz4LastMatchBytes   = 12
+)
+
 // validateLZ4Frame requires what the Java client reads: exactly one frame, with independent blocks
 // and no dictionary. lz4.Reader also accepts linked blocks, and legacy, skippable and further frames.
 func validateLZ4Frame(frame []byte) error {
@@ -34,11 +45,14 @@ func validateLZ4Frame(frame []byte) error {
 	}
 	reader.ReadUint8() // header checksum
 	for {
-		sizeBytes := reader.ReadUint32() &^ lz4UncompressedFlag // 0 after an error
-		if sizeBytes == 0 {
+		length := reader.ReadUint32() // 0 after an error
+		if length&^lz4UncompressedFlag == 0 {
 			break
 		}
-		reader.ReadFixed(int(sizeBytes))
+		block, maxBlockBytes := reader.ReadFixed(int(length&^lz4UncompressedFlag)), 1<<(8+2*(blockSize>>4))
+		if length&lz4UncompressedFlag == 0 && !hasValidLZ4BlockEnd(block, maxBlockBytes) {
+			return fmt.Errorf("an LZ4 block is empty, or has a match in its last bytes: %w", ErrInvalidRecord)
+		}
 		if flags&lz4BlockChecksumFlag != 0 {
 			reader.ReadUint32()
 		}
@@ -50,4 +64,31 @@ func validateLZ4Frame(frame []byte) error {
 		return fmt.Errorf("expected exactly one LZ4 frame: %w: %w", err, ErrInvalidRecord)
 	}
 	return nil
+}
+
+// hasValidLZ4BlockEnd checks the rules for the end of a block, which lz4.Reader does not.
+func hasValidLZ4BlockEnd(block []byte, maxBlockBytes int) bool {
+	position, decodedBytes, lastMatchStart := 0, 0, -1
+	readLength := func(length int) int {
+		for isContinued := length == lz4LongLength; isContinued && position < len(block); position++ {
+			length += int(block[position])
+			isContinued = block[position] == 0xff
+		}
+		return length
+	}
+	for position < len(block) {
+		token := int(block[position])
+		position++
+		literalBytes := readLength(token >> 4)
+		if position += literalBytes; position >= len(block) {
+			if lastMatchStart < 0 {
+				return literalBytes > 0
+			}
+			return literalBytes >= lz4LastLiteralBytes && lastMatchStart <= maxBlockBytes-lz4LastMatchBytes
+		}
+		position += 2 // the offset of the match
+		lastMatchStart = decodedBytes + literalBytes
+		decodedBytes = lastMatchStart + lz4MinMatchBytes + readLength(token&lz4LongLength)
+	}
+	return false
 }

@@ -12,11 +12,12 @@ const nullLength = -1
 // until visit returns false. The header of batch must be valid. The error wraps
 // ErrInvalidRecord or ErrTooLarge.
 func VisitRecords(batch []byte, visit func(offset, timestampMillis int64) bool) error {
-	return visitRecords(batch, nil, func(offset, timestampMillis int64, _ []byte) bool { return visit(offset, timestampMillis) })
+	return visitRecords(batch, nil, false, func(offset, timestampMillis int64, _ []byte) bool { return visit(offset, timestampMillis) })
 }
 
 // visitRecords also passes the encoded key, value and headers of each record as content.
-func visitRecords(batch []byte, budget *Budget, visit func(offset, timestampMillis int64, content []byte) bool) error {
+// isStrict refuses the encodings that only batches of earlier releases may have.
+func visitRecords(batch []byte, budget *Budget, isStrict bool, visit func(offset, timestampMillis int64, content []byte) bool) error {
 	header, records := Header(batch), batch[HeaderBytes:]
 	if compression := header.GetCompression(); compression != CompressionNone {
 		decompressor, err := acquireDecompressor(budget)
@@ -24,6 +25,7 @@ func visitRecords(batch []byte, budget *Budget, visit func(offset, timestampMill
 			return err
 		}
 		defer decompressor.release()
+		decompressor.isStrict = isStrict
 		if records, err = decompressor.decompress(compression, records, budget); err != nil {
 			return err
 		}
@@ -31,6 +33,9 @@ func visitRecords(batch []byte, budget *Budget, visit func(offset, timestampMill
 	baseOffset, baseTimestamp := header.GetBaseOffset(), header.getInt64(baseTimestampPosition)
 	reader := fieldReader{input: records}
 	for index := range int64(header.GetRecordCount()) {
+		if isStrict && hasPaddedVarint(reader.input) { // sarama computes the size of this field from its value
+			return fmt.Errorf("the length of record %d is not in its shortest encoding: %w", index, ErrInvalidRecord)
+		}
 		offsetDelta, timestampDelta, content, isValid := parseRecord(reader.readFixed(reader.readVarint()))
 		if !isValid {
 			return fmt.Errorf("record %d of %d has inconsistent field lengths: %w", index, header.GetRecordCount(), ErrInvalidRecord)
@@ -46,6 +51,11 @@ func visitRecords(batch []byte, budget *Budget, visit func(offset, timestampMill
 		return fmt.Errorf("%d bytes follow the last record: %w", len(reader.input), ErrInvalidRecord)
 	}
 	return nil
+}
+
+func hasPaddedVarint(input []byte) bool {
+	_, sizeBytes := binary.Uvarint(input)
+	return sizeBytes > 1 && input[sizeBytes-1] == 0
 }
 
 // parseRecord decodes the bytes that follow a record's length field.

@@ -70,15 +70,15 @@ func ValidateWithin(batch []byte, budget *Budget) (Digest, error) {
 		return 0, err
 	}
 	maxTimestamp, isIdempotent, hash := int64(math.MinInt64), header.IsIdempotent(), xxhash.New()
-	err := visitRecords(batch, budget, func(_, timestampMillis int64, content []byte) bool {
+	err := visitRecords(batch, budget, true, func(_, timestampMillis int64, content []byte) bool {
 		if isIdempotent {
 			_, _ = hash.Write(content) // never fails
 		}
 		maxTimestamp = max(maxTimestamp, timestampMillis)
 		return true
 	})
-	if err == nil && header.GetCompression() == CompressionLZ4 {
-		err = validateLZ4Frame(batch[HeaderBytes:])
+	if err == nil {
+		err = validateCompressedFraming(header.GetCompression(), batch[HeaderBytes:])
 	}
 	if err == nil && maxTimestamp != header.GetMaxTimestamp() {
 		header.setMaxTimestamp(maxTimestamp)

@@ -113,7 +113,7 @@ func TestValidateBoundsDecompression(t *testing.T) {
 	const frameBytes = 1 << 20
 	for compression := recordbatch.CompressionGzip; compression <= recordbatch.CompressionZstd; compression++ {
 		compressed := bytes.Repeat(recordbatchtest.Compress(compression, make([]byte, frameBytes)), recordbatch.MaxDecompressedBytes/frameBytes+1)
-		if compression == recordbatch.CompressionSnappy { // blocks cannot be concatenated
+		if compression <= recordbatch.CompressionSnappy { // decoding ends with the first gzip member or snappy block
 			compressed = recordbatchtest.Compress(compression, make([]byte, recordbatch.MaxDecompressedBytes+1))
 		}
 		batch := compressWith(compression, func([]byte) []byte { return compressed })
