@@ -55,6 +55,11 @@ func (a *Agent) AnnounceDeparture() {
 // AnnounceDeparture. It is safe for concurrent use.
 func (a *Agent) IsDeparting(nodeID identity.NodeID) bool { return a.soft.isDeparting(nodeID) }
 
+// HasAnnouncedPresence is false for a node that has not run since the last time at which all nodes were down.
+func (a *Agent) HasAnnouncedPresence(nodeID identity.NodeID) bool {
+	return a.soft.presences[nodeID].Generation > 0
+}
+
 func (a *Agent) isNodeRetired(nodeID identity.NodeID) bool {
 	view := a.GetView()
 	return view != nil && view.IsNodeRetirementFinal(nodeID)

@@ -39,6 +39,7 @@ type SoftState interface {
 	GetAddresses(identity.NodeID) network.Addresses
 	IsLive(identity.NodeID) bool
 	IsDeparting(identity.NodeID) bool
+	HasAnnouncedPresence(identity.NodeID) bool
 	GetLeader(identity.GroupID) replica.Leader
 	HasControllerContact() bool
 }

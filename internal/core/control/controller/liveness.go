@@ -55,8 +55,12 @@ func (c *Controller) isReporting(m *member, maxAge time.Duration) bool {
 }
 
 func (c *Controller) updateLiveness(m *member) {
+	if !m.reportedAt.IsZero() {
+		m.lastReportAt = m.reportedAt
+	}
 	if isLive := c.isLinked(m) || c.isReporting(m, leaseDuration); isLive != m.isLive {
 		m.isLive, m.wasLive, m.downSince = isLive, true, c.config.Loop.Now()
+		m.absence = absence{}
 		if !isLive {
 			m.moves.interruptionCount++
 		}
@@ -71,6 +75,7 @@ func (c *Controller) reviewMembers() {
 	for node := range c.view.Nodes() {
 		m := c.members[node.ID]
 		c.updateLiveness(m)
+		c.detectRestart(m)
 		if now.Sub(m.retainedAt) >= verificationDuration {
 			c.releaseLink(m)
 		}
@@ -85,6 +90,7 @@ func (c *Controller) reviewMembers() {
 		m.isRetained, m.retainedAt = true, now
 		c.config.Transport.Retain(m.id)
 	}
+	c.assignReplacements()
 	c.reviewHealth()
 	c.reviewMoves()
 }

@@ -30,9 +30,14 @@ type member struct {
 	isLive      bool
 	wasLive     bool // at some time in this term
 	hasReported bool // at some time in this term
+	// lastReportAt is reportedAt without its revocations.
+	lastReportAt time.Time
 	// downSince is never before the start of the term, so every timeout starts anew
 	// under a new leader.
-	downSince  time.Time
+	downSince time.Time
+	absence   absence
+	// joinedAt is set while a node that has joined in this term under a new name may become the replacement of another.
+	joinedAt   time.Time
 	reportedAt time.Time
 	disk       DiskUsage
 	transfers  []catchup.Progress
@@ -59,6 +64,9 @@ func (c *Controller) updateMembers(delta *metadata.Delta) {
 	for _, node := range delta.Nodes {
 		if c.members[node.ID] == nil {
 			c.members[node.ID] = &member{id: node.ID, downSince: c.config.Loop.Now(), health: c.health.GetAssessment(node.ID).State}
+			if node.ID > c.initialLastNodeID && len(c.view.FindNodes(node.Name)) == 1 {
+				c.members[node.ID].joinedAt = c.config.Loop.Now()
+			}
 			c.HandleLivenessChange(node.ID)
 		}
 	}

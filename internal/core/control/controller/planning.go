@@ -40,10 +40,12 @@ func (c *Controller) startPlan() {
 	input, addressChanges := c.capturePlacementInput(), c.listAddressChanges()
 	c.config.WorkQueue.Post(func() {
 		startedAt := c.config.WorkQueue.Now()
-		command := input.View.NewCommand(append(addressChanges, placement.PlanChanges(input).Operations...)...)
+		plan := placement.PlanChanges(input)
+		command := input.View.NewCommand(append(addressChanges, plan.Operations...)...)
 		pause := max(planPauseFactor*c.config.WorkQueue.Now().Sub(startedAt), minPlanPause)
 		c.config.Loop.Post(func() {
 			c.nextPlanAt = c.config.Loop.Now().Add(pause)
+			c.recordOutage(plan.OutageNodeIDs)
 			c.executePlan(command)
 		})
 	})
@@ -88,6 +90,8 @@ func (c *Controller) capturePlacementInput() placement.Input {
 			Health:            m.getHealth(),
 			Reachability:      c.health.GetReachability(nodeID),
 			Downtime:          downtime,
+			IsExpectedBack:    m.absence.isExpectedBack,
+			HasReplacement:    m.absence.hasReplacement,
 			IsStalled:         m.moves.isStalled(),
 			DiskUsedBytes:     m.disk.UsedBytes,
 			DiskCapacityBytes: m.disk.TotalBytes,

@@ -66,7 +66,7 @@ func TestRestartsChangeNothing(t *testing.T) {
 		for step := range 21 {
 			for row := range c.view.Nodes() {
 				if c.restoreNode(row.ID); c.random.IntN(20) < step {
-					c.stopNode(row.ID, time.Duration(c.random.Int64N(int64(testDeadNodeTimeout))))
+					c.statuses[row.ID] = NodeStatus{Downtime: time.Duration(c.random.Int64N(int64(testDeadNodeTimeout))), IsExpectedBack: true}
 				}
 			}
 			require.Empty(t, c.executePlan().Operations)

@@ -44,6 +44,8 @@ type node struct {
 	zone  *zone
 	// isLeaving means that the node must lose all replicas: it is dead or not active.
 	isLeaving bool
+	// isLost means that it is down and not expected back.
+	isLost bool
 	// isTarget means that it may gain replicas: it is live, active and has disk space.
 	isTarget bool
 	// isInMaintenance means that it may stop at any time, and is not dead however long it is down.
@@ -193,7 +195,7 @@ func (g *group) keepsSpread(source *node, z *zone) bool {
 
 // canRetarget reports whether the replica of g on member is only planned, so that moving it is free.
 func (g *group) canRetarget(member *node) bool {
-	return g.plannedMove != nil && member == g.learner && (g.donor == nil || g.donor.isLeaving)
+	return g.plannedMove != nil && member == g.learner && (g.donor == nil || g.donor.isLeaving || g.donor.isLost)
 }
 
 func (g *group) canMove(source, target *node) bool {

@@ -16,7 +16,7 @@ func (p *planner) loadOpenMove(g *group) {
 	p.hasOpenMoves = p.hasOpenMoves || g.mayHaveQuorum()
 	switch {
 	case move.IsAborting:
-	case target != nil && p.hasTargetFailed(g, target) || hasReasonEnded(g, source),
+	case target != nil && p.hasTargetFailed(g, target) || hasReasonEnded(g, source), g.delaysRiskRepair(source, target),
 		g.mayHaveQuorum() && g.endangersQuorum(source, target != nil, p.limits.MoveTargetTimeout):
 		p.abortMove(g)
 	default:

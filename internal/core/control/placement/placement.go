@@ -40,6 +40,10 @@ type NodeStatus struct {
 	Reachability health.Reachability
 	// Downtime is how long the node has not been live.
 	Downtime time.Duration
+	// IsExpectedBack means that the node is down as part of a restart or an outage, so DeadNodeTimeout applies to all its groups.
+	IsExpectedBack bool
+	// HasReplacement means that the node is unreachable, and that another has since joined its zone under a new name.
+	HasReplacement bool
 	// IsStalled means that the moves to the node have made no progress. They are aborted, and it gets no other.
 	IsStalled bool
 	// The disk is not limited if DiskCapacityBytes is zero.
@@ -70,6 +74,8 @@ type GroupLoad struct {
 type Limits struct {
 	// DeadNodeTimeout is the downtime after which a node's replicas are rebuilt.
 	DeadNodeTimeout time.Duration
+	// RiskTimeout replaces it for a group that the next failure would stop, unless the node is expected back.
+	RiskTimeout time.Duration
 	// OutageDelay is added to DeadNodeTimeout while more than a third of the nodes
 	// or a whole zone is down, or many nodes are unhealthy.
 	OutageDelay time.Duration
@@ -80,6 +86,7 @@ type Limits struct {
 	UnhealthyTargetTimeout time.Duration
 	// CreationTimeout is the downtime after which new replicas stop waiting for a node:
 	// its creating groups are replaced, and internal groups no longer expect to grow onto it.
+	// It also replaces DeadNodeTimeout for a node that has a replacement.
 	CreationTimeout time.Duration
 	// RetirementTimeout is the downtime after which a node without replicas is retired.
 	RetirementTimeout time.Duration
@@ -102,6 +109,7 @@ type Limits struct {
 func DefaultLimits(deadNodeTimeout time.Duration) Limits {
 	return Limits{
 		DeadNodeTimeout:        deadNodeTimeout,
+		RiskTimeout:            min(deadNodeTimeout, 10*time.Second),
 		OutageDelay:            2 * deadNodeTimeout,
 		MoveTargetTimeout:      min(deadNodeTimeout, 30*time.Second),
 		UnhealthyTargetTimeout: min(deadNodeTimeout, 10*time.Second),
@@ -132,6 +140,8 @@ type Plan struct {
 	InternalReplicaCount int
 	// UnfilledNodeIDs are far below their share of replicas, and may get more once other moves have closed, reports have arrived or their stall has ended.
 	UnfilledNodeIDs []identity.NodeID
+	// OutageNodeIDs are down as part of an outage. They stay expected back when the others have returned.
+	OutageNodeIDs []identity.NodeID
 }
 
 // IsEmpty reports whether p changes nothing. A cluster is balanced if its plan is

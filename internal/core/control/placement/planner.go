@@ -107,7 +107,6 @@ func newPlanner(input Input, newReplicaCount int) *planner {
 	p.loadGroups(input.GetGroupLoad)
 	p.markWarmPartitions()
 	p.markRefillingNodes()
-	p.isOutage = p.detectOutage()
 	for _, z := range p.zones {
 		z.countNodes(float64(newReplicaCount) / float64(max(1, p.stayingNodeCount)))
 	}
@@ -145,30 +144,31 @@ func (p *planner) loadNodes(getStatus func(identity.NodeID) NodeStatus) {
 	nodes := make([]node, 0, p.view.CountNodes())
 	p.nodesByID = make(map[identity.NodeID]*node, cap(nodes))
 	zonesByName := map[string]*zone{}
-	internalHostCount, deadHostCount := 0, 0
 	for row := range p.view.Nodes() {
 		if zonesByName[row.Zone] == nil {
 			zonesByName[row.Zone] = &zone{}
 			p.zones = append(p.zones, zonesByName[row.Zone])
 		}
-		replicaCount := p.view.CountReplicas(row.ID)
 		nodes = append(nodes, node{
-			index: len(nodes), zone: zonesByName[row.Zone], groups: make([]*group, 0, replicaCount),
+			index: len(nodes), zone: zonesByName[row.Zone], groups: make([]*group, 0, p.view.CountReplicas(row.ID)),
 			id: row.ID, name: row.Name, state: row.State, version: row.Version, NodeStatus: getStatus(row.ID),
 		})
 		n := &nodes[len(nodes)-1]
 		n.isInMaintenance = row.IsInMaintenance()
-		n.isLeaving = row.State != metadata.NodeActive || n.isDownFor(p.limits.DeadNodeTimeout) && !n.isInMaintenance
+		p.nodes, n.zone.nodes = append(p.nodes, n), append(n.zone.nodes, n)
+		p.nodesByID[row.ID] = n
+	}
+	p.classifyDownNodes()
+	internalHostCount, deadHostCount := 0, 0
+	for _, n := range p.nodes {
 		n.isTarget = n.isInService() && n.isDiskWithin(p.diskScale*p.limits.MaxDiskFraction, 0)
 		if !n.isLeaving {
 			p.stayingNodeCount++
 		}
-		if row.State == metadata.NodeActive && (replicaCount > 0 || !n.isDownFor(p.limits.CreationTimeout)) {
+		if n.state == metadata.NodeActive && (p.view.CountReplicas(n.id) > 0 || !n.isDownFor(p.limits.CreationTimeout)) {
 			internalHostCount++
 			deadHostCount += int(penalizeIf(n.isLeaving))
 		}
-		p.nodes, n.zone.nodes = append(p.nodes, n), append(n.zone.nodes, n)
-		p.nodesByID[row.ID] = n
 	}
 	// A dead voter only raises the quorum, unless the group would otherwise be too small to tolerate a failure after its return.
 	internalHostCount = max(internalHostCount-deadHostCount, min(internalHostCount, minTolerantVoterCount))

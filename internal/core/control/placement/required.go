@@ -8,23 +8,20 @@ import (
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 )
 
-// More than minUnhealthyLimit unhealthy nodes, and more than one in nodesPerUnhealthyNode, are an outage.
-const (
-	minUnhealthyLimit     = 2
-	nodesPerUnhealthyNode = 10
-)
-
 // planRequiredMoves plans evacuations, repairs and changes of the replica count.
 func (p *planner) planRequiredMoves() {
 	var pending []*group
 	for _, g := range p.groups {
-		if !g.row.IsCreating && !g.isChanging() &&
-			(len(g.members) != g.targetVoterCount || slices.ContainsFunc(g.members, func(n *node) bool { return n.isLeaving })) {
+		if !g.row.IsCreating && !g.isChanging() && (g.requiresMove() || g.findLostVoter() != nil) {
 			pending = append(pending, g)
 		}
 	}
 	slices.SortFunc(pending, compareUrgency)
 	for _, g := range pending {
+		if !g.requiresMove() {
+			p.planRiskRepair(g, g.findLostVoter())
+			continue
+		}
 		g.isMovable = false // an optional move would delay the required one
 		source := p.chooseSource(g)
 		if cause := p.planRequiredMove(g, source); cause != "" {
@@ -32,6 +29,10 @@ func (p *planner) planRequiredMoves() {
 			p.addBlocker(cause, source, g)
 		}
 	}
+}
+
+func (g *group) requiresMove() bool {
+	return len(g.members) != g.targetVoterCount || slices.ContainsFunc(g.members, func(n *node) bool { return n.isLeaving })
 }
 
 // compareUrgency puts first the groups that the fewest further failures would stop. Of those, the
@@ -142,45 +143,6 @@ func (p *planner) explainMissingTarget(g *group) Cause {
 		}
 	}
 	return cause
-}
-
-// detectOutage reports whether more than a third of the nodes, or all nodes of a zone
-// that has several, are down, or many are unhealthy. Such failures are usually a partition or
-// a power loss that ends with the data intact, and rebuilding it would overload the survivors.
-func (p *planner) detectOutage() bool {
-	type tally struct{ nodeCount, downCount int }
-	var total tally
-	unhealthyCount := 0
-	tallies := map[*zone]tally{}
-	for _, n := range p.nodes {
-		if n.state == metadata.NodeRemoving || !n.IsLive && p.view.CountReplicas(n.id) == 0 {
-			continue
-		}
-		zoneTally := tallies[n.zone]
-		zoneTally.nodeCount++
-		total.nodeCount++
-		if !n.IsLive {
-			zoneTally.downCount++
-			total.downCount++
-		}
-		if n.isUnhealthy() {
-			unhealthyCount++
-		}
-		tallies[n.zone] = zoneTally
-	}
-	if unhealthyCount > max(minUnhealthyLimit, total.nodeCount/nodesPerUnhealthyNode) {
-		return true
-	}
-	return 3*total.downCount > total.nodeCount || slices.ContainsFunc(p.zones, func(z *zone) bool {
-		return tallies[z].nodeCount > 1 && tallies[z].downCount == tallies[z].nodeCount
-	})
-}
-
-// isRepairDeferred reports whether an outage postpones moves off n. It never postpones
-// a drain, a removal or a replacement.
-func (p *planner) isRepairDeferred(n *node) bool {
-	return p.isOutage && n.isLeaving && n.state == metadata.NodeActive &&
-		(n.Downtime-p.limits.DeadNodeTimeout < p.limits.OutageDelay || p.openRepairCount >= p.limits.MaxOutageRepairs)
 }
 
 func (p *planner) retireNodes() {

@@ -1,0 +1,133 @@
+package placement
+
+import (
+	"slices"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/core/peer/health"
+)
+
+// A node that is down passes through two stages. Once it is lost, only the groups that the next failure
+// would stop replace their replica on it. Once it is dead, all groups do.
+
+const (
+	// More than minUnhealthyLimit unhealthy nodes, and more than one in nodesPerUnhealthyNode, are an outage.
+	minUnhealthyLimit     = 2
+	nodesPerUnhealthyNode = 10
+	// More than one in nodesPerDownNode nodes that are down are an outage.
+	nodesPerDownNode = 3
+	// Several lost nodes are dead if they are more than one in nodesPerLostNode. Groups of five tolerate
+	// lost nodes, which would otherwise accumulate until they count as an outage.
+	nodesPerLostNode = 2 * nodesPerDownNode
+)
+
+// classifyDownNodes sets p.isOutage, Plan.OutageNodeIDs, and isLost and isLeaving of each node.
+func (p *planner) classifyDownNodes() {
+	p.isOutage = p.detectOutage(0)
+	// A new controller leader finds every node down at first.
+	if p.isOutage && p.detectOutage(p.limits.CreationTimeout) {
+		for _, n := range p.nodes {
+			if !n.IsLive {
+				p.plan.OutageNodeIDs = append(p.plan.OutageNodeIDs, n.id)
+			}
+		}
+	}
+	lostCount := 0
+	for _, n := range p.nodes {
+		if n.isLost = p.detectLoss(n); n.isLost && p.view.CountReplicas(n.id) > 0 {
+			lostCount++
+		}
+	}
+	areLostNodesDead := lostCount > max(1, len(p.nodes)/nodesPerLostNode)
+	for _, n := range p.nodes {
+		isDead := n.isDownFor(p.limits.DeadNodeTimeout) && !n.isInMaintenance || p.isSuperseded(n) || n.isLost && areLostNodesDead
+		n.isLeaving = n.state != metadata.NodeActive || isDead
+	}
+}
+
+func (p *planner) detectLoss(n *node) bool {
+	if n.IsLive || n.Health == health.Unverified || n.isInMaintenance || p.isOutage {
+		return false
+	}
+	if n.Downtime >= p.limits.RiskTimeout && !n.IsExpectedBack {
+		return true
+	}
+	// An earlier controller leader may have known more, and has started the repair.
+	if n.Downtime >= p.limits.CreationTimeout {
+		for row := range p.view.GroupsOnNode(n.id) {
+			if row.MoveReason == metadata.ReasonRepair && row.Move.Remove.NodeID == n.id && !row.Move.IsAborting {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// isSuperseded reports whether n is dead because another node has joined in its place.
+func (p *planner) isSuperseded(n *node) bool {
+	return n.HasReplacement && n.isDownFor(p.limits.CreationTimeout) && !n.isInMaintenance
+}
+
+// detectOutage reports whether more than a third of the nodes, or all nodes of a zone that has several,
+// have been down for minDowntime, or many are unhealthy. Such failures are usually a partition or
+// a power loss that ends with the data intact, and rebuilding it would overload the survivors.
+func (p *planner) detectOutage(minDowntime time.Duration) bool {
+	type tally struct{ nodeCount, downCount int }
+	var total tally
+	unhealthyCount := 0
+	tallies := map[*zone]tally{}
+	for _, n := range p.nodes {
+		if n.state == metadata.NodeRemoving || p.isSuperseded(n) || !n.IsLive && p.view.CountReplicas(n.id) == 0 {
+			continue
+		}
+		zoneTally := tallies[n.zone]
+		zoneTally.nodeCount++
+		total.nodeCount++
+		if n.isDownFor(minDowntime) {
+			zoneTally.downCount++
+			total.downCount++
+		}
+		if n.isUnhealthy() {
+			unhealthyCount++
+		}
+		tallies[n.zone] = zoneTally
+	}
+	if unhealthyCount > max(minUnhealthyLimit, total.nodeCount/nodesPerUnhealthyNode) {
+		return true
+	}
+	return nodesPerDownNode*total.downCount > total.nodeCount || slices.ContainsFunc(p.zones, func(z *zone) bool {
+		return tallies[z].nodeCount > 1 && tallies[z].downCount == tallies[z].nodeCount
+	})
+}
+
+// isRepairDeferred reports whether an outage postpones moves off n. It never postpones
+// a drain, a removal or a replacement.
+func (p *planner) isRepairDeferred(n *node) bool {
+	return p.isOutage && n.isLeaving && n.state == metadata.NodeActive && !p.isSuperseded(n) &&
+		(n.Downtime-p.limits.DeadNodeTimeout < p.limits.OutageDelay || p.openRepairCount >= p.limits.MaxOutageRepairs)
+}
+
+// findLostVoter returns a lost voter if the next failure would stop g, and otherwise nil.
+func (g *group) findLostVoter() *node {
+	if index := slices.IndexFunc(g.downVoters, func(n *node) bool { return n.isLost }); index >= 0 && g.quorumMargin == 0 {
+		return g.downVoters[index]
+	}
+	return nil
+}
+
+// planRiskRepair replaces the replica of g on lostVoter. It reports no blocker, because the
+// move is not required before the node is dead.
+func (p *planner) planRiskRepair(g *group, lostVoter *node) {
+	if target := p.chooseRequiredTarget(g, lostVoter); target != nil {
+		g.isMovable = false
+		p.hasBacklog = p.openRequiredMove(g, lostVoter, target, metadata.ReasonRepair) != "" || p.hasBacklog
+	}
+}
+
+// delaysRiskRepair reports whether the open move of g cannot end its risk, and so must give way to one that can.
+// Either node may be nil.
+func (g *group) delaysRiskRepair(source, target *node) bool {
+	return g.findLostVoter() != nil && g.row.MoveReason != metadata.ReasonRecover &&
+		(target != nil && target.isLost || g.endangersQuorum(source, target != nil, 0))
+}

@@ -1,0 +1,62 @@
+package placement
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
+)
+
+func countVotersOn(g metadata.Group, nodeIDs ...identity.NodeID) (count int) {
+	for _, nodeID := range nodeIDs {
+		if member, isMember := g.FindMember(nodeID); isMember && member != g.Move.Add {
+			count++
+		}
+	}
+	return count
+}
+
+func TestOnlyGroupsThatTheNextFailureWouldStopAreRepairedEarly(t *testing.T) {
+	c := newTestCluster(t, 1, 13, 1)
+	c.createTopic(39, 3)
+	c.createTopic(39, 5)
+	c.stopNode(2, c.limits.RiskTimeout-1)
+	require.True(t, c.executePlan().IsEmpty())
+
+	for _, lostIDs := range [][]identity.NodeID{{2}, {2, 3}} {
+		c.stopNode(lostIDs[len(lostIDs)-1], c.limits.RiskTimeout)
+		c.executePlan()
+		for g := range c.view.Groups() {
+			isAtRisk := countVotersOn(g, lostIDs...) == len(g.Voters)/2
+			require.Equal(t, isAtRisk, g.MoveReason == metadata.ReasonRepair, "group %d with voters %v", g.ID, g.Voters)
+		}
+		c.settleSafely()
+	}
+	require.Positive(t, c.view.CountReplicas(2))
+}
+
+func TestRepairByRiskKeepsTheDiskLimit(t *testing.T) {
+	c := newTestCluster(t, 1, 4, 1)
+	c.createTopic(8, 3)
+	for id := range identity.NodeID(3) {
+		c.statuses[id+1] = NodeStatus{IsLive: true, DiskUsedBytes: 86, DiskCapacityBytes: 100}
+	}
+	c.stopNode(4, c.limits.RiskTimeout)
+	require.True(t, c.executePlan().IsEmpty())
+}
+
+func TestRepairByRiskAbortsAMoveThatCannotEndTheRisk(t *testing.T) {
+	c := newTestCluster(t, 1, 9, 1)
+	c.createTopic(45, 3)
+	c.setState(1, metadata.NodeDraining)
+	c.executePlan()
+	c.stopNode(2, c.limits.RiskTimeout)
+	c.executePlan()
+	isStuck := func(g metadata.Group) bool {
+		return len(g.Voters) == 3 && g.Move.Remove.NodeID == 1 && countVotersOn(g, 2) == 1
+	}
+	require.Positive(t, c.countGroups(isStuck))
+	require.Zero(t, c.countGroups(func(g metadata.Group) bool { return isStuck(g) && !g.Move.IsAborting }))
+}
