@@ -53,5 +53,6 @@ var (
 // The features of version 4.
 var (
 	Compaction    = Feature{"a compacted topic", V4}
+	GrowingTopics = Feature{"a replica count that follows the number of nodes", V4}
 	RemoteStorage = Feature{"remote storage", V4}
 )

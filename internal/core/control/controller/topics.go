@@ -22,7 +22,9 @@ func (c *Controller) createTopic(request *CreateTopic, propose proposer, done fu
 			done(err)
 			return
 		}
-		creation := &metadata.CreateTopic{ID: request.ID, Name: request.Name, Settings: settings, Placements: placements}
+		creation := &metadata.CreateTopic{
+			ID: request.ID, Name: request.Name, Settings: settings, Placements: placements, HasDefaultReplicaCount: request.Settings.ReplicaCount == 0,
+		}
 		propose(view.NewCommand(metadata.Operation{CreateTopic: creation}), done)
 	})
 }

@@ -22,11 +22,11 @@ func (v *View) CheckNodeCountWithout(node Node, downCount int) error {
 	}
 	var largest Topic
 	for topic := range v.Topics() {
-		if !topic.IsInternal() && !topic.IsDeleting && topic.Settings.ReplicaCount > largest.Settings.ReplicaCount {
+		if !topic.IsInternal() && !topic.IsDeleting && topic.GetMinReplicaCount() > largest.GetMinReplicaCount() {
 			largest = topic
 		}
 	}
-	if missingCount := largest.Settings.ReplicaCount - otherCount; missingCount > 0 {
+	if missingCount := largest.GetMinReplicaCount() - otherCount; missingCount > 0 {
 		err := fmt.Errorf("%w: topic %q has %d replicas, so the cluster needs %s", ErrTooFewNodes,
 			largest.Name, largest.Settings.ReplicaCount, english.Plural(missingCount, "more active node", ""))
 		if downCount > 0 {

@@ -55,6 +55,7 @@ type Operation struct {
 	ChangeSettings     *ChangeSettings     `cbor:"25,keyasint,omitempty"`
 	CommitLineage      *CommitLineage      `cbor:"44,keyasint,omitempty"`
 	Recover            *Recover            `cbor:"32,keyasint,omitempty"`
+	ResizeTopic        *ResizeTopic        `cbor:"100,keyasint,omitempty"`
 }
 
 func (o *Operation) apply(t *transaction) error {
@@ -73,6 +74,8 @@ func (o *Operation) apply(t *transaction) error {
 		return o.CreateTopic.apply(t)
 	case o.AlterTopic != nil:
 		return o.AlterTopic.apply(t)
+	case o.ResizeTopic != nil:
+		return o.ResizeTopic.apply(t)
 	case o.DeleteTopic != nil:
 		return o.DeleteTopic.apply(t)
 	case o.ReplaceGroup != nil:

@@ -105,6 +105,8 @@ type Topic struct {
 	// InitialTerm, unless it is 0, is the term of the first entry of each group. It keeps leader epochs
 	// above those of a deleted topic with the same name, because librdkafka ignores lower ones.
 	InitialTerm raft.Term `cbor:"42,keyasint,omitempty"`
+	// InitialReplicaCount is 0 unless the topic FollowsNodeCount.
+	InitialReplicaCount int `cbor:"100,keyasint,omitempty"`
 }
 
 // IsInternal reports whether the cluster owns t.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/base/version"
 	"github.com/churnlog/churnlog/internal/core/raft"
 	"github.com/churnlog/churnlog/internal/core/statemachine"
 )
@@ -21,6 +22,8 @@ type CreateTopic struct {
 	Settings TopicSettings `cbor:"3,keyasint"`
 	// Placements lists the nodes of each partition, preferred leader first.
 	Placements [][]identity.NodeID `cbor:"4,keyasint"`
+	// HasDefaultReplicaCount means that the requester chose none. It has no effect without version.GrowingTopics.
+	HasDefaultReplicaCount bool `cbor:"100,keyasint,omitempty"`
 }
 
 func (o *CreateTopic) apply(t *transaction) error {
@@ -37,7 +40,11 @@ func (o *CreateTopic) apply(t *transaction) error {
 	if err := t.checkUnchanged("table", "topics", t.previous.TopicDeletionVersion); err != nil {
 		return err
 	}
-	return t.writeTopicWithPartitions(Topic{Name: o.Name, ID: o.ID, Settings: o.Settings}, o.Placements)
+	topic := Topic{Name: o.Name, ID: o.ID, Settings: o.Settings}
+	if o.HasDefaultReplicaCount && o.Settings.ReplicaCount < DefaultReplicaCount && t.Supports(version.GrowingTopics) {
+		topic.InitialReplicaCount = o.Settings.ReplicaCount
+	}
+	return t.writeTopicWithPartitions(topic, o.Placements)
 }
 
 // writeTopicWithPartitions writes topic with a further creating group for each placement.
@@ -118,7 +125,8 @@ func (v *View) ValidateAlteration(alteration *AlterTopic) (settings TopicSetting
 func (o *AlterTopic) apply(t *transaction) error {
 	settings, addedCount, err := t.ValidateAlteration(o)
 	topic, _ := t.GetTopicByID(o.ID)
-	if err != nil || settings == topic.Settings && addedCount == 0 {
+	fixesReplicaCount := o.ReplicaCount != nil && topic.FollowsNodeCount()
+	if err != nil || settings == topic.Settings && addedCount == 0 && !fixesReplicaCount {
 		return err
 	}
 	if err := t.checkTopicUnchanged(o.ID); err != nil {
@@ -127,7 +135,9 @@ func (o *AlterTopic) apply(t *transaction) error {
 	if len(o.Placements) != addedCount {
 		return fmt.Errorf("alter topic %q: expected %d placements, actual %d: %w", topic.Name, addedCount, len(o.Placements), ErrStale)
 	}
-	topic.Settings = settings
+	if topic.Settings = settings; fixesReplicaCount {
+		topic.InitialReplicaCount = 0
+	}
 	return t.writeTopicWithPartitions(topic, o.Placements)
 }
 

@@ -189,9 +189,12 @@ func (p *planner) loadGroups(getLoad func(identity.GroupID) GroupLoad) {
 		if topic.IsDeleting {
 			continue // sealing needs the same quorum as a move, and frees all replicas
 		}
+		t := p.getTopic(row.TopicID)
+		if t.replicaCount == 0 {
+			t.replicaCount = p.resizeTopic(topic)
+		}
 		groups = append(groups, group{
-			topic: p.getTopic(row.TopicID), isInternal: topic.IsInternal(),
-			targetVoterCount: topic.Settings.ReplicaCount, GroupLoad: getLoad(row.ID), row: row,
+			topic: t, isInternal: topic.IsInternal(), targetVoterCount: t.replicaCount, GroupLoad: getLoad(row.ID), row: row,
 		})
 		g := &groups[len(groups)-1]
 		if g.isInternal {

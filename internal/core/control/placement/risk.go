@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
-	"github.com/churnlog/churnlog/internal/core/peer/health"
 )
 
 // A node that is down passes through two stages. Once it is lost, only the groups that the next failure
@@ -47,7 +46,7 @@ func (p *planner) classifyDownNodes() {
 }
 
 func (p *planner) detectLoss(n *node) bool {
-	if n.IsLive || n.Health == health.Unverified || n.isInMaintenance || p.isOutage {
+	if n.IsLive || n.Health.MayBeDelayed() || n.isInMaintenance || p.isOutage {
 		return false
 	}
 	if n.Downtime >= p.limits.RiskTimeout && !n.IsExpectedBack {

@@ -9,6 +9,8 @@ import (
 // so equal totals are not enough: replicas and leaders are also even within each topic.
 type topic struct {
 	shares map[*node]topicShare
+	// replicaCount is that of each group, as planned.
+	replicaCount int
 	// totalReplicaCount includes the replicas that are about to be created.
 	totalReplicaCount int
 }
