@@ -4,6 +4,7 @@ run:
   tests: true
   build-tags:
     - clients
+    - s3
     - strace
     - upgrade
   allow-parallel-runners: true

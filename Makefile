@@ -2,9 +2,11 @@ GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := bin/tools/$(GOLANGCI_LINT_VERSION)/golangci-lint
 FUZZ_TIME ?= 1m
 PREVIOUS_RELEASE := 00061e2
+S3_PACKAGE ?= seaweedfs=4.18
+S3_PROGRAM ?= weed
 CLIENTS_DIRECTORY := $(CURDIR)/bin/clients
 
-.PHONY: FORCE build binaries packages test-packages check test test-simulated test-real-time previous-release install-clients test-clients test-upgrade test-syncs test-peers test-peers-kafka test-monitoring race fuzz model lint lint-go
+.PHONY: FORCE build binaries packages test-packages check test test-simulated test-real-time previous-release install-clients test-clients test-upgrade test-syncs install-s3 test-s3 test-peers test-peers-kafka test-monitoring race fuzz model lint lint-go
 
 build:
 	CGO_ENABLED=0 go build -o bin/churnlog ./cmd/churnlog
@@ -65,6 +67,17 @@ previous-release: bin/releases/$(PREVIOUS_RELEASE)/churnlog
 bin/releases/%/churnlog:
 	source=$$(mktemp -d) && trap 'rm -r "$$source"' EXIT && git archive --output "$$source/source.tar" $* && tar -xf "$$source/source.tar" -C "$$source" && \
 		CGO_ENABLED=0 go build -C "$$source" -o "$(abspath $@)" ./cmd/churnlog
+
+# Needs micromamba. S3_PACKAGE=minio-server S3_PROGRAM=minio selects another server.
+install-s3: bin/s3/$(S3_PROGRAM)/bin/$(S3_PROGRAM)
+
+bin/s3/$(S3_PROGRAM)/bin/$(S3_PROGRAM):
+	micromamba create --quiet --yes --prefix "$(abspath bin/s3/$(S3_PROGRAM))" --override-channels --channel conda-forge $(S3_PACKAGE)
+
+# Runs the tests that need a real S3 server.
+test-s3: install-s3
+	PATH="$(abspath bin/s3/$(S3_PROGRAM)/bin):$$PATH" CHURNLOG_TEST_S3_PROGRAM=$(S3_PROGRAM) \
+		go test -count 1 -tags s3 -run 'RealServer' ./internal/platform/s3store ./test/e2e
 
 # Traces the system calls of real nodes. Needs strace.
 test-syncs:

@@ -102,6 +102,8 @@ func addServeFlags(flags *pflag.FlagSet, config *node.Config) {
 	addString(&config.SecretFile, "secret-file", "`file` with the cluster's secret; all listeners then use TLS and authenticate")
 	addString(&config.CertificateFile, "tls-cert-file", "PEM `file` with the certificate chain for Kafka and admin clients (default: issued from the secret)")
 	addString(&config.KeyFile, "tls-key-file", "PEM `file` with the key of --tls-cert-file")
+	addString(&config.RemoteCredentialsFile, "remote-credentials-file", "`file` with aws_access_key_id and aws_secret_access_key for remote storage in S3; reloaded on change")
+	flags.BoolVar(&config.UsesCloudRole, "remote-cloud-role", false, "use the AWS role of this instance, task or pod for remote storage in S3")
 	flags.BoolVar(&config.IsInsecure, "insecure", false, "allow non-loopback listeners without authentication or encryption")
 }
 

@@ -28,6 +28,9 @@ type Config struct {
 	SecretFile string
 	// CertificateFile and KeyFile, if set, hold the certificate of the Kafka and admin listeners.
 	CertificateFile, KeyFile string
+	// RemoteCredentialsFile or UsesCloudRole selects the credentials for an S3 object store.
+	RemoteCredentialsFile string
+	UsesCloudRole         bool
 	// IsInsecure allows listeners beyond loopback without a SecretFile.
 	IsInsecure bool
 	// ShutdownTimeout limits leader handover and client migration after Run's context ends.
@@ -67,6 +70,8 @@ func (c *Config) Validate() error {
 		return errors.New("--tls-cert-file and --tls-key-file need each other")
 	case c.CertificateFile != "" && c.SecretFile == "":
 		return errors.New("--tls-cert-file needs --secret-file")
+	case c.RemoteCredentialsFile != "" && c.UsesCloudRole:
+		return errors.New("--remote-credentials-file and --remote-cloud-role exclude each other")
 	case c.DeadNodeTimeout <= 0:
 		return fmt.Errorf("--dead-node-timeout is %s and must be positive", c.DeadNodeTimeout)
 	case c.ShutdownTimeout < 0:

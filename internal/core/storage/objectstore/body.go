@@ -15,7 +15,7 @@ type classifiedBody struct {
 
 func (b classifiedBody) Read(buffer []byte) (int, error) {
 	readBytes, err := b.reader.Read(buffer)
-	if err != nil && err != io.EOF {
+	if err != nil && err != io.EOF { //nolint:errorlint // a wrapped io.EOF is a failure, not the end
 		err = b.classifyError(err)
 	}
 	return readBytes, err
