@@ -6,7 +6,7 @@ import (
 
 // GetMachineFS returns the file system for the files of state machines. MeasureStall observes its
 // operations, and its files do not grow into the space of the reserve. It is safe for concurrent use.
-func (s *Store) GetMachineFS() vfs.FS { return machineFS{FS: s.config.FS, store: s} }
+func (s *Store) GetMachineFS() vfs.FS { return machineFS{FS: vfs.GetBulkFS(s.config.FS), store: s} }
 
 type machineFS struct {
 	vfs.FS

@@ -6,9 +6,12 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
+	"github.com/churnlog/churnlog/internal/core/storage/vfs"
+	"github.com/churnlog/churnlog/internal/platform/iowindow"
 	"github.com/churnlog/churnlog/internal/platform/wakeup"
 )
 
@@ -16,38 +19,55 @@ const (
 	// A removed file loses freeStepBytes at a time, with freeStepDelay in between.
 	freeStepBytes = 1 << 20
 	freeStepDelay = time.Millisecond
+	// Close takes steps without that delay for up to closeTimeout, because other processes may use the disk.
+	closeTimeout = 2 * time.Second
 	// DefaultMaxRemovedFileCount is the maxRemovedFileCount of a process with enough descriptors.
 	DefaultMaxRemovedFileCount = 256
 )
 
-// PacedFS is FS, except that it frees the blocks of large removed files gradually. On a
+// PacedFS is FS, except that it is a vfs.BulkScheduler and frees the blocks of large removed files gradually. On a
 // volume that is mounted with discard, freeing a whole segment blocks the syncs of other
 // files for tens of milliseconds; see journal/segment-writes.md.
 //
 // The name disappears at once. Whoever still has the file open may find it truncated.
 type PacedFS struct {
 	osFS
-	removedFiles chan *os.File // the last reference to each
-	stop         context.CancelFunc
-	worker       sync.WaitGroup
+	window        *iowindow.Window
+	removedFiles  chan *os.File   // the last reference to each
+	running       context.Context // ends with Close
+	stop          context.CancelFunc
+	closeDeadline time.Time // set before running ends
+	freedCount    atomic.Uint64
+	isFreeing     atomic.Bool
+	worker        sync.WaitGroup
 }
 
 // NewPacedFS returns a file system that the caller must close. maxRemovedFileCount bounds
 // the descriptors that wait. Further files are freed at once.
 func NewPacedFS(maxRemovedFileCount int) *PacedFS {
-	ctx, stop := context.WithCancel(context.Background())
-	p := &PacedFS{removedFiles: make(chan *os.File, maxRemovedFileCount), stop: stop}
+	p := &PacedFS{window: iowindow.New(), removedFiles: make(chan *os.File, maxRemovedFileCount)}
+	p.running, p.stop = context.WithCancel(context.Background())
 	p.worker.Go(func() {
-		for {
+		for p.running.Err() == nil || len(p.removedFiles) > 0 {
 			select {
 			case file := <-p.removedFiles:
-				freeGradually(ctx, file)
-			case <-ctx.Done():
-				return
+				p.isFreeing.Store(true)
+				p.freeGradually(file)
+				p.freedCount.Add(1)
+				p.isFreeing.Store(false)
+			case <-p.running.Done():
 			}
 		}
 	})
 	return p
+}
+
+// GetBulkFS implements vfs.BulkScheduler.
+func (p *PacedFS) GetBulkFS() vfs.FS { return bulkFS{FS: p, window: p.window} }
+
+// ObserveRemovals returns how many large files have been freed, and whether another is in progress.
+func (p *PacedFS) ObserveRemovals() (freedCount uint64, isFreeing bool) {
+	return p.freedCount.Load(), p.isFreeing.Load()
 }
 
 // Remove implements vfs.FS.
@@ -72,13 +92,11 @@ func (p *PacedFS) RemoveAll(path string) error {
 	return os.RemoveAll(path)
 }
 
-// Close frees the remaining blocks at once.
+// Close frees the remaining blocks.
 func (p *PacedFS) Close() {
+	p.closeDeadline = time.Now().Add(closeTimeout)
 	p.stop()
 	p.worker.Wait()
-	for len(p.removedFiles) > 0 {
-		(<-p.removedFiles).Close()
-	}
 }
 
 func (p *PacedFS) queueFile(file *os.File) {
@@ -91,14 +109,15 @@ func (p *PacedFS) queueFile(file *os.File) {
 
 // freeGradually truncates and closes file. It does not change a file that still has a
 // name, because its removal failed or a backup has a hard link to it.
-func freeGradually(ctx context.Context, file *os.File) {
+func (p *PacedFS) freeGradually(file *os.File) {
 	defer file.Close()
 	info, err := file.Stat()
 	if err != nil || info.Sys().(*syscall.Stat_t).Nlink > 0 {
 		return
 	}
 	for sizeBytes := (info.Size() - 1) / freeStepBytes * freeStepBytes; sizeBytes >= 0; sizeBytes -= freeStepBytes {
-		if file.Truncate(sizeBytes) != nil || !wakeup.Sleep(ctx, freeStepDelay) {
+		p.window.RunStep(iowindow.UnitBytes, func(int64) { err = file.Truncate(sizeBytes) })
+		if err != nil || !wakeup.Sleep(p.running, freeStepDelay) && time.Now().After(p.closeDeadline) {
 			return
 		}
 	}

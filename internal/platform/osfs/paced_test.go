@@ -38,6 +38,10 @@ func TestPacedOSFreesRemovedFilesInStepsAndKeepsLinkedOnes(t *testing.T) {
 			require.Equal(t, expectedBytes, actualBytes)
 			time.Sleep(freeStepDelay) // advances the simulated clock
 		}
+		synctest.Wait()
+		freedCount, isFreeing := fileSystem.ObserveRemovals()
+		require.EqualValues(t, 2, freedCount)
+		require.False(t, isFreeing)
 		require.NoError(t, fileSystem.RemoveAll(directory))
 		require.ErrorIs(t, fileSystem.Remove(directory), fs.ErrNotExist)
 	})
@@ -64,4 +68,21 @@ func TestPacedOSBoundsItsDescriptorsAndClosesWithoutDelay(t *testing.T) {
 		require.Empty(t, fileSystem.removedFiles)
 		require.Zero(t, time.Since(startTime))
 	})
+}
+
+func TestPacedOSAlsoFreesInStepsAtClose(t *testing.T) {
+	path := t.TempDir() + "/segment"
+	require.NoError(t, os.WriteFile(path, make([]byte, 8*freeStepBytes), fileMode))
+	segment, err := FS.Open(path)
+	require.NoError(t, err)
+	defer segment.Close()
+	synctest.Test(t, func(t *testing.T) {
+		fileSystem := NewPacedFS(DefaultMaxRemovedFileCount)
+		require.NoError(t, fileSystem.Remove(path))
+		fileSystem.Close()
+	})
+	// Closing the descriptor instead would have left the blocks to segment.
+	sizeBytes, err := segment.Size()
+	require.NoError(t, err)
+	require.Zero(t, sizeBytes)
 }

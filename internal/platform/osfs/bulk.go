@@ -1,0 +1,80 @@
+package osfs
+
+import (
+	"sync/atomic"
+
+	"github.com/churnlog/churnlog/internal/core/storage/vfs"
+	"github.com/churnlog/churnlog/internal/platform/iowindow"
+)
+
+// metadataStepBytes is what a sync or an unlink counts in the window. Four at a time
+// can share a flush of the device's cache.
+const metadataStepBytes = iowindow.UnitBytes / 4
+
+// bulkFS is the result of PacedFS.GetBulkFS. Buffered reads and writes do not wait: they
+// serve clients, or do not reach the device.
+type bulkFS struct {
+	vfs.FS
+	window *iowindow.Window
+}
+
+func (b bulkFS) Open(path string) (vfs.File, error) { return b.wrapFile(b.FS.Open(path)) }
+func (b bulkFS) OpenOrCreate(path string) (vfs.File, error) {
+	return b.wrapFile(b.FS.OpenOrCreate(path))
+}
+
+func (b bulkFS) wrapFile(file vfs.File, err error) (vfs.File, error) {
+	if err != nil {
+		return nil, err
+	}
+	return &bulkFile{File: file, window: b.window}, nil
+}
+
+func (b bulkFS) Remove(path string) error {
+	return runMetadataStep(b.window, func() error { return b.FS.Remove(path) })
+}
+
+func (b bulkFS) SyncDirectory(path string) error {
+	return runMetadataStep(b.window, func() error { return b.FS.SyncDirectory(path) })
+}
+
+func runMetadataStep(window *iowindow.Window, operation func() error) (err error) {
+	window.RunStep(metadataStepBytes, func(int64) { err = operation() })
+	return err
+}
+
+type bulkFile struct {
+	vfs.File
+	window        *iowindow.Window
+	bypassesCache atomic.Bool
+}
+
+func (f *bulkFile) Sync() error { return runMetadataStep(f.window, f.File.Sync) }
+
+func (f *bulkFile) BypassCache() {
+	f.bypassesCache.Store(true)
+	f.File.BypassCache()
+}
+
+func (f *bulkFile) WriteAt(data []byte, offset int64) (int, error) {
+	if !f.bypassesCache.Load() {
+		return f.File.WriteAt(data, offset)
+	}
+	return f.transferInSteps(f.File.WriteAt, data, offset)
+}
+
+func (f *bulkFile) ReadDirect(destination []byte, offset int64) (int, error) {
+	return f.transferInSteps(f.File.ReadDirect, destination, offset)
+}
+
+// transferInSteps ends at the first error. transfer returns one whenever it is incomplete.
+func (f *bulkFile) transferInSteps(transfer func([]byte, int64) (int, error), buffer []byte, offset int64) (totalBytes int, err error) {
+	for totalBytes < len(buffer) && err == nil {
+		f.window.RunStep(int64(len(buffer)-totalBytes), func(grantedBytes int64) {
+			var stepBytes int
+			stepBytes, err = transfer(buffer[totalBytes:][:grantedBytes], offset+int64(totalBytes))
+			totalBytes += stepBytes
+		})
+	}
+	return totalBytes, err
+}

@@ -1,0 +1,74 @@
+package osfs
+
+import (
+	"io"
+	"math/rand/v2"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/churnlog/churnlog/internal/core/storage/vfs"
+	"github.com/churnlog/churnlog/internal/platform/iowindow"
+)
+
+func TestBulkFileTransfersAllBytesInSteps(t *testing.T) {
+	fileSystem := NewPacedFS(1)
+	defer fileSystem.Close()
+	expected := make([]byte, 3*iowindow.UnitBytes+100)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(expected)
+	file, err := vfs.GetBulkFS(fileSystem).OpenOrCreate(t.TempDir() + "/segment")
+	require.NoError(t, err)
+	defer file.Close()
+
+	file.BypassCache()
+	writtenBytes, err := file.WriteAt(expected, vfs.PageBytes)
+	require.NoError(t, err)
+	require.Len(t, expected, writtenBytes)
+	require.NoError(t, file.Sync())
+
+	actual := make([]byte, 5*iowindow.UnitBytes)
+	readBytes, err := file.ReadDirect(actual, vfs.PageBytes)
+	require.ErrorIs(t, err, io.EOF)
+	require.Equal(t, expected, actual[:readBytes])
+}
+
+func TestOnlyBulkOperationsWaitForTheWindow(t *testing.T) {
+	directory := t.TempDir()
+	page := make([]byte, vfs.PageBytes)
+	for name, test := range map[string]struct {
+		run   func(vfs.FS, vfs.File) error
+		waits bool
+	}{
+		"buffered write": {run: func(_ vfs.FS, file vfs.File) error { return getError(file.WriteAt(page, 0)) }},
+		"buffered read":  {run: func(_ vfs.FS, file vfs.File) error { return getError(file.ReadAt(page, 0)) }},
+		"direct read":    {waits: true, run: func(_ vfs.FS, file vfs.File) error { return getError(file.ReadDirect(page, 0)) }},
+		"sync":           {waits: true, run: func(_ vfs.FS, file vfs.File) error { return file.Sync() }},
+		"directory sync": {waits: true, run: func(bulk vfs.FS, _ vfs.File) error { return bulk.SyncDirectory(directory) }},
+		"removal":        {waits: true, run: func(bulk vfs.FS, _ vfs.File) error { return bulk.Remove(directory + "/removal") }},
+		"direct write": {waits: true, run: func(_ vfs.FS, file vfs.File) error {
+			file.BypassCache()
+			return getError(file.WriteAt(page, 0))
+		}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			fileSystem := NewPacedFS(1)
+			defer fileSystem.Close()
+			bulk := vfs.GetBulkFS(fileSystem)
+			file, err := bulk.OpenOrCreate(directory + "/" + name)
+			require.NoError(t, err)
+			defer file.Close()
+			require.NoError(t, file.Truncate(vfs.PageBytes))
+
+			result := make(chan error, 1)
+			fileSystem.window.RunStep(iowindow.UnitBytes, func(int64) {
+				go func() { result <- test.run(bulk, file) }()
+				synctest.Wait()
+				require.Equal(t, test.waits, len(result) == 0, name)
+			})
+			require.NoError(t, <-result, name)
+		})
+	}
+}
+
+func getError(_ int, err error) error { return err }
