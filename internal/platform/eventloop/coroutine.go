@@ -6,6 +6,7 @@ import (
 	"iter"
 	"runtime/debug"
 	"runtime/pprof"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -26,14 +27,21 @@ const (
 
 var offloadLabels = pprof.WithLabels(context.Background(), pprof.Labels("queue", "offload"))
 
-// Coroutine is sequential code that runs as a series of the loop's tasks, and so may use what
-// the loop owns. It must block only within Offload, and hold no mutex of the loop's other tasks
+// executor is a Loop or a Strand.
+type executor interface {
+	Post(task func())
+	// getLoop returns the loop on which the next tasks will run.
+	getLoop() *Loop
+}
+
+// Coroutine is sequential code that runs as a series of tasks of a Loop or Strand, and so may use what
+// that owns. It must block only within Offload, and hold no mutex of the loop's other tasks
 // while it is suspended. Only the coroutine itself calls methods other than Wake.
 type Coroutine struct {
-	loop   *Loop
-	resume func()
-	yield  func(struct{}) bool
-	timer  timer
+	executor executor
+	resume   func()
+	yield    func(struct{}) bool
+	timer    timer
 
 	state       atomic.Int32
 	unblocked   chan struct{}
@@ -41,14 +49,16 @@ type Coroutine struct {
 }
 
 // Go runs body as a coroutine, starting in a later task.
-func (l *Loop) Go(body func(*Coroutine)) *Coroutine {
-	c := &Coroutine{loop: l, unblocked: make(chan struct{}, 1)}
-	c.timer = timer{loop: l, task: c.Wake}
-	l.coroutines.Add(1)
-	l.Post(func() {
+func (l *Loop) Go(body func(*Coroutine)) *Coroutine { return startCoroutine(l, &l.coroutines, body) }
+
+func startCoroutine(owner executor, running *sync.WaitGroup, body func(*Coroutine)) *Coroutine {
+	c := &Coroutine{executor: owner, unblocked: make(chan struct{}, 1)}
+	c.timer.task = c.Wake
+	running.Add(1)
+	owner.Post(func() {
 		// iter.Pull switches between two stacks without the scheduler.
 		next, _ := iter.Pull(func(yield func(struct{}) bool) {
-			defer l.coroutines.Done()
+			defer running.Done()
 			defer addStackToPanic()
 			c.yield = yield
 			body(c)
@@ -70,7 +80,7 @@ func addStackToPanic() {
 func (c *Coroutine) Wake() {
 	switch c.state.Swap(stateWoken) {
 	case stateSuspended:
-		c.loop.Post(c.resume)
+		c.executor.Post(c.resume)
 	case stateBlocked:
 		c.unblocked <- struct{}{}
 	}
@@ -90,6 +100,7 @@ func (c *Coroutine) Suspend() {
 // SuspendUntil is a Suspend that also returns at deadline, unless that is zero.
 func (c *Coroutine) SuspendUntil(deadline time.Time) {
 	if !deadline.IsZero() {
+		c.timer.loop = c.executor.getLoop()
 		c.timer.start(deadline)
 		defer c.timer.Stop()
 	}
@@ -99,7 +110,7 @@ func (c *Coroutine) SuspendUntil(deadline time.Time) {
 // Yield lets the queued tasks run.
 func (c *Coroutine) Yield() {
 	if !c.isOffloaded {
-		c.loop.Post(c.resume)
+		c.executor.Post(c.resume)
 		c.yield(struct{}{})
 	}
 }
@@ -116,10 +127,19 @@ func (c *Coroutine) Offload(work func()) {
 		pprof.SetGoroutineLabels(offloadLabels)
 		wakeMonitorThread() // or work could keep the last free processor from the loop
 		work()
-		c.loop.Post(c.resume)
+		c.executor.Post(c.resume)
 	}()
 	c.yield(struct{}{})
 	c.isOffloaded = false
+}
+
+// RunOnMain is Strand.RunOnMain for a coroutine of a Strand, which may be offloaded.
+func (c *Coroutine) RunOnMain(task func()) {
+	if strand := c.executor.(*Strand); c.isOffloaded {
+		strand.Post(func() { strand.RunOnMain(task) })
+	} else {
+		strand.RunOnMain(task)
+	}
 }
 
 // Process runs work, whose CPU time is proportional to sizeBytes, and offloads it if that is large.

@@ -51,22 +51,29 @@ type Loop struct {
 }
 
 // New returns a running Loop.
-func New() (*Loop, error) {
+func New() (*Loop, error) { return newLoop("loop") }
+
+// newLoop labels the loop with name in profiles.
+func newLoop(name string) (*Loop, error) {
 	l := &Loop{finished: make(chan struct{}), timers: newTimerQueue(), handlers: map[int]func(Events){}}
 	l.meter.startedAt = time.Now()
 	var err error
 	if l.poller, err = newPoller(l.dispatchEvents); err != nil {
 		return nil, fmt.Errorf("create the event loop: %w", err)
 	}
-	go pprof.Do(context.Background(), pprof.Labels("queue", "loop"), l.run)
+	go pprof.Do(context.Background(), pprof.Labels("queue", name), l.run)
 	return l, nil
 }
 
 // Now implements sched.Clock.
 func (*Loop) Now() time.Time { return time.Now() }
 
+func (l *Loop) getLoop() *Loop { return l }
+
 // Post implements sched.Queue.
-func (l *Loop) Post(task func()) {
+func (l *Loop) Post(task func()) { l.postAll(task) }
+
+func (l *Loop) postAll(tasks ...func()) {
 	l.mutex.Lock()
 	if !l.isClosed {
 		if len(l.tasks) == 0 {
@@ -75,7 +82,7 @@ func (l *Loop) Post(task func()) {
 		if l.isWaiting {
 			l.interruptedAt.Store(int64(l.firstPostedAt))
 		}
-		l.tasks = append(l.tasks, task)
+		l.tasks = append(l.tasks, tasks...)
 	}
 	l.unlockAndWake()
 }
@@ -104,7 +111,9 @@ func (l *Loop) Watch(descriptor int, handle func(Events)) (stop func(), err erro
 	return sync.OnceFunc(func() {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
-		delete(l.handlers, descriptor) // closing it removes it from the poller
+		if delete(l.handlers, descriptor); !l.isClosed {
+			l.poller.removeDescriptor(descriptor)
+		}
 	}), nil
 }
 
@@ -169,9 +178,5 @@ func (l *Loop) runBatch(spare []func()) []func() {
 	if len(batch) > 0 {
 		l.meter.queueDelays.Observe(l.meter.readClock() - postedAt)
 	}
-	for _, task := range batch {
-		task()
-	}
-	clear(batch)
-	return batch[:0]
+	return runTasks(batch)
 }

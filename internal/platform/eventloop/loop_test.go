@@ -105,8 +105,8 @@ func TestCoroutineSeesEveryWakeOnAndOffTheLoop(t *testing.T) {
 		coroutine.Wake()
 		require.Equal(t, step, receiveValue(t, responses))
 	}
-	coroutine.loop.Close()
-	require.Zero(t, coroutine.loop.timers.Len())
+	coroutine.executor.getLoop().Close()
+	require.Zero(t, coroutine.executor.getLoop().timers.Len())
 }
 
 func TestLoopRunsWhileACoroutineIsOffloadedOrYields(t *testing.T) {

@@ -42,6 +42,13 @@ func (p *poller) addDescriptor(descriptor int) error {
 	)
 }
 
+func (p *poller) removeDescriptor(descriptor int) {
+	_ = p.applyChanges(
+		unix.Kevent_t{Ident: uint64(descriptor), Filter: unix.EVFILT_READ, Flags: unix.EV_DELETE},
+		unix.Kevent_t{Ident: uint64(descriptor), Filter: unix.EVFILT_WRITE, Flags: unix.EV_DELETE},
+	)
+}
+
 func (p *poller) collectEvents() { p.waitForEvents(time.Now()) }
 
 func (p *poller) waitForEvents(deadline time.Time) {

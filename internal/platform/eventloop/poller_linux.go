@@ -71,6 +71,10 @@ func (p *poller) addDescriptor(descriptor int) error {
 	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(p.epollDescriptor, unix.EPOLL_CTL_ADD, descriptor, &event))
 }
 
+func (p *poller) removeDescriptor(descriptor int) {
+	_ = unix.EpollCtl(p.epollDescriptor, unix.EPOLL_CTL_DEL, descriptor, nil) // fails only for a closed one
+}
+
 // collectEvents dispatches the events that have occurred, and reports whether there were any.
 func (p *poller) collectEvents() bool {
 	p.limitBusyTime()

@@ -42,6 +42,8 @@ type Socket struct {
 	// mutex guards stopWatching and the assignment of coroutines.
 	mutex        sync.Mutex
 	stopWatching func()
+	// watchingLoop follows the loop of the reader, which alone uses it after Bind.
+	watchingLoop *Loop
 }
 
 // NewSocket takes ownership of tcp.
@@ -65,7 +67,7 @@ func FindSocket(conn net.Conn) *Socket {
 
 // Bind makes a read of conn suspend reader instead of blocking, and a write suspend writer.
 // It is called once, while conn is not in use.
-func Bind(conn net.Conn, reader, writer *Coroutine) (err error) {
+func Bind(conn net.Conn, reader, writer *Coroutine) error {
 	s := FindSocket(conn)
 	if s == nil {
 		return fmt.Errorf("bind a connection of type %T: expected a Socket", conn)
@@ -73,13 +75,30 @@ func Bind(conn net.Conn, reader, writer *Coroutine) (err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.raw.input.coroutine, s.raw.output.coroutine = reader, writer
+	s.raw.input.beforeSuspend = s.followReader
+	return s.watchDescriptor(reader.executor.getLoop())
+}
+
+// watchDescriptor replaces the loop that waits for the socket. It requires s.mutex.
+func (s *Socket) watchDescriptor(loop *Loop) (err error) {
+	s.watchingLoop = loop
 	closedErr := s.raw.Control(func(descriptor uintptr) {
 		var stop func()
-		if stop, err = reader.loop.Watch(int(descriptor), s.raw.handleEvents); err == nil {
+		if stop, err = loop.Watch(int(descriptor), s.raw.handleEvents); err == nil {
+			s.stopWatching()
 			s.stopWatching = stop
 		}
 	})
 	return cmp.Or(closedErr, err)
+}
+
+// followReader moves the socket to the loop to which the reader's Strand has moved.
+func (s *Socket) followReader() {
+	if loop := s.raw.input.coroutine.executor.getLoop(); loop != s.watchingLoop {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		_ = s.watchDescriptor(loop) // after a failure the previous loop still reports the events
+	}
 }
 
 // SyscallConn implements syscall.Conn. The result waits as Read and Write do.

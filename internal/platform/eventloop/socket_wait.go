@@ -14,7 +14,7 @@ const maxReadsPerTask = 4
 type rawSocket struct {
 	syscall.RawConn
 	input, output direction
-	isInputClosed bool // loop only
+	isInputClosed atomic.Bool
 }
 
 func (r *rawSocket) Read(attempt func(uintptr) bool) error {
@@ -29,27 +29,31 @@ func (r *rawSocket) Write(attempt func(uintptr) bool) error { return r.output.re
 // recordShortRead saves the system call that would find no further input.
 func (r *rawSocket) recordShortRead() {
 	if r.input.isOnLoop() {
-		r.input.needsEvent = !r.isInputClosed
+		r.input.needsEvent = !r.isInputClosed.Load()
 	}
 }
 
+// handleEvents may run beside the coroutines, on the loop that their Strand has left.
 func (r *rawSocket) handleEvents(events Events) {
-	r.isInputClosed = r.isInputClosed || events&InputClosed != 0
-	r.input.needsEvent = r.input.needsEvent && events&Readable == 0
-	if events&Readable != 0 && r.input.isSuspended {
-		r.input.coroutine.Wake()
+	if events&InputClosed != 0 {
+		r.isInputClosed.Store(true)
 	}
-	if events&Writable != 0 && r.output.isSuspended {
-		r.output.coroutine.Wake()
+	if events&Readable != 0 {
+		r.input.recordEvent()
+	}
+	if events&Writable != 0 {
+		r.output.recordEvent()
 	}
 }
 
 // direction waits until a socket is readable, or until it is writable. A coroutine on the loop
 // is suspended. Any other caller blocks in the runtime's poller, which watches the socket too.
 type direction struct {
-	coroutine   *Coroutine // nil before Bind
-	isSuspended bool       // loop only
-	// needsEvent means that an attempt would fail until the next event. Only the loop uses it.
+	coroutine     *Coroutine // nil before Bind
+	beforeSuspend func()     // may be nil
+	// hasEvent covers the time since the start of the last attempt.
+	hasEvent, isSuspended atomic.Bool
+	// needsEvent means that an attempt would fail unless hasEvent is set. Only the coroutine uses it.
 	needsEvent bool
 	deadline   atomic.Pointer[time.Time]
 	// operationCount restarts at each suspension.
@@ -67,6 +71,9 @@ func (d *direction) initialize(repeatBlocking func(func(uintptr) bool) error) {
 	d.repeatBlocking = repeatBlocking
 	d.callback = func(descriptor uintptr) bool {
 		isOnLoop := d.isOnLoop()
+		if isOnLoop && d.hasEvent.Swap(false) {
+			d.needsEvent = false
+		}
 		d.isDone = (!isOnLoop || !d.needsEvent) && d.attempt(descriptor)
 		return d.isDone || isOnLoop
 	}
@@ -85,9 +92,20 @@ func (d *direction) repeatAttempt(attempt func(descriptor uintptr) (isDone bool)
 		if !deadline.IsZero() && time.Until(deadline) <= 0 {
 			return os.ErrDeadlineExceeded
 		}
-		d.isSuspended = true
-		d.coroutine.SuspendUntil(deadline)
-		d.isSuspended, d.operationCount = false, 0
+		if d.beforeSuspend != nil {
+			d.beforeSuspend()
+		}
+		if d.isSuspended.Store(true); !d.hasEvent.Load() {
+			d.coroutine.SuspendUntil(deadline)
+			d.operationCount = 0
+		}
+		d.isSuspended.Store(false)
+	}
+}
+
+func (d *direction) recordEvent() {
+	if d.hasEvent.Store(true); d.isSuspended.Load() {
+		d.coroutine.Wake()
 	}
 }
 
