@@ -39,12 +39,14 @@ type node struct {
 	config      Config
 	descriptors descriptorBudget
 	loop        *eventloop.Loop
-	core        *core.Core
-	kafka       *kafka.Server
-	telemetry   *telemetry.Service
-	traces      tracing.Collector
-	logLimiter  *logging.Limiter
-	watchdog    exitWatchdog
+	// loops adds the I/O loops to loop while the node serves clients.
+	loops      *eventloop.Pool
+	core       *core.Core
+	kafka      *kafka.Server
+	telemetry  *telemetry.Service
+	traces     tracing.Collector
+	logLimiter *logging.Limiter
+	watchdog   exitWatchdog
 	// authenticator is nil without a secret file.
 	authenticator *auth.Authenticator
 
@@ -167,6 +169,10 @@ func (n *node) serveClients(ctx context.Context) error {
 	}
 	defer adminListener.Close()
 
+	if n.loops, err = eventloop.NewPool(n.loop, 0); err != nil {
+		return err
+	}
+	defer n.loops.Close()
 	n.kafka = n.newKafkaServer()
 	n.telemetry = n.startTelemetry()
 	defer n.loop.Post(n.telemetry.Close)
@@ -199,7 +205,7 @@ func (n *node) serveClients(ctx context.Context) error {
 
 func (n *node) newKafkaServer() *kafka.Server {
 	server := kafka.NewServer(kafka.Config{
-		Loop:     n.loop,
+		Loops:    n.loops,
 		Replicas: n.core.Host,
 		Router:   n.core.Router,
 		Cluster:  n.core.Agent,

@@ -4,12 +4,15 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/churnlog/churnlog/internal/api/kafka/wire"
 	"github.com/churnlog/churnlog/internal/base/errcode"
+	"github.com/churnlog/churnlog/internal/platform/eventloop"
 	"github.com/churnlog/churnlog/internal/platform/tlsconn"
 )
 
@@ -19,38 +22,70 @@ import (
 // A client's FIN follows its unsent requests, so a full receive buffer hides it. The close
 // becomes visible a round trip after the server has read all input or has written a byte.
 const (
-	// minFullBufferBytes is less than a receive buffer holds when its window closes.
-	minFullBufferBytes = 32 << 10
 	// maxUnobservedTime is how long a close may be hidden. With monitorInterval it makes one second.
 	maxUnobservedTime = 800 * time.Millisecond
 )
 
 var errAbandoned = fmt.Errorf("the client may have abandoned the connection: %w", errcode.ErrUnavailable)
 
-// abandonment is the evidence that a client has left a connection whose socket seems open.
+// abandonment is the evidence that a client has left a connection whose socket seems open. Its
+// methods are safe for concurrent use.
 type abandonment struct {
+	tcp *eventloop.Socket
 	// The writer's current request begins at servedPosition in the TCP stream, and makes no change if
-	// that is below suspectedEndPosition. Only the loop stores them.
+	// that is below suspectedEndPosition.
 	servedPosition, suspectedEndPosition atomic.Int64
 	// hasLostCoordinator refuses the changes of consumers. It is never cleared, because they send
 	// without reading, so no request shows which responses they had processed. Only the writer uses it.
 	hasLostCoordinator bool
 
+	// mutex guards the remaining fields, and the stores to suspectedEndPosition.
+	mutex sync.Mutex
 	// observedAt is the last time at which a close was not hidden, and readBytes and
-	// writtenBytes are the totals of the socket at that time. They belong to the loop.
+	// writtenBytes are the totals of the socket at that time.
 	observedAt              time.Time
 	readBytes, writtenBytes int64
 }
 
-// isSuspected is safe for concurrent use.
 func (a *abandonment) isSuspected() bool {
 	return a.servedPosition.Load() < a.suspectedEndPosition.Load()
 }
 
+// suspectQueuedRequests refuses the changes whose requests may have been sent by now. hasQueuedInput
+// means that the server has begun to read a request behind the current one.
+func (a *abandonment) suspectQueuedRequests(hasQueuedInput bool) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	switch receivedBytes := a.tcp.GetReceivedBytes(); {
+	case receivedBytes-a.tcp.GetReadBytes() >= wire.MinFullBufferBytes: // the queue may continue in the client's send buffer
+		a.suspectedEndPosition.Store(math.MaxInt64)
+	case hasQueuedInput:
+		a.suspectedEndPosition.Store(max(receivedBytes, a.suspectedEndPosition.Load()))
+	}
+}
+
+func (a *abandonment) detectHiddenClose(now time.Time) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if now.Sub(a.observedAt) > maxUnobservedTime && a.tcp.GetReceivedBytes()-a.readBytes >= wire.MinFullBufferBytes {
+		a.suspectedEndPosition.Store(math.MaxInt64)
+	}
+}
+
+// observeSocket runs at each tick of the monitor. Unlike a count of ticks, it includes pauses of the process.
+func (a *abandonment) observeSocket(isReading bool, now time.Time) {
+	a.detectHiddenClose(now)
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if writtenBytes := a.tcp.GetWrittenBytes(); isReading || writtenBytes > a.writtenBytes {
+		a.observedAt, a.readBytes, a.writtenBytes = now, a.tcp.GetReadBytes(), writtenBytes
+	}
+}
+
 // isAbandoned is the check that every change other than an append passes last: after its names are
-// resolved and its ticket is reserved. It runs on the loop.
+// resolved and its ticket is reserved. It is safe for concurrent use.
 func (c *connection) isAbandoned() bool {
-	c.detectHiddenClose(time.Now())
+	c.abandonment.detectHiddenClose(time.Now())
 	return c.disconnectIfSuspected() || c.isClosed() || c.isRevoked()
 }
 
@@ -58,23 +93,13 @@ func (c *connection) isAbandoned() bool {
 func (c *connection) isClosed() bool { return tlsconn.IsClosed(c.socket) }
 
 // getReceivedBytes returns the size of the TCP stream that has reached this host. It is safe for concurrent use.
-func (c *connection) getReceivedBytes() int64 { return c.tcp.GetReceivedBytes() }
-
-// suspectAbandonment refuses the changes whose requests begin before endPosition. It runs on the loop.
-func (c *connection) suspectAbandonment(endPosition int64) {
-	c.abandonment.suspectedEndPosition.Store(max(endPosition, c.abandonment.suspectedEndPosition.Load()))
-}
+func (c *connection) getReceivedBytes() int64 { return c.abandonment.tcp.GetReceivedBytes() }
 
 // abandonQueuedChanges precedes a response after which clients may continue through another node, but keep
 // the connection open. Later requests are served, because admin clients retry neither a refusal nor a
-// disconnect. It runs on the loop.
+// disconnect. It runs on the strand.
 func (c *connection) abandonQueuedChanges() {
-	switch receivedBytes := c.getReceivedBytes(); {
-	case receivedBytes-c.tcp.GetReadBytes() >= minFullBufferBytes: // the queue may continue in the client's send buffer
-		c.suspectAbandonment(math.MaxInt64)
-	case c.pipeline.callCount > 1 || !c.idleTime.isRunning():
-		c.suspectAbandonment(receivedBytes)
-	}
+	c.abandonment.suspectQueuedRequests(c.pipeline.callCount > 1 || !c.input.IsAwaitingFrame())
 }
 
 // isConsumerAPI reports whether consumers send key to their coordinator. They retry NOT_COORDINATOR.
@@ -90,23 +115,6 @@ func (c *connection) disconnectIfSuspected() bool {
 		c.stopReading()
 	}
 	return isSuspected
-}
-
-func (c *connection) detectHiddenClose(now time.Time) {
-	a := &c.abandonment
-	if now.Sub(a.observedAt) > maxUnobservedTime && c.getReceivedBytes()-a.readBytes >= minFullBufferBytes {
-		c.suspectAbandonment(math.MaxInt64)
-	}
-}
-
-// observeSocket runs at each tick of the monitor. Unlike a stopwatch, it counts pauses of the process.
-func (c *connection) observeSocket() {
-	a, now := &c.abandonment, time.Now()
-	c.detectHiddenClose(now)
-	isReading := c.idleTime.isRunning() || c.readStall.isRunning()
-	if writtenBytes := c.tcp.GetWrittenBytes(); isReading || writtenBytes > a.writtenBytes {
-		a.observedAt, a.readBytes, a.writtenBytes = now, c.tcp.GetReadBytes(), writtenBytes
-	}
 }
 
 // checkPrincipal precedes the start and the execution of each request.

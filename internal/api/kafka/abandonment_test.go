@@ -9,6 +9,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/churnlog/churnlog/internal/api/kafka/wire"
 	"github.com/churnlog/churnlog/internal/base/account"
 	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
@@ -99,7 +100,7 @@ func (h *changeHarness) releaseHeartbeat(err error) {
 }
 
 func (h *harness) waitForDisconnects() {
-	h.waitUntil("all connections have ended", func() bool { return len(h.server.connections) == 0 })
+	h.waitUntil("all connections have ended", func() bool { return len(h.listConnections()) == 0 })
 }
 
 func TestEveryChangingAPIIsListedAndHasAnEffect(t *testing.T) {
@@ -130,7 +131,7 @@ func TestNoAPIChangesAnythingForAClientThatMayHaveLeft(t *testing.T) {
 				client.sendRequest(&kmsg.ApiVersionsRequest{})
 			}
 			h.waitUntil("the pipeline is full", func() bool { return c.pipeline.callCount == maxPipelinedRequestCount })
-			client.sendRequest(newProduceRequest("absent", newSizedBatch(minFullBufferBytes)))
+			client.sendRequest(newProduceRequest("absent", newSizedBatch(wire.MinFullBufferBytes)))
 			h.waitUntil("a close may be hidden", c.abandonment.isSuspected)
 			return nil
 		},
@@ -158,7 +159,7 @@ func TestPauseRefusesChangesOnlyBeforeMuchInput(t *testing.T) {
 	established.callAPI(&kmsg.ApiVersionsRequest{})
 
 	paused, resumed := make(chan struct{}), make(chan struct{})
-	h.loop.Post(func() {
+	go h.runOnLoop(func() {
 		close(paused)
 		<-resumed
 	})
@@ -166,7 +167,7 @@ func TestPauseRefusesChangesOnlyBeforeMuchInput(t *testing.T) {
 	expectedErrs := map[*rawClient]error{established: kerr.NotLeaderForPartition, h.connect(): kerr.NotLeaderForPartition, h.connect(): nil}
 	for client, expected := range expectedErrs {
 		if client.sendRequest(trim); expected != nil {
-			client.sendRequest(newProduceRequest("absent", newSizedBatch(minFullBufferBytes)))
+			client.sendRequest(newProduceRequest("absent", newSizedBatch(wire.MinFullBufferBytes)))
 		}
 	}
 	time.AfterFunc(maxUnobservedTime+monitorInterval, func() { close(resumed) })
@@ -236,7 +237,7 @@ func TestStartPositionOrdersRequestsAroundReceivedBytes(t *testing.T) {
 		client.callAPI(&kmsg.ApiVersionsRequest{})
 		c := h.getConnection()
 		h.runOnLoop(func() { h.replicas.areResultsHeld = true })
-		for index, valueBytes := range []int{1, 3 * readBufferBytes, 1, 100 << 10} {
+		for index, valueBytes := range []int{1, 3 * wire.ReadBufferBytes, 1, 100 << 10} {
 			previousBytes, encoded := c.getReceivedBytes(), encodeRequest(newProduceRequest("events", newSizedBatch(valueBytes)), 0)
 			client.sendBytes(slices.Concat(encoded, encoded))
 			h.waitUntil("both requests have started", func() bool { return c.pipeline.callCount == 2*(index+1) })

@@ -101,7 +101,7 @@ func TestDeleteRecordsDistinguishesRefusalFromUnknownOutcome(t *testing.T) {
 	h.createTopic("events", 1)
 	requireCode(t, kerr.UnknownTopicOrPartition, h.connect().deleteRecords(2, 1, 0).ErrorCode)
 	for err, expected := range map[error]error{errcode.ErrNotLeader: kerr.NotLeaderForPartition, errcode.ErrUnknownOutcome: kerr.RequestTimedOut} {
-		h.runOnLoop(func() { h.server.config.Router = failingRouter{h.server.config.Router, err} })
+		h.runOnLoop(func() { h.server.core.router = failingRouter{h.server.config.Router, err} })
 		result := h.connect().deleteRecords(2, 0, 0)
 		requireCode(t, expected, result.ErrorCode)
 		require.EqualValues(t, noValue, result.LowWatermark)
@@ -151,7 +151,7 @@ func TestLateTrimToEndKeepsLaterRecords(t *testing.T) {
 	h := newHarness(t, Config{})
 	topic := h.createTopic("events", 1)
 	h.appendBatches(topic.Groups[0], newSizedBatch(1), 2)
-	h.runOnLoop(func() { h.server.config.Router = overtakenRouter{fakeRouter{h.replicas, h.cluster}} })
+	h.runOnLoop(func() { h.server.core.router = overtakenRouter{fakeRouter{h.replicas, h.cluster}} })
 	require.EqualValues(t, 2, h.connect().deleteRecords(2, 0, partition.TrimToEnd).LowWatermark)
 }
 

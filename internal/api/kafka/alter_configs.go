@@ -33,7 +33,7 @@ func (c *connection) serveAlterConfigs(current *call, request *kmsg.AlterConfigs
 	if err != nil {
 		return err
 	}
-	return c.output.writeResponse(current.header, &kmsg.AlterConfigsResponse{Version: request.Version, Resources: results})
+	return c.output.WriteResponse(current.header, &kmsg.AlterConfigsResponse{Version: request.Version, Resources: results})
 }
 
 func (c *connection) serveIncrementalAlterConfigs(current *call, request *kmsg.IncrementalAlterConfigsRequest) error {
@@ -53,7 +53,7 @@ func (c *connection) serveIncrementalAlterConfigs(current *call, request *kmsg.I
 	for _, result := range results {
 		response.Resources = append(response.Resources, kmsg.IncrementalAlterConfigsResponseResource(result))
 	}
-	return c.output.writeResponse(current.header, response)
+	return c.output.WriteResponse(current.header, response)
 }
 
 // updateResources fails only with errExiting. The updates are idempotent, so the client can repeat all.

@@ -21,13 +21,12 @@ type api struct {
 	minVersion, maxVersion int16
 	// permission is what a request needs for each resource that it names. It is zero for the APIs of the login.
 	permission   access.Permission
-	scanLayout   func(*layoutScanner)
 	prepare      prepareFunc
 	requestCount atomic.Uint64
 }
 
-func newAPI(key kmsg.Key, minVersion, maxVersion int16, permission access.Permission, scanLayout func(*layoutScanner), prepare prepareFunc) *api {
-	return &api{key: key, minVersion: minVersion, maxVersion: maxVersion, permission: permission, scanLayout: scanLayout, prepare: prepare}
+func newAPI(key kmsg.Key, minVersion, maxVersion int16, permission access.Permission, prepare prepareFunc) *api {
+	return &api{key: key, minVersion: minVersion, maxVersion: maxVersion, permission: permission, prepare: prepare}
 }
 
 // listAPIs returns the supported APIs by ascending key.
@@ -61,7 +60,7 @@ func (a *api) describeVersions() kmsg.ApiVersionsResponseApiKey {
 func serveOnLoop[Request kmsg.Request](serve func(*connection, *call, Request) error) prepareFunc {
 	return func(c *connection, received *call, request kmsg.Request) {
 		received.respond = func() error {
-			if err := c.output.flush(); err != nil {
+			if err := c.output.Flush(); err != nil {
 				return err
 			}
 			return serve(c, received, request.(Request))
@@ -82,7 +81,7 @@ func (c *connection) serveAPIVersions(current *call, request *kmsg.ApiVersionsRe
 	for _, api := range c.server.apis {
 		response.ApiKeys = append(response.ApiKeys, api.describeVersions())
 	}
-	return c.output.writeResponse(current.header, response)
+	return c.output.WriteResponse(current.header, response)
 }
 
 // refuseAPIVersions answers an ApiVersions request of an unknown version in the

@@ -9,8 +9,8 @@ import (
 // listSessionAPIs returns the APIs that set up a connection.
 func listSessionAPIs() []*api {
 	return []*api{
-		newAPI(kmsg.ApiVersions, 0, 4, access.Permission{}, scanAPIVersions, prepareAPIVersions),
-		newAPI(kmsg.SASLHandshake, 0, 1, access.Permission{}, scanSASLHandshake, prepareSASLHandshake),
-		newAPI(kmsg.SASLAuthenticate, 0, 2, access.Permission{}, scanSASLAuthenticate, prepareSASLAuthenticate),
+		newAPI(kmsg.ApiVersions, 0, 4, access.Permission{}, prepareAPIVersions),
+		newAPI(kmsg.SASLHandshake, 0, 1, access.Permission{}, prepareSASLHandshake),
+		newAPI(kmsg.SASLAuthenticate, 0, 2, access.Permission{}, prepareSASLAuthenticate),
 	}
 }

@@ -21,12 +21,12 @@ import (
 // DefaultMaxConnectionCount allows for about 50 KB per busy TLS connection.
 const DefaultMaxConnectionCount = 10_240
 
-// Proposer commits proposals. It is called on the loop.
+// Proposer commits proposals. It is called on the core loop.
 type Proposer interface {
 	Propose(proposals []*replica.Proposal, timeout time.Duration, done func())
 }
 
-// Router is the part of *forward.Router that the server uses. Its methods are called on the loop.
+// Router is the part of *forward.Router that the server uses. Its methods are called on the core loop.
 type Router interface {
 	Proposer
 	ProposeUnlessAbandoned(proposals []*replica.Proposal, timeout time.Duration, isAbandoned func() bool, done func())
@@ -36,7 +36,7 @@ type Router interface {
 }
 
 // Replicas is the part of *replica.Host that the server uses. Its methods are
-// called on the loop.
+// called on the core loop.
 type Replicas interface {
 	Proposer
 	ConfirmReads(reads []replica.Read, timeout time.Duration, done func())
@@ -46,7 +46,7 @@ type Replicas interface {
 }
 
 // Cluster is the part of *cluster.Agent that the server uses. Methods that take
-// a callback are called on the loop, and the others on any goroutine.
+// a callback are called on the core loop, and the others on any goroutine.
 type Cluster interface {
 	GetNodeID() identity.NodeID
 	GetView() *metadata.View
@@ -68,7 +68,8 @@ type Cluster interface {
 // Config holds the dependencies and limits of a Server. Every dependency but
 // Authenticator and Traces is required, and a zero limit selects the default.
 type Config struct {
-	Loop     *eventloop.Loop
+	// Loops runs the connections. Its main loop is that of the core.
+	Loops    *eventloop.Pool
 	Replicas Replicas
 	Router   Router
 	Cluster  Cluster

@@ -1,14 +1,13 @@
 package kafka
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"net"
-	"sync/atomic"
 	"time"
 
 	"github.com/churnlog/churnlog/internal/api/kafka/handover"
+	"github.com/churnlog/churnlog/internal/api/kafka/wire"
 	"github.com/churnlog/churnlog/internal/base/stage"
 	"github.com/churnlog/churnlog/internal/platform/eventloop"
 	"github.com/churnlog/churnlog/internal/platform/tlsconn"
@@ -17,8 +16,8 @@ import (
 // connection is one client's socket.
 type connection struct {
 	server         *Server
+	shard          *shard
 	socket         net.Conn
-	tcp            *eventloop.Socket // within socket
 	reader, writer *eventloop.Coroutine
 	pipeline       pipeline
 	login          login
@@ -32,66 +31,56 @@ type connection struct {
 	closeContext context.Context
 	close        context.CancelFunc
 
-	readStall      stopwatch
-	idleTime       stopwatch
-	lastBatches    lastBatches
-	handover       handover.State
-	abandonment    abandonment
-	hasWriterEnded bool
-
-	// queueStall runs while the reader waits for memory. The input must reach awaitedPosition meanwhile.
-	queueStall      stopwatch
-	awaitedPosition atomic.Int64
-	// deliveredBytes is the acknowledged output at the monitor's last restart of output.stall.
-	deliveredBytes int64
+	order       produceOrder
+	handover    handover.State
+	abandonment abandonment
 
 	// Only the reader uses these fields.
-	input            *bufio.Reader
-	hasReceivedInput bool
-	isEstablished    bool // the client has sent a request beyond ApiVersions and its login
-	workBytes        int  // since the last yield
+	input         *wire.Reader
+	isEstablished bool // the client has sent a request beyond ApiVersions and its login
+	workBytes     int  // since the last yield
 
-	// Only the writer uses output, previousFetch, backlog and refusals.
-	output        responseWriter
-	previousFetch fetchSummary
-	backlog       backlogPacer
-	refusals      refusalTracker
-
-	// successorRefusals has the groups whose last batch was refused for its predecessor. The loop owns it.
-	successorRefusals refusalTracker
+	// Only the writer uses these fields.
+	output         *wire.Writer
+	traces         responseTraces
+	previousFetch  fetchSummary
+	backlog        backlogPacer
+	refusals       refusalTracker
+	hasWriterEnded bool
 }
 
-func newConnection(server *Server, socket net.Conn) *connection {
+func newConnection(server *Server, owner *shard, socket net.Conn) *connection {
 	c := &connection{
 		server:      server,
+		shard:       owner,
 		socket:      socket,
-		tcp:         eventloop.FindSocket(socket),
 		backlog:     backlogPacer{producedBytes: server.counters.producedBytes.Load(), sampledAt: time.Now()},
-		lastBatches: lastBatches{},
-		input:       bufio.NewReaderSize(socket, readBufferBytes),
-		output:      responseWriter{socket: socket, traces: responseTraces{recorder: server.recorder}},
+		order:       produceOrder{lastBatches: lastBatches{}},
+		abandonment: abandonment{tcp: eventloop.FindSocket(socket), observedAt: *server.acceptQueueEmptyAt.Load()},
+		input:       wire.NewReader(socket, server.receiveMemory),
+		traces:      responseTraces{recorder: owner.recorder},
 	}
+	c.output = wire.NewWriter(socket, c.traces.recordUnsent)
 	c.closeContext, c.close = context.WithCancel(server.closeContext)
 	if server.config.Authenticator == nil {
 		c.login.principal = &anonymousPrincipal
 	} else {
-		c.closeContext = context.WithValue(c.closeContext, loginKey{}, &c.login)
+		c.closeContext = wire.WithUser(c.closeContext, &c.login)
 	}
 	c.readContext, c.stopReading = context.WithCancel(c.closeContext)
 	return c
 }
 
-// start runs on the loop.
+// start runs on the strand.
 func (c *connection) start() {
-	c.server.connections[c] = struct{}{}
-	c.abandonment.observedAt = c.server.acceptQueueEmptyAt
-	c.reader, c.writer = c.server.config.Loop.Go(c.runReader), c.server.config.Loop.Go(c.runWriter)
+	c.shard.connections[c] = struct{}{}
+	c.reader, c.writer = c.shard.Go(c.runReader), c.shard.Go(c.runWriter)
 	c.pipeline = pipeline{wakeReader: c.reader.Wake, wakeWriter: c.writer.Wake}
 	if eventloop.Bind(c.socket, c.reader, c.writer) != nil { // for example, the listener has evicted it
 		c.close()
 	}
 	context.AfterFunc(c.closeContext, func() { c.socket.Close() }) // wakes both coroutines
-	context.AfterFunc(c.readContext, func() { c.server.config.Loop.Post(c.interruptWaits) })
+	context.AfterFunc(c.readContext, func() { c.shard.Post(c.interruptWaits) })
 }
 
 // interruptWaits makes both coroutines notice the end of readContext.
@@ -137,7 +126,7 @@ func (c *connection) runWriter(*eventloop.Coroutine) {
 // reportClientFault counts and logs cause, which ended the input, if the client is at fault.
 func (c *connection) reportClientFault(cause error) {
 	switch {
-	case errors.Is(cause, errMalformedRequest):
+	case errors.Is(cause, wire.ErrMalformed):
 		c.server.counters.malformedRequestCount.Add(1)
 	case errors.Is(cause, errAuthenticationFailed), errors.Is(cause, tlsconn.ErrPeerUsesPlaintext):
 		c.server.counters.failedLoginCount.Add(1)
@@ -159,12 +148,14 @@ func (c *connection) writeResponses() error {
 			c.abandonment.servedPosition.Store(ready.startPosition)
 			ready.trace.EndStage(stage.Pipeline)
 			if err := ready.respond(); err != nil {
-				return errors.Join(err, c.output.flush())
+				return errors.Join(err, c.output.Flush())
 			}
-			c.output.finishTrace(&ready.trace, &c.login)
+			if ready.trace.IsSelected() {
+				c.traces.finishTrace(&ready.trace, c.login.GetUserName(), c.output.HasBufferedOutput())
+			}
 			c.pipeline.removeFirst()
-		case len(c.output.buffered) > 0:
-			if err := c.output.flush(); err != nil {
+		case c.output.HasBufferedOutput():
+			if err := c.output.Flush(); err != nil {
 				return err
 			}
 		case isFinished:
@@ -194,23 +185,14 @@ func (c *connection) discardCalls() {
 	}
 }
 
-// awaitCallback calls start, and suspends the writer until that calls done. It fails only if
-// the connection closes. The writer must be on the loop.
-func (c *connection) awaitCallback(start func(done func())) error {
-	isDone := false
-	start(c.newNotifier(&isDone))
-	for !isDone && c.closeContext.Err() == nil {
-		c.writer.Suspend()
-	}
-	return c.closeContext.Err()
-}
-
-// newNotifier returns a function for the loop that sets condition and wakes the writer.
-func (c *connection) newNotifier(condition *bool) func() {
-	return func() {
-		*condition = true
-		c.writer.Wake()
-	}
+// runOnStrand returns after task has run. The caller must not be on a loop.
+func (c *connection) runOnStrand(task func()) {
+	finished := make(chan struct{})
+	c.shard.Post(func() {
+		defer close(finished)
+		task()
+	})
+	<-finished
 }
 
 // sleepUntil suspends the writer until deadline or the end of readContext.
@@ -225,5 +207,5 @@ func (c *connection) sleepUntil(deadline time.Time) {
 // pipeline, so that the reader cannot detect a disconnect.
 func (c *connection) mustEndLongPoll() bool {
 	callCount := c.pipeline.callCount
-	return callCount == maxPipelinedRequestCount || (callCount > 1 && c.server.pendingMemory.hasWaiters())
+	return callCount == maxPipelinedRequestCount || (callCount > 1 && c.server.pendingMemory.HasWaiters())
 }

@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/churnlog/churnlog/internal/base/errcode"
-	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/core/control/controller"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/platform/wakeup"
@@ -55,19 +54,19 @@ func (c *connection) newTopicChangeContext(timeoutMillis int32) (context.Context
 	return context.WithTimeoutCause(c.closeContext, 0, errExiting)
 }
 
-// callController repeats attempt on the loop until it has a final outcome, ctx ends or this node exits.
+// callController repeats attempt on the core loop until it has a final outcome, ctx ends or this node exits.
 func (s *Server) callController(ctx context.Context, attempt func(done func(*metadata.View, error))) (_ *metadata.View, finalErr error) {
 	defer func() {
 		isTimeout := errcode.IsRetryable(finalErr) || errors.Is(finalErr, context.DeadlineExceeded) || errors.Is(finalErr, controller.ErrSuperseded)
 		if c, hasClient := ctx.Value(connectionKey{}).(*connection); hasClient && isTimeout {
-			s.runOnLoop(c.abandonQueuedChanges)
+			c.runOnStrand(c.abandonQueuedChanges)
 		}
 	}()
 	if err := context.Cause(ctx); err != nil {
 		return nil, err
 	}
 	for {
-		view, err := sched.Await(ctx, s.config.Loop, attempt)
+		view, err := s.core.callController(ctx, attempt)
 		if !errcode.IsRetryable(err) {
 			return view, err
 		}

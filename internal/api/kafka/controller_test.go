@@ -28,7 +28,7 @@ func TestSubmissionsAfterAnUnknownOutcomeAreMarkedAsRetries(t *testing.T) {
 	scripted := &scriptedController{
 		Cluster: h.cluster, errs: []error{errcode.ErrNotLeader, errcode.ErrUnknownOutcome, errcode.ErrUnavailable, controller.ErrSuperseded},
 	}
-	server := &Server{config: Config{Loop: h.loop, Cluster: scripted}, acceptContext: t.Context()}
+	server := &Server{config: Config{Cluster: scripted}, core: h.server.core, acceptContext: t.Context()}
 	_, err := server.submitRequest(newTestContext(t), controller.Request{})
 	requireCode(t, kerr.RequestTimedOut, translateControllerError(err).code)
 	viewVersion := h.cluster.GetView().Version

@@ -39,7 +39,7 @@ func (c *connection) serveCreatePartitions(current *call, request *kmsg.CreatePa
 			Topic: request.Topics[index].Topic, ErrorCode: refused.code, ErrorMessage: refused.message,
 		})
 	}
-	return c.output.writeResponse(current.header, response)
+	return c.output.WriteResponse(current.header, response)
 }
 
 // addPartitions commits or validates the new partition count of a topic, and returns its ID.

@@ -39,7 +39,7 @@ func (c *connection) serveCreateTopics(current *call, request *kmsg.CreateTopics
 			result.ErrorCode, result.ErrorMessage = refused.code, refused.message
 		}
 	}
-	return c.output.writeResponse(current.header, &kmsg.CreateTopicsResponse{Version: request.Version, Topics: results})
+	return c.output.WriteResponse(current.header, &kmsg.CreateTopicsResponse{Version: request.Version, Topics: results})
 }
 
 // createTopic commits or validates topic and, unless it is refused, describes it in result.
@@ -64,7 +64,7 @@ func (s *Server) createTopic(
 	}
 	result.NumPartitions, result.ReplicationFactor = int32(creation.PartitionCount), int16(settings.ReplicaCount)
 	for _, entry := range describeTopicSettings(settings) {
-		if !entry.ReadOnly { // all entries would exceed elementBytes
+		if !entry.ReadOnly { // all entries would exceed wire.ElementBytes
 			result.Configs = append(result.Configs, kmsg.CreateTopicsResponseTopicConfig{Name: entry.Name, Value: entry.Value, Source: int8(entry.Source)})
 		}
 	}

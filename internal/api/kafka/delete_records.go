@@ -36,7 +36,7 @@ func (c *connection) serveDeleteRecords(current *call, request *kmsg.DeleteRecor
 		}
 		response.Topics = append(response.Topics, listed)
 	}
-	return c.output.writeResponse(current.header, response)
+	return c.output.WriteResponse(current.header, response)
 }
 
 // prepareTrims returns the partitions of request, and the proposal for each. No proposal exceeds
@@ -84,7 +84,7 @@ func (c *connection) commitTrims(targets []target, trims []replica.Proposal, tim
 	if len(proposals) == 0 {
 		return nil
 	}
-	return c.awaitCallback(func(done func()) { c.server.config.Router.Propose(proposals, timeout, done) })
+	return c.server.core.proposeToLeaders(c.closeContext, c.writer, proposals, timeout)
 }
 
 func describeTrim(t *target, trim *replica.Proposal) kmsg.DeleteRecordsResponseTopicPartition {

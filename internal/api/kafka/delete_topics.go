@@ -46,7 +46,7 @@ func (c *connection) serveDeleteTopics(current *call, request *kmsg.DeleteTopics
 			result.ErrorCode, result.ErrorMessage = refused.code, refused.message
 		}
 	}
-	return c.output.writeResponse(current.header, &kmsg.DeleteTopicsResponse{Version: request.Version, Topics: results})
+	return c.output.WriteResponse(current.header, &kmsg.DeleteTopicsResponse{Version: request.Version, Topics: results})
 }
 
 // deleteTopic starts the deletion of the topic that key has in view, and names it in result.

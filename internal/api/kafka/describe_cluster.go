@@ -14,7 +14,7 @@ func (c *connection) serveDescribeCluster(current *call, request *kmsg.DescribeC
 	if request.EndpointType != brokerEndpointType {
 		refused := newRefusal(kerr.UnsupportedEndpointType, "endpoint type is %d: churnlog has only brokers", request.EndpointType)
 		response.ErrorCode, response.ErrorMessage = refused.code, refused.message
-		return c.output.writeResponse(current.header, response)
+		return c.output.WriteResponse(current.header, response)
 	}
 	cluster := c.server.config.Cluster
 	view := cluster.GetView()
@@ -25,5 +25,5 @@ func (c *connection) serveDescribeCluster(current *call, request *kmsg.DescribeC
 			NodeID: broker.NodeID, Host: broker.Host, Port: broker.Port, Rack: broker.Rack,
 		})
 	}
-	return c.output.writeResponse(current.header, response)
+	return c.output.WriteResponse(current.header, response)
 }

@@ -47,7 +47,7 @@ func (c *connection) serveDescribeConfigs(current *call, request *kmsg.DescribeC
 	if err != nil {
 		return err
 	}
-	defer memory.release()
+	defer memory.Release()
 
 	response := request.ResponseKind().(*kmsg.DescribeConfigsResponse)
 	for _, requested := range request.Resources {
@@ -67,7 +67,7 @@ func (c *connection) serveDescribeConfigs(current *call, request *kmsg.DescribeC
 			Configs: selectEntries(entries, requested.ConfigNames, request.IncludeSynonyms),
 		})
 	}
-	return c.output.writeResponse(current.header, response)
+	return c.output.WriteResponse(current.header, response)
 }
 
 func (s *Server) describeResource(topics topicCatalog, resource configResource) ([]configEntry, refusal) {

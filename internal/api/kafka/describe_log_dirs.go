@@ -4,14 +4,13 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/churnlog/churnlog/internal/base/identity"
-	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/data/replica"
 )
 
 func (c *connection) serveDescribeLogDirs(current *call, request *kmsg.DescribeLogDirsRequest) error {
 	if denied := current.authorize(""); denied.code != 0 {
-		return c.output.writeResponse(current.header, &kmsg.DescribeLogDirsResponse{Version: request.Version, ErrorCode: denied.code})
+		return c.output.WriteResponse(current.header, &kmsg.DescribeLogDirsResponse{Version: request.Version, ErrorCode: denied.code})
 	}
 	config := &c.server.config
 	view := config.Cluster.GetView()
@@ -19,15 +18,13 @@ func (c *connection) serveDescribeLogDirs(current *call, request *kmsg.DescribeL
 	if err != nil {
 		return err
 	}
-	defer memory.release()
-	statuses, err := sched.Await(c.closeContext, config.Loop, func(done func([]replica.Status, error)) {
-		done(config.Replicas.ListStatuses(), nil)
-	})
+	defer memory.Release()
+	statuses, err := c.server.core.listStatuses(c.closeContext)
 	if err != nil {
 		return err
 	}
 	usage := config.GetDiskUsage()
-	return c.output.writeResponse(current.header, &kmsg.DescribeLogDirsResponse{
+	return c.output.WriteResponse(current.header, &kmsg.DescribeLogDirsResponse{
 		Version: request.Version,
 		Dirs: []kmsg.DescribeLogDirsResponseDir{{
 			Dir: config.DataDirectory, TotalBytes: usage.TotalBytes, UsableBytes: usage.AvailableBytes,

@@ -7,6 +7,8 @@ import (
 	"net"
 	"syscall"
 	"time"
+
+	"github.com/churnlog/churnlog/internal/api/kafka/wire"
 )
 
 // lingerTimeout is how long a closing connection leaves for its last responses to arrive.
@@ -15,7 +17,6 @@ const lingerTimeout = 100 * time.Millisecond
 // Reasons for which the server ends a connection.
 var (
 	errDismissed             = errors.New("node is about to exit")
-	errMalformedRequest      = errors.New("malformed request")
 	errNotMember             = errors.New("node has not joined a cluster")
 	errRevoked               = errors.New("the credentials of the connection are revoked")
 	errUnacknowledgedProduce = errors.New("produce with acks=0 failed")
@@ -48,7 +49,7 @@ type tcpSocket interface {
 // selectCloseMode replaces the reset with an orderly close if cause means that the
 // client has finished, has nothing to retry, or is dismissed.
 func (c *connection) selectCloseMode(cause error) {
-	isOrderly := errors.Is(cause, io.EOF) || errors.Is(cause, errMalformedRequest) || errors.Is(cause, errUnacknowledgedProduce) ||
+	isOrderly := errors.Is(cause, io.EOF) || errors.Is(cause, wire.ErrMalformed) || errors.Is(cause, errUnacknowledgedProduce) ||
 		errors.Is(cause, errAuthenticationFailed) || errors.Is(cause, errDismissed) || c.handover.Producer.IsDismissed()
 	if socket, isTCP := c.socket.(tcpSocket); isTCP && isOrderly && socket.SetLinger(-1) == nil {
 		_ = socket.CloseWrite() // the socket is closed whatever the result
@@ -59,6 +60,6 @@ func (c *connection) selectCloseMode(cause error) {
 // the responses that the client has not yet received.
 func (c *connection) awaitClientClose() {
 	if c.socket.SetReadDeadline(time.Now().Add(lingerTimeout)) == nil {
-		_, _ = io.Copy(io.Discard, c.input) // the socket is closed whatever the result
+		c.input.DiscardInput()
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/churnlog/churnlog/internal/base/identity"
-	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/core/data/replica"
 	"github.com/churnlog/churnlog/internal/platform/wakeup"
 )
@@ -42,9 +41,7 @@ func (c *connection) awaitFailureDetection(groupIDs []identity.GroupID) {
 		ctx, cancel = context.WithTimeout(ctx, maxDataConnectionDelay)
 		defer cancel()
 	}
-	_, _ = sched.Await(ctx, c.server.config.Loop, func(done func(struct{}, error)) {
-		cluster.AwaitFailureDetection(nodeIDs, func() { done(struct{}{}, nil) })
-	})
+	c.server.core.awaitFailureDetection(ctx, nodeIDs)
 }
 
 // awaitLeaders delays a Metadata response that would name a leader that has just failed.
@@ -69,9 +66,7 @@ func (c *connection) refreshLeaders(groupIDs []identity.GroupID) {
 	defer cancel()
 	groupIDs = slices.Clone(groupIDs) // the loop may read them after the timeout
 	// After a timeout, the response reports the last known leaders.
-	_, _ = sched.Await(ctx, c.server.config.Loop, func(done func(struct{}, error)) {
-		c.server.config.Cluster.RefreshLeaders(groupIDs, func() { done(struct{}{}, nil) })
-	})
+	c.server.core.refreshLeaders(ctx, groupIDs)
 }
 
 // electionTracker has at most one entry per group, until its leader changes. It is safe

@@ -7,7 +7,6 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
-	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/service/forward"
 )
@@ -77,16 +76,9 @@ func (c *connection) listAddedPartitions(query metadataQuery) (forward.AddedPart
 	}
 	ctx, cancel := context.WithTimeout(c.readContext, leaderRefreshTimeout)
 	defer cancel()
-	added, err := sched.Await(ctx, c.server.config.Loop, func(done func(forward.AddedPartitions, error)) {
-		c.server.config.Router.ListAddedPartitions(topics, leaderRefreshTimeout, func(added forward.AddedPartitions, err error) {
-			if len(added) > 0 && query.acceptsMissingLeader && !c.handover.Producer.IsForwarded() {
-				err = errExiting
-			}
-			done(added, err)
-		})
-	})
-	if errors.Is(err, errExiting) {
-		return nil, err
+	added, _ := c.server.core.listAddedPartitions(ctx, topics, leaderRefreshTimeout) // empty after an error
+	if len(added) > 0 && query.acceptsMissingLeader && !c.handover.Producer.IsForwarded() {
+		return nil, errExiting
 	}
 	return added, nil
 }

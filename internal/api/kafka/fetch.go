@@ -17,7 +17,6 @@ import (
 )
 
 const (
-	minFetchTopicIDVersion = 13
 	// A long poll that has fewer than its minimum bytes reads them again at each check.
 	// Between checks it pauses for this fraction of its age, so their number is
 	// logarithmic in the wait.
@@ -82,7 +81,7 @@ func (c *connection) serveFetch(current *call, request *kmsg.FetchRequest) (err 
 	}
 	if request.SessionEpoch > 0 { // an incremental fetch, although no response opens a session
 		response := &kmsg.FetchResponse{Version: request.Version, ErrorCode: kerr.FetchSessionIDNotFound.Code}
-		return c.output.writeResponse(current.header, response)
+		return c.output.WriteResponse(current.header, response)
 	}
 	f.awaitBacklogPause()
 	current.trace.EndStage(stage.Pacing)
@@ -165,12 +164,12 @@ func (f *fetch) isWaitOver() bool {
 // whether that pool had the capacity.
 func (c *connection) reserveLongPoll(waiting *call) bool {
 	pool := c.server.longPollMemory
-	if waiting.memory.pool == pool {
+	if waiting.memory.IsFrom(pool) {
 		return true
 	}
-	memory, ok := pool.tryReserve(c.closeContext, waiting.memory.sizeBytes)
+	memory, ok := pool.TryReserve(c.closeContext, waiting.memory.GetSizeBytes())
 	if ok {
-		waiting.memory.release()
+		waiting.memory.Release()
 		waiting.memory = memory
 	}
 	return ok
@@ -182,30 +181,24 @@ func (c *connection) reserveLongPoll(waiting *call) bool {
 // New records need no new confirmation: they are committed, and the first confirmation
 // covers all that was acknowledged before the request.
 func (f *fetch) pollRecords() (needsConfirmation bool, err error) {
-	c, config := f.connection, &f.connection.server.config
-	hasLocalChange, hasForwardedChange := false, false
-	watch := config.Replicas.Watch(f.reads, c.newNotifier(&hasLocalChange))
-	defer watch.Stop()
-	if len(f.forwardedReads) > 0 {
-		stop := config.Router.Watch(f.forwardedReads, c.newNotifier(&hasForwardedChange))
-		defer stop()
-	}
-
+	c := f.connection
+	watch := c.server.core.watchReads(c.writer, f.reads, f.forwardedReads)
+	defer watch.stop()
 	for {
 		f.records.release() // a waiting request holds no response memory
 		if f.recordBytes > 0 {
 			pause := max(time.Since(f.startTime)/recheckPauseDivisor, minRecheckPause)
 			c.sleepUntil(sched.GetEarlier(time.Now().Add(pause), f.getDeadline()))
 		}
-		for !hasLocalChange && !hasForwardedChange && !f.isWaitOver() {
+		for !watch.hasChange() && !f.isWaitOver() {
 			c.writer.SuspendUntil(f.getDeadline())
 		}
 		f.call.trace.EndStage(stage.Wait)
+		hasLocalChange := watch.takeLocalChange() // first, so that a later append sets it again
 		hasAdvanced := f.refreshOffsets()
-		if watch.HasLostLeadership() || hasForwardedChange || (hasLocalChange && !hasAdvanced) {
+		if watch.needsConfirmation() || (hasLocalChange && !hasAdvanced) {
 			return true, nil
 		}
-		hasLocalChange = false
 		if err := f.readRecords(); err != nil || f.isComplete() {
 			return false, err
 		}

@@ -7,6 +7,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"github.com/churnlog/churnlog/internal/api/kafka/clientprofile"
+	"github.com/churnlog/churnlog/internal/api/kafka/wire"
 	"github.com/churnlog/churnlog/internal/base/stage"
 	"github.com/churnlog/churnlog/internal/core/service/forward"
 )
@@ -24,7 +25,7 @@ func (f *fetch) readConfirmedRecords() error {
 	if f.policy != clientprofile.FetchRefused && len(f.unconfirmedIndexes) > 0 {
 		memory, err := f.forwardWithinMemory()
 		f.call.trace.EndStage(stage.Forward)
-		defer memory.release()
+		defer memory.Release()
 		defer f.dropForwardedBatches()
 		if err != nil {
 			return err
@@ -36,9 +37,9 @@ func (f *fetch) readConfirmedRecords() error {
 
 // forwardWithinMemory forwards the unconfirmed reads, and returns the reservation of their batches. If
 // leaders withhold batches for their size, it repeats the reads with the memory for a random one of those.
-func (f *fetch) forwardWithinMemory() (reservation, error) {
+func (f *fetch) forwardWithinMemory() (wire.Reservation, error) {
 	c := f.connection
-	memory, err := c.server.forwardedMemory.reserve(c.closeContext, c.writer, forward.MaxReadBytes)
+	memory, err := c.server.forwardedMemory.Reserve(c.closeContext, c.writer, forward.MaxReadBytes)
 	if err == nil {
 		err = c.forwardReads(&f.readSet, f.buildQuery)
 	}
@@ -54,8 +55,8 @@ func (f *fetch) forwardWithinMemory() (reservation, error) {
 		return memory, err
 	}
 	f.dropForwardedBatches()
-	memory.release() // waiting while holding it could deadlock
-	if memory, err = c.server.forwardedMemory.reserve(c.closeContext, c.writer, forward.MaxReadBytes+largeBytes); err != nil {
+	memory.Release() // waiting while holding it could deadlock
+	if memory, err = c.server.forwardedMemory.Reserve(c.closeContext, c.writer, forward.MaxReadBytes+largeBytes); err != nil {
 		return memory, err
 	}
 	for _, index := range f.unconfirmedIndexes {

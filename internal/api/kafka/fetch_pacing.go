@@ -61,6 +61,9 @@ func (f *fetch) awaitBacklogPause() {
 // chargeBacklogBytes accounts for the response.
 func (f *fetch) chargeBacklogBytes() {
 	if c := f.connection; f.hasMoreRecords && f.recordBytes >= minBacklogBytes {
-		c.backlog.chargeResponse(f.recordBytes, c.server.counters.producedBytes.Load(), c.server.config.Replicas.ObserveTransfer, time.Now())
+		observe := func(exceedsReservation bool) bool {
+			return c.server.core.observeTransfer(c.closeContext, c.writer, exceedsReservation)
+		}
+		c.backlog.chargeResponse(f.recordBytes, c.server.counters.producedBytes.Load(), observe, time.Now())
 	}
 }

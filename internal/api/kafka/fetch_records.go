@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 
 	"github.com/churnlog/churnlog/internal/api/kafka/clientprofile"
+	"github.com/churnlog/churnlog/internal/api/kafka/wire"
 	"github.com/churnlog/churnlog/internal/base/stage"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/data/partition"
@@ -14,7 +15,7 @@ import (
 
 const (
 	// maxFetchBytes bounds the records of one response, unless its only batch is larger.
-	maxFetchBytes            = maxMediumBytes
+	maxFetchBytes            = wire.MaxMediumBytes
 	recordBufferGrowthFactor = 4
 	// maxLoopReadBytes is the largest buffer that is filled on the loop, which takes about 50 µs.
 	maxLoopReadBytes = 256 << 10
@@ -32,20 +33,20 @@ type fetchSummary struct {
 
 // recordBuffer is a buffer and its share of the response memory. The zero value is empty.
 type recordBuffer struct {
-	buffer *buffer
-	memory reservation
+	buffer *wire.Buffer
+	memory wire.Reservation
 }
 
 // replace releases the current buffer and allocates one of the size of memory.
-func (b *recordBuffer) replace(memory reservation) {
+func (b *recordBuffer) replace(memory wire.Reservation) {
 	b.release()
-	b.buffer, b.memory = allocateBuffer(memory.sizeBytes), memory
+	b.buffer, b.memory = wire.AllocateBuffer(memory.GetSizeBytes()), memory
 }
 
 func (b *recordBuffer) release() {
 	if b.buffer != nil {
-		b.buffer.release()
-		b.memory.release()
+		b.buffer.Release()
+		b.memory.Release()
 		b.buffer = nil
 	}
 }
@@ -66,8 +67,8 @@ func (f *fetch) readRecords() error {
 		firstIndex = rand.IntN(len(f.partitions))
 	}
 	expectedBytes := min(1<<bits.Len(uint(previous.recordBytes)), maxFetchBytes)
-	if expectedBytes <= maxSmallBytes || !f.tryReplaceBuffer(expectedBytes) {
-		if err := f.replaceBuffer(maxSmallBytes); err != nil {
+	if expectedBytes <= wire.MaxSmallBytes || !f.tryReplaceBuffer(expectedBytes) {
+		if err := f.replaceBuffer(wire.MaxSmallBytes); err != nil {
 			return err
 		}
 	}
@@ -86,7 +87,7 @@ func (f *fetch) readRecords() error {
 
 // growBuffer waits for a larger buffer only if the current one holds no batch at all.
 func (f *fetch) growBuffer() (hasGrown bool, err error) {
-	sizeBytes := f.records.memory.sizeBytes
+	sizeBytes := f.records.memory.GetSizeBytes()
 	largerBytes := min(sizeBytes*recordBufferGrowthFactor, maxFetchBytes)
 	switch {
 	case f.recordBytes > 0 || sizeBytes == metadata.MaxBatchBytesLimit:
@@ -99,7 +100,7 @@ func (f *fetch) growBuffer() (hasGrown bool, err error) {
 }
 
 func (f *fetch) tryReplaceBuffer(sizeBytes int) bool {
-	memory, ok := f.connection.server.responseMemory.selectPool(sizeBytes).tryReserve(f.connection.closeContext, sizeBytes)
+	memory, ok := f.connection.server.responseMemory.SelectPool(sizeBytes).TryReserve(f.connection.closeContext, sizeBytes)
 	if ok {
 		f.records.replace(memory)
 	}
@@ -108,7 +109,7 @@ func (f *fetch) tryReplaceBuffer(sizeBytes int) bool {
 
 func (f *fetch) replaceBuffer(sizeBytes int) error {
 	f.records.release() // waiting while holding response memory could deadlock
-	memory, err := f.connection.server.responseMemory.selectPool(sizeBytes).reserve(f.connection.closeContext, f.connection.writer, sizeBytes)
+	memory, err := f.connection.server.responseMemory.SelectPool(sizeBytes).Reserve(f.connection.closeContext, f.connection.writer, sizeBytes)
 	if err == nil {
 		f.records.replace(memory)
 	}
@@ -137,7 +138,7 @@ func (f *fetch) isReadable(index int) bool {
 
 // fillBuffer offloads readPartitions unless the buffer is small and all records are in memory.
 func (f *fetch) fillBuffer(firstIndex int) bool {
-	if f.records.memory.sizeBytes <= maxLoopReadBytes && !f.needsFiles {
+	if f.records.memory.GetSizeBytes() <= maxLoopReadBytes && !f.needsFiles {
 		if isBufferFull := f.readPartitions((*partition.Machine).ReadBuffered, firstIndex); !f.needsFiles {
 			return isBufferFull
 		}
@@ -158,7 +159,7 @@ func (f *fetch) readPartitions(read readFunc, firstIndex int) (isBufferFull bool
 			continue
 		}
 		fetched := &f.partitions[index]
-		free := f.records.buffer.bytes[f.recordBytes:]
+		free := f.records.buffer.Bytes[f.recordBytes:]
 		requestedBytes := min(fetched.maxBytes, int(f.request.MaxBytes)-f.recordBytes)
 		permittedBytes := min(len(free), maxFetchBytes-f.recordBytes)
 		f.readPartition(read, index, free[:max(min(requestedBytes, permittedBytes), 0)])

@@ -7,6 +7,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"github.com/churnlog/churnlog/internal/api/kafka/clientprofile"
+	"github.com/churnlog/churnlog/internal/api/kafka/wire"
 	"github.com/churnlog/churnlog/internal/base/codec"
 )
 
@@ -30,16 +31,16 @@ type fetchEncoder struct {
 func (f *fetch) writeResponse() error {
 	c := f.connection
 	// Tail receives the framing and the small batches, and grows if this is too little.
-	tail := allocateBuffer((len(f.partitions)+1)*maxFetchPartitionBytes + min(f.recordBytes, maxSmallBytes))
-	defer tail.release()
+	tail := wire.AllocateBuffer((len(f.partitions)+1)*maxFetchPartitionBytes + min(f.recordBytes, wire.MaxSmallBytes))
+	defer tail.Release()
 	e := fetchEncoder{version: f.request.Version, isFlexible: f.request.IsFlexible(), hints: leaderHints{cluster: c.server.config.Cluster}}
-	e.Tail = f.call.header.appendTo(tail.bytes[:0])
+	e.Tail = f.call.header.AppendTo(tail.Bytes[:0])
 	e.appendBody(f)
 
 	frameBytes := e.Len()
 	parts := net.Buffers(e.TakeBuffers())
-	setSizePrefix(parts[0], frameBytes)
-	return c.output.writeParts(parts)
+	wire.SetSizePrefix(parts[0], frameBytes)
+	return c.output.WriteParts(parts)
 }
 
 func (e *fetchEncoder) appendBody(f *fetch) {
@@ -52,7 +53,7 @@ func (e *fetchEncoder) appendBody(f *fetch) {
 	index := 0
 	for _, topic := range f.request.Topics {
 		switch {
-		case e.version >= minFetchTopicIDVersion:
+		case e.version >= wire.MinFetchTopicIDVersion:
 			e.Tail = kbin.AppendUuid(e.Tail, topic.TopicID)
 		case e.isFlexible:
 			e.Tail = kbin.AppendCompactString(e.Tail, topic.Topic)

@@ -8,6 +8,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/churnlog/churnlog/internal/api/kafka/wire"
 	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
@@ -40,7 +41,7 @@ func TestFetchAnswersEveryPartitionInEveryVersion(t *testing.T) {
 		require.Equal(t, []byte{}, results[2].RecordBatches)
 
 		expected := kerr.UnknownTopicOrPartition
-		if version >= minFetchTopicIDVersion {
+		if version >= wire.MinFetchTopicIDVersion {
 			expected = kerr.UnknownTopicID
 		}
 		requireCode(t, expected, response.Topics[1].Partitions[0].ErrorCode)
@@ -167,7 +168,7 @@ func TestLongPollEndsWhenClientDisconnects(t *testing.T) {
 }
 
 func TestLongPollsBeyondTheirBudgetReturnAtOnce(t *testing.T) {
-	const pollBytes = 4 * elementBytes // an upper bound for one partition
+	const pollBytes = 4 * wire.ElementBytes // an upper bound for one partition
 	h := newHarness(t, Config{RequestMemoryBytes: 4 * pollBytes})
 	topic := h.createTopic("events", 1)
 	request, waiting := newFetchRequest(topic, 0), h.connect()

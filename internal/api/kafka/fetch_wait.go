@@ -2,6 +2,8 @@ package kafka
 
 import (
 	"maps"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/churnlog/churnlog/internal/api/kafka/clientprofile"
@@ -24,8 +26,11 @@ const (
 
 // leaderChanges tracks the partitions whose leader has recently changed. A consumer can follow
 // one only after its long poll on the new leader has ended, so that poll is shortened.
-// It belongs to the loop.
+// Only the core loop changes it.
 type leaderChanges struct {
+	// hasRecent saves most requests the mutex, which guards recent and shortWait.
+	hasRecent atomic.Bool
+	mutex     sync.RWMutex
 	// recent has the time of the last occurrence of each change.
 	recent    map[leaderChange]time.Time
 	shortWait time.Duration
@@ -40,7 +45,7 @@ type leaderChange struct {
 	localGroupID identity.GroupID
 }
 
-// HandleLeaderChange takes the node that has replaced the leader of a group. It is called on the loop.
+// HandleLeaderChange takes the node that has replaced the leader of a group. It is called on the core loop.
 func (s *Server) HandleLeaderChange(groupID identity.GroupID, leaderID identity.NodeID) {
 	changes, view := &s.leaderChanges, s.config.Cluster.GetView()
 	if view == nil {
@@ -51,16 +56,18 @@ func (s *Server) HandleLeaderChange(groupID identity.GroupID, leaderID identity.
 	if !exists || topic.IsInternal() {
 		return
 	}
-	if len(changes.recent) == 0 {
+	changes.mutex.Lock()
+	defer changes.mutex.Unlock()
+	if !changes.hasRecent.Swap(true) {
 		changes.recent = map[leaderChange]time.Time{}
-		s.config.Loop.Post(s.updateLeaderChanges)
+		s.core.loop.Post(s.updateLeaderChanges)
 	}
 	change := leaderChange{topic: topicKey{name: topic.Name, id: topic.ID}}
 	if leaderID == s.config.Cluster.GetNodeID() {
 		change.localGroupID, changes.hasNewLocalChange = groupID, true
 	}
 	changes.recent[change], changes.hasNewChange = time.Now(), true
-	changes.shortWait = max(minShortWait, time.Duration(len(s.connections))*shortWaitPerConnection)
+	changes.shortWait = max(minShortWait, time.Duration(s.shards.countConnections())*shortWaitPerConnection)
 }
 
 // updateLeaderChanges makes the polls that a new change may concern compute their deadline
@@ -68,24 +75,31 @@ func (s *Server) HandleLeaderChange(groupID identity.GroupID, leaderID identity.
 func (s *Server) updateLeaderChanges() {
 	changes := &s.leaderChanges
 	if changes.hasNewChange {
-		for c := range s.connections {
-			if c.pipeline.callCount > 0 && (changes.hasNewLocalChange || c.handover.GetProfile().AwaitsAllPolls) {
+		isLocal := changes.hasNewLocalChange
+		s.shards.startVisit(func(c *connection) {
+			if c.pipeline.callCount > 0 && (isLocal || c.handover.GetProfile().AwaitsAllPolls) {
 				c.writer.Wake()
 			}
-		}
+		})
 		changes.hasNewChange, changes.hasNewLocalChange = false, false
 	}
+	changes.mutex.Lock()
+	defer changes.mutex.Unlock()
 	expiryTime := time.Now().Add(-lateMoveTime)
 	maps.DeleteFunc(changes.recent, func(_ leaderChange, changeTime time.Time) bool { return changeTime.Before(expiryTime) })
-	if len(changes.recent) > 0 {
-		s.config.Loop.PostAfter(changes.shortWait, s.updateLeaderChanges)
+	if changes.hasRecent.Store(len(changes.recent) > 0); len(changes.recent) > 0 {
+		s.core.loop.PostAfter(changes.shortWait, s.updateLeaderChanges)
 	}
 }
 
 func (f *fetch) getDeadline() time.Time {
 	changes, wait := &f.connection.server.leaderChanges, clampMillis(f.request.MaxWaitMillis, 0, maxFetchWait)
-	if len(changes.recent) > 0 && f.mayDelayMove(changes.recent) {
-		wait = min(wait, changes.shortWait)
+	if changes.hasRecent.Load() {
+		changes.mutex.RLock()
+		defer changes.mutex.RUnlock()
+		if f.mayDelayMove(changes.recent) {
+			wait = min(wait, changes.shortWait)
+		}
 	}
 	return sched.GetEarlier(f.startTime.Add(wait), f.connection.handover.Poller.GetRefreshTime())
 }

@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"github.com/twmb/franz-go/pkg/kbin"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/churnlog/churnlog/internal/api/kafka/wire"
 	"github.com/churnlog/churnlog/internal/base/version"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/storage/recordbatch"
@@ -56,7 +56,7 @@ func FuzzRequest(f *testing.F) {
 		response, err := io.ReadAll(socket)
 		require.NoError(t, err)
 		if len(response) > 0 {
-			require.Equal(t, addSizePrefix(response[sizePrefixBytes:]), response)
+			require.Equal(t, addSizePrefix(response[wire.SizePrefixBytes:]), response)
 		}
 		require.Eventually(t, func() bool {
 			stats := h.server.GetStats()
@@ -101,10 +101,9 @@ func FuzzLayout(f *testing.F) {
 		api := server.findAPI(kmsg.Key(sample.Key()))
 		request := api.key.Request()
 		request.SetVersion(sample.GetVersion())
-		scanner := layoutScanner{reader: kbin.Reader{Src: message}}
-		if body, err := scanner.scanRequest(request, api.scanLayout); err == nil {
-			err = request.ReadFrom(body)
-			require.LessOrEqual(t, countElements(reflect.ValueOf(request)), scanner.elementCount, "%#v, error %v", request, err)
+		if layout, err := wire.ScanLayout(request, message); err == nil {
+			err = request.ReadFrom(layout.Body)
+			require.LessOrEqual(t, countElements(reflect.ValueOf(request)), layout.ElementCount, "%#v, error %v", request, err)
 		}
 	})
 }

@@ -9,9 +9,9 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/churnlog/churnlog/internal/api/kafka/wire"
 	"github.com/churnlog/churnlog/internal/base/account"
 	"github.com/churnlog/churnlog/internal/base/errcode"
-	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/core/service/coordinator"
 	"github.com/churnlog/churnlog/internal/platform/auth"
 	"github.com/churnlog/churnlog/internal/platform/wakeup"
@@ -68,7 +68,7 @@ type groupCall struct {
 	call *call
 	// The responses from coordinators so far have usedBytes, and responseMemory covers allowedBytes.
 	usedBytes, allowedBytes int
-	responseMemory          reservation
+	responseMemory          wire.Reservation
 	// unreachableErr answers the remaining requests, or a call for many groups would time out once for each.
 	unreachableErr error
 	// hasJoined means that a coordinator has applied the Join of the call.
@@ -80,7 +80,7 @@ type groupCall struct {
 func serveGroupAPI[Request kmsg.Request](serve func(*groupCall, Request) kmsg.Response) prepareFunc {
 	return serveOffloaded(func(c *connection, current *call, request Request) error {
 		g := &groupCall{connection: c, call: current, allowedBytes: unreservedGroupBytes}
-		defer g.responseMemory.release()
+		defer g.responseMemory.Release()
 		response := serve(g, request)
 		for errors.Is(g.unreachableErr, errMustRestart) { // allowedBytes grows geometrically
 			if err := g.awaitResponseMemory(); err != nil {
@@ -91,10 +91,10 @@ func serveGroupAPI[Request kmsg.Request](serve func(*groupCall, Request) kmsg.Re
 		}
 		if g.hasFailed {
 			c.abandonment.hasLostCoordinator = c.abandonment.hasLostCoordinator || isConsumerAPI(current.key)
-			c.server.runOnLoop(c.abandonQueuedChanges)
+			c.runOnStrand(c.abandonQueuedChanges)
 		}
 		response.SetVersion(request.GetVersion())
-		return c.output.writeResponse(current.header, response)
+		return c.output.WriteResponse(current.header, response)
 	})
 }
 
@@ -155,9 +155,7 @@ func (g *groupCall) receiveResponse(request coordinator.Request) (coordinator.Re
 		if g.hasJoined && request.Join != nil { // a new member would replace its own successor
 			request.Join = &coordinator.Join{ProtocolType: request.Join.ProtocolType, Member: request.Join.Member}
 		}
-		response, err := sched.Await(ctx, g.server.config.Loop, func(done func(coordinator.Response, error)) {
-			g.server.config.Groups.Execute(request, done)
-		})
+		response, err := g.server.core.executeGroupRequest(ctx, request)
 		if request.Join != nil && (err == nil || errors.Is(err, coordinator.ErrPending)) {
 			g.hasJoined = true
 		}
@@ -177,13 +175,13 @@ func (g *groupCall) reserveResponse(sizeBytes int, canRestart bool) error {
 	if g.usedBytes+sizeBytes > maxGroupResponseBytes {
 		return fmt.Errorf("%w: the response exceeds %d bytes", coordinator.ErrLimitExceeded, maxGroupResponseBytes)
 	}
-	g.responseMemory.release()
+	g.responseMemory.Release()
 	g.allowedBytes = min(2*g.usedBytes+sizeBytes+unreservedGroupBytes, maxGroupResponseBytes)
 	if g.usedBytes == 0 || !canRestart {
 		return g.awaitResponseMemory()
 	}
 	reservedBytes, isGranted := g.allowedBytes*groupResponseCopyCount, false
-	if g.responseMemory, isGranted = g.server.responseMemory.selectPool(reservedBytes).tryReserve(g.closeContext, reservedBytes); !isGranted {
+	if g.responseMemory, isGranted = g.server.responseMemory.SelectPool(reservedBytes).TryReserve(g.closeContext, reservedBytes); !isGranted {
 		return errMustRestart
 	}
 	return nil
@@ -191,7 +189,7 @@ func (g *groupCall) reserveResponse(sizeBytes int, canRestart bool) error {
 
 func (g *groupCall) awaitResponseMemory() (err error) {
 	reservedBytes := g.allowedBytes * groupResponseCopyCount
-	g.responseMemory, err = g.server.responseMemory.selectPool(reservedBytes).reserve(g.closeContext, g.writer, reservedBytes)
+	g.responseMemory, err = g.server.responseMemory.SelectPool(reservedBytes).Reserve(g.closeContext, g.writer, reservedBytes)
 	return err
 }
 
@@ -202,7 +200,7 @@ func (g *groupCall) awaitRebalance(request coordinator.Request) (coordinator.Res
 		canWait := g.reserveLongPoll(g.call)
 		response, err := g.executeRequest(request)
 		g.delayExit(heartbeatWaitTime)
-		g.server.runOnLoop(func() { canWait = canWait && !g.mustEndLongPoll() })
+		g.runOnStrand(func() { canWait = canWait && !g.mustEndLongPoll() })
 		if !errors.Is(err, coordinator.ErrPending) || !canWait || g.readContext.Err() != nil {
 			return response, err
 		}

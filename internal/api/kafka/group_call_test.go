@@ -53,14 +53,14 @@ func TestGroupCallDiscardsItsResultsBeforeItWaitsForMemory(t *testing.T) {
 		}
 		return coordinator.Response{SizeBytes: sizeBytes}, nil
 	})})
-	pool := h.server.responseMemory.large // the first group fits the medium class
-	competing, _ := pool.tryReserve(t.Context(), pool.capacityBytes)
+	pool := h.server.responseMemory.Large // the first group fits the medium class
+	competing, _ := pool.TryReserve(t.Context(), pool.GetCapacityBytes())
 	client, request := h.connect(), &kmsg.DescribeGroupsRequest{Groups: slices.Repeat([]string{"large"}, groupCount)}
 	client.sendRequest(request)
-	h.waitUntil("the call waits", h.server.responseMemory.hasWaiters)
+	h.waitUntil("the call waits", h.server.responseMemory.HasWaiters)
 	require.EqualValues(t, 1, deliveryCount.Swap(0))
 
-	competing.release()
+	competing.Release()
 	groups := client.receiveResponse(request).(*kmsg.DescribeGroupsResponse).Groups
 	require.Len(t, groups, groupCount)
 	requireCode(t, nil, groups[groupCount-1].ErrorCode)
@@ -88,8 +88,8 @@ func TestPendingJoinIsLongPollThatEndsWithItsConnection(t *testing.T) {
 	client := h.connect()
 	client.sendRequest(&kmsg.JoinGroupRequest{Group: "billing"})
 	require.Eventually(t, func() bool { return attemptCount.Load() > 1 }, testTimeout, time.Millisecond)
-	require.Zero(t, h.server.pendingMemory.getReservedBytes())
-	require.Positive(t, h.server.longPollMemory.reservedBytes.Load())
+	require.Zero(t, h.server.pendingMemory.GetReservedBytes())
+	require.Positive(t, h.server.longPollMemory.GetReservedBytes())
 
 	require.NoError(t, client.socket.Close())
 	require.Eventually(t, func() bool { return h.server.GetStats().RequestMemoryBytes == 0 }, testTimeout, time.Millisecond)

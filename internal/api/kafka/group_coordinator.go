@@ -46,7 +46,7 @@ func (c *connection) serveFindCoordinator(current *call, request *kmsg.FindCoord
 	for _, key := range request.CoordinatorKeys {
 		response.Coordinators = append(response.Coordinators, describe(key))
 	}
-	return c.output.writeResponse(current.header, response)
+	return c.output.WriteResponse(current.header, response)
 }
 
 // prepareShards returns a view that has the shards of consumer groups, which it creates on first use.

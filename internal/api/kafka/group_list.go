@@ -72,7 +72,7 @@ func (s *Server) recordOmissions(view *metadata.View) {
 	s.omittedNodes.recordResponse(view, buildMetadataResponse(s.config.Cluster, metadataQuery{view: view}).Brokers, time.Now())
 }
 
-// observeOmissions calls recordOmissions after each change of the cluster. It runs on the loop.
+// observeOmissions calls recordOmissions after each change of the cluster. It runs on the core loop.
 func (s *Server) observeOmissions() {
 	o, view, softVersion := &s.omittedNodes, s.config.Cluster.GetView(), s.config.Cluster.GetSoftVersion()
 	if view != nil && (view != o.observedView || softVersion != o.observedSoftVersion) {

@@ -10,6 +10,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/churnlog/churnlog/internal/api/kafka/wire"
 	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/core/service/coordinator"
 )
@@ -18,7 +19,6 @@ const (
 	// minMemberIDRequiredVersion is the first version of JoinGroup whose clients can learn
 	// their ID before they join, so that a retry adds no second member (KIP-394).
 	minMemberIDRequiredVersion = 4
-	minBatchLeaveVersion       = 3
 	// heartbeatWaitTime is how long an exiting node waits for a member's next heartbeat, to
 	// redirect it. By default, all clients send one every 3 s.
 	heartbeatWaitTime = 3500 * time.Millisecond
@@ -85,7 +85,7 @@ func (g *groupCall) withdrawJoin(leave coordinator.Request) {
 		_, _ = g.executeRequest(leave) // after a failure, the member's session times out
 		return
 	}
-	g.server.config.Loop.Post(func() { g.server.config.Groups.Execute(leave, func(coordinator.Response, error) {}) })
+	g.server.core.startGroupRequest(leave)
 }
 
 func prepareSyncGroup(c *connection, received *call, message kmsg.Request) {
@@ -136,7 +136,7 @@ func (g *groupCall) leaveGroup(request *kmsg.LeaveGroupRequest) kmsg.Response {
 	if response.ErrorCode != 0 {
 		return response
 	}
-	if request.Version < minBatchLeaveVersion {
+	if request.Version < wire.MinBatchLeaveVersion {
 		response.ErrorCode = g.removeMember(request.Group, request.MemberID, nil)
 	}
 	for _, member := range request.Members {

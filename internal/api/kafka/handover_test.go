@@ -196,7 +196,7 @@ func TestDismissalAnswersAProducerBeforeItCloses(t *testing.T) {
 
 		h.loop.PostAfter(2*maxRequestWait, h.replicas.releaseResults)
 		producer, ctx := h.getConnection(), newTestContext(t)
-		h.loop.Go(func(waiter *eventloop.Coroutine) { producer.closeIdleProducerConnection(ctx, waiter) })
+		producer.shard.Go(func(waiter *eventloop.Coroutine) { producer.closeIdleProducerConnection(ctx, waiter) })
 		if acks != 0 {
 			requireCode(t, nil, client.receiveProduceResults(request)[0].ErrorCode)
 		}

@@ -2,10 +2,13 @@ package kafka
 
 import (
 	"context"
+	"flag"
+	"fmt"
 	"log/slog"
 	"maps"
 	"net"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -24,23 +27,63 @@ import (
 	"github.com/churnlog/churnlog/internal/core/storage/vfs/vfstest"
 	"github.com/churnlog/churnlog/internal/platform/eventloop"
 	"github.com/churnlog/churnlog/internal/platform/ossched"
+	"github.com/churnlog/churnlog/internal/platform/wakeup"
 )
 
 // testTimeout bounds every wait. It is below maxFetchWait and the default stall
 // timeout, so a test fails if it depends on either.
 const testTimeout = 20 * time.Second
 
-func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+// workerCount is the number of I/O loops of each harness.
+var workerCount int
+
+// TestMain runs the tests with all connections on the core loop, and again while they move between several loops.
+func TestMain(m *testing.M) { goleak.VerifyTestMain(allLoopCounts{m}) }
+
+type allLoopCounts struct{ *testing.M }
+
+func (m allLoopCounts) Run() (exitCode int) {
+	exitCode = m.M.Run()
+	for _, name := range []string{"test.fuzz", "test.bench", "test.list"} {
+		if flag.Lookup(name).Value.String() != "" {
+			return exitCode
+		}
+	}
+	workerCount = 3
+	fmt.Printf("with %d I/O loops:\n", workerCount)
+	return max(exitCode, m.M.Run())
+}
+
+// startLoops returns a pool whose strands change their loops every few milliseconds, until stop.
+func startLoops(t testing.TB, main *eventloop.Loop) (pool *eventloop.Pool, stop func()) {
+	pool, err := eventloop.NewPool(main, workerCount)
+	require.NoError(t, err)
+	pool.ActivateWorkers(workerCount)
+	ctx, cancel := context.WithCancel(context.Background())
+	var moving sync.WaitGroup
+	moving.Go(func() {
+		for step := 0; workerCount > 0 && wakeup.Sleep(ctx, 3*time.Millisecond); step++ {
+			pool.ActivateWorkers(workerCount - step%(workerCount+1))
+		}
+	})
+	return pool, func() {
+		cancel()
+		moving.Wait()
+		pool.Close()
+	}
+}
 
 // harness is one server that listens on the loopback ports of all nodes, so a client
 // reaches it through any advertised broker.
 type harness struct {
-	t        testing.TB
-	server   *Server
-	address  string
-	loop     *eventloop.Loop
-	cluster  *fakeCluster
-	replicas *fakeReplicas
+	t       testing.TB
+	server  *Server
+	address string
+	loop    *eventloop.Loop
+	// pauseMutex keeps two calls of runOnLoop from pausing different loops.
+	pauseMutex sync.Mutex
+	cluster    *fakeCluster
+	replicas   *fakeReplicas
 }
 
 // newHarness starts a server with the limits of config. Its cleanup checks that the
@@ -49,6 +92,7 @@ func newHarness(t testing.TB, config Config) *harness {
 	listeners, addresses := openListeners(t)
 	loop, err := eventloop.New()
 	require.NoError(t, err)
+	pool, stopLoops := startLoops(t, loop)
 	fileQueue := ossched.System{}.NewQueue("file")
 	logger := slog.New(slog.DiscardHandler)
 	segments := segment.NewStore(segment.Config{
@@ -58,7 +102,7 @@ func newHarness(t testing.TB, config Config) *harness {
 		t: t, address: addresses[0], loop: loop, cluster: newFakeCluster(addresses),
 		replicas: &fakeReplicas{loop: loop, segments: segments, groups: map[identity.GroupID]*fakeGroup{}},
 	}
-	config.Loop, config.Cluster, config.Logger, config.GetCommandTime = loop, h.cluster, logger, time.Now
+	config.Loops, config.Cluster, config.Logger, config.GetCommandTime = pool, h.cluster, logger, time.Now
 	config.DataDirectory, config.GetDiskUsage = "/data", func() vfs.Usage { return vfs.Usage{TotalBytes: 1000, AvailableBytes: 600} }
 	if config.Replicas == nil {
 		config.Replicas = h.replicas
@@ -78,6 +122,7 @@ func newHarness(t testing.TB, config Config) *harness {
 		defer cancel()
 		require.NoError(t, h.server.Shutdown(ctx))
 		require.NoError(t, serving.Wait())
+		stopLoops()
 		loop.Close()
 		for _, group := range h.replicas.groups {
 			group.machine.Close()
@@ -115,12 +160,34 @@ func (h *harness) setMaxBatchBytes(topic metadata.Topic, maxBatchBytes int) {
 	})
 }
 
-func (h *harness) runOnLoop(task func()) { h.server.runOnLoop(task) }
+// runOnLoop runs task while all loops are between two tasks, so it may use what the core and the connections own.
+func (h *harness) runOnLoop(task func()) {
+	h.pauseMutex.Lock()
+	defer h.pauseMutex.Unlock()
+	paused, resumed := make(chan struct{}), make(chan struct{})
+	defer close(resumed)
+	for _, loop := range h.server.config.Loops.ListLoops() {
+		loop.Post(func() {
+			paused <- struct{}{}
+			<-resumed
+		})
+		<-paused
+	}
+	task()
+}
+
+// listConnections must be called within runOnLoop.
+func (h *harness) listConnections() (connections []*connection) {
+	for _, s := range h.server.shards {
+		connections = slices.AppendSeq(connections, maps.Keys(s.connections))
+	}
+	return connections
+}
 
 // getConnection returns the server's only connection.
 func (h *harness) getConnection() *connection {
 	var connections []*connection
-	h.runOnLoop(func() { connections = slices.Collect(maps.Keys(h.server.connections)) })
+	h.runOnLoop(func() { connections = h.listConnections() })
 	require.Len(h.t, connections, 1)
 	return connections[0]
 }

@@ -8,11 +8,12 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/churnlog/churnlog/internal/api/kafka/wire"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 )
 
 func TestStringAboveTheLimitClosesTheConnection(t *testing.T) {
-	h, name := newHarness(t, Config{}), strings.Repeat("x", maxStringBytes+1)
+	h, name := newHarness(t, Config{}), strings.Repeat("x", wire.MaxStringBytes+1)
 	for _, request := range []kmsg.Request{
 		newProduceRequest(name, nil),
 		&kmsg.DescribeLogDirsRequest{Version: 4, Topics: []kmsg.DescribeLogDirsRequestTopic{{Topic: name}}},

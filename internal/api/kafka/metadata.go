@@ -8,6 +8,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/churnlog/churnlog/internal/api/kafka/wire"
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/service/access"
@@ -41,12 +42,12 @@ func (c *connection) serveMetadata(current *call, request *kmsg.MetadataRequest)
 	}
 	query.addedPartitions = added
 	if body := c.server.metadataCache.findBody(query); body != nil && len(deniedTopics) == 0 {
-		memory, err := c.reserveResponseElements(len(body) / elementBytes)
+		memory, err := c.reserveResponseElements(len(body) / wire.ElementBytes)
 		if err != nil {
 			return err
 		}
-		defer memory.release()
-		return c.output.writeEncodedResponse(current.header, body)
+		defer memory.Release()
+		return c.output.WriteEncodedResponse(current.header, body)
 	}
 
 	elementCount := view.CountNodes() + len(keys) + len(deniedTopics) + len(groupIDs)
@@ -65,7 +66,7 @@ func (c *connection) serveMetadata(current *call, request *kmsg.MetadataRequest)
 	if err != nil {
 		return err
 	}
-	defer memory.release()
+	defer memory.Release()
 	response := buildMetadataResponse(cluster, query)
 	latest := cluster.GetView()
 	if latest != view {
@@ -85,7 +86,7 @@ func (c *connection) serveMetadata(current *call, request *kmsg.MetadataRequest)
 	if len(groupIDs) == 0 && len(deniedTopics) == 0 && latest == view {
 		c.server.metadataCache.storeBody(query, body)
 	}
-	return c.output.writeEncodedResponse(current.header, body)
+	return c.output.WriteEncodedResponse(current.header, body)
 }
 
 // authorizeTopics removes the keys that the user may not describe. It returns their descriptions, unless the request selects all topics.

@@ -3,6 +3,7 @@ package kafka
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/churnlog/churnlog/internal/api/kafka/handover"
@@ -35,15 +36,15 @@ const MaxMigrationTime = 2*handover.MaxRefreshInterval + maxDismissalTime
 // until the clients that move by themselves have done so. It then closes the listeners and
 // disconnects the others, which makes them refresh their metadata. It returns by the end of ctx.
 func (s *Server) MigrateClients(ctx context.Context) {
-	s.runOnLoop(func() {
-		s.hasReleasedBrokerID = s.config.Cluster.IsRetired()
-		for c := range s.connections {
+	if s.config.Cluster.IsRetired() {
+		s.hasReleasedBrokerID.Store(true)
+		s.shards.visitConnections(func(c *connection) {
 			// A librdkafka admin client would fail its next topic change; see mustRedirectTopicChanges.
-			if s.hasReleasedBrokerID && c.handover.HasStaleController() {
+			if c.handover.HasStaleController() {
 				c.stopReading()
 			}
-		}
-	})
+		})
+	}
 	s.awaitMigration(ctx, func(c *connection) bool { return !c.handover.MovesOnlyByDisconnect() })
 	// A refresh of kafka-go fails if the node that it last asked has restarted since.
 	s.awaitMigration(ctx, func(c *connection) bool { return c.handover.Producer.RefreshesPeriodically() })
@@ -52,18 +53,16 @@ func (s *Server) MigrateClients(ctx context.Context) {
 	dismissalContext, cancel := context.WithTimeout(ctx, maxDismissalTime)
 	defer cancel()
 	var dismissals sync.WaitGroup
-	s.runOnLoop(func() {
-		for c := range s.connections {
-			if c.handover.Producer.IsForwarded() {
-				dismissals.Add(1)
-				s.config.Loop.Go(func(waiter *eventloop.Coroutine) {
-					defer dismissals.Done()
-					c.closeIdleProducerConnection(dismissalContext, waiter)
-				})
-			} else {
-				c.writer.Wake() // see fetch.isDismissed
-			}
+	s.shards.visitConnections(func(c *connection) {
+		if !c.handover.Producer.IsForwarded() {
+			c.writer.Wake() // see fetch.isDismissed
+			return
 		}
+		dismissals.Add(1)
+		c.shard.Go(func(waiter *eventloop.Coroutine) {
+			defer dismissals.Done()
+			c.closeIdleProducerConnection(dismissalContext, waiter)
+		})
 	})
 	dismissals.Wait()
 	if s.GetStats().ConnectionCount > 0 {
@@ -78,13 +77,13 @@ func (s *Server) awaitMigration(ctx context.Context, isSelected func(*connection
 		deadline = sched.GetEarlier(deadline, exitDeadline.Add(-maxDismissalTime))
 	}
 	for now := time.Now(); now.Before(deadline); now = time.Now() {
-		isAnyActive := false
-		s.runOnLoop(func() {
-			for c := range s.connections {
-				isAnyActive = isAnyActive || isSelected(c) && c.handover.GetExitTime().After(now)
+		var isAnyActive atomic.Bool
+		s.shards.visitConnections(func(c *connection) {
+			if isSelected(c) && c.handover.GetExitTime().After(now) {
+				isAnyActive.Store(true)
 			}
 		})
-		if !isAnyActive || !wakeup.Sleep(ctx, migrationPollInterval) {
+		if !isAnyActive.Load() || !wakeup.Sleep(ctx, migrationPollInterval) {
 			return
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/churnlog/churnlog/internal/api/kafka/wire"
 	"github.com/churnlog/churnlog/internal/core/storage/recordbatch"
 	"github.com/churnlog/churnlog/internal/core/storage/recordbatch/recordbatchtest"
 )
@@ -34,7 +35,7 @@ func TestOnlyLongWorkLeavesTheLoop(t *testing.T) {
 		expectedOffloadCount int // per Produce and Fetch request together
 	}{
 		"small":                     {newSizedBatch(1 << 10), 0},
-		"above the read buffer":     {newSizedBatch(readBufferBytes), 0},
+		"above the read buffer":     {newSizedBatch(wire.ReadBufferBytes), 0},
 		"compressed":                {newCompressedBatch(10 << 10), 0},
 		"large after decompression": {newCompressedBatch(maxLoopDecompressionBytes / 2), 1},
 		"large":                     {newSizedBatch(30 << 10), 2},
@@ -46,6 +47,7 @@ func TestOnlyLongWorkLeavesTheLoop(t *testing.T) {
 			startedCount := countStartedGoroutines(func() {
 				for offset := range int64(roundCount) {
 					fetchRequest := newFetchRequest(topic, offset, offset, offset, offset)
+					fetchRequest.MinBytes = int32(len(topic.Groups) * len(test.batch)) // another loop can read between two appends
 					consumer.sendRequest(fetchRequest)
 					producer.callAPI(produceRequest)
 					for _, result := range consumer.receiveFetchResults(fetchRequest) {

@@ -48,7 +48,7 @@ func (s *Server) listOffsets(request *kmsg.ListOffsetsRequest, set *readSet) kms
 
 // respondOffloaded writes the result of build, which may read files.
 func (c *connection) respondOffloaded(current *call, build func() kmsg.Response) (err error) {
-	c.writer.Offload(func() { err = c.output.writeResponse(current.header, build()) })
+	c.writer.Offload(func() { err = c.output.WriteResponse(current.header, build()) })
 	return err
 }
 

@@ -1,8 +1,11 @@
 package kafka
 
 import (
+	"sync/atomic"
+
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/churnlog/churnlog/internal/api/kafka/wire"
 	"github.com/churnlog/churnlog/internal/platform/tracing"
 )
 
@@ -12,18 +15,17 @@ const maxPipelinedRequestCount = 256
 // call is one request from its start to its response.
 type call struct {
 	authorizer
-	header responseHeader
+	header wire.ResponseHeader
 	// clientID is valid only while the call is prepared.
 	clientID []byte
 	key      kmsg.Key
-	// startPosition is where the request begins in the TCP stream. It is below a result of
-	// connection.getReceivedBytes exactly if the request had begun to arrive before that call.
+	// startPosition is that of wire.Frame.
 	startPosition int64
 	// precedingBytes is the size of the pipeline when the request began to arrive.
 	precedingBytes int
 	// memory covers the decoded request and a response that is proportional to it.
-	memory reservation
-	// start runs on the loop when the call joins the pipeline, and arranges for markReady.
+	memory wire.Reservation
+	// start runs on the strand when the call joins the pipeline, and arranges for markReady.
 	// If it is nil, the call is ready at once.
 	start func()
 	// respond writes the response, if the request has one. It runs on the writer, and
@@ -33,13 +35,13 @@ type call struct {
 
 	// The pipeline owns the remaining fields.
 	sizeBytes int
-	isReady   bool
+	isReady   atomic.Bool
 	next      *call
 }
 
-// pipeline is the queue of a connection's unanswered calls. It belongs to the loop.
+// pipeline is the queue of a connection's unanswered calls. It belongs to the connection's strand.
 type pipeline struct {
-	wakeWriter func() // the first call became ready, or the pipeline was closed
+	wakeWriter func() // a call became ready, or the pipeline was closed
 	wakeReader func() // the pipeline is no longer full
 
 	first, last *call
@@ -55,23 +57,21 @@ func (p *pipeline) push(added *call) {
 		p.last.next = added
 	}
 	p.last = added
-	added.sizeBytes = added.memory.sizeBytes
+	added.sizeBytes = added.memory.GetSizeBytes()
 	p.callCount++
 	p.sizeBytes += added.sizeBytes
 }
 
-// markReady lets the writer run ready.respond once the earlier calls are answered.
+// markReady lets the writer run ready.respond once the earlier calls are answered. It is safe for concurrent use.
 func (p *pipeline) markReady(ready *call) {
-	ready.isReady = true
-	if ready == p.first {
-		p.wakeWriter()
-	}
+	ready.isReady.Store(true)
+	p.wakeWriter()
 }
 
 // getFirstReady returns the first call if it is ready. isFinished means that the
 // pipeline is closed and empty.
 func (p *pipeline) getFirstReady() (ready *call, isFinished bool) {
-	if p.first != nil && p.first.isReady {
+	if p.first != nil && p.first.isReady.Load() {
 		return p.first, false
 	}
 	return nil, p.first == nil && p.isClosed
@@ -89,7 +89,7 @@ func (p *pipeline) removeFirst() {
 	}
 	p.callCount--
 	p.sizeBytes -= removed.sizeBytes
-	removed.memory.release()
+	removed.memory.Release()
 }
 
 // close announces that no call will be pushed.

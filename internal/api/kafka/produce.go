@@ -25,7 +25,7 @@ const (
 	maxLoopDecompressionBytes = 64 << 10
 )
 
-// produce is a Produce request in progress. The reader builds it, the proposer fills in
+// produce is a Produce request in progress. The reader builds it, the core fills in
 // the proposals, and the writer answers it.
 type produce struct {
 	connection     *connection
@@ -36,7 +36,9 @@ type produce struct {
 	response       kmsg.ProduceResponse
 	batches        []producedBatch // one per partition, in request order
 	requestRefusal refusal
-	isLocal        bool // proposed without the Router
+	proposals      []*replica.Proposal // of the batches that were not refused
+	isLocal        bool                // proposed without the Router
+	number         int64               // from produceOrder.addRequest, if isLocal
 }
 
 // partitionKey is a partition as the client names it. Unlike the GroupID, it is known for
@@ -71,7 +73,7 @@ func prepareProduce(c *connection, received *call, decoded kmsg.Request) {
 		connection: c, call: received, acks: request.Acks, startedAt: time.Now(),
 		timeout: clampMillis(request.TimeoutMillis, minProduceTimeout, maxProduceTimeout), requestRefusal: checkProduceRequest(request),
 	}
-	received.start, received.respond = p.proposeBatches, p.writeResponse
+	received.start, received.respond = p.startProposals, p.writeResponse
 	targets := p.layOutResponse(request)
 	view := c.resolveTargets(c.reader, received, targets)
 
@@ -82,36 +84,51 @@ func prepareProduce(c *connection, received *call, decoded kmsg.Request) {
 	c.workBytes += maxLoopDecompressionBytes - budget.RemainingBytes
 }
 
-func (p *produce) proposeBatches() {
+// startProposals runs on the strand.
+func (p *produce) startProposals() {
 	c := p.connection
 	c.recordProduce(p)
-	proposals, isAbandoned := make([]*replica.Proposal, 0, len(p.batches)), p.isAbandoned()
+	p.proposals = make([]*replica.Proposal, 0, len(p.batches))
 	for index := range p.batches {
 		batch := &p.batches[index]
-		switch {
-		case batch.result.ErrorCode != 0:
-		case isAbandoned:
-			batch.proposal.Err = errAbandoned
-		default:
-			batch.proposal.Previous = c.lastBatches.findPrevious(batch, p.call.startPosition)
-			c.limitSuccessorRefusals(&batch.proposal, p.startedAt)
-			proposals = append(proposals, &batch.proposal)
+		if batch.result.ErrorCode == 0 {
+			batch.proposal.Previous = c.order.lastBatches.findPrevious(batch, p.call.startPosition)
+			p.proposals = append(p.proposals, &batch.proposal)
 		}
-		c.lastBatches.recordStart(batch)
+		c.order.lastBatches.recordStart(batch)
+	}
+	if len(p.proposals) == 0 {
+		c.pipeline.markReady(p.call)
+		return
+	}
+	if p.isLocal = !c.handover.Producer.IsForwarded(); p.isLocal {
+		c.handover.Producer.StartLocalRequest()
+		p.number = c.order.addRequest(c.shard.Strand, c.socket)
+	}
+	c.server.core.startProduce(c.reader, p)
+}
+
+// propose implements proposer.
+func (p *produce) propose(replicas Replicas, router Router) {
+	c := p.connection
+	if (!p.isLocal || !c.order.wasOpenAfterHandoff(p.number)) && p.isAbandoned() {
+		for _, proposal := range p.proposals {
+			proposal.Previous, proposal.Err = nil, errAbandoned
+		}
+		c.pipeline.markReady(p.call)
+		return
+	}
+	if c.order.hasPersistentRefusals(p.proposals, p.startedAt) {
+		c.stopReading()
 	}
 	done := func() {
-		p.traceProposals(proposals)
+		p.traceProposals(p.proposals)
 		c.pipeline.markReady(p.call)
 	}
-	switch {
-	case len(proposals) == 0:
-		c.pipeline.markReady(p.call)
-	case c.handover.Producer.IsForwarded():
-		c.server.config.Router.ProposeUnlessAbandoned(proposals, p.timeout, p.isAbandoned, done)
-	default:
-		p.isLocal = true
-		c.handover.Producer.StartLocalRequest()
-		c.server.config.Replicas.Propose(proposals, p.timeout, done)
+	if p.isLocal {
+		replicas.Propose(p.proposals, p.timeout, done)
+	} else {
+		router.ProposeUnlessAbandoned(p.proposals, p.timeout, p.isAbandoned, done)
 	}
 }
 
@@ -215,7 +232,7 @@ func (p *produce) writeResponse() error {
 		batch := &p.batches[index]
 		batch.completeResult(&hints)
 		if c.handover.GetProfile().BumpsEpochAfterSequenceError {
-			c.lastBatches.deferSequenceError(batch)
+			c.order.lastBatches.deferSequenceError(batch)
 		}
 		c.disconnectAfterRefusal(batch.proposal.GroupID, batch.result.ErrorCode)
 		if batch.result.ErrorCode == 0 {
@@ -244,7 +261,7 @@ func (p *produce) writeResponse() error {
 	for _, broker := range hints.brokers {
 		p.response.Brokers = append(p.response.Brokers, kmsg.ProduceResponseBroker(broker))
 	}
-	return c.output.writeResponse(p.call.header, &p.response)
+	return c.output.WriteResponse(p.call.header, &p.response)
 }
 
 // completeResult enters the outcome of the proposal, unless the batch was refused.

@@ -3,6 +3,8 @@ package kafka
 import (
 	"errors"
 	"math"
+	"net"
+	"sync/atomic"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -10,6 +12,8 @@ import (
 	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/core/data/replica"
 	"github.com/churnlog/churnlog/internal/core/storage/recordbatch"
+	"github.com/churnlog/churnlog/internal/platform/eventloop"
+	"github.com/churnlog/churnlog/internal/platform/tlsconn"
 )
 
 // This file keeps the batches of a connection in order. A batch is refused if its client sent it
@@ -18,6 +22,52 @@ import (
 // maxUnknownPartitionCount is how many more failures than the cluster has groups a connection may
 // remember. Beyond that it is closed.
 const maxUnknownPartitionCount = 4096
+
+// produceOrder is the state of one connection.
+type produceOrder struct {
+	// These belong to the strand. requestCount counts the calls of addRequest.
+	lastBatches    lastBatches
+	requestCount   int64
+	isCheckPending bool
+	// openCount is the number of requests that the core loop had queued when the socket was last seen open.
+	openCount atomic.Int64
+	// successorRefusals has the groups whose last batch was refused for its predecessor. It belongs to the core loop.
+	successorRefusals refusalTracker
+}
+
+// addRequest numbers a request that strand is about to pass to the core loop.
+//
+// A request must not overtake those that its client sends on a new connection after it has closed this one. So
+// the socket must be seen open after the request has its position in the core's queue. The strand makes that
+// system call once for all its requests of a batch, which saves it the core loop unless that is faster.
+func (o *produceOrder) addRequest(strand *eventloop.Strand, socket net.Conn) (number int64) {
+	if !o.isCheckPending && !strand.IsOnMain() {
+		o.isCheckPending = true
+		strand.RunAfterHandoff(func() {
+			if o.isCheckPending = false; !tlsconn.IsClosed(socket) {
+				o.openCount.Store(o.requestCount)
+			}
+		})
+	}
+	o.requestCount++
+	return o.requestCount
+}
+
+func (o *produceOrder) wasOpenAfterHandoff(number int64) bool { return number <= o.openCount.Load() }
+
+// hasPersistentRefusals reports whether, for maxRefusalTime, every batch of a group has followed a failed
+// one. A client whose backoff is shorter than the delay of the responses would sustain that forever. On a
+// new connection it starts with its oldest batch. It runs on the core loop, which sets the errors of predecessors.
+func (o *produceOrder) hasPersistentRefusals(proposals []*replica.Proposal, now time.Time) (isPersistent bool) {
+	for _, proposal := range proposals {
+		if proposal.Previous == nil || proposal.Previous.Err == nil {
+			delete(o.successorRefusals.periods, proposal.GroupID)
+		} else if o.successorRefusals.recordRefusal(proposal.GroupID, now) >= maxRefusalTime {
+			isPersistent = true
+		}
+	}
+	return isPersistent
+}
 
 // lastBatches holds, per partition, a connection's last batch if that is unanswered or has failed.
 type lastBatches map[partitionKey]lastBatch
@@ -88,17 +138,6 @@ func (l lastBatches) findPrevious(batch *producedBatch, startPosition int64) *re
 	}
 }
 
-// limitSuccessorRefusals closes the connection after the started requests if, for maxRefusalTime, every
-// batch of a group has followed a failed one. A client whose backoff is shorter than the delay of
-// the responses would sustain that forever. On a new connection it starts with its oldest batch.
-func (c *connection) limitSuccessorRefusals(proposal *replica.Proposal, now time.Time) {
-	if proposal.Previous == nil || proposal.Previous.Err == nil {
-		delete(c.successorRefusals.periods, proposal.GroupID)
-	} else if c.successorRefusals.recordRefusal(proposal.GroupID, now) >= maxRefusalTime {
-		c.stopReading()
-	}
-}
-
 // recordStart follows findPrevious, or the refusal of an invalid batch.
 func (l lastBatches) recordStart(batch *producedBatch) {
 	last := lastBatch{unanswered: batch, gapSequence: l[batch.key].gapSequence}
@@ -134,25 +173,25 @@ func (p *produce) recordResults() {
 	c, receivedBytes := p.connection, int64(0)
 	for index := range p.batches {
 		batch := &p.batches[index]
-		switch last := c.lastBatches[batch.key]; {
+		switch last := c.order.lastBatches[batch.key]; {
 		case last.unanswered != batch:
 		case batch.result.ErrorCode == 0:
-			delete(c.lastBatches, batch.key)
+			delete(c.order.lastBatches, batch.key)
 		default:
 			if receivedBytes == 0 {
 				receivedBytes = c.getReceivedBytes()
 			}
-			c.lastBatches[batch.key] = lastBatch{failure: batch.describeFailure(receivedBytes), gapSequence: last.gapSequence}
+			c.order.lastBatches[batch.key] = lastBatch{failure: batch.describeFailure(receivedBytes), gapSequence: last.gapSequence}
 		}
 	}
-	if receivedBytes > 0 && len(c.lastBatches) > maxUnknownPartitionCount+c.server.config.Cluster.GetView().CountGroups() {
+	if receivedBytes > 0 && len(c.order.lastBatches) > maxUnknownPartitionCount+c.server.config.Cluster.GetView().CountGroups() {
 		c.stopReading()
 	}
 }
 
 // isAbandoned reports whether the client has given up on p, and may have sent later batches to
 // another node. Unlike connection.isAbandoned it requires a visible close, because backpressure
-// resembles a hidden one.
+// resembles a hidden one. It is safe for concurrent use.
 func (p *produce) isAbandoned() bool {
 	c := p.connection
 	return p.acks != 0 && !c.handover.Producer.IsOutputClosed() && c.isClosed()

@@ -35,7 +35,7 @@ func (c *connection) serveInitProducerID(current *call, request *kmsg.InitProduc
 		view, _ := c.server.views.syncView(c.closeContext)
 		response.ProducerID = view.NewProducerID(time.Now(), newRandom())
 	}
-	return c.output.writeResponse(current.header, response)
+	return c.output.WriteResponse(current.header, response)
 }
 
 // encodeAppend returns the command for batch. t must have been resolved in view.

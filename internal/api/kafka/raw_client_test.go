@@ -15,6 +15,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/churnlog/churnlog/internal/api/kafka/wire"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/storage/recordbatch/recordbatchtest"
 )
@@ -54,16 +55,16 @@ func (c *rawClient) sendRequest(request kmsg.Request) {
 
 // receiveFrame returns the next frame without its size. It is valid until the next call.
 func (c *rawClient) receiveFrame() []byte {
-	prefix, err := c.input.Peek(sizePrefixBytes)
+	prefix, err := c.input.Peek(wire.SizePrefixBytes)
 	if err == nil {
-		frameBytes := sizePrefixBytes + int(binary.BigEndian.Uint32(prefix))
+		frameBytes := wire.SizePrefixBytes + int(binary.BigEndian.Uint32(prefix))
 		c.frame = slices.Grow(c.frame[:0], frameBytes)[:frameBytes]
 		_, err = io.ReadFull(c.input, c.frame)
 	}
 	if err != nil {
 		c.t.Fatalf("receive response: %v", err)
 	}
-	return c.frame[sizePrefixBytes:]
+	return c.frame[wire.SizePrefixBytes:]
 }
 
 // receiveResponse also checks that kmsg encodes the response to the same bytes.
@@ -72,7 +73,7 @@ func (c *rawClient) receiveResponse(request kmsg.Request) kmsg.Response {
 	frame := slices.Clone(c.receiveFrame())
 	require.Equal(c.t, c.receivedCount, int32(binary.BigEndian.Uint32(frame)), "correlation ID")
 	c.receivedCount++
-	body, response := frame[int32Bytes:], request.ResponseKind()
+	body, response := frame[4:], request.ResponseKind()
 	if response.IsFlexible() && request.Key() != kmsg.ApiVersions.Int16() {
 		body = body[1:]
 	}

@@ -91,9 +91,9 @@ func (c *connection) confirmReads(set *readSet) error {
 	if len(set.reads) == 0 {
 		return nil
 	}
-	err := c.awaitConfirmation(set.reads, confirmTimeout)
+	err := c.server.core.confirmReads(c.closeContext, c.writer, set.reads, confirmTimeout)
 	if err == nil && !slices.ContainsFunc(set.reads, isReadDecided) {
-		err = c.awaitConfirmation(set.reads, slowConfirmTimeout)
+		err = c.server.core.confirmReads(c.closeContext, c.writer, set.reads, slowConfirmTimeout)
 	}
 	if err == nil {
 		set.applyReads()
@@ -102,10 +102,6 @@ func (c *connection) confirmReads(set *readSet) error {
 }
 
 func isReadDecided(read replica.Read) bool { return !errors.Is(read.Err, errcode.ErrUnavailable) }
-
-func (c *connection) awaitConfirmation(reads []replica.Read, timeout time.Duration) error {
-	return c.awaitCallback(func(done func()) { c.server.config.Replicas.ConfirmReads(reads, timeout, done) })
-}
 
 func (s *readSet) applyReads() {
 	remaining := s.reads

@@ -26,7 +26,7 @@ func (c *connection) forwardReads(set *readSet, buildQuery func(index int) forwa
 		reads[readIndex].Query = buildQuery(index)
 		reads[readIndex].GroupID = set.targets[index].groupID
 	}
-	if err := c.awaitCallback(func(done func()) { c.server.config.Router.Read(reads, done) }); err != nil {
+	if err := c.server.core.readFromLeaders(c.closeContext, c.writer, reads); err != nil {
 		return err
 	}
 	set.forwardedReads = reads

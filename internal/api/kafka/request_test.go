@@ -11,12 +11,16 @@ import (
 	"github.com/twmb/franz-go/pkg/kbin"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/churnlog/churnlog/internal/api/kafka/wire"
 )
 
 // clientIDIndex is where the client ID starts in a request without its size prefix.
 const clientIDIndex = 8
 
-func encodeMessage(request kmsg.Request) []byte { return encodeRequest(request, 0)[sizePrefixBytes:] }
+func encodeMessage(request kmsg.Request) []byte {
+	return encodeRequest(request, 0)[wire.SizePrefixBytes:]
+}
 
 func addSizePrefix(message []byte) []byte {
 	return append(binary.BigEndian.AppendUint32(nil, uint32(len(message))), message...)
@@ -61,13 +65,11 @@ func listPopulatedRequests() []kmsg.Request {
 }
 
 func TestLayoutsMatchCodecInEveryVersion(t *testing.T) {
-	server := &Server{apis: listAPIs()}
 	for _, request := range listPopulatedRequests() {
-		scanner := layoutScanner{reader: kbin.Reader{Src: encodeMessage(request)[clientIDIndex:]}}
-		body, err := scanner.scanRequest(request, server.findAPI(kmsg.Key(request.Key())).scanLayout)
+		layout, err := wire.ScanLayout(request, encodeMessage(request)[clientIDIndex:])
 		require.NoError(t, err, "%T version %d", request, request.GetVersion())
-		require.Empty(t, scanner.reader.Src, "%T version %d", request, request.GetVersion())
-		require.Equal(t, string(request.AppendTo(nil)), string(body))
+		require.Zero(t, layout.TrailingBytes, "%T version %d", request, request.GetVersion())
+		require.Equal(t, string(request.AppendTo(nil)), string(layout.Body))
 	}
 }
 
@@ -98,9 +100,9 @@ func TestMalformedRequestClosesOnlyItsConnection(t *testing.T) {
 	h.createTopic("events", 1)
 	other, valid := h.connect(), newProduceRequest("events", newSizedBatch(1))
 	empty := encodeMessage(&kmsg.ProduceRequest{Version: 3})
-	beforeTopics := slices.Clip(empty[:len(empty)-int32Bytes])
+	beforeTopics := slices.Clip(empty[:len(empty)-4])
 	manyTags := &kmsg.MetadataRequest{Version: 12}
-	for tag := range uint32(maxElementCount + 1) {
+	for tag := range uint32(wire.MaxElementCount + 1) {
 		manyTags.UnknownTags.Set(tag, nil)
 	}
 	frames := map[string][]byte{

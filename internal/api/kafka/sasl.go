@@ -49,7 +49,22 @@ type login struct {
 
 func (l *login) isComplete() bool { return l.principal != nil }
 
-// prepareMessage prepares the request or the raw token in a frame that fits the read buffer.
+func (l *login) getMaxRequestBytes() uint32 {
+	if l.isComplete() {
+		return maxRequestBytes
+	}
+	return maxLoginRequestBytes
+}
+
+// GetUserName implements wire.User.
+func (l *login) GetUserName() string {
+	if !l.isComplete() {
+		return ""
+	}
+	return l.principal.Name
+}
+
+// prepareMessage prepares the request or the raw token in a frame.
 func (c *connection) prepareMessage(received *call, message []byte) error {
 	if c.login.isComplete() {
 		return c.prepareRequest(received, message)
@@ -62,8 +77,6 @@ func (c *connection) prepareMessage(received *call, message []byte) error {
 	}
 	return c.prepareRequest(received, message)
 }
-
-func scanSASLHandshake(s *layoutScanner) { s.skipString() }
 
 func prepareSASLHandshake(c *connection, received *call, decoded kmsg.Request) {
 	request := decoded.(*kmsg.SASLHandshakeRequest)
@@ -81,8 +94,6 @@ func prepareSASLHandshake(c *connection, received *call, decoded kmsg.Request) {
 	}
 	c.answerCall(received, response)
 }
-
-func scanSASLAuthenticate(s *layoutScanner) { s.skipBytes() }
 
 func prepareSASLAuthenticate(c *connection, received *call, decoded kmsg.Request) {
 	request := decoded.(*kmsg.SASLAuthenticateRequest)
@@ -109,7 +120,7 @@ func (c *connection) prepareRawToken(received *call, token []byte) error {
 	reply := c.answerToken(token)
 	received.key = kmsg.SASLAuthenticate
 	received.respond = func() error {
-		return errors.Join(c.output.flush(), c.output.writeParts(net.Buffers{binary.BigEndian.AppendUint32(nil, uint32(len(reply))), reply}))
+		return errors.Join(c.output.Flush(), c.output.WriteParts(net.Buffers{binary.BigEndian.AppendUint32(nil, uint32(len(reply))), reply}))
 	}
 	return c.login.failure
 }
@@ -136,7 +147,7 @@ func (c *connection) answerToken(token []byte) []byte {
 
 // answerCall completes a call whose response is known on the reader.
 func (c *connection) answerCall(received *call, response kmsg.Response) {
-	received.respond = func() error { return c.output.writeResponse(received.header, response) }
+	received.respond = func() error { return c.output.WriteResponse(received.header, response) }
 }
 
 // fail closes the connection with err once the earlier calls are answered.

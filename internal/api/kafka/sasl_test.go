@@ -18,6 +18,7 @@ import (
 	"github.com/twmb/franz-go/pkg/sasl/plain"
 	"github.com/twmb/franz-go/pkg/sasl/scram"
 
+	"github.com/churnlog/churnlog/internal/api/kafka/wire"
 	"github.com/churnlog/churnlog/internal/base/account"
 	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/platform/auth"
@@ -174,7 +175,9 @@ func TestFailedLoginEndsConnection(t *testing.T) {
 			requireCode(c.t, nil, c.selectMechanism(0, "PLAIN"))
 			c.sendBytes(addSizePrefix(newPlainRequest("read", "wrong password").SASLAuthBytes))
 		},
-		"large request": func(c *rawClient) { c.sendBytes(addSizePrefix(make([]byte, maxLoginRequestBytes+1))[:sizePrefixBytes]) },
+		"large request": func(c *rawClient) {
+			c.sendBytes(addSizePrefix(make([]byte, maxLoginRequestBytes+1))[:wire.SizePrefixBytes])
+		},
 		"too many requests": func(c *rawClient) {
 			for range maxLoginRequestCount {
 				c.callAPI(kmsg.NewPtrApiVersionsRequest())

@@ -1,14 +1,15 @@
 // Package kafka serves the Kafka wire protocol on top of a node's replicas.
 //
-// Each connection has two coroutines on the event loop. The reader receives requests and
+// Each connection has two coroutines on an eventloop.Strand. The reader receives requests and
 // starts them in order: it validates a Produce request and proposes it without
 // waiting for earlier ones. The writer answers requests in the same order, and
 // executes every API other than Produce when its turn comes, so a request
 // observes the appends that precede it on its connection.
 //
-// A small Produce request and a tailing Fetch request never leave the loop. Work that blocks
-// or takes long is offloaded, and then uses only its own coroutine's state and what is safe
-// for concurrent use.
+// A strand runs on the core's loop or on another one, so it enters the core only through coreClient,
+// and all state of the Server is safe for concurrent use. A small Produce request and a tailing
+// Fetch request never leave the loops. Work that blocks or takes long is offloaded, and then uses
+// only its own coroutine's state and what is safe for concurrent use.
 //
 // Memory is reserved before it is allocated, from server-wide budgets that are
 // always acquired in this order, which excludes deadlock:
@@ -21,7 +22,7 @@
 // A connection that waits for memory does not read its socket. A client that
 // holds memory without making progress is disconnected.
 //
-// To add an API, add a row to a table in api_*.go, and a function that scans its layout.
+// To add an API, add a row to a table in api_*.go, and its layout to package wire.
 // Its handler must authorize each resource of a request; see authorize.go.
 package kafka
 
@@ -31,11 +32,12 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/churnlog/churnlog/internal/api/kafka/wire"
 	"github.com/churnlog/churnlog/internal/platform/connlimit"
 	"github.com/churnlog/churnlog/internal/platform/tlsconn"
-	"github.com/churnlog/churnlog/internal/platform/tracing"
 	"github.com/churnlog/churnlog/internal/platform/wakeup"
 )
 
@@ -49,6 +51,8 @@ const (
 type Server struct {
 	config        Config
 	apis          []*api
+	core          *coreClient
+	shards        shards
 	views         viewSynchronizer
 	leaderChanges leaderChanges
 	elections     electionTracker
@@ -59,21 +63,18 @@ type Server struct {
 	// isRestart is true if the node was already a member at startTime.
 	isRestart bool
 
-	receiveMemory  *budget
-	pendingMemory  *budget
-	responseMemory *budget
+	receiveMemory  *wire.Budget
+	pendingMemory  *wire.Budget
+	responseMemory *wire.Budget
 	// longPollMemory is never waited for, so idle consumers cannot delay requests.
-	longPollMemory  *memoryPool
-	forwardedMemory *memoryPool
+	longPollMemory  *wire.Pool
+	forwardedMemory *wire.Pool
 
 	counters counters
-	recorder *tracing.Recorder
 	// hasReleasedBrokerID is set when MigrateClients starts on a retired node.
-	hasReleasedBrokerID bool
-	// connections belongs to the loop.
-	connections map[*connection]struct{}
-	// acceptQueueEmptyAt precedes the arrival of the connections that have not started. It belongs to the loop.
-	acceptQueueEmptyAt time.Time
+	hasReleasedBrokerID atomic.Bool
+	// acceptQueueEmptyAt precedes the arrival of the connections that have not been accepted.
+	acceptQueueEmptyAt atomic.Pointer[time.Time]
 
 	// listenContext ends when the listeners close. It is a child of acceptContext.
 	listenContext context.Context
@@ -98,28 +99,29 @@ type Server struct {
 // NewServer returns a server without a listener. The caller must call Shutdown.
 func NewServer(config Config) *Server {
 	config.applyDefaults()
+	loop := config.Loops.GetMain()
 	s := &Server{
+		core:            &coreClient{loop: loop, replicas: config.Replicas, router: config.Router, groups: config.Groups, cluster: config.Cluster},
+		shards:          newShards(config.Loops, config.Traces),
 		config:          config,
 		apis:            listAPIs(),
-		recorder:        config.Traces.NewRecorder(),
-		views:           viewSynchronizer{loop: config.Loop, cluster: config.Cluster},
-		receiveMemory:   newBudget(config.RequestMemoryBytes / 8 * 3),
-		pendingMemory:   newBudget(config.RequestMemoryBytes / 8 * 3),
-		longPollMemory:  newMemoryPool(config.RequestMemoryBytes / 8 * 2),
-		forwardedMemory: newMemoryPool(forwardedMemoryBytes),
-		responseMemory:  newBudget(config.ResponseMemoryBytes),
-		connections:     make(map[*connection]struct{}),
+		views:           viewSynchronizer{loop: loop, cluster: config.Cluster},
+		receiveMemory:   wire.NewBudget(config.RequestMemoryBytes / 8 * 3),
+		pendingMemory:   wire.NewBudget(config.RequestMemoryBytes / 8 * 3),
+		longPollMemory:  wire.NewPool(config.RequestMemoryBytes / 8 * 2),
+		forwardedMemory: wire.NewPool(forwardedMemoryBytes),
+		responseMemory:  wire.NewBudget(config.ResponseMemoryBytes),
 
-		startTime:          time.Now(),
-		isRestart:          config.Cluster.GetNodeID() != 0,
-		acceptQueueEmptyAt: time.Now(),
+		startTime: time.Now(),
+		isRestart: config.Cluster.GetNodeID() != 0,
 	}
+	s.acceptQueueEmptyAt.Store(&s.startTime)
 	s.closeContext, s.closeConnections = context.WithCancel(context.Background())
 	s.acceptContext, s.stopAccepting = context.WithCancel(s.closeContext)
 	s.listenContext, s.stopListening = context.WithCancel(s.acceptContext)
 	s.unjoinedListenContext, s.stopListeningUntilJoined = context.WithCancel(context.Background())
 	s.monitorGroup.Add(1)
-	config.Loop.Go(s.monitorConnections)
+	loop.Go(s.monitorConnections)
 	return s
 }
 
@@ -200,24 +202,15 @@ func (s *Server) startConnection(socket net.Conn) {
 		return
 	}
 	s.connectionGroup.Add(1)
-	s.counters.connectionCount.Add(1)
-	s.config.Loop.Post(newConnection(s, socket).start)
+	owner := s.shards.findLeastLoaded()
+	owner.connectionCount.Add(1)
+	owner.Post(newConnection(s, owner, socket).start)
 }
 
 func (s *Server) removeConnection(c *connection) {
-	delete(s.connections, c)
-	s.counters.connectionCount.Add(-1)
+	delete(c.shard.connections, c)
+	c.shard.connectionCount.Add(-1)
 	s.connectionGroup.Done()
-}
-
-// runOnLoop returns after task has run. The caller must not be on the loop.
-func (s *Server) runOnLoop(task func()) {
-	finished := make(chan struct{})
-	s.config.Loop.Post(func() {
-		defer close(finished)
-		task()
-	})
-	<-finished
 }
 
 // Shutdown stops accepting connections and requests, ends long polls, answers the

@@ -12,6 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/twmb/franz-go/pkg/kmsg"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/churnlog/churnlog/internal/api/kafka/wire"
 )
 
 // newPartialFrame returns the first sentBytes of a request that declares sizeBytes.
@@ -26,16 +28,16 @@ func TestDeclaredSizeIsNotAllocated(t *testing.T) {
 		for range 20 {
 			h.connect().sendBytes(newPartialFrame(maxRequestBytes, 0))
 			// A sender of fewer bytes would time out in the queue, possibly before the check below.
-			h.connect().sendBytes(newPartialFrame(maxRequestBytes, minFullBufferBytes))
+			h.connect().sendBytes(newPartialFrame(maxRequestBytes, wire.MinFullBufferBytes))
 		}
-		h.waitUntil("the requests wait for memory", func() bool { return h.server.receiveMemory.large.waiterCount.Load() >= 15 })
+		h.waitUntil("the requests wait for memory", func() bool { return h.server.receiveMemory.Large.CountWaiters() >= 15 })
 	})
 	require.Less(t, allocatedBytes, maxRequestBytes/4)
 
 	client := h.connect()
 	requireCode(t, nil, client.produceBatch("events", newSizedBatch(1)).ErrorCode)
 	requireCode(t, nil, client.produceBatch("events", newSizedBatch(900<<10)).ErrorCode)
-	require.True(t, h.server.receiveMemory.hasWaiters(), "smaller requests must overtake the stalled ones")
+	require.True(t, h.server.receiveMemory.HasWaiters(), "smaller requests must overtake the stalled ones")
 }
 
 func TestStalledSenderLosesMemoryThatOthersNeed(t *testing.T) {
@@ -53,14 +55,14 @@ func TestStalledSenderLosesMemoryThatOthersNeed(t *testing.T) {
 func TestSendersThatStallInTheQueueForMemoryTimeOutThere(t *testing.T) {
 	h := newHarness(t, Config{})
 	h.createTopic("events", 1)
-	pool := h.server.receiveMemory.medium
-	competing, _ := pool.tryReserve(t.Context(), pool.capacityBytes)
-	defer competing.release()
-	stalled, sending, request := h.connect(), h.connect(), newProduceRequest("events", newSizedBatch(maxSmallBytes))
+	pool := h.server.receiveMemory.Medium
+	competing, _ := pool.TryReserve(t.Context(), pool.GetCapacityBytes())
+	defer competing.Release()
+	stalled, sending, request := h.connect(), h.connect(), newProduceRequest("events", newSizedBatch(wire.MaxSmallBytes))
 	sending.sendRequest(request)
-	stalled.sendBytes(newPartialFrame(1<<20, readBufferBytes))
+	stalled.sendBytes(newPartialFrame(1<<20, wire.ReadBufferBytes))
 	stalled.requireClosed()
-	competing.release()
+	competing.Release()
 	requireCode(t, nil, sending.receiveProduceResults(request)[0].ErrorCode)
 }
 
@@ -69,7 +71,7 @@ func TestStalledSendersOfOneUserDoNotBlockAnother(t *testing.T) {
 	h := newSecuredHarness(t, Config{})
 	h.createTopic("events", 1)
 	for range stalledCount {
-		h.logIn("monitor").sendBytes(newPartialFrame(maxMediumBytes-sizePrefixBytes, minFullBufferBytes))
+		h.logIn("monitor").sendBytes(newPartialFrame(wire.MaxMediumBytes-wire.SizePrefixBytes, wire.MinFullBufferBytes))
 	}
 	requireCode(t, nil, h.logIn("write").produceBatch("events", newSizedBatch(900<<10)).ErrorCode)
 }
@@ -80,11 +82,11 @@ func TestSlowReaderMakesProgressWhileItsWriterIsBlocked(t *testing.T) {
 	h.appendBatches(topic.Groups[0], newSizedBatch(15<<20), 1)
 	client := h.connect()
 	client.sendRequest(newFetchRequest(topic, 0))
-	_, err := client.input.Discard(2 * progressBytes)
+	_, err := client.input.Discard(2 * wire.ProgressBytes)
 	require.NoError(t, err)
 	c := h.getConnection()
-	h.waitUntil("the monitor has counted the acknowledged bytes", func() bool { return c.deliveredBytes >= progressBytes })
-	require.Less(t, c.tcp.GetDeliveredBytes(), c.tcp.GetWrittenBytes())
+	h.waitUntil("the monitor has counted the acknowledged bytes", func() bool { return c.output.GetDeliveredBytes() >= wire.ProgressBytes })
+	require.Less(t, c.abandonment.tcp.GetDeliveredBytes(), c.abandonment.tcp.GetWrittenBytes())
 }
 
 func TestStalledReaderLosesMemoryThatOthersNeed(t *testing.T) {
@@ -121,7 +123,7 @@ func TestOverloadAppliesBackpressureAndLosesNothing(t *testing.T) {
 			return err
 		})
 	}
-	h.waitUntil("every reader waits for memory", func() bool { return h.server.pendingMemory.medium.waiterCount.Load() == clientCount })
+	h.waitUntil("every reader waits for memory", func() bool { return h.server.pendingMemory.Medium.CountWaiters() == clientCount })
 	require.LessOrEqual(t, h.server.GetStats().RequestMemoryBytes, int64(memoryBytes))
 
 	h.runOnLoop(h.replicas.releaseResults)
@@ -167,8 +169,8 @@ func TestIdleConnectionIsEvictedAtTheLimit(t *testing.T) {
 	requireCode(t, nil, idle.produceBatch("events", newSizedBatch(1)).ErrorCode)
 	silent.requireClosed()
 	h.waitUntil("the connection has been idle for a second", func() bool {
-		for c := range h.server.connections {
-			if c.idleTime.getElapsedTime() >= time.Second {
+		for _, c := range h.listConnections() {
+			if c.input.GetIdleTime() >= time.Second {
 				return true
 			}
 		}
@@ -224,7 +226,7 @@ func TestProposalsHoldMemoryAfterTheirConnectionCloses(t *testing.T) {
 	client.sendRequest(newProduceRequest("events", newSizedBatch(5000)))
 	client.sendBytes(newPartialFrame(1<<20, 100_000))
 	client.requireClosed()
-	h.waitUntil("the partial request is released", func() bool { return h.server.receiveMemory.getReservedBytes() == 0 })
+	h.waitUntil("the partial request is released", func() bool { return h.server.receiveMemory.GetReservedBytes() == 0 })
 	h.connect().callAPI(kmsg.NewPtrApiVersionsRequest())
 	require.Greater(t, h.server.GetStats().RequestMemoryBytes, int64(5000))
 	h.runOnLoop(h.replicas.releaseResults)
@@ -233,20 +235,20 @@ func TestProposalsHoldMemoryAfterTheirConnectionCloses(t *testing.T) {
 func TestReservationsThatDoNotWaitKeepToTheShareOfTheirUser(t *testing.T) {
 	h := newSecuredHarness(t, Config{})
 	h.logIn("read").callAPI(&kmsg.ApiVersionsRequest{})
-	c, pool := h.getConnection(), h.server.responseMemory.medium
-	share, err := pool.reserve(c.closeContext, nil, pool.capacityBytes/4*3)
+	c, pool := h.getConnection(), h.server.responseMemory.Medium
+	share, err := pool.Reserve(c.closeContext, nil, pool.GetCapacityBytes()/4*3)
 	require.NoError(t, err)
-	defer share.release()
+	defer share.Release()
 	g := &groupCall{connection: c, usedBytes: 1}
-	defer g.responseMemory.release()
+	defer g.responseMemory.Release()
 	f := &fetch{connection: c}
 	defer f.records.release()
-	assert.ErrorIs(t, g.reserveResponse(maxSmallBytes, true), errMustRestart)
-	assert.False(t, f.tryReplaceBuffer(maxMediumBytes))
+	assert.ErrorIs(t, g.reserveResponse(wire.MaxSmallBytes, true), errMustRestart)
+	assert.False(t, f.tryReplaceBuffer(wire.MaxMediumBytes))
 
-	share.release()
-	require.NoError(t, g.reserveResponse(maxSmallBytes, true))
-	require.True(t, f.tryReplaceBuffer(maxMediumBytes))
+	share.Release()
+	require.NoError(t, g.reserveResponse(wire.MaxSmallBytes, true))
+	require.True(t, f.tryReplaceBuffer(wire.MaxMediumBytes))
 }
 
 func TestLongPollsOfOneUserDoNotEndThoseOfAnother(t *testing.T) {
@@ -254,12 +256,12 @@ func TestLongPollsOfOneUserDoNotEndThoseOfAnother(t *testing.T) {
 	topic, pool := h.createTopic("events", 1), h.server.longPollMemory
 	client, request := h.logIn("read"), newFetchRequest(topic, 0)
 	client.callAPI(&kmsg.ApiVersionsRequest{})
-	share, err := pool.reserve(h.getConnection().closeContext, nil, pool.capacityBytes/4*3)
+	share, err := pool.Reserve(h.getConnection().closeContext, nil, pool.GetCapacityBytes()/4*3)
 	require.NoError(t, err)
-	defer share.release()
+	defer share.Release()
 	request.MinBytes, request.MaxWaitMillis = 1, int32(maxFetchWait.Milliseconds())
 	require.Empty(t, client.fetchPartitions(request)[0].RecordBatches)
 
 	h.logIn("admin").sendRequest(request)
-	h.waitUntil("the other user's poll waits", func() bool { return pool.reservedBytes.Load() > int64(share.sizeBytes) })
+	h.waitUntil("the other user's poll waits", func() bool { return pool.GetReservedBytes() > int64(share.GetSizeBytes()) })
 }

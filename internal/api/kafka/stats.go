@@ -36,7 +36,6 @@ type Stats struct {
 }
 
 type counters struct {
-	connectionCount        atomic.Int64
 	producedBytes          atomic.Uint64
 	fetchedBytes           atomic.Uint64
 	produceErrorCount      atomic.Uint64
@@ -71,10 +70,10 @@ func (s *Server) GetStats() Stats {
 		refusedCount, evictedCount = refusedCount+stats.RefusedCount, evictedCount+stats.EvictedCount
 	}
 	return Stats{
-		ConnectionCount: int(s.counters.connectionCount.Load()),
-		RequestMemoryBytes: s.receiveMemory.getReservedBytes() + s.pendingMemory.getReservedBytes() +
-			s.longPollMemory.reservedBytes.Load(),
-		ResponseMemoryBytes:    s.responseMemory.getReservedBytes(),
+		ConnectionCount: s.shards.countConnections(),
+		RequestMemoryBytes: s.receiveMemory.GetReservedBytes() + s.pendingMemory.GetReservedBytes() +
+			s.longPollMemory.GetReservedBytes(),
+		ResponseMemoryBytes:    s.responseMemory.GetReservedBytes(),
 		RequestCounts:          requestCounts,
 		ProducedBytes:          s.counters.producedBytes.Load(),
 		FetchedBytes:           s.counters.fetchedBytes.Load(),

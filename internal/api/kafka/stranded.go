@@ -62,7 +62,7 @@ func (c *connection) disconnectAfterRefusal(groupID identity.GroupID, errorCode 
 	// would pause for 250 ms after a disconnect.
 	mayHaveOldAddress := !c.handover.Producer.IsForwarded() && !c.handover.GetProfile().FollowsAddressChange
 	isPersistent := c.recordFailure(groupID)
-	if mayHaveOldAddress && (c.server.hasReleasedBrokerID || isPersistent && hasRemoteLeader(c.server.config.Cluster, groupID)) {
+	if mayHaveOldAddress && (c.server.hasReleasedBrokerID.Load() || isPersistent && hasRemoteLeader(c.server.config.Cluster, groupID)) {
 		c.stopReading()
 	}
 }

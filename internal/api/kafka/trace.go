@@ -28,12 +28,10 @@ func (r *responseTraces) recordUnsent() {
 }
 
 // finishTrace records the trace of an answered call now or, if its response is buffered, at the next flush.
-func (w *responseWriter) finishTrace(trace *tracing.Trace, login *login) {
-	if trace.IsSelected() {
-		w.traces.user, w.traces.unsent = login.principal.Name, append(w.traces.unsent, *trace)
-		if len(w.buffered) == 0 {
-			w.traces.recordUnsent()
-		}
+func (r *responseTraces) finishTrace(trace *tracing.Trace, userName string, isBuffered bool) {
+	r.user, r.unsent = userName, append(r.unsent, *trace)
+	if !isBuffered {
+		r.recordUnsent()
 	}
 }
 
@@ -59,7 +57,7 @@ func (p *produce) traceProposals(proposals []*replica.Proposal) {
 // traceOutcome follows completeResult for all batches.
 func (p *produce) traceOutcome(appendedBytes int, hasError bool) {
 	p.call.trace.SetOutcome(stage.Produce, appendedBytes, hasError)
-	p.connection.output.traces.recorder.RecordTraffic(stage.Produce, func(yield func(identity.GroupID, int) bool) {
+	p.connection.traces.recorder.RecordTraffic(stage.Produce, func(yield func(identity.GroupID, int) bool) {
 		for index := range p.batches {
 			if batch := &p.batches[index]; batch.result.ErrorCode == 0 && !yield(batch.proposal.GroupID, batch.sizeBytes) {
 				return
@@ -71,7 +69,7 @@ func (p *produce) traceOutcome(appendedBytes int, hasError bool) {
 // traceOutcome attributes the request to the first partition with an error, or else to that with the most bytes.
 func (f *fetch) traceOutcome() {
 	trace, hasError, maxBytes := &f.call.trace, false, -1
-	f.connection.output.traces.recorder.RecordTraffic(stage.Fetch, func(yield func(identity.GroupID, int) bool) {
+	f.connection.traces.recorder.RecordTraffic(stage.Fetch, func(yield func(identity.GroupID, int) bool) {
 		for index := range f.partitions {
 			t, sizeBytes := &f.targets[index], len(f.partitions[index].batches)
 			if !hasError && (t.errorCode != 0 || sizeBytes > maxBytes) {

@@ -142,6 +142,9 @@ func (c *Coroutine) RunOnMain(task func()) {
 	}
 }
 
+// IsOnMain is Strand.IsOnMain for a coroutine of a Strand.
+func (c *Coroutine) IsOnMain() bool { return !c.isOffloaded && c.executor.(*Strand).isOnMain }
+
 // Process runs work, whose CPU time is proportional to sizeBytes, and offloads it if that is large.
 func (c *Coroutine) Process(sizeBytes int, work func()) {
 	if sizeBytes < minOffloadBytes {

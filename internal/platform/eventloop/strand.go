@@ -44,7 +44,9 @@ func (s *Strand) Post(task func()) {
 }
 
 // Go runs body as a coroutine, starting in a later task. It is safe for concurrent use.
-func (s *Strand) Go(body func(*Coroutine)) *Coroutine { return startCoroutine(s, &s.main.coroutines, body) }
+func (s *Strand) Go(body func(*Coroutine)) *Coroutine {
+	return startCoroutine(s, &s.main.coroutines, body)
+}
 
 // RunOnMain runs task on the pool's main loop, in the order of the calls. If the strand is on that loop,
 // task runs at once. Otherwise the tasks of a batch share one wake-up after it. Only the strand calls it.

@@ -1,4 +1,7 @@
-package kafka
+package wire
+
+// MinBatchLeaveVersion is the first version of LeaveGroup with a list of members.
+const MinBatchLeaveVersion = 3
 
 func (s *layoutScanner) skipStringFromVersion(minVersion int16) {
 	if s.version >= minVersion {
@@ -65,7 +68,7 @@ func scanHeartbeat(s *layoutScanner) { s.skipGroupSender(3) }
 
 func scanLeaveGroup(s *layoutScanner) {
 	s.skipString() // group
-	if s.version < minBatchLeaveVersion {
+	if s.version < MinBatchLeaveVersion {
 		s.skipString() // member ID
 		return
 	}
@@ -95,3 +98,13 @@ func scanListGroups(s *layoutScanner) {
 }
 
 func scanDeleteGroups(s *layoutScanner) { s.skipArray(s.skipString) }
+
+func scanFindCoordinator(s *layoutScanner) {
+	if s.version <= 3 {
+		s.skipString() // key
+	}
+	s.skipFromVersion(1, int8Bytes) // key type
+	if s.version >= 4 {
+		s.skipArray(s.skipString) // keys
+	}
+}

@@ -1,0 +1,86 @@
+package wire
+
+func scanCreateTopics(s *layoutScanner) {
+	s.skipStructs(func() {
+		s.skipString()                  // topic
+		s.skip(int32Bytes + int16Bytes) // partition count, replication factor
+		s.skipStructs(func() {
+			s.skipInt32()            // partition
+			s.skipArray(s.skipInt32) // assigned brokers
+		})
+		s.skipStructs(func() {
+			s.skipString() // config name
+			s.skipString() // config value
+		})
+	})
+	s.skipInt32()                   // timeout
+	s.skipFromVersion(1, int8Bytes) // validate only
+}
+
+func scanDeleteTopics(s *layoutScanner) {
+	if s.version <= 5 {
+		s.skipArray(s.skipString) // topics
+	} else {
+		s.skipStructs(func() {
+			s.skipString()    // topic
+			s.skip(uuidBytes) // topic ID
+		})
+	}
+	s.skipInt32() // timeout
+}
+
+func scanCreatePartitions(s *layoutScanner) {
+	s.skipStructs(func() {
+		s.skipString()                                     // topic
+		s.skipInt32()                                      // partition count
+		s.skipStructs(func() { s.skipArray(s.skipInt32) }) // assigned brokers
+	})
+	s.skip(int32Bytes + int8Bytes) // timeout, validate only
+}
+
+func scanDeleteRecords(s *layoutScanner) {
+	s.skipStructs(func() {
+		s.skipString()                                            // topic
+		s.skipStructs(func() { s.skip(int32Bytes + int64Bytes) }) // partition, offset
+	})
+	s.skipInt32() // timeout
+}
+
+func scanAlterConfigs(s *layoutScanner) { scanConfigUpdates(s, 0) }
+
+func scanIncrementalAlterConfigs(s *layoutScanner) { scanConfigUpdates(s, int8Bytes) }
+
+func scanConfigUpdates(s *layoutScanner, operationBytes int) {
+	s.skipStructs(func() {
+		s.skip(int8Bytes) // resource type
+		s.skipString()    // resource name
+		s.skipStructs(func() {
+			s.skipString() // config name
+			s.skip(operationBytes)
+			s.skipString() // config value
+		})
+	})
+	s.skip(int8Bytes) // validate only
+}
+
+func scanDescribeConfigs(s *layoutScanner) {
+	s.skipStructs(func() {
+		s.skip(int8Bytes)         // resource type
+		s.skipString()            // resource name
+		s.skipArray(s.skipString) // config names
+	})
+	s.skipFromVersion(1, int8Bytes) // include synonyms
+	s.skipFromVersion(3, int8Bytes) // include documentation
+}
+
+func scanDescribeLogDirs(s *layoutScanner) {
+	s.skipStructs(func() {
+		s.skipString()           // topic
+		s.skipArray(s.skipInt32) // partitions
+	})
+}
+
+func scanDescribeCluster(s *layoutScanner) {
+	s.skip(int8Bytes)               // include cluster operations
+	s.skipFromVersion(1, int8Bytes) // endpoint type
+}
