@@ -22,6 +22,7 @@ import (
 	"github.com/churnlog/churnlog/internal/core/data/catchup"
 	"github.com/churnlog/churnlog/internal/core/data/pacing"
 	"github.com/churnlog/churnlog/internal/core/data/partition"
+	"github.com/churnlog/churnlog/internal/core/data/remote"
 	"github.com/churnlog/churnlog/internal/core/data/repair"
 	"github.com/churnlog/churnlog/internal/core/data/replica"
 	"github.com/churnlog/churnlog/internal/core/peer/health"
@@ -30,9 +31,12 @@ import (
 	"github.com/churnlog/churnlog/internal/core/raft"
 	"github.com/churnlog/churnlog/internal/core/service/coordinator"
 	"github.com/churnlog/churnlog/internal/core/service/forward"
+	"github.com/churnlog/churnlog/internal/core/service/remoteadmin"
+	"github.com/churnlog/churnlog/internal/core/service/remotegc"
 	"github.com/churnlog/churnlog/internal/core/service/verify"
 	"github.com/churnlog/churnlog/internal/core/statemachine"
 	"github.com/churnlog/churnlog/internal/core/storage"
+	"github.com/churnlog/churnlog/internal/core/storage/objectstore"
 	"github.com/churnlog/churnlog/internal/core/storage/segment"
 	"github.com/churnlog/churnlog/internal/core/storage/vfs"
 )
@@ -52,6 +56,8 @@ type Environment struct {
 	OnFailure func(error)
 	// MaxOpenSegmentCount is segment.Config.MaxOpenFileCount.
 	MaxOpenSegmentCount int
+	// OpenObjectStore gives access to remote storage. Without it, every request to the store is refused.
+	OpenObjectStore objectstore.Opener
 }
 
 // Config holds the settings of a node.
@@ -80,6 +86,7 @@ type Config struct {
 	// Zero selects the defaults of package repair.
 	ScrubInterval       time.Duration
 	ScrubBytesPerSecond int64
+	RemoteLimits        remote.Limits
 	// Versions defaults to version.Supported. Tests set it to stand for another release.
 	Versions version.Range
 
@@ -103,6 +110,10 @@ type Core struct {
 	Verifier  *verify.Service
 	Recovery  *recovery.Service
 	Groups    *coordinator.Service
+
+	Remote          *remote.Service
+	RemoteCollector *remotegc.Collector
+	RemoteAdmin     *remoteadmin.Service
 
 	environment Environment
 	config      Config
@@ -196,6 +207,7 @@ func (c *Core) Start() error {
 		IsInMaintenance:       c.isInMaintenance,
 		IsNodeDown:            func(nodeID identity.NodeID) bool { return c.Agent.IsDownForMoves(nodeID) },
 		IsAppendSuspended:     c.isAppendSuspended,
+		NewTasks:              c.newTasks,
 		NewMachine:            c.newMachine,
 		GetAgreedTime:         c.Clock.GetAgreedTime,
 		SyncMetadata:          func(done func(error)) { c.Agent.SyncView(func(_ *metadata.View, err error) { done(err) }) },
@@ -237,29 +249,30 @@ func (c *Core) Start() error {
 		ScrubBytesPerSecond: config.ScrubBytesPerSecond,
 	})
 	c.Agent = cluster.NewAgent(cluster.Config{
-		BootID:            c.bootID,
-		Loop:              environment.Loop,
-		Scheduler:         environment.Scheduler,
-		Random:            environment.Random,
-		Logger:            environment.Logger,
-		Store:             c.Store,
-		Transport:         c.Transport,
-		Host:              c.Host,
-		Clock:             c.Clock,
-		Health:            c.Health,
-		Zone:              config.Zone,
-		Addresses:         config.AdvertisedAddresses,
-		Versions:          config.Versions,
-		JoinAddresses:     config.JoinAddresses,
-		ExpectedClusterID: config.ExpectedClusterID,
-		DeadNodeTimeout:   config.DeadNodeTimeout,
-		ListTransfers:     c.CatchUp.ListProgress,
-		ResetOffsets:      c.resetOffsets,
-		ListDamagedGroups: c.Repair.ListDamagedGroups,
-		OnView:            c.observeView,
-		OnSettings:        c.applySettings,
-		OnRetired:         c.handleRetirement,
-		OnFailure:         environment.OnFailure,
+		BootID:               c.bootID,
+		Loop:                 environment.Loop,
+		Scheduler:            environment.Scheduler,
+		Random:               environment.Random,
+		Logger:               environment.Logger,
+		Store:                c.Store,
+		Transport:            c.Transport,
+		Host:                 c.Host,
+		Clock:                c.Clock,
+		Health:               c.Health,
+		Zone:                 config.Zone,
+		Addresses:            config.AdvertisedAddresses,
+		Versions:             config.Versions,
+		JoinAddresses:        config.JoinAddresses,
+		ExpectedClusterID:    config.ExpectedClusterID,
+		DeadNodeTimeout:      config.DeadNodeTimeout,
+		ListTransfers:        c.CatchUp.ListProgress,
+		ResetOffsets:         c.resetOffsets,
+		ListDamagedGroups:    c.Repair.ListDamagedGroups,
+		DescribeRemoteHealth: c.describeRemoteHealth,
+		OnView:               c.observeView,
+		OnSettings:           c.applySettings,
+		OnRetired:            c.handleRetirement,
+		OnFailure:            environment.OnFailure,
 	})
 	c.Router = forward.NewRouter(forward.Config{
 		Loop:      environment.Loop,
@@ -292,6 +305,7 @@ func (c *Core) Start() error {
 		Host:   c.Host,
 		Agent:  c.Agent,
 	})
+	c.startRemoteStorage()
 	c.startUserPoll()
 	if err := c.Transport.Listen(); err != nil {
 		return err
@@ -309,8 +323,9 @@ func (c *Core) Stop() {
 	// Closing the service first keeps the cursors of transfers for the next process.
 	c.CatchUp.Close()
 	c.Host.Close()
-	// The machines are closed, so the reads for which these three wait fail at once.
+	// The machines are closed, so the reads for which these wait fail at once.
 	c.Router.Close()
+	c.stopRemoteStorage()
 	c.Verifier.Close()
 	c.Repair.Close()
 	c.Transport.Close()
@@ -351,6 +366,8 @@ func (c *Core) newPartitionMachine(assignment replica.Assignment, directory stri
 		Directory: directory,
 		GetPolicy: func() partition.Policy { return c.getPolicy(groupID) },
 		OnDamage:  func(fileName string) { c.Repair.ReportDamage(groupID, fileName) },
+
+		RemoteReader: c.newRemoteReader(groupID),
 	})
 }
 
@@ -373,6 +390,7 @@ func (c *Core) handleRetirement() {
 }
 
 func (c *Core) observeView(view *metadata.View) {
+	c.observeRemoteStore(view)
 	if view.Supports(version.CheckpointCopies) {
 		c.Store.EnableCheckpointCopies()
 	}

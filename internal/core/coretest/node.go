@@ -12,6 +12,7 @@ import (
 	"github.com/churnlog/churnlog/internal/core"
 	"github.com/churnlog/churnlog/internal/core/peer/network"
 	"github.com/churnlog/churnlog/internal/core/peer/network/networktest"
+	"github.com/churnlog/churnlog/internal/core/storage/objectstore"
 	"github.com/churnlog/churnlog/internal/core/storage/vfs/vfstest"
 )
 
@@ -39,6 +40,8 @@ type Node struct {
 	Config   core.Config
 	HostName string
 	FS       *vfstest.FS
+	// OpenObjectStore is that of core.Environment.
+	OpenObjectStore objectstore.Opener
 	// OnFailure receives the fatal error of a process, which is then killed. By
 	// default it fails the test.
 	OnFailure func(error)
@@ -99,12 +102,14 @@ func (n *Node) Start() {
 	}
 	var err error
 	n.Core, err = core.Open(core.Environment{
-		Scheduler: n.process,
-		Loop:      n.Loop,
-		Network:   n.Network,
-		FS:        n.FS,
-		Random:    cluster.Simulator.NewRandom(),
-		Logger:    n.newLogger(),
+		Scheduler:       n.process,
+		Loop:            n.Loop,
+		Network:         n.Network,
+		FS:              n.FS,
+		Random:          cluster.Simulator.NewRandom(),
+		Logger:          n.newLogger(),
+		OpenObjectStore: func(location objectstore.Location) (objectstore.Backend, error) { return n.OpenObjectStore(location) },
+
 		OnRetired: func() { n.IsRetired = true },
 		OnFailure: func(err error) {
 			n.OnFailure(err)

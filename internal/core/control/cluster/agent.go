@@ -64,6 +64,8 @@ type Config struct {
 
 	// ListDamagedGroups returns the groups whose local replicas await a repair.
 	ListDamagedGroups func() []identity.GroupID
+	// DescribeRemoteHealth, if set, returns this node's problems with remote storage.
+	DescribeRemoteHealth func() controller.RemoteHealth
 	// OnView receives each view that the node adopts.
 	OnView func(*metadata.View)
 	// OnSettings receives the cluster settings of the first view, and each change.

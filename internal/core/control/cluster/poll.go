@@ -50,6 +50,9 @@ func (a *Agent) describeHealth(lag *lagCheck) controller.NodeHealth {
 	health := controller.NewNodeHealth(a.GetNodeID(), groups, a.config.Clock.GetHealth())
 	health.RecoveringGroupIDs = &recoveringIDs
 	health.DamagedGroupIDs = a.config.ListDamagedGroups()
+	if a.config.DescribeRemoteHealth != nil {
+		health.Remote = a.config.DescribeRemoteHealth()
+	}
 	for _, assignment := range a.reconciler.assignments {
 		if a.config.Host.IsSoleLogTruncated(assignment.GroupID) || a.isSoleLogMissing(assignment.GroupID) {
 			health.TruncatedGroupIDs = append(health.TruncatedGroupIDs, assignment.GroupID)

@@ -168,6 +168,8 @@ func (r *Request) GetScope() (scope fence.Scope, needsTicket bool) {
 		return newScope("group", r.SetPreferredLeader.GroupID)
 	case r.ChangeSettings != nil:
 		return newScope("table", "settings")
+	case r.SetRemoteStore != nil:
+		return newScope("table", "remote store")
 	case r.ActivateVersion != nil:
 		return newScope("counter", "cluster version")
 	default:

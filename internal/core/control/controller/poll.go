@@ -76,6 +76,7 @@ type NodeHealth struct {
 	TruncatedGroupIDs []identity.GroupID `cbor:"61,keyasint,omitempty"`
 	// RecoveringGroupIDs is sorted. It is nil from a node that supports no cluster version above 2.
 	RecoveringGroupIDs *[]identity.GroupID `cbor:"62,keyasint,omitzero"`
+	Remote             RemoteHealth        `cbor:"63,keyasint,omitzero"`
 }
 
 // NewNodeHealth returns the answer of a node that leads groups.
@@ -185,6 +186,7 @@ func (c *Controller) summarizePoll(responses pollResponses, done func(Status, er
 	s.warnings = append(s.warnings, c.describeStalledTargets()...)
 	c.config.WorkQueue.Post(func() {
 		s.recordDamage(responses)
+		s.recordRemoteHealth(responses)
 		for nodeID, answer := range responses {
 			groups, _ := codec.Unmarshal[[]GroupHealth](answer.EncodedGroups) // a malformed answer claims no group
 			for _, group := range groups {

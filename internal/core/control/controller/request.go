@@ -30,6 +30,8 @@ type Request struct {
 	ActivateVersion    *metadata.ActivateVersion    `cbor:"36,keyasint,omitempty"`
 	CommitLineage      *metadata.CommitLineage      `cbor:"44,keyasint,omitempty"`
 	Recover            *Recover                     `cbor:"32,keyasint,omitempty"`
+	SetRemoteStore     *metadata.SetRemoteStore     `cbor:"60,keyasint,omitempty"`
+	AdvanceOwnerToken  *metadata.AdvanceOwnerToken  `cbor:"61,keyasint,omitempty"`
 
 	// Ticket is set by the node that submits the request.
 	Ticket fence.Ticket `cbor:"50,keyasint,omitzero"`
@@ -139,6 +141,8 @@ func (c *Controller) executeRequest(request Request, propose proposer, done func
 		proposeOperation(metadata.Operation{ChangeSettings: request.ChangeSettings, SetPreferredLeader: request.SetPreferredLeader})
 	case request.CreateUser != nil || request.DeleteUser != nil:
 		proposeOperation(metadata.Operation{CreateUser: request.CreateUser, DeleteUser: request.DeleteUser})
+	case request.SetRemoteStore != nil || request.AdvanceOwnerToken != nil:
+		proposeOperation(metadata.Operation{SetRemoteStore: request.SetRemoteStore, AdvanceOwnerToken: request.AdvanceOwnerToken})
 	case request.CommitLineage != nil:
 		proposeOperation(metadata.Operation{CommitLineage: request.CommitLineage})
 	case request.ActivateVersion != nil:

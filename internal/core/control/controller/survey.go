@@ -30,7 +30,7 @@ type survey struct {
 	awaitedNodes, withoutMajority, fullNodes, outOfSpace, resetting          findings
 	leaderless, underReplicated, reconfiguring, misplacedLeaders, unreported findings
 	unreachableNodes, unhealthyNodes, unconfirmedNodes, retiringNodes        findings
-	damagedReplicas, truncatedReplicas, belowMinQuorum                       findings
+	damagedReplicas, truncatedReplicas, belowMinQuorum, lostObjects          findings
 }
 
 type surveyedNode struct {
@@ -273,6 +273,7 @@ func (s *survey) evaluateConditions(status *Status, plan placement.Plan) {
 		s.describeOffsetResets(),
 		s.truncatedReplicas.describe("sole replicas that may have lost records to a restore or a damaged WAL (run `churnlog recover plan`)"),
 		s.damagedReplicas.describe("replicas with damaged segments (if no other replica repairs them, restore a backup or trim the damaged records)"),
+		s.lostObjects.describe("partitions with a missing or damaged object in remote storage"),
 		s.outOfSpace.describe("partitions that refuse appends for lack of disk space"),
 		s.belowMinQuorum.describe("partitions that refuse appends with acks=all (add nodes, or lower their topic's min.insync.replicas with a Kafka admin client)"),
 		s.underReplicated.describe("groups with too few live, caught-up voters"),

@@ -56,6 +56,8 @@ type Operation struct {
 	CommitLineage      *CommitLineage      `cbor:"44,keyasint,omitempty"`
 	Recover            *Recover            `cbor:"32,keyasint,omitempty"`
 	ResizeTopic        *ResizeTopic        `cbor:"100,keyasint,omitempty"`
+	SetRemoteStore     *SetRemoteStore     `cbor:"60,keyasint,omitempty"`
+	AdvanceOwnerToken  *AdvanceOwnerToken  `cbor:"61,keyasint,omitempty"`
 }
 
 func (o *Operation) apply(t *transaction) error {
@@ -102,6 +104,10 @@ func (o *Operation) apply(t *transaction) error {
 		return o.CreateCoordinators.apply(t)
 	case o.ActivateVersion != nil:
 		return o.ActivateVersion.apply(t)
+	case o.SetRemoteStore != nil:
+		return o.SetRemoteStore.apply(t)
+	case o.AdvanceOwnerToken != nil:
+		return o.AdvanceOwnerToken.apply(t)
 	default:
 		return fmt.Errorf("%w: operation has no known field", errcode.ErrInvalidArgument)
 	}

@@ -83,7 +83,8 @@ type TopicSettings struct {
 	// MinQuorumSize is Kafka's min.insync.replicas, or 0. It needs cluster version 3.
 	MinQuorumSize int `cbor:"5,keyasint,omitempty"`
 	// SegmentMillis is Kafka's segment.ms, or 0. It needs cluster version 3.
-	SegmentMillis int64 `cbor:"6,keyasint,omitempty"`
+	SegmentMillis int64          `cbor:"6,keyasint,omitempty"`
+	Remote        RemoteSettings `cbor:"60,keyasint,omitzero"`
 }
 
 // GetQuorumSize returns the number of replicas that have an acknowledged record.

@@ -30,6 +30,8 @@ type Settings struct {
 	DiskLimitPercent int `cbor:"4,keyasint"`
 	// Version is the View.Version that last changed the settings, or 0.
 	Version uint64 `cbor:"5,keyasint"`
+	// RemoteStore has a version of its own.
+	RemoteStore RemoteStore `cbor:"60,keyasint,omitzero"`
 }
 
 // DefaultSettings returns the settings of a new cluster.

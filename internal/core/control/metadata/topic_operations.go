@@ -92,6 +92,7 @@ type AlterTopic struct {
 	Placements    [][]identity.NodeID `cbor:"7,keyasint,omitempty"`
 	MinQuorumSize *int                `cbor:"20,keyasint,omitempty"`
 	SegmentMillis *int64              `cbor:"21,keyasint,omitempty"`
+	Remote        RemoteChange        `cbor:"60,keyasint,omitzero"`
 }
 
 // MergeSettings returns current with the changes of o.
@@ -103,6 +104,7 @@ func (o *AlterTopic) MergeSettings(current TopicSettings) TopicSettings {
 		MaxBatchBytes:  dereferenceOr(o.MaxBatchBytes, current.MaxBatchBytes),
 		MinQuorumSize:  dereferenceOr(o.MinQuorumSize, current.MinQuorumSize),
 		SegmentMillis:  dereferenceOr(o.SegmentMillis, current.SegmentMillis),
+		Remote:         o.Remote.MergeInto(current.Remote),
 	}
 }
 
@@ -119,6 +121,7 @@ func (v *View) ValidateAlteration(alteration *AlterTopic) (settings TopicSetting
 		ValidateTopicName(topic.Name),
 		v.validatePartitionCount(partitionCount, len(topic.Groups)),
 		v.validateSettings(settings, topic.Settings.ReplicaCount),
+		v.validateRemoteSettings(settings, topic.Settings.Remote),
 		v.validateMinQuorumSize(topic, settings.MinQuorumSize))
 }
 

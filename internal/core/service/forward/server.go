@@ -1,7 +1,6 @@
 package forward
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -13,7 +12,6 @@ import (
 	"github.com/churnlog/churnlog/internal/core/data/replica"
 	"github.com/churnlog/churnlog/internal/core/peer/network"
 	"github.com/churnlog/churnlog/internal/core/peer/transport"
-	"github.com/churnlog/churnlog/internal/core/storage/recordbatch"
 )
 
 const (
@@ -87,7 +85,7 @@ func (s *server) executeRead(request readRequest, done func([]readResult)) {
 		for index, query := range request.Queries {
 			result := &results[index]
 			if reader := s.describePartition(&reads[index], result); reader != nil && query.needsFiles(result) {
-				fileReads = append(fileReads, fileRead{reader, query, result})
+				fileReads = append(fileReads, fileRead{reader: reader, query: query, result: result})
 			}
 		}
 		switch {
@@ -96,7 +94,8 @@ func (s *server) executeRead(request readRequest, done func([]readResult)) {
 		case s.queuedReadCount >= maxQueuedReadCount:
 			done(refuseQueries(len(reads), errOverloaded))
 		default:
-			s.readFiles(fileReads, min(request.MaxBytes, MaxReadBytes), request.IsLimitStrict, func() { done(results) })
+			operation := &fileOperation{server: s, maxBytes: min(request.MaxBytes, MaxReadBytes), isLimitStrict: request.IsLimitStrict}
+			operation.start(fileReads, func() { done(results) })
 		}
 	})
 }
@@ -125,59 +124,4 @@ func (q Query) needsFiles(result *readResult) bool {
 
 func (q Query) needsBatches(result *readResult) bool {
 	return q.MaxBytes > 0 && result.StartOffset <= q.Offset && q.Offset < result.EndOffset
-}
-
-// fileRead is the part of a query that may block.
-type fileRead struct {
-	reader *partition.Reader
-	query  Query
-	result *readResult
-}
-
-// readFiles starts at a random element of reads, so that maxBytes starves no partition.
-func (s *server) readFiles(reads []fileRead, maxBytes int, isLimitStrict bool, done func()) {
-	firstIndex := s.config.Random.IntN(len(reads))
-	s.queuedReadCount++
-	s.readQueue.Post(func() {
-		totalBytes := 0
-		for step := range reads {
-			read := reads[(firstIndex+step)%len(reads)]
-			if reservedBytes := read.query.ReservedBytes; reservedBytes > 0 {
-				read.result.Err = encodeError(read.execute(0, true))
-				read.result.withholdBatchAbove(reservedBytes)
-				continue
-			}
-			read.result.Err = encodeError(read.execute(maxBytes-totalBytes, totalBytes == 0))
-			totalBytes += len(read.result.Batches)
-			if isLimitStrict {
-				read.result.withholdBatchAbove(maxBytes)
-			}
-		}
-		s.config.Loop.Post(func() {
-			s.queuedReadCount--
-			done()
-		})
-	})
-}
-
-func (r *readResult) withholdBatchAbove(maxBytes int) {
-	if len(r.Batches) > maxBytes {
-		r.Batches, r.WithheldBytes = nil, len(r.Batches)
-	}
-}
-
-func (r fileRead) execute(maxBytes int, allowOversizedBatch bool) (err error) {
-	query, result := r.query, r.result
-	if query.TimestampMillis != nil {
-		result.FoundOffset, result.FoundMillis, err = r.reader.FindOffsetByTime(*query.TimestampMillis)
-	}
-	if err == nil && query.needsBatches(result) {
-		maxBytes = max(min(maxBytes, query.MaxBytes), recordbatch.HeaderBytes)
-		result.Batches, err = r.reader.Read(nil, query.Offset, result.EndOffset, maxBytes, allowOversizedBatch)
-	}
-	if err != nil && !errors.Is(err, partition.ErrOffsetOutOfRange) {
-		// The replica has moved since the confirmation, or its file awaits repair.
-		return fmt.Errorf("%w: %w", errcode.ErrUnavailable, err)
-	}
-	return err
 }

@@ -15,6 +15,7 @@ import (
 //	CLUSTER_ID/topics/TOPIC_ID/PARTITION/END_OFFSET-BASE_OFFSET-DIGEST.segment
 //	CLUSTER_ID/marks/DEADLINE_UNIX_MILLIS
 //	CLUSTER_ID/owners/TOKEN
+//	CLUSTER_ID/probes/NODE_ID
 //
 // Offsets and times have 20 decimal digits, so their keys sort by value. Tokens and digests are hexadecimal.
 const (
@@ -80,3 +81,6 @@ func FormatMarksPrefix(clusterID identity.ClusterID) string { return clusterID.S
 
 // FormatOwnersPrefix returns the prefix of a cluster's owner tokens.
 func FormatOwnersPrefix(clusterID identity.ClusterID) string { return clusterID.String() + "/owners/" }
+
+// FormatProbesPrefix returns the prefix of the objects with which a cluster's nodes briefly test their permissions.
+func FormatProbesPrefix(clusterID identity.ClusterID) string { return clusterID.String() + "/probes/" }

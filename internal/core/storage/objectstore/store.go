@@ -121,6 +121,12 @@ func (s *Session) VisitObjects(prefix string, visit func(ObjectInfo)) error {
 	}
 }
 
+// ListKeys returns the keys that have prefix, in order.
+func (s *Session) ListKeys(prefix string) (keys []string, err error) {
+	err = s.VisitObjects(prefix, func(object ObjectInfo) { keys = append(keys, object.Key) })
+	return keys, err
+}
+
 // DeleteObjects deletes any number of objects.
 func (s *Session) DeleteObjects(keys []string) error {
 	for ; len(keys) > 0; s.progress.Add(1) {

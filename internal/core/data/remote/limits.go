@@ -1,0 +1,34 @@
+package remote
+
+import (
+	"cmp"
+	"time"
+)
+
+// maxRollBytesDivisor bounds how far Limits.MaxActiveBytes lowers Limits.RollBytes, and with it the number of objects.
+const maxRollBytesDivisor = 128
+
+// Limits are the sizes and intervals of a Service. Zero selects the default of each. A simulation
+// lowers them to reach every path with little data.
+type Limits struct {
+	// An active segment rolls once it has both RollBytes (8 MiB) and an age of RollAge (1 minute).
+	RollBytes int64
+	RollAge   time.Duration
+	// MaxActiveBytes (1 GiB) is the size of a node's active segments above which they roll at less than RollBytes.
+	MaxActiveBytes int64
+	// MaxSegmentCount (100,000) stops the uploads of a partition, because every checkpoint lists its remote segments.
+	MaxSegmentCount int
+	// ChunkBytes (1 MiB) is the unit of file reads, ranged requests and the cache.
+	ChunkBytes int64
+	// CacheBytes is chunkcache.Config.CapacityBytes.
+	CacheBytes int64
+	// AuditInterval (24 hours) is how often a leader compares its segments with a listing.
+	AuditInterval time.Duration
+}
+
+func (l Limits) applyDefaults() Limits {
+	l.RollBytes, l.RollAge = cmp.Or(l.RollBytes, 8<<20), cmp.Or(l.RollAge, time.Minute)
+	l.MaxActiveBytes, l.MaxSegmentCount = cmp.Or(l.MaxActiveBytes, 1<<30), cmp.Or(l.MaxSegmentCount, 100_000)
+	l.ChunkBytes, l.AuditInterval = cmp.Or(l.ChunkBytes, 1<<20), cmp.Or(l.AuditInterval, 24*time.Hour)
+	return l
+}

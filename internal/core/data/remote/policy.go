@@ -1,0 +1,67 @@
+package remote
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/core/data/partition"
+	"github.com/churnlog/churnlog/internal/core/storage/objectstore"
+	"github.com/churnlog/churnlog/internal/core/storage/segment"
+)
+
+// Unlimited is the value of a local retention limit that makes no segment due.
+const Unlimited = -1
+
+// Policy holds the settings of a partition whose topic has remote storage.
+type Policy struct {
+	Partition objectstore.PartitionID
+	// Name is the topic and the partition, for messages.
+	Name     string
+	IsPaused bool
+	// A rolled segment is due for its upload LocalRetentionMillis after its last append,
+	// or once the later local segments have LocalRetentionBytes.
+	LocalRetentionMillis, LocalRetentionBytes int64
+}
+
+// listDueSegments yields the oldest local segments that exceed the local retention. now is the cluster time, or zero.
+func (p *Policy) listDueSegments(machine *partition.Machine, now time.Time) iter.Seq[segment.Segment] {
+	return func(yield func(segment.Segment) bool) {
+		laterBytes, stableOffset := machine.SizeBytes(), machine.GetLastStableOffset()
+		for local := range machine.ListSegments(machine.GetLocalStartOffset()) {
+			laterBytes -= local.FileBytes
+			exceedsBytes := p.LocalRetentionBytes != Unlimited && laterBytes >= p.LocalRetentionBytes
+			exceedsTime := p.LocalRetentionMillis != Unlimited && hasAge(local.LastAppendMillis, p.LocalRetentionMillis, now)
+			if !local.IsRolled || local.EndOffset > stableOffset || !exceedsBytes && !exceedsTime || !yield(local) {
+				return
+			}
+		}
+	}
+}
+
+// needsRoll reports whether the active segment should end, so that it can become due.
+func (p *Policy) needsRoll(active segment.Segment, rollBytes int64, rollAge time.Duration, now time.Time) bool {
+	exceedsBytes := p.LocalRetentionBytes != Unlimited && active.FileBytes >= p.LocalRetentionBytes
+	exceedsTime := p.LocalRetentionMillis != Unlimited && hasAge(active.FirstAppendMillis, min(p.LocalRetentionMillis, rollAge.Milliseconds()), now)
+	return !p.IsPaused && active.FileBytes >= rollBytes && (exceedsBytes || exceedsTime)
+}
+
+// hasAge is false for statemachine.UnknownMillis.
+func hasAge(appendMillis, ageMillis int64, now time.Time) bool {
+	return !now.IsZero() && appendMillis <= now.UnixMilli()-ageMillis
+}
+
+// chooseRollBytes returns the size from which active segments roll. That is limits.RollBytes, unless the active
+// segments of the node exceed limits.MaxActiveBytes. It is then the size to which the largest ones must
+// shrink for all to fit, so that the fewest and largest objects result. It sorts activeSizes.
+func chooseRollBytes(activeSizes []int64, limits *Limits) int64 {
+	slices.Sort(activeSizes)
+	remainingBytes := limits.MaxActiveBytes
+	for index, sizeBytes := range activeSizes {
+		if shareBytes := remainingBytes / int64(len(activeSizes)-index); sizeBytes > shareBytes {
+			return min(max(shareBytes, limits.RollBytes/maxRollBytesDivisor), limits.RollBytes)
+		}
+		remainingBytes -= sizeBytes
+	}
+	return limits.RollBytes
+}

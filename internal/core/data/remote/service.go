@@ -1,0 +1,215 @@
+// Package remote keeps the old segments of partitions in an object store.
+//
+// A leader uploads a segment, reads it back, and then proposes the command that makes
+// it remote on all replicas. Until that commits, the segment is local as on any topic.
+// Reads of remote segments go through a cache that never blocks. Nothing else waits
+// for the store: not appends, elections, moves or starts.
+//
+// Unless a method says otherwise it runs on the event loop.
+package remote
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/base/errcode"
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/base/sched"
+	"github.com/churnlog/churnlog/internal/core/data/partition"
+	"github.com/churnlog/churnlog/internal/core/data/replica"
+	"github.com/churnlog/churnlog/internal/core/storage/chunkcache"
+	"github.com/churnlog/churnlog/internal/core/storage/objectstore"
+	"github.com/churnlog/churnlog/internal/core/storage/segment"
+)
+
+const (
+	pollInterval = time.Second
+	// appendRatePollCount is the time constant of the average append rate.
+	appendRatePollCount = 10
+	// RequestProgressTimeout is objectstore.PoolConfig.ProgressTimeout for all requests but uploads.
+	RequestProgressTimeout = 10 * time.Second
+	maxRunningReadCount    = 32
+	maxRunningAuditCount   = 4
+)
+
+var errNoStore = fmt.Errorf("this node knows no object store: %w", errcode.ErrUnavailable)
+
+// Replicas is the part of replica.Host that a Service uses.
+type Replicas interface {
+	ListStatuses() []replica.Status
+	ObserveTransfer(exceedsReservation bool) (delaysAppends bool)
+}
+
+// Config holds the dependencies of a Service.
+type Config struct {
+	Loop      sched.Queue
+	Scheduler sched.Scheduler
+	Logger    *slog.Logger
+	Replicas  Replicas
+	OpenStore objectstore.Opener
+	// GetPolicy reports false for a group without remote storage.
+	GetPolicy func(identity.GroupID) (policy Policy, isEnabled bool)
+	// GetAgreedTime returns the cluster time, or zero.
+	GetAgreedTime func() time.Time
+	Limits        Limits
+}
+
+// Service serves all partitions of one node. Without a store it has no queue and no timer.
+type Service struct {
+	config                          Config
+	readPool, auditPool, uploadPool *objectstore.Pool
+	checkPool                       *objectstore.Pool
+	cache                           *chunkcache.Cache
+	uploader                        uploader
+
+	// check is nil, and the remaining fields are zero, until SetStore.
+	check     *storeCheck
+	clusterID identity.ClusterID
+	pollTimer sched.Timer
+	// partitions has the replicas with remote storage as of the last poll. sortedPartitions has them by GroupID.
+	partitions       map[identity.GroupID]*partitionState
+	sortedPartitions []*partitionState
+	rollBytes        int64
+	stats            Stats
+}
+
+// partitionState belongs to one machine. None of it is needed for safety.
+type partitionState struct {
+	groupID      identity.GroupID
+	machine      *partition.Machine
+	policy       Policy
+	isLeader     bool
+	appliedBytes int64
+	failure      uploadFailure
+	audit        audit
+}
+
+// NewService returns a Service without a store.
+func NewService(config Config) *Service {
+	config.Limits = config.Limits.applyDefaults()
+	newPool := func(name string, maxRunningCount int, progressTimeout time.Duration) *objectstore.Pool {
+		return objectstore.NewPool(objectstore.PoolConfig{
+			Scheduler: config.Scheduler, Loop: config.Loop, Name: name, MaxRunningCount: maxRunningCount, ProgressTimeout: progressTimeout,
+		})
+	}
+	s := &Service{
+		config:     config,
+		readPool:   newPool("remote-reads", maxRunningReadCount, RequestProgressTimeout),
+		auditPool:  newPool("remote-audits", maxRunningAuditCount, RequestProgressTimeout),
+		uploadPool: newPool("remote-uploads", maxRunningUploadCount, uploadProgressTimeout),
+		checkPool:  newPool("remote-checks", 1, RequestProgressTimeout),
+	}
+	s.cache = chunkcache.New(chunkcache.Config{
+		Loop: config.Loop, LoadRange: s.loadRange, ChunkBytes: config.Limits.ChunkBytes, CapacityBytes: config.Limits.CacheBytes,
+	})
+	s.uploader = uploader{loop: config.Loop, pool: s.uploadPool, chunkBytes: config.Limits.ChunkBytes, observeTransfer: config.Replicas.ObserveTransfer}
+	return s
+}
+
+// Close ends all requests.
+func (s *Service) Close() {
+	if s.pollTimer != nil {
+		s.pollTimer.Stop()
+	}
+	s.cache.Close()
+	for _, pool := range []*objectstore.Pool{s.readPool, s.auditPool, s.uploadPool, s.checkPool} {
+		pool.Close()
+	}
+}
+
+// SetStore passes on the store of the cluster clusterID. It may repeat the current one.
+func (s *Service) SetStore(clusterID identity.ClusterID, location objectstore.Location, storeID identity.Token) {
+	if store := s.GetStore(); store != nil && store.Location == location && store.ID == storeID && s.clusterID == clusterID {
+		return
+	}
+	s.clusterID, s.check = clusterID, &storeCheck{
+		store: objectstore.NewStore(s.config.OpenStore, location, storeID),
+		pool:  s.checkPool, clock: s.config.Loop, logger: s.config.Logger, err: errStoreUnchecked,
+	}
+	if s.pollTimer == nil {
+		s.pollTimer = sched.RepeatAligned(s.config.Loop, pollInterval, s.poll)
+	}
+}
+
+// GetStore returns the store of the last SetStore, or nil.
+func (s *Service) GetStore() *objectstore.Store {
+	if s.check == nil {
+		return nil
+	}
+	return s.check.store
+}
+
+// NewReader returns the source of the remote segments of a partition.
+func (s *Service) NewReader(groupID identity.GroupID, partitionID objectstore.PartitionID) segment.RemoteReader {
+	return &segmentReader{cache: s.cache, partition: partitionID, onSuspect: func(suspect segment.Segment) {
+		s.config.Loop.Post(func() {
+			if state := s.partitions[groupID]; state != nil {
+				state.audit.addSuspect(suspect)
+			}
+		})
+	}}
+}
+
+func (s *Service) loadRange(key string, position int64, destination []byte, done func(error)) {
+	check := s.check
+	if check == nil {
+		s.config.Loop.Post(func() { done(errNoStore) })
+		return
+	}
+	read := func(session *objectstore.Session) error { return session.ReadRange(key, position, destination) }
+	s.readPool.Run(context.Background(), check.store, read, func(err error) {
+		if err != nil {
+			s.stats.FailedReadCount++
+			check.requestCheck()
+		}
+		done(err)
+	})
+}
+
+func (s *Service) poll() {
+	s.check.poll()
+	s.updatePartitions()
+	now, agreedTime := s.config.Loop.Now(), s.config.GetAgreedTime()
+	activeSizes := make([]int64, 0, len(s.sortedPartitions))
+	s.stats.Usage = Usage{}
+	for _, state := range s.sortedPartitions {
+		active, _ := state.machine.GetActiveSegment()
+		activeSizes = append(activeSizes, active.FileBytes)
+		s.stats.addPartition(state, agreedTime)
+		state.audit.scheduleListing(state.groupID, s.config.Limits.AuditInterval, state.isLeader, agreedTime)
+		if s.check.err == nil {
+			state.audit.poll(s.auditPool, s.check.store, now, func(err error) {
+				s.config.Logger.Error("an object of remote storage is lost", "partition", state.policy.Name, "error", err)
+			})
+		}
+	}
+	s.rollBytes = chooseRollBytes(activeSizes, &s.config.Limits)
+}
+
+func (s *Service) updatePartitions() {
+	previous, appendedBytes := s.partitions, int64(0)
+	s.partitions, s.sortedPartitions = make(map[identity.GroupID]*partitionState, len(previous)), nil
+	for _, status := range s.config.Replicas.ListStatuses() {
+		machine, isPartition := status.Machine.(*partition.Machine)
+		policy, isEnabled := s.config.GetPolicy(status.GroupID)
+		if !isPartition || !isEnabled || status.IsSealed {
+			continue
+		}
+		state := previous[status.GroupID]
+		if state == nil || state.machine != machine {
+			state = &partitionState{groupID: status.GroupID, machine: machine, appliedBytes: status.AppliedBytes}
+			state.audit = audit{partition: policy.Partition, reader: machine.Reader}
+		}
+		if status.IsServing {
+			appendedBytes += status.AppliedBytes - state.appliedBytes
+		} else {
+			state.failure = uploadFailure{}
+		}
+		state.policy, state.isLeader, state.appliedBytes = policy, status.IsServing, status.AppliedBytes
+		s.partitions[status.GroupID], s.sortedPartitions = state, append(s.sortedPartitions, state)
+	}
+	averageRate := &s.uploader.appendBytesPerSecond
+	*averageRate += (float64(appendedBytes)/pollInterval.Seconds() - *averageRate) / appendRatePollCount
+}
