@@ -29,7 +29,7 @@ func newTopicCreateCommand() *cobra.Command {
 		Short: "Create a topic and wait until every partition has a leader",
 		Long: `Create a topic and wait until every partition has a leader.
 
-By default a topic has 3 replicas, or one per active node in a smaller cluster, keeps
+By default a topic has 3 replicas, or one per node until three have joined, keeps
 every record, and accepts record batches of up to 1 MiB.`,
 		Example: `  churnlog topic create events --partitions 400 --replicas 5
   churnlog topic create metrics --partitions 12 --retention-time 7d --retention-bytes 10GiB`,

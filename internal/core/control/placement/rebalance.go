@@ -3,6 +3,7 @@ package placement
 import (
 	"slices"
 
+	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 )
 
@@ -116,7 +117,9 @@ func (p *planner) offerDonations(choice *selection[donation], donor, receiver *n
 	}
 	isExhausted := true
 	sampleGroups(donor, len(receiver.groups)+receiver.index, func(g *group) bool {
-		if !g.isMovable && !g.canRetarget(donor) || !g.keepsSpread(donor, z) {
+		// A new controller leader would measure every downtime and load again.
+		isControllerLeader := g.row.ID == identity.ControllerGroupID && g.leader == donor
+		if !g.isMovable && !g.canRetarget(donor) || !g.keepsSpread(donor, z) || isControllerLeader {
 			return false
 		}
 		isExhausted = false

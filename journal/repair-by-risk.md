@@ -1,0 +1,54 @@
+# Repair by risk, and a default replica count that grows
+
+**Problem.** Nine nodes in three zones held 400 partitions x 3. One was killed every 20 s, and an empty node joined under a new name. After six
+losses, 89 and 208 partitions had no copy in two runs, because every repair waited five minutes.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| A short `--dead-node-timeout` | Survives the series, but every reboot copies a whole node, also for groups of five. |
+| Copy early, and promote the learner only after the timeout | The next loss still stops the group: a learner has no vote. |
+| Repair every group at risk after 10 s | A small group finishes in milliseconds, so a rolling restart with 10 s per node would change every voter. |
+| **The same, unless the node is expected back** | Chosen. |
+
+A node is expected back if it announced its exit, if no running process has ever heard of it (soft state does not survive a restart of all nodes),
+or if it was down during an outage. A spot instance also gets SIGTERM, so a join into its zone overrides that. One join replaces one node, or a single
+join would end the delay for a whole outage.
+
+## What failed first
+
+| Attempt | Symptom | Fix |
+| --- | --- | --- |
+| Read the exit announcement at each plan | A returning node's new presence arrives before it is live. For that moment it had been down for 20 s without notice. | The controller latches the evidence. |
+| Any join within 3 s before the loss is a replacement | The nodes of a new cluster replaced each other. | The lost node must not have reported since the join. |
+| A `delayed` node is lost too | A node that joins with 2 s of delay never kept a replica. | It still votes, so it waits for the timeout. |
+| Balance may move the controller leader's own replica | With real processes, in 2 of 6 runs, the refill of the replacement changed the leader, and the new one knew of no replacement. | That replica is never donated. |
+
+Groups of five tolerate a lost node, so lost nodes would accumulate until they count as an outage, which delays all repair. Several lost nodes are therefore
+dead from a sixth of the cluster.
+
+## Rates
+
+Nine losses in the simulator, every other one the controller leader, with 24 partitions of 3 and of 5 replicas (`TestDefaultsSurviveASeriesOfLosses`).
+
+| Power losses, three seeds each | Survived | Lost a quorum |
+| --- | --- | --- |
+| 9 nodes, each replaced at once | One per 5 s | One per 4 s |
+| 18 nodes, none replaced | One per 12 s | One per 11 s |
+
+Both replica counts gave the same limits.
+
+With real processes and the load above, the cluster was fully replicated before each of six losses. No send failed, and all 24,674 records were read back.
+The data was small. The time to copy a node's data adds to each interval.
+
+**Limits.** Machines that exit in order, one after another, and get no replacement look like a rolling restart, and keep the five minutes. A change of the
+controller leader within 3 s of a replacement's join loses that evidence.
+
+## The default replica count
+
+A topic that was created on one node kept one replica. It now follows the number of nodes up to 3. Two replicas tolerate no failure, but they survive the
+loss of a disk, and the internal groups already do the same. Growth that is final at two would refuse the usual replacement of a single machine (add one,
+remove the other), so the count may return to its first value until it has reached 3.
+
+Topics of earlier releases are left alone: their rows do not say whether a count of 1 was chosen, and growing one that was would triple its disk usage.
