@@ -55,7 +55,7 @@ func (f *fileSet) deleteFiles(trimOffset int64, durable *durableLayout, keptName
 		return nil
 	}
 	f.discardTails(trimOffset, durable)
-	f.store.descriptors.closeObsolete()
+	f.store.descriptors.closeObsolete(f)
 	return f.deleteMatchingFiles(func(name string) bool {
 		if key, isSegment := parseFileName(name); isSegment {
 			return key.baseOffset < trimOffset || durable != nil && durable.isObsolete(key)

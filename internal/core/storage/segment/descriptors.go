@@ -2,6 +2,7 @@ package segment
 
 import (
 	"container/list"
+	"slices"
 	"sync"
 	"time"
 
@@ -10,9 +11,8 @@ import (
 )
 
 const (
-	// maxCachedDescriptors bounds the descriptors that no operation is using. Each
-	// running read, write or sync holds one more.
-	maxCachedDescriptors = 512
+	// defaultMaxOpenFileCount is the default of Config.MaxOpenFileCount.
+	defaultMaxOpenFileCount = 512
 	// An unused descriptor is closed after one to two times descriptorIdleTimeout.
 	descriptorIdleTimeout = 5 * time.Second
 	// unsyncedIdleTimeout replaces it for a file with unsynced writes. A checkpoint usually comes earlier.
@@ -47,14 +47,14 @@ type descriptorCache struct {
 
 	mutex             sync.Mutex
 	order             list.List // of cachedDescriptor, least recently used first
-	elements          map[fileID]*list.Element
+	elements          map[*fileSet][]*list.Element
 	isExpiryScheduled bool
 	takenCount        int       // calls of take without their put
 	returned          sync.Cond // takenCount has decreased
 }
 
 func newDescriptorCache(queue sched.Queue, maxOpenCount int) *descriptorCache {
-	c := &descriptorCache{queue: queue, maxOpenCount: maxOpenCount, elements: make(map[fileID]*list.Element)}
+	c := &descriptorCache{queue: queue, maxOpenCount: maxOpenCount, elements: make(map[*fileSet][]*list.Element)}
 	c.returned.L = &c.mutex
 	return c
 }
@@ -82,7 +82,7 @@ func (c *descriptorCache) reserve(id fileID) (file, evicted vfs.File) {
 		c.returned.Wait()
 	}
 	c.takenCount++
-	if element := c.elements[id]; element != nil {
+	if element := c.findLocked(id); element != nil {
 		return c.removeLocked(element), nil
 	}
 	if c.order.Len()+c.takenCount > c.maxOpenCount {
@@ -103,24 +103,40 @@ func (c *descriptorCache) insert(id fileID, file vfs.File) (evicted vfs.File) {
 	defer c.mutex.Unlock()
 	c.takenCount--
 	c.returned.Signal()
-	if file == nil || c.elements[id] != nil {
+	if file == nil || c.findLocked(id) != nil {
 		return file
 	}
 	if id.isObsolete() {
 		id.files.recordClose(id.key)
 		return file
 	}
-	c.elements[id] = c.order.PushBack(cachedDescriptor{id: id, file: file, usedAt: c.queue.Now()})
+	c.elements[id.files] = append(c.elements[id.files], c.order.PushBack(cachedDescriptor{id: id, file: file, usedAt: c.queue.Now()}))
 	c.scheduleExpiryLocked()
-	if c.order.Len() > maxCachedDescriptors {
-		return c.evictLocked(c.order.Front())
+	return nil
+}
+
+func (c *descriptorCache) findLocked(id fileID) *list.Element {
+	for _, element := range slices.Backward(c.elements[id.files]) {
+		if element.Value.(cachedDescriptor).id == id {
+			return element
+		}
 	}
 	return nil
 }
 
-// closeObsolete closes the descriptors of deleted files, and of closed logs.
-func (c *descriptorCache) closeObsolete() {
-	c.closeMatching(func(cached cachedDescriptor) bool { return cached.id.isObsolete() })
+// closeObsolete closes the descriptors of the deleted files of files, or all if that is closed.
+func (c *descriptorCache) closeObsolete(files *fileSet) {
+	var evicted []vfs.File
+	c.mutex.Lock()
+	for _, element := range slices.Clone(c.elements[files]) {
+		if element.Value.(cachedDescriptor).id.isObsolete() {
+			evicted = append(evicted, c.evictLocked(element))
+		}
+	}
+	c.mutex.Unlock()
+	for _, file := range evicted {
+		closeDescriptor(file)
+	}
 }
 
 func (c *descriptorCache) closeIdle() {
@@ -167,7 +183,11 @@ func (c *descriptorCache) evictLocked(element *list.Element) vfs.File {
 
 func (c *descriptorCache) removeLocked(element *list.Element) vfs.File {
 	cached := c.order.Remove(element).(cachedDescriptor)
-	delete(c.elements, cached.id)
+	files := cached.id.files
+	c.elements[files] = slices.DeleteFunc(c.elements[files], func(other *list.Element) bool { return other == element })
+	if len(c.elements[files]) == 0 {
+		delete(c.elements, files)
+	}
 	return cached.file
 }
 

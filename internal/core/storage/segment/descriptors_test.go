@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -37,7 +38,7 @@ func TestSyncDetectsAWritebackThatFailedWhileTheFileWasClosed(t *testing.T) {
 	for name, closeFile := range map[string]func(*fixture){
 		"idle": func(f *fixture) { f.simulator.RunFor(2 * unsyncedIdleTimeout) },
 		"evicted": func(f *fixture) {
-			for index := range maxCachedDescriptors {
+			for index := range defaultMaxOpenFileCount {
 				f.store.NewLog(fmt.Sprintf("/log-%d", index)).Append(encodeBatch(1), 1, 0)
 			}
 			f.waitUntilUnbuffered(t)
@@ -73,4 +74,21 @@ func TestCachedDescriptorDoesNotHideADeletedFile(t *testing.T) {
 		useFile(f.log)
 		require.Positive(t, f.store.GetStats().CorruptionCount, name)
 	}
+}
+
+func TestEveryBusyLogKeepsItsDescriptorWithinTheLimit(t *testing.T) {
+	const logCount = 2 * defaultMaxOpenFileCount
+	f := newFixture()
+	f.store.descriptors.maxOpenCount = logCount
+	logs := make([]*Log, logCount)
+	for index := range logs {
+		logs[index] = f.store.NewLog(fmt.Sprintf("/log-%d", index))
+		logs[index].Append(encodeBatch(1), 1, 0)
+	}
+	f.waitUntilUnbuffered(t)
+	require.Equal(t, logCount, f.fileSystem.CountOpenFiles())
+
+	logs[0].Close()
+	f.simulator.RunFor(time.Millisecond)
+	require.Equal(t, logCount-1, f.fileSystem.CountOpenFiles())
 }

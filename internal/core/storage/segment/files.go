@@ -138,7 +138,7 @@ func (f *fileSet) close() {
 func (f *fileSet) finishClose() {
 	f.writeMutex.Lock()
 	defer f.writeMutex.Unlock()
-	f.store.descriptors.closeObsolete()
+	f.store.descriptors.closeObsolete(f)
 }
 
 func (f *fileSet) isOpen() bool { return !f.isClosed.Load() && !f.store.isClosed.Load() }

@@ -12,7 +12,6 @@ package segment
 import (
 	"cmp"
 	"log/slog"
-	"math"
 	"sync"
 	"sync/atomic"
 
@@ -36,7 +35,8 @@ type Config struct {
 	// bytes stay readable in memory, and every later flush repeats it.
 	OnNoSpace func()
 	Logger    *slog.Logger
-	// MaxOpenFileCount, unless 0, bounds the descriptors, whether cached or in use. Further operations wait.
+	// MaxOpenFileCount bounds the descriptors, whether cached or in use. Further operations wait. The default
+	// is 512. With fewer than the busy logs, each write opens its file and each sync reads it back.
 	MaxOpenFileCount int
 }
 
@@ -81,7 +81,7 @@ type Store struct {
 // NewStore returns a Store without logs. It runs no task while all logs are idle.
 func NewStore(config Config) *Store {
 	config.ReadQueue = cmp.Or[sched.ReadQueue](config.ReadQueue, config.FileQueue)
-	store := &Store{config: config, descriptors: newDescriptorCache(config.FileQueue, cmp.Or(config.MaxOpenFileCount, math.MaxInt))}
+	store := &Store{config: config, descriptors: newDescriptorCache(config.FileQueue, cmp.Or(config.MaxOpenFileCount, defaultMaxOpenFileCount))}
 	store.directReads = newReadSemaphore(maxDirectReadCount)
 	store.timeSearches = newReadSemaphore(maxTimeSearchCount)
 	store.indexScans = newReadSemaphore(1)
@@ -109,5 +109,5 @@ func (s *Store) GetStats() Stats {
 // Close stops the background writes and closes every descriptor. It syncs nothing.
 func (s *Store) Close() {
 	s.isClosed.Store(true)
-	s.descriptors.closeObsolete()
+	s.descriptors.closeMatching(func(cachedDescriptor) bool { return true })
 }

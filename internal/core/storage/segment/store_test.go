@@ -82,7 +82,7 @@ func TestManyLogsStayWithinNodeBounds(t *testing.T) {
 		}
 		require.True(t, f.store.getUsage().exceedsLimits(2*limitMarginBytes), "only the excess is flushed early")
 	}
-	require.Equal(t, maxCachedDescriptors, f.fileSystem.CountOpenFiles())
+	require.Equal(t, defaultMaxOpenFileCount, f.fileSystem.CountOpenFiles())
 	f.store.Close()
 	f.simulator.RunFor(time.Second)
 	require.Zero(t, f.fileSystem.CountOpenFiles())
