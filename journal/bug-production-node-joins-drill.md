@@ -15,6 +15,8 @@ copy. It holds one for 3 s, and refuses such copies while they are a majority. I
 **What remains.** Snapshots whose originals have not restarted since, and copies that start over 3 s apart, still pass as reboots or single restores.
 A snapshot of an idle node equals its original, which must restart on a new address by itself. Binding a directory to its machine would break that,
 and was rejected by reasoning. `fork` excludes all these cases.
+A confirmation for every controller majority that reboots onto new addresses was rejected too. Each node that kept running would refuse that majority until its own restart,
+which turns an ordinary rescheduling of two machines into an outage.
 
 **Test.** `TestProductionNodeJoinsOldCopiesOfAMajorityOnlyAfterItsRestart` finds two links without the fix.
 `TestProductionNodeJoinsNoDrillOfSnapshots` is an expected failure. The tester's reproduction held in 3 of 3 runs.

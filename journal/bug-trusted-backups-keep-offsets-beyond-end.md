@@ -6,14 +6,14 @@
 
 **Cause.** The recovery took the two disks for rebooted ones. It trusted them, and only a new generation resets offsets.
 
-**Fix.** Partial. Disks that [lack a known term](bug-trusted-backups-leave-stale-leader.md) now start a generation. The bug is open if the leader
-has not changed since the backup, or if no running node remembers it. It also remains if every voter is restored, because they then resume without a command.
+**Fix.** Disks that [lack a known term](bug-trusted-backups-leave-stale-leader.md) start a generation. So do disks whose logs all end before an offset that a
+consumer group has committed. Each replica of a shard adds its highest offset per partition to the survey. Asking the coordinators would not work: after a power loss they have no leader either.
+
+**Still open**, without a test, if every voter is restored, because they then resume without a command. The same holds if the shard's surviving replicas are as old as the partition's.
 
 **Rejected by reasoning.** Never trusting a partition's disks would copy replicas and evict consumers after each ordinary power loss with a missing node.
 
-**Left to try.** Compare the end of each trusted log with the groups' committed offsets.
+**Cost.** A client that commits an offset beyond the end makes `trust-disk` refuse that partition. `recover apply` then keeps its best log.
 
-**Cost.** That of the linked fix.
-
-**Test.** `TestRecoveryRestartsAMajorityThatLacksAKnownTerm` fails without the fix, with offset 2 instead of 1.
-`TestRecoveryRestartsAMajorityThatWasRestoredWithinOneTerm` is an expected failure.
+**Test.** `TestRecoveryRestartsAMajorityThatLacksAKnownTerm` fails without the first part, with offset 2 instead of 1.
+`TestRecoveryRestartsAMajorityThatWasRestoredWithinOneTerm` fails without the second.

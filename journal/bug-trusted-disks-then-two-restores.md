@@ -16,7 +16,8 @@ of that file counts as no record. The next start deletes the file, so that a res
 | Use the change time | `chown -R`, as at the start of a container, would void every record. |
 
 **Still open** for a restored volume snapshot, and on a file system without birth times. All that the four nodes can read then equals the run in which the fifth never
-returned, where they must elect a leader. Deleting the file `shutdown` after such a restore avoids it.
+returned, where they must elect a leader. Deleting the file `shutdown` after such a restore avoids it. No confirmation can be required at that start for the same reason,
+so `recover trust-disk` requires one: `--yes` acknowledges that earlier snapshots become unsafe.
 
 **Cost.** A data directory that is copied to another volume during a shutdown starts as after a power loss.
 

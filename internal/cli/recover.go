@@ -16,6 +16,8 @@ import (
 const trustDiskRisk = `Risk: nothing is lost if the reachable nodes only rebooted. If one of their disks was
 restored from a backup or an image, or lost synced writes, then acknowledged records and
 metadata that only the missing nodes still have are lost for good, and offsets are reused.
+The same can happen later, if volume snapshots from before this command are restored while
+a missing node returns. Discard those snapshots, or delete their file "shutdown".
 `
 
 func newRecoverCommand() *cobra.Command {
@@ -38,15 +40,20 @@ Starting the missing nodes is always safer.
 ` + trustDiskRisk + `
 The exit status is 1 if a group has lost its majority, which needs "recover apply".`,
 		Example: `  churnlog recover trust-disk --dry-run
-  churnlog recover trust-disk
+  churnlog recover trust-disk --yes
   churnlog status --wait-for available
   churnlog node remove host-3 --wait`,
 		Args: requireArguments(),
 	}
 	var request admin.TrustDiskRequest
 	command.Flags().BoolVar(&request.IsDryRun, "dry-run", false, "show the groups and nodes, and change nothing")
+	isConfirmed := command.Flags().Bool("yes", false, "confirm that no reachable disk was restored, and that no earlier snapshot will be")
 	options := addClientFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		if !request.IsDryRun && !*isConfirmed {
+			command.PrintErr(trustDiskRisk)
+			return newUsageError("trusting an old disk loses records; review --dry-run, and add --yes to confirm")
+		}
 		result, err := callCluster(command, options, func(ctx context.Context, client *admin.Client) (admin.TrustDiskResult, error) {
 			return client.TrustDisks(ctx, request)
 		})
@@ -86,7 +93,7 @@ func formatTrustResult(result admin.TrustDiskResult) string {
 	case trustedCount == 0:
 		summary = "Nothing was changed.\n"
 	case result.IsDryRun:
-		summary = trustDiskRisk + fmt.Sprintf("Without --dry-run, %s would proceed. Nothing was changed.\n", groups)
+		summary = trustDiskRisk + fmt.Sprintf("With --yes instead of --dry-run, %s would proceed. Nothing was changed.\n", groups)
 	default:
 		summary = trustDiskRisk + fmt.Sprintf("%s can elect a leader now. Retire each missing node with `churnlog node remove NAME`.\n", groups)
 	}

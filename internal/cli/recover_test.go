@@ -16,7 +16,7 @@ func TestTrustDiskRestartsAClusterWithoutControllerLeader(t *testing.T) {
 	shell := newTestShell(t, nodes[0].AdminListenAddress)
 	shell.requireExit(exitSuccess, "topic create events --partitions 2 --replicas 3")
 	shell.requireExit(exitSuccess, "status --wait-healthy")
-	require.Contains(t, shell.requireExit(exitSuccess, "recover trust-disk").stdout, "nothing was changed")
+	require.Contains(t, shell.requireExit(exitSuccess, "recover trust-disk --yes").stdout, "nothing was changed")
 	for _, node := range nodes {
 		node.Stop()
 	}
@@ -27,13 +27,14 @@ func TestTrustDiskRestartsAClusterWithoutControllerLeader(t *testing.T) {
 	}
 
 	rebootNode(nodes[0])
-	require.Contains(t, shell.requireExit(exitFailure, "recover trust-disk").stderr, "no majority of voters is left in 3 groups")
+	require.Contains(t, shell.requireExit(exitFailure, "recover trust-disk --yes").stderr, "no majority of voters is left in 3 groups")
 
 	rebootNode(nodes[1])
 	require.Regexp(t, `trust-disk.*: host-2 \(ID 3\)\n`, shell.requireExit(exitFailure, "status --wait-for available --timeout 3s").stderr)
 	require.Regexp(t, `(?s)events +1 +host-2 \(ID 3\) .*Risk: .*3 groups would proceed`,
 		shell.requireExit(exitSuccess, "recover trust-disk --dry-run").stdout)
-	result := requireDocument[admin.TrustDiskResult](shell, "recover trust-disk")
+	require.Contains(t, shell.requireExit(exitUsage, "recover trust-disk").stderr, "volume snapshots")
+	result := requireDocument[admin.TrustDiskResult](shell, "recover trust-disk --yes")
 	require.Len(t, result.Groups, 3)
 	require.Len(t, result.Groups[0].TrustedNodes, 2)
 	shell.requireExit(exitSuccess, "status --wait-for available")
@@ -47,7 +48,7 @@ func TestRecoveryWorksThroughAWipedNode(t *testing.T) {
 	wiped := nodes[0].StartPeer(nodes[1].Name)
 	shell := newTestShell(t, wiped.AdminListenAddress)
 	require.Len(t, requireDocument[admin.RecoveryPlan](shell, "recover plan").LostNodes, 2)
-	require.Contains(t, shell.requireExit(exitFailure, "recover trust-disk").stderr, "no majority of voters is left")
+	require.Contains(t, shell.requireExit(exitFailure, "recover trust-disk --yes").stderr, "no majority of voters is left")
 
 	err := wiped.NewClient().CallNode(ctx, wiped.AdminListenAddress, admin.Request{Method: http.MethodGet, Path: "/v1/cluster"}, &admin.Cluster{})
 	require.ErrorContains(t, err, "has found a cluster and cannot join it yet")

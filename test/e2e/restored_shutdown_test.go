@@ -28,7 +28,7 @@ func TestTwoRestoredArchivesAfterTrustDiskKeepCommittedRecords(t *testing.T) {
 		require.NoError(t, node.Start())
 	}
 	require.NoError(t, intact.Start())
-	s.requireScript(`until churnlog recover trust-disk || true; echo committed | churnlog append ledger --timeout 3s; do :; done`)
+	s.requireScript(`until churnlog recover trust-disk --yes || true; echo committed | churnlog append ledger --timeout 3s; do :; done`)
 
 	killNodes(s.Nodes[:3])
 	for index, node := range restored {

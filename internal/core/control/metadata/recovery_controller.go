@@ -92,6 +92,11 @@ func (t *transaction) overrideGroup(override GroupOverride) {
 		override.Voters = []identity.Member{t.issueMember(group.PreferredLeader)}
 	}
 	t.startGeneration(group, override.Voters, override.Log)
+	restarted, _ := t.GetGroup(group.ID)
+	if _, isVoter := restarted.FindMember(group.PreferredLeader); isVoter {
+		restarted.PreferredLeader, restarted.IsLeaderPinned = group.PreferredLeader, group.IsLeaderPinned
+		t.writeGroup(restarted)
+	}
 }
 
 // skipCounter gives each founder its own range, in case another one starts a History

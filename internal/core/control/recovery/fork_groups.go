@@ -5,10 +5,12 @@ import (
 
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/core/statemachine"
 )
 
 // listOverrides restarts the groups of a fork that were created or moved during the backup, where that loses
-// nothing from before it. Until the history starts, each copy has the replicas of its own stored view.
+// nothing from before it. It restarts the other partitions too, so that none reuses a leader epoch of
+// the original cluster. Until the history starts, each copy has the replicas of its own stored view.
 func (s *survey) listOverrides() (overrides []metadata.GroupOverride) {
 	if !s.view.IsForking() {
 		return nil
@@ -26,16 +28,13 @@ func (s *survey) listOverrides() (overrides []metadata.GroupOverride) {
 		case hasOtherVoters(replicas, group) && isLatestLogComplete(replicas):
 			// A copy may have deleted a voter that the others wait for. Former voters could also elect a leader
 			// in a term that a later copy has from the original cluster.
-			survivors := chooseSurvivors(replicas)
-			override := metadata.GroupOverride{GroupID: group.ID, Log: survivors[0].Log}
-			for _, survivor := range survivors {
-				override.Voters = append(override.Voters, survivor.Member)
-			}
-			overrides = append(overrides, override)
+			overrides = append(overrides, newRestartOverride(group.ID, chooseSurvivors(replicas)))
 		case s.isBestLogRetired(replicas) && !isLatestLogComplete(replicas):
 			// The view would delete that log. It may lack committed entries, so a restart needs the operator's consent.
 			voters := []identity.Member{chooseSurvivors(replicas)[0].Member}
 			overrides = append(overrides, metadata.GroupOverride{GroupID: group.ID, Voters: voters, IsRestartDeferred: true})
+		case group.Kind == statemachine.KindPartition && len(chooseSurvivors(replicas)) > 0 && isLatestLogComplete(replicas):
+			overrides = append(overrides, newRestartOverride(group.ID, chooseCopiedVoters(replicas, group)))
 		}
 	}
 	for index, override := range overrides {
@@ -46,6 +45,28 @@ func (s *survey) listOverrides() (overrides []metadata.GroupOverride) {
 		}
 	}
 	return overrides
+}
+
+// newRestartOverride starts a generation with the log of survivors[0].
+func newRestartOverride(groupID identity.GroupID, survivors []Replica) metadata.GroupOverride {
+	override := metadata.GroupOverride{GroupID: groupID, Log: survivors[0].Log}
+	for _, survivor := range survivors {
+		override.Voters = append(override.Voters, survivor.Member)
+	}
+	return override
+}
+
+// chooseCopiedVoters is chooseSurvivors, but it keeps every voter that has a log, so that a restore copies nothing.
+// A recovery keeps only two in order to notice a log that grows after the survey. The logs of a fork cannot.
+func chooseCopiedVoters(replicas []Replica, group metadata.Group) []Replica {
+	survivors := chooseSurvivors(replicas)
+	best := survivors[0]
+	if !slices.Contains(group.Voters, best.Member) {
+		return survivors
+	}
+	return append([]Replica{best}, slices.DeleteFunc(slices.Clone(replicas), func(state Replica) bool {
+		return state.Member == best.Member || state.Log.Last.Index == 0 || !slices.Contains(group.Voters, state.Member)
+	})...)
 }
 
 // describeOverrides sets the survivors of those groups whose voters the start of a fork's history selects.

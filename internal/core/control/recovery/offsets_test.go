@@ -1,6 +1,7 @@
 package recovery_test
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -70,7 +71,7 @@ func TestForkLowersOffsetsBeforeTheFirstAppend(t *testing.T) {
 		behind := coordinator.Offset{PartitionID: groupID, Offset: 1, LeaderEpoch: 2}
 		require.NoError(t, f.commitOffset("behind", nonMember, behind))
 		require.NoError(t, f.commitOffset("ahead", nonMember, coordinator.Offset{PartitionID: groupID, Offset: 3, Metadata: "kept"}))
-		require.NoError(t, f.commitOffset("later-epoch", nonMember, coordinator.Offset{PartitionID: groupID, Offset: 2, LeaderEpoch: 99}))
+		require.NoError(t, f.commitOffset("later-epoch", nonMember, coordinator.Offset{PartitionID: groupID, Offset: 2, LeaderEpoch: math.MaxInt32}))
 		fork.addForkedCopies("restore", omitNodes(f.Nodes, f.listVoters(groupID)...)...)
 
 		runOnEach(fork.Nodes, (*coretest.Node).Start)

@@ -10,7 +10,6 @@ import (
 	"github.com/churnlog/churnlog/internal/core/coretest"
 	"github.com/churnlog/churnlog/internal/core/service/coordinator"
 	"github.com/churnlog/churnlog/internal/core/storage/vfs/vfstest"
-	"github.com/churnlog/churnlog/internal/testing/knownbug"
 )
 
 // restoreMajority loses the three voters of a partition, and restores two of them from backups that
@@ -65,8 +64,12 @@ func TestMajorityThatLacksAKnownTermIsNotTrusted(t *testing.T) {
 func TestRecoveryRestartsAMajorityThatWasRestoredWithinOneTerm(t *testing.T) {
 	t.Parallel()
 	f, survivors := restoreMajority(t, 0)
-	action := findGroupRecovery(f.planDisaster(survivors[0]), f.groupIDs[0]).Action
-	knownbug.ExpectFailure(t, "trusted-backups-keep-offsets-beyond-end", "trust_disk", func(t require.TestingT) {
-		require.Equal(t, recovery.ActionRestartFromSurvivor, action)
-	})
+	groupID := f.groupIDs[0]
+	require.NoError(t, f.applyTrust(f.planTrust()))
+	f.Simulator.RunFor(10 * time.Second)
+	require.True(t, f.FindLeader(groupID) == nil, "the restored voters have elected a leader")
+	require.Equal(t, recovery.ActionRestartFromSurvivor, findGroupRecovery(f.planDisaster(survivors[0]), groupID).Action)
+	f.runRecovery(survivors[0])
+	require.Equal(t, 1, f.appendValue(f.Nodes, groupID, "new"))
+	f.requireOffsets("ahead", coordinator.Offset{PartitionID: groupID, Offset: 1, LeaderEpoch: -1})
 }

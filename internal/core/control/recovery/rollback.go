@@ -23,8 +23,16 @@ func (s *Service) captureLeaderTerms() leaderTerms {
 	return terms
 }
 
-// isRolledBack reports whether no surveyed log has reached the known term. Such disks must not be
-// trusted: only a new generation supersedes that term and resets the consumer groups' offsets.
+// offsetStore is the machine of a shard of consumer groups.
+type offsetStore interface {
+	// CollectHighestOffsets returns the highest offset that any consumer group has committed, by partition.
+	CollectHighestOffsets() map[identity.GroupID]int64
+}
+
+// isRolledBack reports whether no surveyed log has reached the known term and every committed offset. Such disks
+// must not be trusted: only a new generation supersedes that term and resets the consumer groups' offsets.
 func (t leaderTerms) isRolledBack(result *survey, groupID identity.GroupID) bool {
-	return !slices.ContainsFunc(result.replicas[groupID], func(state Replica) bool { return state.Log.Last.Term >= t[groupID] })
+	replicas := result.replicas[groupID]
+	return !slices.ContainsFunc(replicas, func(state Replica) bool { return state.Log.Last.Term >= t[groupID] }) ||
+		!slices.ContainsFunc(replicas, func(state Replica) bool { return state.EndOffset >= result.highestOffsets[groupID] })
 }

@@ -63,6 +63,10 @@ type Replica struct {
 	UncommittedRecordCount int64     `cbor:"40,keyasint,omitempty"`
 	Term                   raft.Term `cbor:"41,keyasint,omitempty"`
 
+	// HighestOffsets has the highest committed offset of each partition, in a shard of consumer groups.
+	// The third release omits it.
+	HighestOffsets map[identity.GroupID]int64 `cbor:"42,keyasint,omitempty"`
+
 	// lacksSpace is set by the coordinator.
 	lacksSpace bool
 }
@@ -81,6 +85,8 @@ type survey struct {
 	failures map[identity.NodeID]error
 	// replicas omits retired ones, and is ordered by NodeID within a group.
 	replicas map[identity.GroupID][]Replica
+	// highestOffsets is the maximum over the HighestOffsets of replicas.
+	highestOffsets map[identity.GroupID]int64
 	// removedNodes is the union of the RemovedNodes of answers.
 	removedNodes map[identity.NodeID]metadata.Node
 }
@@ -180,11 +186,14 @@ func (s *survey) findNewestView() (newestID identity.NodeID) {
 }
 
 func (s *survey) indexReplicas() {
-	s.replicas = map[identity.GroupID][]Replica{}
+	s.replicas, s.highestOffsets = map[identity.GroupID][]Replica{}, map[identity.GroupID]int64{}
 	for _, nodeID := range s.listAnsweringNodes() {
 		for _, state := range s.answers[nodeID].Replicas {
 			if !s.view.IsReplicaRetired(state.Member.ReplicaID) {
 				s.replicas[state.GroupID] = append(s.replicas[state.GroupID], state)
+				for partitionID, offset := range state.HighestOffsets {
+					s.highestOffsets[partitionID] = max(s.highestOffsets[partitionID], offset)
+				}
 			}
 		}
 	}
@@ -261,6 +270,9 @@ func (s *Service) describeReplicaWithOffsets(status *replica.Status) Replica {
 		if count := slices.IndexFunc(entries, func(entry raft.Entry) bool { return entry.Index > state.Log.Committed.Index }); count >= 0 {
 			state.UncommittedRecordCount = state.EndOffset - machine.PredictEndOffset(entries[:count])
 		}
+	}
+	if shard, isShard := status.Machine.(offsetStore); isShard {
+		state.HighestOffsets = shard.CollectHighestOffsets()
 	}
 	return state
 }

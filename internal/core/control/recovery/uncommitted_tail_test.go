@@ -9,6 +9,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/base/version"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/coretest"
 	"github.com/churnlog/churnlog/internal/core/service/coordinator"
 	"github.com/churnlog/churnlog/internal/testing/knownbug"
@@ -122,7 +123,7 @@ func TestForkLowersOffsetsToTheStartOfAnUncommittedTail(t *testing.T) {
 	fork.startForkSlowly(append(nodeList{f.deposed}, f.followers...))
 	fork.requireValues(groupID, "common", "tail")
 	require.Equal(t, []int64{1, 1}, fork.fetchPositions())
-	require.Empty(t, fork.getGroup(groupID).UncommittedTails)
+	require.Equal(t, []metadata.UncommittedTail{{StartOffset: 1, LeaderEpoch: 2, Generation: 1}}, fork.getGroup(groupID).UncommittedTails)
 }
 
 // newFixtureWithStaleCommitIndex has one consumed record, which no stored commit index covers.
@@ -156,12 +157,22 @@ func TestRecoveryRepeatsNoRecordForAnOffsetWithTheEpochOfTheTail(t *testing.T) {
 // A consumer validates its position only against a leader of a later generation.
 func TestForkFencesTheLeaderEpochsOfItsOriginal(t *testing.T) {
 	t.Parallel()
-	fork, offset := newForkBehindOffset(t, version.Supported)
+	f := newFixture(t, 1, shape{nodeCount: 5, partitionCount: 5, replicaCount: 5})
+	fork := f.newFork()
+	for _, node := range f.Nodes { // the copies have different logs
+		f.appendValue(f.Nodes, f.groupIDs[0], node.HostName)
+		fork.addForkedCopies("restore", node)
+	}
 	fork.startFork()
-	status, _ := fork.WaitForLeader(offset.PartitionID).Host.GetStatus(offset.PartitionID)
-	knownbug.ExpectFailure(t, "restore-reports-no-truncation", "the fork reuses leader epochs", func(t require.TestingT) {
-		require.Positive(t, status.Term.GetGeneration(), "the fork reuses leader epochs")
-	})
+	for _, groupID := range f.groupIDs {
+		status, _ := fork.WaitForLeader(groupID).Host.GetStatus(groupID)
+		require.EqualValues(t, 1, status.Term.GetGeneration())
+		expected, _ := f.GetView().GetGroup(groupID)
+		actual, _ := fork.GetView().GetGroup(groupID)
+		require.ElementsMatch(t, expected.Voters, actual.Voters, "a replica was copied again")
+		require.Equal(t, expected.PreferredLeader, actual.PreferredLeader)
+	}
+	require.Len(t, readValues(fork.WaitForLeader(f.groupIDs[0]), f.groupIDs[0]), len(f.Nodes))
 }
 
 func TestPlanNamesTheStartOfAnUncommittedTail(t *testing.T) {
