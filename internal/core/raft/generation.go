@@ -33,6 +33,11 @@ func (t Term) GetLeaderEpoch() int32 {
 	return int32(min(Term(t.GetGeneration())<<epochGenerationShift|electionCount, math.MaxInt32))
 }
 
+// GetEpochGeneration returns the generation of a result of Term.GetLeaderEpoch.
+func GetEpochGeneration(leaderEpoch int32) Generation {
+	return Generation(leaderEpoch >> epochGenerationShift)
+}
+
 // Origin is the log with which a generation starts. It is zero for generation 0.
 type Origin struct {
 	Generation Generation

@@ -28,6 +28,10 @@ const (
 	commandAppendInOrder commandKind = 6
 	// commandCommitUploads needs version.RemoteStorage. The body is a list of uploadRecord.
 	commandCommitUploads commandKind = 10
+	// These need version.Compaction; see EncodeRewriteChunk, EncodeAbandonRewrite and EncodeFinishPass.
+	commandRewrite        commandKind = 20
+	commandAbandonRewrite commandKind = 21
+	commandFinishPass     commandKind = 22
 
 	producerOriginBytes = 5
 	digestBytes         = 4

@@ -58,6 +58,7 @@ type Machine struct {
 
 	attributes attributes
 	producers  producerTable
+	cleaning   CleaningState
 	log        *segment.Log
 	// dryRunEndOffset replaces log if isDryRun holds.
 	dryRunEndOffset int64
@@ -134,6 +135,8 @@ func (m *Machine) Apply(term uint64, command []byte) statemachine.Result {
 	case kind == commandCommitUploads:
 		m.advanceClock(timeMillis)
 		return m.applyUploads(body)
+	case kind == commandRewrite || kind == commandAbandonRewrite || kind == commandFinishPass:
+		return statemachine.Result{Err: m.applyCompaction(kind, body, m.advanceClock(timeMillis))}
 	case kind == commandTrim && len(body) == trimBodyBytes:
 		m.advanceClock(timeMillis)
 		startOffset, err := m.trimBefore(int64(binary.LittleEndian.Uint64(body)))
@@ -145,7 +148,8 @@ func (m *Machine) Apply(term uint64, command []byte) statemachine.Result {
 
 // isStorableBatch checks the header fields from which the log derives positions and offsets.
 func isStorableBatch(batch recordbatch.Header) bool {
-	return len(batch) >= recordbatch.HeaderBytes && batch.GetSizeBytes() == len(batch) && batch.GetRecordCount() > 0
+	return len(batch) >= recordbatch.HeaderBytes && batch.GetSizeBytes() == len(batch) && batch.GetRecordCount() > 0 &&
+		batch.GetEndOffset()-batch.GetBaseOffset() == int64(batch.GetRecordCount())
 }
 
 func (m *Machine) appendBatch(

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -20,6 +21,12 @@ const (
 	MaxSegmentBytes = 64 << 20
 	// SegmentsPerRetentionTime makes a record outlive its retention time by at most 25%.
 	SegmentsPerRetentionTime = 4
+	// maxSmallSegmentCount is the number of segments from which a partition's size overrides Policy.SegmentBytes.
+	maxSmallSegmentCount = 4096
+	// maxAgeRolledCount is the number of segments that wait for compaction at which Policy.SegmentMillis rolls no further one.
+	maxAgeRolledCount = 256
+	// DefaultCompactedRollTime is the age at which a segment of a compacted topic rolls without Policy.SegmentMillis.
+	DefaultCompactedRollTime = 7 * 24 * time.Hour
 )
 
 // Policy holds the settings of a topic that its partitions enforce.
@@ -30,8 +37,14 @@ type Policy struct {
 	// RetentionBytes is the size of the latest batches beyond which older ones are
 	// deleted. 0 is unlimited.
 	RetentionBytes int64
-	// SegmentMillis, unless it is 0, limits the age at which a segment rolls under a RetentionTime.
+	// SegmentMillis, unless it is 0, limits the age at which a segment rolls under a RetentionTime or IsCompacted.
 	SegmentMillis int64
+	// SegmentBytes, unless it is 0, limits the size at which a segment rolls.
+	SegmentBytes int64
+	// IsCompacted makes segments roll by age, because compaction skips the active one.
+	IsCompacted bool
+	// MaxCompactionLagMillis, unless it is 0, limits that age too.
+	MaxCompactionLagMillis int64
 	// IsDeleting makes the partition seal itself.
 	IsDeleting bool
 	// ReplicatesLateCommits means that all replicas apply maintenance.LateCommitMillis, as
@@ -39,16 +52,24 @@ type Policy struct {
 	ReplicatesLateCommits bool
 }
 
-func (p Policy) getSegmentBytes() int64 {
-	if p.RetentionBytes <= 0 {
-		return MaxSegmentBytes
+// ChooseSegmentBytes returns the size at which a segment should roll under policy.
+func (m *Machine) ChooseSegmentBytes(policy Policy) int64 {
+	sizeBytes := int64(MaxSegmentBytes)
+	if policy.RetentionBytes > 0 {
+		sizeBytes = min(sizeBytes, max(policy.RetentionBytes/segmentsPerRetentionBytes, minSegmentBytes))
 	}
-	return min(max(p.RetentionBytes/segmentsPerRetentionBytes, minSegmentBytes), MaxSegmentBytes)
+	if limit := policy.SegmentBytes; limit > 0 {
+		for limit < sizeBytes && limit*maxSmallSegmentCount < m.log.GetRetainedBytes() {
+			limit *= 2
+		}
+		sizeBytes = min(sizeBytes, limit)
+	}
+	return sizeBytes
 }
 
 func (p Policy) getRollAge() time.Duration {
 	rollAge := p.RetentionTime / SegmentsPerRetentionTime
-	if p.SegmentMillis > 0 && p.SegmentMillis < rollAge.Milliseconds() {
+	if !p.IsCompacted && p.SegmentMillis > 0 && p.SegmentMillis < rollAge.Milliseconds() {
 		return time.Duration(p.SegmentMillis) * time.Millisecond
 	}
 	return rollAge
@@ -117,7 +138,7 @@ func (m *Machine) planMaintenance(policy Policy, now time.Time) maintenance {
 	}
 	var step maintenance
 	// The size has no effect on a nearly empty partition, which thus needs no command.
-	segmentBytes := policy.getSegmentBytes()
+	segmentBytes := m.ChooseSegmentBytes(policy)
 	if segmentBytes < m.attributes.segmentBytes || (segmentBytes > m.attributes.segmentBytes && m.log.GetRetainedBytes() >= minSegmentBytes/2) {
 		step.SegmentBytes = segmentBytes
 	}
@@ -128,7 +149,27 @@ func (m *Machine) planMaintenance(policy Policy, now time.Time) maintenance {
 			step.LateCommitOffset, step.LateCommitMillis = late[0].BaseOffset, late[0].LastAppendMillis
 		}
 	}
+	step.RollsSegment = step.RollsSegment || policy.IsCompacted && !now.IsZero() && m.isDueForCompaction(policy, now)
 	return step
+}
+
+// isDueForCompaction reports whether the active segment is old enough to roll under policy.IsCompacted.
+func (m *Machine) isDueForCompaction(policy Policy, now time.Time) bool {
+	hasAge := func(ageMillis int64) bool {
+		ageMillis = min(ageMillis, now.UnixMilli())
+		return m.log.HasActiveAppendBefore(now.UnixMilli() - int64(m.rollAgeFraction*float64(ageMillis)))
+	}
+	if policy.MaxCompactionLagMillis > 0 && hasAge(policy.MaxCompactionLagMillis) {
+		return true
+	}
+	if !hasAge(cmp.Or(policy.SegmentMillis, DefaultCompactedRollTime.Milliseconds())) {
+		return false
+	}
+	dirtyCount := 0
+	for range m.log.ListSegments(m.cleaning.CleanedOffset) {
+		dirtyCount++
+	}
+	return dirtyCount <= maxAgeRolledCount
 }
 
 // PlanDeletion implements statemachine.Retainer.
@@ -139,7 +180,7 @@ func (m *Machine) PlanDeletion(now time.Time) (command []byte, isPolicyUnchanged
 	}
 	var step maintenance
 	if policy.RetentionBytes > 0 {
-		step.StartOffset = m.log.FindOffsetBySize(policy.RetentionBytes, policy.getSegmentBytes())
+		step.StartOffset = m.log.FindOffsetBySize(policy.RetentionBytes, m.ChooseSegmentBytes(policy))
 	}
 	if policy.RetentionTime > 0 && !now.IsZero() {
 		step.StartOffset = max(step.StartOffset, m.findOffsetByAge(now.Add(-policy.RetentionTime).UnixMilli()))

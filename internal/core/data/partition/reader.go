@@ -25,6 +25,8 @@ type Offsets = segment.Offsets
 type Reader struct {
 	log      *segment.Log
 	isSealed atomic.Bool
+	// cleanedOffset is a copy of CleaningState.CleanedOffset.
+	cleanedOffset atomic.Int64
 }
 
 // GetReader returns the Reader of machine, or nil if machine is nil or not a partition. It is safe for concurrent use.

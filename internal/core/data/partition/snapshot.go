@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 
@@ -11,13 +12,22 @@ import (
 )
 
 // The encoded state consists of its format version, the attributes, the producers and the state
-// of the log. A state has the lowest version that can hold its producers.
+// of the log. A state has the lowest version that can hold it.
 const (
 	initialStateVersion  = 1
 	upgradedStateVersion = 2
 	digestStateVersion   = 3
-	stateVersion         = digestStateVersion
+	// extendedStateVersion adds a stateExtension. Only commands of cluster version 4 lead to it.
+	extendedStateVersion = 4
+	stateVersion         = extendedStateVersion
 )
+
+// stateExtension is the state that the first three versions cannot hold.
+type stateExtension struct {
+	// ProducersVersion is the state version whose encoding the producers have.
+	ProducersVersion uint32        `cbor:"1,keyasint"`
+	Cleaning         CleaningState `cbor:"2,keyasint,omitzero"`
+}
 
 func (l *producerList) getStateVersion() uint32 {
 	switch {
@@ -35,36 +45,47 @@ type snapshot struct {
 	*segment.Snapshot
 	attributes attributes
 	producers  producerList
+	cleaning   CleaningState
 }
 
 // TakeSnapshot implements statemachine.Machine. It copies only the producers, and
 // leaves the encoding to the caller of State.
 func (m *Machine) TakeSnapshot() statemachine.Snapshot {
-	return &snapshot{Snapshot: m.log.TakeSnapshot(), attributes: m.attributes, producers: m.producers.clone()}
+	return &snapshot{Snapshot: m.log.TakeSnapshot(), attributes: m.attributes, producers: m.producers.clone(), cleaning: m.cleaning}
 }
 
 func (s *snapshot) State() []byte {
-	return codec.AppendBytes(codec.AppendBytes(s.attributes.encode(s.producers.getStateVersion()), s.producers.encode()), s.Snapshot.State())
+	version := s.producers.getStateVersion()
+	var extension []byte
+	if s.cleaning.CleanedOffset > 0 {
+		version, extension = extendedStateVersion, codec.AppendBytes(nil, codec.Marshal(stateExtension{ProducersVersion: version, Cleaning: s.cleaning}))
+	}
+	return append(codec.AppendBytes(codec.AppendBytes(s.attributes.encode(version), s.producers.encode()), s.Snapshot.State()), extension...)
 }
 
 // stateParts is a state whose producers and log are still encoded.
 type stateParts struct {
-	version        uint32
+	stateExtension
 	attributes     attributes
 	producers, log []byte
 }
 
 func splitState(state []byte) (stateParts, error) {
 	reader := codec.NewReader(state)
-	parts := stateParts{version: reader.ReadUint32()}
+	version := reader.ReadUint32()
+	parts := stateParts{stateExtension: stateExtension{ProducersVersion: version}}
 	if reader.Err() == nil {
-		if err := vfs.CheckVersion("partition state", parts.version, stateVersion); err != nil {
+		if err := vfs.CheckVersion("partition state", version, stateVersion); err != nil {
 			return stateParts{}, err
 		}
 	}
 	parts.attributes = attributes{clockMillis: reader.ReadVarint(), segmentBytes: reader.ReadVarint(), isSealed: reader.ReadBool()}
 	parts.producers, parts.log = reader.ReadBytes(), reader.ReadBytes()
-	return parts, reader.Finish()
+	var err error
+	if version == extendedStateVersion {
+		parts.stateExtension, err = codec.Unmarshal[stateExtension](reader.ReadBytes())
+	}
+	return parts, cmp.Or(reader.Finish(), err)
 }
 
 // Restore implements statemachine.Machine. It does no I/O.
@@ -73,7 +94,7 @@ func (m *Machine) Restore(state []byte) error {
 	if err != nil {
 		return fmt.Errorf("restore partition state: %w", err)
 	}
-	producers, err := decodeProducers(parts.producers, parts.version)
+	producers, err := decodeProducers(parts.producers, parts.ProducersVersion)
 	if err != nil {
 		return fmt.Errorf("restore producer state: %w", err)
 	}
@@ -82,6 +103,7 @@ func (m *Machine) Restore(state []byte) error {
 	}
 	m.attributes, m.producers = parts.attributes, producers
 	m.isSealed.Store(m.attributes.isSealed)
+	m.setCleaningState(parts.Cleaning)
 	m.commits.endOffset = m.GetOffsets().End // the copied batches committed before
 	return nil
 }

@@ -3,7 +3,7 @@
 //
 // A batch is validated once, on the connection that received it. Replication,
 // storage and fetches then use only its fixed-size Header and never decode its
-// records. All functions are safe for concurrent use.
+// records; only compaction and lookups by time do. All functions are safe for concurrent use.
 package recordbatch
 
 import (
@@ -50,8 +50,10 @@ type Header []byte
 // GetBaseOffset returns the offset of the first record.
 func (h Header) GetBaseOffset() int64 { return h.getInt64(baseOffsetPosition) }
 
-// GetEndOffset returns the offset that follows the last record.
-func (h Header) GetEndOffset() int64 { return h.GetBaseOffset() + int64(h.GetRecordCount()) }
+// GetEndOffset returns the offset that follows the batch. After a compaction, some or all offsets before it have no record.
+func (h Header) GetEndOffset() int64 {
+	return h.GetBaseOffset() + int64(h.getInt32(lastOffsetDeltaPosition)) + 1
+}
 
 // GetSizeBytes returns the size of the whole batch according to its length field.
 func (h Header) GetSizeBytes() int { return leaderEpochPosition + int(h.getInt32(lengthPosition)) }
@@ -115,6 +117,10 @@ func ComputeChecksum(batch []byte) uint32 { return codec.Checksum(batch[attribut
 
 func (h Header) setMaxTimestamp(timestampMillis int64) {
 	binary.BigEndian.PutUint64(h[maxTimestampPosition:], uint64(timestampMillis))
+}
+
+func (h Header) setInt32(position int, value int32) {
+	binary.BigEndian.PutUint32(h[position:], uint32(value))
 }
 
 func (h Header) getAttributes() uint16 { return binary.BigEndian.Uint16(h[attributesPosition:]) }

@@ -31,7 +31,7 @@ func visitRecords(batch []byte, budget *Budget, isStrict bool, visit func(offset
 		}
 	}
 	baseOffset, baseTimestamp := header.GetBaseOffset(), header.getInt64(baseTimestampPosition)
-	reader := fieldReader{input: records}
+	reader, minDelta, endDelta := fieldReader{input: records}, int64(0), header.GetEndOffset()-baseOffset
 	for index := range int64(header.GetRecordCount()) {
 		if isStrict && hasPaddedVarint(reader.input) { // sarama computes the size of this field from its value
 			return fmt.Errorf("the length of record %d is not in its shortest encoding: %w", index, ErrInvalidRecord)
@@ -40,10 +40,11 @@ func visitRecords(batch []byte, budget *Budget, isStrict bool, visit func(offset
 		if !isValid {
 			return fmt.Errorf("record %d of %d has inconsistent field lengths: %w", index, header.GetRecordCount(), ErrInvalidRecord)
 		}
-		if offsetDelta != index {
-			return fmt.Errorf("expected offset delta %d, actual %d: %w", index, offsetDelta, ErrInvalidRecord)
+		// The range has one element, unless a compaction has removed records.
+		if maxDelta := endDelta - (int64(header.GetRecordCount()) - index); offsetDelta < minDelta || offsetDelta > maxDelta {
+			return fmt.Errorf("expected an offset delta from %d to %d, actual %d: %w", minDelta, maxDelta, offsetDelta, ErrInvalidRecord)
 		}
-		if !visit(baseOffset+index, baseTimestamp+timestampDelta, content) {
+		if minDelta = offsetDelta + 1; !visit(baseOffset+offsetDelta, baseTimestamp+timestampDelta, content) {
 			return nil
 		}
 	}

@@ -62,6 +62,15 @@ type Digest uint32
 // ValidateWithin is Validate with a limit. It subtracts the decompressed bytes from budget.
 // It returns the digest of an idempotent batch.
 func ValidateWithin(batch []byte, budget *Budget) (Digest, error) {
+	return validateBatch(batch, budget, false)
+}
+
+// ValidateKeyedWithin is ValidateWithin for a compacted topic, which refuses a null key.
+func ValidateKeyedWithin(batch []byte, budget *Budget) (Digest, error) {
+	return validateBatch(batch, budget, true)
+}
+
+func validateBatch(batch []byte, budget *Budget, requiresKeys bool) (Digest, error) {
 	if err := validateFraming(batch); err != nil {
 		return 0, err
 	}
@@ -70,13 +79,18 @@ func ValidateWithin(batch []byte, budget *Budget) (Digest, error) {
 		return 0, err
 	}
 	maxTimestamp, isIdempotent, hash := int64(math.MinInt64), header.IsIdempotent(), xxhash.New()
+	hasNullKey := false
 	err := visitRecords(batch, budget, true, func(_, timestampMillis int64, content []byte) bool {
 		if isIdempotent {
 			_, _ = hash.Write(content) // never fails
 		}
 		maxTimestamp = max(maxTimestamp, timestampMillis)
-		return true
+		hasNullKey = requiresKeys && parseKey(0, content).Key == nil
+		return !hasNullKey
 	})
+	if hasNullKey {
+		return 0, fmt.Errorf("a compacted topic needs a key in every record: %w", ErrInvalidRecord)
+	}
 	if err == nil {
 		err = validateCompressedFraming(header.GetCompression(), batch[HeaderBytes:])
 	}

@@ -69,6 +69,11 @@ func measureRewrittenBatches(batches []byte, start boundary, endOffset int64) (e
 	return entries, nil
 }
 
+// IsRewriteComplete reports whether the output of the current rewrite spans its sources.
+func (l *Log) IsRewriteComplete() bool {
+	return l.layout.rewrite != nil && l.layout.rewrite.output.end.offset == l.layout.rewrite.endOffset
+}
+
 // InstallRewrite rolls the output and replaces the sources with it. Snapshot.DeleteObsoleteFiles unlinks them.
 // The error wraps ErrStaleEdit unless the output of rewriteID spans its sources.
 func (l *Log) InstallRewrite(rewriteID uint64) error {
@@ -76,7 +81,7 @@ func (l *Log) InstallRewrite(rewriteID uint64) error {
 		return err
 	}
 	current := l.layout.rewrite
-	if current.output.end.offset != current.endOffset {
+	if !l.IsRewriteComplete() {
 		return fmt.Errorf("rewrite %d: expected end offset %d, actual %d: %w", rewriteID, current.endOffset, current.output.end.offset, ErrStaleEdit)
 	}
 	index := current.index.encode()

@@ -1,0 +1,119 @@
+package compaction
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"math"
+)
+
+const (
+	slotBytes        = 16
+	initialSlotCount = 1 << 10
+	// growthFactor limits the memory during the last growth to 1.25 times the final size.
+	growthFactor = 4
+)
+
+// keyHash is 96 bits of a salted SHA-256. A collision would remove a live record. For a full map and
+// a billion lookups its probability is below 10^-13, and the salt keeps producers from searching for one.
+type keyHash struct {
+	high uint64
+	low  uint32
+}
+
+// keyHasher is not safe for concurrent use.
+type keyHasher struct {
+	input []byte // the salt, and the last key
+}
+
+const saltBytes = 8
+
+func newKeyHasher(salt uint64) keyHasher {
+	return keyHasher{input: binary.LittleEndian.AppendUint64(nil, salt)}
+}
+
+func (h *keyHasher) hashKey(key []byte) keyHash {
+	h.input = append(h.input[:saltBytes], key...)
+	sum := sha256.Sum256(h.input)
+	return keyHash{high: binary.LittleEndian.Uint64(sum[:]), low: binary.LittleEndian.Uint32(sum[8:])}
+}
+
+type slot struct {
+	high uint64
+	low  uint32
+	// endDelta is the distance from keyMap.baseOffset to the offset after the record, or 0 in an empty slot.
+	endDelta uint32
+}
+
+// keyMap maps each key in a range of offsets to its highest offset. It is a hash table with linear probing.
+type keyMap struct {
+	maxSlotCount int // a power of two
+	slots        []slot
+	keyCount     int
+	baseOffset   int64
+}
+
+// newKeyMap returns an empty map that grows to at most maxBytes.
+func newKeyMap(maxBytes int, baseOffset int64) keyMap {
+	maxSlotCount := growthFactor
+	for 2*maxSlotCount*slotBytes <= maxBytes {
+		maxSlotCount *= 2
+	}
+	slotCount := maxSlotCount
+	for slotCount >= growthFactor*initialSlotCount {
+		slotCount /= growthFactor
+	}
+	return keyMap{maxSlotCount: maxSlotCount, slots: make([]slot, slotCount), baseOffset: baseOffset}
+}
+
+// reset empties the map for the offsets from baseOffset on.
+func (m *keyMap) reset(baseOffset int64) {
+	clear(m.slots)
+	m.keyCount, m.baseOffset = 0, baseOffset
+}
+
+// findSlot returns the slot of hash, or the empty one that it would get.
+func (m *keyMap) findSlot(hash keyHash) *slot {
+	mask := uint64(len(m.slots) - 1)
+	for index := hash.high; ; index++ {
+		if found := &m.slots[index&mask]; found.endDelta == 0 || found.high == hash.high && found.low == hash.low {
+			return found
+		}
+	}
+}
+
+// addKey requires ascending offsets. It returns false, and changes nothing, if the map has no room for the key or the offset.
+func (m *keyMap) addKey(hash keyHash, offset int64) (isAdded bool) {
+	endDelta := offset + 1 - m.baseOffset
+	if endDelta > math.MaxUint32 {
+		return false
+	}
+	found := m.findSlot(hash)
+	if found.endDelta == 0 {
+		if m.keyCount >= len(m.slots)/4*3 {
+			if len(m.slots) == m.maxSlotCount {
+				return false
+			}
+			m.grow()
+			found = m.findSlot(hash)
+		}
+		m.keyCount++
+	}
+	*found = slot{high: hash.high, low: hash.low, endDelta: uint32(endDelta)}
+	return true
+}
+
+func (m *keyMap) grow() {
+	previous := m.slots
+	m.slots = make([]slot, growthFactor*len(previous))
+	for _, moved := range previous {
+		if moved.endDelta != 0 {
+			*m.findSlot(keyHash{high: moved.high, low: moved.low}) = moved
+		}
+	}
+}
+
+// isSuperseded reports whether the map has the key at a higher offset.
+func (m *keyMap) isSuperseded(hash keyHash, offset int64) bool {
+	endDelta := m.findSlot(hash).endDelta
+	return endDelta != 0 && m.baseOffset+int64(endDelta)-1 > offset
+}

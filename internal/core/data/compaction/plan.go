@@ -1,0 +1,105 @@
+package compaction
+
+import (
+	"time"
+
+	"github.com/churnlog/churnlog/internal/core/data/partition"
+	"github.com/churnlog/churnlog/internal/core/storage/segment"
+)
+
+// Policy holds the settings of a topic that compaction follows. The zero value disables it.
+// Ages count from the append, in cluster time.
+type Policy struct {
+	IsEnabled bool
+	// DeleteRetentionMillis is how long a tombstone stays after the pass that first covered it.
+	DeleteRetentionMillis int64
+	// MinLagMillis is the age before which no record is removed, or supersedes another.
+	MinLagMillis int64
+	// MaxLagMillis, unless it is 0, is the age of a dirty record at which a pass is due.
+	MaxLagMillis int64
+	// MinDirtyRatio is the fraction of dirty bytes at which a pass is due.
+	MinDirtyRatio float64
+	// Segments is the policy of the partition itself, which limits the merging of segments.
+	Segments partition.Policy
+}
+
+// plan is the input of a pass. A record is dirty if no pass has covered it.
+type plan struct {
+	// segments is the prefix of the list that is rolled and has reached Policy.MinLagMillis.
+	segments    []segment.Segment
+	startOffset int64
+	// dirtyOffset is the first dirty offset, and at least startOffset.
+	dirtyOffset int64
+	// expiredOffset is the offset before which all tombstones have expired.
+	expiredOffset int64
+	lastRewriteID uint64
+
+	maxMergedBytes  int64
+	maxMergedMillis int64 // 0 is unlimited
+	// appendRate is the mean rate of the dirty bytes, per second.
+	appendRate float64
+}
+
+func (p *plan) getEndOffset() int64 { return p.segments[len(p.segments)-1].EndOffset }
+
+// planPass returns nil unless a pass is due. No rewrite may be in progress.
+func planPass(machine *partition.Machine, policy Policy, now time.Time) *plan {
+	if !policy.IsEnabled || now.IsZero() || machine.IsSealed() {
+		return nil
+	}
+	state, startOffset, nowMillis := machine.GetCleaningState(), machine.GetOffsets().Start, now.UnixMilli()
+	planned := plan{startOffset: startOffset, dirtyOffset: max(state.CleanedOffset, startOffset)}
+	var cleanBytes, dirtyBytes, dirtyAgeMillis int64
+	var cleanableCount int
+	endOffset, isDue := startOffset, false
+	for next := range machine.ListSegments(startOffset) {
+		if !next.IsRolled || next.IsRemote || policy.MinLagMillis > 0 && nowMillis-next.LastAppendMillis < policy.MinLagMillis {
+			break
+		}
+		if cleanableCount, endOffset = cleanableCount+1, next.EndOffset; next.EndOffset <= planned.dirtyOffset {
+			cleanBytes += next.BatchBytes
+			continue
+		}
+		dirtyBytes, dirtyAgeMillis = dirtyBytes+next.BatchBytes, max(dirtyAgeMillis, nowMillis-next.FirstAppendMillis)
+		isDue = isDue || next.RewriteID > 0 // an earlier pass has ended before it could cover this segment
+	}
+	for _, covered := range state.Tombstones {
+		if covered.EndOffset <= endOffset && nowMillis-covered.CleanedMillis >= policy.DeleteRetentionMillis {
+			planned.expiredOffset = covered.EndOffset
+		}
+	}
+	isDue = isDue || planned.expiredOffset > startOffset || dirtyBytes > 0 &&
+		(float64(dirtyBytes) >= policy.MinDirtyRatio*float64(cleanBytes+dirtyBytes) || policy.MaxLagMillis > 0 && dirtyAgeMillis >= policy.MaxLagMillis)
+	if !isDue {
+		return nil
+	}
+	for next := range machine.ListSegments(startOffset) {
+		if planned.segments = append(planned.segments, next); len(planned.segments) == cleanableCount {
+			break
+		}
+	}
+	planned.lastRewriteID, _ = machine.GetLastRewriteID()
+	planned.maxMergedBytes = machine.ChooseSegmentBytes(policy.Segments)
+	if retention := policy.Segments.RetentionTime; retention > 0 {
+		planned.maxMergedMillis = max(retention.Milliseconds()/partition.SegmentsPerRetentionTime, 1)
+	}
+	planned.appendRate = float64(dirtyBytes) * 1000 / float64(max(dirtyAgeMillis, 1000))
+	return &planned
+}
+
+// findGroupEnd returns the end of the run of segments from first on that one segment should replace.
+// Only those before endOffset join it. isMergeDue is false if the first holds most of the bytes, which
+// a merge alone must not copy: each byte is thus merged a logarithmic number of times.
+func (p *plan) findGroupEnd(first int, endOffset int64) (end int, isMergeDue bool) {
+	oldest := p.segments[first]
+	sizeBytes := oldest.BatchBytes
+	for end = first + 1; end < len(p.segments); end++ {
+		next := p.segments[end]
+		if next.BaseOffset >= endOffset || sizeBytes+next.BatchBytes > p.maxMergedBytes ||
+			p.maxMergedMillis > 0 && next.LastAppendMillis-oldest.FirstAppendMillis > p.maxMergedMillis {
+			break
+		}
+		sizeBytes += next.BatchBytes
+	}
+	return end, 2*oldest.BatchBytes <= sizeBytes
+}

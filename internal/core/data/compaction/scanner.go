@@ -1,0 +1,65 @@
+package compaction
+
+import (
+	"github.com/churnlog/churnlog/internal/core/data/partition"
+	"github.com/churnlog/churnlog/internal/core/storage/recordbatch"
+	"github.com/churnlog/churnlog/internal/core/storage/segment"
+)
+
+// scanner reads the batches of a plan's segments in order.
+type scanner struct {
+	reader      *partition.Reader
+	segments    []segment.Segment
+	startOffset int64
+	readBytes   int
+
+	segmentIndex int
+	offset       int64 // follows the last batch that takeBatch has returned
+	// recordNumber counts the records of the segment before the next batch. It is valid after seekSegment.
+	recordNumber int
+	buffer       []byte
+	unread       []byte // of buffer
+
+	totalBytes int64
+}
+
+// seekSegment makes the first retained batch of a segment the next one.
+func (s *scanner) seekSegment(index int) {
+	s.segmentIndex, s.recordNumber, s.unread = index, 0, nil
+	s.offset = max(s.segments[index].BaseOffset, s.startOffset)
+}
+
+// seekOffset makes the batch with offset, which a segment must have, the next one.
+func (s *scanner) seekOffset(offset int64) {
+	s.segmentIndex, s.offset, s.unread = 0, offset, nil
+	for s.segments[s.segmentIndex].EndOffset <= offset {
+		s.segmentIndex++
+	}
+}
+
+func (s *scanner) isAtSegmentEnd() bool { return s.offset == s.segments[s.segmentIndex].EndOffset }
+
+// fillBuffer reads the next batches, unless some are unread. At the end of a segment, another must follow. It blocks.
+func (s *scanner) fillBuffer() (err error) {
+	if len(s.unread) > 0 {
+		return nil
+	}
+	if s.isAtSegmentEnd() {
+		s.seekSegment(s.segmentIndex + 1)
+	}
+	s.buffer, err = s.reader.Read(s.buffer[:0], s.offset, s.segments[s.segmentIndex].EndOffset, s.readBytes, true)
+	s.unread, s.totalBytes = s.buffer, s.totalBytes+int64(len(s.buffer))
+	return err
+}
+
+// takeBatch returns the next batch of the buffer and the number of its first record, or nil.
+func (s *scanner) takeBatch() (batch recordbatch.Header, recordNumber int) {
+	if len(s.unread) == 0 {
+		return nil, 0
+	}
+	sizeBytes := recordbatch.Header(s.unread).GetSizeBytes()
+	batch, s.unread, recordNumber = s.unread[:sizeBytes], s.unread[sizeBytes:], s.recordNumber
+	// A batch exceeds its segment only after another rewrite, which voids every command of the pass.
+	s.offset, s.recordNumber = min(batch.GetEndOffset(), s.segments[s.segmentIndex].EndOffset), recordNumber+int(batch.GetRecordCount())
+	return batch, recordNumber
+}

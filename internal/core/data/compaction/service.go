@@ -1,0 +1,154 @@
+// Package compaction removes the records of a partition that a later record with the same key has superseded,
+// and the tombstones that have expired.
+//
+// Only the leader does that. It proposes the batches that remain as commands, so all replicas keep identical
+// files, and one that was away has nothing to decide. Retained records keep their offsets, order and content.
+//
+// A node runs one pass at a time, in bounded memory and as fast as its appends allow. The exported
+// functions run on the event loop.
+package compaction
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/gammazero/deque"
+
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/base/sched"
+	"github.com/churnlog/churnlog/internal/core/data/leadertask"
+	"github.com/churnlog/churnlog/internal/core/data/pacing"
+	"github.com/churnlog/churnlog/internal/core/data/partition"
+)
+
+const (
+	// Compaction may always read and write minReservedRate, in bytes per second, plus reservedWorkFactor times the
+	// append rate of the partitions that wait for it. A pass at a dirty ratio of 0.5 has that much work per dirty byte.
+	minReservedRate    = 16 << 20
+	reservedWorkFactor = 4
+)
+
+// Config holds the dependencies of a Service.
+type Config struct {
+	Loop      sched.Queue
+	Scheduler sched.Scheduler
+	Random    *rand.Rand
+	Logger    *slog.Logger
+	Limits    Limits
+	// GetAgreedTime returns the cluster time, or zero while that is unknown.
+	GetAgreedTime func() time.Time
+	// ObserveTransfer is pacing.Meter.ObserveTransfer for the node's appends.
+	ObserveTransfer func(exceedsReservation bool) (delaysAppends bool)
+}
+
+// Stats holds the counters and gauges of a Service.
+type Stats struct {
+	PassCount, FailedPassCount uint64
+	// ReadBytes is the size of the batches that passes have read, and WrittenBytes of those that they have proposed.
+	ReadBytes, WrittenBytes uint64
+	// DueCount is the number of partitions whose pass runs or waits for its turn.
+	DueCount int
+}
+
+// Service owns what the passes of a node share: their order, their thread and their rate.
+type Service struct {
+	config   Config
+	queue    sched.ReadQueue // nil until the first pass
+	limiter  pacing.Limiter
+	stats    Stats
+	isClosed bool
+	// turns has at most one element per replica. The first one's pass is running.
+	turns deque.Deque[turn]
+	// appendRate is the sum over turns.
+	appendRate float64
+}
+
+// turn is one partition's request to run a pass.
+type turn struct {
+	appendRate float64
+	start      func()
+}
+
+// NewService returns an idle Service.
+func NewService(config Config) *Service {
+	config.Limits = config.Limits.applyDefaults()
+	return &Service{config: config}
+}
+
+// Partition is one replica, which may lead.
+type Partition struct {
+	GroupID   identity.GroupID
+	Machine   *partition.Machine
+	GetPolicy func() Policy
+	// IsPaused reports whether rewrites would harm the group now, as they do a replica that copies the files.
+	IsPaused func() bool
+}
+
+// NewTask returns the leader's task that compacts target.
+func (s *Service) NewTask(target Partition) leadertask.Task {
+	return (&cleaner{service: s, target: target}).planStep
+}
+
+// GetStats returns the current statistics.
+func (s *Service) GetStats() Stats {
+	stats := s.stats
+	stats.DueCount = s.turns.Len()
+	return stats
+}
+
+// Close waits for the running read. The leaderships must have ended.
+func (s *Service) Close() {
+	if s.isClosed = true; s.queue != nil {
+		s.queue.Close()
+	}
+}
+
+// requestTurn calls next.start, in a later task, once all earlier turns have ended.
+func (s *Service) requestTurn(next turn) {
+	s.appendRate += next.appendRate
+	if s.turns.PushBack(next); s.turns.Len() == 1 {
+		s.config.Loop.Post(next.start)
+	}
+}
+
+func (s *Service) endTurn() {
+	if s.appendRate -= s.turns.PopFront().appendRate; s.turns.Len() > 0 {
+		s.config.Loop.Post(s.turns.Front().start)
+	}
+}
+
+func (s *Service) hasWaitingTurns() bool { return s.turns.Len() > 1 }
+
+// runPaced calls running.advance off the loop as soon as the rate allows, and then done on the loop.
+func (s *Service) runPaced(running *pass, done func(*output, error)) {
+	loop := s.config.Loop
+	if s.isClosed {
+		return
+	}
+	if pause := s.limiter.GetPause(loop.Now()); pause > 0 {
+		loop.PostAfter(pause, func() { s.runPaced(running, done) })
+		return
+	}
+	if s.queue == nil {
+		s.queue = s.config.Scheduler.NewReadQueue("compaction")
+	}
+	s.queue.Post(func() {
+		previousBytes := running.scanner.totalBytes
+		next, err := running.advance()
+		loop.Post(func() {
+			s.chargeStep(running.scanner.totalBytes-previousBytes, next)
+			done(next, err)
+		})
+	})
+}
+
+func (s *Service) chargeStep(readBytes int64, next *output) {
+	var writtenBytes int64
+	if next != nil {
+		writtenBytes = int64(len(next.chunk.Batches))
+	}
+	s.stats.ReadBytes += uint64(readBytes)
+	s.stats.WrittenBytes += uint64(writtenBytes)
+	s.limiter.ChargeStep(readBytes+writtenBytes, minReservedRate+reservedWorkFactor*s.appendRate, s.config.ObserveTransfer, s.config.Loop.Now())
+}
