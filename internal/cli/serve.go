@@ -46,7 +46,7 @@ After a reboot of all machines, four of five voters then recover without the fif
 				return usageError{err}
 			}
 			node.AbortOnCrash()
-			node.LimitProcessors()
+			node.LimitProcessors(command.Context())
 			if os.Getenv("GOMEMLIMIT") == "" {
 				node.LimitMemory()
 			}

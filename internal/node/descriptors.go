@@ -19,6 +19,7 @@ const (
 	reservedDescriptorCount = 64
 	// The other descriptors are divided into descriptorShareCount equal shares.
 	descriptorShareCount = 32
+	descriptorsPerLoop   = 2
 
 	descriptorAdvice = "raise the hard limit to 65536 with `ulimit -n` or systemd's LimitNOFILE"
 )
@@ -32,6 +33,8 @@ type descriptorBudget struct {
 	peerConnectionCount int
 	segmentFileCount    int
 	removedFileCount    int
+	// Each I/O loop has descriptorsPerLoop.
+	ioLoopCount int
 }
 
 // loadDescriptorBudget divides the soft limit, which Go has raised to the hard limit.
@@ -56,11 +59,13 @@ func (b descriptorBudget) warnIfReduced(logger *slog.Logger) {
 
 func divideDescriptors(descriptorLimit int) descriptorBudget {
 	share := (descriptorLimit - reservedDescriptorCount) / descriptorShareCount
+	ioLoopCount := min(countIOLoops(coreCount), share/8)
 	return descriptorBudget{
+		ioLoopCount:          ioLoopCount,
 		kafkaConnectionCount: min(16*share, kafka.DefaultMaxConnectionCount),
 		adminConnectionCount: min(3*share, maxAdminConnectionCount),
 		peerConnectionCount:  min(4*share, tcpnet.DefaultMaxConnectionCount),
-		segmentFileCount:     3 * share,
+		segmentFileCount:     3*share - descriptorsPerLoop*ioLoopCount,
 		removedFileCount:     min(share, osfs.DefaultMaxRemovedFileCount),
 	}
 }

@@ -9,7 +9,8 @@ import (
 func TestDescriptorBudgetLeavesTheReserveAtEveryLimit(t *testing.T) {
 	for limit := minDescriptorLimit; limit < 100_000; limit++ {
 		b := divideDescriptors(limit)
-		usedCount := b.kafkaConnectionCount + b.adminConnectionCount + 2*b.peerConnectionCount + b.segmentFileCount + b.removedFileCount
+		usedCount := b.kafkaConnectionCount + b.adminConnectionCount + 2*b.peerConnectionCount + b.segmentFileCount + b.removedFileCount +
+			descriptorsPerLoop*b.ioLoopCount
 		require.Greater(t, limit-usedCount, reservedDescriptorCount, "limit %d", limit)
 	}
 }

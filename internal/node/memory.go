@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"os"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
@@ -19,9 +18,6 @@ const (
 	// softLimitPercent of the process's memory is the Go runtime's. A cgroup also counts
 	// the binary, socket buffers and unwritten pages.
 	softLimitPercent = 75
-
-	// maxProcessorCount leaves seven processors to the work that the event loop offloads.
-	maxProcessorCount = 8
 
 	// startupGCPercent puts the first garbage collection at a heap of 16 MiB.
 	startupGCPercent = 400
@@ -47,15 +43,6 @@ func computeSoftLimit(getCgroupLimit memlimit.Provider) (limitBytes int64) {
 		processBytes = min(processBytes, cgroupBytes)
 	}
 	return int64(processBytes * softLimitPercent / 100)
-}
-
-// LimitProcessors lowers the default of GOMAXPROCS to maxProcessorCount. Each processor caches the descriptors of
-// up to 63 ended goroutines and 128 channel waits. Churn fills those caches, and nothing frees them.
-func LimitProcessors() {
-	// Without a call that sets it, the default keeps following the cgroup's limit.
-	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > maxProcessorCount {
-		runtime.GOMAXPROCS(maxProcessorCount)
-	}
 }
 
 // PostponeFirstCollection saves the several collections in which a new process would

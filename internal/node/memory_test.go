@@ -56,13 +56,3 @@ func TestSoftLimitFitsASmallCgroup(t *testing.T) {
 	require.EqualValues(t, 768<<20, computeSoftLimit(memlimit.Limit(64<<30)))
 	require.EqualValues(t, 768<<20, computeSoftLimit(func() (uint64, error) { return 0, memlimit.ErrNoLimit }))
 }
-
-func TestProcessorsAreLimitedOnlyWithoutGOMAXPROCS(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
-	for variable, expectedCount := range map[string]int{"": maxProcessorCount, "16": 16} {
-		t.Setenv("GOMAXPROCS", variable)
-		runtime.GOMAXPROCS(16)
-		LimitProcessors()
-		require.Equal(t, expectedCount, runtime.GOMAXPROCS(0), "GOMAXPROCS=%q", variable)
-	}
-}

@@ -169,10 +169,11 @@ func (n *node) serveClients(ctx context.Context) error {
 	}
 	defer adminListener.Close()
 
-	if n.loops, err = eventloop.NewPool(n.loop, 0); err != nil {
+	if n.loops, err = eventloop.NewPool(n.loop, n.descriptors.ioLoopCount); err != nil {
 		return err
 	}
 	defer n.loops.Close()
+	n.loops.FollowLoad()
 	n.kafka = n.newKafkaServer()
 	n.telemetry = n.startTelemetry()
 	defer n.loop.Post(n.telemetry.Close)

@@ -58,7 +58,7 @@ func newConnection(server *Server, owner *shard, socket net.Conn) *connection {
 		order:       produceOrder{lastBatches: lastBatches{}},
 		abandonment: abandonment{tcp: eventloop.FindSocket(socket), observedAt: *server.acceptQueueEmptyAt.Load()},
 		input:       wire.NewReader(socket, server.receiveMemory),
-		traces:      responseTraces{recorder: owner.recorder},
+		traces:      responseTraces{recorder: owner.getRecorder()},
 	}
 	c.output = wire.NewWriter(socket, c.traces.recordUnsent)
 	c.closeContext, c.close = context.WithCancel(server.closeContext)

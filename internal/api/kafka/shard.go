@@ -13,7 +13,8 @@ import (
 // shard is the connections of one strand.
 type shard struct {
 	*eventloop.Strand
-	recorder *tracing.Recorder
+	// getRecorder creates its result at the first call, because every recorder is read each second.
+	getRecorder func() *tracing.Recorder
 	// connectionCount includes those that have not started.
 	connectionCount atomic.Int64
 	// connections belongs to the strand.
@@ -25,7 +26,7 @@ type shards []*shard
 
 func newShards(pool *eventloop.Pool, traces *tracing.Collector) (all shards) {
 	for _, strand := range pool.ListStrands() {
-		all = append(all, &shard{Strand: strand, recorder: traces.NewRecorder(), connections: map[*connection]struct{}{}})
+		all = append(all, &shard{Strand: strand, getRecorder: sync.OnceValue(traces.NewRecorder), connections: map[*connection]struct{}{}})
 	}
 	return all
 }

@@ -30,6 +30,11 @@ func (r *Recorder) Observe(duration time.Duration) {
 	r.sumMicroseconds.Add(duration.Microseconds())
 }
 
+// GetSum returns the total of all durations, each rounded down to microseconds.
+func (r *Recorder) GetSum() time.Duration {
+	return time.Duration(r.sumMicroseconds.Load()) * time.Microsecond
+}
+
 // TakeSnapshot includes every call of Observe that has returned.
 func (r *Recorder) TakeSnapshot() Snapshot {
 	snapshot := Snapshot{Histogram: Histogram{}, SumSeconds: float64(r.sumMicroseconds.Load()) / 1e6}

@@ -1,9 +1,13 @@
 package eventloop
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/churnlog/churnlog/internal/base/sched"
+)
 
 // strandsPerWorker lets any number of active workers have nearly equal shares.
-const strandsPerWorker = 4
+const strandsPerWorker = 3
 
 // Pool is a main loop, worker loops, and the strands that they run. While no worker is active, all
 // strands run on the main loop, which saves two wake-ups of a thread for each request.
@@ -12,6 +16,8 @@ type Pool struct {
 	main    *Loop
 	workers []*Loop
 	strands []*Strand
+	// scaleTimer belongs to the main loop. It is nil before FollowLoad.
+	scaleTimer sched.Timer
 }
 
 // NewPool starts workerCount loops, of which none is active. The caller must close the Pool before main.
@@ -52,9 +58,13 @@ func (p *Pool) ActivateWorkers(activeCount int) {
 	}
 }
 
-// Close ends the workers. The coroutines of the strands must have ended.
+// Close ends the workers. The coroutines of the strands must have ended, and later tasks may be dropped.
 func (p *Pool) Close() {
-	p.ActivateWorkers(0)
+	p.main.Post(func() {
+		if p.scaleTimer != nil {
+			p.scaleTimer.Stop()
+		}
+	})
 	for _, worker := range p.workers {
 		worker.Close()
 	}
