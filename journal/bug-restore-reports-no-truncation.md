@@ -18,6 +18,6 @@ so the limit does not apply. The view has no new field, so the fix also covers b
 
 **Cost.** 44 bytes per partition in the view, and one of a partition's 511 generations per restore.
 
-**What remains.** A partition that started a generation after the backup, in a recovery or an earlier restore of the same backup, starts that generation again.
+**What remains.** A partition that started a generation after the backup, in a recovery or an earlier restore of the same backup, starts that generation again. That has no test.
 
 **Test.** `TestForkFencesTheLeaderEpochsOfItsOriginal` fails without the fix, with generation 0.
