@@ -26,7 +26,7 @@ const (
 type server struct {
 	config       *Config
 	stats        *Stats
-	readers      *diskPool
+	readers      *sched.Pool
 	sessions     []*session // least recently served first
 	unsentBytes  int64      // of all sessions
 	spareBuffers bufferPool // empty while there are no sessions
@@ -52,8 +52,7 @@ func (s *server) acceptStream(stream network.Conn) network.Handler {
 }
 
 func (s *server) serveRequests() {
-	s.readers.reclaimHungQueues()
-	for s.readers.hasIdleQueue() && s.unsentBytes < serverUnsentChunks*s.config.ChunkBytes {
+	for s.readers.CanStart() && s.unsentBytes < serverUnsentChunks*s.config.ChunkBytes {
 		index := slices.IndexFunc(s.sessions, (*session).canServe)
 		if index < 0 {
 			return
@@ -72,7 +71,7 @@ func (s *server) close() {
 	for _, open := range slices.Clone(s.sessions) {
 		open.close()
 	}
-	s.readers.close()
+	s.readers.Close()
 }
 
 // HandleFrame implements network.Handler.

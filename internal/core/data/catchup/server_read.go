@@ -44,20 +44,20 @@ func (s *session) serveRange(request sourceRequest) {
 
 func (s *session) respondFromDisk(request sourceRequest, readBody func() ([]byte, error)) {
 	var body []byte
-	s.server.readers.submit(diskTask{
-		run: func() (err error) {
-			body, err = readBody()
-			return err
-		},
-		done: func(err error) {
-			result := response{requestID: request.ID, body: body, err: err}
-			if err == nil && request.Range != nil {
-				result.delaysAppends = s.server.config.Replicas.ObserveTransfer(!request.IsReserved)
-				s.server.stats.SentBytes += uint64(len(body))
-			}
-			s.sendResponse(result)
-			s.server.serveRequests()
-		},
+	s.server.readers.Run(func() (err error) {
+		body, err = readBody()
+		return err
+	}, func(err error) {
+		result := response{requestID: request.ID, err: err}
+		if err == nil {
+			result.body = body
+		}
+		if err == nil && request.Range != nil {
+			result.delaysAppends = s.server.config.Replicas.ObserveTransfer(!request.IsReserved)
+			s.server.stats.SentBytes += uint64(len(body))
+		}
+		s.sendResponse(result)
+		s.server.serveRequests()
 	})
 }
 

@@ -34,8 +34,9 @@ const (
 	defaultMaxActiveTransfers = 4
 	// writeQueueCount exceeds the default number of active transfers, so small
 	// transfers do not wait for the syncs of large ones.
-	writeQueueCount = 8
-	readQueueCount  = 4
+	writeQueueCount  = 8
+	readQueueCount   = 4
+	maxHungReadCount = 64
 )
 
 // Capture is the state of a replica at its applied index.
@@ -110,7 +111,7 @@ type Service struct {
 	clients   []*client   // at most one per source node
 	admission admission
 	window    requestWindow // restarts when the last client closes
-	writers   *diskPool
+	writers   *sched.Pool
 	server    *server
 	stats     Stats
 	// spareFrames holds the frames of written chunks. It is empty while there are no clients.
@@ -128,8 +129,9 @@ func NewService(config Config) *Service {
 	s.window.restart()
 	s.admission.trigger = sched.NewTrigger(config.Loop, s.admitTransfers)
 	s.admission.unstarted, s.admission.requesting = newTransferQueue(), newTransferQueue()
-	s.writers = newDiskPool(config.Loop, config.Scheduler.NewQueue, "catchup-write", writeQueueCount)
-	s.server = &server{config: &s.config, stats: &s.stats, readers: newDiskPool(config.Loop, config.Scheduler.NewReadQueue, "catchup-read", readQueueCount)}
+	s.writers = sched.NewPool(config.Scheduler, config.Loop, "catchup-write", writeQueueCount)
+	s.server = &server{config: &s.config, stats: &s.stats}
+	s.server.readers = sched.NewReadPool(config.Scheduler, config.Loop, "catchup-read", readQueueCount, maxHungReadCount)
 	s.server.spareBuffers = bufferPool{sizeBytes: config.ChunkBytes, maxCount: serverUnsentChunks}
 	s.spareFrames = bufferPool{sizeBytes: responseTrailerBytes + config.ChunkBytes, maxCount: nodeWindowChunks}
 	config.Transport.HandleStreams(s.server.acceptStream)
@@ -156,7 +158,7 @@ func (s *Service) Close() {
 	s.config.Transport.HandleStreams(nil)
 	s.admission.trigger.Stop()
 	s.server.close()
-	s.writers.close()
+	s.writers.Close()
 	transfers := s.listTransfers()
 	s.transfers = nil // so that no release has to search it
 	for _, t := range transfers {

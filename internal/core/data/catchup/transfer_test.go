@@ -91,7 +91,7 @@ func TestTransferContinuesFromAnotherSource(t *testing.T) {
 		"delayed": func(c *testCluster, source identity.NodeID) {
 			c.SetDelay(getHostName(source), getHostName(receiverID), 5*time.Second)
 		},
-		"disk stalled": func(c *testCluster, source identity.NodeID) { c.nodes[source].server.readers.close() },
+		"disk stalled": func(c *testCluster, source identity.NodeID) { c.nodes[source].server.readers.Close() },
 	}
 	for name, injectFault := range faults {
 		t.Run(name, func(t *testing.T) {

@@ -29,7 +29,7 @@ func TestStalledDiskBoundsTheChunksInFlight(t *testing.T) {
 				c.addGroup(2+index, 500*testChunkBytes).startTransfer().log.fileBytes = 20 * testChunkBytes
 			}
 			c.waitForChunks(10)
-			c.receiver.writers.close()
+			c.receiver.writers.Close()
 			c.RunFor(testTimeout)
 			require.LessOrEqual(t, c.receiver.admission.inFlightBytes, expectedChunks*testChunkBytes)
 			require.Greater(t, c.receiver.admission.inFlightBytes, (expectedChunks-1)*testChunkBytes)

@@ -18,12 +18,12 @@ func (s *Service) scheduleFreeing() {
 }
 
 func (s *Service) freeExpiredBytes() {
-	if s.isClosed || !s.config.MayFreeExpiredBytes() || s.freeingRunner.isAtLimit() {
+	if s.isClosed || !s.config.MayFreeExpiredBytes() {
 		s.scheduleFreeing()
 		return
 	}
 	statuses := s.config.Host.ListStatuses()
-	s.freeingRunner.runTask(func() (err error) {
+	s.freeingPool.Run(func() (err error) {
 		for _, status := range statuses {
 			if editor, isEditor := status.Machine.(statemachine.FileEditor); isEditor {
 				err = cmp.Or(err, s.freeReplicaBytes(editor))

@@ -49,7 +49,7 @@ type scrubCursor struct {
 type scrubber struct {
 	*Service
 	trigger          *sched.Trigger
-	runner           timeoutRunner
+	reads            *sched.Pool
 	cursor           scrubCursor
 	unsavedStepCount int
 
@@ -62,7 +62,7 @@ type scrubber struct {
 }
 
 func startScrubber(service *Service) *scrubber {
-	s := &scrubber{Service: service, runner: timeoutRunner{service: service}}
+	s := &scrubber{Service: service, reads: service.newReadPool()}
 	s.trigger = sched.NewTrigger(s.config.Loop, s.runStep)
 	var stored scrubCursor
 	s.runOnDisk(func() (err error) {
@@ -89,8 +89,6 @@ func (s *scrubber) getCursorPath() string {
 
 func (s *scrubber) runStep() {
 	switch {
-	case s.runner.isAtLimit():
-		s.trigger.ScheduleAfter(sched.HungReadTimeout)
 	case s.buffer == nil:
 		s.startPassIfDue()
 	case len(s.files) > 0:
@@ -154,7 +152,7 @@ func (s *scrubber) readNextRange() {
 	}
 	offset := min(s.cursor.Offset, file.SizeBytes)
 	buffer := s.buffer[:min(int64(len(s.buffer)), file.SizeBytes-offset)]
-	s.runner.runTask(func() error { return machine.ReadFile(file.Name, offset, buffer) }, func(err error) {
+	s.reads.Run(func() error { return machine.ReadFile(file.Name, offset, buffer) }, func(err error) {
 		s.stats.ScrubbedBytes += uint64(len(buffer))
 		s.cursor.Offset = offset + int64(len(buffer))
 		isFinished := errors.Is(err, fs.ErrNotExist) || errors.Is(err, codec.ErrCorruption) // the repair reads the rest

@@ -72,8 +72,8 @@ type Stats struct {
 // Service repairs and scrubs the files of one node, and serves the repairs of others.
 type Service struct {
 	config Config
-	// queue runs all disk operations. The repairer and the scrubber each have one
-	// there at a time, and peers at most maxPendingReads.
+	// queue runs the disk operations that have no timeout. The repairer and the scrubber
+	// each have one there at a time, and peers at most maxPendingReads.
 	queue            sched.ReadQueue
 	pendingReadCount int
 	repairer         *repairer
@@ -81,7 +81,7 @@ type Service struct {
 	stats            Stats
 	isClosed         bool
 
-	freeingRunner timeoutRunner
+	freeingPool *sched.Pool
 	// freeingEditors is the set of statemachine.FileEditor whose FreeExpiredBytes is running.
 	freeingEditors sync.Map
 }
@@ -92,10 +92,10 @@ func NewService(config Config) *Service {
 	config.ScrubInterval = cmp.Or(config.ScrubInterval, defaultScrubInterval)
 	config.ScrubBytesPerSecond = cmp.Or(config.ScrubBytesPerSecond, defaultScrubBytesPerSecond)
 	s := &Service{config: config, queue: config.Scheduler.NewReadQueue("repair")}
+	s.freeingPool = s.newReadPool()
 	s.repairer, s.scrubber = newRepairer(s), startScrubber(s)
 	readMethod.Handle(config.Transport, s.serveChunk)
 	if config.MayFreeExpiredBytes != nil {
-		s.freeingRunner = timeoutRunner{service: s}
 		s.scheduleFreeing()
 	}
 	return s
@@ -135,7 +135,15 @@ func (s *Service) Close() {
 	s.isClosed = true
 	s.repairer.trigger.Stop()
 	s.scrubber.trigger.Stop()
+	s.scrubber.reads.Close()
+	s.freeingPool.Close()
 	s.queue.Close()
+}
+
+// newReadPool returns a pool in which a sequential pass over many files continues beside a hung read.
+func (s *Service) newReadPool() *sched.Pool {
+	const maxHungReadCount = 16
+	return sched.NewReadPool(s.config.Scheduler, s.config.Loop, "repair", 1, maxHungReadCount)
 }
 
 // runOnDisk runs work off the loop, and then done on it unless the service has closed.
