@@ -14,6 +14,7 @@ import (
 	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/base/stage"
 	"github.com/churnlog/churnlog/internal/core/data/partition"
+	"github.com/churnlog/churnlog/internal/core/storage/chunkcache"
 )
 
 const (
@@ -45,6 +46,8 @@ type fetch struct {
 	hasMoreRecords bool
 	// needsFiles means that a read on the loop did not find its records in memory.
 	needsFiles bool
+	// hasMiss means that a partition has a miss.
+	hasMiss bool
 }
 
 type fetchedPartition struct {
@@ -54,6 +57,8 @@ type fetchedPartition struct {
 	batches  []byte // in fetch.records
 	// isSourceExhausted means that this node lacks the records from batches to offsets.End.
 	isSourceExhausted bool
+	// miss is set if the records at offset are being loaded from remote storage. watchedMiss is the last that wakes the request.
+	miss, watchedMiss *chunkcache.Miss
 }
 
 // fetchPool saves allocating about 300 bytes for each partition of each request.
@@ -190,13 +195,13 @@ func (f *fetch) pollRecords() (needsConfirmation bool, err error) {
 			pause := max(time.Since(f.startTime)/recheckPauseDivisor, minRecheckPause)
 			c.sleepUntil(sched.GetEarlier(time.Now().Add(pause), f.getDeadline()))
 		}
-		for !watch.hasChange() && !f.isWaitOver() {
+		for f.watchLoads(); !watch.hasChange() && !f.isWaitOver() && !f.hasFinishedLoad(); {
 			c.writer.SuspendUntil(f.getDeadline())
 		}
 		f.call.trace.EndStage(stage.Wait)
 		hasLocalChange := watch.takeLocalChange() // first, so that a later append sets it again
 		hasAdvanced := f.refreshOffsets()
-		if watch.needsConfirmation() || (hasLocalChange && !hasAdvanced) {
+		if watch.needsConfirmation() || (hasLocalChange && !hasAdvanced) || f.hasForwardedMiss() {
 			return true, nil
 		}
 		if err := f.readRecords(); err != nil || f.isComplete() {

@@ -2,7 +2,6 @@ package kafka
 
 import (
 	"math/rand/v2"
-	"slices"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
@@ -91,9 +90,13 @@ func (f *fetch) dropForwardedBatches() {
 
 // isForwardingComplete reports whether a forwarded partition has records or a redirection.
 func (f *fetch) isForwardingComplete() bool {
-	return slices.ContainsFunc(f.forwardedReads, func(read forward.Read) bool {
-		return read.Offset < read.Offsets.End || f.policy == clientprofile.FetchRedirected
-	})
+	for readIndex := range f.forwardedReads {
+		read, isLoading := &f.forwardedReads[readIndex], f.partitions[f.unconfirmedIndexes[readIndex]].miss != nil
+		if read.Offset < read.Offsets.End && !isLoading || f.policy == clientprofile.FetchRedirected {
+			return true
+		}
+	}
+	return false
 }
 
 // isDismissed reports whether the connection closes instead of answering. kafkajs refreshes

@@ -10,6 +10,7 @@ import (
 	"github.com/churnlog/churnlog/internal/base/stage"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/data/partition"
+	"github.com/churnlog/churnlog/internal/core/storage/chunkcache"
 	"github.com/churnlog/churnlog/internal/core/storage/recordbatch"
 )
 
@@ -21,8 +22,8 @@ const (
 	maxLoopReadBytes = 256 << 10
 )
 
-// readFunc is Read or ReadBuffered of partition.Machine.
-type readFunc func(machine *partition.Machine, destination []byte, offset, endOffset int64, maxBytes int, allowOversizedBatch bool) ([]byte, error)
+// readFunc is Read or ReadBuffered of partition.Reader.
+type readFunc func(reader *partition.Reader, destination []byte, offset, endOffset int64, maxBytes int, allowOversizedBatch bool) ([]byte, error)
 
 // fetchSummary is what a connection remembers about its last response with records.
 type fetchSummary struct {
@@ -117,9 +118,9 @@ func (f *fetch) replaceBuffer(sizeBytes int) error {
 }
 
 func (f *fetch) resetBatches() {
-	f.recordBytes, f.hasMoreRecords = 0, false
+	f.recordBytes, f.hasMoreRecords, f.hasMiss = 0, false, false
 	for index := range f.partitions {
-		f.partitions[index].batches = nil
+		f.partitions[index].batches, f.partitions[index].miss = nil, nil
 	}
 }
 
@@ -133,18 +134,19 @@ func (f *fetch) hasUnreadRecords() bool {
 }
 
 func (f *fetch) isReadable(index int) bool {
-	return f.targets[index].errorCode == 0 && f.partitions[index].offset < f.partitions[index].offsets.End
+	fetched := &f.partitions[index]
+	return f.targets[index].errorCode == 0 && fetched.offset < fetched.offsets.End && fetched.miss == nil
 }
 
 // fillBuffer offloads readPartitions unless the buffer is small and all records are in memory.
 func (f *fetch) fillBuffer(firstIndex int) bool {
 	if f.records.memory.GetSizeBytes() <= maxLoopReadBytes && !f.needsFiles {
-		if isBufferFull := f.readPartitions((*partition.Machine).ReadBuffered, firstIndex); !f.needsFiles {
+		if isBufferFull := f.readPartitions((*partition.Reader).ReadBuffered, firstIndex); !f.needsFiles {
 			return isBufferFull
 		}
 	}
 	var isBufferFull bool
-	f.connection.writer.Offload(func() { isBufferFull = f.readPartitions((*partition.Machine).Read, firstIndex) })
+	f.connection.writer.Offload(func() { isBufferFull = f.readPartitions((*partition.Reader).Read, firstIndex) })
 	return isBufferFull
 }
 
@@ -183,24 +185,26 @@ func (f *fetch) readPartitions(read readFunc, firstIndex int) (isBufferFull bool
 // readPartition reads the whole batches that fit into destination.
 func (f *fetch) readPartition(read readFunc, index int, destination []byte) {
 	t, fetched := &f.targets[index], &f.partitions[index]
-	if t.errorCode != 0 || len(destination) < recordbatch.HeaderBytes {
+	if !f.isReadable(index) || len(destination) < recordbatch.HeaderBytes {
 		return
 	}
 	source := &f.sources[index]
-	if source.machine == nil {
+	if source.reader == nil {
 		fetched.batches = copyBatches(destination[:0], source.forwarded.Batches, len(destination))
 		fetched.isSourceExhausted = len(fetched.batches) == len(source.forwarded.Batches)
 		return
 	}
-	batches, err := read(source.machine, destination[:0], fetched.offset, fetched.offsets.End, len(destination), false)
+	batches, err := read(source.reader, destination[:0], fetched.offset, fetched.offsets.End, len(destination), false)
 	switch {
 	case err == nil:
 		fetched.batches = batches
-		fetched.isSourceExhausted = source.forwarded != nil && fetched.getNextOffset() >= source.machine.GetOffsets().End
+		fetched.isSourceExhausted = source.forwarded != nil && fetched.getNextOffset() >= source.reader.GetOffsets().End
 	case errors.Is(err, partition.ErrNotBuffered):
 		f.needsFiles = true
 	case errors.Is(err, partition.ErrClosed) && f.policy != clientprofile.FetchRefused:
 		fetched.isSourceExhausted = true // the replica has moved, so the next request is forwarded
+	case chunkcache.GetMiss(err) != nil:
+		fetched.miss, f.hasMiss = chunkcache.GetMiss(err), true
 	default:
 		t.errorCode = f.connection.server.translateReadError(t, err)
 	}

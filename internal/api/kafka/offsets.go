@@ -1,17 +1,30 @@
 package kafka
 
 import (
+	"context"
+	"time"
+
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/churnlog/churnlog/internal/core/service/forward"
+	"github.com/churnlog/churnlog/internal/core/storage/chunkcache"
 )
+
+// timeLookup is the result of partition.Reader.FindOffsetByTime.
+type timeLookup struct {
+	offset, timestampMillis int64
+	err                     error
+}
 
 // The special timestamps of ListOffsets.
 const (
 	latestTimestamp   = -1
 	earliestTimestamp = -2
 )
+
+// remoteLookupTimeout bounds the wait of one request for remote segments. It is below the request timeouts of clients.
+const remoteLookupTimeout = 9 * time.Second
 
 func (c *connection) serveListOffsets(current *call, request *kmsg.ListOffsetsRequest) error {
 	var set readSet
@@ -29,7 +42,24 @@ func (c *connection) serveListOffsets(current *call, request *kmsg.ListOffsetsRe
 	if err := c.readOffsets(current, &set, func(index int) forward.Query { return queries[index] }); err != nil {
 		return err
 	}
-	return c.respondOffloaded(current, func() kmsg.Response { return c.server.listOffsets(request, &set) })
+	return c.respondOffloaded(current, func(ctx context.Context) kmsg.Response {
+		set.findOffsetsByTime(ctx, queries)
+		return c.server.listOffsets(request, &set)
+	})
+}
+
+// findOffsetsByTime executes the queries for which this node leads.
+func (s *readSet) findOffsetsByTime(ctx context.Context, queries []forward.Query) {
+	chunkcache.RepeatReads(ctx, len(queries), func(index int) error {
+		source, timestampMillis := &s.sources[index], queries[index].TimestampMillis
+		if s.targets[index].errorCode != 0 || source.forwarded != nil || timestampMillis == nil {
+			return nil
+		}
+		found := &timeLookup{}
+		found.offset, found.timestampMillis, found.err = source.reader.FindOffsetByTime(*timestampMillis)
+		source.lookup = found
+		return found.err
+	})
 }
 
 func (s *Server) listOffsets(request *kmsg.ListOffsetsRequest, set *readSet) kmsg.Response {
@@ -46,9 +76,11 @@ func (s *Server) listOffsets(request *kmsg.ListOffsetsRequest, set *readSet) kms
 	return response
 }
 
-// respondOffloaded writes the result of build, which may read files.
-func (c *connection) respondOffloaded(current *call, build func() kmsg.Response) (err error) {
-	c.writer.Offload(func() { err = c.output.WriteResponse(current.header, build()) })
+// respondOffloaded writes the result of build, which may read files, and wait for remote segments until ctx ends.
+func (c *connection) respondOffloaded(current *call, build func(ctx context.Context) kmsg.Response) (err error) {
+	ctx, cancel := context.WithTimeout(c.closeContext, remoteLookupTimeout)
+	defer cancel()
+	c.writer.Offload(func() { err = c.output.WriteResponse(current.header, build(ctx)) })
 	return err
 }
 
@@ -76,13 +108,10 @@ func (s *Server) findOffset(t *target, source readSource, timestampMillis int64)
 		result.ErrorCode = kerr.UnsupportedVersion.Code
 	case source.forwarded != nil:
 		result.Offset, result.Timestamp = source.forwarded.FoundOffset, source.forwarded.FoundMillis
-	default:
-		offset, foundMillis, err := source.machine.FindOffsetByTime(timestampMillis)
-		if err != nil {
-			result.ErrorCode = s.translateReadError(t, err)
-		} else if offset != noValue {
-			result.Offset, result.Timestamp = offset, foundMillis
-		}
+	case source.lookup.err != nil:
+		result.ErrorCode = s.translateReadError(t, source.lookup.err)
+	case source.lookup.offset != noValue:
+		result.Offset, result.Timestamp = source.lookup.offset, source.lookup.timestampMillis
 	}
 	return result
 }
@@ -97,16 +126,16 @@ func (c *connection) serveOffsetForLeaderEpoch(current *call, request *kmsg.Offs
 	if err := c.readOffsets(current, &set, func(int) forward.Query { return forward.Query{} }); err != nil {
 		return err
 	}
-	return c.respondOffloaded(current, func() kmsg.Response { return c.server.listEpochEnds(request, &set) })
+	return c.respondOffloaded(current, func(ctx context.Context) kmsg.Response { return c.server.listEpochEnds(ctx, request, &set) })
 }
 
-func (s *Server) listEpochEnds(request *kmsg.OffsetForLeaderEpochRequest, set *readSet) kmsg.Response {
+func (s *Server) listEpochEnds(ctx context.Context, request *kmsg.OffsetForLeaderEpochRequest, set *readSet) kmsg.Response {
 	response := request.ResponseKind().(*kmsg.OffsetForLeaderEpochResponse)
 	index := 0
 	for _, topic := range request.Topics {
 		listed := kmsg.OffsetForLeaderEpochResponseTopic{Topic: topic.Topic}
 		for _, requested := range topic.Partitions {
-			listed.Partitions = append(listed.Partitions, s.findEpochEnd(&set.targets[index], set.sources[index], requested.LeaderEpoch))
+			listed.Partitions = append(listed.Partitions, s.findEpochEnd(ctx, &set.targets[index], set.sources[index], requested.LeaderEpoch))
 			index++
 		}
 		response.Topics = append(response.Topics, listed)
@@ -116,7 +145,7 @@ func (s *Server) listEpochEnds(request *kmsg.OffsetForLeaderEpochRequest, set *r
 
 // findEpochEnd returns the high watermark as the end of every epoch since the last disaster
 // recovery. Clients ask only to detect truncation, which nothing else causes.
-func (s *Server) findEpochEnd(t *target, source readSource, epoch int32) kmsg.OffsetForLeaderEpochResponseTopicPartition {
+func (s *Server) findEpochEnd(ctx context.Context, t *target, source readSource, epoch int32) kmsg.OffsetForLeaderEpochResponseTopicPartition {
 	result := kmsg.NewOffsetForLeaderEpochResponseTopicPartition()
 	result.Partition, result.ErrorCode = t.partitionIndex, t.errorCode
 	switch {
@@ -128,7 +157,7 @@ func (s *Server) findEpochEnd(t *target, source readSource, epoch int32) kmsg.Of
 	case source.forwarded != nil:
 		result.ErrorCode = kerr.NotLeaderForPartition.Code
 	default:
-		endOffset, hasEpoch, err := source.machine.FindEpochEnd(epoch)
+		endOffset, hasEpoch, err := source.reader.FindEpochEnd(ctx, epoch)
 		if err != nil {
 			result.ErrorCode = s.translateReadError(t, err)
 			break

@@ -40,16 +40,18 @@ type readSource struct {
 	omitsHint   bool
 	leader      replica.Leader
 	// If the target has no error, forwarded is the answer of another node that leads
-	// the partition, or else machine is set. With both, machine supplies the records.
-	machine   *partition.Machine
+	// the partition, or else reader is set. With both, reader supplies the records.
+	reader    *partition.Reader
 	forwarded *forward.Read
+	// lookup is set by findOffsetsByTime.
+	lookup *timeLookup
 }
 
 func (s *readSource) getOffsets() partition.Offsets {
 	if s.forwarded != nil {
 		return s.forwarded.Offsets
 	}
-	return s.machine.GetOffsets()
+	return s.reader.GetOffsets()
 }
 
 // checkEpoch fences an older epoch only if it precedes a disaster recovery. Nothing else
@@ -112,16 +114,17 @@ func (s *readSet) applyReads() {
 		}
 		read := &remaining[0]
 		remaining = remaining[1:]
-		if read.Err == nil && read.Machine.IsSealed() {
+		reader := partition.GetReader(read.Machine)
+		if read.Err == nil && reader.IsSealed() {
 			read.Err = errcode.ErrNotLeader // a stale view can lead to a deleted topic whose name belongs to a new one
 		}
-		source.leader, source.machine, source.forwarded = read.Leader, nil, nil
+		source.leader, source.reader, source.forwarded = read.Leader, nil, nil
 		if read.Err != nil {
 			// Java and kafka-python throw the other retriable codes to the application.
 			t.errorCode = kerr.NotLeaderForPartition.Code
 			s.unconfirmedIndexes = append(s.unconfirmedIndexes, index)
 		} else {
-			t.errorCode, source.machine = source.checkEpoch(), read.Machine.(*partition.Machine)
+			t.errorCode, source.reader = source.checkEpoch(), reader
 		}
 	}
 }

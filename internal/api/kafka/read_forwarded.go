@@ -34,7 +34,9 @@ func (c *connection) forwardReads(set *readSet, buildQuery func(index int) forwa
 		t, source, read := &set.targets[index], &set.sources[index], &reads[readIndex]
 		switch {
 		case read.Err == nil:
-			source.leader, source.machine, source.forwarded = read.Leader, read.Machine, read
+			if source.leader, source.reader, source.forwarded = read.Leader, nil, read; read.Machine != nil {
+				source.reader = read.Machine.Reader
+			}
 			t.errorCode = source.checkEpoch()
 		case errors.Is(read.Err, partition.ErrOffsetOutOfRange):
 			t.errorCode = kerr.OffsetOutOfRange.Code

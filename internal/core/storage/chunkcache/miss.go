@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"sync"
+
+	"github.com/gammazero/deque"
 )
 
 // Miss is the error of a read whose range is being loaded. It is safe for concurrent use.
@@ -55,19 +57,29 @@ func (m *Miss) finish() {
 	}
 }
 
-// RepeatRead calls read until its error has no Miss, or ctx ends. It blocks
-// for the event loop, so it is only for goroutines outside the core.
-func RepeatRead(ctx context.Context, read func() error) error {
-	for {
-		err := read()
-		miss := GetMiss(err)
-		if miss == nil {
-			return err
+// RepeatReads calls read for each index below count, and again after each Miss in its error, until ctx ends.
+// All loads thus overlap. It blocks for the event loop, so it is only for goroutines outside the core.
+func RepeatReads(ctx context.Context, count int, read func(index int) error) {
+	type pendingRead struct {
+		index int
+		miss  *Miss
+	}
+	var pending deque.Deque[pendingRead]
+	attemptRead := func(index int) {
+		if miss := GetMiss(read(index)); miss != nil {
+			pending.PushBack(pendingRead{index, miss})
 		}
+	}
+	for index := range count {
+		attemptRead(index)
+	}
+	for pending.Len() > 0 {
+		oldest := pending.PopFront() // loads start in this order too
 		select {
-		case <-miss.loaded:
+		case <-oldest.miss.loaded:
+			attemptRead(oldest.index)
 		case <-ctx.Done():
-			return context.Cause(ctx)
+			return
 		}
 	}
 }
