@@ -37,6 +37,7 @@ type connection struct {
 
 	// Only the reader uses these fields.
 	input         *wire.Reader
+	hasLossRisk   bool // reportLossRisk has counted the connection
 	isEstablished bool // the client has sent a request beyond ApiVersions and its login
 	workBytes     int  // since the last yield
 

@@ -75,6 +75,7 @@ func prepareProduce(c *connection, received *call, decoded kmsg.Request) {
 	}
 	received.start, received.respond = p.startProposals, p.writeResponse
 	targets := p.layOutResponse(request)
+	p.reportLossRisk(request)
 	view := c.resolveTargets(c.reader, received, targets)
 
 	budget := recordbatch.Budget{RemainingBytes: maxLoopDecompressionBytes}

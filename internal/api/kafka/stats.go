@@ -31,18 +31,21 @@ type Stats struct {
 	// RefusedConnectionCount and EvictedConnectionCount are the sums of connlimit.Stats.
 	RefusedConnectionCount uint64
 	EvictedConnectionCount uint64
+	// LossRiskConnectionCount counts connections of producers whose settings can lose records.
+	LossRiskConnectionCount uint64
 	// FailedLoginCount counts connections closed for wrong or missing credentials.
 	FailedLoginCount uint64
 }
 
 type counters struct {
-	producedBytes          atomic.Uint64
-	fetchedBytes           atomic.Uint64
-	produceErrorCount      atomic.Uint64
-	fetchErrorCount        atomic.Uint64
-	malformedRequestCount  atomic.Uint64
-	stalledConnectionCount atomic.Uint64
-	failedLoginCount       atomic.Uint64
+	producedBytes           atomic.Uint64
+	fetchedBytes            atomic.Uint64
+	produceErrorCount       atomic.Uint64
+	fetchErrorCount         atomic.Uint64
+	malformedRequestCount   atomic.Uint64
+	stalledConnectionCount  atomic.Uint64
+	lossRiskConnectionCount atomic.Uint64
+	failedLoginCount        atomic.Uint64
 	// A Produce request is in appendLatencies if it appended a batch, and otherwise in refusalLatencies.
 	appendLatencies, refusalLatencies latency.Recorder
 }
@@ -73,18 +76,19 @@ func (s *Server) GetStats() Stats {
 		ConnectionCount: s.shards.countConnections(),
 		RequestMemoryBytes: s.receiveMemory.GetReservedBytes() + s.pendingMemory.GetReservedBytes() +
 			s.longPollMemory.GetReservedBytes(),
-		ResponseMemoryBytes:    s.responseMemory.GetReservedBytes(),
-		RequestCounts:          requestCounts,
-		ProducedBytes:          s.counters.producedBytes.Load(),
-		FetchedBytes:           s.counters.fetchedBytes.Load(),
-		ProduceLatencies:       s.counters.appendLatencies.TakeSnapshot().Add(s.counters.refusalLatencies.TakeSnapshot()),
-		ProduceErrorCount:      s.counters.produceErrorCount.Load(),
-		FetchErrorCount:        s.counters.fetchErrorCount.Load(),
-		MalformedRequestCount:  s.counters.malformedRequestCount.Load(),
-		StalledConnectionCount: s.counters.stalledConnectionCount.Load(),
-		RefusedConnectionCount: refusedCount,
-		EvictedConnectionCount: evictedCount,
-		FailedLoginCount:       s.counters.failedLoginCount.Load(),
+		ResponseMemoryBytes:     s.responseMemory.GetReservedBytes(),
+		RequestCounts:           requestCounts,
+		ProducedBytes:           s.counters.producedBytes.Load(),
+		FetchedBytes:            s.counters.fetchedBytes.Load(),
+		ProduceLatencies:        s.counters.appendLatencies.TakeSnapshot().Add(s.counters.refusalLatencies.TakeSnapshot()),
+		ProduceErrorCount:       s.counters.produceErrorCount.Load(),
+		FetchErrorCount:         s.counters.fetchErrorCount.Load(),
+		MalformedRequestCount:   s.counters.malformedRequestCount.Load(),
+		StalledConnectionCount:  s.counters.stalledConnectionCount.Load(),
+		RefusedConnectionCount:  refusedCount,
+		EvictedConnectionCount:  evictedCount,
+		LossRiskConnectionCount: s.counters.lossRiskConnectionCount.Load(),
+		FailedLoginCount:        s.counters.failedLoginCount.Load(),
 	}
 }
 
