@@ -87,16 +87,18 @@ func (h *history) checkSends() (found findings) {
 }
 
 func (h *history) checkLog() (found findings) {
-	isSeen, lastKeys := map[int]bool{}, map[int]int{}
+	type stream struct{ partition, producerIndex int }
+	isSeen, lastKeys := map[int]bool{}, map[stream]int{}
 	for at, key := range h.log.iterateRecords() {
+		source := stream{at.partition, h.layout.getProducerIndex(key)}
 		if isSeen[key] {
 			found.addOccurrence(duplicateRecord, "%s, at %v", h.describeKey(key), at)
 			continue
 		}
-		if key < lastKeys[at.partition] {
-			found.addOccurrence(reorderedRecord, "%s, at %v follows key %d", h.describeKey(key), at, lastKeys[at.partition])
+		if key < lastKeys[source] {
+			found.addOccurrence(reorderedRecord, "%s, at %v follows key %d", h.describeKey(key), at, lastKeys[source])
 		}
-		isSeen[key], lastKeys[at.partition] = true, key
+		isSeen[key], lastKeys[source] = true, key
 	}
 	return found
 }

@@ -96,6 +96,9 @@ func TestDefectAllowsOnlyItsAnomalyInItsScenarios(t *testing.T) {
 func TestDelaysUseFirstDeliveryAfterWarmUp(t *testing.T) {
 	h := newValidHistory()
 	repeated := parseEvents(9, "consumed 0 0 0, consumed 3 0 2")
-	expected := Delays{SampleCount: 3, P50: 3 * time.Second, P999: 4 * time.Second, Worst: 4 * time.Second, WorstSendTime: h.getSendTime(1)}
+	expected := Delays{
+		SampleCount: 3, P50: 3 * time.Second, P99: 4 * time.Second, P999: 4 * time.Second, Worst: 4 * time.Second,
+		BackoffCount: 3, WorstSendTime: h.getSendTime(1),
+	}
 	require.Equal(t, expected, h.summarizeDelays(filterEvents(consumed, repeated, h.consumerEvents[0], h.consumerEvents[1])))
 }

@@ -14,7 +14,9 @@ type Client struct {
 	// The settings are those that differ from the library's defaults.
 	producerSettings, consumerSettings []string
 	isIdempotent                       bool
-	defects                            []defect
+	// supportsFleet means that the driver can run several producers, and consume several topics.
+	supportsFleet bool
+	defects       []defect
 }
 
 // defect is an anomaly that a node cannot prevent if it exits within its default
@@ -52,19 +54,19 @@ var (
 
 // javaClient limits the memory and the compiler threads of the JVM, because a run starts several.
 var javaClient = Client{
-	Name: "java", isIdempotent: true,
+	Name: "java", isIdempotent: true, supportsFleet: true,
 	command: []string{"java", "-Xmx256m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-XX:-UsePerfData", "-cp", "java:java/*", "JavaDriver"},
 }
 
 // defaultClients have no settings.
 var defaultClients = []Client{
 	javaClient,
-	{Name: "franz-go", command: []string{"./go_driver", "franz-go"}, isIdempotent: true},
+	{Name: "franz-go", command: []string{"./go_driver", "franz-go"}, isIdempotent: true, supportsFleet: true},
 	{Name: "sarama", command: saramaCommand},
 	{Name: "kafka-go", command: kafkaGoCommand, defects: []defect{rejoinsGroup, repeatsLastDelivery, ignoresLoss}},
 	{Name: "kcat", command: []string{"./kcat_driver"}},
-	{Name: "confluent-kafka-debian", command: []string{"bin/python3", "confluent_kafka_driver.py"}},
-	{Name: "confluent-kafka", command: confluentKafkaCommand},
+	{Name: "confluent-kafka-debian", command: []string{"bin/python3", "confluent_kafka_driver.py"}, supportsFleet: true},
+	{Name: "confluent-kafka", command: confluentKafkaCommand, supportsFleet: true},
 	{Name: "kafka-python-debian", command: kafkaPythonDebianCommand, defects: []defect{failsAtDisconnect}},
 	{Name: "kafka-python", command: kafkaPythonCommand, defects: []defect{repeatsAtDisconnect}},
 	{Name: "kafkajs", command: kafkajsCommand, defects: []defect{rejoinsGroup, repeatsAtDisconnect, skipsRetry}},
@@ -81,7 +83,7 @@ var configuredClients = []Client{
 		producerSettings: []string{"RequiredAcks=RequireAll", "BatchTimeout=5ms"},
 	},
 	{
-		Name: "confluent-kafka-idempotent", command: confluentKafkaCommand, isIdempotent: true,
+		Name: "confluent-kafka-idempotent", command: confluentKafkaCommand, isIdempotent: true, supportsFleet: true,
 		producerSettings: []string{"enable.idempotence=true"},
 	},
 	{

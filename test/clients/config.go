@@ -1,6 +1,7 @@
 package clients
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -29,8 +30,12 @@ type Config struct {
 	// Mechanism, if set, secures the cluster. Clients then use TLS and this SASL mechanism.
 	Mechanism string
 
-	// Clients run at the same time. The three counts apply to each of them.
-	Clients          []Client
+	// Clients run at the same time. The counts apply to each of them.
+	Clients []Client
+	// ProducerCount instances of the client share the records, and each sends to three of the topics.
+	// The consumers subscribe to all topics. Counts above 1 need a Client that supports fleets.
+	ProducerCount, TopicCount int
+	// PartitionCount is per topic.
 	PartitionCount   int
 	ConsumerCount    int
 	RecordsPerSecond int
@@ -47,7 +52,7 @@ type Config struct {
 func DefaultConfig() Config {
 	return Config{
 		NodeCount: minNodeCount, Clients: slices.Concat(defaultClients, configuredClients),
-		PartitionCount: 4, ConsumerCount: 2, RecordsPerSecond: 10, Progress: io.Discard,
+		ProducerCount: 1, TopicCount: 1, PartitionCount: 4, ConsumerCount: 2, RecordsPerSecond: 10, Progress: io.Discard,
 	}
 }
 
@@ -58,6 +63,10 @@ func (c Config) Validate() error {
 		return fmt.Errorf("SASL mechanism is %q, expected one of %q", c.Mechanism, auth.ListMechanisms())
 	case c.NodeCount < minNodeCount:
 		return fmt.Errorf("node count is %d, expected at least %d", c.NodeCount, minNodeCount)
+	case c.TopicCount < 1 || c.TopicCount > c.ProducerCount:
+		return fmt.Errorf("topic count is %d, expected 1 to the producer count, %d", c.TopicCount, c.ProducerCount)
+	case newLayout(c).isFleet() && slices.ContainsFunc(c.Clients, func(client Client) bool { return !client.supportsFleet }):
+		return errors.New("only java, franz-go and the confluent-kafka clients support several producers or topics")
 	case c.ConsumerCount < 0 || c.ConsumerCount > c.PartitionCount:
 		return fmt.Errorf("consumer count is %d, expected 0 to the partition count, %d", c.ConsumerCount, c.PartitionCount)
 	case c.RecordsPerSecond < 1 || c.RecordsPerSecond > maxRecordsPerSecond:

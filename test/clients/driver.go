@@ -17,6 +17,7 @@ const TimeLayout = "15:04:05.000"
 // driver is a running producer or consumer process.
 type driver struct {
 	input   io.WriteCloser
+	layout  layout
 	logPath string
 	exited  chan struct{} // closed after the last event
 
@@ -26,7 +27,7 @@ type driver struct {
 
 // startDriver starts a command of exec.CommandContext. Its events and diagnostics go
 // to logPath. An exit status other than 0 becomes an event of kind failed.
-func startDriver(command *exec.Cmd, logPath string) (*driver, error) {
+func startDriver(command *exec.Cmd, layout layout, logPath string) (*driver, error) {
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
 	input, err := command.StdinPipe()
@@ -46,7 +47,7 @@ func startDriver(command *exec.Cmd, logPath string) (*driver, error) {
 		logFile.Close()
 		return nil, err
 	}
-	started := &driver{input: input, logPath: logPath, exited: make(chan struct{})}
+	started := &driver{input: input, layout: layout, logPath: logPath, exited: make(chan struct{})}
 	go func() {
 		defer close(started.exited)
 		defer logFile.Close()
@@ -63,9 +64,11 @@ func startDriver(command *exec.Cmd, logPath string) (*driver, error) {
 func (d *driver) recordEvent(line string, log io.Writer) {
 	now := time.Now()
 	fmt.Fprintln(log, now.Format(TimeLayout), line)
+	parsed := parseEvent(line, now)
+	parsed.position.partition = d.layout.getPartitionIndex(parsed.key, parsed.position.partition)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.events = append(d.events, parseEvent(line, now))
+	d.events = append(d.events, parsed)
 }
 
 // getEvents returns the events so far, which the caller must not modify.

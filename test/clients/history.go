@@ -45,6 +45,7 @@ func (l topicLog) iterateRecords() iter.Seq2[position, int] {
 // history is what happened to one client in one run.
 type history struct {
 	schedule
+	layout    layout
 	sentCount int
 	// firstKey is the first record after the warm-up, in which the group forms. Most
 	// consumers start at the end of the log, so they may skip earlier records.

@@ -81,7 +81,7 @@ func (t *testbed) startConsumer(ctx context.Context, client Client, index int) (
 
 func (t *testbed) connectDriver(command *exec.Cmd, login login, logName string) (*driver, error) {
 	command.Env = append(command.Env, login.listVariables()...)
-	started, err := startDriver(command, filepath.Join(t.config.OutputDirectory, logName))
+	started, err := startDriver(command, newLayout(t.config), filepath.Join(t.config.OutputDirectory, logName))
 	if err != nil {
 		return nil, fmt.Errorf("start %q in %s, which `make install-clients` fills: %w", command.Args, command.Dir, err)
 	}
@@ -94,7 +94,8 @@ func (t *testbed) newDriverCommand(ctx context.Context, client Client, action st
 	arguments := slices.Concat([]string{"--pdeathsig", "KILL"}, client.command, []string{action}, settings)
 	command := exec.CommandContext(ctx, "setpriv", arguments...)
 	command.Dir = t.config.DriverDirectory
-	command.Env = append(command.Environ(), "BROKERS="+strings.Join(t.cluster.ListKafkaAddresses(), ","), "TOPIC="+client.Name)
+	command.Env = append(command.Environ(), "BROKERS="+strings.Join(t.cluster.ListKafkaAddresses(), ","), "TOPIC="+client.Name,
+		"CONSUMED_TOPICS="+strings.Join(newLayout(t.config).listTopics(client.Name), ","))
 	return command
 }
 

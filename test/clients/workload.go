@@ -3,6 +3,7 @@ package clients
 import (
 	"context"
 	"fmt"
+	"io"
 	"strings"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 // group have the client's name.
 type workload struct {
 	schedule
+	layout    layout
 	client    Client
 	testbed   *testbed
 	producer  *driver
@@ -33,14 +35,17 @@ func formatValue(key int) string { return fmt.Sprintf("%01024d", key) }
 
 // startWorkload creates the topic and starts the drivers, which run until ctx ends.
 func (t *testbed) startWorkload(ctx context.Context, client Client) (*workload, error) {
-	if err := t.createTopic(ctx, client.Name); err != nil {
-		return nil, err
+	layout := newLayout(t.config)
+	for _, topic := range layout.listTopics(client.Name) {
+		if err := t.createTopic(ctx, topic); err != nil {
+			return nil, err
+		}
 	}
 	producer, err := t.startProducer(ctx, client, t.login)
 	if err != nil {
 		return nil, err
 	}
-	w := &workload{client: client, testbed: t, producer: producer, sentCount: make(chan int, 1)}
+	w := &workload{layout: layout, client: client, testbed: t, producer: producer, sentCount: make(chan int, 1)}
 	for index := range t.config.ConsumerCount {
 		consumer, err := t.startConsumer(ctx, client, index)
 		if err != nil {
@@ -57,7 +62,7 @@ func (t *testbed) startWorkload(ctx context.Context, client Client) (*workload, 
 func (w *workload) sendRecords(ctx context.Context) {
 	key := 0
 	for ; wakeup.Sleep(ctx, time.Until(w.getSendTime(key))); key++ {
-		if _, err := fmt.Fprintln(w.producer.input, key, formatValue(key)); err != nil {
+		if _, err := io.WriteString(w.producer.input, w.layout.formatInput(w.client.Name, key)); err != nil {
 			break // The driver has exited, which its events report.
 		}
 	}
@@ -76,7 +81,7 @@ func (w *workload) getConsumerEvents() [][]event {
 // waitForProgress waits until records that are due after the call have reached every
 // consumer, and have passed through every partition.
 func (w *workload) waitForProgress(ctx context.Context) error {
-	nextKey := w.getNextKey(time.Now())
+	nextKey := max(w.getNextKey(time.Now()), w.layout.getWarmUpCount())
 	return poll.WaitUntil(ctx, func() error {
 		resultCount := 0
 		for _, event := range w.producer.getEvents() {
@@ -99,7 +104,7 @@ func (w *workload) waitForProgress(ctx context.Context) error {
 				return fmt.Errorf("consumer %d received no key from %d on", index+1, nextKey)
 			}
 		}
-		if len(w.consumers) > 0 && len(activePartitions) < w.testbed.config.PartitionCount {
+		if len(w.consumers) > 0 && len(activePartitions) < w.layout.topicCount*w.layout.partitionsPerTopic {
 			return fmt.Errorf("only %d partitions delivered a key from %d on", len(activePartitions), nextKey)
 		}
 		return nil
@@ -133,12 +138,16 @@ func (w *workload) collectHistory(ctx context.Context) (*history, error) {
 	case <-ctx.Done():
 		return nil, fmt.Errorf("wait for the producer to exit: %w", ctx.Err())
 	}
-	log, err := w.testbed.readLog(ctx, w.client.Name)
-	if err != nil {
-		return nil, err
+	var log topicLog
+	for _, topic := range w.layout.listTopics(w.client.Name) {
+		partitions, err := w.testbed.readLog(ctx, topic)
+		if err != nil {
+			return nil, err
+		}
+		log = append(log, partitions...)
 	}
 	h := &history{
-		schedule: w.schedule, sentCount: <-w.sentCount, firstKey: w.firstKey, firstGeneration: w.firstGeneration,
+		schedule: w.schedule, layout: w.layout, sentCount: <-w.sentCount, firstKey: w.firstKey, firstGeneration: w.firstGeneration,
 		producerEvents: w.producer.getEvents(), log: log,
 	}
 	return h, poll.WaitUntil(ctx, func() error {

@@ -53,7 +53,9 @@ func parseFlags() (parsed options, err error) {
 	pflag.DurationVar(&config.MinDuration, "duration", 0, "time for which to repeat each scenario (default: once per node)")
 	pflag.DurationVar(&config.Pause, "pause", 0, "time before the change of each node")
 	pflag.IntVar(&config.NodeCount, "nodes", config.NodeCount, "number of nodes")
-	pflag.IntVar(&config.PartitionCount, "partitions", config.PartitionCount, "partitions per client")
+	pflag.IntVar(&config.ProducerCount, "producers", config.ProducerCount, "producers per client, which share its rate")
+	pflag.IntVar(&config.TopicCount, "topics", config.TopicCount, "topics per client; each producer sends to three, and the group reads all")
+	pflag.IntVar(&config.PartitionCount, "partitions", config.PartitionCount, "partitions per topic")
 	pflag.IntVar(&config.ConsumerCount, "consumers", config.ConsumerCount, "group members per client")
 	pflag.IntVar(&config.RecordsPerSecond, "rate", config.RecordsPerSecond, "records per second and client")
 	pflag.BoolVar(&parsed.printsJSON, "json", false, "print one JSON array per scenario")
@@ -130,7 +132,7 @@ func measureScenario(ctx context.Context, scenario clients.Scenario, options opt
 
 func printResults(results []clients.Result) error {
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "SCENARIO\tCLIENT\tVERSION\tACKNOWLEDGED\tP50 MS\tP99.9\tWORST\tSENT AT\tCONSUMED\tP50 MS\tP99.9\tWORST\tSENT AT")
+	fmt.Fprintln(table, "SCENARIO\tCLIENT\tVERSION\tACKNOWLEDGED\tP50 MS\tP99\tP99.9\tBACKOFFS\tWORST\tSENT AT\tCONSUMED\tP50 MS\tP99\tP99.9\tBACKOFFS\tWORST\tSENT AT")
 	for _, result := range results {
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", result.Scenario, result.Client, result.Version,
 			formatDelays(result.AcknowledgementDelays), formatDelays(result.DeliveryDelays))
@@ -148,6 +150,6 @@ func printResults(results []clients.Result) error {
 
 func formatDelays(delays clients.Delays) string {
 	roundToMilliseconds := func(delay time.Duration) int64 { return delay.Round(time.Millisecond).Milliseconds() }
-	return fmt.Sprintf("%d\t%d\t%d\t%d\t%s", delays.SampleCount, roundToMilliseconds(delays.P50),
-		roundToMilliseconds(delays.P999), roundToMilliseconds(delays.Worst), delays.WorstSendTime.Format(clients.TimeLayout))
+	return fmt.Sprintf("%d\t%d\t%d\t%d\t%d\t%d\t%s", delays.SampleCount, roundToMilliseconds(delays.P50), roundToMilliseconds(delays.P99),
+		roundToMilliseconds(delays.P999), delays.BackoffCount, roundToMilliseconds(delays.Worst), delays.WorstSendTime.Format(clients.TimeLayout))
 }

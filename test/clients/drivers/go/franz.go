@@ -1,10 +1,12 @@
 package main
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -12,8 +14,8 @@ import (
 	"github.com/twmb/franz-go/pkg/sasl/scram"
 )
 
-func newFranzClient(config connectionConfig, options ...kgo.Opt) (*kgo.Client, error) {
-	logger := kgo.BasicLogger(os.Stderr, kgo.LogLevelInfo, func() string { return time.Now().Format("15:04:05.000 ") })
+func newFranzClient(config connectionConfig, logName string, options ...kgo.Opt) (*kgo.Client, error) {
+	logger := kgo.BasicLogger(os.Stderr, kgo.LogLevelInfo, func() string { return time.Now().Format("15:04:05.000 ") + logName + " " })
 	options = append(options, kgo.SeedBrokers(config.brokers...), kgo.DialTLSConfig(config.tls), kgo.WithLogger(logger))
 	switch config.mechanism {
 	case "PLAIN":
@@ -30,15 +32,26 @@ func produceWithFranz(config connectionConfig, settings []string) error {
 	if err := applySettings(settings, nil); err != nil {
 		return err
 	}
-	producer, err := newFranzClient(config, kgo.DefaultProduceTopic(config.topic))
-	if err != nil {
-		return err
+	producers := map[string]*kgo.Client{}
+	lines := bufio.NewScanner(os.Stdin)
+	for lines.Scan() {
+		fields := append(strings.Fields(lines.Text()), "0", config.topic)
+		key, value, producerName, topic := fields[0], fields[1], fields[2], fields[3]
+		if producers[producerName] == nil {
+			producer, err := newFranzClient(config, producerName)
+			if err != nil {
+				return err
+			}
+			defer producer.Close()
+			producers[producerName] = producer
+		}
+		producers[producerName].Produce(context.Background(), &kgo.Record{Topic: topic, Key: []byte(key), Value: []byte(value)}, reportFranzResult)
 	}
-	defer producer.Close()
-	err = sendInput(func(key, value []byte) {
-		producer.Produce(context.Background(), kgo.KeySliceRecord(key, value), reportFranzResult)
-	})
-	return errors.Join(err, producer.Flush(context.Background()))
+	err := lines.Err()
+	for _, producer := range producers {
+		err = errors.Join(err, producer.Flush(context.Background()))
+	}
+	return err
 }
 
 func reportFranzResult(record *kgo.Record, err error) {
@@ -55,7 +68,8 @@ func consumeWithFranz(config connectionConfig) error {
 	reportRebalance := func(_ context.Context, _ *kgo.Client, partitions map[string][]int32) {
 		fmt.Println("rebalanced", partitions)
 	}
-	consumer, err := newFranzClient(config, kgo.ConsumerGroup(config.topic), kgo.ConsumeTopics(config.topic),
+	consumer, err := newFranzClient(config, "consumer", kgo.ConsumerGroup(config.topic),
+		kgo.ConsumeTopics(strings.Split(os.Getenv("CONSUMED_TOPICS"), ",")...),
 		kgo.OnPartitionsAssigned(reportRebalance), kgo.OnPartitionsLost(reportRebalance))
 	if err != nil {
 		return err

@@ -3,6 +3,7 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
@@ -52,18 +53,20 @@ public final class JavaDriver implements ConsumerRebalanceListener {
   }
 
   private static void produceRecords() throws IOException {
-    try (var producer = new KafkaProducer<>(getConnectionSettings(), new StringSerializer(), new StringSerializer())) {
-      for (String line; (line = INPUT.readLine()) != null; ) {
-        var fields = line.split(" ");
-        producer.send(new ProducerRecord<>(TOPIC, fields[0], fields[1]), (position, error) -> {
-          if (error == null) {
-            printEvent("acknowledged %s %d %d", fields[0], position.partition(), position.offset());
-          } else {
-            printEvent("failed %s", error);
-          }
-        });
-      }
+    var producers = new HashMap<String, KafkaProducer<String, String>>();
+    for (String line; (line = INPUT.readLine()) != null; ) {
+      var fields = (line + " 0 " + TOPIC).split(" ");
+      var producer = producers.computeIfAbsent(fields[2],
+          name -> new KafkaProducer<>(getConnectionSettings(), new StringSerializer(), new StringSerializer()));
+      producer.send(new ProducerRecord<>(fields[3], fields[0], fields[1]), (position, error) -> {
+        if (error == null) {
+          printEvent("acknowledged %s %d %d", fields[0], position.partition(), position.offset());
+        } else {
+          printEvent("failed %s", error);
+        }
+      });
     }
+    producers.values().forEach(KafkaProducer::close);
   }
 
   private static void consumeRecords() {
@@ -71,7 +74,7 @@ public final class JavaDriver implements ConsumerRebalanceListener {
     inputReader.setDaemon(true);
     inputReader.start();
     try (var consumer = new KafkaConsumer<>(getConsumerSettings(), new StringDeserializer(), new StringDeserializer())) {
-      consumer.subscribe(List.of(TOPIC), new JavaDriver());
+      consumer.subscribe(List.of(ENVIRONMENT.get("CONSUMED_TOPICS").split(",")), new JavaDriver());
       while (inputReader.isAlive()) {
         try {
           consumer.poll(Duration.ofSeconds(1)).forEach(record -> printEvent("consumed %s %d %d", record.key(), record.partition(), record.offset()));

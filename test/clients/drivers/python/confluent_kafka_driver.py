@@ -1,14 +1,15 @@
 """The driver of confluent-kafka, the Python binding of librdkafka."""
 
 import os
-from concurrent.futures import ThreadPoolExecutor
+import sys
+import threading
 
 import confluent_kafka
 from confluent_kafka import Consumer, KafkaError, Message, Producer, TopicPartition
 
-from driver import Settings, print_event, print_failure, print_record, read_records, run_driver
+from driver import Settings, print_event, print_failure, print_record, run_driver
 
-POLL_TIMEOUT_SECONDS = 0.1
+POLL_TIMEOUT_SECONDS = 0.5
 
 
 def report_client_error(error: KafkaError) -> None:
@@ -45,24 +46,30 @@ def report_rebalance(_consumer: Consumer, partitions: list[TopicPartition]) -> N
     print_event(f"rebalanced {len(partitions)} partitions")
 
 
-def send_input(producer: Producer) -> None:
-    for key, value in read_records():
-        producer.produce(os.environ["TOPIC"], key=key, value=value, on_delivery=report_delivery)
+def poll_results(producer: Producer, is_input_ended: threading.Event) -> None:
+    while not is_input_ended.is_set():
+        producer.poll(POLL_TIMEOUT_SECONDS)
+    producer.flush()
 
 
 def produce_records(settings: Settings) -> None:
-    producer = Producer(get_connection_settings() | settings)
-    with ThreadPoolExecutor() as executor:
-        sending = executor.submit(send_input, producer)
-        while not sending.done():
-            producer.poll(POLL_TIMEOUT_SECONDS)
-        sending.result()
-    producer.flush()
+    """Send the input. The process exits when the polling threads have flushed their producers."""
+    producers: dict[str, Producer] = {}
+    is_input_ended = threading.Event()
+    try:
+        for line in sys.stdin:
+            key, value, name, topic = [*line.split(), "0", os.environ["TOPIC"]][:4]
+            if name not in producers:
+                producers[name] = Producer(get_connection_settings() | settings)
+                threading.Thread(target=poll_results, args=(producers[name], is_input_ended)).start()
+            producers[name].produce(topic, key=key, value=value, on_delivery=report_delivery)
+    finally:
+        is_input_ended.set()
 
 
 def consume_records() -> None:
     consumer = Consumer(get_connection_settings() | {"group.id": os.environ["TOPIC"]})
-    consumer.subscribe([os.environ["TOPIC"]], on_assign=report_rebalance, on_revoke=report_rebalance)
+    consumer.subscribe(os.environ["CONSUMED_TOPICS"].split(","), on_assign=report_rebalance, on_revoke=report_rebalance)
     while True:
         message = consumer.poll()
         report_message("consumed", message.error(), message)
