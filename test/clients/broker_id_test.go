@@ -5,9 +5,13 @@ package clients
 import (
 	"context"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/churnlog/churnlog/internal/api/admin"
 	"github.com/churnlog/churnlog/internal/base/identity"
@@ -50,20 +54,44 @@ func TestClientsSurviveSwappedBrokerIDs(t *testing.T) {
 		}
 	}
 	require.GreaterOrEqual(t, len(idleNodes), 2)
-	higher, lower := idleNodes[0], idleNodes[1]
-	if oldIDs[higher.Name] < oldIDs[lower.Name] {
-		higher, lower = lower, higher
+	first, second := idleNodes[0], idleNodes[1]
+	require.NoError(t, first.Stop())
+	require.NoError(t, second.Stop())
+	first.KafkaAddress, second.KafkaAddress = second.KafkaAddress, first.KafkaAddress
+	for _, node := range []*devcluster.Node{first, second} {
+		require.NoError(t, node.Start())
+		require.NoError(t, node.WaitUntilReady(ctx))
 	}
-	for _, node := range []*devcluster.Node{higher, lower} {
-		_, err := testbed.admin.RemoveNode(ctx, admin.NodeSelector{Name: node.Name})
-		require.NoError(t, err)
-		_, err = node.WaitForExit(ctx)
-		require.NoError(t, err)
-	}
-	require.NoError(t, higher.Rejoin(ctx))
-	require.NoError(t, lower.Rejoin(ctx))
-	require.Equal(t, oldIDs[lower.Name], getBrokerIDs()[higher.Name])
+	require.Equal(t, oldIDs, getBrokerIDs())
 	sendRecords(ctx, t, producer, 100)
+}
+
+// franz-go dials the address that it has cached for a broker ID, such as that of a coordinator, and refreshes only for an unknown ID.
+func TestClientsReachANodeThatJoinsAfterARemoval(t *testing.T) {
+	t.Parallel()
+	testbed, err := startTestbed(t.Context(), newTestConfig(t, ""))
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, testbed.close()) })
+	ctx, cancel := context.WithTimeout(t.Context(), stepTimeout)
+	defer cancel()
+	client, err := kgo.NewClient(kgo.SeedBrokers(testbed.cluster.ListKafkaAddresses()...))
+	require.NoError(t, err)
+	defer client.Close()
+	_, err = kadm.NewClient(client).ListBrokers(ctx)
+	require.NoError(t, err)
+
+	node := testbed.cluster.Nodes[0]
+	_, err = testbed.admin.RemoveNode(ctx, admin.NodeSelector{Name: node.Name})
+	require.NoError(t, err)
+	_, err = node.WaitForExit(ctx)
+	require.NoError(t, err)
+	require.NoError(t, node.ChangePorts())
+	require.NoError(t, node.Rejoin(ctx))
+	cluster, err := testbed.admin.WaitForCondition(ctx, admin.Balanced)
+	require.NoError(t, err)
+	joined := cluster.Nodes[slices.IndexFunc(cluster.Nodes, func(member admin.Node) bool { return member.Name == node.Name })]
+	_, err = client.Broker(int(joined.BrokerID)).Request(ctx, kmsg.NewPtrMetadataRequest())
+	require.NoError(t, err)
 }
 
 // sendRecords sends the next count keys, and waits for their acknowledgements.

@@ -52,7 +52,8 @@ var (
 
 // The features of version 4.
 var (
-	Compaction    = Feature{"a compacted topic", V4}
-	GrowingTopics = Feature{"a replica count that follows the number of nodes", V4}
-	RemoteStorage = Feature{"remote storage", V4}
+	Compaction        = Feature{"a compacted topic", V4}
+	GrowingTopics     = Feature{"a replica count that follows the number of nodes", V4}
+	ReleasedBrokerIDs = Feature{"a broker ID that stays with its address", V4}
+	RemoteStorage     = Feature{"remote storage", V4}
 )

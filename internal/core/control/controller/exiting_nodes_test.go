@@ -24,7 +24,8 @@ func TestBrokerIDIsReusedOnlyAfterItsProcessHasExited(t *testing.T) {
 		require.EqualValues(t, 5, f.joinForBrokerID(original.Name, "first"))
 
 		removed.PowerOff()
-		require.Equal(t, original.BrokerID, f.joinForBrokerID("second", "second"))
+		require.EqualValues(t, 6, f.joinForBrokerID("second", "second"), "idle clients have the old address of the ID")
+		require.Equal(t, original.BrokerID, f.joinForBrokerID("third", removed.HostName))
 	})
 }
 

@@ -144,7 +144,7 @@ func TestNewcomerWaitsForLiveHolderAndReplacesUnreachableOne(t *testing.T) {
 		f.WaitUntil("the holder is not live", func() bool { return !f.getNodeStatus(original.ID).IsLive })
 		require.Less(t, f.WaitUntil("the newcomer has joined", newcomer.Agent.IsReady), time.Second)
 		require.Len(t, f.WaitUntilHealthy().Nodes, 5)
-		require.Equal(t, original.BrokerID, f.getNodeStatus(newcomer.Agent.GetNodeID()).BrokerID)
+		require.NotEqual(t, original.BrokerID, f.getNodeStatus(newcomer.Agent.GetNodeID()).BrokerID, "the address differs")
 		f.requireConvergence()
 	})
 }

@@ -31,8 +31,9 @@ type Delta struct {
 
 	// Settings is nil if they are unchanged. They count as one row.
 	Settings *Settings `cbor:"20,keyasint,omitempty"`
-	// RetiredJoins is empty if they are unchanged, and otherwise complete.
-	RetiredJoins []RetiredJoin `cbor:"30,keyasint,omitempty"`
+	// RetiredJoins and ReleasedBrokerIDs are empty if they are unchanged, and otherwise complete.
+	RetiredJoins      []RetiredJoin      `cbor:"30,keyasint,omitempty"`
+	ReleasedBrokerIDs []ReleasedBrokerID `cbor:"140,keyasint,omitempty"`
 }
 
 // CountRows returns the number of changed and deleted rows.
@@ -70,6 +71,9 @@ func (v *View) loadDelta(delta *Delta) error {
 	v.Settings = dereferenceOr(delta.Settings, v.Settings)
 	if len(delta.RetiredJoins) > 0 {
 		v.retiredJoins = delta.RetiredJoins
+	}
+	if len(delta.ReleasedBrokerIDs) > 0 {
+		v.releasedBrokerIDs = delta.ReleasedBrokerIDs
 	}
 	for _, id := range delta.DeletedGroups {
 		v.dropGroup(id)

@@ -50,6 +50,8 @@ func (v *View) Encode() []byte {
 		Users:         slices.Collect(v.Users()),
 		Settings:      &v.Settings,
 		RetiredJoins:  v.retiredJoins,
+
+		ReleasedBrokerIDs: v.releasedBrokerIDs,
 	})
 }
 

@@ -61,6 +61,7 @@ func (v *View) newSuccessor() *View {
 		topics:             v.topics.clone(),
 		groups:             v.groups.clone(),
 		users:              v.users.clone(),
+		releasedBrokerIDs:  v.releasedBrokerIDs,
 		retiredJoins:       v.retiredJoins,
 		nodesByName:        v.nodesByName.clone(),
 		topicsByName:       v.topicsByName.clone(),

@@ -3,7 +3,6 @@ package metadata
 import (
 	"cmp"
 	"fmt"
-	"slices"
 
 	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/base/identity"
@@ -19,8 +18,8 @@ type Join struct {
 	Zone      string            `cbor:"3,keyasint"`
 	Addresses network.Addresses `cbor:"4,keyasint"`
 	// Replaces is the newest holder of Name, which the controller found unreachable.
-	// It becomes removing and the new node takes its BrokerID. If the newest holder
-	// is another node, the join is refused with ErrNodeNameInUse.
+	// It becomes removing, and a new node with its Kafka address takes its BrokerID. If the
+	// newest holder is another node, the join is refused with ErrNodeNameInUse.
 	Replaces identity.NodeID `cbor:"5,keyasint"`
 	// Versions must include the cluster version.
 	Versions version.Range `cbor:"6,keyasint"`
@@ -45,14 +44,16 @@ func (o *Join) apply(t *transaction) error {
 	if t.CountNodes() >= MaxNodeCount {
 		return fmt.Errorf("join node %q: %w: the limit is %d", o.Name, ErrTooManyNodes, MaxNodeCount)
 	}
-	brokerID := t.findFreeBrokerID(o.ReservedBrokerIDs)
+	brokerID := t.selectBrokerID(o.Addresses.Kafka, o.ReservedBrokerIDs)
 	if holders := t.FindNodes(o.Name); len(holders) > 0 {
 		holder := holders[0]
 		if holder.ID != o.Replaces {
 			return fmt.Errorf("join node %q: %w by node ID %d", o.Name, ErrNodeNameInUse, holder.ID)
 		}
-		// The replaced node still needs a BrokerID: it may return and lead a group.
-		holder.BrokerID, brokerID = brokerID, holder.BrokerID
+		if holder.Addresses.Kafka == o.Addresses.Kafka || !t.Supports(version.ReleasedBrokerIDs) {
+			// The replaced node still needs a BrokerID: it may return and lead a group.
+			holder.BrokerID, brokerID = brokerID, holder.BrokerID
+		}
 		holder.State = NodeRemoving
 		t.writeNode(holder)
 	}
@@ -64,17 +65,9 @@ func (o *Join) apply(t *transaction) error {
 	return nil
 }
 
-// findFreeBrokerID returns the lowest BrokerID that is neither used nor in reservedIDs.
+// findFreeBrokerID returns a BrokerID for a node that no client needs to reach.
 func (v *View) findFreeBrokerID(reservedIDs []identity.BrokerID) identity.BrokerID {
-	isUsed := make(map[identity.BrokerID]bool, v.CountNodes())
-	for node := range v.Nodes() {
-		isUsed[node.BrokerID] = true
-	}
-	brokerID := identity.BrokerID(1)
-	for isUsed[brokerID] || slices.Contains(reservedIDs, brokerID) {
-		brokerID++
-	}
-	return brokerID
+	return v.selectBrokerID("", reservedIDs)
 }
 
 // SetNodeState drains, undrains or removes a node. Draining a removing node has no
@@ -167,6 +160,7 @@ func (o *RetireNode) apply(t *transaction) error {
 	if o.MayRepeatJoin {
 		t.recordRetiredJoin(node)
 	}
+	t.releaseBrokerID(node)
 	t.deleteNode(node.ID)
 	return nil
 }

@@ -97,6 +97,9 @@ func (t *transaction) buildDelta() *Delta {
 	if !slices.Equal(t.retiredJoins, t.previous.retiredJoins) {
 		delta.RetiredJoins = t.retiredJoins
 	}
+	if !slices.Equal(t.releasedBrokerIDs, t.previous.releasedBrokerIDs) {
+		delta.ReleasedBrokerIDs = t.releasedBrokerIDs
+	}
 	return delta
 }
 

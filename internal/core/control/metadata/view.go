@@ -50,6 +50,8 @@ type View struct {
 	users  table[string, *account.User]
 	// retiredJoins is in the order of retirement. Views share it, so it is never modified.
 	retiredJoins []RetiredJoin
+	// releasedBrokerIDs is ordered and shared in the same way. It may have IDs that are in use again.
+	releasedBrokerIDs []ReleasedBrokerID
 
 	// The remaining fields are derived from the rows, by the functions in index.go.
 	nodesByName        table[nodeNameKey, *Node]
