@@ -244,6 +244,9 @@ trap clean_up EXIT
 
 start_process
 start_job "$scripts/sample.sh" 1 "$directory" >"$output_directory/$( ((index < server_count)) && echo server || echo client).csv"
+if ((index < server_count)) && ! is_kafka; then
+	start_job churnlog bench record --admin "$(format_address "$index" 2)" --sample-interval 2s >"$output_directory/timings.jsonl"
+fi
 if ((index == 0)); then create_cluster; fi
 creation_time=$(wait_for_milestone created $((EPOCHSECONDS + TIMEOUT_SECONDS))) || fail "the cluster did not start within $TIMEOUT_SECONDS s"
 list_phases "$creation_time" >"$output_directory/phases"

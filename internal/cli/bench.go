@@ -70,7 +70,7 @@ To divide a run among N machines, give each the same flags, the same --start-at 
 		}
 		return output.writeReport(command, &report)
 	}
-	command.AddCommand(newBenchMergeCommand())
+	command.AddCommand(newBenchMergeCommand(), newBenchRecordCommand())
 	return command
 }
 

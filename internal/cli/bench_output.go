@@ -7,12 +7,14 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/churnlog/churnlog/internal/tool/bench"
+	"github.com/churnlog/churnlog/internal/tool/timing"
 )
 
 func newBenchMergeCommand() *cobra.Command {
@@ -21,32 +23,58 @@ func newBenchMergeCommand() *cobra.Command {
 		Short: "Combine the JSON reports of all shares of a run",
 		Long: `Combine the JSON reports of all shares of a run.
 
-Each FILE is the output of "churnlog bench --share I/N --json". The exit status is 1 if a share
-is missing, belongs to another run or failed its check.`,
+Each FILE is the output of "churnlog bench --share I/N --json" or, if its name ends in .jsonl, of
+"churnlog bench record". Those add the tables of where the time went, for each --interval.
+The exit status is 1 if a share is missing, belongs to another run or failed its check.`,
 		Example: "  churnlog bench merge share-1.json share-2.json --interval steady=0-1m --interval churn=1m-5m --html report.html",
 	}
-	output := addBenchOutputFlags(command)
+	output, tables := addBenchOutputFlags(command), addTimingFlags(command.Flags())
 	command.RunE = func(command *cobra.Command, paths []string) error {
 		if len(paths) == 0 {
 			return newUsageError("the argument FILE is required")
 		}
-		reports := make([]bench.Report, len(paths))
-		for index, path := range paths {
-			content, err := os.ReadFile(path)
-			if err != nil {
-				return err
-			}
-			if err := json.Unmarshal([]byte(trimInput(string(content))), &reports[index]); err != nil {
-				return fmt.Errorf("%q is not the output of bench --json: %w", path, err)
-			}
+		reports, samples, err := readRunFiles(paths)
+		if err != nil {
+			return err
+		}
+		hasTables := len(samples) > 0 || tables.form != ""
+		if hasTables && output.isJSON {
+			return newUsageError("the tables of --tables and of .jsonl files are part of the text report, which --json replaces")
 		}
 		merged, err := bench.MergeReports(reports)
 		if err != nil {
 			return err
 		}
-		return output.writeReport(command, &merged)
+		if err = output.writeReport(command, &merged); hasTables && (err == nil || errors.Is(err, bench.ErrCheckFailed)) {
+			run := &timing.Run{Phases: timing.ListPhases(&merged, "all"), Samples: samples, Steps: timing.ListSteps(samples)}
+			return cmp.Or(tables.writeTables(command.OutOrStdout(), run), err)
+		}
+		return err
 	}
 	return command
+}
+
+func readRunFiles(paths []string) (reports []bench.Report, samples []timing.Sample, err error) {
+	for _, path := range paths {
+		if strings.EqualFold(filepath.Ext(path), ".jsonl") {
+			recorded, err := readSampleFile(path)
+			if err != nil {
+				return nil, nil, err
+			}
+			samples = append(samples, recorded...)
+			continue
+		}
+		content, err := os.ReadFile(path)
+		if err != nil {
+			return nil, nil, err
+		}
+		var report bench.Report
+		if err := json.Unmarshal([]byte(trimInput(string(content))), &report); err != nil {
+			return nil, nil, fmt.Errorf("%q is not the output of bench --json: %w", path, err)
+		}
+		reports = append(reports, report)
+	}
+	return reports, samples, nil
 }
 
 // benchOutput holds the flags that select the forms of a bench.Report.
@@ -83,17 +111,14 @@ func (o *benchOutput) writeReport(command *cobra.Command, report *bench.Report) 
 			return err
 		}
 	}
-	var text strings.Builder
-	for line := range strings.Lines(report.FormatText()) {
-		fmt.Fprintln(&text, escapeText(strings.TrimSuffix(line, "\n")))
-	}
+	text := escapeLines(report.FormatText())
 	if o.isJSON {
 		err = writeJSON(command.OutOrStdout(), report)
 	} else {
-		_, err = io.WriteString(command.OutOrStdout(), text.String())
+		_, err = io.WriteString(command.OutOrStdout(), text)
 	}
 	checkErr := report.Check.GetError()
-	return cmp.Or(err, o.page.writePage(text.String(), checkErr, bench.Section{Title: "Append latency", Report: report}), checkErr)
+	return cmp.Or(err, o.page.writePage(text, checkErr, bench.Section{Title: "Append latency", Report: report}), checkErr)
 }
 
 // htmlOutput holds --html. Its methods do nothing without that flag.

@@ -55,7 +55,7 @@ a node crashes.`,
 	flags.StringVar(&config.Cluster.BinaryPath, "server-binary", "", "run the nodes from this `file`, such as an earlier release (default: this program)")
 	isJSON := flags.Bool("json", false, "print the report as JSON")
 	printsFigures := flags.Bool("figures", false, "end the text report with one name=number line per figure")
-	page := addHTMLFlag(command)
+	page, tables := addHTMLFlag(command), addTimingFlags(flags)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if !flags.Changed("rebuilds") {
 			config.RebuildCount = config.Cluster.NodeCount
@@ -65,6 +65,9 @@ a node crashes.`,
 		}
 		if err := checkDemo(&config); err != nil {
 			return usageError{err}
+		}
+		if config.RecordsTimings = tables.form != ""; config.RecordsTimings && *isJSON {
+			return newUsageError("--tables is part of the text report, which --json replaces")
 		}
 		config.Cluster.ServeArguments = []string{"--removal-grace", removalGrace.String()}
 		if err := page.checkWritable(); err != nil {
@@ -76,6 +79,9 @@ a node crashes.`,
 			return cmp.Or(err, writeJSON(command.OutOrStdout(), report))
 		}
 		_, writeErr := io.WriteString(command.OutOrStdout(), formatDemoReport(&report, *printsFigures))
+		if report.Timings != nil && writeErr == nil {
+			writeErr = tables.writeTables(command.OutOrStdout(), report.Timings)
+		}
 		return cmp.Or(err, writeErr)
 	}
 	return command

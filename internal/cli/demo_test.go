@@ -34,10 +34,21 @@ func TestDemoRebuildsANodeAndEndsWithItsFigures(t *testing.T) {
 	}
 }
 
+func TestDemoEndsWithTheTablesOfAllIncarnations(t *testing.T) {
+	t.Parallel()
+	stdout := testShell{t: t}.requireExit(exitSuccess,
+		"demo --nodes 3 --topics 2 --partitions 2 --rate 100 --readers 1 --warm-up 0 --duration 1500ms --rebuilds 1 --tables full --append-limit 1ms").stdout
+	for _, expected := range []string{
+		`\| steady \| Append, at the client .*\| 1.0 \|`, `\| churn \| Produce, in the node `, `\| churn \| drain `, `\| churn \| produce .*\| events-[01]/[01] \|`,
+	} {
+		require.Regexp(t, expected, stdout)
+	}
+}
+
 func TestDemoRefusesImpossibleRuns(t *testing.T) {
 	shell := testShell{t: t, environment: map[string]string{"CHURNLOG_DATA_DIR": t.TempDir()}}
 	require.Contains(t, shell.requireExit(exitUsage, "demo --nodes 3 --replicas 3").stderr, "must exceed --replicas")
-	for _, flags := range []string{"--nodes 0", "--rebuilds 0", "--replicas 0", "--base-port 65530", "--timeout 0"} {
+	for _, flags := range []string{"--nodes 0", "--rebuilds 0", "--replicas 0", "--base-port 65530", "--timeout 0", "--topics 0", "--tables wide", "--tables full --json"} {
 		shell.requireExit(exitUsage, "demo "+flags)
 	}
 	require.NoError(t, os.WriteFile(filepath.Join(shell.environment["CHURNLOG_DATA_DIR"], "file"), nil, 0o600))

@@ -26,6 +26,9 @@ func (c timingCollector) Collect(output chan<- prometheus.Metric) {
 				"Time of Produce and Fetch requests in each stage.", prometheus.Labels{"api": kind.String(), "stage": selected.String()})
 		}
 	}
+	if seconds, err := measureCoreWait(); err == nil {
+		(&sampleList{newCounter("core_wait_seconds_total", seconds, "Time that the threads of the process were runnable without a core.")}).sendAll(output)
+	}
 	for index, loop := range c.node.listLoops() {
 		stats, labels := loop.GetStats(), prometheus.Labels{"loop": strconv.Itoa(index)}
 		output <- newHistogram("loop_pass_seconds", stats.Passes, "Time from one poll of the sockets to the next, without waiting. The sum is the busy time.", labels)

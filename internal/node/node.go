@@ -45,6 +45,8 @@ type node struct {
 	kafka      *kafka.Server
 	telemetry  *telemetry.Service
 	traces     tracing.Collector
+	monitor    *tracing.Monitor
+	startTime  time.Time
 	logLimiter *logging.Limiter
 	watchdog   exitWatchdog
 	// authenticator is nil without a secret file.
@@ -91,6 +93,7 @@ func runIncarnation(ctx context.Context, config Config, logLimiter *logging.Limi
 	defer loop.Close()
 	n := &node{
 		config:      config,
+		startTime:   time.Now(),
 		descriptors: descriptors,
 		logLimiter:  logLimiter,
 		watchdog:    watchdog,
@@ -136,6 +139,8 @@ func runIncarnation(ctx context.Context, config Config, logLimiter *logging.Limi
 	if err := <-started; err != nil {
 		return err
 	}
+	n.loop.Post(func() { n.monitor = tracing.StartMonitor(&n.traces, n.loop, newProbes(n.core, fileSystem)) })
+	defer n.loop.Post(func() { n.monitor.Stop() })
 	return n.serveClients(ctx)
 }
 
@@ -225,24 +230,6 @@ func (n *node) newKafkaServer() *kafka.Server {
 	return server
 }
 
-func (n *node) startTelemetry() *telemetry.Service {
-	config := telemetry.Config{
-		Name:      n.config.Name,
-		Loop:      n.loop,
-		Random:    newRandom(),
-		Clock:     n.core.Clock,
-		Transport: n.core.Transport,
-		Agent:     n.core.Agent,
-		GetAppends: func() telemetry.Appends {
-			latencies, producedBytes, errorCount := n.kafka.GetProduceTotals()
-			return telemetry.Appends{Latencies: latencies, Bytes: producedBytes, RefusedBatchCount: errorCount}
-		},
-	}
-	started := make(chan *telemetry.Service)
-	n.loop.Post(func() { started <- telemetry.Start(config) })
-	return <-started
-}
-
 func (n *node) newAdminServer() *http.Server {
 	return admin.NewServer(admin.Config{
 		Name:          n.config.Name,
@@ -250,6 +237,7 @@ func (n *node) newAdminServer() *http.Server {
 		Core:          n.core,
 		Telemetry:     n.telemetry,
 		Metrics:       n.newMetricsHandler(),
+		GetTimings:    n.getTimings,
 		Logger:        n.config.Logger,
 		Hosts:         n.config.listHosts(),
 		Authenticator: n.authenticator,

@@ -3,12 +3,15 @@ package node_test
 import (
 	"bytes"
 	"io"
+	"math"
 	"net"
 	"net/http"
 	"os"
 	"regexp"
+	"slices"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus/testutil/promlint"
 	"github.com/stretchr/testify/require"
@@ -16,6 +19,7 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/churnlog/churnlog/internal/api/admin"
+	"github.com/churnlog/churnlog/internal/base/stage"
 	"github.com/churnlog/churnlog/internal/node"
 	"github.com/churnlog/churnlog/internal/node/nodetest"
 )
@@ -123,6 +127,30 @@ func TestMetricsAreWellFormedAndCountWork(t *testing.T) {
 		require.Regexp(t, "(?m)^"+expectedLine, string(body))
 	}
 	requireDocumentedMetrics(t, string(body))
+}
+
+func TestTimingsHaveTheStagesAndThePartitionOfASlowAppend(t *testing.T) {
+	n := nodetest.StartCluster(t, 1)[0]
+	createTopic(t, n, 1)
+	appendRecord(t, n)
+
+	var timings admin.Timings
+	require.Eventually(t, func() bool {
+		var err error
+		timings, err = n.NewClient().GetLocalTimings(t.Context(), n.AdminListenAddress, 0)
+		return err == nil && slices.ContainsFunc(timings.SlowRequests, func(request admin.SlowRequest) bool { return !request.HasError })
+	}, time.Minute, 20*time.Millisecond)
+	request := timings.SlowRequests[slices.IndexFunc(timings.SlowRequests, func(request admin.SlowRequest) bool { return !request.HasError })]
+	require.Equal(t, "events", request.Topic)
+	require.Positive(t, request.Seconds[stage.WALSync])
+	require.Positive(t, timings.Requests[stage.Produce].GetHistogram().CountAll())
+	require.Positive(t, timings.Counters[admin.WALSyncCount])
+	require.Positive(t, timings.StoredBytes)
+	require.Equal(t, "active", timings.State)
+
+	later, err := n.NewClient().GetLocalTimings(t.Context(), n.AdminListenAddress, math.MaxUint64)
+	require.NoError(t, err)
+	require.Empty(t, later.SlowRequests)
 }
 
 // requireDocumentedMetrics compares the names and types on page with the tables of the manual.

@@ -1,6 +1,6 @@
 // Summary prints Markdown tables of the measurements of compare.sh.
 //
-// Usage: summary [-plot FILE] OUTPUT_DIRECTORY...
+// Usage: summary [-plot FILE] [-append-limit DURATION] [-copy-limit BYTES_PER_SECOND] OUTPUT_DIRECTORY...
 //
 // Directories with the same last component are the machines of one measurement, which it names.
 package main
@@ -17,19 +17,23 @@ import (
 	"strings"
 
 	"github.com/churnlog/churnlog/internal/tool/bench"
+	"github.com/churnlog/churnlog/internal/tool/timing"
 )
 
 func main() {
 	plotFile := flag.String("plot", "", "SVG file for the append latency before and during the rebuilds of each measurement")
+	var limits timing.Limits
+	flag.DurationVar(&limits.AppendTime, "append-limit", 0, "least time of an append on these machines")
+	flag.Int64Var(&limits.CopyBytesPerSecond, "copy-limit", 0, "most bytes per second that one machine can receive and store")
 	flag.Parse()
-	if err := writeSummary(os.Stdout, *plotFile, flag.Args()); err != nil {
+	if err := writeSummary(os.Stdout, *plotFile, limits, flag.Args()); err != nil {
 		fmt.Fprintln(os.Stderr, "summary:", err)
 		os.Exit(1)
 	}
 }
 
 // writeSummary omits what it cannot read, and returns those errors at the end.
-func writeSummary(output io.Writer, plotFile string, directories []string) error {
+func writeSummary(output io.Writer, plotFile string, limits timing.Limits, directories []string) error {
 	if len(directories) == 0 {
 		return errors.New("expected the output directories of compare.sh")
 	}
@@ -50,6 +54,11 @@ func writeSummary(output io.Writer, plotFile string, directories []string) error
 	writePhases(output, measurements)
 	writeLoads(output, measurements)
 	writeRebuilds(output, measurements)
+	for _, m := range measurements {
+		if m.timings.Limits = limits; len(m.timings.Samples) > 0 {
+			fmt.Fprintf(output, "\nWhere the time of %s went:\n\n%s", m.name, m.timings.FormatMarkdown())
+		}
+	}
 	if plotFile != "" {
 		errs = append(errs, os.WriteFile(plotFile, renderRebuilds(measurements), 0o644))
 	}

@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/churnlog/churnlog/internal/tool/bench"
+	"github.com/churnlog/churnlog/internal/tool/timing"
 )
 
 // measurement is the output of all machines for one run of compare.sh.
@@ -22,6 +23,7 @@ type measurement struct {
 	// serverSamples and clientSamples have one element per machine.
 	serverSamples, clientSamples [][]sample
 	rebuilds                     []rebuild
+	timings                      timing.Run
 }
 
 type phase struct {
@@ -44,9 +46,12 @@ func readMeasurement(name string, directories []string) (*measurement, error) {
 	clientSamples, clientErr := parseFiles(directories, "client.csv", parseSamples)
 	rebuilds, eventErr := parseFiles(directories, "events", parseRebuilds)
 	serverMetrics, metricErr := parseFiles(directories, "metrics", parseMetrics)
-	err := errors.Join(phaseErr, serverErr, clientErr, eventErr, metricErr)
+	recordings, timingErr := parseFiles(directories, "timings.jsonl", func(text string) ([]timing.Sample, error) { return timing.ReadSamples(strings.NewReader(text)) })
+	err := errors.Join(phaseErr, serverErr, clientErr, eventErr, metricErr, timingErr)
 
 	m := &measurement{name: name, serverSamples: serverSamples, clientSamples: clientSamples, rebuilds: slices.Concat(rebuilds...)}
+	m.timings.Samples = slices.Concat(recordings...)
+	m.timings.Steps = timing.ListSteps(m.timings.Samples)
 	slices.SortFunc(m.rebuilds, func(left, right rebuild) int { return cmp.Compare(left.times["draining"], right.times["draining"]) })
 	for _, metrics := range serverMetrics {
 		err = errors.Join(err, addMetrics(m.rebuilds, metrics))
@@ -93,7 +98,7 @@ func (m *measurement) readLoad(directories []string, loadIndex int) error {
 		}
 		p.latencies = report.Intervals[index]
 	}
-	m.reports = append(m.reports, report)
+	m.reports, m.timings.Phases = append(m.reports, report), append(m.timings.Phases, timing.ListPhases(&report, "")...)
 	return addLatencies(m.rebuilds, report)
 }
 

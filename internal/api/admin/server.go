@@ -39,7 +39,9 @@ type Config struct {
 	Core      *core.Core
 	Telemetry *telemetry.Service
 	Metrics   http.Handler
-	Logger    *slog.Logger
+	// GetTimings omits the slow requests up to afterNumber.
+	GetTimings func(ctx context.Context, afterNumber uint64) (Timings, error)
+	Logger     *slog.Logger
 	// Hosts are the DNS names and IP addresses of this node.
 	Hosts []string
 	// Authenticator checks the credentials of clients. If it is nil, they may do everything.

@@ -1,7 +1,6 @@
 package kafka
 
 import (
-	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/base/stage"
 	"github.com/churnlog/churnlog/internal/core/data/replica"
 	"github.com/churnlog/churnlog/internal/platform/tracing"
@@ -57,29 +56,25 @@ func (p *produce) traceProposals(proposals []*replica.Proposal) {
 // traceOutcome follows completeResult for all batches.
 func (p *produce) traceOutcome(appendedBytes int, hasError bool) {
 	p.call.trace.SetOutcome(stage.Produce, appendedBytes, hasError)
-	p.connection.traces.recorder.RecordTraffic(stage.Produce, func(yield func(identity.GroupID, int) bool) {
-		for index := range p.batches {
-			if batch := &p.batches[index]; batch.result.ErrorCode == 0 && !yield(batch.proposal.GroupID, batch.sizeBytes) {
-				return
-			}
+	for index := range p.batches {
+		if batch := &p.batches[index]; batch.result.ErrorCode == 0 {
+			p.connection.traces.recorder.RecordBytes(stage.Produce, batch.proposal.GroupID, batch.sizeBytes)
 		}
-	})
+	}
 }
 
 // traceOutcome attributes the request to the first partition with an error, or else to that with the most bytes.
 func (f *fetch) traceOutcome() {
 	trace, hasError, maxBytes := &f.call.trace, false, -1
-	f.connection.traces.recorder.RecordTraffic(stage.Fetch, func(yield func(identity.GroupID, int) bool) {
-		for index := range f.partitions {
-			t, sizeBytes := &f.targets[index], len(f.partitions[index].batches)
-			if !hasError && (t.errorCode != 0 || sizeBytes > maxBytes) {
-				trace.SetPartition(t.groupID)
-				hasError, maxBytes = t.errorCode != 0, sizeBytes
-			}
-			if sizeBytes > 0 && !yield(t.groupID, sizeBytes) {
-				return
-			}
+	for index := range f.partitions {
+		t, sizeBytes := &f.targets[index], len(f.partitions[index].batches)
+		if !hasError && (t.errorCode != 0 || sizeBytes > maxBytes) {
+			trace.SetPartition(t.groupID)
+			hasError, maxBytes = t.errorCode != 0, sizeBytes
 		}
-	})
+		if sizeBytes > 0 {
+			f.connection.traces.recorder.RecordBytes(stage.Fetch, t.groupID, sizeBytes)
+		}
+	}
 	trace.SetOutcome(stage.Fetch, f.recordBytes, hasError)
 }

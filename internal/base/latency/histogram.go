@@ -66,6 +66,16 @@ func (h Histogram) CountAll() (total uint64) {
 	return total
 }
 
+// CountFrom returns the number of durations in the bucket of minimum and above.
+func (h Histogram) CountFrom(minimum time.Duration) (total uint64) {
+	for bucket, count := range h {
+		if int(bucket) >= FindBucket(minimum) {
+			total += count
+		}
+	}
+	return total
+}
+
 // EstimateQuantile interpolates within a bucket, so quantile 1 is an upper bound of all
 // durations. It returns 0 if h is empty.
 func (h Histogram) EstimateQuantile(quantile float64) time.Duration {

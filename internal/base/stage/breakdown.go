@@ -3,12 +3,13 @@ package stage
 import (
 	"encoding/json"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/churnlog/churnlog/internal/base/latency"
 )
 
-// Seconds has a time for each stage. In JSON it is an object with the stages that are not 0.
+// Seconds has a time for each stage. In JSON it is an object with the stages that are not 0, rounded to microseconds.
 type Seconds [Count]float64
 
 // ConvertToSeconds returns d in seconds.
@@ -31,13 +32,13 @@ func (s *Seconds) GetLatency() (sum float64) {
 	for _, seconds := range s {
 		sum += seconds
 	}
-	return sum - s[Wait]
+	return sum - s[Wait] - s[Pacing]
 }
 
 // FindLongestStage returns the stage with the largest part of the latency.
 func (s *Seconds) FindLongestStage() (longest Stage) {
 	for candidate := range Count {
-		if candidate != Wait && s[candidate] > s[longest] {
+		if !candidate.IsIntentional() && s[candidate] > s[longest] {
 			longest = candidate
 		}
 	}
@@ -49,7 +50,7 @@ func (s *Seconds) MarshalJSON() ([]byte, error) {
 	byName := map[string]float64{}
 	for index, seconds := range s {
 		if seconds != 0 {
-			byName[stageNames[index]] = seconds
+			byName[stageNames[index]] = math.Round(seconds*1e6) / 1e6
 		}
 	}
 	return json.Marshal(byName)

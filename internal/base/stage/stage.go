@@ -82,13 +82,16 @@ var stageNames = [Count]string{
 
 func (s Stage) String() string { return stageNames[s] }
 
+// IsIntentional reports whether s is a wait by design, which is no part of a request's latency.
+func (s Stage) IsIntentional() bool { return s == Wait || s == Pacing }
+
 // Durations has the time of one request in each stage.
 type Durations [Count]time.Duration
 
-// GetLatency returns the sum of all stages except Wait, whose length the client and the producers determine.
+// GetLatency returns the sum of the stages that are not intentional.
 func (d *Durations) GetLatency() (sum time.Duration) {
 	for _, duration := range d {
 		sum += duration
 	}
-	return sum - d[Wait]
+	return sum - d[Wait] - d[Pacing]
 }

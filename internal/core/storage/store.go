@@ -36,9 +36,10 @@ const (
 type Stats struct {
 	WAL wal.Stats
 	// RetainedBytes is the part of the WAL that a restart would replay.
-	RetainedBytes   int64
-	QueuedBytes     int64
-	CheckpointCount int64
+	RetainedBytes          int64
+	QueuedBytes            int64
+	CheckpointCount        int64
+	RunningCheckpointCount int
 	// ReplicaCount includes replicas that are stored but not open.
 	ReplicaCount int
 	DiskLevel    DiskLevel
@@ -107,12 +108,13 @@ func (s *Store) GetUsage() vfs.Usage { return *s.usage.Load() }
 // GetStats returns the counters and gauges.
 func (s *Store) GetStats() Stats {
 	return Stats{
-		WAL:             s.log.GetStats(),
-		RetainedBytes:   int64(s.log.GetEnd() - s.checkpoints.getReplayStart()),
-		QueuedBytes:     s.GetQueuedBytes(),
-		CheckpointCount: s.checkpoints.completedCount,
-		ReplicaCount:    len(s.replicas),
-		DiskLevel:       s.space.level,
+		WAL:                    s.log.GetStats(),
+		RetainedBytes:          int64(s.log.GetEnd() - s.checkpoints.getReplayStart()),
+		QueuedBytes:            s.GetQueuedBytes(),
+		CheckpointCount:        s.checkpoints.completedCount,
+		RunningCheckpointCount: s.checkpoints.runningCount,
+		ReplicaCount:           len(s.replicas),
+		DiskLevel:              s.space.level,
 	}
 }
 

@@ -1,7 +1,6 @@
 package tracing
 
 import (
-	"iter"
 	"sync"
 	"time"
 
@@ -16,10 +15,12 @@ const maxSlowTraceCount = 4
 // Recorder accumulates finished requests. It is safe for concurrent use, but each loop should
 // have its own from Collector.NewRecorder, so that its mutex is not contended.
 type Recorder struct {
+	sampler *sampleTrigger
+
 	mutex sync.Mutex
 	kinds [stage.KindCount]kindTotals
 	// traffic covers the time since the last collection.
-	traffic Traffic
+	traffic stage.Traffic
 }
 
 type kindTotals struct {
@@ -39,36 +40,17 @@ type slowTrace struct {
 	user    string
 }
 
-// Traffic has the bytes of record batches by stage.Kind.
-type Traffic struct {
-	Partitions map[identity.GroupID]*[stage.KindCount]uint64
-	Users      map[string]*[stage.KindCount]uint64
-}
-
-func addBytes[Key comparable](table *map[Key]*[stage.KindCount]uint64, key Key, kind stage.Kind, sizeBytes uint64) {
-	counts := (*table)[key]
-	if counts == nil {
-		if *table == nil {
-			*table = map[Key]*[stage.KindCount]uint64{}
-		}
-		counts = new([stage.KindCount]uint64)
-		(*table)[key] = counts
-	}
-	counts[kind] += sizeBytes
-}
-
-// RecordTraffic adds the bytes of record batches that one request has appended or fetched, by partition.
-func (r *Recorder) RecordTraffic(kind stage.Kind, partitionBytes iter.Seq2[identity.GroupID, int]) {
+// RecordBytes adds the record batches that a request has appended to or fetched from one partition.
+func (r *Recorder) RecordBytes(kind stage.Kind, groupID identity.GroupID, sizeBytes int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for groupID, sizeBytes := range partitionBytes {
-		addBytes(&r.traffic.Partitions, groupID, kind, uint64(sizeBytes))
-	}
+	r.traffic.Partitions.AddBytes(groupID, kind, uint64(sizeBytes))
 }
 
 // RecordTraces ends the stage.Respond of requests that user has sent, and records them.
 func (r *Recorder) RecordTraces(user string, traces []Trace) {
 	now := time.Since(epoch)
+	r.sampler.requestIfDue(now)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for index := range traces {
@@ -76,7 +58,7 @@ func (r *Recorder) RecordTraces(user string, traces []Trace) {
 		trace.endStage(stage.Respond, now)
 		r.kinds[trace.kind].addTrace(trace, user)
 		if trace.sizeBytes > 0 {
-			addBytes(&r.traffic.Users, user, trace.kind, uint64(trace.sizeBytes))
+			r.traffic.Users.AddBytes(user, trace.kind, uint64(trace.sizeBytes))
 		}
 	}
 }
@@ -122,4 +104,24 @@ func (r *Recorder) getStageLatencies(kind stage.Kind, selected stage.Stage) late
 		}
 	}
 	return snapshot
+}
+
+func (r *Recorder) takeSlowTraces(kind stage.Kind, destination []slowTrace) []slowTrace {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	slowest := &r.kinds[kind].slowest
+	for index := range slowest {
+		if slowest[index].latency > 0 {
+			destination = append(destination, slowest[index])
+		}
+	}
+	clear(slowest[:])
+	return destination
+}
+
+func (r *Recorder) takeTraffic() (taken stage.Traffic) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	taken, r.traffic = r.traffic, stage.Traffic{}
+	return taken
 }

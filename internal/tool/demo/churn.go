@@ -11,6 +11,7 @@ import (
 	"github.com/churnlog/churnlog/internal/api/admin"
 	"github.com/churnlog/churnlog/internal/tool/bench"
 	"github.com/churnlog/churnlog/internal/tool/devcluster"
+	"github.com/churnlog/churnlog/internal/tool/timing"
 )
 
 // sampleInterval separates the samples from which Report.ChangeInProgressPercent derives.
@@ -63,6 +64,7 @@ func (r *run) rebuildNode(ctx context.Context, node *devcluster.Node) error {
 		return err
 	}
 	rebuild.DrainMillis = time.Since(startTime).Milliseconds()
+	r.steps = append(r.steps, timing.Step{Kind: timing.Drain, NodeName: node.Name, StartTime: startTime, Duration: time.Since(startTime), Bytes: rebuild.DrainedBytes})
 	if err := r.finishRefill(ctx); err != nil {
 		return err
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/churnlog/churnlog/internal/api/admin"
 	"github.com/churnlog/churnlog/internal/tool/bench"
 	"github.com/churnlog/churnlog/internal/tool/devcluster"
+	"github.com/churnlog/churnlog/internal/tool/timing"
 )
 
 // Config describes a run.
@@ -32,7 +33,9 @@ type Config struct {
 	WaitsForBalance bool
 	// StepTimeout limits the start of the cluster, each rebuild and the comparison.
 	StepTimeout time.Duration
-	Observer    Observer
+	// RecordsTimings fills Report.Timings.
+	RecordsTimings bool
+	Observer       Observer
 }
 
 // Observer follows a run. It must be safe for concurrent use.
@@ -56,6 +59,9 @@ type run struct {
 	events []bench.Event
 	// refill is nil unless a rebuilt node is waiting for its replicas.
 	refill *refill
+	// samples and steps are for Report.Timings.
+	samples []timing.Sample
+	steps   []timing.Step
 }
 
 // Run returns an error unless every check passed. Even then the Report has the parts
@@ -79,6 +85,13 @@ func Run(ctx context.Context, config Config) (report Report, err error) {
 	config.Load.Brokers, config.Load.Credentials = cluster.ListKafkaAddresses(), cluster.Credentials
 	r := &run{Config: config, cluster: cluster, client: client, abort: abort}
 	r.report = Report{NodeCount: len(cluster.Nodes), ReplicaCount: config.Load.ReplicaCount, Rebuilds: []Rebuild{}}
+	if config.RecordsTimings {
+		stopRecording := r.startRecording(ctx)
+		defer func() {
+			stopRecording()
+			report.Timings = r.buildTimings()
+		}()
+	}
 	for _, step := range []func(context.Context) error{
 		r.startCluster, r.preloadTopic, r.measureWithoutChurn, r.measureWithChurn, r.verifyReplicas,
 	} {

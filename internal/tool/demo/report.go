@@ -10,6 +10,7 @@ import (
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/service/verify"
 	"github.com/churnlog/churnlog/internal/tool/bench"
+	"github.com/churnlog/churnlog/internal/tool/timing"
 )
 
 // Report is the result of a run. A part that the run did not complete is nil.
@@ -23,6 +24,8 @@ type Report struct {
 	// ChangeInProgressPercent is the sampled share of WithChurn in which a group had an open move.
 	ChangeInProgressPercent int            `json:"change_in_progress_percent"`
 	Verification            *verify.Report `json:"verification"`
+	// Timings is nil without Config.RecordsTimings.
+	Timings *timing.Run `json:"-"`
 }
 
 // Rebuild describes the replacement of one incarnation of a node by the next.

@@ -64,8 +64,8 @@ type Stats struct {
 	LeaderCount  int
 	// PeerCount is the number of other nodes with which the node shares a group.
 	PeerCount int
-	// LogBytes is the size of the Raft entries in memory.
-	LogBytes int64
+	// LogBytes is the size of the Raft entries in memory, and StoredBytes that of the state machines.
+	LogBytes, StoredBytes int64
 	// ThrottledGroupCount is the number of leaders that limit their append rate for a catch-up.
 	ThrottledGroupCount int
 	// IsDiskDegraded means that the node avoids leadership because its disk was recently stalled or faulty.
@@ -174,6 +174,7 @@ func (h *Host) GetStats() Stats {
 	stats := h.stats
 	stats.ReplicaCount, stats.PeerCount, stats.LogBytes = len(h.sortedReplicas), len(h.peers), h.tail.logBytes
 	for _, r := range h.sortedReplicas {
+		stats.StoredBytes += r.machine.SizeBytes()
 		if r.isLeader() {
 			stats.LeaderCount++
 		}
