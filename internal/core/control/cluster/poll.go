@@ -43,7 +43,7 @@ func (a *Agent) describeHealth(lag *lagCheck) controller.NodeHealth {
 			groups = append(groups, controller.GroupHealth{
 				GroupID: status.GroupID, Term: status.Term, HealthyVoterCount: lag.countCaughtUpVoters(status.GroupID),
 				IsPreferredLeaderDegraded: status.IsPreferredLeaderDegraded, IsOutOfSpace: status.IsOutOfSpace,
-				Warning: describeWarning(&status),
+				Warning: describeWarning(&status), MaxBytesPerSecond: a.config.Host.GetRateLimit(status.GroupID),
 			})
 		}
 	}

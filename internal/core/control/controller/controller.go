@@ -83,7 +83,7 @@ type Controller struct {
 	initialLastNodeID identity.NodeID
 	memberReview      *sched.Trigger
 	reviewTicker      sched.Timer
-	movesReviewedAt   time.Time
+	reviewedAt        time.Time
 	exitingNodes      exitingNodes
 	pollCount         uint64
 	clocks            *clustertime.Tally

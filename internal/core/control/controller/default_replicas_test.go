@@ -31,7 +31,7 @@ func (f *fixture) requireVoterCount(topic metadata.Topic, expected int) {
 }
 
 func TestDefaultReplicaCountGrowsAsNodesJoin(t *testing.T) {
-	runFixtures(t, layout{nodeCount: 1, partitionCount: 4}, func(t *testing.T, f *fixture) {
+	runFixtures(t, layout{nodeCount: 1, partitionCount: 4}, func(_ *testing.T, f *fixture) {
 		explicit := f.CreateTopic("explicit", 2, metadata.TopicSettings{ReplicaCount: 1})
 		altered := f.CreateTopic("altered", 2, metadata.TopicSettings{})
 		f.commitRequest(controller.Request{AlterTopic: &controller.AlterTopic{ID: altered.ID, ReplicaCount: new(1)}})

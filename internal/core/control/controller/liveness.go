@@ -92,7 +92,10 @@ func (c *Controller) reviewMembers() {
 	}
 	c.assignReplacements()
 	c.reviewHealth()
-	c.reviewMoves()
+	elapsed := min(now.Sub(c.reviewedAt), memberReviewInterval) // a pause of this process is no evidence
+	c.reviewedAt = now
+	c.reviewMoves(elapsed)
+	c.reviewLag(elapsed)
 }
 
 func (c *Controller) releaseLink(m *member) {

@@ -42,6 +42,7 @@ type member struct {
 	disk       DiskUsage
 	transfers  []catchup.Progress
 	moves      moveProgress
+	lag        lagTracker
 	// health is the result of the last reviewHealth.
 	health health.State
 

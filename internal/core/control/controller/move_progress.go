@@ -35,10 +35,8 @@ type moveProgress struct {
 func (p *moveProgress) isStalled() bool { return !p.stalledUntil.IsZero() }
 
 // reviewMoves marks the targets whose moves make no progress although their groups could advance them, so that placement selects others.
-func (c *Controller) reviewMoves() {
+func (c *Controller) reviewMoves(elapsed time.Duration) {
 	now := c.config.Loop.Now()
-	elapsed := min(now.Sub(c.movesReviewedAt), memberReviewInterval) // a pause of this process is no evidence
-	c.movesReviewedAt = now
 	incoming, timeout := c.listIncomingMoves(), max(c.config.Limits.MoveTargetTimeout, minStallTimeout)
 	maxIdleTime := timeout + catchup.ComputeMaxPause(c.view.Settings.TransferBytesPerSecond) // for nodes that do not report IsPaused
 	for node := range c.view.Nodes() {
@@ -76,6 +74,9 @@ func (c *Controller) recordAdvancingTargets(targets []catchup.Progress) {
 		group, _ := c.view.GetGroup(target.GroupID)
 		if m := c.members[group.Move.Add.NodeID]; m != nil {
 			m.moves.advancedAt = c.config.Loop.Now()
+			if group.MoveReason == metadata.ReasonRebalance && isOutrun(c.loads[group.ID].BytesPerSecond, target.BytesPerSecond) {
+				m.lag.logOutrunAt = m.moves.advancedAt
+			}
 		}
 	}
 }

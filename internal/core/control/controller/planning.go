@@ -92,6 +92,8 @@ func (c *Controller) capturePlacementInput() placement.Input {
 			Downtime:          downtime,
 			IsExpectedBack:    m.absence.isExpectedBack,
 			HasReplacement:    m.absence.hasReplacement,
+			WasLagging:        m.lag.isAvoided(),
+			LaggingGroupIDs:   m.lag.listGroupIDs(),
 			IsStalled:         m.moves.isStalled(),
 			DiskUsedBytes:     m.disk.UsedBytes,
 			DiskCapacityBytes: m.disk.TotalBytes,

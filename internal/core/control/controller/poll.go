@@ -93,6 +93,8 @@ type GroupHealth struct {
 	IsPreferredLeaderDegraded bool `cbor:"4,keyasint,omitempty"`
 	// IsOutOfSpace means that the leader refuses commands with replica.ErrDiskFull.
 	IsOutOfSpace bool `cbor:"5,keyasint,omitempty"`
+	// MaxBytesPerSecond is the rate to which the leader throttles appends, or 0.
+	MaxBytesPerSecond int64 `cbor:"100,keyasint,omitempty"`
 	// Warning is that of a statemachine.Warner.
 	Warning string `cbor:"50,keyasint,omitempty"`
 }
@@ -181,7 +183,7 @@ func (c *Controller) summarizePoll(responses pollResponses, done func(Status, er
 		node.health, node.healthReason = m.getHealth(), c.explainHealth(nodeID)
 		node.Clock, node.recoveringGroupIDs = responses[nodeID].Clock, responses[nodeID].RecoveringGroupIDs
 		node.DiskUsedBytes, node.DiskTotalBytes = m.disk.UsedBytes, m.disk.TotalBytes
-		node.isDiskFull = m.disk.isFull(c.view)
+		node.isDiskFull, node.isLagging = m.disk.isFull(c.view), m.lag.isLagging
 	}
 	s.warnings = append(s.warnings, c.describeStalledTargets()...)
 	c.config.WorkQueue.Post(func() {

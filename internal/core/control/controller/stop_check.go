@@ -66,7 +66,8 @@ func (c *Controller) CheckStop(nodeIDs []identity.NodeID, done func(StopCheck, e
 
 func (c *Controller) checkStop(view *metadata.View, nodeIDs []identity.NodeID, done func(StopCheck)) {
 	checker := stopChecker{
-		view: view, nodeIDs: nodeIDs, health: c.health, isStopping: map[identity.NodeID]bool{}, isExplained: map[identity.NodeID]bool{},
+		view: view, nodeIDs: nodeIDs, health: c.health, isLagging: c.isReplicaLagging,
+		isStopping: map[identity.NodeID]bool{}, isExplained: map[identity.NodeID]bool{},
 	}
 	var groups []metadata.Group
 	for _, nodeID := range slices.Compact(slices.Sorted(slices.Values(c.addRunningPredecessors(view, nodeIDs)))) {
@@ -104,8 +105,9 @@ func (c *Controller) addRunningPredecessors(view *metadata.View, nodeIDs []ident
 // stopChecker turns an inspection into a StopCheck.
 type stopChecker struct {
 	inspection
-	view   *metadata.View
-	health *health.Tracker
+	view      *metadata.View
+	health    *health.Tracker
+	isLagging func(identity.GroupID, identity.NodeID) bool
 	// nodeIDs are those of the request, and isStopping also has their predecessors.
 	nodeIDs    []identity.NodeID
 	isStopping map[identity.NodeID]bool
@@ -125,7 +127,9 @@ func (s *stopChecker) checkGroups(groups []metadata.Group) StopCheck {
 			}
 		}
 		isFull := s.getFullDiskCheck(group)
-		staysUsable := func(member identity.Member) bool { return s.staysLive(member) && !isFull(member) }
+		staysUsable := func(member identity.Member) bool {
+			return s.staysLive(member) && !isFull(member) && !s.isLagging(group.ID, member.NodeID)
+		}
 		// The replica that a move adds starts to vote only once it has caught up.
 		isCounted := func(member identity.Member) bool {
 			return staysUsable(member) && (member == group.Move.Add || s.isHealthy(group.ID, member))
@@ -208,6 +212,8 @@ func (s *stopChecker) explainMissingMembers(group metadata.Group, hasLeader bool
 			cause = "exiting"
 		case isFull(member):
 			cause = "out of disk space"
+		case s.isLagging(group.ID, node.ID):
+			cause = "too slow for its producers"
 		case slices.ContainsFunc(group.Voters, func(voter identity.Member) bool { return s.staysLive(voter) && s.isLinkUnconfirmed(voter, member) }):
 			cause = "without a working link to another voter"
 		case hasLeader && member != group.Move.Add && !s.isHealthy(group.ID, member):

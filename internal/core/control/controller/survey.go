@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/dustin/go-humanize"
+
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/control/clustertime"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
@@ -31,6 +33,7 @@ type survey struct {
 	leaderless, underReplicated, reconfiguring, misplacedLeaders, unreported findings
 	unreachableNodes, unhealthyNodes, unconfirmedNodes, retiringNodes        findings
 	damagedReplicas, truncatedReplicas, belowMinQuorum, lostObjects          findings
+	throttled, laggingNodes                                                  findings
 }
 
 type surveyedNode struct {
@@ -45,6 +48,7 @@ type surveyedNode struct {
 	health       health.State
 	healthReason string
 	isDiskFull   bool
+	isLagging    bool
 }
 
 type surveyedLeader struct {
@@ -129,6 +133,9 @@ func (s *survey) summarize(plan placement.Plan) Status {
 		Writes:                    s.writes,
 	}
 	status.Warnings = append(append(s.describeUnhealthyNodes(status.Nodes), describeClocks(status.Nodes)...), s.warnings...)
+	status.Warnings = slices.Concat(status.Warnings,
+		s.laggingNodes.describe("nodes that cannot keep up with the producers of their partitions"),
+		s.throttled.describe("partitions whose appends are throttled until a required move has caught up"))
 	s.evaluateConditions(&status, plan)
 	return status
 }
@@ -175,6 +182,9 @@ func (s *survey) inspectGroup(group metadata.Group, internalReplicaCount int, is
 		healthyCount = min(healthyCount-failedCount, leader.HealthyVoterCount)
 		if leader.Warning != "" && len(s.warnings) < maxExamples && !slices.Contains(s.warnings, leader.Warning) {
 			s.warnings = append(s.warnings, leader.Warning)
+		}
+		if leader.MaxBytesPerSecond > 0 {
+			s.throttled.add("%s/%d (%s/s)", topic.Name, group.Partition, humanize.IBytes(uint64(leader.MaxBytesPerSecond)))
 		}
 		if leader.IsOutOfSpace {
 			s.addGroup(&s.outOfSpace, group)
@@ -246,6 +256,10 @@ func (s *survey) inspectNodes() []NodeStatus {
 		if node.IsLive && node.isDiskFull {
 			s.addNode(&s.fullNodes, row.ID)
 			node.Problems = append(node.Problems, ProblemDiskFull)
+		}
+		if node.IsLive && node.isLagging {
+			s.addNode(&s.laggingNodes, row.ID)
+			node.Problems = append(node.Problems, ProblemLagging)
 		}
 		if clustertime.IsSkewed(node.Clock.Skew) {
 			node.Problems = append(node.Problems, ProblemClockSkew)

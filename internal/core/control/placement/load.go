@@ -154,12 +154,12 @@ func (p *planner) exchangeReplicas(overloaded *node, partners []*node, mean floa
 		}
 		offered := newLightGroups((*topic).getReplicaSurplus, partner, overloaded)
 		for _, g := range partner.groups {
-			if !g.isInternal && g.canMove(partner, overloaded) && p.hasSpace(overloaded, g) {
+			if !g.isInternal && g.canMove(partner, overloaded) && p.acceptsOptionalMove(overloaded, g) {
 				offered.addGroup(g, g.SizeBytes)
 			}
 		}
 		for _, g := range overloaded.groups {
-			if light := offered.findLightest(g); light != nil && g.canMove(overloaded, partner) && p.hasSpace(partner, g) {
+			if light := offered.findLightest(g); light != nil && g.canMove(overloaded, partner) && p.acceptsOptionalMove(partner, g) {
 				weight, gap := g.SizeBytes-light.SizeBytes, overloaded.sizeBytes-partner.sizeBytes
 				offerExchange(&choice, exchange{g, light, partner}, float64(weight), float64(gap), meanWeight)
 			}

@@ -54,6 +54,7 @@ func (p *planner) hasTargetFailed(g *group, target *node) bool {
 	abortDiskFraction := p.diskScale * (1 + p.limits.MaxDiskFraction) / 2
 	switch {
 	case target.isLeaving || target.IsStalled || target.IsDiskExhausted || g.isCutOffFrom(target),
+		target.WasLagging && g.row.MoveReason == metadata.ReasonRebalance,
 		!target.isDiskWithin(abortDiskFraction, 0) && (!g.isInternal || g.row.MoveReason == metadata.ReasonRebalance):
 		return true
 	case !target.Health.IsFailed():
@@ -74,7 +75,8 @@ func hasReasonEnded(g *group, source *node) bool {
 	case g.row.Move.Add.IsZero():
 		return len(g.row.Voters) <= g.targetVoterCount && (!g.isInternal || g.row.MoveReason == metadata.ReasonResize || !source.isReplaceable())
 	default:
-		return g.row.MoveReason != metadata.ReasonRebalance && !source.isReplaceable()
+		replacesLaggingVoter := g.row.MoveReason == metadata.ReasonRepair && source.WasLagging
+		return g.row.MoveReason != metadata.ReasonRebalance && !source.isReplaceable() && !replacesLaggingVoter
 	}
 }
 
@@ -161,4 +163,9 @@ func (g *group) isBlockedOn(n *node) bool { return n.IsDiskOutdated && g.targetV
 func (p *planner) hasSpace(n *node, g *group) bool {
 	return n.isTarget && !g.isBlockedOn(n) && (g.isNew || n.acceptsMoves() && g.canReach(n)) &&
 		n.isDiskWithin(p.diskScale*p.limits.MaxDiskFraction, n.incomingBytes+g.SizeBytes)
+}
+
+// acceptsOptionalMove is hasSpace for a move that could be omitted, or could go to another node.
+func (p *planner) acceptsOptionalMove(n *node, g *group) bool {
+	return p.hasSpace(n, g) && (g.isNew || !n.WasLagging)
 }

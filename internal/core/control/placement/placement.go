@@ -44,6 +44,10 @@ type NodeStatus struct {
 	IsExpectedBack bool
 	// HasReplacement means that the node is unreachable, and that another has since joined its zone under a new name.
 	HasReplacement bool
+	// WasLagging means that the node has recently been slower than the producers of its partitions. It gets no
+	// optional move. LaggingGroupIDs are the sorted groups in which it still is behind.
+	WasLagging      bool
+	LaggingGroupIDs []identity.GroupID
 	// IsStalled means that the moves to the node have made no progress. They are aborted, and it gets no other.
 	IsStalled bool
 	// The disk is not limited if DiskCapacityBytes is zero.

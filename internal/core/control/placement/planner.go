@@ -42,9 +42,10 @@ type planner struct {
 	// totalReplicaCount includes the replicas that are about to be created.
 	totalReplicaCount int
 	// slack is by how much more than 1 the replica counts of two nodes may differ.
-	slack          int
-	hasUnknownLoad bool
-	isOutage       bool
+	slack                 int
+	hasUnknownLoad        bool
+	isOutage              bool
+	replacesLaggingVoters bool
 	// isLimitedByZones means that a fourth internal voter, which tolerates no further failure, would make one zone necessary.
 	isLimitedByZones bool
 

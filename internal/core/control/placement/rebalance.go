@@ -24,7 +24,7 @@ func (p *planner) spreadZones() {
 			continue
 		}
 		switch source, target := p.findSpreadingMove(g); {
-		case target == nil:
+		case target == nil || target.WasLagging:
 		case p.canSend(source) && p.canReceive(target):
 			p.openMove(g, source, target, metadata.ReasonRebalance)
 		default:
@@ -124,7 +124,7 @@ func (p *planner) offerDonations(choice *selection[donation], donor, receiver *n
 		}
 		isExhausted = false
 		topicSurplus := g.topic.getReplicaSurplus(donor, receiver)
-		if topicSurplus < 1 || g.hasMember(receiver) || !p.hasSpace(receiver, g) {
+		if topicSurplus < 1 || g.hasMember(receiver) || !p.acceptsOptionalMove(receiver, g) {
 			return false
 		}
 		excessPeerCount, gainedSharedCount := p.measureAffinity(g, donor, receiver)

@@ -38,7 +38,7 @@ func (p *planner) markRefillingNodes() {
 func (p *planner) listUnfilledNodes() (nodeIDs []identity.NodeID) {
 	isPending := p.hasOpenMoves || slices.ContainsFunc(p.groups, func(g *group) bool { return g.IsUnknown && len(g.downVoters) == 0 })
 	for _, n := range p.nodes {
-		if n.isRefilling && n.isTarget && (!n.acceptsMoves() || isPending && len(n.groups) < int(minFilledFraction*float64(n.zone.share))) {
+		if n.isRefilling && n.isTarget && !n.WasLagging && (!n.acceptsMoves() || isPending && len(n.groups) < int(minFilledFraction*float64(n.zone.share))) {
 			nodeIDs = append(nodeIDs, n.id)
 		}
 	}
@@ -46,7 +46,7 @@ func (p *planner) listUnfilledNodes() (nodeIDs []identity.NodeID) {
 }
 
 func (n *node) canSucceed(leaving *node) bool {
-	return leaving.isLeaving && n.isRefilling && n.isTarget && n.acceptsMoves() && n.zone == leaving.zone
+	return leaving.isLeaving && n.isRefilling && n.isTarget && n.acceptsMoves() && !n.WasLagging && n.zone == leaving.zone
 }
 
 func (n *node) setSuccessor(successor *node) {
@@ -141,7 +141,7 @@ func (p *planner) canMoveToSuccessor(g *group, source *node) bool {
 		return false
 	}
 	target := source.successor
-	return !p.isRepairDeferred(source) && !g.hasMember(target) && p.hasSpace(target, g) &&
+	return !p.isRepairDeferred(source) && !g.hasMember(target) && p.acceptsOptionalMove(target, g) &&
 		len(target.groups) < target.zone.share+p.slack && p.getTopicExcess(g.topic, target) <= 2
 }
 

@@ -12,14 +12,14 @@ import (
 func (p *planner) planRequiredMoves() {
 	var pending []*group
 	for _, g := range p.groups {
-		if !g.row.IsCreating && !g.isChanging() && (g.requiresMove() || g.findLostVoter() != nil) {
+		if !g.row.IsCreating && !g.isChanging() && (g.requiresMove() || p.findWeakVoter(g) != nil) {
 			pending = append(pending, g)
 		}
 	}
 	slices.SortFunc(pending, compareUrgency)
 	for _, g := range pending {
 		if !g.requiresMove() {
-			p.planRiskRepair(g, g.findLostVoter())
+			p.planEarlyRepair(g, p.findWeakVoter(g))
 			continue
 		}
 		g.isMovable = false // an optional move would delay the required one

@@ -19,6 +19,8 @@ const (
 	// Several lost nodes are dead if they are more than one in nodesPerLostNode. Groups of five tolerate
 	// lost nodes, which would otherwise accumulate until they count as an outage.
 	nodesPerLostNode = 2 * nodesPerDownNode
+	// If several nodes lag, and more than one in nodesPerLaggingNode, the load is too high for any machine, and no move helps.
+	nodesPerLaggingNode = 8
 )
 
 // classifyDownNodes sets p.isOutage, Plan.OutageNodeIDs, and isLost and isLeaving of each node.
@@ -32,12 +34,14 @@ func (p *planner) classifyDownNodes() {
 			}
 		}
 	}
-	lostCount := 0
+	lostCount, laggingCount := 0, 0
 	for _, n := range p.nodes {
+		laggingCount += int(penalizeIf(n.WasLagging))
 		if n.isLost = p.detectLoss(n); n.isLost && p.view.CountReplicas(n.id) > 0 {
 			lostCount++
 		}
 	}
+	p.replacesLaggingVoters = laggingCount > 0 && laggingCount <= max(1, len(p.nodes)/nodesPerLaggingNode)
 	areLostNodesDead := lostCount > max(1, len(p.nodes)/nodesPerLostNode)
 	for _, n := range p.nodes {
 		isDead := n.isDownFor(p.limits.DeadNodeTimeout) && !n.isInMaintenance || p.isSuperseded(n) || n.isLost && areLostNodesDead
@@ -115,12 +119,25 @@ func (g *group) findLostVoter() *node {
 	return nil
 }
 
-// planRiskRepair replaces the replica of g on lostVoter. It reports no blocker, because the
-// move is not required before the node is dead.
-func (p *planner) planRiskRepair(g *group, lostVoter *node) {
-	if target := p.chooseRequiredTarget(g, lostVoter); target != nil {
+// findWeakVoter returns the voter that g replaces although its node stays: one that is lost, or one that lags. Otherwise it returns nil.
+func (p *planner) findWeakVoter(g *group) *node {
+	if len(g.downVoters) > 0 || !p.replacesLaggingVoters {
+		return g.findLostVoter()
+	}
+	for _, n := range g.members {
+		if _, isLagging := slices.BinarySearch(n.LaggingGroupIDs, g.row.ID); isLagging && !n.isInMaintenance {
+			return n
+		}
+	}
+	return nil
+}
+
+// planEarlyRepair replaces the replica of g on weakVoter. It reports no blocker, because the move is not required
+// before the node is dead.
+func (p *planner) planEarlyRepair(g *group, weakVoter *node) {
+	if target := p.chooseRequiredTarget(g, weakVoter); target != nil && (weakVoter.isLost || !target.WasLagging) {
 		g.isMovable = false
-		p.hasBacklog = p.openRequiredMove(g, lostVoter, target, metadata.ReasonRepair) != "" || p.hasBacklog
+		p.hasBacklog = p.openRequiredMove(g, weakVoter, target, metadata.ReasonRepair) != "" || p.hasBacklog
 	}
 }
 

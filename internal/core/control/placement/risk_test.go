@@ -60,3 +60,21 @@ func TestRepairByRiskAbortsAMoveThatCannotEndTheRisk(t *testing.T) {
 	require.Positive(t, c.countGroups(isStuck))
 	require.Zero(t, c.countGroups(func(g metadata.Group) bool { return isStuck(g) && !g.Move.IsAborting }))
 }
+
+func TestLaggingVoterIsReplacedUnlessManyNodesLag(t *testing.T) {
+	for _, laggingIDs := range [][]identity.NodeID{{2}, {2, 5}} {
+		c := newTestCluster(t, 1, 8, 1)
+		c.createTopic(16, 3)
+		for _, nodeID := range laggingIDs {
+			status := NodeStatus{IsLive: true, WasLagging: true}
+			for g := range c.view.GroupsOnNode(nodeID) {
+				status.LaggingGroupIDs = []identity.GroupID{g.ID}
+			}
+			c.statuses[nodeID] = status
+		}
+		c.settle()
+		g, _ := c.view.GetGroup(c.statuses[2].LaggingGroupIDs[0])
+		require.Len(t, g.Voters, 3)
+		require.Equal(t, len(laggingIDs)-1, countVotersOn(g, 2))
+	}
+}

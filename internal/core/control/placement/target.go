@@ -16,7 +16,18 @@ const (
 // The result may be at its move limit. The caller then waits, because a replica that
 // goes to a worse node would have to move again.
 func (p *planner) chooseTarget(g *group, source *node) *node {
-	first := p.findLeastLoadedTarget(g, source)
+	best := p.chooseTargetAmong(g, source, p.hasSpace)
+	if best == nil || p.acceptsOptionalMove(best, g) {
+		return best
+	}
+	if other := p.chooseTargetAmong(g, source, p.acceptsOptionalMove); other != nil && g.countInZone(other.zone, source) <= g.countInZone(best.zone, source) {
+		return other
+	}
+	return best
+}
+
+func (p *planner) chooseTargetAmong(g *group, source *node, isEligible func(*node, *group) bool) *node {
+	first := p.findLeastLoadedTarget(g, source, isEligible)
 	if first == nil {
 		return nil
 	}
@@ -27,7 +38,7 @@ func (p *planner) chooseTarget(g *group, source *node) *node {
 	}
 	var choice selection[*node]
 	offerIfEligible := func(n *node) bool {
-		if len(n.groups) > maxReplicaCount || g.hasMember(n) || g.countInZone(n.zone, source) > zoneCount || !p.hasSpace(n, g) {
+		if len(n.groups) > maxReplicaCount || g.hasMember(n) || g.countInZone(n.zone, source) > zoneCount || !isEligible(n, g) {
 			return false
 		}
 		excessPeerCount, sharedCount := p.measureAffinity(g, source, n)
@@ -93,14 +104,14 @@ func (p *planner) visitPeers(g *group, source *node, visit func(*node)) {
 
 // findLeastLoadedTarget returns, of the eligible nodes that give g the best zone
 // spread, the first in p.nodesByCount.
-func (p *planner) findLeastLoadedTarget(g *group, source *node) *node {
+func (p *planner) findLeastLoadedTarget(g *group, source *node, isEligible func(*node, *group) bool) *node {
 	var best *node
 	bestZoneCount, lowerBound := math.MaxInt, p.findMinZoneCount(g, source)
 	for _, n := range p.nodesByCount {
 		if bestZoneCount == lowerBound {
 			break
 		}
-		if zoneCount := g.countInZone(n.zone, source); zoneCount < bestZoneCount && !g.hasMember(n) && p.hasSpace(n, g) {
+		if zoneCount := g.countInZone(n.zone, source); zoneCount < bestZoneCount && !g.hasMember(n) && isEligible(n, g) {
 			best, bestZoneCount = n, zoneCount
 		}
 	}

@@ -149,6 +149,7 @@ func TestThrottledLeaderIsNotSlow(t *testing.T) {
 	follower.Kill()
 	(&fastProducer{fixture: f}).sendBatch()
 	f.Simulator.RunFor(time.Second)
+	follower.Wipe()
 	follower.Start()
 
 	isThrottling := func() bool { return f.leader.Host.GetStats().ThrottledGroupCount == 1 }

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/churnlog/churnlog/internal/base/identity"
@@ -13,16 +12,16 @@ import (
 )
 
 const (
-	// minThrottledBytesPerSecond is the lowest limit, with the exceptions of getRateLimit.
+	// minThrottledBytesPerSecond is the lowest limit, with the exception of getRateLimit.
 	minThrottledBytesPerSecond = 1 << 20
-	// minCatchUpBytesPerSecond is the lowest rate for those exceptions. Half of it admits a batch of 1 MiB every 32 s.
+	// minCatchUpBytesPerSecond is the lowest rate for that exception. Half of it admits a batch of 1 MiB every 32 s.
 	minCatchUpBytesPerSecond = 64 << 10
 	// maxCatchUpRateAge ends the limit for a replica that receives nothing any more.
 	maxCatchUpRateAge      = 30 * time.Second
 	throttleRequestTimeout = 10 * time.Second
 )
 
-// throttleMethod tells a voter about a catch-up that may not gain on the producers.
+// throttleMethod tells a voter about the target of a move that may not gain on the producers.
 var throttleMethod = transport.Method[throttleRequest, struct{}]{Name: "replica.throttle"}
 
 // throttleRequest has either a ReplicaID or a Rate. An earlier release ignores the latter kind.
@@ -33,31 +32,26 @@ type throttleRequest struct {
 	Rate      *catchUpRate       `cbor:"4,keyasint,omitempty"`
 }
 
-// catchUpRate is the rate at which a replica receives its backlog, from files or from the log.
+// catchUpRate is the rate at which a replica receives its backlog, from files or from the log. Key 3 is retired.
 type catchUpRate struct {
 	ReplicaID      identity.ReplicaID `cbor:"1,keyasint"`
 	BytesPerSecond int64              `cbor:"2,keyasint"`
-	// IsLimitedBySetting means that a copy reaches at least half of `transfer-rate`.
-	IsLimitedBySetting bool `cbor:"3,keyasint,omitempty"`
 }
 
-// slowCatchUp is the latest rate of a replica that has not been a third faster than the producers.
-type slowCatchUp struct {
-	catchUpRate
-	receivedAt time.Time
-}
-
-// throttle limits a leader's append rate while producers outrun a catch-up: to half of the rate of
-// that catch-up, and by another half at each miss or request. It ends when that follower has caught up.
+// throttle limits a leader's append rate while producers outrun the target of a required move: to half of the
+// target's rate, and by another half at each miss or request. No other replica throttles, because a slow node
+// must not cost more than a dead one. The controller replaces a voter that stays behind.
 type throttle struct {
 	appliedBytes          int64 // at the last maintenance pass
 	appliedBytesPerSecond int64 // before it
-	// followerID is the cause of halvedBytesPerSecond. Both are 0 without such a limit.
-	followerID           identity.ReplicaID
-	halvedBytesPerSecond int64
-	missCount            int // the highest CatchUpMissCount that the limit reflects
-	// slowCatchUps is kept by every member, so that a new leader continues the limit.
-	slowCatchUps []slowCatchUp
+	// targetID is the replica to which the remaining fields belong.
+	targetID             identity.ReplicaID
+	halvedBytesPerSecond int64 // 0 without such a limit
+	missCount            int   // the highest CatchUpMissCount that the limit reflects
+	// targetBytesPerSecond is the latest rate of a target that has not been a third faster than the producers, or 0.
+	// Every member keeps it, so that a new leader continues the limit.
+	targetBytesPerSecond int64
+	rateReceivedAt       time.Time
 }
 
 func (t *throttle) measureRate(appliedBytes int64) {
@@ -65,69 +59,82 @@ func (t *throttle) measureRate(appliedBytes int64) {
 	t.appliedBytes = appliedBytes
 }
 
-func (t *throttle) recordCatchUpRate(rate catchUpRate, now time.Time) {
-	if index := slices.IndexFunc(t.slowCatchUps, func(slow slowCatchUp) bool { return slow.ReplicaID == rate.ReplicaID }); index >= 0 {
-		t.slowCatchUps[index] = slowCatchUp{rate, now}
-	} else if t.appliedBytesPerSecond > rate.BytesPerSecond/4*3 {
-		t.slowCatchUps = append(t.slowCatchUps, slowCatchUp{rate, now})
+func (t *throttle) recordTargetRate(bytesPerSecond int64, now time.Time) {
+	if t.targetBytesPerSecond > 0 || t.appliedBytesPerSecond > bytesPerSecond/4*3 {
+		t.targetBytesPerSecond, t.rateReceivedAt = max(bytesPerSecond, 1), now
 	}
 }
 
-func (r *replica) halveRate(followerID identity.ReplicaID) {
-	t := &r.throttle
+func (t *throttle) halveRate() {
 	t.halvedBytesPerSecond = max(cmp.Or(t.halvedBytesPerSecond, t.appliedBytesPerSecond)/2, minThrottledBytesPerSecond)
-	t.followerID = followerID
+}
+
+// getRequiredTargetID returns the replica that a required move adds, or 0.
+func (r *replica) getRequiredTargetID() identity.ReplicaID {
+	if r.assignment.IsMoveOptional || r.assignment.Move.IsAborting {
+		return 0
+	}
+	return r.assignment.Move.Add.ReplicaID
 }
 
 // updateThrottle ends the limits that have no more use, lowers the rate after a new miss, and applies the result.
 func (r *replica) updateThrottle(now time.Time) {
 	t := &r.throttle
-	if t.followerID != 0 && !r.canThrottleFor(t.followerID) {
-		t.followerID, t.halvedBytesPerSecond, t.missCount = 0, 0, 0
+	if targetID := r.getRequiredTargetID(); targetID != t.targetID {
+		*t = throttle{appliedBytes: t.appliedBytes, appliedBytesPerSecond: t.appliedBytesPerSecond, targetID: targetID}
 	}
-	for follower := range r.group.Followers() {
-		if follower.CatchUpMissCount > t.missCount && r.benefitsFromThrottle(follower) {
-			t.missCount = follower.CatchUpMissCount
-			r.halveRate(follower.Member.ReplicaID)
-		}
+	// The limit of halveRate has no expiry, and so ends at the tail.
+	if target, benefits := r.findThrottlingTarget(); !benefits || target.IsHealthy {
+		t.halvedBytesPerSecond, t.missCount = 0, 0
+	} else if target.CatchUpMissCount > t.missCount {
+		t.missCount = target.CatchUpMissCount
+		t.halveRate()
 	}
-	t.slowCatchUps = slices.DeleteFunc(t.slowCatchUps, func(slow slowCatchUp) bool {
-		follower, exists := r.findFollower(slow.ReplicaID)
-		return exists && r.hasCaughtUp(follower) || now.Sub(slow.receivedAt) > maxCatchUpRateAge
-	})
-	r.proposals.flow.SetRate(r.getLowestRateLimit())
+	if now.Sub(t.rateReceivedAt) > maxCatchUpRateAge {
+		t.targetBytesPerSecond = 0
+	}
+	r.proposals.flow.SetRate(r.getRateLimit())
 }
 
-// getLowestRateLimit returns bytes per second, or 0 without a limit.
-func (r *replica) getLowestRateLimit() (lowest int64) {
+// findThrottlingTarget returns the target of the open move, and whether a lower append rate would help it.
+// That is false for one that is behind because of its own disk. It stays true at the tail, which the last steps of the move need.
+func (r *replica) findThrottlingTarget() (target raft.FollowerStatus, benefits bool) {
+	target, exists := r.findFollower(r.throttle.targetID)
+	if !exists || !r.isMoveTarget(target) {
+		return target, false
+	}
+	p := r.host.peers[target.Member.NodeID]
+	return target, r.host.isReachable(target.Member.NodeID) && p != nil && p.diskLevel == storage.DiskNormal && p.announcedHealth != health.DiskFaulty
+}
+
+// getRateLimit returns bytes per second, or 0 without a limit. It goes below minThrottledBytesPerSecond only where that ends the move.
+func (r *replica) getRateLimit() (limit int64) {
 	t := &r.throttle
-	if r.canThrottleFor(t.followerID) {
-		lowest = t.halvedBytesPerSecond
+	target, benefits := r.findThrottlingTarget()
+	if !benefits {
+		return 0
 	}
-	for _, slow := range t.slowCatchUps {
-		if follower, exists := r.findFollower(slow.ReplicaID); exists && r.benefitsFromThrottle(follower) {
-			limit := r.getRateLimit(follower, slow.catchUpRate)
-			lowest = min(cmp.Or(lowest, limit), limit)
+	if t.targetBytesPerSecond > 0 {
+		limit = t.targetBytesPerSecond / 2
+		if t.targetBytesPerSecond < minCatchUpBytesPerSecond || r.host.config.Health.GetState(target.Member.NodeID).IsFailed() {
+			limit = max(limit, minThrottledBytesPerSecond)
 		}
 	}
-	return lowest
+	if t.halvedBytesPerSecond > 0 && !target.IsHealthy {
+		limit = min(cmp.Or(limit, t.halvedBytesPerSecond), t.halvedBytesPerSecond)
+	}
+	return limit
 }
 
-// getRateLimit goes below minThrottledBytesPerSecond only where that has a lasting result: a required move ends, or a voter
-// escapes `transfer-rate`. A voter with a slow link or disk would fall behind again, and so starve its group for good.
-func (r *replica) getRateLimit(follower raft.FollowerStatus, rate catchUpRate) int64 {
-	isNeeded := rate.IsLimitedBySetting
-	if r.isMoveTarget(follower) {
-		isNeeded = !r.assignment.IsMoveOptional
-	}
-	if isNeeded && rate.BytesPerSecond >= minCatchUpBytesPerSecond &&
-		!r.host.config.Health.GetState(follower.Member.NodeID).IsFailed() {
-		return rate.BytesPerSecond / 2
-	}
-	return max(rate.BytesPerSecond/2, minThrottledBytesPerSecond)
-}
+func (r *replica) isThrottled() bool { return r.getRateLimit() > 0 }
 
-func (r *replica) isThrottled() bool { return r.getLowestRateLimit() > 0 }
+// GetRateLimit returns the bytes per second to which this node limits the appends of a group that it leads, or 0.
+func (h *Host) GetRateLimit(groupID identity.GroupID) int64 {
+	if r := h.replicas[groupID]; r != nil {
+		return r.getRateLimit()
+	}
+	return 0
+}
 
 func (r *replica) findFollower(replicaID identity.ReplicaID) (raft.FollowerStatus, bool) {
 	if replicaID != 0 {
@@ -140,36 +147,20 @@ func (r *replica) findFollower(replicaID identity.ReplicaID) (raft.FollowerStatu
 	return raft.FollowerStatus{}, false
 }
 
-// canThrottleFor applies to the limit of halveRate, which has no expiry and so ends at the tail.
-func (r *replica) canThrottleFor(followerID identity.ReplicaID) bool {
-	follower, exists := r.findFollower(followerID)
-	return exists && !follower.IsHealthy && r.benefitsFromThrottle(follower)
-}
-
-// hasCaughtUp is false for the target of an open move, whose last steps need it to stay at the tail.
-func (r *replica) hasCaughtUp(follower raft.FollowerStatus) bool {
-	return follower.IsHealthy && !r.isMoveTarget(follower)
-}
-
-// benefitsFromThrottle is false for a follower that is behind because of its own disk.
-func (r *replica) benefitsFromThrottle(follower raft.FollowerStatus) bool {
-	p := r.host.peers[follower.Member.NodeID]
-	return !r.hasCaughtUp(follower) && r.host.isReachable(follower.Member.NodeID) &&
-		p != nil && p.diskLevel == storage.DiskNormal && p.announcedHealth != health.DiskFaulty
-}
-
 func (r *replica) requestThrottle() {
-	if r.isFollowingLeader() {
+	if r.isFollowingLeader() && r.getRequiredTargetID() == r.assignment.ReplicaID {
 		r.sendThrottleRequest(r.observed.leader.NodeID, throttleRequest{ReplicaID: r.assignment.ReplicaID})
 	}
 }
 
-func (r *replica) announceCopyRate(bytesPerSecond, maxBytesPerSecond int64) {
-	r.announceRate(r.catchUp.sources,
-		catchUpRate{ReplicaID: r.assignment.ReplicaID, BytesPerSecond: bytesPerSecond, IsLimitedBySetting: bytesPerSecond >= maxBytesPerSecond/2})
+func (r *replica) announceCopyRate(bytesPerSecond, _ int64) {
+	r.announceRate(r.catchUp.sources, catchUpRate{ReplicaID: r.assignment.ReplicaID, BytesPerSecond: bytesPerSecond})
 }
 
 func (r *replica) announceRate(members []identity.Member, rate catchUpRate) {
+	if rate.ReplicaID != r.getRequiredTargetID() {
+		return
+	}
 	for _, member := range members {
 		r.sendThrottleRequest(member.NodeID, throttleRequest{Rate: &rate})
 	}
@@ -182,14 +173,15 @@ func (r *replica) sendThrottleRequest(to identity.NodeID, request throttleReques
 }
 
 func (h *Host) handleThrottleRequest(from identity.NodeID, request throttleRequest, respond func(struct{}, error)) {
-	if r := h.replicas[request.GroupID]; from != 0 && r != nil {
-		r.updateThrottle(h.config.Loop.Now())
-		if request.Rate != nil {
-			r.throttle.recordCatchUpRate(*request.Rate, h.config.Loop.Now())
-		} else if r.canThrottleFor(request.ReplicaID) {
-			r.halveRate(request.ReplicaID)
+	if r := h.replicas[request.GroupID]; from != 0 && r != nil && r.getRequiredTargetID() != 0 {
+		t, now := &r.throttle, h.config.Loop.Now()
+		r.updateThrottle(now)
+		if request.Rate != nil && request.Rate.ReplicaID == t.targetID {
+			t.recordTargetRate(request.Rate.BytesPerSecond, now)
+		} else if request.ReplicaID == t.targetID {
+			t.halveRate()
 		}
-		r.proposals.flow.SetRate(r.getLowestRateLimit())
+		r.updateThrottle(now)
 	}
 	respond(struct{}{}, nil)
 }

@@ -43,9 +43,9 @@ func (p *fastProducer) sendBatch() {
 	}
 }
 
-// startThrottling returns once a leader throttles a fastProducer for a follower that copies at copyBytesPerSecond.
-func startThrottling(t *testing.T, retentionTime time.Duration, copyBytesPerSecond int64) (*fixture, *fastProducer) {
-	f := &fixture{Cluster: coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: 3, Configure: func(config *core.Config) {
+// startLagging starts a fastProducer, and restarts a follower that is then behind and copies at copyBytesPerSecond.
+func startLagging(t *testing.T, nodeCount int, retentionTime time.Duration, copyBytesPerSecond int64) (*fixture, *fastProducer, *coretest.Node) {
+	f := &fixture{Cluster: coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: nodeCount, Configure: func(config *core.Config) {
 		config.WALFileBytes, config.WALBudgetBytes = 1<<20, 16<<20
 		config.CatchUpChunkBytes, config.CatchUpBytesPerSecond = 32<<10, copyBytesPerSecond
 		config.Instrumentation.MaxTailBytes = 256 << 10
@@ -53,13 +53,21 @@ func startThrottling(t *testing.T, retentionTime time.Duration, copyBytesPerSeco
 	f.groupID = f.CreateTopic("events", 1, metadata.TopicSettings{ReplicaCount: 3, RetentionTime: retentionTime}).Groups[0]
 	f.WaitUntilBalanced()
 	f.leader = f.WaitForLeader(f.groupID)
-	follower := f.Nodes[(slices.Index(f.Nodes, f.leader)+1)%len(f.Nodes)]
+	follower := f.FindNode(f.leader.Host.ListFollowers(f.groupID)[0].Member.NodeID)
 	follower.Kill()
 	producer := &fastProducer{fixture: f, lastProgressTime: f.Simulator.Now()}
 	producer.sendBatch()
 	f.Simulator.RunFor(100*time.Millisecond + 2*retentionTime)
 	follower.Start()
+	return f, producer, follower
+}
 
+// startThrottling returns once a leader throttles a fastProducer for the target of a drain that copies at copyBytesPerSecond.
+func startThrottling(t *testing.T, retentionTime time.Duration, copyBytesPerSecond int64) (*fixture, *fastProducer) {
+	f, producer, follower := startLagging(t, 4, retentionTime, copyBytesPerSecond)
+	follower.WaitUntilReady()
+	_, err := f.Submit(controller.Request{DrainNode: &controller.DrainNode{NodeID: follower.Agent.GetNodeID()}})
+	require.NoError(t, err)
 	f.WaitUntil("the leader throttles", func() bool { return f.leader.Host.GetStats().ThrottledGroupCount == 1 })
 	return f, producer
 }
@@ -69,7 +77,7 @@ func TestProducersThatOutrunACatchUpAreThrottledUntilItEnds(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f, producer := startThrottling(t, retentionTime, 1_500_000)
-			f.WaitUntil("the follower has caught up", func() bool { return f.getStatus(f.leader).HealthyVoterCount == 3 })
+			f.requireMoveCompletes(t)
 			require.Zero(t, f.leader.Host.GetStats().ThrottledGroupCount)
 			startBytes := producer.acknowledgedBytes
 			f.Simulator.RunFor(time.Second)
@@ -96,7 +104,7 @@ func TestThrottleAddsQueueTimeThatPacingIgnores(t *testing.T) {
 func TestCopyBelowOneMebibytePerSecondCatchesUp(t *testing.T) {
 	t.Parallel()
 	f, _ := startThrottling(t, 0, 500_000)
-	f.WaitUntil("the follower has caught up", func() bool { return f.getStatus(f.leader).HealthyVoterCount == 3 })
+	f.requireMoveCompletes(t)
 	require.Zero(t, f.leader.Host.GetStats().ThrottledGroupCount)
 }
 
@@ -216,13 +224,41 @@ func TestNewLeaderContinuesTheThrottle(t *testing.T) {
 	require.Zero(t, f.leader.Host.GetStats().ThrottledGroupCount)
 }
 
-func TestVoterWithASlowLinkLeavesProducersOneMebibytePerSecond(t *testing.T) {
+func TestStatusNamesAThrottle(t *testing.T) {
 	t.Parallel()
-	f, producer := startThrottling(t, 0, 1_500_000)
-	follower := f.Nodes[(slices.Index(f.Nodes, f.leader)+1)%len(f.Nodes)]
-	f.Fabric.SetReceiveRate(follower.HostName, 600_000)
-	f.Simulator.RunFor(7 * time.Second)
-	require.InEpsilon(t, 1<<20, producer.measureRate(), 0.05)
+	f, _ := startThrottling(t, 0, 1_500_000)
+	status, err := coretest.Await(f.leader, f.leader.Agent.GetClusterStatus)
+	require.NoError(t, err)
+	require.Regexp(t, `appends are throttled .*: events/0 \([0-9.]+ [KM]iB/s\)`, strings.Join(status.Warnings, "\n"))
+}
+
+func TestSlowVoterThrottlesNothingAndCountsAsDownForAStop(t *testing.T) {
+	t.Parallel()
+	f, producer, follower := startLagging(t, 3, 2*time.Second, 1_500_000)
+	for range 9 {
+		require.InEpsilon(t, 4_000_000, producer.measureRate(), 0.02)
+	}
+	status, err := coretest.Await(f.leader, f.leader.Agent.GetClusterStatus)
+	require.NoError(t, err)
+	require.Contains(t, strings.Join(status.Warnings, "\n"), "cannot keep up with the producers of their partitions: "+follower.HostName)
+	check, err := coretest.Await(f.leader, func(done func(controller.StopCheck, error)) {
+		f.leader.Agent.CheckStop([]identity.NodeID{f.leader.Agent.GetNodeID()}, done)
+	})
+	require.NoError(t, err)
+	require.False(t, check.IsTransient)
+	require.Contains(t, strings.Join(check.Blockers, "\n"), "is too slow for its producers")
+}
+
+func TestSlowVoterIsReplacedWhereATargetExists(t *testing.T) {
+	t.Parallel()
+	f, producer, follower := startLagging(t, 4, 2*time.Second, 0)
+	f.Fabric.SetReceiveRate(follower.HostName, 2_000_000)
+	f.WaitUntil("the slow voter is replaced", func() bool {
+		require.InEpsilon(t, 4_000_000, producer.measureRate(), 0.02)
+		_, hasReplica := follower.Host.GetStatus(f.groupID)
+		return !hasReplica
+	})
+	require.Equal(t, 3, f.getStatus(f.leader).HealthyVoterCount)
 }
 
 func TestDistantLearnerThatFollowsTheLogTooSlowlyBecomesAVoter(t *testing.T) {
@@ -236,7 +272,7 @@ func TestDistantLearnerThatFollowsTheLogTooSlowlyBecomesAVoter(t *testing.T) {
 	require.Zero(t, f.leader.Host.GetStats().ThrottledGroupCount)
 }
 
-func TestSlowMoveForBalanceLeavesProducersOneMebibytePerSecond(t *testing.T) {
+func TestSlowMoveForBalanceThrottlesNothingAndIsAborted(t *testing.T) {
 	t.Parallel()
 	f := &fixture{Cluster: coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: 1, Configure: func(config *core.Config) {
 		config.CatchUpChunkBytes, config.CatchUpBytesPerSecond = 32<<10, 200_000
@@ -258,6 +294,9 @@ func TestSlowMoveForBalanceLeavesProducersOneMebibytePerSecond(t *testing.T) {
 	})
 	producer := &fastProducer{fixture: f, lastProgressTime: f.Simulator.Now()}
 	producer.sendBatch()
-	f.WaitUntil("the leader throttles", func() bool { return f.leader.Host.GetStats().ThrottledGroupCount == 1 })
-	require.InEpsilon(t, 1<<20, producer.measureRate(), 0.1)
+	f.WaitUntil("the move is aborted", func() bool {
+		require.InEpsilon(t, 4_000_000, producer.measureRate(), 0.02)
+		return f.leader.Agent.GetView().CountMoves() == 0
+	})
+	require.Equal(t, f.leader, f.FindLeader(f.groupID))
 }
