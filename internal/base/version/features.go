@@ -56,4 +56,5 @@ var (
 	GrowingTopics     = Feature{"a replica count that follows the number of nodes", V4}
 	ReleasedBrokerIDs = Feature{"a broker ID that stays with its address", V4}
 	RemoteStorage     = Feature{"remote storage", V4}
+	UsageHistory      = Feature{"the history of the busiest topics", V4}
 )
