@@ -53,7 +53,7 @@ func (c *Cache) expireLocked(now time.Time) {
 }
 
 // admitMissesLocked reserves the ranges of the oldest misses, and returns those that need no load.
-// A range that exceeds the capacity is admitted alone.
+// Prefetched chunks alone never delay a range, whatever its size: their reader may wait behind it.
 func (c *Cache) admitMissesLocked() (finished []*Miss) {
 	for c.waitingMisses.Len() > 0 {
 		miss := c.waitingMisses.Front()
@@ -64,7 +64,7 @@ func (c *Cache) admitMissesLocked() (finished []*Miss) {
 				addedBytes += c.getChunkBytes(requested.object, index)
 			}
 		}
-		if addedBytes > 0 && reservedBytes > 0 && reservedBytes+addedBytes > c.config.CapacityBytes {
+		if addedBytes > 0 && reservedBytes > c.config.CapacityBytes/2 && reservedBytes+addedBytes > c.config.CapacityBytes {
 			break
 		}
 		_ = c.waitingMisses.PopFront()

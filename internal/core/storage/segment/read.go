@@ -92,7 +92,11 @@ func (r *batchRead) canAdd(batchBytes int) bool {
 
 // readBatches adds the batches of the segment that fit to read.
 func (r segmentReader) readBatches(read *batchRead) error {
-	next, err := r.locateBatch(read.offset)
+	locate := segmentReader.locateBatch
+	if r.segment.isRemote {
+		locate = segmentReader.locateRemoteBatch
+	}
+	next, err := locate(r, read.offset)
 	if err != nil {
 		return err
 	}
@@ -118,6 +122,7 @@ func (r segmentReader) readBatches(read *batchRead) error {
 	}
 	r.files.recordClientRead(r.segment.fileKey, start, next)
 	r.cache.addCursor(cursor{r.segment.fileKey, next})
+	r.finishRemoteSeek()
 	return nil
 }
 

@@ -27,6 +27,8 @@ type readCache struct {
 
 	// rebuiltIndex is the result of the last rebuildIndex since a repair.
 	rebuiltIndex atomic.Pointer[blockIndex]
+	// remoteSeek belongs to the last read of a remote segment, until a read succeeds.
+	remoteSeek atomic.Pointer[remoteSeek]
 }
 
 // findCursor requires an offset above the base offset of key, which no unused cursor has.

@@ -25,3 +25,43 @@ func (absentRemoteReader) ReadAt(segment Segment, _ int64, _ []byte) error {
 }
 
 func (absentRemoteReader) ReportDamage(_ Segment, err error) error { return err }
+
+// remoteSeek keeps the results of the steps of a read. Its repetition after a failed ReadAt thus needs only the
+// bytes of the next step, and advances even if the RemoteReader has meanwhile dropped those of the earlier ones.
+type remoteSeek struct {
+	key   fileKey
+	index blockIndex
+	// batchStart, unless it is zero, is that of the batch that contains offset.
+	offset     int64
+	batchStart boundary
+}
+
+func (r segmentReader) getRemoteIndex() (blockIndex, error) {
+	if seek := r.cache.remoteSeek.Load(); seek != nil && seek.key == r.segment.fileKey {
+		return seek.index, nil
+	}
+	index, err := r.readIndex()
+	if err == nil {
+		r.cache.remoteSeek.Store(&remoteSeek{key: r.segment.fileKey, index: index})
+	}
+	return index, err
+}
+
+// locateRemoteBatch is locateBatch with a remoteSeek.
+func (r segmentReader) locateRemoteBatch(offset int64) (boundary, error) {
+	if seek := r.cache.remoteSeek.Load(); seek != nil && seek.key == r.segment.fileKey && seek.offset == offset && seek.batchStart != (boundary{}) {
+		return seek.batchStart, nil
+	}
+	start, err := r.locateBatch(offset)
+	if seek := r.cache.remoteSeek.Load(); err == nil && seek != nil && seek.key == r.segment.fileKey {
+		r.cache.remoteSeek.Store(&remoteSeek{key: seek.key, index: seek.index, offset: offset, batchStart: start})
+	}
+	return start, err
+}
+
+// finishRemoteSeek frees the index after a successful read.
+func (r segmentReader) finishRemoteSeek() {
+	if seek := r.cache.remoteSeek.Load(); seek != nil && seek.key == r.segment.fileKey {
+		r.cache.remoteSeek.CompareAndSwap(seek, nil)
+	}
+}

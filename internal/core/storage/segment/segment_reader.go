@@ -57,6 +57,9 @@ func (r segmentReader) getIndex() (blockIndex, error) {
 	if !r.segment.isRolled() {
 		return r.openIndex, nil
 	}
+	if r.segment.isRemote {
+		return r.getRemoteIndex()
+	}
 	index, err := r.readIndex()
 	if r.mode == aroundDamage && errors.Is(err, codec.ErrCorruption) {
 		return r.rebuildIndex()

@@ -60,6 +60,9 @@ func (r segmentReader) searchBlocks(search *timeSearch) error {
 			err = r.searchBlock(&index, block, search)
 		}
 	}
+	if err == nil {
+		r.finishRemoteSeek()
+	}
 	return err
 }
 
