@@ -19,15 +19,17 @@ const checkMetadata = "metadata"
 
 // The largest encodings, for the names and ID ranges of a run.
 const (
-	replicaBaseBytes   = 48
-	replicaMemberBytes = 8
-	recoveryBytes      = 42
-	viewBaseBytes      = 64
-	viewNodeBytes      = 112
-	viewLineageBytes   = 20
-	viewTopicBytes     = 80
-	viewGroupBytes     = 96
-	viewVoterBytes     = 16
+	replicaBaseBytes     = 48
+	replicaMemberBytes   = 8
+	recoveryBytes        = 42
+	viewBaseBytes        = 64
+	viewNodeBytes        = 112
+	viewLineageBytes     = 20
+	viewTopicBytes       = 80
+	viewGroupBytes       = 96
+	viewVoterBytes       = 16
+	viewRemoteStoreBytes = 360
+	viewRemoteTopicBytes = 16
 )
 
 // checkProgressTable requires that a leader tracks exactly the other members.
@@ -48,6 +50,9 @@ func (r *replicaRecord) checkProgressTable() {
 // auditMetadata checks the size of the committed view, and the state of one random process.
 func (s *simulation) auditMetadata() {
 	maxBytes := viewBaseBytes + viewNodeBytes*s.view.CountNodes() + viewTopicBytes*len(slices.Collect(s.view.Topics()))
+	if s.view.Settings.RemoteStore.IsSet() {
+		maxBytes += viewRemoteStoreBytes + viewRemoteTopicBytes*len(slices.Collect(s.view.Topics()))
+	}
 	for node := range s.view.Nodes() {
 		maxBytes += viewLineageBytes * min(len(node.Lineages), metadata.MaxLineageCount)
 	}

@@ -120,6 +120,7 @@ func (p *process) checkForwardedRead(read *forward.Read, minEndOffset int64) {
 			read.GroupID, read.Leader, minEndOffset, h.records.getEndOffset(), read.Offsets.End)
 	case read.Machine != nil: // readAnyReplica checks the records of followers
 		p.countForwarding(countFollowerRead, read.Leader)
+	case len(read.Batches) == 0 && read.Offset < partition.GetReader(h.reference).GetLocalStartOffset(): // its segment is being loaded
 	default:
 		p.countForwarding(countForwardedRead, read.Leader)
 		h.checkForwardedBatches(read)

@@ -62,10 +62,13 @@ func (s *simulation) findOrAddHistory(groupID identity.GroupID) *history {
 
 // newDetachedPartition returns a machine that belongs to no node and never writes a file.
 func (s *simulation) newDetachedPartition(fileSystem vfs.FS, directory string) *partition.Machine {
+	return partition.NewMachine(partition.Config{Segments: s.newDetachedStore(fileSystem), Directory: directory})
+}
+
+func (s *simulation) newDetachedStore(fileSystem vfs.FS) *segment.Store {
 	scheduler := s.simulator.NewProcess()
 	scheduler.Kill()
-	segments := segment.NewStore(segment.Config{FS: fileSystem, FileQueue: scheduler.NewQueue(""), Logger: slog.New(slog.DiscardHandler)})
-	return partition.NewMachine(partition.Config{Segments: segments, Directory: directory})
+	return segment.NewStore(segment.Config{FS: fileSystem, FileQueue: scheduler.NewQueue(""), Logger: slog.New(slog.DiscardHandler)})
 }
 
 // recordInitialState begins the history with the checkpoint that the first replica installs.

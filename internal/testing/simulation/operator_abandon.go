@@ -39,6 +39,7 @@ func changesTopicSettings(request *controller.Request) bool {
 func (s *simulation) checkSettingsChanges(previous *metadata.View) {
 	for topic := range s.view.Topics() {
 		earlier, _ := previous.GetTopic(topic.Name)
+		earlier.Settings.Remote = topic.Settings.Remote // remoteWorkload changes these
 		if topic.IsInternal() || earlier.ID != topic.ID || earlier.Settings == topic.Settings {
 			continue
 		}

@@ -6,8 +6,10 @@ import (
 	"fmt"
 
 	"github.com/churnlog/churnlog/internal/base/codec"
+	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/core/data/partition"
 	"github.com/churnlog/churnlog/internal/core/raft"
+	"github.com/churnlog/churnlog/internal/core/storage/chunkcache"
 	"github.com/churnlog/churnlog/internal/core/storage/recordbatch"
 )
 
@@ -45,6 +47,9 @@ func (s *simulation) compareRecords(r *replicaRecord, machine *partition.Machine
 		case errors.Is(err, codec.ErrCorruption) && r.isDamaged():
 			s.addCount(countDamagedRead)
 			return nil
+		case err != nil && offset < machine.GetLocalStartOffset() && (errcode.IsRetryable(err) || chunkcache.GetMiss(err) != nil):
+			offset = machine.GetLocalStartOffset() // checkRemote covers the objects
+			continue
 		case err != nil:
 			return err
 		}

@@ -28,7 +28,10 @@ func TestFixedSeedsPassEveryCheck(t *testing.T) {
 		},
 	}.Run(t.Context())
 	require.EqualValues(t, fixedSeedCount, summary.SeedCount)
-	for _, covered := range []counter{countAcknowledgement, countVersion2Append, countRetention, countAbandonedRequest, countSettingsChange, countIsolatedQuorum} {
+	for _, covered := range []counter{
+		countAcknowledgement, countVersion2Append, countRetention, countAbandonedRequest, countSettingsChange, countIsolatedQuorum,
+		countUpload, countObjectDeletion, countRemoteRead, countRemoteLookup,
+	} {
 		require.Positive(t, summary.Coverage[counterNames[covered]].Count, counterNames[covered])
 	}
 }

@@ -16,6 +16,7 @@ var workloadFactories = []func(*simulation) workload{
 	newAppendWorkload,
 	newReadWorkload,
 	newConsumerWorkload,
+	newRemoteWorkload,
 }
 
 // workload is the clients and the checks of one feature. It reports a failed check with reportViolation.
