@@ -14,7 +14,9 @@ import (
 func TestPoolBoundsItsRunningTasksAndReportsTheirResults(t *testing.T) {
 	simulator := schedtest.NewSimulator(1)
 	process := simulator.NewProcess()
-	process.SetDelay(func(queueName string) time.Duration { return map[string]time.Duration{"writes": time.Minute}[queueName] })
+	process.SetDelay(func(queueName string) time.Duration {
+		return map[string]time.Duration{"writes": time.Minute}[queueName]
+	})
 	pool, expectedErr := sched.NewPool(process, process.NewQueue("loop"), "writes", 2), errors.New("write failed")
 	var results []error
 	for range 5 {

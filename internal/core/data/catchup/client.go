@@ -33,6 +33,9 @@ type client struct {
 	lastRequestID uint64
 	idleCheck     *sched.Trigger
 	stallCheck    *sched.Trigger // runs while requests are pending
+	// loadBytes is the last manifest.LoadBytes of the node.
+	loadBytes     int64
+	loadCheckedAt time.Time
 }
 
 type stream struct {
@@ -208,5 +211,6 @@ func (c *client) close() {
 	if s.clients = deleteElement(s.clients, c); len(s.clients) == 0 {
 		s.spareFrames.clear()
 		s.window.restart()
+		s.avoidance = loadAvoidance{}
 	}
 }

@@ -147,6 +147,15 @@ func (r testReplicas) CaptureSnapshot(groupID identity.GroupID, replicaID identi
 }
 
 func (testReplicas) ObserveTransfer(bool) bool { return false }
+func (testReplicas) GetLoadBytes() int64       { return 0 }
+
+// loadedReplicas is a Replicas with a load.
+type loadedReplicas struct {
+	Replicas
+	loadBytes int64
+}
+
+func (r loadedReplicas) GetLoadBytes() int64 { return r.loadBytes }
 
 func (r testReplicas) GetMachine(groupID identity.GroupID, _ identity.ReplicaID) (statemachine.Machine, error) {
 	if machine := r[groupID]; machine != nil {

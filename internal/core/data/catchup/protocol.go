@@ -33,6 +33,8 @@ type sourceRequest struct {
 	Range *fileRange `cbor:"4,keyasint,omitempty"`
 	// IsReserved says that the receiver is within its reserved rate, so it cannot yield any further.
 	IsReserved bool `cbor:"5,keyasint,omitempty"`
+	// IsLoadQuery lets the source omit all of the manifest but LoadBytes.
+	IsLoadQuery bool `cbor:"6,keyasint,omitempty"`
 }
 
 type fileRange struct {
@@ -46,6 +48,8 @@ type manifest struct {
 	Checkpoint   raft.Checkpoint     `cbor:"1,keyasint"`
 	Files        []statemachine.File `cbor:"2,keyasint"`
 	MachineState []byte              `cbor:"3,keyasint"`
+	// LoadBytes is the source's Replicas.GetLoadBytes.
+	LoadBytes int64 `cbor:"4,keyasint,omitempty"`
 }
 
 // response is one frame from a source to a receiver. Responses may be out of order.

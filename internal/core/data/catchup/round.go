@@ -93,30 +93,24 @@ func (r *round) planRanges() {
 }
 
 // addStripeSources asks the other followers which ranges they have, unless it has done so.
+// It asks the leader if there are none, and the only source may be loaded.
 func (r *round) addStripeSources() {
 	if r.isStriped {
 		return
 	}
 	r.isStriped = true
-	t := r.transfer
-	for _, member := range t.sources.listStripeSources(t.request.Target.Sources) {
+	t, first := r.transfer, r.sources[0]
+	members := t.sources.listStripeSources(t.request.Target.Sources)
+	needsReserve := len(members) == 0 && first.client.loadBytes > minLoadedBytes
+	if needsReserve {
+		members = t.sources.selectUnused(t.request.Target.Sources)
+	}
+	for _, member := range members {
 		if added, err := openSource(t, member); err == nil {
-			r.sources = append(r.sources, added)
+			r.sources, added.isReserve = append(r.sources, added), needsReserve
 			added.requestManifest(func(manifest) {})
 		}
 	}
-}
-
-// chooseSource returns, of the sources that have byteRange, the one whose node has the
-// fewest unanswered bytes. Equal ones take turns.
-func (r *round) chooseSource(byteRange fileRange) (best *source) {
-	for _, candidate := range r.sources {
-		if candidate.hasRange(byteRange) && (best == nil || candidate.client.countPendingBytes() < best.client.countPendingBytes()) {
-			best = candidate
-		}
-	}
-	r.sources = append(deleteElement(r.sources, best), best)
-	return best
 }
 
 // requestChunk requests the start of the first missing range and returns its size.
@@ -132,8 +126,8 @@ func (r *round) requestChunk() int64 {
 	r.remainingBytes -= next.SizeBytes
 	r.inFlightBytes += next.SizeBytes
 	r.chunks.PushBack(next)
-	next.source = r.chooseSource(next.fileRange)
-	next.source.sendRequest(&next.fileRange, func(result response, frame []byte) {
+	next.source = r.chooseChunkSource(next.fileRange)
+	next.source.sendRequest(sourceRequest{Range: &next.fileRange}, func(result response, frame []byte) {
 		if actualBytes := int64(len(result.body)); result.err == nil && actualBytes != next.SizeBytes {
 			result.err = fmt.Errorf("read %q: expected %d bytes, actual %d: %w",
 				next.Name, next.SizeBytes, actualBytes, codec.ErrMalformed)

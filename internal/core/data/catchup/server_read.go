@@ -13,13 +13,18 @@ import (
 // replica's durable checkpoint would not do: under load it is always older than
 // the leader's log. The snapshot need not be durable here, because it is committed.
 func (s *session) serveManifest(request sourceRequest) {
+	loadBytes := s.server.config.Replicas.GetLoadBytes()
+	if request.IsLoadQuery {
+		s.sendResponse(response{requestID: request.ID, body: codec.Marshal(manifest{LoadBytes: loadBytes})})
+		return
+	}
 	capture, err := s.server.config.Replicas.CaptureSnapshot(request.GroupID, request.ReplicaID)
 	if err != nil {
 		s.sendResponse(response{requestID: request.ID, err: err})
 		return
 	}
 	s.respondFromDisk(request, func() ([]byte, error) {
-		return codec.Marshal(manifest{capture.Checkpoint, capture.Snapshot.Files(), capture.Snapshot.State()}), nil
+		return codec.Marshal(manifest{capture.Checkpoint, capture.Snapshot.Files(), capture.Snapshot.State(), loadBytes}), nil
 	})
 }
 

@@ -51,6 +51,8 @@ type Replicas interface {
 	GetMachine(identity.GroupID, identity.ReplicaID) (statemachine.Machine, error)
 	// ObserveTransfer is called for each chunk, and reports whether copies delay the node's clients.
 	ObserveTransfer(exceedsReservation bool) (delaysAppends bool)
+	// GetLoadBytes is pacing.Meter.GetLoadBytes.
+	GetLoadBytes() int64
 }
 
 // Volume is the space accounting of the local disk. *storage.Store implements it.
@@ -111,6 +113,7 @@ type Service struct {
 	clients   []*client   // at most one per source node
 	admission admission
 	window    requestWindow // restarts when the last client closes
+	avoidance loadAvoidance // the same
 	writers   *sched.Pool
 	server    *server
 	stats     Stats

@@ -14,6 +14,8 @@ type source struct {
 	transfer *Transfer
 	client   *client
 	member   identity.Member
+	// isReserve marks the leader beside a follower. It serves only while that is loaded.
+	isReserve bool
 	// fileSizes is what the source's own manifest lists, by name. It is nil until that arrives.
 	fileSizes map[string]int64
 
@@ -39,7 +41,7 @@ func (s *source) hasRange(byteRange fileRange) bool {
 
 // requestManifest calls done unless the source fails.
 func (s *source) requestManifest(done func(manifest)) {
-	s.sendRequest(nil, func(result response, _ []byte) {
+	s.sendRequest(sourceRequest{}, func(result response, _ []byte) {
 		var received manifest
 		if result.err == nil {
 			received, result.err = decodeManifest(result.body)
@@ -48,6 +50,7 @@ func (s *source) requestManifest(done func(manifest)) {
 			s.reportFailure(result.err)
 			return
 		}
+		s.client.loadBytes, s.client.loadCheckedAt = received.LoadBytes, s.transfer.getTime()
 		s.fileSizes = make(map[string]int64, len(received.Files))
 		for _, file := range received.Files {
 			s.fileSizes[file.Name] = max(file.SizeBytes, s.fileSizes[file.Name])
@@ -56,12 +59,26 @@ func (s *source) requestManifest(done func(manifest)) {
 	})
 }
 
-func (s *source) sendRequest(byteRange *fileRange, done func(result response, frame []byte)) {
+// refreshLoad queries the load of the source's node if that is older than loadRefreshInterval.
+func (s *source) refreshLoad() {
+	now := s.transfer.getTime()
+	if s.fileSizes == nil || now.Sub(s.client.loadCheckedAt) < loadRefreshInterval {
+		return
+	}
+	s.client.loadCheckedAt = now
+	s.sendRequest(sourceRequest{IsLoadQuery: true}, func(result response, _ []byte) {
+		if received, err := decodeManifest(result.body); err == nil {
+			s.client.loadBytes = received.LoadBytes
+		}
+	})
+}
+
+func (s *source) sendRequest(request sourceRequest, done func(result response, frame []byte)) {
 	if len(s.requestIDs) == 0 {
 		s.waitingSince = s.transfer.getTime()
 		s.timeoutCheck.ScheduleAfter(s.transfer.responseTimeout)
 	}
-	request := sourceRequest{GroupID: s.transfer.request.GroupID, ReplicaID: s.member.ReplicaID, Range: byteRange}
+	request.GroupID, request.ReplicaID = s.transfer.request.GroupID, s.member.ReplicaID
 	requestID := s.client.sendRequest(request, func(result response, frame []byte) {
 		s.requestIDs, s.waitingSince = deleteElement(s.requestIDs, result.requestID), s.transfer.getTime()
 		done(result, frame)

@@ -43,9 +43,13 @@ func (c *sourceChooser) chooseSource(s *Service, sources []identity.Member) iden
 
 // listStripeSources returns the followers, other than the current source, that have not failed.
 func (c *sourceChooser) listStripeSources(sources []identity.Member) []identity.Member {
-	followers := slices.Clone(sources[:max(len(sources)-1, 0)])
-	return slices.DeleteFunc(followers, func(follower identity.Member) bool {
-		return follower == c.current || c.failureCounts[follower.ReplicaID] > 0
+	return c.selectUnused(sources[:max(len(sources)-1, 0)])
+}
+
+// selectUnused returns the members, other than the current source, that have not failed.
+func (c *sourceChooser) selectUnused(members []identity.Member) []identity.Member {
+	return slices.DeleteFunc(slices.Clone(members), func(member identity.Member) bool {
+		return member == c.current || c.failureCounts[member.ReplicaID] > 0
 	})
 }
 

@@ -23,6 +23,7 @@ const (
 type Limiter struct {
 	bytesPerSecond float64
 	reservedRate   float64
+	achievedRate   float64 // before adjustedAt
 	readyAt        time.Time
 
 	// The transfers that finished since adjustedAt.
@@ -35,6 +36,11 @@ func (l *Limiter) GetPause(now time.Time) time.Duration { return l.readyAt.Sub(n
 
 // ExceedsReservation reports whether the limit is above the reserved rate, and so can yield.
 func (l *Limiter) ExceedsReservation() bool { return l.bytesPerSecond > l.reservedRate }
+
+// ReachesReservation reports whether transfers have recently achieved most of the reserved rate, or of a lower maximum.
+func (l *Limiter) ReachesReservation() bool {
+	return l.achievedRate >= 0.8*min(l.reservedRate, l.bytesPerSecond)
+}
 
 // ChargeBytes accounts for a transfer that starts now. AdjustRate must have been called.
 func (l *Limiter) ChargeBytes(sizeBytes int64, now time.Time) {
@@ -67,8 +73,8 @@ func (l *Limiter) AdjustRate(reservedRate, maxRate float64, now time.Time) {
 	if l.transferredBytes == 0 && l.readyAt.Before(now) {
 		l.readyAt = now
 	}
-	achievedRate := float64(l.transferredBytes) / now.Sub(l.adjustedAt).Seconds()
-	l.bytesPerSecond = min(max(factor*min(l.bytesPerSecond, 2*achievedRate), reservedRate), maxRate)
+	l.achievedRate = float64(l.transferredBytes) / now.Sub(l.adjustedAt).Seconds()
+	l.bytesPerSecond = min(max(factor*min(l.bytesPerSecond, 2*l.achievedRate), reservedRate), maxRate)
 	l.reservedRate, l.adjustedAt, l.transferredBytes, l.delayingBytes = reservedRate, now, 0, 0
 }
 

@@ -25,16 +25,37 @@ type Meter struct {
 	windowEnd    time.Time
 	totalLatency time.Duration
 	sampleCount  int
+
+	// byteSeconds sums the size times the service time of the appends in the current window.
+	byteSeconds float64
+	loadBytes   float64 // the moving average of byteSeconds per second
 }
 
 // RecordAppend adds an append that has just committed.
-func (m *Meter) RecordAppend(serviceTime time.Duration, now time.Time) {
+func (m *Meter) RecordAppend(sizeBytes int, serviceTime time.Duration, now time.Time) {
 	if !now.Before(m.windowEnd) {
+		m.loadBytes, m.byteSeconds = m.computeLoad(now), 0
 		m.finishWindow()
 		m.windowEnd, m.totalLatency, m.sampleCount = now.Add(latencyWindow), 0, 0
 	}
 	m.totalLatency += serviceTime
 	m.sampleCount++
+	m.byteSeconds += float64(sizeBytes) * serviceTime.Seconds()
+}
+
+// GetLoadBytes returns the recent mean of the bytes between their admission and their commit, which is the
+// rate of appends times their service time. It is high on a node that leads a hot partition or lacks capacity.
+func (m *Meter) GetLoadBytes(now time.Time) int64 { return int64(m.computeLoad(now)) }
+
+// computeLoad returns loadBytes, with the current window and the idle time after it if that window has ended.
+func (m *Meter) computeLoad(now time.Time) float64 {
+	if now.Before(m.windowEnd) {
+		return m.loadBytes
+	}
+	const timeConstant = averageWindowCount * latencyWindow
+	elapsed := now.Sub(m.windowEnd.Add(-latencyWindow))
+	weight := float64(timeConstant) / (float64(timeConstant) + float64(elapsed))
+	return weight*m.loadBytes + (1-weight)*m.byteSeconds/elapsed.Seconds()
 }
 
 // ObserveTransfer records a background transfer, and reports whether appends are slower than

@@ -15,7 +15,7 @@ func TestMeterComparesWithWindowsAtTheReservedRate(t *testing.T) {
 	runWindows := func(count int, latency time.Duration, exceedsReservation bool) (delaysAppends bool) {
 		for range count {
 			now = now.Add(latencyWindow)
-			meter.RecordAppend(latency, now)
+			meter.RecordAppend(1, latency, now)
 			delaysAppends = meter.ObserveTransfer(exceedsReservation, now)
 		}
 		return delaysAppends
@@ -37,7 +37,7 @@ func TestMeterThatStartsDuringATransferToleratesNoise(t *testing.T) {
 	now := time.Unix(1, 0)
 	runWindow := func(latency time.Duration) (delaysAppends bool) {
 		now = now.Add(latencyWindow)
-		meter.RecordAppend(latency, now)
+		meter.RecordAppend(1, latency, now)
 		return meter.ObserveTransfer(true, now)
 	}
 	for range 200 {
@@ -58,7 +58,7 @@ func TestTransferUsesTheCapacityThatAppendsLeave(t *testing.T) {
 	now, random := time.Unix(1, 0), rand.New(rand.NewPCG(1, 1))
 	runWindow := func(slowdown float64) {
 		now = now.Add(latencyWindow)
-		meter.RecordAppend(time.Duration(slowdown*(1+0.1*random.NormFloat64())*float64(5*time.Millisecond)), now)
+		meter.RecordAppend(1, time.Duration(slowdown*(1+0.1*random.NormFloat64())*float64(5*time.Millisecond)), now)
 	}
 	for range 50 {
 		runWindow(1)
@@ -77,4 +77,15 @@ func TestTransferUsesTheCapacityThatAppendsLeave(t *testing.T) {
 	}
 	require.Greater(t, meanRate, 2*reservedRate)
 	require.Less(t, meanSlowdown, 1+maxSlowdownFraction)
+}
+
+func TestLoadIsTheByteRateTimesTheServiceTimeAndDecays(t *testing.T) {
+	var meter Meter
+	now := time.Unix(1, 0)
+	for range 10_000 {
+		now = now.Add(time.Millisecond)
+		meter.RecordAppend(5000, 10*time.Millisecond, now)
+	}
+	require.InEpsilon(t, 50_000, meter.GetLoadBytes(now), 0.05)
+	require.Less(t, meter.GetLoadBytes(now.Add(time.Minute)), int64(1000))
 }

@@ -110,6 +110,9 @@ func (r *replica) runAfterCatchUpStops(action func()) {
 	}
 }
 
+// GetLoadBytes implements catchup.Replicas.
+func (h *Host) GetLoadBytes() int64 { return h.latency.GetLoadBytes(h.config.Loop.Now()) }
+
 // CaptureSnapshot returns the state of a replica at its applied index.
 func (h *Host) CaptureSnapshot(groupID identity.GroupID, replicaID identity.ReplicaID) (catchup.Capture, error) {
 	r, err := h.getInitializedReplica(groupID, replicaID)

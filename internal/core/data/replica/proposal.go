@@ -189,7 +189,7 @@ func (r *replica) finishAppendedProposals(entry *raft.Entry, result statemachine
 			queueTime, serviceTime := r.host.admission.RecordCommit(&first.grant, now)
 			r.host.stats.AppendQueueTime += queueTime
 			r.host.stats.AppendServiceTime += serviceTime
-			r.host.latency.RecordAppend(serviceTime, now)
+			r.host.latency.RecordAppend(len(entry.Data), serviceTime, now)
 		}
 		r.host.finishProposal(queue.appended.PopFront(), r.observed.leader, nil)
 	case first.position.Term < entry.Term:
