@@ -10,6 +10,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/core/data/partition"
 	"github.com/churnlog/churnlog/internal/core/data/replica"
 	"github.com/churnlog/churnlog/internal/core/storage/recordbatch"
 )
@@ -65,6 +66,8 @@ type producedBatch struct {
 	baseSequence producerSequence
 	endSequence  int32
 	isDivisible  bool
+	// mayFollowFailure means that a sequence error is due to a refused predecessor, which the client will retry.
+	mayFollowFailure bool
 }
 
 func prepareProduce(c *connection, received *call, decoded kmsg.Request) {
@@ -93,7 +96,7 @@ func (p *produce) startProposals() {
 	for index := range p.batches {
 		batch := &p.batches[index]
 		if batch.result.ErrorCode == 0 {
-			batch.proposal.Previous = c.order.lastBatches.findPrevious(batch, p.call.startPosition)
+			batch.proposal.Previous = c.order.lastBatches.findPrevious(p, batch)
 			p.proposals = append(p.proposals, &batch.proposal)
 		}
 		c.order.lastBatches.recordStart(batch)
@@ -272,6 +275,8 @@ func (b *producedBatch) completeResult(hints *leaderHints) {
 	case result.ErrorCode != 0:
 	case proposal.Err == nil && proposal.Result.Err == nil:
 		result.BaseOffset = int64(proposal.Result.Value)
+	case proposal.Err == nil && b.mayFollowFailure && errors.Is(proposal.Result.Err, partition.ErrOutOfOrderSequence):
+		result.ErrorCode = kerr.NotLeaderForPartition.Code
 	case proposal.Err == nil:
 		refused := translateError(proposal.Result.Err, appendErrorCodes, kerr.InvalidRecord)
 		result.ErrorCode, result.ErrorMessage = refused.code, refused.message

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/churnlog/churnlog/internal/base/version"
+
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"github.com/churnlog/churnlog/internal/base/errcode"
@@ -22,6 +24,9 @@ import (
 // maxUnknownPartitionCount is how many more failures than the cluster has groups a connection may
 // remember. Beyond that it is closed.
 const maxUnknownPartitionCount = 4096
+
+// maxTransitTime is how long after a refusal a batch with the next sequence counts as sent before it.
+const maxTransitTime = 250 * time.Millisecond
 
 // produceOrder is the state of one connection.
 type produceOrder struct {
@@ -83,10 +88,12 @@ type lastBatch struct {
 type batchFailure struct {
 	// receivedBytes is the size of the input when the response was written. It is 0 unless the client may retry.
 	receivedBytes int64
-	// nextSequence also identifies a successor that was in transit at that time. If the retry has
-	// succeeded through another node, the next batch is refused once without need.
+	// nextSequence also identifies a successor that was in transit at that time. A batch
+	// with it may equally follow a retry that has succeeded through another node.
 	nextSequence producerSequence
-	isDiskFull   bool
+	// redirectionTime is when the client was sent to another node, or zero.
+	redirectionTime time.Time
+	isDiskFull      bool
 }
 
 // producerSequence is a position in the records of a producer. It is zero without idempotence.
@@ -120,10 +127,15 @@ func (b *producedBatch) describeFailure(receivedBytes int64) batchFailure {
 	return failure
 }
 
-// findPrevious returns the Previous of the proposal of batch. startPosition is that of its request.
-func (l lastBatches) findPrevious(batch *producedBatch, startPosition int64) *replica.Proposal {
+// findPrevious returns the Previous of the proposal of batch, which belongs to p.
+func (l lastBatches) findPrevious(p *produce, batch *producedBatch) *replica.Proposal {
 	last := l[batch.key]
-	isSuccessor := startPosition < last.failure.receivedBytes || batch.baseSequence.isIdempotent && batch.baseSequence == last.failure.nextSequence
+	hasNextSequence := batch.baseSequence.isIdempotent && batch.baseSequence == last.failure.nextSequence
+	// A slow producer returns with the next sequence when the leadership does. Its refusal would cost a backoff,
+	// so the partition decides. With digests it refuses every gap, even of a producer that it does not know.
+	batch.mayFollowFailure = hasNextSequence && !last.failure.redirectionTime.IsZero() &&
+		p.startedAt.Sub(last.failure.redirectionTime) > maxTransitTime && p.connection.server.config.Cluster.GetView().Supports(version.BatchDigests)
+	isSuccessor := p.call.startPosition < last.failure.receivedBytes || hasNextSequence && !batch.mayFollowFailure
 	switch {
 	case isSuccessor && last.failure.isDiskFull:
 		return &replica.Proposal{Err: replica.ErrDiskFull}
@@ -181,7 +193,11 @@ func (p *produce) recordResults() {
 			if receivedBytes == 0 {
 				receivedBytes = c.getReceivedBytes()
 			}
-			c.order.lastBatches[batch.key] = lastBatch{failure: batch.describeFailure(receivedBytes), gapSequence: last.gapSequence}
+			failure := batch.describeFailure(receivedBytes)
+			if batch.result.ErrorCode == kerr.NotLeaderForPartition.Code && batch.proposal.Err != nil {
+				failure.redirectionTime = time.Now()
+			}
+			c.order.lastBatches[batch.key] = lastBatch{failure: failure, gapSequence: last.gapSequence}
 		}
 	}
 	if receivedBytes > 0 && len(c.order.lastBatches) > maxUnknownPartitionCount+c.server.config.Cluster.GetView().CountGroups() {

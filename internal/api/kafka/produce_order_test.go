@@ -54,6 +54,24 @@ func TestProducerReturnsAfterItsRetrySucceededOnAnotherConnection(t *testing.T) 
 	requireCode(t, nil, client.produceBatch("events", newSequencedBatch(1, "b")).ErrorCode)
 }
 
+func TestSlowProducerIsNotRefusedWhenTheLeadershipReturns(t *testing.T) {
+	for isRetried, expected := range map[bool]error{true: nil, false: kerr.NotLeaderForPartition} {
+		h := newHarness(t, Config{})
+		h.activateVersion(version.V3)
+		groupID, client := h.createTopic("events", 1).Groups[0], h.connect()
+		requireCode(t, nil, client.produceBatch("events", newSequencedBatch(0, "a")).ErrorCode)
+		h.updateGroup(groupID, func(group *fakeGroup) { group.err = errcode.ErrNotLeader })
+		requireCode(t, kerr.NotLeaderForPartition, client.produceBatch("events", newSequencedBatch(1, "b")).ErrorCode)
+		transitEndTime := time.Now().Add(maxTransitTime)
+		h.updateGroup(groupID, func(group *fakeGroup) { group.err = nil })
+		if isRetried {
+			requireCode(t, nil, h.connect().produceBatch("events", newSequencedBatch(1, "b")).ErrorCode)
+		}
+		h.waitUntil("no batch can be in transit", func() bool { return time.Now().After(transitEndTime) })
+		requireCode(t, expected, client.produceBatch("events", newSequencedBatch(2, "c")).ErrorCode)
+	}
+}
+
 // The pipeline is full, so the reader reaches the last request only after the refusal is written.
 func TestBatchThatArrivedBeforeTheResponseToARefusalIsRefused(t *testing.T) {
 	value := strings.Repeat("x", 1000)
