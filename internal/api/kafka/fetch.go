@@ -81,6 +81,7 @@ func (c *connection) serveFetch(current *call, request *kmsg.FetchRequest) (err 
 	f := fetchPool.Get().(*fetch)
 	f.connection, f.call, f.request, f.startTime = c, current, request, time.Now()
 	f.policy = c.handover.GetProfile().SelectFetchPolicy(request.Version)
+	c.handover.Poller.StartPoll(f.startTime)
 	if f.policy != clientprofile.FetchForwarded {
 		c.handover.DelayExit(f.startTime.Add(handover.IdleTime))
 	}

@@ -94,14 +94,15 @@ func (s *Server) updateLeaderChanges() {
 
 func (f *fetch) getDeadline() time.Time {
 	changes, wait := &f.connection.server.leaderChanges, clampMillis(f.request.MaxWaitMillis, 0, maxFetchWait)
-	if changes.hasRecent.Load() {
+	if changes.hasRecent.Load() && !f.connection.handover.GetProfile().LooksUpOnOtherConnection {
 		changes.mutex.RLock()
 		defer changes.mutex.RUnlock()
 		if f.mayDelayMove(changes.recent) {
 			wait = min(wait, changes.shortWait)
 		}
 	}
-	return sched.GetEarlier(f.startTime.Add(wait), f.connection.handover.Poller.GetRefreshTime())
+	moveDeadline := sched.GetEarlier(f.connection.handover.Poller.GetRefreshTime(), f.connection.getShortDeadline())
+	return sched.GetEarlier(f.startTime.Add(wait), moveDeadline)
 }
 
 // mayDelayMove reports whether the client could follow a leader change in one of its topics

@@ -76,11 +76,12 @@ func (s *Server) listOffsets(request *kmsg.ListOffsetsRequest, set *readSet) kms
 	return response
 }
 
-// respondOffloaded writes the result of build, which may read files, and wait for remote segments until ctx ends.
+// respondOffloaded answers a lookup with the result of build, which may read files, and wait for remote segments until ctx ends.
 func (c *connection) respondOffloaded(current *call, build func(ctx context.Context) kmsg.Response) (err error) {
 	ctx, cancel := context.WithTimeout(c.closeContext, remoteLookupTimeout)
 	defer cancel()
 	c.writer.Offload(func() { err = c.output.WriteResponse(current.header, build(ctx)) })
+	c.recordOffsetLookup()
 	return err
 }
 

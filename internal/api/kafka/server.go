@@ -55,6 +55,7 @@ type Server struct {
 	shards        shards
 	views         viewSynchronizer
 	leaderChanges leaderChanges
+	offsetLookups offsetLookups
 	elections     electionTracker
 	metadataCache metadataCache
 	omittedNodes  omittedNodes

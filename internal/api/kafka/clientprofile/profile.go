@@ -35,6 +35,9 @@ type Profile struct {
 	FollowsPreferredReplica bool
 	// ReconnectsAfterFetchHint means that each Fetch response with a leader hint makes the client reconnect to all nodes.
 	ReconnectsAfterFetchHint bool
+	// LooksUpOnOtherConnection means that a consumer that moves restarts all its polls, and meanwhile
+	// validates the offsets of the moved partitions on another connection.
+	LooksUpOnOtherConnection bool
 
 	// FailsAfterCoordinatorExit means that a client without a group membership fails an offset request
 	// whose coordinator has exited, instead of looking for another one.

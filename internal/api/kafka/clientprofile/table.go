@@ -32,7 +32,7 @@ var table = []row{
 		names: []string{"kgo"}, defaultClientID: "kgo",
 		profile: Profile{
 			Name: "franz-go", RetriesAfterDisconnect: true, RoutesWithoutTopicList: true, FollowsAddressChange: true,
-			ReconnectsAfterFetchHint: true, FailsAfterCoordinatorExit: true,
+			ReconnectsAfterFetchHint: true, LooksUpOnOtherConnection: true, FailsAfterCoordinatorExit: true,
 		},
 	},
 	{

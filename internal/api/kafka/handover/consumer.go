@@ -9,6 +9,13 @@ import (
 const (
 	// RefreshDelay exceeds the time in which a node transfers all its leaders and the others learn of it.
 	RefreshDelay = 100 * time.Millisecond
+	// A poll may lack a partition whose offset its client has looked up from lookupLeadTime before the poll's
+	// start to lookupLagTime after it. The latter covers the setup of a connection for the lookup.
+	lookupLeadTime = 50 * time.Millisecond
+	lookupLagTime  = 250 * time.Millisecond
+	// Such a poll ends after firstShortWait, which doubles with each of up to maxShortPollCount polls in a row.
+	firstShortWait    = time.Millisecond
+	maxShortPollCount = 8
 	// minCommitPause is the time for which the Java client's heartbeat thread leaves a response unread.
 	minCommitPause = 100 * time.Millisecond
 )
@@ -18,6 +25,41 @@ type Poller struct {
 	isFollowed bool
 	// refreshTime is zero while no partition is forwarded under clientprofile.FetchRefreshed.
 	refreshTime time.Time
+
+	startTime, lookupTime time.Time
+	// shortDeadline is zero unless a lookup has shortened the current poll.
+	shortDeadline  time.Time
+	shortPollCount int
+	// lastShortDeadline is that of the last poll that shortPollCount includes.
+	lastShortDeadline time.Time
+}
+
+// StartPoll takes the start of each Fetch request.
+func (p *Poller) StartPoll(startTime time.Time) {
+	if !p.shortDeadline.IsZero() && !startTime.Before(p.shortDeadline) {
+		p.shortPollCount, p.lastShortDeadline = p.shortPollCount+1, p.shortDeadline
+	}
+	if startTime.Sub(p.lastShortDeadline) > lookupLagTime {
+		p.shortPollCount = 0
+	}
+	p.startTime, p.shortDeadline = startTime, time.Time{}
+}
+
+// RecordLookup takes the time of a ListOffsets or OffsetForLeaderEpoch response that the client may have received. A
+// consumer adds a partition to its requests after such a response, but only once the poll in progress has ended.
+func (p *Poller) RecordLookup(lookupTime time.Time) {
+	if lookupTime.After(p.lookupTime) {
+		p.lookupTime = lookupTime
+	}
+}
+
+// GetShortDeadline returns when the current poll must end for a lookup, or zero.
+func (p *Poller) GetShortDeadline() time.Time {
+	lag := p.lookupTime.Sub(p.startTime)
+	if p.shortDeadline.IsZero() && -lookupLeadTime < lag && lag < lookupLagTime && p.shortPollCount < maxShortPollCount {
+		p.shortDeadline = p.startTime.Add(max(lag, 0) + firstShortWait<<p.shortPollCount)
+	}
+	return p.shortDeadline
 }
 
 // RecordRequest takes each request in the order of arrival, and reports whether it must end the long poll before it.

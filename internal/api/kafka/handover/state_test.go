@@ -80,3 +80,36 @@ func TestRefreshIsRequestedOncePerDelay(t *testing.T) {
 	require.False(t, plan(false, 2*RefreshDelay))
 	require.Zero(t, poller.GetRefreshTime())
 }
+
+func TestLookupShortensOnlyPollsThatStartNearIt(t *testing.T) {
+	for lag, expectedWait := range map[time.Duration]time.Duration{
+		-lookupLeadTime: 0, -lookupLeadTime / 2: firstShortWait, lookupLagTime / 2: lookupLagTime/2 + firstShortWait, lookupLagTime: 0,
+	} {
+		var poller Poller
+		poller.StartPoll(startTime)
+		poller.RecordLookup(startTime.Add(lag))
+		if deadline := poller.GetShortDeadline(); expectedWait == 0 {
+			require.Zero(t, deadline, "lag %v", lag)
+		} else {
+			require.Equal(t, startTime.Add(expectedWait), deadline, "lag %v", lag)
+		}
+	}
+}
+
+func TestContinuousLookupsShortenABoundedNumberOfPolls(t *testing.T) {
+	var poller Poller
+	now := startTime
+	for range 2 {
+		for index := range maxShortPollCount + 1 {
+			poller.StartPoll(now)
+			poller.RecordLookup(now)
+			if index == maxShortPollCount {
+				require.Zero(t, poller.GetShortDeadline())
+				now = now.Add(5 * time.Second)
+			} else {
+				require.Equal(t, now.Add(firstShortWait<<index), poller.GetShortDeadline())
+				now = poller.GetShortDeadline()
+			}
+		}
+	}
+}
