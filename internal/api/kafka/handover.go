@@ -37,6 +37,19 @@ func (c *connection) recordProduce(p *produce) {
 	})
 }
 
+// mayHintOnSuccess reports whether the response for a forwarded batch should send the client to the leader. Without
+// idempotence, its next batch there could overtake one on this connection, so no other request may be pending.
+func (c *connection) mayHintOnSuccess(batch *producedBatch) bool {
+	if !c.handover.GetProfile().FollowsHintOnSuccess || batch.result.ErrorCode != 0 {
+		return false
+	}
+	if leaderID := batch.proposal.Leader.NodeID; leaderID == 0 || leaderID == c.server.config.Cluster.GetNodeID() {
+		return false
+	}
+	return batch.baseSequence.isIdempotent ||
+		c.order.lastBatches[batch.key].unanswered == batch && c.input.IsAwaitingFrame() && c.getReceivedBytes() == c.abandonment.tcp.GetReadBytes()
+}
+
 // delayExit makes MigrateClients wait for duration, within its limits, unless the connection closes.
 func (c *connection) delayExit(duration time.Duration) {
 	c.handover.DelayExit(time.Now().Add(duration))

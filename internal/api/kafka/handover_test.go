@@ -245,12 +245,27 @@ func TestRequestThatCrossesADismissalIsAppendedOnlyIfItsRetryMayBeOmitted(t *tes
 	}
 }
 
-func TestProduceOfLibrdkafkaIsForwardedUnlessItIsIdempotent(t *testing.T) {
+func TestLibrdkafkaIsForwardedAndToldTheLeader(t *testing.T) {
 	h := newHarness(t, Config{})
 	h.moveLeader(h.createTopic("events", 1).Groups[0])
-	for _, name := range []string{"librdkafka", "confluent-kafka-python"} {
-		requireCode(t, nil, h.connectAs(name).produceBatch("events", newSizedBatch(1)).ErrorCode)
-		requireCode(t, kerr.NotLeaderForPartition, h.connectAs(name).produceBatch("events", newSequencedBatch(0, "a")).ErrorCode)
+	for name, batch := range map[string][]byte{"librdkafka": newSizedBatch(1), "confluent-kafka-python": newSequencedBatch(0, "a")} {
+		result := h.connectAs(name).produceBatch("events", batch)
+		requireCode(t, nil, result.ErrorCode)
+		require.EqualValues(t, 2, result.CurrentLeader.LeaderID, name)
+	}
+}
+
+func TestLibrdkafkaWithoutIdempotenceIsToldTheLeaderOnlyWithItsLastBatch(t *testing.T) {
+	h := newHarness(t, Config{})
+	h.moveLeader(h.createTopic("events", 1).Groups[0])
+	h.runOnLoop(func() { h.replicas.areResultsHeld = true })
+	client, request := h.connectAs("librdkafka"), newProduceRequest("events", newSizedBatch(1))
+	client.sendRequest(request)
+	client.sendRequest(request)
+	h.waitUntil("both requests are proposed", func() bool { return len(h.replicas.heldResults) == 2 })
+	h.runOnLoop(h.replicas.releaseResults)
+	for _, expected := range []int32{noValue, 2} {
+		require.Equal(t, expected, client.receiveProduceResults(request)[0].CurrentLeader.LeaderID)
 	}
 }
 

@@ -238,6 +238,9 @@ func (p *produce) writeResponse() error {
 		if c.handover.GetProfile().BumpsEpochAfterSequenceError {
 			c.order.lastBatches.deferSequenceError(batch)
 		}
+		if c.mayHintOnSuccess(batch) {
+			batch.result.CurrentLeader.LeaderID, batch.result.CurrentLeader.LeaderEpoch = hints.addHint(batch.proposal.GroupID, batch.proposal.Leader)
+		}
 		c.disconnectAfterRefusal(batch.proposal.GroupID, batch.result.ErrorCode)
 		if batch.result.ErrorCode == 0 {
 			appendedBytes += batch.sizeBytes

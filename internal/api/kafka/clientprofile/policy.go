@@ -39,7 +39,7 @@ type ProducePolicy struct {
 func (p *Profile) SelectProducePolicy(request Produce) ProducePolicy {
 	return ProducePolicy{
 		// With acks=0 a refusal loses the batch.
-		MustForward:           request.Version < minRefusedProduceVersion || request.Acks == 0 || p.ReordersAfterRefusal && !request.IsIdempotent,
+		MustForward:           request.Version < minRefusedProduceVersion || request.Acks == 0 || p.FollowsHintOnSuccess,
 		RefreshesPeriodically: request.Version == periodicRefreshProduceVersion && p == &unnamed,
 		MayOmitRetry:          request.Version < periodicRefreshProduceVersion && request.Acks == -1 && !p.RetriesAfterDisconnect,
 	}

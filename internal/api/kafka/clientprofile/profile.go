@@ -21,9 +21,9 @@ type Profile struct {
 	// AcceptsStaleSettings means that the client alters no setting, and must work without a controller.
 	AcceptsStaleSettings bool
 
-	// ReordersAfterRefusal means that, without idempotence, the client sends to a new leader before
-	// the old one has refused its earlier batches.
-	ReordersAfterRefusal bool
+	// FollowsHintOnSuccess means that a leader hint moves the client even in a response without an error, whereas
+	// a refusal always costs it a backoff. With idempotence, it first awaits its unanswered batches.
+	FollowsHintOnSuccess bool
 	// BumpsEpochAfterSequenceError means that the client can send a batch before the retry of its predecessor,
 	// and answers OUT_OF_ORDER_SEQUENCE_NUMBER with a new epoch, which duplicates its unacknowledged batches.
 	BumpsEpochAfterSequenceError bool
