@@ -12,6 +12,8 @@ type History struct {
 	BaseVersion uint64 `cbor:"3,keyasint,omitempty"`
 	// Token distinguishes two recoveries that did not know of each other.
 	Token Token `cbor:"4,keyasint,omitzero"`
+	// ResetsOffsets means that every partition needs an offset reset before its first append in this history.
+	ResetsOffsets bool `cbor:"110,keyasint,omitempty"`
 }
 
 // IsComplete reports whether the recovery that started h has finished.

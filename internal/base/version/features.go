@@ -52,6 +52,8 @@ var (
 
 // The features of version 4.
 var (
+	MergedHeartbeats  = Feature{"a frame with messages and a heartbeat", V4}
+	OffsetResetFlag   = Feature{"the flag for the offset reset of a history", V4}
 	Compaction        = Feature{"a compacted topic", V4}
 	GrowingTopics     = Feature{"a replica count that follows the number of nodes", V4}
 	ReleasedBrokerIDs = Feature{"a broker ID that stays with its address", V4}

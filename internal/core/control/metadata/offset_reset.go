@@ -4,11 +4,12 @@ import (
 	"bytes"
 
 	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/base/version"
 	"github.com/churnlog/churnlog/internal/core/statemachine"
 )
 
-// resetMarkBytes is the length of the prefix that History.Token shares with the ClusterID if all
-// partitions need an offset reset in that History. An earlier release would drop a separate field.
+// resetMarkBytes is the length of the prefix that History.Token shares with the ClusterID in place of
+// History.ResetsOffsets, if the History started before version.OffsetResetFlag.
 const resetMarkBytes = 8
 
 // NeedsOffsetReset reports whether a fork or a disaster recovery may have shortened a partition,
@@ -31,16 +32,18 @@ func (v *View) NeedsOffsetReset(groupID identity.GroupID) bool {
 func (v *View) isUnreportedInMarkedHistory(group Group) bool {
 	controllerGroup, _ := v.GetGroup(identity.ControllerGroupID)
 	return group.IsMoving() && group.Move.Version == controllerGroup.Origin.MoveVersion &&
-		bytes.Equal(v.History.Token[:resetMarkBytes], v.ClusterID[:resetMarkBytes])
+		(v.History.ResetsOffsets || bytes.Equal(v.History.Token[:resetMarkBytes], v.ClusterID[:resetMarkBytes]))
 }
 
-// markHistoryToken returns the token of a History that starts from v, and that inherits its pending resets.
-func (v *View) markHistoryToken(token identity.Token) identity.Token {
+// markPendingOffsetResets makes history, which starts from v, inherit the pending resets of v.
+func (v *View) markPendingOffsetResets(history *identity.History) {
+	history.ResetsOffsets = false
 	for group := range v.Groups() {
 		if v.NeedsOffsetReset(group.ID) {
-			copy(token[:resetMarkBytes], v.ClusterID[:])
-			break
+			if history.ResetsOffsets = v.Supports(version.OffsetResetFlag); !history.ResetsOffsets {
+				copy(history.Token[:resetMarkBytes], v.ClusterID[:])
+			}
+			return
 		}
 	}
-	return token
 }

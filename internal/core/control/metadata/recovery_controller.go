@@ -45,7 +45,8 @@ func (v *View) StartHistory(founderID identity.NodeID, lostNodeIDs []identity.No
 
 	t := beginTransaction(v, v.Version)
 	t.History.RecoveryCount++
-	t.History.BaseVersion, t.History.Token = v.Version, v.markHistoryToken(token)
+	t.History.BaseVersion, t.History.Token = v.Version, token
+	v.markPendingOffsetResets(&t.History)
 	if v.IsForking() {
 		t.History.CompletedCount = t.History.RecoveryCount // a fork has no previous controller that could return
 	}
