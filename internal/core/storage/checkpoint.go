@@ -10,7 +10,9 @@ import (
 	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/core/raft"
 	"github.com/churnlog/churnlog/internal/core/statemachine"
+	"github.com/churnlog/churnlog/internal/core/storage/replicalog"
 	"github.com/churnlog/churnlog/internal/core/storage/vfs"
+	"github.com/churnlog/churnlog/internal/core/storage/volume"
 	"github.com/churnlog/churnlog/internal/core/storage/wal"
 )
 
@@ -23,7 +25,7 @@ const (
 	btreeDegree = 16
 )
 
-// pin is a recordBase, from which on the WAL must keep a replica's records.
+// pin is a replicalog.KindBase, from which on the WAL must keep a replica's records.
 type pin struct {
 	position wal.Position
 	// appendedBytes is the checkpointer's clock when the record was appended.
@@ -50,10 +52,10 @@ type checkpointState struct {
 //
 // A checkpoint has four steps:
 //
-//  1. Capture the state, and append its hard state and unapplied entries as a recordBase.
+//  1. Capture the state, and append its hard state and unapplied entries as a replicalog.KindBase.
 //  2. Sync the snapshot's files in the background.
-//  3. Append the recordCheckpoint.
-//  4. When that is durable, move the pin to the recordBase and unlink obsolete files.
+//  3. Append the replicalog.KindCheckpoint.
+//  4. When that is durable, move the pin to the replicalog.KindBase and unlink obsolete files.
 type checkpointer struct {
 	store      *Store
 	trigger    *sched.Trigger
@@ -75,7 +77,7 @@ type checkpointer struct {
 	startedCount    int64
 	completedCount  int64
 
-	stall              stallTimer
+	stall              volume.StallTimer
 	intervalNumber     int64
 	intervalStartBytes int64
 	lightIntervalCount int
@@ -252,7 +254,7 @@ func (c *checkpointer) reserveSpaceForEntries(replica *Replica) bool {
 
 func (c *checkpointer) appendBase(replica *Replica, state *raft.State) pin {
 	base := pin{position: c.store.log.GetEnd(), appendedBytes: c.appendedBytes, intervalNumber: c.intervalNumber}
-	appendRecord(c.store.log.GetBuffer(), newBaseRecord(replica.id, state))
+	replicalog.AppendRecord(c.store.log.GetBuffer(), replicalog.NewBaseRecord(replica.id, state))
 	return base
 }
 
@@ -267,7 +269,7 @@ func (c *checkpointer) appendCheckpoint(run *checkpointRun, machineState []byte,
 		c.store.Fail(fmt.Errorf("sync files of replica %d at index %d: %w", run.replica.id, run.checkpoint.Position.Index, syncErr))
 	default:
 		start := log.GetEnd()
-		appendRecord(log.GetBuffer(), newCheckpointRecord(run.replica.id, &run.checkpoint, machineState))
+		replicalog.AppendRecord(log.GetBuffer(), replicalog.NewCheckpointRecord(run.replica.id, &run.checkpoint, machineState))
 		c.setCheckpointSize(run.replica, int64(len(machineState)), run.baseBytes+int64(log.GetEnd()-start))
 		c.store.commits.waiters.PushBack(commitWaiter{end: log.GetEnd(), done: func() { c.finishCheckpoint(run) }})
 		log.Flush()
@@ -295,14 +297,14 @@ func (c *checkpointer) cancelDeferral(replica *Replica) {
 
 // resumeDeferred waits until no write has failed for a while, because each attempt takes WAL space.
 func (c *checkpointer) resumeDeferred() {
-	for len(c.deferred) > 0 && !c.store.hasRecentNoSpace() {
+	for len(c.deferred) > 0 && !c.store.HasRecentNoSpace() {
 		c.requestCheckpoint(c.deferred[0])
 	}
 }
 
 func (c *checkpointer) endRun(run *checkpointRun) {
 	run.replica.checkpoint.isRunning = false
-	c.stall.reset()
+	c.stall.Reset()
 	c.runningCount--
 	c.runningBytes -= run.capturedBytes
 }

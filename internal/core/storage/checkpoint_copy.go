@@ -12,12 +12,13 @@ import (
 	"github.com/churnlog/churnlog/internal/base/codec"
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/raft"
+	"github.com/churnlog/churnlog/internal/core/storage/replicalog"
 	"github.com/churnlog/churnlog/internal/core/storage/vfs"
 	"github.com/churnlog/churnlog/internal/core/storage/wal"
 )
 
 // No peer can replace the checkpoint of a sole replica, so a document outside the WAL holds a copy
-// of its recordCheckpoint. Only a salvage reads it, and accepts one that is outdated or missing.
+// of its replicalog.KindCheckpoint. Only a salvage reads it, and accepts one that is outdated or missing.
 const checkpointCopyVersion = 1
 
 // checkpointCopy is the state of that document. A running checkpoint owns it.
@@ -50,7 +51,7 @@ func (r *Replica) getCheckpointCopyPath() string {
 // updateCheckpointCopy requires that the files of checkpoint are durable. It blocks. It only
 // logs a failure, because a full disk needs the checkpoint to free space.
 func (r *Replica) updateCheckpointCopy(checkpoint *raft.Checkpoint, machineState []byte) {
-	defer r.store.syncs.startOperation().finishOperation()
+	defer r.store.TrackSync()()
 	var err error
 	// An existing copy proves that an earlier process has called EnableCheckpointCopies.
 	isEnabled := r.store.copiesCheckpoints.Load() || r.checkpointCopy.mayExist
@@ -66,9 +67,9 @@ func (r *Replica) updateCheckpointCopy(checkpoint *raft.Checkpoint, machineState
 
 func (r *Replica) writeCheckpointCopy(checkpoint *raft.Checkpoint, machineState []byte) error {
 	var buffer codec.Gather
-	appendRecord(&buffer, newCheckpointRecord(r.id, checkpoint, machineState))
+	replicalog.AppendRecord(&buffer, replicalog.NewCheckpointRecord(r.id, checkpoint, machineState))
 	fileSystem, path := r.store.config.FS, r.getCheckpointCopyPath()
-	if r.store.reserve.isIncomplete.Load() {
+	if r.store.IsSpaceReserved() {
 		return vfs.NewNoSpaceError(path)
 	}
 	r.checkpointCopy.mayExist = true
@@ -101,12 +102,12 @@ func (s *Store) registerCheckpointCopies() error {
 }
 
 // readCheckpointCopies returns the intact copies.
-func (s *Store) readCheckpointCopies() (copies []record, err error) {
+func (s *Store) readCheckpointCopies() (copies []replicalog.Record, err error) {
 	for _, id := range slices.Sorted(maps.Keys(s.replicas)) {
 		content, err := vfs.ReadDocument[[]byte](s.config.FS, s.replicas[id].getCheckpointCopyPath(), checkpointCopyVersion)
 		if err == nil {
-			err = visitRecords(0, content, func(_ wal.Position, r *record) {
-				if r.kind == recordCheckpoint && r.replicaID == id {
+			err = replicalog.VisitRecords(0, content, func(_ wal.Position, r *replicalog.Record) {
+				if r.Kind == replicalog.KindCheckpoint && r.ReplicaID == id {
 					copies = append(copies, *r)
 				}
 			})

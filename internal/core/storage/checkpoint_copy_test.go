@@ -90,5 +90,5 @@ func TestExistingCheckpointCopyIsUpdatedBeforeCopiesAreEnabled(t *testing.T) {
 	replica.replaceCheckpoints()
 	copies, err := node.store.readCheckpointCopies()
 	require.NoError(t, err)
-	require.Equal(t, replica.appliedIndex, copies[0].write.Checkpoint.Position.Index)
+	require.Equal(t, replica.appliedIndex, copies[0].Write.Checkpoint.Position.Index)
 }

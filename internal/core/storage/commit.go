@@ -6,13 +6,14 @@ import (
 	"github.com/gammazero/deque"
 
 	"github.com/churnlog/churnlog/internal/core/storage/vfs"
+	"github.com/churnlog/churnlog/internal/core/storage/volume"
 	"github.com/churnlog/churnlog/internal/core/storage/wal"
 )
 
 // commitTracker tells replicas and checkpoints when their records are durable.
 type commitTracker struct {
 	durableEnd wal.Position
-	stall      stallTimer
+	stall      volume.StallTimer
 	// waiters is ordered by end, and has an element per record after durableEnd.
 	waiters deque.Deque[commitWaiter]
 	// affectedReplicas is reused by every call to advance.
@@ -35,7 +36,7 @@ func (s *Store) handleSync(end wal.Position) {
 			s.commits.advance(max(end, s.commits.durableEnd))
 		}
 	}
-	if isStored := s.marker.advance(end); isStored {
+	if isStored := s.marker.Advance(end); isStored {
 		report()
 		return
 	}
@@ -45,9 +46,9 @@ func (s *Store) handleSync(end wal.Position) {
 // writeMarker runs on markerQueue. It repeats the write while the disk has no space,
 // and then calls done on the loop or fails the store.
 func (s *Store) writeMarker(done func()) {
-	switch err := s.writeWithReserve(s.marker.writeEnd); {
+	switch err := s.WriteWithReserve(s.marker.WriteEnd); {
 	case vfs.IsNoSpace(err):
-		s.markerQueue.PostAfter(noSpaceRetryDelay, func() { s.writeMarker(done) })
+		s.markerQueue.PostAfter(volume.NoSpaceRetryDelay, func() { s.writeMarker(done) })
 	case err != nil:
 		s.Fail(fmt.Errorf("write the marker: %w", err))
 	default:
@@ -57,7 +58,7 @@ func (s *Store) writeMarker(done func()) {
 
 func (t *commitTracker) advance(durableEnd wal.Position) {
 	t.durableEnd = durableEnd
-	t.stall.reset()
+	t.stall.Reset()
 	for t.waiters.Len() > 0 && t.waiters.Front().end <= durableEnd {
 		waiter := t.waiters.PopFront()
 		if waiter.done != nil {

@@ -15,21 +15,16 @@ import (
 const (
 	defaultWALFileBytes   = 16 << 20
 	defaultWALBudgetBytes = 512 << 20
+	// The reserve has 1/reserveDivisor of the size of a WAL file.
+	reserveDivisor = 8
 )
 
 // The names in a data directory.
 const (
 	lockFileName             = "lock"
-	identityFileName         = "identity"
-	viewFileName             = "view"
-	viewChangesFileName      = "view.changes"
 	shutdownFileName         = "shutdown"
-	reserveFileName          = "reserve"
 	consentFileName          = "accept-data-loss"
 	walDirectoryName         = "wal"
-	damagedWALDirectoryName  = "wal.damaged"
-	earlierWALPrefix         = "wal.damaged.earlier-"
-	salvagedWALDirectoryName = "wal.salvaged"
 	orphanedDirectoryName    = "replicas.orphaned"
 	checkpointsDirectoryName = "checkpoints"
 	replicasDirectoryName    = "replicas"

@@ -10,6 +10,8 @@ import (
 
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/raft"
+	"github.com/churnlog/churnlog/internal/core/storage/documents"
+	"github.com/churnlog/churnlog/internal/core/storage/salvage"
 	"github.com/churnlog/churnlog/internal/core/storage/vfs"
 )
 
@@ -17,7 +19,7 @@ import (
 // them may have left them in the page cache. It ignores the files of other programs.
 func syncDataDirectory(fileSystem vfs.FS, dataDirectory string) error {
 	paths := []string{dataDirectory}
-	for _, name := range []string{identityFileName, viewFileName, viewChangesFileName, shutdownFileName, truncatedFileName} {
+	for _, name := range append(documents.ListFileNames(), shutdownFileName, salvage.TruncatedFileName) {
 		paths = append(paths, filepath.Join(dataDirectory, name))
 	}
 	var addTree func(path string, depth int)
@@ -30,7 +32,7 @@ func syncDataDirectory(fileSystem vfs.FS, dataDirectory string) error {
 		}
 	}
 	addTree(filepath.Join(dataDirectory, walDirectoryName), 1)
-	addTree(filepath.Join(dataDirectory, damagedWALDirectoryName), 1)
+	addTree(filepath.Join(dataDirectory, salvage.DirectoryName), 1)
 	addTree(filepath.Join(dataDirectory, checkpointsDirectoryName), 1)
 	addTree(filepath.Join(dataDirectory, replicasDirectoryName), 2)
 	return fileSystem.SyncPaths(paths)
@@ -77,7 +79,7 @@ func (s *Store) checkFiles() error {
 	// The WAL keeps the checkpoint of a deleted replica for longer than its files exist.
 	isRetired := func(identity.ReplicaID) bool { return false }
 	if s.config.NewRetiredPredicate != nil {
-		isRetired = s.config.NewRetiredPredicate(s.view.loaded, s.view.loadedChanges)
+		isRetired = s.config.NewRetiredPredicate(s.PeekView())
 	}
 	var shortPaths []string
 	hasPeers := false
@@ -91,7 +93,7 @@ func (s *Store) checkFiles() error {
 	}
 	consentPath := s.config.getPath(consentFileName)
 	// A salvaged checkpoint may list files that a lost entry has deleted.
-	if len(shortPaths) == 0 || hasPeers || s.truncated != nil {
+	if len(shortPaths) == 0 || hasPeers || s.damaged.HasSalvaged() {
 		return s.config.FS.RemoveAll(consentPath)
 	}
 	names, err := s.config.FS.List(s.config.DataDirectory)

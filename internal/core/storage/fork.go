@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"path/filepath"
 
+	"github.com/churnlog/churnlog/internal/core/storage/documents"
 	"github.com/churnlog/churnlog/internal/core/storage/vfs"
 )
 
@@ -27,7 +28,7 @@ func Fork(fileSystem vfs.FS, dataDirectory, label string) (previous, forked Iden
 	}()
 	// Locking would create a file in a directory that is no node's.
 	if _, err := ReadIdentity(fileSystem, dataDirectory); errors.Is(err, fs.ErrNotExist) {
-		return previous, forked, fmt.Errorf("%w: it has no file %q", ErrNoCluster, identityFileName)
+		return previous, forked, fmt.Errorf("%w: it has no file \"identity\"", ErrNoCluster)
 	}
 	lock, err := fileSystem.Lock(filepath.Join(dataDirectory, lockFileName))
 	if err != nil {
@@ -63,5 +64,5 @@ func writeForkedIdentity(fileSystem vfs.FS, dataDirectory string, forked Identit
 	if err := fileSystem.SyncDirectory(dataDirectory); err != nil {
 		return err
 	}
-	return vfs.WriteDocument(fileSystem, filepath.Join(dataDirectory, identityFileName), identityVersion, forked)
+	return documents.WriteIdentity(fileSystem, dataDirectory, forked)
 }

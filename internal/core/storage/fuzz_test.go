@@ -11,21 +11,22 @@ import (
 	"github.com/churnlog/churnlog/internal/base/codec"
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/raft"
+	"github.com/churnlog/churnlog/internal/core/storage/replicalog"
 	"github.com/churnlog/churnlog/internal/core/storage/vfs"
 )
 
-func encodeRecords(records ...*record) []byte {
+func encodeRecords(records ...*replicalog.Record) []byte {
 	var buffer codec.Gather
 	for _, r := range records {
-		appendRecord(&buffer, r)
+		replicalog.AppendRecord(&buffer, r)
 	}
 	return bytes.Join(buffer.TakeBuffers(), nil)
 }
 
 // encodeCheckpoint returns the two records that replace all earlier ones of a replica.
 func encodeCheckpoint(id identity.ReplicaID, stored Stored) []byte {
-	return encodeRecords(newBaseRecord(id, &stored.State), &record{
-		kind: recordCheckpoint, replicaID: id, machineState: stored.MachineState, write: raft.Write{Checkpoint: &stored.State.Checkpoint},
+	return encodeRecords(replicalog.NewBaseRecord(id, &stored.State), &replicalog.Record{
+		Kind: replicalog.KindCheckpoint, ReplicaID: id, MachineState: stored.MachineState, Write: raft.Write{Checkpoint: &stored.State.Checkpoint},
 	})
 }
 
@@ -35,29 +36,29 @@ func FuzzReplayRecords(f *testing.F) {
 	checkpoint := raft.NewInitialCheckpoint([]identity.Member{{ReplicaID: 1, NodeID: 1}})
 	entries := []raft.Entry{{Index: 2, Term: 2, Kind: raft.EntryNoOp}, {Index: 3, Term: 2, Data: []byte("command")}}
 	records := encodeRecords(
-		newBaseRecord(1, &emptyState),
-		&record{kind: recordWrite, replicaID: 1, machineState: []byte("state"), write: raft.Write{Checkpoint: &checkpoint}},
-		&record{kind: recordWrite, replicaID: 1, write: raft.Write{HardState: raft.HardState{Term: 2}, HasHardState: true, Entries: entries}},
-		&record{kind: recordWrite, replicaID: 1, write: raft.Write{Entries: entries[1:], CommitIndex: 2}},
-		&record{kind: recordUnproven},
+		replicalog.NewBaseRecord(1, &emptyState),
+		&replicalog.Record{Kind: replicalog.KindWrite, ReplicaID: 1, MachineState: []byte("state"), Write: raft.Write{Checkpoint: &checkpoint}},
+		&replicalog.Record{Kind: replicalog.KindWrite, ReplicaID: 1, Write: raft.Write{HardState: raft.HardState{Term: 2}, HasHardState: true, Entries: entries}},
+		&replicalog.Record{Kind: replicalog.KindWrite, ReplicaID: 1, Write: raft.Write{Entries: entries[1:], CommitIndex: 2}},
+		&replicalog.Record{Kind: replicalog.KindUnproven},
 	)
 	f.Add(records)
 	checkpoint.Position = raft.Position{Index: 2, Term: 2}
 	f.Add(append(bytes.Clone(records), encodeCheckpoint(1, Stored{State: raft.State{Checkpoint: checkpoint, Entries: entries[1:]}})...))
 	f.Fuzz(func(t *testing.T, records []byte) {
-		states := replayer{}
-		if err := states.applyRecords(0, records); err != nil {
+		states := replicalog.States{}
+		if err := states.ApplyRecords(0, records); err != nil {
 			require.ErrorIs(t, err, codec.ErrCorruption)
 			return
 		}
-		for id, state := range states.listComplete() {
+		for id, state := range states.ListComplete() {
 			for offset, entry := range state.Entries {
 				require.Equal(t, state.Checkpoint.Position.Index+raft.Index(offset+1), entry.Index)
 			}
-			expected, restarted := encodeCheckpoint(id, state.getStored()), replayer{}
-			require.NoError(t, restarted.applyRecords(0, expected))
+			expected, restarted := encodeCheckpoint(id, newStored(state)), replicalog.States{}
+			require.NoError(t, restarted.ApplyRecords(0, expected))
 			require.Contains(t, restarted, id)
-			require.Equal(t, expected, encodeCheckpoint(id, restarted[id].getStored()))
+			require.Equal(t, expected, encodeCheckpoint(id, newStored(restarted[id])))
 		}
 	})
 }
@@ -73,14 +74,14 @@ func FuzzMarker(f *testing.F) {
 		node := startJoinedNode(t)
 		node.addReplica(1)
 		node.syncWAL()
-		path, bootID, end := node.store.marker.path, node.store.config.BootID, node.store.log.GetEnd()
+		path, bootID, end := node.store.marker.GetWrittenPath(), node.store.config.BootID, node.store.log.GetEnd()
 		node.killProcess()
 		content, err := vfs.ReadFile(node.fileSystem, path)
 		require.NoError(t, err)
 		for index := range min(len(mask), len(content)) {
 			content[index] ^= mask[index]
 		}
-		binary.NativeEndian.PutUint32(content, computeMarkerChecksum(content))
+		binary.NativeEndian.PutUint32(content, codec.Checksum(content[markerVersionOffset:markerEndOffset]))
 		require.NoError(t, vfs.ReplaceFile(node.fileSystem, path, content))
 
 		if node.store, err = Open(node.newConfig()); errors.Is(err, vfs.ErrUnsupportedVersion) {

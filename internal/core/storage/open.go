@@ -10,7 +10,11 @@ import (
 
 	"github.com/churnlog/churnlog/internal/base/codec"
 	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core/storage/documents"
+	"github.com/churnlog/churnlog/internal/core/storage/marker"
+	"github.com/churnlog/churnlog/internal/core/storage/replicalog"
 	"github.com/churnlog/churnlog/internal/core/storage/vfs"
+	"github.com/churnlog/churnlog/internal/core/storage/volume"
 	"github.com/churnlog/churnlog/internal/core/storage/wal"
 )
 
@@ -23,7 +27,7 @@ func Open(config Config) (*Store, error) {
 	store, err := openStore(config)
 	if vfs.IsNoSpace(err) {
 		// The retry is left to the caller, because it needs a new BootID.
-		(&reserveFile{config: &config}).release()
+		volume.ReleaseReserve(config.FS, config.DataDirectory)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("open data directory %q: %w", config.DataDirectory, err)
@@ -43,22 +47,21 @@ func openStore(config Config) (*Store, error) {
 	store := &Store{
 		config:        config,
 		lock:          lock,
-		marker:        &marker{fileSystem: config.FS, directory: config.RuntimeDirectory, dataPath: dataPath, bootID: config.BootID},
+		marker:        marker.New(config.FS, config.RuntimeDirectory, dataPath, config.BootID),
 		documentQueue: config.Scheduler.NewQueue("storage-documents"),
 		cleanupQueue:  config.Scheduler.NewQueue("storage-cleanup"),
 		markerQueue:   config.Scheduler.NewQueue("storage-marker"),
 		replicas:      map[identity.ReplicaID]*Replica{},
 	}
-	store.checkpoints, store.reserve.config = newCheckpointer(store), &store.config
+	store.createParts()
 	for _, runStep := range []func() error{
-		store.loadIdentity,
+		store.LoadIdentity,
 		store.createDirectories,
-		store.loadView,
-		store.refreshUsage,
+		store.LoadView,
+		store.RefreshUsage,
 		store.loadReplicaDirectories,
 		store.registerCheckpointCopies,
-		store.findEarlierDamagedWALs,
-		store.loadTruncatedLogs,
+		store.loadDamagedWALs,
 		store.openWAL,
 		store.allocateReserve,
 	} {
@@ -66,16 +69,53 @@ func openStore(config Config) (*Store, error) {
 			return nil, errors.Join(err, store.Close())
 		}
 	}
-	store.updateDiskLevel()
+	store.UpdateDiskLevel()
 	store.scheduleMaintenance()
 	return store, nil
+}
+
+func (s *Store) createParts() {
+	config := &s.config
+	s.checkpoints = newCheckpointer(s)
+	s.Volume = volume.New(volume.Config{
+		FS:           config.FS,
+		Directory:    config.DataDirectory,
+		ReserveBytes: config.WALFileBytes / reserveDivisor,
+		Clock:        config.Loop,
+		Queue:        s.documentQueue,
+		PostToLoop:   s.postToLoop,
+		OnUsage:      s.applyUsage,
+		Logger:       config.Logger,
+	})
+	s.Documents = documents.New(documents.Config{
+		FS:                     config.FS,
+		DataDirectory:          config.DataDirectory,
+		RuntimeDirectory:       config.RuntimeDirectory,
+		Name:                   config.Name,
+		Random:                 config.Random,
+		Logger:                 config.Logger,
+		Queue:                  s.documentQueue,
+		WriteWithReserve:       s.WriteWithReserve,
+		CreateMarker:           func(node Identity) error { return s.marker.Create(describeNode(node), marker.UnreachableEnd) },
+		CreateRuntimeDirectory: func() error { return config.createRuntimeDirectory(config.RuntimeDirectory) },
+		OnFailure:              s.Fail,
+		PostToLoop:             s.postToLoop,
+	})
+}
+
+// allocateReserve keeps a node from joining a cluster without its reserve.
+func (s *Store) allocateReserve() error {
+	if err := s.AllocateReserve(); s.GetIdentity().NodeID == 0 {
+		return err
+	}
+	return nil
 }
 
 func lockDirectory(config *Config) (io.Closer, error) {
 	if err := vfs.CreateDirectory(config.FS, config.DataDirectory); err != nil {
 		return nil, err
 	}
-	if err := checkDirectoryContent(config); err != nil {
+	if err := documents.CheckDirectoryContent(config.FS, config.DataDirectory, config.getPath(lockFileName), filepath.Clean(config.RuntimeDirectory)); err != nil {
 		return nil, err
 	}
 	lock, err := config.FS.Lock(config.getPath(lockFileName))
@@ -130,7 +170,7 @@ func (s *Store) openWAL() error {
 		return err
 	}
 	if err := syncDataDirectory(s.config.FS, s.config.DataDirectory); err != nil {
-		return errors.Join(err, s.marker.invalidate())
+		return errors.Join(err, s.marker.Invalidate())
 	}
 	startRecords, err := s.appendStartRecord(salvagedRecords, proof)
 	if err != nil {
@@ -147,34 +187,34 @@ func (s *Store) openWAL() error {
 		MaxSpareFileCount: int(s.config.WALBudgetBytes / s.config.WALFileBytes),
 		OnDurable:         s.handleSync,
 		OnFailure:         s.Fail,
-		IsSpaceReserved:   s.reserve.isIncomplete.Load,
-		ReclaimSpace:      s.reclaimSpace,
+		IsSpaceReserved:   s.IsSpaceReserved,
+		ReclaimSpace:      s.ReclaimSpace,
 	}, history, startRecords)
 	if vfs.IsNoSpace(err) && len(salvagedRecords) > 0 {
-		return cmp.Or(s.planSalvageMove(salvagedRecords), err)
+		return cmp.Or(s.damaged.PlanMove(salvagedRecords), err)
 	}
 	if vfs.IsNoSpace(err) {
 		return err
 	}
 	if err != nil {
-		return errors.Join(err, s.marker.invalidate())
+		return errors.Join(err, s.marker.Invalidate())
 	}
 	s.deleteShutdownRecord()
 	s.commits.durableEnd = s.log.GetEnd()
-	s.marker.advance(s.log.GetEnd())
-	if s.identity.NodeID != 0 {
-		s.markerNodeIDs, err = s.marker.create(s.identity, s.log.GetEnd())
+	s.marker.Advance(s.log.GetEnd())
+	if s.GetIdentity().NodeID != 0 {
+		err = s.marker.Create(describeNode(s.GetIdentity()), s.log.GetEnd())
 	}
 	return err
 }
 
 // replayWAL loads the replicas. If the WAL is empty or damaged, it returns the records that a new one must begin with.
 func (s *Store) replayWAL() (history *wal.History, salvagedRecords []byte, err error) {
-	states := replayer{}
-	history, err = wal.Replay(s.config.FS, s.config.getPath(walDirectoryName), states.applyRecords)
+	states := replicalog.States{}
+	history, err = wal.Replay(s.config.FS, s.config.getPath(walDirectoryName), states.ApplyRecords)
 	if err == nil && history.HasUnreadableEnd() {
 		var proof diskProof
-		if proof, err = s.findProof(history); proof.kind == recordUnproven {
+		if proof, err = s.findProof(history); proof.kind == replicalog.KindUnproven {
 			err = fmt.Errorf("the page after position %d is unreadable: %w", history.GetEnd(), codec.ErrCorruption)
 		}
 	}
@@ -183,30 +223,30 @@ func (s *Store) replayWAL() (history *wal.History, salvagedRecords []byte, err e
 		history, err = &wal.History{}, s.quarantineWAL(err)
 	}
 	if err == nil && history.GetEnd() == 0 {
-		if hasMoved, err := s.finishSalvageMove(); err != nil {
+		if hasMoved, err := s.damaged.FinishMove(); err != nil {
 			return nil, nil, err
 		} else if hasMoved {
 			return s.replayWAL()
 		}
 		if salvagedRecords, err = s.salvageWAL(); err == nil && s.prefersSalvageMove(int64(len(salvagedRecords))) {
-			if err := s.planSalvageMove(salvagedRecords); err != nil {
+			if err := s.damaged.PlanMove(salvagedRecords); err != nil {
 				return nil, nil, err
 			}
 			return s.replayWAL()
 		}
 	}
-	if err = errors.Join(err, states.applyRecords(0, salvagedRecords)); err != nil {
+	if err = errors.Join(err, states.ApplyRecords(0, salvagedRecords)); err != nil {
 		return nil, nil, err
 	}
-	s.truncated.expandAllReplicasKey(states)
-	for id, state := range states.listComplete() {
+	s.damaged.RecordReplay(states)
+	for id, state := range states.ListComplete() {
 		replica := s.findOrAddReplica(id)
-		replica.owner, replica.checkpoint.isSole = &dormantOwner{stored: state.getStored()}, hasOneMember(&state.Checkpoint)
-		s.checkpoints.setPin(replica, pin{position: state.pin, appendedBytes: int64(state.pin)})
+		replica.owner, replica.checkpoint.isSole = &dormantOwner{stored: newStored(state)}, hasOneMember(&state.Checkpoint)
+		s.checkpoints.setPin(replica, pin{position: state.Pin, appendedBytes: int64(state.Pin)})
 		s.checkpoints.addUncapturedBytes(replica, countReplayBytes(state.Entries))
 	}
 	for id, replica := range s.replicas {
-		replica.isOrphaned = s.truncated != nil && (states[id] == nil || states[id].Checkpoint.Position.Index == 0)
+		replica.isOrphaned = s.damaged.HasSalvaged() && (states[id] == nil || states[id].Checkpoint.Position.Index == 0)
 	}
 	// The clock counts all replayed bytes as appends, which can only make a checkpoint earlier.
 	s.checkpoints.startClock(int64(history.GetEnd()) + int64(len(salvagedRecords)))
@@ -215,20 +255,20 @@ func (s *Store) replayWAL() (history *wal.History, salvagedRecords []byte, err e
 
 // diskProof is zero if the marker proves a WAL current.
 type diskProof struct {
-	kind  recordKind // recordShutdown or recordUnproven
-	cause error      // why the marker proves nothing
+	kind  replicalog.Kind // replicalog.KindShutdown or replicalog.KindUnproven
+	cause error           // why the marker proves nothing
 }
 
 func (s *Store) findProof(history *wal.History) (diskProof, error) {
-	cause := s.marker.verify(s.identity, history)
-	if !errors.Is(cause, errUnproven) {
+	cause := s.marker.Verify(describeNode(s.GetIdentity()), history)
+	if !errors.Is(cause, marker.ErrUnproven) {
 		return diskProof{}, cause
 	}
-	err := verifyShutdownRecord(s.config.FS, s.config.getPath(shutdownFileName), history)
-	if errors.Is(err, errUnproven) {
-		return diskProof{kind: recordUnproven, cause: cause}, nil
+	err := marker.VerifyShutdownRecord(s.config.FS, s.config.getPath(shutdownFileName), history)
+	if errors.Is(err, marker.ErrUnproven) {
+		return diskProof{kind: replicalog.KindUnproven, cause: cause}, nil
 	}
-	return diskProof{kind: recordShutdown, cause: cause}, err
+	return diskProof{kind: replicalog.KindShutdown, cause: cause}, err
 }
 
 // appendStartRecord flags all stored replicas unless the marker has proven the WAL.
@@ -237,21 +277,32 @@ func (s *Store) appendStartRecord(earlierRecords []byte, proof diskProof) ([]byt
 	if cause == nil {
 		return earlierRecords, nil
 	}
-	if err := s.startLineage(); err != nil {
+	if err := s.StartLineage(); err != nil {
 		return nil, err
 	}
 	flaggedCount := 0
 	for _, replica := range s.replicas {
 		if dormant, isStored := replica.owner.(*dormantOwner); isStored {
-			dormant.stored.State.StartRecovery(kind == recordShutdown)
+			dormant.stored.State.StartRecovery(kind == replicalog.KindShutdown)
 			flaggedCount++
 		}
 	}
 	if flaggedCount > 0 {
 		s.config.Logger.Warn("replicas recover from their peers before they count toward a quorum",
-			"reason", cause, "replica_count", flaggedCount, "has_shutdown_record", kind == recordShutdown)
+			"reason", cause, "replica_count", flaggedCount, "has_shutdown_record", kind == replicalog.KindShutdown)
 	}
 	records := codec.Gather{Tail: earlierRecords}
-	appendRecord(&records, &record{kind: kind})
+	replicalog.AppendRecord(&records, &replicalog.Record{Kind: kind})
 	return records.Tail, nil
 }
+
+// DiskPosition identifies the state of the data directory in which a process has started.
+type DiskPosition struct {
+	// WALEnd never decreases from one process to the next, unless the disk is restored or damaged.
+	WALEnd wal.Position
+	// PreviousBootID is the process that had written last.
+	PreviousBootID identity.BootID
+}
+
+// GetInitialPosition returns the DiskPosition of this process.
+func (s *Store) GetInitialPosition() DiskPosition { return s.initialPosition }

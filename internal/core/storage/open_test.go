@@ -11,6 +11,7 @@ import (
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/core/raft"
+	"github.com/churnlog/churnlog/internal/core/storage/documents"
 	"github.com/churnlog/churnlog/internal/core/storage/vfs"
 	"github.com/churnlog/churnlog/internal/core/storage/vfs/vfstest"
 	"github.com/churnlog/churnlog/internal/platform/osfs"
@@ -47,7 +48,7 @@ func TestOpenRefusalSaysWhatToDo(t *testing.T) {
 	}{
 		"missing identity": {
 			func(fileSystem *vfstest.FS) error { return fileSystem.Remove(identityPath) },
-			ErrIdentityMissing, "empty --data-dir",
+			documents.ErrIdentityMissing, "empty --data-dir",
 		},
 		"damaged identity": {
 			func(fileSystem *vfstest.FS) error { return fileSystem.FlipBit(identityPath, 12) },
@@ -57,7 +58,7 @@ func TestOpenRefusalSaysWhatToDo(t *testing.T) {
 			func(fileSystem *vfstest.FS) error {
 				return vfs.WriteDocument(fileSystem, identityPath, identityVersion, Identity{Name: "host-2"})
 			},
-			ErrNameMismatch, `--name "host-2"`,
+			documents.ErrNameMismatch, `--name "host-2"`,
 		},
 		"newer identity": {
 			func(fileSystem *vfstest.FS) error {

@@ -179,7 +179,7 @@ func TestDamagedWALIsKeptAndReplacedByUsableOne(t *testing.T) {
 	walBytes := node.fileSystem.CountBytes(walDirectory)
 	require.NoError(t, node.fileSystem.FlipBit(node.listPaths(walDirectory)[1], 100))
 	node.startProcess()
-	require.Equal(t, walBytes, node.fileSystem.CountBytes(dataDirectory+"/wal.damaged")-node.fileSystem.CountBytes(node.store.getTruncatedPath()))
+	require.Equal(t, walBytes, node.fileSystem.CountBytes(dataDirectory+"/wal.damaged")-node.fileSystem.CountBytes(truncatedCopyPath))
 
 	replica := node.addReplica(3)
 	node.syncWAL()

@@ -9,6 +9,7 @@ import (
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/raft"
 	"github.com/churnlog/churnlog/internal/core/statemachine"
+	"github.com/churnlog/churnlog/internal/core/storage/replicalog"
 )
 
 // Owner is the user of an open Replica. Its methods are called on the loop, never
@@ -108,7 +109,7 @@ func (r *Replica) Append(write *raft.Write, machineState []byte) {
 	if !r.checkpoint.isPinned {
 		checkpoints.setPin(r, checkpoints.appendBase(r, &emptyState))
 	}
-	appendRecord(log.GetBuffer(), &record{kind: recordWrite, replicaID: r.id, machineState: copyBytes(machineState), write: *write})
+	replicalog.AppendRecord(log.GetBuffer(), &replicalog.Record{Kind: replicalog.KindWrite, ReplicaID: r.id, MachineState: replicalog.CopyBytes(machineState), Write: *write})
 	r.store.commits.waiters.PushBack(commitWaiter{end: log.GetEnd(), replica: r, sequence: write.Sequence})
 	sizeBytes := int64(log.GetEnd() - start)
 	checkpoints.recordAppend(r, sizeBytes, write.Entries)
@@ -170,3 +171,7 @@ func (s durableSnapshot) State() []byte            { return s }
 func (durableSnapshot) Files() []statemachine.File { return nil }
 func (durableSnapshot) Sync() error                { return nil }
 func (durableSnapshot) DeleteObsoleteFiles() error { return nil }
+
+func newStored(state *replicalog.State) Stored {
+	return Stored{State: state.State, MachineState: state.MachineState}
+}

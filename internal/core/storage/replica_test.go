@@ -7,9 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/churnlog/churnlog/internal/base/codec"
 	"github.com/churnlog/churnlog/internal/base/identity"
-	"github.com/churnlog/churnlog/internal/core/raft"
 	"github.com/churnlog/churnlog/internal/core/storage/vfs/vfstest"
 )
 
@@ -92,20 +90,4 @@ func TestDeleteRetiredKeepsOpenAndCurrentReplicas(t *testing.T) {
 	require.Equal(t, []string{open.storage.Directory(), current.storage.Directory()}, node.listPaths(replicasDirectory))
 	require.False(t, current.openStorage().State.HardState.IsRecovering)
 	require.Equal(t, Stored{State: emptyState}, node.loadStored(retired.id))
-}
-
-func TestReplayedStateDoesNotAliasReadBuffer(t *testing.T) {
-	checkpoint := raft.NewInitialCheckpoint(nil)
-	entries := []raft.Entry{{Index: 2, Term: 1, Data: []byte("command")}}
-	var buffer codec.Gather
-	appendRecord(&buffer, newBaseRecord(1, &emptyState))
-	appendRecord(&buffer, &record{
-		kind: recordWrite, replicaID: 1, machineState: []byte("state"),
-		write: raft.Write{Checkpoint: &checkpoint, Entries: entries},
-	})
-	states := replayer{}
-	require.NoError(t, states.applyRecords(0, buffer.Tail))
-	clear(buffer.Tail)
-	require.Equal(t, entries, states[1].Entries)
-	require.Equal(t, []byte("state"), states[1].machineState)
 }

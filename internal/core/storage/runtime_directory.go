@@ -6,6 +6,8 @@ import (
 	"io/fs"
 	"path/filepath"
 
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core/storage/marker"
 	"github.com/churnlog/churnlog/internal/core/storage/vfs"
 )
 
@@ -23,7 +25,7 @@ func (c *Config) createRuntimeDirectory(path string) error {
 // restoreMarker replaces a marker that something else has deleted, such as a cleaner of
 // temporary files. Otherwise the next restart would count as a reboot. It blocks.
 func (s *Store) restoreMarker() {
-	path := s.marker.getWrittenPath()
+	path := s.marker.GetWrittenPath()
 	if path == "" {
 		return
 	}
@@ -32,11 +34,33 @@ func (s *Store) restoreMarker() {
 	}
 	err := s.config.createRuntimeDirectory(filepath.Dir(path))
 	if err == nil {
-		err = s.marker.rewrite()
+		err = s.marker.Rewrite()
 	}
 	if err != nil {
 		s.config.Logger.Warn("the marker was deleted, so the next restart counts as a reboot", "path", path, "error", err)
 		return
 	}
 	s.config.Logger.Warn("the marker was deleted, and has been written again", "path", path)
+}
+
+func describeNode(node Identity) marker.Node {
+	return marker.Node{ClusterID: node.ClusterID, NodeID: node.NodeID, LineageID: node.GetLineageID()}
+}
+
+// DeleteRetiredMarkers unlinks the markers that retired nodes, such as this node's
+// earlier incarnations, have left in the runtime directory.
+func (s *Store) DeleteRetiredMarkers(isRetired func(identity.NodeID) bool) {
+	for _, path := range s.marker.TakeRetiredPaths(isRetired) {
+		s.runCleanup(func() error {
+			// A kill during Create leaves the temporary file, which no later NodeID reuses.
+			return errors.Join(s.config.FS.RemoveAll(path), s.config.FS.RemoveAll(path+vfs.TemporarySuffix))
+		})
+	}
+}
+
+// deleteShutdownRecord follows the first write to the WAL. A restore that overwrites files would otherwise keep the birth time.
+func (s *Store) deleteShutdownRecord() {
+	if path := s.config.getPath(shutdownFileName); vfs.GetBirthTime(s.config.FS, path) != 0 {
+		s.runCleanup(func() error { return s.config.FS.RemoveAll(path) })
+	}
 }

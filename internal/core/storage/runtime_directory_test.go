@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"encoding/binary"
 	"errors"
 	"io/fs"
 	"testing"
@@ -9,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/churnlog/churnlog/internal/core/storage/vfs"
 	"github.com/churnlog/churnlog/internal/core/storage/vfs/vfstest"
 )
 
@@ -17,7 +15,7 @@ func TestMarkerThatIsDeletedWhileTheNodeRunsIsWrittenAgain(t *testing.T) {
 	for _, restoresBackup := range []bool{false, true} {
 		node := startJoinedNode(t)
 		replica := node.addReplica(1)
-		require.NoError(t, node.fileSystem.RemoveAll(node.store.marker.path))
+		require.NoError(t, node.fileSystem.RemoveAll(node.store.marker.GetWrittenPath()))
 		node.syncWAL()
 		node.simulator.RunFor(2 * maintenanceInterval)
 		backup := node.fileSystem.Backup(dataDirectory)
@@ -48,28 +46,6 @@ func TestRuntimeDirectoryThatFailsItsCheckIsRefused(t *testing.T) {
 }
 
 // renameHookFS calls beforeRename within each Rename.
-type renameHookFS struct {
-	vfs.FS
-	beforeRename func()
-}
-
-func (f renameHookFS) Rename(oldPath, newPath string) error {
-	f.beforeRename()
-	return f.FS.Rename(oldPath, newPath)
-}
-
-// The loop advances the marker, so a wait for the rewrite would stop it for as long as that disk stalls.
-func TestMarkerAdvancesDuringItsRewrite(t *testing.T) {
-	node := startJoinedNode(t)
-	marker := node.store.marker
-	expected := marker.end + 1
-	marker.fileSystem = renameHookFS{node.fileSystem, func() { marker.advance(expected) }}
-	require.NoError(t, marker.rewrite())
-	content, err := vfs.ReadFile(node.fileSystem, marker.path)
-	require.NoError(t, err)
-	require.EqualValues(t, expected, binary.NativeEndian.Uint64(content[markerEndOffset:]))
-}
-
 func TestMarkerOnADiskIsWrittenOffTheLoopBeforeTheAcknowledgement(t *testing.T) {
 	node := newTestNode(t, 1, vfstest.New())
 	node.fileSystem.SetFault(func(operation vfstest.Operation, _ string) error {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/churnlog/churnlog/internal/core/raft"
+	"github.com/churnlog/churnlog/internal/core/storage/salvage"
 	"github.com/churnlog/churnlog/internal/core/storage/vfs"
 	"github.com/churnlog/churnlog/internal/core/storage/vfs/vfstest"
 )
@@ -124,7 +125,7 @@ func TestDamagedTruncationListMarksAllLogsAsTruncated(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			node := startNodeWithTruncatedLog(t)
-			require.NoError(t, damage(node.fileSystem, node.store.getTruncatedPath(), 10))
+			require.NoError(t, damage(node.fileSystem, truncatedCopyPath, 10))
 			for range 2 {
 				node.restartProcess()
 				require.True(t, node.store.replicas[1].MayBeTruncated(0))
@@ -152,7 +153,7 @@ func TestLogStaysTruncatedAfterTheDamagedWALIsRemoved(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			node := startNodeWithTruncatedLog(t)
 			if isUpgraded {
-				require.NoError(t, node.fileSystem.RemoveAll(dataDirectory+"/"+truncatedFileName))
+				require.NoError(t, node.fileSystem.RemoveAll(dataDirectory+"/"+salvage.TruncatedFileName))
 				node.restartProcess()
 			}
 			require.NoError(t, node.fileSystem.RemoveAll(damagedWALDirectory))
@@ -195,5 +196,5 @@ func TestSecondSalvageKeepsTheEntriesOfTheFirstDamagedWAL(t *testing.T) {
 	node.restartProcess()
 	node.store.DeleteDamagedWAL()
 	node.finishBackgroundWork()
-	require.NotContains(t, strings.Join(node.listPaths(dataDirectory), " "), damagedWALDirectoryName)
+	require.NotContains(t, strings.Join(node.listPaths(dataDirectory), " "), salvage.DirectoryName)
 }

@@ -10,8 +10,6 @@ import (
 
 	"github.com/churnlog/churnlog/internal/core/storage/vfs"
 	"github.com/churnlog/churnlog/internal/core/storage/vfs/vfstest"
-	"github.com/churnlog/churnlog/internal/platform/osfs"
-	"github.com/churnlog/churnlog/internal/platform/ossched"
 )
 
 // failWithoutSpace makes an operation fail as under a quota, which the usage does not show.
@@ -109,23 +107,6 @@ func TestCrashesOnADiskThatKeepsFillingKeepAcknowledgedState(t *testing.T) {
 	}
 }
 
-func TestReleasedReserveIsFreeAtOnceAlsoIfRemovalIsGradual(t *testing.T) {
-	fileSystem := osfs.NewPacedFS(osfs.DefaultMaxRemovedFileCount)
-	defer fileSystem.Close()
-	config := Config{FS: fileSystem, Scheduler: ossched.System{}, DataDirectory: t.TempDir(), WALFileBytes: 64 << 20}
-	reserve := reserveFile{config: &config}
-	reserve.allocate()
-	file, err := fileSystem.Open(config.getPath(reserveFileName))
-	require.NoError(t, err)
-	defer file.Close()
-
-	require.True(t, reserve.release())
-	sizeBytes, err := file.Size()
-	require.NoError(t, err)
-	require.Zero(t, sizeBytes)
-	require.False(t, reserve.release())
-}
-
 const reservePath = dataDirectory + "/" + reserveFileName
 
 func TestNewNodeStartsOnlyWithItsReserve(t *testing.T) {
@@ -149,7 +130,7 @@ func TestFilesOfMachinesLeaveTheReserveToTheView(t *testing.T) {
 		isSaved := false
 		node.store.SaveView(func() []byte { return []byte("view") }, func() { isSaved = true })
 		node.waitUntil(func() bool { return isSaved })
-		node.store.reclaimSpace() // as for a commit
+		node.store.ReclaimSpace() // as for a commit
 		_, err = file.WriteAt(make([]byte, testFileBytes), 0)
 		require.True(t, vfs.IsNoSpace(err), err)
 	}

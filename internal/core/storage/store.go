@@ -18,7 +18,10 @@ import (
 
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/base/sched"
-	"github.com/churnlog/churnlog/internal/core/storage/vfs"
+	"github.com/churnlog/churnlog/internal/core/storage/documents"
+	"github.com/churnlog/churnlog/internal/core/storage/marker"
+	"github.com/churnlog/churnlog/internal/core/storage/salvage"
+	"github.com/churnlog/churnlog/internal/core/storage/volume"
 	"github.com/churnlog/churnlog/internal/core/storage/wal"
 )
 
@@ -45,50 +48,34 @@ type Stats struct {
 	DiskLevel    DiskLevel
 }
 
-// Store is an open data directory.
+// Store is an open data directory. It has the logs of the replicas, and orders the steps of its other parts.
 type Store struct {
+	*documents.Documents
+	*volume.Volume
+
 	config  Config
 	lock    io.Closer
 	log     *wal.Log
-	marker  *marker
-	reserve reserveFile
+	marker  *marker.Marker
+	damaged *salvage.DamagedWALs
 	// documentQueue writes the identity and the view. It is separate from
 	// cleanupQueue, where one unlink can take seconds.
 	documentQueue sched.Queue
 	cleanupQueue  sched.Queue
 	markerQueue   sched.Queue // writes a marker that is not mapped
 
-	usage     atomic.Pointer[vfs.Usage]
 	hasFailed atomic.Bool
 	isStopped atomic.Bool
 	isClosed  atomic.Bool
 
 	copiesCheckpoints atomic.Bool
 
-	// These observe the operations outside the WAL. syncs has all that may take seconds on a healthy disk.
-	opens, reads, writes, saves, syncs operationTracker
-
-	identity        Identity
-	view            viewFile
-	space           spaceState
 	replicas        map[identity.ReplicaID]*Replica
 	commits         commitTracker
 	initialPosition DiskPosition
 	measuredEnd     wal.Position // commits.durableEnd at the last MeasureStall
 	checkpoints     *checkpointer
-	// requestedIdentity is the result of the last UpdateIdentity, or zero.
-	requestedIdentity Identity
-	// queuedIdentity is the same for documentQueue, which owns it.
-	queuedIdentity     Identity
-	hasCreatedIdentity bool
-	// markerNodeIDs lists the other nodes of the cluster that had a marker in the
-	// runtime directory when this node created its own.
-	markerNodeIDs            []identity.NodeID
-	truncated                truncatedLogs // nil without a damaged WAL
-	earlierWALNumbers        []int         // of the damaged WALs before the last one, ascending; constant after Open
-	hasDeletedDamagedWAL     bool
-	hasDeletedDamagedRecords bool
-	recordsShutdown          bool
+	recordsShutdown bool
 }
 
 // Flush hands everything that has been appended to the WAL writer. One sync covers
@@ -102,9 +89,6 @@ func (s *Store) Flush() {
 // bounds them by refusing new work.
 func (s *Store) GetQueuedBytes() int64 { return int64(s.log.GetEnd() - s.commits.durableEnd) }
 
-// GetUsage returns a recent usage of the data volume. It is safe for concurrent use.
-func (s *Store) GetUsage() vfs.Usage { return *s.usage.Load() }
-
 // GetStats returns the counters and gauges.
 func (s *Store) GetStats() Stats {
 	return Stats{
@@ -114,7 +98,7 @@ func (s *Store) GetStats() Stats {
 		CheckpointCount:        s.checkpoints.completedCount,
 		RunningCheckpointCount: s.checkpoints.runningCount,
 		ReplicaCount:           len(s.replicas),
-		DiskLevel:              s.space.level,
+		DiskLevel:              s.GetDiskLevel(),
 	}
 }
 
@@ -125,7 +109,7 @@ func (s *Store) Fail(err error) {
 	if s.hasFailed.Swap(true) {
 		return
 	}
-	err = errors.Join(err, s.marker.invalidate())
+	err = errors.Join(err, s.marker.Invalidate())
 	s.config.Loop.Post(func() { s.config.OnFailure(err) })
 }
 
@@ -153,11 +137,11 @@ func (s *Store) Close() error {
 	s.documentQueue.Close()
 	s.cleanupQueue.Close()
 	if s.recordsShutdown && err == nil {
-		if err = s.writeWithReserve(func() error { return s.marker.moveTo(s.config.getPath(shutdownFileName)) }); err != nil {
+		if err = s.WriteWithReserve(func() error { return s.marker.MoveTo(s.config.getPath(shutdownFileName)) }); err != nil {
 			err = fmt.Errorf("write the shutdown record: %w", err)
 		}
 	}
-	return errors.Join(err, s.marker.close(), s.lock.Close())
+	return errors.Join(err, s.marker.Close(), s.lock.Close())
 }
 
 // postToLoop runs task on the loop, unless the store has failed or closed by then.
@@ -192,9 +176,9 @@ func (s *Store) attemptCleanup(unlink func() error, attemptNumber int) {
 func (s *Store) scheduleMaintenance() {
 	s.documentQueue.PostAfter(sched.GetAlignedDelay(s.documentQueue.Now(), maintenanceInterval), func() {
 		// The last known usage stays in effect after an error.
-		_ = s.refreshUsage()
+		_ = s.RefreshUsage()
 		s.restoreMarker()
-		s.reserve.allocate()
+		_ = s.AllocateReserve() // the next interval repeats it
 		s.postToLoop(func() {
 			s.applyUsage()
 			s.checkpoints.resumeDeferred()
@@ -205,10 +189,8 @@ func (s *Store) scheduleMaintenance() {
 	})
 }
 
-func (s *Store) refreshUsage() error {
-	usage, err := s.config.FS.GetUsage(s.config.DataDirectory)
-	if err == nil {
-		s.usage.Store(&usage)
-	}
-	return err
+// applyUsage follows a measurement of the volume.
+func (s *Store) applyUsage() {
+	s.UpdateDiskLevel()
+	s.checkpoints.limitWALToFreeSpace()
 }

@@ -1,4 +1,5 @@
-package storage
+// Package marker proves that a WAL has every write that its node has acknowledged, and is no restored copy.
+package marker
 
 import (
 	"cmp"
@@ -41,16 +42,16 @@ const (
 	// markerSuffixFormat follows the ClusterID in the file name, and takes the NodeID.
 	markerSuffixFormat = "-%d.marker"
 
-	// unreachableEnd makes a marker prove nothing.
-	unreachableEnd wal.Position = math.MaxUint64
+	// UnreachableEnd makes a marker prove nothing.
+	UnreachableEnd wal.Position = math.MaxUint64
 )
 
-// errUnproven means that the WAL may lack writes that the node has acknowledged.
-var errUnproven = errors.New("the data directory may be outdated")
+// ErrUnproven means that the WAL may lack writes that the node has acknowledged.
+var ErrUnproven = errors.New("the data directory may be outdated")
 
-// marker records, outside the data directory, how far the WAL has been acknowledged.
+// Marker records, outside the data directory, how far the WAL has been acknowledged.
 // It is safe for concurrent use.
-type marker struct {
+type Marker struct {
 	fileSystem vfs.FS
 	directory  string
 	dataPath   string
@@ -58,51 +59,65 @@ type marker struct {
 
 	// mutex is held during I/O.
 	mutex     sync.Mutex
-	path      string   // set by verify and create
-	owner     []byte   // set by create
+	path      string   // set by Verify and Create
+	owner     []byte   // set by Create
 	file      vfs.File // replaces mapping if the marker is on a disk
 	isWritten bool
 	isInvalid bool
 
 	// endMutex is never held during a system call, because the event loop takes it. It follows mutex.
 	endMutex sync.Mutex
-	mapping  vfs.Mapping // nil until create
+	mapping  vfs.Mapping // nil until Create
 	hasFile  bool
 	end      wal.Position
+	// otherNodes are those of the cluster that had a marker in the directory at the last Create.
+	otherNodes []Node
+}
+
+// Node identifies the writer of a marker.
+type Node struct {
+	ClusterID identity.ClusterID
+	NodeID    identity.NodeID
+	LineageID identity.LineageID
+}
+
+// New returns the Marker of the process bootID, in directory, for the data directory at the absolute dataPath.
+func New(fileSystem vfs.FS, directory, dataPath string, bootID identity.BootID) *Marker {
+	return &Marker{fileSystem: fileSystem, directory: directory, dataPath: dataPath, bootID: bootID}
 }
 
 func getMarkerPath(directory string, clusterID identity.ClusterID, nodeID identity.NodeID) string {
 	return filepath.Join(directory, clusterID.String()+fmt.Sprintf(markerSuffixFormat, nodeID))
 }
 
-// verify checks history against the marker of the previous process. The error wraps
-// errUnproven if the proof fails.
-func (m *marker) verify(node Identity, history *wal.History) error {
+// Verify checks history against the marker of the previous process. The error wraps
+// ErrUnproven if the proof fails.
+func (m *Marker) Verify(node Node, history *wal.History) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.path = getMarkerPath(m.directory, node.ClusterID, node.NodeID)
 	owner, err := verifyMarkerFile(m.fileSystem, m.path, history)
 	if len(owner) > 0 && !slices.Equal(owner, m.encodeOwner(node)) {
-		return fmt.Errorf("%w: marker %q belongs to another path or lineage", errUnproven, m.path)
+		return fmt.Errorf("%w: marker %q belongs to another path or lineage", ErrUnproven, m.path)
 	}
 	return err
 }
 
-func (m *marker) encodeOwner(node Identity) []byte {
-	owner := binary.NativeEndian.AppendUint64(nil, uint64(node.GetLineageID()))
+func (m *Marker) encodeOwner(node Node) []byte {
+	owner := binary.NativeEndian.AppendUint64(nil, uint64(node.LineageID))
 	return binary.NativeEndian.AppendUint32(owner, codec.Checksum([]byte(m.dataPath)))
 }
 
 func verifyMarkerFile(fileSystem vfs.FS, path string, history *wal.History) (owner []byte, err error) {
 	content, err := vfs.ReadFile(fileSystem, path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%w: marker %q is missing, as after a reboot", errUnproven, path)
+		return nil, fmt.Errorf("%w: marker %q is missing, as after a reboot", ErrUnproven, path)
 	}
 	if err != nil && !vfs.IsUnreadable(err) {
 		return nil, err
 	}
 	if len(content) < markerBytes || binary.NativeEndian.Uint32(content) != computeMarkerChecksum(content) {
-		return nil, fmt.Errorf("%w: marker %q is damaged", errUnproven, path)
+		return nil, fmt.Errorf("%w: marker %q is damaged", ErrUnproven, path)
 	}
 	if err := vfs.CheckVersion(path, binary.NativeEndian.Uint32(content[markerVersionOffset:]), markerVersion); err != nil {
 		return nil, err
@@ -110,30 +125,29 @@ func verifyMarkerFile(fileSystem vfs.FS, path string, history *wal.History) (own
 	bootID := identity.BootID(binary.NativeEndian.Uint64(content[markerBootIDOffset:]))
 	end := wal.Position(binary.NativeEndian.Uint64(content[markerEndOffset:]))
 	if !history.Reaches(bootID, end) {
-		return nil, fmt.Errorf("%w: the WAL does not end with boot %016x at or after position %d", errUnproven, bootID, end)
+		return nil, fmt.Errorf("%w: the WAL does not end with boot %016x at or after position %d", ErrUnproven, bootID, end)
 	}
 	history.RecordSync(bootID, end)
 	return content[markerBytes:], nil
 }
 
-// create atomically replaces the node's marker with one for this process. It returns
-// the other nodes of the cluster that have a marker in the directory. initialEnd is the
-// end of the WAL, or unreachableEnd if that can advance during the call.
-func (m *marker) create(node Identity, initialEnd wal.Position) ([]identity.NodeID, error) {
+// Create atomically replaces the node's marker with one for this process. initialEnd is the
+// end of the WAL, or UnreachableEnd if that can Advance during the call.
+func (m *Marker) Create(node Node, initialEnd wal.Position) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.isInvalid {
-		return nil, errors.New("create marker: an earlier write has failed")
+		return errors.New("create marker: an earlier write has failed")
 	}
 	m.path, m.owner = getMarkerPath(m.directory, node.ClusterID, node.NodeID), m.encodeOwner(node)
 	if err := m.writeFile(initialEnd); err != nil {
-		return nil, fmt.Errorf("create marker: %w", err)
+		return fmt.Errorf("create marker: %w", err)
 	}
-	return m.listOtherNodes(node)
+	return m.findOtherNodes(node)
 }
 
-// getWrittenPath returns the path of a marker that this process keeps current, or "".
-func (m *marker) getWrittenPath() string {
+// GetWrittenPath returns the path of a marker that this process keeps current, or "".
+func (m *Marker) GetWrittenPath() string {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if !m.isWritten || m.isInvalid {
@@ -142,21 +156,21 @@ func (m *marker) getWrittenPath() string {
 	return m.path
 }
 
-// rewrite repeats create. After a failure it leaves no file, which advance would not update.
-func (m *marker) rewrite() error {
+// Rewrite repeats Create. After a failure it leaves no file, which Advance would not update.
+func (m *Marker) Rewrite() error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.isInvalid {
 		return nil
 	}
-	if err := m.writeFile(unreachableEnd); err != nil {
+	if err := m.writeFile(UnreachableEnd); err != nil {
 		return errors.Join(err, m.fileSystem.RemoveAll(m.path))
 	}
 	return nil
 }
 
 // writeFile leaves initialEnd in the file until it is mapped.
-func (m *marker) writeFile(initialEnd wal.Position) error {
+func (m *Marker) writeFile(initialEnd wal.Position) error {
 	m.isWritten = true
 	if err := errors.Join(m.replaceTarget(nil, nil), vfs.ReplaceFile(m.fileSystem, m.path, m.encodeContent(initialEnd))); err != nil {
 		return err
@@ -172,10 +186,10 @@ func (m *marker) writeFile(initialEnd wal.Position) error {
 	return errors.Join(m.replaceTarget(mapping, file), m.writeEndLocked())
 }
 
-// moveTo replaces the marker with a copy at path. The deletion is durable first, because
+// MoveTo replaces the marker with a copy at path. The deletion is durable first, because
 // a process that resumed without a recovery would make the copy false and never revoke it.
 // The WAL must be closed.
-func (m *marker) moveTo(path string) error {
+func (m *Marker) MoveTo(path string) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.isInvalid {
@@ -190,7 +204,7 @@ func (m *marker) moveTo(path string) error {
 	return writeShutdownRecord(m.fileSystem, path, m.encodeContent(m.end))
 }
 
-func (m *marker) encodeContent(end wal.Position) []byte {
+func (m *Marker) encodeContent(end wal.Position) []byte {
 	content := make([]byte, markerBytes)
 	binary.NativeEndian.PutUint32(content[markerVersionOffset:], markerVersion)
 	binary.NativeEndian.PutUint64(content[markerBootIDOffset:], uint64(m.bootID))
@@ -203,21 +217,38 @@ func computeMarkerChecksum(content []byte) uint32 {
 	return codec.Checksum(content[markerVersionOffset:markerEndOffset])
 }
 
-func (m *marker) listOtherNodes(node Identity) ([]identity.NodeID, error) {
+func (m *Marker) findOtherNodes(node Node) error {
 	names, err := m.fileSystem.List(m.directory)
-	var nodeIDs []identity.NodeID
+	var others []Node
 	for _, name := range names {
-		var nodeID identity.NodeID
-		if _, err := fmt.Sscanf(name, node.ClusterID.String()+markerSuffixFormat, &nodeID); err == nil && nodeID != node.NodeID {
-			nodeIDs = append(nodeIDs, nodeID)
+		other := Node{ClusterID: node.ClusterID}
+		if _, err := fmt.Sscanf(name, node.ClusterID.String()+markerSuffixFormat, &other.NodeID); err == nil && other.NodeID != node.NodeID {
+			others = append(others, other)
 		}
 	}
-	return nodeIDs, err
+	m.endMutex.Lock()
+	defer m.endMutex.Unlock()
+	m.otherNodes = others
+	return err
 }
 
-// advance must run after the WAL is synced up to end and before that is acknowledged.
-// So must writeEnd, unless isStored.
-func (m *marker) advance(end wal.Position) (isStored bool) {
+// TakeRetiredPaths returns, once each, the markers that retired nodes have left in the directory. It does not block.
+func (m *Marker) TakeRetiredPaths(isRetired func(identity.NodeID) bool) (paths []string) {
+	m.endMutex.Lock()
+	defer m.endMutex.Unlock()
+	m.otherNodes = slices.DeleteFunc(m.otherNodes, func(other Node) bool {
+		if !isRetired(other.NodeID) {
+			return false
+		}
+		paths = append(paths, getMarkerPath(m.directory, other.ClusterID, other.NodeID))
+		return true
+	})
+	return paths
+}
+
+// Advance must run after the WAL is synced up to end and before that is acknowledged.
+// So must WriteEnd, unless isStored.
+func (m *Marker) Advance(end wal.Position) (isStored bool) {
 	m.endMutex.Lock()
 	defer m.endMutex.Unlock()
 	m.end = end
@@ -227,14 +258,14 @@ func (m *marker) advance(end wal.Position) (isStored bool) {
 	return !m.hasFile
 }
 
-// writeEnd blocks until a marker on a disk has the argument of the last advance.
-func (m *marker) writeEnd() error {
+// WriteEnd blocks until a marker on a disk has the argument of the last Advance.
+func (m *Marker) WriteEnd() error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return m.writeEndLocked()
 }
 
-func (m *marker) writeEndLocked() error {
+func (m *Marker) writeEndLocked() error {
 	if m.file == nil {
 		return nil
 	}
@@ -245,22 +276,23 @@ func (m *marker) writeEndLocked() error {
 	return err
 }
 
-// invalidate deletes the marker, and keeps this process from creating another.
-func (m *marker) invalidate() error {
+// Invalidate deletes the marker, and keeps this process from creating another.
+func (m *Marker) Invalidate() error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.isInvalid = true
 	return m.fileSystem.RemoveAll(m.path)
 }
 
-func (m *marker) close() error {
+// Close leaves the file for the next process.
+func (m *Marker) Close() error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return m.replaceTarget(nil, nil)
 }
 
 // replaceTarget requires mutex. It stores the end in mapping, and closes the previous mapping or file. Both may be nil.
-func (m *marker) replaceTarget(mapping vfs.Mapping, file vfs.File) error {
+func (m *Marker) replaceTarget(mapping vfs.Mapping, file vfs.File) error {
 	m.endMutex.Lock()
 	previous := cmp.Or[io.Closer](m.mapping, m.file)
 	if m.mapping, m.file, m.hasFile = mapping, file, file != nil; mapping != nil {
@@ -271,20 +303,4 @@ func (m *marker) replaceTarget(mapping vfs.Mapping, file vfs.File) error {
 		return nil
 	}
 	return previous.Close()
-}
-
-// DeleteRetiredMarkers unlinks the markers that retired nodes, such as this node's
-// earlier incarnations, have left in the runtime directory.
-func (s *Store) DeleteRetiredMarkers(isRetired func(identity.NodeID) bool) {
-	s.markerNodeIDs = slices.DeleteFunc(s.markerNodeIDs, func(nodeID identity.NodeID) bool {
-		if !isRetired(nodeID) {
-			return false
-		}
-		path := getMarkerPath(s.config.RuntimeDirectory, s.identity.ClusterID, nodeID)
-		s.runCleanup(func() error {
-			// A kill during create leaves the temporary file, which no later NodeID reuses.
-			return errors.Join(s.config.FS.RemoveAll(path), s.config.FS.RemoveAll(path+vfs.TemporarySuffix))
-		})
-		return true
-	})
 }

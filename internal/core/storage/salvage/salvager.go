@@ -1,4 +1,4 @@
-package storage
+package salvage
 
 import (
 	"maps"
@@ -7,6 +7,7 @@ import (
 	"github.com/churnlog/churnlog/internal/base/codec"
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/raft"
+	"github.com/churnlog/churnlog/internal/core/storage/replicalog"
 	"github.com/churnlog/churnlog/internal/core/storage/wal"
 )
 
@@ -14,9 +15,9 @@ import (
 // a prefix of one that the replica has had. The result resembles a restored backup.
 type salvager struct {
 	// connected has the states that reflect all records so far.
-	connected replayer
+	connected replicalog.States
 	// interrupted has the complete states after which records may be missing.
-	interrupted replayer
+	interrupted replicalog.States
 	// lastIndexes has the end of each log according to the intact records.
 	lastIndexes map[identity.ReplicaID]raft.Index
 	// entryGapCount counts the unreleased gaps that may have held entries.
@@ -24,12 +25,12 @@ type salvager struct {
 	// coveredGapCounts has the entryGapCount at which each state was last connected.
 	coveredGapCounts map[identity.ReplicaID]int
 	// checkpointCopies may each replace a record that is missing.
-	checkpointCopies []record
+	checkpointCopies []replicalog.Record
 }
 
-func newSalvager(checkpointCopies []record) *salvager {
+func newSalvager(checkpointCopies []replicalog.Record) *salvager {
 	s := &salvager{
-		connected: replayer{}, interrupted: replayer{},
+		connected: replicalog.States{}, interrupted: replicalog.States{},
 		lastIndexes: map[identity.ReplicaID]raft.Index{}, coveredGapCounts: map[identity.ReplicaID]int{},
 		checkpointCopies: checkpointCopies,
 	}
@@ -39,7 +40,7 @@ func newSalvager(checkpointCopies []record) *salvager {
 
 // applyRecords implements wal.Visitor.
 func (s *salvager) applyRecords(start wal.Position, records []byte) error {
-	if visitRecords(start, records, s.applyRecord) != nil {
+	if replicalog.VisitRecords(start, records, s.applyRecord) != nil {
 		s.skipGap(wal.Gap{})
 	}
 	return nil
@@ -47,17 +48,17 @@ func (s *salvager) applyRecords(start wal.Position, records []byte) error {
 
 func (s *salvager) skipGap(gap wal.Gap) {
 	for _, r := range s.checkpointCopies {
-		state, position := s.connected[r.replicaID], r.write.Checkpoint.Position
-		if state != nil && (state.baseIndex == position.Index && !state.isComplete() || state.baseIndex < position.Index && state.hasPosition(position)) {
-			state.applyCheckpoint(&r)
+		state, position := s.connected[r.ReplicaID], r.Write.Checkpoint.Position
+		if state != nil && (state.BaseIndex == position.Index && !state.IsComplete() || state.BaseIndex < position.Index && state.HasPosition(position)) {
+			state.ApplyCheckpoint(&r)
 		}
 	}
-	for id, state := range s.connected.listComplete() {
+	for id, state := range s.connected.ListComplete() {
 		s.interrupted[id], s.coveredGapCounts[id] = state, s.entryGapCount
 	}
 	clear(s.connected)
 	for _, r := range s.checkpointCopies {
-		if state := s.interrupted[r.replicaID]; state == nil || state.baseIndex < r.write.Checkpoint.Position.Index {
+		if state := s.interrupted[r.ReplicaID]; state == nil || state.BaseIndex < r.Write.Checkpoint.Position.Index {
 			s.applyDisconnectedCheckpoint(&r)
 		}
 	}
@@ -69,14 +70,14 @@ func (s *salvager) skipGap(gap wal.Gap) {
 // mayHaveEntries relies on damage not turning entries into well-formed records of the same total size.
 func mayHaveEntries(damagedRecords []byte) bool {
 	hasEntries := len(damagedRecords) == 0
-	err := visitRecords(0, damagedRecords, func(_ wal.Position, r *record) {
-		hasEntries = hasEntries || len(r.write.Entries) > 0 || r.write.DiscardsLog
+	err := replicalog.VisitRecords(0, damagedRecords, func(_ wal.Position, r *replicalog.Record) {
+		hasEntries = hasEntries || len(r.Write.Entries) > 0 || r.Write.DiscardsLog
 	})
 	return hasEntries || err != nil
 }
 
-func (s *salvager) applyRecord(position wal.Position, r *record) {
-	id, write := r.replicaID, &r.write
+func (s *salvager) applyRecord(position wal.Position, r *replicalog.Record) {
+	id, write := r.ReplicaID, &r.Write
 	if count := len(write.Entries); count > 0 {
 		s.lastIndexes[id] = write.Entries[count-1].Index
 	} else if write.Checkpoint != nil {
@@ -84,44 +85,32 @@ func (s *salvager) applyRecord(position wal.Position, r *record) {
 	}
 	if s.connected[id] == nil {
 		switch state := s.interrupted[id]; {
-		case state != nil && state.isContinuedBy(r):
+		case state != nil && isContinuedBy(state, r):
 			s.connected[id] = state
-		case r.kind != recordBase && write.Checkpoint != nil && (state == nil || write.Checkpoint.Position.Index >= state.baseIndex):
+		case r.Kind != replicalog.KindBase && write.Checkpoint != nil && (state == nil || write.Checkpoint.Position.Index >= state.BaseIndex):
 			s.applyDisconnectedCheckpoint(r)
 		}
 	}
-	s.connected.applyRecord(position, r)
+	s.connected.ApplyRecord(position, r)
 }
 
-func (s *salvager) applyDisconnectedCheckpoint(r *record) {
-	state := s.interrupted[r.replicaID]
-	if state == nil || !state.hasPosition(r.write.Checkpoint.Position) {
-		state = &replayedState{}
+func (s *salvager) applyDisconnectedCheckpoint(r *replicalog.Record) {
+	state := s.interrupted[r.ReplicaID]
+	if state == nil || !state.HasPosition(r.Write.Checkpoint.Position) {
+		state = &replicalog.State{}
 	}
-	state.applyCheckpoint(r)
-	s.interrupted[r.replicaID] = state
+	state.ApplyCheckpoint(r)
+	s.interrupted[r.ReplicaID] = state
 }
 
 // isContinuedBy reports whether r replaces all of the log that is not known to equal its
 // writer's. Two logs are equal up to an index if they share it, or the next one, in one term.
-func (s *replayedState) isContinuedBy(r *record) bool {
-	if r.kind == recordBase {
-		return s.hasPosition(r.write.Checkpoint.Position)
+func isContinuedBy(s *replicalog.State, r *replicalog.Record) bool {
+	if r.Kind == replicalog.KindBase {
+		return s.HasPosition(r.Write.Checkpoint.Position)
 	}
-	entries := r.write.Entries
-	return r.write.Checkpoint == nil && len(entries) > 0 && s.hasPosition(raft.Position{Index: entries[0].Index - 1, Term: entries[0].Term})
-}
-
-func (s *replayedState) hasPosition(position raft.Position) bool {
-	return s.hasIndex(position.Index) && s.getTerm(position.Index) == position.Term
-}
-
-// getTerm requires hasIndex and isComplete.
-func (s *replayedState) getTerm(index raft.Index) raft.Term {
-	if index == s.baseIndex {
-		return s.Checkpoint.Position.Term
-	}
-	return s.Entries[index-s.baseIndex-1].Term
+	entries := r.Write.Entries
+	return r.Write.Checkpoint == nil && len(entries) > 0 && s.HasPosition(raft.Position{Index: entries[0].Index - 1, Term: entries[0].Term})
 }
 
 // encodeStates returns the records of a new WAL, and the replicas whose logs may have been longer.
@@ -131,24 +120,18 @@ func (s *salvager) encodeStates() (records []byte, truncated truncatedLogs) {
 	var buffer codec.Gather
 	for _, id := range slices.Sorted(maps.Keys(s.interrupted)) {
 		state := s.interrupted[id]
-		if state.baseIndex == 0 {
+		if state.BaseIndex == 0 {
 			continue
 		}
-		lastIndex := state.baseIndex + raft.Index(len(state.Entries))
-		if lastTerm := state.getTerm(lastIndex); state.HardState.Term < lastTerm {
+		lastIndex := state.BaseIndex + raft.Index(len(state.Entries))
+		if lastTerm := state.GetTerm(lastIndex); state.HardState.Term < lastTerm {
 			state.HardState = raft.HardState{Term: lastTerm}
 		}
 		if lastIndex != s.lastIndexes[id] || s.coveredGapCounts[id] < s.entryGapCount {
 			truncated[id] = state.HardState.Term.GetGeneration()
 		}
 		state.HardState.IsRecovering, state.HardState.ShutdownPosition = true, raft.Position{}
-		state.appendRecords(&buffer, id)
+		state.AppendRecords(&buffer, id)
 	}
 	return slices.Concat(buffer.TakeBuffers()...), truncated
-}
-
-// appendRecords encodes the records whose replay results in s.
-func (s *replayedState) appendRecords(buffer *codec.Gather, id identity.ReplicaID) {
-	appendRecord(buffer, newBaseRecord(id, &s.State))
-	appendRecord(buffer, newCheckpointRecord(id, &s.Checkpoint, s.machineState))
 }

@@ -1,4 +1,4 @@
-package storage
+package salvage
 
 import (
 	"errors"
@@ -9,6 +9,7 @@ import (
 	"github.com/churnlog/churnlog/internal/base/codec"
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/raft"
+	"github.com/churnlog/churnlog/internal/core/storage/replicalog"
 	"github.com/churnlog/churnlog/internal/core/storage/vfs"
 	"github.com/churnlog/churnlog/internal/core/storage/wal"
 )
@@ -55,37 +56,30 @@ func (p plannedLog) findTerm(index raft.Index) (raft.Term, bool) {
 	return 0, false
 }
 
-func (s *Store) getMovePlanPath() string {
-	return filepath.Join(s.config.getPath(damagedWALDirectoryName), movePlanFileName)
+func (d *DamagedWALs) getMovePlanPath() string {
+	return filepath.Join(d.config.getPath(DirectoryName), movePlanFileName)
 }
 
-// prefersSalvageMove reports whether a copy of copyBytes would take more than half of the free space,
-// which the recovery needs too, and more than the one WAL file that a move takes.
-func (s *Store) prefersSalvageMove(copyBytes int64) bool {
-	usage := s.GetUsage()
-	return usage.TotalBytes > 0 && copyBytes > max(usage.AvailableBytes/2, s.config.WALFileBytes)
-}
-
-// planSalvageMove makes the next Open move salvagedRecords.
-func (s *Store) planSalvageMove(salvagedRecords []byte) error {
-	states, fileSystem, directory := replayer{}, s.config.FS, s.config.getPath(salvagedWALDirectoryName)
+// PlanMove makes the next FinishMove move salvagedRecords.
+func (d *DamagedWALs) PlanMove(salvagedRecords []byte) error {
+	states, fileSystem, directory := replicalog.States{}, d.config.FS, d.config.getPath(salvagedWALDirectoryName)
 	if err := errors.Join(
-		states.applyRecords(0, salvagedRecords),
-		fileSystem.RemoveAll(s.getMovePlanPath()),
-		fileSystem.RemoveAll(s.config.getPath(walDirectoryName)),
+		states.ApplyRecords(0, salvagedRecords),
+		fileSystem.RemoveAll(d.getMovePlanPath()),
+		fileSystem.RemoveAll(d.config.WALDirectory),
 		fileSystem.RemoveAll(directory),
 	); err != nil {
 		return err
 	}
 	plan := movePlan{
-		Label: wal.FileLabel{BootID: identity.NewBootID(s.config.Random), Salt: s.config.Random.Uint64()},
+		Label: wal.FileLabel{BootID: identity.NewBootID(d.config.Random), Salt: d.config.Random.Uint64()},
 		Logs:  map[identity.ReplicaID]plannedLog{},
 	}
 	var buffer codec.Gather
-	for id, state := range states.listComplete() {
+	for id, state := range states.ListComplete() {
 		plan.Logs[id] = newPlannedLog(&state.State)
-		state.Entries, state.CommitIndex = nil, state.baseIndex
-		state.appendRecords(&buffer, id)
+		state.Entries, state.CommitIndex = nil, state.BaseIndex
+		state.AppendRecords(&buffer, id)
 	}
 	if err := vfs.CreateDirectory(fileSystem, directory); err != nil {
 		return err
@@ -93,7 +87,7 @@ func (s *Store) planSalvageMove(salvagedRecords []byte) error {
 	if err := wal.AppendFile(fileSystem, directory, &wal.History{}, plan.Label, slices.Concat(buffer.TakeBuffers()...)); err != nil {
 		return err
 	}
-	return vfs.WriteDocument(fileSystem, s.getMovePlanPath(), movePlanVersion, plan)
+	return vfs.WriteDocument(fileSystem, d.getMovePlanPath(), movePlanVersion, plan)
 }
 
 // salvageMove is one attempt to execute a movePlan.
@@ -104,40 +98,40 @@ type salvageMove struct {
 	moved, unsalvaged codec.Gather // from the current damaged file
 }
 
-// finishSalvageMove replaces the empty WAL with the result of the stored movePlan, if there is one.
-func (s *Store) finishSalvageMove() (hasMoved bool, err error) {
-	directory, states := s.config.getPath(salvagedWALDirectoryName), replayer{}
-	if err := s.quarantineUnusableFiles(directory); err != nil && !errors.Is(err, fs.ErrNotExist) {
+// FinishMove replaces the empty WAL with the result of the stored movePlan, if there is one.
+func (d *DamagedWALs) FinishMove() (hasMoved bool, err error) {
+	directory, states := d.config.getPath(salvagedWALDirectoryName), replicalog.States{}
+	if err := d.quarantineUnusableFiles(directory); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return false, err
 	}
-	history, err := wal.Replay(s.config.FS, directory, states.applyRecords)
+	history, err := wal.Replay(d.config.FS, directory, states.ApplyRecords)
 	if err != nil || history.GetEnd() == 0 {
 		return false, err
 	}
-	plan, err := vfs.ReadDocument[movePlan](s.config.FS, s.getMovePlanPath(), movePlanVersion)
+	plan, err := vfs.ReadDocument[movePlan](d.config.FS, d.getMovePlanPath(), movePlanVersion)
 	if errors.Is(err, fs.ErrNotExist) {
-		return false, s.config.FS.RemoveAll(directory) // no damaged file has been deleted for it
+		return false, d.config.FS.RemoveAll(directory) // no damaged file has been deleted for it
 	}
 	if err == nil {
-		err = s.moveEntries(plan, history, states)
+		err = d.moveEntries(plan, history, states)
 	} else if errors.Is(err, codec.ErrCorruption) || vfs.IsUnreadable(err) {
-		s.config.Logger.Error("the plan of the salvage is damaged: every replica keeps only the entries that have been moved", "error", err)
-		err = s.markLogsTruncated(states, func(identity.ReplicaID) bool { return true })
+		d.config.Logger.Error("the plan of the salvage is damaged: every replica keeps only the entries that have been moved", "error", err)
+		err = d.markLogsTruncated(states, func(identity.ReplicaID) bool { return true })
 	}
 	if err == nil {
-		err = s.replaceEmptyWAL(directory)
+		err = d.replaceEmptyWAL(directory)
 	}
 	return err == nil, err
 }
 
 // quarantineUnusableFiles makes the new WAL in directory end before its first damaged file.
-func (s *Store) quarantineUnusableFiles(directory string) error {
-	fileSystem, damagedDirectory := s.config.FS, s.config.getPath(damagedWALDirectoryName)
+func (d *DamagedWALs) quarantineUnusableFiles(directory string) error {
+	fileSystem, damagedDirectory := d.config.FS, d.config.getPath(DirectoryName)
 	names, err := wal.ListUnusableFiles(fileSystem, directory)
 	if len(names) == 0 {
 		return err
 	}
-	s.config.Logger.Error("the salvaged WAL is damaged too", "path", filepath.Join(directory, names[0]))
+	d.config.Logger.Error("the salvaged WAL is damaged too", "path", filepath.Join(directory, names[0]))
 	if err := vfs.CreateDirectory(fileSystem, damagedDirectory); err != nil {
 		return err
 	}
@@ -150,13 +144,13 @@ func (s *Store) quarantineUnusableFiles(directory string) error {
 }
 
 // moveEntries continues the new WAL, whose replay has resulted in history and states.
-func (s *Store) moveEntries(plan movePlan, history *wal.History, states replayer) error {
-	fileSystem, directory := s.config.FS, s.config.getPath(salvagedWALDirectoryName)
+func (d *DamagedWALs) moveEntries(plan movePlan, history *wal.History, states replicalog.States) error {
+	fileSystem, directory := d.config.FS, d.config.getPath(salvagedWALDirectoryName)
 	move := salvageMove{movePlan: plan, lastIndexes: map[identity.ReplicaID]raft.Index{}}
 	for id, state := range states {
-		move.lastIndexes[id] = state.baseIndex + raft.Index(len(state.Entries))
+		move.lastIndexes[id] = state.BaseIndex + raft.Index(len(state.Entries))
 	}
-	s.config.Logger.Warn("the disk has no space for a copy of the damaged WAL: moving its entries one file at a time")
+	d.config.Logger.Warn("the disk has no space for a copy of the damaged WAL: moving its entries one file at a time")
 	// A kill may have preceded the sync of the last name.
 	if err := fileSystem.SyncDirectory(directory); err != nil {
 		return err
@@ -172,61 +166,61 @@ func (s *Store) moveEntries(plan movePlan, history *wal.History, states replayer
 		}
 		return wal.AppendFile(fileSystem, directory, history, move.Label, slices.Concat(move.moved.TakeBuffers()...))
 	}
-	for _, number := range s.earlierWALNumbers {
-		if err := wal.ConsumeFiles(fileSystem, s.getEarlierWALPath(number), move.selectEntries, commitFile); err != nil {
+	for _, number := range d.earlierWALNumbers {
+		if err := wal.ConsumeFiles(fileSystem, d.getEarlierWALPath(number), move.selectEntries, commitFile); err != nil {
 			return err
 		}
 	}
-	if err := wal.ConsumeFiles(fileSystem, s.config.getPath(damagedWALDirectoryName), move.selectEntries, commitFile); err != nil {
+	if err := wal.ConsumeFiles(fileSystem, d.config.getPath(DirectoryName), move.selectEntries, commitFile); err != nil {
 		return err
 	}
 	// Further damage may have destroyed entries since the salvage.
-	return s.markLogsTruncated(states, func(id identity.ReplicaID) bool {
+	return d.markLogsTruncated(states, func(id identity.ReplicaID) bool {
 		_, isMissing := move.Logs[id].findTerm(move.lastIndexes[id] + 1)
 		return isMissing
 	})
 }
 
-func (s *Store) markLogsTruncated(states replayer, isTruncated func(identity.ReplicaID) bool) error {
+func (d *DamagedWALs) markLogsTruncated(states replicalog.States, isTruncated func(identity.ReplicaID) bool) error {
 	truncated := truncatedLogs{}
 	for id, state := range states {
 		if isTruncated(id) {
 			truncated[id] = state.HardState.Term.GetGeneration()
 		}
 	}
-	return s.addTruncatedLogs(truncated)
+	return d.addTruncatedLogs(truncated)
 }
 
-func (s *Store) replaceEmptyWAL(directory string) error {
-	if err := s.config.FS.RemoveAll(s.config.getPath(walDirectoryName)); err != nil {
+func (d *DamagedWALs) replaceEmptyWAL(directory string) error {
+	if err := d.config.FS.RemoveAll(d.config.WALDirectory); err != nil {
 		return err
 	}
-	if err := s.config.FS.Rename(directory, s.config.getPath(walDirectoryName)); err != nil {
+	if err := d.config.FS.Rename(directory, d.config.WALDirectory); err != nil {
 		return err
 	}
-	return s.config.FS.SyncDirectory(s.config.DataDirectory)
+	return d.config.FS.SyncDirectory(d.config.DataDirectory)
 }
 
 // selectEntries implements wal.Visitor. The damaged WAL has the entries of each planned log in order.
 func (m *salvageMove) selectEntries(start wal.Position, records []byte) error {
 	// The salvage has also ignored the rest of a frame after a malformed record.
-	_ = visitRecords(start, copyBytes(records), func(_ wal.Position, r *record) {
-		planned, isSalvaged := m.Logs[r.replicaID], true
+	_ = replicalog.VisitRecords(start, replicalog.CopyBytes(records), func(_ wal.Position, r *replicalog.Record) {
+		planned, isSalvaged := m.Logs[r.ReplicaID], true
 		var selected []raft.Entry
-		for _, entry := range r.write.Entries {
+		for _, entry := range r.Write.Entries {
 			term, isPlanned := planned.findTerm(entry.Index)
-			if isPlanned && entry.Term == term && entry.Index == m.lastIndexes[r.replicaID]+1 {
-				selected, m.lastIndexes[r.replicaID] = append(selected, entry), entry.Index
+			if isPlanned && entry.Term == term && entry.Index == m.lastIndexes[r.ReplicaID]+1 {
+				selected, m.lastIndexes[r.ReplicaID] = append(selected, entry), entry.Index
 			}
 			// A planned entry that follows a missing one is not salvaged. One of another term is obsolete.
-			isSalvaged = isPlanned && (entry.Index <= m.lastIndexes[r.replicaID] || entry.Term != term)
+			isSalvaged = isPlanned && (entry.Index <= m.lastIndexes[r.ReplicaID] || entry.Term != term)
 		}
 		if len(selected) > 0 {
-			write := raft.Write{Entries: selected, CommitIndex: min(planned.CommitIndex, m.lastIndexes[r.replicaID])}
-			appendRecord(&m.moved, &record{kind: recordWrite, replicaID: r.replicaID, write: write})
+			write := raft.Write{Entries: selected, CommitIndex: min(planned.CommitIndex, m.lastIndexes[r.ReplicaID])}
+			replicalog.AppendRecord(&m.moved, &replicalog.Record{Kind: replicalog.KindWrite, ReplicaID: r.ReplicaID, Write: write})
 		}
 		if !isSalvaged {
-			appendRecord(&m.unsalvaged, r)
+			replicalog.AppendRecord(&m.unsalvaged, r)
 		}
 	})
 	return nil

@@ -1,11 +1,10 @@
-package storage
+package documents
 
 import (
 	"errors"
 	"fmt"
 
 	"github.com/churnlog/churnlog/internal/base/identity"
-	"github.com/churnlog/churnlog/internal/core/storage/wal"
 )
 
 // ErrRefusedCopy marks a data directory whose node runs, or has run, on another copy of it.
@@ -26,17 +25,6 @@ type Lineage struct {
 	JoinChecksum uint32 `cbor:"5,keyasint,omitempty"`
 }
 
-// DiskPosition identifies the state of the data directory in which a process has started.
-type DiskPosition struct {
-	// WALEnd never decreases from one process to the next, unless the disk is restored or damaged.
-	WALEnd wal.Position
-	// PreviousBootID is the process that had written last.
-	PreviousBootID identity.BootID
-}
-
-// GetInitialPosition returns the DiskPosition of this process.
-func (s *Store) GetInitialPosition() DiskPosition { return s.initialPosition }
-
 // GetLineageID returns the ID of the current lineage, which is never zero.
 func (i Identity) GetLineageID() identity.LineageID {
 	if i.Lineage.ID == 0 {
@@ -53,11 +41,11 @@ func (i Identity) CheckNotRefused() error {
 	return fmt.Errorf("%w: %s; run `churnlog fork` to turn copies into a separate cluster, or %s", ErrRefusedCopy, i.Refusal, rejoinAdvice)
 }
 
-// startLineage must precede the marker of a process that has no proof.
-func (s *Store) startLineage() error {
-	if s.hasCreatedIdentity {
+// StartLineage must precede the marker of a process that has no proof.
+func (d *Documents) StartLineage() error {
+	if d.hasCreatedIdentity {
 		return nil
 	}
-	s.identity.Lineage.ID, s.identity.Lineage.IsPending = identity.NewLineageID(s.config.Random), true
-	return s.writeIdentity(s.identity)
+	d.identity.Lineage.ID, d.identity.Lineage.IsPending = identity.NewLineageID(d.config.Random), true
+	return d.writeIdentity(d.identity)
 }

@@ -1,4 +1,4 @@
-package storage
+package marker
 
 import (
 	"encoding/binary"
@@ -28,18 +28,11 @@ func writeShutdownRecord(fileSystem vfs.FS, path string, markerContent []byte) e
 	return errors.Join(file.Close(), vfs.ReplaceFile(fileSystem, path, markerContent))
 }
 
-// verifyShutdownRecord returns an error that wraps errUnproven unless path is the original record of history.
-func verifyShutdownRecord(fileSystem vfs.FS, path string, history *wal.History) error {
+// VerifyShutdownRecord returns an error that wraps ErrUnproven unless path is the original record of history.
+func VerifyShutdownRecord(fileSystem vfs.FS, path string, history *wal.History) error {
 	suffix, err := verifyMarkerFile(fileSystem, path, history)
 	if len(suffix) == markerOwnerBytes+birthTimeBytes && int64(binary.NativeEndian.Uint64(suffix[markerOwnerBytes:])) != vfs.GetBirthTime(fileSystem, path) {
-		return fmt.Errorf("%w: shutdown record %q is a copy", errUnproven, path)
+		return fmt.Errorf("%w: shutdown record %q is a copy", ErrUnproven, path)
 	}
 	return err
-}
-
-// deleteShutdownRecord follows the first write to the WAL. A restore that overwrites files would otherwise keep the birth time.
-func (s *Store) deleteShutdownRecord() {
-	if path := s.config.getPath(shutdownFileName); vfs.GetBirthTime(s.config.FS, path) != 0 {
-		s.runCleanup(func() error { return s.config.FS.RemoveAll(path) })
-	}
 }

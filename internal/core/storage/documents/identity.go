@@ -1,4 +1,4 @@
-package storage
+package documents
 
 import (
 	"cmp"
@@ -16,7 +16,7 @@ import (
 // directory layout and of the WAL's records.
 const identityVersion = 1
 
-// Errors of Open that need an operator.
+// Errors of LoadIdentity and CheckDirectoryContent that need an operator.
 var (
 	ErrIdentityMissing    = errors.New("the directory has content but no identity file")
 	ErrIdentityUnreadable = errors.New("the identity file is unreadable")
@@ -50,45 +50,47 @@ type Identity struct {
 }
 
 // GetIdentity returns the durable identity.
-func (s *Store) GetIdentity() Identity { return s.identity }
+func (d *Documents) GetIdentity() Identity { return d.identity }
 
 // SaveIdentity records the result of a join. It calls done once the identity is
 // durable and the marker exists.
-func (s *Store) SaveIdentity(clusterID identity.ClusterID, nodeID identity.NodeID, done func()) {
-	s.UpdateIdentity(func(joined *Identity) { joined.ClusterID, joined.NodeID = clusterID, nodeID }, done)
+func (d *Documents) SaveIdentity(clusterID identity.ClusterID, nodeID identity.NodeID, done func()) {
+	d.UpdateIdentity(func(joined *Identity) { joined.ClusterID, joined.NodeID = clusterID, nodeID }, done)
 }
 
 // UpdateIdentity is SaveIdentity for any fields. change sees the result of all earlier
 // calls, durable or not.
-func (s *Store) UpdateIdentity(change func(*Identity), done func()) {
-	previous := cmp.Or(s.requestedIdentity, s.identity)
+func (d *Documents) UpdateIdentity(change func(*Identity), done func()) {
+	previous := cmp.Or(d.requestedIdentity, d.identity)
 	next := previous
 	change(&next)
-	s.requestedIdentity = next
+	d.requestedIdentity = next
 	needsMarker := next.NodeID != 0 && next.NodeID != previous.NodeID
-	var markerNodeIDs []identity.NodeID
-	write := func() (err error) {
+	write := func() error {
 		// The marker comes first, so that no kill leaves a joined node without one.
 		if needsMarker {
-			if markerNodeIDs, err = s.marker.create(next, unreachableEnd); err != nil {
+			if err := d.config.CreateMarker(next); err != nil {
 				return err
 			}
 		}
-		return s.writeIdentity(s.queuedIdentity) // a retry must not undo a later call
+		return d.writeIdentity(d.queuedIdentity) // a retry must not undo a later call
 	}
-	s.documentQueue.Post(func() {
-		s.queuedIdentity = next
-		s.saveDocument(fmt.Sprintf("identity of node %d", next.NodeID), write, func() {
-			if s.identity = next; needsMarker {
-				s.markerNodeIDs = markerNodeIDs
-			}
+	d.config.Queue.Post(func() {
+		d.queuedIdentity = next
+		d.saveDocument(fmt.Sprintf("identity of node %d", next.NodeID), write, func() {
+			d.identity = next
 			done()
 		})
 	})
 }
 
-func (s *Store) writeIdentity(document Identity) error {
-	return vfs.WriteDocument(s.config.FS, s.config.getPath(identityFileName), identityVersion, document)
+func (d *Documents) writeIdentity(document Identity) error {
+	return WriteIdentity(d.config.FS, d.config.DataDirectory, document)
+}
+
+// WriteIdentity durably replaces the identity file in dataDirectory.
+func WriteIdentity(fileSystem vfs.FS, dataDirectory string, document Identity) error {
+	return vfs.WriteDocument(fileSystem, filepath.Join(dataDirectory, identityFileName), identityVersion, document)
 }
 
 // ReadIdentity returns the content of the identity file in dataDirectory.
@@ -96,35 +98,34 @@ func ReadIdentity(fileSystem vfs.FS, dataDirectory string) (Identity, error) {
 	return vfs.ReadDocument[Identity](fileSystem, filepath.Join(dataDirectory, identityFileName), identityVersion)
 }
 
-func (s *Store) loadIdentity() (err error) {
-	s.identity, err = ReadIdentity(s.config.FS, s.config.DataDirectory)
+// LoadIdentity creates the identity if it is missing.
+func (d *Documents) LoadIdentity() (err error) {
+	d.identity, err = ReadIdentity(d.config.FS, d.config.DataDirectory)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		s.identity = Identity{Name: s.config.Name, JoinToken: identity.NewToken(s.config.Random)}
-		s.hasCreatedIdentity = true
-		return s.writeIdentity(s.identity)
+		d.identity = Identity{Name: d.config.Name, JoinToken: identity.NewToken(d.config.Random)}
+		d.hasCreatedIdentity = true
+		return d.writeIdentity(d.identity)
 	case errors.Is(err, vfs.ErrUnsupportedVersion):
 		return err
 	case err != nil:
 		return fmt.Errorf("%w: %w; repair or restore that file, or %s", ErrIdentityUnreadable, err, rejoinAdvice)
-	case s.identity.Name != s.config.Name:
+	case d.identity.Name != d.config.Name:
 		return fmt.Errorf("%w: expected --name %q, actual %q; use that name, or %s",
-			ErrNameMismatch, s.identity.Name, s.config.Name, rejoinAdvice)
+			ErrNameMismatch, d.identity.Name, d.config.Name, rejoinAdvice)
 	}
-	return s.identity.CheckNotRefused()
+	return d.identity.CheckNotRefused()
 }
 
-// checkDirectoryContent refuses a directory that is neither empty nor a node's. It
-// has lost its identity or belongs to another program.
-func checkDirectoryContent(config *Config) error {
-	names, err := config.FS.List(config.DataDirectory)
+// CheckDirectoryContent refuses a directory that is neither empty nor a node's. It
+// has lost its identity or belongs to another program. ignoredPaths do not count as content.
+func CheckDirectoryContent(fileSystem vfs.FS, dataDirectory string, ignoredPaths ...string) error {
+	names, err := fileSystem.List(dataDirectory)
 	if err != nil || slices.Contains(names, identityFileName) {
 		return err
 	}
 	for _, name := range names {
-		isIgnored := name == lockFileName || name == identityFileName+vfs.TemporarySuffix || name == "lost+found" ||
-			config.getPath(name) == filepath.Clean(config.RuntimeDirectory)
-		if !isIgnored {
+		if name != identityFileName+vfs.TemporarySuffix && name != "lost+found" && !slices.Contains(ignoredPaths, filepath.Join(dataDirectory, name)) {
 			return fmt.Errorf("%w: found %q; restore the file %q, or %s",
 				ErrIdentityMissing, name, identityFileName, rejoinAdvice)
 		}
