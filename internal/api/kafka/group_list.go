@@ -68,8 +68,10 @@ func (s *Server) mayHaveMissedOmission(view *metadata.View) bool {
 }
 
 // recordOmissions also runs without a request, because a client can have its Metadata from any node.
-func (s *Server) recordOmissions(view *metadata.View) {
-	s.omittedNodes.recordResponse(view, buildMetadataResponse(s.config.Cluster, metadataQuery{view: view}).Brokers, time.Now())
+func (s *Server) recordOmissions(view *metadata.View) (advertised []kmsg.MetadataResponseBroker) {
+	brokers := buildMetadataResponse(s.config.Cluster, metadataQuery{view: view}).Brokers
+	s.omittedNodes.recordResponse(view, brokers, time.Now())
+	return brokers
 }
 
 // observeOmissions calls recordOmissions after each change of the cluster. It runs on the core loop.
@@ -77,7 +79,7 @@ func (s *Server) observeOmissions() {
 	o, view, softVersion := &s.omittedNodes, s.config.Cluster.GetView(), s.config.Cluster.GetSoftVersion()
 	if view != nil && (view != o.observedView || softVersion != o.observedSoftVersion) {
 		o.observedView, o.observedSoftVersion = view, softVersion
-		s.recordOmissions(view)
+		s.formerBrokers.RecordAdvertised(s.recordOmissions(view), time.Now())
 	}
 }
 

@@ -278,3 +278,17 @@ func TestFetchOfAJavaClientIsRefusedInsteadOfRedirected(t *testing.T) {
 	requireCode(t, kerr.NotLeaderForPartition, h.connectAs(javaSoftware).fetchPartitions(request)[0].ErrorCode)
 	require.EqualValues(t, 2, h.connectAs("sarama").fetchPartitions(request)[0].PreferredReadReplica)
 }
+
+func TestOnlyALibrdkafkaProducerStillSeesADepartedBroker(t *testing.T) {
+	h := newHarness(t, Config{})
+	h.createTopic("events", 1)
+	producer, admin, java := h.connectAs("librdkafka"), h.connectAs("librdkafka"), h.connectAs(javaSoftware)
+	producer.produceBatch("events", newSizedBatch(1))
+	java.produceBatch("events", newSizedBatch(1))
+	h.runOnLoop(h.server.observeOmissions)
+	h.cluster.updateState(func(state *clusterState) { state.departingNodeID = testNodeCount })
+	h.runOnLoop(h.server.observeOmissions)
+	for client, expectedCount := range map[*rawClient]int{producer: testNodeCount, admin: testNodeCount - 1, java: testNodeCount - 1} {
+		require.Len(t, client.getMetadata(12, "events").Brokers, expectedCount)
+	}
+}

@@ -32,6 +32,8 @@ func (c *connection) serveMetadata(current *call, request *kmsg.MetadataRequest)
 	query := metadataQuery{
 		apiVersion: request.Version, keys: keys, view: view, isViewCurrent: isCurrent, softVersion: cluster.GetSoftVersion(),
 		hasControllerContact: cluster.HasControllerContact(), acceptsMissingLeader: c.handover.GetProfile().RetriesAfterDisconnect,
+		// An admin client would send ListGroups to the former brokers too.
+		listsFormerBrokers: c.handover.GetProfile().LosesLeadersWithBroker && !c.handover.GetExitTime().IsZero() && !selectsAllTopics(request) && len(keys) > 0,
 	}
 	if err := c.checkMetadataQuery(query, selectsAllTopics(request)); err != nil {
 		return err
@@ -82,6 +84,9 @@ func (c *connection) serveMetadata(current *call, request *kmsg.MetadataRequest)
 	}
 	response.Topics = append(response.Topics, deniedTopics...)
 	c.server.omittedNodes.recordResponse(view, response.Brokers, time.Now())
+	if query.listsFormerBrokers {
+		response.Brokers = c.server.formerBrokers.AppendFormer(response.Brokers, time.Now())
+	}
 	body := response.AppendTo(make([]byte, 0, elementCount*typicalMetadataElementBytes))
 	if len(groupIDs) == 0 && len(deniedTopics) == 0 && latest == view {
 		c.server.metadataCache.storeBody(query, body)

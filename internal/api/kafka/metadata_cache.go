@@ -18,6 +18,8 @@ type metadataQuery struct {
 	hasControllerContact bool
 	// acceptsMissingLeader means that the client asks again after LEADER_NOT_AVAILABLE for one partition.
 	acceptsMissingLeader bool
+	// listsFormerBrokers lets the client move its partitions before a later response removes their broker.
+	listsFormerBrokers bool
 	// addedPartitions is empty unless this node is retired. A query that has any equals no other.
 	addedPartitions forward.AddedPartitions
 }
@@ -25,6 +27,7 @@ type metadataQuery struct {
 func (q metadataQuery) equals(other metadataQuery) bool {
 	return q.apiVersion == other.apiVersion && q.view == other.view && q.isViewCurrent == other.isViewCurrent &&
 		q.softVersion == other.softVersion && q.hasControllerContact == other.hasControllerContact &&
+		q.listsFormerBrokers == other.listsFormerBrokers &&
 		q.acceptsMissingLeader == other.acceptsMissingLeader && slices.Equal(q.keys, other.keys) && len(q.addedPartitions)+len(other.addedPartitions) == 0
 }
 

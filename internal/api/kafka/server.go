@@ -35,6 +35,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/churnlog/churnlog/internal/api/kafka/handover"
 	"github.com/churnlog/churnlog/internal/api/kafka/wire"
 	"github.com/churnlog/churnlog/internal/platform/connlimit"
 	"github.com/churnlog/churnlog/internal/platform/tlsconn"
@@ -59,6 +60,7 @@ type Server struct {
 	elections     electionTracker
 	metadataCache metadataCache
 	omittedNodes  omittedNodes
+	formerBrokers handover.FormerBrokers
 
 	startTime time.Time
 	// isRestart is true if the node was already a member at startTime.

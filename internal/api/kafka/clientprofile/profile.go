@@ -15,6 +15,9 @@ type Profile struct {
 	RoutesWithoutTopicList bool
 	// FollowsAddressChange means that the client reconnects when a broker ID gets a new address.
 	FollowsAddressChange bool
+	// LosesLeadersWithBroker means that a Metadata response that both moves partitions from a broker and omits
+	// it can leave them without a leader until the client's next scan, up to 1 s later.
+	LosesLeadersWithBroker bool
 	// KeepsController means that the client neither repeats a request after NOT_CONTROLLER nor looks
 	// for another controller until it is disconnected.
 	KeepsController bool
