@@ -79,7 +79,9 @@ func (s *Server) observeOmissions() {
 	o, view, softVersion := &s.omittedNodes, s.config.Cluster.GetView(), s.config.Cluster.GetSoftVersion()
 	if view != nil && (view != o.observedView || softVersion != o.observedSoftVersion) {
 		o.observedView, o.observedSoftVersion = view, softVersion
-		s.formerBrokers.RecordAdvertised(s.recordOmissions(view), time.Now())
+		advertised := s.recordOmissions(view)
+		s.formerBrokers.RecordAdvertised(advertised, time.Now())
+		s.departure.update(s.config.Cluster, view, advertised)
 	}
 }
 

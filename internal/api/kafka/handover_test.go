@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net"
 	"slices"
@@ -291,4 +292,28 @@ func TestOnlyALibrdkafkaProducerStillSeesADepartedBroker(t *testing.T) {
 	for client, expectedCount := range map[*rawClient]int{producer: testNodeCount, admin: testNodeCount - 1, java: testNodeCount - 1} {
 		require.Len(t, client.getMetadata(12, "events").Brokers, expectedCount)
 	}
+}
+
+func TestDepartingNodeGivesFranzGoAnotherAddressForItsBrokerID(t *testing.T) {
+	h := newHarness(t, Config{})
+	groupID := h.createTopic("events", 1).Groups[0]
+	h.moveLeader(groupID)
+	h.cluster.updateState(func(state *clusterState) {
+		state.departingNodeID = localNodeID
+		for group := range state.committedView.Groups() {
+			state.leaders[group.ID] = replica.Leader{NodeID: 2, Term: initialTerm + 1}
+		}
+	})
+	findOwnPort := func(softwareName string, batch []byte) (port int32) {
+		for _, broker := range h.connectAs(softwareName).callAPI(newProduceRequest("events", batch)).(*kmsg.ProduceResponse).Brokers {
+			if broker.NodeID == int32(localNodeID) {
+				port = broker.Port
+			}
+		}
+		return port
+	}
+	require.Eventually(t, func() bool { return findOwnPort(franzGoSoftware, newSequencedBatch(0, "a")) != 0 }, testTimeout, 10*time.Millisecond)
+	require.NotContains(t, h.address, fmt.Sprint(":", findOwnPort(franzGoSoftware, newSequencedBatch(0, "a"))))
+	require.Zero(t, findOwnPort(franzGoSoftware, newSizedBatch(1)), "an interrupted batch could be duplicated")
+	require.Zero(t, findOwnPort(javaSoftware, newSequencedBatch(0, "a")))
 }

@@ -365,15 +365,15 @@ func (b *metadataBuilder) isAdvertised(node metadata.Node) bool {
 	case !broker.hasEndpoint, !broker.isLive && !b.isIsolated:
 		return false
 	case broker.isDeparting:
-		return b.leadsAnyPartition(node.ID)
+		return leadsAnyPartition(b.cluster, b.view, node.ID)
 	default:
 		return true
 	}
 }
 
-func (b *metadataBuilder) leadsAnyPartition(nodeID identity.NodeID) bool {
-	for group := range b.view.GroupsOnNode(nodeID) {
-		if group.ID != identity.ControllerGroupID && b.cluster.GetLeader(group.ID).NodeID == nodeID {
+func leadsAnyPartition(cluster Cluster, view *metadata.View, nodeID identity.NodeID) bool {
+	for group := range view.GroupsOnNode(nodeID) {
+		if group.ID != identity.ControllerGroupID && cluster.GetLeader(group.ID).NodeID == nodeID {
 			return true
 		}
 	}

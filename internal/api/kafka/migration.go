@@ -45,9 +45,9 @@ func (s *Server) MigrateClients(ctx context.Context) {
 			}
 		})
 	}
-	s.awaitMigration(ctx, func(c *connection) bool { return !c.handover.MovesOnlyByDisconnect() })
+	s.awaitMigration(ctx, func(c *connection) bool { return !c.handover.MovesOnlyByDisconnect() }, s.departure.isRedirecting)
 	// A refresh of kafka-go fails if the node that it last asked has restarted since.
-	s.awaitMigration(ctx, func(c *connection) bool { return c.handover.Producer.RefreshesPeriodically() })
+	s.awaitMigration(ctx, func(c *connection) bool { return c.handover.Producer.RefreshesPeriodically() }, func(time.Time) bool { return false })
 	s.stopListening() // kafkajs refreshes its metadata only if it cannot reconnect
 
 	dismissalContext, cancel := context.WithTimeout(ctx, maxDismissalTime)
@@ -70,8 +70,9 @@ func (s *Server) MigrateClients(ctx context.Context) {
 	}
 }
 
-// awaitMigration waits at most handover.MaxRefreshInterval for the selected connections to become idle or close.
-func (s *Server) awaitMigration(ctx context.Context, isSelected func(*connection) bool) {
+// awaitMigration waits at most handover.MaxRefreshInterval for the selected connections to become idle or close,
+// and until no further client is expected.
+func (s *Server) awaitMigration(ctx context.Context, isSelected func(*connection) bool, isExpected func(now time.Time) bool) {
 	deadline := time.Now().Add(handover.MaxRefreshInterval)
 	if exitDeadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		deadline = sched.GetEarlier(deadline, exitDeadline.Add(-maxDismissalTime))
@@ -83,7 +84,7 @@ func (s *Server) awaitMigration(ctx context.Context, isSelected func(*connection
 				isAnyActive.Store(true)
 			}
 		})
-		if !isAnyActive.Load() || !wakeup.Sleep(ctx, migrationPollInterval) {
+		if !isAnyActive.Load() && !isExpected(now) || !wakeup.Sleep(ctx, migrationPollInterval) {
 			return
 		}
 	}
@@ -91,8 +92,12 @@ func (s *Server) awaitMigration(ctx context.Context, isSelected func(*connection
 
 // isDeparting reports whether a node is stopping, draining, being removed or retired.
 func (s *Server) isDeparting(nodeID identity.NodeID) bool {
-	node, exists := s.config.Cluster.GetView().GetNode(nodeID)
-	return !exists || node.State != metadata.NodeActive || s.config.Cluster.IsDeparting(nodeID)
+	return isDeparting(s.config.Cluster, nodeID)
+}
+
+func isDeparting(cluster Cluster, nodeID identity.NodeID) bool {
+	node, exists := cluster.GetView().GetNode(nodeID)
+	return !exists || node.State != metadata.NodeActive || cluster.IsDeparting(nodeID)
 }
 
 // closeIdleProducerConnection closes the connection while it has no request, because kafka-python fails

@@ -265,6 +265,9 @@ func (p *produce) writeResponse() error {
 	if c.handover.Producer.IsOutputClosed() { // a failed write would end the input too
 		return nil
 	}
+	if len(hints.brokers) > 0 {
+		hints.brokers = p.redirectProducer(hints.brokers)
+	}
 	for _, broker := range hints.brokers {
 		p.response.Brokers = append(p.response.Brokers, kmsg.ProduceResponseBroker(broker))
 	}

@@ -60,6 +60,7 @@ type Server struct {
 	elections     electionTracker
 	metadataCache metadataCache
 	omittedNodes  omittedNodes
+	departure     departure
 	formerBrokers handover.FormerBrokers
 
 	startTime time.Time

@@ -20,3 +20,12 @@ func TestFormerBrokerIsListedUntilItExpiresOrIsReplaced(t *testing.T) {
 		require.Equal(t, []Broker{staying, successor}, brokers.AppendFormer([]Broker{staying, successor}, startTime))
 	}
 }
+
+func TestRedirectionGivesTheDepartingIDAStayingAddress(t *testing.T) {
+	first, second, departing := Broker{NodeID: 1, Host: "a"}, Broker{NodeID: 2, Host: "b"}, Broker{NodeID: 3, Host: "c"}
+	redirection, now := &Redirection{BrokerID: 3, StartTime: startTime, Staying: []Broker{first, second}}, startTime.Add(redirectionDelay)
+	require.Equal(t, []Broker{second, first, {NodeID: 3, Host: "a"}}, redirection.AppendBrokers([]Broker{second}, 0, now))
+	require.Equal(t, []Broker{second, first, {NodeID: 3, Host: "b"}}, redirection.AppendBrokers([]Broker{second}, 1, now))
+	require.Equal(t, []Broker{second}, redirection.AppendBrokers([]Broker{second}, 0, now.Add(-1)))
+	require.Equal(t, []Broker{departing}, redirection.AppendBrokers([]Broker{departing}, 0, now), "the node leads again")
+}
