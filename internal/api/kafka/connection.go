@@ -48,6 +48,8 @@ type connection struct {
 	backlog        backlogPacer
 	refusals       refusalTracker
 	hasWriterEnded bool
+	// lastResponseTime is when the writer last finished its ready calls.
+	lastResponseTime time.Time
 }
 
 func newConnection(server *Server, owner *shard, socket net.Conn) *connection {
@@ -107,9 +109,8 @@ func (c *connection) runReader(*eventloop.Coroutine) {
 	for !c.hasWriterEnded {
 		c.reader.Suspend()
 	}
-	c.selectCloseMode(err)
-	if !errors.Is(err, errNotMember) {
-		c.awaitClientClose()
+	if isOrderly := c.selectCloseMode(err); !errors.Is(err, errNotMember) {
+		c.awaitClientClose(isOrderly)
 	}
 }
 
@@ -140,6 +141,7 @@ func (c *connection) reportClientFault(cause error) {
 // writeResponses answers calls in order until the pipeline is finished. Responses
 // that are ready together share one write.
 func (c *connection) writeResponses() error {
+	hasResponded := false
 	for c.closeContext.Err() == nil {
 		switch ready, isFinished := c.pipeline.getFirstReady(); {
 		case ready != nil:
@@ -155,10 +157,13 @@ func (c *connection) writeResponses() error {
 				c.traces.finishTrace(&ready.trace, c.login.GetUserName(), c.output.HasBufferedOutput())
 			}
 			c.pipeline.removeFirst()
+			hasResponded = true
 		case c.output.HasBufferedOutput():
 			if err := c.output.Flush(); err != nil {
 				return err
 			}
+		case hasResponded:
+			c.lastResponseTime, hasResponded = time.Now(), false
 		case isFinished:
 			return nil
 		default:

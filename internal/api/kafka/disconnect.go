@@ -48,18 +48,23 @@ type tcpSocket interface {
 
 // selectCloseMode replaces the reset with an orderly close if cause means that the
 // client has finished, has nothing to retry, or is dismissed.
-func (c *connection) selectCloseMode(cause error) {
-	isOrderly := errors.Is(cause, io.EOF) || errors.Is(cause, wire.ErrMalformed) || errors.Is(cause, errUnacknowledgedProduce) ||
+func (c *connection) selectCloseMode(cause error) (isOrderly bool) {
+	isOrderly = errors.Is(cause, io.EOF) || errors.Is(cause, wire.ErrMalformed) || errors.Is(cause, errUnacknowledgedProduce) ||
 		errors.Is(cause, errAuthenticationFailed) || errors.Is(cause, errDismissed) || c.handover.Producer.IsDismissed()
 	if socket, isTCP := c.socket.(tcpSocket); isTCP && isOrderly && socket.SetLinger(-1) == nil {
 		_ = socket.CloseWrite() // the socket is closed whatever the result
 	}
+	return isOrderly
 }
 
-// awaitClientClose discards input for at most lingerTimeout, because a reset drops
-// the responses that the client has not yet received.
-func (c *connection) awaitClientClose() {
-	if c.socket.SetReadDeadline(time.Now().Add(lingerTimeout)) == nil {
+// awaitClientClose discards input for at most lingerTimeout, because a reset drops the responses that the client has
+// not yet received. An idle connection is reset at once, or its next request would be discarded and cost a backoff.
+func (c *connection) awaitClientClose(isOrderly bool) {
+	startTime := c.lastResponseTime
+	if isOrderly {
+		startTime = time.Now()
+	}
+	if deadline := startTime.Add(lingerTimeout); time.Until(deadline) > 0 && c.socket.SetReadDeadline(deadline) == nil {
 		c.input.DiscardInput()
 	}
 }

@@ -84,6 +84,8 @@ func (c *connection) serveFetch(current *call, request *kmsg.FetchRequest) (err 
 	c.handover.Poller.StartPoll(f.startTime)
 	if f.policy != clientprofile.FetchForwarded {
 		c.handover.DelayExit(f.startTime.Add(handover.IdleTime))
+	} else {
+		c.handover.Poller.RecordForwarding()
 	}
 	if request.SessionEpoch > 0 { // an incremental fetch, although no response opens a session
 		response := &kmsg.FetchResponse{Version: request.Version, ErrorCode: kerr.FetchSessionIDNotFound.Code}

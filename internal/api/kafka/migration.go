@@ -53,7 +53,11 @@ func (s *Server) MigrateClients(ctx context.Context) {
 	dismissalContext, cancel := context.WithTimeout(ctx, maxDismissalTime)
 	defer cancel()
 	var dismissals sync.WaitGroup
+	var hasForwardedClient atomic.Bool
 	s.shards.visitConnections(func(c *connection) {
+		if c.handover.Producer.IsForwarded() || c.handover.Poller.IsForwarded() {
+			hasForwardedClient.Store(true)
+		}
 		if !c.handover.Producer.IsForwarded() {
 			c.writer.Wake() // see fetch.isDismissed
 			return
@@ -65,7 +69,7 @@ func (s *Server) MigrateClients(ctx context.Context) {
 		})
 	})
 	dismissals.Wait()
-	if s.GetStats().ConnectionCount > 0 {
+	if hasForwardedClient.Load() && s.GetStats().ConnectionCount > 0 {
 		wakeup.Sleep(dismissalContext, maxRequestWait)
 	}
 }

@@ -22,7 +22,7 @@ const (
 
 // Poller is the state of a connection's Fetch requests.
 type Poller struct {
-	isFollowed bool
+	isFollowed, isForwarded bool
 	// refreshTime is zero while no partition is forwarded under clientprofile.FetchRefreshed.
 	refreshTime time.Time
 
@@ -74,6 +74,12 @@ func (p *Poller) RecordRequest(key kmsg.Key) (endsLongPoll bool) {
 
 // IsFollowed reports whether the last Fetch request delays a request of another API.
 func (p *Poller) IsFollowed() bool { return p.isFollowed }
+
+// RecordForwarding notes a request with clientprofile.FetchForwarded, whose client moves only after a disconnect.
+func (p *Poller) RecordForwarding() { p.isForwarded = true }
+
+// IsForwarded reports whether RecordForwarding was called.
+func (p *Poller) IsForwarded() bool { return p.isForwarded }
 
 // GetRefreshTime returns when PlanRefresh next asks for a refusal, or zero.
 func (p *Poller) GetRefreshTime() time.Time { return p.refreshTime }
