@@ -17,6 +17,7 @@ import (
 	"github.com/churnlog/churnlog/internal/base/version"
 	"github.com/churnlog/churnlog/internal/core/control/cluster"
 	"github.com/churnlog/churnlog/internal/core/control/clustertime"
+	"github.com/churnlog/churnlog/internal/core/control/load"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/control/recovery"
 	"github.com/churnlog/churnlog/internal/core/data/catchup"
@@ -54,6 +55,8 @@ type Environment struct {
 	OnRetired func()
 	// OnFailure is called on the loop with an error after which the node must stop.
 	OnFailure func(error)
+	// ReadMachineCounters is that of cluster.Config.
+	ReadMachineCounters func() load.MachineCounters
 	// MaxOpenSegmentCount is segment.Config.MaxOpenFileCount.
 	MaxOpenSegmentCount int
 	// OpenObjectStore gives access to remote storage. Without it, every request to the store is refused.
@@ -265,6 +268,7 @@ func (c *Core) Start() error {
 		JoinAddresses:        config.JoinAddresses,
 		ExpectedClusterID:    config.ExpectedClusterID,
 		DeadNodeTimeout:      config.DeadNodeTimeout,
+		ReadMachineCounters:  environment.ReadMachineCounters,
 		ListTransfers:        c.CatchUp.ListProgress,
 		ResetOffsets:         c.resetOffsets,
 		ListDamagedGroups:    c.Repair.ListDamagedGroups,

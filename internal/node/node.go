@@ -118,6 +118,7 @@ func runIncarnation(ctx context.Context, config Config, logLimiter *logging.Limi
 		OnRetired: sync.OnceFunc(func() { close(n.retired) }),
 		OnFailure: n.reportFailure,
 
+		ReadMachineCounters: newMachineCounterReader(n.loop),
 		MaxOpenSegmentCount: descriptors.segmentFileCount,
 	}, config.Config)
 	if n.core == nil {

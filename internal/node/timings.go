@@ -110,12 +110,9 @@ func addSystemCounters(counters map[admin.Counter]float64) {
 	if seconds, err := measureCoreWait(); err == nil {
 		counters[admin.CoreWaitSeconds] = seconds
 	}
-	if fileSystem, err := procfs.NewDefaultFS(); err == nil {
-		if stat, err := fileSystem.Stat(); err == nil {
-			total := stat.CPUTotal
-			counters[admin.MachineIdleSeconds], counters[admin.MachineStealSeconds] = total.Idle+total.Iowait, total.Steal
-			counters[admin.MachineSeconds] = total.User + total.Nice + total.System + total.IRQ + total.SoftIRQ + total.Idle + total.Iowait + total.Steal
-		}
+	if times, totalSeconds, err := readCoreTimes(); err == nil {
+		counters[admin.MachineIdleSeconds], counters[admin.MachineStealSeconds] = times.Idle+times.Iowait, times.Steal
+		counters[admin.MachineSeconds] = totalSeconds
 	}
 }
 

@@ -23,6 +23,7 @@ import (
 	"github.com/churnlog/churnlog/internal/core/control/clustertime"
 	"github.com/churnlog/churnlog/internal/core/control/controller"
 	"github.com/churnlog/churnlog/internal/core/control/lineage"
+	"github.com/churnlog/churnlog/internal/core/control/load"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/data/catchup"
 	"github.com/churnlog/churnlog/internal/core/data/replica"
@@ -47,6 +48,8 @@ type Config struct {
 	Clock     *clustertime.Clock
 	// ListTransfers describes the copies that the node receives.
 	ListTransfers func() []catchup.Progress
+	// ReadMachineCounters, if set, must not block.
+	ReadMachineCounters func() load.MachineCounters
 	// ResetOffsets is that of controller.Config.
 	ResetOffsets func([]identity.GroupID, func([]identity.GroupID, error))
 
@@ -125,6 +128,7 @@ type Agent struct {
 	statusPoll      *sharedCall[controller.Status]
 	allButOneSurvey *sharedCall[bool]
 	lastPollID      controller.PollID
+	joinLog         controller.JoinLog
 
 	// controller is not nil exactly while this node is the serving controller leader.
 	controller *controller.Controller

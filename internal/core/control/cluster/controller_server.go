@@ -54,6 +54,7 @@ func (a *Agent) updateController(status replica.Status) {
 			Host:       a.config.Host,
 			Clock:      a.config.Clock,
 			SoftState:  a,
+			JoinLog:    &a.joinLog,
 			NodeID:     a.GetNodeID(),
 			Term:       status.Term,
 			Limits:     placement.DefaultLimits(a.config.DeadNodeTimeout),

@@ -8,6 +8,7 @@ import (
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/core/control/controller"
+	"github.com/churnlog/churnlog/internal/core/control/load"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/data/replica"
 	"github.com/churnlog/churnlog/internal/core/peer/health"
@@ -33,12 +34,19 @@ type reporter struct {
 
 	recipient       replica.Leader
 	sentObservation health.Observation
+	sentDisk        controller.DiskUsage
 	isDiskOutdated  bool // as of the last reviewObservation
 	// sentGroups is what recipient has. While it is nil, a complete report is due.
 	sentGroups      map[identity.GroupID]controller.GroupReport
 	changedGroupIDs map[identity.GroupID]bool
 	// rates covers followers too, so that a group's rate survives a change of leader.
 	rates map[identity.GroupID]rateEstimator
+
+	// counters is the end of sample, which is nil before the second sampleLoad.
+	counters    load.Counters
+	sample      *load.Sample
+	isSampleDue bool
+	strain      load.Strain
 }
 
 func newReporter(a *Agent) *reporter {
@@ -57,7 +65,8 @@ func (r *reporter) buildObservation() health.Observation {
 func (r *reporter) reviewObservation() {
 	wasDiskOutdated := r.isDiskOutdated
 	r.isDiskOutdated = r.agent.GetView() != nil && r.agent.hasOutdatedSoleReplica()
-	if observation := r.buildObservation(); observation.DiffersFrom(&r.sentObservation) || r.isDiskOutdated != wasDiskOutdated {
+	if observation := r.buildObservation(); observation.DiffersFrom(&r.sentObservation) || r.isDiskOutdated != wasDiskOutdated ||
+		r.agent.GetDiskUsage().DiffersFrom(r.sentDisk) {
 		r.isRenewalDue = true
 		r.send.ScheduleAfter(r.retryDelay)
 	}
@@ -96,7 +105,26 @@ func (r *reporter) sampleLoad() {
 			r.changedGroupIDs[status.GroupID] = true
 		}
 	}
+	counters := r.readCounters()
+	if !r.counters.Time.IsZero() {
+		r.sample, r.isSampleDue = new(load.NewSample(r.counters, counters)), true
+	}
+	r.counters = counters
 	r.requestRenewal()
+}
+
+func (r *reporter) readCounters() load.Counters {
+	config := &r.agent.config
+	host, wal := config.Host.GetStats(), config.Store.GetStats().WAL
+	counters := load.Counters{
+		Time:    r.agent.now(),
+		Appends: load.Total{Duration: host.AppendServiceTime, Count: host.AppendCount},
+		Syncs:   load.Total{Duration: wal.SyncDuration, Count: uint64(wal.SyncCount)},
+	}
+	if config.ReadMachineCounters != nil {
+		counters.MachineCounters = config.ReadMachineCounters()
+	}
+	return counters
 }
 
 func (r *reporter) checkClock() {
@@ -130,11 +158,15 @@ func (r *reporter) sendReport() {
 	}
 	r.isSending, r.isRenewalDue, r.sentObservation = true, false, r.buildObservation()
 	report.Observation, report.Transfers = r.sentObservation, a.config.ListTransfers()
+	if r.sentDisk, report.Strain = report.Disk, r.strain; r.isSampleDue || report.IsComplete {
+		report.Load, r.isSampleDue = r.sample, false
+	}
 	report.AdvancingTargets = a.config.Host.ListAdvancingTargets()
 	exchange := a.config.Clock.StartExchange()
 	report.WallUnixMillis, report.WallJumpCount = exchange.WallUnixMillis, exchange.WallJumpCount
 	callLeader(a, reportMethod, recipient.NodeID, report, func(response controller.ReportResponse, err error) {
 		if err == nil {
+			r.strain = response.Strain
 			if delay := a.config.Clock.FinishExchange(exchange, response.Time); delay > 0 {
 				r.earlyRenewal.ScheduleAfter(delay)
 			}

@@ -83,6 +83,7 @@ func (a *Agent) advanceView(view *metadata.View, delta *metadata.Delta) {
 		return
 	}
 	a.soft.dropRetired(view, delta)
+	a.joinLog.RecordView(view, a.now())
 	a.reconciler.handleViewChange(delta)
 	a.sealDeletingTopics(delta)
 	a.viewWaiters.answerAll()

@@ -19,6 +19,7 @@ import (
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/core/control/clustertime"
+	"github.com/churnlog/churnlog/internal/core/control/load"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/control/placement"
 	"github.com/churnlog/churnlog/internal/core/data/replica"
@@ -54,6 +55,7 @@ type Config struct {
 	Host      *replica.Host
 	Clock     *clustertime.Clock
 	SoftState SoftState
+	JoinLog   *JoinLog
 	// NodeID is the local node, which leads the controller group in Term.
 	NodeID identity.NodeID
 	Term   raft.Term
@@ -79,6 +81,7 @@ type Controller struct {
 	// Invariant: members has exactly the nodes of view.
 	members map[identity.NodeID]*member
 	health  *health.Tracker
+	strains load.Tracker
 	// Nodes after initialLastNodeID have joined in this term.
 	initialLastNodeID identity.NodeID
 	memberReview      *sched.Trigger
@@ -88,7 +91,7 @@ type Controller struct {
 	pollCount         uint64
 	clocks            *clustertime.Tally
 	// loads and unappliedReports have entries only for groups of view.
-	loads            map[identity.GroupID]placement.GroupLoad
+	loads            map[identity.GroupID]groupLoad
 	unappliedReports map[identity.GroupID]metadata.ReportGroup
 
 	reportCommit       *sched.Trigger
@@ -115,7 +118,7 @@ func Start(config Config, view *metadata.View) *Controller {
 		health:            health.NewTracker(config.Verdicts, config.Limits.DeadNodeTimeout, config.Loop.Now()),
 		exitingNodes:      exitingNodes{loop: config.Loop, transport: config.Transport},
 		initialLastNodeID: view.LastNodeID,
-		loads:             map[identity.GroupID]placement.GroupLoad{},
+		loads:             map[identity.GroupID]groupLoad{},
 		unappliedReports:  map[identity.GroupID]metadata.ReportGroup{},
 	}
 	c.clocks = clustertime.NewTally(config.Clock, c.listClockNodeIDs)
@@ -150,13 +153,14 @@ func (c *Controller) Close() {
 // HandleViewChange receives each newer view, with the delta from the last one or nil.
 func (c *Controller) HandleViewChange(view *metadata.View, delta *metadata.Delta) {
 	c.exitingNodes.recordRetirements(c.view, delta)
+	c.recordReleases(delta)
 	c.view = view
 	c.updateMembers(delta)
 	if delta == nil || len(delta.Nodes) > 0 || len(delta.DeletedNodes) > 0 {
 		c.maintenanceExpiry.Schedule()
 	}
 	if delta == nil || len(delta.DeletedGroups) > 0 {
-		maps.DeleteFunc(c.loads, func(groupID identity.GroupID, _ placement.GroupLoad) bool {
+		maps.DeleteFunc(c.loads, func(groupID identity.GroupID, _ groupLoad) bool {
 			_, exists := view.GetGroup(groupID)
 			return !exists
 		})

@@ -55,14 +55,12 @@ func (c *Controller) isReporting(m *member, maxAge time.Duration) bool {
 }
 
 func (c *Controller) updateLiveness(m *member) {
-	if !m.reportedAt.IsZero() {
-		m.lastReportAt = m.reportedAt
-	}
 	if isLive := c.isLinked(m) || c.isReporting(m, leaseDuration); isLive != m.isLive {
 		m.isLive, m.wasLive, m.downSince = isLive, true, c.config.Loop.Now()
 		m.absence = absence{}
 		if !isLive {
 			m.moves.interruptionCount++
+			c.strains.RemoveNode(m.id)
 		}
 		c.requestPlan()
 	}
@@ -96,6 +94,7 @@ func (c *Controller) reviewMembers() {
 	c.reviewedAt = now
 	c.reviewMoves(elapsed)
 	c.reviewLag(elapsed)
+	c.reviewStrains()
 }
 
 func (c *Controller) releaseLink(m *member) {

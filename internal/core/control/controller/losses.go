@@ -1,9 +1,11 @@
 package controller
 
 import (
+	"slices"
 	"time"
 
 	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
 )
 
 // maxLossDetectionTime is how much later than the join of its replacement a node may be found to be down.
@@ -31,29 +33,62 @@ func (c *Controller) recordOutage(nodeIDs []identity.NodeID) {
 	}
 }
 
-// assignReplacements lets each node that has joined under a new name replace the member of its zone that
-// went down last before that. One node replaces at most one, so that a join does not end the delay for an outage.
-func (c *Controller) assignReplacements() {
-	now := c.config.Loop.Now()
-	for joined := range c.view.Nodes() {
-		m := c.members[joined.ID]
-		if m.joinedAt.IsZero() || !m.isLive {
-			continue
-		}
-		var replaced *member
-		for node := range c.view.Nodes() {
-			if other := c.members[node.ID]; node.ID < joined.ID && node.Zone == joined.Zone && !node.IsInMaintenance() &&
-				c.needsReplacement(other) && other.lastReportAt.Before(m.joinedAt) && (replaced == nil || other.downSince.After(replaced.downSince)) {
-				replaced = other
-			}
-		}
-		if replaced != nil && replaced.downSince.Sub(m.joinedAt) <= maxLossDetectionTime {
-			replaced.absence.hasReplacement, m.joinedAt = true, time.Time{}
-			c.requestPlan()
-		} else if now.Sub(m.joinedAt) > maxLossDetectionTime+firstContactTimeout {
-			m.joinedAt = time.Time{}
+// JoinLog has the nodes that have recently joined under a new name, and have yet to replace a member. Every node keeps
+// one, because the loss of a machine often changes the controller leader. The zero value is ready for use.
+type JoinLog struct {
+	lastNodeID identity.NodeID
+	joins      []recentJoin
+}
+
+type recentJoin struct {
+	nodeID   identity.NodeID
+	joinedAt time.Time
+}
+
+// RecordView takes each view of a node. Joins before the first topic form the cluster, and replace nothing.
+func (l *JoinLog) RecordView(view *metadata.View, now time.Time) {
+	l.dropExpired(now)
+	for nodeID := l.lastNodeID + 1; l.lastNodeID != 0 && view.CountGroups() > 1 && nodeID <= view.LastNodeID; nodeID++ {
+		if node, exists := view.GetNode(nodeID); exists && len(view.FindNodes(node.Name)) == 1 {
+			l.joins = append(l.joins, recentJoin{nodeID, now})
 		}
 	}
+	l.lastNodeID = view.LastNodeID
+}
+
+func (l *JoinLog) dropExpired(now time.Time) {
+	l.joins = slices.DeleteFunc(l.joins, func(join recentJoin) bool { return now.Sub(join.joinedAt) > maxLossDetectionTime+firstContactTimeout })
+}
+
+// assignReplacements lets each node of the JoinLog replace the member of its zone that went down last before
+// its join. One node replaces at most one, so that a join does not end the delay for an outage.
+func (c *Controller) assignReplacements() {
+	log := c.config.JoinLog
+	log.dropExpired(c.config.Loop.Now())
+	log.joins = slices.DeleteFunc(log.joins, func(join recentJoin) bool {
+		replaced := c.findReplacedMember(join)
+		if replaced != nil {
+			replaced.absence.hasReplacement = true
+			c.requestPlan()
+		}
+		return replaced != nil
+	})
+}
+
+func (c *Controller) findReplacedMember(join recentJoin) (replaced *member) {
+	joined, exists := c.view.GetNode(join.nodeID)
+	if !exists || !c.members[joined.ID].isLive {
+		return nil
+	}
+	for node := range c.view.Nodes() {
+		m := c.members[node.ID]
+		wasDownAtJoin := m.lastReportAt.Before(join.joinedAt) && m.downSince.Sub(join.joinedAt) <= maxLossDetectionTime
+		if node.ID < joined.ID && node.Zone == joined.Zone && !node.IsInMaintenance() && wasDownAtJoin && c.needsReplacement(m) &&
+			(replaced == nil || m.downSince.After(replaced.downSince)) {
+			replaced = m
+		}
+	}
+	return replaced
 }
 
 func (c *Controller) needsReplacement(m *member) bool {

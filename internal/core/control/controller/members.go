@@ -34,15 +34,14 @@ type member struct {
 	lastReportAt time.Time
 	// downSince is never before the start of the term, so every timeout starts anew
 	// under a new leader.
-	downSince time.Time
-	absence   absence
-	// joinedAt is set while a node that has joined in this term under a new name may become the replacement of another.
-	joinedAt   time.Time
+	downSince  time.Time
+	absence    absence
 	reportedAt time.Time
 	disk       DiskUsage
 	transfers  []catchup.Progress
 	moves      moveProgress
 	lag        lagTracker
+	released   releasedBytes
 	// health is the result of the last reviewHealth.
 	health health.State
 
@@ -60,14 +59,12 @@ func (c *Controller) updateMembers(delta *metadata.Delta) {
 			c.config.Logger.Info("retired a node", "retired_node_id", nodeID)
 			c.releaseLink(m)
 			delete(c.members, nodeID)
+			c.strains.RemoveNode(nodeID)
 		}
 	}
 	for _, node := range delta.Nodes {
 		if c.members[node.ID] == nil {
 			c.members[node.ID] = &member{id: node.ID, downSince: c.config.Loop.Now(), health: c.health.GetAssessment(node.ID).State}
-			if node.ID > c.initialLastNodeID && len(c.view.FindNodes(node.Name)) == 1 {
-				c.members[node.ID].joinedAt = c.config.Loop.Now()
-			}
 			c.HandleLivenessChange(node.ID)
 		}
 	}

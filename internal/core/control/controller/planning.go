@@ -82,24 +82,26 @@ func (c *Controller) finishPlan() {
 
 // capturePlacementInput returns a copy of the observations, which any goroutine may read.
 func (c *Controller) capturePlacementInput() placement.Input {
-	nodes := make(map[identity.NodeID]placement.NodeStatus, len(c.members))
+	nodes, now := make(map[identity.NodeID]placement.NodeStatus, len(c.members)), c.config.Loop.Now()
 	for nodeID, m := range c.members {
 		downtime := max(c.getDowntime(nodeID), c.health.GetAssessment(nodeID).Downtime)
 		nodes[nodeID] = placement.NodeStatus{
-			IsLive:            m.isLive && m.health.IsInService() || c.isReplacementConnecting(nodeID),
-			Health:            m.getHealth(),
-			Reachability:      c.health.GetReachability(nodeID),
-			Downtime:          downtime,
-			IsExpectedBack:    m.absence.isExpectedBack,
-			HasReplacement:    m.absence.hasReplacement,
-			WasLagging:        m.lag.isAvoided(),
-			LaggingGroupIDs:   m.lag.listGroupIDs(),
-			IsStalled:         m.moves.isStalled(),
-			DiskUsedBytes:     m.disk.UsedBytes,
-			DiskCapacityBytes: m.disk.TotalBytes,
-			IsDiskUnknown:     m.disk == DiskUsage{} && m.reportedAt.IsZero() && !c.isReplacement(nodeID),
-			IsDiskExhausted:   m.isLive && m.disk.IsExhausted,
-			IsDiskOutdated:    m.isLive && m.disk.IsOutdated,
+			IsLive:                m.isLive && m.health.IsInService() || c.isReplacementConnecting(nodeID),
+			Health:                m.getHealth(),
+			Reachability:          c.health.GetReachability(nodeID),
+			Assessment:            c.strains.GetAssessment(nodeID),
+			RecentlyReleasedBytes: m.released.getBytes(now),
+			Downtime:              downtime,
+			IsExpectedBack:        m.absence.isExpectedBack,
+			HasReplacement:        m.absence.hasReplacement,
+			WasLagging:            m.lag.isAvoided(),
+			LaggingGroupIDs:       m.lag.listGroupIDs(),
+			IsStalled:             m.moves.isStalled(),
+			DiskUsedBytes:         m.disk.UsedBytes,
+			DiskCapacityBytes:     m.disk.TotalBytes,
+			IsDiskUnknown:         m.disk == DiskUsage{} && m.reportedAt.IsZero() && !c.isReplacement(nodeID),
+			IsDiskExhausted:       m.isLive && m.disk.IsExhausted,
+			IsDiskOutdated:        m.isLive && m.disk.IsOutdated,
 		}
 	}
 	loads := c.captureLoads()
@@ -110,13 +112,13 @@ func (c *Controller) capturePlacementInput() placement.Input {
 		GetNodeStatus:      func(nodeID identity.NodeID) placement.NodeStatus { return nodes[nodeID] },
 		GetGroupLoad: func(groupID identity.GroupID) placement.GroupLoad {
 			load, isKnown := loads[groupID]
-			load.IsUnknown = !isKnown
-			return load
+			load.IsUnknown, load.SteadyTime = !isKnown, now.Sub(load.steadySince)
+			return load.GroupLoad
 		},
 	}
 }
 
-func (c *Controller) captureLoads() map[identity.GroupID]placement.GroupLoad {
+func (c *Controller) captureLoads() map[identity.GroupID]groupLoad {
 	loads := maps.Clone(c.loads)
 	for nodeID, m := range c.members {
 		for _, transfer := range m.transfers {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/control/clustertime"
+	"github.com/churnlog/churnlog/internal/core/control/load"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/data/catchup"
 	"github.com/churnlog/churnlog/internal/core/peer/health"
@@ -39,12 +40,17 @@ type Report struct {
 	Transfers []catchup.Progress `cbor:"30,keyasint,omitempty"`
 	// AdvancingTargets is replica.Host.ListAdvancingTargets.
 	AdvancingTargets []catchup.Progress `cbor:"31,keyasint,omitempty"`
+	// Load is set once per ReportInterval. An earlier release omits it.
+	Load *load.Sample `cbor:"100,keyasint,omitempty"`
+	// Strain is that of the last ReportResponse, so that it outlasts a controller leader.
+	Strain load.Strain `cbor:"101,keyasint,omitempty"`
 }
 
 // ReportResponse is the controller leader's answer to a Report.
 type ReportResponse struct {
 	// Time is nil only from a node that supports no cluster version above 1.
-	Time *clustertime.Agreement `cbor:"20,keyasint"`
+	Time   *clustertime.Agreement `cbor:"20,keyasint"`
+	Strain load.Strain            `cbor:"100,keyasint,omitempty"`
 }
 
 // DiskUsage describes the file system of a node's data directory.
@@ -55,6 +61,11 @@ type DiskUsage struct {
 	IsExhausted bool `cbor:"3,keyasint,omitempty"`
 	// IsOutdated means that peers know of a later state of one of the node's sole replicas.
 	IsOutdated bool `cbor:"20,keyasint,omitempty"`
+}
+
+// DiffersFrom reports whether the usage has changed by a fiftieth of the disk, which is worth a report and a plan at once.
+func (u DiskUsage) DiffersFrom(previous DiskUsage) bool {
+	return 50*max(u.UsedBytes-previous.UsedBytes, previous.UsedBytes-u.UsedBytes) > u.TotalBytes
 }
 
 // GroupReport is the state of one group according to its leader.
@@ -73,7 +84,11 @@ func (c *Controller) HandleReport(from identity.NodeID, report Report) ReportRes
 	if sender == nil {
 		return ReportResponse{Time: &clustertime.Agreement{}}
 	}
-	sender.hasReported = true
+	needsPlan := report.IsComplete || report.Disk.DiffersFrom(sender.disk)
+	if report.Load != nil {
+		c.strains.AddSample(from, *report.Load, report.Strain, c.config.Loop.Now())
+	}
+	sender.hasReported, sender.lastReportAt = true, c.config.Loop.Now()
 	sender.disk, sender.transfers, sender.reportedAt = report.Disk, report.Transfers, c.config.Loop.Now()
 	c.updateLiveness(sender)
 	c.recordAdvancingTargets(report.AdvancingTargets)
@@ -85,23 +100,18 @@ func (c *Controller) HandleReport(from identity.NodeID, report Report) ReportRes
 			c.recordGroupReport(group)
 		}
 	}
-	if report.IsComplete {
+	if needsPlan {
 		c.requestPlan()
 	} else {
 		c.planning.ScheduleAfter(loadPlanDelay)
 	}
 	c.clocks.AddReading(from, report.WallUnixMillis, report.WallJumpCount)
-	return ReportResponse{Time: new(c.clocks.GetAgreement())}
+	return ReportResponse{Time: new(c.clocks.GetAgreement()), Strain: c.strains.GetAssessment(from).Strain}
 }
 
 func (c *Controller) recordGroupReport(report GroupReport) {
 	groupID := report.Committed.GroupID
-	load := c.loads[groupID]
-	load.SizeBytes = report.SizeBytes
-	if report.HasRate {
-		load.BytesPerSecond = float64(report.BytesPerSecond)
-	}
-	c.loads[groupID] = load
+	c.loads[groupID] = c.loads[groupID].addReport(report, c.config.Loop.Now())
 
 	switch {
 	case !c.view.NeedsReport(report.Committed):

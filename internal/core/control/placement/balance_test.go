@@ -223,7 +223,12 @@ func TestLeaderOfHotPartitionShedsOthersUntilItCools(t *testing.T) {
 			require.Empty(t, c.executePlan().Operations, "plan of a new controller leader")
 			c.setLoads(GroupLoad{BytesPerSecond: otherRate})
 			c.settle()
-			c.requireEven(c.countLeaders, 2)
+			c.requireEven(func(id identity.NodeID) int {
+				if shape.nodeCount >= minDedicatedNodeCount && id == c.getLeader(identity.ControllerGroupID) {
+					return shape.groupCount / shape.nodeCount // it leads nothing
+				}
+				return c.countLeaders(id)
+			}, 2)
 		})
 	}
 }

@@ -29,6 +29,8 @@ type testCluster struct {
 	limits   Limits
 	statuses map[identity.NodeID]NodeStatus
 	loads    map[identity.GroupID]GroupLoad
+	// updateStatuses, if set, is called before each plan.
+	updateStatuses func()
 
 	// These count from the start of settle. copyCount counts the completed moves that added a replica.
 	moveCount, copyCount, leaderChangeCount int
@@ -120,6 +122,9 @@ func (c *testCluster) setReplicaCount(topicID identity.Token, count int) {
 // executePlan also checks that metadata accepts every planned operation.
 func (c *testCluster) executePlan() Plan {
 	c.t.Helper()
+	if c.updateStatuses != nil {
+		c.updateStatuses()
+	}
 	plan := PlanChanges(c.getInput())
 	for _, operation := range plan.Operations {
 		if operation.OpenMove != nil {

@@ -1,9 +1,6 @@
 package placement
 
-import (
-	"cmp"
-	"slices"
-)
+import "github.com/churnlog/churnlog/internal/core/control/load"
 
 // A hot partition cannot be divided, so its leader's node leads fewer other partitions.
 // The node sheds them while the partition is hot, and takes them back only once it is no
@@ -26,11 +23,12 @@ const (
 )
 
 func (p *planner) markWarmPartitions() {
-	totalLoad := 0.0
+	totalLoad, totalWriteLoad, leadingCount := 0.0, 0.0, 0
 	for _, n := range p.nodes {
-		totalLoad += n.leaderLoad
+		totalLoad, totalWriteLoad = totalLoad+n.leaderLoad, totalWriteLoad+n.writeLoad
+		leadingCount += int(penalizeIf(!n.isLeaving && n.Strain != load.Contended))
 	}
-	p.meanLeaderLoad = totalLoad / float64(max(1, p.stayingNodeCount))
+	p.meanLeaderLoad, p.meanWriteLoad = totalLoad/float64(max(1, leadingCount)), totalWriteLoad/float64(max(1, p.stayingNodeCount))
 	meanRate := totalLoad / float64(max(1, len(p.groups)))
 	p.hotBytesPerSecond = max(minHotBytesPerSecond, hotPartitionRatio*meanRate, hotNodeFraction*p.meanLeaderLoad)
 	for _, g := range p.groups {
@@ -46,9 +44,9 @@ func (p *planner) markWarmPartitions() {
 }
 
 // acceptsLeadership reports whether n can lead g without having to shed it or others. A load
-// that a new controller leader does not know yet may be hot.
+// that a new controller leader does not know yet may be hot, and a node that has not reported may be strained.
 func (p *planner) acceptsLeadership(n *node, g *group) bool {
-	return !n.leadsUnknownLoad && (n.warmLeaderCount == 0 && !g.isWarm || n.leaderLoad+g.BytesPerSecond <= acceptRatio*p.meanLeaderLoad)
+	return !n.leadsUnknownLoad && !n.IsDiskUnknown && (n.warmLeaderCount == 0 && !g.isWarm || n.leaderLoad+g.BytesPerSecond <= acceptRatio*p.meanLeaderLoad)
 }
 
 // relieveHotLeaders takes other leaderships off the overloaded nodes that lead a hot partition.
@@ -57,9 +55,7 @@ func (p *planner) relieveHotLeaders() {
 		if n.warmLeaderCount == 0 || n.leaderLoad <= shedRatio*p.meanLeaderLoad {
 			continue
 		}
-		led := slices.DeleteFunc(slices.Clone(n.groups), func(g *group) bool { return g.leader != n || !canRebalanceLeader(g) })
-		slices.SortStableFunc(led, func(a, b *group) int { return cmp.Compare(b.BytesPerSecond, a.BytesPerSecond) })
-		if len(led) > 0 && led[0].BytesPerSecond >= p.hotBytesPerSecond {
+		if led := n.listLedPartitions(); len(led) > 0 && led[0].BytesPerSecond >= p.hotBytesPerSecond {
 			p.shedLeaders(n, led[1:])
 		}
 	}

@@ -14,7 +14,7 @@ func (p *planner) chooseLeader(g *group) *node {
 	for _, n := range g.members {
 		if g.canBeLedBy(n) {
 			choice.offerCandidate(n, rank{
-				penalizeIf(n.isBusy()), penalizeIf(!p.acceptsLeadership(n, g)), penalizeIf(g.isWarm) * int64(n.warmLeaderCount),
+				penalizeIf(!n.canLeadWell(g)), penalizeIf(n.isBusy()), penalizeIf(!p.acceptsLeadership(n, g)), penalizeIf(g.isWarm) * int64(n.warmLeaderCount),
 				int64(g.topic.shares[n].leaderCount), int64(n.leaderCount), int64(n.leaderLoad),
 			})
 		}

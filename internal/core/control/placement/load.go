@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
+	"github.com/churnlog/churnlog/internal/core/control/load"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 )
 
-// Bytes and leader load are measurements, so they are noisy and skewed. They are
+// Bytes, write load and leader load are measurements, so they are noisy and skewed. They are
 // balanced by exchanging a heavy group for a light one, which keeps the counts.
 
 const (
@@ -20,6 +22,10 @@ const (
 	// partnerSampleSize is the number of emptiest nodes that may exchange replicas with
 	// an overloaded node, in addition to its peers.
 	partnerSampleSize = 16
+	// A rate justifies a copy once it has lasted minSteadyTime, and as long as the copy takes at copyCostBytesPerSecond.
+	// A burst would otherwise have ended before its replica had moved.
+	minSteadyTime          = 10 * time.Second
+	copyCostBytesPerSecond = 20 << 20
 )
 
 // measure is a quantity that groups add to nodes.
@@ -29,6 +35,8 @@ type measure struct {
 	getTotal                func(*node) float64
 	// getWeight returns what a group adds to one of its members.
 	getWeight func(*group, *node) float64
+	// isWorthCopying is nil for a measure that moves no replica.
+	isWorthCopying func(p *planner, e exchange, overloaded *node) bool
 }
 
 var (
@@ -37,6 +45,19 @@ var (
 		minExcess:    4 << 30,
 		getTotal:     func(n *node) float64 { return float64(n.sizeBytes) },
 		getWeight:    func(g *group, _ *node) float64 { return float64(g.SizeBytes) },
+		isWorthCopying: func(p *planner, e exchange, overloaded *node) bool {
+			// A larger disk may hold more bytes.
+			return p.convertToFill(e.partner, float64(e.partner.sizeBytes+e.heavy.SizeBytes-e.light.SizeBytes)) <= p.convertToFill(overloaded, float64(overloaded.sizeBytes))
+		},
+	}
+	writeLoadMeasure = measure{
+		triggerRatio: 1.25,
+		minExcess:    4 << 20,
+		getTotal:     func(n *node) float64 { return n.writeLoad },
+		getWeight:    func(g *group, _ *node) float64 { return g.BytesPerSecond },
+		isWorthCopying: func(_ *planner, e exchange, _ *node) bool {
+			return e.heavy.SteadyTime >= minSteadyTime && float64(e.heavy.SizeBytes+e.light.SizeBytes) <= copyCostBytesPerSecond*e.heavy.SteadyTime.Seconds()
+		},
 	}
 	leaderLoadMeasure = measure{
 		triggerRatio: 1.5,
@@ -63,16 +84,22 @@ func (m measure) exceedsLimit(n *node, limit float64) bool {
 	return m.getTotal(n)-maxWeight > limit
 }
 
-// relieveNodes calls exchange for each overloaded node until the node is well below
-// the trigger or exchange fails.
-func (p *planner) relieveNodes(m measure, exchange func(overloaded *node, mean float64) bool) {
+func (m measure) getTrigger(mean float64) float64 { return max(m.triggerRatio*mean, mean+m.minExcess) }
+
+func (p *planner) getMean(m measure) float64 {
 	total := 0.0
 	for _, n := range p.nodes {
 		total += m.getTotal(n)
 	}
-	mean := total / float64(max(1, p.stayingNodeCount))
+	return total / float64(max(1, p.stayingNodeCount))
+}
+
+// relieveNodes calls exchange for each overloaded node until the node is well below
+// the trigger or exchange fails.
+func (p *planner) relieveNodes(m measure, exchange func(overloaded *node, mean float64) bool) {
+	mean := p.getMean(m)
 	for _, n := range p.nodes {
-		isOverloaded := n.isInService() && m.exceedsLimit(n, max(m.triggerRatio*mean, mean+m.minExcess))
+		isOverloaded := n.isInService() && m.exceedsLimit(n, m.getTrigger(mean))
 		for isOverloaded {
 			isOverloaded = exchange(n, mean) && m.exceedsLimit(n, settledRatio*mean)
 		}
@@ -127,9 +154,19 @@ func (l *lightGroups) findLightest(heavy *group) *group {
 	return choice.best
 }
 
-func (p *planner) balanceBytes() {
+// balanceReplicaWeights balances the bytes of the nodes, and then the appends that they write as leaders or followers.
+func (p *planner) balanceReplicaWeights() {
+	p.balanceReplicas(bytesMeasure, writeLoadMeasure)
+	if !p.hasOpenMoves {
+		p.balanceReplicas(writeLoadMeasure, bytesMeasure)
+	}
+}
+
+// balanceReplicas overloads no node by the measure kept, so that the two do not undo each other.
+func (p *planner) balanceReplicas(m, kept measure) {
 	var partners []*node
-	p.relieveNodes(bytesMeasure, func(overloaded *node, mean float64) bool {
+	balancer := replicaBalancer{planner: p, measure: m, kept: kept, keptLimit: kept.getTrigger(p.getMean(kept))}
+	p.relieveNodes(m, func(overloaded *node, mean float64) bool {
 		if !p.canSend(overloaded) || !p.canReceive(overloaded) {
 			return false
 		}
@@ -137,31 +174,38 @@ func (p *planner) balanceBytes() {
 			partners = slices.Clone(p.nodesByCount)
 		}
 		p.loadPeers(overloaded)
-		if p.exchangeReplicas(overloaded, overloaded.peers, mean) {
+		if balancer.exchangeReplicas(overloaded, overloaded.peers, mean) {
 			return true
 		}
-		slices.SortStableFunc(partners, func(a, b *node) int { return cmp.Compare(a.sizeBytes, b.sizeBytes) })
-		return p.exchangeReplicas(overloaded, partners[:min(len(partners), partnerSampleSize)], mean)
+		slices.SortStableFunc(partners, func(a, b *node) int { return cmp.Compare(m.getTotal(a), m.getTotal(b)) })
+		return balancer.exchangeReplicas(overloaded, partners[:min(len(partners), partnerSampleSize)], mean)
 	})
 }
 
-func (p *planner) exchangeReplicas(overloaded *node, partners []*node, mean float64) bool {
+type replicaBalancer struct {
+	planner       *planner
+	measure, kept measure
+	keptLimit     float64
+}
+
+func (b replicaBalancer) exchangeReplicas(overloaded *node, partners []*node, mean float64) bool {
 	var choice selection[exchange]
-	meanWeight := float64(overloaded.sizeBytes) / float64(len(overloaded.groups))
+	p, m := b.planner, b.measure
+	meanWeight := m.getTotal(overloaded) / float64(len(overloaded.groups))
 	for _, partner := range partners {
-		if !partner.isTarget || float64(partner.sizeBytes) >= mean || !p.canSend(partner) || !p.canReceive(partner) {
+		if !partner.isTarget || m.getTotal(partner) >= mean || !p.canSend(partner) || !p.canReceive(partner) {
 			continue
 		}
 		offered := newLightGroups((*topic).getReplicaSurplus, partner, overloaded)
 		for _, g := range partner.groups {
-			if !g.isInternal && g.canMove(partner, overloaded) && p.acceptsOptionalMove(overloaded, g) {
-				offered.addGroup(g, g.SizeBytes)
+			if !g.isInternal && g.canMove(partner, overloaded) && p.hasSpace(overloaded, g) && !overloaded.WasLagging {
+				offered.addGroup(g, int64(m.getWeight(g, partner)))
 			}
 		}
 		for _, g := range overloaded.groups {
-			if light := offered.findLightest(g); light != nil && g.canMove(overloaded, partner) && p.acceptsOptionalMove(partner, g) {
-				weight, gap := g.SizeBytes-light.SizeBytes, overloaded.sizeBytes-partner.sizeBytes
-				offerExchange(&choice, exchange{g, light, partner}, float64(weight), float64(gap), meanWeight)
+			if light := offered.findLightest(g); light != nil && g.canMove(overloaded, partner) && b.permitsExchange(exchange{g, light, partner}, overloaded) {
+				weight, gap := m.getWeight(g, overloaded)-m.getWeight(light, partner), m.getTotal(overloaded)-m.getTotal(partner)
+				offerExchange(&choice, exchange{g, light, partner}, weight, gap, meanWeight)
 			}
 		}
 	}
@@ -172,11 +216,20 @@ func (p *planner) exchangeReplicas(overloaded *node, partners []*node, mean floa
 	return choice.isFound
 }
 
+func (b replicaBalancer) permitsExchange(e exchange, overloaded *node) bool {
+	p, gainer, gain := b.planner, e.partner, b.kept.getWeight(e.heavy, overloaded)-b.kept.getWeight(e.light, e.partner)
+	if gain < 0 {
+		gainer, gain = overloaded, -gain
+	}
+	return (gain == 0 || b.kept.getTotal(gainer)+gain <= b.keptLimit) && p.acceptsOptionalMove(e.partner, e.heavy) &&
+		(e.light.SizeBytes <= e.heavy.SizeBytes || p.hasRoom(overloaded, e.light)) && b.measure.isWorthCopying(p, e, overloaded)
+}
+
 func (p *planner) balanceLeaderLoad() {
 	exchangeCount := 0
 	p.relieveNodes(leaderLoadMeasure, func(overloaded *node, mean float64) bool {
 		// Partners above the mean are the last resort of a node with few followers.
-		if exchangeCount >= maxMovesPerPlan || !exchangeLeaders(overloaded, mean) && !exchangeLeaders(overloaded, overloaded.leaderLoad) {
+		if exchangeCount >= maxMovesPerPlan || overloaded.Strain != load.Unstrained || !exchangeLeaders(overloaded, mean) && !exchangeLeaders(overloaded, overloaded.leaderLoad) {
 			return false
 		}
 		exchangeCount++
@@ -188,7 +241,7 @@ func (p *planner) balanceLeaderLoad() {
 func exchangeLeaders(overloaded *node, loadLimit float64) bool {
 	offered := map[*node]*lightGroups{}
 	for _, g := range overloaded.groups {
-		if canRebalanceLeader(g) && g.canBeLedBy(overloaded) {
+		if canRebalanceLeader(g) && g.canBeLedBy(overloaded) && !(g.isWarm && overloaded.leadsController) {
 			if offered[g.leader] == nil {
 				offered[g.leader] = newLightGroups((*topic).getLeaderSurplus, g.leader, overloaded)
 			}

@@ -62,7 +62,10 @@ type node struct {
 	groups      []*group
 	sizeBytes   int64
 	leaderCount int
-	leaderLoad  float64
+	// writeLoad is the append rate of all its groups, and leaderLoad that of the partitions which it leads.
+	writeLoad, leaderLoad float64
+	// leadsController is set on the controller leader, if it avoids warm partitions.
+	leadsController bool
 	// warmLeaderCount and leadsUnknownLoad describe the partitions that the node leads.
 	warmLeaderCount  int
 	leadsUnknownLoad bool
@@ -70,6 +73,8 @@ type node struct {
 	incomingMoveCount, outgoingMoveCount int
 	// incomingBytes and outgoingBytes are what those moves have yet to copy.
 	incomingBytes, outgoingBytes int64
+	// releasedBytes is the whole size of the replicas that the outgoing moves remove.
+	releasedBytes int64
 
 	// peers lists the nodes that share a group with this one, and sharedCounts counts
 	// those groups by node index. Both are nil until planner.loadPeers.
@@ -216,7 +221,9 @@ func (n *node) isBusy() bool {
 }
 
 // canRebalanceTo reports whether an optional change may make member the leader of g.
-func (g *group) canRebalanceTo(member *node) bool { return g.canBeLedBy(member) && !member.isBusy() }
+func (g *group) canRebalanceTo(member *node) bool {
+	return g.canBeLedBy(member) && member.canLeadWell(g)
+}
 
 func (g *group) addMember(n *node) {
 	g.countFollowers(-1)

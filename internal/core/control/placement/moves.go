@@ -137,6 +137,7 @@ func (p *planner) accountMove(g *group, reason metadata.MoveReason, sign int) {
 	if g.donor != nil {
 		g.donor.outgoingMoveCount += sign
 		g.donor.outgoingBytes += remainingBytes
+		g.donor.releasedBytes += int64(sign) * g.SizeBytes
 	}
 	if g.learner != nil {
 		g.learner.incomingMoveCount += sign
@@ -167,5 +168,5 @@ func (p *planner) hasSpace(n *node, g *group) bool {
 
 // acceptsOptionalMove is hasSpace for a move that could be omitted, or could go to another node.
 func (p *planner) acceptsOptionalMove(n *node, g *group) bool {
-	return p.hasSpace(n, g) && (g.isNew || !n.WasLagging)
+	return p.hasSpace(n, g) && (g.isNew || !n.WasLagging && p.hasRoom(n, g))
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core/control/load"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/peer/health"
 )
@@ -38,6 +39,7 @@ type NodeStatus struct {
 	// except that it may complete the quorum of a move and is never retired.
 	Health       health.State
 	Reachability health.Reachability
+	load.Assessment
 	// Downtime is how long the node has not been live.
 	Downtime time.Duration
 	// IsExpectedBack means that the node is down as part of a restart or an outage, so DeadNodeTimeout applies to all its groups.
@@ -52,6 +54,8 @@ type NodeStatus struct {
 	IsStalled bool
 	// The disk is not limited if DiskCapacityBytes is zero.
 	DiskUsedBytes, DiskCapacityBytes int64
+	// RecentlyReleasedBytes is the size of the replicas that have left the node, but may still count toward DiskUsedBytes.
+	RecentlyReleasedBytes int64
 	// IsDiskUnknown means that the node has yet to report those. It gets no move until then.
 	IsDiskUnknown bool
 	// IsDiskExhausted means that writes fail or are about to, possibly for lack of inodes or quota.
@@ -66,10 +70,12 @@ type GroupLoad struct {
 	// IsUnknown marks a group that has not reported to this controller leader. While
 	// any created group is unknown, bytes and leader load are not rebalanced.
 	IsUnknown bool
-	// SizeBytes is the size of one replica.
+	// SizeBytes is the size of one replica on its disk, without what is only in remote storage.
 	SizeBytes int64
 	// BytesPerSecond is the append rate, averaged over at least tens of seconds.
 	BytesPerSecond float64
+	// SteadyTime is how long that rate has stayed within a factor of 2.
+	SteadyTime time.Duration
 	// CopiedBytes is the part of SizeBytes that the target of the open move has reported.
 	CopiedBytes int64
 }

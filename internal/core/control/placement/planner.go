@@ -49,7 +49,9 @@ type planner struct {
 	// isLimitedByZones means that a fourth internal voter, which tolerates no further failure, would make one zone necessary.
 	isLimitedByZones bool
 
-	meanLeaderLoad, hotBytesPerSecond float64
+	meanLeaderLoad, meanWriteLoad, hotBytesPerSecond float64
+	// meanReplicaFill is the part of meanFill that is due to replicas.
+	meanFill, meanReplicaFill float64
 
 	// hasOpenMoves and openRepairCount include planned moves.
 	hasOpenMoves                      bool
@@ -63,9 +65,10 @@ type planner struct {
 //
 // Planning converges. Apart from the moves that operators and failures require, each
 // change strictly improves one of these measures and worsens no earlier one: zone
-// spread, then the variance over nodes of replicas within each topic, all replicas, bytes,
+// spread, then the variance over nodes of replicas within each topic, all replicas, bytes or write load,
 // leaders within each topic, all leaders and leader load.
-// The exception is a node that leads a hot partition, whose load outranks its leader count.
+// The exceptions are nodes that are nearly full, are strained or lead a hot partition. They shed
+// replicas or leaders above one threshold, and accept them only below a lower one.
 func PlanChanges(input Input) Plan {
 	p := newPlanner(input, 0)
 	p.retireNodes()
@@ -78,6 +81,7 @@ func PlanChanges(input Input) Plan {
 		p.emitLeaders()
 		return p.plan
 	}
+	p.relieveDisks()
 	p.spreadZones()
 	// Balancing before a backlog has its targets would fill the same nodes twice.
 	if !p.hasBacklog {
@@ -85,9 +89,10 @@ func PlanChanges(input Input) Plan {
 		p.balanceTopics()
 	}
 	if !p.hasOpenMoves && !p.hasUnknownLoad {
-		p.balanceBytes()
+		p.balanceReplicaWeights()
 	}
 	p.evacuateLeaders()
+	p.relieveStrainedLeaders()
 	p.balanceLeaderCounts()
 	if !p.hasUnknownLoad {
 		p.balanceLeaderLoad()
@@ -107,6 +112,7 @@ func newPlanner(input Input, newReplicaCount int) *planner {
 	p.loadNodes(input.GetNodeStatus)
 	p.loadGroups(input.GetGroupLoad)
 	p.markWarmPartitions()
+	p.markControllerLeader()
 	p.markRefillingNodes()
 	for _, z := range p.zones {
 		z.countNodes(float64(newReplicaCount) / float64(max(1, p.stayingNodeCount)))
@@ -132,6 +138,7 @@ func newPlanner(input Input, newReplicaCount int) *planner {
 			p.loadOpenMove(g)
 		}
 	}
+	p.measureFill()
 	for _, g := range p.groups {
 		p.preferWorkingLinks(g)
 	}
@@ -229,6 +236,7 @@ func (p *planner) loadMembers(g *group) {
 	for _, member := range g.members {
 		member.addGroup(g)
 		member.sizeBytes += g.SizeBytes
+		member.writeLoad += g.BytesPerSecond
 	}
 }
 
@@ -263,6 +271,7 @@ func (p *planner) removeMember(g *group, n *node) {
 
 func accountMember(g *group, n *node, sign int32) {
 	n.sizeBytes += int64(sign) * g.SizeBytes
+	n.writeLoad += float64(sign) * g.BytesPerSecond
 	for _, member := range g.members {
 		member.addSharedCount(n, sign)
 		n.addSharedCount(member, sign)

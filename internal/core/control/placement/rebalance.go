@@ -130,7 +130,8 @@ func (p *planner) offerDonations(choice *selection[donation], donor, receiver *n
 		excessPeerCount, gainedSharedCount := p.measureAffinity(g, donor, receiver)
 		_, lostSharedCount := p.measureAffinity(g, donor, donor)
 		choice.offerCandidate(donation{donor, g}, rank{
-			penalizeIf(!p.canSend(donor)), penalizeIf(!g.canRetarget(donor)), excessPeerCount, -int64(len(donor.groups)), -int64(topicSurplus),
+			penalizeIf(!p.canSend(donor)), penalizeIf(!g.canRetarget(donor)), excessPeerCount, -int64(len(donor.groups)),
+			p.rankRefill(g, receiver), -int64(topicSurplus),
 			penalizeIf(g.leader == donor || g.isInternal || g.isWarm),
 			penalizeIf(g.leader.countFollowedPartitions(receiver) == 0), lostSharedCount - gainedSharedCount,
 		})

@@ -1,6 +1,8 @@
 package placement
 
 import (
+	"cmp"
+	"math"
 	"slices"
 
 	"github.com/churnlog/churnlog/internal/base/identity"
@@ -43,6 +45,20 @@ func (p *planner) listUnfilledNodes() (nodeIDs []identity.NodeID) {
 		}
 	}
 	return nodeIDs
+}
+
+// getDensityClass rises by 1 with each factor of 4 in the traffic of g per byte of a copy. It is 0 without traffic.
+func (g *group) getDensityClass() int64 {
+	const maxRetentionSeconds = 1 << 24
+	return int64(math.Log2(1+maxRetentionSeconds*g.BytesPerSecond/float64(max(g.SizeBytes, minBusyIncomingBytes))) / 2)
+}
+
+// rankRefill puts first the groups by which receiver relieves the other nodes soonest, until it has its share of their topic or of the traffic.
+func (p *planner) rankRefill(g *group, receiver *node) int64 {
+	if !receiver.isRefilling || receiver.writeLoad+g.BytesPerSecond > p.meanWriteLoad || p.getTopicExcess(g.topic, receiver) > 0 {
+		return 0
+	}
+	return -g.getDensityClass()
 }
 
 func (n *node) canSucceed(leaving *node) bool {
@@ -92,7 +108,10 @@ func (p *planner) planSuccessions() {
 			candidates = append(candidates, g)
 		}
 	}
-	slices.SortFunc(candidates, compareUrgency)
+	// A successor copies all of its groups in any order, and takes over traffic soonest in this one.
+	slices.SortFunc(candidates, func(a, b *group) int {
+		return cmp.Or(a.quorumMargin-b.quorumMargin, cmp.Compare(b.getDensityClass(), a.getDensityClass()), compareUrgency(a, b))
+	})
 	for _, g := range candidates {
 		for source := p.chooseSource(g); p.canMoveToSuccessor(g, source); source = p.chooseSource(g) {
 			p.moveToSuccessor(g, source)

@@ -42,10 +42,8 @@ func (p *planner) chooseTargetAmong(g *group, source *node, isEligible func(*nod
 			return false
 		}
 		excessPeerCount, sharedCount := p.measureAffinity(g, source, n)
-		// The copy and the appends of one warm partition would delay the clients of another.
-		delaysWarmLeader := g.isWarm && n.warmLeaderCount > 0
 		choice.offerCandidate(n, rank{
-			penalizeIf(!p.canReceive(n)), penalizeIf(delaysWarmLeader), p.getTopicExcess(g.topic, n), excessPeerCount,
+			penalizeIf(!p.canReceive(n)), penalizeIf(n.isDisturbedByCopy(g)), p.getTopicExcess(g.topic, n), excessPeerCount,
 			getExcessIncomingBytes(g, source, n), penalizeIf(g.leader.countFollowedPartitions(n) == 0), int64(len(n.groups)), -sharedCount, n.sizeBytes,
 		})
 		return true

@@ -187,6 +187,7 @@ func (r *replica) finishAppendedProposals(entry *raft.Entry, result statemachine
 		first.Times.DurableAt, first.Times.CommittedAt = sched.GetEarlier(first.Times.DurableAt, now), now
 		if r.assignment.Kind == statemachine.KindPartition {
 			queueTime, serviceTime := r.host.admission.RecordCommit(&first.grant, now)
+			r.host.stats.AppendCount++
 			r.host.stats.AppendQueueTime += queueTime
 			r.host.stats.AppendServiceTime += serviceTime
 			r.host.latency.RecordAppend(len(entry.Data), serviceTime, now)

@@ -80,7 +80,9 @@ type Stats struct {
 	ReadProbeCount      uint64
 	ElectionWinCount    uint64
 	LeaderTransferCount uint64
-	// AppendQueueTime is the total time that the committed proposals of partitions waited
+	// AppendCount counts the committed proposals of partitions.
+	AppendCount uint64
+	// AppendQueueTime is the total time that those waited
 	// for their admission, and AppendServiceTime the total from there to their commit.
 	AppendQueueTime, AppendServiceTime time.Duration
 	// StaleMessageCount counts messages that named an earlier incarnation or session.
