@@ -70,6 +70,7 @@ func newRootCommand() *cobra.Command {
 		newServeCommand(),
 		newInitCommand(),
 		newStatusCommand(),
+		newTopCommand(),
 		newNodeCommand(),
 		newMoveCommand(),
 		newConfigCommand(),

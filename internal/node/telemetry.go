@@ -1,6 +1,9 @@
 package node
 
-import "github.com/churnlog/churnlog/internal/core/service/telemetry"
+import (
+	"github.com/churnlog/churnlog/internal/base/stage"
+	"github.com/churnlog/churnlog/internal/core/service/telemetry"
+)
 
 func (n *node) startTelemetry() *telemetry.Service {
 	config := telemetry.Config{
@@ -14,6 +17,8 @@ func (n *node) startTelemetry() *telemetry.Service {
 			latencies, producedBytes, errorCount := n.kafka.GetProduceTotals()
 			return telemetry.Appends{Latencies: latencies, Bytes: producedBytes, RefusedBatchCount: errorCount}
 		},
+		GetAppendStages: func() stage.Breakdown { return n.traces.GetBreakdown(stage.Produce) },
+		TakeTraffic:     n.traces.TakeTraffic,
 	}
 	started := make(chan *telemetry.Service)
 	n.loop.Post(func() { started <- telemetry.Start(config) })

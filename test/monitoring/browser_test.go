@@ -94,7 +94,7 @@ func (b *browser) clickElement(selector string) {
 
 func (b *browser) openPage(name string) {
 	b.t.Helper()
-	b.clickElement(fmt.Sprintf(`nav a[href="#%s"]`, name))
+	b.clickElement(fmt.Sprintf(`nav a:is([href="#%[1]s"], [href^="#%[1]s?"])`, name))
 	b.waitForText("nav [aria-current]", "(?i)"+name)
 }
 

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var pageNames = []string{"overview", "nodes", "moves", "topics", "consumers"}
+var pageNames = []string{"overview", "top", "nodes", "moves", "topics", "consumers"}
 
 func TestDashboardOfALargeCluster(t *testing.T) {
 	t.Parallel()

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/churnlog/churnlog/internal/api/admin"
 	"github.com/churnlog/churnlog/internal/api/dashboard"
 	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/base/stage"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/data/replica"
 	"github.com/churnlog/churnlog/internal/core/peer/network"
@@ -42,6 +44,7 @@ func newMockHandler(t testing.TB, m mockCluster) http.Handler {
 	mux.HandleFunc("GET /{$}", dashboard.ServePage)
 	mux.HandleFunc("GET /assets/{name}", dashboard.ServeAsset)
 	mux.Handle("GET /dashboard/overview", serveMockDocument(t, m.buildOverview))
+	mux.Handle("GET /dashboard/top", serveMockDocument(t, func() admin.DashboardTop { return admin.NewDashboardTop(buildTop) }))
 	mux.Handle("GET /dashboard/moves", serveMockDocument(t, buildMoves))
 	mux.Handle("GET /dashboard/topics", serveMockDocument(t, func() admin.DashboardTopics { return admin.NewDashboardTopics(m.view, m) }))
 	mux.Handle("GET /dashboard/consumers", serveMockDocument(t, buildConsumers))
@@ -97,6 +100,8 @@ func (mockCluster) GetAddresses(identity.NodeID) network.Addresses { return netw
 
 func (mockCluster) HasControllerContact() bool { return true }
 
+func (mockCluster) HasAnnouncedPresence(identity.NodeID) bool { return true }
+
 func (mockCluster) IsDeparting(identity.NodeID) bool { return false }
 
 func (mockCluster) IsLive(nodeID identity.NodeID) bool { return nodeID%300 != 0 }
@@ -109,7 +114,7 @@ func (m mockCluster) GetLeader(groupID identity.GroupID) replica.Leader {
 func (m mockCluster) buildOverview() admin.DashboardOverview {
 	random, now := rand.New(rand.NewPCG(1, 1)), time.Now().Truncate(telemetry.Interval)
 	overview := admin.DashboardOverview{ServedBy: "host-1", IntervalMillis: telemetry.Interval.Milliseconds(), Cluster: admin.Cluster{
-		ClusterID: m.view.ClusterID.String(), IsAvailable: true, Writes: &admin.Writes{IsWorking: true}, ControllerLeader: "host-2",
+		ClusterID: m.view.ClusterID.String(), IsAvailable: true, Writes: admin.Writes{IsWorking: true}, ControllerLeader: "host-2",
 		GroupCount: m.view.CountGroups(), UnderReplicatedGroupCount: 150, ReconfiguringGroupCount: 1000,
 		Blockers: []string{"unreachable nodes that hold replicas: host-300 (ID 300), host-600 (ID 600), host-900 (ID 900)", markupName},
 	}}
@@ -133,6 +138,30 @@ func (m mockCluster) buildOverview() admin.DashboardOverview {
 		}
 	}
 	return overview
+}
+
+// buildTop has rates that depend on duration.
+func buildTop(duration time.Duration, _ time.Time) telemetry.Top {
+	now, totalRate := time.Now(), duration.Seconds()*(1<<20)
+	slow := telemetry.Stages{LatencySeconds: 0.093, LongestStage: "wal_sync", Seconds: &stage.Seconds{stage.Admission: 0.008, stage.WALSync: 0.08, stage.Replication: 0.005}}
+	top := telemetry.Top{
+		StartUnixMillis: now.Add(-duration).UnixMilli(), EndUnixMillis: now.UnixMilli(), AppendCount: 1_000_000, SlowAppend: slow,
+		Total:         telemetry.Traffic{AppendedBytesPerSecond: totalRate, FetchedBytesPerSecond: 3 * totalRate},
+		TypicalAppend: telemetry.Stages{LatencySeconds: 0.002, LongestStage: "replication", Seconds: &stage.Seconds{stage.WALSync: 0.0005, stage.Replication: 0.0015}},
+	}
+	for index := range telemetry.MaxRowCount {
+		share := 1 / float64(4*(index+1))
+		newRow := func(name string, partition *int32) telemetry.Traffic {
+			return telemetry.Traffic{Name: name, Partition: partition, AppendedBytesPerSecond: share * totalRate, FetchedBytesPerSecond: 3 * share * totalRate}
+		}
+		top.Topics, top.Nodes = append(top.Topics, newRow(fmt.Sprint("topic-", index), nil)), append(top.Nodes, newRow(formatHost(index+1), nil))
+		top.Partitions = append(top.Partitions, newRow(strings.Repeat("topic-", 1+index%2*40)+"0", new(int32(index))))
+		top.Users = append(top.Users, newRow(markupName, nil))
+		if index < 5 {
+			top.SlowNodes = append(top.SlowNodes, telemetry.SlowNode{Name: formatHost(7 + index), Share: share, Stages: slow})
+		}
+	}
+	return top
 }
 
 func buildMoves() (list admin.MoveList) {
@@ -171,7 +200,7 @@ func buildConsumers() (content admin.DashboardConsumers) {
 // BenchmarkRefresh measures a node's work for one refresh, without its calls to other nodes.
 func BenchmarkRefresh(b *testing.B) {
 	cluster := newMockCluster(b)
-	for _, name := range []string{"overview", "moves", "topics", "consumers"} {
+	for _, name := range []string{"overview", "top", "moves", "topics", "consumers"} {
 		b.Run(name, func(b *testing.B) {
 			request := httptest.NewRequest(http.MethodGet, "/dashboard/"+name, nil)
 			request.Header.Set("Accept-Encoding", "gzip")

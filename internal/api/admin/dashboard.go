@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// outageConfirmationTime is how long the overview asks again before it reports that no controller leader answers.
+	// outageConfirmationTime is how long a document is collected again before it reports a new outage.
 	outageConfirmationTime = time.Second
 	outageRetryInterval    = 200 * time.Millisecond
 )
@@ -47,18 +47,23 @@ func (s *server) countNodes() int {
 	return 0
 }
 
-// getConfirmedCluster returns a node's own estimate only if no controller leader answers for outageConfirmationTime.
+// confirmOutage returns content that shows an outage only if that lasts for outageConfirmationTime.
 // A node that resumes from a pause finds all its links closed, and counts every peer as down until it has redialed.
-func getConfirmedCluster(ctx context.Context, getCluster func(context.Context) (Cluster, error)) (Cluster, error) {
-	cluster, err := getCluster(ctx)
+func confirmOutage[Content any](ctx context.Context, collect func(context.Context) (Content, error), showsOutage func(Content) bool) (Content, error) {
+	content, err := collect(ctx)
 	ctx, cancel := context.WithTimeout(ctx, outageConfirmationTime)
 	defer cancel()
-	for err == nil && cluster.ControllerLeader == "" && wakeup.Sleep(ctx, outageRetryInterval) {
-		if newer, retryErr := getCluster(ctx); retryErr == nil {
-			cluster = newer
+	for err == nil && showsOutage(content) && wakeup.Sleep(ctx, outageRetryInterval) {
+		if newer, retryErr := collect(ctx); retryErr == nil {
+			content = newer
 		}
 	}
-	return cluster, err
+	return content, err
+}
+
+// getConfirmedCluster returns a node's own estimate only if no controller leader answers for outageConfirmationTime.
+func getConfirmedCluster(ctx context.Context, getCluster func(context.Context) (Cluster, error)) (Cluster, error) {
+	return confirmOutage(ctx, getCluster, func(cluster Cluster) bool { return cluster.ControllerLeader == "" })
 }
 
 func (s *server) collectOverview(ctx context.Context) (DashboardOverview, error) {

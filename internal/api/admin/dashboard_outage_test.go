@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/churnlog/churnlog/internal/base/identity"
 )
 
 func TestOverviewReportsOnlyAnOutageThatOutlastsARedial(t *testing.T) {
@@ -24,4 +26,24 @@ func TestOverviewReportsOnlyAnOutageThatOutlastsARedial(t *testing.T) {
 			require.LessOrEqual(t, time.Since(startTime), min(2*outageTime, time.Second))
 		})
 	}
+}
+
+func TestTopicsShowOnlyANodeThatStaysDownAfterARedial(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var downUntil time.Time
+		collect := confirmDownNodes(func(context.Context) (DashboardTopics, error) {
+			return DashboardTopics{Nodes: map[identity.NodeID]DashboardNode{2: {IsLive: !time.Now().Before(downUntil)}}}, nil
+		})
+		for _, step := range []struct {
+			outageTime, expectedDelay time.Duration
+			isLive                    bool
+		}{{0, 0, true}, {300 * time.Millisecond, 400 * time.Millisecond, true}, {time.Hour, time.Second, false}, {time.Hour, 0, false}} {
+			startTime := time.Now()
+			downUntil = startTime.Add(step.outageTime)
+			content, err := collect(t.Context())
+			require.NoError(t, err)
+			require.Equal(t, step.isLive, content.Nodes[2].IsLive, "outage of %s", step.outageTime)
+			require.Equal(t, step.expectedDelay, time.Since(startTime))
+		}
+	})
 }

@@ -21,19 +21,42 @@ type DashboardTopics struct {
 
 // DashboardPartition is the placement of one group. An ID of 0 means none.
 type DashboardPartition struct {
-	Topic     string            `json:"topic"`
-	Partition int32             `json:"partition"`
-	Term      uint64            `json:"term"`
-	LeaderID  identity.NodeID   `json:"leader_id"`
-	VoterIDs  []identity.NodeID `json:"voter_ids"`
-	LearnerID identity.NodeID   `json:"learner_id"`
-	IsMoving  bool              `json:"moving"`
+	Topic      string            `json:"topic"`
+	Partition  int32             `json:"partition"`
+	Term       uint64            `json:"term"`
+	LeaderID   identity.NodeID   `json:"leader_id"`
+	VoterIDs   []identity.NodeID `json:"voter_ids"`
+	LearnerID  identity.NodeID   `json:"learner_id"`
+	IsMoving   bool              `json:"moving"`
+	IsCreating bool              `json:"creating"`
 }
 
 // DashboardNode describes a node to which a DashboardPartition refers.
 type DashboardNode struct {
 	Name   string `json:"name"`
 	IsLive bool   `json:"live"`
+}
+
+func (s *server) newTopicsCollector() func(context.Context) (DashboardTopics, error) {
+	return confirmDownNodes(s.collectTopics)
+}
+
+// confirmDownNodes applies confirmOutage to the nodes that were not down in the previous result. The calls
+// of the returned function must not overlap.
+func confirmDownNodes(collect func(context.Context) (DashboardTopics, error)) func(context.Context) (DashboardTopics, error) {
+	var previous map[identity.NodeID]DashboardNode
+	return func(ctx context.Context) (DashboardTopics, error) {
+		content, err := confirmOutage(ctx, collect, func(content DashboardTopics) bool {
+			for nodeID, node := range content.Nodes {
+				if before, wasKnown := previous[nodeID]; !node.IsLive && (!wasKnown || before.IsLive) {
+					return true
+				}
+			}
+			return false
+		})
+		previous = content.Nodes
+		return content, err
+	}
 }
 
 func (s *server) collectTopics(context.Context) (DashboardTopics, error) {
@@ -58,6 +81,7 @@ func NewDashboardTopics(view *metadata.View, soft controller.SoftState) Dashboar
 		leader := soft.GetLeader(group.ID)
 		partition := DashboardPartition{
 			Topic: topic.Name, Partition: group.Partition, Term: uint64(leader.Term), LearnerID: group.Move.Add.NodeID, IsMoving: group.IsMoving(),
+			IsCreating: group.IsCreating,
 		}
 		if _, isMember := group.FindMember(leader.NodeID); isMember && !group.IsCreating && content.Nodes[leader.NodeID].IsLive {
 			partition.LeaderID = leader.NodeID

@@ -22,7 +22,8 @@ func (s *server) listRoutes() map[account.Role]map[string]http.HandlerFunc {
 			"GET /assets/{name}":       dashboard.ServeAsset,
 			"GET /dashboard/overview":  serveDocument(s, s.collectOverview),
 			"GET /dashboard/moves":     serveDocument(s, s.collectMoves),
-			"GET /dashboard/topics":    serveDocument(s, s.collectTopics),
+			"GET /dashboard/topics":    serveDocument(s, s.newTopicsCollector()),
+			"GET /dashboard/top":       serveDocument(s, s.collectTop),
 			"GET /dashboard/consumers": serveDocument(s, s.newConsumersCollector()),
 
 			metricsRoute: s.Metrics.ServeHTTP,
@@ -36,6 +37,7 @@ func (s *server) listRoutes() map[account.Role]map[string]http.HandlerFunc {
 			"GET /v1/local/replicas": serveJSON(s.getLocalReplicas),
 			"GET /v1/local/timings":  serveJSON(s.getLocalTimings),
 
+			"GET /v1/top":                 serveJSON(s.getTop),
 			"GET /v1/moves":               serveJSON(s.listMoves),
 			"GET /v1/config":              serveJSON(s.getSettings),
 			"GET /v1/nodes/check-stop":    serveJSON(s.checkStop),

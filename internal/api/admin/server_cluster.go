@@ -32,6 +32,7 @@ func (s *server) getCluster(request *http.Request) (Cluster, error) {
 		LeaderlessGroupCount:      status.LeaderlessGroupCount,
 		UnderReplicatedGroupCount: status.UnderReplicatedGroupCount,
 		ReconfiguringGroupCount:   status.ReconfiguringGroupCount,
+		CreatingGroupCount:        status.CreatingGroupCount,
 		Blockers:                  append([]string{}, status.Blockers...), // never null
 		Warnings:                  append([]string{}, status.Warnings...),
 		Nodes:                     nodes,

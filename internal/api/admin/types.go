@@ -16,6 +16,7 @@ type Cluster struct {
 	LeaderlessGroupCount      int `json:"leaderless_group_count"`
 	UnderReplicatedGroupCount int `json:"under_replicated_group_count"`
 	ReconfiguringGroupCount   int `json:"reconfiguring_group_count"`
+	CreatingGroupCount        int `json:"creating_group_count"`
 
 	// Blockers says why the three conditions do not all hold.
 	Blockers []string `json:"blockers"`

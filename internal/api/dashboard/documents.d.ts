@@ -2,6 +2,7 @@
 declare namespace api {
   interface Documents {
     overview: Overview;
+    top: TopByDuration;
     moves: MoveList;
     topics: Topics;
     consumers: Consumers;
@@ -28,12 +29,13 @@ declare namespace api {
     available: boolean;
     healthy: boolean;
     balanced: boolean;
-    writes: { working: boolean; summary: string } | null;
+    writes: { working: boolean; summary: string };
     controller_leader: string;
     group_count: number;
     leaderless_group_count: number;
     under_replicated_group_count: number;
     reconfiguring_group_count: number;
+    creating_group_count: number;
     blockers: string[];
     warnings?: string[];
     nodes: Node[];
@@ -76,6 +78,37 @@ declare namespace api {
     kind: string;
     node_id: number;
     name: string;
+  }
+
+  interface TopByDuration {
+    by_duration_ms: Record<number, Top | undefined>;
+  }
+
+  interface Top {
+    start_ms: number;
+    end_ms: number;
+    total: Traffic;
+    topics: Traffic[];
+    partitions: Traffic[];
+    users: Traffic[];
+    nodes: Traffic[];
+    append_count: number;
+    typical_append: Stages;
+    slow_append: Stages;
+    slow_nodes: (Stages & { name: string; share: number })[];
+  }
+
+  interface Traffic {
+    name: string;
+    partition?: number;
+    appended_bytes_per_second: number;
+    fetched_bytes_per_second: number;
+  }
+
+  interface Stages {
+    latency_seconds: number;
+    longest_stage: string;
+    seconds: Record<string, number | undefined>;
   }
 
   interface CopyProgress {
@@ -124,6 +157,7 @@ declare namespace api {
     voter_ids: number[];
     learner_id: number;
     moving: boolean;
+    creating: boolean;
   }
 
   interface Consumers {

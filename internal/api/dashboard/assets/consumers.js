@@ -4,7 +4,7 @@
 import { formatCount, formatPartition } from "./format.js";
 import { formatNameFilter } from "./rows.js";
 import { Table } from "./table.js";
-import { STATE_COLUMN, createLink } from "./widgets.js";
+import { STATE_COLUMN, createLink, createPartitionName } from "./widgets.js";
 
 /** @type {Column<api.ConsumerGroup>[]} */
 const GROUP_COLUMNS = [
@@ -23,7 +23,7 @@ const GROUP_COLUMNS = [
 /** @type {Column<api.ConsumerPartition & {groupName: string}>[]} */
 const PARTITION_COLUMNS = [
   { title: "Group", getValue: (row) => row.groupName },
-  { title: "Partition", getValue: formatPartition },
+  { title: "Partition", getValue: formatPartition, render: createPartitionName },
   { title: "Member", getValue: (row) => row.member_id },
   { title: "Committed offset", isNumeric: true, getValue: (row) => row.committed_offset },
   { title: "High watermark", isNumeric: true, getValue: (row) => row.high_watermark },
@@ -44,7 +44,7 @@ export function createConsumersPage() {
   const partitionTable = new Table("Partitions with the highest lag", PARTITION_COLUMNS, { sortTitle: "Lag" });
   return {
     elements: [groupTable.element, partitionTable.element],
-    setFilter: partitionTable.setFilter,
+    tables: { filter: partitionTable, groups: groupTable },
     update({ measured = [], unmeasured = [] }) {
       groupTable.setRows([...measured, ...unmeasured]);
       partitionTable.setRows(

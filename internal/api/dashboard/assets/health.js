@@ -16,10 +16,12 @@ export function describeHealth(cluster) {
       text: "Writes work as far as this node knows, but nothing is repaired.",
     };
   }
-  if (!cluster.available) {
+  // A group that is being created lacks its leader and voters for a moment.
+  const creatingCount = cluster.creating_group_count;
+  if (!cluster.available && (creatingCount === 0 || cluster.leaderless_group_count > creatingCount)) {
     return { title: "Unavailable", severity: "critical", text: "Writes work. Some groups have no leader." };
   }
-  if (cluster.under_replicated_group_count > 0) {
+  if (cluster.under_replicated_group_count > creatingCount) {
     return { title: "Degraded", severity: "warning", text: "Writes work. Some groups lack voters." };
   }
   if (!cluster.healthy) {

@@ -4,7 +4,7 @@ import { SERIES, drawChart } from "./chart.js";
 import { createElement, createShape, updateChildren } from "./dom.js";
 import { NO_VALUE, formatByteRate, formatDuration, formatLatency, formatRate, formatTime } from "./format.js";
 import { Scale } from "./scale.js";
-import { createCard, createFigure } from "./widgets.js";
+import { createCard, createFigure, createRanges } from "./widgets.js";
 
 const RANGES_MILLIS = [2 * 60_000, 10 * 60_000, 30 * 60_000];
 /** The newest point counts as current for this long. It exceeds the delay of reports among 1,000 nodes. */
@@ -27,11 +27,10 @@ export class LatencyCard {
   });
 
   constructor() {
-    const ranges = createElement(
-      "div",
-      { class: "ranges", role: "radiogroup", "aria-label": "Time range" },
-      ...RANGES_MILLIS.map((millis) => this.#createRangeOption(millis)),
-    );
+    const ranges = createRanges("range", RANGES_MILLIS, this.#rangeMillis, (rangeMillis) => {
+      this.#rangeMillis = rangeMillis;
+      this.#render();
+    });
     this.element = createCard("Append latency", ranges, this.#figures, this.#chart, this.#caption);
     this.#chart.addEventListener("pointermove", (event) => {
       this.#moveCursor(this.#createScale().getTime(event.clientX - this.#chart.getBoundingClientRect().left));
@@ -47,17 +46,6 @@ export class LatencyCard {
     this.#overview = overview;
     this.#endMillis = timeMillis;
     this.#render();
-  }
-
-  /** @param {number} rangeMillis */
-  #createRangeOption(rangeMillis) {
-    const input = createElement("input", { type: "radio", name: "range" });
-    input.checked = rangeMillis === this.#rangeMillis;
-    input.addEventListener("change", () => {
-      this.#rangeMillis = rangeMillis;
-      this.#render();
-    });
-    return createElement("label", {}, input, formatDuration(rangeMillis));
   }
 
   /** @param {KeyboardEvent} event */

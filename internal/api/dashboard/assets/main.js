@@ -9,6 +9,7 @@ import { createNodesPage } from "./nodes.js";
 import { createNotices } from "./notices.js";
 import { createOverviewPage } from "./overview.js";
 import { Source } from "./source.js";
+import { createTopPage } from "./top.js";
 import { createTopicsPage } from "./topics.js";
 
 /**
@@ -17,12 +18,14 @@ import { createTopicsPage } from "./topics.js";
  * @property {HTMLElement[]} elements
  * @property {(content: Content, timeMillis: number) => void} update
  * @property {() => string} [getDependencyKey] changes with the inputs of `update` other than its content
- * @property {(filter: string) => void} [setFilter] follows a link to some of the page's rows
+ * @property {Record<string, {filter: string, focusFilter: () => void}>} [tables] by the parameter of the fragment that
+ *   holds their filter. Links to some of the page's rows set the parameter "filter".
  */
 
 const overview = new Source("overview");
 const routes = [
   createRoute("#overview", overview, createOverviewPage()),
+  createRoute("#top", new Source("top"), createTopPage()),
   createRoute("#nodes", overview, createNodesPage()),
   createRoute("#moves", new Source("moves"), createMovesPage()),
   createRoute("#topics", new Source("topics"), createTopicsPage(overview)),
@@ -54,13 +57,33 @@ function createRoute(hash, source, page) {
 function followLocation() {
   const [hash, query] = location.hash.split("?");
   route = routes.find((candidate) => candidate.hash === hash) ?? routes[0];
-  for (const link of document.querySelectorAll("nav a")) {
-    link.ariaCurrent = link.getAttribute("href") === route.hash ? "page" : null;
-  }
   getElement("page").replaceChildren(...route.elements);
   renderPage();
-  route.setFilter?.(new URLSearchParams(query).get("filter") ?? "");
+  const parameters = new URLSearchParams(query);
+  for (const [name, table] of Object.entries(route.tables ?? {})) {
+    table.filter = parameters.get(name) ?? (name === "filter" ? "" : table.filter);
+  }
+  if (parameters.get("filter")) {
+    route.tables?.filter.focusFilter();
+  }
+  storeFilters();
   refreshSources();
+}
+
+/** Puts the page's filters into the URL and into its link, so that they outlast a reload or a visit to another page. */
+function storeFilters() {
+  const filters = Object.entries(route.tables ?? {}).map(([name, table]) => [name, table.filter]);
+  const query = new URLSearchParams(filters.filter(([, filter]) => filter)).toString();
+  const fragment = query ? `${route.hash}?${query}` : route.hash;
+  for (const link of document.querySelectorAll("nav a")) {
+    link.ariaCurrent = link.getAttribute("href")?.split("?")[0] === route.hash ? "page" : null;
+    if (link.ariaCurrent) {
+      link.setAttribute("href", fragment);
+    }
+  }
+  if (route.tables && location.hash !== fragment) {
+    history.replaceState(null, "", fragment);
+  }
 }
 
 function refreshSources() {
@@ -85,5 +108,6 @@ function renderPage() {
 }
 
 addEventListener("hashchange", followLocation);
+getElement("page").addEventListener("input", storeFilters);
 setInterval(refreshSources, 200);
 followLocation();

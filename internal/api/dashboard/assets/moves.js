@@ -4,11 +4,19 @@
 import { createElement, updateChildren } from "./dom.js";
 import { NO_VALUE, formatByteRate, formatBytes, formatCount, formatDuration, formatPartition } from "./format.js";
 import { Table } from "./table.js";
-import { STATE_COLUMN, createBadge, createCard, createFigure, createIncarnation, createMeter } from "./widgets.js";
+import {
+  STATE_COLUMN,
+  createBadge,
+  createCard,
+  createFigure,
+  createIncarnation,
+  createMeter,
+  createPartitionName,
+} from "./widgets.js";
 
 /** @type {Column<api.Move>[]} */
 const COLUMNS = [
-  { title: "Partition", getValue: formatPartition },
+  { title: "Partition", getValue: formatPartition, render: createPartitionName },
   {
     title: "From",
     getValue: (move) => move.source,
@@ -60,7 +68,7 @@ export function createMovesPage() {
   const table = new Table("Moves", COLUMNS, { sortTitle: "State", emptyText: "No replica is moving." });
   return {
     elements: [createCard("Totals", "", totals), table.element],
-    setFilter: table.setFilter,
+    tables: { filter: table },
     update(list) {
       const blockedCount = list.moves.filter((move) => move.state === "blocked").length;
       updateChildren(

@@ -53,7 +53,7 @@ export function createNodesPage() {
   const table = new Table("Nodes", COLUMNS, { sortTitle: "State" });
   return {
     elements: [zones.element, table.element],
-    setFilter: table.setFilter,
+    tables: { filter: table },
     update({ cluster, loads = [] }) {
       const loadsById = new Map(loads.map((load) => [load.node_id, load]));
       const rows = cluster.nodes.map((node) => ({

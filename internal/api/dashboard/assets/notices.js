@@ -17,7 +17,7 @@ export function createNotices(source, overview) {
     notices.push(createElement("p", { class: "empty" }, "Loading…"));
   }
   const writes = overview.envelope?.content.cluster.writes;
-  if (!overview.problem && writes && !writes.working) {
+  if (!overview.problem && writes?.working === false) {
     notices.push(createNotice("critical", "Writes failing", `${writes.summary}.`));
   }
   if (!overview.problem && overview.envelope?.content.cluster.controller_leader === "") {

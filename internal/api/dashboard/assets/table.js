@@ -64,14 +64,18 @@ export class Table {
     this.#selectRows(this.#pageIndex);
   }
 
-  /** @param {string} filter */
-  setFilter = (filter) => {
+  get filter() {
+    return this.#filter.value;
+  }
+
+  set filter(filter) {
     this.#filter.value = filter;
     this.#selectRows(0);
-    if (filter) {
-      this.#filter.focus();
-    }
-  };
+  }
+
+  focusFilter() {
+    this.#filter.focus();
+  }
 
   /** @param {Column<Row>} column */
   #createHeader(column) {

@@ -5,7 +5,7 @@ import { createElement } from "./dom.js";
 import { formatBytes, formatDuration, formatPartition } from "./format.js";
 import { formatNameFilter } from "./rows.js";
 import { Table } from "./table.js";
-import { STATE_COLUMN, createLink } from "./widgets.js";
+import { STATE_COLUMN, createLink, createPartitionName } from "./widgets.js";
 
 /** @typedef {api.Partition & {state: string, nodes: api.Topics["nodes"]}} PartitionRow */
 
@@ -27,7 +27,7 @@ const TOPIC_COLUMNS = [
 
 /** @type {Column<PartitionRow>[]} */
 const PARTITION_COLUMNS = [
-  { title: "Partition", getValue: formatPartition, getName: (row) => row.topic },
+  { title: "Partition", getValue: formatPartition, getName: (row) => row.topic, render: createPartitionName },
   STATE_COLUMN,
   { title: "Leader", getValue: (row) => row.nodes[row.leader_id]?.name ?? "" },
   {
@@ -62,6 +62,9 @@ function createMember(row, nodeId) {
 /** @type {(partition: api.Partition, nodes: api.Topics["nodes"], fullNodeIds: Set<number>) => string} */
 function getPartitionState(partition, nodes, fullNodeIds) {
   const liveCount = partition.voter_ids.filter((nodeId) => nodes[nodeId].live).length;
+  if (partition.creating && liveCount === partition.voter_ids.length) {
+    return "creating";
+  }
   // During a move, the leader's voters may already differ from `voter_ids`.
   if (!partition.leader_id || (!partition.moving && 2 * liveCount <= partition.voter_ids.length)) {
     return "leaderless";
@@ -103,7 +106,7 @@ export function createTopicsPage(overview) {
   return {
     getDependencyKey: () => listFullNodeIds().join(),
     elements: [topicTable.element, partitionTable.element],
-    setFilter: partitionTable.setFilter,
+    tables: { filter: partitionTable, topics: topicTable },
     update({ topics, partitions, nodes }) {
       const fullNodeIds = new Set(listFullNodeIds());
       const rows = partitions.map((row) => ({ ...row, nodes, state: getPartitionState(row, nodes, fullNodeIds) }));

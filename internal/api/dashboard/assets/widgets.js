@@ -2,7 +2,7 @@
 
 /** @import {Child} from "./dom.js" */
 import { createElement } from "./dom.js";
-import { NO_VALUE } from "./format.js";
+import { NO_VALUE, formatDuration } from "./format.js";
 
 /** The states of nodes, moves, topics, partitions and consumer groups, and the kinds of events, worst first. */
 const STATES_BY_SEVERITY = Object.entries({
@@ -77,6 +77,31 @@ export function createMeter(fraction, label, severity = "info") {
 /** @type {(name: string, nodeId: number) => Child} */
 export function createIncarnation(name, nodeId) {
   return nodeId ? createElement("span", {}, name, createElement("small", {}, ` #${nodeId}`)) : NO_VALUE;
+}
+
+/**
+ * Shortens a long topic name, and never the partition's index.
+ * @param {{topic: string, partition: number}} row
+ */
+export function createPartitionName({ topic, partition }) {
+  return createElement("span", {}, createElement("span", { class: "topic", title: topic }, topic), `/${partition}`);
+}
+
+/**
+ * Returns the choice of a time range.
+ * @param {string} name of the radio buttons
+ * @param {number[]} rangesMillis
+ * @param {number} initialMillis
+ * @param {(rangeMillis: number) => void} onChange
+ */
+export function createRanges(name, rangesMillis, initialMillis, onChange) {
+  const options = rangesMillis.map((rangeMillis) => {
+    const input = createElement("input", { type: "radio", name });
+    input.checked = rangeMillis === initialMillis;
+    input.addEventListener("change", () => onChange(rangeMillis));
+    return createElement("label", {}, input, formatDuration(rangeMillis));
+  });
+  return createElement("div", { class: "ranges", role: "radiogroup", "aria-label": "Time range" }, ...options);
 }
 
 /** @type {(page: string, filter: string, ...children: Child[]) => HTMLElement} */

@@ -38,6 +38,8 @@ type Status struct {
 	// ReconfiguringGroupCount counts groups that are being created, moved or deleted,
 	// or for which placement plans a move.
 	ReconfiguringGroupCount int `cbor:"11,keyasint"`
+	// CreatingGroupCount counts those among them that are being created. They may also count as leaderless and under-replicated.
+	CreatingGroupCount int `cbor:"21,keyasint,omitempty"`
 
 	// Nodes is sorted by name, then newest incarnation first.
 	Nodes  []NodeStatus `cbor:"12,keyasint"`

@@ -21,11 +21,12 @@ const maxExamples = 8
 
 // survey turns observations of nodes and leaders into a Status.
 type survey struct {
-	view     *metadata.View
-	nodes    map[identity.NodeID]*surveyedNode // exactly the nodes of view
-	leaders  map[identity.GroupID]surveyedLeader
-	writes   WriteStatus
-	warnings []string
+	view          *metadata.View
+	nodes         map[identity.NodeID]*surveyedNode // exactly the nodes of view
+	leaders       map[identity.GroupID]surveyedLeader
+	writes        WriteStatus
+	creatingCount int
+	warnings      []string
 	// offsetResetErr is offsetResets.lastErr, which only the controller leader knows.
 	offsetResetErr error
 
@@ -129,6 +130,7 @@ func (s *survey) summarize(plan placement.Plan) Status {
 		LeaderlessGroupCount:      s.leaderless.count,
 		UnderReplicatedGroupCount: s.underReplicated.count,
 		ReconfiguringGroupCount:   s.reconfiguring.count,
+		CreatingGroupCount:        s.creatingCount,
 		Nodes:                     s.inspectNodes(),
 		Writes:                    s.writes,
 	}
@@ -170,7 +172,9 @@ func (s *survey) inspectGroup(group metadata.Group, internalReplicaCount int, is
 	if hasLeader && needsOffsetReset {
 		s.addGroup(&s.resetting, group)
 	}
-	if !topic.IsInternal() && !topic.IsDeleting {
+	if group.IsCreating {
+		s.creatingCount++
+	} else if !topic.IsInternal() && !topic.IsDeleting {
 		isBelowMinQuorum := group.GetQuorumSize() < topic.Settings.MinQuorumSize
 		if isBelowMinQuorum {
 			s.addGroup(&s.belowMinQuorum, group)

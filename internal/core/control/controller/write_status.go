@@ -1,7 +1,7 @@
 package controller
 
-// WriteStatus counts the partitions of users' topics that take no appends. It omits topics
-// that are being deleted.
+// WriteStatus counts the partitions of users' topics that take no appends. It omits those
+// that are being created or deleted.
 type WriteStatus struct {
 	PartitionCount  int `cbor:"1,keyasint"`
 	LeaderlessCount int `cbor:"2,keyasint"`

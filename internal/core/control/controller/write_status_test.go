@@ -40,6 +40,10 @@ func TestStatusCountsPartitionsBelowMinInSyncReplicas(t *testing.T) {
 		s.recordLeader(1, GroupHealth{GroupID: groupID, Term: 2, HealthyVoterCount: 1})
 		return s.summarize(placement.Plan{InternalReplicaCount: 1})
 	}
+	creating := newSurvey(view, addressStub{}).summarize(placement.Plan{InternalReplicaCount: 1})
+	require.Zero(t, creating.Writes, "no client can use a partition that is being created")
+	require.Equal(t, 1, creating.CreatingGroupCount)
+
 	applyOperation(metadata.Operation{ReportGroup: &metadata.ReportGroup{GroupID: groupID}})
 	require.Equal(t, WriteStatus{PartitionCount: 1}, getStatus().Writes)
 

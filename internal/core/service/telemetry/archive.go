@@ -38,8 +38,8 @@ func newArchive(config Config) *archive {
 	return a
 }
 
-// updateHistory adds points, and the events of the interval that has ended.
-func (a *archive) updateHistory(ended slot, points []Point) {
+// updateHistory adds what the collector has closed, and the events of the interval that has ended.
+func (a *archive) updateHistory(ended slot, closed History) {
 	holderIDs, isLeader := a.config.listHolderIDs(), a.config.isLeader()
 	maps.DeleteFunc(a.syncedBootIDs, func(nodeID identity.NodeID, _ identity.BootID) bool {
 		return !isLeader || !slices.Contains(holderIDs, nodeID)
@@ -48,18 +48,18 @@ func (a *archive) updateHistory(ended slot, points []Point) {
 		a.history, a.olderPoints, a.observations = History{}, nil, nil
 		return
 	}
-	observations, endMillis := observeNodes(a.config.Agent), ended.getEnd().UnixMilli()
-	if a.observations == nil {
-		a.history.ObservedSinceUnixMillis = endMillis
-	} else {
-		a.history.Events = append(a.history.Events, listEvents(a.observations, observations, endMillis)...)
+	switch observations, endMillis := observeNodes(a.config.Agent), ended.getEnd().UnixMilli(); {
+	case a.observations == nil:
+		a.observations, a.history.ObservedSinceUnixMillis = observations, endMillis
+	case ended.getEnd().Sub(a.compactedAt) <= Interval: // after a pause, all peers are down until the node has redialed
+		a.observations, closed.Events = observations, listEvents(a.observations, observations, endMillis)
 	}
-	a.observations = observations
-	a.mergeHistory(History{Points: points})
+	a.history.addEvents(closed.Events)
+	a.mergeHistory(closed)
 	a.compactHistory(ended.getEnd())
 	if isLeader {
 		for _, nodeID := range holderIDs {
-			a.shareHistory(nodeID, points)
+			a.shareHistory(nodeID, closed)
 		}
 	}
 }
@@ -85,18 +85,19 @@ func (a *archive) compactHistory(now time.Time) {
 	a.history.dropExpired(now)
 	a.history.Points = a.olderPoints.packPoints(a.history.Points)
 	a.olderPoints.dropExpired(now)
+	a.history.Usage.compact(findSlot(now))
 }
 
-func (a *archive) shareHistory(nodeID identity.NodeID, newPoints []Point) {
+func (a *archive) shareHistory(nodeID identity.NodeID, added History) {
 	bootID := a.config.Transport.GetBootID(nodeID)
-	request := shareRequest{History: History{Points: newPoints}}
+	request := shareRequest{History: added}
 	switch {
 	case bootID == 0 || nodeID == a.config.Agent.GetNodeID():
 		delete(a.syncedBootIDs, nodeID)
 		return
 	case a.syncedBootIDs[nodeID] != bootID:
 		request = shareRequest{History: a.getHistory(), IsComplete: true}
-	case len(newPoints) == 0:
+	case len(added.Points)+len(added.Events)+len(added.Usage) == 0:
 		return
 	}
 	a.syncedBootIDs[nodeID] = bootID
@@ -120,4 +121,5 @@ func (a *archive) handleShare(_ identity.NodeID, request shareRequest, respond f
 		respond(History{}, nil)
 	}
 	a.mergeHistory(request.History)
+	a.history.addEvents(request.History.Events) // this node may become the leader, and must show what its predecessor has shown
 }

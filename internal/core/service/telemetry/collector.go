@@ -80,9 +80,12 @@ func (c *collector) handleReport(from identity.NodeID, request report, respond f
 	respond(struct{}{}, nil)
 }
 
-// closeSamples returns the points of the intervals whose reports are due, oldest first.
-func (c *collector) closeSamples() (points []Point) {
-	now, reportTimeout := c.config.Clock.Now(), c.config.getMaxReportDelay()+Interval/2
+// getReportTimeout returns how long after its end an interval is closed.
+func (c *Config) getReportTimeout() time.Duration { return c.getMaxReportDelay() + Interval/2 }
+
+// closeSamples returns the points and usage of the intervals whose reports are due.
+func (c *collector) closeSamples() (closed History) {
+	now, reportTimeout := c.config.Clock.Now(), c.config.getReportTimeout()
 	if c.leaderSince.IsZero() {
 		c.leaderSince = now
 	}
@@ -90,20 +93,30 @@ func (c *collector) closeSamples() (points []Point) {
 		return now.Sub(load.receivedAt) > reportTimeout+Interval
 	})
 	if now.Sub(c.leaderSince) < reportTimeout+Interval { // nodes repeat a failed report at their next tick
-		return nil
+		return History{}
 	}
 	for _, at := range slices.Sorted(maps.Keys(c.open)) {
 		if now.Sub(at.getEnd()) >= reportTimeout {
-			points = append(points, c.open[at].summarize(at))
+			if ended := c.open[at]; !ended.Appends.isEmpty() {
+				closed.Points = append(closed.Points, ended.summarize(at))
+			}
+			if ended := c.open[at]; ended.Usage != nil {
+				closed.Usage = append(closed.Usage, newUsageWindow(at, at, ended.Usage))
+			}
 			delete(c.open, at)
 		}
 	}
-	return points
+	return closed
 }
 
 // endLeadership empties c, and returns the open samples for the next leader.
 func (c *collector) endLeadership() sampleTable {
 	open := c.open
+	for _, unclosed := range open {
+		if unclosed.Usage != nil {
+			unclosed.Usage.truncateTables(maxReportedRowCount)
+		}
+	}
 	c.leaderSince, c.open, c.loads = time.Time{}, sampleTable{}, map[identity.NodeID]receivedLoad{}
 	return open
 }

@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	retention     = 30 * time.Minute
-	maxPointCount = int(retention / Interval)
+	// Retention is the length of the history.
+	Retention     = 30 * time.Minute
+	maxPointCount = int(Retention / Interval)
 	maxEventCount = 300
 )
 
@@ -41,24 +42,40 @@ type Event struct {
 	Name   string          `cbor:"4,keyasint" json:"name"`
 }
 
+func (e *Event) getProperty() string {
+	switch e.Kind {
+	case "joined", "retired":
+		return e.Kind
+	case "reachable", "unreachable":
+		return "liveness"
+	default:
+		return "state"
+	}
+}
+
 // History is the recent past, oldest first. An interval without Produce requests has no Point.
 type History struct {
 	Points []Point `cbor:"1,keyasint"`
 	Events []Event `cbor:"2,keyasint"`
 	// ObservedSinceUnixMillis precedes all Events. It is 0 if nothing has been observed.
-	ObservedSinceUnixMillis int64 `cbor:"3,keyasint"`
+	ObservedSinceUnixMillis int64        `cbor:"3,keyasint"`
+	Usage                   usageWindows `cbor:"4,keyasint,omitempty"`
 }
 
-func (h *History) getLastSlot() slot {
-	if len(h.Points) == 0 {
-		return 0
+func (h *History) getLastSlot() (last slot) {
+	if len(h.Points) > 0 {
+		last = findSlot(time.UnixMilli(h.Points[len(h.Points)-1].UnixMillis))
 	}
-	return findSlot(time.UnixMilli(h.Points[len(h.Points)-1].UnixMillis))
+	if len(h.Usage) > 0 {
+		last = max(last, h.Usage[len(h.Usage)-1].LastSlot)
+	}
+	return last
 }
 
-// merge adds the points that h lacks. Each holder observes events by itself, so it adds
+// merge adds the points and usage that h lacks. Each holder observes events by itself, so it adds
 // only the events from before its own observations.
 func (h *History) merge(other History) {
+	h.Usage.merge(other.Usage)
 	for _, point := range other.Points {
 		index, exists := slices.BinarySearchFunc(h.Points, point, func(a, b Point) int { return cmp.Compare(a.UnixMillis, b.UnixMillis) })
 		if !exists {
@@ -71,9 +88,30 @@ func (h *History) merge(other History) {
 	}
 }
 
+// addEvents inserts events in the order of time. Holders can observe one change in different intervals,
+// so it drops an event that repeats the last one about the same property of its node.
+func (h *History) addEvents(events []Event) {
+	if len(events) == 0 {
+		return
+	}
+	type subject struct {
+		nodeID   identity.NodeID
+		property string
+	}
+	lastKinds := map[subject]string{}
+	all := slices.Concat(h.Events, events)
+	slices.SortStableFunc(all, func(a, b Event) int { return cmp.Compare(a.UnixMillis, b.UnixMillis) })
+	h.Events = nil
+	for _, event := range all {
+		if changed := (subject{event.NodeID, event.getProperty()}); lastKinds[changed] != event.Kind && !slices.Contains(h.Events, event) {
+			h.Events, lastKinds[changed] = append(h.Events, event), event.Kind
+		}
+	}
+}
+
 // dropExpired enforces the bounds of h.
 func (h *History) dropExpired(now time.Time) {
-	expiredMillis := now.Add(-retention).UnixMilli()
+	expiredMillis := now.Add(-Retention).UnixMilli()
 	for len(h.Points) > maxPointCount || len(h.Points) > 0 && h.Points[0].UnixMillis <= expiredMillis {
 		h.Points = h.Points[1:]
 	}

@@ -65,7 +65,7 @@ func (b *pointBlocks) isBefore(point Point) bool {
 
 // dropExpired drops the blocks of which History.dropExpired would keep no point.
 func (b *pointBlocks) dropExpired(now time.Time) {
-	for len(*b) > maxPointCount/blockPointCount || len(*b) > 0 && (*b)[0].lastUnixMillis <= now.Add(-retention).UnixMilli() {
+	for len(*b) > maxPointCount/blockPointCount || len(*b) > 0 && (*b)[0].lastUnixMillis <= now.Add(-Retention).UnixMilli() {
 		*b = slices.Delete(*b, 0, 1)
 	}
 }

@@ -37,6 +37,6 @@ func TestArchivePacksItsPointsWithoutChangingTheHistory(t *testing.T) {
 		sizeBytes += cap(block.encoded)
 	}
 	require.Less(t, sizeBytes, 32*maxPointCount)
-	packed.compactHistory(now.Add(retention))
+	packed.compactHistory(now.Add(Retention))
 	require.Empty(t, packed.olderPoints)
 }

@@ -1,6 +1,7 @@
 package telemetry
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/churnlog/churnlog/internal/base/latency"
@@ -39,9 +40,18 @@ type sample struct {
 	// SlowestNode is the name of the node that served a request of MaxLatency.
 	SlowestNode string        `cbor:"2,keyasint"`
 	MaxLatency  time.Duration `cbor:"3,keyasint"`
+	// Usage covers the UsageInterval that ends with the sample. It is nil in the other samples.
+	Usage *usage `cbor:"4,keyasint,omitempty"`
 }
 
+func (a Appends) isEmpty() bool { return len(a.Latencies) == 0 && a.RefusedBatchCount == 0 }
+
+// add modifies the Usage of s.
 func (s sample) add(other sample) sample {
+	if other.Usage != nil {
+		s.Usage = cmp.Or(s.Usage, &usage{})
+		s.Usage.add(other.Usage)
+	}
 	if other.MaxLatency > s.MaxLatency {
 		s.SlowestNode, s.MaxLatency = other.SlowestNode, other.MaxLatency
 	}

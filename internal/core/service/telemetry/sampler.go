@@ -8,6 +8,8 @@ import (
 
 	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/base/sched"
+	"github.com/churnlog/churnlog/internal/base/stage"
+	"github.com/churnlog/churnlog/internal/base/version"
 )
 
 const (
@@ -23,14 +25,17 @@ type sampler struct {
 	config Config
 	totals Appends  // as of the last sample
 	load   NodeLoad // in the last interval
-	unsent sampleTable
-	send   *sched.Trigger
+	// stageTotals is as of usageSlot, in which the usage was last sampled.
+	stageTotals stage.Breakdown
+	usageSlot   slot
+	unsent      sampleTable
+	send        *sched.Trigger
 	// isSending holds from the scheduling of a report until its response.
 	isSending bool
 }
 
 func newSampler(config Config) *sampler {
-	s := &sampler{config: config, unsent: sampleTable{}}
+	s := &sampler{config: config, unsent: sampleTable{}, usageSlot: findSlot(config.Clock.Now())}
 	s.send = sched.NewTrigger(config.Loop, s.sendReport)
 	return s
 }
@@ -43,15 +48,28 @@ func (s *sampler) takeSample(ended slot) {
 	totals := s.config.GetAppends()
 	appends := totals.subtract(s.totals)
 	s.load = NodeLoad{}
-	if len(appends.Latencies) > 0 || appends.RefusedBatchCount > 0 {
+	if !appends.isEmpty() {
 		s.totals, s.load = totals, measureLoad(appends)
 		s.unsent[ended] = s.unsent[ended].add(sample{Appends: appends, SlowestNode: s.config.Name, MaxLatency: appends.Latencies.EstimateQuantile(1)})
+	}
+	if ended/usageSlots != s.usageSlot/usageSlots {
+		s.sampleUsage(ended)
 	}
 	maps.DeleteFunc(s.unsent, func(at slot, _ sample) bool { return at <= ended-maxUnsentSlots })
 	if len(s.unsent) > 0 && !s.isSending && s.config.Agent.GetView() != nil {
 		s.isSending = true
 		halfDelay := s.config.getMaxReportDelay() / 2
 		s.send.ScheduleAfter(halfDelay + time.Duration(s.config.Random.Float64()*float64(halfDelay)))
+	}
+}
+
+func (s *sampler) sampleUsage(ended slot) {
+	traffic, totals, view := s.config.TakeTraffic(), s.config.GetAppendStages(), s.config.Agent.GetView()
+	appends := totals.Subtract(s.stageTotals)
+	s.stageTotals, s.usageSlot = totals, ended
+	// An older node would drop the usage from the reports that it relays.
+	if len(traffic.Partitions)+len(appends) > 0 && view != nil && view.Supports(version.UsageHistory) {
+		s.unsent[ended] = s.unsent[ended].add(sample{Usage: measureUsage(s.config.Name, view, traffic, appends)})
 	}
 }
 

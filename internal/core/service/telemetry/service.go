@@ -1,5 +1,5 @@
-// Package telemetry keeps the last 30 minutes of a cluster's append latency and membership
-// events, for the dashboard.
+// Package telemetry keeps the last 30 minutes of a cluster's append latency, busiest topics and
+// membership events, for the dashboard and the command top.
 //
 // A node that served appends sends their histogram to the controller leader, which merges
 // the histograms of each interval into one Point. Every member of the controller group
@@ -12,11 +12,14 @@ package telemetry
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/base/sched"
+	"github.com/churnlog/churnlog/internal/base/stage"
+	"github.com/churnlog/churnlog/internal/base/version"
 	"github.com/churnlog/churnlog/internal/core/control/cluster"
 	"github.com/churnlog/churnlog/internal/core/peer/transport"
 )
@@ -27,7 +30,10 @@ const (
 	callTimeout = 2 * time.Second
 )
 
-var readMethod = transport.Method[struct{}, Snapshot]{Name: "telemetry.read"}
+var (
+	readMethod      = transport.Method[struct{}, Snapshot]{Name: "telemetry.read"}
+	readUsageMethod = transport.Method[struct{}, UsageHistory]{Name: "telemetry.read_usage"}
+)
 
 // Config holds the dependencies of a Service.
 type Config struct {
@@ -39,8 +45,11 @@ type Config struct {
 	Random    *rand.Rand
 	Transport *transport.Transport
 	Agent     *cluster.Agent
-	// GetAppends returns the totals since the start of the process.
-	GetAppends func() Appends
+	// GetAppends and GetAppendStages return the totals since the start of the process.
+	GetAppends      func() Appends
+	GetAppendStages func() stage.Breakdown
+	// TakeTraffic returns the traffic since its last call.
+	TakeTraffic func() stage.Traffic
 }
 
 // Snapshot is what a member of the controller group knows.
@@ -64,7 +73,12 @@ func Start(config Config) *Service {
 	s := &Service{config: config, sampler: newSampler(config), archive: newArchive(config)}
 	s.collector = newCollector(config, s.archive)
 	readMethod.Handle(config.Transport, func(_ identity.NodeID, _ struct{}, respond func(Snapshot, error)) {
-		respond(Snapshot{History: s.archive.getHistory(), Loads: s.collector.listLoads()}, nil)
+		history := s.archive.getHistory()
+		history.Usage = nil
+		respond(Snapshot{History: history, Loads: s.collector.listLoads()}, nil)
+	})
+	readUsageMethod.Handle(config.Transport, func(_ identity.NodeID, _ struct{}, respond func(UsageHistory, error)) {
+		respond(s.getUsageHistory(), nil)
 	})
 	s.tick = sched.NewTrigger(config.Loop, s.endInterval)
 	s.scheduleTick()
@@ -78,14 +92,40 @@ func (s *Service) Close() {
 }
 
 // ReadSnapshot asks the controller leader or, without one, another member of its group.
-func (s *Service) ReadSnapshot(done func(Snapshot, error)) {
-	for _, nodeID := range append([]identity.NodeID{s.config.getLeaderID()}, s.config.listHolderIDs()...) {
-		if nodeID != 0 && s.config.Agent.IsLive(nodeID) {
-			readMethod.Call(s.config.Transport, nodeID, struct{}{}, callTimeout, done)
+func (s *Service) ReadSnapshot(done func(Snapshot, error)) { callHolder(&s.config, readMethod, done) }
+
+// ReadUsage asks the node that ReadSnapshot asks.
+func (s *Service) ReadUsage(done func(UsageHistory, error)) {
+	if view := s.config.Agent.GetView(); view == nil {
+		done(UsageHistory{}, fmt.Errorf("node %q has no cluster metadata: %w", s.config.Name, errcode.ErrUnavailable))
+	} else if err := view.ClusterVersion.CheckSupport(version.UsageHistory); err != nil {
+		done(UsageHistory{}, fmt.Errorf("%w: %w", errcode.ErrInvalidArgument, err))
+	} else {
+		callHolder(&s.config, readUsageMethod, done)
+	}
+}
+
+func (s *Service) getUsageHistory() UsageHistory {
+	// An interval is closed at the first tick after its timeout.
+	last := findSlot(s.config.Clock.Now().Add(-s.config.getReportTimeout() - 2*Interval))
+	history := UsageHistory{Windows: slices.Clone(s.archive.history.Usage), LastSlot: last - last%usageSlots}
+	if count := len(history.Windows); count > 0 {
+		history.LastSlot = max(history.LastSlot, history.Windows[count-1].getEnd())
+	}
+	first := max(findSlot(time.UnixMilli(s.archive.history.ObservedSinceUnixMillis)), last-slot(Retention/Interval))
+	history.FirstSlot = first - first%usageSlots
+	return history
+}
+
+func callHolder[Response any](config *Config, method transport.Method[struct{}, Response], done func(Response, error)) {
+	for _, nodeID := range append([]identity.NodeID{config.getLeaderID()}, config.listHolderIDs()...) {
+		if nodeID != 0 && config.Agent.IsLive(nodeID) {
+			method.Call(config.Transport, nodeID, struct{}{}, callTimeout, done)
 			return
 		}
 	}
-	done(Snapshot{}, fmt.Errorf("no member of the controller group is reachable: %w", errcode.ErrUnavailable))
+	var noResponse Response
+	done(noResponse, fmt.Errorf("no member of the controller group is reachable: %w", errcode.ErrUnavailable))
 }
 
 // scheduleTick picks a multiple of Interval in cluster time, rounded to a time at which the
@@ -98,14 +138,14 @@ func (s *Service) scheduleTick() {
 func (s *Service) endInterval() {
 	s.scheduleTick()
 	ended := findSlot(s.config.Clock.Now())
-	var points []Point
+	var closed History
 	if s.config.isLeader() {
-		points = s.collector.closeSamples()
+		closed = s.collector.closeSamples()
 	} else {
 		s.sampler.unsent.addAll(s.collector.endLeadership())
 	}
 	s.sampler.takeSample(ended)
-	s.archive.updateHistory(ended, points)
+	s.archive.updateHistory(ended, closed)
 }
 
 func (c *Config) getLeaderID() identity.NodeID {

@@ -2,6 +2,7 @@ package telemetry
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/base/latency"
+	"github.com/churnlog/churnlog/internal/base/stage"
 	"github.com/churnlog/churnlog/internal/core/control/controller"
 	"github.com/churnlog/churnlog/internal/core/coretest"
 )
@@ -30,6 +32,8 @@ type testCluster struct {
 type testProcess struct {
 	*Service
 	recorder latency.Recorder
+	stages   stage.Breakdown
+	traffic  stage.Traffic
 }
 
 func newTestCluster(t *testing.T, seed uint64, nodeCount int) *testCluster {
@@ -42,12 +46,17 @@ func newTestCluster(t *testing.T, seed uint64, nodeCount int) *testCluster {
 }
 
 func (c *testCluster) startService(node *coretest.Node) {
-	process := &testProcess{}
+	process := &testProcess{stages: stage.Breakdown{}}
 	process.Service = Start(Config{
 		Name: node.Config.Name, Loop: node.Loop, Clock: node.Clock, Random: c.Random, Transport: node.Transport, Agent: node.Agent,
 		GetAppends: func() Appends {
 			latencies := process.recorder.TakeSnapshot().Histogram
 			return Appends{Latencies: latencies, Bytes: requestBytes * latencies.CountAll()}
+		},
+		GetAppendStages: func() stage.Breakdown { return maps.Clone(process.stages) },
+		TakeTraffic: func() (taken stage.Traffic) {
+			taken, process.traffic = process.traffic, stage.Traffic{}
+			return taken
 		},
 	})
 	c.processes[node] = process
@@ -184,6 +193,43 @@ func TestSamplesAndEventsOfAControllerOutageAreKept(t *testing.T) {
 	})
 }
 
+func TestNewLeaderShowsTheEventsThatItMissed(t *testing.T) {
+	coretest.RunSeeds(t, 5, func(t *testing.T, seed uint64) {
+		c := newTestCluster(t, seed, 7)
+		leader := c.WaitForLeader(identity.ControllerGroupID)
+		holderIDs := c.processes[leader].config.listHolderIDs()
+		other := c.Nodes[slices.IndexFunc(c.Nodes, func(node *coretest.Node) bool { return !slices.Contains(holderIDs, node.Agent.GetNodeID()) })]
+		expected := []string{fmt.Sprintf("%s %d unreachable", other.Config.Name, other.Agent.GetNodeID()), fmt.Sprintf("%s %d reachable", other.Config.Name, other.Agent.GetNodeID())}
+		for _, node := range c.Nodes { // as if they were paused, or the state ended between their ticks
+			if node != leader && node != other {
+				c.processes[node].tick.Stop()
+			}
+		}
+		other.Kill()
+		c.Simulator.RunFor(settleTime)
+		other.Start()
+		c.startService(other)
+		c.Simulator.RunFor(settleTime)
+		require.Equal(t, expected, formatEvents(c.readSnapshot().History.Events))
+
+		leader.Kill()
+		c.WaitForLeader(identity.ControllerGroupID)
+		c.Simulator.RunFor(settleTime)
+		require.Equal(t, expected, formatEvents(c.readSnapshot().History.Events))
+	})
+}
+
+func TestAddEventsDropsRepeatedObservations(t *testing.T) {
+	newEvent := func(unixMillis int64, kind string) Event {
+		return Event{UnixMillis: unixMillis, Kind: kind, NodeID: 4, Name: "host-4"}
+	}
+	own := []Event{newEvent(2, "unreachable"), newEvent(2, "draining"), newEvent(8, "reachable"), newEvent(10, "unreachable")}
+	history := History{Events: slices.Clone(own)}
+	history.addEvents([]Event{newEvent(4, "draining"), newEvent(4, "unreachable"), newEvent(8, "reachable"), newEvent(12, "drained")})
+	history.addEvents(own)
+	require.Equal(t, append(own, newEvent(12, "drained")), history.Events)
+}
+
 func TestHistoryIsBounded(t *testing.T) {
 	var history History
 	for millis := range int64(2 * maxPointCount) {
@@ -194,7 +240,7 @@ func TestHistoryIsBounded(t *testing.T) {
 	require.Len(t, history.Events, maxEventCount)
 
 	lastMillis := int64(2*maxPointCount - 1)
-	history.dropExpired(time.UnixMilli(lastMillis - 1).Add(retention))
+	history.dropExpired(time.UnixMilli(lastMillis - 1).Add(Retention))
 	require.Equal(t, History{Points: []Point{{UnixMillis: lastMillis}}, Events: []Event{{UnixMillis: lastMillis}}}, history)
 }
 
