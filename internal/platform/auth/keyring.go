@@ -84,7 +84,7 @@ func (k *Keyring) deriveKeys(contents [][]byte) (*nodeKeys, error) {
 	config.Certificates = []tls.Certificate{*certificate}
 	config.ServerName, config.RootCAs = clusterServerName, pool
 	config.ClientAuth, config.ClientCAs = tls.RequireAndVerifyClientCert, pool
-	config.NextProtos = []string{proofProtocol}
+	config.NextProtos = []string{UncheckedFramesProtocol, proofProtocol}
 	keys := &nodeKeys{authorities: all, certificate: certificate, peerConfig: config}
 	keys.ctx, keys.cancel = context.WithCancel(context.Background())
 	return keys, nil

@@ -11,9 +11,12 @@ import (
 // proofProtocol is the ALPN name with which both ends of a peer connection offer to read proofs.
 const proofProtocol = "churnlog-proofs"
 
+// UncheckedFramesProtocol is proofProtocol without the checksums of payloads, which TLS makes redundant.
+const UncheckedFramesProtocol = "churnlog-unchecked-frames"
+
 // ProveSecrets implements network.Security. The proof has one MAC per accepted secret.
 func (k *Keyring) ProveSecrets(state tls.ConnectionState, isDialer bool) (proof []byte) {
-	if state.NegotiatedProtocol == proofProtocol {
+	if state.NegotiatedProtocol == proofProtocol || state.NegotiatedProtocol == UncheckedFramesProtocol {
 		for _, a := range k.keys.current.Load().authorities {
 			proof = append(proof, a.computeSessionMAC(state, isDialer)...)
 		}

@@ -24,11 +24,13 @@ type frameHeader struct {
 }
 
 // encodeHeader fills destination with the header of the concatenation of parts.
-func encodeHeader(destination *[headerBytes]byte, parts [][]byte, flags uint32) {
+func encodeHeader(destination *[headerBytes]byte, parts [][]byte, flags uint32, omitsChecksum bool) {
 	var header frameHeader
 	for _, part := range parts {
 		header.payloadBytes += len(part)
-		header.payloadChecksum = codec.ExtendChecksum(header.payloadChecksum, part)
+		if !omitsChecksum {
+			header.payloadChecksum = codec.ExtendChecksum(header.payloadChecksum, part)
+		}
 	}
 	binary.LittleEndian.PutUint32(destination[0:], uint32(header.payloadBytes)|flags)
 	binary.LittleEndian.PutUint32(destination[4:], header.payloadChecksum)

@@ -48,9 +48,11 @@ func (c *tcpConn) serveSocket(socket net.Conn) {
 	var coroutines sync.WaitGroup
 	coroutines.Add(2)
 	defer coroutines.Wait()
+	isUnchecked := hasUncheckedFrames(socket)
 	// Only the reader reports a failure of the socket, so HandleClose follows the last frame.
 	// After a write error, closing the socket makes the reader fail too.
 	writer := c.tcp.loop.Go(func(writer *eventloop.Coroutine) {
+		c.writer.omitsChecksums, c.reader.ignoresChecksums = isUnchecked, isUnchecked
 		defer coroutines.Done()
 		defer socket.Close()
 		reader := c.tcp.loop.Go(func(reader *eventloop.Coroutine) {

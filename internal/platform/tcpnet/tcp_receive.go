@@ -25,10 +25,11 @@ const (
 
 // frameReader is the state of the reading coroutine.
 type frameReader struct {
-	source        io.Reader
-	frameLimit    int64
-	receivedBytes atomic.Int64 // grows off the loop during a large frame
-	sparePayloads [][]byte
+	source           io.Reader
+	ignoresChecksums bool // of payloads; constant once the coroutine runs
+	frameLimit       int64
+	receivedBytes    atomic.Int64 // grows off the loop during a large frame
+	sparePayloads    [][]byte
 
 	// The current frame.
 	encodedHeader [headerBytes]byte
@@ -93,7 +94,7 @@ func (r *frameReader) readPayload() {
 	if r.payload == nil {
 		r.payload = make([]byte, r.header.payloadBytes)
 	}
-	if _, r.err = io.ReadFull(r.source, r.payload); r.err == nil {
+	if _, r.err = io.ReadFull(r.source, r.payload); r.err == nil && !r.ignoresChecksums {
 		r.err = verifyChecksum("payload", r.payload, r.header.payloadChecksum)
 	}
 }

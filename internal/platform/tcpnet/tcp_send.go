@@ -9,9 +9,10 @@ import (
 
 // frameWriter is the state that the writing coroutine shares with the loop's other tasks.
 type frameWriter struct {
-	coroutine   *eventloop.Coroutine // nil until the socket is open
-	queued      sendBatch
-	queuedBytes int // in queued or being written, headers included
+	coroutine      *eventloop.Coroutine // nil until the socket is open
+	queued         sendBatch
+	queuedBytes    int  // in queued or being written, headers included
+	omitsChecksums bool // constant once the coroutine runs
 }
 
 // sendBatch is the input of one vectored write.
@@ -69,7 +70,7 @@ func (c *tcpConn) writeFrames(coroutine *eventloop.Coroutine, socket net.Conn) {
 	var vector, unwritten net.Buffers
 	var err error
 	writeBatch := func() { // may run off the loop
-		vector = batch.appendFrames(vector[:0])
+		vector = batch.appendFrames(vector[:0], w.omitsChecksums)
 		unwritten = vector
 		_, err = tlsconn.WriteBuffers(socket, &unwritten)
 	}
@@ -98,11 +99,11 @@ func (c *tcpConn) writeFrames(coroutine *eventloop.Coroutine, socket net.Conn) {
 func (b *sendBatch) isEmpty() bool { return len(b.frames)+len(b.callbacks) == 0 }
 
 // appendFrames appends the header and the parts of each frame to vector.
-func (b *sendBatch) appendFrames(vector net.Buffers) net.Buffers {
+func (b *sendBatch) appendFrames(vector net.Buffers, omitsChecksums bool) net.Buffers {
 	parts := b.parts
 	for index := range b.frames {
 		frame := &b.frames[index]
-		encodeHeader(&frame.header, parts[:frame.partCount], frame.flags)
+		encodeHeader(&frame.header, parts[:frame.partCount], frame.flags, omitsChecksums)
 		vector = append(append(vector, frame.header[:]), parts[:frame.partCount]...)
 		parts = parts[frame.partCount:]
 	}

@@ -106,7 +106,7 @@ func dialSocket(t *testing.T, listener network.Listener) net.Conn {
 
 func encodeFrame(payload []byte) []byte {
 	var header [headerBytes]byte
-	encodeHeader(&header, [][]byte{payload}, 0)
+	encodeHeader(&header, [][]byte{payload}, 0, false)
 	return append(header[:], payload...)
 }
 

@@ -9,6 +9,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/churnlog/churnlog/internal/platform/auth"
 	"github.com/churnlog/churnlog/internal/platform/connlimit"
 	"github.com/churnlog/churnlog/internal/platform/eventloop"
 	"github.com/churnlog/churnlog/internal/platform/tlsconn"
@@ -82,6 +83,12 @@ func (t *TCP) authenticatePeer(ctx context.Context, socket *tlsconn.Conn) error 
 		t.security.ReportPeerRefusal(err)
 	}
 	return err
+}
+
+// hasUncheckedFrames reports whether both ends have agreed to rely on TLS for the integrity of payloads.
+func hasUncheckedFrames(socket net.Conn) bool {
+	secured, isTLS := socket.(*tlsconn.Conn)
+	return isTLS && secured.ConnectionState().NegotiatedProtocol == auth.UncheckedFramesProtocol
 }
 
 // maintainTrust sends a proof after each change of the secrets, so that a rotation interrupts no

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"io"
 	"os"
 	"sync/atomic"
 	"testing"
@@ -169,4 +170,27 @@ func TestChangesOfTheSecretsDoNotPostponeTheTrustCheck(t *testing.T) {
 	client.dialRecorder(server.startListener(newRecorder().acceptConn).GetAddress())
 	waitUntil(t, func() bool { return keyring.checkCount.Load() > 0 || keyring.changeCount.Load() >= maxChangeCount })
 	require.Less(t, keyring.changeCount.Load(), int64(maxChangeCount))
+}
+
+func TestPayloadChecksumsAreOmittedOnlyIfThePeerOffersThat(t *testing.T) {
+	secretFile, payload := authtest.GenerateSecretFile(t), []byte("hello")
+	for protocol, omitsChecksum := range map[string]bool{"churnlog-proofs": false, auth.UncheckedFramesProtocol: true} {
+		server, accepted := newSecuredEndpoint(t, secretFile), newRecorder()
+		config := server.security.GetPeerTLSConfig().Clone()
+		config.NextProtos = []string{protocol}
+		socket, err := tls.Dial("tcp", server.startListener(accepted.acceptConn).GetAddress(), config)
+		require.NoError(t, err)
+		defer socket.Close()
+		var expected, actual [headerBytes]byte
+		encodeHeader(&expected, [][]byte{payload}, 0, omitsChecksum)
+
+		_, err = socket.Write(append(expected[:], payload...))
+		require.NoError(t, err)
+		require.Equal(t, payload, receiveValue(t, accepted.frames), protocol)
+
+		server.runOnLoop(func() { accepted.conn.Send(payload) })
+		_, err = io.ReadFull(socket, actual[:])
+		require.NoError(t, err)
+		require.Equal(t, expected, actual, protocol)
+	}
 }
