@@ -21,6 +21,7 @@ import (
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/control/recovery"
 	"github.com/churnlog/churnlog/internal/core/data/catchup"
+	"github.com/churnlog/churnlog/internal/core/data/compaction"
 	"github.com/churnlog/churnlog/internal/core/data/pacing"
 	"github.com/churnlog/churnlog/internal/core/data/partition"
 	"github.com/churnlog/churnlog/internal/core/data/remote"
@@ -90,6 +91,7 @@ type Config struct {
 	ScrubInterval       time.Duration
 	ScrubBytesPerSecond int64
 	RemoteLimits        remote.Limits
+	CompactionLimits    compaction.Limits
 	// Versions defaults to version.Supported. Tests set it to stand for another release.
 	Versions version.Range
 
@@ -114,6 +116,7 @@ type Core struct {
 	Recovery  *recovery.Service
 	Groups    *coordinator.Service
 
+	Compaction      *compaction.Service
 	Remote          *remote.Service
 	RemoteCollector *remotegc.Collector
 	RemoteAdmin     *remoteadmin.Service
@@ -224,6 +227,7 @@ func (c *Core) Start() error {
 			c.Agent.ConfirmConfiguration(groupID, configuration, done)
 		},
 	})
+	c.Compaction = c.newCompactionService()
 	c.CatchUp = catchup.NewService(catchup.Config{
 		Loop:              environment.Loop,
 		Scheduler:         environment.Scheduler,
@@ -332,6 +336,7 @@ func (c *Core) Stop() {
 	c.stopRemoteStorage()
 	c.Verifier.Close()
 	c.Repair.Close()
+	c.Compaction.Close()
 	c.Transport.Close()
 	c.Store.Stop()
 }
@@ -424,12 +429,16 @@ func (c *Core) getPolicy(groupID identity.GroupID) partition.Policy {
 	view := c.Agent.GetView()
 	group, _ := view.GetGroup(groupID)
 	topic, _ := view.GetTopicByID(group.TopicID)
+	retentionTime, retentionBytes := topic.Settings.GetRetention()
 	return partition.Policy{
-		RetentionTime:  topic.Settings.RetentionTime,
+		RetentionTime:  retentionTime,
 		SegmentMillis:  topic.Settings.SegmentMillis,
-		RetentionBytes: topic.Settings.RetentionBytes,
+		RetentionBytes: retentionBytes,
+		SegmentBytes:   topic.Settings.SegmentBytes,
 		IsDeleting:     topic.IsDeleting,
 
-		ReplicatesLateCommits: view.Supports(version.LateCommits),
+		IsCompacted:            topic.Settings.Compaction.Policy.Compacts(),
+		MaxCompactionLagMillis: topic.Settings.Compaction.MaxLagMillis,
+		ReplicatesLateCommits:  view.Supports(version.LateCommits),
 	}
 }

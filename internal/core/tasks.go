@@ -11,6 +11,7 @@ import (
 func (c *Core) newTasks(assignment replica.Assignment, machine statemachine.Machine) (tasks []leadertask.Task) {
 	if machine, isPartition := machine.(*partition.Machine); isPartition {
 		tasks = append(tasks, c.Remote.NewTasks(assignment.GroupID, machine)...)
+		tasks = append(tasks, c.newCompactionTask(assignment.GroupID, machine))
 	}
 	return tasks
 }

@@ -58,5 +58,6 @@ var (
 	GrowingTopics     = Feature{"a replica count that follows the number of nodes", V4}
 	ReleasedBrokerIDs = Feature{"a broker ID that stays with its address", V4}
 	RemoteStorage     = Feature{"remote storage", V4}
+	SegmentBytes      = Feature{"a segment size below 64 MiB", V4}
 	UsageHistory      = Feature{"the history of the busiest topics", V4}
 )

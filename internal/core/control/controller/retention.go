@@ -8,7 +8,7 @@ const RetentionPausedWarning = "retention is paused on partitions whose leader c
 // describePausedRetention returns the warnings about retention in a cluster without a controller leader.
 func describePausedRetention(view *metadata.View) []string {
 	for topic := range view.Topics() {
-		if topic.Settings.RetentionTime > 0 || topic.Settings.RetentionBytes > 0 {
+		if settings := topic.Settings; settings.RetentionTime > 0 || settings.RetentionBytes > 0 || settings.Compaction.Policy.Compacts() {
 			return []string{RetentionPausedWarning}
 		}
 	}

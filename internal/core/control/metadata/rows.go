@@ -76,15 +76,18 @@ type Node struct {
 // TopicSettings are the properties of a topic that AlterTopic can change.
 type TopicSettings struct {
 	ReplicaCount int `cbor:"1,keyasint"`
-	// RetentionTime and RetentionBytes apply per partition. Zero is unlimited.
+	// RetentionTime and RetentionBytes apply per partition. Zero is unlimited; see also GetRetention.
 	RetentionTime  time.Duration `cbor:"2,keyasint"`
 	RetentionBytes int64         `cbor:"3,keyasint"`
 	MaxBatchBytes  int           `cbor:"4,keyasint"`
 	// MinQuorumSize is Kafka's min.insync.replicas, or 0. It needs cluster version 3.
 	MinQuorumSize int `cbor:"5,keyasint,omitempty"`
 	// SegmentMillis is Kafka's segment.ms, or 0. It needs cluster version 3.
-	SegmentMillis int64          `cbor:"6,keyasint,omitempty"`
-	Remote        RemoteSettings `cbor:"60,keyasint,omitzero"`
+	SegmentMillis int64              `cbor:"6,keyasint,omitempty"`
+	Remote        RemoteSettings     `cbor:"60,keyasint,omitzero"`
+	Compaction    CompactionSettings `cbor:"70,keyasint,omitzero"`
+	// SegmentBytes is Kafka's segment.bytes, or 0. It needs version.SegmentBytes.
+	SegmentBytes int64 `cbor:"71,keyasint,omitempty"`
 }
 
 // GetQuorumSize returns the number of replicas that have an acknowledged record.

@@ -93,6 +93,8 @@ type AlterTopic struct {
 	MinQuorumSize *int                `cbor:"20,keyasint,omitempty"`
 	SegmentMillis *int64              `cbor:"21,keyasint,omitempty"`
 	Remote        RemoteChange        `cbor:"60,keyasint,omitzero"`
+	Compaction    CompactionChange    `cbor:"70,keyasint,omitzero"`
+	SegmentBytes  *int64              `cbor:"71,keyasint,omitempty"`
 }
 
 // MergeSettings returns current with the changes of o.
@@ -105,6 +107,8 @@ func (o *AlterTopic) MergeSettings(current TopicSettings) TopicSettings {
 		MinQuorumSize:  dereferenceOr(o.MinQuorumSize, current.MinQuorumSize),
 		SegmentMillis:  dereferenceOr(o.SegmentMillis, current.SegmentMillis),
 		Remote:         o.Remote.MergeInto(current.Remote),
+		Compaction:     o.Compaction.MergeInto(current.Compaction),
+		SegmentBytes:   dereferenceOr(o.SegmentBytes, current.SegmentBytes),
 	}
 }
 

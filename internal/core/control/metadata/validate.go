@@ -132,7 +132,7 @@ func (v *View) validatePartitionCount(count, currentCount int) error {
 	return nil
 }
 
-// maxSegmentsPerRetentionTime bounds the segments that roll by age, which every checkpoint lists.
+// maxSegmentsPerRetentionTime bounds the segments that roll by age, which every checkpoint lists. Compaction merges its own.
 const maxSegmentsPerRetentionTime = 1024
 
 // validateSettings accepts any replica count up to currentReplicaCount, so that a
@@ -152,7 +152,7 @@ func (v *View) validateSettings(settings TopicSettings, currentReplicaCount int)
 		return fmt.Errorf("%w: retention time %v is negative", ErrInvalidTopicSettings, settings.RetentionTime)
 	case settings.SegmentMillis != 0 && !v.Supports(version.SegmentMillis):
 		return fmt.Errorf("%w: %w", ErrInvalidTopicSettings, v.ClusterVersion.CheckSupport(version.SegmentMillis))
-	case settings.SegmentMillis != 0 && settings.SegmentMillis < settings.RetentionTime.Milliseconds()/maxSegmentsPerRetentionTime:
+	case settings.SegmentMillis != 0 && !settings.Compaction.Policy.Compacts() && settings.SegmentMillis < settings.RetentionTime.Milliseconds()/maxSegmentsPerRetentionTime:
 		return fmt.Errorf("%w: retention time %v exceeds %d times the topic's segment.ms of %d; raise that setting with a Kafka admin client",
 			ErrInvalidTopicSettings, settings.RetentionTime, maxSegmentsPerRetentionTime, settings.SegmentMillis)
 	case settings.RetentionBytes < 0:
@@ -161,7 +161,7 @@ func (v *View) validateSettings(settings TopicSettings, currentReplicaCount int)
 		return fmt.Errorf("%w: maximum batch size of %d bytes: expected 1 to %d",
 			ErrInvalidTopicSettings, settings.MaxBatchBytes, MaxBatchBytesLimit)
 	}
-	return nil
+	return v.validateCompaction(settings)
 }
 
 // validateMinQuorumSize refuses to raise the setting of topic above the current quorum of a partition,

@@ -101,6 +101,7 @@ type readResult struct {
 	FoundMillis     int64             `cbor:"8,keyasint,omitempty"`
 	WithheldBytes   int               `cbor:"9,keyasint,omitempty"`
 	LeaderAddresses network.Addresses `cbor:"10,keyasint,omitzero"`
+	CleanedOffset   int64             `cbor:"70,keyasint,omitempty"`
 }
 
 // watchedGroup is the state of a group that a read has returned.

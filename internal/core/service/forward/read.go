@@ -56,6 +56,8 @@ type Read struct {
 	generation   raft.Generation // of Machine
 	appliedIndex raft.Index
 	destination  destination
+	// skipsLocalCopy is set once the leader has reported a compaction that Machine lacks.
+	skipsLocalCopy bool
 }
 
 // readOperation is one call of Router.Read.
@@ -83,7 +85,10 @@ func (o *readOperation) sendReads(reads []*Read, maxBytes int) {
 	for _, read := range reads {
 		chosen := o.router.ensureLane(read.GroupID).chooseDestination()
 		local, _ := o.router.config.Host.GetStatus(read.GroupID)
-		*read = Read{Query: read.Query, Machine: findLocalCopy(&local, read.Query), generation: local.Term.GetGeneration(), destination: chosen}
+		*read = Read{Query: read.Query, generation: local.Term.GetGeneration(), destination: chosen, skipsLocalCopy: read.skipsLocalCopy}
+		if !read.skipsLocalCopy {
+			read.Machine = findLocalCopy(&local, read.Query)
+		}
 		readsByNode[chosen.nodeID] = append(readsByNode[chosen.nodeID], read)
 	}
 	for _, nodeID := range slices.Sorted(maps.Keys(readsByNode)) {
@@ -154,6 +159,9 @@ func (o *readOperation) handleResults(reads []*Read, results []readResult, maxBy
 		maxBytes -= len(read.Batches)
 		l := o.router.ensureLane(read.GroupID)
 		l.recordOutcome(read.destination, read.Leader, read.Err)
+		if read.Err == nil && read.Machine != nil && read.lacksCompaction(results[index].CleanedOffset) {
+			read.skipsLocalCopy, retries = true, append(retries, read)
+		}
 		if !isRefusal(read.Err) || sched.IsDue(o.deadline, loop.Now()) {
 			continue
 		}
@@ -167,6 +175,12 @@ func (o *readOperation) handleResults(reads []*Read, results []readResult, maxBy
 	if o.pendingCount -= len(reads) - len(retries); o.pendingCount == 0 {
 		o.done()
 	}
+}
+
+// lacksCompaction reports whether Machine may have a record at Offset that the leader has removed. A consumer that read
+// such a value from a replica that was away could find its tombstone expired, and keep a deleted key.
+func (r *Read) lacksCompaction(leaderCleanedOffset int64) bool {
+	return max(r.Offset, r.Machine.GetCleanedOffset()) < leaderCleanedOffset
 }
 
 func (r *Read) setResult(result *readResult) {

@@ -113,6 +113,7 @@ func (s *server) describePartition(read *replica.Read, result *readResult) *part
 	default:
 		offsets := reader.GetOffsets()
 		result.AppliedIndex, result.StartOffset, result.EndOffset = read.AppliedIndex, offsets.Start, offsets.End
+		result.CleanedOffset = reader.GetCleanedOffset()
 		return reader
 	}
 	return nil
