@@ -85,6 +85,9 @@ func (s *simulation) checkDurableCheckpoint(r *replicaRecord, m *machine, stored
 	err := machine.Restore(stored.MachineState)
 	if err == nil {
 		offsets := machine.GetOffsets()
+		if getEndedRewriteID(machine) > 0 { // a rewrite may have replaced verified segments
+			r.verifiedOffset = 0
+		}
 		offsets.Start, r.verifiedOffset = max(offsets.Start, r.verifiedOffset), offsets.End
 		err = s.compareRecords(r, machine, offsets)
 	}

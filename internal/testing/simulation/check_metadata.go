@@ -30,6 +30,7 @@ const (
 	viewVoterBytes       = 16
 	viewRemoteStoreBytes = 360
 	viewRemoteTopicBytes = 16
+	viewCompactionBytes  = 48
 )
 
 // checkProgressTable requires that a leader tracks exactly the other members.
@@ -52,6 +53,11 @@ func (s *simulation) auditMetadata() {
 	maxBytes := viewBaseBytes + viewNodeBytes*s.view.CountNodes() + viewTopicBytes*len(slices.Collect(s.view.Topics()))
 	if s.view.Settings.RemoteStore.IsSet() {
 		maxBytes += viewRemoteStoreBytes + viewRemoteTopicBytes*len(slices.Collect(s.view.Topics()))
+	}
+	for topic := range s.view.Topics() {
+		if topic.Settings.Compaction != (metadata.CompactionSettings{}) {
+			maxBytes += viewCompactionBytes
+		}
 	}
 	for node := range s.view.Nodes() {
 		maxBytes += viewLineageBytes * min(len(node.Lineages), metadata.MaxLineageCount)

@@ -121,17 +121,17 @@ func (w *remoteWorkload) listRemoteGroups() (groupIDs []identity.GroupID) {
 func (w *remoteWorkload) sendRead(p *process, query forward.Query, done func(*forward.Read)) {
 	s, h := w.simulation, w.simulation.histories[query.GroupID]
 	p.postTask(func() {
-		reads, minEndOffset, minStartOffset := []forward.Read{{Query: query}}, h.records.getEndOffset(), h.records.startOffset
+		reads, before, minStartOffset := []forward.Read{{Query: query}}, h.describeLog(), h.records.startOffset
 		p.Router.Read(reads, func() {
 			read := &reads[0]
 			switch {
 			case query.TimestampMillis == nil:
-				if p.checkForwardedRead(read, minEndOffset); len(read.Batches) > 0 {
+				if p.checkForwardedRead(read, before); len(read.Batches) > 0 {
 					s.addCount(countRemoteRead)
 				}
 			case read.Err == nil:
 				s.addCount(countRemoteLookup)
-				h.checkLookup(read, minStartOffset, minEndOffset)
+				h.checkLookup(read, minStartOffset, before.endOffset)
 			case !errors.Is(read.Err, partition.ErrSealed):
 				checkRefusal(read.Err)
 			}

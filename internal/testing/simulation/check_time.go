@@ -17,7 +17,8 @@ const longRetentionTime = time.Hour
 var countAppendWithoutTime = newCounter("path.append_without_time")
 
 func hasShortRetentionTime(topic metadata.Topic) bool {
-	return topic.Settings.RetentionTime > 0 && topic.Settings.RetentionTime < longRetentionTime
+	retentionTime, _ := topic.Settings.GetRetention()
+	return retentionTime > 0 && retentionTime < longRetentionTime
 }
 
 // auditClocks bounds the error of the time by which nodes expire state. Besides the offsets

@@ -44,7 +44,8 @@ func createsGroups(request controller.Request) bool {
 }
 
 func hasRetentionLimit(topic metadata.Topic) bool {
-	return topic.Settings.RetentionBytes > 0 || hasShortRetentionTime(topic)
+	_, retentionBytes := topic.Settings.GetRetention()
+	return retentionBytes > 0 || hasShortRetentionTime(topic)
 }
 
 // toggleRetention gives the topic of a producer a short retention time, or removes its limits.

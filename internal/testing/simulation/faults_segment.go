@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/churnlog/churnlog/internal/core/statemachine"
+	"github.com/churnlog/churnlog/internal/core/storage/recordbatch"
 	"github.com/churnlog/churnlog/internal/core/storage/vfs"
 )
 
@@ -94,6 +95,17 @@ func (r *replicaRecord) findDamage(stateMachine statemachine.Machine) error {
 
 // isInDeletedBatch reports whether d is in a batch that ends at or before the start offset of model.
 func (d damage) isInDeletedBatch(model *recordModel) bool {
+	for _, rewritten := range model.replacements {
+		if rewritten.GetFileName() == filepath.Base(d.path) {
+			endPosition := rewritten.firstPosition
+			for _, batch := range rewritten.batches {
+				if recordbatch.Header(batch).GetEndOffset() <= model.startOffset {
+					endPosition += int64(len(batch))
+				}
+			}
+			return segmentHeaderBytes <= d.offset && d.offset < endPosition
+		}
+	}
 	offset, err := strconv.ParseInt(strings.TrimSuffix(filepath.Base(d.path), segmentSuffix), 10, 64)
 	if err != nil {
 		return false

@@ -93,11 +93,11 @@ func (s *simulation) readThroughAnyNode() {
 		return
 	}
 	p.postTask(func() {
-		minEndOffset := s.histories[groupID].records.getEndOffset()
-		offset := max(minEndOffset-s.random.Int64N(maxReadRecords)>>s.random.IntN(6), 0)
+		before := s.histories[groupID].describeLog()
+		offset := max(before.endOffset-s.random.Int64N(maxReadRecords)>>s.random.IntN(6), 0)
 		reads := []forward.Read{{Query: forward.Query{GroupID: groupID, Offset: offset, MaxBytes: drawInt(s.random, 1, s.scenario.maxValueBytes)}}}
 		p.Router.Read(reads, func() {
-			p.checkForwardedRead(&reads[0], minEndOffset)
+			p.checkForwardedRead(&reads[0], before)
 			if !p.isExiting {
 				p.loop.PostAfter(drawDuration(s.random, maxLongPollTime), p.Router.Watch(reads, func() {}))
 			}
@@ -105,10 +105,19 @@ func (s *simulation) readThroughAnyNode() {
 	})
 }
 
-// checkForwardedRead requires that read covers minEndOffset, the committed end when it began,
-// and that it returns committed batches.
-func (p *process) checkForwardedRead(read *forward.Read, minEndOffset int64) {
-	s := p.machine.simulation
+// committedLog describes a partition at one moment.
+type committedLog struct {
+	endOffset, cleanedOffset int64
+	lastRewriteID            uint64
+}
+
+func (h *history) describeLog() committedLog {
+	return committedLog{h.records.getEndOffset(), partition.GetReader(h.reference).GetCleanedOffset(), h.records.getLastRewriteID()}
+}
+
+// checkForwardedRead requires that read covers what was committed before it began, and that it returns committed batches.
+func (p *process) checkForwardedRead(read *forward.Read, before committedLog) {
+	s, minEndOffset := p.machine.simulation, before.endOffset
 	h := s.histories[read.GroupID]
 	switch {
 	case errors.Is(read.Err, partition.ErrSealed) && h.reference.IsSealed():
@@ -118,22 +127,28 @@ func (p *process) checkForwardedRead(read *forward.Read, minEndOffset int64) {
 	case read.Offsets.End < minEndOffset || read.Offsets.End > h.records.getEndOffset():
 		reportViolation(checkOrder, "forwarded read of group %d from leader %+v: expected an end offset from %d to %d, actual %d",
 			read.GroupID, read.Leader, minEndOffset, h.records.getEndOffset(), read.Offsets.End)
+	case read.Machine != nil && max(read.Offset, read.Machine.GetCleanedOffset()) < before.cleanedOffset:
+		reportViolation(checkCompaction, "a follower of group %d serves offset %d without the pass up to offset %d", read.GroupID, read.Offset, before.cleanedOffset)
 	case read.Machine != nil: // readAnyReplica checks the records of followers
 		p.countForwarding(countFollowerRead, read.Leader)
 	case len(read.Batches) == 0 && read.Offset < partition.GetReader(h.reference).GetLocalStartOffset(): // its segment is being loaded
 	default:
 		p.countForwarding(countForwardedRead, read.Leader)
-		h.checkForwardedBatches(read)
+		h.checkForwardedBatches(read, before.lastRewriteID)
 	}
 }
 
-func (h *history) checkForwardedBatches(read *forward.Read) {
-	var expected []byte
-	for offset := read.Offset; read.Offsets.Start <= offset && offset < read.Offsets.End && len(expected) < max(len(read.Batches), 1); {
-		batch := h.records.batches[offset]
-		expected, offset = append(expected, batch...), batch.GetEndOffset()
+// checkForwardedBatches accepts the batches of any one moment since the read began, after rewrite minRewriteID.
+func (h *history) checkForwardedBatches(read *forward.Read, minRewriteID uint64) {
+	for rewriteID := minRewriteID; rewriteID <= h.records.getLastRewriteID(); rewriteID++ {
+		var expected []byte
+		for offset := read.Offset; read.Offsets.Start <= offset && offset < read.Offsets.End && len(expected) < max(len(read.Batches), 1); {
+			batch := h.records.getBatch(offset, rewriteID)
+			expected, offset = append(expected, batch...), batch.GetEndOffset()
+		}
+		if bytes.Equal(expected, read.Batches) {
+			return
+		}
 	}
-	if !bytes.Equal(expected, read.Batches) {
-		reportViolation(checkOrder, "forwarded read of group %d at offset %d returned other batches than the committed ones", h.groupID, read.Offset)
-	}
+	reportViolation(checkOrder, "forwarded read of group %d at offset %d returned other batches than the committed ones", h.groupID, read.Offset)
 }

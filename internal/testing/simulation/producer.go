@@ -148,7 +148,11 @@ func (p *producer) addBatch() {
 		repeatCount := s.random.IntN(s.scenario.maxValueBytes/len(value)) >> s.random.IntN(8)
 		records[index] = recordbatchtest.Record{Value: slices.Repeat(value, 1+repeatCount), TimestampMillis: s.simulator.Now().UnixMilli()}
 	}
-	added := &batch{encoded: recordbatchtest.Batch{Records: records, Producer: p.identity}.Encode()}
+	content := recordbatchtest.Batch{Records: records, Producer: p.identity}
+	if s.editBatch != nil {
+		s.editBatch(&content)
+	}
+	added := &batch{encoded: content.Encode()}
 	if p.identity != nil {
 		p.identity.Sequence += int32(len(records))
 		if count := len(p.unacknowledged); count > 0 {

@@ -22,6 +22,7 @@ import (
 	"github.com/churnlog/churnlog/internal/base/sched/schedtest"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/peer/network/networktest"
+	"github.com/churnlog/churnlog/internal/core/storage/recordbatch/recordbatchtest"
 )
 
 const (
@@ -69,6 +70,8 @@ type simulation struct {
 	producers []*producer
 	// attempts has every append that a producer sent, by the hash of its command.
 	attempts map[uint64]*attempt
+	// editBatch, if set, changes each batch before a producer encodes it.
+	editBatch func(*recordbatchtest.Batch)
 
 	consumerGroups []*consumerGroup
 

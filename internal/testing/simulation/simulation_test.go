@@ -30,7 +30,7 @@ func TestFixedSeedsPassEveryCheck(t *testing.T) {
 	require.EqualValues(t, fixedSeedCount, summary.SeedCount)
 	for _, covered := range []counter{
 		countAcknowledgement, countVersion2Append, countRetention, countAbandonedRequest, countSettingsChange, countIsolatedQuorum,
-		countUpload, countObjectDeletion, countRemoteRead, countRemoteLookup,
+		countUpload, countObjectDeletion, countRemoteRead, countRemoteLookup, countRewrite, countChunkedRewrite, countCompactedTable,
 	} {
 		require.Positive(t, summary.Coverage[counterNames[covered]].Count, counterNames[covered])
 	}

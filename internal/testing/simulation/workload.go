@@ -17,6 +17,7 @@ var workloadFactories = []func(*simulation) workload{
 	newReadWorkload,
 	newConsumerWorkload,
 	newRemoteWorkload,
+	newCompactionWorkload,
 }
 
 // workload is the clients and the checks of one feature. It reports a failed check with reportViolation.
