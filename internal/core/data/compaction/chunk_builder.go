@@ -11,12 +11,10 @@ import (
 // One empty batch spans each run of batches that lose all records, so offsets stay contiguous. It has the
 // lowest leader epoch of the run, and never spans two generations, whose boundary tells clients of a recovery.
 type chunkBuilder struct {
-	filter recordbatch.Filter
-	chunk  partition.RewriteChunk
+	chunk partition.RewriteChunk
 	// The offsets from gapOffset to nextOffset have no batch in a chunk yet.
 	gapOffset, nextOffset int64
 	gapEpoch              int32
-	kept                  []byte
 }
 
 func (b *chunkBuilder) beginRewrite(rewriteID uint64, baseOffset, endOffset int64) {
@@ -24,25 +22,21 @@ func (b *chunkBuilder) beginRewrite(rewriteID uint64, baseOffset, endOffset int6
 	b.gapOffset, b.nextOffset = baseOffset, baseOffset
 }
 
-// addBatch adds the records for which isKept holds. Only trimmed offsets may precede batch unreported.
-func (b *chunkBuilder) addBatch(batch recordbatch.Header, isKept func(recordbatch.Record) bool) (err error) {
-	if b.kept, err = b.filter.AppendKept(b.kept[:0], batch, isKept); err != nil {
-		return err
-	}
+// addBatch replaces batch with kept, which is empty or spans its offsets. Only trimmed offsets may precede batch unreported.
+func (b *chunkBuilder) addBatch(batch recordbatch.Header, kept []byte) {
 	if raft.GetEpochGeneration(batch.GetLeaderEpoch()) != raft.GetEpochGeneration(b.gapEpoch) {
 		b.closeGap(b.nextOffset)
 	}
 	if b.gapOffset == b.nextOffset {
 		b.gapEpoch = batch.GetLeaderEpoch()
 	}
-	if b.nextOffset = batch.GetEndOffset(); len(b.kept) > 0 {
+	if b.nextOffset = batch.GetEndOffset(); len(kept) > 0 {
 		b.closeGap(batch.GetBaseOffset())
-		b.chunk.Batches, b.gapOffset = append(b.chunk.Batches, b.kept...), b.nextOffset
+		b.chunk.Batches, b.gapOffset = append(b.chunk.Batches, kept...), b.nextOffset
 	}
 	if b.isComplete() {
 		b.closeGap(b.nextOffset)
 	}
-	return nil
 }
 
 // closeGap adds empty batches up to endOffset.

@@ -71,6 +71,9 @@ func (c *cleaner) newStep(produce func(context.Context, func(*output, error))) *
 			if isLast = next.result != nil; next.removesRecords {
 				step.IsPolicyUnchanged = func() bool { return c.target.GetPolicy() == c.policy }
 			}
+			if now.Before(c.pass.plan.plannedAt) { // the cluster time was corrected, and the replicated time must justify each removal
+				now = c.pass.plan.plannedAt
+			}
 			done(next.encode(now), nil)
 		})
 	}

@@ -37,6 +37,15 @@ func (h *keyHasher) hashKey(key []byte) keyHash {
 	return keyHash{high: binary.LittleEndian.Uint64(sum[:]), low: binary.LittleEndian.Uint32(sum[8:])}
 }
 
+// hashedRecord is a recordbatch.Record without its key.
+type hashedRecord struct {
+	hash   keyHash // zero if the pass does not need it
+	offset int64
+	// number is the position of the record in its segment.
+	number              int
+	hasKey, isTombstone bool
+}
+
 type slot struct {
 	high uint64
 	low  uint32
@@ -50,6 +59,8 @@ type keyMap struct {
 	slots        []slot
 	keyCount     int
 	baseOffset   int64
+	// loadedSum keeps the compiler from removing the loads of loadSlots.
+	loadedSum uint32
 }
 
 // newKeyMap returns an empty map that grows to at most maxBytes.
@@ -79,6 +90,16 @@ func (m *keyMap) findSlot(hash keyHash) *slot {
 			return found
 		}
 	}
+}
+
+// loadSlots brings the slots of records into the processor's cache. Its loads overlap, unlike those
+// of successive lookups, each of which would wait for memory; see journal/compaction.md.
+func (m *keyMap) loadSlots(records []hashedRecord) {
+	mask, sum := uint64(len(m.slots)-1), m.loadedSum
+	for index := range records {
+		sum += m.slots[records[index].hash.high&mask].endDelta
+	}
+	m.loadedSum = sum
 }
 
 // addKey requires ascending offsets. It returns false, and changes nothing, if the map has no room for the key or the offset.

@@ -22,8 +22,12 @@ func (l Limits) applyDefaults() Limits {
 	return Limits{KeyMapBytes: cmp.Or(l.KeyMapBytes, 64<<20), ReadBytes: cmp.Or(l.ReadBytes, 1<<20), ChunkBytes: cmp.Or(l.ChunkBytes, 256<<10)}
 }
 
-// maxRoundCount bounds the key maps of a pass, and so the reads that a change of leader wastes.
-const maxRoundCount = 8
+const (
+	// maxRoundCount bounds the key maps of a pass, and so the reads that a change of leader wastes.
+	maxRoundCount = 8
+	// lookaheadCount is the number of records whose slots are loaded together.
+	lookaheadCount = 64
+)
 
 // pass compacts the segments of one plan. Its phases are:
 //
@@ -43,6 +47,12 @@ type pass struct {
 	keys    keyMap
 	marks   markSet
 	builder chunkBuilder
+
+	// Work areas for one batch.
+	filter    recordbatch.Filter
+	lookahead [lookaheadCount]hashedRecord
+	isKept    []bool
+	filtered  []byte
 
 	// runStep is the current phase.
 	runStep    func() (*output, error)
@@ -90,19 +100,42 @@ func newPass(reader *partition.Reader, planned *plan, limits Limits, salt uint64
 // commit before the next call. The pass ends with an error, or with the output that has its result.
 func (p *pass) advance() (*output, error) { return p.runStep() }
 
-// visitBuffer reads batches if none are unread, and calls visit for each record until that returns false.
-func (p *pass) visitBuffer(visit func(record recordbatch.Record, recordNumber int) bool) (isStopped bool, err error) {
+// visitBuffer reads batches if none are unread, and calls visitBatch for each until visit returns false.
+func (p *pass) visitBuffer(visit func(*hashedRecord) bool) (isStopped bool, err error) {
 	for err = p.scanner.fillBuffer(); err == nil && !isStopped; {
-		batch, recordNumber := p.scanner.takeBatch()
+		batch, firstNumber := p.scanner.takeBatch()
 		if batch == nil {
 			break
 		}
-		err = recordbatch.VisitKeys(batch, func(record recordbatch.Record) bool {
-			isStopped = !visit(record, recordNumber)
-			recordNumber++
-			return !isStopped
-		})
+		isStopped, err = p.visitBatch(batch, firstNumber, visit)
 	}
+	return isStopped, err
+}
+
+// visitBatch loads batch into p.filter, and calls visit for each record until that returns false.
+func (p *pass) visitBatch(batch []byte, firstNumber int, visit func(*hashedRecord) bool) (isStopped bool, err error) {
+	if err := p.filter.Load(batch); err != nil {
+		return false, err
+	}
+	pending, needsHashes := p.lookahead[:0], p.roundCount > 0
+	visitPending := func() {
+		p.keys.loadSlots(pending)
+		for index := 0; index < len(pending) && !isStopped; index++ {
+			isStopped = !visit(&pending[index])
+		}
+		pending, firstNumber = pending[:0], firstNumber+len(pending)
+	}
+	err = p.filter.VisitKeys(func(record recordbatch.Record) bool {
+		next := hashedRecord{offset: record.Offset, number: firstNumber + len(pending), hasKey: record.Key != nil, isTombstone: record.IsTombstone}
+		if needsHashes && next.hasKey {
+			next.hash = p.hasher.hashKey(record.Key)
+		}
+		if pending = append(pending, next); len(pending) == len(p.lookahead) {
+			visitPending()
+		}
+		return !isStopped
+	})
+	visitPending()
 	return isStopped, err
 }
 
@@ -114,12 +147,12 @@ func (p *pass) beginRound() {
 }
 
 func (p *pass) fillKeyMap() (*output, error) {
-	isFull, err := p.visitBuffer(func(record recordbatch.Record, _ int) bool {
-		if record.Offset < p.keys.baseOffset || record.Key == nil {
+	isFull, err := p.visitBuffer(func(record *hashedRecord) bool {
+		if record.offset < p.keys.baseOffset || !record.hasKey {
 			return true
 		}
-		p.result.CleanedOffset, p.result.HasTombstones = record.Offset, p.result.HasTombstones || record.IsTombstone
-		return p.keys.addKey(p.hasher.hashKey(record.Key), record.Offset)
+		p.result.CleanedOffset, p.result.HasTombstones = record.offset, p.result.HasTombstones || record.isTombstone
+		return p.keys.addKey(record.hash, record.offset)
 	})
 	switch {
 	case err != nil:
@@ -136,9 +169,9 @@ func (p *pass) fillKeyMap() (*output, error) {
 }
 
 func (p *pass) markSuperseded() (*output, error) {
-	_, err := p.visitBuffer(func(record recordbatch.Record, recordNumber int) bool {
-		if !p.marks.isMarked(p.scanner.segmentIndex, recordNumber) && p.isSupersededInMap(record) {
-			p.marks.addMark(p.scanner.segmentIndex, recordNumber)
+	_, err := p.visitBuffer(func(record *hashedRecord) bool {
+		if p.isSupersededInMap(record) {
+			p.marks.addMark(p.scanner.segmentIndex, record.number)
 		}
 		return true
 	})
@@ -152,15 +185,14 @@ func (p *pass) markSuperseded() (*output, error) {
 	return nil, err
 }
 
-func (p *pass) isSupersededInMap(record recordbatch.Record) bool {
-	return record.Key != nil && p.keys.keyCount > 0 && record.Offset < p.result.CleanedOffset &&
-		p.keys.isSuperseded(p.hasher.hashKey(record.Key), record.Offset)
+func (p *pass) isSupersededInMap(record *hashedRecord) bool {
+	return record.hasKey && p.keys.isSuperseded(record.hash, record.offset)
 }
 
 // isRemovable concerns a record of the scanner's segment. A record without a key is never removable.
-func (p *pass) isRemovable(record recordbatch.Record, recordNumber int) bool {
-	return record.IsTombstone && record.Key != nil && record.Offset < p.plan.expiredOffset ||
-		p.marks.isMarked(p.scanner.segmentIndex, recordNumber) || p.isSupersededInMap(record)
+func (p *pass) isRemovable(record *hashedRecord) bool {
+	return record.isTombstone && record.hasKey && record.offset < p.plan.expiredOffset ||
+		p.marks.isMarked(p.scanner.segmentIndex, record.number) || p.isSupersededInMap(record)
 }
 
 // beginGroup continues the third phase at a segment.
@@ -180,7 +212,7 @@ func (p *pass) beginGroup(index int) {
 
 // probeSegment looks for a removable record. A segment without one costs a read, and no replication.
 func (p *pass) probeSegment() (*output, error) {
-	isFound, err := p.visitBuffer(func(record recordbatch.Record, recordNumber int) bool { return !p.isRemovable(record, recordNumber) })
+	isFound, err := p.visitBuffer(func(record *hashedRecord) bool { return !p.isRemovable(record) })
 	switch {
 	case err != nil:
 	case isFound:
@@ -206,21 +238,41 @@ func (p *pass) buildChunk() (*output, error) {
 		return nil, err
 	}
 	for p.builder.getChunkBytes() < p.limits.ChunkBytes && !p.builder.isComplete() {
-		batch, recordNumber := p.scanner.takeBatch()
+		batch, firstNumber := p.scanner.takeBatch()
 		if batch == nil {
 			return nil, nil
 		}
-		err := p.builder.addBatch(batch, func(record recordbatch.Record) bool {
-			recordNumber++
-			return !p.isRemovable(record, recordNumber-1)
-		})
+		kept, err := p.filterBatch(batch, firstNumber)
 		if err != nil {
 			return nil, err
 		}
+		p.builder.addBatch(batch, kept)
 	}
 	next := &output{removesRecords: p.builder.isComplete(), chunk: p.builder.takeChunk()}
 	if next.removesRecords {
 		p.beginGroup(p.groupEnd)
 	}
 	return next, nil
+}
+
+// filterBatch returns batch without its removable records, or nothing if those are all. The result is valid until the next call.
+func (p *pass) filterBatch(batch []byte, firstNumber int) ([]byte, error) {
+	keptCount := 0
+	p.isKept = p.isKept[:0]
+	_, err := p.visitBatch(batch, firstNumber, func(record *hashedRecord) bool {
+		isKept := !p.isRemovable(record)
+		if p.isKept = append(p.isKept, isKept); isKept {
+			keptCount++
+		}
+		return true
+	})
+	switch {
+	case err != nil || keptCount == 0:
+		return nil, err
+	case keptCount == len(p.isKept):
+		return batch, nil
+	default:
+		p.filtered = p.filter.AppendKept(p.filtered[:0], func(index int) bool { return p.isKept[index] })
+		return p.filtered, nil
+	}
 }

@@ -25,6 +25,8 @@ type Policy struct {
 
 // plan is the input of a pass. A record is dirty if no pass has covered it.
 type plan struct {
+	// plannedAt is the cluster time by which ages were judged.
+	plannedAt time.Time
 	// segments is the prefix of the list that is rolled and has reached Policy.MinLagMillis.
 	segments    []segment.Segment
 	startOffset int64
@@ -48,7 +50,7 @@ func planPass(machine *partition.Machine, policy Policy, now time.Time) *plan {
 		return nil
 	}
 	state, startOffset, nowMillis := machine.GetCleaningState(), machine.GetOffsets().Start, now.UnixMilli()
-	planned := plan{startOffset: startOffset, dirtyOffset: max(state.CleanedOffset, startOffset)}
+	planned := plan{plannedAt: now, startOffset: startOffset, dirtyOffset: max(state.CleanedOffset, startOffset)}
 	var cleanBytes, dirtyBytes, dirtyAgeMillis int64
 	var cleanableCount int
 	endOffset, isDue := startOffset, false

@@ -64,7 +64,7 @@ func appendStream(destination []byte, writer streamWriter, records []byte) []byt
 	return output.Bytes()
 }
 
-// mustSucceed takes the result of constant options, or of a write to memory.
+// mustSucceed takes an error that no input can cause.
 func mustSucceed(err error) {
 	if err != nil {
 		panic(err)

@@ -29,11 +29,6 @@ func parseKey(offset int64, content []byte) Record {
 	return record
 }
 
-// VisitKeys is VisitRecords for keys.
-func VisitKeys(batch []byte, visit func(Record) bool) error {
-	return visitRecords(batch, nil, false, func(offset, _ int64, content []byte) bool { return visit(parseKey(offset, content)) })
-}
-
 // AppendEmpty appends a batch without records that spans 1 to MaxOffsetSpan offsets. A consumer that reads it continues at endOffset.
 func AppendEmpty(destination []byte, baseOffset, endOffset int64, leaderEpoch int32) []byte {
 	start := len(destination)
@@ -58,72 +53,84 @@ func (h Header) seal(baseOffset, endOffset int64, recordCount int) {
 }
 
 // Filter removes records from stored batches. The zero value is ready for use. It keeps its
-// buffers between calls, and is not safe for concurrent use.
+// buffers between batches, and is not safe for concurrent use.
 type Filter struct {
-	kept       []keptRecord
-	contents   []byte // of kept
-	records    []byte // encoded and not compressed
-	compressor compressor
+	source Header
+	// plain is source without compression. It aliases source or decompressed.
+	plain, decompressed []byte
+	kept                []byte // encoded records
+	compressor          compressor
 }
 
-type keptRecord struct {
-	offset, timestampMillis  int64
-	contentStart, contentEnd int
+// Load selects the batch for the other methods, and retains it. The error wraps ErrInvalidRecord or ErrTooLarge.
+func (f *Filter) Load(batch []byte) error {
+	if f.source, f.plain = batch, batch; f.source.GetCompression() == CompressionNone {
+		return nil
+	}
+	decompressor, _ := acquireDecompressor(nil) // fails only with a budget
+	defer decompressor.release()
+	decompressor.isStrict = false
+	records, err := decompressor.decompress(f.source.GetCompression(), batch[HeaderBytes:], nil)
+	f.decompressed = append(append(f.decompressed[:0], batch[:HeaderBytes]...), records...)
+	f.plain = f.decompressed
+	Header(f.plain).clearCompression()
+	return err
 }
 
-// AppendKept appends those records of batch for which isKept holds, and nothing if there are none.
+func (h Header) clearCompression() { h[attributesPosition+1] &^= compressionMask }
+
+// VisitKeys calls visit for each record, until that returns false. The error wraps ErrInvalidRecord.
+func (f *Filter) VisitKeys(visit func(Record) bool) error {
+	return visitRecords(f.plain, nil, false, func(offset, _ int64, content []byte) bool { return visit(parseKey(offset, content)) })
+}
+
+// AppendKept appends the records for whose index isKept holds, which must be at least one. VisitKeys must have accepted all records.
 //
-// The result spans the offsets of batch, and the records keep their offsets, timestamps, keys, values and
-// headers. It is one batch, unless the compression of this package has made that larger than both batch and 512 KiB.
-func (f *Filter) AppendKept(destination, batch []byte, isKept func(Record) bool) ([]byte, error) {
-	f.kept, f.contents = f.kept[:0], f.contents[:0]
-	err := visitRecords(batch, nil, false, func(offset, timestampMillis int64, content []byte) bool {
-		if isKept(parseKey(offset, content)) {
-			f.kept = append(f.kept, keptRecord{offset, timestampMillis, len(f.contents), len(f.contents) + len(content)})
-			f.contents = append(f.contents, content...)
-		}
-		return true
-	})
-	switch source := Header(batch); {
-	case err != nil || len(f.kept) == 0:
-		return destination, err
-	case len(f.kept) == int(source.GetRecordCount()):
-		return append(destination, batch...), nil
-	default:
-		return f.appendRange(destination, source, f.kept, source.GetBaseOffset(), source.GetEndOffset()), nil
-	}
+// The result spans the offsets of the batch, and the records keep their offsets, timestamps, keys, values and headers.
+// It is one batch, unless the compression of this package has made that larger than both the original and 512 KiB.
+func (f *Filter) AppendKept(destination []byte, isKept func(index int) bool) []byte {
+	return f.appendRange(destination, isKept, f.source.GetBaseOffset(), f.source.GetEndOffset())
 }
 
-// appendRange appends kept, the records of source between baseOffset and endOffset.
-func (f *Filter) appendRange(destination []byte, source Header, kept []keptRecord, baseOffset, endOffset int64) []byte {
-	start, maxTimestamp := len(destination), f.encodeRecords(kept, baseOffset, source.getInt64(baseTimestampPosition))
-	destination = f.compressor.appendCompressed(append(destination, source[:HeaderBytes]...), source.GetCompression(), f.records)
-	if len(destination)-start > HeaderBytes+len(f.records) {
-		destination = append(destination[:start+HeaderBytes], f.records...)
-		destination[start+attributesPosition+1] &^= compressionMask
+// appendRange is AppendKept for the offsets from baseOffset to endOffset.
+func (f *Filter) appendRange(destination []byte, isKept func(index int) bool, baseOffset, endOffset int64) []byte {
+	start, kept := len(destination), f.encodeKept(isKept, baseOffset, endOffset)
+	destination = f.compressor.appendCompressed(append(destination, f.source[:HeaderBytes]...), f.source.GetCompression(), f.kept)
+	if len(destination)-start > HeaderBytes+len(f.kept) {
+		destination = append(destination[:start+HeaderBytes], f.kept...)
+		Header(destination[start:]).clearCompression()
 	}
-	if middle := len(kept) / 2; middle > 0 && len(destination)-start > max(len(source), minSplitBytes) {
-		destination = f.appendRange(destination[:start], source, kept[:middle], baseOffset, kept[middle].offset)
-		return f.appendRange(destination, source, kept[middle:], kept[middle].offset, endOffset)
+	if kept.count > 1 && len(destination)-start > max(len(f.source), minSplitBytes) {
+		middleOffset := kept.firstOffset + (kept.lastOffset-kept.firstOffset+1)/2
+		return f.appendRange(f.appendRange(destination[:start], isKept, baseOffset, middleOffset), isKept, middleOffset, endOffset)
 	}
 	header := Header(destination[start:])
 	if header.IsIdempotent() {
-		header.setInt32(baseSequencePosition, (source.GetBaseSequence()+int32(baseOffset-source.GetBaseOffset()))&math.MaxInt32)
+		header.setInt32(baseSequencePosition, (f.source.GetBaseSequence()+int32(baseOffset-f.source.GetBaseOffset()))&math.MaxInt32)
 	}
-	header.setMaxTimestamp(maxTimestamp)
-	header.seal(baseOffset, endOffset, len(kept))
+	header.setMaxTimestamp(kept.maxTimestamp)
+	header.seal(baseOffset, endOffset, kept.count)
 	return destination
 }
 
-// encodeRecords sets f.records.
-func (f *Filter) encodeRecords(kept []keptRecord, baseOffset, baseTimestamp int64) (maxTimestamp int64) {
-	f.records, maxTimestamp = f.records[:0], math.MinInt64
-	for _, record := range kept {
-		var buffer [1 + 2*binary.MaxVarintLen64]byte // the attributes, which no bit is defined for, and both deltas
-		prefix := binary.AppendVarint(binary.AppendVarint(buffer[:1], record.timestampMillis-baseTimestamp), record.offset-baseOffset)
-		content := f.contents[record.contentStart:record.contentEnd]
-		f.records = append(append(binary.AppendVarint(f.records, int64(len(prefix)+len(content))), prefix...), content...)
-		maxTimestamp = max(maxTimestamp, record.timestampMillis)
-	}
-	return maxTimestamp
+// keptRecords describes Filter.kept.
+type keptRecords struct {
+	count                                 int
+	firstOffset, lastOffset, maxTimestamp int64
+}
+
+// encodeKept sets f.kept.
+func (f *Filter) encodeKept(isKept func(index int) bool, baseOffset, endOffset int64) keptRecords {
+	f.kept = f.kept[:0]
+	kept, index, baseTimestamp := keptRecords{firstOffset: endOffset, maxTimestamp: math.MinInt64}, -1, f.source.getInt64(baseTimestampPosition)
+	mustSucceed(visitRecords(f.plain, nil, false, func(offset, timestampMillis int64, content []byte) bool {
+		if index++; baseOffset <= offset && offset < endOffset && isKept(index) {
+			var buffer [1 + 2*binary.MaxVarintLen64]byte // the attributes, of which no bit is defined, and both deltas
+			prefix := binary.AppendVarint(binary.AppendVarint(buffer[:1], timestampMillis-baseTimestamp), offset-baseOffset)
+			f.kept = append(append(binary.AppendVarint(f.kept, int64(len(prefix)+len(content))), prefix...), content...)
+			kept = keptRecords{kept.count + 1, min(kept.firstOffset, offset), offset, max(kept.maxTimestamp, timestampMillis)}
+		}
+		return true
+	}))
+	return kept
 }

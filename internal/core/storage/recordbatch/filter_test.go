@@ -28,9 +28,8 @@ func requireFiltered(t *testing.T, filter *recordbatch.Filter, batch []byte, isK
 	t.Helper()
 	expected, err := recordbatchtest.Decode(batch)
 	require.NoError(t, err)
-	filtered, err := filter.AppendKept([]byte("prefix"), batch, func(record recordbatch.Record) bool { return isKept(record.Offset) })
-	require.NoError(t, err)
-	filtered, hasPrefix := bytes.CutPrefix(filtered, []byte("prefix"))
+	require.NoError(t, filter.Load(batch))
+	filtered, hasPrefix := bytes.CutPrefix(filter.AppendKept([]byte("prefix"), func(index int) bool { return isKept(expected[index].Offset) }), []byte("prefix"))
 	require.True(t, hasPrefix)
 	actual, err := recordbatchtest.Decode(filtered)
 	require.NoError(t, err)
@@ -43,7 +42,6 @@ func TestFilterKeepsOffsetsContentAndCodec(t *testing.T) {
 	for compression := range recordbatch.CompressionZstd + 1 {
 		batch := recordbatchtest.Batch{Records: newKeyedRecords(2000), Compression: compression}.Encode()
 		recordbatch.Header(batch).SetBaseOffset(1000)
-		require.Equal(t, batch, requireFiltered(t, &filter, batch, func(int64) bool { return true }))
 
 		// A producer's validation accepts the framing, if the kept offsets have no gap.
 		prefix := requireFiltered(t, &filter, batch, func(offset int64) bool { return offset < 2500 })
@@ -56,10 +54,6 @@ func TestFilterKeepsOffsetsContentAndCodec(t *testing.T) {
 			require.Equal(t, compression, header.GetCompression())
 		}
 		require.EqualValues(t, 5000+(1008-1000)%7*100, recordbatch.Header(batch).GetMaxTimestamp())
-
-		removed, err := filter.AppendKept(nil, batch, func(recordbatch.Record) bool { return false })
-		require.NoError(t, err)
-		require.Empty(t, removed)
 	}
 }
 
@@ -105,7 +99,9 @@ func TestNullAndEmptyKeysDiffer(t *testing.T) {
 	records := []recordbatchtest.Record{{Key: []byte{}, Value: []byte{}}, {Key: []byte("k")}}
 	keyed, unkeyed := recordbatchtest.Batch{Records: records}.Encode(), recordbatchtest.Batch{Records: append(records, recordbatchtest.Record{})}.Encode()
 	var actual []recordbatch.Record
-	require.NoError(t, recordbatch.VisitKeys(unkeyed, func(record recordbatch.Record) bool {
+	var filter recordbatch.Filter
+	require.NoError(t, filter.Load(unkeyed))
+	require.NoError(t, filter.VisitKeys(func(record recordbatch.Record) bool {
 		actual = append(actual, record)
 		return true
 	}))

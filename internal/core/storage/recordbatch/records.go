@@ -86,6 +86,11 @@ type fieldReader struct {
 func (r *fieldReader) readVarint() int64 { return r.readBoundedVarint(binary.MaxVarintLen32) }
 
 func (r *fieldReader) readBoundedVarint(maxBytes int) int64 {
+	if len(r.input) > 0 && r.input[0] < 0x80 { // most fields of a record have one byte
+		zigzag := int64(r.input[0])
+		r.input = r.input[1:]
+		return zigzag>>1 ^ -(zigzag & 1)
+	}
 	value, sizeBytes := binary.Varint(r.input)
 	if sizeBytes <= 0 || sizeBytes > maxBytes {
 		*r = fieldReader{hasFailed: true}
