@@ -6,7 +6,7 @@ S3_PACKAGE ?= seaweedfs=4.18
 S3_PROGRAM ?= weed
 CLIENTS_DIRECTORY := $(CURDIR)/bin/clients
 
-.PHONY: FORCE build binaries packages test-packages check test test-simulated test-real-time previous-release install-clients test-clients test-upgrade test-syncs install-s3 test-s3 test-peers test-peers-kafka test-monitoring race fuzz model lint lint-go
+.PHONY: FORCE build binaries packages test-packages check test test-simulated test-real-time previous-release install-clients test-clients test-upgrade test-syncs install-s3 test-s3 test-peers-kafka test-monitoring race fuzz model lint lint-go
 
 build:
 	CGO_ENABLED=0 go build -o bin/churnlog ./cmd/churnlog
@@ -83,14 +83,10 @@ test-s3: install-s3
 test-syncs:
 	go test -count 1 -tags strace -run PrecedesItsSync ./test/e2e
 
-# Builds and tests the comparison with other systems, which is a module of its own.
-test-peers:
-	CGO_ENABLED=0 go test -C bench/peers -count 1 ./...
-
 # Replaces an Apache Kafka broker under load. Needs Maven and Java 17. CI omits it, because its JVMs use 4 minutes of CPU time.
 test-peers-kafka:
 	bench/cluster/kafka/install.sh bin/kafka
-	JDK_JAVA_OPTIONS=-XX:TieredStopAtLevel=1 CGO_ENABLED=0 go test -C bench/peers -count 1 -run EverySystem . -systems kafka-durable
+	JDK_JAVA_OPTIONS=-XX:TieredStopAtLevel=1 CGO_ENABLED=0 go test ./bench/peers -count 1 -run EverySystem -systems kafka-durable
 
 # Needs chromium, prometheus and promtool.
 test-monitoring:
@@ -116,7 +112,6 @@ lint-go: $(GOLANGCI_LINT)
 
 lint: lint-go
 	cd test/clients/drivers/go && "$(abspath $(GOLANGCI_LINT))" run ./...
-	cd bench/peers && CGO_ENABLED=0 "$(abspath $(GOLANGCI_LINT))" run ./...
 	cd test/monitoring && "$(abspath $(GOLANGCI_LINT))" run ./...
 	cd internal/api/dashboard && npm ci --no-audit --no-fund --ignore-scripts && npm run lint
 

@@ -3,6 +3,8 @@
 The throughput and CPU targets are relative to the best other system in the same run, since these machines vary by a factor of
 two. `bench/peers` runs them through `bench.RunAppends`, which shares the schedule, generator, sender and histogram of `bench`.
 
+The drivers of both systems were deleted later, because their figures described only the first release. Commit 00061e2 has them.
+
 ## Choices
 
 - **Dragonboat behind a socket.** Proposing in-process needs no protocol, but the load would die with a crashed node, and client

@@ -5,7 +5,7 @@
 A shared WAL plus per-partition segments needs one `fdatasync` for all groups, but writes every byte twice. The
 throughput goal is about 110,000 appends/s of 1 KiB with 5 replicas on six nodes that share one disk of about
 600 MiB/s. That is 550,000 stored records/s, or 537 MiB/s, so only one write per record fits. The main job, however,
-is churn: copying and deleting replicas under a light append load. `bench/storagelayout` measures both sides.
+is churn: copying and deleting replicas under a light append load. `bench/storagelayout`, which commit 00061e2 still has, measures both sides.
 
 ## Options
 

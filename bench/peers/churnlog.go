@@ -2,10 +2,8 @@ package main
 
 import (
 	"context"
-	"time"
 
 	"github.com/churnlog/churnlog/internal/api/admin"
-	"github.com/churnlog/churnlog/internal/tool/bench"
 	"github.com/churnlog/churnlog/internal/tool/devcluster"
 )
 
@@ -33,10 +31,6 @@ func (d *churnlogDriver) createGroups(ctx context.Context) error {
 	}
 	_, err = d.client.WaitForCondition(ctx, admin.Balanced)
 	return err
-}
-
-func (d *churnlogDriver) runLoad(ctx context.Context, load bench.Config, _ time.Duration) (bench.Report, error) {
-	return runKafkaLoad(ctx, load, d.cluster)
 }
 
 func (d *churnlogDriver) replaceNode(ctx context.Context, nodeIndex int) error {

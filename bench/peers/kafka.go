@@ -7,10 +7,8 @@ import (
 	"runtime"
 	"slices"
 	"syscall"
-	"time"
 
 	"github.com/churnlog/churnlog/bench/apachekafka"
-	"github.com/churnlog/churnlog/internal/tool/bench"
 	"github.com/churnlog/churnlog/internal/tool/devcluster"
 )
 
@@ -79,15 +77,6 @@ func (d *kafkaDriver) createGroups(ctx context.Context) (err error) {
 		return err
 	}
 	return d.admin.BalanceCluster(ctx)
-}
-
-func (d *kafkaDriver) runLoad(ctx context.Context, load bench.Config, _ time.Duration) (bench.Report, error) {
-	return runKafkaLoad(ctx, load, d.cluster)
-}
-
-func runKafkaLoad(ctx context.Context, load bench.Config, cluster *devcluster.Cluster) (bench.Report, error) {
-	load.Brokers, load.Credentials = cluster.ListKafkaAddresses(), cluster.Credentials
-	return bench.Run(ctx, load)
 }
 
 func (d *kafkaDriver) replaceNode(ctx context.Context, nodeIndex int) error {

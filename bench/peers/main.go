@@ -1,8 +1,8 @@
-// Peers runs the same workloads on churnlog, Apache Kafka, Dragonboat and NATS JetStream,
+// Peers runs the same workloads on churnlog and Apache Kafka,
 // each as processes on loopback, and compares them. docs/benchmark.md describes the method.
 //
-// Each measurement gets a new cluster, and the systems take turns. The servers of the
-// other systems start as this program again: see serve.go.
+// Each measurement gets a new cluster, and the systems take turns. Kafka's servers
+// start as this program again: see serve.go.
 package main
 
 import (
@@ -13,7 +13,6 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"syscall"
 	"time"
@@ -27,8 +26,6 @@ import (
 const (
 	nodeCount    = 6
 	replicaCount = 5
-	// coresPerDragonboatShard gives the lowest latency: see journal/peers.md.
-	coresPerDragonboatShard = 8
 )
 
 type options struct {
@@ -43,9 +40,7 @@ type options struct {
 	faultRate   int
 	roundCount  int
 	// load has no rate yet.
-	load bench.Config
-	// dragonboatShardCount is the number of its logs and of its Raft workers.
-	dragonboatShardCount  int
+	load                  bench.Config
 	kafkaLibraryDirectory string
 	kafkaThrottle         uint64 // bytes per second
 	// jvmWarmUp replaces load.WarmUp, so that the JIT compiler finishes before the measurement.
@@ -85,8 +80,6 @@ func parseOptions(arguments []string) *options {
 	flags.IntVar(&o.load.PartitionCount, "groups", o.load.PartitionCount, "number of Raft groups")
 	flags.DurationVar(&o.load.WarmUp, "warm-up", o.load.WarmUp, "unmeasured load before each measurement")
 	flags.DurationVar(&o.load.Duration, "duration", 8*time.Second, "length of each measurement")
-	flags.IntVar(&o.dragonboatShardCount, "dragonboat-shards", max(runtime.NumCPU()/coresPerDragonboatShard, 1),
-		"Dragonboat's logs and Raft workers per node; its own default is 16")
 	flags.StringVar(&o.kafkaLibraryDirectory, "kafka-libs", "bin/kafka/libs", "directory of Kafka's jars")
 	flags.Uint64Var(&o.kafkaThrottle, "kafka-throttle", 0, "bytes per second and broker for Kafka's reassignments; 0 is unlimited")
 	flags.DurationVar(&o.jvmWarmUp, "jvm-warm-up", 30*time.Second, "replaces --warm-up for Kafka")
@@ -104,8 +97,8 @@ func (o *options) validate(arguments []string) error {
 		return fmt.Errorf("unexpected argument %q", arguments[0])
 	case len(o.rates) == 0 || o.rates[0] < 1 || !slices.IsSorted(o.rates):
 		return fmt.Errorf("--rates is %v, expected increasing positive numbers", o.rates)
-	case min(o.faultRate, o.roundCount, o.load.PartitionCount, o.dragonboatShardCount) < 1:
-		return errors.New("--fault-rate, --rounds, --groups and --dragonboat-shards must be positive")
+	case min(o.faultRate, o.roundCount, o.load.PartitionCount) < 1:
+		return errors.New("--fault-rate, --rounds and --groups must be positive")
 	}
 	return cmp.Or(checkNames("--systems", o.systemNames, listSystemNames()), checkNames("--workloads", o.workloads, workloadNames), o.load.Validate())
 }

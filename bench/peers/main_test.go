@@ -14,7 +14,7 @@ import (
 	"github.com/churnlog/churnlog/internal/tool/bench"
 )
 
-var testedSystems = flag.String("systems", "churnlog-3-readers,dragonboat,jetstream", "systems to run; see `make test-peers-kafka`")
+var testedSystems = flag.String("systems", "churnlog-3-readers", "systems to run; see `make test-peers-kafka`")
 
 func TestMain(m *testing.M) {
 	if len(os.Args) > 1 && os.Args[1] == "serve" {
@@ -88,8 +88,8 @@ func TestSummaryOfAllSystemsIsShort(t *testing.T) {
 			}
 		}
 	}
-	results = append(results, result{systemName: "jetstream", workload: ladderWorkload, offeredRate: o.rates[1]})
+	results = append(results, result{systemName: "kafka-default", workload: ladderWorkload, offeredRate: o.rates[1]})
 	summary := formatSummary(o, results)
-	require.Regexp(t, `(?s)At 2000/s.*At 300000/s`, summary)
+	require.Regexp(t, `At 2000/s`, summary)
 	require.Less(t, len(summary), 2000)
 }

@@ -1,5 +1,5 @@
 #!/bin/sh
-# Builds churnlog and the comparison with Apache Kafka, Dragonboat and NATS JetStream, and runs it.
+# Builds churnlog and the comparison with Apache Kafka, and runs it.
 # docs/benchmark.md describes it.
 #
 # Usage: bench/peers/run.sh [FLAG...]
@@ -8,7 +8,7 @@ set -eu
 repository=$(CDPATH='' cd -- "$(dirname -- "$0")/../.." && pwd)
 export CGO_ENABLED=0
 go build -C "$repository" -o bin/churnlog ./cmd/churnlog
-go build -C "$repository/bench/peers" -o "$repository/bin/churnlog-peers" .
+go build -C "$repository" -o bin/churnlog-peers ./bench/peers
 "$repository/bench/cluster/kafka/install.sh" "$repository/bin/kafka"
 
 exec "$repository/bin/churnlog-peers" --churnlog "$repository/bin/churnlog" --kafka-libs "$repository/bin/kafka/libs" "$@"

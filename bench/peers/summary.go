@@ -43,16 +43,13 @@ func formatSummary(o *options, results []result) string {
 		column{"highest", ladderWorkload, 0, (*result).getAchievedRate},
 		column{"idle_%", idleWorkload, 0, (*result).getNodeCPUPercent},
 		column{"idle_MiB", idleWorkload, 0, (*result).getResidentMiB})
-	// JetStream saturates long before the others.
-	otherResults := slices.DeleteFunc(slices.Clone(results), func(r result) bool { return strings.HasPrefix(r.systemName, "jetstream") })
-	for _, rate := range slices.Compact([]int{findCommonRate(o.rates, results), findCommonRate(o.rates, otherResults)}) {
-		writeTable(fmt.Sprintf("At %d/s", rate),
-			column{"p50_ms", ladderWorkload, rate, (*result).getP50Millis},
-			column{"p99", ladderWorkload, rate, (*result).getP99Millis},
-			column{"p99.9", ladderWorkload, rate, (*result).getP999Millis},
-			column{"server_us", ladderWorkload, rate, (*result).getServerMicrosPerAppend},
-			column{"client_us", ladderWorkload, rate, (*result).getClientMicrosPerAppend})
-	}
+	rate := findCommonRate(o.rates, results)
+	writeTable(fmt.Sprintf("At %d/s", rate),
+		column{"p50_ms", ladderWorkload, rate, (*result).getP50Millis},
+		column{"p99", ladderWorkload, rate, (*result).getP99Millis},
+		column{"p99.9", ladderWorkload, rate, (*result).getP999Millis},
+		column{"server_us", ladderWorkload, rate, (*result).getServerMicrosPerAppend},
+		column{"client_us", ladderWorkload, rate, (*result).getClientMicrosPerAppend})
 	writeTable("Worst delay, ms",
 		column{"crash", crashWorkload, 0, (*result).getMaxMillis},
 		column{"failed", crashWorkload, 0, (*result).getFailedSendCount},

@@ -10,24 +10,16 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	"github.com/churnlog/churnlog/internal/tool/bench"
 	"github.com/churnlog/churnlog/internal/tool/devcluster"
 )
 
 // stepTimeout limits the start of a cluster and the replacement of a node.
 const stepTimeout = 3 * time.Minute
 
-const maxConcurrentGroupCount = 32
-
 // driver operates one running cluster.
 type driver interface {
 	// createGroups returns when every group has a leader.
 	createGroups(ctx context.Context) error
-	// runLoad resends an append that has no response after requestTimeout, unless the
-	// system's protocol reports every loss.
-	runLoad(ctx context.Context, load bench.Config, requestTimeout time.Duration) (bench.Report, error)
 	// replaceNode drains, removes, wipes and re-adds a node by the system's own procedure.
 	replaceNode(ctx context.Context, nodeIndex int) error
 	close()
@@ -48,9 +40,6 @@ var systems = []system{
 	{name: "churnlog-3-readers", readerCount: 3, newDriver: newChurnlogDriver},
 	{name: "kafka-durable", server: kafkaServer, usesJVM: true, newDriver: newKafkaDriver},
 	{name: "kafka-default", server: unsyncedKafkaServer, usesJVM: true, newDriver: newKafkaDriver},
-	{name: "dragonboat", server: dragonboatServer, newDriver: newDragonboatDriver},
-	{name: "jetstream", server: jetStreamServer, newDriver: newJetStreamDriver},
-	{name: "jetstream-not-durable", server: unsyncedJetStreamServer, newDriver: newJetStreamDriver},
 }
 
 func listSystemNames() (names []string) {
@@ -77,7 +66,7 @@ func startTestbed(ctx context.Context, system system, o *options) (*testbed, err
 		if config.BinaryPath, err = os.Executable(); err != nil {
 			return nil, err
 		}
-		config.ServeArguments = []string{"--server", system.server, fmt.Sprint("--dragonboat-shards=", o.dragonboatShardCount)}
+		config.ServeArguments = []string{"--server", system.server}
 	}
 	cluster, err := devcluster.New(config)
 	if err != nil {
@@ -111,24 +100,6 @@ func (t *testbed) close() error {
 	t.driver.close()
 	defer syscall.Sync()
 	return errors.Join(t.cluster.Close(), os.RemoveAll(t.cluster.Directory))
-}
-
-// forEachGroup calls operation for maxConcurrentGroupCount groups at a time.
-func forEachGroup(ctx context.Context, o *options, operation func(ctx context.Context, group int) error) error {
-	operations, ctx := errgroup.WithContext(ctx)
-	operations.SetLimit(maxConcurrentGroupCount)
-	for group := range o.load.PartitionCount {
-		operations.Go(func() error { return operation(ctx, group) })
-	}
-	return operations.Wait()
-}
-
-// restartEmpty stops a node gracefully, and starts it without its data.
-func restartEmpty(node *devcluster.Node) error {
-	if err := node.Stop(); err != nil {
-		return err
-	}
-	return startEmpty(node)
 }
 
 func startEmpty(node *devcluster.Node) error {

@@ -8,7 +8,6 @@ import (
 	"io"
 	"slices"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -26,13 +25,8 @@ const (
 
 var workloadNames = []string{idleWorkload, ladderWorkload, crashWorkload, replaceWorkload}
 
-const (
-	// faultyNodeIndex is the node that crashes or is replaced.
-	faultyNodeIndex = 0
-	// A short timeout finds lost requests early, but would multiply the load of an overloaded system.
-	faultRequestTimeout  = time.Second
-	ladderRequestTimeout = time.Minute
-)
+// faultyNodeIndex is the node that crashes or is replaced.
+const faultyNodeIndex = 0
 
 // comparison prints each result at once, and continues after a measurement that fails.
 type comparison struct {
@@ -85,6 +79,7 @@ func runWorkload(ctx context.Context, o *options, r *result) (err error) {
 	defer func() { err = errors.Join(err, t.close()) }()
 	load := o.load
 	load.RecordsPerSecond, load.ReaderCount, load.Seed = r.offeredRate, system.readerCount, uint64(r.round+1)
+	load.Brokers, load.Credentials = t.cluster.ListKafkaAddresses(), t.cluster.Credentials
 	if system.usesJVM {
 		load.WarmUp = o.jvmWarmUp
 	}
@@ -125,7 +120,7 @@ func (t *testbed) measureLoad(ctx context.Context, load bench.Config, r *result)
 			phase, r.usage = progress.Phase, meter.takeSample(progress.AcknowledgedCount)
 		}
 	}
-	r.report, err = t.runLoad(ctx, load, ladderRequestTimeout)
+	r.report, err = bench.Run(ctx, load)
 	return cmp.Or(meter.err, err)
 }
 
@@ -136,7 +131,7 @@ func (t *testbed) measureCrash(ctx context.Context, load bench.Config, r *result
 			t.cluster.Nodes[faultyNodeIndex].Kill()
 		}
 	}
-	r.report, err = t.runLoad(ctx, load, faultRequestTimeout)
+	r.report, err = bench.Run(ctx, load)
 	return err
 }
 
@@ -156,7 +151,7 @@ func (t *testbed) measureReplacement(ctx context.Context, load bench.Config, r *
 			startReplacement()
 		}
 	}
-	r.report, err = t.runLoad(ctx, load, faultRequestTimeout)
+	r.report, err = bench.Run(ctx, load)
 	endReplacement()
 	return cmp.Or(replacement.Wait(), err)
 }

@@ -65,8 +65,8 @@ func checkTables(b *browser) {
 }
 
 func checkKeyboard(b *browser) {
-	// The five pages and five links of the health card precede the time range and the chart.
-	b.runActions(chromedp.KeyEvent(strings.Repeat(kb.Tab, 11) + kb.ArrowRight + kb.ArrowRight))
+	// The six pages and five links of the health card precede the time range and the chart.
+	b.runActions(chromedp.KeyEvent(strings.Repeat(kb.Tab, 12) + kb.ArrowRight + kb.ArrowRight))
 	require.Greater(b.t, evaluateScript[int](b, `document.querySelectorAll(".markers path").length`), 290)
 	b.runActions(chromedp.KeyEvent(kb.Tab + kb.ArrowLeft))
 	b.waitForText(".chart:focus:has(.cursor) + [aria-live=polite]", "^Produce requests of all nodes in the 2 s before")

@@ -11,8 +11,6 @@ import (
 // appendRecorder measures the outcomes of all sends. It is safe for concurrent use.
 type appendRecorder struct {
 	workload *workload
-	// ignoresOffsets means that acknowledgements have no offset and no order.
-	ignoresOffsets bool
 
 	mutex       sync.Mutex
 	isClosed    bool // afterwards no field changes
@@ -53,12 +51,8 @@ func (r *appendRecorder) addOutcome(record *kgo.Record, err error, now time.Dura
 		r.workload.violations.add(FailedSend, 1, "record %d, partition %d: %v", sequence, record.Partition, err)
 		return
 	}
-	if r.ignoresOffsets {
-		r.history.recordCount++
-	} else {
-		r.history.addRecord(record)
-		r.endOffsets[record.Partition] = max(r.endOffsets[record.Partition], record.Offset+1)
-	}
+	r.history.addRecord(record)
+	r.endOffsets[record.Partition] = max(r.endOffsets[record.Partition], record.Offset+1)
 	if r.blocks != nil {
 		r.blocks.addRecord(record, r.workload.getDueTime(sequence))
 	}

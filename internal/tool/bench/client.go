@@ -57,8 +57,8 @@ func newClient(config *Config, options ...kgo.Opt) (*kgo.Client, error) {
 	return client, nil
 }
 
-func newProducers(config *Config, count int) ([]Producer, error) {
-	var producers []Producer
+func newProducers(config *Config, count int) ([]*kgo.Client, error) {
+	var producers []*kgo.Client
 	for range count {
 		producer, err := newClient(config, kgo.MaxBufferedBytes(config.ProducerBufferBytes))
 		if err != nil {
@@ -70,7 +70,7 @@ func newProducers(config *Config, count int) ([]Producer, error) {
 	return producers, nil
 }
 
-func closeProducers(producers []Producer) {
+func closeProducers(producers []*kgo.Client) {
 	var closing sync.WaitGroup
 	for _, producer := range producers {
 		closing.Go(producer.Close)

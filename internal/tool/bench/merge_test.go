@@ -1,7 +1,6 @@
 package bench_test
 
 import (
-	"context"
 	"errors"
 	"math"
 	"slices"
@@ -9,7 +8,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"github.com/twmb/franz-go/pkg/kgo"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/churnlog/churnlog/internal/tool/bench"
@@ -85,33 +83,4 @@ func TestSharesAddUpToWholeRun(t *testing.T) {
 	require.NoError(t, err)
 	require.ErrorIs(t, merged.Check.GetError(), bench.ErrCheckFailed)
 	require.Contains(t, merged.FormatText(), "FAILED (2 missing_record)")
-}
-
-// failingProducer refuses its first record and acknowledges the others.
-type failingProducer struct{ hasFailed, isClosed bool }
-
-func (p *failingProducer) Produce(_ context.Context, record *kgo.Record, handleOutcome func(*kgo.Record, error)) {
-	var err error
-	if !p.hasFailed {
-		p.hasFailed, err = true, errors.New("refused")
-	}
-	handleOutcome(record, err)
-}
-
-func (p *failingProducer) Close() { p.isClosed = true }
-
-func TestRunAppendsOffersLoadOfKafkaRun(t *testing.T) {
-	_, config := startCluster(t)
-	config.PartitionCount = partitionCount
-	expected, err := bench.Run(t.Context(), config)
-	require.NoError(t, err)
-
-	var producer failingProducer
-	actual, err := bench.RunAppends(t.Context(), config, &producer)
-	require.ErrorIs(t, err, bench.ErrCheckFailed)
-	require.Equal(t, map[bench.ViolationKind]int64{bench.FailedSend: 1}, actual.Check.ViolationCounts)
-	require.True(t, producer.isClosed)
-	for index, partition := range expected.Partitions {
-		require.Equal(t, partition.RecordCount, actual.Partitions[index].RecordCount)
-	}
 }

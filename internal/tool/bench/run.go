@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kgo"
 )
 
 const (
@@ -81,7 +82,7 @@ func startRun(ctx context.Context, config *Config) (*run, error) {
 	if config.Rereads {
 		r.appends.blocks = blockIndex{}
 	}
-	var producers []Producer
+	var producers []*kgo.Client
 	if err = r.readers.startTailingReaders(ctx, startOffsets); err == nil {
 		producers, err = newProducers(config, r.workload.producerCount)
 	}

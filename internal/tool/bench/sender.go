@@ -24,7 +24,7 @@ type sender struct {
 	workload  *workload
 	generator *generator
 	recorder  *appendRecorder
-	producers []Producer
+	producers []*kgo.Client
 
 	endSequence atomic.Int64 // exclusive
 	sentCount   atomic.Int64
@@ -36,7 +36,7 @@ type sender struct {
 }
 
 // startSender gives the sender the ownership of producers.
-func (r *run) startSender(producers []Producer) {
+func (r *run) startSender(producers []*kgo.Client) {
 	ctx, cancel := context.WithCancel(context.Background())
 	s := &sender{
 		workload:  r.workload,
