@@ -105,6 +105,10 @@ func runIncarnation(ctx context.Context, config Config, logLimiter *logging.Limi
 	if err != nil {
 		return err
 	}
+	openObjectStore, err := config.newObjectStoreOpener()
+	if err != nil {
+		return err
+	}
 	tcp := tcpnet.New(n.loop, peerSecurity, descriptors.peerConnectionCount)
 	fileSystem := osfs.NewPacedFS(descriptors.removedFileCount)
 	defer fileSystem.Close()
@@ -119,6 +123,7 @@ func runIncarnation(ctx context.Context, config Config, logLimiter *logging.Limi
 		OnFailure: n.reportFailure,
 
 		ReadMachineCounters: newMachineCounterReader(n.loop),
+		OpenObjectStore:     openObjectStore,
 		MaxOpenSegmentCount: descriptors.segmentFileCount,
 	}, config.Config)
 	if n.core == nil {
