@@ -35,6 +35,8 @@ type disk struct {
 	// mayLackExpiredSegments means that a checkpoint may list files that a later, committed
 	// retention step has unlinked: a full disk unlinks early, and damage can undo a checkpoint.
 	mayLackExpiredSegments bool
+	// mayLackSupersededSegments is the same for files that were replaced or uploaded. Only damage can cause it.
+	mayLackSupersededSegments bool
 }
 
 func newDisk() *disk {

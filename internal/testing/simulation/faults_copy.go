@@ -50,6 +50,7 @@ func injectCopy(original *machine, record func()) {
 	duplicate.disk.resetInspector()
 	duplicate.zone, duplicate.joinToken, duplicate.isUnproven = original.zone, b.joinToken, true
 	duplicate.disk.mayLackExpiredSegments = original.disk.mayLackExpiredSegments
+	duplicate.disk.mayLackSupersededSegments = original.disk.mayLackSupersededSegments
 	s.copyPair = &copyPair{nodeID: nodeID, machines: [2]*machine{original, duplicate}, records: map[identity.ReplicaID][2]*replicaRecord{}}
 	for _, replicaID := range b.replicaIDs {
 		if r := s.selectRecord(duplicate, replicaID); r != nil {

@@ -115,7 +115,7 @@ func injectFullDisk(m *machine, record func()) {
 func injectWALDamage(m *machine, record func()) {
 	if m.damageFile(m.chooseFile(walDirectory), lossOfState) {
 		record()
-		m.disk.hasDamagedWAL, m.disk.mayLackExpiredSegments = true, true
+		m.disk.hasDamagedWAL, m.disk.mayLackExpiredSegments, m.disk.mayLackSupersededSegments = true, true, true
 	}
 }
 

@@ -53,14 +53,15 @@ func injectPartition(m *machine, record func()) {
 	m.simulation.blockRoutes(func(from, to *machine) bool { return side[from] != side[to] })
 }
 
-// hideRetentionRemoval follows each commit of metadata. If that removes the retention limit of a producer's
+// hideRetentionRemoval follows each commit of metadata. If that removes the retention limit or the compaction of a producer's
 // partition, it may cut off a quorum of the partition before the controller leader has told any node.
 func (s *simulation) hideRetentionRemoval(previous *metadata.View) {
 	for _, p := range s.producers {
 		group, _ := s.view.GetGroup(p.groupID)
 		topic, exists := s.view.GetTopicByID(group.TopicID)
 		earlier, _ := previous.GetTopicByID(group.TopicID)
-		if s.isInjectingFaults && exists && hasRetentionLimit(earlier) && !hasRetentionLimit(topic) && drawBool(s.random, 0.5) {
+		endsCompaction := earlier.Settings.Compaction.Policy.Compacts() && !topic.Settings.Compaction.Policy.Compacts()
+		if s.isInjectingFaults && exists && (hasRetentionLimit(earlier) && !hasRetentionLimit(topic) || endsCompaction) && drawBool(s.random, 0.5) {
 			s.isolateQuorum(group)
 			return
 		}

@@ -72,6 +72,19 @@ func (m *recordModel) appendBatch(encoded []byte, term raft.Term) {
 	}
 }
 
+func findSegment(machine *partition.Machine, offset int64) (found segment.Segment) {
+	for found = range machine.ListSegments(offset) {
+		break
+	}
+	return found
+}
+
+// isSuperseded reports whether a committed command has replaced or uploaded the file of local.
+func (h *history) isSuperseded(local segment.Segment) bool {
+	committed := findSegment(h.reference.(*partition.Machine), local.EndOffset-1)
+	return committed.BaseOffset < local.EndOffset && (committed.RewriteID > local.RewriteID || committed.IsRemote)
+}
+
 // compareRecords returns an error unless machine, which has the files of r, serves the model's batches in offsets.
 // A damaged replica may refuse, but must not return other bytes.
 func (s *simulation) compareRecords(r *replicaRecord, machine *partition.Machine, offsets partition.Offsets) error {
@@ -81,6 +94,9 @@ func (s *simulation) compareRecords(r *replicaRecord, machine *partition.Machine
 		switch {
 		case err != nil && offset < model.startOffset && r.process.machine.disk.mayLackExpiredSegments:
 			offset = model.startOffset
+			continue
+		case errors.Is(err, codec.ErrCorruption) && r.process.machine.disk.mayLackSupersededSegments && r.history.isSuperseded(findSegment(machine, offset)):
+			offset = findSegment(machine, offset).EndOffset
 			continue
 		case errors.Is(err, codec.ErrCorruption) && r.isDamaged():
 			s.addCount(countDamagedRead)
