@@ -1,6 +1,7 @@
 package connlimit
 
 import (
+	"container/list"
 	"net"
 	"time"
 
@@ -13,9 +14,18 @@ type Conn struct {
 	listener *Listener
 
 	// The listener's mutex guards the remaining fields.
-	admittedAt    time.Time
-	isEstablished bool
-	getIdleTime   func() time.Duration
+	admittedAt time.Time
+	// pendingElement is nil once the connection is established or closed.
+	pendingElement *list.Element
+	getIdleTime    func() time.Duration
+}
+
+// measureIdleTime returns 0 for a connection that must not be evicted for idleness. It requires the listener's mutex.
+func (c *Conn) measureIdleTime() time.Duration {
+	if c.getIdleTime == nil {
+		return 0
+	}
+	return c.getIdleTime()
 }
 
 // NetConn returns the underlying connection, as tls.Conn.NetConn does.
@@ -26,7 +36,7 @@ func (c *Conn) Close() error {
 	err := c.Socket.Close()
 	c.listener.mutex.Lock()
 	defer c.listener.mutex.Unlock()
-	delete(c.listener.conns, c)
+	c.listener.removeConn(c)
 	c.listener.released.Notify()
 	return err
 }
@@ -41,7 +51,8 @@ func MarkEstablished(conn net.Conn, getIdleTime func() time.Duration) {
 	case *Conn:
 		conn.listener.mutex.Lock()
 		defer conn.listener.mutex.Unlock()
-		conn.isEstablished, conn.getIdleTime = true, getIdleTime
+		conn.listener.removePending(conn)
+		conn.getIdleTime = getIdleTime
 	case interface{ NetConn() net.Conn }:
 		MarkEstablished(conn.NetConn(), getIdleTime)
 	}

@@ -5,8 +5,11 @@
 package connlimit
 
 import (
+	"cmp"
+	"container/list"
 	"context"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -22,6 +25,8 @@ const (
 	minIdleTime = time.Second
 	// While pending connections have 1/pendingShareDivisor of the limit, only they are evicted.
 	pendingShareDivisor = 8
+	// scanTimePerConn is about 20 times what the search for idle connections takes for each.
+	scanTimePerConn = 2 * time.Microsecond
 )
 
 // Stats holds the counters of a Listener.
@@ -42,7 +47,17 @@ type Listener struct {
 
 	mutex sync.Mutex
 	conns map[*Conn]struct{}
-	stats Stats
+	// pending has the *Conns that are not established, oldest first.
+	pending list.List
+	// idleCandidates were idle at scannedAt, with the longest idle time last.
+	idleCandidates []idleConn
+	scannedAt      time.Time
+	stats          Stats
+}
+
+type idleConn struct {
+	conn     *Conn
+	idleTime time.Duration
 }
 
 // NewListener wraps a TCP listener. It holds at most maxCount connections, and one more
@@ -107,37 +122,69 @@ func (l *Listener) tryAdmitConn(conn *Conn) (isAdmitted bool, retryDelay time.Du
 			return false, retryDelay
 		}
 		l.stats.EvictedCount++
-		delete(l.conns, evicted)
+		l.removeConn(evicted)
 		evicted.Socket.Close()
 	}
-	conn.admittedAt = time.Now()
+	conn.admittedAt, conn.pendingElement = time.Now(), l.pending.PushBack(conn)
 	l.conns[conn] = struct{}{}
 	return true, 0
+}
+
+// removeConn requires l.mutex.
+func (l *Listener) removeConn(conn *Conn) {
+	delete(l.conns, conn)
+	l.removePending(conn)
+	if conn.getIdleTime = nil; len(l.conns) <= l.maxCount/2 {
+		l.idleCandidates = nil // they would retain closed connections
+	}
+}
+
+func (l *Listener) removePending(conn *Conn) {
+	if conn.pendingElement != nil {
+		l.pending.Remove(conn.pendingElement)
+		conn.pendingElement = nil
+	}
+}
+
+// findLongestIdle returns nil unless a connection has been idle for minIdleTime. It visits all
+// connections only when its candidates have run out, and at most once per scanTimePerConn of each.
+func (l *Listener) findLongestIdle() idleConn {
+	if longest := l.peekIdleCandidate(); longest.conn != nil || time.Since(l.scannedAt) < time.Duration(len(l.conns))*scanTimePerConn {
+		return longest
+	}
+	for conn := range l.conns {
+		if idleTime := conn.measureIdleTime(); idleTime >= minIdleTime {
+			l.idleCandidates = append(l.idleCandidates, idleConn{conn, idleTime})
+		}
+	}
+	slices.SortFunc(l.idleCandidates, func(left, right idleConn) int { return cmp.Compare(left.idleTime, right.idleTime) })
+	l.scannedAt = time.Now()
+	return l.peekIdleCandidate()
+}
+
+// peekIdleCandidate drops the candidates that have been used or closed since the scan.
+func (l *Listener) peekIdleCandidate() idleConn {
+	for count := len(l.idleCandidates); count > 0; count-- {
+		last := l.idleCandidates[count-1]
+		if idleTime := last.conn.measureIdleTime(); idleTime >= last.idleTime {
+			return idleConn{last.conn, idleTime}
+		}
+		l.idleCandidates = slices.Delete(l.idleCandidates, count-1, count)
+	}
+	return idleConn{}
 }
 
 // selectEviction returns the connection to close. Without one, it returns the time after
 // which a pending connection can be closed, or 0 if none is pending.
 func (l *Listener) selectEviction() (evicted *Conn, retryDelay time.Duration) {
-	var oldestPending, longestIdle *Conn
-	pendingCount, maxIdleTime := 0, minIdleTime
-	for conn := range l.conns {
-		if !conn.isEstablished {
-			pendingCount++
-			if oldestPending == nil || conn.admittedAt.Before(oldestPending.admittedAt) {
-				oldestPending = conn
-			}
-		} else if conn.getIdleTime != nil {
-			if idleTime := conn.getIdleTime(); idleTime >= maxIdleTime {
-				longestIdle, maxIdleTime = conn, idleTime
-			}
-		}
+	longestIdle := l.findLongestIdle()
+	if l.pending.Len() == 0 {
+		return longestIdle.conn, 0
 	}
-	if oldestPending == nil {
-		return longestIdle, 0
-	}
+	oldestPending := l.pending.Front().Value.(*Conn)
 	switch pendingTime := time.Since(oldestPending.admittedAt); {
-	case longestIdle != nil && maxIdleTime > pendingTime && pendingCount*pendingShareDivisor < l.maxCount:
-		return longestIdle, 0
+	case longestIdle.idleTime > pendingTime && l.pending.Len()*pendingShareDivisor < l.maxCount:
+		return longestIdle.conn, 0
 	case pendingTime < minPendingTime:
 		return nil, minPendingTime - pendingTime
 	default:

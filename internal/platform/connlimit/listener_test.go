@@ -98,3 +98,22 @@ func TestNewConnectionIsRefusedWhileAllOthersAreInUse(t *testing.T) {
 	require.Empty(t, f.listClosedIndexes())
 	require.Equal(t, Stats{RefusedCount: 1}, f.GetStats())
 }
+
+func TestEvictionsShareOneScanAndSpareAConnectionThatWasUsedSince(t *testing.T) {
+	f := newFixture(t)
+	idleTimes, callCount := make([]time.Duration, testMaxCount), 0
+	for index, conn := range f.accepted {
+		idleTimes[index] = time.Hour - time.Duration(index)*time.Minute
+		MarkEstablished(conn, func() time.Duration {
+			callCount++
+			return idleTimes[index]
+		})
+	}
+	for range 3 {
+		f.addConn()
+		setIdleTime(0, f.accepted[len(f.accepted)-1])
+		idleTimes[1] = minIdleTime
+	}
+	require.Equal(t, []int{0, 2, 3}, f.listClosedIndexes())
+	require.Less(t, callCount, 2*testMaxCount)
+}
