@@ -49,7 +49,7 @@ type Result struct {
 // methods are called on the event loop and must not block.
 type Machine interface {
 	// Apply executes a command that was committed in an entry of the given Raft
-	// term. It must not modify or retain command.
+	// term. It may retain command, which nothing may modify.
 	Apply(term uint64, command []byte) Result
 	// PlanCommand returns a command that the leader should propose on the machine's
 	// behalf, such as a retention step, or nil. It is called about once a second,

@@ -100,7 +100,7 @@ func (f *fileSet) discardTails(trimOffset int64, durable *durableLayout) {
 		}
 		f.updateTailLocked(tail, func() {
 			tail.writtenEnd = tail.end
-			tail.releasePages(tail.end)
+			tail.releaseBuffer(tail.end)
 		})
 		return true
 	})

@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -17,13 +18,14 @@ import (
 type fileSet struct {
 	store     *Store
 	directory string
+	flusher   *flusher
 	flushTask func()                // f.flush, allocated once
 	onDamage  func(fileName string) // may be nil
 
 	// damageLogMillis is when damage was last logged.
 	damageLogMillis atomic.Int64
 	// hasReaders means that a client has read since the last sync. Written bytes then stay
-	// in pages for ReadBuffered, and in the page cache until the second sync after them.
+	// in memory for ReadBuffered, and in the page cache until the second sync after them.
 	hasReaders atomic.Bool
 	// isBacklogShared is the last result of replays.
 	isBacklogShared atomic.Bool
@@ -36,7 +38,7 @@ type fileSet struct {
 	syncMutex          sync.Mutex
 	isDirectoryDurable bool
 
-	// writeMutex serializes writes. It is not held during a sync, so that FileQueue
+	// writeMutex serializes writes. It is not held during a sync, so that a flusher
 	// never waits for one.
 	writeMutex sync.Mutex
 	// failure is the first failed write or sync. It is permanent, because the kernel
@@ -44,12 +46,12 @@ type fileSet struct {
 	failure error
 
 	// mutex guards the remaining fields and the tails. The event loop acquires it, so
-	// it is never held during I/O or a reader's copy of more than one page.
+	// it is never held during I/O or a copy of buffered bytes.
 	mutex sync.Mutex
 	// tails is ordered by creation. Only a Restore leaves two for one file.
 	tails         []*fileTail
 	usage         memoryUsage // the sum over tails
-	isScheduled   bool        // in Store.flushes, or about to be
+	isScheduled   bool        // in flusher.flushes, or about to be
 	hasAppends    bool        // since the last renewSchedule
 	isFlushPosted bool
 	replays       replayTracker
@@ -60,12 +62,12 @@ type fileSet struct {
 }
 
 func newFileSet(store *Store, directory string) *fileSet {
-	files := &fileSet{store: store, directory: directory}
+	files := &fileSet{store: store, directory: directory, flusher: store.selectFlusher()}
 	files.flushTask = func() { files.flush((*fileTail).getLagLimit) }
 	return files
 }
 
-// appendAt copies parts to the end of a file, which is at position.
+// appendAt adds parts to the end of a file, which is at position. A part of at least minSharedBytes must never change.
 func (f *fileSet) appendAt(key fileKey, position int64, parts ...[]byte) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -82,23 +84,18 @@ func (f *fileSet) appendAt(key fileKey, position int64, parts ...[]byte) {
 	f.hasAppends = true
 	if !f.isScheduled {
 		f.isScheduled = true
-		f.store.config.FileQueue.Post(func() { f.store.scheduleFlush(f) })
+		f.flusher.queue.Post(func() { f.flusher.scheduleFlush(f) })
 	}
 	if !f.isFlushPosted && f.usage.unwrittenBytes >= flushThresholdBytes {
 		f.isFlushPosted = true
-		f.store.config.FileQueue.Post(f.flushTask)
+		f.flusher.queue.Post(f.flushTask)
 	}
 }
 
 // readAt fills destination from memory where possible, and otherwise from the file.
 func (f *fileSet) readAt(mode readMode, key fileKey, position int64, destination []byte) error {
 	for len(destination) > 0 {
-		prefixBytes, isCopied := len(destination), false
-		f.mutex.Lock()
-		if tail := f.findTailLocked(key); tail != nil {
-			prefixBytes, isCopied = tail.copyBuffered(destination, position)
-		}
-		f.mutex.Unlock()
+		prefixBytes, isCopied := f.copyBuffered(func() *fileTail { return f.findTailLocked(key) }, destination, position)
 		if !isCopied {
 			if mode == fromMemory {
 				return ErrNotBuffered
@@ -120,11 +117,48 @@ func (f *fileSet) readAt(mode readMode, key fileKey, position int64, destination
 	return nil
 }
 
+// copyBuffered handles a prefix of destination, which represents the bytes from position on in the result of
+// findTailLocked. It copies that prefix, or else returns the length of the prefix that is not in memory.
+func (f *fileSet) copyBuffered(findTailLocked func() *fileTail, destination []byte, position int64) (prefixBytes int, isCopied bool) {
+	parts, prefixBytes := make([][]byte, 0, 64), len(destination) // on the stack
+	f.mutex.Lock()
+	if tail := findTailLocked(); tail != nil {
+		parts, prefixBytes = tail.findBuffered(parts, position, len(destination))
+	}
+	f.mutex.Unlock()
+	for _, part := range parts {
+		prefixBytes += copy(destination[prefixBytes:], part)
+	}
+	return prefixBytes, len(parts) > 0
+}
+
+// copyAgedBytes replaces the references that were already buffered at the previous call with copies. A
+// reference retains the whole frame in which its command arrived, with the commands of other logs.
+func (f *fileSet) copyAgedBytes() {
+	for _, selected := range f.selectTails((*fileTail).hasBuffer) {
+		tail := selected.tail
+		f.mutex.Lock()
+		start, end := max(tail.copiedEnd, tail.bufferStart), tail.agedEnd
+		tail.copiedEnd, tail.agedEnd = end, tail.end
+		var parts [][]byte
+		if start < end {
+			parts = tail.buffer.appendSlices(make([][]byte, 0, len(tail.buffer.extents)), start, end)
+		}
+		f.mutex.Unlock()
+		if len(parts) > 0 {
+			copied := extent{start, bytes.Join(parts, nil)}
+			f.mutex.Lock()
+			f.updateTailLocked(tail, func() { tail.buffer.replaceRange(copied) })
+			f.mutex.Unlock()
+		}
+	}
+}
+
 // close ends the background writes and the set's share of the node's resources.
-// It keeps the unwritten pages, because a checkpoint that is already running must
+// It keeps the unwritten bytes, because a checkpoint that is already running must
 // still be able to sync them. They become garbage together with the set.
 func (f *fileSet) close() {
-	f.releasePages((*fileTail).getWrittenEnd)
+	f.releaseBuffer((*fileTail).getWrittenEnd)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if !f.isClosed.Swap(true) {
@@ -133,7 +167,7 @@ func (f *fileSet) close() {
 	}
 }
 
-// finishClose waits for a repair's write, so that none can create the directory
+// finishClose waits for the write of a flusher or a repair, so that none can create the directory
 // again after a later task of FileQueue has had it removed.
 func (f *fileSet) finishClose() {
 	f.writeMutex.Lock()
@@ -144,22 +178,27 @@ func (f *fileSet) finishClose() {
 func (f *fileSet) isOpen() bool { return !f.isClosed.Load() && !f.store.isClosed.Load() }
 
 // renewSchedule reports whether the set needs another periodic flush. If not, the
-// next append wakes FileQueue to schedule one.
+// next append wakes the flusher to schedule one.
 func (f *fileSet) renewSchedule() bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.isScheduled = f.isOpen() && (f.hasAppends || f.usage.bufferedBytes > 0)
 	f.hasAppends = false
+	if f.usage.bufferedBytes == 0 {
+		for _, tail := range f.tails {
+			tail.buffer = extentList{}
+		}
+	}
 	return f.isScheduled
 }
 
-// releasePages frees the pages of each tail before the result of getEnd, which is at most its writtenEnd.
-func (f *fileSet) releasePages(getEnd func(*fileTail) int64) {
+// releaseBuffer frees the buffered bytes of each tail before the result of getEnd, which is at most its writtenEnd.
+func (f *fileSet) releaseBuffer(getEnd func(*fileTail) int64) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for _, tail := range f.tails {
-		if len(tail.pages) > 0 {
-			f.updateTailLocked(tail, func() { tail.releasePages(getEnd(tail)) })
+		if tail.hasBuffer() {
+			f.updateTailLocked(tail, func() { tail.releaseBuffer(getEnd(tail)) })
 		}
 	}
 	f.tails = slices.DeleteFunc(f.tails, (*fileTail).isFinished)

@@ -1,6 +1,13 @@
 package segment
 
-import "time"
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/gammazero/deque"
+
+	"github.com/churnlog/churnlog/internal/base/sched"
+)
 
 // A write costs more than its bytes, so appends wait in memory for as long as these
 // limits allow; see journal/segment-writes.md.
@@ -17,7 +24,7 @@ const (
 
 	// Above maxUnwrittenBytes or maxBufferedBytes in all logs, the oldest are flushed until
 	// both sums are limitMarginBytes lower. maxUnwrittenBytes is below every backlog at which the
-	// host applies backpressure, which bounds what arrives meanwhile.
+	// host applies backpressure, which bounds what arrives meanwhile. Config.BufferScale multiplies both.
 	maxUnwrittenBytes = 12 << 20
 	maxBufferedBytes  = 64 << 20
 	limitMarginBytes  = 512 << 10
@@ -35,54 +42,96 @@ type scheduledFlush struct {
 	dueAt time.Time
 }
 
-// scheduleFlush runs on FileQueue.
-func (s *Store) scheduleFlush(files *fileSet) {
-	s.flushes.PushBack(scheduledFlush{files: files, dueAt: s.config.FileQueue.Now().Add(flushInterval)})
-	s.flushTrigger.ScheduleAfter(flushInterval)
+// flusher writes the appends of some logs. Only its queue uses it.
+type flusher struct {
+	queue sched.Queue
+	usage *usageMeter
+	// flushes has one element for each file set that holds bytes or had recent appends, earliest first.
+	flushes deque.Deque[scheduledFlush]
+	trigger *sched.Trigger
 }
 
-func (s *Store) runFlushes() {
-	now, hasSucceeded := s.config.FileQueue.Now(), true
-	for range max(s.flushes.Len()/flushStepDivisor, minStepFlushCount) {
-		if s.flushes.Len() > 0 && !s.flushes.Front().dueAt.After(now.Add(flushAdvance)) {
-			hasSucceeded = s.flushOldest()
+func newFlusher(queue sched.Queue, usage *usageMeter) *flusher {
+	f := &flusher{queue: queue, usage: usage}
+	f.trigger = sched.NewTrigger(queue, f.runFlushes)
+	return f
+}
+
+func (f *flusher) scheduleFlush(files *fileSet) {
+	f.flushes.PushBack(scheduledFlush{files: files, dueAt: f.queue.Now().Add(flushInterval)})
+	f.trigger.ScheduleAfter(flushInterval)
+}
+
+func (f *flusher) runFlushes() {
+	now, hasSucceeded := f.queue.Now(), true
+	for range max(f.flushes.Len()/flushStepDivisor, minStepFlushCount) {
+		if f.flushes.Len() > 0 && !f.flushes.Front().dueAt.After(now.Add(flushAdvance)) {
+			hasSucceeded = f.flushOldest()
 		}
 	}
 	// Early flushes end at a failure, because a full disk would repeat them without pause.
-	needsEarlyFlush := func() bool { return hasSucceeded && s.getUsage().exceedsLimits(limitMarginBytes) }
-	for remainingCount := s.flushes.Len(); remainingCount > 0 && needsEarlyFlush(); remainingCount-- {
-		hasSucceeded = s.flushOldest()
+	needsEarlyFlush := func() bool { return hasSucceeded && f.usage.exceedsLimits(f.usage.getUsage(), limitMarginBytes) }
+	for remainingCount := f.flushes.Len(); remainingCount > 0 && needsEarlyFlush(); remainingCount-- {
+		hasSucceeded = f.flushOldest()
 	}
 	switch {
-	case s.isClosed.Load():
+	case f.flushes.Len() == 0: // as after Store.Close, which ends the renewals
 	case needsEarlyFlush():
-		s.flushTrigger.ScheduleAfter(flushStepDelay)
-	case s.flushes.Len() > 0:
-		s.flushTrigger.ScheduleAfter(max(s.flushes.Front().dueAt.Sub(now), flushStepDelay))
+		f.trigger.ScheduleAfter(flushStepDelay)
+	default:
+		f.trigger.ScheduleAfter(max(f.flushes.Front().dueAt.Sub(now), flushStepDelay))
 	}
 }
 
-func (s *Store) flushOldest() (hasSucceeded bool) {
-	files := s.flushes.PopFront().files
+func (f *flusher) flushOldest() (hasSucceeded bool) {
+	files := f.flushes.PopFront().files
 	hasSucceeded = files.flush((*fileTail).advanceInterval)
 	if files.renewSchedule() {
-		s.scheduleFlush(files)
+		f.scheduleFlush(files)
 	}
 	return hasSucceeded
 }
 
-func (s *Store) getUsage() memoryUsage {
-	return memoryUsage{unwrittenBytes: s.unwrittenBytes.Load(), bufferedBytes: s.bufferedBytes.Load()}
+func (f *flusher) copyAgedBytes() {
+	for scheduled := range f.flushes.Iter() {
+		scheduled.files.copyAgedBytes()
+	}
+}
+
+// usageMeter is the memory of all logs. It is safe for concurrent use.
+type usageMeter struct {
+	maxUsage                      memoryUsage
+	unwrittenBytes, bufferedBytes atomic.Int64
+	// unsweptBytes is the size of the appends since the last sweep began.
+	unsweptBytes atomic.Int64
+}
+
+func (m *usageMeter) getUsage() memoryUsage {
+	return memoryUsage{unwrittenBytes: m.unwrittenBytes.Load(), bufferedBytes: m.bufferedBytes.Load()}
+}
+
+func (m *usageMeter) exceedsLimits(usage memoryUsage, marginBytes int64) bool {
+	return usage.unwrittenBytes > m.maxUsage.unwrittenBytes-marginBytes || usage.bufferedBytes > m.maxUsage.bufferedBytes-marginBytes
+}
+
+// selectFlusher assigns logs to the flushers in turn.
+func (s *Store) selectFlusher() *flusher {
+	return s.flushers[s.logCount.Add(1)%uint64(len(s.flushers))]
 }
 
 // addUsage records a change in the memory that a file set holds.
 func (s *Store) addUsage(change memoryUsage) {
 	usage := memoryUsage{unwrittenBytes: s.unwrittenBytes.Add(change.unwrittenBytes), bufferedBytes: s.bufferedBytes.Add(change.bufferedBytes)}
-	if usage.exceedsLimits(0) && !usage.add(change.negate()).exceedsLimits(0) {
-		s.config.FileQueue.Post(s.flushTrigger.Schedule)
+	if s.exceedsLimits(usage, 0) && !s.exceedsLimits(usage.add(change.negate()), 0) {
+		for _, f := range s.flushers {
+			f.queue.Post(f.trigger.Schedule)
+		}
 	}
-}
-
-func (u memoryUsage) exceedsLimits(marginBytes int64) bool {
-	return u.unwrittenBytes > maxUnwrittenBytes-marginBytes || u.bufferedBytes > maxBufferedBytes-marginBytes
+	// After two sweeps no log references a command, so the retained frames are about as large as the buffers' limit.
+	if change.unwrittenBytes > 0 && s.unsweptBytes.Add(change.unwrittenBytes) >= s.maxUsage.bufferedBytes/2 {
+		s.unsweptBytes.Store(0)
+		for _, f := range s.flushers {
+			f.queue.Post(f.copyAgedBytes)
+		}
+	}
 }

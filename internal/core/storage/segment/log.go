@@ -86,7 +86,7 @@ func (l *Log) GetActiveBytes() int64 { return l.layout.active.getBatchBytes() }
 // GetMetadataBytes returns the size of the encoded state without the segment list.
 func (l *Log) GetMetadataBytes() int { return len(l.layout.appendOffsets(nil)) }
 
-// Append copies a valid batch to the active segment, starting one if there is none,
+// Append adds a valid batch, which must never change, to the active segment, starting one if there is none,
 // and returns its base offset. nowMillis is replicated time, which never decreases, or
 // statemachine.UnknownMillis. A known time must follow SetUnknownAppendTimes.
 func (l *Log) Append(batch []byte, leaderEpoch int32, nowMillis int64) int64 {
@@ -105,7 +105,7 @@ func (l *Log) Append(batch []byte, leaderEpoch int32, nowMillis int64) int64 {
 	return baseOffset
 }
 
-// storeBatch copies batch in stored format to position, the end of a file. The first batch gets the file header.
+// storeBatch adds batch in stored format to position, the end of a file. The first batch gets the file header.
 func (l *Log) storeBatch(key fileKey, position int64, batch []byte, baseOffset int64, leaderEpoch int32) indexEntry {
 	if position == fileHeaderBytes {
 		l.files.appendAt(key, 0, encodeFileHeader(key.baseOffset))

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// maxWriteBytes bounds one write call, and the buffer that gathers its pages.
+	// maxWriteBytes bounds one write call, and the buffer that gathers its bytes.
 	maxWriteBytes = 1 << 20
 	// writebackUnitBytes is the alignment of the ranges whose writeback starts early.
 	// A sync finds less than this that the kernel has not begun to write, and no page
@@ -20,20 +20,20 @@ const (
 	writebackUnitBytes = 256 << 10
 )
 
-// flush runs on FileQueue. It writes the pages and frees them, except that readers keep
+// flush runs on the queue of f.flusher. It writes the buffered bytes and frees them, except that readers keep
 // those from the result of getReadStart on.
 func (f *fileSet) flush(getReadStart func(*fileTail) int64) (hasSucceeded bool) {
 	f.mutex.Lock()
 	f.isFlushPosted = false
 	f.mutex.Unlock()
-	if !f.isOpen() {
+	isOpen, err := f.writeTailsIfOpen()
+	if !isOpen {
 		return true
 	}
-	err := f.writeTails()
-	if f.hasReaders.Load() && f.store.bufferedBytes.Load() <= maxBufferedBytes-limitMarginBytes {
-		f.releasePages(getReadStart)
+	if f.hasReaders.Load() && f.store.bufferedBytes.Load() <= f.store.maxUsage.bufferedBytes-limitMarginBytes {
+		f.releaseBuffer(getReadStart)
 	} else {
-		f.releasePages((*fileTail).getWrittenEnd)
+		f.releaseBuffer((*fileTail).getWrittenEnd)
 	}
 	switch {
 	case err == nil:
@@ -45,10 +45,24 @@ func (f *fileSet) flush(getReadStart func(*fileTail) int64) (hasSucceeded bool) 
 	return err == nil
 }
 
+// writeTailsIfOpen writes nothing after finishClose, which may run on another queue.
+func (f *fileSet) writeTailsIfOpen() (isOpen bool, err error) {
+	f.writeMutex.Lock()
+	defer f.writeMutex.Unlock()
+	if !f.isOpen() {
+		return false, nil
+	}
+	return true, f.writeTailsLocked()
+}
+
 // writeTails writes everything that was appended before the call.
 func (f *fileSet) writeTails() error {
 	f.writeMutex.Lock()
 	defer f.writeMutex.Unlock()
+	return f.writeTailsLocked()
+}
+
+func (f *fileSet) writeTailsLocked() error {
 	for _, pending := range f.selectTails(func(tail *fileTail) bool { return tail.writtenEnd < tail.end }) {
 		if f.failure != nil {
 			break
@@ -123,9 +137,7 @@ func dropCacheBefore(file vfs.File, position int64) {
 
 func (f *fileSet) gatherUnwritten(tail *fileTail, destination []byte) {
 	for gatheredBytes := 0; gatheredBytes < len(destination); {
-		f.mutex.Lock()
-		copiedBytes, _ := tail.copyBuffered(destination[gatheredBytes:], tail.writtenEnd+int64(gatheredBytes))
-		f.mutex.Unlock()
+		copiedBytes, _ := f.copyBuffered(func() *fileTail { return tail }, destination[gatheredBytes:], tail.writtenEnd+int64(gatheredBytes))
 		gatheredBytes += copiedBytes
 	}
 }

@@ -15,8 +15,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/gammazero/deque"
-
 	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/core/storage/vfs"
 )
@@ -26,9 +24,13 @@ type Config struct {
 	FS vfs.FS
 	// FileQueue runs the writes and closes unused descriptors.
 	FileQueue sched.Queue
+	// WriteQueues share the writes with FileQueue.
+	WriteQueues []sched.Queue
+	// BufferScale multiplies the limits on buffered appends. The default is 1.
+	BufferScale int
 	// ReadQueue loads the indexes that retention needs. It defaults to FileQueue.
 	ReadQueue sched.ReadQueue
-	// OnFailure is called, on any goroutine, when a write on FileQueue fails. The
+	// OnFailure is called, on any goroutine, when a background write fails. The
 	// node must then stop.
 	OnFailure func(error)
 	// OnNoSpace, if set, is called instead when the write only lacks disk space. Its
@@ -44,7 +46,7 @@ type Config struct {
 type Stats struct {
 	// UnwrittenBytes is the size of the appends that only memory holds.
 	UnwrittenBytes int64
-	// BufferedBytes is the memory of all pages.
+	// BufferedBytes is the memory of all buffered appends.
 	BufferedBytes int64
 	// OpenFileCount is the number of cached descriptors.
 	OpenFileCount int
@@ -68,14 +70,11 @@ type Store struct {
 	// discardedBlocks maps a directory to the result of LoadTombstones, until NewLog takes it.
 	discardedBlocks sync.Map
 
-	unwrittenBytes, bufferedBytes                        atomic.Int64
+	usageMeter
 	writeCount, writtenBytes, syncCount, corruptionCount atomic.Uint64
 
-	// Only FileQueue uses the remaining fields.
-
-	// flushes has one element for each file set that holds pages or had recent appends, earliest first.
-	flushes      deque.Deque[scheduledFlush]
-	flushTrigger *sched.Trigger
+	flushers []*flusher
+	logCount atomic.Uint64
 }
 
 // NewStore returns a Store without logs. It runs no task while all logs are idle.
@@ -85,7 +84,11 @@ func NewStore(config Config) *Store {
 	store.directReads = newReadSemaphore(maxDirectReadCount)
 	store.timeSearches = newReadSemaphore(maxTimeSearchCount)
 	store.indexScans = newReadSemaphore(1)
-	store.flushTrigger = sched.NewTrigger(config.FileQueue, store.runFlushes)
+	scale := int64(max(config.BufferScale, 1))
+	store.maxUsage = memoryUsage{unwrittenBytes: scale * maxUnwrittenBytes, bufferedBytes: scale * maxBufferedBytes}
+	for _, queue := range append([]sched.Queue{config.FileQueue}, config.WriteQueues...) {
+		store.flushers = append(store.flushers, newFlusher(queue, &store.usageMeter))
+	}
 	return store
 }
 

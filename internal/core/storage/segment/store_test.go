@@ -68,19 +68,19 @@ func TestIdleLogHoldsNoBufferOrDescriptor(t *testing.T) {
 			f.simulator.RunFor(unsyncedIdleTimeout)
 		}
 		require.Zero(t, f.fileSystem.CountOpenFiles())
-		require.Zero(t, f.store.flushes.Len())
+		require.Zero(t, f.store.flushers[0].flushes.Len())
 	}
 }
 
 func TestManyLogsStayWithinNodeBounds(t *testing.T) {
 	f := newFixture()
-	for _, valueBytes := range []int{100, flushThresholdBytes / 2} {
+	for _, valueBytes := range []int{8 << 10, flushThresholdBytes / 2} {
 		batch := encodeBatch(valueBytes)
-		for index := range maxBufferedBytes/max(valueBytes, pageBytes) + 60 {
+		for index := range maxBufferedBytes/valueBytes + 60 {
 			f.store.NewLog(fmt.Sprintf("/log-%d-%d", valueBytes, index)).Append(batch, 1, 0)
-			require.True(t, f.simulator.RunUntil(time.Millisecond, func() bool { return !f.store.getUsage().exceedsLimits(0) }))
+			require.True(t, f.simulator.RunUntil(time.Millisecond, func() bool { return !f.store.exceedsLimits(f.store.getUsage(), 0) }))
 		}
-		require.True(t, f.store.getUsage().exceedsLimits(2*limitMarginBytes), "only the excess is flushed early")
+		require.True(t, f.store.exceedsLimits(f.store.getUsage(), 2*limitMarginBytes), "only the excess is flushed early")
 	}
 	require.Equal(t, defaultMaxOpenFileCount, f.fileSystem.CountOpenFiles())
 	f.store.Close()
@@ -124,7 +124,7 @@ func TestClosedLogCreatesNoFileAndHoldsNothing(t *testing.T) {
 	require.Zero(t, f.fileSystem.CountOpenFiles())
 	require.Zero(t, f.store.GetStats().BufferedBytes)
 	require.Zero(t, f.store.GetUnwrittenBytes())
-	require.Zero(t, f.store.flushes.Len())
+	require.Zero(t, f.store.flushers[0].flushes.Len())
 	_, err := f.readFrom(0)
 	require.ErrorIs(t, err, ErrClosed)
 }

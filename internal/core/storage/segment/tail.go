@@ -1,34 +1,24 @@
 package segment
 
-import (
-	"slices"
-	"sync"
-)
-
-// pageBytes is small so that thousands of slow partitions fit in maxBufferedBytes.
-const pageBytes = 8 << 10
-
-type page [pageBytes]byte
-
-var pagePool = sync.Pool{New: func() any { return new(page) }}
-
 // fileTail is a contiguous range of appends to one file. It exists until they are
-// durable and their pages are released.
+// durable and their memory is released.
 //
 // Invariants: syncedEnd <= writtenEnd <= end, and bufferStart <= writtenEnd. So
-// each byte before end is in pages, in the file, or in both.
+// each byte before end is in buffer, in the file, or in both.
 type fileTail struct {
-	key   fileKey
-	pages []*page // the bytes from bufferStart to end
+	key    fileKey
+	buffer extentList // the bytes from bufferStart to end
 
 	// Byte positions in the file.
 	bufferStart   int64
 	intervalStart int64 // writtenEnd after the last periodic flush
-	syncedEnd     int64 // 0 means that the file's name is not durable either
-	writebackEnd  int64
-	writtenEnd    int64
-	end           int64
-	closedEnd     int64 // writtenEnd when the file last had no descriptor
+	// The bytes before copiedEnd reference no command, and the next sweep copies those before agedEnd.
+	copiedEnd, agedEnd int64
+	syncedEnd          int64 // 0 means that the file's name is not durable either
+	writebackEnd       int64
+	writtenEnd         int64
+	end                int64
+	closedEnd          int64 // writtenEnd when the file last had no descriptor
 
 	// These are CRC-32Cs from the start of the tail to syncedEnd and to writtenEnd.
 	syncedChecksum, writtenChecksum uint32
@@ -44,41 +34,31 @@ func newFileTail(key fileKey, position int64) *fileTail {
 }
 
 func (t *fileTail) appendBytes(data []byte) {
-	for len(data) > 0 {
-		if t.end-t.bufferStart == int64(len(t.pages))*pageBytes {
-			t.pages = append(t.pages, pagePool.Get().(*page))
-		}
-		copiedBytes := copy(t.getPageSuffix(t.end), data)
-		t.end += int64(copiedBytes)
-		data = data[copiedBytes:]
+	if len(data) > 0 {
+		t.buffer.appendPart(t.end, data)
+		t.end += int64(len(data))
 	}
 }
 
-// copyBuffered handles a prefix of destination, which represents the bytes from
-// position on. It copies from at most one page, or else returns the length of the
-// prefix that is not in memory.
-func (t *fileTail) copyBuffered(destination []byte, position int64) (prefixBytes int, isCopied bool) {
+// findBuffered handles a prefix of the sizeBytes from position on. It appends them to parts, as far as
+// the capacity of that allows, or else returns the length of the prefix that is not in memory.
+func (t *fileTail) findBuffered(parts [][]byte, position int64, sizeBytes int) (_ [][]byte, missingBytes int) {
 	switch {
 	case position >= t.end:
-		return len(destination), false
+		return parts, sizeBytes
 	case position < t.bufferStart:
-		return min(len(destination), int(t.bufferStart-position)), false
+		return parts, min(sizeBytes, int(t.bufferStart-position))
 	default:
-		return copy(destination[:min(len(destination), int(t.end-position))], t.getPageSuffix(position)), true
+		return t.buffer.appendSlices(parts, position, position+int64(sizeBytes)), 0
 	}
-}
-
-func (t *fileTail) getPageSuffix(position int64) []byte {
-	distance := position - t.bufferStart
-	return t.pages[distance/pageBytes][distance%pageBytes:]
 }
 
 func (t *fileTail) getWrittenEnd() int64 { return t.writtenEnd }
 
-// getLagLimit returns the position before which pages exceed maxReaderLagBytes.
+// getLagLimit returns the position before which buffered bytes exceed maxReaderLagBytes.
 func (t *fileTail) getLagLimit() int64 { return t.writtenEnd - maxReaderLagBytes }
 
-// advanceInterval ends a flushInterval, and returns the position before which pages are
+// advanceInterval ends a flushInterval, and returns the position before which buffered bytes are
 // older than that interval or exceed maxReaderLagBytes.
 func (t *fileTail) advanceInterval() int64 {
 	expiredEnd := max(t.intervalStart, t.getLagLimit())
@@ -86,23 +66,20 @@ func (t *fileTail) advanceInterval() int64 {
 	return expiredEnd
 }
 
-// releasePages frees the pages before end, which is at most writtenEnd.
-func (t *fileTail) releasePages(end int64) {
-	pageCount := int(max(end-t.bufferStart, 0) / pageBytes)
-	t.bufferStart += int64(pageCount) * pageBytes
-	if end == t.end {
-		pageCount, t.bufferStart = len(t.pages), t.end
+// releaseBuffer frees the bytes before end, which is at most writtenEnd.
+func (t *fileTail) releaseBuffer(end int64) {
+	if end > t.bufferStart {
+		t.buffer.removePrefix(end)
+		t.bufferStart = end
 	}
-	for _, released := range t.pages[:pageCount] {
-		pagePool.Put(released)
-	}
-	t.pages = slices.Delete(t.pages, 0, pageCount)
 }
 
-func (t *fileTail) isFinished() bool { return t.syncedEnd == t.end && len(t.pages) == 0 }
+func (t *fileTail) hasBuffer() bool { return t.bufferStart < t.end }
+
+func (t *fileTail) isFinished() bool { return t.syncedEnd == t.end && !t.hasBuffer() }
 
 func (t *fileTail) getUsage() memoryUsage {
-	return memoryUsage{unwrittenBytes: t.end - t.writtenEnd, bufferedBytes: int64(len(t.pages)) * pageBytes}
+	return memoryUsage{unwrittenBytes: t.end - t.writtenEnd, bufferedBytes: t.end - t.bufferStart + int64(len(t.buffer.extents))*extentOverheadBytes}
 }
 
 // memoryUsage is what tails contribute to the gauges of the Store.
