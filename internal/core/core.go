@@ -92,6 +92,8 @@ type Config struct {
 	ScrubBytesPerSecond int64
 	RemoteLimits        remote.Limits
 	CompactionLimits    compaction.Limits
+	// BufferScale multiplies the limits on queued bytes, and is the number of queues that write segments. The default is 1.
+	BufferScale int
 	// Versions defaults to version.Supported. Tests set it to stand for another release.
 	Versions version.Range
 
@@ -124,7 +126,7 @@ type Core struct {
 	environment Environment
 	config      Config
 	bootID      identity.BootID
-	fileQueue   sched.Queue
+	fileQueues  []sched.Queue
 	indexQueue  sched.ReadQueue
 	refills     refillMeter
 	userPoll    userPoll
@@ -161,6 +163,10 @@ func Open(environment Environment, config Config) (*Core, error) {
 		fileQueue.Close()
 		return nil, err
 	}
+	var writeQueues []sched.Queue
+	for range config.BufferScale - 1 {
+		writeQueues = append(writeQueues, environment.Scheduler.NewQueue("files"))
+	}
 	indexQueue := environment.Scheduler.NewReadQueue("retention-indexes")
 	segments := segment.NewStore(segment.Config{
 		FS:        store.GetMachineFS(),
@@ -170,20 +176,28 @@ func Open(environment Environment, config Config) (*Core, error) {
 		OnNoSpace: store.ReportNoSpace,
 		Logger:    environment.Logger,
 
+		WriteQueues:      writeQueues,
+		BufferScale:      config.BufferScale,
 		MaxOpenFileCount: environment.MaxOpenSegmentCount,
 	})
 	err = store.VisitDormantReplicas(func(directory string, machineState []byte) error {
 		return partition.LoadTombstones(segments, directory, machineState)
 	})
 	if err != nil {
-		fileQueue.Close()
+		closeQueues(append(writeQueues, fileQueue))
 		segments.Close()
 		return nil, errors.Join(err, store.Close())
 	}
 	return &Core{
 		Store: store, Segments: segments,
-		environment: environment, config: config, bootID: bootID, fileQueue: fileQueue, indexQueue: indexQueue, refills: refills,
+		environment: environment, config: config, bootID: bootID, fileQueues: append(writeQueues, fileQueue), indexQueue: indexQueue, refills: refills,
 	}, nil
+}
+
+func closeQueues(queues []sched.Queue) {
+	for _, queue := range queues {
+		queue.Close()
+	}
 }
 
 // Start creates the components that live on the loop, listens for peers, and joins
@@ -218,6 +232,7 @@ func (c *Core) Start() error {
 		GetAgreedTime:         c.Clock.GetAgreedTime,
 		SyncMetadata:          func(done func(error)) { c.Agent.SyncView(func(_ *metadata.View, err error) { done(err) }) },
 		GetUnwrittenBytes:     c.Segments.GetUnwrittenBytes,
+		BufferScale:           config.BufferScale,
 		IsDiskFaulty:          func() bool { return c.Repair.IsDiskFaulty() },
 		StartTransfer:         func(request catchup.Request) *catchup.Transfer { return c.CatchUp.Start(request) },
 		OnFailure:             environment.OnFailure,
@@ -345,7 +360,7 @@ func (c *Core) Stop() {
 func (c *Core) Close() error {
 	err := c.Store.Close()
 	c.indexQueue.Close()
-	c.fileQueue.Close()
+	closeQueues(c.fileQueues)
 	c.Segments.Close()
 	return err
 }

@@ -38,7 +38,7 @@ type descriptorBudget struct {
 }
 
 // loadDescriptorBudget divides the soft limit, which Go has raised to the hard limit.
-func loadDescriptorBudget() (descriptorBudget, error) {
+func loadDescriptorBudget(machine capacity) (descriptorBudget, error) {
 	var limit syscall.Rlimit
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
 		return descriptorBudget{}, fmt.Errorf("read RLIMIT_NOFILE: %w", err)
@@ -47,7 +47,7 @@ func loadDescriptorBudget() (descriptorBudget, error) {
 		return descriptorBudget{}, fmt.Errorf("the limit on open files (RLIMIT_NOFILE) is %d, and a node needs at least %d; %s",
 			limit.Cur, minDescriptorLimit, descriptorAdvice)
 	}
-	return divideDescriptors(int(min(limit.Cur, math.MaxInt32))), nil
+	return divideDescriptors(int(min(limit.Cur, math.MaxInt32)), machine), nil
 }
 
 func (b descriptorBudget) warnIfReduced(logger *slog.Logger) {
@@ -57,12 +57,12 @@ func (b descriptorBudget) warnIfReduced(logger *slog.Logger) {
 	}
 }
 
-func divideDescriptors(descriptorLimit int) descriptorBudget {
+func divideDescriptors(descriptorLimit int, machine capacity) descriptorBudget {
 	share := (descriptorLimit - reservedDescriptorCount) / descriptorShareCount
-	ioLoopCount := min(countIOLoops(coreCount), share/8)
+	ioLoopCount := min(machine.countIOLoops(), share/8)
 	return descriptorBudget{
 		ioLoopCount:          ioLoopCount,
-		kafkaConnectionCount: min(16*share, kafka.DefaultMaxConnectionCount),
+		kafkaConnectionCount: min(16*share, machine.getMaxKafkaConnectionCount()),
 		adminConnectionCount: min(3*share, maxAdminConnectionCount),
 		peerConnectionCount:  min(4*share, tcpnet.DefaultMaxConnectionCount),
 		segmentFileCount:     3*share - descriptorsPerLoop*ioLoopCount,

@@ -7,18 +7,10 @@ import (
 	"runtime/metrics"
 	"time"
 
-	"github.com/KimMachineGun/automemlimit/memlimit"
-
 	"github.com/churnlog/churnlog/internal/platform/wakeup"
 )
 
 const (
-	// maxProcessBytes holds all queues of a node when they are full.
-	maxProcessBytes = 1 << 30
-	// softLimitPercent of the process's memory is the Go runtime's. A cgroup also counts
-	// the binary, socket buffers and unwritten pages.
-	softLimitPercent = 75
-
 	// startupGCPercent puts the first garbage collection at a heap of 16 MiB.
 	startupGCPercent = 400
 
@@ -33,17 +25,8 @@ const (
 	repeatIntervalNumber = 12
 )
 
-// LimitMemory sets the runtime's soft limit, so that garbage neither doubles full queues
-// nor exceeds the limit of the process's cgroup.
-func LimitMemory() { debug.SetMemoryLimit(computeSoftLimit(memlimit.FromCgroup)) }
-
-func computeSoftLimit(getCgroupLimit memlimit.Provider) (limitBytes int64) {
-	processBytes := uint64(maxProcessBytes)
-	if cgroupBytes, err := getCgroupLimit(); err == nil {
-		processBytes = min(processBytes, cgroupBytes)
-	}
-	return int64(processBytes * softLimitPercent / 100)
-}
+// LimitMemory sets the runtime's soft limit, so that garbage does not exceed the memory of the machine or cgroup.
+func LimitMemory() { debug.SetMemoryLimit(loadCapacity().getSoftLimitBytes()) }
 
 // PostponeFirstCollection saves the several collections in which a new process would
 // grow its heap. They were a third of the CPU time of a restart; see journal/restart-storm.md.

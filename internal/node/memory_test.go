@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/stretchr/testify/require"
 )
 
@@ -49,10 +48,4 @@ func TestSmallBurstDoesNotCancelTheRepeatedRelease(t *testing.T) {
 		require.False(t, policy.observeInterval(allocatedBytes, liveBytes))
 	}
 	require.True(t, policy.observeInterval(allocatedBytes, liveBytes))
-}
-
-func TestSoftLimitFitsASmallCgroup(t *testing.T) {
-	require.EqualValues(t, 384<<20, computeSoftLimit(memlimit.Limit(512<<20)))
-	require.EqualValues(t, 768<<20, computeSoftLimit(memlimit.Limit(64<<30)))
-	require.EqualValues(t, 768<<20, computeSoftLimit(func() (uint64, error) { return 0, memlimit.ErrNoLimit }))
 }

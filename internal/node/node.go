@@ -78,7 +78,9 @@ func runIncarnation(ctx context.Context, config Config, logLimiter *logging.Limi
 	if err := config.deriveAdvertisedAddresses(); err != nil {
 		return err
 	}
-	descriptors, err := loadDescriptorBudget()
+	size := loadCapacity()
+	config.BufferScale = cmp.Or(config.BufferScale, size.getBufferScale())
+	descriptors, err := loadDescriptorBudget(size)
 	if err != nil {
 		return err
 	}
@@ -230,6 +232,7 @@ func (n *node) newKafkaServer() *kafka.Server {
 
 		DataDirectory:      n.config.DataDirectory,
 		GetDiskUsage:       n.core.Store.GetUsage,
+		BufferScale:        n.config.BufferScale,
 		MaxConnectionCount: n.descriptors.kafkaConnectionCount,
 	})
 	n.loop.Post(func() { n.core.Agent.SetLeaderObserver(server.HandleLeaderChange) })

@@ -16,17 +16,7 @@ const (
 	processorCheckInterval = time.Second
 	// Above maxProcessorLoad of its processors, the process doubles their number.
 	maxProcessorLoad = 0.6
-
-	// reservedCoreCount cores run the core loop and the disk's writes, so smaller machines have no I/O loop.
-	reservedCoreCount = 2
-	// maxIOLoopCount loops saturate the core loop with any request.
-	maxIOLoopCount = 12
 )
-
-// coreCount is GOMAXPROCS at the start of the process, which follows its CPU affinity and its cgroup.
-var coreCount = runtime.GOMAXPROCS(0)
-
-func countIOLoops(coreCount int) int { return min(max(coreCount-reservedCoreCount, 0), maxIOLoopCount) }
 
 // LimitProcessors lowers the default of GOMAXPROCS, and until ctx ends raises it again as the load needs. Each processor
 // caches the descriptors of up to 63 ended goroutines and 128 channel waits. Churn fills those caches, and nothing frees them.

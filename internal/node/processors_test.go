@@ -22,9 +22,3 @@ func TestProcessorsDoubleOnlyUnderLoad(t *testing.T) {
 	require.Equal(t, 16, selectProcessorCount(8, 32, 5))
 	require.Equal(t, 12, selectProcessorCount(8, 12, 8))
 }
-
-func TestSmallMachinesHaveNoIOLoop(t *testing.T) {
-	for cores, expected := range map[int]int{1: 0, 2: 0, 3: 1, 8: 6, 64: maxIOLoopCount} {
-		require.Equal(t, expected, countIOLoops(cores), "%d cores", cores)
-	}
-}

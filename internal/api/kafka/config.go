@@ -18,8 +18,12 @@ import (
 	"github.com/churnlog/churnlog/internal/platform/tracing"
 )
 
-// DefaultMaxConnectionCount allows for about 50 KB per busy TLS connection.
-const DefaultMaxConnectionCount = 10_240
+const (
+	// ConnectionBytes is about the memory of a busy TLS connection.
+	ConnectionBytes = 50 << 10
+	// DefaultMaxConnectionCount suits the smallest machine.
+	DefaultMaxConnectionCount = 10_240
+)
 
 // Proposer commits proposals. It is called on the core loop.
 type Proposer interface {
@@ -90,6 +94,8 @@ type Config struct {
 
 	// MaxConnectionCount is the limit of each connlimit.Listener.
 	MaxConnectionCount int
+	// BufferScale multiplies the default of the next two fields. Its own default is 1.
+	BufferScale int
 	// RequestMemoryBytes bounds the requests that are being received or await their
 	// response. The default is 192 MiB.
 	RequestMemoryBytes int
@@ -111,8 +117,8 @@ func (c *Config) applyDefaults() {
 	}
 	c.Traces = cmp.Or(c.Traces, &tracing.Collector{})
 	c.MaxConnectionCount = cmp.Or(c.MaxConnectionCount, DefaultMaxConnectionCount)
-	c.RequestMemoryBytes = cmp.Or(c.RequestMemoryBytes, 192<<20)
-	c.ResponseMemoryBytes = cmp.Or(c.ResponseMemoryBytes, 96<<20)
+	c.RequestMemoryBytes = cmp.Or(c.RequestMemoryBytes, max(c.BufferScale, 1)*192<<20)
+	c.ResponseMemoryBytes = cmp.Or(c.ResponseMemoryBytes, max(c.BufferScale, 1)*96<<20)
 	c.StallTimeout = cmp.Or(c.StallTimeout, 30*time.Second)
 	c.IdleTimeout = cmp.Or(c.IdleTimeout, 10*time.Minute)
 }

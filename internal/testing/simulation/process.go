@@ -119,6 +119,7 @@ func (p *process) buildConfig() core.Config {
 		WALFileBytes:        s.scenario.walFileBytes,
 		WALBudgetBytes:      s.scenario.walBudgetBytes,
 		CatchUpChunkBytes:   s.scenario.catchUpChunkBytes,
+		BufferScale:         1 + int(m.name[len(m.name)-1])%2,
 		ScrubInterval:       s.scenario.scrubInterval,
 		Instrumentation: replica.Instrumentation{
 			OnOutput:   func(trace replica.Trace) { s.handleOutput(p, trace) },

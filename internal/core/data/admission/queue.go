@@ -59,9 +59,10 @@ func (g *Grant) GetAdmissionTime() time.Time { return g.admittedAt }
 // Queue admits the proposals of one node. The zero value is empty.
 type Queue struct {
 	// waiting lists the flows whose isWaiting is set, in the order of their next turns.
-	waiting deque.Deque[*Flow]
-	blocked []*Flow // scratch space of Admit
-	pool    sharedPool
+	waiting  deque.Deque[*Flow]
+	blocked  []*Flow // scratch space of Admit
+	pool     sharedPool
+	poolSize poolSize
 	// waitingBytes counts the first proposal of each flow that lacked tokens, and all that have arrived since.
 	waitingBytes int
 
@@ -135,6 +136,7 @@ func (q *Queue) Admit(now time.Time, pressure Pressure) bool {
 // Only replication and the disks determine serviceTime, and no limit of the Queue.
 func (q *Queue) RecordCommit(grant *Grant, now time.Time) (queueTime, serviceTime time.Duration) {
 	serviceTime = now.Sub(grant.admittedAt)
+	q.poolSize.recordCommit(grant, serviceTime, now)
 	q.isFast = serviceTime < fastServiceTime
 	return grant.queueTime, serviceTime
 }

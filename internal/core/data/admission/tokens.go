@@ -1,12 +1,19 @@
 package admission
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
-	// sharedBytes is the size of the pool from which all flows take tokens. It keeps the excess of
+	// minSharedBytes is the initial size of the pool from which all flows take tokens. It keeps the excess of
 	// an overload out of the logs. There it would be copied to every follower and displace the
 	// applied entries, so that the slightest lag needed a catch-up. See journal/breadth.md.
-	sharedBytes = 4 << 20
+	minSharedBytes = 4 << 20
+	// The pool grows to what the node commits in poolDrainTime, plus two round trips to a distant quorum. A
+	// node whose disk or peers are slow so keeps a short queue. It measures that rate every poolSampleInterval.
+	poolDrainTime      = 20 * time.Millisecond
+	poolSampleInterval = 200 * time.Millisecond
 	// DefaultReservedBytes is enough that small appends do not wait behind large ones.
 	DefaultReservedBytes = 64 << 10
 	// maxRateCredit is how much unused time a flow with a rate limit can make up for. It
@@ -54,10 +61,34 @@ func (f *Flow) GetRate() int64 { return f.bytesPerSecond }
 
 type sharedPool struct {
 	// takenBytes counts the unreturned tokens that were taken in this epoch. One
-	// proposal can raise it above sharedBytes, so that none is too large to be admitted.
+	// proposal can raise it above the size, so that none is too large to be admitted.
 	takenBytes int
 	epoch      uint64
 }
+
+// poolSize follows the commits of a node.
+type poolSize struct {
+	sizeBytes, maxBytes int
+
+	// The current sample. minDistantServiceTime is 0 if it has no commit of a distant flow.
+	startedAt             time.Time
+	committedBytes        int
+	minDistantServiceTime time.Duration
+}
+
+func (s *poolSize) recordCommit(grant *Grant, serviceTime time.Duration, now time.Time) {
+	if elapsed := now.Sub(s.startedAt); elapsed >= poolSampleInterval {
+		sizeBytes := float64(s.committedBytes) * float64(poolDrainTime+2*s.minDistantServiceTime) / float64(elapsed)
+		*s = poolSize{sizeBytes: min(int(sizeBytes), s.maxBytes), maxBytes: s.maxBytes, startedAt: now}
+	}
+	s.committedBytes += grant.sizeBytes
+	if grant.isDistant {
+		s.minDistantServiceTime = min(cmp.Or(s.minDistantServiceTime, serviceTime), serviceTime)
+	}
+}
+
+// SetBufferScale lets the pool grow on a machine with scale times the memory and cores of a small one.
+func (q *Queue) SetBufferScale(scale int) { q.poolSize.maxBytes = (2*scale - 1) * minSharedBytes }
 
 // RefillPool replaces the shared tokens that are in use. The caller does that periodically,
 // so that groups without a quorum do not block the others.
@@ -70,7 +101,7 @@ func (q *Queue) takeTokens(grant *Grant, pressure Pressure) bool {
 		return false
 	case pressure < PressureCritical && grant.sizeBytes <= flow.reservedBytes:
 		flow.reservedBytes -= grant.sizeBytes
-	case pressure < PressureHigh && q.pool.takenBytes < sharedBytes:
+	case pressure < PressureHigh && q.pool.takenBytes < max(q.poolSize.sizeBytes, minSharedBytes):
 		q.pool.takenBytes += grant.sizeBytes
 		grant.isShared, grant.epoch = true, q.pool.epoch
 	default:

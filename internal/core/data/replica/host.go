@@ -75,6 +75,8 @@ type Config struct {
 	ConfirmConfiguration func(groupID identity.GroupID, configuration raft.Configuration, done func(isCurrent bool))
 	// IsSoleReplicaOutdated reports whether other nodes know that the only voter of a group has an old disk.
 	IsSoleReplicaOutdated func(identity.GroupID) bool
+	// BufferScale multiplies the limits on queued and retained bytes. The default is 1.
+	BufferScale int
 	// OnFailure receives an error after which the node must stop.
 	OnFailure func(error)
 
@@ -126,15 +128,19 @@ type Host struct {
 
 // NewHost returns a Host without replicas and registers it with the transport.
 func NewHost(config Config) *Host {
+	config.BufferScale = max(config.BufferScale, 1)
+	scale, defaultLimits := int64(config.BufferScale), raft.DefaultLimits()
+	defaultLimits.MaxInflightBytes *= scale
 	host := &Host{
 		config:    config,
-		limits:    cmp.Or(config.RaftLimits, raft.DefaultLimits()),
+		limits:    cmp.Or(config.RaftLimits, defaultLimits),
 		replicas:  make(map[identity.GroupID]*replica),
 		peers:     make(map[identity.NodeID]*peer),
 		isRetired: func(identity.ReplicaID) bool { return false },
-		tail:      tail{maxAge: cmp.Or(config.MaxTailAge, defaultMaxTailAge), maxBytes: cmp.Or(config.MaxTailBytes, defaultMaxTailBytes)},
+		tail:      newTail(cmp.Or(config.MaxTailAge, defaultMaxTailAge), cmp.Or(config.MaxTailBytes, defaultMaxTailBytes), scale),
 	}
 	host.taskConfig = leadertask.Config{Clock: config.Loop, GetAgreedTime: config.GetAgreedTime, SyncMetadata: config.SyncMetadata}
+	host.admission.SetBufferScale(config.BufferScale)
 	host.iteration = sched.NewTrigger(config.Loop, host.runIteration)
 	host.wakeUp = sched.NewAlarm(config.Loop, host.iteration.Schedule)
 	host.prober = &readProber{host: host}
@@ -235,7 +241,7 @@ func (h *Host) ObserveTransfer(exceedsReservation bool) (delaysAppends bool) {
 
 func (h *Host) getDiskPressure() admission.Pressure {
 	store := h.config.Store
-	switch backlogBytes := store.GetQueuedBytes() + h.config.GetUnwrittenBytes(); {
+	switch backlogBytes := (store.GetQueuedBytes() + h.config.GetUnwrittenBytes()) / int64(h.config.BufferScale); {
 	case backlogBytes > maxDiskBacklogBytes || store.IsOverBudget():
 		return admission.PressureCritical
 	case backlogBytes > maxDiskLagBytes || store.IsNearBudget():

@@ -20,6 +20,8 @@ const (
 	minOutageGroupCount = 256
 	maxOutageTailAge    = 2 * time.Minute
 	outageCheckInterval = time.Second
+	// Entries up to this age may fill Config.BufferScale times those bytes, so only a busy node uses that memory.
+	maxRecentAge = 200 * time.Millisecond
 	// A full tail frees this fraction at once, so that each log is compacted less often.
 	evictionStepDivisor = 16
 	// Up to a total log size of maxPinnedLogFactor times that of the tail, leaders keep
@@ -36,10 +38,11 @@ const (
 // whatever their group, because entries of many groups share the buffer of the frame
 // in which they arrived, and that buffer is freed only with the last of them.
 type tail struct {
-	maxAge    time.Duration
-	maxBytes  int64
-	spans     deque.Deque[tailSpan]
-	spanBytes int64
+	maxAge time.Duration
+	// maxBytes applies if the oldest entry is within maxRecentAge, and otherwise maxAgedBytes.
+	maxBytes, maxAgedBytes int64
+	spans                  deque.Deque[tailSpan]
+	spanBytes              int64
 	// logBytes is the sum of log.sizeBytes over the open replicas.
 	logBytes int64
 
@@ -63,6 +66,19 @@ type logUsage struct {
 	sizeBytes                    int64
 }
 
+func newTail(maxAge time.Duration, maxBytes, scale int64) tail {
+	return tail{maxAge: maxAge, maxBytes: scale * maxBytes, maxAgedBytes: maxBytes}
+}
+
+// exceedsSize requires a span. stepCount is 1 while the tail frees a step.
+func (t *tail) exceedsSize(stepCount int64, now time.Time) bool {
+	maxBytes := t.maxBytes
+	if age := t.maxAge - t.spans.Front().expiresAt.Sub(now); age > maxRecentAge-time.Duration(stepCount)*maxRecentAge/evictionStepDivisor {
+		maxBytes = t.maxAgedBytes
+	}
+	return t.spanBytes > maxBytes-stepCount*maxBytes/evictionStepDivisor
+}
+
 func (t *tail) addEntries(r *replica, entries []raft.Entry, now time.Time) {
 	if len(entries) == 0 {
 		return
@@ -76,12 +92,12 @@ func (t *tail) addEntries(r *replica, entries []raft.Entry, now time.Time) {
 }
 
 func (t *tail) evictEntries(now time.Time) {
-	maxBytes := t.maxBytes
-	if t.spanBytes > maxBytes {
-		maxBytes -= maxBytes / evictionStepDivisor
+	var stepCount int64
+	if t.spans.Len() > 0 && t.exceedsSize(0, now) {
+		stepCount = 1
 	}
 	var affected []*replica
-	for t.spans.Len() > 0 && (t.spanBytes > maxBytes || t.isExpired(t.spans.Front(), now)) {
+	for t.spans.Len() > 0 && (t.exceedsSize(stepCount, now) || t.isExpired(t.spans.Front(), now)) {
 		span := t.spans.PopFront()
 		t.spanBytes -= span.sizeBytes
 		if r := span.replica; !r.isClosed {
