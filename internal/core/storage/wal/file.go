@@ -110,31 +110,49 @@ func (f *logFile) shrinkTo(sizeBytes int64) error {
 
 // fitsOneWrite reports whether next fits both the file and buffer.
 func (f *logFile) fitsOneWrite(next *frame, buffer []byte) bool {
-	return f.hasSpace(next.getFrameBytes()) && next.getFrameBytes() <= int64(cap(buffer)-len(f.lastPage))
+	return f.hasSpace(next.getFrameBytes()) && f.fitsBuffer(next, buffer)
 }
 
-// prepareLastWrite encodes next as whole pages in buffer, whose capacity is at least two pages and
-// a multiple of one. It writes buffer whenever that overflows, and returns the write that remains.
-func (f *logFile) prepareLastWrite(next *frame, buffer []byte) (data []byte, offset int64, err error) {
-	for _, part := range next.payload {
-		next.payloadChecksum = codec.ExtendChecksum(next.payloadChecksum, part)
-	}
+func (f *logFile) fitsBuffer(next *frame, buffer []byte) bool {
+	return next.getFrameBytes() <= int64(cap(buffer)-len(f.lastPage))
+}
+
+// prepareLastWrite encodes next as whole pages, and returns the write of the first ones, which fill at most head. It
+// writes the others itself, through overflow. Both capacities are at least two pages and a multiple of one,
+// except that overflow may be nil if the frame fits head.
+//
+// The header is written last, so that its checksum is computed from the copies, which are in the CPU's cache.
+func (f *logFile) prepareLastWrite(next *frame, head, overflow []byte) (data []byte, offset int64, err error) {
 	offset, end := f.offset-int64(len(f.lastPage)), f.offset+next.getFrameBytes()
 	f.hasUnfinishedFrame = true
-	buffer = appendHeader(append(buffer[:0], f.lastPage...), f.id.salt, next.frameHeader)
+	buffer, bufferOffset := append(head[:0], f.lastPage...)[:len(f.lastPage)+headerBytes], offset
+	checkedBytes := len(buffer)
+	finishBuffer := func(padding []byte) (err error) {
+		next.payloadChecksum = codec.ExtendChecksum(next.payloadChecksum, buffer[checkedBytes:])
+		if buffer = append(buffer, padding...); bufferOffset == offset {
+			head = buffer
+		} else {
+			_, err = f.WriteAt(buffer, bufferOffset)
+		}
+		return err
+	}
 	for _, part := range next.payload {
 		for len(buffer)+len(part) > cap(buffer) {
-			part = part[copy(buffer[len(buffer):cap(buffer)], part):]
-			if _, err := f.WriteAt(buffer[:cap(buffer)], offset); err != nil {
+			part, buffer = part[copy(buffer[len(buffer):cap(buffer)], part):], buffer[:cap(buffer)]
+			if err := finishBuffer(nil); err != nil {
 				return nil, 0, err
 			}
-			buffer, offset = buffer[:0], offset+int64(cap(buffer))
+			buffer, bufferOffset, checkedBytes = overflow[:0], bufferOffset+int64(len(buffer)), 0
 		}
 		buffer = append(buffer, part...)
 	}
 	f.nextLastPage = buffer[len(buffer)&^(vfs.PageBytes-1):]
 	padding := zeros[:min(-end&(vfs.PageBytes-1), max(f.sizeBytes-end, 0))] // the next frame overwrites it
-	return append(buffer, padding...), offset, nil
+	if err := finishBuffer(padding); err != nil {
+		return nil, 0, err
+	}
+	appendHeader(head[:len(f.lastPage)], f.id.salt, next.frameHeader)
+	return head, offset, nil
 }
 
 // finishFrame moves past the frame of the last prepareLastWrite, which is durable.

@@ -42,6 +42,7 @@ type fileState struct {
 	file            *logFile
 	fileStartTime   time.Time // when this process began to write to file
 	output          []byte
+	overflow        []byte // nil until a frame exceeds output
 	isNextRequested bool
 }
 
@@ -138,7 +139,7 @@ func (w *writer) startCommit() {
 	done := func(serviceTime time.Duration, err error) { w.finishCommit(next, serviceTime, err) }
 	w.isBusy = true
 	if w.file.fitsOneWrite(next, w.output) {
-		data, offset, _ := w.file.prepareLastWrite(next, w.output) // there is no earlier write to fail
+		data, offset, _ := w.file.prepareLastWrite(next, w.output, nil) // there is no earlier write to fail
 		w.async.StartSyncedWrite(w.file.File, data, offset, done)
 	} else {
 		w.blocking.StartOperation(func() error { return w.writeFrame(next) }, done)
@@ -174,7 +175,10 @@ func (w *writer) writeFrame(next *frame) error {
 			return err
 		}
 	}
-	data, offset, err := w.file.prepareLastWrite(next, w.output)
+	if w.overflow == nil && !w.file.fitsBuffer(next, w.output) {
+		w.overflow = make([]byte, len(w.output))
+	}
+	data, offset, err := w.file.prepareLastWrite(next, w.output, w.overflow)
 	if err != nil {
 		return err
 	}
