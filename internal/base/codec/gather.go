@@ -12,6 +12,8 @@ type Gather struct {
 
 	parts     [][]byte // the sequence before Tail
 	partBytes int
+	// lastPartCount is the length of the last result of TakeBuffers, which predicts the next.
+	lastPartCount int
 }
 
 // AppendShared appends payload, which must not change afterwards.
@@ -33,13 +35,16 @@ func (g *Gather) Len() int { return g.partBytes + len(g.Tail) }
 func (g *Gather) TakeBuffers() [][]byte {
 	g.closeTail()
 	buffers := g.parts
-	g.parts, g.partBytes = nil, 0
+	g.parts, g.partBytes, g.lastPartCount = nil, 0, len(buffers)
 	return buffers
 }
 
 // closeTail moves Tail to parts and keeps its unused capacity.
 func (g *Gather) closeTail() {
 	if size := len(g.Tail); size > 0 {
+		if g.parts == nil {
+			g.parts = make([][]byte, 0, g.lastPartCount)
+		}
 		g.parts = append(g.parts, g.Tail[:size:size])
 		g.partBytes += size
 		g.Tail = g.Tail[size:]

@@ -56,6 +56,9 @@ type Grant struct {
 // GetAdmissionTime returns the start of the batch that admitted the proposal.
 func (g *Grant) GetAdmissionTime() time.Time { return g.admittedAt }
 
+// GetSizeBytes returns the number of tokens.
+func (g *Grant) GetSizeBytes() int { return g.sizeBytes }
+
 // Queue admits the proposals of one node. The zero value is empty.
 type Queue struct {
 	// waiting lists the flows whose isWaiting is set, in the order of their next turns.

@@ -124,6 +124,8 @@ type Host struct {
 	// Scratch space that is reused for every replica and message.
 	output  raft.Output
 	message raft.Message
+	// prefetchSum keeps the compiler from removing the loads of prefetchEntries.
+	prefetchSum uint64
 }
 
 // NewHost returns a Host without replicas and registers it with the transport.

@@ -106,6 +106,9 @@ func (r *replica) handleOutput(now time.Time, machineState []byte) {
 
 func (r *replica) applyEntries(entries []raft.Entry, now time.Time) {
 	for index := range entries {
+		if index%maxPrefetchCount == 0 && len(entries) > 1 {
+			r.prefetchEntries(entries[index:min(index+maxPrefetchCount, len(entries))])
+		}
 		entry := &entries[index]
 		var result statemachine.Result
 		if entry.Kind == raft.EntryCommand {

@@ -59,5 +59,13 @@ func (b *appendBuffer) takeParts() [][]byte {
 
 func (b *appendBuffer) drainGather() {
 	b.gatherStart = b.getEnd()
-	b.parts = append(b.parts, b.gather.TakeBuffers()...)
+	b.parts = joinParts(b.parts, b.gather.TakeBuffers())
+}
+
+// joinParts takes ownership of both arguments, and copies neither if the first is empty.
+func joinParts(first, second [][]byte) [][]byte {
+	if len(first) == 0 {
+		return second
+	}
+	return append(first, second...)
 }

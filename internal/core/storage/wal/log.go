@@ -106,7 +106,7 @@ func (l *Log) GetEnd() Position { return l.buffer.getEnd() }
 // Flush hands the appended records to the writer, which commits them as soon as it is idle.
 func (l *Log) Flush() {
 	if parts := l.buffer.takeParts(); len(parts) > 0 {
-		l.writer.queuedBuffers = append(l.writer.queuedBuffers, parts...)
+		l.writer.queuedBuffers = joinParts(l.writer.queuedBuffers, parts)
 		l.writer.trigger.Schedule()
 	}
 }
