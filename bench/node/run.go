@@ -111,6 +111,9 @@ func (r *run) execute(ctx context.Context) (measured result, err error) {
 	for _, p := range slices.Concat(r.producers...) {
 		measured.latencies.Merge(p.latencies)
 	}
+	for _, t := range r.topics {
+		measured.leaderCount += len(t.partitionsByLeader)
+	}
 	if measured.replayBytesPerSecond, err = r.replayTopics(connectionContext); err != nil {
 		return result{}, err
 	}
