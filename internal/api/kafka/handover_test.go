@@ -317,3 +317,21 @@ func TestDepartingNodeGivesFranzGoAnotherAddressForItsBrokerID(t *testing.T) {
 	require.Zero(t, findOwnPort(franzGoSoftware, newSizedBatch(1)), "an interrupted batch could be duplicated")
 	require.Zero(t, findOwnPort(javaSoftware, newSequencedBatch(0, "a")))
 }
+
+func TestDismissalThrottlesKafkaPython(t *testing.T) {
+	for softwareName, isThrottled := range map[string]bool{"kafka-python": true, "": false} {
+		h := newHarness(t, Config{})
+		h.createTopic("events", 1)
+		client, request := h.connectAs(softwareName), newProduceRequest("events", newSizedBatch(1))
+		request.Version = 7
+		require.Zero(t, client.callAPI(request).(*kmsg.ProduceResponse).ThrottleMillis)
+		h.runOnLoop(func() { h.replicas.areResultsHeld = true })
+		client.sendRequest(request)
+		h.waitUntil("the batch is proposed", func() bool { return len(h.replicas.heldResults) == 1 })
+		h.startMigration()
+		producer := h.getConnection()
+		h.waitUntil("the dismissal has started", func() bool { return producer.handover.GetThrottleTime() > 0 == isThrottled })
+		h.runOnLoop(h.replicas.releaseResults)
+		require.Equal(t, isThrottled, client.receiveResponse(request).(*kmsg.ProduceResponse).ThrottleMillis > 0)
+	}
+}

@@ -17,8 +17,6 @@ import (
 const (
 	migrationPollInterval = 20 * time.Millisecond
 
-	// maxDismissalTime bounds the wait for a pause between the requests of a producer.
-	maxDismissalTime = 500 * time.Millisecond
 	// A pause must follow a response, because kafka-python discards one that it reads together
 	// with the end of the connection. It shrinks for a client that leaves no pause so long.
 	maxResponseReadTime = 50 * time.Millisecond
@@ -30,7 +28,7 @@ const (
 )
 
 // MaxMigrationTime is the longest time that MigrateClients needs.
-const MaxMigrationTime = 2*handover.MaxRefreshInterval + maxDismissalTime
+const MaxMigrationTime = 2*handover.MaxRefreshInterval + handover.MaxDismissalTime
 
 // MigrateClients precedes Shutdown on a node that has handed over its leadership. It serves
 // until the clients that move by themselves have done so. It then closes the listeners and
@@ -50,7 +48,7 @@ func (s *Server) MigrateClients(ctx context.Context) {
 	s.awaitMigration(ctx, func(c *connection) bool { return c.handover.Producer.RefreshesPeriodically() }, func(time.Time) bool { return false })
 	s.stopListening() // kafkajs refreshes its metadata only if it cannot reconnect
 
-	dismissalContext, cancel := context.WithTimeout(ctx, maxDismissalTime)
+	dismissalContext, cancel := context.WithTimeout(ctx, handover.MaxDismissalTime)
 	defer cancel()
 	var dismissals sync.WaitGroup
 	var hasForwardedClient atomic.Bool
@@ -79,7 +77,7 @@ func (s *Server) MigrateClients(ctx context.Context) {
 func (s *Server) awaitMigration(ctx context.Context, isSelected func(*connection) bool, isExpected func(now time.Time) bool) {
 	deadline := time.Now().Add(handover.MaxRefreshInterval)
 	if exitDeadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		deadline = sched.GetEarlier(deadline, exitDeadline.Add(-maxDismissalTime))
+		deadline = sched.GetEarlier(deadline, exitDeadline.Add(-handover.MaxDismissalTime))
 	}
 	for now := time.Now(); now.Before(deadline); now = time.Now() {
 		var isAnyActive atomic.Bool
@@ -107,6 +105,7 @@ func isDeparting(cluster Cluster, nodeID identity.NodeID) bool {
 // closeIdleProducerConnection closes the connection while it has no request, because kafka-python fails
 // the requests that a close leaves unanswered. No server can exclude that a request crosses the close.
 func (c *connection) closeIdleProducerConnection(ctx context.Context, waiter *eventloop.Coroutine) {
+	c.handover.Producer.AwaitPause()
 	startTime := time.Now()
 	closeTime, lastExitTime := startTime.Add(maxRequestWait), c.handover.GetExitTime()
 	if lastExitTime.Before(time.Now()) {
@@ -114,11 +113,11 @@ func (c *connection) closeIdleProducerConnection(ctx context.Context, waiter *ev
 	}
 	for ctx.Err() == nil {
 		if exitTime := c.handover.GetExitTime(); c.pipeline.callCount > 0 || !exitTime.Equal(lastExitTime) {
-			remaining := maxDismissalTime - time.Since(startTime)
-			pause := max(minResponseReadTime, remaining/(maxDismissalTime/maxResponseReadTime))
+			remaining := handover.MaxDismissalTime - time.Since(startTime)
+			pause := max(minResponseReadTime, remaining/(handover.MaxDismissalTime/maxResponseReadTime))
 			closeTime, lastExitTime = time.Now().Add(pause), exitTime
 		}
-		isOverdue := c.handover.Producer.GetCloseMode() == handover.CloseOutput && time.Since(startTime) > maxDismissalTime-maxRequestWait
+		isOverdue := c.handover.Producer.GetCloseMode() == handover.CloseOutput && time.Since(startTime) > handover.MaxDismissalTime-maxRequestWait
 		if isOverdue || !time.Now().Before(closeTime) {
 			c.closeProducerConnection()
 			return

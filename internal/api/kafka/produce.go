@@ -72,6 +72,7 @@ type producedBatch struct {
 
 func prepareProduce(c *connection, received *call, decoded kmsg.Request) {
 	request := decoded.(*kmsg.ProduceRequest)
+	c.handover.RecordClientID(received.clientID)
 	p := &produce{
 		connection: c, call: received, acks: request.Acks, startedAt: time.Now(),
 		timeout: clampMillis(request.TimeoutMillis, minProduceTimeout, maxProduceTimeout), requestRefusal: checkProduceRequest(request),
@@ -265,6 +266,7 @@ func (p *produce) writeResponse() error {
 	if c.handover.Producer.IsOutputClosed() { // a failed write would end the input too
 		return nil
 	}
+	p.response.ThrottleMillis = int32(c.handover.GetThrottleTime().Milliseconds())
 	if len(hints.brokers) > 0 {
 		hints.brokers = p.redirectProducer(hints.brokers)
 	}

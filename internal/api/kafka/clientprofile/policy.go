@@ -41,7 +41,7 @@ func (p *Profile) SelectProducePolicy(request Produce) ProducePolicy {
 		// With acks=0 a refusal loses the batch.
 		MustForward:           request.Version < minRefusedProduceVersion || request.Acks == 0 || p.FollowsHintOnSuccess,
 		RefreshesPeriodically: request.Version == periodicRefreshProduceVersion && p == &unnamed,
-		MayOmitRetry:          request.Version < periodicRefreshProduceVersion && request.Acks == -1 && !p.RetriesAfterDisconnect,
+		MayOmitRetry:          request.Version < periodicRefreshProduceVersion && request.Acks == -1 && !p.RetriesAfterDisconnect && p != &unnegotiatedPython,
 	}
 }
 

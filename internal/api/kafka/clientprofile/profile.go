@@ -27,6 +27,9 @@ type Profile struct {
 	// FollowsHintOnSuccess means that a leader hint moves the client even in a response without an error, whereas
 	// a refusal always costs it a backoff. With idempotence, it first awaits its unanswered batches.
 	FollowsHintOnSuccess bool
+	// PausesWhenThrottled means that the client keeps its batches during a throttle time, and sends them to
+	// another node if the connection closes meanwhile.
+	PausesWhenThrottled bool
 	// BumpsEpochAfterSequenceError means that the client can send a batch before the retry of its predecessor,
 	// and answers OUT_OF_ORDER_SEQUENCE_NUMBER with a new epoch, which duplicates its unacknowledged batches.
 	BumpsEpochAfterSequenceError bool

@@ -1,6 +1,7 @@
 package clientprofile
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 )
@@ -53,7 +54,7 @@ var table = []row{
 	},
 	{
 		names:   []string{"kafka-python"},
-		profile: Profile{Name: "kafka-python", RetriesAfterDisconnect: true},
+		profile: Profile{Name: "kafka-python", RetriesAfterDisconnect: true, PausesWhenThrottled: true},
 	},
 	{
 		names:   []string{AppendSoftware},
@@ -66,8 +67,10 @@ var (
 	unknown = Profile{Name: "unknown", RetriesAfterDisconnect: true}
 	// unnamed is kafka-go, kafkajs, or sarama with a protocol version below 2.4.
 	unnamed = Profile{Name: "unnamed", FollowsPreferredReplica: true}
-	// unnegotiated is kafka-python 2.0, which omits ApiVersions on most connections.
+	// unnegotiated is kafka-python or kafkajs, which send ApiVersions only on their first connection.
 	unnegotiated = Profile{Name: "unnegotiated", FollowsPreferredReplica: true}
+	// unnegotiatedPython is kafka-python with its default client ID. Before 2.1 it ignores a throttle time.
+	unnegotiatedPython = Profile{Name: "unnegotiated kafka-python", FollowsPreferredReplica: true, PausesWhenThrottled: true}
 )
 
 // GetDefault returns the profile of a connection that has sent no ApiVersions request.
@@ -89,6 +92,14 @@ func Identify(software Software) *Profile {
 		return r.versionSubstring != "" && strings.Contains(strings.ToLower(software.Version), r.versionSubstring) ||
 			r.defaultClientID != "" && software.ClientID == r.defaultClientID
 	})
+}
+
+// IdentifyClientID returns the profile of a client that had profile p before it sent a request with clientID.
+func (p *Profile) IdentifyClientID(clientID []byte) *Profile {
+	if p == &unnegotiated && bytes.HasPrefix(clientID, []byte("kafka-python-")) {
+		return &unnegotiatedPython
+	}
+	return p
 }
 
 // IdentifyProducer returns the profile of a client that had profile p before it sent a Produce request of version.

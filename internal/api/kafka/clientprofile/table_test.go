@@ -42,3 +42,12 @@ func TestFetchPolicyFollowsSoftwareAndVersion(t *testing.T) {
 		}
 	}
 }
+
+func TestClientIDIdentifiesKafkaPythonWithoutAPIVersions(t *testing.T) {
+	request := Produce{Version: 7, Acks: -1}
+	python, other := GetDefault().IdentifyClientID([]byte("kafka-python-producer-1")), GetDefault().IdentifyClientID([]byte("kafkajs"))
+	require.True(t, python.PausesWhenThrottled)
+	require.False(t, python.SelectProducePolicy(request).MayOmitRetry)
+	require.False(t, other.PausesWhenThrottled)
+	require.True(t, other.SelectProducePolicy(request).MayOmitRetry)
+}

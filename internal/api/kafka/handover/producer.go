@@ -7,6 +7,9 @@ import (
 	"github.com/churnlog/churnlog/internal/api/kafka/clientprofile"
 )
 
+// MaxDismissalTime bounds the wait for a pause between the requests of a producer.
+const MaxDismissalTime = 500 * time.Millisecond
+
 // Produce describes a Produce request that is about to be proposed.
 type Produce struct {
 	clientprofile.Produce
@@ -36,6 +39,7 @@ type Producer struct {
 	refreshesPeriodically bool
 	combinesPartitions    bool
 	closeMode             CloseMode
+	isAwaitingPause       bool
 	isDismissed           bool
 	isOutputClosed        atomic.Bool
 	// localRequestCount is the number of unanswered requests that a forwarded proposal could overtake.
@@ -88,6 +92,18 @@ func (p *Producer) FinishLocalRequest() { p.localRequestCount-- }
 
 // GetCloseMode returns how an exiting node must close the connection.
 func (p *Producer) GetCloseMode() CloseMode { return p.closeMode }
+
+// AwaitPause notes that the connection will be closed in the next pause between its requests.
+func (p *Producer) AwaitPause() { p.isAwaitingPause = true }
+
+// GetThrottleTime returns the throttle time for a Produce response. It creates the pause that AwaitPause
+// needs, so that no request crosses the close. It runs on the connection's loop.
+func (s *State) GetThrottleTime() time.Duration {
+	if s.Producer.isAwaitingPause && s.GetProfile().PausesWhenThrottled {
+		return MaxDismissalTime
+	}
+	return 0
+}
 
 // Dismiss notes that the connection is being closed in the mode that it returns.
 func (p *Producer) Dismiss() CloseMode {

@@ -45,6 +45,13 @@ func (s *State) RecordSoftware(software clientprofile.Software) {
 	s.profile.Store(clientprofile.Identify(software))
 }
 
+// RecordClientID takes the client ID of a Produce request.
+func (s *State) RecordClientID(clientID []byte) {
+	if previous := s.GetProfile(); previous.IdentifyClientID(clientID) != previous {
+		s.profile.Store(previous.IdentifyClientID(clientID))
+	}
+}
+
 // RecordTopicChange notes a request that clients address to the controller.
 func (s *State) RecordTopicChange() { s.changesTopics.Store(true) }
 
