@@ -81,7 +81,7 @@ func (c *connection) prepareRequest(received *call, message []byte) error {
 		return fmt.Errorf("API key %d (%s) version %d is not supported: %w", key, key.Name(), version, wire.ErrMalformed)
 	case api.requiresLogin() && !c.login.isComplete():
 		return fmt.Errorf("%w: the client sent %s without a SASL login", errAuthenticationFailed, key.Name())
-	case key != kmsg.ApiVersions && c.server.config.Cluster.GetView() == nil:
+	case key != kmsg.ApiVersions && c.server.config.Cluster.GetView() == nil && !c.awaitJoin():
 		c.server.stopListeningUntilJoined()
 		return errNotMember // a disconnect makes the client try another bootstrap address
 	}

@@ -66,6 +66,8 @@ type Server struct {
 	startTime time.Time
 	// isRestart is true if the node was already a member at startTime.
 	isRestart bool
+	// joinDeadline is when requests stop waiting for this node to become a member.
+	joinDeadline time.Time
 
 	receiveMemory  *wire.Budget
 	pendingMemory  *wire.Budget
@@ -116,8 +118,9 @@ func NewServer(config Config) *Server {
 		forwardedMemory: wire.NewPool(forwardedMemoryBytes),
 		responseMemory:  wire.NewBudget(config.ResponseMemoryBytes),
 
-		startTime: time.Now(),
-		isRestart: config.Cluster.GetNodeID() != 0,
+		startTime:    time.Now(),
+		joinDeadline: time.Now().Add(maxJoinWait),
+		isRestart:    config.Cluster.GetNodeID() != 0,
 	}
 	s.acceptQueueEmptyAt.Store(&s.startTime)
 	s.closeContext, s.closeConnections = context.WithCancel(context.Background())

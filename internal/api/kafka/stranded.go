@@ -9,6 +9,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/platform/wakeup"
 )
 
 // This file lets a client leave a node that cannot serve it. Clients ask for metadata on the
@@ -19,6 +20,9 @@ const (
 	maxRefusalTime = 2 * time.Second
 	// maxRetryInterval separates unrelated refusals. It exceeds the default backoff of every client.
 	maxRetryInterval = 15 * time.Second
+	// maxJoinWait exceeds the time for a join on a local network.
+	maxJoinWait      = 500 * time.Millisecond
+	joinPollInterval = 2 * time.Millisecond
 	// unknownGroupID stands for every partition that the view lacks, as in target.groupID.
 	unknownGroupID identity.GroupID = 0
 )
@@ -129,4 +133,18 @@ func selectUnreachableMember(cluster Cluster, groupID identity.GroupID) identity
 		return 0
 	}
 	return unreachableIDs[rand.IntN(len(unreachableIDs))]
+}
+
+// awaitJoin reports whether this node becomes a member within maxJoinWait of its start. A rebuilt node has the
+// clients of its predecessor at once, and a disconnect would cost them a backoff. The reader may be offloaded.
+func (c *connection) awaitJoin() (isMember bool) {
+	deadline, cluster := c.server.joinDeadline, c.server.config.Cluster
+	if time.Until(deadline) > 0 {
+		c.reader.Offload(func() {
+			for cluster.GetView() == nil && time.Until(deadline) > 0 && wakeup.Sleep(c.readContext, joinPollInterval) {
+				continue
+			}
+		})
+	}
+	return cluster.GetView() != nil
 }

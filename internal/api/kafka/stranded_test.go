@@ -162,6 +162,19 @@ func TestTopicListIsCompleteWithoutControllerContact(t *testing.T) {
 	knownbug.ExpectFailure(t, "stale-topic-list", "should have 1 item", func(t require.TestingT) { require.Len(t, topics, 1) })
 }
 
+func TestStartingNodeHoldsARequestUntilItsJoin(t *testing.T) {
+	h := newHarness(t, Config{})
+	h.cluster.updateState(func(state *clusterState) { state.localView = nil })
+	h.runOnLoop(func() { h.server.joinDeadline = time.Now().Add(testTimeout) })
+	client, request := h.connectAs(""), &kmsg.MetadataRequest{Version: 12}
+	served := h.getConnection()
+	receivedBytes := served.getReceivedBytes()
+	client.sendRequest(request)
+	h.waitUntil("the request is read", func() bool { return served.abandonment.tcp.GetReadBytes() > receivedBytes })
+	h.cluster.updateState(func(state *clusterState) { state.localView = state.committedView })
+	require.NotEmpty(t, client.receiveResponse(request).(*kmsg.MetadataResponse).Brokers)
+}
+
 func TestNodeThatRefusedAClientListensAgainOnlyAfterItsJoin(t *testing.T) {
 	h := newHarness(t, Config{})
 	h.cluster.updateState(func(state *clusterState) { state.localView = nil })
