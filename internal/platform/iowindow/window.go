@@ -2,8 +2,9 @@
 // whatever the device has queued, once for each of its data, inode and flush, and so do the
 // commits of other processes. Bulk work therefore waits here instead, in FIFO order.
 //
-// The window is as small as the demand allows: it grows only while it stays full, so
-// it flattens bursts and limits no sustained rate. See journal/disk-scheduling.md.
+// The window is as small as the demand allows: it grows only while it stays full and growth raises its
+// rate. A saturated device gives bulk work all its remaining capacity at any size, so a larger window
+// would only delay commits. See journal/disk-scheduling.md.
 package iowindow
 
 import (
@@ -12,26 +13,13 @@ import (
 	"time"
 )
 
-const (
-	// UnitBytes is the smallest window. Every step but the last of a request is a multiple of it.
-	UnitBytes = 256 << 10
-	// maxLimitBytes carries 1 GB/s at a latency of 8 ms.
-	maxLimitBytes = 32 * UnitBytes
-
-	// After each adjustmentInterval, the window grows by a unit or a quarter if its mean utilization
-	// was above growthUtilization. Below shrinkUtilization, it shrinks to what would have been full.
-	adjustmentInterval = 100 * time.Millisecond
-	growthUtilization  = 0.85
-	shrinkUtilization  = 0.5
-
-	// stepTimeout is how long a step counts, so that a hung one does not block the others.
-	stepTimeout = 250 * time.Millisecond
-)
+// stepTimeout is how long a step counts, so that a hung one does not block the others.
+const stepTimeout = 250 * time.Millisecond
 
 // Window admits steps of bulk work. It is safe for concurrent use.
 type Window struct {
 	mutex        sync.Mutex
-	limitBytes   int64
+	limit        limit
 	runningBytes int64
 	running      []*step // oldest first
 	waiting      []*step
@@ -39,7 +27,7 @@ type Window struct {
 
 	intervalStart time.Time
 	measuredAt    time.Time
-	fullTime      float64 // the integral of the utilization since intervalStart, in nanoseconds
+	current       sample // since intervalStart
 }
 
 type step struct {
@@ -51,7 +39,7 @@ type step struct {
 // New returns an empty Window.
 func New() *Window {
 	now := time.Now()
-	return &Window{limitBytes: UnitBytes, intervalStart: now, measuredAt: now}
+	return &Window{limit: limit{sizeBytes: UnitBytes}, intervalStart: now, measuredAt: now}
 }
 
 // RunStep waits for its turn and calls run with the part of requestedBytes that fits.
@@ -71,9 +59,26 @@ func (w *Window) RunStep(requestedBytes int64, run func(grantedBytes int64)) {
 	run(next.sizeBytes)
 }
 
+// RecordCommit adds the time that the disk has taken for a commit. It does not block.
+func (w *Window) RecordCommit(serviceTime time.Duration) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.current.commitTime += serviceTime
+	w.current.commitCount++
+	w.startSteps()
+}
+
+// IsCongested reports whether recent commits were much slower than usual.
+func (w *Window) IsCongested() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.limit.isCongested(time.Now())
+}
+
 func (w *Window) finishStep(finished *step) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	w.current.finishedBytes += finished.sizeBytes
 	w.measureUtilization(time.Now())
 	if index := slices.Index(w.running, finished); index >= 0 {
 		w.removeRunningStep(index)
@@ -93,10 +98,10 @@ func (w *Window) startSteps() {
 	for len(w.running) > 0 && now.Sub(w.running[0].startTime) >= stepTimeout {
 		w.removeRunningStep(0)
 	}
-	for len(w.waiting) > 0 && w.runningBytes < w.limitBytes {
+	for len(w.waiting) > 0 && w.runningBytes < w.limit.sizeBytes {
 		next := w.waiting[0]
 		w.waiting = slices.Delete(w.waiting, 0, 1)
-		next.sizeBytes, next.startTime = min(next.sizeBytes, roundUp(w.limitBytes-w.runningBytes)), now
+		next.sizeBytes, next.startTime = min(next.sizeBytes, roundUp(w.limit.sizeBytes-w.runningBytes)), now
 		w.running = append(w.running, next)
 		w.runningBytes += next.sizeBytes
 		if next.started != nil {
@@ -117,19 +122,10 @@ func (w *Window) handleExpiry() {
 
 // measureUtilization must precede every change of runningBytes.
 func (w *Window) measureUtilization(now time.Time) {
-	w.fullTime += min(float64(w.runningBytes)/float64(w.limitBytes), 1) * float64(now.Sub(w.measuredAt))
-	w.measuredAt = now
-	elapsed := now.Sub(w.intervalStart)
-	if elapsed < adjustmentInterval {
-		return
+	w.current.fullTime += min(float64(w.runningBytes)/float64(w.limit.sizeBytes), 1) * float64(now.Sub(w.measuredAt))
+	w.measuredAt, w.current.elapsed = now, now.Sub(w.intervalStart)
+	if w.current.elapsed >= adjustmentInterval {
+		w.limit.adjustSize(w.current, now)
+		w.intervalStart, w.current = now, sample{}
 	}
-	switch utilization := w.fullTime / float64(elapsed); {
-	case utilization > growthUtilization:
-		w.limitBytes = min(roundUp(w.limitBytes+w.limitBytes/4), maxLimitBytes)
-	case utilization < shrinkUtilization:
-		w.limitBytes = max(roundUp(int64(utilization*float64(w.limitBytes))), UnitBytes)
-	}
-	w.intervalStart, w.fullTime = now, 0
 }
-
-func roundUp(sizeBytes int64) int64 { return (sizeBytes + UnitBytes - 1) / UnitBytes * UnitBytes }

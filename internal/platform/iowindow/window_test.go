@@ -2,6 +2,7 @@ package iowindow
 
 import (
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -26,9 +27,10 @@ func (d *testDevice) transferBytes(sizeBytes int64) {
 	d.maxQueuedBytes = max(d.maxQueuedBytes, d.queuedBytes)
 	delay := max(time.Until(d.idleAt), 0) + time.Duration(sizeBytes*int64(time.Second)/d.bytesPerSecond)
 	d.idleAt = time.Now().Add(delay)
+	delay += d.latency
 	d.mutex.Unlock()
 
-	time.Sleep(delay + d.latency)
+	time.Sleep(delay)
 
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -36,11 +38,19 @@ func (d *testDevice) transferBytes(sizeBytes int64) {
 	d.totalBytes += sizeBytes
 }
 
+func (d *testDevice) setLatency(latency time.Duration) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.latency = latency
+}
+
 // runWriters lets 8 goroutines transfer writerBytes each, in requests of 1 MiB. It returns their rate.
 func runWriters(window *Window, device *testDevice, writerBytes int64) (bytesPerSecond float64) {
 	var writers sync.WaitGroup
 	startTime := time.Now()
+	device.mutex.Lock()
 	device.maxQueuedBytes, device.totalBytes = 0, 0
+	device.mutex.Unlock()
 	for range 8 {
 		writers.Go(func() {
 			for remainingBytes := writerBytes; remainingBytes > 0; {
@@ -52,7 +62,7 @@ func runWriters(window *Window, device *testDevice, writerBytes int64) (bytesPer
 		})
 	}
 	writers.Wait()
-	return float64(device.totalBytes) / time.Since(startTime).Seconds()
+	return float64(8*writerBytes) / time.Since(startTime).Seconds()
 }
 
 func TestBurstsReachTheDeviceOneUnitAtATime(t *testing.T) {
@@ -107,5 +117,53 @@ func TestStepsStartInTheOrderOfTheirArrival(t *testing.T) {
 		for expected := range cap(order) {
 			require.Equal(t, expected, <-order)
 		}
+	})
+}
+
+// startCommits runs a commit of three small requests every millisecond. stop returns their mean time since measure.
+func startCommits(window *Window, device *testDevice) (measure func(), stop func() time.Duration) {
+	var isStopped atomic.Bool
+	var totalTime, count atomic.Int64
+	var committer sync.WaitGroup
+	committer.Go(func() {
+		for !isStopped.Load() {
+			startTime := time.Now()
+			for range 3 {
+				device.transferBytes(4 << 10)
+			}
+			window.RecordCommit(time.Since(startTime))
+			totalTime.Add(int64(time.Since(startTime)))
+			count.Add(1)
+			time.Sleep(time.Millisecond)
+		}
+	})
+	return func() { totalTime.Store(0); count.Store(0) }, func() time.Duration {
+		isStopped.Store(true)
+		committer.Wait()
+		return time.Duration(totalTime.Load() / count.Load())
+	}
+}
+
+func TestSaturatedDeviceKeepsItsRateWithShortCommits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		window, device := New(), &testDevice{bytesPerSecond: 150e6}
+		measure, stop := startCommits(window, device)
+		time.Sleep(time.Second)
+		measure()
+		require.Greater(t, runWriters(window, device, 150<<20), 145e6)
+		require.True(t, window.IsCongested())
+		require.Less(t, stop(), 8*time.Millisecond, "8 MiB at the device would take 168 ms")
+	})
+}
+
+func TestCongestedWindowGrowsWhileThatRaisesTheRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		window, device := New(), &testDevice{bytesPerSecond: 2e9}
+		_, stop := startCommits(window, device)
+		defer stop()
+		time.Sleep(time.Second)
+		device.setLatency(8 * time.Millisecond)
+		require.Greater(t, runWriters(window, device, 150<<20), 167e6)
+		require.True(t, window.IsCongested())
 	})
 }

@@ -2,6 +2,7 @@ package osfs
 
 import (
 	"sync/atomic"
+	"time"
 
 	"github.com/churnlog/churnlog/internal/core/storage/vfs"
 	"github.com/churnlog/churnlog/internal/platform/iowindow"
@@ -77,4 +78,30 @@ func (f *bulkFile) transferInSteps(transfer func([]byte, int64) (int, error), bu
 		})
 	}
 	return totalBytes, err
+}
+
+// observedWriter reports the time of each commit to a window.
+type observedWriter struct {
+	vfs.AsyncWriter
+	window *iowindow.Window
+	done   vfs.Completion // of the running write
+	finish vfs.Completion // w.finishWrite, allocated once
+}
+
+func newObservedWriter(writer vfs.AsyncWriter, window *iowindow.Window) *observedWriter {
+	w := &observedWriter{AsyncWriter: writer, window: window}
+	w.finish = w.finishWrite
+	return w
+}
+
+func (w *observedWriter) StartSyncedWrite(file vfs.File, data []byte, offset int64, done vfs.Completion) {
+	w.done = done
+	w.AsyncWriter.StartSyncedWrite(file, data, offset, w.finish)
+}
+
+func (w *observedWriter) finishWrite(serviceTime time.Duration, err error) {
+	w.window.RecordCommit(serviceTime)
+	done := w.done
+	w.done = nil
+	done(serviceTime, err)
 }

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/core/storage/vfs"
 	"github.com/churnlog/churnlog/internal/platform/iowindow"
 	"github.com/churnlog/churnlog/internal/platform/wakeup"
@@ -19,6 +20,9 @@ const (
 	// A removed file loses freeStepBytes at a time, with freeStepDelay in between.
 	freeStepBytes = 1 << 20
 	freeStepDelay = time.Millisecond
+	// The delay is congestedStepDelay while commits are slow, for up to maxPostponement after the removal.
+	congestedStepDelay = 100 * time.Millisecond
+	maxPostponement    = 10 * time.Second
 	// Close takes steps without that delay for up to closeTimeout, because other processes may use the disk.
 	closeTimeout = 2 * time.Second
 	// DefaultMaxRemovedFileCount is the maxRemovedFileCount of a process with enough descriptors.
@@ -33,7 +37,7 @@ const (
 type PacedFS struct {
 	osFS
 	window        *iowindow.Window
-	removedFiles  chan *os.File   // the last reference to each
+	removedFiles  chan removedFile
 	running       context.Context // ends with Close
 	stop          context.CancelFunc
 	closeDeadline time.Time // set before running ends
@@ -42,10 +46,16 @@ type PacedFS struct {
 	worker        sync.WaitGroup
 }
 
+// removedFile is the last reference to a file.
+type removedFile struct {
+	*os.File
+	removedAt time.Time
+}
+
 // NewPacedFS returns a file system that the caller must close. maxRemovedFileCount bounds
 // the descriptors that wait. Further files are freed at once.
 func NewPacedFS(maxRemovedFileCount int) *PacedFS {
-	p := &PacedFS{window: iowindow.New(), removedFiles: make(chan *os.File, maxRemovedFileCount)}
+	p := &PacedFS{window: iowindow.New(), removedFiles: make(chan removedFile, maxRemovedFileCount)}
 	p.running, p.stop = context.WithCancel(context.Background())
 	p.worker.Go(func() {
 		for p.running.Err() == nil || len(p.removedFiles) > 0 {
@@ -64,6 +74,11 @@ func NewPacedFS(maxRemovedFileCount int) *PacedFS {
 
 // GetBulkFS implements vfs.BulkScheduler.
 func (p *PacedFS) GetBulkFS() vfs.FS { return bulkFS{FS: p, window: p.window} }
+
+// NewAsyncWriter implements vfs.FS.
+func (p *PacedFS) NewAsyncWriter(loop sched.Queue, fallback vfs.AsyncWriter) vfs.AsyncWriter {
+	return newObservedWriter(p.osFS.NewAsyncWriter(loop, fallback), p.window)
+}
 
 // ObserveRemovals returns how many large files have been freed, and whether another is in progress.
 func (p *PacedFS) ObserveRemovals() (freedCount uint64, isFreeing bool) {
@@ -101,7 +116,7 @@ func (p *PacedFS) Close() {
 
 func (p *PacedFS) queueFile(file *os.File) {
 	select {
-	case p.removedFiles <- file:
+	case p.removedFiles <- removedFile{file, time.Now()}:
 	default:
 		file.Close()
 	}
@@ -109,7 +124,7 @@ func (p *PacedFS) queueFile(file *os.File) {
 
 // freeGradually truncates and closes file. It does not change a file that still has a
 // name, because its removal failed or a backup has a hard link to it.
-func (p *PacedFS) freeGradually(file *os.File) {
+func (p *PacedFS) freeGradually(file removedFile) {
 	defer file.Close()
 	info, err := file.Stat()
 	if err != nil || info.Sys().(*syscall.Stat_t).Nlink > 0 {
@@ -117,8 +132,15 @@ func (p *PacedFS) freeGradually(file *os.File) {
 	}
 	for sizeBytes := (info.Size() - 1) / freeStepBytes * freeStepBytes; sizeBytes >= 0; sizeBytes -= freeStepBytes {
 		p.window.RunStep(iowindow.UnitBytes, func(int64) { err = file.Truncate(sizeBytes) })
-		if err != nil || !wakeup.Sleep(p.running, freeStepDelay) && time.Now().After(p.closeDeadline) {
+		if err != nil || !wakeup.Sleep(p.running, p.getStepDelay(file)) && time.Now().After(p.closeDeadline) {
 			return
 		}
 	}
+}
+
+func (p *PacedFS) getStepDelay(file removedFile) time.Duration {
+	if p.window.IsCongested() && time.Since(file.removedAt) < maxPostponement && len(p.removedFiles) <= cap(p.removedFiles)/2 {
+		return congestedStepDelay
+	}
+	return freeStepDelay
 }

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/churnlog/churnlog/internal/core/storage/vfs"
 )
 
 func TestPacedOSFreesRemovedFilesInStepsAndKeepsLinkedOnes(t *testing.T) {
@@ -85,4 +87,40 @@ func TestPacedOSAlsoFreesInStepsAtClose(t *testing.T) {
 	sizeBytes, err := segment.Size()
 	require.NoError(t, err)
 	require.Zero(t, sizeBytes)
+}
+
+// slowWriter completes each write at once, and reports serviceTime.
+type slowWriter struct {
+	vfs.AsyncWriter
+	serviceTime time.Duration
+}
+
+func (w slowWriter) StartSyncedWrite(_ vfs.File, _ []byte, _ int64, done vfs.Completion) {
+	done(w.serviceTime, nil)
+}
+
+func TestPacedOSPostponesFreeingWhileCommitsAreSlow(t *testing.T) {
+	path := t.TempDir() + "/segment"
+	segment, err := FS.OpenOrCreate(path)
+	require.NoError(t, err)
+	defer segment.Close()
+	require.NoError(t, segment.Truncate(500*freeStepBytes))
+	synctest.Test(t, func(t *testing.T) {
+		fileSystem := NewPacedFS(DefaultMaxRemovedFileCount)
+		defer fileSystem.Close()
+		writer := fileSystem.NewAsyncWriter(nil, slowWriter{serviceTime: 50 * time.Millisecond})
+		measureSizeAfter := func(duration time.Duration) int64 {
+			for range duration / (50 * time.Millisecond) {
+				writer.StartSyncedWrite(nil, nil, 0, func(time.Duration, error) {})
+				time.Sleep(50 * time.Millisecond)
+			}
+			sizeBytes, err := segment.Size()
+			require.NoError(t, err)
+			return sizeBytes
+		}
+		measureSizeAfter(time.Second)
+		require.NoError(t, fileSystem.Remove(path))
+		require.Greater(t, measureSizeAfter(maxPostponement-time.Second), int64(400*freeStepBytes))
+		require.Zero(t, measureSizeAfter(2*time.Second))
+	})
 }
