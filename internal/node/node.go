@@ -188,8 +188,8 @@ func (n *node) serveClients(ctx context.Context) error {
 	defer n.loops.Close()
 	n.loops.FollowLoad()
 	n.kafka = n.newKafkaServer()
-	n.telemetry = n.startTelemetry()
-	defer n.loop.Post(n.telemetry.Close)
+	stopTelemetry := n.startTelemetry()
+	defer stopTelemetry()
 	adminServer := n.newAdminServer()
 	var servers sync.WaitGroup
 	defer servers.Wait()

@@ -3,12 +3,16 @@ package node
 import (
 	"github.com/churnlog/churnlog/internal/base/stage"
 	"github.com/churnlog/churnlog/internal/core/service/telemetry"
+	"github.com/churnlog/churnlog/internal/platform/ossched"
 )
 
-func (n *node) startTelemetry() *telemetry.Service {
+// startTelemetry sets n.telemetry. The caller must call stop.
+func (n *node) startTelemetry() (stop func()) {
+	worker := ossched.System{}.NewQueue("telemetry")
 	config := telemetry.Config{
 		Name:      n.config.Name,
 		Loop:      n.loop,
+		Worker:    worker,
 		Random:    newRandom(),
 		Clock:     n.core.Clock,
 		Transport: n.core.Transport,
@@ -22,5 +26,9 @@ func (n *node) startTelemetry() *telemetry.Service {
 	}
 	started := make(chan *telemetry.Service)
 	n.loop.Post(func() { started <- telemetry.Start(config) })
-	return <-started
+	n.telemetry = <-started
+	return func() {
+		worker.Close()
+		n.loop.Post(n.telemetry.Close)
+	}
 }

@@ -127,7 +127,7 @@ func (p *produce) propose(replicas Replicas, router Router) {
 		c.stopReading()
 	}
 	done := func() {
-		p.traceProposals(p.proposals)
+		p.traceProposals()
 		c.pipeline.markReady(p.call)
 	}
 	if p.isLocal {

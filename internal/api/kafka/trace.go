@@ -34,32 +34,32 @@ func (r *responseTraces) finishTrace(trace *tracing.Trace, userName string, isBu
 	}
 }
 
-// traceProposals ends the stages up to the outcome of all proposals. They are those of the last one.
-func (p *produce) traceProposals(proposals []*replica.Proposal) {
-	trace, last := &p.call.trace, proposals[0]
-	for _, proposal := range proposals[1:] {
-		if last.Err == nil && (proposal.Err != nil || proposal.Times.CommittedAt.After(last.Times.CommittedAt)) {
+// traceProposals follows the outcome of all proposals. It leaves reading them to traceOutcome, when they are in the cache.
+func (p *produce) traceProposals() {
+	if p.isLocal {
+		p.call.trace.EndStage(stage.Apply)
+	} else {
+		p.call.trace.EndStage(stage.Forward)
+	}
+}
+
+// traceOutcome follows completeResult for all batches. The stages are those of the first failed proposal, or else of the last to commit.
+func (p *produce) traceOutcome(appendedBytes int, hasError bool) {
+	trace := &p.call.trace
+	trace.SetOutcome(stage.Produce, appendedBytes, hasError)
+	var last *replica.Proposal
+	for index := range p.batches {
+		batch := &p.batches[index]
+		if batch.result.ErrorCode == 0 {
+			p.connection.traces.recorder.RecordBytes(stage.Produce, batch.proposal.GroupID, batch.sizeBytes)
+		}
+		if proposal := &batch.proposal; last == nil || last.Err == nil && (proposal.Err != nil || proposal.Times.CommittedAt.After(last.Times.CommittedAt)) {
 			last = proposal
 		}
 	}
-	trace.SetPartition(last.GroupID)
-	if !p.isLocal {
-		trace.EndStage(stage.Forward)
-		return
-	}
-	trace.EndStageAt(stage.Admission, last.Times.AdmittedAt)
-	trace.EndStageAt(stage.WALSync, last.Times.DurableAt)
-	trace.EndStageAt(stage.Replication, last.Times.CommittedAt)
-	trace.EndStage(stage.Apply)
-}
-
-// traceOutcome follows completeResult for all batches.
-func (p *produce) traceOutcome(appendedBytes int, hasError bool) {
-	p.call.trace.SetOutcome(stage.Produce, appendedBytes, hasError)
-	for index := range p.batches {
-		if batch := &p.batches[index]; batch.result.ErrorCode == 0 {
-			p.connection.traces.recorder.RecordBytes(stage.Produce, batch.proposal.GroupID, batch.sizeBytes)
-		}
+	if last != nil {
+		trace.SetPartition(last.GroupID)
+		trace.DivideApply(last.Times.AdmittedAt, last.Times.DurableAt, last.Times.CommittedAt)
 	}
 }
 

@@ -15,26 +15,21 @@ func (t *Traffic) Add(other Traffic) {
 	t.Users.addTable(other.Users)
 }
 
-// ByteTable has, for each key, a number of bytes by Kind. A nil table is empty.
-type ByteTable[Key comparable] map[Key]*[KindCount]uint64
+// ByteTable has, for each Kind, a number of bytes by key. The zero value is empty.
+type ByteTable[Key comparable] [KindCount]map[Key]uint64
 
-// AddBytes allocates the table if it is nil.
+// AddBytes allocates the map of kind if it is nil.
 func (t *ByteTable[Key]) AddBytes(key Key, kind Kind, sizeBytes uint64) {
-	counts := (*t)[key]
-	if counts == nil {
-		if *t == nil {
-			*t = ByteTable[Key]{}
-		}
-		counts = new([KindCount]uint64)
-		(*t)[key] = counts
+	if t[kind] == nil {
+		t[kind] = map[Key]uint64{}
 	}
-	counts[kind] += sizeBytes
+	t[kind][key] += sizeBytes
 }
 
 func (t *ByteTable[Key]) addTable(other ByteTable[Key]) {
-	for key, counts := range other {
-		for kind := range KindCount {
-			t.AddBytes(key, kind, counts[kind])
+	for kind := range KindCount {
+		for key, sizeBytes := range other[kind] {
+			t.AddBytes(key, kind, sizeBytes)
 		}
 	}
 }

@@ -32,14 +32,23 @@ func (t *Trace) Start() {
 // EndStage adds the time since the end of the previous stage to ended, which may repeat.
 func (t *Trace) EndStage(ended stage.Stage) { t.endStage(ended, time.Since(epoch)) }
 
-// EndStageAt is EndStage for a time in the past. If endedAt is zero, the stage ends now, and so
-// gets the time of the stages that the request has not reached.
-func (t *Trace) EndStageAt(ended stage.Stage, endedAt time.Time) {
-	if endedAt.IsZero() {
-		t.EndStage(ended)
-	} else {
-		t.endStage(ended, endedAt.Sub(epoch))
+// DivideApply takes a stage.Apply that directly followed stage.Receive, and moves its time before the commit
+// to the stages of a proposal. The stage that a failed proposal did not finish gets the remaining time: that is
+// stage.Admission if admittedAt is zero, and stage.Replication if committedAt is.
+func (t *Trace) DivideApply(admittedAt, durableAt, committedAt time.Time) {
+	startedAt := t.startedAt + t.durations[stage.Receive]
+	moveTime := func(destination stage.Stage, endedAt time.Time) {
+		duration := t.durations[stage.Apply]
+		if !endedAt.IsZero() {
+			duration = min(max(endedAt.Sub(epoch)-startedAt, 0), duration)
+		}
+		t.durations[destination], t.durations[stage.Apply], startedAt = duration, t.durations[stage.Apply]-duration, startedAt+duration
 	}
+	moveTime(stage.Admission, admittedAt)
+	if !durableAt.IsZero() {
+		moveTime(stage.WALSync, durableAt)
+	}
+	moveTime(stage.Replication, committedAt)
 }
 
 func (t *Trace) endStage(ended stage.Stage, endedAt time.Duration) {

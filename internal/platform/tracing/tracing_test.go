@@ -18,15 +18,22 @@ func newFinishedTrace(endedAt, duration time.Duration) Trace {
 	return trace
 }
 
-func TestUnreachedStageGetsTheRemainingTime(t *testing.T) {
-	trace := Trace{startedAt: -time.Hour, stageStartedAt: -time.Hour}
-	trace.EndStageAt(stage.Admission, epoch.Add(-time.Minute))
-	trace.EndStageAt(stage.Apply, epoch.Add(-2*time.Minute))
-	trace.EndStageAt(stage.WALSync, time.Time{})
-	require.Equal(t, 59*time.Minute, trace.durations[stage.Admission])
-	require.Zero(t, trace.durations[stage.Apply], "a stage cannot end before the previous one")
-	require.GreaterOrEqual(t, trace.durations[stage.WALSync], time.Minute)
-	require.Equal(t, trace.stageStartedAt-trace.startedAt, trace.durations.GetLatency())
+func TestDivideApplyKeepsTheLatency(t *testing.T) {
+	var never time.Time
+	for _, test := range []struct {
+		admittedAt, durableAt, committedAt time.Time
+		expected                           stage.Durations
+	}{
+		{epoch.Add(13), epoch.Add(20), epoch.Add(100), stage.Durations{stage.Admission: 2, stage.WALSync: 7, stage.Replication: 80, stage.Apply: 11}},
+		{epoch.Add(5), epoch.Add(20), epoch.Add(500), stage.Durations{stage.WALSync: 9, stage.Replication: 91}},
+		{epoch.Add(13), never, never, stage.Durations{stage.Admission: 2, stage.Replication: 98}},
+		{never, never, never, stage.Durations{stage.Admission: 100}},
+	} {
+		trace := Trace{startedAt: 10, durations: stage.Durations{stage.Receive: 1, stage.Apply: 100}}
+		trace.DivideApply(test.admittedAt, test.durableAt, test.committedAt)
+		test.expected[stage.Receive] = 1
+		require.Equal(t, test.expected, trace.durations)
+	}
 }
 
 func TestCollectorMergesConcurrentRecorders(t *testing.T) {
@@ -55,9 +62,9 @@ func TestCollectorMergesConcurrentRecorders(t *testing.T) {
 	require.Equal(t, []time.Duration{400, 399, 398, 397}, latencies)
 	require.Empty(t, collector.takeSlowTraces(stage.Produce))
 
-	traffic, expectedBytes := collector.TakeTraffic(), &[stage.KindCount]uint64{stage.Produce: recorderCount * traceCount * 100}
-	require.Equal(t, expectedBytes, traffic.Partitions[7])
-	require.Equal(t, expectedBytes, traffic.Users["alice"])
+	traffic := collector.TakeTraffic()
+	require.EqualValues(t, recorderCount*traceCount*100, traffic.Partitions[stage.Produce][7])
+	require.EqualValues(t, recorderCount*traceCount*100, traffic.Users[stage.Produce]["alice"])
 	require.Zero(t, collector.TakeTraffic())
 }
 
@@ -110,11 +117,9 @@ func BenchmarkTraceProduce(b *testing.B) {
 		var trace Trace
 		trace.Start()
 		trace.EndStage(stage.Receive)
-		for _, ended := range []stage.Stage{stage.Admission, stage.WALSync, stage.Replication} {
-			trace.EndStageAt(ended, now)
-		}
 		trace.EndStage(stage.Apply)
 		trace.EndStage(stage.Pipeline)
+		trace.DivideApply(now, now, now)
 		trace.SetOutcome(stage.Produce, 1024, false)
 		recorder.RecordBytes(stage.Produce, 7, 1024)
 		traces[0] = trace

@@ -42,7 +42,7 @@ func TestStatusCountsPartitionsBelowMinInSyncReplicas(t *testing.T) {
 	}
 	creating := newSurvey(view, addressStub{}).summarize(placement.Plan{InternalReplicaCount: 1})
 	require.Zero(t, creating.Writes, "no client can use a partition that is being created")
-	require.Equal(t, 1, creating.CreatingGroupCount)
+	require.Equal(t, 2, creating.CreatingGroupCount, "the partition and the controller")
 
 	applyOperation(metadata.Operation{ReportGroup: &metadata.ReportGroup{GroupID: groupID}})
 	require.Equal(t, WriteStatus{PartitionCount: 1}, getStatus().Writes)

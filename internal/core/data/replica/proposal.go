@@ -4,13 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/gammazero/deque"
 
 	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/base/identity"
-	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/core/data/admission"
 	"github.com/churnlog/churnlog/internal/core/raft"
 	"github.com/churnlog/churnlog/internal/core/statemachine"
@@ -42,7 +42,7 @@ type Proposal struct {
 	grant    admission.Grant
 }
 
-// ProposalTimes has the progress of a proposal on this node. A step that it has not reached is zero.
+// ProposalTimes has the progress of a proposal on this node. AdmittedAt is zero until its admission, and the others until its commit.
 type ProposalTimes struct {
 	AdmittedAt time.Time
 	// DurableAt is the end of the leader's WAL sync, or CommittedAt if the followers were faster.
@@ -58,6 +58,8 @@ type proposalQueue struct {
 	appended deque.Deque[*Proposal]
 	// flow is in the admission queue whenever held has proposals that the group can append.
 	flow *admission.Flow
+	// syncs has at most one element for each entry from the last committed proposal on, in ascending order.
+	syncs []walSync
 }
 
 // Propose replicates the commands, in order within each group, and calls done when
@@ -150,6 +152,9 @@ func (r *replica) AppendProposal(grant admission.Grant) {
 	if !isAppended {
 		panic(fmt.Sprintf("group %d: a serving leader refused a proposal in term %d", r.assignment.GroupID, r.group.GetTerm()))
 	}
+	if r.proposals.appended.Len() == 0 {
+		r.proposals.syncs = r.proposals.syncs[:0] // they may be of entries that a later leader has replaced
+	}
 	proposal.position, proposal.grant, proposal.Times = position, grant, ProposalTimes{AdmittedAt: grant.GetAdmissionTime()}
 	r.proposals.appended.PushBack(proposal)
 	r.addToReadyList()
@@ -166,13 +171,29 @@ func (r *replica) refuseLimitedProposals(err error) {
 	}
 }
 
-// recordDurability sets the DurableAt of the appended proposals up to durableIndex.
+// walSync is the time at which a leader's log became durable up to an index.
+type walSync struct {
+	index   raft.Index
+	endedAt time.Time
+}
+
+// recordDurability visits no proposal, because that would cost a cache miss for each.
 func (q *proposalQueue) recordDurability(durableIndex raft.Index, now time.Time) {
-	for index := q.appended.Len() - 1; index >= 0 && q.appended.At(index).Times.DurableAt.IsZero(); index-- {
-		if proposal := q.appended.At(index); proposal.position.Index <= durableIndex {
-			proposal.Times.DurableAt = now
+	if q.appended.Len() > 0 && (len(q.syncs) == 0 || q.syncs[len(q.syncs)-1].index < durableIndex) {
+		q.syncs = append(q.syncs, walSync{durableIndex, now})
+	}
+}
+
+// takeDurableTime returns when the entry at index became durable, or now if it is not. It forgets the earlier syncs.
+func (q *proposalQueue) takeDurableTime(index raft.Index, now time.Time) time.Time {
+	for position, sync := range q.syncs {
+		if sync.index >= index {
+			q.syncs = slices.Delete(q.syncs, 0, position)
+			return sync.endedAt
 		}
 	}
+	q.syncs = q.syncs[:0]
+	return now
 }
 
 // finishAppendedProposals finishes the proposals whose outcome the applied entry decides.
@@ -184,7 +205,7 @@ func (r *replica) finishAppendedProposals(entry *raft.Entry, result statemachine
 	switch first := queue.appended.Front(); {
 	case first.position == raft.Position{Index: entry.Index, Term: entry.Term}:
 		first.Result = result
-		first.Times.DurableAt, first.Times.CommittedAt = sched.GetEarlier(first.Times.DurableAt, now), now
+		first.Times.DurableAt, first.Times.CommittedAt = queue.takeDurableTime(entry.Index, now), now
 		if r.assignment.Kind == statemachine.KindPartition {
 			queueTime, serviceTime := r.host.admission.RecordCommit(&first.grant, now)
 			r.host.stats.AppendCount++

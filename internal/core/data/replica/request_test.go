@@ -155,3 +155,25 @@ func TestSlowLeaderTransferFailsNoProposal(t *testing.T) {
 		require.Equal(t, f.getStatus(f.waitForNewLeader()).Leader, held.Leader)
 	})
 }
+
+func TestProposalTimesTellTheLeadersSyncFromItsFollowers(t *testing.T) {
+	f := newFixture(t, 1, 3)
+	f.leader.DelayQueues(10*time.Millisecond, "wal-writer")
+	f.leader.SetDelay(30 * time.Millisecond)
+	var appends []*pendingAppend
+	for range 5 { // several syncs end before the first commit
+		appends = append(appends, f.startAppend(f.leader, "value", nil))
+		f.Simulator.RunFor(15 * time.Millisecond)
+	}
+	for _, pending := range appends {
+		require.NoError(t, f.waitForOutcome(pending))
+		times := pending.Times
+		require.InDelta(t, 10, times.DurableAt.Sub(times.AdmittedAt).Milliseconds(), 5)
+		require.InDelta(t, 60, times.CommittedAt.Sub(times.AdmittedAt).Milliseconds(), 5)
+	}
+
+	f.leader.DelayQueues(200*time.Millisecond, "wal-writer")
+	pending := f.startAppend(f.leader, "value", nil)
+	require.NoError(t, f.waitForOutcome(pending))
+	require.Equal(t, pending.Times.CommittedAt, pending.Times.DurableAt, "the followers are a quorum")
+}

@@ -10,6 +10,7 @@ import (
 	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/base/stage"
 	"github.com/churnlog/churnlog/internal/base/version"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
 )
 
 const (
@@ -25,11 +26,11 @@ type sampler struct {
 	config Config
 	totals Appends  // as of the last sample
 	load   NodeLoad // in the last interval
-	// stageTotals is as of usageSlot, in which the usage was last sampled.
-	stageTotals stage.Breakdown
-	usageSlot   slot
-	unsent      sampleTable
-	send        *sched.Trigger
+	meter  usageMeter
+	// usageSlot is that in which the usage was last sampled.
+	usageSlot slot
+	unsent    sampleTable
+	send      *sched.Trigger
 	// isSending holds from the scheduling of a report until its response.
 	isSending bool
 }
@@ -52,10 +53,25 @@ func (s *sampler) takeSample(ended slot) {
 		s.totals, s.load = totals, measureLoad(appends)
 		s.unsent[ended] = s.unsent[ended].add(sample{Appends: appends, SlowestNode: s.config.Name, MaxLatency: appends.Latencies.EstimateQuantile(1)})
 	}
-	if ended/usageSlots != s.usageSlot/usageSlots {
-		s.sampleUsage(ended)
-	}
 	maps.DeleteFunc(s.unsent, func(at slot, _ sample) bool { return at <= ended-maxUnsentSlots })
+	if ended/usageSlots == s.usageSlot/usageSlots {
+		s.scheduleReport()
+		return
+	}
+	s.usageSlot = ended
+	view := s.config.Agent.GetView()
+	s.config.Worker.Post(func() {
+		measured := s.meter.takeUsage(&s.config, view)
+		s.config.Loop.Post(func() {
+			if measured != nil {
+				s.unsent[ended] = s.unsent[ended].add(sample{Usage: measured})
+			}
+			s.scheduleReport()
+		})
+	})
+}
+
+func (s *sampler) scheduleReport() {
 	if len(s.unsent) > 0 && !s.isSending && s.config.Agent.GetView() != nil {
 		s.isSending = true
 		halfDelay := s.config.getMaxReportDelay() / 2
@@ -63,14 +79,19 @@ func (s *sampler) takeSample(ended slot) {
 	}
 }
 
-func (s *sampler) sampleUsage(ended slot) {
-	traffic, totals, view := s.config.TakeTraffic(), s.config.GetAppendStages(), s.config.Agent.GetView()
-	appends := totals.Subtract(s.stageTotals)
-	s.stageTotals, s.usageSlot = totals, ended
+// usageMeter belongs to Config.Worker, because 10,000 busy partitions take it several milliseconds.
+type usageMeter struct{ stageTotals stage.Breakdown }
+
+// takeUsage returns the usage since its last call, or nil if there is none to report.
+func (m *usageMeter) takeUsage(config *Config, view *metadata.View) *usage {
+	traffic, totals := config.TakeTraffic(), config.GetAppendStages()
+	appends := totals.Subtract(m.stageTotals)
+	m.stageTotals = totals
 	// An older node would drop the usage from the reports that it relays.
-	if len(traffic.Partitions)+len(appends) > 0 && view != nil && view.Supports(version.UsageHistory) {
-		s.unsent[ended] = s.unsent[ended].add(sample{Usage: measureUsage(s.config.Name, view, traffic, appends)})
+	if len(traffic.Partitions[stage.Fetch])+len(appends) == 0 || !view.Supports(version.UsageHistory) {
+		return nil
 	}
+	return measureUsage(config.Name, view, traffic, appends)
 }
 
 func (s *sampler) sendReport() {

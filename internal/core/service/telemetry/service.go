@@ -40,6 +40,8 @@ type Config struct {
 	// Name is the name of this node.
 	Name string
 	Loop sched.Queue
+	// Worker calls GetAppendStages and TakeTraffic.
+	Worker sched.Queue
 	// Clock estimates the cluster time, so that one wrong clock neither shifts nor expires the history.
 	Clock     sched.Clock
 	Random    *rand.Rand

@@ -48,7 +48,7 @@ func newTestCluster(t *testing.T, seed uint64, nodeCount int) *testCluster {
 func (c *testCluster) startService(node *coretest.Node) {
 	process := &testProcess{stages: stage.Breakdown{}}
 	process.Service = Start(Config{
-		Name: node.Config.Name, Loop: node.Loop, Clock: node.Clock, Random: c.Random, Transport: node.Transport, Agent: node.Agent,
+		Name: node.Config.Name, Loop: node.Loop, Worker: node.Loop, Clock: node.Clock, Random: c.Random, Transport: node.Transport, Agent: node.Agent,
 		GetAppends: func() Appends {
 			latencies := process.recorder.TakeSnapshot().Histogram
 			return Appends{Latencies: latencies, Bytes: requestBytes * latencies.CountAll()}

@@ -83,13 +83,12 @@ func (h *UsageHistory) Summarize(duration time.Duration, endTime time.Time) Top 
 		start, end = min(start, windows[0].getStart()), max(end, windows[len(windows)-1].getEnd())
 	}
 	u, seconds := windows.sumUsages(), (time.Duration(max(end-start, 1)) * Interval).Seconds()
-	u.truncateTables(MaxRowCount)
 	describeBytes := func(name string, counts byteCounts) Traffic {
 		return Traffic{Name: name, AppendedBytesPerSecond: float64(counts[stage.Produce]) / seconds, FetchedBytesPerSecond: float64(counts[stage.Fetch]) / seconds}
 	}
 	listRows := func(table byteTable) []Traffic {
 		rows := []Traffic{}
-		for _, name := range table.listNames() {
+		for _, name := range table.listNames(MaxRowCount) {
 			rows = append(rows, describeBytes(name, table[name]))
 		}
 		return rows
@@ -114,9 +113,10 @@ func roundUp(slotCount slot) slot { return (slotCount + usageSlots - 1) / usageS
 
 func (u *usage) describeSlowNodes() []SlowNode {
 	nodes := []SlowNode{}
-	slowCount, _ := u.Appends.selectSlowAppends(u.Appends)
+	buckets := u.Appends.listSlowBuckets()
+	slowCount, _ := u.Appends.sumBuckets(buckets)
 	for _, name := range u.listSlowNodes() {
-		if count, total := u.Appends.selectSlowAppends(u.NodeAppends[name]); count > 0 {
+		if count, total := u.NodeAppends[name].sumBuckets(buckets); count > 0 {
 			var mean stage.Seconds
 			mean.AddScaled(&total, 1/count)
 			nodes = append(nodes, SlowNode{Name: name, Share: count / slowCount, Stages: describeStages(mean)})

@@ -2,17 +2,18 @@ package telemetry
 
 import (
 	"cmp"
-	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 
+	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/base/stage"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 )
 
 const (
-	// A node reports its maxReportedRowCount busiest topics, partitions and users. The history keeps
-	// MaxRowCount of each and of the nodes, and the stages of maxSlowNodeCount nodes.
+	// A node reports its maxReportedRowCount busiest topics and users. The history keeps
+	// MaxRowCount of each list, and the stages of maxSlowNodeCount nodes.
 	maxReportedRowCount = 100
 	// MaxRowCount bounds each list of a Top.
 	MaxRowCount      = 20
@@ -43,6 +44,8 @@ func (c byteCounts) add(other byteCounts) byteCounts {
 	return byteCounts{c[stage.Produce] + other[stage.Produce], c[stage.Fetch] + other[stage.Fetch]}
 }
 
+func (c byteCounts) getWeight() float64 { return float64(c[stage.Produce] + c[stage.Fetch]) }
+
 type byteTable map[string]byteCounts
 
 func (t *byteTable) addBytes(name string, counts byteCounts) {
@@ -58,25 +61,36 @@ func (t *byteTable) addTable(other byteTable) {
 	}
 }
 
-// listNames sorts by descending sum of both kinds.
-func (t byteTable) listNames() []string {
-	return sortNames(t, func(counts byteCounts) float64 { return float64(counts[stage.Produce] + counts[stage.Fetch]) })
+// listNames returns the maxCount busiest, by descending sum of both kinds.
+func (t byteTable) listNames(maxCount int) []string {
+	return listHeaviest(t, maxCount, byteCounts.getWeight)
 }
 
-func sortNames[Value any](table map[string]Value, getWeight func(Value) float64) []string {
-	weights := make(map[string]float64, len(table))
-	for name, value := range table {
-		weights[name] = getWeight(value)
+// listHeaviest returns the names of the maxCount highest weights in descending order, without sorting the others.
+func listHeaviest[Name cmp.Ordered, Value any](table map[Name]Value, maxCount int, getWeight func(Value) float64) (names []Name) {
+	type row struct {
+		name   Name
+		weight float64
 	}
-	return slices.SortedFunc(maps.Keys(table), func(left, right string) int {
-		return cmp.Or(cmp.Compare(weights[right], weights[left]), cmp.Compare(left, right))
-	})
+	compareRows := func(left, right row) int {
+		return cmp.Or(cmp.Compare(right.weight, left.weight), cmp.Compare(left.name, right.name))
+	}
+	var rows []row
+	for name, value := range table {
+		if candidate := (row{name, getWeight(value)}); len(rows) < maxCount || compareRows(candidate, rows[maxCount-1]) < 0 {
+			index, _ := slices.BinarySearchFunc(rows, candidate, compareRows)
+			rows = slices.Insert(rows[:min(len(rows), maxCount-1)], index, candidate)
+		}
+	}
+	for _, selected := range rows {
+		names = append(names, selected.name)
+	}
+	return names
 }
 
-// selectRows returns the part of table that has the first maxCount of sortedNames.
-func selectRows[Table ~map[string]Value, Value any](table Table, sortedNames []string, maxCount int) Table {
-	selected := Table{}
-	for _, name := range sortedNames[:min(len(sortedNames), maxCount)] {
+func selectRows[Table ~map[string]Value, Value any](table Table, names []string) Table {
+	selected := make(Table, len(names))
+	for _, name := range names {
 		selected[name] = table[name]
 	}
 	return selected
@@ -132,19 +146,30 @@ func (t stageTable) convertToBreakdown() stage.Breakdown {
 	return breakdown
 }
 
-// selectSlowAppends returns how many requests of part are among the slowest 1% of t, and their total time.
-// The bucket at the boundary contributes in proportion.
-func (t stageTable) selectSlowAppends(part stageTable) (count float64, total stage.Seconds) {
+// slowBucket is a bucket with some of the slowest 1% of the requests, and the fraction of its requests that are among them.
+type slowBucket struct {
+	number uint8
+	share  float64
+}
+
+func (t stageTable) listSlowBuckets() (buckets []slowBucket) {
 	remainingCount := (1 - slowQuantile) * float64(t.countRequests())
-	for _, bucket := range slices.Backward(slices.Sorted(maps.Keys(t))) {
-		if remainingCount <= 0 {
-			break
+	for _, number := range slices.Backward(slices.Sorted(maps.Keys(t))) {
+		if count := float64(t[number].RequestCount); remainingCount > 0 {
+			buckets = append(buckets, slowBucket{number, min(remainingCount/max(count, 1), 1)})
+			remainingCount -= count
 		}
-		share := min(remainingCount/float64(max(t[bucket].RequestCount, 1)), 1)
-		remainingCount -= float64(t[bucket].RequestCount)
-		count += share * float64(part[bucket].RequestCount)
-		for index, micros := range part[bucket].Micros {
-			total[index] += share * float64(micros) / 1e6
+	}
+	return buckets
+}
+
+// sumBuckets returns the number of requests in buckets, and their total time.
+func (t stageTable) sumBuckets(buckets []slowBucket) (count float64, total stage.Seconds) {
+	for _, bucket := range buckets {
+		row := t[bucket.number]
+		count += bucket.share * float64(row.RequestCount)
+		for index, micros := range row.Micros {
+			total[index] += bucket.share * float64(micros) / 1e6
 		}
 	}
 	return count, total
@@ -157,20 +182,36 @@ func (t stageTable) countRequests() (count uint64) {
 	return count
 }
 
+func sumKinds[Key comparable](table stage.ByteTable[Key]) map[Key]byteCounts {
+	merged := make(map[Key]byteCounts, len(table[stage.Produce]))
+	for _, byKey := range table {
+		for key := range byKey {
+			merged[key] = byteCounts{table[stage.Produce][key], table[stage.Fetch][key]}
+		}
+	}
+	return merged
+}
+
 // measureUsage omits the partitions that view lacks.
 func measureUsage(nodeName string, view *metadata.View, traffic stage.Traffic, appends stage.Breakdown) *usage {
 	u := &usage{Appends: newStageTable(appends)}
-	for groupID, counts := range traffic.Partitions {
-		u.TotalBytes = u.TotalBytes.add(*counts)
-		if group, exists := view.GetGroup(groupID); exists {
-			topic, _ := view.GetTopicByID(group.TopicID)
-			u.Topics.addBytes(topic.Name, *counts)
-			u.Partitions.addBytes(fmt.Sprintf("%s/%d", topic.Name, group.Partition), *counts)
+	byGroup, byTopic := sumKinds(traffic.Partitions), map[identity.Token]byteCounts{}
+	for groupID, counts := range byGroup {
+		group, _ := view.GetGroup(groupID)
+		u.TotalBytes, byTopic[group.TopicID] = u.TotalBytes.add(counts), byTopic[group.TopicID].add(counts)
+	}
+	for topicID, counts := range byTopic {
+		if topic, exists := view.GetTopicByID(topicID); exists {
+			u.Topics.addBytes(topic.Name, counts)
 		}
 	}
-	for name, counts := range traffic.Users {
-		u.Users.addBytes(name, *counts)
+	for _, groupID := range listHeaviest(byGroup, MaxRowCount, byteCounts.getWeight) {
+		if group, exists := view.GetGroup(groupID); exists {
+			topic, _ := view.GetTopicByID(group.TopicID)
+			u.Partitions.addBytes(topic.Name+"/"+strconv.Itoa(int(group.Partition)), byGroup[groupID])
+		}
 	}
+	u.Users = sumKinds(traffic.Users)
 	u.Nodes, u.NodeAppends = byteTable{nodeName: u.TotalBytes}, map[string]stageTable{nodeName: newStageTable(appends)}
 	u.truncateTables(maxReportedRowCount)
 	return u
@@ -194,17 +235,18 @@ func (u *usage) add(other *usage) {
 	}
 }
 
-// listSlowNodes sorts by the descending time that the nodes spent on the slowest 1% of all appends.
+// listSlowNodes returns the nodes that spent most time on the slowest 1% of all appends, in descending order.
 func (u *usage) listSlowNodes() []string {
-	return sortNames(u.NodeAppends, func(table stageTable) float64 {
-		_, total := u.Appends.selectSlowAppends(table)
+	buckets := u.Appends.listSlowBuckets()
+	return listHeaviest(u.NodeAppends, maxSlowNodeCount, func(table stageTable) float64 {
+		_, total := table.sumBuckets(buckets)
 		return total.GetLatency()
 	})
 }
 
-func (u *usage) truncateTables(maxRowCount int) {
-	for _, table := range []*byteTable{&u.Topics, &u.Partitions, &u.Users, &u.Nodes} {
-		*table = selectRows(*table, table.listNames(), maxRowCount)
-	}
-	u.NodeAppends = selectRows(u.NodeAppends, u.listSlowNodes(), maxSlowNodeCount)
+// truncateTables keeps maxSharedCount topics and users, whose bytes can be spread over all nodes.
+func (u *usage) truncateTables(maxSharedCount int) {
+	u.Topics, u.Users = selectRows(u.Topics, u.Topics.listNames(maxSharedCount)), selectRows(u.Users, u.Users.listNames(maxSharedCount))
+	u.Partitions, u.Nodes = selectRows(u.Partitions, u.Partitions.listNames(MaxRowCount)), selectRows(u.Nodes, u.Nodes.listNames(MaxRowCount))
+	u.NodeAppends = selectRows(u.NodeAppends, u.listSlowNodes())
 }
