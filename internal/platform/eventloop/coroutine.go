@@ -124,6 +124,7 @@ func (c *Coroutine) Offload(work func()) {
 	}
 	c.isOffloaded = true
 	go func() {
+		growStack(0)
 		pprof.SetGoroutineLabels(offloadLabels)
 		wakeMonitorThread() // or work could keep the last free processor from the loop
 		work()
@@ -131,6 +132,15 @@ func (c *Coroutine) Offload(work func()) {
 	}()
 	c.yield(struct{}{})
 	c.isOffloaded = false
+}
+
+// growStack gives a new goroutine a stack for TLS and decoding while that is cheap. Each doubling
+// within the work would adjust all of its frames.
+//
+//go:noinline
+func growStack(index int) byte {
+	var frame [5 << 10]byte
+	return frame[index]
 }
 
 // RunOnMain is Strand.RunOnMain for a coroutine of a Strand, which may be offloaded.
@@ -141,6 +151,9 @@ func (c *Coroutine) RunOnMain(task func()) {
 		strand.RunOnMain(task)
 	}
 }
+
+// IsOffloaded reports whether the caller is within Offload.
+func (c *Coroutine) IsOffloaded() bool { return c.isOffloaded }
 
 // IsOnMain is Strand.IsOnMain for a coroutine of a Strand.
 func (c *Coroutine) IsOnMain() bool { return !c.isOffloaded && c.executor.(*Strand).isOnMain }

@@ -22,7 +22,8 @@ func FuzzReadFrame(f *testing.F) {
 	f.Fuzz(func(t *testing.T, lengthField uint32, body []byte, bitIndex uint16) {
 		declaredBytes := lengthField &^ proofFlag
 		readFrame := func(source *bytes.Reader) ([]byte, error) {
-			reader := frameReader{source: source, frameLimit: limitBytes}
+			reader := frameReader{source: source}
+			reader.frameLimit.Store(limitBytes)
 			if reader.readHeader(); reader.err == nil {
 				reader.readPayload()
 			}

@@ -32,7 +32,8 @@ type tcpConn struct {
 }
 
 func newTCPConn(tcp *TCP) *tcpConn {
-	conn := &tcpConn{tcp: tcp, reader: frameReader{frameLimit: network.InitialFrameLimit}}
+	conn := &tcpConn{tcp: tcp}
+	conn.SetFrameLimit(network.InitialFrameLimit)
 	conn.ctx, conn.cancel = context.WithCancel(tcp.ctx)
 	conn.peerProof.Store(new([]byte))
 	return conn

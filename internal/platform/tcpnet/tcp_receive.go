@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/churnlog/churnlog/internal/base/codec"
@@ -21,14 +22,19 @@ const (
 	readBufferBytes = 32 << 10
 	// maxSparePayloads bounds the recycled payloads of one connection.
 	maxSparePayloads = 32
+	// While the kernel holds minBacklogBytes, a reader that has left the loop for a large frame reads up to
+	// maxReadAheadBytes of further frames. It would otherwise receive one frame per pass of a busy loop.
+	minBacklogBytes   = 32 << 10
+	maxReadAheadBytes = 4 << 20
 )
 
 // frameReader is the state of the reading coroutine.
 type frameReader struct {
 	source           io.Reader
 	ignoresChecksums bool // of payloads; constant once the coroutine runs
-	frameLimit       int64
+	frameLimit       atomic.Int64
 	receivedBytes    atomic.Int64 // grows off the loop during a large frame
+	spareMutex       sync.Mutex
 	sparePayloads    [][]byte
 
 	// The current frame.
@@ -40,10 +46,14 @@ type frameReader struct {
 
 func (c *tcpConn) GetReceivedBytes() int64 { return c.reader.receivedBytes.Load() }
 
-func (c *tcpConn) SetFrameLimit(maxPayloadBytes int) { c.reader.frameLimit = int64(maxPayloadBytes) }
+func (c *tcpConn) SetFrameLimit(maxPayloadBytes int) {
+	c.reader.frameLimit.Store(int64(maxPayloadBytes))
+}
 
 func (c *tcpConn) RecyclePayload(payload []byte) {
 	r := &c.reader
+	r.spareMutex.Lock()
+	defer r.spareMutex.Unlock()
 	if len(r.sparePayloads) == maxSparePayloads {
 		r.sparePayloads = slices.Delete(r.sparePayloads, 0, 1)
 	}
@@ -59,12 +69,12 @@ func (c *tcpConn) readFrames(coroutine *eventloop.Coroutine, socket net.Conn) er
 	for frameCount := 0; c.ctx.Err() == nil; frameCount++ {
 		if frameCount == 1 {
 			connlimit.MarkEstablished(socket, nil)
+			readPayload = func() { c.readBacklog(coroutine, eventloop.FindSocket(socket)) }
 			if _, isTLS := socket.(*tlsconn.Conn); !isTLS {
 				r.source = bufio.NewReaderSize(r.source, readBufferBytes)
 			}
 		}
 		if r.readHeader(); r.err == nil {
-			r.payload = r.takeSparePayload(r.header.payloadBytes)
 			coroutine.Process(r.header.payloadBytes, readPayload)
 		}
 		switch {
@@ -72,26 +82,46 @@ func (c *tcpConn) readFrames(coroutine *eventloop.Coroutine, socket net.Conn) er
 			return cmp.Or(detectTLSMismatch(socket, &r.encodedHeader), r.err)
 		case r.err != nil:
 			return r.err
-		case r.header.isProof:
-			c.peerProof.Store(new(r.payload))
-		case !c.isClosed:
-			c.handler.HandleFrame(r.payload)
 		}
+		c.deliverFrame(r.header, r.payload)
 		r.payload = nil
 	}
 	return c.ctx.Err()
 }
 
+// readBacklog is readPayload that may continue with further frames. It posts all but the last to the loop.
+func (c *tcpConn) readBacklog(coroutine *eventloop.Coroutine, socket *eventloop.Socket) {
+	r := &c.reader
+	for readBytes := 0; r.err == nil; r.readHeader() {
+		r.readPayload()
+		readBytes += headerBytes + len(r.payload)
+		if r.err != nil || !coroutine.IsOffloaded() || readBytes >= maxReadAheadBytes || socket.GetReceivedBytes()-socket.GetReadBytes() < minBacklogBytes {
+			return
+		}
+		header, payload := r.header, r.payload
+		c.tcp.loop.Post(func() { c.deliverFrame(header, payload) })
+	}
+}
+
+func (c *tcpConn) deliverFrame(header frameHeader, payload []byte) {
+	switch {
+	case header.isProof:
+		c.peerProof.Store(new(payload))
+	case !c.isClosed:
+		c.handler.HandleFrame(payload)
+	}
+}
+
 func (r *frameReader) readHeader() {
 	if _, r.err = io.ReadFull(r.source, r.encodedHeader[:]); r.err == nil {
-		r.header, r.err = decodeHeader(&r.encodedHeader, r.frameLimit)
+		r.header, r.err = decodeHeader(&r.encodedHeader, r.frameLimit.Load())
 	}
 }
 
 // readPayload may run off the loop. It gives each frame its own memory, so that a
 // handler that retains one payload does not pin others.
 func (r *frameReader) readPayload() {
-	if r.payload == nil {
+	if r.payload = r.takeSparePayload(r.header.payloadBytes); r.payload == nil {
 		r.payload = make([]byte, r.header.payloadBytes)
 	}
 	if _, r.err = io.ReadFull(r.source, r.payload); r.err == nil && !r.ignoresChecksums {
@@ -101,6 +131,8 @@ func (r *frameReader) readPayload() {
 
 // takeSparePayload returns recycled memory of at most twice sizeBytes, or nil.
 func (r *frameReader) takeSparePayload(sizeBytes int) []byte {
+	r.spareMutex.Lock()
+	defer r.spareMutex.Unlock()
 	for index, spare := range slices.Backward(r.sparePayloads) {
 		if sizeBytes <= cap(spare) && cap(spare) <= 2*sizeBytes {
 			r.sparePayloads = slices.Delete(r.sparePayloads, index, index+1)

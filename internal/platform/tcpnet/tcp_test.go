@@ -222,3 +222,37 @@ func TestResolveKeepsThePort(t *testing.T) {
 	_, err = resolve("no-port")
 	require.ErrorContains(t, err, `resolve "no-port"`)
 }
+
+func TestBusyLoopReceivesSeveralLargeFramesPerPass(t *testing.T) {
+	const frameCount, payloadBytes = 200, 128 << 10
+	server, accepted := newEndpoint(t), newRecorder()
+	socket := dialSocket(t, server.startListener(accepted.acceptConn))
+	input := encodeFrame(nil)
+	for index := range frameCount {
+		input = append(input, encodeFrame(bytes.Repeat([]byte{byte(index)}, payloadBytes))...)
+	}
+	counts, finished := []int{0}, make(chan struct{})
+	var occupyLoop func()
+	occupyLoop = func() {
+		if counts = append(counts, len(accepted.frames)); len(accepted.frames) > frameCount {
+			close(finished)
+			return
+		}
+		time.Sleep(time.Millisecond)
+		server.loop.Post(occupyLoop)
+	}
+	server.loop.Post(occupyLoop)
+	_, err := socket.Write(input)
+	require.NoError(t, err)
+	receiveValue(t, finished)
+
+	maxIncrease := 0
+	for index := range counts[1:] {
+		maxIncrease = max(maxIncrease, counts[index+1]-counts[index])
+	}
+	require.Greater(t, maxIncrease, 2)
+	require.Empty(t, <-accepted.frames)
+	for index := range frameCount {
+		require.Equal(t, payloadBytes, bytes.Count(<-accepted.frames, []byte{byte(index)}), "frame %d", index)
+	}
+}
