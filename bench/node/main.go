@@ -32,6 +32,7 @@ type options struct {
 	coresPerNode          int
 	isIndependent         bool
 	usesTLS               bool
+	roundTripTime         time.Duration
 
 	workloadNames   []string
 	connectionCount int
@@ -55,6 +56,7 @@ func parseOptions(arguments []string) (*options, error) {
 	flags.IntVar(&o.coresPerNode, "cores", 8, "cores of each node; the client gets the remaining ones. 0 pins no process")
 	flags.BoolVar(&o.isIndependent, "independent", false, "make each node a cluster of its own, and let all share one set of --cores")
 	flags.BoolVar(&o.usesTLS, "tls", false, "use TLS and SASL")
+	flags.DurationVar(&o.roundTripTime, "round-trip", 0, "delay between churnlog nodes, through a proxy on the client's cores")
 	flags.StringSliceVar(&o.workloadNames, "workloads", []string{"requests", "batches", "bytes", "hot"}, "any of "+strings.Join(listWorkloadNames(), ", "))
 	flags.IntVar(&o.connectionCount, "connections", 0, "producer connections in total; 0 selects the workload's number")
 	flags.IntVar(&o.readerCount, "readers", 0, "tailing readers of every partition")
@@ -68,6 +70,9 @@ func parseOptions(arguments []string) (*options, error) {
 	}
 	if flags.NArg() > 0 || o.nodeCount < 1 || o.coresPerNode < 0 || o.duration <= 0 || o.maxGigabytes <= 0 {
 		return nil, fmt.Errorf("expected only flags, with positive --nodes, --duration and --max-gb, actual %q", arguments)
+	}
+	if o.roundTripTime > 0 && o.system != churnlogSystem {
+		return nil, fmt.Errorf("--round-trip needs --system %s, actual %q", churnlogSystem, o.system)
 	}
 	return o, nil
 }

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -38,6 +39,7 @@ const (
 type servers struct {
 	directory string
 	clusters  []*devcluster.Cluster
+	proxies   []net.Listener
 }
 
 func startServers(ctx context.Context, o *options) (_ *servers, err error) {
@@ -76,11 +78,29 @@ func startServers(ctx context.Context, o *options) (_ *servers, err error) {
 			return nil, err
 		}
 		s.clusters = append(s.clusters, cluster)
+		if err := s.delayPeers(cluster, o.roundTripTime); err != nil {
+			return nil, err
+		}
 		if err := startCluster(ctx, cluster, config.SecretFile, pinCommands, o); err != nil {
 			return nil, err
 		}
 	}
 	return s, nil
+}
+
+func (s *servers) delayPeers(cluster *devcluster.Cluster, roundTripTime time.Duration) error {
+	if roundTripTime <= 0 {
+		return nil
+	}
+	for _, node := range cluster.Nodes {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			return err
+		}
+		s.proxies, node.PeerProxyAddress = append(s.proxies, listener), listener.Addr().String()
+		go serveDelayProxy(listener, node.PeerAddress, roundTripTime/2)
+	}
+	return nil
 }
 
 // assignCores divides the cores of this process. It returns the command prefix that pins each node, and keeps the remaining cores.
@@ -202,6 +222,9 @@ func (s *servers) checkRunning() (err error) {
 }
 
 func (s *servers) close() (err error) {
+	for _, listener := range s.proxies {
+		err = errors.Join(err, listener.Close())
+	}
 	for _, cluster := range s.clusters {
 		err = errors.Join(err, cluster.Close())
 	}
