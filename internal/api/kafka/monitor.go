@@ -11,8 +11,8 @@ import (
 
 const (
 	monitorInterval = wire.TickInterval
-	// maxChecksPerTask bounds the time for which the monitor occupies the loop.
-	maxChecksPerTask = 256
+	// maxChecksPerBatch bounds the time for which the monitors of all shards together occupy a loop.
+	maxChecksPerBatch = 256
 	// contendedStallTimeout replaces a longer Config.StallTimeout while other
 	// connections wait for the memory that a stalled client may hold.
 	contendedStallTimeout = time.Second
@@ -55,12 +55,13 @@ func (s *Server) monitorShard(monitored *shard, monitor *eventloop.Coroutine) {
 	defer s.monitorGroup.Done()
 	for s.closeContext.Err() == nil {
 		monitor.Suspend()
-		checkedCount := 0
+		checkedCount, checksPerTask, now := 0, max(maxChecksPerBatch/len(s.shards), 1), time.Now()
 		for c := range monitored.connections {
-			c.abandonment.observeSocket(c.input.IsAwaitingInput(), time.Now())
+			c.abandonment.observeSocket(c.input.IsAwaitingInput(), now)
 			c.enforceTimeouts()
-			if checkedCount++; checkedCount%maxChecksPerTask == 0 {
+			if checkedCount++; checkedCount%checksPerTask == 0 {
 				monitor.Yield()
+				now = time.Now()
 			}
 		}
 	}
