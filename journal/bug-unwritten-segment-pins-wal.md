@@ -12,14 +12,21 @@ If the oldest pin is deferred all the same, the WAL gives up the unused space in
 **Cost.** More checkpoints and less recycling below 512 MiB of free space, which was not measured. Another program can take the space that the WAL gives up,
 which leaves it 512 KiB and the reserve.
 
-**Still open.** If another program fills the disk, the unwritten records may exceed that unused space. A burst of entries that exceeds the free space
-also blocks the WAL, and so all checkpoints. Refusing entries while the queued ones exceed a quarter of the free space was tried: the node stayed behind, also in a
-case that had passed.
+**A burst after a restart** still blocked the WAL, and so all checkpoints. One test case passed only with its own seed, of ten. Two further rules fix that, and neither does alone:
+
+| Rule | Failed runs of the three affected cases |
+| --- | --- |
+| Neither | 19 of 30 |
+| A follower drops entries above 4 KiB while its unwritten ones would exceed half of the free space | 2 of 18 |
+| The WAL is over its budget while its oldest pin retains more than the free space | 8 of 24 |
+| Both | 0 of 24 |
+
+**Still open.** If another program fills the disk, the unwritten records may exceed the WAL's unused space.
 
 | Rejected by reasoning | Reason |
 | --- | --- |
 | A checkpoint of only the written records | Its base record copies the others, which takes the same space. |
 | Punch holes in unneeded WAL records | A frame has one checksum for the records of all replicas. |
 
-**Test.** `TestNodeReleasesWALSpaceToCatchUp`. Without the fix the node stays behind. The two open cases are expected failures.
+**Test.** `TestNodeReleasesWALSpaceToCatchUp`. Without the fix the node stays behind. The open case is an expected failure.
 The tester's reproduction held.

@@ -29,8 +29,8 @@ const (
 	replayEntryOverheadBytes = 96
 )
 
-// IsOverBudget reports whether checkpoints lag so far that the caller must append no
-// entries. It is false while they lack disk space, which only further entries can free.
+// IsOverBudget reports whether checkpoints lag so far, or behind the free space, that the caller must
+// append no entries. It is false while they lack disk space, which only further entries can free.
 func (s *Store) IsOverBudget() bool { return s.checkpoints.exceedsLimits(0) }
 
 // IsNearBudget is like IsOverBudget, but becomes true earlier.
@@ -39,7 +39,7 @@ func (s *Store) IsNearBudget() bool { return s.checkpoints.exceedsLimits(nearMar
 func (c *checkpointer) exceedsLimits(marginFraction float64) bool {
 	oldest, exists := c.byPin.Min()
 	return exists && len(c.deferred) == 0 &&
-		(c.exceedsBudget(c.uncapturedBytes+c.runningBytes, maxReplayFraction-marginFraction) ||
+		(c.exceedsFreeSpace(oldest) || c.exceedsBudget(c.uncapturedBytes+c.runningBytes, maxReplayFraction-marginFraction) ||
 			c.exceedsBudget(c.appendedBytes-oldest.checkpoint.pin.appendedBytes, maxPinAgeFraction-marginFraction))
 }
 

@@ -103,9 +103,8 @@ func (c *checkpointer) limitWALToFreeSpace() {
 	}
 	c.store.log.LimitSpareFiles(int(usage.AvailableBytes / config.WALFileBytes))
 	c.byPin.Ascend(func(replica *Replica) bool {
-		// A replica that is not open would copy its entries. Behind it or a deferred one, a checkpoint frees nothing.
-		if c.countRetainedAppendBytes(replica) <= max(usage.AvailableBytes, config.WALFileBytes) ||
-			!replica.isOpen || slices.Contains(c.deferred, replica) {
+		// Behind a replica that is deferred or not open, a checkpoint frees nothing.
+		if !c.exceedsFreeSpace(replica) || slices.Contains(c.deferred, replica) {
 			return false
 		}
 		if !replica.checkpoint.isRunning {
@@ -113,6 +112,14 @@ func (c *checkpointer) limitWALToFreeSpace() {
 		}
 		return true
 	})
+}
+
+// exceedsFreeSpace reports whether replica needs a checkpoint because it retains more appends than the disk
+// has free space. That of a replica that is not open would copy its entries.
+func (c *checkpointer) exceedsFreeSpace(replica *Replica) bool {
+	usage, config := c.store.GetUsage(), &c.store.config
+	return usage.TotalBytes > 0 && usage.AvailableBytes < config.WALBudgetBytes && replica.isOpen &&
+		c.countRetainedAppendBytes(replica) > max(usage.AvailableBytes, config.WALFileBytes)
 }
 
 func (c *checkpointer) countRetainedAppendBytes(replica *Replica) int64 {

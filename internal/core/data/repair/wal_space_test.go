@@ -30,7 +30,7 @@ func TestNodeReleasesWALSpaceToCatchUp(t *testing.T) {
 		"catch-up exceeds the free space":       {missedBytes: 4_000_000, freeBytes: 2 << 20},
 		"replay exceeds the free space":         {missedBytes: 4_000_000, freeBytes: 512 << 10},
 		"replay exceeds the preallocated space": {missedBytes: 2_000_000, expectFailure: knownbug.ExpectFailure},
-		"one commit may exceed the free space":  {missedBytes: 4_000_000, freeBytes: 2 << 20, damagedFileIndex: 1, expectFailure: knownbug.ExpectFailure},
+		"one commit may exceed the free space":  {missedBytes: 4_000_000, freeBytes: 2 << 20, damagedFileIndex: 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -116,6 +116,9 @@ type Host struct {
 	admission   admission.Queue
 	maintenance sched.Timer
 
+	// receivedEntryBytes counts the entries from leaders that the next iteration passes to the WAL.
+	receivedEntryBytes int64
+
 	isStopping bool
 	isFrozen   bool
 	latency    pacing.Meter
@@ -180,6 +183,7 @@ func (h *Host) runIteration() {
 	probeDeadline := h.prober.advance(now, hasStartedBatch) // a probe follows the entries in their frame
 	h.processReadyReplicas(now)                             // those whose reads need a round of their own
 	h.wakeUp.Set(sched.GetEarlier(h.timers.getDeadline(), sched.GetEarlier(probeDeadline, h.admission.GetDeadline(now))))
+	h.receivedEntryBytes = 0
 	h.announceDiskLevel()
 	h.config.Store.Flush() // first, so that the disk works during the writes to the sockets
 	h.config.Transport.Flush()

@@ -132,7 +132,7 @@ func (h *Host) HandleMessages(from identity.NodeID, payload []byte) {
 			h.handleProbeMessage(message, hasEntries)
 		case r == nil && h.isRetired(message.To.ReplicaID):
 			h.stats.StaleMessageCount++
-		case r == nil, isDiskBacklogged && len(message.Entries) > 0:
+		case r == nil, len(message.Entries) > 0 && (isDiskBacklogged || !h.reserveDiskSpace(message.Entries)):
 			h.stats.DroppedMessageCount++
 		default:
 			if isStale := r.group.Step(message, now); isStale {

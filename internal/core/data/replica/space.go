@@ -57,6 +57,23 @@ func (h *Host) announceDiskLevel() {
 	}
 }
 
+// reserveDiskSpace reports whether a follower can take entries before its earlier ones are written. Each is written twice,
+// and a WAL commit that does not fit blocks the checkpoints that would free space. Small entries, such as trims, always pass.
+func (h *Host) reserveDiskSpace(entries []raft.Entry) bool {
+	const maxExemptBytes = 4 << 10
+	var entryBytes int64
+	for index := range entries {
+		entryBytes += int64(len(entries[index].Data))
+	}
+	queuedBytes, usage := h.receivedEntryBytes+h.config.Store.GetQueuedBytes(), h.config.Store.GetUsage()
+	if entryBytes > maxExemptBytes && queuedBytes > 0 && usage.TotalBytes > 0 &&
+		queuedBytes+entryBytes+h.config.GetUnwrittenBytes() > usage.AvailableBytes/2 {
+		return false
+	}
+	h.receivedEntryBytes += entryBytes
+	return true
+}
+
 func (r *replica) isDiskLimited() bool { return r.assignment.Kind != statemachine.KindMetadata }
 
 // getRefusalLevel returns the level at which rule 1 applies.
