@@ -32,6 +32,30 @@ Append latency in ms as p50 / p99, from one run each, so only the size of the ga
 No read fell back to a group's round in these runs. Pausing 600 µs per probe instead of 100 µs made no difference outside the
 noise in three alternating runs at each rate.
 
+## Frames without entries
+
+At light load a one-record append to five replicas cost 17 frames with one reader. Its entries and acknowledgements need 8. The reader's next Fetch
+probed all four followers before it began to wait, and 20 ms later the commit index went to each of them and was answered.
+
+A Fetch needs one confirmation at any time between its arrival and its response. So a long poll at the end of idle partitions now waits first. The frames of the append that ends the wait
+carry the probes, and the acknowledgements carry the responses. If the poll has partitions with other followers, the start of that append probes a quorum of those, so the reader loses no round trip.
+
+Real processes on three shared cores, tuned producers, one reader. Frames and TCP segments are per Produce request, heartbeats included. Each cell is one run, and the latencies of that machine mean nothing.
+
+| Each on top of the last | 5 nodes, 300/s: frames; segments | 10 nodes, 200/s: frames; segments; cores |
+| --- | --- | --- |
+| Before | 17.0; 19.0 | 21.2; 24.3; 0.78 |
+| Long polls are confirmed last, and other probes go to a quorum first | 9.1; 10.9 | 14.1; 17.1; 0.68 |
+| A partition's commit index waits for the next frame or heartbeat | Not run | 12.2; 15.2; 0.63 |
+
+Followers thus apply the last records of an idle partition up to 220 ms late. Nothing waits for that today. Reads from followers would have to ask for prompt announcements.
+
+| Rejected | Reason |
+| --- | --- |
+| No confirmation for a response that has records | Its high watermark could be stale, and `kcat -e` stops there. |
+| Confirming the next Fetch during the previous response | A confirmation proves nothing about a request that arrives after it. |
+| One frame for a heartbeat and the messages that leave with it | They already share a packet, so only the count would fall. |
+
 ## What remains
 
 A Fetch still costs time in proportion to its partitions, in the client too. At 300 appends/s each record wakes three readers,

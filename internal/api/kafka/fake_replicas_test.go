@@ -111,9 +111,17 @@ func (r *fakeReplicas) releaseResults() {
 
 func (r *fakeReplicas) ConfirmReads(reads []replica.Read, timeout time.Duration, done func()) {
 	delay := r.confirmDelay
+	isPending := !slices.ContainsFunc(reads, func(read replica.Read) bool {
+		group := r.getGroup(read.GroupID)
+		return !read.IsLongPoll || group.err != nil || group.machine.IsSealed() || group.machine.GetEndOffset() != read.Offset
+	})
 	for index := range reads {
 		read := &reads[index]
 		group := r.getGroup(read.GroupID)
+		if read.PendingRound = 0; isPending {
+			read.PendingRound, read.Machine, read.AppliedIndex, read.Leader, delay = 1, group.machine, group.appliedIndex, group.leader, 0
+			continue
+		}
 		read.Machine, read.AppliedIndex, read.Leader, read.Err = group.machine, group.appliedIndex, group.leader, group.err
 		if r.confirmDelay > timeout || errors.Is(group.err, errcode.ErrUnavailable) {
 			delay, read.Machine, read.Err = timeout, nil, errcode.ErrUnavailable

@@ -13,8 +13,7 @@ import (
 
 // readConfirmedRecords reads each partition on this node if it leads, or else as the policy says.
 func (f *fetch) readConfirmedRecords() error {
-	c := f.connection
-	if err := c.confirmReads(&f.readSet); err != nil {
+	if err := f.confirmPartitions(); err != nil {
 		return err
 	}
 	f.call.trace.EndStage(stage.Confirm)

@@ -135,6 +135,17 @@ func TestLongPollReturnsFewerBytesAtItsDeadline(t *testing.T) {
 	require.GreaterOrEqual(t, time.Since(startTime), 50*time.Millisecond)
 }
 
+func TestLongPollIsConfirmedBeforeItsResponse(t *testing.T) {
+	h := newHarness(t, Config{})
+	topic, client := h.createTopic("events", 1), h.connect()
+	request := newFetchRequest(topic, 0)
+	client.sendRequest(request)
+	h.waitForLongPolls(1)
+	h.updateGroup(topic.Groups[0], func(group *fakeGroup) { group.err = errcode.ErrNotLeader }) // only a confirmation reveals it
+	h.appendBatches(topic.Groups[0], recordbatchtest.EncodeValues("value"), 1)
+	requireCode(t, kerr.NotLeaderForPartition, client.receiveFetchResults(request)[0].ErrorCode)
+}
+
 func TestLongPollEndsWithHintWhenLeadershipMoves(t *testing.T) {
 	h := newHarness(t, Config{})
 	topic, client := h.createTopic("events", 1), h.connect()

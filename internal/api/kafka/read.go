@@ -84,10 +84,17 @@ func (s *readSet) hasError() bool {
 // confirmReads gives each resolved target of set an error, or a machine that reflects
 // every append acknowledged before the call. It fails only if the connection closes.
 func (c *connection) confirmReads(set *readSet) error {
+	return c.submitReads(set, func(int) replica.Read { return replica.Read{} })
+}
+
+// submitReads is confirmReads with the options that buildRead returns for each index of set.targets.
+func (c *connection) submitReads(set *readSet, buildRead func(index int) replica.Read) error {
 	set.reads, set.unconfirmedIndexes, set.forwardedReads = emptySlice(set.reads), nil, nil
-	for _, t := range set.targets {
-		if t.errorCode == 0 {
-			set.reads = append(set.reads, replica.Read{GroupID: t.groupID})
+	for index := range set.targets {
+		if t := &set.targets[index]; t.errorCode == 0 {
+			read := buildRead(index)
+			read.GroupID = t.groupID
+			set.reads = append(set.reads, read)
 		}
 	}
 	if len(set.reads) == 0 {

@@ -1,6 +1,10 @@
 package raft
 
-import "time"
+import (
+	"time"
+
+	"github.com/churnlog/churnlog/internal/base/sched"
+)
 
 // replicateTo sends f whatever is due and maintains its retry timer.
 func (g *Group) replicateTo(f *follower, isNewReadRound, isCommitDue bool, now time.Time, output *Output) {
@@ -30,20 +34,22 @@ func (g *Group) replicateTo(f *follower, isNewReadRound, isCommitDue bool, now t
 		g.sendAppend(MessageAppend, f, output).IsDeferrable = !isAwaited
 	}
 
-	switch {
-	case !g.isWaitingFor(f):
+	switch retry := g.config.Limits.Retry; {
+	case g.isWaitingFor(f):
+		f.retryDeadline = sched.GetEarlier(f.retryDeadline, now.Add(retry.getDelay(f.retryCount)))
+	case f.commitIndex >= g.commitIndex:
 		f.resetRetryTimer()
 	case f.retryDeadline.IsZero():
-		f.retryDeadline = now.Add(g.config.Limits.Retry.getDelay(f.retryCount))
+		// The hosts may defer both the announcement of the commit index and its response.
+		f.retryDeadline = now.Add(retry.Max)
 	}
 }
 
-// isWaitingFor reports whether f has yet to report something. The leader is idle
-// only when this holds for no follower whose link is up.
+// isWaitingFor reports whether f has yet to report something other than the commit index. The leader
+// is idle only when this holds for no follower whose link is up, and all those know the commit index.
 func (g *Group) isWaitingFor(f *follower) bool {
 	l := g.leadership
 	return f.matchIndex < g.log.getLastIndex() ||
-		f.commitIndex < g.commitIndex ||
 		f.unansweredCount > 0 ||
 		g.canEndRecovery(f) ||
 		f.isVoter && max(f.readRound, l.reads.confirmedRound) < l.reads.startedRound ||

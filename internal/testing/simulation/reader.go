@@ -38,6 +38,8 @@ func (w readWorkload) start() {
 	s.repeatAction(s.scenario.appendInterval, s.readPartitions)
 	s.repeatAction(2*s.scenario.appendInterval, s.readThroughAnyNode)
 	s.repeatActionWith(s.newRandomStream("view reads"), viewReadInterval, s.readView)
+	pollRandom := s.newRandomStream("long polls")
+	s.repeatActionWith(pollRandom, 4*s.scenario.appendInterval, func() { s.startLongPoll(pollRandom) })
 	s.repeatAction(replicaReadInterval, s.readAnyReplica)
 }
 

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/coretest"
 	"github.com/churnlog/churnlog/internal/core/data/replica"
 	"github.com/churnlog/churnlog/internal/core/raft"
@@ -61,17 +60,11 @@ func TestSynchronousProducerNeverWaits(t *testing.T) {
 func TestAppendAndReadShareOneFrameEachWay(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.Simulator.RunFor(time.Second)
-		frameCount := 0
-		for _, node := range f.Nodes {
-			interceptMessages(node, func(from identity.NodeID, payload []byte) {
-				frameCount++
-				node.Host.HandleMessages(from, payload)
-			})
-		}
+		frameCount := f.countFrames()
 		pending, read := f.startAppend(f.leader, "value", nil), f.startRead()
 		f.Simulator.RunFor(raft.DefaultLimits().CommitDelay)
 		require.True(t, pending.isDone)
 		require.NotNil(t, read.Machine)
-		require.Equal(t, 2*len(f.followers), frameCount)
+		require.Equal(t, 2*len(f.followers), *frameCount)
 	})
 }

@@ -8,11 +8,17 @@ import (
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/data/admission"
 	"github.com/churnlog/churnlog/internal/core/raft"
+	"github.com/churnlog/churnlog/internal/core/statemachine"
 	"github.com/churnlog/churnlog/internal/core/storage"
 )
 
-// maxDeferral is how long a deferrable message waits for another one to the same peer.
-const maxDeferral = 16 * time.Millisecond
+const (
+	// maxDeferral is how long a deferrable message waits for another one to the same peer.
+	maxDeferral = 16 * time.Millisecond
+	// maxRecordCommitDeferral applies to the announcement that records are committed, and to its response. It exceeds
+	// the heartbeat interval, so they need no packet of their own. No client waits for a follower to apply records.
+	maxRecordCommitDeferral = 250 * time.Millisecond
+)
 
 // peer is another node with which this one shares groups. It exists, and retains
 // the link, for exactly as long as that holds.
@@ -154,10 +160,17 @@ func getMaxMessageDelay(message *raft.Message) time.Duration {
 	return 0
 }
 
+func (r *replica) getMaxMessageDelay(message *raft.Message) time.Duration {
+	if message.IsDeferrable && r.assignment.Kind == statemachine.KindPartition && r.assignment.Move == (raft.Move{}) {
+		return maxRecordCommitDeferral
+	}
+	return getMaxMessageDelay(message)
+}
+
 func (r *replica) sendMessage(message *raft.Message) {
 	var outbox *codec.Gather
 	if !r.isWithheld(message) && !r.isUnwinnablePreVote(message) {
-		outbox = r.host.config.Transport.GetOutbox(message.To.NodeID, getMaxMessageDelay(message))
+		outbox = r.host.config.Transport.GetOutbox(message.To.NodeID, r.getMaxMessageDelay(message))
 	}
 	if outbox == nil {
 		r.host.stats.DroppedMessageCount++
@@ -165,6 +178,9 @@ func (r *replica) sendMessage(message *raft.Message) {
 	}
 	if message.Kind == raft.MessageAppendResponse && message.IsRejected {
 		r.host.stats.AppendRejectionCount++
+	}
+	if len(message.Entries) > 0 {
+		r.host.prober.observeEntries(r, message.To.NodeID)
 	}
 	raft.AppendMessage(outbox, message)
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/gammazero/deque"
@@ -11,9 +12,21 @@ import (
 	"github.com/churnlog/churnlog/internal/core/statemachine"
 )
 
-// Read asks for a linearizable read of one group. ConfirmReads sets all fields but GroupID.
+// ReadRound numbers the probes with which a Host confirms reads.
+type ReadRound uint64
+
+// Read asks for a linearizable read of one group. ConfirmReads replaces all fields but GroupID with the outcome.
 type Read struct {
 	GroupID identity.GroupID
+	// IsUrgent asks for probes at once, and not in the frames of the next batch of proposals.
+	IsUrgent bool
+	// IsLongPoll means that the caller waits if the log ends at Offset.
+	IsLongPoll bool
+	Offset     int64
+	// PendingRound is set in an outcome that is not confirmed, which only a long poll gets. The caller may only Watch
+	// it. Before it answers, it calls ConfirmReads again with this value, and usually gets the confirmation at once.
+	PendingRound ReadRound
+
 	// Machine reflects every write that was acknowledged before ConfirmReads was
 	// called. It and AppliedIndex are valid if Err is nil.
 	Machine      statemachine.Machine
@@ -35,9 +48,11 @@ type readWaiter struct {
 type readQueue struct {
 	// Invariant: waiters with a round come first, in the order of their rounds.
 	waiters deque.Deque[readWaiter]
-	// The readProber's last round that included the group, and one that a quorum has confirmed
+	// The highest rounds of the readProber for which a quorum was probed, and that one has confirmed
 	// for the observed leader. With these, many readers of one group cost little more than one.
-	probedRound, confirmedProbeRound uint64
+	probedRound, confirmedProbeRound ReadRound
+	// hasUnconfirmedWatch is set if one of the replica's watches may have a pendingRound.
+	hasUnconfirmedWatch bool
 }
 
 // forgetRounds makes every waiter need a new round, as a change of leader requires.
@@ -58,7 +73,30 @@ func (q *readQueue) setRound(index int, round uint64) {
 // done when every element of reads has its outcome. That takes at most timeout plus two
 // round trips to the most distant of the quorums.
 func (h *Host) ConfirmReads(reads []Read, timeout time.Duration, done func()) {
-	h.prober.add(reads, h.newRequest(len(reads), timeout, done))
+	if len(reads) == 0 || slices.ContainsFunc(reads, h.needsConfirmationNow) {
+		h.prober.add(reads, h.newRequest(len(reads), timeout, done))
+		return
+	}
+	// The frames of the append that ends the wait can carry the probes.
+	round := h.prober.requestRound()
+	for index := range reads {
+		r := h.replicas[reads[index].GroupID]
+		reads[index] = Read{GroupID: r.assignment.GroupID, PendingRound: round, Machine: r.machine, AppliedIndex: r.appliedIndex, Leader: r.observed.leader}
+	}
+	h.newRequest(0, timeout, done)
+}
+
+// recordLog is a machine whose readers can wait at its end.
+type recordLog interface{ GetEndOffset() int64 }
+
+// needsConfirmationNow is false for a long poll at the end of an idle group.
+func (h *Host) needsConfirmationNow(read Read) bool {
+	r := h.replicas[read.GroupID]
+	if !read.IsLongPoll || r == nil || !r.canServe() || r.observed.isSealed || r.hasRequests() {
+		return true
+	}
+	log, isLog := r.machine.(recordLog)
+	return !isLog || log.GetEndOffset() != read.Offset
 }
 
 // getReadDeadline returns the deadline of a read, or an earlier time that is still to come.

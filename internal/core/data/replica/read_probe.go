@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -10,31 +11,46 @@ import (
 	"github.com/churnlog/churnlog/internal/core/raft"
 )
 
-// probeRetryInterval is how long a read waits before it replaces probes that may be lost.
-const probeRetryInterval = 50 * time.Millisecond
+const (
+	// probeRetryInterval is how long a read waits before it replaces probes that may be lost.
+	probeRetryInterval = 50 * time.Millisecond
+	// minHedgeDelay and two round trips are how long a read waits for the quorum that it has probed first.
+	minHedgeDelay = 2 * time.Millisecond
+	// hedgedAttempt is the first attempt that probes all peers of a group.
+	hedgedAttempt = 2
+)
 
 // readProber confirms the reads of all groups with one probe per peer. The response holds
 // the peer's followedDigest. If that equals the local ledDigest, then after the reads
 // arrived the peer was still in the leader's term in every group that the two share.
 //
+// While a read waits, each frame of entries carries a probe, and the acknowledgement carries the response. Other
+// probes need frames of their own, so they go to the nearest peers that complete a quorum, and later to all.
 // A read that the responses cannot confirm, as while digests differ during a membership
-// change, falls back to a round of its own group.
+// change, falls back to a round of its own group. journal/read-probes.md has the measurements.
 type readProber struct {
-	host        *Host
-	calls       []pendingReads // in the order of their rounds
-	lastRound   uint64
-	lastRoundAt time.Time
-	// hasChanged means that a probeState or the observation of a replica changed since finishDecidedCalls.
+	host  *Host
+	calls []pendingReads
+	// lastRound is the number that probes have now. A read needs a round that starts after its arrival.
+	lastRound, requestedRound ReadRound
+	lastAttemptAt             time.Time
+	// hasChanged means that a call, a probeState or the observation of a replica changed since finishDecidedCalls.
 	hasChanged bool
+	// In this iteration, entries went to the nodes of framePeerIDs and to the groups of awakeningWatches.
+	framePeerIDs     []identity.NodeID
+	awakeningWatches []*Watch
+
+	candidateIDs []identity.NodeID // scratch space of probeQuorum
 }
 
 // pendingReads is the unfinished suffix of one call of ConfirmReads.
 type pendingReads struct {
 	reads   []Read
 	request *request
-	// round is the first one that starts after the call. Any later one confirms the reads too.
-	round uint64
-	// probeAt is when the reads need a round. It is zero until their first.
+	// round is the first one that started after the reads arrived. Any later one confirms them too.
+	round        ReadRound
+	attemptCount int
+	// probeAt is when the reads need their next attempt. It is zero until their first.
 	probeAt time.Time
 	// deadline is the latest result of getReadDeadline for the first of reads.
 	deadline time.Time
@@ -43,14 +59,32 @@ type pendingReads struct {
 // probeState is what a node keeps per peer for probes.
 // Invariant: confirmedRound <= answeredRound <= probedRound.
 type probeState struct {
-	probedRound, answeredRound, confirmedRound uint64
+	probedRound, answeredRound, confirmedRound ReadRound
 }
 
 // abandonProbes stops waiting for responses.
 func (s *probeState) abandonProbes() { s.answeredRound = s.probedRound }
 
+// requestRound returns the round that a read which arrives now needs.
+func (p *readProber) requestRound() ReadRound {
+	p.requestedRound = p.lastRound + 1
+	return p.requestedRound
+}
+
 func (p *readProber) add(reads []Read, parent *request) {
-	p.calls = append(p.calls, pendingReads{reads: reads, request: parent, round: p.lastRound + 1, deadline: parent.deadline})
+	pending, isUrgent := pendingReads{reads: reads, request: parent, deadline: parent.deadline}, false
+	for index := range reads {
+		read := &reads[index]
+		if read.PendingRound == 0 {
+			read.PendingRound = p.requestRound()
+		}
+		pending.round, isUrgent = max(pending.round, read.PendingRound), isUrgent || read.IsUrgent
+	}
+	p.calls, p.hasChanged = append(p.calls, pending), p.hasChanged || pending.round <= p.lastRound
+	if isUrgent {
+		// These probes precede the entries of the next iteration, so their responses wait for no disk.
+		p.startAttempts(parent.startTime, func(other *pendingReads) bool { return other.request == parent })
+	}
 }
 
 // close passes all reads to their replicas.
@@ -63,43 +97,76 @@ func (p *readProber) close() {
 	p.calls = nil
 }
 
-// advance runs once per iteration, and returns when it needs the next one, or zero.
+// observeEntries reports that the outbox of nodeID has got entries of r.
+func (p *readProber) observeEntries(r *replica, nodeID identity.NodeID) {
+	if state := p.host.peers[nodeID]; state != nil && state.probedRound < p.requestedRound && !slices.Contains(p.framePeerIDs, nodeID) {
+		p.framePeerIDs = append(p.framePeerIDs, nodeID)
+	}
+	if r.reads.hasUnconfirmedWatch {
+		r.reads.hasUnconfirmedWatch = false
+		p.awakeningWatches = append(p.awakeningWatches, r.watches...)
+	}
+}
+
+// advance runs once per iteration, after the entries were sent, and returns when it needs the next one, or zero.
 //
-// A round shares the frames of a batch of proposals. Between batches it starts only if neither
-// a batch nor a round is in flight, so responses set the pace of both. It never delays a proposal.
+// A read that is not urgent waits for the frames of the next batch of proposals. Between batches its first attempt
+// starts only if neither a batch nor an attempt is in flight, so responses set the pace of both. It never delays a proposal.
 func (p *readProber) advance(now time.Time, hasStartedBatch bool) (deadline time.Time) {
+	p.probeWithEntries()
 	p.finishDecidedCalls(now)
 	if len(p.calls) == 0 {
 		return time.Time{}
 	}
-	if hasStartedBatch || !now.Before(p.getNextRoundTime()) {
-		p.startRoundIfDue(now)
-		p.finishDecidedCalls(now) // those that need no peer, or can reach too few
-	}
-	nextRoundAt := p.getNextRoundTime()
+	isFirstAttemptDue := hasStartedBatch || !now.Before(p.getFirstAttemptTime())
+	p.startAttempts(now, func(pending *pendingReads) bool { return isFirstAttemptDue || pending.attemptCount > 0 })
+	p.finishDecidedCalls(now) // those that need no peer, or can reach too few
+	firstAttemptAt := p.getFirstAttemptTime()
 	for index := range p.calls {
-		if pending := &p.calls[index]; pending.probeAt.After(now) {
+		if pending := &p.calls[index]; pending.attemptCount > 0 {
 			deadline = sched.GetEarlier(deadline, sched.GetEarlier(pending.probeAt, pending.deadline))
 		} else {
-			deadline = sched.GetEarlier(deadline, nextRoundAt)
+			deadline = sched.GetEarlier(deadline, cmp.Or(firstAttemptAt, now))
 		}
 	}
 	return deadline
 }
 
-// getNextRoundTime returns when the batch and the round in flight stop delaying a round, or zero without either.
-func (p *readProber) getNextRoundTime() time.Time {
-	batchDeadline, roundDeadline := p.host.admission.GetBatchDeadline(), p.lastRoundAt.Add(admission.PipelinedInterval)
-	if len(p.calls) > 0 && p.calls[0].round <= p.lastRound && roundDeadline.After(batchDeadline) {
-		return roundDeadline
+// probeWithEntries adds a probe to each frame with entries. The long polls that those entries will end also
+// probe for their other groups, so that they are confirmed by the time of the commit.
+func (p *readProber) probeWithEntries() {
+	if len(p.framePeerIDs)+len(p.awakeningWatches) == 0 {
+		return
+	}
+	p.lastRound++
+	for _, nodeID := range p.framePeerIDs {
+		p.probePeer(nodeID)
+	}
+	for _, watch := range p.awakeningWatches {
+		if watch.pendingRound != 0 {
+			for _, r := range watch.replicas {
+				p.probeQuorum(r, watch.pendingRound)
+			}
+			watch.pendingRound = 0
+		}
+	}
+	clear(p.awakeningWatches)
+	p.framePeerIDs, p.awakeningWatches = p.framePeerIDs[:0], p.awakeningWatches[:0]
+}
+
+// getFirstAttemptTime returns when the batch and the attempt in flight stop delaying a read, or zero without either.
+func (p *readProber) getFirstAttemptTime() time.Time {
+	batchDeadline, attemptDeadline := p.host.admission.GetBatchDeadline(), p.lastAttemptAt.Add(admission.PipelinedInterval)
+	if len(p.calls) > 0 && p.calls[0].attemptCount > 0 && attemptDeadline.After(batchDeadline) {
+		return attemptDeadline
 	}
 	return batchDeadline
 }
 
 // finishDecidedCalls examines only the calls that may have an outcome, because most iterations change none.
 func (p *readProber) finishDecidedCalls(now time.Time) {
-	for index := 0; index < len(p.calls) && p.calls[index].round <= p.lastRound; index++ {
-		if pending := &p.calls[index]; p.hasChanged || !now.Before(pending.deadline) {
+	for index := range p.calls {
+		if pending := &p.calls[index]; pending.round <= p.lastRound && (p.hasChanged || !now.Before(pending.deadline)) {
 			p.finishDecidedReads(pending, now)
 		}
 	}
@@ -107,64 +174,118 @@ func (p *readProber) finishDecidedCalls(now time.Time) {
 	p.calls = slices.DeleteFunc(p.calls, func(pending pendingReads) bool { return len(pending.reads) == 0 })
 }
 
-func (p *readProber) startRoundIfDue(now time.Time) {
+// startAttempts probes for the selected calls whose attempt is due.
+func (p *readProber) startAttempts(now time.Time, isSelected func(*pendingReads) bool) {
 	round := p.lastRound + 1
 	for index := range p.calls {
 		pending := &p.calls[index]
-		if pending.probeAt.After(now) {
+		if pending.probeAt.After(now) || !isSelected(pending) {
 			continue
 		}
-		p.lastRound, p.lastRoundAt, p.hasChanged = round, now, true
+		p.lastRound, p.lastAttemptAt, p.hasChanged = round, now, true
+		pending.attemptCount++
 		pending.probeAt = now.Add(probeRetryInterval)
 		for index := range pending.reads {
-			if r := p.host.replicas[pending.reads[index].GroupID]; r != nil && r.reads.probedRound != round && r.observed.isServing {
-				p.probePeers(r)
+			switch r := p.host.replicas[pending.reads[index].GroupID]; {
+			case r == nil || !r.observed.isServing:
+			case pending.attemptCount >= hedgedAttempt:
+				p.probeUnconfirmedPeers(r, pending.round)
+			default:
+				p.probeQuorum(r, pending.round)
+				if index == 0 {
+					pending.probeAt = now.Add(minHedgeDelay + 2*r.group.GetQuorumRoundTripTime())
+				}
 			}
 		}
 	}
 }
 
-// probePeers sends the last round to those peers of r that have not had it.
-func (p *readProber) probePeers(r *replica) {
-	r.reads.probedRound = p.lastRound
-	for _, nodeID := range r.peerIDs {
-		state := &p.host.peers[nodeID].probeState
-		if state.probedRound == p.lastRound {
-			continue
-		}
-		state.probedRound = p.lastRound
-		if !p.host.sendProbeMessage(nodeID, &raft.Message{Kind: raft.MessageReadProbe, ReadRound: p.lastRound}) {
-			state.abandonProbes()
-			continue
-		}
-		p.host.stats.ReadProbeCount++
+// probeQuorum probes the nearest healthy voters of r until those that may confirm round are a quorum.
+func (p *readProber) probeQuorum(r *replica, round ReadRound) {
+	mayConfirm := func(nodeID identity.NodeID) bool { return p.mayConfirm(nodeID, round) }
+	if round <= r.reads.probedRound {
+		return
 	}
+	if r.reads.probedRound = round; r.group.HasReadQuorum(mayConfirm) {
+		return
+	}
+	p.candidateIDs = p.candidateIDs[:0]
+	for follower := range r.group.Followers() {
+		if follower.IsVoter && follower.IsHealthy && !mayConfirm(follower.Member.NodeID) {
+			p.candidateIDs = append(p.candidateIDs, follower.Member.NodeID)
+		}
+	}
+	slices.SortStableFunc(p.candidateIDs, func(left, right identity.NodeID) int {
+		return cmp.Compare(p.host.getRoundTripTime(left), p.host.getRoundTripTime(right))
+	})
+	for _, nodeID := range p.candidateIDs {
+		if p.probePeer(nodeID); r.group.HasReadQuorum(mayConfirm) {
+			return
+		}
+	}
+}
+
+func (p *readProber) probeUnconfirmedPeers(r *replica, round ReadRound) {
+	hasConfirmed := func(nodeID identity.NodeID) bool { return p.hasConfirmed(nodeID, round) }
+	if r.group.HasReadQuorum(hasConfirmed) {
+		return
+	}
+	for _, nodeID := range r.peerIDs {
+		if !hasConfirmed(nodeID) {
+			p.probePeer(nodeID)
+		}
+	}
+}
+
+// probePeer sends the last round to a peer, unless that has had it.
+func (p *readProber) probePeer(nodeID identity.NodeID) {
+	state := p.host.peers[nodeID]
+	if state == nil || state.probedRound == p.lastRound {
+		return
+	}
+	state.probedRound = p.lastRound
+	if !p.host.sendProbeMessage(nodeID, &raft.Message{Kind: raft.MessageReadProbe, ReadRound: uint64(p.lastRound)}) {
+		state.abandonProbes()
+		return
+	}
+	p.host.stats.ReadProbeCount++
+}
+
+func (p *readProber) hasConfirmed(nodeID identity.NodeID, round ReadRound) bool {
+	state := p.host.peers[nodeID]
+	return state != nil && round <= state.confirmedRound
+}
+
+// mayConfirm reports whether a peer has confirmed round, or has yet to answer a probe that can.
+func (p *readProber) mayConfirm(nodeID identity.NodeID, round ReadRound) bool {
+	state := p.host.peers[nodeID]
+	return state != nil && (round <= state.confirmedRound || state.answeredRound < round && round <= state.probedRound)
 }
 
 // finishDecidedReads stops at the first read that depends on a missing response, so
 // that it examines each other read only once.
 func (p *readProber) finishDecidedReads(pending *pendingReads, now time.Time) {
-	peers := p.host.peers
-	hasConfirmed := func(nodeID identity.NodeID) bool {
-		state := peers[nodeID]
-		return state != nil && state.confirmedRound >= pending.round
-	}
-	mayConfirm := func(nodeID identity.NodeID) bool {
-		state := peers[nodeID]
-		return hasConfirmed(nodeID) || state != nil && state.answeredRound < pending.round && pending.round <= state.probedRound
-	}
+	hasConfirmed := func(nodeID identity.NodeID) bool { return p.hasConfirmed(nodeID, pending.round) }
+	mayConfirm := func(nodeID identity.NodeID) bool { return p.mayConfirm(nodeID, pending.round) }
 	for ; len(pending.reads) > 0; pending.reads = pending.reads[1:] {
 		read := &pending.reads[0]
-		switch r := p.host.replicas[read.GroupID]; {
-		case r != nil && (pending.round <= r.reads.confirmedProbeRound || r.group.HasReadQuorum(hasConfirmed)):
+		r := p.host.replicas[read.GroupID]
+		if r != nil && (pending.round <= r.reads.confirmedProbeRound || r.group.HasReadQuorum(hasConfirmed)) {
 			r.reads.confirmedProbeRound = max(r.reads.confirmedProbeRound, pending.round)
 			r.finishRead(readWaiter{read: read, request: pending.request}, Read{Machine: r.machine, AppliedIndex: r.appliedIndex})
-		case r != nil && r.group.HasReadQuorum(mayConfirm) && now.Before(r.getReadDeadline(pending.request, now)):
-			pending.deadline = r.getReadDeadline(pending.request, now)
-			return
-		default:
-			p.host.queueRead(read, pending.request)
+			continue
 		}
+		if r != nil && r.observed.isServing && now.Before(r.getReadDeadline(pending.request, now)) {
+			pending.deadline = r.getReadDeadline(pending.request, now)
+			switch {
+			case pending.attemptCount == 0 || r.group.HasReadQuorum(mayConfirm):
+				return
+			case pending.attemptCount < hedgedAttempt:
+				pending.probeAt = now
+				return
+			}
+		}
+		p.host.queueRead(read, pending.request)
 	}
 }
 
@@ -181,7 +302,7 @@ func (h *Host) sendProbeMessage(to identity.NodeID, message *raft.Message) bool 
 
 // handleProbeMessage lets the response to a probe that followsEntries in its frame wait for their acknowledgement.
 func (h *Host) handleProbeMessage(message *raft.Message, followsEntries bool) {
-	from := message.From.NodeID
+	from, round := message.From.NodeID, ReadRound(message.ReadRound)
 	// Each process numbers its rounds from 1, so a message of another process proves nothing.
 	if message.ToBootID != h.config.BootID || message.FromBootID != h.config.Transport.GetBootID(from) {
 		h.stats.StaleMessageCount++
@@ -194,10 +315,10 @@ func (h *Host) handleProbeMessage(message *raft.Message, followsEntries bool) {
 			response.Digest = p.followedDigest
 		}
 		h.sendProbeMessage(from, &response)
-	case p != nil && message.ReadRound <= p.probedRound:
-		p.answeredRound, h.prober.hasChanged = max(p.answeredRound, message.ReadRound), true
+	case p != nil && round <= p.probedRound:
+		p.answeredRound, h.prober.hasChanged = max(p.answeredRound, round), true
 		if message.Digest == p.ledDigest {
-			p.confirmedRound = max(p.confirmedRound, message.ReadRound)
+			p.confirmedRound = max(p.confirmedRound, round)
 		}
 	}
 	h.iteration.Schedule()

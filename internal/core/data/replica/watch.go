@@ -11,6 +11,8 @@ type Watch struct {
 	// replicas may list the watch in their watches.
 	replicas          []*replica
 	hasLostLeadership atomic.Bool
+	// pendingRound is that of the reads, until the prober has probed for it.
+	pendingRound ReadRound
 }
 
 // Watch calls notify whenever the group of a successful read applies an entry after
@@ -31,6 +33,9 @@ func (h *Host) Watch(reads []Read, notify func()) *Watch {
 			continue
 		}
 		r.watches = append(r.watches, watch)
+		if read.PendingRound != 0 {
+			watch.pendingRound, r.reads.hasUnconfirmedWatch = read.PendingRound, true
+		}
 		watch.replicas = append(watch.replicas, r)
 		hasChanged = hasChanged || r.appliedIndex > read.AppliedIndex
 	}
