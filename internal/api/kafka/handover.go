@@ -37,6 +37,24 @@ func (c *connection) recordProduce(p *produce) {
 	})
 }
 
+// tryForwardOnce decides whether to forward a request of a connection that otherwise gets hints. It follows findPrevious.
+func (p *produce) tryForwardOnce() bool {
+	c, cluster := p.connection, p.connection.server.config.Cluster
+	if !c.handover.PrefersForwarding() || c.server.departure.redirection.Load().IsDue(p.startedAt) {
+		return false
+	}
+	for index := range p.batches {
+		batch := &p.batches[index]
+		if batch.result.ErrorCode != 0 || !batch.baseSequence.isIdempotent || batch.proposal.Previous != nil || !hasRemoteLeader(cluster, batch.proposal.GroupID) {
+			return false
+		}
+	}
+	for index := range p.batches {
+		p.batches[index].isForwardedOnce = true
+	}
+	return true
+}
+
 // mayHintOnSuccess reports whether the response for a forwarded batch should send the client to the leader. Without
 // idempotence, its next batch there could overtake one on this connection, so no other request may be pending.
 func (c *connection) mayHintOnSuccess(batch *producedBatch) bool {

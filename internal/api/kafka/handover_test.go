@@ -335,3 +335,24 @@ func TestDismissalThrottlesKafkaPython(t *testing.T) {
 		require.Equal(t, isThrottled, client.receiveResponse(request).(*kmsg.ProduceResponse).ThrottleMillis > 0)
 	}
 }
+
+func TestSlowFranzGoProducerIsForwardedUntilItPipelines(t *testing.T) {
+	h := newHarness(t, Config{})
+	groupID := h.createTopic("events", 1).Groups[0]
+	h.moveLeader(groupID)
+	h.cluster.updateState(func(state *clusterState) { state.leaders[groupID] = replica.Leader{NodeID: 2, Term: initialTerm + 1} })
+	requireCode(t, kerr.NotLeaderForPartition, h.connectAs(javaSoftware).produceBatch("events", newSequencedBatch(0, "a")).ErrorCode)
+	requireCode(t, kerr.NotLeaderForPartition, h.connectAs(franzGoSoftware).produceBatch("events", newSizedBatch(1)).ErrorCode)
+
+	h.runOnLoop(func() { h.replicas.areResultsHeld = true })
+	client := h.connectAs(franzGoSoftware)
+	first, second := newProduceRequest("events", newSequencedBatch(0, "a")), newProduceRequest("events", newSequencedBatch(1, "b"))
+	client.sendRequest(first)
+	client.sendRequest(second)
+	h.waitUntil("both requests are proposed", func() bool { return len(h.replicas.heldResults) == 2 })
+	h.runOnLoop(h.replicas.releaseResults)
+	requireCode(t, nil, client.receiveProduceResults(first)[0].ErrorCode)
+	refused := client.receiveProduceResults(second)[0]
+	requireCode(t, kerr.NotLeaderForPartition, refused.ErrorCode)
+	require.EqualValues(t, 2, refused.CurrentLeader.LeaderID)
+}

@@ -68,6 +68,8 @@ type producedBatch struct {
 	isDivisible  bool
 	// mayFollowFailure means that a sequence error is due to a refused predecessor, which the client will retry.
 	mayFollowFailure bool
+	// isForwardedOnce is set by tryForwardOnce.
+	isForwardedOnce bool
 }
 
 func prepareProduce(c *connection, received *call, decoded kmsg.Request) {
@@ -106,7 +108,7 @@ func (p *produce) startProposals() {
 		c.pipeline.markReady(p.call)
 		return
 	}
-	if p.isLocal = !c.handover.Producer.IsForwarded(); p.isLocal {
+	if p.isLocal = !c.handover.Producer.IsForwarded() && !p.tryForwardOnce(); p.isLocal {
 		c.handover.Producer.StartLocalRequest()
 		p.number = c.order.addRequest(c.shard.Strand, c.socket)
 	}

@@ -143,6 +143,8 @@ func (l lastBatches) findPrevious(p *produce, batch *producedBatch) *replica.Pro
 		return &replica.Proposal{Err: errcode.ErrUnavailable}
 	case last.unanswered == nil:
 		return nil
+	case last.unanswered.isForwardedOnce: // a local proposal could overtake it, and a producer that pipelines needs the hint
+		return &replica.Proposal{Err: errcode.ErrUnavailable}
 	case last.unanswered.proposal.GroupID != batch.proposal.GroupID: // the topic was created again
 		return &replica.Proposal{Err: errcode.ErrUnavailable}
 	default:

@@ -27,6 +27,8 @@ type Profile struct {
 	// FollowsHintOnSuccess means that a leader hint moves the client even in a response without an error, whereas
 	// a refusal always costs it a backoff. With idempotence, it first awaits its unanswered batches.
 	FollowsHintOnSuccess bool
+	// LingersBeforeRetry means that the retry after a leader hint waits for the linger time again, 10 ms by default.
+	LingersBeforeRetry bool
 	// PausesWhenThrottled means that the client keeps its batches during a throttle time, and sends them to
 	// another node if the connection closes meanwhile.
 	PausesWhenThrottled bool

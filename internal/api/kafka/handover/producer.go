@@ -10,6 +10,9 @@ import (
 // MaxDismissalTime bounds the wait for a pause between the requests of a producer.
 const MaxDismissalTime = 500 * time.Millisecond
 
+// minSlowRequestInterval separates the requests of a slow producer, which cost little to forward.
+const minSlowRequestInterval = 50 * time.Millisecond
+
 // Produce describes a Produce request that is about to be proposed.
 type Produce struct {
 	clientprofile.Produce
@@ -44,6 +47,8 @@ type Producer struct {
 	isOutputClosed        atomic.Bool
 	// localRequestCount is the number of unanswered requests that a forwarded proposal could overtake.
 	localRequestCount int
+	lastStartTime     time.Time
+	isSlow            bool
 }
 
 // RecordProduce precedes the proposals of request. It runs on the connection's loop.
@@ -54,6 +59,7 @@ func (s *State) RecordProduce(request Produce) {
 		s.profile.Store(profile)
 	}
 	p, policy, idleTime := &s.Producer, profile.SelectProducePolicy(request.Produce), IdleTime
+	p.isSlow, p.lastStartTime = request.StartTime.Sub(p.lastStartTime) >= minSlowRequestInterval, request.StartTime
 	p.combinesPartitions = p.combinesPartitions || request.BatchCount > 1
 	if policy.MustForward && p.localRequestCount == 0 {
 		// kafkajs gives the sequences of an unanswered batch to another one, which only digests detect.
@@ -76,6 +82,12 @@ func (s *State) RecordProduce(request Produce) {
 // MovesOnlyByDisconnect reports whether waiting for the client gains nothing.
 func (s *State) MovesOnlyByDisconnect() bool {
 	return s.Producer.IsForwarded() && s.GetProfile().RetriesAfterDisconnect
+}
+
+// PrefersForwarding reports whether a hint would delay the last request more than forwarding it would, and
+// save only few later ones. It runs on the connection's loop.
+func (s *State) PrefersForwarding() bool {
+	return s.Producer.isSlow && s.GetProfile().LingersBeforeRetry
 }
 
 // IsForwarded reports whether batches go to their leaders on any node, instead of being refused. It is safe for concurrent use.

@@ -19,11 +19,16 @@ type Redirection struct {
 	Staying   []Broker
 }
 
+// IsDue reports whether producers must be redirected. r may be nil.
+func (r *Redirection) IsDue(now time.Time) bool {
+	return r != nil && len(r.Staying) > 0 && now.Sub(r.StartTime) >= redirectionDelay
+}
+
 // AppendBrokers extends the endpoints of the hints in a response for producerID. It also lists the staying
 // brokers, because an earlier redirection may have given one of them the address of this node. r may be nil.
 func (r *Redirection) AppendBrokers(hinted []Broker, producerID int64, now time.Time) []Broker {
 	isHinted := collectIdentities(hinted)
-	if r == nil || len(r.Staying) == 0 || now.Sub(r.StartTime) < redirectionDelay || isHinted[brokerIdentity{id: r.BrokerID}] {
+	if !r.IsDue(now) || isHinted[brokerIdentity{id: r.BrokerID}] {
 		return hinted
 	}
 	substitute := r.Staying[uint64(producerID)%uint64(len(r.Staying))]
