@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"strings"
 	"time"
 
@@ -23,9 +22,9 @@ func newBenchMergeCommand() *cobra.Command {
 		Short: "Combine the JSON reports of all shares of a run",
 		Long: `Combine the JSON reports of all shares of a run.
 
-Each FILE is the output of "churnlog bench --share I/N --json" or, if its name ends in .jsonl, of
-"churnlog bench record". Those add the tables of where the time went, for each --interval.
-The exit status is 1 if a share is missing, belongs to another run or failed its check.`,
+Each FILE is the output of "churnlog bench --share I/N --json" or, if its name ends in .jsonl or
+.jsonl.gz, of "churnlog bench record". Those add the tables of where the time went, for each
+--interval. The exit status is 1 if a share is missing, belongs to another run or failed its check.`,
 		Example: "  churnlog bench merge share-1.json share-2.json --interval steady=0-1m --interval churn=1m-5m --html report.html",
 	}
 	output, tables := addBenchOutputFlags(command), addTimingFlags(command.Flags())
@@ -56,7 +55,7 @@ The exit status is 1 if a share is missing, belongs to another run or failed its
 
 func readRunFiles(paths []string) (reports []bench.Report, samples []timing.Sample, err error) {
 	for _, path := range paths {
-		if strings.EqualFold(filepath.Ext(path), ".jsonl") {
+		if strings.HasSuffix(strings.TrimSuffix(strings.ToLower(path), ".gz"), ".jsonl") {
 			recorded, err := readSampleFile(path)
 			if err != nil {
 				return nil, nil, err

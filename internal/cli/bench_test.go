@@ -1,6 +1,10 @@
 package cli
 
 import (
+	"bytes"
+	"compress/gzip"
+	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -8,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/churnlog/churnlog/internal/node/nodetest"
 	"github.com/churnlog/churnlog/internal/tool/bench"
 )
 
@@ -60,4 +65,27 @@ func TestBenchMergeReadsTheJSONOfBenchAndBothWriteHTML(t *testing.T) {
 	for _, flags := range []string{"--share 1/2", "--share 3/2", "--share 2", "--share 1/3 --start-at 2100-01-01T00:00:00Z"} {
 		shell.requireExit(exitUsage, commandLine+flags)
 	}
+}
+
+func TestBenchMergeShowsWhereTheRecordedTimeWent(t *testing.T) {
+	t.Parallel()
+	shell, _ := startTopic(t, 1)
+	var compressed bytes.Buffer
+	compressor, outcomes := gzip.NewWriter(&compressed), make(chan commandOutcome)
+	ctx, interrupt := context.WithCancel(nodetest.NewContext(t))
+	defer interrupt()
+	go func() { outcomes <- shell.runWithStreams(ctx, "bench record --sample-interval 100ms", nil, compressor) }()
+	report := shell.requireExit(exitSuccess, "bench --topic events --rate 100 --producers 1 --readers 1 --warm-up 0 --duration 2s --json").stdout
+	interrupt()
+	require.Empty(t, (<-outcomes).stderr)
+	require.NoError(t, compressor.Close())
+	reportPath, samplesPath := filepath.Join(t.TempDir(), "load.json"), filepath.Join(t.TempDir(), "timings.jsonl.gz")
+	require.NoError(t, errors.Join(os.WriteFile(reportPath, []byte(report), 0o600), os.WriteFile(samplesPath, compressed.Bytes(), 0o600)))
+
+	tables := shell.requireExit(exitSuccess, "bench merge --interval steady=0-2s "+reportPath+" "+samplesPath).stdout
+	require.Regexp(t, `(?s)\| steady \| Append, at the client .*\| steady \| Fetch, in the node .*\| steady \| host-0 had 100% of them`, tables)
+
+	require.NoError(t, os.WriteFile(samplesPath, []byte(report), 0o600))
+	require.Contains(t, shell.requireExit(exitFailure, "bench merge "+reportPath+" "+samplesPath).stderr, "decompress")
+	shell.requireExit(exitUsage, "bench record --sample-interval 1ms")
 }

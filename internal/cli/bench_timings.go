@@ -2,12 +2,14 @@ package cli
 
 import (
 	"cmp"
+	"compress/gzip"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -104,7 +106,13 @@ func readSampleFile(path string) ([]timing.Sample, error) {
 		return nil, err
 	}
 	defer file.Close()
-	samples, err := timing.ReadSamples(file)
+	var input io.Reader = file
+	if strings.EqualFold(filepath.Ext(path), ".gz") {
+		if input, err = gzip.NewReader(file); err != nil {
+			return nil, fmt.Errorf("decompress %q: %w", path, err)
+		}
+	}
+	samples, err := timing.ReadSamples(input)
 	if err != nil {
 		return nil, fmt.Errorf("%q is not the output of bench record: %w", path, err)
 	}

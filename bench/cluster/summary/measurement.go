@@ -51,7 +51,7 @@ func readMeasurement(name string, directories []string) (*measurement, error) {
 
 	m := &measurement{name: name, serverSamples: serverSamples, clientSamples: clientSamples, rebuilds: slices.Concat(rebuilds...)}
 	m.timings.Samples = slices.Concat(recordings...)
-	m.timings.Steps = timing.ListSteps(m.timings.Samples)
+	m.timings.Steps = timing.ReplaceDrains(timing.ListSteps(m.timings.Samples), listDrains(m.rebuilds))
 	slices.SortFunc(m.rebuilds, func(left, right rebuild) int { return cmp.Compare(left.times["draining"], right.times["draining"]) })
 	for _, metrics := range serverMetrics {
 		err = errors.Join(err, addMetrics(m.rebuilds, metrics))

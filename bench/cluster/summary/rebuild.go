@@ -3,8 +3,10 @@ package main
 import (
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/churnlog/churnlog/internal/tool/bench"
+	"github.com/churnlog/churnlog/internal/tool/timing"
 )
 
 type rebuild struct {
@@ -37,6 +39,19 @@ func parseRebuilds(text string) (rebuilds []rebuild, err error) {
 		}
 	}
 	return rebuilds, nil
+}
+
+// listDrains returns the finished drains.
+func listDrains(rebuilds []rebuild) (drains []timing.Step) {
+	for _, r := range rebuilds {
+		if seconds := r.getSeconds("draining", "drained"); seconds > 0 {
+			drains = append(drains, timing.Step{
+				Kind: timing.Drain, NodeName: r.nodeName, Bytes: int64(r.byteCount),
+				StartTime: time.UnixMilli(int64(1e3 * r.times["draining"])), Duration: time.Duration(seconds * float64(time.Second)),
+			})
+		}
+	}
+	return drains
 }
 
 // getSeconds is not positive if endEvent did not occur.

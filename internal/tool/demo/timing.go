@@ -2,7 +2,6 @@ package demo
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
@@ -33,8 +32,7 @@ func (r *run) startRecording(ctx context.Context) (stop func()) {
 
 // buildTimings follows the end of the recording. The run knows the drains more exactly than the samples do.
 func (r *run) buildTimings() *timing.Run {
-	refills := slices.DeleteFunc(timing.ListSteps(r.samples), func(step timing.Step) bool { return step.Kind != timing.Refill })
-	recorded := &timing.Run{Samples: r.samples, Steps: slices.Concat(r.steps, refills)}
+	recorded := &timing.Run{Samples: r.samples, Steps: timing.ReplaceDrains(timing.ListSteps(r.samples), r.steps)}
 	for _, m := range r.report.listMeasurements() {
 		recorded.Phases = append(recorded.Phases, timing.ListPhases(m.Report, m.figurePrefix)...)
 	}

@@ -77,7 +77,7 @@ func (r *Run) listCompactLines(s *phaseSummary) (lines []compactLine) {
 	}
 	node := s.findTailNode()
 	addLine(4, " %% of .1%%(of all): %.20s %.0f(%.0f) %s", node.name, 100*node.tailShare, 100*node.allShare, strings.Join(activities, " "))
-	for index, request := range s.slowest[stage.Produce][:min(len(s.slowest[stage.Produce]), 2)] {
+	for index, request := range s.listIncidents(stage.Produce, 2) {
 		addLine(6+index, " worst @%.1fs %.20s %.30s %s; %s", request.StartTime.Sub(s.StartTime).Seconds(), request.nodeName, request.describePartition(),
 			describeStages(request.Seconds, minCompactShare), request.describeActivities())
 	}

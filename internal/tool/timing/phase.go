@@ -178,6 +178,18 @@ func (s *phaseSummary) listTailRequests() []slowRequest {
 	return requests[:count]
 }
 
+// listIncidents returns up to maxCount of the slowest requests, without those that overlap a slower one on the same node.
+func (s *phaseSummary) listIncidents(kind stage.Kind, maxCount int) (incidents []slowRequest) {
+	for _, request := range s.slowest[kind] {
+		if len(incidents) < maxCount && !slices.ContainsFunc(incidents, func(slower slowRequest) bool {
+			return slower.nodeName == request.nodeName && request.StartTime.Sub(slower.StartTime).Abs().Seconds() < slower.Seconds.GetLatency()
+		}) {
+			incidents = append(incidents, request)
+		}
+	}
+	return incidents
+}
+
 // activityShare compares how often an activity ran beside the slowest appends with how much of the time it ran.
 type activityShare struct {
 	activity             stage.Activity

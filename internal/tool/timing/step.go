@@ -35,6 +35,10 @@ func ListSteps(samples []Sample) (steps []Step) {
 			steps = append(steps, Step{Refill, sample.Name, sample.Time.Add(-duration), duration, int64(sample.Counters[admin.RefillBytes])})
 		}
 		if index == 0 || samples[index-1].Name != sample.Name || samples[index-1].NodeID != sample.NodeID {
+			if drain != nil && drain.NodeName == sample.Name { // the node was rebuilt between two samples
+				drain.Duration = sample.Since.Sub(drain.StartTime)
+				steps = append(steps, *drain)
+			}
 			drain = nil
 			continue
 		}
@@ -48,6 +52,11 @@ func ListSteps(samples []Sample) (steps []Step) {
 		}
 	}
 	return steps
+}
+
+// ReplaceDrains returns steps with exactDrains in the place of its own.
+func ReplaceDrains(steps, exactDrains []Step) []Step {
+	return append(slices.DeleteFunc(slices.Clone(steps), func(step Step) bool { return step.Kind == Drain }), exactDrains...)
 }
 
 // stepSummary describes the steps of one kind that started in a phase.

@@ -281,9 +281,9 @@ func writeTails(m *markdown, summaries []*phaseSummary) {
 func writeSlowest(m *markdown, summaries []*phaseSummary) {
 	m.writeHeader("Phase", "Slowest", "ms", "At, s", "Node", "Partition", "Stages", "Beside")
 	for _, s := range summaries {
-		for kind, requests := range s.slowest {
-			for _, request := range requests[:min(len(requests), listedRequestCount)] {
-				label := stage.Kind(kind).String()
+		for kind := range stage.KindCount {
+			for _, request := range s.listIncidents(kind, listedRequestCount) {
+				label := kind.String()
 				if request.HasError {
 					label += ", failed"
 				}

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/churnlog/churnlog/internal/api/admin"
+	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/base/latency"
 	"github.com/churnlog/churnlog/internal/base/stage"
 	"github.com/churnlog/churnlog/internal/tool/bench"
@@ -125,6 +126,25 @@ func TestTablesAttributeTheTailToItsNodeStageAndActivity(t *testing.T) {
 	} {
 		require.Contains(t, tables, expected)
 	}
+}
+
+func TestDrainEndsWithTheNextIncarnationAtTheLatest(t *testing.T) {
+	var samples []Sample
+	for second, state := range []string{"active", "draining", "active"} {
+		since := time.Unix(int64(second), 0)
+		samples = append(samples, Sample{Since: since, Timings: admin.Timings{
+			Name: "host-1", NodeID: identity.NodeID(1 + second/2), State: state, Time: since.Add(time.Second), StoredBytes: 100,
+		}})
+	}
+	require.Equal(t, []Step{{Drain, "host-1", time.Unix(1, 0), time.Second, 100}}, ListSteps(samples))
+}
+
+func TestSlowestListsOneRequestOfAStall(t *testing.T) {
+	run := newTestRun(1)
+	for index := range run.Samples {
+		run.Samples[index].SlowRequests = slices.Repeat(run.Samples[index].SlowRequests, 4)
+	}
+	require.Equal(t, 1, strings.Count(run.FormatMarkdown(), "| produce | 200 | 1.0 |"))
 }
 
 func TestCompactFormDropsDetailsToFit(t *testing.T) {
