@@ -86,13 +86,14 @@ func TestDeletedKeyStaysDeletedAfterAReplicaWasAway(t *testing.T) {
 		away := f.members[1]
 		away.PowerOff()
 		f.appendKey("deleted", "")
+		f.appendKey("last", "value")
 		f.Simulator.RunFor(4 * cleaningTime)
-		require.Equal(t, []string{"kept"}, f.consumeKeys(f.members[0]))
+		require.Equal(t, []string{"kept", "last"}, f.consumeKeys(f.members[0]))
 
 		away.Start()
 		f.WaitUntilBalanced()
 		f.Simulator.RunFor(cleaningTime)
-		require.Equal(t, []string{"kept"}, f.consumeKeys(away))
+		require.Equal(t, []string{"kept", "last"}, f.consumeKeys(away))
 		require.Equal(t, f.readReplicaFiles(f.members[0]), f.readReplicaFiles(away))
 	})
 }
@@ -105,10 +106,11 @@ func TestFollowerThatLacksACompactionServesNoRemovedRecord(t *testing.T) {
 		behind := f.members[1]
 		f.fillDisks(0.99, behind) // it receives no further command, and still forwards reads
 		f.appendKey("deleted", "")
+		f.appendKey("last", "value")
 		f.Simulator.RunFor(cleaningTime)
 		status, _ := behind.Host.GetStatus(f.groupID)
 		require.EqualValues(t, 2, partition.GetReader(status.Machine).GetOffsets().End)
-		require.Equal(t, []string{"kept"}, f.consumeKeys(behind))
+		require.Equal(t, []string{"kept", "last"}, f.consumeKeys(behind))
 	})
 }
 

@@ -4,6 +4,7 @@ package compacted
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"maps"
 	"reflect"
@@ -97,6 +98,9 @@ func (m *Model) checkRemoval(removed *record, rules Rules) error {
 	if index+1 < len(offsets) && isCleanable(&m.records[offsets[index+1]]) {
 		return nil
 	}
+	if removed.Offset == m.GetEndOffset()-1 {
+		return errors.New("it is the last record, by which clients detect the end")
+	}
 	if removed.Value != nil {
 		return fmt.Errorf("no record before offset %d that has the age %v supersedes it", rules.EndOffset, rules.MinLag)
 	}
@@ -144,11 +148,11 @@ func BuildTable(records []recordbatchtest.Record) map[string][]byte {
 	return table
 }
 
-// FindRemovable returns an error while a retained record is superseded, or a tombstone.
+// FindRemovable returns an error while a retained record is superseded, or a tombstone that another record follows.
 func (m *Model) FindRemovable() error {
 	for _, retained := range m.records[m.StartOffset:] {
 		if offsets := m.offsetsByKey[string(retained.Key)]; retained.removedAt.IsZero() && retained.Key != nil &&
-			(retained.Value == nil || offsets[len(offsets)-1] != retained.Offset) {
+			(retained.Value == nil && retained.Offset < m.GetEndOffset()-1 || offsets[len(offsets)-1] != retained.Offset) {
 			return fmt.Errorf("the record with key %q at offset %d is superseded or a tombstone", retained.Key, retained.Offset)
 		}
 	}

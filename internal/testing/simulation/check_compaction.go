@@ -91,7 +91,7 @@ func (w *compactionWorkload) checkRewrite(h *history, machine *partition.Machine
 	if w.simulation.addCount(countRewrite); p.wasStaged {
 		w.simulation.addCount(countChunkedRewrite)
 	}
-	content, err := machine.Read(nil, max(installed.BaseOffset, h.records.startOffset), installed.EndOffset, math.MaxInt, true)
+	content, err := machine.ReadStored(nil, max(installed.BaseOffset, h.records.startOffset), installed.EndOffset, math.MaxInt, true)
 	if err == nil {
 		err = p.model.CheckRewrite(installed.BaseOffset, installed.EndOffset, decodeBatches(h, content), compacted.Rules{
 			Now: p.clock, EndOffset: p.endOffset,

@@ -144,7 +144,9 @@ func (h *history) checkForwardedBatches(read *forward.Read, minRewriteID uint64)
 		var expected []byte
 		for offset := read.Offset; read.Offsets.Start <= offset && offset < read.Offsets.End && len(expected) < max(len(read.Batches), 1); {
 			batch := h.records.getBatch(offset, rewriteID)
-			expected, offset = append(expected, batch...), batch.GetEndOffset()
+			if offset = batch.GetEndOffset(); batch.GetRecordCount() > 0 || offset >= read.Offsets.End && len(expected) == 0 {
+				expected = append(expected, batch...)
+			}
 		}
 		if bytes.Equal(expected, read.Batches) {
 			return

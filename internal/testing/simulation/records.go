@@ -90,7 +90,7 @@ func (h *history) isSuperseded(local segment.Segment) bool {
 func (s *simulation) compareRecords(r *replicaRecord, machine *partition.Machine, offsets partition.Offsets) error {
 	model, rewriteID := &r.history.records, getEndedRewriteID(machine)
 	for offset := offsets.Start; offset < offsets.End; {
-		actual, err := machine.Read(s.readBuffer[:0], offset, offsets.End, maxReadBytes, true)
+		actual, err := machine.ReadStored(s.readBuffer[:0], offset, offsets.End, maxReadBytes, true)
 		switch {
 		case err != nil && offset < model.startOffset && r.process.machine.disk.mayLackExpiredSegments:
 			offset = model.startOffset

@@ -32,7 +32,18 @@ func TestTombstoneExpiresOnAnIdlePartitionWhichThenStaysIdle(t *testing.T) {
 	expected := l.service.GetStats()
 	l.simulator.RunFor(3 * deleteRetention)
 	require.Equal(t, expected, l.service.GetStats())
-	require.Equal(t, partition.CleaningState{CleanedOffset: 4}, l.machine.GetCleaningState())
+	require.Equal(t, partition.CleaningState{CleanedOffset: 4, ExpiredOffset: 4}, l.machine.GetCleaningState())
+}
+
+func TestLastRecordOfTheLogStaysUntilAnotherFollows(t *testing.T) {
+	l := newTestNode(t, 1, Limits{}).addLeader()
+	l.appendSegment("a", "b", "-a", "-b")
+	l.simulator.RunFor(3 * deleteRetention)
+	require.Equal(t, []int64{3}, l.listOffsets())
+	require.EqualValues(t, 2, l.service.GetStats().PassCount)
+	l.appendBatch(recordbatchtest.Batch{Records: []recordbatchtest.Record{{Key: []byte("c"), Value: []byte("active")}}})
+	l.simulator.RunFor(passTime)
+	require.Equal(t, []int64{4}, l.listOffsets())
 }
 
 func TestPassWaitsForTheDirtyRatioOrTheMaximumLag(t *testing.T) {

@@ -129,7 +129,7 @@ func listKeys(prefix string, count int) (keys []string) {
 }
 
 func (l *testLeader) readBatches() []byte {
-	batches, err := l.machine.Read(nil, l.machine.GetOffsets().Start, math.MaxInt64, math.MaxInt, true)
+	batches, err := l.machine.ReadStored(nil, l.machine.GetOffsets().Start, math.MaxInt64, math.MaxInt, true)
 	require.NoError(l.t, err)
 	return batches
 }

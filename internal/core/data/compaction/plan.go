@@ -67,10 +67,11 @@ func planPass(machine *partition.Machine, policy Policy, now time.Time) *plan {
 	}
 	for _, covered := range state.Tombstones {
 		if covered.EndOffset <= endOffset && nowMillis-covered.CleanedMillis >= policy.DeleteRetentionMillis {
-			planned.expiredOffset = covered.EndOffset
+			// As in Kafka, the last record of the log stays. Clients wait for it to detect the end.
+			planned.expiredOffset = min(covered.EndOffset, machine.GetOffsets().End-1)
 		}
 	}
-	isDue = isDue || planned.expiredOffset > startOffset || dirtyBytes > 0 &&
+	isDue = isDue || planned.expiredOffset > max(startOffset, state.ExpiredOffset) || dirtyBytes > 0 &&
 		(float64(dirtyBytes) >= policy.MinDirtyRatio*float64(cleanBytes+dirtyBytes) || policy.MaxLagMillis > 0 && dirtyAgeMillis >= policy.MaxLagMillis)
 	if !isDue {
 		return nil

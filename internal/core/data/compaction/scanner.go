@@ -47,7 +47,7 @@ func (s *scanner) fillBuffer() (err error) {
 	if s.isAtSegmentEnd() {
 		s.seekSegment(s.segmentIndex + 1)
 	}
-	s.buffer, err = s.reader.Read(s.buffer[:0], s.offset, s.segments[s.segmentIndex].EndOffset, s.readBytes, true)
+	s.buffer, err = s.reader.ReadStored(s.buffer[:0], s.offset, s.segments[s.segmentIndex].EndOffset, s.readBytes, true)
 	s.unread, s.totalBytes = s.buffer, s.totalBytes+int64(len(s.buffer))
 	return err
 }

@@ -24,6 +24,8 @@ type CleaningState struct {
 	CleanedOffset int64 `cbor:"1,keyasint,omitempty"`
 	// Tombstones covers the tombstones before CleanedOffset, by ascending offset and time.
 	Tombstones []TombstoneRange `cbor:"2,keyasint,omitempty"`
+	// ExpiredOffset is the offset before which no tombstone remains.
+	ExpiredOffset int64 `cbor:"3,keyasint,omitempty"`
 }
 
 // TombstoneRange states that each tombstone before EndOffset has been the only record of
@@ -61,7 +63,7 @@ func (s CleaningState) addPass(result PassResult, nowMillis int64) CleaningState
 		}
 		ranges = slices.Delete(ranges, dropped, dropped+1)
 	}
-	return CleaningState{CleanedOffset: max(s.CleanedOffset, result.CleanedOffset), Tombstones: ranges}
+	return CleaningState{CleanedOffset: max(s.CleanedOffset, result.CleanedOffset), Tombstones: ranges, ExpiredOffset: max(s.ExpiredOffset, result.ExpiredOffset)}
 }
 
 // RewriteChunk is a part of the segment that replaces adjacent rolled ones.

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -72,4 +73,38 @@ func TestSegmentSizeSettingYieldsToTheSizeOfThePartition(t *testing.T) {
 	machine.Apply(1, EncodeAppend(encodeBatch(3*maxSmallSegmentCount<<10), time.Unix(1000, 0)))
 	require.EqualValues(t, 4<<10, machine.ChooseSegmentBytes(policy))
 	require.EqualValues(t, MaxSegmentBytes, machine.ChooseSegmentBytes(Policy{SegmentBytes: 1 << 40}))
+}
+
+func TestReadOmitsEmptyBatchesUnlessNoOtherPrecedesItsEnd(t *testing.T) {
+	machine, now := newTestReplica(t).machine, time.Unix(1000, 0)
+	var stored [][]byte
+	for offset := range int64(7) {
+		machine.Apply(1, EncodeAppend(encodeBatch(200), now))
+		batch, err := machine.Read(nil, offset, offset+1, 0, true)
+		require.NoError(t, err)
+		if stored = append(stored, batch); offset != 3 && offset != 6 {
+			stored[offset] = recordbatch.AppendEmpty(nil, offset, offset+1, 1)
+		}
+	}
+	machine.Apply(1, EncodeRoll(now))
+	require.NoError(t, machine.Apply(1, EncodeRewriteChunk(RewriteChunk{RewriteID: 1, IsFirst: true, EndOffset: 7, Batches: slices.Concat(stored...)}, now)).Err)
+	for _, test := range []struct {
+		endOffset           int64
+		maxBytes            int
+		allowOversizedBatch bool
+		expected            [][]byte
+	}{
+		{7, 1000, false, [][]byte{stored[3], stored[6]}},
+		{6, 1000, false, [][]byte{stored[3]}},
+		{7, 0, true, [][]byte{stored[3]}},
+		{7, len(stored[3]), false, [][]byte{stored[3]}},
+		{7, len(stored[3]) - 1, false, nil},
+		{3, 1000, false, [][]byte{stored[2]}},
+	} {
+		for _, read := range []func([]byte, int64, int64, int, bool) ([]byte, error){machine.Read, machine.ReadBuffered} {
+			actual, err := read([]byte("prefix"), 0, test.endOffset, test.maxBytes, test.allowOversizedBatch)
+			require.NoError(t, err)
+			require.Equal(t, append([]byte("prefix"), slices.Concat(test.expected...)...), actual, "%+v", test)
+		}
+	}
 }

@@ -17,7 +17,7 @@ func (r *Reader) FindEpochEnd(ctx context.Context, leaderEpoch int32) (endOffset
 	for remaining.Start < remaining.End {
 		middle := remaining.Start + (remaining.End-remaining.Start)/2
 		chunkcache.RepeatReads(ctx, 1, func(int) error {
-			batch, err = r.Read(batch[:0], middle, middle+1, 0, true)
+			batch, err = r.ReadStored(batch[:0], middle, middle+1, 0, true)
 			return err
 		})
 		if err != nil {

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 
 	"github.com/churnlog/churnlog/internal/core/statemachine"
+	"github.com/churnlog/churnlog/internal/core/storage/recordbatch"
 	"github.com/churnlog/churnlog/internal/core/storage/segment"
 )
 
@@ -47,16 +48,52 @@ func (r *Reader) GetLastStableOffset() int64 { return r.log.GetOffsets().End }
 // GetOffsets returns the range of retained records.
 func (r *Reader) GetOffsets() Offsets { return r.log.GetOffsets() }
 
-// Read appends whole batches in wire format to destination; see segment.Log.Read.
-// It may block.
+// Read appends whole batches in wire format to destination; see segment.Log.Read. It may block.
+//
+// It omits the empty batches that compaction leaves, unless no other precedes endOffset. kafka-go misreads
+// two in a row, and starts the partition again after a response that has no record.
 func (r *Reader) Read(destination []byte, offset, endOffset int64, maxBytes int, allowOversizedBatch bool) ([]byte, error) {
+	return readNonempty(destination, offset, endOffset, func(destination []byte, offset int64) ([]byte, error) {
+		return r.log.Read(destination, offset, endOffset, maxBytes, allowOversizedBatch)
+	})
+}
+
+// ReadStored is Read with the empty batches, so the offsets of its result are contiguous.
+func (r *Reader) ReadStored(destination []byte, offset, endOffset int64, maxBytes int, allowOversizedBatch bool) ([]byte, error) {
 	return r.log.Read(destination, offset, endOffset, maxBytes, allowOversizedBatch)
 }
 
 // ReadBuffered is Read for the event loop. It serves tailing readers from memory, and
 // returns ErrNotBuffered where Read would block.
 func (r *Reader) ReadBuffered(destination []byte, offset, endOffset int64, maxBytes int, allowOversizedBatch bool) ([]byte, error) {
-	return r.log.ReadBuffered(destination, offset, endOffset, maxBytes, allowOversizedBatch)
+	return readNonempty(destination, offset, endOffset, func(destination []byte, offset int64) ([]byte, error) {
+		return r.log.ReadBuffered(destination, offset, endOffset, maxBytes, allowOversizedBatch)
+	})
+}
+
+// readNonempty repeats read until that has appended a batch with a record, nothing, or the last batch before endOffset.
+func readNonempty(destination []byte, offset, endOffset int64, read func(destination []byte, offset int64) ([]byte, error)) ([]byte, error) {
+	for {
+		output, err := read(destination, offset)
+		if err != nil || len(output) == len(destination) {
+			return output, err
+		}
+		keptEnd := len(destination)
+		for position := keptEnd; position < len(output); {
+			batch := recordbatch.Header(output[position:])
+			sizeBytes := batch.GetSizeBytes()
+			if offset = batch.GetEndOffset(); batch.GetRecordCount() > 0 || offset >= endOffset && keptEnd == len(destination) {
+				if keptEnd < position {
+					copy(output[keptEnd:], batch[:sizeBytes])
+				}
+				keptEnd += sizeBytes
+			}
+			position += sizeBytes
+		}
+		if destination = output[:len(destination)]; keptEnd > len(destination) {
+			return output[:keptEnd], nil
+		}
+	}
 }
 
 // FindOffsetByTime returns the offset and timestamp of the first retained record
