@@ -143,19 +143,31 @@ func (w *remoteWorkload) injectStoreFault() {
 		return
 	}
 	machines := chooseOne(w.random, slices.Clone(s.machines), []*machine{chooseOne(w.random, s.machines...)})
-	kind, duration := chooseOne(w.random, countStoreOutage, countWrongStore, countFlakyStore, countFlakyStore), drawDuration(w.random, maxFaultDuration/2)
+	kind := chooseOne(w.random, countStoreOutage, countWrongStore, countFlakyStore, countFlakyStore, countFlakyStore, countFlakyStore)
+	duration := drawDuration(w.random, maxFaultDuration/2)
 	s.addCount(kind)
 	for _, m := range machines {
-		backend := w.getBackend(m)
-		switch kind {
+		switch backend := w.getBackend(m); kind {
 		case countStoreOutage:
 			backend.Faults.Err = errStoreOutage
+			s.simulator.Schedule(duration, func() { backend.Faults.Err = nil })
 		case countWrongStore:
 			backend.Memory = &objectstoretest.Memory{}
-		default:
-			backend.Faults = objectstoretest.Faults{FailureProbability: 0.1, DuplicateProbability: 0.2, CorruptionProbability: 0.1, MaxDelay: maxFaultDuration}
+			s.simulator.Schedule(duration, func() { backend.Memory = w.memory })
+		default: // audit ends it
+			backend.Faults = objectstoretest.Faults{
+				FailureProbability: chooseOne(w.random, 0, 0.1), CorruptionProbability: chooseOne(w.random, 0, 0.15),
+				DuplicateProbability: 0.2, MaxDelay: maxFaultDuration,
+			}
 		}
-		s.simulator.Schedule(duration, func() { backend.Memory, backend.Faults = w.memory, objectstoretest.Faults{} })
+	}
+}
+
+func (w *remoteWorkload) audit() {
+	if !w.simulation.isInjectingFaults {
+		for _, backend := range w.backends {
+			backend.Faults = objectstoretest.Faults{}
+		}
 	}
 }
 
