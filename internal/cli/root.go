@@ -82,6 +82,7 @@ func newRootCommand() *cobra.Command {
 		newVerifyCommand(),
 		newRecoverCommand(),
 		newForkCommand(),
+		newRemoteStorageCommand(),
 		newUpgradeCommand(),
 		newUserCommand(),
 		newSecretCommand(),

@@ -129,7 +129,7 @@ move, so most keys then select another partition than the one with their earlier
 			return usageError{err}
 		}
 		if request == (admin.AlterTopicRequest{}) {
-			return newUsageError("one of --partitions, --replicas, --retention-time, --retention-bytes and --max-batch-bytes is required")
+			return newUsageError("one of --partitions, --replicas, --retention-time and the other flags of a setting is required")
 		}
 		topic, err := callCluster(command, options, func(ctx context.Context, client *admin.Client) (admin.Topic, error) {
 			if request.ReplicaCount != nil && !*isConfirmed {
@@ -189,6 +189,7 @@ func newTopicDeleteCommand() *cobra.Command {
 type topicSettingsFlags struct {
 	flags  *pflag.FlagSet
 	values metadata.TopicSettings
+	remote remoteTopicFlags
 }
 
 func addTopicSettingsFlags(flags *pflag.FlagSet) *topicSettingsFlags {
@@ -197,6 +198,7 @@ func addTopicSettingsFlags(flags *pflag.FlagSet) *topicSettingsFlags {
 	flags.Var(newDurationValue(&f.values.RetentionTime), "retention-time", "how long a record is kept after its append; 0 is unlimited")
 	flags.Var(newSizeValue(&f.values.RetentionBytes), "retention-bytes", "size that each partition keeps; 0 is unlimited")
 	flags.Var(newSizeValue(&f.values.MaxBatchBytes), "max-batch-bytes", "size of the largest record batch that the topic accepts")
+	f.remote.addFlags(flags)
 	return f
 }
 
@@ -219,7 +221,9 @@ func (f *topicSettingsFlags) getSettings() (settings admin.TopicSettings, err er
 		settings.MaxBatchBytes = &f.values.MaxBatchBytes
 		err = cmp.Or(err, checkCount("max-batch-bytes", f.values.MaxBatchBytes, metadata.MaxBatchBytesLimit))
 	}
-	return settings, err
+	remote, remoteErr := f.remote.getSettings(f.flags)
+	settings.RemoteTopicSettings = remote
+	return settings, cmp.Or(err, remoteErr)
 }
 
 func checkCount(flagName string, count, maxCount int) error {
@@ -239,7 +243,7 @@ func formatTopics(topics ...admin.Topic) string {
 			formatSize(topic.MaxBatchBytes),
 		})
 	}
-	return formatTable(rows)
+	return formatTable(rows) + formatRemoteTopics(topics)
 }
 
 func formatRetention[T ~int64](limit T, format func(T) string) string {

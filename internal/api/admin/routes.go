@@ -39,6 +39,7 @@ func (s *server) listRoutes() map[account.Role]map[string]http.HandlerFunc {
 
 			"GET /v1/top":                 serveJSON(s.getTop),
 			"GET /v1/moves":               serveJSON(s.listMoves),
+			"GET /v1/remote-storage":      serveJSON(s.getRemoteStorage),
 			"GET /v1/config":              serveJSON(s.getSettings),
 			"GET /v1/nodes/check-stop":    serveJSON(s.checkStop),
 			"GET /v1/nodes/drain-preview": serveJSON(s.previewDrain),
@@ -76,6 +77,10 @@ func (s *server) listRoutes() map[account.Role]map[string]http.HandlerFunc {
 			"PATCH /v1/config":               serveJSON(s.changeSettings),
 
 			"DELETE /v1/consumer-groups/{name...}": serveJSON(s.deleteConsumerGroup),
+
+			"PATCH /v1/remote-storage":             serveJSON(s.setRemoteStore),
+			"POST /v1/remote-storage/verify":       serveJSON(s.verifyRemoteStorage),
+			"POST /v1/remote-storage/clear-owners": serveJSON(s.clearRemoteOwners),
 
 			"POST /v1/recover/trust-disk": serveJSON(s.trustDisks),
 			"GET /v1/recover/plan":        serveJSON(s.planRecovery),

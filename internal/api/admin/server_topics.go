@@ -62,6 +62,10 @@ func (s *server) createTopic(request *http.Request) (Topic, error) {
 	if err != nil {
 		return Topic{}, err
 	}
+	remote, err := s.parseRemoteChange(request.Context(), body.RemoteTopicSettings)
+	if err != nil {
+		return Topic{}, err
+	}
 	return s.changeTopic(request, body.Name, topicID, controller.Request{CreateTopic: &controller.CreateTopic{
 		ID:             topicID,
 		Name:           body.Name,
@@ -71,7 +75,9 @@ func (s *server) createTopic(request *http.Request) (Topic, error) {
 			RetentionTime:  dereferenceOrZero(retentionTime),
 			RetentionBytes: dereferenceOrZero(body.RetentionBytes),
 			MaxBatchBytes:  dereferenceOrZero(body.MaxBatchBytes),
+			Remote:         remote.MergeInto(metadata.RemoteSettings{}),
 		},
+		IgnoresRemoteDefault: remote.IsEnabled != nil,
 	}})
 }
 
@@ -81,6 +87,10 @@ func (s *server) alterTopic(request *http.Request) (Topic, error) {
 		return Topic{}, err
 	}
 	retentionTime, err := body.getRetentionTime()
+	if err != nil {
+		return Topic{}, err
+	}
+	remote, err := s.parseRemoteChange(request.Context(), body.RemoteTopicSettings)
 	if err != nil {
 		return Topic{}, err
 	}
@@ -95,6 +105,7 @@ func (s *server) alterTopic(request *http.Request) (Topic, error) {
 		RetentionBytes: body.RetentionBytes,
 		MaxBatchBytes:  body.MaxBatchBytes,
 		PartitionCount: body.PartitionCount,
+		Remote:         remote,
 	}})
 }
 
@@ -168,6 +179,8 @@ func describeTopic(view *metadata.View, topic metadata.Topic) Topic {
 		RetentionMillis: topic.Settings.RetentionTime.Milliseconds(),
 		RetentionBytes:  topic.Settings.RetentionBytes,
 		MaxBatchBytes:   topic.Settings.MaxBatchBytes,
+
+		RemoteTopicSettings: describeRemoteSettings(topic.Settings.Remote),
 	}
 }
 

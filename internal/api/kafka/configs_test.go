@@ -160,7 +160,7 @@ func TestSettingIsRefusedBeforeItsClusterVersion(t *testing.T) {
 	h := newHarness(t, Config{})
 	h.createTopic("events", 1)
 	client := h.connect()
-	for name, value := range map[string]string{"min.insync.replicas": "2", "segment.ms": "60000"} {
+	for name, value := range map[string]string{"min.insync.replicas": "2", "segment.ms": "60000", "remote.storage.enable": "true", "local.retention.ms": "5"} {
 		altered := client.alterIncrementally(newIncrementalRequest(eventsResource, settingChange{name, &value, operationSet}))
 		requireCode(t, kerr.InvalidConfig, altered.ErrorCode, name)
 		require.Contains(t, *altered.ErrorMessage, "upgrade finalize")

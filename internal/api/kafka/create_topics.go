@@ -97,6 +97,7 @@ func parseCreation(view *metadata.View, topic *kmsg.CreateTopicsRequestTopic) (*
 		return nil, newRefusal(kerr.InvalidConfig, "%v", err)
 	}
 	creation.Settings = overrides.MergeSettings(creation.Settings)
+	creation.IgnoresRemoteDefault = overrides.Remote.IsEnabled != nil
 	return creation, refusal{}
 }
 

@@ -33,9 +33,9 @@ func normalizeSettingName(name string) string { return strings.ToLower(strings.T
 var kafkaSettingNames = strings.Fields(`
 	compression.gzip.level compression.lz4.level compression.zstd.level delete.retention.ms errors.deadletterqueue.group.enable
 	file.delete.delay.ms follower.replication.throttled.replicas index.interval.bytes internal.segment.bytes
-	leader.replication.throttled.replicas local.retention.bytes local.retention.ms max.compaction.lag.ms
+	leader.replication.throttled.replicas max.compaction.lag.ms
 	max.decompressed.message.bytes message.downconversion.enable message.format.version min.cleanable.dirty.ratio
-	min.compaction.lag.ms preallocate remote.copy.lag.bytes remote.copy.lag.ms remote.log.copy.disable
+	min.compaction.lag.ms preallocate remote.copy.lag.bytes remote.copy.lag.ms
 	remote.log.delete.on.disable segment.index.bytes segment.jitter.ms`)
 
 // vendorSettingPrefixes start the topic settings that other servers of the Kafka protocol add.
@@ -79,7 +79,7 @@ func parseChanges(view *metadata.View, alteration *metadata.AlterTopic, current 
 			}
 		}
 	}
-	return nil
+	return view.CheckRemoteSupport(alteration.Remote)
 }
 
 // resolveChanges returns the requested values by setting name.

@@ -42,6 +42,8 @@ var topicSettings = []topicSetting{
 	newFixedSetting("compression.type", "compression.type", kmsg.ConfigTypeString, "producer", "recompression"),
 	newUpperBoundSetting("flush.messages", "log.flush.interval.messages", kmsg.ConfigTypeLong, 1),
 	newUpperBoundSetting("flush.ms", "log.flush.interval.ms", kmsg.ConfigTypeLong, 0),
+	localRetentionBytesSetting,
+	localRetentionMillisSetting,
 	{
 		name: "max.message.bytes", brokerName: "message.max.bytes", valueType: kmsg.ConfigTypeInt, storeValue: storeMaxBatchBytes,
 		getValue: func(s metadata.TopicSettings) string { return strconv.Itoa(s.MaxBatchBytes) },
@@ -60,7 +62,8 @@ var topicSettings = []topicSetting{
 			return checkRange(value, 1, int64(s.GetQuorumSize()))
 		},
 	},
-	newFixedSetting("remote.storage.enable", "remote.log.storage.system.enable", kmsg.ConfigTypeBoolean, "false", "tiered storage"),
+	uploadPauseSetting,
+	remoteStorageSetting,
 	{
 		name: "retention.bytes", brokerName: "log.retention.bytes", valueType: kmsg.ConfigTypeLong, storeValue: storeRetentionBytes,
 		getValue: func(s metadata.TopicSettings) string { return formatRetentionLimit(s.RetentionBytes) },

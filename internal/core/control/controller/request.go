@@ -57,6 +57,8 @@ type CreateTopic struct {
 	Settings metadata.TopicSettings `cbor:"4,keyasint"`
 	// ValidateOnly returns the outcome without creating the topic.
 	ValidateOnly bool `cbor:"5,keyasint,omitempty"`
+	// IgnoresRemoteDefault means that the caller has chosen Settings.Remote.IsEnabled.
+	IgnoresRemoteDefault bool `cbor:"60,keyasint,omitempty"`
 }
 
 // AlterTopic changes the properties whose fields are not nil. The caller omits Placements.

@@ -13,6 +13,9 @@ func (c *Controller) createTopic(request *CreateTopic, propose proposer, done fu
 		return
 	}
 	settings := view.ApplyDefaults(request.Settings)
+	if view.Settings.RemoteStore.IsDefault && !request.IgnoresRemoteDefault && !settings.Compaction.Policy.Compacts() {
+		settings.Remote.IsEnabled = true
+	}
 	if err := view.ValidateNewTopic(request.Name, request.PartitionCount, settings); err != nil {
 		done(err)
 		return

@@ -90,13 +90,25 @@ func (s RemoteSettings) GetLocalRetentionBytes() int64 {
 	return cmp.Or(s.LocalRetentionBytes, MinLocalRetention)
 }
 
+// CheckRemoteSupport must precede a request with change, which a controller leader of the previous release would acknowledge and drop.
+func (v *View) CheckRemoteSupport(change RemoteChange) error {
+	if change.MergeInto(RemoteSettings{}) == (RemoteSettings{}) || v.Supports(version.RemoteStorage) {
+		return nil
+	}
+	return v.newRemoteSupportError()
+}
+
+func (v *View) newRemoteSupportError() error {
+	return fmt.Errorf("%w: %w", ErrInvalidTopicSettings, v.ClusterVersion.CheckSupport(version.RemoteStorage))
+}
+
 // validateRemoteSettings checks the settings of a topic that has current, which is zero for a new one.
 func (v *View) validateRemoteSettings(settings TopicSettings, current RemoteSettings) error {
 	switch remote := settings.Remote; {
 	case current.IsEnabled && !remote.IsEnabled:
 		return fmt.Errorf("%w: remote storage cannot be disabled; pause its uploads with remote.log.copy.disable instead", ErrInvalidTopicSettings)
 	case remote != RemoteSettings{} && !v.Supports(version.RemoteStorage):
-		return fmt.Errorf("%w: %w", ErrInvalidTopicSettings, v.ClusterVersion.CheckSupport(version.RemoteStorage))
+		return v.newRemoteSupportError()
 	case remote.IsEnabled && !v.Settings.RemoteStore.IsSet():
 		return fmt.Errorf("%w: the cluster has no object store: run `churnlog remote-storage set` first", ErrInvalidTopicSettings)
 	case min(remote.LocalRetentionMillis, remote.LocalRetentionBytes) < MinLocalRetention:

@@ -81,6 +81,23 @@ func TestRemoteStorageIsRefusedBeforeClusterVersion4(t *testing.T) {
 	require.Empty(t, f.memory.ListKeys(""))
 }
 
+func TestDefaultAppliesToNewTopicsThatNeitherDeclineItNorAreCompacted(t *testing.T) {
+	f := newFixture(t, 3)
+	require.False(t, f.CreateTopic("earlier", 1, metadata.TopicSettings{}).Settings.Remote.IsEnabled)
+	require.NoError(t, f.setStore(remoteadmin.StoreChange{IsDefault: new(true)}))
+	for _, creation := range []controller.CreateTopic{
+		{Name: "plain"},
+		{Name: "declined", IgnoresRemoteDefault: true},
+		{Name: "compacted", Settings: metadata.TopicSettings{Compaction: metadata.CompactionSettings{Policy: metadata.CleanupCompact}}},
+	} {
+		creation.ID, creation.PartitionCount = identity.NewToken(f.Random), 1
+		view, err := f.Submit(controller.Request{CreateTopic: &creation})
+		require.NoError(t, err)
+		topic, _ := view.GetTopic(creation.Name)
+		require.Equal(t, creation.Name == "plain", topic.Settings.Remote.IsEnabled, creation.Name)
+	}
+}
+
 func TestLocalRetentionAndPauseDecideWhatIsUploaded(t *testing.T) {
 	f := newFixture(t, 3)
 	require.NoError(t, f.alterTopic(metadata.RemoteChange{LocalRetentionMillis: new(int64(-2))}))

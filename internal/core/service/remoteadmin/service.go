@@ -153,6 +153,9 @@ func (s *Service) ClearOwners(done func(foreignOwnerCount int, err error)) {
 // findForeignOwners calls done with a current view, or nil. With a view, err is that of the store.
 func (s *Service) findForeignOwners(done func(view *metadata.View, foreignKeys []string, err error)) {
 	s.config.Agent.SyncView(func(view *metadata.View, err error) {
+		if err == nil && s.config.Remote.GetStats().IsStoreFailing { // a request could take until its timeout
+			err = fmt.Errorf("%w: %s", ErrStoreUnusable, s.config.Remote.DescribeProblem())
+		}
 		if err != nil || !view.Settings.RemoteStore.IsSet() {
 			done(view, nil, err)
 			return

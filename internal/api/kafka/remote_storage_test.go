@@ -9,6 +9,8 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/base/version"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/data/partition"
 	"github.com/churnlog/churnlog/internal/core/storage/chunkcache"
 	"github.com/churnlog/churnlog/internal/core/storage/objectstore"
@@ -95,4 +97,31 @@ func TestLookupByTimeWaitsForARemoteLoad(t *testing.T) {
 		object.finishLoad(loadErr)
 		require.Equal(t, expected, client.receiveResponse(request).(*kmsg.ListOffsetsResponse).Topics[0].Partitions[0])
 	}
+}
+
+func TestRemoteSettingsAreStoredAndEnablingCannotBeReverted(t *testing.T) {
+	h := newHarness(t, Config{})
+	h.activateVersion(version.V4)
+	h.createTopic("events", 1)
+	client := h.connect()
+	alterSetting := func(name, value string, operation kmsg.IncrementalAlterConfigOp) int16 {
+		return client.alterIncrementally(newIncrementalRequest(eventsResource, settingChange{name, &value, operation})).ErrorCode
+	}
+	requireCode(t, kerr.InvalidConfig, alterSetting("remote.storage.enable", "true", operationSet), "the cluster has no store")
+	h.cluster.updateState(func(state *clusterState) {
+		store := metadata.RemoteStoreSettings{Location: objectstore.Location{URL: "file:///store"}, DeletionDelay: time.Hour}
+		state.mustCommit(metadata.Operation{SetRemoteStore: &metadata.SetRemoteStore{RemoteStoreSettings: store}})
+	})
+	values := map[string]string{"remote.storage.enable": "TRUE", "remote.log.copy.disable": "true", "local.retention.ms": "-2", "local.retention.bytes": "0"}
+	for name, value := range values {
+		requireCode(t, kerr.InvalidConfig, alterSetting(name, "-3", operationSet), name)
+		requireCode(t, nil, alterSetting(name, value, operationSet), name)
+	}
+	require.Equal(t, metadata.RemoteSettings{IsEnabled: true, IsUploadPaused: true, LocalRetentionMillis: -2, LocalRetentionBytes: 1}, h.getEventsSettings().Remote)
+
+	requireCode(t, kerr.InvalidConfig, alterSetting("remote.storage.enable", "false", operationSet))
+	for name := range values {
+		requireCode(t, nil, alterSetting(name, "", operationDelete), name)
+	}
+	require.Equal(t, metadata.RemoteSettings{IsEnabled: true}, h.getEventsSettings().Remote)
 }
