@@ -1,0 +1,66 @@
+# Timing the stages of requests
+
+Membership changes multiplied p99.9 by 4 to 42, and most peaks in this journal end with "not traced". Nodes exported one histogram
+for a whole Produce request, and sums for the admission queue and the commit. A sum hides a tail: 20 stalls of 300 ms
+move the mean of a million appends by 6 µs.
+
+## What a node keeps
+
+| Option | Why not, or why |
+| --- | --- |
+| One histogram per stage | Exported, because Prometheus needs it. But the p99.9 of the stages belong to different requests, so they do not add up and do not explain the p99.9 of the whole. |
+| Tracing one request in 100 | A node answers 2,500 requests/s in the reference run, so a stall of 50 ms would leave one sample or none. |
+| Go's execution trace | Not measured. It has no notion of a request or a partition, and someone must start it before the stall. |
+| **The sum of each stage, per bucket of the total latency** | Chosen. It gives the mean stages of any range of quantiles, and can be added over nodes and subtracted over time. It takes 160 × 13 numbers per API. |
+
+The stages of a proposal overlap: the leader syncs while the followers do. They are cut where the leader's sync ends, so
+`replication` is only what the followers took longer. `wal_sync` includes the wait for the previous sync and for a core. On three
+overloaded cores it averaged 2.0 ms where the sync itself took 0.7, so read it beside the row "WAL sync" of the same table.
+
+The first version counted the pause of a backlog reader as latency. Those pauses of 200 ms were then the whole tail of Fetch, and hid the
+confirmations. Long polls and pacing are now stages, but no part of the latency.
+
+Each loop has a recorder with one mutex. Shared atomics would be 16 contended cache lines per request. That was not measured.
+
+## What ran beside a request
+
+Hooks at the start and end of each copy, checkpoint and deletion would touch five packages. Instead a monitor samples counters
+that exist anyway. A timer of 20 ms would wake an idle node ten times as often as it does now, so finished requests
+trigger the samples. A long request overlaps more samples than a short one, so "beside 40% of the slowest, 1% of the time" overstates a short activity
+such as a collection. The list has only the activities of the request's own node, and a slow `replication` has its cause on a follower.
+
+## Cost
+
+`perf record -e cpu-clock -F 5000 -g` for 6 s on one node with two cores of a busy machine, under `bench/node`. The figure is the share of
+samples below any function of the timings.
+
+| Workload | First version | Syncs noted per replica | Requests/s |
+| --- | --- | --- | --- |
+| `batches`: 24 one-record batches per request | 2.5% | 1.1% | 4,900 |
+| `requests`: one record each, saturated | 3.0% | 2.9% | 36,000 |
+| `light` | 2.3% | 2.2% | 2,200 |
+
+- Marking each proposal when the WAL became durable cost a cache miss per batch, 1.4% by itself. The replica now notes the index and time of each sync, and the commit looks them up.
+- Passing an iterator over the partitions allocated for each request. Without it, `BenchmarkTraceProduce` went from 425 to 230 ns.
+- The profile overstates the cost. 230 ns are 0.8% of a request of 30 µs. The rest is mostly the first access to a request after 20 ms in the queue, which the next statement would pay instead.
+
+## The busiest topics
+
+`top` could poll every node, but a poll opens a link to each, and a rebuilt node has forgotten its part. Nodes instead add their
+usage to every fifth report for the dashboard's history, which travels along the tree. The controller's members keep it encoded,
+in 10 s windows for 2 minutes and then in 2-minute windows, because 180 windows would have added about a quarter to the heap of a small node.
+
+| Step, every 10 s | First version | Now |
+| --- | --- | --- |
+| A node with 10,000 busy partitions | 37 ms on the loop | 10 ms on another goroutine, and names for only 20 partitions |
+| The controller leader of 1,000 nodes | Sorted 100,000 partitions; not measured | 2 to 4 ms on the loop |
+
+The first row would have been the p99.9 of such a node. No test showed it; `BenchmarkMeasureUsage` did.
+
+## The dashboard's faults
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| Events vanish with the controller's leader | Each member observed events by itself, and missed those during its own pause | The leader sends its events to the others, which drop repetitions |
+| "Writes failing" during a topic's creation | A new group counts as leaderless until its first election | The write status omits groups that are being created |
+| Topics shows leaderless partitions after SIGCONT | The node counts its peers as down until it has redialed, and only the overview waited for that | Both wait up to 1 s before they show a new outage |
