@@ -52,7 +52,7 @@ var (
 
 // The features of version 4.
 var (
-	MergedHeartbeats  = Feature{"a frame with messages and a heartbeat", V4}
+	BypassConnections = Feature{"a connection beside a busy link", V4}
 	OffsetResetFlag   = Feature{"the flag for the offset reset of a history", V4}
 	Compaction        = Feature{"a compacted topic", V4}
 	GrowingTopics     = Feature{"a replica count that follows the number of nodes", V4}
