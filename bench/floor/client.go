@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -24,6 +25,13 @@ func runClient(c *config) {
 		exitOnError(fmt.Errorf("no record was answered at -rate %d", c.rate))
 	}
 	slices.Sort(latencies)
+	if c.latencyPath != "" {
+		var lines []byte
+		for _, latency := range latencies {
+			lines = fmt.Appendln(lines, latency.Microseconds())
+		}
+		exitOnError(os.WriteFile(c.latencyPath, lines, 0o644))
+	}
 	getMillis := func(quantile float64) float64 {
 		return latencies[int(quantile*float64(len(latencies)-1))].Seconds() * 1000
 	}

@@ -25,7 +25,8 @@ const (
 type config struct {
 	addresses               []string
 	index, clientCount      int
-	directory               string
+	directory, latencyPath  string
+	listenHost              string
 	rate                    int
 	batchInterval, duration time.Duration
 }
@@ -35,10 +36,12 @@ func main() {
 	servers := flag.String("servers", "", "comma-separated HOST:PORT of all servers")
 	flag.IntVar(&c.index, "index", 0, "index of this server or client, from 0")
 	flag.IntVar(&c.clientCount, "clients", 0, "run one of this many clients instead of a server")
+	flag.StringVar(&c.listenHost, "listen-host", "", "IP address on which a server listens (default: all)")
 	flag.StringVar(&c.directory, "directory", "/var/tmp", "directory of a server's log file")
 	flag.IntVar(&c.rate, "rate", 60000, "appends per second, of all clients together")
 	flag.DurationVar(&c.batchInterval, "batch-interval", time.Millisecond, "time between two batches for one server")
 	flag.DurationVar(&c.duration, "duration", 15*time.Second, "length of the measurement")
+	flag.StringVar(&c.latencyPath, "latencies", "", "file to which a client writes each latency in microseconds, so that those of all clients can be pooled")
 	flag.Parse()
 	c.addresses = strings.Split(*servers, ",")
 	exitOnError(c.validate())

@@ -25,7 +25,7 @@ type logWrite struct {
 func runServer(c *config) {
 	_, port, err := net.SplitHostPort(c.addresses[c.index])
 	exitOnError(err)
-	listener, err := net.Listen("tcp", ":"+port)
+	listener, err := net.Listen("tcp", net.JoinHostPort(c.listenHost, port))
 	exitOnError(err)
 	writes := make(chan logWrite, maxPendingBatches)
 	go syncWrites(c.directory, writes)
