@@ -32,7 +32,8 @@ func newTopicCreateCommand() *cobra.Command {
 By default a topic has 3 replicas, or one per node until three have joined, keeps
 every record, and accepts record batches of up to 1 MiB.`,
 		Example: `  churnlog topic create events --partitions 400 --replicas 5
-  churnlog topic create metrics --partitions 12 --retention-time 7d --retention-bytes 10GiB`,
+  churnlog topic create metrics --partitions 12 --retention-time 7d --retention-bytes 10GiB
+  churnlog topic create shipments --partitions 12 --cleanup-policy compact --max-compaction-lag 1h`,
 		Args: requireArguments("NAME"),
 	}
 	partitionCount := command.Flags().Int("partitions", 1, "number of partitions, which can later be raised but not lowered")
@@ -187,9 +188,10 @@ func newTopicDeleteCommand() *cobra.Command {
 
 // topicSettingsFlags holds the flags that `topic create` and `topic alter` share.
 type topicSettingsFlags struct {
-	flags  *pflag.FlagSet
-	values metadata.TopicSettings
-	remote remoteTopicFlags
+	flags   *pflag.FlagSet
+	values  metadata.TopicSettings
+	remote  remoteTopicFlags
+	cleanup cleanupFlags
 }
 
 func addTopicSettingsFlags(flags *pflag.FlagSet) *topicSettingsFlags {
@@ -199,6 +201,7 @@ func addTopicSettingsFlags(flags *pflag.FlagSet) *topicSettingsFlags {
 	flags.Var(newSizeValue(&f.values.RetentionBytes), "retention-bytes", "size that each partition keeps; 0 is unlimited")
 	flags.Var(newSizeValue(&f.values.MaxBatchBytes), "max-batch-bytes", "size of the largest record batch that the topic accepts")
 	f.remote.addFlags(flags)
+	f.cleanup.addFlags(flags)
 	return f
 }
 
@@ -222,8 +225,9 @@ func (f *topicSettingsFlags) getSettings() (settings admin.TopicSettings, err er
 		err = cmp.Or(err, checkCount("max-batch-bytes", f.values.MaxBatchBytes, metadata.MaxBatchBytesLimit))
 	}
 	remote, remoteErr := f.remote.getSettings(f.flags)
-	settings.RemoteTopicSettings = remote
-	return settings, cmp.Or(err, remoteErr)
+	cleanup, cleanupErr := f.cleanup.getSettings(f.flags)
+	settings.RemoteTopicSettings, settings.CleanupSettings = remote, cleanup
+	return settings, cmp.Or(err, remoteErr, cleanupErr)
 }
 
 func checkCount(flagName string, count, maxCount int) error {
@@ -243,7 +247,7 @@ func formatTopics(topics ...admin.Topic) string {
 			formatSize(topic.MaxBatchBytes),
 		})
 	}
-	return formatTable(rows) + formatRemoteTopics(topics)
+	return formatTable(rows) + formatCompactedTopics(topics) + formatRemoteTopics(topics)
 }
 
 func formatRetention[T ~int64](limit T, format func(T) string) string {

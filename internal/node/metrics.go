@@ -67,6 +67,7 @@ func (c collector) Collect(output chan<- prometheus.Metric) {
 		samples.addCatchUp(components.CatchUp.GetStats())
 		samples.addRefills(components.GetRefillStats())
 		samples.addRepair(components.Repair.GetStats())
+		samples.addCompaction(components.Compaction.GetStats())
 		samples.addRemoteStorage(components.Remote.GetStats(), components.RemoteCollector.CountDeletedObjects())
 		samples.addCluster(components.Agent.GetStats())
 		samples.addClock(components.Clock)

@@ -66,11 +66,17 @@ func (s *server) createTopic(request *http.Request) (Topic, error) {
 	if err != nil {
 		return Topic{}, err
 	}
+	cleanup, err := s.parseCleanupChange(request.Context(), body.CleanupSettings)
+	if err != nil {
+		return Topic{}, err
+	}
 	return s.changeTopic(request, body.Name, topicID, controller.Request{CreateTopic: &controller.CreateTopic{
 		ID:             topicID,
 		Name:           body.Name,
 		PartitionCount: body.PartitionCount,
 		Settings: metadata.TopicSettings{
+			Compaction:     cleanup.Compaction.MergeInto(metadata.CompactionSettings{}),
+			SegmentBytes:   dereferenceOrZero(cleanup.SegmentBytes),
 			ReplicaCount:   dereferenceOrZero(body.ReplicaCount),
 			RetentionTime:  dereferenceOrZero(retentionTime),
 			RetentionBytes: dereferenceOrZero(body.RetentionBytes),
@@ -94,6 +100,10 @@ func (s *server) alterTopic(request *http.Request) (Topic, error) {
 	if err != nil {
 		return Topic{}, err
 	}
+	cleanup, err := s.parseCleanupChange(request.Context(), body.CleanupSettings)
+	if err != nil {
+		return Topic{}, err
+	}
 	_, topic, err := s.selectChangedTopic(request)
 	if err != nil {
 		return Topic{}, err
@@ -106,6 +116,8 @@ func (s *server) alterTopic(request *http.Request) (Topic, error) {
 		MaxBatchBytes:  body.MaxBatchBytes,
 		PartitionCount: body.PartitionCount,
 		Remote:         remote,
+		Compaction:     cleanup.Compaction,
+		SegmentBytes:   cleanup.SegmentBytes,
 	}})
 }
 
@@ -180,6 +192,7 @@ func describeTopic(view *metadata.View, topic metadata.Topic) Topic {
 		RetentionBytes:  topic.Settings.RetentionBytes,
 		MaxBatchBytes:   topic.Settings.MaxBatchBytes,
 
+		CleanupSettings:     describeCleanupSettings(topic.Settings),
 		RemoteTopicSettings: describeRemoteSettings(topic.Settings.Remote),
 	}
 }

@@ -106,6 +106,7 @@ type Topic struct {
 	RetentionMillis int64  `json:"retention_ms"`
 	RetentionBytes  int64  `json:"retention_bytes"`
 	MaxBatchBytes   int    `json:"max_batch_bytes"`
+	CleanupSettings
 	RemoteTopicSettings
 	// Partitions is set only by GET /v1/topics/{name}.
 	Partitions []Partition `json:"partitions,omitempty"`
@@ -143,6 +144,7 @@ type TopicSettings struct {
 	RetentionMillis *int64 `json:"retention_ms,omitempty"`
 	RetentionBytes  *int64 `json:"retention_bytes,omitempty"`
 	MaxBatchBytes   *int   `json:"max_batch_bytes,omitempty"`
+	CleanupSettings
 	RemoteTopicSettings
 }
 

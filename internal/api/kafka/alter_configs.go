@@ -96,6 +96,7 @@ func (s *Server) updateResource(ctx context.Context, topics topicCatalog, update
 	if update.resetsOthers {
 		alteration.RetentionTime, alteration.RetentionBytes, alteration.SegmentMillis = new(time.Duration), new(int64), new(int64)
 		alteration.MaxBatchBytes, alteration.MinQuorumSize = new(metadata.DefaultMaxBatchBytes), new(0)
+		alteration.SegmentBytes, alteration.Compaction = new(int64), metadata.CompactionSettings{}.GetChange()
 		alteration.Remote = metadata.RemoteChange{IsUploadPaused: new(false), LocalRetentionMillis: new(int64), LocalRetentionBytes: new(int64)}
 	}
 	if err := parseChanges(topics.view, alteration, topic.Settings, update.changes); err != nil {

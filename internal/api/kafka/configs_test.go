@@ -186,10 +186,10 @@ func TestRefusedSettingIsNamedAndNothingChanges(t *testing.T) {
 		`retention.ms: operation 2 (APPEND)`:        {"retention.ms", new("1"), operationAppend},
 		`retention.ms: operation 9`:                 {"retention.ms", new("1"), 9},
 		`retention.ms is "-2"`:                      {"retention.ms", new("-2"), operationSet},
-		`does not support compacted topics`:         {"cleanup.policy", new("compact"), operationAppend},
+		`a compacted topic needs cluster version`:   {"cleanup.policy", new("compact"), operationAppend},
 		`"delete" cannot be subtracted`:             {"cleanup.policy", new("delete"), operationSubtract},
 		`min.insync.replicas is "3"`:                {"min.insync.replicas", new("3"), operationSet},
-		`segment.bytes is "1048576"`:                {"segment.bytes", new("1048576"), operationSet},
+		`segment.bytes is "1000"`:                   {"segment.bytes", new("1000"), operationSet},
 		`message.timestamp.type is "LogAppendTime"`: {"message.timestamp.type", new("LogAppendTime"), operationSet},
 	} {
 		result := client.alterIncrementally(newIncrementalRequest(eventsResource, valid, change))

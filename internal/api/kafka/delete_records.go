@@ -61,6 +61,8 @@ func (c *connection) prepareTrims(current *call, request *kmsg.DeleteRecordsRequ
 		case t.errorCode != 0:
 		case isAbandoned:
 			t.errorCode = kerr.NotLeaderForPartition.Code
+		case !t.cleanupPolicy.Deletes():
+			t.errorCode = kerr.PolicyViolation.Code
 		case offset == partition.TrimToEnd:
 			offset = source.getOffsets().End
 		case offset > source.getOffsets().End:

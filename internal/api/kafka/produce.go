@@ -180,7 +180,7 @@ func (p *produce) encodeCommands(view *metadata.View, targets []target, firstInd
 		refused, isDecided := checkTarget(t, p.requestRefusal), true
 		var digest recordbatch.Digest
 		if refused.code == 0 {
-			digest, refused, isDecided = validateBatch(t.batch, budget)
+			digest, refused, isDecided = validateBatch(t.batch, t.cleanupPolicy.Compacts(), budget)
 		}
 		if !isDecided {
 			return index
@@ -220,8 +220,12 @@ func checkTarget(t *target, requestRefusal refusal) refusal {
 	}
 }
 
-func validateBatch(batch []byte, budget *recordbatch.Budget) (digest recordbatch.Digest, refused refusal, isDecided bool) {
-	digest, err := recordbatch.ValidateWithin(batch, budget)
+func validateBatch(batch []byte, requiresKeys bool, budget *recordbatch.Budget) (digest recordbatch.Digest, refused refusal, isDecided bool) {
+	validate := recordbatch.ValidateWithin
+	if requiresKeys {
+		validate = recordbatch.ValidateKeyedWithin
+	}
+	digest, err := validate(batch, budget)
 	if errors.Is(err, recordbatch.ErrCorrupt) { // clients retry this code, so exclude a permanent cause
 		if batches, _ := recordbatch.Split(batch); len(batches) > 1 {
 			return 0, newRefusal(kerr.InvalidRecord, "partition has %d record batches: expected 1 per request", len(batches)), true

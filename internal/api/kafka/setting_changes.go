@@ -31,11 +31,11 @@ func normalizeSettingName(name string) string { return strings.ToLower(strings.T
 
 // kafkaSettingNames are topic settings of Apache Kafka up to 4.4 that topicSettings may lack.
 var kafkaSettingNames = strings.Fields(`
-	compression.gzip.level compression.lz4.level compression.zstd.level delete.retention.ms errors.deadletterqueue.group.enable
+	compression.gzip.level compression.lz4.level compression.zstd.level errors.deadletterqueue.group.enable
 	file.delete.delay.ms follower.replication.throttled.replicas index.interval.bytes internal.segment.bytes
-	leader.replication.throttled.replicas max.compaction.lag.ms
-	max.decompressed.message.bytes message.downconversion.enable message.format.version min.cleanable.dirty.ratio
-	min.compaction.lag.ms preallocate remote.copy.lag.bytes remote.copy.lag.ms
+	leader.replication.throttled.replicas
+	max.decompressed.message.bytes message.downconversion.enable message.format.version
+	preallocate remote.copy.lag.bytes remote.copy.lag.ms
 	remote.log.delete.on.disable segment.index.bytes segment.jitter.ms`)
 
 // vendorSettingPrefixes start the topic settings that other servers of the Kafka protocol add.
@@ -51,7 +51,7 @@ func isKafkaSetting(name string) bool {
 // parseChanges adds changes to alteration, which concerns a topic with the settings
 // current. It fails for any change that the topic would not honor.
 func parseChanges(view *metadata.View, alteration *metadata.AlterTopic, current metadata.TopicSettings, changes []settingChange) error {
-	values, err := resolveChanges(changes)
+	values, err := resolveChanges(changes, current)
 	if err != nil {
 		return err
 	}
@@ -83,7 +83,7 @@ func parseChanges(view *metadata.View, alteration *metadata.AlterTopic, current 
 }
 
 // resolveChanges returns the requested values by setting name.
-func resolveChanges(changes []settingChange) (map[string]*string, error) {
+func resolveChanges(changes []settingChange, current metadata.TopicSettings) (map[string]*string, error) {
 	values := make(map[string]*string)
 	for _, change := range changes {
 		name := normalizeSettingName(change.name)
@@ -98,7 +98,7 @@ func resolveChanges(changes []settingChange) (map[string]*string, error) {
 			return nil, fmt.Errorf("the request names the topic setting %q more than once", name)
 		}
 		var err error
-		if values[name], err = change.resolveValue(&topicSettings[index]); err != nil {
+		if values[name], err = change.resolveValue(&topicSettings[index], current); err != nil {
 			return nil, fmt.Errorf("%s: %w", name, err)
 		}
 	}
@@ -106,7 +106,7 @@ func resolveChanges(changes []settingChange) (map[string]*string, error) {
 }
 
 // resolveValue returns the value that c requests for setting, or nil if it requests none.
-func (c settingChange) resolveValue(setting *topicSetting) (*string, error) {
+func (c settingChange) resolveValue(setting *topicSetting, current metadata.TopicSettings) (*string, error) {
 	switch isReset := c.operation == kmsg.IncrementalAlterConfigOpDelete; {
 	case isReset && setting.isStored() && setting.resetValue == nil:
 		return new(setting.getStoredDefault()), nil
@@ -115,16 +115,13 @@ func (c settingChange) resolveValue(setting *topicSetting) (*string, error) {
 	case c.value == nil:
 		return nil, errors.New("the value is null")
 	}
-	// The only list has one fixed element, so appending to it has the outcome of setting it.
 	value, isList := strings.TrimSpace(*c.value), setting.valueType == kmsg.ConfigTypeList
 	switch {
-	case c.operation == kmsg.IncrementalAlterConfigOpSet, c.operation == kmsg.IncrementalAlterConfigOpAppend && isList:
+	case c.operation == kmsg.IncrementalAlterConfigOpSet:
 		return &value, nil
-	case c.operation == kmsg.IncrementalAlterConfigOpSubtract && isList:
-		if element := setting.getValue(metadata.TopicSettings{}); strings.Contains(strings.ToLower(value), element) {
-			return nil, fmt.Errorf("the element %q cannot be subtracted", element)
-		}
-		return nil, nil
+	case isList && (c.operation == kmsg.IncrementalAlterConfigOpAppend || c.operation == kmsg.IncrementalAlterConfigOpSubtract):
+		edited, err := editList(setting.getValue(current), value, c.operation)
+		return &edited, err
 	default:
 		return nil, fmt.Errorf("operation %d (%v) does not apply to a value of type %v", c.operation, c.operation, setting.valueType)
 	}

@@ -24,6 +24,7 @@ type target struct {
 	// initialLeaderEpoch is below the epochs of the topic, and above those of its deleted predecessors.
 	initialLeaderEpoch int32
 	maxBatchBytes      int
+	cleanupPolicy      metadata.CleanupPolicy
 	errorCode          int16
 	// denial is the message of TOPIC_AUTHORIZATION_FAILED, and otherwise nil.
 	denial *string
@@ -68,7 +69,7 @@ func lookUpTargets(view *metadata.View, authorizer *authorizer, targets []target
 		if isTopicServed {
 			t.groupID, t.errorCode = t.lookUpPartition(view, &topic)
 			t.topicEpoch, t.maxBatchBytes = topic.Epoch, topic.Settings.MaxBatchBytes
-			t.initialLeaderEpoch = topic.InitialTerm.GetLeaderEpoch()
+			t.initialLeaderEpoch, t.cleanupPolicy = topic.InitialTerm.GetLeaderEpoch(), topic.Settings.Compaction.Policy
 		} else {
 			t.groupID, t.errorCode = 0, t.topic.getUnknownCode()
 		}

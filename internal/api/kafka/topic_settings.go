@@ -38,12 +38,14 @@ type topicSetting struct {
 
 // topicSettings is sorted by name.
 var topicSettings = []topicSetting{
-	newFixedSetting("cleanup.policy", "log.cleanup.policy", kmsg.ConfigTypeList, "delete", "compacted topics"),
+	cleanupPolicySetting,
 	newFixedSetting("compression.type", "compression.type", kmsg.ConfigTypeString, "producer", "recompression"),
+	deleteRetentionSetting,
 	newUpperBoundSetting("flush.messages", "log.flush.interval.messages", kmsg.ConfigTypeLong, 1),
 	newUpperBoundSetting("flush.ms", "log.flush.interval.ms", kmsg.ConfigTypeLong, 0),
 	localRetentionBytesSetting,
 	localRetentionMillisSetting,
+	maxCompactionLagSetting,
 	{
 		name: "max.message.bytes", brokerName: "message.max.bytes", valueType: kmsg.ConfigTypeInt, storeValue: storeMaxBatchBytes,
 		getValue: func(s metadata.TopicSettings) string { return strconv.Itoa(s.MaxBatchBytes) },
@@ -52,6 +54,8 @@ var topicSettings = []topicSetting{
 	newTimestampLimitSetting("message.timestamp.before.max.ms"),
 	newTimestampLimitSetting("message.timestamp.difference.max.ms"),
 	newFixedSetting("message.timestamp.type", "log.message.timestamp.type", kmsg.ConfigTypeString, "CreateTime", "log append time"),
+	minDirtyRatioSetting,
+	minCompactionLagSetting,
 	{
 		name: "min.insync.replicas", brokerName: "min.insync.replicas", valueType: kmsg.ConfigTypeInt, feature: version.MinQuorumSize,
 		getValue:   func(s metadata.TopicSettings) string { return strconv.Itoa(cmp.Or(s.MinQuorumSize, s.GetQuorumSize())) },
@@ -74,7 +78,7 @@ var topicSettings = []topicSetting{
 		// Kafka's default is 7 days, and tools that copy a topic omit its defaults.
 		isSet: func(metadata.TopicSettings) bool { return true },
 	},
-	newUpperBoundSetting("segment.bytes", "log.segment.bytes", kmsg.ConfigTypeInt, partition.MaxSegmentBytes),
+	segmentBytesSetting,
 	{
 		name: "segment.ms", brokerName: "log.roll.ms", valueType: kmsg.ConfigTypeLong, feature: version.SegmentMillis,
 		getValue: func(s metadata.TopicSettings) string {
@@ -131,9 +135,14 @@ func (s *topicSetting) isDynamic(settings metadata.TopicSettings) bool {
 	return s.isStored() && s.getValue(settings) != s.getStoredDefault()
 }
 
-// getRollMillis returns the age at which a segment rolls by default, or 0 without a retention time.
+// getRollMillis returns the age at which a segment rolls by default, or 0 if none does by age.
 func getRollMillis(settings metadata.TopicSettings) int64 {
-	return settings.RetentionTime.Milliseconds() / partition.SegmentsPerRetentionTime
+	retentionTime, _ := settings.GetRetention()
+	rollTime := retentionTime / partition.SegmentsPerRetentionTime
+	if settings.Compaction.Policy.Compacts() && (rollTime == 0 || rollTime > partition.DefaultCompactedRollTime) {
+		rollTime = partition.DefaultCompactedRollTime
+	}
+	return rollTime.Milliseconds()
 }
 
 func parseInteger(value string, minimum, maximum int64) (int64, error) {

@@ -104,6 +104,11 @@ type CompactionChange struct {
 	MinDirtyRatio         *Override[float64] `cbor:"5,keyasint,omitzero"`
 }
 
+// GetChange returns the change that results in s, whatever the current settings.
+func (s CompactionSettings) GetChange() CompactionChange {
+	return CompactionChange{&s.Policy, &s.DeleteRetentionMillis, &s.MinLagMillis, &s.MaxLagMillis, &s.MinDirtyRatio}
+}
+
 // MergeInto returns current with the changes of c.
 func (c CompactionChange) MergeInto(current CompactionSettings) CompactionSettings {
 	return CompactionSettings{
@@ -123,14 +128,25 @@ func (s TopicSettings) GetRetention() (retentionTime time.Duration, retentionByt
 	return s.RetentionTime, s.RetentionBytes
 }
 
+// CheckCompactionSupport returns an error if settings need a later cluster version. A node must call it before it sends
+// them to the controller leader, whose release may drop them.
+func (v *View) CheckCompactionSupport(settings TopicSettings) (err error) {
+	if settings.SegmentBytes != 0 {
+		err = v.ClusterVersion.CheckSupport(version.SegmentBytes)
+	}
+	if settings.Compaction != (CompactionSettings{}) {
+		err = v.ClusterVersion.CheckSupport(version.Compaction)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidTopicSettings, err)
+	}
+	return nil
+}
+
 // validateCompaction also checks settings.SegmentBytes.
 func (v *View) validateCompaction(settings TopicSettings) error {
 	var err error
 	switch s, ratio := settings.Compaction, settings.Compaction.GetMinDirtyRatio(); {
-	case s != CompactionSettings{} && !v.Supports(version.Compaction):
-		err = v.ClusterVersion.CheckSupport(version.Compaction)
-	case settings.SegmentBytes != 0 && !v.Supports(version.SegmentBytes):
-		err = v.ClusterVersion.CheckSupport(version.SegmentBytes)
 	case settings.SegmentBytes != 0 && settings.SegmentBytes < MinSegmentBytes:
 		err = fmt.Errorf("segment size of %d bytes: expected at least %d", settings.SegmentBytes, MinSegmentBytes)
 	case s.Policy > CleanupDeleteCompact:
@@ -144,7 +160,7 @@ func (v *View) validateCompaction(settings TopicSettings) error {
 	case !(0 <= ratio && ratio <= 1): // also NaN
 		err = fmt.Errorf("minimum dirty ratio of %v: expected 0 to 1", ratio)
 	default:
-		return nil
+		return v.CheckCompactionSupport(settings)
 	}
 	return fmt.Errorf("%w: %w", ErrInvalidTopicSettings, err)
 }
