@@ -19,7 +19,7 @@ type electionTimer struct {
 }
 
 // SuspectLeader makes a follower forget its leader, and so grant pre-votes. The
-// voters start theirs one after another, in configuration order.
+// voters start theirs one after another, in the order of getTurn.
 func (g *Group) SuspectLeader(now time.Time) {
 	if g.GetRole() != RoleFollower {
 		return
@@ -76,9 +76,19 @@ func (g *Group) awaitElectionResult(candidateRoundTripTime time.Duration, now ti
 	g.election.electionCount++
 }
 
-// getStagger returns one ElectionStagger and one round trip for each voter before this one, other than skippedID.
+// getStagger returns one ElectionStagger and one round trip for each voter whose turn is earlier.
 func (g *Group) getStagger(skippedID identity.ReplicaID) time.Duration {
-	return time.Duration(g.countEarlierVoters(skippedID)) * (g.config.Limits.ElectionStagger + g.GetQuorumRoundTripTime())
+	return time.Duration(g.getTurn(skippedID)) * (g.config.Limits.ElectionStagger + g.GetQuorumRoundTripTime())
+}
+
+// getTurn returns the index of this voter among those other than skippedID. After the loss of that voter, the order is
+// rotated by Config.SuccessionOffset.
+func (g *Group) getTurn(skippedID identity.ReplicaID) int {
+	voters, index := g.getConfiguration().Voters, g.countEarlierVoters(skippedID)
+	if index >= len(voters)-1 || findMember(voters, skippedID) < 0 { // this replica or the lost one is no voter
+		return index
+	}
+	return (index + g.config.SuccessionOffset) % (len(voters) - 1)
 }
 
 func (g *Group) countEarlierVoters(skippedID identity.ReplicaID) (count int) {

@@ -29,8 +29,11 @@ type Config struct {
 	// IsNodeDown reports whether the cluster, and not only this node, has lost contact with a node.
 	// A move may wait while it holds, so the caller takes the output periodically while HasOpenMove holds.
 	IsNodeDown func(identity.NodeID) bool
-	Random     *rand.Rand
-	Limits     *Limits
+	// SuccessionOffset is not negative and equal on all replicas. It differs between groups with the same voters,
+	// or one of those would take all leaderships of a dead node.
+	SuccessionOffset int
+	Random           *rand.Rand
+	Limits           *Limits
 	// IsConfigurationConfirmed reports whether a source outside the group has vouched for the
 	// configuration since the given processes started. It must not call the Group's inputs.
 	IsConfigurationConfirmed func(voterBootIDs []identity.BootID) bool

@@ -164,3 +164,14 @@ func TestRepairByRiskKeepsTheDownVoterAndEndsWithItsReturn(t *testing.T) {
 	f.WaitUntil("the move is closed", func() bool { return !f.getGroup(groupID).IsMoving() })
 	require.Equal(t, expectedVoters, f.getGroup(groupID).Voters)
 }
+
+func TestLeadersOfADeadNodeSpreadOverTheSurvivors(t *testing.T) {
+	t.Parallel()
+	const partitionCount = 180
+	f := newFixture(t, 1, layout{3, partitionCount, 3})
+	f.Nodes[2].Kill()
+	f.appendToEachPartition("value")
+	for _, node := range f.Nodes[:2] {
+		require.InEpsilon(t, partitionCount/2, node.Host.GetStats().LeaderCount, 0.12)
+	}
+}

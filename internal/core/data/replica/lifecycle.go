@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"github.com/churnlog/churnlog/internal/base/errcode"
@@ -89,6 +90,11 @@ func compareReplicas(left, right *replica) int {
 	return cmp.Compare(left.assignment.GroupID, right.assignment.GroupID)
 }
 
+// getSuccessionOffset is a hash, because the IDs of the groups that one node leads often have a fixed stride.
+func getSuccessionOffset(groupID identity.GroupID) int {
+	return int(rand.NewPCG(uint64(groupID), 0).Uint64() >> 48)
+}
+
 func (h *Host) openReplica(assignment Assignment, now time.Time) *replica {
 	r := &replica{
 		host:       h,
@@ -109,6 +115,7 @@ func (h *Host) openReplica(assignment Assignment, now time.Time) *replica {
 		Limits:  h.limits,
 
 		LineageID:                h.config.Store.GetIdentity().GetLineageID(),
+		SuccessionOffset:         getSuccessionOffset(assignment.GroupID),
 		GetRoundTripTime:         h.getRoundTripTime,
 		IsNodeDown:               h.config.IsNodeDown,
 		IsConfigurationConfirmed: r.isConfigurationConfirmed,
