@@ -16,8 +16,9 @@ import (
 
 // These two bound how often the controller leader polls all nodes.
 const (
-	minStatusInterval     = 50 * time.Millisecond
-	statusIntervalPerNode = 500 * time.Microsecond
+	minStatusInterval      = 50 * time.Millisecond
+	statusIntervalPerNode  = 500 * time.Microsecond
+	statusIntervalPerGroup = 40 * time.Microsecond
 )
 
 var errNotControllerLeader = fmt.Errorf("controller group: %w", errcode.ErrNotLeader)
@@ -104,11 +105,16 @@ func (a *Agent) newViewResponder(sinceVersion uint64, respond func(viewUpdate, e
 	}
 }
 
+// getStatusInterval grows with the cost of a status, so that clients which wait for a change take a constant part of the nodes' time.
+func getStatusInterval(view *metadata.View) time.Duration {
+	return max(minStatusInterval, time.Duration(view.CountNodes())*statusIntervalPerNode, time.Duration(view.CountGroups())*statusIntervalPerGroup)
+}
+
 func (a *Agent) collectStatus(done func(controller.Status, error)) {
 	if a.controller == nil {
 		done(controller.Status{}, errNotControllerLeader)
 		return
 	}
-	a.statusPoll.minInterval = max(minStatusInterval, time.Duration(a.GetView().CountNodes())*statusIntervalPerNode)
+	a.statusPoll.minInterval = getStatusInterval(a.GetView())
 	a.controller.CollectStatus(done)
 }

@@ -3,6 +3,7 @@ package cluster_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core"
+	"github.com/churnlog/churnlog/internal/core/control/controller"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/coretest"
 	"github.com/churnlog/churnlog/internal/core/peer/transport"
@@ -227,4 +229,37 @@ func runGrowthPhases(b *testing.B, nodeCount int) {
 		c.Simulator.RunFor(5 * time.Second)
 		c.WaitUntilHealthy()
 	})
+}
+
+func TestWaitingForManyDrainsAddsNoLinkToTheControllerLeader(t *testing.T) {
+	t.Parallel()
+	configure := configureZones()
+	c := coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: 60, Configure: func(config *core.Config) {
+		configure(config)
+		config.CatchUpBytesPerSecond = 1000
+	}})
+	topic := c.CreateTopic("events", 60, metadata.TopicSettings{ReplicaCount: 3})
+	for _, groupID := range topic.Groups {
+		require.NoError(t, c.WaitForLeader(groupID).Append(groupID, strings.Repeat("x", 64<<10)).Err)
+	}
+	leader := c.WaitForLeader(identity.ControllerGroupID)
+	for _, node := range c.Nodes[40:] {
+		_, err := c.Submit(controller.Request{DrainNode: &controller.DrainNode{NodeID: node.Agent.GetNodeID()}})
+		require.NoError(t, err)
+	}
+	// A stop check of all nodes links the leader to each. The polls must let those links close.
+	nodeIDs := c.GetView().ListNodeIDs()
+	_, err := coretest.Await(leader, func(done func(controller.StopCheck, error)) { leader.Agent.CheckStop(nodeIDs, done) })
+	require.NoError(t, err)
+	for range 20 {
+		c.Simulator.RunFor(time.Second)
+		moves, err := coretest.Await(leader, leader.Agent.ListMoves)
+		require.NoError(t, err)
+		require.NotEmpty(t, moves)
+		require.False(t, slices.ContainsFunc(moves, func(move controller.MoveStatus) bool { return move.State == controller.MoveBlocked }))
+		status, err := coretest.Await(leader, leader.Agent.GetClusterStatus)
+		require.NoError(t, err)
+		require.True(t, status.IsAvailable, status.Blockers)
+	}
+	require.Less(t, leader.Transport.GetStats().LinkCount, len(c.Nodes)/2)
 }

@@ -18,10 +18,12 @@ type lagCheck struct {
 	agent         *Agent
 	startTime     time.Time
 	commitIndexes map[identity.GroupID]raft.Index
+	// uncheckedIDs are those whose followers have not been seen to be caught up.
+	uncheckedIDs []identity.GroupID
 }
 
 func (a *Agent) startLagCheck(groupIDs []identity.GroupID) *lagCheck {
-	c := &lagCheck{agent: a, startTime: a.now(), commitIndexes: map[identity.GroupID]raft.Index{}}
+	c := &lagCheck{agent: a, startTime: a.now(), commitIndexes: make(map[identity.GroupID]raft.Index, len(groupIDs)), uncheckedIDs: groupIDs}
 	for _, groupID := range groupIDs {
 		status, _ := a.config.Host.GetStatus(groupID)
 		c.commitIndexes[groupID] = status.CommittedPosition.Index
@@ -41,7 +43,8 @@ func (c *lagCheck) waitForFollowers(done func()) {
 
 func (c *lagCheck) hasLaggingFollower() bool {
 	config := &c.agent.config
-	for groupID := range c.commitIndexes {
+	for ; len(c.uncheckedIDs) > 0; c.uncheckedIDs = c.uncheckedIDs[1:] {
+		groupID := c.uncheckedIDs[0]
 		for _, follower := range config.Host.ListFollowers(groupID) {
 			if follower.IsHealthy && !c.isCaughtUp(groupID, follower) && !config.Health.GetState(follower.Member.NodeID).IsFailed() {
 				return true

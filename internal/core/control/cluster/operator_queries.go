@@ -35,11 +35,13 @@ func (a *Agent) registerOperatorQueries() {
 	handleAsLeader(a, previewDrainMethod, func(_, nodeID identity.NodeID, respond func(controller.DrainPreview, error)) {
 		a.controller.PreviewDrain(nodeID, respond)
 	})
-	moveListing := newSharedCall(a.config.Loop, minStatusInterval, func(done func([]controller.MoveStatus, error)) {
+	var moveListing *sharedCall[[]controller.MoveStatus]
+	moveListing = newSharedCall(a.config.Loop, minStatusInterval, func(done func([]controller.MoveStatus, error)) {
 		if a.controller == nil {
 			done(nil, errNotControllerLeader)
 			return
 		}
+		moveListing.minInterval = getStatusInterval(a.GetView())
 		a.controller.ListMoves(done)
 	})
 	handleAsLeader(a, listMovesMethod, func(_ identity.NodeID, _ struct{}, respond func([]controller.MoveStatus, error)) {

@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 
@@ -23,7 +22,7 @@ type reconciler struct {
 	save           *sched.Trigger
 
 	durableView        *metadata.View // nil until one is loaded or saved
-	durableAssignments []replica.Assignment
+	durableAssignments assignmentSet
 	isSaving           bool
 	voterAddresses     storage.VoterAddresses // the last that this process has stored
 	// isRecoveringView is set while the view may be as old as the checkpoint of the local
@@ -102,26 +101,18 @@ func (r *reconciler) isAffectedBy(delta *metadata.Delta) bool {
 }
 
 func (r *reconciler) isAssigned(groupID identity.GroupID) bool {
-	_, isFound := slices.BinarySearchFunc(r.assignments, groupID, func(assignment replica.Assignment, id identity.GroupID) int {
-		return cmp.Compare(assignment.GroupID, id)
-	})
+	_, isFound := findAssignment(r.assignments, groupID)
 	return isFound
 }
 
 func (r *reconciler) reconcile() {
 	view := r.agent.GetView()
-	assignments := listAssignments(view, r.agent.GetNodeID())
-	if r.durableView != nil && r.durableView.History == view.History && slices.EqualFunc(assignments, r.durableAssignments, isEqualAfterRestart) {
-		r.assignReplicas(view, assignments)
+	set := r.durableAssignments.advance(view, r.agent.GetNodeID())
+	if r.durableView != nil && r.durableView.History == view.History && !set.changesStoredState {
+		r.assignReplicas(set)
 	} else {
 		r.saveView()
 	}
-}
-
-// isEqualAfterRestart also compares the creation state, because a group that is
-// still creating after a restart serves no client until a newer view arrives.
-func isEqualAfterRestart(left, right replica.Assignment) bool {
-	return left.ReplicaID == right.ReplicaID && left.Origin == right.Origin && len(left.InitialVoters) == len(right.InitialVoters)
 }
 
 func (r *reconciler) saveView() {
@@ -131,7 +122,7 @@ func (r *reconciler) saveView() {
 	}
 	r.isSaving = true
 	r.recordAddresses(view)
-	if slices.ContainsFunc(r.durableAssignments, func(assignment replica.Assignment) bool { return view.IsReplicaRetired(assignment.ReplicaID) }) {
+	if r.durableAssignments.hasRetiredReplica(view) {
 		a.config.Store.UpdateIdentity(func(stored *storage.Identity) { stored.DeletionView = view.GetPosition() }, func() {})
 	}
 	a.viewStorage.saveView(func() {
@@ -144,17 +135,17 @@ func (r *reconciler) saveView() {
 }
 
 func (r *reconciler) adoptDurableView(view *metadata.View) {
-	r.durableView, r.durableAssignments = view, listAssignments(view, r.agent.GetNodeID())
-	r.assignReplicas(view, r.durableAssignments)
+	r.durableView, r.durableAssignments = view, r.durableAssignments.advance(view, r.agent.GetNodeID())
+	r.assignReplicas(r.durableAssignments)
 	r.agent.config.Store.DeleteRetiredMarkers(view.IsNodeRetired)
 }
 
-func (r *reconciler) assignReplicas(view *metadata.View, assignments []replica.Assignment) {
-	a := r.agent
+func (r *reconciler) assignReplicas(set assignmentSet) {
+	a, view, assignments := r.agent, set.view, set.assignments
 	if a.isStopped || view.Version < r.assignedVersion {
 		return
 	}
-	r.assignments, r.peerIDs, r.assignedVersion = assignments, listPeers(view, a.GetNodeID()), view.Version
+	r.assignments, r.peerIDs, r.assignedVersion = assignments, slices.Sorted(maps.Keys(set.sharedCounts)), view.Version
 	a.config.Host.Reconcile(a.GetNodeID(), r.selectHostedReplicas(assignments), r.durableView.IsReplicaRetired)
 	_, isMember := view.GetNode(a.GetNodeID())
 	a.isReady.Store(isMember)
@@ -170,36 +161,4 @@ func (r *reconciler) selectHostedReplicas(assignments []replica.Assignment) []re
 	return slices.DeleteFunc(slices.Clone(assignments), func(assignment replica.Assignment) bool {
 		return assignment.GroupID != identity.ControllerGroupID
 	})
-}
-
-func listAssignments(view *metadata.View, nodeID identity.NodeID) []replica.Assignment {
-	assignments := make([]replica.Assignment, 0, view.CountReplicas(nodeID))
-	for group := range view.GroupsOnNode(nodeID) {
-		member, _ := group.FindMember(nodeID)
-		assignment := replica.Assignment{
-			GroupID: group.ID, ReplicaID: member.ReplicaID, Kind: group.Kind,
-			Move: group.Move, PreferredLeader: group.PreferredLeader, Origin: group.Origin,
-			IsMoveOptional: group.MoveReason == metadata.ReasonRebalance,
-		}
-		switch {
-		case !group.IsCreating && !group.IsRestarting():
-		case group.ID != identity.ControllerGroupID:
-			topic, _ := view.GetTopicByID(group.TopicID)
-			assignment.InitialVoters, assignment.InitialTerm = group.Voters, topic.InitialTerm
-		case view.Version == max(1, group.Origin.MoveVersion): // a later view already includes entries of the log
-			assignment.InitialVoters, assignment.InitialState = group.Voters, view.Encode()
-		}
-		assignments = append(assignments, assignment)
-	}
-	return assignments
-}
-
-func listPeers(view *metadata.View, nodeID identity.NodeID) []identity.NodeID {
-	peerIDs := map[identity.NodeID]bool{}
-	for group := range view.GroupsOnNode(nodeID) {
-		for member := range group.Members() {
-			peerIDs[member.NodeID] = true
-		}
-	}
-	return slices.Sorted(maps.Keys(peerIDs))
 }

@@ -91,7 +91,7 @@ type Controller struct {
 	pollCount         uint64
 	clocks            *clustertime.Tally
 	// loads and unappliedReports have entries only for groups of view.
-	loads            map[identity.GroupID]groupLoad
+	loads            loadTable
 	unappliedReports map[identity.GroupID]metadata.ReportGroup
 
 	reportCommit       *sched.Trigger
@@ -102,6 +102,10 @@ type Controller struct {
 	// isCheckingRemoval holds from the check of a removal until its command is applied.
 	isCheckingRemoval bool
 	maintenanceExpiry *sched.Trigger
+
+	// Only tasks of the WorkQueue use placer, which is nil while no topic is being created.
+	placer       *placement.Placer
+	placerExpiry *sched.Trigger
 
 	planning   *sched.Trigger
 	isPlanning bool      // from the capture of the input until its plan is applied
@@ -118,13 +122,13 @@ func Start(config Config, view *metadata.View) *Controller {
 		health:            health.NewTracker(config.Verdicts, config.Limits.DeadNodeTimeout, config.Loop.Now()),
 		exitingNodes:      exitingNodes{loop: config.Loop, transport: config.Transport},
 		initialLastNodeID: view.LastNodeID,
-		loads:             map[identity.GroupID]groupLoad{},
 		unappliedReports:  map[identity.GroupID]metadata.ReportGroup{},
 	}
 	c.clocks = clustertime.NewTally(config.Clock, c.listClockNodeIDs)
 	c.reportCommit = sched.NewTrigger(config.Loop, c.commitReports)
 	c.offsetResets = offsetResets{reports: map[identity.GroupID]metadata.ReportGroup{}, start: sched.NewTrigger(config.Loop, c.startOffsetReset)}
 	c.maintenanceExpiry = sched.NewTrigger(config.Loop, c.expireMaintenance)
+	c.placerExpiry = sched.NewTrigger(config.Loop, func() { c.placer = nil })
 	c.planning = sched.NewTrigger(config.Loop, c.startPlan)
 	c.memberReview = sched.NewTrigger(config.Loop, c.reviewMembers)
 	c.reviewTicker = sched.RepeatAligned(config.Loop, memberReviewInterval, c.memberReview.Schedule)
@@ -143,6 +147,7 @@ func (c *Controller) Close() {
 	c.offsetResets.start.Stop()
 	c.maintenanceExpiry.Stop()
 	c.planning.Stop()
+	c.placerExpiry.Stop()
 	c.memberReview.Stop()
 	c.reviewTicker.Stop()
 	for node := range c.view.Nodes() {
@@ -159,11 +164,12 @@ func (c *Controller) HandleViewChange(view *metadata.View, delta *metadata.Delta
 	if delta == nil || len(delta.Nodes) > 0 || len(delta.DeletedNodes) > 0 {
 		c.maintenanceExpiry.Schedule()
 	}
-	if delta == nil || len(delta.DeletedGroups) > 0 {
-		maps.DeleteFunc(c.loads, func(groupID identity.GroupID, _ groupLoad) bool {
-			_, exists := view.GetGroup(groupID)
-			return !exists
-		})
+	if delta == nil {
+		c.loads.deleteLoadsIf(view.IsGroupRetired)
+	} else {
+		for _, groupID := range delta.DeletedGroups {
+			c.loads.deleteLoad(groupID)
+		}
 	}
 	maps.DeleteFunc(c.unappliedReports, func(_ identity.GroupID, report metadata.ReportGroup) bool {
 		return !view.NeedsReport(report)

@@ -52,6 +52,16 @@ type inspection struct {
 	advancingTargets map[identity.GroupID]catchup.Progress
 }
 
+func newInspection() inspection {
+	return inspection{
+		map[identity.NodeID]bool{},
+		map[identity.NodeID]NodeInspection{},
+		map[identity.GroupID]GroupInspection{},
+		map[transferKey]catchup.Progress{},
+		map[identity.GroupID]catchup.Progress{},
+	}
+}
+
 type transferKey struct {
 	groupID identity.GroupID
 	nodeID  identity.NodeID // the receiver
@@ -68,13 +78,7 @@ func (c *Controller) inspectGroups(groups []metadata.Group, done func(inspection
 			}
 		}
 	}
-	result := inspection{
-		map[identity.NodeID]bool{},
-		map[identity.NodeID]NodeInspection{},
-		map[identity.GroupID]GroupInspection{},
-		map[transferKey]catchup.Progress{},
-		map[identity.GroupID]catchup.Progress{},
-	}
+	result := newInspection()
 	sched.RunForEach(slices.Sorted(maps.Keys(requests)), func(_ int, nodeID identity.NodeID, finish func()) {
 		InspectMethod.Call(c.config.Transport, nodeID, requests[nodeID], pollTimeout, func(response NodeInspection, err error) {
 			if m := c.members[nodeID]; err == nil && m != nil {

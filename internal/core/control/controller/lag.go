@@ -112,7 +112,7 @@ func (c *Controller) sampleLag(m *member) lagSample {
 		group, _ := c.view.GetGroup(transfer.GroupID)
 		if member, isMember := group.FindMember(m.id); isMember && (member != group.Move.Add || group.MoveReason == metadata.ReasonRebalance) {
 			sample.groupIDs = append(sample.groupIDs, group.ID)
-			sample.appendBytesPerSecond += c.loads[group.ID].BytesPerSecond
+			sample.appendBytesPerSecond += c.loads.getLoad(group.ID).BytesPerSecond
 		}
 	}
 	return sample

@@ -49,7 +49,7 @@ func (c *Controller) recordReleases(delta *metadata.Delta) {
 		previous, _ := c.view.GetGroup(group.ID)
 		_, isMember := group.FindMember(previous.Move.Remove.NodeID)
 		if m := c.members[previous.Move.Remove.NodeID]; m != nil && !isMember {
-			m.released = releasedBytes{m.released.getBytes(now) + c.loads[group.ID].SizeBytes, now}
+			m.released = releasedBytes{m.released.getBytes(now) + c.loads.getLoad(group.ID).SizeBytes, now}
 		}
 	}
 }

@@ -49,6 +49,8 @@ func getNodeName(view *metadata.View, nodeID identity.NodeID) NodeName {
 	return NodeName{ID: node.ID, Name: node.Name}
 }
 
+const maxInspectedMoveCount = 1024
+
 // ListMoves calls done with the open moves, and then the required ones that cannot start yet.
 func (c *Controller) ListMoves(done func([]MoveStatus, error)) {
 	c.runConfirmed(func(err error) { done(nil, err) }, func() {
@@ -57,12 +59,35 @@ func (c *Controller) ListMoves(done func([]MoveStatus, error)) {
 			pending := placement.PlanChanges(input).ListPendingMoves()
 			groups := listMovedGroups(input.View, pending)
 			c.config.Loop.Post(func() {
-				c.inspectGroups(groups, func(result inspection) {
+				c.inspectMoves(groups, func(result inspection) {
 					done(moveDescriber{result, input}.describeMoves(groups, pending), nil)
 				})
 			})
 		})
 	})
+}
+
+// inspectMoves is inspectGroups, but uses the last reports for more than maxInspectedMoveCount groups or
+// maxDirectCallCount nodes. Clients list the moves while they wait, and the leader would dial all nodes that take part.
+func (c *Controller) inspectMoves(groups []metadata.Group, done func(inspection)) {
+	result := newInspection()
+	for _, group := range groups {
+		for groupMember := range group.Members() {
+			if m := c.members[groupMember.NodeID]; m != nil && m.isLive && !m.health.IsFailed() && !result.hasAnswered[m.id] {
+				result.recordResponse(m.id, NodeInspection{Transfers: m.transfers})
+			}
+		}
+	}
+	if len(groups) <= maxInspectedMoveCount && len(result.hasAnswered) <= maxDirectCallCount {
+		c.inspectGroups(groups, done)
+		return
+	}
+	for _, group := range groups {
+		if leader := c.config.SoftState.GetLeader(group.ID); result.hasAnswered[leader.NodeID] {
+			result.groups[group.ID] = GroupInspection{GroupID: group.ID, Term: leader.Term, SizeBytes: c.loads.getLoad(group.ID).SizeBytes}
+		}
+	}
+	done(result)
 }
 
 // listMovedGroups returns the groups that have an open move or one of pending.

@@ -74,7 +74,7 @@ func (c *Controller) recordAdvancingTargets(targets []catchup.Progress) {
 		group, _ := c.view.GetGroup(target.GroupID)
 		if m := c.members[group.Move.Add.NodeID]; m != nil {
 			m.moves.advancedAt = c.config.Loop.Now()
-			if group.MoveReason == metadata.ReasonRebalance && isOutrun(c.loads[group.ID].BytesPerSecond, target.BytesPerSecond) {
+			if group.MoveReason == metadata.ReasonRebalance && isOutrun(c.loads.getLoad(group.ID).BytesPerSecond, target.BytesPerSecond) {
 				m.lag.logOutrunAt = m.moves.advancedAt
 			}
 		}

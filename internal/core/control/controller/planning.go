@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"maps"
 	"time"
 
 	"github.com/churnlog/churnlog/internal/base/identity"
@@ -104,30 +103,32 @@ func (c *Controller) capturePlacementInput() placement.Input {
 			IsDiskOutdated:        m.isLive && m.disk.IsOutdated,
 		}
 	}
-	loads := c.captureLoads()
+	loads, remainingBytes := c.loads.takeSnapshot(), c.listRemainingBytes()
 	return placement.Input{
 		View:               c.view,
 		Limits:             c.config.Limits,
 		ControllerLeaderID: c.config.NodeID,
 		GetNodeStatus:      func(nodeID identity.NodeID) placement.NodeStatus { return nodes[nodeID] },
 		GetGroupLoad: func(groupID identity.GroupID) placement.GroupLoad {
-			load, isKnown := loads[groupID]
+			load, isKnown := loads.getLoad(groupID)
 			load.IsUnknown, load.SteadyTime = !isKnown, now.Sub(load.steadySince)
+			if remaining, isCopying := remainingBytes[groupID]; isCopying {
+				load.CopiedBytes = max(0, load.SizeBytes-remaining)
+			}
 			return load.GroupLoad
 		},
 	}
 }
 
-func (c *Controller) captureLoads() map[identity.GroupID]groupLoad {
-	loads := maps.Clone(c.loads)
+// listRemainingBytes returns, by group, what the targets of open moves have yet to copy according to their reports.
+func (c *Controller) listRemainingBytes() map[identity.GroupID]int64 {
+	remainingBytes := map[identity.GroupID]int64{}
 	for nodeID, m := range c.members {
 		for _, transfer := range m.transfers {
-			group, _ := c.view.GetGroup(transfer.GroupID)
-			if load, isKnown := loads[group.ID]; isKnown && transfer.HasGap && group.Move.Add.NodeID == nodeID {
-				load.CopiedBytes = max(0, load.SizeBytes-transfer.RemainingBytes)
-				loads[group.ID] = load
+			if group, _ := c.view.GetGroup(transfer.GroupID); transfer.HasGap && group.Move.Add.NodeID == nodeID {
+				remainingBytes[group.ID] = transfer.RemainingBytes
 			}
 		}
 	}
-	return loads
+	return remainingBytes
 }

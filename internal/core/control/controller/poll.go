@@ -28,6 +28,8 @@ const (
 	maxPollDialCount  = 4
 	maxPollRoundCount = 3
 	treeRepairTime    = 200 * time.Millisecond
+	// maxDirectCallCount is the number of nodes that a poll or a list of moves may call directly.
+	maxDirectCallCount = 32
 )
 
 // PollMethod asks a node, and those below it in the tree of sources, for the groups of
@@ -130,7 +132,7 @@ func (r *pollRun) startRound(dialedIDs []identity.NodeID, timeout time.Duration)
 	c := r.controller
 	c.pollCount++
 	r.roundCount++
-	nodeIDs := c.selectMembers(func(m *member) bool { return c.isLinked(m) && r.waitsFor(m) || slices.Contains(dialedIDs, m.id) })
+	nodeIDs := c.selectMembers(func(m *member) bool { return r.usesLink(m) && r.waitsFor(m) || slices.Contains(dialedIDs, m.id) })
 	poll := Poll{ID: PollID{Term: c.config.Term, Count: c.pollCount}, Timeout: timeout}
 	poll.Forward(c.config.Transport, nodeIDs, func(answers []NodeHealth) {
 		for _, answer := range answers {
@@ -144,6 +146,18 @@ func (r *pollRun) startRound(dialedIDs []identity.NodeID, timeout time.Duration)
 		}
 		r.finishRound()
 	})
+}
+
+// usesLink reports whether the round calls m, if it is linked. In a large cluster, the first round starts only at the
+// voters of the controller group and travels down the tree. It would otherwise keep every link open that was ever dialed.
+func (r *pollRun) usesLink(m *member) bool {
+	c := r.controller
+	if !c.isLinked(m) || len(c.members) <= maxDirectCallCount {
+		return c.isLinked(m)
+	}
+	group, _ := c.view.GetGroup(identity.ControllerGroupID)
+	_, isVoter := group.FindMember(m.id)
+	return !r.hasAnswered(m.id) && (isVoter || r.roundCount > 1)
 }
 
 // waitsFor excludes the nodes for which a call would take seconds, or would need a dial that is likely to fail.

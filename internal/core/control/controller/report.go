@@ -111,7 +111,7 @@ func (c *Controller) HandleReport(from identity.NodeID, report Report) ReportRes
 
 func (c *Controller) recordGroupReport(report GroupReport) {
 	groupID := report.Committed.GroupID
-	c.loads[groupID] = c.loads[groupID].addReport(report, c.config.Loop.Now())
+	c.loads.setLoad(groupID, c.loads.getLoad(groupID).addReport(report, c.config.Loop.Now()))
 
 	switch {
 	case !c.view.NeedsReport(report.Committed):

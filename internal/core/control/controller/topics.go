@@ -1,10 +1,15 @@
 package controller
 
 import (
+	"time"
+
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/control/placement"
 )
+
+// placerLifetime bounds the age of the loads by which a topic is placed, and the time for which their model takes memory.
+const placerLifetime = 3 * time.Second
 
 func (c *Controller) createTopic(request *CreateTopic, propose proposer, done func(error)) {
 	view := c.view
@@ -20,7 +25,11 @@ func (c *Controller) createTopic(request *CreateTopic, propose proposer, done fu
 		done(err)
 		return
 	}
-	c.placeGroups(request.ID, request.PartitionCount, settings.ReplicaCount, func(placements [][]identity.NodeID, err error) {
+	place := placement.PlaceGroups
+	if !request.ValidateOnly {
+		place = c.getPlacer().PlaceGroups
+	}
+	c.placeGroups(place, request.ID, request.PartitionCount, settings.ReplicaCount, func(placements [][]identity.NodeID, err error) {
 		if err != nil || request.ValidateOnly {
 			done(err)
 			return
@@ -47,14 +56,24 @@ func (c *Controller) alterTopic(alteration AlterTopic, propose proposer, done fu
 		proposeAlteration(nil, err)
 		return
 	}
-	c.placeGroups(alteration.ID, addedCount, settings.ReplicaCount, proposeAlteration)
+	c.placeGroups(placement.PlaceGroups, alteration.ID, addedCount, settings.ReplicaCount, proposeAlteration)
 }
 
+func (c *Controller) getPlacer() *placement.Placer {
+	if c.placer == nil {
+		c.placer = &placement.Placer{}
+		c.placerExpiry.ScheduleAfter(placerLifetime)
+	}
+	return c.placer
+}
+
+type placeFunc func(input placement.Input, topicID identity.Token, groupCount, replicaCount int) ([][]identity.NodeID, error)
+
 // placeGroups chooses the nodes of new groups off the loop, and calls done on the loop.
-func (c *Controller) placeGroups(topicID identity.Token, groupCount, replicaCount int, done func([][]identity.NodeID, error)) {
+func (c *Controller) placeGroups(place placeFunc, topicID identity.Token, groupCount, replicaCount int, done func([][]identity.NodeID, error)) {
 	input := c.capturePlacementInput()
 	c.config.WorkQueue.Post(func() {
-		placements, err := placement.PlaceGroups(input, topicID, groupCount, replicaCount)
+		placements, err := place(input, topicID, groupCount, replicaCount)
 		c.config.Loop.Post(func() { done(placements, err) })
 	})
 }

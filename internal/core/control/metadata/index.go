@@ -37,6 +37,7 @@ func newEmptyView(clusterID identity.ClusterID) *View {
 	return &View{
 		ClusterID:         clusterID,
 		Settings:          DefaultSettings(),
+		changes:           changeLog{{isInitial: true}},
 		nodes:             newTable[identity.NodeID, *Node](cmp.Less),
 		topics:            newTable[identity.Token, *Topic](isTokenLess),
 		groups:            newTable[identity.GroupID, *Group](cmp.Less),
@@ -69,6 +70,7 @@ func (v *View) newSuccessor() *View {
 		replicaIDs:         v.replicaIDs.clone(),
 		nodeReplicaCounts:  v.nodeReplicaCounts.clone(),
 		topicGroupCounts:   v.topicGroupCounts.clone(),
+		changes:            v.changes.newSuccessor(),
 		activeNodeCount:    v.activeNodeCount,
 		creatingGroupCount: v.creatingGroupCount,
 		movingGroupCount:   v.movingGroupCount,
@@ -131,6 +133,7 @@ func (v *View) dropGroup(id identity.GroupID) {
 
 // indexGroup updates the indexes for what differs between two versions of a group.
 func (v *View) indexGroup(id identity.GroupID, previous, next Group) {
+	v.changes.recordGroup(id)
 	v.countGroupState(previous, -1)
 	v.countGroupState(next, 1)
 	for member := range previous.Members() {

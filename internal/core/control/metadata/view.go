@@ -60,6 +60,7 @@ type View struct {
 	replicaIDs         table[identity.ReplicaID, struct{}]
 	nodeReplicaCounts  table[identity.NodeID, int]
 	topicGroupCounts   table[identity.Token, int]
+	changes            changeLog
 	activeNodeCount    int // at least 1
 	creatingGroupCount int
 	movingGroupCount   int

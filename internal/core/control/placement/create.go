@@ -13,17 +13,36 @@ import (
 // preferred leader first. The counts must have passed View.ValidateNewTopic. The error
 // wraps ErrInsufficientNodes.
 func PlaceGroups(input Input, topicID identity.Token, groupCount, replicaCount int) ([][]identity.NodeID, error) {
+	return newCreationModel(input).placeGroups(topicID, groupCount, replicaCount)
+}
+
+func newCreationModel(input Input) *planner {
+	p := newPlanner(input)
 	// A new replica copies nothing, so the move limits do not apply.
-	input.Limits.MaxIncomingMoves, input.Limits.MaxOutgoingMoves = math.MaxInt, math.MaxInt
-	input.Limits.MaxIncomingBytes = math.MaxInt64
-	p := newPlanner(input, groupCount*replicaCount)
+	p.limits.MaxIncomingMoves, p.limits.MaxOutgoingMoves, p.limits.MaxIncomingBytes = math.MaxInt, math.MaxInt, math.MaxInt64
+	return p
+}
+
+// fixGroups leaves only the counts of the groups so far to the passes of a creation.
+func (p *planner) fixGroups() {
+	for _, g := range p.groups {
+		if g.row.ID != identity.ControllerGroupID {
+			p.fixedReplicaCount += len(g.members)
+		}
+	}
+	for _, n := range p.nodes {
+		n.fixedGroups, n.groups = append(n.fixedGroups, n.groups...), nil
+	}
+	p.groups = nil
+}
+
+func (p *planner) placeGroups(topicID identity.Token, groupCount, replicaCount int) ([][]identity.NodeID, error) {
 	if targetCount := p.countNewGroupTargets(replicaCount); targetCount < replicaCount {
 		return nil, fmt.Errorf("%w: the replica count is %d, and %d nodes are live, active and use at most %.0f%% of their disks",
 			ErrInsufficientNodes, replicaCount, targetCount, 100*p.diskScale*p.limits.MaxDiskFraction)
 	}
-	for _, g := range p.groups {
-		g.isMovable, g.isTransferable = false, false
-	}
+	p.fixGroups()
+	p.computeShares(groupCount * replicaCount)
 	t := p.getTopic(topicID)
 	t.totalReplicaCount += groupCount * replicaCount
 	newGroups := make([]*group, groupCount)
@@ -37,7 +56,7 @@ func PlaceGroups(input Input, topicID identity.Token, groupCount, replicaCount i
 		}
 	}
 	// Correcting the greedy choices is free now, and would take moves later.
-	p.groups = append(p.groups, newGroups...)
+	p.groups = newGroups
 	p.balanceTopics()
 	p.balanceReplicaCounts()
 	for _, g := range newGroups {
@@ -56,7 +75,7 @@ func PlaceGroups(input Input, topicID identity.Token, groupCount, replicaCount i
 
 // PlaceInternalGroups is PlaceGroups for an internal topic.
 func PlaceInternalGroups(input Input, groupCount int) ([][]identity.NodeID, error) {
-	p := newPlanner(input, 0)
+	p := newPlanner(input)
 	return PlaceGroups(input, identity.Token{}, groupCount, p.getInitialInternalCount(p.countNewGroupTargets(p.plan.InternalReplicaCount)))
 }
 

@@ -90,7 +90,7 @@ func (p *planner) relieveDisks() {
 			// Even an empty partition leaves, because the node is about to refuse its appends.
 			p.shedReplicas(n, 0, func() bool { return getFill() > relievedFill })
 		case p.exceedsFill(getFill(), shedFill) && p.exceedsShare(n, 0):
-			p.shedReplicas(n, n.sizeBytes/int64(2*len(n.groups)), func() bool { return p.exceedsFill(getFill(), settledFill) && p.exceedsShare(n, 0) })
+			p.shedReplicas(n, n.sizeBytes/int64(2*n.countReplicas()), func() bool { return p.exceedsFill(getFill(), settledFill) && p.exceedsShare(n, 0) })
 		}
 	}
 }
@@ -126,7 +126,7 @@ func (p *planner) chooseEmptierTarget(g *group, source *node, emptiestFirst []*n
 			continue
 		}
 		if added := p.getAddedFill(n, g); 2*added <= p.getFill(source)-p.getFill(n) && p.canReceive(n) && p.acceptsOptionalMove(n, g) {
-			choice.offerCandidate(n, rank{int64(100 * (p.getFill(n) + added)), int64(len(n.groups))})
+			choice.offerCandidate(n, rank{int64(100 * (p.getFill(n) + added)), int64(n.countReplicas())})
 		}
 		if sampleCount++; sampleCount == fillTargetSampleSize {
 			break

@@ -35,7 +35,7 @@ func (p Plan) ListPendingMoves() []PendingMove {
 // which must not be active in input.View. It disregards the limits on open moves, and
 // assumes that all other leaving nodes are emptied first, because they compete for disk space.
 func PreviewDrain(input Input, nodeID identity.NodeID) []PendingMove {
-	p := newPlanner(input, 0)
+	p := newPlanner(input)
 	for _, n := range p.nodes {
 		if n.isLeaving && n.id != nodeID {
 			p.emptyNode(n)

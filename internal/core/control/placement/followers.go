@@ -3,8 +3,6 @@ package placement
 import (
 	"cmp"
 	"slices"
-
-	"github.com/churnlog/churnlog/internal/base/identity"
 )
 
 // A node sends each batch of appends as one frame to every node that follows one of its
@@ -28,7 +26,7 @@ func (n *node) countFollowedPartitions(follower *node) int64 {
 	}
 	if n.followerCounts == nil {
 		n.followerCounts = map[*node]int{}
-		for _, g := range n.groups {
+		for _, g := range slices.Concat(n.fixedGroups, n.groups) {
 			if g.leader == n {
 				g.countFollowers(1)
 			}
@@ -70,11 +68,7 @@ func (p *planner) newRing(voterCount int) *ring {
 		}
 	}
 	slices.SortStableFunc(r.nodes, func(a, b *node) int { return cmp.Compare(positions[a], positions[b]) })
-	for _, g := range p.groups { // continues after the previous topic
-		if g.row.ID != identity.ControllerGroupID {
-			r.nextIndex += len(g.members)
-		}
-	}
+	r.nextIndex = p.fixedReplicaCount // continues after the previous topic
 	return r
 }
 

@@ -191,7 +191,7 @@ type replicaBalancer struct {
 func (b replicaBalancer) exchangeReplicas(overloaded *node, partners []*node, mean float64) bool {
 	var choice selection[exchange]
 	p, m := b.planner, b.measure
-	meanWeight := m.getTotal(overloaded) / float64(len(overloaded.groups))
+	meanWeight := m.getTotal(overloaded) / float64(overloaded.countReplicas())
 	for _, partner := range partners {
 		if !partner.isTarget || m.getTotal(partner) >= mean || !p.canSend(partner) || !p.canReceive(partner) {
 			continue

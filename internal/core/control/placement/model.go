@@ -27,8 +27,9 @@ type zone struct {
 // countNodes sets z.targetCount and z.share, for a cluster whose nodes are about to gain newReplicasPerNode.
 func (z *zone) countNodes(newReplicasPerNode float64) {
 	stayingCount, replicaCount := 0, 0
+	z.targetCount, z.isExhaustedDonor = 0, nil
 	for _, n := range z.nodes {
-		replicaCount += len(n.groups)
+		replicaCount += n.countReplicas()
 		if !n.isLeaving {
 			stayingCount++
 		}
@@ -59,9 +60,10 @@ type node struct {
 	// isInheriting marks a successor that is to receive a replica whose move is not open yet.
 	isInheriting bool
 
-	groups      []*group
-	sizeBytes   int64
-	leaderCount int
+	// fixedGroups is empty except in the model of a creation, whose groups are the new ones.
+	groups, fixedGroups []*group
+	sizeBytes           int64
+	leaderCount         int
 	// writeLoad is the append rate of all its groups, and leaderLoad that of the partitions which it leads.
 	writeLoad, leaderLoad float64
 	// leadsController is set on the controller leader, if it avoids warm partitions.
@@ -101,6 +103,8 @@ func (n *node) getID() identity.NodeID {
 	}
 	return n.id
 }
+
+func (n *node) countReplicas() int { return len(n.groups) + len(n.fixedGroups) }
 
 func (n *node) isDownFor(timeout time.Duration) bool { return !n.IsLive && n.Downtime >= timeout }
 
@@ -270,7 +274,7 @@ func removeElement[T comparable](elements []T, element T) []T {
 }
 
 // rank orders candidates by criteria of decreasing priority. Lower is better.
-type rank [9]int64
+type rank [10]int64
 
 // selection keeps the candidate with the lowest rank, and the first one on a tie.
 type selection[T any] struct {

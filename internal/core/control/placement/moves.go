@@ -145,7 +145,7 @@ func (p *planner) accountMove(g *group, reason metadata.MoveReason, sign int) {
 	}
 }
 
-func (p *planner) isPlanFull() bool { return p.plannedMoveCount >= maxMovesPerPlan }
+func (p *planner) isPlanFull() bool { return p.plannedMoveCount >= p.maxPlannedMoveCount }
 
 // canSend reports whether the limits allow another move from source, which may be nil.
 func (p *planner) canSend(source *node) bool {

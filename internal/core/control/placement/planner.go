@@ -13,14 +13,17 @@ import (
 const (
 	// maxMovesPerPlan bounds the planning time and the size of the command.
 	maxMovesPerPlan = 512
+	// groupsPerLimit is the number of groups to which the limits on the count of moves apply unscaled.
+	groupsPerLimit = 5000
 	// slackDivisor is the ratio of the mean replica count to planner.slack.
 	slackDivisor = 8
 )
 
 type planner struct {
-	view   *metadata.View
-	limits Limits
-	plan   Plan
+	view                *metadata.View
+	limits              Limits
+	plan                Plan
+	maxPlannedMoveCount int
 
 	controllerLeaderID identity.NodeID
 	// diskScale is the ratio of the cluster's disk limit to the default. It multiplies each disk threshold.
@@ -41,6 +44,8 @@ type planner struct {
 	stayingNodeCount int
 	// totalReplicaCount includes the replicas that are about to be created.
 	totalReplicaCount int
+	// fixedReplicaCount counts the replicas of node.fixedGroups, without those of the controller group.
+	fixedReplicaCount int
 	// slack is by how much more than 1 the replica counts of two nodes may differ.
 	slack                 int
 	hasUnknownLoad        bool
@@ -70,7 +75,7 @@ type planner struct {
 // The exceptions are nodes that are nearly full, are strained or lead a hot partition. They shed
 // replicas or leaders above one threshold, and accept them only below a lower one.
 func PlanChanges(input Input) Plan {
-	p := newPlanner(input, 0)
+	p := newPlanner(input)
 	p.retireNodes()
 	p.replaceCreatingGroups()
 	p.planSuccessions()
@@ -103,35 +108,26 @@ func PlanChanges(input Input) Plan {
 	return p.plan
 }
 
-// newPlanner builds the model for a cluster that is about to gain newReplicaCount
-// replicas. It also plans aborts, because they decide how open moves are modeled.
-func newPlanner(input Input, newReplicaCount int) *planner {
+// newPlanner builds the model. It also plans aborts, because they decide how open moves are modeled.
+func newPlanner(input Input) *planner {
 	p := &planner{view: input.View, limits: input.Limits, topics: map[identity.Token]*topic{}, blockerIndexes: map[blockerKey]int{}}
 	p.controllerLeaderID = input.ControllerLeaderID
 	p.diskScale = float64(input.View.Settings.DiskLimitPercent) / float64(metadata.DefaultSettings().DiskLimitPercent)
+	p.scaleMoveLimits()
 	p.loadNodes(input.GetNodeStatus)
 	p.loadGroups(input.GetGroupLoad)
 	p.markWarmPartitions()
 	p.markControllerLeader()
 	p.markRefillingNodes()
-	for _, z := range p.zones {
-		z.countNodes(float64(newReplicaCount) / float64(max(1, p.stayingNodeCount)))
-	}
-
-	p.totalReplicaCount = newReplicaCount
+	p.computeShares(0)
 	for _, n := range p.nodes {
-		p.totalReplicaCount += len(n.groups)
 		if n.isInService() {
 			p.nodesByCount = append(p.nodesByCount, n)
 		}
 	}
-	slices.SortFunc(p.nodesByCount, func(a, b *node) int { return cmp.Or(len(a.groups)-len(b.groups), a.index-b.index) })
+	slices.SortFunc(p.nodesByCount, func(a, b *node) int { return cmp.Or(a.countReplicas()-b.countReplicas(), a.index-b.index) })
 	for i, n := range p.nodesByCount {
 		n.countIndex = i
-	}
-	// Slack is only spent on avoiding new peers, which a small cluster never needs.
-	if !p.isSmall() {
-		p.slack = p.totalReplicaCount / p.stayingNodeCount / slackDivisor
 	}
 	for _, g := range p.groups {
 		if g.row.IsMoving() {
@@ -143,6 +139,34 @@ func newPlanner(input Input, newReplicaCount int) *planner {
 		p.preferWorkingLinks(g)
 	}
 	return p
+}
+
+// computeShares sets the totals and shares of a cluster that is about to gain newReplicaCount replicas.
+func (p *planner) computeShares(newReplicaCount int) {
+	for _, z := range p.zones {
+		z.countNodes(float64(newReplicaCount) / float64(max(1, p.stayingNodeCount)))
+	}
+	p.totalReplicaCount = newReplicaCount
+	for _, n := range p.nodes {
+		p.totalReplicaCount += n.countReplicas()
+	}
+	// Slack is only spent on avoiding new peers, which a small cluster never needs.
+	if !p.isSmall() {
+		p.slack = p.totalReplicaCount / p.stayingNodeCount / slackDivisor
+	}
+}
+
+func (p *planner) isTarget(n *node) bool {
+	return n.isInService() && n.isDiskWithin(p.diskScale*p.limits.MaxDiskFraction, 0)
+}
+
+// scaleMoveLimits lets a plan open more moves in a larger cluster. Its cost grows with the
+// number of groups, so that per move stays constant. The limit on bytes still applies.
+func (p *planner) scaleMoveLimits() {
+	scale := max(1, p.view.CountGroups()/groupsPerLimit)
+	p.maxPlannedMoveCount = max(maxMovesPerPlan, scale*p.limits.MaxOutgoingMoves)
+	p.limits.MaxIncomingMoves *= scale
+	p.limits.MaxOutgoingMoves *= scale
 }
 
 // isSmall reports whether no node can exceed the soft limit on peers.
@@ -169,7 +193,7 @@ func (p *planner) loadNodes(getStatus func(identity.NodeID) NodeStatus) {
 	p.classifyDownNodes()
 	internalHostCount, deadHostCount := 0, 0
 	for _, n := range p.nodes {
-		n.isTarget = n.isInService() && n.isDiskWithin(p.diskScale*p.limits.MaxDiskFraction, 0)
+		n.isTarget = p.isTarget(n)
 		if !n.isLeaving {
 			p.stayingNodeCount++
 		}
@@ -245,7 +269,7 @@ func (p *planner) loadPeers(n *node) {
 		return
 	}
 	n.sharedCounts = make([]int32, len(p.nodes))
-	for _, g := range n.groups {
+	for _, g := range slices.Concat(n.fixedGroups, n.groups) {
 		for _, member := range g.members {
 			n.addSharedCount(member, 1)
 		}
@@ -255,7 +279,7 @@ func (p *planner) loadPeers(n *node) {
 func (p *planner) addMember(g *group, n *node) {
 	// Swapping n with the last node of the same count keeps p.nodesByCount sorted.
 	if n.isInService() {
-		p.swapNodes(n.countIndex, p.countNodesBelow(len(n.groups)+1)-1)
+		p.swapNodes(n.countIndex, p.countNodesBelow(n.countReplicas()+1)-1)
 	}
 	g.addMember(n)
 	accountMember(g, n, 1)
@@ -263,7 +287,7 @@ func (p *planner) addMember(g *group, n *node) {
 
 func (p *planner) removeMember(g *group, n *node) {
 	if n.isInService() {
-		p.swapNodes(n.countIndex, p.countNodesBelow(len(n.groups)))
+		p.swapNodes(n.countIndex, p.countNodesBelow(n.countReplicas()))
 	}
 	g.removeMember(n)
 	accountMember(g, n, -1)
@@ -279,7 +303,7 @@ func accountMember(g *group, n *node, sign int32) {
 }
 
 func (p *planner) countNodesBelow(replicaCount int) int {
-	return sort.Search(len(p.nodesByCount), func(i int) bool { return len(p.nodesByCount[i].groups) >= replicaCount })
+	return sort.Search(len(p.nodesByCount), func(i int) bool { return p.nodesByCount[i].countReplicas() >= replicaCount })
 }
 
 func (p *planner) swapNodes(i, j int) {

@@ -52,7 +52,7 @@ func (p *planner) findCollocatedMember(g *group) *node {
 	minZoneCount := p.findMinZoneCount(g, nil)
 	for _, n := range g.members {
 		if zoneCount := g.countInZone(n.zone, n); zoneCount > minZoneCount && n.IsLive {
-			choice.offerCandidate(n, rank{-int64(zoneCount), -int64(len(n.groups)), penalizeIf(n == g.leader)})
+			choice.offerCandidate(n, rank{-int64(zoneCount), -int64(n.countReplicas()), penalizeIf(n == g.leader)})
 		}
 	}
 	return choice.best
@@ -82,9 +82,9 @@ type donation struct {
 // is the fullest possible node, or a peer of receiver that is within slack of it.
 func (p *planner) pullReplica(receiver *node) bool {
 	var choice selection[donation]
-	minDonorCount := len(receiver.groups) + 2 + p.slack
+	minDonorCount := receiver.countReplicas() + 2 + p.slack
 	for _, donor := range slices.Backward(p.nodesByCount) {
-		if choice.isFound || len(donor.groups) < minDonorCount {
+		if choice.isFound || donor.countReplicas() < minDonorCount {
 			break
 		}
 		p.offerDonations(&choice, donor, receiver)
@@ -93,9 +93,9 @@ func (p *planner) pullReplica(receiver *node) bool {
 		return false
 	}
 	fullest := choice.best.donor
-	minDonorCount = max(minDonorCount, len(fullest.groups)-p.slack)
+	minDonorCount = max(minDonorCount, fullest.countReplicas()-p.slack)
 	for _, peer := range receiver.peers {
-		if peer != fullest && peer.isInService() && len(peer.groups) >= minDonorCount {
+		if peer != fullest && peer.isInService() && peer.countReplicas() >= minDonorCount {
 			p.offerDonations(&choice, peer, receiver)
 		}
 	}
@@ -116,7 +116,7 @@ func (p *planner) offerDonations(choice *selection[donation], donor, receiver *n
 		return
 	}
 	isExhausted := true
-	sampleGroups(donor, len(receiver.groups)+receiver.index, func(g *group) bool {
+	sampleGroups(donor, receiver.countReplicas()+receiver.index, func(g *group) bool {
 		// A new controller leader would measure every downtime and load again.
 		isControllerLeader := g.row.ID == identity.ControllerGroupID && g.leader == donor
 		if !g.isMovable && !g.canRetarget(donor) || !g.keepsSpread(donor, z) || isControllerLeader {
@@ -130,7 +130,7 @@ func (p *planner) offerDonations(choice *selection[donation], donor, receiver *n
 		excessPeerCount, gainedSharedCount := p.measureAffinity(g, donor, receiver)
 		_, lostSharedCount := p.measureAffinity(g, donor, donor)
 		choice.offerCandidate(donation{donor, g}, rank{
-			penalizeIf(!p.canSend(donor)), penalizeIf(!g.canRetarget(donor)), excessPeerCount, -int64(len(donor.groups)),
+			penalizeIf(!p.canSend(donor)), penalizeIf(!g.canRetarget(donor)), excessPeerCount, -int64(donor.countReplicas()),
 			p.rankRefill(g, receiver), -int64(topicSurplus),
 			penalizeIf(g.leader == donor || g.isInternal || g.isWarm),
 			penalizeIf(g.leader.countFollowedPartitions(receiver) == 0), lostSharedCount - gainedSharedCount,

@@ -22,11 +22,11 @@ func (p *planner) markRefillingNodes() {
 	for _, z := range p.zones {
 		hostCount, replicaCount := 0, 0
 		for _, n := range z.nodes {
-			hostCount, replicaCount = hostCount+min(1, len(n.groups)), replicaCount+len(n.groups)
+			hostCount, replicaCount = hostCount+min(1, n.countReplicas()), replicaCount+n.countReplicas()
 		}
 		for _, n := range z.nodes {
 			// In a balanced zone, a node may lack one replica.
-			n.isRefilling = len(n.groups) == 0 || float64((len(n.groups)+1)*hostCount) <= minFilledFraction*float64(replicaCount)
+			n.isRefilling = n.countReplicas() == 0 || float64((n.countReplicas()+1)*hostCount) <= minFilledFraction*float64(replicaCount)
 		}
 	}
 	for _, g := range p.groups {
@@ -40,7 +40,7 @@ func (p *planner) markRefillingNodes() {
 func (p *planner) listUnfilledNodes() (nodeIDs []identity.NodeID) {
 	isPending := p.hasOpenMoves || slices.ContainsFunc(p.groups, func(g *group) bool { return g.IsUnknown && len(g.downVoters) == 0 })
 	for _, n := range p.nodes {
-		if n.isRefilling && n.isTarget && !n.WasLagging && (!n.acceptsMoves() || isPending && len(n.groups) < int(minFilledFraction*float64(n.zone.share))) {
+		if n.isRefilling && n.isTarget && !n.WasLagging && (!n.acceptsMoves() || isPending && n.countReplicas() < int(minFilledFraction*float64(n.zone.share))) {
 			nodeIDs = append(nodeIDs, n.id)
 		}
 	}
@@ -80,7 +80,7 @@ func (p *planner) assignSuccessors() {
 		var choice selection[*node]
 		for _, n := range leaving.zone.nodes {
 			if n.canSucceed(leaving) {
-				completeCount := len(n.groups) - n.incomingMoveCount
+				completeCount := n.countReplicas() - n.incomingMoveCount
 				choice.offerCandidate(n, rank{penalizeIf(n.name != leaving.name), penalizeIf(n.isSuccessor()), int64(completeCount)})
 			}
 		}
@@ -90,10 +90,27 @@ func (p *planner) assignSuccessors() {
 	}
 }
 
+// listSpareSuccessors returns all refilling nodes, and lets the moves that fill them give way to those off any leaving node.
+func (p *planner) listSpareSuccessors() (spares []*node) {
+	var drainVersion uint64
+	for _, n := range p.nodes {
+		if n.isLeaving && p.view.CountReplicas(n.id) > 0 && !p.isRepairDeferred(n) {
+			drainVersion = max(drainVersion, n.version)
+		}
+	}
+	for _, n := range p.nodes {
+		if drainVersion != 0 && n.isRefilling && n.isTarget && n.acceptsMoves() && !n.WasLagging {
+			spares, n.successionVersion = append(spares, n), max(n.successionVersion, n.version, drainVersion)
+		}
+	}
+	return spares
+}
+
 // planSuccessions moves the replicas of leaving nodes to their successors, and aborts the
 // open moves that this makes unnecessary.
 func (p *planner) planSuccessions() {
 	p.assignSuccessors()
+	spares := p.listSpareSuccessors()
 	var suspended, candidates, spreading []*group
 	for _, g := range p.groups {
 		switch {
@@ -104,7 +121,7 @@ func (p *planner) planSuccessions() {
 			suspended = append(suspended, g)
 			p.revertOpenMove(g)
 		}
-		if slices.ContainsFunc(g.members, func(n *node) bool { return n.successor != nil }) {
+		if slices.ContainsFunc(g.members, func(n *node) bool { return n.isLeaving && len(spares) > 0 }) {
 			candidates = append(candidates, g)
 		}
 	}
@@ -113,15 +130,27 @@ func (p *planner) planSuccessions() {
 		return cmp.Or(a.quorumMargin-b.quorumMargin, cmp.Compare(b.getDensityClass(), a.getDensityClass()), compareUrgency(a, b))
 	})
 	for _, g := range candidates {
-		for source := p.chooseSource(g); p.canMoveToSuccessor(g, source); source = p.chooseSource(g) {
-			p.moveToSuccessor(g, source)
+		for source := p.chooseSource(g); source != nil && p.canMoveToSuccessor(g, source, source.successor); source = p.chooseSource(g) {
+			p.moveToSuccessor(g, source, source.successor)
+		}
+	}
+	for _, g := range candidates {
+		var choice selection[*node]
+		source := p.chooseSource(g)
+		for _, n := range spares {
+			if source != nil && p.canMoveToSuccessor(g, source, n) && g.keepsSpread(source, n.zone) {
+				choice.offerCandidate(n, rank{penalizeIf(n.zone != source.zone), -int64(n.countReplicas())})
+			}
+		}
+		if choice.isFound {
+			p.moveToSuccessor(g, source, choice.best)
 		}
 	}
 	for _, g := range spreading {
-		if source := g.donor; len(g.learner.groups) >= g.learner.zone.share-p.slack && p.canMoveToSuccessor(g, source) {
+		if source := g.donor; g.learner.countReplicas() >= g.learner.zone.share-p.slack && p.canMoveToSuccessor(g, source, source.successor) {
 			p.revertOpenMove(g)
 			p.abortMove(g)
-			p.moveToSuccessor(g, source)
+			p.moveToSuccessor(g, source, source.successor)
 		}
 	}
 	p.resumeBalancingMoves(suspended)
@@ -132,7 +161,7 @@ func (p *planner) resumeBalancingMoves(suspended []*group) {
 	for _, g := range suspended {
 		source, target := p.getMoveNodes(g)
 		improvesSpread := g.countInZone(target.zone, source) < g.countInZone(source.zone, source)
-		if len(g.laterLearners) == 0 && (source.isLeaving || improvesSpread || len(source.groups)-len(target.groups) >= 2+p.slack) {
+		if len(g.laterLearners) == 0 && (source.isLeaving || improvesSpread || source.countReplicas()-target.countReplicas() >= 2+p.slack) {
 			p.modelOpenMove(g)
 		} else {
 			p.abortMove(g)
@@ -151,23 +180,22 @@ func (g *group) isMoveOlderThanSuccession(successor *node) bool {
 	return g.row.Move.Version < successor.successionVersion
 }
 
-// canMoveToSuccessor accepts a nil source.
-func (p *planner) canMoveToSuccessor(g *group, source *node) bool {
-	if source == nil || source.successor == nil || g.row.IsCreating || !g.mayHaveQuorum() || len(g.members) != g.targetVoterCount {
+// canMoveToSuccessor accepts a nil target.
+func (p *planner) canMoveToSuccessor(g *group, source, target *node) bool {
+	if target == nil || g.row.IsCreating || !g.mayHaveQuorum() || len(g.members) != g.targetVoterCount {
 		return false
 	}
 	if !g.isChanging() && g.endangersQuorum(source, true, 0) {
 		return false
 	}
-	target := source.successor
 	return !p.isRepairDeferred(source) && !g.hasMember(target) && p.acceptsOptionalMove(target, g) &&
-		len(target.groups) < target.zone.share+p.slack && p.getTopicExcess(g.topic, target) <= 2
+		target.countReplicas() < target.zone.share+p.slack && p.getTopicExcess(g.topic, target) <= 2
 }
 
-func (p *planner) moveToSuccessor(g *group, source *node) {
-	source.successor.isInheriting = true
-	if !g.isChanging() && p.canSend(source) && p.canReceive(source.successor) {
-		p.openMove(g, source, source.successor, getRequiredReason(source))
+func (p *planner) moveToSuccessor(g *group, source, successor *node) {
+	successor.isInheriting = true
+	if !g.isChanging() && p.canSend(source) && p.canReceive(successor) {
+		p.openMove(g, source, successor, getRequiredReason(source))
 		return
 	}
 	if !g.isChanging() {
@@ -175,6 +203,6 @@ func (p *planner) moveToSuccessor(g *group, source *node) {
 	}
 	// A later plan opens the move. Modeling it now keeps other moves from filling the successor.
 	p.removeMember(g, source)
-	p.addMember(g, source.successor)
-	g.isMovable, g.laterLearners = false, append(g.laterLearners, source.successor)
+	p.addMember(g, successor)
+	g.isMovable, g.laterLearners = false, append(g.laterLearners, successor)
 }

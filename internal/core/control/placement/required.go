@@ -51,7 +51,7 @@ func (p *planner) chooseSource(g *group) *node {
 		if n.isLeaving || len(g.members) > g.targetVoterCount {
 			choice.offerCandidate(n, rank{
 				penalizeIf(!n.isLeaving), penalizeIf(p.isRepairDeferred(n)), penalizeIf(n.IsLive && !n.isInMaintenance),
-				penalizeIf(!g.isBlockedOn(n)), -int64(g.countInZone(n.zone, nil)), -int64(len(n.groups)),
+				penalizeIf(!g.isBlockedOn(n)), -int64(g.countInZone(n.zone, nil)), -int64(n.countReplicas()),
 			})
 		}
 	}

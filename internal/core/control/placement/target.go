@@ -8,6 +8,8 @@ const (
 	targetSampleSize = 4
 	// drainTargetCount is the number of nodes over which a drain spreads its bytes. More would add peers.
 	drainTargetCount = 10
+	// A drain uses more nodes, and accepts their new peers, rather than give one over minSpreadBytes.
+	minSpreadBytes = 2 << 30
 )
 
 // chooseTarget returns the best node for a replica of g that replaces the one on
@@ -31,20 +33,20 @@ func (p *planner) chooseTargetAmong(g *group, source *node, isEligible func(*nod
 	if first == nil {
 		return nil
 	}
-	zoneCount, maxReplicaCount := g.countInZone(first.zone, source), len(first.groups)+p.slack
+	zoneCount, maxReplicaCount := g.countInZone(first.zone, source), first.countReplicas()+p.slack
 	if p.isSmall() {
 		// The order in which nodes reach their share does not affect the final balance.
 		maxReplicaCount = max(maxReplicaCount, first.zone.share-2)
 	}
 	var choice selection[*node]
 	offerIfEligible := func(n *node) bool {
-		if len(n.groups) > maxReplicaCount || g.hasMember(n) || g.countInZone(n.zone, source) > zoneCount || !isEligible(n, g) {
+		if n.countReplicas() > maxReplicaCount || g.hasMember(n) || g.countInZone(n.zone, source) > zoneCount || !isEligible(n, g) {
 			return false
 		}
 		excessPeerCount, sharedCount := p.measureAffinity(g, source, n)
 		choice.offerCandidate(n, rank{
-			penalizeIf(!p.canReceive(n)), penalizeIf(n.isDisturbedByCopy(g)), p.getTopicExcess(g.topic, n), excessPeerCount,
-			getExcessIncomingBytes(g, source, n), penalizeIf(g.leader.countFollowedPartitions(n) == 0), int64(len(n.groups)), -sharedCount, n.sizeBytes,
+			penalizeIf(!p.canReceive(n)), penalizeIf(n.isDisturbedByCopy(g)), p.getTopicExcess(g.topic, n), penalizeIf(prolongsDrain(g, source, n)), excessPeerCount,
+			getExcessIncomingBytes(g, source, n), penalizeIf(g.leader.countFollowedPartitions(n) == 0), int64(n.countReplicas()), -sharedCount, n.sizeBytes,
 		})
 		return true
 	}
@@ -81,6 +83,12 @@ func getExcessIncomingBytes(g *group, source, n *node) int64 {
 		return 0
 	}
 	return max(0, n.incomingBytes+g.SizeBytes-(source.sizeBytes+source.outgoingBytes)/drainTargetCount)
+}
+
+// prolongsDrain reports whether n would copy much longer than if source spread its bytes over its whole zone.
+func prolongsDrain(g *group, source, n *node) bool {
+	return source != nil && n.incomingBytes > 0 &&
+		n.incomingBytes+g.SizeBytes > max(minSpreadBytes, 3*(source.sizeBytes+source.outgoingBytes)/int64(2*max(1, n.zone.targetCount)))
 }
 
 // visitPeers calls visit once for each peer of the members of g other than source.

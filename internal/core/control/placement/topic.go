@@ -85,7 +85,7 @@ func (p *planner) findTopicReceiver(g *group, donor *node, minCounts minCountCac
 		}
 		for _, n := range z.nodes {
 			if count := g.topic.shares[n].replicaCount; count <= maxCount && !g.hasMember(n) && p.acceptsOptionalMove(n, g) && p.canReceive(n) {
-				choice.offerCandidate(n, rank{int64(count), int64(len(n.groups))})
+				choice.offerCandidate(n, rank{int64(count), int64(n.countReplicas())})
 			}
 		}
 	}
