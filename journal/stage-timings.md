@@ -41,14 +41,14 @@ samples below any function of the timings.
 | `light` | 2.3% | 2.2% | 2,200 |
 
 - Marking each proposal when the WAL became durable cost a cache miss per batch, 1.4% by itself. The replica now notes the index and time of each sync, and the commit looks them up.
-- Passing an iterator over the partitions allocated for each request. Without it, `BenchmarkTraceProduce` went from 425 to 230 ns.
+- Passing an iterator over the partitions allocated for each request. Without it, `BenchmarkTraceProduce` went from 425 to 230 ns, in one run each on a busy machine.
 - The profile overstates the cost. 230 ns are 0.8% of a request of 30 µs. The rest is mostly the first access to a request after 20 ms in the queue, which the next statement would pay instead.
 
 ## The busiest topics
 
 `top` could poll every node, but a poll opens a link to each, and a rebuilt node has forgotten its part. Nodes instead add their
 usage to every fifth report for the dashboard's history, which travels along the tree. The controller's members keep it encoded,
-in 10 s windows for 2 minutes and then in 2-minute windows, because 180 windows would have added about a quarter to the heap of a small node.
+in 10 s windows for 2 minutes and then in 2-minute windows, because 180 windows of an estimated 4 kB would add a quarter to the 3 MB heap of a small node.
 
 | Step, every 10 s | First version | Now |
 | --- | --- | --- |
@@ -63,4 +63,4 @@ The first row would have been the p99.9 of such a node. No test showed it; `Benc
 | --- | --- | --- |
 | Events vanish with the controller's leader | Each member observed events by itself, and missed those during its own pause | The leader sends its events to the others, which drop repetitions |
 | "Writes failing" during a topic's creation | A new group counts as leaderless until its first election | The write status omits groups that are being created |
-| Topics shows leaderless partitions after SIGCONT | The node counts its peers as down until it has redialed, and only the overview waited for that | Both wait up to 1 s before they show a new outage |
+| Topics shows leaderless partitions after SIGCONT | The node counts its peers as down until it has redialed, and only the overview waited for that | Both wait up to 1 s before they show a new outage. With a request during a pause of 4 s, 9 of 30 pages were wrong before, and none of 30 afterwards |

@@ -33,7 +33,8 @@ type Source interface {
 	GetLocalTimings(ctx context.Context, address string, afterNumber uint64) (admin.Timings, error)
 }
 
-// Record polls each address until ctx ends, and once more. It follows an address through restarts and
+// Record polls each address until ctx ends, and once more. The polls are at multiples of interval, so that
+// no sample straddles a phase that starts at one. It follows an address through restarts and
 // rebuilds, so only a process's last interval is lost. It calls addSample for one sample at a time.
 // The error names the addresses that never answered.
 func Record(ctx context.Context, source Source, addresses []string, interval time.Duration, addSample func(Sample)) error {
@@ -43,7 +44,7 @@ func Record(ctx context.Context, source Source, addresses []string, interval tim
 	for index, address := range addresses {
 		p := &poller{source: source, address: address, startTime: time.Now()}
 		polling.Go(func() {
-			for isLast := false; ; isLast = !wakeup.Sleep(ctx, interval) {
+			for isLast := false; ; isLast = !wakeup.Sleep(ctx, time.Until(time.Now().Truncate(interval).Add(interval))) {
 				sample, isNew, err := p.pollNode(context.WithoutCancel(ctx))
 				if errs[index] = nil; p.previous.Time.IsZero() {
 					errs[index] = fmt.Errorf("record the timings of %s: %w", address, err)
