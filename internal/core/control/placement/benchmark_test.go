@@ -11,7 +11,7 @@ import (
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 )
 
-var benchmarkShapes = []clusterShape{{120, 3, 400, 5}, {1000, 3, 10_000, 5}, {6, 1, 10_000, 5}}
+var benchmarkShapes = []clusterShape{{120, 3, 400, 5}, {1000, 3, 10_000, 5}, {6, 1, 50_000, 3}}
 
 func BenchmarkPlanChanges(b *testing.B) {
 	scenarios := []struct {
