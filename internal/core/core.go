@@ -84,6 +84,7 @@ type Config struct {
 	// recycling and long transfers with little data.
 	WALFileBytes      int64
 	WALBudgetBytes    int64
+	BusyLinkBytes     int
 	CatchUpChunkBytes int64 // also limits the chunks of repairs
 	// CatchUpBytesPerSecond limits what the node receives. Zero selects the default of package catchup.
 	CatchUpBytesPerSecond int64
@@ -214,6 +215,7 @@ func (c *Core) Start() error {
 		ListenAddress: config.PeerListenAddress,
 		Addresses:     config.AdvertisedAddresses,
 		Versions:      config.Versions,
+		BusyLinkBytes: config.BusyLinkBytes,
 	})
 	c.Health = health.NewMonitor(environment.Loop.Now())
 	c.Host = replica.NewHost(replica.Config{

@@ -120,6 +120,7 @@ func (p *process) buildConfig() core.Config {
 		WALBudgetBytes:      s.scenario.walBudgetBytes,
 		CatchUpChunkBytes:   s.scenario.catchUpChunkBytes,
 		BufferScale:         1 + int(m.name[len(m.name)-1])%2,
+		BusyLinkBytes:       []int{0, 200, 2000}[s.seed%3],
 		ScrubInterval:       s.scenario.scrubInterval,
 		Instrumentation: replica.Instrumentation{
 			OnOutput:   func(trace replica.Trace) { s.handleOutput(p, trace) },

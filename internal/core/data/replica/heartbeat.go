@@ -62,6 +62,8 @@ type heartbeatState struct {
 	declinesLeadership bool
 	diskLevel          storage.DiskLevel
 	announcedHealth    health.State
+	// earlyHeartbeatAt is the arrival of the last copy that overtook messages. Heartbeats on the link may be older.
+	earlyHeartbeatAt time.Time
 }
 
 // hashLeadership identifies the observed (group, term) pair.
@@ -118,6 +120,19 @@ func (p *peer) listLeadershipHashes() []uint64 {
 	return hashes
 }
 
+// handleEarlyHeartbeat takes only what does not depend on the order of messages. HandleHeartbeat logs a malformed payload.
+func (h *Host) handleEarlyHeartbeat(from identity.NodeID, payload []byte) {
+	if message, err := codec.Unmarshal[heartbeat](payload); err == nil && h.peers[from] != nil {
+		h.peers[from].earlyHeartbeatAt = h.config.Loop.Now()
+		h.recordAnnouncements(h.peers[from], &message)
+	}
+}
+
+func (h *Host) recordAnnouncements(p *peer, message *heartbeat) {
+	p.declinesLeadership, p.announcedHealth = message.DeclinesLeadership, message.getHealth()
+	h.setPeerDiskLevel(p, message.DiskLevel)
+}
+
 // HandleHeartbeat implements transport.Receiver.
 func (h *Host) HandleHeartbeat(from identity.NodeID, payload []byte) {
 	message, err := codec.Unmarshal[heartbeat](payload)
@@ -138,9 +153,10 @@ func (h *Host) HandleHeartbeat(from identity.NodeID, payload []byte) {
 	}
 	p.roundTrip = roundTrip{duration: roundTripTime + max(message.OverdueTime, 0), measuredAt: now}
 	p.hasDigestMismatch = message.Digest != p.followedDigest
-	p.requestsHashes, p.declinesLeadership = message.RequestsHashes, message.DeclinesLeadership
-	p.announcedHealth = message.getHealth()
-	h.setPeerDiskLevel(p, message.DiskLevel)
+	p.requestsHashes = message.RequestsHashes
+	if now.Sub(p.earlyHeartbeatAt) > maxHeartbeatGap {
+		h.recordAnnouncements(p, &message)
+	}
 	h.suspectDelayedLeader(from, p, now)
 	if !p.hasDigestMismatch || !message.HasHashes {
 		return

@@ -151,6 +151,7 @@ func NewHost(config Config) *Host {
 	host.prober = &readProber{host: host}
 	host.maintenance = sched.RepeatAligned(config.Loop, maintenanceInterval, host.runMaintenance)
 	config.Transport.SetReceiver(host)
+	config.Transport.HandleEarlyHeartbeats(host.handleEarlyHeartbeat)
 	config.Transport.AddObserver(host)
 	throttleMethod.Handle(config.Transport, host.handleThrottleRequest)
 	return host

@@ -160,18 +160,22 @@ func getMaxMessageDelay(message *raft.Message) time.Duration {
 	return 0
 }
 
-func (r *replica) getMaxMessageDelay(message *raft.Message) time.Duration {
-	if message.IsDeferrable && r.assignment.Kind == statemachine.KindPartition && r.assignment.Move == (raft.Move{}) {
-		return maxRecordCommitDeferral
+// getOutbox returns nil if message must be dropped.
+func (r *replica) getOutbox(message *raft.Message) *codec.Gather {
+	switch links, to := r.host.config.Transport, message.To.NodeID; {
+	case r.isWithheld(message) || r.isUnwinnablePreVote(message):
+		return nil
+	case r.assignment.Kind == statemachine.KindMetadata && links.HasBypass(to):
+		return links.GetUrgentOutbox(to)
+	case message.IsDeferrable && r.assignment.Kind == statemachine.KindPartition && r.assignment.Move == (raft.Move{}):
+		return links.GetOutbox(to, maxRecordCommitDeferral)
+	default:
+		return links.GetOutbox(to, getMaxMessageDelay(message))
 	}
-	return getMaxMessageDelay(message)
 }
 
 func (r *replica) sendMessage(message *raft.Message) {
-	var outbox *codec.Gather
-	if !r.isWithheld(message) && !r.isUnwinnablePreVote(message) {
-		outbox = r.host.config.Transport.GetOutbox(message.To.NodeID, r.getMaxMessageDelay(message))
-	}
+	outbox := r.getOutbox(message)
 	if outbox == nil {
 		r.host.stats.DroppedMessageCount++
 		return
@@ -179,7 +183,7 @@ func (r *replica) sendMessage(message *raft.Message) {
 	if message.Kind == raft.MessageAppendResponse && message.IsRejected {
 		r.host.stats.AppendRejectionCount++
 	}
-	if len(message.Entries) > 0 {
+	if len(message.Entries) > 0 && r.assignment.Kind != statemachine.KindMetadata {
 		r.host.prober.observeEntries(r, message.To.NodeID)
 	}
 	raft.AppendMessage(outbox, message)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/churnlog/churnlog/internal/base/codec"
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/core/data/admission"
@@ -140,7 +141,7 @@ func (p *readProber) probeWithEntries() {
 	}
 	p.lastRound++
 	for _, nodeID := range p.framePeerIDs {
-		p.probePeer(nodeID)
+		p.probePeer(nodeID, true)
 	}
 	for _, watch := range p.awakeningWatches {
 		if watch.pendingRound != 0 {
@@ -219,7 +220,7 @@ func (p *readProber) probeQuorum(r *replica, round ReadRound) {
 		return cmp.Compare(p.host.getRoundTripTime(left), p.host.getRoundTripTime(right))
 	})
 	for _, nodeID := range p.candidateIDs {
-		if p.probePeer(nodeID); r.group.HasReadQuorum(mayConfirm) {
+		if p.probePeer(nodeID, false); r.group.HasReadQuorum(mayConfirm) {
 			return
 		}
 	}
@@ -232,19 +233,19 @@ func (p *readProber) probeUnconfirmedPeers(r *replica, round ReadRound) {
 	}
 	for _, nodeID := range r.peerIDs {
 		if !hasConfirmed(nodeID) {
-			p.probePeer(nodeID)
+			p.probePeer(nodeID, false)
 		}
 	}
 }
 
 // probePeer sends the last round to a peer, unless that has had it.
-func (p *readProber) probePeer(nodeID identity.NodeID) {
+func (p *readProber) probePeer(nodeID identity.NodeID, followsEntries bool) {
 	state := p.host.peers[nodeID]
 	if state == nil || state.probedRound == p.lastRound {
 		return
 	}
 	state.probedRound = p.lastRound
-	if !p.host.sendProbeMessage(nodeID, &raft.Message{Kind: raft.MessageReadProbe, ReadRound: uint64(p.lastRound)}) {
+	if !p.host.sendProbeMessage(nodeID, &raft.Message{Kind: raft.MessageReadProbe, ReadRound: uint64(p.lastRound)}, followsEntries) {
 		state.abandonProbes()
 		return
 	}
@@ -290,8 +291,13 @@ func (p *readProber) finishDecidedReads(pending *pendingReads, now time.Time) {
 }
 
 // sendProbeMessage addresses message to the peer's current process, and reports whether the link took it.
-func (h *Host) sendProbeMessage(to identity.NodeID, message *raft.Message) bool {
-	outbox := h.config.Transport.GetOutbox(to, getMaxMessageDelay(message))
+func (h *Host) sendProbeMessage(to identity.NodeID, message *raft.Message, followsEntries bool) bool {
+	var outbox *codec.Gather
+	if followsEntries {
+		outbox = h.config.Transport.GetOutbox(to, getMaxMessageDelay(message))
+	} else {
+		outbox = h.config.Transport.GetUrgentOutbox(to)
+	}
 	if outbox == nil {
 		return false
 	}
@@ -314,7 +320,7 @@ func (h *Host) handleProbeMessage(message *raft.Message, followsEntries bool) {
 		if p != nil {
 			response.Digest = p.followedDigest
 		}
-		h.sendProbeMessage(from, &response)
+		h.sendProbeMessage(from, &response, followsEntries)
 	case p != nil && round <= p.probedRound:
 		p.answeredRound, h.prober.hasChanged = max(p.answeredRound, round), true
 		if message.Digest == p.ledDigest {

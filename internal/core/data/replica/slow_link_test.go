@@ -11,6 +11,7 @@ import (
 	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core"
+	"github.com/churnlog/churnlog/internal/core/control/controller"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/coretest"
 	"github.com/churnlog/churnlog/internal/core/data/replica"
@@ -200,4 +201,27 @@ func TestSendBacklogOnEquallySlowLinksDoesNotFailTheReceiver(t *testing.T) {
 	t.Parallel()
 	state := measureHealthAfterBurst(t, true)
 	require.False(t, state.IsFailed(), "the receiver is %s", state)
+}
+
+func TestReadsAndTheControllerDoNotWaitBehindEntries(t *testing.T) {
+	t.Parallel()
+	f := newPartialFixture(t, coretest.Config{Seed: 1, NodeCount: 3, Configure: func(config *core.Config) {
+		config.WALFileBytes, config.WALBudgetBytes = 1<<20, 16<<20
+	}}, 3)
+	bulkIDs := f.CreateTopic("bulk", 3, metadata.TopicSettings{ReplicaCount: 3}).Groups
+	f.WaitUntilBalanced()
+	f.Fabric.ConnectionBytesPerSecond, f.Fabric.CountsPartialFrames = 100_000, true
+	for _, groupID := range bulkIDs { // every link has 8 s of entries in each direction
+		proposal := f.NewAppend(groupID, recordbatchtest.EncodeValues(strings.Repeat("v", 800_000)))
+		f.WaitForLeader(groupID).Host.Propose([]*replica.Proposal{proposal}, coretest.RequestTimeout, func() {})
+	}
+	f.Simulator.RunFor(100 * time.Millisecond)
+
+	reads := []replica.Read{{GroupID: f.groupID, IsUrgent: true}}
+	require.Less(t, f.confirmReads(t, reads), 5*time.Millisecond)
+	require.NoError(t, reads[0].Err)
+	startTime := f.Simulator.Now()
+	_, err := f.Submit(controller.Request{ChangeSettings: &metadata.ChangeSettings{IsRebalancing: new(false)}})
+	require.NoError(t, err)
+	require.Less(t, f.Simulator.Now().Sub(startTime), 200*time.Millisecond)
 }

@@ -115,7 +115,7 @@ func (p *peer) submitCall(c *call) {
 }
 
 func (p *peer) sendCall(c *call) {
-	if p.link.trySendFrame(c.request) {
+	if p.trySendCallFrame(c.request) {
 		p.unsentCallBytes -= len(c.takeRequest())
 	} else {
 		c.fail(errQueueFull)

@@ -103,6 +103,8 @@ func (c *connection) attachSession() {
 		c.transport.ensurePeer(c.remote.NodeID).attachLink(c)
 	case purposeStream:
 		c.transport.ensurePeer(c.remote.NodeID).attachStream(c, nil)
+	case purposeBypass:
+		c.session = &bypass{connection: c, peer: c.transport.ensurePeer(c.remote.NodeID)}
 	case purposeForwarding:
 		c.attachForwarding()
 	case purposeCall:

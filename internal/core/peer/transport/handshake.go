@@ -21,6 +21,7 @@ const (
 	purposeCall       purpose = 2
 	purposeStream     purpose = 3
 	purposeForwarding purpose = 4
+	purposeBypass     purpose = 5
 )
 
 // hello is the first frame in each direction. The dialer sends it first. All releases
@@ -83,7 +84,7 @@ func (t *Transport) checkHello(remote hello, isDialer bool) (version.Number, err
 
 func (t *Transport) checkIdentity(remote hello) error {
 	switch {
-	case remote.Purpose < purposeLink || remote.Purpose > purposeForwarding || remote.BootID == 0:
+	case remote.Purpose < purposeLink || remote.Purpose > purposeBypass || remote.BootID == 0:
 		return fmt.Errorf("hello with purpose %d and boot ID %d: %w", remote.Purpose, remote.BootID, codec.ErrMalformed)
 	case !t.clusterID.IsZero() && !remote.ClusterID.IsZero() && remote.ClusterID != t.clusterID:
 		return fmt.Errorf("cluster IDs %s and %s: %w", t.clusterID, remote.ClusterID, ErrClusterMismatch)

@@ -75,8 +75,7 @@ func (l *link) discard() {
 
 func (l *link) handleFrame(payload []byte) error {
 	t, p := l.transport, l.peer
-	t.stats.ReceivedFrameCount++
-	t.stats.ReceivedBytes += uint64(len(payload))
+	t.countReceivedFrame(payload)
 	kind, body := splitFrame(payload)
 	switch {
 	case kind == frameSelect:
@@ -88,16 +87,33 @@ func (l *link) handleFrame(payload []byte) error {
 		return err
 	case p.link != l:
 		return newFrameKindError(kind)
-	case kind == frameMessages:
+	case kind == frameHeartbeat:
+		return p.handleHeartbeat(body)
+	default:
+		return p.handleData(kind, body)
+	}
+}
+
+func (t *Transport) countReceivedFrame(payload []byte) {
+	t.stats.ReceivedFrameCount++
+	t.stats.ReceivedBytes += uint64(len(payload))
+}
+
+// handleData handles the frames that arrive on the link or on a bypass.
+func (p *peer) handleData(kind byte, body []byte) error {
+	switch t, current := p.transport, p.link; kind {
+	case frameMessages:
 		p.idleTime = 0
 		t.receiver.HandleMessages(p.nodeID, body)
 		return nil
-	case kind == frameHeartbeat:
-		return p.handleHeartbeat(body)
-	case kind == frameRequest:
+	case frameRequest:
 		p.idleTime = 0
-		return t.serveRequest(p.nodeID, body, func(response []byte) { l.trySendFrame(response) })
-	case kind == frameResponse:
+		return t.serveRequest(p.nodeID, body, func(response []byte) {
+			if p.link == current {
+				p.trySendCallFrame(response)
+			}
+		})
+	case frameResponse:
 		return p.handleResponse(body)
 	default:
 		return newFrameKindError(kind)
@@ -164,6 +180,7 @@ func (p *peer) handleLinkLoss(err error) {
 	t.config.Logger.Log(context.Background(), level, "peer is down", "peer_node_id", p.nodeID, "error", err)
 
 	p.link, p.outbox = nil, codec.Gather{}
+	p.endBypasses(err)
 	p.failCalls(err)
 	p.failStreams(bootID, err)
 	p.scheduleRedial()

@@ -58,6 +58,7 @@ func (t *Transport) GetOutbox(to identity.NodeID, maxDelay time.Duration) *codec
 
 // Flush sends each outbox that is due as one frame. It is called once per loop iteration.
 func (t *Transport) Flush() {
+	t.flushBypasses()
 	now, nextDeadline := t.config.Loop.Now(), time.Time{}
 	t.unflushed = slices.DeleteFunc(t.unflushed, func(p *peer) bool {
 		if deadline := p.outboxStartTime.Add(p.maxOutboxDelay); now.Before(deadline) {
@@ -97,16 +98,20 @@ func (p *peer) startFrame() {
 
 // flushOutbox sends the outbox if it holds more than the frame kind.
 func (p *peer) flushOutbox() {
-	if p.outbox.Len() > 1 {
+	if sizeBytes := p.outbox.Len(); sizeBytes > 1 {
 		p.link.sendFrame(p.outbox.TakeBuffers()...)
+		p.observeLoad(sizeBytes)
 	}
 }
 
 func (p *peer) sendHeartbeat() {
 	if current := p.link; current != nil {
 		p.flushOutbox()
-		prefix := codec.AppendBool([]byte{frameHeartbeat}, p.isNeeded())
-		current.trySendFrame(append(prefix, p.transport.receiver.BuildHeartbeat(p.nodeID)...))
+		frame := append(codec.AppendBool([]byte{frameHeartbeat}, p.isNeeded()), p.transport.receiver.BuildHeartbeat(p.nodeID)...)
+		current.trySendFrame(frame)
+		if b := p.getBypass(); b != nil {
+			b.trySendFrame(frame)
+		}
 	}
 }
 
@@ -124,20 +129,20 @@ func (p *peer) handleHeartbeat(body []byte) error {
 }
 
 // trySendFrame sends a control frame and reports whether the queue had room for it.
-func (l *link) trySendFrame(frame []byte) bool {
-	if l.GetQueuedBytes() >= maxQueuedControlBytes {
-		l.transport.stats.DroppedMessageCount++
+func (c *connection) trySendFrame(frame []byte) bool {
+	if c.GetQueuedBytes() >= maxQueuedControlBytes {
+		c.transport.stats.DroppedMessageCount++
 		return false
 	}
-	l.sendFrame(frame)
+	c.sendFrame(frame)
 	return true
 }
 
-func (l *link) sendFrame(parts ...[]byte) {
-	stats := &l.transport.stats
+func (c *connection) sendFrame(parts ...[]byte) {
+	stats := &c.transport.stats
 	stats.SentFrameCount++
 	for _, part := range parts {
 		stats.SentBytes += uint64(len(part))
 	}
-	l.Send(parts...)
+	c.Send(parts...)
 }

@@ -22,6 +22,7 @@ type peer struct {
 	link       *link   // nil while the peer is down
 	candidates []*link // connections that may become the link, oldest first
 	streams    []*stream
+	bypassState
 
 	outbox            codec.Gather // empty while the peer is down
 	outboxAllocatedAt time.Time
@@ -78,6 +79,7 @@ func (p *peer) tick() {
 	case p.link.measureSilence(config.HeartbeatInterval) >= config.SilenceTimeout:
 		p.link.fail(errSilent)
 	default:
+		p.tickBypass()
 		p.sendHeartbeat()
 		p.releaseIdleOutbox()
 	}

@@ -4,7 +4,7 @@
 // groups, one heartbeat and remote procedure calls. Either node may dial it. A
 // link is ordered, but a sender drops what exceeds its byte bound, and nothing is
 // retransmitted on the next link. Bulk data uses streams, which are separate
-// connections. All state for a peer is keyed by its NodeID and ends when the
+// connections, and so is the bypass of a busy link. All state for a peer is keyed by its NodeID and ends when the
 // peer is retired or no longer used.
 //
 // Every method is called on the event loop, and every callback runs there. No
@@ -82,10 +82,13 @@ type Config struct {
 	// SilenceTimeout is how long a link may deliver no byte before it is closed. It
 	// is checked once per HeartbeatInterval, and defaults to 1 s.
 	SilenceTimeout time.Duration
+	// BusyLinkBytes is the send queue, and half of the bytes per HeartbeatInterval, from which a link
+	// gets a bypass. It defaults to 256 KiB.
+	BusyLinkBytes int
 }
 
 // Stats holds the gauges and counters of a Transport. Traffic counters cover
-// links only.
+// only links and bypasses.
 type Stats struct {
 	PeerCount       int // gauge: peers with any state
 	LinkCount       int // gauge: peers that are up
@@ -108,20 +111,22 @@ type Transport struct {
 	clusterID identity.ClusterID // zero until SetIdentity
 	nodeID    identity.NodeID    // zero until SetIdentity
 
-	directory        Directory
-	guard            Guard
-	receiver         Receiver
-	observers        []Observer
-	handlers         map[string]requestHandler // by method name
-	acceptStream     func(network.Conn) network.Handler
-	acceptForwarding func(ForwardingConn) network.Handler
+	directory            Directory
+	guard                Guard
+	receiver             Receiver
+	observers            []Observer
+	handlers             map[string]requestHandler // by method name
+	acceptStream         func(network.Conn) network.Handler
+	acceptForwarding     func(ForwardingConn) network.Handler
+	handleEarlyHeartbeat func(from identity.NodeID, payload []byte)
 
-	listener    network.Listener
-	peers       map[identity.NodeID]*peer
-	peerList    []*peer       // the values of peers, in creation order
-	unflushed   []*peer       // those with isUnflushed set
-	connections []*connection // every open connection
-	lastCallID  uint64
+	listener          network.Listener
+	peers             map[identity.NodeID]*peer
+	peerList          []*peer // the values of peers, in creation order
+	unflushed         []*peer // those with isUnflushed set
+	unflushedBypasses []*bypass
+	connections       []*connection // every open connection
+	lastCallID        uint64
 
 	ticker        sched.Timer // nil until SetIdentity
 	delayedFlush  *sched.Trigger
@@ -257,8 +262,9 @@ func (t *Transport) Close() {
 	if t.isClosed {
 		return
 	}
-	t.visitPeers((*peer).flushOutbox)
 	t.isClosed, t.observers = true, nil
+	t.flushBypasses()
+	t.visitPeers((*peer).flushOutbox)
 	t.refresh.Stop()
 	t.delayedFlush.Stop()
 	if t.ticker != nil {
