@@ -263,6 +263,7 @@ func (l *sampleList) addKafka(stats kafka.Stats) {
 		newCounter("kafka_stalled_connections_total", stats.StalledConnectionCount, "Connections closed for lack of progress."),
 		newCounter("kafka_refused_connections_total", stats.RefusedConnectionCount, "Connections above the limit."),
 		newCounter("kafka_evicted_connections_total", stats.EvictedConnectionCount, "Idle connections closed at the limit, to admit new ones."),
+		newCounter("kafka_loss_risk_connections_total", stats.LossRiskConnectionCount, "Connections of producers whose settings can lose records."),
 		newCounter("kafka_failed_logins_total", stats.FailedLoginCount, "Connections that were closed for wrong or missing credentials."),
 	)
 	for apiName, requestCount := range stats.RequestCounts {
