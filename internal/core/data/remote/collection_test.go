@@ -10,6 +10,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/control/controller"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/control/recovery"
 	"github.com/churnlog/churnlog/internal/core/coretest"
 	"github.com/churnlog/churnlog/internal/core/data/partition"
@@ -98,6 +99,24 @@ func TestObjectsAreDeletedOnlyByOffsetOrTopicAndAfterTheDelay(t *testing.T) {
 	f.deleteTopic()
 	f.requireDeletionAfterDelay(nil)
 	require.Contains(t, f.memory.ListKeys(""), foreignKey)
+}
+
+func TestTopicThatIsCreatedDuringARunIsNotMarkedAsDeleted(t *testing.T) {
+	f := newFixture(t, 3)
+	f.deleteTopic()
+	leader := f.WaitForLeader(identity.ControllerGroupID)
+	leader.DelayQueues(10*time.Second, "remote-collection")
+	f.WaitUntil("the topic is gone", func() bool { _, exists := f.GetView().GetTopic("events"); return !exists })
+	f.Simulator.RunFor(collectionInterval)
+	token := f.GetView().Settings.RemoteStore.OwnerTokens[0]
+	f.WaitUntil("a run is about to list", func() bool { return f.GetView().Settings.RemoteStore.OwnerTokens[0] != token })
+	f.createTopic(metadata.RemoteSettings{IsEnabled: true, LocalRetentionMillis: 1})
+	f.appendSegments(1)
+	f.waitUntilUploaded()
+	leader.DelayQueues(0)
+	f.Simulator.RunFor(deletionDelay / 2)
+	f.deleteTopic()
+	f.requireDeletionAfterDelay(nil)
 }
 
 func TestControllerLeaderChangesPostponeNoCollection(t *testing.T) {

@@ -27,6 +27,9 @@ const (
 	prefetchChunkCount = 8
 	// pinTimeout ends the pin of a chunk whose reader has not returned.
 	pinTimeout = 5 * time.Second
+	// missTimeout ends a miss that waits for space and whose read was not repeated. A reader that has
+	// gone thus pins nothing, and one that still waits repeats its read.
+	missTimeout = time.Second
 	// failureTimeout is how long reads get the error of a load, instead of starting another.
 	failureTimeout = time.Second
 	// idleTimeout frees a chunk that nobody has read.
@@ -186,12 +189,13 @@ func (c *Cache) recordMissLocked(requested chunkRange) error {
 		return recent.err
 	}
 	if miss := c.misses[requested]; miss != nil {
+		miss.requestedAt = c.config.Loop.Now()
 		return miss
 	}
 	if c.waitingMisses.Len() >= maxWaitingMissCount {
 		return errOverloaded
 	}
-	miss := &Miss{requested: requested, loaded: make(chan struct{})}
+	miss := &Miss{requested: requested, requestedAt: c.config.Loop.Now(), loaded: make(chan struct{})}
 	c.misses[requested] = miss
 	c.waitingMisses.PushBack(miss)
 	c.stats.MissCount++

@@ -53,13 +53,12 @@ func generateBytes(key string, position int64, sizeBytes int) []byte {
 
 // startReader reads an object in order. It repeats a missed read only after delay.
 func (f *fixture) startReader(key string, getReadBytes func() int, delay time.Duration, done func()) {
-	var readFrom func(position int64, sizeBytes int, hasMissed bool)
-	readFrom = func(position int64, sizeBytes int, hasMissed bool) {
+	var readFrom func(position int64, sizeBytes int)
+	readFrom = func(position int64, sizeBytes int) {
 		buffer := make([]byte, min(int64(sizeBytes), objectBytes-position))
 		err := f.ReadAt(chunkcache.Object{Key: key, SizeBytes: objectBytes}, position, buffer)
 		if miss := chunkcache.GetMiss(err); miss != nil {
-			require.False(f.t, hasMissed, "a loaded range was evicted before its read")
-			miss.Notify(func() { f.loop.PostAfter(delay, func() { readFrom(position, sizeBytes, true) }) })
+			miss.Notify(func() { f.loop.PostAfter(delay, func() { readFrom(position, sizeBytes) }) })
 			return
 		}
 		require.NoError(f.t, err)
@@ -67,10 +66,10 @@ func (f *fixture) startReader(key string, getReadBytes func() int, delay time.Du
 		if position += int64(len(buffer)); position == objectBytes {
 			done()
 		} else {
-			f.loop.Post(func() { readFrom(position, getReadBytes(), false) })
+			f.loop.Post(func() { readFrom(position, getReadBytes()) })
 		}
 	}
-	readFrom(0, getReadBytes(), false)
+	readFrom(0, getReadBytes())
 }
 
 func TestSequentialReaderLoadsEachChunkOnceAndAhead(t *testing.T) {
@@ -97,6 +96,7 @@ func TestReadersWhoseRangesExceedTheCacheFinish(t *testing.T) {
 			return finishedCount == readerCount || f.GetStats().CachedBytes > (capacityChunkCount+capacityChunkCount/2)*chunkBytes
 		}))
 		require.Equal(t, readerCount, finishedCount)
+		require.Less(t, f.loadCount, 2*readerCount*objectBytes/chunkBytes, "loaded ranges were evicted before their reads")
 	}
 }
 
@@ -134,4 +134,13 @@ func TestFailuresAndDamageAreReportedBrieflyAndThenLoadedAgain(t *testing.T) {
 	f.simulator.RunFor(2 * time.Second)
 	require.NoError(t, read())
 	require.Equal(t, 3, f.loadCount)
+}
+
+func TestAbandonedMissesDelayAReaderByOnlyOnePin(t *testing.T) {
+	f, isFinished := newFixture(t, 1, 4), false
+	for index := range 50 {
+		require.Error(t, f.ReadAt(chunkcache.Object{Key: fmt.Sprint(index), SizeBytes: objectBytes}, 0, make([]byte, 4*chunkBytes)))
+	}
+	f.startReader("a", func() int { return chunkBytes }, 0, func() { isFinished = true })
+	require.True(t, f.simulator.RunUntil(10*time.Second, func() bool { return isFinished }))
 }

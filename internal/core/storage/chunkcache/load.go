@@ -52,11 +52,16 @@ func (c *Cache) expireLocked(now time.Time) {
 	maps.DeleteFunc(c.failures, func(_ string, recent failure) bool { return sched.IsDue(recent.deadline, now) })
 }
 
-// admitMissesLocked reserves the ranges of the oldest misses, and returns those that need no load.
+// admitMissesLocked reserves the ranges of the oldest misses, and returns those that need no load or have timed out.
 // Prefetched chunks alone never delay a range, whatever its size: their reader may wait behind it.
 func (c *Cache) admitMissesLocked() (finished []*Miss) {
 	for c.waitingMisses.Len() > 0 {
 		miss := c.waitingMisses.Front()
+		if c.config.Loop.Now().Sub(miss.requestedAt) >= missTimeout {
+			c.releaseMissLocked(c.waitingMisses.PopFront())
+			finished = append(finished, miss)
+			continue
+		}
 		requested := miss.requested
 		reservedBytes, addedBytes := c.getReservedBytesLocked(), int64(0)
 		for index := requested.firstIndex; index <= requested.lastIndex; index++ {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/gammazero/deque"
 )
@@ -11,8 +12,9 @@ import (
 // Miss is the error of a read whose range is being loaded. It is safe for concurrent use.
 type Miss struct {
 	requested chunkRange
-	// chunks are those of requested, once the miss has reserved them. Cache.mutex guards them.
-	chunks []*chunk
+	// chunks are those of requested, once the miss has reserved them. Cache.mutex guards them and requestedAt.
+	chunks      []*chunk
+	requestedAt time.Time
 
 	loaded chan struct{}
 	mutex  sync.Mutex
@@ -24,7 +26,7 @@ func (m *Miss) Error() string {
 	return fmt.Sprintf("chunks %d to %d of %q are being loaded", m.requested.firstIndex, m.requested.lastIndex, m.requested.object.Key)
 }
 
-// IsFinished reports whether the load has succeeded or failed, so that the read is worth repeating.
+// IsFinished reports whether the load has succeeded, failed or timed out, so that the read is worth repeating.
 func (m *Miss) IsFinished() bool {
 	select {
 	case <-m.loaded:
