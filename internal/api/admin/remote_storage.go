@@ -34,6 +34,8 @@ type RemoteStoreChange struct {
 	objectstore.Location
 	DeletionDelayMillis *int64 `json:"deletion_delay_ms,omitempty"`
 	IsDefault           *bool  `json:"default_for_new_topics,omitempty"`
+	// NewStoreID is remoteadmin.StoreChange.NewStoreID, as 32 hexadecimal digits. Client.SetRemoteStore sets it.
+	NewStoreID string `json:"new_store_id,omitempty"`
 }
 
 // RemoteStorage is the response of GET /v1/remote-storage.
@@ -138,6 +140,7 @@ func (c *Client) GetRemoteStorage(ctx context.Context) (status RemoteStorage, er
 
 // SetRemoteStore commits change.
 func (c *Client) SetRemoteStore(ctx context.Context, change RemoteStoreChange) (store RemoteStore, err error) {
+	change.NewStoreID = formatTopicID(newTopicID())
 	err = c.Call(ctx, Request{Method: http.MethodPatch, Path: remoteStoragePath, Body: change}, &store)
 	return store, err
 }
@@ -215,6 +218,11 @@ func (s *server) setRemoteStore(request *http.Request) (RemoteStore, error) {
 		return RemoteStore{}, err
 	}
 	change := remoteadmin.StoreChange{Location: body.Location, IsDefault: body.IsDefault}
+	if body.NewStoreID != "" {
+		if change.NewStoreID, err = parseTopicID(body.NewStoreID); err != nil {
+			return RemoteStore{}, fmt.Errorf("%w: new_store_id is not 32 hexadecimal digits", errcode.ErrInvalidArgument)
+		}
+	}
 	if millis := body.DeletionDelayMillis; millis != nil {
 		if *millis < 0 || *millis > maxRetentionMillis {
 			return RemoteStore{}, fmt.Errorf("%w: deletion_delay_ms of %d is out of range", errcode.ErrInvalidArgument, *millis)

@@ -98,6 +98,22 @@ func TestDefaultAppliesToNewTopicsThatNeitherDeclineItNorAreCompacted(t *testing
 	}
 }
 
+func TestLateWriteOfAnEarlierAttemptKeepsTheStoreID(t *testing.T) {
+	f := newFixtureWithoutStore(t, coretest.Config{Seed: 1, NodeCount: 3, Configure: configureNode})
+	change, slowNode, earlier := remoteadmin.StoreChange{Location: location, NewStoreID: identity.Token{7}}, f.Nodes[0], &objectstoretest.Memory{}
+	f.backends[slowNode].Memory = earlier
+	_, err := coretest.Await(slowNode, func(done func(*metadata.View, error)) { slowNode.RemoteAdmin.SetStore(change, done) })
+	require.ErrorIs(t, err, remoteadmin.ErrStoreUnusable, "the other nodes do not see its write")
+	f.backends[slowNode].Memory = f.memory
+	require.NoError(t, f.setStore(change))
+	content, _ := earlier.GetContent("store-id")
+	f.memory.SetContent("store-id", content)
+
+	f.createTopic(metadata.RemoteSettings{IsEnabled: true, LocalRetentionMillis: 1})
+	f.appendSegments(1)
+	f.waitUntilUploaded()
+}
+
 func TestLocalRetentionAndPauseDecideWhatIsUploaded(t *testing.T) {
 	f := newFixture(t, 3)
 	require.NoError(t, f.alterTopic(metadata.RemoteChange{LocalRetentionMillis: new(int64(-2))}))

@@ -18,6 +18,9 @@ type StoreChange struct {
 	Location      objectstore.Location
 	DeletionDelay *time.Duration
 	IsDefault     *bool
+	// NewStoreID, unless zero, is the random ID that a store without one gets. A retry repeats it, because
+	// the write of an earlier attempt may still arrive and replace the committed ID.
+	NewStoreID identity.Token
 	// IsAbandoned is that of controller.Request.
 	IsAbandoned func() bool
 }
@@ -51,7 +54,7 @@ func (s *Service) SetStore(change StoreChange, done func(*metadata.View, error))
 		case change.Location == objectstore.Location{}:
 			submit()
 		default:
-			s.checkLocation(view, settings, func(storeID identity.Token, err error) {
+			s.checkLocation(view, settings, cmp.Or(change.NewStoreID, identity.NewToken(s.config.Random)), func(storeID identity.Token, err error) {
 				if settings.ID = storeID; err != nil {
 					done(nil, err)
 				} else {
@@ -63,8 +66,8 @@ func (s *Service) SetStore(change StoreChange, done func(*metadata.View, error))
 }
 
 // checkLocation creates the store's ID, unless it has one or the cluster depends on another.
-func (s *Service) checkLocation(view *metadata.View, settings metadata.RemoteStoreSettings, done func(storeID identity.Token, err error)) {
-	isInUse, newID, storeID := len(view.ListRemoteTopics()) > 0, identity.NewToken(s.config.Random), settings.ID
+func (s *Service) checkLocation(view *metadata.View, settings metadata.RemoteStoreSettings, newID identity.Token, done func(storeID identity.Token, err error)) {
+	isInUse, storeID := len(view.ListRemoteTopics()) > 0, settings.ID
 	ensureID := func(session *objectstore.Session) (err error) {
 		if isInUse {
 			return session.CheckStoreID()

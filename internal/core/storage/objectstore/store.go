@@ -161,7 +161,7 @@ func (s *Session) WriteStoreID(id identity.Token) error {
 func (s *Session) CheckStoreID() error {
 	switch actual, err := s.ReadStoreID(); {
 	case errors.Is(err, ErrNotFound):
-		return fmt.Errorf("%w: %s has no object %s", ErrWrongStore, s.store.Location.URL, storeIDKey)
+		return fmt.Errorf("%w: %s has no object %s, expected one with %x", ErrWrongStore, s.store.Location.URL, storeIDKey, s.store.ID[:])
 	case err == nil && actual != s.store.ID:
 		return fmt.Errorf("%w: %s of %s: expected %x, actual %x", ErrWrongStore, storeIDKey, s.store.Location.URL, s.store.ID[:], actual[:])
 	default:
