@@ -158,6 +158,27 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot repair {{ $value }} damaged files."
 
+      - alert: ChurnlogRemoteStoreFailing
+        expr: churnlog_remote_store_failing == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot use the object store."
+
+      - alert: ChurnlogUploadsBehind
+        expr: min_over_time(churnlog_remote_due_bytes[15m]) > 1e9
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: At least {{ $value | humanize }}B wait for their upload on {{ $labels.instance }}.
+
+      - alert: ChurnlogRemoteObjectLost
+        expr: churnlog_remote_lost_objects > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has found a missing or damaged object in {{ $value }} partitions."
+
       - alert: ChurnlogConsumerGroupShardFilling
         expr: max by (job) (churnlog_consumer_group_shard_usage_ratio) > 0.8
         for: 10m

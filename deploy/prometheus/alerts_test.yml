@@ -239,6 +239,31 @@ tests:
           - exp_labels: { job: churnlog, severity: warning, instance: a }
             exp_annotations: { summary: "a cannot repair 2 damaged files." }
 
+  - name: one node loses the object store, and another finds a lost object
+    interval: 1m
+    input_series:
+      - { series: 'churnlog_remote_store_failing{job="churnlog", instance="a"}', values: 1x40 }
+      - { series: 'churnlog_remote_store_failing{job="churnlog", instance="b"}', values: 1x2 0x38 }
+      - { series: 'churnlog_remote_due_bytes{job="churnlog", instance="a"}', values: 2000000000x40 }
+      - { series: 'churnlog_remote_due_bytes{job="churnlog", instance="b"}', values: 2000000000x10 0 2000000000x10 }
+      - { series: 'churnlog_remote_lost_objects{job="churnlog", instance="b"}', values: 2x40 }
+    alert_rule_test:
+      - alertname: ChurnlogRemoteStoreFailing
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: { job: churnlog, severity: warning, instance: a }
+            exp_annotations: { summary: "a cannot use the object store." }
+      - alertname: ChurnlogUploadsBehind
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { job: churnlog, severity: warning, instance: a }
+            exp_annotations: { summary: "At least 2GB wait for their upload on a." }
+      - alertname: ChurnlogRemoteObjectLost
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { job: churnlog, severity: critical, instance: b }
+            exp_annotations: { summary: "b has found a missing or damaged object in 2 partitions." }
+
   - name: a shard fills
     interval: 1m
     input_series:
