@@ -3,10 +3,10 @@ package compaction
 import (
 	"bytes"
 	"flag"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"runtime"
+	"strconv"
 	"testing"
 	"time"
 
@@ -50,9 +50,9 @@ func newBenchmarkPartition(b *testing.B, compression kgo.CompressionCodec) *part
 				key = random.IntN(*benchmarkKeyCount)
 			}
 			for len(value) < *benchmarkValueBytes {
-				value = fmt.Appendf(value, `"count":%d,`, random.IntN(10_000))
+				value = append(strconv.AppendInt(append(value, `"count":`...), random.Int64N(10_000), 10), ',')
 			}
-			records[index] = recordbatchtest.Record{Key: fmt.Appendf(records[index].Key[:0], "key-%08d", key), Value: value[:*benchmarkValueBytes]}
+			records[index] = recordbatchtest.Record{Key: strconv.AppendInt(records[index].Key[:0], int64(key), 36), Value: value[:*benchmarkValueBytes]}
 		}
 		batch := recordbatchtest.Batch{Records: records}.Encode()
 		if compressor != nil {

@@ -22,23 +22,47 @@ const (
 // errPaused ends a paused pass that keeps those of other partitions waiting.
 var errPaused = errors.New("the pass is paused")
 
-// cleaner is the leader's task of one partition. Each of its steps produces one command.
+// cleaner is the leader's task of one partition. Each of its steps proposes one command of a pass,
+// which meanwhile produces the next.
 type cleaner struct {
 	service *Service
 	target  Partition
-
-	// pass is set exactly while the cleaner has the turn. The two fields after it are from its start.
-	pass      *pass
-	policy    Policy
-	startedAt time.Time
+	// run is set exactly while the cleaner has the turn.
+	run *run
 
 	retryAt, warnedAt time.Time
 }
 
+// run is a pass, and the output that it has produced ahead of the steps.
+type run struct {
+	*pass
+	policy    Policy
+	startedAt time.Time
+	// stepContext is that of the current step.
+	stepContext context.Context
+
+	// next or err is set from the production of an output until deliver takes it.
+	next *output
+	err  error
+	// deliver is set while a step waits for an output.
+	deliver func(*output, error)
+}
+
+// deliverOutput hands the output to the step, if both are present.
+func (r *run) deliverOutput() {
+	if next, err, deliver := r.next, r.err, r.deliver; deliver != nil && (next != nil || err != nil) {
+		r.next, r.err, r.deliver = nil, nil, nil
+		deliver(next, err)
+	}
+}
+
 // planStep implements leadertask.Task.
 func (c *cleaner) planStep(now time.Time) *leadertask.Step {
-	if c.pass != nil {
-		return c.newStep(c.produceCommand)
+	if current := c.run; current != nil {
+		return c.newStep(func(ctx context.Context, done func(*output, error)) {
+			current.stepContext, current.deliver = ctx, done
+			current.deliverOutput()
+		})
 	}
 	if rewriteID, isInProgress := c.target.Machine.GetLastRewriteID(); isInProgress && !c.target.Machine.IsSealed() {
 		return &leadertask.Step{Command: partition.EncodeAbandonRewrite(rewriteID, now), PlansNextStep: true}
@@ -53,13 +77,12 @@ func (c *cleaner) planStep(now time.Time) *leadertask.Step {
 	})
 }
 
-// newStep returns a step that proposes the output of produce, if there is one.
-func (c *cleaner) newStep(produce func(context.Context, func(*output, error))) *leadertask.Step {
-	step, stepContext, isLast := &leadertask.Step{PlansNextStep: true}, context.Background(), false
+// newStep returns a step that proposes the output that awaitOutput supplies, if there is one.
+func (c *cleaner) newStep(awaitOutput func(context.Context, func(*output, error))) *leadertask.Step {
+	step, isLast := &leadertask.Step{PlansNextStep: true}, false
 	step.Work = func(ctx context.Context, done func([]byte, error)) {
-		stepContext = ctx
-		produce(ctx, func(next *output, err error) {
-			now := c.service.config.GetAgreedTime()
+		awaitOutput(ctx, func(next *output, err error) {
+			current, now := c.run, c.service.config.GetAgreedTime()
 			if err == nil && next != nil && now.IsZero() {
 				err = errcode.ErrUnavailable
 			}
@@ -68,21 +91,28 @@ func (c *cleaner) newStep(produce func(context.Context, func(*output, error))) *
 				done(nil, err)
 				return
 			}
-			if isLast = next.result != nil; next.removesRecords {
-				step.IsPolicyUnchanged = func() bool { return c.target.GetPolicy() == c.policy }
+			if next.removesRecords {
+				step.IsPolicyUnchanged = func() bool { return c.target.GetPolicy() == current.policy }
 			}
-			if now.Before(c.pass.plan.plannedAt) { // the cluster time was corrected, and the replicated time must justify each removal
-				now = c.pass.plan.plannedAt
+			if now.Before(current.plan.plannedAt) { // the cluster time was corrected, and the replicated time must justify each removal
+				now = current.plan.plannedAt
 			}
-			done(next.encode(now), nil)
+			command := next.encode(now)
+			if isLast = next.result != nil; !isLast {
+				c.produceOutput(current)
+			}
+			done(command, nil)
 		})
 	}
 	// No further step follows an error or the end of the leadership, so those must end the turn here.
 	step.OnFinish = func(err error) {
-		if err == nil && !isLast {
-			err = stepContext.Err()
+		if c.run == nil {
+			return
 		}
-		if c.pass != nil && (isLast || err != nil) {
+		if err == nil && !isLast {
+			err = c.run.stepContext.Err()
+		}
+		if isLast || err != nil {
 			c.endPass(err)
 		}
 	}
@@ -92,53 +122,58 @@ func (c *cleaner) newStep(produce func(context.Context, func(*output, error))) *
 // startPass runs when the turn has come. The state and the policy may have changed since the request.
 func (c *cleaner) startPass(ctx context.Context, done func(*output, error)) {
 	config := &c.service.config
-	var planned *plan
+	var policy Policy
 	if _, isInProgress := c.target.Machine.GetLastRewriteID(); ctx.Err() == nil && !isInProgress {
-		c.policy = c.target.GetPolicy()
-		planned = planPass(c.target.Machine, c.policy, config.GetAgreedTime())
+		policy = c.target.GetPolicy()
 	}
+	planned := planPass(c.target.Machine, policy, config.GetAgreedTime())
 	if planned == nil {
 		c.service.endTurn()
 		done(nil, nil)
 		return
 	}
-	c.pass, c.startedAt = newPass(c.target.Machine.Reader, planned, config.Limits, config.Random.Uint64()), config.Loop.Now()
-	c.produceCommand(ctx, done)
+	c.run = &run{
+		pass:   newPass(c.target.Machine.Reader, planned, config.Limits, config.Random.Uint64()),
+		policy: policy, startedAt: config.Loop.Now(), stepContext: ctx, deliver: done,
+	}
+	c.produceOutput(c.run)
 }
 
-// produceCommand advances the pass until it has an output or fails.
-func (c *cleaner) produceCommand(ctx context.Context, done func(*output, error)) {
+// produceOutput advances current until it has an output, fails or is ended.
+func (c *cleaner) produceOutput(current *run) {
 	switch {
-	case ctx.Err() != nil:
-		done(nil, ctx.Err())
-	case c.target.GetPolicy() != c.policy:
-		done(nil, leadertask.ErrPolicyChanged)
+	case c.run != current:
+	case current.stepContext.Err() != nil:
+		current.err = current.stepContext.Err()
+	case c.target.GetPolicy() != current.policy:
+		current.err = leadertask.ErrPolicyChanged
 	case !c.target.IsPaused():
-		c.service.runPaced(c.pass, func(next *output, err error) {
-			if next == nil && err == nil {
-				c.produceCommand(ctx, done)
+		c.service.runPaced(current.pass, func(next *output, err error) {
+			if current.next, current.err = next, err; next == nil && err == nil {
+				c.produceOutput(current)
 			} else {
-				done(next, err)
+				current.deliverOutput()
 			}
 		})
 	case c.service.hasWaitingTurns():
-		done(nil, errPaused)
+		current.err = errPaused
 	default:
-		c.service.config.Loop.PostAfter(pauseCheckInterval, func() { c.produceCommand(ctx, done) })
+		c.service.config.Loop.PostAfter(pauseCheckInterval, func() { c.produceOutput(current) })
 	}
+	current.deliverOutput()
 }
 
 func (c *cleaner) endPass(err error) {
 	config := &c.service.config
-	now, level := config.Loop.Now(), slog.LevelDebug
-	c.pass = nil
+	now, startedAt, level := config.Loop.Now(), c.run.startedAt, slog.LevelDebug
+	c.run = nil
 	c.service.endTurn()
 	if err == nil {
 		c.service.stats.PassCount++
 		return
 	}
 	c.service.stats.FailedPassCount++
-	c.retryAt = now.Add(now.Sub(c.startedAt)) // a partition whose passes keep failing takes at most half of the time
+	c.retryAt = now.Add(now.Sub(startedAt)) // a partition whose passes keep failing takes at most half of the time
 	if !isInterruption(err) && now.Sub(c.warnedAt) >= warningInterval {
 		level, c.warnedAt = slog.LevelWarn, now
 	}

@@ -96,8 +96,8 @@ func newPass(reader *partition.Reader, planned *plan, limits Limits, salt uint64
 	return p
 }
 
-// advance makes at most one read, and processes it. It blocks. If it returns a command, that must
-// commit before the next call. The pass ends with an error, or with the output that has its result.
+// advance makes at most one read, and processes it. It blocks. An output is valid until the next call, and
+// must commit before a later one is proposed. The pass ends with an error, or with the output that has its result.
 func (p *pass) advance() (*output, error) { return p.runStep() }
 
 // visitBuffer reads batches if none are unread, and calls visitBatch for each until visit returns false.
