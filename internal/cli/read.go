@@ -55,7 +55,7 @@ The output of --json has every part of a record, and "churnlog append --json" ac
 	flags.Int32Var(&options.partition, "partition", 0, "read only this partition")
 	flags.Int64Var(&options.startOffset, "start-offset", 0, "skip the records of each partition before this offset")
 	flags.Var(newTimeValue(&options.startTime), "start-time", "start at this record timestamp: 2027-01-08T06:30:00Z, or a duration before now")
-	flags.Int64Var(&options.tailCount, "tail", 0, "start this many records before the end of each partition")
+	flags.Int64Var(&options.tailCount, "tail", 0, "start this many offsets before the end of each partition")
 	flags.Var(newSeparatorValue(&options.keySeparator), "key-separator", `print the key and this text, or "tab" or "space", before each value`)
 	flags.BoolVar(&options.isJSON, "json", false, "print each record as a JSON object, with its partition, offset, timestamp, key and headers")
 	options.addBrokerFlags(flags)
@@ -152,6 +152,8 @@ type topicReader struct {
 	// assignedCount is the number of partitions that assignPartitions has seen.
 	assignedCount     int32
 	hasFetchedRecords bool
+	// startsAfterPoll has the start offsets, once a gap in the current fetches has needed them.
+	startsAfterPoll map[int32]kadm.ListedOffset
 }
 
 func (r *topicReader) printRecords() error {
@@ -163,6 +165,7 @@ func (r *topicReader) printRecords() error {
 		ctx, cancel := context.WithTimeout(r.command.Context(), topicCheckInterval)
 		fetches := r.client.PollFetches(ctx)
 		cancel()
+		r.startsAfterPoll = nil
 		var printErr error
 		for _, fetch := range fetches {
 			for _, topic := range fetch.Topics {
@@ -225,7 +228,9 @@ func (r *topicReader) printPartition(partition int32, records []*kgo.Record) err
 		}
 	}
 	r.fetchOffsets[partition] = records[len(records)-1].Offset + 1
-	r.skipToOffset(partition, records[0].Offset)
+	if err := r.skipGap(partition, records[0].Offset); err != nil {
+		return err
+	}
 	unread := r.unread[partition]
 	for _, record := range records {
 		if unread.start <= record.Offset && record.Offset < unread.end {
@@ -261,7 +266,21 @@ func (r *topicReader) skipDeletedRecords() error {
 	return nil
 }
 
-// skipToOffset reports the unread records before offset. Offsets are dense, so they were deleted.
+// skipGap reports the unread offsets before offset that precede the start offset. Compaction has removed the others.
+func (r *topicReader) skipGap(partition int32, offset int64) (err error) {
+	if unread, exists := r.unread[partition]; !exists || offset <= unread.start {
+		return nil
+	}
+	if r.startsAfterPoll == nil {
+		if r.startsAfterPoll, err = r.listOffsets((*kadm.Client).ListStartOffsets); err != nil {
+			return err
+		}
+	}
+	r.skipToOffset(partition, min(offset, r.startsAfterPoll[partition].Offset))
+	return nil
+}
+
+// skipToOffset reports the unread records before offset as deleted.
 func (r *topicReader) skipToOffset(partition int32, offset int64) {
 	if unread, exists := r.unread[partition]; exists && offset > unread.start {
 		r.command.PrintErrf("partition %d: offsets %d to %d were deleted before they were read\n", partition, unread.start, min(offset, unread.end)-1)

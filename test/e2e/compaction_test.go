@@ -97,5 +97,8 @@ func TestCompactedTopicKeepsItsTableThroughKillsAndRebuilds(t *testing.T) {
 	}
 	c.waitFor(admin.Balanced)
 	require.Equal(t, len(c.expected), c.requireTable())
+	for _, arguments := range []string{"", " --json", " --start-offset 1"} { // none reports a gap as a deletion
+		require.Equal(t, len(c.expected), strings.Count(c.requireCommand("read "+tableTopic+" --brokers "+strings.Join(c.ListKafkaAddresses(), ",")+arguments), "\n"), arguments)
+	}
 	c.finish()
 }

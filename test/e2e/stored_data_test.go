@@ -49,6 +49,9 @@ func TestDataOfEveryReleaseOpens(t *testing.T) {
 			if filepath.Base(path) >= "cluster-version-3.zip" {
 				cluster.checkVersion3Content()
 			}
+			if filepath.Base(path) >= "cluster-version-4.zip" {
+				cluster.checkCompactedContent()
+			}
 			cluster.checkContent()
 		})
 	}
@@ -58,6 +61,7 @@ func TestDataOfThisBuildOpens(t *testing.T) {
 	directory := t.TempDir()
 	writer := startStoredCluster(t, directory)
 	writer.writeVersion3Content()
+	writer.writeCompactedContent()
 	writer.writeContent()
 	writer.stopInThreeWays()
 	if *newFixturePath != "" {
@@ -65,6 +69,7 @@ func TestDataOfThisBuildOpens(t *testing.T) {
 	}
 	reader := startStoredCluster(t, directory)
 	reader.checkVersion3Content()
+	reader.checkCompactedContent()
 	reader.checkContent()
 }
 
@@ -149,6 +154,26 @@ func (c storedCluster) checkVersion3Content() {
 		actual[config.Key] = config.MaybeValue()
 	}
 	require.Subset(c.t, actual, storedTopicConfigs)
+}
+
+const storedTable = "b=1\na=2\n"
+
+// writeCompactedContent leaves a rewritten segment with an empty and a sparse batch.
+func (c storedCluster) writeCompactedContent() {
+	c.runCommand("topic create table --replicas 3 --cleanup-policy compact --max-compaction-lag 1s --min-dirty-ratio 0.25", "")
+	c.runCommand("append table --key-separator =", "a=0\n")
+	c.runCommand("append table --key-separator =", "a=1\n"+storedTable)
+	require.NoError(c.t, poll.WaitUntil(newTestContext(c.t), func() error {
+		if actual := c.runCommand("read table --key-separator =", ""); actual != storedTable {
+			return fmt.Errorf("expected %q, actual %q", storedTable, actual)
+		}
+		return nil
+	}))
+}
+
+func (c storedCluster) checkCompactedContent() {
+	require.Equal(c.t, storedTable, c.runCommand("read table --key-separator =", ""))
+	require.Contains(c.t, c.runCommand("topic describe table --json", ""), `"min_dirty_ratio": 0.25`)
 }
 
 // stopInThreeWays leaves the files of a crash, an exit and a shutdown of the machine.
