@@ -117,6 +117,13 @@ func refuseDuplicateTargets(targets []target) {
 		groupIDs = append(groupIDs, targets[index].groupID)
 	}
 	slices.Sort(groupIDs)
+	hasDuplicate := false
+	for index := 1; index < len(groupIDs) && !hasDuplicate; index++ {
+		hasDuplicate = groupIDs[index] == groupIDs[index-1]
+	}
+	if !hasDuplicate {
+		return
+	}
 	for index := range targets {
 		t := &targets[index]
 		firstIndex, _ := slices.BinarySearch(groupIDs, t.groupID)

@@ -1,11 +1,8 @@
 package tlsconn
 
 import (
-	"errors"
 	"net"
 	"syscall"
-
-	"golang.org/x/sys/unix"
 )
 
 // IsClosed reports whether either end has closed conn, a socket with or without TLS. It asks
@@ -20,14 +17,9 @@ func IsClosed(conn net.Conn) bool {
 		return false
 	}
 	rawSocket, err := socket.SyscallConn()
-	polled := []unix.PollFd{{Events: hangupEvent}}
+	hasHungUp := false
 	if err == nil {
-		err = rawSocket.Control(func(descriptor uintptr) {
-			polled[0].Fd = int32(descriptor)
-			for pollErr := error(unix.EINTR); errors.Is(pollErr, unix.EINTR); {
-				_, pollErr = unix.Poll(polled, 0)
-			}
-		})
+		err = rawSocket.Control(func(descriptor uintptr) { hasHungUp = pollHangup(descriptor) })
 	}
-	return err != nil || polled[0].Revents != 0
+	return err != nil || hasHungUp
 }

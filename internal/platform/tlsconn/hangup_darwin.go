@@ -1,6 +1,16 @@
 package tlsconn
 
-import "golang.org/x/sys/unix"
+import (
+	"errors"
 
-// hangupEvent is the poll event of a socket whose peer has closed its side.
-const hangupEvent = unix.POLLHUP
+	"golang.org/x/sys/unix"
+)
+
+// pollHangup reports whether the peer has closed its side of a socket.
+func pollHangup(descriptor uintptr) bool {
+	polled := []unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLHUP}}
+	for err := error(unix.EINTR); errors.Is(err, unix.EINTR); {
+		_, err = unix.Poll(polled, 0)
+	}
+	return polled[0].Revents != 0
+}
