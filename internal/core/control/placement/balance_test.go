@@ -25,7 +25,9 @@ func (s clusterShape) String() string {
 
 func (s clusterShape) buildCluster(t testing.TB) *testCluster {
 	c := newTestCluster(t, 1, s.nodeCount, s.zoneCount)
-	c.createTopic(s.groupCount, s.replicaCount)
+	for remaining := s.groupCount; remaining > 0; remaining -= metadata.MaxPartitionCount {
+		c.createTopic(min(remaining, metadata.MaxPartitionCount), s.replicaCount)
+	}
 	return c
 }
 

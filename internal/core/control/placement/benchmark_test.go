@@ -54,7 +54,7 @@ func BenchmarkPlaceGroups(b *testing.B) {
 		b.Run(shape.String(), func(b *testing.B) {
 			c := newTestCluster(b, 1, shape.nodeCount, shape.zoneCount)
 			for b.Loop() {
-				_, err := PlaceGroups(c.getInput(), identity.Token{}, shape.groupCount, shape.replicaCount)
+				_, err := PlaceGroups(c.getInput(), identity.Token{}, min(shape.groupCount, metadata.MaxPartitionCount), shape.replicaCount)
 				require.NoError(b, err)
 			}
 		})
