@@ -34,16 +34,19 @@ type refillMeter struct {
 
 // observeView is called with each view, and with the bytes that the process has copied so far.
 func (m *refillMeter) observeView(view *metadata.View, nodeID identity.NodeID, copiedBytes uint64, now time.Time) {
-	isRefilling, isAborting, hasPartitions := false, true, false
-	moveCount, voterCount := 0, 0
-	for group := range view.GroupsOnNode(nodeID) {
+	isRefilling, isAborting := false, true
+	moveCount, voterCount := 0, view.CountReplicas(nodeID)
+	controllerGroup, _ := view.GetGroup(identity.ControllerGroupID)
+	_, isControllerMember := controllerGroup.FindMember(nodeID)
+	hasPartitions := voterCount > 1 || voterCount == 1 && !isControllerMember
+	for group := range view.MovesOnNode(nodeID) {
 		if group.Move.Add.NodeID != nodeID {
-			voterCount++
-		} else if group.IsRefill {
+			continue
+		}
+		if voterCount--; group.IsRefill {
 			moveCount++
 			isRefilling, isAborting = true, isAborting && group.Move.IsAborting
 		}
-		hasPartitions = hasPartitions || group.ID != identity.ControllerGroupID
 	}
 	switch {
 	case isRefilling && m.startTime.IsZero():

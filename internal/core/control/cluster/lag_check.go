@@ -23,12 +23,16 @@ type lagCheck struct {
 }
 
 func (a *Agent) startLagCheck(groupIDs []identity.GroupID) *lagCheck {
-	c := &lagCheck{agent: a, startTime: a.now(), commitIndexes: make(map[identity.GroupID]raft.Index, len(groupIDs)), uncheckedIDs: groupIDs}
+	c := &lagCheck{agent: a, startTime: a.now(), commitIndexes: make(map[identity.GroupID]raft.Index, len(groupIDs))}
 	for _, groupID := range groupIDs {
 		status, _ := a.config.Host.GetStatus(groupID)
-		c.commitIndexes[groupID] = status.CommittedPosition.Index
+		c.addGroup(groupID, status.CommittedPosition.Index)
 	}
 	return c
+}
+
+func (c *lagCheck) addGroup(groupID identity.GroupID, commitIndex raft.Index) {
+	c.commitIndexes[groupID], c.uncheckedIDs = commitIndex, append(c.uncheckedIDs, groupID)
 }
 
 // waitForFollowers calls done once the healthy followers are caught up, or maxFollowerLag after the start.
@@ -55,7 +59,12 @@ func (c *lagCheck) hasLaggingFollower() bool {
 }
 
 func (c *lagCheck) isCaughtUp(groupID identity.GroupID, follower raft.FollowerStatus) bool {
-	return follower.IsHealthy && follower.MatchIndex >= c.commitIndexes[groupID]
+	commitIndex, isKnown := c.commitIndexes[groupID]
+	if !isKnown { // this node has become the leader since the start
+		status, _ := c.agent.config.Host.GetStatus(groupID)
+		commitIndex = status.CommittedPosition.Index
+	}
+	return follower.IsHealthy && follower.MatchIndex >= commitIndex
 }
 
 // countCaughtUpVoters includes the local leader.

@@ -21,11 +21,12 @@ func (a *Agent) handlePoll(_ identity.NodeID, poll controller.Poll, respond func
 	watcherIDs := slices.DeleteFunc(a.watchServer.listWatchers(), func(nodeID identity.NodeID) bool {
 		return a.config.Health.GetState(nodeID).MayBeDelayed()
 	})
-	var groupIDs []identity.GroupID
-	for _, assignment := range a.reconciler.assignments {
-		groupIDs = append(groupIDs, assignment.GroupID)
+	lag := a.startLagCheck(nil)
+	for standing := range a.config.Host.Standings() {
+		if standing.IsServing {
+			lag.addGroup(standing.GroupID, standing.CommitIndex)
+		}
 	}
-	lag := a.startLagCheck(groupIDs)
 	poll.Forward(a.config.Transport, watcherIDs, func(answers []controller.NodeHealth) {
 		lag.waitForFollowers(func() { respond(append(answers, a.describeHealth(lag)), nil) })
 	})
@@ -34,12 +35,12 @@ func (a *Agent) handlePoll(_ identity.NodeID, poll controller.Poll, respond func
 func (a *Agent) describeHealth(lag *lagCheck) controller.NodeHealth {
 	var groups []controller.GroupHealth
 	recoveringIDs := []identity.GroupID{}
-	for _, assignment := range a.reconciler.assignments {
-		status, _ := a.config.Host.GetStatus(assignment.GroupID)
-		if status.IsRecovering {
-			recoveringIDs = append(recoveringIDs, status.GroupID)
+	for standing := range a.config.Host.Standings() {
+		if standing.IsRecovering {
+			recoveringIDs = append(recoveringIDs, standing.GroupID)
 		}
-		if status.IsServing {
+		if standing.IsServing {
+			status, _ := a.config.Host.GetStatus(standing.GroupID)
 			groups = append(groups, controller.GroupHealth{
 				GroupID: status.GroupID, Term: status.Term, HealthyVoterCount: lag.countCaughtUpVoters(status.GroupID),
 				IsPreferredLeaderDegraded: status.IsPreferredLeaderDegraded, IsOutOfSpace: status.IsOutOfSpace,
@@ -54,7 +55,8 @@ func (a *Agent) describeHealth(lag *lagCheck) controller.NodeHealth {
 		health.Remote = a.config.DescribeRemoteHealth()
 	}
 	for _, assignment := range a.reconciler.assignments {
-		if a.config.Host.IsSoleLogTruncated(assignment.GroupID) || a.isSoleLogMissing(assignment.GroupID) {
+		_, isRecovering := slices.BinarySearch(recoveringIDs, assignment.GroupID)
+		if isRecovering && a.config.Host.IsSoleLogTruncated(assignment.GroupID) || a.isSoleLogMissing(assignment.GroupID) {
 			health.TruncatedGroupIDs = append(health.TruncatedGroupIDs, assignment.GroupID)
 		}
 	}

@@ -95,13 +95,11 @@ func (r *reporter) followControllerLeader() {
 
 func (r *reporter) sampleLoad() {
 	a, now := r.agent, r.agent.now()
-	for _, assignment := range a.reconciler.assignments {
-		status, exists := a.config.Host.GetStatus(assignment.GroupID)
-		if !exists {
+	for standing := range a.config.Host.Standings() {
+		if r.rates[standing.GroupID] = r.rates[standing.GroupID].addSample(standing.AppliedBytes, now); !standing.IsServing {
 			continue
 		}
-		r.rates[status.GroupID] = r.rates[status.GroupID].addSample(status.AppliedBytes, now)
-		if status.IsServing && r.describeGroup(&status) != r.sentGroups[status.GroupID] {
+		if status, _ := a.config.Host.GetStatus(standing.GroupID); r.describeGroup(&status) != r.sentGroups[status.GroupID] {
 			r.changedGroupIDs[status.GroupID] = true
 		}
 	}

@@ -38,7 +38,7 @@ type soleCommits struct {
 
 func (a *Agent) isSoleVoter(groupID identity.GroupID) bool {
 	view := a.GetView()
-	if view == nil || groupID == identity.ControllerGroupID {
+	if view == nil || !view.HasSoleVoters() || groupID == identity.ControllerGroupID {
 		return false
 	}
 	group, _ := view.GetGroup(groupID)
@@ -111,6 +111,9 @@ func (a *Agent) isInCurrentGeneration(groupID identity.GroupID, term raft.Term) 
 }
 
 func (a *Agent) hasOutdatedSoleReplica() bool {
+	if !a.GetView().HasSoleVoters() {
+		return false
+	}
 	for group := range a.GetView().GroupsOnNode(a.GetNodeID()) {
 		if len(group.Voters) == 1 && a.IsSoleReplicaOutdated(group.ID) {
 			return true

@@ -87,10 +87,12 @@ func (c *Controller) listIncomingMoves() map[identity.NodeID][]metadata.Group {
 		return nil
 	}
 	incoming := map[identity.NodeID][]metadata.Group{}
-	for group := range c.view.Groups() {
-		if target := group.Move.Add; !target.IsZero() && !group.Move.IsAborting &&
-			hasQuorum(group, func(member identity.Member) bool { return member == target || c.canAdvanceMove(group, member.NodeID) }) {
-			incoming[target.NodeID] = append(incoming[target.NodeID], group)
+	for node := range c.view.Nodes() {
+		for group := range c.view.MovesOnNode(node.ID) {
+			if target := group.Move.Add; target.NodeID == node.ID && !group.Move.IsAborting &&
+				hasQuorum(group, func(member identity.Member) bool { return member == target || c.canAdvanceMove(group, member.NodeID) }) {
+				incoming[node.ID] = append(incoming[node.ID], group)
+			}
 		}
 	}
 	return incoming

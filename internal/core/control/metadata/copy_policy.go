@@ -43,7 +43,7 @@ func (v *View) ListCopyPolicies(groupIDs []identity.GroupID, receiverID identity
 // countMoveTargets returns the number of nodes to which open moves take the replicas of sourceID.
 func (v *View) countMoveTargets(sourceID identity.NodeID) int {
 	isTarget := map[identity.NodeID]bool{}
-	for group := range v.GroupsOnNode(sourceID) {
+	for group := range v.MovesOnNode(sourceID) {
 		if group.Move.Remove.NodeID == sourceID && !group.Move.Add.IsZero() {
 			isTarget[group.Move.Add.NodeID] = true
 		}

@@ -45,6 +45,7 @@ func newEmptyView(clusterID identity.ClusterID) *View {
 		nodesByName:       newTable[nodeNameKey, *Node](nodeNameKey.isLess),
 		topicsByName:      newTable[string, *Topic](cmp.Less),
 		groupsByNode:      newTable[nodeGroupKey, *Group](nodeGroupKey.isLess),
+		movesByNode:       newTable[nodeGroupKey, *Group](nodeGroupKey.isLess),
 		replicaIDs:        newTable[identity.ReplicaID, struct{}](cmp.Less),
 		nodeReplicaCounts: newTable[identity.NodeID, int](cmp.Less),
 		topicGroupCounts:  newTable[identity.Token, int](isTokenLess),
@@ -67,6 +68,8 @@ func (v *View) newSuccessor() *View {
 		nodesByName:        v.nodesByName.clone(),
 		topicsByName:       v.topicsByName.clone(),
 		groupsByNode:       v.groupsByNode.clone(),
+		movesByNode:        v.movesByNode.clone(),
+		soleVoterCount:     v.soleVoterCount,
 		replicaIDs:         v.replicaIDs.clone(),
 		nodeReplicaCounts:  v.nodeReplicaCounts.clone(),
 		topicGroupCounts:   v.topicGroupCounts.clone(),
@@ -120,6 +123,9 @@ func (v *View) putGroup(group Group) {
 	v.indexGroup(group.ID, previous, group)
 	for member := range group.Members() {
 		v.groupsByNode.put(nodeGroupKey{member.NodeID, group.ID}, &group)
+		if member == group.Move.Add || member == group.Move.Remove {
+			v.movesByNode.put(nodeGroupKey{member.NodeID, group.ID}, &group)
+		}
 	}
 }
 
@@ -137,6 +143,9 @@ func (v *View) indexGroup(id identity.GroupID, previous, next Group) {
 	v.countGroupState(previous, -1)
 	v.countGroupState(next, 1)
 	for member := range previous.Members() {
+		if member == previous.Move.Add || member == previous.Move.Remove {
+			v.movesByNode.delete(nodeGroupKey{member.NodeID, id})
+		}
 		if counterpart, _ := next.FindMember(member.NodeID); counterpart != member {
 			v.groupsByNode.delete(nodeGroupKey{member.NodeID, id})
 			v.replicaIDs.delete(member.ReplicaID)
@@ -154,6 +163,9 @@ func (v *View) indexGroup(id identity.GroupID, previous, next Group) {
 func (v *View) countGroupState(group Group, delta int) {
 	if group.IsCreating {
 		v.creatingGroupCount += delta
+	}
+	if len(group.Voters) == 1 {
+		v.soleVoterCount += delta
 	}
 	if group.IsMoving() {
 		v.movingGroupCount += delta

@@ -57,6 +57,7 @@ type View struct {
 	nodesByName        table[nodeNameKey, *Node]
 	topicsByName       table[string, *Topic]
 	groupsByNode       table[nodeGroupKey, *Group]
+	movesByNode        table[nodeGroupKey, *Group]
 	replicaIDs         table[identity.ReplicaID, struct{}]
 	nodeReplicaCounts  table[identity.NodeID, int]
 	topicGroupCounts   table[identity.Token, int]
@@ -64,6 +65,7 @@ type View struct {
 	activeNodeCount    int // at least 1
 	creatingGroupCount int
 	movingGroupCount   int
+	soleVoterCount     int
 }
 
 // NewInitialView returns version 1 of a new cluster. The founder has NodeID 1 and
@@ -158,14 +160,26 @@ func (v *View) CountGroups() int { return v.groups.tree.Len() }
 
 // GroupsOnNode yields, by ascending ID, the groups that have a member on the node.
 func (v *View) GroupsOnNode(id identity.NodeID) iter.Seq[Group] {
+	return iterateGroupsOfNode(v.groupsByNode, id)
+}
+
+func iterateGroupsOfNode(index table[nodeGroupKey, *Group], id identity.NodeID) iter.Seq[Group] {
 	return func(yield func(Group) bool) {
-		for key, group := range v.groupsByNode.ascendFrom(nodeGroupKey{nodeID: id}) {
+		for key, group := range index.ascendFrom(nodeGroupKey{nodeID: id}) {
 			if key.nodeID != id || !yield(*group) {
 				return
 			}
 		}
 	}
 }
+
+// MovesOnNode yields, by ID, the groups whose open move adds a replica to a node or removes one from it.
+func (v *View) MovesOnNode(id identity.NodeID) iter.Seq[Group] {
+	return iterateGroupsOfNode(v.movesByNode, id)
+}
+
+// HasSoleVoters reports whether any group has only one voter.
+func (v *View) HasSoleVoters() bool { return v.soleVoterCount > 0 }
 
 // CountReplicas returns the number of groups that GroupsOnNode yields.
 func (v *View) CountReplicas(id identity.NodeID) int {

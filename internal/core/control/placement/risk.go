@@ -58,7 +58,7 @@ func (p *planner) detectLoss(n *node) bool {
 	}
 	// An earlier controller leader may have known more, and has started the repair.
 	if n.Downtime >= p.limits.CreationTimeout {
-		for row := range p.view.GroupsOnNode(n.id) {
+		for row := range p.view.MovesOnNode(n.id) {
 			if row.MoveReason == metadata.ReasonRepair && row.Move.Remove.NodeID == n.id && !row.Move.IsAborting {
 				return true
 			}

@@ -93,6 +93,8 @@ type Host struct {
 	// Invariant: sortedReplicas holds the values of replicas, ordered by GroupID.
 	replicas       map[identity.GroupID]*replica
 	sortedReplicas []*replica
+	// assignments has the last Assignment of each of sortedReplicas.
+	assignments []Assignment
 	// Invariant: peers has exactly the nodes that some replica lists in its peerIDs.
 	peers map[identity.NodeID]*peer
 	// fullPeerCount is the number of peers whose disk level is at least DiskFull.

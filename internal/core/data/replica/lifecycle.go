@@ -52,38 +52,45 @@ func (h *Host) Reconcile(self identity.NodeID, assignments []Assignment, isRetir
 	h.iteration.Schedule()
 }
 
+// applyAssignments compares the two lists, and touches only the replicas whose assignment differs.
 func (h *Host) applyAssignments(target *reconciliation, now time.Time) {
 	h.isRetired = target.isRetired
-	kept := h.deleteUnassignedReplicas(target.assignments)
-	h.sortedReplicas = make([]*replica, 0, len(target.assignments))
-	for _, assignment := range target.assignments {
-		var r *replica
-		if len(kept) > 0 && kept[0].assignment.GroupID == assignment.GroupID {
-			r, kept = kept[0], kept[1:]
-			r.enterGeneration(assignment, now)
-		} else {
-			r = h.openReplica(assignment, now)
+	previous, replicas := h.assignments, h.sortedReplicas
+	h.deleteUnassignedReplicas(target.assignments)
+	h.assignments, h.sortedReplicas = target.assignments, make([]*replica, 0, len(target.assignments))
+	for index := range target.assignments {
+		assignment := &target.assignments[index]
+		for len(replicas) > 0 && previous[0].GroupID < assignment.GroupID {
+			previous, replicas = previous[1:], replicas[1:]
 		}
-		r.updateAssignment(assignment, now)
+		var r *replica
+		if len(replicas) == 0 || previous[0].ReplicaID != assignment.ReplicaID {
+			r = h.openReplica(*assignment, now)
+			r.updateAssignment(*assignment, now)
+		} else if r = replicas[0]; assignment.differsFrom(&previous[0]) {
+			r.enterGeneration(*assignment, now)
+			r.updateAssignment(*assignment, now)
+		}
 		h.sortedReplicas = append(h.sortedReplicas, r)
 	}
 	h.config.Store.DeleteRetired(target.isRetired)
 }
 
-// deleteUnassignedReplicas returns the other replicas, in order.
-func (h *Host) deleteUnassignedReplicas(assignments []Assignment) []*replica {
-	kept := make([]*replica, 0, len(h.sortedReplicas))
-	for _, r := range h.sortedReplicas {
-		for len(assignments) > 0 && assignments[0].GroupID < r.assignment.GroupID {
+// differsFrom compares the fields that affect an open replica.
+func (a *Assignment) differsFrom(other *Assignment) bool {
+	return a.Move != other.Move || a.PreferredLeader != other.PreferredLeader || a.Origin != other.Origin
+}
+
+func (h *Host) deleteUnassignedReplicas(assignments []Assignment) {
+	for index, r := range h.sortedReplicas {
+		previous := &h.assignments[index]
+		for len(assignments) > 0 && assignments[0].GroupID < previous.GroupID {
 			assignments = assignments[1:]
 		}
-		if len(assignments) > 0 && assignments[0].ReplicaID == r.assignment.ReplicaID {
-			kept = append(kept, r)
-		} else {
+		if len(assignments) == 0 || assignments[0].ReplicaID != previous.ReplicaID {
 			r.delete()
 		}
 	}
-	return kept
 }
 
 func compareReplicas(left, right *replica) int {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -100,6 +101,25 @@ func (h *Host) GetStatus(groupID identity.GroupID) (Status, bool) {
 		return Status{}, false
 	}
 	return r.getStatus(), true
+}
+
+// Standing is the part of a Status that a scan of all replicas needs. It costs a fraction of the whole.
+type Standing struct {
+	GroupID                 identity.GroupID
+	IsServing, IsRecovering bool
+	CommitIndex             raft.Index
+	AppliedBytes            int64
+}
+
+// Standings yields the Standing of every replica, ordered by GroupID.
+func (h *Host) Standings() iter.Seq[Standing] {
+	return func(yield func(Standing) bool) {
+		for _, r := range h.sortedReplicas {
+			if !yield(Standing{r.assignment.GroupID, r.observed.isServing, r.group.IsRecovering(), r.group.GetCommitIndex(), r.appliedBytes}) {
+				return
+			}
+		}
+	}
 }
 
 // ListStatuses returns the status of every replica, ordered by GroupID.
