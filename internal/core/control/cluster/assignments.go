@@ -17,48 +17,63 @@ type assignmentSet struct {
 	assignments []replica.Assignment // sorted by GroupID
 	// sharedCounts has the number of those groups by the node of each member.
 	sharedCounts map[identity.NodeID]int
-	// changesStoredState means that a restart from the set that preceded this one would have other replicas.
-	changesStoredState bool
 }
 
 // advance returns the set of view. It reads only the rows that have changed since s.view, if those are known.
 func (s assignmentSet) advance(view *metadata.View, nodeID identity.NodeID) assignmentSet {
 	next := assignmentSet{view: view, nodeID: nodeID}
-	groupIDs, isKnown := view.ListChangedGroups(s.view)
-	if !isKnown || nodeID != s.nodeID {
+	groupIDs, isKnown := s.listChanges(view, nodeID)
+	if !isKnown {
 		next.assignments, next.sharedCounts = make([]replica.Assignment, 0, view.CountReplicas(nodeID)), map[identity.NodeID]int{}
 		for group := range view.GroupsOnNode(nodeID) {
 			next.assignments = append(next.assignments, newAssignment(view, group, nodeID))
 			next.countMembers(group, 1)
 		}
-		next.changesStoredState = !slices.EqualFunc(s.assignments, next.assignments, isEqualAfterRestart)
 		return next
-	}
-	// The assignment of the controller group also depends on the version of the view.
-	if len(groupIDs) == 0 || groupIDs[0] != identity.ControllerGroupID {
-		groupIDs = slices.Insert(groupIDs, 0, identity.ControllerGroupID)
 	}
 	next.assignments, next.sharedCounts = make([]replica.Assignment, 0, view.CountReplicas(nodeID)), maps.Clone(s.sharedCounts)
 	remaining := s.assignments
 	for _, groupID := range groupIDs {
-		var previous, current replica.Assignment
 		index, wasAssigned := findAssignment(remaining, groupID)
 		next.assignments, remaining = append(next.assignments, remaining[:index]...), remaining[index:]
 		if wasAssigned {
 			group, _ := s.view.GetGroup(groupID)
-			previous, remaining = remaining[0], remaining[1:]
+			remaining = remaining[1:]
 			next.countMembers(group, -1)
 		}
 		group, _ := view.GetGroup(groupID)
 		if _, isMember := group.FindMember(nodeID); isMember {
-			current = newAssignment(view, group, nodeID)
-			next.assignments = append(next.assignments, current)
+			next.assignments = append(next.assignments, newAssignment(view, group, nodeID))
 			next.countMembers(group, 1)
 		}
-		next.changesStoredState = next.changesStoredState || !isEqualAfterRestart(previous, current)
 	}
 	next.assignments = append(next.assignments, remaining...)
 	return next
+}
+
+// listChanges always includes the controller group, whose assignment also depends on the version of the view.
+func (s assignmentSet) listChanges(view *metadata.View, nodeID identity.NodeID) (groupIDs []identity.GroupID, isKnown bool) {
+	groupIDs, isKnown = view.ListChangedGroups(s.view)
+	return slices.Compact(slices.Insert(groupIDs, 0, identity.ControllerGroupID)), isKnown && nodeID == s.nodeID
+}
+
+// restartsLike reports whether a restart from s would have the same replicas as one from view.
+func (s assignmentSet) restartsLike(view *metadata.View, nodeID identity.NodeID) bool {
+	groupIDs, isKnown := s.listChanges(view, nodeID)
+	if !isKnown {
+		return slices.EqualFunc(s.assignments, s.advance(view, nodeID).assignments, isEqualAfterRestart)
+	}
+	return !slices.ContainsFunc(groupIDs, func(groupID identity.GroupID) bool {
+		var previous, current replica.Assignment
+		if index, wasAssigned := findAssignment(s.assignments, groupID); wasAssigned {
+			previous = s.assignments[index]
+		}
+		group, _ := view.GetGroup(groupID)
+		if _, isMember := group.FindMember(nodeID); isMember {
+			current = newAssignment(view, group, nodeID)
+		}
+		return !isEqualAfterRestart(previous, current)
+	})
 }
 
 func (s assignmentSet) countMembers(group metadata.Group, increment int) {

@@ -107,9 +107,8 @@ func (r *reconciler) isAssigned(groupID identity.GroupID) bool {
 
 func (r *reconciler) reconcile() {
 	view := r.agent.GetView()
-	set := r.durableAssignments.advance(view, r.agent.GetNodeID())
-	if r.durableView != nil && r.durableView.History == view.History && !set.changesStoredState {
-		r.assignReplicas(set)
+	if nodeID := r.agent.GetNodeID(); r.durableView != nil && r.durableView.History == view.History && r.durableAssignments.restartsLike(view, nodeID) {
+		r.assignReplicas(r.durableAssignments.advance(view, nodeID))
 	} else {
 		r.saveView()
 	}

@@ -58,6 +58,7 @@ func TestAssignmentsFromChangesEqualThoseFromAllRows(t *testing.T) {
 		}
 		withoutHistory := assignmentSet{assignments: set.assignments}
 		require.Equal(t, withoutHistory.hasRetiredReplica(view), set.hasRetiredReplica(view))
+		require.Equal(t, withoutHistory.restartsLike(view, 1), set.restartsLike(view, 1))
 		set = set.advance(view, 1)
 		require.Equal(t, withoutHistory.advance(view, 1), set)
 	}

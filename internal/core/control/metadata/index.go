@@ -139,7 +139,7 @@ func (v *View) dropGroup(id identity.GroupID) {
 
 // indexGroup updates the indexes for what differs between two versions of a group.
 func (v *View) indexGroup(id identity.GroupID, previous, next Group) {
-	v.changes.recordGroup(id)
+	v.changes.recordGroup(id, previous, next)
 	v.countGroupState(previous, -1)
 	v.countGroupState(next, 1)
 	for member := range previous.Members() {

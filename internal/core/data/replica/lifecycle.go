@@ -73,7 +73,9 @@ func (h *Host) applyAssignments(target *reconciliation, now time.Time) {
 		}
 		h.sortedReplicas = append(h.sortedReplicas, r)
 	}
-	h.config.Store.DeleteRetired(target.isRetired)
+	if h.config.Store.GetStats().ReplicaCount > len(h.replicas) {
+		h.config.Store.DeleteRetired(target.isRetired)
+	}
 }
 
 // differsFrom compares the fields that affect an open replica.
