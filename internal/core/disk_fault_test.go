@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/churnlog/churnlog/internal/core/control/controller"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/coretest"
 	"github.com/churnlog/churnlog/internal/core/data/replica"
 	"github.com/churnlog/churnlog/internal/core/service/verify"
@@ -56,10 +57,13 @@ func TestLeaderWithAHungSegmentOperationHandsOver(t *testing.T) {
 
 func TestRetentionWithinTheActiveSegmentFreesFullDisks(t *testing.T) {
 	runWithSmallDisks(t, 4, func(t *testing.T, f *spaceFixture) {
+		// Placement would move a replica off a full disk before retention has made its hole.
+		_, err := f.Submit(controller.Request{ChangeSettings: &metadata.ChangeSettings{IsRebalancing: new(false)}})
+		require.NoError(t, err)
 		f.fillActiveSegment()
 		f.fillDisks(0.97, f.members...)
 		require.ErrorIs(t, f.appendRecord(), replica.ErrDiskFull)
-		_, err := f.Submit(controller.Request{AlterTopic: &controller.AlterTopic{ID: f.topicID, RetentionBytes: new(int64(1 << 20))}})
+		_, err = f.Submit(controller.Request{AlterTopic: &controller.AlterTopic{ID: f.topicID, RetentionBytes: new(int64(1 << 20))}})
 		require.NoError(t, err)
 		require.Less(t, f.waitUntilWritable(), 10*time.Second)
 
