@@ -38,8 +38,8 @@ check: lint-go
 	go run ./cmd/churnlog-sim run --seeds 10 >/dev/null
 
 # The simulations would starve the nodes of the other tests, so the two never overlap.
-test: test-simulated
-	$(MAKE) test-real-time
+test:
+	$(MAKE) --jobs 1 --keep-going test-simulated test-real-time
 
 test-simulated:
 	go test -timeout 30m $(SIMULATED_TESTS)
