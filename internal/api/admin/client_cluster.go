@@ -82,7 +82,8 @@ func (c *Client) WaitForCondition(ctx context.Context, condition Condition) (Clu
 	var latest Cluster
 	var steps stepCounter
 	copies := c.newCopyMeter(0)
-	err := c.retry(ctx, func() error {
+	isPending := func(changes LocalChanges) bool { return condition != Available && changes.MoveCount > 0 }
+	err := c.retryWait(ctx, NodeSelector{}, isPending, func() error {
 		cluster, err := c.pollCluster(ctx)
 		if cluster.ClusterID != "" {
 			latest = cluster

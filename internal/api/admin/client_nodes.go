@@ -95,7 +95,7 @@ func (c *Client) postNodeChange(ctx context.Context, path string, body any, shou
 // WaitUntilLive returns once the selected node is a live member. A name selects no
 // incarnation that is being removed. It also returns for a retired NodeID.
 func (c *Client) WaitUntilLive(ctx context.Context, selector NodeSelector) (result NodeResult, err error) {
-	err = c.retry(ctx, func() error {
+	err = c.retryWait(ctx, selector, selector.isAwaitingJoin, func() error {
 		result, _, err = c.pollLiveNode(ctx, selector)
 		return err
 	})
@@ -106,7 +106,10 @@ func (c *Client) WaitUntilLive(ctx context.Context, selector NodeSelector) (resu
 // all that it has are caught up. Other nodes matter only if its groups need them for a quorum.
 func (c *Client) WaitUntilCaughtUp(ctx context.Context, selector NodeSelector) (result NodeResult, err error) {
 	var steps stepCounter
-	err = c.retry(ctx, func() error {
+	isPending := func(changes LocalChanges) bool {
+		return selector.isAwaitingJoin(changes) || changes.IncomingMoveCount > 0
+	}
+	err = c.retryWait(ctx, selector, isPending, func() error {
 		var cluster Cluster
 		if result, cluster, err = c.pollLiveNode(ctx, selector); err != nil || result.IsRetired {
 			return err
@@ -132,6 +135,11 @@ func (c *Client) WaitUntilCaughtUp(ctx context.Context, selector NodeSelector) (
 		return steps.reportPending(max(moveCount, check.LaggingReplicaCount), summary, cluster.Blockers)
 	})
 	return result, err
+}
+
+// isAwaitingJoin reports whether s is a name that no member has, except one that is being removed.
+func (s NodeSelector) isAwaitingJoin(changes LocalChanges) bool {
+	return s.NodeID == 0 && (changes.State == "" || changes.State == NodeRemoving)
 }
 
 // pollLiveNode returns a pendingError until the selected node is live or retired.
@@ -220,7 +228,11 @@ func (c *Client) WaitUntilPredecessorsAreRemoved(ctx context.Context, selector N
 func (c *Client) waitForDrain(ctx context.Context, nodeID identity.NodeID, isFinished func(Node) bool) error {
 	var steps stepCounter
 	copies := c.newCopyMeter(nodeID)
-	return c.waitForNode(ctx, nodeID, func(node Node, blockers []string) error {
+	isPending := func(changes LocalChanges) bool {
+		isLeaving := changes.State == NodeDraining || changes.State == NodeDrained || changes.State == NodeRemoving
+		return isLeaving && !isFinished(Node{ReplicaCount: changes.ReplicaCount})
+	}
+	return c.retryWait(ctx, NodeSelector{NodeID: nodeID}, isPending, c.newNodePoll(ctx, nodeID, func(node Node, blockers []string) error {
 		switch {
 		case node.State == NodeActive || node.State == NodeMaintenance:
 			return fmt.Errorf("%s is active: its drain was canceled", node.getSelector())
@@ -232,17 +244,17 @@ func (c *Client) waitForDrain(ctx context.Context, nodeID identity.NodeID, isFin
 		pending := steps.reportPending(node.ReplicaCount, summary, blockers)
 		pending.Copy = copies.measureProgress(ctx)
 		return pending
-	})
+	}))
 }
 
-// waitForNode polls the status until a node is retired, or check returns no pendingError.
-func (c *Client) waitForNode(ctx context.Context, nodeID identity.NodeID, check func(node Node, blockers []string) error) error {
-	return c.retry(ctx, func() error {
+// newNodePoll returns an attempt that succeeds if a node is retired, and otherwise has the result of check.
+func (c *Client) newNodePoll(ctx context.Context, nodeID identity.NodeID, check func(node Node, blockers []string) error) func() error {
+	return func() error {
 		cluster, err := c.pollCluster(ctx)
 		node, exists := cluster.FindNode(NodeSelector{NodeID: nodeID})
 		if err != nil || !exists {
 			return err
 		}
 		return check(node, cluster.Blockers)
-	})
+	}
 }

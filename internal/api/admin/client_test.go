@@ -3,6 +3,7 @@ package admin_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -14,11 +15,13 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/churnlog/churnlog/internal/api/admin"
 	"github.com/churnlog/churnlog/internal/core/control/cluster"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/node/nodetest"
+	"github.com/churnlog/churnlog/internal/testing/poll"
 )
 
 var eventsTopic = admin.CreateTopicRequest{Name: "events", PartitionCount: 4}
@@ -225,4 +228,41 @@ func TestStatusWithoutQuorumIsEstimateThatEndsNoWait(t *testing.T) {
 	}).WaitUntilRemoved(ctx, 3)
 	require.ErrorIs(t, err, context.Canceled)
 	require.ErrorContains(t, err, "reaches no controller leader")
+}
+
+func TestWaitsAskForFewStatusesWhileTheViewShowsTheirChange(t *testing.T) {
+	t.Parallel()
+	ctx, nodes := nodetest.NewContext(t), nodetest.StartCluster(t, 2)
+	client := nodes[0].NewClient()
+	_, err := client.CreateTopic(ctx, eventsTopic) // two replicas, which block the drain until a third node joins
+	require.NoError(t, err)
+	result, err := client.DrainNode(ctx, admin.NodeSelector{Name: "host-1"})
+	require.NoError(t, err)
+
+	var statusCount, localCount atomic.Int64
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: nodes[0].AdminListenAddress})
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		map[bool]*atomic.Int64{true: &statusCount, false: &localCount}[request.URL.Path == "/v1/cluster"].Add(1)
+		proxy.ServeHTTP(writer, request)
+	}))
+	defer server.Close()
+	startTime := time.Now()
+	var waits errgroup.Group
+	waits.Go(func() error {
+		return nodetest.NewClient(t, server.Listener.Addr().String()).WaitUntilDrained(ctx, result.NodeID)
+	})
+	waits.Go(func() error {
+		_, err := nodetest.NewClient(t, server.Listener.Addr().String()).WaitUntilLive(ctx, admin.NodeSelector{Name: "host-2"})
+		return err
+	})
+	require.NoError(t, poll.WaitUntil(ctx, func() error {
+		if count := statusCount.Load() + localCount.Load(); count < 30 {
+			return fmt.Errorf("the waits have sent %d requests", count)
+		}
+		return nil
+	}))
+	require.LessOrEqual(t, statusCount.Load(), 2*(2+int64(time.Since(startTime)/time.Second)))
+
+	nodes[0].StartPeer("host-2")
+	require.NoError(t, waits.Wait())
 }

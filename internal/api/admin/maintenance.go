@@ -99,7 +99,7 @@ func (c *Client) EndMaintenance(ctx context.Context, selector NodeSelector) (Nod
 // It fails if the maintenance ends first.
 func (c *Client) WaitUntilLeaderless(ctx context.Context, nodeID identity.NodeID) error {
 	var steps stepCounter
-	return c.waitForNode(ctx, nodeID, func(node Node, blockers []string) error {
+	return c.retry(ctx, c.newNodePoll(ctx, nodeID, func(node Node, blockers []string) error {
 		switch {
 		case node.MaintenanceEndUnixMillis == 0:
 			return fmt.Errorf("the maintenance of %s has expired or was ended", node.getSelector())
@@ -107,7 +107,7 @@ func (c *Client) WaitUntilLeaderless(ctx context.Context, nodeID identity.NodeID
 			return nil
 		}
 		return steps.reportPending(node.LeaderCount, fmt.Sprintf("%s is in maintenance and still leads %d of its groups", node.getSelector(), node.LeaderCount), blockers)
-	})
+	}))
 }
 
 func (s *server) startMaintenance(request *http.Request) (NodeResult, error) {

@@ -35,6 +35,7 @@ func (s *server) listRoutes() map[account.Role]map[string]http.HandlerFunc {
 			"GET /v1/topics":         serveJSON(s.listTopics),
 			"GET /v1/topics/{name}":  serveJSON(s.getTopic),
 			"GET /v1/local/replicas": serveJSON(s.getLocalReplicas),
+			"GET /v1/local/changes":  serveJSON(s.getLocalChanges),
 			"GET /v1/local/timings":  serveJSON(s.getLocalTimings),
 
 			"GET /v1/top":                 serveJSON(s.getTop),

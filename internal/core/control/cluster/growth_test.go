@@ -263,3 +263,32 @@ func TestWaitingForManyDrainsAddsNoLinkToTheControllerLeader(t *testing.T) {
 	}
 	require.Less(t, leader.Transport.GetStats().LinkCount, len(c.Nodes)/2)
 }
+
+func TestPreviewAndListOfOneDrainDialNoNode(t *testing.T) {
+	t.Parallel()
+	configure := configureZones()
+	c := coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: 40, Configure: func(config *core.Config) {
+		configure(config)
+		config.CatchUpBytesPerSecond = 1000
+	}})
+	for _, groupID := range c.CreateTopic("events", 40, metadata.TopicSettings{ReplicaCount: 3}).Groups {
+		require.NoError(t, c.WaitForLeader(groupID).Append(groupID, strings.Repeat("x", 64<<10)).Err)
+	}
+	leader, drainedID := c.WaitForLeader(identity.ControllerGroupID), c.Nodes[30].Agent.GetNodeID()
+	_, err := c.Submit(controller.Request{DrainNode: &controller.DrainNode{NodeID: drainedID}})
+	require.NoError(t, err)
+	c.Simulator.RunFor(12 * time.Second) // for the reports, and for unused links to close
+
+	expected := leader.Transport.GetStats().DialCount
+	preview, err := coretest.Await(leader, func(done func(controller.DrainPreview, error)) { leader.Agent.PreviewDrain(drainedID, done) })
+	require.NoError(t, err)
+	moves, err := coretest.Await(leader, leader.Agent.ListMoves)
+	require.NoError(t, err)
+	require.Equal(t, expected, leader.Transport.GetStats().DialCount)
+	require.NotEmpty(t, moves)
+	require.Len(t, preview.Moves, len(moves))
+	for _, move := range slices.Concat(preview.Moves, moves) {
+		require.Greater(t, move.TotalBytes, int64(64<<10))
+		require.NotEqual(t, controller.MoveBlocked, move.State, move.BlockedReason)
+	}
+}

@@ -38,7 +38,7 @@ func (c *Controller) PreviewDrain(nodeID identity.NodeID, done func(DrainPreview
 		input, nodeCountErr := c.capturePlacementInput(), c.checkNodeCountWithout(current)
 		input.View = view
 		groups := slices.Collect(view.GroupsOnNode(nodeID))
-		c.inspectGroups(groups, func(result inspection) {
+		c.inspectMoves(groups, func(result inspection) {
 			c.config.WorkQueue.Post(func() {
 				preview := moveDescriber{result, input}.previewDrain(node, groups, nodeCountErr)
 				c.config.Loop.Post(func() { done(preview, nil) })

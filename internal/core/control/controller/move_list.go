@@ -67,8 +67,8 @@ func (c *Controller) ListMoves(done func([]MoveStatus, error)) {
 	})
 }
 
-// inspectMoves is inspectGroups, but uses the last reports for more than maxInspectedMoveCount groups or
-// maxDirectCallCount nodes. Clients list the moves while they wait, and the leader would dial all nodes that take part.
+// inspectMoves is inspectGroups, but uses the last reports for more than maxInspectedMoveCount groups, or in a cluster of
+// more than maxDirectCallCount nodes. Clients list the moves while they wait, and over a series of drains the leader would dial all nodes.
 func (c *Controller) inspectMoves(groups []metadata.Group, done func(inspection)) {
 	result := newInspection()
 	for _, group := range groups {
@@ -78,7 +78,7 @@ func (c *Controller) inspectMoves(groups []metadata.Group, done func(inspection)
 			}
 		}
 	}
-	if len(groups) <= maxInspectedMoveCount && len(result.hasAnswered) <= maxDirectCallCount {
+	if len(groups) <= maxInspectedMoveCount && len(c.members) <= maxDirectCallCount {
 		c.inspectGroups(groups, done)
 		return
 	}
