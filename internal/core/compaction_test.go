@@ -130,3 +130,22 @@ func TestCompactionFreesFullDisksAndIgnoresRetention(t *testing.T) {
 		f.appendKey("new", "value")
 	})
 }
+
+// Placement would otherwise move the leader of a busy pass, which ends that pass.
+func TestRewritesCountAsNeitherLoadNorAppends(t *testing.T) {
+	runWithSmallDisks(t, 3, func(t *testing.T, f *spaceFixture) {
+		for index := range 100 {
+			f.appendKey(strconv.Itoa(index%99), strings.Repeat("v", valueBytes))
+		}
+		f.Simulator.RunFor(time.Minute)
+		leader, follower := f.members[0], f.members[1]
+		before, _ := follower.Host.GetStatus(f.groupID)
+		appendCount := leader.Host.GetStats().AppendCount
+		f.enableCompaction(metadata.AlterTopic{})
+		f.Simulator.RunFor(cleaningTime)
+		after, _ := follower.Host.GetStatus(f.groupID)
+		require.Greater(t, leader.Compaction.GetStats().WrittenBytes, uint64(40*valueBytes))
+		require.Less(t, after.AppliedBytes-before.AppliedBytes, int64(valueBytes))
+		require.LessOrEqual(t, leader.Host.GetStats().AppendCount-appendCount, uint64(1), "only the roll may count")
+	})
+}

@@ -43,6 +43,8 @@ type Result struct {
 	Value uint64
 	// Err is why the machine refused the command.
 	Err error
+	// IsBackground marks the machine's own bulk work, which counts as neither the load nor the latency of clients.
+	IsBackground bool
 }
 
 // Machine is one replica's copy of a group's state. Except for ReadFile, its

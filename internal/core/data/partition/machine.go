@@ -136,7 +136,7 @@ func (m *Machine) Apply(term uint64, command []byte) statemachine.Result {
 		m.advanceClock(timeMillis)
 		return m.applyUploads(body)
 	case kind == commandRewrite || kind == commandAbandonRewrite || kind == commandFinishPass:
-		return statemachine.Result{Err: m.applyCompaction(kind, body, m.advanceClock(timeMillis))}
+		return statemachine.Result{Err: m.applyCompaction(kind, body, m.advanceClock(timeMillis)), IsBackground: true}
 	case kind == commandTrim && len(body) == trimBodyBytes:
 		m.advanceClock(timeMillis)
 		startOffset, err := m.trimBefore(int64(binary.LittleEndian.Uint64(body)))

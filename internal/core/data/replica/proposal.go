@@ -207,11 +207,12 @@ func (r *replica) finishAppendedProposals(entry *raft.Entry, result statemachine
 		first.Result = result
 		first.Times.DurableAt, first.Times.CommittedAt = queue.takeDurableTime(entry.Index, now), now
 		if r.assignment.Kind == statemachine.KindPartition {
-			queueTime, serviceTime := r.host.admission.RecordCommit(&first.grant, now)
-			r.host.stats.AppendCount++
-			r.host.stats.AppendQueueTime += queueTime
-			r.host.stats.AppendServiceTime += serviceTime
-			r.host.latency.RecordAppend(len(entry.Data), serviceTime, now)
+			if queueTime, serviceTime := r.host.admission.RecordCommit(&first.grant, now); !result.IsBackground {
+				r.host.stats.AppendCount++
+				r.host.stats.AppendQueueTime += queueTime
+				r.host.stats.AppendServiceTime += serviceTime
+				r.host.latency.RecordAppend(len(entry.Data), serviceTime, now)
+			}
 		}
 		r.host.finishProposal(queue.appended.PopFront(), r.observed.leader, nil)
 	case first.position.Term < entry.Term:

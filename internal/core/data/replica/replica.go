@@ -113,8 +113,9 @@ func (r *replica) applyEntries(entries []raft.Entry, now time.Time) {
 		var result statemachine.Result
 		if entry.Kind == raft.EntryCommand {
 			r.observeCommand(entry.Index, now)
-			result = r.machine.Apply(uint64(entry.Term), entry.Data)
-			r.appliedBytes += int64(len(entry.Data))
+			if result = r.machine.Apply(uint64(entry.Term), entry.Data); !result.IsBackground {
+				r.appliedBytes += int64(len(entry.Data))
+			}
 			sizeBytes := r.machine.SizeBytes()
 			r.hasObsoleteFiles = r.hasObsoleteFiles || sizeBytes < r.sizeBytes
 			r.sizeBytes = sizeBytes

@@ -54,7 +54,7 @@ type Status struct {
 	IsRetentionPaused bool
 	// SizeBytes is the size of the machine's files.
 	SizeBytes int64
-	// AppliedBytes counts the bytes of the commands that this process has applied.
+	// AppliedBytes counts the bytes of the commands that this process has applied, except for background work.
 	AppliedBytes int64
 	Machine      statemachine.Machine
 }
