@@ -45,6 +45,7 @@ type connection struct {
 	output         *wire.Writer
 	traces         responseTraces
 	previousFetch  fetchSummary
+	fetchSession   *fetchSession // or nil
 	backlog        backlogPacer
 	refusals       refusalTracker
 	hasWriterEnded bool
@@ -121,6 +122,7 @@ func (c *connection) runWriter(*eventloop.Coroutine) {
 		c.close()
 		c.discardCalls()
 	}
+	c.closeFetchSession()
 	c.hasWriterEnded = true
 	c.reader.Wake()
 }

@@ -39,6 +39,8 @@ type fakeGroup struct {
 	// err fails proposals and reads. errcode.ErrUnavailable fails reads at their timeout.
 	err      error
 	watchers []func()
+	// readCount counts the reads of ConfirmReads.
+	readCount int
 	// isLedRemotely makes the group fail on fakeReplicas and succeed on fakeRouter.
 	isLedRemotely bool
 }
@@ -122,6 +124,8 @@ func (r *fakeReplicas) ConfirmReads(reads []replica.Read, timeout time.Duration,
 			read.PendingRound, read.Machine, read.AppliedIndex, read.Leader, delay = 1, group.machine, group.appliedIndex, group.leader, 0
 			continue
 		}
+		group.readCount++
+		read.IsProbed = true
 		read.Machine, read.AppliedIndex, read.Leader, read.Err = group.machine, group.appliedIndex, group.leader, group.err
 		if r.confirmDelay > timeout || errors.Is(group.err, errcode.ErrUnavailable) {
 			delay, read.Machine, read.Err = timeout, nil, errcode.ErrUnavailable
@@ -132,6 +136,18 @@ func (r *fakeReplicas) ConfirmReads(reads []replica.Read, timeout time.Duration,
 	} else {
 		r.loop.PostAfter(delay, done)
 	}
+}
+
+// WatchQuorum gives all groups the same digest.
+func (r *fakeReplicas) WatchQuorum(read replica.Read, notify func(isLost bool)) (stop func(), quorumDigest uint64) {
+	group, isStopped := r.getGroup(read.GroupID), false
+	r.Watch([]replica.Read{read}, func() {
+		if !isStopped {
+			notify(group.leader != read.Leader)
+		}
+	})
+	r.watchCount--
+	return func() { isStopped = true }, 1
 }
 
 func (r *fakeReplicas) Watch(reads []replica.Read, notify func()) *replica.Watch {

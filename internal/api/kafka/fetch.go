@@ -33,6 +33,8 @@ type fetch struct {
 	request    *kmsg.FetchRequest
 	startTime  time.Time
 	policy     clientprofile.FetchPolicy
+	// session may be nil. Otherwise targets has only its active partitions.
+	session    *fetchSession
 	hasWaited  bool
 	partitions []fetchedPartition // parallel to targets
 	// mayDelayMove builds these sets when it first needs them.
@@ -87,10 +89,10 @@ func (c *connection) serveFetch(current *call, request *kmsg.FetchRequest) (err 
 	} else {
 		c.handover.Poller.RecordForwarding()
 	}
-	if request.SessionEpoch > 0 { // an incremental fetch, although no response opens a session
-		response := &kmsg.FetchResponse{Version: request.Version, ErrorCode: kerr.FetchSessionIDNotFound.Code}
-		return c.output.WriteResponse(current.header, response)
+	if refusal := c.updateFetchSession(current, request); refusal != nil {
+		return c.output.WriteResponse(current.header, &kmsg.FetchResponse{Version: request.Version, ErrorCode: refusal.Code})
 	}
+	f.session = c.fetchSession
 	f.awaitBacklogPause()
 	current.trace.EndStage(stage.Pacing)
 	f.listPartitions()
@@ -110,11 +112,16 @@ func (c *connection) serveFetch(current *call, request *kmsg.FetchRequest) (err 
 	f.chargeBacklogBytes()
 	f.traceOutcome()
 	c.server.counters.fetchedBytes.Add(uint64(f.recordBytes))
-	c.writer.Process(f.recordBytes+len(f.partitions)*maxFetchPartitionBytes, func() { err = f.writeResponse() })
+	c.writer.Process(f.recordBytes+f.countResponsePartitions()*maxFetchPartitionBytes, func() { err = f.writeResponse() })
+	f.finishSessionRequest()
 	return err
 }
 
 func (f *fetch) listPartitions() {
+	if f.session != nil {
+		f.listSessionPartitions()
+		return
+	}
 	for _, topic := range f.request.Topics {
 		for _, requested := range topic.Partitions {
 			f.addPartition(topicKey{name: topic.Topic, id: topic.TopicID}, requested.Partition, requested.CurrentLeaderEpoch)
@@ -158,7 +165,7 @@ func (f *fetch) refreshOffsets() (hasAdvanced bool) {
 }
 
 func (f *fetch) isComplete() bool {
-	return f.recordBytes >= int(f.request.MinBytes) || f.hasMoreRecords || len(f.targets) == 0 ||
+	return f.recordBytes >= int(f.request.MinBytes) || f.hasMoreRecords || len(f.targets) == 0 && !f.hasIdlePartitions ||
 		f.hasError() || f.isForwardingComplete() || f.isWaitOver()
 }
 
@@ -198,17 +205,24 @@ func (f *fetch) pollRecords() (needsConfirmation bool, err error) {
 			pause := max(time.Since(f.startTime)/recheckPauseDivisor, minRecheckPause)
 			c.sleepUntil(sched.GetEarlier(time.Now().Add(pause), f.getDeadline()))
 		}
-		for f.watchLoads(); !watch.hasChange() && !f.isWaitOver() && !f.hasFinishedLoad(); {
+		for f.watchLoads(); !watch.hasChange() && !f.hasIdleChange() && !f.isWaitOver() && !f.hasFinishedLoad(); {
 			c.writer.SuspendUntil(f.getDeadline())
 		}
 		f.call.trace.EndStage(stage.Wait)
 		hasLocalChange := watch.takeLocalChange() // first, so that a later append sets it again
+		hasActivated, areConfirmed := f.activateChangedPartitions()
+		if !areConfirmed {
+			return true, nil
+		}
 		hasAdvanced := f.refreshOffsets()
 		if watch.needsConfirmation() || (hasLocalChange && !hasAdvanced) || f.hasForwardedMiss() {
 			return true, nil
 		}
 		if err := f.readRecords(); err != nil || f.isComplete() {
 			return false, err
+		}
+		if hasActivated { // watch lacks those partitions
+			return true, nil
 		}
 	}
 }

@@ -14,7 +14,7 @@ const minUrgentFetchBytes = 64 << 10
 // the frames that replicate the next append can confirm it. Only its response needs the confirmation.
 func (f *fetch) confirmPartitions() error {
 	c := f.connection
-	isLongPoll := f.request.MinBytes > 0 && !f.hasWaited && !f.hasError() && !f.isWaitOver()
+	isLongPoll := f.request.MinBytes > 0 && !f.hasIdlePartitions && !f.hasWaited && !f.hasError() && !f.isWaitOver()
 	isUrgent := c.previousFetch.recordBytes >= minUrgentFetchBytes
 	err := c.submitReads(&f.readSet, func(index int) replica.Read {
 		return replica.Read{IsUrgent: isUrgent, IsLongPoll: isLongPoll, Offset: f.partitions[index].offset}

@@ -13,7 +13,7 @@ import (
 
 // readConfirmedRecords reads each partition on this node if it leads, or else as the policy says.
 func (f *fetch) readConfirmedRecords() error {
-	if err := f.confirmPartitions(); err != nil {
+	if err := f.confirmAllPartitions(); err != nil {
 		return err
 	}
 	f.call.trace.EndStage(stage.Confirm)

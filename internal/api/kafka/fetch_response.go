@@ -7,6 +7,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"github.com/churnlog/churnlog/internal/api/kafka/clientprofile"
+	"github.com/churnlog/churnlog/internal/api/kafka/fetchsession"
 	"github.com/churnlog/churnlog/internal/api/kafka/wire"
 	"github.com/churnlog/churnlog/internal/base/codec"
 )
@@ -31,7 +32,7 @@ type fetchEncoder struct {
 func (f *fetch) writeResponse() error {
 	c := f.connection
 	// Tail receives the framing and the small batches, and grows if this is too little.
-	tail := wire.AllocateBuffer((len(f.partitions)+1)*maxFetchPartitionBytes + min(f.recordBytes, wire.MaxSmallBytes))
+	tail := wire.AllocateBuffer((f.countResponsePartitions()+1)*maxFetchPartitionBytes + min(f.recordBytes, wire.MaxSmallBytes))
 	defer tail.Release()
 	e := fetchEncoder{version: f.request.Version, isFlexible: f.request.IsFlexible(), hints: leaderHints{cluster: c.server.config.Cluster}}
 	e.Tail = f.call.header.AppendTo(tail.Bytes[:0])
@@ -47,31 +48,79 @@ func (e *fetchEncoder) appendBody(f *fetch) {
 	e.Tail = kbin.AppendInt32(e.Tail, 0) // throttle time
 	if e.version >= 7 {
 		e.Tail = kbin.AppendInt16(e.Tail, 0) // error code
-		e.Tail = kbin.AppendInt32(e.Tail, 0) // session ID: none
+		e.Tail = kbin.AppendInt32(e.Tail, f.session.getID())
 	}
+	if f.session != nil && f.session.IsIncremental() {
+		e.appendChangedTopics(f)
+	} else {
+		e.appendRequestedTopics(f)
+	}
+	e.appendResponseTags()
+}
+
+func (e *fetchEncoder) appendRequestedTopics(f *fetch) {
 	e.appendLength(len(f.request.Topics))
 	index := 0
 	for _, topic := range f.request.Topics {
-		switch {
-		case e.version >= wire.MinFetchTopicIDVersion:
-			e.Tail = kbin.AppendUuid(e.Tail, topic.TopicID)
-		case e.isFlexible:
-			e.Tail = kbin.AppendCompactString(e.Tail, topic.Topic)
-		default:
-			e.Tail = kbin.AppendString(e.Tail, topic.Topic)
-		}
-		e.appendLength(len(topic.Partitions))
+		e.appendTopicHeader(fetchsession.Topic{Name: topic.Topic, ID: topic.TopicID}, len(topic.Partitions))
 		for range topic.Partitions {
-			e.appendPartition(&f.targets[index], &f.partitions[index], f.findPreferredReplica(index))
-			e.appendPartitionTags(&f.targets[index], &f.sources[index])
-			if f.targets[index].errorCode != 0 {
-				f.connection.server.counters.fetchErrorCount.Add(1)
+			if f.session == nil {
+				e.appendActivePartition(f, index)
+			} else if p := f.session.ListRequested()[index]; p.IsIdle() {
+				var fetched fetchedPartition
+				fetched.offsets.Start, fetched.offsets.End = p.GetOffsets()
+				e.appendPartition(&target{partitionIndex: p.Index}, &fetched, noValue)
+				e.appendEmptyTags()
+			} else {
+				e.appendActivePartition(f, p.State.targetIndex)
 			}
 			index++
 		}
 		e.appendEmptyTags()
 	}
-	e.appendResponseTags()
+}
+
+// appendChangedTopics repeats a topic whose partitions are not adjacent, as Kafka does.
+func (e *fetchEncoder) appendChangedTopics(f *fetch) {
+	var runs [][]int // of indexes with one topic
+	active := f.session.ListActive()
+	for index, p := range active {
+		if !p.HasNews(f.getOutcome(index)) {
+			continue
+		}
+		if len(runs) == 0 || active[runs[len(runs)-1][0]].Topic != p.Topic {
+			runs = append(runs, nil)
+		}
+		runs[len(runs)-1] = append(runs[len(runs)-1], index)
+	}
+	e.appendLength(len(runs))
+	for _, indexes := range runs {
+		e.appendTopicHeader(active[indexes[0]].Topic, len(indexes))
+		for _, index := range indexes {
+			e.appendActivePartition(f, index)
+		}
+		e.appendEmptyTags()
+	}
+}
+
+func (e *fetchEncoder) appendTopicHeader(topic fetchsession.Topic, partitionCount int) {
+	switch {
+	case e.version >= wire.MinFetchTopicIDVersion:
+		e.Tail = kbin.AppendUuid(e.Tail, topic.ID)
+	case e.isFlexible:
+		e.Tail = kbin.AppendCompactString(e.Tail, topic.Name)
+	default:
+		e.Tail = kbin.AppendString(e.Tail, topic.Name)
+	}
+	e.appendLength(partitionCount)
+}
+
+func (e *fetchEncoder) appendActivePartition(f *fetch, index int) {
+	e.appendPartition(&f.targets[index], &f.partitions[index], f.findPreferredReplica(index))
+	e.appendPartitionTags(&f.targets[index], &f.sources[index])
+	if f.targets[index].errorCode != 0 {
+		f.connection.server.counters.fetchErrorCount.Add(1)
+	}
 }
 
 // findPreferredReplica returns the broker to which the partition at index is redirected, or noValue.

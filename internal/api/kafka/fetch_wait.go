@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/churnlog/churnlog/internal/api/kafka/clientprofile"
+	"github.com/churnlog/churnlog/internal/api/kafka/fetchsession"
 	"github.com/churnlog/churnlog/internal/api/kafka/handover"
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/base/sched"
@@ -112,7 +113,7 @@ func (f *fetch) mayDelayMove(changes map[leaderChange]time.Time) bool {
 	if f.policy == clientprofile.FetchForwarded {
 		minTime = f.startTime.Add(-lateMoveTime)
 	}
-	if f.isTopicRequested == nil {
+	if f.isTopicRequested == nil && f.session == nil {
 		f.isTopicRequested, f.isGroupRequested = map[topicKey]bool{}, make(map[identity.GroupID]bool, len(f.targets))
 		for _, topic := range f.request.Topics {
 			f.isTopicRequested[topicKey{name: topic.Topic, id: topic.TopicID}] = true
@@ -122,14 +123,27 @@ func (f *fetch) mayDelayMove(changes map[leaderChange]time.Time) bool {
 		}
 	}
 	for change, changeTime := range changes {
-		if changeTime.Before(minTime) || !f.isTopicRequested[topicKey{name: change.topic.name}] && !f.isTopicRequested[topicKey{id: change.topic.id}] {
+		if changeTime.Before(minTime) || !f.hasTopic(topicKey{name: change.topic.name}) && !f.hasTopic(topicKey{id: change.topic.id}) {
 			continue
 		}
-		if awaitsAllPolls || change.isLocal() && !f.isGroupRequested[change.localGroupID] {
+		if awaitsAllPolls || change.isLocal() && !f.hasPartition(change) {
 			return true
 		}
 	}
 	return false
+}
+
+func (f *fetch) hasTopic(key topicKey) bool {
+	return f.isTopicRequested[key] || f.session != nil && f.session.HasTopic(fetchsession.Topic{Name: key.name, ID: key.id})
+}
+
+func (f *fetch) hasPartition(change leaderChange) bool {
+	if f.session == nil {
+		return f.isGroupRequested[change.localGroupID]
+	}
+	group, _ := f.connection.server.config.Cluster.GetView().GetGroup(change.localGroupID)
+	return f.session.HasPartition(fetchsession.Topic{Name: change.topic.name}, group.Partition) ||
+		f.session.HasPartition(fetchsession.Topic{ID: change.topic.id}, group.Partition)
 }
 
 func (c leaderChange) isLocal() bool { return c.localGroupID != 0 }

@@ -33,6 +33,8 @@ type readSet struct {
 	unconfirmedIndexes []int
 	// forwardedReads is parallel to unconfirmedIndexes after forwardReads, and otherwise empty.
 	forwardedReads []forward.Read
+	// hasIdlePartitions means that the request has further partitions, in a fetchSession.
+	hasIdlePartitions bool
 }
 
 type readSource struct {
@@ -101,7 +103,7 @@ func (c *connection) submitReads(set *readSet, buildRead func(index int) replica
 		return nil
 	}
 	err := c.server.core.confirmReads(c.closeContext, c.writer, set.reads, confirmTimeout)
-	if err == nil && !slices.ContainsFunc(set.reads, isReadDecided) {
+	if err == nil && !set.hasIdlePartitions && !slices.ContainsFunc(set.reads, isReadDecided) {
 		err = c.server.core.confirmReads(c.closeContext, c.writer, set.reads, slowConfirmTimeout)
 	}
 	if err == nil {

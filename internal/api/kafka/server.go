@@ -75,6 +75,8 @@ type Server struct {
 	// longPollMemory is never waited for, so idle consumers cannot delay requests.
 	longPollMemory  *wire.Pool
 	forwardedMemory *wire.Pool
+	// sessionMemory is never waited for either. A consumer without a share has no fetch session.
+	sessionMemory *wire.Pool
 
 	counters counters
 	// hasReleasedBrokerID is set when MigrateClients starts on a retired node.
@@ -115,6 +117,7 @@ func NewServer(config Config) *Server {
 		receiveMemory:   wire.NewBudget(config.RequestMemoryBytes / 8 * 3),
 		pendingMemory:   wire.NewBudget(config.RequestMemoryBytes / 8 * 3),
 		longPollMemory:  wire.NewPool(config.RequestMemoryBytes / 8 * 2),
+		sessionMemory:   wire.NewPool(config.RequestMemoryBytes / 8 * 2),
 		forwardedMemory: wire.NewPool(forwardedMemoryBytes),
 		responseMemory:  wire.NewBudget(config.ResponseMemoryBytes),
 

@@ -75,7 +75,7 @@ func (s *Server) GetStats() Stats {
 	return Stats{
 		ConnectionCount: s.shards.countConnections(),
 		RequestMemoryBytes: s.receiveMemory.GetReservedBytes() + s.pendingMemory.GetReservedBytes() +
-			s.longPollMemory.GetReservedBytes(),
+			s.longPollMemory.GetReservedBytes() + s.sessionMemory.GetReservedBytes(),
 		ResponseMemoryBytes:     s.responseMemory.GetReservedBytes(),
 		RequestCounts:           requestCounts,
 		ProducedBytes:           s.counters.producedBytes.Load(),

@@ -1,8 +1,13 @@
 package raft
 
 import (
+	"encoding/binary"
 	"math"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/churnlog/churnlog/internal/base/codec"
 
 	"github.com/churnlog/churnlog/internal/base/identity"
 )
@@ -51,6 +56,27 @@ func (g *Group) HasReadQuorum(isConfirmed func(identity.NodeID) bool) bool {
 		}
 		return 0
 	}) == 1
+}
+
+// GetReadQuorumDigest summarizes everything that HasReadQuorum depends on, except its argument. So groups with equal
+// digests have equal results. It is 0 unless the group is serving.
+func (g *Group) GetReadQuorumDigest() (digest uint64) {
+	if !g.IsServing() {
+		return 0
+	}
+	configuration := g.getConfiguration()
+	for half, voters := range [][]identity.Member{configuration.Voters, configuration.OutgoingVoters} {
+		for _, voter := range voters {
+			hasResponded, proof := true, g.getOwnProof()
+			if voter.ReplicaID != g.config.Self.ReplicaID {
+				f := g.leadership.findFollower(voter.ReplicaID)
+				hasResponded, proof = f.hasResponded, f.proof
+			}
+			encoded := binary.LittleEndian.AppendUint64(make([]byte, 0, 11), uint64(voter.NodeID))
+			digest += xxhash.Sum64(codec.AppendBool(append(encoded, byte(half), byte(proof)), hasResponded))
+		}
+	}
+	return digest
 }
 
 // computeReadRound returns the highest round that a quorum has confirmed. A round may be

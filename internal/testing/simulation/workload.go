@@ -15,6 +15,7 @@ import (
 var workloadFactories = []func(*simulation) workload{
 	newAppendWorkload,
 	newReadWorkload,
+	newIdleReadWorkload,
 	newConsumerWorkload,
 	newRemoteWorkload,
 	newCompactionWorkload,

@@ -64,6 +64,7 @@ func (r *replica) observeGroup(now time.Time) {
 			r.startServing(now)
 		}
 	}
+	r.endOutdatedQuorumWatches()
 	r.updateHoldDeadline(now)
 }
 

@@ -31,6 +31,8 @@ type Read struct {
 	// called. It and AppliedIndex are valid if Err is nil.
 	Machine      statemachine.Machine
 	AppliedIndex raft.Index
+	// IsProbed means that probes have confirmed the read, and so all groups with its quorum digest; see WatchQuorum.
+	IsProbed bool
 	// Leader is the group's leader as this node knew it when the read finished.
 	Leader Leader
 	// Err is errcode.ErrNotLeader or errcode.ErrUnavailable.
@@ -157,6 +159,7 @@ func (r *replica) finishFirstRead(outcome Read) {
 
 func (r *replica) finishRead(waiter readWaiter, outcome Read) {
 	outcome.GroupID, outcome.Leader = r.assignment.GroupID, r.observed.leader
+	outcome.IsProbed = outcome.Err == nil && waiter.round == 0
 	*waiter.read = outcome
 	r.host.finishPart(waiter.request)
 }

@@ -11,6 +11,8 @@ type Watch struct {
 	// replicas may list the watch in their watches.
 	replicas          []*replica
 	hasLostLeadership atomic.Bool
+	// quorumDigest is set by WatchQuorum.
+	quorumDigest uint64
 	// pendingRound is that of the reads, until the prober has probed for it.
 	pendingRound ReadRound
 }
@@ -43,6 +45,40 @@ func (h *Host) Watch(reads []Read, notify func()) *Watch {
 		notify()
 	}
 	return watch
+}
+
+// WatchQuorum is Watch for one read, and also calls notify if the group's raft.Group.GetReadQuorumDigest, which it returns,
+// changes. Until notify gets isLost, a read that IsProbed confirms all groups that are watched with the digest of its own.
+func (h *Host) WatchQuorum(read Read, notify func(isLost bool)) (stop func(), quorumDigest uint64) {
+	r := h.replicas[read.GroupID]
+	if r != nil && r.observed.leader == read.Leader {
+		quorumDigest = r.group.GetReadQuorumDigest()
+	}
+	if quorumDigest == 0 {
+		notify(true)
+		return func() {}, 0
+	}
+	watch := &Watch{replicas: []*replica{r}, quorumDigest: quorumDigest}
+	watch.notify = func() { notify(watch.HasLostLeadership()) }
+	if r.watches = append(r.watches, watch); r.appliedIndex > read.AppliedIndex {
+		notify(false)
+	}
+	return watch.Stop, quorumDigest
+}
+
+func (r *replica) endOutdatedQuorumWatches() {
+	var quorumDigest uint64
+	for _, watch := range r.watches {
+		if watch.quorumDigest == 0 {
+			continue
+		}
+		if quorumDigest == 0 {
+			quorumDigest = r.group.GetReadQuorumDigest()
+		}
+		if watch.quorumDigest != quorumDigest && !watch.hasLostLeadership.Swap(true) {
+			watch.notify()
+		}
+	}
 }
 
 // Stop ends the notifications.
