@@ -26,3 +26,13 @@ Four senders to one partition lost and duplicated nothing in 3 of 3 runs.
 **Test.** `TestDefaultShutdownTimeoutCoversTheMigrationOfClients` fails with 8 s, and
 `TestIdempotentBatchThatCrossesADismissalIsAppendedWithDigests` with an unread request. `TestRequestThatCrossesADismissalIsAnswered` is an
 expected failure.
+
+## Second attempt
+
+- **kafka-python 2.1+ is fixed.** It honors a throttle time, which creates the pause that the close needs. The first try changed nothing: the client
+  sends ApiVersions only on its first connection, so the server had never recognized it. Its default client ID now
+  identifies it. At 1,500 records/s, 19 restarts had duplicated 22 records and reordered 2. Now 13 restarts did neither. Another client ID defeats this.
+- **librdkafka 2.5+ no longer stays until the close.** A successful response names the leader. At 1,000 records/s, 7 restarts reordered nothing.
+- **kafkajs stays open,** from reading. It honors a throttle time by queueing requests, which the close then rejects, so that would lose more. Appending a batch
+  and reporting an error would move it without a loss, but duplicates the batch whenever the client does retry, and its retries differ in their timestamps.
+- **kafka-python 2.0 and librdkafka 2.0 stay open.** They ignore a throttle time.

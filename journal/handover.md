@@ -69,6 +69,6 @@ waiting for the election changed neither figure: the stalls ended at multiples o
 | Waits for the election | 294 | 148 | 949 | 1,073 | 406 |
 | Also pauses 10 ms first, in case the client saw the crash before the node did; two runs | 293, 258 | 145, 148 | 111, 120 | 965, 933 | 393, 362 |
 
-We have not found what librdkafka 2.14 still waits for.
+slow-clients.md has the probable cause of what librdkafka 2.14 still waited for.
 franz-go asks on a separate connection, which gets no pause, so its consumers can still be told the dead leader and then wait 5 s.
 It follows a hint only after a running refresh, so a pause there would delay planned moves, which are far more frequent.
