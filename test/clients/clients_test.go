@@ -67,6 +67,15 @@ func TestClientsSurviveNodeChanges(t *testing.T) {
 	}
 }
 
+// Each producer sends twice a second, so it has stale leaders and idle connections when a node exits.
+func TestClientsSurviveRebuildsAsFleetsOfSlowProducers(t *testing.T) {
+	t.Parallel()
+	config := newTestConfig(t, "")
+	config.Clients = slices.DeleteFunc(config.Clients, func(client Client) bool { return !client.supportsFleet })
+	config.ProducerCount, config.TopicCount, config.PartitionCount, config.RecordsPerSecond = 12, 6, 2, 24
+	requireNoViolation(t, Scenarios[slices.IndexFunc(Scenarios, func(s Scenario) bool { return s.Name == "rebuild" })], config)
+}
+
 func TestClientsAuthenticate(t *testing.T) {
 	t.Parallel()
 	for _, mechanism := range auth.ListMechanisms() {
