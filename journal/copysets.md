@@ -60,6 +60,23 @@ that moving those back would keep the sets disjoint. It only slows their mixing:
 | Only if the move raises the shared groups | 17 | 10,230 | 18 | 35,612 |
 | Also between nodes that differ by one replica | 18 | 10,463 | 17 | 38,752 |
 
+## Restoration
+
+Consolidation failed because only the refilling node pulled, so each mistake stayed. In the commit "Return scattered replicas to their copysets", which the next one reverts, *every* node below its
+share pulls the moved replicas that share more groups with it than with their own node. Computed from the placements, one run each, with the mean peers and the moves:
+
+| Nodes, zones, partitions x replicas | New | Two rebuilds per node: without; with | The same with Zipf sizes and traffic | Ten times a tenth of the nodes |
+| --- | --- | --- | --- | --- |
+| 120, 3, 400 x 5 | 5 | 20, 7,638; 4, 8,279 | 23, 7,662; 8, 13,062 | 22, 3,826; 9, 7,159 |
+| 60, 3, 600 x 5 | 5 | 23, 11,674; 5, 15,429 | 29, 11,666; 11, 21,412 | 25, 5,821; 10, 11,625 |
+| 60, 1, 600 x 3 | 5 | 16, 6,873; 2, 11,617 | 17, 6,968; 5, 14,026 | 14, 3,434; 4, 7,184 |
+| 30, 3, 400 x 3 | 3 | 11, 4,573; 4, 5,710 | 14, 4,548; 6, 6,506 | 11, 2,282; 6, 3,514 |
+
+So the mesh can stay narrow, for 8 to 110% more copies. Cheaper rules lose most of the gain. After one rebuild per node with Zipf sizes on 120 nodes, pulling only to the newest node left 17 peers for 4,133
+moves, and only moves that remove a link left 11 for 4,989. Pulling only replicas that are older than the receiver's was worse in both respects.
+
+It is not kept, because copies delay appends more than links do, and four tests of the cost of a rebuild fail with it. It should pay for topics whose history is in remote storage, where a move copies little.
+
 ## Choice
 
 Copysets stay. Their cost is a drain that takes 1.4 to 9 times as long at an equal copy rate per node. The refill that follows is limited by

@@ -90,7 +90,6 @@ func PlanChanges(input Input) Plan {
 	p.spreadZones()
 	// Balancing before a backlog has its targets would fill the same nodes twice.
 	if !p.hasBacklog {
-		p.restoreCopysets()
 		p.balanceReplicaCounts()
 		p.balanceTopics()
 	}
