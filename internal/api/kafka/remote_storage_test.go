@@ -40,8 +40,8 @@ func (o *heldObject) finishLoad(err error) {
 func (h *harness) addRemoteRecord(groupID identity.GroupID) *heldObject {
 	var content []byte
 	object := &heldObject{harness: h}
-	object.cache = chunkcache.New(chunkcache.Config{Loop: h.replicas.loop, LoadRange: func(_ string, position int64, destination []byte, done func(error)) {
-		copy(destination, content[position:])
+	object.cache = chunkcache.New(chunkcache.Config{Loop: h.replicas.loop, LoadRange: func(_ string, position int64, destinations [][]byte, done func(error)) {
+		copy(destinations[0], content[position:])
 		object.loads = append(object.loads, done)
 	}})
 	h.updateGroup(groupID, func(group *fakeGroup) {

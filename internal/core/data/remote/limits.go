@@ -18,7 +18,7 @@ type Limits struct {
 	MaxActiveBytes int64
 	// MaxSegmentCount (100,000) stops the uploads of a partition, because every checkpoint lists its remote segments.
 	MaxSegmentCount int
-	// ChunkBytes (1 MiB) is the unit of file reads, ranged requests and the cache.
+	// ChunkBytes (1 MiB) is the unit of file reads and ranged requests.
 	ChunkBytes int64
 	// CacheBytes is chunkcache.Config.CapacityBytes.
 	CacheBytes int64

@@ -102,7 +102,7 @@ func NewService(config Config) *Service {
 		checkPool:  newPool("remote-checks", 1, RequestProgressTimeout),
 	}
 	s.cache = chunkcache.New(chunkcache.Config{
-		Loop: config.Loop, LoadRange: s.loadRange, ChunkBytes: config.Limits.ChunkBytes, CapacityBytes: config.Limits.CacheBytes,
+		Loop: config.Loop, LoadRange: s.loadRange, RequestBytes: config.Limits.ChunkBytes, CapacityBytes: config.Limits.CacheBytes,
 	})
 	s.uploader = uploader{loop: config.Loop, pool: s.uploadPool, chunkBytes: config.Limits.ChunkBytes, observeTransfer: config.Replicas.ObserveTransfer}
 	return s
@@ -152,13 +152,13 @@ func (s *Service) NewReader(groupID identity.GroupID, partitionID objectstore.Pa
 	}}
 }
 
-func (s *Service) loadRange(key string, position int64, destination []byte, done func(error)) {
+func (s *Service) loadRange(key string, position int64, destinations [][]byte, done func(error)) {
 	check := s.check
 	if check == nil {
 		s.config.Loop.Post(func() { done(errNoStore) })
 		return
 	}
-	read := func(session *objectstore.Session) error { return session.ReadRange(key, position, destination) }
+	read := func(session *objectstore.Session) error { return session.ReadRange(key, position, destinations) }
 	s.readPool.Run(context.Background(), check.store, read, func(err error) {
 		if err != nil {
 			s.stats.FailedReadCount++

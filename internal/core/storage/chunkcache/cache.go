@@ -21,10 +21,13 @@ import (
 )
 
 const (
-	defaultChunkBytes    = 1 << 20
+	defaultRequestBytes = 1 << 20
+	// requestChunkCount is the size of a request in chunks. A reader leaves its last chunk partly read, and with
+	// many readers that is evicted before it returns. Small chunks keep what is thus loaded twice small.
+	requestChunkCount    = 8
 	defaultCapacityBytes = 128 << 20
-	// prefetchChunkCount is how far the cache loads ahead of a sequential reader.
-	prefetchChunkCount = 8
+	// prefetchRequestCount is how far the cache loads ahead of a sequential reader.
+	prefetchRequestCount = 8
 	// pinTimeout ends the pin of a chunk whose reader has not returned.
 	pinTimeout = 5 * time.Second
 	// missTimeout ends a miss that waits for space and whose read was not repeated. A reader that has
@@ -50,10 +53,10 @@ type Object struct {
 // Config holds the dependencies of a Cache.
 type Config struct {
 	Loop sched.Queue
-	// LoadRange starts to fill destination. It and done are called on Loop, in separate tasks.
-	LoadRange func(key string, position int64, destination []byte, done func(error))
+	// LoadRange starts to fill destinations, which are consecutive. It and done are called on Loop, in separate tasks.
+	LoadRange func(key string, position int64, destinations [][]byte, done func(error))
 	// Zero selects the default of each size.
-	ChunkBytes, CapacityBytes int64
+	RequestBytes, CapacityBytes int64
 }
 
 // Stats holds the gauges and counters of a Cache.
@@ -66,7 +69,8 @@ type Stats struct {
 
 // Cache is safe for concurrent use. An empty Cache has no timer.
 type Cache struct {
-	config Config
+	config     Config
+	chunkBytes int64
 	// maintenance starts loads and expires chunks. Only Loop uses it.
 	maintenance *sched.Trigger
 
@@ -114,8 +118,9 @@ type failure struct {
 
 // New returns an empty Cache.
 func New(config Config) *Cache {
-	config.ChunkBytes, config.CapacityBytes = cmp.Or(config.ChunkBytes, defaultChunkBytes), cmp.Or(config.CapacityBytes, defaultCapacityBytes)
+	config.RequestBytes, config.CapacityBytes = cmp.Or(config.RequestBytes, defaultRequestBytes), cmp.Or(config.CapacityBytes, defaultCapacityBytes)
 	cache := &Cache{config: config, chunks: map[chunkID]*chunk{}, misses: map[chunkRange]*Miss{}, failures: map[string]failure{}}
+	cache.chunkBytes = config.RequestBytes / requestChunkCount
 	cache.maintenance = sched.NewTrigger(config.Loop, cache.runMaintenance)
 	return cache
 }
@@ -123,7 +128,7 @@ func New(config Config) *Cache {
 // ReadAt fills destination with the bytes of object from position on. The error is a *Miss if
 // that needs a load, or else the cause for which a recent load of the object has failed.
 func (c *Cache) ReadAt(object Object, position int64, destination []byte) error {
-	end, chunkBytes := position+int64(len(destination)), c.config.ChunkBytes
+	end, chunkBytes := position+int64(len(destination)), c.chunkBytes
 	if position < 0 || end > object.SizeBytes {
 		return fmt.Errorf("bytes %d to %d of %q exceed its size of %d: %w", position, end, object.Key, object.SizeBytes, errcode.ErrInvalidArgument)
 	}
@@ -142,7 +147,7 @@ func (c *Cache) ReadAt(object Object, position int64, destination []byte) error 
 func (c *Cache) ReportDamage(object Object, err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for index := int64(0); index*c.config.ChunkBytes < object.SizeBytes; index++ {
+	for index := int64(0); index*c.chunkBytes < object.SizeBytes; index++ {
 		if cached := c.chunks[chunkID{object.Key, index}]; cached != nil && cached.owner != nil {
 			c.dropLocked(cached)
 		}

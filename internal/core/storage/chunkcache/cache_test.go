@@ -15,9 +15,9 @@ import (
 )
 
 const (
-	chunkBytes  = 100
-	objectBytes = 40*chunkBytes + 7
-	loadLatency = 30 * time.Millisecond
+	requestBytes = 128
+	objectBytes  = 40*requestBytes + 7
+	loadLatency  = 30 * time.Millisecond
 )
 
 type fixture struct {
@@ -29,14 +29,16 @@ type fixture struct {
 	loadErr   error
 }
 
-func newFixture(t *testing.T, seed uint64, capacityChunkCount int64) *fixture {
+func newFixture(t *testing.T, seed uint64, capacityRequestCount int64) *fixture {
 	f := &fixture{t: t, simulator: schedtest.NewSimulator(seed)}
 	f.loop = f.simulator.NewProcess().NewQueue("loop")
 	f.Cache = chunkcache.New(chunkcache.Config{
-		Loop: f.loop, ChunkBytes: chunkBytes, CapacityBytes: capacityChunkCount * chunkBytes,
-		LoadRange: func(key string, position int64, destination []byte, done func(error)) {
+		Loop: f.loop, RequestBytes: requestBytes, CapacityBytes: capacityRequestCount * requestBytes,
+		LoadRange: func(key string, position int64, destinations [][]byte, done func(error)) {
 			f.loadCount++
-			copy(destination, generateBytes(key, position, len(destination)))
+			for _, destination := range destinations {
+				position += int64(copy(destination, generateBytes(key, position, len(destination))))
+			}
 			f.loop.PostAfter(loadLatency, func() { done(f.loadErr) })
 		},
 	})
@@ -75,8 +77,9 @@ func (f *fixture) startReader(key string, getReadBytes func() int, delay time.Du
 func TestSequentialReaderLoadsEachChunkOnceAndAhead(t *testing.T) {
 	f, isFinished := newFixture(t, 1, 32), false
 	f.startReader("a", func() int { return 90 }, 0, func() { isFinished = true })
-	require.True(t, f.simulator.RunUntil(7*loadLatency, func() bool { return isFinished }), "41 chunks need 5 or 6 rounds of 8")
-	require.Equal(t, 41, f.loadCount)
+	require.True(t, f.simulator.RunUntil(7*loadLatency, func() bool { return isFinished }), "41 requests need 5 or 6 rounds of 8")
+	require.EqualValues(t, objectBytes, f.GetStats().LoadedBytes)
+	require.LessOrEqual(t, f.loadCount, 41)
 
 	f.simulator.RunFor(time.Minute)
 	require.Zero(t, f.GetStats().CachedBytes)
@@ -86,17 +89,17 @@ func TestSequentialReaderLoadsEachChunkOnceAndAhead(t *testing.T) {
 }
 
 func TestReadersWhoseRangesExceedTheCacheFinish(t *testing.T) {
-	const readerCount, capacityChunkCount = 20, 6
+	const readerCount, capacityRequestCount = 20, 6
 	for seed := range uint64(10) {
-		f, finishedCount, random := newFixture(t, seed, capacityChunkCount), 0, rand.New(rand.NewPCG(seed, 0))
+		f, finishedCount, random := newFixture(t, seed, capacityRequestCount), 0, rand.New(rand.NewPCG(seed, 0))
 		for index := range readerCount {
-			f.startReader(fmt.Sprintf("%c", 'a'+index), func() int { return 1 + random.IntN(4*chunkBytes) }, loadLatency*time.Duration(random.IntN(4)), func() { finishedCount++ })
+			f.startReader(fmt.Sprintf("%c", 'a'+index), func() int { return 1 + random.IntN(4*requestBytes) }, loadLatency*time.Duration(random.IntN(4)), func() { finishedCount++ })
 		}
 		require.True(t, f.simulator.RunUntil(10*time.Minute, func() bool {
-			return finishedCount == readerCount || f.GetStats().CachedBytes > (capacityChunkCount+capacityChunkCount/2)*chunkBytes
+			return finishedCount == readerCount || f.GetStats().CachedBytes > (capacityRequestCount+capacityRequestCount/2)*requestBytes
 		}))
 		require.Equal(t, readerCount, finishedCount)
-		require.Less(t, f.loadCount, 2*readerCount*objectBytes/chunkBytes, "loaded ranges were evicted before their reads")
+		require.Less(t, f.GetStats().LoadedBytes, uint64(readerCount*objectBytes*6/5), "loaded ranges were evicted before their reads")
 	}
 }
 
@@ -108,13 +111,13 @@ func TestRangeAboveTheCapacityIsLoadedAlone(t *testing.T) {
 
 func TestPinOfAnAbsentReaderExpires(t *testing.T) {
 	f, isFinished := newFixture(t, 1, 4), false
-	require.NotNil(t, chunkcache.GetMiss(f.ReadAt(chunkcache.Object{Key: "absent", SizeBytes: objectBytes}, 0, make([]byte, 4*chunkBytes))))
-	f.startReader("a", func() int { return chunkBytes }, 0, func() { isFinished = true })
+	require.NotNil(t, chunkcache.GetMiss(f.ReadAt(chunkcache.Object{Key: "absent", SizeBytes: objectBytes}, 0, make([]byte, 4*requestBytes))))
+	f.startReader("a", func() int { return requestBytes }, 0, func() { isFinished = true })
 	require.True(t, f.simulator.RunUntil(10*time.Second, func() bool { return isFinished }))
 }
 
 func TestFailuresAndDamageAreReportedBrieflyAndThenLoadedAgain(t *testing.T) {
-	f, object, errLoad := newFixture(t, 1, 32), chunkcache.Object{Key: "a", SizeBytes: chunkBytes}, errors.New("load failed")
+	f, object, errLoad := newFixture(t, 1, 32), chunkcache.Object{Key: "a", SizeBytes: requestBytes}, errors.New("load failed")
 	read := func() error {
 		if miss := chunkcache.GetMiss(f.ReadAt(object, 0, make([]byte, 1))); miss != nil {
 			require.True(t, f.simulator.RunUntil(time.Second, miss.IsFinished))
@@ -139,8 +142,8 @@ func TestFailuresAndDamageAreReportedBrieflyAndThenLoadedAgain(t *testing.T) {
 func TestAbandonedMissesDelayAReaderByOnlyOnePin(t *testing.T) {
 	f, isFinished := newFixture(t, 1, 4), false
 	for index := range 50 {
-		require.Error(t, f.ReadAt(chunkcache.Object{Key: fmt.Sprint(index), SizeBytes: objectBytes}, 0, make([]byte, 4*chunkBytes)))
+		require.Error(t, f.ReadAt(chunkcache.Object{Key: fmt.Sprint(index), SizeBytes: objectBytes}, 0, make([]byte, 4*requestBytes)))
 	}
-	f.startReader("a", func() int { return chunkBytes }, 0, func() { isFinished = true })
+	f.startReader("a", func() int { return requestBytes }, 0, func() { isFinished = true })
 	require.True(t, f.simulator.RunUntil(10*time.Second, func() bool { return isFinished }))
 }

@@ -27,13 +27,39 @@ func (c *Cache) runMaintenance() {
 	if !isEmpty {
 		c.maintenance.ScheduleAfter(expiryInterval)
 	}
-	for _, loading := range loads {
-		data := make([]byte, loading.sizeBytes)
-		c.config.LoadRange(loading.id.key, loading.id.index*c.config.ChunkBytes, data, func(err error) { c.finishLoad(loading, data, err) })
+	for len(loads) > 0 {
+		count := countRequestChunks(loads)
+		c.startLoad(loads[:count])
+		loads = loads[count:]
 	}
 	for _, miss := range finished {
 		miss.finish()
 	}
+}
+
+// countRequestChunks returns how many of the first chunks one request loads. It leaves no single chunk
+// behind, because an unaligned read of the size of a request has one more than requestChunkCount.
+func countRequestChunks(chunks []*chunk) int {
+	count, first := 1, chunks[0].id
+	for count < min(len(chunks), requestChunkCount+2) && chunks[count].id == (chunkID{first.key, first.index + int64(count)}) {
+		count++
+	}
+	if count > requestChunkCount+1 {
+		return requestChunkCount
+	}
+	return count
+}
+
+func (c *Cache) startLoad(chunks []*chunk) {
+	destinations := make([][]byte, len(chunks))
+	for index, loading := range chunks {
+		destinations[index] = make([]byte, loading.sizeBytes)
+	}
+	c.config.LoadRange(chunks[0].id.key, chunks[0].id.index*c.chunkBytes, destinations, func(err error) {
+		for index, loading := range chunks {
+			c.finishLoad(loading, destinations[index], err)
+		}
+	})
 }
 
 func (c *Cache) expireLocked(now time.Time) {
@@ -87,19 +113,23 @@ func (c *Cache) admitMissesLocked() (finished []*Miss) {
 	return finished
 }
 
-// prefetchLocked loads ahead of a read that starts an object or continues a cached chunk. It leaves half
-// of the capacity to the ranges for which readers wait, because its reader may never return.
+// prefetchLocked loads ahead of a read that is large, starts an object or continues a cached chunk. It
+// leaves half of the capacity to the ranges for which readers wait, because its reader may never return.
 func (c *Cache) prefetchLocked(read chunkRange) {
 	object := read.object
-	isSequential := read.firstIndex == 0 || read.lastIndex > read.firstIndex || c.chunks[chunkID{object.Key, read.firstIndex - 1}] != nil
+	isSequential := read.firstIndex == 0 || read.lastIndex > read.firstIndex+1 || c.chunks[chunkID{object.Key, read.firstIndex - 1}] != nil
 	if _, hasFailed := c.failures[object.Key]; hasFailed || !isSequential || c.waitingMisses.Len() > 0 {
 		return
 	}
-	for index := read.lastIndex + 1; index <= read.lastIndex+prefetchChunkCount && index*c.config.ChunkBytes < object.SizeBytes; index++ {
-		if c.getReservedBytesLocked()+c.config.ChunkBytes > c.config.CapacityBytes/2 {
+	chunkCount, index := (object.SizeBytes+c.chunkBytes-1)/c.chunkBytes, read.lastIndex+1
+	for range prefetchRequestCount {
+		endIndex := min(index-index%requestChunkCount+requestChunkCount, chunkCount) // aligned, so that requests are whole
+		if index >= endIndex || c.getReservedBytesLocked()+(endIndex-index)*c.chunkBytes > c.config.CapacityBytes/2 {
 			break
 		}
-		c.ensureChunkLocked(object, index)
+		for ; index < endIndex; index++ {
+			c.ensureChunkLocked(object, index)
+		}
 	}
 	if len(c.unstartedLoads) > 0 {
 		c.postMaintenanceLocked()
@@ -107,7 +137,7 @@ func (c *Cache) prefetchLocked(read chunkRange) {
 }
 
 func (c *Cache) getChunkBytes(object Object, index int64) int64 {
-	return min(c.config.ChunkBytes, object.SizeBytes-index*c.config.ChunkBytes)
+	return min(c.chunkBytes, object.SizeBytes-index*c.chunkBytes)
 }
 
 func (c *Cache) ensureChunkLocked(object Object, index int64) *chunk {

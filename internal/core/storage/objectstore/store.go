@@ -81,12 +81,18 @@ func (s *Session) GetBytes(key string, maxBytes int64) (content []byte, err erro
 	return content, err
 }
 
-// ReadRange fills destination from position on. The error wraps ErrDamaged if the object ends before.
-func (s *Session) ReadRange(key string, position int64, destination []byte) error {
-	return s.readBody(key, position, int64(len(destination)), func(body io.Reader) error {
-		_, err := io.ReadFull(body, destination)
+// ReadRange fills destinations, in order, from position on. The error wraps ErrDamaged if the object ends before.
+func (s *Session) ReadRange(key string, position int64, destinations [][]byte) error {
+	var sizeBytes int64
+	for _, destination := range destinations {
+		sizeBytes += int64(len(destination))
+	}
+	return s.readBody(key, position, sizeBytes, func(body io.Reader) (err error) {
+		for index := 0; index < len(destinations) && err == nil; index++ {
+			_, err = io.ReadFull(body, destinations[index])
+		}
 		if isShort := errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF); isShort && !errors.Is(err, ErrUnavailable) {
-			return fmt.Errorf("%w: %q has fewer than %d bytes", ErrDamaged, key, position+int64(len(destination)))
+			return fmt.Errorf("%w: %q has fewer than %d bytes", ErrDamaged, key, position+sizeBytes)
 		}
 		return err
 	})
