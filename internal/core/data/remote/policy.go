@@ -22,6 +22,8 @@ type Policy struct {
 	// A rolled segment is due for its upload LocalRetentionMillis after its last append,
 	// or once the later local segments have LocalRetentionBytes.
 	LocalRetentionMillis, LocalRetentionBytes int64
+	// SegmentMillis, unless it is 0, is the age at which a segment of any size rolls.
+	SegmentMillis int64
 }
 
 // listDueSegments yields the oldest local segments that exceed the local retention. now is the cluster time, or zero.
@@ -43,7 +45,8 @@ func (p *Policy) listDueSegments(machine *partition.Machine, now time.Time) iter
 func (p *Policy) needsRoll(active segment.Segment, rollBytes int64, rollAge time.Duration, now time.Time) bool {
 	exceedsBytes := p.LocalRetentionBytes != Unlimited && active.FileBytes >= p.LocalRetentionBytes
 	exceedsTime := p.LocalRetentionMillis != Unlimited && hasAge(active.FirstAppendMillis, min(p.LocalRetentionMillis, rollAge.Milliseconds()), now)
-	return !p.IsPaused && active.FileBytes >= rollBytes && (exceedsBytes || exceedsTime)
+	exceedsSegmentAge := p.SegmentMillis > 0 && hasAge(active.FirstAppendMillis, p.SegmentMillis, now)
+	return !p.IsPaused && (exceedsSegmentAge || active.FileBytes >= rollBytes && (exceedsBytes || exceedsTime))
 }
 
 // hasAge is false for statemachine.UnknownMillis.

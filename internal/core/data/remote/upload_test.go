@@ -167,6 +167,16 @@ func TestActiveSegmentsRollBySizeAndEarlierAboveTheBoundOfTheNode(t *testing.T) 
 	require.Equal(t, []int64{0, 3, 4, 5}, appendAndListLocalKiB(0, 0, 0, 5))
 }
 
+func TestSegmentMillisRollsASmallSegmentWithoutARetentionTime(t *testing.T) {
+	f := newFixture(t, 3)
+	require.NoError(t, f.WaitForLeader(f.groupID).Append(f.groupID, "small").Err)
+	f.Simulator.RunFor(10 * time.Second)
+	require.Empty(t, f.listSegmentKeys())
+	_, err := f.Submit(controller.Request{AlterTopic: &controller.AlterTopic{ID: f.topic.ID, SegmentMillis: new(int64(5000))}})
+	require.NoError(t, err)
+	f.waitUntilUploaded()
+}
+
 func TestOutageDelaysNoAppendOrMoveAndIsReported(t *testing.T) {
 	f := newFixture(t, 4)
 	f.appendSegments(2)
