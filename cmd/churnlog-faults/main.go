@@ -46,6 +46,7 @@ func parseFlags() (faulttest.Config, error) {
 	pflag.Uint64Var(&config.Seed, "seed", 0, "seed of the fault schedule (default random)")
 	pflag.StringSliceVar(&config.FaultNames, "faults", config.FaultNames, "faults to inject")
 	pflag.IntVar(&config.ChangingTopicCount, "changing-topics", 0, "number of topics to alter, extend, trim and re-create during the faults")
+	pflag.BoolVar(&config.HasRemoteStorage, "remote-storage", false, "move the segments of the checked topics to a directory as their object store")
 	pflag.IntVar(&config.StaleRejoinCount, "stale-rejoins", 0, "run this many group rejoins with stale acknowledgements, instead of --faults for --duration")
 	pflag.IntVar(&config.NodeCount, "nodes", config.NodeCount, "number of nodes")
 	pflag.IntVar(&config.PartitionCount, "partitions", config.PartitionCount, "number of partitions")

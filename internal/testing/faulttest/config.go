@@ -35,6 +35,8 @@ type Config struct {
 	StaleRejoinCount int
 	// ChangingTopicCount is the number of topics that are altered, extended, trimmed and re-created during the faults.
 	ChangingTopicCount int
+	// HasRemoteStorage gives the checked and the expiring topic remote storage, in a directory, with small segments.
+	HasRemoteStorage bool
 
 	NodeCount      int
 	PartitionCount int

@@ -25,6 +25,9 @@ var sampledCounters = []string{
 	"churnlog_forwarded_proposals_total",
 	"churnlog_forwarded_reads_total",
 	"churnlog_repair_files_total",
+	"churnlog_remote_uploads_total",
+	"churnlog_remote_cache_misses_total",
+	"churnlog_remote_deleted_objects_total",
 }
 
 // startCounterSampling sums sampledCounters over all processes, until the returned

@@ -136,6 +136,11 @@ func (t *testbed) startCluster(ctx context.Context, config Config) (topicID [16]
 	if _, err := hex.Decode(topicID[:], []byte(topic.TopicID)); err != nil {
 		return topicID, err
 	}
+	if config.HasRemoteStorage {
+		if err := t.enableRemoteStorage(ctx); err != nil {
+			return topicID, fmt.Errorf("enable remote storage: %w", err)
+		}
+	}
 	// A new replica is recovering, and would count against the minority of the first disk fault.
 	return topicID, t.checkRecovery(ctx)
 }
