@@ -1,0 +1,50 @@
+# The sources of a copy, and its CPU time
+
+## Sources
+
+On 120 machines, the slowest appends under churn belonged to a hot partition whose leader had 4 to 8% idle time and sent 2.4 GB of copies.
+Copies already avoided the leader of their own group, but that node was a follower of the groups that it sent.
+
+| Signal | Verdict |
+| --- | --- |
+| The source's flag that appends are delayed | It compares a node with its own past, so a node that is always slow never sets it. |
+| The controller's statistics | They are seconds old, and no receiver has them. |
+| **The byte rate of the appends that a node leads, times their service time** | One number covers a hot partition and a slow machine. It travels with each manifest, and is refreshed once a second. |
+
+A source above twice the median of a chunk's sources gets no requests. Equal sources are therefore all used, however busy, and the
+choice cannot oscillate between them unless a copy doubles the service time.
+
+The first version kept a loaded source as an overflow, behind a handicap of 8 MiB. A test with a distant second source failed the promised
+rate by far: the window follows the nearest source's round trip, and never reached the handicap. A receiver now uses all sources for 30 s once it has
+been below its reserved rate for 600 ms. This is tested in simulation only, and was not timed on real machines.
+
+## CPU time
+
+One node copied 1.04 GB in 16 partitions to another over loopback, with TLS and two cores each. The reference is a program that only
+reads and writes 1 MiB at a time with direct I/O and `crypto/tls`. The machine was busy, and repeated runs differ by up to 70%.
+
+| CPU seconds per GB, in the same minutes | Sender | Receiver |
+| --- | --- | --- |
+| Reference | 1.07, 1.16 | 1.14, 1.16 |
+| Before | 2.08 | 1.78 |
+| With the [window](disk-scheduling.md) | 2.19 | 1.86 |
+
+| Share of a profile, % | Sender | Receiver |
+| --- | --- | --- |
+| AES-GCM | 14 | 16 |
+| Socket calls | 22 | 10 |
+| Direct I/O | 11 | 15 |
+| Copies in user space | 11 | 8 |
+| Checksums of the stored batches | 9 | |
+| **Checksum of the frame** | 6 | 7 |
+| The runtime's monitor thread, which each blocking call wakes | not recorded | 14 |
+
+Peers now negotiate frames without that checksum under TLS, also for replication. In one later pair of runs on a busier machine, that took
+the sender from 3.24 to 3.04 s/GB and the receiver from 2.51 to 2.30. That leaves about 1.8 and 1.5 times the reference, where the aim was 1.25.
+
+What stands in the way:
+
+- The sender verifies every batch, so that damage does not spread. That alone is 18% of the reference.
+- `crypto/tls` copies each record once, and the buffer that saves its system calls copies it again. A third copy cuts the requested range out of whole blocks.
+- A chunk passes four goroutines and two visits to each loop, and a wake-up costs 25 to 40 µs on these virtual machines. Reading and sending in one
+  blocking goroutine per stream would remove most of them, but would take streams out of the simulator.
