@@ -28,3 +28,8 @@ already has a durable prefix causes no directory sync.
 
 One run on five cores of a busy machine: the cluster was healthy 12.8 s after the node's start, with no transfer.
 In a simulation of 3,000 small gaps with 5 ms per disk task, each transfer now takes one round.
+
+A second run had an outage of 125 s, on cores that were saturated even before the restart. It did not recover within 100 s, links
+timed out, and the returning node ran 39,033 rounds for 622 transfers. A failure released a transfer's slot and its retry needed none, so lost links
+let all run at once again. Retries now queue for a slot too. In simulation that took the successful rounds of 3,000 transfers from 7,390 to 3,000.
+The real run was not repeated on free cores.

@@ -23,7 +23,7 @@ const (
 	// Only transfers that precede priorityNormal get reservedChunks, beyond the requestWindow and
 	// within nodeWindowChunks. One silent source can make the others use all the rest.
 	reservedChunks = 4
-	// startSlotCount bounds the transfers that are in their first round without a large gap. Thousands
+	// startSlotCount bounds the transfers that have a round and have found no large gap. Thousands
 	// of them would all take the time of all, and so end with checkpoints behind the leader's log.
 	startSlotCount = 256
 )
@@ -33,10 +33,11 @@ var errDiskExhausted = errors.New("the disk is exhausted")
 // admission is the node-wide state that decides which transfer starts, and which requests the next chunk.
 type admission struct {
 	trigger *sched.Trigger // runs admitTransfers
-	// unstarted wait for a start slot. requesting have a round with unrequested bytes or a large gap.
-	unstarted, requesting transferQueue
-	usedStartSlotCount    int
-	inFlightBytes         int64
+	// waiting need a start slot. requesting have a round with unrequested bytes or a large gap.
+	waiting, requesting transferQueue
+	unstartedCount      int // those of waiting that are not in Service.transfers
+	usedStartSlotCount  int
+	inFlightBytes       int64
 	pacing.Limiter
 }
 
@@ -76,18 +77,25 @@ func (s *Service) admitTransfers() {
 // startTransfers fills the start slots. The controller's transfer needs none.
 func (s *Service) startTransfers() {
 	a, startedCount := &s.admission, len(s.transfers)
-	for next, exists := a.unstarted.Min(); exists; next, exists = a.unstarted.Min() {
+	for next, exists := a.waiting.Min(); exists; next, exists = a.waiting.Min() {
 		if a.usedStartSlotCount >= startSlotCount && next.rank.priority != priorityController {
 			break
 		}
 		t := next.transfer
-		t.isStarted, t.hasStartSlot = true, true
+		t.needsStartSlot, t.hasStartSlot = false, true
 		a.usedStartSlotCount++
-		s.transfers = append(s.transfers, t)
+		t.markStarted()
 		t.startRound()
 	}
 	if len(s.transfers) > startedCount {
 		s.updatePolicies(s.transfers[startedCount:])
+	}
+}
+
+func (t *Transfer) markStarted() {
+	if !t.isStarted {
+		t.service.admission.unstartedCount--
+		t.isStarted, t.service.transfers = true, append(t.service.transfers, t)
 	}
 }
 

@@ -143,3 +143,26 @@ func TestThousandsOfSmallGapsNeedOneRoundEachOnASlowDisk(t *testing.T) {
 	require.EqualValues(t, groupCount-1, c.receiver.stats.RoundCount)
 	c.requireNoResources()
 }
+
+func TestRetriesAfterAnOutageOfAllSourcesWaitForStartSlots(t *testing.T) {
+	const groupCount = 3000
+	c := newTestCluster(t, 1)
+	c.receiver.config.MaxBytesPerSecond = 1 << 40
+	c.receiver.process.SetDelay(func(queueName string) time.Duration {
+		return map[string]time.Duration{"catchup-write": 5 * time.Millisecond}[queueName]
+	})
+	isFailing := true
+	for index := range groupCount {
+		g := c.addGroup(identity.GroupID(2+index), 100)
+		for _, machine := range g.machines {
+			machine.readFault = func(string, int64) error { return map[bool]error{true: codec.ErrCorruption}[isFailing] }
+		}
+		g.startTransfer()
+	}
+	c.waitUntil(testTimeout, func() bool { return c.receiver.stats.FailedRoundCount > 2*groupCount })
+
+	isFailing = false
+	c.waitUntil(testTimeout, func() bool { return c.receiver.stats.CompletedTransferCount == groupCount })
+	require.EqualValues(t, groupCount, c.receiver.stats.RoundCount-c.receiver.stats.FailedRoundCount)
+	c.requireNoResources()
+}

@@ -68,7 +68,7 @@ func (t *Transfer) getPriority() priority {
 	switch {
 	case t.request.GroupID == identity.ControllerGroupID:
 		return priorityController
-	case t.isStarted && !t.hasLargeGap:
+	case !t.needsStartSlot && !t.hasLargeGap:
 		return prioritySmallGap
 	case t.request.Target.IsUrgent:
 		return priorityUrgent
@@ -77,20 +77,36 @@ func (t *Transfer) getPriority() priority {
 	}
 }
 
+// requestStartSlot queues the first round of a transfer, or the one after a failure.
+func (t *Transfer) requestStartSlot() {
+	s := t.service
+	t.leaveQueues()
+	t.releaseStartSlot()
+	s.lastTransferNumber++
+	t.rank.transferNumber, t.needsStartSlot = s.lastTransferNumber, true
+	t.updateRank()
+	s.admission.trigger.Schedule()
+}
+
 // updateRank must follow every change of the priority, the policy, the round or its remaining bytes.
 func (t *Transfer) updateRank() {
 	a := &t.service.admission
-	a.unstarted.Delete(rankedTransfer{rank: t.rank})
-	a.requesting.Delete(rankedTransfer{rank: t.rank})
+	t.leaveQueues()
 	t.rank.priority, t.rank.policyPriority, t.rank.sizeRank = t.getPriority(), t.policy.Priority, t.getRemainingBytes()
 	if t.rank.priority == priorityNormal && t.policy.Priority >= pacing.PriorityPlanned {
 		t.rank.sizeRank = -t.largestGapBytes
 	}
 	switch {
 	case t.isStopped:
-	case !t.isStarted:
-		a.unstarted.ReplaceOrInsert(rankedTransfer{t.rank, t})
+	case t.needsStartSlot:
+		t.rank.policyPriority, t.rank.sizeRank = 0, 0 // so that retries cannot starve others
+		a.waiting.ReplaceOrInsert(rankedTransfer{t.rank, t})
 	case t.getRemainingBytes() > 0 || t.hasLargeGap && t.round != nil:
 		a.requesting.ReplaceOrInsert(rankedTransfer{t.rank, t})
 	}
+}
+
+func (t *Transfer) leaveQueues() {
+	t.service.admission.waiting.Delete(rankedTransfer{rank: t.rank})
+	t.service.admission.requesting.Delete(rankedTransfer{rank: t.rank})
 }

@@ -109,7 +109,7 @@ type Stats struct {
 type Service struct {
 	config    Config
 	startedAt time.Time
-	transfers []*Transfer // all but those in admission.unstarted
+	transfers []*Transfer // all but those that wait for their first start slot
 	clients   []*client   // at most one per source node
 	admission admission
 	window    requestWindow // restarts when the last client closes
@@ -131,7 +131,7 @@ func NewService(config Config) *Service {
 	s := &Service{config: config, startedAt: config.Loop.Now(), window: requestWindow{chunkBytes: config.ChunkBytes}}
 	s.window.restart()
 	s.admission.trigger = sched.NewTrigger(config.Loop, s.admitTransfers)
-	s.admission.unstarted, s.admission.requesting = newTransferQueue(), newTransferQueue()
+	s.admission.waiting, s.admission.requesting = newTransferQueue(), newTransferQueue()
 	s.writers = sched.NewPool(config.Scheduler, config.Loop, "catchup-write", writeQueueCount)
 	s.server = &server{config: &s.config, stats: &s.stats}
 	s.server.readers = sched.NewReadPool(config.Scheduler, config.Loop, "catchup-read", readQueueCount, maxHungReadCount)
@@ -150,8 +150,8 @@ func (s *Service) GetStats() Stats {
 			largeGapCount++
 		}
 	}
-	stats.TransferCount, stats.ReservedBytesPerSecond = len(s.transfers)+s.admission.unstarted.Len(), s.getReservedRate()
-	stats.WaitingTransferCount = max(largeGapCount-s.config.MaxActiveTransfers, 0) + s.admission.unstarted.Len()
+	stats.TransferCount, stats.ReservedBytesPerSecond = len(s.transfers)+s.admission.unstartedCount, s.getReservedRate()
+	stats.WaitingTransferCount = max(largeGapCount-s.config.MaxActiveTransfers, 0) + s.admission.waiting.Len()
 	return stats
 }
 
@@ -176,8 +176,10 @@ func (s *Service) Close() {
 
 func (s *Service) listTransfers() []*Transfer {
 	transfers := slices.Clone(s.transfers)
-	s.admission.unstarted.Ascend(func(next rankedTransfer) bool {
-		transfers = append(transfers, next.transfer)
+	s.admission.waiting.Ascend(func(next rankedTransfer) bool {
+		if !next.transfer.isStarted {
+			transfers = append(transfers, next.transfer)
+		}
 		return true
 	})
 	return transfers

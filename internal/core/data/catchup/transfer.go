@@ -85,19 +85,18 @@ type Transfer struct {
 	failureCount    uint // since the last written chunk
 	responseTimeout time.Duration
 
-	isStarted    bool // it has left admission.unstarted
-	hasStartSlot bool
-	isPrepared   bool
-	isStopped    bool     // no round runs or will start
-	isReleased   bool     // and no disk task either
-	onReleased   []func() // the callbacks of Cancel
+	isStarted      bool // it is in Service.transfers
+	needsStartSlot bool
+	hasStartSlot   bool
+	isPrepared     bool
+	isStopped      bool     // no round runs or will start
+	isReleased     bool     // and no disk task either
+	onReleased     []func() // the callbacks of Cancel
 }
 
 // Start begins a transfer. At most one may use a directory at a time.
 func (s *Service) Start(request Request) *Transfer {
-	s.lastTransferNumber++
 	t := &Transfer{
-		rank:              rank{transferNumber: s.lastTransferNumber},
 		service:           s,
 		request:           request,
 		destination:       newDestination(&s.config, request.Directory, request.Generation),
@@ -107,7 +106,9 @@ func (s *Service) Start(request Request) *Transfer {
 		responseTimeout:   minResponseTimeout,
 	}
 	t.Update(request.Target)
-	t.retry = sched.NewTrigger(s.config.Loop, t.startRound)
+	t.retry = sched.NewTrigger(s.config.Loop, t.requestStartSlot)
+	s.admission.unstartedCount++
+	t.requestStartSlot()
 	return t
 }
 
@@ -133,9 +134,8 @@ func (t *Transfer) Cancel(done func()) {
 	if t.isStopped {
 		return
 	}
-	if t.stop(); !t.isStarted {
-		t.service.transfers = append(t.service.transfers, t) // Service.Close releases it
-	}
+	t.stop()
+	t.markStarted() // so that Service.Close releases it
 	t.disk.submit(diskTask{run: t.destination.cleanUp, done: func(err error) {
 		if err != nil {
 			t.service.config.Logger.Warn("failed to remove a catch-up cursor", "group_id", t.request.GroupID, "error", err)
