@@ -34,19 +34,25 @@ func (p *planner) classifyDownNodes() {
 			}
 		}
 	}
-	lostCount, laggingCount := 0, 0
+	hostCount, lostCount, laggingCount := 0, 0, 0
 	for _, n := range p.nodes {
+		hostCount += int(penalizeIf(p.countsAsHost(n)))
 		laggingCount += int(penalizeIf(n.WasLagging))
 		if n.isLost = p.detectLoss(n); n.isLost && p.view.CountReplicas(n.id) > 0 {
 			lostCount++
 		}
 	}
-	p.replacesLaggingVoters = laggingCount > 0 && laggingCount <= max(1, len(p.nodes)/nodesPerLaggingNode)
-	areLostNodesDead := lostCount > max(1, len(p.nodes)/nodesPerLostNode)
+	p.replacesLaggingVoters = laggingCount > 0 && laggingCount <= max(1, hostCount/nodesPerLaggingNode)
+	areLostNodesDead := lostCount > max(1, hostCount/nodesPerLostNode)
 	for _, n := range p.nodes {
 		isDead := n.isDownFor(p.limits.DeadNodeTimeout) && !n.isInMaintenance || p.isSuperseded(n) || n.isLost && areLostNodesDead
 		n.isLeaving = n.state != metadata.NodeActive || isDead
 	}
+}
+
+// countsAsHost excludes the nodes that are gone, which stay members for up to a day.
+func (p *planner) countsAsHost(n *node) bool {
+	return n.state != metadata.NodeRemoving && !p.isSuperseded(n) && (n.IsLive || p.view.CountReplicas(n.id) > 0)
 }
 
 func (p *planner) detectLoss(n *node) bool {
@@ -81,7 +87,7 @@ func (p *planner) detectOutage(minDowntime time.Duration) bool {
 	unhealthyCount := 0
 	tallies := map[*zone]tally{}
 	for _, n := range p.nodes {
-		if n.state == metadata.NodeRemoving || p.isSuperseded(n) || !n.IsLive && p.view.CountReplicas(n.id) == 0 {
+		if !p.countsAsHost(n) {
 			continue
 		}
 		zoneTally := tallies[n.zone]

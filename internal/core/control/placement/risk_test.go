@@ -2,6 +2,7 @@ package placement
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -76,5 +77,18 @@ func TestLaggingVoterIsReplacedUnlessManyNodesLag(t *testing.T) {
 		g, _ := c.view.GetGroup(c.statuses[2].LaggingGroupIDs[0])
 		require.Len(t, g.Voters, 3)
 		require.Equal(t, len(laggingIDs)-1, countVotersOn(g, 2))
+	}
+}
+
+func TestLostNodesNeverAccumulateIntoAnOutage(t *testing.T) {
+	c := newTestCluster(t, 1, 12, 1)
+	c.createTopic(12, 5)
+	for range 60 { // the machines that were lost earlier in the day
+		c.stopNode(c.addNode("zone-0"), time.Hour)
+	}
+	for id := range identity.NodeID(5) {
+		c.stopNode(id+1, c.limits.RiskTimeout)
+		c.settleSafely()
+		require.Empty(t, c.executePlan().OutageNodeIDs)
 	}
 }
