@@ -50,8 +50,8 @@ func (f *spaceFixture) consumeKeys(node *coretest.Node) (keys []string) {
 		reads := []forward.Read{{Query: forward.Query{GroupID: f.groupID, MaxBytes: 1 << 20}}}
 		node.Router.Read(reads, func() { done(reads[0], reads[0].Err) })
 	})
-	if require.NoError(f.t, err); read.Machine != nil {
-		read.Batches, err = read.Machine.Read(nil, 0, math.MaxInt64, math.MaxInt, true)
+	if require.NoError(f.t, err); read.Reader != nil {
+		read.Batches, err = read.Reader.Read(nil, 0, math.MaxInt64, math.MaxInt, true)
 		require.NoError(f.t, err)
 	}
 	records, err := recordbatchtest.Decode(read.Batches)

@@ -34,9 +34,7 @@ func (c *connection) forwardReads(set *readSet, buildQuery func(index int) forwa
 		t, source, read := &set.targets[index], &set.sources[index], &reads[readIndex]
 		switch {
 		case read.Err == nil:
-			if source.leader, source.reader, source.forwarded = read.Leader, nil, read; read.Machine != nil {
-				source.reader = read.Machine.Reader
-			}
+			source.leader, source.reader, source.forwarded = read.Leader, read.Reader, read
 			t.errorCode = source.checkEpoch()
 		case errors.Is(read.Err, partition.ErrOffsetOutOfRange):
 			t.errorCode = kerr.OffsetOutOfRange.Code

@@ -127,9 +127,9 @@ func (p *process) checkForwardedRead(read *forward.Read, before committedLog) {
 	case read.Offsets.End < minEndOffset || read.Offsets.End > h.records.getEndOffset():
 		reportViolation(checkOrder, "forwarded read of group %d from leader %+v: expected an end offset from %d to %d, actual %d",
 			read.GroupID, read.Leader, minEndOffset, h.records.getEndOffset(), read.Offsets.End)
-	case read.Machine != nil && max(read.Offset, read.Machine.GetCleanedOffset()) < before.cleanedOffset:
+	case read.Reader != nil && max(read.Offset, read.Reader.GetCleanedOffset()) < before.cleanedOffset:
 		reportViolation(checkCompaction, "a follower of group %d serves offset %d without the pass up to offset %d", read.GroupID, read.Offset, before.cleanedOffset)
-	case read.Machine != nil: // readAnyReplica checks the records of followers
+	case read.Reader != nil: // readAnyReplica checks the records of followers
 		p.countForwarding(countFollowerRead, read.Leader)
 	case len(read.Batches) == 0 && read.Offset < partition.GetReader(h.reference).GetLocalStartOffset(): // its segment is being loaded
 	default:

@@ -30,7 +30,7 @@ type Query struct {
 	// MaxBytes, if positive, asks for the batches from Offset on.
 	Offset   int64 `cbor:"2,keyasint,omitempty"`
 	MaxBytes int   `cbor:"3,keyasint,omitempty"`
-	// TimestampMillis, if set, asks for the result of partition.Machine.FindOffsetByTime.
+	// TimestampMillis, if set, asks for the result of partition.Reader.FindOffsetByTime.
 	TimestampMillis *int64 `cbor:"4,keyasint,omitempty"`
 	// ReservedBytes, if positive, asks for only the batch at Offset, up to that size.
 	ReservedBytes int `cbor:"5,keyasint,omitempty"`
@@ -44,19 +44,19 @@ type Read struct {
 	Leader replica.Leader
 	// Offsets covers every append that was acknowledged before Router.Read was called.
 	Offsets partition.Offsets
-	// Machine is this node's replica, if it has the record at Offset. Otherwise Batches
+	// Reader is this node's replica, if it has the record at Offset. Otherwise Batches
 	// has the leader's copy, as far as the limits allow.
-	Machine *partition.Machine
+	Reader *partition.Reader
 	Batches []byte
 	// WithheldBytes is the size of the batch at Offset, if that needs Query.ReservedBytes.
 	WithheldBytes int
 
 	FoundOffset, FoundMillis int64
 
-	generation   raft.Generation // of Machine
+	generation   raft.Generation // of Reader
 	appliedIndex raft.Index
 	destination  destination
-	// skipsLocalCopy is set once the leader has reported a compaction that Machine lacks.
+	// skipsLocalCopy is set once the leader has reported a compaction that Reader lacks.
 	skipsLocalCopy bool
 }
 
@@ -87,7 +87,7 @@ func (o *readOperation) sendReads(reads []*Read, maxBytes int) {
 		local, _ := o.router.config.Host.GetStatus(read.GroupID)
 		*read = Read{Query: read.Query, generation: local.Term.GetGeneration(), destination: chosen, skipsLocalCopy: read.skipsLocalCopy}
 		if !read.skipsLocalCopy {
-			read.Machine = findLocalCopy(&local, read.Query)
+			read.Reader = findLocalCopy(&local, read.Query)
 		}
 		readsByNode[chosen.nodeID] = append(readsByNode[chosen.nodeID], read)
 	}
@@ -96,24 +96,24 @@ func (o *readOperation) sendReads(reads []*Read, maxBytes int) {
 	}
 }
 
-// findLocalCopy returns the machine of a follower that has applied the first record of
+// findLocalCopy returns the reader of a follower that has applied the first record of
 // query, or nil. Applied records are committed, and so equal on all replicas of a generation.
-func findLocalCopy(status *replica.Status, query Query) *partition.Machine {
-	machine, isPartition := status.Machine.(*partition.Machine)
-	if !isPartition || query.MaxBytes <= 0 || status.Role != raft.RoleFollower || status.IsRecovering {
+func findLocalCopy(status *replica.Status, query Query) *partition.Reader {
+	reader := partition.GetReader(status.Machine)
+	if reader == nil || query.MaxBytes <= 0 || status.Role != raft.RoleFollower || status.IsRecovering {
 		return nil
 	}
-	if offsets := machine.GetOffsets(); query.Offset < offsets.Start || query.Offset >= offsets.End {
+	if offsets := reader.GetOffsets(); query.Offset < offsets.Start || query.Offset >= offsets.End {
 		return nil
 	}
-	return machine
+	return reader
 }
 
 func (o *readOperation) sendRequest(nodeID identity.NodeID, reads []*Read, maxBytes int) {
 	r := o.router
 	request := readRequest{Queries: make([]Query, len(reads)), MaxBytes: maxBytes, IsLimitStrict: true}
 	for index, read := range reads {
-		if request.Queries[index] = read.Query; read.Machine != nil {
+		if request.Queries[index] = read.Query; read.Reader != nil {
 			request.Queries[index].MaxBytes = 0
 		}
 	}
@@ -159,7 +159,7 @@ func (o *readOperation) handleResults(reads []*Read, results []readResult, maxBy
 		maxBytes -= len(read.Batches)
 		l := o.router.ensureLane(read.GroupID)
 		l.recordOutcome(read.destination, read.Leader, read.Err)
-		if read.Err == nil && read.Machine != nil && read.lacksCompaction(results[index].CleanedOffset) {
+		if read.Err == nil && read.Reader != nil && read.lacksCompaction(results[index].CleanedOffset) {
 			read.skipsLocalCopy, retries = true, append(retries, read)
 		}
 		if !isRefusal(read.Err) || sched.IsDue(o.deadline, loop.Now()) {
@@ -177,10 +177,10 @@ func (o *readOperation) handleResults(reads []*Read, results []readResult, maxBy
 	}
 }
 
-// lacksCompaction reports whether Machine may have a record at Offset that the leader has removed. A consumer that read
+// lacksCompaction reports whether Reader may have a record at Offset that the leader has removed. A consumer that read
 // such a value from a replica that was away could find its tombstone expired, and keep a deleted key.
 func (r *Read) lacksCompaction(leaderCleanedOffset int64) bool {
-	return max(r.Offset, r.Machine.GetCleanedOffset()) < leaderCleanedOffset
+	return max(r.Offset, r.Reader.GetCleanedOffset()) < leaderCleanedOffset
 }
 
 func (r *Read) setResult(result *readResult) {
@@ -188,7 +188,7 @@ func (r *Read) setResult(result *readResult) {
 	r.Offsets = partition.Offsets{Start: result.StartOffset, End: result.EndOffset}
 	r.WithheldBytes = result.WithheldBytes
 	r.Batches, r.FoundOffset, r.FoundMillis = result.Batches, result.FoundOffset, result.FoundMillis
-	if r.Err == nil && r.Machine != nil && r.generation != r.Leader.Term.GetGeneration() {
+	if r.Err == nil && r.Reader != nil && r.generation != r.Leader.Term.GetGeneration() {
 		r.Err = fmt.Errorf("the local replica of group %d precedes a disaster recovery: %w", r.GroupID, errcode.ErrUnavailable)
 	}
 }

@@ -28,7 +28,7 @@ func TestReadReturnsTheLeadersRecordsUnlessTheNodeHasThem(t *testing.T) {
 		}
 
 		read := f.readOnce(f.followers[0], forward.Query{MaxBytes: 1 << 10})
-		require.NotNil(t, read.Machine)
+		require.NotNil(t, read.Reader)
 		require.Empty(t, read.Batches)
 		require.EqualValues(t, 3, read.Offsets.End)
 
