@@ -1,0 +1,69 @@
+# Remote storage
+
+**Problem.** A replica is a partition's whole history, so every membership change copies all of it. A drain of 8.5 GB took 38 s, and the time grows
+with the retention. No tuning removes that. With old segments in an object store, a move copies only a tail.
+
+## Decisions
+
+| Subject | Chosen | Rejected, and why |
+| --- | --- | --- |
+| Where the list of objects lives | In the partition's one segment list, changed by a command | In the controller: metadata would grow with the data, and uploads would need a controller leader. |
+| Interface to the store | Four blocking calls, run on pools of queues | Callbacks in each backend: both would need their own concurrency limit and timeouts, and the simulator would not run them. |
+| Timeouts | No progress for 10 s (60 s for uploads), checked by a loop timer | A deadline per request: no value suits both 64 MiB on a slow link and a hung connection. |
+| Reading a segment for its upload | Twice, in chunks: for the digest, which is part of the key, and for the body | Once into memory: four uploads would hold 256 MiB. |
+| A read that misses the cache | Returns an error that can notify; the caller repeats it | Blocking: one slow object would hold a read queue, and with it other partitions. |
+| Uploads per command | Up to four segments | One: a single busy partition could use only one of the node's four uploads. |
+| Bound on a node's tail | Above 1 GiB of active segments, the largest roll until all fit | A fixed share per replica: idle partitions would make the objects of busy ones small. |
+| Evidence for a deletion | The newest expired mark and the current state | All expired marks: after a shortened delay, thousands expire at once, and the newest covers them all. |
+| Finding deleted topics | One full listing per run | A listing by delimiter: a fifth backend call, to save about 600 requests an hour at 600,000 objects. |
+| Reporting a lost object | After a read of the whole object and of `store-id` | At the first failed read: a corrupted response or a wrong mount would advise a trim. |
+
+## What failed first
+
+| Found by | Defect | Fix |
+| --- | --- | --- |
+| Simulator, cache of four requests | A read needed the index, a block and its batches in the cache at once, and could evict them in turn forever. | The log keeps the results of the earlier steps until a read succeeds. |
+| The same | A large range waited for chunks that were prefetched for a reader behind it. | Prefetched chunks, at most half of the cache, delay no range. |
+| The same | Each miss of a reader that had gone pinned its range for 5 s. A queue of them stalled a live reader for 20 s and more. | A waiting miss ends after 1 s unless its read is repeated. |
+| SeaweedFS, whose first PUT took over 10 s | `remote-storage set` was retried with a new random ID, and the first attempt's late PUT replaced the committed one. | A retry repeats the ID. An ID derived from the cluster's would be simpler, but a failed attempt on an unmounted volume would leave a valid one there. |
+| Mutation | The simulator missed an omitted read-back in 30 seeds, because overlapping faults ended corruption early. | A flaky store stays so until the faults end. It now fails 3 of 30. |
+
+## Mutations
+
+The tests are those of `remote`, `remotegc`, `chunkcache` and `segment`. The simulator ran 30 seeds, all with remote storage, for the rows that have a count.
+
+| Mutation | Tests | Failing seeds |
+| --- | --- | --- |
+| No read-back; no check of `store-id` | Fail | 3; 3 |
+| Delete the object after a failed step | Fail | 6 |
+| No digest in the key | Fail | |
+| Accept a command for another segment | Fail | 4 |
+| Unlink before the checkpoint is durable | Pass | 4 |
+| Tombstone at the local start offset, after a failed sync; for a catch-up | Fail | 26; 2 |
+| Out of range after a 404; after an unlink | Fail | |
+| Count uploaded bytes twice in retention | Fail | |
+| Delete by the mark alone; use the view from before the listing | Fail | |
+| Delete before the deadline | Fail | 0: it checks no delays |
+| A mark of another generation; a deadline that decreases; ignore a foreign token | Fail | |
+| Delete an inherited object; read it under the fork's ID | Fail | |
+| No pinning | Fail | 1 |
+| Set a store before cluster version 4 | Fail | |
+
+The simulator has no forks or recoveries, and drops the segment deletions of its drills. The tests of `remote` cover those on simulated clusters.
+
+## Replay
+
+One node, a default franz-go consumer, SeaweedFS 4.18 and a proxy that adds 30 ms shared **two cores** of a busy machine, with all files in memory. Records had 4 KiB.
+The node restarted before each of three runs. The versions were not alternated. The same two cores read 378 to 389 MB/s from the store alone, with 32 requests of 1 MiB.
+
+| Partitions, size | Chunks of 1 MiB: MB/s | GETs | Chunks of 128 KiB: MB/s | GETs |
+| --- | --- | --- | --- | --- |
+| 1, 600 MB | 155 to 158 | 576 | 126 to 136 | 576 |
+| 16, 640 MB | 200 to 211 | 625 to 631 | 205 to 227 | 648 to 653 |
+| 100, 1,000 MB | 137 to 141 | 2,047 to 2,153 | 171 to 180 | 1,515 to 1,557 |
+
+With 100 partitions, each reader's partly read chunk was evicted before it returned, so every byte was loaded twice. Small chunks in requests of the same size were kept,
+although one partition became slower, because a node usually replays many. The limit of one partition is 8 MiB per round trip, or 280 MB/s.
+Many partitions reached about half of the store's rate, on cores that the store shared. Separate machines are not measured.
+
+Uploads of 600 to 1,000 MB ran at 56 to 73 MB/s there, with 5.1 to 5.8 s of the node's CPU time per GB. Each segment costs one PUT and two GETs, one of them for `store-id`.
