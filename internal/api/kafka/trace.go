@@ -2,7 +2,6 @@ package kafka
 
 import (
 	"github.com/churnlog/churnlog/internal/base/stage"
-	"github.com/churnlog/churnlog/internal/core/data/replica"
 	"github.com/churnlog/churnlog/internal/platform/tracing"
 )
 
@@ -43,24 +42,27 @@ func (p *produce) traceProposals() {
 	}
 }
 
-// traceOutcome follows completeResult for all batches. The stages are those of the first failed proposal, or else of the last to commit.
+// traceOutcome follows completeResult for all batches. The stages are those of the first proposal that failed or
+// went to another node, or else of the last to commit.
 func (p *produce) traceOutcome(appendedBytes int, hasError bool) {
 	trace := &p.call.trace
 	trace.SetOutcome(stage.Produce, appendedBytes, hasError)
-	var last *replica.Proposal
 	for index := range p.batches {
-		batch := &p.batches[index]
-		if batch.result.ErrorCode == 0 {
+		if batch := &p.batches[index]; batch.result.ErrorCode == 0 {
 			p.connection.traces.recorder.RecordBytes(stage.Produce, batch.proposal.GroupID, batch.sizeBytes)
 		}
-		if proposal := &batch.proposal; last == nil || last.Err == nil && (proposal.Err != nil || proposal.Times.CommittedAt.After(last.Times.CommittedAt)) {
+	}
+	if len(p.proposals) == 0 {
+		return
+	}
+	last := p.proposals[0]
+	for _, proposal := range p.proposals[1:] {
+		if latest, other := last.Times.CommittedAt, proposal.Times.CommittedAt; !latest.IsZero() && (other.IsZero() || other.After(latest)) {
 			last = proposal
 		}
 	}
-	if last != nil {
-		trace.SetPartition(last.GroupID)
-		trace.DivideApply(last.Times.AdmittedAt, last.Times.DurableAt, last.Times.CommittedAt)
-	}
+	trace.SetPartition(last.GroupID)
+	trace.DivideApply(last.Times.AdmittedAt, last.Times.DurableAt, last.Times.CommittedAt)
 }
 
 // traceOutcome attributes the request to the first partition with an error, or else to that with the most bytes.

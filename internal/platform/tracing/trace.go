@@ -35,7 +35,11 @@ func (t *Trace) EndStage(ended stage.Stage) { t.endStage(ended, time.Since(epoch
 // DivideApply takes a stage.Apply that directly followed stage.Receive, and moves its time before the commit
 // to the stages of a proposal. The stage that a failed proposal did not finish gets the remaining time: that is
 // stage.Admission if admittedAt is zero, and stage.Replication if committedAt is.
+// A stage.Forward counts as stage.Apply if the router had the proposal committed on this node.
 func (t *Trace) DivideApply(admittedAt, durableAt, committedAt time.Time) {
+	if !committedAt.IsZero() {
+		t.durations[stage.Apply], t.durations[stage.Forward] = t.durations[stage.Apply]+t.durations[stage.Forward], 0
+	}
 	startedAt := t.startedAt + t.durations[stage.Receive]
 	moveTime := func(destination stage.Stage, endedAt time.Time) {
 		duration := t.durations[stage.Apply]

@@ -36,6 +36,15 @@ func TestDivideApplyKeepsTheLatency(t *testing.T) {
 	}
 }
 
+func TestOnlyARequestThatLeftTheNodeCountsAsForwarded(t *testing.T) {
+	remote := Trace{durations: stage.Durations{stage.Forward: 100}}
+	local := remote
+	remote.DivideApply(time.Time{}, time.Time{}, time.Time{})
+	require.Equal(t, stage.Durations{stage.Forward: 100}, remote.durations)
+	local.DivideApply(epoch.Add(10), epoch.Add(70), epoch.Add(70))
+	require.Equal(t, stage.Durations{stage.Admission: 10, stage.WALSync: 60, stage.Apply: 30}, local.durations)
+}
+
 func TestCollectorMergesConcurrentRecorders(t *testing.T) {
 	const recorderCount, traceCount = 4, 100
 	var collector Collector

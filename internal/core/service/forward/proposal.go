@@ -171,7 +171,7 @@ func (l *lane) resumeSending() {
 func (e *entry) finish() {
 	proposal := e.proposal
 	proposal.Previous = nil
-	proposal.Result, proposal.Err, proposal.Leader = e.attempt.Result, e.attempt.Err, e.attempt.Leader
+	proposal.Result, proposal.Err, proposal.Leader, proposal.Times = e.attempt.Result, e.attempt.Err, e.attempt.Leader, e.attempt.Times
 	if e.submission.pendingCount--; e.submission.pendingCount == 0 {
 		// The callback may call Propose, which must not find a lane in the middle of an update.
 		e.lane.router.config.Loop.Post(e.submission.done)

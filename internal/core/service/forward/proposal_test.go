@@ -219,3 +219,14 @@ func TestLeaderSearchOutlastsAnElectionBetweenDistantNodes(t *testing.T) {
 		require.NoError(t, proposal.Err, "after %s", delay)
 	})
 }
+
+func TestOnlyAProposalThatThisNodeCommitsHasTimes(t *testing.T) {
+	f := newFixture(t, 1, 3)
+	for _, origin := range []*coretest.Node{f.leader, f.outsider} {
+		p := &producer{fixture: f, origin: origin}
+		p.sendAppend()
+		f.WaitUntil("the proposal has an outcome", func() bool { return p.pendingCount == 0 })
+		require.NoError(t, p.proposals[0].Err)
+		require.Equal(t, origin != f.leader, p.proposals[0].Times.CommittedAt.IsZero())
+	}
+}
