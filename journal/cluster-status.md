@@ -23,3 +23,22 @@ none is moving. So a status also computes a plan, off the event loop, and counts
 
 Status cannot know about a process that has not joined yet. The common case is `init` followed at once by `status` and
 `topic create`, so `init` waits for two join intervals (400 ms) before it returns.
+
+## What waiting commands cost the leader
+
+Each `--wait` asked for five statuses a second, and a rolling rebuild always has some waiting. A wait now follows the view of the
+node that answers it. Only a status can end the wait, so a stale view can delay it by one refresh, but never end it early.
+
+Measured on the controller leader of 48 local nodes on three busy cores, over three rounds of three concurrent `drain --wait`. Each cell has two runs.
+
+| Version | CPU ms | Dials | Frames |
+| --- | --- | --- | --- |
+| Before | 870, 830 | 55, 60 | 6,160, 5,479 |
+| Waits follow the view | 660, 610 | 73, 51 | 4,718, 4,268 |
+| Before, on a later commit | 930, 780 | 44, 43 | 5,631, 4,942 |
+| Also the list of moves and the drain's preview from reports | 640, 720 | 21, 25 | 3,448, 4,167 |
+
+I expected the list of moves to cause the dials. With that change alone there were 84 and 64; they came from the preview.
+
+In the simulator, with a status every 5 s, 10 rebuilds cost the leader 12,457 frames and 70 dials at 120 nodes, and 13,033 and 65 at 360.
+When a tenth of the nodes leave and return, it has at most 30 links at 120 nodes and 43 at 360. Not measured on separate machines.

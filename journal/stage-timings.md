@@ -20,6 +20,9 @@ overloaded cores it averaged 2.0 ms where the sync itself took 0.7, so read it b
 The first version counted the pause of a backlog reader as latency. Those pauses of 200 ms were then the whole tail of Fetch, and hid the
 confirmations. Long polls and pacing are now stages, but no part of the latency.
 
+A rehearsal with librdkafka showed every append as `forward`. Its appends pass the router even on the leader, and the router's
+copy of the proposal kept the times. The runs with `bench` had not shown it.
+
 Each loop has a recorder with one mutex. Shared atomics would be 16 contended cache lines per request. That was not measured.
 
 ## What ran beside a request
