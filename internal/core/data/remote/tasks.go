@@ -68,8 +68,9 @@ func (s *Service) planUploads(state *partitionState, now time.Time) *leadertask.
 		return nil
 	}
 	var segments []segment.Segment
+	maxCount := min(maxRunningUploadCount, s.config.Limits.MaxSegmentCount-state.machine.CountRemoteSegments())
 	for due := range state.policy.listDueSegments(state.machine, now) {
-		if segments = append(segments, due); len(segments) == maxRunningUploadCount {
+		if segments = append(segments, due); len(segments) >= maxCount {
 			break
 		}
 	}

@@ -177,6 +177,40 @@ func TestSegmentMillisRollsASmallSegmentWithoutARetentionTime(t *testing.T) {
 	f.waitUntilUploaded()
 }
 
+func TestUploadsStopWithAWarningAtTheSegmentLimit(t *testing.T) {
+	configure := func(config *core.Config) {
+		configureNode(config)
+		config.RemoteLimits.MaxSegmentCount = 2
+	}
+	f := newFixtureWithoutStore(t, coretest.Config{Seed: 1, NodeCount: 3, Configure: configure})
+	require.NoError(t, f.setStore(remoteadmin.StoreChange{Location: location}))
+	f.createTopic(metadata.RemoteSettings{IsEnabled: true, LocalRetentionMillis: 1})
+	f.appendSegments(3)
+	f.waitForWarning("events/0 has the limit of 2 remote segments")
+	require.EqualValues(t, 20, f.getMachine().GetLocalStartOffset())
+	f.requireRecords(partition.Offsets{End: 30})
+	f.trimBefore(20)
+	f.waitUntilUploaded()
+	f.waitForNoWarning()
+}
+
+func TestRefusedWritesAreReportedWhileReadsWork(t *testing.T) {
+	f := newFixture(t, 3)
+	f.appendSegments(1)
+	f.waitUntilUploaded()
+	writer := &objectstoretest.Faulty{Memory: f.memory, Faults: objectstoretest.Faults{Err: objectstore.ErrDenied}}
+	f.redirectWrites(writer)
+	f.appendSegments(1)
+	f.WaitUntil("the leader reports its uploads", func() bool {
+		return strings.Contains(f.WaitForLeader(f.groupID).RemoteAdmin.DescribeProblem(), "uploads of events/0 fail")
+	})
+	f.waitForWarning("refused the request")
+	f.requireRecords(partition.Offsets{End: 20})
+	writer.Faults.Err = nil
+	f.waitUntilUploaded()
+	f.waitForNoWarning()
+}
+
 func TestOutageDelaysNoAppendOrMoveAndIsReported(t *testing.T) {
 	f := newFixture(t, 4)
 	f.appendSegments(2)
@@ -202,14 +236,7 @@ func TestOutageDelaysNoAppendOrMoveAndIsReported(t *testing.T) {
 
 func TestCorruptingStoreGetsNoSegmentCommitted(t *testing.T) {
 	f := newFixture(t, 3)
-	for node, backend := range f.backends {
-		// Only the bodies of writes are corrupted, so the store's ID stays readable.
-		writer := &objectstoretest.Faulty{Memory: f.memory, Random: f.Random, Faults: objectstoretest.Faults{CorruptionProbability: 1}}
-		node.OpenObjectStore = func(objectstore.Location) (objectstore.Backend, error) { return splitBackend{backend, writer}, nil }
-		node.Kill()
-		node.Start()
-		f.WaitUntilBalanced()
-	}
+	f.redirectWrites(&objectstoretest.Faulty{Memory: f.memory, Random: f.Random, Faults: objectstoretest.Faults{CorruptionProbability: 1}})
 	f.appendSegments(1)
 	f.WaitUntil("the first upload has ended", func() bool { return len(f.listSegmentKeys()) > 0 })
 	f.Simulator.RunFor(500 * time.Millisecond)
@@ -332,4 +359,16 @@ type splitBackend struct {
 
 func (b splitBackend) PutObject(ctx context.Context, key string, body io.Reader, sizeBytes int64) error {
 	return b.writer.PutObject(ctx, key, body, sizeBytes)
+}
+
+// redirectWrites restarts the nodes. Their reads, such as that of the store's ID, are unaffected.
+func (f *fixture) redirectWrites(writer objectstore.Backend) {
+	for _, node := range f.Nodes {
+		node.OpenObjectStore = func(objectstore.Location) (objectstore.Backend, error) {
+			return splitBackend{f.backends[node], writer}, nil
+		}
+		node.Kill()
+		node.Start()
+		f.WaitUntilBalanced()
+	}
 }
