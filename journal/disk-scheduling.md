@@ -27,3 +27,55 @@ It holds 256 KiB, and grows only while it stays full. The rate limits still deci
 | A fixed window | 256 KiB at the 2 ms of a network disk is 128 MB/s, below the promised refill rate. |
 | A window of the reserved rate times the latency | Nodes on one disk would enlarge each other's windows without bound. |
 | Wait for segment writeback inside the window | `sync_file_range` with a wait consumes the error that the next `fdatasync` has to report. |
+
+## Measurements
+
+`bench/run.sh --rate 20000 --rebuilds 3` on a quiet 32-core virtual machine, three alternating runs per pair. Latencies are in ms.
+
+| Pair | Variant | Steady p99.9 | Churn p50 | Churn p99.9 | Refills |
+| --- | --- | --- | --- | --- | --- |
+| 1, phases of 10 s | No window | 257, 21, 51 | 17, 16, 21 | 653, 1,128, 2,564 | 1.7 GB in at most 8.3 s |
+| | A window that grows while it is full | 18, 33, 41 | 12, 11, 12 | 560, 964, 271 | In at most 6.4 s |
+| 2, the same | That window | 51, 79, 18 | 13, 15, 20 | 224, 298, 510 | |
+| | And a fixed 210 MB/s | 17, 26, 42 | 6.8, 13, 7.7 | 202, 661, 381 | 1.8 GB in 10 s |
+| 3, phases of 30 s | A window that grows only while that pays | 46, 31, 929 | 17, 15, 15 | 128, 151, 258 | About 2.2 GB in at most 17 s |
+| | And a fixed 210 MB/s | 147, 164, 30 | 7.3, 9.9, 7.4 | 122, 182, 129 | About 2.1 GB in at most 15 s |
+
+The host was busy during the first runs of pair 3. Pairs are 15 to 25 minutes apart, and also differ in other work.
+
+## The disk slows down every 30 s
+
+The p99 of each second showed what the totals had hidden. At a fixed rate, most seconds of a copy have 10 to 20 ms, as without churn. The tail comes
+from episodes of 7 to 17 s that recur about every 30 s, whatever the rebuild is doing, and in which the slowest appends wait for their WAL sync.
+
+- They occur without churn too. Steady seconds then had a p99 of up to 154, 176 and 946 ms in three of the six runs of pair 3.
+- The guest's `dirty_expire_centisecs` is 600 s, and 30 s is the default. So this is probably the host's writeback, which cannot be observed from inside.
+  On another host, 80 s of direct writes at 300 MB/s had no episode, with or without discards.
+- A steady phase of 10 s usually misses an episode, and three rebuilds never do. The ratio of the two means little unless each phase spans 30 s or more.
+
+The first window made an episode worse than it had to be. It was always full then, so it grew, and one receiver again had 4 MiB at the device. My second
+guess was that a saturated device gives bulk work all its remaining capacity at any window. Pair 3 shows that this is only half true. The tail fell to a third, but
+refills fell to 130-160 MB/s, below the guarantee. Probably faster commits are also smaller and more numerous, and take that capacity.
+
+## The guarantee decides
+
+During an episode, this disk cannot carry both fast commits and 167 MB/s of copies. A receiver now tracks its lead over a schedule of 190 MB/s.
+It yields while it is ahead, and otherwise opens its own window and those of its sources until it reaches 200 MB/s. At the reserved 250 MB/s it gains 60 MB a second for later.
+Drains have no guarantee, and always yield.
+
+The spare rate doubled the p50 under churn in pair 3, although it should stop at a third. Its baseline adopts a slowdown in any 100 ms in which a
+node sends no chunk. Copies now also treat commits of 1.5 times a baseline that needs 20 s to double as a delay. The mean commit was 1.3 to 1.9 ms at the
+fixed rate and 2.9 to 3.2 ms with the spare rate.
+
+These last two changes are tested against models, and were not timed on the quiet machine. Expect a tail between those of pairs 2 and 3.
+
+## What stands in the way of a ratio of 2
+
+Outside episodes, the fixed rate reaches it: a p99 of 10 to 20 ms against 8 to 17. Inside one, appends alone write about 230 MB/s to the one disk, and a refill has to add 190.
+Not tried: writing segments with direct I/O inside the window, which is the only bulk work that still bypasses it.
+
+## Many partitions
+
+With 5,000 replicas and 20 MB/s per node, a profile gave checkpoints 16% of the CPU time and segment writes 15%. Only 512 descriptors were cached, so each write opened its file
+(5%), and each sync read its bytes back (3%). The cache now takes the node's whole share of the limit on open files. On a busy machine, p99 was 40 ms with 200 replicas and
+107 ms with 5,000 before that change, on nearly saturated cores. A later pair of runs with 1,800 replicas showed no difference in CPU time, and was too noisy for latency.

@@ -250,6 +250,7 @@ func (c *Core) Start() error {
 		Scheduler:         environment.Scheduler,
 		FS:                c.Store.GetMachineFS(),
 		Transport:         c.Transport,
+		Disk:              vfs.GetBulkScheduler(environment.FS),
 		Volume:            c.Store,
 		Replicas:          c.Host,
 		Random:            environment.Random,

@@ -13,11 +13,16 @@ const (
 	shrinkUtilization  = 0.5
 	fullUtilization    = 0.85
 
-	// The disk is congested for congestionHoldTime after an interval whose mean commit
-	// took longer than slowCommitFactor times the baseline plus slowCommitMargin.
-	slowCommitFactor   = 2
-	slowCommitMargin   = 2 * time.Millisecond
+	// The disk is congested for congestionHoldTime after an interval whose mean commit took longer than
+	// congestionFactor times the baseline plus congestionMargin. The next three define slow commits likewise.
+	congestionFactor   = 2
+	congestionMargin   = 2 * time.Millisecond
 	congestionHoldTime = time.Second
+	slowCommitFactor   = 1.5
+	slowCommitMargin   = 250 * time.Microsecond
+	slowCommitHoldTime = 3 * adjustmentInterval
+	// An interval with fewer commits than minSlowCommitCount is too noisy for that lower threshold.
+	minSlowCommitCount = 10
 	// The baseline follows faster commits within a second, and doubles in no less than 20 s.
 	baselineFallDivisor = 10
 	baselineRiseDivisor = 300
@@ -31,6 +36,11 @@ const (
 	probeTime                = 200 * time.Millisecond
 	minProbeGain             = 1.4
 	probeBackoff             = 2 * time.Second
+
+	// For expediteTime after Window.Expedite, a full window grows by a quarter per interval. A congested
+	// one then shrinks by an eighth per interval for up to relaxationTime, so that it settles at the needed size.
+	expediteTime   = 2 * adjustmentInterval
+	relaxationTime = 3 * time.Second
 )
 
 // sample is what a Window has measured in one interval.
@@ -46,9 +56,9 @@ func (s *sample) getUtilization() float64 { return s.fullTime / float64(s.elapse
 
 // limit chooses the size of a Window.
 type limit struct {
-	sizeBytes      int64
-	baseline       time.Duration // of the mean commit time; zero before the first commit
-	congestedUntil time.Time
+	sizeBytes                                 int64
+	baseline                                  time.Duration // of the mean commit time; zero before the first commit
+	congestedUntil, slowUntil, expeditedUntil time.Time
 
 	probeSample sample
 	// rateBeforeProbe is the rate before the last doubling, or 0 once that has been judged.
@@ -61,28 +71,42 @@ func (l *limit) isCongested(now time.Time) bool { return now.Before(l.congestedU
 func (l *limit) adjustSize(last sample, now time.Time) {
 	wasCongested := l.isCongested(now)
 	if last.commitCount > 0 {
-		l.recordCommitTime(last.commitTime/time.Duration(last.commitCount), now)
+		l.recordCommits(last, now)
 	}
 	switch utilization := last.getUtilization(); {
-	case l.isCongested(now) && !wasCongested:
-		l.sizeBytes, l.probeSample, l.rateBeforeProbe = UnitBytes, sample{}, 0
 	case utilization < shrinkUtilization:
-		l.setSize(int64(utilization * float64(l.sizeBytes)))
-		l.probeSample, l.rateBeforeProbe = sample{}, 0
+		l.restartAt(int64(utilization * float64(l.sizeBytes)))
+	case now.Before(l.expeditedUntil) && utilization > fullUtilization:
+		l.restartAt(l.sizeBytes + l.sizeBytes/4)
+	case now.Before(l.expeditedUntil):
+	case l.isCongested(now) && now.Before(l.expeditedUntil.Add(relaxationTime)):
+		l.restartAt(l.sizeBytes * 7 / 8 / UnitBytes * UnitBytes)
+	case l.isCongested(now) && !wasCongested:
+		l.restartAt(UnitBytes)
 	default:
 		l.probeSize(last, now)
 	}
+}
+
+// restartAt discards the current probe.
+func (l *limit) restartAt(sizeBytes int64) {
+	l.setSize(sizeBytes)
+	l.probeSample, l.rateBeforeProbe = sample{}, 0
 }
 
 func (l *limit) setSize(sizeBytes int64) {
 	l.sizeBytes = min(max(roundUp(sizeBytes), UnitBytes), maxLimitBytes)
 }
 
-func (l *limit) recordCommitTime(mean time.Duration, now time.Time) {
+func (l *limit) recordCommits(last sample, now time.Time) {
+	mean := last.commitTime / time.Duration(last.commitCount)
 	if l.baseline == 0 {
 		l.baseline = min(mean, maxInitialBaseline)
 	}
-	if mean > slowCommitFactor*l.baseline+slowCommitMargin {
+	if last.commitCount >= minSlowCommitCount && mean > time.Duration(slowCommitFactor*float64(l.baseline))+slowCommitMargin {
+		l.slowUntil = now.Add(slowCommitHoldTime)
+	}
+	if mean > congestionFactor*l.baseline+congestionMargin {
 		l.congestedUntil = now.Add(congestionHoldTime)
 	}
 	if mean < l.baseline {

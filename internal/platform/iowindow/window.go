@@ -75,6 +75,21 @@ func (w *Window) IsCongested() bool {
 	return w.limit.isCongested(time.Now())
 }
 
+// HasSlowCommits reports whether recent commits were slower than usual, as they also are if IsCongested.
+func (w *Window) HasSlowCommits() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	now := time.Now()
+	return now.Before(w.limit.slowUntil) || w.limit.isCongested(now)
+}
+
+// Expedite makes a full window grow at its next adjustments, whatever that gains and costs.
+func (w *Window) Expedite() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.limit.expeditedUntil = time.Now().Add(expediteTime)
+}
+
 func (w *Window) finishStep(finished *step) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()

@@ -167,3 +167,34 @@ func TestCongestedWindowGrowsWhileThatRaisesTheRate(t *testing.T) {
 		require.True(t, window.IsCongested())
 	})
 }
+
+// Another process keeps 2 MiB at the device, so the window gets only its share of the queue.
+func TestExpeditedWindowTakesItsRateFromOthersAndReturnsItAfterwards(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		window, device := New(), &testDevice{bytesPerSecond: 300e6}
+		_, stop := startCommits(window, device)
+		defer stop()
+		time.Sleep(time.Second)
+		require.False(t, window.HasSlowCommits())
+		var isExpedited, isStopped atomic.Bool
+		var other sync.WaitGroup
+		defer other.Wait()
+		defer isStopped.Store(true)
+		other.Go(func() {
+			for !isStopped.Load() {
+				if device.transferBytes(2 << 20); isExpedited.Load() {
+					window.Expedite()
+				}
+			}
+		})
+		require.Less(t, runWriters(window, device, 100<<20), 167e6)
+		require.True(t, window.HasSlowCommits())
+
+		isExpedited.Store(true)
+		require.Greater(t, runWriters(window, device, 200<<20), 200e6)
+
+		isExpedited.Store(false)
+		runWriters(window, device, 50<<20)
+		require.Less(t, runWriters(window, device, 50<<20), 167e6)
+	})
+}

@@ -17,7 +17,7 @@ func TestBulkFileTransfersAllBytesInSteps(t *testing.T) {
 	defer fileSystem.Close()
 	expected := make([]byte, 3*iowindow.UnitBytes+100)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(expected)
-	file, err := vfs.GetBulkFS(fileSystem).OpenOrCreate(t.TempDir() + "/segment")
+	file, err := vfs.GetBulkScheduler(fileSystem).GetBulkFS().OpenOrCreate(t.TempDir() + "/segment")
 	require.NoError(t, err)
 	defer file.Close()
 
@@ -54,7 +54,7 @@ func TestOnlyBulkOperationsWaitForTheWindow(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			fileSystem := NewPacedFS(1)
 			defer fileSystem.Close()
-			bulk := vfs.GetBulkFS(fileSystem)
+			bulk := vfs.GetBulkScheduler(fileSystem).GetBulkFS()
 			file, err := bulk.OpenOrCreate(directory + "/" + name)
 			require.NoError(t, err)
 			defer file.Close()

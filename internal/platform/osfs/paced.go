@@ -75,6 +75,12 @@ func NewPacedFS(maxRemovedFileCount int) *PacedFS {
 // GetBulkFS implements vfs.BulkScheduler.
 func (p *PacedFS) GetBulkFS() vfs.FS { return bulkFS{FS: p, window: p.window} }
 
+// HasSlowCommits implements vfs.BulkScheduler.
+func (p *PacedFS) HasSlowCommits() bool { return p.window.HasSlowCommits() }
+
+// Expedite implements vfs.BulkScheduler.
+func (p *PacedFS) Expedite() { p.window.Expedite() }
+
 // NewAsyncWriter implements vfs.FS.
 func (p *PacedFS) NewAsyncWriter(loop sched.Queue, fallback vfs.AsyncWriter) vfs.AsyncWriter {
 	return newObservedWriter(p.osFS.NewAsyncWriter(loop, fallback), p.window)

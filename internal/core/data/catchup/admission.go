@@ -48,7 +48,9 @@ func (s *Service) admitTransfers() {
 	s.startTransfers()
 	if len(s.transfers) > 0 && s.admission.IsAdjustmentDue(now) {
 		s.updatePolicies(s.transfers)
-		s.admission.AdjustRate(s.getReservedRate(), float64(s.config.MaxBytesPerSecond), now)
+		reservedRate := s.getReservedRate()
+		s.schedule.advanceTime(s.getScheduledRate(reservedRate), now)
+		s.admission.AdjustRate(reservedRate, float64(s.config.MaxBytesPerSecond), now)
 	}
 	s.stripeActiveTransfers()
 	// A request only lowers the rank of its transfer, so none is visited twice.

@@ -153,6 +153,7 @@ func (c *client) sendRequest(request sourceRequest, done func(result response, f
 	}
 	c.lastRequestID++
 	request.ID, request.IsReserved = c.lastRequestID, !c.service.admission.ExceedsReservation()
+	request.IsOverdue = c.service.isOverdue()
 	pending.stream.pendingBytes += pending.sizeBytes
 	c.service.window.pendingBytes += pending.sizeBytes
 	pending.windowBytes = c.service.window.pendingBytes
@@ -211,6 +212,6 @@ func (c *client) close() {
 	if s.clients = deleteElement(s.clients, c); len(s.clients) == 0 {
 		s.spareFrames.clear()
 		s.window.restart()
-		s.avoidance = loadAvoidance{}
+		s.avoidance, s.schedule = loadAvoidance{}, schedule{}
 	}
 }

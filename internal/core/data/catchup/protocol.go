@@ -35,6 +35,8 @@ type sourceRequest struct {
 	IsReserved bool `cbor:"5,keyasint,omitempty"`
 	// IsLoadQuery lets the source omit all of the manifest but LoadBytes.
 	IsLoadQuery bool `cbor:"6,keyasint,omitempty"`
+	// IsOverdue says that the receiver is about to miss its guaranteed rate.
+	IsOverdue bool `cbor:"7,keyasint,omitempty"`
 }
 
 type fileRange struct {

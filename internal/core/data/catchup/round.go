@@ -155,7 +155,7 @@ func (r *round) writeChunk(arrived *chunk) {
 	t.service.stats.ReceivedBytes += uint64(arrived.SizeBytes)
 	t.progress.recordChunk(arrived.SizeBytes, t.getTime())
 	t.sampleRate()
-	delaysLocalAppends := t.service.config.Replicas.ObserveTransfer(t.service.admission.ExceedsReservation())
+	delaysLocalAppends := t.service.config.Replicas.ObserveTransfer(t.service.admission.ExceedsReservation()) || t.service.config.Disk.HasSlowCommits()
 	t.service.admission.RecordTransfer(arrived.SizeBytes, delaysLocalAppends || arrived.result.delaysAppends)
 	t.disk.submit(diskTask{
 		run: func() error {
@@ -164,6 +164,10 @@ func (r *round) writeChunk(arrived *chunk) {
 		done: func(err error) {
 			r.inFlightBytes -= arrived.SizeBytes
 			t.service.releaseChunk(arrived.SizeBytes)
+			t.service.schedule.leadBytes += float64(arrived.SizeBytes)
+			if t.service.isOverdue() {
+				t.service.config.Disk.Expedite()
+			}
 			if t.checkDiskResult(r, err) {
 				t.service.spareFrames.recycleBuffer(arrived.frame)
 				t.retryDelay, t.failureCount = 0, 0

@@ -38,6 +38,9 @@ func (s *session) serveRange(request sourceRequest) {
 		s.sendResponse(response{requestID: request.ID, err: err})
 		return
 	}
+	if request.IsOverdue {
+		owner.config.Disk.Expedite()
+	}
 	buffer := owner.spareBuffers.takeBuffer(request.Range.SizeBytes)
 	s.respondFromDisk(request, func() ([]byte, error) {
 		if buffer == nil {
@@ -58,7 +61,7 @@ func (s *session) respondFromDisk(request sourceRequest, readBody func() ([]byte
 			result.body = body
 		}
 		if err == nil && request.Range != nil {
-			result.delaysAppends = s.server.config.Replicas.ObserveTransfer(!request.IsReserved)
+			result.delaysAppends = s.server.config.Replicas.ObserveTransfer(!request.IsReserved) || s.server.config.Disk.HasSlowCommits()
 			s.server.stats.SentBytes += uint64(len(body))
 		}
 		s.sendResponse(result)

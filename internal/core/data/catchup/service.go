@@ -68,6 +68,8 @@ type Config struct {
 	Loop      sched.Queue
 	Scheduler sched.Scheduler
 	FS        vfs.FS
+	// Disk defaults to the vfs.GetBulkScheduler of FS.
+	Disk      vfs.BulkScheduler
 	Volume    Volume
 	Transport *transport.Transport
 	Replicas  Replicas
@@ -114,6 +116,7 @@ type Service struct {
 	admission admission
 	window    requestWindow // restarts when the last client closes
 	avoidance loadAvoidance // the same
+	schedule  schedule      // the same
 	writers   *sched.Pool
 	server    *server
 	stats     Stats
@@ -126,6 +129,9 @@ type Service struct {
 // NewService returns a Service that serves the streams of config.Transport.
 func NewService(config Config) *Service {
 	config.MaxBytesPerSecond = cmp.Or(config.MaxBytesPerSecond, defaultMaxBytesPerSecond)
+	if config.Disk == nil {
+		config.Disk = vfs.GetBulkScheduler(config.FS)
+	}
 	config.MaxActiveTransfers = cmp.Or(config.MaxActiveTransfers, defaultMaxActiveTransfers)
 	config.ChunkBytes = min(cmp.Or(config.ChunkBytes, maxChunkBytes), maxChunkBytes)
 	s := &Service{config: config, startedAt: config.Loop.Now(), window: requestWindow{chunkBytes: config.ChunkBytes}}

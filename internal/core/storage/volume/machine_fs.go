@@ -6,7 +6,9 @@ import (
 
 // GetMachineFS returns the file system for the files of state machines. MeasureOperationStall observes its
 // operations, and its files do not grow into the space of the reserve. It is safe for concurrent use.
-func (v *Volume) GetMachineFS() vfs.FS { return machineFS{FS: vfs.GetBulkFS(v.config.FS), volume: v} }
+func (v *Volume) GetMachineFS() vfs.FS {
+	return machineFS{FS: vfs.GetBulkScheduler(v.config.FS).GetBulkFS(), volume: v}
+}
 
 type machineFS struct {
 	vfs.FS
