@@ -158,6 +158,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot repair {{ $value }} damaged files."
 
+      - alert: ChurnlogCompactionFailing
+        expr: increase(churnlog_compaction_failed_passes_total[30m]) > 0
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot compact a partition."
+
       - alert: ChurnlogRemoteStoreFailing
         expr: churnlog_remote_store_failing == 1
         for: 5m

@@ -239,6 +239,18 @@ tests:
           - exp_labels: { job: churnlog, severity: warning, instance: a }
             exp_annotations: { summary: "a cannot repair 2 damaged files." }
 
+  - name: compaction keeps failing on one node, and fails once on another
+    interval: 1m
+    input_series:
+      - { series: 'churnlog_compaction_failed_passes_total{job="churnlog", instance="a"}', values: 0+1x70 }
+      - { series: 'churnlog_compaction_failed_passes_total{job="churnlog", instance="b"}', values: 0 1x70 }
+    alert_rule_test:
+      - alertname: ChurnlogCompactionFailing
+        eval_time: 65m
+        exp_alerts:
+          - exp_labels: { job: churnlog, severity: warning, instance: a }
+            exp_annotations: { summary: "a cannot compact a partition." }
+
   - name: one node loses the object store, and another finds a lost object
     interval: 1m
     input_series:

@@ -168,16 +168,19 @@ func (c *cleaner) endPass(err error) {
 	now, startedAt, level := config.Loop.Now(), c.run.startedAt, slog.LevelDebug
 	c.run = nil
 	c.service.endTurn()
-	if err == nil {
-		c.service.stats.PassCount++
+	switch stats := &c.service.stats; {
+	case err == nil:
+		stats.PassCount++
 		return
+	case isInterruption(err):
+		stats.InterruptedPassCount++
+	default:
+		if stats.FailedPassCount++; now.Sub(c.warnedAt) >= warningInterval {
+			level, c.warnedAt = slog.LevelWarn, now
+		}
 	}
-	c.service.stats.FailedPassCount++
 	c.retryAt = now.Add(now.Sub(startedAt)) // a partition whose passes keep failing takes at most half of the time
-	if !isInterruption(err) && now.Sub(c.warnedAt) >= warningInterval {
-		level, c.warnedAt = slog.LevelWarn, now
-	}
-	config.Logger.Log(context.Background(), level, "a compaction pass failed, and will be repeated", "group_id", c.target.GroupID, "error", err)
+	config.Logger.Log(context.Background(), level, "a compaction pass ended early, and will be repeated", "group_id", c.target.GroupID, "error", err)
 }
 
 // isInterruption reports whether err results from normal operation, such as a change of leader or a trim.

@@ -161,7 +161,8 @@ func TestPausedPassYieldsOnlyToAWaitingOne(t *testing.T) {
 	paused.waitForStagedRewrite()
 	paused.isPaused = true
 	node.simulator.RunFor(time.Minute)
-	require.Equal(t, Stats{DueCount: 1}, Stats{DueCount: node.service.GetStats().DueCount, FailedPassCount: node.service.GetStats().FailedPassCount})
+	require.Equal(t, 1, node.service.GetStats().DueCount)
+	require.Zero(t, node.service.GetStats().InterruptedPassCount)
 	other.appendSegment("a", "a")
 	node.simulator.RunFor(passTime)
 	require.NoError(t, other.model.FindRemovable())
@@ -169,6 +170,26 @@ func TestPausedPassYieldsOnlyToAWaitingOne(t *testing.T) {
 	paused.isPaused = false
 	node.simulator.RunFor(2 * time.Minute)
 	require.NoError(t, paused.model.FindRemovable())
+}
+
+func TestDamagedSegmentFailsEveryPassUntilItsRepair(t *testing.T) {
+	node := newTestNode(t, 1, Limits{})
+	damaged, other := node.addLeader(), node.addLeader()
+	damaged.policy.IsEnabled = false
+	damaged.appendSegment("a", "a")
+	node.simulator.RunFor(time.Minute) // the segment leaves the memory
+	path := "/1/" + damaged.listSegments()[0].GetFileName()
+	require.NoError(t, node.disk.FlipBit(path, 150))
+	damaged.policy.IsEnabled = true
+	other.appendSegment("a", "a")
+	node.simulator.RunFor(5 * passTime)
+	require.Zero(t, damaged.commandCount)
+	require.Greater(t, node.service.GetStats().FailedPassCount, uint64(1))
+	require.NoError(t, other.model.FindRemovable())
+
+	require.NoError(t, node.disk.FlipBit(path, 150))
+	node.simulator.RunFor(passTime)
+	require.NoError(t, damaged.model.FindRemovable())
 }
 
 func TestLeadershipThatEndsDuringACommitReleasesTheTurn(t *testing.T) {

@@ -30,6 +30,7 @@ type testNode struct {
 	t         *testing.T
 	simulator *schedtest.Simulator
 	loop      sched.Queue
+	disk      *vfstest.FS
 	segments  *segment.Store
 	service   *Service
 	count     int
@@ -38,8 +39,8 @@ type testNode struct {
 func newTestNode(t *testing.T, seed uint64, limits Limits) *testNode {
 	simulator, logger := schedtest.NewSimulator(seed), slog.New(slog.DiscardHandler)
 	process := simulator.NewProcess()
-	n := &testNode{t: t, simulator: simulator, loop: process.NewQueue("loop")}
-	n.segments = segment.NewStore(segment.Config{FS: vfstest.New(), FileQueue: process.NewQueue("files"), Logger: logger})
+	n := &testNode{t: t, simulator: simulator, loop: process.NewQueue("loop"), disk: vfstest.New()}
+	n.segments = segment.NewStore(segment.Config{FS: n.disk, FileQueue: process.NewQueue("files"), Logger: logger})
 	n.service = NewService(Config{
 		Loop: n.loop, Scheduler: process, Random: simulator.NewRandom(), Logger: logger, Limits: limits,
 		GetAgreedTime: simulator.Now, ObserveTransfer: func(bool) bool { return false },

@@ -44,7 +44,8 @@ type Config struct {
 
 // Stats holds the counters and gauges of a Service.
 type Stats struct {
-	PassCount, FailedPassCount uint64
+	// A pass finishes, is interrupted by normal operation, or fails.
+	PassCount, InterruptedPassCount, FailedPassCount uint64
 	// ReadBytes is the size of the batches that passes have read, and WrittenBytes of those that they have proposed.
 	ReadBytes, WrittenBytes uint64
 	// DueCount is the number of partitions whose pass runs or waits for its turn.
