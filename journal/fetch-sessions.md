@@ -28,7 +28,8 @@ A read that falls back to a round of its own group confirms no class, so all mem
 | 1,000 | 552 µs | 333 µs | 35 µs |
 | 10,000 | 6,830 µs | 2,902 µs | 51 µs |
 
-The three real nodes used 0.42 cores with 3 partitions, and 0.42 with 3,000, in one run.
+The three real nodes used 0.42 cores with 3 partitions, and 0.42 with 3,000, in one run. With 150 partitions per node at 5 records/s each and three readers, a node's
+user time fell from 31 and 32% of a core to 25 and 22%. With 15 partitions per node it stayed at 22%.
 
 - Full requests stay linear, because they must be decoded and answered. That work is on the connection's loop.
 - The number of classes is that of the distinct quorums: at most 406 for three replicas on 30 nodes. This was not measured.

@@ -14,7 +14,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
 
-	"github.com/churnlog/churnlog/internal/api/kafka"
+	"github.com/churnlog/churnlog/internal/api/kafka/clientprofile"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 )
 
@@ -140,7 +140,7 @@ func runAppend(command *cobra.Command, topic string, options *appendOptions) err
 // fetchBatchLimit returns the topic's limit on a batch, or the default limit if the
 // node does not answer. producer must have received a response.
 func (o *appendOptions) fetchBatchLimit(ctx context.Context, producer *kgo.Client) int {
-	client, err := o.newSecondaryClient(producer, kgo.SoftwareNameAndVersion(kafka.AppendSoftware, "1"))
+	client, err := o.newSecondaryClient(producer, kgo.SoftwareNameAndVersion(clientprofile.AppendSoftware, "1"))
 	if err != nil {
 		return metadata.DefaultMaxBatchBytes
 	}

@@ -49,7 +49,7 @@ func (h *leaderHints) addHint(groupID identity.GroupID, observed replica.Leader)
 	}
 	view := h.cluster.GetView()
 	node, ok := view.GetNode(leader.NodeID)
-	if !ok || !isGroupUsable(view, groupID) || node.ID == h.cluster.GetNodeID() && isDeposed(h.cluster, groupID) {
+	if !ok || !isGroupUsable(view, groupID) || node.ID == h.cluster.GetNodeID() && isLeaderWithoutQuorum(h.cluster, groupID) {
 		return noValue, noValue
 	}
 	broker, ok := describeBroker(h.cluster, node)

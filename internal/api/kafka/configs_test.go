@@ -11,6 +11,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/churnlog/churnlog/internal/api/kafka/clientprofile"
 	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/base/version"
@@ -258,7 +259,7 @@ func TestAppendCommandGetsTheBatchLimitWithoutAController(t *testing.T) {
 	change := settingChange{"max.message.bytes", new("16000"), operationSet}
 	requireCode(t, nil, h.connect().alterIncrementally(newIncrementalRequest(eventsResource, change)).ErrorCode)
 	h.cluster.updateState((*clusterState).loseController)
-	described := h.connectAs(AppendSoftware).describeConfig(4, eventsResource, change.name)
+	described := h.connectAs(clientprofile.AppendSoftware).describeConfig(4, eventsResource, change.name)
 	require.Equal(t, "max.message.bytes=16000", formatEntries(described.Configs))
 }
 

@@ -72,6 +72,3 @@ func (c *connection) mayHintOnSuccess(batch *producedBatch) bool {
 func (c *connection) delayExit(duration time.Duration) {
 	c.handover.DelayExit(time.Now().Add(duration))
 }
-
-// AppendSoftware is the software name of `churnlog append`.
-const AppendSoftware = clientprofile.AppendSoftware

@@ -54,7 +54,7 @@ func (c *connection) serveMetadata(current *call, request *kmsg.MetadataRequest)
 
 	elementCount := view.CountNodes() + len(keys) + len(deniedTopics) + len(groupIDs)
 	hasLeader := func(groupID identity.GroupID) bool {
-		return cluster.HasPlausibleLeader(groupID) && !isDeposed(cluster, groupID)
+		return cluster.HasPlausibleLeader(groupID) && !isLeaderWithoutQuorum(cluster, groupID)
 	}
 	if groupIDs = slices.DeleteFunc(groupIDs, hasLeader); len(groupIDs) > 0 {
 		c.awaitLeaders(groupIDs)
@@ -283,7 +283,7 @@ func (b *metadataBuilder) describePartition(group metadata.Group) kmsg.MetadataR
 		if known.NodeID > b.view.LastNodeID && b.cluster.IsRetired() && !b.acceptsMissingLeader {
 			leader = cmp.Or(b.brokers[group.PreferredLeader], b.findStayingBroker()) // it forwards to the new node
 		}
-		if isDeposed(b.cluster, group.ID) {
+		if isLeaderWithoutQuorum(b.cluster, group.ID) {
 			leader = nil // the client would reconnect to this node, and ask it again
 		}
 		if !b.acceptsMissingLeader && (leader == nil || !leader.isLive) {

@@ -104,9 +104,9 @@ func isIsolated(cluster Cluster, view *metadata.View) bool {
 	return liveCount <= view.CountNodes()/2
 }
 
-// isDeposed reports whether this node is the last known leader of a group, has lost its quorum,
+// isLeaderWithoutQuorum reports whether this node is the last known leader of a group, has lost its quorum,
 // and would not learn of a successor.
-func isDeposed(cluster Cluster, groupID identity.GroupID) bool {
+func isLeaderWithoutQuorum(cluster Cluster, groupID identity.GroupID) bool {
 	return cluster.GetLeader(groupID).NodeID == cluster.GetNodeID() && selectUnreachableMember(cluster, groupID) != 0
 }
 
