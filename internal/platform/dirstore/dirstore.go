@@ -25,6 +25,8 @@ const (
 	// maxTemporaryAge is when an unmodified temporary file counts as left by a crash. It covers skewed clocks.
 	maxTemporaryAge = 24 * time.Hour
 
+	maxRenameAttemptCount = 100
+
 	directoryMode = 0o750
 	fileMode      = 0o640
 )
@@ -94,10 +96,7 @@ func writeFile(root *os.Root, name string, body io.Reader, sizeBytes int64) erro
 
 // renameDurably syncs every ancestor of key, because the process that created one may have crashed before its own sync.
 func renameDurably(root *os.Root, temporaryPath, key string) error {
-	if err := root.MkdirAll(path.Dir(key), directoryMode); err != nil {
-		return err
-	}
-	if err := root.Rename(temporaryPath, key); err != nil {
+	if err := renameWithParents(root, temporaryPath, key); err != nil {
 		return err
 	}
 	for name := key; name != "."; {
@@ -111,6 +110,19 @@ func renameDurably(root *os.Root, temporaryPath, key string) error {
 		}
 	}
 	return nil
+}
+
+// renameWithParents starts again if a DeleteObjects, on any node, removes a parent of key that is still empty.
+func renameWithParents(root *os.Root, temporaryPath, key string) (err error) {
+	for range maxRenameAttemptCount {
+		if err = root.MkdirAll(path.Dir(key), directoryMode); err == nil {
+			err = root.Rename(temporaryPath, key)
+		}
+		if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrExist) {
+			break
+		}
+	}
+	return err
 }
 
 // GetObject implements objectstore.Backend.
@@ -129,7 +141,7 @@ func (b *Backend) GetObject(ctx context.Context, key string, position, maxBytes 
 }
 
 // DeleteObjects implements objectstore.Backend. It also deletes the directories that become
-// empty, which may fail a concurrent PutObject, and the temporary files that crashes have left.
+// empty, and the temporary files that crashes have left.
 func (b *Backend) DeleteObjects(ctx context.Context, keys []string) error {
 	return b.runInRoot(ctx, func(root *os.Root) error {
 		for _, key := range keys {

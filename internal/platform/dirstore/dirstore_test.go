@@ -2,10 +2,13 @@ package dirstore
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -67,4 +70,21 @@ func TestBodyFailsAfterItsContextEnds(t *testing.T) {
 	cancel()
 	_, err = io.ReadAll(body)
 	require.ErrorIs(t, err, objectstore.ErrUnavailable)
+}
+
+func TestDeletionOfAnEmptyDirectoryFailsNoConcurrentRequest(t *testing.T) {
+	backend, errs := New(t.TempDir()), make([]error, 4)
+	var writers sync.WaitGroup
+	for index := range errs {
+		writers.Go(func() {
+			key := fmt.Sprint("cluster/probes/", index)
+			for round := 0; round < 30 && errs[index] == nil; round++ {
+				putErr := backend.PutObject(t.Context(), key, strings.NewReader(""), 0)
+				_, listErr := backend.ListObjects(t.Context(), "cluster/", "")
+				errs[index] = errors.Join(putErr, listErr, backend.DeleteObjects(t.Context(), []string{key}))
+			}
+		})
+	}
+	writers.Wait()
+	require.NoError(t, errors.Join(errs...))
 }

@@ -3,6 +3,7 @@ package remoteadmin
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -18,6 +19,8 @@ import (
 const (
 	probeTimeout      = 2 * remote.RequestProgressTimeout
 	comparisonTimeout = 5 * time.Minute
+	// maxProbeAttemptCount keeps a single throttled request of one among many nodes from failing an operator's command.
+	maxProbeAttemptCount = 3
 )
 
 var probeMethod = transport.Method[probeRequest, probeResponse]{Name: "remote.probe"}
@@ -107,7 +110,14 @@ func (s *Service) handleProbe(from identity.NodeID, request probeRequest, respon
 			return
 		}
 		store, nodeID := objectstore.NewStore(s.config.OpenStore, request.Location, request.StoreID), s.config.Agent.GetNodeID()
-		check := func(session *objectstore.Session) error { return checkPermissions(session, view.ClusterID, nodeID) }
+		check := func(session *objectstore.Session) (err error) {
+			for range maxProbeAttemptCount {
+				if err = checkPermissions(session, view.ClusterID, nodeID); !errors.Is(err, objectstore.ErrUnavailable) {
+					break
+				}
+			}
+			return err
+		}
 		finish := func(groupIDs []identity.GroupID, losses []remote.Loss, err error) {
 			if err != nil {
 				respond(probeResponse{Failure: err.Error()}, nil)
