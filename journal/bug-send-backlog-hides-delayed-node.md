@@ -18,6 +18,8 @@ round trip while no heartbeat arrives. The sender measures a short one too, beca
 | A node announces a backlog only if all its links have one, and only peers with another fast link report it. | That test and the two below held. But with 3 replicas on 5 nodes, or 2 on 3 or 5, some link has no backlog, and the slow node stayed `healthy` in 9 of 9 simulated runs. It was not run on real nodes. |
 
 Overdue heartbeats show which links are loaded beyond their rate, not which end limits that rate. The last change could therefore still blame the healthy receiver of
-two slow senders, which was argued and not reproduced. The next attempt should bound the bytes ahead of a heartbeat or a call by the link's measured rate.
+two slow senders, which was argued and not reproduced.
+
+From cluster version 4, calls, the controller group and read probes [bypass the backlog](peer-links.md#bypassing-a-busy-link). The slow node is still not named, because round trips are measured on the link.
 
 **Test.** `TestNodeBehindASendBacklogIsDelayed` is an expected failure. A fix must also pass `TestSendBacklogOnEquallySlowLinksDoesNotFailTheReceiver`.

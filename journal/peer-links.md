@@ -32,6 +32,22 @@ Silence is counted in heartbeat ticks during which no byte arrived. With timesta
 would find every peer overdue before its readers have run. With ticks, a pause of any length counts once. Bytes are
 counted instead of frames because one 17 MiB frame can take longer than the timeout.
 
+## Bypassing a busy link
+
+A link queues up to 32 MiB of entries. Calls, the controller group, disk levels and read probes waited behind them, in the sender's queue, in both kernels and for the receiver's decryption.
+
+| Option | Outcome |
+| --- | --- |
+| Priorities in the send queue | Needs no new format, but a frame has up to 17 MiB, and the kernels hold megabytes more. Heartbeats would stop measuring the wait of entries, on which Raft's timeouts rely. Not built. |
+| A permanent second connection | Doubles the handshakes of a restart and the heartbeats of an idle cluster. Not built. |
+| A second connection while the link is busy, for the dialer's frames only | Chosen. Each side decides from its own queue, so nothing is negotiated. |
+
+Heartbeats stay on the link too, because their digests must not precede or trail messages by much, and a link that loses only large packets must still fall silent.
+The failure of a bypass does not fail its link: on a congested path the bypass may be the one that starves.
+
+In `TestReadsAndTheControllerDoNotWaitBehindEntries`, every link has 8 s of entries. A read is confirmed within 5 ms, and a change of the metadata commits within 200 ms.
+The simulated connections have separate bandwidth, so a shared bottleneck would add its queue to both. Two thirds of the simulator's seeds open bypasses after a few hundred or thousand bytes.
+
 ## Goroutines
 
 Each connection has a reader and a writer. The loop appends to a queue, the writer sends all of it with one `writev`, and

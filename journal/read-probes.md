@@ -38,7 +38,7 @@ At light load a one-record append to five replicas cost 17 frames with one reade
 probed all four followers before it began to wait, and 20 ms later the commit index went to each of them and was answered.
 
 A Fetch needs one confirmation at any time between its arrival and its response. So a long poll at the end of idle partitions now waits first. The frames of the append that ends the wait
-carry the probes, and the acknowledgements carry the responses. If the poll has partitions with other followers, the start of that append probes a quorum of those, so the reader loses no round trip.
+carry the probes, and the acknowledgements carry the responses. If the poll has partitions with other followers, the next batch of the node also probes a quorum of those, so the reader loses no round trip.
 
 Real processes on three shared cores, tuned producers, one reader. Frames and TCP segments are per Produce request, heartbeats included. Each cell is one run, and the latencies of that machine mean nothing.
 
@@ -48,6 +48,9 @@ Real processes on three shared cores, tuned producers, one reader. Frames and TC
 | Long polls are confirmed last, and other probes go to a quorum first | 9.1; 10.9 | 14.1; 17.1; 0.68 |
 | A partition's commit index waits for the next frame or heartbeat | Not run | 12.2; 15.2; 0.63 |
 
+With all of it, 5 nodes need 8.9 frames, and 10 nodes at 600/s need 9.2 instead of 15.3. The rest above 8 is heartbeats, so it grows as the load falls. The idle partitions of a
+fetch session at first confirmed before their wait, which gave 12.8 frames with 1,000 partitions. They now defer too: 9.0.
+
 Followers thus apply the last records of an idle partition up to 220 ms late. Nothing waits for that today. Reads from followers would have to ask for prompt announcements.
 
 | Rejected | Reason |
@@ -55,8 +58,3 @@ Followers thus apply the last records of an idle partition up to 220 ms late. No
 | No confirmation for a response that has records | Its high watermark could be stale, and `kcat -e` stops there. |
 | Confirming the next Fetch during the previous response | A confirmation proves nothing about a request that arrives after it. |
 | One frame for a heartbeat and the messages that leave with it | They already share a packet, so only the count would fall. |
-
-## What remains
-
-A Fetch still costs time in proportion to its partitions, in the client too. At 300 appends/s each record wakes three readers,
-whose next requests name 66 partitions each, and the six nodes use 2.9 cores. Fetch sessions would shorten those requests.

@@ -45,6 +45,7 @@ type Replicas interface {
 	Proposer
 	ConfirmReads(reads []replica.Read, timeout time.Duration, done func())
 	Watch(reads []replica.Read, notify func()) *replica.Watch
+	DeferReads(reads []replica.Read) replica.ReadRound
 	WatchQuorum(read replica.Read, notify func(isLost bool)) (stop func(), quorumDigest uint64)
 	ListStatuses() []replica.Status
 	ObserveTransfer(exceedsReservation bool) (delaysAppends bool)

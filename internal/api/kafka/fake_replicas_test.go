@@ -170,3 +170,5 @@ func (r *fakeReplicas) ListStatuses() (statuses []replica.Status) {
 }
 
 func (*fakeReplicas) ObserveTransfer(bool) bool { return false }
+
+func (*fakeReplicas) DeferReads([]replica.Read) replica.ReadRound { return 1 }

@@ -42,7 +42,9 @@ type fetchSession struct {
 	wokenMembers []*idleMember
 	// isConfirming lasts from the start of a request until it has awaited isConfirmed, which the core sets.
 	isConfirming bool
-	isConfirmed  atomic.Bool
+	// isDeferred means that the request has yet to start that confirmation.
+	isDeferred  bool
+	isConfirmed atomic.Bool
 }
 
 func (c *connection) newFetchSession() *fetchSession {
@@ -126,24 +128,35 @@ func (c *connection) closeFetchSession() {
 	}
 }
 
-// listSessionPartitions lists the active partitions, and starts the confirmation of the idle ones.
+// listSessionPartitions lists the active partitions, and prepares the confirmation of the idle ones.
 func (f *fetch) listSessionPartitions() {
-	s, writer := f.session, f.connection.writer
+	s := f.session
 	for _, p := range s.ListActive() {
 		f.addSessionPartition(p)
 	}
 	s.updateIdleReads(f.connection, nil)
-	if f.hasIdlePartitions = s.idleCount > 0; f.hasIdlePartitions {
-		isUrgent := f.connection.previousFetch.recordBytes >= minUrgentFetchBytes
-		s.isConfirming = true
-		s.isConfirmed.Store(false)
-		writer.RunOnMain(func() {
-			s.idleReads.Confirm(confirmTimeout, isUrgent, func() {
-				s.isConfirmed.Store(true)
-				writer.Wake()
-			})
-		})
+	f.hasIdlePartitions = s.idleCount > 0
+	if s.isConfirming, s.isDeferred = f.hasIdlePartitions, f.hasIdlePartitions; s.isDeferred {
+		f.connection.writer.RunOnMain(s.idleReads.Defer)
 	}
+}
+
+func (f *fetch) hasDeferredIdlePartitions() bool { return f.hasIdlePartitions && f.session.isDeferred }
+
+// startIdleConfirmation has an effect once per request.
+func (f *fetch) startIdleConfirmation(isUrgent bool) {
+	if !f.hasDeferredIdlePartitions() {
+		return
+	}
+	s, writer := f.session, f.connection.writer
+	s.isDeferred = false
+	s.isConfirmed.Store(false)
+	writer.RunOnMain(func() {
+		s.idleReads.Confirm(confirmTimeout, isUrgent, func() {
+			s.isConfirmed.Store(true)
+			writer.Wake()
+		})
+	})
 }
 
 func (f *fetch) addSessionPartition(p *sessionPartition) {

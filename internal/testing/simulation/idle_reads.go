@@ -63,10 +63,18 @@ func (w *idleReadWorkload) startRequest() {
 		for groupID := range c.members {
 			minIndexes[groupID] = s.histories[groupID].getLastIndex()
 		}
-		c.set.Confirm(chooseOne(w.random, requestTimeouts...), drawBool(w.random, 0.3), func() {
-			w.checkMembers(p, c, minIndexes)
-			w.addMembers(p, c)
-		})
+		confirm := func() {
+			c.set.Confirm(chooseOne(w.random, requestTimeouts...), drawBool(w.random, 0.3), func() {
+				w.checkMembers(p, c, minIndexes)
+				w.addMembers(p, c)
+			})
+		}
+		if drawBool(w.random, 0.5) {
+			confirm()
+			return
+		}
+		c.set.Defer()
+		p.loop.PostAfter(drawDuration(w.random, maxLongPollWait/4), func() { p.postTask(confirm) })
 	})
 }
 

@@ -185,7 +185,7 @@ func (c *Controller) ConfirmLeadership(done func(error)) {
 
 // runConfirmed calls either fail or, after a confirmation of leadership, proceed.
 func (c *Controller) runConfirmed(fail func(error), proceed func()) {
-	reads := []replica.Read{{GroupID: identity.ControllerGroupID}}
+	reads := []replica.Read{{GroupID: identity.ControllerGroupID, IsUrgent: true}}
 	c.config.Host.ConfirmReads(reads, quorumTimeout, func() {
 		switch {
 		case reads[0].Err != nil:

@@ -18,6 +18,7 @@ import (
 // Host is the part of *replica.Host that a Set uses.
 type Host interface {
 	ConfirmReads(reads []replica.Read, timeout time.Duration, done func())
+	DeferReads(reads []replica.Read) replica.ReadRound
 	WatchQuorum(read replica.Read, notify func(isLost bool)) (stop func(), quorumDigest uint64)
 }
 
@@ -52,6 +53,8 @@ type Set[Value any] struct {
 	// classes has no empty class. classesByDigest indexes it.
 	classes         []*class[Value]
 	classesByDigest map[uint64]*class[Value]
+	// pendingRound is set from Defer until Confirm.
+	pendingRound replica.ReadRound
 
 	hasChanged atomic.Bool
 	mutex      sync.Mutex // guards changed
@@ -98,18 +101,28 @@ func (s *Set[Value]) Close() {
 	s.classes, s.classesByDigest = nil, nil
 }
 
-// Confirm calls done when each member is reported or known to have been unchanged at some time after the call.
-// No member may be added or removed meanwhile.
-func (s *Set[Value]) Confirm(timeout time.Duration, isUrgent bool, done func()) {
-	var reads []replica.Read
-	var representatives []*Member[Value]
+// listReads returns one read for each class. All members of a class without one are reported, and are not confirmed.
+func (s *Set[Value]) listReads(isUrgent bool) (reads []replica.Read, representatives []*Member[Value]) {
 	for _, c := range s.classes {
-		// All members of a class without one are reported, and are not confirmed.
 		if index := slices.IndexFunc(c.members, (*Member[Value]).IsConfirmed); index >= 0 {
-			reads = append(reads, replica.Read{GroupID: c.members[index].Read.GroupID, IsUrgent: isUrgent})
+			reads = append(reads, replica.Read{GroupID: c.members[index].Read.GroupID, IsUrgent: isUrgent, PendingRound: s.pendingRound})
 			representatives = append(representatives, c.members[index])
 		}
 	}
+	return reads, representatives
+}
+
+// Defer makes the next Confirm count as called now, so that it can use the probes of the appends in between.
+func (s *Set[Value]) Defer() {
+	reads, _ := s.listReads(false)
+	s.pendingRound = s.host.DeferReads(reads)
+}
+
+// Confirm calls done when each member is reported or known to have been unchanged at some time after the call.
+// No member may be added or removed meanwhile.
+func (s *Set[Value]) Confirm(timeout time.Duration, isUrgent bool, done func()) {
+	reads, representatives := s.listReads(isUrgent)
+	s.pendingRound = 0
 	if len(reads) == 0 {
 		done()
 		return

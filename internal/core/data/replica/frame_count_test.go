@@ -1,12 +1,14 @@
 package replica_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/coretest"
 	"github.com/churnlog/churnlog/internal/core/data/replica"
 	"github.com/churnlog/churnlog/internal/core/raft"
@@ -59,6 +61,22 @@ func TestTailingReaderAndCommitIndexNeedNoFrames(t *testing.T) {
 		for _, node := range f.followers {
 			require.Len(t, f.readValues(node), appendCount)
 		}
+	})
+}
+
+func TestAppendAlsoConfirmsTheLongPollsOfGroupsWithOtherFollowers(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		narrowIDs := f.CreateTopic("narrow", 2*len(f.Nodes), metadata.TopicSettings{ReplicaCount: 2}).Groups
+		f.WaitUntilBalanced()
+		f.Simulator.RunFor(time.Second)
+		f.leader = f.WaitForLeader(f.groupID)
+		narrowID := narrowIDs[slices.IndexFunc(narrowIDs, func(id identity.GroupID) bool { return f.FindLeader(id) == f.leader })]
+
+		reads := f.startLongPoll(t, 0) // it needs two peers, and the append goes to one
+		require.NoError(t, f.leader.Append(narrowID, "value").Err)
+		f.Simulator.RunFor(time.Millisecond)
+		require.Less(t, f.confirmReads(t, reads), 200*time.Microsecond, "the confirmation took a round trip")
+		require.NoError(t, reads[0].Err)
 	})
 }
 

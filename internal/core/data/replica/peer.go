@@ -184,7 +184,7 @@ func (r *replica) sendMessage(message *raft.Message) {
 		r.host.stats.AppendRejectionCount++
 	}
 	if len(message.Entries) > 0 && r.assignment.Kind != statemachine.KindMetadata {
-		r.host.prober.observeEntries(r, message.To.NodeID)
+		r.host.prober.observeEntries(message.To.NodeID)
 	}
 	raft.AppendMessage(outbox, message)
 }

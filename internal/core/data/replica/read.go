@@ -53,8 +53,8 @@ type readQueue struct {
 	// The highest rounds of the readProber for which a quorum was probed, and that one has confirmed
 	// for the observed leader. With these, many readers of one group cost little more than one.
 	probedRound, confirmedProbeRound ReadRound
-	// hasUnconfirmedWatch is set if one of the replica's watches may have a pendingRound.
-	hasUnconfirmedWatch bool
+	// deferredRound is that of the last DeferReads, until the readProber probes for it.
+	deferredRound ReadRound
 }
 
 // forgetRounds makes every waiter need a new round, as a change of leader requires.
@@ -79,13 +79,27 @@ func (h *Host) ConfirmReads(reads []Read, timeout time.Duration, done func()) {
 		h.prober.add(reads, h.newRequest(len(reads), timeout, done))
 		return
 	}
-	// The frames of the append that ends the wait can carry the probes.
-	round := h.prober.requestRound()
+	round := h.DeferReads(reads)
 	for index := range reads {
 		r := h.replicas[reads[index].GroupID]
 		reads[index] = Read{GroupID: r.assignment.GroupID, PendingRound: round, Machine: r.machine, AppliedIndex: r.appliedIndex, Leader: r.observed.leader}
 	}
 	h.newRequest(0, timeout, done)
+}
+
+// DeferReads returns the PendingRound of reads that arrive now, and whose caller waits for an append before it
+// calls ConfirmReads. The frames of that append can then carry the probes.
+func (h *Host) DeferReads(reads []Read) ReadRound {
+	round := h.prober.requestRound()
+	for index := range reads {
+		if r := h.replicas[reads[index].GroupID]; r != nil {
+			if r.reads.deferredRound == 0 {
+				h.prober.deferredIDs = append(h.prober.deferredIDs, r.assignment.GroupID)
+			}
+			r.reads.deferredRound = round
+		}
+	}
+	return round
 }
 
 // recordLog is a machine whose readers can wait at its end.

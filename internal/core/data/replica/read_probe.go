@@ -37,9 +37,10 @@ type readProber struct {
 	lastAttemptAt             time.Time
 	// hasChanged means that a call, a probeState or the observation of a replica changed since finishDecidedCalls.
 	hasChanged bool
-	// In this iteration, entries went to the nodes of framePeerIDs and to the groups of awakeningWatches.
-	framePeerIDs     []identity.NodeID
-	awakeningWatches []*Watch
+	// framePeerIDs are the nodes to which this iteration has sent entries, and that lack a probe for requestedRound.
+	framePeerIDs []identity.NodeID
+	// deferredIDs are the groups of long polls that wait for the next entries or attempt. Their deferredRound is set.
+	deferredIDs []identity.GroupID
 
 	candidateIDs []identity.NodeID // scratch space of probeQuorum
 }
@@ -98,14 +99,10 @@ func (p *readProber) close() {
 	p.calls = nil
 }
 
-// observeEntries reports that the outbox of nodeID has got entries of r.
-func (p *readProber) observeEntries(r *replica, nodeID identity.NodeID) {
+// observeEntries reports that the outbox of nodeID has got entries.
+func (p *readProber) observeEntries(nodeID identity.NodeID) {
 	if state := p.host.peers[nodeID]; state != nil && state.probedRound < p.requestedRound && !slices.Contains(p.framePeerIDs, nodeID) {
 		p.framePeerIDs = append(p.framePeerIDs, nodeID)
-	}
-	if r.reads.hasUnconfirmedWatch {
-		r.reads.hasUnconfirmedWatch = false
-		p.awakeningWatches = append(p.awakeningWatches, r.watches...)
 	}
 }
 
@@ -133,26 +130,28 @@ func (p *readProber) advance(now time.Time, hasStartedBatch bool) (deadline time
 	return deadline
 }
 
-// probeWithEntries adds a probe to each frame with entries. The long polls that those entries will end also
-// probe for their other groups, so that they are confirmed by the time of the commit.
+// probeWithEntries adds a probe to each frame with entries.
 func (p *readProber) probeWithEntries() {
-	if len(p.framePeerIDs)+len(p.awakeningWatches) == 0 {
+	if len(p.framePeerIDs) == 0 {
 		return
 	}
 	p.lastRound++
 	for _, nodeID := range p.framePeerIDs {
 		p.probePeer(nodeID, true)
 	}
-	for _, watch := range p.awakeningWatches {
-		if watch.pendingRound != 0 {
-			for _, r := range watch.replicas {
-				p.probeQuorum(r, watch.pendingRound)
-			}
-			watch.pendingRound = 0
+	p.framePeerIDs = p.framePeerIDs[:0]
+	p.probeDeferredGroups()
+}
+
+// probeDeferredGroups completes the quorums of all waiting long polls. One that the next commit ends is then confirmed at about the same time.
+func (p *readProber) probeDeferredGroups() {
+	for _, groupID := range p.deferredIDs {
+		if r := p.host.replicas[groupID]; r != nil && r.reads.deferredRound != 0 {
+			p.probeQuorum(r, r.reads.deferredRound)
+			r.reads.deferredRound = 0
 		}
 	}
-	clear(p.awakeningWatches)
-	p.framePeerIDs, p.awakeningWatches = p.framePeerIDs[:0], p.awakeningWatches[:0]
+	p.deferredIDs = p.deferredIDs[:0]
 }
 
 // getFirstAttemptTime returns when the batch and the attempt in flight stop delaying a read, or zero without either.
@@ -198,6 +197,7 @@ func (p *readProber) startAttempts(now time.Time, isSelected func(*pendingReads)
 				}
 			}
 		}
+		p.probeDeferredGroups()
 	}
 }
 

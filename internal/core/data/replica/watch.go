@@ -13,8 +13,6 @@ type Watch struct {
 	hasLostLeadership atomic.Bool
 	// quorumDigest is set by WatchQuorum.
 	quorumDigest uint64
-	// pendingRound is that of the reads, until the prober has probed for it.
-	pendingRound ReadRound
 }
 
 // Watch calls notify whenever the group of a successful read applies an entry after
@@ -35,9 +33,6 @@ func (h *Host) Watch(reads []Read, notify func()) *Watch {
 			continue
 		}
 		r.watches = append(r.watches, watch)
-		if read.PendingRound != 0 {
-			watch.pendingRound, r.reads.hasUnconfirmedWatch = read.PendingRound, true
-		}
 		watch.replicas = append(watch.replicas, r)
 		hasChanged = hasChanged || r.appliedIndex > read.AppliedIndex
 	}
