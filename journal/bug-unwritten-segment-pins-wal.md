@@ -19,9 +19,10 @@ which leaves it 512 KiB and the reserve.
 | Neither | 19 of 30 |
 | A follower drops entries above 4 KiB while its unwritten ones would exceed half of the free space | 2 of 18 |
 | The WAL is over its budget while its oldest pin retains more than the free space | 8 of 24 |
-| Both | 0 of 24 |
+| Both | 0 of 24, but 5 of 36 after unrelated changes of timing: the first rule used a measurement that preceded its own writes |
+| Both, and the first counts all entries since the last measurement | 2 of 120 |
 
-**Still open.** If another program fills the disk, the unwritten records may exceed the WAL's unused space.
+**Still open.** Those two runs, with seeds 18 and 24, have a damaged WAL and twice the free space to catch up. If another program fills the disk, the unwritten records may exceed the WAL's unused space.
 
 | Rejected by reasoning | Reason |
 | --- | --- |

@@ -118,8 +118,7 @@ type Host struct {
 	admission   admission.Queue
 	maintenance sched.Timer
 
-	// receivedEntryBytes counts the entries from leaders that the next iteration passes to the WAL.
-	receivedEntryBytes int64
+	spaceReservation spaceReservation
 
 	isStopping bool
 	isFrozen   bool
@@ -186,7 +185,6 @@ func (h *Host) runIteration() {
 	probeDeadline := h.prober.advance(now, hasStartedBatch) // a probe follows the entries in their frame
 	h.processReadyReplicas(now)                             // those whose reads need a round of their own
 	h.wakeUp.Set(sched.GetEarlier(h.timers.getDeadline(), sched.GetEarlier(probeDeadline, h.admission.GetDeadline(now))))
-	h.receivedEntryBytes = 0
 	h.announceDiskLevel()
 	h.config.Store.Flush() // first, so that the disk works during the writes to the sockets
 	h.config.Transport.Flush()
@@ -225,6 +223,7 @@ func (h *Host) runMaintenance() {
 	now, agreedTime := h.config.Loop.Now(), h.config.GetAgreedTime()
 	h.sampleDisk(now)
 	h.admission.RefillPool()
+	h.spaceReservation = spaceReservation{} // a measurement can repeat the last one
 	for _, r := range h.sortedReplicas {
 		r.throttle.measureRate(r.appliedBytes)
 		if r.hasObsoleteFiles {

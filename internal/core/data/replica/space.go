@@ -8,6 +8,7 @@ import (
 	"github.com/churnlog/churnlog/internal/core/raft"
 	"github.com/churnlog/churnlog/internal/core/statemachine"
 	"github.com/churnlog/churnlog/internal/core/storage"
+	"github.com/churnlog/churnlog/internal/core/storage/vfs"
 )
 
 // A leader protects the disks of its group with two rules, from the levels in heartbeats:
@@ -57,7 +58,13 @@ func (h *Host) announceDiskLevel() {
 	}
 }
 
-// reserveDiskSpace reports whether a follower can take entries before its earlier ones are written. Each is written twice,
+// spaceReservation counts the entries from leaders that a measurement of the disk may not include.
+type spaceReservation struct {
+	usage      vfs.Usage
+	entryBytes int64
+}
+
+// reserveDiskSpace reports whether a follower can take entries before the disk is measured again. Each is written twice,
 // and a WAL commit that does not fit blocks the checkpoints that would free space. Small entries, such as trims, always pass.
 func (h *Host) reserveDiskSpace(entries []raft.Entry) bool {
 	const maxExemptBytes = 4 << 10
@@ -65,12 +72,17 @@ func (h *Host) reserveDiskSpace(entries []raft.Entry) bool {
 	for index := range entries {
 		entryBytes += int64(len(entries[index].Data))
 	}
-	queuedBytes, usage := h.receivedEntryBytes+h.config.Store.GetQueuedBytes(), h.config.Store.GetUsage()
-	if entryBytes > maxExemptBytes && queuedBytes > 0 && usage.TotalBytes > 0 &&
-		queuedBytes+entryBytes+h.config.GetUnwrittenBytes() > usage.AvailableBytes/2 {
-		return false
+	reserved, usage := &h.spaceReservation, h.config.Store.GetUsage()
+	if usage != reserved.usage {
+		*reserved = spaceReservation{usage: usage}
 	}
-	h.receivedEntryBytes += entryBytes
+	pendingBytes := reserved.entryBytes + h.config.Store.GetQueuedBytes() + h.config.GetUnwrittenBytes()
+	if entryBytes > maxExemptBytes {
+		if pendingBytes > maxExemptBytes && usage.TotalBytes > 0 && pendingBytes+entryBytes > usage.AvailableBytes/2 {
+			return false
+		}
+		reserved.entryBytes += entryBytes
+	}
 	return true
 }
 
