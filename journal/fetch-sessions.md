@@ -36,3 +36,4 @@ user time fell from 31 and 32% of a core to 25 and 22%. With 15 partitions per n
 - Below 128 partitions none becomes idle. Such long polls keep their confirmation in the frames of the next append, which a set forgoes. The number is an estimate.
 
 The simulator's check found a stale read in its 100 seeds when a failed confirmation was ignored. Tests fail without the check for probes, and without the digest's watch.
+Seeds 7000 to 7759 passed, with 28,982 confirmed and 9,949 lost idle reads.

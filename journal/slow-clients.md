@@ -47,6 +47,9 @@ These runs are too small to separate 1, 4, 5 and 7. With 60 producers per client
 What remained there fell on the drains, which saturated the cores. Change 2 alone, with four consumers of 30 topics at 20 records/s: the worst delay to a reader fell from 1,541 ms,
 beside 33 ms for an append, to that of the slowest append.
 
+librdkafka 2.14 gains after a crash too, which is what 3 and 4 predict. With five kills at 50 records/s, one run each, its worst send fell from 899 to 30 ms, and with
+idempotence from 763 to 137 ms.
+
 A quiet 32-core machine, three runs, with all changes but 7 and 8, in ms:
 
     churnlog demo --client default --topics 50 --partitions 8 --replicas 3 --producers 300 --topics-per-producer 2 \
