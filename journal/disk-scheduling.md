@@ -67,7 +67,18 @@ The spare rate doubled the p50 under churn in pair 3, although it should stop at
 node sends no chunk. Copies now also treat commits of 1.5 times a baseline that needs 20 s to double as a delay. The mean commit was 1.3 to 1.9 ms at the
 fixed rate and 2.9 to 3.2 ms with the spare rate.
 
-These last two changes are tested against models, and were not timed on the quiet machine. Expect a tail between those of pairs 2 and 3.
+These last two changes were not timed on the quiet machine. Expect a tail between those of pairs 2 and 3. On five cores of a busy machine, `demo`
+ran six nodes with three replicas, 1,250 appends/s of 16 KiB and `--wait-balanced`:
+
+| Disk | Version | Steady p99.9 | Churn p50; p99.9 | Slower refill, MB/s |
+| --- | --- | --- | --- | --- |
+| Shared with builds and tests; alternating | 00061e2 | 42, 25 | 33, 12; 170, 115 | About 290, 320 |
+| | Final | 20, 28 | 7.6, 8.2; 56, 45 | About 240, 240 |
+| Also saturated by eight writers; one run each | Without the schedule | | 43; 207 | 108 |
+| | With it | | 72; 305 | 173 |
+
+Probing cost a quarter of the rate of a 2 s replay from tmpfs on an idle node. Unless commits are slow, the window now holds at least 1 ms of its own
+throughput. That was checked against a model of a fast device only.
 
 ## What stands in the way of a ratio of 2
 

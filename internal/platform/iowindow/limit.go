@@ -13,6 +13,9 @@ const (
 	shrinkUtilization  = 0.5
 	fullUtilization    = 0.85
 
+	// Unless commits are slow, the window holds at least what it has recently finished in harmlessQueueTime.
+	harmlessQueueTime = time.Millisecond
+
 	// The disk is congested for congestionHoldTime after an interval whose mean commit took longer than
 	// congestionFactor times the baseline plus congestionMargin. The next three define slow commits likewise.
 	congestionFactor   = 2
@@ -68,6 +71,10 @@ type limit struct {
 
 func (l *limit) isCongested(now time.Time) bool { return now.Before(l.congestedUntil) }
 
+func (l *limit) hasSlowCommits(now time.Time) bool {
+	return now.Before(l.slowUntil) || l.isCongested(now)
+}
+
 func (l *limit) adjustSize(last sample, now time.Time) {
 	wasCongested := l.isCongested(now)
 	if last.commitCount > 0 {
@@ -85,6 +92,10 @@ func (l *limit) adjustSize(last sample, now time.Time) {
 		l.restartAt(UnitBytes)
 	default:
 		l.probeSize(last, now)
+	}
+	if !l.hasSlowCommits(now) {
+		harmlessBytes := last.finishedBytes * int64(harmlessQueueTime) / int64(last.elapsed)
+		l.setSize(max(l.sizeBytes, harmlessBytes/UnitBytes*UnitBytes))
 	}
 }
 

@@ -79,8 +79,7 @@ func (w *Window) IsCongested() bool {
 func (w *Window) HasSlowCommits() bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	now := time.Now()
-	return now.Before(w.limit.slowUntil) || w.limit.isCongested(now)
+	return w.limit.hasSlowCommits(time.Now())
 }
 
 // Expedite makes a full window grow at its next adjustments, whatever that gains and costs.

@@ -198,3 +198,10 @@ func TestExpeditedWindowTakesItsRateFromOthersAndReturnsItAfterwards(t *testing.
 		require.Less(t, runWriters(window, device, 50<<20), 167e6)
 	})
 }
+
+func TestFastDeviceNeedsNoProbesToReachItsRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		device := &testDevice{bytesPerSecond: 4e9, latency: 200 * time.Microsecond}
+		require.Greater(t, runWriters(New(), device, 1<<30), 3.7e9)
+	})
+}
