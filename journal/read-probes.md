@@ -58,3 +58,20 @@ Followers thus apply the last records of an idle partition up to 220 ms late. No
 | No confirmation for a response that has records | Its high watermark could be stale, and `kcat -e` stops there. |
 | Confirming the next Fetch during the previous response | A confirmation proves nothing about a request that arrives after it. |
 | One frame for a heartbeat and the messages that leave with it | They already share a packet, so only the count would fall. |
+
+## Readers of a hot partition
+
+A probe waited for the next batch, followed its entries through the link, and its response waited for the follower's sync. So a confirmation took as long as a commit, and a consumer
+that gets 1 MiB per Fetch could not keep up. After a response of 64 KiB, the next Fetch now probes at once, on a [bypass](peer-links.md#bypassing-a-busy-link) if the link is busy.
+Smaller responses still share the frames of a batch, because [probes of their own](admission.md#variants-on-12-machines) gained them nothing.
+
+One partition of 5 replicas with 15 MB/s and 3 readers, on three shared cores and a shared disk, alternating. Other work set the absolute latencies, so compare the last two columns within a row.
+The runs include the changes of the previous section.
+
+| Run | Mean confirmation, ms: before; after | Frames/s: before; after | p99.9 of the append, of the reader, ms: before | After |
+| --- | --- | --- | --- | --- |
+| 1 | 2.2; 1.7 | 6,700; 7,700 | 24, 32 | 21, 23 |
+| 2 | 3.9; 2.0 | 3,900; 6,000 | 42, 49 | 33, 35 |
+| 3 | 14.9; 1.2 | 900; 2,200 | 247, 270 | 63, 65 |
+
+Readers fetch more often, and each Fetch costs four frames.

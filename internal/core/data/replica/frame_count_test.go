@@ -120,9 +120,11 @@ func TestReadProbesOnlyAQuorumUntilThatIsLate(t *testing.T) {
 func TestUrgentReadWaitsForNoBatchAndNoDisk(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		for _, node := range f.Nodes {
-			node.DelayQueues(100*time.Millisecond, "wal")
+			node.DelayQueues(100*time.Millisecond, "wal-writer")
 		}
+		startTime := f.Simulator.Now()
 		require.NoError(t, f.leader.Append(f.groupID, "slow").Err)
+		require.GreaterOrEqual(t, f.Simulator.Now().Sub(startTime), 100*time.Millisecond)
 		for range 3 { // the first shares its iteration with a batch, and the others find one in flight
 			f.startAppend(f.leader, "value", nil)
 			reads := []replica.Read{{GroupID: f.groupID, IsUrgent: true}}
