@@ -9,7 +9,7 @@ import (
 const (
 	// minBulkReadBytes is the size from which a read of synced bytes bypasses the page cache.
 	minBulkReadBytes = 256 << 10
-	// maxDirectReadCount bounds those reads of a node that run at the same time.
+	// maxDirectReadCount bounds those reads of a node that run at the same time. Config.BufferScale multiplies it.
 	maxDirectReadCount = 2
 	// sharedReadCount is the number of bulk reads that use the page cache after one has
 	// revealed a second consumer.

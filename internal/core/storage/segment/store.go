@@ -26,7 +26,7 @@ type Config struct {
 	FileQueue sched.Queue
 	// WriteQueues share the writes with FileQueue.
 	WriteQueues []sched.Queue
-	// BufferScale multiplies the limits on buffered appends. The default is 1.
+	// BufferScale multiplies the limits on buffered appends and on concurrent direct reads. The default is 1.
 	BufferScale int
 	// ReadQueue loads the indexes that retention needs. It defaults to FileQueue.
 	ReadQueue sched.ReadQueue
@@ -81,7 +81,7 @@ type Store struct {
 func NewStore(config Config) *Store {
 	config.ReadQueue = cmp.Or[sched.ReadQueue](config.ReadQueue, config.FileQueue)
 	store := &Store{config: config, descriptors: newDescriptorCache(config.FileQueue, cmp.Or(config.MaxOpenFileCount, defaultMaxOpenFileCount))}
-	store.directReads = newReadSemaphore(maxDirectReadCount)
+	store.directReads = newReadSemaphore(max(config.BufferScale, 1) * maxDirectReadCount)
 	store.timeSearches = newReadSemaphore(maxTimeSearchCount)
 	store.indexScans = newReadSemaphore(1)
 	scale := int64(max(config.BufferScale, 1))
