@@ -9,6 +9,53 @@ tried [in the other direction](kafka-on-the-loop.md): a wake-up per request cost
 All figures are from `bench/node` on tmpfs, on AMD EPYC virtual machines with 32 cores. *Quiet* runs alternate two commits three times on an otherwise
 idle machine. *Shared* ones ran at a load average of 30 to 90, so only their CPU times and profiles mean much.
 
+## Result
+
+Quiet, medians of three, 8 cores for each node. *Before* is the last release with stage timings. Ranges are in parentheses.
+
+| Workload | Before | After | Four processes before | After, over those | Aim | Cores used |
+| --- | --- | --- | --- | --- | --- | --- |
+| Thousand requests/s | 53 (49-56) | 222 (210-225) | 210 | 1.06 | 0.9 | 5.5 |
+| Thousand one-record batches/s | 185 (182-218) | 520 (517-587) | 791 | **0.66** | 0.9 | 4.2 |
+| MB/s in 64 KiB batches | 1,084 (491-1,236) | 2,309 (2,188-2,399) | 2,269 | **1.02** | 1.2 | 6.2 |
+| MB/s to one partition | 469 (452-500) | 1,455 (1,443-1,495) | | | | 5.6 |
+| Three nodes with TLS: requests | 96 (89-100) | 170 (158-181) | | | | 7.8 of 24 |
+| Batches | 295 (262-308) | 510 (459-545) | | | | 10.5 |
+| MB/s | 895 (535-925) | 1,297 (1,203-1,455) | | | | 19 |
+| MB/s to one partition | 337 (320-361) | 757 (752-788) | | | | 10 |
+
+The four processes are from an earlier quiet run. Three nodes of two cores, at 2,320 requests/s with TLS and a reader, took 704 to 739 µs of CPU time per request
+before and 623 to 671 after. Their p50 went from 0.61-0.65 ms to 0.56-0.60, and they idle at 0.012 cores in both.
+
+Apache Kafka ran only once, shared, on three nodes of three cores with TLS, no fsync and a warm-up of 10 s, which is short for so few cores: 10,000 requests/s,
+84,000 batches/s and 210 MB/s, against 57,000, 299,000 and 635. That is no proof for 8 quiet cores. Disks, durable Kafka and the tail of eight nodes on one machine were not compared.
+
+**A replay of synced segments became slower,** from 5.3 to 2.9 GB/s on a quiet tmpfs. A faster node has synced more of the run, and synced bytes are read
+directly: two at a time, and now also within the [bulk window](disk-scheduling.md), which takes about a second to open. Shared, on 4 GB each:
+
+| Variant | MB/s |
+| --- | --- |
+| The last release | 2,964; 2,698 |
+| Two direct reads | 1,735; 1,869 |
+| Two times the buffer scale, as now | 1,965; 2,446 |
+| Two direct reads, with the window held open | 2,377; 2,819 |
+| Both | 3,094; 2,898 |
+
+The window protects commits and was left as it is. It could open at once for reads while the node commits nothing.
+
+## Decision: the groups stay on one consensus loop
+
+| Workload | What limits it | Would more consensus loops help? |
+| --- | --- | --- |
+| Requests | Met. Of 25 µs per request, the core loop takes about 4 (shared), so it is near its limit too | Only above the aim |
+| Bytes | 2.7 ns of CPU time per byte allow 3.0 GB/s on 8 cores, and the aim is 2.7. The WAL's thread takes 0.56 ns (shared), so it is about saturated, and the core loop 0.18 | No. Write large batches once, or overlap the WAL's copy with its write |
+| One-record batches | The core loop, at 1.45 µs per batch (shared): at most 690,000/s, and the aim is 712,000. Three nodes reach the same rate as one, since each applies every batch | Yes |
+
+So sharding would serve one figure. A node of the dense cluster (1 GB/s, three replicas, 30 machines) applies 100,000 batches/s even if each has one record, which
+is a fifth of today's rate. That does not justify new disk and peer formats, and a multiple of the syncs and frames. The loop needs about a quarter less time per
+batch instead. Its profile is mostly cache misses: the producer table 11%, segment buffers 13%, admission 18%, accepting proposals 10%, finishing them 13%, the rest
+of applying 9%, and encoding the WAL 7%. A `Proposal` spans five cache lines, which five passes visit. Shard only if a real workload exceeds 400,000 batches/s per node.
+
 ## Options for the connections
 
 | Option | Result |
@@ -44,7 +91,7 @@ reports its events, for which the socket's state became atomic. The tests of `ap
 | `ppoll` bypasses the scheduler, whose monitor thread it woke | Shared, 2 cores, light load with TLS and a reader: µs per request. The last release took 241, 242, 251 | 256, 272, 281 | 222, 234, 237 |
 | The soft memory limit follows the machine | Shared, once: six nodes create 140,000 partitions of 3 replicas | Stalls of 24 to 37 s from 120,000 on | All are created; the worst append took 5.3 s |
 
-The first core to read a record that another core has written pays for it, whatever it does with it: the WAL's checksum ran at 3.4 GB/s as the first reader, and at 9 as the second.
+The first core to read a record that another core has written pays for it, whatever it does with it: the WAL's checksum ran at 3.4 GB/s as the first reader, and at 11 as the second.
 
 A reference retains the whole frame in which a follower received its command. A slow partition could so pin a second of the busy ones' traffic.
 Writing such logs early would have added writes, so a sweep copies what a log still holds after 32 to 64 MiB (times the buffer scale) of other appends.
