@@ -26,6 +26,7 @@ with the retention. No tuning removes that. With old segments in an object store
 | The same | A large range waited for chunks that were prefetched for a reader behind it. | Prefetched chunks, at most half of the cache, delay no range. |
 | The same | Each miss of a reader that had gone pinned its range for 5 s. A queue of them stalled a live reader for 20 s and more. | A waiting miss ends after 1 s unless its read is repeated. |
 | SeaweedFS, whose first PUT took over 10 s | `remote-storage set` was retried with a new random ID, and the first attempt's late PUT replaced the committed one. | A retry repeats the ID. An ID derived from the cluster's would be simpler, but a failed attempt on an unmounted volume would leave a valid one there. |
+| The end-to-end test, occasionally | In a directory store, one node's deletion removed the empty directory into which another was renaming its probe, so `set` and `verify` failed. | The rename is repeated. |
 | Mutation | The simulator missed an omitted read-back in 30 seeds, because overlapping faults ended corruption early. | A flaky store stays so until the faults end. It now fails 3 of 30. |
 
 ## Mutations
@@ -50,6 +51,23 @@ The tests are those of `remote`, `remotegc`, `chunkcache` and `segment`. The sim
 | Set a store before cluster version 4 | Fail | |
 
 The simulator has no forks or recoveries, and drops the segment deletions of its drills. The tests of `remote` cover those on simulated clusters.
+
+The fault harness passed three runs of 100 s with `--remote-storage`, on five nodes. The last two had 233 faults, 11,351 uploads, 1,610 cache misses and 704 deleted objects. Its store has no faults.
+
+## Drains
+
+Four idle nodes shared two cores, with all files in memory and a directory as the store. Eight partitions had three replicas. The last 16 MB were in active segments.
+Each row is three runs of `node remove --wait`. The copied bytes carry over to real disks, and the times do not. Append latency beside uploads and drains is not measured.
+
+| Retained | Local: copied | Time | Remote: copied | Time |
+| --- | --- | --- | --- | --- |
+| 116 MB | 87 MB | 0.5 s | 12 MB | 0.1 to 0.2 s |
+| 1,016 MB | 764 MB | 1.9 to 2.1 s | 12 MB | 0.1 s |
+
+## The size of the list
+
+A remote segment takes 51 bytes of the partition's state, so 100,000 take 5.1 MB and 20 ms to encode. Each upload is followed by a checkpoint on every replica.
+A week of one segment per minute thus costs 0.5 MB per upload and replica. Objects that summarize old entries would bound that, and are not built.
 
 ## Replay
 

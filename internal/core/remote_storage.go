@@ -81,7 +81,7 @@ func (c *Core) getRemotePolicy(groupID identity.GroupID) (remote.Policy, bool) {
 	return remote.Policy{
 		Partition:            objectstore.PartitionID{TopicID: topic.ID, Index: group.Partition},
 		Name:                 fmt.Sprintf("%s/%d", topic.Name, group.Partition),
-		SegmentMillis: topic.Settings.SegmentMillis,
+		SegmentMillis:        topic.Settings.SegmentMillis,
 		IsPaused:             settings.IsUploadPaused,
 		LocalRetentionMillis: max(settings.GetLocalRetentionMillis(), remote.Unlimited),
 		LocalRetentionBytes:  max(settings.GetLocalRetentionBytes(), remote.Unlimited),

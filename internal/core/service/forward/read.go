@@ -46,7 +46,7 @@ type Read struct {
 	Offsets partition.Offsets
 	// Reader is this node's replica, if it has the record at Offset. Otherwise Batches
 	// has the leader's copy, as far as the limits allow.
-	Reader *partition.Reader
+	Reader  *partition.Reader
 	Batches []byte
 	// WithheldBytes is the size of the batch at Offset, if that needs Query.ReservedBytes.
 	WithheldBytes int

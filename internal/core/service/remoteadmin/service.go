@@ -27,7 +27,7 @@ const (
 
 var (
 	// ErrNoStore marks a request for a cluster without an object store.
-	ErrNoStore = errcode.New("no_remote_store", "the cluster has no object store: run `churnlog remote-storage set` first")
+	ErrNoStore = errcode.New("no_remote_store", "the cluster has no object store: run `churnlog remote-storage set` with a URL first")
 	// ErrStoreUnusable marks a store that some node cannot use, or that lacks objects of the cluster.
 	ErrStoreUnusable = errcode.New("remote_store_unusable", "the object store is not usable")
 )
