@@ -23,7 +23,9 @@ join would end the delay for a whole outage.
 | Read the exit announcement at each plan | A returning node's new presence arrives before it is live. For that moment it had been down for 20 s without notice. | The controller latches the evidence. |
 | Any join within 3 s before the loss is a replacement | The nodes of a new cluster replaced each other. | The lost node must not have reported since the join. |
 | A `delayed` node is lost too | A node that joins with 2 s of delay never kept a replica. | It still votes, so it waits for the timeout. |
-| Balance may move the controller leader's own replica | With real processes, in 2 of 6 runs, the refill of the replacement changed the leader, and the new one knew of no replacement. | That replica is never donated. |
+| Every join may be a replacement | The join that ends a rebuild emptied a node of its zone that was only restarting. | A live node's removal reserves the next join of its zone for 10 minutes. |
+| Any open repair shows a new controller leader that its source is lost | A drain replaces a down voter first, and so emptied a restarting node. | A repair beside a draining voter is no evidence. |
+| Balance may move the controller leader's own replica | With real processes, in 2 of 6 runs, the refill of the replacement changed the leader, and the new one knew of no replacement. | That replica is never donated. Other changes of the leader still lost a quorum in 5 of 25 seeds, so every node now remembers recent joins. |
 
 Groups of five tolerate a lost node, so lost nodes would accumulate until they count as an outage, which delays all repair. Several lost nodes are therefore
 dead from a sixth of the cluster.
@@ -39,11 +41,14 @@ Nine losses in the simulator, every other one the controller leader, with 24 par
 
 Both replica counts gave the same limits.
 
-With real processes and the load above, the cluster was fully replicated before each of six losses. No send failed, and all 24,674 records were read back.
+With real processes, nine nodes and 400 partitions of 3 and of 5 replicas survived nine kills at one per 6 s, each with a replacement. No send failed, and every
+record was read back.
 The data was small. The time to copy a node's data adds to each interval.
 
-**Limits.** Machines that exit in order, one after another, and get no replacement look like a rolling restart, and keep the five minutes. A change of the
-controller leader within 3 s of a replacement's join loses that evidence.
+**Changed test.** The restart storm killed two nodes about 15 s before the restart, so that their replicas would lag. Those are now repaired, which left the
+nodes empty, and their refill counted as moves of the restart. The two now exit in order. The nodes that lag only briefly are still killed, and the checks are the same.
+
+**Limits.** Machines that exit in order, one after another, and get no replacement look like a rolling restart, and keep the five minutes.
 
 ## The default replica count
 

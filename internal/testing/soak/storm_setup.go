@@ -30,7 +30,8 @@ func (r *stormRun) prepareStorm(ctx context.Context, storm *Storm) (layout, erro
 	}
 	isStale := current.chooseMinority(r.config.NodeCount - r.config.ReplicaCount - 3)
 	storm.StaleNodeCount = len(isStale)
-	if err := r.createLag(ctx, current, isStale); err != nil {
+	// These nodes exit in order. After a crash, repair by risk would take their replicas before the storm, and none would lag.
+	if err := r.createLag(ctx, current, isStale, (*devcluster.Node).Stop); err != nil {
 		return layout{}, err
 	}
 	if !wakeup.Sleep(ctx, r.config.LagTime) {
@@ -59,8 +60,8 @@ func (r *stormRun) prepareStorm(ctx context.Context, storm *Storm) (layout, erro
 	return layout{}, fmt.Errorf("no move to %s was opened in %d attempts", target.Name, maxOpenMoveAttempts)
 }
 
-// createLag kills the nodes in isLagging, and appends to their partitions in l.
-func (t *testbed) createLag(ctx context.Context, l layout, isLagging map[identity.NodeID]bool) error {
+// createLag stops the nodes in isLagging, and appends to their partitions in l.
+func (t *testbed) createLag(ctx context.Context, l layout, isLagging map[identity.NodeID]bool, stop func(*devcluster.Node) error) error {
 	var partitions []int32
 	for _, g := range l.groups {
 		if g.partition != controllerPartition && g.hasVoterOn(isLagging) {
@@ -68,7 +69,7 @@ func (t *testbed) createLag(ctx context.Context, l layout, isLagging map[identit
 		}
 	}
 	t.logger.Printf("stopping %d nodes with a minority of %d partitions", len(isLagging), len(partitions))
-	if err := runOnNodes(t.selectNodes(l, isLagging, true), killNode); err != nil {
+	if err := runOnNodes(t.selectNodes(l, isLagging, true), stop); err != nil {
 		return err
 	}
 	return t.appendToPartitions(ctx, partitions, lagBytes)
@@ -80,7 +81,7 @@ func (t *testbed) createLag(ctx context.Context, l layout, isLagging map[identit
 func (t *testbed) completeLag(ctx context.Context, remaining layout) error {
 	for len(remaining.groups) > 0 {
 		isLagging := remaining.chooseMinority(len(remaining.groups))
-		if err := t.createLag(ctx, remaining, isLagging); err != nil {
+		if err := t.createLag(ctx, remaining, isLagging, killNode); err != nil {
 			return err
 		}
 		remaining = remaining.removeGroupsOn(isLagging)

@@ -82,8 +82,8 @@ func (a *Agent) advanceView(view *metadata.View, delta *metadata.Delta) {
 		a.retire()
 		return
 	}
+	a.joinLog.RecordView(view, a.soft.isLive, a.now()) // before the presence of a retired node is dropped
 	a.soft.dropRetired(view, delta)
-	a.joinLog.RecordView(view, a.now())
 	a.reconciler.handleViewChange(delta)
 	a.sealDeletingTopics(delta)
 	a.viewWaiters.answerAll()

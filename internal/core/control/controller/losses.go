@@ -8,8 +8,13 @@ import (
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 )
 
-// maxLossDetectionTime is how much later than the join of its replacement a node may be found to be down.
-const maxLossDetectionTime = 3 * time.Second
+const (
+	// maxLossDetectionTime is how much later than the join of its replacement a node may be found to be down.
+	maxLossDetectionTime = 3 * time.Second
+	// A JoinLog keeps at most maxVacancyCount vacancies, each for maxRebuildTime.
+	maxVacancyCount = 64
+	maxRebuildTime  = 10 * time.Minute
+)
 
 // absence is what this term knows of the reason for a node's downtime. It is zero while the node is live.
 type absence struct {
@@ -36,8 +41,15 @@ func (c *Controller) recordOutage(nodeIDs []identity.NodeID) {
 // JoinLog has the nodes that have recently joined under a new name, and have yet to replace a member. Every node keeps
 // one, because the loss of a machine often changes the controller leader. The zero value is ready for use.
 type JoinLog struct {
-	lastNodeID identity.NodeID
-	joins      []recentJoin
+	view  *metadata.View
+	joins []recentJoin
+	// vacancies are the live nodes that operators have removed, oldest first. The next join of such a zone ends that rebuild.
+	vacancies []vacancy
+}
+
+type vacancy struct {
+	zone      string
+	retiredAt time.Time
 }
 
 type recentJoin struct {
@@ -46,18 +58,35 @@ type recentJoin struct {
 }
 
 // RecordView takes each view of a node. Joins before the first topic form the cluster, and replace nothing.
-func (l *JoinLog) RecordView(view *metadata.View, now time.Time) {
+func (l *JoinLog) RecordView(view *metadata.View, isLive func(identity.NodeID) bool, now time.Time) {
+	previous := l.view
+	if l.view = view; previous == nil || view.CountGroups() == 1 {
+		return
+	}
 	l.dropExpired(now)
-	for nodeID := l.lastNodeID + 1; l.lastNodeID != 0 && view.CountGroups() > 1 && nodeID <= view.LastNodeID; nodeID++ {
-		if node, exists := view.GetNode(nodeID); exists && len(view.FindNodes(node.Name)) == 1 {
+	if view.NodeDeletionVersion != previous.NodeDeletionVersion {
+		for node := range previous.Nodes() {
+			if view.IsNodeRetired(node.ID) && isLive(node.ID) {
+				l.vacancies = append(l.vacancies[max(0, len(l.vacancies)+1-maxVacancyCount):], vacancy{node.Zone, now})
+			}
+		}
+	}
+	for nodeID := previous.LastNodeID + 1; nodeID <= view.LastNodeID; nodeID++ {
+		node, exists := view.GetNode(nodeID)
+		if !exists || len(view.FindNodes(node.Name)) > 1 {
+			continue
+		}
+		if index := slices.IndexFunc(l.vacancies, func(v vacancy) bool { return v.zone == node.Zone }); index >= 0 {
+			l.vacancies = slices.Delete(l.vacancies, index, index+1)
+		} else {
 			l.joins = append(l.joins, recentJoin{nodeID, now})
 		}
 	}
-	l.lastNodeID = view.LastNodeID
 }
 
 func (l *JoinLog) dropExpired(now time.Time) {
 	l.joins = slices.DeleteFunc(l.joins, func(join recentJoin) bool { return now.Sub(join.joinedAt) > maxLossDetectionTime+firstContactTimeout })
+	l.vacancies = slices.DeleteFunc(l.vacancies, func(v vacancy) bool { return now.Sub(v.retiredAt) > maxRebuildTime })
 }
 
 // assignReplacements lets each node of the JoinLog replace the member of its zone that went down last before

@@ -175,3 +175,19 @@ func TestLeadersOfADeadNodeSpreadOverTheSurvivors(t *testing.T) {
 		require.InEpsilon(t, partitionCount/2, node.Host.GetStats().LeaderCount, 0.12)
 	}
 }
+
+func TestJoinAfterARemovalReplacesNoRestartingNode(t *testing.T) {
+	t.Parallel()
+	f := newDefaultFixture(t, 1, layout{9, 12, 3})
+	rebuilt := f.Nodes[4]
+	f.RemoveNode(rebuilt.Agent.GetNodeID())
+	rebuilt.Kill()
+	f.WaitUntilBalanced()
+	restarted := f.Nodes[1] // in the same zone
+	restartedID := restarted.Agent.GetNodeID()
+	expectedCount := f.GetView().CountReplicas(restartedID)
+	f.exitInOrder(restarted)
+	f.startReplacement(rebuilt)
+	f.Simulator.RunFor(time.Minute)
+	require.Equal(f.t, expectedCount, f.GetView().CountReplicas(restartedID))
+}

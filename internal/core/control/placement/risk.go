@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 )
 
@@ -62,10 +63,11 @@ func (p *planner) detectLoss(n *node) bool {
 	if n.Downtime >= p.limits.RiskTimeout && !n.IsExpectedBack {
 		return true
 	}
-	// An earlier controller leader may have known more, and has started the repair.
+	// An earlier controller leader may have known more, and has started the repair. One that only makes way for a drain is no such evidence.
+	isDraining := func(voter identity.Member) bool { return p.nodesByID[voter.NodeID].state != metadata.NodeActive }
 	if n.Downtime >= p.limits.CreationTimeout {
 		for row := range p.view.MovesOnNode(n.id) {
-			if row.MoveReason == metadata.ReasonRepair && row.Move.Remove.NodeID == n.id && !row.Move.IsAborting {
+			if row.MoveReason == metadata.ReasonRepair && row.Move.Remove.NodeID == n.id && !row.Move.IsAborting && !slices.ContainsFunc(row.Voters, isDraining) {
 				return true
 			}
 		}

@@ -92,3 +92,13 @@ func TestLostNodesNeverAccumulateIntoAnOutage(t *testing.T) {
 		require.Empty(t, c.executePlan().OutageNodeIDs)
 	}
 }
+
+func TestDrainTakesOnlyItsOwnGroupsOffARestartingNode(t *testing.T) {
+	c := clusterShape{9, 1, 72, 3}.buildScatteredCluster(t)
+	expectedCount := c.countGroups(func(g metadata.Group) bool { return countVotersOn(g, 8) == 1 && countVotersOn(g, 9) == 0 })
+	c.statuses[8] = NodeStatus{Downtime: time.Minute, IsExpectedBack: true}
+	c.setState(9, metadata.NodeDraining)
+	c.executePlan()
+	c.settleSafely()
+	require.Equal(t, expectedCount, c.view.CountReplicas(8))
+}
