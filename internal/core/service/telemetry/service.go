@@ -111,10 +111,12 @@ func (s *Service) getUsageHistory() UsageHistory {
 	// An interval is closed at the first tick after its timeout.
 	last := findSlot(s.config.Clock.Now().Add(-s.config.getReportTimeout() - 2*Interval))
 	history := UsageHistory{Windows: slices.Clone(s.archive.history.Usage), LastSlot: last - last%usageSlots}
+	first := findSlot(time.UnixMilli(s.archive.history.ObservedSinceUnixMillis))
 	if count := len(history.Windows); count > 0 {
-		history.LastSlot = max(history.LastSlot, history.Windows[count-1].getEnd())
+		// The observation starts at the cluster's first tick, which may already end a window.
+		first, history.LastSlot = min(first, history.Windows[0].getStart()), max(history.LastSlot, history.Windows[count-1].getEnd())
 	}
-	first := max(findSlot(time.UnixMilli(s.archive.history.ObservedSinceUnixMillis)), last-slot(Retention/Interval))
+	first = max(first, last-slot(Retention/Interval))
 	history.FirstSlot = first - first%usageSlots
 	return history
 }

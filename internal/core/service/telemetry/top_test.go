@@ -79,6 +79,20 @@ func TestTopRanksASelectedPeriodAndOutlastsItsNodes(t *testing.T) {
 	})
 }
 
+func TestTopIncludesTheTrafficBeforeTheFirstTick(t *testing.T) {
+	for startOffset := time.Duration(0); startOffset < UsageInterval; startOffset += Interval / 2 {
+		c := &testCluster{Cluster: coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: 1}), t: t, processes: map[*coretest.Node]*testProcess{}}
+		node, orders := c.Nodes[0], c.CreateTopic("orders", 1, metadata.TopicSettings{ReplicaCount: 1})
+		now := node.Clock.Now()
+		c.Simulator.RunFor(now.Truncate(UsageInterval).Add(UsageInterval + startOffset).Sub(now))
+		c.startService(node)
+		c.processes[node].addAppends(orders.Groups[0], "alice", 1, stage.Apply, time.Millisecond)
+		c.Simulator.RunFor(3 * UsageInterval)
+		top := c.readTop(Retention, time.Time{})
+		require.Equal(t, []string{"orders 1000 0"}, listBytes(top, top.Topics), "startOffset %v", startOffset)
+	}
+}
+
 func TestUsageHistoryIsBoundedAndKeepsItsTotals(t *testing.T) {
 	const nodeCount, firstSlot = 100, 900_000_000
 	var leader, follower usageWindows
