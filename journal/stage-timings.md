@@ -60,6 +60,12 @@ in 10 s windows for 2 minutes and then in 2-minute windows, because 180 windows 
 
 The first row would have been the p99.9 of such a node. No test showed it; `BenchmarkMeasureUsage` did.
 
+The history began at the cluster's first tick, so `top` omitted a window that this tick ended. That could lose the first 2 s of a new
+cluster, and made a test look flaky under load.
+
+Over 10,000 node events of `churnlog-soak bloat` the heap grew by 5.4%, within its limit. The run failed on the number of series, 3,213 to 3,543,
+because a node exported an I/O loop only after its first use. It now exports every loop from the start.
+
 ## The dashboard's faults
 
 | Symptom | Cause | Fix |

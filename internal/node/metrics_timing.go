@@ -31,9 +31,6 @@ func (c timingCollector) Collect(output chan<- prometheus.Metric) {
 	}
 	for index, loop := range c.node.listLoops() {
 		stats, labels := loop.GetStats(), prometheus.Labels{"loop": strconv.Itoa(index)}
-		if len(stats.QueueDelays.Histogram) == 0 { // an I/O loop that no load has needed
-			continue
-		}
 		output <- newHistogram("loop_pass_seconds", stats.Passes, "Time from one poll of the sockets to the next, without waiting. The sum is the busy time.", labels)
 		output <- newHistogram("loop_queue_delay_seconds", stats.QueueDelays, "Time that the first task of each batch waited for the loop.", labels)
 		output <- newHistogram("loop_wake_delay_seconds", stats.WakeDelays, "Time that the idle loop waited for a core after a task or timer became due.", labels)
