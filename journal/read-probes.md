@@ -75,3 +75,21 @@ The runs include the changes of the previous section.
 | 3 | 14.9; 1.2 | 900; 2,200 | 247, 270 | 63, 65 |
 
 Readers fetch more often, and each Fetch costs four frames.
+
+## On a quiet machine
+
+8 nodes and the clients on 32 cores, on tmpfs, with 400 partitions of 5 replicas, Zipf keys and 3 readers. Three alternating runs of 9 s compare 98350bb with f396a52, which also has
+other changes, such as fetch sessions. Frames and CPU time are totals of a run.
+
+| Appends/s | Reader p99.9 over append p99.9: before; after | Mean confirmation, ms | 1,000 frames | CPU time, s |
+| --- | --- | --- | --- | --- |
+| 2,000 | 1.06, 1.22, 1.27; 1.30, 1.35, 1.25 | | 386-395; 173-176 | 35-39; 27-31 |
+| 20,000 | 1.34, 1.16, 1.25; 1.25, 1.34, 1.17 | | 943-1,005; 832-870 | 120-121; 116-118 |
+| 100,000 | 1.27, 1.28, 1.30; 1.22, 1.22, 1.19 | 3.5-3.9; 2.9-3.6 | 361-423; 377-507 | 133; 133-134 |
+| 200,000 | 1.04, 1.05, 1.10; 1.05, 1.05, 1.04 | 7.4-10.0; 4.6-5.6 | 132-167; 194-228 | 140-177; 142-144 |
+
+- Readers are within 1.5 times in every run, but they were before too. At 200,000/s the append's own p99.9 was 116 to 1,010 ms before and 126 to 188 after, so these runs did not show a reader that falls behind.
+- A confirmation still takes 3 to 5 ms under that load, far above a bare round trip. The cause was not traced.
+- Deferring costs a reader about 0.15 ms at 2,000/s: its p50 is 0.21 to 0.29 ms above the append's, instead of 0.05 to 0.08. The second call of `ConfirmReads` is the likely cause.
+  The host could instead notify the watch only once the poll is confirmed.
+- From 100,000/s, urgent probes add frames, with no measurable CPU time.
