@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"fmt"
 	"strings"
 	"sync"
 	"syscall"
@@ -56,9 +57,15 @@ func TestLeaderWithAHungSegmentOperationHandsOver(t *testing.T) {
 }
 
 func TestRetentionWithinTheActiveSegmentFreesFullDisks(t *testing.T) {
+	// With rebalancing, a replica can leave its full disk before retention has made its hole.
+	for _, isRebalancing := range []bool{false, true} {
+		t.Run(fmt.Sprint("rebalancing=", isRebalancing), func(t *testing.T) { checkRetentionWithinTheActiveSegment(t, isRebalancing) })
+	}
+}
+
+func checkRetentionWithinTheActiveSegment(t *testing.T, isRebalancing bool) {
 	runWithSmallDisks(t, 4, func(t *testing.T, f *spaceFixture) {
-		// Placement would move a replica off a full disk before retention has made its hole.
-		_, err := f.Submit(controller.Request{ChangeSettings: &metadata.ChangeSettings{IsRebalancing: new(false)}})
+		_, err := f.Submit(controller.Request{ChangeSettings: &metadata.ChangeSettings{IsRebalancing: &isRebalancing}})
 		require.NoError(t, err)
 		f.fillActiveSegment()
 		f.fillDisks(0.97, f.members...)

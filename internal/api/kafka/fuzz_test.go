@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"bytes"
+	"cmp"
 	"io"
 	"net"
 	"os"
@@ -154,8 +155,13 @@ func FuzzTopicSetting(f *testing.F) {
 			described = append(described, settingChange{name: setting.name, value: new(setting.getValue(expected))})
 		}
 		require.NoError(t, parseChanges(view, &repetition, expected, described))
+		actual := repetition.MergeSettings(expected)
 		for index, setting := range topicSettings {
-			require.Equal(t, *described[index].value, setting.getValue(repetition.MergeSettings(expected)), setting.name)
+			require.Equal(t, *described[index].value, setting.getValue(actual), setting.name)
 		}
+		// These two store a submitted default as an override.
+		expected.MinQuorumSize = cmp.Or(expected.MinQuorumSize, actual.MinQuorumSize)
+		expected.SegmentMillis = cmp.Or(expected.SegmentMillis, actual.SegmentMillis)
+		require.Equal(t, expected, actual)
 	})
 }

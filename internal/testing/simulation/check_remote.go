@@ -61,6 +61,7 @@ func (w *remoteWorkload) checkObjects(h *history, offset int64) (objectCount uin
 			break
 		}
 		objectCount++
+		h.uploadedOffset = max(h.uploadedOffset, remote.EndOffset)
 		content, _ := w.memory.GetContent(getObjectKey(group, remote))
 		if digest := sha256.Sum256(content); int64(len(content)) != remote.FileBytes || objectstore.Digest(digest[:]) != remote.Object.Digest {
 			reportViolation(checkRemote, "group %d lists %+v, whose object has %d bytes and the digest %x", h.groupID, remote, len(content), digest)

@@ -131,7 +131,7 @@ func (p *process) checkForwardedRead(read *forward.Read, before committedLog) {
 		reportViolation(checkCompaction, "a follower of group %d serves offset %d without the pass up to offset %d", read.GroupID, read.Offset, before.cleanedOffset)
 	case read.Reader != nil: // readAnyReplica checks the records of followers
 		p.countForwarding(countFollowerRead, read.Leader)
-	case len(read.Batches) == 0 && read.Offset < partition.GetReader(h.reference).GetLocalStartOffset(): // its segment is being loaded
+	case len(read.Batches) == 0 && read.Offset < h.uploadedOffset: // its segment is being loaded
 	default:
 		p.countForwarding(countForwardedRead, read.Leader)
 		h.checkForwardedBatches(read, before.lastRewriteID)

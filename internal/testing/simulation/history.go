@@ -29,6 +29,8 @@ type history struct {
 	reference statemachine.Machine
 	records   recordModel
 	deletions deletion.Permission
+	// uploadedOffset is the highest end offset of a committed remote segment, or 0.
+	uploadedOffset int64
 
 	leaders map[raft.Term]*raft.Group
 	votes   map[vote]voteProof

@@ -39,13 +39,14 @@ func changesTopicSettings(request *controller.Request) bool {
 func (s *simulation) checkSettingsChanges(previous *metadata.View) {
 	for topic := range s.view.Topics() {
 		earlier, _ := previous.GetTopic(topic.Name)
-		earlier.Settings.Remote = topic.Settings.Remote // remoteWorkload changes these
+		changesRemote := earlier.Settings.Remote != topic.Settings.Remote
+		earlier.Settings.Remote = topic.Settings.Remote // remoteWorkload changes these, and no others
 		if topic.IsInternal() || earlier.ID != topic.ID || earlier.Settings == topic.Settings {
 			continue
 		}
 		s.addCount(countSettingsChange)
 		actual := topic.Settings
-		if !slices.ContainsFunc(s.operator.openAlterations[topic.ID], func(a *controller.AlterTopic) bool {
+		if changesRemote || !slices.ContainsFunc(s.operator.openAlterations[topic.ID], func(a *controller.AlterTopic) bool {
 			hasReplicaCount := a.ReplicaCount == nil || *a.ReplicaCount == actual.ReplicaCount
 			return hasReplicaCount && *a.RetentionTime == actual.RetentionTime && *a.RetentionBytes == actual.RetentionBytes
 		}) {

@@ -227,7 +227,8 @@ func TestLeaderOfHotPartitionShedsOthersUntilItCools(t *testing.T) {
 			c.settle()
 			c.requireEven(func(id identity.NodeID) int {
 				if shape.nodeCount >= minDedicatedNodeCount && id == c.getLeader(identity.ControllerGroupID) {
-					return shape.groupCount / shape.nodeCount // it leads nothing
+					require.Zero(t, c.countLeaders(id), "partitions of the dedicated controller leader")
+					return shape.groupCount / shape.nodeCount
 				}
 				return c.countLeaders(id)
 			}, 2)
