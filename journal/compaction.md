@@ -1,0 +1,92 @@
+# Compaction through the Raft log
+
+## Problem
+
+Connect, Streams and MirrorMaker 2 create compacted topics. In Kafka each replica compacts its own files at its own time. Here catch-up, repair
+and `verify` need identical files, and a replica that cleans alone can miss a tombstone and keep the deleted key.
+
+## Decisions
+
+| Question | Choice | Rejected, and why |
+| --- | --- | --- |
+| Who filters | The leader. The batches that remain are Raft entries | Each replica: the bytes would depend on the release of a codec. A file copy: it is cheaper (below), but the replacement would need a second commit protocol and a second repair path |
+| Key map | 96 bits of a salted SHA-256, open addressing, 64 MiB | A map of keys: no bound on memory |
+| More keys than fit | Mark superseded records in a bitmap, and refill the map up to 8 times before the rewrite | One rewrite per map, as in Kafka: each would send the whole compacted part through the Raft log again |
+| Tombstone age | From the pass that first covered it, in the replicated state | A field in the batch header, as in Kafka: it needs a rewrite only to store a time |
+| Policy changes | The controller confirms the policy before each replacement | The leader's view: an isolated leader would compact records appended after a change to `delete` |
+| Removed ranges | One empty batch on disk, which reads omit. The last record stays | Sending it, as Kafka does. See "Clients" |
+
+## Measurements
+
+All are from a machine shared with other work (load average 40 to 90 on 32 cores), on 2 pinned cores. No quiet run exists.
+
+`BenchmarkPasses`, 2 million keys in 4 million records, MB of log per second. The heap was 73 to 80 MiB. A pass read 2.02 times the log and wrote half.
+
+| Change | Uncompressed | LZ4 | Zstandard |
+| --- | --- | --- | --- |
+| First version. Lookups in the map took 9.2 of 21 s of CPU | 65 | 25 | 10.5 |
+| Hash a batch's keys first and touch their slots, so the cache misses overlap. Lookups took 1.8 s | 100 | 41 | 13.4 |
+
+A fast path for one-byte varints was not measured by itself.
+
+With 100 million keys in 200 million records of one-byte values (2.8 GB), the run was stopped unfinished after 21 minutes of CPU and 47 GB of reads. Its
+resident memory had peaked at 231 MiB. So memory is bounded, but the time is quadratic: each map of 3.1 million keys hashes all earlier records again.
+
+`bench/compaction`, the same keys in a log of 426 MB, one replica, MB/s. The last two rows alternated. The ranges overlap.
+
+| System | Runs |
+| --- | --- |
+| churnlog, which built a chunk only after the previous one had committed | 39.3, beside 45.7 for Kafka |
+| churnlog, which builds the next chunk during the commit | 60.9, 60.0, 55.7 |
+| Kafka 4.4 | 48.6, 55.1, 57.1 |
+
+With three replicas on the same 2 cores, and 2,000 appends/s to another topic. Latencies are before, during and after the pass, in ms:
+
+| Chunk | MB/s | p50 | p99.9 |
+| --- | --- | --- | --- |
+| 256 KiB | 21.4 | 7.8, 16.0, 8.6 | 57, 118, 32 |
+| 256 KiB | 29.8 | 5.9, 9.8, 5.8 | 34, 33, 29 |
+| 64 KiB | about 10 | 9.1, 18.4, timeout of the run | 131, 107, timeout of the run |
+
+A pass raised the median by 70 to 100% on these shared cores. The tails are within the machine's noise. Smaller chunks only slowed the pass.
+
+The Raft log against a file copy, 1.5 million keys, on a replica that only receives:
+
+| Path | Payload | Written to disk | CPU |
+| --- | --- | --- | --- |
+| Chunks in the Raft log | 175 MB | 460 MB: the WAL, its preallocation and the segment | 5.8 ms/MB, including 0.16 s of idle work |
+| File copy to a new replica | 231 MB | 232 MB | 1.7 ms/MB |
+
+So the Raft log costs a follower 2.6 times the writes and 3.4 times the CPU of a copy. That is why a segment without a removable record is not rewritten.
+
+## What the checks found
+
+The checker (`internal/testing/compacted`) came first. The simulator catches all 14 mutations:
+
+| Mutation | First failing seed |
+| --- | --- |
+| The latest record counts as superseded; `delete.retention.ms` or the minimum lag is ignored; a tombstone goes in its first pass, or never; a null key is compacted | 1 each |
+| The rewritten file is not synced; replaced files are never unlinked; files of a catch-up are unlinked | 1 each |
+| A cursor survives a replacement | 12 |
+| The marks are off by one | 15 |
+| A follower that lacks a replacement serves forwarded reads | 56 |
+| A replaced file is unlinked before the checkpoint | 130 |
+| The policy is not confirmed | 51. It survived 150 seeds before the isolation of a quorum was extended |
+
+- **A deleted key returned.** A follower with an exhausted disk had the record but not its tombstone, and served a forwarded read. The leader
+  served the rest, from which the tombstone had expired. This was a real bug before it became the mutation of seed 56.
+- **Seeds 1272 and 1367** of 1,500: the cluster time stepped back between the plan of a pass and its last command, so the checker saw a record
+  removed before its minimum lag. The command now carries the later of the two times.
+- **Chunks counted as client load**, and their commit times as append latency. `Result.IsBackground` excludes them.
+
+## Clients
+
+kafka-go returns to offset 1 after a response that holds only an empty batch: it delivered 116,346 records from a partition of about 200. It also
+misreads two empty batches in a row. So reads omit empty batches, and a pass never removes the last record, which gives every read something to return.
+
+## Not done
+
+- A new leader starts its pass from the beginning, so a partition whose pass is longer than its leaderships is compacted only at its start.
+- Above 25 million uncompacted keys, a partition needs several passes, and each reads the compacted part again. Spilling the hashes to
+  sorted runs on disk would make that linear.
+- Transactions: a pass has to stop at the last stable offset, drop aborted batches and keep control batches.
