@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/churnlog/churnlog/internal/base/errcode"
@@ -64,7 +65,7 @@ func (s *Service) planDisaster(done func(*survey, DisasterPlan, error)) {
 	terms := s.captureLeaderTerms()
 	s.surveyNodes(func(result *survey, err error) {
 		if err == nil {
-			err = result.checkAbsentNodesAreDown()
+			err = cmp.Or(result.checkAbsentNodesAreDown(), result.checkLeadersHaveQuorums())
 		}
 		if err != nil {
 			done(nil, DisasterPlan{}, err)
@@ -72,6 +73,24 @@ func (s *Service) planDisaster(done func(*survey, DisasterPlan, error)) {
 		}
 		done(result, result.buildDisasterPlan(terms), nil)
 	})
+}
+
+// checkLeadersHaveQuorums fails if no majority of the voters of some leader has answered. That leader has lost
+// its links and was about to step down, so the plan would omit its group.
+func (s *survey) checkLeadersHaveQuorums() error {
+	lacksQuorum := func(voters []identity.Member) bool {
+		absent := slices.DeleteFunc(slices.Clone(voters), func(voter identity.Member) bool { return s.hasAnswered(voter.NodeID) })
+		return len(absent) > 0 && 2*len(absent) >= len(voters)
+	}
+	for group := range s.view.Groups() {
+		for _, state := range s.replicas[group.ID] {
+			if state.IsLeader && (lacksQuorum(state.Configuration.Voters) || lacksQuorum(state.Configuration.OutgoingVoters)) {
+				return fmt.Errorf("node %s has lost the majority of group %d, and has not stepped down yet: %w",
+					describeNode(s.view, state.Member.NodeID), group.ID, errcode.ErrUnavailable)
+			}
+		}
+	}
+	return nil
 }
 
 func (s *survey) buildDisasterPlan(terms leaderTerms) DisasterPlan {
