@@ -24,6 +24,7 @@ import (
 var newFixturePath = flag.String("new-fixture", "", "create a stored-data fixture at this path")
 
 const (
+	storedNodeCount       = 3
 	storedRecordCount     = 1200
 	storedStartOffset     = 700
 	storedCommittedOffset = 900
@@ -45,12 +46,12 @@ func TestDataOfEveryReleaseOpens(t *testing.T) {
 			defer fixture.Close()
 			directory := t.TempDir()
 			require.NoError(t, os.CopyFS(directory, fixture))
-			cluster := startStoredCluster(t, directory)
+			cluster := startStoredCluster(t, directory, storedNodeCount)
 			if filepath.Base(path) >= "cluster-version-3.zip" {
 				cluster.checkVersion3Content()
 			}
 			if filepath.Base(path) >= "cluster-version-4.zip" {
-				cluster.checkCompactedContent()
+				cluster.checkVersion4Content()
 			}
 			cluster.checkContent()
 		})
@@ -59,17 +60,17 @@ func TestDataOfEveryReleaseOpens(t *testing.T) {
 
 func TestDataOfThisBuildOpens(t *testing.T) {
 	directory := t.TempDir()
-	writer := startStoredCluster(t, directory)
+	writer := startStoredCluster(t, directory, storedNodeCount)
 	writer.writeVersion3Content()
-	writer.writeCompactedContent()
+	writer.writeVersion4Content()
 	writer.writeContent()
 	writer.stopInThreeWays()
 	if *newFixturePath != "" {
 		writeArchive(t, *newFixturePath, directory)
 	}
-	reader := startStoredCluster(t, directory)
+	reader := startStoredCluster(t, directory, storedNodeCount)
 	reader.checkVersion3Content()
-	reader.checkCompactedContent()
+	reader.checkVersion4Content()
 	reader.checkContent()
 }
 
@@ -79,14 +80,21 @@ type storedCluster struct {
 	secretPath string
 }
 
-func startStoredCluster(t *testing.T, directory string) storedCluster {
+func startStoredCluster(t *testing.T, directory string, nodeCount int) storedCluster {
 	secretPath := filepath.Join(t.TempDir(), "secret")
 	require.NoError(t, os.WriteFile(secretPath, []byte("the secret of the stored-data fixtures"), 0o600))
-	cluster, err := devcluster.New(devcluster.Config{BinaryPath: binaryPath, Directory: directory, NodeCount: 3, SecretFile: secretPath})
+	cluster, err := devcluster.New(devcluster.Config{BinaryPath: binaryPath, Directory: directory, NodeCount: nodeCount, SecretFile: secretPath})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, cluster.Close()) })
 	require.NoError(t, cluster.Start(newTestContext(t)))
 	return storedCluster{Cluster: cluster, t: t, secretPath: secretPath}
+}
+
+func (c storedCluster) addNode() *devcluster.Node {
+	node, err := c.AddNode()
+	require.NoError(c.t, err)
+	require.NoError(c.t, c.Start(newTestContext(c.t)))
+	return node
 }
 
 // writeContent leaves partition 0 with a checkpoint and rolled segments, and the records
@@ -154,26 +162,6 @@ func (c storedCluster) checkVersion3Content() {
 		actual[config.Key] = config.MaybeValue()
 	}
 	require.Subset(c.t, actual, storedTopicConfigs)
-}
-
-const storedTable = "b=1\na=2\n"
-
-// writeCompactedContent leaves a rewritten segment with an empty and a sparse batch.
-func (c storedCluster) writeCompactedContent() {
-	c.runCommand("topic create table --replicas 3 --cleanup-policy compact --max-compaction-lag 1s --min-dirty-ratio 0.25", "")
-	c.runCommand("append table --key-separator =", "a=0\n")
-	c.runCommand("append table --key-separator =", "a=1\n"+storedTable)
-	require.NoError(c.t, poll.WaitUntil(newTestContext(c.t), func() error {
-		if actual := c.runCommand("read table --key-separator =", ""); actual != storedTable {
-			return fmt.Errorf("expected %q, actual %q", storedTable, actual)
-		}
-		return nil
-	}))
-}
-
-func (c storedCluster) checkCompactedContent() {
-	require.Equal(c.t, storedTable, c.runCommand("read table --key-separator =", ""))
-	require.Contains(c.t, c.runCommand("topic describe table --json", ""), `"min_dirty_ratio": 0.25`)
 }
 
 // stopInThreeWays leaves the files of a crash, an exit and a shutdown of the machine.

@@ -1,0 +1,141 @@
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/churnlog/churnlog/internal/api/admin"
+	"github.com/churnlog/churnlog/internal/testing/poll"
+)
+
+const (
+	// The names of two directories beside those of the nodes.
+	storeDirectoryName        = "store"
+	smallClusterDirectoryName = "small-cluster"
+
+	storedTable = "b=1\na=2\nc=\nd=1\n"
+)
+
+func (c storedCluster) writeVersion4Content() {
+	c.writeCompactedContent()
+	c.writeRemoteContent()
+	c.writeSmallCluster()
+}
+
+func (c storedCluster) checkVersion4Content() {
+	c.checkRemoteContent()
+	c.checkCompactedContent()
+	c.checkSmallCluster()
+}
+
+// writeCompactedContent leaves a rewritten segment with an empty batch, a sparse batch and a tombstone, which expires after 100 years.
+func (c storedCluster) writeCompactedContent() {
+	c.runCommand("topic create table --replicas 3 --cleanup-policy compact --max-compaction-lag 1s --min-dirty-ratio 0.25 --delete-retention-time 876000h", "")
+	c.runCommand("append table --key-separator =", "a=0\n")
+	c.runCommand("append table --key-separator =", "a=1\nb=1\nc=1\na=2\n")
+	c.runCommand("append table --json", `{"key":"c"}`)
+	// The last record of a partition stays in any case, so a further one follows the tombstone.
+	c.runCommand("append table --key-separator =", "d=1\n")
+	require.NoError(c.t, poll.WaitUntil(newTestContext(c.t), func() error {
+		if actual := c.runCommand("read table --key-separator =", ""); actual != storedTable {
+			return fmt.Errorf("expected %q, actual %q", storedTable, actual)
+		}
+		return nil
+	}))
+}
+
+func (c storedCluster) checkCompactedContent() {
+	require.Equal(c.t, storedTable, c.runCommand("read table --key-separator =", ""))
+	require.Regexp(c.t, `"offset":5,"timestamp_ms":\d+,"key":"c"}`, c.runCommand("read table --json", ""))
+	require.Contains(c.t, c.runCommand("topic describe table --json", ""), `"min_dirty_ratio": 0.25`)
+}
+
+// writeRemoteContent leaves two remote segments, a local one and paused uploads. The topic has no retention limit, so no object ever expires.
+func (c storedCluster) writeRemoteContent() {
+	directory := filepath.Join(c.Directory, storeDirectoryName)
+	require.NoError(c.t, os.Mkdir(directory, 0o755))
+	c.runCommand("remote-storage set --deletion-delay 48h file://"+directory, "")
+	_, err := c.newKafkaAdmin().CreateTopic(newTestContext(c.t), 1, 3, map[string]*string{
+		"remote.storage.enable": new("true"), "local.retention.ms": new("1"), "segment.ms": new("1000"), "segment.bytes": new("8192"),
+	}, "archive")
+	require.NoError(c.t, err)
+	c.runCommand("append archive", formatStoredRecords(0, 10))
+	remoteBytes := c.waitForRemoteBytesAbove(0)
+	c.runCommand("append archive", formatStoredRecords(10, 20))
+	c.waitForRemoteBytesAbove(remoteBytes)
+	c.runCommand("topic alter archive --pause-uploads", "")
+	c.runCommand("append archive", formatStoredRecords(20, 30))
+}
+
+func (c storedCluster) waitForRemoteBytesAbove(previousBytes int64) (remoteBytes int64) {
+	client := c.NewAdminClient()
+	defer client.Close()
+	require.NoError(c.t, poll.WaitUntil(newTestContext(c.t), func() error {
+		status, err := client.GetRemoteStorage(newTestContext(c.t))
+		if remoteBytes = status.RemoteBytes; err == nil && remoteBytes <= previousBytes {
+			err = fmt.Errorf("expected over %d remote bytes: %+v", previousBytes, status)
+		}
+		return err
+	}))
+	return remoteBytes
+}
+
+// checkRemoteContent completes "Another bucket" of docs/remote-storage.md, because the stored URL is that of the writer.
+func (c storedCluster) checkRemoteContent() {
+	directory := filepath.Join(c.t.TempDir(), storeDirectoryName)
+	require.NoError(c.t, os.Rename(filepath.Join(c.Directory, storeDirectoryName), directory))
+	c.runCommand("remote-storage set file://"+directory, "")
+	require.Equal(c.t, formatStoredRecords(0, 30), c.runCommand("read archive", ""))
+	require.Regexp(c.t, `deletion delay +2d`, c.runCommand("remote-storage status", ""))
+	require.Contains(c.t, c.runCommand("topic describe archive --json", ""), `"segment_bytes": 8192`)
+
+	remoteBytes := c.waitForRemoteBytesAbove(0)
+	c.runCommand("topic alter archive --pause-uploads=false", "")
+	c.runCommand("append archive", formatStoredRecords(30, 40))
+	c.waitForRemoteBytesAbove(remoteBytes)
+	require.Equal(c.t, formatStoredRecords(0, 40), c.runCommand("read archive", ""))
+	require.Contains(c.t, c.runCommand("remote-storage verify", ""), "compared 1 partition")
+}
+
+// writeSmallCluster leaves a second cluster of one node, with a topic that follows the number of nodes and
+// with the released broker ID 2. The topic's record is the Kafka address that has released that ID.
+func (c storedCluster) writeSmallCluster() {
+	small := startStoredCluster(c.t, filepath.Join(c.Directory, smallClusterDirectoryName), 1)
+	small.runCommand("topic create growing", "")
+	removed := small.addNode()
+	small.runCommand("append growing", removed.KafkaAddress)
+	small.runCommand("status --wait-for balanced", "")
+	small.runCommand("node remove "+removed.Name+" --wait", "")
+	_, err := removed.WaitForExit(newTestContext(c.t))
+	require.NoError(c.t, errors.Join(err, small.Stop()))
+	require.NoError(c.t, os.RemoveAll(filepath.Join(small.Directory, removed.Name)))
+	require.NoError(c.t, os.Remove(small.Nodes[0].LogPath))
+}
+
+func (c storedCluster) checkSmallCluster() {
+	small := startStoredCluster(c.t, filepath.Join(c.Directory, smallClusterDirectoryName), 1)
+	releasingAddress := strings.TrimSpace(small.runCommand("read growing", ""))
+	require.Contains(c.t, small.runCommand("topic describe growing --json", ""), `"replica_count": 1`)
+	added := small.addNode()
+	require.NoError(c.t, poll.WaitUntil(newTestContext(c.t), func() error {
+		if actual := small.runCommand("topic describe growing --json", ""); !strings.Contains(actual, `"replica_count": 2`) {
+			return fmt.Errorf("expected 2 replicas: %s", actual)
+		}
+		return nil
+	}))
+
+	client := small.NewAdminClient()
+	defer client.Close()
+	status, err := client.WaitForCondition(newTestContext(c.t), admin.Healthy)
+	require.NoError(c.t, err)
+	hasReleasedID := slices.ContainsFunc(status.Nodes, func(node admin.Node) bool { return node.BrokerID == 2 })
+	require.Equal(c.t, added.KafkaAddress == releasingAddress, hasReleasedID, "only %s may take the broker ID 2", releasingAddress)
+	requireNoDamageInLogs(c.t, small.Nodes)
+	require.NoError(c.t, small.Stop())
+}
