@@ -17,3 +17,8 @@ are down together. Nor does anybody witness the commits of a node that is cut of
 
 **Test.** `TestOutdatedCopyYieldsToTheOriginalOfASoleReplica` and `TestOutdatedSoleReplicaResumesAfterARecovery`. Without the fix, the copy leads.
 `TestOutdatedCopyIsDetectedAfterAllNodesWereDown` is an expected failure. The tester's reproduction held in 3 of 3 runs.
+
+**Open: the simulator reaches this limit.** At 02418f6, seed 770502 fails the convergence check, as the only one of 976 from 770000 on. Placement
+moves the sole replica of a partition to a node while a copy of that node waits for a link. The original restarts within 200 ms, the copy connects
+first, and the original is refused although only it has that replica. The copy elects nobody, so the partition stays unavailable. `canLose` applies the fault model
+only when the copy is made. Not tried: keeping the copy's lineage pending while it lacks a sole replica that the metadata assigns to it.
