@@ -88,12 +88,15 @@ func (g *Group) CountLogBytes(afterIndex, lastIndex Index) int64 {
 	return g.log.countBytes(afterIndex, lastIndex)
 }
 
-// CountHealthyVoters counts the leader and its healthy voters. It is 0 on other replicas.
+// CountHealthyVoters counts the healthy voters of a leader, and the leader unless it is recovering. It is 0 on other replicas.
 func (g *Group) CountHealthyVoters() int {
 	if g.leadership == nil {
 		return 0
 	}
-	count := 1
+	count := 0
+	if !g.IsRecovering() {
+		count++
+	}
 	for _, f := range g.leadership.followers {
 		if f.isVoter && f.isHealthy() {
 			count++

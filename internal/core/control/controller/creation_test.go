@@ -1,6 +1,7 @@
 package controller_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/churnlog/churnlog/internal/core/control/controller"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/coretest"
+	"github.com/churnlog/churnlog/internal/core/raft"
 )
 
 func TestCreatedGroupElectsALeaderWithoutOneVoter(t *testing.T) {
@@ -36,6 +38,35 @@ func TestCreatedGroupElectsALeaderWithoutOneVoter(t *testing.T) {
 		}
 		first.Kill()
 		crashed.Start()
+		f.WaitForLeader(groupID)
+	})
+}
+
+func TestCreatedGroupSurvivesARestartOfItsLeaderWithASlowDisk(t *testing.T) {
+	runFixtures(t, layout{nodeCount: 3, partitionCount: 1, replicaCount: 3}, func(t *testing.T, f *fixture) {
+		controllerNode, groupID := f.getController(), f.GetView().LastGroupID+1
+		controllerNode.Agent.Submit(newCreation("new", 1, 3), func(*metadata.View, error) {})
+		var leader, follower *coretest.Node
+		require.True(t, f.Simulator.RunUntil(coretest.Timeout, func() bool {
+			for _, node := range f.Nodes {
+				if status, _ := node.Host.GetStatus(groupID); status.Role == raft.RoleLeader {
+					leader = node
+				} else {
+					follower = node
+				}
+			}
+			return leader != nil
+		}))
+		leader.DelayQueues(100*time.Millisecond, "wal-writer")
+		require.True(t, f.Simulator.RunUntil(coretest.Timeout, func() bool {
+			return slices.ContainsFunc(f.Nodes, func(node *coretest.Node) bool {
+				group, exists := node.Agent.GetView().GetGroup(groupID)
+				return exists && !group.IsCreating
+			})
+		}))
+		leader.Kill()
+		follower.Kill()
+		leader.Start()
 		f.WaitForLeader(groupID)
 	})
 }
