@@ -222,10 +222,12 @@ func TestOutageDelaysNoAppendOrMoveAndIsReported(t *testing.T) {
 	f.WaitUntilBalanced()
 
 	leader := f.WaitForLeader(f.groupID)
+	require.NotEmpty(t, f.readOnce(leader, forward.Query{Offset: 20, MaxBytes: 1}).Batches)
 	for _, query := range []forward.Query{{MaxBytes: 1}, {TimestampMillis: new(int64(0))}} {
 		require.True(t, errcode.IsRetryable(f.readOnce(leader, query).Err))
 	}
-	require.NotEmpty(t, f.readOnce(leader, forward.Query{Offset: 20, MaxBytes: 1}).Batches)
+	// After a refusal, the router tries random members until one succeeds.
+	require.NotEmpty(t, f.readWithRetries(forward.Query{Offset: 20, MaxBytes: 1}).Batches)
 	require.Positive(t, leader.Remote.GetStats().DueBytes)
 
 	f.setFaults(objectstoretest.Faults{})
