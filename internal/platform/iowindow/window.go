@@ -16,6 +16,9 @@ import (
 // stepTimeout is how long a step counts, so that a hung one does not block the others.
 const stepTimeout = 250 * time.Millisecond
 
+// commitIdleTime is how long after the last commit reads start to bypass the window.
+const commitIdleTime = 100 * time.Millisecond
+
 // Window admits steps of bulk work. It is safe for concurrent use.
 type Window struct {
 	mutex        sync.Mutex
@@ -24,6 +27,9 @@ type Window struct {
 	running      []*step // oldest first
 	waiting      []*step
 	expiry       *time.Timer // runs while steps wait
+
+	runningCommitCount int
+	lastCommitEndTime  time.Time
 
 	intervalStart time.Time
 	measuredAt    time.Time
@@ -39,7 +45,7 @@ type step struct {
 // New returns an empty Window.
 func New() *Window {
 	now := time.Now()
-	return &Window{limit: limit{sizeBytes: UnitBytes}, intervalStart: now, measuredAt: now}
+	return &Window{limit: limit{sizeBytes: UnitBytes}, lastCommitEndTime: now, intervalStart: now, measuredAt: now}
 }
 
 // RunStep waits for its turn and calls run with the part of requestedBytes that fits.
@@ -57,6 +63,39 @@ func (w *Window) RunStep(requestedBytes int64, run func(grantedBytes int64)) {
 	}
 	defer w.finishStep(next)
 	run(next.sizeBytes)
+}
+
+// RunReadStep is RunStep, except that it grants all of requestedBytes at once while the process commits
+// nothing. The caller must bound its concurrent reads, because the next commit waits behind them.
+func (w *Window) RunReadStep(requestedBytes int64, run func(grantedBytes int64)) {
+	if w.areCommitsIdle() {
+		run(requestedBytes)
+		return
+	}
+	w.RunStep(requestedBytes, run)
+}
+
+func (w *Window) areCommitsIdle() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	now := time.Now()
+	w.measureUtilization(now) // evaluates the last commits
+	return w.runningCommitCount == 0 && now.Sub(w.lastCommitEndTime) >= commitIdleTime && !w.limit.hasSlowCommits(now)
+}
+
+// BeginCommit makes further reads wait in the window, until commitIdleTime after the matching EndCommit.
+func (w *Window) BeginCommit() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.runningCommitCount++
+}
+
+// EndCommit must follow each BeginCommit.
+func (w *Window) EndCommit() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.runningCommitCount--
+	w.lastCommitEndTime = time.Now()
 }
 
 // RecordCommit adds the time that the disk has taken for a commit. It does not block.

@@ -205,3 +205,34 @@ func TestFastDeviceNeedsNoProbesToReachItsRate(t *testing.T) {
 		require.Greater(t, runWriters(New(), device, 1<<30), 3.7e9)
 	})
 }
+
+func TestReadsBypassTheWindowOnlyWhileNothingCommits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const readBytes = 4 * UnitBytes
+		window := New()
+		requireGrantedBytes := func(expectedBytes int64, state string) {
+			window.RunReadStep(readBytes, func(grantedBytes int64) { require.Equal(t, expectedBytes, grantedBytes, state) })
+		}
+		time.Sleep(commitIdleTime)
+		requireGrantedBytes(readBytes, "before the first commit")
+		window.RunStep(readBytes, func(grantedBytes int64) { require.EqualValues(t, UnitBytes, grantedBytes, "a write") })
+
+		window.BeginCommit()
+		requireGrantedBytes(UnitBytes, "at the start of a commit")
+		time.Sleep(time.Minute)
+		requireGrantedBytes(UnitBytes, "during a stalled commit")
+		window.EndCommit()
+		time.Sleep(commitIdleTime - time.Nanosecond)
+		requireGrantedBytes(UnitBytes, "within commitIdleTime")
+		time.Sleep(time.Nanosecond)
+		requireGrantedBytes(readBytes, "after commitIdleTime")
+
+		window.BeginCommit()
+		window.EndCommit()
+		window.RecordCommit(50 * time.Millisecond)
+		time.Sleep(commitIdleTime)
+		requireGrantedBytes(UnitBytes, "after a slow commit")
+		time.Sleep(congestionHoldTime)
+		requireGrantedBytes(readBytes, "after congestionHoldTime")
+	})
+}

@@ -73,6 +73,10 @@ func (osFS) NewAsyncWriter(queue sched.Queue, fallback vfs.AsyncWriter) vfs.Asyn
 	return fallback
 }
 
+func (w *threadWriter) StartOperation(operation func() error, done vfs.Completion) {
+	w.fallback.StartOperation(operation, done)
+}
+
 func (w *threadWriter) StartSyncedWrite(file vfs.File, data []byte, offset int64, done vfs.Completion) {
 	target, isOSFile := file.(osFile)
 	if !isOSFile {

@@ -61,17 +61,17 @@ func (f *bulkFile) WriteAt(data []byte, offset int64) (int, error) {
 	if !f.bypassesCache.Load() {
 		return f.File.WriteAt(data, offset)
 	}
-	return f.transferInSteps(f.File.WriteAt, data, offset)
+	return transferInSteps(f.window.RunStep, f.File.WriteAt, data, offset)
 }
 
 func (f *bulkFile) ReadDirect(destination []byte, offset int64) (int, error) {
-	return f.transferInSteps(f.File.ReadDirect, destination, offset)
+	return transferInSteps(f.window.RunReadStep, f.File.ReadDirect, destination, offset)
 }
 
 // transferInSteps ends at the first error. transfer returns one whenever it is incomplete.
-func (f *bulkFile) transferInSteps(transfer func([]byte, int64) (int, error), buffer []byte, offset int64) (totalBytes int, err error) {
+func transferInSteps(runStep func(int64, func(int64)), transfer func([]byte, int64) (int, error), buffer []byte, offset int64) (totalBytes int, err error) {
 	for totalBytes < len(buffer) && err == nil {
-		f.window.RunStep(int64(len(buffer)-totalBytes), func(grantedBytes int64) {
+		runStep(int64(len(buffer)-totalBytes), func(grantedBytes int64) {
 			var stepBytes int
 			stepBytes, err = transfer(buffer[totalBytes:][:grantedBytes], offset+int64(totalBytes))
 			totalBytes += stepBytes
@@ -80,7 +80,7 @@ func (f *bulkFile) transferInSteps(transfer func([]byte, int64) (int, error), bu
 	return totalBytes, err
 }
 
-// observedWriter reports the time of each commit to a window.
+// observedWriter reports each commit to a window, and its time if it is a single write.
 type observedWriter struct {
 	vfs.AsyncWriter
 	window *iowindow.Window
@@ -96,10 +96,21 @@ func newObservedWriter(writer vfs.AsyncWriter, window *iowindow.Window) *observe
 
 func (w *observedWriter) StartSyncedWrite(file vfs.File, data []byte, offset int64, done vfs.Completion) {
 	w.done = done
+	w.window.BeginCommit()
 	w.AsyncWriter.StartSyncedWrite(file, data, offset, w.finish)
 }
 
+// StartOperation records no time, because that of a large commit depends on its size more than on the disk's queue.
+func (w *observedWriter) StartOperation(operation func() error, done vfs.Completion) {
+	w.window.BeginCommit()
+	w.AsyncWriter.StartOperation(operation, func(serviceTime time.Duration, err error) {
+		w.window.EndCommit()
+		done(serviceTime, err)
+	})
+}
+
 func (w *observedWriter) finishWrite(serviceTime time.Duration, err error) {
+	w.window.EndCommit()
 	w.window.RecordCommit(serviceTime)
 	done := w.done
 	w.done = nil

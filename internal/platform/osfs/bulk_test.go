@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -67,6 +68,52 @@ func TestOnlyBulkOperationsWaitForTheWindow(t *testing.T) {
 				require.Equal(t, test.waits, len(result) == 0, name)
 			})
 			require.NoError(t, <-result, name)
+		})
+	}
+}
+
+// manualWriter leaves the completion of its commit to the test.
+type manualWriter struct {
+	vfs.AsyncWriter
+	done vfs.Completion
+}
+
+func (w *manualWriter) StartSyncedWrite(_ vfs.File, _ []byte, _ int64, done vfs.Completion) {
+	w.done = done
+}
+func (w *manualWriter) StartOperation(_ func() error, done vfs.Completion) { w.done = done }
+
+// sizeRecordingFile records the size of its last direct read.
+type sizeRecordingFile struct {
+	vfs.File
+	lastReadBytes int
+}
+
+func (f *sizeRecordingFile) ReadDirect(destination []byte, _ int64) (int, error) {
+	f.lastReadBytes = len(destination)
+	return len(destination), nil
+}
+
+func TestCommitsOfAnySizeSplitDirectReadsIntoSteps(t *testing.T) {
+	for name, startCommit := range map[string]func(vfs.AsyncWriter, vfs.Completion){
+		"single write":   func(writer vfs.AsyncWriter, done vfs.Completion) { writer.StartSyncedWrite(nil, nil, 0, done) },
+		"several writes": func(writer vfs.AsyncWriter, done vfs.Completion) { writer.StartOperation(nil, done) },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			window, writer, file := iowindow.New(), &manualWriter{}, &sizeRecordingFile{}
+			bulk, buffer := &bulkFile{File: file, window: window}, make([]byte, 4*iowindow.UnitBytes)
+
+			isCommitted := false
+			startCommit(newObservedWriter(writer, window), func(time.Duration, error) { isCommitted = true })
+			time.Sleep(time.Second)
+			require.NoError(t, getError(bulk.ReadDirect(buffer, 0)))
+			require.Equal(t, iowindow.UnitBytes, file.lastReadBytes, name)
+
+			writer.done(time.Millisecond, nil)
+			require.True(t, isCommitted, name)
+			time.Sleep(time.Second)
+			require.NoError(t, getError(bulk.ReadDirect(buffer, 0)))
+			require.Equal(t, len(buffer), file.lastReadBytes, name)
 		})
 	}
 }

@@ -14,6 +14,8 @@ type Completion func(serviceTime time.Duration, err error)
 type AsyncWriter interface {
 	// StartSyncedWrite starts a WriteSynced. The caller must not change data or close file before done.
 	StartSyncedWrite(file File, data []byte, offset int64, done Completion)
+	// StartOperation starts a commit that needs more than one write. operation may block.
+	StartOperation(operation func() error, done Completion)
 	// Close waits for the running write and calls its Completion. The loop must have stopped.
 	Close()
 }

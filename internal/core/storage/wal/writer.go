@@ -142,7 +142,7 @@ func (w *writer) startCommit() {
 		data, offset, _ := w.file.prepareLastWrite(next, w.output, nil) // there is no earlier write to fail
 		w.async.StartSyncedWrite(w.file.File, data, offset, done)
 	} else {
-		w.blocking.StartOperation(func() error { return w.writeFrame(next) }, done)
+		w.async.StartOperation(func() error { return w.writeFrame(next) }, done)
 	}
 }
 
