@@ -80,6 +80,44 @@ ran six nodes with three replicas, 1,250 appends/s of 16 KiB and `--wait-balance
 Probing cost a quarter of the rate of a 2 s replay from tmpfs on an idle node. Unless commits are slow, the window now holds at least 1 ms of its own
 throughput. That was checked against a model of a fast device only.
 
+## Reads on an idle node
+
+A replay still ran at 2.2 GB/s against the release's 2.8. A log of each adjustment showed the slow start, in a replay of 1.8 s without any commit.
+The first four intervals had windows of 256, 256, 512 and 1,280 KiB, and carried 0.3, 0.7, 1.5 and 2.0 GB/s. Later ones carried about 2.2 GB/s in at most 2.5 MiB.
+So the start costs about 0.2 s, which is half of the gap. Two runs with reads outside the window were too noisy to attribute the rest: 1,682 and 665 MB/s against 1,454 and 655.
+
+Reads now bypass the window once no commit has run for 100 ms, unless the last commits were slow. The start of the next commit ends that. It waits behind
+the reads that are running, which the segment store limits to twice the buffer scale. A node that commits at least every 100 ms is scheduled as before.
+
+| Alternative | Why not |
+| --- | --- |
+| Bypass while no commit time is recorded | A stalled commit records none. Nor does a commit of several writes: at 700 MB/s of appends, the log had intervals with no commit. Both now count as running. |
+| Bypass also while commits are fast | Not built. Only slow commits would end it, so each burst of a copy would first delay some, and those are the p99.9. It needs a churn run on a quiet machine. |
+
+`bench/node --workloads bytes --cores 6 --max-gb 4` ran alternately on tmpfs, on ten cores of a machine with a load average of 30 to 180. Each cell has the
+replay in MB/s and, in parentheses, the same run's append rate, which shows how much of the cores that run received.
+
+| Round | 00061e2 | Before | After |
+| --- | --- | --- | --- |
+| 1 | 925 (195) | 863 (494) | 1,665 (415) |
+| 2 | 770 (314) | 838 (373) | 1,511 (463) |
+| 3 | 1,239 (338) | 819 (350) | 1,358 (433) |
+| 4 | 986 (251) | 1,507 (595) | 2,052 (721) |
+| 5 | 1,894 (530) | 3,081 (952) | 2,278 (657) |
+| 6 | 2,299 (436) | 1,228 (537) | 1,149 (380) |
+| 7 | | 2,785 (817) | 3,001 (1,300) |
+| 8 | | 1,379 (648) | 1,013 (353) |
+| 9 | | 1,081 (378) | 2,130 (834) |
+| 10 | 3,599 (834) | 3,639 (1,615) | 3,238 (1,374) |
+| 11 | 3,219 (634) | 1,665 (826) | 2,515 (1,079) |
+| 12 | 3,465 (671) | 3,187 (1,443) | 3,283 (1,487) |
+| 13 | | 2,047 (854) | 3,105 (788) |
+| 14 | | 3,217 (1,084) | 3,612 (1,652) |
+
+The median rose from 1,586 to 2,204 MB/s, and 10 of 14 rounds were faster, but the noise exceeds that gain, and 00061e2 was still ahead in rounds 10 to 12.
+No quiet run has confirmed it. The tail under churn was not measured again.
+An idle node's reads can now delay the commits of another process on its disk, as in 00061e2. The window still ignores the time of a commit of several writes.
+
 ## What stands in the way of a ratio of 2
 
 Outside episodes, the fixed rate reaches it: a p99 of 10 to 20 ms against 8 to 17. Inside one, appends alone write about 230 MB/s to the one disk, and a refill has to add 190.

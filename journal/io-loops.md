@@ -41,7 +41,7 @@ directly: two at a time, and now also within the [bulk window](disk-scheduling.m
 | Two direct reads, with the window held open | 2,377; 2,819 |
 | Both | 3,094; 2,898 |
 
-The window protects commits and was left as it is. It could open at once for reads while the node commits nothing.
+Reads now [bypass the window](disk-scheduling.md#reads-on-an-idle-node) while the node commits nothing.
 
 ## Decision: the groups stay on one consensus loop
 
