@@ -67,7 +67,7 @@ The spare rate doubled the p50 under churn in pair 3, although it should stop at
 node sends no chunk. Copies now also treat commits of 1.5 times a baseline that needs 20 s to double as a delay. The mean commit was 1.3 to 1.9 ms at the
 fixed rate and 2.9 to 3.2 ms with the spare rate.
 
-These last two changes were not timed on the quiet machine. Expect a tail between those of pairs 2 and 3. On five cores of a busy machine, `demo`
+These last two changes were timed on the quiet machine only [with all others](#the-result-on-the-quiet-machine). On five cores of a busy machine, `demo`
 ran six nodes with three replicas, 1,250 appends/s of 16 KiB and `--wait-balanced`:
 
 | Disk | Version | Steady p99.9 | Churn p50; p99.9 | Slower refill, MB/s |
@@ -117,6 +117,20 @@ replay in MB/s and, in parentheses, the same run's append rate, which shows how 
 The median rose from 1,586 to 2,204 MB/s, and 10 of 14 rounds were faster, but the noise exceeds that gain, and 00061e2 was still ahead in rounds 10 to 12.
 No quiet run has confirmed it. The tail under churn was not measured again.
 An idle node's reads can now delay the commits of another process on its disk, as in 00061e2. The window still ignores the time of a commit of several writes.
+
+## The result on the quiet machine
+
+`bench/run.sh --rate 20000 --rebuilds 3 --duration 30s`, with 00061e2 and 778ad29 alternating. [The manual](../docs/performance.md#churn-on-one-machine) has the table.
+
+| p99.9 in ms | Steady | Churn |
+| --- | --- | --- |
+| 00061e2 | 26, 22, 22 | 223, 278, 668 |
+| 778ad29 | 33, 81, 40 | 257, 303, 681 |
+| The small window with a fixed rate, in another series, where refills missed 167 MB/s | 147, 164, 30 | 122, 182, 129 |
+
+**The p99.9 under churn did not improve, and the steady one was worse in all three pairs.** The median under churn fell from 12-20 to 8.6-9.1 ms, and p99 by 18 to 32%.
+The likely cause is the schedule of refills, which gives the disk back to the copy in exactly the seconds that set the tail.
+But 778ad29 also has early leadership for new nodes, parallel segment writes and larger buffers, and none was timed alone here.
 
 ## What stands in the way of a ratio of 2
 
