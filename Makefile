@@ -95,9 +95,13 @@ test-monitoring:
 # The tests of these packages run each simulated cluster on one goroutine, where no race can occur.
 SIMULATED_PACKAGES := cluster|controller|coordinator|core|lineage|placement|raft|recovery|repair|replica|simulation|verify
 
+# The tests of these packages start real nodes, which the other tests would starve of cores and disk time.
+NODE_PACKAGES := admin|cli|devcluster|node
+
 # The race detector needs a C compiler, so it is not part of `test`.
 race:
-	go test -race -timeout 30m $$(go list ./internal/... | grep -Ev '/($(SIMULATED_PACKAGES))$$')
+	go test -race -count 1 -timeout 30m $$(go list ./internal/... | grep -Ev '/($(SIMULATED_PACKAGES)|$(NODE_PACKAGES))$$')
+	go test -race -count 1 -timeout 30m -p 2 $$(go list ./internal/... | grep -E '/($(NODE_PACKAGES))$$')
 
 # Runs each fuzz target for FUZZ_TIME. `test` runs only their seeds.
 fuzz:

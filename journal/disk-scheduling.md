@@ -126,11 +126,14 @@ An idle node's reads can now delay the commits of another process on its disk, a
 | --- | --- | --- |
 | 00061e2 | 26, 22, 22 | 223, 278, 668 |
 | 778ad29 | 33, 81, 40 | 257, 303, 681 |
+| 00061e2, in a second series | 20, 84, 65 | 501, 353, 1,181 |
+| c894bdb, alternating with it | 59, 73, 19 | 237, 218, 334 |
 | The small window with a fixed rate, in another series, where refills missed 167 MB/s | 147, 164, 30 | 122, 182, 129 |
 
-**The p99.9 under churn did not improve, and the steady one was worse in all three pairs.** The median under churn fell from 12-20 to 8.6-9.1 ms, and p99 by 18 to 32%.
-The likely cause is the schedule of refills, which gives the disk back to the copy in exactly the seconds that set the tail.
-But 778ad29 also has early leadership for new nodes, parallel segment writes and larger buffers, and none was timed alone here.
+The first series showed no gain under churn, and a worse steady tail in every pair. The second, with no further change to copies, showed a gain in every pair.
+**Over all six, the median under churn fell from 427 to 280 ms and the steady one rose from 24 to 50 ms, and both ranges overlap.** Only the p50 under churn clearly improved.
+The likely cause of the remaining tail is the schedule of refills, which gives the disk back to the copy in exactly the seconds that set the tail.
+778ad29 also has early leadership for new nodes, parallel segment writes and larger buffers, and none was timed alone here.
 
 ## What stands in the way of a ratio of 2
 
