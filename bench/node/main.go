@@ -26,6 +26,7 @@ type options struct {
 	system                string
 	churnlogPath          string
 	kafkaLibraryDirectory string
+	kafkaProperties       []string
 	directory             string
 	basePort              int
 	nodeCount             int
@@ -50,6 +51,7 @@ func parseOptions(arguments []string) (*options, error) {
 	flags.StringVar(&o.system, "system", churnlogSystem, "churnlog, kafka or kafka-durable")
 	flags.StringVar(&o.churnlogPath, "churnlog", "bin/churnlog", "churnlog binary of any release")
 	flags.StringVar(&o.kafkaLibraryDirectory, "kafka-libs", "bin/kafka/libs", "jars from bench/cluster/kafka/install.sh")
+	flags.StringArrayVar(&o.kafkaProperties, "kafka-property", nil, "NAME=VALUE that overrides a setting of Kafka's brokers; repeatable")
 	flags.StringVar(&o.directory, "dir", "/dev/shm", "directory in which the data directories are created and deleted")
 	flags.IntVar(&o.basePort, "base-port", 0, "first port; 0 selects free ones")
 	flags.IntVar(&o.nodeCount, "nodes", 1, "nodes, each of which has a replica of every partition")

@@ -184,7 +184,7 @@ func buildKafkaCommand(cluster *devcluster.Cluster, nodeIndex int, secretFile st
 		NodeID: nodeIndex, Controllers: []string{"0@" + cluster.Nodes[0].AdminAddress}, IsBroker: true,
 		Client: newListener(node.KafkaAddress), Replication: newListener(node.PeerAddress), Controller: newListener(node.AdminAddress),
 		SecretFile: secretFile, IsDurable: o.system == durableKafkaSystem, HeapSize: kafkaHeapSize,
-		Properties: []string{fmt.Sprint("min.insync.replicas=", len(cluster.Nodes)/2+1)},
+		Properties: append([]string{fmt.Sprint("min.insync.replicas=", len(cluster.Nodes)/2+1)}, o.kafkaProperties...),
 	})
 	executable, err := os.Executable()
 	return []string{executable, kafkaServerCommand, string(encoded)}, errors.Join(encodeErr, err)
