@@ -56,20 +56,20 @@ func (a *Admin) WaitForBrokers(ctx context.Context) error {
 	return a.waitForMetadata(ctx, func(kadm.Metadata) error { return nil })
 }
 
-// DrainBroker reassigns every replica of a broker.
-func (a *Admin) DrainBroker(ctx context.Context, brokerID int32) error {
+// DrainBrokers reassigns every replica of brokerIDs.
+func (a *Admin) DrainBrokers(ctx context.Context, brokerIDs ...int32) error {
 	current, err := a.readPlacement(ctx)
 	if err != nil {
 		return err
 	}
-	moves, err := current.planDrain(brokerID)
+	moves, err := current.planDrain(brokerIDs...)
 	if err != nil {
 		return err
 	}
 	return a.applyMoves(ctx, moves)
 }
 
-// BalanceCluster refills an empty broker, waits until every replica is in sync, and elects the preferred leaders.
+// BalanceCluster refills the empty brokers, waits until every replica is in sync, and elects the preferred leaders.
 func (a *Admin) BalanceCluster(ctx context.Context) error {
 	current, err := a.readPlacement(ctx)
 	if err != nil {

@@ -19,80 +19,89 @@ type reassignment struct {
 	targetReplicas []int32
 }
 
-// placement describes a cluster for one plan, which updates the counts as it adds moves.
+// placement describes a cluster for one plan, which updates it as it adds moves.
 type placement struct {
-	assignments                 []assignment
+	reassignments               []reassignment // of every partition
 	brokerIDs                   []int32
 	replicaCounts, leaderCounts map[int32]int // by broker ID
 }
 
 func newPlacement(assignments []assignment, brokerIDs []int32) *placement {
-	p := &placement{assignments, brokerIDs, map[int32]int{}, map[int32]int{}}
+	p := &placement{brokerIDs: brokerIDs, replicaCounts: map[int32]int{}, leaderCounts: map[int32]int{}}
 	for _, a := range assignments {
-		p.leaderCounts[a.replicas[0]]++
-		for _, id := range a.replicas {
-			p.replicaCounts[id]++
-		}
+		p.reassignments = append(p.reassignments, reassignment{a, a.replicas})
+		p.countReplicas(a.replicas, 1)
 	}
 	return p
+}
+
+func (p *placement) countReplicas(ids []int32, increment int) {
+	p.leaderCounts[ids[0]] += increment
+	for _, id := range ids {
+		p.replicaCounts[id] += increment
+	}
+}
+
+func (p *placement) setTarget(index int, targetIDs []int32) {
+	p.countReplicas(p.reassignments[index].targetReplicas, -1)
+	p.countReplicas(targetIDs, 1)
+	p.reassignments[index].targetReplicas = targetIDs
+}
+
+func (p *placement) listMoves() []reassignment {
+	return slices.DeleteFunc(slices.Clone(p.reassignments), func(r reassignment) bool { return slices.Equal(r.replicas, r.targetReplicas) })
 }
 
 func (p *placement) compareReplicaCounts(leftID, rightID int32) int {
 	return cmp.Compare(p.replicaCounts[leftID], p.replicaCounts[rightID])
 }
 
-func (p *placement) findEmptyBroker() (id int32, exists bool) {
-	id = slices.MinFunc(p.brokerIDs, p.compareReplicaCounts)
-	return id, p.replicaCounts[id] == 0
+func (p *placement) listEmptyBrokers() []int32 {
+	return slices.DeleteFunc(slices.Clone(p.brokerIDs), func(id int32) bool { return p.replicaCounts[id] > 0 })
 }
 
-// planDrain gives all replicas and leaderships of drainedID to an empty broker. Without one,
+// planDrain gives all replicas and leaderships of each of drainedIDs to an empty broker. Without one,
 // each replica moves to the eligible broker that has the fewest, and is last in its partition,
 // so that leadership passes to a follower that is already in sync.
-func (p *placement) planDrain(drainedID int32) (moves []reassignment, err error) {
-	emptyID, hasEmptyBroker := p.findEmptyBroker()
-	for _, a := range p.assignments {
-		index := slices.Index(a.replicas, drainedID)
-		candidateIDs := subtractIDs(p.brokerIDs, a.replicas)
-		switch {
-		case index < 0:
-		case hasEmptyBroker:
-			moves = append(moves, reassignment{a, slices.Concat(a.replicas[:index], []int32{emptyID}, a.replicas[index+1:])})
-		case len(candidateIDs) == 0:
-			return nil, fmt.Errorf("partition %d of topic %q already has a replica on each of the brokers %v", a.partition, a.topic, p.brokerIDs)
-		default:
-			targetID := slices.MinFunc(candidateIDs, p.compareReplicaCounts)
-			p.replicaCounts[targetID]++
-			moves = append(moves, reassignment{a, slices.Concat(a.replicas[:index], a.replicas[index+1:], []int32{targetID})})
+func (p *placement) planDrain(drainedIDs ...int32) ([]reassignment, error) {
+	remainingIDs, emptyIDs := subtractIDs(p.brokerIDs, drainedIDs), subtractIDs(p.listEmptyBrokers(), drainedIDs)
+	for drainIndex, drainedID := range drainedIDs {
+		for index, r := range p.reassignments {
+			ids := r.targetReplicas
+			position, candidateIDs := slices.Index(ids, drainedID), subtractIDs(remainingIDs, ids)
+			switch {
+			case position < 0:
+			case drainIndex < len(emptyIDs):
+				p.setTarget(index, slices.Concat(ids[:position], emptyIDs[drainIndex:drainIndex+1], ids[position+1:]))
+			case len(candidateIDs) == 0:
+				return nil, fmt.Errorf("partition %d of topic %q already has a replica on each of the brokers %v", r.partition, r.topic, p.brokerIDs)
+			default:
+				p.setTarget(index, slices.Concat(ids[:position], ids[position+1:], []int32{slices.MinFunc(candidateIDs, p.compareReplicaCounts)}))
+			}
 		}
 	}
-	return moves, nil
+	return p.listMoves(), nil
 }
 
-// planRefill moves replicas and leaderships to an empty broker, from the brokers that have at least two more.
-func (p *placement) planRefill() (moves []reassignment) {
-	emptyID, hasEmptyBroker := p.findEmptyBroker()
-	if !hasEmptyBroker {
+// planRefill moves replicas and leaderships to the empty brokers, from the brokers that have at least two more.
+func (p *placement) planRefill() []reassignment {
+	emptyIDs := p.listEmptyBrokers()
+	if len(emptyIDs) == 0 {
 		return nil
 	}
-	for _, a := range p.assignments {
-		sourceID := slices.MaxFunc(a.replicas, p.compareReplicaCounts)
-		if p.replicaCounts[sourceID] <= p.replicaCounts[emptyID]+1 {
+	for index, r := range p.reassignments {
+		targetID, sourceID := slices.MinFunc(emptyIDs, p.compareReplicaCounts), slices.MaxFunc(r.replicas, p.compareReplicaCounts)
+		if p.replicaCounts[sourceID] <= p.replicaCounts[targetID]+1 {
 			continue
 		}
-		p.replicaCounts[sourceID]--
-		p.replicaCounts[emptyID]++
-		remainingIDs := subtractIDs(a.replicas, []int32{sourceID})
-		index := len(remainingIDs)
-		if p.leaderCounts[a.replicas[0]] > p.leaderCounts[emptyID]+1 {
-			index = 0
+		remainingIDs := subtractIDs(r.replicas, []int32{sourceID})
+		position := len(remainingIDs)
+		if p.leaderCounts[r.replicas[0]] > p.leaderCounts[targetID]+1 {
+			position = 0
 		}
-		targetIDs := slices.Insert(remainingIDs, index, emptyID)
-		p.leaderCounts[a.replicas[0]]--
-		p.leaderCounts[targetIDs[0]]++
-		moves = append(moves, reassignment{a, targetIDs})
+		p.setTarget(index, slices.Insert(remainingIDs, position, targetID))
 	}
-	return moves
+	return p.listMoves()
 }
 
 func subtractIDs(ids, excludedIDs []int32) []int32 {

@@ -41,3 +41,24 @@ func TestRefillGivesAnEmptyBrokerItsShareOfReplicasAndLeaderships(t *testing.T) 
 	}
 	require.Empty(t, refilled.planRefill())
 }
+
+func TestSeveralBrokersLeaveAndReturnWithOnePlanEach(t *testing.T) {
+	brokerIDs := []int32{0, 1, 2, 3, 4, 5}
+	var assignments []assignment
+	for partition := range int32(60) {
+		assignments = append(assignments, assignment{"events", partition, []int32{partition % 6, (partition + 1) % 6, (partition + 2) % 6}})
+	}
+	requireCounts := func(moves []reassignment, expectedCounts ...int) {
+		for _, move := range moves {
+			assignments[move.partition].replicas = move.targetReplicas
+		}
+		actual := newPlacement(assignments, brokerIDs)
+		for id, expected := range expectedCounts {
+			require.InDelta(t, expected, actual.replicaCounts[int32(id)], float64(expected)/8, "replicas of broker %d", id)
+		}
+	}
+	moves, err := newPlacement(assignments, brokerIDs).planDrain(4, 5)
+	require.NoError(t, err)
+	requireCounts(moves, 45, 45, 45, 45, 0, 0)
+	requireCounts(newPlacement(assignments, brokerIDs).planRefill(), 30, 30, 30, 30, 30, 30)
+}

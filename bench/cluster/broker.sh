@@ -11,6 +11,9 @@
 #                             those of `apache-kafka drain`, such as --throttle.
 #   rebuild [FLAG...]         Removes and starts the broker. It stays empty until the next drain or
 #                             `apache-kafka balance`.
+#   drain [FLAG...]           The first part of remove. Further --node-id flags drain other brokers too.
+#   mark                      Records that another machine's drain includes this broker.
+#   retire                    The second part of remove.
 #
 # `apache-kafka` (see kafka/install.sh) and `java` must be in PATH. remove and rebuild need every
 # broker's address in CHURNLOG_BROKERS, and a secured cluster needs CHURNLOG_SECRET_FILE.
@@ -19,12 +22,22 @@ SERVER_PROGRAM=apache-kafka
 # shellcheck source=bench/cluster/node.sh
 source "$(dirname -- "$0")/node.sh"
 
-remove_node() {
+mark_node() { log_drain; }
+
+drain_node() {
 	log_drain
 	"$program" drain "$(grep -e ^--node-id= "$directory/flags")" "$@"
+}
+
+retire_node() {
 	log_event drained
 	stop_node
 	wipe_node
+}
+
+remove_node() {
+	drain_node "$@"
+	retire_node
 }
 
 run_action "$@"

@@ -14,10 +14,13 @@
 #
 #   churn         Rebuilds one server after another. A drain starts when the previous server has joined.
 #   serial-churn  The same, but a drain starts when the previous server has been refilled.
+#   group-churn   Like churn, with GROUP_SIZE servers at a time.
+#   leave         Removes the last tenth of the servers at once.
+#   return        Starts them again. It must be the next of these phases after leave.
 #   kill          Sends SIGKILL to the last server, and starts it at the end of the phase.
 #   pause         Sends SIGSTOP to the server before it, and SIGCONT at the end of the phase.
 #
-# The last rebuild outlasts its phase, and includes the refill.
+# The last rebuild outlasts its phase, and includes the refill. An action that is late delays the next one.
 #
 # `churnlog` and `curl` must be in PATH, and for Kafka also `apache-kafka` and `java`. CHURNLOG_SECRET_FILE must
 # have the same content on all machines. The optional variables follow.
@@ -25,9 +28,13 @@ set -euo pipefail
 
 : "${START_TIME:=0}"        # Unix time before which the first load does not start
 : "${GAP_SECONDS:=10}"      # before each load, for its connections and the previous load's check
-: "${TIMEOUT_SECONDS:=120}" # for the start of the cluster, and for the last load's check
+: "${TIMEOUT_SECONDS:=120}" # for the start of the cluster, the preload, a rebuild and the last load's check
 : "${PARTITION_COUNT:=400}" "${REPLICA_COUNT:=5}" "${RETENTION_TIME:=2m}"
 : "${DROPS_PAGE_CACHE:=true}"              # on every server before each drain; needs root
+: "${GROUP_SIZE:=4}"
+: "${PRELOAD_BYTES:=0}"                    # per server, appended before the first load; needs a long RETENTION_TIME
+: "${SETUP_COMMAND:=}"                     # runs on the first server, before the topics are created
+read -ra topic_flags <<<"${TOPIC_FLAGS:-}" # of `churnlog topic create` for the load's topic
 read -ra load_flags <<<"${LOAD_FLAGS:-}"   # of `churnlog bench`
 read -ra serve_flags <<<"${SERVE_FLAGS:-}" # of `churnlog serve` or `apache-kafka serve`
 read -ra drain_flags <<<"${DRAIN_FLAGS:-}" # of `apache-kafka drain` and `balance`
@@ -133,12 +140,21 @@ create_cluster() {
 		for server_index in "${!servers[@]}"; do "$system" node wait "host-$server_index" "$timeout_flag"; done
 		"$system" user create metrics --role read --new-password-file - <<<"$metrics_password"
 	fi
-	create_topic events --partitions "$PARTITION_COUNT" --replicas "$REPLICA_COUNT" --retention-time "$RETENTION_TIME" "$timeout_flag"
+	bash -ec "$SETUP_COMMAND"
+	create_topic events --partitions "$PARTITION_COUNT" --replicas "$REPLICA_COUNT" --retention-time "$RETENTION_TIME" "$timeout_flag" "${topic_flags[@]}"
 	create_topic milestones --replicas "$REPLICA_COUNT" "$timeout_flag"
 	wait_until_balanced
 	# The first append to a new JVM is slow, and must not shorten the first gap.
 	publish_milestone writable
+	wait_for_milestone 'preloaded-[0-9]+' $((EPOCHSECONDS + TIMEOUT_SECONDS)) "$client_count" >/dev/null || fail "the preload did not end within $TIMEOUT_SECONDS s"
+	wait_until_balanced
 	publish_milestone created
+}
+
+preload_topic() {
+	wait_for_milestone writable $((EPOCHSECONDS + TIMEOUT_SECONDS)) >/dev/null || fail "the cluster did not start within $TIMEOUT_SECONDS s"
+	"$scripts/preload.sh" "$CHURNLOG_BROKERS" events $((PRELOAD_BYTES * server_count / REPLICA_COUNT / client_count))
+	publish_milestone "preloaded-$index"
 }
 
 # list_phases UNIX_TIME prints "LOAD_INDEX RATE PHASE START_TIME END_TIME" for each phase.
@@ -167,22 +183,58 @@ run_load() {
 
 log_event() { echo "$EPOCHREALTIME host-$index $1" >>"$directory/events"; }
 
-# list_copy_metrics prints "REBUILD_INDEX PROCESS_ID NAME VALUE" for this machine's churnlog node.
+# list_copy_metrics prints "UNIX_TIME PROCESS_ID NAME VALUE" for this machine's churnlog node.
 list_copy_metrics() {
 	curl --silent --show-error --max-time 5 --cacert <(churnlog secret export-ca "$CHURNLOG_SECRET_FILE") \
 		--config - "https://$(format_address "$index" 2)/metrics" <<<"user=metrics:$metrics_password" |
-		sed -nE "s/^churnlog_(catchup_received_bytes_total|refill_[a-z_]+) /$rebuild_index $(<"$directory/pid") &/p"
+		sed -nE "s/^churnlog_(catchup_received_bytes_total|refill_[a-z_]+) /$EPOCHREALTIME $(<"$directory/pid") &/p"
 }
 
-# run_churn PHASE END_TIME. All servers compare END_TIME with the time in a milestone, so they agree on the last rebuild.
+# A node that has left has no metrics.
+record_copy_metrics() { is_kafka || list_copy_metrics >>"$output_directory/metrics" 2>/dev/null || true; }
+
+# remove_server GROUP_NAME INDEX... removes this server, while the others of INDEX... run the same call.
+remove_server() {
+	local other_flags=("${@:3}")
+	other_flags=("${other_flags[@]/#/--node-id=}")
+	record_copy_metrics
+	if ! is_kafka; then
+		operate_node remove
+	elif (($2 == index)); then
+		# Kafka's reassignments must come from one plan.
+		operate_node drain "${drain_flags[@]}" "${other_flags[@]}"
+		publish_milestone "drained-$1"
+		operate_node retire
+	else
+		operate_node mark
+		wait_for_milestone "drained-$1" $((EPOCHSECONDS + TIMEOUT_SECONDS)) >/dev/null
+		operate_node retire
+	fi
+}
+
+# join_server GROUP_NAME starts this server, and waits until it is a member.
+join_server() {
+	operate_node start
+	wait_until_joined
+	log_event joined
+	publish_milestone "joined-$1-$index"
+}
+
+# wait_for_group GROUP_NAME COUNT waits until COUNT servers have returned from join_server.
+wait_for_group() { wait_for_milestone "joined-$1-[0-9]+" $((EPOCHSECONDS + TIMEOUT_SECONDS)) "$2" >/dev/null; }
+
+# run_churn PHASE END_TIME SERVER_COUNT. All servers compare END_TIME with the time in a milestone, so they agree on the last rebuild.
 run_churn() {
-	local time=0
-	for (( ; time < $2; rebuild_index++)); do
+	local time=0 group
+	for (( ; time < $2; rebuild_index += $3)); do
 		if [[ $DROPS_PAGE_CACHE == true ]]; then echo 1 >/proc/sys/vm/drop_caches; fi
-		if ((rebuild_index % server_count == index)); then
-			operate_node rebuild "${drain_flags[@]}"
-			wait_until_joined
-			log_event joined
+		mapfile -t group < <(for offset in $(seq 0 $(($3 - 1))); do echo $(((rebuild_index + offset) % server_count)); done)
+		if [[ " ${group[*]} " == *" $index "* ]]; then
+			remove_server "$rebuild_index" "${group[@]}"
+			join_server "$rebuild_index"
+		fi
+		if ((group[0] == index)); then
+			wait_for_group "$rebuild_index" "$3"
 			time=$EPOCHSECONDS
 			if [[ $1 == serial-churn ]] || ((time >= $2)); then
 				wait_until_balanced
@@ -192,16 +244,43 @@ run_churn() {
 			publish_milestone "rebuilt-$rebuild_index" "$time"
 		fi
 		time=$(wait_for_milestone "rebuilt-$rebuild_index" $(($2 + TIMEOUT_SECONDS)))
-		if ! is_kafka; then list_copy_metrics >>"$output_directory/metrics"; fi
 	done
 }
 
+# run_return GROUP_NAME
+run_return() {
+	if ((index >= leaving_servers[0])); then
+		# All have left before one returns, so that no drain gets a successor.
+		wait_for_milestone "left-$1-[0-9]+" $((EPOCHSECONDS + TIMEOUT_SECONDS)) ${#leaving_servers[@]} >/dev/null
+		join_server "$1"
+	fi
+	if ((index == leaving_servers[0])); then
+		wait_for_group "$1" ${#leaving_servers[@]}
+		wait_until_balanced
+		log_event balanced
+		publish_milestone "returned-$1"
+	fi
+	wait_for_milestone "returned-$1" $((EPOCHSECONDS + 2 * TIMEOUT_SECONDS)) >/dev/null
+}
+
 run_phases() {
-	local phase start_time end_time rebuild_index=0
+	local phase start_time end_time rebuild_index=0 leave_name leaving_servers
+	mapfile -t leaving_servers < <(seq $((server_count - (server_count + 9) / 10)) $((server_count - 1)))
 	while read -ru 3 _ _ phase start_time end_time; do
+		sleep_until $((start_time - 1))
+		record_copy_metrics
 		sleep_until "$start_time"
 		case $phase:$((server_count - index)) in
-		churn:* | serial-churn:*) run_churn "$phase" "$end_time" ;;
+		churn:* | serial-churn:*) run_churn "$phase" "$end_time" 1 ;;
+		group-churn:*) run_churn "$phase" "$end_time" "$GROUP_SIZE" ;;
+		leave:*)
+			leave_name=leave$start_time
+			if ((index >= leaving_servers[0])); then
+				remove_server "$leave_name" "${leaving_servers[@]}"
+				publish_milestone "left-$leave_name-$index"
+			fi
+			;;
+		return:*) run_return "$leave_name" ;;
 		kill:1)
 			operate_node stop KILL
 			sleep_until "$end_time"
@@ -215,7 +294,9 @@ run_phases() {
 			wait_until_balanced
 			;;
 		esac
+		sleep_until $((end_time - 1))
 	done 3<"$output_directory/phases"
+	record_copy_metrics
 }
 
 # start_job COMMAND... gives the command a process group, so that clean_up also ends its children.
@@ -248,7 +329,8 @@ if ((index < server_count)) && ! is_kafka; then
 	start_job churnlog bench record --admin "$(format_address "$index" 2)" --sample-interval 2s >"$output_directory/timings.jsonl"
 fi
 if ((index == 0)); then create_cluster; fi
-creation_time=$(wait_for_milestone created $((EPOCHSECONDS + TIMEOUT_SECONDS))) || fail "the cluster did not start within $TIMEOUT_SECONDS s"
+if ((index >= server_count)); then preload_topic; fi
+creation_time=$(wait_for_milestone created $((EPOCHSECONDS + 2 * TIMEOUT_SECONDS))) || fail "the cluster was not ready within $((2 * TIMEOUT_SECONDS)) s"
 list_phases "$creation_time" >"$output_directory/phases"
 
 if ((index < server_count)); then

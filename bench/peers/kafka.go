@@ -80,7 +80,7 @@ func (d *kafkaDriver) createGroups(ctx context.Context) (err error) {
 }
 
 func (d *kafkaDriver) replaceNode(ctx context.Context, nodeIndex int) error {
-	if err := d.admin.DrainBroker(ctx, int32(nodeIndex)); err != nil {
+	if err := d.admin.DrainBrokers(ctx, int32(nodeIndex)); err != nil {
 		return err
 	}
 	// Node.Stop would refuse the exit status 143, which a JVM has after a graceful shutdown.

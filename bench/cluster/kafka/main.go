@@ -20,7 +20,7 @@ func main() {
 	root.AddCommand(newServeCommand(), newCreateTopicCommand(), newDrainCommand(),
 		newAdminCommand("wait", "Wait until every broker is live",
 			func(ctx context.Context, admin *apachekafka.Admin) error { return admin.WaitForBrokers(ctx) }),
-		newAdminCommand("balance", "Refill an empty broker, wait until all replicas are in sync, and elect the preferred leaders",
+		newAdminCommand("balance", "Refill the empty brokers, wait until all replicas are in sync, and elect the preferred leaders",
 			func(ctx context.Context, admin *apachekafka.Admin) error { return admin.BalanceCluster(ctx) }))
 	if root.Execute() != nil {
 		os.Exit(1)
@@ -109,11 +109,11 @@ func newCreateTopicCommand() *cobra.Command {
 }
 
 func newDrainCommand() *cobra.Command {
-	var brokerID int32
-	command := newAdminCommand("drain", "Reassign all replicas of a broker, to an empty broker if there is one", func(ctx context.Context, admin *apachekafka.Admin) error {
-		return admin.DrainBroker(ctx, brokerID)
+	var brokerIDs []int32
+	command := newAdminCommand("drain", "Reassign all replicas of some brokers, to empty brokers if there are any", func(ctx context.Context, admin *apachekafka.Admin) error {
+		return admin.DrainBrokers(ctx, brokerIDs...)
 	})
-	command.Flags().Int32Var(&brokerID, "node-id", 0, "ID of the broker")
+	command.Flags().Int32SliceVar(&brokerIDs, "node-id", nil, "IDs of the brokers")
 	cobra.CheckErr(command.MarkFlagRequired("node-id"))
 	return command
 }

@@ -71,15 +71,15 @@ func writeHeader(output io.Writer, columns ...string) {
 
 func writePhases(output io.Writer, measurements []*measurement) {
 	writeHeader(output, "System", "Appends/s", "Phase", "Acknowledged/s", "Append p50 / p99 / p99.9 / max, ms", "Reader, ms",
-		"Cores per node, mean / max", "Cores per server / client machine", "Steal, %", "TCP segments / context switches / disk writes per s and server")
+		"Cores per node, mean / max", "Cores per server / client machine", "Steal, %", "TCP segments / context switches / disk writes per s and server", "Copied, GB")
 	for _, m := range measurements {
 		for _, p := range m.phases {
 			servers, clients := computeUsage(m.serverSamples, p), computeUsage(m.clientSamples, p)
-			fmt.Fprintf(output, "| %s | %d | %s | %d | %s | %s | %.2f / %.2f | %.2f / %.2f | %.1f | %.0f / %.0f / %.0f |\n", m.name, p.rate, p.name,
+			fmt.Fprintf(output, "| %s | %d | %s | %d | %s | %s | %.2f / %.2f | %.2f / %.2f | %.1f | %.0f / %.0f / %.0f | %s |\n", m.name, p.rate, p.name,
 				p.acknowledgedCount/(p.endTime-p.startTime),
 				formatLatency(p.latencies.AppendLatency.Latency), formatLatency(p.latencies.AppendToReaderLatency.Latency),
 				servers.nodeCores, servers.maxNodeCores, servers.machineCores, clients.machineCores, servers.stealPercent,
-				servers.segmentRate, servers.switchRate, servers.writeRate)
+				servers.segmentRate, servers.switchRate, servers.writeRate, formatPositive("%.1f", p.copiedBytes/1e9))
 		}
 	}
 }
@@ -105,15 +105,15 @@ func writeLoads(output io.Writer, measurements []*measurement) {
 }
 
 func writeRebuilds(output io.Writer, measurements []*measurement) {
-	writeHeader(output, "System", "Node", "GB", "Drain, s", "Drain, MB/s", "Stop, wipe and join, s", "Until balanced, s", "Rebuild, s", "Copied, GB", "Refill", "Append p50 / p99 / p99.9 / max, ms")
+	writeHeader(output, "System", "Node", "GB", "Drain, s", "Drain, MB/s", "Stop, wipe and join, s", "Until balanced, s", "Rebuild, s", "Refill", "Append p50 / p99 / p99.9 / max, ms")
 	for _, m := range measurements {
 		for _, r := range m.rebuilds {
 			drainSeconds := r.getSeconds("draining", "drained")
-			fmt.Fprintf(output, "| %s | %s | %.2f | %s | %s | %s | %s | %s | %s | %s | %s |\n", m.name, r.nodeName, r.byteCount/1e9,
+			fmt.Fprintf(output, "| %s | %s | %.2f | %s | %s | %s | %s | %s | %s | %s |\n", m.name, r.nodeName, r.byteCount/1e9,
 				formatPositive("%.1f", drainSeconds), formatPositive("%.0f", r.byteCount/1e6/drainSeconds),
 				formatPositive("%.1f", r.getSeconds("drained", "joined")), formatPositive("%.1f", r.getSeconds("joined", "balanced")),
 				formatPositive("%.1f", r.getEndTime()-r.times["draining"]),
-				formatPositive("%.2f", r.copiedBytes/1e9), r.formatRefill(), formatLatency(r.appendLatency))
+				r.formatRefill(), formatLatency(r.appendLatency))
 		}
 	}
 }

@@ -31,6 +31,7 @@ type phase struct {
 	name               string
 	startTime, endTime int64 // Unix seconds
 	acknowledgedCount  int64
+	copiedBytes        float64
 	seconds            []bench.SecondReport
 	latencies          bench.IntervalReport
 }
@@ -44,28 +45,39 @@ func readMeasurement(name string, directories []string) (*measurement, error) {
 	schedules, phaseErr := parseFiles(directories, "phases", parsePhases)
 	serverSamples, serverErr := parseFiles(directories, "server.csv", parseSamples)
 	clientSamples, clientErr := parseFiles(directories, "client.csv", parseSamples)
-	rebuilds, eventErr := parseFiles(directories, "events", parseRebuilds)
-	serverMetrics, metricErr := parseFiles(directories, "metrics", parseMetrics)
+	rebuilds, serverMetrics, rebuildErr := readRebuilds(directories)
 	recordings, timingErr := parseFiles(directories, "timings.jsonl", func(text string) ([]timing.Sample, error) { return timing.ReadSamples(strings.NewReader(text)) })
-	err := errors.Join(phaseErr, serverErr, clientErr, eventErr, metricErr, timingErr)
+	err := errors.Join(phaseErr, serverErr, clientErr, rebuildErr, timingErr)
 
-	m := &measurement{name: name, serverSamples: serverSamples, clientSamples: clientSamples, rebuilds: slices.Concat(rebuilds...)}
+	m := &measurement{name: name, serverSamples: serverSamples, clientSamples: clientSamples, rebuilds: rebuilds}
 	m.timings.Samples = slices.Concat(recordings...)
 	m.timings.Steps = timing.ReplaceDrains(timing.ListSteps(m.timings.Samples), listDrains(m.rebuilds))
 	slices.SortFunc(m.rebuilds, func(left, right rebuild) int { return cmp.Compare(left.times["draining"], right.times["draining"]) })
-	for _, metrics := range serverMetrics {
-		err = errors.Join(err, addMetrics(m.rebuilds, metrics))
-	}
 	if len(schedules) == 0 || len(schedules[0]) == 0 {
 		return m, errors.Join(err, errors.New("no machine has started a phase"))
 	}
 	m.phases = schedules[0]
+	for _, metrics := range serverMetrics {
+		addCopies(m.phases, metrics)
+	}
 	for loadIndex := range m.phases[len(m.phases)-1].loadIndex + 1 {
 		if loadErr := m.readLoad(directories, loadIndex); loadErr != nil {
 			err = errors.Join(err, fmt.Errorf("load %d: %w", loadIndex, loadErr))
 		}
 	}
 	return m, err
+}
+
+// readRebuilds also returns the metrics of each server.
+func readRebuilds(directories []string) (rebuilds []rebuild, serverMetrics [][]metric, err error) {
+	for index := range directories {
+		events, eventErr := parseFiles(directories[index:index+1], "events", parseRebuilds)
+		metrics, metricErr := parseFiles(directories[index:index+1], "metrics", parseMetrics)
+		serverRebuilds := slices.Concat(events...)
+		addRefills(serverRebuilds, slices.Concat(metrics...))
+		rebuilds, serverMetrics, err = append(rebuilds, serverRebuilds...), append(serverMetrics, metrics...), errors.Join(err, eventErr, metricErr)
+	}
+	return rebuilds, serverMetrics, err
 }
 
 func (m *measurement) readLoad(directories []string, loadIndex int) error {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -15,8 +16,6 @@ type rebuild struct {
 	byteCount float64
 	// times has the Unix time of the first occurrence of each event from "draining" on.
 	times map[string]float64
-	// copiedBytes is what all churnlog nodes received from the end of the previous rebuild to the end of this one.
-	copiedBytes float64
 	// refillBytes and refillSeconds are what the rebuilt node reported. Its refill can continue during later rebuilds.
 	refillBytes, refillSeconds float64
 	appendLatency              bench.Latency
@@ -85,17 +84,18 @@ func (r rebuild) formatRefill() string {
 	return fmt.Sprintf("%.2f GB in %.1f s, %.0f MB/s", r.refillBytes/1e9, r.refillSeconds, r.refillBytes/1e6/r.refillSeconds)
 }
 
-// metric is a value that one server reported at the end of a rebuild.
+// metric is a value that one server reported before its removal or near the end of a phase.
 type metric struct {
-	rebuildIndex, processID int
-	name                    string
-	value                   float64
+	time      float64
+	processID int
+	name      string
+	value     float64
 }
 
 func parseMetrics(text string) (metrics []metric, err error) {
 	for line := range strings.Lines(text) {
 		var m metric
-		if _, err := fmt.Sscan(line, &m.rebuildIndex, &m.processID, &m.name, &m.value); err != nil {
+		if _, err := fmt.Sscan(line, &m.time, &m.processID, &m.name, &m.value); err != nil {
 			return nil, fmt.Errorf("line %q: %w", line, err)
 		}
 		metrics = append(metrics, m)
@@ -103,25 +103,34 @@ func parseMetrics(text string) (metrics []metric, err error) {
 	return metrics, nil
 }
 
-// addMetrics adds the metrics of one server to rebuilds, which is in the order of time.
-func addMetrics(rebuilds []rebuild, metrics []metric) error {
-	receivedBytes, firstRebuilds := map[int]float64{}, map[int]*rebuild{} // by process ID
+// addRefills adds the metrics of one server to its rebuilds, which are in the order of time.
+func addRefills(rebuilds []rebuild, metrics []metric) {
 	for _, m := range metrics {
-		if m.rebuildIndex >= len(rebuilds) {
-			return fmt.Errorf("metric %s has rebuild index %d, but the events describe %d rebuilds", m.name, m.rebuildIndex, len(rebuilds))
-		}
-		if firstRebuilds[m.processID] == nil {
-			firstRebuilds[m.processID] = &rebuilds[m.rebuildIndex]
-		}
-		switch first := firstRebuilds[m.processID]; m.name {
-		case "churnlog_catchup_received_bytes_total":
-			rebuilds[m.rebuildIndex].copiedBytes += m.value - receivedBytes[m.processID]
-			receivedBytes[m.processID] = m.value
-		case "churnlog_refill_bytes_total":
-			first.refillBytes = max(first.refillBytes, m.value)
-		case "churnlog_refill_seconds_total":
-			first.refillSeconds = max(first.refillSeconds, m.value)
+		for index, r := range slices.Backward(rebuilds) {
+			if r.times["draining"] > m.time {
+				continue
+			}
+			switch m.name {
+			case "churnlog_refill_bytes_total":
+				rebuilds[index].refillBytes = max(r.refillBytes, m.value)
+			case "churnlog_refill_seconds_total":
+				rebuilds[index].refillSeconds = max(r.refillSeconds, m.value)
+			}
+			break
 		}
 	}
-	return nil
+}
+
+// addCopies adds what one server received to the phases in which it reported that.
+func addCopies(phases []*phase, metrics []metric) {
+	receivedBytes := map[int]float64{} // by process ID
+	for _, m := range metrics {
+		if m.name != "churnlog_catchup_received_bytes_total" {
+			continue
+		}
+		if index := slices.IndexFunc(phases, func(p *phase) bool { return p.includesTime(m.time) }); index >= 0 {
+			phases[index].copiedBytes += m.value - receivedBytes[m.processID]
+		}
+		receivedBytes[m.processID] = m.value
+	}
 }

@@ -37,18 +37,23 @@ func TestRebuildIgnoresStartsBeforeAndAfterIt(t *testing.T) {
 	require.Negative(t, rebuilds[1].getSeconds("draining", "drained"))
 }
 
-func TestCopiesBelongToTheCurrentRebuildAndARefillToTheOneThatStartedTheProcess(t *testing.T) {
-	metrics, err := parseMetrics(`0 7 churnlog_catchup_received_bytes_total 300
-1 8 churnlog_catchup_received_bytes_total 10
-2 8 churnlog_catchup_received_bytes_total 4e+03
-2 8 churnlog_refill_bytes_total 4e+03
-2 8 churnlog_refill_seconds_total 8
+func TestCopiesBelongToTheirPhaseAndARefillToTheRebuildThatStartedTheProcess(t *testing.T) {
+	metrics, err := parseMetrics(`5.0 7 churnlog_catchup_received_bytes_total 100
+11.0 7 churnlog_catchup_received_bytes_total 300
+19.0 8 churnlog_catchup_received_bytes_total 10
+29.0 8 churnlog_catchup_received_bytes_total 4e+03
+29.0 8 churnlog_refill_bytes_total 4e+03
+29.0 8 churnlog_refill_seconds_total 8
 `)
 	require.NoError(t, err)
-	rebuilds := make([]rebuild, 3)
-	require.NoError(t, addMetrics(rebuilds, metrics))
-	require.Equal(t, []rebuild{{copiedBytes: 300}, {copiedBytes: 10, refillBytes: 4000, refillSeconds: 8}, {copiedBytes: 3990}}, rebuilds)
-	require.ErrorContains(t, addMetrics(rebuilds[:2], metrics), "rebuild index 2")
+	phases := []*phase{{startTime: 10, endTime: 20}, {startTime: 20, endTime: 30}}
+	addCopies(phases, metrics)
+	require.Equal(t, []*phase{{startTime: 10, endTime: 20, copiedBytes: 210}, {startTime: 20, endTime: 30, copiedBytes: 3990}}, phases)
+
+	first, second := map[string]float64{"draining": 12}, map[string]float64{"draining": 30}
+	rebuilds := []rebuild{{times: first}, {times: second}}
+	addRefills(rebuilds, metrics)
+	require.Equal(t, []rebuild{{times: first, refillBytes: 4000, refillSeconds: 8}, {times: second}}, rebuilds)
 }
 
 func TestPlotStartsWithThePhaseBeforeChurn(t *testing.T) {
