@@ -65,6 +65,10 @@ func newProducer(ctx context.Context, t *topic, address string, load workload, p
 		return nil, err
 	}
 	p.nextIndex = int(uint32(p.producerID) * 31 % uint32(len(p.partitions)))
+	if load.partitionsPerConnection > 0 {
+		firstIndex := mathrand.N(len(p.partitions))
+		p.partitions, p.nextIndex = slices.Concat(p.partitions[firstIndex:], p.partitions)[:min(load.partitionsPerConnection, len(p.partitions))], 0
+	}
 	p.connection, err = dialBroker(ctx, address, t.credentials)
 	return p, err
 }

@@ -22,6 +22,7 @@ const (
 	progressPollInterval = 5 * time.Millisecond
 	// partitionsPerReplayReader spreads the final read over several connections.
 	partitionsPerReplayReader = 8
+	maxReplayReaderCount      = 16
 	// deletionTime lets the servers free the files of a run before the next one starts.
 	deletionTime = 1500 * time.Millisecond
 )
@@ -166,12 +167,11 @@ func (r *run) replayTopics(ctx context.Context) (bytesPerSecond float64, err err
 	var replaying []*reader
 	for index, t := range r.topics {
 		for address, all := range t.partitionsByLeader {
-			for partitions := range slices.Chunk(all, partitionsPerReplayReader) {
+			for partitions := range slices.Chunk(all, max(partitionsPerReplayReader, len(all)/maxReplayReaderCount)) {
 				added, err := newReader(ctx, t, address, partitions, &r.progress)
 				if err != nil {
 					return 0, err
 				}
-				added.request.MaxWaitMillis = 0
 				replaying, r.readers[index] = append(replaying, added), append(r.readers[index], added)
 			}
 		}

@@ -21,6 +21,8 @@ type workload struct {
 	connectionCount   int
 	batchesPerRequest int
 	recordsPerBatch   int
+	// partitionsPerConnection, if set, limits each producer to a random range of its leader's partitions.
+	partitionsPerConnection int
 	// pause, if set, precedes each request of a connection.
 	pause time.Duration
 }
@@ -30,6 +32,7 @@ var workloads = []workload{
 	{name: "batches", partitionCount: 96, connectionCount: 48, batchesPerRequest: 24, recordsPerBatch: 1},
 	{name: "bytes", partitionCount: 96, connectionCount: 48, batchesPerRequest: 1, recordsPerBatch: 64},
 	{name: "hot", partitionCount: 1, connectionCount: 48, batchesPerRequest: 1, recordsPerBatch: 16},
+	{name: "spread", partitionCount: 4800, connectionCount: 960, batchesPerRequest: 1, recordsPerBatch: 1, partitionsPerConnection: 25, pause: 10 * time.Millisecond},
 	{name: "light", partitionCount: 96, connectionCount: 24, batchesPerRequest: 1, recordsPerBatch: 1, pause: 10 * time.Millisecond},
 	{name: "idle", partitionCount: 96},
 }
