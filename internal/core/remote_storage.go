@@ -46,6 +46,7 @@ func (c *Core) startRemoteStorage() {
 		Random:    environment.Random,
 		Transport: c.Transport,
 		Agent:     c.Agent,
+		Router:    c.Router,
 		Remote:    c.Remote,
 		Collector: c.RemoteCollector,
 		OpenStore: environment.OpenObjectStore,

@@ -14,6 +14,7 @@ import (
 	"github.com/churnlog/churnlog/internal/core/service/forward"
 	"github.com/churnlog/churnlog/internal/core/service/remotegc"
 	"github.com/churnlog/churnlog/internal/core/storage/objectstore"
+	"github.com/churnlog/churnlog/internal/core/storage/objectstore/objectstoretest"
 	"github.com/churnlog/churnlog/internal/core/storage/segment"
 	"github.com/churnlog/churnlog/internal/core/storage/vfs/vfstest"
 )
@@ -24,6 +25,7 @@ const checkRemote = "remote"
 
 var (
 	countUpload         = newCounter("checked.committed_upload")
+	countSummary        = newCounter("checked.index_object")
 	countObjectDeletion = newCounter("checked.object_deletion")
 	countRemoteRead     = newCounter("checked.remote_read")
 	countRemoteLookup   = newCounter("checked.remote_lookup_by_time")
@@ -32,41 +34,62 @@ var (
 func getObjectKey(group metadata.Group, remote segment.Segment) string {
 	return objectstore.SegmentKey{
 		ClusterID: remote.Object.ClusterID, Partition: objectstore.PartitionID{TopicID: group.TopicID, Index: group.Partition},
-		BaseOffset: remote.BaseOffset, EndOffset: remote.EndOffset, Digest: remote.Object.Digest,
+		BaseOffset: remote.BaseOffset, EndOffset: remote.EndOffset, Digest: remote.Object.Digest, IsIndex: remote.IsSummary(),
 	}.String()
 }
 
-// objectContent is the segment.RemoteReader of one object.
-type objectContent []byte
+// storedObjects is a segment.RemoteReader without faults or a cache.
+type storedObjects struct {
+	memory *objectstoretest.Memory
+	group  metadata.Group
+}
 
-func (c objectContent) ReadAt(_ segment.Segment, position int64, destination []byte) error {
-	copy(destination, c[position:])
+func (o storedObjects) ReadAt(remote segment.Segment, position int64, destination []byte) error {
+	content, _ := o.memory.GetContent(getObjectKey(o.group, remote))
+	copy(destination, content[min(position, int64(len(content))):])
 	return nil
 }
 
-func (objectContent) ReportDamage(_ segment.Segment, err error) error { return errors.New(err.Error()) }
+func (storedObjects) ReportDamage(_ segment.Segment, err error) error { return errors.New(err.Error()) }
 
 func (w *remoteWorkload) observeCommand(h *history, _ raft.Entry, _ bool) {
 	if reader := partition.GetReader(h.reference); reader != nil {
 		w.simulation.counts[countUpload] += w.checkObjects(h, w.localStartOffsets[h.groupID])
 		w.localStartOffsets[h.groupID] = reader.GetLocalStartOffset()
+		for entry := range reader.ListSegments(0) {
+			if entry.IsSummary() && !w.checkedIndexes[entry.Object] {
+				w.checkedIndexes[entry.Object] = true
+				w.simulation.addCount(countSummary)
+				w.checkObjects(h, entry.BaseOffset)
+			}
+		}
 	}
 }
 
 // checkObjects requires that the objects of the committed remote segments after offset hold the producers' batches.
 func (w *remoteWorkload) checkObjects(h *history, offset int64) (objectCount uint64) {
 	group, exists := w.simulation.view.GetGroup(h.groupID)
-	for remote := range partition.GetReader(h.reference).ListSegments(offset) {
+	for entries := slices.Collect(partition.GetReader(h.reference).ListSegments(offset)); len(entries) > 0; entries = entries[1:] {
+		remote := entries[0]
 		if !remote.IsRemote || !exists {
 			break
 		}
 		objectCount++
 		h.uploadedOffset = max(h.uploadedOffset, remote.EndOffset)
 		content, _ := w.memory.GetContent(getObjectKey(group, remote))
-		if digest := sha256.Sum256(content); int64(len(content)) != remote.FileBytes || objectstore.Digest(digest[:]) != remote.Object.Digest {
+		if digest := sha256.Sum256(content); int64(len(content)) != remote.GetObjectBytes() || objectstore.Digest(digest[:]) != remote.Object.Digest {
 			reportViolation(checkRemote, "group %d lists %+v, whose object has %d bytes and the digest %x", h.groupID, remote, len(content), digest)
 		}
-		machine := partition.NewMachine(partition.Config{Segments: w.simulation.newDetachedStore(vfstest.New()), RemoteReader: objectContent(content)})
+		if remote.IsSummary() {
+			children, err := remote.ListChildren(content)
+			if err != nil || children[0].BaseOffset != remote.BaseOffset || children[len(children)-1].EndOffset != remote.EndOffset {
+				reportViolation(checkRemote, "the index object of %+v of group %d has %+v: %v", remote, h.groupID, children, err)
+			}
+			isDeleted := func(child segment.Segment) bool { return child.EndOffset <= h.records.startOffset }
+			entries = slices.Insert(entries, 1, slices.DeleteFunc(children, isDeleted)...)
+			continue
+		}
+		machine := partition.NewMachine(partition.Config{Segments: w.simulation.newDetachedStore(vfstest.New()), RemoteReader: storedObjects{w.memory, group}})
 		if err := machine.Restore(h.reference.TakeSnapshot().State()); err != nil {
 			reportViolation(checkRemote, "restore group %d: %v", h.groupID, err)
 		}

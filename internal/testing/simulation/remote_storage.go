@@ -17,6 +17,7 @@ import (
 	"github.com/churnlog/churnlog/internal/core/service/remoteadmin"
 	"github.com/churnlog/churnlog/internal/core/storage/objectstore"
 	"github.com/churnlog/churnlog/internal/core/storage/objectstore/objectstoretest"
+	"github.com/churnlog/churnlog/internal/core/storage/segment"
 )
 
 const (
@@ -46,6 +47,7 @@ type remoteWorkload struct {
 	server        *process // of the operator's request in flight
 	// localStartOffsets has, by group, the offset before which the uploads were checked.
 	localStartOffsets map[identity.GroupID]int64
+	checkedIndexes    map[segment.RemoteObject]bool
 	hasCollected      bool
 }
 
@@ -57,13 +59,14 @@ func newRemoteWorkload(s *simulation) workload {
 	w := &remoteWorkload{
 		baseWorkload: baseWorkload{s}, random: random, deletionDelay: metadata.MinDeletionDelay,
 		memory:   &objectstoretest.Memory{PageSize: chooseOne(random, 2, 50)},
-		backends: map[*machine]*objectstoretest.Faulty{}, localStartOffsets: map[identity.GroupID]int64{},
+		backends: map[*machine]*objectstoretest.Faulty{}, localStartOffsets: map[identity.GroupID]int64{}, checkedIndexes: map[segment.RemoteObject]bool{},
 		limits: remote.Limits{
 			RollBytes: chooseOne[int64](random, 256, 4<<10), RollAge: time.Second, MaxActiveBytes: 4 << 10,
 			ChunkBytes: chooseOne[int64](random, 512, 8<<10), AuditInterval: 10 * time.Second,
 		},
 	}
 	w.limits.CacheBytes = w.limits.ChunkBytes * chooseOne[int64](random, 4, 128)
+	w.limits.SummaryChildCount = chooseOne(s.newRandomStream("index objects"), 2, 2, 3, 8)
 	w.memory.OnDelete = w.checkDeletion
 	return w
 }

@@ -28,6 +28,9 @@ const (
 	commandAppendInOrder commandKind = 6
 	// commandCommitUploads needs version.RemoteStorage. The body is a list of uploadRecord.
 	commandCommitUploads commandKind = 10
+	// These need it too. The body of the first is an uploadRecord, and that of the second an index object.
+	commandCommitSummary commandKind = 11
+	commandExpandSummary commandKind = 12
 	// These need version.Compaction; see EncodeRewriteChunk, EncodeAbandonRewrite and EncodeFinishPass.
 	commandRewrite        commandKind = 20
 	commandAbandonRewrite commandKind = 21

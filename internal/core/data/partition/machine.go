@@ -135,6 +135,9 @@ func (m *Machine) Apply(term uint64, command []byte) statemachine.Result {
 	case kind == commandCommitUploads:
 		m.advanceClock(timeMillis)
 		return m.applyUploads(body)
+	case kind == commandCommitSummary || kind == commandExpandSummary:
+		m.advanceClock(timeMillis)
+		return statemachine.Result{Err: m.applySummary(kind, body), IsBackground: true}
 	case kind == commandRewrite || kind == commandAbandonRewrite || kind == commandFinishPass:
 		return statemachine.Result{Err: m.applyCompaction(kind, body, m.advanceClock(timeMillis)), IsBackground: true}
 	case kind == commandTrim && len(body) == trimBodyBytes:

@@ -61,7 +61,37 @@ func (m *Machine) applyUploads(body []byte) statemachine.Result {
 	return result
 }
 
-// ListSegments yields the segments that end after offset, oldest first, from one state of the list.
+// PlanSummary is segment.Log.PlanSummary.
+func (m *Machine) PlanSummary(childCount int, clusterID identity.ClusterID) (summary segment.Segment, content []byte, isNeeded bool) {
+	return m.log.PlanSummary(childCount, clusterID)
+}
+
+// EncodeSummary returns the command that commits a result of PlanSummary, whose index object must have been read back intact.
+// Result.Err wraps segment.ErrStaleEdit if its entries have changed.
+func EncodeSummary(summary segment.Segment, now time.Time) []byte {
+	return encodeCommand(commandCommitSummary, now, codec.Marshal(uploadRecord{
+		BaseOffset: summary.BaseOffset, EndOffset: summary.EndOffset, Digest: summary.Object.Digest, ClusterID: summary.Object.ClusterID,
+	}))
+}
+
+// EncodeExpansion returns the command that replaces the first entry with its children.
+// Result.Err wraps segment.ErrStaleEdit unless content is its index object.
+func EncodeExpansion(content []byte, now time.Time) []byte {
+	return encodeCommand(commandExpandSummary, now, content)
+}
+
+func (m *Machine) applySummary(kind commandKind, body []byte) error {
+	if kind == commandExpandSummary {
+		return m.log.ExpandSummary(body)
+	}
+	record, err := codec.Unmarshal[uploadRecord](body)
+	if err != nil {
+		return err
+	}
+	return m.log.CommitSummary(record.BaseOffset, record.EndOffset, segment.RemoteObject{Digest: record.Digest, ClusterID: record.ClusterID})
+}
+
+// ListSegments yields the entries that end after offset, oldest first, from one state of the list.
 func (r *Reader) ListSegments(offset int64) iter.Seq[segment.Segment] {
 	return r.log.ListSegments(offset)
 }

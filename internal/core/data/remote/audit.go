@@ -3,6 +3,7 @@ package remote
 import (
 	"context"
 	"encoding/binary"
+	"math"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -77,12 +78,7 @@ func (a *audit) poll(pool *objectstore.Pool, store *objectstore.Store, now time.
 
 func (a *audit) verifySuspect(pool *objectstore.Pool, store *objectstore.Store, onLoss func(error)) {
 	suspect := a.suspect
-	verify := func(session *objectstore.Session) error {
-		if err := session.CheckStoreID(); err != nil {
-			return err
-		}
-		return session.VerifySegment(getKey(a.partition, suspect), suspect.FileBytes)
-	}
+	verify := func(session *objectstore.Session) error { return verifyInStore(session, a.partition, suspect) }
 	pool.Run(context.Background(), store, verify, func(err error) {
 		switch a.isRunning = false; {
 		case a.suspect != suspect:
@@ -98,28 +94,38 @@ func (a *audit) verifySuspect(pool *objectstore.Pool, store *objectstore.Store, 
 	})
 }
 
-// compareListing calls done with the newest remote segment for which store lists no object of its size, or with a zero one.
+// objectName identifies an object within the prefix of a partition.
+type objectName struct {
+	endOffset int64
+	digest    objectstore.Digest
+}
+
+// compareListing calls done with the newest remote entry for which store lists no object of its size, or with a zero one.
 func (a *audit) compareListing(pool *objectstore.Pool, store *objectstore.Store, done func(unlisted segment.Segment, err error)) {
 	var unlisted segment.Segment
 	compare := func(session *objectstore.Session) error {
 		var listedID identity.ClusterID
-		var sizesByKey map[string]int64
-		for remote := range a.reader.ListSegments(0) { // one state of the list, which precedes each listing
-			if !remote.IsRemote {
-				break
+		var listedSizes map[objectName]int64
+		addObject := func(object objectstore.ObjectInfo) {
+			if key, isSegment := objectstore.ParseSegmentKey(object.Key); isSegment {
+				listedSizes[objectName{key.EndOffset, key.Digest}] = object.SizeBytes
 			}
-			if clusterID := remote.Object.ClusterID; sizesByKey == nil || clusterID != listedID {
-				listedID, sizesByKey = clusterID, map[string]int64{}
-				addObject := func(object objectstore.ObjectInfo) { sizesByKey[object.Key] = object.SizeBytes }
+		}
+		// The walk copies the segment list before the first listing.
+		walk := objectWalk{session: session, partition: a.partition, afterOffset: a.reader.GetOffsets().Start, endOffset: math.MaxInt64}
+		walk.visit = func(remote segment.Segment, indexErr error) error {
+			if clusterID := remote.Object.ClusterID; listedSizes == nil || clusterID != listedID {
+				listedID, listedSizes = clusterID, map[objectName]int64{}
 				if err := session.VisitObjects(objectstore.FormatPartitionPrefix(clusterID, a.partition), addObject); err != nil {
 					return err
 				}
 			}
-			if sizesByKey[getKey(a.partition, remote).String()] != remote.FileBytes {
+			if indexErr != nil || listedSizes[objectName{remote.EndOffset, remote.Object.Digest}] != remote.GetObjectBytes() {
 				unlisted = remote
 			}
+			return nil
 		}
-		return nil
+		return walk.visitEntries(a.reader.ListSegments(0))
 	}
 	pool.Run(context.Background(), store, compare, func(err error) {
 		if err != nil || unlisted.EndOffset <= a.reader.GetOffsets().Start {

@@ -16,8 +16,8 @@ type Limits struct {
 	RollAge   time.Duration
 	// MaxActiveBytes (1 GiB) is the size of a node's active segments above which they roll at less than RollBytes.
 	MaxActiveBytes int64
-	// MaxSegmentCount (100,000) stops the uploads of a partition, because every checkpoint lists its remote segments.
-	MaxSegmentCount int
+	// SummaryChildCount (128) is the number of entries of the segment list that one index object replaces.
+	SummaryChildCount int
 	// ChunkBytes (1 MiB) is the unit of file reads and ranged requests.
 	ChunkBytes int64
 	// CacheBytes is chunkcache.Config.CapacityBytes.
@@ -28,7 +28,7 @@ type Limits struct {
 
 func (l Limits) applyDefaults() Limits {
 	l.RollBytes, l.RollAge = cmp.Or(l.RollBytes, 8<<20), cmp.Or(l.RollAge, time.Minute)
-	l.MaxActiveBytes, l.MaxSegmentCount = cmp.Or(l.MaxActiveBytes, 1<<30), cmp.Or(l.MaxSegmentCount, 100_000)
+	l.MaxActiveBytes, l.SummaryChildCount = cmp.Or(l.MaxActiveBytes, 1<<30), cmp.Or(l.SummaryChildCount, 128)
 	l.ChunkBytes, l.AuditInterval = cmp.Or(l.ChunkBytes, 1<<20), cmp.Or(l.AuditInterval, 24*time.Hour)
 	return l
 }

@@ -21,12 +21,12 @@ type segmentReader struct {
 func getKey(partition objectstore.PartitionID, remote segment.Segment) objectstore.SegmentKey {
 	return objectstore.SegmentKey{
 		ClusterID: remote.Object.ClusterID, Partition: partition,
-		BaseOffset: remote.BaseOffset, EndOffset: remote.EndOffset, Digest: remote.Object.Digest,
+		BaseOffset: remote.BaseOffset, EndOffset: remote.EndOffset, Digest: remote.Object.Digest, IsIndex: remote.IsSummary(),
 	}
 }
 
 func (r *segmentReader) getObject(remote segment.Segment) chunkcache.Object {
-	return chunkcache.Object{Key: getKey(r.partition, remote).String(), SizeBytes: remote.FileBytes}
+	return chunkcache.Object{Key: getKey(r.partition, remote).String(), SizeBytes: remote.GetObjectBytes()}
 }
 
 func (r *segmentReader) ReadAt(remote segment.Segment, position int64, destination []byte) error {

@@ -32,6 +32,7 @@ const (
 	RequestProgressTimeout = 10 * time.Second
 	maxRunningReadCount    = 32
 	maxRunningAuditCount   = 4
+	maxRunningIndexCount   = 4
 )
 
 var errNoStore = fmt.Errorf("this node knows no object store: %w", errcode.ErrUnavailable)
@@ -60,7 +61,7 @@ type Config struct {
 type Service struct {
 	config                          Config
 	readPool, auditPool, uploadPool *objectstore.Pool
-	checkPool                       *objectstore.Pool
+	checkPool, indexPool            *objectstore.Pool
 	cache                           *chunkcache.Cache
 	uploader                        uploader
 
@@ -84,6 +85,10 @@ type partitionState struct {
 	appliedBytes int64
 	failure      uploadFailure
 	audit        audit
+	// indexRetryAt follows a failed step of planIndexEdit.
+	indexRetryAt time.Time
+	// indexedOffset is the local start offset at which the segment list last needed no summary.
+	indexedOffset int64
 }
 
 // NewService returns a Service without a store.
@@ -100,6 +105,7 @@ func NewService(config Config) *Service {
 		auditPool:  newPool("remote-audits", maxRunningAuditCount, RequestProgressTimeout),
 		uploadPool: newPool("remote-uploads", maxRunningUploadCount, uploadProgressTimeout),
 		checkPool:  newPool("remote-checks", 1, RequestProgressTimeout),
+		indexPool:  newPool("remote-indexes", maxRunningIndexCount, RequestProgressTimeout),
 	}
 	s.cache = chunkcache.New(chunkcache.Config{
 		Loop: config.Loop, LoadRange: s.loadRange, RequestBytes: config.Limits.ChunkBytes, CapacityBytes: config.Limits.CacheBytes,
@@ -114,7 +120,7 @@ func (s *Service) Close() {
 		s.pollTimer.Stop()
 	}
 	s.cache.Close()
-	for _, pool := range []*objectstore.Pool{s.readPool, s.auditPool, s.uploadPool, s.checkPool} {
+	for _, pool := range []*objectstore.Pool{s.readPool, s.auditPool, s.uploadPool, s.checkPool, s.indexPool} {
 		pool.Close()
 	}
 }

@@ -78,12 +78,8 @@ func (s *Service) DescribeProblem() string {
 		return fmt.Sprintf("remote reads fail and local segments accumulate: %v", s.check.err)
 	}
 	for _, state := range s.sortedPartitions {
-		switch {
-		case state.failure.count >= minReportedFailureCount:
+		if state.failure.count >= minReportedFailureCount {
 			return fmt.Sprintf("uploads of %s fail, so its local segments accumulate: %v", state.policy.Name, state.failure.err)
-		case state.isLeader && s.isAtSegmentLimit(state):
-			return fmt.Sprintf("%s has the limit of %d remote segments, so its local segments accumulate; lower its retention",
-				state.policy.Name, s.config.Limits.MaxSegmentCount)
 		}
 	}
 	return ""
@@ -116,7 +112,7 @@ func (s *Service) CompareListings(store *objectstore.Store, done func(groupIDs [
 		}
 		state.audit.compareListing(s.auditPool, store, func(unlisted segment.Segment, err error) {
 			if groupIDs, firstErr = append(groupIDs, state.groupID), cmp.Or(firstErr, err); unlisted.IsRemote {
-				cause := fmt.Sprintf("%s has no object %q of %d bytes", store.Location.URL, getKey(state.policy.Partition, unlisted), unlisted.FileBytes)
+				cause := fmt.Sprintf("%s has no intact object %q of %d bytes", store.Location.URL, getKey(state.policy.Partition, unlisted), unlisted.GetObjectBytes())
 				losses = append(losses, Loss{GroupID: state.groupID, EndOffset: unlisted.EndOffset, Cause: cause})
 				state.audit.addSuspect(unlisted)
 			}

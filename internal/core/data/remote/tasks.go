@@ -41,20 +41,16 @@ func (s *Service) NewTasks(groupID identity.GroupID, machine *partition.Machine)
 			return nil
 		}
 	}
-	return []leadertask.Task{newTask(s.planRoll), newTask(s.planUploads)}
+	return []leadertask.Task{newTask(s.planRoll), newTask(s.planUploads), newTask(s.planIndexEdit)}
 }
 
 // planRoll leaves segments their full size while they cannot be uploaded.
 func (s *Service) planRoll(state *partitionState, now time.Time) *leadertask.Step {
 	active, exists := state.machine.GetActiveSegment()
-	if !exists || s.check.err != nil || s.isAtSegmentLimit(state) || !state.policy.needsRoll(active, s.rollBytes, s.config.Limits.RollAge, now) {
+	if !exists || s.check.err != nil || !state.policy.needsRoll(active, s.rollBytes, s.config.Limits.RollAge, now) {
 		return nil
 	}
 	return &leadertask.Step{Command: partition.EncodeRoll(now)}
-}
-
-func (s *Service) isAtSegmentLimit(state *partitionState) bool {
-	return state.machine.CountRemoteSegments() >= s.config.Limits.MaxSegmentCount
 }
 
 func (s *Service) mayUpload(groupID identity.GroupID) bool {
@@ -68,13 +64,12 @@ func (s *Service) planUploads(state *partitionState, now time.Time) *leadertask.
 		return nil
 	}
 	var segments []segment.Segment
-	maxCount := min(maxRunningUploadCount, s.config.Limits.MaxSegmentCount-state.machine.CountRemoteSegments())
 	for due := range state.policy.listDueSegments(state.machine, now) {
-		if segments = append(segments, due); len(segments) >= maxCount {
+		if segments = append(segments, due); len(segments) >= maxRunningUploadCount {
 			break
 		}
 	}
-	if len(segments) == 0 || s.isAtSegmentLimit(state) || state.policy.IsPaused || !s.mayUpload(state.groupID) {
+	if len(segments) == 0 || state.policy.IsPaused || !s.mayUpload(state.groupID) {
 		state.failure = uploadFailure{}
 		return nil
 	}

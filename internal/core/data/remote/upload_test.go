@@ -177,23 +177,6 @@ func TestSegmentMillisRollsASmallSegmentWithoutARetentionTime(t *testing.T) {
 	f.waitUntilUploaded()
 }
 
-func TestUploadsStopWithAWarningAtTheSegmentLimit(t *testing.T) {
-	configure := func(config *core.Config) {
-		configureNode(config)
-		config.RemoteLimits.MaxSegmentCount = 2
-	}
-	f := newFixtureWithoutStore(t, coretest.Config{Seed: 1, NodeCount: 3, Configure: configure})
-	require.NoError(t, f.setStore(remoteadmin.StoreChange{Location: location}))
-	f.createTopic(metadata.RemoteSettings{IsEnabled: true, LocalRetentionMillis: 1})
-	f.appendSegments(3)
-	f.waitForWarning("events/0 has the limit of 2 remote segments")
-	require.EqualValues(t, 20, f.getMachine().GetLocalStartOffset())
-	f.requireRecords(partition.Offsets{End: 30})
-	f.trimBefore(20)
-	f.waitUntilUploaded()
-	f.waitForNoWarning()
-}
-
 func TestRefusedWritesAreReportedWhileReadsWork(t *testing.T) {
 	f := newFixture(t, 3)
 	f.appendSegments(1)

@@ -102,12 +102,7 @@ func (u *uploader) putObject(current *upload, file *fileHasher) {
 	put := func(session *objectstore.Session) error {
 		return session.PutStream(current.key.String(), &objectBody{file: file, expectedDigest: current.key.Digest}, current.sizeBytes)
 	}
-	verify := func(session *objectstore.Session) error {
-		if err := session.VerifySegment(current.key, current.sizeBytes); err != nil {
-			return fmt.Errorf("read the upload back: %w", err)
-		}
-		return session.CheckStoreID()
-	}
+	verify := func(session *objectstore.Session) error { return verifyUpload(session, current.key, current.sizeBytes) }
 	u.pool.Run(current.ctx, current.store, put, func(err error) {
 		if err != nil {
 			u.finishUpload(current, err)
@@ -115,6 +110,14 @@ func (u *uploader) putObject(current *upload, file *fileHasher) {
 		}
 		u.pool.Run(current.ctx, current.store, verify, func(err error) { u.finishUpload(current, err) })
 	})
+}
+
+// verifyUpload returns nil only if the cluster's store has the intact object.
+func verifyUpload(session *objectstore.Session, key objectstore.SegmentKey, sizeBytes int64) error {
+	if err := session.VerifySegment(key, sizeBytes); err != nil {
+		return fmt.Errorf("read the upload back: %w", err)
+	}
+	return session.CheckStoreID()
 }
 
 // fileHasher reads a file in order, and hashes what it has read.

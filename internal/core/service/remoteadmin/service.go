@@ -16,6 +16,7 @@ import (
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/data/remote"
 	"github.com/churnlog/churnlog/internal/core/peer/transport"
+	"github.com/churnlog/churnlog/internal/core/service/forward"
 	"github.com/churnlog/churnlog/internal/core/service/remotegc"
 	"github.com/churnlog/churnlog/internal/core/storage/objectstore"
 )
@@ -44,6 +45,7 @@ type Config struct {
 	Random    *rand.Rand
 	Transport *transport.Transport
 	Agent     *cluster.Agent
+	Router    *forward.Router
 	Remote    *remote.Service
 	Collector *remotegc.Collector
 	OpenStore objectstore.Opener
@@ -90,6 +92,7 @@ func NewService(config Config) *Service {
 		respond(struct{}{}, nil)
 	})
 	probeMethod.Handle(config.Transport, s.handleProbe)
+	digestsMethod.Handle(config.Router, s.handleDigestCheck)
 	return s
 }
 

@@ -13,6 +13,7 @@ import (
 //
 //	store-id
 //	CLUSTER_ID/topics/TOPIC_ID/PARTITION/END_OFFSET-BASE_OFFSET-DIGEST.segment
+//	CLUSTER_ID/topics/TOPIC_ID/PARTITION/END_OFFSET-BASE_OFFSET-DIGEST.index
 //	CLUSTER_ID/marks/DEADLINE_UNIX_MILLIS
 //	CLUSTER_ID/owners/TOKEN
 //	CLUSTER_ID/probes/NODE_ID
@@ -21,6 +22,7 @@ import (
 const (
 	storeIDKey    = "store-id"
 	segmentSuffix = ".segment"
+	indexSuffix   = ".index"
 )
 
 // Digest is the first 128 bits of an object's SHA-256.
@@ -32,7 +34,7 @@ type PartitionID struct {
 	Index   int32          `cbor:"2,keyasint"`
 }
 
-// SegmentKey is the parsed key of an uploaded segment. It determines the bytes of
+// SegmentKey is the parsed key of an uploaded segment or index object. It determines the bytes of
 // its object, so an upload that is repeated or late changes nothing.
 type SegmentKey struct {
 	// ClusterID is that of the uploader. A fork has segments of its ancestors.
@@ -40,22 +42,29 @@ type SegmentKey struct {
 	Partition             PartitionID
 	BaseOffset, EndOffset int64
 	Digest                Digest
+	// IsIndex marks an object that lists the segments of its range.
+	IsIndex bool
 }
 
 // String returns the key.
 func (k SegmentKey) String() string {
-	return fmt.Sprintf("%s%020d-%020d-%x%s", FormatPartitionPrefix(k.ClusterID, k.Partition), k.EndOffset, k.BaseOffset, k.Digest, segmentSuffix)
+	suffix := segmentSuffix
+	if k.IsIndex {
+		suffix = indexSuffix
+	}
+	return fmt.Sprintf("%s%020d-%020d-%x%s", FormatPartitionPrefix(k.ClusterID, k.Partition), k.EndOffset, k.BaseOffset, k.Digest, suffix)
 }
 
 // ParseSegmentKey is the inverse of SegmentKey.String, and reports false for every other key.
 func ParseSegmentKey(key string) (parsed SegmentKey, isSegment bool) {
-	fields := strings.FieldsFunc(strings.TrimSuffix(key, segmentSuffix), func(c rune) bool { return c == '/' || c == '-' })
+	stem, isIndex := strings.CutSuffix(strings.TrimSuffix(key, segmentSuffix), indexSuffix)
+	fields := strings.FieldsFunc(stem, func(c rune) bool { return c == '/' || c == '-' })
 	if len(fields) != 7 {
 		return SegmentKey{}, false
 	}
 	// A malformed field fails the final comparison.
 	index, _ := strconv.ParseInt(fields[3], 10, 32)
-	parsed.ClusterID, parsed.Digest = parseHex(fields[0]), parseHex(fields[6])
+	parsed.ClusterID, parsed.Digest, parsed.IsIndex = parseHex(fields[0]), parseHex(fields[6]), isIndex
 	parsed.Partition = PartitionID{TopicID: parseHex(fields[2]), Index: int32(index)}
 	parsed.EndOffset, _ = strconv.ParseInt(fields[4], 10, 64)
 	parsed.BaseOffset, _ = strconv.ParseInt(fields[5], 10, 64)

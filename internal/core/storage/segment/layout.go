@@ -20,6 +20,7 @@ type segmentInfo struct {
 
 	isRemote bool
 	object   RemoteObject // zero unless isRemote
+	summary  Summary      // zero unless isSummary
 }
 
 // newSegmentInfo describes a file that has only its header.
@@ -55,10 +56,12 @@ func (s *segmentInfo) addBatch(index *blockIndex, entry indexEntry) {
 type layout struct {
 	startOffset, endOffset int64
 
-	remote []segmentInfo // in the object store
+	remote []segmentInfo // in the object store; may include summaries
 	rolled []segmentInfo // local
 	// remoteFileBytes and rolledFileBytes are sums over those slices, and closedBatchBytes over both.
 	remoteFileBytes, rolledFileBytes, closedBatchBytes int64
+	// remoteSegmentCount includes the segments of summaries.
+	remoteSegmentCount int64
 
 	active      segmentInfo // zero if the next append starts a segment
 	activeIndex blockIndex
@@ -200,6 +203,7 @@ func (l *layout) addToSums(sign int64, segments ...segmentInfo) {
 	for _, segment := range segments {
 		if segment.isRemote {
 			l.remoteFileBytes += sign * segment.getFileBytes()
+			l.remoteSegmentCount += sign * segment.countSegments()
 		} else {
 			l.rolledFileBytes += sign * segment.getFileBytes()
 		}

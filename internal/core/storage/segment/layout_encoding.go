@@ -17,8 +17,8 @@ import (
 //	active index  if the last entry is not rolled
 //	sections      only in version 2: section flags and the sections that those select
 //
-// Other integers are varints. An unknown flag is an error, so new kinds of entry, such as a summary
-// of many remote segments, and new parts of a footer need only a flag and a cluster version.
+// Other integers are varints. An unknown flag is an error, so new kinds of entry
+// and new parts of a footer need only a flag and a cluster version.
 const (
 	initialLayoutVersion = 1
 	// flaggedLayoutVersion is used only for a layout that initialLayoutVersion cannot hold. Only
@@ -28,7 +28,8 @@ const (
 	entryHasRewriteID = 1 << 0
 	entryHasDigest    = 1 << 1 // marks a remote segment
 	entryHasClusterID = 1 << 2 // omitted if it equals that of the previous entry
-	knownEntryFlags   = entryHasRewriteID | entryHasDigest | entryHasClusterID
+	entryHasSummary   = 1 << 3
+	knownEntryFlags   = entryHasRewriteID | entryHasDigest | entryHasClusterID | entryHasSummary
 
 	sectionLastRewriteID = 1 << 0
 	sectionRewrite       = 1 << 1 // end offset, the fields of the output, and its index if it has a batch
@@ -77,8 +78,8 @@ func readFlags(reader *codec.Reader, knownFlags uint64) (uint64, error) {
 // appendFlaggedFields needs the object of the previous entry.
 func (s *segmentInfo) appendFlaggedFields(buffer []byte, previous RemoteObject) []byte {
 	hasClusterID := s.isRemote && s.object.ClusterID != previous.ClusterID
-	buffer = binary.AppendUvarint(buffer,
-		selectFlag(entryHasRewriteID, s.rewriteID > 0)|selectFlag(entryHasDigest, s.isRemote)|selectFlag(entryHasClusterID, hasClusterID))
+	buffer = binary.AppendUvarint(buffer, selectFlag(entryHasRewriteID, s.rewriteID > 0)|selectFlag(entryHasDigest, s.isRemote)|
+		selectFlag(entryHasClusterID, hasClusterID)|selectFlag(entryHasSummary, s.isSummary()))
 	if s.rewriteID > 0 {
 		buffer = binary.AppendUvarint(buffer, s.rewriteID)
 	}
@@ -87,6 +88,9 @@ func (s *segmentInfo) appendFlaggedFields(buffer []byte, previous RemoteObject) 
 	}
 	if hasClusterID {
 		buffer = append(buffer, s.object.ClusterID[:]...)
+	}
+	if s.isSummary() {
+		buffer = s.summary.appendTo(buffer)
 	}
 	return buffer
 }
@@ -102,6 +106,9 @@ func (s *segmentInfo) readFlaggedFields(reader *codec.Reader, previous RemoteObj
 		if flags&entryHasClusterID != 0 {
 			copy(s.object.ClusterID[:], reader.ReadFixed(len(s.object.ClusterID)))
 		}
+	}
+	if flags&entryHasSummary != 0 {
+		s.summary, err = readSummary(reader)
 	}
 	return err
 }
@@ -120,7 +127,16 @@ func (l *layout) appendOffsets(buffer []byte) []byte {
 }
 
 func (l *layout) encode() []byte {
-	encoded, hasFlags := binary.AppendUvarint(l.appendOffsets(nil), uint64(l.countSegments())), l.getVersion() == flaggedLayoutVersion
+	hasFlags := l.getVersion() == flaggedLayoutVersion
+	encoded := l.appendEntries(l.appendOffsets(nil), hasFlags)
+	if hasFlags {
+		encoded = l.appendSections(encoded)
+	}
+	return encoded
+}
+
+func (l *layout) appendEntries(buffer []byte, hasFlags bool) []byte {
+	encoded := binary.AppendUvarint(buffer, uint64(l.countSegments()))
 	var previous RemoteObject
 	for index := range l.countSegments() {
 		segment := l.getSegment(index)
@@ -130,9 +146,6 @@ func (l *layout) encode() []byte {
 	}
 	if l.hasActive() {
 		encoded = codec.AppendBytes(encoded, l.activeIndex.encode())
-	}
-	if hasFlags {
-		encoded = l.appendSections(encoded)
 	}
 	return encoded
 }
@@ -219,9 +232,13 @@ func (l *layout) readSections(reader *codec.Reader) error {
 func (l *layout) checkNextSegment(segment segmentInfo) error {
 	start, count := boundary{offset: segment.baseOffset, position: fileHeaderBytes}, l.countSegments()
 	isContiguous := !l.hasActive() && (count == 0 || l.getSegment(count-1).end.offset == start.offset)
-	hasValidSize := segment.indexBytes >= 0 && max(segment.end.position, segment.indexBytes) <= maxSectionBytes
+	maxBytes := int64(maxSectionBytes)
+	if segment.isSummary() {
+		maxBytes = maxSummaryBytes
+	}
+	hasValidSize := segment.indexBytes >= 0 && max(segment.end.position, segment.indexBytes) <= maxBytes
 	hasValidKind := segment.isRolled() && (!segment.isRemote || len(l.rolled) == 0) || !segment.isRemote && segment.rewriteID == 0
-	if !isContiguous || !hasValidSize || !hasValidKind || !start.isBefore(segment.end) {
+	if !isContiguous || !hasValidSize || !hasValidKind || segment.isSummary() && !segment.isRemote || !start.isBefore(segment.end) {
 		return fmt.Errorf("segment %d has an invalid range, size or location: %+v: %w", count, segment, codec.ErrMalformed)
 	}
 	return nil

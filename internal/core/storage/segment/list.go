@@ -30,6 +30,19 @@ type Segment struct {
 	IsRolled, IsRemote                  bool
 	// Object is zero unless IsRemote.
 	Object RemoteObject
+	// Summary is zero unless the entry stands for many remote segments. Object is then their index object.
+	Summary Summary
+}
+
+// IsSummary reports whether the entry stands for many remote segments.
+func (s Segment) IsSummary() bool { return s.Summary.Level > 0 }
+
+// GetObjectBytes returns the size of the object of a remote entry.
+func (s Segment) GetObjectBytes() int64 {
+	if s.IsSummary() {
+		return int64(s.Summary.IndexBytes)
+	}
+	return s.FileBytes
 }
 
 // GetFileName returns the name for Log.ReadFile, which serves only local segments.
@@ -40,11 +53,11 @@ func (s *segmentInfo) describe() Segment {
 		BaseOffset: s.baseOffset, EndOffset: s.end.offset, RewriteID: s.rewriteID,
 		FileBytes: s.getFileBytes(), BatchBytes: s.getBatchBytes(),
 		FirstAppendMillis: s.firstAppendMillis, LastAppendMillis: s.lastAppendMillis,
-		IsRolled: s.isRolled(), IsRemote: s.isRemote, Object: s.object,
+		IsRolled: s.isRolled(), IsRemote: s.isRemote, Object: s.object, Summary: s.summary,
 	}
 }
 
-// ListSegments yields the segments that end after offset, oldest first, from one state of the list.
+// ListSegments yields the entries that end after offset, oldest first, from one state of the list.
 // It is safe for concurrent use.
 func (l *Log) ListSegments(offset int64) iter.Seq[Segment] {
 	return func(yield func(Segment) bool) {
@@ -73,8 +86,8 @@ func (l *Log) GetRetainedBytes() int64 {
 	return l.layout.remoteFileBytes + l.layout.rolledFileBytes + l.layout.active.getFileBytes()
 }
 
-// CountRemoteSegments returns the number of remote entries.
-func (l *Log) CountRemoteSegments() int { return len(l.layout.remote) }
+// CountRemoteSegments returns the number of remote segments, with those of summaries.
+func (l *Log) CountRemoteSegments() int { return int(l.layout.remoteSegmentCount) }
 
 // Upload states that Object has the bytes of a segment.
 type Upload struct {

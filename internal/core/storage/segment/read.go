@@ -62,24 +62,28 @@ func (l *Log) readCurrentLayout(mode readMode, read *batchRead) error {
 			read.offset, view.startOffset, view.endOffset, ErrOffsetOutOfRange)
 	}
 	read.endOffset = min(read.endOffset, view.endOffset)
-	for index := view.findSegment(read.offset); read.canAdd(recordbatch.HeaderBytes); index++ {
-		segment := view.getSegment(index)
-		reader := l.newReader(mode, &view, segment)
-		err := reader.readBatches(read)
+	for read.canAdd(recordbatch.HeaderBytes) {
+		segment, resolveErr := l.resolveSegment(&view, read.offset)
+		reader, err := l.newReader(mode, &view, segment), resolveErr
+		if err == nil {
+			err = reader.readBatches(read)
+		}
 		if err != nil && mode == fromMemory {
 			return ErrNotBuffered
 		}
 		if err != nil && read.offset < l.GetOffsets().Start {
 			err = ErrOffsetOutOfRange // the read may have found a new hole
 		}
-		err = l.classifyErrorFrom(read.offset, segment, err, ErrOffsetOutOfRange)
+		if resolveErr == nil {
+			err = l.classifyErrorFrom(read.offset, segment, err, ErrOffsetOutOfRange)
+		}
 		if errors.Is(err, codec.ErrCorruption) && len(read.output) == initialBytes {
 			_ = reader.tolerateDamage().readBatches(read) // err describes the damage
 		}
 		if err != nil && len(read.output) == initialBytes {
 			return err
 		}
-		if read.offset < segment.end.offset {
+		if resolveErr != nil || read.offset < segment.end.offset {
 			break
 		}
 	}

@@ -29,6 +29,7 @@ type readCache struct {
 	rebuiltIndex atomic.Pointer[blockIndex]
 	// remoteSeek belongs to the last read of a remote segment, until a read succeeds.
 	remoteSeek atomic.Pointer[remoteSeek]
+	summaries  summaryCache
 }
 
 // findCursor requires an offset above the base offset of key, which no unused cursor has.

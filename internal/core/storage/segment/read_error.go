@@ -33,7 +33,7 @@ func (l *Log) classifyErrorFrom(offset int64, segment segmentInfo, err, errDelet
 		err = ErrClosed
 	case segment.end.offset <= view.startOffset:
 		err = errDeleted
-	case !isListed || current.isRemote != segment.isRemote:
+	case !segment.isRemote && (!isListed || current.isRemote): // a remote segment keeps its object inside a summary
 		err = errSuperseded
 	case l.files.deleted.isTrimmed(segment.fileKey) || l.isDiscarded(offset):
 		err = errDeleted

@@ -8,7 +8,7 @@ import (
 
 // RemoteReader supplies the bytes of a log's remote segments. Its methods do not block, and are safe for concurrent use.
 type RemoteReader interface {
-	// ReadAt fills destination from position on. The log passes its error on to the caller of the read.
+	// ReadAt fills destination from position on, with the bytes of a segment or of the index object of a summary. The log passes its error on to the caller of the read.
 	ReadAt(segment Segment, position int64, destination []byte) error
 	// ReportDamage receives the checksum error of bytes from ReadAt, and returns the error of the read. Neither
 	// method returns one that wraps codec.ErrCorruption, which marks a file that a replica can repair.

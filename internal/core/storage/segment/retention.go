@@ -51,7 +51,7 @@ func (l *Log) FindOffsetBySize(minBytes, slackBytes int64) int64 {
 			continue
 		}
 		offset := segment.baseOffset
-		if excessBytes <= slackBytes {
+		if excessBytes <= slackBytes || segment.isSummary() {
 			l.retentionIndex.Store(nil)
 		} else if index := l.requestIndex(segment); index != nil {
 			offset = index.getStart(index.findByPosition(fileHeaderBytes + excessBytes)).offset

@@ -34,8 +34,16 @@ func (l *Log) FindOffsetByTime(timestampMillis int64) (offset, foundMillis int64
 func (l *Log) searchCurrentLayout(timestampMillis int64) (offset, foundMillis int64, err error) {
 	view := l.copyLayout()
 	search := timeSearch{minOffset: max(view.startOffset, l.GetDiscardedOffset()), minMillis: timestampMillis, foundOffset: -1, foundMillis: -1}
-	for index := 0; index < view.countSegments() && !search.isDone(); index++ {
-		segment := view.getSegment(index)
+	var segment segmentInfo
+	for offset := search.minOffset; offset < view.endOffset && !search.isDone(); offset = segment.end.offset {
+		segment = view.getSegment(view.findSegment(offset))
+		for segment.isSummary() && search.canMatch(segment.end.offset, segment.maxTimestamp) {
+			if segment, err = l.findChild(segment, offset); errors.Is(err, ErrOffsetOutOfRange) {
+				return -1, -1, errSuperseded // the summary may have later records
+			} else if err != nil {
+				return -1, -1, err
+			}
+		}
 		if !search.canMatch(segment.end.offset, segment.maxTimestamp) {
 			continue
 		}
