@@ -9,23 +9,30 @@ import (
 )
 
 func (c *Core) newCompactionService() *compaction.Service {
+	compaction.ServeSpaceReports(c.Transport, c.Store.GetUsage)
 	return compaction.NewService(compaction.Config{
-		Loop:            c.environment.Loop,
-		Scheduler:       c.environment.Scheduler,
-		Random:          c.environment.Random,
-		Logger:          c.environment.Logger,
-		Limits:          c.config.CompactionLimits,
-		GetAgreedTime:   c.Clock.GetAgreedTime,
-		ObserveTransfer: c.Host.ObserveTransfer,
+		Loop:               c.environment.Loop,
+		Scheduler:          c.environment.Scheduler,
+		Random:             c.environment.Random,
+		Logger:             c.environment.Logger,
+		Limits:             c.config.CompactionLimits,
+		FS:                 c.Store.GetMachineFS(),
+		TemporaryDirectory: c.Store.GetTemporaryDirectory(),
+		GetAgreedTime:      c.Clock.GetAgreedTime,
+		ObserveTransfer:    c.Host.ObserveTransfer,
 	})
 }
 
 func (c *Core) newCompactionTask(groupID identity.GroupID, machine *partition.Machine) leadertask.Task {
+	pauseRule := &compaction.PauseRule{
+		Clock: c.environment.Loop, Transport: c.Transport, Machine: machine,
+		GetCauses: func() compaction.PauseCauses { return c.findPauseCauses(groupID) },
+	}
 	return c.Compaction.NewTask(compaction.Partition{
 		GroupID:   groupID,
 		Machine:   machine,
 		GetPolicy: func() compaction.Policy { return c.getCompactionPolicy(groupID) },
-		IsPaused:  func() bool { return c.isCompactionPaused(groupID) },
+		IsPaused:  pauseRule.IsPaused,
 	})
 }
 
@@ -48,20 +55,23 @@ func (c *Core) getCompactionPolicy(groupID identity.GroupID) compaction.Policy {
 	}
 }
 
-// isCompactionPaused holds while a live replica copies the files, which a rewrite would make obsolete, and while
-// the leader or half of the voters have exhausted disks. A disk that is only full needs compaction to free it.
-func (c *Core) isCompactionPaused(groupID identity.GroupID) bool {
-	voterCount, exhaustedCount := 1, 0
+// findPauseCauses ignores exhausted followers while the others are a quorum, because the leader then sends them nothing.
+func (c *Core) findPauseCauses(groupID identity.GroupID) (causes compaction.PauseCauses) {
+	voterCount := 1
 	for _, follower := range c.Host.ListFollowers(groupID) {
 		isExhausted := c.Host.GetDiskLevel(follower.Member.NodeID) >= storage.DiskExhausted
-		if follower.IsCatchingUp && !isExhausted && c.Agent.IsLive(follower.Member.NodeID) {
-			return true
-		}
+		causes.HasCopy = causes.HasCopy || follower.IsCatchingUp && !isExhausted && c.Agent.IsLive(follower.Member.NodeID)
 		if follower.IsVoter {
 			if voterCount++; isExhausted {
-				exhaustedCount++
+				causes.ExhaustedNodeIDs = append(causes.ExhaustedNodeIDs, follower.Member.NodeID)
 			}
 		}
 	}
-	return 2*exhaustedCount >= voterCount || c.Store.GetDiskLevel() >= storage.DiskExhausted
+	if 2*len(causes.ExhaustedNodeIDs) < voterCount {
+		causes.ExhaustedNodeIDs = nil
+	}
+	if c.Store.IsExhausted() {
+		causes.ExhaustedNodeIDs = append(causes.ExhaustedNodeIDs, c.Store.GetIdentity().NodeID)
+	}
+	return causes
 }

@@ -149,3 +149,19 @@ func TestRewritesCountAsNeitherLoadNorAppends(t *testing.T) {
 		require.LessOrEqual(t, leader.Host.GetStats().AppendCount-appendCount, uint64(1), "only the roll may count")
 	})
 }
+
+func TestExhaustedDisksPauseCompactionOnlyWithoutRoomForARewrite(t *testing.T) {
+	runWithSmallDisks(t, 3, func(t *testing.T, f *spaceFixture) {
+		f.appendKey("hot", "old")
+		f.appendKey("hot", "new")
+		f.Simulator.RunFor(time.Minute) // the WAL shrinks
+		f.fillDisks(0.992, f.members[1:]...)
+		f.enableCompaction(metadata.AlterTopic{})
+		f.Simulator.RunFor(cleaningTime)
+		require.Equal(t, []string{"hot", "hot"}, f.consumeKeys(f.members[0]))
+		f.fillDisks(0.985, f.members...)
+		f.Simulator.RunFor(cleaningTime)
+		require.True(t, f.members[1].Store.IsExhausted())
+		require.Equal(t, []string{"hot"}, f.consumeKeys(f.members[0]))
+	})
+}

@@ -28,6 +28,7 @@ const (
 	orphanedDirectoryName    = "replicas.orphaned"
 	checkpointsDirectoryName = "checkpoints"
 	replicasDirectoryName    = "replicas"
+	temporaryDirectoryName   = "temporary"
 )
 
 // Config configures a Store. The sizes and the two fields after RuntimeDirectory are optional.

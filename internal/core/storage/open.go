@@ -57,6 +57,7 @@ func openStore(config Config) (*Store, error) {
 	for _, runStep := range []func() error{
 		store.LoadIdentity,
 		store.createDirectories,
+		func() error { return config.FS.RemoveAll(store.GetTemporaryDirectory()) },
 		store.LoadView,
 		store.RefreshUsage,
 		store.loadReplicaDirectories,
@@ -102,6 +103,9 @@ func (s *Store) createParts() {
 		PostToLoop:             s.postToLoop,
 	})
 }
+
+// GetTemporaryDirectory returns the path for files that no later process needs. Its user creates it, and Open removes it.
+func (s *Store) GetTemporaryDirectory() string { return s.config.getPath(temporaryDirectoryName) }
 
 // allocateReserve keeps a node from joining a cluster without its reserve.
 func (s *Store) allocateReserve() error {

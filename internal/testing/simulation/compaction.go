@@ -57,6 +57,7 @@ func newCompactionWorkload(s *simulation) workload {
 		segmentMillis: chooseOne[int64](random, 0, 300),
 		segmentBytes:  chooseOne[int64](random, 0, 2<<10, 32<<10),
 	}
+	w.limits.ReportBytes = chooseOne[int64](s.newRandomStream("compaction reports"), 0, 1, 8<<10)
 	s.editBatch = w.addKeys
 	return w
 }

@@ -5,7 +5,7 @@ import (
 	"flag"
 	"log/slog"
 	"math/rand/v2"
-	"runtime"
+	"runtime/metrics"
 	"strconv"
 	"testing"
 	"time"
@@ -79,14 +79,15 @@ func BenchmarkPasses(b *testing.B) {
 	for name, compression := range map[string]kgo.CompressionCodec{"none": kgo.NoCompression(), "lz4": kgo.Lz4Compression(), "zstd": kgo.ZstdCompression()} {
 		b.Run(name, func(b *testing.B) {
 			var passCount, readBytes, writtenBytes, maxHeapBytes, logBytes int64
+			liveHeap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 			for b.Loop() {
 				b.StopTimer()
 				machine := newBenchmarkPartition(b, compression)
 				logBytes, passCount, readBytes, writtenBytes = machine.SizeBytes(), 0, 0, 0
 				b.StartTimer()
 				for policy := (Policy{IsEnabled: true}); planPass(machine, policy, time.Now()) != nil; passCount++ {
-					running := newPass(machine.Reader, planPass(machine, policy, time.Now()), Limits{}.applyDefaults(), 1)
-					for next := (*output)(nil); next == nil || next.result == nil; {
+					running := newPass(machine.Reader, planPass(machine, policy, time.Now()), Limits{}.applyDefaults(), 1, osfs.FS, b.TempDir()+"/spill")
+					for next := (*output)(nil); next == nil || !next.isLast(); {
 						var err error
 						if next, err = running.advance(); next != nil {
 							writtenBytes, err = writtenBytes+int64(len(next.chunk.Batches)), machine.Apply(1, next.encode(time.Now())).Err
@@ -94,11 +95,10 @@ func BenchmarkPasses(b *testing.B) {
 						if require.NoError(b, err); next != nil && next.removesRecords {
 							storeCheckpoint(b, machine)
 						}
+						metrics.Read(liveHeap)
+						maxHeapBytes = max(maxHeapBytes, int64(liveHeap[0].Value.Uint64()))
 					}
-					var memory runtime.MemStats
-					runtime.GC()
-					runtime.ReadMemStats(&memory)
-					readBytes, maxHeapBytes = readBytes+running.scanner.totalBytes, max(maxHeapBytes, int64(memory.HeapAlloc))
+					readBytes += running.scanner.totalBytes + running.spill.transferredBytes
 				}
 			}
 			b.SetBytes(logBytes)

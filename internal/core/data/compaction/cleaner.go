@@ -41,6 +41,9 @@ type run struct {
 	// stepContext is that of the current step.
 	stepContext context.Context
 
+	// isAdvancing is set while another thread may use the pass.
+	isAdvancing bool
+
 	// next or err is set from the production of an output until deliver takes it.
 	next *output
 	err  error
@@ -98,7 +101,7 @@ func (c *cleaner) newStep(awaitOutput func(context.Context, func(*output, error)
 				now = current.plan.plannedAt
 			}
 			command := next.encode(now)
-			if isLast = next.result != nil; !isLast {
+			if isLast = next.isLast(); !isLast {
 				c.produceOutput(current)
 			}
 			done(command, nil)
@@ -133,7 +136,7 @@ func (c *cleaner) startPass(ctx context.Context, done func(*output, error)) {
 		return
 	}
 	c.run = &run{
-		pass:   newPass(c.target.Machine.Reader, planned, config.Limits, config.Random.Uint64()),
+		pass:   c.service.newPass(c.target.Machine.Reader, planned),
 		policy: policy, startedAt: config.Loop.Now(), stepContext: ctx, deliver: done,
 	}
 	c.produceOutput(c.run)
@@ -148,8 +151,11 @@ func (c *cleaner) produceOutput(current *run) {
 	case c.target.GetPolicy() != current.policy:
 		current.err = leadertask.ErrPolicyChanged
 	case !c.target.IsPaused():
+		current.isAdvancing = true
 		c.service.runPaced(current.pass, func(next *output, err error) {
-			if current.next, current.err = next, err; next == nil && err == nil {
+			if current.next, current.err, current.isAdvancing = next, err, false; c.run != current {
+				c.service.closePass(current.pass)
+			} else if next == nil && err == nil {
 				c.produceOutput(current)
 			} else {
 				current.deliverOutput()
@@ -166,6 +172,9 @@ func (c *cleaner) produceOutput(current *run) {
 func (c *cleaner) endPass(err error) {
 	config := &c.service.config
 	now, startedAt, level := config.Loop.Now(), c.run.startedAt, slog.LevelDebug
+	if !c.run.isAdvancing {
+		c.service.closePass(c.run.pass)
+	}
 	c.run = nil
 	c.service.endTurn()
 	switch stats := &c.service.stats; {

@@ -205,10 +205,10 @@ func TestLeadershipThatEndsDuringACommitReleasesTheTurn(t *testing.T) {
 
 // Commands whose outcome was unknown commit at any later time, or twice.
 func TestRandomLogsKeepTheirTableUnderTrimsAndLateCommands(t *testing.T) {
-	for seed := range uint64(30) {
+	for seed := range uint64(45) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			l := newTestNode(t, seed, Limits{KeyMapBytes: 64 << (seed % 4), ReadBytes: 1000, ChunkBytes: 1000}).addLeader()
+			l := newTestNode(t, seed, Limits{KeyMapBytes: 64 << (seed % 4), ReadBytes: 1000, ChunkBytes: 1000, ReportBytes: int64(seed / 30 * 500)}).addLeader()
 			random, propose := l.simulator.NewRandom(), l.propose
 			l.policy.Segments.SegmentBytes = 1 << (10 + seed%5)
 			l.propose = func(command []byte, done func(statemachine.Result, error)) {

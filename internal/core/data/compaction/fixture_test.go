@@ -23,7 +23,10 @@ import (
 	"github.com/churnlog/churnlog/internal/testing/compacted"
 )
 
-const deleteRetention = time.Minute
+const (
+	deleteRetention    = time.Minute
+	temporaryDirectory = "/temporary"
+)
 
 // testNode is a Service on a simulated clock and disk.
 type testNode struct {
@@ -43,6 +46,7 @@ func newTestNode(t *testing.T, seed uint64, limits Limits) *testNode {
 	n.segments = segment.NewStore(segment.Config{FS: n.disk, FileQueue: process.NewQueue("files"), Logger: logger})
 	n.service = NewService(Config{
 		Loop: n.loop, Scheduler: process, Random: simulator.NewRandom(), Logger: logger, Limits: limits,
+		FS: n.disk, TemporaryDirectory: temporaryDirectory,
 		GetAgreedTime: simulator.Now, ObserveTransfer: func(bool) bool { return false },
 	})
 	return n

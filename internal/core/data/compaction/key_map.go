@@ -76,10 +76,10 @@ func newKeyMap(maxBytes int, baseOffset int64) keyMap {
 	return keyMap{maxSlotCount: maxSlotCount, slots: make([]slot, slotCount), baseOffset: baseOffset}
 }
 
-// reset empties the map for the offsets from baseOffset on.
-func (m *keyMap) reset(baseOffset int64) {
+// reset empties the map.
+func (m *keyMap) reset() {
 	clear(m.slots)
-	m.keyCount, m.baseOffset = 0, baseOffset
+	m.keyCount = 0
 }
 
 // findSlot returns the slot of hash, or the empty one that it would get.
@@ -102,17 +102,19 @@ func (m *keyMap) loadSlots(records []hashedRecord) {
 	m.loadedSum = sum
 }
 
-// addKey requires ascending offsets. It returns false, and changes nothing, if the map has no room for the key or the offset.
-func (m *keyMap) addKey(hash keyHash, offset int64) (isAdded bool) {
+// addKey requires ascending offsets, and returns the one that it replaces, or -1. It changes
+// nothing if the map has no room for the key or the offset.
+func (m *keyMap) addKey(hash keyHash, offset int64) (previousOffset int64, isAdded bool) {
 	endDelta := offset + 1 - m.baseOffset
 	if endDelta > math.MaxUint32 {
-		return false
+		return -1, false
 	}
 	found := m.findSlot(hash)
-	if found.endDelta == 0 {
+	if previousOffset = m.baseOffset + int64(found.endDelta) - 1; found.endDelta == 0 {
+		previousOffset = -1
 		if m.keyCount >= len(m.slots)/4*3 {
 			if len(m.slots) == m.maxSlotCount {
-				return false
+				return -1, false
 			}
 			m.grow()
 			found = m.findSlot(hash)
@@ -120,7 +122,7 @@ func (m *keyMap) addKey(hash keyHash, offset int64) (isAdded bool) {
 		m.keyCount++
 	}
 	*found = slot{high: hash.high, low: hash.low, endDelta: uint32(endDelta)}
-	return true
+	return previousOffset, true
 }
 
 func (m *keyMap) grow() {

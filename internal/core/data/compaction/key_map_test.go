@@ -13,8 +13,12 @@ func TestKeyMapGrowsToItsLimitAndThenAcceptsOnlyKnownKeys(t *testing.T) {
 	keys, hasher := newKeyMap(maxBytes, baseOffset), newKeyHasher(1)
 	hashIndex := func(index int64) keyHash { return hasher.hashKey(fmt.Append(nil, index)) }
 	require.Less(t, len(keys.slots)*slotBytes, maxBytes/8)
+	addKey := func(hash keyHash, offset int64) bool {
+		_, isAdded := keys.addKey(hash, offset)
+		return isAdded
+	}
 	var count int64
-	for keys.addKey(hashIndex(count), baseOffset+count) {
+	for addKey(hashIndex(count), baseOffset+count) {
 		count++
 	}
 	require.Equal(t, maxBytes, len(keys.slots)*slotBytes)
@@ -24,7 +28,7 @@ func TestKeyMapGrowsToItsLimitAndThenAcceptsOnlyKnownKeys(t *testing.T) {
 		require.False(t, keys.isSuperseded(hashIndex(index), baseOffset+index))
 	}
 	require.False(t, keys.isSuperseded(hashIndex(count), 0))
-	require.True(t, keys.addKey(hashIndex(0), baseOffset+math.MaxUint32-1))
+	require.True(t, addKey(hashIndex(0), baseOffset+math.MaxUint32-1))
 	require.True(t, keys.isSuperseded(hashIndex(0), baseOffset+math.MaxUint32-2))
-	require.False(t, keys.addKey(hashIndex(0), baseOffset+math.MaxUint32))
+	require.False(t, addKey(hashIndex(0), baseOffset+math.MaxUint32))
 }

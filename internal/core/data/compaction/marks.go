@@ -2,30 +2,34 @@ package compaction
 
 const wordBits = 64
 
-// markSet has a bit for each record that an earlier key map of the pass has superseded. It identifies a record by
-// the index of its segment and its number in that, because the offsets of a compacted segment can be very sparse.
+// markSet has a bit for each superseded record of a pass. It numbers the records consecutively
+// across the segments, because the offsets of a compacted segment can be very sparse.
 type markSet struct {
-	words     [][]uint64 // by segment
-	wordCount int
+	// firstNumbers has the number of the first record of each segment that the set covers, by segment index.
+	firstNumbers []int
+	recordCount  int
+	words        []uint64
 }
 
-func newMarkSet(segmentCount int) markSet { return markSet{words: make([][]uint64, segmentCount)} }
-
-func (m *markSet) addMark(segmentIndex, recordNumber int) {
-	words := m.words[segmentIndex]
-	if missingCount := recordNumber/wordBits + 1 - len(words); missingCount > 0 {
-		words = append(words, make([]uint64, missingCount)...)
-		m.wordCount += cap(words) - cap(m.words[segmentIndex])
-		m.words[segmentIndex] = words
+// addRecord returns the next number. It must be called for each record of the covered segments, in order.
+func (m *markSet) addRecord(segmentIndex int) uint32 {
+	for len(m.firstNumbers) <= segmentIndex {
+		m.firstNumbers = append(m.firstNumbers, m.recordCount)
 	}
-	words[recordNumber/wordBits] |= 1 << (recordNumber % wordBits)
+	m.recordCount++
+	return uint32(m.recordCount - 1)
 }
 
-func (m *markSet) isMarked(segmentIndex, recordNumber int) bool {
-	words := m.words[segmentIndex]
-	return recordNumber/wordBits < len(words) && words[recordNumber/wordBits]&(1<<(recordNumber%wordBits)) != 0
+// allocateBits follows the last addRecord, and precedes the other methods.
+func (m *markSet) allocateBits() { m.words = make([]uint64, m.recordCount/wordBits+1) }
+
+func (m *markSet) addMark(number int64) { m.words[number/wordBits] |= 1 << (number % wordBits) }
+
+// isMarked takes the position of a record in its segment.
+func (m *markSet) isMarked(segmentIndex, recordIndex int) bool {
+	if segmentIndex >= len(m.firstNumbers) {
+		return false
+	}
+	number := m.firstNumbers[segmentIndex] + recordIndex
+	return number < m.recordCount && m.words[number/wordBits]&(1<<(number%wordBits)) != 0
 }
-
-func (m *markSet) hasMarks(segmentIndex int) bool { return len(m.words[segmentIndex]) > 0 }
-
-func (m *markSet) getSizeBytes() int { return m.wordCount * wordBits / 8 }

@@ -6,37 +6,44 @@ import (
 
 	"github.com/churnlog/churnlog/internal/core/data/partition"
 	"github.com/churnlog/churnlog/internal/core/storage/recordbatch"
+	"github.com/churnlog/churnlog/internal/core/storage/vfs"
 )
 
 // Limits bounds the memory and the steps of a pass. A zero field selects its default.
 type Limits struct {
-	// KeyMapBytes bounds the key map, which needs 21.3 bytes per key. The marks get a quarter as much. Default: 64 MiB.
+	// KeyMapBytes bounds the key map, which needs 21.3 bytes per key, and the marks, which need a bit per record. Default: 64 MiB.
 	KeyMapBytes int
 	// ReadBytes is the size of one read, after which a pass yields. Default: 1 MiB.
 	ReadBytes int
 	// ChunkBytes is the size from which rewritten batches are proposed. Default: 256 KiB.
 	ChunkBytes int
+	// ReportBytes is the size of the reads after which a pass reports its progress. Default: 64 MiB.
+	ReportBytes int64
 }
 
 func (l Limits) applyDefaults() Limits {
-	return Limits{KeyMapBytes: cmp.Or(l.KeyMapBytes, 64<<20), ReadBytes: cmp.Or(l.ReadBytes, 1<<20), ChunkBytes: cmp.Or(l.ChunkBytes, 256<<10)}
+	return Limits{
+		KeyMapBytes: cmp.Or(l.KeyMapBytes, 64<<20), ReadBytes: cmp.Or(l.ReadBytes, 1<<20), ChunkBytes: cmp.Or(l.ChunkBytes, 256<<10),
+		ReportBytes: cmp.Or(l.ReportBytes, 64<<20),
+	}
 }
 
-const (
-	// maxRoundCount bounds the key maps of a pass, and so the reads that a change of leader wastes.
-	maxRoundCount = 8
-	// lookaheadCount is the number of records whose slots are loaded together.
-	lookaheadCount = 64
-)
+// getBlockBytes returns the size of a write to the spill file. The pending blocks of all buckets need a quarter of KeyMapBytes.
+func (l Limits) getBlockBytes() int {
+	return max(l.KeyMapBytes/4/bucketCount/entryBytes, 1) * entryBytes
+}
+
+// lookaheadCount is the number of records whose slots are loaded together.
+const lookaheadCount = 64
 
 // pass compacts the segments of one plan. Its phases are:
 //
-//  1. Fill the key map from the dirty records, oldest first.
-//  2. If that has not reached the end: mark the records that it supersedes, and go back to 1 with an empty map.
-//     Reading again is cheaper than replicating the log once per map.
-//  3. Rewrite the segments that have removable records or should merge, oldest first.
-//  4. Record the result.
+//  1. Fill the key map from the dirty records, oldest first. If they have more keys than that holds, group the
+//     hashes of all records in a spill file, and mark the superseded records of one bucket at a time.
+//  2. Rewrite the segments that have removable records or should merge, oldest first.
+//  3. Record the result.
 //
+// A long pass reports that it has begun, and which segments it has filtered, so that the next leader resumes it.
 // A tombstone is removed only by a later pass than the one that has removed the earlier records of its key,
 // so a pass can end at any step. Each of its commands is void after a rewrite that it has not made itself.
 type pass struct {
@@ -44,8 +51,9 @@ type pass struct {
 	limits  Limits
 	scanner scanner
 	hasher  keyHasher
-	keys    keyMap
+	keys    keyMap // zero while the pass needs no hashes
 	marks   markSet
+	spill   *spillFile
 	builder chunkBuilder
 
 	// Work areas for one batch.
@@ -55,9 +63,12 @@ type pass struct {
 	filtered  []byte
 
 	// runStep is the current phase.
-	runStep    func() (*output, error)
-	roundCount int
-	// result.CleanedOffset is the end of the offsets that the key maps have covered so far.
+	runStep func() (*output, error)
+	// isFiltering is set from the second phase on.
+	isFiltering bool
+	// reportedBytes is scanner.totalBytes at the last report.
+	reportedBytes int64
+	// result.CleanedOffset is the end of the offsets that the first phase has covered so far.
 	result partition.PassResult
 	// groupEnd is the index after the segments that the current probe or rewrite concerns.
 	groupEnd int
@@ -71,6 +82,9 @@ type output struct {
 	removesRecords bool
 }
 
+// isLast reports whether the pass ends with o.
+func (o *output) isLast() bool { return o.result != nil && !o.result.IsUnfinished }
+
 func (o *output) encode(now time.Time) []byte {
 	if o.result != nil {
 		return partition.EncodeFinishPass(*o.result, now)
@@ -78,27 +92,47 @@ func (o *output) encode(now time.Time) []byte {
 	return partition.EncodeRewriteChunk(o.chunk, now)
 }
 
-func newPass(reader *partition.Reader, planned *plan, limits Limits, salt uint64) *pass {
+// newPass returns a pass that may create the file spillPath. Its owner must call close.
+func newPass(reader *partition.Reader, planned *plan, limits Limits, salt uint64, fileSystem vfs.FS, spillPath string) *pass {
 	p := &pass{
 		plan: planned, limits: limits, hasher: newKeyHasher(salt),
 		scanner: scanner{reader: reader, segments: planned.segments, startOffset: planned.startOffset, readBytes: limits.ReadBytes},
-		keys:    newKeyMap(limits.KeyMapBytes, planned.dirtyOffset),
-		marks:   newMarkSet(len(planned.segments)),
+		spill:   &spillFile{fileSystem: fileSystem, path: spillPath, blockBytes: limits.getBlockBytes()},
 		result: partition.PassResult{
-			CleanedOffset: min(planned.dirtyOffset, planned.getEndOffset()), ExpiredOffset: planned.expiredOffset, LastRewriteID: planned.lastRewriteID,
+			CleanedOffset: planned.targetOffset, ExpiredOffset: planned.expiredOffset, LastRewriteID: planned.lastRewriteID,
+			HasTombstones: planned.resumed.HasTombstones,
 		},
 	}
-	if p.result.CleanedOffset < planned.getEndOffset() {
-		p.beginRound()
+	if firstOffset := planned.getFirstMappedOffset(); firstOffset < planned.targetOffset {
+		p.beginMapping(firstOffset)
 	} else {
-		p.beginGroup(0)
+		p.beginGroup(planned.resumeIndex)
 	}
 	return p
 }
 
-// advance makes at most one read, and processes it. It blocks. An output is valid until the next call, and
-// must commit before a later one is proposed. The pass ends with an error, or with the output that has its result.
-func (p *pass) advance() (*output, error) { return p.runStep() }
+// advance reads about Limits.ReadBytes, and processes them. It blocks. An output is valid until the next call, and
+// must commit before a later one is proposed. The pass ends with an error, or with the output that isLast.
+func (p *pass) advance() (*output, error) {
+	if !p.isFiltering && p.reportedBytes == 0 && p.isReportDue() {
+		return p.reportProgress(p.plan.targetOffset, p.plan.resumed.ResumeOffset, p.plan.resumed.AttemptCount+1), nil
+	}
+	return p.runStep()
+}
+
+// close removes the spill file. It blocks.
+func (p *pass) close() { p.spill.remove() }
+
+func (p *pass) isReportDue() bool {
+	return p.scanner.totalBytes-p.reportedBytes >= p.limits.ReportBytes
+}
+
+func (p *pass) reportProgress(targetOffset, resumeOffset int64, attemptCount int) *output {
+	report := p.result
+	report.IsUnfinished, report.CleanedOffset, report.ResumeOffset, report.AttemptCount = true, targetOffset, resumeOffset, attemptCount
+	p.reportedBytes = p.scanner.totalBytes
+	return &output{result: &report}
+}
 
 // visitBuffer reads batches if none are unread, and calls visitBatch for each until visit returns false.
 func (p *pass) visitBuffer(visit func(*hashedRecord) bool) (isStopped bool, err error) {
@@ -117,9 +151,11 @@ func (p *pass) visitBatch(batch []byte, firstNumber int, visit func(*hashedRecor
 	if err := p.filter.Load(batch); err != nil {
 		return false, err
 	}
-	pending, needsHashes := p.lookahead[:0], p.roundCount > 0
+	pending := p.lookahead[:0]
 	visitPending := func() {
-		p.keys.loadSlots(pending)
+		if p.keys.slots != nil {
+			p.keys.loadSlots(pending)
+		}
 		for index := 0; index < len(pending) && !isStopped; index++ {
 			isStopped = !visit(&pending[index])
 		}
@@ -127,7 +163,7 @@ func (p *pass) visitBatch(batch []byte, firstNumber int, visit func(*hashedRecor
 	}
 	err = p.filter.VisitKeys(func(record recordbatch.Record) bool {
 		next := hashedRecord{offset: record.Offset, number: firstNumber + len(pending), hasKey: record.Key != nil, isTombstone: record.IsTombstone}
-		if needsHashes && next.hasKey {
+		if p.keys.slots != nil && next.hasKey {
 			next.hash = p.hasher.hashKey(record.Key)
 		}
 		if pending = append(pending, next); len(pending) == len(p.lookahead) {
@@ -139,70 +175,28 @@ func (p *pass) visitBatch(batch []byte, firstNumber int, visit func(*hashedRecor
 	return isStopped, err
 }
 
-func (p *pass) beginRound() {
-	p.roundCount++
-	p.keys.reset(p.result.CleanedOffset)
-	p.scanner.seekOffset(p.result.CleanedOffset)
-	p.runStep = p.fillKeyMap
-}
-
-func (p *pass) fillKeyMap() (*output, error) {
-	isFull, err := p.visitBuffer(func(record *hashedRecord) bool {
-		if record.offset < p.keys.baseOffset || !record.hasKey {
-			return true
-		}
-		p.result.CleanedOffset, p.result.HasTombstones = record.offset, p.result.HasTombstones || record.isTombstone
-		return p.keys.addKey(record.hash, record.offset)
-	})
-	switch {
-	case err != nil:
-	case isFull && p.roundCount < maxRoundCount:
-		p.scanner.seekSegment(0)
-		p.runStep = p.markSuperseded
-	case isFull:
-		p.beginGroup(0)
-	case p.scanner.offset == p.plan.getEndOffset():
-		p.result.CleanedOffset = p.scanner.offset
-		p.beginGroup(0)
-	}
-	return nil, err
-}
-
-func (p *pass) markSuperseded() (*output, error) {
-	_, err := p.visitBuffer(func(record *hashedRecord) bool {
-		if p.isSupersededInMap(record) {
-			p.marks.addMark(p.scanner.segmentIndex, record.number)
-		}
-		return true
-	})
-	switch {
-	case err != nil:
-	case p.marks.getSizeBytes() > p.limits.KeyMapBytes/4: // the current map covers the unmarked rest
-		p.beginGroup(0)
-	case p.scanner.offset >= p.result.CleanedOffset:
-		p.beginRound()
-	}
-	return nil, err
-}
-
-func (p *pass) isSupersededInMap(record *hashedRecord) bool {
-	return record.hasKey && p.keys.isSuperseded(record.hash, record.offset)
-}
-
 // isRemovable concerns a record of the scanner's segment. A record without a key is never removable.
 func (p *pass) isRemovable(record *hashedRecord) bool {
 	return record.isTombstone && record.hasKey && record.offset < p.plan.expiredOffset ||
-		p.marks.isMarked(p.scanner.segmentIndex, record.number) || p.isSupersededInMap(record)
+		p.marks.isMarked(p.scanner.segmentIndex, record.number) || record.hasKey && p.keys.slots != nil && p.keys.isSuperseded(record.hash, record.offset)
 }
 
-// beginGroup continues the third phase at a segment.
+// beginGroup continues the second phase at a segment.
 func (p *pass) beginGroup(index int) {
-	if index == len(p.plan.segments) || p.plan.segments[index].BaseOffset >= p.result.CleanedOffset {
+	if p.isFiltering = true; index == len(p.plan.segments) || p.plan.segments[index].BaseOffset >= p.result.CleanedOffset {
 		p.runStep = func() (*output, error) { return &output{result: &p.result}, nil }
 		return
 	}
+	if index > p.plan.resumeIndex && p.isReportDue() {
+		p.runStep = func() (*output, error) {
+			report := p.reportProgress(p.result.CleanedOffset, p.plan.segments[index].BaseOffset, 0)
+			p.beginGroup(index)
+			return report, nil
+		}
+		return
+	}
 	var isMergeDue bool
-	if p.groupEnd, isMergeDue = p.plan.findGroupEnd(index, p.result.CleanedOffset); isMergeDue || p.marks.hasMarks(index) {
+	if p.groupEnd, isMergeDue = p.plan.findGroupEnd(index, p.result.CleanedOffset); isMergeDue {
 		p.beginRewrite(index)
 		return
 	}

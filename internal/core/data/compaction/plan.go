@@ -35,14 +35,17 @@ type plan struct {
 	// expiredOffset is the offset before which all tombstones have expired.
 	expiredOffset int64
 	lastRewriteID uint64
+	// targetOffset is the end of the records that should supersede others.
+	targetOffset int64
+	// resumed is the report of an earlier pass that this one continues, or zero. resumeIndex is the first segment that it has not filtered.
+	resumed     partition.PassResult
+	resumeIndex int
 
 	maxMergedBytes  int64
 	maxMergedMillis int64 // 0 is unlimited
 	// appendRate is the mean rate of the dirty bytes, per second.
 	appendRate float64
 }
-
-func (p *plan) getEndOffset() int64 { return p.segments[len(p.segments)-1].EndOffset }
 
 // planPass returns nil unless a pass is due. No rewrite may be in progress.
 func planPass(machine *partition.Machine, policy Policy, now time.Time) *plan {
@@ -71,7 +74,7 @@ func planPass(machine *partition.Machine, policy Policy, now time.Time) *plan {
 			planned.expiredOffset = min(covered.EndOffset, machine.GetOffsets().End-1)
 		}
 	}
-	isDue = isDue || planned.expiredOffset > max(startOffset, state.ExpiredOffset) || dirtyBytes > 0 &&
+	isDue = isDue || state.Unfinished.IsUnfinished && cleanableCount > 0 || planned.expiredOffset > max(startOffset, state.ExpiredOffset) || dirtyBytes > 0 &&
 		(float64(dirtyBytes) >= policy.MinDirtyRatio*float64(cleanBytes+dirtyBytes) || policy.MaxLagMillis > 0 && dirtyAgeMillis >= policy.MaxLagMillis)
 	if !isDue {
 		return nil
@@ -81,6 +84,9 @@ func planPass(machine *partition.Machine, policy Policy, now time.Time) *plan {
 			break
 		}
 	}
+	if planned.targetOffset = endOffset; state.Unfinished.IsUnfinished {
+		planned.resumePass(state.Unfinished)
+	}
 	planned.lastRewriteID, _ = machine.GetLastRewriteID()
 	planned.maxMergedBytes = machine.ChooseSegmentBytes(policy.Segments)
 	if retention := policy.Segments.RetentionTime; retention > 0 {
@@ -88,6 +94,26 @@ func planPass(machine *partition.Machine, policy Policy, now time.Time) *plan {
 	}
 	planned.appendRate = float64(dirtyBytes) * 1000 / float64(max(dirtyAgeMillis, 1000))
 	return &planned
+}
+
+// maxFullAttemptCount is the number of passes that may begin at one offset before each further one maps half as many offsets.
+const maxFullAttemptCount = 2
+
+// resumePass skips the segments that report covers. The plan may then claim no more than those have been filtered for.
+func (p *plan) resumePass(report partition.PassResult) {
+	p.resumed, p.expiredOffset = report, min(p.expiredOffset, report.ExpiredOffset)
+	p.targetOffset = min(p.targetOffset, max(report.CleanedOffset, p.dirtyOffset))
+	if firstOffset := p.getFirstMappedOffset(); report.AttemptCount >= maxFullAttemptCount { // leaderships are shorter than the mapping
+		p.targetOffset -= (p.targetOffset - firstOffset) / 2
+	}
+	for p.resumeIndex < len(p.segments) && p.segments[p.resumeIndex].EndOffset <= report.ResumeOffset {
+		p.resumeIndex++
+	}
+}
+
+// getFirstMappedOffset returns the start of the records that may supersede one that remains to be filtered.
+func (p *plan) getFirstMappedOffset() int64 {
+	return min(max(p.dirtyOffset, p.resumed.ResumeOffset), p.targetOffset)
 }
 
 // findGroupEnd returns the end of the run of segments from first on that one segment should replace.

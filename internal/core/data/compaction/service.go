@@ -9,8 +9,10 @@
 package compaction
 
 import (
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"path/filepath"
 	"time"
 
 	"github.com/gammazero/deque"
@@ -20,6 +22,7 @@ import (
 	"github.com/churnlog/churnlog/internal/core/data/leadertask"
 	"github.com/churnlog/churnlog/internal/core/data/pacing"
 	"github.com/churnlog/churnlog/internal/core/data/partition"
+	"github.com/churnlog/churnlog/internal/core/storage/vfs"
 )
 
 const (
@@ -36,6 +39,9 @@ type Config struct {
 	Random    *rand.Rand
 	Logger    *slog.Logger
 	Limits    Limits
+	// Passes create their spill files in TemporaryDirectory of FS.
+	FS                 vfs.FS
+	TemporaryDirectory string
 	// GetAgreedTime returns the cluster time, or zero while that is unknown.
 	GetAgreedTime func() time.Time
 	// ObserveTransfer is pacing.Meter.ObserveTransfer for the node's appends.
@@ -63,6 +69,8 @@ type Service struct {
 	turns deque.Deque[turn]
 	// appendRate is the sum over turns.
 	appendRate float64
+	// startedPassCount names the spill files.
+	startedPassCount int
 }
 
 // turn is one partition's request to run a pass.
@@ -121,6 +129,19 @@ func (s *Service) endTurn() {
 
 func (s *Service) hasWaitingTurns() bool { return s.turns.Len() > 1 }
 
+func (s *Service) newPass(reader *partition.Reader, planned *plan) *pass {
+	s.startedPassCount++
+	spillPath := filepath.Join(s.config.TemporaryDirectory, fmt.Sprint("compaction-", s.startedPassCount))
+	return newPass(reader, planned, s.config.Limits, s.config.Random.Uint64(), s.config.FS, spillPath)
+}
+
+// closePass requires that ended does not advance.
+func (s *Service) closePass(ended *pass) {
+	if ended.spill.writer != nil && !s.isClosed {
+		s.queue.Post(ended.close)
+	}
+}
+
 // runPaced calls running.advance off the loop as soon as the rate allows, and then done on the loop.
 func (s *Service) runPaced(running *pass, done func(*output, error)) {
 	loop := s.config.Loop
@@ -135,21 +156,21 @@ func (s *Service) runPaced(running *pass, done func(*output, error)) {
 		s.queue = s.config.Scheduler.NewReadQueue("compaction")
 	}
 	s.queue.Post(func() {
-		previousBytes := running.scanner.totalBytes
+		previousReadBytes, previousSpillBytes := running.scanner.totalBytes, running.spill.transferredBytes
 		next, err := running.advance()
 		loop.Post(func() {
-			s.chargeStep(running.scanner.totalBytes-previousBytes, next)
+			s.chargeStep(running.scanner.totalBytes-previousReadBytes, running.spill.transferredBytes-previousSpillBytes, next)
 			done(next, err)
 		})
 	})
 }
 
-func (s *Service) chargeStep(readBytes int64, next *output) {
+func (s *Service) chargeStep(readBytes, spillBytes int64, next *output) {
 	var writtenBytes int64
 	if next != nil {
 		writtenBytes = int64(len(next.chunk.Batches))
 	}
 	s.stats.ReadBytes += uint64(readBytes)
 	s.stats.WrittenBytes += uint64(writtenBytes)
-	s.limiter.ChargeStep(readBytes+writtenBytes, minReservedRate+reservedWorkFactor*s.appendRate, s.config.ObserveTransfer, s.config.Loop.Now())
+	s.limiter.ChargeStep(readBytes+spillBytes+writtenBytes, minReservedRate+reservedWorkFactor*s.appendRate, s.config.ObserveTransfer, s.config.Loop.Now())
 }

@@ -26,7 +26,12 @@ type CleaningState struct {
 	Tombstones []TombstoneRange `cbor:"2,keyasint,omitempty"`
 	// ExpiredOffset is the offset before which no tombstone remains.
 	ExpiredOffset int64 `cbor:"3,keyasint,omitempty"`
+	// Unfinished is the last report of a pass that has not finished, or zero.
+	Unfinished PassResult `cbor:"4,keyasint,omitzero"`
 }
+
+// IsZero reports whether no pass has reported anything.
+func (s CleaningState) IsZero() bool { return s.CleanedOffset == 0 && !s.Unfinished.IsUnfinished }
 
 // TombstoneRange states that each tombstone before EndOffset has been the only record of
 // its key up to there since CleanedMillis, or earlier.
@@ -44,10 +49,21 @@ type PassResult struct {
 	ExpiredOffset int64 `cbor:"3,keyasint,omitempty"`
 	// LastRewriteID is the last one that the pass knows. After any other, the result has no effect.
 	LastRewriteID uint64 `cbor:"4,keyasint,omitempty"`
+
+	// IsUnfinished marks a report from which another pass can resume. The other fields then describe
+	// only the segments before ResumeOffset, and CleanedOffset is the end of the records that supersede.
+	IsUnfinished bool  `cbor:"5,keyasint,omitempty"`
+	ResumeOffset int64 `cbor:"6,keyasint,omitempty"`
+	// AttemptCount is the number of passes that have begun at ResumeOffset.
+	AttemptCount int `cbor:"7,keyasint,omitempty"`
 }
 
 // addPass returns s after result, which committed at nowMillis.
 func (s CleaningState) addPass(result PassResult, nowMillis int64) CleaningState {
+	if result.IsUnfinished {
+		s.Unfinished = result
+		return s
+	}
 	ranges := slices.DeleteFunc(slices.Clone(s.Tombstones), func(covered TombstoneRange) bool { return covered.EndOffset <= result.ExpiredOffset })
 	if result.HasTombstones && result.CleanedOffset > s.CleanedOffset {
 		ranges = append(ranges, TombstoneRange{EndOffset: result.CleanedOffset, CleanedMillis: nowMillis})

@@ -57,7 +57,7 @@ func (m *Machine) TakeSnapshot() statemachine.Snapshot {
 func (s *snapshot) State() []byte {
 	version := s.producers.getStateVersion()
 	var extension []byte
-	if s.cleaning.CleanedOffset > 0 {
+	if !s.cleaning.IsZero() {
 		version, extension = extendedStateVersion, codec.AppendBytes(nil, codec.Marshal(stateExtension{ProducersVersion: version, Cleaning: s.cleaning}))
 	}
 	return append(codec.AppendBytes(codec.AppendBytes(s.attributes.encode(version), s.producers.encode()), s.Snapshot.State()), extension...)
