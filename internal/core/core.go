@@ -227,6 +227,8 @@ func (c *Core) Start() error {
 		Transport:             c.Transport,
 		Health:                c.Health,
 		IsInMaintenance:       c.isInMaintenance,
+		GetStallPolicy:        c.getStallPolicy,
+		GetBusyTime:           c.getBusyTime,
 		IsNodeDown:            func(nodeID identity.NodeID) bool { return c.Agent.IsDownForMoves(nodeID) },
 		IsAppendSuspended:     c.isAppendSuspended,
 		NewTasks:              c.newTasks,

@@ -102,6 +102,8 @@ func (l *sampleList) addReplicas(stats replica.Stats) {
 		newGauge("throttled_groups", stats.ThrottledGroupCount, "Groups whose append rate this node limits so that a catch-up can finish."),
 		newFlag("slow", stats.IsSlow, "1 if this node avoids leadership because it committed much more slowly than its peers."),
 		newFlag("disk_degraded", stats.IsDiskDegraded, "1 if this node avoids leadership because its disk was recently stalled or faulty."),
+		newGauge("stalled_ratio", stats.Stalls.StalledFraction, "Fraction of the last 2 s for which the core loop ran late; 0 without appends."),
+		newCounter("stall_handovers_total", stats.Stalls.HandoverCount, "Leader transfers that this node started because it stalled more than a follower."),
 		newGauge("raft_log_bytes", stats.LogBytes, "Size of the Raft entries in memory."),
 		newCounter("raft_proposals_total", stats.ProposalCount, "Commands proposed on this node."),
 		newCounter("raft_failed_proposals_total", stats.FailedProposalCount, "Proposals that were refused or whose outcome is unknown."),

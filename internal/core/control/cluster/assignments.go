@@ -113,7 +113,7 @@ func newAssignment(view *metadata.View, group metadata.Group, nodeID identity.No
 	member, _ := group.FindMember(nodeID)
 	assignment := replica.Assignment{
 		GroupID: group.ID, ReplicaID: member.ReplicaID, Kind: group.Kind,
-		Move: group.Move, PreferredLeader: group.PreferredLeader, Origin: group.Origin,
+		Move: group.Move, PreferredLeader: group.PreferredLeader, IsLeaderPinned: group.IsLeaderPinned, Origin: group.Origin,
 		IsMoveOptional: group.MoveReason == metadata.ReasonRebalance,
 	}
 	switch {

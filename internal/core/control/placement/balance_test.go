@@ -226,7 +226,7 @@ func TestLeaderOfHotPartitionShedsOthersUntilItCools(t *testing.T) {
 			c.setLoads(GroupLoad{BytesPerSecond: otherRate})
 			c.settle()
 			c.requireEven(func(id identity.NodeID) int {
-				if shape.nodeCount >= minDedicatedNodeCount && id == c.getLeader(identity.ControllerGroupID) {
+				if shape.nodeCount >= MinDedicatedNodeCount && id == c.getLeader(identity.ControllerGroupID) {
 					require.Zero(t, c.countLeaders(id), "partitions of the dedicated controller leader")
 					return shape.groupCount / shape.nodeCount
 				}

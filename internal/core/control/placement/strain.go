@@ -14,9 +14,9 @@ import (
 const (
 	// overworkedLoadRatio is the multiple of the mean leader load that an overworked node keeps.
 	overworkedLoadRatio = 0.5
-	// From minDedicatedNodeCount nodes and a mean leader load of minDedicatedLoad, the controller
+	// MinDedicatedNodeCount and minDedicatedLoad are the node count and mean leader load from which the controller
 	// leader counts as contended. Its other work then exceeds the share of leaders that it gives up.
-	minDedicatedNodeCount = 32
+	MinDedicatedNodeCount = 32
 	minDedicatedLoad      = 32 << 10
 	// minDisturbingBytes is the size of the open moves to a node from which they are worth the transfer of a hot partition.
 	minDisturbingBytes = 1 << 30
@@ -31,7 +31,7 @@ func (p *planner) markControllerLeader() {
 		warmCount += other.warmLeaderCount
 	}
 	n.leadsController = warmCount < p.stayingNodeCount // otherwise another node would lead two
-	if p.stayingNodeCount >= minDedicatedNodeCount {
+	if p.stayingNodeCount >= MinDedicatedNodeCount {
 		if n.leadsUnknownLoad = n.leadsUnknownLoad || p.hasUnknownLoad; p.meanLeaderLoad >= minDedicatedLoad {
 			n.Strain = load.Contended
 		}

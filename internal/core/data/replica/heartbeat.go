@@ -10,6 +10,7 @@ import (
 	"github.com/churnlog/churnlog/internal/base/codec"
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/base/version"
+	"github.com/churnlog/churnlog/internal/core/data/stall"
 	"github.com/churnlog/churnlog/internal/core/peer/health"
 	"github.com/churnlog/churnlog/internal/core/storage"
 )
@@ -36,6 +37,8 @@ type heartbeat struct {
 	Echo   health.Echo `cbor:"10,keyasint"`
 	// OverdueTime is for how long the receiver's next heartbeat has been overdue. It needs version.V3.
 	OverdueTime time.Duration `cbor:"11,keyasint,omitempty"`
+	// StallReport is nil from an idle node or an earlier release.
+	StallReport *stall.Report `cbor:"12,keyasint,omitempty"`
 }
 
 // getHealth returns what the sender says of itself.
@@ -62,6 +65,7 @@ type heartbeatState struct {
 	declinesLeadership bool
 	diskLevel          storage.DiskLevel
 	announcedHealth    health.State
+	stallReport        *stall.Report
 	// earlyHeartbeatAt is the arrival of the last copy that overtook messages. Heartbeats on the link may be older.
 	earlyHeartbeatAt time.Time
 }
@@ -96,6 +100,7 @@ func (h *Host) BuildHeartbeat(to identity.NodeID) []byte {
 		IsDiskDegraded:     h.config.Health.HasRecentDiskFault(),
 		IsSlow:             h.config.Health.GetLocalState() >= health.Slow,
 		Echo:               h.config.Health.BuildEcho(to, h.config.Loop.Now()),
+		StallReport:        h.stalls.BuildReport(),
 	}
 	if p := h.peers[to]; p != nil {
 		message.Digest, message.RequestsHashes, message.HasHashes = p.ledDigest, p.hasDigestMismatch, p.requestsHashes
@@ -129,7 +134,7 @@ func (h *Host) handleEarlyHeartbeat(from identity.NodeID, payload []byte) {
 }
 
 func (h *Host) recordAnnouncements(p *peer, message *heartbeat) {
-	p.declinesLeadership, p.announcedHealth = message.DeclinesLeadership, message.getHealth()
+	p.declinesLeadership, p.announcedHealth, p.stallReport = message.DeclinesLeadership, message.getHealth(), message.StallReport
 	h.setPeerDiskLevel(p, message.DiskLevel)
 }
 

@@ -24,6 +24,7 @@ import (
 	"github.com/churnlog/churnlog/internal/core/data/catchup"
 	"github.com/churnlog/churnlog/internal/core/data/leadertask"
 	"github.com/churnlog/churnlog/internal/core/data/pacing"
+	"github.com/churnlog/churnlog/internal/core/data/stall"
 	"github.com/churnlog/churnlog/internal/core/peer/health"
 	"github.com/churnlog/churnlog/internal/core/peer/transport"
 	"github.com/churnlog/churnlog/internal/core/raft"
@@ -52,6 +53,9 @@ type Config struct {
 	Health *health.Monitor
 	// IsInMaintenance reports whether a node is about to stop, so that others should lead.
 	IsInMaintenance func(identity.NodeID) bool
+	// GetStallPolicy and GetBusyTime are those of stall.Config.
+	GetStallPolicy func() stall.Policy
+	GetBusyTime    func() time.Duration
 	// IsNodeDown is that of raft.Config.
 	IsNodeDown func(identity.NodeID) bool
 	// IsAppendSuspended reports whether a group refuses all proposals without IgnoresDiskLimit.
@@ -117,6 +121,7 @@ type Host struct {
 	tail        tail
 	admission   admission.Queue
 	maintenance sched.Timer
+	stalls      *stall.Balancer
 
 	spaceReservation spaceReservation
 
@@ -150,6 +155,7 @@ func NewHost(config Config) *Host {
 	host.iteration = sched.NewTrigger(config.Loop, host.runIteration)
 	host.wakeUp = sched.NewAlarm(config.Loop, host.iteration.Schedule)
 	host.prober = &readProber{host: host}
+	host.stalls = newStallBalancer(host)
 	host.maintenance = sched.RepeatAligned(config.Loop, maintenanceInterval, host.runMaintenance)
 	config.Transport.SetReceiver(host)
 	config.Transport.HandleEarlyHeartbeats(host.handleEarlyHeartbeat)
@@ -162,6 +168,7 @@ func NewHost(config Config) *Host {
 func (h *Host) Close() {
 	h.iteration.Stop()
 	h.maintenance.Stop()
+	h.stalls.Close()
 	h.wakeUp.Set(time.Time{})
 	h.prober.close()
 	for _, r := range h.sortedReplicas {
@@ -224,6 +231,7 @@ func (h *Host) runMaintenance() {
 	h.sampleDisk(now)
 	h.admission.RefillPool()
 	h.spaceReservation = spaceReservation{} // a measurement can repeat the last one
+	var ledBytesPerSecond int64
 	for _, r := range h.sortedReplicas {
 		r.throttle.measureRate(r.appliedBytes)
 		if r.hasObsoleteFiles {
@@ -232,12 +240,14 @@ func (h *Host) runMaintenance() {
 		}
 		r.observeRetentionTime(agreedTime, now)
 		if r.observed.isServing {
+			ledBytesPerSecond += r.throttle.appliedBytesPerSecond
 			r.tasks.startSteps()
 			if r.isLeadershipMisplaced() || r.group.HasOpenMove() {
 				r.markReady()
 			}
 		}
 	}
+	h.stalls.RecordActivity(h.stats.AppliedEntryCount, ledBytesPerSecond, now)
 	h.releaseDamagedWAL()
 	h.iteration.Schedule()
 }

@@ -18,6 +18,8 @@ const (
 	// transferRetryInterval separates two attempts to transfer the same leadership.
 	transferRetryInterval = 2 * time.Second
 	handoverPollInterval  = 5 * time.Millisecond
+	// preferenceRank is the bit of a result of rankLeader that marks the preferred leader.
+	preferenceRank = 1
 )
 
 // leadershipTimes belong to one term of a leader.
@@ -88,8 +90,8 @@ func (r *replica) mustYield() bool {
 }
 
 func (r *replica) isLeadershipMisplaced() bool {
-	return r.assignment.PreferredLeader != r.host.nodeID || r.mustYield() || r.isLocalDiskFull() ||
-		r.host.config.Health.GetLocalState() != health.Healthy
+	return r.assignment.PreferredLeader != r.host.nodeID && !(ledPartition{r}).avoidsPreferredLeader() ||
+		r.mustYield() || r.isLocalDiskFull() || r.host.config.Health.GetLocalState() != health.Healthy
 }
 
 // detectLeadershipLoss reports a leadership that has ended without a transfer to the health monitor.
@@ -114,15 +116,19 @@ func (r *replica) transferMisplacedLeadership(now time.Time) {
 	if r.isQuorumDelayed(now) && r.hasBetterCandidate() && r.group.Resign(isWorking, now) {
 		return
 	}
-	successor := r.chooseSuccessor()
-	if successor.IsZero() {
-		return
+	if successor := r.chooseSuccessor(); !successor.IsZero() {
+		r.startTransfer(successor, now)
 	}
-	if r.group.TransferLeadership(successor.ReplicaID, r.host.config.Health.GetRoundTripTime(successor.NodeID, now), now) {
-		r.leadership.nextTransferAt = now.Add(transferRetryInterval)
-		r.host.peers[successor.NodeID].transferDeadline = r.leadership.nextTransferAt
-		r.host.stats.LeaderTransferCount++
+}
+
+func (r *replica) startTransfer(successor identity.Member, now time.Time) (isStarted bool) {
+	if !r.group.TransferLeadership(successor.ReplicaID, r.host.config.Health.GetRoundTripTime(successor.NodeID, now), now) {
+		return false
 	}
+	r.leadership.nextTransferAt = now.Add(transferRetryInterval)
+	r.host.peers[successor.NodeID].transferDeadline = r.leadership.nextTransferAt
+	r.host.stats.LeaderTransferCount++
+	return true
 }
 
 // getYieldTime returns the earliest start of a transfer. Proposals that only wait for
@@ -194,7 +200,7 @@ func (r *replica) rankLeader(nodeID identity.NodeID) int {
 		rank++
 	}
 	if rank *= 2; nodeID == r.assignment.PreferredLeader {
-		rank++
+		rank += preferenceRank
 	}
 	return rank
 }

@@ -22,8 +22,10 @@ type Assignment struct {
 	Move raft.Move
 	// IsMoveOptional means that Move only improves the placement.
 	IsMoveOptional bool
-	// PreferredLeader receives the leadership whenever it is a healthy voter.
+	// PreferredLeader receives the leadership whenever it is a healthy voter that stalls no more than the leader.
 	PreferredLeader identity.NodeID
+	// IsLeaderPinned makes it receive the leadership despite its stalls.
+	IsLeaderPinned bool
 	// Origin is the start of the group's generation.
 	Origin raft.Origin
 	// InitialVoters is the configuration of a group that is being created or restarted. A
@@ -80,7 +82,7 @@ func (h *Host) applyAssignments(target *reconciliation, now time.Time) {
 
 // differsFrom compares the fields that affect an open replica.
 func (a *Assignment) differsFrom(other *Assignment) bool {
-	return a.Move != other.Move || a.PreferredLeader != other.PreferredLeader || a.Origin != other.Origin
+	return a.Move != other.Move || a.PreferredLeader != other.PreferredLeader || a.IsLeaderPinned != other.IsLeaderPinned || a.Origin != other.Origin
 }
 
 func (h *Host) deleteUnassignedReplicas(assignments []Assignment) {
@@ -181,6 +183,7 @@ func (r *replica) restoreMachine(index raft.Index, state []byte) error {
 }
 
 func (r *replica) updateAssignment(assignment Assignment, now time.Time) {
+	r.assignment.IsLeaderPinned = assignment.IsLeaderPinned
 	if assignment.Move == r.assignment.Move && assignment.PreferredLeader == r.assignment.PreferredLeader {
 		return
 	}

@@ -72,7 +72,8 @@ func (h *Host) getHealth(nodeID identity.NodeID) health.State {
 // isPreferredLeaderDegraded ignores a brief disk fault, for which the controller has no verdict.
 func (r *replica) isPreferredLeaderDegraded() bool {
 	nodeID := r.assignment.PreferredLeader
-	return r.host.config.Health.GetState(nodeID).IsDegraded() || r.host.getHealth(nodeID) == health.Slow || r.host.isInCrashBackoff(nodeID)
+	return r.host.config.Health.GetState(nodeID).IsDegraded() || r.host.getHealth(nodeID) == health.Slow || r.host.isInCrashBackoff(nodeID) ||
+		(ledPartition{r}).avoidsPreferredLeader()
 }
 
 // isQuorumDelayed reports whether this leader is the cause of delay on the links of every quorum.

@@ -56,6 +56,9 @@ func (r *replica) observeGroup(now time.Time) {
 		r.setObservation(current)
 		r.notifyObservers()
 		if hasLeaderChanged {
+			if current.leader.NodeID != 0 {
+				r.changeBudget.RecordChange(now)
+			}
 			r.reads.forgetRounds()
 			r.endWatches()
 			r.tasks.endLeadership()

@@ -112,7 +112,7 @@ func (h *Host) handleLinkChange(nodeID identity.NodeID, notify func(*raft.Group,
 	if p == nil {
 		return
 	}
-	p.declinesLeadership = false
+	p.declinesLeadership, p.stallReport = false, nil
 	p.abandonProbes()
 	h.prober.hasChanged = true
 	now := h.config.Loop.Now()

@@ -5,6 +5,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/base/sched"
+	"github.com/churnlog/churnlog/internal/core/data/stall"
 	"github.com/churnlog/churnlog/internal/core/raft"
 	"github.com/churnlog/churnlog/internal/core/statemachine"
 	"github.com/churnlog/churnlog/internal/core/storage"
@@ -42,13 +43,14 @@ type replica struct {
 	reads           readQueue
 	watches         []*Watch
 
-	leadership leadershipTimes
-	log        logUsage
-	catchUp    catchUpState
-	throttle   throttle
-	tasks      leaderTasks
-	retention  retentionState
-	discard    discardCheck
+	leadership   leadershipTimes
+	changeBudget stall.ChangeBudget
+	log          logUsage
+	catchUp      catchUpState
+	throttle     throttle
+	tasks        leaderTasks
+	retention    retentionState
+	discard      discardCheck
 
 	targetProgress     targetProgress
 	configurationCheck configurationCheck

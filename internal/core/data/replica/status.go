@@ -7,6 +7,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/base/codec"
 	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core/data/stall"
 	"github.com/churnlog/churnlog/internal/core/peer/health"
 	"github.com/churnlog/churnlog/internal/core/raft"
 	"github.com/churnlog/churnlog/internal/core/statemachine"
@@ -46,7 +47,7 @@ type Status struct {
 	// HealthyVoterCount is, on a leader, the number of voters that are reachable,
 	// caught up and not recovering.
 	HealthyVoterCount int
-	// IsPreferredLeaderDegraded is set while the health of the preferred leader is degraded.
+	// IsPreferredLeaderDegraded is set while the health of the preferred leader is degraded, or it stalls more than this node.
 	IsPreferredLeaderDegraded bool
 	// IsOutOfSpace is set on a leader that refuses commands with ErrDiskFull.
 	IsOutOfSpace bool
@@ -73,6 +74,7 @@ type Stats struct {
 	IsDiskDegraded bool
 	// IsSlow means that the node avoids leadership because its round trips or syncs are much longer than those of other nodes.
 	IsSlow bool
+	Stalls stall.Stats
 
 	ProposalCount       uint64
 	FailedProposalCount uint64
@@ -207,5 +209,6 @@ func (h *Host) GetStats() Stats {
 	state := h.config.Health.GetState(h.nodeID)
 	stats.IsDiskDegraded = h.config.Health.HasRecentDiskFault()
 	stats.IsSlow = state == health.Slow || state == health.DiskSlow || state == health.Delayed
+	stats.Stalls = h.stalls.GetStats()
 	return stats
 }

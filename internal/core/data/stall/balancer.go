@@ -1,0 +1,223 @@
+package stall
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/base/sched"
+)
+
+const (
+	// probeInterval is the period of the timer whose lateness reveals stalls. It runs only from
+	// minEntriesPerSecond, so an idle node gets no further wake-up.
+	probeInterval       = 10 * time.Millisecond
+	minEntriesPerSecond = 50
+	// Leaders are reviewed once per reviewInterval, which hands over at most maxHandoversPerReview.
+	reviewInterval        = 200 * time.Millisecond
+	maxHandoversPerReview = 16
+	// Above maxBusyFraction of its loop, a node causes its own stalls, and its partitions would cause them on any
+	// other. It leaves those to placement. Above maxAcceptingBusyFraction it has no capacity for more.
+	maxBusyFraction          = 0.75
+	maxAcceptingBusyFraction = 0.5
+)
+
+// Report is what a node that measures its stalls announces to its peers.
+type Report struct {
+	Score Score `cbor:"1,keyasint"`
+	// LedBytesPerSecond is the append rate of the groups that the node leads.
+	LedBytesPerSecond int64 `cbor:"2,keyasint,omitempty"`
+	// AcceptsHandovers means that it has capacity for the partitions of stalled leaders.
+	AcceptsHandovers bool `cbor:"3,keyasint,omitempty"`
+}
+
+// Policy is what the cluster's metadata allows a node. With the zero value, leadership only follows placement.
+type Policy struct {
+	// IsEnabled lets the node hand over leaderships for its stalls, and keep them for those of others.
+	IsEnabled bool
+	// AcceptsHandovers is false while the node has other work, such as a refill.
+	AcceptsHandovers bool
+}
+
+// Successor is a follower that could take the leadership now.
+type Successor struct {
+	// Report is that of its node. The Balancer adds the rate of each partition that it hands over.
+	Report      *Report
+	IsPreferred bool
+	// StartTransfer reports whether the transfer has started.
+	StartTransfer func() bool
+}
+
+// Partition is one that the node leads and may hand over.
+type Partition interface {
+	GetBytesPerSecond() int64
+	ListSuccessors() []Successor
+}
+
+// Config holds the dependencies of a Balancer.
+type Config struct {
+	Loop      sched.Queue
+	GetPolicy func() Policy
+	// GetBusyTime returns how long Loop has worked.
+	GetBusyTime    func() time.Duration
+	ListPartitions func() []Partition
+}
+
+// Balancer measures the stalls of one node, and hands over its partitions. Its methods must be called on Config.Loop.
+type Balancer struct {
+	config Config
+	probe  *sched.Trigger
+
+	// isMeasuring means that probe is due at probedAt plus probeInterval.
+	isMeasuring          bool
+	probedAt, reviewedAt time.Time
+	score                Score
+	// reviewedScore is score at reviewedAt. It is as old as the reports of peers, so stalls that begin on all nodes at once favor none.
+	reviewedScore Score
+
+	// These are as of the last RecordActivity.
+	activityAt        time.Time
+	entryCount        uint64
+	busyTime          time.Duration
+	busyFraction      float64
+	ledBytesPerSecond int64
+	policy            Policy
+
+	handoverCount uint64
+}
+
+// NewBalancer returns a Balancer that is idle until RecordActivity shows traffic.
+func NewBalancer(config Config) *Balancer {
+	b := &Balancer{config: config, activityAt: config.Loop.Now(), probedAt: config.Loop.Now()}
+	b.probe = sched.NewTrigger(config.Loop, b.runProbe)
+	return b
+}
+
+// Close stops the measurement.
+func (b *Balancer) Close() { b.probe.Stop() }
+
+// RecordActivity is called once a second with the total of applied entries and the present rate of the led groups.
+func (b *Balancer) RecordActivity(entryCount uint64, ledBytesPerSecond int64, now time.Time) {
+	elapsed, wasMeasuring := now.Sub(b.activityAt), b.isMeasuring
+	if elapsed <= 0 {
+		b.activityAt = now
+		return
+	}
+	minRate := float64(minEntriesPerSecond)
+	if wasMeasuring {
+		minRate /= 2
+	}
+	b.isMeasuring = float64(entryCount-b.entryCount) >= minRate*elapsed.Seconds()
+	b.activityAt, b.entryCount, b.ledBytesPerSecond = now, entryCount, ledBytesPerSecond
+	if !b.isMeasuring {
+		return
+	}
+	previousBusyTime := b.busyTime
+	b.policy, b.busyTime, b.busyFraction = b.config.GetPolicy(), b.config.GetBusyTime(), 0
+	if wasMeasuring {
+		b.busyFraction = (b.busyTime - previousBusyTime).Seconds() / elapsed.Seconds()
+		return
+	}
+	b.score.addSample(now.Sub(b.probedAt), 0)
+	b.probedAt, b.reviewedScore = now, b.score
+	b.probe.ScheduleAfter(probeInterval)
+}
+
+func (b *Balancer) runProbe() {
+	if !b.isMeasuring {
+		return
+	}
+	now := b.config.Loop.Now()
+	interval := now.Sub(b.probedAt)
+	b.score.addSample(interval, interval-probeInterval)
+	b.probedAt = now
+	b.probe.ScheduleAfter(probeInterval)
+	if now.Sub(b.reviewedAt).Abs() < reviewInterval {
+		return
+	}
+	if b.isActive() && b.reviewedScore.justifiesHandover(Score{}) {
+		b.handOverPartitions()
+	}
+	b.reviewedAt, b.reviewedScore = now, b.score
+}
+
+func (b *Balancer) isActive() bool {
+	return b.isMeasuring && b.policy.IsEnabled && b.busyFraction <= maxBusyFraction
+}
+
+// handOverPartitions starts with the busiest.
+func (b *Balancer) handOverPartitions() {
+	partitions := b.config.ListPartitions()
+	slices.SortStableFunc(partitions, func(left, right Partition) int {
+		return cmp.Compare(right.GetBytesPerSecond(), left.GetBytesPerSecond())
+	})
+	startedCount := 0
+	for _, partition := range partitions {
+		if successor := b.chooseSuccessor(partition.ListSuccessors()); successor != nil && successor.StartTransfer() {
+			successor.Report.LedBytesPerSecond += partition.GetBytesPerSecond()
+			b.handoverCount++
+			if startedCount++; startedCount == maxHandoversPerReview {
+				return
+			}
+		}
+	}
+}
+
+// chooseSuccessor returns nil unless one is much better than this node. Of those that are similar to the best,
+// it returns the preferred leader, which saves a later transfer, or else the one that leads the least traffic.
+func (b *Balancer) chooseSuccessor(successors []Successor) *Successor {
+	successors = slices.DeleteFunc(successors, func(s Successor) bool { return !b.wouldYieldTo(s.Report) })
+	if len(successors) == 0 {
+		return nil
+	}
+	best := slices.MinFunc(successors, func(left, right Successor) int {
+		return cmp.Compare(left.Report.Score.getCost(), right.Report.Score.getCost())
+	}).Report.Score
+	var chosen *Successor
+	for index := range successors {
+		switch s := &successors[index]; {
+		case !s.Report.Score.isSimilarOrBetter(best):
+		case s.IsPreferred:
+			return s
+		case chosen == nil || s.Report.LedBytesPerSecond < chosen.Report.LedBytesPerSecond:
+			chosen = s
+		}
+	}
+	return chosen
+}
+
+func (b *Balancer) wouldYieldTo(report *Report) bool {
+	return report != nil && report.AcceptsHandovers && b.reviewedScore.justifiesHandover(report.Score)
+}
+
+// AvoidsLeader reports whether this node should keep a partition although placement prefers the node of report, which may be nil.
+func (b *Balancer) AvoidsLeader(report *Report) bool {
+	return report != nil && b.isActive() && !report.Score.isSimilarOrBetter(b.score)
+}
+
+// BuildReport returns nil while the node does not measure its stalls.
+func (b *Balancer) BuildReport() *Report {
+	if !b.isMeasuring {
+		return nil
+	}
+	return &Report{
+		Score: b.score, LedBytesPerSecond: b.ledBytesPerSecond,
+		AcceptsHandovers: b.policy.IsEnabled && b.policy.AcceptsHandovers && b.busyFraction <= maxAcceptingBusyFraction,
+	}
+}
+
+// Stats describes a Balancer.
+type Stats struct {
+	// StalledFraction is the recent mean of Score, or 0 while the node does not measure it.
+	StalledFraction float64
+	HandoverCount   uint64
+}
+
+// GetStats returns the current values.
+func (b *Balancer) GetStats() Stats {
+	stats := Stats{HandoverCount: b.handoverCount}
+	if b.isMeasuring {
+		stats.StalledFraction = float64(b.score.Recent)
+	}
+	return stats
+}
