@@ -90,5 +90,5 @@ func (c *Core) getRemotePolicy(groupID identity.GroupID) (remote.Policy, bool) {
 }
 
 func (c *Core) describeRemoteHealth() controller.RemoteHealth {
-	return controller.RemoteHealth{Problem: c.RemoteAdmin.DescribeProblem(), Losses: c.Remote.ListLosses()}
+	return controller.RemoteHealth{Problem: c.RemoteAdmin.DescribeProblem(), Losses: c.Remote.ListLosses(), LacksStore: c.Remote.LacksStore()}
 }

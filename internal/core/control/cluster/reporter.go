@@ -32,10 +32,11 @@ type reporter struct {
 	isRenewalDue bool
 	earlyRenewal *sched.Trigger
 
-	recipient       replica.Leader
-	sentObservation health.Observation
-	sentDisk        controller.DiskUsage
-	isDiskOutdated  bool // as of the last reviewObservation
+	recipient        replica.Leader
+	sentObservation  health.Observation
+	sentDisk         controller.DiskUsage
+	isDiskOutdated   bool // as of the last reviewObservation
+	lacksRemoteStore bool // as of the last sampleLoad
 	// sentGroups is what recipient has. While it is nil, a complete report is due.
 	sentGroups      map[identity.GroupID]controller.GroupReport
 	changedGroupIDs map[identity.GroupID]bool
@@ -107,7 +108,9 @@ func (r *reporter) sampleLoad() {
 	if !r.counters.Time.IsZero() {
 		r.sample, r.isSampleDue = new(load.NewSample(r.counters, counters)), true
 	}
-	r.counters = counters
+	if r.counters = counters; a.config.DescribeRemoteHealth != nil {
+		r.lacksRemoteStore = a.config.DescribeRemoteHealth().LacksStore
+	}
 	r.requestRenewal()
 }
 
@@ -149,7 +152,7 @@ func (r *reporter) sendReport() {
 		IsComplete: r.sentGroups == nil,
 		Disk:       a.GetDiskUsage(),
 	}
-	report.Disk.IsOutdated = r.isDiskOutdated
+	report.Disk.IsOutdated, report.LacksRemoteStore = r.isDiskOutdated, r.lacksRemoteStore
 	report.Groups = r.takeChangedGroups()
 	if !report.IsComplete && len(report.Groups) == 0 && !r.isRenewalDue {
 		return

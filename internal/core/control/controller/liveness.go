@@ -94,6 +94,7 @@ func (c *Controller) reviewMembers() {
 	c.reviewedAt = now
 	c.reviewMoves(elapsed)
 	c.reviewLag(elapsed)
+	c.reviewStoreAccess(elapsed)
 	c.reviewStrains()
 }
 

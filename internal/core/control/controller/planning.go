@@ -96,6 +96,7 @@ func (c *Controller) capturePlacementInput() placement.Input {
 			WasLagging:            m.lag.isAvoided(),
 			LaggingGroupIDs:       m.lag.listGroupIDs(),
 			IsStalled:             m.moves.isStalled(),
+			LacksRemoteStore:      m.storeAccess.isLacking(),
 			DiskUsedBytes:         m.disk.UsedBytes,
 			DiskCapacityBytes:     m.disk.TotalBytes,
 			IsDiskUnknown:         m.disk == DiskUsage{} && m.reportedAt.IsZero() && !c.isReplacement(nodeID),

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
@@ -15,6 +16,43 @@ const ProblemRemoteStorage = "remote-storage"
 type RemoteHealth struct {
 	Problem string        `cbor:"1,keyasint,omitempty"`
 	Losses  []remote.Loss `cbor:"2,keyasint,omitempty"`
+	// LacksStore means that the node's reads or writes of the store keep failing.
+	LacksStore bool `cbor:"3,keyasint,omitempty"`
+}
+
+// storeHandoverDelay exceeds the time in which all nodes report an outage, which must move no leader.
+const storeHandoverDelay = remote.StoreCheckInterval + 2*remote.RequestProgressTimeout + 2*ReportInterval
+
+// storeAccess tracks whether one node lacks an object store that most others can use.
+type storeAccess struct {
+	isFailing bool
+	// minorityTime is for how long isFailing has held on a minority of the live nodes that includes this one.
+	minorityTime time.Duration
+}
+
+func (a storeAccess) isLacking() bool { return a.minorityTime >= storeHandoverDelay }
+
+func (c *Controller) reviewStoreAccess(elapsed time.Duration) {
+	if !c.view.Settings.RemoteStore.IsSet() {
+		return
+	}
+	var liveCount, failingCount int
+	for _, m := range c.members {
+		if m.isLive {
+			if liveCount++; m.storeAccess.isFailing {
+				failingCount++
+			}
+		}
+	}
+	for _, m := range c.members {
+		access, wasLacking := &m.storeAccess, m.storeAccess.isLacking()
+		if access.minorityTime += elapsed; !access.isFailing || 2*failingCount > liveCount {
+			access.minorityTime = 0
+		}
+		if access.isLacking() != wasLacking {
+			c.requestPlan()
+		}
+	}
 }
 
 // DescribeLoss returns the partition, the cause and the command that accepts the loss, or false if view lacks the partition.

@@ -40,6 +40,8 @@ type Report struct {
 	Transfers []catchup.Progress `cbor:"30,keyasint,omitempty"`
 	// AdvancingTargets is replica.Host.ListAdvancingTargets.
 	AdvancingTargets []catchup.Progress `cbor:"31,keyasint,omitempty"`
+	// LacksRemoteStore is RemoteHealth.LacksStore.
+	LacksRemoteStore bool `cbor:"60,keyasint,omitempty"`
 	// Load is set once per ReportInterval. An earlier release omits it.
 	Load *load.Sample `cbor:"100,keyasint,omitempty"`
 	// Strain is that of the last ReportResponse, so that it outlasts a controller leader.
@@ -90,6 +92,7 @@ func (c *Controller) HandleReport(from identity.NodeID, report Report) ReportRes
 	}
 	sender.hasReported, sender.lastReportAt = true, c.config.Loop.Now()
 	sender.disk, sender.transfers, sender.reportedAt = report.Disk, report.Transfers, c.config.Loop.Now()
+	sender.storeAccess.isFailing = report.LacksRemoteStore
 	c.updateLiveness(sender)
 	c.recordAdvancingTargets(report.AdvancingTargets)
 	if c.health.RecordObservation(from, report.Observation, sender.reportedAt); sender.health == health.Unverified {

@@ -35,6 +35,8 @@ func (v *View) ListCopyPolicies(groupIDs []identity.GroupID, receiverID identity
 			}
 			policy.ReservedFraction /= float64(targetCounts[leavingID])
 		}
+		topic, _ := v.GetTopicByID(group.TopicID)
+		policy.IsShortTail = policy.Priority == pacing.PriorityPlanned && topic.Settings.Remote.IsEnabled
 		policies[index] = policy
 	}
 	return policies

@@ -14,7 +14,8 @@ func (p *planner) chooseLeader(g *group) *node {
 	for _, n := range g.members {
 		if g.canBeLedBy(n) {
 			choice.offerCandidate(n, rank{
-				penalizeIf(!n.canLeadWell(g)), penalizeIf(n.isBusy()), penalizeIf(!p.acceptsLeadership(n, g)), penalizeIf(g.isWarm) * int64(n.warmLeaderCount),
+				penalizeIf(n.lacksStoreOf(g)), penalizeIf(!n.canLeadWell(g)), penalizeIf(n.isBusy()),
+				penalizeIf(!p.acceptsLeadership(n, g)), penalizeIf(g.isWarm) * int64(n.warmLeaderCount),
 				int64(g.topic.shares[n].leaderCount), int64(n.leaderCount), int64(n.leaderLoad),
 			})
 		}
@@ -23,7 +24,7 @@ func (p *planner) chooseLeader(g *group) *node {
 }
 
 // evacuateLeaders takes leadership off the replicas that are going away, whether or
-// not their moves have started, and off nodes in maintenance. A node that is only restarting stays preferred.
+// not their moves have started, off nodes in maintenance and off those that lack a store. A node that is only restarting stays preferred.
 func (p *planner) evacuateLeaders() {
 	for _, g := range p.groups {
 		isVacant := g.isTransferable && (g.leader.isLeaving || g.leader.isInMaintenance || !g.hasMember(g.leader))
@@ -33,6 +34,10 @@ func (p *planner) evacuateLeaders() {
 			g.setLeader(present)
 		} else if isVacant {
 			if leader := p.chooseLeader(g); leader != nil {
+				g.setLeader(leader)
+			}
+		} else if g.isTransferable && g.leader.lacksStoreOf(g) && !g.row.IsLeaderPinned {
+			if leader := p.chooseLeader(g); leader != nil && !leader.lacksStoreOf(g) {
 				g.setLeader(leader)
 			}
 		}

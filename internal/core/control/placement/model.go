@@ -161,6 +161,7 @@ type group struct {
 	// free. A replica stays on a successor, because the next plan would abort a move to another node.
 	isNew            bool
 	isInternal       bool
+	hasRemoteStorage bool
 	isWarm           bool
 	targetVoterCount int
 	// quorumMargin is the number of live voters beyond a majority.
@@ -226,8 +227,11 @@ func (n *node) isBusy() bool {
 
 // canRebalanceTo reports whether an optional change may make member the leader of g.
 func (g *group) canRebalanceTo(member *node) bool {
-	return g.canBeLedBy(member) && member.canLeadWell(g)
+	return g.canBeLedBy(member) && member.canLeadWell(g) && !member.lacksStoreOf(g)
 }
+
+// lacksStoreOf reports whether n could neither upload nor serve the remote segments of g.
+func (n *node) lacksStoreOf(g *group) bool { return n.LacksRemoteStore && g.hasRemoteStorage }
 
 func (g *group) addMember(n *node) {
 	g.countFollowers(-1)

@@ -52,6 +52,8 @@ type NodeStatus struct {
 	LaggingGroupIDs []identity.GroupID
 	// IsStalled means that the moves to the node have made no progress. They are aborted, and it gets no other.
 	IsStalled bool
+	// LacksRemoteStore means that the node cannot use the object store, although most others can.
+	LacksRemoteStore bool
 	// The disk is not limited if DiskCapacityBytes is zero.
 	DiskUsedBytes, DiskCapacityBytes int64
 	// RecentlyReleasedBytes is the size of the replicas that have left the node, but may still count toward DiskUsedBytes.

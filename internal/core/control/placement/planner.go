@@ -227,6 +227,7 @@ func (p *planner) loadGroups(getLoad func(identity.GroupID) GroupLoad) {
 		}
 		groups = append(groups, group{
 			topic: t, isInternal: topic.IsInternal(), targetVoterCount: t.replicaCount, GroupLoad: getLoad(row.ID), row: row,
+			hasRemoteStorage: topic.Settings.Remote.IsEnabled,
 		})
 		g := &groups[len(groups)-1]
 		if g.isInternal {

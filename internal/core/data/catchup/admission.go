@@ -145,18 +145,24 @@ func (s *Service) updatePolicies(transfers []*Transfer) {
 }
 
 func (s *Service) getReservedRate() (bytesPerSecond float64) {
+	var tailFraction float64
+	var tailBytes int64
 	for _, t := range s.transfers {
-		bytesPerSecond = max(bytesPerSecond, t.policy.ReservedFraction*reservedBytesPerSecond)
+		if t.policy.IsShortTail {
+			tailFraction, tailBytes = max(tailFraction, t.policy.ReservedFraction), tailBytes+t.largestGapBytes
+		} else {
+			bytesPerSecond = max(bytesPerSecond, t.policy.ReservedFraction*reservedBytesPerSecond)
+		}
 	}
-	return bytesPerSecond
+	return max(bytesPerSecond, chooseTailRate(tailBytes, tailFraction))
 }
 
 // hasDiskSpace reports whether the round may continue. An exhausted disk takes only
-// what a group cannot do without, and gives it at most half of its space.
+// what a group cannot do without or what frees more than it takes, and gives it at most half of its space.
 func (t *Transfer) hasDiskSpace() bool {
 	volume, remainingBytes := t.service.config.Volume, t.getRemainingBytes()
 	return remainingBytes == 0 || !volume.IsExhausted() ||
-		t.request.Target.IsUrgent && remainingBytes <= volume.GetUsage().AvailableBytes/2
+		(t.request.Target.IsUrgent || t.round.freedBytes > t.round.gapBytes) && remainingBytes <= volume.GetUsage().AvailableBytes/2
 }
 
 // canFitRequest reports whether usedBytes stays within limitChunks after another request.

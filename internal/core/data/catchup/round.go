@@ -25,6 +25,8 @@ type round struct {
 	missingRanges  []fileRange // not yet requested, in request order
 	remainingBytes int64       // the size of missingRanges
 	gapBytes       int64       // the initial value of remainingBytes
+	// freedBytes is the size of the local files that manifest lacks, such as uploaded ones. Only an exhausted disk sets it.
+	freedBytes int64
 	// chunks are requested and not yet passed to the disk. They are written in
 	// request order, so that a file is always a prefix of the source's.
 	chunks        deque.Deque[*chunk]
@@ -78,6 +80,9 @@ func (r *round) planRanges() {
 			r.remainingBytes += missing.SizeBytes
 		}
 		r.gapBytes, t.largestGapBytes = r.remainingBytes, max(t.largestGapBytes, r.remainingBytes)
+		if needsSpace {
+			r.freedBytes = sumUnlistedBytes(local.Files(), r.manifest.Files)
+		}
 		t.progress.recordGap(r.gapBytes)
 		t.hasLargeGap = r.remainingBytes > smallGapChunks*t.service.config.ChunkBytes
 		if t.hasLargeGap && t.stagnantRoundCount+1 < maxStagnantRounds {
@@ -90,6 +95,20 @@ func (r *round) planRanges() {
 		t.service.admission.trigger.Schedule()
 		r.completeIfWritten()
 	})
+}
+
+// sumUnlistedBytes returns the size of the elements of files whose names listed lacks.
+func sumUnlistedBytes(files, listed []statemachine.File) (sizeBytes int64) {
+	isListed := make(map[string]bool, len(listed))
+	for _, file := range listed {
+		isListed[file.Name] = true
+	}
+	for _, file := range files {
+		if !isListed[file.Name] {
+			sizeBytes += file.SizeBytes
+		}
+	}
+	return sizeBytes
 }
 
 // addStripeSources asks the other followers which ranges they have, unless it has done so.

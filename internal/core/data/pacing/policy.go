@@ -20,4 +20,6 @@ type Policy struct {
 	// ReservedFraction, in (0, 1], is the part of the reserved copy rate that the receiving node
 	// gets regardless of the client load. With several copies, the highest applies to all together.
 	ReservedFraction float64
+	// IsShortTail marks the planned copy of a partition with remote storage, whose size sets the reserved rate.
+	IsShortTail bool
 }

@@ -66,9 +66,11 @@ type Service struct {
 	uploader                        uploader
 
 	// check is nil, and the remaining fields are zero, until SetStore.
-	check     *storeCheck
-	clusterID identity.ClusterID
-	pollTimer sched.Timer
+	check *storeCheck
+	// writeCheck runs from repeated failures of uploads until a write succeeds, also once this node has no upload left.
+	writeCheck *storeCheck
+	clusterID  identity.ClusterID
+	pollTimer  sched.Timer
 	// partitions has the replicas with remote storage as of the last poll. sortedPartitions has them by GroupID.
 	partitions       map[identity.GroupID]*partitionState
 	sortedPartitions []*partitionState
@@ -133,7 +135,9 @@ func (s *Service) SetStore(clusterID identity.ClusterID, location objectstore.Lo
 	s.clusterID, s.check = clusterID, &storeCheck{
 		store: objectstore.NewStore(s.config.OpenStore, location, storeID),
 		pool:  s.checkPool, clock: s.config.Loop, logger: s.config.Logger, err: errStoreUnchecked,
+		operation: (*objectstore.Session).CheckStoreID, interval: StoreCheckInterval,
 	}
+	s.writeCheck = nil
 	if s.pollTimer == nil {
 		s.pollTimer = sched.RepeatAligned(s.config.Loop, pollInterval, s.poll)
 	}
@@ -176,6 +180,7 @@ func (s *Service) loadRange(key string, position int64, destinations [][]byte, d
 
 func (s *Service) poll() {
 	s.check.poll()
+	s.pollWriteCheck()
 	s.updatePartitions()
 	now, agreedTime := s.config.Loop.Now(), s.config.GetAgreedTime()
 	activeSizes := make([]int64, 0, len(s.sortedPartitions))

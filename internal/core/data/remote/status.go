@@ -50,7 +50,7 @@ func (u *Usage) addPartition(state *partitionState, now time.Time) {
 // GetStats returns the current statistics.
 func (s *Service) GetStats() Stats {
 	stats := s.stats
-	stats.Cache, stats.IsStoreFailing, stats.LossCount = s.cache.GetStats(), s.check != nil && s.check.isFailing(), len(s.ListLosses())
+	stats.Cache, stats.IsStoreFailing, stats.LossCount = s.cache.GetStats(), s.check.isFailing(), len(s.ListLosses())
 	return stats
 }
 
@@ -74,13 +74,16 @@ func (s *Service) ListLosses() (losses []Loss) {
 
 // DescribeProblem returns why this node does not upload or read, or "".
 func (s *Service) DescribeProblem() string {
-	if s.check != nil && s.check.isFailing() {
+	if s.check.isFailing() {
 		return fmt.Sprintf("remote reads fail and local segments accumulate: %v", s.check.err)
 	}
 	for _, state := range s.sortedPartitions {
 		if state.failure.count >= minReportedFailureCount {
 			return fmt.Sprintf("uploads of %s fail, so its local segments accumulate: %v", state.policy.Name, state.failure.err)
 		}
+	}
+	if s.writeCheck.isFailing() {
+		return fmt.Sprintf("uploads from this node would fail: %v", s.writeCheck.err)
 	}
 	return ""
 }

@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	storeCheckInterval       = time.Minute
+	// StoreCheckInterval is how often a node without failed requests checks its access to the store.
+	StoreCheckInterval       = 30 * time.Second
 	failedStoreCheckInterval = 2 * time.Second
 )
 
@@ -24,6 +25,9 @@ type storeCheck struct {
 	pool   *objectstore.Pool
 	clock  sched.Clock
 	logger *slog.Logger
+	// operation is repeated after each failure, and otherwise after interval.
+	operation func(*objectstore.Session) error
+	interval  time.Duration
 
 	// err is the result of the last check.
 	err          error
@@ -40,11 +44,11 @@ func (c *storeCheck) poll() {
 		return
 	}
 	c.isRunning = true
-	c.pool.Run(context.Background(), c.store, (*objectstore.Session).CheckStoreID, func(err error) {
+	c.pool.Run(context.Background(), c.store, c.operation, func(err error) {
 		wasFailing := c.isFailing()
 		c.isRunning, c.err = false, err
 		if err == nil {
-			c.failureCount, c.dueAt = 0, c.clock.Now().Add(storeCheckInterval)
+			c.failureCount, c.dueAt = 0, c.clock.Now().Add(c.interval)
 		} else {
 			c.failureCount, c.dueAt = c.failureCount+1, c.clock.Now().Add(failedStoreCheckInterval)
 		}
@@ -56,5 +60,29 @@ func (c *storeCheck) poll() {
 	})
 }
 
-// isFailing ignores a single failure, which object stores are documented to have.
-func (c *storeCheck) isFailing() bool { return c.failureCount > 1 }
+// isFailing ignores a single failure, which object stores are documented to have. c may be nil.
+func (c *storeCheck) isFailing() bool { return c != nil && c.failureCount > 1 }
+
+func (s *Service) startWriteCheck() {
+	if s.writeCheck == nil {
+		key := objectstore.FormatProbesPrefix(s.clusterID) + "write"
+		s.writeCheck = &storeCheck{
+			store: s.check.store, pool: s.checkPool, clock: s.config.Loop, logger: s.config.Logger, err: errStoreUnchecked,
+			operation: func(session *objectstore.Session) error { return session.PutBytes(key, nil) },
+		}
+	}
+}
+
+// pollWriteCheck writes only to a location that has the cluster's store-id.
+func (s *Service) pollWriteCheck() {
+	switch {
+	case s.writeCheck == nil || s.check.err != nil:
+	case s.writeCheck.err == nil:
+		s.writeCheck = nil
+	default:
+		s.writeCheck.poll()
+	}
+}
+
+// LacksStore reports whether this node's reads or writes of the store keep failing.
+func (s *Service) LacksStore() bool { return s.check.isFailing() || s.writeCheck.isFailing() }

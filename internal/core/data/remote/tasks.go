@@ -131,4 +131,7 @@ func (s *Service) recordFailure(state *partitionState, err error) {
 	if failure.err, failure.count = err, failure.count+1; failure.count == minReportedFailureCount {
 		s.config.Logger.Warn("uploads to remote storage fail", "partition", state.policy.Name, "error", err)
 	}
+	if failure.count >= minReportedFailureCount {
+		s.startWriteCheck()
+	}
 }

@@ -209,9 +209,16 @@ func TestOutageDelaysNoAppendOrMoveAndIsReported(t *testing.T) {
 	for _, query := range []forward.Query{{MaxBytes: 1}, {TimestampMillis: new(int64(0))}} {
 		require.True(t, errcode.IsRetryable(f.readOnce(leader, query).Err))
 	}
-	// After a refusal, the router tries random members until one succeeds.
-	require.NotEmpty(t, f.readWithRetries(forward.Query{Offset: 20, MaxBytes: 1}).Batches)
-	require.Positive(t, leader.Remote.GetStats().DueBytes)
+	for _, node := range f.Nodes {
+		require.NoError(t, f.readOnce(node, forward.Query{}).Err)
+		forwardedCount := node.Router.GetStats().ForwardedReadCount
+		for range 5 {
+			require.ErrorContains(t, f.readOnce(node, forward.Query{TimestampMillis: new(int64(0))}).Err, "connection refused")
+			require.NoError(t, f.readOnce(node, forward.Query{Offset: 20, MaxBytes: 1}).Err)
+		}
+		require.LessOrEqual(t, node.Router.GetStats().ForwardedReadCount-forwardedCount, uint64(10), "only the leader is asked")
+	}
+	f.WaitUntil("the leader counts due bytes", func() bool { return leader.Remote.GetStats().DueBytes > 0 })
 
 	f.setFaults(objectstoretest.Faults{})
 	f.waitUntilUploaded()

@@ -10,6 +10,7 @@ import (
 	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/core/data/partition"
 	"github.com/churnlog/churnlog/internal/core/storage/chunkcache"
+	"github.com/churnlog/churnlog/internal/core/storage/objectstore"
 	"github.com/churnlog/churnlog/internal/core/storage/recordbatch"
 )
 
@@ -128,7 +129,7 @@ func (r *fileRead) execute(maxBytes int, allowOversizedBatch bool) (err error) {
 		maxBytes = max(min(maxBytes, query.MaxBytes), recordbatch.HeaderBytes)
 		result.Batches, err = r.reader.Read(nil, query.Offset, result.EndOffset, maxBytes, allowOversizedBatch)
 	}
-	if err != nil && !errors.Is(err, partition.ErrOffsetOutOfRange) {
+	if result.IsStoreError = objectstore.IsStoreError(err) || chunkcache.GetMiss(err) != nil; err != nil && !errors.Is(err, partition.ErrOffsetOutOfRange) {
 		// The replica has moved since the confirmation, its file awaits repair, or the object store has failed.
 		return fmt.Errorf("%w: %w", errcode.ErrUnavailable, err)
 	}

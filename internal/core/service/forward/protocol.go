@@ -101,7 +101,9 @@ type readResult struct {
 	FoundMillis     int64             `cbor:"8,keyasint,omitempty"`
 	WithheldBytes   int               `cbor:"9,keyasint,omitempty"`
 	LeaderAddresses network.Addresses `cbor:"10,keyasint,omitzero"`
-	CleanedOffset   int64             `cbor:"70,keyasint,omitempty"`
+	// IsStoreError means that the leader has confirmed the read, and that Err is due to remote storage.
+	IsStoreError  bool  `cbor:"60,keyasint,omitempty"`
+	CleanedOffset int64 `cbor:"70,keyasint,omitempty"`
 }
 
 // watchedGroup is the state of a group that a read has returned.

@@ -158,6 +158,10 @@ func (o *readOperation) handleResults(reads []*Read, results []readResult, maxBy
 		o.router.config.Cluster.ObserveNewNode(read.Leader.NodeID, results[index].LeaderAddresses)
 		maxBytes -= len(read.Batches)
 		l := o.router.ensureLane(read.GroupID)
+		if results[index].IsStoreError { // no other member could serve it, and the lane keeps its leader
+			l.recordOutcome(read.destination, read.Leader, nil)
+			continue
+		}
 		l.recordOutcome(read.destination, read.Leader, read.Err)
 		if read.Err == nil && read.Reader != nil && read.lacksCompaction(results[index].CleanedOffset) {
 			read.skipsLocalCopy, retries = true, append(retries, read)

@@ -184,3 +184,8 @@ func (r progressReader) Read(buffer []byte) (int, error) {
 	defer r.session.progress.Add(1)
 	return r.source.Read(buffer)
 }
+
+// IsStoreError reports whether err is a failure of a request to a store, or of one of its objects.
+func IsStoreError(err error) bool {
+	return errors.Is(err, ErrUnavailable) || errors.Is(err, ErrDenied) || errors.Is(err, ErrNotFound) || errors.Is(err, ErrDamaged)
+}
