@@ -154,6 +154,7 @@ func addLoadFlags(flags *pflag.FlagSet, config *bench.Config) {
 	flags.IntVar(&config.ProducerCount, "producers", config.ProducerCount, "number of idempotent producers")
 	flags.IntVar(&config.ReaderCount, "readers", config.ReaderCount, "number of tailing readers, each of which reads every record")
 	flags.IntVar(&config.ConsumerCount, "consumers", config.ConsumerCount, "number of clients that divide the partitions of each reader")
+	flags.IntVar(&config.TopicsPerGroup, "topics-per-group", 0, "divide each reader into consumer groups of this many topics, with --consumers members each")
 	flags.BoolVar(&config.UsesGroups, "consumer-groups", false, "make each reader a consumer group with --consumers members")
 	flags.BoolVar(&config.HasBacklogReader, "backlog-reader", config.HasBacklogReader, "add a reader that replays the topic from its start")
 	flags.Var(newClientProfileValue(&config.UsesClientDefaults), "client", "franz-go options: tuned (no linger, fast retries) or default")

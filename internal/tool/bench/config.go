@@ -18,7 +18,7 @@ import (
 const (
 	maxRecordsPerSecond = 10_000_000
 	maxValueBytes       = 1_000_000 - 1024 // franz-go's default batch limit, less framing and key
-	maxClientCount      = 10_000
+	maxClientCount      = 100_000
 	maxLinger           = time.Minute // franz-go's limit
 	maxDuration         = 30 * 24 * time.Hour
 	minRequestTimeout   = 200 * time.Millisecond // franz-go's limits for the two halves
@@ -75,6 +75,9 @@ type Config struct {
 	ConsumerCount int
 	// UsesGroups makes each tailing reader a consumer group, which may repeat records after a rebalance.
 	UsesGroups bool
+	// TopicsPerGroup, unless it is 0, divides each tailing reader into consumer groups of ConsumerCount
+	// members, each of which reads that many topics. A Share then consists of whole topics.
+	TopicsPerGroup int
 	// HasBacklogReader adds a reader that starts after the warm-up at the oldest
 	// retained record, replays at full speed and then follows the tail. It is
 	// checked like the others, but its latency is not reported.
@@ -153,6 +156,7 @@ func (c *Config) Validate() error {
 		checkRange("consumer count", c.ConsumerCount, 1, maxClientCount),
 		checkRange("topic count", c.TopicCount, 1, MaxTopicCount),
 		checkRange("topics per producer", c.TopicsPerProducer, 0, max(c.TopicCount, 1)),
+		checkRange("topics per group", c.TopicsPerGroup, 0, max(c.TopicCount, 1)),
 		checkRange("compressible percentage", c.CompressiblePercent, 0, 100),
 		checkRange("burst interval", c.BurstInterval, 0, maxDuration),
 		checkRange("burst length, which the burst interval limits,", c.BurstLength, 0, max(c.BurstInterval, 0)),
@@ -188,6 +192,9 @@ func (c *Config) describeOptions() string {
 	if c.TopicsPerProducer > 0 {
 		options = append(options, fmt.Sprintf("%d topics per producer", c.TopicsPerProducer))
 	}
+	if c.TopicsPerGroup > 0 {
+		options = append(options, fmt.Sprintf("%d topics per consumer group", c.TopicsPerGroup))
+	}
 	if c.Linger != nil {
 		options = append(options, fmt.Sprintf("linger %s", *c.Linger))
 	}
@@ -202,6 +209,8 @@ func (c *Config) describeOptions() string {
 	}
 	return strings.Join(options, ", ")
 }
+
+func (c *Config) hasGroups() bool { return c.UsesGroups || c.TopicsPerGroup > 0 }
 
 func checkRange[T cmp.Ordered](name string, value, minimum, maximum T) error {
 	if value < minimum || value > maximum {

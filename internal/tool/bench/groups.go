@@ -1,32 +1,48 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
 )
 
-// startGroup reads from the cursors of recorder with the members of a new consumer group.
-func (s *readerSet) startGroup(ctx context.Context, recorder *readRecorder) error {
-	name := fmt.Sprintf("churnlog-bench-%016x-%d", s.workload.runID, len(s.groupNames))
-	offsets := kadm.Offsets{}
-	for number, position := range recorder.cursors {
-		topic, partitionIndex := s.workload.topics.getPartition(number)
-		offsets.AddOffset(topic, partitionIndex, position.nextOffset, -1)
+// startGroups reads from the cursors of recorder with the members of new consumer groups.
+func (s *readerSet) startGroups(ctx context.Context, recorder *readRecorder) error {
+	topics, firstIndex := s.workload.listTopics(), len(s.groupNames)
+	subscriptions := slices.Collect(slices.Chunk(topics, cmp.Or(s.config.TopicsPerGroup, len(topics))))
+	for range subscriptions {
+		s.groupNames = append(s.groupNames, fmt.Sprintf("churnlog-bench-%016x-%d", s.workload.runID, len(s.groupNames)))
 	}
-	s.groupNames, recorder.isGroup = append(s.groupNames, name), true
+	names, committedCount := s.groupNames[firstIndex:], 0
+	recorder.isGroup = true
 	err := retryAdminRequest(ctx, s.config, "commit the start offsets of", func(ctx context.Context, admin *kadm.Client) error {
-		return admin.CommitAllOffsets(ctx, name, offsets)
-	})
-	for range s.config.ConsumerCount {
-		if err == nil {
-			err = s.startConsumer(recorder, kgo.ConsumerGroup(name), kgo.ConsumeTopics(s.workload.topics.names...),
-				kgo.ConsumeResetOffset(kgo.NoResetOffset()), kgo.BlockRebalanceOnPoll())
+		for ; committedCount < len(names); committedCount++ {
+			if err := admin.CommitAllOffsets(ctx, names[committedCount], s.listCursors(recorder, subscriptions[committedCount])); err != nil {
+				return err
+			}
 		}
+		return nil
+	})
+	for index := 0; index < len(names)*s.config.ConsumerCount && err == nil; index++ {
+		groupIndex := index / s.config.ConsumerCount
+		err = s.startConsumer(recorder, kgo.ConsumerGroup(names[groupIndex]), kgo.ConsumeTopics(subscriptions[groupIndex]...),
+			kgo.ConsumeResetOffset(kgo.NoResetOffset()), kgo.BlockRebalanceOnPoll())
 	}
 	return err
+}
+
+func (s *readerSet) listCursors(recorder *readRecorder, topics []string) kadm.Offsets {
+	offsets, set := kadm.Offsets{}, &s.workload.topics
+	for _, topic := range topics {
+		for partitionIndex := range int32(set.partitionCount) {
+			offsets.AddOffset(topic, partitionIndex, recorder.cursors[set.getNumber(topic, partitionIndex)].nextOffset, -1)
+		}
+	}
+	return offsets
 }
 
 // deleteGroups follows close. A group that remains expires like any unused one, so errors are ignored.

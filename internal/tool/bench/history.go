@@ -2,6 +2,8 @@ package bench
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/twmb/franz-go/pkg/kgo"
 )
@@ -17,6 +19,9 @@ type workload struct {
 	producerCount     int
 	violations        *violationLog
 	share             Share
+	// The share has the topics of this range, and only some partitions of each if dividesPartitions holds.
+	startTopicIndex, endTopicIndex int
+	dividesPartitions              bool
 	// isKeyExcluded marks, by index, the keys of other shares. It is nil in a whole run.
 	isKeyExcluded []bool
 }
@@ -25,9 +30,12 @@ func (w *workload) getProducerIndex(sequence int64) int {
 	return int(sequence % int64(w.producerCount))
 }
 
+// listTopics returns the topics of the share.
+func (w *workload) listTopics() []string { return w.topics.names[w.startTopicIndex:w.endTopicIndex] }
+
 // selectTopic gives each producer consecutive topics, and each key one of those.
 func (w *workload) selectTopic(sequence int64, keyIndex uint64) string {
-	names, firstIndex := w.topics.names, 0
+	names, firstIndex := w.listTopics(), 0
 	if w.topicsPerProducer < len(names) {
 		firstIndex = w.getProducerIndex(sequence) * w.topicsPerProducer
 	}
@@ -36,7 +44,11 @@ func (w *workload) selectTopic(sequence int64, keyIndex uint64) string {
 
 // includesPartition reports whether the partition with that number of topicSet belongs to the share.
 func (w *workload) includesPartition(number int) bool {
-	return w.share.includesPartition(number % w.topics.partitionCount)
+	if w.dividesPartitions {
+		return w.share.includesPartition(number % w.topics.partitionCount)
+	}
+	topicIndex := number / w.topics.partitionCount
+	return topicIndex >= w.startTopicIndex && topicIndex < w.endTopicIndex
 }
 
 // history is a digest of the records that were acknowledged, or that one reader
@@ -49,7 +61,8 @@ type history struct {
 	workload    *workload
 	name        string
 	recordCount int64
-	streams     []stream // by partition, then producer
+	// streams is indexed by partition, then producer. Most producers write to few of many partitions.
+	streams []map[int]*stream
 }
 
 // stream covers the records of one producer in one partition.
@@ -80,21 +93,36 @@ func hashRecord(record *kgo.Record) uint64 {
 }
 
 func newHistory(workload *workload, name string) history {
-	return history{workload: workload, name: name, streams: make([]stream, workload.partitionCount*workload.producerCount)}
+	return history{workload: workload, name: name, streams: make([]map[int]*stream, workload.partitionCount)}
+}
+
+// streamKey identifies a stream of a history.
+type streamKey struct{ partition, producerIndex int }
+
+// getStream adds an empty stream if key has none.
+func (h *history) getStream(key streamKey) *stream {
+	current := h.streams[key.partition][key.producerIndex]
+	if current == nil {
+		if current = new(stream); h.streams[key.partition] == nil {
+			h.streams[key.partition] = map[int]*stream{}
+		}
+		h.streams[key.partition][key.producerIndex] = current
+	}
+	return current
 }
 
 // addRecord takes an intact record of this run.
 func (h *history) addRecord(record *kgo.Record) {
 	sequence := getSequence(record)
-	streamIndex := int(record.Partition)*h.workload.producerCount + h.workload.getProducerIndex(sequence)
-	current := &h.streams[streamIndex]
+	key := streamKey{int(record.Partition), h.workload.getProducerIndex(sequence)}
+	current := h.getStream(key)
 	if sequence == current.nextSequence-1 {
-		h.addViolation(DuplicateRecord, streamIndex, "record %d is at offsets %d and %d",
+		h.addViolation(DuplicateRecord, key, "record %d is at offsets %d and %d",
 			sequence, current.nextOffset-1, record.Offset)
 		return
 	}
 	if sequence < current.nextSequence || record.Offset < current.nextOffset {
-		h.addViolation(OutOfOrderRecord, streamIndex, "record %d at offset %d follows record %d at offset %d",
+		h.addViolation(OutOfOrderRecord, key, "record %d at offset %d follows record %d at offset %d",
 			sequence, record.Offset, current.nextSequence-1, current.nextOffset-1)
 	}
 	current.nextSequence, current.nextOffset = sequence+1, record.Offset+1
@@ -109,19 +137,24 @@ func (h *history) addRecord(record *kgo.Record) {
 
 // compareWith adds a violation for each stream in which h, a reader's history, differs from acknowledged.
 func (h *history) compareWith(acknowledged *history, ignoresWarmUp bool) {
-	for index := range h.streams {
-		expected, actual := acknowledged.streams[index].all, h.streams[index].all
-		if ignoresWarmUp {
-			expected, actual = acknowledged.streams[index].measured, h.streams[index].measured
+	for partition := range h.streams {
+		producerIndexes := slices.AppendSeq(slices.Collect(maps.Keys(h.streams[partition])), maps.Keys(acknowledged.streams[partition]))
+		slices.Sort(producerIndexes)
+		for _, producerIndex := range slices.Compact(producerIndexes) {
+			key := streamKey{partition, producerIndex}
+			expected, actual := acknowledged.getStream(key).all, h.getStream(key).all
+			if ignoresWarmUp {
+				expected, actual = acknowledged.getStream(key).measured, h.getStream(key).measured
+			}
+			h.compareDigests(h.describeStream(key), expected, actual)
 		}
-		h.compareDigests(h.describeStream(index), expected, actual)
 	}
 }
 
 // comparePartition adds a violation if the records of all producers in partition differ from expected.
 func (h *history) comparePartition(partition int, expected digest) {
 	var actual digest
-	for _, stream := range h.streams[partition*h.workload.producerCount:][:h.workload.producerCount] {
+	for _, stream := range h.streams[partition] {
 		actual.addDigest(stream.all)
 	}
 	h.compareDigests(fmt.Sprintf("%s, partition %d", h.name, partition), expected, actual)
@@ -140,10 +173,10 @@ func (h *history) compareDigests(subject string, expected, actual digest) {
 	}
 }
 
-func (h *history) addViolation(kind ViolationKind, streamIndex int, format string, arguments ...any) {
-	h.workload.violations.add(kind, 1, "%s: %s", h.describeStream(streamIndex), fmt.Sprintf(format, arguments...))
+func (h *history) addViolation(kind ViolationKind, key streamKey, format string, arguments ...any) {
+	h.workload.violations.add(kind, 1, "%s: %s", h.describeStream(key), fmt.Sprintf(format, arguments...))
 }
 
-func (h *history) describeStream(index int) string {
-	return fmt.Sprintf("%s, partition %d, producer %d", h.name, index/h.workload.producerCount, index%h.workload.producerCount)
+func (h *history) describeStream(key streamKey) string {
+	return fmt.Sprintf("%s, partition %d, producer %d", h.name, key.partition, key.producerIndex)
 }

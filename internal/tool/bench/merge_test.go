@@ -84,3 +84,20 @@ func TestSharesAddUpToWholeRun(t *testing.T) {
 	require.ErrorIs(t, merged.Check.GetError(), bench.ErrCheckFailed)
 	require.Contains(t, merged.FormatText(), "FAILED (2 missing_record)")
 }
+
+func TestSharesOfWholeTopicsHaveTheirOwnConsumerGroups(t *testing.T) {
+	_, config := startCluster(t)
+	config.Topic, config.CreatesTopic, config.TopicCount, config.PartitionCount = "many", true, 7, 2
+	config.TopicsPerProducer, config.ProducerCount, config.ReaderCount, config.TopicsPerGroup = 1, 7, 2, 2
+	reports := runShares(t, config, 2)
+	merged, err := bench.MergeReports(reports)
+	require.NoError(t, err)
+	require.EqualValues(t, config.RecordsPerSecond, merged.OfferedRecordsPerSecond)
+	require.Equal(t, config.ProducerCount, merged.ProducerCount)
+	require.Equal(t, 2*merged.Check.AcknowledgedCount, merged.Check.ReadCount)
+	require.Zero(t, merged.Check.ForeignReadCount)
+	for index, partition := range merged.Partitions {
+		require.Positive(t, partition.RecordCount)
+		require.Equal(t, reports[min(index/6, 1)].Partitions[index], partition)
+	}
+}

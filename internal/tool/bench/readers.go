@@ -29,8 +29,8 @@ func (s *readerSet) startTailingReaders(ctx context.Context, startOffsets []int6
 	for index := 0; index < s.config.ReaderCount && err == nil; index++ {
 		recorder := s.addRecorder(fmt.Sprintf("reader %d", index), startOffsets, false)
 		recorder.timeline = s.timeline
-		if s.config.UsesGroups {
-			err = s.startGroup(ctx, recorder)
+		if s.config.hasGroups() {
+			err = s.startGroups(ctx, recorder)
 		} else {
 			err = s.startReader(recorder, s.config.ConsumerCount, kgo.NoResetOffset())
 		}

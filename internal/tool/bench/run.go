@@ -109,7 +109,7 @@ func newRun(config *Config, partitionCount int) (*run, error) {
 		producerCount:     config.ProducerCount,
 		violations:        newViolationLog(),
 	}
-	if err := cmp.Or(workload.restrictKeys(config.Share, config.SkippedKeyCount), workload.setStart(config.StartTime)); err != nil {
+	if err := cmp.Or(workload.restrictToShare(config), workload.setStart(config.StartTime)); err != nil {
 		return nil, err
 	}
 	return &run{
@@ -258,7 +258,7 @@ func (r *run) buildReport() Report {
 
 			TopicCount:    r.config.TopicCount,
 			ConsumerCount: r.config.ConsumerCount,
-			UsesGroups:    r.config.UsesGroups,
+			UsesGroups:    r.config.hasGroups(),
 			Options:       r.config.describeOptions(),
 		},
 		Share:                   r.workload.share,
