@@ -14,10 +14,13 @@ import (
 const (
 	minDescriptorLimit      = 256
 	maxAdminConnectionCount = 1024
+	maxSegmentFileCount     = 1 << 17
+	// Peers get a fourth share until they have minPeerConnectionCount.
+	minPeerConnectionCount = 1024
 	// reservedDescriptorCount covers the Go runtime, the listeners, the WAL, name lookups
 	// and files that are open briefly. One further share covers the files of catch-ups.
 	reservedDescriptorCount = 64
-	// The other descriptors are divided into descriptorShareCount equal shares.
+	// The other descriptors are divided into descriptorShareCount equal shares. Kafka connections get what other uses leave.
 	descriptorShareCount = 32
 	descriptorsPerLoop   = 2
 
@@ -60,12 +63,14 @@ func (b descriptorBudget) warnIfReduced(logger *slog.Logger) {
 func divideDescriptors(descriptorLimit int, machine capacity) descriptorBudget {
 	share := (descriptorLimit - reservedDescriptorCount) / descriptorShareCount
 	ioLoopCount := min(machine.countIOLoops(), share/8)
-	return descriptorBudget{
+	b := descriptorBudget{
 		ioLoopCount:          ioLoopCount,
-		kafkaConnectionCount: min(16*share, machine.getMaxKafkaConnectionCount()),
 		adminConnectionCount: min(3*share, maxAdminConnectionCount),
-		peerConnectionCount:  min(4*share, tcpnet.DefaultMaxConnectionCount),
-		segmentFileCount:     3*share - descriptorsPerLoop*ioLoopCount,
+		peerConnectionCount:  min(max(min(4*share, minPeerConnectionCount), 3*share), tcpnet.DefaultMaxConnectionCount),
+		segmentFileCount:     min(3*share, maxSegmentFileCount) - descriptorsPerLoop*ioLoopCount,
 		removedFileCount:     min(share, osfs.DefaultMaxRemovedFileCount),
 	}
+	usedCount := b.adminConnectionCount + 2*b.peerConnectionCount + b.segmentFileCount + descriptorsPerLoop*ioLoopCount + b.removedFileCount
+	b.kafkaConnectionCount = min((descriptorShareCount-1)*share-usedCount, machine.getMaxKafkaConnectionCount())
+	return b
 }
