@@ -6,7 +6,7 @@ import (
 	"github.com/churnlog/churnlog/internal/core/raft"
 )
 
-// Two quantities are bounded, as fractions of Config.WALBudgetBytes. The age of the
+// Two quantities are bounded, as fractions of the budget. The age of the
 // oldest pin is the size of the WAL. The replay bytes are the entries that no durable
 // checkpoint covers, which a restart holds in memory.
 const (
@@ -27,7 +27,46 @@ const (
 
 	// replayEntryOverheadBytes approximates the memory of a replayed entry besides its data.
 	replayEntryOverheadBytes = 96
+
+	// A checkpoint costs a sync however little it writes. So the budget grows by Config.WALBudgetBytes for each
+	// replicasPerBudget replicas, up to Config.MaxWALBudgetScale times that and 1/freeSpacePerBudget of the free space.
+	replicasPerBudget  = 2048
+	freeSpacePerBudget = 8
+	// It loses at most 1/budgetDecayDivisor per maintenance interval, so that checkpoints can follow.
+	budgetDecayDivisor = 32
 )
+
+func (c *checkpointer) getBudgetBytes() int64 {
+	return max(c.store.config.WALBudgetBytes, c.scaledBudgetBytes)
+}
+
+func (c *checkpointer) growBudget() {
+	config := &c.store.config
+	budgetBytes := min(config.WALBudgetBytes*int64(len(c.store.replicas))/replicasPerBudget, config.WALBudgetBytes*int64(config.MaxWALBudgetScale))
+	if usage := c.store.GetUsage(); usage.TotalBytes > 0 {
+		budgetBytes = min(budgetBytes, usage.AvailableBytes/freeSpacePerBudget)
+	}
+	c.scaledBudgetBytes = max(c.scaledBudgetBytes, budgetBytes)
+}
+
+// updateBudget runs once per maintenance interval.
+func (c *checkpointer) updateBudget() {
+	c.scaledBudgetBytes -= c.scaledBudgetBytes / budgetDecayDivisor
+	c.growBudget()
+	// Due times that a larger budget has set must not let the pins exceed this one.
+	remainingCount := c.byPin.Len()/shrinkIntervals + 1
+	c.byPin.Ascend(func(replica *Replica) bool {
+		state := &replica.checkpoint
+		if !c.exceedsBudget(c.countRetainedAppendBytes(replica), 1) {
+			return false
+		}
+		if state.dueAt > c.appendedBytes {
+			c.requestCheckpoint(replica)
+		}
+		remainingCount--
+		return remainingCount > 0
+	})
+}
 
 // IsOverBudget reports whether checkpoints lag so far, or behind the free space, that the caller must
 // append no entries. It is false while they lack disk space, which only further entries can free.
@@ -44,7 +83,7 @@ func (c *checkpointer) exceedsLimits(marginFraction float64) bool {
 }
 
 func (c *checkpointer) exceedsBudget(sizeBytes int64, fraction float64) bool {
-	return float64(sizeBytes) > fraction*float64(c.store.config.WALBudgetBytes)
+	return float64(sizeBytes) > fraction*float64(c.getBudgetBytes())
 }
 
 func countReplayBytes(entries []raft.Entry) (sizeBytes int64) {

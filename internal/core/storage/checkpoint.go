@@ -64,8 +64,11 @@ type checkpointer struct {
 	// appendedBytes is the clock by which checkpoints become due. It omits the
 	// records of checkpoints, so that these cannot cause each other without end.
 	appendedBytes int64
-	byPin         *btree.BTreeG[*Replica] // all pinned replicas
-	byDueTime     *btree.BTreeG[*Replica] // those without a running or deferred checkpoint
+	// scaledBudgetBytes replaces Config.WALBudgetBytes if it is larger.
+	scaledBudgetBytes int64
+
+	byPin     *btree.BTreeG[*Replica] // all pinned replicas
+	byDueTime *btree.BTreeG[*Replica] // those without a running or deferred checkpoint
 	// deferred holds the replicas whose last checkpoint found no space for their files or entries.
 	deferred []*Replica
 
@@ -114,7 +117,7 @@ func (c *checkpointer) startClock(appendedBytes int64) {
 func (c *checkpointer) recordAppend(replica *Replica, byteCount int64, entries []raft.Entry) {
 	c.appendedBytes += byteCount
 	c.addUncapturedBytes(replica, countReplayBytes(entries))
-	if c.exceedsBudget(replica.checkpoint.uncapturedBytes, maxReplicaFraction) {
+	if float64(replica.checkpoint.uncapturedBytes) > maxReplicaFraction*float64(c.store.config.WALBudgetBytes) {
 		c.requestCheckpoint(replica)
 	}
 	c.scheduleIfDue()
@@ -126,10 +129,12 @@ func (c *checkpointer) setPin(replica *Replica, newPin pin) {
 	state := &replica.checkpoint
 	if state.isPinned {
 		c.byPin.Delete(replica)
+	} else {
+		c.growBudget()
 	}
 	state.pin, state.isPinned = newPin, true
 	c.byPin.ReplaceOrInsert(replica)
-	budgetBytes := c.store.config.WALBudgetBytes
+	budgetBytes := c.getBudgetBytes()
 	c.setDueTime(replica, newPin.appendedBytes+budgetBytes-c.store.config.Random.Int64N(budgetBytes/2+1))
 }
 

@@ -66,6 +66,8 @@ type Config struct {
 	// WALBudgetBytes is how much the node appends, at most, between two checkpoints
 	// of a replica. More means fewer checkpoints and a longer replay. The default is 512 MiB.
 	WALBudgetBytes int64
+	// MaxWALBudgetScale is the factor by which thousands of replicas may raise that budget. The default is 1.
+	MaxWALBudgetScale int
 }
 
 func (c *Config) applyDefaults() {

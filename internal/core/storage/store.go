@@ -182,6 +182,7 @@ func (s *Store) scheduleMaintenance() {
 		s.postToLoop(func() {
 			s.applyUsage()
 			s.checkpoints.resumeDeferred()
+			s.checkpoints.updateBudget()
 			s.checkpoints.shrinkWAL()
 			s.checkpoints.scheduleIfDue() // a WAL that starts over budget gets no append to do so
 			s.scheduleMaintenance()

@@ -84,7 +84,7 @@ func (f *fileSet) appendAt(key fileKey, position int64, parts ...[]byte) {
 	f.hasAppends = true
 	if !f.isScheduled {
 		f.isScheduled = true
-		f.flusher.queue.Post(func() { f.flusher.scheduleFlush(f) })
+		f.flusher.queue.Post(func() { f.flusher.scheduleFlush(f, 0) })
 	}
 	if !f.isFlushPosted && f.usage.unwrittenBytes >= flushThresholdBytes {
 		f.isFlushPosted = true
@@ -176,6 +176,13 @@ func (f *fileSet) finishClose() {
 }
 
 func (f *fileSet) isOpen() bool { return !f.isClosed.Load() && !f.store.isClosed.Load() }
+
+// hasSmallWrite reports whether a flush would write something, but less than minCoalescedWriteBytes.
+func (f *fileSet) hasSmallWrite() bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.isOpen() && f.usage.unwrittenBytes > 0 && f.usage.unwrittenBytes < minCoalescedWriteBytes
+}
 
 // renewSchedule reports whether the set needs another periodic flush. If not, the
 // next append wakes the flusher to schedule one.

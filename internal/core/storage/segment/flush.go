@@ -35,11 +35,21 @@ const (
 	flushStepDelay    = 10 * time.Millisecond
 	flushStepDivisor  = 32
 	minStepFlushCount = 64
+
+	// With more than minCoalescingLogCount scheduled logs, each further one adds coalescingBytesPerLog to
+	// both limits, up to maxBufferedBytes for each step of Config.BufferScale above 1. A log with less than
+	// minCoalescedWriteBytes then skips up to maxSkippedFlushCount flushes, each of which would open its file.
+	minCoalescingLogCount  = 512
+	coalescingBytesPerLog  = 32 << 10
+	minCoalescedWriteBytes = 2 * coalescingBytesPerLog
+	maxSkippedFlushCount   = 30
 )
 
 type scheduledFlush struct {
 	files *fileSet
 	dueAt time.Time
+	// skipCount is the number of intervals in which files has had unwritten bytes.
+	skipCount int
 }
 
 // flusher writes the appends of some logs. Only its queue uses it.
@@ -57,15 +67,16 @@ func newFlusher(queue sched.Queue, usage *usageMeter) *flusher {
 	return f
 }
 
-func (f *flusher) scheduleFlush(files *fileSet) {
-	f.flushes.PushBack(scheduledFlush{files: files, dueAt: f.queue.Now().Add(flushInterval)})
+func (f *flusher) scheduleFlush(files *fileSet, skipCount int) {
+	f.flushes.PushBack(scheduledFlush{files: files, dueAt: f.queue.Now().Add(flushInterval), skipCount: skipCount})
+	f.usage.scheduledLogCount.Add(1)
 	f.trigger.ScheduleAfter(flushInterval)
 }
 
 func (f *flusher) runFlushes() {
 	now, hasSucceeded := f.queue.Now(), true
 	for range max(f.flushes.Len()/flushStepDivisor, minStepFlushCount) {
-		if f.flushes.Len() > 0 && !f.flushes.Front().dueAt.After(now.Add(flushAdvance)) {
+		if f.flushes.Len() > 0 && !f.flushes.Front().dueAt.After(now.Add(flushAdvance)) && !f.skipOldest() {
 			hasSucceeded = f.flushOldest()
 		}
 	}
@@ -83,11 +94,29 @@ func (f *flusher) runFlushes() {
 	}
 }
 
+// skipOldest postpones the oldest flush by one interval if it would write little.
+func (f *flusher) skipOldest() (isSkipped bool) {
+	oldest := f.flushes.Front()
+	if f.usage.getCoalescingBytes() == 0 || oldest.skipCount == maxSkippedFlushCount || !oldest.files.hasSmallWrite() {
+		return false
+	}
+	oldest.files.releaseBuffer((*fileTail).advanceInterval)
+	f.scheduleFlush(oldest.files, oldest.skipCount+1)
+	f.removeOldest()
+	return true
+}
+
+func (f *flusher) removeOldest() {
+	f.flushes.PopFront()
+	f.usage.scheduledLogCount.Add(-1)
+}
+
 func (f *flusher) flushOldest() (hasSucceeded bool) {
-	files := f.flushes.PopFront().files
+	defer f.removeOldest()
+	files := f.flushes.Front().files
 	hasSucceeded = files.flush((*fileTail).advanceInterval)
 	if files.renewSchedule() {
-		f.scheduleFlush(files)
+		f.scheduleFlush(files, 0)
 	}
 	return hasSucceeded
 }
@@ -104,6 +133,14 @@ type usageMeter struct {
 	unwrittenBytes, bufferedBytes atomic.Int64
 	// unsweptBytes is the size of the appends since the last sweep began.
 	unsweptBytes atomic.Int64
+
+	maxCoalescingBytes int64
+	scheduledLogCount  atomic.Int64
+}
+
+// getCoalescingBytes returns what the scheduled logs add to maxUsage.
+func (m *usageMeter) getCoalescingBytes() int64 {
+	return min(max(m.scheduledLogCount.Load()-minCoalescingLogCount, 0)*coalescingBytesPerLog, m.maxCoalescingBytes)
 }
 
 func (m *usageMeter) getUsage() memoryUsage {
@@ -111,6 +148,7 @@ func (m *usageMeter) getUsage() memoryUsage {
 }
 
 func (m *usageMeter) exceedsLimits(usage memoryUsage, marginBytes int64) bool {
+	marginBytes -= m.getCoalescingBytes()
 	return usage.unwrittenBytes > m.maxUsage.unwrittenBytes-marginBytes || usage.bufferedBytes > m.maxUsage.bufferedBytes-marginBytes
 }
 

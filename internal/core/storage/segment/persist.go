@@ -30,7 +30,7 @@ func (f *fileSet) flush(getReadStart func(*fileTail) int64) (hasSucceeded bool) 
 	if !isOpen {
 		return true
 	}
-	if f.hasReaders.Load() && f.store.bufferedBytes.Load() <= f.store.maxUsage.bufferedBytes-limitMarginBytes {
+	if f.hasReaders.Load() && f.store.bufferedBytes.Load() <= f.store.maxUsage.bufferedBytes+f.store.getCoalescingBytes()-limitMarginBytes {
 		f.releaseBuffer(getReadStart)
 	} else {
 		f.releaseBuffer((*fileTail).getWrittenEnd)

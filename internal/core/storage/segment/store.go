@@ -86,15 +86,21 @@ func NewStore(config Config) *Store {
 	store.indexScans = newReadSemaphore(1)
 	scale := int64(max(config.BufferScale, 1))
 	store.maxUsage = memoryUsage{unwrittenBytes: scale * maxUnwrittenBytes, bufferedBytes: scale * maxBufferedBytes}
+	store.maxCoalescingBytes = (scale - 1) * maxBufferedBytes
 	for _, queue := range append([]sched.Queue{config.FileQueue}, config.WriteQueues...) {
 		store.flushers = append(store.flushers, newFlusher(queue, &store.usageMeter))
 	}
 	return store
 }
 
-// GetUnwrittenBytes returns the size of the appends that only memory holds. The
-// host bounds it by applying no commands while it is large.
+// GetUnwrittenBytes returns the size of the appends that only memory holds.
 func (s *Store) GetUnwrittenBytes() int64 { return s.unwrittenBytes.Load() }
+
+// GetBacklogBytes is GetUnwrittenBytes without the bytes that wait for larger writes. The
+// host bounds it by applying no commands while it is large.
+func (s *Store) GetBacklogBytes() int64 {
+	return max(s.unwrittenBytes.Load()-s.getCoalescingBytes(), 0)
+}
 
 // GetStats returns the current statistics.
 func (s *Store) GetStats() Stats {
