@@ -157,6 +157,7 @@ func Open(environment Environment, config Config) (*Core, error) {
 		WALFileBytes:     config.WALFileBytes,
 		WALBudgetBytes:   config.WALBudgetBytes,
 
+		MaxWALBudgetScale:     config.BufferScale,
 		CheckRuntimeDirectory: config.CheckRuntimeDirectory,
 		NewRetiredPredicate:   cluster.NewRetiredPredicate,
 	})
@@ -235,6 +236,7 @@ func (c *Core) Start() error {
 		NewMachine:            c.newMachine,
 		GetAgreedTime:         c.Clock.GetAgreedTime,
 		SyncMetadata:          func(done func(error)) { c.Agent.SyncView(func(_ *metadata.View, err error) { done(err) }) },
+		GetWriteBacklogBytes:  c.Segments.GetBacklogBytes,
 		GetUnwrittenBytes:     c.Segments.GetUnwrittenBytes,
 		BufferScale:           config.BufferScale,
 		IsDiskFaulty:          func() bool { return c.Repair.IsDiskFaulty() },

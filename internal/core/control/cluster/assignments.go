@@ -14,7 +14,7 @@ import (
 type assignmentSet struct {
 	view        *metadata.View
 	nodeID      identity.NodeID
-	assignments []replica.Assignment // sorted by GroupID
+	assignments []*replica.Assignment // sorted by GroupID; sets share the unchanged ones
 	// sharedCounts has the number of those groups by the node of each member.
 	sharedCounts map[identity.NodeID]int
 }
@@ -24,14 +24,14 @@ func (s assignmentSet) advance(view *metadata.View, nodeID identity.NodeID) assi
 	next := assignmentSet{view: view, nodeID: nodeID}
 	groupIDs, isKnown := s.listChanges(view, nodeID)
 	if !isKnown {
-		next.assignments, next.sharedCounts = make([]replica.Assignment, 0, view.CountReplicas(nodeID)), map[identity.NodeID]int{}
+		next.assignments, next.sharedCounts = make([]*replica.Assignment, 0, view.CountReplicas(nodeID)), map[identity.NodeID]int{}
 		for group := range view.GroupsOnNode(nodeID) {
 			next.assignments = append(next.assignments, newAssignment(view, group, nodeID))
 			next.countMembers(group, 1)
 		}
 		return next
 	}
-	next.assignments, next.sharedCounts = make([]replica.Assignment, 0, view.CountReplicas(nodeID)), maps.Clone(s.sharedCounts)
+	next.assignments, next.sharedCounts = make([]*replica.Assignment, 0, view.CountReplicas(nodeID)), maps.Clone(s.sharedCounts)
 	remaining := s.assignments
 	for _, groupID := range groupIDs {
 		index, wasAssigned := findAssignment(remaining, groupID)
@@ -64,7 +64,7 @@ func (s assignmentSet) restartsLike(view *metadata.View, nodeID identity.NodeID)
 		return slices.EqualFunc(s.assignments, s.advance(view, nodeID).assignments, isEqualAfterRestart)
 	}
 	return !slices.ContainsFunc(groupIDs, func(groupID identity.GroupID) bool {
-		var previous, current replica.Assignment
+		previous, current := &replica.Assignment{}, &replica.Assignment{}
 		if index, wasAssigned := findAssignment(s.assignments, groupID); wasAssigned {
 			previous = s.assignments[index]
 		}
@@ -86,7 +86,7 @@ func (s assignmentSet) countMembers(group metadata.Group, increment int) {
 
 // hasRetiredReplica reports whether view, which is not older than s.view, has retired one of the replicas of s.
 func (s assignmentSet) hasRetiredReplica(view *metadata.View) bool {
-	isRetired := func(assignment replica.Assignment) bool { return view.IsReplicaRetired(assignment.ReplicaID) }
+	isRetired := func(assignment *replica.Assignment) bool { return view.IsReplicaRetired(assignment.ReplicaID) }
 	groupIDs, isKnown := view.ListChangedGroups(s.view)
 	if !isKnown {
 		return slices.ContainsFunc(s.assignments, isRetired)
@@ -97,21 +97,21 @@ func (s assignmentSet) hasRetiredReplica(view *metadata.View) bool {
 	})
 }
 
-func findAssignment(assignments []replica.Assignment, groupID identity.GroupID) (index int, isFound bool) {
-	return slices.BinarySearchFunc(assignments, groupID, func(assignment replica.Assignment, id identity.GroupID) int {
+func findAssignment(assignments []*replica.Assignment, groupID identity.GroupID) (index int, isFound bool) {
+	return slices.BinarySearchFunc(assignments, groupID, func(assignment *replica.Assignment, id identity.GroupID) int {
 		return cmp.Compare(assignment.GroupID, id)
 	})
 }
 
 // isEqualAfterRestart also compares the creation state, because a group that is
 // still creating after a restart serves no client until a newer view arrives.
-func isEqualAfterRestart(left, right replica.Assignment) bool {
+func isEqualAfterRestart(left, right *replica.Assignment) bool {
 	return left.ReplicaID == right.ReplicaID && left.Origin == right.Origin && len(left.InitialVoters) == len(right.InitialVoters)
 }
 
-func newAssignment(view *metadata.View, group metadata.Group, nodeID identity.NodeID) replica.Assignment {
+func newAssignment(view *metadata.View, group metadata.Group, nodeID identity.NodeID) *replica.Assignment {
 	member, _ := group.FindMember(nodeID)
-	assignment := replica.Assignment{
+	assignment := &replica.Assignment{
 		GroupID: group.ID, ReplicaID: member.ReplicaID, Kind: group.Kind,
 		Move: group.Move, PreferredLeader: group.PreferredLeader, IsLeaderPinned: group.IsLeaderPinned, Origin: group.Origin,
 		IsMoveOptional: group.MoveReason == metadata.ReasonRebalance,

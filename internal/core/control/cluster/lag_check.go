@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"slices"
 	"time"
 
 	"github.com/churnlog/churnlog/internal/base/identity"
@@ -32,7 +33,9 @@ func (a *Agent) startLagCheck(groupIDs []identity.GroupID) *lagCheck {
 }
 
 func (c *lagCheck) addGroup(groupID identity.GroupID, commitIndex raft.Index) {
-	c.commitIndexes[groupID], c.uncheckedIDs = commitIndex, append(c.uncheckedIDs, groupID)
+	if c.commitIndexes[groupID] = commitIndex; c.isLagging(groupID) {
+		c.uncheckedIDs = append(c.uncheckedIDs, groupID)
+	}
 }
 
 // waitForFollowers calls done once the healthy followers are caught up, or maxFollowerLag after the start.
@@ -46,16 +49,17 @@ func (c *lagCheck) waitForFollowers(done func()) {
 }
 
 func (c *lagCheck) hasLaggingFollower() bool {
-	config := &c.agent.config
-	for ; len(c.uncheckedIDs) > 0; c.uncheckedIDs = c.uncheckedIDs[1:] {
-		groupID := c.uncheckedIDs[0]
-		for _, follower := range config.Host.ListFollowers(groupID) {
-			if follower.IsHealthy && !c.isCaughtUp(groupID, follower) && !config.Health.GetState(follower.Member.NodeID).IsFailed() {
-				return true
-			}
-		}
+	for len(c.uncheckedIDs) > 0 && !c.isLagging(c.uncheckedIDs[0]) {
+		c.uncheckedIDs = c.uncheckedIDs[1:]
 	}
-	return false
+	return len(c.uncheckedIDs) > 0
+}
+
+func (c *lagCheck) isLagging(groupID identity.GroupID) bool {
+	config := &c.agent.config
+	return slices.ContainsFunc(config.Host.ListFollowers(groupID), func(follower raft.FollowerStatus) bool {
+		return follower.IsHealthy && !c.isCaughtUp(groupID, follower) && !config.Health.GetState(follower.Member.NodeID).IsFailed()
+	})
 }
 
 func (c *lagCheck) isCaughtUp(groupID identity.GroupID, follower raft.FollowerStatus) bool {

@@ -3,6 +3,7 @@ package cluster
 import (
 	"slices"
 
+	"github.com/churnlog/churnlog/internal/base/codec"
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/control/controller"
 	"github.com/churnlog/churnlog/internal/core/data/replica"
@@ -22,45 +23,53 @@ func (a *Agent) handlePoll(_ identity.NodeID, poll controller.Poll, respond func
 		return a.config.Health.GetState(nodeID).MayBeDelayed()
 	})
 	lag := a.startLagCheck(nil)
-	for standing := range a.config.Host.Standings() {
+	a.config.Host.ScanStandings(func(standing replica.Standing) {
 		if standing.IsServing {
 			lag.addGroup(standing.GroupID, standing.CommitIndex)
 		}
-	}
-	poll.Forward(a.config.Transport, watcherIDs, func(answers []controller.NodeHealth) {
-		lag.waitForFollowers(func() { respond(append(answers, a.describeHealth(lag)), nil) })
+	}, func() {
+		poll.Forward(a.config.Transport, watcherIDs, func(answers []controller.NodeHealth) {
+			lag.waitForFollowers(func() {
+				a.describeHealth(lag, func(health controller.NodeHealth) { respond(append(answers, health), nil) })
+			})
+		})
 	})
 }
 
-func (a *Agent) describeHealth(lag *lagCheck) controller.NodeHealth {
+func (a *Agent) describeHealth(lag *lagCheck, done func(controller.NodeHealth)) {
+	host := a.config.Host
+	health := controller.NodeHealth{NodeID: a.GetNodeID(), RecoveringGroupIDs: &[]identity.GroupID{}}
 	var groups []controller.GroupHealth
-	recoveringIDs := []identity.GroupID{}
-	for standing := range a.config.Host.Standings() {
+	host.ScanStandings(func(standing replica.Standing) {
 		if standing.IsRecovering {
-			recoveringIDs = append(recoveringIDs, standing.GroupID)
+			*health.RecoveringGroupIDs = append(*health.RecoveringGroupIDs, standing.GroupID)
+		}
+		if standing.IsRecovering && host.IsSoleLogTruncated(standing.GroupID) || a.isSoleLogMissing(standing.GroupID) {
+			health.TruncatedGroupIDs = append(health.TruncatedGroupIDs, standing.GroupID)
 		}
 		if standing.IsServing {
-			status, _ := a.config.Host.GetStatus(standing.GroupID)
+			status, _ := host.GetStatus(standing.GroupID)
 			groups = append(groups, controller.GroupHealth{
 				GroupID: status.GroupID, Term: status.Term, HealthyVoterCount: lag.countCaughtUpVoters(status.GroupID),
 				IsPreferredLeaderDegraded: status.IsPreferredLeaderDegraded, IsOutOfSpace: status.IsOutOfSpace,
-				Warning: describeWarning(&status), MaxBytesPerSecond: a.config.Host.GetRateLimit(status.GroupID),
+				Warning: describeWarning(&status), MaxBytesPerSecond: host.GetRateLimit(status.GroupID),
 			})
 		}
-	}
-	health := controller.NewNodeHealth(a.GetNodeID(), groups, a.config.Clock.GetHealth())
-	health.RecoveringGroupIDs = &recoveringIDs
-	health.DamagedGroupIDs = a.config.ListDamagedGroups()
-	if a.config.DescribeRemoteHealth != nil {
-		health.Remote = a.config.DescribeRemoteHealth()
-	}
-	for _, assignment := range a.reconciler.assignments {
-		_, isRecovering := slices.BinarySearch(recoveringIDs, assignment.GroupID)
-		if isRecovering && a.config.Host.IsSoleLogTruncated(assignment.GroupID) || a.isSoleLogMissing(assignment.GroupID) {
-			health.TruncatedGroupIDs = append(health.TruncatedGroupIDs, assignment.GroupID)
+	}, func() {
+		health.Clock, health.DamagedGroupIDs = a.config.Clock.GetHealth(), a.config.ListDamagedGroups()
+		if a.config.DescribeRemoteHealth != nil {
+			health.Remote = a.config.DescribeRemoteHealth()
 		}
-	}
-	return health
+		if len(groups) <= replica.MaxScanStepCount {
+			health.EncodedGroups = codec.Marshal(groups)
+			done(health)
+			return
+		}
+		a.workQueue.Post(func() {
+			health.EncodedGroups = codec.Marshal(groups)
+			a.config.Loop.Post(func() { done(health) })
+		})
+	})
 }
 
 func describeWarning(status *replica.Status) string {

@@ -30,8 +30,8 @@ type reconciler struct {
 	isRecoveringView bool
 
 	// What the host has, and the version of the view from which it came.
-	assignments     []replica.Assignment // sorted by GroupID
-	peerIDs         []identity.NodeID    // the sorted members of those groups
+	assignments     []*replica.Assignment // sorted by GroupID
+	peerIDs         []identity.NodeID     // the sorted members of those groups
 	assignedVersion uint64
 }
 
@@ -58,8 +58,8 @@ func (r *reconciler) startViewRecovery() {
 	})
 	r.isRecoveringView = replicaID != 0 || a.config.Store.GetIdentity().DeletionView.Version != 0
 	if replicaID != 0 {
-		assignment := replica.Assignment{GroupID: identity.ControllerGroupID, ReplicaID: replicaID, Kind: statemachine.KindMetadata}
-		a.config.Host.Reconcile(a.GetNodeID(), []replica.Assignment{assignment}, func(identity.ReplicaID) bool { return false })
+		assignment := &replica.Assignment{GroupID: identity.ControllerGroupID, ReplicaID: replicaID, Kind: statemachine.KindMetadata}
+		a.config.Host.Reconcile(a.GetNodeID(), []*replica.Assignment{assignment}, func(identity.ReplicaID) bool { return false })
 	}
 }
 
@@ -153,11 +153,11 @@ func (r *reconciler) assignReplicas(set assignmentSet) {
 // selectHostedReplicas limits a node with a provisional NodeID to the controller group, which
 // may need its vote to confirm that ID. If the ID is retired, any other replica would bring
 // back a removed voter, empty, to a member that has missed the removal.
-func (r *reconciler) selectHostedReplicas(assignments []replica.Assignment) []replica.Assignment {
+func (r *reconciler) selectHostedReplicas(assignments []*replica.Assignment) []*replica.Assignment {
 	if !r.agent.enrollment.isProvisional {
 		return assignments
 	}
-	return slices.DeleteFunc(slices.Clone(assignments), func(assignment replica.Assignment) bool {
+	return slices.DeleteFunc(slices.Clone(assignments), func(assignment *replica.Assignment) bool {
 		return assignment.GroupID != identity.ControllerGroupID
 	})
 }

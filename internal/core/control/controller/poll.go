@@ -81,11 +81,6 @@ type NodeHealth struct {
 	Remote             RemoteHealth        `cbor:"63,keyasint,omitzero"`
 }
 
-// NewNodeHealth returns the answer of a node that leads groups.
-func NewNodeHealth(nodeID identity.NodeID, groups []GroupHealth, clock clustertime.Health) NodeHealth {
-	return NodeHealth{NodeID: nodeID, EncodedGroups: codec.Marshal(groups), Clock: clock}
-}
-
 // GroupHealth is a leader's description of its group at the time of a poll.
 type GroupHealth struct {
 	GroupID           identity.GroupID `cbor:"1,keyasint"`

@@ -4,7 +4,7 @@
 // mark a replica as ready. One iteration then takes the output of every ready
 // replica, and ends with one WAL commit and one frame per peer. Package admission
 // decides which iterations append proposals. A replica that is idle is never
-// visited, except by a maintenance pass once a second.
+// visited, except by a periodic maintenance pass.
 //
 // Unless a method says otherwise it must be called on the event loop, where all
 // callbacks run too.
@@ -33,7 +33,6 @@ import (
 )
 
 const (
-	maintenanceInterval = time.Second
 	// maxDiskBacklogBytes bounds the bytes that wait for the disk. Above it leaders
 	// hold proposals, and followers drop entries, which their leaders send again.
 	maxDiskBacklogBytes = 128 << 20
@@ -70,6 +69,8 @@ type Config struct {
 	SyncMetadata func(done func(error))
 	// GetUnwrittenBytes returns the bytes that machines have applied but not written.
 	GetUnwrittenBytes func() int64
+	// GetWriteBacklogBytes returns the part of those that is not held back on purpose.
+	GetWriteBacklogBytes func() int64
 	// IsDiskFaulty reports whether damaged files cannot be overwritten.
 	IsDiskFaulty func() bool
 	// StartTransfer starts a catch-up.
@@ -94,11 +95,11 @@ type Host struct {
 	limits     *raft.Limits
 	nodeID     identity.NodeID
 
-	// Invariant: sortedReplicas holds the values of replicas, ordered by GroupID.
-	replicas       map[identity.GroupID]*replica
-	sortedReplicas []*replica
-	// assignments has the last Assignment of each of sortedReplicas.
-	assignments []Assignment
+	// Invariant: replicaList holds the values of replicas.
+	replicas map[identity.GroupID]*replica
+	replicaList
+	spareList replicaList
+	totals    totals
 	// Invariant: peers has exactly the nodes that some replica lists in its peerIDs.
 	peers map[identity.NodeID]*peer
 	// fullPeerCount is the number of peers whose disk level is at least DiskFull.
@@ -108,11 +109,12 @@ type Host struct {
 	observers          []func(identity.GroupID)
 
 	iteration *sched.Trigger
-	// wakeUp starts an iteration at the deadline of timers, admission or prober.
-	wakeUp         *sched.Alarm
-	reconciliation *reconciliation // waits for the next iteration
-	readyReplicas  []*replica
-	replayQueue    deque.Deque[*replica]
+	// wakeUp starts an iteration at the deadline of timers, reconciliation, admission or prober.
+	wakeUp               *sched.Alarm
+	reconciliation       *reconciliation // or nil
+	nextReconciliationAt time.Time
+	readyReplicas        []*replica
+	replayQueue          deque.Deque[*replica]
 	// callbacks run at the end of the iteration, when it is safe for them to call the Host.
 	callbacks []func()
 
@@ -120,7 +122,7 @@ type Host struct {
 	prober      *readProber
 	tail        tail
 	admission   admission.Queue
-	maintenance sched.Timer
+	maintenance maintenancePasses
 	stalls      *stall.Balancer
 
 	spaceReservation spaceReservation
@@ -156,7 +158,7 @@ func NewHost(config Config) *Host {
 	host.wakeUp = sched.NewAlarm(config.Loop, host.iteration.Schedule)
 	host.prober = &readProber{host: host}
 	host.stalls = newStallBalancer(host)
-	host.maintenance = sched.RepeatAligned(config.Loop, maintenanceInterval, host.runMaintenance)
+	host.maintenance.timer = sched.RepeatAligned(config.Loop, maintenanceInterval, host.runMaintenance)
 	config.Transport.SetReceiver(host)
 	config.Transport.HandleEarlyHeartbeats(host.handleEarlyHeartbeat)
 	config.Transport.AddObserver(host)
@@ -167,23 +169,20 @@ func NewHost(config Config) *Host {
 // Close fails the pending requests and closes the machines. Stored state remains.
 func (h *Host) Close() {
 	h.iteration.Stop()
-	h.maintenance.Stop()
+	h.maintenance.timer.Stop()
 	h.stalls.Close()
 	h.wakeUp.Set(time.Time{})
 	h.prober.close()
 	for _, r := range h.sortedReplicas {
 		r.close()
 	}
-	h.sortedReplicas = nil
+	h.replicaList = replicaList{}
 	h.runCallbacks()
 }
 
 func (h *Host) runIteration() {
 	now := h.config.Loop.Now()
-	if pending := h.reconciliation; pending != nil {
-		h.reconciliation = nil
-		h.applyAssignments(pending, now)
-	}
+	reconciliationDeadline := h.advanceReconciliation(now)
 	h.timers.expireTimers(now)
 	h.resumeReplays(now)
 	h.processReadyReplicas(now) // first, because their commits can finish a batch
@@ -191,7 +190,7 @@ func (h *Host) runIteration() {
 	h.processReadyReplicas(now)
 	probeDeadline := h.prober.advance(now, hasStartedBatch) // a probe follows the entries in their frame
 	h.processReadyReplicas(now)                             // those whose reads need a round of their own
-	h.wakeUp.Set(sched.GetEarlier(h.timers.getDeadline(), sched.GetEarlier(probeDeadline, h.admission.GetDeadline(now))))
+	h.wakeUp.Set(sched.GetEarlier(sched.GetEarlier(h.timers.getDeadline(), reconciliationDeadline), sched.GetEarlier(probeDeadline, h.admission.GetDeadline(now))))
 	h.announceDiskLevel()
 	h.config.Store.Flush() // first, so that the disk works during the writes to the sockets
 	h.config.Transport.Flush()
@@ -226,32 +225,6 @@ func (h *Host) runCallbacks() {
 	h.callbacks = h.callbacks[:0]
 }
 
-func (h *Host) runMaintenance() {
-	now, agreedTime := h.config.Loop.Now(), h.config.GetAgreedTime()
-	h.sampleDisk(now)
-	h.admission.RefillPool()
-	h.spaceReservation = spaceReservation{} // a measurement can repeat the last one
-	var ledBytesPerSecond int64
-	for _, r := range h.sortedReplicas {
-		r.throttle.measureRate(r.appliedBytes)
-		if r.hasObsoleteFiles {
-			r.hasObsoleteFiles = false
-			r.storage.RequestCheckpoint()
-		}
-		r.observeRetentionTime(agreedTime, now)
-		if r.observed.isServing {
-			ledBytesPerSecond += r.throttle.appliedBytesPerSecond
-			r.tasks.startSteps()
-			if r.isLeadershipMisplaced() || r.group.HasOpenMove() {
-				r.markReady()
-			}
-		}
-	}
-	h.stalls.RecordActivity(h.stats.AppliedEntryCount, ledBytesPerSecond, now)
-	h.releaseDamagedWAL()
-	h.iteration.Schedule()
-}
-
 // ObserveTransfer is pacing.Meter.ObserveTransfer.
 func (h *Host) ObserveTransfer(exceedsReservation bool) (delaysAppends bool) {
 	return h.latency.ObserveTransfer(exceedsReservation, h.config.Loop.Now())
@@ -259,7 +232,7 @@ func (h *Host) ObserveTransfer(exceedsReservation bool) (delaysAppends bool) {
 
 func (h *Host) getDiskPressure() admission.Pressure {
 	store := h.config.Store
-	switch backlogBytes := (store.GetQueuedBytes() + h.config.GetUnwrittenBytes()) / int64(h.config.BufferScale); {
+	switch backlogBytes := (store.GetQueuedBytes() + h.config.GetWriteBacklogBytes()) / int64(h.config.BufferScale); {
 	case backlogBytes > maxDiskBacklogBytes || store.IsOverBudget():
 		return admission.PressureCritical
 	case backlogBytes > maxDiskLagBytes || store.IsNearBudget():

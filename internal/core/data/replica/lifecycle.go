@@ -37,66 +37,6 @@ type Assignment struct {
 	InitialTerm raft.Term
 }
 
-type reconciliation struct {
-	assignments []Assignment
-	isRetired   func(identity.ReplicaID) bool
-}
-
-// Reconcile makes the node's replicas equal to assignments in the next iteration.
-// It is the only way to create or delete a replica: no message does either. assignments
-// must be sorted by GroupID, and the caller must not modify it afterward.
-//
-// The metadata that adds or omits a ReplicaID must already be durable, so that a
-// restart never finds an assignment whose state was deleted.
-func (h *Host) Reconcile(self identity.NodeID, assignments []Assignment, isRetired func(identity.ReplicaID) bool) {
-	h.nodeID = self
-	h.reconciliation = &reconciliation{assignments: assignments, isRetired: isRetired}
-	h.iteration.Schedule()
-}
-
-// applyAssignments compares the two lists, and touches only the replicas whose assignment differs.
-func (h *Host) applyAssignments(target *reconciliation, now time.Time) {
-	h.isRetired = target.isRetired
-	previous, replicas := h.assignments, h.sortedReplicas
-	h.deleteUnassignedReplicas(target.assignments)
-	h.assignments, h.sortedReplicas = target.assignments, make([]*replica, 0, len(target.assignments))
-	for index := range target.assignments {
-		assignment := &target.assignments[index]
-		for len(replicas) > 0 && previous[0].GroupID < assignment.GroupID {
-			previous, replicas = previous[1:], replicas[1:]
-		}
-		var r *replica
-		if len(replicas) == 0 || previous[0].ReplicaID != assignment.ReplicaID {
-			r = h.openReplica(*assignment, now)
-			r.updateAssignment(*assignment, now)
-		} else if r = replicas[0]; assignment.differsFrom(&previous[0]) {
-			r.enterGeneration(*assignment, now)
-			r.updateAssignment(*assignment, now)
-		}
-		h.sortedReplicas = append(h.sortedReplicas, r)
-	}
-	if h.config.Store.GetStats().ReplicaCount > len(h.replicas) {
-		h.config.Store.DeleteRetired(target.isRetired)
-	}
-}
-
-// differsFrom compares the fields that affect an open replica.
-func (a *Assignment) differsFrom(other *Assignment) bool {
-	return a.Move != other.Move || a.PreferredLeader != other.PreferredLeader || a.IsLeaderPinned != other.IsLeaderPinned || a.Origin != other.Origin
-}
-
-func (h *Host) deleteUnassignedReplicas(assignments []Assignment) {
-	for index, r := range h.sortedReplicas {
-		previous := &h.assignments[index]
-		for len(assignments) > 0 && assignments[0].GroupID < previous.GroupID {
-			assignments = assignments[1:]
-		}
-		if len(assignments) == 0 || assignments[0].ReplicaID != previous.ReplicaID {
-			r.delete()
-		}
-	}
-}
-
 func compareReplicas(left, right *replica) int {
 	return cmp.Compare(left.assignment.GroupID, right.assignment.GroupID)
 }
@@ -154,6 +94,7 @@ func (h *Host) openReplica(assignment Assignment, now time.Time) *replica {
 		r.close()
 		h.config.OnFailure(err)
 	}
+	r.updateTotals()
 	return r
 }
 
@@ -215,6 +156,7 @@ func (r *replica) close() {
 	r.cancelCatchUp()
 	r.setObservation(observation{})
 	r.setLogBytes(0)
+	r.setTotals(totals{})
 	r.machine.Close()
 }
 

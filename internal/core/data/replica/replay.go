@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// maxReplayUnwrittenBytes is the write backlog from which no further replica applies
-	// its stored entries. Without it a restart would hold its whole WAL in memory twice.
+	// maxReplayUnwrittenBytes times Config.BufferScale is the write backlog from which no further replica
+	// applies its stored entries. Without it a restart would hold its whole WAL in memory twice.
 	maxReplayUnwrittenBytes = 16 << 20
 	replayPollInterval      = 2 * time.Millisecond
 )
@@ -23,7 +23,7 @@ func (r *replica) queueReplay() {
 func (h *Host) resumeReplays(now time.Time) {
 	for h.replayQueue.Len() > 0 {
 		// Without disk space the backlog may never shrink, and reads must work all the same.
-		if h.config.GetUnwrittenBytes() >= maxReplayUnwrittenBytes && !h.config.Store.IsExhausted() {
+		if h.config.GetWriteBacklogBytes() >= int64(h.config.BufferScale)*maxReplayUnwrittenBytes && !h.config.Store.IsExhausted() {
 			for r := range h.replayQueue.Iter() {
 				r.abandonRequests(errcode.ErrNotLeader)
 			}

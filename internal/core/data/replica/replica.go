@@ -21,7 +21,10 @@ type replica struct {
 
 	isReady  bool // listed in host.readyReplicas or host.replayQueue
 	isClosed bool
-	timer    timer
+	// idlePassCount counts the maintenance passes since the last process, up to minIdlePassCount.
+	idlePassCount uint8
+	totals        totals
+	timer         timer
 
 	// observed is the state of group after its last output. Digests, links and
 	// requests follow it, so they agree with the messages that were sent.
@@ -82,6 +85,8 @@ func (r *replica) process(now time.Time) {
 	r.updateThrottle(now)
 	r.enqueueHeldProposals()
 	r.compactLog()
+	r.updateTotals()
+	r.idlePassCount = 0
 	r.host.timers.schedule(r, r.getDeadline())
 }
 

@@ -83,6 +83,8 @@ type Stats struct {
 	ReadProbeCount      uint64
 	ElectionWinCount    uint64
 	LeaderTransferCount uint64
+	// MaintenanceVisitCount counts the periodic visits of replicas.
+	MaintenanceVisitCount uint64
 	// AppendCount counts the committed proposals of partitions.
 	AppendCount uint64
 	// AppendQueueTime is the total time that those waited
@@ -103,14 +105,6 @@ func (h *Host) GetStatus(groupID identity.GroupID) (Status, bool) {
 		return Status{}, false
 	}
 	return r.getStatus(), true
-}
-
-// Standing is the part of a Status that a scan of all replicas needs. It costs a fraction of the whole.
-type Standing struct {
-	GroupID                 identity.GroupID
-	IsServing, IsRecovering bool
-	CommitIndex             raft.Index
-	AppliedBytes            int64
 }
 
 // Standings yields the Standing of every replica, ordered by GroupID.
@@ -197,15 +191,7 @@ func (h *Host) GetMetadataBytes(groupID identity.GroupID) int {
 func (h *Host) GetStats() Stats {
 	stats := h.stats
 	stats.ReplicaCount, stats.PeerCount, stats.LogBytes = len(h.sortedReplicas), len(h.peers), h.tail.logBytes
-	for _, r := range h.sortedReplicas {
-		stats.StoredBytes += r.machine.SizeBytes()
-		if r.isLeader() {
-			stats.LeaderCount++
-		}
-		if r.isThrottled() {
-			stats.ThrottledGroupCount++
-		}
-	}
+	stats.StoredBytes, stats.LeaderCount, stats.ThrottledGroupCount = h.totals.storedBytes, int(h.totals.leaderCount), int(h.totals.throttledCount)
 	state := h.config.Health.GetState(h.nodeID)
 	stats.IsDiskDegraded = h.config.Health.HasRecentDiskFault()
 	stats.IsSlow = state == health.Slow || state == health.DiskSlow || state == health.Delayed

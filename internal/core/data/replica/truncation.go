@@ -21,8 +21,9 @@ func (h *Host) releaseDamagedWAL() {
 	isRecovering := func(r *replica) bool { return r.group.IsRecovering() }
 	lacksLeader := func(r *replica) bool { return isRecovering(r) && !r.isFollowingLeader() }
 	switch store := h.config.Store; {
-	case h.nodeID == 0 || h.reconciliation != nil:
+	case h.nodeID == 0 || h.reconciliation != nil || h.maintenance.hasDeletedDamagedWAL:
 	case !slices.ContainsFunc(h.sortedReplicas, isRecovering):
+		h.maintenance.hasDeletedDamagedWAL = true
 		store.DeleteDamagedWAL()
 	case store.GetDiskLevel() >= storage.DiskFull && !slices.ContainsFunc(h.sortedReplicas, lacksLeader):
 		store.DeleteDamagedRecords()

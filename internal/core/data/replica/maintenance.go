@@ -1,0 +1,74 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/churnlog/churnlog/internal/base/sched"
+	"github.com/churnlog/churnlog/internal/core/peer/health"
+	"github.com/churnlog/churnlog/internal/core/storage"
+)
+
+const (
+	maintenanceInterval = time.Second
+	// A replica is idle once minIdlePassCount passes have found it unprocessed. A pass visits about
+	// maxIdleVisitCount idle replicas, but each of them at least once in maxIdleStride passes.
+	minIdlePassCount  = 2
+	maxIdleVisitCount = 4096
+	maxIdleStride     = 16
+)
+
+// maintenancePasses is the state of the periodic visits of all replicas.
+type maintenancePasses struct {
+	timer     sched.Timer
+	count     uint64
+	isRunning bool
+	// hasDeletedDamagedWAL ends the search for recovering replicas.
+	hasDeletedDamagedWAL bool
+}
+
+func (h *Host) runMaintenance() {
+	h.sampleDisk(h.config.Loop.Now())
+	h.admission.RefillPool()
+	h.spaceReservation = spaceReservation{} // a measurement can repeat the last one
+	if h.maintenance.isRunning {
+		return
+	}
+	h.maintenance.count, h.maintenance.isRunning = h.maintenance.count+1, true
+	stride := uint64(min(1+len(h.sortedReplicas)/maxIdleVisitCount, maxIdleStride))
+	if h.declinesLeadership() || h.config.Store.GetDiskLevel() != storage.DiskNormal || h.config.Health.GetLocalState() != health.Healthy {
+		stride = 1 // idle leaders must yield too
+	}
+	now, agreedTime := h.config.Loop.Now(), h.config.GetAgreedTime()
+	var ledBytesPerSecond int64
+	h.scanReplicas(0, func(r *replica) {
+		if r.idlePassCount >= minIdlePassCount && (uint64(r.assignment.GroupID)+h.maintenance.count)%stride != 0 {
+			return
+		}
+		if r.runMaintenance(agreedTime, now); r.observed.isServing {
+			ledBytesPerSecond += r.throttle.appliedBytesPerSecond
+		}
+	}, func() {
+		h.maintenance.isRunning = false
+		h.stalls.RecordActivity(h.stats.AppliedEntryCount, ledBytesPerSecond, now)
+		h.releaseDamagedWAL()
+		h.iteration.Schedule()
+	})
+}
+
+// runMaintenance takes the cluster time as agreedTime, as of the local time now.
+func (r *replica) runMaintenance(agreedTime, now time.Time) {
+	r.host.stats.MaintenanceVisitCount++
+	r.idlePassCount = min(r.idlePassCount+1, minIdlePassCount)
+	r.throttle.measureRate(r.appliedBytes)
+	if r.hasObsoleteFiles {
+		r.hasObsoleteFiles = false
+		r.storage.RequestCheckpoint()
+	}
+	r.observeRetentionTime(agreedTime, now)
+	if r.observed.isServing {
+		r.tasks.startSteps()
+		if r.isLeadershipMisplaced() || r.group.HasOpenMove() {
+			r.markReady()
+		}
+	}
+}
