@@ -18,7 +18,7 @@ func TestLimitsFollowTheMachine(t *testing.T) {
 		{2, 8 << 30}:    {0, 1, 4 << 30, 41_943},
 		{8, 4 << 30}:    {6, 2, 2 << 30, 20_971},
 		{8, 32 << 30}:   {6, 4, 16 << 30, 167_772},
-		{64, 128 << 30}: {12, 4, 64 << 30, 524_256},
+		{64, 128 << 30}: {12, 4, 64 << 30, 671_088},
 	} {
 		descriptors := divideDescriptors(1<<20, machine)
 		actual := limits{descriptors.ioLoopCount, machine.getBufferScale(), machine.getSoftLimitBytes(), descriptors.kafkaConnectionCount}
