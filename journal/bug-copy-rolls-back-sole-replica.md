@@ -18,7 +18,9 @@ are down together. Nor does anybody witness the commits of a node that is cut of
 **Test.** `TestOutdatedCopyYieldsToTheOriginalOfASoleReplica` and `TestOutdatedSoleReplicaResumesAfterARecovery`. Without the fix, the copy leads.
 `TestOutdatedCopyIsDetectedAfterAllNodesWereDown` is an expected failure. The tester's reproduction held in 3 of 3 runs.
 
-**Open: the simulator reaches this limit.** At 02418f6, seed 770502 fails the convergence check, as the only one of 976 from 770000 on. Placement
-moves the sole replica of a partition to a node while a copy of that node waits for a link. The original restarts within 200 ms, the copy connects
-first, and the original is refused although only it has that replica. The copy elects nobody, so the partition stays unavailable. `canLose` applies the fault model
-only when the copy is made. Not tried: keeping the copy's lineage pending while it lacks a sole replica that the metadata assigns to it.
+**A copy displaced the original of a sole replica.** At 02418f6, simulator seed 770502 failed the convergence check. A copy had controller contact for 50 ms, stored
+its rank, and exited before its lineage was committed. The original returned and received a sole replica. At its next restart it yielded to that rank, and the partition stayed unavailable.
+
+The first guess, keeping a copy pending while it lacks the replica, left the seed failing: the copy was no longer pending. Now a lineage is not committed while it lacks
+a sole replica, the committed lineage yields only to another committed one, and the copy yields once its commit can no longer arrive.
+The original has no link for up to 25 s meanwhile. `TestCopyYieldsToAnOriginalThatHasSinceReceivedASoleReplica` fails without that.

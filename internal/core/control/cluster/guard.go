@@ -18,7 +18,7 @@ func newGuard(a *Agent) *lineage.Guard {
 		PeerAddress:   config.Addresses.Peer,
 		JoinAddresses: config.JoinAddresses,
 		HasContact:    func() bool { return a.watcher.hasContact() },
-		LacksSoleData: a.hasOutdatedSoleReplica,
+		LacksSoleData: a.lacksSoleData,
 		Commit: func(operation metadata.CommitLineage, done func()) {
 			a.Submit(controller.Request{CommitLineage: &operation}, func(*metadata.View, error) { done() })
 		},

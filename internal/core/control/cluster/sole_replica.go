@@ -121,3 +121,19 @@ func (a *Agent) hasOutdatedSoleReplica() bool {
 	}
 	return false
 }
+
+// lacksSoleData reports whether another process of this node may have the only copy of committed records.
+// A move of a sole replica to this node counts too, because it takes effect before the metadata records that.
+func (a *Agent) lacksSoleData() bool {
+	view, nodeID := a.GetView(), a.GetNodeID()
+	if !view.HasSoleVoters() {
+		return false
+	}
+	for group := range view.GroupsOnNode(nodeID) {
+		isSoleHost := a.isSoleVoter(group.ID) || len(group.Voters) == 1 && group.Move.Add.NodeID == nodeID && !group.Move.Remove.IsZero()
+		if status, _ := a.config.Host.GetStatus(group.ID); isSoleHost && !group.IsCreating && status.LastPosition.Index == 0 {
+			return true
+		}
+	}
+	return a.hasOutdatedSoleReplica()
+}

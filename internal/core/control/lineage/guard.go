@@ -65,6 +65,8 @@ type Guard struct {
 	state storage.Lineage
 	// hasMoved means that the process started at another address than its stored view has.
 	hasMoved bool
+	// otherAddress is the last address other than its own that a view has listed for the node.
+	otherAddress string
 
 	rivals    *rivalProber
 	inherited *inheritedAddresses
@@ -123,6 +125,9 @@ func (g *Guard) HandleView(view *metadata.View) {
 	node, exists := view.GetNode(g.getNodeID())
 	isFirst := g.view == nil
 	g.view = view
+	if exists && node.Addresses.Peer != g.config.PeerAddress {
+		g.otherAddress = node.Addresses.Peer
+	}
 	switch {
 	case exists && node.IsLineageSuperseded(g.id):
 		g.refuseAsSuperseded()
@@ -166,16 +171,17 @@ func (g *Guard) Advance() {
 	if !exists || g.isRefused || g.isAdvancing || g.isHolding || g.rivals.isWaiting() || !g.config.HasContact() {
 		return
 	}
-	if g.state.IsPending && g.config.LacksSoleData() {
-		return // the original, which has that data, must keep its precedence
-	}
 	needsCommit := node.GetLineageID() != g.id && g.view.Supports(version.CommittedLineages)
+	if (g.state.IsPending || needsCommit) && g.config.LacksSoleData() {
+		g.rivals.watchAddress(g.otherAddress, watchInterval)
+		return // the original, which has that data, must be able to return
+	}
+	g.rivals.watchAddress("", 0)
 	next := g.state
 	next.JoinChecksum = computeJoinChecksum(g.config.JoinAddresses)
 	// A lineage must outrank the one that it supersedes, or each could refuse the other.
 	if next.IsPending || needsCommit && next.Rank <= node.GetLastLineageCommit().ViewVersion {
 		next.IsPending, next.Rank, next.PeerAddress = false, g.view.Version+1, g.config.PeerAddress
-		g.rivals.watchAddress("", 0)
 	}
 	switch {
 	case next != g.state:
@@ -272,9 +278,12 @@ func (g *Guard) compareWith(other transport.Process) {
 	isRival := other.ClusterID == stored.ClusterID && other.NodeID == stored.NodeID && other.BootID != g.config.BootID && !other.Lineage.IsRefused
 	own := transport.Process{BootID: g.config.BootID, Lineage: g.DescribeLineage()}
 	// The rank of a lineage whose commit was lost would otherwise keep it waiting for a link.
-	hasLostCommit := !own.Lineage.IsCommitted && other.Lineage.IsCommitted && other.Lineage.HasContact &&
-		g.config.Loop.Now().After(g.commitDeadline)
-	if isRival && (hasPrecedence(other, own) || hasLostCommit) {
+	node, _ := g.findNode(stored.NodeID)
+	hasLostCommit := !own.Lineage.IsCommitted && other.Lineage.IsCommitted && g.config.Loop.Now().After(g.commitDeadline) &&
+		(other.Lineage.HasContact || own.Lineage.HasContact && node.GetLineageID() == other.Lineage.ID && g.config.LacksSoleData())
+	// The rival may have got its rank before this process received a sole replica. It then never commits.
+	awaitsCommit := own.Lineage.IsCommitted && !other.Lineage.IsCommitted && g.view.Supports(version.CommittedLineages)
+	if isRival && (hasPrecedence(other, own) && !awaitsCommit || hasLostCommit) {
 		g.refuse(fmt.Sprintf("another process of node ID %d was already running at %s", stored.NodeID, other.PeerAddress))
 	}
 }

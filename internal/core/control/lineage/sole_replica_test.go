@@ -11,6 +11,7 @@ import (
 	"github.com/churnlog/churnlog/internal/core/control/controller"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/coretest"
+	"github.com/churnlog/churnlog/internal/core/storage"
 	"github.com/churnlog/churnlog/internal/core/storage/vfs/vfstest"
 	"github.com/churnlog/churnlog/internal/testing/knownbug"
 )
@@ -249,4 +250,39 @@ func TestTopicOfOneReplicaIsCreatedWhileANodeAwaitsARecovery(t *testing.T) {
 	s.applyRecovery()
 	s.WaitUntil("the recovered node has a partition of the topic", func() bool { return slices.ContainsFunc(topic.Groups, isOnRestoredNode) })
 	require.False(t, slices.ContainsFunc(topic.Groups, isLeaderless))
+}
+
+func TestCopyYieldsToAnOriginalThatHasSinceReceivedASoleReplica(t *testing.T) {
+	for name, hasLostCommit := range map[string]bool{"pending lineage": false, "lineage whose commit was lost": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, 1, 3, version.Supported.Max)
+			groupID := f.CreateTopic("sole", 1, metadata.TopicSettings{ReplicaCount: 1}).Groups[0]
+			require.NoError(t, f.WaitForLeader(groupID).Append(groupID, "value").Err)
+			original := f.AddNode("host-4")
+			original.Start()
+			original.WaitUntilReady()
+			f.WaitUntilBalanced()
+			duplicate := f.addCopy(original)
+			if hasLostCommit {
+				duplicate.Start()
+				duplicate.Store.UpdateIdentity(func(stored *storage.Identity) { stored.Lineage.IsPending, stored.Lineage.Rank = false, 1000 }, func() {})
+				f.WaitUntil("the rank is stored", func() bool { return duplicate.Store.GetIdentity().Lineage.Rank != 0 })
+				duplicate.Kill()
+			}
+			for source := f.WaitForLeader(groupID); source != original; source = f.WaitForLeader(groupID) {
+				_, err := f.Submit(controller.Request{DrainNode: &controller.DrainNode{NodeID: source.Agent.GetNodeID()}})
+				require.NoError(t, err)
+				f.WaitUntil("the replica has moved", func() bool { return f.FindLeader(groupID) != source })
+				f.Simulator.RunFor(settleTime)
+			}
+			original.Kill()
+			duplicate.Start()
+			f.Simulator.RunFor(settleTime)
+			original.Start()
+			f.awaitRefusal("already running", duplicate)
+			f.WaitUntil("the original leads", func() bool { return f.FindLeader(groupID) == original })
+			require.Len(t, original.ReadRecords(groupID), 1)
+		})
+	}
 }
