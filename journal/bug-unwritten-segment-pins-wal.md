@@ -22,7 +22,17 @@ which leaves it 512 KiB and the reserve.
 | Both | 0 of 24, but 5 of 36 after unrelated changes of timing: the first rule used a measurement that preceded its own writes |
 | Both, and the first counts all entries since the last measurement | 2 of 120 |
 
-**Still open.** Those two runs, with seeds 18 and 24, have a damaged WAL and twice the free space to catch up. If another program fills the disk, the unwritten records may exceed the WAL's unused space.
+**Four further causes** showed on 100 to 500 seeds per case. Each row adds to the one above.
+
+| Rule | Cause | Failed runs |
+| --- | --- | --- |
+| None | | 11 of 500 |
+| A deferred checkpoint is judged by the files that it would free | A large frame leaves a file oversized or almost empty, so 1.5 MB of appends held 3 MB | 3 of 500 |
+| A follower's entries count for 1 s, also across a measurement | The measurement preceded their writes | 1 of 1,200 |
+| Pins leave full files that exceed the free space | As the first | 2 of 2,500 |
+| An exhausted disk below 99% gives up its preallocation | Two idle files kept the catch-up paused | 0 of 2,500 |
+
+**Still open.** If another program fills the disk, the unwritten records may exceed the WAL's unused space.
 
 | Rejected by reasoning | Reason |
 | --- | --- |

@@ -34,6 +34,8 @@ const (
 	checkpointOverheadBytes = 512
 	// preallocatedFileCount counts the current and the next WAL file.
 	preallocatedFileCount = 2
+	// maxUncontendedFraction is the usage up to which the node's own writes explain an exhausted disk.
+	maxUncontendedFraction = 0.99
 )
 
 // shrinkPolicy selects the pins that move in one maintenance interval.
@@ -93,18 +95,23 @@ func (c *checkpointer) movePins(policy shrinkPolicy) {
 // limitWALToFreeSpace bounds both the retained appends and the spare files by the free space. A checkpoint
 // needs space for its files, so the WAL has to shrink before the disk is full.
 func (c *checkpointer) limitWALToFreeSpace() {
-	usage, config := c.store.GetUsage(), &c.store.config
+	usage, config, fullFiles := c.store.GetUsage(), &c.store.config, c.store.log.GetFullFiles()
 	// A deferred checkpoint gets the preallocated space if it releases more than that.
 	oldest, _ := c.byPin.Min()
-	c.store.log.SetMinimalPreallocation(slices.Contains(c.deferred, oldest) && oldest.isOpen &&
-		c.countRetainedAppendBytes(oldest) > preallocatedFileCount*config.WALFileBytes)
+	isBlockingRelease := slices.Contains(c.deferred, oldest) && oldest.isOpen &&
+		max(c.countRetainedAppendBytes(oldest), fullFiles.SizeBytes) > preallocatedFileCount*config.WALFileBytes
+	// So do paused catch-ups. While space stays free, no other program is taking it.
+	isBlockingCatchUps := c.store.IsExhausted() && !c.store.HasRecentNoSpace() && usage.GetUsedFraction() < maxUncontendedFraction
+	c.store.log.SetMinimalPreallocation(isBlockingRelease || isBlockingCatchUps)
 	if usage.TotalBytes == 0 || usage.AvailableBytes >= config.WALBudgetBytes {
 		return
 	}
 	c.store.log.LimitSpareFiles(int(usage.AvailableBytes / config.WALFileBytes))
 	c.byPin.Ascend(func(replica *Replica) bool {
+		pinsLargeFiles := replica.isOpen && replica.checkpoint.pin.position < fullFiles.End &&
+			fullFiles.SizeBytes > max(usage.AvailableBytes, config.WALFileBytes)
 		// Behind a replica that is deferred or not open, a checkpoint frees nothing.
-		if !c.exceedsFreeSpace(replica) || slices.Contains(c.deferred, replica) {
+		if !pinsLargeFiles && !c.exceedsFreeSpace(replica) || slices.Contains(c.deferred, replica) {
 			return false
 		}
 		if !replica.checkpoint.isRunning {

@@ -1,6 +1,7 @@
 package repair_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -22,19 +23,21 @@ func TestNodeReleasesWALSpaceToCatchUp(t *testing.T) {
 		missedBytes, freeBytes int
 		// damagedFileIndex, unless 0, selects a WAL file. A negative value counts from the end.
 		damagedFileIndex int
+		// extraSeeds reach timings that seed 1 does not.
+		extraSeeds []uint64
 		// expectFailure is set while the bug is open.
 		expectFailure func(knownbug.Test, string, string, func(require.TestingT))
 	}{
 		"late damage":                           {missedBytes: 2_000_000, freeBytes: 6 << 20, damagedFileIndex: -3},
 		"early damage":                          {missedBytes: 2_000_000, freeBytes: 2 << 20, damagedFileIndex: 1},
-		"catch-up exceeds the free space":       {missedBytes: 4_000_000, freeBytes: 2 << 20},
-		"replay exceeds the free space":         {missedBytes: 4_000_000, freeBytes: 512 << 10},
+		"catch-up exceeds the free space":       {missedBytes: 4_000_000, freeBytes: 2 << 20, extraSeeds: []uint64{35, 92}},
+		"replay exceeds the free space":         {missedBytes: 4_000_000, freeBytes: 512 << 10, extraSeeds: []uint64{415}},
 		"replay exceeds the preallocated space": {missedBytes: 2_000_000, expectFailure: knownbug.ExpectFailure},
-		"one commit may exceed the free space":  {missedBytes: 4_000_000, freeBytes: 2 << 20, damagedFileIndex: 1},
+		"one commit may exceed the free space":  {missedBytes: 4_000_000, freeBytes: 2 << 20, damagedFileIndex: 1, extraSeeds: []uint64{2, 18, 24, 82, 173}},
 	} {
-		t.Run(name, func(t *testing.T) {
+		runWithSeed := func(t *testing.T, seed uint64) {
 			t.Parallel()
-			c := coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: 3, Configure: func(config *core.Config) {
+			c := coretest.NewCluster(t, coretest.Config{Seed: seed, NodeCount: 3, Configure: func(config *core.Config) {
 				config.WALFileBytes, config.WALBudgetBytes = 1<<20, 64<<20
 			}})
 			groupIDs, node := c.CreateTopic("events", 6, metadata.TopicSettings{ReplicaCount: 3}).Groups, c.Nodes[2]
@@ -70,6 +73,9 @@ func TestNodeReleasesWALSpaceToCatchUp(t *testing.T) {
 			} else {
 				test.expectFailure(t, "unwritten-segment-pins-wal", "the node is still behind", check)
 			}
-		})
+		}
+		for _, seed := range append(test.extraSeeds, 1) {
+			t.Run(fmt.Sprintf("%s/seed=%d", name, seed), func(t *testing.T) { runWithSeed(t, seed) })
+		}
 	}
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/base/identity"
@@ -62,26 +63,32 @@ func (h *Host) announceDiskLevel() {
 type spaceReservation struct {
 	usage      vfs.Usage
 	entryBytes int64
+	// The entries before usage count until earlierDeadline, because their writes may have followed it.
+	earlierBytes    int64
+	earlierDeadline time.Time
 }
 
 // reserveDiskSpace reports whether a follower can take entries before the disk is measured again. Each is written twice,
 // and a WAL commit that does not fit blocks the checkpoints that would free space. Small entries, such as trims, always pass.
 func (h *Host) reserveDiskSpace(entries []raft.Entry) bool {
-	const maxExemptBytes = 4 << 10
+	const maxExemptBytes, maxWriteDelay = 4 << 10, time.Second
 	var entryBytes int64
 	for index := range entries {
 		entryBytes += int64(len(entries[index].Data))
 	}
-	reserved, usage := &h.spaceReservation, h.config.Store.GetUsage()
+	reserved, usage, now := &h.spaceReservation, h.config.Store.GetUsage(), h.config.Loop.Now()
 	if usage != reserved.usage {
-		*reserved = spaceReservation{usage: usage}
+		*reserved = spaceReservation{usage: usage, earlierBytes: reserved.entryBytes, earlierDeadline: reserved.earlierDeadline}
 	}
-	pendingBytes := reserved.entryBytes + h.config.Store.GetQueuedBytes() + h.config.GetUnwrittenBytes()
+	if now.After(reserved.earlierDeadline) {
+		reserved.earlierBytes = 0
+	}
+	pendingBytes := reserved.earlierBytes + reserved.entryBytes + h.config.Store.GetQueuedBytes() + h.config.GetUnwrittenBytes()
 	if entryBytes > maxExemptBytes {
 		if pendingBytes > maxExemptBytes && usage.TotalBytes > 0 && pendingBytes+entryBytes > usage.AvailableBytes/2 {
 			return false
 		}
-		reserved.entryBytes += entryBytes
+		reserved.entryBytes, reserved.earlierDeadline = reserved.entryBytes+entryBytes, now.Add(maxWriteDelay)
 	}
 	return true
 }

@@ -22,6 +22,16 @@ func (l *Log) ShrinkFiles() Position {
 	return l.writer.oversizedEnd
 }
 
+// FileSpan describes consecutive files, which a release up to End frees.
+type FileSpan struct {
+	// SizeBytes is their space on disk. With large frames it far exceeds their unreleased bytes.
+	SizeBytes int64
+	End       Position
+}
+
+// GetFullFiles returns the unreleased files before the current one.
+func (l *Log) GetFullFiles() FileSpan { return l.writer.fullSpan }
+
 // SetMinimalPreallocation sets whether the log gives up the unused space in its files. The current and the next
 // file keep that of a file of the minimum size.
 func (l *Log) SetMinimalPreallocation(isMinimal bool) {

@@ -30,6 +30,7 @@ type writer struct {
 	replayStart       Position
 	end               Position // durable
 	oversizedEnd      Position // see Log.ShrinkFiles
+	fullSpan          FileSpan // that of fullFiles after the last operation
 	isShrinkRequested bool
 	isBusy            bool // an operation is running, or waits for its retry
 	hasFailed         bool
@@ -123,7 +124,10 @@ func (w *writer) needsFrame() bool {
 }
 
 func (w *writer) finishOperation() {
-	w.isBusy = false
+	w.isBusy, w.fullSpan = false, FileSpan{}
+	for _, file := range w.fullFiles {
+		w.fullSpan = FileSpan{SizeBytes: w.fullSpan.SizeBytes + file.sizeBytes, End: file.end}
+	}
 	if w.needsFrame() || w.isShrinkRequested {
 		w.trigger.Schedule()
 	}
