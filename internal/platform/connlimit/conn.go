@@ -57,3 +57,13 @@ func MarkEstablished(conn net.Conn, getIdleTime func() time.Duration) {
 		MarkEstablished(conn.NetConn(), getIdleTime)
 	}
 }
+
+// Evict closes conn. If that is a Conn, it counts toward Stats.EvictedCount.
+func Evict(conn net.Conn) {
+	if limited, isLimited := conn.(*Conn); isLimited {
+		limited.listener.mutex.Lock()
+		limited.listener.stats.EvictedCount++
+		limited.listener.mutex.Unlock()
+	}
+	conn.Close()
+}

@@ -44,6 +44,7 @@ func newFixture(t *testing.T) fixture {
 	require.NoError(t, err)
 	listener := NewListener(connlimit.NewListener(tcp, 100), source.TLS, "use TLS")
 	listener.limits.timeout, listener.limits.contendedTimeout, listener.limits.silenceTimeout = time.Hour, time.Hour, time.Hour
+	listener.limits.protectedCount = 0 // it exceeds the maxCount of these tests
 	t.Cleanup(func() {
 		listener.Close()
 		require.Zero(t, usedBufferCount.Load())
@@ -177,6 +178,20 @@ func TestFullListenerEvictsOnlyOldestUnauthenticatedConnection(t *testing.T) {
 	requireClosed(t, oldest)
 	requireTransfer(t, authenticatedClient, authenticatedServer, []byte("open"))
 	requireTransfer(t, newerClient, newerServer, []byte("open"))
+}
+
+func TestOldestLoginsFinishWhileNewerOnesAreEvicted(t *testing.T) {
+	f := newFixture(t)
+	f.listener.limits.maxCount, f.listener.limits.protectedCount, f.listener.limits.contendedTimeout = 2, 1, time.Millisecond
+	oldestClient, oldestServer := f.connectTLS()
+	newer, _ := f.connectTLS()
+	for range 3 {
+		newest, _ := f.connectTLS()
+		requireClosed(t, newer)
+		newer = newest
+	}
+	requireTransfer(t, oldestClient, oldestServer, []byte("open"))
+	require.EqualValues(t, 3, f.listener.Listener.(*connlimit.Listener).GetStats().EvictedCount)
 }
 
 func TestFullListenerSoonEvictsConnectionsWithoutClientHello(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/churnlog/churnlog/internal/platform/connlimit"
 	"github.com/churnlog/churnlog/internal/platform/eventloop"
 	"github.com/churnlog/churnlog/internal/platform/wakeup"
 )
@@ -35,7 +36,10 @@ type limits struct {
 	maxCount      int
 	maxInputBytes int
 	timeout       time.Duration
-	// contendedTimeout replaces timeout for the oldest connection while another one
+	// protectedCount is the number of the oldest connections to which only timeout and helloTimeout apply.
+	// Logins that are all slower than the other timeouts would otherwise evict each other forever.
+	protectedCount int
+	// contendedTimeout replaces timeout for the oldest other connection while a new one
 	// waits to be admitted. Evicting at once would make a burst of clients evict each other.
 	contendedTimeout time.Duration
 	// helloTimeout replaces contendedTimeout for a connection whose ClientHello is awaited. That
@@ -47,7 +51,7 @@ type limits struct {
 }
 
 var defaultLimits = limits{
-	maxCount: 1024, maxInputBytes: 32 << 10, timeout: 10 * time.Second,
+	maxCount: 1024, protectedCount: 512, maxInputBytes: 32 << 10, timeout: 10 * time.Second,
 	contendedTimeout: 3 * time.Second, helloTimeout: 200 * time.Millisecond, silenceTimeout: time.Second,
 }
 
@@ -121,8 +125,10 @@ func (l *Listener) selectEviction() (expired *admission, isFull bool) {
 		return nil, false
 	}
 	now, isClosed := time.Now(), l.ctx.Err() != nil
-	for element := l.admissions.Front(); element != nil; element = element.Next() {
-		if admitted := element.Value.(*admission); isClosed || l.isExpired(admitted, now) {
+	for index, element := 0, l.admissions.Front(); element != nil; index, element = index+1, element.Next() {
+		admitted := element.Value.(*admission)
+		isProtected := index < l.limits.protectedCount && !admitted.isAwaitingHello()
+		if isClosed || !isProtected && l.isExpired(admitted, now) {
 			return admitted, true
 		}
 	}
@@ -164,6 +170,11 @@ type admission struct {
 	timer   *time.Timer
 }
 
+func (a *admission) isAwaitingHello() bool {
+	read := a.currentRead.Load()
+	return read != nil && read.writtenBytes == 0
+}
+
 // release reports whether this call was the first.
 func (a *admission) release() bool {
 	a.listener.mutex.Lock()
@@ -186,7 +197,7 @@ func (a *admission) recordLogin() {
 
 func (a *admission) evict() {
 	if a.release() {
-		a.tcp.Close()
+		connlimit.Evict(a.tcp)
 	}
 }
 
