@@ -7,7 +7,7 @@
 //		require.Contains(t, topicNames, "events")
 //	})
 //
-// The name is that of the bug's journal file and of its entry in the README's known issues.
+// The name is that of the bug's journal file and of its entry in docs/known-issues.md.
 // A fix replaces the call with the body of its callback.
 package knownbug
 
