@@ -54,11 +54,11 @@ type chunk struct {
 	sendTime time.Time
 }
 
-func (n *Network) serveConnection(dialer *socket, destination int, targetAddress string, identifySource SourceIdentifier) {
+func (n *Network) serveConnection(dialer *socket, destination int, targetAddress string, identifySource dialerIdentifier) {
 	defer dialer.conn.Close()
 	defer context.AfterFunc(n.ctx, dialer.sendReset)()
 	var prefix bytes.Buffer
-	source, err := identifySource(io.TeeReader(dialer.conn, &prefix))
+	source, err := identifySource(io.TeeReader(dialer.conn, &prefix), dialer.conn.RemoteAddr().(*net.TCPAddr).Port)
 	if err != nil {
 		dialer.sendReset()
 		return

@@ -51,6 +51,17 @@ func NewNetwork() *Network {
 // AddProxy returns the address of a new proxy for the endpoint destination, which
 // listens at targetAddress. While it does not listen, the proxy resets new connections.
 func (n *Network) AddProxy(destination int, targetAddress string, identifySource SourceIdentifier) (string, error) {
+	return n.addProxy(destination, targetAddress, func(input io.Reader, _ int) (int, error) { return identifySource(input) })
+}
+
+// AddOpaqueProxy is AddProxy for encrypted traffic, whose source only the dialer's port reveals.
+func (n *Network) AddOpaqueProxy(destination int, targetAddress string, identifySource func(dialerPort int) (int, error)) (string, error) {
+	return n.addProxy(destination, targetAddress, func(_ io.Reader, dialerPort int) (int, error) { return identifySource(dialerPort) })
+}
+
+type dialerIdentifier func(input io.Reader, dialerPort int) (int, error)
+
+func (n *Network) addProxy(destination int, targetAddress string, identifySource dialerIdentifier) (string, error) {
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	if err != nil {
 		return "", err

@@ -1,0 +1,180 @@
+// Package audit records what real clients send to and receive from real nodes during faults and
+// operations, and checks the record against the manual. It operates the cluster only through the
+// command line and the Kafka protocol, and shares no checker with the product's other tests.
+package audit
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/platform/wakeup"
+	"github.com/churnlog/churnlog/test/audit/client"
+	"github.com/churnlog/churnlog/test/audit/history"
+)
+
+// operationTimeout turns a hang into a violation. The audit asserts no speed.
+const operationTimeout = 2 * time.Minute
+
+// Config describes one run.
+type Config struct {
+	BinaryPath string
+	// PreviousBinaryPath, if set, starts the cluster, which is then upgraded, rolled back, upgraded and finalized.
+	PreviousBinaryPath string
+	// ClientsDirectory, if set, adds Java and librdkafka to franz-go.
+	ClientsDirectory string
+	// OutputDirectory must be empty. It gets the nodes' data, all logs and, after a violation, the history.
+	OutputDirectory string
+	// Seed selects the faults, their targets and their durations. Their interleaving differs between runs.
+	Seed                                uint64
+	RoundCount, NodeCount, ReplicaCount int
+	// BasePort is that of devcluster.Config. Forks use the ports after those of the nodes.
+	BasePort int
+	// BackupInterval is the number of rounds after which a backup is forked and read, or 0.
+	BackupInterval int
+	// MaxFaultDuration bounds how long a node or the store stays down, paused or cut off.
+	MaxFaultDuration time.Duration
+	// FaultNames, if set, selects the faults.
+	FaultNames []string
+	// HasACLs secures the cluster.
+	HasTransactions, HasACLs bool
+	Log                      io.Writer
+}
+
+// Report is the result of a run.
+type Report struct {
+	Violations history.Violations
+	// Counts has the operations, faults and tolerated errors of each kind.
+	Counts map[string]int
+}
+
+// run is the state that the workloads and the faults share.
+type run struct {
+	Config
+	*recorder
+	testbed   *testbed
+	libraries []client.Library
+	// isFinalized is set once the cluster has the features of the newest version.
+	isFinalized atomic.Bool
+}
+
+// workers is a set of goroutines that stop together. Each finishes its current operation first.
+type workers struct {
+	stopContext context.Context
+	cancel      context.CancelFunc
+	group       sync.WaitGroup
+}
+
+func newWorkers(ctx context.Context) *workers {
+	w := &workers{}
+	w.stopContext, w.cancel = context.WithCancel(ctx)
+	return w
+}
+
+func (w *workers) start(work func(stop context.Context)) { w.group.Go(func() { work(w.stopContext) }) }
+
+func (w *workers) stop() {
+	w.cancel()
+	w.group.Wait()
+}
+
+// sleepRandomly sleeps for up to maxDelay, and reports whether ctx is still active.
+func sleepRandomly(ctx context.Context, maxDelay time.Duration) bool {
+	return wakeup.Sleep(ctx, rand.N(maxDelay)) && ctx.Err() == nil
+}
+
+func chooseOne[Element any](elements []Element) Element { return elements[rand.IntN(len(elements))] }
+
+// Run performs one audit. The error reports a failed set-up.
+func Run(ctx context.Context, config Config) (Report, error) {
+	r := &run{Config: config, recorder: newRecorder(config.Log), libraries: []client.Library{client.Franz{}, client.Franz{IsOld: true}}}
+	if config.ClientsDirectory != "" {
+		processes, err := client.StartProcesses(config.ClientsDirectory, config.OutputDirectory)
+		for _, process := range processes {
+			defer process.Close()
+			r.libraries = append(r.libraries, process)
+		}
+		if err != nil {
+			return Report{}, err
+		}
+	}
+	r.testbed = &testbed{}
+	defer r.testbed.close()
+	if err := r.testbed.start(ctx, config); err != nil {
+		return Report{}, fmt.Errorf("start the cluster: %w", err)
+	}
+	if err := r.createTopics(ctx); err != nil {
+		return Report{}, err
+	}
+	if err := r.runWorkloads(ctx); err != nil {
+		r.addViolation("failed-operation", "%v", err)
+		r.testbed.saveStatus(ctx)
+	}
+	r.testbed.close()
+	return r.checkHistory()
+}
+
+func (r *run) runWorkloads(ctx context.Context) error {
+	writers, readers, pipeline := newWorkers(ctx), newWorkers(ctx), newWorkers(ctx)
+	defer func() {
+		for _, w := range []*workers{writers, readers, pipeline} {
+			w.cancel()
+		}
+		for _, w := range []*workers{writers, readers, pipeline} {
+			w.stop()
+		}
+	}()
+	enableFeatures := func() error {
+		if err := r.enableStorageFeatures(ctx); err != nil {
+			return err
+		}
+		r.isFinalized.Store(true)
+		if r.HasTransactions {
+			r.startTransactions(writers, pipeline)
+		}
+		if r.HasACLs {
+			return r.startAccessChecks(ctx, writers)
+		}
+		return nil
+	}
+	if r.PreviousBinaryPath == "" {
+		if err := enableFeatures(); err != nil {
+			return err
+		}
+	}
+	r.startProducers(writers)
+	r.startProbes(writers)
+	r.startAdministrators(writers)
+	tails := r.startConsumers(readers, writers)
+	if err := newNemesis(r, enableFeatures).runRounds(ctx); err != nil {
+		return err
+	}
+	r.logf("stop the writers")
+	writers.stop()
+	return r.readFinalState(ctx, pipeline, tails)
+}
+
+func (r *run) checkHistory() (Report, error) {
+	report := Report{Violations: history.Check(&r.history), Counts: r.counts}
+	maps.Copy(report.Violations, r.violations)
+	for name, count := range r.testbed.store.GetCounts() {
+		report.Counts["store: "+name] = count
+	}
+	if len(report.Violations) == 0 {
+		return report, nil
+	}
+	file, err := os.Create(filepath.Join(r.OutputDirectory, "history.json"))
+	if err != nil {
+		return report, err
+	}
+	return report, errors.Join(json.NewEncoder(file).Encode(&r.history), file.Close())
+}

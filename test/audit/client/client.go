@@ -1,0 +1,88 @@
+// Package client gives franz-go, the Java client and librdkafka one interface.
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"os"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/sasl/plain"
+)
+
+// Record has no space or comma in any field. An empty Value is null.
+type Record struct {
+	Topic             string
+	Partition         int32
+	Offset, Timestamp int64
+	Key, Value        string
+	// Header is the value of the record's only header.
+	Header string
+}
+
+// Result is the outcome of one sent record.
+type Result struct {
+	Offset int64
+	Err    error
+}
+
+// Endpoint is a cluster and, if it is secured, a login.
+type Endpoint struct {
+	Brokers                []string
+	CAFile, User, Password string
+}
+
+// Options describe a Session. It produces if it has no Topic, or if it has a TransactionalID.
+type Options struct {
+	Endpoint
+	Compression        string
+	TransactionalID    string
+	TransactionTimeout time.Duration
+	// Topic is consumed from its start or, with a Group, from the committed offsets.
+	Topic           string
+	PartitionCount  int
+	Group           string
+	IsReadCommitted bool
+}
+
+// Session is one idempotent producer, one consumer, or both. Its calls must not overlap.
+type Session interface {
+	// Send sends all records without waiting in between, and returns a Result for each.
+	Send(ctx context.Context, records []Record) []Result
+	// Poll waits briefly, and may return no record.
+	Poll(ctx context.Context) ([]Record, error)
+	CommitOffsets(ctx context.Context) error
+	BeginTransaction(ctx context.Context) error
+	// CommitTransaction includes the consumer's positions if the session has a Group.
+	CommitTransaction(ctx context.Context) error
+	AbortTransaction(ctx context.Context) error
+	Close()
+}
+
+// Library opens sessions. With a TransactionalID, Open returns once it has fenced earlier producers.
+type Library interface {
+	GetName() string
+	Open(ctx context.Context, options Options) (Session, error)
+}
+
+// NewClient returns a franz-go client of e.
+func (e Endpoint) NewClient(options ...kgo.Opt) (*kgo.Client, error) {
+	base, err := e.listOptions()
+	if err != nil {
+		return nil, err
+	}
+	return kgo.NewClient(append(base, options...)...)
+}
+
+func (e Endpoint) listOptions() ([]kgo.Opt, error) {
+	options := []kgo.Opt{kgo.SeedBrokers(e.Brokers...)}
+	if e.CAFile == "" {
+		return options, nil
+	}
+	certificates, err := os.ReadFile(e.CAFile)
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM(certificates)
+	return append(options, kgo.DialTLSConfig(&tls.Config{RootCAs: roots}), kgo.SASL(plain.Auth{User: e.User, Pass: e.Password}.AsMechanism())), err
+}

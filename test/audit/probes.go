@@ -1,0 +1,196 @@
+package audit
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"math/rand/v2"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/churnlog/churnlog/test/audit/client"
+	"github.com/churnlog/churnlog/test/audit/history"
+)
+
+const (
+	earliestTimestamp, latestTimestamp = -2, -1
+	// A record batch has its length at batchLengthPosition, and its checksum at batchChecksumPosition.
+	batchLengthPosition, batchChecksumPosition = 8, 17
+)
+
+var (
+	committedGroups    = []string{"offsets-1", "offsets-2", "offsets-3"}
+	committedPartition = history.Partition{Topic: inputTopic}
+)
+
+// startProbes starts two probers for each node, with old and with new protocol versions.
+func (r *run) startProbes(writers *workers) {
+	for index := range 2 * r.NodeCount {
+		r.startProber(writers, r.testbed.endpoint, index%2 == 0, 60*time.Millisecond, func(p *prober) {
+			p.nodeIndex = index / 2
+			// Each probe records its outcome.
+			switch partition := chooseAnyPartition(); rand.IntN(6) {
+			case 0:
+				_ = p.appendRecord(partition)
+			case 1, 2:
+				_ = p.fetchRecords(partition)
+			case 3, 4:
+				_ = p.listOffset(partition)
+			default:
+				_ = p.fetchCommittedOffset(chooseOne(committedGroups))
+			}
+		})
+	}
+}
+
+// newProduceRequest returns a request for one record. batch has the producer's fields.
+func newProduceRequest(record client.Record, batch kmsg.RecordBatch) *kmsg.ProduceRequest {
+	encoded := kmsg.Record{Key: []byte(record.Key), Headers: []kmsg.Header{{Key: "id", Value: []byte(record.Header)}}}
+	if record.Value != "" {
+		encoded.Value = []byte(record.Value)
+	}
+	encoded.Length = int32(len(encoded.AppendTo(nil)) - 1) // without the one byte of the length 0
+	batch.Magic, batch.NumRecords, batch.Records, batch.FirstTimestamp, batch.MaxTimestamp = 2, 1, encoded.AppendTo(nil), record.Timestamp, record.Timestamp
+	content := batch.AppendTo(nil)
+	binary.BigEndian.PutUint32(content[batchLengthPosition:], uint32(len(content)-batchLengthPosition-4))
+	binary.BigEndian.PutUint32(content[batchChecksumPosition:], crc32.Checksum(content[batchChecksumPosition+4:], crc32.MakeTable(crc32.Castagnoli)))
+	return &kmsg.ProduceRequest{Acks: -1, TimeoutMillis: 5000, Topics: []kmsg.ProduceRequestTopic{{
+		Topic: record.Topic, Partitions: []kmsg.ProduceRequestTopicPartition{{Partition: record.Partition, Records: content}},
+	}}}
+}
+
+func (p *prober) appendRecord(partition history.Partition) error {
+	record, event := p.run.newRecord(partition)
+	return p.sendProduce(newProduceRequest(record, kmsg.RecordBatch{ProducerID: -1, ProducerEpoch: -1, FirstSequence: -1}), event)
+}
+
+func (p *prober) sendProduce(request *kmsg.ProduceRequest, event history.Append) error {
+	start := p.run.getTime()
+	response, err := sendAttempt(p, request, attemptTimeout, func(r *kmsg.ProduceResponse) int16 { return r.Topics[0].Partitions[0].ErrorCode })
+	event.Interval, event.Producer = p.run.endInterval(start), fmt.Sprintf("probe-%p", p)
+	if event.Outcome = getOutcome(err, kerr.NotLeaderForPartition, kerr.NotEnoughReplicas); err == nil {
+		event.Offset = response.Topics[0].Partitions[0].BaseOffset
+	}
+	p.run.addAppend("probe", event)
+	return err
+}
+
+func (p *prober) addOffsetRead(interval history.Interval, register history.Register, offset int64) {
+	addEvent(p.run.recorder, "probe "+string(register.Kind)+" offsets", &p.run.history.OffsetReads, history.OffsetRead{Interval: interval, Register: register, Offset: offset})
+}
+
+// fetchRecords reads at any acknowledged offset, and half of the time near the end.
+func (p *prober) fetchRecords(partition history.Partition) error {
+	endOffset := p.run.getEndOffset(partition)
+	read := history.Read{Partition: partition, FromOffset: rand.Int64N(endOffset + 1), IsReadCommitted: rand.IntN(2) == 0}
+	if rand.IntN(2) == 0 {
+		read.FromOffset = max(0, endOffset-rand.Int64N(50))
+	}
+	fetched := kmsg.NewFetchRequestTopicPartition()
+	fetched.Partition, fetched.FetchOffset, fetched.PartitionMaxBytes = partition.Index, read.FromOffset, 1+rand.Int32N(64<<10)
+	request := kmsg.NewPtrFetchRequest()
+	request.ReplicaID, request.MaxWaitMillis, request.MinBytes = -1, rand.Int32N(50), 1
+	request.Topics = []kmsg.FetchRequestTopic{{Topic: partition.Topic, Partitions: []kmsg.FetchRequestTopicPartition{fetched}}}
+	options := kgo.ProcessFetchPartitionOpts{Offset: read.FromOffset, Topic: partition.Topic, Partition: partition.Index}
+	if read.IsReadCommitted {
+		request.IsolationLevel, options.IsolationLevel = 1, kgo.ReadCommitted()
+	}
+	start := p.run.getTime()
+	response, err := sendAttempt(p, request, attemptTimeout, func(r *kmsg.FetchResponse) int16 { return r.Topics[0].Partitions[0].ErrorCode })
+	read.Interval = p.run.endInterval(start)
+	if errors.Is(err, kerr.OffsetOutOfRange) { // claims that the record is deleted
+		read.ToOffset = read.FromOffset + 1
+		p.run.addRead("probe out-of-range", read)
+	}
+	if err != nil {
+		return err
+	}
+	result := &response.Topics[0].Partitions[0]
+	parsed, nextOffset := kgo.ProcessFetchPartition(options, result, kgo.DefaultDecompressor(), nil)
+	limit := result.HighWatermark
+	if read.IsReadCommitted {
+		limit = result.LastStableOffset
+	}
+	if parsed.Err != nil || nextOffset > max(limit, read.FromOffset) || result.LastStableOffset > result.HighWatermark {
+		p.run.addViolation("invalid-fetch", "%+v continues at %d with the high watermark %d and the last stable offset %d: %v",
+			read, nextOffset, result.HighWatermark, result.LastStableOffset, parsed.Err)
+	}
+	for _, record := range client.ConvertRecords(parsed.Records) {
+		read.Records = append(read.Records, identifyRecord(record))
+	}
+	read.ToOffset = nextOffset
+	p.run.addRead("probe", read)
+	for kind, offset := range map[history.OffsetKind]int64{
+		history.StartOffset: result.LogStartOffset, history.StableOffset: result.LastStableOffset, history.EndOffset: result.HighWatermark,
+	} {
+		p.addOffsetRead(read.Interval, history.Register{Partition: partition, Kind: kind}, offset)
+	}
+	return nil
+}
+
+func (p *prober) listOffset(partition history.Partition) error {
+	listed, request := kmsg.NewListOffsetsRequestTopicPartition(), kmsg.NewPtrListOffsetsRequest()
+	kind := chooseOne([]history.OffsetKind{history.StartOffset, history.StableOffset, history.EndOffset, ""})
+	switch listed.Partition, listed.Timestamp = partition.Index, latestTimestamp; kind {
+	case history.StartOffset:
+		listed.Timestamp = earliestTimestamp
+	case history.StableOffset:
+		request.IsolationLevel = 1
+	case history.EndOffset:
+	default:
+		listed.Timestamp = firstTimestamp + rand.Int64N(p.run.lastID.Load()+2000)
+	}
+	request.ReplicaID, request.Topics = -1, []kmsg.ListOffsetsRequestTopic{{Topic: partition.Topic, Partitions: []kmsg.ListOffsetsRequestTopicPartition{listed}}}
+	start := p.run.getTime()
+	response, err := sendAttempt(p, request, attemptTimeout, func(r *kmsg.ListOffsetsResponse) int16 { return r.Topics[0].Partitions[0].ErrorCode })
+	if err != nil {
+		return err
+	}
+	if interval, offset := p.run.endInterval(start), response.Topics[0].Partitions[0].Offset; kind == "" {
+		addEvent(p.run.recorder, "probe time lookups", &p.run.history.TimeLookups, history.TimeLookup{Interval: interval, Partition: partition, Timestamp: listed.Timestamp, Offset: offset})
+	} else {
+		p.addOffsetRead(interval, history.Register{Partition: partition, Kind: kind}, offset)
+	}
+	return nil
+}
+
+func (p *prober) commitOffset(group string) error {
+	committed := kmsg.NewOffsetCommitRequestTopicPartition()
+	committed.Offset = p.run.lastID.Add(1)
+	request := kmsg.NewPtrOffsetCommitRequest()
+	request.Group, request.Topics = group, []kmsg.OffsetCommitRequestTopic{{Topic: inputTopic, Partitions: []kmsg.OffsetCommitRequestTopicPartition{committed}}}
+	start := p.run.getTime()
+	_, err := sendAttempt(p, request, chooseTimeout(), func(r *kmsg.OffsetCommitResponse) int16 { return r.Topics[0].Partitions[0].ErrorCode })
+	write := history.OffsetWrite{Outcome: getOutcome(err), OffsetRead: history.OffsetRead{
+		Interval: p.run.endInterval(start), Register: history.Register{Partition: committedPartition, Kind: history.CommittedOffset, Group: group}, Offset: committed.Offset,
+	}}
+	addEvent(p.run.recorder, "commit "+string(write.Outcome), &p.run.history.OffsetWrites, write)
+	return err
+}
+
+func (p *prober) fetchCommittedOffset(group string) error {
+	start := p.run.getTime()
+	offset, err := p.getCommittedOffset(group, committedPartition)
+	if err == nil {
+		p.addOffsetRead(p.run.endInterval(start), history.Register{Partition: committedPartition, Kind: history.CommittedOffset, Group: group}, offset)
+	}
+	return err
+}
+
+func (p *prober) getCommittedOffset(group string, partition history.Partition) (int64, error) {
+	request := &kmsg.OffsetFetchRequest{Group: group, Topics: []kmsg.OffsetFetchRequestTopic{{Topic: partition.Topic, Partitions: []int32{partition.Index}}}}
+	response, err := sendAttempt(p, request, attemptTimeout, func(r *kmsg.OffsetFetchResponse) int16 {
+		if r.ErrorCode != 0 {
+			return r.ErrorCode
+		}
+		return r.Topics[0].Partitions[0].ErrorCode
+	})
+	if err != nil {
+		return 0, err
+	}
+	return response.Topics[0].Partitions[0].Offset, nil
+}
