@@ -82,6 +82,15 @@ func (a *abandonment) observeSocket(isReading bool, now time.Time) {
 	}
 }
 
+// extendObservation records that the reader has awaited input from the last observeSocket until endTime.
+func (a *abandonment) extendObservation(endTime time.Time) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if endTime.After(a.observedAt) {
+		a.observedAt = endTime
+	}
+}
+
 // isAbandoned is the check that every change other than an append passes last: after its names are
 // resolved and its ticket is reserved. It is safe for concurrent use.
 func (c *connection) isAbandoned() bool {

@@ -34,6 +34,8 @@ type connection struct {
 	order       produceOrder
 	handover    handover.State
 	abandonment abandonment
+	// suspendedTickNumber belongs to the monitorQueue. It is 0 unless the connection is suspended.
+	suspendedTickNumber int64
 
 	// Only the reader uses these fields.
 	input         *wire.Reader
@@ -77,7 +79,7 @@ func newConnection(server *Server, owner *shard, socket net.Conn) *connection {
 
 // start runs on the strand.
 func (c *connection) start() {
-	c.shard.connections[c] = struct{}{}
+	c.shard.connections[c], c.shard.checks.active[c] = struct{}{}, struct{}{}
 	c.reader, c.writer = c.shard.Go(c.runReader), c.shard.Go(c.runWriter)
 	c.pipeline = pipeline{wakeReader: c.reader.Wake, wakeWriter: c.writer.Wake}
 	if eventloop.Bind(c.socket, c.reader, c.writer) != nil { // for example, the listener has evicted it

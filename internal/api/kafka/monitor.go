@@ -56,14 +56,15 @@ func (s *Server) monitorShard(monitored *shard, monitor *eventloop.Coroutine) {
 	for s.closeContext.Err() == nil {
 		monitor.Suspend()
 		checkedCount, checksPerTask, now := 0, max(maxChecksPerBatch/len(s.shards), 1), time.Now()
-		for c := range monitored.connections {
+		monitored.checks.runTick(now, func(c *connection) {
 			c.abandonment.observeSocket(c.input.IsAwaitingInput(), now)
 			c.enforceTimeouts()
+		}, func() {
 			if checkedCount++; checkedCount%checksPerTask == 0 {
 				monitor.Yield()
 				now = time.Now()
 			}
-		}
+		})
 	}
 }
 

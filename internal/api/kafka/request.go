@@ -42,7 +42,10 @@ func (c *connection) readRequests() (err error) {
 
 func (c *connection) readRequest() error {
 	received := &call{}
-	frame, err := c.input.AwaitFrame(c.login.getMaxRequestBytes(), received.trace.Start)
+	frame, err := c.input.AwaitFrame(c.login.getMaxRequestBytes(), func() {
+		c.shard.checks.resumeConnection(c)
+		received.trace.Start()
+	})
 	if err != nil {
 		return err
 	}

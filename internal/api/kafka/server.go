@@ -219,6 +219,7 @@ func (s *Server) startConnection(socket net.Conn) {
 
 func (s *Server) removeConnection(c *connection) {
 	delete(c.shard.connections, c)
+	c.shard.checks.removeConnection(c)
 	c.shard.connectionCount.Add(-1)
 	s.connectionGroup.Done()
 }

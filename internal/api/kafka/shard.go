@@ -17,8 +17,9 @@ type shard struct {
 	getRecorder func() *tracing.Recorder
 	// connectionCount includes those that have not started.
 	connectionCount atomic.Int64
-	// connections belongs to the strand.
+	// connections and checks belong to the strand.
 	connections map[*connection]struct{}
+	checks      monitorQueue
 }
 
 // shards is safe for concurrent use.
@@ -26,7 +27,10 @@ type shards []*shard
 
 func newShards(pool *eventloop.Pool, traces *tracing.Collector) (all shards) {
 	for _, strand := range pool.ListStrands() {
-		all = append(all, &shard{Strand: strand, getRecorder: sync.OnceValue(traces.NewRecorder), connections: map[*connection]struct{}{}})
+		all = append(all, &shard{
+			Strand: strand, getRecorder: sync.OnceValue(traces.NewRecorder),
+			connections: map[*connection]struct{}{}, checks: monitorQueue{active: map[*connection]struct{}{}},
+		})
 	}
 	return all
 }

@@ -40,6 +40,7 @@ type Reader struct {
 	input            *bufio.Reader
 	memory           *Budget
 	hasReceivedInput bool
+	hasFirstByte     bool // of the current frame
 
 	// idleTime runs until a frame fills the buffer or is complete, and readStall while its remainder arrives.
 	idleTime, readStall stopwatch
@@ -65,11 +66,13 @@ func NewReader(socket net.Conn, memory *Budget) *Reader {
 // AwaitFrame waits until the read buffer holds the next frame or is full, so that a declared size
 // alone reserves nothing. It calls onStart at the first byte. ReceiveFrame must follow.
 func (r *Reader) AwaitFrame(maxMessageBytes uint32, onStart func()) (frame Frame, err error) {
+	r.hasFirstByte = false
 	r.idleTime.restart()
 	defer r.idleTime.stop()
 	if _, err := r.input.Peek(1); err != nil {
 		return frame, err
 	}
+	r.hasFirstByte = true
 	onStart()
 	// No read was made for more than the previous frame or this byte, so all buffered bytes are from the last one.
 	frame.StartPosition = tlsconn.GetReadPosition(r.socket, r.input.Buffered())
@@ -148,6 +151,9 @@ func (r *Reader) DiscardInput() { _, _ = io.Copy(io.Discard, r.input) }
 
 // IsAwaitingFrame reports whether the reader is within AwaitFrame.
 func (r *Reader) IsAwaitingFrame() bool { return r.idleTime.isRunning() }
+
+// IsAwaitingFirstByte reports whether AwaitFrame has yet to call onStart. It runs on the reader's loop.
+func (r *Reader) IsAwaitingFirstByte() bool { return r.IsAwaitingFrame() && !r.hasFirstByte }
 
 // IsAwaitingInput reports whether the reader would consume any further input.
 func (r *Reader) IsAwaitingInput() bool { return r.idleTime.isRunning() || r.readStall.isRunning() }

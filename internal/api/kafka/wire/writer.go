@@ -83,6 +83,9 @@ func (w *Writer) WriteEncodedResponse(header ResponseHeader, body []byte) error 
 	return w.WriteParts(net.Buffers{prefix, body})
 }
 
+// IsWriting reports whether a write is in progress. It is safe for concurrent use.
+func (w *Writer) IsWriting() bool { return w.stall.isRunning() }
+
 // Flush writes the buffered responses.
 func (w *Writer) Flush() error {
 	if w.pooled == nil {
