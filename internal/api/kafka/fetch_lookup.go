@@ -3,6 +3,8 @@ package kafka
 import (
 	"sync/atomic"
 	"time"
+
+	"github.com/churnlog/churnlog/internal/base/sched"
 )
 
 // minLookupWakeDelay and lookupWakeDelayPerConnection combine the lookups that one visit of all connections announces.
@@ -25,7 +27,13 @@ func (c *connection) recordOffsetLookup() {
 		c.handover.Poller.RecordLookup(now)
 		return
 	}
-	if s.offsetLookups.lastUnixNanos.Store(now.UnixNano()); !s.offsetLookups.isWakePending.Swap(true) {
+	s.offsetLookups.lastUnixNanos.Store(now.UnixNano())
+	s.scheduleShortPolls()
+}
+
+// scheduleShortPolls makes the polls in progress call getShortDeadline again.
+func (s *Server) scheduleShortPolls() {
+	if !s.offsetLookups.isWakePending.Swap(true) {
 		s.core.loop.PostAfter(minLookupWakeDelay+time.Duration(s.shards.countConnections())*lookupWakeDelayPerConnection, s.shortenPolls)
 	}
 }
@@ -41,8 +49,10 @@ func (s *Server) shortenPolls() {
 
 // getShortDeadline returns when the current poll must end, because its client may have a partition to add, or zero.
 func (c *connection) getShortDeadline() time.Time {
-	if c.handover.GetProfile().LooksUpOnOtherConnection {
-		c.handover.Poller.RecordLookup(time.Unix(0, c.server.offsetLookups.lastUnixNanos.Load()))
+	poller := &c.handover.Poller
+	if !c.handover.GetProfile().LooksUpOnOtherConnection {
+		return poller.GetShortDeadline()
 	}
-	return c.handover.Poller.GetShortDeadline()
+	poller.RecordLookup(time.Unix(0, c.server.offsetLookups.lastUnixNanos.Load()))
+	return sched.GetEarlier(poller.GetShortDeadline(), c.server.leaderChanges.successions.GetPollDeadline(poller.GetStartTime()))
 }

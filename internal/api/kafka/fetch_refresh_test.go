@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -40,4 +41,30 @@ func TestFranzGoIsForwardedAndMadeToRefreshAfterALeaderChange(t *testing.T) {
 		requireCode(t, kerr.NotLeaderForPartition, refused.ErrorCode)
 		require.EqualValues(t, 2, refused.CurrentLeader.LeaderID, "client epoch %d", epoch)
 	}
+}
+
+func TestFranzGoIsRedirectedToALeaderThatWasJustElected(t *testing.T) {
+	h := newHarness(t, Config{})
+	topic, client := h.createTopic("events", 2), h.connectAs(franzGoSoftware)
+	h.appendBatches(topic.Groups[1], recordbatchtest.EncodeValues("value"), 1)
+	h.moveLeader(topic.Groups[0])
+	h.server.leaderChanges.successions.RecordChange(topic.Groups[0], time.Now().Add(testTimeout)) // stays recent for the whole test
+	request := newFetchRequest(topic, 0, 0)
+	request.Topics[0].Partitions[0].CurrentLeaderEpoch = initialTerm
+	partitions := client.fetchPartitions(request)
+	requireCode(t, nil, partitions[0].ErrorCode)
+	require.EqualValues(t, 2, partitions[0].PreferredReadReplica)
+	require.Empty(t, partitions[0].RecordBatches)
+	require.EqualValues(t, noValue, partitions[1].PreferredReadReplica)
+	require.Equal(t, []string{"value"}, decodeValues(t, partitions[1].RecordBatches))
+}
+
+// Without the election, the poll would last for maxFetchWait, which exceeds testTimeout.
+func TestElectionEndsThePollsOfFranzGoForAnotherTopic(t *testing.T) {
+	h := newHarness(t, Config{})
+	topic, request, client := h.createTopic("events", 1), newFetchRequest(h.createTopic("other", 1), 0), h.connectAs(franzGoSoftware)
+	client.sendRequest(request)
+	h.waitForLongPolls(1)
+	h.runOnLoop(func() { h.server.HandleLeaderChange(topic.Groups[0], localNodeID) })
+	require.Empty(t, client.receiveFetchResults(request)[0].RecordBatches)
 }

@@ -116,6 +116,11 @@ func (e *fetchEncoder) appendTopicHeader(topic fetchsession.Topic, partitionCoun
 }
 
 func (e *fetchEncoder) appendActivePartition(f *fetch, index int) {
+	if brokerID := f.sources[index].preferredReplica; brokerID != 0 {
+		e.appendPartition(&target{partitionIndex: f.targets[index].partitionIndex}, &f.partitions[index], brokerID)
+		e.appendEmptyTags()
+		return
+	}
 	e.appendPartition(&f.targets[index], &f.partitions[index], f.findPreferredReplica(index))
 	e.appendPartitionTags(&f.targets[index], &f.sources[index])
 	if f.targets[index].errorCode != 0 {

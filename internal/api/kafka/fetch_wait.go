@@ -37,6 +37,7 @@ type leaderChanges struct {
 	shortWait time.Duration
 	// hasNewChange and hasNewLocalChange cover the time since the last updateLeaderChanges.
 	hasNewChange, hasNewLocalChange bool
+	successions                     handover.Successions
 }
 
 type leaderChange struct {
@@ -57,6 +58,13 @@ func (s *Server) HandleLeaderChange(groupID identity.GroupID, leaderID identity.
 	if !exists || topic.IsInternal() {
 		return
 	}
+	nodeID, connectionCount := s.config.Cluster.GetNodeID(), s.shards.countConnections()
+	if _, isMember := group.FindMember(nodeID); leaderID == nodeID {
+		changes.successions.RecordGain(connectionCount, time.Now())
+		s.scheduleShortPolls()
+	} else if isMember {
+		changes.successions.RecordChange(groupID, time.Now())
+	}
 	changes.mutex.Lock()
 	defer changes.mutex.Unlock()
 	if !changes.hasRecent.Swap(true) {
@@ -64,11 +72,11 @@ func (s *Server) HandleLeaderChange(groupID identity.GroupID, leaderID identity.
 		s.core.loop.Post(s.updateLeaderChanges)
 	}
 	change := leaderChange{topic: topicKey{name: topic.Name, id: topic.ID}}
-	if leaderID == s.config.Cluster.GetNodeID() {
+	if leaderID == nodeID {
 		change.localGroupID, changes.hasNewLocalChange = groupID, true
 	}
 	changes.recent[change], changes.hasNewChange = time.Now(), true
-	changes.shortWait = max(minShortWait, time.Duration(s.shards.countConnections())*shortWaitPerConnection)
+	changes.shortWait = max(minShortWait, time.Duration(connectionCount)*shortWaitPerConnection)
 }
 
 // updateLeaderChanges makes the polls that a new change may concern compute their deadline

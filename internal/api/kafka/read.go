@@ -40,7 +40,9 @@ type readSet struct {
 type readSource struct {
 	clientEpoch int32 // the leader epoch that the client knows, or noValue
 	omitsHint   bool
-	leader      replica.Leader
+	// preferredReplica, unless 0, is the broker that the response names instead of the error.
+	preferredReplica int32
+	leader           replica.Leader
 	// If the target has no error, forwarded is the answer of another node that leads
 	// the partition, or else reader is set. With both, reader supplies the records.
 	reader    *partition.Reader

@@ -56,7 +56,7 @@ const (
 	// FetchRedirected also names the leader as the preferred read replica, to which
 	// sarama moves without its backoff of 2 s.
 	FetchRedirected
-	// FetchRefreshed forwards until the client refreshes its metadata, which moves all its partitions at once.
+	// FetchRefreshed names a new leader as the preferred read replica. Later it forwards until the client refreshes its metadata, which moves all its partitions at once.
 	FetchRefreshed
 )
 

@@ -45,6 +45,9 @@ func (p *Poller) StartPoll(startTime time.Time) {
 	p.startTime, p.shortDeadline = startTime, time.Time{}
 }
 
+// GetStartTime returns the argument of the last StartPoll.
+func (p *Poller) GetStartTime() time.Time { return p.startTime }
+
 // RecordLookup takes the time of a ListOffsets or OffsetForLeaderEpoch response that the client may have received. A
 // consumer adds a partition to its requests after such a response, but only once the poll in progress has ended.
 func (p *Poller) RecordLookup(lookupTime time.Time) {
