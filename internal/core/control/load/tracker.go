@@ -37,6 +37,8 @@ const (
 	maxHoldTime = 32 * time.Minute
 	// At most one in nodesPerStrainedNode nodes is strained, so the others gain at most half of their load.
 	nodesPerStrainedNode = 3
+	// At that limit, a contended node displaces one whose measures are lower by displacementRatio.
+	displacementRatio = 1.5
 	// maxBusyFraction is the busy time of a loop from which its queue dominates its latency.
 	maxBusyFraction = 0.75
 )
@@ -129,6 +131,11 @@ func (t *Tracker) Update(now time.Time) (changedIDs []identity.NodeID) {
 	slices.SortFunc(nodes, func(a, b *node) int {
 		return cmp.Or(cmp.Compare(min(b.Strain, 1), min(a.Strain, 1)), cmp.Compare(b.getStrainRatio(), a.getStrainRatio()), cmp.Compare(a.id, b.id))
 	})
+	displaced := findDisplacedNode(nodes, now)
+	if displaced != nil {
+		displaced.Strain, changedIDs = Unstrained, append(changedIDs, displaced.id)
+		nodes = append(slices.DeleteFunc(nodes, func(n *node) bool { return n == displaced }), displaced)
+	}
 	strainedCount := 0
 	for _, n := range nodes {
 		// The others must be able to take the node's leaders.
@@ -145,6 +152,26 @@ func (t *Tracker) Update(now time.Time) (changedIDs []identity.NodeID) {
 		n.HasHeadroom = n.Strain == Unstrained && slices.Max(n.ratios[:]) < clearRatio
 	}
 	return changedIDs
+}
+
+// findDisplacedNode returns the least contended of the strained nodes, if only their limit keeps a much worse
+// one from a strain. nodes has the strained ones first. An overworked node stays, because its relief hides its measures.
+func findDisplacedNode(nodes []*node, now time.Time) (displaced *node) {
+	strainedCount := slices.IndexFunc(nodes, func(n *node) bool { return n.Strain == Unstrained })
+	if strainedCount < max(1, len(nodes)/nodesPerStrainedNode) {
+		return nil
+	}
+	worst := nodes[strainedCount]
+	for _, n := range nodes[:strainedCount] {
+		if n.Strain == Contended && worst.isStrainDue(now) && worst.ratios[Contended] > max(1, displacementRatio*n.getStrainRatio()) {
+			displaced = n
+		}
+	}
+	return displaced
+}
+
+func (n *node) isStrainDue(now time.Time) bool {
+	return !n.exceededAt.IsZero() && now.Sub(n.exceededAt) >= onsetTime
 }
 
 // compareWithMedians sets the ratios of each node.
@@ -183,7 +210,7 @@ func (n *node) updateStrain(isAllowed bool, now time.Time) {
 		suspected = Contended
 	}
 	switch {
-	case isAllowed && !n.exceededAt.IsZero() && now.Sub(n.exceededAt) >= onsetTime && suspected > n.Strain:
+	case isAllowed && n.isStrainDue(now) && suspected > n.Strain:
 		if now.Sub(n.confirmedAt) > n.holdTime+maxHoldTime {
 			n.holdTime = minHoldTime
 		} else if n.Strain == Unstrained {

@@ -103,6 +103,18 @@ func TestNoNodeIsRelievedAtTheCostOfOverloadingTheOthers(t *testing.T) {
 	}
 }
 
+func TestWorseNodeDisplacesABetterOneAtTheLimitOfStrains(t *testing.T) {
+	tracker, stealPermilles, sampleCount := &Tracker{}, []int{200, 300, 400, 0, 0, 0, 0, 0, 0}, 0
+	changeCounts := runTracker(tracker, len(stealPermilles), 10*time.Minute, func(nodeID identity.NodeID) Sample {
+		if sampleCount++; sampleCount == 12*len(stealPermilles) {
+			stealPermilles[3] = 500
+		}
+		return Sample{StealPermille: stealPermilles[nodeID]}
+	})
+	require.Equal(t, map[identity.NodeID]int{0: 2, 1: 1, 2: 1, 3: 1}, changeCounts)
+	require.Equal(t, Unstrained, tracker.GetAssessment(0).Strain)
+}
+
 func TestSampleOmitsTheMeanOfFewEvents(t *testing.T) {
 	earlier := Counters{Time: time.Unix(1, 0), Appends: Total{time.Second, 100}}
 	later := Counters{
