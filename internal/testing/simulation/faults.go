@@ -32,6 +32,7 @@ func init() {
 		{newCounter("fault.long_outage"), injectOutage},
 		{newCounter("fault.machine_destroyed"), injectDestruction},
 		{newCounter("fault.pause"), injectPause},
+		{newCounter("fault.repeated_stalls"), injectRepeatedStalls},
 		{newCounter("fault.address_change"), injectAddressChange},
 		{newCounter("fault.clock_jump"), injectClockJump},
 		{newCounter("fault.lasting_clock_skew"), injectClockSkew},

@@ -5,6 +5,7 @@ import "time"
 const (
 	// handoverTimeout is how long an orderly shutdown waits for its leaders to move.
 	handoverTimeout = 2 * time.Second
+	maxStallTime    = 100 * time.Millisecond
 	maxOutageTime   = 30 * time.Second
 )
 
@@ -68,6 +69,26 @@ func injectDestruction(m *machine, record func()) {
 func injectPause(m *machine, record func()) {
 	record()
 	m.pausedUntil = m.simulation.getTime() + m.simulation.drawFaultDuration()
+}
+
+var countStallHandover = newCounter("path.handover_by_stalled_leader")
+
+// injectRepeatedStalls pauses m for about a third of the time, as a host does that withholds its cores.
+func injectRepeatedStalls(m *machine, record func()) {
+	record()
+	s := m.simulation
+	endTime := s.getTime() + time.Duration(s.random.Int64N(int64(maxFaultDuration)))
+	var startStall func()
+	startStall = func() {
+		if s.isInjectingFaults && s.getTime() < endTime {
+			stallTime := time.Duration(s.random.Int64N(int64(maxStallTime)))
+			m.pausedUntil = max(m.pausedUntil, s.getTime()+stallTime)
+			s.simulator.Schedule(3*stallTime, startStall)
+		} else if m.isRunning() && m.process.Host.GetStats().Stalls.HandoverCount > 0 {
+			s.addCount(countStallHandover)
+		}
+	}
+	startStall()
 }
 
 // injectAddressChange may give m an address at which its peers still expect another node.
