@@ -140,6 +140,16 @@ func openFile(path string, flags int) (vfs.File, error) {
 	return osFile{file}, nil
 }
 
+// StartWrite implements vfs.BackgroundWriter.
+func (f osFile) StartWrite(data []byte, offset int64) (wait func() error) {
+	result := make(chan error, 1)
+	go func() {
+		_, err := f.WriteAt(data, offset)
+		result <- err
+	}()
+	return func() error { return <-result }
+}
+
 func (f osFile) Size() (int64, error) {
 	info, err := f.Stat()
 	if err != nil {

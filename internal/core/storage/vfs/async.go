@@ -28,6 +28,23 @@ func WriteSynced(file File, data []byte, offset int64) error {
 	return file.Sync()
 }
 
+// BackgroundWriter is a File that has a thread for StartWrite.
+type BackgroundWriter interface {
+	StartWrite(data []byte, offset int64) (wait func() error)
+}
+
+// StartWrite starts a WriteAt. The caller must call wait once, and must not change data before it has returned.
+// A file that is no BackgroundWriter is written within wait.
+func StartWrite(file File, data []byte, offset int64) (wait func() error) {
+	if background, canOverlap := file.(BackgroundWriter); canOverlap {
+		return background.StartWrite(data, offset)
+	}
+	return func() error {
+		_, err := file.WriteAt(data, offset)
+		return err
+	}
+}
+
 // QueueWriter is the AsyncWriter for any File. It blocks a queue in place of the loop.
 type QueueWriter struct {
 	loop, queue sched.Queue

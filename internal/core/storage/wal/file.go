@@ -126,29 +126,29 @@ func (f *logFile) prepareLastWrite(next *frame, head, overflow []byte) (data []b
 	offset, end := f.offset-int64(len(f.lastPage)), f.offset+next.getFrameBytes()
 	f.hasUnfinishedFrame = true
 	buffer, bufferOffset := append(head[:0], f.lastPage...)[:len(f.lastPage)+headerBytes], offset
-	checkedBytes := len(buffer)
-	finishBuffer := func(padding []byte) (err error) {
+	checkedBytes, writes := len(buffer), overlappedWrites{file: f.File, memory: overflow}
+	finishBuffer := func(padding []byte) {
 		next.payloadChecksum = codec.ExtendChecksum(next.payloadChecksum, buffer[checkedBytes:])
 		if buffer = append(buffer, padding...); bufferOffset == offset {
 			head = buffer
 		} else {
-			_, err = f.WriteAt(buffer, bufferOffset)
+			writes.startWrite(buffer, bufferOffset)
 		}
-		return err
 	}
 	for _, part := range next.payload {
 		for len(buffer)+len(part) > cap(buffer) {
 			part, buffer = part[copy(buffer[len(buffer):cap(buffer)], part):], buffer[:cap(buffer)]
-			if err := finishBuffer(nil); err != nil {
-				return nil, 0, err
+			finishBuffer(nil)
+			bufferOffset, checkedBytes = bufferOffset+int64(len(buffer)), 0
+			if buffer = writes.takeBuffer(); writes.err != nil {
+				return nil, 0, writes.finish()
 			}
-			buffer, bufferOffset, checkedBytes = overflow[:0], bufferOffset+int64(len(buffer)), 0
 		}
 		buffer = append(buffer, part...)
 	}
 	f.nextLastPage = buffer[len(buffer)&^(vfs.PageBytes-1):]
-	padding := zeros[:min(-end&(vfs.PageBytes-1), max(f.sizeBytes-end, 0))] // the next frame overwrites it
-	if err := finishBuffer(padding); err != nil {
+	finishBuffer(zeros[:min(-end&(vfs.PageBytes-1), max(f.sizeBytes-end, 0))]) // the next frame overwrites the padding
+	if err := writes.finish(); err != nil {
 		return nil, 0, err
 	}
 	appendHeader(head[:len(f.lastPage)], f.id.salt, next.frameHeader)
