@@ -8,6 +8,7 @@ import (
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/control/controller"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/core/data/idleread"
 	"github.com/churnlog/churnlog/internal/core/data/replica"
 	"github.com/churnlog/churnlog/internal/core/peer/network"
 	"github.com/churnlog/churnlog/internal/core/service/access"
@@ -43,10 +44,8 @@ type Router interface {
 // called on the core loop.
 type Replicas interface {
 	Proposer
-	ConfirmReads(reads []replica.Read, timeout time.Duration, done func())
+	idleread.Host
 	Watch(reads []replica.Read, notify func()) *replica.Watch
-	DeferReads(reads []replica.Read) replica.ReadRound
-	WatchQuorum(read replica.Read, notify func(isLost bool)) (stop func(), quorumDigest uint64)
 	ListStatuses() []replica.Status
 	ObserveTransfer(exceedsReservation bool) (delaysAppends bool)
 }

@@ -37,8 +37,9 @@ type fakeGroup struct {
 	leader       replica.Leader
 	appliedIndex raft.Index
 	// err fails proposals and reads. errcode.ErrUnavailable fails reads at their timeout.
-	err      error
-	watchers []func()
+	err       error
+	listeners []replica.QuorumListener
+	watchers  []func()
 	// readCount counts the reads of ConfirmReads.
 	readCount int
 	// isLedRemotely makes the group fail on fakeReplicas and succeed on fakeRouter.
@@ -139,15 +140,21 @@ func (r *fakeReplicas) ConfirmReads(reads []replica.Read, timeout time.Duration,
 }
 
 // WatchQuorum gives all groups the same digest.
-func (r *fakeReplicas) WatchQuorum(read replica.Read, notify func(isLost bool)) (stop func(), quorumDigest uint64) {
-	group, isStopped := r.getGroup(read.GroupID), false
+func (r *fakeReplicas) WatchQuorum(read replica.Read, listener replica.QuorumListener) (quorumDigest uint64) {
+	group := r.getGroup(read.GroupID)
+	group.listeners = append(group.listeners, listener)
 	r.Watch([]replica.Read{read}, func() {
-		if !isStopped {
-			notify(group.leader != read.Leader)
+		if slices.Contains(group.listeners, listener) {
+			listener.HandleChange(group.leader != read.Leader)
 		}
 	})
 	r.watchCount--
-	return func() { isStopped = true }, 1
+	return 1
+}
+
+func (r *fakeReplicas) StopWatchingQuorum(groupID identity.GroupID, listener replica.QuorumListener) {
+	group := r.getGroup(groupID)
+	group.listeners = slices.DeleteFunc(group.listeners, func(other replica.QuorumListener) bool { return other == listener })
 }
 
 func (r *fakeReplicas) Watch(reads []replica.Read, notify func()) *replica.Watch {

@@ -68,9 +68,14 @@ func (c Configuration) IsJoint() bool { return len(c.OutgoingVoters) > 0 }
 // Equal reports whether c and other have equal fields.
 func (c Configuration) Equal(other Configuration) bool {
 	return c.MoveVersion == other.MoveVersion && c.MoveOutcome == other.MoveOutcome &&
-		slices.Equal(c.Voters, other.Voters) &&
-		slices.Equal(c.OutgoingVoters, other.OutgoingVoters) &&
-		slices.Equal(c.Learners, other.Learners)
+		areMembersEqual(c.Voters, other.Voters) &&
+		areMembersEqual(c.OutgoingVoters, other.OutgoingVoters) &&
+		areMembersEqual(c.Learners, other.Learners)
+}
+
+// areMembersEqual reads no element of two copies of one slice.
+func areMembersEqual(left, right []identity.Member) bool {
+	return len(left) == len(right) && (len(left) == 0 || &left[0] == &right[0] || slices.Equal(left, right))
 }
 
 // findMember returns the index of replicaID in members, or -1.

@@ -16,7 +16,7 @@ type Peers interface {
 	GetLineageID(identity.NodeID) identity.LineageID
 }
 
-// Config holds the identities and dependencies of a Group. Every field is required.
+// Config holds the identities and dependencies of a Group. Every field but HasLazyFollowers is required.
 type Config struct {
 	GroupID   identity.GroupID
 	Self      identity.Member
@@ -34,6 +34,8 @@ type Config struct {
 	SuccessionOffset int
 	Random           *rand.Rand
 	Limits           *Limits
+	// HasLazyFollowers means that no client waits for a follower to apply a command.
+	HasLazyFollowers bool
 	// IsConfigurationConfirmed reports whether a source outside the group has vouched for the
 	// configuration since the given processes started. It must not call the Group's inputs.
 	IsConfigurationConfirmed func(voterBootIDs []identity.BootID) bool

@@ -116,7 +116,10 @@ func (g *Group) advanceLeader(now time.Time, output *Output) {
 	switch {
 	case !slices.ContainsFunc(l.followers, g.isCommitIndexUnsent):
 		l.commitDeadline = time.Time{}
-	case l.commitDeadline.IsZero():
+	case !l.commitDeadline.IsZero():
+	case g.config.HasLazyFollowers && !g.HasOpenMove():
+		l.commitDeadline = now.Add(g.config.Limits.LazyCommitDelay)
+	default:
 		l.commitDeadline = now.Add(g.config.Limits.CommitDelay)
 	}
 }

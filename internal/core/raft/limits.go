@@ -16,6 +16,8 @@ type Limits struct {
 
 	// CommitDelay is how long a new commit index waits for an append to carry it.
 	CommitDelay time.Duration
+	// LazyCommitDelay replaces it for a group with Config.HasLazyFollowers and without an open move.
+	LazyCommitDelay time.Duration
 	// Retry spaces retransmissions, pre-votes, and appends after repeated rejections.
 	// Its Max is also the time until the first repetition of a rejection.
 	Retry Backoff
@@ -40,6 +42,7 @@ func DefaultLimits() *Limits {
 		MaxInflightBytes: 8 << 20,
 		MaxLagBytes:      4 << 20,
 		CommitDelay:      20 * time.Millisecond,
+		LazyCommitDelay:  20 * time.Millisecond,
 		Retry:            Backoff{Initial: 50 * time.Millisecond, Max: time.Second},
 		Election:         Backoff{Initial: 200 * time.Millisecond, Max: 4 * time.Second},
 		ElectionStagger:  25 * time.Millisecond,

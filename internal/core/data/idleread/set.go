@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/data/replica"
 )
 
@@ -19,21 +20,25 @@ import (
 type Host interface {
 	ConfirmReads(reads []replica.Read, timeout time.Duration, done func())
 	DeferReads(reads []replica.Read) replica.ReadRound
-	WatchQuorum(read replica.Read, notify func(isLost bool)) (stop func(), quorumDigest uint64)
+	WatchQuorum(read replica.Read, listener replica.QuorumListener) (quorumDigest uint64)
+	StopWatchingQuorum(groupID identity.GroupID, listener replica.QuorumListener)
 }
 
 // Member is one confirmed read in a Set. It can be added only once.
 type Member[Value any] struct {
-	Read  replica.Read
-	Value Value
-
 	isLost atomic.Bool
-	// The remaining fields belong to the loop.
-	stopWatch  func()
+	// These belong to the loop. They come first, so that HandleChange needs one cache line.
+	isReported bool
+	set        *Set[Value]
 	class      *class[Value]
 	index      int // in class.members
-	isReported bool
+
+	Read  replica.Read
+	Value Value
 }
+
+// HandleChange implements replica.QuorumListener.
+func (m *Member[Value]) HandleChange(isLost bool) { m.set.report(m, isLost) }
 
 // IsConfirmed reports whether the last finished Confirm holds for a member that TakeChanged has returned.
 // Its machine then reflects every write that was acknowledged before that call. It is safe for concurrent use.
@@ -68,8 +73,8 @@ func NewSet[Value any](host Host, notify func()) *Set[Value] {
 
 // Add takes a member whose Read has succeeded. It is reported at once if its group has changed since.
 func (s *Set[Value]) Add(member *Member[Value]) {
-	var quorumDigest uint64
-	member.stopWatch, quorumDigest = s.host.WatchQuorum(member.Read, func(isLost bool) { s.report(member, isLost) })
+	member.set = s
+	quorumDigest := s.host.WatchQuorum(member.Read, member)
 	c := s.classesByDigest[quorumDigest]
 	if c == nil {
 		c = &class[Value]{quorumDigest: quorumDigest}
@@ -80,7 +85,7 @@ func (s *Set[Value]) Add(member *Member[Value]) {
 
 // Remove takes a member that was added. TakeChanged may still return it once.
 func (s *Set[Value]) Remove(member *Member[Value]) {
-	member.stopWatch()
+	s.host.StopWatchingQuorum(member.Read.GroupID, member)
 	c := member.class
 	last := c.members[len(c.members)-1]
 	c.members[member.index], last.index = last, member.index
@@ -95,7 +100,7 @@ func (s *Set[Value]) Remove(member *Member[Value]) {
 func (s *Set[Value]) Close() {
 	for _, c := range s.classes {
 		for _, member := range c.members {
-			member.stopWatch()
+			s.host.StopWatchingQuorum(member.Read.GroupID, member)
 		}
 	}
 	s.classes, s.classesByDigest = nil, nil

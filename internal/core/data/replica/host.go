@@ -133,10 +133,8 @@ type Host struct {
 	stats      Stats
 
 	// Scratch space that is reused for every replica and message.
-	output  raft.Output
-	message raft.Message
-	// prefetchSum keeps the compiler from removing the loads of prefetchEntries.
-	prefetchSum uint64
+	output raft.Output
+	inbox  inbox
 }
 
 // NewHost returns a Host without replicas and registers it with the transport.
@@ -201,6 +199,9 @@ func (h *Host) runIteration() {
 func (h *Host) processReadyReplicas(now time.Time) {
 	// Processing a replica can make it ready again, which extends the list.
 	for index := 0; index < len(h.readyReplicas); index++ {
+		if index%maxPrefetchedReplicaCount == 0 {
+			prefetchReadyReplicas(h.readyReplicas[index:min(index+maxPrefetchedReplicaCount, len(h.readyReplicas))])
+		}
 		r := h.readyReplicas[index]
 		h.readyReplicas[index], r.isReady = nil, false
 		if !r.isClosed {

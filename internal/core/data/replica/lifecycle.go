@@ -56,6 +56,7 @@ func (h *Host) openReplica(assignment Assignment, now time.Time) *replica {
 	replicaStorage, stored := h.config.Store.OpenReplica(assignment.ReplicaID, r)
 	r.storage = replicaStorage
 	r.machine = h.config.NewMachine(assignment, replicaStorage.Directory())
+	r.prefetcher, _ = r.machine.(statemachine.Prefetcher)
 	r.tasks = h.newLeaderTasks(assignment, r.machine)
 	r.group = raft.NewGroup(raft.Config{
 		GroupID: assignment.GroupID,
@@ -67,6 +68,7 @@ func (h *Host) openReplica(assignment Assignment, now time.Time) *replica {
 
 		LineageID:                h.config.Store.GetIdentity().GetLineageID(),
 		SuccessionOffset:         getSuccessionOffset(assignment.GroupID),
+		HasLazyFollowers:         assignment.Kind == statemachine.KindPartition,
 		GetRoundTripTime:         h.getRoundTripTime,
 		IsNodeDown:               h.config.IsNodeDown,
 		IsConfigurationConfirmed: r.isConfigurationConfirmed,
@@ -119,7 +121,7 @@ func (r *replica) restoreMachine(index raft.Index, state []byte) error {
 	if err := r.machine.Restore(state); err != nil {
 		return fmt.Errorf("restore group %d at index %d: %w", r.assignment.GroupID, index, err)
 	}
-	r.appliedIndex, r.sizeBytes = index, r.machine.SizeBytes()
+	r.appliedIndex, r.sizeBytes, r.isSealed = index, r.machine.SizeBytes(), r.machine.IsSealed()
 	return nil
 }
 
@@ -151,7 +153,7 @@ func (r *replica) close() {
 	delete(r.host.replicas, r.assignment.GroupID)
 	r.host.timers.cancel(r)
 	r.abandonRequests(errcode.ErrNotLeader)
-	r.endWatches()
+	r.watches.endAll()
 	r.tasks.endLeadership()
 	r.cancelCatchUp()
 	r.setObservation(observation{})

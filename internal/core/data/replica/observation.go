@@ -45,7 +45,7 @@ func (r *replica) observeGroup(now time.Time) {
 	current := observation{
 		leader:                 Leader{NodeID: r.group.GetLeader().NodeID, Term: r.group.GetTerm()},
 		isServing:              r.group.IsServing(),
-		isSealed:               r.machine.IsSealed(),
+		isSealed:               r.isSealed,
 		healthyVoterCount:      r.group.CountHealthyVoters(),
 		configuration:          r.group.GetConfiguration(),
 		committedConfiguration: r.group.GetCommittedConfiguration(),
@@ -60,14 +60,14 @@ func (r *replica) observeGroup(now time.Time) {
 				r.changeBudget.RecordChange(now)
 			}
 			r.reads.forgetRounds()
-			r.endWatches()
+			r.watches.endAll()
 			r.tasks.endLeadership()
 		}
 		if hasStartedServing {
 			r.startServing(now)
 		}
 	}
-	r.endOutdatedQuorumWatches()
+	r.watches.checkQuorum(r.group)
 	r.updateHoldDeadline(now)
 }
 

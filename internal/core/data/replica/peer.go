@@ -125,15 +125,9 @@ func (h *Host) handleLinkChange(nodeID identity.NodeID, notify func(*raft.Group,
 // HandleMessages implements transport.Receiver.
 func (h *Host) HandleMessages(from identity.NodeID, payload []byte) {
 	now, isDiskBacklogged := h.config.Loop.Now(), h.getDiskPressure() == admission.PressureCritical
-	message, hasEntries := &h.message, false
-	for reader := codec.NewReader(payload); reader.Len() > 0; {
-		raft.ReadMessage(&reader, message)
-		if err := reader.Err(); err != nil {
-			h.config.Logger.Error("dropped malformed Raft messages", "peer_node_id", from, "error", err)
-			return
-		}
-		message.From.NodeID, message.To.NodeID = from, h.nodeID
-		switch r := h.replicas[message.GroupID]; {
+	reader, hasEntries := codec.NewReader(payload), false
+	for message, r := range h.inbox.readMessages(&reader, h.replicas) {
+		switch message.From.NodeID, message.To.NodeID = from, h.nodeID; {
 		case message.Kind == raft.MessageReadProbe, message.Kind == raft.MessageReadProbeResponse:
 			h.handleProbeMessage(message, hasEntries)
 		case r == nil && h.isRetired(message.To.ReplicaID):
@@ -149,7 +143,9 @@ func (h *Host) HandleMessages(from identity.NodeID, payload []byte) {
 			hasEntries = hasEntries || len(message.Entries) > 0
 			r.markReady()
 		}
-		clear(message.Entries) // they reference payload
+	}
+	if err := reader.Err(); err != nil {
+		h.config.Logger.Error("dropped malformed Raft messages", "peer_node_id", from, "error", err)
 	}
 }
 

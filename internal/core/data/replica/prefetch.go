@@ -1,28 +1,71 @@
 package replica
 
-import "github.com/churnlog/churnlog/internal/core/raft"
-
-const (
-	cacheLineBytes = 64
-	// maxPrefetchCount entries and their proposals fit the first-level cache.
-	maxPrefetchCount = 32
+import (
+	"github.com/churnlog/churnlog/internal/base/prefetch"
+	"github.com/churnlog/churnlog/internal/core/raft"
+	"github.com/churnlog/churnlog/internal/core/statemachine"
 )
 
-// prefetchEntries loads the first two cache lines of each command, and the proposals that the next entries finish. Other
-// cores have written them. These loads overlap, whereas applying one entry after another would wait for each.
-func (r *replica) prefetchEntries(entries []raft.Entry) {
-	var sum uint64
-	for index := range entries {
-		if data := entries[index].Data; len(data) > cacheLineBytes {
-			sum += uint64(data[0] + data[cacheLineBytes])
+// The state of thousands of replicas exceeds the CPU's cache, and other cores write the commands and proposals.
+// The loop so loads the memory of several steps together; see journal/many-partitions.md.
+const (
+	// maxPrefetchedReplicaCount replicas, or maxPrefetchedEntryCount entries with their proposals, fit the first-level cache.
+	maxPrefetchedReplicaCount = 8
+	maxPrefetchedEntryCount   = 32
+)
+
+// prefetchGroups loads what an input of each replica uses. Elements may be nil.
+func prefetchGroups(replicas []*replica) {
+	for _, r := range replicas {
+		prefetch.Object(r)
+	}
+	for depth := range raft.MaxPrefetchDepth + 1 {
+		for _, r := range replicas {
+			if r != nil {
+				raft.Prefetch(r.group, depth)
+			}
 		}
 	}
-	for index := range min(len(entries), r.proposals.appended.Len()) {
-		sum += r.proposals.appended.At(index).loadCacheLines()
-	}
-	r.host.prefetchSum = sum
 }
 
-func (p *Proposal) loadCacheLines() uint64 {
-	return uint64(p.GroupID) + p.Result.Value + uint64(p.Times.AdmittedAt.Nanosecond()) + uint64(p.position.Index) + uint64(p.grant.GetSizeBytes())
+// prefetchReadyReplicas loads what the processing of at most maxPrefetchedReplicaCount replicas uses.
+func prefetchReadyReplicas(replicas []*replica) {
+	prefetchGroups(replicas)
+	machines := make([]statemachine.Prefetcher, 0, maxPrefetchedReplicaCount) // on the stack
+	for _, r := range replicas {
+		prefetch.Object(r.storage)
+		if r.prefetcher == nil || r.proposals.appended.Len() == 0 && r.group.GetCommitIndex() <= r.appliedIndex {
+			continue
+		}
+		machines = append(machines, r.prefetcher)
+		prefetch.Elements(r.watches.listeners)
+		if entries := r.group.GetEntriesAfter(r.appliedIndex); len(entries) > 0 {
+			prefetchCommand(entries[0].Data)
+		}
+	}
+	for depth := range statemachine.MaxPrefetchDepth + 1 {
+		for _, machine := range machines {
+			machine.PrefetchState(depth)
+		}
+	}
+}
+
+func prefetchCommand(command []byte) {
+	prefetch.Elements(command[:min(len(command), statemachine.CommandPrefixBytes)])
+}
+
+// prefetchEntries loads what the application of the next entries uses.
+func (r *replica) prefetchEntries(entries []raft.Entry) {
+	for index := range entries {
+		prefetchCommand(entries[index].Data)
+	}
+	for index := range min(len(entries), r.proposals.appended.Len()) {
+		prefetch.Object(r.proposals.appended.At(index))
+	}
+	r.watches.prefetchListeners()
+	if r.prefetcher != nil && len(entries) > 1 {
+		for index := range entries {
+			r.prefetcher.PrefetchCommand(entries[index].Data)
+		}
+	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/base/prefetch"
 	"github.com/churnlog/churnlog/internal/core/data/admission"
 	"github.com/churnlog/churnlog/internal/core/raft"
 	"github.com/churnlog/churnlog/internal/core/statemachine"
@@ -148,6 +149,9 @@ func (r *replica) PrepareProposal() (sizeBytes int, arrivedAt time.Time, exists 
 // AppendProposal implements admission.Source.
 func (r *replica) AppendProposal(grant admission.Grant) {
 	proposal := r.proposals.held.PopFront()
+	if r.proposals.held.Len() > 0 {
+		prefetch.Object(r.proposals.held.Front()) // for the flow's next turn
+	}
 	position, isAppended := r.group.Propose(proposal.Command)
 	if !isAppended {
 		panic(fmt.Sprintf("group %d: a serving leader refused a proposal in term %d", r.assignment.GroupID, r.group.GetTerm()))

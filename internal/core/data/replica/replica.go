@@ -18,6 +18,7 @@ type replica struct {
 	group      *raft.Group
 	storage    *storage.Replica
 	machine    statemachine.Machine
+	prefetcher statemachine.Prefetcher // machine, or nil
 
 	isReady  bool // listed in host.readyReplicas or host.replayQueue
 	isClosed bool
@@ -35,6 +36,7 @@ type replica struct {
 	applySequence    uint64
 	appliedBytes     int64
 	sizeBytes        int64 // of machine, after the last command
+	isSealed         bool  // likewise
 	hasObsoleteFiles bool  // a checkpoint would free disk space
 
 	// holdDeadline is when requests stop waiting for the group to have a serving
@@ -44,7 +46,7 @@ type replica struct {
 	requestDeadline time.Time
 	proposals       proposalQueue
 	reads           readQueue
-	watches         []*Watch
+	watches         watchList
 
 	leadership   leadershipTimes
 	changeBudget stall.ChangeBudget
@@ -76,6 +78,7 @@ func (r *replica) addToReadyList() {
 }
 
 func (r *replica) process(now time.Time) {
+	r.timer.reset()
 	r.transferMisplacedLeadership(now)
 	r.startReadRound(now)
 	r.handleOutput(now, nil)
@@ -113,8 +116,8 @@ func (r *replica) handleOutput(now time.Time, machineState []byte) {
 
 func (r *replica) applyEntries(entries []raft.Entry, now time.Time) {
 	for index := range entries {
-		if index%maxPrefetchCount == 0 && len(entries) > 1 {
-			r.prefetchEntries(entries[index:min(index+maxPrefetchCount, len(entries))])
+		if index%maxPrefetchedEntryCount == 0 {
+			r.prefetchEntries(entries[index:min(index+maxPrefetchedEntryCount, len(entries))])
 		}
 		entry := &entries[index]
 		var result statemachine.Result
@@ -132,7 +135,8 @@ func (r *replica) applyEntries(entries []raft.Entry, now time.Time) {
 	}
 	r.host.stats.AppliedEntryCount += uint64(len(entries))
 	r.applySequence = r.host.stats.AppliedEntryCount
-	r.notifyWatches()
+	r.isSealed = r.machine.IsSealed()
+	r.watches.notifyAll()
 }
 
 // getDeadline returns when the replica needs processing without any input, or zero.

@@ -44,6 +44,9 @@ func (r *replica) hasBacklog(target raft.FollowerStatus, now time.Time) bool {
 
 func (r *replica) measureTargetProgress(now time.Time) {
 	p := &r.targetProgress
+	if p.replicaID == 0 && r.assignment.Move.Add.IsZero() {
+		return
+	}
 	target, exists := r.findFollower(r.assignment.Move.Add.ReplicaID)
 	if !exists || !r.isMoveTarget(target) || target.IsCatchingUp || target.MatchIndex == 0 {
 		*p = targetProgress{}

@@ -82,6 +82,8 @@ func (r *replica) updateThrottle(now time.Time) {
 	t := &r.throttle
 	if targetID := r.getRequiredTargetID(); targetID != t.targetID {
 		*t = throttle{appliedBytes: t.appliedBytes, appliedBytesPerSecond: t.appliedBytesPerSecond, targetID: targetID}
+	} else if targetID == 0 {
+		return
 	}
 	// The limit of halveRate has no expiry, and so ends at the tail.
 	if target, benefits := r.findThrottlingTarget(); !benefits || target.IsHealthy {

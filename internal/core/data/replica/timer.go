@@ -7,80 +7,104 @@ import (
 	"github.com/churnlog/churnlog/internal/base/sched"
 )
 
-// timer is a replica's entry in the timerHeap.
+// timer is a replica's state in the timerHeap.
 type timer struct {
-	deadline  time.Time // zero while the replica is not in the heap
+	// dueAt is the earliest deadline that was scheduled since the last reset, or zero.
+	dueAt time.Time
+	// checkAt is the key of the replica's element, or zero without one. It is not after a dueAt.
+	checkAt   time.Time
 	heapIndex int
 }
+
+// reset precedes the processing of a replica, which schedules all deadlines that still apply.
+func (t *timer) reset() { t.dueAt = time.Time{} }
 
 // timerSlack is how long an expired timer waits for an iteration that has another cause.
 // On a busy node nearly all of them find one, and so need no wake-up.
 const timerSlack = 2 * time.Millisecond
 
-// timerHeap orders replicas by their deadlines. A deadline only moves earlier, since
-// a busy replica postpones its own on every append and an early call is harmless.
-type timerHeap struct{ replicas []*replica }
+// timerHeap orders replicas by their deadlines. A busy replica postpones its own on every
+// append, so an element moves only for an earlier deadline, or when it reaches the top.
+type timerHeap struct{ elements []timerElement }
+
+// timerElement repeats timer.checkAt, so that a comparison loads no replica.
+type timerElement struct {
+	checkAt time.Time
+	replica *replica
+}
 
 // schedule makes r expire at or before deadline, unless deadline is zero.
 func (t *timerHeap) schedule(r *replica, deadline time.Time) {
-	previous := r.timer.deadline
-	r.timer.deadline = sched.GetEarlier(previous, deadline)
+	state := &r.timer
+	state.dueAt = sched.GetEarlier(state.dueAt, deadline)
 	switch {
-	case r.timer.deadline.Equal(previous):
-	case previous.IsZero():
+	case deadline.IsZero():
+	case state.checkAt.IsZero():
+		state.checkAt = deadline
 		heap.Push(t, r)
-	default:
-		heap.Fix(t, r.timer.heapIndex)
+	case deadline.Before(state.checkAt):
+		t.moveElement(r, deadline)
 	}
 }
 
+func (t *timerHeap) moveElement(r *replica, checkAt time.Time) {
+	r.timer.checkAt, t.elements[r.timer.heapIndex].checkAt = checkAt, checkAt
+	heap.Fix(t, r.timer.heapIndex)
+}
+
 func (t *timerHeap) cancel(r *replica) {
-	if !r.timer.deadline.IsZero() {
+	if !r.timer.checkAt.IsZero() {
 		heap.Remove(t, r.timer.heapIndex)
 	}
 }
 
 // expireTimers runs at the start of each iteration.
 func (t *timerHeap) expireTimers(now time.Time) {
-	for len(t.replicas) > 0 && sched.IsDue(t.replicas[0].timer.deadline, now) {
-		r := heap.Pop(t).(*replica)
-		r.group.Tick(now)
-		r.addToReadyList()
+	for len(t.elements) > 0 && sched.IsDue(t.elements[0].checkAt, now) {
+		r := t.elements[0].replica
+		switch dueAt := r.timer.dueAt; {
+		case dueAt.After(now):
+			t.moveElement(r, dueAt)
+		case dueAt.IsZero():
+			heap.Pop(t)
+		default:
+			heap.Pop(t)
+			r.group.Tick(now)
+			r.addToReadyList()
+		}
 	}
 }
 
 // getDeadline returns when the heap needs an iteration, or zero if it is empty.
 func (t *timerHeap) getDeadline() time.Time {
-	if len(t.replicas) == 0 {
+	if len(t.elements) == 0 {
 		return time.Time{}
 	}
-	return t.replicas[0].timer.deadline.Add(timerSlack)
+	return t.elements[0].checkAt.Add(timerSlack)
 }
 
 // The methods below implement heap.Interface.
 
-func (t *timerHeap) Len() int { return len(t.replicas) }
+func (t *timerHeap) Len() int { return len(t.elements) }
 
-func (t *timerHeap) Less(i, j int) bool {
-	return t.replicas[i].timer.deadline.Before(t.replicas[j].timer.deadline)
-}
+func (t *timerHeap) Less(i, j int) bool { return t.elements[i].checkAt.Before(t.elements[j].checkAt) }
 
 func (t *timerHeap) Swap(i, j int) {
-	t.replicas[i], t.replicas[j] = t.replicas[j], t.replicas[i]
-	t.replicas[i].timer.heapIndex, t.replicas[j].timer.heapIndex = i, j
+	t.elements[i], t.elements[j] = t.elements[j], t.elements[i]
+	t.elements[i].replica.timer.heapIndex, t.elements[j].replica.timer.heapIndex = i, j
 }
 
 func (t *timerHeap) Push(value any) {
 	r := value.(*replica)
-	r.timer.heapIndex = len(t.replicas)
-	t.replicas = append(t.replicas, r)
+	r.timer.heapIndex = len(t.elements)
+	t.elements = append(t.elements, timerElement{r.timer.checkAt, r})
 }
 
 func (t *timerHeap) Pop() any {
-	lastIndex := len(t.replicas) - 1
-	last := t.replicas[lastIndex]
-	t.replicas[lastIndex] = nil
-	t.replicas = t.replicas[:lastIndex]
+	lastIndex := len(t.elements) - 1
+	last := t.elements[lastIndex].replica
+	t.elements[lastIndex] = timerElement{}
+	t.elements = t.elements[:lastIndex]
 	last.timer = timer{}
 	return last
 }

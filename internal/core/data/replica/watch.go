@@ -3,15 +3,31 @@ package replica
 import (
 	"slices"
 	"sync/atomic"
+
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/base/prefetch"
+	"github.com/churnlog/churnlog/internal/core/raft"
 )
 
 // Watch follows the groups of confirmed reads, for a long poll.
 type Watch struct {
 	notify func()
-	// replicas may list the watch in their watches.
-	replicas          []*replica
+	// lists may hold the watch.
+	lists             []*watchList
 	hasLostLeadership atomic.Bool
-	// quorumDigest is set by WatchQuorum.
+}
+
+// QuorumListener receives the changes of one group; see Host.WatchQuorum. Its dynamic type is a pointer.
+type QuorumListener interface {
+	// HandleChange must not block or call the Host. No call follows one with isLost.
+	HandleChange(isLost bool)
+}
+
+// watchList is what follows one replica.
+type watchList struct {
+	watches []*Watch
+	// listeners were added at quorumDigest, which is the group's as of its last output.
+	listeners    []QuorumListener
 	quorumDigest uint64
 }
 
@@ -19,7 +35,7 @@ type Watch struct {
 // Read.AppliedIndex or loses Read.Leader, and at once if that has happened already.
 // notify must not block or call the Host. The caller must stop the Watch.
 func (h *Host) Watch(reads []Read, notify func()) *Watch {
-	watch := &Watch{notify: notify, replicas: make([]*replica, 0, len(reads))}
+	watch := &Watch{notify: notify, lists: make([]*watchList, 0, len(reads))}
 	hasChanged := false
 	for index := range reads {
 		read := &reads[index]
@@ -32,8 +48,8 @@ func (h *Host) Watch(reads []Read, notify func()) *Watch {
 			hasChanged = true
 			continue
 		}
-		r.watches = append(r.watches, watch)
-		watch.replicas = append(watch.replicas, r)
+		r.watches.watches = append(r.watches.watches, watch)
+		watch.lists = append(watch.lists, &r.watches)
 		hasChanged = hasChanged || r.appliedIndex > read.AppliedIndex
 	}
 	if hasChanged {
@@ -42,64 +58,91 @@ func (h *Host) Watch(reads []Read, notify func()) *Watch {
 	return watch
 }
 
-// WatchQuorum is Watch for one read, and also calls notify if the group's raft.Group.GetReadQuorumDigest, which it returns,
-// changes. Until notify gets isLost, a read that IsProbed confirms all groups that are watched with the digest of its own.
-func (h *Host) WatchQuorum(read Read, notify func(isLost bool)) (stop func(), quorumDigest uint64) {
+// WatchQuorum is Watch for one read, and also reports a change of the group's raft.Group.GetReadQuorumDigest, which it returns.
+// Until listener gets isLost, a read that IsProbed confirms all groups that are watched with the digest of its own.
+// The caller must call StopWatchingQuorum.
+func (h *Host) WatchQuorum(read Read, listener QuorumListener) (quorumDigest uint64) {
 	r := h.replicas[read.GroupID]
 	if r != nil && r.observed.leader == read.Leader {
 		quorumDigest = r.group.GetReadQuorumDigest()
 	}
 	if quorumDigest == 0 {
-		notify(true)
-		return func() {}, 0
+		listener.HandleChange(true)
+		return 0
 	}
-	watch := &Watch{replicas: []*replica{r}, quorumDigest: quorumDigest}
-	watch.notify = func() { notify(watch.HasLostLeadership()) }
-	if r.watches = append(r.watches, watch); r.appliedIndex > read.AppliedIndex {
-		notify(false)
+	r.watches.setQuorumDigest(quorumDigest)
+	if r.watches.listeners = append(r.watches.listeners, listener); r.appliedIndex > read.AppliedIndex {
+		listener.HandleChange(false)
 	}
-	return watch.Stop, quorumDigest
+	return quorumDigest
 }
 
-func (r *replica) endOutdatedQuorumWatches() {
-	var quorumDigest uint64
-	for _, watch := range r.watches {
-		if watch.quorumDigest == 0 {
-			continue
-		}
-		if quorumDigest == 0 {
-			quorumDigest = r.group.GetReadQuorumDigest()
-		}
-		if watch.quorumDigest != quorumDigest && !watch.hasLostLeadership.Swap(true) {
-			watch.notify()
-		}
+// StopWatchingQuorum ends the notifications of a WatchQuorum.
+func (h *Host) StopWatchingQuorum(groupID identity.GroupID, listener QuorumListener) {
+	if r := h.replicas[groupID]; r != nil {
+		r.watches.listeners = removeElement(r.watches.listeners, listener)
 	}
 }
 
 // Stop ends the notifications.
 func (w *Watch) Stop() {
-	for _, r := range w.replicas {
-		if index := slices.Index(r.watches, w); index >= 0 {
-			r.watches = slices.Delete(r.watches, index, index+1)
-		}
+	for _, list := range w.lists {
+		list.watches = removeElement(list.watches, w)
 	}
-	w.replicas = nil
+	w.lists = nil
 }
 
 // HasLostLeadership reports whether this node has stopped leading one of the
 // groups. It is safe for concurrent use.
 func (w *Watch) HasLostLeadership() bool { return w.hasLostLeadership.Load() }
 
-func (r *replica) notifyWatches() {
-	for _, watch := range r.watches {
-		watch.notify()
+func removeElement[Element comparable](elements []Element, removed Element) []Element {
+	if index := slices.Index(elements, removed); index >= 0 {
+		return slices.Delete(elements, index, index+1)
+	}
+	return elements
+}
+
+// checkQuorum follows each output of group.
+func (l *watchList) checkQuorum(group *raft.Group) {
+	if len(l.listeners) > 0 {
+		l.setQuorumDigest(group.GetReadQuorumDigest())
 	}
 }
 
-func (r *replica) endWatches() {
-	for _, watch := range r.watches {
-		watch.hasLostLeadership.Store(true)
+// setQuorumDigest ends the listeners of another digest.
+func (l *watchList) setQuorumDigest(quorumDigest uint64) {
+	if quorumDigest == l.quorumDigest {
+		return
 	}
-	r.notifyWatches()
-	r.watches = nil
+	for _, listener := range l.listeners {
+		listener.HandleChange(true)
+	}
+	l.listeners, l.quorumDigest = nil, quorumDigest
+}
+
+func (l *watchList) prefetchListeners() {
+	for _, listener := range l.listeners {
+		prefetch.Interface(listener)
+	}
+}
+
+// notifyAll reports applied entries.
+func (l *watchList) notifyAll() {
+	for _, watch := range l.watches {
+		watch.notify()
+	}
+	for _, listener := range l.listeners {
+		listener.HandleChange(false)
+	}
+}
+
+// endAll reports the end of a leadership.
+func (l *watchList) endAll() {
+	for _, watch := range l.watches {
+		watch.hasLostLeadership.Store(true)
+		watch.notify()
+	}
+	l.watches = nil
+	l.setQuorumDigest(0)
 }

@@ -1,0 +1,33 @@
+package segment
+
+import "github.com/churnlog/churnlog/internal/base/prefetch"
+
+// MaxPrefetchDepth is the length of the longest chain of pointers that Log.Prefetch follows.
+const MaxPrefetchDepth = 4
+
+// Prefetch loads what Append uses at depth pointers from l.
+func (l *Log) Prefetch(depth int) {
+	switch depth {
+	case 0:
+		prefetch.Object(l)
+	case 1:
+		prefetch.Object(l.files)
+	case 2, 3, MaxPrefetchDepth:
+		l.files.prefetchLastTail(depth - 2)
+	}
+}
+
+func (f *fileSet) prefetchLastTail(depth int) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	switch lastIndex := len(f.tails) - 1; {
+	case lastIndex < 0:
+	case depth == 0:
+		prefetch.End(f.tails)
+	case depth == 1:
+		prefetch.Object(f.tails[lastIndex])
+	default:
+		prefetch.End(f.tails[lastIndex].buffer.extents)
+		prefetch.End(f.tails[lastIndex].buffer.chunk)
+	}
+}
