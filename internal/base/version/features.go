@@ -59,5 +59,6 @@ var (
 	ReleasedBrokerIDs = Feature{"a broker ID that stays with its address", V4}
 	RemoteStorage     = Feature{"remote storage", V4}
 	SegmentBytes      = Feature{"a segment size below 64 MiB", V4}
+	Transactions      = Feature{"a transaction", V4}
 	UsageHistory      = Feature{"the history of the busiest topics", V4}
 )

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/churnlog/churnlog/internal/base/codec"
+	"github.com/churnlog/churnlog/internal/core/raft"
 	"github.com/churnlog/churnlog/internal/core/storage/recordbatch"
 )
 
@@ -35,6 +36,10 @@ const (
 	commandRewrite        commandKind = 20
 	commandAbandonRewrite commandKind = 21
 	commandFinishPass     commandKind = 22
+	// These need version.Transactions; see EncodeBegin, EncodeTransactionalAppend and EncodeMarker.
+	commandBegin               commandKind = 30
+	commandAppendTransactional commandKind = 31
+	commandEnd                 commandKind = 32
 
 	producerOriginBytes = 5
 	digestBytes         = 4
@@ -86,4 +91,8 @@ func encodeCommand(kind commandKind, now time.Time, bodyParts ...[]byte) []byte 
 	binary.LittleEndian.PutUint64(header[1:], uint64(now.UnixMilli()))
 	parts := append(make([][]byte, 0, 3), header[:])    // on the stack
 	return bytes.Join(append(parts, bodyParts...), nil) // Join does not zero the result first
+}
+
+func readOrigin(reader *codec.Reader) ProducerOrigin {
+	return ProducerOrigin{PredatesTopic: reader.ReadBool(), Generation: raft.Generation(reader.ReadUint32())}
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/base/codec"
 	"github.com/churnlog/churnlog/internal/base/errcode"
+	"github.com/churnlog/churnlog/internal/core/data/participant"
 	"github.com/churnlog/churnlog/internal/core/raft"
 	"github.com/churnlog/churnlog/internal/core/statemachine"
 	"github.com/churnlog/churnlog/internal/core/storage/recordbatch"
@@ -56,10 +57,11 @@ type Machine struct {
 	// lastAppendGeneration is that of the last append command that this process has applied.
 	lastAppendGeneration raft.Generation
 
-	attributes attributes
-	producers  producerTable
-	cleaning   CleaningState
-	log        *segment.Log
+	attributes   attributes
+	producers    producerTable
+	cleaning     CleaningState
+	transactions participant.Table
+	log          *segment.Log
 	// dryRunEndOffset replaces log if isDryRun holds.
 	dryRunEndOffset int64
 }
@@ -104,11 +106,15 @@ func (m *Machine) Apply(term uint64, command []byte) statemachine.Result {
 	}
 	reader := codec.NewReader(command)
 	kind, timeMillis := commandKind(reader.ReadUint8()), int64(reader.ReadUint64())
+	if kind == commandBegin || kind == commandAppendTransactional || kind == commandEnd {
+		baseOffset, err := m.applyTransactional(kind, &reader, raft.Term(term), timeMillis)
+		return statemachine.Result{Value: uint64(baseOffset), Err: err}
+	}
 	// The proposer of a commandAppend has not learned of cluster version 2, nor of any recovery since.
 	var origin ProducerOrigin
 	var digest recordbatch.Digest
 	if kind == commandAppendIdempotent || kind == commandAppendWithDigest || kind == commandAppendInOrder {
-		origin = ProducerOrigin{PredatesTopic: reader.ReadBool(), Generation: raft.Generation(reader.ReadUint32())}
+		origin = readOrigin(&reader)
 		origin.mustConfirmGap = kind == commandAppendInOrder
 		if kind != commandAppendIdempotent {
 			digest, m.producers.hasDigests = recordbatch.Digest(reader.ReadUint32()), true
@@ -118,7 +124,7 @@ func (m *Machine) Apply(term uint64, command []byte) statemachine.Result {
 	}
 	body := reader.ReadFixed(reader.Len())
 	switch {
-	case kind == commandAppend && isStorableBatch(body):
+	case kind == commandAppend && isStorableBatch(body) && !recordbatch.Header(body).IsTransactional():
 		m.lastAppendGeneration = raft.Term(term).GetGeneration()
 		baseOffset, err := m.appendBatch(body, origin, digest, raft.Term(term).GetLeaderEpoch(), m.advanceClock(timeMillis))
 		return statemachine.Result{Value: uint64(baseOffset), Err: err}
@@ -152,7 +158,7 @@ func (m *Machine) Apply(term uint64, command []byte) statemachine.Result {
 // isStorableBatch checks the header fields from which the log derives positions and offsets.
 func isStorableBatch(batch recordbatch.Header) bool {
 	return len(batch) >= recordbatch.HeaderBytes && batch.GetSizeBytes() == len(batch) && batch.GetRecordCount() > 0 &&
-		batch.GetEndOffset()-batch.GetBaseOffset() == int64(batch.GetRecordCount())
+		batch.GetEndOffset()-batch.GetBaseOffset() == int64(batch.GetRecordCount()) && !batch.IsMarker()
 }
 
 func (m *Machine) appendBatch(
@@ -161,11 +167,15 @@ func (m *Machine) appendBatch(
 	if !batch.IsIdempotent() {
 		return m.storeBatch(batch, leaderEpoch, nowMillis), nil
 	}
+	if m.hasOpenTransaction(batch.GetProducerID()) {
+		return 0, fmt.Errorf("producer %d has an open transaction, and the batch has none: %w", batch.GetProducerID(), participant.ErrNotOpen)
+	}
 	if originalOffset, isDuplicate, err := m.producers.checkBatch(batch, origin, digest, nowMillis); isDuplicate || err != nil {
 		return originalOffset, err
 	}
 	baseOffset = m.storeBatch(batch, leaderEpoch, nowMillis)
 	m.producers.recordBatch(batch, digest, baseOffset, nowMillis)
+	m.producers.evictExcess(m.hasOpenTransaction)
 	return baseOffset, nil
 }
 
@@ -175,7 +185,7 @@ func (m *Machine) storeBatch(batch []byte, leaderEpoch int32, nowMillis int64) (
 		m.dryRunEndOffset += int64(recordbatch.Header(batch).GetRecordCount())
 		return baseOffset
 	}
-	if m.log.GetActiveBytes()+int64(len(batch)) > m.attributes.segmentBytes {
+	if m.log.GetActiveBytes()+int64(len(batch)) > m.attributes.segmentBytes || m.log.CountActiveAborts() >= segment.MaxAbortedCount {
 		m.log.Roll()
 	}
 	return m.log.Append(batch, leaderEpoch, nowMillis)

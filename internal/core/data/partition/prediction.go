@@ -16,7 +16,7 @@ func (m *Machine) PredictEndOffset(entries []raft.Entry) int64 {
 	dryRun := Machine{attributes: m.attributes, dryRunEndOffset: m.GetOffsets().End, producers: producerTable{
 		producerList: m.producers.clone(), slotsByID: maps.Clone(m.producers.slotsByID), freeSlots: slices.Clone(m.producers.freeSlots),
 	}}
-	dryRun.producers.evicted = slices.Clone(m.producers.evicted)
+	dryRun.producers.evicted, dryRun.transactions = slices.Clone(m.producers.evicted), m.transactions.Clone()
 	for _, entry := range entries {
 		if entry.Kind == raft.EntryCommand {
 			dryRun.Apply(uint64(entry.Term), entry.Data)

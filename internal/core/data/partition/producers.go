@@ -87,7 +87,20 @@ func (t *producerTable) recordBatch(batch recordbatch.Header, digest recordbatch
 	}
 	*recent = recentBatch{baseOffset: baseOffset, baseSequence: batch.GetBaseSequence(), endSequence: batch.GetEndSequence(), digest: digest}
 	state.lastAppendMillis, state.conflictMillis, state.generation = nowMillis, 0, t.generation
-	if len(t.slotsByID) > maxProducerCount {
+}
+
+// evictExcess follows recordBatch. isPinned holds for fewer than maxProducerCount producers.
+func (t *producerTable) evictExcess(isPinned func(producerID int64) bool) {
+	for len(t.slotsByID) > maxProducerCount {
+		t.evictOldestUnlessPinned(isPinned, t.slots[t.slots[sentinelSlot].older].lastAppendMillis)
+	}
+}
+
+// evictOldestUnlessPinned treats a pinned producer as if it had appended at nowMillis.
+func (t *producerTable) evictOldestUnlessPinned(isPinned func(producerID int64) bool, nowMillis int64) {
+	if id := t.slots[t.getOldestSlot()].id; isPinned(id) {
+		t.markUsed(id).lastAppendMillis = nowMillis
+	} else {
 		t.evictOldest()
 	}
 }
@@ -130,9 +143,9 @@ func (t *producerTable) hasExpired(nowMillis int64) bool {
 	return oldest != sentinelSlot && nowMillis-t.slots[oldest].lastAppendMillis > producerIdleTimeout.Milliseconds()
 }
 
-func (t *producerTable) evictExpired(nowMillis int64) {
+func (t *producerTable) evictExpired(nowMillis int64, isPinned func(producerID int64) bool) {
 	for t.hasExpired(nowMillis) {
-		t.evictOldest()
+		t.evictOldestUnlessPinned(isPinned, nowMillis)
 	}
 }
 

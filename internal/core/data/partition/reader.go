@@ -21,6 +21,9 @@ var (
 // Offsets is the range of retained records.
 type Offsets = segment.Offsets
 
+// AbortedRange is an aborted transaction.
+type AbortedRange = segment.AbortedRange
+
 // Reader gives access to the applied records of one replica. Unlike its Machine, it is safe
 // for concurrent use, and it stays usable after the replica has closed.
 type Reader struct {
@@ -41,9 +44,8 @@ func GetReader(machine statemachine.Machine) *Reader {
 // IsSealed reports whether the partition has applied its final command, because its topic is being deleted.
 func (r *Reader) IsSealed() bool { return r.isSealed.Load() }
 
-// GetLastStableOffset returns the offset before which every record is decided. Partitions
-// accept no transactions, so that is the end offset. It never exceeds a later result of GetOffsets.
-func (r *Reader) GetLastStableOffset() int64 { return r.log.GetOffsets().End }
+// GetLastStableOffset returns the offset before which every record is committed or aborted. It never decreases.
+func (r *Reader) GetLastStableOffset() int64 { return r.log.GetOffsets().GetStable() }
 
 // GetOffsets returns the range of retained records.
 func (r *Reader) GetOffsets() Offsets { return r.log.GetOffsets() }
@@ -69,6 +71,23 @@ func (r *Reader) ReadBuffered(destination []byte, offset, endOffset int64, maxBy
 	return readNonempty(destination, offset, endOffset, func(destination []byte, offset int64) ([]byte, error) {
 		return r.log.ReadBuffered(destination, offset, endOffset, maxBytes, allowOversizedBatch)
 	})
+}
+
+// ReadCommitted is Read, or ReadBuffered if isBuffered, for a consumer with read_committed; see segment.Log.ReadCommitted.
+func (r *Reader) ReadCommitted(
+	destination []byte, offset, endOffset int64, maxBytes int, allowOversizedBatch, isBuffered bool,
+) (batches []byte, aborted []AbortedRange, err error) {
+	endOffset = min(endOffset, r.GetLastStableOffset())
+	batches, err = readNonempty(destination, offset, endOffset, func(destination []byte, offset int64) (batches []byte, err error) {
+		batches, aborted, err = r.log.ReadCommitted(destination, offset, endOffset, maxBytes, allowOversizedBatch, isBuffered)
+		return batches, err
+	})
+	return batches, aborted, err
+}
+
+// ReadStoredCommitted is ReadCommitted with the empty batches. It admits a first batch of any size, and may block.
+func (r *Reader) ReadStoredCommitted(destination []byte, offset, endOffset int64, maxBytes int) ([]byte, []AbortedRange, error) {
+	return r.log.ReadCommitted(destination, offset, endOffset, maxBytes, true, false)
 }
 
 // readNonempty repeats read until that has appended a batch with a record, nothing, or the last batch before endOffset.

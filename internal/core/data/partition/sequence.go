@@ -22,6 +22,8 @@ type ProducerOrigin struct {
 	Generation raft.Generation
 	// mustConfirmGap is set by Apply for a commandAppendInOrder.
 	mustConfirmGap bool
+	// forbidsGap is set by Apply for a transaction that has records, and would commit without those of the gap.
+	forbidsGap bool
 }
 
 // mayPredateLog also holds if the proposer had not learned of the recovery that started generation.
@@ -54,7 +56,7 @@ func (t *producerTable) checkBatch(
 		}
 	}
 	// A disaster recovery may have lost the producer's latest batches.
-	isPermittedGap := state.generation < t.generation && isSequenceAhead(baseSequence, expectedSequence)
+	isPermittedGap := state.generation < t.generation && isSequenceAhead(baseSequence, expectedSequence) && !origin.forbidsGap
 	if isPermittedGap && origin.mustConfirmGap {
 		return 0, false, t.confirmGap(batch, expectedSequence)
 	}

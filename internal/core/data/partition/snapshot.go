@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/churnlog/churnlog/internal/base/codec"
+	"github.com/churnlog/churnlog/internal/core/data/participant"
 	"github.com/churnlog/churnlog/internal/core/statemachine"
 	"github.com/churnlog/churnlog/internal/core/storage/segment"
 	"github.com/churnlog/churnlog/internal/core/storage/vfs"
@@ -25,8 +26,9 @@ const (
 // stateExtension is the state that the first three versions cannot hold.
 type stateExtension struct {
 	// ProducersVersion is the state version whose encoding the producers have.
-	ProducersVersion uint32        `cbor:"1,keyasint"`
-	Cleaning         CleaningState `cbor:"2,keyasint,omitzero"`
+	ProducersVersion uint32             `cbor:"1,keyasint"`
+	Cleaning         CleaningState      `cbor:"2,keyasint,omitzero"`
+	Transactions     *participant.Table `cbor:"3,keyasint,omitzero"`
 }
 
 func (l *producerList) getStateVersion() uint32 {
@@ -43,22 +45,27 @@ func (l *producerList) getStateVersion() uint32 {
 // snapshot adds the attributes and producers to the state of the log.
 type snapshot struct {
 	*segment.Snapshot
-	attributes attributes
-	producers  producerList
-	cleaning   CleaningState
+	attributes   attributes
+	producers    producerList
+	cleaning     CleaningState
+	transactions participant.Table
 }
 
 // TakeSnapshot implements statemachine.Machine. It copies only the producers, and
 // leaves the encoding to the caller of State.
 func (m *Machine) TakeSnapshot() statemachine.Snapshot {
-	return &snapshot{Snapshot: m.log.TakeSnapshot(), attributes: m.attributes, producers: m.producers.clone(), cleaning: m.cleaning}
+	return &snapshot{Snapshot: m.log.TakeSnapshot(), attributes: m.attributes, producers: m.producers.clone(), cleaning: m.cleaning, transactions: m.transactions.Clone()}
 }
 
 func (s *snapshot) State() []byte {
 	version := s.producers.getStateVersion()
 	var extension []byte
-	if !s.cleaning.IsZero() {
-		version, extension = extendedStateVersion, codec.AppendBytes(nil, codec.Marshal(stateExtension{ProducersVersion: version, Cleaning: s.cleaning}))
+	extended := stateExtension{ProducersVersion: version, Cleaning: s.cleaning}
+	if !s.transactions.IsEmpty() {
+		extended.Transactions = &s.transactions
+	}
+	if !s.cleaning.IsZero() || extended.Transactions != nil {
+		version, extension = extendedStateVersion, codec.AppendBytes(nil, codec.Marshal(extended))
 	}
 	return append(codec.AppendBytes(codec.AppendBytes(s.attributes.encode(version), s.producers.encode()), s.Snapshot.State()), extension...)
 }
@@ -98,10 +105,14 @@ func (m *Machine) Restore(state []byte) error {
 	if err != nil {
 		return fmt.Errorf("restore producer state: %w", err)
 	}
-	if err := m.log.Restore(parts.log); err != nil {
+	transactions := cmp.Or(parts.Transactions, new(participant.Table))
+	if err := transactions.Validate(); err != nil {
+		return fmt.Errorf("restore transactions: %w", err)
+	}
+	if err := m.log.RestoreOpen(parts.log, findOpenOffset(transactions)); err != nil {
 		return err
 	}
-	m.attributes, m.producers = parts.attributes, producers
+	m.attributes, m.producers, m.transactions = parts.attributes, producers, *transactions
 	m.isSealed.Store(m.attributes.isSealed)
 	m.setCleaningState(parts.Cleaning)
 	m.commits.endOffset = m.GetOffsets().End // the copied batches committed before

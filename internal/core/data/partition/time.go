@@ -18,14 +18,15 @@ func (m *Machine) advanceClock(commandMillis int64) (storedMillis int64) {
 	m.producers.setUnknownAppendTimes(nowMillis)
 	if nowMillis > m.attributes.clockMillis {
 		m.attributes.clockMillis = nowMillis
-		m.producers.evictExpired(nowMillis)
+		m.producers.evictExpired(nowMillis, m.hasOpenTransaction)
 	}
+	m.transactions.AdvanceTime(nowMillis)
 	return nowMillis
 }
 
 // needsTime reports whether advanceClock(nowMillis) would change more than the replicated time.
 func (m *Machine) needsTime(nowMillis int64) bool {
-	return m.log.HasUnknownAppendTime() || m.producers.hasUnknownAppendTime() || m.producers.hasExpired(nowMillis)
+	return m.log.HasUnknownAppendTime() || m.producers.hasUnknownAppendTime() || m.producers.hasExpired(nowMillis) || m.transactions.NeedsTime(nowMillis)
 }
 
 // hasUnknownAppendTime checks only the most recently used producer: unknown times are a suffix of the list.

@@ -36,7 +36,7 @@ func (m *Machine) PlanCommand(now time.Time) []byte {
 		return nil
 	}
 	planner.lastScanAt = now
-	changesGroup, partitionIDs := false, map[identity.GroupID]bool{}
+	changesGroup, partitionIDs := m.transactions.NeedsTime(now.UnixMilli()), map[identity.GroupID]bool{}
 	for g := range m.visitGroups {
 		changesGroup = changesGroup || g.ActiveUnixMillis == statemachine.UnknownMillis || g.isExpired(now.UnixMilli())
 		for index := range g.Offsets {
@@ -56,10 +56,11 @@ func (g *group) isExpired(unixMillis int64) bool {
 	if len(g.Offsets) == 0 {
 		retention = unusedGroupRetention
 	}
-	return g.State == StateEmpty && unixMillis-g.ActiveUnixMillis >= retention.Milliseconds()
+	return g.State == StateEmpty && len(g.Pending) == 0 && unixMillis-g.ActiveUnixMillis >= retention.Milliseconds()
 }
 
 func (m *Machine) applyExpiry(e *expiry, unixMillis int64) {
+	m.transactions.AdvanceTime(unixMillis)
 	isRetired := newPartitionFilter(e.RetiredPartitionIDs)
 	for _, g := range slices.Collect(m.visitGroups) {
 		if g.isExpired(unixMillis) {

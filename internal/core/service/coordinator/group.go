@@ -28,9 +28,11 @@ type group struct {
 	Offsets          []Offset `cbor:"10,keyasint,omitempty"` // sorted by PartitionID
 	// OwnerName is the Request.UserName that last enlarged the group.
 	OwnerName string `cbor:"11,keyasint,omitempty"`
+	// Pending is in the order of its writes. It is replaced and never modified.
+	Pending []pendingOffset `cbor:"80,keyasint,omitempty"`
 
-	// The sums of the sizes of Members and of Offsets.
-	memberBytes, offsetBytes int
+	// The sums of the sizes of Members, Offsets and Pending.
+	memberBytes, offsetBytes, pendingBytes int
 	// snapshotCount is that of the Machine when it made this copy, which it may modify
 	// until it takes the next snapshot.
 	snapshotCount uint64
@@ -68,7 +70,7 @@ func (m *member) hasProtocols(protocols []Protocol) bool {
 
 // getSizeBytes omits Protocol and LeaderID, which repeat strings of a member.
 func (g *group) getSizeBytes() int {
-	return groupOverheadBytes + len(g.Name) + len(g.OwnerName) + len(g.ProtocolType) + g.memberBytes + g.offsetBytes
+	return groupOverheadBytes + len(g.Name) + len(g.OwnerName) + len(g.ProtocolType) + g.memberBytes + g.offsetBytes + g.pendingBytes
 }
 
 func (g *group) clone() *group {

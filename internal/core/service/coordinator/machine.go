@@ -10,6 +10,9 @@ import (
 	"github.com/churnlog/churnlog/internal/base/codec"
 	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/core/data/participant"
+	"github.com/churnlog/churnlog/internal/core/raft"
+	"github.com/churnlog/churnlog/internal/core/service/transaction/registry"
 	"github.com/churnlog/churnlog/internal/core/statemachine"
 )
 
@@ -30,6 +33,9 @@ type command struct {
 	// DepartureCount, if positive, makes a successful Request append its sender to Machine.departures,
 	// and keep that many elements. The leader sets it for a Leave, from cluster version 3.
 	DepartureCount int `cbor:"6,keyasint,omitempty"`
+
+	Registry *registry.Command   `cbor:"80,keyasint,omitzero"`
+	Marker   *participant.Marker `cbor:"81,keyasint,omitzero"`
 }
 
 func (c command) encode(now time.Time) []byte {
@@ -53,6 +59,11 @@ type Machine struct {
 	// Snapshots share its elements, which are never modified.
 	departures []uint64
 
+	registry     *registry.Registry
+	transactions participant.Table
+	// pendingGroups has the sorted names of the groups for which each open transaction has committed offsets, by producer ID.
+	pendingGroups map[int64][]string
+
 	// The remaining fields do not affect the replicated state.
 	expiryPlanner expiryPlanner
 	// onMembershipChange, unless nil, is called during Apply.
@@ -63,7 +74,9 @@ var _ statemachine.Machine = (*Machine)(nil)
 
 // NewMachine returns an empty machine. Commands and snapshots do not call getView.
 func NewMachine(getView func() *metadata.View) *Machine {
-	return &Machine{groups: newGroupTree(), userUsage: userUsage{}, expiryPlanner: expiryPlanner{getView: getView}}
+	return &Machine{
+		groups: newGroupTree(), userUsage: userUsage{}, registry: registry.New(), pendingGroups: map[int64][]string{}, expiryPlanner: expiryPlanner{getView: getView},
+	}
 }
 
 func newGroupTree() *btree.BTreeG[*group] {
@@ -100,6 +113,10 @@ func (m *Machine) Apply(term uint64, encoded []byte) statemachine.Result {
 		err = m.changeMembership(c.Transition.Group, c.UnixMillis, 0, func(g *group, _ int) error { return g.applyTransition(term, c.Transition) })
 	case c.Expiry != nil:
 		m.applyExpiry(c.Expiry, c.UnixMillis)
+	case c.Registry != nil:
+		return m.registry.Apply(c.Registry, raft.Term(term), c.UnixMillis)
+	case c.Marker != nil:
+		m.applyMarker(*c.Marker, c.UnixMillis)
 	default:
 		err = errUnknownOperation
 	}
@@ -114,6 +131,8 @@ func (m *Machine) applyRequest(r *Request, unixMillis int64) error {
 		return err
 	case r.List != nil:
 		return errUnknownOperation
+	case r.CommitOffsets != nil && r.Transaction != nil:
+		return m.applyTransactionalCommit(r, unixMillis)
 	case r.CommitOffsets != nil:
 		return m.changeGroup(r.Group, unixMillis, m.getReservedBytes(r), m.limitToShare(r, func(g *group, freeBytes int) error {
 			return g.applyCommit(r.Sender, r.CommitOffsets.Offsets, freeBytes)
@@ -145,6 +164,8 @@ func (m *Machine) applyDeletion(r *Request, unixMillis int64) error {
 		return errUnknownOperation
 	case g.State != StateEmpty:
 		return fmt.Errorf("%w: %q has %d, which must stop first", ErrGroupNotEmpty, r.Group, len(g.Members))
+	case len(g.Pending) > 0:
+		return fmt.Errorf("%w: %q has offsets in an open transaction, which must end first", ErrGroupNotEmpty, r.Group)
 	default:
 		m.deleteGroup(g)
 		return nil
@@ -177,7 +198,7 @@ func (m *Machine) changeGroup(name string, unixMillis int64, reservedBytes int, 
 	if err := change(g, max(limitBytes-g.getSizeBytes(), 0)); err != nil {
 		return err
 	}
-	if !exists && g.State == StateEmpty && len(g.Offsets) == 0 {
+	if !exists && g.State == StateEmpty && len(g.Offsets)+len(g.Pending) == 0 {
 		return nil
 	}
 	g.ActiveUnixMillis = max(g.ActiveUnixMillis, unixMillis)

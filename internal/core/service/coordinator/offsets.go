@@ -16,25 +16,43 @@ func SearchOffsets(offsets []Offset, partitionID identity.GroupID) (index int, i
 
 func compareOffsets(a, b Offset) int { return cmp.Compare(a.PartitionID, b.PartitionID) }
 
-// applyCommit reorders offsets. Of two offsets for one partition, the later one counts.
+// sortCommit reorders offsets. Of two offsets for one partition, the later one counts.
+func sortCommit(offsets []Offset) []Offset {
+	slices.Reverse(offsets)
+	slices.SortStableFunc(offsets, compareOffsets)
+	return slices.CompactFunc(offsets, func(a, b Offset) bool { return a.PartitionID == b.PartitionID })
+}
+
 func (g *group) applyCommit(sender Sender, offsets []Offset, freeBytes int) error {
 	if err := g.checkCommitter(sender); err != nil {
 		return err
 	}
-	slices.Reverse(offsets)
-	slices.SortStableFunc(offsets, compareOffsets)
-	offsets = slices.CompactFunc(offsets, func(a, b Offset) bool { return a.PartitionID == b.PartitionID })
+	offsets = sortCommit(offsets)
+	if err := checkSize("commit", g.measureGrowth(offsets), freeBytes); err != nil {
+		return err
+	}
+	g.storeOffsets(offsets)
+	g.dropPending(func(pending Offset) bool {
+		_, isCommitted := SearchOffsets(offsets, pending.PartitionID)
+		return isCommitted
+	})
+	return nil
+}
+
+// measureGrowth returns the bytes that storeOffsets adds.
+func (g *group) measureGrowth(offsets []Offset) int {
 	addedBytes := sumSizes(offsets, (*Offset).getSizeBytes)
 	for _, offset := range offsets {
 		if index, isFound := SearchOffsets(g.Offsets, offset.PartitionID); isFound {
 			addedBytes -= g.Offsets[index].getSizeBytes()
 		}
 	}
-	if err := checkSize("commit", addedBytes, freeBytes); err != nil {
-		return err
-	}
+	return addedBytes
+}
 
-	g.offsetBytes += addedBytes
+// storeOffsets takes a result of sortCommit.
+func (g *group) storeOffsets(offsets []Offset) {
+	g.offsetBytes += g.measureGrowth(offsets)
 	sortedCount := len(g.Offsets)
 	for _, offset := range offsets {
 		if index, isFound := SearchOffsets(g.Offsets[:sortedCount], offset.PartitionID); isFound {
@@ -46,7 +64,6 @@ func (g *group) applyCommit(sender Sender, offsets []Offset, freeBytes int) erro
 	if len(g.Offsets) > sortedCount {
 		slices.SortFunc(g.Offsets, compareOffsets)
 	}
-	return nil
 }
 
 // checkCommitter accepts a member in StateJoining, which commits before it gives up its
@@ -82,6 +99,7 @@ func newPartitionFilter(partitionIDs []identity.GroupID) func(Offset) bool {
 func (g *group) removeOffsets(isRemoved func(Offset) bool) {
 	g.Offsets = slices.Clone(slices.DeleteFunc(g.Offsets, isRemoved)) // releases the capacity
 	g.offsetBytes = sumSizes(g.Offsets, (*Offset).getSizeBytes)
+	g.dropPending(isRemoved)
 }
 
 // selectOffsets sorts fetch.PartitionIDs. The result is valid until the next command.
@@ -90,7 +108,8 @@ func (g *group) selectOffsets(fetch *FetchOffsets) (selected []Offset) {
 		return g.Offsets
 	}
 	slices.Sort(fetch.PartitionIDs)
-	for _, partitionID := range slices.Compact(fetch.PartitionIDs) {
+	fetch.PartitionIDs = slices.Compact(fetch.PartitionIDs)
+	for _, partitionID := range fetch.PartitionIDs {
 		if index, isFound := SearchOffsets(g.Offsets, partitionID); isFound {
 			selected = append(selected, g.Offsets[index])
 		}

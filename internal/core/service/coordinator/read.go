@@ -16,7 +16,7 @@ func (m *Machine) Read(request *Request) (Response, error) {
 	case request.Sync != nil:
 		return g.readSyncResult(request.Sender, request.Sync)
 	case request.FetchOffsets != nil:
-		return Response{Offsets: g.selectOffsets(request.FetchOffsets)}, nil
+		return Response{Offsets: g.selectOffsets(request.FetchOffsets), UnstableIDs: g.listUnstable(request.FetchOffsets)}, nil
 	case request.List != nil:
 		return Response{Groups: m.summarizeGroups()}, nil
 	case request.Describe == nil:

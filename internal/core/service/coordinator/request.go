@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core/data/participant"
 	"github.com/churnlog/churnlog/internal/core/peer/fence"
 )
 
@@ -27,6 +28,8 @@ type Request struct {
 	IsAbandoned func() bool `cbor:"-"`
 	// Ticket is set by the Service for a request that changes its group.
 	Ticket fence.Ticket `cbor:"15,keyasint,omitzero"`
+	// Transaction, unless nil, makes CommitOffsets take effect only when that commits.
+	Transaction *participant.Transaction `cbor:"80,keyasint,omitzero"`
 
 	Join          *Join          `cbor:"5,keyasint,omitzero"`
 	Sync          *Sync          `cbor:"6,keyasint,omitzero"`

@@ -1,6 +1,10 @@
 package coordinator
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/churnlog/churnlog/internal/base/identity"
+)
 
 // State is the phase of a group's membership protocol. Its values are stored.
 type State uint8
@@ -43,12 +47,14 @@ type Response struct {
 	// Offsets is sorted by PartitionID.
 	Offsets []Offset  `cbor:"5,keyasint,omitempty"`
 	Groups  []Summary `cbor:"6,keyasint,omitempty"`
+	// UnstableIDs is sorted, and has the fetched partitions whose offset an open transaction may replace.
+	UnstableIDs []identity.GroupID `cbor:"80,keyasint,omitempty"`
 }
 
 // limitSize returns r with its SizeBytes, or only that if it exceeds a maxBytes other than zero.
 func (r Response) limitSize(maxBytes int) Response {
 	r.SizeBytes = sumSizes(r.Members, (*MemberDescription).getSizeBytes) + len(r.Assignment) +
-		sumSizes(r.Offsets, (*Offset).getSizeBytes) + sumSizes(r.Groups, (*Summary).getSizeBytes)
+		sumSizes(r.Offsets, (*Offset).getSizeBytes) + sumSizes(r.Groups, (*Summary).getSizeBytes) + offsetOverheadBytes*len(r.UnstableIDs)
 	if maxBytes != 0 && r.SizeBytes > maxBytes {
 		return Response{SizeBytes: r.SizeBytes}
 	}

@@ -17,8 +17,8 @@ var (
 	ErrUnsupportedMagic = errors.New("unsupported record batch format")
 	// ErrUnsupportedCompression marks an unknown codec: UNSUPPORTED_COMPRESSION_TYPE.
 	ErrUnsupportedCompression = errors.New("unsupported compression codec")
-	// ErrTransactional marks a transactional or control batch: INVALID_RECORD.
-	ErrTransactional = errors.New("transactions are not supported")
+	// ErrTransactional marks a control batch, or one that is transactional unlike its request or the reverse: INVALID_RECORD.
+	ErrTransactional = errors.New("the transactional attributes do not match the request")
 	// ErrInvalidRecord marks a batch that arrived intact but was encoded wrongly: INVALID_RECORD.
 	ErrInvalidRecord = errors.New("invalid record")
 	// ErrTooLarge marks records above MaxDecompressedBytes: MESSAGE_TOO_LARGE.
@@ -62,20 +62,28 @@ type Digest uint32
 // ValidateWithin is Validate with a limit. It subtracts the decompressed bytes from budget.
 // It returns the digest of an idempotent batch.
 func ValidateWithin(batch []byte, budget *Budget) (Digest, error) {
-	return validateBatch(batch, budget, false)
+	return Rules{}.Validate(batch, budget)
 }
 
 // ValidateKeyedWithin is ValidateWithin for a compacted topic, which refuses a null key.
 func ValidateKeyedWithin(batch []byte, budget *Budget) (Digest, error) {
-	return validateBatch(batch, budget, true)
+	return Rules{RequiresKeys: true}.Validate(batch, budget)
 }
 
-func validateBatch(batch []byte, budget *Budget, requiresKeys bool) (Digest, error) {
+// Rules is what a topic and a request demand of a batch.
+type Rules struct {
+	RequiresKeys bool
+	// IsTransactional means that the request has a transactional ID.
+	IsTransactional bool
+}
+
+// Validate is ValidateWithin under r.
+func (r Rules) Validate(batch []byte, budget *Budget) (Digest, error) {
 	if err := validateFraming(batch); err != nil {
 		return 0, err
 	}
 	header := Header(batch)
-	if err := validateHeader(header); err != nil {
+	if err := validateHeader(header, r.IsTransactional); err != nil {
 		return 0, err
 	}
 	maxTimestamp, isIdempotent, hash := int64(math.MinInt64), header.IsIdempotent(), xxhash.New()
@@ -85,7 +93,7 @@ func validateBatch(batch []byte, budget *Budget, requiresKeys bool) (Digest, err
 			_, _ = hash.Write(content) // never fails
 		}
 		maxTimestamp = max(maxTimestamp, timestampMillis)
-		hasNullKey = requiresKeys && parseKey(0, content).Key == nil
+		hasNullKey = r.RequiresKeys && parseKey(0, content).Key == nil
 		return !hasNullKey
 	})
 	if hasNullKey {
@@ -134,12 +142,12 @@ func validateFraming(batch []byte) error {
 	return nil
 }
 
-func validateHeader(header Header) error {
+func validateHeader(header Header, isTransactional bool) error {
 	attributes := header.getAttributes()
 	recordCount, lastOffsetDelta := header.GetRecordCount(), header.getInt32(lastOffsetDeltaPosition)
 	switch {
-	case attributes&(transactionalFlag|controlFlag) != 0:
-		return fmt.Errorf("attributes %#04x mark a transactional or control batch: %w", attributes, ErrTransactional)
+	case header.IsMarker() || header.IsTransactional() != isTransactional || isTransactional && !header.IsIdempotent():
+		return fmt.Errorf("attributes %#04x of producer %d: %w", attributes, header.GetProducerID(), ErrTransactional)
 	case attributes&logAppendTimeFlag != 0:
 		return fmt.Errorf("attributes %#04x select log append time, which only a broker may: %w", attributes, ErrInvalidRecord)
 	case header.GetCompression() > CompressionZstd:

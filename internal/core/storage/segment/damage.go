@@ -104,6 +104,7 @@ func (r segmentReader) scanBatches(index *blockIndex) error {
 		} else {
 			index.addBatch(entry)
 		}
+		index.aborted = appendAbortedRange(index.aborted, data, cursor.offset)
 		data, cursor = data[sizeBytes:], entry.end
 	}
 	return nil

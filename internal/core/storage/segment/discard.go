@@ -165,7 +165,7 @@ func (l *Log) setDiscardedBlockLocked(block discardedBlock) {
 func (l *Log) extendDiscardedBlockLocked(leaderEpoch int32) {
 	index := &l.layout.activeIndex
 	if start := index.getStart(index.countBlocks() - 1).offset; start < l.GetDiscardedOffset() {
-		l.setDiscardedBlockLocked(discardedBlock{Offsets{start, l.layout.endOffset}, leaderEpoch})
+		l.setDiscardedBlockLocked(discardedBlock{Offsets{Start: start, End: l.layout.endOffset}, leaderEpoch})
 	}
 }
 

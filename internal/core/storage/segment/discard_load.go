@@ -66,7 +66,7 @@ func (l *Log) findLastMissingBlockInSegment(segment segmentInfo, limit int64) (d
 	index, err := reader.getIndex()
 	switch {
 	case isMissing(err):
-		return discardedBlock{Offsets{segment.baseOffset, min(segment.end.offset, limit)}, -1}, nil
+		return discardedBlock{Offsets{Start: segment.baseOffset, End: min(segment.end.offset, limit)}, -1}, nil
 	case vfs.IsUnreadable(err):
 		return discardedBlock{}, nil
 	case err != nil:
@@ -76,7 +76,7 @@ func (l *Log) findLastMissingBlockInSegment(segment segmentInfo, limit int64) (d
 		switch err := reader.visitBlocks(&index, block, block, acceptBatch); {
 		case isMissing(err):
 			start, end := index.getStart(block), index.getEntry(block).end
-			return discardedBlock{Offsets{start.offset, end.offset}, reader.readLastLeaderEpoch(start, end)}, nil
+			return discardedBlock{Offsets{Start: start.offset, End: end.offset}, reader.readLastLeaderEpoch(start, end)}, nil
 		case err != nil && !vfs.IsUnreadable(err):
 			return discardedBlock{}, err
 		}

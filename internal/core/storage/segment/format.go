@@ -14,10 +14,11 @@ import (
 //	header  "CHSG", format version (4 bytes), base offset (8 bytes)
 //	batch   Kafka wire format with a masked checksum; see toggleChecksumMask
 //	index   per block: end offset, end position, max timestamp (8 bytes each);
+//	        per aborted transaction: marker offset, negated span, producer ID (8 bytes each);
 //	        then the CRC-32C of these entries (4 bytes)
 //
-// Integers outside the batches are little-endian. The segment list has the size of each part, so a
-// later part of the footer, such as aborted transactions, needs only a field there; see decodeLayout.
+// Integers outside the batches are little-endian. The segment list has the size of each part, and a
+// flag for an index with aborted transactions, which earlier releases refuse; see decodeLayout.
 const (
 	fileVersion     = 1
 	fileMagic       = "CHSG"

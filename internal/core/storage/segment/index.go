@@ -48,6 +48,8 @@ type blockIndex struct {
 	fileKey
 	complete []indexEntry
 	last     indexEntry // the only block that can still grow
+	// aborted is sorted by marker offset.
+	aborted []AbortedRange
 }
 
 // addBatch extends the last block with batch, or starts a block with it.
@@ -87,12 +89,18 @@ func (x *blockIndex) findByPosition(position int64) int {
 }
 
 func (x *blockIndex) encode() []byte {
-	encoded := make([]byte, 0, x.countBlocks()*indexEntryBytes+indexChecksumBytes)
-	for block := range x.countBlocks() {
-		entry := x.getEntry(block)
-		for _, field := range [...]int64{entry.end.offset, entry.end.position, entry.maxTimestamp} {
+	encoded := make([]byte, 0, (x.countBlocks()+len(x.aborted))*indexEntryBytes+indexChecksumBytes)
+	appendEntry := func(fields ...int64) {
+		for _, field := range fields {
 			encoded = binary.LittleEndian.AppendUint64(encoded, uint64(field))
 		}
+	}
+	for block := range x.countBlocks() {
+		entry := x.getEntry(block)
+		appendEntry(entry.end.offset, entry.end.position, entry.maxTimestamp)
+	}
+	for _, aborted := range x.aborted {
+		appendEntry(aborted.MarkerOffset, aborted.FirstOffset-aborted.MarkerOffset, aborted.ProducerID)
 	}
 	return binary.LittleEndian.AppendUint32(encoded, codec.Checksum(encoded))
 }
@@ -112,10 +120,18 @@ func decodeIndex(encoded []byte, segment segmentInfo) (blockIndex, error) {
 		return blockIndex{}, fmt.Errorf("index: expected checksum %08x, actual %08x: %w", expected, actual, codec.ErrCorruption)
 	}
 	lastBlock := len(entries) - 1
+	for lastBlock > 0 && entries[lastBlock].end.position < 0 {
+		lastBlock--
+	}
+	var aborted []AbortedRange
+	for _, entry := range entries[lastBlock+1:] {
+		aborted = append(aborted, AbortedRange{ProducerID: entry.maxTimestamp, FirstOffset: entry.end.offset + entry.end.position, MarkerOffset: entry.end.offset})
+	}
+	entries = entries[:lastBlock+1]
 	if actual := entries[lastBlock].end; actual != segment.end {
 		return blockIndex{}, fmt.Errorf("index: expected end %+v, actual %+v: %w", segment.end, actual, codec.ErrCorruption)
 	}
-	index := blockIndex{fileKey: segment.fileKey, complete: entries[:lastBlock], last: entries[lastBlock]}
+	index := blockIndex{fileKey: segment.fileKey, complete: entries[:lastBlock], last: entries[lastBlock], aborted: aborted}
 	for block, entry := range entries {
 		if start := index.getStart(block); !start.isBefore(entry.end) {
 			return blockIndex{}, fmt.Errorf("index: block %d starts at %+v and ends at %+v: %w", block, start, entry.end, codec.ErrCorruption)

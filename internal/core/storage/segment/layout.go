@@ -21,6 +21,7 @@ type segmentInfo struct {
 	isRemote bool
 	object   RemoteObject // zero unless isRemote
 	summary  Summary      // zero unless isSummary
+	aborts   abortSummary // zero until the segment is rolled
 }
 
 // newSegmentInfo describes a file that has only its header.
@@ -62,12 +63,18 @@ type layout struct {
 	remoteFileBytes, rolledFileBytes, closedBatchBytes int64
 	// remoteSegmentCount includes the segments of summaries.
 	remoteSegmentCount int64
+	// abortingCount is the number of remote and rolled entries that have an abort marker.
+	abortingCount int64
 
 	active      segmentInfo // zero if the next append starts a segment
 	activeIndex blockIndex
 
 	lastRewriteID uint64
 	rewrite       *rewrite // nil unless one is in progress; replaced, never modified
+
+	// openOffset is that of Log.SetOpenOffset. The owner of the log stores it.
+	openOffset    int64
+	hasOpenOffset bool
 }
 
 func (l *layout) hasActive() bool { return l.active.end.position > 0 }
@@ -181,7 +188,7 @@ func (l *layout) appendBatch(entry indexEntry, nowMillis int64) {
 // rollActive ends the active segment, whose encoded index has indexBytes.
 func (l *layout) rollActive(indexBytes int64) {
 	segment := l.active
-	segment.indexBytes = indexBytes
+	segment.indexBytes, segment.aborts = indexBytes, summarizeAborts(l.activeIndex.aborted)
 	l.addClosed(segment)
 	l.clearActive()
 }
@@ -207,7 +214,9 @@ func (l *layout) addToSums(sign int64, segments ...segmentInfo) {
 		} else {
 			l.rolledFileBytes += sign * segment.getFileBytes()
 		}
-		l.closedBatchBytes += sign * segment.getBatchBytes()
+		if l.closedBatchBytes += sign * segment.getBatchBytes(); segment.aborts.hasAborts {
+			l.abortingCount += sign
+		}
 	}
 }
 

@@ -29,7 +29,8 @@ const (
 	entryHasDigest    = 1 << 1 // marks a remote segment
 	entryHasClusterID = 1 << 2 // omitted if it equals that of the previous entry
 	entryHasSummary   = 1 << 3
-	knownEntryFlags   = entryHasRewriteID | entryHasDigest | entryHasClusterID | entryHasSummary
+	entryHasAborts    = 1 << 4
+	knownEntryFlags   = entryHasRewriteID | entryHasDigest | entryHasClusterID | entryHasSummary | entryHasAborts
 
 	sectionLastRewriteID = 1 << 0
 	sectionRewrite       = 1 << 1 // end offset, the fields of the output, and its index if it has a batch
@@ -79,7 +80,7 @@ func readFlags(reader *codec.Reader, knownFlags uint64) (uint64, error) {
 func (s *segmentInfo) appendFlaggedFields(buffer []byte, previous RemoteObject) []byte {
 	hasClusterID := s.isRemote && s.object.ClusterID != previous.ClusterID
 	buffer = binary.AppendUvarint(buffer, selectFlag(entryHasRewriteID, s.rewriteID > 0)|selectFlag(entryHasDigest, s.isRemote)|
-		selectFlag(entryHasClusterID, hasClusterID)|selectFlag(entryHasSummary, s.isSummary()))
+		selectFlag(entryHasClusterID, hasClusterID)|selectFlag(entryHasSummary, s.isSummary())|selectFlag(entryHasAborts, s.aborts.hasAborts))
 	if s.rewriteID > 0 {
 		buffer = binary.AppendUvarint(buffer, s.rewriteID)
 	}
@@ -91,6 +92,9 @@ func (s *segmentInfo) appendFlaggedFields(buffer []byte, previous RemoteObject) 
 	}
 	if s.isSummary() {
 		buffer = s.summary.appendTo(buffer)
+	}
+	if s.aborts.hasAborts {
+		buffer = binary.AppendVarint(buffer, s.aborts.firstOffset)
 	}
 	return buffer
 }
@@ -110,11 +114,14 @@ func (s *segmentInfo) readFlaggedFields(reader *codec.Reader, previous RemoteObj
 	if flags&entryHasSummary != 0 {
 		s.summary, err = readSummary(reader)
 	}
+	if flags&entryHasAborts != 0 {
+		s.aborts = abortSummary{true, reader.ReadVarint()}
+	}
 	return err
 }
 
 func (l *layout) getVersion() uint32 {
-	if len(l.remote) > 0 || l.lastRewriteID > 0 {
+	if len(l.remote) > 0 || l.lastRewriteID > 0 || l.hasAborts() {
 		return flaggedLayoutVersion
 	}
 	return initialLayoutVersion
@@ -237,7 +244,7 @@ func (l *layout) checkNextSegment(segment segmentInfo) error {
 		maxBytes = maxSummaryBytes
 	}
 	hasValidSize := segment.indexBytes >= 0 && max(segment.end.position, segment.indexBytes) <= maxBytes
-	hasValidKind := segment.isRolled() && (!segment.isRemote || len(l.rolled) == 0) || !segment.isRemote && segment.rewriteID == 0
+	hasValidKind := segment.isRolled() && (!segment.isRemote || len(l.rolled) == 0) || !segment.isRemote && segment.rewriteID == 0 && !segment.aborts.hasAborts
 	if !isContiguous || !hasValidSize || !hasValidKind || segment.isSummary() && !segment.isRemote || !start.isBefore(segment.end) {
 		return fmt.Errorf("segment %d has an invalid range, size or location: %+v: %w", count, segment, codec.ErrMalformed)
 	}

@@ -50,11 +50,12 @@ func (l *layout) checkRewrite(rewriteID uint64) error {
 }
 
 // extendRewrite adds batches to the output of the current rewrite.
-func (l *layout) extendRewrite(entries []indexEntry) {
+func (l *layout) extendRewrite(entries []indexEntry, aborted ...AbortedRange) {
 	extended := *l.rewrite
 	for _, entry := range entries {
 		extended.output.addBatch(&extended.index, entry)
 	}
+	extended.index.aborted = append(extended.index.aborted, aborted...)
 	l.rewrite = &extended
 }
 
@@ -64,6 +65,7 @@ func (l *layout) installRewrite(indexBytes int64) {
 	firstIndex, endIndex, _ := l.findSources(output.baseOffset, output.end.offset)
 	sources := l.rolled[firstIndex:endIndex]
 	output.indexBytes, output.firstAppendMillis, output.lastAppendMillis = indexBytes, sources[0].firstAppendMillis, sources[0].lastAppendMillis
+	output.aborts = summarizeAborts(l.rewrite.index.aborted)
 	for _, source := range sources {
 		output.lastAppendMillis = max(output.lastAppendMillis, source.lastAppendMillis)
 	}

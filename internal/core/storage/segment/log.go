@@ -25,6 +25,19 @@ type Offsets struct {
 	Start int64
 	// End is the offset that the next record gets.
 	End int64
+	// UnstableCount is the number of offsets from the first record of the oldest open transaction on.
+	UnstableCount int64
+}
+
+// GetStable returns the last stable offset, before which every record is committed or aborted.
+func (o Offsets) GetStable() int64 { return o.End - o.UnstableCount }
+
+// GetLimit returns the end of the records that a consumer may read.
+func (o Offsets) GetLimit(isCommittedOnly bool) int64 {
+	if isCommittedOnly {
+		return o.GetStable()
+	}
+	return o.End
 }
 
 // Log is the sequence of batches of one partition replica.
@@ -77,7 +90,7 @@ func (s *Store) NewLog(directory string) *Log {
 func (l *Log) GetOffsets() Offsets {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return Offsets{Start: l.layout.startOffset, End: l.layout.endOffset}
+	return Offsets{Start: l.layout.startOffset, End: l.layout.endOffset, UnstableCount: l.layout.endOffset - l.layout.getStableOffset()}
 }
 
 // GetActiveBytes returns the size of the batches in the active segment.
@@ -101,6 +114,9 @@ func (l *Log) Append(batch []byte, leaderEpoch int32, nowMillis int64) int64 {
 	defer l.mutex.Unlock()
 	if l.layout.appendBatch(entry, nowMillis); !isNewSegment {
 		l.extendDiscardedBlockLocked(leaderEpoch)
+	}
+	if recordbatch.Header(batch).IsMarker() {
+		l.layout.activeIndex.aborted = appendAbortedRange(l.layout.activeIndex.aborted, batch, baseOffset)
 	}
 	return baseOffset
 }
@@ -142,7 +158,10 @@ func (l *Log) TrimBefore(offset int64) {
 // Restore replaces the log with the State of a later snapshot, whose files are
 // already durable. After an error the log is unchanged. Buffered bytes are still
 // written: they equal what the files hold, and an earlier snapshot may need them.
-func (l *Log) Restore(state []byte) error {
+func (l *Log) Restore(state []byte) error { return l.RestoreOpen(state, NoOpenOffset) }
+
+// RestoreOpen is Restore and SetOpenOffset in one step.
+func (l *Log) RestoreOpen(state []byte, openOffset int64) error {
 	restored, err := decodeLayout(state)
 	if err != nil {
 		return fmt.Errorf("restore the segment list of %q: %w", l.files.directory, err)
@@ -150,6 +169,7 @@ func (l *Log) Restore(state []byte) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.layout = restored
+	l.layout.setOpenOffset(openOffset)
 	return nil
 }
 

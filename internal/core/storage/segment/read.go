@@ -17,6 +17,9 @@ type batchRead struct {
 	remainingBytes int64
 	// allowOversizedBatch exempts the next batch from remainingBytes.
 	allowOversizedBatch bool
+	// isCommittedOnly limits the read to the last stable offset, and fills aborted.
+	isCommittedOnly bool
+	aborted         []AbortedRange
 }
 
 // Read appends whole, verified batches in wire format to destination. The first one
@@ -26,30 +29,35 @@ type batchRead struct {
 // A failure after the first batch only ends the result early. The error wraps
 // ErrOffsetOutOfRange, ErrClosed, codec.ErrCorruption or the file system's error.
 func (l *Log) Read(destination []byte, offset, endOffset int64, maxBytes int, allowOversizedBatch bool) ([]byte, error) {
-	return l.readBatches(fromMemoryOrFile, destination, offset, endOffset, maxBytes, allowOversizedBatch)
+	read, err := l.readBatches(fromMemoryOrFile, batchRead{
+		output: destination, offset: offset, endOffset: endOffset, remainingBytes: int64(maxBytes), allowOversizedBatch: allowOversizedBatch,
+	})
+	return read.output, err
 }
 
 // ReadBuffered is Read without I/O. It returns ErrNotBuffered if only Read can tell the result.
 // A log that is being read keeps the appends of the last flushInterval in memory, up to
 // maxReaderLagBytes of those that it has written.
 func (l *Log) ReadBuffered(destination []byte, offset, endOffset int64, maxBytes int, allowOversizedBatch bool) ([]byte, error) {
-	return l.readBatches(fromMemory, destination, offset, endOffset, maxBytes, allowOversizedBatch)
+	read, err := l.readBatches(fromMemory, batchRead{
+		output: destination, offset: offset, endOffset: endOffset, remainingBytes: int64(maxBytes), allowOversizedBatch: allowOversizedBatch,
+	})
+	return read.output, err
 }
 
-func (l *Log) readBatches(mode readMode, destination []byte, offset, endOffset int64, maxBytes int, allowOversizedBatch bool) ([]byte, error) {
+// readBatches returns initial after its execution, or unchanged with an error.
+func (l *Log) readBatches(mode readMode, initial batchRead) (batchRead, error) {
 	if !l.files.isOpen() {
-		return destination, fmt.Errorf("read offset %d: %w", offset, ErrClosed)
+		return initial, fmt.Errorf("read offset %d: %w", initial.offset, ErrClosed)
 	}
 	l.files.hasReaders.Store(true)
 	for {
-		read := batchRead{
-			output: destination, offset: offset, endOffset: endOffset, remainingBytes: int64(maxBytes), allowOversizedBatch: allowOversizedBatch,
-		}
+		read := initial
 		switch err := l.readCurrentLayout(mode, &read); {
 		case err == nil:
-			return read.output, nil
+			return read, nil
 		case !errors.Is(err, errSuperseded):
-			return destination, err
+			return initial, err
 		}
 	}
 }
@@ -61,9 +69,14 @@ func (l *Log) readCurrentLayout(mode readMode, read *batchRead) error {
 		return fmt.Errorf("read offset %d with start offset %d and end offset %d: %w",
 			read.offset, view.startOffset, view.endOffset, ErrOffsetOutOfRange)
 	}
-	read.endOffset = min(read.endOffset, view.endOffset)
+	if read.endOffset = min(read.endOffset, view.endOffset); read.isCommittedOnly {
+		read.endOffset = min(read.endOffset, view.getStableOffset())
+	}
 	for read.canAdd(recordbatch.HeaderBytes) {
 		segment, resolveErr := l.resolveSegment(&view, read.offset)
+		if resolveErr == nil && read.isCommittedOnly && view.hasAborts() {
+			resolveErr = l.collectAborted(mode, &view, segment, read)
+		}
 		reader, err := l.newReader(mode, &view, segment), resolveErr
 		if err == nil {
 			err = reader.readBatches(read)
@@ -77,7 +90,7 @@ func (l *Log) readCurrentLayout(mode readMode, read *batchRead) error {
 		if resolveErr == nil {
 			err = l.classifyErrorFrom(read.offset, segment, err, ErrOffsetOutOfRange)
 		}
-		if errors.Is(err, codec.ErrCorruption) && len(read.output) == initialBytes {
+		if resolveErr == nil && errors.Is(err, codec.ErrCorruption) && len(read.output) == initialBytes {
 			_ = reader.tolerateDamage().readBatches(read) // err describes the damage
 		}
 		if err != nil && len(read.output) == initialBytes {

@@ -24,6 +24,7 @@ type readCache struct {
 	cursors         [cursorCount]cursor
 	nextCursorIndex int
 	largeBatches    []*largeBatch // oldest first
+	abortLists      []abortList   // oldest first
 
 	// rebuiltIndex is the result of the last rebuildIndex since a repair.
 	rebuiltIndex atomic.Pointer[blockIndex]

@@ -40,14 +40,15 @@ func (l *Log) ExtendRewrite(rewriteID uint64, batches []byte) error {
 		return fmt.Errorf("rewrite %d: %w", rewriteID, err)
 	}
 	position := output.end.position
+	var aborted []AbortedRange
 	for _, entry := range entries {
 		batch := recordbatch.Header(batches[position-output.end.position : entry.end.position-output.end.position])
 		l.storeBatch(output.fileKey, position, batch, batch.GetBaseOffset(), batch.GetLeaderEpoch())
-		position = entry.end.position
+		position, aborted = entry.end.position, appendAbortedRange(aborted, batch, batch.GetBaseOffset())
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.layout.extendRewrite(entries)
+	l.layout.extendRewrite(entries, aborted...)
 	return nil
 }
 

@@ -64,6 +64,7 @@ func summarize(children []segmentInfo, clusterID identity.ClusterID) (summary se
 		summary.end = boundary{offset: child.end.offset, position: summary.end.position + child.getBatchBytes()}
 		summary.indexBytes += child.getFileBytes() - child.getBatchBytes()
 		summary.maxTimestamp, summary.lastAppendMillis = max(summary.maxTimestamp, child.maxTimestamp), max(summary.lastAppendMillis, child.lastAppendMillis)
+		summary.aborts = summary.aborts.merge(child.aborts)
 		summary.summary.SegmentCount += child.countSegments()
 		summary.summary.Level = max(summary.summary.Level, child.summary.Level+1)
 	}

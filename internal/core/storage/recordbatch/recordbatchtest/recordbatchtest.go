@@ -15,6 +15,8 @@ import (
 // lengthPrefixBytes is the size of the base offset and length fields of a batch.
 const lengthPrefixBytes = 12
 
+const transactionalFlag = 0x10
+
 // Record is one record of a batch.
 type Record struct {
 	Key, Value      []byte
@@ -36,6 +38,8 @@ type Batch struct {
 	Records     []Record  // at least one
 	Producer    *Producer // nil unless the batch is idempotent
 	Compression recordbatch.Compression
+	// IsTransactional requires a Producer.
+	IsTransactional bool
 }
 
 // NewRecords returns one record for each of values.
@@ -67,6 +71,9 @@ func (b Batch) Encode() []byte {
 		ProducerEpoch:        producer.Epoch,
 		FirstSequence:        producer.Sequence,
 		NumRecords:           int32(len(b.Records)),
+	}
+	if b.IsTransactional {
+		batch.Attributes |= transactionalFlag
 	}
 	for index, record := range b.Records {
 		batch.MaxTimestamp = max(batch.MaxTimestamp, record.TimestampMillis)
@@ -115,11 +122,26 @@ func Compress(compression recordbatch.Compression, records []byte) []byte {
 // Decode returns the records of concatenated batches as franz-go's consumer reads
 // them. It verifies their checksums.
 func Decode(batches []byte) ([]Record, error) {
+	return decodeFetched(kgo.ProcessFetchPartitionOpts{}, kmsg.FetchResponseTopicPartition{RecordBatches: batches})
+}
+
+// DecodeCommitted is Decode with read_committed, for a response that starts at offset and lists aborted.
+func DecodeCommitted(batches []byte, offset int64, aborted []kmsg.FetchResponseTopicPartitionAbortedTransaction) ([]Record, error) {
+	return decodeFetched(kgo.ProcessFetchPartitionOpts{Offset: offset, IsolationLevel: kgo.ReadCommitted()},
+		kmsg.FetchResponseTopicPartition{RecordBatches: batches, AbortedTransactions: aborted})
+}
+
+// DecodeWithMarkers is Decode that includes the records of control batches.
+func DecodeWithMarkers(batches []byte) ([]Record, error) {
+	return decodeFetched(kgo.ProcessFetchPartitionOpts{KeepControlRecords: true}, kmsg.FetchResponseTopicPartition{RecordBatches: batches})
+}
+
+func decodeFetched(options kgo.ProcessFetchPartitionOpts, fetched kmsg.FetchResponseTopicPartition) ([]Record, error) {
+	batches := fetched.RecordBatches
 	if _, err := recordbatch.Split(batches); err != nil { // a consumer ignores a partial batch
 		return nil, err
 	}
-	partition, _ := kgo.ProcessFetchPartition(kgo.ProcessFetchPartitionOpts{},
-		&kmsg.FetchResponseTopicPartition{RecordBatches: batches}, kgo.DefaultDecompressor(), nil)
+	partition, _ := kgo.ProcessFetchPartition(options, &fetched, kgo.DefaultDecompressor(), nil)
 	if partition.Err != nil {
 		return nil, fmt.Errorf("decode %d bytes of batches: %w", len(batches), partition.Err)
 	}
