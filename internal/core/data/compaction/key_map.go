@@ -44,6 +44,8 @@ type hashedRecord struct {
 	// number is the position of the record in its segment.
 	number              int
 	hasKey, isTombstone bool
+	// isObsolete marks a marker or an aborted record that can be removed. Neither has a key.
+	isObsolete bool
 }
 
 type slot struct {

@@ -151,7 +151,7 @@ func (p *pass) visitBatch(batch []byte, firstNumber int, visit func(*hashedRecor
 	if err := p.filter.Load(batch); err != nil {
 		return false, err
 	}
-	pending := p.lookahead[:0]
+	pending, isAborted, isMarker := p.lookahead[:0], p.scanner.isAborted(batch), recordbatch.Header(batch).IsMarker()
 	visitPending := func() {
 		if p.keys.slots != nil {
 			p.keys.loadSlots(pending)
@@ -162,7 +162,10 @@ func (p *pass) visitBatch(batch []byte, firstNumber int, visit func(*hashedRecor
 		pending, firstNumber = pending[:0], firstNumber+len(pending)
 	}
 	err = p.filter.VisitKeys(func(record recordbatch.Record) bool {
-		next := hashedRecord{offset: record.Offset, number: firstNumber + len(pending), hasKey: record.Key != nil, isTombstone: record.IsTombstone}
+		next := hashedRecord{
+			offset: record.Offset, number: firstNumber + len(pending), hasKey: record.Key != nil && !isAborted && !isMarker, isTombstone: record.IsTombstone,
+			isObsolete: isAborted || isMarker && record.Offset < p.plan.lastOffset,
+		}
 		if p.keys.slots != nil && next.hasKey {
 			next.hash = p.hasher.hashKey(record.Key)
 		}
@@ -175,9 +178,12 @@ func (p *pass) visitBatch(batch []byte, firstNumber int, visit func(*hashedRecor
 	return isStopped, err
 }
 
-// isRemovable concerns a record of the scanner's segment. A record without a key is never removable.
+// isRemovable concerns a record of the scanner's segment. A committed record without a key is never removable.
+//
+// A marker goes in the same pass as the aborted records before it. A consumer gets records and aborted transactions
+// from one state of the log, so it needs the marker only as long as one of those records.
 func (p *pass) isRemovable(record *hashedRecord) bool {
-	return record.isTombstone && record.hasKey && record.offset < p.plan.expiredOffset ||
+	return record.isObsolete || record.isTombstone && record.hasKey && record.offset < p.plan.expiredOffset ||
 		p.marks.isMarked(p.scanner.segmentIndex, record.number) || record.hasKey && p.keys.slots != nil && p.keys.isSuperseded(record.hash, record.offset)
 }
 

@@ -27,11 +27,13 @@ type Policy struct {
 type plan struct {
 	// plannedAt is the cluster time by which ages were judged.
 	plannedAt time.Time
-	// segments is the prefix of the list that is rolled and has reached Policy.MinLagMillis.
+	// segments is the prefix of the list that is rolled, below the last stable offset and has reached Policy.MinLagMillis.
 	segments    []segment.Segment
 	startOffset int64
 	// dirtyOffset is the first dirty offset, and at least startOffset.
 	dirtyOffset int64
+	// lastOffset is that of the last stable record.
+	lastOffset int64
 	// expiredOffset is the offset before which all tombstones have expired.
 	expiredOffset int64
 	lastRewriteID uint64
@@ -52,13 +54,14 @@ func planPass(machine *partition.Machine, policy Policy, now time.Time) *plan {
 	if !policy.IsEnabled || now.IsZero() || machine.IsSealed() {
 		return nil
 	}
-	state, startOffset, nowMillis := machine.GetCleaningState(), machine.GetOffsets().Start, now.UnixMilli()
-	planned := plan{plannedAt: now, startOffset: startOffset, dirtyOffset: max(state.CleanedOffset, startOffset)}
+	state, offsets, nowMillis := machine.GetCleaningState(), machine.GetOffsets(), now.UnixMilli()
+	startOffset := offsets.Start
+	planned := plan{plannedAt: now, startOffset: startOffset, lastOffset: offsets.GetStable() - 1, dirtyOffset: max(state.CleanedOffset, startOffset)}
 	var cleanBytes, dirtyBytes, dirtyAgeMillis int64
 	var cleanableCount int
 	endOffset, isDue := startOffset, false
 	for next := range machine.ListSegments(startOffset) {
-		if !next.IsRolled || next.IsRemote || policy.MinLagMillis > 0 && nowMillis-next.LastAppendMillis < policy.MinLagMillis {
+		if !next.IsRolled || next.IsRemote || next.EndOffset > offsets.GetStable() || policy.MinLagMillis > 0 && nowMillis-next.LastAppendMillis < policy.MinLagMillis {
 			break
 		}
 		if cleanableCount, endOffset = cleanableCount+1, next.EndOffset; next.EndOffset <= planned.dirtyOffset {
@@ -71,7 +74,7 @@ func planPass(machine *partition.Machine, policy Policy, now time.Time) *plan {
 	for _, covered := range state.Tombstones {
 		if covered.EndOffset <= endOffset && nowMillis-covered.CleanedMillis >= policy.DeleteRetentionMillis {
 			// As in Kafka, the last record of the log stays. Clients wait for it to detect the end.
-			planned.expiredOffset = min(covered.EndOffset, machine.GetOffsets().End-1)
+			planned.expiredOffset = min(covered.EndOffset, planned.lastOffset)
 		}
 	}
 	isDue = isDue || state.Unfinished.IsUnfinished && cleanableCount > 0 || planned.expiredOffset > max(startOffset, state.ExpiredOffset) || dirtyBytes > 0 &&

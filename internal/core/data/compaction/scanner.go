@@ -1,6 +1,9 @@
 package compaction
 
 import (
+"cmp"
+"slices"
+
 	"github.com/churnlog/churnlog/internal/core/data/partition"
 	"github.com/churnlog/churnlog/internal/core/storage/recordbatch"
 	"github.com/churnlog/churnlog/internal/core/storage/segment"
@@ -19,6 +22,8 @@ type scanner struct {
 	recordNumber int
 	buffer       []byte
 	unread       []byte // of buffer
+	// aborted has the aborted transactions of buffer, by producer and marker offset.
+	aborted []partition.AbortedRange
 
 	totalBytes int64
 }
@@ -47,7 +52,8 @@ func (s *scanner) fillBuffer() (err error) {
 	if s.isAtSegmentEnd() {
 		s.seekSegment(s.segmentIndex + 1)
 	}
-	s.buffer, err = s.reader.ReadStored(s.buffer[:0], s.offset, s.segments[s.segmentIndex].EndOffset, s.readBytes, true)
+	s.buffer, s.aborted, err = s.reader.ReadStoredCommitted(s.buffer[:0], s.offset, s.segments[s.segmentIndex].EndOffset, s.readBytes)
+	slices.SortFunc(s.aborted, compareMarkers)
 	s.unread, s.totalBytes = s.buffer, s.totalBytes+int64(len(s.buffer))
 	return err
 }
@@ -62,4 +68,17 @@ func (s *scanner) takeBatch() (batch recordbatch.Header, recordNumber int) {
 	// A batch exceeds its segment only after another rewrite, which voids every command of the pass.
 	s.offset, s.recordNumber = min(batch.GetEndOffset(), s.segments[s.segmentIndex].EndOffset), recordNumber+int(batch.GetRecordCount())
 	return batch, recordNumber
+}
+
+func compareMarkers(a, b partition.AbortedRange) int {
+	return cmp.Or(cmp.Compare(a.ProducerID, b.ProducerID), cmp.Compare(a.MarkerOffset, b.MarkerOffset))
+}
+
+// isAborted reports whether batch, which is in the buffer, has the records of an aborted transaction.
+func (s *scanner) isAborted(batch recordbatch.Header) bool {
+	if !batch.IsTransactional() || batch.IsMarker() {
+		return false
+	}
+	index, _ := slices.BinarySearchFunc(s.aborted, partition.AbortedRange{ProducerID: batch.GetProducerID(), MarkerOffset: batch.GetBaseOffset()}, compareMarkers)
+	return index < len(s.aborted) && s.aborted[index].ProducerID == batch.GetProducerID() && s.aborted[index].FirstOffset <= batch.GetBaseOffset()
 }

@@ -116,7 +116,7 @@ func (o *fileOperation) handleReads(newMisses []*chunkcache.Miss) {
 
 func (r *readResult) withholdBatchAbove(maxBytes int) {
 	if len(r.Batches) > maxBytes {
-		r.Batches, r.WithheldBytes = nil, len(r.Batches)
+		r.Batches, r.Aborted, r.WithheldBytes = nil, nil, len(r.Batches)
 	}
 }
 
@@ -127,7 +127,11 @@ func (r *fileRead) execute(maxBytes int, allowOversizedBatch bool) (err error) {
 	}
 	if err == nil && query.needsBatches(result) {
 		maxBytes = max(min(maxBytes, query.MaxBytes), recordbatch.HeaderBytes)
-		result.Batches, err = r.reader.Read(nil, query.Offset, result.EndOffset, maxBytes, allowOversizedBatch)
+		if query.IsCommittedOnly {
+			result.Batches, result.Aborted, err = r.reader.ReadCommitted(nil, query.Offset, result.getOffsets().GetStable(), maxBytes, allowOversizedBatch, false)
+		} else {
+			result.Batches, err = r.reader.Read(nil, query.Offset, result.EndOffset, maxBytes, allowOversizedBatch)
+		}
 	}
 	if result.IsStoreError = objectstore.IsStoreError(err) || chunkcache.GetMiss(err) != nil; err != nil && !errors.Is(err, partition.ErrOffsetOutOfRange) {
 		// The replica has moved since the confirmation, its file awaits repair, or the object store has failed.

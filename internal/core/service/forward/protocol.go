@@ -7,6 +7,7 @@ import (
 	"github.com/churnlog/churnlog/internal/base/codec"
 	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core/data/partition"
 	"github.com/churnlog/churnlog/internal/core/data/replica"
 	"github.com/churnlog/churnlog/internal/core/peer/network"
 	"github.com/churnlog/churnlog/internal/core/raft"
@@ -104,6 +105,13 @@ type readResult struct {
 	// IsStoreError means that the leader has confirmed the read, and that Err is due to remote storage.
 	IsStoreError  bool  `cbor:"60,keyasint,omitempty"`
 	CleanedOffset int64 `cbor:"70,keyasint,omitempty"`
+
+	UnstableCount int64 `cbor:"80,keyasint,omitempty"`
+	Aborted []partition.AbortedRange `cbor:"81,keyasint,omitempty"`
+}
+
+func (r *readResult) getOffsets() partition.Offsets {
+	return partition.Offsets{Start: r.StartOffset, End: r.EndOffset, UnstableCount: r.UnstableCount}
 }
 
 // watchedGroup is the state of a group that a read has returned.

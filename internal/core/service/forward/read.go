@@ -34,6 +34,8 @@ type Query struct {
 	TimestampMillis *int64 `cbor:"4,keyasint,omitempty"`
 	// ReservedBytes, if positive, asks for only the batch at Offset, up to that size.
 	ReservedBytes int `cbor:"5,keyasint,omitempty"`
+	// IsCommittedOnly limits the batches to the last stable offset, and asks for Read.Aborted.
+	IsCommittedOnly bool `cbor:"80,keyasint,omitempty"`
 }
 
 // Read is a linearizable read of one partition. Router.Read sets all fields but Query.
@@ -48,6 +50,8 @@ type Read struct {
 	// has the leader's copy, as far as the limits allow.
 	Reader  *partition.Reader
 	Batches []byte
+	// Aborted has the aborted transactions that overlap Batches. The records of Reader need its own list and last stable offset.
+	Aborted []partition.AbortedRange
 	// WithheldBytes is the size of the batch at Offset, if that needs Query.ReservedBytes.
 	WithheldBytes int
 
@@ -103,7 +107,7 @@ func findLocalCopy(status *replica.Status, query Query) *partition.Reader {
 	if reader == nil || query.MaxBytes <= 0 || status.Role != raft.RoleFollower || status.IsRecovering {
 		return nil
 	}
-	if offsets := reader.GetOffsets(); query.Offset < offsets.Start || query.Offset >= offsets.End {
+	if offsets := reader.GetOffsets(); query.Offset < offsets.Start || query.Offset >= offsets.GetLimit(query.IsCommittedOnly) {
 		return nil
 	}
 	return reader
@@ -189,8 +193,7 @@ func (r *Read) lacksCompaction(leaderCleanedOffset int64) bool {
 
 func (r *Read) setResult(result *readResult) {
 	r.Err, r.Leader, r.appliedIndex = decodeError(result.Err), result.Leader, result.AppliedIndex
-	r.Offsets = partition.Offsets{Start: result.StartOffset, End: result.EndOffset}
-	r.WithheldBytes = result.WithheldBytes
+	r.Offsets, r.Aborted, r.WithheldBytes = result.getOffsets(), result.Aborted, result.WithheldBytes
 	r.Batches, r.FoundOffset, r.FoundMillis = result.Batches, result.FoundOffset, result.FoundMillis
 	if r.Err == nil && r.Reader != nil && r.generation != r.Leader.Term.GetGeneration() {
 		r.Err = fmt.Errorf("the local replica of group %d precedes a disaster recovery: %w", r.GroupID, errcode.ErrUnavailable)

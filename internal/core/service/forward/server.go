@@ -113,7 +113,7 @@ func (s *server) describePartition(read *replica.Read, result *readResult) *part
 	default:
 		offsets := reader.GetOffsets()
 		result.AppliedIndex, result.StartOffset, result.EndOffset = read.AppliedIndex, offsets.Start, offsets.End
-		result.CleanedOffset = reader.GetCleanedOffset()
+		result.CleanedOffset, result.UnstableCount = reader.GetCleanedOffset(), offsets.UnstableCount
 		return reader
 	}
 	return nil
@@ -124,5 +124,5 @@ func (q Query) needsFiles(result *readResult) bool {
 }
 
 func (q Query) needsBatches(result *readResult) bool {
-	return q.MaxBytes > 0 && result.StartOffset <= q.Offset && q.Offset < result.EndOffset
+	return q.MaxBytes > 0 && result.StartOffset <= q.Offset && q.Offset < result.getOffsets().GetLimit(q.IsCommittedOnly)
 }

@@ -74,7 +74,7 @@ func TestRewriteNeedsWholeRolledLocalSegments(t *testing.T) {
 	l := newRolledLayout(3)
 	l.appendRecords(5)
 	require.NoError(t, l.markRemote(describeUpload(l.rolled[0], 1)))
-	for _, offsets := range []Offsets{Start: {0, End: 20}, {11, 20}, {10, 21}, {10, 10}, {20, 10}, {20, 35}, {30, 35}} {
+	for _, offsets := range []Offsets{{0, 20, 0}, {11, 20, 0}, {10, 21, 0}, {10, 10, 0}, {20, 10, 0}, {20, 35, 0}, {30, 35, 0}} {
 		require.ErrorIs(t, l.beginRewrite(1, offsets.Start, offsets.End), ErrStaleEdit, "%+v", offsets)
 	}
 	require.ErrorIs(t, l.beginRewrite(2, 10, 30), ErrStaleEdit)
