@@ -35,6 +35,7 @@ import (
 	"github.com/churnlog/churnlog/internal/core/service/forward"
 	"github.com/churnlog/churnlog/internal/core/service/remoteadmin"
 	"github.com/churnlog/churnlog/internal/core/service/remotegc"
+	"github.com/churnlog/churnlog/internal/core/service/transaction"
 	"github.com/churnlog/churnlog/internal/core/service/verify"
 	"github.com/churnlog/churnlog/internal/core/statemachine"
 	"github.com/churnlog/churnlog/internal/core/storage"
@@ -118,6 +119,8 @@ type Core struct {
 	Verifier  *verify.Service
 	Recovery  *recovery.Service
 	Groups    *coordinator.Service
+
+	Transactions *transaction.Service
 
 	Compaction      *compaction.Service
 	Remote          *remote.Service
@@ -335,6 +338,15 @@ func (c *Core) Start() error {
 		Host:   c.Host,
 		Agent:  c.Agent,
 	})
+	c.Transactions = transaction.NewService(transaction.Config{
+		Loop:   environment.Loop,
+		Random: environment.Random,
+		Logger: environment.Logger,
+		Clock:  c.Clock,
+		Router: c.Router,
+		Host:   c.Host,
+		Agent:  c.Agent,
+	})
 	c.startRemoteStorage()
 	c.startUserPoll()
 	if err := c.Transport.Listen(); err != nil {
@@ -349,6 +361,7 @@ func (c *Core) Start() error {
 func (c *Core) Stop() {
 	c.userPoll.step.Stop()
 	c.Groups.Close()
+	c.Transactions.Close()
 	c.Agent.Close()
 	// Closing the service first keeps the cursors of transfers for the next process.
 	c.CatchUp.Close()
@@ -429,7 +442,13 @@ func (c *Core) observeView(view *metadata.View) {
 }
 
 func (c *Core) resetOffsets(partitionIDs []identity.GroupID, done func([]identity.GroupID, error)) {
-	c.Groups.ResetOffsets(partitionIDs, done)
+	c.Transactions.AbortAfterRecovery(partitionIDs, func(err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		c.Groups.ResetOffsets(partitionIDs, done)
+	})
 }
 
 func (c *Core) isAppendSuspended(groupID identity.GroupID) bool {

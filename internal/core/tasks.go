@@ -13,5 +13,5 @@ func (c *Core) newTasks(assignment replica.Assignment, machine statemachine.Mach
 		tasks = append(tasks, c.Remote.NewTasks(assignment.GroupID, machine)...)
 		tasks = append(tasks, c.newCompactionTask(assignment.GroupID, machine))
 	}
-	return tasks
+	return append(tasks, c.Transactions.NewTasks(machine)...)
 }

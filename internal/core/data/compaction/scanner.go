@@ -1,8 +1,8 @@
 package compaction
 
 import (
-"cmp"
-"slices"
+	"cmp"
+	"slices"
 
 	"github.com/churnlog/churnlog/internal/core/data/partition"
 	"github.com/churnlog/churnlog/internal/core/storage/recordbatch"

@@ -106,8 +106,8 @@ type readResult struct {
 	IsStoreError  bool  `cbor:"60,keyasint,omitempty"`
 	CleanedOffset int64 `cbor:"70,keyasint,omitempty"`
 
-	UnstableCount int64 `cbor:"80,keyasint,omitempty"`
-	Aborted []partition.AbortedRange `cbor:"81,keyasint,omitempty"`
+	UnstableCount int64                    `cbor:"80,keyasint,omitempty"`
+	Aborted       []partition.AbortedRange `cbor:"81,keyasint,omitempty"`
 }
 
 func (r *readResult) getOffsets() partition.Offsets {

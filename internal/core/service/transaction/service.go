@@ -42,7 +42,6 @@ type Config struct {
 	Router *forward.Router
 	Host   *replica.Host
 	Agent  *cluster.Agent
-	Groups *coordinator.Service
 }
 
 // Stats describes the shards that a node leads. The counts of events start at zero with the process.
