@@ -65,6 +65,9 @@ type Config struct {
 	// DeadNodeTimeout applies while this node leads the controller group.
 	DeadNodeTimeout time.Duration
 
+	// MaxReplicaCount is that of placement.NodeStatus.
+	MaxReplicaCount int
+
 	// ListDamagedGroups returns the groups whose local replicas await a repair.
 	ListDamagedGroups func() []identity.GroupID
 	// DescribeRemoteHealth, if set, returns this node's problems with remote storage.

@@ -26,6 +26,9 @@ var findLeadersMethod = transport.Method[[]identity.GroupID, softUpdate]{Name: "
 // It is safe for concurrent use.
 func (a *Agent) GetLeader(groupID identity.GroupID) replica.Leader { return a.soft.getLeader(groupID) }
 
+// CountLeaders returns the number of groups besides the controller group for which GetLeader names a node. It is safe for concurrent use.
+func (a *Agent) CountLeaders(nodeID identity.NodeID) int { return a.soft.countLeaders(nodeID) }
+
 // ObserveLeader records a leader that a replica of the group has named.
 func (a *Agent) ObserveLeader(groupID identity.GroupID, leader replica.Leader) {
 	a.mergeLeaderHint(leaderHint{GroupID: groupID, Leader: leader}, 0)

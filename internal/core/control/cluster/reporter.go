@@ -96,14 +96,15 @@ func (r *reporter) followControllerLeader() {
 
 func (r *reporter) sampleLoad() {
 	a, now := r.agent, r.agent.now()
-	for standing := range a.config.Host.Standings() {
+	a.config.Host.ScanStandings(func(standing replica.Standing) {
 		if r.rates[standing.GroupID] = r.rates[standing.GroupID].addSample(standing.AppliedBytes, now); !standing.IsServing {
-			continue
+			return
 		}
 		if status, _ := a.config.Host.GetStatus(standing.GroupID); r.describeGroup(&status) != r.sentGroups[status.GroupID] {
 			r.changedGroupIDs[status.GroupID] = true
+			r.send.ScheduleAfter(r.retryDelay)
 		}
-	}
+	}, func() {})
 	counters := r.readCounters()
 	if !r.counters.Time.IsZero() {
 		r.sample, r.isSampleDue = new(load.NewSample(r.counters, counters)), true
@@ -149,8 +150,9 @@ func (r *reporter) sendReport() {
 		return
 	}
 	report := controller.Report{
-		IsComplete: r.sentGroups == nil,
-		Disk:       a.GetDiskUsage(),
+		IsComplete:      r.sentGroups == nil,
+		MaxReplicaCount: a.config.MaxReplicaCount,
+		Disk:            a.GetDiskUsage(),
 	}
 	report.Disk.IsOutdated, report.LacksRemoteStore = r.isDiskOutdated, r.lacksRemoteStore
 	report.Groups = r.takeChangedGroups()

@@ -64,8 +64,10 @@ type softState struct {
 	mutex     sync.RWMutex
 	presences map[identity.NodeID]presence
 	leaders   map[identity.GroupID]replica.Leader
-	links     map[identity.NodeID]bool // the peers whose link is up; never sent
-	version   atomic.Uint64            // counts the writes to the maps
+	// leaderCounts has the number of leaders by node, without that of the controller group.
+	leaderCounts map[identity.NodeID]int
+	links        map[identity.NodeID]bool // the peers whose link is up; never sent
+	version      atomic.Uint64            // counts the writes to the maps
 
 	changes        deque.Deque[softChange]
 	cursor         softCursor // follows the last element of changes
@@ -75,11 +77,12 @@ type softState struct {
 
 func newSoftState(epoch identity.Token, onChange func(softChange)) *softState {
 	return &softState{
-		presences: map[identity.NodeID]presence{},
-		leaders:   map[identity.GroupID]replica.Leader{},
-		links:     map[identity.NodeID]bool{},
-		cursor:    softCursor{Epoch: epoch},
-		onChange:  onChange,
+		presences:    map[identity.NodeID]presence{},
+		leaders:      map[identity.GroupID]replica.Leader{},
+		leaderCounts: map[identity.NodeID]int{},
+		links:        map[identity.NodeID]bool{},
+		cursor:       softCursor{Epoch: epoch},
+		onChange:     onChange,
 	}
 }
 
@@ -175,12 +178,30 @@ func (s *softState) mergeLeader(hint leaderHint, origin identity.NodeID) {
 		return
 	}
 	s.mutex.Lock()
-	s.leaders[hint.GroupID] = hint.Leader
+	s.deleteLeaderLocked(hint.GroupID)
+	if s.leaders[hint.GroupID] = hint.Leader; hint.GroupID != identity.ControllerGroupID {
+		s.leaderCounts[hint.Leader.NodeID]++
+	}
 	s.finishWrite()
 	s.recordChange(softChange{groupID: hint.GroupID, origin: origin})
 	if s.onLeaderChange != nil && previous.NodeID != 0 && previous.NodeID != hint.Leader.NodeID {
 		s.onLeaderChange(hint.GroupID, hint.Leader.NodeID)
 	}
+}
+
+func (s *softState) deleteLeaderLocked(groupID identity.GroupID) {
+	if leader, exists := s.leaders[groupID]; exists && groupID != identity.ControllerGroupID {
+		if s.leaderCounts[leader.NodeID]--; s.leaderCounts[leader.NodeID] == 0 {
+			delete(s.leaderCounts, leader.NodeID)
+		}
+	}
+	delete(s.leaders, groupID)
+}
+
+func (s *softState) countLeaders(nodeID identity.NodeID) int {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.leaderCounts[nodeID]
 }
 
 func (s *softState) recordChange(change softChange) {
@@ -235,13 +256,17 @@ func (s *softState) dropRetired(view *metadata.View, delta *metadata.Delta) {
 	defer s.finishWrite()
 	if delta == nil {
 		maps.DeleteFunc(s.presences, func(id identity.NodeID, _ presence) bool { return view.IsNodeRetirementFinal(id) })
-		maps.DeleteFunc(s.leaders, func(id identity.GroupID, _ replica.Leader) bool { return view.IsGroupRetired(id) })
+		for groupID := range s.leaders {
+			if view.IsGroupRetired(groupID) {
+				s.deleteLeaderLocked(groupID)
+			}
+		}
 		return
 	}
 	for _, nodeID := range delta.DeletedNodes {
 		delete(s.presences, nodeID)
 	}
 	for _, groupID := range delta.DeletedGroups {
-		delete(s.leaders, groupID)
+		s.deleteLeaderLocked(groupID)
 	}
 }

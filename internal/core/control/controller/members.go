@@ -34,15 +34,17 @@ type member struct {
 	lastReportAt time.Time
 	// downSince is never before the start of the term, so every timeout starts anew
 	// under a new leader.
-	downSince   time.Time
-	absence     absence
-	reportedAt  time.Time
-	disk        DiskUsage
-	transfers   []catchup.Progress
-	moves       moveProgress
-	lag         lagTracker
-	released    releasedBytes
-	storeAccess storeAccess
+	downSince  time.Time
+	absence    absence
+	reportedAt time.Time
+	disk       DiskUsage
+	// maxReplicaCount is 0 until the node has reported it.
+	maxReplicaCount int
+	transfers       []catchup.Progress
+	moves           moveProgress
+	lag             lagTracker
+	released        releasedBytes
+	storeAccess     storeAccess
 	// health is the result of the last reviewHealth.
 	health health.State
 

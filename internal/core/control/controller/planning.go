@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"errors"
 	"time"
 
 	"github.com/churnlog/churnlog/internal/base/identity"
@@ -40,28 +41,61 @@ func (c *Controller) startPlan() {
 	c.config.WorkQueue.Post(func() {
 		startedAt := c.config.WorkQueue.Now()
 		plan := placement.PlanChanges(input)
-		command := input.View.NewCommand(append(addressChanges, plan.Operations...)...)
+		commands := divideCommand(input.View.NewCommand(append(addressChanges, plan.Operations...)...))
 		pause := max(planPauseFactor*c.config.WorkQueue.Now().Sub(startedAt), minPlanPause)
 		c.config.Loop.Post(func() {
 			c.nextPlanAt = c.config.Loop.Now().Add(pause)
 			c.recordOutage(plan.OutageNodeIDs)
-			c.executePlan(command)
+			c.executePlan(commands)
 		})
 	})
 }
 
-func (c *Controller) executePlan(command metadata.Command) {
-	if len(command.Operations) == 0 {
+// divideCommand keeps the operations on one group together and in order, because those of a later command would be stale.
+func divideCommand(whole metadata.Command) (parts []metadata.Command) {
+	partIndexes := map[identity.GroupID]int{}
+	for _, operation := range whole.Operations {
+		var groupID identity.GroupID
+		switch {
+		case operation.OpenMove != nil:
+			groupID = operation.OpenMove.GroupID
+		case operation.AbortMove != nil:
+			groupID = operation.AbortMove.GroupID
+		case operation.ReplaceGroup != nil:
+			groupID = operation.ReplaceGroup.GroupID
+		case operation.SetPreferredLeader != nil:
+			groupID = operation.SetPreferredLeader.GroupID
+		}
+		index, isKnown := partIndexes[groupID]
+		if !isKnown {
+			index = len(partIndexes) / maxGroupsPerCommand
+			partIndexes[groupID] = index
+		}
+		if index == len(parts) {
+			parts = append(parts, whole)
+			parts[index].Operations = nil
+		}
+		parts[index].Operations = append(parts[index].Operations, operation)
+	}
+	return parts
+}
+
+func (c *Controller) executePlan(commands []metadata.Command) {
+	if len(commands) == 0 {
 		c.finishPlan()
 		return
 	}
-	c.proposeCommand(command, func(err error) {
-		c.config.Logger.Debug("proposed a plan", "operation_count", len(command.Operations), "error", err)
-		if c.view.Version == command.BaseVersion {
+	baseVersion := commands[0].BaseVersion
+	c.proposeCommand(commands[0], func(err error) {
+		c.config.Logger.Debug("proposed a plan", "operation_count", len(commands[0].Operations), "error", err)
+		c.needsPlan, commands = true, commands[1:]
+		if c.view.Version == baseVersion {
 			c.nextPlanAt = c.config.Loop.Now().Add(proposalRetryDelay)
 		}
-		c.needsPlan = true
-		c.finishPlan()
+		if err != nil && !errors.Is(err, metadata.ErrStale) {
+			commands = nil
+		}
+		c.executePlan(commands)
 	})
 }
 
@@ -99,6 +133,7 @@ func (c *Controller) capturePlacementInput() placement.Input {
 			LacksRemoteStore:      m.storeAccess.isLacking(),
 			DiskUsedBytes:         m.disk.UsedBytes,
 			DiskCapacityBytes:     m.disk.TotalBytes,
+			MaxReplicaCount:       m.maxReplicaCount,
 			IsDiskUnknown:         m.disk == DiskUsage{} && m.reportedAt.IsZero() && !c.isReplacement(nodeID),
 			IsDiskExhausted:       m.isLive && m.disk.IsExhausted,
 			IsDiskOutdated:        m.isLive && m.disk.IsOutdated,

@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// maxReportsPerCommand bounds the time for which one command occupies the loop.
-	maxReportsPerCommand = 512
+	// maxGroupsPerCommand bounds the time for which a plan or a batch of reports occupies the loops that apply it.
+	maxGroupsPerCommand = 256
 	// The report of a move waits reportDelayPerMove for each move that has none yet.
 	reportDelayPerMove = 5 * time.Millisecond
 	maxReportDelay     = 250 * time.Millisecond
@@ -46,6 +46,8 @@ type Report struct {
 	Load *load.Sample `cbor:"100,keyasint,omitempty"`
 	// Strain is that of the last ReportResponse, so that it outlasts a controller leader.
 	Strain load.Strain `cbor:"101,keyasint,omitempty"`
+	// MaxReplicaCount is that of placement.NodeStatus.
+	MaxReplicaCount int `cbor:"140,keyasint,omitempty"`
 }
 
 // ReportResponse is the controller leader's answer to a Report.
@@ -93,6 +95,7 @@ func (c *Controller) HandleReport(from identity.NodeID, report Report) ReportRes
 	sender.hasReported, sender.lastReportAt = true, c.config.Loop.Now()
 	sender.disk, sender.transfers, sender.reportedAt = report.Disk, report.Transfers, c.config.Loop.Now()
 	sender.storeAccess.isFailing = report.LacksRemoteStore
+	sender.maxReplicaCount = report.MaxReplicaCount
 	c.updateLiveness(sender)
 	c.recordAdvancingTargets(report.AdvancingTargets)
 	if c.health.RecordObservation(from, report.Observation, sender.reportedAt); sender.health == health.Unverified {
@@ -150,7 +153,7 @@ func (c *Controller) commitReports() {
 	}
 	groupIDs := slices.Sorted(maps.Keys(c.unappliedReports))
 	var operations []metadata.Operation
-	for _, groupID := range groupIDs[:min(len(groupIDs), maxReportsPerCommand)] {
+	for _, groupID := range groupIDs[:min(len(groupIDs), maxGroupsPerCommand)] {
 		report := c.unappliedReports[groupID]
 		group, _ := c.view.GetGroup(groupID)
 		// A seal proves a deletion, also one that a fork or a recovery of the controller has lost.

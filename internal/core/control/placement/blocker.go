@@ -13,6 +13,7 @@ type Cause string
 const (
 	CauseNoTarget  Cause = "no live, active node can receive the replica; add or undrain a node, or lower the replica count"
 	CauseDiskFull  Cause = "every eligible node would exceed the disk usage limit"
+	CauseNoMemory  Cause = "every eligible node has as many replicas as its memory allows; add a node or memory"
 	CauseNoQuorum  Cause = "too few voters are reachable for a quorum"
 	CauseOutage    Cause = "repair is delayed or rate-limited because a zone or more than a third of the nodes is unreachable, or many are unhealthy"
 	CauseMoveLimit Cause = "the limit on open moves per node is reached"

@@ -11,7 +11,7 @@ import (
 
 // PlaceGroups returns the nodes of groupCount new groups of a topic, which may exist,
 // preferred leader first. The counts must have passed View.ValidateNewTopic. The error
-// wraps ErrInsufficientNodes.
+// wraps ErrInsufficientNodes or ErrMemoryLimit.
 func PlaceGroups(input Input, topicID identity.Token, groupCount, replicaCount int) ([][]identity.NodeID, error) {
 	return newCreationModel(input).placeGroups(topicID, groupCount, replicaCount)
 }
@@ -37,6 +37,10 @@ func (p *planner) fixGroups() {
 }
 
 func (p *planner) placeGroups(topicID identity.Token, groupCount, replicaCount int) ([][]identity.NodeID, error) {
+	isNearMemoryLimit := slices.ContainsFunc(p.nodesByCount, func(n *node) bool { return n.countFreeReplicas() < groupCount })
+	if isNearMemoryLimit && p.exceedsMemory(groupCount, replicaCount) {
+		return nil, p.newMemoryError(groupCount * replicaCount)
+	}
 	if targetCount := p.countNewGroupTargets(replicaCount); targetCount < replicaCount {
 		return nil, fmt.Errorf("%w: the replica count is %d, and %d nodes are live, active and use at most %.0f%% of their disks",
 			ErrInsufficientNodes, replicaCount, targetCount, 100*p.diskScale*p.limits.MaxDiskFraction)
@@ -48,8 +52,11 @@ func (p *planner) placeGroups(topicID identity.Token, groupCount, replicaCount i
 	newGroups := make([]*group, groupCount)
 	targets := p.newRing(replicaCount)
 	for i := range newGroups {
+		if isNearMemoryLimit && p.countNewGroupTargets(replicaCount) < replicaCount {
+			return nil, p.newMemoryError((groupCount - i) * replicaCount)
+		}
 		// The ring changes with the membership, so in a large cluster each topic would add peers.
-		if newGroups[i] = newGroup(t, replicaCount); p.isSmall() {
+		if newGroups[i] = newGroup(t, replicaCount); p.isSmall() && !isNearMemoryLimit {
 			p.placeOnNodes(newGroups[i], targets.takeNodes(replicaCount))
 		} else {
 			p.placeNewGroup(newGroups[i], replicaCount)
@@ -75,6 +82,12 @@ func (p *planner) placeGroups(topicID identity.Token, groupCount, replicaCount i
 
 // PlaceInternalGroups is PlaceGroups for an internal topic.
 func PlaceInternalGroups(input Input, groupCount int) ([][]identity.NodeID, error) {
+	getStatus := input.GetNodeStatus
+	input.GetNodeStatus = func(nodeID identity.NodeID) NodeStatus {
+		status := getStatus(nodeID)
+		status.MaxReplicaCount = 0
+		return status
+	}
 	p := newPlanner(input)
 	return PlaceGroups(input, identity.Token{}, groupCount, p.getInitialInternalCount(p.countNewGroupTargets(p.plan.InternalReplicaCount)))
 }

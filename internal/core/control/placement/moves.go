@@ -162,11 +162,11 @@ func (g *group) isBlockedOn(n *node) bool { return n.IsDiskOutdated && g.targetV
 
 // hasSpace reports whether n is a target that g can reach, and whose disk can also hold a replica of g. A new group needs no copy.
 func (p *planner) hasSpace(n *node, g *group) bool {
-	return n.isTarget && !g.isBlockedOn(n) && (g.isNew || n.acceptsMoves() && g.canReach(n)) &&
+	return n.isTarget && n.hasMemory(g, !g.isNew) && !g.isBlockedOn(n) && (g.isNew || n.acceptsMoves() && g.canReach(n)) &&
 		n.isDiskWithin(p.diskScale*p.limits.MaxDiskFraction, n.incomingBytes+g.SizeBytes)
 }
 
 // acceptsOptionalMove is hasSpace for a move that could be omitted, or could go to another node.
 func (p *planner) acceptsOptionalMove(n *node, g *group) bool {
-	return p.hasSpace(n, g) && (g.isNew || !n.WasLagging && p.hasRoom(n, g))
+	return p.hasSpace(n, g) && (g.isNew || n.hasMemory(g, false) && !n.WasLagging && p.hasRoom(n, g))
 }

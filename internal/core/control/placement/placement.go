@@ -19,6 +19,9 @@ import (
 // ErrInsufficientNodes marks a topic that needs more live nodes with free disk space.
 var ErrInsufficientNodes = errcode.NewRetryable("insufficient_nodes", "too few nodes can receive replicas")
 
+// ErrMemoryLimit marks a topic whose replicas would exceed the memory budgets of the nodes.
+var ErrMemoryLimit = errcode.New("memory_limit", "the nodes have too little memory for more replicas")
+
 // Input is the state from which a plan is computed.
 type Input struct {
 	View *metadata.View
@@ -58,6 +61,8 @@ type NodeStatus struct {
 	DiskUsedBytes, DiskCapacityBytes int64
 	// RecentlyReleasedBytes is the size of the replicas that have left the node, but may still count toward DiskUsedBytes.
 	RecentlyReleasedBytes int64
+	// MaxReplicaCount is what the node's memory allows, or 0 if that is unknown.
+	MaxReplicaCount int
 	// IsDiskUnknown means that the node has yet to report those. It gets no move until then.
 	IsDiskUnknown bool
 	// IsDiskExhausted means that writes fail or are about to, possibly for lack of inodes or quota.

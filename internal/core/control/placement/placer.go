@@ -27,6 +27,9 @@ func (r *Placer) PlaceGroups(input Input, topicID identity.Token, groupCount, re
 	}
 	placements, err := r.model.placeGroups(topicID, groupCount, replicaCount)
 	r.lastView, r.placedCount = input.View, r.placedCount+len(placements)
+	if err != nil {
+		r.model = nil // it may have some of the groups
+	}
 	return placements, err
 }
 

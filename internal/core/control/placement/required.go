@@ -138,6 +138,10 @@ func (p *planner) explainMissingTarget(g *group) Cause {
 			return CauseDiskUnknown
 		case n.IsStalled:
 			return CauseStalled
+		case !n.hasMemory(g, true):
+			if cause != CauseDiskFull {
+				cause = CauseNoMemory
+			}
 		default:
 			cause = CauseDiskFull
 		}

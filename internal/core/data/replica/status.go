@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"iter"
 	"slices"
 	"time"
 
@@ -105,17 +104,6 @@ func (h *Host) GetStatus(groupID identity.GroupID) (Status, bool) {
 		return Status{}, false
 	}
 	return r.getStatus(), true
-}
-
-// Standings yields the Standing of every replica, ordered by GroupID.
-func (h *Host) Standings() iter.Seq[Standing] {
-	return func(yield func(Standing) bool) {
-		for _, r := range h.sortedReplicas {
-			if !yield(Standing{r.assignment.GroupID, r.observed.isServing, r.group.IsRecovering(), r.group.GetCommitIndex(), r.appliedBytes}) {
-				return
-			}
-		}
-	}
 }
 
 // ListStatuses returns the status of every replica, ordered by GroupID.
