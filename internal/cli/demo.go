@@ -14,6 +14,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/api/admin"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/core/storage/objectstore"
 	"github.com/churnlog/churnlog/internal/tool/bench"
 	"github.com/churnlog/churnlog/internal/tool/demo"
 )
@@ -26,13 +27,14 @@ func newDemoCommand() *cobra.Command {
 
 The command starts a cluster on free ports and measures a load as bench does. It measures
 the load again while one node after another is drained, removed, wiped and re-added under
-its name, for at least --rebuilds and --duration. Then it compares all replicas as verify
-does, prints the latencies and stops the cluster. The exit status is 1 if a check fails or
-a node crashes.`,
+its name, for at least --rebuilds and --duration. It then adds --history, and rebuilds one
+node before and after that has moved to remote storage. Finally it compares all replicas as
+verify does, prints the latencies and stops the cluster. The exit status is 1 if a check
+fails or a node crashes.`,
 		Example: "  churnlog demo\n  churnlog demo --nodes 8 --partitions 400 --replicas 5 --rate 10000 --preload 1GB",
 		Args:    requireArguments(),
 	}
-	config := demo.Config{Load: bench.DefaultConfig(), StepTimeout: 5 * time.Minute}
+	config := demo.Config{Load: bench.DefaultConfig(), StepTimeout: 5 * time.Minute, HistoryBytes: 96 << 20}
 	// The servers and clients of this load fit on two cores.
 	load := &config.Load
 	load.Topic, load.PartitionCount, load.ReplicaCount = devTopicName, 24, 5
@@ -48,6 +50,12 @@ a node crashes.`,
 	flags.Var(newDurationValue(&removalGrace), "removal-grace", "longest time that a removed node keeps answering clients")
 	addLoadFlags(flags, load)
 	flags.Var(newSizeValue(&config.PreloadBytes), "preload", "data to store on each node before the first measurement")
+	flags.Var(newSizeValue(&config.HistoryBytes), "history", "data per node for the rebuilds without and with remote storage; 0, the default with --preload, --local-retention-time or --server-binary, omits them")
+	flags.Var(newDurationValue(&config.LocalRetention), "local-retention-time", "give the measured topics remote storage with this local retention")
+	flags.StringVar(&config.Store.URL, "store", "", "`URL` of the object store (default: a directory beside the nodes)")
+	flags.StringVar(&config.Store.Region, "region", "", "region of an s3:// store")
+	flags.StringVar(&config.Store.Endpoint, "endpoint", "", "address of an S3 service other than AWS")
+	credentialsPath := flags.String("remote-credentials-file", "", "`file` with the credentials of an s3:// store")
 	flags.StringVar(&config.Cluster.Directory, "data-dir", "", "empty directory in which to leave the data and logs (default: a temporary one)")
 	flags.IntVar(&config.Cluster.BasePort, "base-port", 0, "Kafka port of the first node (default: any free ports)")
 	flags.Var(newDurationValue(&config.StepTimeout), "timeout", "limit on the start of the cluster, each rebuild and the comparison")
@@ -63,6 +71,9 @@ a node crashes.`,
 		if !flags.Changed("replicas") {
 			load.ReplicaCount = max(min(load.ReplicaCount, config.Cluster.NodeCount-1), 1)
 		}
+		if !flags.Changed("history") && (config.PreloadBytes > 0 || config.LocalRetention > 0 || config.Cluster.BinaryPath != "") {
+			config.HistoryBytes = 0
+		}
 		if err := checkDemo(&config); err != nil {
 			return usageError{err}
 		}
@@ -70,6 +81,9 @@ a node crashes.`,
 			return newUsageError("--tables is part of the text report, which --json replaces")
 		}
 		config.Cluster.ServeArguments = []string{"--removal-grace", removalGrace.String()}
+		if *credentialsPath != "" {
+			config.Cluster.ServeArguments = append(config.Cluster.ServeArguments, "--remote-credentials-file", *credentialsPath)
+		}
 		if err := page.checkWritable(); err != nil {
 			return err
 		}
@@ -98,6 +112,12 @@ func checkDemo(config *demo.Config) error {
 		return fmt.Errorf("--nodes is %d and must exceed --replicas, %d, so that a node can be drained", nodeCount, replicaCount)
 	case config.StepTimeout == 0:
 		return errors.New("--timeout must be positive")
+	case config.HistoryBytes > 0 && config.LocalRetention > 0:
+		return errors.New("--history compares with local records, so it excludes --local-retention-time")
+	case config.Store != (objectstore.Location{}) && config.HistoryBytes == 0 && config.LocalRetention == 0:
+		return errors.New("--store needs --history or --local-retention-time")
+	case config.Store != (objectstore.Location{}):
+		return config.Store.Validate()
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/dustin/go-humanize"
 	"github.com/stretchr/testify/require"
 )
 
@@ -37,12 +38,20 @@ func TestDemoRebuildsANodeAndEndsWithItsFigures(t *testing.T) {
 func TestDemoEndsWithTheTablesOfAllIncarnations(t *testing.T) {
 	t.Parallel()
 	stdout := testShell{t: t}.requireExit(exitSuccess,
-		"demo --nodes 3 --topics 2 --partitions 2 --rate 100 --readers 1 --warm-up 0 --duration 1500ms --rebuilds 1 --tables full --append-limit 1ms").stdout
+		"demo --nodes 3 --topics 2 --partitions 2 --rate 100 --readers 1 --warm-up 0 --duration 1500ms --rebuilds 1 --history 40MiB --tables full --append-limit 1ms").stdout
 	for _, expected := range []string{
 		`\| steady \| Append, at the client .*\| 1.0 \|`, `\| churn \| Produce, in the node `, `\| churn \| drain `, `\| churn \| produce .*\| events-[01]/[01] \|`,
 	} {
 		require.Regexp(t, expected, stdout)
 	}
+	getDrainedBytes := func(label string) uint64 {
+		match := regexp.MustCompile(label + `: +drained (\S+ \S+) in `).FindStringSubmatch(stdout)
+		require.NotNil(t, match, stdout)
+		sizeBytes, err := humanize.ParseBytes(match[1])
+		require.NoError(t, err)
+		return sizeBytes
+	}
+	require.Less(t, 2*getDrainedBytes("with remote storage"), getDrainedBytes("with all records local"))
 }
 
 func TestDemoRefusesImpossibleRuns(t *testing.T) {

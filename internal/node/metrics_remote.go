@@ -17,6 +17,10 @@ func (l *sampleList) addRemoteStorage(stats remote.Stats, deletedObjectCount uin
 		newCounter("remote_cache_misses_total", stats.Cache.MissCount, "Reads that waited for the object store."),
 		newCounter("remote_loaded_bytes_total", stats.Cache.LoadedBytes, "Bytes loaded into the cache."),
 		newCounter("remote_failed_loads_total", stats.FailedReadCount, "Loads into the cache that failed."),
+		newCounter("remote_read_requests_total", stats.Traffic.ReadCount, "GET requests to the object store."),
+		newCounter("remote_write_requests_total", stats.Traffic.WriteCount, "PUT, LIST and DELETE requests to it."),
+		newCounter("remote_sent_bytes_total", stats.Traffic.SentBytes, "Bytes of objects sent to it."),
+		newCounter("remote_received_bytes_total", stats.Traffic.ReceivedBytes, "Bytes of objects received from it."),
 		newCounter("remote_deleted_objects_total", deletedObjectCount, "Objects that garbage collection on this node has deleted."),
 	)
 }

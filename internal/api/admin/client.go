@@ -39,7 +39,7 @@ var (
 type ClientConfig struct {
 	// Addresses are the HOST:PORT admin addresses of one or more nodes.
 	Addresses []string
-	// OnProgress, if set, is called before each retry and each further poll of a wait.
+	// OnProgress, if set, is called before each retry and each further poll of a wait. Calls do not overlap.
 	OnProgress func(Progress)
 	// Credentials is nil for a cluster that uses plaintext.
 	Credentials *auth.Credentials
@@ -66,6 +66,14 @@ type Client struct {
 
 // NewClient returns a Client, which the caller must close.
 func NewClient(config ClientConfig) *Client {
+	if report := config.OnProgress; report != nil {
+		var mutex sync.Mutex
+		config.OnProgress = func(progress Progress) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			report(progress)
+		}
+	}
 	scheme, transport := "http://", &http.Transport{IdleConnTimeout: idleConnectionTimeout}
 	if config.Credentials != nil {
 		scheme, transport.DialTLSContext = "https://", config.Credentials.DialTLS

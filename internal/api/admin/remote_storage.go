@@ -147,7 +147,7 @@ func (c *Client) SetRemoteStore(ctx context.Context, change RemoteStoreChange) (
 
 // VerifyRemoteStorage compares the remote segments of all partitions with a listing of the store.
 func (c *Client) VerifyRemoteStorage(ctx context.Context) (verification RemoteVerification, err error) {
-	err = c.Call(ctx, Request{Method: http.MethodPost, Path: remoteStoragePath + "/verify"}, &verification)
+	err = c.callSlowly(ctx, Request{Method: http.MethodPost, Path: remoteStoragePath + "/verify"}, &verification)
 	return verification, err
 }
 
@@ -158,7 +158,11 @@ func (c *Client) ClearRemoteOwners(ctx context.Context) (cleared ClearedOwners, 
 }
 
 func (s *server) getRemoteStorage(request *http.Request) (RemoteStorage, error) {
-	status, err := sched.Await(request.Context(), s.Loop, s.Core.RemoteAdmin.GetStatus)
+	return s.collectRemoteStorage(request.Context())
+}
+
+func (s *server) collectRemoteStorage(ctx context.Context) (RemoteStorage, error) {
+	status, err := sched.Await(ctx, s.Loop, s.Core.RemoteAdmin.GetStatus)
 	if err != nil {
 		return RemoteStorage{}, err
 	}

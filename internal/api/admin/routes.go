@@ -24,6 +24,7 @@ func (s *server) listRoutes() map[account.Role]map[string]http.HandlerFunc {
 			"GET /dashboard/moves":     serveDocument(s, s.collectMoves),
 			"GET /dashboard/topics":    serveDocument(s, s.newTopicsCollector()),
 			"GET /dashboard/top":       serveDocument(s, s.collectTop),
+			"GET /dashboard/storage":   serveDocument(s, s.collectRemoteStorage),
 			"GET /dashboard/consumers": serveDocument(s, s.newConsumersCollector()),
 
 			metricsRoute: s.Metrics.ServeHTTP,
@@ -71,6 +72,7 @@ func (s *server) listRoutes() map[account.Role]map[string]http.HandlerFunc {
 
 			"POST /v1/upgrade/finalize":              serveJSON(s.finalizeUpgrade),
 			"POST /v1/topics/{name}/trim":            serveJSON(s.trimTopic),
+			"POST /v1/topics/{name}/verify-objects":  serveJSON(s.verifyDigests),
 			"POST /v1/topics/{name}/transfer-leader": serveJSON(s.transferLeader),
 
 			"POST /v1/nodes/maintenance":     serveJSON(s.startMaintenance),

@@ -33,6 +33,7 @@ func (s *server) getCluster(request *http.Request) (Cluster, error) {
 		UnderReplicatedGroupCount: status.UnderReplicatedGroupCount,
 		ReconfiguringGroupCount:   status.ReconfiguringGroupCount,
 		CreatingGroupCount:        status.CreatingGroupCount,
+		LostObjectCount:           status.LostObjectCount,
 		Blockers:                  append([]string{}, status.Blockers...), // never null
 		Warnings:                  append([]string{}, status.Warnings...),
 		Nodes:                     nodes,

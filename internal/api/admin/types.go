@@ -17,6 +17,8 @@ type Cluster struct {
 	UnderReplicatedGroupCount int `json:"under_replicated_group_count"`
 	ReconfiguringGroupCount   int `json:"reconfiguring_group_count"`
 	CreatingGroupCount        int `json:"creating_group_count"`
+	// LostObjectCount counts the partitions with a missing or damaged object in remote storage.
+	LostObjectCount int `json:"lost_object_count,omitempty"`
 
 	// Blockers says why the three conditions do not all hold.
 	Blockers []string `json:"blockers"`

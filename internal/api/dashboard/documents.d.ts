@@ -5,6 +5,7 @@ declare namespace api {
     top: TopByDuration;
     moves: MoveList;
     topics: Topics;
+    storage: RemoteStorage;
     consumers: Consumers;
   }
 
@@ -36,6 +37,7 @@ declare namespace api {
     under_replicated_group_count: number;
     reconfiguring_group_count: number;
     creating_group_count: number;
+    lost_object_count?: number;
     blockers: string[];
     warnings?: string[];
     nodes: Node[];
@@ -158,6 +160,32 @@ declare namespace api {
     learner_id: number;
     moving: boolean;
     creating: boolean;
+  }
+
+  interface RemoteUsage {
+    partition_count: number;
+    local_bytes: number;
+    due_bytes: number;
+    remote_bytes: number;
+  }
+
+  interface RemoteStorage extends RemoteUsage {
+    url?: string;
+    nodes: RemoteNode[];
+    lost_objects: LostObject[];
+  }
+
+  interface RemoteNode extends RemoteUsage {
+    name: string;
+    node_id: number;
+    problem: string;
+  }
+
+  interface LostObject {
+    topic: string;
+    partition: number;
+    end_offset: number;
+    cause: string;
   }
 
   interface Consumers {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/churnlog/churnlog/internal/api/admin"
+	"github.com/churnlog/churnlog/internal/core/storage/objectstore"
 	"github.com/churnlog/churnlog/internal/tool/bench"
 	"github.com/churnlog/churnlog/internal/tool/devcluster"
 	"github.com/churnlog/churnlog/internal/tool/timing"
@@ -26,6 +27,12 @@ type Config struct {
 	Load bench.Config
 	// PreloadBytes is roughly how much each node holds before the first measurement.
 	PreloadBytes int64
+	// LocalRetention, unless it is 0, gives the topics of Load remote storage.
+	LocalRetention time.Duration
+	// HistoryBytes, unless it is 0, is roughly how much each node gains for Report.Comparison. It excludes LocalRetention.
+	HistoryBytes int64
+	// Store is the object store of either. The default is a directory beside the nodes.
+	Store objectstore.Location
 	// RebuildCount is the minimum number of rebuilds. Nodes take turns.
 	RebuildCount int
 	// WaitsForBalance delays each drain until the cluster is balanced, which copies each byte
@@ -93,7 +100,7 @@ func Run(ctx context.Context, config Config) (report Report, err error) {
 		}()
 	}
 	for _, step := range []func(context.Context) error{
-		r.startCluster, r.preloadTopic, r.measureWithoutChurn, r.measureWithChurn, r.verifyReplicas,
+		r.startCluster, r.preloadTopic, r.measureWithoutChurn, r.measureWithChurn, r.compareRebuilds, r.verifyReplicas,
 	} {
 		err := step(ctx)
 		if err == nil {
@@ -136,6 +143,11 @@ func (r *run) startCluster(ctx context.Context) error {
 			TopicSettings:  admin.TopicSettings{ReplicaCount: &r.Load.ReplicaCount, RetentionMillis: new(r.Load.RetentionTime.Milliseconds())},
 		})
 		if err != nil {
+			return err
+		}
+	}
+	if r.LocalRetention > 0 {
+		if err := r.enableRemoteStorage(ctx, r.LocalRetention, r.Load.ListTopics()...); err != nil {
 			return err
 		}
 	}

@@ -31,6 +31,13 @@ func (r *Report) FormatFigures() string {
 		figures.addThousandths("append_p99_ratio", 1000*churn.P99Micros/max(steady.P99Micros, 1))
 		figures.addThousandths("append_p999_ratio", 1000*churn.P999Micros/max(steady.P999Micros, 1))
 	}
+	if traffic := r.StoreTraffic; traffic != nil && traffic.UploadedBytes > 0 {
+		scale := 1e9 / float64(traffic.UploadedBytes)
+		figures.addInteger("store_reads_per_gb", int64(scale*float64(traffic.ReadCount)))
+		figures.addInteger("store_writes_per_gb", int64(scale*float64(traffic.WriteCount)))
+		figures.addInteger("store_sent_mb_per_gb", int64(scale*float64(traffic.SentBytes)/1e6))
+		figures.addInteger("store_received_mb_per_gb", int64(scale*float64(traffic.ReceivedBytes)/1e6))
+	}
 	if r.HasPassed {
 		return figures.String() + "passed=1\n"
 	}

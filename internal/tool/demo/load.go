@@ -45,8 +45,15 @@ func (r *run) preloadTopic(ctx context.Context) error {
 		return nil
 	}
 	r.reportEvent("preloading %s per node", humanize.IBytes(uint64(r.PreloadBytes)))
-	load := r.Load
-	topicBytes := float64(r.PreloadBytes) * float64(len(r.cluster.Nodes)) / float64(load.ReplicaCount)
+	if err := r.fillTopic(ctx, r.Load, r.PreloadBytes); err != nil || r.LocalRetention == 0 {
+		return err
+	}
+	return r.waitUntilUploaded(ctx, r.LocalRetention)
+}
+
+// fillTopic adds about nodeBytes to each node.
+func (r *run) fillTopic(ctx context.Context, load bench.Config, nodeBytes int64) error {
+	topicBytes := float64(nodeBytes) * float64(len(r.cluster.Nodes)) / float64(load.ReplicaCount)
 	load.Seed += 2
 	load.RecordsPerSecond = preloadBytesPerSecond / load.ValueBytes
 	load.WarmUp, load.Duration = 0, max(time.Duration(topicBytes/preloadBytesPerSecond*float64(time.Second)), time.Millisecond)
@@ -67,9 +74,19 @@ func (r *run) preloadTopic(ctx context.Context) error {
 
 func (r *run) measureWithoutChurn(ctx context.Context) (err error) {
 	r.reportEvent("measuring %s appends/s without churn", humanize.Comma(int64(r.Load.RecordsPerSecond)))
+	var before, after StoreTraffic
+	if r.LocalRetention > 0 {
+		if before, err = r.readStoreTraffic(ctx); err != nil {
+			return err
+		}
+	}
 	r.report.WithoutChurn, err = r.runLoad(ctx, r.Load, func(progress bench.Progress) {
 		r.Observer.ReportProgress(DescribeLoad(progress, r.Load.WarmUp+r.Load.Duration))
 	})
+	if err == nil && r.LocalRetention > 0 {
+		after, err = r.readStoreTraffic(ctx)
+		r.report.StoreTraffic = after.subtract(before)
+	}
 	return err
 }
 

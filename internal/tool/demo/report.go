@@ -24,6 +24,9 @@ type Report struct {
 	// ChangeInProgressPercent is the sampled share of WithChurn in which a group had an open move.
 	ChangeInProgressPercent int            `json:"change_in_progress_percent"`
 	Verification            *verify.Report `json:"verification"`
+	// Comparison needs Config.HistoryBytes, and StoreTraffic needs Config.LocalRetention.
+	Comparison   *Comparison   `json:"comparison,omitempty"`
+	StoreTraffic *StoreTraffic `json:"store_traffic,omitempty"`
 	// Timings is nil without Config.RecordsTimings.
 	Timings *timing.Run `json:"-"`
 }
@@ -106,6 +109,10 @@ func (r *Report) FormatText() string {
 		fmt.Fprintf(&text, "Churn     %d rebuilds, median %s for %s; replicas were moving %d%% of the time\n",
 			len(r.Rebuilds), formatMillis(median.TotalMillis), humanize.IBytes(uint64(median.DrainedBytes)), r.ChangeInProgressPercent)
 	}
+	if c := r.Comparison; c != nil {
+		writeRebuild(&text, "with all records local:", c.Local)
+		writeRebuild(&text, "with remote storage:", c.Remote)
+	}
 	for _, m := range measurements {
 		writeCheck(&text, m)
 	}
@@ -123,6 +130,11 @@ func writeLatencies(text *strings.Builder, title string, measurements []measurem
 			float64(latency.P50Micros)/1e3, float64(latency.P99Micros)/1e3, float64(latency.P999Micros)/1e3, float64(latency.MaxMicros)/1e3)
 	}
 	text.WriteString("\n")
+}
+
+func writeRebuild(text *strings.Builder, label string, rebuild Rebuild) {
+	fmt.Fprintf(text, "Rebuild   %-23s drained %s in %s, refilled %s in %s\n", label,
+		humanize.IBytes(uint64(rebuild.DrainedBytes)), formatMillis(rebuild.DrainMillis), humanize.IBytes(uint64(rebuild.RefilledBytes)), formatMillis(rebuild.RefillMillis))
 }
 
 func writeCheck(text *strings.Builder, m measurement) {

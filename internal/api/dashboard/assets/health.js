@@ -21,6 +21,9 @@ export function describeHealth(cluster) {
   if (!cluster.available && (creatingCount === 0 || cluster.leaderless_group_count > creatingCount)) {
     return { title: "Unavailable", severity: "critical", text: "Writes work. Some groups have no leader." };
   }
+  if (cluster.lost_object_count) {
+    return { title: "Objects lost", severity: "critical", text: "Writes work. Some old records cannot be read." };
+  }
   if (cluster.under_replicated_group_count > creatingCount) {
     return { title: "Degraded", severity: "warning", text: "Writes work. Some groups lack voters." };
   }

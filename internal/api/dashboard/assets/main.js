@@ -9,6 +9,7 @@ import { createNodesPage } from "./nodes.js";
 import { createNotices } from "./notices.js";
 import { createOverviewPage } from "./overview.js";
 import { Source } from "./source.js";
+import { createStoragePage } from "./storage.js";
 import { createTopPage } from "./top.js";
 import { createTopicsPage } from "./topics.js";
 
@@ -29,6 +30,7 @@ const routes = [
   createRoute("#nodes", overview, createNodesPage()),
   createRoute("#moves", new Source("moves"), createMovesPage()),
   createRoute("#topics", new Source("topics"), createTopicsPage(overview)),
+  createRoute("#storage", new Source("storage"), createStoragePage()),
   createRoute("#consumers", new Source("consumers"), createConsumersPage()),
 ];
 let route = routes[0];

@@ -14,6 +14,7 @@ const STATES_BY_SEVERITY = Object.entries({
     "disk-slow",
     "slow",
     "clock-skew",
+    "remote-storage",
     "draining",
     "removing",
     "maintenance",

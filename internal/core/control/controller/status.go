@@ -40,6 +40,8 @@ type Status struct {
 	ReconfiguringGroupCount int `cbor:"11,keyasint"`
 	// CreatingGroupCount counts those among them that are being created. They may also count as leaderless and under-replicated.
 	CreatingGroupCount int `cbor:"21,keyasint,omitempty"`
+	// LostObjectCount counts the partitions with a missing or damaged object in remote storage.
+	LostObjectCount int `cbor:"60,keyasint,omitempty"`
 
 	// Nodes is sorted by name, then newest incarnation first.
 	Nodes  []NodeStatus `cbor:"12,keyasint"`

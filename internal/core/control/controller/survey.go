@@ -131,6 +131,7 @@ func (s *survey) summarize(plan placement.Plan) Status {
 		UnderReplicatedGroupCount: s.underReplicated.count,
 		ReconfiguringGroupCount:   s.reconfiguring.count,
 		CreatingGroupCount:        s.creatingCount,
+		LostObjectCount:           s.lostObjects.count,
 		Nodes:                     s.inspectNodes(),
 		Writes:                    s.writes,
 	}

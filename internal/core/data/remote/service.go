@@ -64,6 +64,7 @@ type Service struct {
 	checkPool, indexPool            *objectstore.Pool
 	cache                           *chunkcache.Cache
 	uploader                        uploader
+	meter                           objectstore.Meter
 
 	// check is nil, and the remaining fields are zero, until SetStore.
 	check *storeCheck
@@ -133,7 +134,7 @@ func (s *Service) SetStore(clusterID identity.ClusterID, location objectstore.Lo
 		return
 	}
 	s.clusterID, s.check = clusterID, &storeCheck{
-		store: objectstore.NewStore(s.config.OpenStore, location, storeID),
+		store: objectstore.NewStore(s.meter.WrapOpener(s.config.OpenStore), location, storeID),
 		pool:  s.checkPool, clock: s.config.Loop, logger: s.config.Logger, err: errStoreUnchecked,
 		operation: (*objectstore.Session).CheckStoreID, interval: StoreCheckInterval,
 	}

@@ -25,7 +25,8 @@ type Usage struct {
 // Stats holds the gauges, as of the last second, and the counters of a Service.
 type Stats struct {
 	Usage
-	Cache chunkcache.Stats
+	Cache   chunkcache.Stats
+	Traffic objectstore.Traffic
 	// IsStoreFailing means that the node cannot read the store's ID.
 	IsStoreFailing bool
 	LossCount      int
@@ -51,6 +52,7 @@ func (u *Usage) addPartition(state *partitionState, now time.Time) {
 func (s *Service) GetStats() Stats {
 	stats := s.stats
 	stats.Cache, stats.IsStoreFailing, stats.LossCount = s.cache.GetStats(), s.check.isFailing(), len(s.ListLosses())
+	stats.Traffic = s.meter.GetTraffic()
 	return stats
 }
 
