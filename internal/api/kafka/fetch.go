@@ -23,6 +23,8 @@ const (
 	// logarithmic in the wait.
 	recheckPauseDivisor = 8
 	minRecheckPause     = time.Millisecond
+	// readCommitted is the isolation level that hides open and aborted transactions.
+	readCommitted = 1
 )
 
 // fetch is a Fetch request in progress.
@@ -57,7 +59,9 @@ type fetchedPartition struct {
 	maxBytes int
 	offsets  partition.Offsets
 	batches  []byte // in fetch.records
-	// isSourceExhausted means that this node lacks the records from batches to offsets.End.
+	// aborted has the aborted transactions of batches, for read_committed.
+	aborted []partition.AbortedRange
+	// isSourceExhausted means that this node lacks the records from batches to fetch.getLimit.
 	isSourceExhausted bool
 	// miss is set if the records at offset are being loaded from remote storage. watchedMiss is the last that wakes the request.
 	miss, watchedMiss *chunkcache.Miss
@@ -162,6 +166,13 @@ func (f *fetch) refreshOffsets() (hasAdvanced bool) {
 		}
 	}
 	return hasAdvanced
+}
+
+func (f *fetch) isCommittedOnly() bool { return f.request.IsolationLevel == readCommitted }
+
+// getLimit returns the end of the records that the client may read.
+func (f *fetch) getLimit(offsets partition.Offsets) int64 {
+	return offsets.GetLimit(f.isCommittedOnly())
 }
 
 func (f *fetch) isComplete() bool {

@@ -76,7 +76,7 @@ func (f *fetch) buildQuery(index int) forward.Query {
 	if f.hasWaited {
 		return forward.Query{Offset: fetched.offset}
 	}
-	return forward.Query{Offset: fetched.offset, MaxBytes: max(min(fetched.maxBytes, int(f.request.MaxBytes)), 1)}
+	return forward.Query{Offset: fetched.offset, MaxBytes: max(min(fetched.maxBytes, int(f.request.MaxBytes)), 1), IsCommittedOnly: f.isCommittedOnly()}
 }
 
 // dropForwardedBatches frees what readRecords has copied. No later call needs it,
@@ -91,7 +91,7 @@ func (f *fetch) dropForwardedBatches() {
 func (f *fetch) isForwardingComplete() bool {
 	for readIndex := range f.forwardedReads {
 		read, isLoading := &f.forwardedReads[readIndex], f.partitions[f.unconfirmedIndexes[readIndex]].miss != nil
-		if read.Offset < read.Offsets.End && !isLoading || f.policy == clientprofile.FetchRedirected {
+		if read.Offset < f.getLimit(read.Offsets) && !isLoading || f.policy == clientprofile.FetchRedirected {
 			return true
 		}
 	}

@@ -22,9 +22,6 @@ const (
 	maxLoopReadBytes = 256 << 10
 )
 
-// readFunc is Read or ReadBuffered of partition.Reader.
-type readFunc func(reader *partition.Reader, destination []byte, offset, endOffset int64, maxBytes int, allowOversizedBatch bool) ([]byte, error)
-
 // fetchSummary is what a connection remembers about its last response with records.
 type fetchSummary struct {
 	recordBytes int
@@ -120,7 +117,7 @@ func (f *fetch) replaceBuffer(sizeBytes int) error {
 func (f *fetch) resetBatches() {
 	f.recordBytes, f.hasMoreRecords, f.hasMiss = 0, false, false
 	for index := range f.partitions {
-		f.partitions[index].batches, f.partitions[index].miss = nil, nil
+		f.partitions[index].batches, f.partitions[index].aborted, f.partitions[index].miss = nil, nil, nil
 	}
 }
 
@@ -135,25 +132,25 @@ func (f *fetch) hasUnreadRecords() bool {
 
 func (f *fetch) isReadable(index int) bool {
 	fetched := &f.partitions[index]
-	return f.targets[index].errorCode == 0 && fetched.offset < fetched.offsets.End && fetched.miss == nil
+	return f.targets[index].errorCode == 0 && fetched.offset < f.getLimit(fetched.offsets) && fetched.miss == nil
 }
 
 // fillBuffer offloads readPartitions unless the buffer is small and all records are in memory.
 func (f *fetch) fillBuffer(firstIndex int) bool {
 	if f.records.memory.GetSizeBytes() <= maxLoopReadBytes && !f.needsFiles {
-		if isBufferFull := f.readPartitions((*partition.Reader).ReadBuffered, firstIndex); !f.needsFiles {
+		if isBufferFull := f.readPartitions(true, firstIndex); !f.needsFiles {
 			return isBufferFull
 		}
 	}
 	var isBufferFull bool
-	f.connection.writer.Offload(func() { isBufferFull = f.readPartitions((*partition.Reader).Read, firstIndex) })
+	f.connection.writer.Offload(func() { isBufferFull = f.readPartitions(false, firstIndex) })
 	return isBufferFull
 }
 
 // readPartitions reads each partition once, starting at firstIndex, and reports whether a
 // larger buffer could hold more. As in Kafka, the first batch of a response may exceed
 // the request's limits, so that a consumer always advances.
-func (f *fetch) readPartitions(read readFunc, firstIndex int) (isBufferFull bool) {
+func (f *fetch) readPartitions(isBuffered bool, firstIndex int) (isBufferFull bool) {
 	f.resetBatches()
 	for step := range f.partitions {
 		index := (firstIndex + step) % len(f.partitions)
@@ -164,15 +161,15 @@ func (f *fetch) readPartitions(read readFunc, firstIndex int) (isBufferFull bool
 		free := f.records.buffer.Bytes[f.recordBytes:]
 		requestedBytes := min(fetched.maxBytes, int(f.request.MaxBytes)-f.recordBytes)
 		permittedBytes := min(len(free), maxFetchBytes-f.recordBytes)
-		f.readPartition(read, index, free[:max(min(requestedBytes, permittedBytes), 0)])
+		f.readPartition(isBuffered, index, free[:max(min(requestedBytes, permittedBytes), 0)])
 		if f.recordBytes == 0 && len(fetched.batches) == 0 && min(requestedBytes, permittedBytes) < len(free) {
-			if f.readPartition(read, index, free); len(fetched.batches) > 0 {
+			if f.readPartition(isBuffered, index, free); len(fetched.batches) > 0 {
 				fetched.batches = fetched.batches[:recordbatch.Header(fetched.batches).GetSizeBytes()]
 			}
 		}
 		f.recordBytes += len(fetched.batches)
 
-		if f.isReadable(index) && fetched.getNextOffset() < fetched.offsets.End {
+		if f.isReadable(index) && fetched.getNextOffset() < f.getLimit(fetched.offsets) {
 			f.hasMoreRecords = true
 			if (requestedBytes > permittedBytes || f.recordBytes == 0) && !fetched.isSourceExhausted {
 				return true
@@ -183,22 +180,22 @@ func (f *fetch) readPartitions(read readFunc, firstIndex int) (isBufferFull bool
 }
 
 // readPartition reads the whole batches that fit into destination.
-func (f *fetch) readPartition(read readFunc, index int, destination []byte) {
+func (f *fetch) readPartition(isBuffered bool, index int, destination []byte) {
 	t, fetched := &f.targets[index], &f.partitions[index]
 	if !f.isReadable(index) || len(destination) < recordbatch.HeaderBytes {
 		return
 	}
 	source := &f.sources[index]
 	if source.reader == nil {
-		fetched.batches = copyBatches(destination[:0], source.forwarded.Batches, len(destination))
+		fetched.batches, fetched.aborted = copyBatches(destination[:0], source.forwarded.Batches, len(destination)), source.forwarded.Aborted
 		fetched.isSourceExhausted = len(fetched.batches) == len(source.forwarded.Batches)
 		return
 	}
-	batches, err := read(source.reader, destination[:0], fetched.offset, fetched.offsets.End, len(destination), false)
+	batches, aborted, err := f.readReplica(source.reader, fetched, isBuffered, destination)
 	switch {
 	case err == nil:
-		fetched.batches = batches
-		fetched.isSourceExhausted = source.forwarded != nil && fetched.getNextOffset() >= source.reader.GetOffsets().End
+		fetched.batches, fetched.aborted = batches, aborted
+		fetched.isSourceExhausted = source.forwarded != nil && fetched.getNextOffset() >= f.getLimit(source.reader.GetOffsets())
 	case errors.Is(err, partition.ErrNotBuffered):
 		f.needsFiles = true
 	case errors.Is(err, partition.ErrClosed) && f.policy != clientprofile.FetchRefused:
@@ -208,6 +205,21 @@ func (f *fetch) readPartition(read readFunc, index int, destination []byte) {
 	default:
 		t.errorCode = f.connection.server.translateReadError(t, err)
 	}
+}
+
+// readReplica blocks unless isBuffered.
+func (f *fetch) readReplica(
+	reader *partition.Reader, fetched *fetchedPartition, isBuffered bool, destination []byte,
+) (batches []byte, aborted []partition.AbortedRange, err error) {
+	switch endOffset := f.getLimit(fetched.offsets); {
+	case f.isCommittedOnly():
+		return reader.ReadCommitted(destination[:0], fetched.offset, endOffset, len(destination), false, isBuffered)
+	case isBuffered:
+		batches, err = reader.ReadBuffered(destination[:0], fetched.offset, endOffset, len(destination), false)
+	default:
+		batches, err = reader.Read(destination[:0], fetched.offset, endOffset, len(destination), false)
+	}
+	return batches, nil, err
 }
 
 // getNextOffset returns the offset that follows the last record of batches.

@@ -143,11 +143,15 @@ func (e *fetchEncoder) appendPartition(t *target, fetched *fetchedPartition, pre
 	e.Tail = kbin.AppendInt32(e.Tail, t.partitionIndex)
 	e.Tail = kbin.AppendInt16(e.Tail, t.errorCode)
 	e.Tail = kbin.AppendInt64(e.Tail, fetched.offsets.End) // high watermark
-	e.Tail = kbin.AppendInt64(e.Tail, fetched.offsets.End) // last stable offset
+	e.Tail = kbin.AppendInt64(e.Tail, fetched.offsets.GetStable())
 	if e.version >= 5 {
 		e.Tail = kbin.AppendInt64(e.Tail, fetched.offsets.Start)
 	}
-	e.appendLength(0) // aborted transactions
+	e.appendLength(len(fetched.aborted))
+	for _, aborted := range fetched.aborted {
+		e.Tail = kbin.AppendInt64(kbin.AppendInt64(e.Tail, aborted.ProducerID), aborted.FirstOffset)
+		e.appendEmptyTags()
+	}
 	if e.version >= 11 {
 		e.Tail = kbin.AppendInt32(e.Tail, preferredReplica)
 	}

@@ -239,7 +239,7 @@ func (f *fetch) countResponsePartitions() int {
 func (f *fetch) getOutcome(index int) fetchsession.Outcome {
 	fetched := &f.partitions[index]
 	return fetchsession.Outcome{
-		StartOffset: fetched.offsets.Start, EndOffset: fetched.offsets.End, HasRecords: len(fetched.batches) > 0,
+		StartOffset: fetched.offsets.Start, EndOffset: fetched.offsets.End, UnstableCount: fetched.offsets.UnstableCount, HasRecords: len(fetched.batches) > 0,
 		MustSend: f.targets[index].errorCode != 0 || f.sources[index].forwarded != nil,
 	}
 }
@@ -258,7 +258,8 @@ func (f *fetch) finishSessionRequest() {
 		if len(reads) > 0 && reads[0].GroupID == f.targets[index].groupID {
 			read, reads = &reads[0], reads[1:]
 		}
-		outcome.IsIdle = s.CountPartitions() >= fetchsession.MinIdleCount && read != nil && read.Err == nil && !outcome.MustSend && p.Offset == outcome.EndOffset
+		outcome.IsIdle = s.CountPartitions() >= fetchsession.MinIdleCount && read != nil && read.Err == nil && !outcome.MustSend && p.Offset == outcome.EndOffset &&
+			outcome.UnstableCount == 0
 		if outcome.IsIdle {
 			p.State.member = &idleMember{Read: *read, Value: p}
 			addedMembers = append(addedMembers, p.State.member)

@@ -133,7 +133,13 @@ func (g *groupCall) fetchOffsets(request *kmsg.OffsetFetchRequest) kmsg.Response
 	result, err := g.executeResolved(resolver, coordinator.Request{Group: request.Group, FetchOffsets: fetch})
 	topics := request.Topics
 	if fetch.IncludesAll && err == nil {
-		topics, err = listOffsetPartitions(resolver.view, result.Offsets)
+		listed := slices.Clone(result.Offsets)
+		for _, partitionID := range result.UnstableIDs {
+			if request.RequireStable {
+				listed = append(listed, coordinator.Offset{PartitionID: partitionID})
+			}
+		}
+		topics, err = listOffsetPartitions(resolver.view, listed)
 		topics = slices.DeleteFunc(topics, func(topic kmsg.OffsetFetchRequestTopic) bool {
 			return !g.call.mayList(access.DescribeTopic, topic.Topic)
 		})
@@ -143,10 +149,12 @@ func (g *groupCall) fetchOffsets(request *kmsg.OffsetFetchRequest) kmsg.Response
 		results := make([]kmsg.OffsetFetchResponseTopicPartition, len(topic.Partitions))
 		for index, partitionIndex := range topic.Partitions {
 			partitionID, _ := resolver.findID(topic.Topic, partitionIndex)
-			offset := takeOffset(result.Offsets, partitionID)
+			offset, code := takeOffset(result.Offsets, partitionID), cmp.Or(response.ErrorCode, topicCodes[topic.Topic])
+			if _, isUnstable := slices.BinarySearch(result.UnstableIDs, partitionID); isUnstable && request.RequireStable {
+				offset, code = takeOffset(nil, 0), kerr.UnstableOffsetCommit.Code
+			}
 			results[index] = kmsg.OffsetFetchResponseTopicPartition{
-				Partition: partitionIndex, Offset: offset.Offset, LeaderEpoch: offset.LeaderEpoch, Metadata: &offset.Metadata,
-				ErrorCode: cmp.Or(response.ErrorCode, topicCodes[topic.Topic]),
+				Partition: partitionIndex, Offset: offset.Offset, LeaderEpoch: offset.LeaderEpoch, Metadata: &offset.Metadata, ErrorCode: code,
 			}
 		}
 		response.Topics = append(response.Topics, kmsg.OffsetFetchResponseTopic{Topic: topic.Topic, Partitions: results})

@@ -68,12 +68,25 @@ func (s *Server) listOffsets(request *kmsg.ListOffsetsRequest, set *readSet) kms
 	for _, topic := range request.Topics {
 		listed := kmsg.ListOffsetsResponseTopic{Topic: topic.Topic}
 		for _, requested := range topic.Partitions {
-			listed.Partitions = append(listed.Partitions, s.findOffset(&set.targets[index], set.sources[index], requested.Timestamp))
+			found := s.findOffset(&set.targets[index], set.sources[index], requested.Timestamp)
+			if request.IsolationLevel == readCommitted && found.ErrorCode == 0 {
+				hideUnstableOffset(&found, set.sources[index].getOffsets().GetStable(), requested.Timestamp)
+			}
+			listed.Partitions = append(listed.Partitions, found)
 			index++
 		}
 		response.Topics = append(response.Topics, listed)
 	}
 	return response
+}
+
+// hideUnstableOffset limits the result for timestampMillis to what read_committed may know.
+func hideUnstableOffset(found *kmsg.ListOffsetsResponseTopicPartition, stableOffset, timestampMillis int64) {
+	if timestampMillis == latestTimestamp && found.Offset > stableOffset {
+		found.Offset, found.LeaderEpoch = stableOffset, noValue
+	} else if timestampMillis >= 0 && found.Offset >= stableOffset {
+		found.Offset, found.Timestamp = noValue, noValue
+	}
 }
 
 // respondOffloaded answers a lookup with the result of build, which may read files, and wait for remote segments until ctx ends.

@@ -37,11 +37,11 @@ type Partition[State any] struct {
 	// State belongs to the caller.
 	State State
 
-	// startOffset and endOffset are those of the last response, if isKnown.
-	startOffset, endOffset int64
-	isKnown                bool
-	isIdle, isRemoved      bool
-	requestNumber          uint64 // of the last request that named the partition
+	// These are the offsets of the last response, if isKnown.
+	startOffset, endOffset, unstableCount int64
+	isKnown                               bool
+	isIdle, isRemoved                     bool
+	requestNumber                         uint64 // of the last request that named the partition
 }
 
 // Session is not safe for concurrent use.
@@ -221,7 +221,9 @@ func (s *Session[State]) IsIncremental() bool { return s.isIncremental }
 // Outcome is the result of a request for an active partition.
 type Outcome struct {
 	StartOffset, EndOffset int64
-	HasRecords             bool
+	// UnstableCount is how far the last stable offset is below EndOffset. It is 0 if IsIdle.
+	UnstableCount int64
+	HasRecords    bool
 	// MustSend is set for an error or a redirection.
 	MustSend bool
 	// IsIdle makes the partition idle until Activate.
@@ -230,7 +232,8 @@ type Outcome struct {
 
 // HasNews reports whether an incremental response must include p.
 func (p *Partition[State]) HasNews(outcome Outcome) bool {
-	return outcome.HasRecords || outcome.MustSend || !p.isKnown || outcome.StartOffset != p.startOffset || outcome.EndOffset != p.endOffset
+	return outcome.HasRecords || outcome.MustSend || !p.isKnown || outcome.StartOffset != p.startOffset || outcome.EndOffset != p.endOffset ||
+		outcome.UnstableCount != p.unstableCount
 }
 
 // IsIdle reports whether p is missing from ListActive.
@@ -249,7 +252,7 @@ func (s *Session[State]) FinishRequest(getOutcome func(index int) Outcome) {
 	for index, p := range s.active {
 		outcome := getOutcome(index)
 		p.startOffset, p.endOffset, p.isKnown, p.isIdle = outcome.StartOffset, outcome.EndOffset, !outcome.MustSend, outcome.IsIdle
-		if outcome.HasRecords {
+		if p.unstableCount = outcome.UnstableCount; outcome.HasRecords {
 			served = append(served, p)
 		} else if !p.isIdle {
 			remaining = append(remaining, p)
