@@ -48,7 +48,7 @@ After a reboot of all machines, four of five voters then recover without the fif
 			node.AbortOnCrash()
 			node.LimitProcessors(command.Context())
 			if os.Getenv("GOMEMLIMIT") == "" {
-				node.LimitMemory()
+				config.LimitMemory()
 			}
 			if os.Getenv("GOGC") == "" {
 				node.PostponeFirstCollection()
@@ -96,6 +96,7 @@ func addServeFlags(flags *pflag.FlagSet, config *node.Config) {
 	flags.Var(newAddressListValue(&config.JoinAddresses), "join", "comma-separated peer addresses of any nodes")
 	flags.Var(newClusterIDValue(&config.ExpectedClusterID), "cluster-id", "refuse to join any other cluster")
 	addString(&config.Zone, "zone", "`label` of the node's failure domain, for placement")
+	flags.Var(newSizeValue(&config.MemoryBytes), "memory", "memory budget, for nodes that share a machine (default: that of the machine or cgroup)")
 	flags.Var(newDurationValue(&config.DeadNodeTimeout), "dead-node-timeout", "how long a node is unreachable before its replicas are rebuilt elsewhere")
 	flags.Var(newDurationValue(&config.ShutdownTimeout), "shutdown-timeout", "limit on leader handover and client migration after SIGTERM")
 	flags.Var(newDurationValue(&config.RemovalGrace), "removal-grace", "limit on how long a removed node answers clients that have not moved")

@@ -96,6 +96,10 @@ type Config struct {
 	CompactionLimits    compaction.Limits
 	// BufferScale multiplies the limits on queued bytes, and is the number of queues that write segments. The default is 1.
 	BufferScale int
+	// MaxReplicaCount is the share of the memory budget that replicas have. Zero is unlimited.
+	MaxReplicaCount int
+	// MaxProducerBytes is partition.ProducerMemory.MaxBytes.
+	MaxProducerBytes int64
 	// Versions defaults to version.Supported. Tests set it to stand for another release.
 	Versions version.Range
 
@@ -104,8 +108,9 @@ type Config struct {
 
 // Core is one node without its client interfaces.
 type Core struct {
-	Store    *storage.Store
-	Segments *segment.Store
+	Store          *storage.Store
+	Segments       *segment.Store
+	ProducerMemory partition.ProducerMemory
 
 	// These are nil until Start.
 	Clock     *clustertime.Clock
@@ -194,7 +199,7 @@ func Open(environment Environment, config Config) (*Core, error) {
 		return nil, errors.Join(err, store.Close())
 	}
 	return &Core{
-		Store: store, Segments: segments,
+		Store: store, Segments: segments, ProducerMemory: partition.ProducerMemory{MaxBytes: config.MaxProducerBytes},
 		environment: environment, config: config, bootID: bootID, fileQueues: append(writeQueues, fileQueue), indexQueue: indexQueue, refills: refills,
 	}, nil
 }
@@ -236,6 +241,7 @@ func (c *Core) Start() error {
 		IsNodeDown:            func(nodeID identity.NodeID) bool { return c.Agent.IsDownForMoves(nodeID) },
 		IsAppendSuspended:     c.isAppendSuspended,
 		NewTasks:              c.newTasks,
+		CheckCommand:          c.checkCommand,
 		NewMachine:            c.newMachine,
 		GetAgreedTime:         c.Clock.GetAgreedTime,
 		SyncMetadata:          func(done func(error)) { c.Agent.SyncView(func(_ *metadata.View, err error) { done(err) }) },
@@ -298,6 +304,7 @@ func (c *Core) Start() error {
 		ExpectedClusterID:    config.ExpectedClusterID,
 		DeadNodeTimeout:      config.DeadNodeTimeout,
 		ReadMachineCounters:  environment.ReadMachineCounters,
+		MaxReplicaCount:      config.MaxReplicaCount,
 		ListTransfers:        c.CatchUp.ListProgress,
 		ResetOffsets:         c.resetOffsets,
 		ListDamagedGroups:    c.Repair.ListDamagedGroups,
@@ -411,8 +418,16 @@ func (c *Core) newPartitionMachine(assignment replica.Assignment, directory stri
 		GetPolicy: func() partition.Policy { return c.getPolicy(groupID) },
 		OnDamage:  func(fileName string) { c.Repair.ReportDamage(groupID, fileName) },
 
-		RemoteReader: c.newRemoteReader(groupID),
+		ProducerMemory: &c.ProducerMemory,
+		RemoteReader:   c.newRemoteReader(groupID),
 	})
+}
+
+func (c *Core) checkCommand(machine statemachine.Machine, command []byte) error {
+	if machine, isPartition := machine.(*partition.Machine); isPartition && c.ProducerMemory.IsExhausted() {
+		return machine.CheckCommand(command)
+	}
+	return nil
 }
 
 func (c *Core) listCopyPolicies(groupIDs []identity.GroupID) []pacing.Policy {
@@ -480,6 +495,7 @@ func (c *Core) getPolicy(groupID identity.GroupID) partition.Policy {
 
 		IsCompacted:            topic.Settings.Compaction.Policy.Compacts(),
 		MaxCompactionLagMillis: topic.Settings.Compaction.MaxLagMillis,
+		DemotesProducers:       view.Supports(version.IdleProducers),
 		ReplicatesLateCommits:  view.Supports(version.LateCommits),
 	}
 }

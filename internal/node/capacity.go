@@ -20,6 +20,11 @@ const (
 	coresPerScaleStep = 2
 	bytesPerScaleStep = 2 * baseProcessBytes
 	maxBufferScale    = 4
+
+	// minMemoryBytes is the lowest Config.MemoryBytes.
+	minMemoryBytes = 128 << 20
+	// replicaBytes is about the memory of a replica without records and producers.
+	replicaBytes = 10 << 10
 )
 
 // initialCoreCount is GOMAXPROCS at the start of the process, which follows its CPU affinity and its cgroup.
@@ -31,13 +36,17 @@ type capacity struct {
 	memoryBytes int64
 }
 
-func loadCapacity() capacity {
+// loadCapacity takes Config.MemoryBytes.
+func loadCapacity(maxMemoryBytes int64) capacity {
 	memoryBytes, err := memlimit.FromSystem()
 	if err != nil {
 		memoryBytes = baseProcessBytes
 	}
 	if cgroupBytes, err := memlimit.FromCgroup(); err == nil {
 		memoryBytes = min(memoryBytes, cgroupBytes)
+	}
+	if maxMemoryBytes > 0 {
+		memoryBytes = min(memoryBytes, uint64(maxMemoryBytes))
 	}
 	return capacity{coreCount: initialCoreCount, memoryBytes: int64(memoryBytes)}
 }
@@ -51,13 +60,16 @@ func (c capacity) getBufferScale() int {
 	return max(min(c.coreCount/coresPerScaleStep, int(c.memoryBytes/bytesPerScaleStep), maxBufferScale), 1)
 }
 
-// getSoftLimitBytes leaves half of a large machine to the page cache. A small one leaves a quarter to
-// the binary, socket buffers and unwritten pages, which a cgroup counts too.
-func (c capacity) getSoftLimitBytes() int64 {
-	return max(min(c.memoryBytes, baseProcessBytes)/4*3, c.memoryBytes/2)
+// getSoftLimitBytes leaves a quarter to the binary, socket buffers and unwritten pages, which a cgroup counts too.
+func (c capacity) getSoftLimitBytes() int64 { return c.memoryBytes / 4 * 3 }
+
+// getMaxKafkaConnectionCount gives connections a quarter of the memory. A small node has up to half, because few of them are busy.
+func (c capacity) getMaxKafkaConnectionCount() int {
+	return int(max(c.memoryBytes/4/kafka.ConnectionBytes, min(c.memoryBytes, baseProcessBytes)*kafka.DefaultMaxConnectionCount/baseProcessBytes))
 }
 
-// getMaxKafkaConnectionCount gives connections a quarter of the memory.
-func (c capacity) getMaxKafkaConnectionCount() int {
-	return max(int(c.memoryBytes/4/kafka.ConnectionBytes), kafka.DefaultMaxConnectionCount)
-}
+// getMaxReplicaCount gives replicas a quarter of the memory.
+func (c capacity) getMaxReplicaCount() int { return int(c.memoryBytes / 4 / replicaBytes) }
+
+// getMaxProducerBytes gives the state of idempotent producers an eighth of the memory.
+func (c capacity) getMaxProducerBytes() int64 { return c.memoryBytes / 8 }

@@ -33,6 +33,8 @@ type Config struct {
 	UsesCloudRole         bool
 	// IsInsecure allows listeners beyond loopback without a SecretFile.
 	IsInsecure bool
+	// MemoryBytes, unless it is 0, lowers the memory budget, which is the size of the machine or cgroup.
+	MemoryBytes int64
 	// ShutdownTimeout limits leader handover and client migration after Run's context ends.
 	ShutdownTimeout time.Duration
 	// RemovalGrace limits how long a retired node answers clients that have not moved.
@@ -76,6 +78,8 @@ func (c *Config) Validate() error {
 		return fmt.Errorf("--dead-node-timeout is %s and must be positive", c.DeadNodeTimeout)
 	case c.ShutdownTimeout < 0:
 		return fmt.Errorf("--shutdown-timeout is %s and must not be negative", c.ShutdownTimeout)
+	case c.MemoryBytes != 0 && c.MemoryBytes < minMemoryBytes:
+		return fmt.Errorf("--memory is %d bytes and must be at least %dMiB", c.MemoryBytes, minMemoryBytes>>20)
 	case c.RemovalGrace < 0:
 		return fmt.Errorf("--removal-grace is %s and must not be negative", c.RemovalGrace)
 	}

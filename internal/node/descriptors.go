@@ -38,6 +38,8 @@ type descriptorBudget struct {
 	removedFileCount    int
 	// Each I/O loop has descriptorsPerLoop.
 	ioLoopCount int
+	// isReduced means that descriptors allow fewer Kafka connections than the memory and the default do.
+	isReduced bool
 }
 
 // loadDescriptorBudget divides the soft limit, which Go has raised to the hard limit.
@@ -54,7 +56,7 @@ func loadDescriptorBudget(machine capacity) (descriptorBudget, error) {
 }
 
 func (b descriptorBudget) warnIfReduced(logger *slog.Logger) {
-	if b.kafkaConnectionCount < kafka.DefaultMaxConnectionCount {
+	if b.isReduced {
 		logger.Warn("RLIMIT_NOFILE lowers the connection limits; "+descriptorAdvice, "max_kafka_connections", b.kafkaConnectionCount,
 			"max_peer_connections", b.peerConnectionCount, "max_admin_connections", b.adminConnectionCount)
 	}
@@ -72,5 +74,6 @@ func divideDescriptors(descriptorLimit int, machine capacity) descriptorBudget {
 	}
 	usedCount := b.adminConnectionCount + 2*b.peerConnectionCount + b.segmentFileCount + descriptorsPerLoop*ioLoopCount + b.removedFileCount
 	b.kafkaConnectionCount = min((descriptorShareCount-1)*share-usedCount, machine.getMaxKafkaConnectionCount())
+	b.isReduced = b.kafkaConnectionCount < min(kafka.DefaultMaxConnectionCount, machine.getMaxKafkaConnectionCount())
 	return b
 }

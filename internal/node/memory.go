@@ -25,8 +25,8 @@ const (
 	repeatIntervalNumber = 12
 )
 
-// LimitMemory sets the runtime's soft limit, so that garbage does not exceed the memory of the machine or cgroup.
-func LimitMemory() { debug.SetMemoryLimit(loadCapacity().getSoftLimitBytes()) }
+// LimitMemory sets the runtime's soft limit, so that garbage does not exceed the memory budget.
+func (c *Config) LimitMemory() { debug.SetMemoryLimit(loadCapacity(c.MemoryBytes).getSoftLimitBytes()) }
 
 // PostponeFirstCollection saves the several collections in which a new process would
 // grow its heap. They were a third of the CPU time of a restart; see journal/restart-storm.md.

@@ -59,6 +59,7 @@ func (c collector) Collect(output chan<- prometheus.Metric) {
 	samples, err := sched.Await(ctx, c.node.loop, func(done func(sampleList, error)) {
 		var samples sampleList
 		samples.addReplicas(components.Host.GetStats())
+		samples.addMemory(c.node, &components.ProducerMemory)
 		samples.addReplicaHealth(components.Host.CountUnhealthyReplicas())
 		samples.addStorage(components.Store.GetStats(), components.Store.GetUsage())
 		samples.addSegments(components.Segments.GetStats())

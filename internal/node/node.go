@@ -78,8 +78,9 @@ func runIncarnation(ctx context.Context, config Config, logLimiter *logging.Limi
 	if err := config.deriveAdvertisedAddresses(); err != nil {
 		return err
 	}
-	size := loadCapacity()
+	size := loadCapacity(config.MemoryBytes)
 	config.BufferScale = cmp.Or(config.BufferScale, size.getBufferScale())
+	config.MaxReplicaCount, config.MaxProducerBytes = size.getMaxReplicaCount(), size.getMaxProducerBytes()
 	descriptors, err := loadDescriptorBudget(size)
 	if err != nil {
 		return err
@@ -203,7 +204,8 @@ func (n *node) serveClients(ctx context.Context) error {
 	n.descriptors.warnIfReduced(n.config.Logger)
 	addresses := n.config.AdvertisedAddresses
 	n.config.Logger.Info("node started", "name", n.config.Name, "secured", n.authenticator != nil,
-		"kafka_address", addresses.Kafka, "peer_address", addresses.Peer, "admin_address", addresses.Admin)
+		"kafka_address", addresses.Kafka, "peer_address", addresses.Peer, "admin_address", addresses.Admin,
+		"max_replicas", n.config.MaxReplicaCount, "max_kafka_connections", n.descriptors.kafkaConnectionCount)
 
 	err = n.awaitExit(ctx)
 	n.watchdog.startTimeout(err)

@@ -14,6 +14,7 @@ import (
 	"github.com/churnlog/churnlog/internal/core/control/cluster"
 	"github.com/churnlog/churnlog/internal/core/control/controller"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/core/control/placement"
 	"github.com/churnlog/churnlog/internal/core/control/recovery"
 	"github.com/churnlog/churnlog/internal/core/service/coordinator"
 	"github.com/churnlog/churnlog/internal/platform/auth"
@@ -46,6 +47,7 @@ var httpStatuses = map[string]int{
 	metadata.ErrTopicExists.Code:       http.StatusConflict,
 	metadata.ErrNodeRemoving.Code:      http.StatusConflict,
 	metadata.ErrLastNode.Code:          http.StatusConflict,
+	placement.ErrMemoryLimit.Code:      http.StatusConflict,
 	metadata.ErrTooFewNodes.Code:       http.StatusConflict,
 	controller.ErrQuorumAtRisk.Code:    http.StatusConflict,
 	controller.ErrSuperseded.Code:      http.StatusConflict,

@@ -291,10 +291,12 @@ func (b *producedBatch) completeResult(hints *leaderHints) {
 		result.BaseOffset = int64(proposal.Result.Value)
 	case proposal.Err == nil && b.mayFollowFailure && errors.Is(proposal.Result.Err, partition.ErrOutOfOrderSequence):
 		result.ErrorCode = kerr.NotLeaderForPartition.Code
+	case proposal.Err == nil && errors.Is(proposal.Result.Err, partition.ErrDuplicateSequence):
+		result.ErrorCode = kerr.DuplicateSequenceNumber.Code // clients take it for a success
 	case proposal.Err == nil:
 		refused := translateError(proposal.Result.Err, appendErrorCodes, kerr.InvalidRecord)
 		result.ErrorCode, result.ErrorMessage = refused.code, refused.message
-	case errors.Is(proposal.Err, replica.ErrDiskFull):
+	case errors.Is(proposal.Err, replica.ErrDiskFull), errors.Is(proposal.Err, partition.ErrProducerMemory):
 		// kafka-python does not retry KAFKA_STORAGE_ERROR.
 		result.ErrorCode, result.ErrorMessage = kerr.NotEnoughReplicas.Code, new(proposal.Err.Error())
 	case errors.Is(proposal.Err, errcode.ErrNotLeader), errors.Is(proposal.Err, errcode.ErrUnavailable):

@@ -40,6 +40,8 @@ const (
 	commandBegin               commandKind = 30
 	commandAppendTransactional commandKind = 31
 	commandEnd                 commandKind = 32
+	// commandDemoteProducers needs version.IdleProducers. The body is a demotion.
+	commandDemoteProducers commandKind = 50
 
 	producerOriginBytes = 5
 	digestBytes         = 4
@@ -67,7 +69,7 @@ func EncodeIdempotentAppend(batch []byte, origin ProducerOrigin, now time.Time) 
 }
 
 // EncodeAppendWithDigest replaces EncodeIdempotentAppend from cluster version 3 on. digest is that
-// of batch. Result.Err may also wrap ErrSequenceConflict.
+// of batch. Result.Err may also wrap ErrSequenceConflict or ErrDuplicateSequence.
 func EncodeAppendWithDigest(batch []byte, origin ProducerOrigin, digest recordbatch.Digest, now time.Time) []byte {
 	prefix := origin.appendTo(make([]byte, 0, producerOriginBytes+digestBytes))
 	return encodeCommand(commandAppendInOrder, now, binary.LittleEndian.AppendUint32(prefix, uint32(digest)), batch)

@@ -7,6 +7,7 @@
 package partition
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 
@@ -27,6 +28,8 @@ var (
 	ErrUnconfirmedSequence = errcode.New("unconfirmed_sequence", "the producer's previous batch is unknown, so it must retry")
 	// ErrSequenceConflict marks a batch that has the sequences of a recent one, but other records.
 	ErrSequenceConflict = errcode.New("sequence_conflict", "an appended batch with other records has these sequence numbers")
+	// ErrDuplicateSequence marks a batch that was appended before its producer was demoted, so that its offset is unknown.
+	ErrDuplicateSequence = errcode.New("duplicate_sequence", "the batch was already appended")
 	// ErrStaleProducerEpoch marks a batch from an earlier epoch of its producer.
 	ErrStaleProducerEpoch = errcode.New("stale_producer_epoch", "stale producer epoch")
 	// ErrSealed marks a command for a partition whose topic is being deleted.
@@ -42,6 +45,8 @@ type Config struct {
 	GetPolicy func() Policy
 	// OnDamage, if set, is called on any goroutine whenever a file is found damaged.
 	OnDamage func(fileName string)
+	// ProducerMemory, if set, is shared with the other partitions of the node.
+	ProducerMemory *ProducerMemory
 	// RemoteReader, if set, serves the reads of remote segments.
 	RemoteReader segment.RemoteReader
 }
@@ -53,6 +58,8 @@ type Machine struct {
 
 	getPolicy       func() Policy
 	rollAgeFraction float64
+	producerMemory  *ProducerMemory
+	producerBytes   int64 // counted in producerMemory
 	commits         commitObserver
 	// lastAppendGeneration is that of the last append command that this process has applied.
 	lastAppendGeneration raft.Generation
@@ -91,6 +98,7 @@ func NewMachine(config Config) *Machine {
 	return &Machine{
 		Reader:          &Reader{log: log},
 		getPolicy:       config.GetPolicy,
+		producerMemory:  cmp.Or(config.ProducerMemory, new(ProducerMemory)),
 		rollAgeFraction: chooseRollAgeFraction(config.Directory),
 		// Until the leader has replicated a size, segments suit the lowest retention.
 		attributes: attributes{segmentBytes: minSegmentBytes},
@@ -101,6 +109,12 @@ func NewMachine(config Config) *Machine {
 
 // Apply implements statemachine.Machine.
 func (m *Machine) Apply(term uint64, command []byte) statemachine.Result {
+	result := m.applyCommand(term, command)
+	m.setProducerBytes(m.producers.countBytes())
+	return result
+}
+
+func (m *Machine) applyCommand(term uint64, command []byte) statemachine.Result {
 	if m.attributes.isSealed {
 		return statemachine.Result{Err: ErrSealed}
 	}
@@ -128,6 +142,9 @@ func (m *Machine) Apply(term uint64, command []byte) statemachine.Result {
 		m.lastAppendGeneration = raft.Term(term).GetGeneration()
 		baseOffset, err := m.appendBatch(body, origin, digest, raft.Term(term).GetLeaderEpoch(), m.advanceClock(timeMillis))
 		return statemachine.Result{Value: uint64(baseOffset), Err: err}
+	case kind == commandDemoteProducers:
+		m.advanceClock(timeMillis)
+		return statemachine.Result{Err: m.applyDemotion(body), IsBackground: true}
 	case m.isDryRun():
 		m.advanceClock(timeMillis)
 		return statemachine.Result{}
@@ -216,4 +233,7 @@ func (m *Machine) RepairFile(name string, offset int64, data []byte) error {
 func (m *Machine) SizeBytes() int64 { return m.log.GetFileBytes() }
 
 // Close implements statemachine.Machine. Snapshots stay usable.
-func (m *Machine) Close() { m.log.Close() }
+func (m *Machine) Close() {
+	m.setProducerBytes(0)
+	m.log.Close()
+}

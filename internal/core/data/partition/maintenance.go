@@ -50,6 +50,8 @@ type Policy struct {
 	// ReplicatesLateCommits means that all replicas apply maintenance.LateCommitMillis, as
 	// they do from cluster version 3.
 	ReplicatesLateCommits bool
+	// DemotesProducers means that all replicas support version.IdleProducers.
+	DemotesProducers bool
 }
 
 // ChooseSegmentBytes returns the size at which a segment should roll under policy.
@@ -98,13 +100,17 @@ func (m *Machine) PlanCommand(now time.Time) []byte {
 	if m.attributes.isSealed {
 		return nil
 	}
-	step := m.planMaintenance(m.getPolicy(), now)
+	policy := m.getPolicy()
+	step := m.planMaintenance(policy, now)
 	// A leader has applied the command that deleted these files, unless a disaster recovery has lost it.
 	if m.HasUnappliedDeletion() {
 		step.StartOffset = m.log.GetDiscardedOffset()
 	}
 	// An empty step still advances replicated time.
 	if step == (maintenance{}) && (now.IsZero() || !m.needsTime(now.UnixMilli())) {
+		if policy.DemotesProducers {
+			return m.planDemotion(now)
+		}
 		return nil
 	}
 	return encodeCommand(commandMaintain, now, codec.Marshal(step))

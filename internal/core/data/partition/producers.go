@@ -55,6 +55,7 @@ type producerList struct {
 	generation raft.Generation
 	// hasDigests is false while replicas of cluster version 2 may apply the same log. It implies isUpgraded.
 	hasDigests bool
+	demotionState
 }
 
 // producerTable deduplicates the batches of idempotent producers.
@@ -91,6 +92,9 @@ func (t *producerTable) recordBatch(batch recordbatch.Header, digest recordbatch
 
 // evictExcess follows recordBatch. isPinned holds for fewer than maxProducerCount producers.
 func (t *producerTable) evictExcess(isPinned func(producerID int64) bool) {
+	if t.hasDemotions && len(t.slotsByID) > maxProducerCount {
+		t.demoteOldest(len(t.slotsByID)-demotionWatermark, isPinned)
+	}
 	for len(t.slotsByID) > maxProducerCount {
 		t.evictOldestUnlessPinned(isPinned, t.slots[t.slots[sentinelSlot].older].lastAppendMillis)
 	}
@@ -103,6 +107,14 @@ func (t *producerTable) evictOldestUnlessPinned(isPinned func(producerID int64) 
 	} else {
 		t.evictOldest()
 	}
+}
+
+// findProducer returns nil for an unknown producer.
+func (t *producerTable) findProducer(id int64) *producer {
+	if slot, hasSlot := t.slotsByID[id]; hasSlot {
+		return &t.slots[slot]
+	}
+	return t.idle.findProducer(id)
 }
 
 // markUsed makes id the most recently used producer, and adds it if it is unknown.
@@ -144,6 +156,10 @@ func (t *producerTable) hasExpired(nowMillis int64) bool {
 }
 
 func (t *producerTable) evictExpired(nowMillis int64, isPinned func(producerID int64) bool) {
+	// The idle state of a producer must not outlast its slot.
+	if t.hasExpired(nowMillis) || t.idle.hasExpired(nowMillis) {
+		t.evictIdleProducers(nowMillis - producerIdleTimeout.Milliseconds() - 1)
+	}
 	for t.hasExpired(nowMillis) {
 		t.evictOldestUnlessPinned(isPinned, nowMillis)
 	}

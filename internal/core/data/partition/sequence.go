@@ -36,11 +36,11 @@ func (o ProducerOrigin) mayPredateLog(generation raft.Generation) bool {
 func (t *producerTable) checkBatch(
 	batch recordbatch.Header, origin ProducerOrigin, digest recordbatch.Digest, nowMillis int64,
 ) (originalOffset int64, isDuplicate bool, err error) {
-	slot, isKnown := t.slotsByID[batch.GetProducerID()]
-	if !isKnown {
+	state := t.findProducer(batch.GetProducerID())
+	if state == nil {
 		return 0, false, t.checkFirstBatch(batch, origin)
 	}
-	state, epoch, baseSequence := &t.slots[slot], batch.GetProducerEpoch(), batch.GetBaseSequence()
+	epoch, baseSequence := batch.GetProducerEpoch(), batch.GetBaseSequence()
 	if epoch < state.epoch {
 		return 0, false, fmt.Errorf("producer %d: expected epoch %d or higher, actual %d: %w", state.id, state.epoch, epoch, ErrStaleProducerEpoch)
 	}
@@ -62,6 +62,9 @@ func (t *producerTable) checkBatch(
 	}
 	if baseSequence == expectedSequence || isPermittedGap {
 		return 0, false, nil
+	}
+	if t.idle.coversBatch(batch) {
+		return 0, false, newSequenceError(batch, expectedSequence, ErrDuplicateSequence)
 	}
 	return 0, false, newSequenceError(batch, expectedSequence, ErrOutOfOrderSequence)
 }
@@ -97,7 +100,7 @@ func (t *producerTable) checkFirstBatch(batch recordbatch.Header, origin Produce
 		return nil
 	}
 	mayContinue := origin.mayPredateLog(t.generation) || id <= t.highestEvictedID || t.evicted.contains(id, anySequence)
-	if !mayContinue && !t.evicted.isFull() { // a full filter may have dropped this producer
+	if !mayContinue && !t.evicted.isFull() && !t.hasTrimmedEvictions { // a full filter may have dropped this producer
 		return newSequenceError(batch, 0, ErrOutOfOrderSequence)
 	}
 	// A producer that continues retries the same batch, whereas a new one goes back to sequence 0.

@@ -29,6 +29,7 @@ type stateExtension struct {
 	ProducersVersion uint32             `cbor:"1,keyasint"`
 	Cleaning         CleaningState      `cbor:"2,keyasint,omitzero"`
 	Transactions     *participant.Table `cbor:"3,keyasint,omitzero"`
+	Demotions        *demotionDocument  `cbor:"20,keyasint,omitzero"`
 }
 
 func (l *producerList) getStateVersion() uint32 {
@@ -60,11 +61,11 @@ func (m *Machine) TakeSnapshot() statemachine.Snapshot {
 func (s *snapshot) State() []byte {
 	version := s.producers.getStateVersion()
 	var extension []byte
-	extended := stateExtension{ProducersVersion: version, Cleaning: s.cleaning}
+	extended := stateExtension{ProducersVersion: version, Cleaning: s.cleaning, Demotions: s.producers.encodeDemotions()}
 	if !s.transactions.IsEmpty() {
 		extended.Transactions = &s.transactions
 	}
-	if !s.cleaning.IsZero() || extended.Transactions != nil {
+	if !s.cleaning.IsZero() || extended.Transactions != nil || extended.Demotions != nil {
 		version, extension = extendedStateVersion, codec.AppendBytes(nil, codec.Marshal(extended))
 	}
 	return append(codec.AppendBytes(codec.AppendBytes(s.attributes.encode(version), s.producers.encode()), s.Snapshot.State()), extension...)
@@ -102,6 +103,9 @@ func (m *Machine) Restore(state []byte) error {
 		return fmt.Errorf("restore partition state: %w", err)
 	}
 	producers, err := decodeProducers(parts.producers, parts.ProducersVersion)
+	if err == nil {
+		producers.demotionState, err = decodeDemotions(parts.Demotions)
+	}
 	if err != nil {
 		return fmt.Errorf("restore producer state: %w", err)
 	}
@@ -114,6 +118,7 @@ func (m *Machine) Restore(state []byte) error {
 	}
 	m.attributes, m.producers, m.transactions = parts.attributes, producers, *transactions
 	m.isSealed.Store(m.attributes.isSealed)
+	m.setProducerBytes(m.producers.countBytes())
 	m.setCleaningState(parts.Cleaning)
 	m.commits.endOffset = m.GetOffsets().End // the copied batches committed before
 	return nil

@@ -16,6 +16,7 @@ func (m *Machine) advanceClock(commandMillis int64) (storedMillis int64) {
 		m.log.SetUnknownAppendTimes(nowMillis)
 	}
 	m.producers.setUnknownAppendTimes(nowMillis)
+	m.producers.idle.setUnknownAppendTimes(nowMillis)
 	if nowMillis > m.attributes.clockMillis {
 		m.attributes.clockMillis = nowMillis
 		m.producers.evictExpired(nowMillis, m.hasOpenTransaction)
@@ -26,7 +27,8 @@ func (m *Machine) advanceClock(commandMillis int64) (storedMillis int64) {
 
 // needsTime reports whether advanceClock(nowMillis) would change more than the replicated time.
 func (m *Machine) needsTime(nowMillis int64) bool {
-	return m.log.HasUnknownAppendTime() || m.producers.hasUnknownAppendTime() || m.producers.hasExpired(nowMillis) || m.transactions.NeedsTime(nowMillis)
+	return m.log.HasUnknownAppendTime() || m.producers.hasUnknownAppendTime() || m.producers.hasExpired(nowMillis) ||
+		m.producers.idle.hasUnknownAppendTime() || m.producers.idle.hasExpired(nowMillis) || m.transactions.NeedsTime(nowMillis)
 }
 
 // hasUnknownAppendTime checks only the most recently used producer: unknown times are a suffix of the list.

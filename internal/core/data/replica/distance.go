@@ -45,20 +45,19 @@ func (h *Host) GetMeasuredRoundTripTime(nodeID identity.NodeID) time.Duration {
 
 func (p *peer) isDistant() bool { return p.distantSampleCount >= minDistantSampleCount }
 
-func (p *peer) recordRoundTrip(roundTripTime time.Duration) {
+func (h *Host) recordRoundTrip(p *peer, roundTripTime time.Duration) {
 	wasDistant := p.isDistant()
 	if p.distantSampleCount++; roundTripTime < minDistantRoundTrip {
 		p.distantSampleCount = 0
 	}
 	if p.isDistant() != wasDistant {
-		for _, r := range p.replicas {
-			r.updateDistance()
-		}
+		h.distanceEpoch++
 	}
 }
 
 // updateDistance makes a group distant unless it can commit without distant or unhealthy followers.
 func (r *replica) updateDistance() {
+	r.proposals.distanceEpoch = r.host.distanceEpoch
 	r.proposals.flow.SetDistant(!r.group.HasHealthyQuorum(func(nodeID identity.NodeID) bool {
 		p := r.host.peers[nodeID]
 		return p != nil && !p.isDistant()

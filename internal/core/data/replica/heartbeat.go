@@ -151,7 +151,7 @@ func (h *Host) HandleHeartbeat(from identity.NodeID, payload []byte) {
 		return
 	}
 	roundTripTime := h.config.Health.GetRoundTripTime(from, now)
-	p.recordRoundTrip(roundTripTime)
+	h.recordRoundTrip(p, roundTripTime)
 	if message.Echo.Returned == 0 {
 		// The age of a new link includes the wait for the first heartbeat that returns an Echo.
 		roundTripTime = max(roundTripTime-maxHeartbeatGap, 0)

@@ -59,6 +59,8 @@ type Config struct {
 	IsNodeDown func(identity.NodeID) bool
 	// IsAppendSuspended reports whether a group refuses all proposals without IgnoresDiskLimit.
 	IsAppendSuspended func(identity.GroupID) bool
+	// CheckCommand returns the error with which a leader refuses to propose command to machine.
+	CheckCommand func(machine statemachine.Machine, command []byte) error
 	// NewMachine returns an empty state machine whose files belong in directory.
 	NewMachine func(assignment Assignment, directory string) statemachine.Machine
 	// NewTasks, if set, returns what the leader of a group does besides the commands that machine plans.
@@ -100,6 +102,10 @@ type Host struct {
 	replicaList
 	spareList replicaList
 	totals    totals
+	// advancingGroupIDs includes the groups of ListAdvancingTargets.
+	advancingGroupIDs map[identity.GroupID]bool
+	// distanceEpoch counts the times that a peer has become distant or near.
+	distanceEpoch uint64
 	// Invariant: peers has exactly the nodes that some replica lists in its peerIDs.
 	peers map[identity.NodeID]*peer
 	// fullPeerCount is the number of peers whose disk level is at least DiskFull.
@@ -143,12 +149,13 @@ func NewHost(config Config) *Host {
 	scale, defaultLimits := int64(config.BufferScale), raft.DefaultLimits()
 	defaultLimits.MaxInflightBytes *= scale
 	host := &Host{
-		config:    config,
-		limits:    cmp.Or(config.RaftLimits, defaultLimits),
-		replicas:  make(map[identity.GroupID]*replica),
-		peers:     make(map[identity.NodeID]*peer),
-		isRetired: func(identity.ReplicaID) bool { return false },
-		tail:      newTail(cmp.Or(config.MaxTailAge, defaultMaxTailAge), cmp.Or(config.MaxTailBytes, defaultMaxTailBytes), scale),
+		config:            config,
+		limits:            cmp.Or(config.RaftLimits, defaultLimits),
+		replicas:          make(map[identity.GroupID]*replica),
+		peers:             make(map[identity.NodeID]*peer),
+		advancingGroupIDs: map[identity.GroupID]bool{},
+		isRetired:         func(identity.ReplicaID) bool { return false },
+		tail:              newTail(cmp.Or(config.MaxTailAge, defaultMaxTailAge), cmp.Or(config.MaxTailBytes, defaultMaxTailBytes), scale),
 	}
 	host.taskConfig = leadertask.Config{Clock: config.Loop, GetAgreedTime: config.GetAgreedTime, SyncMetadata: config.SyncMetadata}
 	host.admission.SetBufferScale(config.BufferScale)

@@ -31,7 +31,7 @@ type Proposal struct {
 
 	// Result is what the machine returned. It is valid if Err is nil.
 	Result statemachine.Result
-	// Err is errcode.ErrNotLeader, errcode.ErrUnavailable or ErrDiskFull if the command
+	// Err is errcode.ErrNotLeader, errcode.ErrUnavailable, ErrDiskFull or that of Config.CheckCommand if the command
 	// can never commit, and errcode.ErrUnknownOutcome if it may.
 	Err error
 	// Leader is the group's leader as this node knew it when the proposal finished.
@@ -59,6 +59,8 @@ type proposalQueue struct {
 	appended deque.Deque[*Proposal]
 	// flow is in the admission queue whenever held has proposals that the group can append.
 	flow *admission.Flow
+	// distanceEpoch is that of the Host at the last updateDistance.
+	distanceEpoch uint64
 	// syncs has at most one element for each entry from the last committed proposal on, in ascending order.
 	syncs []walSync
 }
@@ -87,6 +89,12 @@ func (h *Host) Propose(proposals []*Proposal, timeout time.Duration, done func()
 }
 
 func (r *replica) holdProposal(proposal *Proposal) {
+	if r.observed.isServing {
+		if err := r.host.config.CheckCommand(r.machine, proposal.Command); err != nil {
+			r.host.finishProposal(proposal, r.observed.leader, err)
+			return
+		}
+	}
 	r.proposals.held.PushBack(proposal)
 	r.trackDeadline(proposal.request)
 	if !r.canAppend() {
@@ -133,6 +141,9 @@ func (r *replica) enqueueHeldProposals() {
 // PrepareProposal implements admission.Source. It requires that r.observed is current.
 func (r *replica) PrepareProposal() (sizeBytes int, arrivedAt time.Time, exists bool) {
 	held := &r.proposals.held
+	if r.proposals.distanceEpoch != r.host.distanceEpoch {
+		r.updateDistance()
+	}
 	if held.Len() > 0 && r.canServe() {
 		if r.isOutOfSpace() {
 			r.refuseLimitedProposals(ErrDiskFull)

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/churnlog/churnlog/internal/base/identity"
@@ -66,7 +68,7 @@ func (r *replica) measureTargetProgress(now time.Time) {
 func (r *replica) recordTargetAdvance(target raft.FollowerStatus, now time.Time) {
 	p, hasBacklog := &r.targetProgress, r.hasBacklog(target, now)
 	if hasBacklog {
-		p.advancedAt = now
+		p.advancedAt, r.host.advancingGroupIDs[r.assignment.GroupID] = now, true
 	}
 	if !hasBacklog || p.matchIndex < r.log.compactedIndex { // CountLogBytes omits compacted entries
 		p.sampler = pacing.RateSampler{}
@@ -89,13 +91,16 @@ func (r *replica) recordTargetAdvance(target raft.FollowerStatus, now time.Time)
 func (h *Host) ListAdvancingTargets() []catchup.Progress {
 	var targets []catchup.Progress
 	now := h.config.Loop.Now()
-	for _, r := range h.sortedReplicas {
-		if p := &r.targetProgress; p.replicaID != 0 && now.Sub(p.advancedAt) < maxAdvanceAge {
-			targets = append(targets, catchup.Progress{
-				GroupID: r.assignment.GroupID, HasGap: true,
-				RemainingBytes: r.group.CountLogBytes(p.matchIndex, r.group.GetLastIndex()), BytesPerSecond: p.bytesPerSecond,
-			})
+	for _, groupID := range slices.Sorted(maps.Keys(h.advancingGroupIDs)) {
+		r := h.replicas[groupID]
+		if r == nil || r.targetProgress.replicaID == 0 || now.Sub(r.targetProgress.advancedAt) >= maxAdvanceAge {
+			delete(h.advancingGroupIDs, groupID)
+			continue
 		}
+		targets = append(targets, catchup.Progress{
+			GroupID: groupID, HasGap: true, BytesPerSecond: r.targetProgress.bytesPerSecond,
+			RemainingBytes: r.group.CountLogBytes(r.targetProgress.matchIndex, r.group.GetLastIndex()),
+		})
 	}
 	return targets
 }
