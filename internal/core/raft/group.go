@@ -34,8 +34,8 @@ type Config struct {
 	SuccessionOffset int
 	Random           *rand.Rand
 	Limits           *Limits
-	// HasLazyFollowers means that no client waits for a follower to apply a command.
-	HasLazyFollowers bool
+	// HasLazyFollowers reports whether a message costs more than it gains if followers apply commands earlier.
+	HasLazyFollowers func() bool
 	// IsConfigurationConfirmed reports whether a source outside the group has vouched for the
 	// configuration since the given processes started. It must not call the Group's inputs.
 	IsConfigurationConfirmed func(voterBootIDs []identity.BootID) bool

@@ -117,7 +117,7 @@ func (g *Group) advanceLeader(now time.Time, output *Output) {
 	case !slices.ContainsFunc(l.followers, g.isCommitIndexUnsent):
 		l.commitDeadline = time.Time{}
 	case !l.commitDeadline.IsZero():
-	case g.config.HasLazyFollowers && !g.HasOpenMove():
+	case g.config.HasLazyFollowers != nil && g.config.HasLazyFollowers() && !g.HasOpenMove():
 		l.commitDeadline = now.Add(g.config.Limits.LazyCommitDelay)
 	default:
 		l.commitDeadline = now.Add(g.config.Limits.CommitDelay)

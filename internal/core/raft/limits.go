@@ -16,7 +16,7 @@ type Limits struct {
 
 	// CommitDelay is how long a new commit index waits for an append to carry it.
 	CommitDelay time.Duration
-	// LazyCommitDelay replaces it for a group with Config.HasLazyFollowers and without an open move.
+	// LazyCommitDelay replaces it while Config.HasLazyFollowers holds and no move is open.
 	LazyCommitDelay time.Duration
 	// Retry spaces retransmissions, pre-votes, and appends after repeated rejections.
 	// Its Max is also the time until the first repetition of a rejection.
@@ -42,7 +42,7 @@ func DefaultLimits() *Limits {
 		MaxInflightBytes: 8 << 20,
 		MaxLagBytes:      4 << 20,
 		CommitDelay:      20 * time.Millisecond,
-		LazyCommitDelay:  20 * time.Millisecond,
+		LazyCommitDelay:  200 * time.Millisecond,
 		Retry:            Backoff{Initial: 50 * time.Millisecond, Max: time.Second},
 		Election:         Backoff{Initial: 200 * time.Millisecond, Max: 4 * time.Second},
 		ElectionStagger:  25 * time.Millisecond,

@@ -58,6 +58,10 @@ func (h *Host) openReplica(assignment Assignment, now time.Time) *replica {
 	r.machine = h.config.NewMachine(assignment, replicaStorage.Directory())
 	r.prefetcher, _ = r.machine.(statemachine.Prefetcher)
 	r.tasks = h.newLeaderTasks(assignment, r.machine)
+	var hasLazyFollowers func() bool
+	if assignment.Kind == statemachine.KindPartition { // no client waits for its followers
+		hasLazyFollowers = h.maintenance.isBusy
+	}
 	r.group = raft.NewGroup(raft.Config{
 		GroupID: assignment.GroupID,
 		Self:    identity.Member{ReplicaID: assignment.ReplicaID, NodeID: h.nodeID},
@@ -68,7 +72,7 @@ func (h *Host) openReplica(assignment Assignment, now time.Time) *replica {
 
 		LineageID:                h.config.Store.GetIdentity().GetLineageID(),
 		SuccessionOffset:         getSuccessionOffset(assignment.GroupID),
-		HasLazyFollowers:         assignment.Kind == statemachine.KindPartition,
+		HasLazyFollowers:         hasLazyFollowers,
 		GetRoundTripTime:         h.getRoundTripTime,
 		IsNodeDown:               h.config.IsNodeDown,
 		IsConfigurationConfirmed: r.isConfigurationConfirmed,

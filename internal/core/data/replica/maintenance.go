@@ -15,6 +15,8 @@ const (
 	minIdlePassCount  = 2
 	maxIdleVisitCount = 4096
 	maxIdleStride     = 16
+	// From minBusyEntryCount applied entries per pass, the next append of a partition announces its commit index.
+	minBusyEntryCount = 1000
 )
 
 // maintenancePasses is the state of the periodic visits of all replicas.
@@ -24,12 +26,17 @@ type maintenancePasses struct {
 	isRunning bool
 	// hasDeletedDamagedWAL ends the search for recovering replicas.
 	hasDeletedDamagedWAL bool
+	// appliedEntryCount is the node's total at the last pass, and recentEntryCount the part since the one before.
+	appliedEntryCount, recentEntryCount uint64
 }
+
+func (p *maintenancePasses) isBusy() bool { return p.recentEntryCount >= minBusyEntryCount }
 
 func (h *Host) runMaintenance() {
 	h.sampleDisk(h.config.Loop.Now())
 	h.admission.RefillPool()
 	h.spaceReservation = spaceReservation{} // a measurement can repeat the last one
+	h.maintenance.recentEntryCount, h.maintenance.appliedEntryCount = h.stats.AppliedEntryCount-h.maintenance.appliedEntryCount, h.stats.AppliedEntryCount
 	if h.maintenance.isRunning {
 		return
 	}

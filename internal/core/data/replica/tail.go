@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/gammazero/deque"
@@ -96,7 +97,7 @@ func (t *tail) evictEntries(now time.Time) {
 	if t.spans.Len() > 0 && t.exceedsSize(0, now) {
 		stepCount = 1
 	}
-	var affected []*replica
+	affected := make([]*replica, 0, 64) // on the stack
 	for t.spans.Len() > 0 && (t.exceedsSize(stepCount, now) || t.isExpired(t.spans.Front(), now)) {
 		span := t.spans.PopFront()
 		t.spanBytes -= span.sizeBytes
@@ -105,9 +106,12 @@ func (t *tail) evictEntries(now time.Time) {
 			affected = append(affected, r)
 		}
 	}
-	for _, r := range affected {
-		if r.log.evictedIndex > r.log.compactedIndex {
-			r.compactLog()
+	for window := range slices.Chunk(affected, maxPrefetchedReplicaCount) {
+		prefetchGroups(window)
+		for _, r := range window {
+			if r.log.evictedIndex > r.log.compactedIndex {
+				r.compactLog()
+			}
 		}
 	}
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"container/heap"
+	"slices"
 	"time"
 
 	"github.com/churnlog/churnlog/internal/base/sched"
@@ -60,6 +61,7 @@ func (t *timerHeap) cancel(r *replica) {
 
 // expireTimers runs at the start of each iteration.
 func (t *timerHeap) expireTimers(now time.Time) {
+	expired := make([]*replica, 0, 64) // on the stack
 	for len(t.elements) > 0 && sched.IsDue(t.elements[0].checkAt, now) {
 		r := t.elements[0].replica
 		switch dueAt := r.timer.dueAt; {
@@ -68,7 +70,12 @@ func (t *timerHeap) expireTimers(now time.Time) {
 		case dueAt.IsZero():
 			heap.Pop(t)
 		default:
-			heap.Pop(t)
+			expired = append(expired, heap.Pop(t).(*replica))
+		}
+	}
+	for window := range slices.Chunk(expired, maxPrefetchedReplicaCount) {
+		prefetchGroups(window)
+		for _, r := range window {
 			r.group.Tick(now)
 			r.addToReadyList()
 		}
