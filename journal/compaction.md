@@ -11,7 +11,8 @@ and `verify` need identical files, and a replica that cleans alone can miss a to
 | --- | --- | --- |
 | Who filters | The leader. The batches that remain are Raft entries | Each replica: the bytes would depend on the release of a codec. A file copy: it is cheaper (below), but the replacement would need a second commit protocol and a second repair path |
 | Key map | 96 bits of a salted SHA-256, open addressing, 64 MiB | A map of keys: no bound on memory |
-| More keys than fit | Mark superseded records in a bitmap, and refill the map up to 8 times before the rewrite | One rewrite per map, as in Kafka: each would send the whole compacted part through the Raft log again |
+| More keys than fit | Spill the hashes into 256 buckets, and turn each into marks in a bitmap | One rewrite per map, as in Kafka: each would send the whole compacted part through the Raft log again. Refilling the map and reading again, the first design: quadratic. Sorted runs: they need a sort and a merge, and the order is of no use |
+| A change of leader | The pass reports its progress through the log, and halves its range after two attempts without any | A range that follows the age of the leadership: each change would cost a small pass over the whole compacted part. Sending the map: it is 64 MiB, and a crash loses it |
 | Tombstone age | From the pass that first covered it, in the replicated state | A field in the batch header, as in Kafka: it needs a rewrite only to store a time |
 | Policy changes | The controller confirms the policy before each replacement | The leader's view: an isolated leader would compact records appended after a change to `delete` |
 | Removed ranges | One empty batch on disk, which reads omit. The last record stays | Sending it, as Kafka does. See "Clients" |
@@ -31,6 +32,18 @@ A fast path for one-byte varints was not measured by itself.
 
 With 100 million keys in 200 million records of one-byte values (2.8 GB), the run was stopped unfinished after 21 minutes of CPU and 47 GB of reads. Its
 resident memory had peaked at 231 MiB. So memory is bounded, but the time is quadratic: each map of 3.1 million keys hashes all earlier records again.
+
+With the spill file, one run each, on a machine with a load average of 30 to 55:
+
+| Keys | Storage | Time | Per million keys | Peak resident memory | Reads and spill, over the log |
+| --- | --- | --- | --- | --- | --- |
+| 6 million | Disk | 10.1 s | 1.69 s | 177 MB | 4.5 |
+| 60 million | Disk | 75.1 s | 1.25 s | 177 MB | 4.3 |
+| 10 million | tmpfs | 10.3 s | 1.03 s | 181 MB | 4.5 |
+| 100 million | tmpfs | 113.2 s | 1.13 s | 177 MB | 4.3 |
+
+In a test whose leaderships end after reading a fifth of the log, which is before the first command of the first design, a log of 1,000 records takes about 110 leaderships with a
+map that holds all keys, and about 440 with one that holds 24. Most of those go to halving the range again, because a finished pass forgets it.
 
 `bench/compaction`, the same keys in a log of 426 MB, one replica, MB/s. The last two rows alternated. The ranges overlap.
 
@@ -86,7 +99,4 @@ misreads two empty batches in a row. So reads omit empty batches, and a pass nev
 
 ## Not done
 
-- A new leader starts its pass from the beginning, so a partition whose pass is longer than its leaderships is compacted only at its start.
-- Above 25 million uncompacted keys, a partition needs several passes, and each reads the compacted part again. Spilling the hashes to
-  sorted runs on disk would make that linear.
 - Transactions: a pass has to stop at the last stable offset, drop aborted batches and keep control batches.

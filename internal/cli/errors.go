@@ -34,7 +34,7 @@ func newUsageError(format string, arguments ...any) error {
 const (
 	capacityHint    = "A drain finishes once `churnlog serve --join` adds nodes, or `churnlog topic alter` lowers --replicas or the retention."
 	credentialsHint = "Check --user and --password-file, or that --secret-file is the current one of this cluster."
-	roleHint        = "Use --secret-file, or a --user with a higher role. Appends need the role write, and other changes the role admin."
+	roleHint        = "Use --secret-file, or a --user with a higher role or an ACL for it. Appends need the role write, and other changes the role admin."
 )
 
 var errNoAcknowledgement = errors.New("timed out: no record was acknowledged")
@@ -55,6 +55,7 @@ var errorHints = []struct {
 	{kerr.ClusterAuthorizationFailed, roleHint},
 	{cluster.ErrAlreadyInitialized, "Run `churnlog status` to see the cluster. Further nodes enter it with `churnlog serve --join`."},
 	{metadata.ErrUserNotFound, "Run `churnlog user list` to see the users."},
+	{admin.ErrACLNotFound, "Run `churnlog acl list` to see the ACLs."},
 	{metadata.ErrUserExists, "To change the role or password, run `churnlog user delete NAME` first."},
 	{metadata.ErrNodeNotFound, "Run `churnlog node list` to see the nodes."},
 	{metadata.ErrNodeRemoving, "To add the machine again, run `churnlog serve` with an empty --data-dir after the removal."},

@@ -84,7 +84,7 @@ func newRootCommand() *cobra.Command {
 		newForkCommand(),
 		newRemoteStorageCommand(),
 		newUpgradeCommand(),
-		newUserCommand(),
+		newUserCommand(), newACLCommand(),
 		newSecretCommand(),
 		newBenchCommand(),
 		newDevCommand(),

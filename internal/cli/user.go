@@ -33,6 +33,7 @@ func newUserCreateCommand() *cobra.Command {
 
 The role monitor may read metrics, cluster state and the dashboard. The role read may also
 read records and use consumer groups, write may also append, and admin may do everything.
+The role restricted may do only what its ACLs allow; see churnlog acl.
 
 Without --new-password-file, a random password is generated, and is the only text on
 standard output. It cannot be shown again.`,
@@ -40,7 +41,7 @@ standard output. It cannot be shown again.`,
   churnlog user create grafana --role monitor --new-password-file password --secret-file secret`,
 		Args: requireArguments("NAME"),
 	}
-	role := command.Flags().String("role", "", "`role` of the user: monitor, read, write or admin (required)")
+	role := command.Flags().String("role", "", "`role` of the user: restricted, monitor, read, write or admin (required)")
 	passwordFile := command.Flags().String("new-password-file", "", "`file` with the new user's password, or - for standard input")
 	options := addClientFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
@@ -110,7 +111,7 @@ func newUserListCommand() *cobra.Command {
 func newUserDeleteCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "delete NAME",
-		Short:   "Delete a user and end its connections",
+		Short:   "Delete a user and its ACLs, and end its connections",
 		Example: "  churnlog user delete shipments --secret-file secret",
 		Args:    requireArguments("NAME"),
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/churnlog/churnlog/internal/base/account"
+	"github.com/churnlog/churnlog/internal/base/acl"
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/platform/auth"
@@ -56,6 +57,8 @@ func (d userDirectory) GetClusterID() identity.ClusterID {
 }
 
 func (d userDirectory) GetUser(name string) (account.User, bool) { return d.node.core.GetUser(name) }
+
+func (d userDirectory) GetACLs() *acl.Table { return d.node.core.GetACLs() }
 
 func (d userDirectory) SyncUsers(ctx context.Context) error {
 	_, err := sched.Await(ctx, d.node.loop, d.node.core.Agent.SyncUsers)

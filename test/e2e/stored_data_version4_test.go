@@ -26,12 +26,23 @@ func (c storedCluster) writeVersion4Content() {
 	c.writeCompactedContent()
 	c.writeRemoteContent()
 	c.writeSmallCluster()
+	c.runCommand("user create team --role restricted --new-password-file -", storedPassword)
+	c.runCommand("acl create team --operation read --prefix --topic tab --topic arch", "")
+	c.runCommand("acl create * --operation read --deny --topic archive", "")
 }
 
 func (c storedCluster) checkVersion4Content() {
 	c.checkRemoteContent()
 	c.checkCompactedContent()
 	c.checkSmallCluster()
+	c.checkACLs()
+}
+
+func (c storedCluster) checkACLs() {
+	caPath := filepath.Join(c.t.TempDir(), "ca.pem")
+	require.NoError(c.t, os.WriteFile(caPath, []byte(c.runCommand("secret export-ca", "")), 0o600))
+	require.Equal(c.t, storedTable, c.runCommand("read table --key-separator = --user team", "", "CHURNLOG_PASSWORD="+storedPassword, "CHURNLOG_CA_FILE="+caPath))
+	require.Regexp(c.t, `\* +deny +read +topic +literal +archive\nteam +allow +read +topic +prefix +arch\n`, c.runCommand("acl list team", ""))
 }
 
 // writeCompactedContent leaves a rewritten segment with an empty batch, a sparse batch and a tombstone, which expires after 100 years.

@@ -10,9 +10,11 @@ import (
 // ListRouteRoles returns the role that each pattern requires.
 func ListRouteRoles() map[string]account.Role {
 	roles := map[string]account.Role{}
-	for role, handlers := range (&server{Config: Config{Core: &core.Core{}, Metrics: http.NotFoundHandler()}}).listRoutes() {
+	for required, handlers := range (&server{Config: Config{Core: &core.Core{}, Metrics: http.NotFoundHandler()}}).listRoutes() {
 		for pattern := range handlers {
-			roles[pattern] = role
+			if roles[pattern] = account.RoleNone; required != (requirement{}) {
+				roles[pattern] = required[0].GetMinRole()
+			}
 		}
 	}
 	return roles

@@ -5,19 +5,19 @@ import (
 	"net/http/pprof"
 
 	"github.com/churnlog/churnlog/internal/api/dashboard"
-	"github.com/churnlog/churnlog/internal/base/account"
+	"github.com/churnlog/churnlog/internal/core/service/access"
 )
 
-// listRoutes returns the handler of each pattern, by the role that the route requires on
-// a secured cluster.
-func (s *server) listRoutes() map[account.Role]map[string]http.HandlerFunc {
-	return map[account.Role]map[string]http.HandlerFunc{
-		account.RoleNone: {
+// listRoutes returns the handler of each pattern, by what the route requires on a secured cluster.
+// The handlers of lists omit what the user may not describe, and createTopic authorizes the name in its body.
+func (s *server) listRoutes() map[requirement]map[string]http.HandlerFunc {
+	return map[requirement]map[string]http.HandlerFunc{
+		{}: {
 			"GET /healthz":       serveJSON(getLiveness),
 			"GET /readyz":        serveJSON(s.getReadiness),
 			"GET /readyz/voters": serveJSON(s.getVoterReadiness),
 		},
-		account.RoleMonitor: {
+		{access.MonitorCluster}: {
 			"GET /{$}":                 dashboard.ServePage,
 			"GET /assets/{name}":       dashboard.ServeAsset,
 			"GET /dashboard/overview":  serveDocument(s, s.collectOverview),
@@ -32,9 +32,6 @@ func (s *server) listRoutes() map[account.Role]map[string]http.HandlerFunc {
 			"GET /v1/cluster":        serveJSON(s.getCluster),
 			"GET /v1/nodes":          serveJSON(s.listNodes),
 			"GET /v1/upgrade":        serveJSON(s.getUpgrade),
-			"GET /v1/view-version":   serveJSON(s.getViewVersion),
-			"GET /v1/topics":         serveJSON(s.listTopics),
-			"GET /v1/topics/{name}":  serveJSON(s.getTopic),
 			"GET /v1/local/replicas": serveJSON(s.getLocalReplicas),
 			"GET /v1/local/changes":  serveJSON(s.getLocalChanges),
 			"GET /v1/local/timings":  serveJSON(s.getLocalTimings),
@@ -45,11 +42,38 @@ func (s *server) listRoutes() map[account.Role]map[string]http.HandlerFunc {
 			"GET /v1/config":              serveJSON(s.getSettings),
 			"GET /v1/nodes/check-stop":    serveJSON(s.checkStop),
 			"GET /v1/nodes/drain-preview": serveJSON(s.previewDrain),
-
-			"GET /v1/consumer-groups":           serveJSON(s.listConsumerGroups),
+		},
+		{access.LogIn}: {
+			"GET /v1/view-version":    serveJSON(s.getViewVersion),
+			"GET /v1/topics":          serveJSON(s.listTopics),
+			"GET /v1/consumer-groups": serveJSON(s.listConsumerGroups),
+		},
+		{access.DescribeTopic, access.DescribeTopicConfigs}: {
+			"GET /v1/topics/{name}": serveJSON(s.getTopic),
+		},
+		{access.CreateTopic}: {
+			"POST /v1/topics": serveJSON(s.createTopic),
+		},
+		{access.AlterTopic, access.AlterTopicConfigs, access.DescribeTopicConfigs}: {
+			"PATCH /v1/topics/{name}": serveJSON(s.alterTopic),
+		},
+		{access.DeleteTopic, access.DescribeTopicConfigs}: {
+			"DELETE /v1/topics/{name}":    serveJSON(s.deleteTopic),
+			"POST /v1/topics/{name}/trim": serveJSON(s.trimTopic),
+		},
+		{access.DescribeGroup}: {
 			"GET /v1/consumer-groups/{name...}": serveJSON(s.getConsumerGroup),
 		},
-		account.RoleAdmin: {
+		{access.DeleteGroup}: {
+			"DELETE /v1/consumer-groups/{name...}": serveJSON(s.deleteConsumerGroup),
+		},
+		{access.DescribeRules}: {
+			"GET /v1/acls": serveJSON(s.listACLs),
+		},
+		{access.AlterCluster}: {
+			"PATCH /v1/acls": serveJSON(s.changeACLs),
+		},
+		{access.AdministerCluster}: {
 			"GET /debug/pprof/":        pprof.Index,
 			"GET /debug/pprof/cmdline": pprof.Cmdline,
 			"GET /debug/pprof/profile": pprof.Profile,
@@ -61,25 +85,19 @@ func (s *server) listRoutes() map[account.Role]map[string]http.HandlerFunc {
 			"DELETE /v1/users/{name}": serveJSON(s.deleteUser),
 			"GET /v1/local/secrets":   serveJSON(s.getLocalSecrets),
 
-			"POST /v1/cluster/init":    serveJSON(s.initCluster),
-			"POST /v1/nodes/drain":     serveJSON(s.drainNode),
-			"POST /v1/nodes/undrain":   serveJSON(s.undrainNode),
-			"POST /v1/nodes/remove":    serveJSON(s.removeNode),
-			"POST /v1/topics":          serveJSON(s.createTopic),
-			"PATCH /v1/topics/{name}":  serveJSON(s.alterTopic),
-			"DELETE /v1/topics/{name}": serveJSON(s.deleteTopic),
-			"POST /v1/verify":          s.serveVerify,
+			"POST /v1/cluster/init":  serveJSON(s.initCluster),
+			"POST /v1/nodes/drain":   serveJSON(s.drainNode),
+			"POST /v1/nodes/undrain": serveJSON(s.undrainNode),
+			"POST /v1/nodes/remove":  serveJSON(s.removeNode),
+			"POST /v1/verify":        s.serveVerify,
 
 			"POST /v1/upgrade/finalize":              serveJSON(s.finalizeUpgrade),
-			"POST /v1/topics/{name}/trim":            serveJSON(s.trimTopic),
 			"POST /v1/topics/{name}/verify-objects":  serveJSON(s.verifyDigests),
 			"POST /v1/topics/{name}/transfer-leader": serveJSON(s.transferLeader),
 
 			"POST /v1/nodes/maintenance":     serveJSON(s.startMaintenance),
 			"POST /v1/nodes/end-maintenance": serveJSON(s.endMaintenance),
 			"PATCH /v1/config":               serveJSON(s.changeSettings),
-
-			"DELETE /v1/consumer-groups/{name...}": serveJSON(s.deleteConsumerGroup),
 
 			"PATCH /v1/remote-storage":             serveJSON(s.setRemoteStore),
 			"POST /v1/remote-storage/verify":       serveJSON(s.verifyRemoteStorage),

@@ -13,12 +13,12 @@ import (
 	"strings"
 	"time"
 
-	"github.com/churnlog/churnlog/internal/base/account"
 	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/core"
 	"github.com/churnlog/churnlog/internal/core/control/cluster"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/core/service/access"
 	"github.com/churnlog/churnlog/internal/core/service/telemetry"
 	"github.com/churnlog/churnlog/internal/platform/auth"
 )
@@ -61,9 +61,9 @@ func NewServer(config Config) *http.Server {
 	s := &server{Config: config, mux: http.NewServeMux()}
 	s.voters = cluster.NewVoterCheck(s.Name, s.Loop, s.Core.Host, s.Core.Transport, s.Core.Agent.GetView)
 	s.responseMemory.reservedAt = map[*connection]time.Time{}
-	for minRole, handlers := range s.listRoutes() {
+	for required, handlers := range s.listRoutes() {
 		for pattern, handler := range handlers {
-			s.mux.Handle(pattern, s.referToMember(pattern, s.requireRole(minRole, s.admitChanges(limitBuilders(pattern, handler)))))
+			s.mux.Handle(pattern, s.referToMember(pattern, s.requirePermissions(required, s.admitChanges(limitBuilders(pattern, handler)))))
 		}
 	}
 	return &http.Server{
@@ -89,7 +89,7 @@ func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		return
 	}
 	if !s.hasRoute(request, request.Method) {
-		s.requireRole(account.RoleMonitor, s.refuseRoute)(writer, request)
+		s.requirePermissions(requirement{access.MonitorCluster}, s.refuseRoute)(writer, request)
 		return
 	}
 	s.mux.ServeHTTP(writer, request)

@@ -8,8 +8,9 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/churnlog/churnlog/internal/base/account"
+	"github.com/churnlog/churnlog/internal/base/acl"
 	"github.com/churnlog/churnlog/internal/base/errcode"
+	"github.com/churnlog/churnlog/internal/core/service/access"
 	"github.com/churnlog/churnlog/internal/platform/auth"
 	"github.com/churnlog/churnlog/internal/platform/logging"
 	"github.com/churnlog/churnlog/internal/platform/tlsconn"
@@ -24,30 +25,80 @@ const metricsRoute = "GET /metrics"
 
 const revocationPollInterval = 200 * time.Millisecond
 
-var errRevoked = fmt.Errorf("the credentials were revoked during the request: %w", errcode.ErrUnknownOutcome)
+var errRevoked = fmt.Errorf("the credentials or a permission were revoked during the request: %w", errcode.ErrUnknownOutcome)
 
 var errCredentialsRequired = errcode.New("credentials_required", "the route requires a user name and password (HTTP Basic)")
 
-// principalKey is the key of a request's auth.Principal in its context.
-type principalKey struct{}
+// ruleSyncTimeout limits the wait for newer rules before a denial.
+const ruleSyncTimeout = 2 * time.Second
 
-// requireRole returns a handler that passes only the requests of clients with minRole to handler.
-func (s *server) requireRole(minRole account.Role, handler http.HandlerFunc) http.HandlerFunc {
+// requirement has the permissions that a route needs for the resource in its path. Without any, it needs no login.
+type requirement [3]access.Permission
+
+// caller is the authenticated client of a request.
+type caller struct {
+	auth.Principal
+	session       *access.Session
+	authenticator *auth.Authenticator
+}
+
+// callerKey is the key of a request's *caller in its context.
+type callerKey struct{}
+
+// getCaller returns nil on a node without a secret. The methods of caller then permit everything.
+func getCaller(request *http.Request) *caller {
+	client, _ := request.Context().Value(callerKey{}).(*caller)
+	return client
+}
+
+// authorize asks the controller for newer rules before it denies. If that does not answer, the known rules decide.
+func (c *caller) authorize(request *http.Request, permission access.Permission, resourceName string) error {
+	if c == nil || permission == (access.Permission{}) || c.session.Authorize(permission, resourceName) == nil {
+		return nil
+	}
+	if permission != access.AdministerCluster {
+		ctx, cancel := context.WithTimeout(request.Context(), ruleSyncTimeout)
+		defer cancel()
+		_ = c.authenticator.SyncACLs(ctx)
+	}
+	if err := c.session.Authorize(permission, resourceName); err != nil {
+		return fmt.Errorf("%w: %s %w", auth.ErrPermissionDenied, request.Pattern, err)
+	}
+	return nil
+}
+
+func (c *caller) mayList(permission access.Permission, resourceName string) bool {
+	return c == nil || c.session.MayList(permission, resourceName)
+}
+
+func (c *caller) isRevoked() bool {
+	return c != nil && (c.authenticator.IsRevoked(c.Principal) || c.session.IsRevoked())
+}
+
+// requirePermissions returns a handler that passes only the requests of clients that meet required to handler.
+func (s *server) requirePermissions(required requirement, handler http.HandlerFunc) http.HandlerFunc {
 	if s.Authenticator == nil {
 		return handler
 	}
 	return func(writer http.ResponseWriter, request *http.Request) {
 		// The listener soon closes a connection that has not authenticated, so its client must not reuse it.
 		writer.Header().Set("Connection", "close")
-		if minRole == account.RoleNone {
+		if required == (requirement{}) {
 			handler(writer, request)
 			return
 		}
 		principal, err := s.authenticateRequest(request)
+		client := &caller{principal, access.NewSession(principal.Name, principal.Role, access.CheckPermission, s.Authenticator.GetACLs), s.Authenticator}
 		if err == nil {
 			writer.Header().Del("Connection")
 			tlsconn.MarkAuthenticated(getConnection(request).socket)
-			err = principal.CheckRole(minRole, request.Pattern)
+		}
+		for index := 0; index < len(required) && err == nil; index++ {
+			var resourceName string
+			if required[index].ResourceType != acl.Cluster {
+				resourceName = request.PathValue("name")
+			}
+			err = client.authorize(request, required[index], resourceName)
 		}
 		if errors.Is(err, auth.ErrUnconfirmedCredentials) && request.Pattern == metricsRoute && s.Core.Agent.GetView() == nil {
 			writeUnreadyMetric(writer)
@@ -57,9 +108,9 @@ func (s *server) requireRole(minRole account.Role, handler http.HandlerFunc) htt
 			s.refuseClient(writer, request, err)
 			return
 		}
-		ctx, cancel := context.WithCancelCause(context.WithValue(request.Context(), principalKey{}, principal))
+		ctx, cancel := context.WithCancelCause(context.WithValue(request.Context(), callerKey{}, client))
 		defer cancel(nil)
-		go s.cancelOnRevocation(ctx, principal, cancel)
+		go client.cancelOnRevocation(ctx, cancel)
 		handler(writer, request.WithContext(ctx))
 	}
 }
@@ -70,18 +121,13 @@ func writeUnreadyMetric(writer http.ResponseWriter) {
 	_, _ = fmt.Fprint(writer, "# TYPE churnlog_node_ready gauge\nchurnlog_node_ready 0\n") // fails only if the client has disconnected
 }
 
-// cancelOnRevocation ends a long request, such as a verification or a profile, with its credentials.
-func (s *server) cancelOnRevocation(ctx context.Context, principal auth.Principal, cancel context.CancelCauseFunc) {
+// cancelOnRevocation ends a long request, such as a verification or a profile, with its credentials or permissions.
+func (c *caller) cancelOnRevocation(ctx context.Context, cancel context.CancelCauseFunc) {
 	for wakeup.Sleep(ctx, revocationPollInterval) {
-		if s.Authenticator.IsRevoked(principal) {
+		if c.isRevoked() {
 			cancel(errRevoked)
 		}
 	}
-}
-
-func (s *server) isRevoked(request *http.Request) bool {
-	principal, isAuthenticated := request.Context().Value(principalKey{}).(auth.Principal)
-	return isAuthenticated && s.Authenticator.IsRevoked(principal)
 }
 
 func (s *server) authenticateRequest(request *http.Request) (auth.Principal, error) {
@@ -104,8 +150,8 @@ func (s *server) refuseClient(writer http.ResponseWriter, request *http.Request,
 // Its records are never suppressed.
 func (s *server) getRequestLogger(request *http.Request) *slog.Logger {
 	logger := s.Logger.With(logging.Audit, "route", request.Pattern, "client_address", request.RemoteAddr)
-	if principal, isAuthenticated := request.Context().Value(principalKey{}).(auth.Principal); isAuthenticated {
-		return logger.With("client_user", principal.Name)
+	if client := getCaller(request); client != nil {
+		return logger.With("client_user", client.Name)
 	}
 	return logger
 }

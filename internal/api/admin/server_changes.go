@@ -102,8 +102,10 @@ func receiveBody(writer http.ResponseWriter, request *http.Request) error {
 // checkClient fails unless the client of request still waits, and still has its credentials.
 // Every change passes it again after its last wait, such as for a view or a ticket.
 func (s *server) checkClient(request *http.Request) error {
-	switch {
-	case s.isRevoked(request):
+	switch client := getCaller(request); {
+	case client.isRevoked() && !s.Authenticator.IsRevoked(client.Principal):
+		return fmt.Errorf("%w: an ACL changed during the request", auth.ErrPermissionDenied)
+	case client.isRevoked():
 		return auth.ErrInvalidCredentials
 	case request.Context().Err() != nil || getConnection(request).mayBeClosed():
 		return errAbandoned

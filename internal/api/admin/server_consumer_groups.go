@@ -10,6 +10,7 @@ import (
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/core/service/access"
 	"github.com/churnlog/churnlog/internal/core/service/coordinator"
 	"github.com/churnlog/churnlog/internal/core/service/forward"
 )
@@ -30,7 +31,9 @@ func (s *server) listConsumerGroups(request *http.Request) (ConsumerGroupList, e
 			return ConsumerGroupList{}, err
 		}
 		for _, group := range response.Groups {
-			summaries = append(summaries, summarizeConsumerGroup(group))
+			if getCaller(request).mayList(access.DescribeGroup, group.Name) {
+				summaries = append(summaries, summarizeConsumerGroup(group))
+			}
 		}
 	}
 	slices.SortFunc(summaries, func(a, b ConsumerGroupSummary) int { return cmp.Compare(a.Name, b.Name) })
@@ -57,6 +60,9 @@ func (s *server) getConsumerGroup(request *http.Request) (ConsumerGroup, error) 
 	if err != nil {
 		return ConsumerGroup{}, err
 	}
+	group.Partitions = slices.DeleteFunc(group.Partitions, func(partition ConsumerGroupPartition) bool {
+		return !getCaller(request).mayList(access.DescribeTopic, partition.Topic)
+	})
 	groups := []ConsumerGroup{group}
 	err = s.measureLags(request.Context(), groups)
 	return groups[0], err

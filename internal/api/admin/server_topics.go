@@ -14,6 +14,7 @@ import (
 	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/core/control/controller"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/core/service/access"
 )
 
 const (
@@ -29,8 +30,9 @@ func (s *server) listTopics(request *http.Request) (TopicList, error) {
 		return TopicList{}, err
 	}
 	list := TopicList{Topics: []Topic{}}
+	client := getCaller(request)
 	for topic := range view.Topics() {
-		if !topic.IsInternal() {
+		if !topic.IsInternal() && client.mayList(access.DescribeTopic, topic.Name) && client.mayList(access.DescribeTopicConfigs, topic.Name) {
 			list.Topics = append(list.Topics, describeTopic(view, topic))
 		}
 	}
@@ -50,6 +52,9 @@ func (s *server) getTopic(request *http.Request) (Topic, error) {
 func (s *server) createTopic(request *http.Request) (Topic, error) {
 	body, err := decodeBody[CreateTopicRequest](request)
 	if err != nil {
+		return Topic{}, err
+	}
+	if err := getCaller(request).authorize(request, access.CreateTopic, body.Name); err != nil {
 		return Topic{}, err
 	}
 	topicID := newTopicID()

@@ -11,7 +11,9 @@ import (
 
 	"github.com/churnlog/churnlog/internal/api/kafka/wire"
 	"github.com/churnlog/churnlog/internal/base/account"
+	"github.com/churnlog/churnlog/internal/base/acl"
 	"github.com/churnlog/churnlog/internal/base/errcode"
+	"github.com/churnlog/churnlog/internal/base/version"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/service/coordinator"
 	"github.com/churnlog/churnlog/internal/platform/auth/authtest"
@@ -40,6 +42,13 @@ func listChangeRequests() []kmsg.Request {
 			Configs: []kmsg.IncrementalAlterConfigsRequestResourceConfig{{Name: setting, Value: new("70000")}},
 		}}},
 		&kmsg.DeleteTopicsRequest{TopicNames: []string{"events"}},
+		&kmsg.CreateACLsRequest{Creations: []kmsg.CreateACLsRequestCreation{{
+			ResourceType: kmsg.ACLResourceTypeGroup, ResourceName: "billing", Principal: "User:*", Host: "*",
+			Operation: kmsg.ACLOperationRead, PermissionType: kmsg.ACLPermissionTypeAllow,
+		}}},
+		&kmsg.DeleteACLsRequest{Filters: []aclFilter{{
+			ResourceType: kmsg.ACLResourceTypeAny, Operation: kmsg.ACLOperationAny, PermissionType: kmsg.ACLPermissionTypeAny,
+		}}},
 	}
 }
 
@@ -56,6 +65,11 @@ type changeHarness struct {
 func newChangeHarness(t *testing.T) *changeHarness {
 	h := &changeHarness{}
 	h.securedHarness = newSecuredHarness(t, Config{Groups: h})
+	h.activateVersion(version.V4)
+	h.cluster.updateState(func(s *clusterState) {
+		rule := acl.Rule{User: acl.Wildcard, ResourceType: acl.Topic, Name: "other", Operation: acl.Read}
+		s.mustCommit(metadata.Operation{ChangeACLs: &metadata.ChangeACLs{Added: []acl.Rule{rule}}})
+	})
 	h.topic = h.createTopic("events", 1)
 	h.appendBatches(h.topic.Groups[0], newSizedBatch(1), 1)
 	return h
@@ -105,7 +119,7 @@ func (h *harness) waitForDisconnects() {
 
 func TestEveryChangingAPIIsListedAndHasAnEffect(t *testing.T) {
 	h := newChangeHarness(t)
-	client, keys := h.logIn("admin"), []kmsg.Key{kmsg.Produce, kmsg.InitProducerID, kmsg.Fetch, kmsg.Heartbeat}
+	client, keys := h.logIn("admin"), []kmsg.Key{kmsg.Produce, kmsg.InitProducerID, kmsg.Fetch, kmsg.Heartbeat, kmsg.DescribeACLs}
 	for _, request := range listChangeRequests() {
 		effectCount := h.countEffects()
 		client.callAPI(request)

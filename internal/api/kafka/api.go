@@ -71,6 +71,7 @@ func serveOnLoop[Request kmsg.Request](serve func(*connection, *call, Request) e
 // serveOffloaded is serveOnLoop for a function that may block, and uses nothing that the loop owns.
 func serveOffloaded[Request kmsg.Request](serve func(*connection, *call, Request) error) prepareFunc {
 	return serveOnLoop(func(c *connection, current *call, request Request) (err error) {
+		current.mayBlock = true
 		c.writer.Offload(func() { err = serve(c, current, request) })
 		return err
 	})

@@ -17,6 +17,9 @@ func listAdminAPIs() []*api {
 		newAPI(kmsg.IncrementalAlterConfigs, 0, 1, access.AlterTopicConfigs, serveOffloaded((*connection).serveIncrementalAlterConfigs)),
 		newAPI(kmsg.DescribeConfigs, 0, 4, access.DescribeTopicConfigs, serveOffloaded((*connection).serveDescribeConfigs)),
 		newAPI(kmsg.DescribeLogDirs, 0, 4, access.DescribeCluster, serveOffloaded((*connection).serveDescribeLogDirs)),
-		newAPI(kmsg.DescribeCluster, 0, 1, access.DescribeCluster, serveOffloaded((*connection).serveDescribeCluster)),
+		newAPI(kmsg.DescribeCluster, 0, 1, access.LogIn, serveOffloaded((*connection).serveDescribeCluster)),
+		newAPI(kmsg.DescribeACLs, 0, 3, access.DescribeRules, serveOffloaded((*connection).serveDescribeACLs)),
+		newAPI(kmsg.CreateACLs, 0, 3, access.AlterCluster, serveOffloaded((*connection).serveCreateACLs)),
+		newAPI(kmsg.DeleteACLs, 0, 3, access.AlterCluster, serveOffloaded((*connection).serveDeleteACLs)),
 	}
 }

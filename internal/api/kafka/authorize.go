@@ -1,42 +1,83 @@
 package kafka
 
 import (
-	"net"
+	"context"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/churnlog/churnlog/internal/base/acl"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/service/access"
 	"github.com/churnlog/churnlog/internal/platform/auth"
+	"github.com/churnlog/churnlog/internal/platform/eventloop"
 )
 
 // Every request passes the same steps: decode, resolve its names, authorize each resource, execute.
 // A denied resource gets its own error code, and the request has no effect on it. resolveTargets
 // authorizes partitions, groupCall.executeRequest consumer groups, and the other handlers their own resources.
+//
+// Clients take a denial as final, so the node first asks the controller for newer rules. A connection
+// ends once a rule revokes a permission that it has used; see access.Session.
 
-var denialCodes = map[access.ResourceType]*kerr.Error{
-	access.Cluster: kerr.ClusterAuthorizationFailed,
-	access.Topic:   kerr.TopicAuthorizationFailed,
-	access.Group:   kerr.GroupAuthorizationFailed,
+// ruleSyncTimeout limits the wait until the rules that cause a denial are durable.
+const ruleSyncTimeout = 2 * time.Second
+
+var denialCodes = map[acl.ResourceType]*kerr.Error{
+	acl.Cluster:         kerr.ClusterAuthorizationFailed,
+	acl.Topic:           kerr.TopicAuthorizationFailed,
+	acl.Group:           kerr.GroupAuthorizationFailed,
+	acl.TransactionalID: kerr.TransactionalIDAuthorizationFailed,
 }
 
 // authorizer applies Config.AccessPolicy to the resources of one call. It is safe for concurrent use.
 type authorizer struct {
-	config    *Config
-	api       *api
-	principal *auth.Principal
-	// socket and hasDenied serve the log, which has one line per call.
-	socket    net.Conn
-	hasDenied atomic.Bool
+	client *connection
+	api    *api
+	// mayBlock is set for a handler that runs off the loop. Any other must call confirmRules after a denial, and authorize again.
+	mayBlock bool
+	ruleSync sync.Once
+	// hasSyncedRules and hasDenied serve the log, which has one line per call.
+	hasSyncedRules, hasDenied atomic.Bool
+}
+
+// setPrincipal completes the login.
+func (c *connection) setPrincipal(principal *auth.Principal) {
+	config := &c.server.config
+	getRules := func() *acl.Table { return nil }
+	if config.Authenticator != nil {
+		getRules = config.Authenticator.GetACLs
+	}
+	c.login.session = access.NewSession(principal.Name, principal.Role, config.AccessPolicy, getRules)
+	c.login.principal = principal
 }
 
 // prepareAuthorized gives received its authorizer, and prepares request.
 func (c *connection) prepareAuthorized(api *api, received *call, request kmsg.Request) {
-	a := &received.authorizer
-	a.config, a.api, a.principal, a.socket = &c.server.config, api, c.login.principal, c.socket
+	received.client, received.api = c, api
 	api.prepare(c, received, request)
+}
+
+// syncRules makes the rules as new as the controller's, if that answers. It blocks, once per call.
+func (a *authorizer) syncRules() {
+	a.ruleSync.Do(func() {
+		defer a.hasSyncedRules.Store(true)
+		if server := a.client.server; server.config.Authenticator != nil {
+			if _, isCurrent := server.views.syncView(a.client.closeContext); isCurrent {
+				ctx, cancel := context.WithTimeout(a.client.closeContext, ruleSyncTimeout)
+				defer cancel()
+				_ = server.config.Authenticator.SyncACLs(ctx) // the view is current in any case
+			}
+		}
+	})
+}
+
+// confirmRules is syncRules for a handler on the loop.
+func (c *connection) confirmRules(caller *eventloop.Coroutine, current *call) {
+	caller.Offload(current.syncRules)
 }
 
 // authorize returns the denial of the API's permission for a resource, or the zero refusal.
@@ -58,26 +99,38 @@ func (a *authorizer) authorizeConfig(resource configResource) refusal {
 	if resource.kind == kmsg.ConfigResourceTypeTopic {
 		return a.authorize(resource.name)
 	}
-	return a.authorizePermission(access.Permission{Operation: a.api.permission.Operation, ResourceType: access.Cluster}, "")
+	return a.authorizePermission(access.Permission{Operation: a.api.permission.Operation, ResourceType: acl.Cluster}, "")
 }
 
 func (a *authorizer) authorizePermission(permission access.Permission, resourceName string) refusal {
-	err := a.checkPolicy(permission, resourceName)
+	c := a.client
+	err := c.login.session.Authorize(permission, resourceName)
+	if err != nil && a.mayBlock {
+		a.syncRules()
+		err = c.login.session.Authorize(permission, resourceName)
+	}
 	if err == nil {
 		return refusal{}
 	}
 	denial := newRefusal(denialCodes[permission.ResourceType], "%v: %s %v", auth.ErrPermissionDenied, a.api.key.Name(), err)
-	if !a.hasDenied.Swap(true) {
-		a.config.Logger.Warn("refused a Kafka request", "client_address", a.socket.RemoteAddr().String(), "error", *denial.message)
+	if a.hasSyncedRules.Load() && !a.hasDenied.Swap(true) {
+		c.server.config.Logger.Warn("refused a Kafka request", "client_address", c.socket.RemoteAddr().String(),
+			"resource", resourceName[:min(len(resourceName), acl.MaxNameBytes)], "error", *denial.message)
 	}
 	return denial
 }
 
-// mayList reports whether a response that lists all resources may include one.
-func (a *authorizer) mayList(permission access.Permission, resourceName string) bool {
-	return a.checkPolicy(permission, resourceName) == nil
+// listOperations returns the operations that the user may perform on a resource, as bits by their codes.
+func (a *authorizer) listOperations(resourceType acl.ResourceType, resourceName string) (operations int32) {
+	for _, operation := range resourceType.ListOperations() {
+		if operation != acl.All && a.mayList(access.Permission{Operation: operation, ResourceType: resourceType}, resourceName) {
+			operations |= 1 << operation
+		}
+	}
+	return operations
 }
 
-func (a *authorizer) checkPolicy(permission access.Permission, resourceName string) error {
-	return a.config.AccessPolicy(access.Subject{Name: a.principal.Name, Role: a.principal.Role}, permission, resourceName)
+// mayList reports whether a response that lists all resources may include one.
+func (a *authorizer) mayList(permission access.Permission, resourceName string) bool {
+	return a.client.login.session.MayList(permission, resourceName)
 }

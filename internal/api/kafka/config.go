@@ -87,7 +87,7 @@ type Config struct {
 	// Authenticator makes clients use TLS and SASL. If it is nil, they use plaintext and
 	// may do everything.
 	Authenticator *auth.Authenticator
-	// AccessPolicy decides what each user may do. The default is access.CheckRole.
+	// AccessPolicy decides what each user may do. The default is access.CheckPermission.
 	AccessPolicy access.Policy
 	// DataDirectory and GetDiskUsage, which is called on any goroutine, are only reported to clients.
 	DataDirectory string
@@ -114,7 +114,7 @@ type Config struct {
 
 func (c *Config) applyDefaults() {
 	if c.AccessPolicy == nil {
-		c.AccessPolicy = access.CheckRole
+		c.AccessPolicy = access.CheckPermission
 	}
 	c.Traces = cmp.Or(c.Traces, &tracing.Collector{})
 	c.MaxConnectionCount = cmp.Or(c.MaxConnectionCount, DefaultMaxConnectionCount)

@@ -69,7 +69,7 @@ func newConnection(server *Server, owner *shard, socket net.Conn) *connection {
 	c.output = wire.NewWriter(socket, c.traces.recordUnsent)
 	c.closeContext, c.close = context.WithCancel(server.closeContext)
 	if server.config.Authenticator == nil {
-		c.login.principal = &anonymousPrincipal
+		c.setPrincipal(&anonymousPrincipal)
 	} else {
 		c.closeContext = wire.WithUser(c.closeContext, &c.login)
 	}

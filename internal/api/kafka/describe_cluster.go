@@ -3,6 +3,8 @@ package kafka
 import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/churnlog/churnlog/internal/base/acl"
 )
 
 // brokerEndpointType selects brokers, as opposed to KRaft controllers.
@@ -20,6 +22,9 @@ func (c *connection) serveDescribeCluster(current *call, request *kmsg.DescribeC
 	view := cluster.GetView()
 	brokers, controllerID := newMetadataBuilder(cluster, view, false).listBrokers()
 	response.ClusterID, response.ControllerID = view.ClusterID.String(), controllerID
+	if request.IncludeClusterAuthorizedOperations {
+		response.ClusterAuthorizedOperations = current.listOperations(acl.Cluster, "")
+	}
 	for _, broker := range brokers {
 		response.Brokers = append(response.Brokers, kmsg.DescribeClusterResponseBroker{
 			NodeID: broker.NodeID, Host: broker.Host, Port: broker.Port, Rack: broker.Rack,

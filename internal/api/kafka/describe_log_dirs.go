@@ -1,11 +1,14 @@
 package kafka
 
 import (
+	"slices"
+
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/data/replica"
+	"github.com/churnlog/churnlog/internal/core/service/access"
 )
 
 func (c *connection) serveDescribeLogDirs(current *call, request *kmsg.DescribeLogDirsRequest) error {
@@ -23,12 +26,15 @@ func (c *connection) serveDescribeLogDirs(current *call, request *kmsg.DescribeL
 	if err != nil {
 		return err
 	}
+	topics := slices.DeleteFunc(describeReplicaSizes(view, statuses, request.Topics), func(topic kmsg.DescribeLogDirsResponseDirTopic) bool {
+		return !current.mayList(access.DescribeTopic, topic.Topic)
+	})
 	usage := config.GetDiskUsage()
 	return c.output.WriteResponse(current.header, &kmsg.DescribeLogDirsResponse{
 		Version: request.Version,
 		Dirs: []kmsg.DescribeLogDirsResponseDir{{
 			Dir: config.DataDirectory, TotalBytes: usage.TotalBytes, UsableBytes: usage.AvailableBytes,
-			Topics: describeReplicaSizes(view, statuses, request.Topics),
+			Topics: topics,
 		}},
 	})
 }

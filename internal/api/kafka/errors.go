@@ -7,6 +7,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
+	"github.com/churnlog/churnlog/internal/base/acl"
 	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/data/partition"
@@ -55,6 +56,9 @@ var (
 		{metadata.ErrInvalidPartitionCount, kerr.InvalidPartitions},
 		{metadata.ErrInvalidReplicaCount, kerr.InvalidReplicationFactor},
 		{metadata.ErrInvalidTopicSettings, kerr.InvalidConfig},
+		{acl.ErrInvalidRule, kerr.InvalidRequest},
+		{metadata.ErrUserNotFound, kerr.InvalidRequest},
+		{metadata.ErrTooManyACLs, kerr.PolicyViolation},
 		{errcode.ErrInvalidArgument, kerr.InvalidRequest},
 	}
 )

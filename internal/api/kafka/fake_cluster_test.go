@@ -244,6 +244,8 @@ func (c *fakeCluster) Submit(request controller.Request, done func(*metadata.Vie
 		err = errcode.ErrUnavailable
 	case request.CreateTopic != nil:
 		err = c.createTopic(*request.CreateTopic)
+	case request.ChangeACLs != nil:
+		err = c.commitOperation(metadata.Operation{ChangeACLs: request.ChangeACLs})
 	case request.AlterTopic != nil:
 		err = c.alterTopic(*request.AlterTopic)
 	default:

@@ -7,6 +7,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/churnlog/churnlog/internal/base/acl"
 	"github.com/churnlog/churnlog/internal/core/service/access"
 	"github.com/churnlog/churnlog/internal/core/service/coordinator"
 )
@@ -31,6 +32,9 @@ func (g *groupCall) describeGroups(request *kmsg.DescribeGroupsRequest) kmsg.Res
 			described.ErrorCode = g.reportError(err)
 		default:
 			setGroupDescription(&described, &result)
+		}
+		if request.IncludeAuthorizedOperations && described.ErrorCode == 0 {
+			described.AuthorizedOperations = g.call.listOperations(acl.Group, name)
 		}
 		response.Groups = append(response.Groups, described)
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/control/controller"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/core/service/access"
 	"github.com/churnlog/churnlog/internal/core/service/coordinator"
 )
 
@@ -24,9 +25,13 @@ const (
 
 func (c *connection) serveFindCoordinator(current *call, request *kmsg.FindCoordinatorRequest) error {
 	prepareShards := sync.OnceValues(func() (*metadata.View, refusal) { return c.prepareShards(request.CoordinatorType) })
+	permission := access.DescribeGroup
+	if request.CoordinatorType == coordinatorTypeTransaction {
+		permission = access.DescribeTransactionalID
+	}
 	describe := func(groupName string) kmsg.FindCoordinatorResponseCoordinator {
 		var view *metadata.View
-		refused, broker := current.authorize(groupName), kmsg.MetadataResponseBroker{NodeID: noValue, Port: noValue}
+		refused, broker := current.authorizePermission(permission, groupName), kmsg.MetadataResponseBroker{NodeID: noValue, Port: noValue}
 		if refused.code == 0 {
 			view, refused = prepareShards()
 		}

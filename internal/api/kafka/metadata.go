@@ -9,6 +9,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/churnlog/churnlog/internal/api/kafka/wire"
+	"github.com/churnlog/churnlog/internal/base/acl"
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/service/access"
@@ -43,7 +44,8 @@ func (c *connection) serveMetadata(current *call, request *kmsg.MetadataRequest)
 		return err
 	}
 	query.addedPartitions = added
-	if body := c.server.metadataCache.findBody(query); body != nil && len(deniedTopics) == 0 {
+	dependsOnUser := len(deniedTopics) > 0 || request.IncludeTopicAuthorizedOperations || request.IncludeClusterAuthorizedOperations
+	if body := c.server.metadataCache.findBody(query); body != nil && !dependsOnUser {
 		memory, err := c.reserveResponseElements(len(body) / wire.ElementBytes)
 		if err != nil {
 			return err
@@ -82,16 +84,28 @@ func (c *connection) serveMetadata(current *call, request *kmsg.MetadataRequest)
 		}
 		response.Topics = query.withdrawDeletedTopics(response.Topics, latest, selectsAllTopics(request))
 	}
+	addAuthorizedOperations(&current.authorizer, request, response)
 	response.Topics = append(response.Topics, deniedTopics...)
 	c.server.omittedNodes.recordResponse(view, response.Brokers, time.Now())
 	if query.listsFormerBrokers {
 		response.Brokers = c.server.formerBrokers.AppendFormer(response.Brokers, time.Now())
 	}
 	body := response.AppendTo(make([]byte, 0, elementCount*typicalMetadataElementBytes))
-	if len(groupIDs) == 0 && len(deniedTopics) == 0 && latest == view {
+	if len(groupIDs) == 0 && !dependsOnUser && latest == view {
 		c.server.metadataCache.storeBody(query, body)
 	}
 	return c.output.WriteEncodedResponse(current.header, body)
+}
+
+func addAuthorizedOperations(authorizer *authorizer, request *kmsg.MetadataRequest, response *kmsg.MetadataResponse) {
+	if request.IncludeClusterAuthorizedOperations {
+		response.AuthorizedOperations = authorizer.listOperations(acl.Cluster, "")
+	}
+	for index := range response.Topics {
+		if topic := &response.Topics[index]; request.IncludeTopicAuthorizedOperations && topic.ErrorCode == 0 {
+			topic.AuthorizedOperations = authorizer.listOperations(acl.Topic, *topic.Topic)
+		}
+	}
 }
 
 // authorizeTopics removes the keys that the user may not describe. It returns their descriptions, unless the request selects all topics.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/base/account"
 	"github.com/churnlog/churnlog/internal/base/errcode"
+	"github.com/churnlog/churnlog/internal/core/service/access"
 	"github.com/churnlog/churnlog/internal/platform/auth"
 	"github.com/churnlog/churnlog/internal/platform/tlsconn"
 )
@@ -35,6 +36,7 @@ var anonymousPrincipal = auth.Principal{Role: account.RoleAdmin}
 type login struct {
 	// principal is nil until the connection has authenticated, and then never changes.
 	principal *auth.Principal
+	session   *access.Session // of principal
 
 	// Only the reader uses the remaining fields.
 	requestCount int
@@ -139,7 +141,7 @@ func (c *connection) answerToken(token []byte) []byte {
 		c.login.failure = fmt.Errorf("%w: %w", errAuthenticationFailed, err)
 	case principal.Role != account.RoleNone:
 		c.login.exchange = nil
-		c.login.principal = &principal
+		c.setPrincipal(&principal)
 		tlsconn.MarkAuthenticated(c.socket)
 	}
 	return []byte(reply)
@@ -153,8 +155,8 @@ func (c *connection) answerCall(received *call, response kmsg.Response) {
 // fail closes the connection with err once the earlier calls are answered.
 func (c *call) fail(err error) { c.respond = func() error { return err } }
 
-// isRevoked reports whether the credentials of the connection have been deleted.
+// isRevoked reports whether the credentials of the connection have been deleted, or a permission that it has used.
 func (c *connection) isRevoked() bool {
 	authenticator, principal := c.server.config.Authenticator, c.login.principal
-	return authenticator != nil && principal != nil && authenticator.IsRevoked(*principal)
+	return authenticator != nil && principal != nil && (authenticator.IsRevoked(*principal) || c.login.session.IsRevoked())
 }

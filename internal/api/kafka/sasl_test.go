@@ -110,9 +110,10 @@ func getMinRole(api *api) account.Role {
 // An API that is added requires the role admin until it is listed here.
 func TestOnlyListedAPIsAreOpenToLowerRoles(t *testing.T) {
 	allowedKeys := map[account.Role][]kmsg.Key{
-		account.RoleNone: {kmsg.ApiVersions, kmsg.SASLHandshake, kmsg.SASLAuthenticate},
+		account.RoleNone:       {kmsg.ApiVersions, kmsg.SASLHandshake, kmsg.SASLAuthenticate},
+		account.RoleRestricted: {kmsg.DescribeCluster},
 		account.RoleMonitor: {
-			kmsg.ListOffsets, kmsg.Metadata, kmsg.OffsetForLeaderEpoch, kmsg.DescribeCluster, kmsg.DescribeConfigs, kmsg.DescribeLogDirs,
+			kmsg.ListOffsets, kmsg.Metadata, kmsg.OffsetForLeaderEpoch, kmsg.DescribeConfigs, kmsg.DescribeLogDirs,
 			kmsg.FindCoordinator, kmsg.OffsetFetch, kmsg.ListGroups, kmsg.DescribeGroups,
 		},
 		account.RoleRead:  {kmsg.Fetch, kmsg.JoinGroup, kmsg.SyncGroup, kmsg.Heartbeat, kmsg.LeaveGroup, kmsg.OffsetCommit},

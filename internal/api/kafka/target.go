@@ -35,7 +35,13 @@ type target struct {
 // Otherwise it becomes NOT_LEADER_OR_FOLLOWER, which every client retries. It returns the view that it used.
 func (c *connection) resolveTargets(caller *eventloop.Coroutine, current *call, targets []target) *metadata.View {
 	view := c.server.config.Cluster.GetView()
-	if !lookUpTargets(view, &current.authorizer, targets) {
+	areAccepted, hasDenial := lookUpTargets(view, &current.authorizer, targets)
+	if hasDenial {
+		c.confirmRules(caller, current)
+		view = c.server.config.Cluster.GetView()
+		areAccepted, _ = lookUpTargets(view, &current.authorizer, targets)
+	}
+	if !areAccepted {
 		var synced *metadata.View
 		var isCurrent bool
 		caller.Offload(func() { synced, isCurrent = c.server.views.syncView(c.closeContext) })
@@ -52,7 +58,7 @@ func (c *connection) resolveTargets(caller *eventloop.Coroutine, current *call, 
 }
 
 // lookUpTargets resolves targets in view and reports whether it accepts all that are not denied.
-func lookUpTargets(view *metadata.View, authorizer *authorizer, targets []target) bool {
+func lookUpTargets(view *metadata.View, authorizer *authorizer, targets []target) (areAllAccepted, hasDenial bool) {
 	var topic metadata.Topic
 	var denied refusal
 	isTopicServed, areAllAccepted := false, true
@@ -63,7 +69,7 @@ func lookUpTargets(view *metadata.View, authorizer *authorizer, targets []target
 			denied = authorizer.authorizeTopic(view, t.topic)
 		}
 		if t.denial = denied.message; denied.code != 0 {
-			t.groupID, t.errorCode = 0, denied.code
+			t.groupID, t.errorCode, hasDenial = 0, denied.code, true
 			continue
 		}
 		if isTopicServed {
@@ -75,7 +81,7 @@ func lookUpTargets(view *metadata.View, authorizer *authorizer, targets []target
 		}
 		areAllAccepted = areAllAccepted && t.errorCode == 0
 	}
-	return areAllAccepted
+	return areAllAccepted, hasDenial
 }
 
 func (t *target) lookUpPartition(view *metadata.View, topic *metadata.Topic) (groupID identity.GroupID, errorCode int16) {

@@ -14,6 +14,8 @@ type Role uint8
 const (
 	// RoleNone is the role of a connection that has not authenticated.
 	RoleNone Role = 0
+	// RoleRestricted may do only what ACLs allow. It needs cluster version 4.
+	RoleRestricted Role = 5
 	// RoleMonitor may read metrics, cluster state and offsets. It needs cluster version 2.
 	RoleMonitor Role = 4
 	// RoleRead may also read records and take part in consumer groups.
@@ -25,9 +27,11 @@ const (
 )
 
 // UserRoles lists the roles that a user can have. Each includes those before it.
-var UserRoles = []Role{RoleMonitor, RoleRead, RoleWrite, RoleAdmin}
+var UserRoles = []Role{RoleRestricted, RoleMonitor, RoleRead, RoleWrite, RoleAdmin}
 
-var roleNames = map[Role]string{RoleNone: "none", RoleMonitor: "monitor", RoleRead: "read", RoleWrite: "write", RoleAdmin: "admin"}
+var roleNames = map[Role]string{
+	RoleNone: "none", RoleRestricted: "restricted", RoleMonitor: "monitor", RoleRead: "read", RoleWrite: "write", RoleAdmin: "admin",
+}
 
 func (r Role) String() string { return roleNames[r] }
 
@@ -43,5 +47,5 @@ func ParseRole(text string) (Role, error) {
 			return role, nil
 		}
 	}
-	return RoleNone, fmt.Errorf("%w: role %.40q: expected monitor, read, write or admin", errcode.ErrInvalidArgument, text)
+	return RoleNone, fmt.Errorf("%w: role %.40q: expected restricted, monitor, read, write or admin", errcode.ErrInvalidArgument, text)
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/hmac"
 	"crypto/sha256"
-	"fmt"
 	"runtime"
 	"slices"
 	"sync"
@@ -14,6 +13,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/churnlog/churnlog/internal/base/account"
+	"github.com/churnlog/churnlog/internal/base/acl"
 	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/base/identity"
 )
@@ -35,11 +35,12 @@ var (
 	ErrPermissionDenied = errcode.New("permission_denied", "permission denied")
 )
 
-// Directory is a node's copy of the users. Its methods are called on any goroutine.
+// Directory is a node's copy of the users and their ACLs. Its methods are called on any goroutine.
 type Directory interface {
 	// GetClusterID returns the ID from which salts derive, or the zero ID while the node has no metadata.
 	GetClusterID() identity.ClusterID
 	GetUser(name string) (account.User, bool)
+	GetACLs() *acl.Table
 	// SyncUsers returns once the copy includes every change that was committed before the call.
 	SyncUsers(ctx context.Context) error
 }
@@ -51,15 +52,6 @@ type Principal struct {
 
 	userVersion uint64
 	secretID    string // empty for a user
-}
-
-// CheckRole returns an error that wraps ErrPermissionDenied unless p has minRole, which
-// action requires.
-func (p Principal) CheckRole(minRole account.Role, action string) error {
-	if !p.Role.Includes(minRole) {
-		return fmt.Errorf("%w: %s requires the role %s, and user %q has the role %s", ErrPermissionDenied, action, minRole, p.Name, p.Role)
-	}
-	return nil
 }
 
 // Authenticator checks the credentials of clients. It is safe for concurrent use.
@@ -80,6 +72,12 @@ func NewAuthenticator(keyring *Keyring, directory Directory) *Authenticator {
 		passwords:   passwordCache{key: generateKey(), digests: map[passwordDigest]struct{}{}},
 	}
 }
+
+// GetACLs returns the latest rules that the node knows.
+func (a *Authenticator) GetACLs() *acl.Table { return a.directory.GetACLs() }
+
+// SyncACLs returns once GetACLs includes every change that was committed before the call, also after a crash.
+func (a *Authenticator) SyncACLs(ctx context.Context) error { return a.directory.SyncUsers(ctx) }
 
 // IsRevoked reports whether the user of principal was deleted, or its secret was retired.
 func (a *Authenticator) IsRevoked(principal Principal) bool {

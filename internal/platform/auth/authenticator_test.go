@@ -161,10 +161,10 @@ func TestReplacedSecretIsRevokedButInvalidFileIsIgnored(t *testing.T) {
 
 func TestUserIsPrintedWithoutVerifiers(t *testing.T) {
 	user, _ := authtest.NewDirectory(t).GetUser("read")
-	require.Equal(t, "{read read [redacted] 2}", fmt.Sprint(user))
+	require.Equal(t, "{read read [redacted] 3}", fmt.Sprint(user))
 	encoded, err := json.Marshal(user)
 	require.NoError(t, err)
-	require.JSONEq(t, `{"Name": "read", "Role": 1, "Version":2}`, string(encoded))
+	require.JSONEq(t, `{"Name": "read", "Role": 1, "Version":3}`, string(encoded))
 }
 
 func BenchmarkCheckPassword(b *testing.B) {

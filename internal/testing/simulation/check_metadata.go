@@ -59,6 +59,9 @@ func (s *simulation) auditMetadata() {
 			maxBytes += viewCompactionBytes
 		}
 	}
+	if s.view.GetAccessVersion() > 0 || s.view.CountUsers() > 0 {
+		maxBytes += viewUserBytes + viewACLBytes*len(s.view.GetACLs().ListRules())
+	}
 	for node := range s.view.Nodes() {
 		maxBytes += viewLineageBytes * min(len(node.Lineages), metadata.MaxLineageCount)
 	}

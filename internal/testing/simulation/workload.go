@@ -19,6 +19,7 @@ var workloadFactories = []func(*simulation) workload{
 	newConsumerWorkload,
 	newRemoteWorkload,
 	newCompactionWorkload,
+	newACLWorkload,
 }
 
 // workload is the clients and the checks of one feature. It reports a failed check with reportViolation.

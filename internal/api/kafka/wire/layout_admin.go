@@ -84,3 +84,15 @@ func scanDescribeCluster(s *layoutScanner) {
 	s.skip(int8Bytes)               // include cluster operations
 	s.skipFromVersion(1, int8Bytes) // endpoint type
 }
+
+// scanACL covers a rule and a filter.
+func scanACL(s *layoutScanner) {
+	s.skip(int8Bytes)               // resource type
+	s.skipString()                  // resource name
+	s.skipFromVersion(1, int8Bytes) // pattern type
+	s.skipString()                  // principal
+	s.skipString()                  // host
+	s.skip(2 * int8Bytes)           // operation, permission type
+}
+
+func scanACLs(s *layoutScanner) { s.skipStructs(func() { scanACL(s) }) }

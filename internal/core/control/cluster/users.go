@@ -13,8 +13,8 @@ const (
 	savePollInterval = 5 * time.Millisecond
 )
 
-// SyncUsers is SyncView, and also waits until the view's deletions of users are durable. A login
-// that is refused afterward stays refused across a crash.
+// SyncUsers is SyncView, and also waits until the view's deletions of users and its ACLs are durable. A login
+// or request that is refused afterward stays refused across a crash.
 func (a *Agent) SyncUsers(done func(*metadata.View, error)) {
 	a.SyncView(func(view *metadata.View, err error) {
 		if err != nil {
@@ -27,7 +27,7 @@ func (a *Agent) SyncUsers(done func(*metadata.View, error)) {
 
 func (a *Agent) awaitStoredUsers(view *metadata.View, deadline time.Time, done func(*metadata.View, error)) {
 	switch {
-	case a.reconciler.durableView.GetPosition().Version >= view.UserDeletionVersion:
+	case a.reconciler.durableView.GetPosition().Version >= view.GetAccessVersion():
 		done(view, nil)
 	case a.now().After(deadline):
 		done(nil, fmt.Errorf("store view version %d within %v: %w", view.Version, saveWaitTimeout, errcode.ErrUnavailable))

@@ -168,6 +168,8 @@ func (r *Request) GetScope() (scope fence.Scope, needsTicket bool) {
 		return newScope("group", r.SetPreferredLeader.GroupID)
 	case r.ChangeSettings != nil:
 		return newScope("table", "settings")
+	case r.ChangeACLs != nil:
+		return newScope("table", "ACLs")
 	case r.SetRemoteStore != nil:
 		return newScope("table", "remote store")
 	case r.ActivateVersion != nil:
@@ -204,6 +206,8 @@ func (r *Request) getReversalVersion(view *metadata.View) uint64 {
 	case r.CreateUser != nil:
 		_, isInEffect = view.GetUser(r.CreateUser.Name)
 		changeVersion = view.UserDeletionVersion
+	case r.ChangeACLs != nil:
+		changeVersion = r.ChangeACLs.GetReversalVersion(view)
 	case r.SetPreferredLeader != nil:
 		group, _ := view.GetGroup(r.SetPreferredLeader.GroupID)
 		changeVersion, isInEffect = group.Version, !hasEffect(view, metadata.Operation{SetPreferredLeader: r.SetPreferredLeader})

@@ -57,6 +57,7 @@ type Operation struct {
 	Recover            *Recover            `cbor:"32,keyasint,omitempty"`
 	ResizeTopic        *ResizeTopic        `cbor:"100,keyasint,omitempty"`
 	SetRemoteStore     *SetRemoteStore     `cbor:"60,keyasint,omitempty"`
+	ChangeACLs         *ChangeACLs         `cbor:"90,keyasint,omitempty"`
 	AdvanceOwnerToken  *AdvanceOwnerToken  `cbor:"61,keyasint,omitempty"`
 }
 
@@ -100,6 +101,8 @@ func (o *Operation) apply(t *transaction) error {
 		return o.CreateUser.apply(t)
 	case o.DeleteUser != nil:
 		return o.DeleteUser.apply(t)
+	case o.ChangeACLs != nil:
+		return o.ChangeACLs.apply(t)
 	case o.CreateCoordinators != nil:
 		return o.CreateCoordinators.apply(t)
 	case o.ActivateVersion != nil:

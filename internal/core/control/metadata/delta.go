@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/churnlog/churnlog/internal/base/account"
+	"github.com/churnlog/churnlog/internal/base/acl"
 	"github.com/churnlog/churnlog/internal/base/codec"
 	"github.com/churnlog/churnlog/internal/base/identity"
 )
@@ -28,6 +29,8 @@ type Delta struct {
 
 	Users        []account.User `cbor:"11,keyasint,omitempty"`
 	DeletedUsers []string       `cbor:"12,keyasint,omitempty"`
+	ACLs         []acl.Rule     `cbor:"90,keyasint,omitempty"`
+	DeletedACLs  []acl.Rule     `cbor:"91,keyasint,omitempty"`
 
 	// Settings is nil if they are unchanged. They count as one row.
 	Settings *Settings `cbor:"20,keyasint,omitempty"`
@@ -39,7 +42,7 @@ type Delta struct {
 // CountRows returns the number of changed and deleted rows.
 func (d *Delta) CountRows() int {
 	count := len(d.Nodes) + len(d.Topics) + len(d.Groups) + len(d.DeletedNodes) + len(d.DeletedTopics) + len(d.DeletedGroups) +
-		len(d.Users) + len(d.DeletedUsers)
+		len(d.Users) + len(d.DeletedUsers) + len(d.ACLs) + len(d.DeletedACLs)
 	if d.Settings != nil {
 		count++
 	}
@@ -90,6 +93,7 @@ func (v *View) loadDelta(delta *Delta) error {
 	for _, user := range delta.Users {
 		v.users.put(user.Name, &user)
 	}
+	v.acls = v.acls.ApplyChanges(delta.ACLs, delta.DeletedACLs)
 	for _, node := range delta.Nodes {
 		v.putNode(node)
 	}

@@ -48,6 +48,7 @@ func (v *View) Encode() []byte {
 		Topics:        slices.Collect(v.Topics()),
 		Groups:        slices.AppendSeq(make([]Group, 0, v.CountGroups()), v.Groups()),
 		Users:         slices.Collect(v.Users()),
+		ACLs:          v.acls.ListRules(),
 		Settings:      &v.Settings,
 		RetiredJoins:  v.retiredJoins,
 

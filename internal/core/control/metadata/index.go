@@ -63,6 +63,7 @@ func (v *View) newSuccessor() *View {
 		topics:             v.topics.clone(),
 		groups:             v.groups.clone(),
 		users:              v.users.clone(),
+		acls:               v.acls,
 		releasedBrokerIDs:  v.releasedBrokerIDs,
 		retiredJoins:       v.retiredJoins,
 		nodesByName:        v.nodesByName.clone(),

@@ -91,6 +91,7 @@ func (t *transaction) buildDelta() *Delta {
 	delta.Topics, delta.DeletedTopics = collectChanges(t.changedTopics, compareTokens, t.topics)
 	delta.Groups, delta.DeletedGroups = collectChanges(t.changedGroups, cmp.Compare, t.groups)
 	delta.Users, delta.DeletedUsers = collectChanges(t.changedUsers, cmp.Compare, t.users)
+	delta.ACLs, delta.DeletedACLs = t.acls.ListChanges(t.previous.acls)
 	if t.Settings != t.previous.Settings {
 		delta.Settings = new(t.Settings)
 	}

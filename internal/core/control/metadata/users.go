@@ -62,6 +62,8 @@ func (o *CreateUser) apply(t *transaction) error {
 		return fmt.Errorf("%w: role %d is unknown", errcode.ErrInvalidArgument, o.Role)
 	case o.Role == account.RoleMonitor && !t.Supports(version.MonitorRole):
 		return fmt.Errorf("%w: %w", errcode.ErrInvalidArgument, t.ClusterVersion.CheckSupport(version.MonitorRole))
+	case o.Role == account.RoleRestricted && !t.Supports(version.RestrictedRole):
+		return fmt.Errorf("%w: %w", errcode.ErrInvalidArgument, t.ClusterVersion.CheckSupport(version.RestrictedRole))
 	case t.users.tree.Len() >= MaxUserCount:
 		return fmt.Errorf("%w: the limit is %d", ErrTooManyUsers, MaxUserCount)
 	}
@@ -73,7 +75,7 @@ func (o *CreateUser) apply(t *transaction) error {
 	return nil
 }
 
-// DeleteUser removes the user that has both Name and Version. An absent user counts as deleted.
+// DeleteUser removes the user that has both Name and Version, and its ACLs. An absent user counts as deleted.
 type DeleteUser struct {
 	Name    string `cbor:"1,keyasint"`
 	Version uint64 `cbor:"2,keyasint"`
@@ -83,6 +85,7 @@ func (o *DeleteUser) apply(t *transaction) error {
 	if user, exists := t.GetUser(o.Name); exists && user.Version == o.Version {
 		t.UserDeletionVersion = t.Version
 		t.users.delete(o.Name)
+		t.writeACLs(t.acls.ApplyChanges(nil, t.acls.ListUserRules(o.Name)))
 		t.changedUsers = append(t.changedUsers, o.Name)
 	}
 	return nil

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/churnlog/churnlog/internal/base/account"
+	"github.com/churnlog/churnlog/internal/base/acl"
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/base/version"
 	"github.com/churnlog/churnlog/internal/core/raft"
@@ -21,6 +22,9 @@ type Counters struct {
 	NodeDeletionVersion  uint64 `cbor:"4,keyasint"`
 	TopicDeletionVersion uint64 `cbor:"5,keyasint"`
 	UserDeletionVersion  uint64 `cbor:"6,keyasint"`
+	// The last View.Version that added an ACL, and that deleted one.
+	ACLCreationVersion uint64 `cbor:"90,keyasint,omitempty"`
+	ACLDeletionVersion uint64 `cbor:"91,keyasint,omitempty"`
 	// ClusterVersion selects the formats that nodes write.
 	ClusterVersion version.Number `cbor:"16,keyasint"`
 	// History changes with a disaster recovery of the controller.
@@ -48,6 +52,7 @@ type View struct {
 	topics table[identity.Token, *Topic]
 	groups table[identity.GroupID, *Group]
 	users  table[string, *account.User]
+	acls   *acl.Table
 	// retiredJoins is in the order of retirement. Views share it, so it is never modified.
 	retiredJoins []RetiredJoin
 	// releasedBrokerIDs is ordered and shared in the same way. It may have IDs that are in use again.

@@ -21,7 +21,7 @@ func TestEachRoleHasOnlyItsPermissions(t *testing.T) {
 		{}:                            account.RoleAdmin,
 	} {
 		for _, role := range append([]account.Role{account.RoleNone}, account.UserRoles...) {
-			err := access.CheckRole(access.Subject{Name: "billing", Role: role}, permission, "events")
+			err := access.CheckPermission(access.Subject{Name: "billing", Role: role}, permission, "events")
 			require.Equal(t, role.Includes(minRole), err == nil, "role %s, permission %v", role, permission)
 		}
 	}

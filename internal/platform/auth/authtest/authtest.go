@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/churnlog/churnlog/internal/base/account"
+	"github.com/churnlog/churnlog/internal/base/acl"
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/platform/auth"
 )
@@ -57,10 +58,11 @@ func OpenKeyring(t testing.TB, secretFile string) *auth.Keyring {
 type Directory struct {
 	t testing.TB
 
-	mutex            sync.Mutex
-	committed, local map[string]account.User
-	version          uint64
-	syncErr          error
+	mutex                    sync.Mutex
+	committed, local         map[string]account.User
+	version                  uint64
+	committedACLs, localACLs *acl.Table
+	syncErr                  error
 }
 
 // NewDirectory returns a Directory with one user for each role, who has its name.
@@ -90,6 +92,20 @@ func (d *Directory) DeleteUser(name string) {
 	delete(d.committed, name)
 }
 
+// ChangeACLs adds and deletes rules.
+func (d *Directory) ChangeACLs(added, deleted []acl.Rule) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.committedACLs = d.committedACLs.ApplyChanges(added, deleted)
+}
+
+// GetACLs implements auth.Directory.
+func (d *Directory) GetACLs() *acl.Table {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.localACLs
+}
+
 // SetSyncError makes SyncUsers fail with err, unless that is nil.
 func (d *Directory) SetSyncError(err error) {
 	d.mutex.Lock()
@@ -113,7 +129,7 @@ func (d *Directory) SyncUsers(context.Context) error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.syncErr == nil {
-		d.local = maps.Clone(d.committed)
+		d.local, d.localACLs = maps.Clone(d.committed), d.committedACLs
 	}
 	return d.syncErr
 }

@@ -36,7 +36,7 @@ public final class JavaDriver implements ConsumerRebalanceListener {
     System.out.println(format.formatted(values).replace('\n', ' '));
   }
 
-  private static Properties getConnectionSettings() {
+  static Properties getConnectionSettings() {
     var settings = new Properties();
     settings.put("bootstrap.servers", ENVIRONMENT.get("BROKERS"));
     var mechanism = ENVIRONMENT.get("SASL_MECHANISM");

@@ -1,0 +1,164 @@
+package kafka
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/churnlog/churnlog/internal/base/acl"
+	"github.com/churnlog/churnlog/internal/base/version"
+	"github.com/churnlog/churnlog/internal/core/control/controller"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/platform/logging"
+)
+
+// maxACLFilterCount bounds the comparisons of one request with all rules.
+const maxACLFilterCount = 1000
+
+var securityDisabledRefusal = newRefusal(kerr.SecurityDisabled, "the node runs without --secret-file, so it checks no ACL")
+
+// syncACLs authorizes a request of an ACL API, and returns a current view. After a deletion, no abandoned creation takes effect.
+func (c *connection) syncACLs(ctx context.Context, current *call) (view *metadata.View, refused refusal) {
+	if refused := current.authorize(""); refused.code != 0 {
+		return nil, refused
+	}
+	if c.server.config.Authenticator == nil {
+		return nil, securityDisabledRefusal
+	}
+	view, err := c.server.callController(ctx, c.server.config.Cluster.SyncView)
+	if err == nil && current.key == kmsg.DeleteACLs && view.Supports(version.ACLs) {
+		view, err = c.server.submitRequest(ctx, controller.Request{ChangeACLs: &metadata.ChangeACLs{}})
+	}
+	return view, translateControllerError(err)
+}
+
+// submitACLChanges commits rules in changes of the largest size, and returns the outcome for each.
+func (c *connection) submitACLChanges(ctx context.Context, rules []acl.Rule, isDeletion bool) (outcomes []refusal) {
+	for chunk := range slices.Chunk(rules, metadata.MaxACLChangeCount) {
+		change := &metadata.ChangeACLs{Added: chunk}
+		if isDeletion {
+			change = &metadata.ChangeACLs{Deleted: chunk}
+		}
+		c.server.config.Logger.With(logging.Audit).Info("submitting a change of ACLs", "client_address", c.socket.RemoteAddr().String(),
+			"client_user", c.login.GetUserName(), "added", fmt.Sprint(change.Added), "deleted", fmt.Sprint(change.Deleted))
+		_, err := c.server.submitRequest(ctx, controller.Request{ChangeACLs: change})
+		outcomes = append(outcomes, slices.Repeat([]refusal{translateControllerError(err)}, len(chunk))...)
+	}
+	return outcomes
+}
+
+// answerACLRequest closes the connection of an exiting node instead, after which the client repeats the request on another.
+func (c *connection) answerACLRequest(current *call, response kmsg.Response, refusals ...refusal) error {
+	if slices.Contains(refusals, exitRefusal) {
+		return errExiting
+	}
+	return c.output.WriteResponse(current.header, response)
+}
+
+func (c *connection) serveDescribeACLs(current *call, request *kmsg.DescribeACLsRequest) error {
+	ctx, cancel := c.newAdminContext(0)
+	defer cancel()
+	filter := &aclFilter{
+		ResourceType: request.ResourceType, ResourceName: request.ResourceName, ResourcePatternType: request.ResourcePatternType,
+		Principal: request.Principal, Host: request.Host, Operation: request.Operation, PermissionType: request.PermissionType,
+	}
+	view, refused := c.syncACLs(ctx, current)
+	response := request.ResponseKind().(*kmsg.DescribeACLsResponse)
+	if refused = cmp.Or(refused, validateFilter(filter)); refused.code != 0 {
+		response.ErrorCode, response.ErrorMessage = refused.code, refused.message
+		return c.answerACLRequest(current, response, refused)
+	}
+	memory, err := c.reserveResponseElements(len(view.GetACLs().ListRules()))
+	if err != nil {
+		return err
+	}
+	defer memory.Release()
+	resourceIndexes := map[acl.Rule]int{}
+	for _, rule := range view.GetACLs().ListRules() {
+		if !matchesFilter(filter, rule) {
+			continue
+		}
+		described, pattern := describeRule(rule), acl.Rule{ResourceType: rule.ResourceType, IsPrefix: rule.IsPrefix, Name: rule.Name}
+		if _, isListed := resourceIndexes[pattern]; !isListed {
+			resourceIndexes[pattern] = len(response.Resources)
+			response.Resources = append(response.Resources, kmsg.DescribeACLsResponseResource{
+				ResourceType: described.ResourceType, ResourceName: described.ResourceName, ResourcePatternType: described.ResourcePatternType,
+			})
+		}
+		resource := &response.Resources[resourceIndexes[pattern]]
+		resource.ACLs = append(resource.ACLs, kmsg.DescribeACLsResponseResourceACL{
+			Principal: described.Principal, Host: described.Host, Operation: described.Operation, PermissionType: described.PermissionType,
+		})
+	}
+	return c.answerACLRequest(current, response)
+}
+
+func (c *connection) serveCreateACLs(current *call, request *kmsg.CreateACLsRequest) error {
+	ctx, cancel := c.newAdminContext(0)
+	defer cancel()
+	view, requestRefusal := c.syncACLs(ctx, current)
+	refusals := slices.Repeat([]refusal{requestRefusal}, len(request.Creations))
+	var rules []acl.Rule
+	var ruleIndexes []int // in the request
+	for index := 0; index < len(refusals) && requestRefusal.code == 0; index++ {
+		rule, err := parseRule(&request.Creations[index])
+		if err == nil {
+			err = view.ValidateACL(rule)
+		}
+		if refusals[index] = translateControllerError(err); err == nil {
+			rules, ruleIndexes = append(rules, rule), append(ruleIndexes, index)
+		}
+	}
+	for index, outcome := range c.submitACLChanges(ctx, rules, false) {
+		refusals[ruleIndexes[index]] = outcome
+	}
+	response := request.ResponseKind().(*kmsg.CreateACLsResponse)
+	for _, refused := range refusals {
+		response.Results = append(response.Results, kmsg.CreateACLsResponseResult{ErrorCode: refused.code, ErrorMessage: refused.message})
+	}
+	return c.answerACLRequest(current, response, refusals...)
+}
+
+// serveDeleteACLs lists each deleted rule under the first filter that matches it.
+func (c *connection) serveDeleteACLs(current *call, request *kmsg.DeleteACLsRequest) error {
+	ctx, cancel := c.newAdminContext(0)
+	defer cancel()
+	view, requestRefusal := c.syncACLs(ctx, current)
+	if requestRefusal.code == 0 && len(request.Filters) > maxACLFilterCount {
+		requestRefusal = newRefusal(kerr.InvalidRequest, "the request has %d filters: the limit is %d", len(request.Filters), maxACLFilterCount)
+	}
+	response := request.ResponseKind().(*kmsg.DeleteACLsResponse)
+	for index := range request.Filters {
+		refused := cmp.Or(requestRefusal, validateFilter(&request.Filters[index]))
+		response.Results = append(response.Results, kmsg.DeleteACLsResponseResult{ErrorCode: refused.code, ErrorMessage: refused.message})
+	}
+	if requestRefusal.code != 0 {
+		return c.answerACLRequest(current, response, requestRefusal)
+	}
+	var rules []acl.Rule
+	var results []*kmsg.DeleteACLsResponseResult // parallel to rules
+	for _, rule := range view.GetACLs().ListRules() {
+		for index := range request.Filters {
+			if response.Results[index].ErrorCode == 0 && matchesFilter(&request.Filters[index], rule) {
+				rules, results = append(rules, rule), append(results, &response.Results[index])
+				break
+			}
+		}
+	}
+	outcomes := c.submitACLChanges(ctx, rules, true)
+	memory, err := c.reserveResponseElements(len(rules))
+	if err != nil {
+		return err
+	}
+	defer memory.Release()
+	for index, outcome := range outcomes {
+		described := describeRule(rules[index])
+		described.ErrorCode, described.ErrorMessage = outcome.code, outcome.message
+		results[index].MatchingACLs = append(results[index].MatchingACLs, described)
+	}
+	return c.answerACLRequest(current, response, outcomes...)
+}
