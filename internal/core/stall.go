@@ -17,8 +17,8 @@ func (c *Core) getStallPolicy() stall.Policy {
 	node, exists := view.GetNode(nodeID)
 	isDedicated := view.CountNodes() >= placement.MinDedicatedNodeCount && c.Agent.GetLeader(identity.ControllerGroupID).NodeID == nodeID
 	return stall.Policy{
-		IsEnabled:        view.Settings.IsRebalancing && exists && node.State == metadata.NodeActive && !node.IsInMaintenance(),
-		AcceptsHandovers: !isDedicated && len(c.CatchUp.ListProgress()) == 0,
+		IsEnabled:        view.Settings.IsRebalancing && exists && node.State == metadata.NodeActive && !node.IsInMaintenance() && !isDedicated,
+		AcceptsHandovers: c.CatchUp.GetStats().TransferCount == 0,
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/churnlog/churnlog/internal/base/sched"
+	"github.com/churnlog/churnlog/internal/core/data/stall"
 	"github.com/churnlog/churnlog/internal/core/peer/health"
 	"github.com/churnlog/churnlog/internal/core/storage"
 )
@@ -46,17 +47,17 @@ func (h *Host) runMaintenance() {
 		stride = 1 // idle leaders must yield too
 	}
 	now, agreedTime := h.config.Loop.Now(), h.config.GetAgreedTime()
-	var ledBytesPerSecond int64
+	var busyPartitions []stall.Partition
 	h.scanReplicas(0, func(r *replica) {
 		if r.idlePassCount >= minIdlePassCount && (uint64(r.assignment.GroupID)+h.maintenance.count)%stride != 0 {
 			return
 		}
-		if r.runMaintenance(agreedTime, now); r.observed.isServing {
-			ledBytesPerSecond += r.throttle.appliedBytesPerSecond
+		if r.runMaintenance(agreedTime, now); r.observed.isServing && r.throttle.appliedBytesPerSecond > 0 {
+			busyPartitions = append(busyPartitions, ledPartition{r})
 		}
 	}, func() {
 		h.maintenance.isRunning = false
-		h.stalls.RecordActivity(h.stats.AppliedEntryCount, ledBytesPerSecond, now)
+		h.stalls.RecordActivity(h.stats.AppliedEntryCount, busyPartitions, now)
 		h.releaseDamagedWAL()
 		h.iteration.Schedule()
 	})

@@ -201,7 +201,7 @@ func (p *readProber) startAttempts(now time.Time, isSelected func(*pendingReads)
 	}
 }
 
-// probeQuorum probes the nearest healthy voters of r until those that may confirm round are a quorum.
+// probeQuorum probes the fastest healthy voters of r until those that may confirm round are a quorum.
 func (p *readProber) probeQuorum(r *replica, round ReadRound) {
 	mayConfirm := func(nodeID identity.NodeID) bool { return p.mayConfirm(nodeID, round) }
 	if round <= r.reads.probedRound {
@@ -217,13 +217,21 @@ func (p *readProber) probeQuorum(r *replica, round ReadRound) {
 		}
 	}
 	slices.SortStableFunc(p.candidateIDs, func(left, right identity.NodeID) int {
-		return cmp.Compare(p.host.getRoundTripTime(left), p.host.getRoundTripTime(right))
+		return cmp.Compare(p.estimateResponseTime(left), p.estimateResponseTime(right))
 	})
 	for _, nodeID := range p.candidateIDs {
 		if p.probePeer(nodeID, false); r.group.HasReadQuorum(mayConfirm) {
 			return
 		}
 	}
+}
+
+// estimateResponseTime adds the stalls of a peer to its last round trip, which has usually missed them.
+func (p *readProber) estimateResponseTime(nodeID identity.NodeID) time.Duration {
+	if state := p.host.peers[nodeID]; state != nil {
+		return p.host.getRoundTripTime(nodeID) + state.stallReport.EstimateDelay()
+	}
+	return 0
 }
 
 func (p *readProber) probeUnconfirmedPeers(r *replica, round ReadRound) {

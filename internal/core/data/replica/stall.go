@@ -13,14 +13,12 @@ type ledPartition struct{ *replica }
 func newStallBalancer(h *Host) *stall.Balancer {
 	return stall.NewBalancer(stall.Config{
 		Loop: h.config.Loop, GetPolicy: h.config.GetStallPolicy, GetBusyTime: h.config.GetBusyTime,
-		ListPartitions: func() (partitions []stall.Partition) {
-			now := h.config.Loop.Now()
-			for _, r := range h.sortedReplicas {
-				if p := (ledPartition{r}); r.observed.isServing && p.mayHandOver(now) {
-					partitions = append(partitions, p)
+		PeerReports: func(yield func(*stall.Report) bool) {
+			for _, p := range h.peers {
+				if !yield(p.stallReport) {
+					return
 				}
 			}
-			return partitions
 		},
 	})
 }
@@ -31,7 +29,7 @@ func (p ledPartition) followsStalls() bool {
 }
 
 func (p ledPartition) mayHandOver(now time.Time) bool {
-	return p.followsStalls() && p.GetBytesPerSecond() > 0 && p.canServe() && p.changeBudget.AllowsChange(now) &&
+	return !p.isClosed && p.followsStalls() && p.canServe() && p.changeBudget.AllowsChange(now) &&
 		!now.Before(p.leadership.earliestYieldAt) && !now.Before(p.leadership.nextTransferAt)
 }
 
@@ -44,6 +42,9 @@ func (p ledPartition) avoidsPreferredLeader() bool {
 func (p ledPartition) GetBytesPerSecond() int64 { return p.throttle.appliedBytesPerSecond }
 
 func (p ledPartition) ListSuccessors() (successors []stall.Successor) {
+	if !p.mayHandOver(p.host.config.Loop.Now()) {
+		return nil
+	}
 	minRank := p.rankLeader(p.host.nodeID) &^ preferenceRank
 	for follower := range p.group.Followers() {
 		member := follower.Member

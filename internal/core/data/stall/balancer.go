@@ -2,6 +2,7 @@ package stall
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"time"
 
@@ -16,6 +17,9 @@ const (
 	// Leaders are reviewed once per reviewInterval, which hands over at most maxHandoversPerReview.
 	reviewInterval        = 200 * time.Millisecond
 	maxHandoversPerReview = 16
+	// After maxHandoverBurst, a node hands over handoversPerSecond. Each change costs every node and client some work.
+	maxHandoverBurst   = 256
+	handoversPerSecond = 8
 	// Above maxBusyFraction of its loop, a node causes its own stalls, and its partitions would cause them on any
 	// other. It leaves those to placement. Above maxAcceptingBusyFraction it has no capacity for more.
 	maxBusyFraction          = 0.75
@@ -29,6 +33,14 @@ type Report struct {
 	LedBytesPerSecond int64 `cbor:"2,keyasint,omitempty"`
 	// AcceptsHandovers means that it has capacity for the partitions of stalled leaders.
 	AcceptsHandovers bool `cbor:"3,keyasint,omitempty"`
+}
+
+// EstimateDelay returns the mean time that stalls add to a round trip to the node. r may be nil.
+func (r *Report) EstimateDelay() time.Duration {
+	if r == nil {
+		return 0
+	}
+	return time.Duration(r.Score.getCost() * float32(maxCountedLateness))
 }
 
 // Policy is what the cluster's metadata allows a node. With the zero value, leadership only follows placement.
@@ -48,9 +60,10 @@ type Successor struct {
 	StartTransfer func() bool
 }
 
-// Partition is one that the node leads and may hand over.
+// Partition is one with appends that the node has recently led.
 type Partition interface {
 	GetBytesPerSecond() int64
+	// ListSuccessors returns none unless the node may hand the partition over now.
 	ListSuccessors() []Successor
 }
 
@@ -59,8 +72,9 @@ type Config struct {
 	Loop      sched.Queue
 	GetPolicy func() Policy
 	// GetBusyTime returns how long Loop has worked.
-	GetBusyTime    func() time.Duration
-	ListPartitions func() []Partition
+	GetBusyTime func() time.Duration
+	// PeerReports yields the last Report of each peer, or nil, in any order.
+	PeerReports iter.Seq[*Report]
 }
 
 // Balancer measures the stalls of one node, and hands over its partitions. Its methods must be called on Config.Loop.
@@ -80,10 +94,13 @@ type Balancer struct {
 	entryCount        uint64
 	busyTime          time.Duration
 	busyFraction      float64
+	partitions        []Partition
 	ledBytesPerSecond int64
 	policy            Policy
 
-	handoverCount uint64
+	// recentHandoverCount falls by handoversPerSecond.
+	handoverCount       uint64
+	recentHandoverCount int
 }
 
 // NewBalancer returns a Balancer that is idle until RecordActivity shows traffic.
@@ -96,8 +113,8 @@ func NewBalancer(config Config) *Balancer {
 // Close stops the measurement.
 func (b *Balancer) Close() { b.probe.Stop() }
 
-// RecordActivity is called once a second with the total of applied entries and the present rate of the led groups.
-func (b *Balancer) RecordActivity(entryCount uint64, ledBytesPerSecond int64, now time.Time) {
+// RecordActivity is called once a second with the total of applied entries and the led partitions, of which it takes ownership.
+func (b *Balancer) RecordActivity(entryCount uint64, partitions []Partition, now time.Time) {
 	elapsed, wasMeasuring := now.Sub(b.activityAt), b.isMeasuring
 	if elapsed <= 0 {
 		b.activityAt = now
@@ -108,7 +125,11 @@ func (b *Balancer) RecordActivity(entryCount uint64, ledBytesPerSecond int64, no
 		minRate /= 2
 	}
 	b.isMeasuring = float64(entryCount-b.entryCount) >= minRate*elapsed.Seconds()
-	b.activityAt, b.entryCount, b.ledBytesPerSecond = now, entryCount, ledBytesPerSecond
+	b.activityAt, b.entryCount, b.partitions, b.ledBytesPerSecond = now, entryCount, partitions, 0
+	for _, partition := range partitions {
+		b.ledBytesPerSecond += partition.GetBytesPerSecond()
+	}
+	b.recentHandoverCount = max(b.recentHandoverCount-handoversPerSecond, 0)
 	if !b.isMeasuring {
 		return
 	}
@@ -135,7 +156,7 @@ func (b *Balancer) runProbe() {
 	if now.Sub(b.reviewedAt).Abs() < reviewInterval {
 		return
 	}
-	if b.isActive() && b.reviewedScore.justifiesHandover(Score{}) {
+	if b.isActive() && b.recentHandoverCount < maxHandoverBurst && b.hasBetterPeer() {
 		b.handOverPartitions()
 	}
 	b.reviewedAt, b.reviewedScore = now, b.score
@@ -145,18 +166,26 @@ func (b *Balancer) isActive() bool {
 	return b.isMeasuring && b.policy.IsEnabled && b.busyFraction <= maxBusyFraction
 }
 
+func (b *Balancer) hasBetterPeer() bool {
+	for report := range b.config.PeerReports {
+		if b.wouldYieldTo(report) {
+			return true
+		}
+	}
+	return false
+}
+
 // handOverPartitions starts with the busiest.
 func (b *Balancer) handOverPartitions() {
-	partitions := b.config.ListPartitions()
-	slices.SortStableFunc(partitions, func(left, right Partition) int {
+	slices.SortStableFunc(b.partitions, func(left, right Partition) int {
 		return cmp.Compare(right.GetBytesPerSecond(), left.GetBytesPerSecond())
 	})
-	startedCount := 0
-	for _, partition := range partitions {
+	maxCount := min(b.recentHandoverCount+maxHandoversPerReview, maxHandoverBurst)
+	for _, partition := range b.partitions {
 		if successor := b.chooseSuccessor(partition.ListSuccessors()); successor != nil && successor.StartTransfer() {
 			successor.Report.LedBytesPerSecond += partition.GetBytesPerSecond()
 			b.handoverCount++
-			if startedCount++; startedCount == maxHandoversPerReview {
+			if b.recentHandoverCount++; b.recentHandoverCount == maxCount {
 				return
 			}
 		}

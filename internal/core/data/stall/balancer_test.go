@@ -2,6 +2,7 @@ package stall
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -36,9 +37,18 @@ type modelPartition struct {
 	budget            ChangeBudget
 }
 
-func (p *modelPartition) GetBytesPerSecond() int64 { return p.bytesPerSecond }
+// ledPartition is a partition as node sees it.
+type ledPartition struct {
+	*modelPartition
+	node *modelNode
+}
 
-func (p *modelPartition) ListSuccessors() (successors []Successor) {
+func (p ledPartition) GetBytesPerSecond() int64 { return p.bytesPerSecond }
+
+func (p ledPartition) ListSuccessors() (successors []Successor) {
+	if p.leader != p.node || !p.budget.AllowsChange(p.model.simulator.Now()) {
+		return nil
+	}
 	for _, n := range p.model.nodes {
 		if n != p.leader {
 			successors = append(successors, Successor{Report: n.report, IsPreferred: n == p.preferred, StartTransfer: func() bool {
@@ -88,25 +98,24 @@ func (m *model) addNode(meanStallTime time.Duration) *modelNode {
 	n.balancer = NewBalancer(Config{
 		Loop: loop, GetPolicy: func() Policy { return Policy{IsEnabled: true, AcceptsHandovers: true} },
 		GetBusyTime: func() time.Duration { return busyTime },
-		ListPartitions: func() (partitions []Partition) {
-			for _, p := range m.listLed(n) {
-				if p.budget.AllowsChange(loop.Now()) {
-					partitions = append(partitions, p)
+		PeerReports: func(yield func(*Report) bool) {
+			for _, peer := range m.nodes {
+				if peer != n && !yield(peer.report) {
+					return
 				}
 			}
-			return partitions
 		},
 	})
 	sched.Repeat(loop, 200*time.Millisecond, func() { n.report = n.balancer.BuildReport() })
 	sched.Repeat(loop, time.Second, func() {
-		var ledBytesPerSecond int64
+		var partitions []Partition
 		for _, p := range m.listLed(n) {
-			if ledBytesPerSecond += p.bytesPerSecond; p.preferred != n && !n.balancer.AvoidsLeader(p.preferred.report) {
+			if partitions = append(partitions, ledPartition{p, n}); p.preferred != n && !n.balancer.AvoidsLeader(p.preferred.report) {
 				p.setLeader(p.preferred)
 			}
 		}
 		entryCount, busyTime = entryCount+1000, busyTime+time.Duration(n.busyFraction*float64(time.Second))
-		n.balancer.RecordActivity(entryCount, ledBytesPerSecond, loop.Now())
+		n.balancer.RecordActivity(entryCount, partitions, loop.Now())
 	})
 	m.nodes = append(m.nodes, n)
 	return n
@@ -143,6 +152,13 @@ func TestStalledNodeSpreadsItsBusiestPartitionsFirst(t *testing.T) {
 		require.InDelta(t, 50, len(m.listLed(n)), 6)
 	}
 	require.Equal(t, 40, m.changeCount)
+}
+
+func TestNodeWithManyPartitionsLimitsItsRateOfHandovers(t *testing.T) {
+	m := newModel(1, 1000, 20*time.Millisecond)
+	m.nodes[0].setStalledFraction(0.4)
+	m.simulator.RunFor(12 * time.Second)
+	require.InDelta(t, maxHandoverBurst+10*handoversPerSecond, m.changeCount, handoversPerSecond)
 }
 
 func TestWorseLeaderYieldsToLessStalledNode(t *testing.T) {
@@ -184,7 +200,7 @@ func TestIdleNodeRunsNoProbe(t *testing.T) {
 	b := NewBalancer(Config{Loop: loop, GetPolicy: func() Policy { return Policy{} }, GetBusyTime: func() time.Duration { return 0 }})
 	for _, entryCount := range []uint64{1000, 1010} {
 		simulator.RunFor(time.Second)
-		b.RecordActivity(entryCount, 0, loop.Now())
+		b.RecordActivity(entryCount, nil, loop.Now())
 	}
 	simulator.RunFor(time.Second)
 	eventCount := simulator.CountEvents()
@@ -214,5 +230,35 @@ func BenchmarkModel(b *testing.B) {
 				}
 			})
 		}
+	}
+}
+
+// BenchmarkMovingSteal gives each node a log-normal steal time with a median of 5% and a 90th percentile of 22%, which
+// decorrelates within 40 s. It reports the mean steal time of all nodes, of the leaders and of the best node.
+func BenchmarkMovingSteal(b *testing.B) {
+	const step, correlationTime, stepCount = time.Second, 40 * time.Second, 7200
+	for _, stallTime := range []time.Duration{5 * time.Millisecond, 20 * time.Millisecond, 80 * time.Millisecond} {
+		b.Run(fmt.Sprintf("stall=%s", stallTime), func(b *testing.B) {
+			for b.Loop() {
+				m, retention := newModel(1, 1, stallTime), math.Exp(-step.Seconds()/correlationTime.Seconds())
+				random, deviations, fractions := m.simulator.NewRandom(), make([]float64, len(m.nodes)), make([]float64, len(m.nodes))
+				var nodeSum, leaderSum, bestSum float64
+				for range stepCount {
+					for index, n := range m.nodes {
+						deviations[index] = retention*deviations[index] + math.Sqrt(1-retention*retention)*random.NormFloat64()
+						fractions[index] = min(0.05*math.Exp(1.15*deviations[index]), 0.6)
+						n.setStalledFraction(fractions[index])
+						nodeSum, leaderSum = nodeSum+fractions[index], leaderSum+fractions[index]*float64(len(m.listLed(n)))
+					}
+					bestSum += slices.Min(fractions) * float64(len(m.nodes))
+					m.simulator.RunFor(step)
+				}
+				percent := 100 / float64(stepCount*len(m.nodes))
+				b.ReportMetric(nodeSum*percent, "node-%")
+				b.ReportMetric(leaderSum*percent, "leader-%")
+				b.ReportMetric(bestSum*percent, "best-%")
+				b.ReportMetric(float64(m.changeCount)/float64(len(m.partitions))/(stepCount*step).Hours(), "changes/h")
+			}
+		})
 	}
 }
