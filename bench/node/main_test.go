@@ -21,9 +21,9 @@ func TestWorkloadsAreMeasuredAndLeaveNoFile(t *testing.T) {
 	var output strings.Builder
 	require.NoError(t, runBenchmark(t.Context(), []string{
 		"--churnlog", binaryPath, "--dir", directory, "--cores=0", "--tls", "--readers=1", "--connections=2",
-		"--workloads=batches,hot", "--warm-up=0", "--duration=50ms", "--max-gb=0.02",
+		"--workloads=commits,metadata,batches,hot", "--warm-up=0", "--duration=50ms", "--max-gb=0.02",
 	}, &output))
-	require.Regexp(t, `MB/s\n *batches( +[\d.]+){7}\n *hot( +[\d.]+){7}\n$`, output.String())
+	require.Regexp(t, `MB/s\n *commits( +[\d.]+){7}\n *metadata( +[\d.]+){7}\n *batches( +[\d.]+){7}\n *hot( +[\d.]+){7}\n$`, output.String())
 	remaining, err := filepath.Glob(filepath.Join(directory, "*"))
 	require.NoError(t, err)
 	require.Empty(t, remaining)

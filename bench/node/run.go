@@ -49,6 +49,7 @@ type run struct {
 	// producers and readers are parallel to topics.
 	producers [][]*producer
 	readers   [][]*reader
+	callers   []*caller
 }
 
 func measureWorkload(ctx context.Context, s *servers, load workload, o *options) (result, error) {
@@ -102,6 +103,9 @@ func (r *run) execute(ctx context.Context) (measured result, err error) {
 		startClient(&producing, func() error { return p.sendRequests(connectionContext) })
 		startClient(&producing, p.receiveResponses)
 	}
+	for _, c := range r.callers {
+		startClient(&producing, func() error { return c.repeatCalls(&r.progress) })
+	}
 	measured, err = r.measureLoad(connectionContext)
 	r.progress.isStopped.Store(true)
 	err = cmp.Or(producing.Wait(), err)
@@ -111,6 +115,9 @@ func (r *run) execute(ctx context.Context) (measured result, err error) {
 	}
 	for _, p := range slices.Concat(r.producers...) {
 		measured.latencies.Merge(p.latencies)
+	}
+	for _, c := range r.callers {
+		measured.latencies.Merge(c.latencies)
 	}
 	for _, t := range r.topics {
 		measured.leaderCount += len(t.partitionsByLeader)
@@ -126,6 +133,14 @@ func (r *run) connectClients(ctx context.Context, t *topic) error {
 	var readers []*reader
 	for address, partitions := range t.partitionsByLeader {
 		for range (r.load.connectionCount + len(t.partitionsByLeader) - 1) / len(t.partitionsByLeader) {
+			if r.load.newCaller != nil {
+				c, err := r.load.newCaller(ctx, t, address, r.load, len(r.callers))
+				if err != nil {
+					return err
+				}
+				r.callers = append(r.callers, c)
+				continue
+			}
 			p, err := newProducer(ctx, t, address, r.load, &r.progress)
 			if err != nil {
 				return err

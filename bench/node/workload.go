@@ -3,6 +3,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"time"
@@ -14,7 +15,7 @@ const (
 	maxInFlightCount = 5
 )
 
-// workload is a closed loop of Produce requests. Its counts are totals over all nodes.
+// workload is a closed loop of requests. Its counts are totals over all nodes.
 type workload struct {
 	name              string
 	partitionCount    int
@@ -25,6 +26,8 @@ type workload struct {
 	partitionsPerConnection int
 	// pause, if set, precedes each request of a connection.
 	pause time.Duration
+	// newCaller, if set, replaces the producers.
+	newCaller func(ctx context.Context, t *topic, address string, load workload, callerIndex int) (*caller, error)
 }
 
 var workloads = []workload{
@@ -35,6 +38,8 @@ var workloads = []workload{
 	{name: "spread", partitionCount: 4800, connectionCount: 960, batchesPerRequest: 1, recordsPerBatch: 1, partitionsPerConnection: 25, pause: 10 * time.Millisecond},
 	{name: "light", partitionCount: 96, connectionCount: 24, batchesPerRequest: 1, recordsPerBatch: 1, pause: 10 * time.Millisecond},
 	{name: "idle", partitionCount: 96},
+	{name: "commits", partitionCount: 96, connectionCount: 192, newCaller: newCommitCaller},
+	{name: "metadata", partitionCount: 96, connectionCount: 48, newCaller: newMetadataCaller},
 }
 
 func listWorkloadNames() (names []string) {
