@@ -12,6 +12,7 @@ import (
 
 const (
 	streamBufferBytes = 64 << 10
+	inputBufferBytes  = 512 << 10
 	// noPartition marks a record whose line names no partition.
 	noPartition = -1
 )
@@ -32,24 +33,34 @@ type lineFormat struct {
 // retain the record.
 func (f lineFormat) scanRecords(input io.Reader, visit func(lineNumber int64, record *kgo.Record) error) error {
 	scanner := bufio.NewScanner(input)
-	scanner.Buffer(make([]byte, min(streamBufferBytes, f.maxLineBytes)), f.maxLineBytes)
-	lineNumber, hasRecord := int64(1), false
+	scanner.Buffer(make([]byte, min(inputBufferBytes, f.maxLineBytes)), f.maxLineBytes)
+	lineNumber, hasRecord, hasBufferedLine := int64(1), false, false
 	scanner.Split(func(data []byte, isAtEOF bool) (int, []byte, error) {
 		// Input whose lines end in CR is one line, which may be endless or above maxLineBytes.
 		if line, _, _ := bytes.Cut(data, []byte("\n")); !hasRecord && !f.isRaw && !hasUTF16Mark(line) && len(cutAtCarriageReturn(line)) > 0 {
 			return 0, nil, errLoneCarriageReturn
 		}
-		return splitAtNewline(data, isAtEOF)
+		advance, line, err := splitAtNewline(data, isAtEOF)
+		hasBufferedLine = f.isJSON && hasRecord && !isAtEOF && bytes.IndexByte(data[advance:], '\n') >= 0
+		return advance, line, err
 	})
+	var lines []inputLine
 	// After a read error the scanner still yields the incomplete last line.
 	for ; scanner.Scan() && scanner.Err() == nil; lineNumber++ {
-		record, err := f.parseLine(scanner.Bytes(), lineNumber == 1)
-		if err == nil && record != nil {
-			hasRecord, err = true, visit(lineNumber, record)
+		// Lines of JSON are parsed together. The scanner neither reads nor moves them while it has another.
+		if lines = append(lines, inputLine{number: lineNumber, text: scanner.Bytes()}); hasBufferedLine {
+			continue
 		}
-		if err != nil {
-			return fmt.Errorf("line %d: %w", lineNumber, err)
+		f.parseLines(lines)
+		for _, line := range lines {
+			if line.err == nil && line.record != nil {
+				hasRecord, line.err = true, visit(line.number, line.record)
+			}
+			if line.err != nil {
+				return fmt.Errorf("line %d: %w", line.number, line.err)
+			}
 		}
+		lines = lines[:0]
 	}
 	switch err := scanner.Err(); {
 	case errors.Is(err, bufio.ErrTooLong):
@@ -60,6 +71,29 @@ func (f lineFormat) scanRecords(input io.Reader, visit func(lineNumber int64, re
 		return fmt.Errorf("read line %d: %w", lineNumber, err)
 	}
 	return nil
+}
+
+// inputLine has the results of parseLine after parseLines.
+type inputLine struct {
+	number int64
+	text   []byte
+	record *kgo.Record
+	err    error
+}
+
+func (f lineFormat) parseLines(lines []inputLine) {
+	if len(lines) == 1 {
+		f.parsePart(0, lines) // allocates nothing for goroutines
+	} else {
+		processParts(lines, f.parsePart)
+	}
+}
+
+func (f lineFormat) parsePart(_ int, lines []inputLine) {
+	for index := range lines {
+		line := &lines[index]
+		line.record, line.err = f.parseLine(line.text, line.number == 1)
+	}
 }
 
 // parseLine returns a record that shares no memory with line, or nil for a skipped line.

@@ -217,3 +217,23 @@ func TestFlagsThatHoldRecordTextKeepWhiteSpace(t *testing.T) {
 	shell.requireAppend(exitSuccess, "--key S1", "a")
 	require.Equal(t, "S1, a\n", shell.runArguments(t.Context(), "read", "events", "--tail", "1", "--key-separator", ", ").stdout)
 }
+
+func TestLinesOfJSONKeepTheirOrderAndEndAtTheFirstInvalidOne(t *testing.T) {
+	const validCount = 20_000
+	var input strings.Builder
+	var expected []string
+	for index := range validCount {
+		expected = append(expected, fmt.Sprint(index))
+		fmt.Fprintf(&input, "{\"value\":\"%d\"}\n", index)
+	}
+	input.WriteString(strings.Repeat("{\"unknown\":1}\n{\"value\":\"later\"}\n", 100))
+	for _, reader := range []io.Reader{strings.NewReader(input.String()), iotest.DataErrReader(strings.NewReader(input.String()))} {
+		var actual []string
+		err := lineFormat{isJSON: true, maxLineBytes: 50_000}.scanRecords(reader, func(_ int64, record *kgo.Record) error {
+			actual = append(actual, string(record.Value))
+			return nil
+		})
+		require.ErrorContains(t, err, fmt.Sprintf("line %d: ", validCount+1))
+		require.Equal(t, expected, actual)
+	}
+}

@@ -232,11 +232,7 @@ func (r *topicReader) printPartition(partition int32, records []*kgo.Record) err
 		return err
 	}
 	unread := r.unread[partition]
-	for _, record := range records {
-		if unread.start <= record.Offset && record.Offset < unread.end {
-			r.printer.printRecord(record)
-		}
-	}
+	r.printer.printRecords(slices.DeleteFunc(records, func(record *kgo.Record) bool { return record.Offset < unread.start || record.Offset >= unread.end }))
 	r.advanceToOffset(partition, max(unread.start, r.fetchOffsets[partition]))
 	return nil
 }

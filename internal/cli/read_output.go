@@ -15,7 +15,7 @@ type recordPrinter struct {
 	output     *bufio.Writer
 	options    *readOptions
 	isTerminal bool
-	line       []byte // reused
+	partTexts  [maxPartCount][]byte // reused
 }
 
 func newRecordPrinter(output io.Writer, options *readOptions) *recordPrinter {
@@ -27,21 +27,33 @@ func newRecordPrinter(output io.Writer, options *readOptions) *recordPrinter {
 	}
 }
 
-func (p *recordPrinter) printRecord(record *kgo.Record) {
-	line := p.line[:0]
-	switch {
-	case p.options.isJSON:
-		encoded, _ := json.Marshal(newRecordDocument(record)) // every value of the type has an encoding
-		line = p.appendText(line, encoded, escapeJSON)
-	case p.options.keySeparator != "":
-		line = append(p.appendText(line, record.Key, escapeText), p.options.keySeparator...)
-		line = p.appendText(line, record.Value, escapeText)
-	default:
-		line = p.appendText(line, record.Value, escapeText)
+func (p *recordPrinter) printRecords(records []*kgo.Record) {
+	if p.options.isJSON {
+		p.printDocuments(records)
+		return
 	}
-	line = append(line, '\n')
-	_, _ = p.output.Write(line)
-	p.line = line
+	for _, record := range records {
+		line := p.output.AvailableBuffer()
+		if p.options.keySeparator != "" {
+			line = append(p.appendText(line, record.Key, escapeText), p.options.keySeparator...)
+		}
+		_, _ = p.output.Write(append(p.appendText(line, record.Value, escapeText), '\n'))
+	}
+}
+
+func (p *recordPrinter) printDocuments(records []*kgo.Record) {
+	processParts(records, func(partIndex int, part []*kgo.Record) {
+		text := p.partTexts[partIndex]
+		for _, record := range part {
+			encoded, _ := json.Marshal(newRecordDocument(record)) // every value of the type has an encoding
+			text = append(p.appendText(text, encoded, escapeJSON), '\n')
+		}
+		p.partTexts[partIndex] = text
+	})
+	for index, text := range p.partTexts {
+		_, _ = p.output.Write(text)
+		p.partTexts[index] = text[:0]
+	}
 }
 
 func (p *recordPrinter) appendText(line, text []byte, escapeForTerminal func(string) string) []byte {
