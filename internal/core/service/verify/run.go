@@ -12,8 +12,10 @@ import (
 const (
 	// maxRunCount bounds the runs that one node coordinates.
 	maxRunCount = 4
-	// maxActiveGroupCount bounds the groups that a run compares at the same time.
-	maxActiveGroupCount = 8
+	// A run compares one group per node at the same time, within these bounds. Even if all of them
+	// share a node, their digests fit its maxQueuedTaskCount.
+	minActiveGroupCount = 8
+	maxActiveGroupCount = 100
 	// retryInterval separates the passes over the groups that are not finished.
 	retryInterval = 200 * time.Millisecond
 )
@@ -88,7 +90,8 @@ func (r *Run) selectGroups(view *metadata.View) error {
 }
 
 func (r *Run) startAttempts() {
-	for len(r.waiting) > 0 && r.activeCount < maxActiveGroupCount && !r.isAborted() {
+	maxActiveCount := min(max(r.view.CountNodes(), minActiveGroupCount), maxActiveGroupCount)
+	for len(r.waiting) > 0 && r.activeCount < maxActiveCount && !r.isAborted() {
 		group := r.waiting[0]
 		r.waiting = r.waiting[1:]
 		r.activeCount++
