@@ -40,9 +40,9 @@ func (f lineFormat) scanRecords(input io.Reader, visit func(lineNumber int64, re
 		if line, _, _ := bytes.Cut(data, []byte("\n")); !hasRecord && !f.isRaw && !hasUTF16Mark(line) && len(cutAtCarriageReturn(line)) > 0 {
 			return 0, nil, errLoneCarriageReturn
 		}
-		advance, line, err := splitAtNewline(data, isAtEOF)
+		advance, line := splitAtNewline(data, isAtEOF)
 		hasBufferedLine = f.isJSON && hasRecord && !isAtEOF && bytes.IndexByte(data[advance:], '\n') >= 0
-		return advance, line, err
+		return advance, line, nil
 	})
 	var lines []inputLine
 	// After a read error the scanner still yields the incomplete last line.
@@ -147,14 +147,14 @@ func (f lineFormat) splitLine(line []byte) (*kgo.Record, error) {
 }
 
 // splitAtNewline is bufio.ScanLines without its removal of carriage returns.
-func splitAtNewline(data []byte, isAtEOF bool) (advance int, token []byte, err error) {
+func splitAtNewline(data []byte, isAtEOF bool) (advance int, token []byte) {
 	line, _, hasNewline := bytes.Cut(data, []byte("\n"))
 	switch {
 	case hasNewline:
-		return len(line) + 1, line, nil
+		return len(line) + 1, line
 	case isAtEOF && len(line) > 0:
-		return len(line), line, nil
+		return len(line), line
 	default:
-		return 0, nil, nil
+		return 0, nil
 	}
 }
