@@ -137,12 +137,12 @@ func (r *bloatRun) collectSamples(ctx context.Context) error {
 }
 
 func (r *bloatRun) checkSamples(ctx context.Context, samples []sample) error {
-	restartTimes, err := r.compareRestarts(ctx, r.observedNodes[0], r.images, r.config.RestartCount)
+	restartTimes, cpuTimes, err := r.compareRestarts(ctx, r.observedNodes[0], r.images, r.config.RestartCount)
 	if err != nil {
 		return err
 	}
 	for index, values := range samples {
-		values[restartMicros] = restartTimes[index].Microseconds()
+		values[restartMicros], values[restartCPUMicros] = restartTimes[index].Microseconds(), cpuTimes[index].Microseconds()
 		r.report.addSample(values)
 	}
 	r.report.checkLimits(r.config.ChecksOnlyMetadata)

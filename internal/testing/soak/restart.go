@@ -31,31 +31,36 @@ func copyDisk(node *devcluster.Node, directory string) (diskImage, error) {
 	)
 }
 
-// compareRestarts returns the median restart time of node from each of images. The
+// compareRestarts returns the median restart time of node from each of images, and its median CPU time. The
 // images take turns, because the speed of a machine varies by more than the limit during
 // a run. The cluster is down meanwhile, so no peer sees an old image.
-func (t *testbed) compareRestarts(ctx context.Context, node *devcluster.Node, images []diskImage, roundCount int) ([]time.Duration, error) {
+func (t *testbed) compareRestarts(
+	ctx context.Context, node *devcluster.Node, images []diskImage, roundCount int,
+) (wallTimes, cpuTimes []time.Duration, err error) {
 	if err := runOnNodes(t.cluster.Nodes, killNode); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	original, durations := diskImage{node.DataDirectory, node.RuntimeDirectory}, make([][]time.Duration, len(images))
+	original := diskImage{node.DataDirectory, node.RuntimeDirectory}
+	wallSamples, cpuSamples := make([][]time.Duration, len(images)), make([][]time.Duration, len(images))
 	for range roundCount {
 		for index, image := range images {
 			image.attachTo(node)
 			duration, err := measureRestart(ctx, node)
 			if err != nil {
-				return nil, fmt.Errorf("restart %s from %q: %w", node.Name, image.dataDirectory, err)
+				return nil, nil, fmt.Errorf("restart %s from %q: %w", node.Name, image.dataDirectory, err)
 			}
-			durations[index] = append(durations[index], duration)
+			wallSamples[index], cpuSamples[index] = append(wallSamples[index], duration), append(cpuSamples[index], node.GetCPUTime())
 		}
 	}
-	medians := make([]time.Duration, len(images))
-	for index := range medians {
-		slices.Sort(durations[index])
-		medians[index] = durations[index][roundCount/2]
-	}
 	original.attachTo(node)
-	return medians, runStep(ctx, t.cluster.Start)
+	return computeMedians(wallSamples), computeMedians(cpuSamples), runStep(ctx, t.cluster.Start)
+}
+
+func computeMedians(samples [][]time.Duration) (medians []time.Duration) {
+	for _, durations := range samples {
+		medians = append(medians, slices.Sorted(slices.Values(durations))[len(durations)/2])
+	}
+	return medians
 }
 
 // measureRestart returns the time from the start of node until it is ready, and kills it.

@@ -21,6 +21,7 @@ const (
 	metricSeriesCount         Quantity = "metric_series_count"
 	peerCount                 Quantity = "peer_count"
 	restartMicros             Quantity = "restart_us"
+	restartCPUMicros          Quantity = "restart_cpu_us"
 
 	// These two are only compared with each other.
 	totalPeerCount Quantity = "total_peer_count"
@@ -51,7 +52,7 @@ var quantities = []Quantity{
 	clusterMetadataBytes, groupCheckpointBytes, controllerCheckpointBytes,
 	walRetainedBytes, raftLogBytes, directoryBytes, fileCount,
 	heapBytes, residentBytes, goroutineCount, descriptorCount, metricSeriesCount, peerCount,
-	restartMicros,
+	restartMicros, restartCPUMicros,
 }
 
 type sample map[Quantity]int64

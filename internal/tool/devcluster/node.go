@@ -13,6 +13,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/churnlog/churnlog/internal/tool/ports"
 )
@@ -146,6 +147,15 @@ func (n *Node) Kill() {
 		_ = current.handle.Kill() // fails only if the process has exited
 		<-current.exited
 	}
+}
+
+// GetCPUTime returns the user and system time of the last process, or 0 unless that has exited.
+func (n *Node) GetCPUTime() time.Duration {
+	last := n.process.Load()
+	if last == nil || n.IsRunning() {
+		return 0
+	}
+	return last.state.UserTime() + last.state.SystemTime()
 }
 
 // Stop ends the process with SIGTERM, or with SIGKILL after stopTimeout. It fails unless the
