@@ -40,7 +40,7 @@ func newEmptyView(clusterID identity.ClusterID) *View {
 		changes:           changeLog{{isInitial: true}},
 		nodes:             newTable[identity.NodeID, *Node](cmp.Less),
 		topics:            newTable[identity.Token, *Topic](isTokenLess),
-		groups:            newTable[identity.GroupID, *Group](cmp.Less),
+		groups:            groupTable{}.clone(),
 		users:             newTable[string, *account.User](cmp.Less),
 		nodesByName:       newTable[nodeNameKey, *Node](nodeNameKey.isLess),
 		topicsByName:      newTable[string, *Topic](cmp.Less),
@@ -133,7 +133,7 @@ func (v *View) putGroup(group Group) {
 func (v *View) dropGroup(id identity.GroupID) {
 	if group, exists := v.GetGroup(id); exists {
 		addCount(v.topicGroupCounts, group.TopicID, -1)
-		v.groups.delete(id)
+		v.groups.put(id, nil)
 		v.indexGroup(id, group, Group{})
 	}
 }

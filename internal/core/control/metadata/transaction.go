@@ -87,10 +87,10 @@ func (t *transaction) deleteGroup(group Group) {
 
 func (t *transaction) buildDelta() *Delta {
 	delta := &Delta{FormatVersion: FormatVersion, ClusterID: t.ClusterID, Version: t.Version, Counters: t.Counters}
-	delta.Nodes, delta.DeletedNodes = collectChanges(t.changedNodes, cmp.Compare, t.nodes)
-	delta.Topics, delta.DeletedTopics = collectChanges(t.changedTopics, compareTokens, t.topics)
-	delta.Groups, delta.DeletedGroups = collectChanges(t.changedGroups, cmp.Compare, t.groups)
-	delta.Users, delta.DeletedUsers = collectChanges(t.changedUsers, cmp.Compare, t.users)
+	delta.Nodes, delta.DeletedNodes = collectChanges(t.changedNodes, cmp.Compare, t.nodes.get)
+	delta.Topics, delta.DeletedTopics = collectChanges(t.changedTopics, compareTokens, t.topics.get)
+	delta.Groups, delta.DeletedGroups = collectChanges(t.changedGroups, cmp.Compare, t.groups.get)
+	delta.Users, delta.DeletedUsers = collectChanges(t.changedUsers, cmp.Compare, t.users.get)
 	delta.ACLs, delta.DeletedACLs = t.acls.ListChanges(t.previous.acls)
 	if t.Settings != t.previous.Settings {
 		delta.Settings = new(t.Settings)
@@ -104,11 +104,11 @@ func (t *transaction) buildDelta() *Delta {
 	return delta
 }
 
-func collectChanges[K comparable, Row any](keys []K, compare func(a, b K) int, rows table[K, *Row]) (changed []Row, deleted []K) {
+func collectChanges[K comparable, Row any](keys []K, compare func(a, b K) int, get func(K) (*Row, bool)) (changed []Row, deleted []K) {
 	slices.SortFunc(keys, compare)
 	for _, key := range slices.Compact(keys) {
-		if row, exists := getRow(rows, key); exists {
-			changed = append(changed, row)
+		if row, exists := get(key); exists {
+			changed = append(changed, *row)
 		} else {
 			deleted = append(deleted, key)
 		}

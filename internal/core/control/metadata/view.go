@@ -50,7 +50,7 @@ type View struct {
 
 	nodes  table[identity.NodeID, *Node]
 	topics table[identity.Token, *Topic]
-	groups table[identity.GroupID, *Group]
+	groups groupTable
 	users  table[string, *account.User]
 	acls   *acl.Table
 	// retiredJoins is in the order of retirement. Views share it, so it is never modified.
@@ -149,10 +149,17 @@ func (v *View) GetTopicByID(id identity.Token) (Topic, bool) { return getRow(v.t
 func (v *View) Topics() iter.Seq[Topic] { return iterateRows(v.topicsByName) }
 
 // GetGroup returns the group with the given ID.
-func (v *View) GetGroup(id identity.GroupID) (Group, bool) { return getRow(v.groups, id) }
+func (v *View) GetGroup(id identity.GroupID) (Group, bool) {
+	if group, exists := v.groups.get(id); exists {
+		return *group, true
+	}
+	return Group{}, false
+}
 
 // Groups yields all groups by ascending ID.
-func (v *View) Groups() iter.Seq[Group] { return iterateRows(v.groups) }
+func (v *View) Groups() iter.Seq[Group] {
+	return func(yield func(Group) bool) { v.groups.root.visitGroups(yield) }
+}
 
 // HasCreatingGroups reports whether IsCreating holds for any group.
 func (v *View) HasCreatingGroups() bool { return v.creatingGroupCount > 0 }
@@ -161,7 +168,7 @@ func (v *View) HasCreatingGroups() bool { return v.creatingGroupCount > 0 }
 func (v *View) CountMoves() int { return v.movingGroupCount }
 
 // CountGroups returns the number of groups, internal ones included.
-func (v *View) CountGroups() int { return v.groups.tree.Len() }
+func (v *View) CountGroups() int { return v.groups.count }
 
 // GroupsOnNode yields, by ascending ID, the groups that have a member on the node.
 func (v *View) GroupsOnNode(id identity.NodeID) iter.Seq[Group] {
