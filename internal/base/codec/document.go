@@ -50,3 +50,6 @@ func mustSucceed[T any](value T, err error) T {
 	}
 	return value
 }
+
+// Document is a value that is already encoded. Marshal and Unmarshal copy it, so that another goroutine can do their work.
+type Document = cbor.RawMessage

@@ -1,15 +1,12 @@
 package cluster
 
 import (
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/core/control/controller"
 	"github.com/churnlog/churnlog/internal/core/control/load"
-	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/data/replica"
 	"github.com/churnlog/churnlog/internal/core/peer/health"
 )
@@ -37,11 +34,7 @@ type reporter struct {
 	sentDisk         controller.DiskUsage
 	isDiskOutdated   bool // as of the last reviewObservation
 	lacksRemoteStore bool // as of the last sampleLoad
-	// sentGroups is what recipient has. While it is nil, a complete report is due.
-	sentGroups      map[identity.GroupID]controller.GroupReport
-	changedGroupIDs map[identity.GroupID]bool
-	// rates covers followers too, so that a group's rate survives a change of leader.
-	rates map[identity.GroupID]rateEstimator
+	groups           *groupReports
 
 	// counters is the end of sample, which is nil before the second sampleLoad.
 	counters    load.Counters
@@ -51,7 +44,7 @@ type reporter struct {
 }
 
 func newReporter(a *Agent) *reporter {
-	r := &reporter{agent: a, changedGroupIDs: map[identity.GroupID]bool{}, rates: map[identity.GroupID]rateEstimator{}}
+	r := &reporter{agent: a, groups: newGroupReports(a.config.Host, a.GetView)}
 	r.send, r.earlyRenewal = a.newTrigger(r.sendReport), a.newTrigger(r.requestRenewal)
 	a.addTimer(sched.RepeatAligned(a.config.Loop, observationInterval, r.reviewObservation))
 	return r
@@ -74,37 +67,22 @@ func (r *reporter) reviewObservation() {
 }
 
 func (r *reporter) markChanged(groupID identity.GroupID) {
-	status, exists := r.agent.config.Host.GetStatus(groupID)
-	if !exists {
-		delete(r.rates, groupID)
+	if r.groups.markChanged(groupID) {
+		r.send.ScheduleAfter(r.retryDelay)
 	}
-	if !status.IsServing {
-		delete(r.sentGroups, groupID)
-		delete(r.changedGroupIDs, groupID)
-		return
-	}
-	r.changedGroupIDs[groupID] = true
-	r.send.ScheduleAfter(r.retryDelay)
 }
 
 func (r *reporter) followControllerLeader() {
 	if leader := r.agent.GetLeader(identity.ControllerGroupID); leader != r.recipient {
-		r.recipient, r.sentGroups, r.isSending, r.retryDelay = leader, nil, false, 0
+		r.recipient, r.isSending, r.retryDelay = leader, false, 0
+		r.groups.forgetSent()
 		r.send.Schedule()
 	}
 }
 
 func (r *reporter) sampleLoad() {
-	a, now := r.agent, r.agent.now()
-	a.config.Host.ScanStandings(func(standing replica.Standing) {
-		if r.rates[standing.GroupID] = r.rates[standing.GroupID].addSample(standing.AppliedBytes, now); !standing.IsServing {
-			return
-		}
-		if status, _ := a.config.Host.GetStatus(standing.GroupID); r.describeGroup(&status) != r.sentGroups[status.GroupID] {
-			r.changedGroupIDs[status.GroupID] = true
-			r.send.ScheduleAfter(r.retryDelay)
-		}
-	}, func() {})
+	a := r.agent
+	r.groups.sampleRates(a.now(), r.requestRenewal)
 	counters := r.readCounters()
 	if !r.counters.Time.IsZero() {
 		r.sample, r.isSampleDue = new(load.NewSample(r.counters, counters)), true
@@ -150,13 +128,15 @@ func (r *reporter) sendReport() {
 		return
 	}
 	report := controller.Report{
-		IsComplete:      r.sentGroups == nil,
 		MaxReplicaCount: a.config.MaxReplicaCount,
 		Disk:            a.GetDiskUsage(),
 	}
 	report.Disk.IsOutdated, report.LacksRemoteStore = r.isDiskOutdated, r.lacksRemoteStore
-	report.Groups = r.takeChangedGroups()
+	report.Groups, report.IsComplete = r.groups.takeReports(a.reconciler.assignments)
 	if !report.IsComplete && len(report.Groups) == 0 && !r.isRenewalDue {
+		if r.groups.hasQueuedGroups() {
+			r.send.Schedule()
+		}
 		return
 	}
 	r.isSending, r.isRenewalDue, r.sentObservation = true, false, r.buildObservation()
@@ -189,53 +169,10 @@ func (a *Agent) GetDiskUsage() controller.DiskUsage {
 func (r *reporter) finishReport(err error) {
 	r.isSending = false
 	if err != nil {
-		r.sentGroups = nil
+		r.groups.forgetSent()
 		r.retryDelay = min(max(2*r.retryDelay, minReportRetryDelay), maxReportRetryDelay)
 	} else {
 		r.retryDelay = 0
 	}
 	r.send.ScheduleAfter(r.retryDelay)
-}
-
-func (r *reporter) takeChangedGroups() []controller.GroupReport {
-	if r.sentGroups == nil {
-		r.sentGroups = map[identity.GroupID]controller.GroupReport{}
-		for _, assignment := range r.agent.reconciler.assignments {
-			r.changedGroupIDs[assignment.GroupID] = true
-		}
-	}
-	var reports []controller.GroupReport
-	for _, groupID := range slices.Sorted(maps.Keys(r.changedGroupIDs)) {
-		status, _ := r.agent.config.Host.GetStatus(groupID)
-		if report := r.describeGroup(&status); status.IsServing && report != r.sentGroups[groupID] && !r.isCreationUnfinished(&status) {
-			r.sentGroups[groupID] = report
-			reports = append(reports, report)
-		}
-	}
-	r.changedGroupIDs = map[identity.GroupID]bool{}
-	return reports
-}
-
-// isCreationUnfinished reports whether a new group has a voter that may still be recovering. The group would not
-// survive the loss of another one, and placement replaces it only before its first report. A group whose row
-// precedes the History may have served clients, so it always reports.
-func (r *reporter) isCreationUnfinished(status *replica.Status) bool {
-	view := r.agent.GetView()
-	group, _ := view.GetGroup(status.GroupID)
-	controllerGroup, _ := view.GetGroup(identity.ControllerGroupID)
-	return group.IsCreating && group.Version > controllerGroup.Origin.MoveVersion && status.HealthyVoterCount < len(group.Voters)
-}
-
-func (r *reporter) describeGroup(status *replica.Status) controller.GroupReport {
-	bytesPerSecond, hasRate := r.rates[status.GroupID].getRate()
-	committed := metadata.NewGroupReport(status.GroupID, status.CommittedConfiguration, status.IsSealed)
-	if status.IsSealed {
-		committed.SealedTerm = status.Term
-	}
-	return controller.GroupReport{
-		Committed:      committed,
-		SizeBytes:      status.SizeBytes,
-		BytesPerSecond: bytesPerSecond,
-		HasRate:        hasRate,
-	}
 }

@@ -86,6 +86,9 @@ func (d moveDescriber) explainDrain(node metadata.Node, pending []placement.Pend
 			warnings = append(warnings, fmt.Sprintf("every node that could receive %s is unreachable or in maintenance", english.Plural(count, "replica", "")))
 		}
 	}
+	if count := causeCounts[placement.CauseNoMemory]; count > 0 {
+		shortages = append(shortages, "too little memory: no eligible node has room for "+english.Plural(count, "replica", ""))
+	}
 	if count := causeCounts[placement.CauseDiskFull]; count > 0 {
 		shortages = append(shortages, fmt.Sprintf("too little disk space: no eligible node has room for %s with %s",
 			english.Plural(count, "replica", ""), humanize.IBytes(uint64(unplacedBytes))))

@@ -60,7 +60,10 @@ func (c *Controller) ListMoves(done func([]MoveStatus, error)) {
 			groups := listMovedGroups(input.View, pending)
 			c.config.Loop.Post(func() {
 				c.inspectMoves(groups, func(result inspection) {
-					done(moveDescriber{result, input}.describeMoves(groups, pending), nil)
+					c.config.WorkQueue.Post(func() {
+						moves := moveDescriber{result, input}.describeMoves(groups, pending)
+						c.config.Loop.Post(func() { done(moves, nil) })
+					})
 				})
 			})
 		})

@@ -27,7 +27,7 @@ const (
 
 // Report is what a node tells the controller leader without being asked.
 type Report struct {
-	// IsComplete means that Groups has all groups that the node leads, not only changes.
+	// IsComplete means that Groups is a part of all groups that the node leads, and not only of the changes.
 	IsComplete  bool               `cbor:"1,keyasint"`
 	Groups      []GroupReport      `cbor:"2,keyasint"`
 	Disk        DiskUsage          `cbor:"3,keyasint"`

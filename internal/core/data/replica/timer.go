@@ -59,10 +59,10 @@ func (t *timerHeap) cancel(r *replica) {
 	}
 }
 
-// expireTimers runs at the start of each iteration.
+// expireTimers runs at the start of each iteration, and leaves all but MaxScanStepCount replicas to the next.
 func (t *timerHeap) expireTimers(now time.Time) {
 	expired := make([]*replica, 0, 64) // on the stack
-	for len(t.elements) > 0 && sched.IsDue(t.elements[0].checkAt, now) {
+	for len(t.elements) > 0 && sched.IsDue(t.elements[0].checkAt, now) && len(expired) < MaxScanStepCount {
 		r := t.elements[0].replica
 		switch dueAt := r.timer.dueAt; {
 		case dueAt.After(now):
