@@ -56,18 +56,18 @@ type blockerKey struct {
 }
 
 // addBlocker records that cause blocks moving g off source, which may be nil.
-func (p *planner) addBlocker(cause Cause, source *node, g *group) {
-	p.plan.BlockedMoves = append(p.plan.BlockedMoves, PendingMove{GroupID: g.row.ID, Source: source.getID(), Reason: getRequiredReason(source), Cause: cause})
+func (b *planBuilder) addBlocker(cause Cause, source *node, g *group) {
+	b.plan.BlockedMoves = append(b.plan.BlockedMoves, PendingMove{GroupID: g.row.ID, Source: source.getID(), Reason: getRequiredReason(source), Cause: cause})
 	key := blockerKey{cause, source}
-	if index, exists := p.blockerIndexes[key]; exists {
-		p.plan.Blockers[index].GroupCount++
+	if index, exists := b.blockerIndexes[key]; exists {
+		b.plan.Blockers[index].GroupCount++
 		return
 	}
-	topic, _ := p.view.GetTopicByID(g.row.TopicID)
+	topic, _ := b.view.GetTopicByID(g.row.TopicID)
 	blocker := Blocker{Cause: cause, GroupCount: 1, GroupName: fmt.Sprintf("%s/%d", topic.Name, g.row.Partition)}
 	if source != nil {
 		blocker.NodeID, blocker.NodeName = source.id, source.name
 	}
-	p.blockerIndexes[key] = len(p.plan.Blockers)
-	p.plan.Blockers = append(p.plan.Blockers, blocker)
+	b.blockerIndexes[key] = len(b.plan.Blockers)
+	b.plan.Blockers = append(b.plan.Blockers, blocker)
 }

@@ -9,6 +9,20 @@ import (
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 )
 
+// creator places new groups.
+type creator struct {
+	*clusterModel
+	targets  targetChooser
+	balancer balancer
+	leaders  leaderPlanner
+	// fixedReplicaCount counts the replicas of node.fixedGroups, without those of the controller group.
+	fixedReplicaCount int
+}
+
+func newCreator(model *clusterModel) *creator {
+	return &creator{clusterModel: model, targets: targetChooser{model}, balancer: newBalancer(model), leaders: leaderPlanner{model}}
+}
+
 // PlaceGroups returns the nodes of groupCount new groups of a topic, which may exist,
 // preferred leader first. The counts must have passed View.ValidateNewTopic. The error
 // wraps ErrInsufficientNodes or ErrMemoryLimit.
@@ -16,15 +30,16 @@ func PlaceGroups(input Input, topicID identity.Token, groupCount, replicaCount i
 	return newCreationModel(input).placeGroups(topicID, groupCount, replicaCount)
 }
 
-func newCreationModel(input Input) *planner {
-	p := newPlanner(input)
+func newCreationModel(input Input) *creator {
+	p := newCreator(newClusterModel(input))
 	// A new replica copies nothing, so the move limits do not apply.
-	p.limits.MaxIncomingMoves, p.limits.MaxOutgoingMoves, p.limits.MaxIncomingBytes = math.MaxInt, math.MaxInt, math.MaxInt64
+	limits := &p.builder.limits
+	limits.MaxIncomingMoves, limits.MaxOutgoingMoves, limits.MaxIncomingBytes = math.MaxInt, math.MaxInt, math.MaxInt64
 	return p
 }
 
 // fixGroups leaves only the counts of the groups so far to the passes of a creation.
-func (p *planner) fixGroups() {
+func (p *creator) fixGroups() {
 	for _, g := range p.groups {
 		if g.row.ID != identity.ControllerGroupID {
 			p.fixedReplicaCount += len(g.members)
@@ -36,14 +51,14 @@ func (p *planner) fixGroups() {
 	p.groups = nil
 }
 
-func (p *planner) placeGroups(topicID identity.Token, groupCount, replicaCount int) ([][]identity.NodeID, error) {
+func (p *creator) placeGroups(topicID identity.Token, groupCount, replicaCount int) ([][]identity.NodeID, error) {
 	isNearMemoryLimit := slices.ContainsFunc(p.nodesByCount, func(n *node) bool { return n.countFreeReplicas() < groupCount })
 	if isNearMemoryLimit && p.exceedsMemory(groupCount, replicaCount) {
 		return nil, p.newMemoryError(groupCount * replicaCount)
 	}
 	if targetCount := p.countNewGroupTargets(replicaCount); targetCount < replicaCount {
 		return nil, fmt.Errorf("%w: the replica count is %d, and %d nodes are live, active and use at most %.0f%% of their disks",
-			ErrInsufficientNodes, replicaCount, targetCount, 100*p.diskScale*p.limits.MaxDiskFraction)
+			ErrInsufficientNodes, replicaCount, targetCount, 100*p.disks.maxFraction)
 	}
 	p.fixGroups()
 	p.computeShares(groupCount * replicaCount)
@@ -64,14 +79,14 @@ func (p *planner) placeGroups(topicID identity.Token, groupCount, replicaCount i
 	}
 	// Correcting the greedy choices is free now, and would take moves later.
 	p.groups = newGroups
-	p.balanceTopics()
-	p.balanceReplicaCounts()
+	p.balancer.balanceTopics()
+	p.balancer.balanceReplicaCounts()
 	for _, g := range newGroups {
 		if !g.hasMember(g.leader) {
-			g.setLeader(p.chooseLeader(g))
+			g.setLeader(p.leaders.chooseLeader(g))
 		}
 	}
-	p.balanceLeaderCounts()
+	p.leaders.balanceLeaderCounts()
 
 	placements := make([][]identity.NodeID, groupCount)
 	for i, g := range newGroups {
@@ -88,21 +103,21 @@ func PlaceInternalGroups(input Input, groupCount int) ([][]identity.NodeID, erro
 		status.MaxReplicaCount = 0
 		return status
 	}
-	p := newPlanner(input)
-	return PlaceGroups(input, identity.Token{}, groupCount, p.getInitialInternalCount(p.countNewGroupTargets(p.plan.InternalReplicaCount)))
+	p := newCreator(newClusterModel(input))
+	return PlaceGroups(input, identity.Token{}, groupCount, p.getInitialInternalCount(p.countNewGroupTargets(p.builder.plan.InternalReplicaCount)))
 }
 
 // getInitialInternalCount returns the number of voters of a new internal group. It may
 // start with a majority of its target, so that one dead node does not delay it.
-func (p *planner) getInitialInternalCount(eligibleNodeCount int) int {
-	return min(max(eligibleNodeCount, p.plan.InternalReplicaCount/2+1), p.plan.InternalReplicaCount)
+func (p *creator) getInitialInternalCount(eligibleNodeCount int) int {
+	return min(max(eligibleNodeCount, p.builder.plan.InternalReplicaCount/2+1), p.builder.plan.InternalReplicaCount)
 }
 
-func (p *planner) acceptsNewGroups(n *node, voterCount int) bool {
-	return p.hasSpace(n, newGroup(nil, voterCount))
+func (p *creator) acceptsNewGroups(n *node, voterCount int) bool {
+	return p.disks.hasSpace(n, newGroup(nil, voterCount))
 }
 
-func (p *planner) countNewGroupTargets(voterCount int) int {
+func (p *creator) countNewGroupTargets(voterCount int) int {
 	count := 0
 	for _, n := range p.nodesByCount {
 		if p.acceptsNewGroups(n, voterCount) {
@@ -117,19 +132,19 @@ func newGroup(t *topic, voterCount int) *group {
 }
 
 // placeNewGroup requires that countNewGroupTargets is at least replicaCount.
-func (p *planner) placeNewGroup(g *group, replicaCount int) {
+func (p *creator) placeNewGroup(g *group, replicaCount int) {
 	for range replicaCount {
-		p.addMember(g, p.chooseTarget(g, nil))
+		p.nodesByCount.addMember(g, p.targets.chooseTarget(g, nil))
 	}
 }
 
 // placeOnNodes puts a new group on nodes, leader first, as far as zone spread allows.
-func (p *planner) placeOnNodes(g *group, nodes []*node) {
+func (p *creator) placeOnNodes(g *group, nodes []*node) {
 	for _, n := range nodes {
-		p.addMember(g, n)
+		p.nodesByCount.addMember(g, n)
 	}
 	g.setLeader(nodes[0])
-	for source, target := p.findSpreadingMove(g); target != nil; source, target = p.findSpreadingMove(g) {
+	for source, target := p.balancer.findSpreadingMove(g); target != nil; source, target = p.balancer.findSpreadingMove(g) {
 		p.modelMove(g, source, target)
 	}
 }
@@ -146,9 +161,9 @@ func listNodeIDs(g *group) []identity.NodeID {
 
 // replaceCreatingGroups replaces each creating group that has a member which is unreachable, cannot write or cannot elect itself.
 // New replicas are recovering, so the first election needs all of them.
-func (p *planner) replaceCreatingGroups() {
+func (p *creator) replaceCreatingGroups() {
 	for _, g := range p.groups {
-		if !g.row.IsCreating || g.row.ID == identity.ControllerGroupID || p.isPlanFull() {
+		if !g.row.IsCreating || g.row.ID == identity.ControllerGroupID || p.builder.isPlanFull() {
 			continue
 		}
 		downIndex := slices.IndexFunc(g.members, func(n *node) bool {
@@ -163,24 +178,24 @@ func (p *planner) replaceCreatingGroups() {
 		}
 		switch {
 		case len(p.nodesByCount) < voterCount:
-			p.addBlocker(CauseNoTarget, g.members[downIndex], g)
+			p.builder.addBlocker(CauseNoTarget, g.members[downIndex], g)
 		case eligibleNodeCount < voterCount:
-			p.addBlocker(CauseDiskFull, g.members[downIndex], g)
+			p.builder.addBlocker(CauseDiskFull, g.members[downIndex], g)
 		default:
 			p.replaceGroup(g, voterCount)
 		}
 	}
 }
 
-func (p *planner) replaceGroup(g *group, voterCount int) {
+func (p *creator) replaceGroup(g *group, voterCount int) {
 	g.setLeader(nil)
 	for len(g.members) > 0 {
-		p.removeMember(g, g.members[0])
+		p.nodesByCount.removeMember(g, g.members[0])
 	}
 	replacement := newGroup(g.topic, voterCount)
 	p.placeNewGroup(replacement, voterCount)
-	replacement.setLeader(p.chooseLeader(replacement))
+	replacement.setLeader(p.leaders.chooseLeader(replacement))
 	replacement.isMovable, replacement.isTransferable = false, false
-	p.plannedMoveCount++
-	p.emitOperation(metadata.Operation{ReplaceGroup: &metadata.ReplaceGroup{GroupID: g.row.ID, Nodes: listNodeIDs(replacement)}})
+	p.builder.plannedMoveCount++
+	p.builder.emitOperation(metadata.Operation{ReplaceGroup: &metadata.ReplaceGroup{GroupID: g.row.ID, Nodes: listNodeIDs(replacement)}})
 }

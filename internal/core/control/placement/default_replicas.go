@@ -4,7 +4,7 @@ import "github.com/churnlog/churnlog/internal/core/control/metadata"
 
 // resizeTopic returns the replica count that topic should have, and plans its change. Only nodes
 // in service raise it, and only an operator's drain or removal lowers it.
-func (p *planner) resizeTopic(topic metadata.Topic) int {
+func (p *clusterModel) resizeTopic(topic metadata.Topic) int {
 	if !topic.FollowsNodeCount() {
 		return topic.Settings.ReplicaCount
 	}
@@ -16,6 +16,6 @@ func (p *planner) resizeTopic(topic metadata.Topic) int {
 	if count < topic.GetMinReplicaCount() || count == topic.Settings.ReplicaCount {
 		return topic.Settings.ReplicaCount
 	}
-	p.emitOperation(metadata.Operation{ResizeTopic: &metadata.ResizeTopic{ID: topic.ID, ReplicaCount: count}})
+	p.builder.emitOperation(metadata.Operation{ResizeTopic: &metadata.ResizeTopic{ID: topic.ID, ReplicaCount: count}})
 	return count
 }

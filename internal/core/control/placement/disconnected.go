@@ -16,9 +16,9 @@ func (g *group) markDisconnectedVoters() {
 }
 
 // preferWorkingLinks sets g.needsWorkingLink. Only a move tests an unknown link, so that is the last resort.
-func (p *planner) preferWorkingLinks(g *group) {
+func (p *clusterModel) preferWorkingLinks(g *group) {
 	g.needsWorkingLink = len(g.disconnectedVoters) > 0 &&
-		slices.ContainsFunc(p.nodesByCount, func(n *node) bool { return g.hasWorkingLinkTo(n) && p.hasSpace(n, g) })
+		slices.ContainsFunc(p.nodesByCount, func(n *node) bool { return g.hasWorkingLinkTo(n) && p.disks.hasSpace(n, g) })
 }
 
 func (g *group) hasWorkingLinkTo(target *node) bool {

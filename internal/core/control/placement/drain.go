@@ -35,7 +35,7 @@ func (p Plan) ListPendingMoves() []PendingMove {
 // which must not be active in input.View. It disregards the limits on open moves, and
 // assumes that all other leaving nodes are emptied first, because they compete for disk space.
 func PreviewDrain(input Input, nodeID identity.NodeID) []PendingMove {
-	p := newPlanner(input)
+	p := newRequiredPlanner(newClusterModel(input))
 	for _, n := range p.nodes {
 		if n.isLeaving && n.id != nodeID {
 			p.emptyNode(n)
@@ -44,7 +44,7 @@ func PreviewDrain(input Input, nodeID identity.NodeID) []PendingMove {
 	return p.emptyNode(p.nodesByID[nodeID])
 }
 
-func (p *planner) emptyNode(source *node) []PendingMove {
+func (p requiredPlanner) emptyNode(source *node) []PendingMove {
 	groups := slices.SortedFunc(slices.Values(source.groups), func(a, b *group) int { return cmp.Compare(a.row.ID, b.row.ID) })
 	moves := make([]PendingMove, len(groups))
 	for index, g := range groups {
@@ -53,9 +53,9 @@ func (p *planner) emptyNode(source *node) []PendingMove {
 	return moves
 }
 
-func (p *planner) previewMove(g *group, source *node) PendingMove {
+func (p requiredPlanner) previewMove(g *group, source *node) PendingMove {
 	move := PendingMove{GroupID: g.row.ID, Source: source.id, Reason: getRequiredReason(source)}
-	switch target := p.chooseRequiredTarget(g, source); {
+	switch target := p.targets.chooseRequiredTarget(g, source); {
 	case !g.mayHaveQuorum():
 		move.Cause = CauseNoQuorum
 	case len(g.members) > g.targetVoterCount:
@@ -63,7 +63,7 @@ func (p *planner) previewMove(g *group, source *node) PendingMove {
 		p.openMove(g, source, nil, move.Reason)
 	case target == nil:
 		move.Cause = p.explainMissingTarget(g)
-	case !g.isChanging() && g.endangersQuorum(source, true, 0) && p.findReplaceableVoter(g) == nil:
+	case !g.isChanging() && g.endangersQuorum(source, true, 0) && p.failures.findReplaceableVoter(g) == nil:
 		move.Cause = CauseVoterDown
 	default:
 		move.Target, move.WorsensSpread = target.id, !g.keepsSpread(source, target.zone)

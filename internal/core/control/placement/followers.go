@@ -59,7 +59,7 @@ type ring struct {
 	nextIndex int
 }
 
-func (p *planner) newRing(voterCount int) *ring {
+func (p *creator) newRing(voterCount int) *ring {
 	r, positions := &ring{}, map[*node]float64{}
 	for _, z := range p.zones {
 		targets := slices.DeleteFunc(slices.Clone(z.nodes), func(n *node) bool { return !p.acceptsNewGroups(n, voterCount) })

@@ -22,21 +22,24 @@ const (
 	acceptRatio   = 0.5
 )
 
-func (p *planner) markWarmPartitions() {
+// trafficModel has the append rates with which nodes and partitions are compared.
+type trafficModel struct{ meanLeaderLoad, meanWriteLoad, hotBytesPerSecond float64 }
+
+func (t *trafficModel) markWarmPartitions(nodes []*node, groups []*group, stayingNodeCount int) {
 	totalLoad, totalWriteLoad, leadingCount := 0.0, 0.0, 0
-	for _, n := range p.nodes {
+	for _, n := range nodes {
 		totalLoad, totalWriteLoad = totalLoad+n.leaderLoad, totalWriteLoad+n.writeLoad
 		leadingCount += int(penalizeIf(!n.isLeaving && n.Strain != load.Contended))
 	}
-	p.meanLeaderLoad, p.meanWriteLoad = totalLoad/float64(max(1, leadingCount)), totalWriteLoad/float64(max(1, p.stayingNodeCount))
-	meanRate := totalLoad / float64(max(1, len(p.groups)))
-	p.hotBytesPerSecond = max(minHotBytesPerSecond, hotPartitionRatio*meanRate, hotNodeFraction*p.meanLeaderLoad)
-	for _, g := range p.groups {
+	t.meanLeaderLoad, t.meanWriteLoad = totalLoad/float64(max(1, leadingCount)), totalWriteLoad/float64(max(1, stayingNodeCount))
+	meanRate := totalLoad / float64(max(1, len(groups)))
+	t.hotBytesPerSecond = max(minHotBytesPerSecond, hotPartitionRatio*meanRate, hotNodeFraction*t.meanLeaderLoad)
+	for _, g := range groups {
 		switch {
 		case g.isInternal:
 		case g.IsUnknown && canRebalanceLeader(g):
 			g.leader.leadsUnknownLoad = true
-		case g.BytesPerSecond >= warmFraction*p.hotBytesPerSecond:
+		case g.BytesPerSecond >= warmFraction*t.hotBytesPerSecond:
 			g.isWarm = true
 			g.leader.warmLeaderCount++
 		}
@@ -45,31 +48,31 @@ func (p *planner) markWarmPartitions() {
 
 // acceptsLeadership reports whether n can lead g without having to shed it or others. A load
 // that a new controller leader does not know yet may be hot, and a node that has not reported may be strained.
-func (p *planner) acceptsLeadership(n *node, g *group) bool {
-	return !n.leadsUnknownLoad && !n.IsDiskUnknown && (n.warmLeaderCount == 0 && !g.isWarm || n.leaderLoad+g.BytesPerSecond <= acceptRatio*p.meanLeaderLoad)
+func (t *trafficModel) acceptsLeadership(n *node, g *group) bool {
+	return !n.leadsUnknownLoad && !n.IsDiskUnknown && (n.warmLeaderCount == 0 && !g.isWarm || n.leaderLoad+g.BytesPerSecond <= acceptRatio*t.meanLeaderLoad)
 }
 
 // relieveHotLeaders takes other leaderships off the overloaded nodes that lead a hot partition.
-func (p *planner) relieveHotLeaders() {
+func (p leaderPlanner) relieveHotLeaders() {
 	for _, n := range p.nodes {
-		if n.warmLeaderCount == 0 || n.leaderLoad <= shedRatio*p.meanLeaderLoad {
+		if n.warmLeaderCount == 0 || n.leaderLoad <= shedRatio*p.traffic.meanLeaderLoad {
 			continue
 		}
-		if led := n.listLedPartitions(); len(led) > 0 && led[0].BytesPerSecond >= p.hotBytesPerSecond {
+		if led := n.listLedPartitions(); len(led) > 0 && led[0].BytesPerSecond >= p.traffic.hotBytesPerSecond {
 			p.shedLeaders(n, led[1:])
 		}
 	}
 }
 
-func (p *planner) shedLeaders(n *node, busiestFirst []*group) {
+func (p leaderPlanner) shedLeaders(n *node, busiestFirst []*group) {
 	for _, g := range busiestFirst {
-		if g.BytesPerSecond == 0 || n.leaderLoad <= relievedRatio*p.meanLeaderLoad {
+		if g.BytesPerSecond == 0 || n.leaderLoad <= relievedRatio*p.traffic.meanLeaderLoad {
 			return
 		}
 		var choice selection[*node]
 		for _, member := range g.members {
 			// The leader of another warm partition could otherwise shed g back at the next peak of its rate.
-			isEligible := g.isWarm || member.warmLeaderCount == 0 || member.leaderLoad+g.BytesPerSecond <= relievedRatio*p.meanLeaderLoad
+			isEligible := g.isWarm || member.warmLeaderCount == 0 || member.leaderLoad+g.BytesPerSecond <= relievedRatio*p.traffic.meanLeaderLoad
 			if isEligible && g.canRebalanceTo(member) && g.BytesPerSecond <= maxGapFraction*(n.leaderLoad-member.leaderLoad) {
 				choice.offerCandidate(member, rank{int64(member.leaderLoad) * penalizeIf(member.warmLeaderCount > 0), int64(member.leaderCount)})
 			}

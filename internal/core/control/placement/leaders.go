@@ -8,14 +8,17 @@ import (
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 )
 
+// leaderPlanner has the passes that change preferred leaders.
+type leaderPlanner struct{ *clusterModel }
+
 // chooseLeader returns the member of g that leads the least, or nil if none can lead.
-func (p *planner) chooseLeader(g *group) *node {
+func (p leaderPlanner) chooseLeader(g *group) *node {
 	var choice selection[*node]
 	for _, n := range g.members {
 		if g.canBeLedBy(n) {
 			choice.offerCandidate(n, rank{
 				penalizeIf(n.lacksStoreOf(g)), penalizeIf(!n.canLeadWell(g)), penalizeIf(n.isBusy()),
-				penalizeIf(!p.acceptsLeadership(n, g)), penalizeIf(g.isWarm) * int64(n.warmLeaderCount),
+				penalizeIf(!p.traffic.acceptsLeadership(n, g)), penalizeIf(g.isWarm) * int64(n.warmLeaderCount),
 				int64(g.topic.shares[n].leaderCount), int64(n.leaderCount), int64(n.leaderLoad),
 			})
 		}
@@ -25,12 +28,12 @@ func (p *planner) chooseLeader(g *group) *node {
 
 // evacuateLeaders takes leadership off the replicas that are going away, whether or
 // not their moves have started, off nodes in maintenance and off those that lack a store. A node that is only restarting stays preferred.
-func (p *planner) evacuateLeaders() {
+func (p leaderPlanner) evacuateLeaders() {
 	for _, g := range p.groups {
 		isVacant := g.isTransferable && (g.leader.isLeaving || g.leader.isInMaintenance || !g.hasMember(g.leader))
 		// The controller group keeps its present leader, because a new one measures every downtime and stall again.
 		if present := p.nodesByID[p.controllerLeaderID]; g.row.ID == identity.ControllerGroupID && g.hasMember(present) && g.canBeLedBy(present) &&
-			(isVacant || p.hasOpenMoves && !g.leader.IsLive && !g.row.IsLeaderPinned) {
+			(isVacant || p.builder.hasOpenMoves && !g.leader.IsLive && !g.row.IsLeaderPinned) {
 			g.setLeader(present)
 		} else if isVacant {
 			if leader := p.chooseLeader(g); leader != nil {
@@ -52,7 +55,7 @@ func canRebalanceLeader(g *group) bool {
 // balanceLeaderCounts transfers leadership until no leader's node leads two more
 // groups than another voter's, of a topic or in total. Transfers across the mean come first, so that few
 // nodes both lose and gain a group.
-func (p *planner) balanceLeaderCounts() {
+func (p leaderPlanner) balanceLeaderCounts() {
 	totalCount := 0
 	for _, n := range p.nodes {
 		totalCount += n.leaderCount
@@ -61,7 +64,7 @@ func (p *planner) balanceLeaderCounts() {
 	p.transferExcessLeaders(meanCount+1, meanCount)
 	p.transferExcessLeaders(meanCount, meanCount+1)
 	// While moves are open, their targets will soon offer better choices.
-	if !p.hasOpenMoves {
+	if !p.builder.hasOpenMoves {
 		p.transferExcessLeaders(0, math.MaxInt)
 		for p.isSmall() && slices.ContainsFunc(p.nodes, p.pullLeadershipIndirectly) {
 			p.transferExcessLeaders(0, math.MaxInt)
@@ -71,7 +74,7 @@ func (p *planner) balanceLeaderCounts() {
 
 // transferExcessLeaders lets the nodes take turns at pulling a leadership, until none can. It
 // takes no node below minCount leaders, and none above maxCount.
-func (p *planner) transferExcessLeaders(minCount, maxCount int) {
+func (p leaderPlanner) transferExcessLeaders(minCount, maxCount int) {
 	for hasChanged := true; hasChanged; {
 		hasChanged = false
 		for receivers := slices.Clone(p.nodes); len(receivers) > 0; {
@@ -82,7 +85,7 @@ func (p *planner) transferExcessLeaders(minCount, maxCount int) {
 }
 
 // pullLeadership makes receiver the leader of one more group, whose leader has over minCount, and reports whether it found one.
-func (p *planner) pullLeadership(receiver *node, minCount int) bool {
+func (p leaderPlanner) pullLeadership(receiver *node, minCount int) bool {
 	var choice selection[*group]
 	sampleGroups(receiver, receiver.leaderCount, func(g *group) bool {
 		if g.leader.leaderCount <= minCount || !g.topic.improvesLeaderBalance(g.leader, receiver) || !p.canTransfer(g, receiver) {
@@ -101,7 +104,7 @@ func (p *planner) pullLeadership(receiver *node, minCount int) bool {
 
 // pullLeadershipIndirectly is pullLeadership from a node that leads no group of receiver. A
 // third node gives one group to receiver and takes another of the same topic.
-func (p *planner) pullLeadershipIndirectly(receiver *node) bool {
+func (p leaderPlanner) pullLeadershipIndirectly(receiver *node) bool {
 	var choice selection[[2]*group]
 	sampleGroups(receiver, receiver.leaderCount, func(given *group) bool {
 		isDonor := func(n *node) bool { return given.topic.improvesLeaderBalance(n, receiver) }
@@ -124,15 +127,15 @@ func (p *planner) pullLeadershipIndirectly(receiver *node) bool {
 	return choice.isFound
 }
 
-func (p *planner) canTransfer(g *group, receiver *node) bool {
-	return canRebalanceLeader(g) && g.canRebalanceTo(receiver) && p.acceptsLeadership(receiver, g)
+func (p leaderPlanner) canTransfer(g *group, receiver *node) bool {
+	return canRebalanceLeader(g) && g.canRebalanceTo(receiver) && p.traffic.acceptsLeadership(receiver, g)
 }
 
 // emitLeaders emits the net effect of the leader passes.
-func (p *planner) emitLeaders() {
+func (p leaderPlanner) emitLeaders() {
 	for _, g := range p.groups {
 		if g.isTransferable && g.leader.id != g.row.PreferredLeader {
-			p.emitOperation(metadata.Operation{
+			p.builder.emitOperation(metadata.Operation{
 				SetPreferredLeader: &metadata.SetPreferredLeader{GroupID: g.row.ID, NodeID: g.leader.id},
 			})
 		}

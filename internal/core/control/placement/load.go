@@ -36,7 +36,7 @@ type measure struct {
 	// getWeight returns what a group adds to one of its members.
 	getWeight func(*group, *node) float64
 	// isWorthCopying is nil for a measure that moves no replica.
-	isWorthCopying func(p *planner, e exchange, overloaded *node) bool
+	isWorthCopying func(p *clusterModel, e exchange, overloaded *node) bool
 }
 
 var (
@@ -45,9 +45,9 @@ var (
 		minExcess:    4 << 30,
 		getTotal:     func(n *node) float64 { return float64(n.sizeBytes) },
 		getWeight:    func(g *group, _ *node) float64 { return float64(g.SizeBytes) },
-		isWorthCopying: func(p *planner, e exchange, overloaded *node) bool {
+		isWorthCopying: func(p *clusterModel, e exchange, overloaded *node) bool {
 			// A larger disk may hold more bytes.
-			return p.convertToFill(e.partner, float64(e.partner.sizeBytes+e.heavy.SizeBytes-e.light.SizeBytes)) <= p.convertToFill(overloaded, float64(overloaded.sizeBytes))
+			return p.disks.convertToFill(e.partner, float64(e.partner.sizeBytes+e.heavy.SizeBytes-e.light.SizeBytes)) <= p.disks.convertToFill(overloaded, float64(overloaded.sizeBytes))
 		},
 	}
 	writeLoadMeasure = measure{
@@ -55,7 +55,7 @@ var (
 		minExcess:    4 << 20,
 		getTotal:     func(n *node) float64 { return n.writeLoad },
 		getWeight:    func(g *group, _ *node) float64 { return g.BytesPerSecond },
-		isWorthCopying: func(_ *planner, e exchange, _ *node) bool {
+		isWorthCopying: func(_ *clusterModel, e exchange, _ *node) bool {
 			return e.heavy.SteadyTime >= minSteadyTime && float64(e.heavy.SizeBytes+e.light.SizeBytes) <= copyCostBytesPerSecond*e.heavy.SteadyTime.Seconds()
 		},
 	}
@@ -86,7 +86,7 @@ func (m measure) exceedsLimit(n *node, limit float64) bool {
 
 func (m measure) getTrigger(mean float64) float64 { return max(m.triggerRatio*mean, mean+m.minExcess) }
 
-func (p *planner) getMean(m measure) float64 {
+func (p *clusterModel) getMean(m measure) float64 {
 	total := 0.0
 	for _, n := range p.nodes {
 		total += m.getTotal(n)
@@ -96,7 +96,7 @@ func (p *planner) getMean(m measure) float64 {
 
 // relieveNodes calls exchange for each overloaded node until the node is well below
 // the trigger or exchange fails.
-func (p *planner) relieveNodes(m measure, exchange func(overloaded *node, mean float64) bool) {
+func (p *clusterModel) relieveNodes(m measure, exchange func(overloaded *node, mean float64) bool) {
 	mean := p.getMean(m)
 	for _, n := range p.nodes {
 		isOverloaded := n.isInService() && m.exceedsLimit(n, m.getTrigger(mean))
@@ -155,50 +155,50 @@ func (l *lightGroups) findLightest(heavy *group) *group {
 }
 
 // balanceReplicaWeights balances the bytes of the nodes, and then the appends that they write as leaders or followers.
-func (p *planner) balanceReplicaWeights() {
+func (p balancer) balanceReplicaWeights() {
 	p.balanceReplicas(bytesMeasure, writeLoadMeasure)
-	if !p.hasOpenMoves {
+	if !p.builder.hasOpenMoves {
 		p.balanceReplicas(writeLoadMeasure, bytesMeasure)
 	}
 }
 
 // balanceReplicas overloads no node by the measure kept, so that the two do not undo each other.
-func (p *planner) balanceReplicas(m, kept measure) {
+func (p balancer) balanceReplicas(m, kept measure) {
 	var partners []*node
-	balancer := replicaBalancer{planner: p, measure: m, kept: kept, keptLimit: kept.getTrigger(p.getMean(kept))}
+	exchanger := replicaExchanger{model: p.clusterModel, measure: m, kept: kept, keptLimit: kept.getTrigger(p.getMean(kept))}
 	p.relieveNodes(m, func(overloaded *node, mean float64) bool {
-		if !p.canSend(overloaded) || !p.canReceive(overloaded) {
+		if !p.builder.canSend(overloaded) || !p.builder.canReceive(overloaded) {
 			return false
 		}
 		if partners == nil {
 			partners = slices.Clone(p.nodesByCount)
 		}
-		p.loadPeers(overloaded)
-		if balancer.exchangeReplicas(overloaded, overloaded.peers, mean) {
+		p.peers.loadPeers(overloaded)
+		if exchanger.exchangeReplicas(overloaded, overloaded.peers, mean) {
 			return true
 		}
 		slices.SortStableFunc(partners, func(a, b *node) int { return cmp.Compare(m.getTotal(a), m.getTotal(b)) })
-		return balancer.exchangeReplicas(overloaded, partners[:min(len(partners), partnerSampleSize)], mean)
+		return exchanger.exchangeReplicas(overloaded, partners[:min(len(partners), partnerSampleSize)], mean)
 	})
 }
 
-type replicaBalancer struct {
-	planner       *planner
+type replicaExchanger struct {
+	model         *clusterModel
 	measure, kept measure
 	keptLimit     float64
 }
 
-func (b replicaBalancer) exchangeReplicas(overloaded *node, partners []*node, mean float64) bool {
+func (b replicaExchanger) exchangeReplicas(overloaded *node, partners []*node, mean float64) bool {
 	var choice selection[exchange]
-	p, m := b.planner, b.measure
+	p, m := b.model, b.measure
 	meanWeight := m.getTotal(overloaded) / float64(overloaded.countReplicas())
 	for _, partner := range partners {
-		if !partner.isTarget || m.getTotal(partner) >= mean || !p.canSend(partner) || !p.canReceive(partner) {
+		if !partner.isTarget || m.getTotal(partner) >= mean || !p.builder.canSend(partner) || !p.builder.canReceive(partner) {
 			continue
 		}
 		offered := newLightGroups((*topic).getReplicaSurplus, partner, overloaded)
 		for _, g := range partner.groups {
-			if !g.isInternal && g.canMove(partner, overloaded) && p.hasSpace(overloaded, g) && !overloaded.WasLagging {
+			if !g.isInternal && g.canMove(partner, overloaded) && p.disks.hasSpace(overloaded, g) && !overloaded.WasLagging {
 				offered.addGroup(g, int64(m.getWeight(g, partner)))
 			}
 		}
@@ -216,16 +216,16 @@ func (b replicaBalancer) exchangeReplicas(overloaded *node, partners []*node, me
 	return choice.isFound
 }
 
-func (b replicaBalancer) permitsExchange(e exchange, overloaded *node) bool {
-	p, gainer, gain := b.planner, e.partner, b.kept.getWeight(e.heavy, overloaded)-b.kept.getWeight(e.light, e.partner)
+func (b replicaExchanger) permitsExchange(e exchange, overloaded *node) bool {
+	p, gainer, gain := b.model, e.partner, b.kept.getWeight(e.heavy, overloaded)-b.kept.getWeight(e.light, e.partner)
 	if gain < 0 {
 		gainer, gain = overloaded, -gain
 	}
-	return (gain == 0 || b.kept.getTotal(gainer)+gain <= b.keptLimit) && p.acceptsOptionalMove(e.partner, e.heavy) &&
-		(e.light.SizeBytes <= e.heavy.SizeBytes || p.hasRoom(overloaded, e.light)) && b.measure.isWorthCopying(p, e, overloaded)
+	return (gain == 0 || b.kept.getTotal(gainer)+gain <= b.keptLimit) && p.disks.acceptsOptionalMove(e.partner, e.heavy) &&
+		(e.light.SizeBytes <= e.heavy.SizeBytes || p.disks.hasRoom(overloaded, e.light)) && b.measure.isWorthCopying(p, e, overloaded)
 }
 
-func (p *planner) balanceLeaderLoad() {
+func (p leaderPlanner) balanceLeaderLoad() {
 	exchangeCount := 0
 	p.relieveNodes(leaderLoadMeasure, func(overloaded *node, mean float64) bool {
 		// Partners above the mean are the last resort of a node with few followers.

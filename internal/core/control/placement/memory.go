@@ -25,7 +25,7 @@ func (n *node) hasMemory(g *group, usesReserve bool) bool {
 }
 
 // exceedsMemory is false if the new groups lack nodes whatever their memory.
-func (p *planner) exceedsMemory(groupCount, replicaCount int) bool {
+func (p *creator) exceedsMemory(groupCount, replicaCount int) bool {
 	targetCount, freeCount := 0, 0
 	for _, n := range p.nodesByCount {
 		if n.isTarget {
@@ -35,7 +35,7 @@ func (p *planner) exceedsMemory(groupCount, replicaCount int) bool {
 	return targetCount >= replicaCount && freeCount < groupCount*replicaCount
 }
 
-func (p *planner) newMemoryError(unplacedCount int) error {
+func (p *creator) newMemoryError(unplacedCount int) error {
 	var fullest *node
 	for _, n := range p.nodesByCount {
 		if fullest == nil || n.countFreeReplicas() < fullest.countFreeReplicas() {

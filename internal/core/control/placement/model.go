@@ -79,14 +79,14 @@ type node struct {
 	releasedBytes int64
 
 	// peers lists the nodes that share a group with this one, and sharedCounts counts
-	// those groups by node index. Both are nil until planner.loadPeers.
+	// those groups by node index. Both are nil until peerIndex.loadPeers.
 	peers        []*node
 	sharedCounts []int32
 	// followerCounts is nil until countFollowedPartitions.
 	followerCounts map[*node]int
-	// countIndex is the node's index in planner.nodesByCount, if it is in service.
+	// countIndex is the node's index in the countOrder, if it is in service.
 	countIndex int
-	// lastVisit is the planner.visitCount at which visitPeers last reached the node.
+	// lastVisit is the peerIndex.visitCount at which visitPeers last reached the node.
 	lastVisit int
 
 	id      identity.NodeID

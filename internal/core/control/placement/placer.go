@@ -14,7 +14,7 @@ const minReusedGroupCount = 1000
 // while nothing else changes. A creation then costs its own size, and concurrent ones do not choose the same nodes.
 // The owner replaces a Placer within seconds, because its model keeps the loads of the first call. The zero value is ready for use.
 type Placer struct {
-	model *planner
+	model *creator
 	// lastView is that of the last call, and placedCount counts the groups of model that model.view lacks.
 	lastView    *metadata.View
 	placedCount int
@@ -52,7 +52,7 @@ func (r *Placer) refreshModel(input Input, topicID identity.Token) bool {
 		if n == nil || row.Version != n.version || status.IsLive != n.IsLive {
 			return false
 		}
-		if n.NodeStatus = status; n.isTarget != p.isTarget(n) {
+		if n.NodeStatus = status; n.isTarget != p.disks.isTarget(n) {
 			return false
 		}
 	}

@@ -3,7 +3,6 @@ package placement
 import (
 	"time"
 
-	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/raft"
 )
 
@@ -37,7 +36,7 @@ func (g *group) countAvailableVoters(excluded *node) (count int) {
 }
 
 // canSurviveZoneLoss reports whether voterCount voters fit on the staying nodes with a minority in each zone.
-func (p *planner) canSurviveZoneLoss(voterCount int) bool {
+func (p *clusterModel) canSurviveZoneLoss(voterCount int) bool {
 	capacity := 0
 	for _, z := range p.zones {
 		stayingCount := 0
@@ -47,33 +46,4 @@ func (p *planner) canSurviveZoneLoss(voterCount int) bool {
 		capacity += min(stayingCount, (voterCount-1)/2)
 	}
 	return capacity >= voterCount
-}
-
-// findReplaceableVoter returns a voter that is neither restarting nor in maintenance, but down, or nil.
-func (p *planner) findReplaceableVoter(g *group) *node {
-	for _, n := range g.downVoters {
-		if n.isDownFor(p.limits.UnhealthyTargetTimeout) && !n.isInMaintenance {
-			return n
-		}
-	}
-	return nil
-}
-
-// openRequiredMove opens a move, or returns what prevents it. Either node may be nil. If
-// the move would endanger the quorum, it removes a voter that is down instead of source.
-func (p *planner) openRequiredMove(g *group, source, target *node, reason metadata.MoveReason) Cause {
-	if g.endangersQuorum(source, target != nil, 0) {
-		downVoter := p.findReplaceableVoter(g)
-		if downVoter == nil || target == nil && g.isInternal && g.countAvailableVoters(source) < minTolerantVoterCount {
-			return CauseVoterDown
-		}
-		if source, reason = downVoter, metadata.ReasonRepair; target != nil {
-			target = p.chooseRequiredTarget(g, source)
-		}
-	}
-	if !p.canSend(source) || target != nil && !p.canReceive(target) {
-		return CauseMoveLimit
-	}
-	p.openMove(g, source, target, reason)
-	return ""
 }

@@ -10,14 +10,22 @@ import (
 // groupSampleSize is the number of a node's groups that compete for a move or a change of leader.
 const groupSampleSize = 64
 
+// balancer has the passes that open optional moves.
+type balancer struct {
+	*clusterModel
+	targets targetChooser
+}
+
+func newBalancer(model *clusterModel) balancer { return balancer{model, targetChooser{model}} }
+
 // spreadZones moves a replica of each group whose zone spread can be improved.
-func (p *planner) spreadZones() {
+func (p balancer) spreadZones() {
 	if len(p.zones) == 1 {
 		return
 	}
 	postponedCount := 0
 	for _, g := range p.groups {
-		if p.isPlanFull() || postponedCount == maxMovesPerPlan {
+		if p.builder.isPlanFull() || postponedCount == maxMovesPerPlan {
 			return
 		}
 		if !g.isMovable {
@@ -25,21 +33,21 @@ func (p *planner) spreadZones() {
 		}
 		switch source, target := p.findSpreadingMove(g); {
 		case target == nil || target.WasLagging:
-		case p.canSend(source) && p.canReceive(target):
+		case p.builder.canSend(source) && p.builder.canReceive(target):
 			p.openMove(g, source, target, metadata.ReasonRebalance)
 		default:
-			p.hasBacklog = true
+			p.builder.hasBacklog = true
 			postponedCount++
 		}
 	}
 }
 
 // findSpreadingMove returns a move that strictly improves the zone spread of g, or nil nodes.
-func (p *planner) findSpreadingMove(g *group) (source, target *node) {
+func (p balancer) findSpreadingMove(g *group) (source, target *node) {
 	if source = p.findCollocatedMember(g); source == nil {
 		return nil, nil
 	}
-	if target = p.chooseTarget(g, source); target == nil || g.countInZone(target.zone, source) >= g.countInZone(source.zone, source) {
+	if target = p.targets.chooseTarget(g, source); target == nil || g.countInZone(target.zone, source) >= g.countInZone(source.zone, source) {
 		return nil, nil // the better zones lack disk space
 	}
 	return source, target
@@ -47,9 +55,9 @@ func (p *planner) findSpreadingMove(g *group) (source, target *node) {
 
 // findCollocatedMember returns a live member whose zone holds at least two more
 // replicas of g than another zone that has a target, or nil.
-func (p *planner) findCollocatedMember(g *group) *node {
+func (p balancer) findCollocatedMember(g *group) *node {
 	var choice selection[*node]
-	minZoneCount := p.findMinZoneCount(g, nil)
+	minZoneCount := p.targets.findMinZoneCount(g, nil)
 	for _, n := range g.members {
 		if zoneCount := g.countInZone(n.zone, n); zoneCount > minZoneCount && n.IsLive {
 			choice.offerCandidate(n, rank{-int64(zoneCount), -int64(n.countReplicas()), penalizeIf(n == g.leader)})
@@ -61,12 +69,12 @@ func (p *planner) findCollocatedMember(g *group) *node {
 // balanceReplicaCounts fills the node with the fewest replicas until no donor has
 // more than 1+slack above it. Comparing pairs of nodes needs no per-zone quota, and a
 // cluster that is balanced stays so when some of its nodes are down.
-func (p *planner) balanceReplicaCounts() {
+func (p balancer) balanceReplicaCounts() {
 	isSaturated := make([]bool, len(p.nodes))
-	for i := 0; i < len(p.nodesByCount) && !p.isPlanFull(); {
+	for i := 0; i < len(p.nodesByCount) && !p.builder.isPlanFull(); {
 		receiver := p.nodesByCount[i]
 		// After a move, index i holds the next node with the lowest count.
-		if isSaturated[receiver.index] || !receiver.isTarget || !p.canReceive(receiver) || !p.pullReplica(receiver) {
+		if isSaturated[receiver.index] || !receiver.isTarget || !p.builder.canReceive(receiver) || !p.pullReplica(receiver) {
 			isSaturated[receiver.index] = true
 			i++
 		}
@@ -80,7 +88,7 @@ type donation struct {
 
 // pullReplica plans one move to receiver and reports whether it found one. The donor
 // is the fullest possible node, or a peer of receiver that is within slack of it.
-func (p *planner) pullReplica(receiver *node) bool {
+func (p balancer) pullReplica(receiver *node) bool {
 	var choice selection[donation]
 	minDonorCount := receiver.countReplicas() + 2 + p.slack
 	for _, donor := range slices.Backward(p.nodesByCount) {
@@ -99,14 +107,14 @@ func (p *planner) pullReplica(receiver *node) bool {
 			p.offerDonations(&choice, peer, receiver)
 		}
 	}
-	if !p.canSend(choice.best.donor) {
+	if !p.builder.canSend(choice.best.donor) {
 		return false
 	}
 	p.openMove(choice.best.group, choice.best.donor, receiver, metadata.ReasonRebalance)
 	return true
 }
 
-func (p *planner) offerDonations(choice *selection[donation], donor, receiver *node) {
+func (p balancer) offerDonations(choice *selection[donation], donor, receiver *node) {
 	z := receiver.zone
 	if z.isExhaustedDonor == nil {
 		z.isExhaustedDonor = make([]bool, len(p.nodes))
@@ -124,13 +132,13 @@ func (p *planner) offerDonations(choice *selection[donation], donor, receiver *n
 		}
 		isExhausted = false
 		topicSurplus := g.topic.getReplicaSurplus(donor, receiver)
-		if topicSurplus < 1 || g.hasMember(receiver) || !p.acceptsOptionalMove(receiver, g) {
+		if topicSurplus < 1 || g.hasMember(receiver) || !p.disks.acceptsOptionalMove(receiver, g) {
 			return false
 		}
-		excessPeerCount, gainedSharedCount := p.measureAffinity(g, donor, receiver)
-		_, lostSharedCount := p.measureAffinity(g, donor, donor)
+		excessPeerCount, gainedSharedCount := p.peers.measureAffinity(g, donor, receiver)
+		_, lostSharedCount := p.peers.measureAffinity(g, donor, donor)
 		choice.offerCandidate(donation{donor, g}, rank{
-			penalizeIf(!p.canSend(donor)), penalizeIf(!g.canRetarget(donor)), excessPeerCount, -int64(donor.countReplicas()),
+			penalizeIf(!p.builder.canSend(donor)), penalizeIf(!g.canRetarget(donor)), excessPeerCount, -int64(donor.countReplicas()),
 			p.rankRefill(g, receiver), -int64(topicSurplus),
 			penalizeIf(g.leader == donor || g.isInternal || g.isWarm),
 			penalizeIf(g.leader.countFollowedPartitions(receiver) == 0), lostSharedCount - gainedSharedCount,

@@ -18,7 +18,7 @@ const minFilledFraction = 0.8
 
 // markRefillingNodes sets node.isRefilling, before the open moves are modeled. Those store
 // the result, so it outlasts the condition that caused it.
-func (p *planner) markRefillingNodes() {
+func (p *clusterModel) markRefillingNodes() {
 	for _, z := range p.zones {
 		hostCount, replicaCount := 0, 0
 		for _, n := range z.nodes {
@@ -37,8 +37,8 @@ func (p *planner) markRefillingNodes() {
 }
 
 // listUnfilledNodes returns Plan.UnfilledNodeIDs, after all moves are planned.
-func (p *planner) listUnfilledNodes() (nodeIDs []identity.NodeID) {
-	isPending := p.hasOpenMoves || slices.ContainsFunc(p.groups, func(g *group) bool { return g.IsUnknown && len(g.downVoters) == 0 })
+func (p *clusterModel) listUnfilledNodes() (nodeIDs []identity.NodeID) {
+	isPending := p.builder.hasOpenMoves || slices.ContainsFunc(p.groups, func(g *group) bool { return g.IsUnknown && len(g.downVoters) == 0 })
 	for _, n := range p.nodes {
 		if n.isRefilling && n.isTarget && !n.WasLagging && (!n.acceptsMoves() || isPending && n.countReplicas() < int(minFilledFraction*float64(n.zone.share))) {
 			nodeIDs = append(nodeIDs, n.id)
@@ -54,8 +54,8 @@ func (g *group) getDensityClass() int64 {
 }
 
 // rankRefill puts first the groups by which receiver relieves the other nodes soonest, until it has its share of their topic or of the traffic.
-func (p *planner) rankRefill(g *group, receiver *node) int64 {
-	if !receiver.isRefilling || receiver.writeLoad+g.BytesPerSecond > p.meanWriteLoad || p.getTopicExcess(g.topic, receiver) > 0 {
+func (p balancer) rankRefill(g *group, receiver *node) int64 {
+	if !receiver.isRefilling || receiver.writeLoad+g.BytesPerSecond > p.traffic.meanWriteLoad || p.getTopicExcess(g.topic, receiver) > 0 {
 		return 0
 	}
 	return -g.getDensityClass()
@@ -71,8 +71,11 @@ func (n *node) setSuccessor(successor *node) {
 
 func (n *node) isSuccessor() bool { return n.successionVersion != 0 }
 
+// successionPlanner passes the replicas of leaving nodes to refilling ones.
+type successionPlanner struct{ *clusterModel }
+
 // assignSuccessors pairs the leaving nodes that open moves have not paired yet.
-func (p *planner) assignSuccessors() {
+func (p successionPlanner) assignSuccessors() {
 	for _, leaving := range p.nodes {
 		if !leaving.isLeaving || leaving.successor != nil || p.view.CountReplicas(leaving.id) == 0 || p.isRepairDeferred(leaving) {
 			continue
@@ -91,7 +94,7 @@ func (p *planner) assignSuccessors() {
 }
 
 // listSpareSuccessors returns all refilling nodes, and lets the moves that fill them give way to those off any leaving node.
-func (p *planner) listSpareSuccessors() (spares []*node) {
+func (p successionPlanner) listSpareSuccessors() (spares []*node) {
 	var drainVersion uint64
 	for _, n := range p.nodes {
 		if n.isLeaving && p.view.CountReplicas(n.id) > 0 && !p.isRepairDeferred(n) {
@@ -108,7 +111,7 @@ func (p *planner) listSpareSuccessors() (spares []*node) {
 
 // planSuccessions moves the replicas of leaving nodes to their successors, and aborts the
 // open moves that this makes unnecessary.
-func (p *planner) planSuccessions() {
+func (p successionPlanner) planSuccessions() {
 	p.assignSuccessors()
 	spares := p.listSpareSuccessors()
 	var suspended, candidates, spreading []*group
@@ -149,7 +152,7 @@ func (p *planner) planSuccessions() {
 	for _, g := range spreading {
 		if source := g.donor; g.learner.countReplicas() >= g.learner.zone.share-p.slack && p.canMoveToSuccessor(g, source, source.successor) {
 			p.revertOpenMove(g)
-			p.abortMove(g)
+			p.builder.abortMove(g)
 			p.moveToSuccessor(g, source, source.successor)
 		}
 	}
@@ -157,14 +160,14 @@ func (p *planner) planSuccessions() {
 }
 
 // resumeBalancingMoves models each suspended move to a successor again, or aborts it if the succession has replaced it.
-func (p *planner) resumeBalancingMoves(suspended []*group) {
+func (p successionPlanner) resumeBalancingMoves(suspended []*group) {
 	for _, g := range suspended {
 		source, target := p.getMoveNodes(g)
 		improvesSpread := g.countInZone(target.zone, source) < g.countInZone(source.zone, source)
 		if len(g.laterLearners) == 0 && (source.isLeaving || improvesSpread || source.countReplicas()-target.countReplicas() >= 2+p.slack) {
 			p.modelOpenMove(g)
 		} else {
-			p.abortMove(g)
+			p.builder.abortMove(g)
 		}
 	}
 }
@@ -181,28 +184,28 @@ func (g *group) isMoveOlderThanSuccession(successor *node) bool {
 }
 
 // canMoveToSuccessor accepts a nil target.
-func (p *planner) canMoveToSuccessor(g *group, source, target *node) bool {
+func (p successionPlanner) canMoveToSuccessor(g *group, source, target *node) bool {
 	if target == nil || g.row.IsCreating || !g.mayHaveQuorum() || len(g.members) != g.targetVoterCount {
 		return false
 	}
 	if !g.isChanging() && g.endangersQuorum(source, true, 0) {
 		return false
 	}
-	return !p.isRepairDeferred(source) && !g.hasMember(target) && p.acceptsOptionalMove(target, g) &&
+	return !p.isRepairDeferred(source) && !g.hasMember(target) && p.disks.acceptsOptionalMove(target, g) &&
 		target.countReplicas() < target.zone.share+p.slack && p.getTopicExcess(g.topic, target) <= 2
 }
 
-func (p *planner) moveToSuccessor(g *group, source, successor *node) {
+func (p successionPlanner) moveToSuccessor(g *group, source, successor *node) {
 	successor.isInheriting = true
-	if !g.isChanging() && p.canSend(source) && p.canReceive(successor) {
+	if !g.isChanging() && p.builder.canSend(source) && p.builder.canReceive(successor) {
 		p.openMove(g, source, successor, getRequiredReason(source))
 		return
 	}
 	if !g.isChanging() {
-		p.addBlocker(CauseMoveLimit, source, g)
+		p.builder.addBlocker(CauseMoveLimit, source, g)
 	}
 	// A later plan opens the move. Modeling it now keeps other moves from filling the successor.
-	p.removeMember(g, source)
-	p.addMember(g, successor)
+	p.nodesByCount.removeMember(g, source)
+	p.nodesByCount.addMember(g, successor)
 	g.isMovable, g.laterLearners = false, append(g.laterLearners, successor)
 }

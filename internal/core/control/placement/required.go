@@ -8,25 +8,35 @@ import (
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 )
 
+// requiredPlanner has the passes that operators and failures require.
+type requiredPlanner struct {
+	*clusterModel
+	targets targetChooser
+}
+
+func newRequiredPlanner(model *clusterModel) requiredPlanner {
+	return requiredPlanner{model, targetChooser{model}}
+}
+
 // planRequiredMoves plans evacuations, repairs and changes of the replica count.
-func (p *planner) planRequiredMoves() {
+func (p requiredPlanner) planRequiredMoves() {
 	var pending []*group
 	for _, g := range p.groups {
-		if !g.row.IsCreating && !g.isChanging() && (g.requiresMove() || p.findWeakVoter(g) != nil) {
+		if !g.row.IsCreating && !g.isChanging() && (g.requiresMove() || p.failures.findWeakVoter(g) != nil) {
 			pending = append(pending, g)
 		}
 	}
 	slices.SortFunc(pending, compareUrgency)
 	for _, g := range pending {
 		if !g.requiresMove() {
-			p.planEarlyRepair(g, p.findWeakVoter(g))
+			p.planEarlyRepair(g, p.failures.findWeakVoter(g))
 			continue
 		}
 		g.isMovable = false // an optional move would delay the required one
 		source := p.chooseSource(g)
 		if cause := p.planRequiredMove(g, source); cause != "" {
-			p.hasBacklog = p.hasBacklog || cause == CauseMoveLimit || cause == CauseOutage && p.openRepairCount > 0
-			p.addBlocker(cause, source, g)
+			p.builder.hasBacklog = p.builder.hasBacklog || cause == CauseMoveLimit || cause == CauseOutage && p.builder.openRepairCount > 0
+			p.builder.addBlocker(cause, source, g)
 		}
 	}
 }
@@ -45,7 +55,7 @@ func compareUrgency(a, b *group) int {
 }
 
 // chooseSource returns the member that g should lose first, or nil if g only grows.
-func (p *planner) chooseSource(g *group) *node {
+func (p *clusterModel) chooseSource(g *group) *node {
 	var choice selection[*node]
 	for _, n := range g.members {
 		if n.isLeaving || len(g.members) > g.targetVoterCount {
@@ -59,21 +69,21 @@ func (p *planner) chooseSource(g *group) *node {
 }
 
 // planRequiredMove opens the next move of g, or returns what prevents it.
-func (p *planner) planRequiredMove(g *group, source *node) Cause {
+func (p requiredPlanner) planRequiredMove(g *group, source *node) Cause {
 	isOversized := len(g.members) > g.targetVoterCount
 	switch {
 	case !g.mayHaveQuorum():
 		return CauseNoQuorum
 	case source != nil && p.isRepairDeferred(source):
 		return CauseOutage
-	case !p.canSend(source):
+	case !p.builder.canSend(source):
 		return CauseMoveLimit
 	case isOversized && g.isNeededForMaintenance(source):
 		return CauseMaintenance
 	case isOversized && (!g.isInternal || p.canShrinkInternalGroup(g, source)):
 		return p.openRequiredMove(g, source, nil, metadata.ReasonResize)
 	}
-	switch target := p.chooseRequiredTarget(g, source); {
+	switch target := p.targets.chooseRequiredTarget(g, source); {
 	case target == nil && isOversized && !p.hostsOnlyInternalGroups(source):
 		return "" // the other groups of source report what blocks it
 	case target == nil && p.canShrinkForDrain(g, source):
@@ -87,13 +97,13 @@ func (p *planner) planRequiredMove(g *group, source *node) Cause {
 
 // canShrinkInternalGroup reports whether too few nodes stay for g to keep its voter on source. Unless zones require it, it shrinks
 // only as the last step of a drain, so a drain that is blocked anyway does not lower its fault tolerance.
-func (p *planner) canShrinkInternalGroup(g *group, source *node) bool {
+func (p requiredPlanner) canShrinkInternalGroup(g *group, source *node) bool {
 	return p.isLimitedByZones && !source.isLeaving || len(g.members) > p.stayingNodeCount && p.hostsOnlyInternalGroups(source)
 }
 
 // canShrinkForDrain reports whether the last step of a drain should not wait for a node that is
 // down or unhealthy to take over an internal group. The group grows again when that node recovers.
-func (p *planner) canShrinkForDrain(g *group, source *node) bool {
+func (p requiredPlanner) canShrinkForDrain(g *group, source *node) bool {
 	isSettled := func(n *node) bool {
 		if g.hasMember(n) {
 			return !n.isInMaintenance
@@ -116,7 +126,7 @@ func getRequiredReason(source *node) metadata.MoveReason {
 	}
 }
 
-func (p *planner) hostsOnlyInternalGroups(n *node) bool {
+func (p requiredPlanner) hostsOnlyInternalGroups(n *node) bool {
 	for row := range p.view.GroupsOnNode(n.id) {
 		if topic, _ := p.view.GetTopicByID(row.TopicID); !topic.IsInternal() {
 			return false
@@ -125,7 +135,7 @@ func (p *planner) hostsOnlyInternalGroups(n *node) bool {
 	return true
 }
 
-func (p *planner) explainMissingTarget(g *group) Cause {
+func (p requiredPlanner) explainMissingTarget(g *group) Cause {
 	cause := CauseNoTarget
 	for _, n := range p.nodesByCount {
 		switch {
@@ -149,12 +159,40 @@ func (p *planner) explainMissingTarget(g *group) Cause {
 	return cause
 }
 
-func (p *planner) retireNodes() {
+func (p requiredPlanner) retireNodes() {
 	for _, n := range p.nodes {
 		// Metadata refuses to retire the last active node.
 		isExpired := n.isDownFor(p.limits.RetirementTimeout) && !n.isUnhealthy() && !n.isInMaintenance && p.stayingNodeCount > 0
 		if (n.state == metadata.NodeRemoving || isExpired) && p.view.CountReplicas(n.id) == 0 {
-			p.emitOperation(metadata.Operation{RetireNode: &metadata.RetireNode{NodeID: n.id, IsDead: isExpired}})
+			p.builder.emitOperation(metadata.Operation{RetireNode: &metadata.RetireNode{NodeID: n.id, IsDead: isExpired}})
 		}
 	}
+}
+
+// planEarlyRepair replaces the replica of g on weakVoter. It reports no blocker, because the move is not required
+// before the node is dead.
+func (p requiredPlanner) planEarlyRepair(g *group, weakVoter *node) {
+	if target := p.targets.chooseRequiredTarget(g, weakVoter); target != nil && (weakVoter.isLost || !target.WasLagging) {
+		g.isMovable = false
+		p.builder.hasBacklog = p.openRequiredMove(g, weakVoter, target, metadata.ReasonRepair) != "" || p.builder.hasBacklog
+	}
+}
+
+// openRequiredMove opens a move, or returns what prevents it. Either node may be nil. If
+// the move would endanger the quorum, it removes a voter that is down instead of source.
+func (p requiredPlanner) openRequiredMove(g *group, source, target *node, reason metadata.MoveReason) Cause {
+	if g.endangersQuorum(source, target != nil, 0) {
+		downVoter := p.failures.findReplaceableVoter(g)
+		if downVoter == nil || target == nil && g.isInternal && g.countAvailableVoters(source) < minTolerantVoterCount {
+			return CauseVoterDown
+		}
+		if source, reason = downVoter, metadata.ReasonRepair; target != nil {
+			target = p.targets.chooseRequiredTarget(g, source)
+		}
+	}
+	if !p.builder.canSend(source) || target != nil && !p.builder.canReceive(target) {
+		return CauseMoveLimit
+	}
+	p.openMove(g, source, target, reason)
+	return ""
 }

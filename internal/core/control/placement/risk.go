@@ -24,49 +24,61 @@ const (
 	nodesPerLaggingNode = 8
 )
 
-// classifyDownNodes sets p.isOutage, Plan.OutageNodeIDs, and isLost and isLeaving of each node.
-func (p *planner) classifyDownNodes() {
-	p.isOutage = p.detectOutage(0)
+// failureModel tells outages from the failures of single nodes.
+type failureModel struct {
+	view      *metadata.View
+	limits    Limits
+	nodes     []*node
+	nodesByID map[identity.NodeID]*node
+	zones     []*zone
+
+	isOutage, replacesLaggingVoters bool
+	outageNodeIDs                   []identity.NodeID
+}
+
+// classifyDownNodes sets f.isOutage, f.outageNodeIDs, and isLost and isLeaving of each node.
+func (f *failureModel) classifyDownNodes() {
+	f.isOutage = f.detectOutage(0)
 	// A new controller leader finds every node down at first.
-	if p.isOutage && p.detectOutage(p.limits.CreationTimeout) {
-		for _, n := range p.nodes {
+	if f.isOutage && f.detectOutage(f.limits.CreationTimeout) {
+		for _, n := range f.nodes {
 			if !n.IsLive {
-				p.plan.OutageNodeIDs = append(p.plan.OutageNodeIDs, n.id)
+				f.outageNodeIDs = append(f.outageNodeIDs, n.id)
 			}
 		}
 	}
 	hostCount, lostCount, laggingCount := 0, 0, 0
-	for _, n := range p.nodes {
-		hostCount += int(penalizeIf(p.countsAsHost(n)))
+	for _, n := range f.nodes {
+		hostCount += int(penalizeIf(f.countsAsHost(n)))
 		laggingCount += int(penalizeIf(n.WasLagging))
-		if n.isLost = p.detectLoss(n); n.isLost && p.view.CountReplicas(n.id) > 0 {
+		if n.isLost = f.detectLoss(n); n.isLost && f.view.CountReplicas(n.id) > 0 {
 			lostCount++
 		}
 	}
-	p.replacesLaggingVoters = laggingCount > 0 && laggingCount <= max(1, hostCount/nodesPerLaggingNode)
+	f.replacesLaggingVoters = laggingCount > 0 && laggingCount <= max(1, hostCount/nodesPerLaggingNode)
 	areLostNodesDead := lostCount > max(1, hostCount/nodesPerLostNode)
-	for _, n := range p.nodes {
-		isDead := n.isDownFor(p.limits.DeadNodeTimeout) && !n.isInMaintenance || p.isSuperseded(n) || n.isLost && areLostNodesDead
+	for _, n := range f.nodes {
+		isDead := n.isDownFor(f.limits.DeadNodeTimeout) && !n.isInMaintenance || f.isSuperseded(n) || n.isLost && areLostNodesDead
 		n.isLeaving = n.state != metadata.NodeActive || isDead
 	}
 }
 
 // countsAsHost excludes the nodes that are gone, which stay members for up to a day.
-func (p *planner) countsAsHost(n *node) bool {
-	return n.state != metadata.NodeRemoving && !p.isSuperseded(n) && (n.IsLive || p.view.CountReplicas(n.id) > 0)
+func (f *failureModel) countsAsHost(n *node) bool {
+	return n.state != metadata.NodeRemoving && !f.isSuperseded(n) && (n.IsLive || f.view.CountReplicas(n.id) > 0)
 }
 
-func (p *planner) detectLoss(n *node) bool {
-	if n.IsLive || n.Health.MayBeDelayed() || n.isInMaintenance || p.isOutage {
+func (f *failureModel) detectLoss(n *node) bool {
+	if n.IsLive || n.Health.MayBeDelayed() || n.isInMaintenance || f.isOutage {
 		return false
 	}
-	if n.Downtime >= p.limits.RiskTimeout && !n.IsExpectedBack {
+	if n.Downtime >= f.limits.RiskTimeout && !n.IsExpectedBack {
 		return true
 	}
 	// An earlier controller leader may have known more, and has started the repair. One that only makes way for a drain is no such evidence.
-	isDraining := func(voter identity.Member) bool { return p.nodesByID[voter.NodeID].state != metadata.NodeActive }
-	if n.Downtime >= p.limits.CreationTimeout {
-		for row := range p.view.MovesOnNode(n.id) {
+	isDraining := func(voter identity.Member) bool { return f.nodesByID[voter.NodeID].state != metadata.NodeActive }
+	if n.Downtime >= f.limits.CreationTimeout {
+		for row := range f.view.MovesOnNode(n.id) {
 			if row.MoveReason == metadata.ReasonRepair && row.Move.Remove.NodeID == n.id && !row.Move.IsAborting && !slices.ContainsFunc(row.Voters, isDraining) {
 				return true
 			}
@@ -76,20 +88,20 @@ func (p *planner) detectLoss(n *node) bool {
 }
 
 // isSuperseded reports whether n is dead because another node has joined in its place.
-func (p *planner) isSuperseded(n *node) bool {
-	return n.HasReplacement && n.isDownFor(p.limits.CreationTimeout) && !n.isInMaintenance
+func (f *failureModel) isSuperseded(n *node) bool {
+	return n.HasReplacement && n.isDownFor(f.limits.CreationTimeout) && !n.isInMaintenance
 }
 
 // detectOutage reports whether more than a third of the nodes, or all nodes of a zone that has several,
 // have been down for minDowntime, or many are unhealthy. Such failures are usually a partition or
 // a power loss that ends with the data intact, and rebuilding it would overload the survivors.
-func (p *planner) detectOutage(minDowntime time.Duration) bool {
+func (f *failureModel) detectOutage(minDowntime time.Duration) bool {
 	type tally struct{ nodeCount, downCount int }
 	var total tally
 	unhealthyCount := 0
 	tallies := map[*zone]tally{}
-	for _, n := range p.nodes {
-		if !p.countsAsHost(n) {
+	for _, n := range f.nodes {
+		if !f.countsAsHost(n) {
 			continue
 		}
 		zoneTally := tallies[n.zone]
@@ -107,16 +119,16 @@ func (p *planner) detectOutage(minDowntime time.Duration) bool {
 	if unhealthyCount > max(minUnhealthyLimit, total.nodeCount/nodesPerUnhealthyNode) {
 		return true
 	}
-	return nodesPerDownNode*total.downCount > total.nodeCount || slices.ContainsFunc(p.zones, func(z *zone) bool {
+	return nodesPerDownNode*total.downCount > total.nodeCount || slices.ContainsFunc(f.zones, func(z *zone) bool {
 		return tallies[z].nodeCount > 1 && tallies[z].downCount == tallies[z].nodeCount
 	})
 }
 
 // isRepairDeferred reports whether an outage postpones moves off n. It never postpones
 // a drain, a removal or a replacement.
-func (p *planner) isRepairDeferred(n *node) bool {
-	return p.isOutage && n.isLeaving && n.state == metadata.NodeActive && !p.isSuperseded(n) &&
-		(n.Downtime-p.limits.DeadNodeTimeout < p.limits.OutageDelay || p.openRepairCount >= p.limits.MaxOutageRepairs)
+func (p *clusterModel) isRepairDeferred(n *node) bool {
+	return p.failures.isOutage && n.isLeaving && n.state == metadata.NodeActive && !p.failures.isSuperseded(n) &&
+		(n.Downtime-p.limits.DeadNodeTimeout < p.limits.OutageDelay || p.builder.openRepairCount >= p.limits.MaxOutageRepairs)
 }
 
 // findLostVoter returns a lost voter if the next failure would stop g, and otherwise nil.
@@ -128,8 +140,8 @@ func (g *group) findLostVoter() *node {
 }
 
 // findWeakVoter returns the voter that g replaces although its node stays: one that is lost, or one that lags. Otherwise it returns nil.
-func (p *planner) findWeakVoter(g *group) *node {
-	if len(g.downVoters) > 0 || !p.replacesLaggingVoters {
+func (f *failureModel) findWeakVoter(g *group) *node {
+	if len(g.downVoters) > 0 || !f.replacesLaggingVoters {
 		return g.findLostVoter()
 	}
 	for _, n := range g.members {
@@ -140,18 +152,19 @@ func (p *planner) findWeakVoter(g *group) *node {
 	return nil
 }
 
-// planEarlyRepair replaces the replica of g on weakVoter. It reports no blocker, because the move is not required
-// before the node is dead.
-func (p *planner) planEarlyRepair(g *group, weakVoter *node) {
-	if target := p.chooseRequiredTarget(g, weakVoter); target != nil && (weakVoter.isLost || !target.WasLagging) {
-		g.isMovable = false
-		p.hasBacklog = p.openRequiredMove(g, weakVoter, target, metadata.ReasonRepair) != "" || p.hasBacklog
-	}
-}
-
 // delaysRiskRepair reports whether the open move of g cannot end its risk, and so must give way to one that can.
 // Either node may be nil.
 func (g *group) delaysRiskRepair(source, target *node) bool {
 	return g.findLostVoter() != nil && g.row.MoveReason != metadata.ReasonRecover &&
 		(target != nil && target.isLost || g.endangersQuorum(source, target != nil, 0))
+}
+
+// findReplaceableVoter returns a voter that is neither restarting nor in maintenance, but down, or nil.
+func (f *failureModel) findReplaceableVoter(g *group) *node {
+	for _, n := range g.downVoters {
+		if n.isDownFor(f.limits.UnhealthyTargetTimeout) && !n.isInMaintenance {
+			return n
+		}
+	}
+	return nil
 }

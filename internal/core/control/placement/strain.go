@@ -23,7 +23,7 @@ const (
 )
 
 // markControllerLeader uses the preferred leader, so that a restart changes nothing.
-func (p *planner) markControllerLeader() {
+func (p *clusterModel) markControllerLeader() {
 	row, _ := p.view.GetGroup(identity.ControllerGroupID)
 	n := p.nodesByID[row.PreferredLeader]
 	warmCount := 0
@@ -32,7 +32,7 @@ func (p *planner) markControllerLeader() {
 	}
 	n.leadsController = warmCount < p.stayingNodeCount // otherwise another node would lead two
 	if p.stayingNodeCount >= MinDedicatedNodeCount {
-		if n.leadsUnknownLoad = n.leadsUnknownLoad || p.hasUnknownLoad; p.meanLeaderLoad >= minDedicatedLoad {
+		if n.leadsUnknownLoad = n.leadsUnknownLoad || p.hasUnknownLoad; p.traffic.meanLeaderLoad >= minDedicatedLoad {
 			n.Strain = load.Contended
 		}
 	}
@@ -48,7 +48,7 @@ func (n *node) canLeadWell(g *group) bool {
 }
 
 // relieveStrainedLeaders moves the leaderships that suffer from the other work of their node.
-func (p *planner) relieveStrainedLeaders() {
+func (p leaderPlanner) relieveStrainedLeaders() {
 	for _, n := range p.nodes {
 		avoidsHotPartitions := n.warmLeaderCount > 0 && (n.leadsController || n.incomingBytes >= minDisturbingBytes)
 		// Only a contended node sheds without regard to the mean load.
@@ -57,8 +57,8 @@ func (p *planner) relieveStrainedLeaders() {
 		}
 		for index, g := range n.listLedPartitions() {
 			// The busiest partition may be the cause, and would then be passed from node to node.
-			isExcess := n.Strain == load.Overworked && index > 0 && n.leaderLoad > overworkedLoadRatio*p.meanLeaderLoad
-			if g.BytesPerSecond > 0 && (n.Strain == load.Contended || isExcess || avoidsHotPartitions && g.BytesPerSecond >= p.hotBytesPerSecond) {
+			isExcess := n.Strain == load.Overworked && index > 0 && n.leaderLoad > overworkedLoadRatio*p.traffic.meanLeaderLoad
+			if g.BytesPerSecond > 0 && (n.Strain == load.Contended || isExcess || avoidsHotPartitions && g.BytesPerSecond >= p.traffic.hotBytesPerSecond) {
 				p.transferToUnstrainedNode(g)
 			}
 		}
@@ -72,10 +72,10 @@ func (n *node) listLedPartitions() []*group {
 	return led
 }
 
-func (p *planner) transferToUnstrainedNode(g *group) {
+func (p leaderPlanner) transferToUnstrainedNode(g *group) {
 	var choice selection[*node]
 	for _, n := range g.members {
-		isEligible := g.isWarm && n.warmLeaderCount == 0 || p.acceptsLeadership(n, g)
+		isEligible := g.isWarm && n.warmLeaderCount == 0 || p.traffic.acceptsLeadership(n, g)
 		if n != g.leader && isEligible && g.canRebalanceTo(n) {
 			choice.offerCandidate(n, rank{penalizeIf(!n.HasHeadroom), int64(g.topic.shares[n].leaderCount) * penalizeIf(!g.isWarm), int64(n.leaderLoad)})
 		}

@@ -12,23 +12,26 @@ const (
 	minSpreadBytes = 2 << 30
 )
 
+// targetChooser ranks the nodes that could receive a replica. It changes nothing.
+type targetChooser struct{ *clusterModel }
+
 // chooseTarget returns the best node for a replica of g that replaces the one on
 // source, or that is added if source is nil. It returns nil if no node is eligible.
 //
 // The result may be at its move limit. The caller then waits, because a replica that
 // goes to a worse node would have to move again.
-func (p *planner) chooseTarget(g *group, source *node) *node {
-	best := p.chooseTargetAmong(g, source, p.hasSpace)
-	if best == nil || p.acceptsOptionalMove(best, g) {
+func (p targetChooser) chooseTarget(g *group, source *node) *node {
+	best := p.chooseTargetAmong(g, source, p.disks.hasSpace)
+	if best == nil || p.disks.acceptsOptionalMove(best, g) {
 		return best
 	}
-	if other := p.chooseTargetAmong(g, source, p.acceptsOptionalMove); other != nil && g.countInZone(other.zone, source) <= g.countInZone(best.zone, source) {
+	if other := p.chooseTargetAmong(g, source, p.disks.acceptsOptionalMove); other != nil && g.countInZone(other.zone, source) <= g.countInZone(best.zone, source) {
 		return other
 	}
 	return best
 }
 
-func (p *planner) chooseTargetAmong(g *group, source *node, isEligible func(*node, *group) bool) *node {
+func (p targetChooser) chooseTargetAmong(g *group, source *node, isEligible func(*node, *group) bool) *node {
 	first := p.findLeastLoadedTarget(g, source, isEligible)
 	if first == nil {
 		return nil
@@ -43,27 +46,27 @@ func (p *planner) chooseTargetAmong(g *group, source *node, isEligible func(*nod
 		if n.countReplicas() > maxReplicaCount || g.hasMember(n) || g.countInZone(n.zone, source) > zoneCount || !isEligible(n, g) {
 			return false
 		}
-		excessPeerCount, sharedCount := p.measureAffinity(g, source, n)
+		excessPeerCount, sharedCount := p.peers.measureAffinity(g, source, n)
 		choice.offerCandidate(n, rank{
-			penalizeIf(!p.canReceive(n)), penalizeIf(n.isDisturbedByCopy(g)), p.getTopicExcess(g.topic, n), penalizeIf(prolongsDrain(g, source, n)), excessPeerCount,
+			penalizeIf(!p.builder.canReceive(n)), penalizeIf(n.isDisturbedByCopy(g)), p.getTopicExcess(g.topic, n), penalizeIf(prolongsDrain(g, source, n)), excessPeerCount,
 			getExcessIncomingBytes(g, source, n), penalizeIf(g.leader.countFollowedPartitions(n) == 0), int64(n.countReplicas()), -sharedCount, n.sizeBytes,
 		})
 		return true
 	}
 	sampleCount := 0
-	for _, n := range p.nodesByCount[first.countIndex:p.countNodesBelow(maxReplicaCount+1)] {
+	for _, n := range p.nodesByCount[first.countIndex:p.nodesByCount.countNodesBelow(maxReplicaCount+1)] {
 		if offerIfEligible(n) {
 			if sampleCount++; sampleCount == targetSampleSize {
 				break
 			}
 		}
 	}
-	p.visitPeers(g, source, func(peer *node) { offerIfEligible(peer) })
+	p.peers.visitPeers(g, source, func(peer *node) { offerIfEligible(peer) })
 	return choice.best
 }
 
 // chooseRequiredTarget is chooseTarget, but an internal group, which has no files, also takes a disk that is too full for a partition.
-func (p *planner) chooseRequiredTarget(g *group, source *node) *node {
+func (p targetChooser) chooseRequiredTarget(g *group, source *node) *node {
 	if target := p.chooseTarget(g, source); target != nil || !g.isInternal {
 		return target
 	}
@@ -91,26 +94,9 @@ func prolongsDrain(g *group, source, n *node) bool {
 		n.incomingBytes+g.SizeBytes > max(minSpreadBytes, 3*(source.sizeBytes+source.outgoingBytes)/int64(2*max(1, n.zone.targetCount)))
 }
 
-// visitPeers calls visit once for each peer of the members of g other than source.
-func (p *planner) visitPeers(g *group, source *node, visit func(*node)) {
-	p.visitCount++
-	for _, member := range g.members {
-		if member == source {
-			continue
-		}
-		p.loadPeers(member)
-		for _, peer := range member.peers {
-			if peer.lastVisit != p.visitCount {
-				peer.lastVisit = p.visitCount
-				visit(peer)
-			}
-		}
-	}
-}
-
 // findLeastLoadedTarget returns, of the eligible nodes that give g the best zone
 // spread, the first in p.nodesByCount.
-func (p *planner) findLeastLoadedTarget(g *group, source *node, isEligible func(*node, *group) bool) *node {
+func (p targetChooser) findLeastLoadedTarget(g *group, source *node, isEligible func(*node, *group) bool) *node {
 	var best *node
 	bestZoneCount, lowerBound := math.MaxInt, p.findMinZoneCount(g, source)
 	for _, n := range p.nodesByCount {
@@ -126,7 +112,7 @@ func (p *planner) findLeastLoadedTarget(g *group, source *node, isEligible func(
 
 // findMinZoneCount returns the lowest number of members other than source in any
 // zone that has a target outside g, or math.MaxInt if no zone has one.
-func (p *planner) findMinZoneCount(g *group, source *node) int {
+func (p targetChooser) findMinZoneCount(g *group, source *node) int {
 	minCount := math.MaxInt
 	for _, z := range p.zones {
 		freeCount := z.targetCount
@@ -143,25 +129,4 @@ func (p *planner) findMinZoneCount(g *group, source *node) int {
 		}
 	}
 	return minCount
-}
-
-// measureAffinity relates n to the members of g other than source. It returns the
-// number of peers beyond the soft limit that they and n would gain if n joined, and
-// the number of groups that they share with n, summed over the members.
-func (p *planner) measureAffinity(g *group, source, n *node) (excessPeerCount, sharedCount int64) {
-	p.loadPeers(n)
-	peerCount := len(n.peers)
-	for _, member := range g.members {
-		if member == source {
-			continue
-		}
-		if count := n.sharedCounts[member.index]; count > 0 {
-			sharedCount += int64(count)
-			continue
-		}
-		p.loadPeers(member)
-		excessPeerCount += penalizeIf(peerCount >= p.limits.SoftPeerLimit) + penalizeIf(len(member.peers) >= p.limits.SoftPeerLimit)
-		peerCount++
-	}
-	return excessPeerCount, sharedCount
 }

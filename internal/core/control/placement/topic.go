@@ -17,7 +17,7 @@ type topic struct {
 
 type topicShare struct{ replicaCount, leaderCount int }
 
-func (p *planner) getTopic(id identity.Token) *topic {
+func (p *clusterModel) getTopic(id identity.Token) *topic {
 	if p.topics[id] == nil {
 		p.topics[id] = &topic{shares: map[*node]topicShare{}}
 	}
@@ -47,24 +47,24 @@ func (t *topic) improvesLeaderBalance(donor, receiver *node) bool {
 }
 
 // getTopicSlack returns the part of the slack that belongs to t, rounded up.
-func (p *planner) getTopicSlack(t *topic) int {
+func (p *clusterModel) getTopicSlack(t *topic) int {
 	return (p.slack*t.totalReplicaCount + p.totalReplicaCount - 1) / p.totalReplicaCount
 }
 
 // getTopicExcess is 0 while n can gain a replica of t and stay within its share, and then rises with each replica.
-func (p *planner) getTopicExcess(t *topic, n *node) int64 {
+func (p *clusterModel) getTopicExcess(t *topic, n *node) int64 {
 	limit := max(0, n.zone.share-2+p.slack)*t.totalReplicaCount/p.totalReplicaCount + p.getTopicSlack(t)
 	return int64(max(0, t.shares[n].replicaCount-limit))
 }
 
 // balanceTopics moves replicas until no node has more of a topic than another by over 1 plus
 // the topic's part of the slack. balanceReplicaCounts then restores the totals with other topics.
-func (p *planner) balanceTopics() {
+func (p balancer) balanceTopics() {
 	// While moves are open, only planned ones are corrected.
-	minCounts, isFreeOnly := minCountCache{}, p.hasOpenMoves
+	minCounts, isFreeOnly := minCountCache{}, p.builder.hasOpenMoves
 	for _, g := range p.groups {
 		for _, donor := range g.members {
-			if (isFreeOnly && !g.isNew || !g.isMovable) && !g.canRetarget(donor) || !donor.isInService() || donor.isSuccessor() || !p.canSend(donor) {
+			if (isFreeOnly && !g.isNew || !g.isMovable) && !g.canRetarget(donor) || !donor.isInService() || donor.isSuccessor() || !p.builder.canSend(donor) {
 				continue
 			}
 			if receiver := p.findTopicReceiver(g, donor, minCounts); receiver != nil {
@@ -76,7 +76,7 @@ func (p *planner) balanceTopics() {
 }
 
 // findTopicReceiver returns a node that would make the topic of g more even by taking its replica from donor, or nil.
-func (p *planner) findTopicReceiver(g *group, donor *node, minCounts minCountCache) *node {
+func (p balancer) findTopicReceiver(g *group, donor *node, minCounts minCountCache) *node {
 	var choice selection[*node]
 	maxCount := g.topic.shares[donor].replicaCount - 2 - p.getTopicSlack(g.topic)
 	for _, z := range p.zones {
@@ -84,7 +84,7 @@ func (p *planner) findTopicReceiver(g *group, donor *node, minCounts minCountCac
 			continue
 		}
 		for _, n := range z.nodes {
-			if count := g.topic.shares[n].replicaCount; count <= maxCount && !g.hasMember(n) && p.acceptsOptionalMove(n, g) && p.canReceive(n) {
+			if count := g.topic.shares[n].replicaCount; count <= maxCount && !g.hasMember(n) && p.disks.acceptsOptionalMove(n, g) && p.builder.canReceive(n) {
 				choice.offerCandidate(n, rank{int64(count), int64(n.countReplicas())})
 			}
 		}
