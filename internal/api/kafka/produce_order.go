@@ -7,11 +7,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/churnlog/churnlog/internal/base/version"
-
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"github.com/churnlog/churnlog/internal/base/errcode"
+	"github.com/churnlog/churnlog/internal/base/prefetch"
+	"github.com/churnlog/churnlog/internal/base/version"
 	"github.com/churnlog/churnlog/internal/core/data/replica"
 	"github.com/churnlog/churnlog/internal/core/storage/recordbatch"
 	"github.com/churnlog/churnlog/internal/platform/eventloop"
@@ -64,6 +64,14 @@ func (o *produceOrder) wasOpenAfterHandoff(number int64) bool { return number <=
 // one. A client whose backoff is shorter than the delay of the responses would sustain that forever. On a
 // new connection it starts with its oldest batch. It runs on the core loop, which sets the errors of predecessors.
 func (o *produceOrder) hasPersistentRefusals(proposals []*replica.Proposal, now time.Time) (isPersistent bool) {
+	for _, proposal := range proposals { // this is the core loop's first access to them
+		prefetch.Object(proposal)
+	}
+	for _, proposal := range proposals {
+		if proposal.Previous != nil {
+			prefetch.Object(&proposal.Previous.Err)
+		}
+	}
 	for _, proposal := range proposals {
 		if proposal.Previous == nil || proposal.Previous.Err == nil {
 			delete(o.successorRefusals.periods, proposal.GroupID)

@@ -6,6 +6,7 @@ import (
 	"sort"
 
 	"github.com/churnlog/churnlog/internal/base/codec"
+	"github.com/churnlog/churnlog/internal/base/prefetch"
 )
 
 // entryOverheadBytes is the memory that an entry occupies besides its data. Counting
@@ -134,8 +135,8 @@ func (l *entryLog) appendEntry(entry Entry) {
 	if err := l.indexEntry(&entry); err != nil {
 		panic(fmt.Sprintf("append entry %d to the log: %v", entry.Index, err))
 	}
-	l.entries, l.lastTerm = append(l.entries, entry), entry.Term
-	l.startOffsets = append(l.startOffsets, l.endOffset)
+	l.entries, l.lastTerm = appendDoubling(l.entries, entry), entry.Term
+	l.startOffsets = appendDoubling(l.startOffsets, l.endOffset)
 	l.endOffset += entryOverheadBytes + int64(len(entry.Data))
 }
 
@@ -185,6 +186,16 @@ func (l *entryLog) compactThrough(index Index) {
 		l.configurations = slices.Clone(l.configurations[offset:])
 	}
 	l.recoveries = l.recoveries.compactThrough(index, &l.configurations[0].Configuration)
+}
+
+// appendDoubling copies each element of a queue once, where append with its growth of a quarter would copy it four times.
+func appendDoubling[Element any](elements []Element, added Element) []Element {
+	if len(elements) == cap(elements) {
+		elements = slices.Grow(elements, len(elements)+1)
+	}
+	elements = append(elements, added)
+	prefetch.Elements(elements[min(len(elements)+1, cap(elements)):min(len(elements)+2, cap(elements))])
+	return elements
 }
 
 // dropPrefix removes count elements in O(count) time. It releases the array when

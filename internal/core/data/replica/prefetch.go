@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/base/prefetch"
 	"github.com/churnlog/churnlog/internal/core/raft"
 	"github.com/churnlog/churnlog/internal/core/statemachine"
@@ -12,6 +13,8 @@ const (
 	// maxPrefetchedReplicaCount replicas, or maxPrefetchedEntryCount entries with their proposals, fit the first-level cache.
 	maxPrefetchedReplicaCount = 8
 	maxPrefetchedEntryCount   = 32
+	// maxCachedReplicaCount replicas fit the second-level cache.
+	maxCachedReplicaCount = 256
 )
 
 // prefetchGroups loads what an input of each replica uses. Elements may be nil.
@@ -26,6 +29,18 @@ func prefetchGroups(replicas []*replica) {
 			}
 		}
 	}
+}
+
+// prefetchNamedGroups runs before each step over requests. At every maxPrefetchedReplicaCount, it calls prefetchGroups for the next ones.
+func prefetchNamedGroups[Request any](replicas map[identity.GroupID]*replica, requests []Request, index int, getGroupID func(*Request) identity.GroupID) {
+	if index%maxPrefetchedReplicaCount != 0 || len(replicas) <= maxCachedReplicaCount {
+		return
+	}
+	window := make([]*replica, 0, maxPrefetchedReplicaCount) // on the stack
+	for ; index < len(requests) && len(window) < cap(window); index++ {
+		window = append(window, replicas[getGroupID(&requests[index])])
+	}
+	prefetchGroups(window)
 }
 
 // prefetchReadyReplicas loads what the processing of at most maxPrefetchedReplicaCount replicas uses.

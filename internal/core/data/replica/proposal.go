@@ -51,6 +51,9 @@ type ProposalTimes struct {
 	CommittedAt time.Time
 }
 
+// A queue that has reached busyQueueLength keeps busyQueueCapacity. It would otherwise shrink and grow with each batch.
+const busyQueueLength, busyQueueCapacity = 32, 128
+
 type proposalQueue struct {
 	// held proposals are not in the log yet.
 	held deque.Deque[*Proposal]
@@ -71,6 +74,10 @@ func (h *Host) Propose(proposals []*Proposal, timeout time.Duration, done func()
 	parent := h.newRequest(len(proposals), timeout, done)
 	h.stats.ProposalCount += uint64(len(proposals))
 	for _, proposal := range proposals {
+		prefetch.Elements(proposal.Command[:min(len(proposal.Command), 1)])
+	}
+	for index, proposal := range proposals {
+		prefetchNamedGroups(h.replicas, proposals, index, func(p **Proposal) identity.GroupID { return (*p).GroupID })
 		previous := proposal.Previous
 		proposal.Previous, proposal.request = nil, parent
 		switch r := h.replicas[proposal.GroupID]; {
@@ -95,7 +102,10 @@ func (r *replica) holdProposal(proposal *Proposal) {
 			return
 		}
 	}
-	r.proposals.held.PushBack(proposal)
+	if r.proposals.held.PushBack(proposal); r.proposals.held.Len() == busyQueueLength {
+		r.proposals.held.SetBaseCap(busyQueueCapacity)
+		r.proposals.appended.SetBaseCap(busyQueueCapacity)
+	}
 	r.trackDeadline(proposal.request)
 	if !r.canAppend() {
 		r.markReady()
@@ -160,8 +170,9 @@ func (r *replica) PrepareProposal() (sizeBytes int, arrivedAt time.Time, exists 
 // AppendProposal implements admission.Source.
 func (r *replica) AppendProposal(grant admission.Grant) {
 	proposal := r.proposals.held.PopFront()
-	if r.proposals.held.Len() > 0 {
-		prefetch.Object(r.proposals.held.Front()) // for the flow's next turn
+	if held := &r.proposals.held; held.Len() > 1 { // for the flow's next two turns
+		prefetch.Object(held.Front().request)
+		prefetch.Object(held.At(1))
 	}
 	position, isAppended := r.group.Propose(proposal.Command)
 	if !isAppended {
