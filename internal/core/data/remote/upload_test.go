@@ -364,3 +364,48 @@ func (f *fixture) redirectWrites(writer objectstore.Backend) {
 		f.WaitUntilBalanced()
 	}
 }
+
+// unmountedBackend uses another backend from the first write of a segment for a number of requests.
+type unmountedBackend struct {
+	objectstore.Backend
+	mountPoint   objectstore.Backend
+	requestCount *int
+}
+
+func (b unmountedBackend) selectBackend(isWriteOfSegment bool) objectstore.Backend {
+	if *b.requestCount < 0 && isWriteOfSegment {
+		*b.requestCount = -*b.requestCount
+	}
+	if *b.requestCount <= 0 {
+		return b.Backend
+	}
+	*b.requestCount--
+	return b.mountPoint
+}
+
+func (b unmountedBackend) PutObject(ctx context.Context, key string, body io.Reader, sizeBytes int64) error {
+	return b.selectBackend(strings.HasSuffix(key, ".segment")).PutObject(ctx, key, body, sizeBytes)
+}
+
+func (b unmountedBackend) GetObject(ctx context.Context, key string, position, maxBytes int64) (io.ReadCloser, error) {
+	return b.selectBackend(false).GetObject(ctx, key, position, maxBytes)
+}
+
+func TestUploadToABrieflyWrongLocationIsNotCommitted(t *testing.T) {
+	for requestCount := range 3 {
+		t.Run(fmt.Sprint(requestCount+1, " requests"), func(t *testing.T) {
+			f := newFixtureWithoutStore(t, coretest.Config{Seed: 1, NodeCount: 3, Configure: configureNode})
+			mountPoint := &objectstoretest.Memory{}
+			for _, node := range f.Nodes {
+				backend := unmountedBackend{f.memory, mountPoint, new(-requestCount - 1)}
+				node.OpenObjectStore = func(objectstore.Location) (objectstore.Backend, error) { return backend, nil }
+			}
+			require.NoError(t, f.setStore(remoteadmin.StoreChange{Location: location}))
+			f.createTopic(metadata.RemoteSettings{IsEnabled: true, LocalRetentionMillis: 1})
+			f.appendSegments(1)
+			f.waitUntilUploaded()
+			require.Len(t, mountPoint.ListKeys(""), 1)
+			require.Len(t, f.listSegmentKeys(), 1)
+		})
+	}
+}

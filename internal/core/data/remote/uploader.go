@@ -112,12 +112,16 @@ func (u *uploader) putObject(current *upload, file *fileHasher) {
 	})
 }
 
-// verifyUpload returns nil only if the cluster's store has the intact object.
+// verifyUpload returns nil only if the cluster's store has the intact object. It checks store-id between the write and
+// the read, because both could otherwise reach a wrong location, such as a volume that is then mounted again.
 func verifyUpload(session *objectstore.Session, key objectstore.SegmentKey, sizeBytes int64) error {
+	if err := session.CheckStoreID(); err != nil {
+		return err
+	}
 	if err := session.VerifySegment(key, sizeBytes); err != nil {
 		return fmt.Errorf("read the upload back: %w", err)
 	}
-	return session.CheckStoreID()
+	return nil
 }
 
 // fileHasher reads a file in order, and hashes what it has read.
