@@ -7,6 +7,7 @@ run:
     - s3
     - strace
     - upgrade
+    - volumes
   allow-parallel-runners: true
 
 linters:

@@ -6,7 +6,7 @@ S3_PACKAGE ?= seaweedfs=4.18
 S3_PROGRAM ?= weed
 CLIENTS_DIRECTORY := $(CURDIR)/bin/clients
 
-.PHONY: FORCE build binaries packages test-packages check test test-simulated test-real-time previous-release install-clients test-clients test-upgrade test-syncs install-s3 test-s3 test-peers-kafka test-monitoring race fuzz model lint lint-go
+.PHONY: FORCE build binaries packages test-packages check test test-simulated test-real-time previous-release install-clients test-clients test-upgrade test-syncs install-s3 test-s3 test-volumes test-peers-kafka test-monitoring race fuzz model lint lint-go
 
 build:
 	CGO_ENABLED=0 go build -o bin/churnlog ./cmd/churnlog
@@ -78,6 +78,10 @@ bin/s3/$(S3_PROGRAM)/bin/$(S3_PROGRAM):
 test-s3: install-s3
 	PATH="$(abspath bin/s3/$(S3_PROGRAM)/bin):$$PATH" CHURNLOG_TEST_S3_PROGRAM=$(S3_PROGRAM) \
 		go test -count 1 -tags s3 -run 'RealServer' ./internal/platform/s3store ./test/e2e
+
+# Grows a partition to three times the size of each node's disk. Needs kcat, and the right to mount in a namespace, so CI omits it.
+test-volumes:
+	go test -count 1 -tags volumes -exec 'unshare --map-root-user --mount' -run Outgrows ./test/e2e
 
 # Traces the system calls of real nodes. Needs strace.
 test-syncs:

@@ -12,6 +12,11 @@ import (
 	"github.com/churnlog/churnlog/internal/core/service/verify"
 )
 
+type verifyResult struct {
+	verify.Report
+	Objects *objectReport `json:"remote,omitempty"`
+}
+
 func newVerifyCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "verify [TOPIC]",
@@ -27,12 +32,16 @@ Without TOPIC, all topics and the cluster metadata are compared. The command las
   unverified  It is a voter and could not be compared, for example on a dead node.
   skipped     It is still being copied, has left its group, or its topic was deleted.
 
-The exit status is 1 for any of these but skipped.`,
+The exit status is 1 for any of these but skipped.
+
+For a topic with remote storage, the store must also list every object with its size.
+--remote reads each object instead, and compares its digest.`,
 		Example: "  churnlog verify\n  churnlog verify events --json",
 		Args:    cobra.MaximumNArgs(1),
 	}
 	retryTimeout := admin.DefaultVerifyRetryTimeout
 	command.Flags().Var(newDurationValue(&retryTimeout), "retry-timeout", "how long to retry unverified replicas, at most half of --timeout")
+	readsDigests := command.Flags().Bool("remote", false, "read every object of remote storage, and compare its digest")
 	options := addClientFlags(command)
 	command.ValidArgsFunction = options.completeArguments(listTopicNames)
 	options.isWaiting = true
@@ -43,16 +52,24 @@ The exit status is 1 for any of these but skipped.`,
 				return newUsageError("the argument TOPIC is empty")
 			}
 		}
-		report, err := callCluster(command, options, func(ctx context.Context, client *admin.Client) (verify.Report, error) {
+		var objectErr error
+		result, err := callCluster(command, options, func(ctx context.Context, client *admin.Client) (result verifyResult, err error) {
 			// The report, unlike a timeout, names the unverified replicas.
 			deadline, _ := ctx.Deadline()
 			request.RetryTimeoutMillis = new(min(retryTimeout, time.Until(deadline)/2).Milliseconds())
-			return client.Verify(ctx, request)
+			// A failed comparison may lack the controller leader that lists the topics.
+			if result.Report, err = client.Verify(ctx, request); err == nil && result.Check() == nil {
+				if result.Objects, objectErr = verifyObjects(ctx, client, request.Topic, *readsDigests); objectErr != nil {
+					result.Objects = nil
+				}
+			}
+			return result, err
 		})
 		if err != nil {
 			return err
 		}
-		return cmp.Or(options.printResult(command, report, formatFindings(report.Findings)+report.FormatSummary()+"\n"), report.Check())
+		text := formatFindings(result.Findings) + result.FormatSummary() + "\n" + result.Objects.formatText()
+		return cmp.Or(options.printResult(command, result, text), result.Check(), objectErr, result.Objects.check())
 	}
 	return command
 }

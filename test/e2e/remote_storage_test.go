@@ -35,10 +35,11 @@ type remoteCluster struct {
 }
 
 func startRemoteCluster(t *testing.T, serveArguments ...string) *remoteCluster {
-	c := &remoteCluster{loadedCluster: startClusterWith(t, clusterLayout{
-		nodeCount: 4, partitionCount: 4, replicaCount: 3,
-		configure: func(_ int, node *devcluster.Node) { node.ServeArguments = serveArguments },
-	})}
+	return startRemoteClusterWith(t, func(_ int, node *devcluster.Node) { node.ServeArguments = serveArguments })
+}
+
+func startRemoteClusterWith(t *testing.T, configure func(int, *devcluster.Node)) *remoteCluster {
+	c := &remoteCluster{loadedCluster: startClusterWith(t, clusterLayout{nodeCount: 4, partitionCount: 4, replicaCount: 3, configure: configure})}
 	c.kafka = c.newKafkaClient()
 	c.requireCommand("topic create " + historyTopic)
 	c.partitionCount++
@@ -93,13 +94,15 @@ func newHistoryValue(offset int64) []byte {
 	return value
 }
 
-func (c *remoteCluster) appendSegment() {
+func (c *remoteCluster) appendSegment() { require.NoError(c.t, c.produceSegment()) }
+
+func (c *remoteCluster) produceSegment() error {
 	records := make([]*kgo.Record, historySegmentRecordCount)
 	for index := range records {
 		records[index] = &kgo.Record{Topic: historyTopic, Value: newHistoryValue(c.endOffset), Timestamp: time.UnixMilli(historyStartMillis + c.endOffset)}
 		c.endOffset++
 	}
-	require.NoError(c.t, c.kafka.ProduceSync(c.ctx, records...).FirstErr())
+	return c.kafka.ProduceSync(c.ctx, records...).FirstErr()
 }
 
 // waitUntilUploaded returns when under a segment is left on the replicas.
@@ -116,10 +119,14 @@ func (c *remoteCluster) waitUntilUploaded() {
 
 func (c *remoteCluster) rebuildEveryNode() {
 	for _, node := range c.Nodes {
-		c.requireCommand("node remove " + node.Name + " --wait")
-		require.NoError(c.t, node.Rejoin(c.ctx))
-		c.waitFor(admin.Balanced)
+		c.rebuildNode(node)
 	}
+}
+
+func (c *remoteCluster) rebuildNode(node *devcluster.Node) {
+	c.requireCommand("node remove " + node.Name + " --wait")
+	require.NoError(c.t, node.Rejoin(c.ctx))
+	c.waitFor(admin.Balanced)
 }
 
 // requireHistory reads all records from startOffset on with a default consumer, and finds some by time.
@@ -173,7 +180,18 @@ func TestUploadedPartitionIsReadThroughRebuildsOfEveryNode(t *testing.T) {
 	paths, err := filepath.Glob(filepath.Join(directory, "*", "topics", "*", "0", "*.segment"))
 	require.NoError(t, err)
 	require.GreaterOrEqual(t, len(paths), 3)
+	require.Contains(t, c.requireCommand("verify --remote "+historyTopic), fmt.Sprintf("read %d objects", len(paths)))
+	content, err := os.ReadFile(paths[1])
+	require.NoError(t, err)
+	content[len(content)/2] ^= 1
+	require.NoError(t, os.WriteFile(paths[1], content, 0o600))
+	require.Contains(t, c.requireCommand("verify"), "compared 1 partition with the object store")
+	output, err = c.runCommand("verify --remote")
+	require.Error(t, err)
+	require.Contains(t, output, filepath.Base(paths[1]))
 	require.NoError(t, os.Remove(paths[1]))
+	_, err = c.runCommand("verify")
+	require.Error(t, err)
 	output, err = c.runCommand("remote-storage verify")
 	require.Error(t, err)
 	_, trimCommand, hasCommand := strings.Cut(output, "with: churnlog ")

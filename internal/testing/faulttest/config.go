@@ -35,7 +35,7 @@ type Config struct {
 	StaleRejoinCount int
 	// ChangingTopicCount is the number of topics that are altered, extended, trimmed and re-created during the faults.
 	ChangingTopicCount int
-	// HasRemoteStorage gives the checked and the expiring topic remote storage, in a directory, with small segments.
+	// HasRemoteStorage gives the checked and the expiring topic remote storage, in a directory, with small segments and faults.
 	HasRemoteStorage bool
 
 	NodeCount      int

@@ -18,6 +18,7 @@ const (
 	classNetwork
 	classProcess
 	classDisk
+	classStore
 	// classLasting runs alone between two rounds, because it requires progress during the fault.
 	classLasting
 	// classCampaign also runs alone, because it counts copies that another fault would take.

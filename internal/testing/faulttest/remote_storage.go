@@ -22,11 +22,11 @@ var remoteTopicConfigs = []kadm.AlterConfig{
 }
 
 func (t *testbed) enableRemoteStorage(ctx context.Context) error {
-	directory, err := filepath.Abs(filepath.Join(t.cluster.Directory, "object-store"))
+	directory, err := filepath.Abs(filepath.Join(t.cluster.Directory, storeLinkName))
 	if err != nil {
 		return err
 	}
-	if err := os.Mkdir(directory, 0o755); err != nil {
+	if err := errors.Join(os.Mkdir(filepath.Join(t.cluster.Directory, storeDirectoryName), 0o755), t.linkStore(storeDirectoryName)); err != nil {
 		return err
 	}
 	change := admin.RemoteStoreChange{Location: objectstore.Location{URL: "file://" + directory}, DeletionDelayMillis: new(metadata.MinDeletionDelay.Milliseconds())}

@@ -29,6 +29,7 @@ var maxStartDelays = [classCount]time.Duration{
 	classNetwork: 3 * time.Second,
 	classProcess: 4 * time.Second,
 	classDisk:    roundDuration,
+	classStore:   3 * time.Second,
 }
 
 // runRound injects overlapping faults, waits for their end, and requires recovery.
@@ -94,6 +95,9 @@ func (r *run) chooseFaults(roundIndex int) (choices [classCount][]fault) {
 		if slices.Contains(r.config.FaultNames, fault.name) {
 			choices[fault.class] = append(choices[fault.class], fault)
 		}
+	}
+	if r.config.HasRemoteStorage {
+		choices[classStore] = storeFaults
 	}
 	// The turn after the last has no disk fault, so that no selection excludes reboots.
 	diskFaults := choices[classDisk]

@@ -52,7 +52,7 @@ type Proxy struct {
 }
 
 // StartProxy returns a Proxy without conditions, which stops with the test.
-func StartProxy(t *testing.T, server Server, seed uint64) *Proxy {
+func StartProxy(t testing.TB, server Server, seed uint64) *Proxy {
 	target, err := url.Parse(server.Endpoint)
 	require.NoError(t, err)
 	p := &Proxy{Server: server, random: rand.New(rand.NewPCG(seed, 0)), requestCount: map[string]int{}}

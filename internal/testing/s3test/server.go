@@ -41,7 +41,7 @@ type Server struct {
 }
 
 // StartServer returns a Server that accepts writes, and that stops with the test. That takes seconds, so subtests should share it.
-func StartServer(t *testing.T) Server {
+func StartServer(t testing.TB) Server {
 	block, err := ports.Reserve()
 	require.NoError(t, err)
 	t.Cleanup(block.Release)
@@ -73,13 +73,13 @@ func (s Server) GetLocation(prefix string) objectstore.Location {
 }
 
 // WriteCredentialsFile returns the path of a new credentials file.
-func WriteCredentialsFile(t *testing.T, accessKey, secretKey string) string {
+func WriteCredentialsFile(t testing.TB, accessKey, secretKey string) string {
 	path := filepath.Join(t.TempDir(), "credentials")
 	require.NoError(t, os.WriteFile(path, fmt.Appendf(nil, "aws_access_key_id = %s\naws_secret_access_key = %s\n", accessKey, secretKey), 0o600))
 	return path
 }
 
-func newSeaweedFSCommand(t *testing.T, directory string, firstPort int) *exec.Cmd {
+func newSeaweedFSCommand(t testing.TB, directory string, firstPort int) *exec.Cmd {
 	configPath := filepath.Join(t.TempDir(), "s3.json")
 	config := fmt.Appendf(nil, `{"identities": [{"name": "test", "credentials": [{"accessKey": %q, "secretKey": %q}], "actions": ["Admin"]}]}`, AccessKey, SecretKey)
 	require.NoError(t, os.WriteFile(configPath, config, 0o600))

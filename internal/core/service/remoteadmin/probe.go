@@ -30,6 +30,8 @@ type probeRequest struct {
 	StoreID  identity.Token       `cbor:"2,keyasint"`
 	// ComparesListings also asks for remote.Service.CompareListings.
 	ComparesListings bool `cbor:"3,keyasint,omitempty"`
+	// IsReadOnly omits the test of the permissions, which a drill may lack.
+	IsReadOnly bool `cbor:"4,keyasint,omitempty"`
 }
 
 type probeResponse struct {
@@ -58,7 +60,7 @@ func (s *Service) CompareListings(done func(Comparison, error)) {
 			return
 		}
 		store := view.Settings.RemoteStore
-		s.probeNodes(view, probeRequest{Location: store.Location, StoreID: store.ID, ComparesListings: true}, done)
+		s.probeNodes(view, probeRequest{Location: store.Location, StoreID: store.ID, ComparesListings: true, IsReadOnly: true}, done)
 	})
 }
 
@@ -112,7 +114,10 @@ func (s *Service) handleProbe(from identity.NodeID, request probeRequest, respon
 		store, nodeID := objectstore.NewStore(s.config.OpenStore, request.Location, request.StoreID), s.config.Agent.GetNodeID()
 		check := func(session *objectstore.Session) (err error) {
 			for range maxProbeAttemptCount {
-				if err = checkPermissions(session, view.ClusterID, nodeID); !errors.Is(err, objectstore.ErrUnavailable) {
+				if err = session.CheckStoreID(); err == nil && !request.IsReadOnly {
+					err = checkPermissions(session, view.ClusterID, nodeID)
+				}
+				if !errors.Is(err, objectstore.ErrUnavailable) {
 					break
 				}
 			}
@@ -135,13 +140,10 @@ func (s *Service) handleProbe(from identity.NodeID, request probeRequest, respon
 	})
 }
 
-// checkPermissions makes one request of each kind that a node needs.
+// checkPermissions makes one request of each further kind that a node needs.
 func checkPermissions(session *objectstore.Session, clusterID identity.ClusterID, nodeID identity.NodeID) error {
 	prefix := objectstore.FormatProbesPrefix(clusterID)
 	key := fmt.Sprintf("%s%d", prefix, nodeID)
-	if err := session.CheckStoreID(); err != nil {
-		return err
-	}
 	if err := session.PutBytes(key, nil); err != nil {
 		return err
 	}
