@@ -51,6 +51,7 @@ var permissions = []permission{
 	{"other offsets", "tenant", nil, func(p *prober) error { return p.listOffset(choosePartition(inputTopic)) }},
 	{"other commit", "tenant", nil, func(p *prober) error { return p.commitOffset(committedGroups[0]) }},
 	{"other trim", "tenant", nil, func(p *prober) error { return p.trimPartition(choosePartition("remote")) }},
+	{"other transaction", "tenant", nil, func(p *prober) error { return (&rawProducer{transactionalID: "producer-0"}).initialize(p) }},
 	{"other topic list", "tenant", nil, func(p *prober) error { return p.findTopic(inputTopic) }},
 }
 
@@ -79,7 +80,7 @@ func (r *run) startAccessChecks(ctx context.Context, writers *workers) (err erro
 		own := slices.DeleteFunc(slices.Clone(permissions), func(p permission) bool { return p.user != name })
 		for index := range r.NodeCount {
 			r.startProber(writers, endpoint, index%2 == 0, 100*time.Millisecond, func(p *prober) {
-				p.nodeIndex, p.expectedErrors = index, []error{kerr.OffsetOutOfRange, kerr.TopicAuthorizationFailed, kerr.GroupAuthorizationFailed}
+				p.nodeIndex, p.expectedErrors = index, []error{kerr.OffsetOutOfRange, kerr.TopicAuthorizationFailed, kerr.GroupAuthorizationFailed, kerr.TransactionalIDAuthorizationFailed}
 				p.requestAccess(chooseOne(own))
 			})
 		}

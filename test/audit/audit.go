@@ -140,6 +140,7 @@ func (r *run) runWorkloads(ctx context.Context) error {
 		r.isFinalized.Store(true)
 		if r.HasTransactions {
 			r.startTransactions(writers, pipeline)
+			r.startLateRequests(writers)
 		}
 		if r.HasACLs {
 			return r.startAccessChecks(ctx, writers)
@@ -164,7 +165,11 @@ func (r *run) runWorkloads(ctx context.Context) error {
 }
 
 func (r *run) checkHistory() (Report, error) {
-	report := Report{Violations: history.Check(&r.history), Counts: r.counts}
+	violations, omissionCounts := history.Check(&r.history)
+	report := Report{Violations: violations, Counts: r.counts}
+	for reason, count := range omissionCounts {
+		report.Counts["omitted: "+reason] = count
+	}
 	maps.Copy(report.Violations, r.violations)
 	for name, count := range r.testbed.store.GetCounts() {
 		report.Counts["store: "+name] = count

@@ -71,7 +71,7 @@ func (p *prober) appendRecord(partition history.Partition) error {
 func (p *prober) sendProduce(request *kmsg.ProduceRequest, event history.Append) error {
 	start := p.run.getTime()
 	response, err := sendAttempt(p, request, attemptTimeout, func(r *kmsg.ProduceResponse) int16 { return r.Topics[0].Partitions[0].ErrorCode })
-	event.Interval, event.Producer = p.run.endInterval(start), fmt.Sprintf("probe-%p", p)
+	event.Interval, event.Producer = p.run.endInterval(start), fmt.Sprint("probe-", event.ID)
 	if event.Outcome = getOutcome(err, kerr.NotLeaderForPartition, kerr.NotEnoughReplicas); err == nil {
 		event.Offset = response.Topics[0].Partitions[0].BaseOffset
 	}

@@ -47,8 +47,9 @@ type keyInPartition struct {
 
 type checker struct {
 	*History
-	violations Violations
-	entries    map[int64]*entry
+	violations     Violations
+	omissionCounts map[string]int
+	entries        map[int64]*entry
 	// logs has the entries with a known offset, in offset order.
 	logs         map[Partition][]*entry
 	versions     map[keyInPartition][]*entry
@@ -59,10 +60,10 @@ type checker struct {
 	trims       map[Partition]*timeline
 }
 
-// Check returns the violations in h.
-func Check(h *History) Violations {
+// Check returns the violations in h, and how many records the reads omitted for each permitted reason.
+func Check(h *History) (violations Violations, omissionCounts map[string]int) {
 	c := &checker{
-		History: h, violations: Violations{}, entries: map[int64]*entry{}, logs: map[Partition][]*entry{},
+		History: h, violations: Violations{}, omissionCounts: map[string]int{}, entries: map[int64]*entry{}, logs: map[Partition][]*entry{},
 		versions: map[keyInPartition][]*entry{}, transactions: map[int64]Transaction{}, isCommitted: map[int64]bool{},
 	}
 	c.buildLogs()
@@ -75,7 +76,7 @@ func Check(h *History) Violations {
 	c.checkTimeLookups()
 	c.checkPipeline()
 	c.checkAccesses()
-	return c.violations
+	return c.violations, c.omissionCounts
 }
 
 // buildLogs requires that all clients agree on one offset for each record, and on one record for each offset.

@@ -158,7 +158,8 @@ func TestCheckReportsExactlyTheExpectedViolation(t *testing.T) {
 		for _, apply := range test.changes {
 			apply(h)
 		}
-		if kinds := slices.Collect(maps.Keys(Check(h))); test.expectedKind == "" {
+		violations, _ := Check(h)
+		if kinds := slices.Collect(maps.Keys(violations)); test.expectedKind == "" {
 			require.Empty(t, kinds, name)
 		} else {
 			require.Equal(t, []string{test.expectedKind}, kinds, name)

@@ -49,11 +49,19 @@ func (c *checker) checkOmission(read Read, e *entry, hasEarlierValue bool) {
 		return p.TombstoneTime > 0 && read.End-read.Start+clockTolerance > p.TombstoneTime
 	})
 	switch {
-	case isSkipped || isAfterBackup || c.mayBeTruncated(e, read.End) || c.mayBeSuperseded(e, read.End):
+	case isAfterBackup:
+	case isSkipped:
+		c.omissionCounts["aborted"]++
+	case c.mayBeTruncated(e, read.End):
+		c.omissionCounts["truncated"]++
+	case c.mayBeSuperseded(e, read.End):
+		c.omissionCounts["superseded"]++
 	case !c.mayBeExpiredTombstone(e, read.End):
 		c.violations.Add("missing-record", "%s lacks offset %d: %+v", describeRead(read), e.offset, *e.Append)
 	case hasEarlierValue && isFasterThanTombstones && read.IsReadCommitted:
 		c.violations.Add("resurrected-key", "%s has an earlier value, but not the tombstone at offset %d: %+v", describeRead(read), e.offset, *e.Append)
+	default:
+		c.omissionCounts["expired tombstone"]++
 	}
 }
 
