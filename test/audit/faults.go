@@ -63,6 +63,11 @@ var faultClasses = [][]fault{
 		{name: "store-errors", inject: func(i *injection) error { return i.disturbStore(0.3, store.Faults...) }},
 		{name: "no-store-fault", inject: func(*injection) error { return nil }},
 	},
+	{
+		{name: "idle", inject: (*injection).suspendWrites},
+		{name: "burst", inject: (*injection).appendBurst},
+		{name: "steady-load", inject: func(*injection) error { return nil }},
+	},
 }
 
 // ListFaultNames returns the valid elements of Config.FaultNames.

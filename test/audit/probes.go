@@ -160,7 +160,7 @@ func (p *prober) listOffset(partition history.Partition) error {
 
 func (p *prober) commitOffset(group string) error {
 	committed := kmsg.NewOffsetCommitRequestTopicPartition()
-	committed.Offset = p.run.lastID.Add(1)
+	committed.Offset = p.run.newWriteID()
 	request := kmsg.NewPtrOffsetCommitRequest()
 	request.Group, request.Topics = group, []kmsg.OffsetCommitRequestTopic{{Topic: inputTopic, Partitions: []kmsg.OffsetCommitRequestTopicPartition{committed}}}
 	start := p.run.getTime()

@@ -29,6 +29,8 @@ type recorder struct {
 	startTime time.Time
 	log       io.Writer
 	lastID    atomic.Int64
+	// writeGate is locked while no client may write.
+	writeGate sync.RWMutex
 
 	mutex      sync.Mutex
 	history    history.History
@@ -101,9 +103,16 @@ func (r *recorder) getEndOffset(partition history.Partition) int64 {
 	return r.endOffsets[partition]
 }
 
+// newWriteID waits while writes are suspended.
+func (r *recorder) newWriteID() int64 {
+	r.writeGate.RLock()
+	defer r.writeGate.RUnlock()
+	return r.lastID.Add(1)
+}
+
 // newRecord returns a record with a new ID, and its Append without an Interval or Outcome.
 func (r *recorder) newRecord(partition history.Partition) (client.Record, history.Append) {
-	id := r.lastID.Add(1)
+	id := r.newWriteID()
 	record := buildRecord(id)
 	record.Topic, record.Partition = partition.Topic, partition.Index
 	return record, history.Append{Partition: partition, ID: id, Key: record.Key, IsTombstone: record.Value == "", Timestamp: record.Timestamp}

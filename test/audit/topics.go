@@ -57,18 +57,18 @@ func (r *run) createTopics(ctx context.Context) error {
 			return err
 		}
 	}
-	return nil
+	return r.testbed.runCommands(ctx, fmt.Sprintf("topic create %s --replicas %d --retention-bytes 32MiB", burstTopic, r.ReplicaCount))
 }
 
 // enableStorageFeatures makes segments roll, compact and upload within seconds.
 func (r *run) enableStorageFeatures(ctx context.Context) error {
 	commands := []string{fmt.Sprintf("remote-storage set s3://%s/logs --region local --endpoint %s --deletion-delay 10s", store.Bucket, r.testbed.store.URL)}
 	for _, altered := range topics {
-		flags := fmt.Sprintf("--max-compaction-lag 2s --delete-retention-time %v", tombstoneTime)
+		flags := fmt.Sprintf("--segment-bytes 16KiB --max-compaction-lag 2s --delete-retention-time %v", tombstoneTime)
 		if altered.isRemote {
-			flags = "--remote-storage --local-retention-time 500ms"
+			flags = "--segment-bytes 2KiB --remote-storage --local-retention-time 500ms"
 		}
-		commands = append(commands, "topic alter "+altered.name+" --segment-bytes 16KiB "+flags)
+		commands = append(commands, "topic alter "+altered.name+" "+flags)
 	}
 	return r.testbed.runCommands(ctx, commands...)
 }
