@@ -77,7 +77,9 @@ func (r *run) startAccessChecks(ctx context.Context, writers *workers) (err erro
 		r.startProber(writers, r.testbed.endpoint, false, 12*time.Second, func(p *prober) { _ = p.setPermission(changed, rand.IntN(2) == 0, chooseTimeout()) })
 	}
 	for name, endpoint := range endpoints {
-		own := slices.DeleteFunc(slices.Clone(permissions), func(p permission) bool { return p.user != name })
+		own := slices.DeleteFunc(slices.Clone(permissions), func(p permission) bool {
+			return p.user != name || p.subject == "other transaction" && !r.HasTransactions
+		})
 		for index := range r.NodeCount {
 			r.startProber(writers, endpoint, index%2 == 0, 100*time.Millisecond, func(p *prober) {
 				p.nodeIndex, p.expectedErrors = index, []error{kerr.OffsetOutOfRange, kerr.TopicAuthorizationFailed, kerr.GroupAuthorizationFailed, kerr.TransactionalIDAuthorizationFailed}

@@ -19,10 +19,10 @@ const forkKey = "fork"
 // checkBackup follows the backup runbook under load, and reads a fork of the backup beside the original cluster.
 func (n *nemesis) checkBackup(ctx context.Context, label string) error {
 	n.logf("take the backup for %s", label)
+	backupTime := n.getTime() // every replica has the earlier records once the cluster is healthy
 	if err := n.testbed.runCommands(ctx, "config set rebalancing=off", "status --wait-healthy"); err != nil {
 		return err
 	}
-	backupTime := n.getTime()
 	for _, node := range n.testbed.cluster.Nodes {
 		snapshot := node.DataDirectory + ".snapshot"
 		n.snapshots.Store(node.Name, snapshot)
@@ -36,15 +36,22 @@ func (n *nemesis) checkBackup(ctx context.Context, label string) error {
 	if err := n.testbed.runCommands(ctx, "config set rebalancing=on", "status --wait-healthy"); err != nil {
 		return err
 	}
-	n.logf("start %s", label)
-	if err := n.checkFork(ctx, label, backupTime); err != nil {
-		return fmt.Errorf("%s: %w", label, err)
+	for _, lostCount := range []int{0, 2 + n.random.IntN(n.NodeCount-3)} {
+		forkLabel := fmt.Sprint(label, "-without-", lostCount)
+		n.logf("start %s", forkLabel)
+		if lostCount >= minReplicaCount { // a partition may have no survivor, so no record is required
+			backupTime = time.Nanosecond
+		}
+		if err := n.checkFork(ctx, forkLabel, backupTime, lostCount); err != nil {
+			return fmt.Errorf("%s: %w", forkLabel, err)
+		}
+		n.addCount("forks", 1)
 	}
-	n.addCount("forks", 1)
 	return nil
 }
 
-func (n *nemesis) checkFork(ctx context.Context, label string, backupTime time.Duration) error {
+// checkFork starts a fork that lacks the copies of lostCount nodes, and recovers it if that is above 0.
+func (n *nemesis) checkFork(ctx context.Context, label string, backupTime time.Duration, lostCount int) error {
 	basePort := n.BasePort
 	if basePort != 0 {
 		basePort += ports.BlockSize * n.NodeCount
@@ -54,7 +61,9 @@ func (n *nemesis) checkFork(ctx context.Context, label string, backupTime time.D
 		return err
 	}
 	defer fork.Close()
-	for index, node := range fork.Nodes {
+	order := n.random.Perm(n.NodeCount)
+	for _, index := range order[lostCount:] {
+		node := fork.Nodes[index]
 		if err := devcluster.ReplaceDirectory(node.DataDirectory, n.testbed.cluster.Nodes[index].DataDirectory+".snapshot"); err != nil {
 			return err
 		}
@@ -65,13 +74,27 @@ func (n *nemesis) checkFork(ctx context.Context, label string, backupTime time.D
 			return err
 		}
 	}
-	if _, err := n.testbed.runCommandOn(ctx, fork, "status", "--wait-for", "available"); err != nil {
+	if lostCount > 0 {
+		for _, index := range order[lostCount:] {
+			err = errors.Join(err, callWithTimeout(fork.Nodes[index].WaitUntilListening))
+		}
+		if err := errors.Join(err, n.testbed.runCommandsOn(ctx, fork, "recover apply --accept-data-loss --lost-nodes-are-off")); err != nil {
+			return err
+		}
+	}
+	for _, index := range order[:lostCount] {
+		if err := errors.Join(n.testbed.installBinary(fork.Nodes[index], index, n.BinaryPath), fork.Nodes[index].Start()); err != nil {
+			return err
+		}
+	}
+	// The original deletes objects of this topic that the fork has inherited.
+	if err := n.testbed.runCommandsOn(ctx, fork, "status --wait-for available", "topic delete --yes "+remoteExpiringTopic, "status --wait-healthy"); err != nil {
 		return err
 	}
 	endpoint := n.testbed.endpoint
 	endpoint.Brokers = fork.ListKafkaAddresses()
 	for _, read := range topics {
-		if read.isRemote && read.isTrimmed { // the original deletes the objects that the fork has inherited
+		if read.name == remoteExpiringTopic {
 			continue
 		}
 		if err := n.readFork(ctx, client.Options{Endpoint: endpoint, Topic: read.name, IsReadCommitted: true}, backupTime); err != nil {
@@ -79,27 +102,40 @@ func (n *nemesis) checkFork(ctx context.Context, label string, backupTime time.D
 		}
 	}
 	// The fork's deletions must not reach the original's objects.
-	if _, err := n.testbed.runCommandOn(ctx, fork, "topic", "delete", "remote", "--yes"); err != nil {
+	if err := n.testbed.runCommandsOn(ctx, fork, "topic delete remote --yes", "verify"); err != nil {
 		return err
 	}
-	_, err = n.testbed.runCommandOn(ctx, fork, "verify")
-	return errors.Join(err, fork.Stop())
+	return errors.Join(fork.Stop(), os.RemoveAll(fork.Directory))
 }
 
 // readFork appends a last record to each partition, and reads up to it.
 func (n *nemesis) readFork(ctx context.Context, options client.Options, backupTime time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
-	producer, err := n.openSession(n.libraries[0], client.Options{Endpoint: options.Endpoint})
+	producerOptions, isTransactional := client.Options{Endpoint: options.Endpoint}, n.HasTransactions && n.isFinalized.Load()
+	if isTransactional { // the backup may have an open transaction of this ID
+		producerOptions.TransactionalID, producerOptions.TransactionTimeout = "producer-0", transactionTimeout
+	}
+	producer, err := n.openSession(n.libraries[0], producerOptions)
 	if err != nil {
 		return err
 	}
 	defer producer.Close()
+	if isTransactional {
+		if err := producer.BeginTransaction(ctx); err != nil {
+			return err
+		}
+	}
 	var endOffsets [partitionCount]int64
 	for index := range endOffsets {
 		result := producer.Send(ctx, []client.Record{{Topic: options.Topic, Partition: int32(index), Timestamp: firstTimestamp, Key: forkKey, Value: forkKey, Header: forkKey}})[0]
 		if endOffsets[index] = result.Offset + 1; result.Err != nil {
 			return result.Err
+		}
+	}
+	if isTransactional {
+		if err := producer.CommitTransaction(ctx); err != nil {
+			return err
 		}
 	}
 	reader, err := n.openConsumer(chooseOne(n.libraries), options)

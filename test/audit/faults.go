@@ -66,6 +66,7 @@ var faultClasses = [][]fault{
 	{
 		{name: "idle", inject: (*injection).suspendWrites},
 		{name: "burst", inject: (*injection).appendBurst},
+		{name: "disk-limit", inject: (*injection).lowerDiskLimit},
 		{name: "steady-load", inject: func(*injection) error { return nil }},
 	},
 }
@@ -112,7 +113,7 @@ func (i *injection) drainNode(flag string) error {
 }
 
 func (i *injection) changeReplicaCount() error {
-	return i.testbed.runCommands(i.ctx, fmt.Sprintf("topic alter %s --replicas %d", topics[i.random.IntN(len(topics))].name, 3+i.random.IntN(i.NodeCount-4)))
+	return i.testbed.runCommands(i.ctx, fmt.Sprintf("topic alter %s --replicas %d", topics[i.random.IntN(len(topics))].name, minReplicaCount+i.random.IntN(i.NodeCount-minReplicaCount)))
 }
 
 // restartNodes starts each of nodes some time after stop has returned for all.

@@ -45,3 +45,12 @@ func (i *injection) appendBurst() error {
 		return producer.ProduceSync(ctx, records...).FirstErr()
 	})
 }
+
+// lowerDiskLimit makes every disk that is used above 1% count as full.
+func (i *injection) lowerDiskLimit() error {
+	if err := i.testbed.runCommands(i.ctx, "config set disk-limit=1%"); err != nil {
+		return err
+	}
+	i.sleepForFault()
+	return i.testbed.runCommands(i.ctx, "config set disk-limit=95%")
+}

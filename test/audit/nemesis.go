@@ -12,6 +12,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/platform/wakeup"
 	"github.com/churnlog/churnlog/internal/tool/devcluster"
+	"github.com/churnlog/churnlog/test/audit/history"
 )
 
 // verifyInterval is the number of rounds after which replicas are compared.
@@ -47,6 +48,9 @@ func (n *nemesis) runRounds(ctx context.Context) error {
 	for round := 1; round <= n.RoundCount || len(upgradeSteps) > 0; round++ {
 		start := n.getTime()
 		wakeup.Sleep(ctx, time.Second+time.Duration(n.random.Int64N(int64(n.MaxFaultDuration/2))))
+		if n.HasACLs {
+			wakeup.Sleep(ctx, history.RevocationTimeout)
+		}
 		addEvent(n.recorder, "rounds", &n.history.Connected, n.endInterval(start))
 		err := n.injectFaults(ctx)
 		if err == nil && len(upgradeSteps) > 0 {

@@ -130,10 +130,14 @@ func (t *testbed) runCommandOn(ctx context.Context, cluster *devcluster.Cluster,
 	return t.runProgram(ctx, arguments...)
 }
 
-// runCommands runs churnlog with the words of each line, until one fails.
 func (t *testbed) runCommands(ctx context.Context, lines ...string) error {
+	return t.runCommandsOn(ctx, t.cluster, lines...)
+}
+
+// runCommandsOn runs churnlog with the words of each line, until one fails.
+func (t *testbed) runCommandsOn(ctx context.Context, cluster *devcluster.Cluster, lines ...string) error {
 	for _, line := range lines {
-		if _, err := t.runCommandOn(ctx, t.cluster, strings.Fields(line)...); err != nil {
+		if _, err := t.runCommandOn(ctx, cluster, strings.Fields(line)...); err != nil {
 			return err
 		}
 	}

@@ -16,9 +16,11 @@ import (
 )
 
 const (
-	partitionCount = 3
-	tombstoneTime  = 10 * time.Second
-	retentionTime  = 8 * time.Second
+	partitionCount      = 3
+	minReplicaCount     = 3
+	remoteExpiringTopic = "remote-expiring"
+	tombstoneTime       = 10 * time.Second
+	retentionTime       = 8 * time.Second
 	// outputTopic gets only the records of the pipeline, which reads inputTopic.
 	inputTopic, outputTopic = "plain", "pipeline-output"
 )
@@ -39,7 +41,7 @@ var (
 		{name: inputTopic},
 		{name: "remote", isRemote: true},
 		{name: "expiring", isTrimmed: true, policies: []history.Policy{{}, expiringPolicy}},
-		{name: "remote-expiring", isRemote: true, isTrimmed: true, policies: []history.Policy{{}, expiringPolicy}},
+		{name: remoteExpiringTopic, isRemote: true, isTrimmed: true, policies: []history.Policy{{}, expiringPolicy}},
 		{name: "compacted", policies: []history.Policy{compactingPolicy}},
 		{name: "switching", isTrimmed: true, policies: []history.Policy{{}, compactingPolicy, {RetentionTime: 2 * retentionTime, TombstoneTime: tombstoneTime}}},
 	}

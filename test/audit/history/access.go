@@ -5,10 +5,10 @@ import (
 	"time"
 )
 
-// revocationTimeout is the documented 250 ms after a node has learned of a revocation, plus the time for that on a busy machine.
-const revocationTimeout = 2 * time.Second
+// RevocationTimeout is the documented 250 ms after a node has learned of a revocation, plus the time for that on a busy machine.
+const RevocationTimeout = 2 * time.Second
 
-// checkAccesses requires that a grant holds at once, and a revocation on every node that could learn of it.
+// checkAccesses requires that a grant holds at once on a connected node, and any change on a node that had the time to learn of it.
 func (c *checker) checkAccesses() {
 	for _, access := range c.Accesses {
 		var last Grant // the last one that had succeeded before access
@@ -23,13 +23,14 @@ func (c *checker) checkAccesses() {
 			}
 		}
 		isPropagated := last.Outcome == "" || slices.ContainsFunc(c.Connected, func(period Interval) bool {
-			return min(period.End, access.Start)-max(period.Start, last.End) > revocationTimeout
+			return min(period.End, access.Start)-max(period.Start, last.End) > RevocationTimeout
 		})
+		isConnected := slices.ContainsFunc(c.Connected, func(period Interval) bool { return period.Start < access.Start && access.End < period.End })
 		switch {
 		case mayBeChanged || access.IsAllowed == last.IsAllowed:
-		case last.IsAllowed:
+		case last.IsAllowed && (isConnected || isPropagated):
 			c.violations.Add("denied-despite-grant", "%+v after %+v", access, last)
-		case isPropagated:
+		case access.IsAllowed && isPropagated:
 			c.violations.Add("allowed-without-grant", "%+v after %+v", access, last)
 		}
 	}
