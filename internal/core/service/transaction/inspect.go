@@ -49,8 +49,8 @@ func (s *Service) DescribeID(id string, done func(*registry.Row, error)) {
 	})
 }
 
-// ListIDs returns the rows that match filter, by ascending ID and without their participants. It asks the shards for which includesShard holds.
-func (s *Service) ListIDs(filter Filter, includesShard func(identity.GroupID) bool, done func([]*registry.Row, error)) {
+// ListIDs returns the rows that match filter, by ascending ID and without their participants.
+func (s *Service) ListIDs(filter Filter, done func([]*registry.Row, error)) {
 	s.awaitShards(func(view *metadata.View, err error) {
 		if hasNoIDs(err) {
 			done(nil, nil)
@@ -60,8 +60,7 @@ func (s *Service) ListIDs(filter Filter, includesShard func(identity.GroupID) bo
 			done(nil, err)
 			return
 		}
-		shardIDs := slices.DeleteFunc(slices.Clone(coordinator.ListShards(view)), func(shardID identity.GroupID) bool { return !includesShard(shardID) })
-		s.callShards(shardIDs, request{List: &filter}, func(results []response, err error) {
+		s.callShards(coordinator.ListShards(view), request{List: &filter}, func(results []response, err error) {
 			var rows []*registry.Row
 			for _, result := range results {
 				rows = append(rows, result.Rows...)
@@ -86,4 +85,16 @@ func (s *Service) serveProducers(partitionID identity.GroupID, received *produce
 		}
 		respond(nil, cmp.Or(reads[0].Err, fmt.Errorf("%w: group %d is no partition", errcode.ErrInvalidArgument, partitionID)))
 	})
+}
+
+// NamePartitions returns the sorted partitions of row that view has. It is safe for concurrent use.
+func NamePartitions(view *metadata.View, row *registry.Row) (named []coordinator.TopicPartition) {
+	for _, partitionID := range row.PartitionIDs {
+		group, _ := view.GetGroup(partitionID)
+		if topic, exists := view.GetTopicByID(group.TopicID); exists && !topic.IsDeleting {
+			named = append(named, coordinator.TopicPartition{Topic: topic.Name, Partition: group.Partition})
+		}
+	}
+	slices.SortFunc(named, coordinator.TopicPartition.Compare)
+	return named
 }

@@ -35,6 +35,12 @@ func (s State) String() string {
 	return fmt.Sprintf("State(%d)", uint8(s))
 }
 
+// ParseState is the inverse of State.String.
+func ParseState(name string) (state State, isKnown bool) {
+	index := slices.Index(stateNames[:], name)
+	return State(max(index, 0)), index >= 0
+}
+
 // IsCompleting reports whether participants may still lack the decision.
 func (s State) IsCompleting() bool { return s == StateCommitting || s == StateAborting }
 
