@@ -27,6 +27,8 @@ type record struct {
 	recordbatchtest.Record
 	appendedAt time.Time
 	removedAt  time.Time // zero while it is retained
+	// isHidden marks a marker, and a record of a transaction that has not committed. Neither is in offsetsByKey.
+	isHidden bool
 }
 
 // Rules is what the settings permit at one moment.
@@ -50,6 +52,28 @@ func (m *Model) AddRecords(records []recordbatchtest.Record, now time.Time) {
 			m.offsetsByKey[string(added.Key)] = append(m.offsetsByKey[string(added.Key)], m.GetEndOffset())
 		}
 		m.records = append(m.records, record{Record: added, appendedAt: now})
+	}
+}
+
+// AddTransactionalRecords is AddRecords for a marker, or for records that only CommitRecords makes visible.
+func (m *Model) AddTransactionalRecords(records []recordbatchtest.Record, now time.Time) {
+	for _, added := range records {
+		m.records = append(m.records, record{Record: added, appendedAt: now, isHidden: true})
+	}
+}
+
+// CommitRecords makes the transactional records from baseOffset to endOffset visible.
+func (m *Model) CommitRecords(baseOffset, endOffset int64) {
+	if m.offsetsByKey == nil {
+		m.offsetsByKey = map[string][]int64{}
+	}
+	for offset := baseOffset; offset < endOffset; offset++ {
+		committed := &m.records[offset]
+		if committed.isHidden = false; committed.Key != nil {
+			offsets := m.offsetsByKey[string(committed.Key)]
+			index, _ := slices.BinarySearch(offsets, offset)
+			m.offsetsByKey[string(committed.Key)] = slices.Insert(offsets, index, offset)
+		}
 	}
 }
 
@@ -90,7 +114,10 @@ func (m *Model) dropTrimmed(records []recordbatchtest.Record) []recordbatchtest.
 
 func (m *Model) checkRemoval(removed *record, rules Rules) error {
 	isCleanable := func(r *record) bool { return r.Offset < rules.EndOffset && rules.Now.Sub(r.appendedAt) >= rules.MinLag }
-	if removed.Key == nil || !isCleanable(removed) {
+	if removed.isHidden && isCleanable(removed) && removed.Offset < m.GetEndOffset()-1 { // rules.EndOffset is at most the last stable offset
+		return nil
+	}
+	if removed.Key == nil || removed.isHidden || !isCleanable(removed) {
 		return fmt.Errorf("it has no key, or the rules %+v protect it", rules)
 	}
 	offsets := m.offsetsByKey[string(removed.Key)]
@@ -127,6 +154,10 @@ func (m *Model) CheckTable(actual []recordbatchtest.Record) error {
 	for _, original := range m.records[m.StartOffset:] {
 		appended = append(appended, original.Record)
 	}
+	isHidden := func(r recordbatchtest.Record) bool {
+		return r.Offset < m.GetEndOffset() && m.records[r.Offset].isHidden
+	}
+	appended, actual = slices.DeleteFunc(appended, isHidden), slices.DeleteFunc(slices.Clone(actual), isHidden)
 	if expected, actual := BuildTable(appended), BuildTable(m.dropTrimmed(actual)); !maps.EqualFunc(expected, actual, bytes.Equal) {
 		return fmt.Errorf("expected the table %q, actual %q", expected, actual)
 	}
@@ -151,7 +182,10 @@ func BuildTable(records []recordbatchtest.Record) map[string][]byte {
 // FindRemovable returns an error while a retained record is superseded, or a tombstone that another record follows.
 func (m *Model) FindRemovable() error {
 	for _, retained := range m.records[m.StartOffset:] {
-		if offsets := m.offsetsByKey[string(retained.Key)]; retained.removedAt.IsZero() && retained.Key != nil &&
+		if retained.isHidden && retained.removedAt.IsZero() && retained.Offset < m.GetEndOffset()-1 {
+			return fmt.Errorf("the record at offset %d is aborted or a marker", retained.Offset)
+		}
+		if offsets := m.offsetsByKey[string(retained.Key)]; !retained.isHidden && retained.removedAt.IsZero() && retained.Key != nil &&
 			(retained.Value == nil && retained.Offset < m.GetEndOffset()-1 || offsets[len(offsets)-1] != retained.Offset) {
 			return fmt.Errorf("the record with key %q at offset %d is superseded or a tombstone", retained.Key, retained.Offset)
 		}

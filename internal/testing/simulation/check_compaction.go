@@ -57,7 +57,7 @@ func (w *compactionWorkload) observeView(*metadata.View, *metadata.Delta) {
 }
 
 func decodeBatches(h *history, batches []byte) []recordbatchtest.Record {
-	records, err := recordbatchtest.Decode(batches)
+	records, err := recordbatchtest.DecodeWithMarkers(batches)
 	if err != nil {
 		reportViolation(checkCompaction, "group %d: %v", h.groupID, err)
 	}
@@ -73,8 +73,17 @@ func (w *compactionWorkload) observeCommand(h *history, entry raft.Entry, wasSea
 	if commandTime := time.UnixMilli(int64(binary.LittleEndian.Uint64(entry.Data[1:]))); commandTime.After(p.clock) {
 		p.clock = commandTime
 	}
-	if offset := p.model.GetEndOffset(); offset < h.records.getEndOffset() {
-		p.model.AddRecords(decodeBatches(h, h.records.batches[offset]), p.clock)
+	for p.model.GetEndOffset() < h.records.getEndOffset() {
+		if batch := h.records.batches[p.model.GetEndOffset()]; batch.IsTransactional() {
+			p.model.AddTransactionalRecords(decodeBatches(h, batch), p.clock)
+		} else {
+			p.model.AddRecords(decodeBatches(h, batch), p.clock)
+		}
+	}
+	for _, b := range w.simulation.transactions.getLog(h).decided {
+		if b.outcome == committed {
+			p.model.CommitRecords(b.offset, h.records.batches[b.offset].GetEndOffset())
+		}
 	}
 	p.model.StartOffset = h.records.startOffset
 	for listed := range machine.ListSegments(0) {
@@ -94,7 +103,7 @@ func (w *compactionWorkload) checkRewrite(h *history, machine *partition.Machine
 	content, err := machine.ReadStored(nil, max(installed.BaseOffset, h.records.startOffset), installed.EndOffset, math.MaxInt, true)
 	if err == nil {
 		err = p.model.CheckRewrite(installed.BaseOffset, installed.EndOffset, decodeBatches(h, content), compacted.Rules{
-			Now: p.clock, EndOffset: p.endOffset,
+			Now: p.clock, EndOffset: min(p.endOffset, w.simulation.transactions.getLog(h).stableOffset),
 			MinLag:          time.Duration(w.settings.MinLagMillis) * time.Millisecond,
 			DeleteRetention: time.Duration(w.settings.GetDeleteRetentionMillis()) * time.Millisecond,
 		})

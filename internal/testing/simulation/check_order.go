@@ -93,6 +93,7 @@ func (s *simulation) checkCommittedCommand(h *history, entry raft.Entry, wasSeal
 			reportViolation(checkDurability, "group %d of topic %v at index %d: %v", h.groupID, h.topicID, entry.Index, err)
 		}
 	}
+	s.checkStableOffset(h)
 }
 
 // checkAppendOutcome compares what a producer is told with what happened.

@@ -74,6 +74,8 @@ type simulation struct {
 	editBatch func(*recordbatchtest.Batch)
 
 	consumerGroups []*consumerGroup
+	// transactions is nil in a run without them.
+	transactions *transactionWorkload
 
 	// view is the committed metadata, which may be newer than that of every node.
 	view      *metadata.View

@@ -32,6 +32,7 @@ func TestFixedSeedsPassEveryCheck(t *testing.T) {
 		countAcknowledgement, countVersion2Append, countRetention, countAbandonedRequest, countSettingsChange, countIsolatedQuorum,
 		countUpload, countObjectDeletion, countRemoteRead, countRemoteLookup, countRewrite, countChunkedRewrite, countCompactedTable,
 		countIdleRead, countLostIdleRead,
+		countCommittedTransaction, countAbortedTransaction, countDelayedEnd, countFencedWorker, countRolledAbortRead,
 	} {
 		require.Positive(t, summary.Coverage[counterNames[covered]].Count, counterNames[covered])
 	}
