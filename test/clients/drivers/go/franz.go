@@ -15,6 +15,10 @@ import (
 )
 
 func newFranzClient(config connectionConfig, logName string, options ...kgo.Opt) (*kgo.Client, error) {
+	return kgo.NewClient(listFranzOptions(config, logName, options...)...)
+}
+
+func listFranzOptions(config connectionConfig, logName string, options ...kgo.Opt) []kgo.Opt {
 	logger := kgo.BasicLogger(os.Stderr, kgo.LogLevelInfo, func() string { return time.Now().Format("15:04:05.000 ") + logName + " " })
 	options = append(options, kgo.SeedBrokers(config.brokers...), kgo.DialTLSConfig(config.tls), kgo.WithLogger(logger))
 	switch config.mechanism {
@@ -25,7 +29,7 @@ func newFranzClient(config connectionConfig, logName string, options ...kgo.Opt)
 	case "SCRAM-SHA-512":
 		options = append(options, kgo.SASL(scram.Auth{User: config.user, Pass: config.password}.AsSha512Mechanism()))
 	}
-	return kgo.NewClient(options...)
+	return options
 }
 
 func produceWithFranz(config connectionConfig, settings []string) error {

@@ -20,12 +20,13 @@ type client struct {
 	modulePath string
 	produce    func(config connectionConfig, settings []string) error
 	consume    func(config connectionConfig) error
+	transform  func(config connectionConfig, transactionalID string) error // or nil
 }
 
 var clients = map[string]client{
-	"franz-go": {"github.com/twmb/franz-go", produceWithFranz, consumeWithFranz},
-	"kafka-go": {"github.com/segmentio/kafka-go", produceWithKafkaGo, consumeWithKafkaGo},
-	"sarama":   {"github.com/IBM/sarama", produceWithSarama, consumeWithSarama},
+	"franz-go": {"github.com/twmb/franz-go", produceWithFranz, consumeWithFranz, transformWithFranz},
+	"kafka-go": {"github.com/segmentio/kafka-go", produceWithKafkaGo, consumeWithKafkaGo, nil},
+	"sarama":   {"github.com/IBM/sarama", produceWithSarama, consumeWithSarama, transformWithSarama},
 }
 
 type connectionConfig struct {
@@ -64,8 +65,12 @@ func runDriver(arguments []string) error {
 	case "consume":
 		go exitAtEndOfInput()
 		return client.consume(config)
+	case "transform":
+		if client.transform != nil && len(arguments) == 3 {
+			return client.transform(config, arguments[2])
+		}
 	}
-	return fmt.Errorf("expected version, produce or consume, actual %q", arguments[1])
+	return fmt.Errorf("expected version, produce, consume or transform, actual %q", arguments[1:])
 }
 
 func readConnectionConfig() (connectionConfig, error) {

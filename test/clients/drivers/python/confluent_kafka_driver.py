@@ -1,15 +1,19 @@
 """The driver of confluent-kafka, the Python binding of librdkafka."""
 
+import itertools
 import os
 import sys
 import threading
+import time
 
 import confluent_kafka
-from confluent_kafka import Consumer, KafkaError, Message, Producer, TopicPartition
+from confluent_kafka import Consumer, KafkaError, KafkaException, Message, Producer, TopicPartition
 
 from driver import Settings, print_event, print_failure, print_record, run_driver
 
 POLL_TIMEOUT_SECONDS = 0.5
+TRANSFORM_BATCH_SECONDS = 0.1
+ABORT_PERIOD = 5
 
 
 def report_client_error(error: KafkaError) -> None:
@@ -75,6 +79,46 @@ def consume_records() -> None:
         report_message("consumed", message.error(), message)
 
 
+def rewind_consumer(consumer: Consumer) -> None:
+    for committed in consumer.committed(consumer.assignment()):
+        committed.offset = max(committed.offset, 0)
+        consumer.seek(committed)
+
+
+def transform_records(transactional_id: str) -> None:
+    topic, settings = os.environ["TOPIC"], get_connection_settings()
+    producer = Producer(settings | {"transactional.id": transactional_id, "transaction.timeout.ms": 10_000})
+    producer.init_transactions()
+    group_settings = {"session.timeout.ms": 6000, "heartbeat.interval.ms": 1000, "auto.offset.reset": "earliest"}
+    consumer = Consumer(settings | group_settings | {"group.id": topic, "enable.auto.commit": False})
+    messages: list[Message] = []
+    consumer.subscribe([topic], on_revoke=lambda _consumer, _partitions: messages.clear())
+    for count in itertools.count(1):
+        messages.clear()
+        deadline = time.monotonic() + TRANSFORM_BATCH_SECONDS
+        while not messages or time.monotonic() < deadline:
+            message = consumer.poll(TRANSFORM_BATCH_SECONDS)
+            if message is not None and message.error() is not None:
+                raise KafkaException(message.error())
+            if message is not None:
+                messages.append(message)
+                group_metadata = consumer.consumer_group_metadata()
+        next_offsets = {message.partition(): message.offset() + 1 for message in messages}
+        offsets = [TopicPartition(topic, partition, offset) for partition, offset in next_offsets.items()]
+        producer.begin_transaction()
+        for message in messages:
+            producer.produce(f"{topic}-output", key=message.key(), value=message.value())
+        producer.send_offsets_to_transaction(offsets, group_metadata)
+        if count % ABORT_PERIOD == 0:
+            producer.flush()
+            producer.abort_transaction()
+            rewind_consumer(consumer)
+            continue
+        producer.commit_transaction()
+        for message in messages:
+            print_record("acknowledged", message.key(), -1, -1)
+
+
 if __name__ == "__main__":
     version = f"{confluent_kafka.__version__}, librdkafka {confluent_kafka.libversion()[0]}"
-    run_driver(version, produce_records, consume_records)
+    run_driver(version, produce_records, consume_records, transform_records)

@@ -38,7 +38,12 @@ def parse_settings(arguments: list[str]) -> Settings:
     return {name: json.loads(value) for name, value in pairs}
 
 
-def run_driver(version: str, produce: Callable[[Settings], None], consume: Callable[[], None]) -> None:
+def run_driver(
+    version: str,
+    produce: Callable[[Settings], None],
+    consume: Callable[[], None],
+    transform: Callable[[str], None] | None = None,
+) -> None:
     try:
         match sys.argv[1:]:
             case ["version"]:
@@ -48,8 +53,10 @@ def run_driver(version: str, produce: Callable[[Settings], None], consume: Calla
             case ["consume"]:
                 threading.Thread(target=exit_at_end_of_input, daemon=True).start()
                 consume()
+            case ["transform", transactional_id] if transform is not None:
+                transform(transactional_id)
             case arguments:
-                raise ValueError(f"expected version, produce or consume, actual {arguments}")
+                raise ValueError(f"expected version, produce, consume or transform, actual {arguments}")
     except Exception as error:
         print_failure(error)
         raise
