@@ -221,13 +221,14 @@ func (n *node) serveClients(ctx context.Context) error {
 
 func (n *node) newKafkaServer() *kafka.Server {
 	server := kafka.NewServer(kafka.Config{
-		Loops:    n.loops,
-		Replicas: n.core.Host,
-		Router:   n.core.Router,
-		Cluster:  n.core.Agent,
-		Groups:   n.core.Groups,
-		Traces:   &n.traces,
-		Logger:   n.config.Logger,
+		Loops:        n.loops,
+		Replicas:     n.core.Host,
+		Router:       n.core.Router,
+		Cluster:      n.core.Agent,
+		Groups:       n.core.Groups,
+		Transactions: n.core.Transactions,
+		Traces:       &n.traces,
+		Logger:       n.config.Logger,
 
 		GetCommandTime: n.core.Clock.GetCommandTime,
 		Authenticator:  n.authenticator,

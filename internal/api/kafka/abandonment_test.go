@@ -32,6 +32,11 @@ func listChangeRequests() []kmsg.Request {
 		&kmsg.LeaveGroupRequest{Version: 3, Group: "billing", Members: []kmsg.LeaveGroupRequestMember{{InstanceID: new("static")}}},
 		&kmsg.DeleteGroupsRequest{Groups: []string{"billing"}},
 		&kmsg.OffsetDeleteRequest{Group: "billing"},
+		&kmsg.InitProducerIDRequest{TransactionalID: new("orders")},
+		&kmsg.AddPartitionsToTxnRequest{Topics: []kmsg.AddPartitionsToTxnRequestTopic{{Topic: "events", Partitions: []int32{0}}}},
+		&kmsg.AddOffsetsToTxnRequest{Group: "billing"},
+		&kmsg.TxnOffsetCommitRequest{Group: "billing"},
+		&kmsg.EndTxnRequest{},
 		&kmsg.CreateTopicsRequest{Topics: []kmsg.CreateTopicsRequestTopic{newCreation("created", 1, 1)}},
 		&kmsg.CreatePartitionsRequest{Topics: []kmsg.CreatePartitionsRequestTopic{{Topic: "events", Count: 2}}},
 		&kmsg.AlterConfigsRequest{Resources: []kmsg.AlterConfigsRequestResource{
@@ -91,7 +96,7 @@ func (h *changeHarness) Execute(request coordinator.Request, done func(coordinat
 
 func (h *changeHarness) countEffects() (count int) {
 	h.runOnLoop(func() {
-		count = h.groupChangeCount + int(h.cluster.GetView().Version) + int(h.replicas.getGroup(h.topic.Groups[0]).appliedIndex)
+		count = h.groupChangeCount + h.transactions.changeCount + int(h.cluster.GetView().Version) + int(h.replicas.getGroup(h.topic.Groups[0]).appliedIndex)
 	})
 	return count
 }
@@ -119,7 +124,7 @@ func (h *harness) waitForDisconnects() {
 
 func TestEveryChangingAPIIsListedAndHasAnEffect(t *testing.T) {
 	h := newChangeHarness(t)
-	client, keys := h.logIn("admin"), []kmsg.Key{kmsg.Produce, kmsg.InitProducerID, kmsg.Fetch, kmsg.Heartbeat, kmsg.DescribeACLs}
+	client, keys := h.logIn("admin"), []kmsg.Key{kmsg.Produce, kmsg.InitProducerID, kmsg.Fetch, kmsg.Heartbeat, kmsg.DescribeACLs, kmsg.DescribeProducers}
 	for _, request := range listChangeRequests() {
 		effectCount := h.countEffects()
 		client.callAPI(request)

@@ -38,6 +38,8 @@ func TestEveryAPIHidesAndKeepsTheResourcesOfAnotherUser(t *testing.T) {
 			switch request := request.(type) {
 			case *kmsg.ProduceRequest:
 				request.Acks = -1
+			case *kmsg.ListTransactionsRequest:
+				request.StateFilters = nil
 			case *kmsg.FetchRequest:
 				request.SessionEpoch = noValue
 				request.Topics[0].TopicID, request.Topics[1].TopicID = [16]byte{}, [16]byte{}
@@ -51,7 +53,7 @@ func TestEveryAPIHidesAndKeepsTheResourcesOfAnotherUser(t *testing.T) {
 			encoded, err := json.Marshal(client.callAPI(request))
 			require.NoError(t, err)
 			metadataRequest, isMetadata := request.(*kmsg.MetadataRequest)
-			if api.permission == access.LogIn || api.key == kmsg.ListGroups || isMetadata && metadataRequest.Topics == nil ||
+			if api.permission == access.LogIn || api.key == kmsg.ListGroups || api.key == kmsg.ListTransactions || isMetadata && metadataRequest.Topics == nil ||
 				api.key == kmsg.DescribeLogDirs && request.GetVersion() < 3 {
 				require.NotContains(t, string(encoded), "events", "%T", request)
 			} else {

@@ -31,7 +31,7 @@ func newAPI(key kmsg.Key, minVersion, maxVersion int16, permission access.Permis
 
 // listAPIs returns the supported APIs by ascending key.
 func listAPIs() []*api {
-	apis := slices.Concat(listSessionAPIs(), listRecordAPIs(), listGroupAPIs(), listAdminAPIs())
+	apis := slices.Concat(listSessionAPIs(), listRecordAPIs(), listGroupAPIs(), listTransactionAPIs(), listAdminAPIs())
 	slices.SortFunc(apis, func(a, b *api) int { return cmp.Compare(a.key, b.key) })
 	return apis
 }
@@ -82,6 +82,7 @@ func (c *connection) serveAPIVersions(current *call, request *kmsg.ApiVersionsRe
 	for _, api := range c.server.apis {
 		response.ApiKeys = append(response.ApiKeys, api.describeVersions())
 	}
+	announceTransactionFeature(response)
 	return c.output.WriteResponse(current.header, response)
 }
 

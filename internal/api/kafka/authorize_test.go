@@ -41,7 +41,7 @@ func TestEveryAPIAuthorizesItsResources(t *testing.T) {
 		switch key := kmsg.Key(request.Key()); {
 		case !h.server.findAPI(key).requiresLogin():
 			continue
-		case key == kmsg.DescribeCluster, key == kmsg.ListGroups: // they name no resource
+		case key == kmsg.DescribeCluster, key == kmsg.ListGroups, key == kmsg.ListTransactions: // they name no resource
 			continue
 		case key == kmsg.DescribeLogDirs && request.GetVersion() < 3: // the response has no error code
 			require.Empty(t, client.callAPI(request).(*kmsg.DescribeLogDirsResponse).Dirs)
@@ -53,7 +53,7 @@ func TestEveryAPIAuthorizesItsResources(t *testing.T) {
 		}
 		encoded, err := json.Marshal(client.callAPI(request))
 		require.NoError(t, err)
-		require.Regexp(t, `"ErrorCode":(29|30|31)\b`, string(encoded), "%T version %d", request, request.GetVersion())
+		require.Regexp(t, `"ErrorCode":(29|30|31|53)\b`, string(encoded), "%T version %d", request, request.GetVersion())
 	}
 	require.Same(t, view, h.cluster.GetView())
 }

@@ -77,7 +77,7 @@ func TestAdminClientManagesTopics(t *testing.T) {
 	require.NoError(t, err)
 }
 
-func TestTransactionalClientFailsAtOnce(t *testing.T) {
+func TestTransactionalClientFailsAtOnceBeforeClusterVersion4(t *testing.T) {
 	client := newHarness(t, Config{}).newClient(kgo.TransactionalID("id"))
 	_, _, err := client.ProducerID(newTestContext(t))
 	require.ErrorIs(t, err, kerr.TransactionalIDAuthorizationFailed)

@@ -74,12 +74,13 @@ type Cluster interface {
 // Authenticator and Traces is required, and a zero limit selects the default.
 type Config struct {
 	// Loops runs the connections. Its main loop is that of the core.
-	Loops    *eventloop.Pool
-	Replicas Replicas
-	Router   Router
-	Cluster  Cluster
-	Groups   Groups
-	Logger   *slog.Logger
+	Loops        *eventloop.Pool
+	Replicas     Replicas
+	Router       Router
+	Cluster      Cluster
+	Groups       Groups
+	Transactions Transactions
+	Logger       *slog.Logger
 	// Traces receives the stages of Produce and Fetch requests.
 	Traces *tracing.Collector
 	// GetCommandTime is clustertime.Clock.GetCommandTime.

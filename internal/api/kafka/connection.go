@@ -9,6 +9,7 @@ import (
 	"github.com/churnlog/churnlog/internal/api/kafka/handover"
 	"github.com/churnlog/churnlog/internal/api/kafka/wire"
 	"github.com/churnlog/churnlog/internal/base/stage"
+	"github.com/churnlog/churnlog/internal/core/service/transaction"
 	"github.com/churnlog/churnlog/internal/platform/eventloop"
 	"github.com/churnlog/churnlog/internal/platform/tlsconn"
 )
@@ -31,9 +32,10 @@ type connection struct {
 	closeContext context.Context
 	close        context.CancelFunc
 
-	order       produceOrder
-	handover    handover.State
-	abandonment abandonment
+	order        produceOrder
+	handover     handover.State
+	abandonment  abandonment
+	transactions transaction.Session
 	// suspendedTickNumber belongs to the monitorQueue. It is 0 unless the connection is suspended.
 	suspendedTickNumber int64
 

@@ -10,6 +10,7 @@ import (
 	"github.com/churnlog/churnlog/internal/base/acl"
 	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/core/data/participant"
 	"github.com/churnlog/churnlog/internal/core/data/partition"
 	"github.com/churnlog/churnlog/internal/core/storage/recordbatch"
 )
@@ -46,6 +47,9 @@ var (
 		{partition.ErrUnconfirmedSequence, kerr.NotEnoughReplicas}, // every client retries it, and assumes that nothing was appended
 		{partition.ErrSequenceConflict, kerr.NotEnoughReplicas},
 		{partition.ErrStaleProducerEpoch, kerr.InvalidProducerEpoch},
+		{participant.ErrFenced, kerr.InvalidProducerEpoch},
+		{participant.ErrNotOpen, kerr.InvalidTxnState},
+		{participant.ErrTooManyOpen, kerr.NotEnoughReplicas},
 		{partition.ErrSealed, kerr.NotLeaderForPartition}, // the name may belong to a new topic
 	}
 	// controllerErrorCodes has only errors that a repetition of the request would get too.

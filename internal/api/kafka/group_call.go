@@ -12,6 +12,7 @@ import (
 	"github.com/churnlog/churnlog/internal/api/kafka/wire"
 	"github.com/churnlog/churnlog/internal/base/account"
 	"github.com/churnlog/churnlog/internal/base/errcode"
+	"github.com/churnlog/churnlog/internal/core/service/access"
 	"github.com/churnlog/churnlog/internal/core/service/coordinator"
 	"github.com/churnlog/churnlog/internal/platform/auth"
 	"github.com/churnlog/churnlog/internal/platform/wakeup"
@@ -62,7 +63,7 @@ func (g *groupCall) reportError(err error, overrides ...errorMapping) int16 {
 	return code
 }
 
-// groupCall is a call of a group API while the writer serves it.
+// groupCall is a call of a group or transaction API while the writer serves it.
 type groupCall struct {
 	*connection
 	call *call
@@ -99,10 +100,22 @@ func serveGroupAPI[Request kmsg.Request](serve func(*groupCall, Request) kmsg.Re
 }
 
 func (g *groupCall) authorizeGroup(groupName string) error {
-	if g.call.authorize(groupName).code != 0 {
+	permission := g.call.api.permission
+	if permission == access.WriteTransactionalID {
+		permission = access.ReadGroup
+	}
+	if g.call.authorizePermission(permission, groupName).code != 0 {
 		return auth.ErrPermissionDenied
 	}
 	return nil
+}
+
+// getShareName returns the user whose share of a shard limits the call, or "" for an admin.
+func (g *groupCall) getShareName() string {
+	if principal := g.login.principal; principal.Role != account.RoleAdmin {
+		return principal.Name
+	}
+	return ""
 }
 
 // executeRequest returns the response of the group's coordinator.
@@ -126,9 +139,7 @@ func (g *groupCall) executeRequest(request coordinator.Request) (coordinator.Res
 		request.IsAbandoned = g.isAbandoned
 	}
 	g.handover.Member.RecordSender(request.Sender.MemberID)
-	if principal := g.login.principal; principal.Role != account.RoleAdmin {
-		request.UserName = principal.Name
-	}
+	request.UserName = g.getShareName()
 	response, err := g.receiveResponse(request)
 	switch {
 	case errors.Is(err, errcode.ErrNotLeader), errors.Is(err, errcode.ErrUnavailable), errors.Is(err, errcode.ErrUnknownOutcome), errors.Is(err, errMustRestart):

@@ -54,12 +54,15 @@ func (c *connection) serveFindCoordinator(current *call, request *kmsg.FindCoord
 	return c.output.WriteResponse(current.header, response)
 }
 
-// prepareShards returns a view that has the shards of consumer groups, which it creates on first use.
+// prepareShards returns a view that has the coordinator shards, which it creates on first use.
 func (c *connection) prepareShards(coordinatorType int8) (*metadata.View, refusal) {
+	if coordinatorType == coordinatorTypeTransaction {
+		if err := c.checkTransactionSupport(); err != nil {
+			return nil, translateError(err, producerErrorCodes, kerr.CoordinatorNotAvailable)
+		}
+	}
 	switch view := c.server.config.Cluster.GetView(); {
-	case coordinatorType == coordinatorTypeTransaction:
-		return nil, transactionRefusal
-	case coordinatorType != coordinatorTypeGroup:
+	case coordinatorType != coordinatorTypeGroup && coordinatorType != coordinatorTypeTransaction:
 		return nil, newRefusal(kerr.InvalidRequest, "coordinator type %d is not supported", coordinatorType)
 	case coordinator.ListShards(view) != nil:
 		return view, refusal{}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/core/data/participant"
 	"github.com/churnlog/churnlog/internal/core/service/access"
 	"github.com/churnlog/churnlog/internal/core/service/coordinator"
 )
@@ -62,14 +63,22 @@ func (g *groupCall) executeResolved(resolver *partitionResolver, request coordin
 	return g.executeRequest(request)
 }
 
-// commitOffsets consults the controller only if the local view proves to be insufficient.
 func (g *groupCall) commitOffsets(request *kmsg.OffsetCommitRequest) kmsg.Response {
-	response, err := g.tryCommit(request, &partitionResolver{view: g.server.config.Cluster.GetView()})
-	if errors.Is(err, metadata.ErrStale) {
-		response, err = g.tryCommit(request, g.syncResolver())
-	}
+	response := g.executeCommit(request, nil)
 	g.handover.Member.RecordCommit(time.Now())
-	code := g.reportError(err, errorMapping{coordinator.ErrLimitExceeded, kerr.InvalidCommitOffsetSize})
+	return response
+}
+
+// transactionFinder returns the transaction of a commit, whose group and topics are authorized.
+type transactionFinder func() (*participant.Transaction, error)
+
+// executeCommit consults the controller only if the local view proves to be insufficient. findTransaction may be nil.
+func (g *groupCall) executeCommit(request *kmsg.OffsetCommitRequest, findTransaction transactionFinder, overrides ...errorMapping) *kmsg.OffsetCommitResponse {
+	response, err := g.tryCommit(request, &partitionResolver{view: g.server.config.Cluster.GetView()}, findTransaction)
+	if errors.Is(err, metadata.ErrStale) {
+		response, err = g.tryCommit(request, g.syncResolver(), findTransaction)
+	}
+	code := g.reportError(err, append(overrides, errorMapping{coordinator.ErrLimitExceeded, kerr.InvalidCommitOffsetSize})...)
 	for _, topic := range response.Topics {
 		for index := range topic.Partitions {
 			topic.Partitions[index].ErrorCode = cmp.Or(code, topic.Partitions[index].ErrorCode)
@@ -79,7 +88,7 @@ func (g *groupCall) commitOffsets(request *kmsg.OffsetCommitRequest) kmsg.Respon
 }
 
 // tryCommit returns the errors of single partitions in the response, and that of the whole commit.
-func (g *groupCall) tryCommit(request *kmsg.OffsetCommitRequest, resolver *partitionResolver) (*kmsg.OffsetCommitResponse, error) {
+func (g *groupCall) tryCommit(request *kmsg.OffsetCommitRequest, resolver *partitionResolver, findTransaction transactionFinder) (*kmsg.OffsetCommitResponse, error) {
 	response, commit := &kmsg.OffsetCommitResponse{}, &coordinator.CommitOffsets{}
 	for _, topic := range request.Topics {
 		results := make([]kmsg.OffsetCommitResponseTopicPartition, len(topic.Partitions))
@@ -108,9 +117,14 @@ func (g *groupCall) tryCommit(request *kmsg.OffsetCommitRequest, resolver *parti
 		}
 		response.Topics = append(response.Topics, kmsg.OffsetCommitResponseTopic{Topic: topic.Topic, Partitions: results})
 	}
-	_, err := g.executeResolved(resolver, coordinator.Request{
-		Group: request.Group, Sender: newSender(request.MemberID, request.InstanceID, request.Generation), CommitOffsets: commit,
-	})
+	sent := coordinator.Request{Group: request.Group, Sender: newSender(request.MemberID, request.InstanceID, request.Generation), CommitOffsets: commit}
+	err := cmp.Or(g.authorizeGroup(request.Group), resolver.err)
+	if err == nil && findTransaction != nil {
+		sent.Transaction, err = findTransaction()
+	}
+	if err == nil {
+		_, err = g.executeResolved(resolver, sent)
+	}
 	return response, err
 }
 

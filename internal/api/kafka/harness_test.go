@@ -76,10 +76,11 @@ func startLoops(t testing.TB, main *eventloop.Loop) (pool *eventloop.Pool, stop 
 // harness is one server that listens on the loopback ports of all nodes, so a client
 // reaches it through any advertised broker.
 type harness struct {
-	t       testing.TB
-	server  *Server
-	address string
-	loop    *eventloop.Loop
+	transactions fakeTransactions
+	t            testing.TB
+	server       *Server
+	address      string
+	loop         *eventloop.Loop
 	// pauseMutex keeps two calls of runOnLoop from pausing different loops.
 	pauseMutex sync.Mutex
 	cluster    *fakeCluster
@@ -111,6 +112,7 @@ func newHarness(t testing.TB, config Config) *harness {
 	if config.Groups == nil {
 		config.Groups = unavailableGroups
 	}
+	config.Transactions = &h.transactions
 	h.server = NewServer(config)
 	var serving errgroup.Group
 	for _, listener := range listeners {

@@ -37,9 +37,10 @@ type produce struct {
 	response       kmsg.ProduceResponse
 	batches        []producedBatch // one per partition, in request order
 	requestRefusal refusal
-	proposals      []*replica.Proposal // of the batches that were not refused
-	isLocal        bool                // proposed without the Router
-	number         int64               // from produceOrder.addRequest, if isLocal
+	proposals      []*replica.Proposal   // of the batches that were not refused
+	isLocal        bool                  // proposed without the Router
+	number         int64                 // from produceOrder.addRequest, if isLocal
+	transaction    *transactionalProduce // nil without a transactional ID
 }
 
 // partitionKey is a partition as the client names it. Unlike the GroupID, it is known for
@@ -80,6 +81,10 @@ func prepareProduce(c *connection, received *call, decoded kmsg.Request) {
 		timeout: clampMillis(request.TimeoutMillis, minProduceTimeout, maxProduceTimeout), requestRefusal: checkProduceRequest(request),
 	}
 	received.start, received.respond = p.startProposals, p.writeResponse
+	if isTransactional(request.TransactionID) && p.requestRefusal.code == 0 {
+		p.transaction = &transactionalProduce{id: *request.TransactionID}
+		p.requestRefusal = p.checkTransactionalID()
+	}
 	targets := p.layOutResponse(request)
 	p.reportLossRisk(request)
 	view := c.resolveTargets(c.reader, received, targets)
@@ -87,6 +92,9 @@ func prepareProduce(c *connection, received *call, decoded kmsg.Request) {
 	budget := recordbatch.Budget{RemainingBytes: maxLoopDecompressionBytes}
 	if index := p.encodeCommands(view, targets, 0, &budget); index < len(targets) {
 		c.reader.Offload(func() { p.encodeCommands(view, targets, index, nil) })
+	}
+	if p.transaction != nil {
+		p.encodeTransactionalCommands(view, targets)
 	}
 	c.workBytes += maxLoopDecompressionBytes - budget.RemainingBytes
 }
@@ -179,14 +187,20 @@ func (p *produce) encodeCommands(view *metadata.View, targets []target, firstInd
 		batch.readHeader(t.batch)
 		refused, isDecided := checkTarget(t, p.requestRefusal), true
 		var digest recordbatch.Digest
+		rules := recordbatch.Rules{
+			RequiresKeys:    t.cleanupPolicy.Compacts(),
+			IsTransactional: p.transaction != nil && batch.baseSequence.isIdempotent && recordbatch.Header(t.batch).IsTransactional(),
+		}
 		if refused.code == 0 {
-			digest, refused, isDecided = validateBatch(t.batch, t.cleanupPolicy.Compacts(), budget)
+			digest, refused, isDecided = validateBatch(t.batch, rules, budget)
 		}
 		if !isDecided {
 			return index
 		}
 		batch.result.ErrorCode, batch.result.ErrorMessage = refused.code, refused.message
-		if batch.proposal.GroupID = t.groupID; refused.code == 0 {
+		if batch.proposal.GroupID = t.groupID; refused.code == 0 && rules.IsTransactional {
+			p.transaction.valid = append(p.transaction.valid, validBatch{index, digest})
+		} else if refused.code == 0 {
 			batch.proposal.Command = encodeAppend(view, t, t.batch, digest, now)
 		}
 	}
@@ -200,8 +214,6 @@ func checkProduceRequest(request *kmsg.ProduceRequest) refusal {
 		return newRefusal(kerr.UnsupportedVersion, "Produce version %d is below %d", request.Version, minRecordBatchVersion)
 	case request.Acks < -1 || request.Acks > 1:
 		return newRefusal(kerr.InvalidRequiredAcks, "acks is %d: expected -1, 0 or 1", request.Acks)
-	case isTransactional(request.TransactionID):
-		return transactionRefusal
 	default:
 		return refusal{}
 	}
@@ -220,12 +232,8 @@ func checkTarget(t *target, requestRefusal refusal) refusal {
 	}
 }
 
-func validateBatch(batch []byte, requiresKeys bool, budget *recordbatch.Budget) (digest recordbatch.Digest, refused refusal, isDecided bool) {
-	validate := recordbatch.ValidateWithin
-	if requiresKeys {
-		validate = recordbatch.ValidateKeyedWithin
-	}
-	digest, err := validate(batch, budget)
+func validateBatch(batch []byte, rules recordbatch.Rules, budget *recordbatch.Budget) (digest recordbatch.Digest, refused refusal, isDecided bool) {
+	digest, err := rules.Validate(batch, budget)
 	if errors.Is(err, recordbatch.ErrCorrupt) { // clients retry this code, so exclude a permanent cause
 		if batches, _ := recordbatch.Split(batch); len(batches) > 1 {
 			return 0, newRefusal(kerr.InvalidRecord, "partition has %d record batches: expected 1 per request", len(batches)), true

@@ -220,7 +220,7 @@ func TestProduceWithoutAcksDisconnectsOnlyOnError(t *testing.T) {
 	client.requireClosed()
 }
 
-func TestInitProducerIDIssuesDistinctIDsAndRefusesTransactions(t *testing.T) {
+func TestInitProducerIDIssuesDistinctIDs(t *testing.T) {
 	client := newHarness(t, Config{}).connect()
 	var issued []int64
 	for _, version := range listVersions(kmsg.InitProducerID) {
@@ -230,8 +230,5 @@ func TestInitProducerIDIssuesDistinctIDsAndRefusesTransactions(t *testing.T) {
 		require.Positive(t, response.ProducerID)
 		require.NotContains(t, issued, response.ProducerID)
 		issued = append(issued, response.ProducerID)
-
-		request.TransactionalID = new("id")
-		requireCode(t, kerr.TransactionalIDAuthorizationFailed, client.callAPI(request).(*kmsg.InitProducerIDResponse).ErrorCode)
 	}
 }

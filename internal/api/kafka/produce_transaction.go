@@ -1,8 +1,6 @@
 package kafka
 
 import (
-	"fmt"
-
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"github.com/churnlog/churnlog/internal/base/errcode"
@@ -39,15 +37,9 @@ func (p *produce) checkTransactionalID() refusal {
 			return denied
 		}
 	}
-	err := transaction.CheckSupport(c.server.config.Cluster.GetView())
-	if err != nil {
-		c.reader.Offload(func() {
-			if view, isCurrent := c.server.views.syncView(c.closeContext); isCurrent || transaction.CheckSupport(view) == nil {
-				err = transaction.CheckSupport(view)
-			} else {
-				err = fmt.Errorf("the cluster version is unknown: %w", errcode.ErrUnavailable)
-			}
-		})
+	var err error
+	if transaction.CheckSupport(c.server.config.Cluster.GetView()) != nil {
+		c.reader.Offload(func() { err = c.checkTransactionSupport() })
 	}
 	return translateRegistrationError(err)
 }

@@ -4,7 +4,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/churnlog/churnlog/internal/base/version"
@@ -13,13 +12,16 @@ import (
 	"github.com/churnlog/churnlog/internal/core/storage/recordbatch"
 )
 
-// transactionRefusal has the one code that librdkafka, like the other clients, reports
-// to the application at once when it looks for a transaction coordinator.
-var transactionRefusal = newRefusal(kerr.TransactionalIDAuthorizationFailed,
-	"churnlog does not support transactions: remove transactional.id")
-
 func isTransactional(transactionalID *string) bool {
 	return transactionalID != nil && *transactionalID != ""
+}
+
+func prepareInitProducerID(c *connection, received *call, request kmsg.Request) {
+	if isTransactional(request.(*kmsg.InitProducerIDRequest).TransactionalID) {
+		serveGroupAPI((*groupCall).initTransactionalProducer)(c, received, request)
+	} else {
+		serveOffloaded((*connection).serveInitProducerID)(c, received, request)
+	}
 }
 
 // serveInitProducerID also works without the controller. The view may then be stale, which
@@ -29,8 +31,6 @@ func (c *connection) serveInitProducerID(current *call, request *kmsg.InitProduc
 	response := request.ResponseKind().(*kmsg.InitProducerIDResponse)
 	if denied := current.authorize(""); denied.code != 0 {
 		response.ErrorCode, response.ProducerEpoch = denied.code, noValue
-	} else if isTransactional(request.TransactionalID) {
-		response.ErrorCode, response.ProducerEpoch = transactionRefusal.code, noValue
 	} else {
 		view, _ := c.server.views.syncView(c.closeContext)
 		response.ProducerID = view.NewProducerID(time.Now(), newRandom())
@@ -43,15 +43,16 @@ func encodeAppend(view *metadata.View, t *target, batch recordbatch.Header, dige
 	if !batch.IsIdempotent() || !view.Supports(version.ProducerOrigins) {
 		return partition.EncodeAppend(batch, now)
 	}
-	group, _ := view.GetGroup(t.groupID)
-	origin := partition.ProducerOrigin{
-		PredatesTopic: view.IsProducerIDBefore(batch.GetProducerID(), t.topicEpoch),
-		Generation:    group.Origin.Generation,
-	}
+	origin := findOrigin(view, t, batch.GetProducerID())
 	if !view.Supports(version.BatchDigests) {
 		return partition.EncodeIdempotentAppend(batch, origin, now)
 	}
 	return partition.EncodeAppendWithDigest(batch, origin, digest, now)
+}
+
+func findOrigin(view *metadata.View, t *target, producerID int64) partition.ProducerOrigin {
+	group, _ := view.GetGroup(t.groupID)
+	return partition.ProducerOrigin{PredatesTopic: view.IsProducerIDBefore(producerID, t.topicEpoch), Generation: group.Origin.Generation}
 }
 
 // newRandom returns a generator with a 128-bit seed, for use on one goroutine.

@@ -114,10 +114,10 @@ func TestOnlyListedAPIsAreOpenToLowerRoles(t *testing.T) {
 		account.RoleRestricted: {kmsg.DescribeCluster},
 		account.RoleMonitor: {
 			kmsg.ListOffsets, kmsg.Metadata, kmsg.OffsetForLeaderEpoch, kmsg.DescribeConfigs, kmsg.DescribeLogDirs,
-			kmsg.FindCoordinator, kmsg.OffsetFetch, kmsg.ListGroups, kmsg.DescribeGroups,
+			kmsg.FindCoordinator, kmsg.OffsetFetch, kmsg.ListGroups, kmsg.DescribeGroups, kmsg.DescribeTransactions, kmsg.ListTransactions,
 		},
-		account.RoleRead:  {kmsg.Fetch, kmsg.JoinGroup, kmsg.SyncGroup, kmsg.Heartbeat, kmsg.LeaveGroup, kmsg.OffsetCommit},
-		account.RoleWrite: {kmsg.Produce, kmsg.InitProducerID},
+		account.RoleRead:  {kmsg.Fetch, kmsg.JoinGroup, kmsg.SyncGroup, kmsg.Heartbeat, kmsg.LeaveGroup, kmsg.OffsetCommit, kmsg.DescribeProducers},
+		account.RoleWrite: {kmsg.Produce, kmsg.InitProducerID, kmsg.AddPartitionsToTxn, kmsg.AddOffsetsToTxn, kmsg.TxnOffsetCommit, kmsg.EndTxn},
 	}
 	for _, api := range listAPIs() {
 		if minRole := getMinRole(api); minRole != account.RoleAdmin {
@@ -143,6 +143,9 @@ func TestEveryAPIRefusesLowerRolesWithoutEffect(t *testing.T) {
 			var response any = client.callAPI(request)
 			if fetched, isFetch := response.(*kmsg.FetchResponse); isFetch {
 				response = fetched.Topics // the top-level code is that of the fetch session
+			}
+			if added, isAdd := response.(*kmsg.AddPartitionsToTxnResponse); isAdd {
+				response = added.Topics // only later versions have a top-level code
 			}
 			encoded, err := json.Marshal(response)
 			require.NoError(t, err)

@@ -3,11 +3,13 @@ package kafka
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
@@ -16,7 +18,6 @@ import (
 	"github.com/churnlog/churnlog/internal/core/service/access"
 	"github.com/churnlog/churnlog/internal/core/service/transaction"
 	"github.com/churnlog/churnlog/internal/core/service/transaction/registry"
-	"github.com/churnlog/churnlog/internal/platform/auth"
 )
 
 // Kafka has two protocols for transactions. In the first, a client adds each partition and group before it writes there.
@@ -49,7 +50,7 @@ func listTransactionAPIs() []*api {
 		newAPI(kmsg.AddPartitionsToTxn, 0, 3, access.WriteTransactionalID, serveGroupAPI((*groupCall).addPartitionsToTransaction)),
 		newAPI(kmsg.AddOffsetsToTxn, 0, 4, access.WriteTransactionalID, serveGroupAPI((*groupCall).addOffsetsToTransaction)),
 		newAPI(kmsg.EndTxn, 0, 5, access.WriteTransactionalID, serveGroupAPI((*groupCall).endTransaction)),
-		newAPI(kmsg.TxnOffsetCommit, 0, 5, access.ReadGroup, serveGroupAPI((*groupCall).commitTransactionalOffsets)),
+		newAPI(kmsg.TxnOffsetCommit, 0, 5, access.WriteTransactionalID, serveGroupAPI((*groupCall).commitTransactionalOffsets)),
 		newAPI(kmsg.DescribeProducers, 0, 0, access.ReadTopic, serveGroupAPI((*groupCall).describeProducers)),
 		newAPI(kmsg.DescribeTransactions, 0, 0, access.DescribeTransactionalID, serveGroupAPI((*groupCall).describeTransactions)),
 		newAPI(kmsg.ListTransactions, 0, 1, access.DescribeTransactionalID, serveGroupAPI((*groupCall).listTransactions)),
@@ -62,6 +63,18 @@ func announceTransactionFeature(response *kmsg.ApiVersionsResponse) {
 	response.FinalizedFeatures = []kmsg.ApiVersionsResponseFinalizedFeature{
 		{Name: transactionFeature, MinVersionLevel: transactionFeatureLevel, MaxVersionLevel: transactionFeatureLevel},
 	}
+}
+
+// checkTransactionSupport refuses only by a current view, because clients take that as final. It may block.
+func (c *connection) checkTransactionSupport() error {
+	if transaction.CheckSupport(c.server.config.Cluster.GetView()) == nil {
+		return nil
+	}
+	view, isCurrent := c.server.views.syncView(c.closeContext)
+	if err := transaction.CheckSupport(view); err == nil || isCurrent {
+		return err
+	}
+	return fmt.Errorf("the cluster version is unknown: %w", errcode.ErrUnavailable)
 }
 
 // errIDDenied marks a transactional ID that the user may not use.
@@ -195,10 +208,10 @@ func (r *partitionResolver) findServedID(topicName string, partitionIndex int32)
 }
 
 func (g *groupCall) addOffsetsToTransaction(request *kmsg.AddOffsetsToTxnRequest) kmsg.Response {
-	isDenied := g.call.authorizePermission(access.ReadGroup, request.Group).code != 0
+	denial := g.authorizeGroup(request.Group)
 	_, err := callCoordinator(g, request.TransactionalID, request.ProducerID, request.ProducerEpoch, func(t Transactions, call transaction.Call, done func(struct{}, error)) {
-		if isDenied {
-			done(struct{}{}, auth.ErrPermissionDenied)
+		if denial != nil {
+			done(struct{}{}, denial)
 			return
 		}
 		t.AddGroup(call, request.Group, func(err error) { done(struct{}{}, err) })
@@ -226,17 +239,15 @@ func (g *groupCall) commitTransactionalOffsets(request *kmsg.TxnOffsetCommitRequ
 		}
 		commit.Topics = append(commit.Topics, kmsg.OffsetCommitRequestTopic{Topic: topic.Topic, Partitions: partitions})
 	}
-	denial := g.authorizeGroup(request.Group)
-	ongoing, err := callCoordinator(g, request.TransactionalID, request.ProducerID, request.ProducerEpoch,
-		func(t Transactions, call transaction.Call, done func(participant.Transaction, error)) {
-			if denial != nil {
-				done(participant.Transaction{}, denial)
-				return
-			}
-			t.JoinGroupCommit(call, request.Group, request.Version >= minImplicitCommitVersion, done)
-		})
+	findTransaction := func() (*participant.Transaction, error) {
+		ongoing, err := callCoordinator(g, request.TransactionalID, request.ProducerID, request.ProducerEpoch,
+			func(t Transactions, call transaction.Call, done func(participant.Transaction, error)) {
+				t.JoinGroupCommit(call, request.Group, request.Version >= minImplicitCommitVersion, done)
+			})
+		return &ongoing, err
+	}
 	response := &kmsg.TxnOffsetCommitResponse{}
-	for _, topic := range g.executeCommit(commit, &ongoing, err, listTransactionErrorCodes(false, kerr.CoordinatorLoadInProgress)...).Topics {
+	for _, topic := range g.executeCommit(commit, findTransaction, listTransactionErrorCodes(false, kerr.CoordinatorLoadInProgress)...).Topics {
 		results := make([]kmsg.TxnOffsetCommitResponseTopicPartition, len(topic.Partitions))
 		for index, result := range topic.Partitions {
 			results[index].Partition, results[index].ErrorCode = result.Partition, result.ErrorCode

@@ -13,6 +13,7 @@ import (
 // workloadFactories lists the workloads of every run, in the order of their calls.
 // A feature adds a file with its workload, and a line here.
 var workloadFactories = []func(*simulation) workload{
+	newTransactionWorkload, // first, because it extends the record model
 	newAppendWorkload,
 	newReadWorkload,
 	newIdleReadWorkload,

@@ -4,6 +4,8 @@ import "github.com/twmb/franz-go/pkg/kmsg"
 
 // layouts has the scanner of each API that the server supports.
 var layouts = [kmsg.MaxKey + 1]func(*layoutScanner){
+	kmsg.AddOffsetsToTxn:         scanAddOffsetsToTxn,
+	kmsg.AddPartitionsToTxn:      scanAddPartitionsToTxn,
 	kmsg.AlterConfigs:            scanAlterConfigs,
 	kmsg.ApiVersions:             scanAPIVersions,
 	kmsg.CreateACLs:              scanACLs,
@@ -18,6 +20,9 @@ var layouts = [kmsg.MaxKey + 1]func(*layoutScanner){
 	kmsg.DescribeConfigs:         scanDescribeConfigs,
 	kmsg.DescribeGroups:          scanDescribeGroups,
 	kmsg.DescribeLogDirs:         scanDescribeLogDirs,
+	kmsg.DescribeProducers:       scanDescribeProducers,
+	kmsg.DescribeTransactions:    scanDescribeTransactions,
+	kmsg.EndTxn:                  scanEndTxn,
 	kmsg.Fetch:                   scanFetch,
 	kmsg.FindCoordinator:         scanFindCoordinator,
 	kmsg.Heartbeat:               scanHeartbeat,
@@ -27,6 +32,7 @@ var layouts = [kmsg.MaxKey + 1]func(*layoutScanner){
 	kmsg.LeaveGroup:              scanLeaveGroup,
 	kmsg.ListGroups:              scanListGroups,
 	kmsg.ListOffsets:             scanListOffsets,
+	kmsg.ListTransactions:        scanListTransactions,
 	kmsg.Metadata:                scanMetadata,
 	kmsg.OffsetCommit:            scanOffsetCommit,
 	kmsg.OffsetDelete:            scanOffsetDelete,
@@ -36,4 +42,5 @@ var layouts = [kmsg.MaxKey + 1]func(*layoutScanner){
 	kmsg.SASLAuthenticate:        scanSASLAuthenticate,
 	kmsg.SASLHandshake:           scanSASLHandshake,
 	kmsg.SyncGroup:               scanSyncGroup,
+	kmsg.TxnOffsetCommit:         scanTxnOffsetCommit,
 }

@@ -106,8 +106,8 @@ func TestNullAndEmptyKeysDiffer(t *testing.T) {
 		return true
 	}))
 	require.Equal(t, []recordbatch.Record{{Key: []byte{}}, {Offset: 1, Key: []byte("k"), IsTombstone: true}, {Offset: 2, IsTombstone: true}}, actual)
-	_, err := recordbatch.ValidateKeyedWithin(keyed, nil)
+	_, err := recordbatch.Rules{RequiresKeys: true}.Validate(keyed, nil)
 	require.NoError(t, err)
-	_, err = recordbatch.ValidateKeyedWithin(unkeyed, nil)
+	_, err = recordbatch.Rules{RequiresKeys: true}.Validate(unkeyed, nil)
 	require.ErrorIs(t, err, recordbatch.ErrInvalidRecord)
 }

@@ -65,13 +65,9 @@ func ValidateWithin(batch []byte, budget *Budget) (Digest, error) {
 	return Rules{}.Validate(batch, budget)
 }
 
-// ValidateKeyedWithin is ValidateWithin for a compacted topic, which refuses a null key.
-func ValidateKeyedWithin(batch []byte, budget *Budget) (Digest, error) {
-	return Rules{RequiresKeys: true}.Validate(batch, budget)
-}
-
 // Rules is what a topic and a request demand of a batch.
 type Rules struct {
+	// RequiresKeys refuses a null key, as a compacted topic does.
 	RequiresKeys bool
 	// IsTransactional means that the request has a transactional ID.
 	IsTransactional bool

@@ -20,7 +20,7 @@ import org.apache.kafka.common.utils.internals.AppInfoParser;
 /** The driver of Apache Kafka's own client; see ../README.md. */
 public final class JavaDriver implements ConsumerRebalanceListener {
   private static final Map<String, String> ENVIRONMENT = System.getenv();
-  private static final String TOPIC = ENVIRONMENT.get("TOPIC");
+  static final String TOPIC = ENVIRONMENT.get("TOPIC");
   private static final BufferedReader INPUT = new BufferedReader(new InputStreamReader(System.in));
 
   public static void main(String[] arguments) throws IOException {
@@ -28,11 +28,12 @@ public final class JavaDriver implements ConsumerRebalanceListener {
       case "version" -> System.out.println(AppInfoParser.getVersion());
       case "produce" -> produceRecords();
       case "consume" -> consumeRecords();
-      default -> throw new IllegalArgumentException("expected version, produce or consume, actual " + arguments[0]);
+      case "transform" -> JavaTransformer.transformRecords(arguments[1]);
+      default -> throw new IllegalArgumentException("expected version, transform, produce or consume, actual " + arguments[0]);
     }
   }
 
-  private static void printEvent(String format, Object... values) {
+  static void printEvent(String format, Object... values) {
     System.out.println(format.formatted(values).replace('\n', ' '));
   }
 
