@@ -7,7 +7,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/churnlog/churnlog/internal/api/admin"
-	"github.com/churnlog/churnlog/internal/core/control/metadata"
 )
 
 const settingsHelp = `
@@ -16,7 +15,12 @@ const settingsHelp = `
                         changes of a replica count move anything, and new nodes stay empty.
   transfer-rate         Bytes per second that each node may copy, or unlimited.
   transfer-concurrency  Replicas that each node copies at a time.
-  disk-limit            Disk usage in percent at which appends are refused.`
+  disk-limit            Disk usage in percent at which appends are refused.
+  auto-create-topics    on or off. While it is on, a Kafka client that may create a topic
+                        does so by using its name.
+  default-partitions, default-replicas, default-retention-time
+                        What a new topic gets unless its creation chooses. Existing topics
+                        keep their settings.`
 
 func newConfigCommand() *cobra.Command {
 	return newParentCommand("config", "Show and change the settings of the cluster", newConfigGetCommand(), newConfigSetCommand())
@@ -100,7 +104,7 @@ func parseSettingsChange(arguments []string) (admin.SettingsChange, error) {
 			return change, newUsageError("invalid value %q for %s: %w", value, selected.name, err)
 		}
 	}
-	if err := new(metadata.ChangeSettings(change)).Validate(); err != nil {
+	if _, err := change.Convert(); err != nil {
 		return change, usageError{err}
 	}
 	return change, nil

@@ -5,11 +5,15 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/churnlog/churnlog/internal/api/admin"
 )
 
-const unlimitedRate = "unlimited"
+const (
+	unlimitedRate  = "unlimited"
+	automaticCount = "auto"
+)
 
 // clusterSetting is the text form of one field of admin.Settings.
 type clusterSetting struct {
@@ -24,6 +28,10 @@ var clusterSettings = []clusterSetting{
 	{"transfer-rate", "transfer_rate_bytes_per_second", formatTransferRate, parseTransferRate},
 	{"transfer-concurrency", "transfer_concurrency", formatTransferConcurrency, parseTransferConcurrency},
 	{"disk-limit", "disk_limit_percent", formatDiskLimit, parseDiskLimit},
+	{"auto-create-topics", "auto_create_topics", formatAutoCreation, parseAutoCreation},
+	{"default-partitions", "default_partition_count", formatDefaultPartitions, parseDefaultPartitions},
+	{"default-replicas", "default_replica_count", formatDefaultReplicas, parseDefaultReplicas},
+	{"default-retention-time", "default_retention_ms", formatDefaultRetention, parseDefaultRetention},
 }
 
 func listSettingNames() []string {
@@ -45,23 +53,87 @@ func findSetting(name string) (clusterSetting, error) {
 	return clusterSetting{}, newUsageError("unknown setting %q: expected one of %s", name, strings.Join(listSettingNames(), ", "))
 }
 
-func formatRebalancing(settings admin.Settings) string {
-	if settings.IsRebalancing {
+func formatSwitch(isOn bool) string {
+	if isOn {
 		return "on"
 	}
 	return "off"
 }
 
-func parseRebalancing(text string, change *admin.SettingsChange) error {
+func parseSwitch(text string, isOn **bool) error {
 	switch text {
 	case "on", "true", "yes", "enabled", "1":
-		change.IsRebalancing = new(true)
+		*isOn = new(true)
 	case "off", "false", "no", "disabled", "0":
-		change.IsRebalancing = new(false)
+		*isOn = new(false)
 	default:
 		return errors.New("expected on or off")
 	}
 	return nil
+}
+
+func parseCount(text string, count **int) error {
+	number, err := strconv.Atoi(text)
+	if err != nil {
+		return errors.New("expected a decimal integer")
+	}
+	*count = &number
+	return nil
+}
+
+func formatRebalancing(settings admin.Settings) string { return formatSwitch(settings.IsRebalancing) }
+
+func parseRebalancing(text string, change *admin.SettingsChange) error {
+	return parseSwitch(text, &change.IsRebalancing)
+}
+
+func formatAutoCreation(settings admin.Settings) string {
+	return formatSwitch(settings.AutoCreatesTopics)
+}
+
+func parseAutoCreation(text string, change *admin.SettingsChange) error {
+	return parseSwitch(text, &change.AutoCreatesTopics)
+}
+
+func formatDefaultPartitions(settings admin.Settings) string {
+	return strconv.Itoa(max(settings.DefaultPartitionCount, 1))
+}
+
+func parseDefaultPartitions(text string, change *admin.SettingsChange) error {
+	if text == "0" {
+		return errors.New("expected at least 1")
+	}
+	return parseCount(text, &change.DefaultPartitionCount)
+}
+
+func formatDefaultReplicas(settings admin.Settings) string {
+	if settings.DefaultReplicaCount == 0 {
+		return automaticCount
+	}
+	return strconv.Itoa(settings.DefaultReplicaCount)
+}
+
+func parseDefaultReplicas(text string, change *admin.SettingsChange) error {
+	if text == automaticCount {
+		text = "0"
+	}
+	return parseCount(text, &change.DefaultReplicaCount)
+}
+
+func formatDefaultRetention(settings admin.Settings) string {
+	return formatRetention(time.Duration(settings.DefaultRetentionMillis)*time.Millisecond, formatDuration)
+}
+
+func parseDefaultRetention(text string, change *admin.SettingsChange) error {
+	if text == unlimitedRate {
+		text = "0"
+	}
+	duration, err := parseDuration(text)
+	if err == nil && duration%time.Millisecond != 0 {
+		err = errors.New("expected whole milliseconds")
+	}
+	change.DefaultRetentionMillis = new(duration.Milliseconds())
+	return err
 }
 
 func formatTransferRate(settings admin.Settings) string {
@@ -85,12 +157,7 @@ func formatTransferConcurrency(settings admin.Settings) string {
 }
 
 func parseTransferConcurrency(text string, change *admin.SettingsChange) error {
-	count, err := strconv.Atoi(text)
-	if err != nil {
-		return errors.New("expected a decimal integer")
-	}
-	change.TransferConcurrency = &count
-	return nil
+	return parseCount(text, &change.TransferConcurrency)
 }
 
 func formatDiskLimit(settings admin.Settings) string {

@@ -82,18 +82,28 @@ func TestLeaderIsTransferredInEveryArgumentForm(t *testing.T) {
 func TestSettingsAreChangedOneByOne(t *testing.T) {
 	t.Parallel()
 	shell := newTestShell(t, nodetest.StartCluster(t, 1)[0].AdminListenAddress)
-	require.Equal(t, admin.Settings{IsRebalancing: true, TransferConcurrency: 4, DiskLimitPercent: 95}, requireDocument[admin.Settings](shell, "config get"))
+	require.Equal(t, admin.Settings{IsRebalancing: true, TransferConcurrency: 4, DiskLimitPercent: 95, AutoCreatesTopics: true, DefaultPartitionCount: 1},
+		requireDocument[admin.Settings](shell, "config get"))
 	for _, step := range []struct{ assignment, name, expected string }{
 		{"rebalancing OFF", "rebalancing", "off"},
 		{"transfer_rate=30MB/s", "transfer-rate", "30MB/s"},
 		{"transfer-rate unlimited", "transfer_rate_bytes_per_second", "unlimited"},
 		{"disk-limit 0.57", "disk-limit", "57%"},
 		{"disk-limit=80% transfer-concurrency 2", "Transfer-Concurrency", "2"},
+		{"auto-create-topics off", "auto-create-topics", "off"},
+		{"default-replicas=1 default-partitions=3", "default-replicas", "1"},
+		{"default-replicas auto", "default-replicas", "auto"},
+		{"default-retention-time 1d", "default-retention-time", "1d"},
 	} {
 		shell.requireExit(exitSuccess, "config set "+step.assignment)
 		require.Equal(t, step.expected+"\n", shell.requireExit(exitSuccess, "config get "+step.name).stdout)
 	}
-	require.Equal(t, admin.Settings{TransferConcurrency: 2, DiskLimitPercent: 80}, requireDocument[admin.Settings](shell, "config get"))
+	expected := admin.Settings{TransferConcurrency: 2, DiskLimitPercent: 80, DefaultPartitionCount: 3, DefaultRetentionMillis: 86_400_000}
+	require.Equal(t, expected, requireDocument[admin.Settings](shell, "config get"))
+	created := requireDocument[admin.Topic](shell, "topic create events")
+	require.Equal(t, []int64{3, 86_400_000}, []int64{int64(created.PartitionCount), created.RetentionMillis})
+	created = requireDocument[admin.Topic](shell, "topic create __unlimited --partitions 1 --retention-time 0")
+	require.Equal(t, []int64{1, 0}, []int64{int64(created.PartitionCount), created.RetentionMillis})
 }
 
 func TestVersionAndCompletionNeedNoCluster(t *testing.T) {

@@ -88,7 +88,7 @@ func TestUsageErrorsNameTheCause(t *testing.T) {
 		"partition transfer-leader a 1 b c":      `unexpected argument "c"`,
 		"completion ksh":                         `unknown command "ksh"`,
 		"topic trim a --partition 0 --before 7":  "before offset 7; add --yes",
-		"topic create __a":                       "reserved for internal topics",
+		"topic create __controller":              "reserved for an internal topic",
 		"topic create a --partitions 0":          "--partitions is 0 and must be from 1 to 20000",
 		"topic create a --replicas 0":            "--replicas is 0 and must be from 1 to 9",
 		"topic create a --retention-time 1us":    "multiple of 1ms",

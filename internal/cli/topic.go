@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/api/admin"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/platform/auth"
 )
 
 // minFaultTolerantReplicaCount is the lowest count that keeps a majority without one replica.
@@ -30,13 +32,13 @@ func newTopicCreateCommand() *cobra.Command {
 		Long: `Create a topic and wait until every partition has a leader.
 
 By default a topic has 3 replicas, or one per node until three have joined, keeps
-every record, and accepts record batches of up to 1 MiB.`,
+every record, and accepts record batches of up to 1 MiB. ` + "`churnlog config`" + ` changes the defaults.`,
 		Example: `  churnlog topic create events --partitions 400 --replicas 5
   churnlog topic create metrics --partitions 12 --retention-time 7d --retention-bytes 10GiB
   churnlog topic create shipments --partitions 12 --cleanup-policy compact --max-compaction-lag 1h`,
 		Args: requireArguments("NAME"),
 	}
-	partitionCount := command.Flags().Int("partitions", 1, "number of partitions, which can later be raised but not lowered")
+	partitionCount := command.Flags().Int("partitions", 1, "number of partitions, which can later be raised but not lowered; the setting default-partitions replaces the default")
 	settingsFlags, options := addTopicSettingsFlags(command.Flags()), addClientFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		settings, err := settingsFlags.getSettings()
@@ -44,7 +46,16 @@ every record, and accepts record batches of up to 1 MiB.`,
 			return usageError{err}
 		}
 		topic, err := callCluster(command, options, func(ctx context.Context, client *admin.Client) (admin.Topic, error) {
-			return client.CreateTopic(ctx, admin.CreateTopicRequest{Name: arguments[0], PartitionCount: *partitionCount, TopicSettings: settings})
+			request := admin.CreateTopicRequest{Name: arguments[0], PartitionCount: *partitionCount, TopicSettings: settings}
+			if !command.Flags().Changed("partitions") {
+				// A node without defaults refuses the count 0, which selects the default.
+				if defaults, err := client.GetSettings(ctx); errors.Is(err, auth.ErrPermissionDenied) || defaults.DefaultPartitionCount > 0 {
+					request.PartitionCount = 0
+				} else if err != nil {
+					return admin.Topic{}, err
+				}
+			}
+			return client.CreateTopic(ctx, request)
 		})
 		if err != nil {
 			return err

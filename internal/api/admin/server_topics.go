@@ -75,21 +75,19 @@ func (s *server) createTopic(request *http.Request) (Topic, error) {
 	if err != nil {
 		return Topic{}, err
 	}
-	return s.changeTopic(request, body.Name, topicID, controller.Request{CreateTopic: &controller.CreateTopic{
-		ID:             topicID,
-		Name:           body.Name,
-		PartitionCount: body.PartitionCount,
-		Settings: metadata.TopicSettings{
-			Compaction:     cleanup.Compaction.MergeInto(metadata.CompactionSettings{}),
-			SegmentBytes:   dereferenceOrZero(cleanup.SegmentBytes),
-			ReplicaCount:   dereferenceOrZero(body.ReplicaCount),
-			RetentionTime:  dereferenceOrZero(retentionTime),
-			RetentionBytes: dereferenceOrZero(body.RetentionBytes),
-			MaxBatchBytes:  dereferenceOrZero(body.MaxBatchBytes),
-			Remote:         remote.MergeInto(metadata.RemoteSettings{}),
-		},
-		IgnoresRemoteDefault: remote.IsEnabled != nil,
-	}})
+	overrides := &cleanup
+	overrides.RetentionTime, overrides.RetentionBytes, overrides.Remote = retentionTime, body.RetentionBytes, remote
+	// In these, 0 selects the default too.
+	overrides.PartitionCount, overrides.ReplicaCount = omitZero(&body.PartitionCount), omitZero(body.ReplicaCount)
+	overrides.MaxBatchBytes = omitZero(body.MaxBatchBytes)
+	return s.changeTopic(request, body.Name, topicID, controller.Request{CreateTopic: controller.NewCreateTopic(topicID, body.Name, overrides)})
+}
+
+func omitZero(count *int) *int {
+	if dereferenceOrZero(count) == 0 {
+		return nil
+	}
+	return count
 }
 
 func (s *server) alterTopic(request *http.Request) (Topic, error) {

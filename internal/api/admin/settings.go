@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 
@@ -16,6 +17,11 @@ type Settings struct {
 	TransferBytesPerSecond int64 `json:"transfer_rate_bytes_per_second"`
 	TransferConcurrency    int   `json:"transfer_concurrency"`
 	DiskLimitPercent       int   `json:"disk_limit_percent"`
+	AutoCreatesTopics      bool  `json:"auto_create_topics"`
+	DefaultPartitionCount  int   `json:"default_partition_count"`
+	// DefaultReplicaCount is 0 for 3, or one per node until three have joined.
+	DefaultReplicaCount    int   `json:"default_replica_count"`
+	DefaultRetentionMillis int64 `json:"default_retention_ms"`
 }
 
 // SettingsChange is the body of PATCH /v1/config. A nil field keeps its value.
@@ -24,6 +30,23 @@ type SettingsChange struct {
 	TransferBytesPerSecond *int64 `json:"transfer_rate_bytes_per_second,omitempty"`
 	TransferConcurrency    *int   `json:"transfer_concurrency,omitempty"`
 	DiskLimitPercent       *int   `json:"disk_limit_percent,omitempty"`
+	AutoCreatesTopics      *bool  `json:"auto_create_topics,omitempty"`
+	DefaultPartitionCount  *int   `json:"default_partition_count,omitempty"`
+	DefaultReplicaCount    *int   `json:"default_replica_count,omitempty"`
+	DefaultRetentionMillis *int64 `json:"default_retention_ms,omitempty"`
+}
+
+// Convert returns the operation for c, or the error that it gets in every cluster.
+func (c SettingsChange) Convert() (*metadata.ChangeSettings, error) {
+	change := &metadata.ChangeSettings{
+		IsRebalancing: c.IsRebalancing, TransferBytesPerSecond: c.TransferBytesPerSecond, TransferConcurrency: c.TransferConcurrency,
+		DiskLimitPercent: c.DiskLimitPercent, AutoCreation: convertOverride(c.AutoCreatesTopics),
+	}
+	retentionTime, err := TopicSettings{RetentionMillis: c.DefaultRetentionMillis}.getRetentionTime()
+	if c.DefaultPartitionCount != nil || c.DefaultReplicaCount != nil || retentionTime != nil {
+		change.TopicDefaults = &metadata.AlterTopic{PartitionCount: c.DefaultPartitionCount, ReplicaCount: c.DefaultReplicaCount, RetentionTime: retentionTime}
+	}
+	return change, cmp.Or(err, change.Validate())
 }
 
 // GetSettings returns the cluster settings.
@@ -45,7 +68,7 @@ func (s *server) getSettings(request *http.Request) (Settings, error) {
 	if err != nil {
 		return Settings{}, err
 	}
-	return describeSettings(view.Settings), nil
+	return describeSettings(view), nil
 }
 
 func (s *server) changeSettings(request *http.Request) (Settings, error) {
@@ -53,20 +76,35 @@ func (s *server) changeSettings(request *http.Request) (Settings, error) {
 	if err != nil {
 		return Settings{}, err
 	}
-	view, err := s.submitChange(request, controller.Request{ChangeSettings: new(metadata.ChangeSettings(body))})
+	change, err := body.Convert()
 	if err != nil {
 		return Settings{}, err
 	}
-	settings := describeSettings(view.Settings)
+	view, err := s.syncView(request.Context())
+	if err == nil {
+		err = view.ValidateSettingsChange(change)
+	}
+	if err == nil {
+		view, err = s.submitChange(request, controller.Request{ChangeSettings: change})
+	}
+	if err != nil {
+		return Settings{}, err
+	}
+	settings := describeSettings(view)
 	s.getRequestLogger(request).Info("changed the cluster settings", "settings", settings)
 	return settings, nil
 }
 
-func describeSettings(settings metadata.Settings) Settings {
+func describeSettings(view *metadata.View) Settings {
+	settings, defaults := view.Settings, view.Settings.TopicDefaults
 	return Settings{
 		IsRebalancing:          settings.IsRebalancing,
 		TransferBytesPerSecond: settings.TransferBytesPerSecond,
 		TransferConcurrency:    settings.TransferConcurrency,
 		DiskLimitPercent:       settings.DiskLimitPercent,
+		AutoCreatesTopics:      view.AutoCreatesTopics(),
+		DefaultPartitionCount:  defaults.GetPartitionCount(),
+		DefaultReplicaCount:    defaults.Settings.ReplicaCount,
+		DefaultRetentionMillis: defaults.Settings.RetentionTime.Milliseconds(),
 	}
 }

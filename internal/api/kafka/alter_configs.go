@@ -69,6 +69,8 @@ func (c *connection) updateResources(current *call, updates []resourceUpdate, va
 		case refused.code != 0:
 		case resourceCounts[update.configResource] > 1:
 			refused = duplicateResourceRefusal
+		case update.configResource == configResource{kind: kmsg.ConfigResourceTypeBroker}:
+			refused = c.server.updateClusterSettings(ctx, c.server.syncTopics(ctx), update, validateOnly)
 		default:
 			refused = changeTopic(update.name, func(ctx context.Context, topics topicCatalog) refusal {
 				return c.server.updateResource(ctx, topics, update, validateOnly)
@@ -86,23 +88,30 @@ func (c *connection) updateResources(current *call, updates []resourceUpdate, va
 
 func (s *Server) updateResource(ctx context.Context, topics topicCatalog, update *resourceUpdate, validateOnly bool) refusal {
 	if update.kind != kmsg.ConfigResourceTypeTopic {
-		return newRefusal(kerr.InvalidRequest, "resource type is %d (%v): churnlog alters only the settings of topics", update.kind, update.kind)
+		return newRefusal(kerr.InvalidRequest, "resource type is %d (%v): churnlog alters only the settings of topics and the defaults of all brokers", update.kind, update.kind)
 	}
 	topic, refused := topics.findTopic(update.name)
 	if refused.code != 0 {
 		return refused
 	}
-	alteration := &metadata.AlterTopic{ID: topic.ID}
+	alteration := &metadata.AlterTopic{}
 	if update.resetsOthers {
-		alteration.RetentionTime, alteration.RetentionBytes, alteration.SegmentMillis = new(time.Duration), new(int64), new(int64)
-		alteration.MaxBatchBytes, alteration.MinQuorumSize = new(metadata.DefaultMaxBatchBytes), new(0)
-		alteration.SegmentBytes, alteration.Compaction = new(int64), metadata.CompactionSettings{}.GetChange()
-		alteration.Remote = metadata.RemoteChange{IsUploadPaused: new(false), LocalRetentionMillis: new(int64), LocalRetentionBytes: new(int64)}
+		alteration = newReset()
 	}
+	alteration.ID = topic.ID
 	if err := parseChanges(topics.view, alteration, topic.Settings, update.changes); err != nil {
 		return newRefusal(kerr.InvalidConfig, "%v", err)
 	}
 	return s.alterTopic(ctx, topics.view, alteration, validateOnly)
+}
+
+// newReset returns the alteration that gives each setting its built-in default.
+func newReset() *metadata.AlterTopic {
+	return &metadata.AlterTopic{
+		RetentionTime: new(time.Duration), RetentionBytes: new(int64), SegmentMillis: new(int64), SegmentBytes: new(int64),
+		MaxBatchBytes: new(metadata.DefaultMaxBatchBytes), MinQuorumSize: new(0), Compaction: metadata.CompactionSettings{}.GetChange(),
+		Remote: metadata.RemoteChange{IsUploadPaused: new(false), LocalRetentionMillis: new(int64), LocalRetentionBytes: new(int64)},
+	}
 }
 
 // alterTopic validates alteration in view and, unless validateOnly is set, commits it.

@@ -179,7 +179,7 @@ func TestRefusedSettingIsNamedAndNothingChanges(t *testing.T) {
 	client, initialView := h.connect(), h.cluster.GetView()
 	valid := settingChange{"retention.bytes", new("1000"), operationSet}
 	for expectedMessage, change := range map[string]settingChange{
-		`the topic setting "preallocate"`:           {"preallocate", new("true"), operationSet},
+		`the topic setting "remote.copy.lag.ms"`:    {"remote.copy.lag.ms", new("1"), operationSet},
 		`the topic setting "retention.hours"`:       {"retention.hours", new("1"), operationSet},
 		`the topic setting "retension.ms"`:          {"retension.ms", nil, operationDelete},
 		`"retention.bytes" more than once`:          {"Retention.Bytes", new("1"), operationSet},

@@ -11,8 +11,6 @@ import (
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 )
 
-const defaultPartitionCount = 1
-
 func (c *connection) serveCreateTopics(current *call, request *kmsg.CreateTopicsRequest) error {
 	ctx, cancel := c.newTopicChangeContext(request.TimeoutMillis)
 	defer cancel()
@@ -50,7 +48,7 @@ func (s *Server) createTopic(
 	if refused.code != 0 {
 		return refused
 	}
-	creation.ID, creation.ValidateOnly = identity.NewToken(newRandom()), validateOnly
+	creation.ValidateOnly = validateOnly
 	view, err := s.submitRequest(ctx, controller.Request{CreateTopic: creation})
 	if err != nil {
 		return translateControllerError(err)
@@ -58,11 +56,12 @@ func (s *Server) createTopic(
 	if !validateOnly {
 		result.TopicID = creation.ID
 	}
-	settings := view.ApplyDefaults(creation.Settings)
+	partitionCount, settings := creation.ResolveProperties(view)
+	settings = view.ApplyDefaults(settings)
 	if created, ok := view.GetTopicByID(creation.ID); ok {
-		settings = created.Settings
+		partitionCount, settings = len(created.Groups), created.Settings
 	}
-	result.NumPartitions, result.ReplicationFactor = int32(creation.PartitionCount), int16(settings.ReplicaCount)
+	result.NumPartitions, result.ReplicationFactor = int32(partitionCount), int16(settings.ReplicaCount)
 	for _, entry := range describeTopicSettings(settings) {
 		if !entry.ReadOnly { // all entries would exceed wire.ElementBytes
 			result.Configs = append(result.Configs, kmsg.CreateTopicsResponseTopicConfig{Name: entry.Name, Value: entry.Value, Source: int8(entry.Source)})
@@ -78,12 +77,12 @@ func parseCreation(view *metadata.View, topic *kmsg.CreateTopicsRequestTopic) (*
 	if len(topic.ReplicaAssignment) > 0 {
 		return nil, replicaAssignmentRefusal
 	}
-	creation := &controller.CreateTopic{Name: topic.Topic, PartitionCount: int(topic.NumPartitions)}
-	if topic.NumPartitions == noValue {
-		creation.PartitionCount = defaultPartitionCount
+	var overrides metadata.AlterTopic
+	if topic.NumPartitions != noValue {
+		overrides.PartitionCount = new(int(topic.NumPartitions))
 	}
 	if topic.ReplicationFactor > 0 {
-		creation.Settings.ReplicaCount = int(topic.ReplicationFactor)
+		overrides.ReplicaCount = new(int(topic.ReplicationFactor))
 	} else if topic.ReplicationFactor != noValue {
 		return nil, newRefusal(kerr.InvalidReplicationFactor,
 			"replication factor is %d: expected a positive number, or -1 for the default", topic.ReplicationFactor)
@@ -92,13 +91,11 @@ func parseCreation(view *metadata.View, topic *kmsg.CreateTopicsRequestTopic) (*
 	for _, entry := range topic.Configs {
 		changes = append(changes, newAssignment(entry.Name, entry.Value))
 	}
-	var overrides metadata.AlterTopic
-	if err := parseChanges(view, &overrides, view.ApplyDefaults(creation.Settings), changes); err != nil {
+	current := view.ApplyDefaults(view.Settings.TopicDefaults.ApplyChanges(&overrides).Settings)
+	if err := parseChanges(view, &overrides, current, changes); err != nil {
 		return nil, newRefusal(kerr.InvalidConfig, "%v", err)
 	}
-	creation.Settings = overrides.MergeSettings(creation.Settings)
-	creation.IgnoresRemoteDefault = overrides.Remote.IsEnabled != nil
-	return creation, refusal{}
+	return controller.NewCreateTopic(identity.NewToken(newRandom()), topic.Topic, &overrides), refusal{}
 }
 
 func (s *Server) waitForCreation(ctx context.Context, id identity.Token) refusal {

@@ -8,6 +8,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/churnlog/churnlog/internal/base/version"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 )
 
@@ -29,7 +30,7 @@ func (c *connection) serveDescribeConfigs(current *call, request *kmsg.DescribeC
 	}
 	// A client that alters what it has described must not start from stale settings.
 	topics := topicCatalog{view: c.server.config.Cluster.GetView()}
-	if hasTopic && c.handover.GetProfile().AcceptsStaleSettings {
+	if hasTopic && c.handover.GetProfile().AcceptsStaleSettings || !hasTopic && topics.view.Supports(version.TopicDefaults) {
 		topics.view, _ = c.server.views.syncView(ctx)
 	} else if hasTopic {
 		topics = c.server.syncTopics(ctx)
@@ -135,31 +136,24 @@ func describeTopicSettings(settings metadata.TopicSettings) []configEntry {
 }
 
 // describeBrokerSettings answers only for this node, as Kafka does. An empty name asks
-// for the dynamic settings of all brokers, and there are none.
+// for the dynamic settings of all brokers.
 func (s *Server) describeBrokerSettings(view *metadata.View, name string) ([]configEntry, refusal) {
 	if name == "" {
-		return nil, refusal{}
+		return slices.DeleteFunc(describeClusterSettings(view), func(entry configEntry) bool { return entry.IsDefault }), refusal{}
 	}
 	node, isMember := view.GetNode(s.config.Cluster.GetNodeID())
 	if !isMember || name != strconv.Itoa(int(node.BrokerID)) {
 		return nil, newRefusal(kerr.InvalidRequest, "broker %.64q is not the broker that received the request", name)
 	}
 	const static, fixed = kmsg.ConfigSourceStaticBrokerConfig, kmsg.ConfigSourceDefaultConfig
-	defaults := view.ApplyDefaults(metadata.TopicSettings{})
 	entries := []configEntry{
-		newReadOnlyEntry("auto.create.topics.enable", kmsg.ConfigTypeBoolean, false, fixed),
 		newReadOnlyEntry("broker.id", kmsg.ConfigTypeInt, name, static),
 		newReadOnlyEntry("broker.rack", kmsg.ConfigTypeString, node.Zone, static),
 		newReadOnlyEntry("connections.max.idle.ms", kmsg.ConfigTypeLong, s.config.IdleTimeout.Milliseconds(), fixed),
-		newReadOnlyEntry("default.replication.factor", kmsg.ConfigTypeInt, defaults.ReplicaCount, fixed),
 		newReadOnlyEntry("delete.topic.enable", kmsg.ConfigTypeBoolean, true, fixed),
 		newReadOnlyEntry("log.dirs", kmsg.ConfigTypeString, s.config.DataDirectory, static),
 		newReadOnlyEntry("max.connections", kmsg.ConfigTypeInt, s.config.MaxConnectionCount, fixed),
-		newReadOnlyEntry("num.partitions", kmsg.ConfigTypeInt, defaultPartitionCount, fixed),
 		newReadOnlyEntry("socket.request.max.bytes", kmsg.ConfigTypeInt, maxRequestBytes, fixed),
 	}
-	for _, setting := range topicSettings {
-		entries = append(entries, newReadOnlyEntry(setting.brokerName, setting.valueType, setting.getValue(defaults), fixed))
-	}
-	return entries, refusal{}
+	return append(entries, describeClusterSettings(view)...), refusal{}
 }

@@ -23,6 +23,9 @@ func (c *connection) serveMetadata(current *call, request *kmsg.MetadataRequest)
 	cluster := c.server.config.Cluster
 	view, keys, isCurrent := c.selectTopics(request)
 	keys, deniedTopics := authorizeTopics(&current.authorizer, view, keys, selectsAllTopics(request))
+	if isCurrent {
+		view, isCurrent = c.createRequestedTopics(current, request, view, keys)
+	}
 	var groupIDs []identity.GroupID
 	for _, key := range keys {
 		if topic, ok := key.findServedTopic(view); ok {

@@ -35,6 +35,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/churnlog/churnlog/internal/api/kafka/handover"
 	"github.com/churnlog/churnlog/internal/api/kafka/wire"
 	"github.com/churnlog/churnlog/internal/platform/connlimit"
@@ -58,6 +60,8 @@ type Server struct {
 	leaderChanges leaderChanges
 	offsetLookups offsetLookups
 	elections     electionTracker
+	// autoCreations has the automatic creations in progress, by topic name.
+	autoCreations singleflight.Group
 	metadataCache metadataCache
 	omittedNodes  omittedNodes
 	departure     departure

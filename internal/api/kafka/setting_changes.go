@@ -32,11 +32,11 @@ func normalizeSettingName(name string) string { return strings.ToLower(strings.T
 // kafkaSettingNames are topic settings of Apache Kafka up to 4.4 that topicSettings may lack.
 var kafkaSettingNames = strings.Fields(`
 	compression.gzip.level compression.lz4.level compression.zstd.level errors.deadletterqueue.group.enable
-	file.delete.delay.ms follower.replication.throttled.replicas index.interval.bytes internal.segment.bytes
+	follower.replication.throttled.replicas internal.segment.bytes
 	leader.replication.throttled.replicas
 	max.decompressed.message.bytes message.downconversion.enable message.format.version
-	preallocate remote.copy.lag.bytes remote.copy.lag.ms
-	remote.log.delete.on.disable segment.index.bytes segment.jitter.ms`)
+	remote.copy.lag.bytes remote.copy.lag.ms
+	remote.log.delete.on.disable`)
 
 // vendorSettingPrefixes start the topic settings that other servers of the Kafka protocol add.
 var vendorSettingPrefixes = []string{"confluent.", "redpanda."}

@@ -41,8 +41,10 @@ var topicSettings = []topicSetting{
 	cleanupPolicySetting,
 	newFixedSetting("compression.type", "compression.type", kmsg.ConfigTypeString, "producer", "recompression"),
 	deleteRetentionSetting,
+	newIgnoredSetting("file.delete.delay.ms", "log.segment.delete.delay.ms", kmsg.ConfigTypeLong, "60000"),
 	newUpperBoundSetting("flush.messages", "log.flush.interval.messages", kmsg.ConfigTypeLong, 1),
 	newUpperBoundSetting("flush.ms", "log.flush.interval.ms", kmsg.ConfigTypeLong, 0),
+	newIgnoredSetting("index.interval.bytes", "log.index.interval.bytes", kmsg.ConfigTypeInt, "4096"),
 	localRetentionBytesSetting,
 	localRetentionMillisSetting,
 	maxCompactionLagSetting,
@@ -66,6 +68,7 @@ var topicSettings = []topicSetting{
 			return checkRange(value, 1, int64(s.GetQuorumSize()))
 		},
 	},
+	newIgnoredSetting("preallocate", "log.preallocate", kmsg.ConfigTypeBoolean, "false"),
 	uploadPauseSetting,
 	remoteStorageSetting,
 	{
@@ -79,6 +82,8 @@ var topicSettings = []topicSetting{
 		isSet: func(metadata.TopicSettings) bool { return true },
 	},
 	segmentBytesSetting,
+	newIgnoredSetting("segment.index.bytes", "log.index.size.max.bytes", kmsg.ConfigTypeInt, "10485760"),
+	newIgnoredSetting("segment.jitter.ms", "log.roll.jitter.ms", kmsg.ConfigTypeLong, "0"),
 	{
 		name: "segment.ms", brokerName: "log.roll.ms", valueType: kmsg.ConfigTypeLong, feature: version.SegmentMillis,
 		getValue: func(s metadata.TopicSettings) string {
@@ -88,7 +93,8 @@ var topicSettings = []topicSetting{
 		resetValue: func(alteration *metadata.AlterTopic) { alteration.SegmentMillis = new(int64) },
 		isSet:      func(s metadata.TopicSettings) bool { return s.SegmentMillis != 0 },
 	},
-	newFixedSetting("unclean.leader.election.enable", "unclean.leader.election.enable", kmsg.ConfigTypeBoolean, "false", "unclean elections"),
+	newFixedSetting("unclean.leader.election.enable", "unclean.leader.election.enable", kmsg.ConfigTypeBoolean, "false",
+		"unclean elections, which lose acknowledged records; see `churnlog recover`"),
 }
 
 // newFixedSetting returns a setting whose other values need unsupportedFeature.
@@ -99,6 +105,23 @@ func newFixedSetting(name, brokerName string, valueType kmsg.ConfigType, fixedVa
 		checkValue: func(_ metadata.TopicSettings, value string) error {
 			if !strings.EqualFold(value, fixedValue) {
 				return fmt.Errorf("expected %q, because churnlog does not support %s", fixedValue, unsupportedFeature)
+			}
+			return nil
+		},
+	}
+}
+
+// newIgnoredSetting returns a setting that tunes Kafka's own files, which no client can observe. It accepts any value of its type.
+func newIgnoredSetting(name, brokerName string, valueType kmsg.ConfigType, defaultValue string) topicSetting {
+	return topicSetting{
+		name: name, brokerName: brokerName, valueType: valueType,
+		getValue: func(metadata.TopicSettings) string { return defaultValue },
+		checkValue: func(_ metadata.TopicSettings, value string) error {
+			if valueType != kmsg.ConfigTypeBoolean {
+				return checkRange(value, 0, math.MaxInt64)
+			}
+			if !strings.EqualFold(value, "true") && !strings.EqualFold(value, "false") {
+				return errors.New("expected true or false")
 			}
 			return nil
 		},

@@ -82,7 +82,7 @@ func TestCreateTopicsExplainsRefusals(t *testing.T) {
 		{newCreation("new", 1, 99), kerr.InvalidReplicationFactor, "99"},
 		{assigned, kerr.InvalidReplicaAssignment, "replication factor"},
 		{newCreation("new", 1, 1, "cleanup.policy", "delete,compact"), kerr.InvalidConfig, "a compacted topic needs cluster version"},
-		{newCreation("new", 1, 1, "segment.jitter.ms", "1"), kerr.InvalidConfig, "segment.jitter.ms"},
+		{newCreation("new", 1, 1, "segment.jitter.ms", "-1"), kerr.InvalidConfig, "segment.jitter.ms"},
 		{newCreation("new", 1, 1, "segment.ms", "1", "retention.ms", "4000"), kerr.InvalidConfig, "segment.ms of 1"},
 		{newCreation("new", 1, -1, "min.insync.replicas", "3"), kerr.InvalidConfig, "from 1 to 2"},
 		{newCreation("new", 1, 1, "compression.type", "gzip"), kerr.InvalidConfig, "producer"},

@@ -52,6 +52,11 @@ var (
 
 // The features of version 4.
 var (
+	ACLs              = Feature{"an ACL", V4}
+	RestrictedRole    = Feature{"the role restricted", V4}
+	TopicDefaults     = Feature{"automatic creation or a default of topics", V4}
+	UnderscoreNames   = Feature{"a topic name that starts with __", V4}
+	RecordSettings    = Feature{"a topic setting for compression or timestamps", V4}
 	BypassConnections = Feature{"a connection beside a busy link", V4}
 	OffsetResetFlag   = Feature{"the flag for the offset reset of a history", V4}
 	Compaction        = Feature{"a compacted topic", V4}

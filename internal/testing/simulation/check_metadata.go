@@ -19,18 +19,19 @@ const checkMetadata = "metadata"
 
 // The largest encodings, for the names and ID ranges of a run.
 const (
-	replicaBaseBytes     = 48
-	replicaMemberBytes   = 8
-	recoveryBytes        = 42
-	viewBaseBytes        = 64
-	viewNodeBytes        = 112
-	viewLineageBytes     = 20
-	viewTopicBytes       = 80
-	viewGroupBytes       = 96
-	viewVoterBytes       = 16
-	viewRemoteStoreBytes = 360
-	viewRemoteTopicBytes = 16
-	viewCompactionBytes  = 48
+	replicaBaseBytes      = 48
+	replicaMemberBytes    = 8
+	recoveryBytes         = 42
+	viewBaseBytes         = 64
+	viewNodeBytes         = 112
+	viewLineageBytes      = 20
+	viewTopicBytes        = 80
+	viewGroupBytes        = 96
+	viewVoterBytes        = 16
+	viewRemoteStoreBytes  = 360
+	viewRemoteTopicBytes  = 16
+	viewDeletedNamesBytes = 8
+	viewCompactionBytes   = 48
 )
 
 // checkProgressTable requires that a leader tracks exactly the other members.
@@ -58,6 +59,9 @@ func (s *simulation) auditMetadata() {
 		if topic.Settings.Compaction != (metadata.CompactionSettings{}) {
 			maxBytes += viewCompactionBytes
 		}
+	}
+	if names := s.view.Settings.DeletedNames; names != "" { // the metadata bounds them
+		maxBytes += viewDeletedNamesBytes + len(names)
 	}
 	if s.view.GetAccessVersion() > 0 || s.view.CountUsers() > 0 {
 		maxBytes += viewUserBytes + viewACLBytes*len(s.view.GetACLs().ListRules())

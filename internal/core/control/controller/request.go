@@ -60,6 +60,11 @@ type CreateTopic struct {
 	ValidateOnly bool `cbor:"5,keyasint,omitempty"`
 	// IgnoresRemoteDefault means that the caller has chosen Settings.Remote.IsEnabled.
 	IgnoresRemoteDefault bool `cbor:"60,keyasint,omitempty"`
+	// Overrides, unless nil, has the properties that the caller has chosen. The cluster's defaults supply the others, in place
+	// of PartitionCount and Settings. Those serve an earlier release, whose cluster has no defaults.
+	Overrides *metadata.AlterTopic `cbor:"120,keyasint,omitzero"`
+	// IsAutomatic means that a client has merely used the name.
+	IsAutomatic bool `cbor:"121,keyasint,omitempty"`
 }
 
 // AlterTopic changes the properties whose fields are not nil. The caller omits Placements.
@@ -125,7 +130,11 @@ func (c *Controller) executeRequest(request Request, propose proposer, done func
 	case request.AlterTopic != nil:
 		confirmAndProceed(func() { c.alterTopic(*request.AlterTopic, propose, done) })
 	case request.DeleteTopic != nil:
-		proposeOperation(metadata.Operation{DeleteTopic: request.DeleteTopic})
+		deletion := &metadata.DeleteTopic{ID: request.DeleteTopic.ID}
+		if c.view.AutoCreatesTopics() {
+			deletion.TimeMillis = c.config.Clock.Now().UnixMilli()
+		}
+		proposeOperation(metadata.Operation{DeleteTopic: deletion})
 	case request.Recover != nil:
 		c.recoverGroups(request.Recover, done)
 	case request.CreateCoordinators != nil:

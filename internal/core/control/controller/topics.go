@@ -11,17 +11,40 @@ import (
 // placerLifetime bounds the age of the loads by which a topic is placed, and the time for which their model takes memory.
 const placerLifetime = 3 * time.Second
 
+// NewCreateTopic returns the creation of a topic with the properties of overrides, and otherwise with the cluster's defaults.
+func NewCreateTopic(id identity.Token, name string, overrides *metadata.AlterTopic) *CreateTopic {
+	creation := &CreateTopic{ID: id, Name: name, Overrides: overrides, IgnoresRemoteDefault: overrides.Remote.IsEnabled != nil}
+	creation.PartitionCount, creation.Settings = creation.ResolveProperties(&metadata.View{})
+	return creation
+}
+
+// ResolveProperties returns what the topic would have in view, before View.ApplyDefaults.
+func (r *CreateTopic) ResolveProperties(view *metadata.View) (partitionCount int, settings metadata.TopicSettings) {
+	if r.Overrides == nil {
+		return r.PartitionCount, r.Settings
+	}
+	defaults := view.Settings.TopicDefaults
+	defaults.PartitionCount = defaults.GetPartitionCount()
+	resolved := defaults.ApplyChanges(r.Overrides)
+	return resolved.PartitionCount, resolved.Settings
+}
+
 func (c *Controller) createTopic(request *CreateTopic, propose proposer, done func(error)) {
 	view := c.view
 	if topic, exists := view.GetTopicByID(request.ID); exists && topic.Name == request.Name {
 		done(nil)
 		return
 	}
-	settings := view.ApplyDefaults(request.Settings)
+	if err := view.CheckAutoCreation(request.Name, c.config.Clock.Now()); err != nil && request.IsAutomatic {
+		done(err)
+		return
+	}
+	partitionCount, chosen := request.ResolveProperties(view)
+	settings := view.ApplyDefaults(chosen)
 	if view.Settings.RemoteStore.IsDefault && !request.IgnoresRemoteDefault && !settings.Compaction.Policy.Compacts() {
 		settings.Remote.IsEnabled = true
 	}
-	if err := view.ValidateNewTopic(request.Name, request.PartitionCount, settings); err != nil {
+	if err := view.ValidateNewTopic(request.Name, partitionCount, settings); err != nil {
 		done(err)
 		return
 	}
@@ -29,13 +52,13 @@ func (c *Controller) createTopic(request *CreateTopic, propose proposer, done fu
 	if !request.ValidateOnly {
 		place = c.getPlacer().PlaceGroups
 	}
-	c.placeGroups(place, request.ID, request.PartitionCount, settings.ReplicaCount, func(placements [][]identity.NodeID, err error) {
+	c.placeGroups(place, request.ID, partitionCount, settings.ReplicaCount, func(placements [][]identity.NodeID, err error) {
 		if err != nil || request.ValidateOnly {
 			done(err)
 			return
 		}
 		creation := &metadata.CreateTopic{
-			ID: request.ID, Name: request.Name, Settings: settings, Placements: placements, HasDefaultReplicaCount: request.Settings.ReplicaCount == 0,
+			ID: request.ID, Name: request.Name, Settings: settings, Placements: placements, HasDefaultReplicaCount: chosen.ReplicaCount == 0,
 		}
 		propose(view.NewCommand(metadata.Operation{CreateTopic: creation}), done)
 	})

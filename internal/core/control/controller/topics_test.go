@@ -33,7 +33,7 @@ func TestRequestsThatChangeNothing(t *testing.T) {
 		{validation, nil},
 		{controller.Request{}, errcode.ErrInvalidArgument},
 		{newCreation("events", 1, 1), metadata.ErrTopicExists},
-		{newCreation("__other", 1, 1), metadata.ErrInvalidTopicName},
+		{newCreation(metadata.CoordinatorTopicName, 1, 1), metadata.ErrInvalidTopicName},
 		{newCreation("other", -1, 1), metadata.ErrInvalidPartitionCount},
 		{newCreation("other", 1, 2), metadata.ErrInvalidReplicaCount},
 		{controller.Request{AlterTopic: &controller.AlterTopic{ID: identity.Token{2}}}, metadata.ErrTopicNotFound},

@@ -187,7 +187,7 @@ func TestInvalidInputIsRefused(t *testing.T) {
 	}
 	require.NoError(t, ValidateTopicName(strings.Repeat("a", 244)+"Z.9_-"))
 	require.EqualError(t, ValidateTopicName(strings.Repeat("a", 250)), "invalid topic name: expected 1 to 249 bytes, actual 250")
-	require.ErrorIs(t, ValidateTopicName("__events"), ErrInvalidTopicName)
+	require.ErrorIs(t, ValidateTopicName("__consumer_offsets"), ErrInvalidTopicName)
 	require.ErrorIs(t, ValidateZone("a\tb"), ErrInvalidZone)
 	f.requireRefused(newDeleteTopic(f.mustGetGroup(identity.ControllerGroupID).TopicID), ErrInvalidTopicName)
 	f.requireRefused(f.newCreateTopic("events", []identity.NodeID{1, 2}, []identity.NodeID{1, 1}), errcode.ErrInvalidArgument)

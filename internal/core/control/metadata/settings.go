@@ -1,9 +1,11 @@
 package metadata
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/churnlog/churnlog/internal/base/errcode"
+	"github.com/churnlog/churnlog/internal/base/version"
 )
 
 // The bounds of Settings.
@@ -32,6 +34,12 @@ type Settings struct {
 	Version uint64 `cbor:"5,keyasint"`
 	// RemoteStore has a version of its own.
 	RemoteStore RemoteStore `cbor:"60,keyasint,omitzero"`
+	// AutoCreation is the choice of View.AutoCreatesTopics.
+	AutoCreation  Override[bool] `cbor:"120,keyasint,omitzero"`
+	TopicDefaults TopicDefaults  `cbor:"121,keyasint,omitzero"`
+	// DeletedNames has the hash and the deletion time of each topic that CheckAutoCreation may refuse, in hexadecimal.
+	// Its changes leave Version unchanged.
+	DeletedNames string `cbor:"122,keyasint,omitempty"`
 }
 
 // DefaultSettings returns the settings of a new cluster.
@@ -45,6 +53,9 @@ type ChangeSettings struct {
 	TransferBytesPerSecond *int64 `cbor:"2,keyasint,omitempty"`
 	TransferConcurrency    *int   `cbor:"3,keyasint,omitempty"`
 	DiskLimitPercent       *int   `cbor:"4,keyasint,omitempty"`
+	// The remaining fields need version.TopicDefaults.
+	AutoCreation  *Override[bool] `cbor:"120,keyasint,omitzero"`
+	TopicDefaults *AlterTopic     `cbor:"121,keyasint,omitzero"`
 }
 
 // Validate returns an error that wraps ErrInvalidSetting, or nil.
@@ -66,12 +77,26 @@ func (o *ChangeSettings) mergeInto(settings Settings) Settings {
 	settings.TransferBytesPerSecond = dereferenceOr(o.TransferBytesPerSecond, settings.TransferBytesPerSecond)
 	settings.TransferConcurrency = dereferenceOr(o.TransferConcurrency, settings.TransferConcurrency)
 	settings.DiskLimitPercent = dereferenceOr(o.DiskLimitPercent, settings.DiskLimitPercent)
+	settings.AutoCreation = dereferenceOr(o.AutoCreation, settings.AutoCreation)
+	settings.TopicDefaults = settings.TopicDefaults.ApplyChanges(o.TopicDefaults)
 	return settings
+}
+
+// ValidateSettingsChange is ChangeSettings.Validate with the checks that depend on v. A node must
+// call it before it sends the defaults of topics to the controller leader, whose release may drop them.
+func (v *View) ValidateSettingsChange(change *ChangeSettings) error {
+	if change.AutoCreation == nil && change.TopicDefaults == nil {
+		return change.Validate()
+	}
+	if err := v.ClusterVersion.CheckSupport(version.TopicDefaults); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidSetting, err)
+	}
+	return cmp.Or(change.Validate(), v.validateTopicDefaults(change.mergeInto(v.Settings).TopicDefaults))
 }
 
 func (o *ChangeSettings) apply(t *transaction) error {
 	settings := o.mergeInto(t.Settings)
-	if err := o.Validate(); err != nil || settings == t.Settings {
+	if err := t.ValidateSettingsChange(o); err != nil || settings == t.Settings {
 		return err
 	}
 	if err := t.checkUnchanged("table", "settings", t.previous.Settings.Version); err != nil {

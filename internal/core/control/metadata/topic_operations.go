@@ -161,6 +161,8 @@ func dereferenceOr[T any](pointer *T, fallback T) T {
 // as deleted.
 type DeleteTopic struct {
 	ID identity.Token `cbor:"1,keyasint"`
+	// TimeMillis is the cluster time, or 0. The controller sets it.
+	TimeMillis int64 `cbor:"120,keyasint,omitempty"`
 }
 
 func (o *DeleteTopic) apply(t *transaction) error {
@@ -172,6 +174,7 @@ func (o *DeleteTopic) apply(t *transaction) error {
 		return err
 	}
 	topic.IsDeleting = true
+	t.recordDeletedName(topic.Name, o.TimeMillis)
 	t.writeTopic(topic)
 	for _, groupID := range topic.Groups {
 		if group, _ := t.GetGroup(groupID); group.IsCreating {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"strings"
 
 	"github.com/churnlog/churnlog/internal/base/account"
 	"github.com/churnlog/churnlog/internal/base/errcode"
@@ -39,7 +40,7 @@ func ValidateUserName(name string) error {
 	if err := validateLabel(name, MaxUserNameBytes, ErrInvalidUserName); err != nil {
 		return err
 	}
-	if isInternalName(name) {
+	if strings.HasPrefix(name, internalPrefix) {
 		return fmt.Errorf("%w %q: the prefix %q is reserved", ErrInvalidUserName, name, internalPrefix)
 	}
 	return nil

@@ -3,6 +3,7 @@ package metadata
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/churnlog/churnlog/internal/base/errcode"
@@ -38,7 +39,12 @@ const ControllerTopicName = internalPrefix + "controller"
 
 const internalPrefix = "__"
 
-func isInternalName(name string) bool { return strings.HasPrefix(name, internalPrefix) }
+func isInternalName(name string) bool {
+	return name == ControllerTopicName || name == CoordinatorTopicName
+}
+
+// kafkaInternalNames are reserved too, because clients and tools expect Kafka's own records in them.
+var kafkaInternalNames = []string{"__cluster_metadata", "__consumer_offsets", "__share_group_state", "__transaction_state"}
 
 // ValidateNodeName returns an error that wraps ErrInvalidNodeName, or nil.
 func ValidateNodeName(name string) error {
@@ -59,8 +65,8 @@ func ValidateTopicName(name string) error {
 	if err := validateLabel(name, MaxTopicNameBytes, ErrInvalidTopicName); err != nil {
 		return err
 	}
-	if isInternalName(name) {
-		return fmt.Errorf("%w %q: the prefix %q is reserved for internal topics", ErrInvalidTopicName, name, internalPrefix)
+	if isInternalName(name) || slices.Contains(kafkaInternalNames, name) {
+		return fmt.Errorf("%w %q: it is reserved for an internal topic", ErrInvalidTopicName, name)
 	}
 	return nil
 }
@@ -111,6 +117,9 @@ func (v *View) ApplyDefaults(settings TopicSettings) TopicSettings {
 func (v *View) ValidateNewTopic(name string, partitionCount int, settings TopicSettings) error {
 	if err := ValidateTopicName(name); err != nil {
 		return err
+	}
+	if err := v.ClusterVersion.CheckSupport(version.UnderscoreNames); err != nil && strings.HasPrefix(name, internalPrefix) {
+		return fmt.Errorf("%w %q: %w", ErrInvalidTopicName, name, err)
 	}
 	if topic, exists := v.GetTopic(name); topic.IsDeleting {
 		return fmt.Errorf("create topic %q: %w", name, ErrTopicDeleting)
