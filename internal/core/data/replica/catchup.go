@@ -31,7 +31,7 @@ func (r *replica) updateCatchUp(target *raft.CatchUp) {
 	if target != nil {
 		target.Sources = r.host.selectSources(target.Sources)
 		state.sources = target.Sources
-		r.raiseDiscardCheckIndex(target.MinIndex)
+		r.retention.ObserveCommitIndex(target.MinIndex, r.group.GetTerm())
 	}
 	switch {
 	case state.isStopping: // the leader repeats its target
@@ -44,7 +44,8 @@ func (r *replica) updateCatchUp(target *raft.CatchUp) {
 		state.minIndex = min(state.minIndex, target.MinIndex)
 		state.transfer.Update(raft.CatchUp{Sources: target.Sources, MinIndex: state.minIndex, IsUrgent: target.IsUrgent})
 	default:
-		state.minIndex, r.discard.caughtUpAt = target.MinIndex, time.Time{}
+		state.minIndex = target.MinIndex
+		r.retention.ObserveCatchUp()
 		state.transfer = r.host.config.StartTransfer(catchup.Request{
 			GroupID:      r.assignment.GroupID,
 			Generation:   r.group.GetTerm().GetGeneration(),
@@ -53,7 +54,9 @@ func (r *replica) updateCatchUp(target *raft.CatchUp) {
 			Target:       *target,
 			Done:         r.finishCatchUp,
 			OnStagnation: r.requestThrottle,
-			OnRate:       r.announceCopyRate,
+			OnRate: func(bytesPerSecond, _ int64) {
+				r.assignment.announceRate(r.host.config.Transport, state.sources, r.assignment.ReplicaID, bytesPerSecond)
+			},
 		})
 	}
 }

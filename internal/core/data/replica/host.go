@@ -25,6 +25,7 @@ import (
 	"github.com/churnlog/churnlog/internal/core/data/leadertask"
 	"github.com/churnlog/churnlog/internal/core/data/pacing"
 	"github.com/churnlog/churnlog/internal/core/data/stall"
+	"github.com/churnlog/churnlog/internal/core/data/throttle"
 	"github.com/churnlog/churnlog/internal/core/peer/health"
 	"github.com/churnlog/churnlog/internal/core/peer/transport"
 	"github.com/churnlog/churnlog/internal/core/raft"
@@ -167,7 +168,7 @@ func NewHost(config Config) *Host {
 	config.Transport.SetReceiver(host)
 	config.Transport.HandleEarlyHeartbeats(host.handleEarlyHeartbeat)
 	config.Transport.AddObserver(host)
-	throttleMethod.Handle(config.Transport, host.handleThrottleRequest)
+	throttle.Method.Handle(config.Transport, host.handleThrottleRequest)
 	return host
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/data/admission"
+	"github.com/churnlog/churnlog/internal/core/data/retention"
 	"github.com/churnlog/churnlog/internal/core/raft"
 	"github.com/churnlog/churnlog/internal/core/statemachine"
 )
@@ -77,7 +78,7 @@ func (h *Host) openReplica(assignment Assignment, now time.Time) *replica {
 		IsNodeDown:               h.config.IsNodeDown,
 		IsConfigurationConfirmed: r.isConfigurationConfirmed,
 	}, stored.State, now)
-	r.retention.replayEndIndex = r.group.GetCommitIndex()
+	r.retention = retention.NewObserver(r.machine, r.group.GetCommitIndex())
 	h.tail.addEntries(r, stored.State.Entries, now)
 	if stored.State.CommitIndex > stored.State.Checkpoint.Position.Index {
 		r.queueReplay()

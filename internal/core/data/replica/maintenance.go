@@ -52,7 +52,7 @@ func (h *Host) runMaintenance() {
 		if r.idlePassCount >= minIdlePassCount && (uint64(r.assignment.GroupID)+h.maintenance.count)%stride != 0 {
 			return
 		}
-		if r.runMaintenance(agreedTime, now); r.observed.isServing && r.throttle.appliedBytesPerSecond > 0 {
+		if r.runMaintenance(agreedTime, now); r.observed.isServing && r.throttle.GetAppliedRate() > 0 {
 			busyPartitions = append(busyPartitions, ledPartition{r})
 		}
 	}, func() {
@@ -67,12 +67,12 @@ func (h *Host) runMaintenance() {
 func (r *replica) runMaintenance(agreedTime, now time.Time) {
 	r.host.stats.MaintenanceVisitCount++
 	r.idlePassCount = min(r.idlePassCount+1, minIdlePassCount)
-	r.throttle.measureRate(r.appliedBytes)
+	r.throttle.MeasureRate(r.appliedBytes, maintenanceInterval)
 	if r.hasObsoleteFiles {
 		r.hasObsoleteFiles = false
 		r.storage.RequestCheckpoint()
 	}
-	r.observeRetentionTime(agreedTime, now)
+	r.retention.ObserveTime(agreedTime, now)
 	if r.observed.isServing {
 		r.tasks.startSteps()
 		if r.isLeadershipMisplaced() || r.group.HasOpenMove() {

@@ -5,7 +5,6 @@ import (
 
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/raft"
-	"github.com/churnlog/churnlog/internal/core/statemachine"
 )
 
 // observation is the part of a group's state to which the host reacts.
@@ -84,10 +83,7 @@ func (r *replica) setObservation(current observation) {
 func (r *replica) startServing(now time.Time) {
 	r.host.stats.ElectionWinCount++
 	r.leadership = leadershipTimes{earliestYieldAt: now.Add(minLeadershipTime)}
-	if retainer, isRetainer := r.machine.(statemachine.Retainer); isRetainer {
-		r.cancelLostDeletion(retainer)
-		retainer.ObserveLeadership(uint64(r.group.GetTerm()))
-	}
+	r.retention.ObserveLeadership(r.group.GetTerm())
 	r.tasks.plannedCommands.StartStep()
 	r.markReady()
 }

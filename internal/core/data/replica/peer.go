@@ -138,7 +138,7 @@ func (h *Host) HandleMessages(from identity.NodeID, payload []byte) {
 			if isStale := r.group.Step(message, now); isStale {
 				h.stats.StaleMessageCount++
 			} else {
-				r.observeMessage(message)
+				r.retention.ObserveMessage(message, r.group.GetTerm())
 			}
 			hasEntries = hasEntries || len(message.Entries) > 0
 			r.markReady()

@@ -157,7 +157,7 @@ func (r *replica) PrepareProposal() (sizeBytes int, arrivedAt time.Time, exists 
 	if held.Len() > 0 && r.canServe() {
 		if r.isOutOfSpace() {
 			r.refuseLimitedProposals(ErrDiskFull)
-		} else if retainer, isRetainer := r.machine.(statemachine.Retainer); isRetainer && retainer.HasUnappliedDeletion() {
+		} else if r.retention.HasUnappliedDeletion() {
 			r.refuseLimitedProposals(errcode.ErrUnavailable)
 		}
 	}

@@ -5,7 +5,9 @@ import (
 
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/base/sched"
+	"github.com/churnlog/churnlog/internal/core/data/retention"
 	"github.com/churnlog/churnlog/internal/core/data/stall"
+	"github.com/churnlog/churnlog/internal/core/data/throttle"
 	"github.com/churnlog/churnlog/internal/core/raft"
 	"github.com/churnlog/churnlog/internal/core/statemachine"
 	"github.com/churnlog/churnlog/internal/core/storage"
@@ -52,12 +54,11 @@ type replica struct {
 	changeBudget stall.ChangeBudget
 	log          logUsage
 	catchUp      catchUpState
-	throttle     throttle
+	throttle     throttle.Limiter
 	tasks        leaderTasks
-	retention    retentionState
-	discard      discardCheck
+	retention    retention.Observer
 
-	targetProgress     targetProgress
+	targetProgress     throttle.Progress
 	configurationCheck configurationCheck
 }
 
@@ -82,10 +83,11 @@ func (r *replica) process(now time.Time) {
 	r.transferMisplacedLeadership(now)
 	r.startReadRound(now)
 	r.handleOutput(now, nil)
-	r.updateDiscardCheck(now)
+	if r.isFollowingLeader() && r.catchUp.transfer == nil && !r.catchUp.isStopping {
+		r.retention.ObserveFollower(r.group, r.appliedIndex, now)
+	}
 	r.refuseUnservableRequests(now)
-	r.measureTargetProgress(now)
-	r.updateThrottle(now)
+	r.updateMoveTarget(now)
 	r.enqueueHeldProposals()
 	r.compactLog()
 	r.updateTotals()
@@ -122,7 +124,7 @@ func (r *replica) applyEntries(entries []raft.Entry, now time.Time) {
 		entry := &entries[index]
 		var result statemachine.Result
 		if entry.Kind == raft.EntryCommand {
-			r.observeCommand(entry.Index, now)
+			r.retention.ObserveCommand(entry.Index, now)
 			if result = r.machine.Apply(uint64(entry.Term), entry.Data); !result.IsBackground {
 				r.appliedBytes += int64(len(entry.Data))
 			}

@@ -39,7 +39,7 @@ func (p ledPartition) avoidsPreferredLeader() bool {
 	return preferred != nil && p.followsStalls() && p.host.stalls.AvoidsLeader(preferred.stallReport)
 }
 
-func (p ledPartition) GetBytesPerSecond() int64 { return p.throttle.appliedBytesPerSecond }
+func (p ledPartition) GetBytesPerSecond() int64 { return p.throttle.GetAppliedRate() }
 
 func (p ledPartition) ListSuccessors() (successors []stall.Successor) {
 	if !p.mayHandOver(p.host.config.Loop.Now()) {

@@ -37,7 +37,7 @@ func (r *replica) updateTotals() {
 	if r.isLeader() {
 		part.leaderCount = 1
 	}
-	if r.throttle.targetBytesPerSecond+r.throttle.halvedBytesPerSecond > 0 && r.isThrottled() {
+	if r.throttle.HasTarget() && r.throttle.GetLimit(r.findMoveTarget()) > 0 {
 		part.throttledCount = 1
 	}
 	isLeaderless, isRecovering := r.observed.leader.NodeID == 0, r.group.IsRecovering()
