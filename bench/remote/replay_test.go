@@ -79,6 +79,7 @@ func BenchmarkReplay(b *testing.B) {
 			b.ReportMetric(1000*readGB/storeTime.Seconds(), "store-MB/s")
 			b.ReportMetric(totals["churnlog_remote_read_requests_total"]/readGB, "GETs/GB")
 			b.ReportMetric(totals["churnlog_remote_loaded_bytes_total"]/1e9/readGB, "loaded/read")
+			b.ReportMetric(totals["churnlog_remote_cache_misses_total"]/readGB, "misses/GB")
 			b.ReportMetric(totals["process_cpu_seconds_total"]/readGB, "CPU-s/GB")
 		})
 	}

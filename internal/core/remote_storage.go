@@ -1,8 +1,6 @@
 package core
 
 import (
-	"fmt"
-
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/control/controller"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
@@ -81,7 +79,7 @@ func (c *Core) getRemotePolicy(groupID identity.GroupID) (remote.Policy, bool) {
 	}
 	return remote.Policy{
 		Partition:            objectstore.PartitionID{TopicID: topic.ID, Index: group.Partition},
-		Name:                 fmt.Sprintf("%s/%d", topic.Name, group.Partition),
+		TopicName:            topic.Name,
 		SegmentMillis:        topic.Settings.SegmentMillis,
 		IsPaused:             settings.IsUploadPaused,
 		LocalRetentionMillis: max(settings.GetLocalRetentionMillis(), remote.Unlimited),

@@ -22,7 +22,7 @@ const (
 	// awsEndpoint stands for the endpoint of the region, which the client derives.
 	awsEndpoint = "https://s3.amazonaws.com"
 	// maxIdleConnectionCount exceeds the concurrent requests of a node.
-	maxIdleConnectionCount = 64
+	maxIdleConnectionCount = 160
 )
 
 // Backend stores objects under a prefix of one bucket.

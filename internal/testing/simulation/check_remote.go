@@ -50,6 +50,8 @@ func (o storedObjects) ReadAt(remote segment.Segment, position int64, destinatio
 	return nil
 }
 
+func (storedObjects) PrefetchNext(segment.Segment, int64, int64) {}
+
 func (storedObjects) ReportDamage(_ segment.Segment, err error) error { return errors.New(err.Error()) }
 
 func (w *remoteWorkload) observeCommand(h *history, _ raft.Entry, _ bool) {

@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"fmt"
 	"iter"
 	"slices"
 	"time"
@@ -16,15 +17,17 @@ const Unlimited = -1
 // Policy holds the settings of a partition whose topic has remote storage.
 type Policy struct {
 	Partition objectstore.PartitionID
-	// Name is the topic and the partition, for messages.
-	Name     string
-	IsPaused bool
+	TopicName string
+	IsPaused  bool
 	// A rolled segment is due for its upload LocalRetentionMillis after its last append,
 	// or once the later local segments have LocalRetentionBytes.
 	LocalRetentionMillis, LocalRetentionBytes int64
 	// SegmentMillis, unless it is 0, is the age at which a segment of any size rolls.
 	SegmentMillis int64
 }
+
+// FormatName returns the topic and the partition, for messages.
+func (p *Policy) FormatName() string { return fmt.Sprintf("%s/%d", p.TopicName, p.Partition.Index) }
 
 // listDueSegments yields the oldest local segments that exceed the local retention. now is the cluster time, or zero.
 func (p *Policy) listDueSegments(machine *partition.Machine, now time.Time) iter.Seq[segment.Segment] {

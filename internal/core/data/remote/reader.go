@@ -37,6 +37,10 @@ func (r *segmentReader) ReadAt(remote segment.Segment, position int64, destinati
 	return err
 }
 
+func (r *segmentReader) PrefetchNext(next segment.Segment, readBytes, remainingBytes int64) {
+	r.cache.PrefetchNext(r.getObject(next), readBytes, remainingBytes)
+}
+
 func (r *segmentReader) ReportDamage(remote segment.Segment, cause error) error {
 	object := r.getObject(remote)
 	err := fmt.Errorf("%w: %q: %s", objectstore.ErrDamaged, object.Key, cause.Error()) // cause would pass for damage of a local file

@@ -30,16 +30,19 @@ const (
 	appendRatePollCount = 10
 	// RequestProgressTimeout is objectstore.PoolConfig.ProgressTimeout for all requests but uploads.
 	RequestProgressTimeout = 10 * time.Second
-	maxRunningReadCount    = 32
-	maxRunningAuditCount   = 4
-	maxRunningIndexCount   = 4
+	// Readers of many partitions miss parts of a request, so bytes bound the loads before their number does.
+	maxRunningReadCount      = 128
+	maxRunningReadChunkCount = 32
+	maxRunningAuditCount     = 4
+	maxRunningIndexCount     = 4
 )
 
 var errNoStore = fmt.Errorf("this node knows no object store: %w", errcode.ErrUnavailable)
 
 // Replicas is the part of replica.Host that a Service uses.
 type Replicas interface {
-	ListStatuses() []replica.Status
+	ScanStandings(visit func(replica.Standing), done func())
+	GetStatus(identity.GroupID) (replica.Status, bool)
 	ObserveTransfer(exceedsReservation bool) (delaysAppends bool)
 }
 
@@ -75,6 +78,7 @@ type Service struct {
 	// partitions has the replicas with remote storage as of the last poll. sortedPartitions has them by GroupID.
 	partitions       map[identity.GroupID]*partitionState
 	sortedPartitions []*partitionState
+	isPolling        bool
 	rollBytes        int64
 	stats            Stats
 }
@@ -100,6 +104,7 @@ func NewService(config Config) *Service {
 	newPool := func(name string, maxRunningCount int, progressTimeout time.Duration) *objectstore.Pool {
 		return objectstore.NewPool(objectstore.PoolConfig{
 			Scheduler: config.Scheduler, Loop: config.Loop, Name: name, MaxRunningCount: maxRunningCount, ProgressTimeout: progressTimeout,
+			MaxRunningBytes: maxRunningReadChunkCount * config.Limits.ChunkBytes,
 		})
 	}
 	s := &Service{
@@ -170,7 +175,11 @@ func (s *Service) loadRange(key string, position int64, destinations [][]byte, d
 		return
 	}
 	read := func(session *objectstore.Session) error { return session.ReadRange(key, position, destinations) }
-	s.readPool.Run(context.Background(), check.store, read, func(err error) {
+	var sizeBytes int64
+	for _, destination := range destinations {
+		sizeBytes += int64(len(destination))
+	}
+	s.readPool.RunTransfer(context.Background(), check.store, sizeBytes, read, func(err error) {
 		if err != nil {
 			s.stats.FailedReadCount++
 			check.requestCheck()
@@ -181,47 +190,63 @@ func (s *Service) loadRange(key string, position int64, destinations [][]byte, d
 
 func (s *Service) poll() {
 	s.check.poll()
-	s.pollWriteCheck()
-	s.updatePartitions()
-	now, agreedTime := s.config.Loop.Now(), s.config.GetAgreedTime()
-	activeSizes := make([]int64, 0, len(s.sortedPartitions))
-	s.stats.Usage = Usage{}
-	for _, state := range s.sortedPartitions {
-		active, _ := state.machine.GetActiveSegment()
-		activeSizes = append(activeSizes, active.FileBytes)
-		s.stats.addPartition(state, agreedTime)
-		state.audit.scheduleListing(state.groupID, s.config.Limits.AuditInterval, state.isLeader, agreedTime)
-		if s.check.err == nil {
-			state.audit.poll(s.auditPool, s.check.store, now, func(err error) {
-				s.config.Logger.Error("an object of remote storage is lost", "partition", state.policy.Name, "error", err)
-			})
-		}
+	if s.pollWriteCheck(); s.isPolling {
+		return
 	}
-	s.rollBytes = chooseRollBytes(activeSizes, &s.config.Limits)
+	s.isPolling = true
+	agreedTime := s.config.GetAgreedTime()
+	var activeSizes []int64
+	var usage Usage
+	var appendedBytes int64
+	s.scanPartitions(func(state *partitionState, appliedBytes int64) {
+		if state.isLeader {
+			appendedBytes += appliedBytes - state.appliedBytes
+		}
+		active, _ := state.machine.GetActiveSegment()
+		state.appliedBytes, activeSizes = appliedBytes, append(activeSizes, active.FileBytes)
+		usage.addPartition(state, agreedTime)
+		s.pollAudit(state, agreedTime)
+	}, func() {
+		s.isPolling, s.stats.Usage, s.rollBytes = false, usage, chooseRollBytes(activeSizes, &s.config.Limits)
+		averageRate := &s.uploader.appendBytesPerSecond
+		*averageRate += (float64(appendedBytes)/pollInterval.Seconds() - *averageRate) / appendRatePollCount
+	})
 }
 
-func (s *Service) updatePartitions() {
-	previous, appendedBytes := s.partitions, int64(0)
-	s.partitions, s.sortedPartitions = make(map[identity.GroupID]*partitionState, len(previous)), nil
-	for _, status := range s.config.Replicas.ListStatuses() {
-		machine, isPartition := status.Machine.(*partition.Machine)
-		policy, isEnabled := s.config.GetPolicy(status.GroupID)
-		if !isPartition || !isEnabled || status.IsSealed {
-			continue
+func (s *Service) pollAudit(state *partitionState, agreedTime time.Time) {
+	state.audit.scheduleListing(state.groupID, s.config.Limits.AuditInterval, state.isLeader, agreedTime)
+	if s.check.err == nil {
+		state.audit.poll(s.auditPool, s.check.store, s.config.Loop.Now(), func(err error) {
+			s.config.Logger.Error("an object of remote storage is lost", "partition", state.policy.FormatName(), "error", err)
+		})
+	}
+}
+
+// scanPartitions updates partitions and sortedPartitions, and calls visit for each element. Other tasks may run in between.
+func (s *Service) scanPartitions(visit func(state *partitionState, appliedBytes int64), done func()) {
+	partitions, sorted := make(map[identity.GroupID]*partitionState, len(s.partitions)), make([]*partitionState, 0, len(s.partitions))
+	s.config.Replicas.ScanStandings(func(standing replica.Standing) {
+		policy, isEnabled := s.config.GetPolicy(standing.GroupID)
+		if !isEnabled {
+			return
 		}
-		state := previous[status.GroupID]
+		status, _ := s.config.Replicas.GetStatus(standing.GroupID)
+		machine, isPartition := status.Machine.(*partition.Machine)
+		if !isPartition || status.IsSealed {
+			return
+		}
+		state := s.partitions[status.GroupID]
 		if state == nil || state.machine != machine {
 			state = &partitionState{groupID: status.GroupID, machine: machine, appliedBytes: status.AppliedBytes}
 			state.audit = audit{partition: policy.Partition, reader: machine.Reader}
 		}
-		if status.IsServing {
-			appendedBytes += status.AppliedBytes - state.appliedBytes
-		} else {
+		if state.policy, state.isLeader = policy, status.IsServing; !state.isLeader {
 			state.failure = uploadFailure{}
 		}
-		state.policy, state.isLeader, state.appliedBytes = policy, status.IsServing, status.AppliedBytes
-		s.partitions[status.GroupID], s.sortedPartitions = state, append(s.sortedPartitions, state)
-	}
-	averageRate := &s.uploader.appendBytesPerSecond
-	*averageRate += (float64(appendedBytes)/pollInterval.Seconds() - *averageRate) / appendRatePollCount
+		partitions[status.GroupID], sorted = state, append(sorted, state)
+		visit(state, status.AppliedBytes)
+	}, func() {
+		s.partitions, s.sortedPartitions = partitions, sorted
+		done()
+	})
 }

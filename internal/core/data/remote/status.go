@@ -81,7 +81,7 @@ func (s *Service) DescribeProblem() string {
 	}
 	for _, state := range s.sortedPartitions {
 		if state.failure.count >= minReportedFailureCount {
-			return fmt.Sprintf("uploads of %s fail, so its local segments accumulate: %v", state.policy.Name, state.failure.err)
+			return fmt.Sprintf("uploads of %s fail, so its local segments accumulate: %v", state.policy.FormatName(), state.failure.err)
 		}
 	}
 	if s.writeCheck.isFailing() {
@@ -106,10 +106,13 @@ func (s *Service) SumInheritedBytes() (sizeBytes int64) {
 // CompareListings checks that store lists an object of the expected size for each remote segment of the partitions that
 // this node leads. It calls done with the groups that it has checked, and the newest unlisted segment of each that has one.
 func (s *Service) CompareListings(store *objectstore.Store, done func(groupIDs []identity.GroupID, losses []Loss, err error)) {
+	s.scanPartitions(func(*partitionState, int64) {}, func() { s.compareListings(store, done) })
+}
+
+func (s *Service) compareListings(store *objectstore.Store, done func(groupIDs []identity.GroupID, losses []Loss, err error)) {
 	var groupIDs []identity.GroupID
 	var losses []Loss
 	var firstErr error
-	s.updatePartitions()
 	sched.RunForEach(s.sortedPartitions, func(_ int, state *partitionState, finish func()) {
 		if !state.isLeader {
 			finish()

@@ -129,7 +129,7 @@ func (s *Service) recordFailure(state *partitionState, err error) {
 	failure := &state.failure
 	failure.retryAt = s.config.Loop.Now().Add(minUploadRetryDelay << min(failure.count, maxRetryDoublingCount))
 	if failure.err, failure.count = err, failure.count+1; failure.count == minReportedFailureCount {
-		s.config.Logger.Warn("uploads to remote storage fail", "partition", state.policy.Name, "error", err)
+		s.config.Logger.Warn("uploads to remote storage fail", "partition", state.policy.FormatName(), "error", err)
 	}
 	if failure.count >= minReportedFailureCount {
 		s.startWriteCheck()

@@ -214,7 +214,11 @@ func TestOutageDelaysNoAppendOrMoveAndIsReported(t *testing.T) {
 		forwardedCount := node.Router.GetStats().ForwardedReadCount
 		for range 5 {
 			require.ErrorContains(t, f.readOnce(node, forward.Query{TimestampMillis: new(int64(0))}).Err, "connection refused")
-			require.NoError(t, f.readOnce(node, forward.Query{Offset: 20, MaxBytes: 1}).Err)
+			local := f.readOnce(node, forward.Query{Offset: 20, MaxBytes: 1})
+			if require.NoError(t, local.Err); local.Reader != nil { // a follower serves the confirmed read itself
+				local.Batches, _ = local.Reader.Read(nil, 20, 21, 1, true)
+			}
+			require.NotEmpty(t, local.Batches)
 		}
 		require.LessOrEqual(t, node.Router.GetStats().ForwardedReadCount-forwardedCount, uint64(10), "only the leader is asked")
 	}

@@ -118,11 +118,27 @@ func (c *Cache) admitMissesLocked() (finished []*Miss) {
 func (c *Cache) prefetchLocked(read chunkRange) {
 	object := read.object
 	isSequential := read.firstIndex == 0 || read.lastIndex > read.firstIndex+1 || c.chunks[chunkID{object.Key, read.firstIndex - 1}] != nil
-	if _, hasFailed := c.failures[object.Key]; hasFailed || !isSequential || c.waitingMisses.Len() > 0 {
+	if isSequential {
+		c.prefetchRequestsLocked(object, read.lastIndex+1, prefetchRequestCount)
+	}
+}
+
+// PrefetchNext continues the prefetch for a reader in next, which follows its object. The reader
+// has just read readBytes, and has remainingBytes left before next.
+func (c *Cache) PrefetchNext(next Object, readBytes, remainingBytes int64) {
+	if requestCount := prefetchRequestCount - remainingBytes/c.config.RequestBytes; requestCount > 0 && readBytes >= 2*c.chunkBytes {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.prefetchRequestsLocked(next, 0, requestCount)
+	}
+}
+
+func (c *Cache) prefetchRequestsLocked(object Object, index, requestCount int64) {
+	if _, hasFailed := c.failures[object.Key]; hasFailed || c.waitingMisses.Len() > 0 {
 		return
 	}
-	chunkCount, index := (object.SizeBytes+c.chunkBytes-1)/c.chunkBytes, read.lastIndex+1
-	for range prefetchRequestCount {
+	chunkCount := (object.SizeBytes + c.chunkBytes - 1) / c.chunkBytes
+	for range requestCount {
 		endIndex := min(index-index%requestChunkCount+requestChunkCount, chunkCount) // aligned, so that requests are whole
 		if index >= endIndex || c.getReservedBytesLocked()+(endIndex-index)*c.chunkBytes > c.config.CapacityBytes/2 {
 			break

@@ -21,6 +21,8 @@ type PoolConfig struct {
 	Name string
 	// MaxRunningCount bounds the operations that run at the same time, timed-out ones included.
 	MaxRunningCount int
+	// MaxRunningBytes is the size of the running calls of RunTransfer from which no further one starts.
+	MaxRunningBytes int64
 	// ProgressTimeout ends an operation that has neither finished a request nor transferred a byte for that long.
 	ProgressTimeout time.Duration
 }
@@ -31,16 +33,18 @@ type Pool struct {
 	config        PoolConfig
 	idleQueues    []sched.ReadQueue
 	running       []*operation
+	runningBytes  int64
 	waiting       deque.Deque[*operation]
 	progressCheck *sched.Trigger
 	isClosed      bool
 }
 
 type operation struct {
-	session Session
-	cancel  context.CancelFunc
-	run     func(*Session) error
-	done    func(error) // nil once it was called
+	session   Session
+	cancel    context.CancelFunc
+	sizeBytes int64
+	run       func(*Session) error
+	done      func(error) // nil once it was called
 
 	queue        sched.ReadQueue
 	lastProgress uint64
@@ -57,6 +61,11 @@ func NewPool(config PoolConfig) *Pool {
 // Run calls run off the loop, and then done in a task of its own. After a timeout, run may still be
 // running, so done must use its results only if err is nil. done is not called after Close.
 func (p *Pool) Run(ctx context.Context, store *Store, run func(*Session) error, done func(err error)) {
+	p.RunTransfer(ctx, store, 0, run, done)
+}
+
+// RunTransfer is Run for an operation whose sizeBytes count toward PoolConfig.MaxRunningBytes.
+func (p *Pool) RunTransfer(ctx context.Context, store *Store, sizeBytes int64, run func(*Session) error, done func(err error)) {
 	if p.isClosed {
 		return
 	}
@@ -64,7 +73,7 @@ func (p *Pool) Run(ctx context.Context, store *Store, run func(*Session) error, 
 		p.config.Loop.Post(func() { done(store.openErr) })
 		return
 	}
-	pending := &operation{session: Session{store: store}, run: run, done: done}
+	pending := &operation{session: Session{store: store}, sizeBytes: sizeBytes, run: run, done: done}
 	pending.session.ctx, pending.cancel = context.WithCancel(ctx)
 	p.waiting.PushBack(pending)
 	p.startOperations()
@@ -84,8 +93,9 @@ func (p *Pool) Close() {
 }
 
 func (p *Pool) startOperations() {
-	for p.waiting.Len() > 0 && len(p.running) < p.config.MaxRunningCount {
+	for p.waiting.Len() > 0 && len(p.running) < p.config.MaxRunningCount && p.runningBytes < max(p.config.MaxRunningBytes, 1) {
 		next := p.waiting.PopFront()
+		p.runningBytes += next.sizeBytes
 		if lastIndex := len(p.idleQueues) - 1; lastIndex >= 0 {
 			next.queue, p.idleQueues = p.idleQueues[lastIndex], p.idleQueues[:lastIndex]
 		} else {
@@ -110,7 +120,7 @@ func (p *Pool) handleReturn(returned *operation, err error) {
 		return
 	}
 	p.running = slices.DeleteFunc(p.running, func(other *operation) bool { return other == returned })
-	p.idleQueues = append(p.idleQueues, returned.queue)
+	p.idleQueues, p.runningBytes = append(p.idleQueues, returned.queue), p.runningBytes-returned.sizeBytes
 	p.startOperations()
 	returned.finish(err)
 }

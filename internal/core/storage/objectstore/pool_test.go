@@ -97,3 +97,22 @@ func TestParseSegmentKeyAcceptsOnlyCanonicalKeys(t *testing.T) {
 		require.False(t, isSegment, other)
 	}
 }
+
+func TestTransfersStartOnlyBelowTheByteLimit(t *testing.T) {
+	f := newFixture(t)
+	loop := f.process.NewQueue("loop")
+	pool := objectstore.NewPool(objectstore.PoolConfig{
+		Scheduler: f.process, Loop: loop, Name: poolName, MaxRunningCount: 10, MaxRunningBytes: 100, ProgressTimeout: time.Minute,
+	})
+	f.process.SetDelay(func(queueName string) time.Duration {
+		return map[string]time.Duration{poolName: time.Second}[queueName]
+	})
+	finishedCount := 0
+	for range 8 {
+		pool.RunTransfer(t.Context(), f.store, 25, func(*objectstore.Session) error { return nil }, func(error) { finishedCount++ })
+	}
+	f.simulator.RunFor(1500 * time.Millisecond)
+	require.Equal(t, 4, finishedCount)
+	f.simulator.RunFor(time.Second)
+	require.Equal(t, 8, finishedCount)
+}

@@ -96,6 +96,9 @@ func (l *Log) readCurrentLayout(mode readMode, read *batchRead) error {
 		if err != nil && len(read.output) == initialBytes {
 			return err
 		}
+		if err == nil && segment.isRemote && len(read.output) > initialBytes {
+			l.prefetchNextSegment(&view, segment, read.offset, int64(len(read.output)-initialBytes))
+		}
 		if resolveErr != nil || read.offset < segment.end.offset {
 			break
 		}

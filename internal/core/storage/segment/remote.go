@@ -10,6 +10,8 @@ import (
 type RemoteReader interface {
 	// ReadAt fills destination from position on, with the bytes of a segment or of the index object of a summary. The log passes its error on to the caller of the read.
 	ReadAt(segment Segment, position int64, destination []byte) error
+	// PrefetchNext follows a read of readBytes, whose reader will continue in next after remainingBytes.
+	PrefetchNext(next Segment, readBytes, remainingBytes int64)
 	// ReportDamage receives the checksum error of bytes from ReadAt, and returns the error of the read. Neither
 	// method returns one that wraps codec.ErrCorruption, which marks a file that a replica can repair.
 	ReportDamage(segment Segment, err error) error
@@ -24,7 +26,20 @@ func (absentRemoteReader) ReadAt(segment Segment, _ int64, _ []byte) error {
 	return fmt.Errorf("no object store serves the segment at offset %d: %w", segment.BaseOffset, errcode.ErrUnavailable)
 }
 
+func (absentRemoteReader) PrefetchNext(Segment, int64, int64) {}
+
 func (absentRemoteReader) ReportDamage(_ Segment, err error) error { return err }
+
+// prefetchNextSegment follows a read of readBytes that has ended at offset, within the remote segment.
+func (l *Log) prefetchNextSegment(view *layout, segment segmentInfo, offset, readBytes int64) {
+	end, isCached := l.cache.findCursor(segment.fileKey, offset)
+	if !isCached || segment.end.offset >= view.getFirstLocalOffset() {
+		return
+	}
+	if next, err := l.resolveSegment(view, segment.end.offset); err == nil { // after an error, the read of next repeats it
+		l.remote.PrefetchNext(next.describe(), readBytes, segment.end.position-end.position)
+	}
+}
 
 // remoteSeek keeps the results of the steps of a read. Its repetition after a failed ReadAt thus needs only the
 // bytes of the next step, and advances even if the RemoteReader has meanwhile dropped those of the earlier ones.
