@@ -56,6 +56,7 @@ type Cluster interface {
 	GetNodeID() identity.NodeID
 	GetView() *metadata.View
 	GetLeader(identity.GroupID) replica.Leader
+	CountLeaders(identity.NodeID) int
 	GetAddresses(identity.NodeID) network.Addresses
 	IsLive(identity.NodeID) bool
 	IsDeparting(identity.NodeID) bool

@@ -10,6 +10,7 @@ import (
 	"github.com/churnlog/churnlog/internal/base/acl"
 	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/core/control/placement"
 	"github.com/churnlog/churnlog/internal/core/data/participant"
 	"github.com/churnlog/churnlog/internal/core/data/partition"
 	"github.com/churnlog/churnlog/internal/core/storage/recordbatch"
@@ -54,6 +55,7 @@ var (
 	}
 	// controllerErrorCodes has only errors that a repetition of the request would get too.
 	controllerErrorCodes = []errorMapping{
+		{placement.ErrMemoryLimit, kerr.PolicyViolation},
 		{metadata.ErrTopicExists, kerr.TopicAlreadyExists},
 		{metadata.ErrTopicNotFound, kerr.UnknownTopicOrPartition},
 		{metadata.ErrInvalidTopicName, kerr.InvalidTopicException},

@@ -152,6 +152,15 @@ func (c *fakeCluster) GetLeader(groupID identity.GroupID) replica.Leader {
 	return replica.Leader{NodeID: localNodeID, Term: initialTerm}
 }
 
+func (c *fakeCluster) CountLeaders(nodeID identity.NodeID) (count int) {
+	for group := range c.GetView().Groups() {
+		if group.ID != identity.ControllerGroupID && c.GetLeader(group.ID).NodeID == nodeID {
+			count++
+		}
+	}
+	return count
+}
+
 func (c *fakeCluster) GetAddresses(nodeID identity.NodeID) network.Addresses {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -54,7 +54,7 @@ func (c *checkpointer) updateBudget() {
 	c.scaledBudgetBytes -= c.scaledBudgetBytes / budgetDecayDivisor
 	c.growBudget()
 	// Due times that a larger budget has set must not let the pins exceed this one.
-	remainingCount := c.byPin.Len()/shrinkIntervals + 1
+	remainingCount := c.getMaxPinCount()
 	c.byPin.Ascend(func(replica *Replica) bool {
 		state := &replica.checkpoint
 		if !c.exceedsBudget(c.countRetainedAppendBytes(replica), 1) {

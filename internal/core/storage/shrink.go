@@ -21,6 +21,8 @@ const (
 	// One interval checkpoints at most 1/shrinkIntervals of the replicas, or
 	// maxRunningCheckpoints if the WAL is idle.
 	shrinkIntervals = 16
+	// maxIntervalPinCount bounds the time for which one interval occupies the loop.
+	maxIntervalPinCount = 1024
 
 	// The appends that a pin retains may reach shrinkTargetFactor times the size of a
 	// checkpoint of all replicas, so that checkpoints remain a fraction of the writes. An
@@ -60,7 +62,7 @@ func (c *checkpointer) shrinkWAL() {
 	policy := shrinkPolicy{
 		minAgeIntervals: maxPinIntervals,
 		targetBytes:     min(shrinkTargetFactor*checkpointBytes, c.store.config.WALFileBytes),
-		maxPinCount:     c.byPin.Len()/shrinkIntervals + 1,
+		maxPinCount:     c.getMaxPinCount(),
 	}
 	switch {
 	// A full disk is idle because it refuses appends, and has no space for a next file.
@@ -76,6 +78,10 @@ func (c *checkpointer) shrinkWAL() {
 		c.store.log.RemoveSpareFile()
 	}
 	c.movePins(policy)
+}
+
+func (c *checkpointer) getMaxPinCount() int {
+	return min(c.byPin.Len()/shrinkIntervals+1, maxIntervalPinCount)
 }
 
 func (c *checkpointer) movePins(policy shrinkPolicy) {

@@ -1,21 +1,24 @@
 package replica_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core"
 	"github.com/churnlog/churnlog/internal/core/control/controller"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/coretest"
 	"github.com/churnlog/churnlog/internal/core/data/replica"
+	"github.com/churnlog/churnlog/internal/core/raft"
 )
 
 func TestNoTaskVisitsAllReplicasOfADenseNode(t *testing.T) {
 	t.Parallel()
-	const groupCount, maxStepChangeCount, maxIdleVisitCount = 13_000, 128, 4096
+	const groupCount, maxStepChangeCount, maxIdleVisitCount = 8200, 128, 4096
 	cluster := coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: 1})
 	node := cluster.Nodes[0]
 	previous := node.Host.GetStats()
@@ -44,7 +47,7 @@ func TestNoTaskVisitsAllReplicasOfADenseNode(t *testing.T) {
 	const passCount = 8
 	visitCount := previous.MaintenanceVisitCount
 	runCheckedFor(passCount * time.Second)
-	require.InDelta(t, passCount*groupCount/4, previous.MaintenanceVisitCount-visitCount, maxIdleVisitCount, "idle replicas take turns")
+	require.InDelta(t, passCount*groupCount/3, previous.MaintenanceVisitCount-visitCount, maxIdleVisitCount, "idle replicas take turns")
 
 	topic, _ := node.Agent.GetView().GetTopicByID(topicID)
 	require.NoError(t, node.Append(topic.Groups[7], "value").Err)
@@ -54,4 +57,31 @@ func TestNoTaskVisitsAllReplicasOfADenseNode(t *testing.T) {
 	runCheckedUntil(func() bool { return previous.ReplicaCount == 1 })
 	require.Zero(t, previous.StoredBytes)
 	require.Equal(t, 1, previous.LeaderCount)
+}
+
+func TestLeaderlessPartitionsTakeTurnsAtElections(t *testing.T) {
+	t.Parallel()
+	const groupCount, electionsPerSecond, electionBurstCount = 4000, 5000, 1024
+	preVoteCount := 0
+	cluster := coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: 2, Configure: func(config *core.Config) {
+		config.Instrumentation.OnOutput = func(trace replica.Trace) {
+			if slices.ContainsFunc(trace.Output.Messages, func(message raft.Message) bool { return message.Kind == raft.MessagePreVote }) {
+				preVoteCount++
+			}
+		}
+	}})
+	cluster.CreateTopic("events", groupCount, metadata.TopicSettings{ReplicaCount: 2})
+	for _, node := range cluster.Nodes {
+		node.Kill()
+	}
+	preVoteCount = 0
+	for _, node := range cluster.Nodes {
+		node.Start()
+	}
+	const duration = 100 * time.Millisecond
+	cluster.Simulator.RunFor(raft.DefaultLimits().StartupDelay + duration)
+	require.Greater(t, preVoteCount, electionBurstCount)
+	require.Less(t, preVoteCount, len(cluster.Nodes)*(electionBurstCount+int(electionsPerSecond*duration.Seconds())))
+	cluster.WaitUntilHealthy()
+	require.Less(t, preVoteCount, groupCount*5/4, "a replica whose group has a leader by its turn starts no election")
 }

@@ -15,6 +15,9 @@ import (
 	"github.com/churnlog/churnlog/internal/core/storage"
 )
 
+// hashIntervalPerReplica limits the lists of hashes for one peer to about 2% of the loop.
+const hashIntervalPerReplica = 10 * time.Microsecond
+
 // heartbeat replaces the heartbeats of all groups on one link. A live link proves
 // that the leader's node runs, but not that it still leads, so each side says which
 // (group, term) pairs it leads: as a digest, and in full after a mismatch.
@@ -58,6 +61,8 @@ type heartbeatState struct {
 	// ledDigest covers the shared groups that this node leads, and followedDigest
 	// those in which it follows the peer.
 	ledDigest, followedDigest uint64
+	// nextHashesAt is the earliest time of the next heartbeat with hashes.
+	nextHashesAt time.Time
 
 	// From the peer's last heartbeat.
 	hasDigestMismatch  bool
@@ -107,8 +112,9 @@ func (h *Host) BuildHeartbeat(to identity.NodeID) []byte {
 		if h.config.Transport.GetMinVersion() >= version.V3 {
 			message.OverdueTime = p.roundTrip.getOverdueTime(h.config.Loop.Now())
 		}
-		if message.HasHashes {
-			message.Hashes = p.listLeadershipHashes()
+		now := h.config.Loop.Now()
+		if message.HasHashes = message.HasHashes && !now.Before(p.nextHashesAt); message.HasHashes {
+			message.Hashes, p.nextHashesAt = p.listLeadershipHashes(), now.Add(time.Duration(len(p.replicas))*hashIntervalPerReplica)
 		}
 	}
 	return codec.Marshal(message)

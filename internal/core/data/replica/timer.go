@@ -15,6 +15,8 @@ type timer struct {
 	// checkAt is the key of the replica's element, or zero without one. It is not after a dueAt.
 	checkAt   time.Time
 	heapIndex int
+	// isElectionQueued means that the replica is in the electionQueue.
+	isElectionQueued bool
 }
 
 // reset precedes the processing of a replica, which schedules all deadlines that still apply.
@@ -26,7 +28,10 @@ const timerSlack = 2 * time.Millisecond
 
 // timerHeap orders replicas by their deadlines. A busy replica postpones its own on every
 // append, so an element moves only for an earlier deadline, or when it reaches the top.
-type timerHeap struct{ elements []timerElement }
+type timerHeap struct {
+	elements  []timerElement
+	elections electionQueue
+}
 
 // timerElement repeats timer.checkAt, so that a comparison loads no replica.
 type timerElement struct {
@@ -36,6 +41,9 @@ type timerElement struct {
 
 // schedule makes r expire at or before deadline, unless deadline is zero.
 func (t *timerHeap) schedule(r *replica, deadline time.Time) {
+	if r.awaitsElectionTurn() {
+		return
+	}
 	state := &r.timer
 	state.dueAt = sched.GetEarlier(state.dueAt, deadline)
 	switch {
@@ -76,18 +84,21 @@ func (t *timerHeap) expireTimers(now time.Time) {
 	for window := range slices.Chunk(expired, maxPrefetchedReplicaCount) {
 		prefetchGroups(window)
 		for _, r := range window {
-			r.group.Tick(now)
+			if !t.elections.deferElection(r, now) {
+				r.group.Tick(now)
+			}
 			r.addToReadyList()
 		}
 	}
+	t.elections.startElections(now)
 }
 
 // getDeadline returns when the heap needs an iteration, or zero if it is empty.
 func (t *timerHeap) getDeadline() time.Time {
 	if len(t.elements) == 0 {
-		return time.Time{}
+		return t.elections.nextStepAt
 	}
-	return t.elements[0].checkAt.Add(timerSlack)
+	return sched.GetEarlier(t.elements[0].checkAt.Add(timerSlack), t.elections.nextStepAt)
 }
 
 // The methods below implement heap.Interface.
@@ -112,6 +123,6 @@ func (t *timerHeap) Pop() any {
 	last := t.elements[lastIndex].replica
 	t.elements[lastIndex] = timerElement{}
 	t.elements = t.elements[:lastIndex]
-	last.timer = timer{}
+	last.timer = timer{isElectionQueued: last.timer.isElectionQueued}
 	return last
 }
