@@ -1,6 +1,7 @@
 package osfs
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 
@@ -13,10 +14,11 @@ import (
 const metadataStepBytes = iowindow.UnitBytes / 4
 
 // bulkFS is the result of PacedFS.GetBulkFS. Buffered reads and writes do not wait: they
-// serve clients, or do not reach the device.
+// serve clients, or reach the device through writebacks.
 type bulkFS struct {
 	vfs.FS
-	window *iowindow.Window
+	window     *iowindow.Window
+	writebacks *writebackQueue
 }
 
 func (b bulkFS) Open(path string) (vfs.File, error) { return b.wrapFile(b.FS.Open(path)) }
@@ -28,7 +30,7 @@ func (b bulkFS) wrapFile(file vfs.File, err error) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &bulkFile{File: file, window: b.window}, nil
+	return &bulkFile{File: file, window: b.window, writebacks: b.writebacks, writeback: pendingWriteback{file: file.(writebackFile)}}, nil
 }
 
 func (b bulkFS) Remove(path string) error {
@@ -47,10 +49,32 @@ func runMetadataStep(window *iowindow.Window, operation func() error) (err error
 type bulkFile struct {
 	vfs.File
 	window        *iowindow.Window
+	writebacks    *writebackQueue
+	writeback     pendingWriteback
 	bypassesCache atomic.Bool
 }
 
-func (f *bulkFile) Sync() error { return runMetadataStep(f.window, f.File.Sync) }
+func (f *bulkFile) StartWriteback(offset, length int64) error {
+	return f.writebacks.addRange(&f.writeback, offset, offset+length)
+}
+
+// DropCache spares the pages that wait for their writeback, because the kernel would start it.
+func (f *bulkFile) DropCache(offset, length int64) {
+	if start, isPending := f.writebacks.getStart(&f.writeback); !isPending {
+		f.File.DropCache(offset, length)
+	} else if offset < start {
+		f.File.DropCache(offset, min(cmp.Or(length, start), start-offset))
+	}
+}
+
+func (f *bulkFile) Sync() error {
+	return f.writebacks.syncFile(&f.writeback, func() error { return runMetadataStep(f.window, f.File.Sync) })
+}
+
+func (f *bulkFile) Close() error {
+	f.writebacks.cancelRange(&f.writeback)
+	return f.File.Close()
+}
 
 func (f *bulkFile) BypassCache() {
 	f.bypassesCache.Store(true)

@@ -32,6 +32,12 @@ func (f osFile) StartWriteback(offset, length int64) error {
 	})
 }
 
+func (f osFile) finishWriteback(offset, length int64) error {
+	return callWithDescriptor(f.File, "sync_file_range", func(descriptor int) error {
+		return unix.SyncFileRange(descriptor, offset, length, unix.SYNC_FILE_RANGE_WRITE|unix.SYNC_FILE_RANGE_WAIT_AFTER)
+	})
+}
+
 func (f osFile) DropCache(offset, length int64) { f.adviseKernel(offset, length, unix.FADV_DONTNEED) }
 
 func (f osFile) DisableReadahead() { f.adviseKernel(0, 0, unix.FADV_RANDOM) }

@@ -37,3 +37,5 @@ func (f osFile) ReadDirect(destination []byte, offset int64) (int, error) {
 
 // isInMemory assumes a disk.
 func isInMemory(string) bool { return false }
+
+func (osFile) finishWriteback(_, _ int64) error { return nil }

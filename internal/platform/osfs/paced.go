@@ -37,6 +37,7 @@ const (
 type PacedFS struct {
 	osFS
 	window        *iowindow.Window
+	writebacks    *writebackQueue
 	removedFiles  chan removedFile
 	running       context.Context // ends with Close
 	stop          context.CancelFunc
@@ -57,6 +58,8 @@ type removedFile struct {
 func NewPacedFS(maxRemovedFileCount int) *PacedFS {
 	p := &PacedFS{window: iowindow.New(), removedFiles: make(chan removedFile, maxRemovedFileCount)}
 	p.running, p.stop = context.WithCancel(context.Background())
+	p.writebacks = newWritebackQueue(p.window)
+	p.worker.Go(func() { p.writebacks.serveRanges(p.running) })
 	p.worker.Go(func() {
 		for p.running.Err() == nil || len(p.removedFiles) > 0 {
 			select {
@@ -73,7 +76,7 @@ func NewPacedFS(maxRemovedFileCount int) *PacedFS {
 }
 
 // GetBulkFS implements vfs.BulkScheduler.
-func (p *PacedFS) GetBulkFS() vfs.FS { return bulkFS{FS: p, window: p.window} }
+func (p *PacedFS) GetBulkFS() vfs.FS { return bulkFS{FS: p, window: p.window, writebacks: p.writebacks} }
 
 // HasSlowCommits implements vfs.BulkScheduler.
 func (p *PacedFS) HasSlowCommits() bool { return p.window.HasSlowCommits() }
