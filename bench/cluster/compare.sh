@@ -187,7 +187,7 @@ log_event() { echo "$EPOCHREALTIME host-$index $1" >>"$directory/events"; }
 list_copy_metrics() {
 	curl --silent --show-error --max-time 5 --cacert <(churnlog secret export-ca "$CHURNLOG_SECRET_FILE") \
 		--config - "https://$(format_address "$index" 2)/metrics" <<<"user=metrics:$metrics_password" |
-		sed -nE "s/^churnlog_(catchup_received_bytes_total|refill_[a-z_]+) /$EPOCHREALTIME $(<"$directory/pid") &/p"
+		sed -nE "s/^churnlog_(catchup_received_bytes_total|refill_[a-z_]+|stall_handovers_total|raft_leader_transfers_total) /$EPOCHREALTIME $(<"$directory/pid") &/p"
 }
 
 # A node that has left has no metrics.
