@@ -1,6 +1,8 @@
 package remote_test
 
 import (
+	"context"
+	"io"
 	"slices"
 	"strings"
 	"testing"
@@ -99,6 +101,34 @@ func TestObjectsAreDeletedOnlyByOffsetOrTopicAndAfterTheDelay(t *testing.T) {
 	f.deleteTopic()
 	f.requireDeletionAfterDelay(nil)
 	require.Contains(t, f.memory.ListKeys(""), foreignKey)
+}
+
+// markHook calls beforeMark before each write of a mark.
+type markHook struct {
+	objectstore.Backend
+	beforeMark func()
+}
+
+func (h *markHook) PutObject(ctx context.Context, key string, body io.Reader, sizeBytes int64) error {
+	if strings.Contains(key, "/marks/") && h.beforeMark != nil {
+		h.beforeMark()
+	}
+	return h.Backend.PutObject(ctx, key, body, sizeBytes)
+}
+
+func TestRunInheritsNoDeadlineFromMarksThatWereClearedMeanwhile(t *testing.T) {
+	f, keys := newUploadedFixture(t, 3)
+	hook, prefix := &markHook{Backend: f.memory}, objectstore.FormatMarksPrefix(f.GetView().ClusterID)
+	f.redirectWrites(hook)
+	f.memory.SetContent(prefix+"00000009000000000000", []byte("of a copy with a long delay"))
+	f.Simulator.RunFor(2 * collectionInterval)
+	hook.beforeMark = func() {
+		require.NoError(t, f.memory.DeleteObjects(t.Context(), f.memory.ListKeys(prefix)))
+		hook.beforeMark = nil
+	}
+	f.WaitUntil("the marks are cleared", func() bool { return hook.beforeMark == nil })
+	f.trimBefore(20)
+	f.requireDeletionAfterDelay(keys[2:])
 }
 
 func TestTopicThatIsCreatedDuringARunIsNotMarkedAsDeleted(t *testing.T) {

@@ -132,11 +132,7 @@ func (s *Service) ClearOwners(done func(foreignOwnerCount int, err error)) {
 			return
 		}
 		deleteObjects := func(session *objectstore.Session) error {
-			markKeys, err := session.ListKeys(objectstore.FormatMarksPrefix(view.ClusterID))
-			if err == nil {
-				err = session.DeleteObjects(markKeys)
-			}
-			if err != nil {
+			if err := remotegc.DeleteMarks(session, view.ClusterID); err != nil {
 				return err
 			}
 			return session.DeleteObjects(foreignKeys)

@@ -186,12 +186,18 @@ func (r *run) deleteObjects(found *listing, current *mark) {
 		r.done(0, fmt.Errorf("the cluster time is unknown: %w", errcode.ErrUnavailable))
 		return
 	}
-	deadlineMillis := max(now.Add(r.view.Settings.RemoteStore.DeletionDelay).UnixMilli(), found.lastDeadlineMillis+1)
-	markKey := formatMarkKey(r.view.ClusterID, deadlineMillis)
+	ownDeadlineMillis := now.Add(r.view.Settings.RemoteStore.DeletionDelay).UnixMilli()
+	markKey := formatMarkKey(r.view.ClusterID, max(ownDeadlineMillis, found.lastDeadlineMillis+1))
 	deletable := found.candidates
 	r.runOperation(func(session *objectstore.Session) error {
 		if err := session.PutBytes(markKey, current.encode()); err != nil {
 			return err
+		}
+		if found.lastDeadlineMillis >= ownDeadlineMillis { // DeleteMarks may have removed the source of this deadline since the listing
+			if _, err := session.GetBytes(formatMarkKey(r.view.ClusterID, found.lastDeadlineMillis), 1); errors.Is(err, objectstore.ErrNotFound) {
+				deletable = nil
+				return session.DeleteObjects([]string{markKey})
+			}
 		}
 		deletable = slices.DeleteFunc(deletable, func(key objectstore.SegmentKey) bool { return !mayDelete(key, found.expiredMark, current) })
 		for batch := range slices.Chunk(deletable, objectstore.MaxKeysPerRequest) {
@@ -205,4 +211,18 @@ func (r *run) deleteObjects(found *listing, current *mark) {
 		}
 		return session.DeleteObjects(found.expiredMarkKeys)
 	}, func() { r.done(len(deletable), nil) })
+}
+
+// DeleteMarks deletes all marks of a cluster. Its second pass finds one that a concurrent run has derived from those of the first.
+func DeleteMarks(session *objectstore.Session, clusterID identity.ClusterID) error {
+	for range 2 {
+		keys, err := session.ListKeys(objectstore.FormatMarksPrefix(clusterID))
+		if err == nil {
+			err = session.DeleteObjects(keys)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
