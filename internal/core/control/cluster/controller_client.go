@@ -172,7 +172,7 @@ func callMember[Request, Response any](
 		method.Call(t, nodeID, request, linkCallTimeout, done)
 		return
 	}
-	probeMethod.Call(t, nodeID, a.describePresence(), dialTimeout, func(_ probeResponse, err error) {
+	probeMethod.Call(t, nodeID, a.describePresence(), t.ScaleTimeout(dialTimeout), func(_ probeResponse, err error) {
 		if err != nil {
 			var noResponse Response
 			done(noResponse, err)

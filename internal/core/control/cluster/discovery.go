@@ -61,15 +61,22 @@ func (w *watcher) runDiscovery() {
 		return
 	}
 	w.discoveryDelay = min(max(2*w.discoveryDelay, minDiscoveryDelay), maxDiscoveryDelay)
-	w.discovery.ScheduleAfter(w.discoveryDelay)
-	if !w.mustSearch() && a.config.Random.IntN(a.GetView().CountNodes()) >= maxSearcherCount {
+	isStarved := a.config.Transport.IsStarved() // late heartbeats then need no other source
+	if isStarved {
+		w.discoveryDelay = maxDiscoveryDelay
+	}
+	w.discovery.ScheduleAfter(a.config.Transport.ScaleTimeout(w.discoveryDelay))
+	if !w.mustSearch() && (isStarved && w.subscription.isEstablished() || a.config.Random.IntN(a.GetView().CountNodes()) >= maxSearcherCount) {
 		return
 	}
 
 	seedCount := discoveryProbeCount
-	if !w.subscription.isEstablished() {
+	switch {
+	case isStarved:
+		seedCount = 1
+	case !w.subscription.isEstablished():
 		seedCount = joinProbeCount
-	} else if a.now().Before(w.restartDeadline) {
+	case a.now().Before(w.restartDeadline):
 		return
 	}
 	a.seeds.probeSome(seedCount, func(address string, response probeResponse, err error) {

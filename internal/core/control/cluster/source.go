@@ -77,15 +77,15 @@ func (w *watcher) isSourceSuitable(ranks ranking) bool {
 	}
 	switch age := a.now().Sub(s.startedAt); {
 	case !s.isEstablished():
-		return a.soft.links[s.sourceID] || age < dialTimeout
+		return a.soft.links[s.sourceID] || age < a.config.Transport.ScaleTimeout(dialTimeout)
 	case w.hasContact() && (s.isBeingReplaced || a.config.Health.GetLocalState().HasFailedNetwork()):
 		return true // a node with few working links may not find another source
 	case !s.isFallback && !w.canRelay(s.sourceID):
 		return false
 	case !s.isFallback:
 		return ranks.compare(s.sourceID, a.GetNodeID()) < 0
-	case w.hasContact():
-		return age < fallbackDuration
+	case w.hasContact() || a.config.Transport.IsStarved():
+		return age < a.config.Transport.ScaleTimeout(fallbackDuration)
 	default:
 		return age < minDiscoveryDelay
 	}
@@ -131,7 +131,7 @@ func (w *watcher) chooseSource() {
 func (w *watcher) replaceSource(s *subscription, sourceID identity.NodeID) {
 	a := w.agent
 	s.isBeingReplaced = true
-	probeMethod.Call(a.config.Transport, sourceID, a.describePresence(), fallbackDuration, func(_ probeResponse, err error) {
+	probeMethod.Call(a.config.Transport, sourceID, a.describePresence(), a.config.Transport.ScaleTimeout(fallbackDuration), func(_ probeResponse, err error) {
 		s.isBeingReplaced = false
 		switch {
 		case !w.isCurrent(s):
@@ -147,6 +147,9 @@ func (w *watcher) replaceSource(s *subscription, sourceID identity.NodeID) {
 // source starts elections whose results must cross the tree, and other nodes may have failed with it.
 func (w *watcher) probeSuccessors() {
 	a, isProbed := w.agent, map[identity.NodeID]bool{}
+	if a.config.Transport.IsStarved() {
+		return // chooseSource dials only one
+	}
 	for range successorProbeCount {
 		sourceID := a.drawSource(a.GetNodeID(), func(nodeID identity.NodeID) bool { return !isProbed[nodeID] && a.soft.isConfirmedLive(nodeID) })
 		if sourceID == 0 {

@@ -126,7 +126,7 @@ func (p *peer) tickBypass() {
 		b.silentTime = 0
 	}
 	switch {
-	case b.silentTime >= config.SilenceTimeout:
+	case b.silentTime >= p.transport.ScaleTimeout(config.SilenceTimeout):
 		b.fail(errSilent)
 	case b.idleTime > bypassIdleTimeout:
 		b.flushOutbox()

@@ -33,6 +33,7 @@ func (p *peer) requestLink() {
 // dialLink starts one attempt. At most two are unanswered at a time. The oldest
 // keeps its full handshake timeout, so that a slow path connects. The newest is
 // replaced, so that a path that was losing packets is used soon after it recovers.
+// A starved process has one attempt per peer.
 func (p *peer) dialLink() {
 	t := p.transport
 	if p.link != nil || !p.isNeeded() || t.nodeID == 0 {
@@ -41,6 +42,10 @@ func (p *peer) dialLink() {
 	p.dialedAddress = t.directory.GetPeerAddress(p.nodeID)
 	if p.dialedAddress == "" {
 		p.handleDialFailure(errNoAddress)
+		return
+	}
+	if t.IsStarved() && len(p.candidates) > 0 || !t.starvation.takeDial() {
+		p.redial.ScheduleAfter(redialInterval/2 + time.Duration(t.config.Random.Int64N(int64(redialInterval))))
 		return
 	}
 	p.discardUnansweredDials(1)

@@ -76,7 +76,7 @@ func (p *peer) tick() {
 	case p.idleTime > idleTimeout && !p.hasIdentifiedCandidate():
 		p.remove(errIdle)
 	case p.link == nil:
-	case p.link.measureSilence(config.HeartbeatInterval) >= config.SilenceTimeout:
+	case p.link.measureSilence(config.HeartbeatInterval) >= p.transport.ScaleTimeout(config.SilenceTimeout):
 		p.link.fail(errSilent)
 	default:
 		p.tickBypass()

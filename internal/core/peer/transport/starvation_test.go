@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/churnlog/churnlog/internal/base/identity"
-	"github.com/churnlog/churnlog/internal/testing/knownbug"
 )
 
 // Each dial costs both ends a TLS handshake, so redundant ones prolong the starvation that causes them.
@@ -25,7 +24,5 @@ func TestStarvedNodesNeedOneDialPerLink(t *testing.T) {
 		local.Retain(startStarvedNode(2 + index).nodeID)
 	}
 	c.waitUntil(time.Minute, func() bool { return local.GetStats().LinkCount == peerCount })
-	knownbug.ExpectFailure(t, "starved-cluster-collapses", "redundant dials", func(t require.TestingT) {
-		require.EqualValues(t, peerCount, local.GetStats().DialCount, "redundant dials")
-	})
+	require.EqualValues(t, peerCount, local.GetStats().DialCount, "redundant dials")
 }

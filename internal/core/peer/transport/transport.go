@@ -132,6 +132,7 @@ type Transport struct {
 	delayedFlush  *sched.Trigger
 	refresh       *sched.Trigger
 	stats         Stats
+	starvation    starvation
 	isRetired     bool
 	hasEndedLinks bool
 	isClosed      bool
@@ -176,7 +177,7 @@ func (t *Transport) GetListenAddress() string { return t.listener.GetAddress() }
 func (t *Transport) SetIdentity(clusterID identity.ClusterID, nodeID identity.NodeID) {
 	t.clusterID, t.nodeID = clusterID, nodeID
 	if t.ticker == nil && !t.isClosed {
-		t.ticker = sched.RepeatAligned(t.config.Loop, t.config.HeartbeatInterval, func() { t.visitPeers((*peer).tick) })
+		t.ticker = sched.RepeatAligned(t.config.Loop, t.config.HeartbeatInterval, t.tick)
 		t.RefreshPeers()
 	}
 }
