@@ -227,6 +227,8 @@ func (c *Core) Start() error {
 		BusyLinkBytes: config.BusyLinkBytes,
 	})
 	c.Health = health.NewMonitor(environment.Loop.Now())
+	c.Health.Sensors.GetReceivedBytes = c.Transport.GetReceivedBytes
+	c.Health.Sensors.ListSilentSources = func() []identity.NodeID { return c.CatchUp.ListSilentSources() }
 	c.Host = replica.NewHost(replica.Config{
 		BootID:                c.bootID,
 		Loop:                  environment.Loop,

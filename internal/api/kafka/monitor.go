@@ -65,6 +65,7 @@ func (s *Server) monitorShard(monitored *shard, monitor *eventloop.Coroutine) {
 				now = time.Now()
 			}
 		})
+		monitored.deliveries.takeSample(monitored.checks.active, now)
 	}
 }
 

@@ -20,6 +20,7 @@ type shard struct {
 	// connections and checks belong to the strand.
 	connections map[*connection]struct{}
 	checks      monitorQueue
+	deliveries  deliverySampler
 }
 
 // shards is safe for concurrent use.
@@ -30,6 +31,7 @@ func newShards(pool *eventloop.Pool, traces *tracing.Collector) (all shards) {
 		all = append(all, &shard{
 			Strand: strand, getRecorder: sync.OnceValue(traces.NewRecorder),
 			connections: map[*connection]struct{}{}, checks: monitorQueue{active: map[*connection]struct{}{}},
+			deliveries: deliverySampler{watches: map[*connection]deliveryWatch{}},
 		})
 	}
 	return all

@@ -25,3 +25,8 @@ func getQueuedOutputBytes(descriptor uintptr) int {
 	queuedBytes, _ := unix.GetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_NWRITE) // 0 after an error
 	return queuedBytes
 }
+
+func isSendWindowOpen(descriptor uintptr) bool {
+	info, err := unix.GetsockoptTCPConnectionInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONNECTION_INFO)
+	return err == nil && info.Snd_wnd >= info.Maxseg
+}

@@ -19,6 +19,12 @@ func getQueuedOutputBytes(descriptor uintptr) int {
 	return queuedBytes
 }
 
+// isSendWindowOpen is false before Linux 5.4, which does not report the window.
+func isSendWindowOpen(descriptor uintptr) bool {
+	info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+	return err == nil && info.Snd_wnd >= info.Snd_mss
+}
+
 // The calls below bypass the Go scheduler, which would wake its monitor thread for each, and
 // another thread if one takes more than 20 µs.
 

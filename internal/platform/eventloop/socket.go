@@ -199,6 +199,12 @@ func (s *Socket) GetDeliveredBytes() int64 {
 	return deliveredBytes
 }
 
+// IsSendWindowOpen reports whether the peer has last announced room for a segment. It is safe for concurrent use.
+func (s *Socket) IsSendWindowOpen() (isOpen bool) {
+	_ = s.raw.Control(func(descriptor uintptr) { isOpen = isSendWindowOpen(descriptor) }) // fails only for a closed socket
+	return isOpen
+}
+
 func (s *Socket) convertError(operation string, err error) error {
 	if err == nil || errors.Is(err, syscall.EAGAIN) {
 		return nil

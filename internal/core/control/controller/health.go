@@ -62,6 +62,9 @@ func (c *Controller) explainHealth(nodeID identity.NodeID) string {
 	case health.DiskSlow:
 		return "its disk syncs much more slowly than those of other nodes"
 	case health.LinkFaulty:
+		if assessment.Symptom == health.LostResponses {
+			return "its responses do not reach several Kafka clients; it leads again once one has received a response"
+		}
 		return namePeers("its link to one peer is down or delayed")
 	case health.Flapping:
 		return "most of its links, or those to its followers, fail and return repeatedly"
@@ -70,6 +73,9 @@ func (c *Controller) explainHealth(nodeID identity.NodeID) string {
 	case health.DiskStalled:
 		return "its disk completes no write"
 	case health.Disconnected:
+		if assessment.Symptom == health.SilentSources {
+			return namePeers("its copies have made no progress (check that it can receive large packets), and these sources are silent")
+		}
 		return namePeers("it has no link to live peers")
 	case health.Delayed:
 		return namePeers(fmt.Sprintf("round trips to its peers take over %s", health.MaxRoundTripTime))

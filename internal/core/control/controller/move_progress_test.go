@@ -13,7 +13,6 @@ import (
 	"github.com/churnlog/churnlog/internal/core/control/controller"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/coretest"
-	"github.com/churnlog/churnlog/internal/testing/knownbug"
 )
 
 func TestTargetThatCannotDialBlocksNoDrain(t *testing.T) {
@@ -110,15 +109,14 @@ func TestTargetThatReceivesNoLargeFramesBlocksNoDrain(t *testing.T) {
 	for _, peer := range f.listNodesExcept(target) {
 		f.Fabric.BlockLargeFrames(peer.HostName, target.HostName, 1450)
 	}
-	// Once all its replicas need a catch-up, its links stay up and it is healthy.
+	// Once all its replicas need a catch-up, its links stay up.
 	f.appendLargeRecords(appendInterval, 40*time.Second, func() bool { return false })
-	knownbug.ExpectFailure(t, "mtu-black-hole-target-blocks-drain", "replicates nothing but is healthy", func(t require.TestingT) {
-		require.True(t, target.Health.GetLocalState().IsFailed(), "the node replicates nothing but is healthy")
-	})
+	require.True(t, target.Health.GetLocalState().IsFailed(), "the node replicates nothing but is healthy")
+	require.Regexp(t, target.HostName+".*made no progress", strings.Join(f.getStatus().Warnings, "\n"))
 	f.drainNode(3)
 	require.True(t, f.appendLargeRecords(appendInterval, 50*time.Second, func() bool { return f.GetView().CountReplicas(3) == 0 }),
 		"the drain has not finished")
-	require.Regexp(t, "made no progress.*"+target.HostName, strings.Join(f.getStatus().Warnings, "\n"))
+	require.Zero(t, f.getStatus().UnderReplicatedGroupCount, "the replicas of the node were not repaired")
 }
 
 func TestPauseOfTheTransferRateIsNotAStall(t *testing.T) {

@@ -173,6 +173,7 @@ func (r *round) writeChunk(arrived *chunk) {
 	t := r.transfer
 	t.service.stats.ReceivedBytes += uint64(arrived.SizeBytes)
 	t.progress.recordChunk(arrived.SizeBytes, t.getTime())
+	t.service.silence.recordChunk(arrived.SizeBytes)
 	t.sampleRate()
 	delaysLocalAppends := t.service.config.Replicas.ObserveTransfer(t.service.admission.ExceedsReservation()) || t.service.config.Disk.HasSlowCommits()
 	t.service.admission.RecordTransfer(arrived.SizeBytes, delaysLocalAppends || arrived.result.delaysAppends)

@@ -120,6 +120,7 @@ type Service struct {
 	writers   *sched.Pool
 	server    *server
 	stats     Stats
+	silence   silentSources
 	// spareFrames holds the frames of written chunks. It is empty while there are no clients.
 	spareFrames bufferPool
 

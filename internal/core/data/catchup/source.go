@@ -96,6 +96,7 @@ func (s *source) checkTimeout() {
 		s.timeoutCheck.ScheduleAfter(t.responseTimeout - waitTime)
 		return
 	}
+	t.service.silence.recordTimeout(s.member.NodeID, t.getTime())
 	t.responseTimeout = min(2*t.responseTimeout, maxResponseTimeout)
 	s.reportFailure(fmt.Errorf("no response for %s: %w", waitTime, errcode.ErrUnavailable))
 	s.client.closeIfIdle() // a stream may be broken, so a retry must not reuse it

@@ -17,7 +17,6 @@ import (
 	"github.com/churnlog/churnlog/internal/core/data/replica"
 	"github.com/churnlog/churnlog/internal/core/peer/health"
 	"github.com/churnlog/churnlog/internal/core/storage/recordbatch/recordbatchtest"
-	"github.com/churnlog/churnlog/internal/testing/knownbug"
 )
 
 // newPartialFixture returns a partition that has replicas on replicaCount of the nodes.
@@ -192,9 +191,7 @@ func measureHealthAfterBurst(t *testing.T, areAllLinksSlow bool) (worstState hea
 func TestNodeBehindASendBacklogIsDelayed(t *testing.T) {
 	t.Parallel()
 	state := measureHealthAfterBurst(t, false)
-	knownbug.ExpectFailure(t, "send-backlog-hides-delayed-node", "the slow node is healthy", func(t require.TestingT) {
-		require.Equal(t, health.Delayed, state, "the slow node is %s", state)
-	})
+	require.Equal(t, health.Delayed, state, "the slow node is %s", state)
 }
 
 func TestSendBacklogOnEquallySlowLinksDoesNotFailTheReceiver(t *testing.T) {

@@ -49,6 +49,7 @@ func (t *Tracker) diagnoseNodes(running []*node) {
 		}
 		return
 	}
+	blameClientPaths(running)
 	blameOutliers(running, Slow, minRoundTripSlowdown, func(n *node) time.Duration { return n.observation.RoundTripTime })
 	blameOutliers(running, DiskSlow, minSyncSlowdown, func(n *node) time.Duration { return n.observation.SyncTime })
 }
@@ -69,6 +70,18 @@ func (t *Tracker) collectFaultyLinks(running []*node) {
 			n.faultyPeers, peer.faultyPeers = append(n.faultyPeers, peer), append(peer.faultyPeers, n)
 			if index < len(n.observation.DelayedIDs) {
 				n.hasDelayedLink, peer.hasDelayedLink = true, true
+			}
+		}
+		// These name the end that is at fault.
+		for _, peerID := range n.observation.BottleneckIDs {
+			if peer := t.nodes[peerID]; peer != nil && !peer.isDown {
+				peer.faultyPeers, peer.hasDelayedLink = append(peer.faultyPeers, n), true
+			}
+		}
+		for _, peerID := range n.observation.SilentSourceIDs {
+			// A single silent source may be the one at fault.
+			if peer := t.nodes[peerID]; peer != nil && !peer.isDown && len(n.observation.SilentSourceIDs) >= minFaultyLinkCount {
+				n.faultyPeers = append(n.faultyPeers, peer)
 			}
 		}
 	}
@@ -125,8 +138,7 @@ func blameOutliers(running []*node, state State, minSlowdown time.Duration, getL
 	slices.SortStableFunc(measured, func(left, right *node) int { return cmp.Compare(getLatency(right), getLatency(left)) })
 	median := getLatency(measured[len(measured)/2])
 	outliers := slices.DeleteFunc(measured, func(n *node) bool { return getLatency(n) <= max(minSlowdownFactor*median, median+minSlowdown) })
-	// Those that have given up their leaders go first, so that outliers do not take turns.
-	slices.SortStableFunc(outliers, func(left, right *node) int { return cmp.Compare(right.state, left.state) })
+	sortByFallingState(outliers)
 	limitedCount := 0
 	for _, n := range outliers {
 		if getLatency(n) > maxLeaderLatency {
@@ -136,4 +148,9 @@ func blameOutliers(running []*node, state State, minSlowdown time.Duration, getL
 			limitedCount++
 		}
 	}
+}
+
+// sortByFallingState puts those first that have given up their leaders, so that nodes do not take turns within a limit.
+func sortByFallingState(nodes []*node) {
+	slices.SortStableFunc(nodes, func(left, right *node) int { return cmp.Compare(right.state, left.state) })
 }

@@ -12,31 +12,48 @@ type Echo struct {
 	SentAt time.Duration `cbor:"1,keyasint,omitempty"`
 	// Returned is the receiver's latest SentAt plus the time that the sender has held it, or 0.
 	Returned time.Duration `cbor:"2,keyasint,omitempty"`
+	// BytesPerSecond is what the sender has received on the link in its last window, or 0 if that was little.
+	BytesPerSecond int64 `cbor:"3,keyasint,omitempty"`
+	// IsOverdue means that the sender has received no heartbeat for MaxRoundTripTime.
+	IsOverdue bool `cbor:"4,keyasint,omitempty"`
 }
 
 // link measures one connection to a peer. All its times are the local uptime.
 type link struct {
 	openedAt time.Duration
-	// peerSentAt is the latest Echo.SentAt, which arrived at receivedAt.
-	peerSentAt, receivedAt time.Duration
+	// peerEcho is the latest Echo, which arrived at receivedAt.
+	peerEcho   Echo
+	receivedAt time.Duration
 
 	isMeasured    bool
 	roundTripTime time.Duration // the latest sample
 	// The samples of the current window.
 	sampleCount int
 	sampleSum   time.Duration
+
+	inbound, outbound flow
+	// receivedBytes is the total at windowStart.
+	receivedBytes int64
+	windowStart   time.Duration
+}
+
+func (l *link) isOverdue(uptime time.Duration) bool {
+	return l.peerEcho.SentAt != 0 && uptime-l.receivedAt >= MaxRoundTripTime
 }
 
 func (l *link) buildEcho(uptime time.Duration) Echo {
-	echo := Echo{SentAt: uptime}
-	if l.peerSentAt != 0 {
-		echo.Returned = l.peerSentAt + uptime - l.receivedAt
+	echo := Echo{SentAt: uptime, IsOverdue: l.isOverdue(uptime)}
+	if l.peerEcho.SentAt != 0 {
+		echo.Returned = l.peerEcho.SentAt + uptime - l.receivedAt
+	}
+	if rate := l.inbound.rates[0]; rate >= minEchoedBytesPerSecond || echo.IsOverdue {
+		echo.BytesPerSecond = rate
 	}
 	return echo
 }
 
 func (l *link) recordEcho(echo Echo, uptime time.Duration) {
-	l.peerSentAt, l.receivedAt = echo.SentAt, uptime
+	l.peerEcho, l.receivedAt = echo, uptime
 	l.isMeasured = echo.Returned != 0 || echo.SentAt == 0
 	if echo.Returned != 0 {
 		l.roundTripTime = max(uptime-echo.Returned, time.Nanosecond)

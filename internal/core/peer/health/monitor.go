@@ -32,14 +32,26 @@ type DiskSample struct {
 	IsFaulty bool
 }
 
+// Sensors read the other parts of a node. NewMonitor sets ones that observe nothing.
+type Sensors struct {
+	// GetReceivedBytes returns the total of the current link to a peer, with incomplete frames.
+	GetReceivedBytes func(identity.NodeID) int64
+	// ListSilentSources returns Observation.SilentSourceIDs.
+	ListSilentSources func() []identity.NodeID
+	SampleClients     func() ClientSample
+}
+
 // Monitor measures the links and the disk of one node, and holds the latest Verdicts. None of
 // its measurements includes the time for which a request waits, so backpressure and throttling
 // never make a node unhealthy.
 type Monitor struct {
+	Sensors Sensors
+
 	startedAt     time.Time
 	links         map[identity.NodeID]*link         // exactly the links that are up
 	reconnections map[identity.NodeID]reconnections // for maxFlapInterval
 	losses        leadershipLosses
+	clients       clientPath
 
 	// The results of the last window.
 	roundTripTime, syncTime time.Duration
@@ -57,12 +69,19 @@ type Monitor struct {
 // NewMonitor returns a Monitor for which every node is Healthy.
 func NewMonitor(now time.Time) *Monitor {
 	// An uptime of 0 would mark an Echo as absent.
-	return &Monitor{startedAt: now.Add(-time.Nanosecond), links: map[identity.NodeID]*link{}, reconnections: map[identity.NodeID]reconnections{}}
+	return &Monitor{
+		startedAt: now.Add(-time.Nanosecond), links: map[identity.NodeID]*link{}, reconnections: map[identity.NodeID]reconnections{},
+		Sensors: Sensors{
+			GetReceivedBytes:  func(identity.NodeID) int64 { return 0 },
+			ListSilentSources: func() []identity.NodeID { return nil },
+			SampleClients:     func() ClientSample { return ClientSample{} },
+		},
+	}
 }
 
 // OpenLink starts to measure a new connection to a peer.
 func (m *Monitor) OpenLink(peerID identity.NodeID, now time.Time) {
-	m.links[peerID] = &link{openedAt: now.Sub(m.startedAt)}
+	m.links[peerID] = &link{openedAt: now.Sub(m.startedAt), windowStart: now.Sub(m.startedAt)}
 }
 
 // CloseLink reverts OpenLink.
@@ -102,6 +121,8 @@ func (m *Monitor) GetRoundTripTime(peerID identity.NodeID, now time.Time) time.D
 func (m *Monitor) FinishWindow(disk DiskSample, now time.Time) {
 	maps.DeleteFunc(m.reconnections, func(_ identity.NodeID, r reconnections) bool { return now.Sub(r.lastAt) > maxFlapInterval })
 	m.updateLossBackoff(now)
+	m.reviewBacklogs(now)
+	m.clients.addSample(m.Sensors.SampleClients(), now)
 	var means []time.Duration
 	for _, l := range m.links {
 		if mean := l.finishWindow(); mean > 0 {
@@ -141,12 +162,17 @@ func (m *Monitor) HasRecentDiskFault() bool { return m.hasRecentDiskFault }
 // delayed. The caller keeps those links open. It skips localID.
 func (m *Monitor) BuildObservation(localID identity.NodeID, peerIDs []identity.NodeID, now time.Time) Observation {
 	observation := Observation{RoundTripTime: m.roundTripTime, SyncTime: m.syncTime, DiskState: m.GetDiskState(), IsFlapping: m.isFlapping(peerIDs)}
+	observation.SilentSourceIDs, observation.IsLosingResponses = m.Sensors.ListSilentSources(), m.clients.isLosing
 	for peerID := range m.links {
 		if m.isDelayed(peerID, now) {
 			observation.DelayedIDs = append(observation.DelayedIDs, peerID)
 		}
+		if m.isBottleneck(peerID) {
+			observation.BottleneckIDs = append(observation.BottleneckIDs, peerID)
+		}
 	}
 	slices.Sort(observation.DelayedIDs)
+	slices.Sort(observation.BottleneckIDs)
 	observedIDs := slices.Concat(peerIDs, m.witnessIDs)
 	slices.Sort(observedIDs)
 	for _, peerID := range slices.Compact(observedIDs) {

@@ -28,6 +28,12 @@ type Observation struct {
 	// OtherWorkingIDs are the sorted peers of the remaining working links, which nothing keeps
 	// open. Only a Disconnected node lists them, and no State depends on them.
 	OtherWorkingIDs []identity.NodeID `cbor:"30,keyasint,omitempty"`
+	// BottleneckIDs are the sorted peers whose link has a backlog, although another link of the node is much faster.
+	BottleneckIDs []identity.NodeID `cbor:"31,keyasint,omitempty"`
+	// SilentSourceIDs are the sorted peers whose files do not arrive, while none arrives from any other.
+	SilentSourceIDs []identity.NodeID `cbor:"32,keyasint,omitempty"`
+	// IsLosingResponses means that responses did not reach several clients, and none has arrived since the hold time.
+	IsLosingResponses bool `cbor:"33,keyasint,omitempty"`
 }
 
 // DiffersFrom reports whether o could lead to other verdicts or another Reachability than previous.
@@ -39,6 +45,9 @@ func (o *Observation) DiffersFrom(previous *Observation) bool {
 		!slices.Equal(o.OtherWorkingIDs, previous.OtherWorkingIDs) ||
 		!slices.Equal(o.UnreachableIDs, previous.UnreachableIDs) ||
 		!slices.Equal(o.DelayedIDs, previous.DelayedIDs) ||
+		!slices.Equal(o.BottleneckIDs, previous.BottleneckIDs) ||
+		!slices.Equal(o.SilentSourceIDs, previous.SilentSourceIDs) ||
+		o.IsLosingResponses != previous.IsLosingResponses ||
 		(o.RoundTripTime == 0) != (previous.RoundTripTime == 0) ||
 		hasChanged(o.RoundTripTime, previous.RoundTripTime, minRoundTripSlowdown) ||
 		hasChanged(o.SyncTime, previous.SyncTime, minSyncSlowdown) ||

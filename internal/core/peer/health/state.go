@@ -24,6 +24,7 @@ const (
 	// DiskSlow means that its syncs are much longer than those of most nodes.
 	DiskSlow
 	// LinkFaulty means that its link to one peer is down or delayed. Either of the two may be the cause.
+	// It also marks a node whose responses do not reach its clients.
 	LinkFaulty
 	// Flapping means that most of its links, or those to its followers, fail and return repeatedly.
 	Flapping

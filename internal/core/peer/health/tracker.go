@@ -34,6 +34,7 @@ type node struct {
 	hysteresis
 	// faultyPeerIDs are the faultyPeers as of the latest diagnosis that suspected a fault.
 	faultyPeerIDs []identity.NodeID
+	symptom       Symptom // as of the same diagnosis
 	witnessIDs    []identity.NodeID
 	// outages is nil unless the node is Disconnected or is suspected of that.
 	outages map[identity.NodeID]linkOutage
@@ -129,10 +130,21 @@ func (n *node) applyDiagnosis(now time.Time) {
 	}
 	n.recordSuspicion(n.suspected, now)
 	if n.suspected != Healthy {
-		n.faultyPeerIDs = nil
+		n.faultyPeerIDs, n.symptom = nil, n.getSymptom()
 		for _, peer := range n.faultyPeers {
 			n.faultyPeerIDs = append(n.faultyPeerIDs, peer.id)
 		}
+	}
+}
+
+func (n *node) getSymptom() Symptom {
+	switch {
+	case len(n.observation.SilentSourceIDs) >= minFaultyLinkCount:
+		return SilentSources
+	case n.observation.IsLosingResponses && len(n.faultyPeers) == 0:
+		return LostResponses
+	default:
+		return FaultyLinks
 	}
 }
 
@@ -153,6 +165,18 @@ func (t *Tracker) buildVerdict(member Member, running []*node, now time.Time) Ve
 // ListVerdicts returns the result of the last UpdateStates. The caller must not modify it.
 func (t *Tracker) ListVerdicts() []Verdict { return t.verdicts }
 
+// Symptom distinguishes the causes of LinkFaulty and Disconnected.
+type Symptom uint8
+
+const (
+	// FaultyLinks means that links to peers are down or delayed.
+	FaultyLinks Symptom = iota
+	// SilentSources refers to Observation.SilentSourceIDs.
+	SilentSources
+	// LostResponses refers to Observation.IsLosingResponses.
+	LostResponses
+)
+
 // Assessment is the State of a node with its evidence.
 type Assessment struct {
 	State State
@@ -161,6 +185,7 @@ type Assessment struct {
 	Downtime time.Duration
 	// FaultyPeerIDs are the peers to which the link was down or delayed at the latest evidence.
 	FaultyPeerIDs []identity.NodeID
+	Symptom       Symptom
 }
 
 // GetAssessment returns the zero Assessment for a Healthy or unknown node.
@@ -169,7 +194,7 @@ func (t *Tracker) GetAssessment(nodeID identity.NodeID) Assessment {
 	if n == nil || n.state == Healthy {
 		return Assessment{}
 	}
-	assessment := Assessment{State: n.state, FaultyPeerIDs: n.faultyPeerIDs}
+	assessment := Assessment{State: n.state, FaultyPeerIDs: n.faultyPeerIDs, Symptom: n.symptom}
 	if !n.state.IsInService() {
 		assessment.Downtime = n.confirmedAt.Sub(n.startedAt)
 	}

@@ -228,6 +228,14 @@ func (t *Transport) GetBootID(nodeID identity.NodeID) identity.BootID {
 	return 0
 }
 
+// GetReceivedBytes returns what the current link to nodeID has received, with incomplete frames, or 0 while it is down.
+func (t *Transport) GetReceivedBytes(nodeID identity.NodeID) int64 {
+	if p := t.peers[nodeID]; p != nil && p.link != nil {
+		return p.link.polledBytes
+	}
+	return 0
+}
+
 // GetPeerAddress returns the address of the linked process of nodeID, or else that of the Directory.
 func (t *Transport) GetPeerAddress(nodeID identity.NodeID) string {
 	if p := t.peers[nodeID]; p != nil && p.link != nil {
