@@ -110,7 +110,8 @@ func newReset() *metadata.AlterTopic {
 	return &metadata.AlterTopic{
 		RetentionTime: new(time.Duration), RetentionBytes: new(int64), SegmentMillis: new(int64), SegmentBytes: new(int64),
 		MaxBatchBytes: new(metadata.DefaultMaxBatchBytes), MinQuorumSize: new(0), Compaction: metadata.CompactionSettings{}.GetChange(),
-		Remote: metadata.RemoteChange{IsUploadPaused: new(false), LocalRetentionMillis: new(int64), LocalRetentionBytes: new(int64)},
+		Records: metadata.RecordSettings{}.GetChange(),
+		Remote:  metadata.RemoteChange{IsUploadPaused: new(false), LocalRetentionMillis: new(int64), LocalRetentionBytes: new(int64)},
 	}
 }
 

@@ -179,19 +179,19 @@ func TestRefusedSettingIsNamedAndNothingChanges(t *testing.T) {
 	client, initialView := h.connect(), h.cluster.GetView()
 	valid := settingChange{"retention.bytes", new("1000"), operationSet}
 	for expectedMessage, change := range map[string]settingChange{
-		`the topic setting "remote.copy.lag.ms"`:    {"remote.copy.lag.ms", new("1"), operationSet},
-		`the topic setting "retention.hours"`:       {"retention.hours", new("1"), operationSet},
-		`the topic setting "retension.ms"`:          {"retension.ms", nil, operationDelete},
-		`"retention.bytes" more than once`:          {"Retention.Bytes", new("1"), operationSet},
-		`retention.ms: the value is null`:           {"retention.ms", nil, operationSet},
-		`retention.ms: operation 2 (APPEND)`:        {"retention.ms", new("1"), operationAppend},
-		`retention.ms: operation 9`:                 {"retention.ms", new("1"), 9},
-		`retention.ms is "-2"`:                      {"retention.ms", new("-2"), operationSet},
-		`a compacted topic needs cluster version`:   {"cleanup.policy", new("compact"), operationAppend},
-		`"delete" cannot be subtracted`:             {"cleanup.policy", new("delete"), operationSubtract},
-		`min.insync.replicas is "3"`:                {"min.insync.replicas", new("3"), operationSet},
-		`segment.bytes is "1000"`:                   {"segment.bytes", new("1000"), operationSet},
-		`message.timestamp.type is "LogAppendTime"`: {"message.timestamp.type", new("LogAppendTime"), operationSet},
+		`the topic setting "remote.copy.lag.ms"`:  {"remote.copy.lag.ms", new("1"), operationSet},
+		`the topic setting "retention.hours"`:     {"retention.hours", new("1"), operationSet},
+		`the topic setting "retension.ms"`:        {"retension.ms", nil, operationDelete},
+		`"retention.bytes" more than once`:        {"Retention.Bytes", new("1"), operationSet},
+		`retention.ms: the value is null`:         {"retention.ms", nil, operationSet},
+		`retention.ms: operation 2 (APPEND)`:      {"retention.ms", new("1"), operationAppend},
+		`retention.ms: operation 9`:               {"retention.ms", new("1"), 9},
+		`retention.ms is "-2"`:                    {"retention.ms", new("-2"), operationSet},
+		`a compacted topic needs cluster version`: {"cleanup.policy", new("compact"), operationAppend},
+		`"delete" cannot be subtracted`:           {"cleanup.policy", new("delete"), operationSubtract},
+		`min.insync.replicas is "3"`:              {"min.insync.replicas", new("3"), operationSet},
+		`segment.bytes is "1000"`:                 {"segment.bytes", new("1000"), operationSet},
+		`message.timestamp.type is "CommitTime"`:  {"message.timestamp.type", new("CommitTime"), operationSet},
 	} {
 		result := client.alterIncrementally(newIncrementalRequest(eventsResource, valid, change))
 		requireCode(t, kerr.InvalidConfig, result.ErrorCode, expectedMessage)

@@ -38,6 +38,7 @@ type produce struct {
 	batches        []producedBatch // one per partition, in request order
 	requestRefusal refusal
 	proposals      []*replica.Proposal   // of the batches that were not refused
+	growthBytes    int                   // by which convertBatch has enlarged the batches
 	isLocal        bool                  // proposed without the Router
 	number         int64                 // from produceOrder.addRequest, if isLocal
 	transaction    *transactionalProduce // nil without a transactional ID
@@ -96,6 +97,7 @@ func prepareProduce(c *connection, received *call, decoded kmsg.Request) {
 	if p.transaction != nil {
 		p.encodeTransactionalCommands(view, targets)
 	}
+	p.reserveGrowth()
 	c.workBytes += maxLoopDecompressionBytes - budget.RemainingBytes
 }
 
@@ -188,11 +190,15 @@ func (p *produce) encodeCommands(view *metadata.View, targets []target, firstInd
 		refused, isDecided := checkTarget(t, p.requestRefusal), true
 		var digest recordbatch.Digest
 		rules := recordbatch.Rules{
+			Timestamps:      getTimestampRange(&t.records, now),
 			RequiresKeys:    t.cleanupPolicy.Compacts(),
 			IsTransactional: p.transaction != nil && batch.baseSequence.isIdempotent && recordbatch.Header(t.batch).IsTransactional(),
 		}
 		if refused.code == 0 {
 			digest, refused, isDecided = validateBatch(t.batch, rules, budget)
+		}
+		if refused.code == 0 && isDecided && t.records != (metadata.RecordSettings{}) {
+			refused, isDecided = p.convertBatch(batch, t, now, budget)
 		}
 		if !isDecided {
 			return index
@@ -234,6 +240,9 @@ func checkTarget(t *target, requestRefusal refusal) refusal {
 
 func validateBatch(batch []byte, rules recordbatch.Rules, budget *recordbatch.Budget) (digest recordbatch.Digest, refused refusal, isDecided bool) {
 	digest, err := rules.Validate(batch, budget)
+	if errors.Is(err, recordbatch.ErrInvalidTimestamp) {
+		return 0, translateError(err, nil, kerr.InvalidTimestamp), true
+	}
 	if errors.Is(err, recordbatch.ErrCorrupt) { // clients retry this code, so exclude a permanent cause
 		if batches, _ := recordbatch.Split(batch); len(batches) > 1 {
 			return 0, newRefusal(kerr.InvalidRecord, "partition has %d record batches: expected 1 per request", len(batches)), true
@@ -312,6 +321,9 @@ func (b *producedBatch) completeResult(hints *leaderHints) {
 		result.ErrorCode = kerr.NotLeaderForPartition.Code
 	default:
 		result.ErrorCode = kerr.RequestTimedOut.Code
+	}
+	if result.ErrorCode != 0 || proposal.Result.IsDuplicate { // the stored batch has the time of an earlier attempt
+		result.LogAppendTime = noValue
 	}
 	if result.ErrorCode == kerr.NotLeaderForPartition.Code {
 		result.CurrentLeader.LeaderID, result.CurrentLeader.LeaderEpoch = hints.addHint(proposal.GroupID, proposal.Leader)

@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -79,7 +80,7 @@ func parseChanges(view *metadata.View, alteration *metadata.AlterTopic, current 
 			}
 		}
 	}
-	return view.CheckRemoteSupport(alteration.Remote)
+	return cmp.Or(view.CheckRemoteSupport(alteration.Remote), view.ValidateRecordSettings(alteration.MergeSettings(current).Records))
 }
 
 // resolveChanges returns the requested values by setting name.

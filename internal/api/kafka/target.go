@@ -25,6 +25,7 @@ type target struct {
 	initialLeaderEpoch int32
 	maxBatchBytes      int
 	cleanupPolicy      metadata.CleanupPolicy
+	records            metadata.RecordSettings
 	errorCode          int16
 	// denial is the message of TOPIC_AUTHORIZATION_FAILED, and otherwise nil.
 	denial *string
@@ -74,7 +75,7 @@ func lookUpTargets(view *metadata.View, authorizer *authorizer, targets []target
 		}
 		if isTopicServed {
 			t.groupID, t.errorCode = t.lookUpPartition(view, &topic)
-			t.topicEpoch, t.maxBatchBytes = topic.Epoch, topic.Settings.MaxBatchBytes
+			t.topicEpoch, t.maxBatchBytes, t.records = topic.Epoch, topic.Settings.MaxBatchBytes, topic.Settings.Records
 			t.initialLeaderEpoch, t.cleanupPolicy = topic.InitialTerm.GetLeaderEpoch(), topic.Settings.Compaction.Policy
 		} else {
 			t.groupID, t.errorCode = 0, t.topic.getUnknownCode()

@@ -39,7 +39,7 @@ type topicSetting struct {
 // topicSettings is sorted by name.
 var topicSettings = []topicSetting{
 	cleanupPolicySetting,
-	newFixedSetting("compression.type", "compression.type", kmsg.ConfigTypeString, "producer", "recompression"),
+	compressionSetting,
 	deleteRetentionSetting,
 	newIgnoredSetting("file.delete.delay.ms", "log.segment.delete.delay.ms", kmsg.ConfigTypeLong, "60000"),
 	newUpperBoundSetting("flush.messages", "log.flush.interval.messages", kmsg.ConfigTypeLong, 1),
@@ -52,10 +52,11 @@ var topicSettings = []topicSetting{
 		name: "max.message.bytes", brokerName: "message.max.bytes", valueType: kmsg.ConfigTypeInt, storeValue: storeMaxBatchBytes,
 		getValue: func(s metadata.TopicSettings) string { return strconv.Itoa(s.MaxBatchBytes) },
 	},
-	newTimestampLimitSetting("message.timestamp.after.max.ms"),
-	newTimestampLimitSetting("message.timestamp.before.max.ms"),
-	newTimestampLimitSetting("message.timestamp.difference.max.ms"),
-	newFixedSetting("message.timestamp.type", "log.message.timestamp.type", kmsg.ConfigTypeString, "CreateTime", "log append time"),
+	timestampAfterSetting,
+	timestampBeforeSetting,
+	newFixedSetting("message.timestamp.difference.max.ms", "log.message.timestamp.difference.max.ms", kmsg.ConfigTypeLong, strconv.FormatInt(math.MaxInt64, 10),
+		"this setting, which Kafka 4 has replaced with message.timestamp.before.max.ms and message.timestamp.after.max.ms"),
+	timestampTypeSetting,
 	minDirtyRatioSetting,
 	minCompactionLagSetting,
 	{
@@ -126,10 +127,6 @@ func newIgnoredSetting(name, brokerName string, valueType kmsg.ConfigType, defau
 			return nil
 		},
 	}
-}
-
-func newTimestampLimitSetting(name string) topicSetting {
-	return newFixedSetting(name, "log."+name, kmsg.ConfigTypeLong, strconv.FormatInt(math.MaxInt64, 10), "limits on record timestamps")
 }
 
 // newUpperBoundSetting returns a setting that limits a quantity which never exceeds actualBound.

@@ -85,7 +85,7 @@ func TestCreateTopicsExplainsRefusals(t *testing.T) {
 		{newCreation("new", 1, 1, "segment.jitter.ms", "-1"), kerr.InvalidConfig, "segment.jitter.ms"},
 		{newCreation("new", 1, 1, "segment.ms", "1", "retention.ms", "4000"), kerr.InvalidConfig, "segment.ms of 1"},
 		{newCreation("new", 1, -1, "min.insync.replicas", "3"), kerr.InvalidConfig, "from 1 to 2"},
-		{newCreation("new", 1, 1, "compression.type", "gzip"), kerr.InvalidConfig, "producer"},
+		{newCreation("new", 1, 1, "compression.type", "brotli"), kerr.InvalidConfig, "producer"},
 		{newCreation("new", 1, 1, "retention.ms", "1h"), kerr.InvalidConfig, "1h"},
 		{newCreation("new", 1, 1, "max.message.bytes", "0"), kerr.InvalidConfig, "from 1 to 16777228"},
 		{newCreation("new", 1, 1, "max.message.bytes", "999999999"), kerr.InvalidConfig, "999999999"},

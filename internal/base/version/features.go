@@ -52,19 +52,21 @@ var (
 
 // The features of version 4.
 var (
-	ACLs              = Feature{"an ACL", V4}
-	RestrictedRole    = Feature{"the role restricted", V4}
-	TopicDefaults     = Feature{"automatic creation or a default of topics", V4}
-	UnderscoreNames   = Feature{"a topic name that starts with __", V4}
-	RecordSettings    = Feature{"a topic setting for compression or timestamps", V4}
-	BypassConnections = Feature{"a connection beside a busy link", V4}
-	OffsetResetFlag   = Feature{"the flag for the offset reset of a history", V4}
-	Compaction        = Feature{"a compacted topic", V4}
-	GrowingTopics     = Feature{"a replica count that follows the number of nodes", V4}
-	IdleProducers     = Feature{"the demotion of an idle producer", V4}
-	ReleasedBrokerIDs = Feature{"a broker ID that stays with its address", V4}
-	RemoteStorage     = Feature{"remote storage", V4}
-	SegmentBytes      = Feature{"a segment size below 64 MiB", V4}
-	Transactions      = Feature{"a transaction", V4}
-	UsageHistory      = Feature{"the history of the busiest topics", V4}
+	ACLs                = Feature{"an ACL", V4}
+	RestrictedRole      = Feature{"the role restricted", V4}
+	TopicDefaults       = Feature{"automatic creation or a default of topics", V4}
+	UnsubscribedOffsets = Feature{"the expiry of unsubscribed offsets", V4}
+	SpecialLookups      = Feature{"a lookup of the highest timestamp or of the local records", V4}
+	UnderscoreNames     = Feature{"a topic name that starts with __", V4}
+	RecordSettings      = Feature{"a topic setting for compression or timestamps", V4}
+	BypassConnections   = Feature{"a connection beside a busy link", V4}
+	OffsetResetFlag     = Feature{"the flag for the offset reset of a history", V4}
+	Compaction          = Feature{"a compacted topic", V4}
+	GrowingTopics       = Feature{"a replica count that follows the number of nodes", V4}
+	IdleProducers       = Feature{"the demotion of an idle producer", V4}
+	ReleasedBrokerIDs   = Feature{"a broker ID that stays with its address", V4}
+	RemoteStorage       = Feature{"remote storage", V4}
+	SegmentBytes        = Feature{"a segment size below 64 MiB", V4}
+	Transactions        = Feature{"a transaction", V4}
+	UsageHistory        = Feature{"the history of the busiest topics", V4}
 )

@@ -87,7 +87,8 @@ type TopicSettings struct {
 	Remote        RemoteSettings     `cbor:"60,keyasint,omitzero"`
 	Compaction    CompactionSettings `cbor:"70,keyasint,omitzero"`
 	// SegmentBytes is Kafka's segment.bytes, or 0. It needs version.SegmentBytes.
-	SegmentBytes int64 `cbor:"71,keyasint,omitempty"`
+	SegmentBytes int64          `cbor:"71,keyasint,omitempty"`
+	Records      RecordSettings `cbor:"120,keyasint,omitzero"`
 }
 
 // GetQuorumSize returns the number of replicas that have an acknowledged record.

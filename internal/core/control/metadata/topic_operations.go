@@ -95,6 +95,7 @@ type AlterTopic struct {
 	Remote        RemoteChange        `cbor:"60,keyasint,omitzero"`
 	Compaction    CompactionChange    `cbor:"70,keyasint,omitzero"`
 	SegmentBytes  *int64              `cbor:"71,keyasint,omitempty"`
+	Records       RecordChange        `cbor:"120,keyasint,omitzero"`
 }
 
 // MergeSettings returns current with the changes of o.
@@ -109,6 +110,7 @@ func (o *AlterTopic) MergeSettings(current TopicSettings) TopicSettings {
 		Remote:         o.Remote.MergeInto(current.Remote),
 		Compaction:     o.Compaction.MergeInto(current.Compaction),
 		SegmentBytes:   dereferenceOr(o.SegmentBytes, current.SegmentBytes),
+		Records:        o.Records.MergeInto(current.Records),
 	}
 }
 

@@ -170,7 +170,7 @@ func (v *View) validateSettings(settings TopicSettings, currentReplicaCount int)
 		return fmt.Errorf("%w: maximum batch size of %d bytes: expected 1 to %d",
 			ErrInvalidTopicSettings, settings.MaxBatchBytes, MaxBatchBytesLimit)
 	}
-	return v.validateCompaction(settings)
+	return cmp.Or(v.validateCompaction(settings), v.ValidateRecordSettings(settings.Records))
 }
 
 // validateMinQuorumSize refuses to raise the setting of topic above the current quorum of a partition,

@@ -64,11 +64,13 @@ type Machine struct {
 	// lastAppendGeneration is that of the last append command that this process has applied.
 	lastAppendGeneration raft.Generation
 
-	attributes   attributes
-	producers    producerTable
-	cleaning     CleaningState
-	transactions participant.Table
-	log          *segment.Log
+	attributes attributes
+	producers  producerTable
+	// hasFoundDuplicate is valid during Apply.
+	hasFoundDuplicate bool
+	cleaning          CleaningState
+	transactions      participant.Table
+	log               *segment.Log
 	// dryRunEndOffset replaces log if isDryRun holds.
 	dryRunEndOffset int64
 }
@@ -109,7 +111,9 @@ func NewMachine(config Config) *Machine {
 
 // Apply implements statemachine.Machine.
 func (m *Machine) Apply(term uint64, command []byte) statemachine.Result {
+	m.hasFoundDuplicate = false
 	result := m.applyCommand(term, command)
+	result.IsDuplicate = m.hasFoundDuplicate
 	m.setProducerBytes(m.producers.countBytes())
 	return result
 }
@@ -188,6 +192,7 @@ func (m *Machine) appendBatch(
 		return 0, fmt.Errorf("producer %d has an open transaction, and the batch has none: %w", batch.GetProducerID(), participant.ErrNotOpen)
 	}
 	if originalOffset, isDuplicate, err := m.producers.checkBatch(batch, origin, digest, nowMillis); isDuplicate || err != nil {
+		m.hasFoundDuplicate = isDuplicate && batch.HasAppendTime()
 		return originalOffset, err
 	}
 	baseOffset = m.storeBatch(batch, leaderEpoch, nowMillis)

@@ -101,6 +101,7 @@ func (m *Machine) appendTransactional(
 	m.producers.enterGeneration(term.GetGeneration())
 	origin.mustConfirmGap, origin.forbidsGap = true, open.HasRecords
 	if originalOffset, isDuplicate, err := m.producers.checkBatch(batch, origin, digest, nowMillis); isDuplicate || err != nil {
+		m.hasFoundDuplicate = isDuplicate && batch.HasAppendTime()
 		return originalOffset, err
 	}
 	if !open.HasRecords {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/base/version"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/statemachine"
 )
@@ -22,6 +23,7 @@ const (
 // offsets of deleted partitions. Groups whose last command had no time take its time.
 type expiry struct {
 	RetiredPartitionIDs []identity.GroupID `cbor:"1,keyasint,omitempty"`
+	Scans               []subscriptionScan `cbor:"120,keyasint,omitempty"`
 }
 
 type expiryPlanner struct {
@@ -37,18 +39,24 @@ func (m *Machine) PlanCommand(now time.Time) []byte {
 	}
 	planner.lastScanAt = now
 	changesGroup, partitionIDs := m.transactions.NeedsTime(now.UnixMilli()), map[identity.GroupID]bool{}
+	view := planner.getView()
+	var scans []subscriptionScan
 	for g := range m.visitGroups {
+		if view.Supports(version.UnsubscribedOffsets) {
+			if scan, hasEffect := g.scanSubscriptions(view, now.UnixMilli()); hasEffect {
+				scans = append(scans, scan)
+			}
+		}
 		changesGroup = changesGroup || g.ActiveUnixMillis == statemachine.UnknownMillis || g.isExpired(now.UnixMilli())
 		for index := range g.Offsets {
 			partitionIDs[g.Offsets[index].PartitionID] = true
 		}
 	}
-	view := planner.getView()
 	maps.DeleteFunc(partitionIDs, func(partitionID identity.GroupID, _ bool) bool { return !view.IsGroupRetired(partitionID) })
-	if !changesGroup && len(partitionIDs) == 0 {
+	if !changesGroup && len(partitionIDs)+len(scans) == 0 {
 		return nil
 	}
-	return command{Expiry: &expiry{RetiredPartitionIDs: slices.Sorted(maps.Keys(partitionIDs))}}.encode(now)
+	return command{Expiry: &expiry{RetiredPartitionIDs: slices.Sorted(maps.Keys(partitionIDs)), Scans: scans}}.encode(now)
 }
 
 func (g *group) isExpired(unixMillis int64) bool {
@@ -61,6 +69,14 @@ func (g *group) isExpired(unixMillis int64) bool {
 
 func (m *Machine) applyExpiry(e *expiry, unixMillis int64) {
 	m.transactions.AdvanceTime(unixMillis)
+	for _, scan := range e.Scans {
+		if g, _ := m.getGroup(scan.Group); g.State == StateStable && g.Generation == scan.Generation {
+			_ = m.changeGroup(g.Name, 0, 0, func(g *group, _ int) error { // the change returns no error
+				g.applyScan(&scan, unixMillis)
+				return nil
+			})
+		}
+	}
 	isRetired := newPartitionFilter(e.RetiredPartitionIDs)
 	for _, g := range slices.Collect(m.visitGroups) {
 		if g.isExpired(unixMillis) {

@@ -16,7 +16,7 @@ import (
 // listCommands returns one command of each kind for the current state of the group.
 func (f *machineFixture) listCommands(sender Sender, join *Join, offset Offset) [][]byte {
 	partitionIDs := []identity.GroupID{offset.PartitionID}
-	commands := [][]byte{f.encodeTransition(), f.encodeTransition(sender.MemberID), command{Expiry: &expiry{partitionIDs}}.encode(f.now)}
+	commands := [][]byte{f.encodeTransition(), f.encodeTransition(sender.MemberID), command{Expiry: &expiry{RetiredPartitionIDs: partitionIDs}}.encode(f.now)}
 	for _, request := range []Request{
 		{Sender: sender, Join: join},
 		f.newSync(),

@@ -30,6 +30,8 @@ type group struct {
 	OwnerName string `cbor:"11,keyasint,omitempty"`
 	// Pending is in the order of its writes. It is replaced and never modified.
 	Pending []pendingOffset `cbor:"80,keyasint,omitempty"`
+	// Unsubscribed has at most one element per offset, sorted by PartitionID. It is replaced and never modified.
+	Unsubscribed []unsubscribedOffset `cbor:"120,keyasint,omitempty"`
 
 	// The sums of the sizes of Members, Offsets and Pending.
 	memberBytes, offsetBytes, pendingBytes int

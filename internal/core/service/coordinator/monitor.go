@@ -24,10 +24,14 @@ type waiter struct {
 	respond responder
 }
 
-func (w waiter) tryRespond(machine *Machine) (hasResponded bool) {
-	response, err := machine.Read(w.request)
+func (w waiter) tryRespond(leader *shardLeader) (hasResponded bool) {
+	response, err := leader.machine.Read(w.request)
 	if errors.Is(err, ErrPending) {
 		return false
+	}
+	if monitor := leader.monitors[w.request.Group]; err == nil && w.request.Join != nil && monitor != nil {
+		g, _ := leader.machine.getGroup(w.request.Group)
+		monitor.syncs.recordJoinResult(g, w.request.Sender.MemberID, monitor.now())
 	}
 	w.respond(response, err)
 	return true
@@ -54,6 +58,7 @@ type groupMonitor struct {
 	phase          phase
 	phaseStartedAt time.Time
 	isProposing    bool
+	syncs          syncDeadlines
 
 	// waiters has at most one element per member. All of them end at waitDeadline.
 	waiters      []waiter
@@ -63,7 +68,7 @@ type groupMonitor struct {
 func newGroupMonitor(leader *shardLeader, groupName string) *groupMonitor {
 	g, _ := leader.machine.getGroup(groupName)
 	m := &groupMonitor{leader: leader, groupName: groupName, contactTimes: map[string]time.Time{}, phase: phase{g.Generation, g.State}}
-	m.phaseStartedAt = m.now()
+	m.phaseStartedAt, m.syncs.initialGeneration = m.now(), g.Generation
 	m.review = sched.NewTrigger(leader.service.config.Loop, m.reviewGroup)
 	return m
 }
@@ -111,6 +116,7 @@ func (m *groupMonitor) reviewGroup() {
 	now := m.now()
 	m.trackPhase(g, now)
 	m.trackMembers(g, now)
+	m.syncs.dropFormerMembers(g)
 	m.answerWaiters(now)
 	if g.State == StateEmpty {
 		m.close()
@@ -145,7 +151,7 @@ func (m *groupMonitor) trackMembers(g *group, now time.Time) {
 
 func (m *groupMonitor) answerWaiters(now time.Time) {
 	m.waiters = slices.DeleteFunc(m.waiters, func(w waiter) bool {
-		hasResponded := w.tryRespond(m.leader.machine)
+		hasResponded := w.tryRespond(m.leader)
 		if hasResponded {
 			m.extendSession(w.request.Sender.MemberID)
 		}
@@ -165,7 +171,7 @@ func (m *groupMonitor) enforceTimeouts(g *group, now time.Time) time.Time {
 	var expiredIDs []string
 	for index := range g.Members {
 		member := &g.Members[index]
-		sessionDeadline := m.contactTimes[member.ID].Add(member.Settings.SessionTimeout)
+		sessionDeadline := sched.GetEarlier(m.contactTimes[member.ID].Add(member.Settings.SessionTimeout), m.syncs.getDeadline(g, member.ID))
 		if sched.IsDue(sessionDeadline, now) {
 			expiredIDs = append(expiredIDs, member.ID)
 		}
@@ -180,10 +186,7 @@ func (m *groupMonitor) enforceTimeouts(g *group, now time.Time) time.Time {
 
 // getPhaseDeadline returns zero for a stable group.
 func (m *groupMonitor) getPhaseDeadline(g *group) time.Time {
-	var timeout time.Duration
-	for index := range g.Members {
-		timeout = max(timeout, g.Members[index].Settings.RebalanceTimeout)
-	}
+	timeout := g.getRebalanceTimeout()
 	switch {
 	case g.State == StateStable:
 		return time.Time{}

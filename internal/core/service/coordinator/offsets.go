@@ -53,6 +53,10 @@ func (g *group) measureGrowth(offsets []Offset) int {
 // storeOffsets takes a result of sortCommit.
 func (g *group) storeOffsets(offsets []Offset) {
 	g.offsetBytes += g.measureGrowth(offsets)
+	g.dropMarks(func(marked Offset) bool {
+		_, isCommitted := SearchOffsets(offsets, marked.PartitionID)
+		return isCommitted
+	})
 	sortedCount := len(g.Offsets)
 	for _, offset := range offsets {
 		if index, isFound := SearchOffsets(g.Offsets[:sortedCount], offset.PartitionID); isFound {
@@ -100,6 +104,7 @@ func (g *group) removeOffsets(isRemoved func(Offset) bool) {
 	g.Offsets = slices.Clone(slices.DeleteFunc(g.Offsets, isRemoved)) // releases the capacity
 	g.offsetBytes = sumSizes(g.Offsets, (*Offset).getSizeBytes)
 	g.dropPending(isRemoved)
+	g.dropMarks(isRemoved)
 }
 
 // selectOffsets sorts fetch.PartitionIDs. The result is valid until the next command.

@@ -121,6 +121,9 @@ func (l *shardLeader) serveJoin(request *Request, respond responder) {
 func (l *shardLeader) serveSync(request *Request, respond responder) {
 	wait := func() { l.awaitRebalance(request, respond) }
 	g, _ := l.machine.getGroup(request.Group)
+	if monitor := l.monitors[request.Group]; monitor != nil {
+		monitor.syncs.recordSync(g, request.Sender)
+	}
 	switch assignments := request.Sync.Assignments; {
 	case g.checkSync(request.Sender, request.Sync) != nil || request.Sender.MemberID != g.LeaderID:
 		wait()
@@ -139,7 +142,7 @@ func (l *shardLeader) serveSync(request *Request, respond responder) {
 func (l *shardLeader) awaitRebalance(request *Request, respond responder) {
 	if l.isClosed {
 		respond(Response{}, ErrPending) // the request is applied, so the Service must not repeat it unchanged
-	} else if w := (waiter{request, respond}); !w.tryRespond(l.machine) {
+	} else if w := (waiter{request, respond}); !w.tryRespond(l) {
 		l.monitors[request.Group].addWaiter(w)
 	}
 }

@@ -75,11 +75,12 @@ type proposeResponse struct {
 	ResultValue     uint64            `cbor:"3,keyasint,omitempty"`
 	ResultErr       *errcode.Error    `cbor:"4,keyasint,omitempty"`
 	LeaderAddresses network.Addresses `cbor:"10,keyasint,omitzero"`
+	IsDuplicate     bool              `cbor:"120,keyasint,omitempty"`
 }
 
 func (r *proposeResponse) copyTo(proposal *replica.Proposal) {
 	proposal.Leader, proposal.Err = r.Leader, decodeError(r.Err)
-	proposal.Result = statemachine.Result{Value: r.ResultValue, Err: decodeError(r.ResultErr)}
+	proposal.Result = statemachine.Result{Value: r.ResultValue, Err: decodeError(r.ResultErr), IsDuplicate: r.IsDuplicate}
 }
 
 type readRequest struct {

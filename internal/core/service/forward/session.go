@@ -176,6 +176,7 @@ func (s *session) answerProposal(callID uint64, proposal *replica.Proposal) {
 		LeaderAddresses: addresses,
 		Err:             encodeError(proposal.Err),
 		ResultValue:     proposal.Result.Value,
+		IsDuplicate:     proposal.Result.IsDuplicate,
 		ResultErr:       encodeError(proposal.Result.Err),
 	})
 	if proposal.Err == nil {

@@ -31,6 +31,7 @@ func visitRecords(batch []byte, budget *Budget, isStrict bool, visit func(offset
 		}
 	}
 	baseOffset, baseTimestamp := header.GetBaseOffset(), header.getInt64(baseTimestampPosition)
+	hasAppendTime := header.HasAppendTime()
 	reader, minDelta, endDelta := fieldReader{input: records}, int64(0), header.GetEndOffset()-baseOffset
 	for index := range int64(header.GetRecordCount()) {
 		if isStrict && hasPaddedVarint(reader.input) { // sarama computes the size of this field from its value
@@ -43,6 +44,9 @@ func visitRecords(batch []byte, budget *Budget, isStrict bool, visit func(offset
 		// The range has one element, unless a compaction has removed records.
 		if maxDelta := endDelta - (int64(header.GetRecordCount()) - index); offsetDelta < minDelta || offsetDelta > maxDelta {
 			return fmt.Errorf("expected an offset delta from %d to %d, actual %d: %w", minDelta, maxDelta, offsetDelta, ErrInvalidRecord)
+		}
+		if hasAppendTime {
+			timestampDelta = header.GetMaxTimestamp() - baseTimestamp
 		}
 		if minDelta = offsetDelta + 1; !visit(baseOffset+offsetDelta, baseTimestamp+timestampDelta, content) {
 			return nil

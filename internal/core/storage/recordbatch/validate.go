@@ -21,6 +21,8 @@ var (
 	ErrTransactional = errors.New("the transactional attributes do not match the request")
 	// ErrInvalidRecord marks a batch that arrived intact but was encoded wrongly: INVALID_RECORD.
 	ErrInvalidRecord = errors.New("invalid record")
+	// ErrInvalidTimestamp marks a record outside Rules.Timestamps: INVALID_TIMESTAMP.
+	ErrInvalidTimestamp = errors.New("the timestamp is outside the topic's bounds")
 	// ErrTooLarge marks records above MaxDecompressedBytes: MESSAGE_TOO_LARGE.
 	ErrTooLarge = fmt.Errorf("records exceed %d bytes after decompression", MaxDecompressedBytes)
 )
@@ -71,7 +73,15 @@ type Rules struct {
 	RequiresKeys bool
 	// IsTransactional means that the request has a transactional ID.
 	IsTransactional bool
+	// Timestamps, unless nil, bounds those of the records that have one.
+	Timestamps *TimeRange
 }
+
+// TimeRange includes both of its ends.
+type TimeRange struct{ MinMillis, MaxMillis int64 }
+
+// noTimestamp is that of a record without one.
+const noTimestamp = -1
 
 // Validate is ValidateWithin under r.
 func (r Rules) Validate(batch []byte, budget *Budget) (Digest, error) {
@@ -84,14 +94,21 @@ func (r Rules) Validate(batch []byte, budget *Budget) (Digest, error) {
 	}
 	maxTimestamp, isIdempotent, hash := int64(math.MinInt64), header.IsIdempotent(), xxhash.New()
 	hasNullKey := false
+	var timestampErr error
 	err := visitRecords(batch, budget, true, func(_, timestampMillis int64, content []byte) bool {
 		if isIdempotent {
 			_, _ = hash.Write(content) // never fails
 		}
 		maxTimestamp = max(maxTimestamp, timestampMillis)
 		hasNullKey = r.RequiresKeys && parseKey(0, content).Key == nil
-		return !hasNullKey
+		if bounds := r.Timestamps; bounds != nil && timestampMillis != noTimestamp && (timestampMillis < bounds.MinMillis || timestampMillis > bounds.MaxMillis) {
+			timestampErr = fmt.Errorf("%w: expected %d to %d, actual %d", ErrInvalidTimestamp, bounds.MinMillis, bounds.MaxMillis, timestampMillis)
+		}
+		return !hasNullKey && timestampErr == nil
 	})
+	if timestampErr != nil {
+		return 0, timestampErr
+	}
 	if hasNullKey {
 		return 0, fmt.Errorf("a compacted topic needs a key in every record: %w", ErrInvalidRecord)
 	}
