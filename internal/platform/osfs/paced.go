@@ -76,7 +76,9 @@ func NewPacedFS(maxRemovedFileCount int) *PacedFS {
 }
 
 // GetBulkFS implements vfs.BulkScheduler.
-func (p *PacedFS) GetBulkFS() vfs.FS { return bulkFS{FS: p, window: p.window, writebacks: p.writebacks} }
+func (p *PacedFS) GetBulkFS() vfs.FS {
+	return bulkFS{FS: p, window: p.window, writebacks: p.writebacks}
+}
 
 // HasSlowCommits implements vfs.BulkScheduler.
 func (p *PacedFS) HasSlowCommits() bool { return p.window.HasSlowCommits() }

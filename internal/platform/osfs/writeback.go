@@ -122,16 +122,13 @@ func (q *writebackQueue) syncFile(pending *pendingWriteback, runSync func() erro
 
 // serveRanges takes the files in turn, until ctx ends.
 func (q *writebackQueue) serveRanges(ctx context.Context) {
-	for q.added.Wait(ctx) {
-		for q.waitForCapacity(ctx) && q.serveFirstRange() {
+	for ctx.Err() == nil {
+		if pendingBytes := q.getPendingBytes(); pendingBytes > 0 && pendingBytes < maxPostponedBytes && q.window.IsCongested() {
+			wakeup.Sleep(ctx, congestedStepDelay)
+		} else if !q.serveFirstRange() {
+			q.added.Wait(ctx)
 		}
 	}
-}
-
-func (q *writebackQueue) waitForCapacity(ctx context.Context) bool {
-	for q.window.IsCongested() && q.getPendingBytes() < maxPostponedBytes && wakeup.Sleep(ctx, congestedStepDelay) {
-	}
-	return ctx.Err() == nil
 }
 
 func (q *writebackQueue) getPendingBytes() int64 {
