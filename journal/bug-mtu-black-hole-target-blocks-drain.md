@@ -6,6 +6,9 @@
 
 **Fix.** Only the copy of a move counts, and only if consecutive reports show that bytes have arrived. The stall timeout grows by the longest pause that `transfer-rate` can cause. That alone failed `TestTargetsOfADrainShareTheMinimumRateUnlessAGroupIsAtRisk`, whose nodes have a limit of their own, so from cluster version 3 a transfer also reports such a pause in a new optional field.
 
-**Cost.** Moves that wait for 30 s behind other catch-ups of their target are aborted too. The node's health state stays `healthy`, so its own replicas are not rebuilt elsewhere, and it gets moves again after 30 s.
+**Cost.** Moves that wait for 30 s behind other catch-ups of their target are aborted too.
 
-**Test.** `TestTargetThatReceivesNoLargeFramesBlocksNoDrain` fails without the fix, because the drain does not finish. Its check of the health state is an expected failure. The drain of the tester's reproduction took 149 s without the fix and 32 s with it, in one run each. `TestPauseOfTheTransferRateIsNotAStall` covers the longer timeout. A simulated link of 50 kB/s made the node `delayed` on 4 of 4 seeds, so that variant has no test.
+**The node stayed `healthy`**, so its own replicas were not rebuilt. It is now `disconnected` once its copies have had only timeouts for 15 s, from two or more nodes. In the test,
+that takes 35 s from the fault, and the drain then takes 8 s. Padded heartbeats would be quicker, but were rejected by reasoning: a wrong MTU on all links would end even `status`.
+
+**Test.** `TestTargetThatReceivesNoLargeFramesBlocksNoDrain` fails without the fix, because the drain does not finish. The drain of the tester's reproduction took 149 s without the fix and 32 s with it, in one run each. `TestPauseOfTheTransferRateIsNotAStall` covers the longer timeout. A simulated link of 50 kB/s made the node `delayed` on 4 of 4 seeds, so that variant has no test.

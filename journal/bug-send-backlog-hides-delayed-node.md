@@ -1,4 +1,4 @@
-# A send backlog hides a delayed node (open)
+# A send backlog hid a delayed node
 
 **Found by** an independent tester (a model) of the core.
 
@@ -20,6 +20,8 @@ round trip while no heartbeat arrives. The sender measures a short one too, beca
 Overdue heartbeats show which links are loaded beyond their rate, not which end limits that rate. The last change could therefore still blame the healthy receiver of
 two slow senders, which was argued and not reproduced.
 
-From cluster version 4, calls, the controller group and read probes [bypass the backlog](peer-links.md#bypassing-a-busy-link). The slow node is still not named, because round trips are measured on the link.
+**Fix.** The missing evidence is a rate. Each entry goes to several followers, so a sender that has just delivered four times as much on another link is not the limit.
+Heartbeats carry the received rate and whether the peer's heartbeat is overdue. A node names the far end of such a link, in either direction, until the backlog ends.
+The accused node cannot override that, and the accuser gets no state. Partitions of two replicas may give no such comparison. It was not run on real nodes.
 
-**Test.** `TestNodeBehindASendBacklogIsDelayed` is an expected failure. A fix must also pass `TestSendBacklogOnEquallySlowLinksDoesNotFailTheReceiver`.
+**Tests.** `TestNodeBehindASendBacklogIsDelayed` fails without the fix. `TestSendBacklogOnEquallySlowLinksDoesNotFailTheReceiver` and the test of the large entry hold.

@@ -1,4 +1,4 @@
-# A CPU-starved cluster may not recover (open)
+# A CPU-starved cluster may not recover (partly open)
 
 **Found by.** The project's scale tests; `restart-storm.md` and `growth.md` had it.
 
@@ -23,5 +23,21 @@ and had five times the silence and idle timeouts. Other work kept the machine's 
 No comparison at a similar load showed a recovery only with the change, and it delays failovers on a busy machine, so it was not kept.
 With it, nodes still adopted 35 links per second, and lost fewer than 3 to silence. The next attempt should limit probes and source changes.
 
-**Test.** `TestStarvedNodesNeedOneDialPerLink` is an expected failure. It shows the redundant dials, but not the collapse, because
-simulated handshakes take no CPU time.
+**Fix.** A process with late ticks rations its link dials to one per three ticks, so the rate falls with the CPU time that it gets. It also keeps
+its metadata source, sends one probe per 5 s, and has five times the silence timeout.
+
+60 secured nodes on one core, which they fill to 45% when healthy, create 600 partitions of 5 replicas beside 200 busy loops that end after 20 s.
+The machine's load average was 100 to 250, and each run ended about 90 s after the loops.
+
+| Change | Dials per second afterward | Healthy after the loops ended |
+| --- | --- | --- |
+| None | 130 to 260 | In none of 4 runs |
+| Rationed link dials, longer silence and idle timeouts, and fewer source changes | 40 to 120 | Not in 1 run |
+| Also fewer probes, and half of the lateness keeps a node starved | 20 to 140 | Not in 1 run |
+| The same with the usual idle timeout | 4, in the one run that counted them | After 10, 14 and 33 s, and not in 1 run |
+
+The longer idle timeout was a wrong guess: it saved handshakes, but kept 1,000 links whose heartbeats alone filled the core.
+
+**Still open.** One run of four did not recover, for an unknown reason. **Cost.** A starved node notices a silent peer after 5 s instead of 1 s.
+
+**Test.** `TestStarvedNodesNeedOneDialPerLink` fails without the fix. No test shows the collapse, because simulated handshakes take no CPU time.

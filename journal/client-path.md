@@ -1,0 +1,22 @@
+# A node that clients cannot use
+
+**Problem.** Health observed only peers. A node whose responses to clients were all dropped kept leading, and its partitions were unusable until the fault ended.
+
+| Evidence | Verdict |
+| --- | --- |
+| Peers probe the Kafka address | They take another path than clients do. |
+| A write that blocks | Small responses never fill the socket buffer, and a client that stops reading looks the same. |
+| The kernel's retransmission count | It misses packets that the node's own queue drops, which TCP treats as unsent. |
+| **Unacknowledged bytes while the client's window is open** | Chosen. The others were rejected by reasoning. |
+
+Each strand samples 64 connections once a second, so the cost does not grow with their number. Producers and other connections are counted apart,
+because one client may have one of each.
+
+The evidence ends with its connections, and clients that cannot connect leave none. A timeout would therefore return the leaders to a node that is still unusable, and never
+notice. The state ends only with a delivered response. The price is a node that leads nothing until some client happens to ask it for metadata.
+
+The state is `link-faulty` with its own reason. A new value would count as failed on nodes of the previous release.
+
+**Logins.** A related livelock: after a restart, 3,000 clients at a round trip of 800 ms each needed 3.2 s to log in, and were evicted after 3 s. The older half of the 1,024
+pending logins is now exempt, so some always finish. All were connected 17 s after the restart, with 2,625 evictions, in one run. A longer timeout for all would have let
+silent connections hold every slot three times as long.
