@@ -83,6 +83,7 @@ func (c *Core) getRemotePolicy(groupID identity.GroupID) (remote.Policy, bool) {
 		SegmentMillis:        topic.Settings.SegmentMillis,
 		IsPaused:             settings.IsUploadPaused,
 		LocalRetentionMillis: max(settings.GetLocalRetentionMillis(), remote.Unlimited),
+		HasDefaultRetention:  settings.LocalRetentionMillis == 0,
 		LocalRetentionBytes:  max(settings.GetLocalRetentionBytes(), remote.Unlimited),
 	}, true
 }

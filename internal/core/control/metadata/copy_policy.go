@@ -6,12 +6,17 @@ import (
 	"github.com/churnlog/churnlog/internal/core/data/pacing"
 )
 
-// balanceFraction is the ReservedFraction of pacing.PriorityBalance.
-const balanceFraction = 1.0 / 6
+const (
+	// balanceFraction is the ReservedFraction of pacing.PriorityBalance.
+	balanceFraction = 1.0 / 6
+	// maxShortTailCount is below the limit on the open moves to a node. With more, their size does not tell how much is left to copy.
+	maxShortTailCount = 48
+)
 
 // ListCopyPolicies returns, for each of groupIDs, the policy by which the node receiverID copies it.
 func (v *View) ListCopyPolicies(groupIDs []identity.GroupID, receiverID identity.NodeID, isLive func(identity.NodeID) bool) []pacing.Policy {
 	policies, targetCounts := make([]pacing.Policy, len(groupIDs)), map[identity.NodeID]int{}
+	hasFewMoves := v.Settings.RemoteStore.IsSet() && v.hasAtMostMoves(receiverID, maxShortTailCount)
 	for index, groupID := range groupIDs {
 		group, _ := v.GetGroup(groupID)
 		policy, leavingID := pacing.Policy{Priority: pacing.PriorityPlanned, ReservedFraction: 1}, group.Move.Remove.NodeID
@@ -36,10 +41,19 @@ func (v *View) ListCopyPolicies(groupIDs []identity.GroupID, receiverID identity
 			policy.ReservedFraction /= float64(targetCounts[leavingID])
 		}
 		topic, _ := v.GetTopicByID(group.TopicID)
-		policy.IsShortTail = policy.Priority == pacing.PriorityPlanned && topic.Settings.Remote.IsEnabled
+		policy.IsShortTail = hasFewMoves && policy.Priority == pacing.PriorityPlanned && topic.Settings.Remote.IsEnabled
 		policies[index] = policy
 	}
 	return policies
+}
+
+func (v *View) hasAtMostMoves(nodeID identity.NodeID, maxCount int) bool {
+	for range v.MovesOnNode(nodeID) {
+		if maxCount--; maxCount < 0 {
+			return false
+		}
+	}
+	return true
 }
 
 // countMoveTargets returns the number of nodes to which open moves take the replicas of sourceID.

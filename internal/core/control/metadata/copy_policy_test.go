@@ -52,3 +52,17 @@ func TestCopyPolicyFollowsTheReasonOfTheMove(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyAFewCopiesWithRemoteStorageAreShortTails(t *testing.T) {
+	f := newFixture(t, 4)
+	f.ClusterVersion, f.Settings.RemoteStore.Location.URL = version.V4, "file:///store"
+	creation := f.newCreateTopic("events", slices.Repeat([][]identity.NodeID{{1, 2, 3}}, maxShortTailCount+1)...)
+	creation.CreateTopic.Settings.Remote.IsEnabled = true
+	f.mustApply(creation)
+	for index := range identity.GroupID(maxShortTailCount + 1) {
+		f.mustApply(newReport(2+index, 0, raft.MoveOpen))
+		f.mustApply(Operation{OpenMove: &OpenMove{GroupID: 2 + index, Remove: 1, Add: 4, Reason: ReasonEvacuate}})
+		policies := f.ListCopyPolicies([]identity.GroupID{2}, 4, func(identity.NodeID) bool { return true })
+		require.Equal(t, index < maxShortTailCount, policies[0].IsShortTail)
+	}
+}

@@ -16,6 +16,8 @@ type Limits struct {
 	RollAge   time.Duration
 	// MaxActiveBytes (1 GiB) is the size of a node's active segments above which they roll at less than RollBytes.
 	MaxActiveBytes int64
+	// MaxRolledBytes (2 GiB) bounds what a node appends within the default local retention time, which otherwise shrinks.
+	MaxRolledBytes int64
 	// SummaryChildCount (128) is the number of entries of the segment list that one index object replaces.
 	SummaryChildCount int
 	// ChunkBytes (1 MiB) is the unit of file reads and ranged requests.
@@ -30,5 +32,6 @@ func (l Limits) applyDefaults() Limits {
 	l.RollBytes, l.RollAge = cmp.Or(l.RollBytes, 8<<20), cmp.Or(l.RollAge, time.Minute)
 	l.MaxActiveBytes, l.SummaryChildCount = cmp.Or(l.MaxActiveBytes, 1<<30), cmp.Or(l.SummaryChildCount, 128)
 	l.ChunkBytes, l.AuditInterval = cmp.Or(l.ChunkBytes, 1<<20), cmp.Or(l.AuditInterval, 24*time.Hour)
+	l.MaxRolledBytes = cmp.Or(l.MaxRolledBytes, 2<<30)
 	return l
 }

@@ -14,6 +14,9 @@ import (
 // Unlimited is the value of a local retention limit that makes no segment due.
 const Unlimited = -1
 
+// minDefaultRetentionMillis keeps tailing readers off the store.
+const minDefaultRetentionMillis = 5000
+
 // Policy holds the settings of a partition whose topic has remote storage.
 type Policy struct {
 	Partition objectstore.PartitionID
@@ -22,8 +25,18 @@ type Policy struct {
 	// A rolled segment is due for its upload LocalRetentionMillis after its last append,
 	// or once the later local segments have LocalRetentionBytes.
 	LocalRetentionMillis, LocalRetentionBytes int64
+	// HasDefaultRetention means that the topic does not set LocalRetentionMillis.
+	HasDefaultRetention bool
 	// SegmentMillis, unless it is 0, is the age at which a segment of any size rolls.
 	SegmentMillis int64
+}
+
+// limitDefaultRetention keeps the tail of a node short, whose replicas together append bytesPerSecond.
+func (p *Policy) limitDefaultRetention(bytesPerSecond float64, limits *Limits) {
+	if p.HasDefaultRetention {
+		fillMillis := 1000 * float64(limits.MaxRolledBytes) / max(bytesPerSecond, 1)
+		p.LocalRetentionMillis = min(p.LocalRetentionMillis, max(int64(fillMillis), minDefaultRetentionMillis))
+	}
 }
 
 // FormatName returns the topic and the partition, for messages.

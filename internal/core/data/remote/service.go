@@ -80,7 +80,9 @@ type Service struct {
 	sortedPartitions []*partitionState
 	isPolling        bool
 	rollBytes        int64
-	stats            Stats
+	// replicatedBytesPerSecond is the average append rate of all partitions, led or followed.
+	replicatedBytesPerSecond float64
+	stats                    Stats
 }
 
 // partitionState belongs to one machine. None of it is needed for safety.
@@ -197,10 +199,10 @@ func (s *Service) poll() {
 	agreedTime := s.config.GetAgreedTime()
 	var activeSizes []int64
 	var usage Usage
-	var appendedBytes int64
+	var ledBytes, replicatedBytes int64
 	s.scanPartitions(func(state *partitionState, appliedBytes int64) {
-		if state.isLeader {
-			appendedBytes += appliedBytes - state.appliedBytes
+		if replicatedBytes += appliedBytes - state.appliedBytes; state.isLeader {
+			ledBytes += appliedBytes - state.appliedBytes
 		}
 		active, _ := state.machine.GetActiveSegment()
 		state.appliedBytes, activeSizes = appliedBytes, append(activeSizes, active.FileBytes)
@@ -208,9 +210,14 @@ func (s *Service) poll() {
 		s.pollAudit(state, agreedTime)
 	}, func() {
 		s.isPolling, s.stats.Usage, s.rollBytes = false, usage, chooseRollBytes(activeSizes, &s.config.Limits)
-		averageRate := &s.uploader.appendBytesPerSecond
-		*averageRate += (float64(appendedBytes)/pollInterval.Seconds() - *averageRate) / appendRatePollCount
+		updateAverageRate(&s.uploader.appendBytesPerSecond, ledBytes)
+		updateAverageRate(&s.replicatedBytesPerSecond, replicatedBytes)
 	})
+}
+
+// updateAverageRate adds the bytes of one poll.
+func updateAverageRate(bytesPerSecond *float64, sizeBytes int64) {
+	*bytesPerSecond += (float64(sizeBytes)/pollInterval.Seconds() - *bytesPerSecond) / appendRatePollCount
 }
 
 func (s *Service) pollAudit(state *partitionState, agreedTime time.Time) {
@@ -240,6 +247,7 @@ func (s *Service) scanPartitions(visit func(state *partitionState, appliedBytes 
 			state = &partitionState{groupID: status.GroupID, machine: machine, appliedBytes: status.AppliedBytes}
 			state.audit = audit{partition: policy.Partition, reader: machine.Reader}
 		}
+		policy.limitDefaultRetention(s.replicatedBytesPerSecond, &s.config.Limits)
 		if state.policy, state.isLeader = policy, status.IsServing; !state.isLeader {
 			state.failure = uploadFailure{}
 		}

@@ -167,6 +167,30 @@ func TestActiveSegmentsRollBySizeAndEarlierAboveTheBoundOfTheNode(t *testing.T) 
 	require.Equal(t, []int64{0, 3, 4, 5}, appendAndListLocalKiB(0, 0, 0, 5))
 }
 
+func TestOnlyTheDefaultLocalRetentionShrinksOnABusyNode(t *testing.T) {
+	for _, retentionMillis := range []int64{0, metadata.DefaultLocalRetentionMillis} {
+		t.Run(fmt.Sprint(retentionMillis), func(t *testing.T) {
+			const maxRolledBytes = 60 << 10
+			configure := func(config *core.Config) {
+				configureNode(config)
+				config.RemoteLimits.MaxRolledBytes = maxRolledBytes
+			}
+			f := newFixtureWithoutStore(t, coretest.Config{Seed: 1, NodeCount: 3, Configure: configure})
+			require.NoError(t, f.setStore(remoteadmin.StoreChange{Location: location}))
+			f.createTopic(metadata.RemoteSettings{IsEnabled: true, LocalRetentionMillis: retentionMillis})
+			for range 50 {
+				f.appendSegments(1)
+				f.Simulator.RunFor(time.Second)
+			}
+			if retentionMillis == 0 {
+				require.InEpsilon(t, maxRolledBytes, f.getMachine().SizeBytes(), 0.2)
+			} else {
+				require.Empty(t, f.listSegmentKeys())
+			}
+		})
+	}
+}
+
 func TestSegmentMillisRollsASmallSegmentWithoutARetentionTime(t *testing.T) {
 	f := newFixture(t, 3)
 	require.NoError(t, f.WaitForLeader(f.groupID).Append(f.groupID, "small").Err)
