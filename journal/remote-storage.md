@@ -14,6 +14,12 @@ with the retention. No tuning removes that. With old segments in an object store
 | A read that misses the cache | Returns an error that can notify; the caller repeats it | Blocking: one slow object would hold a read queue, and with it other partitions. |
 | Uploads per command | Up to four segments | One: a single busy partition could use only one of the node's four uploads. |
 | Bound on a node's tail | Above 1 GiB of active segments, the largest roll until all fit | A fixed share per replica: idle partitions would make the objects of busy ones small. |
+| The same, for rolled segments | The default local retention shrinks to the time in which the node appends 2 GiB | Overriding a retention that the topic sets: its owner wants those reads local. |
+| A shorter copy at a drain | None | A roll and upload at each move: the list would grow with churn, and an upload is slower than the copy that it saves. |
+| Reserved rate of a tail's copy | Its size over 4 s | A sixth of the rate: the hottest replica of 400, with 500 MB, would take 12 s. The full rate: it delays appends to gain 1 s. Neither was measured. |
+| A leader without the store | Hands over after a minute in a minority | At once: nodes notice an outage up to 30 s apart, and leaders would move to those that have not yet. |
+| An exhausted follower that is behind | Copies the tail if that frees more than it takes; without any space, the rule for full disks moves it | Unlinking uploaded files first: its checkpoint still lists them, and no peer could repair them. |
+| `verify --remote` | The client pages through each partition, and its leader reads 64 MiB per request | One streamed run: a failover would repeat hours of reads. |
 | Evidence for a deletion | The newest expired mark and the current state | All expired marks: after a shortened delay, thousands expire at once, and the newest covers them all. |
 | Finding deleted topics | One full listing per run | A listing by delimiter: a fifth backend call, to save about 600 requests an hour at 600,000 objects. |
 | Reporting a lost object | After a read of the whole object and of `store-id` | At the first failed read: a corrupted response or a wrong mount would advise a trim. |
@@ -27,6 +33,9 @@ with the retention. No tuning removes that. With old segments in an object store
 | The same | Each miss of a reader that had gone pinned its range for 5 s. A queue of them stalled a live reader for 20 s and more. | A waiting miss ends after 1 s unless its read is repeated. |
 | SeaweedFS, whose first PUT took over 10 s | `remote-storage set` was retried with a new random ID, and the first attempt's late PUT replaced the committed one. | A retry repeats the ID. An ID derived from the cluster's would be simpler, but a failed attempt on an unmounted volume would leave a valid one there. |
 | The end-to-end test, occasionally | In a directory store, one node's deletion removed the empty directory into which another was renaming its probe, so `set` and `verify` failed. | The rename is repeated. |
+| Planning faults for the harness's store | `store-id` was checked after the read-back. A volume that was unmounted for the write and the read, and mounted again for the check, got a lost object committed. The simulator ran the last two requests in one task, so it could not find that. | The check runs between the write and the read, which no single outage can both cover. |
+| Simulator, seed 52460088 | A garbage collection copied the late deadline of a mark that `clear-owners` was deleting, so nothing was deleted for 30 days. | The run checks that mark after writing its own, and `clear-owners` lists twice. |
+| An outage in a test | A failed remote read counted as a refusal, so the node sent that partition's reads and appends to random members. | The leader marks the error as the store's. |
 | Mutation | The simulator missed an omitted read-back in 30 seeds, because overlapping faults ended corruption early. | A flaky store stays so until the faults end. It now fails 3 of 30. |
 
 ## Mutations
@@ -52,7 +61,9 @@ The tests are those of `remote`, `remotegc`, `chunkcache` and `segment`. The sim
 
 The simulator has no forks or recoveries, and drops the segment deletions of its drills. The tests of `remote` cover those on simulated clusters.
 
-The fault harness passed three runs of 100 s with `--remote-storage`, on five nodes. The last two had 233 faults, 11,351 uploads, 1,610 cache misses and 704 deleted objects. Its store has no faults.
+The fault harness passed three runs of 100 s with `--remote-storage`, on five nodes. The last two had 233 faults, 11,351 uploads, 1,610 cache misses and 704 deleted objects. Its store had no faults.
+A run on five nodes with store faults (seed 31) had 58 faults, 12 of them in the store, and 5,057 uploads, and passed. The end-to-end test of `make test-s3` also passed on MinIO.
+In `make test-volumes`, a partition grew to 1.3 GB on disks of 400 MiB while each was rebuilt. Its unthrottled producer ran beside another topic, whose appends waited up to 6.4 s on that overloaded machine.
 
 ## Drains
 
@@ -67,7 +78,16 @@ Each row is three runs of `node remove --wait`. The copied bytes carry over to r
 ## The size of the list
 
 A remote segment takes 51 bytes of the partition's state, so 100,000 take 5.1 MB and 20 ms to encode. Each upload is followed by a checkpoint on every replica.
-A week of one segment per minute thus costs 0.5 MB per upload and replica. Objects that summarize old entries would bound that, and are not built.
+A week of one segment per minute thus costs 0.5 MB per upload and replica. So uploads stopped at 100,000 segments, until index objects.
+
+| Option | A week at 120 MB/s, 1.1 million segments | Verdict |
+| --- | --- | --- |
+| One level of 256 entries | 4,300 summaries, about 270 kB (calculated) | Still grows with the data. |
+| Nested summaries of 128 | At most 32.7 kB, and one command per 123 segments (measured) | Chosen. |
+| Retention reads the index object at each step | | Rejected: planning would depend on a cache, and the retained bytes would include up to 1 TB of deleted segments. |
+| A command expands the oldest summary again | | Chosen. Retention is unchanged, and during an outage it still deletes whole summaries. |
+
+A summary is made only behind as many segments as it has. Otherwise a list near the threshold would be summarized and expanded at every upload.
 
 ## Replay
 
