@@ -117,6 +117,16 @@ func TestStalledNodeKeepsPinnedLeadership(t *testing.T) {
 	require.Same(t, node, c.FindLeader(c.groupIDs[0]))
 }
 
+func TestStalledNodeKeepsExemptPartition(t *testing.T) {
+	c := newStalledCluster(t, 1)
+	node := c.FindLeader(c.groupIDs[0])
+	node.Host.GetStallBalancer().SetExemption(func(groupID identity.GroupID) bool { return groupID == c.groupIDs[0] })
+	c.startStalls(node, 70*time.Millisecond)
+	c.Simulator.RunFor(3 * time.Second)
+	require.Equal(t, 1, c.countLedPartitions(node))
+	require.Same(t, node, c.FindLeader(c.groupIDs[0]))
+}
+
 func TestStallsMoveNoLeaderWithoutRebalancing(t *testing.T) {
 	c := newStalledCluster(t, 1)
 	_, err := c.Submit(controller.Request{ChangeSettings: &metadata.ChangeSettings{IsRebalancing: new(false)}})

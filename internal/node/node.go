@@ -238,7 +238,10 @@ func (n *node) newKafkaServer() *kafka.Server {
 		BufferScale:        n.config.BufferScale,
 		MaxConnectionCount: n.descriptors.kafkaConnectionCount,
 	})
-	n.loop.Post(func() { n.core.Agent.SetLeaderObserver(server.HandleLeaderChange) })
+	n.loop.Post(func() {
+		n.core.Agent.SetLeaderObserver(server.HandleLeaderChange)
+		n.core.Host.GetStallBalancer().SetExemption(server.HasHintlessClients)
+	})
 	return server
 }
 

@@ -2,7 +2,10 @@ package clients
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"syscall"
+	"time"
 
 	"github.com/churnlog/churnlog/internal/api/admin"
 	"github.com/churnlog/churnlog/internal/tool/devcluster"
@@ -23,6 +26,7 @@ var Scenarios = []Scenario{
 	steadyScenario,
 	{Name: "rebuild", changeNode: (*run).rebuildNode, isPlanned: true},
 	{Name: "restart", changeNode: (*run).restartNode, isPlanned: true},
+	{Name: "stall", changeNode: (*run).stallNode, isPlanned: true},
 	{Name: "crash", changeNode: (*run).crashNode},
 }
 
@@ -67,6 +71,19 @@ func (r *run) restartNode(ctx context.Context, node *devcluster.Node) error {
 		return err
 	}
 	return r.startNode(ctx, node)
+}
+
+// stallNode stops the node for 30 of every 100 ms, as a host does that withholds its cores, so that it hands over its leaders.
+func (r *run) stallNode(ctx context.Context, node *devcluster.Node) (err error) {
+	const stallCount, stallTime, runTime = 40, 30 * time.Millisecond, 70 * time.Millisecond
+	r.logStep("stall %s", node.Name)
+	for count := 0; count < stallCount && err == nil; count++ {
+		stopErr := node.Signal(syscall.SIGSTOP)
+		time.Sleep(stallTime)
+		err = errors.Join(stopErr, node.Signal(syscall.SIGCONT), ctx.Err())
+		time.Sleep(runTime)
+	}
+	return err
 }
 
 // crashNode keeps the node down until every client works without it.

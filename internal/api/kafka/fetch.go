@@ -113,6 +113,7 @@ func (c *connection) serveFetch(current *call, request *kmsg.FetchRequest) (err 
 	for index := range f.targets {
 		c.disconnectAfterRefusal(f.targets[index].groupID, f.targets[index].errorCode)
 	}
+	f.recordHintlessClient()
 	f.chargeBacklogBytes()
 	f.traceOutcome()
 	c.server.counters.fetchedBytes.Add(uint64(f.recordBytes))

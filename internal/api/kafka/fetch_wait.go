@@ -38,6 +38,7 @@ type leaderChanges struct {
 	// hasNewChange and hasNewLocalChange cover the time since the last updateLeaderChanges.
 	hasNewChange, hasNewLocalChange bool
 	successions                     handover.Successions
+	hintlessClients                 handover.HintlessClients
 }
 
 type leaderChange struct {

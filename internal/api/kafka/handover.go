@@ -8,6 +8,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/api/kafka/clientprofile"
 	"github.com/churnlog/churnlog/internal/api/kafka/handover"
+	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/base/version"
 )
 
@@ -31,10 +32,29 @@ func (c *connection) recordRequest(key kmsg.Key) {
 
 func (c *connection) recordProduce(p *produce) {
 	isIdempotent := slices.ContainsFunc(p.batches, func(batch producedBatch) bool { return batch.baseSequence.isIdempotent })
+	request := clientprofile.Produce{Version: p.response.Version, Acks: p.acks, IsIdempotent: isIdempotent}
+	for index := 0; index < len(p.batches) && !request.HasHints(); index++ {
+		if batch := &p.batches[index]; batch.result.ErrorCode == 0 {
+			c.server.leaderChanges.hintlessClients.RecordRequest(batch.proposal.GroupID, p.startedAt)
+		}
+	}
 	c.handover.RecordProduce(handover.Produce{
-		Produce:    clientprofile.Produce{Version: p.response.Version, Acks: p.acks, IsIdempotent: isIdempotent},
+		Produce:    request,
 		BatchCount: len(p.batches), StartTime: p.startedAt, HasDigests: c.server.config.Cluster.GetView().ClusterVersion >= version.V3,
 	})
+}
+
+func (f *fetch) recordHintlessClient() {
+	for index := 0; index < len(f.targets) && !clientprofile.HasFetchHints(f.request.Version); index++ {
+		if t := &f.targets[index]; t.errorCode == 0 {
+			f.connection.server.leaderChanges.hintlessClients.RecordRequest(t.groupID, f.startTime)
+		}
+	}
+}
+
+// HasHintlessClients reports whether a change of the group's leader would delay a client for longer than stalls do.
+func (s *Server) HasHintlessClients(groupID identity.GroupID) bool {
+	return s.leaderChanges.hintlessClients.UsesPartition(groupID, time.Now())
 }
 
 // tryForwardOnce decides whether to forward a request of a connection that otherwise gets hints. It follows findPrevious.

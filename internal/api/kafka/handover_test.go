@@ -356,3 +356,20 @@ func TestSlowFranzGoProducerIsForwardedUntilItPipelines(t *testing.T) {
 	requireCode(t, kerr.NotLeaderForPartition, refused.ErrorCode)
 	require.EqualValues(t, 2, refused.CurrentLeader.LeaderID)
 }
+
+func TestOnlyOldProtocolVersionsCountAsHintlessClients(t *testing.T) {
+	for _, test := range []struct {
+		produceVersion, fetchVersion int16
+		expected                     bool
+	}{{10, 16, false}, {9, 16, true}, {10, 15, true}} {
+		h := newHarness(t, Config{})
+		topic, client := h.createTopic("events", 2), h.connect()
+		produce, fetch := newProduceRequest("events", recordbatchtest.EncodeValues("value")), newFetchRequest(topic, 0)
+		produce.Version, fetch.Version = test.produceVersion, test.fetchVersion
+		client.sendRequest(produce)
+		requireCode(t, nil, client.receiveProduceResults(produce)[0].ErrorCode)
+		requireCode(t, nil, client.fetchPartitions(fetch)[0].ErrorCode)
+		require.Equal(t, test.expected, h.server.HasHintlessClients(topic.Groups[0]), "%+v", test)
+		require.False(t, h.server.HasHintlessClients(topic.Groups[1]))
+	}
+}

@@ -14,15 +14,22 @@ const (
 	// and may never follow a redirection, and of librdkafka 2.0, which pauses for 500 ms. Below
 	// it, kafka-python would deliver a record twice if both the old and the new leader returned it.
 	forwardedFetchVersion = 11
-	// minHintFetchVersion is the first version with the address of the new leader.
-	minHintFetchVersion = 16
+	// These are the first versions with the address of the new leader.
+	minHintFetchVersion   = 16
+	minHintProduceVersion = 10
 )
+
+// HasFetchHints reports whether a client that sends Fetch requests of version can follow a leader change at once.
+func HasFetchHints(version int16) bool { return version >= minHintFetchVersion }
 
 // Produce is what the policy of a Produce request depends on.
 type Produce struct {
 	Version, Acks int16
 	IsIdempotent  bool
 }
+
+// HasHints reports whether the client can follow a leader change at once.
+func (p Produce) HasHints() bool { return p.Version >= minHintProduceVersion && p.Acks != 0 }
 
 // ProducePolicy is the treatment of a producer whose partition another node leads.
 type ProducePolicy struct {

@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/data/stall"
 	"github.com/churnlog/churnlog/internal/core/statemachine"
 )
@@ -23,6 +24,9 @@ func newStallBalancer(h *Host) *stall.Balancer {
 	})
 }
 
+// GetStallBalancer returns the part that hands over leaderships for stalls.
+func (h *Host) GetStallBalancer() *stall.Balancer { return h.stalls }
+
 // followsStalls excludes the internal groups, whose leaders rebuild soft state.
 func (p ledPartition) followsStalls() bool {
 	return p.assignment.Kind == statemachine.KindPartition && !p.assignment.IsLeaderPinned
@@ -38,6 +42,8 @@ func (p ledPartition) avoidsPreferredLeader() bool {
 	preferred := p.host.peers[p.assignment.PreferredLeader]
 	return preferred != nil && p.followsStalls() && p.host.stalls.AvoidsLeader(preferred.stallReport)
 }
+
+func (p ledPartition) GetGroupID() identity.GroupID { return p.assignment.GroupID }
 
 func (p ledPartition) GetBytesPerSecond() int64 { return p.throttle.GetAppliedRate() }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/base/sched"
 )
 
@@ -62,6 +63,7 @@ type Successor struct {
 
 // Partition is one with appends that the node has recently led.
 type Partition interface {
+	GetGroupID() identity.GroupID
 	GetBytesPerSecond() int64
 	// ListSuccessors returns none unless the node may hand the partition over now.
 	ListSuccessors() []Successor
@@ -79,8 +81,9 @@ type Config struct {
 
 // Balancer measures the stalls of one node, and hands over its partitions. Its methods must be called on Config.Loop.
 type Balancer struct {
-	config Config
-	probe  *sched.Trigger
+	config   Config
+	probe    *sched.Trigger
+	isExempt func(identity.GroupID) bool
 
 	// isMeasuring means that probe is due at probedAt plus probeInterval.
 	isMeasuring          bool
@@ -105,10 +108,13 @@ type Balancer struct {
 
 // NewBalancer returns a Balancer that is idle until RecordActivity shows traffic.
 func NewBalancer(config Config) *Balancer {
-	b := &Balancer{config: config, activityAt: config.Loop.Now(), probedAt: config.Loop.Now()}
+	b := &Balancer{config: config, isExempt: func(identity.GroupID) bool { return false }, activityAt: config.Loop.Now(), probedAt: config.Loop.Now()}
 	b.probe = sched.NewTrigger(config.Loop, b.runProbe)
 	return b
 }
+
+// SetExemption makes the node keep the partitions for which isExempt returns true, despite its stalls.
+func (b *Balancer) SetExemption(isExempt func(identity.GroupID) bool) { b.isExempt = isExempt }
 
 // Close stops the measurement.
 func (b *Balancer) Close() { b.probe.Stop() }
@@ -182,7 +188,7 @@ func (b *Balancer) handOverPartitions() {
 	})
 	maxCount := min(b.recentHandoverCount+maxHandoversPerReview, maxHandoverBurst)
 	for _, partition := range b.partitions {
-		if successor := b.chooseSuccessor(partition.ListSuccessors()); successor != nil && successor.StartTransfer() {
+		if successor := b.chooseSuccessor(partition.ListSuccessors()); successor != nil && !b.isExempt(partition.GetGroupID()) && successor.StartTransfer() {
 			successor.Report.LedBytesPerSecond += partition.GetBytesPerSecond()
 			b.handoverCount++
 			if b.recentHandoverCount++; b.recentHandoverCount == maxCount {

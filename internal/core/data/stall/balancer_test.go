@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/base/sched/schedtest"
 )
@@ -42,6 +43,8 @@ type ledPartition struct {
 	*modelPartition
 	node *modelNode
 }
+
+func (p ledPartition) GetGroupID() identity.GroupID { return 0 }
 
 func (p ledPartition) GetBytesPerSecond() int64 { return p.bytesPerSecond }
 
