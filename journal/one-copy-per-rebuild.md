@@ -62,3 +62,26 @@ Preferring targets that have less than a tenth of the remaining bytes gives 10.7
 They shrank from 5 voters to 4 once the only possible target had been down for 10 s, or 3 s if it was empty. In a campaign that target is the node that has
 just returned, and the script no longer waits for it. The drain now waits until that node is dead or removed. Waiting without a limit would let one terminated machine
 block a scale-in for the 24 hours until its retirement.
+
+## Why 120 machines copied 1.56 times
+
+Twelve rebuilds, one every 10 s with zones in turn, copied 1.56 times the nodes' data. I expected replicas that move twice. The timed model of that run gives 1.52, and finds almost none:
+0.75 go from draining to staying nodes, 0.46 from staying to refilling ones, and only 0.29 directly. A refill ends before the next drain of its zone begins, and with five replicas in
+three zones, a drain can give at most 40% to a node of another zone. The first drains and the last refills have no partner at all.
+
+Each cell has the copies per byte and the mean peers, as the mean of four clusters of 120 to 129 nodes with 2.4 GB each.
+
+| Variant | 12, one per 10 s | 60, one per 10 s | 120, four at a time | The same, zone by zone |
+| --- | --- | --- | --- | --- |
+| Default | 1.52; 9 | 1.61; 18 | 1.39; 22 | 1.32; 21 |
+| Drains prefer nodes that were already rebuilt | 1.89; 15 | 1.69; 21 | 1.35; 24 | 1.31; 25 |
+| Refills rank shared groups before the donor's count | 1.56; 9 | 1.68; 17 | 1.39; 21 | 1.34; 20 |
+| A refill waits 10 s for a drain | 1.44; 9 | 1.39; 15 | 1.20; 17 | 1.13; 13 |
+| 30 s | 1.25; 8 | 1.11; 9 | 1.14; 15 | 1.12; 12 |
+| 60 s | 1.25; 8 | 1.10; 9 | 1.12; 15 | 1.13; 13 |
+
+Only waiting helps, and it also keeps the mesh of links narrow, because whole copysets are inherited. It is the setting `refill-delay`. The default stays 0: the guarantee allows
+14 s for 2.4 GB, counted from the process start. The drains of the second column also take 14 s instead of 10, because each then has one receiver.
+
+A drain without a successor took 9.9 s at the median, which is its bytes at the 250 MB/s that its receivers share while appends are delayed. By calculation, the aim of twice its largest replica needs at least twice that
+rate. [A drain of 1,000 MB/s raised the service time by half](background-transfers.md#the-signal), so the rate stays.

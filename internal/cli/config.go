@@ -16,6 +16,8 @@ const settingsHelp = `
   transfer-rate         Bytes per second that each node may copy, or unlimited.
   transfer-concurrency  Replicas that each node copies at a time.
   disk-limit            Disk usage in percent at which appends are refused.
+  refill-delay          How long a node that has joined waits for the replicas of the next
+                        drain. That saves copies while nodes are rebuilt one after another.
   auto-create-topics    on or off. While it is on, a Kafka client that may create a topic
                         does so by using its name.
   default-partitions, default-replicas, default-retention-time

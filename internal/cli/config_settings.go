@@ -28,6 +28,7 @@ var clusterSettings = []clusterSetting{
 	{"transfer-rate", "transfer_rate_bytes_per_second", formatTransferRate, parseTransferRate},
 	{"transfer-concurrency", "transfer_concurrency", formatTransferConcurrency, parseTransferConcurrency},
 	{"disk-limit", "disk_limit_percent", formatDiskLimit, parseDiskLimit},
+	{"refill-delay", "refill_delay_ms", formatRefillDelay, parseRefillDelay},
 	{"auto-create-topics", "auto_create_topics", formatAutoCreation, parseAutoCreation},
 	{"default-partitions", "default_partition_count", formatDefaultPartitions, parseDefaultPartitions},
 	{"default-replicas", "default_replica_count", formatDefaultReplicas, parseDefaultReplicas},
@@ -128,11 +129,23 @@ func parseDefaultRetention(text string, change *admin.SettingsChange) error {
 	if text == unlimitedRate {
 		text = "0"
 	}
+	return parseMillis(text, &change.DefaultRetentionMillis)
+}
+
+func formatRefillDelay(settings admin.Settings) string {
+	return formatDuration(time.Duration(settings.RefillDelayMillis) * time.Millisecond)
+}
+
+func parseRefillDelay(text string, change *admin.SettingsChange) error {
+	return parseMillis(text, &change.RefillDelayMillis)
+}
+
+func parseMillis(text string, millis **int64) error {
 	duration, err := parseDuration(text)
 	if err == nil && duration%time.Millisecond != 0 {
 		err = errors.New("expected whole milliseconds")
 	}
-	change.DefaultRetentionMillis = new(duration.Milliseconds())
+	*millis = new(duration.Milliseconds())
 	return err
 }
 

@@ -90,6 +90,8 @@ func TestSettingsAreChangedOneByOne(t *testing.T) {
 		{"transfer-rate unlimited", "transfer_rate_bytes_per_second", "unlimited"},
 		{"disk-limit 0.57", "disk-limit", "57%"},
 		{"disk-limit=80% transfer-concurrency 2", "Transfer-Concurrency", "2"},
+		{"refill-delay 2m", "refill_delay_ms", "2m"},
+		{"refill-delay 0", "refill-delay", "0"},
 		{"auto-create-topics off", "auto-create-topics", "off"},
 		{"default-replicas=1 default-partitions=3", "default-replicas", "1"},
 		{"default-replicas auto", "default-replicas", "auto"},

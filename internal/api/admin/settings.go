@@ -17,6 +17,7 @@ type Settings struct {
 	TransferBytesPerSecond int64 `json:"transfer_rate_bytes_per_second"`
 	TransferConcurrency    int   `json:"transfer_concurrency"`
 	DiskLimitPercent       int   `json:"disk_limit_percent"`
+	RefillDelayMillis      int64 `json:"refill_delay_ms"`
 	AutoCreatesTopics      bool  `json:"auto_create_topics"`
 	DefaultPartitionCount  int   `json:"default_partition_count"`
 	// DefaultReplicaCount is 0 for 3, or one per node until three have joined.
@@ -30,6 +31,7 @@ type SettingsChange struct {
 	TransferBytesPerSecond *int64 `json:"transfer_rate_bytes_per_second,omitempty"`
 	TransferConcurrency    *int   `json:"transfer_concurrency,omitempty"`
 	DiskLimitPercent       *int   `json:"disk_limit_percent,omitempty"`
+	RefillDelayMillis      *int64 `json:"refill_delay_ms,omitempty"`
 	AutoCreatesTopics      *bool  `json:"auto_create_topics,omitempty"`
 	DefaultPartitionCount  *int   `json:"default_partition_count,omitempty"`
 	DefaultReplicaCount    *int   `json:"default_replica_count,omitempty"`
@@ -40,7 +42,7 @@ type SettingsChange struct {
 func (c SettingsChange) Convert() (*metadata.ChangeSettings, error) {
 	change := &metadata.ChangeSettings{
 		IsRebalancing: c.IsRebalancing, TransferBytesPerSecond: c.TransferBytesPerSecond, TransferConcurrency: c.TransferConcurrency,
-		DiskLimitPercent: c.DiskLimitPercent, AutoCreation: convertOverride(c.AutoCreatesTopics),
+		DiskLimitPercent: c.DiskLimitPercent, RefillDelayMillis: c.RefillDelayMillis, AutoCreation: convertOverride(c.AutoCreatesTopics),
 	}
 	retentionTime, err := TopicSettings{RetentionMillis: c.DefaultRetentionMillis}.getRetentionTime()
 	if c.DefaultPartitionCount != nil || c.DefaultReplicaCount != nil || retentionTime != nil {
@@ -102,6 +104,7 @@ func describeSettings(view *metadata.View) Settings {
 		TransferBytesPerSecond: settings.TransferBytesPerSecond,
 		TransferConcurrency:    settings.TransferConcurrency,
 		DiskLimitPercent:       settings.DiskLimitPercent,
+		RefillDelayMillis:      settings.RefillDelayMillis,
 		AutoCreatesTopics:      view.AutoCreatesTopics(),
 		DefaultPartitionCount:  defaults.GetPartitionCount(),
 		DefaultReplicaCount:    defaults.Settings.ReplicaCount,

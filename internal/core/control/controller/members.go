@@ -26,6 +26,8 @@ const (
 // member is what this term has observed of one node.
 type member struct {
 	id identity.NodeID
+	// addedAt is the join, or the start of the term.
+	addedAt time.Time
 	// isLive holds while the node is linked to the controller leader, or is reporting.
 	isLive      bool
 	wasLive     bool // at some time in this term
@@ -67,7 +69,7 @@ func (c *Controller) updateMembers(delta *metadata.Delta) {
 	}
 	for _, node := range delta.Nodes {
 		if c.members[node.ID] == nil {
-			c.members[node.ID] = &member{id: node.ID, downSince: c.config.Loop.Now(), health: c.health.GetAssessment(node.ID).State}
+			c.members[node.ID] = &member{id: node.ID, addedAt: c.config.Loop.Now(), downSince: c.config.Loop.Now(), health: c.health.GetAssessment(node.ID).State}
 			c.HandleLivenessChange(node.ID)
 		}
 	}
@@ -98,6 +100,11 @@ func (c *Controller) isReplacementConnecting(nodeID identity.NodeID) bool {
 
 func (c *Controller) isReplacement(nodeID identity.NodeID) bool {
 	return nodeID > c.initialLastNodeID && c.view.CountActiveNodes() < c.view.CountNodes()
+}
+
+// isRefillDelayed is false for a node that joined in an earlier term. Its delay ends at the next plan, which follows each report within seconds.
+func (c *Controller) isRefillDelayed(m *member, now time.Time) bool {
+	return m.id > c.initialLastNodeID && now.Sub(m.addedAt).Abs().Milliseconds() < c.view.Settings.RefillDelayMillis
 }
 
 // AdmitNode calls done with the NodeID of the joining node, which replaces an

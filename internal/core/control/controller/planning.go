@@ -129,6 +129,7 @@ func (c *Controller) capturePlacementInput() placement.Input {
 			HasReplacement:        m.absence.hasReplacement,
 			WasLagging:            m.lag.isAvoided(),
 			LaggingGroupIDs:       m.lag.listGroupIDs(),
+			IsRefillDelayed:       c.isRefillDelayed(m, now),
 			IsStalled:             m.moves.isStalled(),
 			LacksRemoteStore:      m.storeAccess.isLacking(),
 			DiskUsedBytes:         m.disk.UsedBytes,

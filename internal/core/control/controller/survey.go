@@ -34,7 +34,7 @@ type survey struct {
 	leaderless, underReplicated, reconfiguring, misplacedLeaders, unreported findings
 	unreachableNodes, unhealthyNodes, unconfirmedNodes, retiringNodes        findings
 	damagedReplicas, truncatedReplicas, belowMinQuorum, lostObjects          findings
-	throttled, laggingNodes                                                  findings
+	throttled, laggingNodes, unfilledNodes                                   findings
 }
 
 type surveyedNode struct {
@@ -117,7 +117,9 @@ func (s *survey) summarize(plan placement.Plan) Status {
 		}
 	}
 	for _, nodeID := range plan.UnfilledNodeIDs {
-		s.markAwaitingReplicas(nodeID)
+		if s.markAwaitingReplicas(nodeID); s.view.Settings.RefillDelayMillis > 0 {
+			s.addNode(&s.unfilledNodes, nodeID)
+		}
 	}
 	for group := range s.view.Groups() {
 		s.markAwaitingReplicas(group.Move.Add.NodeID)
@@ -307,6 +309,7 @@ func (s *survey) evaluateConditions(status *Status, plan placement.Plan) {
 	}
 	if status.IsHealthy {
 		status.Blockers = slices.Concat(status.Blockers,
+			s.unfilledNodes.describe("new nodes that wait for a drain, or for the end of refill-delay"),
 			s.misplacedLeaders.describe("groups whose leadership has yet to move"),
 			s.unreported.describe("groups whose size and load have yet to be reported"))
 	}

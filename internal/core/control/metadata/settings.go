@@ -14,7 +14,8 @@ const (
 	minTransferBytesPerSecond = 1000
 	maxTransferConcurrency    = 64
 	// maxDiskLimitPercent is below the usage at which a node stops writing records.
-	maxDiskLimitPercent = 97
+	maxDiskLimitPercent  = 97
+	maxRefillDelayMillis = 24 * 60 * 60 * 1000
 )
 
 // ErrInvalidSetting marks a value outside the bounds of a cluster setting.
@@ -34,6 +35,9 @@ type Settings struct {
 	Version uint64 `cbor:"5,keyasint"`
 	// RemoteStore has a version of its own.
 	RemoteStore RemoteStore `cbor:"60,keyasint,omitzero"`
+	// RefillDelayMillis is how long a node that has joined takes replicas only from leaving nodes. In a series of rebuilds, that saves a
+	// third of the copies and half of the links. It is 0 by default, because the node catches up that much later; see journal/one-copy-per-rebuild.md.
+	RefillDelayMillis int64 `cbor:"100,keyasint,omitempty"`
 	// AutoCreation is the choice of View.AutoCreatesTopics.
 	AutoCreation  Override[bool] `cbor:"120,keyasint,omitzero"`
 	TopicDefaults TopicDefaults  `cbor:"121,keyasint,omitzero"`
@@ -53,6 +57,8 @@ type ChangeSettings struct {
 	TransferBytesPerSecond *int64 `cbor:"2,keyasint,omitempty"`
 	TransferConcurrency    *int   `cbor:"3,keyasint,omitempty"`
 	DiskLimitPercent       *int   `cbor:"4,keyasint,omitempty"`
+	// RefillDelayMillis needs version.RefillDelay.
+	RefillDelayMillis *int64 `cbor:"100,keyasint,omitzero"`
 	// The remaining fields need version.TopicDefaults.
 	AutoCreation  *Override[bool] `cbor:"120,keyasint,omitzero"`
 	TopicDefaults *AlterTopic     `cbor:"121,keyasint,omitzero"`
@@ -68,6 +74,8 @@ func (o *ChangeSettings) Validate() error {
 		return fmt.Errorf("%w: transfer concurrency %d: expected 1 to %d", ErrInvalidSetting, s.TransferConcurrency, maxTransferConcurrency)
 	case s.DiskLimitPercent < 1 || s.DiskLimitPercent > maxDiskLimitPercent:
 		return fmt.Errorf("%w: disk limit of %d%%: expected 1%% to %d%%", ErrInvalidSetting, s.DiskLimitPercent, maxDiskLimitPercent)
+	case s.RefillDelayMillis < 0 || s.RefillDelayMillis > maxRefillDelayMillis:
+		return fmt.Errorf("%w: refill delay of %d ms: expected 0 to %d, which is one day", ErrInvalidSetting, s.RefillDelayMillis, maxRefillDelayMillis)
 	}
 	return nil
 }
@@ -77,6 +85,7 @@ func (o *ChangeSettings) mergeInto(settings Settings) Settings {
 	settings.TransferBytesPerSecond = dereferenceOr(o.TransferBytesPerSecond, settings.TransferBytesPerSecond)
 	settings.TransferConcurrency = dereferenceOr(o.TransferConcurrency, settings.TransferConcurrency)
 	settings.DiskLimitPercent = dereferenceOr(o.DiskLimitPercent, settings.DiskLimitPercent)
+	settings.RefillDelayMillis = dereferenceOr(o.RefillDelayMillis, settings.RefillDelayMillis)
 	settings.AutoCreation = dereferenceOr(o.AutoCreation, settings.AutoCreation)
 	settings.TopicDefaults = settings.TopicDefaults.ApplyChanges(o.TopicDefaults)
 	return settings
@@ -85,6 +94,9 @@ func (o *ChangeSettings) mergeInto(settings Settings) Settings {
 // ValidateSettingsChange is ChangeSettings.Validate with the checks that depend on v. A node must
 // call it before it sends the defaults of topics to the controller leader, whose release may drop them.
 func (v *View) ValidateSettingsChange(change *ChangeSettings) error {
+	if err := v.ClusterVersion.CheckSupport(version.RefillDelay); err != nil && change.RefillDelayMillis != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidSetting, err)
+	}
 	if change.AutoCreation == nil && change.TopicDefaults == nil {
 		return change.Validate()
 	}

@@ -193,7 +193,7 @@ func (b replicaExchanger) exchangeReplicas(overloaded *node, partners []*node, m
 	p, m := b.model, b.measure
 	meanWeight := m.getTotal(overloaded) / float64(overloaded.countReplicas())
 	for _, partner := range partners {
-		if !partner.isTarget || m.getTotal(partner) >= mean || !p.builder.canSend(partner) || !p.builder.canReceive(partner) {
+		if !partner.isTarget || partner.awaitsDrain() || m.getTotal(partner) >= mean || !p.builder.canSend(partner) || !p.builder.canReceive(partner) {
 			continue
 		}
 		offered := newLightGroups((*topic).getReplicaSurplus, partner, overloaded)

@@ -53,6 +53,8 @@ type NodeStatus struct {
 	// optional move. LaggingGroupIDs are the sorted groups in which it still is behind.
 	WasLagging      bool
 	LaggingGroupIDs []identity.GroupID
+	// IsRefillDelayed means that the node has joined within Settings.RefillDelayMillis, and so waits for the replicas of a leaving node.
+	IsRefillDelayed bool
 	// IsStalled means that the moves to the node have made no progress. They are aborted, and it gets no other.
 	IsStalled bool
 	// LacksRemoteStore means that the node cannot use the object store, although most others can.
@@ -155,7 +157,7 @@ type Plan struct {
 	// View.GetTargetReplicaCount, it counts dead nodes only if they hold replicas, and only up to a size of 3.
 	// It is 3 instead of 4 if only that size survives the loss of any one zone.
 	InternalReplicaCount int
-	// UnfilledNodeIDs are far below their share of replicas, and may get more once other moves have closed, reports have arrived or their stall has ended.
+	// UnfilledNodeIDs are far below their share of replicas, and may get more once other moves have closed, reports have arrived or their stall or delay has ended.
 	UnfilledNodeIDs []identity.NodeID
 	// OutageNodeIDs are down as part of an outage. They stay expected back when the others have returned.
 	OutageNodeIDs []identity.NodeID

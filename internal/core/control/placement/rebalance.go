@@ -132,7 +132,7 @@ func (p balancer) offerDonations(choice *selection[donation], donor, receiver *n
 		}
 		isExhausted = false
 		topicSurplus := g.topic.getReplicaSurplus(donor, receiver)
-		if topicSurplus < 1 || g.hasMember(receiver) || !p.disks.acceptsOptionalMove(receiver, g) {
+		if topicSurplus < 1 || receiver.awaitsDrain() && !g.isNew && !g.canRetarget(donor) || g.hasMember(receiver) || !p.disks.acceptsOptionalMove(receiver, g) {
 			return false
 		}
 		excessPeerCount, gainedSharedCount := p.peers.measureAffinity(g, donor, receiver)

@@ -40,7 +40,7 @@ func (p *clusterModel) markRefillingNodes() {
 func (p *clusterModel) listUnfilledNodes() (nodeIDs []identity.NodeID) {
 	isPending := p.builder.hasOpenMoves || slices.ContainsFunc(p.groups, func(g *group) bool { return g.IsUnknown && len(g.downVoters) == 0 })
 	for _, n := range p.nodes {
-		if n.isRefilling && n.isTarget && !n.WasLagging && (!n.acceptsMoves() || isPending && n.countReplicas() < int(minFilledFraction*float64(n.zone.share))) {
+		if n.isRefilling && n.isTarget && !n.WasLagging && (!n.acceptsMoves() || (isPending || n.awaitsDrain()) && n.countReplicas() < int(minFilledFraction*float64(n.zone.share))) {
 			nodeIDs = append(nodeIDs, n.id)
 		}
 	}
@@ -60,6 +60,9 @@ func (p balancer) rankRefill(g *group, receiver *node) int64 {
 	}
 	return -g.getDensityClass()
 }
+
+// awaitsDrain reports whether n takes no replica from a staying node only for balance.
+func (n *node) awaitsDrain() bool { return n.isRefilling && n.IsRefillDelayed }
 
 func (n *node) canSucceed(leaving *node) bool {
 	return leaving.isLeaving && n.isRefilling && n.isTarget && n.acceptsMoves() && !n.WasLagging && n.zone == leaving.zone

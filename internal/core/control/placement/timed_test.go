@@ -21,6 +21,8 @@ type timedCluster struct {
 	*testCluster
 	// totalBytes includes what aborted moves have copied.
 	totalBytes int64
+	// refillDelaySeconds applies to the nodes that runRebuilds adds.
+	refillDelaySeconds int
 }
 
 // newTimedCluster returns a settled cluster with 8 GB per node, skewed as by Zipf keys.
@@ -66,10 +68,11 @@ func (c *timedCluster) runRebuilds(nodes []metadata.Node, concurrency, gapSecond
 	}
 	var active []*rebuild
 	var heldBytes int64
+	joinSeconds := map[identity.NodeID]int{} // of the nodes whose refill is delayed
 	for _, row := range nodes {
 		heldBytes += c.sumLoads(row.ID).SizeBytes
 	}
-	for second := 0; len(nodes)+len(active)+c.countOpenMoves() > 0 || !PlanChanges(c.getInput()).IsEmpty(); second++ {
+	for second := 0; len(nodes)+len(active)+len(joinSeconds)+c.countOpenMoves() > 0 || !PlanChanges(c.getInput()).IsEmpty(); second++ {
 		if len(nodes) > 0 && len(active) < concurrency {
 			c.setState(nodes[0].ID, metadata.NodeRemoving)
 			active, nodes = append(active, &rebuild{Node: nodes[0]}), nodes[1:]
@@ -79,9 +82,13 @@ func (c *timedCluster) runRebuilds(nodes []metadata.Node, concurrency, gapSecond
 				return false
 			}
 			if r.secondsSinceRetirement++; r.secondsSinceRetirement == 5 {
-				c.joinNode(metadata.Join{Name: r.Name, Zone: r.Zone})
+				joinSeconds[c.joinNode(metadata.Join{Name: r.Name, Zone: r.Zone})] = second
 			}
 			return r.secondsSinceRetirement == 5+gapSeconds
+		})
+		maps.DeleteFunc(joinSeconds, func(id identity.NodeID, joinSecond int) bool {
+			c.statuses[id] = NodeStatus{IsLive: true, IsRefillDelayed: second-joinSecond < c.refillDelaySeconds}
+			return !c.statuses[id].IsRefillDelayed
 		})
 		c.runSecond()
 	}
@@ -123,6 +130,21 @@ func TestRebuildsInDifferentZonesShareTheirRefillingNodes(t *testing.T) {
 	require.Less(t, float64(copyCount)/float64(heldCount), 1.8, "a drain and a refill of their own take 2")
 }
 
+func TestRefillDelaySavesCopiesAndPeers(t *testing.T) {
+	var copyRatios []float64
+	var peerCounts []int
+	for _, delaySeconds := range []int{0, 120} {
+		c := &timedCluster{testCluster: clusterShape{45, 3, 150, 5}.buildCluster(t), refillDelaySeconds: delaySeconds}
+		c.setLoads(GroupLoad{SizeBytes: 100e6})
+		copyRatios = append(copyRatios, c.runRebuilds(slices.Collect(c.view.Nodes()), 2, 5))
+		peerCounts = append(peerCounts, c.summarizeNodes(c.countPeers).mean)
+		c.requireOptimalGroups()
+	}
+	require.Greater(t, copyRatios[0], 1.4)
+	require.Less(t, copyRatios[1], 1.15)
+	require.Less(t, peerCounts[1], peerCounts[0])
+}
+
 func TestLargeDrainTakesAtMostTwiceItsLimit(t *testing.T) {
 	c := &timedCluster{testCluster: clusterShape{120, 3, 4000, 3}.buildCluster(t)}
 	c.setLoads(GroupLoad{SizeBytes: 1.25e9})
@@ -133,12 +155,14 @@ func TestLargeDrainTakesAtMostTwiceItsLimit(t *testing.T) {
 func BenchmarkTimedRebuilds(b *testing.B) {
 	const runCount = 6
 	for _, order := range []string{"zones in turn", "zone by zone"} {
-		for _, gapSeconds := range []int{1, 10} {
-			b.Run(fmt.Sprintf("%s/gap=%ds", order, gapSeconds), func(b *testing.B) {
+		for _, seconds := range [][2]int{{1, 0}, {10, 0}, {10, 120}} {
+			gapSeconds, delaySeconds := seconds[0], seconds[1]
+			b.Run(fmt.Sprintf("%s/gap=%ds/delay=%ds", order, gapSeconds, delaySeconds), func(b *testing.B) {
 				for b.Loop() {
 					var copyRatio, peerCount float64
 					for run := range runCount {
 						c := newTimedCluster(b, clusterShape{120 + 3*run, 3, 400, 5})
+						c.refillDelaySeconds = delaySeconds
 						nodes := slices.Collect(c.view.Nodes())
 						if order == "zone by zone" {
 							nodes = c.listNodesByZone()

@@ -84,7 +84,7 @@ func (p balancer) findTopicReceiver(g *group, donor *node, minCounts minCountCac
 			continue
 		}
 		for _, n := range z.nodes {
-			if count := g.topic.shares[n].replicaCount; count <= maxCount && !g.hasMember(n) && p.disks.acceptsOptionalMove(n, g) && p.builder.canReceive(n) {
+			if count := g.topic.shares[n].replicaCount; count <= maxCount && (g.isNew || !n.awaitsDrain()) && !g.hasMember(n) && p.disks.acceptsOptionalMove(n, g) && p.builder.canReceive(n) {
 				choice.offerCandidate(n, rank{int64(count), int64(n.countReplicas())})
 			}
 		}
