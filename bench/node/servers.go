@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/churnlog/churnlog/bench/apachekafka"
+	"github.com/churnlog/churnlog/internal/api/admin"
 	"github.com/churnlog/churnlog/internal/platform/auth"
 	"github.com/churnlog/churnlog/internal/tool/devcluster"
 	"github.com/churnlog/churnlog/internal/tool/ports"
@@ -147,19 +148,30 @@ func startCluster(ctx context.Context, cluster *devcluster.Cluster, secretFile s
 		}
 	}
 	if o.system == churnlogSystem {
-		return cluster.Start(ctx)
+		return startChurnlog(ctx, cluster)
 	}
 	for _, node := range cluster.Nodes {
 		if err := node.Start(); err != nil {
 			return err
 		}
 	}
-	admin, err := apachekafka.NewAdmin(apachekafka.AdminConfig{Brokers: cluster.ListKafkaAddresses(), Credentials: cluster.Credentials})
+	kafkaAdmin, err := apachekafka.NewAdmin(apachekafka.AdminConfig{Brokers: cluster.ListKafkaAddresses(), Credentials: cluster.Credentials})
 	if err != nil {
 		return err
 	}
-	defer admin.Close()
-	return admin.WaitForBrokers(ctx)
+	defer kafkaAdmin.Close()
+	return kafkaAdmin.WaitForBrokers(ctx)
+}
+
+// startChurnlog keeps the leaders on their nodes, because the benchmark's connections do not follow them.
+func startChurnlog(ctx context.Context, cluster *devcluster.Cluster) error {
+	if err := cluster.Start(ctx); err != nil {
+		return err
+	}
+	client := cluster.NewAdminClient()
+	defer client.Close()
+	_, err := client.ChangeSettings(ctx, admin.SettingsChange{IsRebalancing: new(false)})
+	return err
 }
 
 func writeStartScript(path string, command []string) error {

@@ -17,11 +17,18 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/churnlog/churnlog/internal/platform/auth"
+	"github.com/churnlog/churnlog/internal/platform/wakeup"
 	"github.com/churnlog/churnlog/internal/testing/poll"
 	"github.com/churnlog/churnlog/internal/tool/devcluster"
 )
 
-const metadataMinAge = 20 * time.Millisecond
+const (
+	metadataMinAge = 20 * time.Millisecond
+	// The first elections of more than maxPromptPartitionCount partitions can have other winners than the
+	// preferred leaders, which take over within leaderSettlingTime.
+	maxPromptPartitionCount = 1000
+	leaderSettlingTime      = 3 * time.Second
+)
 
 // topic exists for one run on one cluster.
 type topic struct {
@@ -43,6 +50,9 @@ func createTopic(ctx context.Context, cluster *devcluster.Cluster, partitionCoun
 	}
 	t := &topic{name: "node-" + rand.Text()[:6], client: client, credentials: cluster.Credentials}
 	if _, err = kadm.NewClient(client).CreateTopic(ctx, int32(partitionCount), int16(len(cluster.Nodes)), nil, t.name); err == nil {
+		err = poll.WaitUntil(ctx, func() error { return t.findLeaders(ctx) })
+	}
+	if err == nil && partitionCount > maxPromptPartitionCount && wakeup.Sleep(ctx, leaderSettlingTime) {
 		err = poll.WaitUntil(ctx, func() error { return t.findLeaders(ctx) })
 	}
 	if err != nil {
