@@ -389,6 +389,9 @@ func (b *metadataBuilder) isAdvertised(node metadata.Node) bool {
 }
 
 func leadsAnyPartition(cluster Cluster, view *metadata.View, nodeID identity.NodeID) bool {
+	if cluster.CountLeaders(nodeID) == 0 {
+		return false
+	}
 	for group := range view.GroupsOnNode(nodeID) {
 		if group.ID != identity.ControllerGroupID && cluster.GetLeader(group.ID).NodeID == nodeID {
 			return true
