@@ -14,7 +14,6 @@ package cluster
 import (
 	"log/slog"
 	"math/rand/v2"
-	"sync/atomic"
 	"time"
 
 	"github.com/churnlog/churnlog/internal/base/identity"
@@ -98,21 +97,15 @@ type Stats struct {
 
 // Agent connects one node to its cluster.
 type Agent struct {
-	config Config
+	*membership
+	*directory
+	*upgrader
+	config *Config
 	// workQueue runs computations whose cost grows with the cluster.
 	workQueue sched.Queue
 
-	// The loop writes these five, and any goroutine reads them.
-	nodeID         atomic.Uint64
-	view           atomic.Pointer[metadata.View]
-	isReady        atomic.Bool
-	isRetired      atomic.Bool
-	hasFinalNodeID atomic.Bool
-
 	guard           *lineage.Guard
-	soft            *softState
-	history         deltaHistory
-	soleCommits     soleCommits
+	views           *viewExchange
 	viewStorage     *viewStorage
 	seeds           *seedProber
 	survey          *viewSurvey
@@ -127,28 +120,28 @@ type Agent struct {
 	leaderFinder    *leaderFinder
 	crashCheck      *crashCheck
 	viewSync        *sharedCall[*metadata.View]
-	viewEncoder     *sharedCall[[]byte]
 	statusPoll      *sharedCall[controller.Status]
 	allButOneSurvey *sharedCall[bool]
-	lastPollID      controller.PollID
 	joinLog         controller.JoinLog
 
 	// controller is not nil exactly while this node is the serving controller leader.
 	controller *controller.Controller
 
-	timers          []sched.Timer
-	isStopped       bool
-	isDeparting     bool
 	viewPublishedAt time.Time
 	stats           Stats
 }
 
 // NewAgent returns an Agent that is registered with the transport and the host.
 func NewAgent(config Config) *Agent {
-	a := &Agent{config: config, workQueue: config.Scheduler.NewQueue("control-plane")}
-	a.soft = newSoftState(identity.NewToken(config.Random), a.handleSoftChange)
+	a := &Agent{membership: &membership{loop: config.Loop}, config: &config, workQueue: config.Scheduler.NewQueue("control-plane")}
+	soft := newSoftState(identity.NewToken(config.Random), a.handleSoftChange)
+	sole := &soleReplicas{membership: a.membership, host: config.Host, soft: soft}
+	a.directory = &directory{membership: a.membership, config: a.config, soft: soft, sole: sole}
+	a.upgrader = &upgrader{config: a.config, isLive: a.IsLive, syncView: a.SyncView, submit: a.Submit}
 	a.guard = newGuard(a)
-	a.viewStorage = &viewStorage{agent: a}
+	a.trustsViewAddresses = a.guard.TrustsViewAddresses
+	a.views = newViewExchange(a.membership, a.workQueue, a.advanceView)
+	a.viewStorage = &viewStorage{store: config.Store, views: a.views}
 	a.seeds = newSeedProber(a)
 	a.survey = newViewSurvey(a, 0)
 	a.allButOneSurvey = newAllButOneSurvey(a)
@@ -159,19 +152,22 @@ func NewAgent(config Config) *Agent {
 	a.watcher = newWatcher(a)
 	a.watchServer = newWatchServer(a)
 	a.reporter = newReporter(a)
-	a.relayBatch = newRelayBatch(a)
-	a.leaderFinder = newLeaderFinder(a)
+	a.relayBatch = newRelayBatch(config.Loop)
+	a.leaderFinder = newLeaderFinder(a.directory, a.watcher.hasContact)
 	a.crashCheck = newCrashCheck(config.Loop, config.Transport)
 	a.viewSync = newSharedCall(a.config.Loop, 0, a.fetchLatestView)
 	a.statusPoll = newSharedCall(a.config.Loop, minStatusInterval, a.collectStatus)
-	a.viewEncoder = newSharedCall(a.config.Loop, 0, a.encodeView)
 	a.registerControllerMethods()
 	a.registerOperatorQueries()
-	controller.PollMethod.Handle(config.Transport, a.handlePoll)
+	inspections := &inspector{
+		config: a.config, directory: a.directory, workQueue: a.workQueue, listWatchers: a.watchServer.listWatchers, buildObservation: a.reporter.buildObservation,
+	}
+	controller.PollMethod.Handle(config.Transport, inspections.handlePoll)
+	controller.InspectMethod.Handle(config.Transport, inspections.handleInspection)
 	releaseMethod.Handle(config.Transport, a.describeRelease)
 	fetchViewMethod.Handle(config.Transport, a.handleFetchView)
-	config.Transport.SetDirectory(directory{a})
-	config.Transport.AddObserver(directory{a})
+	config.Transport.SetDirectory(linkObserver{a})
+	config.Transport.AddObserver(linkObserver{a})
 	config.Host.AddObserver(a.handleGroupChange)
 	return a
 }
@@ -191,22 +187,6 @@ func (a *Agent) Close() {
 	a.workQueue.Close()
 }
 
-// GetNodeID returns 0 until the node is a member. It is safe for concurrent use.
-func (a *Agent) GetNodeID() identity.NodeID { return identity.NodeID(a.nodeID.Load()) }
-
-// GetView returns the newest known metadata, or nil until the node is a member and
-// has received some. It is safe for concurrent use.
-func (a *Agent) GetView() *metadata.View { return a.view.Load() }
-
-// IsReady reports whether the node is a current member that hosts its replicas.
-// It is safe for concurrent use.
-func (a *Agent) IsReady() bool { return a.isReady.Load() }
-
-// HasFinalNodeID reports whether the data directory has a NodeID that the controller has
-// confirmed. Until then the node hosts no partition, and would join again after a removal.
-// It is safe for concurrent use.
-func (a *Agent) HasFinalNodeID() bool { return a.hasFinalNodeID.Load() }
-
 // GetStats returns the current gauges and counters.
 func (a *Agent) GetStats() Stats {
 	stats := a.stats
@@ -214,9 +194,16 @@ func (a *Agent) GetStats() Stats {
 		stats.ViewAge = a.now().Sub(a.viewPublishedAt)
 	}
 	stats.IsControllerLeader, stats.HasControllerContact = a.controller != nil, a.watcher.hasContact()
+	stats.ReceivedFullViewCount = a.views.receivedFullViewCount
 	stats.WatcherCount = len(a.watchServer.watches)
 	stats.PresenceCount, stats.LeaderHintCount = len(a.soft.presences), len(a.soft.leaders)
 	return stats
+}
+
+// IsSoleReplicaOutdated reports whether this node has the only voter of a group, on a disk that
+// is known to precede a later state of the node.
+func (a *Agent) IsSoleReplicaOutdated(groupID identity.GroupID) bool {
+	return a.sole.isOutdated(groupID)
 }
 
 func (a *Agent) handleGroupChange(groupID identity.GroupID) {
@@ -271,18 +258,6 @@ func (a *Agent) stop() {
 		timer.Stop()
 	}
 }
-
-// newTrigger returns a Trigger that ends when the Agent stops.
-func (a *Agent) newTrigger(task func()) *sched.Trigger {
-	trigger := sched.NewTrigger(a.config.Loop, task)
-	a.addTimer(trigger)
-	return trigger
-}
-
-// addTimer makes timer end when the Agent stops.
-func (a *Agent) addTimer(timer sched.Timer) { a.timers = append(a.timers, timer) }
-
-func (a *Agent) now() time.Time { return a.config.Loop.Now() }
 
 func shuffleList[T any](random *rand.Rand, list []T) {
 	random.Shuffle(len(list), func(i, j int) { list[i], list[j] = list[j], list[i] })

@@ -37,7 +37,7 @@ func (a *Agent) ConfirmConfiguration(groupID identity.GroupID, configuration raf
 				return
 			}
 			hasSoftState := a.controller != nil || a.watcher.subscription.isEstablished()
-			finishOrRetry(err == nil && (hasSoftState || !a.isSoleVoter(groupID)), nil) // IsSoleReplicaOutdated needs it
+			finishOrRetry(err == nil && (hasSoftState || !a.sole.isSoleVoter(groupID)), nil) // IsSoleReplicaOutdated needs it
 		})
 	case a.getViewVersion() == a.enrollment.foundedVersion || !needsSurvey(configuration.Voters) && !needsSurvey(configuration.OutgoingVoters):
 		finish()

@@ -32,7 +32,7 @@ var (
 func (a *Agent) SyncView(done func(*metadata.View, error)) { a.viewSync.call(done) }
 
 func (a *Agent) fetchLatestView(done func(*metadata.View, error)) {
-	callController(a, readViewMethod, a.getViewVersion(), a.newViewReceiver(done))
+	callController(a, readViewMethod, a.getViewVersion(), a.views.newViewReceiver(done))
 }
 
 // Submit sends request to the controller, and calls done once the change is committed
@@ -61,33 +61,13 @@ func (a *Agent) Submit(request controller.Request, done func(*metadata.View, err
 			call.SendRequest(fence.Ticket{}, done)
 		}
 	}, func(update viewUpdate, submissionErr error) {
-		a.newViewReceiver(func(view *metadata.View, err error) {
+		a.views.newViewReceiver(func(view *metadata.View, err error) {
 			if err != nil && submissionErr == nil { // not wrapped, because its code would deny the commit
 				err = fmt.Errorf("update the view: %s: %w", err.Error(), errcode.ErrUnknownOutcome)
 			}
 			done(view, err)
 		})(update, submissionErr)
 	})
-}
-
-func (a *Agent) newViewReceiver(done func(*metadata.View, error)) func(viewUpdate, error) {
-	finish := func(err error) {
-		if err == nil {
-			err = a.checkRunning() // the view of a stopped Agent does not advance
-		}
-		if err != nil {
-			done(nil, err)
-			return
-		}
-		done(a.GetView(), nil)
-	}
-	return func(update viewUpdate, err error) {
-		if err != nil {
-			finish(err)
-			return
-		}
-		a.applyViewUpdate(update, finish)
-	}
 }
 
 // GetClusterStatus calls done with a status that the controller leader collected
@@ -101,13 +81,6 @@ func (a *Agent) GetClusterStatus(done func(controller.Status, error)) {
 		}
 		done(status, err)
 	})
-}
-
-func (a *Agent) checkRunning() error {
-	if a.isStopped {
-		return errStopped
-	}
-	return nil
 }
 
 func (a *Agent) checkMember() error {

@@ -82,10 +82,10 @@ func (a *Agent) registerControllerMethods() {
 		a.controller.ReserveTicket(scope, func(ticket fence.Ticket) { respond(ticket, nil) })
 	})
 	handleAsLeader(a, submitMethod, func(_ identity.NodeID, request submission, respond func(viewUpdate, error)) {
-		a.controller.Submit(request.Request, a.newViewResponder(request.ViewVersion, respond))
+		a.controller.Submit(request.Request, a.views.newViewResponder(request.ViewVersion, respond))
 	})
 	handleAsLeader(a, readViewMethod, func(_ identity.NodeID, viewVersion uint64, respond func(viewUpdate, error)) {
-		a.controller.ConfirmLeadership(a.newViewResponder(viewVersion, respond))
+		a.controller.ConfirmLeadership(a.views.newViewResponder(viewVersion, respond))
 	})
 	handleAsLeader(a, reportMethod, func(from identity.NodeID, report controller.Report, respond func(controller.ReportResponse, error)) {
 		respond(a.controller.HandleReport(from, report), nil)
@@ -93,16 +93,6 @@ func (a *Agent) registerControllerMethods() {
 	handleAsLeader(a, statusMethod, func(_ identity.NodeID, _ struct{}, respond func(controller.Status, error)) {
 		a.statusPoll.call(respond)
 	})
-}
-
-func (a *Agent) newViewResponder(sinceVersion uint64, respond func(viewUpdate, error)) func(error) {
-	return func(err error) {
-		if err != nil {
-			respond(viewUpdate{}, err)
-			return
-		}
-		a.buildViewUpdate(sinceVersion, func(update viewUpdate) { respond(update, nil) })
-	}
 }
 
 // getStatusInterval grows with the cost of a status, so that clients which wait for a change take a constant part of the nodes' time.

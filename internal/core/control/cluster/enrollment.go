@@ -69,7 +69,7 @@ func (e *enrollment) start() {
 			a.config.Logger.Warn("--zone is ignored, because a member keeps the zone with which it joined",
 				"zone", node.Zone, "ignored_zone", a.config.Zone)
 		}
-		a.history = history
+		a.views.history = history
 		e.assumeIdentity(view)
 	}
 	if stored.IsRetired {
@@ -127,7 +127,7 @@ func (e *enrollment) assumeIdentity(view *metadata.View) {
 }
 
 func (e *enrollment) describeNode() metadata.Join {
-	config := &e.agent.config
+	config := e.agent.config
 	stored := config.Store.GetIdentity()
 	return metadata.Join{Token: stored.JoinToken, Name: stored.Name, Zone: config.Zone, Addresses: config.Addresses, Versions: config.Versions}
 }

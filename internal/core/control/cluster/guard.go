@@ -8,7 +8,7 @@ import (
 
 // newGuard returns a Guard that ends when a stops.
 func newGuard(a *Agent) *lineage.Guard {
-	config := &a.config
+	config := a.config
 	guard := lineage.NewGuard(lineage.Config{
 		Loop:          config.Loop,
 		Logger:        config.Logger,
@@ -18,7 +18,7 @@ func newGuard(a *Agent) *lineage.Guard {
 		PeerAddress:   config.Addresses.Peer,
 		JoinAddresses: config.JoinAddresses,
 		HasContact:    func() bool { return a.watcher.hasContact() },
-		LacksSoleData: a.lacksSoleData,
+		LacksSoleData: a.sole.lacksSoleData,
 		Commit: func(operation metadata.CommitLineage, done func()) {
 			a.Submit(controller.Request{CommitLineage: &operation}, func(*metadata.View, error) { done() })
 		},

@@ -16,17 +16,17 @@ const (
 
 // lagCheck tells which followers have synced all that was committed before an operator's query arrived.
 type lagCheck struct {
-	agent         *Agent
+	config        *Config
 	startTime     time.Time
 	commitIndexes map[identity.GroupID]raft.Index
 	// uncheckedIDs are those whose followers have not been seen to be caught up.
 	uncheckedIDs []identity.GroupID
 }
 
-func (a *Agent) startLagCheck(groupIDs []identity.GroupID) *lagCheck {
-	c := &lagCheck{agent: a, startTime: a.now(), commitIndexes: make(map[identity.GroupID]raft.Index, len(groupIDs))}
+func startLagCheck(config *Config, groupIDs []identity.GroupID) *lagCheck {
+	c := &lagCheck{config: config, startTime: config.Loop.Now(), commitIndexes: make(map[identity.GroupID]raft.Index, len(groupIDs))}
 	for _, groupID := range groupIDs {
-		status, _ := a.config.Host.GetStatus(groupID)
+		status, _ := config.Host.GetStatus(groupID)
 		c.addGroup(groupID, status.CommittedPosition.Index)
 	}
 	return c
@@ -40,12 +40,12 @@ func (c *lagCheck) addGroup(groupID identity.GroupID, commitIndex raft.Index) {
 
 // waitForFollowers calls done once the healthy followers are caught up, or maxFollowerLag after the start.
 func (c *lagCheck) waitForFollowers(done func()) {
-	elapsed := c.agent.now().Sub(c.startTime)
+	elapsed := c.config.Loop.Now().Sub(c.startTime)
 	if elapsed < 0 || elapsed >= maxFollowerLag || !c.hasLaggingFollower() {
 		done()
 		return
 	}
-	c.agent.config.Loop.PostAfter(min(max(elapsed/2, minLagCheckInterval), maxFollowerLag-elapsed), func() { c.waitForFollowers(done) })
+	c.config.Loop.PostAfter(min(max(elapsed/2, minLagCheckInterval), maxFollowerLag-elapsed), func() { c.waitForFollowers(done) })
 }
 
 func (c *lagCheck) hasLaggingFollower() bool {
@@ -56,7 +56,7 @@ func (c *lagCheck) hasLaggingFollower() bool {
 }
 
 func (c *lagCheck) isLagging(groupID identity.GroupID) bool {
-	config := &c.agent.config
+	config := c.config
 	return slices.ContainsFunc(config.Host.ListFollowers(groupID), func(follower raft.FollowerStatus) bool {
 		return follower.IsHealthy && !c.isCaughtUp(groupID, follower) && !config.Health.GetState(follower.Member.NodeID).IsFailed()
 	})
@@ -65,7 +65,7 @@ func (c *lagCheck) isLagging(groupID identity.GroupID) bool {
 func (c *lagCheck) isCaughtUp(groupID identity.GroupID, follower raft.FollowerStatus) bool {
 	commitIndex, isKnown := c.commitIndexes[groupID]
 	if !isKnown { // this node has become the leader since the start
-		status, _ := c.agent.config.Host.GetStatus(groupID)
+		status, _ := c.config.Host.GetStatus(groupID)
 		commitIndex = status.CommittedPosition.Index
 	}
 	return follower.IsHealthy && follower.MatchIndex >= commitIndex
@@ -74,7 +74,7 @@ func (c *lagCheck) isCaughtUp(groupID identity.GroupID, follower raft.FollowerSt
 // countCaughtUpVoters includes the local leader.
 func (c *lagCheck) countCaughtUpVoters(groupID identity.GroupID) int {
 	count := 1
-	for _, follower := range c.agent.config.Host.ListFollowers(groupID) {
+	for _, follower := range c.config.Host.ListFollowers(groupID) {
 		if follower.IsVoter && c.isCaughtUp(groupID, follower) {
 			count++
 		}

@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/churnlog/churnlog/internal/base/identity"
-	"github.com/churnlog/churnlog/internal/core/data/replica"
-	"github.com/churnlog/churnlog/internal/core/peer/network"
 	"github.com/churnlog/churnlog/internal/core/peer/transport"
 )
 
@@ -21,30 +19,6 @@ const (
 )
 
 var findLeadersMethod = transport.Method[[]identity.GroupID, softUpdate]{Name: "cluster.find_leaders"}
-
-// GetLeader returns the last known leader of a group, whose term never decreases.
-// It is safe for concurrent use.
-func (a *Agent) GetLeader(groupID identity.GroupID) replica.Leader { return a.soft.getLeader(groupID) }
-
-// CountLeaders returns the number of groups besides the controller group for which GetLeader names a node. It is safe for concurrent use.
-func (a *Agent) CountLeaders(nodeID identity.NodeID) int { return a.soft.countLeaders(nodeID) }
-
-// ObserveLeader records a leader that a replica of the group has named.
-func (a *Agent) ObserveLeader(groupID identity.GroupID, leader replica.Leader) {
-	a.mergeLeaderHint(leaderHint{GroupID: groupID, Leader: leader}, 0)
-}
-
-// ObserveNewNode gives a retired node, which receives no metadata, the addresses of a member that has joined since.
-func (a *Agent) ObserveNewNode(nodeID identity.NodeID, addresses network.Addresses) {
-	if view := a.GetView(); a.IsRetired() && addresses.Peer != "" && view != nil && nodeID > view.LastNodeID {
-		a.soft.setAddresses(nodeID, addresses)
-	}
-}
-
-// SetLeaderObserver sets a function that is called when another node replaces the known leader of a group.
-func (a *Agent) SetLeaderObserver(observer func(groupID identity.GroupID, leaderID identity.NodeID)) {
-	a.soft.onLeaderChange = observer
-}
 
 // RefreshLeaders asks the members of those groups whose leader is unknown, not live
 // or no longer a member. If there is no such group it calls done before it returns.
@@ -65,36 +39,28 @@ func (a *Agent) RefreshLeaders(groupIDs []identity.GroupID, done func()) {
 	f.round.call(func(struct{}, error) { done() })
 }
 
-// HasPlausibleLeader reports whether RefreshLeaders would skip a group. It requires a
-// view, and is safe for concurrent use.
-func (a *Agent) HasPlausibleLeader(groupID identity.GroupID) bool {
-	group, exists := a.GetView().GetGroup(groupID)
-	leaderID := a.GetLeader(groupID).NodeID
-	_, isMember := group.FindMember(leaderID)
-	return !exists || isMember && a.IsLive(leaderID)
-}
-
 // leaderFinder batches the queries of RefreshLeaders into one call per node and round.
 type leaderFinder struct {
-	agent           *Agent
+	directory       *directory
+	hasContact      func() bool
 	pendingGroupIDs map[identity.GroupID]bool // of the next round
 	round           *sharedCall[struct{}]
 	dials           pacer
 }
 
-func newLeaderFinder(a *Agent) *leaderFinder {
-	f := &leaderFinder{agent: a, pendingGroupIDs: map[identity.GroupID]bool{}}
-	f.round = newSharedCall(a.config.Loop, minLeaderQueryInterval, f.queryMembers)
-	findLeadersMethod.Handle(a.config.Transport, f.handleQuery)
+func newLeaderFinder(d *directory, hasContact func() bool) *leaderFinder {
+	f := &leaderFinder{directory: d, hasContact: hasContact, pendingGroupIDs: map[identity.GroupID]bool{}}
+	f.round = newSharedCall(d.config.Loop, minLeaderQueryInterval, f.queryMembers)
+	findLeadersMethod.Handle(d.config.Transport, f.handleQuery)
 	return f
 }
 
 func (f *leaderFinder) queryMembers(done func(struct{}, error)) {
-	a := f.agent
+	d := f.directory
 	queries := map[identity.NodeID][]identity.GroupID{}
 	for _, groupID := range slices.Sorted(maps.Keys(f.pendingGroupIDs)) {
 		for _, nodeID := range f.chooseMembers(groupID) {
-			if a.soft.links[nodeID] || queries[nodeID] != nil || f.admitDial() {
+			if d.soft.links[nodeID] || queries[nodeID] != nil || f.admitDial() {
 				queries[nodeID] = append(queries[nodeID], groupID)
 			}
 		}
@@ -105,21 +71,21 @@ func (f *leaderFinder) queryMembers(done func(struct{}, error)) {
 	defer pending.finish()
 	for _, nodeID := range slices.Sorted(maps.Keys(queries)) {
 		pending.add()
-		findLeadersMethod.Call(a.config.Transport, nodeID, queries[nodeID], leaderQueryTimeout, func(update softUpdate, err error) {
+		findLeadersMethod.Call(d.config.Transport, nodeID, queries[nodeID], leaderQueryTimeout, func(update softUpdate, err error) {
 			defer pending.finish()
 			if err != nil {
-				a.suspectNode(nodeID)
+				d.suspectNode(nodeID)
 				return
 			}
-			a.mergeSoftUpdate(update, nodeID)
+			d.mergeSoftUpdate(update, nodeID)
 		})
 	}
 }
 
 // admitDial refuses while the tree works, because that delivers a hint sooner than a new link.
 func (f *leaderFinder) admitDial() bool {
-	now := f.agent.now()
-	if f.agent.watcher.hasContact() || f.dials.getDelay(now) > 0 {
+	now := f.directory.now()
+	if f.hasContact() || f.dials.getDelay(now) > 0 {
 		return false
 	}
 	f.dials.addCost(now, leaderQueryDialCost)
@@ -127,22 +93,22 @@ func (f *leaderFinder) admitDial() bool {
 }
 
 func (f *leaderFinder) chooseMembers(groupID identity.GroupID) []identity.NodeID {
-	a := f.agent
-	group, _ := a.GetView().GetGroup(groupID)
+	d := f.directory
+	group, _ := d.GetView().GetGroup(groupID)
 	var nodeIDs []identity.NodeID
 	for member := range group.Members() {
-		if member.NodeID != a.GetNodeID() && a.IsLive(member.NodeID) {
+		if member.NodeID != d.GetNodeID() && d.IsLive(member.NodeID) {
 			nodeIDs = append(nodeIDs, member.NodeID)
 		}
 	}
-	shuffleList(a.config.Random, nodeIDs)
+	shuffleList(d.config.Random, nodeIDs)
 	return nodeIDs[:min(len(nodeIDs), leaderQueryMemberCount)]
 }
 
 func (f *leaderFinder) handleQuery(_ identity.NodeID, groupIDs []identity.GroupID, respond func(softUpdate, error)) {
 	hints := make([]leaderHint, len(groupIDs))
 	for index, groupID := range groupIDs {
-		hints[index] = leaderHint{GroupID: groupID, Leader: f.agent.GetLeader(groupID)}
+		hints[index] = leaderHint{GroupID: groupID, Leader: f.directory.GetLeader(groupID)}
 	}
 	respond(softUpdate{Leaders: hints}, nil)
 }

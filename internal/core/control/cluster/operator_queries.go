@@ -61,30 +61,4 @@ func (a *Agent) registerOperatorQueries() {
 	handleAsLeader(a, listMovesMethod, func(_ identity.NodeID, _ struct{}, respond func(codec.Document, error)) {
 		moveListing.call(respond)
 	})
-	controller.InspectMethod.Handle(a.config.Transport, a.handleInspection)
-}
-
-func (a *Agent) handleInspection(_ identity.NodeID, groupIDs []identity.GroupID, respond func(controller.NodeInspection, error)) {
-	lag := a.startLagCheck(groupIDs)
-	lag.waitForFollowers(func() { respond(a.inspectGroups(groupIDs, lag), nil) })
-}
-
-func (a *Agent) inspectGroups(groupIDs []identity.GroupID, lag *lagCheck) controller.NodeInspection {
-	response := controller.NodeInspection{Transfers: a.config.ListTransfers(), IsDeparting: a.isDeparting, DiskLevel: a.config.Store.GetDiskLevel()}
-	response.Observation, response.AdvancingTargets = new(a.reporter.buildObservation()), a.config.Host.ListAdvancingTargets()
-	for _, groupID := range groupIDs {
-		status, _ := a.config.Host.GetStatus(groupID)
-		if !status.IsServing {
-			continue
-		}
-		healthyIDs := []identity.ReplicaID{status.ReplicaID}
-		for _, follower := range a.config.Host.ListFollowers(groupID) {
-			if lag.isCaughtUp(groupID, follower) {
-				healthyIDs = append(healthyIDs, follower.Member.ReplicaID)
-			}
-		}
-		response.Groups = append(response.Groups,
-			controller.GroupInspection{GroupID: groupID, Term: status.Term, SizeBytes: status.SizeBytes, HealthyReplicaIDs: healthyIDs})
-	}
-	return response
 }

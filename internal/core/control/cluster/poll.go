@@ -5,47 +5,59 @@ import (
 
 	"github.com/churnlog/churnlog/internal/base/codec"
 	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/core/control/controller"
 	"github.com/churnlog/churnlog/internal/core/data/replica"
+	"github.com/churnlog/churnlog/internal/core/peer/health"
 	"github.com/churnlog/churnlog/internal/core/statemachine"
 )
+
+// inspector answers the polls and inspections of the controller leader.
+type inspector struct {
+	config           *Config
+	directory        *directory
+	workQueue        sched.Queue
+	listWatchers     func() []identity.NodeID
+	buildObservation func() health.Observation
+	lastPollID       controller.PollID
+}
 
 // handlePoll answers for this node and for all nodes below it in the tree. A poll that
 // arrives by several paths is answered on the first. One that a later poll has overtaken is
 // not answered, or the two would follow each other around a cycle of watchers.
-func (a *Agent) handlePoll(_ identity.NodeID, poll controller.Poll, respond func([]controller.NodeHealth, error)) {
-	if !poll.ID.IsAfter(a.lastPollID) {
+func (i *inspector) handlePoll(_ identity.NodeID, poll controller.Poll, respond func([]controller.NodeHealth, error)) {
+	if !poll.ID.IsAfter(i.lastPollID) {
 		respond(nil, nil)
 		return
 	}
-	a.lastPollID = poll.ID
-	watcherIDs := slices.DeleteFunc(a.watchServer.listWatchers(), func(nodeID identity.NodeID) bool {
-		return a.config.Health.GetState(nodeID).MayBeDelayed()
+	i.lastPollID = poll.ID
+	watcherIDs := slices.DeleteFunc(i.listWatchers(), func(nodeID identity.NodeID) bool {
+		return i.config.Health.GetState(nodeID).MayBeDelayed()
 	})
-	lag := a.startLagCheck(nil)
-	a.config.Host.ScanStandings(func(standing replica.Standing) {
+	lag := startLagCheck(i.config, nil)
+	i.config.Host.ScanStandings(func(standing replica.Standing) {
 		if standing.IsServing {
 			lag.addGroup(standing.GroupID, standing.CommitIndex)
 		}
 	}, func() {
-		poll.Forward(a.config.Transport, watcherIDs, func(answers []controller.NodeHealth) {
+		poll.Forward(i.config.Transport, watcherIDs, func(answers []controller.NodeHealth) {
 			lag.waitForFollowers(func() {
-				a.describeHealth(lag, func(health controller.NodeHealth) { respond(append(answers, health), nil) })
+				i.describeHealth(lag, func(answer controller.NodeHealth) { respond(append(answers, answer), nil) })
 			})
 		})
 	})
 }
 
-func (a *Agent) describeHealth(lag *lagCheck, done func(controller.NodeHealth)) {
-	host := a.config.Host
-	health := controller.NodeHealth{NodeID: a.GetNodeID(), RecoveringGroupIDs: &[]identity.GroupID{}}
+func (i *inspector) describeHealth(lag *lagCheck, done func(controller.NodeHealth)) {
+	host := i.config.Host
+	answer := controller.NodeHealth{NodeID: i.directory.GetNodeID(), RecoveringGroupIDs: &[]identity.GroupID{}}
 	var groups []controller.GroupHealth
 	host.ScanStandings(func(standing replica.Standing) {
 		if standing.IsRecovering {
-			*health.RecoveringGroupIDs = append(*health.RecoveringGroupIDs, standing.GroupID)
+			*answer.RecoveringGroupIDs = append(*answer.RecoveringGroupIDs, standing.GroupID)
 		}
-		if standing.IsRecovering && host.IsSoleLogTruncated(standing.GroupID) || a.isSoleLogMissing(standing.GroupID) {
-			health.TruncatedGroupIDs = append(health.TruncatedGroupIDs, standing.GroupID)
+		if standing.IsRecovering && host.IsSoleLogTruncated(standing.GroupID) || i.directory.sole.isLogMissing(standing.GroupID) {
+			answer.TruncatedGroupIDs = append(answer.TruncatedGroupIDs, standing.GroupID)
 		}
 		if standing.IsServing {
 			status, _ := host.GetStatus(standing.GroupID)
@@ -56,20 +68,45 @@ func (a *Agent) describeHealth(lag *lagCheck, done func(controller.NodeHealth)) 
 			})
 		}
 	}, func() {
-		health.Clock, health.DamagedGroupIDs = a.config.Clock.GetHealth(), a.config.ListDamagedGroups()
-		if a.config.DescribeRemoteHealth != nil {
-			health.Remote = a.config.DescribeRemoteHealth()
+		answer.Clock, answer.DamagedGroupIDs = i.config.Clock.GetHealth(), i.config.ListDamagedGroups()
+		if i.config.DescribeRemoteHealth != nil {
+			answer.Remote = i.config.DescribeRemoteHealth()
 		}
 		if len(groups) <= replica.MaxScanStepCount {
-			health.EncodedGroups = codec.Marshal(groups)
-			done(health)
+			answer.EncodedGroups = codec.Marshal(groups)
+			done(answer)
 			return
 		}
-		a.workQueue.Post(func() {
-			health.EncodedGroups = codec.Marshal(groups)
-			a.config.Loop.Post(func() { done(health) })
+		i.workQueue.Post(func() {
+			answer.EncodedGroups = codec.Marshal(groups)
+			i.config.Loop.Post(func() { done(answer) })
 		})
 	})
+}
+
+func (i *inspector) handleInspection(_ identity.NodeID, groupIDs []identity.GroupID, respond func(controller.NodeInspection, error)) {
+	lag := startLagCheck(i.config, groupIDs)
+	lag.waitForFollowers(func() { respond(i.inspectGroups(groupIDs, lag), nil) })
+}
+
+func (i *inspector) inspectGroups(groupIDs []identity.GroupID, lag *lagCheck) controller.NodeInspection {
+	response := controller.NodeInspection{Transfers: i.config.ListTransfers(), IsDeparting: i.directory.isDeparting, DiskLevel: i.config.Store.GetDiskLevel()}
+	response.Observation, response.AdvancingTargets = new(i.buildObservation()), i.config.Host.ListAdvancingTargets()
+	for _, groupID := range groupIDs {
+		status, _ := i.config.Host.GetStatus(groupID)
+		if !status.IsServing {
+			continue
+		}
+		healthyIDs := []identity.ReplicaID{status.ReplicaID}
+		for _, follower := range i.config.Host.ListFollowers(groupID) {
+			if lag.isCaughtUp(groupID, follower) {
+				healthyIDs = append(healthyIDs, follower.Member.ReplicaID)
+			}
+		}
+		response.Groups = append(response.Groups,
+			controller.GroupInspection{GroupID: groupID, Term: status.Term, SizeBytes: status.SizeBytes, HealthyReplicaIDs: healthyIDs})
+	}
+	return response
 }
 
 func describeWarning(status *replica.Status) string {

@@ -59,14 +59,6 @@ func (a *Agent) handleProbe(from identity.NodeID, update softUpdate, respond fun
 	}, a.checkRunning())
 }
 
-// describePresence returns this node's own presence, or nothing until it is a member.
-func (a *Agent) describePresence() softUpdate {
-	if entry, exists := a.soft.presences[a.GetNodeID()]; exists {
-		return softUpdate{Presences: []presence{entry}}
-	}
-	return softUpdate{}
-}
-
 // seed is one element of Config.JoinAddresses.
 type seed struct {
 	name        string

@@ -2,8 +2,6 @@ package cluster
 
 import (
 	"fmt"
-	"maps"
-	"slices"
 
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
@@ -14,12 +12,12 @@ import (
 var fetchViewMethod = transport.Method[uint64, viewUpdate]{Name: "cluster.fetch_view"}
 
 func (a *Agent) handleFetchView(_ identity.NodeID, sinceVersion uint64, respond func(viewUpdate, error)) {
-	a.newViewResponder(sinceVersion, respond)(a.checkMember())
+	a.views.newViewResponder(sinceVersion, respond)(a.checkMember())
 }
 
 // FetchView advances the view to that of another member. It needs no controller.
 func (a *Agent) FetchView(nodeID identity.NodeID, done func(*metadata.View, error)) {
-	fetchViewMethod.Call(a.config.Transport, nodeID, a.getViewVersion(), linkCallTimeout, a.newViewReceiver(done))
+	fetchViewMethod.Call(a.config.Transport, nodeID, a.getViewVersion(), linkCallTimeout, a.views.newViewReceiver(done))
 }
 
 // GetStoredHistory returns the History with which this node would restart.
@@ -48,15 +46,6 @@ func (a *Agent) ListRemovedNodes() (nodes []metadata.Node) {
 	return nodes
 }
 
-// ListLinkedNodes returns the peers whose link is up, sorted.
-func (a *Agent) ListLinkedNodes() []identity.NodeID { return slices.Sorted(maps.Keys(a.soft.links)) }
-
-// ReportFailedCall makes IsLive false for a node, unless its link is up.
-func (a *Agent) ReportFailedCall(nodeID identity.NodeID) { a.suspectNode(nodeID) }
-
-// IsRetired reports whether the node has learned of its retirement. It is safe for concurrent use.
-func (a *Agent) IsRetired() bool { return a.isRetired.Load() }
-
 // StartHistory makes this node the only controller voter, as metadata.View.StartHistory
 // describes. It fails unless base is still the current view and lists this node.
 func (a *Agent) StartHistory(base *metadata.View, lostNodeIDs []identity.NodeID, overrides []metadata.GroupOverride) error {
@@ -69,16 +58,6 @@ func (a *Agent) StartHistory(base *metadata.View, lostNodeIDs []identity.NodeID,
 	return a.checkRunning()
 }
 
-// adoptView advances to the view of a peer, unless that would revert a local change. The
-// handshake checks this too, but either view may have changed since.
-func (a *Agent) adoptView(view *metadata.View) error {
-	if view.GetPosition().DivergesFrom(a.GetView().GetPosition()) {
-		return fmt.Errorf("replace view version %d with %d: %w", a.getViewVersion(), view.Version, transport.ErrHistoryMismatch)
-	}
-	a.advanceView(view, nil)
-	return nil
-}
-
 // probeForRetirement lets a controller leader that misses members find out whether they
 // have recovered without it. Their addresses may have changed, so it probes a join address,
 // whose handshake tells it.
@@ -86,11 +65,4 @@ func (a *Agent) probeForRetirement() {
 	if len(a.controller.ListUnreachableNodes()) > 0 {
 		a.seeds.probeSome(1, func(string, probeResponse, error) {})
 	}
-}
-
-func (d directory) GetViewPosition() identity.ViewPosition { return d.agent.GetView().GetPosition() }
-
-func (a *Agent) isNodeExcluded(nodeID identity.NodeID) bool {
-	view := a.GetView()
-	return view != nil && view.IsNodeExcluded(nodeID)
 }

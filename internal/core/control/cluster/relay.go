@@ -86,25 +86,25 @@ func handleAsLeader[Request, Response any](
 
 // relayBatch makes the calls that a busy node relays share a packet, and a wake-up of their recipient.
 type relayBatch struct {
-	agent   *Agent
+	loop    sched.Queue
 	calls   []func() // each belongs to a pending request, which bounds them
 	flush   *sched.Trigger
 	batches pacer
 }
 
-func newRelayBatch(a *Agent) *relayBatch {
-	b := &relayBatch{agent: a}
-	b.flush = sched.NewTrigger(a.config.Loop, b.sendCalls) // callers wait for them even after the Agent stops
+func newRelayBatch(loop sched.Queue) *relayBatch {
+	b := &relayBatch{loop: loop}
+	b.flush = sched.NewTrigger(loop, b.sendCalls) // callers wait for them even after the Agent stops
 	return b
 }
 
 func (b *relayBatch) add(call func()) {
 	b.calls = append(b.calls, call)
-	b.flush.ScheduleAfter(b.batches.getDelay(b.agent.now()))
+	b.flush.ScheduleAfter(b.batches.getDelay(b.loop.Now()))
 }
 
 func (b *relayBatch) sendCalls() {
-	b.batches.addCost(b.agent.now(), relayBatchCost)
+	b.batches.addCost(b.loop.Now(), relayBatchCost)
 	for _, call := range b.calls {
 		call()
 	}

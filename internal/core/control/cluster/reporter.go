@@ -58,7 +58,7 @@ func (r *reporter) buildObservation() health.Observation {
 // reviewObservation reports a change of the links or the disk before the next renewal is due.
 func (r *reporter) reviewObservation() {
 	wasDiskOutdated := r.isDiskOutdated
-	r.isDiskOutdated = r.agent.GetView() != nil && r.agent.hasOutdatedSoleReplica()
+	r.isDiskOutdated = r.agent.GetView() != nil && r.agent.sole.hasOutdatedReplica()
 	if observation := r.buildObservation(); observation.DiffersFrom(&r.sentObservation) || r.isDiskOutdated != wasDiskOutdated ||
 		r.agent.GetDiskUsage().DiffersFrom(r.sentDisk) {
 		r.isRenewalDue = true
@@ -94,7 +94,7 @@ func (r *reporter) sampleLoad() {
 }
 
 func (r *reporter) readCounters() load.Counters {
-	config := &r.agent.config
+	config := r.agent.config
 	host, wal := config.Host.GetStats(), config.Store.GetStats().WAL
 	counters := load.Counters{
 		Time:    r.agent.now(),

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core/data/replica"
 	"github.com/churnlog/churnlog/internal/core/raft"
 )
 
@@ -36,86 +37,83 @@ type soleCommits struct {
 	applySequence uint64
 }
 
-func (a *Agent) isSoleVoter(groupID identity.GroupID) bool {
-	view := a.GetView()
+// soleReplicas compares the replicas that are the only voters of their groups with the soft state.
+type soleReplicas struct {
+	*membership
+	host        *replica.Host
+	soft        *softState
+	soleCommits soleCommits
+}
+
+func (s *soleReplicas) isSoleVoter(groupID identity.GroupID) bool {
+	view := s.GetView()
 	if view == nil || !view.HasSoleVoters() || groupID == identity.ControllerGroupID {
 		return false
 	}
 	group, _ := view.GetGroup(groupID)
-	return len(group.Voters) == 1 && group.Voters[0].NodeID == a.GetNodeID()
+	return len(group.Voters) == 1 && group.Voters[0].NodeID == s.GetNodeID()
 }
 
-// updateSoleCommit reports whether it has replaced soleCommits.latest.
-func (a *Agent) updateSoleCommit() (hasChanged bool) {
-	next := a.soleCommits
-	for _, assignment := range a.reconciler.assignments {
-		if !a.isSoleVoter(assignment.GroupID) {
+// updateCommit reports whether it has replaced soleCommits.latest.
+func (s *soleReplicas) updateCommit() (hasChanged bool) {
+	next := s.soleCommits
+	if view := s.GetView(); view == nil || !view.HasSoleVoters() {
+		return false
+	}
+	for group := range s.GetView().GroupsOnNode(s.GetNodeID()) {
+		if !s.isSoleVoter(group.ID) {
 			continue
 		}
-		if status, _ := a.config.Host.GetStatus(assignment.GroupID); status.IsServing && status.ApplySequence > next.applySequence {
+		if status, _ := s.host.GetStatus(group.ID); status.IsServing && status.ApplySequence > next.applySequence {
 			position := status.CommittedPosition
 			next.latest, next.applySequence = soleCommit{GroupID: status.GroupID, Term: position.Term, Index: position.Index}, status.ApplySequence
 		}
 	}
 	// Peers must keep the commit that an outdated disk lacks, for the next process.
-	if next == a.soleCommits || a.hasOutdatedSoleReplica() {
+	if next == s.soleCommits || s.hasOutdatedReplica() {
 		return false
 	}
-	a.soleCommits = next
+	s.soleCommits = next
 	return true
 }
 
-// replaceObsoleteSoleCommit follows each view. A commit proves nothing once its group has other voters or is deleted.
-func (a *Agent) replaceObsoleteSoleCommit() {
-	if commits := &a.soleCommits; commits.applySequence != 0 && !a.isSoleVoter(commits.latest.GroupID) {
-		commits.latest, commits.applySequence = soleCommit{}, 0
-		a.announceSoleCommit()
-	}
-}
-
-func (a *Agent) announceSoleCommit() {
-	if a.updateSoleCommit() {
-		a.announcePresence(a.soft.presences[a.GetNodeID()].Generation)
-	}
-}
-
-// IsSoleReplicaOutdated reports whether this node has the only voter of a group, on a disk that
+// isOutdated reports whether this node has the only voter of a group, on a disk that
 // is known to precede a later state of the node.
-func (a *Agent) IsSoleReplicaOutdated(groupID identity.GroupID) bool {
-	status, exists := a.config.Host.GetStatus(groupID)
-	if !a.isSoleVoter(groupID) || exists && !status.IsRecovering {
+func (s *soleReplicas) isOutdated(groupID identity.GroupID) bool {
+	status, exists := s.host.GetStatus(groupID)
+	if !s.isSoleVoter(groupID) || exists && !status.IsRecovering {
 		return false
 	}
-	if hint := a.soft.leaders[groupID]; hint.NodeID == a.GetNodeID() && hint.Term > status.Term && a.isInCurrentGeneration(groupID, hint.Term) {
+	if hint := s.soft.leaders[groupID]; hint.NodeID == s.GetNodeID() && hint.Term > status.Term && s.isInCurrentGeneration(groupID, hint.Term) {
 		return true
 	}
-	commit := a.soleCommits.inherited
-	witnessed, _ := a.config.Host.GetStatus(commit.GroupID)
-	return a.isSoleVoter(commit.GroupID) && a.isInCurrentGeneration(commit.GroupID, commit.Term) && witnessed.LastPosition.Index < commit.Index
+	commit := s.soleCommits.inherited
+	witnessed, _ := s.host.GetStatus(commit.GroupID)
+	return s.isSoleVoter(commit.GroupID) && s.isInCurrentGeneration(commit.GroupID, commit.Term) && witnessed.LastPosition.Index < commit.Index
 }
 
-// isSoleLogMissing reports whether this node has the only voter of a group, but no log for it, as after the
+// isLogMissing reports whether this node has the only voter of a group, but no log for it, as after the
 // restore of a backup that precedes the replica. An initial voter gets its log when it is opened.
-func (a *Agent) isSoleLogMissing(groupID identity.GroupID) bool {
-	if !a.isSoleVoter(groupID) {
+func (s *soleReplicas) isLogMissing(groupID identity.GroupID) bool {
+	if !s.isSoleVoter(groupID) {
 		return false
 	}
-	status, exists := a.config.Host.GetStatus(groupID)
+	status, exists := s.host.GetStatus(groupID)
 	return exists && status.LastPosition.Index == 0
 }
 
 // isInCurrentGeneration is false once a disaster recovery has accepted the loss of what term has committed.
-func (a *Agent) isInCurrentGeneration(groupID identity.GroupID, term raft.Term) bool {
-	group, _ := a.GetView().GetGroup(groupID)
+func (s *soleReplicas) isInCurrentGeneration(groupID identity.GroupID, term raft.Term) bool {
+	group, _ := s.GetView().GetGroup(groupID)
 	return term.GetGeneration() >= group.Origin.Generation
 }
 
-func (a *Agent) hasOutdatedSoleReplica() bool {
-	if !a.GetView().HasSoleVoters() {
+func (s *soleReplicas) hasOutdatedReplica() bool {
+	if !s.GetView().HasSoleVoters() {
 		return false
 	}
-	for group := range a.GetView().GroupsOnNode(a.GetNodeID()) {
-		if len(group.Voters) == 1 && a.IsSoleReplicaOutdated(group.ID) {
+	for group := range s.GetView().GroupsOnNode(s.GetNodeID()) {
+		if len(group.Voters) == 1 && s.isOutdated(group.ID) {
 			return true
 		}
 	}
@@ -124,16 +122,16 @@ func (a *Agent) hasOutdatedSoleReplica() bool {
 
 // lacksSoleData reports whether another process of this node may have the only copy of committed records.
 // A move of a sole replica to this node counts too, because it takes effect before the metadata records that.
-func (a *Agent) lacksSoleData() bool {
-	view, nodeID := a.GetView(), a.GetNodeID()
+func (s *soleReplicas) lacksSoleData() bool {
+	view, nodeID := s.GetView(), s.GetNodeID()
 	if !view.HasSoleVoters() {
 		return false
 	}
 	for group := range view.GroupsOnNode(nodeID) {
-		isSoleHost := a.isSoleVoter(group.ID) || len(group.Voters) == 1 && group.Move.Add.NodeID == nodeID && !group.Move.Remove.IsZero()
-		if status, _ := a.config.Host.GetStatus(group.ID); isSoleHost && !group.IsCreating && status.LastPosition.Index == 0 {
+		isSoleHost := s.isSoleVoter(group.ID) || len(group.Voters) == 1 && group.Move.Add.NodeID == nodeID && !group.Move.Remove.IsZero()
+		if status, _ := s.host.GetStatus(group.ID); isSoleHost && !group.IsCreating && status.LastPosition.Index == 0 {
 			return true
 		}
 	}
-	return a.hasOutdatedSoleReplica()
+	return s.hasOutdatedReplica()
 }

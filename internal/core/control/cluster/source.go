@@ -198,8 +198,3 @@ func preferSameZone(view *metadata.View, watcherID identity.NodeID, nodeIDs []id
 	}
 	return localIDs
 }
-
-func (a *Agent) isControllerVoter() bool {
-	view := a.GetView()
-	return view != nil && newRanking(view).isVoter(a.GetNodeID())
-}

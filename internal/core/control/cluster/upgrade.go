@@ -30,16 +30,24 @@ type ReleaseSurvey struct {
 	Releases map[identity.NodeID]Release
 }
 
+// upgrader compares the releases of the members, and activates a cluster version.
+type upgrader struct {
+	config   *Config
+	isLive   func(identity.NodeID) bool
+	syncView func(done func(*metadata.View, error))
+	submit   func(controller.Request, func(*metadata.View, error))
+}
+
 // SurveyReleases asks every live member for its release.
-func (a *Agent) SurveyReleases(done func(ReleaseSurvey, error)) {
-	a.SyncView(func(view *metadata.View, err error) {
+func (u *upgrader) SurveyReleases(done func(ReleaseSurvey, error)) {
+	u.syncView(func(view *metadata.View, err error) {
 		if err != nil {
 			done(ReleaseSurvey{}, err)
 			return
 		}
 		// A paused node would delay the survey by linkCallTimeout.
-		nodeIDs := slices.DeleteFunc(view.ListNodeIDs(), func(nodeID identity.NodeID) bool { return !a.IsLive(nodeID) })
-		releaseMethod.CallAll(a.config.Transport, nodeIDs, struct{}{}, linkCallTimeout, func(releases map[identity.NodeID]Release) {
+		nodeIDs := slices.DeleteFunc(view.ListNodeIDs(), func(nodeID identity.NodeID) bool { return !u.isLive(nodeID) })
+		releaseMethod.CallAll(u.config.Transport, nodeIDs, struct{}{}, linkCallTimeout, func(releases map[identity.NodeID]Release) {
 			done(ReleaseSurvey{View: view, Releases: releases}, nil)
 		})
 	})
@@ -49,8 +57,8 @@ func (a *Agent) SurveyReleases(done func(ReleaseSurvey, error)) {
 // ErrUpgradeIncomplete unless every member answers and supports that version. A node
 // that is downgraded after its answer, while the client waits, stops when it learns of the activation.
 // isAbandoned is controller.Request.IsAbandoned.
-func (a *Agent) FinalizeUpgrade(isAbandoned func() bool, done func(ReleaseSurvey, error)) {
-	a.SurveyReleases(func(survey ReleaseSurvey, err error) {
+func (u *upgrader) FinalizeUpgrade(isAbandoned func() bool, done func(ReleaseSurvey, error)) {
+	u.SurveyReleases(func(survey ReleaseSurvey, err error) {
 		if err == nil {
 			err = survey.CheckComplete()
 		}
@@ -59,12 +67,19 @@ func (a *Agent) FinalizeUpgrade(isAbandoned func() bool, done func(ReleaseSurvey
 			return
 		}
 		activation := metadata.ActivateVersion{Version: survey.GetHighestVersion(), LastNodeID: survey.View.LastNodeID}
-		a.Submit(controller.Request{ActivateVersion: &activation, IsAbandoned: isAbandoned}, func(view *metadata.View, err error) {
+		u.submit(controller.Request{ActivateVersion: &activation, IsAbandoned: isAbandoned}, func(view *metadata.View, err error) {
 			survey.View = view
 			done(survey, err)
 		})
 	})
 }
+
+func (u *upgrader) describeRelease(_ identity.NodeID, _ struct{}, respond func(Release, error)) {
+	respond(Release{Name: version.GetRelease(), Versions: u.config.Versions}, nil)
+}
+
+// GetMaxVersion returns the highest cluster version that this node supports.
+func (u *upgrader) GetMaxVersion() version.Number { return u.config.Versions.Max }
 
 // GetHighestVersion returns the highest cluster version that any node supports.
 func (s ReleaseSurvey) GetHighestVersion() version.Number {
@@ -90,31 +105,3 @@ func (s ReleaseSurvey) CheckComplete() error {
 	}
 	return nil
 }
-
-func (a *Agent) describeRelease(_ identity.NodeID, _ struct{}, respond func(Release, error)) {
-	respond(Release{Name: version.GetRelease(), Versions: a.config.Versions}, nil)
-}
-
-// publishView makes view the current one and reports true, or stops a node that does not
-// support its cluster version or that it supersedes.
-func (a *Agent) publishView(view *metadata.View) bool {
-	if err := a.config.Versions.Check(view.ClusterVersion); err != nil {
-		a.fail(fmt.Errorf("run release %s: %w", version.GetRelease(), err))
-		return false
-	}
-	if a.guard.HandleView(view); a.isStopped {
-		return false
-	}
-	a.config.Transport.SetMinVersion(view.ClusterVersion)
-	a.viewPublishedAt = a.now()
-	a.crashCheck.recordChange()
-	if previous := a.view.Swap(view); previous == nil || previous.Settings != view.Settings {
-		a.config.OnSettings(view.Settings)
-	}
-	a.config.OnView(view)
-	a.replaceObsoleteSoleCommit()
-	return true
-}
-
-// GetMaxVersion returns the highest cluster version that this node supports.
-func (a *Agent) GetMaxVersion() version.Number { return a.config.Versions.Max }

@@ -6,6 +6,7 @@ import (
 	"github.com/gammazero/deque"
 
 	"github.com/churnlog/churnlog/internal/base/codec"
+	"github.com/churnlog/churnlog/internal/base/version"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 )
 
@@ -55,13 +56,6 @@ type viewUpdate struct {
 	EncodedView   []byte   `cbor:"2,keyasint,omitempty"`
 }
 
-func (a *Agent) getViewVersion() uint64 {
-	if view := a.GetView(); view != nil {
-		return view.Version
-	}
-	return 0
-}
-
 // advanceView is the only function that replaces the view. It ignores one that is
 // not newer, such as that of a controller replica that replays its log. delta leads
 // to view and may be nil.
@@ -71,9 +65,9 @@ func (a *Agent) advanceView(view *metadata.View, delta *metadata.Delta) {
 		return
 	}
 	if delta != nil && view.Version == previousVersion+1 {
-		a.history.append(delta, countRows(view))
+		a.views.history.append(delta, countRows(view))
 	} else {
-		a.history, delta = deltaHistory{}, nil
+		a.views.history, delta = deltaHistory{}, nil
 	}
 	if !a.publishView(view) {
 		return
@@ -110,60 +104,23 @@ func (a *Agent) sealDeletingTopics(delta *metadata.Delta) {
 	}
 }
 
-// buildViewUpdate calls done with what takes a peer from sinceVersion to the current view.
-func (a *Agent) buildViewUpdate(sinceVersion uint64, done func(viewUpdate)) {
-	view := a.GetView()
-	if sinceVersion >= a.getViewVersion() {
-		done(viewUpdate{})
-	} else if deltas := a.history.listNewest(view.Version - sinceVersion); deltas != nil {
-		done(viewUpdate{EncodedDeltas: deltas})
-	} else {
-		a.viewEncoder.call(func(encoded []byte, _ error) { done(viewUpdate{EncodedView: encoded}) })
+// publishView makes view the current one and reports true, or stops a node that does not
+// support its cluster version or that it supersedes.
+func (a *Agent) publishView(view *metadata.View) bool {
+	if err := a.config.Versions.Check(view.ClusterVersion); err != nil {
+		a.fail(fmt.Errorf("run release %s: %w", version.GetRelease(), err))
+		return false
 	}
-}
-
-func (a *Agent) encodeView(done func([]byte, error)) {
-	view := a.GetView()
-	a.workQueue.Post(func() {
-		encoded := view.Encode()
-		a.config.Loop.Post(func() { done(encoded, nil) })
-	})
-}
-
-// applyViewUpdate applies an update that was built for the current or an earlier version.
-func (a *Agent) applyViewUpdate(update viewUpdate, done func(error)) {
-	if update.EncodedView == nil {
-		done(a.applyDeltas(update.EncodedDeltas))
-		return
+	if a.guard.HandleView(view); a.isStopped {
+		return false
 	}
-	a.stats.ReceivedFullViewCount++
-	a.workQueue.Post(func() {
-		view, err := metadata.DecodeView(update.EncodedView)
-		a.config.Loop.Post(func() {
-			if err == nil {
-				err = a.adoptView(view)
-			}
-			done(err)
-		})
-	})
-}
-
-func (a *Agent) applyDeltas(encodedDeltas [][]byte) error {
-	for _, encoded := range encodedDeltas {
-		delta, err := metadata.DecodeDelta(encoded)
-		switch {
-		case err != nil:
-			return err
-		case a.isStopped || delta.Version <= a.getViewVersion():
-			continue
-		case a.GetView() == nil:
-			return fmt.Errorf("apply delta %d without a view: %w", delta.Version, metadata.ErrVersionGap)
-		}
-		view, err := a.GetView().ApplyDelta(delta)
-		if err != nil {
-			return err
-		}
-		a.advanceView(view, delta)
+	a.config.Transport.SetMinVersion(view.ClusterVersion)
+	a.viewPublishedAt = a.now()
+	a.crashCheck.recordChange()
+	if previous := a.view.Swap(view); previous == nil || previous.Settings != view.Settings {
+		a.config.OnSettings(view.Settings)
 	}
-	return nil
+	a.config.OnView(view)
+	a.replaceObsoleteSoleCommit()
+	return true
 }

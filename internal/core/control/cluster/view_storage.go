@@ -5,6 +5,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/core/storage"
 )
 
 // maxChangesDivisor limits the stored deltas to a fraction of the size of the stored view.
@@ -13,7 +14,8 @@ const maxChangesDivisor = 8
 // viewStorage stores a view as an older one plus the deltas since then, so that a
 // change rarely rewrites the rows of the whole cluster.
 type viewStorage struct {
-	agent *Agent
+	store *storage.Store
+	views *viewExchange
 	// baseVersion and baseBytes describe the older view. They are 0 if it is not known.
 	baseVersion uint64
 	baseBytes   int
@@ -53,7 +55,7 @@ func decodeStoredView(encodedView []byte, encodedDeltas [][]byte) (base, view *m
 
 // loadView also returns the history, so that nodes that restart together exchange only deltas.
 func (s *viewStorage) loadView() (*metadata.View, deltaHistory, error) {
-	store := s.agent.config.Store
+	store := s.store
 	encodedView, encodedDeltas := store.TakeView(), store.TakeViewChanges()
 	base, view, history, err := decodeStoredView(encodedView, encodedDeltas)
 	if err != nil {
@@ -71,8 +73,8 @@ func (s *viewStorage) loadView() (*metadata.View, deltaHistory, error) {
 
 // saveView makes the current view durable. Calls must not overlap.
 func (s *viewStorage) saveView(done func()) {
-	store, view := s.agent.config.Store, s.agent.GetView()
-	encodedDeltas, sizeBytes := s.agent.history.listNewest(view.Version-s.baseVersion), 0
+	store, view := s.store, s.views.GetView()
+	encodedDeltas, sizeBytes := s.views.history.listNewest(view.Version-s.baseVersion), 0
 	for _, encoded := range encodedDeltas {
 		sizeBytes += len(encoded)
 	}

@@ -148,7 +148,7 @@ func (s *watchServer) tryAnswer(watch pendingWatch) bool {
 	}
 	s.responses.addCost(a.now(), watchResponseCost)
 	s.extendWatcher(watch.nodeID, a.now())
-	a.buildViewUpdate(watch.request.ViewVersion, func(update viewUpdate) {
+	a.views.buildViewUpdate(watch.request.ViewVersion, func(update viewUpdate) {
 		response.View = update
 		watch.respond(response, nil)
 	})

@@ -169,7 +169,7 @@ func (w *watcher) applyChanges(s *subscription, response watchResponse) {
 		w.abandonSource(minDiscoveryDelay)
 		return
 	}
-	a.applyViewUpdate(response.View, func(err error) {
+	a.views.applyViewUpdate(response.View, func(err error) {
 		switch {
 		case !w.isCurrent(s):
 		case err != nil:
