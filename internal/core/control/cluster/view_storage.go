@@ -8,8 +8,12 @@ import (
 	"github.com/churnlog/churnlog/internal/core/storage"
 )
 
-// maxChangesDivisor limits the stored deltas to a fraction of the size of the stored view.
-const maxChangesDivisor = 8
+const (
+	// maxChangesDivisor limits the stored deltas to a fraction of the size of the stored view.
+	maxChangesDivisor = 8
+	// Each save rewrites all deltas. The view replaces them once those writes total maxRewriteFactor times its size.
+	maxRewriteFactor = 2
+)
 
 // viewStorage stores a view as an older one plus the deltas since then, so that a
 // change rarely rewrites the rows of the whole cluster.
@@ -19,6 +23,8 @@ type viewStorage struct {
 	// baseVersion and baseBytes describe the older view. They are 0 if it is not known.
 	baseVersion uint64
 	baseBytes   int
+	// changeBytes is the size of all writes of deltas since the older view.
+	changeBytes int
 	// originalView is the stored view of the original cluster, until its fork has a controller.
 	originalView *metadata.View
 }
@@ -78,7 +84,8 @@ func (s *viewStorage) saveView(done func()) {
 	for _, encoded := range encodedDeltas {
 		sizeBytes += len(encoded)
 	}
-	if sizeBytes > 0 && sizeBytes <= s.baseBytes/maxChangesDivisor {
+	if sizeBytes > 0 && sizeBytes <= s.baseBytes/maxChangesDivisor && s.changeBytes <= maxRewriteFactor*s.baseBytes {
+		s.changeBytes += sizeBytes
 		store.SaveViewChanges(encodedDeltas, done)
 		return
 	}
@@ -87,7 +94,7 @@ func (s *viewStorage) saveView(done func()) {
 		encodedView = view.Encode()
 		return encodedView
 	}, func() {
-		s.baseVersion, s.baseBytes = view.Version, len(encodedView)
+		s.baseVersion, s.baseBytes, s.changeBytes = view.Version, len(encodedView), 0
 		done()
 	})
 }
