@@ -17,6 +17,7 @@ with the retention. No tuning removes that. With old segments in an object store
 | The same, for rolled segments | The default local retention shrinks to the time in which the node appends 2 GiB | Overriding a retention that the topic sets: its owner wants those reads local. |
 | A shorter copy at a drain | None | A roll and upload at each move: the list would grow with churn, and an upload is slower than the copy that it saves. |
 | Reserved rate of a tail's copy | Its size over 4 s | A sixth of the rate: the hottest replica of 400, with 500 MB, would take 12 s. The full rate: it delays appends to gain 1 s. Neither was measured. |
+| Rate of an upload without a backlog | Each pass at 16 MiB/s plus four times the append rate | Pacing only the digest: the write and the read-back of 64 MiB were bursts at the rate of the link, on the leader of the hottest partition. The gain is not measured. |
 | A leader without the store | Hands over after a minute in a minority | At once: nodes notice an outage up to 30 s apart, and leaders would move to those that have not yet. |
 | An exhausted follower that is behind | Copies the tail if that frees more than it takes; without any space, the rule for full disks moves it | Unlinking uploaded files first: its checkpoint still lists them, and no peer could repair them. |
 | `verify --remote` | The client pages through each partition, and its leader reads 64 MiB per request | One streamed run: a failover would repeat hours of reads. |

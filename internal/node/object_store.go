@@ -5,6 +5,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/core/storage/objectstore"
 	"github.com/churnlog/churnlog/internal/platform/dirstore"
+	"github.com/churnlog/churnlog/internal/platform/pacedstore"
 	"github.com/churnlog/churnlog/internal/platform/s3store"
 )
 
@@ -25,11 +26,12 @@ func (c *Config) newObjectStoreOpener() (objectstore.Opener, error) {
 		case err != nil:
 			return nil, err
 		case address.Scheme == objectstore.SchemeDirectory:
-			return dirstore.New(address.Path), nil
+			return pacedstore.Backend{Backend: dirstore.New(address.Path)}, nil
 		case credentials == nil:
 			return nil, fmt.Errorf("%w: %s needs credentials: start the node with --remote-credentials-file or --remote-cloud-role", objectstore.ErrDenied, location.URL)
 		default:
-			return s3store.New(location, credentials)
+			backend, err := s3store.New(location, credentials)
+			return pacedstore.Backend{Backend: backend}, err
 		}
 	}, nil
 }

@@ -90,7 +90,8 @@ func TestExhaustedFollowerCopiesTheTailAndFreesItsUploadedSegments(t *testing.T)
 		status, _ := follower.Host.GetStatus(f.groupID)
 		return partition.GetReader(status.Machine).GetOffsets() == f.getMachine().GetOffsets()
 	})
-	require.Less(t, follower.FS.CountBytes(coretest.DataDirectory+"/replicas"), int64(1<<20))
+	unlinkTime := f.WaitUntil("the files are unlinked", func() bool { return follower.FS.CountBytes(coretest.DataDirectory+"/replicas") < 1<<20 })
+	require.Less(t, unlinkTime, time.Second)
 }
 
 func TestFollowerWithoutAnySpaceIsReplaced(t *testing.T) {

@@ -83,7 +83,7 @@ func (s *Service) uploadSegments(ctx context.Context, state *partitionState, seg
 	check, uploads, errs := s.check, make([]segment.Upload, len(segments)), make([]error, len(segments))
 	startUpload := func(index int, local segment.Segment, finish func()) {
 		next := &upload{
-			ctx: ctx, store: check.store, sizeBytes: local.FileBytes,
+			ctx: ctx, store: check.store, sizeBytes: local.FileBytes, hasBacklog: len(segments) > 1,
 			key: objectstore.SegmentKey{ClusterID: s.clusterID, Partition: state.policy.Partition, BaseOffset: local.BaseOffset, EndOffset: local.EndOffset},
 			readFile: func(position int64, buffer []byte) error {
 				return state.machine.ReadFile(local.GetFileName(), position, buffer)

@@ -22,6 +22,8 @@ const (
 	// The reserved rate is minUploadBytesPerSecond, plus appendRateFactor times the rate at which the node's leaders append.
 	minUploadBytesPerSecond = 16 << 20
 	appendRateFactor        = 2
+	// steadyAppendRateFactor replaces it for each of the three passes of an upload without a backlog, which then keeps up alone.
+	steadyAppendRateFactor = 4
 )
 
 // uploader copies segment files to the store, in FIFO order. It never deletes an object, because the
@@ -46,6 +48,8 @@ type upload struct {
 	// key has its digest once done has received nil.
 	key       objectstore.SegmentKey
 	sizeBytes int64
+	// hasBacklog means that further segments of the partition are due.
+	hasBacklog bool
 	// readFile fills buffer with verified bytes of the file. It blocks.
 	readFile func(position int64, buffer []byte) error
 	// done receives nil only after the object was read back intact from the cluster's store.
@@ -71,7 +75,15 @@ func (u *uploader) finishUpload(finished *upload, err error) {
 	finished.done(err)
 }
 
-// computeDigest is the only paced pass, because a request must not wait for the loop. It sets the average rate of the others.
+// chooseSteadyRate spreads an upload for which no other waits, because a burst would delay appends. Otherwise it returns 0.
+func (u *uploader) chooseSteadyRate(current *upload) (bytesPerSecond float64) {
+	if current.hasBacklog || u.waiting.Len() > 0 {
+		return 0
+	}
+	return minUploadBytesPerSecond + steadyAppendRateFactor*u.appendBytesPerSecond
+}
+
+// computeDigest is the only pass under limiter, because a request must not wait for the loop. It sets the average rate of the others.
 func (u *uploader) computeDigest(current *upload, file *fileHasher) {
 	if pause := u.limiter.GetPause(u.loop.Now()); pause > 0 {
 		u.loop.PostAfter(pause, func() { u.computeDigest(current, file) })
@@ -89,7 +101,11 @@ func (u *uploader) computeDigest(current *upload, file *fileHasher) {
 		}
 		u.limiter.ChargeStep(int64(len(chunk)), minUploadBytesPerSecond+appendRateFactor*u.appendBytesPerSecond, u.observeTransfer, u.loop.Now())
 		if !file.isAtEnd() {
-			u.computeDigest(current, file)
+			var pause time.Duration
+			if bytesPerSecond := u.chooseSteadyRate(current); bytesPerSecond > 0 {
+				pause = time.Duration(float64(len(chunk)) / bytesPerSecond * float64(time.Second))
+			}
+			u.loop.PostAfter(pause, func() { u.computeDigest(current, file) })
 			return
 		}
 		current.key.Digest = file.getDigest()
@@ -103,12 +119,12 @@ func (u *uploader) putObject(current *upload, file *fileHasher) {
 		return session.PutStream(current.key.String(), &objectBody{file: file, expectedDigest: current.key.Digest}, current.sizeBytes)
 	}
 	verify := func(session *objectstore.Session) error { return verifyUpload(session, current.key, current.sizeBytes) }
-	u.pool.Run(current.ctx, current.store, put, func(err error) {
+	u.pool.Run(objectstore.WithRate(current.ctx, u.chooseSteadyRate(current)), current.store, put, func(err error) {
 		if err != nil {
 			u.finishUpload(current, err)
 			return
 		}
-		u.pool.Run(current.ctx, current.store, verify, func(err error) { u.finishUpload(current, err) })
+		u.pool.Run(objectstore.WithRate(current.ctx, u.chooseSteadyRate(current)), current.store, verify, func(err error) { u.finishUpload(current, err) })
 	})
 }
 
