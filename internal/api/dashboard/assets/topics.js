@@ -72,7 +72,10 @@ function getPartitionState(partition, nodes, fullNodeIds) {
   const writableCount = partition.voter_ids.filter((nodeId) => nodes[nodeId].live && !fullNodeIds.has(nodeId)).length;
   const lacksQuorum = writableCount < liveCount && 2 * writableCount <= partition.voter_ids.length;
   // Internal groups keep committing at the disk limit.
-  if ((fullNodeIds.has(partition.leader_id) || lacksQuorum) && !["__controller", "__consumer_groups"].includes(partition.topic)) {
+  if (
+    (fullNodeIds.has(partition.leader_id) || lacksQuorum) &&
+    !["__controller", "__consumer_groups"].includes(partition.topic)
+  ) {
     return "disk-full";
   }
   if (liveCount < partition.voter_ids.length) {
