@@ -2,6 +2,7 @@ package tracing
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,9 +18,16 @@ type Collector struct {
 
 	mutex     sync.Mutex
 	recorders []*Recorder
+	// released has the totals that idle recorders have given up.
+	released [stage.KindCount]releasedTotals
 }
 
-// NewRecorder returns a Recorder that lasts as long as c. It takes 64 KB.
+type releasedTotals struct {
+	breakdown      stage.Breakdown
+	stageLatencies [stage.Count]latency.Snapshot
+}
+
+// NewRecorder returns a Recorder that lasts as long as c. It takes 64 KB while it has requests.
 func (c *Collector) NewRecorder() *Recorder {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -36,8 +44,11 @@ func (c *Collector) listRecorders() []*Recorder {
 
 // GetBreakdown returns all requests of one kind.
 func (c *Collector) GetBreakdown(kind stage.Kind) stage.Breakdown {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	sum := stage.Breakdown{}
-	for _, recorder := range c.listRecorders() {
+	sum.Add(c.released[kind].breakdown)
+	for _, recorder := range c.recorders {
 		sum.Add(recorder.getBreakdown(kind))
 	}
 	return sum
@@ -45,10 +56,36 @@ func (c *Collector) GetBreakdown(kind stage.Kind) stage.Breakdown {
 
 // GetStageLatencies returns the durations of one stage, for all requests of one kind that had it.
 func (c *Collector) GetStageLatencies(kind stage.Kind, selected stage.Stage) (sum latency.Snapshot) {
-	for _, recorder := range c.listRecorders() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	sum = sum.Add(c.released[kind].stageLatencies[selected])
+	for _, recorder := range c.recorders {
 		sum = sum.Add(recorder.getStageLatencies(kind, selected))
 	}
+	sum.SumSeconds = math.Round(sum.SumSeconds*1e6) / 1e6 // a release reorders the terms, which must not lower a counter
 	return sum
+}
+
+// releaseIdleRecorders frees the tables of those that have had no request during maxIdleCollectionCount calls.
+func (c *Collector) releaseIdleRecorders() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, recorder := range c.recorders {
+		idle := &Recorder{kinds: recorder.takeTotalsIfIdle()}
+		if idle.kinds == nil {
+			continue
+		}
+		for kind := range stage.Kind(stage.KindCount) {
+			sum := &c.released[kind]
+			if sum.breakdown == nil {
+				sum.breakdown = stage.Breakdown{}
+			}
+			sum.breakdown.Add(idle.getBreakdown(kind))
+			for selected := range stage.Stage(stage.Count) {
+				sum.stageLatencies[selected] = sum.stageLatencies[selected].Add(idle.getStageLatencies(kind, selected))
+			}
+		}
+	}
 }
 
 // takeSlowTraces returns the slowest traces since its last call.

@@ -86,6 +86,7 @@ func (m *Monitor) collectSlowRequests() {
 	for kind := range stage.KindCount {
 		traces[kind] = m.collector.takeSlowTraces(kind)
 	}
+	m.collector.releaseIdleRecorders()
 	m.sampleActivities() // now covers all traces
 	for kind := range stage.KindCount {
 		for index := range traces[kind] {

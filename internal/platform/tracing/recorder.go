@@ -12,13 +12,18 @@ import (
 // maxSlowTraceCount bounds the traces of each kind that a Recorder keeps until the next collection.
 const maxSlowTraceCount = 4
 
+// maxIdleCollectionCount is the number of collections without a request after which a Recorder frees its tables.
+const maxIdleCollectionCount = 10
+
 // Recorder accumulates finished requests. It is safe for concurrent use, but each loop should
 // have its own from Collector.NewRecorder, so that its mutex is not contended.
 type Recorder struct {
 	sampler *sampleTrigger
 
 	mutex sync.Mutex
-	kinds [stage.KindCount]kindTotals
+	// kinds is nil before the first request, and after takeTotalsIfIdle.
+	kinds               *[stage.KindCount]kindTotals
+	idleCollectionCount int
 	// traffic covers the time since the last collection.
 	traffic stage.Traffic
 }
@@ -53,6 +58,9 @@ func (r *Recorder) RecordTraces(user string, traces []Trace) {
 	r.sampler.requestIfDue(now)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if r.idleCollectionCount = 0; r.kinds == nil {
+		r.kinds = new([stage.KindCount]kindTotals)
+	}
 	for index := range traces {
 		trace := &traces[index]
 		trace.endStage(stage.Respond, now)
@@ -85,6 +93,9 @@ func (r *Recorder) getBreakdown(kind stage.Kind) stage.Breakdown {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	breakdown := stage.Breakdown{}
+	if r.kinds == nil {
+		return breakdown
+	}
 	for bucket := range r.kinds[kind].byLatency {
 		if sum := &r.kinds[kind].byLatency[bucket]; sum.requestCount > 0 {
 			breakdown[uint8(bucket)] = stage.Sum{RequestCount: sum.requestCount, Seconds: new(sum.seconds)}
@@ -96,6 +107,9 @@ func (r *Recorder) getBreakdown(kind stage.Kind) stage.Breakdown {
 func (r *Recorder) getStageLatencies(kind stage.Kind, selected stage.Stage) latency.Snapshot {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if r.kinds == nil {
+		return latency.Snapshot{}
+	}
 	totals, snapshot := &r.kinds[kind], latency.Snapshot{Histogram: latency.Histogram{}}
 	for bucket, count := range &totals.stageCounts[selected] {
 		snapshot.SumSeconds += totals.byLatency[bucket].seconds[selected]
@@ -109,6 +123,9 @@ func (r *Recorder) getStageLatencies(kind stage.Kind, selected stage.Stage) late
 func (r *Recorder) takeSlowTraces(kind stage.Kind, destination []slowTrace) []slowTrace {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if r.kinds == nil {
+		return destination
+	}
 	slowest := &r.kinds[kind].slowest
 	for index := range slowest {
 		if slowest[index].latency > 0 {
@@ -117,6 +134,15 @@ func (r *Recorder) takeSlowTraces(kind stage.Kind, destination []slowTrace) []sl
 	}
 	clear(slowest[:])
 	return destination
+}
+
+func (r *Recorder) takeTotalsIfIdle() (taken *[stage.KindCount]kindTotals) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.idleCollectionCount++; r.idleCollectionCount >= maxIdleCollectionCount {
+		taken, r.kinds = r.kinds, nil
+	}
+	return taken
 }
 
 func (r *Recorder) takeTraffic() (taken stage.Traffic) {

@@ -75,6 +75,15 @@ func TestCollectorMergesConcurrentRecorders(t *testing.T) {
 	require.EqualValues(t, recorderCount*traceCount*100, traffic.Partitions[stage.Produce][7])
 	require.EqualValues(t, recorderCount*traceCount*100, traffic.Users[stage.Produce]["alice"])
 	require.Zero(t, collector.TakeTraffic())
+
+	expected := collector.GetStageLatencies(stage.Produce, stage.Replication)
+	for range maxIdleCollectionCount {
+		collector.releaseIdleRecorders()
+	}
+	require.Nil(t, collector.recorders[0].kinds)
+	require.Equal(t, expected, collector.GetStageLatencies(stage.Produce, stage.Replication))
+	collector.recorders[0].RecordTraces("alice", []Trace{newFinishedTrace(time.Hour, time.Second)})
+	require.EqualValues(t, recorderCount*traceCount+1, collector.GetBreakdown(stage.Produce).GetHistogram().CountAll())
 }
 
 func TestActivityOverlapsOnlyTheSamplesInWhichItRan(t *testing.T) {
