@@ -75,13 +75,13 @@ func (c *Collector) releaseIdleRecorders() {
 		if idle.kinds == nil {
 			continue
 		}
-		for kind := range stage.Kind(stage.KindCount) {
+		for kind := range stage.KindCount {
 			sum := &c.released[kind]
 			if sum.breakdown == nil {
 				sum.breakdown = stage.Breakdown{}
 			}
 			sum.breakdown.Add(idle.getBreakdown(kind))
-			for selected := range stage.Stage(stage.Count) {
+			for selected := range stage.Count {
 				sum.stageLatencies[selected] = sum.stageLatencies[selected].Add(idle.getStageLatencies(kind, selected))
 			}
 		}
