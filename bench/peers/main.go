@@ -72,7 +72,7 @@ func parseOptions(arguments []string) *options {
 	flags.StringVar(&o.directory, "data-dir", "/var/tmp", "directory on the disk to use")
 	flags.BoolVar(&o.usesTLS, "tls", false, "encrypt the client and peer connections of every system")
 	flags.StringSliceVar(&o.systemNames, "systems", listSystemNames(), "systems to compare")
-	flags.StringSliceVar(&o.workloads, "workloads", workloadNames, "workloads to run")
+	flags.StringSliceVar(&o.workloads, "workloads", defaultWorkloadNames, fmt.Sprint("workloads to run, of ", workloadNames))
 	flags.IntSliceVar(&o.rates, "rates", []int{2000, 5000, 10_000, 20_000, 40_000, 60_000, 90_000, 135_000, 200_000, 300_000},
 		"increasing appends per second of the ladder, which a system leaves when it saturates")
 	flags.IntVar(&o.faultRate, "fault-rate", 2000, "appends per second of the crash and replace workloads")

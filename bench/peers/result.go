@@ -14,6 +14,9 @@ const (
 
 // result is one workload on one cluster.
 type result struct {
+	// transactions is set by their workloads, instead of report and usage.
+	transactions *transactionTimes
+
 	round                int
 	systemName, workload string
 	offeredRate          int

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/twmb/franz-go/pkg/kversion"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/churnlog/churnlog/internal/platform/wakeup"
@@ -21,9 +22,15 @@ const (
 	ladderWorkload  = "ladder"
 	crashWorkload   = "crash"
 	replaceWorkload = "replace"
+	// These use Kafka's second and first protocol for transactions. They print a line each, and are not in the summary.
+	transactionWorkload    = "transaction"
+	oldTransactionWorkload = "old-transaction"
 )
 
-var workloadNames = []string{idleWorkload, ladderWorkload, crashWorkload, replaceWorkload}
+var (
+	defaultWorkloadNames = []string{idleWorkload, ladderWorkload, crashWorkload, replaceWorkload}
+	workloadNames        = append(slices.Clone(defaultWorkloadNames), transactionWorkload, oldTransactionWorkload)
+)
 
 // faultyNodeIndex is the node that crashes or is replaced.
 const faultyNodeIndex = 0
@@ -64,6 +71,10 @@ func (c *comparison) addResult(ctx context.Context, r result) bool {
 		fmt.Fprintf(c.output, "%s FAILED: %v\n", r.formatName(), err)
 		return false
 	}
+	if r.transactions != nil {
+		fmt.Fprintln(c.output, r.systemName, r.workload, r.transactions.format())
+		return true
+	}
 	c.results = append(c.results, r)
 	fmt.Fprintln(c.output, r.formatRow())
 	return !r.isSaturated()
@@ -94,6 +105,10 @@ func runWorkload(ctx context.Context, o *options, r *result) (err error) {
 		runningNodes = slices.Delete(runningNodes, faultyNodeIndex, faultyNodeIndex+1)
 	case replaceWorkload:
 		err = t.measureReplacement(ctx, load, r)
+	case transactionWorkload:
+		r.transactions, err = measureTransactions(ctx, load, kversion.Stable())
+	case oldTransactionWorkload:
+		r.transactions, err = measureTransactions(ctx, load, kversion.V3_7_0())
 	}
 	// Failed sends are a result. Any other violation is a wrong answer.
 	if check := r.report.Check; errors.Is(err, bench.ErrCheckFailed) && check.FailedSendCount > 0 && len(check.ViolationCounts) == 1 {

@@ -119,13 +119,14 @@ func formatConsumers(members []admin.ConsumerGroupMember) string {
 	return formatTable(rows)
 }
 
-func formatLags(partitions []admin.ConsumerGroupPartition) string {
-	formatOptional := func(value *int64) any {
-		if value == nil {
-			return ""
-		}
-		return *value
+func formatOptional(value *int64) any {
+	if value == nil {
+		return ""
 	}
+	return *value
+}
+
+func formatLags(partitions []admin.ConsumerGroupPartition) string {
 	rows := [][]any{{"TOPIC", "PARTITION", "COMMITTED", "END", "LAG", "MEMBER"}}
 	for _, p := range partitions {
 		rows = append(rows, []any{p.Topic, p.Partition, formatOptional(p.CommittedOffset), formatOptional(p.HighWatermark), formatOptional(p.Lag), p.MemberID})

@@ -26,11 +26,12 @@ const (
 
 type readOptions struct {
 	brokerOptions
-	isFollowing bool
-	isJSON      bool
-	startOffset int64
-	startTime   time.Time
-	tailCount   int64
+	isFollowing   bool
+	isJSON        bool
+	isUncommitted bool
+	startOffset   int64
+	startTime     time.Time
+	tailCount     int64
 }
 
 func newReadCommand() *cobra.Command {
@@ -41,6 +42,8 @@ func newReadCommand() *cobra.Command {
 
 The records of a partition keep their order, and partitions are interleaved. A pipe or
 file receives the exact bytes of each value. On a terminal, control characters are escaped.
+
+It prints only committed transactions, and ends before the oldest open one.
 
 The output of --json has every part of a record, and "churnlog append --json" accepts it.`,
 		Example: `  churnlog read events
@@ -58,6 +61,7 @@ The output of --json has every part of a record, and "churnlog append --json" ac
 	flags.Int64Var(&options.tailCount, "tail", 0, "start this many offsets before the end of each partition")
 	flags.Var(newSeparatorValue(&options.keySeparator), "key-separator", `print the key and this text, or "tab" or "space", before each value`)
 	flags.BoolVar(&options.isJSON, "json", false, "print each record as a JSON object, with its partition, offset, timestamp, key and headers")
+	flags.BoolVar(&options.isUncommitted, "uncommitted", false, "also print the records of open and aborted transactions")
 	options.addBrokerFlags(flags)
 	command.ValidArgsFunction = options.completeTopic
 	command.MarkFlagsMutuallyExclusive("start-offset", "start-time", "tail")
@@ -88,7 +92,9 @@ func runRead(command *cobra.Command, topic string, options *readOptions) error {
 }
 
 func readWithNewClient(command *cobra.Command, topic string, options *readOptions) error {
-	client, err := options.connectToTopic(command, topic, kgo.FetchMaxWait(readFetchWait), kgo.ConsumeResetOffset(kgo.NewOffset().AtStart()))
+	// A marker is often the last record of a partition, and so shows its end.
+	client, err := options.connectToTopic(command, topic, kgo.FetchMaxWait(readFetchWait), kgo.ConsumeResetOffset(kgo.NewOffset().AtStart()),
+		kgo.FetchIsolationLevel(options.getIsolationLevel()), kgo.KeepControlRecords())
 	if err != nil {
 		return err
 	}
@@ -184,6 +190,9 @@ func (r *topicReader) printRecords() error {
 		if err := r.skipDeletedRecords(); err != nil {
 			return err
 		}
+		if !r.isFollowing && r.skipAbortedRecords() {
+			lastProgressTime = time.Now()
+		}
 		if !r.isFollowing && len(r.unread) > 0 && time.Since(lastProgressTime) >= r.timeout {
 			return fmt.Errorf("timed out: partitions %v of topic %q returned no record for %s", slices.Sorted(maps.Keys(r.unread)), r.topic, r.timeout)
 		}
@@ -232,7 +241,9 @@ func (r *topicReader) printPartition(partition int32, records []*kgo.Record) err
 		return err
 	}
 	unread := r.unread[partition]
-	r.printer.printRecords(slices.DeleteFunc(records, func(record *kgo.Record) bool { return record.Offset < unread.start || record.Offset >= unread.end }))
+	r.printer.printRecords(slices.DeleteFunc(records, func(record *kgo.Record) bool {
+		return record.Offset < unread.start || record.Offset >= unread.end || record.Attrs.IsControl()
+	}))
 	r.advanceToOffset(partition, max(unread.start, r.fetchOffsets[partition]))
 	return nil
 }

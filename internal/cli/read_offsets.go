@@ -52,7 +52,7 @@ func newStartQuery(startTime time.Time) offsetQuery {
 }
 
 func (r *topicReader) assignPartitions() error {
-	ends, err := r.listOffsets((*kadm.Client).ListEndOffsets)
+	ends, err := r.listOffsets(r.getEndQuery())
 	if err != nil {
 		return err
 	}

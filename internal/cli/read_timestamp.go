@@ -78,24 +78,17 @@ func (r *topicReader) findOverflowOffsets(topic kgo.FetchTopic) (map[int32]int64
 
 // fetchTimestamps sets the timestamps of a prefix of records from their stored batches. It fails if that prefix is empty.
 func (r *topicReader) fetchTimestamps(ctx context.Context, topicID [16]byte, records []*kgo.Record) (restoredCount int, err error) {
-	query, request := kmsg.NewFetchRequestTopicPartition(), kmsg.NewPtrFetchRequest()
-	query.Partition, query.FetchOffset, query.PartitionMaxBytes = records[0].Partition, records[0].Offset, timestampFetchBytes
-	request.Topics = []kmsg.FetchRequestTopic{{Topic: r.topic, TopicID: topicID, Partitions: []kmsg.FetchRequestTopicPartition{query}}}
+	partition, offset := records[0].Partition, records[0].Offset
 	defer func() {
 		if err != nil {
 			r.client.ForceMetadataRefresh()
-			err = fmt.Errorf("read the timestamp of offset %d in partition %d: %w", query.FetchOffset, query.Partition, err)
+			err = fmt.Errorf("read the timestamp of offset %d in partition %d: %w", offset, partition, err)
 		}
 	}()
-	leaderID, _, err := r.client.PartitionLeader(r.topic, query.Partition)
+	fetched, err := r.fetchFromLeader(ctx, topicID, partition, offset)
 	if err != nil {
 		return 0, err
 	}
-	response, err := request.RequestWith(ctx, r.client.Broker(int(leaderID)))
-	if err != nil || len(response.Topics) != 1 || len(response.Topics[0].Partitions) != 1 {
-		return 0, cmp.Or(err, error(kerr.UnknownServerError))
-	}
-	fetched := response.Topics[0].Partitions[0]
 	batches, err := recordbatch.Split(fetched.RecordBatches)
 	for _, batch := range batches {
 		err = cmp.Or(err, recordbatch.VisitRecords(batch, func(offset, timestampMillis int64) bool {
@@ -110,4 +103,23 @@ func (r *topicReader) fetchTimestamps(ctx context.Context, topicID [16]byte, rec
 		return 0, cmp.Or(kerr.ErrorForCode(fetched.ErrorCode), err, error(kerr.OffsetNotAvailable))
 	}
 	return restoredCount, nil
+}
+
+// fetchFromLeader sends one Fetch beside those of the client's consumer.
+func (r *topicReader) fetchFromLeader(ctx context.Context, topicID [16]byte, partition int32, offset int64) (*kmsg.FetchResponseTopicPartition, error) {
+	query, request := kmsg.NewFetchRequestTopicPartition(), kmsg.NewPtrFetchRequest()
+	query.Partition, query.FetchOffset, query.PartitionMaxBytes = partition, offset, timestampFetchBytes
+	request.Topics = []kmsg.FetchRequestTopic{{Topic: r.topic, TopicID: topicID, Partitions: []kmsg.FetchRequestTopicPartition{query}}}
+	if !r.isUncommitted {
+		request.IsolationLevel = 1
+	}
+	leaderID, _, err := r.client.PartitionLeader(r.topic, partition)
+	if err != nil {
+		return nil, err
+	}
+	response, err := request.RequestWith(ctx, r.client.Broker(int(leaderID)))
+	if err != nil || len(response.Topics) != 1 || len(response.Topics[0].Partitions) != 1 {
+		return nil, cmp.Or(err, error(kerr.UnknownServerError))
+	}
+	return &response.Topics[0].Partitions[0], nil
 }

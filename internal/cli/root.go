@@ -77,6 +77,7 @@ func newRootCommand() *cobra.Command {
 		newTopicCommand(),
 		newPartitionCommand(),
 		newConsumerGroupCommand(),
+		newTransactionCommand(),
 		newAppendCommand(),
 		newReadCommand(),
 		newVerifyCommand(),

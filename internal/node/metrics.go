@@ -73,6 +73,7 @@ func (c collector) Collect(output chan<- prometheus.Metric) {
 		samples.addCluster(components.Agent.GetStats())
 		samples.addClock(components.Clock)
 		samples.addConsumerGroups(components.Groups.GetStats())
+		samples.addTransactions(components.Transactions.GetStats())
 		done(samples, nil)
 	})
 	if err != nil {

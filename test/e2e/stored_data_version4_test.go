@@ -24,6 +24,7 @@ const (
 
 func (c storedCluster) writeVersion4Content() {
 	c.writeCompactedContent()
+	c.writeTransactions()
 	c.writeRemoteContent()
 	c.writeSmallCluster()
 	c.runCommand("user create team --role restricted --new-password-file -", storedPassword)
@@ -34,6 +35,7 @@ func (c storedCluster) writeVersion4Content() {
 func (c storedCluster) checkVersion4Content() {
 	c.checkRemoteContent()
 	c.checkCompactedContent()
+	c.checkTransactions()
 	c.checkSmallCluster()
 	c.checkACLs()
 }

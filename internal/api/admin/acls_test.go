@@ -63,7 +63,8 @@ func newTeamRules(name string, isDenial bool) (rules []acl.Rule) {
 // A route that lacks its check, or a list that lacks its filter, fails this test.
 func TestEveryRouteHidesAndKeepsTheResourcesOfAnotherUser(t *testing.T) {
 	t.Parallel()
-	for role, denials := range map[account.Role][]acl.Rule{account.RoleRestricted: nil, account.RoleWrite: newTeamRules(foreignName, true)} {
+	idDenial := acl.Rule{User: "team", ResourceType: acl.TransactionalID, IsPrefix: true, Name: foreignName, Operation: acl.All, IsDenial: true}
+	for role, denials := range map[account.Role][]acl.Rule{account.RoleRestricted: nil, account.RoleWrite: append(newTeamRules(foreignName, true), idDenial)} {
 		f := newACLFixture(t, role)
 		require.NoError(t, f.root.CreateACLs(f.ctx, append(newTeamRules("team-", false), denials...)))
 		client := &http.Client{Transport: &http.Transport{DialTLSContext: f.team.DialTLS}}

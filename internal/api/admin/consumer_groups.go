@@ -117,7 +117,7 @@ func (g *ConsumerGroup) collectOffsets() map[coordinator.TopicPartition]int64 {
 	return offsets
 }
 
-// formatConsumerGroupPath also escapes dots, because "." and ".." are valid names.
-func formatConsumerGroupPath(name string) string {
-	return consumerGroupsPath + "/" + strings.ReplaceAll(url.PathEscape(name), ".", "%2E")
-}
+func formatConsumerGroupPath(name string) string { return consumerGroupsPath + "/" + escapeName(name) }
+
+// escapeName also escapes dots, because "." and ".." are valid names.
+func escapeName(name string) string { return strings.ReplaceAll(url.PathEscape(name), ".", "%2E") }

@@ -27,6 +27,8 @@ type DashboardConsumers struct {
 	Measured []ConsumerGroup `json:"measured,omitempty"`
 	// Unmeasured has the groups that wait for a later refresh, and those whose coordinator failed to answer.
 	Unmeasured []ConsumerGroupSummary `json:"unmeasured,omitempty"`
+	// Transactions has the oldest open ones.
+	Transactions []TransactionSummary `json:"transactions,omitempty"`
 }
 
 // lagSurvey finds the groups with the highest lag among any number, at a bounded cost per refresh.
@@ -49,7 +51,11 @@ func (s *server) newConsumersCollector() func(context.Context) (DashboardConsume
 		if err != nil {
 			return DashboardConsumers{}, err
 		}
-		return survey.measureGroups(ctx, list.ConsumerGroups)
+		content, err := survey.measureGroups(ctx, list.ConsumerGroups)
+		if err == nil {
+			content.Transactions, err = s.listOldestTransactions(ctx)
+		}
+		return content, err
 	}
 }
 

@@ -47,6 +47,7 @@ func (s *server) listRoutes() map[requirement]map[string]http.HandlerFunc {
 			"GET /v1/view-version":    serveJSON(s.getViewVersion),
 			"GET /v1/topics":          serveJSON(s.listTopics),
 			"GET /v1/consumer-groups": serveJSON(s.listConsumerGroups),
+			"GET /v1/transactions":    serveJSON(s.listTransactions),
 		},
 		{access.DescribeTopic, access.DescribeTopicConfigs}: {
 			"GET /v1/topics/{name}": serveJSON(s.getTopic),
@@ -63,6 +64,9 @@ func (s *server) listRoutes() map[requirement]map[string]http.HandlerFunc {
 		},
 		{access.DescribeGroup}: {
 			"GET /v1/consumer-groups/{name...}": serveJSON(s.getConsumerGroup),
+		},
+		{access.DescribeTransactionalID}: {
+			"GET /v1/transactions/{name...}": serveJSON(s.getTransaction),
 		},
 		{access.DeleteGroup}: {
 			"DELETE /v1/consumer-groups/{name...}": serveJSON(s.deleteConsumerGroup),

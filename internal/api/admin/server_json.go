@@ -17,6 +17,7 @@ import (
 	"github.com/churnlog/churnlog/internal/core/control/placement"
 	"github.com/churnlog/churnlog/internal/core/control/recovery"
 	"github.com/churnlog/churnlog/internal/core/service/coordinator"
+	"github.com/churnlog/churnlog/internal/core/service/transaction"
 	"github.com/churnlog/churnlog/internal/platform/auth"
 )
 
@@ -42,6 +43,7 @@ var httpStatuses = map[string]int{
 	metadata.ErrNodeNotFound.Code:      http.StatusNotFound,
 	metadata.ErrTopicNotFound.Code:     http.StatusNotFound,
 	coordinator.ErrGroupNotFound.Code:  http.StatusNotFound,
+	transaction.ErrNotFound.Code:       http.StatusNotFound,
 	errMethodNotAllowed.Code:           http.StatusMethodNotAllowed,
 	cluster.ErrAlreadyInitialized.Code: http.StatusConflict,
 	metadata.ErrTopicExists.Code:       http.StatusConflict,

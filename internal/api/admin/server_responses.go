@@ -33,6 +33,8 @@ var maxBuilderCounts = map[string]int64{
 	"GET /v1/local/replicas":            8,
 	"GET /v1/consumer-groups":           1,
 	"GET /v1/consumer-groups/{name...}": 4,
+	"GET /v1/transactions":              1,
+	"GET /v1/transactions/{name...}":    4,
 }
 
 // limitBuilders applies maxBuilderCounts. A slow client delays no request, because its turn ends

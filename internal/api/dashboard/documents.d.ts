@@ -191,6 +191,14 @@ declare namespace api {
   interface Consumers {
     measured?: Required<ConsumerGroup>[];
     unmeasured?: ConsumerGroup[];
+    transactions?: Transaction[];
+  }
+
+  interface Transaction {
+    id: string;
+    state: string;
+    timeout_ms: number;
+    age_ms: number | null;
   }
 
   interface ConsumerGroup {

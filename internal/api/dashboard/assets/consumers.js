@@ -1,7 +1,7 @@
-// The page of consumer groups and their lag.
+// The page of consumer groups and their lag, and of the transactions that hold them back.
 
 /** @import {Column} from "./table.js" */
-import { formatCount, formatPartition } from "./format.js";
+import { formatCount, formatDuration, formatPartition } from "./format.js";
 import { formatNameFilter } from "./rows.js";
 import { Table } from "./table.js";
 import { STATE_COLUMN, createLink, createPartitionName } from "./widgets.js";
@@ -30,6 +30,24 @@ const PARTITION_COLUMNS = [
   { title: "Lag", isNumeric: true, getValue: (row) => row.lag },
 ];
 
+/** @type {Column<api.Transaction>[]} */
+const TRANSACTION_COLUMNS = [
+  { title: "Transactional ID", getValue: (row) => row.id },
+  { title: "State", getValue: (row) => row.state },
+  {
+    title: "Age",
+    isNumeric: true,
+    getValue: (row) => row.age_ms,
+    render: (row) => (row.age_ms === null ? "" : formatDuration(row.age_ms)),
+  },
+  {
+    title: "Timeout",
+    isNumeric: true,
+    getValue: (row) => row.timeout_ms,
+    render: (row) => formatDuration(row.timeout_ms),
+  },
+];
+
 /** @param {api.ConsumerGroup} group */
 function formatGroupLag({ lag, partitions }) {
   if (!partitions) {
@@ -42,10 +60,15 @@ function formatGroupLag({ lag, partitions }) {
 export function createConsumersPage() {
   const groupTable = new Table("Consumer groups", GROUP_COLUMNS, { sortTitle: "Lag", rowsPerPage: 10 });
   const partitionTable = new Table("Partitions with the highest lag", PARTITION_COLUMNS, { sortTitle: "Lag" });
+  const transactionTable = new Table("Oldest open transactions", TRANSACTION_COLUMNS, {
+    sortTitle: "Age",
+    rowsPerPage: 10,
+  });
   return {
-    elements: [groupTable.element, partitionTable.element],
-    tables: { filter: partitionTable, groups: groupTable },
-    update({ measured = [], unmeasured = [] }) {
+    elements: [groupTable.element, partitionTable.element, transactionTable.element],
+    tables: { filter: partitionTable, groups: groupTable, transactions: transactionTable },
+    update({ measured = [], unmeasured = [], transactions = [] }) {
+      transactionTable.setRows(transactions);
       groupTable.setRows([...measured, ...unmeasured]);
       partitionTable.setRows(
         measured.flatMap((group) => group.partitions.map((row) => ({ ...row, groupName: group.name }))),

@@ -30,7 +30,7 @@ type Permission struct {
 var (
 	// LogIn is a permission of every user.
 	LogIn = Permission{operationLogIn, acl.Cluster}
-	// MonitorCluster is for documents that may name any resource. It needs Describe on the cluster, and on all topics and groups.
+	// MonitorCluster is for documents that may name any resource. It needs Describe on the cluster, and on all topics, groups and transactional IDs.
 	MonitorCluster = Permission{operationMonitor, acl.Cluster}
 	// DescribeRules needs a rule that allows Describe on the cluster. No role below admin may see the names of users.
 	DescribeRules = Permission{operationDescribeRules, acl.Cluster}
@@ -98,7 +98,7 @@ func CheckPermission(subject Subject, permission Permission, resourceName string
 	case AdministerCluster:
 		return fmt.Errorf("requires the role %s, and user %q has the role %s", minRole, subject.Name, subject.Role)
 	case MonitorCluster:
-		required = "describe on the cluster and on all topics and groups"
+		required = "describe on the cluster and on all topics, groups and transactional IDs"
 	case DescribeRules:
 		required = "describe on the cluster"
 	}
@@ -114,7 +114,8 @@ func (s Subject) hasPermission(permission Permission, name string) bool {
 	case LogIn, AdministerCluster:
 		return isAllowed
 	case MonitorCluster:
-		return s.hasPermission(DescribeCluster, "") && s.hasPermissionForAll(DescribeTopic) && s.hasPermissionForAll(DescribeGroup)
+		return s.hasPermission(DescribeCluster, "") && s.hasPermissionForAll(DescribeTopic) && s.hasPermissionForAll(DescribeGroup) &&
+			s.hasPermissionForAll(DescribeTransactionalID)
 	case DescribeRules:
 		return s.applyRules(DescribeCluster, "", false, nil)
 	case IdempotentWriteCluster:

@@ -82,7 +82,8 @@ func (e naiveEvaluator) isPermitted(permission access.Permission, name string) b
 	case permission == access.AdministerCluster:
 		return false
 	case permission == access.MonitorCluster:
-		return e.isPermitted(access.DescribeCluster, "") && isPermittedForAll(access.DescribeTopic) && isPermittedForAll(access.DescribeGroup)
+		return e.isPermitted(access.DescribeCluster, "") && isPermittedForAll(access.DescribeTopic) && isPermittedForAll(access.DescribeGroup) &&
+			isPermittedForAll(access.DescribeTransactionalID)
 	case permission == access.DescribeRules:
 		return e.decide(access.DescribeCluster, "", false)
 	case permission == access.IdempotentWriteCluster:
