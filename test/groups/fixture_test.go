@@ -119,10 +119,29 @@ func (m *rawMember) commitOffset(topic string, offset int64, metadata string) (e
 }
 
 func (m *rawMember) fetchOffset(topic string) kmsg.OffsetFetchResponseTopicPartition {
-	request := &kmsg.OffsetFetchRequest{Group: m.groupName, Topics: []kmsg.OffsetFetchRequestTopic{{Topic: topic, Partitions: []int32{0}}}}
-	result := callAPI[*kmsg.OffsetFetchResponse](m.fixture, m.broker, request).Topics[0].Partitions[0]
+	result := m.fetchOffsets(topic)[0].Partitions[0]
 	m.requireCode(nil, result.ErrorCode)
 	return result
+}
+
+// fetchOffsets asks for partition 0 of each topic, or for all offsets. It works in the versions with and without a list of groups.
+func (m *rawMember) fetchOffsets(topics ...string) []kmsg.OffsetFetchResponseTopic {
+	request := &kmsg.OffsetFetchRequest{Group: m.groupName, Groups: []kmsg.OffsetFetchRequestGroup{{Group: m.groupName}}}
+	for _, topic := range topics {
+		request.Topics = append(request.Topics, kmsg.OffsetFetchRequestTopic{Topic: topic, Partitions: []int32{0}})
+		request.Groups[0].Topics = append(request.Groups[0].Topics, kmsg.OffsetFetchRequestGroupTopic{Topic: topic, Partitions: []int32{0}})
+	}
+	response := callAPI[*kmsg.OffsetFetchResponse](m.fixture, m.broker, request)
+	for _, group := range response.Groups {
+		for _, topic := range group.Topics {
+			converted := kmsg.OffsetFetchResponseTopic{Topic: topic.Topic}
+			for _, partition := range topic.Partitions {
+				converted.Partitions = append(converted.Partitions, kmsg.OffsetFetchResponseTopicPartition(partition))
+			}
+			response.Topics = append(response.Topics, converted)
+		}
+	}
+	return response.Topics
 }
 
 func encodeAssignment(partitions ...int32) []byte {

@@ -110,9 +110,7 @@ func TestOffsetsEndWithTheirTopicOrByRequest(t *testing.T) {
 	deleted, err := f.admin.DeleteOffsets(f.ctx, m.groupName, kadm.TopicsSet{topicName: {0: {}}, "audit": {0: {}}})
 	require.NoError(t, err)
 	require.Equal(t, kadm.DeleteOffsetsResponses{topicName: {0: kerr.GroupSubscribedToTopic}, "audit": {0: nil}}, deleted)
-	fetchAll := func() []kmsg.OffsetFetchResponseTopic {
-		return callAPI[*kmsg.OffsetFetchResponse](f, m.broker, &kmsg.OffsetFetchRequest{Group: m.groupName}).Topics
-	}
+	fetchAll := func() []kmsg.OffsetFetchResponseTopic { return m.fetchOffsets() }
 	require.EqualValues(t, -1, m.fetchOffset("audit").Offset)
 	require.Len(t, fetchAll(), 1)
 	require.EqualValues(t, 5, fetchAll()[0].Partitions[0].Offset)

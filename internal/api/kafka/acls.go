@@ -23,16 +23,16 @@ var securityDisabledRefusal = newRefusal(kerr.SecurityDisabled, "the node runs w
 
 // syncACLs authorizes a request of an ACL API, and returns a current view. After a deletion, no abandoned creation takes effect.
 func (c *connection) syncACLs(ctx context.Context, current *call) (view *metadata.View, refused refusal) {
-	if refused := current.authorize(""); refused.code != 0 {
+	topics, refused := c.syncAuthorized(ctx, current)
+	switch {
+	case refused.code != 0:
 		return nil, refused
-	}
-	if c.server.config.Authenticator == nil {
+	case c.server.config.Authenticator == nil:
 		return nil, securityDisabledRefusal
+	case current.key != kmsg.DeleteACLs || !topics.view.Supports(version.ACLs):
+		return topics.view, refusal{}
 	}
-	view, err := c.server.callController(ctx, c.server.config.Cluster.SyncView)
-	if err == nil && current.key == kmsg.DeleteACLs && view.Supports(version.ACLs) {
-		view, err = c.server.submitRequest(ctx, controller.Request{ChangeACLs: &metadata.ChangeACLs{}})
-	}
+	view, err := c.server.submitRequest(ctx, controller.Request{ChangeACLs: &metadata.ChangeACLs{}})
 	return view, translateControllerError(err)
 }
 
@@ -51,14 +51,6 @@ func (c *connection) submitACLChanges(ctx context.Context, rules []acl.Rule, isD
 	return outcomes
 }
 
-// answerACLRequest closes the connection of an exiting node instead, after which the client repeats the request on another.
-func (c *connection) answerACLRequest(current *call, response kmsg.Response, refusals ...refusal) error {
-	if slices.Contains(refusals, exitRefusal) {
-		return errExiting
-	}
-	return c.output.WriteResponse(current.header, response)
-}
-
 func (c *connection) serveDescribeACLs(current *call, request *kmsg.DescribeACLsRequest) error {
 	ctx, cancel := c.newAdminContext(0)
 	defer cancel()
@@ -70,7 +62,7 @@ func (c *connection) serveDescribeACLs(current *call, request *kmsg.DescribeACLs
 	response := request.ResponseKind().(*kmsg.DescribeACLsResponse)
 	if refused = cmp.Or(refused, validateFilter(filter)); refused.code != 0 {
 		response.ErrorCode, response.ErrorMessage = refused.code, refused.message
-		return c.answerACLRequest(current, response, refused)
+		return c.answerUnlessExiting(current, response, refused)
 	}
 	memory, err := c.reserveResponseElements(len(view.GetACLs().ListRules()))
 	if err != nil {
@@ -94,7 +86,7 @@ func (c *connection) serveDescribeACLs(current *call, request *kmsg.DescribeACLs
 			Principal: described.Principal, Host: described.Host, Operation: described.Operation, PermissionType: described.PermissionType,
 		})
 	}
-	return c.answerACLRequest(current, response)
+	return c.answerUnlessExiting(current, response)
 }
 
 func (c *connection) serveCreateACLs(current *call, request *kmsg.CreateACLsRequest) error {
@@ -120,7 +112,7 @@ func (c *connection) serveCreateACLs(current *call, request *kmsg.CreateACLsRequ
 	for _, refused := range refusals {
 		response.Results = append(response.Results, kmsg.CreateACLsResponseResult{ErrorCode: refused.code, ErrorMessage: refused.message})
 	}
-	return c.answerACLRequest(current, response, refusals...)
+	return c.answerUnlessExiting(current, response, refusals...)
 }
 
 // serveDeleteACLs lists each deleted rule under the first filter that matches it.
@@ -137,7 +129,7 @@ func (c *connection) serveDeleteACLs(current *call, request *kmsg.DeleteACLsRequ
 		response.Results = append(response.Results, kmsg.DeleteACLsResponseResult{ErrorCode: refused.code, ErrorMessage: refused.message})
 	}
 	if requestRefusal.code != 0 {
-		return c.answerACLRequest(current, response, requestRefusal)
+		return c.answerUnlessExiting(current, response, requestRefusal)
 	}
 	var rules []acl.Rule
 	var results []*kmsg.DeleteACLsResponseResult // parallel to rules
@@ -160,5 +152,5 @@ func (c *connection) serveDeleteACLs(current *call, request *kmsg.DeleteACLsRequ
 		described.ErrorCode, described.ErrorMessage = outcome.code, outcome.message
 		results[index].MatchingACLs = append(results[index].MatchingACLs, described)
 	}
-	return c.answerACLRequest(current, response, outcomes...)
+	return c.answerUnlessExiting(current, response, outcomes...)
 }

@@ -10,15 +10,15 @@ import (
 // only if the ranges include these lowest versions.
 func listGroupAPIs() []*api {
 	return []*api{
-		newAPI(kmsg.OffsetCommit, 2, 8, access.ReadGroup, serveGroupAPI((*groupCall).commitOffsets)),
-		newAPI(kmsg.OffsetFetch, 1, 7, access.DescribeGroup, serveGroupAPI((*groupCall).fetchOffsets)),
-		newAPI(kmsg.FindCoordinator, 0, 4, access.DescribeGroup, serveOffloaded((*connection).serveFindCoordinator)),
+		newAPI(kmsg.OffsetCommit, 2, 9, access.ReadGroup, serveGroupAPI((*groupCall).commitOffsets)),
+		newAPI(kmsg.OffsetFetch, 1, 9, access.DescribeGroup, serveGroupAPI((*groupCall).fetchOffsets)),
+		newAPI(kmsg.FindCoordinator, 0, 6, access.DescribeGroup, serveOffloaded((*connection).serveFindCoordinator)),
 		newAPI(kmsg.JoinGroup, 0, 9, access.ReadGroup, prepareJoinGroup),
 		newAPI(kmsg.Heartbeat, 0, 4, access.ReadGroup, serveGroupAPI((*groupCall).extendSession)),
 		newAPI(kmsg.LeaveGroup, 0, 5, access.ReadGroup, serveGroupAPI((*groupCall).leaveGroup)),
 		newAPI(kmsg.SyncGroup, 0, 5, access.ReadGroup, prepareSyncGroup),
 		newAPI(kmsg.DescribeGroups, 0, 5, access.DescribeGroup, serveGroupAPI((*groupCall).describeGroups)),
-		newAPI(kmsg.ListGroups, 0, 4, access.DescribeGroup, serveGroupAPI((*groupCall).listGroups)),
+		newAPI(kmsg.ListGroups, 0, 5, access.DescribeGroup, serveGroupAPI((*groupCall).listGroups)),
 		newAPI(kmsg.DeleteGroups, 0, 2, access.DeleteGroup, serveGroupAPI((*groupCall).deleteGroups)),
 		newAPI(kmsg.OffsetDelete, 0, 0, access.DeleteGroup, serveGroupAPI((*groupCall).deleteOffsets)),
 	}

@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -17,6 +18,9 @@ import (
 // maxClientMetadataAge is the longest default refresh interval of a client, which is sarama's.
 const maxClientMetadataAge = 10 * time.Minute
 
+// classicGroupType is the type of every group.
+const classicGroupType = "classic"
+
 // listGroups returns all groups or none. A client asks every broker of one Metadata response
 // and combines the answers, so dividing the groups by coordinator would lose those that move
 // between two answers. Some clients do not remove duplicates, so normally only one node lists.
@@ -29,6 +33,9 @@ func (g *groupCall) listGroups(request *kmsg.ListGroupsRequest) kmsg.Response {
 	if !isCurrent && shardIDs == nil {
 		return &kmsg.ListGroupsResponse{ErrorCode: kerr.CoordinatorNotAvailable.Code}
 	}
+	if len(request.TypesFilter) > 0 && !slices.ContainsFunc(request.TypesFilter, func(name string) bool { return strings.EqualFold(name, classicGroupType) }) {
+		return response
+	}
 	isSelected := map[string]bool{}
 	for _, state := range request.StatesFilter {
 		isSelected[strings.ToLower(state)] = true
@@ -40,7 +47,9 @@ func (g *groupCall) listGroups(request *kmsg.ListGroupsRequest) kmsg.Response {
 		}
 		for _, group := range result.Groups {
 			if state := group.State.String(); (len(isSelected) == 0 || isSelected[strings.ToLower(state)]) && g.call.mayList(access.DescribeGroup, group.Name) {
-				response.Groups = append(response.Groups, kmsg.ListGroupsResponseGroup{Group: group.Name, ProtocolType: group.ProtocolType, GroupState: state})
+				response.Groups = append(response.Groups, kmsg.ListGroupsResponseGroup{
+					Group: group.Name, ProtocolType: group.ProtocolType, GroupState: state, GroupType: classicGroupType,
+				})
 			}
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/churnlog/churnlog/internal/api/kafka/wire"
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/data/participant"
@@ -131,7 +132,36 @@ func (g *groupCall) tryCommit(request *kmsg.OffsetCommitRequest, resolver *parti
 // fetchOffsets always asks for a current view, because a consumer would resume a topic
 // that was created again at the offsets of its predecessor.
 func (g *groupCall) fetchOffsets(request *kmsg.OffsetFetchRequest) kmsg.Response {
-	resolver, fetch := g.syncResolver(), &coordinator.FetchOffsets{IncludesAll: request.Topics == nil && request.Version >= 2}
+	resolver := g.syncResolver()
+	if request.Version < wire.MinBatchOffsetFetchVersion {
+		return g.fetchGroupOffsets(resolver, request)
+	}
+	response := &kmsg.OffsetFetchResponse{}
+	for _, group := range request.Groups {
+		single := &kmsg.OffsetFetchRequest{Version: request.Version, Group: group.Group, RequireStable: request.RequireStable}
+		if group.Topics != nil {
+			single.Topics = make([]kmsg.OffsetFetchRequestTopic, len(group.Topics))
+		}
+		for index, topic := range group.Topics {
+			single.Topics[index] = kmsg.OffsetFetchRequestTopic{Topic: topic.Topic, Partitions: topic.Partitions}
+		}
+		fetched := g.fetchGroupOffsets(new(*resolver), single)
+		answered := kmsg.OffsetFetchResponseGroup{Group: group.Group, ErrorCode: fetched.ErrorCode}
+		for _, topic := range fetched.Topics {
+			partitions := make([]kmsg.OffsetFetchResponseGroupTopicPartition, len(topic.Partitions))
+			for index, partition := range topic.Partitions {
+				partitions[index] = kmsg.OffsetFetchResponseGroupTopicPartition(partition)
+			}
+			answered.Topics = append(answered.Topics, kmsg.OffsetFetchResponseGroupTopic{Topic: topic.Topic, Partitions: partitions})
+		}
+		response.Groups = append(response.Groups, answered)
+	}
+	return response
+}
+
+// fetchGroupOffsets uses the fields for a single group, whatever the version.
+func (g *groupCall) fetchGroupOffsets(resolver *partitionResolver, request *kmsg.OffsetFetchRequest) *kmsg.OffsetFetchResponse {
+	fetch := &coordinator.FetchOffsets{IncludesAll: request.Topics == nil && request.Version >= 2}
 	topicCodes := map[string]int16{} // by topic name
 	for _, topic := range request.Topics {
 		if denied := g.call.authorizePermission(access.DescribeTopic, topic.Topic); denied.code != 0 {

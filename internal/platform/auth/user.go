@@ -19,8 +19,8 @@ const (
 	// secretUserName is the user as which holders of the secret log in. Its prefix is
 	// reserved, so no stored user has the name.
 	secretUserName = "__secret"
-	// iterationCount is the minimum of RFC 7677. A SCRAM client pays it per connection.
-	iterationCount = 4096
+	// IterationCount is the minimum of RFC 7677. A SCRAM client pays it per connection.
+	IterationCount = 4096
 
 	minPasswordBytes = 8
 	maxPasswordBytes = 256
@@ -45,7 +45,7 @@ func DeriveVerifiers(clusterID identity.ClusterID, userName, password string) (a
 // the user exists.
 func deriveKeyFactors(clusterID identity.ClusterID, userName string) scram.KeyFactors {
 	salt := sha256.Sum256(slices.Concat(clusterID[:], []byte(userName)))
-	return scram.KeyFactors{Salt: string(salt[:]), Iters: iterationCount}
+	return scram.KeyFactors{Salt: string(salt[:]), Iters: IterationCount}
 }
 
 func deriveVerifier(hash scram.HashGeneratorFcn, factors scram.KeyFactors, password string) ([]byte, error) {

@@ -96,3 +96,47 @@ func scanACL(s *layoutScanner) {
 }
 
 func scanACLs(s *layoutScanner) { s.skipStructs(func() { scanACL(s) }) }
+
+func scanListReassignments(s *layoutScanner) {
+	s.skipInt32() // timeout
+	s.skipTopicPartitions()
+}
+
+func scanAlterReassignments(s *layoutScanner) {
+	s.skipInt32() // timeout
+	s.skipStructs(func() {
+		s.skipString() // topic
+		s.skipStructs(func() {
+			s.skipInt32()            // partition
+			s.skipArray(s.skipInt32) // replicas
+		})
+	})
+}
+
+func scanElectLeaders(s *layoutScanner) {
+	s.skipFromVersion(1, int8Bytes) // election type
+	s.skipTopicPartitions()
+	s.skipInt32() // timeout
+}
+
+func scanDescribeQuorum(s *layoutScanner) {
+	s.skipStructs(func() {
+		s.skipString()             // topic
+		s.skipStructs(s.skipInt32) // partitions
+	})
+}
+
+func scanDescribeUsers(s *layoutScanner) { s.skipStructs(s.skipString) }
+
+func scanAlterUsers(s *layoutScanner) {
+	s.skipStructs(func() { // deletions
+		s.skipString()    // user
+		s.skip(int8Bytes) // mechanism
+	})
+	s.skipStructs(func() { // upsertions
+		s.skipString()                 // user
+		s.skip(int8Bytes + int32Bytes) // mechanism, iterations
+		s.skipBytes()                  // salt
+		s.skipBytes()                  // salted password
+	})
+}

@@ -3,6 +3,9 @@ package wire
 // MinBatchLeaveVersion is the first version of LeaveGroup with a list of members.
 const MinBatchLeaveVersion = 3
 
+// MinBatchOffsetFetchVersion is the first version of OffsetFetch with a list of groups.
+const MinBatchOffsetFetchVersion = 8
+
 func (s *layoutScanner) skipStringFromVersion(minVersion int16) {
 	if s.version >= minVersion {
 		s.skipString()
@@ -22,15 +25,6 @@ func (s *layoutScanner) skipNamedBytes() {
 	s.skipBytes()
 }
 
-// skipGroupPartitions skips the group and a list of topics with partition indexes.
-func (s *layoutScanner) skipGroupPartitions() {
-	s.skipString()
-	s.skipStructs(func() {
-		s.skipString()
-		s.skipArray(s.skipInt32)
-	})
-}
-
 func scanOffsetCommit(s *layoutScanner) {
 	s.skipGroupSender(7)
 	if s.version <= 4 {
@@ -47,11 +41,24 @@ func scanOffsetCommit(s *layoutScanner) {
 }
 
 func scanOffsetFetch(s *layoutScanner) {
-	s.skipGroupPartitions()
+	skipGroup := func() {
+		s.skipString()                   // group
+		s.skipStringFromVersion(9)       // member ID
+		s.skipFromVersion(9, int32Bytes) // member epoch
+		s.skipTopicPartitions()
+	}
+	if s.version >= MinBatchOffsetFetchVersion {
+		s.skipStructs(skipGroup)
+	} else {
+		skipGroup()
+	}
 	s.skipFromVersion(7, int8Bytes) // require stable
 }
 
-func scanOffsetDelete(s *layoutScanner) { s.skipGroupPartitions() }
+func scanOffsetDelete(s *layoutScanner) {
+	s.skipString() // group
+	s.skipTopicPartitions()
+}
 
 func scanJoinGroup(s *layoutScanner) {
 	s.skipString()                   // group
@@ -94,6 +101,9 @@ func scanDescribeGroups(s *layoutScanner) {
 func scanListGroups(s *layoutScanner) {
 	if s.version >= 4 {
 		s.skipArray(s.skipString) // states
+	}
+	if s.version >= 5 {
+		s.skipArray(s.skipString) // types
 	}
 }
 

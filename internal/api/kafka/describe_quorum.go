@@ -1,0 +1,62 @@
+package kafka
+
+import (
+	"slices"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/base/version"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
+)
+
+const (
+	quorumTopicName = "__cluster_metadata"
+	// clusterVersionFeature is the feature as which ApiVersions announces the cluster version.
+	clusterVersionFeature = "churnlog.cluster.version"
+)
+
+// serveDescribeQuorum describes the controller group. Only its leader knows the progress of its members, so their offsets are -1.
+func (c *connection) serveDescribeQuorum(current *call, request *kmsg.DescribeQuorumRequest) error {
+	ctx, cancel := c.newAdminContext(0)
+	defer cancel()
+	response := request.ResponseKind().(*kmsg.DescribeQuorumResponse)
+	topics, refused := c.syncAuthorized(ctx, current)
+	if refused.code == 0 && (len(request.Topics) != 1 || request.Topics[0].Topic != quorumTopicName || len(request.Topics[0].Partitions) != 1) {
+		refused = newRefusal(kerr.UnknownTopicOrPartition, "expected partition 0 of %s", quorumTopicName)
+	}
+	if response.ErrorCode, response.ErrorMessage = refused.code, refused.message; refused.code != 0 {
+		return c.answerUnlessExiting(current, response, refused)
+	}
+	view, leader := topics.view, c.server.config.Cluster.GetLeader(identity.ControllerGroupID)
+	group, _ := view.GetGroup(identity.ControllerGroupID)
+	described := kmsg.DescribeQuorumResponseTopicPartition{LeaderID: noValue, LeaderEpoch: getLeaderEpoch(leader), HighWatermark: noValue}
+	for node := range view.Nodes() {
+		state := kmsg.DescribeQuorumResponseTopicPartitionReplicaState{
+			ReplicaID: int32(node.BrokerID), LogEndOffset: noValue, LastFetchTimestamp: noValue, LastCaughtUpTimestamp: noValue,
+		}
+		if node.ID == leader.NodeID {
+			described.LeaderID = state.ReplicaID
+		}
+		if node.ID == leader.NodeID || slices.ContainsFunc(group.Voters, func(voter identity.Member) bool { return voter.NodeID == node.ID }) {
+			described.CurrentVoters = append(described.CurrentVoters, state)
+		} else {
+			described.Observers = append(described.Observers, state)
+		}
+	}
+	response.Topics = []kmsg.DescribeQuorumResponseTopic{{Topic: quorumTopicName, Partitions: []kmsg.DescribeQuorumResponseTopicPartition{described}}}
+	return c.output.WriteResponse(current.header, response)
+}
+
+// announceClusterVersion takes a nil view before the node has joined.
+func announceClusterVersion(response *kmsg.ApiVersionsResponse, view *metadata.View) {
+	response.SupportedFeatures = append(response.SupportedFeatures, kmsg.ApiVersionsResponseSupportedFeature{
+		Name: clusterVersionFeature, MinVersion: int16(version.Supported.Min), MaxVersion: int16(version.Supported.Max),
+	})
+	if view != nil && view.ClusterVersion > 0 {
+		level := int16(view.ClusterVersion)
+		response.FinalizedFeatures = append(response.FinalizedFeatures,
+			kmsg.ApiVersionsResponseFinalizedFeature{Name: clusterVersionFeature, MinVersionLevel: level, MaxVersionLevel: level})
+	}
+}

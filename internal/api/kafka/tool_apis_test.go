@@ -1,0 +1,83 @@
+package kafka
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/churnlog/churnlog/internal/api/kafka/wire"
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/core/data/replica"
+	"github.com/churnlog/churnlog/internal/core/service/coordinator"
+)
+
+func TestOffsetFetchAnswersEachOfSeveralGroups(t *testing.T) {
+	h := newHarness(t, Config{Groups: fakeGroups(func(request coordinator.Request) (coordinator.Response, error) {
+		if request.Group == "" {
+			return coordinator.Response{}, coordinator.ErrInvalidGroupName
+		}
+		return coordinator.Response{Offsets: []coordinator.Offset{{PartitionID: 2, Offset: int64(len(request.Group))}}}, nil
+	})})
+	require.EqualValues(t, 2, h.createTopic("events", 1).Groups[0])
+	request := &kmsg.OffsetFetchRequest{Groups: []kmsg.OffsetFetchRequestGroup{
+		{Group: "all"},
+		{},
+		{Group: "named", Topics: []kmsg.OffsetFetchRequestGroupTopic{{Topic: "events", Partitions: []int32{0}}}},
+		{Group: "none", Topics: []kmsg.OffsetFetchRequestGroupTopic{}},
+	}}
+	for request.Version = wire.MinBatchOffsetFetchVersion; request.Version <= 9; request.Version++ {
+		groups := h.connect().callAPI(request).(*kmsg.OffsetFetchResponse).Groups
+		require.EqualValues(t, len("all"), groups[0].Topics[0].Partitions[0].Offset)
+		requireCode(t, kerr.InvalidGroupID, groups[1].ErrorCode)
+		require.EqualValues(t, len("named"), groups[2].Topics[0].Partitions[0].Offset)
+		require.Empty(t, groups[3].Topics)
+	}
+}
+
+func TestReassignmentsAreListedAndNotChanged(t *testing.T) {
+	h := newHarness(t, Config{})
+	topic, client := h.createTopic("events", 2), h.connect()
+	group, _ := h.cluster.GetView().GetGroup(topic.Groups[1])
+	h.cluster.updateState(func(s *clusterState) {
+		s.addresses = append(s.addresses, "added:9092")
+		s.mustCommit(metadata.Operation{Join: &metadata.Join{Token: identity.Token{99}, Name: "added"}})
+		s.mustCommit(metadata.Operation{OpenMove: &metadata.OpenMove{GroupID: group.ID, Add: testNodeCount + 1, Remove: group.Voters[0].NodeID, Reason: metadata.ReasonRebalance}})
+	})
+	view := h.cluster.GetView()
+	listed := client.callAPI(&kmsg.ListPartitionReassignmentsRequest{}).(*kmsg.ListPartitionReassignmentsResponse).Topics
+	require.Len(t, listed[0].Partitions, 1)
+	require.EqualValues(t, 1, listed[0].Partitions[0].Partition)
+	require.Equal(t, listMemberBrokers(view, group.Voters[0]), listed[0].Partitions[0].RemovingReplicas)
+	require.Len(t, listed[0].Partitions[0].Replicas, len(group.Voters)+1)
+
+	current := client.getMetadata(12, "events").Topics[0].Partitions[0].Replicas
+	results := client.callAPI(&kmsg.AlterPartitionAssignmentsRequest{Topics: []kmsg.AlterPartitionAssignmentsRequestTopic{{
+		Topic: "events", Partitions: []kmsg.AlterPartitionAssignmentsRequestTopicPartition{{Replicas: current}, {Replicas: []int32{9}}, {}, {Partition: 1}, {Partition: 2}},
+	}}}).(*kmsg.AlterPartitionAssignmentsResponse).Topics[0].Partitions
+	for index, expected := range []error{nil, kerr.InvalidReplicaAssignment, kerr.NoReassignmentInProgress, kerr.InvalidReplicaAssignment, kerr.UnknownTopicOrPartition} {
+		requireCode(t, expected, results[index].ErrorCode, index)
+	}
+	require.Same(t, view, h.cluster.GetView())
+}
+
+func TestElectionReportsWhetherThePreferredLeaderLeads(t *testing.T) {
+	h := newHarness(t, Config{})
+	topic, client := h.createTopic("events", 2), h.connect()
+	h.cluster.updateState(func(s *clusterState) {
+		for index, groupID := range topic.Groups {
+			group, _ := s.localView.GetGroup(groupID)
+			s.leaders[groupID] = replica.Leader{NodeID: (group.PreferredLeader-1+identity.NodeID(index))%testNodeCount + 1, Term: 9}
+		}
+	})
+	request := &kmsg.ElectLeadersRequest{Version: 2, TimeoutMillis: 50}
+	all := client.callAPI(request).(*kmsg.ElectLeadersResponse).Topics[0].Partitions
+	require.Len(t, all, 1)
+	requireCode(t, kerr.PreferredLeaderNotAvailable, all[0].ErrorCode)
+	request.Topics = []kmsg.ElectLeadersRequestTopic{{Topic: "events", Partitions: []int32{0, 1}}}
+	requireCode(t, kerr.ElectionNotNeeded, client.callAPI(request).(*kmsg.ElectLeadersResponse).Topics[0].Partitions[0].ErrorCode)
+	request.ElectionType = uncleanElectionType
+	requireCode(t, kerr.ElectionNotNeeded, client.callAPI(request).(*kmsg.ElectLeadersResponse).Topics[0].Partitions[1].ErrorCode)
+}
