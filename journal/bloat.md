@@ -83,3 +83,11 @@ one. Turning the profiler off would cost operators their heap profiles, so it st
 At d621d29 the heap of the five observed nodes was 20.45 MB after 100 node events, and between 21.36 and 21.45 MB in the six
 samples from 4,090 to 24,040. Resident memory went from 148 MB to 165 and then 172. The heap then rose to 21.57 MB at 40,000
 events. That is about 1 byte per node and event since 4,090, which does not prove a bound.
+
+## With stage timings, on an overloaded machine
+
+A run had failed on its restart time, 59 to 69 ms. The harness now also limits the CPU time of those starts. In a full run at a load average of 100 to 390, the eleven samples took
+34.1 to 36.0 ms, and 32.6 to 34.4 ms of CPU time, without a trend. So restarts do not grow.
+
+That run failed on the heap, which grew by 10.4% and was flat from 8,000 events on. Of 1.6 MB in the first 2,100 events of another run, 400 kB were the runtime's goroutine descriptors,
+320 kB the trace recorders of strands that served their first request, and about 400 kB the dashboard's history and the slowest requests, which fill with time. An idle recorder now frees its 64 kB.

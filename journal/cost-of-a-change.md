@@ -32,10 +32,57 @@ Six nodes on three cores of a busy machine, on tmpfs, without appends. One run e
 
 Four batches of 500 topics of 10 partitions took 3.3, 4.3, 5.9 and 7.3 s before the sum of hashes, and 3.0, 3.3, 4.4 and 5.0 s with it.
 
-## What remains
+## What remained
 
 The aim was 1.5 times the cost at five times the partitions, and a move costs 1.6 times the CPU time. Each view still copies a node's list of assignments,
 each second visits every replica, and the Kafka server scans the groups of a leaving node for each change of a leader.
 
 With 3,000 appends/s from ten clients on the same three cores, the drain at 50,000 partitions moved only 38 replicas/s, and appends took 32 s at p99. Before
 these changes, on a disk, it moved none. That run was not traced. The 8,333 leaders that move at once, and the Metadata requests that follow, are the first suspect.
+
+## Tasks that held the loop
+
+A profile with one label per task of the core loop showed what still grew with the replicas. All runs are on a machine with a load average of 50 to 300 on 32 cores, so CPU times
+compare only within a table, and wall times not at all.
+
+| Task, at 25,000 replicas | Before | Change |
+| --- | --- | --- |
+| The maintenance pass | 63 ms each second | Steps of 512 replicas. Idle ones take turns, 4,096 per second. |
+| Opening the replicas of a creation; the leader transfers of a drain | All in one iteration | 128 every 16 ms. Two lists of pointers are compared, not copied values. |
+| Applying a plan; a large delta | 8,333 rows in one task | Commands of 256 groups; deltas above 32 KiB are applied off the loop. |
+| Status polls, load samples, metrics | One scan each | Steps of 512, and totals that each replica updates. |
+| The search for a departing node's leaders, five times a second | 17 ms each second | A count per node. |
+| A peer that becomes distant | 11 ms each second | Each leader notices at its next proposal. |
+| Reports; the list of moves | Up to 40; 50 ms | 512 groups per report, and small changes take turns; built and encoded off the loop. |
+| Looking up a group's row | 4.5% of all CPU time | A radix tree instead of a B-tree. |
+
+| Six nodes without appends, CPU time of all | 10,000 partitions | 50,000 |
+| --- | --- | --- |
+| A move of a drain | 3.4 ms | 3.3 ms |
+| One of 200 sequential creations of 10 partitions | 115 ms | 204 ms |
+
+The largest part of that creation was the file of deltas, which each save rewrites. The view now replaces it once those writes total twice its size, so a save costs the square root of the view.
+A file that only grows would make it constant, but needs a new format.
+
+A drain at 50,000 partitions under 3,000 appends/s moved 503 replicas/s before these changes and 718 after the first four rows, on tmpfs. The 38 above had been measured on saturated cores.
+
+## What still holds the loop
+
+- A voter of the controller group applies a creation in one task, about 10 µs per partition.
+- A lost or new link visits all replicas that the two nodes share, and a start opens all stored ones.
+- A frame with thousands of messages is processed in one iteration.
+
+## Many busy partitions
+
+With 10,000 replicas at 40 MB/s, a node synced 970 files and made 6,000 writes per second, each of which opened its file.
+
+| Option | Result |
+| --- | --- |
+| One `syncfs` for many checkpoints | Not built. It would write every dirty file at once, ahead of the commits. |
+| Small tails inside the checkpoint record | Not built. It needs a new format, and helps only below a few kB per cycle. |
+| **A WAL budget of 256 KiB per replica** | 330 syncs per second. A restart may replay four times as much. |
+| **Small logs skip their flushes while memory lasts** | 1,230 writes per second. Resident memory rose from 340 to 900 MB. |
+| Huge pages for the heap | 7% less time in the iterations of one of three nodes, in one run. Not adopted. |
+
+On a quiet machine, p99 at 10,000 partitions was 99, 82 and 1,548 ms before both changes, and 80, 200 and 99 after. At 400 it was 28 to 63. The median stayed at 25 to 47 ms, against 5.
+Every record is then its own Raft entry, and an entry takes about 20 µs of the core loop because its replica is in no cache. 40,000 per second nearly fill that loop, whatever the disk does.
