@@ -48,3 +48,6 @@ What stands in the way:
 - `crypto/tls` copies each record once, and the buffer that saves its system calls copies it again. A third copy cuts the requested range out of whole blocks.
 - A chunk passes four goroutines and two visits to each loop, and a wake-up costs 25 to 40 µs on these virtual machines. Reading and sending in one
   blocking goroutine per stream would remove most of them, but would take streams out of the simulator.
+
+A later profile, of 1.05 GB on a saturated machine, had 3.3 and 2.6 CPU seconds per GB and no single large part. The monitor thread had 10% of the sender and 15% of the receiver, all copies in user space
+12% of each, and verification 15% of the sender. Asynchronous bulk I/O and one copy less would thus save a fifth, and still miss the aim. Neither was built.

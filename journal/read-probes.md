@@ -93,3 +93,20 @@ other changes, such as fetch sessions. Frames and CPU time are totals of a run.
 - Deferring costs a reader about 0.15 ms at 2,000/s: its p50 is 0.21 to 0.29 ms above the append's, instead of 0.05 to 0.08. The second call of `ConfirmReads` is the likely cause.
   The host could instead notify the watch only once the poll is confirmed.
 - From 100,000/s, urgent probes add frames, with no measurable CPU time.
+
+## Stalled followers
+
+`BenchmarkConfirmations` simulates one leader with 250 appends/s and three readers, at a round trip of 1.5 ms. Followers stall for 30 ms, two of them for 23% of the time and the other two for 5%.
+Each cell has the p50 and p99 of a confirmation in ms. An append takes 2.7 to 3.4, and 5.2 to 5.9.
+
+| Variant | No stalls | Two followers stall | All four | Frames per append |
+| --- | --- | --- | --- | --- |
+| The nearest quorum, by its last round trip | 3.7; 5.7 | 3.4; 9.4 | 3.2; 9.5 | 7.5 |
+| **By round trip and [announced stalls](stalled-leaders.md)** | 3.7; 5.7 | 3.4; 5.5 | 3.1; 8.5 | 7.5 |
+| That, and the others after 1 ms and one round trip | 3.7; 5.7 | 3.4; 5.5 | 3.1; 6.5 | 7.5 |
+| That of the second row, and no Fetch waits for a batch | 2.4; 2.7 | 2.4; 2.7 | 2.4; 8.3 | 8.9 |
+
+The last row is the bare round trip, and delivers a record 1 ms sooner at p50. It is not the default, because its frames grow with the readers, and on 120 machines readers were 25 to 160 ms behind at p99.9.
+The third row would hedge on the ordinary noise of a real round trip, which the simulation lacks. The larger cause was that [each leader change reconnected the consumers](stalled-leaders.md#what-a-handover-costs-clients).
+
+Ten nodes with one reader now send 8.5 frames per append at 200 appends/s per node, and 11.1 at 20. Heartbeats are 2.3 of the latter. Halving them on links with traffic would delay the reports of stalls, and was not built.

@@ -1,6 +1,8 @@
 package core_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,6 +12,8 @@ import (
 	"github.com/churnlog/churnlog/internal/core/control/controller"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/coretest"
+	"github.com/churnlog/churnlog/internal/core/data/replica"
+	"github.com/churnlog/churnlog/internal/core/storage/recordbatch/recordbatchtest"
 )
 
 // stalledCluster has five nodes, and ten busy partitions with a replica on each.
@@ -19,7 +23,7 @@ type stalledCluster struct {
 	workload *coretest.Workload
 }
 
-func newStalledCluster(t *testing.T, seed uint64) *stalledCluster {
+func newStalledCluster(t testing.TB, seed uint64) *stalledCluster {
 	c := &stalledCluster{Cluster: coretest.NewCluster(t, coretest.Config{Seed: seed, NodeCount: 5})}
 	c.groupIDs = c.CreateTopic("events", 10, metadata.TopicSettings{ReplicaCount: 5}).Groups
 	c.WaitUntilBalanced()
@@ -135,4 +139,51 @@ func TestStallsMoveNoLeaderWithoutRebalancing(t *testing.T) {
 	c.startStalls(c.Nodes[0], 70*time.Millisecond)
 	c.Simulator.RunFor(3 * time.Second)
 	require.Equal(t, 2, c.countLedPartitions(c.Nodes[0]))
+}
+
+// BenchmarkMovingStalls stalls one node at a time for 25% of 20 s, and reports the simulated milliseconds of 1,000 appends/s.
+// A refused append is sent again after 10 ms, as franz-go does. Run it with -benchtime 1x.
+func BenchmarkMovingStalls(b *testing.B) {
+	for _, handsOver := range []bool{false, true} {
+		b.Run(fmt.Sprintf("hands-over=%t", handsOver), func(b *testing.B) {
+			for b.Loop() {
+				c := newStalledCluster(b, 1)
+				c.workload.Finish()
+				var latencies []time.Duration
+				var sendAppend func(groupID identity.GroupID, startTime time.Time)
+				sendAppend = func(groupID identity.GroupID, startTime time.Time) {
+					retry := func() { c.Simulator.Schedule(10*time.Millisecond, func() { sendAppend(groupID, startTime) }) }
+					leader, proposal := c.FindLeader(groupID), c.NewAppend(groupID, recordbatchtest.EncodeValues("value"))
+					if leader == nil {
+						retry()
+						return
+					}
+					leader.Loop.Post(func() {
+						leader.Host.Propose([]*replica.Proposal{proposal}, coretest.RequestTimeout, func() {
+							if proposal.Err != nil {
+								retry()
+							} else {
+								latencies = append(latencies, c.Simulator.Now().Sub(startTime))
+							}
+						})
+					})
+				}
+				initialCount := c.countTransfers()
+				for _, node := range c.Nodes {
+					node.Host.GetStallBalancer().SetExemption(func(identity.GroupID) bool { return !handsOver })
+					stop := c.startStalls(node, 90*time.Millisecond)
+					for range 20_000 {
+						sendAppend(c.groupIDs[c.Random.IntN(len(c.groupIDs))], c.Simulator.Now())
+						c.Simulator.RunFor(time.Millisecond)
+					}
+					stop()
+				}
+				delayedCount := len(slices.DeleteFunc(slices.Clone(latencies), func(latency time.Duration) bool { return latency < 10*time.Millisecond }))
+				b.ReportMetric(100*float64(delayedCount)/float64(len(latencies)), "%-over-10ms")
+				b.ReportMetric(getQuantile(latencies, 0.99).Seconds()*1000, "p99")
+				b.ReportMetric(getQuantile(latencies, 0.999).Seconds()*1000, "p99.9")
+				b.ReportMetric(float64(c.countTransfers()-initialCount), "transfers")
+			}
+		})
+	}
 }
