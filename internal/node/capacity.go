@@ -13,6 +13,8 @@ const (
 	reservedCoreCount = 2
 	// maxIOLoopCount loops saturate the core loop with any request.
 	maxIOLoopCount = 12
+	// A node with minIOLoopsPerPeerLoop has one more loop, for its peer sockets.
+	minIOLoopsPerPeerLoop = 4
 
 	// baseProcessBytes holds all queues of a node when they are full, at a buffer scale of 1.
 	baseProcessBytes = 1 << 30

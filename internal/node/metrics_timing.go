@@ -10,7 +10,9 @@ import (
 )
 
 // listLoops returns all event loops. Their indexes are the values of the label "loop", and 0 runs the core.
-func (n *node) listLoops() []*eventloop.Loop { return n.loops.ListLoops() }
+func (n *node) listLoops() []*eventloop.Loop {
+	return append(n.loops.ListLoops(), n.peerLoops.ListLoops()[1:]...)
+}
 
 // timingCollector exports the stages of requests and the load of the loops. It does not wait for a loop.
 type timingCollector struct{ node *node }

@@ -40,7 +40,9 @@ type node struct {
 	descriptors descriptorBudget
 	loop        *eventloop.Loop
 	// loops adds the I/O loops to loop while the node serves clients.
-	loops      *eventloop.Pool
+	loops *eventloop.Pool
+	// peerLoops may add one for the peer sockets.
+	peerLoops  *eventloop.Pool
 	core       *core.Core
 	kafka      *kafka.Server
 	telemetry  *telemetry.Service
@@ -112,7 +114,11 @@ func runIncarnation(ctx context.Context, config Config, logLimiter *logging.Limi
 	if err != nil {
 		return err
 	}
-	tcp := tcpnet.New(n.loop, peerSecurity, descriptors.peerConnectionCount)
+	if n.peerLoops, err = eventloop.NewPool(loop, min(descriptors.ioLoopCount/minIOLoopsPerPeerLoop, 1)); err != nil {
+		return err
+	}
+	defer n.peerLoops.Close()
+	tcp := tcpnet.New(n.peerLoops, peerSecurity, descriptors.peerConnectionCount)
 	fileSystem := osfs.NewPacedFS(descriptors.removedFileCount)
 	defer fileSystem.Close()
 	n.core, err = openCore(ctx, core.Environment{
@@ -187,7 +193,7 @@ func (n *node) serveClients(ctx context.Context) error {
 		return err
 	}
 	defer n.loops.Close()
-	n.loops.FollowLoad()
+	n.loops.FollowLoad(n.peerLoops)
 	n.kafka = n.newKafkaServer()
 	stopTelemetry := n.startTelemetry()
 	defer stopTelemetry()

@@ -93,21 +93,42 @@ func TestSocketLosesNoEventWhileItsStrandMoves(t *testing.T) {
 }
 
 func TestBusyStrandLeavesTheMainLoop(t *testing.T) {
-	pool, finished := startPool(t), make(chan struct{})
-	pool.FollowLoad()
+	pool, finished := startPool(t), make(chan struct{}, 2)
+	reserve, err := NewPool(pool.GetMain(), 1)
+	require.NoError(t, err)
+	t.Cleanup(reserve.Close)
+	pool.FollowLoad(reserve)
 	var hasTimedOut atomic.Bool
 	defer time.AfterFunc(testTimeout/2, func() { hasTimedOut.Store(true) }).Stop()
-	pool.ListStrands()[0].Go(func(c *Coroutine) {
-		defer close(finished)
-		for c.IsOnMain() && !hasTimedOut.Load() {
-			for startTime := time.Now(); time.Since(startTime) < time.Millisecond; {
-				runtime.Gosched()
+	for _, busy := range []*Pool{pool, reserve} {
+		busy.ListStrands()[0].Go(func(c *Coroutine) {
+			defer func() { finished <- struct{}{} }()
+			for c.IsOnMain() && !hasTimedOut.Load() {
+				for startTime := time.Now(); time.Since(startTime) < time.Millisecond; {
+					runtime.Gosched()
+				}
+				c.Yield()
 			}
-			c.Yield()
+		})
+		receiveValue(t, finished)
+		require.False(t, hasTimedOut.Load())
+	}
+}
+
+func TestReserveRelievesOnlyAMainLoopThatWorkersLeaveBusy(t *testing.T) {
+	var policy reservePolicy
+	requireCount := func(expected, intervalCount int, mainLoad, reserveLoad float64, hasActiveWorkers bool) {
+		t.Helper()
+		for range intervalCount {
+			require.Equal(t, expected, policy.observeInterval(mainLoad, reserveLoad, hasActiveWorkers))
 		}
-	})
-	receiveValue(t, finished)
-	require.False(t, hasTimedOut.Load())
+	}
+	requireCount(0, 100, 1, 0, false)
+	requireCount(0, 100, 0.65, 0, true)
+	requireCount(1, 1, 0.8, 0, true)
+	requireCount(1, 100, 0.4, 0.3, true)
+	requireCount(1, relaxedIntervalCount-1, 0.3, 0.2, true)
+	requireCount(0, 100, 0.5, 0, true)
 }
 
 func TestWorkersAreAddedAtOnceAndRemovedAfterALastingFall(t *testing.T) {

@@ -15,6 +15,8 @@ const (
 	// Workers are deactivated if the remaining loops would have at most relaxedLoopLoad, for relaxedIntervalCount intervals.
 	relaxedLoopLoad      = 0.5
 	relaxedIntervalCount = 10
+	// relaxedReserveLoad replaces relaxedLoopLoad for a reserve, which so is deactivated first.
+	relaxedReserveLoad = 0.6
 )
 
 // scalePolicy selects the number of active workers.
@@ -46,26 +48,61 @@ func (p *scalePolicy) observeInterval(mainLoad, workerLoad float64) (activeCount
 	return p.activeCount
 }
 
-// FollowLoad activates as many workers as the load needs, until Close.
-func (p *Pool) FollowLoad() {
+// reservePolicy decides whether the worker of a second pool is active. That relieves a main loop which is
+// still busy without the strands of the first pool.
+type reservePolicy struct {
+	isActive     bool
+	relaxedCount int
+}
+
+func (p *reservePolicy) observeInterval(mainLoad, reserveLoad float64, hasActiveWorkers bool) (activeCount int) {
+	if p.relaxedCount++; mainLoad+reserveLoad > relaxedReserveLoad {
+		p.relaxedCount = 0
+	}
+	if p.isActive = hasActiveWorkers && p.relaxedCount < relaxedIntervalCount && (p.isActive || mainLoad > maxLoopLoad); p.isActive {
+		return 1
+	}
+	return 0
+}
+
+// loadSampler measures the load of some loops.
+type loadSampler struct {
+	loops     []*Loop
+	busyTime  time.Duration
+	sampledAt time.Time
+}
+
+// takeLoad returns their sum since the last call.
+func (s *loadSampler) takeLoad(now time.Time) float64 {
+	previousTime, elapsed := s.busyTime, now.Sub(s.sampledAt)
+	s.busyTime, s.sampledAt = 0, now
+	for _, loop := range s.loops {
+		s.busyTime += loop.meter.passes.GetSum()
+	}
+	return float64(s.busyTime-previousTime) / float64(elapsed)
+}
+
+// FollowLoad activates as many workers as the load needs, until Close. If that leaves the main loop busy, it also
+// activates the first worker, if any, of reserve, which has the same main loop.
+func (p *Pool) FollowLoad(reserve *Pool) {
 	if len(p.workers) == 0 {
 		return
 	}
-	policy, sampledAt := scalePolicy{workerCount: len(p.workers)}, time.Now()
-	var mainTotal, workerTotal time.Duration
+	policy, reserveState := scalePolicy{workerCount: len(p.workers)}, reservePolicy{}
+	main, workers, reserved := loadSampler{loops: []*Loop{p.main}}, loadSampler{loops: p.workers}, loadSampler{loops: reserve.workers}
 	observeLoad := func() {
-		previousMain, previousWorkers, previousCount, elapsed := mainTotal, workerTotal, policy.activeCount, time.Since(sampledAt)
-		mainTotal, workerTotal, sampledAt = p.main.meter.passes.GetSum(), 0, sampledAt.Add(elapsed)
-		for _, worker := range p.workers {
-			workerTotal += worker.meter.passes.GetSum()
-		}
-		activeCount := policy.observeInterval(float64(mainTotal-previousMain)/float64(elapsed), float64(workerTotal-previousWorkers)/float64(elapsed))
+		now, previousCount := time.Now(), policy.activeCount
+		mainLoad, reserveLoad := main.takeLoad(now), reserved.takeLoad(now)
+		activeCount := policy.observeInterval(mainLoad+reserveLoad, workers.takeLoad(now))
 		if activeCount != previousCount {
 			p.ActivateWorkers(activeCount)
 		}
+		reserve.ActivateWorkers(min(reserveState.observeInterval(mainLoad, reserveLoad, min(previousCount, activeCount) > 0), len(reserve.workers)))
 	}
 	p.main.Post(func() {
-		mainTotal = p.main.meter.passes.GetSum()
+		for _, sampler := range []*loadSampler{&main, &workers, &reserved} {
+			sampler.takeLoad(time.Now())
+		}
 		p.scaleTimer = sched.RepeatAligned(p.main, scaleInterval, observeLoad)
 	})
 }

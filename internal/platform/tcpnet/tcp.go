@@ -29,9 +29,10 @@ const (
 )
 
 // TCP is the Network of a real process. Each connection has a goroutine that opens and closes
-// its socket, and two coroutines that read and write it on the loop.
+// its socket, and two coroutines that read and write it on the strand, which may leave the loop.
 type TCP struct {
 	loop       *eventloop.Loop
+	strand     *eventloop.Strand
 	security   Security        // nil for plaintext
 	ctx        context.Context // ends at Close
 	cancel     context.CancelFunc
@@ -42,13 +43,13 @@ type TCP struct {
 	maxTrustCheckInterval time.Duration
 }
 
-// New returns a Network whose callbacks run on loop. If security is nil, it uses
-// plaintext and authenticates no peer. maxConnectionCount bounds the connections of each
-// listener, and separately the dialed ones.
-func New(loop *eventloop.Loop, security Security, maxConnectionCount int) *TCP {
+// New returns a Network whose callbacks run on the main loop of loops, and whose sockets follow its first strand.
+// If security is nil, it uses plaintext and authenticates no peer. maxConnectionCount bounds the
+// connections of each listener, and separately the dialed ones.
+func New(loops *eventloop.Pool, security Security, maxConnectionCount int) *TCP {
 	ctx, cancel := context.WithCancel(context.Background())
 	return &TCP{
-		loop: loop, security: security, ctx: ctx, cancel: cancel,
+		loop: loops.GetMain(), strand: loops.ListStrands()[0], security: security, ctx: ctx, cancel: cancel,
 		maxConnectionCount: maxConnectionCount, maxTrustCheckInterval: defaultMaxTrustCheckInterval,
 	}
 }

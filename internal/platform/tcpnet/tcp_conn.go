@@ -24,11 +24,12 @@ type tcpConn struct {
 	isDialer  bool
 	peerProof atomic.Pointer[[]byte] // the payload of the last frame with proofFlag
 
+	writer frameWriter
+	reader frameReader
+
 	// The loop owns the remaining fields.
 	handler  network.Handler
 	isClosed bool
-	writer   frameWriter
-	reader   frameReader
 }
 
 func newTCPConn(tcp *TCP) *tcpConn {
@@ -52,13 +53,14 @@ func (c *tcpConn) serveSocket(socket net.Conn) {
 	isUnchecked := hasUncheckedFrames(socket)
 	// Only the reader reports a failure of the socket, so HandleClose follows the last frame.
 	// After a write error, closing the socket makes the reader fail too.
-	writer := c.tcp.loop.Go(func(writer *eventloop.Coroutine) {
+	writer := c.tcp.strand.Go(func(writer *eventloop.Coroutine) {
 		c.writer.omitsChecksums, c.reader.ignoresChecksums = isUnchecked, isUnchecked
 		defer coroutines.Done()
 		defer socket.Close()
-		reader := c.tcp.loop.Go(func(reader *eventloop.Coroutine) {
+		reader := c.tcp.strand.Go(func(reader *eventloop.Coroutine) {
 			defer coroutines.Done()
-			c.reportFailure(fmt.Errorf("receive from %s: %w", socket.RemoteAddr(), c.readFrames(reader, socket)))
+			err := fmt.Errorf("receive from %s: %w", socket.RemoteAddr(), c.readFrames(reader, socket))
+			reader.RunOnMain(func() { c.reportFailure(err) })
 		})
 		if err := eventloop.Bind(socket, reader, writer); err != nil {
 			c.reportFailure(err)

@@ -22,8 +22,9 @@ const (
 	readBufferBytes = 32 << 10
 	// maxSparePayloads bounds the recycled payloads of one connection.
 	maxSparePayloads = 32
-	// While the kernel holds minBacklogBytes, a reader that has left the loop for a large frame reads up to
-	// maxReadAheadBytes of further frames. It would otherwise receive one frame per pass of a busy loop.
+	// While the kernel holds minBacklogBytes, a reader that is offloaded for a large frame reads further
+	// frames. It would otherwise receive one frame per pass of a busy loop. A reader that is not on the
+	// loop waits once that has maxReadAheadBytes of its frames to deliver.
 	minBacklogBytes   = 32 << 10
 	maxReadAheadBytes = 4 << 20
 )
@@ -36,6 +37,9 @@ type frameReader struct {
 	receivedBytes    atomic.Int64 // grows off the loop during a large frame
 	spareMutex       sync.Mutex
 	sparePayloads    [][]byte
+	// undeliveredBytes counts the frames in the loop's queue. While isWaiting, the last of them wakes the coroutine.
+	undeliveredBytes atomic.Int64
+	isWaiting        atomic.Bool
 
 	// The current frame.
 	encodedHeader [headerBytes]byte
@@ -83,24 +87,49 @@ func (c *tcpConn) readFrames(coroutine *eventloop.Coroutine, socket net.Conn) er
 		case r.err != nil:
 			return r.err
 		}
-		c.deliverFrame(r.header, r.payload)
-		r.payload = nil
+		if c.submitFrame(coroutine); frameCount == 0 || r.undeliveredBytes.Load() >= maxReadAheadBytes {
+			r.awaitDelivery(coroutine)
+		}
 	}
 	return c.ctx.Err()
 }
 
-// readBacklog is readPayload that may continue with further frames. It posts all but the last to the loop.
+// readBacklog is readPayload that may continue with further frames. It submits all but the last.
 func (c *tcpConn) readBacklog(coroutine *eventloop.Coroutine, socket *eventloop.Socket) {
 	r := &c.reader
-	for readBytes := 0; r.err == nil; r.readHeader() {
+	for ; r.err == nil; r.readHeader() {
 		r.readPayload()
-		readBytes += headerBytes + len(r.payload)
-		if r.err != nil || !coroutine.IsOffloaded() || readBytes >= maxReadAheadBytes || socket.GetReceivedBytes()-socket.GetReadBytes() < minBacklogBytes {
+		heldBytes := r.undeliveredBytes.Load() + int64(len(r.payload))
+		if r.err != nil || !coroutine.IsOffloaded() || heldBytes >= maxReadAheadBytes || c.ctx.Err() != nil ||
+			socket.GetReceivedBytes()-socket.GetReadBytes() < minBacklogBytes {
 			return
 		}
-		header, payload := r.header, r.payload
-		c.tcp.loop.Post(func() { c.deliverFrame(header, payload) })
+		c.submitFrame(coroutine)
 	}
+}
+
+// submitFrame delivers the current frame on the loop, after the earlier ones.
+func (c *tcpConn) submitFrame(coroutine *eventloop.Coroutine) {
+	r := &c.reader
+	header, payload := r.header, r.payload
+	if r.payload = nil; coroutine.IsOnMain() {
+		c.deliverFrame(header, payload)
+		return
+	}
+	sizeBytes := int64(headerBytes + len(payload))
+	r.undeliveredBytes.Add(sizeBytes)
+	coroutine.RunOnMain(func() {
+		if c.deliverFrame(header, payload); r.undeliveredBytes.Add(-sizeBytes) == 0 && r.isWaiting.Load() {
+			coroutine.Wake()
+		}
+	})
+}
+
+func (r *frameReader) awaitDelivery(coroutine *eventloop.Coroutine) {
+	for r.isWaiting.Store(true); r.undeliveredBytes.Load() > 0; {
+		coroutine.Suspend()
+	}
+	r.isWaiting.Store(false)
 }
 
 func (c *tcpConn) deliverFrame(header frameHeader, payload []byte) {

@@ -2,17 +2,21 @@ package tcpnet
 
 import (
 	"net"
+	"sync"
+	"sync/atomic"
 
 	"github.com/churnlog/churnlog/internal/platform/eventloop"
 	"github.com/churnlog/churnlog/internal/platform/tlsconn"
 )
 
-// frameWriter is the state that the writing coroutine shares with the loop's other tasks.
+// frameWriter is the state that the writing coroutine shares with the loop.
 type frameWriter struct {
-	coroutine      *eventloop.Coroutine // nil until the socket is open
-	queued         sendBatch
-	queuedBytes    int  // in queued or being written, headers included
-	omitsChecksums bool // constant once the coroutine runs
+	queuedBytes    atomic.Int64 // in queued or being written, headers included
+	omitsChecksums bool         // constant once the coroutine runs
+
+	mutex     sync.Mutex           // guards the remaining fields
+	coroutine *eventloop.Coroutine // nil until the socket is open
+	queued    sendBatch
 }
 
 // sendBatch is the input of one vectored write.
@@ -20,6 +24,7 @@ type sendBatch struct {
 	frames    []queuedFrame
 	parts     [][]byte // of all frames, in order
 	callbacks []func()
+	sizeBytes int
 }
 
 type queuedFrame struct {
@@ -36,36 +41,45 @@ func (c *tcpConn) queueFrame(flags uint32, parts ...[]byte) {
 	if c.isClosed {
 		return
 	}
-	w := &c.writer
-	w.queuedBytes += headerBytes
+	w, sizeBytes := &c.writer, headerBytes
 	for _, part := range parts {
-		w.queuedBytes += len(part)
+		sizeBytes += len(part)
 	}
+	w.queuedBytes.Add(int64(sizeBytes))
+	w.mutex.Lock()
 	w.queued.frames = append(w.queued.frames, queuedFrame{partCount: len(parts), flags: flags})
-	w.queued.parts = append(w.queued.parts, parts...)
-	w.wakeCoroutine()
+	w.queued.parts, w.queued.sizeBytes = append(w.queued.parts, parts...), w.queued.sizeBytes+sizeBytes
+	w.unlockAndWake()
 }
 
 func (c *tcpConn) NotifySent(sent func()) {
 	if !c.isClosed {
+		c.writer.mutex.Lock()
 		c.writer.queued.callbacks = append(c.writer.queued.callbacks, sent)
-		c.writer.wakeCoroutine()
+		c.writer.unlockAndWake()
 	}
 }
 
-func (c *tcpConn) GetQueuedBytes() int { return c.writer.queuedBytes }
+func (c *tcpConn) GetQueuedBytes() int { return int(c.writer.queuedBytes.Load()) }
 
-func (w *frameWriter) wakeCoroutine() {
-	if w.coroutine != nil {
-		w.coroutine.Wake()
+func (w *frameWriter) unlockAndWake() {
+	coroutine := w.coroutine
+	if w.mutex.Unlock(); coroutine != nil {
+		coroutine.Wake()
 	}
+}
+
+// takeBatch exchanges the queued frames for the empty batch. coroutine is woken for the next ones.
+func (w *frameWriter) takeBatch(coroutine *eventloop.Coroutine, batch *sendBatch) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	*batch, w.queued, w.coroutine = w.queued, *batch, coroutine
 }
 
 // writeFrames returns after a write error, or when the connection has ended and nothing is
 // queued. It reuses its slices, so a write allocates nothing.
 func (c *tcpConn) writeFrames(coroutine *eventloop.Coroutine, socket net.Conn) {
 	w := &c.writer
-	w.coroutine = coroutine
 	var batch sendBatch
 	var vector, unwritten net.Buffers
 	var err error
@@ -74,17 +88,19 @@ func (c *tcpConn) writeFrames(coroutine *eventloop.Coroutine, socket net.Conn) {
 		unwritten = vector
 		_, err = tlsconn.WriteBuffers(socket, &unwritten)
 	}
-	for !w.queued.isEmpty() || c.ctx.Err() == nil {
-		if w.queued.isEmpty() {
+	for {
+		hasEnded := c.ctx.Err() != nil // first, so that the batch has all frames that preceded Close
+		if w.takeBatch(coroutine, &batch); batch.isEmpty() {
+			if hasEnded {
+				return
+			}
 			coroutine.Suspend()
 			continue
 		}
-		batchBytes := w.queuedBytes
-		batch, w.queued = w.queued, batch
-		if coroutine.Process(batchBytes, writeBatch); err != nil {
+		if coroutine.Process(batch.sizeBytes, writeBatch); err != nil {
 			return
 		}
-		w.queuedBytes -= batchBytes
+		w.queuedBytes.Add(-int64(batch.sizeBytes))
 		for _, sent := range batch.callbacks {
 			c.tcp.loop.Post(func() {
 				if !c.isClosed {
@@ -113,5 +129,5 @@ func (b *sendBatch) appendFrames(vector net.Buffers, omitsChecksums bool) net.Bu
 func (b *sendBatch) reset() {
 	clear(b.parts)
 	clear(b.callbacks)
-	b.frames, b.parts, b.callbacks = b.frames[:0], b.parts[:0], b.callbacks[:0]
+	*b = sendBatch{frames: b.frames[:0], parts: b.parts[:0], callbacks: b.callbacks[:0]}
 }

@@ -2,10 +2,14 @@ package tcpnet
 
 import (
 	"bytes"
+	"context"
+	"flag"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"net"
 	"os"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -17,11 +21,29 @@ import (
 	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/core/peer/network"
 	"github.com/churnlog/churnlog/internal/platform/eventloop"
+	"github.com/churnlog/churnlog/internal/platform/wakeup"
 )
 
 const testTimeout = 20 * time.Second
 
-func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+// movesSockets makes the sockets of each endpoint move between its loop and another.
+var movesSockets bool
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(bothLoopCounts{m}) }
+
+type bothLoopCounts struct{ *testing.M }
+
+func (m bothLoopCounts) Run() (exitCode int) {
+	exitCode = m.M.Run()
+	for _, name := range []string{"test.fuzz", "test.bench", "test.list"} {
+		if flag.Lookup(name).Value.String() != "" {
+			return exitCode
+		}
+	}
+	movesSockets = true
+	fmt.Println("with moving sockets:")
+	return max(exitCode, m.M.Run())
+}
 
 // endpoint is a TCP network with its own loop.
 type endpoint struct {
@@ -32,9 +54,24 @@ type endpoint struct {
 func newEndpoint(t testing.TB) endpoint {
 	loop, err := eventloop.New()
 	require.NoError(t, err)
-	tcp := New(loop, nil, DefaultMaxConnectionCount)
+	loops, err := eventloop.NewPool(loop, 1)
+	require.NoError(t, err)
+	ctx, stopMoving := context.WithCancel(context.Background())
+	var moving sync.WaitGroup
+	if movesSockets {
+		loops.ActivateWorkers(1)
+		moving.Go(func() {
+			for step := 0; wakeup.Sleep(ctx, time.Millisecond); step++ {
+				loops.ActivateWorkers(min(step%4, 1))
+			}
+		})
+	}
+	tcp := New(loops, nil, DefaultMaxConnectionCount)
 	t.Cleanup(func() {
 		tcp.Close()
+		stopMoving()
+		moving.Wait()
+		loops.Close()
 		loop.Close()
 	})
 	return endpoint{tcp, t}

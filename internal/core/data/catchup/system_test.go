@@ -69,7 +69,9 @@ func newSystemPair(t testing.TB, groupCount identity.GroupID, groupBytes int64) 
 func startSystemService(t testing.TB, nodeID identity.NodeID, replicas testReplicas, peerAddress string) *Service {
 	loop, err := eventloop.New()
 	require.NoError(t, err)
-	tcp := tcpnet.New(loop, nil, tcpnet.DefaultMaxConnectionCount)
+	loops, err := eventloop.NewPool(loop, 0)
+	require.NoError(t, err)
+	tcp := tcpnet.New(loops, nil, tcpnet.DefaultMaxConnectionCount)
 	service, err := sched.Await(t.Context(), loop, func(done func(*Service, error)) {
 		done(startService(Config{
 			Loop: loop, Scheduler: ossched.System{}, FS: osfs.FS, Volume: unlimitedVolume{}, Replicas: replicas, Random: rand.New(rand.NewPCG(1, 1)),

@@ -19,7 +19,9 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 func startTCPNode(t *testing.T, nodeID identity.NodeID) *testNode {
 	loop, err := eventloop.New()
 	require.NoError(t, err)
-	tcp := tcpnet.New(loop, nil, tcpnet.DefaultMaxConnectionCount)
+	loops, err := eventloop.NewPool(loop, 0)
+	require.NoError(t, err)
+	tcp := tcpnet.New(loops, nil, tcpnet.DefaultMaxConnectionCount)
 	node := &testNode{t: t}
 	node.attachTransport(Config{
 		Loop: loop, Network: tcp, Random: rand.New(rand.NewPCG(uint64(nodeID), 0)), BootID: 1,
