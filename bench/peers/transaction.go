@@ -18,6 +18,8 @@ import (
 const (
 	transactionPartitionCount = 10
 	transactionValueBytes     = 1024
+	// transactionInterval lets a coordinator record the end of one transaction before the next starts.
+	transactionInterval = 10 * time.Millisecond
 	// maxTransactionWait turns a hang into an error.
 	maxTransactionWait = time.Minute
 )
@@ -38,7 +40,9 @@ func (t *transactionTimes) format() string {
 func measureTransactions(ctx context.Context, load bench.Config, versions *kversion.Versions) (*transactionTimes, error) {
 	ctx, cancel := context.WithTimeout(ctx, load.WarmUp+load.Duration+maxTransactionWait)
 	defer cancel()
-	options := slices.Clip(append(load.Credentials.ListKafkaOptions(), kgo.SeedBrokers(load.Brokers...)))
+	// Kafka refuses the next transaction until it has written the markers. The client's default delays before a retry would dominate its times.
+	options := slices.Clip(append(load.Credentials.ListKafkaOptions(), kgo.SeedBrokers(load.Brokers...), kgo.MetadataMinAge(10*time.Millisecond),
+		kgo.RetryBackoffFn(func(int) time.Duration { return time.Millisecond }), kgo.ConcurrentTransactionsBackoff(time.Millisecond)))
 	producer, producerErr := kgo.NewClient(append(options, kgo.MaxVersions(versions), kgo.TransactionalID("bench"),
 		kgo.RecordPartitioner(kgo.ManualPartitioner()), kgo.ProducerBatchCompression(kgo.NoCompression()))...)
 	reader, readerErr := kgo.NewClient(append(options, kgo.ConsumeTopics(load.Topic), kgo.FetchIsolationLevel(kgo.ReadCommitted()))...)
@@ -50,6 +54,7 @@ func measureTransactions(ctx context.Context, load bench.Config, versions *kvers
 
 	times, measuredFrom := &transactionTimes{}, time.Now().Add(load.WarmUp)
 	for number := uint64(0); len(times.commits) == 0 || time.Since(measuredFrom) < load.Duration; number++ {
+		time.Sleep(transactionInterval)
 		records := newTransactionRecords(load, number)
 		var deliveredAt time.Time
 		startedAt, delivery := time.Now(), make(chan error, 1)
