@@ -101,7 +101,8 @@ These gained nothing that could be measured:
 - `GOGC=400`. The collector's share fell from 8% to 3%, and the connections' rose as much.
 - Reading ahead on peer connections. It removes a limit of one frame per pass of the core loop, which a test shows, but the shared machine ran out of cores first.
 
-Peer sockets stay on the core loop. Frames of 64 KiB or more already leave it, and smaller ones took 9% of a node's CPU time under one-record requests.
+Peer sockets stayed on the core loop at first. Frames of 64 KiB or more already leave it, and smaller ones took 9% of a node's CPU time under one-record requests.
+They now [leave a loop that stays busy](many-partitions.md#peer-sockets). [Kafka](node-beside-kafka.md) has since run on the quiet machine.
 
 Not measured: more than 9,968 connections, because the test machines allow 20,000 descriptors; and a real round trip, because their kernel lacks the
 queuing disciplines. A real link also carries at most the maximum of `net.ipv4.tcp_wmem`, by default 4 MiB, per round trip: 140 MB/s at 30 ms.

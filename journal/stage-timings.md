@@ -46,6 +46,9 @@ samples below any function of the timings.
 - Marking each proposal when the WAL became durable cost a cache miss per batch, 1.4% by itself. The replica now notes the index and time of each sync, and the commit looks them up.
 - Passing an iterator over the partitions allocated for each request. Without it, `BenchmarkTraceProduce` went from 425 to 230 ns, in one run each on a busy machine.
 - The profile overstates the cost. 230 ns are 0.8% of a request of 30 µs. The rest is mostly the first access to a request after 20 ms in the queue, which the next statement would pay instead.
+- A later profile had 1.1%, 2.9% and 2.6% for the three workloads, and 1.4% for eight nodes with readers at 10,000 appends/s. Two changes gained nothing and were dropped:
+  adding 32 traces and 256 sizes to the totals together, and letting the core loop write only one cache line of a trace. With both, `requests` had 3.3% and `light` 2.6%.
+  The misses moved to the buffers. So the aim of 2% holds for the reference load, and not for one-record requests without readers or peers.
 
 ## The busiest topics
 

@@ -1,0 +1,50 @@
+# The core loop with thousands of busy partitions
+
+## Problem
+
+The [decision for one consensus loop](io-loops.md#decision-the-groups-stay-on-one-consensus-loop) assumed 1.45 µs per batch, from a workload of 96 partitions, in which one visit of a replica
+serves 60 batches. A node of a large cluster has 5,000 replicas and gets one record per request. `bench/node --workloads spread --nodes 3 --tls --readers 3` gives each node that load: it
+offers 96,000 records/s to 4,800 partitions. The core loop saturated at 28,000 to 35,000, with 26 µs per record.
+
+By the code, one record caused about 18 visits on its three nodes. The leader admitted it, saw its own sync and two acknowledgements, woke for three timers, announced the commit and got two responses.
+Each follower appended, synced and applied it. Each visit read about 20 objects, one after another. A program that follows pointers measured this machine:
+
+| Working set | ns per dependent load | Per independent load | With huge pages |
+| --- | --- | --- | --- |
+| 4 MB | 122 | 7 | 129; 4 |
+| 64 MB | 321 | 18 | 184; 17 |
+| 256 MB | 383 | 28 | 182; 16 |
+
+## Changes
+
+*Shared* runs had a load average of 30 to 140 on 32 cores, where everything takes two to three times as long. They count the samples of `perf` below the core loop's functions.
+
+| Change | Shared: µs of the core loop per record |
+| --- | --- |
+| None | 41; 43 |
+| All below but the peer sockets, alternating with the first row | 24; 21 |
+
+| Change | By itself |
+| --- | --- |
+| Ready replicas, the receivers of messages, expired timers, evictions, proposals and reads are prefetched eight at a time, one level of pointers after another | Not separated from the next two rows. With them, 26 µs became 25 in runs at load averages of 40 and 170, which proves nothing |
+| A timer whose deadline has moved only changes its heap element, and the heap holds the keys | |
+| An idle partition of a fetch session is its own listener: one allocation instead of six. A replica compares one quorum digest for all of them | 50 allocations per record became 41 |
+| From 1,000 applied entries/s, a leader waits 200 ms for an append to carry its commit index, instead of 20 | 25 µs became 23, in one pair of runs |
+| The Raft log's arrays double, and busy proposal queues keep their capacity | 96 partitions: 1.95, 2.04 and 1.98 µs per batch became 1.73, 1.90 and 1.65 |
+
+Prefetching is now a fifth of the loop's time. A replica's objects cover about 80 cache lines on 15 pages, so it probably waits for page walks.
+
+## Peer sockets
+
+A node of a large cluster has up to 16 peers, so its frames stay below the 64 KiB at which they leave the loop. At 100 MB/s, 130 MB/s pass its peer links, which by the profile of large
+frames cost about a third of a core, before the system calls. This is an estimate: three nodes cannot show it. The sockets now belong to a strand, which moves to a loop of its own when the core loop is 70% busy without
+the Kafka connections. It has its own loop so that no frame waits behind a client's request. A light node makes the same system calls as before.
+
+## What failed, or was not built
+
+| Idea | Result |
+| --- | --- |
+| The longer commit delay on every node | Three seeded tests failed: two of full disks and one of a follower's uploaded segments. In the first two, the changed timing led to a cluster in which no disk had room for the drain; the third was not examined. A light node gains little, so it keeps 20 ms. |
+| Huge pages for the heap | They halve a dependent miss, but their first use took 12 µs per 4 KiB on this virtual machine, against 2.5: a stall of 6 ms per page. Not built. |
+| CRC-32C with AVX-512 | klauspost/crc32 has the code, but disables it. |
+| Several consensus loops | Needs new disk and peer formats. |
