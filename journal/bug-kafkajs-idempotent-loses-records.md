@@ -15,6 +15,11 @@ Concurrent sends with different record counts still get a visible OUT_OF_ORDER_S
 it has new sequences and is stored twice. Matching it by its digest alone would lose a new record with the same content.
 bug-planned-exit-harms-default-clients.md covers sends that span brokers.
 
+**A duplicate in 1 of 23 runs** of the reproduction left no trace. By reasoning, the 5 s can cause it. They assumed five retries, but an idempotent kafkajs producer
+retries without limit, and its backoff grows to 30 s. After about 4 s without a leader, the failed send can sleep through the 5 s, lose its sequence and be stored again.
+Cluster version 4 waits 40 s (`TestRetryAfterTheLongestBackoffOfKafkaJSIsADuplicate`). A producer that has abandoned the failed send is stalled that long in that partition.
+A second way is the client's alone: its lock is per broker, so a send to the new leader can take the next sequence while the failed one is still open.
+
 **Cost.** A hash of every idempotent batch, and 4 bytes per command and remembered batch. Not timed.
 
 **Test.** `TestOtherBatchUnderAUsedSequenceIsRefused` and `TestIdempotentBatchThatCrossesADismissalIsNotAppended` fail without the fix. The

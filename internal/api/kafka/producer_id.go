@@ -52,7 +52,10 @@ func encodeAppend(view *metadata.View, t *target, batch recordbatch.Header, dige
 
 func findOrigin(view *metadata.View, t *target, producerID int64) partition.ProducerOrigin {
 	group, _ := view.GetGroup(t.groupID)
-	return partition.ProducerOrigin{PredatesTopic: view.IsProducerIDBefore(producerID, t.topicEpoch), Generation: group.Origin.Generation}
+	return partition.ProducerOrigin{
+		PredatesTopic: view.IsProducerIDBefore(producerID, t.topicEpoch), Generation: group.Origin.Generation,
+		AwaitsLateRetry: view.Supports(version.LateRetries),
+	}
 }
 
 // newRandom returns a generator with a 128-bit seed, for use on one goroutine.

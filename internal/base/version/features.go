@@ -70,4 +70,6 @@ var (
 	SegmentBytes        = Feature{"a segment size below 64 MiB", V4}
 	Transactions        = Feature{"a transaction", V4}
 	UsageHistory        = Feature{"the history of the busiest topics", V4}
+	LateRetries         = Feature{"the long wait for the retry of a conflicting batch", V4}
+	ForkEpochs          = Feature{"the skipped terms of a fork", V4}
 )

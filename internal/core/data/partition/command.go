@@ -18,7 +18,7 @@ const (
 	commandAppend   commandKind = 1 // the body is a record batch
 	commandMaintain commandKind = 2 // the body is a maintenance document
 	commandTrim     commandKind = 3 // the body is an offset (8 bytes, little-endian)
-	// commandAppendIdempotent needs cluster version 2. The body is a ProducerOrigin, as a flag
+	// commandAppendIdempotent needs cluster version 2. The body is a ProducerOrigin, as flags
 	// (1 byte) and a generation (4 bytes, little-endian), and a record batch.
 	commandAppendIdempotent commandKind = 4
 	// commandAppendWithDigest needs cluster version 3. It has a recordbatch.Digest (4 bytes,
@@ -49,6 +49,12 @@ const (
 	trimBodyBytes       = 8
 )
 
+// The flags of a ProducerOrigin.
+const (
+	predatesTopicFlag   = 1
+	awaitsLateRetryFlag = 2
+)
+
 // TrimToEnd makes a trim delete every record that was committed before it. Kafka
 // uses the same value.
 const TrimToEnd = -1
@@ -76,7 +82,14 @@ func EncodeAppendWithDigest(batch []byte, origin ProducerOrigin, digest recordba
 }
 
 func (o ProducerOrigin) appendTo(buffer []byte) []byte {
-	return binary.LittleEndian.AppendUint32(codec.AppendBool(buffer, o.PredatesTopic), uint32(o.Generation))
+	var flags byte
+	if o.PredatesTopic {
+		flags |= predatesTopicFlag
+	}
+	if o.AwaitsLateRetry {
+		flags |= awaitsLateRetryFlag
+	}
+	return binary.LittleEndian.AppendUint32(append(buffer, flags), uint32(o.Generation))
 }
 
 // EncodeTrim returns the command that deletes the records before offset, which may be
@@ -96,5 +109,8 @@ func encodeCommand(kind commandKind, now time.Time, bodyParts ...[]byte) []byte 
 }
 
 func readOrigin(reader *codec.Reader) ProducerOrigin {
-	return ProducerOrigin{PredatesTopic: reader.ReadBool(), Generation: raft.Generation(reader.ReadUint32())}
+	flags := reader.ReadUint8()
+	return ProducerOrigin{
+		PredatesTopic: flags&predatesTopicFlag != 0, AwaitsLateRetry: flags&awaitsLateRetryFlag != 0, Generation: raft.Generation(reader.ReadUint32()),
+	}
 }

@@ -36,6 +36,21 @@ func TestOtherRecordsUnderAUsedSequenceAreNoDuplicate(t *testing.T) {
 	}
 }
 
+func TestRetryAfterTheLongestBackoffOfKafkaJSIsADuplicate(t *testing.T) {
+	replica, origin := newTestReplica(t), ProducerOrigin{AwaitsLateRetry: true}
+	require.NoError(t, replica.appendValue(origin, 7, 0, "a").Err)
+	for range 7 {
+		require.ErrorIs(t, replica.appendValue(origin, 7, 0, "b").Err, ErrSequenceConflict)
+		replica.simulator.RunFor(5 * time.Second)
+	}
+	require.Equal(t, statemachine.Result{Value: 0}, replica.appendValue(origin, 7, 0, "a"))
+	require.Equal(t, statemachine.Result{Value: 1}, replica.appendValue(origin, 7, 1, "b"))
+
+	require.ErrorIs(t, replica.appendValue(origin, 7, 1, "c").Err, ErrSequenceConflict)
+	replica.simulator.RunFor(lateRetryTimeout)
+	require.Equal(t, statemachine.Result{Value: 2}, replica.appendValue(origin, 7, 1, "c"), "no retry has come")
+}
+
 func TestProducerThatNeverRepeatsAConflictingBatchContinues(t *testing.T) {
 	replica := newTestReplica(t)
 	require.NoError(t, replica.appendValue(ProducerOrigin{}, 7, 0, "a").Err)

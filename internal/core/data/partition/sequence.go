@@ -9,9 +9,12 @@ import (
 	"github.com/churnlog/churnlog/internal/core/storage/recordbatch"
 )
 
-// sequenceConflictTimeout is how long conflicting batches are refused. It is between the fourth
-// and the last retry of kafkajs, at about 4.5 s and 9.3 s.
-const sequenceConflictTimeout = 5 * time.Second
+const (
+	// sequenceConflictTimeout is how long conflicting batches are refused before version.LateRetries.
+	sequenceConflictTimeout = 5 * time.Second
+	// lateRetryTimeout replaces it. An idempotent kafkajs producer retries without limit, at most 30 s apart.
+	lateRetryTimeout = 40 * time.Second
+)
 
 // ProducerOrigin is what the proposer's metadata says about the producer of a batch.
 type ProducerOrigin struct {
@@ -20,6 +23,8 @@ type ProducerOrigin struct {
 	PredatesTopic bool
 	// Generation is that of the partition in the same metadata.
 	Generation raft.Generation
+	// AwaitsLateRetry selects lateRetryTimeout. It needs version.LateRetries.
+	AwaitsLateRetry bool
 	// mustConfirmGap is set by Apply for a commandAppendInOrder.
 	mustConfirmGap bool
 	// forbidsGap is set by Apply for a transaction that has records, and would commit without those of the gap.
@@ -29,6 +34,13 @@ type ProducerOrigin struct {
 // mayPredateLog also holds if the proposer had not learned of the recovery that started generation.
 func (o ProducerOrigin) mayPredateLog(generation raft.Generation) bool {
 	return o.PredatesTopic || o.Generation < generation
+}
+
+func (o ProducerOrigin) getConflictTimeout() time.Duration {
+	if o.AwaitsLateRetry {
+		return lateRetryTimeout
+	}
+	return sequenceConflictTimeout
 }
 
 // checkBatch decides whether batch is next in its producer's sequence, repeats a
@@ -52,7 +64,7 @@ func (t *producerTable) checkBatch(
 		case recent.digest == digest || recent.digest == 0 || digest == 0:
 			return recent.baseOffset, true, nil
 		default:
-			return 0, false, state.checkConflict(batch, nowMillis)
+			return 0, false, state.checkConflict(batch, origin.getConflictTimeout(), nowMillis)
 		}
 	}
 	// A disaster recovery may have lost the producer's latest batches.
@@ -82,11 +94,11 @@ func (p *producer) findBatch(batch recordbatch.Header) *recentBatch {
 // checkConflict decides about a batch that has the sequences of a recent one, but other records.
 // kafkajs gives the sequences of a failed send to the next one, and advances when it has repeated
 // the failed one. If it never does, a permanent refusal would stop the producer.
-func (p *producer) checkConflict(batch recordbatch.Header, nowMillis int64) error {
+func (p *producer) checkConflict(batch recordbatch.Header, timeout time.Duration, nowMillis int64) error {
 	if p.conflictMillis == 0 {
 		p.conflictMillis = nowMillis
 	}
-	if nowMillis-p.conflictMillis >= sequenceConflictTimeout.Milliseconds() {
+	if nowMillis-p.conflictMillis >= timeout.Milliseconds() {
 		return nil
 	}
 	return fmt.Errorf("producer %d in epoch %d, sequence %d: %w", p.id, p.epoch, batch.GetBaseSequence(), ErrSequenceConflict)
