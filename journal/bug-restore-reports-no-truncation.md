@@ -18,6 +18,11 @@ so the limit does not apply. The view has no new field, so the fix also covers b
 
 **Cost.** 44 bytes per partition in the view, and one of a partition's 511 generations per restore.
 
-**What remains.** A partition that started a generation after the backup, in a recovery or an earlier restore of the same backup, starts that generation again. That has no test.
+**A second restore** of one backup started the same generation again, and so did a backup that precedes a recovery. Only the clock tells two such forks apart.
+From cluster version 4 a fork skips one term per 8 s of Unix time, modulo 2^21, and treats the skipped epochs like those of an earlier generation. No entry depends on that number.
+A generation that follows the clock was rejected by reasoning: it would use up the 511 that an epoch can hold.
+
+**What remains.** The first fork's epochs are higher if the count has wrapped in between, once in 194 days, or if it had more than one election per 8 s. The consumer then gets
+`UNKNOWN_LEADER_EPOCH`, until the second fork reaches its epoch. `TestSecondForkOfABackupHasLaterLeaderEpochs` and `TestEpochOfAnEarlierForkIsFencedAndEndsAtTheCut` cover the fix. No real client ran against it.
 
 **Test.** `TestForkFencesTheLeaderEpochsOfItsOriginal` fails without the fix, with generation 0.

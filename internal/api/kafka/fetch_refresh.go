@@ -25,7 +25,7 @@ func (f *fetch) planRefresh() {
 func (f *fetch) tryRedirect(index int) (isRedirected bool) {
 	s, source := f.connection.server, &f.sources[index]
 	node, exists := s.config.Cluster.GetView().GetNode(source.leader.NodeID)
-	if !exists || source.checkEpoch() != 0 || !s.leaderChanges.successions.MayRedirect(f.targets[index].groupID, time.Now()) {
+	if !exists || source.checkEpoch(&f.targets[index]) != 0 || !s.leaderChanges.successions.MayRedirect(f.targets[index].groupID, time.Now()) {
 		return false
 	}
 	source.preferredReplica = int32(node.BrokerID)

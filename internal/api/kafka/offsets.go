@@ -166,7 +166,7 @@ func (s *Server) findEpochEnd(ctx context.Context, t *target, source readSource,
 	case t.errorCode != 0 || epoch < 0 || epoch > getLeaderEpoch(source.leader):
 	case epoch > 0 && epoch < t.initialLeaderEpoch: // the client's position is in a deleted topic
 		result.LeaderEpoch, result.EndOffset = epoch, 0
-	case !source.precedesRecovery(epoch):
+	case !source.precedesRecovery(t, epoch):
 		result.LeaderEpoch, result.EndOffset = epoch, source.getOffsets().End
 	case source.forwarded != nil:
 		result.ErrorCode = kerr.NotLeaderForPartition.Code
@@ -178,7 +178,9 @@ func (s *Server) findEpochEnd(ctx context.Context, t *target, source readSource,
 		}
 		if !hasEpoch { // a record of epoch proves that its leader had the same log up to there
 			group, _ := s.config.Cluster.GetView().GetGroup(t.groupID)
-			endOffset = max(group.LimitEpochEnd(endOffset, epoch), source.getOffsets().Start)
+			// The leader of a skipped epoch may have replaced the tail too.
+			tailEpoch := min(epoch, source.leader.Term.GetGeneration().GetFirstTerm().GetLeaderEpoch()-1)
+			endOffset = max(group.LimitEpochEnd(endOffset, tailEpoch), source.getOffsets().Start)
 		}
 		result.LeaderEpoch, result.EndOffset = epoch, endOffset
 	}

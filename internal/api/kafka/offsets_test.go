@@ -108,6 +108,31 @@ func TestEpochOfALostLeaderEndsBeforeTheUncommittedTail(t *testing.T) {
 	}
 }
 
+func TestEpochOfAnEarlierForkIsFencedAndEndsAtTheCut(t *testing.T) {
+	const skippedTermCount = 1000
+	h := newHarness(t, Config{})
+	groupID, firstTerm := h.createTopic("events", 1).Groups[0], raft.Generation(1).GetFirstTerm()
+	earlierTerm, currentTerm := firstTerm+500, firstTerm+skippedTermCount+1
+	for _, term := range []raft.Term{5, currentTerm} {
+		h.updateGroup(groupID, func(group *fakeGroup) { group.leader.Term = term })
+		h.appendBatches(groupID, newSizedBatch(1), 2)
+	}
+	h.cluster.updateState(func(state *clusterState) {
+		state.committedView = state.committedView.StartHistory(localNodeID, nil, identity.Token{1}, metadata.GroupOverride{SkippedTermCount: skippedTermCount})
+		state.localView = state.committedView
+	})
+	findEnd := func(clientTerm, term raft.Term) kmsg.OffsetForLeaderEpochResponseTopicPartition {
+		partition := kmsg.OffsetForLeaderEpochRequestTopicPartition{CurrentLeaderEpoch: clientTerm.GetLeaderEpoch(), LeaderEpoch: term.GetLeaderEpoch()}
+		request := &kmsg.OffsetForLeaderEpochRequest{Version: 4, Topics: []kmsg.OffsetForLeaderEpochRequestTopic{
+			{Topic: "events", Partitions: []kmsg.OffsetForLeaderEpochRequestTopicPartition{partition}},
+		}}
+		return h.connect().callAPI(request).(*kmsg.OffsetForLeaderEpochResponse).Topics[0].Partitions[0]
+	}
+	requireCode(t, kerr.FencedLeaderEpoch, findEnd(earlierTerm, earlierTerm).ErrorCode)
+	require.EqualValues(t, 2, findEnd(currentTerm, earlierTerm).EndOffset)
+	require.EqualValues(t, 4, findEnd(currentTerm, currentTerm).EndOffset)
+}
+
 func TestEpochOfADeletedTopicEndsAtOffsetZeroOfItsSuccessor(t *testing.T) {
 	h := newHarness(t, Config{})
 	h.activateVersion(version.V3)

@@ -10,6 +10,7 @@ import (
 	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/core/data/partition"
 	"github.com/churnlog/churnlog/internal/core/data/replica"
+	"github.com/churnlog/churnlog/internal/core/raft"
 	"github.com/churnlog/churnlog/internal/core/service/forward"
 )
 
@@ -60,20 +61,25 @@ func (s *readSource) getOffsets() partition.Offsets {
 
 // checkEpoch fences an older epoch only if it precedes a disaster recovery. Nothing else
 // truncates a record that a client has read.
-func (s *readSource) checkEpoch() (errorCode int16) {
+func (s *readSource) checkEpoch(t *target) (errorCode int16) {
 	switch {
 	case s.clientEpoch > getLeaderEpoch(s.leader):
 		return kerr.UnknownLeaderEpoch.Code
-	case s.precedesRecovery(s.clientEpoch):
+	case s.precedesRecovery(t, s.clientEpoch):
 		return kerr.FencedLeaderEpoch.Code
 	default:
 		return 0
 	}
 }
 
-func (s *readSource) precedesRecovery(epoch int32) bool {
+// precedesRecovery includes the epochs that the leader's generation has skipped, which belong to another fork.
+func (s *readSource) precedesRecovery(t *target, epoch int32) bool {
 	generation := s.leader.Term.GetGeneration()
-	return generation > 0 && epoch >= 0 && epoch < generation.GetFirstTerm().GetLeaderEpoch()
+	firstTerm := generation.GetFirstTerm()
+	if skippedTerm := firstTerm + raft.Term(t.skippedTermCount); s.leader.Term > skippedTerm {
+		firstTerm = skippedTerm
+	}
+	return generation > 0 && epoch >= 0 && epoch < firstTerm.GetLeaderEpoch()
 }
 
 func (s *readSet) addPartition(topic topicKey, partitionIndex, clientEpoch int32) {
@@ -135,7 +141,7 @@ func (s *readSet) applyReads() {
 			t.errorCode = kerr.NotLeaderForPartition.Code
 			s.unconfirmedIndexes = append(s.unconfirmedIndexes, index)
 		} else {
-			t.errorCode, source.reader = source.checkEpoch(), reader
+			t.errorCode, source.reader = source.checkEpoch(t), reader
 		}
 	}
 }

@@ -35,7 +35,7 @@ func (c *connection) forwardReads(set *readSet, buildQuery func(index int) forwa
 		switch {
 		case read.Err == nil:
 			source.leader, source.reader, source.forwarded = read.Leader, read.Reader, read
-			t.errorCode = source.checkEpoch()
+			t.errorCode = source.checkEpoch(t)
 		case errors.Is(read.Err, partition.ErrOffsetOutOfRange):
 			t.errorCode = kerr.OffsetOutOfRange.Code
 		}

@@ -23,6 +23,7 @@ type target struct {
 	topicEpoch metadata.TopicEpoch
 	// initialLeaderEpoch is below the epochs of the topic, and above those of its deleted predecessors.
 	initialLeaderEpoch int32
+	skippedTermCount   uint32 // of the view's identity.History
 	maxBatchBytes      int
 	cleanupPolicy      metadata.CleanupPolicy
 	records            metadata.RecordSettings
@@ -76,6 +77,7 @@ func lookUpTargets(view *metadata.View, authorizer *authorizer, targets []target
 		if isTopicServed {
 			t.groupID, t.errorCode = t.lookUpPartition(view, &topic)
 			t.topicEpoch, t.maxBatchBytes, t.records = topic.Epoch, topic.Settings.MaxBatchBytes, topic.Settings.Records
+			t.skippedTermCount = view.History.SkippedTermCount
 			t.initialLeaderEpoch, t.cleanupPolicy = topic.InitialTerm.GetLeaderEpoch(), topic.Settings.Compaction.Policy
 		} else {
 			t.groupID, t.errorCode = 0, t.topic.getUnknownCode()

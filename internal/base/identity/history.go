@@ -14,6 +14,9 @@ type History struct {
 	Token Token `cbor:"4,keyasint,omitzero"`
 	// ResetsOffsets means that every partition needs an offset reset before its first append in this history.
 	ResetsOffsets bool `cbor:"110,keyasint,omitempty"`
+	// SkippedTermCount is how many terms each new generation of a group skips. A fork derives it from the time, so that
+	// its leader epochs exceed those of an earlier fork or recovery that started the same generation.
+	SkippedTermCount uint32 `cbor:"111,keyasint,omitempty"`
 }
 
 // IsComplete reports whether the recovery that started h has finished.

@@ -38,6 +38,13 @@ func GetEpochGeneration(leaderEpoch int32) Generation {
 	return Generation(leaderEpoch >> epochGenerationShift)
 }
 
+// ComputeSkippedTermCount returns the argument of EnterGeneration for a fork that starts at now. It grows faster than
+// the elections of an earlier fork, and wraps every 194 days, which leaves half of the generation's leader epochs.
+func ComputeSkippedTermCount(now time.Time) uint32 {
+	const secondsPerTerm = 8
+	return uint32(now.Unix()/secondsPerTerm) % (1 << (epochGenerationShift - 1))
+}
+
 // Origin is the log with which a generation starts. It is zero for generation 0.
 type Origin struct {
 	Generation Generation
@@ -86,7 +93,8 @@ func (g *Group) Freeze(now time.Time) {
 //
 // A replica that has that whole log appends the configuration of voters to it, unless
 // voters is empty. The arguments determine the entry, so any number of replicas may do so.
-func (g *Group) EnterGeneration(origin Origin, voters []identity.Member, now time.Time) error {
+// The first election follows skippedTermCount terms without a leader. Replicas need not agree on that.
+func (g *Group) EnterGeneration(origin Origin, voters []identity.Member, skippedTermCount uint32, now time.Time) error {
 	if current := g.hardState.Term.GetGeneration(); origin.Generation <= current {
 		return fmt.Errorf("enter generation %d: the replica is in generation %d", origin.Generation, current)
 	}
@@ -100,6 +108,9 @@ func (g *Group) EnterGeneration(origin Origin, voters []identity.Member, now tim
 	if len(voters) > 0 && last.Index > 0 && g.log.hasPosition(last) {
 		g.truncateLog(last.Index)
 		g.appendEntry(EntryConfiguration, codec.Marshal(origin.newConfiguration(voters)))
+	}
+	if skippedTermCount > 0 {
+		g.enterTerm(origin.Generation.GetFirstTerm() + Term(skippedTermCount))
 	}
 	g.expediteElection(0, now)
 	return nil

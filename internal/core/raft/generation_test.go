@@ -22,13 +22,13 @@ func TestGenerationThatIsNotLaterChangesNothing(t *testing.T) {
 	voters := g.GetConfiguration().Voters
 	origin := Origin{Generation: 2, Log: LogSummary{Last: g.GetCommittedPosition(), Committed: g.GetCommittedPosition()}}
 	g.Freeze(c.Now())
-	require.NoError(t, g.EnterGeneration(origin, voters, c.Now()))
+	require.NoError(t, g.EnterGeneration(origin, voters, 0, c.Now()))
 	g.observeTerm(g.GetTerm()+1, c.Now())
 	g.appendEntry(EntryCommand, []byte("acknowledged"))
 
 	expected := g.CaptureState()
 	for _, origin.Generation = range []Generation{1, 2} {
-		require.ErrorContains(t, g.EnterGeneration(origin, voters, c.Now()), "the replica is in generation 2")
+		require.ErrorContains(t, g.EnterGeneration(origin, voters, 0, c.Now()), "the replica is in generation 2")
 		require.Equal(t, expected, g.CaptureState())
 	}
 }

@@ -114,7 +114,7 @@ func newAssignment(view *metadata.View, group metadata.Group, nodeID identity.No
 	assignment := &replica.Assignment{
 		GroupID: group.ID, ReplicaID: member.ReplicaID, Kind: group.Kind,
 		Move: group.Move, PreferredLeader: group.PreferredLeader, IsLeaderPinned: group.IsLeaderPinned, Origin: group.Origin,
-		IsMoveOptional: group.MoveReason == metadata.ReasonRebalance,
+		IsMoveOptional: group.MoveReason == metadata.ReasonRebalance, SkippedTermCount: view.History.SkippedTermCount,
 	}
 	switch {
 	case !group.IsCreating && !group.IsRestarting():

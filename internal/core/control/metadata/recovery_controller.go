@@ -34,6 +34,8 @@ type GroupOverride struct {
 	RemovedNodes []Node
 	// UncommittedTail, if set, is the only change. Such an override follows any other of its group.
 	UncommittedTail *UncommittedTail
+	// SkippedTermCount, unless 0, is the only change, and applies to all groups. It needs version.ForkEpochs.
+	SkippedTermCount uint32
 }
 
 // StartHistory returns the successor of v for a cluster that has lost its controller. It is
@@ -72,6 +74,10 @@ func (v *View) StartHistory(founderID identity.NodeID, lostNodeIDs []identity.No
 }
 
 func (t *transaction) overrideGroup(override GroupOverride) {
+	if override.SkippedTermCount != 0 {
+		t.History.SkippedTermCount = override.SkippedTermCount
+		return
+	}
 	if override.UncommittedTail != nil {
 		t.addUncommittedTail(override.GroupID, override.UncommittedTail)
 		return

@@ -123,7 +123,7 @@ func (r *disasterRun) restartController(result *survey, plan DisasterPlan) {
 		if err == nil {
 			r.config.Logger.Warn("restarting the controller from the newest view, as an operator requested",
 				"view_version", plan.View.Version, "lost_node_ids", plan.LostNodeIDs)
-			err = r.config.Agent.StartHistory(plan.View, plan.LostNodeIDs, result.appendCopiedTails(result.listOverrides()))
+			err = r.config.Agent.StartHistory(plan.View, plan.LostNodeIDs, result.listForkChanges(r.config.Loop.Now()))
 		}
 		r.finishStep(err)
 	})

@@ -62,7 +62,7 @@ func (r *forkRun) startController(result *survey, err error) {
 		if err == nil {
 			r.config.Logger.Info("starting the controller of the forked cluster from the newest view",
 				"cluster_id", result.view.ClusterID.String(), "view_version", result.view.Version)
-			err = r.config.Agent.StartHistory(result.view, nil, result.appendCopiedTails(result.listOverrides()))
+			err = r.config.Agent.StartHistory(result.view, nil, result.listForkChanges(r.config.Loop.Now()))
 		}
 		r.finishStep(err)
 	})

@@ -2,11 +2,23 @@ package recovery
 
 import (
 	"slices"
+	"time"
 
 	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/base/version"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/core/raft"
 	"github.com/churnlog/churnlog/internal/core/statemachine"
 )
+
+// listForkChanges returns all overrides of a history that starts at now.
+func (s *survey) listForkChanges(now time.Time) []metadata.GroupOverride {
+	overrides := s.appendCopiedTails(s.listOverrides())
+	if s.view.IsForking() && s.view.Supports(version.ForkEpochs) {
+		overrides = append(overrides, metadata.GroupOverride{SkippedTermCount: max(raft.ComputeSkippedTermCount(now), 1)})
+	}
+	return overrides
+}
 
 // listOverrides restarts the groups of a fork that were created or moved during the backup, where that loses
 // nothing from before it. It restarts the other partitions too, so that none reuses a leader epoch of

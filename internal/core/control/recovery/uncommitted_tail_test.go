@@ -11,6 +11,7 @@ import (
 	"github.com/churnlog/churnlog/internal/base/version"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/coretest"
+	"github.com/churnlog/churnlog/internal/core/raft"
 	"github.com/churnlog/churnlog/internal/core/service/coordinator"
 	"github.com/churnlog/churnlog/internal/testing/knownbug"
 )
@@ -155,6 +156,28 @@ func TestRecoveryRepeatsNoRecordForAnOffsetWithTheEpochOfTheTail(t *testing.T) {
 }
 
 // A consumer validates its position only against a leader of a later generation.
+func TestSecondForkOfABackupHasLaterLeaderEpochs(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1, shape{nodeCount: 3, partitionCount: 1, replicaCount: 3})
+	first, second := f.newFork(), f.newFork()
+	first.addForkedCopies("first", f.Nodes...)
+	second.addForkedCopies("second", f.Nodes...)
+	first.startFork()
+	for range 3 {
+		leader := first.WaitForLeader(f.groupIDs[0])
+		leader.Kill()
+		first.Simulator.RunFor(time.Minute)
+		leader.Start()
+	}
+	earlier, _ := first.WaitForLeader(f.groupIDs[0]).Host.GetStatus(f.groupIDs[0])
+	second.Simulator.RunFor(first.Simulator.Now().Sub(second.Simulator.Now()))
+	second.startFork()
+	later, _ := second.WaitForLeader(f.groupIDs[0]).Host.GetStatus(f.groupIDs[0])
+	skippedTerm := later.Term.GetGeneration().GetFirstTerm() + raft.Term(second.GetView().History.SkippedTermCount)
+	require.Less(t, earlier.Term.GetLeaderEpoch(), skippedTerm.GetLeaderEpoch())
+	require.Greater(t, later.Term, skippedTerm)
+}
+
 func TestForkFencesTheLeaderEpochsOfItsOriginal(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 1, shape{nodeCount: 5, partitionCount: 5, replicaCount: 5})

@@ -19,7 +19,7 @@ func (r *replica) enterGeneration(assignment Assignment, now time.Time) {
 		if r.isClosed || r.host.isFrozen {
 			return
 		}
-		if err := r.group.EnterGeneration(origin, assignment.InitialVoters, r.host.config.Loop.Now()); err != nil {
+		if err := r.group.EnterGeneration(origin, assignment.InitialVoters, assignment.SkippedTermCount, r.host.config.Loop.Now()); err != nil {
 			r.host.config.Logger.Warn("the replica stays frozen", "group_id", assignment.GroupID, "error", err)
 		}
 		r.markReady()

@@ -29,6 +29,8 @@ type Assignment struct {
 	IsLeaderPinned bool
 	// Origin is the start of the group's generation.
 	Origin raft.Origin
+	// SkippedTermCount is that of the identity.History.
+	SkippedTermCount uint32
 	// InitialVoters is the configuration of a group that is being created or restarted. A
 	// replica that is added later has none, and starts with a catch-up.
 	InitialVoters []identity.Member
