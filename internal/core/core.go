@@ -255,6 +255,7 @@ func (c *Core) Start() error {
 		OnFailure:             environment.OnFailure,
 		Instrumentation:       config.Instrumentation,
 		IsSoleReplicaOutdated: func(groupID identity.GroupID) bool { return c.Agent.IsSoleReplicaOutdated(groupID) },
+		GetKnownLeaderTerm:    func(groupID identity.GroupID) raft.Term { return c.Agent.GetLeader(groupID).Term },
 		ConfirmConfiguration: func(groupID identity.GroupID, configuration raft.Configuration, done func(bool)) {
 			c.Agent.ConfirmConfiguration(groupID, configuration, done)
 		},

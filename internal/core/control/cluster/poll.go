@@ -56,7 +56,7 @@ func (i *inspector) describeHealth(lag *lagCheck, done func(controller.NodeHealt
 		if standing.IsRecovering {
 			*answer.RecoveringGroupIDs = append(*answer.RecoveringGroupIDs, standing.GroupID)
 		}
-		if standing.IsRecovering && host.IsSoleLogTruncated(standing.GroupID) || i.directory.sole.isLogMissing(standing.GroupID) {
+		if standing.IsRecovering && host.IsLogTruncated(standing.GroupID) || i.directory.sole.isLogMissing(standing.GroupID) {
 			answer.TruncatedGroupIDs = append(answer.TruncatedGroupIDs, standing.GroupID)
 		}
 		if standing.IsServing {

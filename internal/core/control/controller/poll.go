@@ -74,7 +74,7 @@ type NodeHealth struct {
 	Clock         clustertime.Health `cbor:"20,keyasint"`
 	// DamagedGroupIDs lists the node's replicas with a file that awaits its repair.
 	DamagedGroupIDs []identity.GroupID `cbor:"60,keyasint,omitempty"`
-	// TruncatedGroupIDs lists those for which replica.Host.IsSoleLogTruncated holds.
+	// TruncatedGroupIDs lists those for which replica.Host.IsLogTruncated holds.
 	TruncatedGroupIDs []identity.GroupID `cbor:"61,keyasint,omitempty"`
 	// RecoveringGroupIDs is sorted. It is nil from a node that supports no cluster version above 2.
 	RecoveringGroupIDs *[]identity.GroupID `cbor:"62,keyasint,omitzero"`

@@ -292,7 +292,7 @@ func (s *survey) evaluateConditions(status *Status, plan placement.Plan) {
 		describeIncompleteRecovery(s.view),
 		s.awaitedNodes.describe("nodes that these groups need if their other voters have rebooted (see `churnlog recover trust-disk --help`)"),
 		s.describeOffsetResets(),
-		s.truncatedReplicas.describe("sole replicas that may have lost records to a restore or a damaged WAL (run `churnlog recover plan`)"),
+		s.truncatedReplicas.describe("replicas that may have lost records to a restore or a damaged WAL (run `churnlog recover plan`)"),
 		s.damagedReplicas.describe("replicas with damaged segments (if no other replica repairs them, restore a backup or trim the damaged records)"),
 		s.lostObjects.describe("partitions with a missing or damaged object in remote storage"),
 		s.outOfSpace.describe("partitions that refuse appends for lack of disk space"),

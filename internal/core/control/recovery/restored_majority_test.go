@@ -1,11 +1,13 @@
 package recovery_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/churnlog/churnlog/internal/core/control/controller"
 	"github.com/churnlog/churnlog/internal/core/control/recovery"
 	"github.com/churnlog/churnlog/internal/core/coretest"
 	"github.com/churnlog/churnlog/internal/core/service/coordinator"
@@ -70,6 +72,37 @@ func TestRecoveryRestartsAMajorityThatWasRestoredWithinOneTerm(t *testing.T) {
 	require.True(t, f.FindLeader(groupID) == nil, "the restored voters have elected a leader")
 	require.Equal(t, recovery.ActionRestartFromSurvivor, findGroupRecovery(f.planDisaster(survivors[0]), groupID).Action)
 	f.runRecovery(survivors[0])
+	require.Equal(t, 1, f.appendValue(f.Nodes, groupID, "new"))
+	f.requireOffsets("ahead", coordinator.Offset{PartitionID: groupID, Offset: 1, LeaderEpoch: -1})
+}
+
+func TestVotersThatWereAllRestoredWaitForARecovery(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1, shape{nodeCount: 7, partitionCount: 1, replicaCount: 3})
+	groupID := f.groupIDs[0]
+	f.createShard()
+	f.appendValue(f.Nodes, groupID, "early")
+	f.Simulator.RunFor(5 * time.Second)
+	voters, backups := f.listVoters(groupID), map[*coretest.Node]*vfstest.Backup{}
+	for _, node := range voters {
+		backups[node] = node.FS.Backup(coretest.DataDirectory)
+	}
+	f.WaitForLeader(groupID).HandOverLeadership()
+	f.appendValue(f.Nodes, groupID, "lost")
+	require.NoError(t, f.commitOffset("ahead", nonMember, coordinator.Offset{PartitionID: groupID, Offset: 2, LeaderEpoch: -1}))
+	runOnEach(voters, (*coretest.Node).PowerOff)
+	for _, node := range voters {
+		node.FS.Restore(backups[node])
+	}
+	f.startNodes(voters)
+	f.Simulator.RunFor(10 * time.Second)
+	require.True(t, f.FindLeader(groupID) == nil, "the restored voters have elected a leader")
+	f.WaitForStatus("the status names the recovery", func(status controller.Status) bool {
+		return strings.Contains(strings.Join(status.Blockers, "\n"), "may have lost records to a restore")
+	})
+
+	require.Equal(t, recovery.ActionRestartFromSurvivor, findGroupRecovery(f.planDisaster(voters[0]), groupID).Action)
+	f.runRecovery(voters[0])
 	require.Equal(t, 1, f.appendValue(f.Nodes, groupID, "new"))
 	f.requireOffsets("ahead", coordinator.Offset{PartitionID: groupID, Offset: 1, LeaderEpoch: -1})
 }

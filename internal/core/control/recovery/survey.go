@@ -252,7 +252,7 @@ func (s *Service) describeLocalNode() nodeSurvey {
 		CanStoreTails:     true,
 	}
 	for _, status := range s.config.Host.ListStatuses() {
-		status.CanCampaign = status.CanCampaign && !s.config.Host.IsSoleLogTruncated(status.GroupID)
+		status.CanCampaign = status.CanCampaign && !s.config.Host.IsLogTruncated(status.GroupID)
 		state := s.describeReplicaWithOffsets(&status)
 		if status.GroupID == identity.ControllerGroupID {
 			state.SilentPeers = agent.ListSilentPeers()

@@ -12,13 +12,15 @@ type configurationCheck struct {
 	// confirmedBootIDs are processes that started before a successful call. A disk is
 	// replaced only between two processes, so the result stays valid for these.
 	confirmedBootIDs []identity.BootID
+	// hasUnprovenQuorum means that a quorum with a majority of unproven disks has granted a pre-vote.
+	hasUnprovenQuorum bool
 }
 
 // isConfigurationConfirmed implements raft.Config.IsConfigurationConfirmed. After a
 // failure, the next pre-vote repeats the check.
 func (r *replica) isConfigurationConfirmed(voterBootIDs []identity.BootID) bool {
 	check, config := &r.configurationCheck, &r.host.config
-	if r.host.IsSoleLogTruncated(r.assignment.GroupID) {
+	if check.hasUnprovenQuorum = true; r.host.IsLogTruncated(r.assignment.GroupID) {
 		return false
 	}
 	if slices.Equal(voterBootIDs, check.confirmedBootIDs) {

@@ -83,6 +83,8 @@ type Config struct {
 	ConfirmConfiguration func(groupID identity.GroupID, configuration raft.Configuration, done func(isCurrent bool))
 	// IsSoleReplicaOutdated reports whether other nodes know that the only voter of a group has an old disk.
 	IsSoleReplicaOutdated func(identity.GroupID) bool
+	// GetKnownLeaderTerm returns the highest term in which any node knows a group to have had a leader.
+	GetKnownLeaderTerm func(identity.GroupID) raft.Term
 	// BufferScale multiplies the limits on queued and retained bytes. The default is 1.
 	BufferScale int
 	// OnFailure receives an error after which the node must stop.

@@ -7,12 +7,18 @@ import (
 	"github.com/churnlog/churnlog/internal/core/storage"
 )
 
-// IsSoleLogTruncated reports whether the node has a group's only voter, and damage or a restore may have removed
-// the end of its log. That voter would reuse offsets, so it waits for a disaster recovery.
-func (h *Host) IsSoleLogTruncated(groupID identity.GroupID) bool {
+// IsLogTruncated reports whether the node's voter could win an election, although damage or a restore may have removed
+// the end of its log and of all others. It would reuse offsets, so it waits for a disaster recovery.
+func (h *Host) IsLogTruncated(groupID identity.GroupID) bool {
 	r := h.replicas[groupID]
-	return r != nil && r.group.IsRecovering() && len(r.group.GetConfiguration().Voters) == 1 && !r.group.GetConfiguration().IsJoint() &&
-		(r.storage.MayBeTruncated(r.group.GetTerm().GetGeneration()) || h.config.IsSoleReplicaOutdated(groupID))
+	if r == nil || !r.group.IsRecovering() {
+		return false
+	}
+	if configuration := r.group.GetConfiguration(); len(configuration.Voters) == 1 && !configuration.IsJoint() {
+		return r.storage.MayBeTruncated(r.group.GetTerm().GetGeneration()) || h.config.IsSoleReplicaOutdated(groupID)
+	}
+	// A majority has stored the term of every leader, and one of them would have refused the pre-vote.
+	return r.configurationCheck.hasUnprovenQuorum && groupID != identity.ControllerGroupID && r.group.GetTerm() < h.config.GetKnownLeaderTerm(groupID)
 }
 
 // releaseDamagedWAL waits until all replicas have recovered. On a full disk they may need its space for that,
