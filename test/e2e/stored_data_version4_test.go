@@ -30,6 +30,7 @@ func (c storedCluster) writeVersion4Content() {
 	c.runCommand("user create team --role restricted --new-password-file -", storedPassword)
 	c.runCommand("acl create team --operation read --prefix --topic tab --topic arch", "")
 	c.runCommand("acl create * --operation read --deny --topic archive", "")
+	c.writeTopicSettings()
 }
 
 func (c storedCluster) checkVersion4Content() {
@@ -38,6 +39,35 @@ func (c storedCluster) checkVersion4Content() {
 	c.checkTransactions()
 	c.checkSmallCluster()
 	c.checkACLs()
+	c.checkTopicSettings()
+}
+
+// writeTopicSettings leaves a topic with record settings, the name of a deleted topic, and cluster settings.
+func (c storedCluster) writeTopicSettings() {
+	_, err := c.newKafkaAdmin().CreateTopic(newTestContext(c.t), 1, 3, map[string]*string{
+		"compression.type": new("lz4"), "message.timestamp.type": new("LogAppendTime"), "message.timestamp.after.max.ms": new("60000"),
+	}, "__stamped")
+	require.NoError(c.t, err)
+	c.runCommand("append __stamped", "a\n")
+	c.runCommand("topic create short-lived", "")
+	_, err = c.newKafkaAdmin().DeleteTopic(newTestContext(c.t), "short-lived")
+	require.NoError(c.t, err)
+	c.runCommand("config set auto-create-topics off", "")
+	c.runCommand("config set default-replicas 3", "")
+	c.runCommand("config set refill-delay 1ms", "")
+}
+
+func (c storedCluster) checkTopicSettings() {
+	require.Equal(c.t, "a\n", c.runCommand("read __stamped", ""))
+	require.Regexp(c.t, `(?s)auto-create-topics +off.*default-replicas +3`, c.runCommand("config get", ""))
+	require.Equal(c.t, "1ms\n", c.runCommand("config get refill-delay", ""))
+	resources, err := c.newKafkaAdmin().DescribeTopicConfigs(newTestContext(c.t), "__stamped")
+	require.NoError(c.t, err)
+	values := map[string]string{}
+	for _, config := range resources[0].Configs {
+		values[config.Key] = config.MaybeValue()
+	}
+	require.Subset(c.t, values, map[string]string{"compression.type": "lz4", "message.timestamp.type": "LogAppendTime", "message.timestamp.after.max.ms": "60000"})
 }
 
 func (c storedCluster) checkACLs() {
