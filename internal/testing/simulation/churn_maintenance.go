@@ -3,6 +3,7 @@ package simulation
 import (
 	"time"
 
+	"github.com/churnlog/churnlog/internal/base/version"
 	"github.com/churnlog/churnlog/internal/core/control/controller"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 )
@@ -26,6 +27,9 @@ func (o *operator) changeSettings() bool {
 		TransferBytesPerSecond: new(chooseOne[int64](o.random, 0, 4<<20)),
 		TransferConcurrency:    new(chooseOne(o.random, 1, 4)),
 	}}
+	if o.view.Supports(version.RefillDelay) {
+		o.request.ChangeSettings.RefillDelayMillis = new(chooseOne[int64](o.random, 0, 3000))
+	}
 	return true
 }
 
