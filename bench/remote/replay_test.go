@@ -30,6 +30,8 @@ import (
 const (
 	topicName  = "history"
 	valueBytes = 4 << 10
+	// A new partition has small segments until its leader has seen firstRecordCount, which takes under segmentSizeDelay.
+	firstRecordCount, segmentSizeDelay = 100, 3 * time.Second
 	// The store's own rate is that of as many requests as one node runs.
 	storeRequestCount, storeRequestBytes = 32, 1 << 20
 )
@@ -55,7 +57,13 @@ type replayBed struct {
 // BenchmarkReplay has default consumers read a topic from a node with an empty cache, through a proxy that delays each request.
 func BenchmarkReplay(b *testing.B) {
 	for _, tested := range []replayCase{
-		{1, 1, 64 << 20, 1e6}, {1, 1, 8 << 20, 1e6}, {16, 4, 8 << 20, 600e3}, {100, 4, 8 << 20, 600e3}, {100, 4, 8 << 20, 16e3}, {400, 4, 8 << 20, 100e3},
+		{1, 1, 64 << 20, 1e6},
+		{1, 1, 8 << 20, 1e6},
+		{1, 1, 1 << 20, 1e6},
+		{16, 4, 8 << 20, 600e3},
+		{100, 4, 8 << 20, 600e3},
+		{100, 4, 8 << 20, 16e3},
+		{400, 4, 8 << 20, 100e3},
 	} {
 		name := fmt.Sprintf("partitions=%d/segment=%dMiB/batch=%dkB", tested.partitionCount, tested.segmentBytes>>20, tested.batchBytes/1000)
 		b.Run(name, func(b *testing.B) {
@@ -107,13 +115,15 @@ func startReplayBed(b *testing.B, tested replayCase) *replayBed {
 		TopicSettings: admin.TopicSettings{CleanupSettings: admin.CleanupSettings{SegmentBytes: new(int64(tested.segmentBytes))}},
 	})
 	require.NoError(b, err)
-	bed.appendRecords()
+	bed.appendRecords(firstRecordCount)
+	time.Sleep(segmentSizeDelay)
+	bed.appendRecords(bed.recordCount - firstRecordCount)
 	bed.uploadTopic()
 	proxy.SetConditions(s3test.Conditions{Delay: *requestDelay})
 	return bed
 }
 
-func (r *replayBed) appendRecords() {
+func (r *replayBed) appendRecords(recordCount int) {
 	producer, err := kgo.NewClient(kgo.SeedBrokers(r.node.KafkaAddress), kgo.RecordPartitioner(kgo.ManualPartitioner()),
 		kgo.ProducerBatchMaxBytes(int32(r.batchBytes)), kgo.ProducerBatchCompression(kgo.NoCompression()))
 	require.NoError(r.b, err)
@@ -121,7 +131,7 @@ func (r *replayBed) appendRecords() {
 	value, random := make([]byte, valueBytes), rand.NewChaCha8([32]byte{})
 	_, _ = random.Read(value) // never fails
 	for partition := range int32(r.partitionCount) {
-		records := make([]*kgo.Record, r.recordCount)
+		records := make([]*kgo.Record, recordCount)
 		for index := range records {
 			records[index] = &kgo.Record{Topic: topicName, Partition: partition, Value: value}
 		}

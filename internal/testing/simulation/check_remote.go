@@ -50,7 +50,7 @@ func (o storedObjects) ReadAt(remote segment.Segment, position int64, destinatio
 	return nil
 }
 
-func (storedObjects) PrefetchNext(segment.Segment, int64, int64) {}
+func (storedObjects) PrefetchNext(segment.Segment, int64, int64) bool { return false }
 
 func (storedObjects) ReportDamage(_ segment.Segment, err error) error { return errors.New(err.Error()) }
 

@@ -37,8 +37,8 @@ func (r *segmentReader) ReadAt(remote segment.Segment, position int64, destinati
 	return err
 }
 
-func (r *segmentReader) PrefetchNext(next segment.Segment, readBytes, remainingBytes int64) {
-	r.cache.PrefetchNext(r.getObject(next), readBytes, remainingBytes)
+func (r *segmentReader) PrefetchNext(next segment.Segment, readBytes, remainingBytes int64) bool {
+	return r.cache.PrefetchNext(r.getObject(next), readBytes, remainingBytes)
 }
 
 func (r *segmentReader) ReportDamage(remote segment.Segment, cause error) error {

@@ -123,14 +123,17 @@ func (c *Cache) prefetchLocked(read chunkRange) {
 	}
 }
 
-// PrefetchNext continues the prefetch for a reader in next, which follows its object. The reader
-// has just read readBytes, and has remainingBytes left before next.
-func (c *Cache) PrefetchNext(next Object, readBytes, remainingBytes int64) {
-	if requestCount := prefetchRequestCount - remainingBytes/c.config.RequestBytes; requestCount > 0 && readBytes >= 2*c.chunkBytes {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		c.prefetchRequestsLocked(next, 0, requestCount)
+// PrefetchNext continues the prefetch for a reader in next, a later object. The reader has just read
+// readBytes, and has remainingBytes left before next. It reports whether the prefetch extends beyond next.
+func (c *Cache) PrefetchNext(next Object, readBytes, remainingBytes int64) (needsMore bool) {
+	requestCount := prefetchRequestCount - remainingBytes/c.config.RequestBytes
+	if requestCount <= 0 || readBytes < min(2*c.chunkBytes, next.SizeBytes/2) {
+		return false
 	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.prefetchRequestsLocked(next, 0, requestCount)
+	return next.SizeBytes < requestCount*c.config.RequestBytes
 }
 
 func (c *Cache) prefetchRequestsLocked(object Object, index, requestCount int64) {

@@ -6,12 +6,16 @@ import (
 	"github.com/churnlog/churnlog/internal/base/errcode"
 )
 
+// maxPrefetchedSegmentCount bounds the requests ahead of one reader of small segments.
+const maxPrefetchedSegmentCount = 16
+
 // RemoteReader supplies the bytes of a log's remote segments. Its methods do not block, and are safe for concurrent use.
 type RemoteReader interface {
 	// ReadAt fills destination from position on, with the bytes of a segment or of the index object of a summary. The log passes its error on to the caller of the read.
 	ReadAt(segment Segment, position int64, destination []byte) error
 	// PrefetchNext follows a read of readBytes, whose reader will continue in next after remainingBytes.
-	PrefetchNext(next Segment, readBytes, remainingBytes int64)
+	// It reports whether it needs the segment after next too.
+	PrefetchNext(next Segment, readBytes, remainingBytes int64) (needsMore bool)
 	// ReportDamage receives the checksum error of bytes from ReadAt, and returns the error of the read. Neither
 	// method returns one that wraps codec.ErrCorruption, which marks a file that a replica can repair.
 	ReportDamage(segment Segment, err error) error
@@ -26,18 +30,18 @@ func (absentRemoteReader) ReadAt(segment Segment, _ int64, _ []byte) error {
 	return fmt.Errorf("no object store serves the segment at offset %d: %w", segment.BaseOffset, errcode.ErrUnavailable)
 }
 
-func (absentRemoteReader) PrefetchNext(Segment, int64, int64) {}
+func (absentRemoteReader) PrefetchNext(Segment, int64, int64) bool { return false }
 
 func (absentRemoteReader) ReportDamage(_ Segment, err error) error { return err }
 
 // prefetchNextSegment follows a read of readBytes that has ended at offset, within the remote segment.
 func (l *Log) prefetchNextSegment(view *layout, segment segmentInfo, offset, readBytes int64) {
-	end, isCached := l.cache.findCursor(segment.fileKey, offset)
-	if !isCached || segment.end.offset >= view.getFirstLocalOffset() {
-		return
-	}
-	if next, err := l.resolveSegment(view, segment.end.offset); err == nil { // after an error, the read of next repeats it
-		l.remote.PrefetchNext(next.describe(), readBytes, segment.end.position-end.position)
+	end, needsMore := l.cache.findCursor(segment.fileKey, offset)
+	remainingBytes, nextOffset := segment.end.position-end.position, segment.end.offset
+	for count := 0; needsMore && count < maxPrefetchedSegmentCount && nextOffset < view.getFirstLocalOffset(); count++ {
+		next, err := l.resolveSegment(view, nextOffset) // after an error, the read of next repeats it
+		needsMore = err == nil && l.remote.PrefetchNext(next.describe(), readBytes, remainingBytes)
+		remainingBytes, nextOffset = remainingBytes+next.getFileBytes(), next.end.offset
 	}
 }
 
