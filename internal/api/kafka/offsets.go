@@ -7,8 +7,11 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/churnlog/churnlog/internal/base/version"
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/service/forward"
 	"github.com/churnlog/churnlog/internal/core/storage/chunkcache"
+	"github.com/churnlog/churnlog/internal/core/storage/segment"
 )
 
 // timeLookup is the result of partition.Reader.FindOffsetByTime.
@@ -29,11 +32,12 @@ const remoteLookupTimeout = 9 * time.Second
 func (c *connection) serveListOffsets(current *call, request *kmsg.ListOffsetsRequest) error {
 	var set readSet
 	var queries []forward.Query
+	view := c.server.config.Cluster.GetView()
 	for _, topic := range request.Topics {
 		for _, requested := range topic.Partitions {
 			set.addPartition(topicKey{name: topic.Topic}, requested.Partition, requested.CurrentLeaderEpoch)
 			var query forward.Query
-			if requested.Timestamp >= 0 {
+			if requested.Timestamp >= 0 || isSpecialLookup(view, requested.Timestamp) {
 				query.TimestampMillis = new(requested.Timestamp)
 			}
 			queries = append(queries, query)
@@ -44,8 +48,13 @@ func (c *connection) serveListOffsets(current *call, request *kmsg.ListOffsetsRe
 	}
 	return c.respondOffloaded(current, func(ctx context.Context) kmsg.Response {
 		set.findOffsetsByTime(ctx, queries)
-		return c.server.listOffsets(request, &set)
+		return c.server.listOffsets(request, &set, queries)
 	})
+}
+
+// isSpecialLookup is false while a leader may run an earlier release, which would search for the negative timestamp.
+func isSpecialLookup(view *metadata.View, timestampMillis int64) bool {
+	return segment.LastRemoteOffset <= timestampMillis && timestampMillis <= segment.HighestTimestamp && view.Supports(version.SpecialLookups)
 }
 
 // findOffsetsByTime executes the queries for which this node leads.
@@ -62,13 +71,13 @@ func (s *readSet) findOffsetsByTime(ctx context.Context, queries []forward.Query
 	})
 }
 
-func (s *Server) listOffsets(request *kmsg.ListOffsetsRequest, set *readSet) kmsg.Response {
+func (s *Server) listOffsets(request *kmsg.ListOffsetsRequest, set *readSet, queries []forward.Query) kmsg.Response {
 	response := request.ResponseKind().(*kmsg.ListOffsetsResponse)
 	index := 0
 	for _, topic := range request.Topics {
 		listed := kmsg.ListOffsetsResponseTopic{Topic: topic.Topic}
 		for _, requested := range topic.Partitions {
-			found := s.findOffset(&set.targets[index], set.sources[index], requested.Timestamp)
+			found := s.findOffset(&set.targets[index], set.sources[index], requested.Timestamp, queries[index].TimestampMillis != nil)
 			if request.IsolationLevel == readCommitted && found.ErrorCode == 0 {
 				hideUnstableOffset(&found, set.sources[index].getOffsets().GetStable(), requested.Timestamp)
 			}
@@ -84,7 +93,7 @@ func (s *Server) listOffsets(request *kmsg.ListOffsetsRequest, set *readSet) kms
 func hideUnstableOffset(found *kmsg.ListOffsetsResponseTopicPartition, stableOffset, timestampMillis int64) {
 	if timestampMillis == latestTimestamp && found.Offset > stableOffset {
 		found.Offset, found.LeaderEpoch = stableOffset, noValue
-	} else if timestampMillis >= 0 && found.Offset >= stableOffset {
+	} else if (timestampMillis >= 0 || timestampMillis == segment.HighestTimestamp) && found.Offset >= stableOffset {
 		found.Offset, found.Timestamp = noValue, noValue
 	}
 }
@@ -109,7 +118,7 @@ func (c *connection) readOffsets(current *call, set *readSet, buildQuery func(in
 
 // findOffset reports a leader epoch only for the latest offset. The current epoch would
 // be wrong for an earlier record, and clients order their positions by epoch.
-func (s *Server) findOffset(t *target, source readSource, timestampMillis int64) kmsg.ListOffsetsResponseTopicPartition {
+func (s *Server) findOffset(t *target, source readSource, timestampMillis int64, hasLookup bool) kmsg.ListOffsetsResponseTopicPartition {
 	result := kmsg.NewListOffsetsResponseTopicPartition()
 	result.Partition, result.ErrorCode = t.partitionIndex, t.errorCode
 	switch {
@@ -118,7 +127,7 @@ func (s *Server) findOffset(t *target, source readSource, timestampMillis int64)
 		result.Offset, result.LeaderEpoch = source.getOffsets().End, getLeaderEpoch(source.leader)
 	case timestampMillis == earliestTimestamp:
 		result.Offset = source.getOffsets().Start
-	case timestampMillis < 0: // a special timestamp of a later version
+	case !hasLookup: // a special timestamp of a later version of the API or the cluster
 		result.ErrorCode = kerr.UnsupportedVersion.Code
 	case source.forwarded != nil:
 		result.Offset, result.Timestamp = source.forwarded.FoundOffset, source.forwarded.FoundMillis

@@ -1,6 +1,9 @@
 package kafka
 
 import (
+	"math"
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,10 +12,35 @@ import (
 
 	"github.com/churnlog/churnlog/internal/api/kafka/wire"
 	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/base/version"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/data/replica"
 	"github.com/churnlog/churnlog/internal/core/service/coordinator"
+	"github.com/churnlog/churnlog/internal/core/storage/recordbatch/recordbatchtest"
+	"github.com/churnlog/churnlog/internal/core/storage/segment"
 )
+
+func TestHighestTimestampIsThatOfARetainedRecord(t *testing.T) {
+	h := newHarness(t, Config{})
+	h.activateVersion(version.V4)
+	topic, client, random := h.createTopic("events", 1), h.connect(), rand.New(rand.NewPCG(1, 2))
+	require.EqualValues(t, noValue, client.listOffset(7, 0, segment.HighestTimestamp).Offset)
+	timestamps := []int64{math.MaxInt64}
+	for range 40 {
+		timestamps = append(timestamps, random.Int64N(20)<<(10*random.IntN(5)))
+	}
+	timestamps = append(timestamps, 0)
+	for _, timestampMillis := range timestamps {
+		h.appendBatches(topic.Groups[0], recordbatchtest.Batch{Records: []recordbatchtest.Record{{TimestampMillis: timestampMillis}}}.Encode(), 1)
+	}
+	for startOffset := range int64(len(timestamps)) {
+		requireCode(t, nil, client.deleteRecords(2, 0, startOffset).ErrorCode)
+		expectedMillis, found := slices.Max(timestamps[startOffset:]), client.listOffset(10, 0, segment.HighestTimestamp)
+		require.Equal(t, []int64{startOffset + int64(slices.Index(timestamps[startOffset:], expectedMillis)), expectedMillis}, []int64{found.Offset, found.Timestamp})
+		require.Equal(t, startOffset, client.listOffset(10, 0, segment.FirstLocalOffset).Offset)
+		require.EqualValues(t, noValue, client.listOffset(10, 0, segment.LastRemoteOffset).Offset)
+	}
+}
 
 func TestOffsetFetchAnswersEachOfSeveralGroups(t *testing.T) {
 	h := newHarness(t, Config{Groups: fakeGroups(func(request coordinator.Request) (coordinator.Response, error) {

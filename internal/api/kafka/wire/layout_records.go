@@ -60,6 +60,7 @@ func scanListOffsets(s *layoutScanner) {
 			s.skipFromVersion(4, int32Bytes) // current leader epoch
 		})
 	})
+	s.skipFromVersion(10, int32Bytes) // timeout
 }
 
 func scanMetadata(s *layoutScanner) {

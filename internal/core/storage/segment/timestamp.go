@@ -19,10 +19,13 @@ type timeSearch struct {
 }
 
 // FindOffsetByTime returns the offset and timestamp of the first retained record
-// whose timestamp is at least timestampMillis, or -1 twice if there is none.
+// whose timestamp is at least timestampMillis, or -1 twice if there is none. See also HighestTimestamp.
 func (l *Log) FindOffsetByTime(timestampMillis int64) (offset, foundMillis int64, err error) {
 	if !l.files.isOpen() {
 		return -1, -1, fmt.Errorf("find timestamp %d: %w", timestampMillis, ErrClosed)
+	}
+	if LastRemoteOffset <= timestampMillis && timestampMillis <= HighestTimestamp {
+		return l.findSpecialOffset(timestampMillis)
 	}
 	for {
 		if offset, foundMillis, err = l.searchCurrentLayout(timestampMillis); !errors.Is(err, errSuperseded) {
