@@ -27,7 +27,8 @@ needs 15 s of reports, at most a third of the nodes can have one, and steal time
 `BenchmarkMovingSteal` draws the steal time of that run: a median of 5%, 22% at the 90th percentile, and a correlation time of 40 s. The mean node has 9.1%, and the best of five 1.7%.
 The mean leader has 4.1, 3.3 and 3.9% for the three lengths, at 49, 84 and 99 changes per partition and hour. The last row reached 3.3, 3.2 and 3.6%, which did not justify its variances.
 
-The first version moved four leaders when all nodes began to stall at once, because a node's own score was newer than the reports. It now compares the score of its previous review.
+The first version moved four leaders when all nodes began to stall at once, because a node's own score was newer than the reports. Comparing the score of the previous review fixed that, and the figures
+of this page are of that version. Each report is now compared with the node's score at its arrival, which hands over 0.2 s sooner, and takes the 0.32% below to 0.25%.
 A partition that stalls whichever node leads it changed leaders 73 times in ten minutes, until returns to the preferred leader were charged to its budget too. It now stays below 45.
 
 ## What a handover costs clients

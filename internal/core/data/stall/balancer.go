@@ -15,7 +15,7 @@ const (
 	// minEntriesPerSecond, so an idle node gets no further wake-up.
 	probeInterval       = 10 * time.Millisecond
 	minEntriesPerSecond = 50
-	// Leaders are reviewed once per reviewInterval, which hands over at most maxHandoversPerReview.
+	// Leaders are reviewed at most once per reviewInterval, which hands over at most maxHandoversPerReview.
 	reviewInterval        = 200 * time.Millisecond
 	maxHandoversPerReview = 16
 	// After maxHandoverBurst, a node hands over handoversPerSecond. Each change costs every node and client some work.
@@ -34,6 +34,9 @@ type Report struct {
 	LedBytesPerSecond int64 `cbor:"2,keyasint,omitempty"`
 	// AcceptsHandovers means that it has capacity for the partitions of stalled leaders.
 	AcceptsHandovers bool `cbor:"3,keyasint,omitempty"`
+
+	// receiverScore is that of the receiving node at the arrival. Comparing scores of one age keeps stalls that begin on all nodes at once from favoring any.
+	receiverScore Score
 }
 
 // EstimateDelay returns the mean time that stalls add to a round trip to the node. r may be nil.
@@ -89,8 +92,6 @@ type Balancer struct {
 	isMeasuring          bool
 	probedAt, reviewedAt time.Time
 	score                Score
-	// reviewedScore is score at reviewedAt. It is as old as the reports of peers, so stalls that begin on all nodes at once favor none.
-	reviewedScore Score
 
 	// These are as of the last RecordActivity.
 	activityAt        time.Time
@@ -146,7 +147,7 @@ func (b *Balancer) RecordActivity(entryCount uint64, partitions []Partition, now
 		return
 	}
 	b.score.addSample(now.Sub(b.probedAt), 0)
-	b.probedAt, b.reviewedScore = now, b.score
+	b.probedAt = now
 	b.probe.ScheduleAfter(probeInterval)
 }
 
@@ -159,13 +160,11 @@ func (b *Balancer) runProbe() {
 	b.score.addSample(interval, interval-probeInterval)
 	b.probedAt = now
 	b.probe.ScheduleAfter(probeInterval)
-	if now.Sub(b.reviewedAt).Abs() < reviewInterval {
-		return
-	}
-	if b.isActive() && b.recentHandoverCount < maxHandoverBurst && b.hasBetterPeer() {
+	if now.Sub(b.reviewedAt).Abs() >= reviewInterval && b.isActive() && b.score.justifiesHandover(Score{}) &&
+		b.recentHandoverCount < maxHandoverBurst && b.hasBetterPeer() {
+		b.reviewedAt = now
 		b.handOverPartitions()
 	}
-	b.reviewedAt, b.reviewedScore = now, b.score
 }
 
 func (b *Balancer) isActive() bool {
@@ -222,12 +221,20 @@ func (b *Balancer) chooseSuccessor(successors []Successor) *Successor {
 }
 
 func (b *Balancer) wouldYieldTo(report *Report) bool {
-	return report != nil && report.AcceptsHandovers && b.reviewedScore.justifiesHandover(report.Score)
+	return report != nil && report.AcceptsHandovers && report.receiverScore.justifiesHandover(report.Score)
 }
 
 // AvoidsLeader reports whether this node should keep a partition although placement prefers the node of report, which may be nil.
 func (b *Balancer) AvoidsLeader(report *Report) bool {
 	return report != nil && b.isActive() && !report.Score.isSimilarOrBetter(b.score)
+}
+
+// ReceiveReport prepares the report of a peer, which may be nil, for its use by this node, and returns it.
+func (b *Balancer) ReceiveReport(report *Report) *Report {
+	if report != nil {
+		report.receiverScore = b.score
+	}
+	return report
 }
 
 // BuildReport returns nil while the node does not measure its stalls.

@@ -24,7 +24,7 @@ type model struct {
 
 type modelNode struct {
 	balancer     *Balancer
-	report       *Report
+	reports      map[*modelNode]*Report // by sender
 	stallEndTime time.Time
 	// getStalledFraction is the fraction of the time for which the node stalls now.
 	getStalledFraction func() float64
@@ -54,7 +54,7 @@ func (p ledPartition) ListSuccessors() (successors []Successor) {
 	}
 	for _, n := range p.model.nodes {
 		if n != p.leader {
-			successors = append(successors, Successor{Report: n.report, IsPreferred: n == p.preferred, StartTransfer: func() bool {
+			successors = append(successors, Successor{Report: p.node.reports[n], IsPreferred: n == p.preferred, StartTransfer: func() bool {
 				p.setLeader(n)
 				return true
 			}})
@@ -87,7 +87,7 @@ func (m *model) listLed(n *modelNode) []*modelPartition {
 
 func (m *model) addNode(meanStallTime time.Duration) *modelNode {
 	process, random := m.simulator.NewProcess(), m.simulator.NewRandom()
-	n, loop := &modelNode{getStalledFraction: func() float64 { return 0 }}, process.NewQueue("loop")
+	n, loop := &modelNode{reports: map[*modelNode]*Report{}, getStalledFraction: func() float64 { return 0 }}, process.NewQueue("loop")
 	process.SetDelay(func(string) time.Duration { return max(n.stallEndTime.Sub(loop.Now()), 0) })
 	const step = 5 * time.Millisecond
 	sched.Repeat(m.simulator.NewProcess().NewQueue("host"), step, func() {
@@ -103,17 +103,22 @@ func (m *model) addNode(meanStallTime time.Duration) *modelNode {
 		GetBusyTime: func() time.Duration { return busyTime },
 		PeerReports: func(yield func(*Report) bool) {
 			for _, peer := range m.nodes {
-				if peer != n && !yield(peer.report) {
+				if peer != n && !yield(n.reports[peer]) {
 					return
 				}
 			}
 		},
 	})
-	sched.Repeat(loop, 200*time.Millisecond, func() { n.report = n.balancer.BuildReport() })
+	sched.RepeatAligned(loop, 200*time.Millisecond, func() {
+		for _, peer := range m.nodes {
+			report := n.balancer.BuildReport()
+			peer.balancer.config.Loop.Post(func() { peer.reports[n] = peer.balancer.ReceiveReport(report) })
+		}
+	})
 	sched.Repeat(loop, time.Second, func() {
 		var partitions []Partition
 		for _, p := range m.listLed(n) {
-			if partitions = append(partitions, ledPartition{p, n}); p.preferred != n && !n.balancer.AvoidsLeader(p.preferred.report) {
+			if partitions = append(partitions, ledPartition{p, n}); p.preferred != n && !n.balancer.AvoidsLeader(n.reports[p.preferred]) {
 				p.setLeader(p.preferred)
 			}
 		}
