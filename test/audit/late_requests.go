@@ -35,7 +35,7 @@ func (r *run) startLateRequests(writers *workers) {
 			defer second.close()
 			for _, p := range []*prober{first, second} {
 				// A transaction can time out during a fault.
-				p.nodeIndex, p.expectedErrors = rand.IntN(r.NodeCount), []error{kerr.InvalidProducerEpoch, kerr.InvalidTxnState, kerr.UnknownTopicOrPartition, kerr.OperationNotAttempted}
+				p.nodeIndex, p.expectedErrors = rand.IntN(r.NodeCount), []error{kerr.ConcurrentTransactions, kerr.InvalidProducerEpoch, kerr.InvalidTxnState, kerr.UnknownTopicOrPartition}
 			}
 			if err := sendLateRequests(first, second, &rawProducer{transactionalID: fmt.Sprint("late-", index), sequences: map[history.Partition]int32{}}); err != nil {
 				r.countError("late requests", err)
@@ -83,7 +83,7 @@ func sendLateRequests(first, second *prober, producer *rawProducer) error {
 // repeatWhileRetriable repeats a request of the coordinator, as client libraries do.
 func repeatWhileRetriable(send func() error) (err error) {
 	for attempt := range maxAttemptCount {
-		if err = send(); !kerr.IsRetriable(err) || errors.Is(err, kerr.UnknownTopicOrPartition) {
+		if err = send(); !kerr.IsRetriable(err) && !errors.Is(err, kerr.ConcurrentTransactions) || errors.Is(err, kerr.UnknownTopicOrPartition) {
 			break
 		}
 		time.Sleep(time.Duration(attempt) * 10 * time.Millisecond)
