@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"time"
 
 	"github.com/churnlog/churnlog/internal/platform/wakeup"
@@ -66,7 +67,7 @@ func (r *run) produceTransactions(stop context.Context, library client.Library, 
 	}
 	defer producer.Close()
 	for err == nil && sleepRandomly(stop, 300*time.Millisecond) {
-		transaction := history.Transaction{ID: r.lastID.Add(1)}
+		transaction, start := history.Transaction{ID: r.lastID.Add(1)}, r.getTime()
 		err = callWithTimeout(producer.BeginTransaction)
 		for count := 1 + rand.IntN(3); count > 0 && err == nil; count-- {
 			err = producer.sendRecords(chooseAppends(8, transaction.ID))
@@ -74,6 +75,10 @@ func (r *run) produceTransactions(stop context.Context, library client.Library, 
 		}
 		if err == nil {
 			err = producer.endTransaction(stop, library, options, transaction)
+		}
+		_, isNetworkError := errors.AsType[net.Error](err) // franz-go does not repeat every dial
+		if age := r.getTime() - start; err != nil && !errors.Is(err, errSessionEnded) && !isNetworkError && age < transactionTimeout-time.Second {
+			r.addViolation("aborted-early", "transaction %d of %s with the ID %s failed after %v: %v", transaction.ID, producer.name, transactionalID, age, err)
 		}
 	}
 	return err
