@@ -126,10 +126,13 @@ func (n *nemesis) readFork(ctx context.Context, options client.Options, backupTi
 			return err
 		}
 	}
-	var endOffsets [partitionCount]int64
-	for index := range endOffsets {
-		result := producer.Send(ctx, []client.Record{{Topic: options.Topic, Partition: int32(index), Timestamp: firstTimestamp, Key: forkKey, Value: forkKey, Header: forkKey}})[0]
-		if endOffsets[index] = result.Offset + 1; result.Err != nil {
+	var records []client.Record
+	for index := range getPartitionCount(options.Topic) {
+		records = append(records, client.Record{Topic: options.Topic, Partition: index, Timestamp: firstTimestamp, Key: forkKey, Value: forkKey, Header: forkKey})
+	}
+	var endOffsets []int64
+	for _, result := range producer.Send(ctx, records) {
+		if endOffsets = append(endOffsets, result.Offset+1); result.Err != nil {
 			return result.Err
 		}
 	}

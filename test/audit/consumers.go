@@ -21,12 +21,12 @@ type consumer struct {
 	*session
 	// template has the fields that all its reads share. Start is that of the session, because libraries fetch ahead.
 	template  history.Read
-	positions [partitionCount]atomic.Int64
+	positions []atomic.Int64
 }
 
 func (r *run) openConsumer(library client.Library, options client.Options) (*consumer, error) {
 	c := &consumer{template: history.Read{Partition: history.Partition{Topic: options.Topic}, Group: options.Group, IsReadCommitted: options.IsReadCommitted}}
-	c.template.Start = r.getTime()
+	c.template.Start, c.positions = r.getTime(), make([]atomic.Int64, getPartitionCount(options.Topic))
 	var err error
 	if c.session, err = r.openSession(library, options); options.Group == "" {
 		c.template.Reader = c.name
@@ -61,18 +61,18 @@ func (c *consumer) pollRecords() ([]history.Record, error) {
 }
 
 // checkPositions fails unless the consumer has reached endOffsets.
-func (c *consumer) checkPositions(endOffsets [partitionCount]int64) (err error) {
+func (c *consumer) checkPositions(endOffsets []int64) error {
 	for index, endOffset := range endOffsets {
 		if position := c.positions[index].Load(); position < endOffset {
-			err = errors.Join(err, fmt.Errorf("%s (read_committed=%t) is at offset %d of %s/%d, expected %d",
-				c.name, c.template.IsReadCommitted, position, c.template.Partition.Topic, index, endOffset))
+			return fmt.Errorf("%s (read_committed=%t) is at offset %d of %s/%d, expected %d",
+				c.name, c.template.IsReadCommitted, position, c.template.Partition.Topic, index, endOffset)
 		}
 	}
-	return err
+	return nil
 }
 
 // readUntil polls until the consumer has reached endOffsets, or ctx ends.
-func (c *consumer) readUntil(ctx context.Context, endOffsets [partitionCount]int64) error {
+func (c *consumer) readUntil(ctx context.Context, endOffsets []int64) error {
 	for ctx.Err() == nil && c.checkPositions(endOffsets) != nil {
 		c.pollStrictly()
 	}
@@ -87,7 +87,8 @@ func (c *consumer) pollStrictly() {
 	}
 }
 
-func (r *run) listEndOffsets(topicName string) (endOffsets [partitionCount]int64) {
+func (r *run) listEndOffsets(topicName string) []int64 {
+	endOffsets := make([]int64, getPartitionCount(topicName))
 	for index := range endOffsets {
 		endOffsets[index] = r.getEndOffset(history.Partition{Topic: topicName, Index: int32(index)})
 	}
@@ -121,7 +122,7 @@ func (r *run) startConsumers(readers, writers *workers) (tails []*consumer) {
 	for index := range 2 * len(r.libraries) {
 		writers.start(func(stop context.Context) {
 			for sleepRandomly(stop, time.Second) {
-				if err := r.consumeInGroup(stop, r.libraries[index/2], topics[index/2%len(topics)].name); err != nil {
+				if err := r.consumeInGroup(stop, r.libraries[index/2], topics[(index/2+int(r.Seed%100))%len(topics)].name); err != nil {
 					r.countError(r.libraries[index/2].GetName()+" group", err)
 				}
 			}
@@ -163,7 +164,7 @@ func (r *run) appendLastRecords(topicName string) error {
 	}
 	defer producer.Close()
 	var templates []history.Append
-	for index := range int32(partitionCount) {
+	for index := range getPartitionCount(topicName) {
 		templates = append(templates, history.Append{Partition: history.Partition{Topic: topicName, Index: index}})
 	}
 	return producer.sendRecords(templates)

@@ -36,7 +36,7 @@ func (r *run) openSession(library client.Library, options client.Options) (*sess
 	if options.Brokers == nil {
 		options.Endpoint = r.testbed.endpoint
 	}
-	options.Compression, options.PartitionCount = chooseOne(compressions), partitionCount
+	options.Compression, options.PartitionCount = chooseOne(compressions), int(getPartitionCount(options.Topic))
 	ctx, cancel := newTimeoutContext()
 	defer cancel()
 	opened, err := library.Open(ctx, options)

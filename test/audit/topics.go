@@ -16,11 +16,12 @@ import (
 )
 
 const (
-	partitionCount      = 3
-	minReplicaCount     = 3
-	remoteExpiringTopic = "remote-expiring"
-	tombstoneTime       = 10 * time.Second
-	retentionTime       = 8 * time.Second
+	// From 128 partitions, a Fetch skips those that are idle.
+	wideTopic, widePartitionCount = "wide", 140
+	minReplicaCount               = 3
+	remoteExpiringTopic           = "remote-expiring"
+	tombstoneTime                 = 10 * time.Second
+	retentionTime                 = 8 * time.Second
 	// outputTopic gets only the records of the pipeline, which reads inputTopic.
 	inputTopic, outputTopic = "plain", "pipeline-output"
 )
@@ -42,20 +43,28 @@ var (
 		{name: "remote", isRemote: true},
 		{name: "expiring", isTrimmed: true, policies: []history.Policy{{}, expiringPolicy}},
 		{name: remoteExpiringTopic, isRemote: true, isTrimmed: true, policies: []history.Policy{{}, expiringPolicy}},
+		{name: wideTopic, isTrimmed: true, policies: []history.Policy{{}, compactingPolicy, expiringPolicy}},
 		{name: "compacted", policies: []history.Policy{compactingPolicy}},
 		{name: "switching", isTrimmed: true, policies: []history.Policy{{}, compactingPolicy, {RetentionTime: 2 * retentionTime, TombstoneTime: tombstoneTime}}},
 	}
 )
 
+func getPartitionCount(topicName string) int32 {
+	if topicName == wideTopic {
+		return widePartitionCount
+	}
+	return 3
+}
+
 func choosePartition(topicName string) history.Partition {
-	return history.Partition{Topic: topicName, Index: rand.Int32N(partitionCount)}
+	return history.Partition{Topic: topicName, Index: rand.Int32N(getPartitionCount(topicName))}
 }
 
 func chooseAnyPartition() history.Partition { return choosePartition(chooseOne(topics).name) }
 
 func (r *run) createTopics(ctx context.Context) error {
 	for _, created := range append([]topic{{name: outputTopic}}, topics...) {
-		if err := r.testbed.runCommands(ctx, fmt.Sprintf("topic create %s --partitions %d --replicas %d", created.name, partitionCount, r.ReplicaCount)); err != nil {
+		if err := r.testbed.runCommands(ctx, fmt.Sprintf("topic create %s --partitions %d --replicas %d", created.name, getPartitionCount(created.name), r.ReplicaCount)); err != nil {
 			return err
 		}
 	}
@@ -118,6 +127,10 @@ func (p *prober) setPolicy(topicName string, policy history.Policy, timeout time
 			{Name: "retention.ms", Value: new(fmt.Sprint(retentionMillis))}, {Name: "cleanup.policy", Value: &cleanupPolicy},
 		},
 	}}}
+	if resource := &request.Resources[0]; p.run.isFinalized.Load() {
+		codec := chooseOne([]string{"producer", "producer", "uncompressed", "gzip", "zstd"}) // a retry can then meet another codec
+		resource.Configs = append(resource.Configs, kmsg.IncrementalAlterConfigsRequestResourceConfig{Name: "compression.type", Value: &codec})
+	}
 	start := p.run.getTime()
 	_, err := sendAttempt(p, request, timeout, func(r *kmsg.IncrementalAlterConfigsResponse) int16 { return r.Resources[0].ErrorCode })
 	policy.Topic, policy.Interval, policy.Outcome = topicName, p.run.endInterval(start), getOutcome(err)
