@@ -150,7 +150,7 @@ func (p *clusterModel) loadGroups(getLoad func(identity.GroupID) GroupLoad) {
 		p.hasUnknownLoad = p.hasUnknownLoad || g.IsUnknown && !row.IsCreating
 		g.topic.totalReplicaCount += len(row.Voters)
 		p.loadMembers(g)
-		p.groups = append(p.groups, g)
+		p.groups, g.topic.groups = append(p.groups, g), append(g.topic.groups, g)
 	}
 }
 

@@ -78,7 +78,7 @@ func (p *creator) placeGroups(topicID identity.Token, groupCount, replicaCount i
 		}
 	}
 	// Correcting the greedy choices is free now, and would take moves later.
-	p.groups = newGroups
+	p.groups, t.groups = newGroups, newGroups
 	p.balancer.balanceTopics()
 	p.balancer.balanceReplicaCounts()
 	for _, g := range newGroups {

@@ -66,7 +66,7 @@ func (p leaderPlanner) balanceLeaderCounts() {
 	// While moves are open, their targets will soon offer better choices.
 	if !p.builder.hasOpenMoves {
 		p.transferExcessLeaders(0, math.MaxInt)
-		for p.isSmall() && slices.ContainsFunc(p.nodes, p.pullLeadershipIndirectly) {
+		for p.isSmall() && p.pullInTurns(p.pullLeadershipIndirectly) {
 			p.transferExcessLeaders(0, math.MaxInt)
 		}
 	}
@@ -76,19 +76,24 @@ func (p leaderPlanner) balanceLeaderCounts() {
 // takes no node below minCount leaders, and none above maxCount.
 func (p leaderPlanner) transferExcessLeaders(minCount, maxCount int) {
 	for hasChanged := true; hasChanged; {
-		hasChanged = false
-		for receivers := slices.Clone(p.nodes); len(receivers) > 0; {
-			receivers = slices.DeleteFunc(receivers, func(n *node) bool { return n.leaderCount >= maxCount || !p.pullLeadership(n, minCount) })
-			hasChanged = hasChanged || len(receivers) > 0
-		}
+		hasChanged = p.pullInTurns(func(n *node) bool { return n.leaderCount < maxCount && p.pullLeadership(n, minCount) })
 	}
+}
+
+// pullInTurns calls pull with each node in turn until it has failed once for each, and reports whether any call succeeded.
+func (p leaderPlanner) pullInTurns(pull func(receiver *node) bool) (hasChanged bool) {
+	for receivers := slices.Clone(p.nodes); len(receivers) > 0; {
+		receivers = slices.DeleteFunc(receivers, func(n *node) bool { return !pull(n) })
+		hasChanged = hasChanged || len(receivers) > 0
+	}
+	return hasChanged
 }
 
 // pullLeadership makes receiver the leader of one more group, whose leader has over minCount, and reports whether it found one.
 func (p leaderPlanner) pullLeadership(receiver *node, minCount int) bool {
 	var choice selection[*group]
-	sampleGroups(receiver, receiver.leaderCount, func(g *group) bool {
-		if g.leader.leaderCount <= minCount || !g.topic.improvesLeaderBalance(g.leader, receiver) || !p.canTransfer(g, receiver) {
+	sampleGroups(receiver.groups, receiver.leaderCount, func(g *group) bool {
+		if g.leader == receiver || g.leader.leaderCount <= minCount || !g.topic.improvesLeaderBalance(g.leader, receiver) || !p.canTransfer(g, receiver) {
 			return false
 		}
 		choice.offerCandidate(g, rank{
@@ -106,19 +111,18 @@ func (p leaderPlanner) pullLeadership(receiver *node, minCount int) bool {
 // third node gives one group to receiver and takes another of the same topic.
 func (p leaderPlanner) pullLeadershipIndirectly(receiver *node) bool {
 	var choice selection[[2]*group]
-	sampleGroups(receiver, receiver.leaderCount, func(given *group) bool {
+	sampleGroups(receiver.groups, receiver.leaderCount, func(given *group) bool {
 		isDonor := func(n *node) bool { return given.topic.improvesLeaderBalance(n, receiver) }
 		if given.leader == receiver || !p.canTransfer(given, receiver) || !slices.ContainsFunc(p.nodesByCount, isDonor) {
 			return false
 		}
-		sampleGroups(given.leader, 0, func(taken *group) bool {
-			if taken.topic != given.topic || !isDonor(taken.leader) || !p.canTransfer(taken, given.leader) {
+		return sampleGroups(given.topic.groups, 0, func(taken *group) bool {
+			if !taken.hasMember(given.leader) || !isDonor(taken.leader) || !p.canTransfer(taken, given.leader) {
 				return false
 			}
 			choice.offerCandidate([2]*group{given, taken}, rank{receiver.countNewFollowers(given) + given.leader.countNewFollowers(taken)})
 			return true
 		})
-		return true
 	})
 	if given, taken := choice.best[0], choice.best[1]; choice.isFound {
 		taken.setLeader(given.leader)

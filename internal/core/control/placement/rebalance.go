@@ -10,6 +10,10 @@ import (
 // groupSampleSize is the number of a node's groups that compete for a move or a change of leader.
 const groupSampleSize = 64
 
+// groupScanLimit is the number of a node's groups after which a sample ends unless it is empty. With many small
+// topics few groups qualify, and a full sample would visit every group of the node for each change.
+const groupScanLimit = 4 * groupSampleSize
+
 // balancer has the passes that open optional moves.
 type balancer struct {
 	*clusterModel
@@ -124,7 +128,7 @@ func (p balancer) offerDonations(choice *selection[donation], donor, receiver *n
 		return
 	}
 	isExhausted := true
-	sampleGroups(donor, receiver.countReplicas()+receiver.index, func(g *group) bool {
+	sampleGroups(donor.groups, receiver.countReplicas()+receiver.index, func(g *group) bool {
 		// A new controller leader would measure every downtime and load again.
 		isControllerLeader := g.row.ID == identity.ControllerGroupID && g.leader == donor
 		if !g.isMovable && !g.canRetarget(donor) || !g.keepsSpread(donor, z) || isControllerLeader {
@@ -148,13 +152,15 @@ func (p balancer) offerDonations(choice *selection[donation], donor, receiver *n
 	z.isExhaustedDonor[donor.index] = isExhausted
 }
 
-// sampleGroups calls offer with the groups of n until it has accepted groupSampleSize of them.
-// Each seed starts at another group, so that all topics compete.
-func sampleGroups(n *node, seed int, offer func(*group) bool) {
+// sampleGroups calls offer with groups until it has accepted groupSampleSize of them, or any within groupScanLimit,
+// and reports whether it accepted one. Each seed starts at another group, so that all topics compete.
+func sampleGroups(groups []*group, seed int, offer func(*group) bool) bool {
 	const stride = 7919
-	for index, sampleCount := 0, 0; index < len(n.groups) && sampleCount < groupSampleSize; index++ {
-		if offer(n.groups[(seed*stride+index)%len(n.groups)]) {
+	sampleCount := 0
+	for index := 0; index < len(groups) && sampleCount < groupSampleSize && (sampleCount == 0 || index < groupScanLimit); index++ {
+		if offer(groups[(seed*stride+index)%len(groups)]) {
 			sampleCount++
 		}
 	}
+	return sampleCount > 0
 }

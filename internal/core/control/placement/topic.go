@@ -9,6 +9,7 @@ import (
 // so equal totals are not enough: replicas and leaders are also even within each topic.
 type topic struct {
 	shares map[*node]topicShare
+	groups []*group
 	// replicaCount is that of each group, as planned.
 	replicaCount int
 	// totalReplicaCount includes the replicas that are about to be created.
