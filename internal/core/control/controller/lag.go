@@ -14,6 +14,8 @@ const (
 	lagOnsetTime = 30 * time.Second
 	// minOutrunningBytesPerSecond excludes catch-ups whose time is spent on round trips instead of bytes.
 	minOutrunningBytesPerSecond = 256 << 10
+	// minThrottlingBytesPerSecond is the lowest rate of a required copy for which leaders throttle enough to end it.
+	minThrottlingBytesPerSecond = 64 << 10
 	// A node that was lagging is avoided for minLagAvoidanceTime, and twice as long after each relapse.
 	minLagAvoidanceTime = 5 * time.Minute
 	maxLagAvoidanceTime = time.Hour
@@ -109,8 +111,11 @@ func (c *Controller) sampleLag(m *member) lagSample {
 	}
 	for _, transfer := range m.transfers {
 		sample.catchUpBytesPerSecond += transfer.BytesPerSecond
+	}
+	isTooSlowToThrottle := sample.catchUpBytesPerSecond > 0 && sample.catchUpBytesPerSecond < minThrottlingBytesPerSecond
+	for _, transfer := range m.transfers {
 		group, _ := c.view.GetGroup(transfer.GroupID)
-		if member, isMember := group.FindMember(m.id); isMember && (member != group.Move.Add || group.MoveReason == metadata.ReasonRebalance) {
+		if member, isMember := group.FindMember(m.id); isMember && (member != group.Move.Add || group.MoveReason == metadata.ReasonRebalance || isTooSlowToThrottle) {
 			sample.groupIDs = append(sample.groupIDs, group.ID)
 			sample.appendBytesPerSecond += c.loads.getLoad(group.ID).BytesPerSecond
 		}

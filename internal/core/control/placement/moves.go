@@ -49,7 +49,7 @@ func (p *clusterModel) hasTargetFailed(g *group, target *node) bool {
 	abortDiskFraction := p.disks.scale * (1 + p.limits.MaxDiskFraction) / 2
 	switch {
 	case target.isLeaving || target.IsStalled || target.IsDiskExhausted || g.isCutOffFrom(target),
-		target.WasLagging && g.row.MoveReason == metadata.ReasonRebalance,
+		target.WasLagging && (g.row.MoveReason == metadata.ReasonRebalance || p.hasFasterTarget(g, target)),
 		!target.isDiskWithin(abortDiskFraction, 0) && (!g.isInternal || g.row.MoveReason == metadata.ReasonRebalance):
 		return true
 	case !target.Health.IsFailed():
@@ -59,6 +59,16 @@ func (p *clusterModel) hasTargetFailed(g *group, target *node) bool {
 	// delay catches up. That move only has to give way to the drain or repair of another machine.
 	blocksOtherMachine := slices.ContainsFunc(g.members, func(n *node) bool { return n.isLeaving && n.name != target.name })
 	return target.isDownFor(p.limits.UnhealthyTargetTimeout) && (target.Health != health.Delayed || blocksOtherMachine)
+}
+
+// hasFasterTarget reports whether target lags in the required move of g, and another node could take that move.
+func (p *clusterModel) hasFasterTarget(g *group, target *node) bool {
+	source, _ := p.getMoveNodes(g)
+	_, isLagging := slices.BinarySearch(target.LaggingGroupIDs, g.row.ID)
+	return isLagging && slices.ContainsFunc(p.nodes, func(n *node) bool {
+		return n.isTarget && !n.WasLagging && !g.hasMember(n) && p.disks.acceptsOptionalMove(n, g) &&
+			g.countInZone(n.zone, source) <= g.countInZone(target.zone, source)
+	})
 }
 
 func hasReasonEnded(g *group, source *node) bool {

@@ -39,6 +39,19 @@ func countSlowNodes(cluster *coretest.Cluster) (count int) {
 	return count
 }
 
+func TestNodeThatLosesResponsesLeadsNothingUntilOneArrives(t *testing.T) {
+	t.Parallel()
+	cluster, _ := startLoadedCluster(t)
+	node, sample := cluster.Nodes[2], health.ClientSample{StalledCount: 4}
+	node.Health.Sensors.SampleClients = func() health.ClientSample { return sample }
+	isLeading := func() bool { return node.Host.GetStats().LeaderCount > 0 }
+	require.Less(t, cluster.WaitUntil("the node leads nothing", func() bool { return !isLeading() }), 15*time.Second)
+	sample = health.ClientSample{}
+	require.False(t, cluster.Simulator.RunUntil(30*time.Second, isLeading))
+	sample = health.ClientSample{DeliveredCount: 1}
+	cluster.WaitUntil("the node leads again", isLeading)
+}
+
 func TestSlowNodeLeadsNothingForAsLongAsItIsSlow(t *testing.T) {
 	t.Parallel()
 	cluster, workload := startLoadedCluster(t)

@@ -272,6 +272,23 @@ func TestDistantLearnerThatFollowsTheLogTooSlowlyBecomesAVoter(t *testing.T) {
 	require.Zero(t, f.leader.Host.GetStats().ThrottledGroupCount)
 }
 
+func TestDrainLeavesATargetThatIsTooSlowToThrottleFor(t *testing.T) {
+	t.Parallel()
+	f, _, follower := startLagging(t, 5, 2*time.Second, 50_000)
+	follower.WaitUntilReady()
+	drainedID := follower.Agent.GetNodeID()
+	view, err := f.Submit(controller.Request{DrainNode: &controller.DrainNode{NodeID: drainedID}})
+	require.NoError(t, err)
+	f.WaitUntil("the leader throttles", func() bool { return f.leader.Host.GetStats().ThrottledGroupCount == 1 })
+	group, _ := f.GetView().GetGroup(f.groupID)
+	for node := range view.Nodes() {
+		if node.ID != group.Move.Add.NodeID {
+			f.FindNode(node.ID).CatchUp.SetLimits(1<<30, 4)
+		}
+	}
+	f.WaitUntil("the drain has finished", func() bool { return f.GetView().CountReplicas(drainedID) == 0 })
+}
+
 func TestSlowMoveForBalanceThrottlesNothingAndIsAborted(t *testing.T) {
 	t.Parallel()
 	f := &fixture{Cluster: coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: 1, Configure: func(config *core.Config) {
