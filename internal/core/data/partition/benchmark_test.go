@@ -27,6 +27,8 @@ func (discardingFS) OpenOrCreate(string) (vfs.File, error)       { return discar
 func (discardingFile) WriteAt(data []byte, _ int64) (int, error) { return len(data), nil }
 func (discardingFile) StartWriteback(_, _ int64) error           { return nil }
 func (discardingFile) DropCache(_, _ int64)                      {}
+func (discardingFile) DisableReadahead()                         {}
+func (discardingFile) IsLinked() bool                            { return true }
 func (discardingFile) Close() error                              { return nil }
 
 func newBenchmarkMachine(store *segment.Store, directory string) *Machine {
