@@ -1,0 +1,57 @@
+# Transactions
+
+## Problem
+
+Kafka Streams with `exactly_once_v2` and Flink's exactly-once sink could not run. Kafka's own implementation has known hanging and torn
+transactions, because a delayed request does not say which transaction it belongs to.
+
+## Decisions
+
+| Question | Choice | Rejected, and why |
+| --- | --- | --- |
+| The coordinator | A table in each of the 16 shards of consumer groups | New Raft groups: each would need placement, recovery and backup again |
+| Identity | A number from the shard's counter, in every internal message | The epoch: the older protocol keeps it across transactions |
+| A delayed EndTxn of the older protocol | Its connection supplies the number that it last learned. Without one it gets CONCURRENT_TRANSACTIONS, which only a waiting client retries | Ending the current transaction, as Kafka does: the simulator then finds a commit that no client requested |
+| When EndTxn is answered | After every participant has applied the decision | After the decision, which saves a round: a reader could then miss an acknowledged commit, and the next transaction would wait instead |
+| Registration under KIP-890 | Before the append, once for each partition and epoch | In parallel with it, which saves a round: a fenced producer could open a transaction |
+| The last stable offset | `Offsets.UnstableCount`, its distance from the end | A field with the offset: its zero value, in older messages, would hide every record |
+| Aborted ranges | In the segment's index. The abort marker has the first offset, so that a damaged index can be rebuilt | In the checkpoint, which would grow with each abort |
+| Consumer offsets | The shard is the participant, and TxnOffsetCommit always asks the coordinator | One participant for each group, opened by AddOffsetsToTxn: a second path for the older protocol |
+| Ended numbers | A table of their own, of 1,024 entries and 15 minutes. A transaction that a later command reopens is aborted once the coordinator denies it | With the producer's sequences, whose eviction has other rules |
+| Markers and compaction | A marker goes in the same pass as its aborted records | Keeping it for `delete.retention.ms`: a read gets records and aborted ranges from one layout, and replicas copy the cleaned files |
+| A recovery with data loss | Aborts every ongoing transaction, once | Only those of the restarted partitions: a fork or restore restarts all, and one rule serves the three |
+| OffsetFetch with pending offsets | UNSTABLE_OFFSET_COMMIT at once | A wait on the server: every tested client retries |
+| The longest timeout | 24 hours | Kafka's 15 minutes, which refuses Flink's default of one hour |
+
+## The checker fails without each defense
+
+Each row disables one line, in a simulator whose every seed has transactions.
+
+| Disabled | First failing seed | Report |
+| --- | --- | --- |
+| The number in EndTxn | 4 | A commit that no client requested |
+| The coordinator's epoch check | 1 | A torn transaction |
+| Refusing a begin after the end | 9 | An acknowledged commit lacks its offset |
+| The participant's epoch check | 13 | An unexpected error of the producer table |
+| The number in a marker | 73 | The newest worker is refused |
+| Waiting for markers | 1 | An acknowledged commit lacks its offset |
+| Sending markers again | 4 | An acknowledged end is not applied |
+| Dropping an abandoned InitProducerId | 1 | The newest worker is fenced |
+| The timeout | 7 | A transaction never ends |
+| Asking the coordinator before aborting an orphan | 1 | A torn transaction |
+| The last stable offset | 1 | A wrong limit |
+| Aborted ranges of rolled segments | 1 | An aborted read |
+| Aborted records supersede none | 1 | Compaction removes a committed record |
+| Compaction's plan stops at the last stable offset | None of 120 | Its reads stop there too, so nothing is lost. A unit test detects the stalled pass |
+
+With all enabled, 730 seeds pass. The first 700 have 7,291 commits, 4,059 aborts and 931 delayed EndTxn requests.
+
+## Measurements
+
+All are from one busy machine.
+
+- Flink 2.0.0 with connector 4.0.1 wrote 24,000 records with each of its two naming strategies, during two rebuilds, a crash and a pause of a node, and
+  a crash and a pause of the job. `read_committed` returned each once, and omitted 199 and 148 aborted copies.
+- 600,000 transactional IDs on three nodes: 257,120 remain, and the resident memory of two nodes stays at 255 MB from the 300,000th on. The third
+  also lists all IDs, and has 388 MB. A producer that committed meanwhile saw no error.
+- Other appends, before and after, as medians of 25 runs: `BenchmarkApply` takes 277 and 268 ns, and `BenchmarkProduce` of 1 KiB 34.9 and 33.2 µs.
