@@ -9,6 +9,6 @@
 **Cost.** Moves that wait for 30 s behind other catch-ups of their target are aborted too.
 
 **The node stayed `healthy`**, so its own replicas were not rebuilt. It is now `disconnected` once its copies have had only timeouts for 15 s, from two or more nodes. In the test,
-that takes 35 s from the fault, and the drain then takes 8 s. Padded heartbeats would be quicker, but were rejected by reasoning: a wrong MTU on all links would end even `status`.
+that takes 35 s from the fault, and the drain then took 8 s. One run of five real nodes named it after 36 s. Padded heartbeats would be quicker, but were rejected by reasoning: a wrong MTU on all links would end even `status`.
 
 **Test.** `TestTargetThatReceivesNoLargeFramesBlocksNoDrain` fails without the fix, because the drain does not finish. The drain of the tester's reproduction took 149 s without the fix and 32 s with it, in one run each. `TestPauseOfTheTransferRateIsNotAStall` covers the longer timeout. A simulated link of 50 kB/s made the node `delayed` on 4 of 4 seeds, so that variant has no test.

@@ -15,7 +15,8 @@ round trip while no heartbeat arrives. The sender measures a short one too, beca
 | --- | --- |
 | The receiver adds the time for which a heartbeat is overdue to the round trip. | No effect in the tester's 2 runs. Its reports wait behind the backlog, and a peer's later report overrides them. |
 | Heartbeats carry that time, and both ends add it. | The reproduction held in 1 of 1 runs: the gap was 7 s, and CreateTopics took 0.1 s. But `TestLeaderStaysWhileALargeEntryCrossesSlowLinks` failed. With equally slow links, one large entry made the healthy leader `delayed`, and its append failed. |
-| A node announces a backlog only if all its links have one, and only peers with another fast link report it. | That test and the two below held. But with 3 replicas on 5 nodes, or 2 on 3 or 5, some link has no backlog, and the slow node stayed `healthy` in 9 of 9 simulated runs. It was not run on real nodes. |
+| A node announces a backlog only if all its links have one, and only peers with another fast link report it. | That test and the two below held. But with 3 replicas on 5 nodes, or 2 on 3 or 5, some link has no backlog, and the slow node stayed `healthy` in 9 of 9 simulated runs. With three real nodes, 30 MB/s and 4 Mbit/s into one, that node
+was `delayed` and led nothing within 9 s. Without the fix it still led after 25 s. Each ran once. |
 
 Overdue heartbeats show which links are loaded beyond their rate, not which end limits that rate. The last change could therefore still blame the healthy receiver of
 two slow senders, which was argued and not reproduced.

@@ -18,6 +18,8 @@ of a group that has a quorum. The floor of 1 MiB/s stays:
 - for a move that only improves the placement, which is not worth failed sends (`TestSlowMoveForBalanceLeavesProducersOneMebibytePerSecond`);
 - for a failed node, which repair replaces.
 
+A target below 64 KiB/s now counts as lagging after 30 s, and its move goes to another node if one is eligible (`TestDrainLeavesATargetThatIsTooSlowToThrottleFor`).
+
 **Failed attempt.** With the floor removed and nothing else changed, a copy at 500 kB/s beside producers at 4 MB/s caught up in 59 s with a retention
 of 2 s. Without retention it was still behind after 2 minutes, and so was a copy at 50 kB/s with retention.
 

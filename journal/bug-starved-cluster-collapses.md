@@ -34,10 +34,10 @@ The machine's load average was 100 to 250, and each run ended about 90 s after t
 | None | 130 to 260 | In none of 4 runs |
 | Rationed link dials, longer silence and idle timeouts, and fewer source changes | 40 to 120 | Not in 1 run |
 | Also fewer probes, and half of the lateness keeps a node starved | 20 to 140 | Not in 1 run |
-| The same with the usual idle timeout | 4, in the one run that counted them | After 10, 14 and 33 s, and not in 1 run |
+| The same with the usual idle timeout | 4, in the one run that counted them | After 6, 10, 14, 15, 33 and 59 s, and not in 1 run |
 
 The longer idle timeout was a wrong guess: it saved handshakes, but kept 1,000 links whose heartbeats alone filled the core.
 
-**Still open.** One run of four did not recover, for an unknown reason. **Cost.** A starved node notices a silent peer after 5 s instead of 1 s.
+**Still open.** One run of seven did not recover, for an unknown reason. **Cost.** A starved node notices a silent peer after 5 s instead of 1 s.
 
 **Test.** `TestStarvedNodesNeedOneDialPerLink` fails without the fix. No test shows the collapse, because simulated handshakes take no CPU time.
