@@ -25,11 +25,13 @@ type deliveryWatch struct {
 	waitingSince, usedAt time.Time
 }
 
-// deliverySampler observes whether the responses of a shard reach their clients. It belongs to the strand, except for latest.
+// deliverySampler observes whether the responses of a shard reach their clients. It belongs to the strand, except for its atomics.
 type deliverySampler struct {
 	watches   map[*connection]deliveryWatch
 	sampledAt time.Time
 	latest    atomic.Pointer[deliveryCounts]
+	// establishedCount counts the handshakes since the last SampleClients. Their connections may close before any sample.
+	establishedCount atomic.Int64
 }
 
 // deliveryCounts separates producers, because one client may have a connection for each kind of request.
@@ -84,10 +86,11 @@ func (w *deliveryWatch) observeSocket(tcp *eventloop.Socket, now time.Time) (isD
 	return false, now.Sub(w.waitingSince) >= minDeliveryStallTime
 }
 
-// SampleClients returns the latest state of the responses. It is safe for concurrent use.
+// SampleClients returns the latest state of the responses. It is called once a second.
 func (s *Server) SampleClients() health.ClientSample {
 	var total deliveryCounts
 	for _, sampled := range s.shards {
+		total.deliveredCount += int(sampled.deliveries.establishedCount.Swap(0))
 		if counts := sampled.deliveries.latest.Load(); counts != nil && time.Since(counts.sampledAt) < 2*deliveryInterval {
 			total.stalledProducerCount += counts.stalledProducerCount
 			total.stalledOtherCount += counts.stalledOtherCount

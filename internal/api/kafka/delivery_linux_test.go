@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"github.com/twmb/franz-go/pkg/kmsg"
 	"golang.org/x/sys/unix"
 
 	"github.com/churnlog/churnlog/internal/platform/eventloop"
@@ -19,6 +20,13 @@ func dropAllPackets(t *testing.T, client *net.TCPConn) {
 	require.NoError(t, raw.Control(func(descriptor uintptr) {
 		require.NoError(t, unix.SetsockoptSockFprog(int(descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &program))
 	}))
+}
+
+func TestShortConnectionCountsAsADelivery(t *testing.T) {
+	h := newHarness(t, Config{})
+	require.Zero(t, h.server.SampleClients())
+	h.connect().callAPI(&kmsg.MetadataRequest{Version: 9})
+	require.Positive(t, h.server.SampleClients().DeliveredCount)
 }
 
 func TestOnlyLostPacketsStallADelivery(t *testing.T) {

@@ -107,6 +107,7 @@ func (c *connection) prepareRequest(received *call, message []byte) error {
 	if !c.isEstablished && api.requiresLogin() {
 		c.isEstablished = true
 		connlimit.MarkEstablished(c.socket, c.input.GetIdleTime)
+		c.shard.deliveries.establishedCount.Add(1)
 	}
 	received.clientID = layout.ClientID
 	c.prepareAuthorized(api, received, request)
