@@ -110,14 +110,15 @@ func (g *Group) advanceLeader(now time.Time, output *Output) {
 	isNewReadRound := g.advanceReadRounds()
 	output.ConfirmedReadRound = l.reads.confirmedRound
 	isCommitDue := sched.IsDue(l.commitDeadline, now)
+	isLazy := g.config.HasLazyFollowers != nil && g.config.HasLazyFollowers() && !g.HasOpenMove()
 	for _, f := range l.followers {
-		g.replicateTo(f, isNewReadRound, isCommitDue && g.isCommitIndexUnsent(f), now, output)
+		g.replicateTo(f, isNewReadRound, isCommitDue && g.isCommitIndexUnsent(f), isLazy, now, output)
 	}
 	switch {
 	case !slices.ContainsFunc(l.followers, g.isCommitIndexUnsent):
 		l.commitDeadline = time.Time{}
 	case !l.commitDeadline.IsZero():
-	case g.config.HasLazyFollowers != nil && g.config.HasLazyFollowers() && !g.HasOpenMove():
+	case isLazy:
 		l.commitDeadline = now.Add(g.config.Limits.LazyCommitDelay)
 	default:
 		l.commitDeadline = now.Add(g.config.Limits.CommitDelay)

@@ -16,7 +16,7 @@ type Limits struct {
 
 	// CommitDelay is how long a new commit index waits for an append to carry it.
 	CommitDelay time.Duration
-	// LazyCommitDelay replaces it while Config.HasLazyFollowers holds and no move is open.
+	// LazyCommitDelay replaces it, and the first delay of Retry, while Config.HasLazyFollowers holds and no move is open.
 	LazyCommitDelay time.Duration
 	// Retry spaces retransmissions, pre-votes, and appends after repeated rejections.
 	// Its Max is also the time until the first repetition of a rejection.

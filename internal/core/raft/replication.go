@@ -7,7 +7,7 @@ import (
 )
 
 // replicateTo sends f whatever is due and maintains its retry timer.
-func (g *Group) replicateTo(f *follower, isNewReadRound, isCommitDue bool, now time.Time, output *Output) {
+func (g *Group) replicateTo(f *follower, isNewReadRound, isCommitDue, isLazy bool, now time.Time, output *Output) {
 	// A learner gets no entry before this term has a commit. Otherwise it could hold the
 	// only entry of the term, and refuse every candidate that needs a unanimous vote.
 	if f.bootID == 0 || !f.isVoter && !g.IsServing() {
@@ -36,7 +36,11 @@ func (g *Group) replicateTo(f *follower, isNewReadRound, isCommitDue bool, now t
 
 	switch retry := g.config.Limits.Retry; {
 	case g.isWaitingFor(f):
-		f.retryDeadline = sched.GetEarlier(f.retryDeadline, now.Add(retry.getDelay(f.retryCount)))
+		delay := retry.getDelay(f.retryCount)
+		if isLazy && f.retryCount == 0 && f.isHealthy() && g.leadership.transfer.target == nil {
+			delay = max(delay, g.config.Limits.LazyCommitDelay) // a late response is then far more likely than a lost message
+		}
+		f.retryDeadline = sched.GetEarlier(f.retryDeadline, now.Add(delay))
 	case f.commitIndex >= g.commitIndex:
 		f.resetRetryTimer()
 	case f.retryDeadline.IsZero():

@@ -141,7 +141,9 @@ func (h *Host) HandleMessages(from identity.NodeID, payload []byte) {
 				r.retention.ObserveMessage(message, r.group.GetTerm())
 			}
 			hasEntries = hasEntries || len(message.Entries) > 0
-			r.markReady()
+			if r.markReady(); len(h.readyReplicas) >= maxWarmReplicaCount {
+				h.processReadyReplicas(now)
+			}
 		}
 	}
 	if err := reader.Err(); err != nil {

@@ -15,6 +15,8 @@ const (
 	maxPrefetchedEntryCount   = 32
 	// maxCachedReplicaCount replicas fit the second-level cache.
 	maxCachedReplicaCount = 256
+	// From maxWarmReplicaCount ready replicas, a frame of messages does not leave them to the iteration, where they would miss again.
+	maxWarmReplicaCount = 64
 )
 
 // prefetchGroups loads what an input of each replica uses. Elements may be nil.

@@ -15,14 +15,19 @@ import (
 
 // replica connects one raft.Group to its storage, its machine and its callers.
 type replica struct {
-	host       *Host
+	// An input that only marks the replica uses no cache line beyond these fields.
+	host    *Host
+	isReady bool // listed in host.readyReplicas or host.replayQueue
+	// durableSequence is that of a HandleDurable at durableAt which group has yet to learn, or 0.
+	durableSequence uint64
+	durableAt       time.Time
+
 	assignment Assignment
 	group      *raft.Group
 	storage    *storage.Replica
 	machine    statemachine.Machine
 	prefetcher statemachine.Prefetcher // machine, or nil
 
-	isReady  bool // listed in host.readyReplicas or host.replayQueue
 	isClosed bool
 	// idlePassCount counts the maintenance passes since the last process, up to minIdlePassCount.
 	idlePassCount uint8
@@ -80,6 +85,11 @@ func (r *replica) addToReadyList() {
 
 func (r *replica) process(now time.Time) {
 	r.timer.reset()
+	if r.durableSequence != 0 {
+		r.group.AcknowledgeWrite(r.durableSequence, now)
+		r.proposals.recordDurability(r.group.GetDurableIndex(), r.durableAt)
+		r.durableSequence = 0
+	}
 	r.transferMisplacedLeadership(now)
 	r.startReadRound(now)
 	r.handleOutput(now, nil)
@@ -153,9 +163,7 @@ func (r *replica) getDeadline() time.Time {
 
 // HandleDurable implements storage.Owner.
 func (r *replica) HandleDurable(sequence uint64) {
-	now := r.host.config.Loop.Now()
-	r.group.AcknowledgeWrite(sequence, now)
-	r.proposals.recordDurability(r.group.GetDurableIndex(), now)
+	r.durableSequence, r.durableAt = sequence, r.host.config.Loop.Now()
 	r.markReady()
 }
 
