@@ -32,7 +32,25 @@ Each follower appended, synced and applied it. Each visit read about 20 objects,
 | From 1,000 applied entries/s, a leader waits 200 ms for an append to carry its commit index, instead of 20 | 25 µs became 23, in one pair of runs |
 | The Raft log's arrays double, and busy proposal queues keep their capacity | 96 partitions: 1.95, 2.04 and 1.98 µs per batch became 1.73, 1.90 and 1.65 |
 
+Three later changes were measured together: a frame processes its replicas once 64 are ready, a sync only marks its replicas, and a busy leader's first retry waits 200 ms, because
+retries of late responses added to the overload. The loop's time went from 24.8 and 22.8 µs to 23.4 and 22.4, and that of all three nodes from 145 and 155 µs to 131 and 130.
+
 Prefetching is now a fifth of the loop's time. A replica's objects cover about 80 cache lines on 15 pages, so it probably waits for page walks.
+
+## Result on a dedicated machine
+
+5bf9be2 and 71879d7, which lacks the peer loop and those three changes, ran alternately. The host withheld the cores for 6 to 200 s per run, so these runs show no gain and exclude none.
+
+| Workload | Before | After |
+| --- | --- | --- |
+| `spread`: thousand records/s | 45; 64; 38 | 55; 42; 36 |
+| Its CPU time per record on all nodes, µs | 160; 120; 178 | 147; 161; 168 |
+| One node, `batches`: thousand/s | 436; 574; 299 | 465; 379; 484 |
+| One node, `bytes`: MB/s, with the WAL's copy overlapping its writes | 1,177; 1,936; 1,619 | 1,695; 1,457; 1,923 |
+| One leader at 30 ms through a proxy: MB/s, from the CPU time | 488; 617; 558 | 596; 441; 565 |
+
+**One core loop so carries about half of the 100,000 records/s that a node of 30 gets at 1 GB/s, if every batch has one record.** That reverses the earlier decision: this load
+needs several consensus loops, or batches of two records or more.
 
 ## Peer sockets
 
@@ -45,6 +63,7 @@ the Kafka connections. It has its own loop so that no frame waits behind a clien
 | Idea | Result |
 | --- | --- |
 | The longer commit delay on every node | Three seeded tests failed: two of full disks and one of a follower's uploaded segments. In the first two, the changed timing led to a cluster in which no disk had room for the drain; the third was not examined. A light node gains little, so it keeps 20 ms. |
-| Huge pages for the heap | They halve a dependent miss, but their first use took 12 µs per 4 KiB on this virtual machine, against 2.5: a stall of 6 ms per page. Not built. |
+| Huge pages for the heap | With `MADV_COLLAPSE` every second, 31 and 28 µs per record became 22 and 22. But their first use took 12 µs per 4 KiB on this virtual machine, against 2.5: a stall of 6 ms per page. The tail was not measured, so that is left to the machine's setting. |
+| An I/O loop reads requests of up to 256 KiB itself, without a goroutine | `bytes`: 4.6, 4.7 and 4.7 ns per byte became 4.8, 4.9 and 4.2. Dropped. |
 | CRC-32C with AVX-512 | klauspost/crc32 has the code, but disables it. |
-| Several consensus loops | Needs new disk and peer formats. |
+| Several consensus loops | Not built. The loops could share the WAL and the links, but the heartbeat digests, read probes and admission would have to span them. |

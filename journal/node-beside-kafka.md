@@ -18,7 +18,7 @@ churnlog has 2.6 times durable Kafka's bytes on the disk, where the aim is 2.
 
 ## The miss on the disk
 
-Three replicas that write 328 MB/s twice send 1.97 GB/s to the device, and its roofline is 2.0 GB/s. A node's counters show no third write: 106 MB of appends
+Three replicas that write 328 MB/s twice send 1.97 GB/s to the device, and its roofline is 2.0 GB/s. On a noisier host the roofline was 1.0 to 2.3 GB/s, and six times the rate 1.2 to 2.3. A node's counters show no third write: 106 MB of appends
 made 106 MB of WAL and, with the buffered rest, 106 MB of segments. So only writing once could close the gap. A run stores at most 8 GB, which fits Kafka's page cache, so default Kafka did not have to wait for the device.
 
 | Way to write once | Why not |
@@ -48,4 +48,5 @@ Three nodes on a shared machine with a load average of 100 to 230, so the rates 
 | One append with 1, 10 and 100 tailing readers, at 2,300/s | 570; 790; 1,130 µs of CPU time on all nodes | |
 
 `verify` compared 8 groups at a time, which explains its 1 GB/s on 489 machines. It now compares one per node, up to 100. That has not run on such a cluster.
+With TLS and a reader, the functions of transactions and ACLs have 0.6% of the samples under one-record requests that use neither, and 0.3% under `batches`.
 The profile of a commit is flat: no function above 7%, and an eighth in CBOR.
