@@ -6,7 +6,7 @@ S3_PACKAGE ?= seaweedfs=4.18
 S3_PROGRAM ?= weed
 CLIENTS_DIRECTORY := $(CURDIR)/bin/clients
 
-.PHONY: FORCE build binaries packages test-packages check test test-simulated test-real-time previous-release install-clients test-clients test-upgrade test-syncs install-s3 test-s3 test-volumes test-peers-kafka test-monitoring race fuzz model lint lint-go
+.PHONY: FORCE build binaries packages test-packages check test test-simulated test-real-time previous-release install-clients test-clients test-upgrade test-syncs install-s3 test-s3 test-volumes test-peers-kafka test-connect test-monitoring race fuzz model lint lint-go
 
 build:
 	CGO_ENABLED=0 go build -o bin/churnlog ./cmd/churnlog
@@ -91,6 +91,11 @@ test-syncs:
 test-peers-kafka:
 	bench/cluster/kafka/install.sh bin/kafka
 	JDK_JAVA_OPTIONS=-XX:TieredStopAtLevel=1 CGO_ENABLED=0 go test ./bench/peers -count 1 -run EverySystem -systems kafka-durable
+
+# Runs Kafka Connect, and the migration runbook against Apache Kafka. Needs Maven and Java 17. CI omits it, like test-peers-kafka.
+test-connect: build
+	bench/cluster/kafka/install.sh bin/kafka
+	go test -count 1 -timeout 30m -tags clients -run '^TestConnect' ./test/clients
 
 # Needs chromium, prometheus and promtool.
 test-monitoring:
