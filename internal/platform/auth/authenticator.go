@@ -5,7 +5,6 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"runtime"
-	"slices"
 	"sync"
 	"time"
 
@@ -82,7 +81,12 @@ func (a *Authenticator) SyncACLs(ctx context.Context) error { return a.directory
 // IsRevoked reports whether the user of principal was deleted, or its secret was retired.
 func (a *Authenticator) IsRevoked(principal Principal) bool {
 	if principal.secretID != "" {
-		return !slices.Contains(a.ListSecretIDs(), principal.secretID)
+		for _, accepted := range a.keys.current.Load().authorities {
+			if accepted.id == principal.secretID {
+				return false
+			}
+		}
+		return true
 	}
 	user, exists := a.directory.GetUser(principal.Name)
 	return !exists || user.Version != principal.userVersion
