@@ -21,3 +21,6 @@ A role applied to all topics. Any user who could write could read everything, an
 
 `BenchmarkAuthorize`, on a busy machine. The first request of a connection for a topic takes 0.1 µs without rules, and 3.5 µs with 20,000 for that user.
 Each later one takes 60 and 63 ns, including both checks for a revocation.
+
+In CPU profiles of three nodes under `churnlog bench --partitions 12 --rate 5000 --value-size 100`, the ACL checks and their revocation took 1.0% of the samples
+for the role `write` without rules, and 1.1% for a `restricted` user with 20,000. Each figure is one run of 30 s on a busy machine.
