@@ -86,3 +86,20 @@ With 10,000 replicas at 40 MB/s, a node synced 970 files and made 6,000 writes p
 
 On a quiet machine, p99 at 10,000 partitions was 99, 82 and 1,548 ms before both changes, and 80, 200 and 99 after. At 400 it was 28 to 63. The median stayed at 25 to 47 ms, against 5.
 Every record is then its own Raft entry, and an entry takes about 20 µs of the core loop because its replica is in no cache. 40,000 per second nearly fill that loop, whatever the disk does.
+
+## Many small topics
+
+Ten nodes with 2,000 topics of 25 partitions did not finish a drain in 120 s: the controller was planning. A leader change samples 64 groups that would improve their
+topic, and with small topics few do, so each change visited all groups of a node. In clusters of up to 17 nodes, the search for an exchange over a third node did that once per candidate.
+
+| Change | Effect, in `BenchmarkDenseRebuild` |
+| --- | --- |
+| A sample ends after 256 groups, if it has one | With 30 nodes, the plans of a drain take 1.7 s instead of 3.1. Those of a refill still take 6 s. |
+| An exchange looks only at the groups of one topic, and all nodes take turns before the direct pass runs again | With 10 nodes, the plans of a drain take 6.3 s. |
+| A target below its share of a topic comes before one at it | With 400 topics and 10 nodes, a drain of 3,001 replicas causes 202 further moves instead of 780. |
+
+The pause after a plan is at most 500 ms, because nodes have no open moves meanwhile.
+
+## Starting many replicas
+
+Three nodes with 100,000 replicas each were healthy 16 s after a restart of all. Every replica campaigned at once, so a node now starts at most 5,000 elections per second.

@@ -10,10 +10,11 @@ import (
 )
 
 const (
-	// A plan is followed by a pause of planPauseFactor times its duration, and at least
-	// minPlanPause, so planning uses at most a fifth of one core.
+	// A plan is followed by a pause of planPauseFactor times its duration, so planning uses a fifth
+	// of one core. A pause above maxPlanPause would leave nodes without open moves.
 	planPauseFactor = 4
 	minPlanPause    = 2 * time.Millisecond
+	maxPlanPause    = 500 * time.Millisecond
 	// downtimePlanInterval is the resolution of the timeouts of unreachable nodes.
 	downtimePlanInterval = 500 * time.Millisecond
 	// loadPlanDelay is how long changes of load and disk usage wait for a plan.
@@ -42,7 +43,7 @@ func (c *Controller) startPlan() {
 		startedAt := c.config.WorkQueue.Now()
 		plan := placement.PlanChanges(input)
 		commands := divideCommand(input.View.NewCommand(append(addressChanges, plan.Operations...)...))
-		pause := max(planPauseFactor*c.config.WorkQueue.Now().Sub(startedAt), minPlanPause)
+		pause := min(max(planPauseFactor*c.config.WorkQueue.Now().Sub(startedAt), minPlanPause), maxPlanPause)
 		c.config.Loop.Post(func() {
 			c.nextPlanAt = c.config.Loop.Now().Add(pause)
 			c.recordOutage(plan.OutageNodeIDs)

@@ -58,3 +58,37 @@ func BenchmarkDenseRebuild(b *testing.B) {
 		})
 	}
 }
+
+func TestSampleVisitsABoundedNumberOfGroups(t *testing.T) {
+	countVisits := func(groupCount, acceptInterval int) (visitCount int) {
+		isFound := sampleGroups(make([]*group, groupCount), 1, func(*group) bool {
+			visitCount++
+			return visitCount%acceptInterval == 0
+		})
+		require.Equal(t, acceptInterval <= groupCount, isFound)
+		return visitCount
+	}
+	require.Equal(t, groupSampleSize, countVisits(50_000, 1))
+	require.Equal(t, groupScanLimit, countVisits(50_000, 100))
+	require.Equal(t, 40_000, countVisits(50_000, 40_000), "a sample ends only when it has a group")
+	require.Equal(t, 1000, countVisits(1000, 1001))
+}
+
+func TestDrainOfManySmallTopicsConverges(t *testing.T) {
+	const topicCount = 100
+	c := newDenseCluster(t, 10, 1, topicCount)
+	node := c.pickNode()
+	replicaCount, moveCount := c.view.CountReplicas(node.ID), 0
+	c.setState(node.ID, metadata.NodeDraining)
+	for plan := PlanChanges(c.getInput()); !plan.IsEmpty(); plan = PlanChanges(c.getInput()) {
+		for _, operation := range plan.Operations {
+			if operation.OpenMove != nil {
+				moveCount++
+			}
+		}
+		require.LessOrEqual(t, moveCount, replicaCount*11/10)
+		c.applyOperations(plan.Operations...)
+		c.reportGroups(1)
+	}
+	require.Zero(t, c.view.CountReplicas(node.ID))
+}

@@ -52,10 +52,11 @@ func (p *clusterModel) getTopicSlack(t *topic) int {
 	return (p.slack*t.totalReplicaCount + p.totalReplicaCount - 1) / p.totalReplicaCount
 }
 
-// getTopicExcess is 0 while n can gain a replica of t and stay within its share, and then rises with each replica.
+// getTopicExcess is at most 0 while n can gain a replica of t and stay within its share, and then rises with each replica.
 func (p *clusterModel) getTopicExcess(t *topic, n *node) int64 {
 	limit := max(0, n.zone.share-2+p.slack)*t.totalReplicaCount/p.totalReplicaCount + p.getTopicSlack(t)
-	return int64(max(0, t.shares[n].replicaCount-limit))
+	// Without slack, every node must reach the limit before another exceeds it, or a second move would follow.
+	return int64(max(min(0, p.slack-1), t.shares[n].replicaCount-limit))
 }
 
 // balanceTopics moves replicas until no node has more of a topic than another by over 1 plus
