@@ -1,7 +1,6 @@
 package tracing
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -52,5 +51,12 @@ func (l *activityLog) overlapsPeriod(other period) bool {
 type activityLogs map[stage.Activity]*activityLog
 
 func (logs activityLogs) listActivities(during period) []stage.Activity {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(logs)), func(activity stage.Activity) bool { return !logs[activity].overlapsPeriod(during) })
+	activities := []stage.Activity{} // kept for 30 minutes, so it has no capacity for all of logs
+	for activity, log := range logs {
+		if log.overlapsPeriod(during) {
+			activities = append(activities, activity)
+		}
+	}
+	slices.Sort(activities)
+	return activities
 }
