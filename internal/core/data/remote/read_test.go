@@ -1,6 +1,8 @@
 package remote_test
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -8,6 +10,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/core/data/partition"
 	"github.com/churnlog/churnlog/internal/core/service/forward"
+	"github.com/churnlog/churnlog/internal/core/storage/recordbatch/recordbatchtest"
 )
 
 func TestSequentialReaderWaitsOnlyForItsFirstSegment(t *testing.T) {
@@ -34,4 +37,26 @@ func TestPrefetchSpansSeveralSmallSegments(t *testing.T) {
 	require.NotEmpty(t, f.readOnce(leader, forward.Query{MaxBytes: 1}).Batches)
 	f.Simulator.RunFor(time.Second)
 	require.InDelta(t, 8*testLimits.ChunkBytes, leader.Remote.GetStats().Cache.LoadedBytes, 2*float64(testLimits.ChunkBytes))
+}
+
+func TestLargeBatchesOfChangingSizesAreReadWholeAndLoadedAboutOnce(t *testing.T) {
+	f := newFixture(t, 3)
+	var values []string
+	for _, sizeKiB := range slices.Concat(slices.Repeat([]int{170}, 8), []int{70, 70, 200, 1, 290, 66, 1, 1, 140, 90, 250}) {
+		values = append(values, strings.Repeat(formatValue(int64(len(values))), sizeKiB<<10/valueBytes))
+		require.NoError(t, f.WaitForLeader(f.groupID).Append(f.groupID, values[len(values)-1]).Err)
+	}
+	f.waitUntilUploaded()
+	var actual []string
+	for len(actual) < len(values) {
+		records, err := recordbatchtest.Decode(f.readWithRetries(forward.Query{Offset: int64(len(actual)), MaxBytes: 300 << 10}).Batches)
+		require.NoError(t, err)
+		for _, record := range records {
+			actual = append(actual, string(record.Value))
+		}
+		if len(actual) == 6 { // the cache is smaller than a batch, so it cannot keep the partial one of each read
+			require.Less(t, f.WaitForLeader(f.groupID).Remote.GetStats().Cache.LoadedBytes, uint64(7.5*(170<<10)))
+		}
+	}
+	require.Equal(t, values, actual)
 }

@@ -76,9 +76,11 @@ type Cache struct {
 
 	mutex  sync.Mutex
 	chunks map[chunkID]*chunk
-	// Invariant: a chunk is in pinned or evictable unless it is loading or has misses. Both lists are ordered by updatedAt.
-	pinned, evictable list.List
-	evictableBytes    int64
+	// Invariant: a chunk is in one list unless it is loading or has misses. The lists are ordered by updatedAt. partlyRead
+	// has the chunks in which a read has ended. They are evicted after evictable, because their reader needs the rest.
+	pinned, evictable, partlyRead list.List
+	// evictableBytes includes partlyRead.
+	evictableBytes int64
 	// unstartedLoads are the loading chunks that Loop has yet to pass to Config.LoadRange.
 	unstartedLoads []*chunk
 	misses         map[chunkRange]*Miss
@@ -180,7 +182,11 @@ func (c *Cache) findChunks(requested chunkRange) ([][]byte, error) {
 	}
 	for index := requested.firstIndex; index <= requested.lastIndex; index++ {
 		if cached := c.chunks[chunkID{key, index}]; len(cached.misses) == 0 {
-			c.moveLocked(cached, &c.evictable)
+			destination := &c.evictable
+			if index == requested.lastIndex && (index+1)*c.chunkBytes < requested.object.SizeBytes {
+				destination = &c.partlyRead
+			}
+			c.moveLocked(cached, destination)
 		}
 	}
 	if c.prefetchLocked(requested); c.waitingMisses.Len() > 0 {
@@ -214,7 +220,7 @@ func (c *Cache) recordFailureLocked(key string, err error) {
 
 // moveLocked makes cached the newest element of destination. nil removes it from its list.
 func (c *Cache) moveLocked(cached *chunk, destination *list.List) {
-	if cached.owner == &c.evictable {
+	if c.isEvictableLocked(cached) {
 		c.evictableBytes -= cached.sizeBytes
 	}
 	if cached.owner != nil {
@@ -223,9 +229,13 @@ func (c *Cache) moveLocked(cached *chunk, destination *list.List) {
 	if cached.owner = destination; destination != nil {
 		cached.element, cached.updatedAt = destination.PushBack(cached), c.config.Loop.Now()
 	}
-	if destination == &c.evictable {
+	if c.isEvictableLocked(cached) {
 		c.evictableBytes += cached.sizeBytes
 	}
+}
+
+func (c *Cache) isEvictableLocked(cached *chunk) bool {
+	return cached.owner == &c.evictable || cached.owner == &c.partlyRead
 }
 
 func (c *Cache) dropLocked(cached *chunk) {

@@ -72,8 +72,10 @@ func (c *Cache) expireLocked(now time.Time) {
 	for expired := getExpired(&c.pinned, pinTimeout); expired != nil; expired = getExpired(&c.pinned, pinTimeout) {
 		c.moveLocked(expired, &c.evictable)
 	}
-	for expired := getExpired(&c.evictable, idleTimeout); expired != nil; expired = getExpired(&c.evictable, idleTimeout) {
-		c.dropLocked(expired)
+	for _, chunks := range []*list.List{&c.evictable, &c.partlyRead} {
+		for expired := getExpired(chunks, idleTimeout); expired != nil; expired = getExpired(chunks, idleTimeout) {
+			c.dropLocked(expired)
+		}
 	}
 	maps.DeleteFunc(c.failures, func(_ string, recent failure) bool { return sched.IsDue(recent.deadline, now) })
 }
@@ -91,7 +93,7 @@ func (c *Cache) admitMissesLocked() (finished []*Miss) {
 		requested := miss.requested
 		reservedBytes, addedBytes := c.getReservedBytesLocked(), int64(0)
 		for index := requested.firstIndex; index <= requested.lastIndex; index++ {
-			if cached := c.chunks[chunkID{requested.object.Key, index}]; cached == nil || cached.owner == &c.evictable {
+			if cached := c.chunks[chunkID{requested.object.Key, index}]; cached == nil || c.isEvictableLocked(cached) {
 				addedBytes += c.getChunkBytes(requested.object, index)
 			}
 		}
@@ -170,8 +172,10 @@ func (c *Cache) ensureChunkLocked(object Object, index int64) *chunk {
 }
 
 func (c *Cache) evictLocked() {
-	for c.stats.CachedBytes > c.config.CapacityBytes && c.evictable.Len() > 0 {
-		c.dropLocked(c.evictable.Front().Value.(*chunk))
+	for _, chunks := range []*list.List{&c.evictable, &c.partlyRead} {
+		for c.stats.CachedBytes > c.config.CapacityBytes && chunks.Len() > 0 {
+			c.dropLocked(chunks.Front().Value.(*chunk))
+		}
 	}
 }
 

@@ -130,7 +130,7 @@ func (r segmentReader) readBatches(read *batchRead) error {
 		if err != nil {
 			return err
 		}
-		if !read.canAdd(sizeBytes) {
+		if r.recordRemoteBatch(sizeBytes); !read.canAdd(sizeBytes) || sizeBytes > len(data) {
 			break
 		}
 		if err := unmaskBatch(data[:sizeBytes]); err != nil {
@@ -147,7 +147,7 @@ func (r segmentReader) readBatches(read *batchRead) error {
 }
 
 // readCandidates reads stored bytes from start on into the spare capacity of
-// read.output. They include every batch that read can add.
+// read.output. They include every batch that read can add, or for a remote segment at least the first.
 func (r segmentReader) readCandidates(start boundary, read *batchRead) ([]byte, error) {
 	readPrefix := func(sizeBytes int) ([]byte, error) {
 		read.output = slices.Grow(read.output, sizeBytes)
@@ -155,12 +155,12 @@ func (r segmentReader) readCandidates(start boundary, read *batchRead) ([]byte, 
 		return data, r.readForClient(start.position, data)
 	}
 	availableBytes := r.segment.end.position - start.position
-	data, err := readPrefix(int(min(max(read.remainingBytes, recordbatch.HeaderBytes), availableBytes)))
-	if err != nil || !read.allowOversizedBatch {
+	data, err := readPrefix(int(min(max(r.chooseReadBytes(read.remainingBytes), recordbatch.HeaderBytes), availableBytes)))
+	if err != nil || !read.allowOversizedBatch && !r.segment.isRemote {
 		return data, err
 	}
 	firstBatchBytes, err := measureBatch(data, start, r.segment.end)
-	if err != nil || firstBatchBytes <= len(data) {
+	if err != nil || firstBatchBytes <= len(data) || !read.canAdd(firstBatchBytes) {
 		return data, err
 	}
 	return readPrefix(firstBatchBytes)

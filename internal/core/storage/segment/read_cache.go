@@ -30,7 +30,9 @@ type readCache struct {
 	rebuiltIndex atomic.Pointer[blockIndex]
 	// remoteSeek belongs to the last read of a remote segment, until a read succeeds.
 	remoteSeek atomic.Pointer[remoteSeek]
-	summaries  summaryCache
+	// remoteBatchBytes is the size of the last batch that a read of a remote segment has met, or 0.
+	remoteBatchBytes atomic.Int64
+	summaries        summaryCache
 }
 
 // findCursor requires an offset above the base offset of key, which no unused cursor has.

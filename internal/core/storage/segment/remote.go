@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/churnlog/churnlog/internal/base/errcode"
+	"github.com/churnlog/churnlog/internal/core/storage/recordbatch"
 )
 
 // maxPrefetchedSegmentCount bounds the requests ahead of one reader of small segments.
@@ -43,6 +44,21 @@ func (l *Log) prefetchNextSegment(view *layout, segment segmentInfo, offset, rea
 		needsMore = err == nil && l.remote.PrefetchNext(next.describe(), readBytes, remainingBytes)
 		remainingBytes, nextOffset = remainingBytes+next.getFileBytes(), next.end.offset
 	}
+}
+
+func (r segmentReader) recordRemoteBatch(sizeBytes int) {
+	if r.segment.isRemote {
+		r.cache.remoteBatchBytes.Store(int64(sizeBytes))
+	}
+}
+
+// chooseReadBytes returns how much of maxBytes to read. For a remote segment it guesses where the last whole batch and the
+// next header end, because the RemoteReader would load a partial batch now, and often again for the next read.
+func (r segmentReader) chooseReadBytes(maxBytes int64) int64 {
+	if batchBytes := r.cache.remoteBatchBytes.Load(); r.segment.isRemote && batchBytes >= maxBlockBytes {
+		return maxBytes - max(maxBytes%batchBytes-recordbatch.HeaderBytes, 0)
+	}
+	return maxBytes
 }
 
 // remoteSeek keeps the results of the steps of a read. Its repetition after a failed ReadAt thus needs only the
