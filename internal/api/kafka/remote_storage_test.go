@@ -29,6 +29,8 @@ func (o *heldObject) ReadAt(remote segment.Segment, position int64, destination 
 	return o.cache.ReadAt(chunkcache.Object{Key: "object", SizeBytes: remote.FileBytes}, position, destination)
 }
 
+func (o *heldObject) CountCachedBytes(segment.Segment, int64, int64) int64 { return 0 }
+
 func (o *heldObject) PrefetchNext(segment.Segment, int64, int64) bool { return false }
 
 func (o *heldObject) ReportDamage(_ segment.Segment, err error) error { return err }

@@ -50,6 +50,8 @@ func (o storedObjects) ReadAt(remote segment.Segment, position int64, destinatio
 	return nil
 }
 
+func (storedObjects) CountCachedBytes(_ segment.Segment, _, maxBytes int64) int64 { return maxBytes }
+
 func (storedObjects) PrefetchNext(segment.Segment, int64, int64) bool { return false }
 
 func (storedObjects) ReportDamage(_ segment.Segment, err error) error { return errors.New(err.Error()) }

@@ -37,6 +37,10 @@ func (r *segmentReader) ReadAt(remote segment.Segment, position int64, destinati
 	return err
 }
 
+func (r *segmentReader) CountCachedBytes(remote segment.Segment, position, maxBytes int64) int64 {
+	return r.cache.CountCachedBytes(r.getObject(remote), position, maxBytes)
+}
+
 func (r *segmentReader) PrefetchNext(next segment.Segment, readBytes, remainingBytes int64) bool {
 	return r.cache.PrefetchNext(r.getObject(next), readBytes, remainingBytes)
 }

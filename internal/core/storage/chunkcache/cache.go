@@ -83,8 +83,9 @@ type Cache struct {
 	evictableBytes int64
 	// unstartedLoads are the loading chunks that Loop has yet to pass to Config.LoadRange.
 	unstartedLoads []*chunk
-	misses         map[chunkRange]*Miss
-	waitingMisses  deque.Deque[*Miss]
+	// misses has at most one per first chunk. Another would reload and pin chunks that the first has delivered.
+	misses        map[chunkID]*Miss
+	waitingMisses deque.Deque[*Miss]
 	// failures has the objects whose load has failed within failureTimeout.
 	failures map[string]failure
 	isPosted bool
@@ -100,6 +101,8 @@ type chunkRange struct {
 	object                Object
 	firstIndex, lastIndex int64
 }
+
+func (r chunkRange) getFirstID() chunkID { return chunkID{r.object.Key, r.firstIndex} }
 
 type chunk struct {
 	id        chunkID
@@ -121,7 +124,7 @@ type failure struct {
 // New returns an empty Cache.
 func New(config Config) *Cache {
 	config.RequestBytes, config.CapacityBytes = cmp.Or(config.RequestBytes, defaultRequestBytes), cmp.Or(config.CapacityBytes, defaultCapacityBytes)
-	cache := &Cache{config: config, chunks: map[chunkID]*chunk{}, misses: map[chunkRange]*Miss{}, failures: map[string]failure{}}
+	cache := &Cache{config: config, chunks: map[chunkID]*chunk{}, misses: map[chunkID]*Miss{}, failures: map[string]failure{}}
 	cache.chunkBytes = config.RequestBytes / requestChunkCount
 	cache.maintenance = sched.NewTrigger(config.Loop, cache.runMaintenance)
 	return cache
@@ -143,6 +146,19 @@ func (c *Cache) ReadAt(object Object, position int64, destination []byte) error 
 		destination, skippedBytes = destination[copy(destination, part[skippedBytes:]):], 0
 	}
 	return err
+}
+
+// CountCachedBytes returns for how many of the maxBytes of object from position on ReadAt needs no load.
+// It stops at a chunk that a miss has reserved, which would be pinned again after its read.
+func (c *Cache) CountCachedBytes(object Object, position, maxBytes int64) int64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for index := position / c.chunkBytes; index*c.chunkBytes < position+maxBytes; index++ {
+		if cached := c.chunks[chunkID{object.Key, index}]; cached == nil || cached.owner == nil {
+			return max(index*c.chunkBytes-position, 0)
+		}
+	}
+	return maxBytes
 }
 
 // ReportDamage drops the chunks of object, whose reads then fail with err as after a failed load.
@@ -199,15 +215,17 @@ func (c *Cache) recordMissLocked(requested chunkRange) error {
 	if recent, hasFailed := c.failures[requested.object.Key]; hasFailed {
 		return recent.err
 	}
-	if miss := c.misses[requested]; miss != nil {
-		miss.requestedAt = c.config.Loop.Now()
+	if miss := c.misses[requested.getFirstID()]; miss != nil {
+		if miss.requestedAt = c.config.Loop.Now(); miss.chunks == nil {
+			miss.requested.lastIndex = max(miss.requested.lastIndex, requested.lastIndex)
+		}
 		return miss
 	}
 	if c.waitingMisses.Len() >= maxWaitingMissCount {
 		return errOverloaded
 	}
 	miss := &Miss{requested: requested, requestedAt: c.config.Loop.Now(), loaded: make(chan struct{})}
-	c.misses[requested] = miss
+	c.misses[requested.getFirstID()] = miss
 	c.waitingMisses.PushBack(miss)
 	c.stats.MissCount++
 	c.postMaintenanceLocked()

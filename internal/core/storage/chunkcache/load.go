@@ -210,7 +210,7 @@ func (m *Miss) isLoaded() bool {
 
 // releaseMissLocked replaces the reservations of miss with pins.
 func (c *Cache) releaseMissLocked(miss *Miss) {
-	delete(c.misses, miss.requested)
+	delete(c.misses, miss.requested.getFirstID())
 	for _, reserved := range miss.chunks {
 		reserved.misses = slices.DeleteFunc(reserved.misses, func(other *Miss) bool { return other == miss })
 		c.pinLocked(reserved)

@@ -12,7 +12,8 @@ import (
 // Miss is the error of a read whose range is being loaded. It is safe for concurrent use.
 type Miss struct {
 	requested chunkRange
-	// chunks are those of requested, once the miss has reserved them. Cache.mutex guards them and requestedAt.
+	// chunks are those of requested, once the miss has reserved them. Cache.mutex guards them, requestedAt and
+	// requested.lastIndex, which grows with the reads that share the miss until then.
 	chunks      []*chunk
 	requestedAt time.Time
 
@@ -23,7 +24,7 @@ type Miss struct {
 }
 
 func (m *Miss) Error() string {
-	return fmt.Sprintf("chunks %d to %d of %q are being loaded", m.requested.firstIndex, m.requested.lastIndex, m.requested.object.Key)
+	return fmt.Sprintf("the chunks from %d on of %q are being loaded", m.requested.firstIndex, m.requested.object.Key)
 }
 
 // IsFinished reports whether the load has succeeded, failed or timed out, so that the read is worth repeating.

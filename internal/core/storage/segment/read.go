@@ -155,7 +155,14 @@ func (r segmentReader) readCandidates(start boundary, read *batchRead) ([]byte, 
 		return data, r.readForClient(start.position, data)
 	}
 	availableBytes := r.segment.end.position - start.position
-	data, err := readPrefix(int(min(max(r.chooseReadBytes(read.remainingBytes), recordbatch.HeaderBytes), availableBytes)))
+	sizeBytes := min(max(r.chooseReadBytes(read.remainingBytes), recordbatch.HeaderBytes), availableBytes)
+	if cachedBytes := r.countCachedBytes(start.position, sizeBytes); cachedBytes >= recordbatch.HeaderBytes && cachedBytes < sizeBytes {
+		// Waiting for the rest would keep these bytes in the cache, and with many readers leave no room to load it.
+		if data, err := readPrefix(int(cachedBytes)); err == nil && recordbatch.Header(data).GetSizeBytes() <= len(data) {
+			return data, nil
+		}
+	}
+	data, err := readPrefix(int(sizeBytes))
 	if err != nil || !read.allowOversizedBatch && !r.segment.isRemote {
 		return data, err
 	}

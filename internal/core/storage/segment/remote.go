@@ -14,6 +14,8 @@ const maxPrefetchedSegmentCount = 16
 type RemoteReader interface {
 	// ReadAt fills destination from position on, with the bytes of a segment or of the index object of a summary. The log passes its error on to the caller of the read.
 	ReadAt(segment Segment, position int64, destination []byte) error
+	// CountCachedBytes returns for how many of the maxBytes from position on ReadAt needs no load.
+	CountCachedBytes(segment Segment, position, maxBytes int64) int64
 	// PrefetchNext follows a read of readBytes, whose reader will continue in next after remainingBytes.
 	// It reports whether it needs the segment after next too.
 	PrefetchNext(next Segment, readBytes, remainingBytes int64) (needsMore bool)
@@ -31,6 +33,8 @@ func (absentRemoteReader) ReadAt(segment Segment, _ int64, _ []byte) error {
 	return fmt.Errorf("no object store serves the segment at offset %d: %w", segment.BaseOffset, errcode.ErrUnavailable)
 }
 
+func (absentRemoteReader) CountCachedBytes(Segment, int64, int64) int64 { return 0 }
+
 func (absentRemoteReader) PrefetchNext(Segment, int64, int64) bool { return false }
 
 func (absentRemoteReader) ReportDamage(_ Segment, err error) error { return err }
@@ -44,6 +48,14 @@ func (l *Log) prefetchNextSegment(view *layout, segment segmentInfo, offset, rea
 		needsMore = err == nil && l.remote.PrefetchNext(next.describe(), readBytes, remainingBytes)
 		remainingBytes, nextOffset = remainingBytes+next.getFileBytes(), next.end.offset
 	}
+}
+
+// countCachedBytes returns maxBytes for a local segment.
+func (r segmentReader) countCachedBytes(position, maxBytes int64) int64 {
+	if !r.segment.isRemote {
+		return maxBytes
+	}
+	return r.remote.CountCachedBytes(r.segment.describe(), position, maxBytes)
 }
 
 func (r segmentReader) recordRemoteBatch(sizeBytes int) {
