@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/churnlog/churnlog/internal/platform/auth"
+	"github.com/churnlog/churnlog/internal/testing/faulttest/proxy"
 )
 
 const (
@@ -29,6 +30,8 @@ type Config struct {
 	NodeCount      int
 	// Mechanism, if set, secures the cluster. Clients then use TLS and this SASL mechanism.
 	Mechanism string
+	// PeerNetwork, if set, carries the unencrypted traffic between the nodes. Its endpoints are their indexes.
+	PeerNetwork *proxy.Network
 
 	// Clients run at the same time. The counts apply to each of them.
 	Clients []Client

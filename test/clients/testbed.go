@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -17,6 +18,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/api/admin"
 	"github.com/churnlog/churnlog/internal/base/account"
+	"github.com/churnlog/churnlog/internal/testing/faulttest/proxy"
 	"github.com/churnlog/churnlog/internal/tool/devcluster"
 )
 
@@ -48,6 +50,9 @@ func startTestbed(ctx context.Context, config Config) (t *testbed, err error) {
 		return nil, err
 	}
 	t.admin = t.cluster.NewAdminClient()
+	if err := t.addPeerProxies(); err != nil {
+		return nil, errors.Join(err, t.close())
+	}
 	if err = t.cluster.Start(ctx); err == nil && config.Mechanism != "" {
 		err = t.createUser(ctx, account.RoleWrite)
 	}
@@ -55,6 +60,31 @@ func startTestbed(ctx context.Context, config Config) (t *testbed, err error) {
 		return nil, errors.Join(err, t.close())
 	}
 	return t, nil
+}
+
+func (t *testbed) addPeerProxies() (err error) {
+	if t.config.PeerNetwork == nil {
+		return nil
+	}
+	adminAddresses := t.cluster.ListAdminAddresses()
+	identifySource := func(input io.Reader) (int, error) {
+		adminAddress, err := proxy.ReadAdminAddress(input)
+		return slices.Index(adminAddresses, adminAddress), err
+	}
+	for index, node := range t.cluster.Nodes {
+		if node.PeerProxyAddress, err = t.config.PeerNetwork.AddProxy(index, node.PeerAddress, identifySource); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// setIsolation blocks or unblocks the traffic between one node and the others. Clients still reach it.
+func (t *testbed) setIsolation(nodeIndex int, isIsolated bool) {
+	for index := range t.cluster.Nodes {
+		route := proxy.Route{Source: nodeIndex, Destination: index}
+		t.config.PeerNetwork.SetCondition([]proxy.Route{route, route.Reverse()}, proxy.Condition{IsBlocked: isIsolated})
+	}
 }
 
 // close waits for the drivers, whose contexts must have ended, and kills the nodes.

@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/twmb/franz-go/pkg/kgo"
 
+	"github.com/churnlog/churnlog/internal/testing/faulttest/proxy"
 	"github.com/churnlog/churnlog/internal/testing/poll"
 )
 
@@ -110,7 +111,10 @@ func writeInputs(ctx context.Context, producer *kgo.Client, pipelines []*pipelin
 
 func TestClientsTransformEachRecordExactlyOnce(t *testing.T) {
 	t.Parallel()
-	testbed, err := startTestbed(t.Context(), newTestConfig(t, ""))
+	config := newTestConfig(t, "")
+	config.PeerNetwork = proxy.NewNetwork()
+	t.Cleanup(config.PeerNetwork.Close)
+	testbed, err := startTestbed(t.Context(), config)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, testbed.close()) })
 	ctx, cancel := context.WithTimeout(t.Context(), 3*stepTimeout)
@@ -156,6 +160,10 @@ func TestClientsTransformEachRecordExactlyOnce(t *testing.T) {
 	waitForOutputs("the start")
 	require.NoError(t, operator.rebuildNode(ctx, nodes[0]))
 	waitForOutputs("a rebuild")
+	testbed.setIsolation(3, true)
+	waitForOutputs("the isolation of a node")
+	testbed.setIsolation(3, false)
+	require.NoError(t, nodes[3].WaitUntilReady(ctx))
 	signalWorkers(0, syscall.SIGSTOP)
 	nodes[1].Kill()
 	waitForOutputs("a pause of workers and a crash of a node")

@@ -2,15 +2,12 @@ package faulttest
 
 import (
 	"context"
-	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
 	"time"
-
-	"github.com/fxamacker/cbor/v2"
 
 	"github.com/churnlog/churnlog/internal/api/admin"
 	"github.com/churnlog/churnlog/internal/testing/faulttest/proxy"
@@ -85,32 +82,21 @@ func (t *testbed) addNode(member *devcluster.Node) error {
 	return nil
 }
 
-// identifyPeer finds the dialer by the admin address in its hello. See docs/peer-protocol.md.
+// identifyPeer finds the dialer by the admin address in its hello.
 func (t *testbed) identifyPeer(input io.Reader) (int, error) {
-	var prefix struct {
-		FrameHeader [12]byte
-		Magic       [8]byte
-	}
-	var hello struct {
-		Addresses struct {
-			Admin string `cbor:"3,keyasint"`
-		} `cbor:"5,keyasint"`
-	}
-	if err := binary.Read(input, binary.LittleEndian, &prefix); err != nil {
+	adminAddress, err := proxy.ReadAdminAddress(input)
+	if err != nil {
 		return 0, err
 	}
-	if err := cbor.NewDecoder(input).Decode(&hello); err != nil {
-		return 0, err
-	}
-	if hello.Addresses.Admin == "" {
+	if adminAddress == "" {
 		return anonymousEndpoint, nil
 	}
 	for endpoint, member := range t.cluster.Nodes {
-		if member.AdminAddress == hello.Addresses.Admin || t.copies.Nodes[endpoint].AdminAddress == hello.Addresses.Admin {
+		if member.AdminAddress == adminAddress || t.copies.Nodes[endpoint].AdminAddress == adminAddress {
 			return endpoint, nil
 		}
 	}
-	return 0, fmt.Errorf("no node has the admin address %q", hello.Addresses.Admin)
+	return 0, fmt.Errorf("no node has the admin address %q", adminAddress)
 }
 
 // startCluster starts all nodes and creates the topics.
