@@ -46,6 +46,13 @@ Each row disables one line, in a simulator whose every seed has transactions.
 
 With all enabled, 730 seeds pass. The first 700 have 7,291 commits, 4,059 aborts and 931 delayed EndTxn requests.
 
+## Stalls that only real clients showed
+
+| Stall | Cause | Correction |
+| --- | --- | --- |
+| The Java client for 72 s, and Streams for 5 minutes, on a node that is isolated from its peers | A failed registration got NOT_ENOUGH_REPLICAS, which refreshes no metadata | NOT_LEADER_OR_FOLLOWER. A node without controller contact also disconnects, or five pipelined requests wait 4.5 s each |
+| librdkafka 2.14, without a limit, after a node leaves | It keeps the decommissioned broker as the group's coordinator, and looks for another only when a connection changes its state (`rdkafka_coord.c`) | A departing node redirects TxnOffsetCommit. An idle producer sends none, so the node closes a connection that is silent for 3 s after AddOffsetsToTxn |
+
 ## Measurements
 
 All are from one busy machine.

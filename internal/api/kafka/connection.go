@@ -36,6 +36,7 @@ type connection struct {
 	handover     handover.State
 	abandonment  abandonment
 	transactions transaction.Session
+	silenceTimer *time.Timer // belongs to the writer; see disconnectAfterSilence
 	// suspendedTickNumber belongs to the monitorQueue. It is 0 unless the connection is suspended.
 	suspendedTickNumber int64
 

@@ -10,14 +10,17 @@ import (
 )
 
 // fakeTransactions counts the changes of clients that still wait, and has one ID. The tests of package node use real coordinators.
-type fakeTransactions struct{ changeCount int }
+type fakeTransactions struct {
+	changeCount int
+	err         error // the result of each change
+}
 
 func (f *fakeTransactions) applyChange(call transaction.Call) error {
 	if call.IsAbandoned() {
 		return errcode.ErrUnavailable
 	}
 	f.changeCount++
-	return nil
+	return f.err
 }
 
 func (f *fakeTransactions) InitProducer(call transaction.Call, _ registry.Init, done func(registry.Producer, error)) {

@@ -44,9 +44,13 @@ func (p *produce) checkTransactionalID() refusal {
 	return translateRegistrationError(err)
 }
 
-// translateRegistrationError uses NOT_ENOUGH_REPLICAS for a transient failure. Every client retries it, and assumes that nothing was appended.
+// registrationErrorCodes has NOT_ENOUGH_REPLICAS for a wait. Every client retries it, and assumes that nothing was appended.
+var registrationErrorCodes = append(listTransactionErrorCodes(false, kerr.NotEnoughReplicas), errorMapping{errcode.ErrInvalidArgument, kerr.InvalidRequest})
+
+// translateRegistrationError uses NOT_LEADER_OR_FOLLOWER if the coordinator has not answered. This
+// node may be isolated, and the Java client stays with it unless the error makes it refresh its metadata.
 func translateRegistrationError(err error) refusal {
-	return translateError(err, append([]errorMapping{{errcode.ErrInvalidArgument, kerr.InvalidRequest}}, producerErrorCodes...), kerr.NotEnoughReplicas)
+	return translateError(err, registrationErrorCodes, kerr.NotLeaderForPartition)
 }
 
 // encodeTransactionalCommands gives each element of p.transaction.valid a command or a refusal.
@@ -90,5 +94,9 @@ func (p *produce) registerPartitions(targets []target) (begun participant.Transa
 			})
 		})
 	}
-	return begun, translateRegistrationError(err)
+	refused = translateRegistrationError(err)
+	if refused.code == kerr.NotLeaderForPartition.Code && !c.server.config.Cluster.HasControllerContact() {
+		c.stopReading() // each pipelined request would wait for the coordinator again
+	}
+	return begun, refused
 }

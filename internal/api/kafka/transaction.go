@@ -31,6 +31,9 @@ const (
 	transactionFeatureLevel = 2
 )
 
+// maxCommitSilence exceeds the usual time from AddOffsetsToTxn to EndTxn.
+const maxCommitSilence = 3 * time.Second
+
 // Transactions is the part of *transaction.Service that the server uses. Its methods are called on the core loop.
 type Transactions interface {
 	InitProducer(call transaction.Call, init registry.Init, done func(registry.Producer, error))
@@ -216,7 +219,24 @@ func (g *groupCall) addOffsetsToTransaction(request *kmsg.AddOffsetsToTxnRequest
 		}
 		t.AddGroup(call, request.Group, func(err error) { done(struct{}{}, err) })
 	})
+	if err == nil && g.handover.GetProfile().AwaitsOmittedCoordinator {
+		g.disconnectAfterSilence()
+	}
 	return &kmsg.AddOffsetsToTxnResponse{ErrorCode: g.reportTransactionError(err, request.Version >= 2)}
+}
+
+// disconnectAfterSilence ends the connection unless it receives another request within maxCommitSilence.
+// A client that is only slow reconnects, and its transaction continues.
+func (c *connection) disconnectAfterSilence() {
+	if c.silenceTimer != nil {
+		c.silenceTimer.Stop()
+	}
+	receivedBytes := c.getReceivedBytes()
+	c.silenceTimer = time.AfterFunc(maxCommitSilence, func() {
+		if c.readContext.Err() == nil && c.getReceivedBytes() == receivedBytes {
+			c.stopReading()
+		}
+	})
 }
 
 func (g *groupCall) endTransaction(request *kmsg.EndTxnRequest) kmsg.Response {
@@ -240,6 +260,10 @@ func (g *groupCall) commitTransactionalOffsets(request *kmsg.TxnOffsetCommitRequ
 		commit.Topics = append(commit.Topics, kmsg.OffsetCommitRequestTopic{Topic: topic.Topic, Partitions: partitions})
 	}
 	findTransaction := func() (*participant.Transaction, error) {
+		// A producer sends no heartbeats. librdkafka caches the group's coordinator, and can block once Metadata omits that broker.
+		if g.server.mustRedirectMembers(request.Group) {
+			return nil, errExiting
+		}
 		ongoing, err := callCoordinator(g, request.TransactionalID, request.ProducerID, request.ProducerEpoch,
 			func(t Transactions, call transaction.Call, done func(participant.Transaction, error)) {
 				t.JoinGroupCommit(call, request.Group, request.Version >= minImplicitCommitVersion, done)

@@ -53,4 +53,7 @@ type Profile struct {
 	// FailsCommitsAfterRedirection means that the client disconnects after NOT_COORDINATOR, which fails
 	// its asynchronous commits.
 	FailsCommitsAfterRedirection bool
+	// AwaitsOmittedCoordinator means that a producer never sends the TxnOffsetCommit after its AddOffsetsToTxn if Metadata
+	// has omitted the group coordinator that it has cached, until one of its connections opens or closes.
+	AwaitsOmittedCoordinator bool
 }

@@ -46,7 +46,7 @@ var table = []row{
 		versionSubstring: "rdkafka", defaultClientID: "rdkafka", produceVersions: []int16{7, 10},
 		profile: Profile{
 			Name: "librdkafka", RetriesAfterDisconnect: true, RoutesWithoutTopicList: true, KeepsController: true,
-			LosesLeadersWithBroker: true, FollowsHintOnSuccess: true, BumpsEpochAfterSequenceError: true,
+			LosesLeadersWithBroker: true, FollowsHintOnSuccess: true, BumpsEpochAfterSequenceError: true, AwaitsOmittedCoordinator: true,
 		},
 	},
 	{
