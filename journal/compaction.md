@@ -45,6 +45,15 @@ With the spill file, one run each, on a machine with a load average of 30 to 55:
 In a test whose leaderships end after reading a fifth of the log, which is before the first command of the first design, a log of 1,000 records takes about 110 leaderships with a
 map that holds all keys, and about 440 with one that holds 24. Most of those go to halving the range again, because a finished pass forgets it.
 
+`bench/compaction` with 4 million keys in 854 MB, while the three nodes entered maintenance in turn, at a load average of about 200. One run each:
+
+| Maintenances | Interrupted passes | Result |
+| --- | --- | --- |
+| One per 3.2 s | 9 | Compacted in 59 s, with the expected records |
+| One per 0.9 s | 138 | Unfinished after 240 s. Five passes had covered a part of the log |
+
+`churnlog verify` found identical replicas after both.
+
 `bench/compaction`, the same keys in a log of 426 MB, one replica, MB/s. The last two rows alternated. The ranges overlap.
 
 | System | Runs |
@@ -110,7 +119,3 @@ The checker (`internal/testing/compacted`) came first. The simulator catches all
 
 kafka-go returns to offset 1 after a response that holds only an empty batch: it delivered 116,346 records from a partition of about 200. It also
 misreads two empty batches in a row. So reads omit empty batches, and a pass never removes the last record, which gives every read something to return.
-
-## Not done
-
-- Transactions: a pass has to stop at the last stable offset, drop aborted batches and keep control batches.
