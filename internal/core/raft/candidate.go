@@ -59,7 +59,7 @@ func (g *Group) startPreVote(now time.Time) {
 		g.candidacy = &candidacy{kind: MessagePreVote, sessionID: g.issueSessionID()}
 	}
 	g.candidacy.isDeferred = false
-	g.scheduleElection(now.Add(g.addJitter(g.config.Limits.Retry.getDelay(g.election.preVoteCount))))
+	g.scheduleElection(now.Add(g.config.addJitter(g.config.Limits.Retry.getDelay(g.election.preVoteCount))))
 	g.election.preVoteCount++
 	g.requestVotes(now)
 }

@@ -64,36 +64,36 @@ func (g *Group) expediteElection(skippedID identity.ReplicaID, now time.Time) {
 // awaitOtherCandidates leaves time for the winner of an election, or an earlier voter, to make contact.
 func (g *Group) awaitOtherCandidates(now time.Time) {
 	roundTripTime := g.GetQuorumRoundTripTime()
-	stagger := time.Duration(g.countEarlierVoters(0)) * roundTripTime
-	g.scheduleElection(now.Add(g.addJitter(g.config.Limits.Retry.Initial+roundTripTime) + stagger))
+	stagger := time.Duration(g.config.countEarlierVoters(g.getConfiguration().Voters, 0)) * roundTripTime
+	g.scheduleElection(now.Add(g.config.addJitter(g.config.Limits.Retry.Initial+roundTripTime) + stagger))
 }
 
 // awaitElectionResult leaves time for the election of the current term to finish. candidateRoundTripTime
 // is the round trip to the candidate, whose quorum is at most that much further away than this replica's.
 func (g *Group) awaitElectionResult(candidateRoundTripTime time.Duration, now time.Time) {
 	transitTime := 2 * (candidateRoundTripTime + g.GetQuorumRoundTripTime())
-	g.scheduleElection(now.Add(transitTime + g.addJitter(g.config.Limits.Election.getDelay(g.election.electionCount))))
+	g.scheduleElection(now.Add(transitTime + g.config.addJitter(g.config.Limits.Election.getDelay(g.election.electionCount))))
 	g.election.electionCount++
 }
 
 // getStagger returns one ElectionStagger and one round trip for each voter whose turn is earlier.
 func (g *Group) getStagger(skippedID identity.ReplicaID) time.Duration {
-	return time.Duration(g.getTurn(skippedID)) * (g.config.Limits.ElectionStagger + g.GetQuorumRoundTripTime())
+	return time.Duration(g.config.getTurn(g.getConfiguration().Voters, skippedID)) * (g.config.Limits.ElectionStagger + g.GetQuorumRoundTripTime())
 }
 
 // getTurn returns the index of this voter among those other than skippedID. After the loss of that voter, the order is
 // rotated by Config.SuccessionOffset.
-func (g *Group) getTurn(skippedID identity.ReplicaID) int {
-	voters, index := g.getConfiguration().Voters, g.countEarlierVoters(skippedID)
+func (c *Config) getTurn(voters []identity.Member, skippedID identity.ReplicaID) int {
+	index := c.countEarlierVoters(voters, skippedID)
 	if index >= len(voters)-1 || findMember(voters, skippedID) < 0 { // this replica or the lost one is no voter
 		return index
 	}
-	return (index + g.config.SuccessionOffset) % (len(voters) - 1)
+	return (index + c.SuccessionOffset) % (len(voters) - 1)
 }
 
-func (g *Group) countEarlierVoters(skippedID identity.ReplicaID) (count int) {
-	for _, voter := range g.getConfiguration().Voters {
-		if voter.ReplicaID == g.config.Self.ReplicaID {
+func (c *Config) countEarlierVoters(voters []identity.Member, skippedID identity.ReplicaID) (count int) {
+	for _, voter := range voters {
+		if voter.ReplicaID == c.Self.ReplicaID {
 			break
 		}
 		if voter.ReplicaID != skippedID {
@@ -104,6 +104,6 @@ func (g *Group) countEarlierVoters(skippedID identity.ReplicaID) (count int) {
 }
 
 // addJitter returns a random duration in [delay, 2*delay].
-func (g *Group) addJitter(delay time.Duration) time.Duration {
-	return delay + time.Duration(g.config.Random.Int64N(int64(delay)+1))
+func (c *Config) addJitter(delay time.Duration) time.Duration {
+	return delay + time.Duration(c.Random.Int64N(int64(delay)+1))
 }

@@ -163,9 +163,9 @@ func (g *Group) handleAppendResponse(response *Message, now time.Time) {
 	}
 	switch {
 	case f.isCatchingUp:
-		g.handleCatchUpResponse(f)
+		f.handleCatchUpResponse(&g.log)
 	case response.IsRejected && response.RewindCount == f.rewindCount:
-		g.handleRejection(f, response.Position, now)
+		f.handleRejection(&g.log, g.config.Limits.Retry, response.Position, now)
 	default:
 		f.nextIndex = max(f.nextIndex, f.acceptedIndex+1)
 	}
@@ -194,21 +194,21 @@ func (s *session) recordResponse(response *Message, proof diskProof) {
 	s.hasResponded, s.unansweredCount = true, 0
 }
 
-func (g *Group) handleRejection(f *follower, possibleMatch Position, now time.Time) {
-	f.rewindTo(max(f.acceptedIndex, g.log.findPossibleMatch(possibleMatch).Index))
+func (f *follower) handleRejection(log *entryLog, retry Backoff, possibleMatch Position, now time.Time) {
+	f.rewindTo(max(f.acceptedIndex, log.findPossibleMatch(possibleMatch).Index))
 	if excessCount := f.rejectionCount - maxImmediateRewindCount; excessCount >= 0 {
-		f.pauseDeadline, f.isMessageDue = now.Add(g.config.Limits.Retry.getDelay(excessCount)), false
+		f.pauseDeadline, f.isMessageDue = now.Add(retry.getDelay(excessCount)), false
 	}
 	f.rejectionCount++
 }
 
-func (g *Group) handleCatchUpResponse(f *follower) {
+func (f *follower) handleCatchUpResponse(log *entryLog) {
 	if f.acceptedIndex < f.nextIndex {
 		return // no installation yet
 	}
 	f.rewindTo(f.acceptedIndex)
 	f.resetRetryTimer()
-	if f.acceptedIndex < g.log.base.Index {
+	if f.acceptedIndex < log.base.Index {
 		f.catchUpMissCount++
 	} else {
 		f.isCatchingUp, f.catchUpMissCount = false, 0

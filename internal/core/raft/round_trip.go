@@ -9,8 +9,8 @@ import (
 // maxRoundTripTime bounds the round trips that extend the timeouts of elections and reads.
 const maxRoundTripTime = 10 * time.Second
 
-func (g *Group) getCappedRoundTripTime(nodeID identity.NodeID) time.Duration {
-	return min(max(g.config.GetRoundTripTime(nodeID), 0), maxRoundTripTime)
+func (c *Config) getCappedRoundTripTime(nodeID identity.NodeID) time.Duration {
+	return min(max(c.GetRoundTripTime(nodeID), 0), maxRoundTripTime)
 }
 
 // GetQuorumRoundTripTime returns the round trip to the nearest majority of the voters, or 0 if
@@ -28,7 +28,7 @@ func (g *Group) GetQuorumRoundTripTime() time.Duration {
 		case g.config.Peers.GetBootID(voter.NodeID) == 0, f != nil && !f.canVote():
 			return 0, proofComplete
 		default:
-			return uint64(unreachable - g.getCappedRoundTripTime(voter.NodeID)), proofComplete
+			return uint64(unreachable - g.config.getCappedRoundTripTime(voter.NodeID)), proofComplete
 		}
 	})
 	if margin == 0 {

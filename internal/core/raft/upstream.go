@@ -52,7 +52,7 @@ func (g *Group) handleAppend(message *Message, now time.Time) {
 	if isAccepted {
 		u.repetitionCount = 0
 	} else {
-		g.rejectAppend(message, now)
+		u.rejectAppend(&g.log, g.config.Limits.Retry.Max, message, now)
 	}
 	// The response to accepted entries waits until they are durable.
 	isEmpty := isAccepted && len(message.Entries) == 0
@@ -74,18 +74,16 @@ func (g *Group) handleAppend(message *Message, now time.Time) {
 
 // rejectAppend schedules one rejection per rewind of the leader. All appends of the next
 // round trip fail for the same reason, so a repetition only serves to replace a lost one.
-func (g *Group) rejectAppend(message *Message, now time.Time) {
-	u := &g.upstream
+func (u *upstream) rejectAppend(log *entryLog, interval time.Duration, message *Message, now time.Time) {
 	if message.RewindCount <= u.rewindCount && !u.repeatRejectionAt.IsZero() {
 		if now.Before(u.repeatRejectionAt) {
 			return
 		}
 		u.repetitionCount++
 	}
-	interval := g.config.Limits.Retry.Max
 	delay := Backoff{Initial: interval, Max: maxRejectionIntervalFactor * interval}.getDelay(u.repetitionCount)
 	u.isRejected, u.isResponseDue, u.repeatRejectionAt = true, true, now.Add(delay)
-	u.possibleMatch, u.rewindCount = g.log.findPossibleMatch(message.Position), message.RewindCount
+	u.possibleMatch, u.rewindCount = log.findPossibleMatch(message.Position), message.RewindCount
 }
 
 // followLeader adopts the sender of message as the leader of the current term.

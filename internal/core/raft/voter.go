@@ -50,7 +50,7 @@ func (g *Group) handleVote(request *Message, now time.Time) {
 		g.hardState.Vote = vote
 		g.writes.markHardStateChanged()
 		g.candidacy = nil
-		g.awaitElectionResult(g.getCappedRoundTripTime(request.From.NodeID), now)
+		g.awaitElectionResult(g.config.getCappedRoundTripTime(request.From.NodeID), now)
 	}
 	g.withheldVote = new(g.newResponse(MessageVoteResponse, request, false))
 	g.releaseVote()
