@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/control/recovery"
 )
 
@@ -17,7 +18,9 @@ var countTrustedController = newCounter("path.controller_trusted_without_destroy
 func (s *simulation) trustWithoutDestroyedNodes() {
 	exists := func(peer string) bool {
 		return slices.ContainsFunc(s.machines, func(m *machine) bool {
-			return peer == m.hostName+peerPort || peer == m.name && m.getNodeID() != 0
+			// A replaced node keeps its name until it is retired, but the name stands for its successor.
+			node, _ := s.view.GetNode(m.getNodeID())
+			return peer == m.hostName+peerPort || peer == m.name && m.getNodeID() != 0 && node.State != metadata.NodeRemoving
 		})
 	}
 	for _, p := range s.listProcesses() {
