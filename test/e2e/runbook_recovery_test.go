@@ -67,6 +67,7 @@ func TestRunbookResumesARebootedMajority(t *testing.T) {
 	for _, node := range s.Nodes[1:] {
 		require.NoError(t, os.RemoveAll(node.RuntimeDirectory))
 		require.NoError(t, node.Start())
+		require.NoError(t, node.WaitUntilListening(t.Context()))
 	}
 	s.waitForBlocker("churnlog recover trust-disk")
 	s.followRecoveryStep("A rebooted majority", "HOST=host-1")
