@@ -89,7 +89,7 @@ Every record is then its own Raft entry, and an entry takes about 20 µs of the 
 
 ## Many small topics
 
-Ten nodes with 2,000 topics of 25 partitions did not finish a drain in 120 s: the controller was planning. A leader change samples 64 groups that would improve their
+With 2,000 topics of 25 partitions, the controller of ten nodes spent its time in the leader passes. A leader change samples 64 groups that would improve their
 topic, and with small topics few do, so each change visited all groups of a node. In clusters of up to 17 nodes, the search for an exchange over a third node did that once per candidate.
 
 | Change | Effect, in `BenchmarkDenseRebuild` |
@@ -98,7 +98,7 @@ topic, and with small topics few do, so each change visited all groups of a node
 | An exchange looks only at the groups of one topic, and all nodes take turns before the direct pass runs again | With 10 nodes, the plans of a drain take 6.3 s. |
 | A target below its share of a topic comes before one at it | With 400 topics and 10 nodes, a drain of 3,001 replicas causes 202 further moves instead of 780. |
 
-The pause after a plan is at most 500 ms, because nodes have no open moves meanwhile.
+The pause after a plan that opens moves is at most 500 ms. With that limit after every plan, sequential creations on an overloaded machine waited behind the plans.
 
 ## Starting many replicas
 

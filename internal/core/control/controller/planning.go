@@ -2,6 +2,7 @@ package controller
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/churnlog/churnlog/internal/base/identity"
@@ -11,10 +12,11 @@ import (
 
 const (
 	// A plan is followed by a pause of planPauseFactor times its duration, so planning uses a fifth
-	// of one core. A pause above maxPlanPause would leave nodes without open moves.
-	planPauseFactor = 4
-	minPlanPause    = 2 * time.Millisecond
-	maxPlanPause    = 500 * time.Millisecond
+	// of one core and creations rarely wait for it. After a plan that opens moves, a pause above
+	// maxMovingPlanPause would leave nodes without any.
+	planPauseFactor    = 4
+	minPlanPause       = 2 * time.Millisecond
+	maxMovingPlanPause = 500 * time.Millisecond
 	// downtimePlanInterval is the resolution of the timeouts of unreachable nodes.
 	downtimePlanInterval = 500 * time.Millisecond
 	// loadPlanDelay is how long changes of load and disk usage wait for a plan.
@@ -43,13 +45,22 @@ func (c *Controller) startPlan() {
 		startedAt := c.config.WorkQueue.Now()
 		plan := placement.PlanChanges(input)
 		commands := divideCommand(input.View.NewCommand(append(addressChanges, plan.Operations...)...))
-		pause := min(max(planPauseFactor*c.config.WorkQueue.Now().Sub(startedAt), minPlanPause), maxPlanPause)
+		pause := getPlanPause(plan, c.config.WorkQueue.Now().Sub(startedAt))
 		c.config.Loop.Post(func() {
 			c.nextPlanAt = c.config.Loop.Now().Add(pause)
 			c.recordOutage(plan.OutageNodeIDs)
 			c.executePlan(commands)
 		})
 	})
+}
+
+// getPlanPause returns the time from the end of plan, which took duration, to the next one.
+func getPlanPause(plan placement.Plan, duration time.Duration) time.Duration {
+	pause := max(planPauseFactor*duration, minPlanPause)
+	if slices.ContainsFunc(plan.Operations, func(operation metadata.Operation) bool { return operation.OpenMove != nil }) {
+		return min(pause, maxMovingPlanPause)
+	}
+	return pause
 }
 
 // divideCommand keeps the operations on one group together and in order, because those of a later command would be stale.
