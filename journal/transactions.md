@@ -44,7 +44,7 @@ Each row disables one line, in a simulator whose every seed has transactions.
 | Aborted records supersede none | 1 | Compaction removes a committed record |
 | Compaction's plan stops at the last stable offset | None of 120 | Its reads stop there too, so nothing is lost. A unit test detects the stalled pass |
 
-With all enabled, 730 seeds pass. The first 700 have 7,291 commits, 4,059 aborts and 931 delayed EndTxn requests.
+With all enabled, 1,723 seeds pass, with over 17,000 commits and 9,000 aborts. The first 700 have 931 delayed EndTxn requests.
 
 ## Stalls that only real clients showed
 
@@ -58,7 +58,9 @@ With all enabled, 730 seeds pass. The first 700 have 7,291 commits, 4,059 aborts
 All are from one busy machine.
 
 - Flink 2.0.0 with connector 4.0.1 wrote 24,000 records with each of its two naming strategies, during two rebuilds, a crash and a pause of a node, and
-  a crash and a pause of the job. `read_committed` returned each once, and omitted 199 and 148 aborted copies.
+  a crash and a pause of the job. `read_committed` returned each once, and omitted 199 and 148 aborted copies. So it did with 12,000 records
+  while three nodes were isolated in turn, for 12 s each.
+- Twelve rebuilds under the pipelines of five clients and Streams restarted no worker. An isolated node still delays the Java client by 12 to 16 s.
 - 600,000 transactional IDs on three nodes: 257,120 remain, and the resident memory of two nodes stays at 255 MB from the 300,000th on. The third
   also lists all IDs, and has 388 MB. A producer that committed meanwhile saw no error.
 - Other appends, before and after, as medians of 25 runs: `BenchmarkApply` takes 277 and 268 ns, and `BenchmarkProduce` of 1 KiB 34.9 and 33.2 µs.
