@@ -60,21 +60,42 @@ The tests are those of `remote`, `remotegc`, `chunkcache` and `segment`. The sim
 | No pinning | Fail | 1 |
 | Set a store before cluster version 4 | Fail | |
 
-The simulator has no forks or recoveries, and drops the segment deletions of its drills. The tests of `remote` cover those on simulated clusters.
+With index objects of 2 to 8 entries, 747 seeds with remote storage passed. Of 100, an index object without its read-back failed 5, and a summary with only its first child's highest timestamp failed 8.
+
+The simulator has no forks or recoveries, and drops the segment deletions of its drills. The tests of `remote` cover those on simulated clusters,
+and an end-to-end test follows the runbooks for a backup, a drill, a restore and a recovery.
 
 The fault harness passed three runs of 100 s with `--remote-storage`, on five nodes. The last two had 233 faults, 11,351 uploads, 1,610 cache misses and 704 deleted objects. Its store had no faults.
-A run on five nodes with store faults (seed 31) had 58 faults, 12 of them in the store, and 5,057 uploads, and passed. The end-to-end test of `make test-s3` also passed on MinIO.
+Two runs with store faults passed, on five and seven nodes (seeds 31 and 32). They had 128 faults, 27 of them in the store, and 13,055 uploads. The end-to-end test of `make test-s3` also passed on MinIO.
 In `make test-volumes`, a partition grew to 1.3 GB on disks of 400 MiB while each was rebuilt. Its unthrottled producer ran beside another topic, whose appends waited up to 6.4 s on that overloaded machine.
 
 ## Drains
 
 Four idle nodes shared two cores, with all files in memory and a directory as the store. Eight partitions had three replicas. The last 16 MB were in active segments.
-Each row is three runs of `node remove --wait`. The copied bytes carry over to real disks, and the times do not. Append latency beside uploads and drains is not measured.
+Each row is three runs of `node remove --wait`. The copied bytes carry over to real disks, and the times do not.
 
 | Retained | Local: copied | Time | Remote: copied | Time |
 | --- | --- | --- | --- | --- |
 | 116 MB | 87 MB | 0.5 s | 12 MB | 0.1 to 0.2 s |
 | 1,016 MB | 764 MB | 1.9 to 2.1 s | 12 MB | 0.1 s |
+
+### Under load
+
+`bench/remote/run.sh` ran alternately without and with remote storage, three times, on 32 otherwise idle cores with one disk. The host withheld much CPU time in the third local
+round, and some in the second remote one. Steady phases lasted 12 s.
+
+| Mode, preload | Copied, MB | Median drain, s | Slowest refill, s | Steady p99.9, ms | p99.9 with rebuilds, ms |
+| --- | --- | --- | --- | --- | --- |
+| Local, 150 MB | 313, 315, 386 | 1.24, 1.43, 2.17 | 1.6, 1.9, 2.4 | 9.3, 8.7, 91 | 26, 22, 122 |
+| Local, 1,500 MB | 2,058 each | 6.8, 8.2, 8.9 | 7.3, 5.9, 18.6 | 54, 32, 55 | 132, 74, 104 |
+| Remote, 150 MB | 105, 104, 108 | 0.63, 0.60, 0.48 | 1.7, 1.8, 2.0 | 12.4, 11.2, 11.4 | 24, 22, 19 |
+| Remote, 1,500 MB | 102, 101, 118 | 0.62, 0.63, 0.61 | 1.8, 3.1, 1.8 | 12.3, 10.1, 17.9 | 26, 122, 25 |
+
+Ten times the bytes changed the median drain and its bytes by under 5%. A GB took 103 to 121 writes and 206 to 308 reads, and 1.00 to 1.07 GB each way.
+Uploads raised the steady p99.9 to 1.3 times that of the two undisturbed local runs, which misses the aim of 1.1. The cause is not measured. Each upload makes five replicas
+sync and unlink a file on the shared disk, while the short local run may defer its checkpoints. The local runs with 1,500 MB are slower than either.
+
+Twelve nodes with 17 replicas each, 6,000 appends/s and the default local retention, in memory on a busy machine, drained in 0.7 to 2.1 s. They were balanced 1.7 to 5.3 s after the join, and once 8.2 s.
 
 ## The size of the list
 
@@ -106,3 +127,22 @@ although one partition became slower, because a node usually replays many. The l
 Many partitions reached about half of the store's rate, on cores that the store shared. Separate machines are not measured.
 
 Uploads of 600 to 1,000 MB ran at 56 to 73 MB/s there, with 5.1 to 5.8 s of the node's CPU time per GB. Each segment costs one PUT and two GETs, one of them for `store-id`.
+
+### What limited a replay
+
+`BenchmarkReplay` ran once per row, with 30 ms per request, on a machine whose load was 100 to 300 on 32 cores. Its rates vary by a factor of two, so the counts decided.
+The store alone gave 330 to 720 MB/s.
+
+| Change, each on top of the previous | Case | MB/s | Bytes loaded per byte read | Misses per GB |
+| --- | --- | --- | --- | --- |
+| Before | One partition, segments of 1 MB | 52 | 1.00 | 763 |
+| Prefetch of the next segment; loads bounded by bytes, not 32 requests | The same | 42, 53 | 1.00 | 1,309, 973 |
+| Prefetch of up to 16 segments | The same; 8 MiB; 64 MiB | 196; 166; 180 | 1.00 | 925; 229; 394 |
+| | 16 partitions; 100, batches of 600 kB | 245; 232 | 1.00; 1.54 | 242; 3,031 |
+| Reads end at the expected last batch; the last chunk is evicted last | 100; 100, of 16 kB; 400, of 100 kB | 360; 403; 63 | 1.02; 1.03; 1.60 | 1,397; 1,364; 7,980 |
+| The cached part of a read is served | 100; 400 | 175; 86 | 1.03; 1.49 | 1,513; 6,215 |
+| One miss per first chunk | 100; 400 | 282; 257 | 1.02; 1.25 | 1,337; 1,991 |
+
+The first benchmark appended within a second, while a new partition still has small segments. That mistake showed that a prefetch of one segment is too short.
+With 400 partitions, a Fetch read each position with several sizes. Each size queued a miss, and the later ones pinned consumed chunks for 5 s.
+Many partitions reach 50 to 73% of the store's rate there, against an aim of 80%. The node then uses 2.3 to 2.8 s of CPU time per GB. A quiet machine is not measured.

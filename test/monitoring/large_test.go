@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var pageNames = []string{"overview", "top", "nodes", "moves", "topics", "consumers"}
+var pageNames = []string{"overview", "top", "nodes", "moves", "topics", "storage", "consumers"}
 
 func TestDashboardOfALargeCluster(t *testing.T) {
 	t.Parallel()
@@ -65,8 +65,8 @@ func checkTables(b *browser) {
 }
 
 func checkKeyboard(b *browser) {
-	// The six pages and five links of the health card precede the time range and the chart.
-	b.runActions(chromedp.KeyEvent(strings.Repeat(kb.Tab, 12) + kb.ArrowRight + kb.ArrowRight))
+	// The seven pages and five links of the health card precede the time range and the chart.
+	b.runActions(chromedp.KeyEvent(strings.Repeat(kb.Tab, 13) + kb.ArrowRight + kb.ArrowRight))
 	require.Greater(b.t, evaluateScript[int](b, `document.querySelectorAll(".markers path").length`), 290)
 	b.runActions(chromedp.KeyEvent(kb.Tab + kb.ArrowLeft))
 	b.waitForText(".chart:focus:has(.cursor) + [aria-live=polite]", "^Produce requests of all nodes in the 2 s before")

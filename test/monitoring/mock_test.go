@@ -47,6 +47,7 @@ func newMockHandler(t testing.TB, m mockCluster) http.Handler {
 	mux.Handle("GET /dashboard/top", serveMockDocument(t, func() admin.DashboardTop { return admin.NewDashboardTop(buildTop) }))
 	mux.Handle("GET /dashboard/moves", serveMockDocument(t, buildMoves))
 	mux.Handle("GET /dashboard/topics", serveMockDocument(t, func() admin.DashboardTopics { return admin.NewDashboardTopics(m.view, m) }))
+	mux.Handle("GET /dashboard/storage", serveMockDocument(t, buildStorage))
 	mux.Handle("GET /dashboard/consumers", serveMockDocument(t, buildConsumers))
 	return mux
 }
@@ -175,6 +176,15 @@ func buildMoves() (list admin.MoveList) {
 	}
 	list.Moves[500] = admin.Move{Topic: "topic-1", Reason: "repair", State: "blocked", BlockedReason: markupName}
 	return list
+}
+
+func buildStorage() (content admin.RemoteStorage) {
+	content.URL = "s3://bucket/" + strings.Repeat("prefix", 20)
+	for index := range 1000 {
+		content.Nodes = append(content.Nodes, admin.RemoteNodeStatus{Name: fmt.Sprint("host-", index), Problem: markupName})
+	}
+	content.LostObjects = []admin.LostObject{{Topic: "topic-1", Cause: strings.Repeat("0", 200)}}
+	return content
 }
 
 func buildConsumers() (content admin.DashboardConsumers) {

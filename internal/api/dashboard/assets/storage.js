@@ -30,12 +30,12 @@ function createDetail(text) {
 
 /** @returns {import("./main.js").Page<api.RemoteStorage>} */
 export function createStoragePage() {
-  const storeUrl = createElement("p", {});
+  const storeUrl = createElement("p", { class: "caption" });
   const totals = createElement("dl", { class: "figures" });
   const nodeTable = new Table("Nodes", NODE_COLUMNS, { sortTitle: "Due", emptyText: "No node uses a store." });
   const lossTable = new Table("Lost objects", LOSS_COLUMNS, { sortTitle: "Partition", emptyText: "None is known." });
   return {
-    elements: [createCard("Remote storage", "", storeUrl, totals), nodeTable.element, lossTable.element],
+    elements: [createCard("Remote storage", "", totals, storeUrl), nodeTable.element, lossTable.element],
     tables: { filter: nodeTable, losses: lossTable },
     update(storage) {
       const problemCount = storage.nodes.filter((node) => node.problem).length;
