@@ -113,3 +113,25 @@ cache misses. Their allocations took 1% of the node's time. Three changes addres
 
 Together they gained nothing measurable: 0.99-1.05 cores before, and 0.99-1.02 after. The first should matter with more readers, which was not measured.
 At 400,000/s the loop of the node with the hottest partition was 64% busy. Iterations took 0.26 cores of it, half of them to apply entries.
+
+## Details: Admission
+
+Packets, syncs and wake-ups cost more than bytes, so a node admits proposals to its logs in batches. A batch shares one WAL commit
+and one frame per follower, which also carries the read probes. It starts when the previous batch has committed, so a lone
+producer never waits. It starts earlier if 256 KiB are waiting, or after this interval:
+
+| Condition | Longest interval between batches |
+| --- | --- |
+| The last commit took under 2 ms | 0.3 ms |
+| No group with an uncommitted proposal in the batch has a healthy quorum within a round trip of 16 ms | 1 ms |
+| Otherwise | 8 ms |
+
+Groups take turns in one queue. A proposal needs a token per byte, and returns them with its outcome.
+
+| Tokens | Withdrawn while |
+| --- | --- |
+| A [pool](../docs/architecture.md#limits-that-follow-the-machine) that all groups share, refilled every second | 32 MiB times the buffer scale wait for the disk, or the WAL is near its budget |
+| 64 KiB per partition; unlimited for the controller and consumer groups | Four times as much waits, or the WAL is over its budget |
+
+A leader whose producers outrun a required move also limits their rate in this queue. The time before admission is *queue time*, and
+that from there to the commit *service time*. The pacing of copies reads only service time, and node health neither.

@@ -91,3 +91,65 @@ A run had failed on its restart time, 59 to 69 ms. The harness now also limits t
 
 That run failed on the heap, which grew by 10.4% and was flat from 8,000 events on. Of 1.6 MB in the first 2,100 events of another run, 400 kB were the runtime's goroutine descriptors,
 320 kB the trace recorders of strands that served their first request, and about 400 kB the dashboard's history and the slowest requests, which fill with time. An idle recorder now frees its 64 kB.
+
+## Details: Bloat
+
+The cluster has 12 nodes. Five *observed* nodes keep their processes, and seven are rebuilt concurrently.
+
+- A node event is a removal or an addition. Every second addition has a new name, and the old name never returns. Each
+  incarnation becomes a voter before its removal.
+- A group change takes one partition from 3 replicas to 4, or back.
+
+`--events` sets the number of each. `--node-churn=false` or `--group-changes=false` omits one kind, and `--time-limit`
+ends the run early. The last sample must not exceed the one after 100 events by more than 10%.
+
+For a sample, the harness drains the seven nodes, pauses the appends and waits 15 s. The observed nodes then hold every
+replica, so that placement does not affect the result. Each quantity is their sum, unless stated otherwise.
+
+## Details: Measurements
+
+All runs are on two otherwise idle 8-core virtual machines, whose speeds differ.
+
+```sh
+churnlog-soak bloat --group-changes=false --plot docs/bloat.svg
+churnlog-soak bloat --node-churn=false
+```
+
+Both pass, in one run each. The heap grows by 6% and 6%, and resident memory by 15% and 12%.
+[journal/bloat.md](bloat.md) has a run of 40,000 events.
+
+Those runs are of an earlier release. At 2ecc6d4, `bloat` passes with 10,000 events of each kind, on 8 shared cores. The heap grows by 6.6%,
+and resident memory by 17%. With a `GOMAXPROCS` far above 8, the heap [exceeds the limit](bug-soak-heap-exceeds-limit.md).
+
+| Quantity | 100 node events | 10,000 | 100 group changes | 10,000 |
+| --- | --- | --- | --- | --- |
+| `cluster_metadata_bytes` | 2,485 | 2,493 | 2,464 | 2,465 |
+| `group_checkpoint_bytes` | 183 | 189 | 181 | 187 |
+| `controller_checkpoint_bytes` | 243 | 249 | 237 | 246 |
+| `wal_retained_bytes` | 19,905 | 20,637 | 19,643 | 20,352 |
+| `raft_log_bytes` | 0 | 0 | 0 | 0 |
+| `directory_bytes` | 13,120,598 | 13,121,140 | 13,120,489 | 13,121,404 |
+| `file_count` | 97 | 97 | 97 | 97 |
+| `heap_bytes` | 20,698,912 | 21,945,776 | 20,326,560 | 21,498,888 |
+| `resident_bytes` | 159,145,984 | 182,857,728 | 154,210,304 | 172,666,880 |
+| `goroutine_count` | 276 | 272 | 271 | 277 |
+| `descriptor_count` | 108 | 106 | 105 | 108 |
+| `metric_series_count` | 967 | 967 | 967 | 967 |
+| `peer_count` | 6 | 6 | 6 | 11 |
+| `restart_us` | 19,615 | 20,262 | 19,666 | 20,757 |
+
+![Each quantity against the number of node events, with its limit](../docs/bloat.svg)
+
+The [scrub](../docs/disk-faults.md) opens every segment, which can cause a peak of descriptors.
+
+`churnlog-soak restart-storm` passed with an earlier release, in one run on each machine. The 120 processes saturate the 8 cores. No storm starts a
+move or brings back a retired node.
+
+| 120 nodes, 401 groups, 15 open moves | SIGTERM | SIGKILL | Reboot |
+| --- | --- | --- | --- |
+| Nodes with stale metadata | 35, 33 | 36, 36 | 34, 35 |
+| Time to stop all processes | 2.4, 2.0 s | 0.1, 0.1 s | 0.1, 0.2 s |
+| Time to start them | 1.0, 0.5 s | 0.5, 1.6 s | 0.8, 0.8 s |
+| Every partition writable, after the last start | 2.6, 2.9 s | 1.7, 3.3 s | 1.7, 4.9 s |
+| CPU time of all nodes until then | 23, 23 s | 15, 33 s | 16, 39 s |
+| Highest resident memory | 39, 39 MB | 39, 40 MB | 39, 39 MB |

@@ -106,3 +106,22 @@ They now [leave a loop that stays busy](many-partitions.md#peer-sockets). [Kafka
 
 Not measured: more than 9,968 connections, because the test machines allow 20,000 descriptors; and a real round trip, because their kernel lacks the
 queuing disciplines. A real link also carries at most the maximum of `net.ipv4.tcp_wmem`, by default 4 MiB, per round trip: 140 MB/s at 30 ms.
+
+## Details: Event loops
+
+The *core loop* owns all consensus state, and never blocks. Each connection has a reading and a writing coroutine. They leave
+their loop for TLS handshakes, for anything else that blocks, and for 64 KiB or more of data.
+
+Connections belong to *strands*: serial queues that can move between loops. At light load all strands run on the core loop, because waking
+another thread costs more CPU time than a request does. When that loop is 70% busy, the Kafka connections move to as many *I/O loops* as the load needs,
+and return 2 s after it falls. An I/O loop decrypts, decodes, validates and answers, and passes its requests to the core loop in batches.
+If the core loop stays that busy, the peer sockets move to a loop of their own.
+
+An input only changes memory and marks its replica as ready. An iteration then takes the output of every ready
+replica, and ends with one frame per peer and one WAL commit. Inputs that arrive during an iteration form the next
+one, so batches grow with load. Thousands of replicas exceed the CPU's cache, so the loop prefetches eight at a time.
+
+An idle group has no timer and sends nothing. Each pair of nodes exchanges one heartbeat, with a digest of the
+(group, term) pairs that the sender leads. After a mismatch the sender lists them, and followers of a missing pair
+start an election. Periodic timers fire at multiples of 200 ms on the wall clock, so that an idle process wakes
+up about five times a second.

@@ -41,3 +41,16 @@ One random token per cold start of the controller was considered, but it cannot 
 The same runs exposed an older fault. A drained node lost its view, took an outdated one from a peer, and re-created its deleted controller
 voter, empty. With one old disk and one stale node, that former configuration elected a second leader. The identity file now records the last
 view that deleted a replica.
+
+## Details: Lineages
+
+A [copy of a data directory](../docs/copies.md) gives one replica two processes. So a recovery entry also names the `LineageID` of the process that
+it recovers, and supersedes all other lineages of that replica as soon as it is appended.
+
+| Rule | Reason |
+| --- | --- |
+| A candidate or leader counts a superseded process as flagged. | The entry commits on a quorum without it, so every later leader has the entry. |
+| An entry names only a process that has reported its flag. A replica sends no vote or acknowledgement while a change of its flag is not synced. | The new lineage must not count before the entry commits. |
+| A replica whose own log supersedes it sets its flag, and ignores a delayed end of recovery. | It can then recover like an old disk. |
+
+After `recover trust-disk`, a replica is exempt until a leader has appended its entry.

@@ -41,3 +41,17 @@ leave, which makes 12,426. None of the 12,000 then reconnected.
 
 The monitor visited every connection five times a second: 8.8% of a core for 12,000, or 73% of the core loop for 100,000. It now visits one that awaits a request
 every 5 s. Such a connection inherits the time of the monitor's last tick when it wakes, and a pause of the process visits all, so a hidden close is detected as before.
+
+## Details: Memory of the Raft logs
+
+Raft never reads its log from disk. A follower that is behind the leader's memory copies files instead.
+
+| Limit, for all groups of a node | At buffer scale 1 | Beyond it |
+| --- | --- | --- |
+| Uncommitted proposals, beyond about 64 KiB per partition | 4 MiB | partitions take turns; a proposal counts for at most 1 s |
+| Applied entries | 48 MiB; 10 s, or 2 minutes while a peer that shares 256 groups is unreachable | the oldest are dropped |
+| Entries that a reachable follower still needs | 96 MiB | they are dropped, and the follower catches up |
+| All entries | 192 MiB | groups with uncommitted entries hold proposals |
+| Bytes that wait for the disk | 32 MiB; 128 MiB | leaders hold the proposals of the first row; they hold all, and followers drop entries |
+
+If producers outrun the copy of a required move, the leader [limits that group's appends](../docs/peer-protocol.md#streams-and-catch-up) to half of its rate.

@@ -110,3 +110,27 @@ The last row is the bare round trip, and delivers a record 1 ms sooner at p50. I
 The third row would hedge on the ordinary noise of a real round trip, which the simulation lacks. The larger cause was that [each leader change reconnected the consumers](stalled-leaders.md#what-a-handover-costs-clients).
 
 Ten nodes with one reader now send 8.5 frames per append at 200 appends/s per node, and 11.1 at 20. Heartbeats are 2.3 of the latter. Halving them on links with traffic would delay the reports of stalls, and was not built.
+
+## Details: Reads and leader transfer
+
+Most reads are confirmed per pair of nodes. The leader's node sends a numbered probe to peers of the groups that
+are being read. The response has a digest of the (group, term) pairs in which the peer follows that node. If it equals
+the digest of the pairs that the node leads on that link, the peer counts in every shared group in which it is a voter
+that has responded in this session without the `recovering` flag.
+
+| A read that | Is probed |
+| --- | --- |
+| Waits at the end of idle partitions | In the frames of the next append, or when its wait ends. Only its response needs the confirmation. |
+| Follows a response of at least 64 KiB | At once, ahead of all entries |
+| Is any other | In the frames of the next batch, or at once if none is in flight |
+
+Probes in frames of their own go to the nearest and least [stalled](../docs/placement.md#stalls) peers that complete a quorum, and to all peers after 2 ms and two round trips.
+
+The digests differ for a moment during a membership change or an election. A read that lacks a majority for that reason
+uses a round of its own group. `StartRead` returns a round that begins at the next output, so reads of one loop iteration share it. The round is
+confirmed when a quorum has echoed it. A leader accepts reads only after it has committed in its term.
+
+A transfer first waits until the target has synced the entries that preceded it, so a slow target delays no client.
+Then the leader refuses proposals. When its whole log is committed and on the target, it tells the target
+to start an election without a pre-vote. So a transfer that ends within its timeout leaves no proposal undecided.
+A target without links to a majority starts no election. A [delayed](../docs/node-health.md) leader steps down instead, if the others that have not failed are a quorum.

@@ -49,7 +49,7 @@ three voters.
 | The rule for three voters | `shutdown-three-voters` | A votes for C and then B, is restored, and commits with C. |
 | The rule without the exemption | `shutdown-without-faults`, `SHUTDOWN_EXEMPTION` | Violates `ELECTABLE_WITHOUT_ONE`: the recovery entry revokes the records that the next election needs. |
 
-[docs/model.md](../docs/model.md#shutdown-records) lists the exhaustive searches in which the complete rule holds. Searches
+[docs/model.md](model-check.md#details-shutdown-records) lists the exhaustive searches in which the complete rule holds. Searches
 with four voters passed too, but they prove little. Three of four are safe with one old disk even without revocation, and a
 mutant that survived there showed it. `shutdown-all-five` is too short for a commit after a revocation.
 
@@ -113,3 +113,16 @@ This fallback was not built. It also covers power loss and needs no record, but 
 and rollbacks and one entry (`any-4-one-old-disk`, 507,758 states). It also holds for one reboot, unlimited rollbacks
 and two entries (`any-4-two-entries`, 271,370 states), but only if flagged voters count from their recovery entries on.
 With two old disks it loses a committed entry in ten steps.
+
+## Details: Shutdown records
+
+When its machine [shuts down in order](../docs/cli.md#reboots), an unflagged replica becomes flagged and records the position of
+its last entry. The record says that the disk has everything that the replica did while unflagged. It stays until the
+recovery ends, and the replica reports it in its messages.
+
+A backup can bring back a record that is no longer true. So a record is valid for a candidate or leader only if its log has
+no later recovery entry for that replica. One process is exempt: the one whose valid record the entry itself accepted. A
+checkpoint keeps the last recovery of each member, in 42 bytes.
+
+A replica that restarts between its recovery entry and the end of its recovery has no valid record. A group of five still
+recovers with four voters if that happens to one of them.

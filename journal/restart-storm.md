@@ -65,3 +65,25 @@ to 24,000 per second. This load delayed the election that would have ended it.
 - `GOMAXPROCS` stays at its default. Its gain comes from 120 processes sharing 8 cores, which no deployment does.
 
 With all changes and 1,000 events, six storms took 1.0 to 2.8 s, and SIGTERM of all nodes 2.0 and 2.3 s.
+
+## Details: Restart storm
+
+After `--events` node events, each storm takes these steps:
+
+1. Kill nodes that together hold a minority of as many groups as possible, and a majority of none.
+2. Append 64 KiB to every partition, and let the load run for 15 s, after which leaders have dropped those entries from memory.
+3. Rebuild another node twice, so that the killed nodes' metadata lists a retired node.
+4. Drain, pause and undrain that node, which leaves the moves to it open, and kill it.
+5. For the few groups that step 1 missed, kill a minority too, and append 64 KiB to them.
+6. End all other processes: by SIGTERM, by SIGKILL, or by SIGKILL and deletion of every runtime directory (`reboot`).
+7. Start all processes at once, and append to every partition with a new client.
+
+A storm fails if any of these holds:
+
+- The last process starts more than 10 s after step 6 begins.
+- The appends end more than `--writable-limit` (5 s) after the last process starts.
+- A new move starts, unless it reduces an imbalance from before the storm: its source has at least two replicas more than its target, in total or of the topic. Each removed replica explains one move.
+- The status or a group lists a retired node, or a node has more peers than there are other members.
+- A process exceeds 256 MiB of resident memory.
+
+`reboot` keeps the page cache, so it loses no unsynced write.

@@ -72,3 +72,56 @@ Each mutation ran on five nodes with 10 partitions of 3 replicas.
 
 The third mutation passed twice. The first checks looked at a wiped replica only while its successor was in the same group, and
 in those runs they saw no such group, which led to the third bug. The check now starts at the kill.
+
+## Prior art
+
+Raft recognizes an outdated message by its term. Removing a node, wiping it and adding it again needs no election, so
+the term cannot separate the node's two memberships. If an acknowledgement from the first one arrives late, the leader
+credits the empty node with entries that it does not have. In raft-rs the reported result is an
+[endless loop of rejected appends][raft-rs]. A wiped node that keeps its ID is also a safety risk: it votes as if it
+had never acknowledged anything, which can elect a leader that lacks a committed entry.
+
+## Details: Other implementations
+
+The table is based on the linked sources and reports, not on running these systems.
+
+| System | Approach | Consequence |
+| --- | --- | --- |
+| etcd-io/raft | The caller [must never reuse an ID][etcd-doc]. The library does not enforce this: a response needs only [a tracked sender][etcd-step] and the current term. | A rejection [cannot lower a false match index][etcd-progress]. A follower [panics][etcd-log] when told to commit beyond its log. |
+| raft-rs | A follower's progress accepts any higher index from its ID. | The loop described above. |
+| hashicorp/raft | The caller must keep each [`ServerID`][hashicorp-id] string unique. [Match indexes][hashicorp-match] are keyed by it. | The leader [resends older entries][hashicorp-replication] to a follower that lost its log, which remains a voter meanwhile. |
+| Dragonboat | The group [remembers every removed ID][dragonboat] and refuses to add it again. | That set grows with each removal. A member that restarts without its log [can panic][dragonboat-panic]. |
+| openraft | A [replication session][openraft] is identified by the leader's vote and the membership entry. | Responses from an earlier membership are distinguishable. The session does not identify the follower's disk. |
+| CockroachDB | Replica IDs come from a counter per range. A sender [below the counter and outside the range][cockroach] is refused. | A message can create a replica, so a store keeps a tombstone for a range whose replica it deleted. |
+| Kafka (KRaft) | A voter is a [node ID plus a directory ID][kraft]. | A wiped node is not the same voter. A restored backup has the same directory ID, so this check accepts it. |
+
+## Details: What churnlog does
+
+churnlog combines a counter like CockroachDB's, sessions like openraft's and a disk-bound identity like KRaft's. The
+cluster assigns all of them, so an operator can reuse a host name and a command line without limit.
+
+| Hazard | Mechanism |
+| --- | --- |
+| A wiped node returns under its name | The `NodeID` is stored in the data directory. An empty directory joins under a new one, and its replicas start as learners. |
+| A message from an earlier membership | Each addition to a group issues a new `ReplicaID`. A message names its sender's and its recipient's, and both are checked before the term. |
+| A response from before a restart or reconnection | The leader accepts only responses that repeat its current `SessionID` and `BootID`. |
+| State that grows with past members | IDs come from committed counters. One that was issued and is no longer listed is retired. Only committed metadata creates a replica, so no tombstone is needed. |
+| A restored backup, whose IDs are all valid | A starting node compares its WAL with a marker kept outside the data directory. Without a match its replicas are `recovering`, and do not count toward a majority until they have stored a newly committed entry. |
+
+There are two costs. Membership changes need the controller group, which issues the IDs; appends, reads and elections
+do not. And a reboot erases the marker, so a group whose majority reboots at once needs all of its voters to resume,
+or four of five after an [orderly reboot](../docs/cli.md#reboots).
+
+[raft-rs]: https://github.com/tikv/raft-rs/issues/571
+[etcd-doc]: https://github.com/etcd-io/raft/blob/b34225cd40677e034d91a9f8165968b689afacd8/doc.go
+[etcd-step]: https://github.com/etcd-io/raft/blob/b34225cd40677e034d91a9f8165968b689afacd8/rawnode.go
+[etcd-progress]: https://github.com/etcd-io/raft/blob/b34225cd40677e034d91a9f8165968b689afacd8/tracker/progress.go
+[etcd-log]: https://github.com/etcd-io/raft/blob/b34225cd40677e034d91a9f8165968b689afacd8/log.go
+[hashicorp-id]: https://github.com/hashicorp/raft/blob/dd4346dbb127604c840301273c1441db09728bad/configuration.go
+[hashicorp-match]: https://github.com/hashicorp/raft/blob/dd4346dbb127604c840301273c1441db09728bad/commitment.go
+[hashicorp-replication]: https://github.com/hashicorp/raft/blob/dd4346dbb127604c840301273c1441db09728bad/replication.go
+[dragonboat]: https://github.com/lni/dragonboat/blob/076c7f6497dcc18880aed6323246d5079661942c/internal/rsm/membership.go
+[dragonboat-panic]: https://github.com/lni/dragonboat/issues/256
+[openraft]: https://github.com/databendlabs/openraft/blob/1988e622898d3b1cbc194893e8d8bc52ae29afff/openraft/src/replication/replication_session_id.rs
+[cockroach]: https://github.com/cockroachdb/cockroach/blob/03934a7adaf23a7e53818f22c2eabd26c95d3caf/pkg/kv/kvserver/store_create_replica.go
+[kraft]: https://github.com/apache/kafka/blob/30884080eb1add74c9e2df39211efd79732789f3/raft/src/main/java/org/apache/kafka/raft/VoterSet.java

@@ -31,7 +31,7 @@ func hasTest(t *testing.T, directory, name string) bool {
 }
 
 func TestEveryFailureScenarioNamesExistingTests(t *testing.T) {
-	rows := regexp.MustCompile(`(?m)^\| (\d+) \|.*\| (.*) \|$`).FindAllStringSubmatch(readText(t, "../../docs/failure-scenarios.md"), -1)
+	rows := regexp.MustCompile(`(?m)^\| (\d+) \|.*\| (.*) \|$`).FindAllStringSubmatch(readText(t, "../../journal/failure-scenarios.md"), -1)
 	require.NotEmpty(t, rows)
 	for _, row := range rows {
 		for reference := range strings.SplitSeq(row[2], ", ") {

@@ -1,7 +1,7 @@
 # Failure scenarios
 
 Each row is a sequence of events that breaks a simpler design, with the tests that reproduce it. The first three tables
-come from rejected forms of this design. The last one comes from other systems; see [prior art](prior-art.md).
+come from rejected forms of this design. The last one comes from other systems; see [prior art](stale-acknowledgements.md#prior-art).
 
 A test is written as its package under `internal/`, a dot, and its name. To run one:
 
