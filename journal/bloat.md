@@ -92,6 +92,8 @@ A run had failed on its restart time, 59 to 69 ms. The harness now also limits t
 That run failed on the heap, which grew by 10.4% and was flat from 8,000 events on. Of 1.6 MB in the first 2,100 events of another run, 400 kB were the runtime's goroutine descriptors,
 320 kB the trace recorders of strands that served their first request, and about 400 kB the dashboard's history and the slowest requests, which fill with time. An idle recorder now frees its 64 kB.
 
+A second full run, with that change, failed too. Its heap grew by 5.6% in the first 1,090 events and by 10.5% in all, during 25 minutes in which the history of 30 minutes fills. Its last sample also had 130 bytes of Raft log instead of none, which was not traced. A slow request then kept 128 bytes for its activities, and now keeps only those that ran.
+
 ## Details: Bloat
 
 The cluster has 12 nodes. Five *observed* nodes keep their processes, and seven are rebuilt concurrently.

@@ -202,3 +202,27 @@ and the effect of concurrent drains was not isolated.
 - **One window serves all sources.** By calculation, a source that is over 200 ms more distant than the nearest one shrinks it to its minimum.
 - **The rate still stays near its minimum under load.** With `demo` on 4 cores at 1,000 appends/s, refills reached 225 and 206 MB/s, against
   209 and 210 before. The p50 under churn was 29 and 45% above the steady one, and pacing allows 15%.
+
+## Details: Streams and catch-up
+
+Only the target of a [required move](../docs/placement.md#required-moves) throttles producers, and `status` names its partition. Every 2 s the members learn the
+target's rate. Once producers exceed three quarters of it, the leader limits them to half of it, until the move has closed or no rate has arrived for 30 s.
+A checkpoint that is too old at its installation, or three rounds that retention ends, halve the rate again. The limit stays at 1 MiB/s or more
+after a halving, below a rate of 64 KiB/s and for a [failed](../docs/node-health.md#states) node. A target whose disk is full or stalled throttles nothing.
+Any other replica that stays behind is [lagging](../docs/node-health.md#lagging-nodes).
+
+Above a gap of 4 MiB, the round also requests the manifests of the other followers. Each chunk then comes from the source that
+lists it and has the fewest unanswered bytes. A source whose load exceeds 8 KiB and twice the median of the sources gets no requests,
+and the group's leader replaces such an only follower. If that keeps the receiver below its reserved rate for 600 ms, it uses all followers for 30 s.
+
+The window limits a node's unanswered bytes to what arrives in the shortest round trip plus 200 ms, so it grows only while that raises
+the rate. It starts at 128 KiB and at most quadruples per round trip. A request is at most a quarter of the window.
+
+| Event | Reaction |
+| --- | --- |
+| Error `missing_file` | A new round. If the same file is missing again, another source. |
+| Any other error, or the stream closes | Another source, after 5 ms doubling to 1 s. Followers go before the leader. |
+| A stream is silent for a round trip plus 200 ms, while later requests are answered | Its requests are repeated on another stream. |
+| No response for 2 s | Another source. The timeout doubles, up to 30 s. |
+| A local write fails | The same backoff. |
+| A local sync fails | The node exits. |

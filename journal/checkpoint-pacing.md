@@ -57,3 +57,32 @@ buffers at 16 MiB. The worst case, 384 MiB of entries under a collector that let
 The crash test's check that its workload recycles a WAL file was tested by disabling all releases. It failed on all 6
 seeds, both when it watched the first file and when it watched renames. A start also renames a file that has only a torn
 frame, which could have satisfied the second form, so such renames no longer count.
+
+## Details: Checkpoints
+
+1. Capture the replica's state and append a base record.
+2. Sync the state machine's files in the background.
+3. Append the checkpoint record.
+4. When that is durable, release the records before the base and unlink obsolete files.
+
+The sizes below are for a *budget* of 512 MiB. Above 2,048 replicas, it is 256 KiB per replica, up to the
+[buffer scale](../docs/architecture.md#limits-that-follow-the-machine) times 512 MiB and an eighth of the free space. A replica is checkpointed when one of these holds:
+
+- The node has appended a random amount between 256 and 512 MiB since the replica's last checkpoint.
+- The replica itself has appended 64 MiB, or is among the largest when all together have 256 MiB without a checkpoint.
+- It holds back more appends than the disk has free space, and more than 16 MiB. Spare files are limited to the free space too.
+- It has files to unlink, after retention or catch-up.
+- Its last checkpoint is 60 s old, or the node has appended under 256 KiB/s for 10 s. It must also hold back more than
+  16 MiB, or four times the size of a checkpoint of all replicas. At most a sixteenth of the replicas start per second.
+- The WAL is *idle*, which means under 8 KiB/s for 3 s, and its last checkpoint is 5 s old. It must also hold back a
+  sixteenth of the size of a checkpoint of all replicas, or a file that is too large. At least 32 replicas may start per second.
+- It holds back other replicas' checkpoints of more than 16 MiB, and of three times the size of a checkpoint of all replicas.
+
+So a busy WAL takes about 512 MiB, plus frame headers and up to four checkpoints of all replicas. Under a light load a
+restart replays a few kB per replica, or the last 16 s of writes, whatever the node's age. An idle WAL
+holds one checkpoint per replica, in files of 256 KiB or at most eight times that content, and one prepared file. If checkpoints lag, the node stops at a WAL of 640 MiB or at 384 MiB of entries without a
+checkpoint: its leaders hold proposals, and its followers drop entries, which their leaders send again.
+
+A restart holds those entries in memory. It applies them replica by replica, and pauses while 16 MiB wait to be written to
+segments. With 400 partitions and a WAL of 337 MB in the page cache, a killed node on two cores of a busy machine led all its
+groups again after 1.1-1.3 s, and its resident memory peaked at 465-472 MiB (three runs).

@@ -46,3 +46,24 @@ Only the last one was built. The others were rejected by argument.
 With `GetAgreedTime` changed to return the local wall clock, which is the earlier behavior, and the simulator's direct check of
 that method disabled, 13 of seeds 1 to 100 failed: 9 with stalled retention, 3 with an early deletion and 1 with a wrong end offset.
 With the mechanism, seeds 1 to 250 passed, with 239 clock jumps and 183 lasting skews.
+
+## Details: How nodes agree
+
+1. Each node's report to the controller leader, at least every 5 s, carries its wall clock.
+2. The leader answers with a range: the latest time that a majority has reached, and the earliest that a majority has
+   not passed. It gives no time if the range exceeds 10 s. The clocks of such a majority must have had their offsets
+   simultaneously, so clocks that are wrong one after the other form none. Setting or changing the leader's agreed time takes
+   at least two readings of each clock.
+3. The node moves its estimate into that range, allowing for the round trip, and advances it on its monotonic clock.
+   It keeps doing so while the controller has no leader or gives no time.
+
+A majority is one of all members, except for unreachable nodes that are being removed or that hold no replica and
+have been down for 30 s. The cluster time lags by the delay of a report. While nodes are down, a clock that is wrong by less than
+10 s can shift it by that much.
+
+## Details: While a node does not know the time
+
+A node lacks the cluster time from its start, a jump of its clock or a pause of over 3 s until the next answer with a time.
+The same holds when the cluster outgrows the majority that agreed, as when the first node gets a peer. The node then:
+
+This lasts while the controller has no leader, or no majority agrees, such as with one wrong clock on two running nodes.

@@ -145,3 +145,18 @@ Not tried: writing segments with direct I/O inside the window, which is the only
 With 5,000 replicas and 20 MB/s per node, a profile gave checkpoints 16% of the CPU time and segment writes 15%. Only 512 descriptors were cached, so each write opened its file
 (5%), and each sync read its bytes back (3%). The cache now takes the node's whole share of the limit on open files. On a busy machine, p99 was 40 ms with 200 replicas and
 107 ms with 5,000 before that change, on nearly saturated cores. A later pair of runs with 1,800 replicas showed no difference in CPU time, and was too noisy for latency.
+
+## Details: Bulk work
+
+A commit waits behind whatever the device has queued. So a node's direct reads and writes (copies, backlog reads, scrubs), checkpoint
+syncs and deletions pass one *window*, in FIFO order and in steps. The [rates](../docs/placement.md#copy-rates) decide how much is demanded.
+
+| Condition | Bytes at the device |
+| --- | --- |
+| Usually | 256 KiB, or 1 ms at the current rate while commits are fast. A sync or an unlink counts as 64 KiB. |
+| No commit for 100 ms, and the last ones were not slow | Reads bypass the window, until the next commit starts. |
+| The window stays full | It doubles while that raises its rate by 40%, up to 8 MiB. |
+| Commits take twice their usual time plus 2 ms | It restarts at 256 KiB, and grows only to reach 200 MB/s. Freeing a deleted file waits for up to 10 s. |
+| A refill is [overdue](../docs/placement.md#copy-rates) | It grows by a quarter every 100 ms, on the receiver and its sources, whatever that costs commits. |
+
+A deleted file loses its name at once, and its blocks in steps of 1 MiB.

@@ -54,3 +54,16 @@ The simulator's producers send too rarely to hit the last two reliably. `TestPro
 constructs the first. `TestAppendsKeepTheirOrderWhileEveryNodeIsDrained` appends every 0.5 ms, and fails in every seed with the second.
 
 The first test of an idle long poll failed because the simulated network did not count the header of an empty frame, which is the heartbeat.
+
+## Details: Forwarding
+
+| Limit | Value | Effect |
+| --- | --- | --- |
+| Heartbeat: a frame, which may be empty | 200 ms, both ways | |
+| Silence; incomplete handshake | 1 s, or 3.3 s before the dialer's first frame; 7 s, or 1 s with a suspected node | The connection is closed. Calls that were sent fail with `unknown_outcome`. |
+| Calls that wait for the handshake | 400 ms | They fail with `unavailable`. Requests ask other members until the leader's handshake ends. |
+| No call | 5 s | The dialer closes the connection. |
+| Unanswered proposals, reads and watches per node | 96 MiB | Proposals and reads are refused. From half of it, watches are answered at once. |
+| Unsent responses per connection; reads that wait for the disk per node | 16 MiB; 1,024 | Reads are refused. |
+| Unsent responses per node | 96 MiB | Reads that return batches are refused. |
+| Batches per read | 1 MiB, and one batch of a reserved size | |

@@ -35,3 +35,33 @@ Only errors of writes, creations and renames are retried. `ENOSPC` from a sync s
 
 A catch-up writes up to 512 MiB between two measurements, and the last 2% of an 8 GiB volume are 164 MiB. So writers
 announce their bytes, and 0.2% of the volume triggers a measurement.
+
+## Details: Full disks
+
+A node measures its data volume every second, and after each 0.2% of it that it writes. Heartbeats carry the level.
+
+From cluster version 3, a full node punches a hole in each segment where it precedes the start offset, if the file system supports that.
+Copies receive zeros for those bytes. `verify` checks the checksums of the rest of their 8 MiB range, but does not compare it.
+
+An exhausted replica that is behind frees the segments that retention has passed on its source, and copies the rest
+when that leaves it below the limit. Its group counts as under-replicated meanwhile. If the group needs it for a quorum, the copy may take half of
+its free space. With a larger gap the replica counts as down. The controller places no replica on a
+node above 85%, and [moves replicas off it](../docs/placement.md#balance) while another node has room. Otherwise add space, shorten retention or drain the node, as in the [runbook](../docs/runbooks/recovery.md#a-full-disk).
+
+## Details: No space at all
+
+If another program takes the last byte, the node keeps running.
+
+| Operation | Without space |
+| --- | --- |
+| Segment write | The bytes stay readable in memory and durable in the WAL. The write is repeated. |
+| Checkpoint | It is postponed, but the segments that retention has deleted are unlinked at once. If it holds back over 32 MiB, the WAL gives up all but 512 KiB of its preallocated space. |
+| WAL commit | It uses preallocated space. After that it takes the space of the 2 MiB file `reserve`, and then waits. |
+| Metadata view | It takes the space of `reserve`, and then waits. |
+| Shutdown record | It takes the space of `reserve`. |
+| Start | It takes the space of `reserve` and of unused WAL files, and then waits with a warning every 2 s, before it opens any listener. |
+| A sync that reports `ENOSPC`, as on thin-provisioned or network storage | The node stops, because the kernel may have dropped the data. |
+
+A node creates `reserve` at its start, and joins no cluster without it. It refills the file within a second of using it. Until the file is whole, no segment grows
+and no WAL file is preallocated.
+A replica whose WAL waits confirms reads, but cannot vote.

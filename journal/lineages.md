@@ -54,3 +54,45 @@ it recovers, and supersedes all other lineages of that replica as soon as it is 
 | A replica whose own log supersedes it sets its flag, and ignores a delayed end of recovery. | It can then recover like an old disk. |
 
 After `recover trust-disk`, a replica is exempt until a leader has appended its entry.
+
+## Details: Lineages
+
+A *lineage* is a sequence of processes of one node in which each start had the [proof of a current disk](../docs/disk-faults.md#old-and-damaged-disks).
+Any other start draws a random `LineageID`, so a copy never has that of its original. Each group
+[counts only the lineage of a replica's last recovery](../docs/consensus.md#lineages). That protects the records whatever the timing. The rules
+on this page, in `internal/core/control/lineage`, choose the process that remains.
+
+## Details: Choosing the process
+
+1. A peer keeps its link to a node until that is reset or silent. It refuses other lineages meanwhile, and names the linked address.
+2. A new lineage probes such addresses, and the one that its view has for it. The probe reveals nothing about the sender.
+3. If a process of the same node answers and takes precedence, the prober is refused. The answering process never is.
+4. A new lineage is *pending* until the controller's heartbeat reaches it. It then stores a rank above the view version.
+5. In cluster version 2, the controller then commits it in the node's row, which keeps the last four. Peers refuse earlier lineages from then on.
+
+Precedence goes to the higher rank, then to a lineage that is not pending, then to the process at the stored address. A pending lineage
+has the rank of its parent. The committed lineage yields only to another committed one. One that has had no commit for 25 s yields to the committed one, if that
+has controller contact or a sole replica that it lacks.
+Appends, reads and recoveries wait for no commit, and a process restart needs none.
+
+A peer's statement counts only if the peer belongs to the node's own history. It must have the lineage that the node's view lists for it,
+which no node of a copied cluster has. A node also probes the address that another peer names, if that peer has not moved, or the node is pending and has.
+
+## Details: Separating histories
+
+A pending node on a new peer address may be part of a copied cluster. It accepts no peer until it has probed its former address, which
+takes 0.4 to 1.9 s. It also ignores the addresses in its view, for peers and for clients, until one of these happens:
+
+- It meets a member at that member's stored address.
+- Its view has its own new address. A controller leader that has moved replaces or erases all other addresses in the same command.
+- It has met no member for 2 s, and its `--join` list is empty, or is unchanged apart from its own address. A list that leads both to
+  the node itself and elsewhere is current, and excludes this fallback.
+
+In cluster version 2, a handshake also carries a lineage commit from each side's view. A node refuses a peer whose commit its own view has
+passed without, or has not reached although the controller's heartbeats arrive. So two histories stay apart even if one dials the other.
+
+A node also ignores a refused peer's statement that it is retired, so `recover apply` in a drill stops no production node. The exception is
+a peer at its stored address, while no other process of that node is linked. With a later history, that is a rebooted survivor of a [disaster recovery](../docs/disaster-recovery.md).
+
+A node remembers the last process of each controller voter. It holds a moved process with an older disk for 3 s, and refuses such
+processes while they are a majority.

@@ -54,3 +54,20 @@ with 17 replicas, twice the largest replica and now once. Only a drain that woul
 **The aim of 1.1 is missed.** The first four drains of each zone have no successor, which alone is 0.10 here, and 0.22 in a campaign of 18. Aborted moves
 are 0.03 to 0.05. A node that refills for 10 s before the next drain starts has copied 2.3 of its 8 GB from nodes that stay. Only leaving it idle would avoid that,
 and the promise on catch-up leaves 13 s for everything.
+
+## Details: Spare capacity
+
+Every 5 s each node reports the measures below, and the controller leader compares them with the
+median of all nodes. Equal machines are thus never strained, however busy they are.
+
+| Strain | For 15 s | The node |
+| --- | --- | --- |
+| `contended` | Steal time over 1.5 times the median and 12 points above it, or the loop's wait for a core over twice the median and 1 ms above it | Leads only idle partitions |
+| `overworked` | The loop over 75% busy and 1.5 times the median, or the service time of appends over 1.6 times the median and 2 ms above it | Keeps its busiest partition and half of the mean leader load |
+
+Large copies avoid a strained node. At most a third of the nodes are strained, of which a much worse one displaces the best, and none if the others' loops would then be over 75% busy. A strain ends a
+minute after its measure has fallen below 80% of the limit. That time doubles with each relapse, up to 32 minutes. The controller leader logs
+`the strain of a node has changed`.
+
+A node that receives copies gains leaders only while all its measures, and its WAL syncs, are below 80% of their limits, and never a hot partition. The
+controller's leader leads no hot partition, and from 32 nodes only idle ones.

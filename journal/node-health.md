@@ -48,3 +48,72 @@ where 99.5% is allowed. It now announces a change at once.
 ## Not measured
 
 The machine that lost 38% of its CPU time in the run on 120 machines was not reproduced. Whether its round trips would exceed the others' by 20 ms is unknown, as it was for the earlier rule.
+
+## Details: States
+
+| State | Evidence | After | Effect |
+| --- | --- | --- | --- |
+| `healthy` | none | | |
+| `slow` | The round trip of its fastest link is over 3 times the median of all nodes, and 20 ms above it. | 4 s | degraded |
+| `disk-slow` | Its WAL syncs take over 3 times the median, and 100 ms more. | 4 s | degraded |
+| `link-faulty` | Its link to one peer is down or delayed. Both ends get this state. Or its [responses do not reach clients](#details-clients). | 10 s | degraded |
+| `flapping` | Most of its links have failed and returned three times, at most 15 s apart, without a restart. Or it has lost a leadership three times, at most a minute apart, each time within 3 s of the return of two links, as when its large packets are lost. | | degraded |
+| `disk-faulty` | It cannot overwrite a [damaged file](../docs/disk-faults.md). | 4 s | degraded |
+| `disk-stalled` | Its disk has completed no pending write for 2 s. | 3 s | failed |
+| `disconnected` | Its links to two or more live peers are down. Or for 15 s its copies get only timeouts, from two or more peers, as when it receives no large packets. | 3 s | failed |
+| `delayed` | Round trips to two or more live peers take 1 s or more. Or their heartbeats wait that long behind entries, although those peers have a link that is four times as fast. | 3 s | failed |
+| `unverified` | It was down for 5 s and has returned. This ends with its first report of working links, usually within 1 s. | | counts as down |
+
+A *failed* node also counts as down:
+
+| Subject | Effect |
+| --- | --- |
+| New topics | It receives no replica. A partition that was being created on it is created again elsewhere. |
+| Moves | It is no target and no source of copies. Open moves to it are aborted once the fault has lasted 10 s. A move to a `delayed` node continues unless it blocks the drain or repair of another machine, so a node that joins with a delay catches up. |
+| Leaders | It hands them over. A `delayed` leader steps down without a transfer, even if its followers lag, so its appends in flight must be retried. From a round trip of 3 s, its followers elect another without waiting for that. |
+| Repair | Its replicas are rebuilt elsewhere after `--dead-node-timeout`, or [sooner if at risk](../docs/placement.md#repair-by-risk) and it is not `delayed`. `node drain` starts that at once. It stays a member. |
+| Quorums | Its replicas still vote, so a partition that needs them keeps working and can move, if its voters reach each other. |
+| Sole replicas | On a `disconnected` node, they move to a node that it has a link to. If none is eligible, the others are tried in turn: a move is aborted once its link has been down for 3 s, and that target is avoided for 5 minutes. |
+| Metadata tree | Its watchers choose other sources, and it reports no peer as down. |
+| `status` | Its replicas count as missing. The poll does not wait for a delayed node. |
+
+A state ends 10 s after its last evidence, and those 10 s do not count toward `--dead-node-timeout`. For a node that is `slow` again within
+5 minutes, the time doubles, up to 5 minutes. A third lost leadership is evidence of `flapping` for 15 s. Then the node gets its leaders back, and each
+further loss within a minute doubles that time, up to 4 minutes.
+
+The same backoff applies to a node that crashes three times while it leads. Each of its peers counts that for itself, and logs
+`a peer has repeatedly crashed as a leader`. The node's state does not change, and planned restarts do not count.
+
+## Details: Clients
+
+A client is *stalled* if it has acknowledged no byte of a response for 3 s, although its TCP window is open. One that stops reading is not.
+A node with three stalled clients, which are a quarter of its active ones, gives up its leaders. It gets them back once a client has received a response, but not
+within 10 s, doubling to 5 minutes with each relapse. At most an eighth of the nodes are affected, and none if half of them have stalled clients.
+
+## Details: Starvation
+
+A node whose 200 ms timer was late by that much in 4 of its last 32 ticks logs `the process gets too little CPU time`. It then waits five times
+as long for silent peers, and dials only about once in three ticks, so that TLS handshakes do not prolong the overload.
+
+## Details: Where it is shown
+
+| Interface | Field |
+| --- | --- |
+| `GET /v1/cluster`, `status --json` | the state in `problems` of the node, and the reason in `warnings` |
+| Metrics of the controller leader | `churnlog_cluster_node_problem{node_name, node_id, problem}` |
+| Log of the controller leader | `a node is unhealthy`, `a node is healthy again` |
+
+## Details: How it is derived
+
+1. Each heartbeat returns the timestamp of the last one received, which measures the round trip of every link without another packet.
+   No measurement includes the time for which an append waits, so backpressure and the catch-up throttle make no node slow.
+2. A node's report to the controller leader lists its working, unreachable and delayed peers, and describes its disk. A change is reported within 1 s.
+3. The controller leader evaluates the reports once a second. It ignores links to nodes that are down. If the ends of a link disagree, the later report counts.
+4. It visits the nodes by falling fraction of faulty links, and blames each that has two or more. A link to a blamed node no longer counts against its other
+   end, so a node that reaches nobody accuses only itself.
+5. It gives each node with faulty links four *witnesses*, preferably peers that the node fails to reach. They keep a link to it even if they share no
+   partition, so a node that repair has emptied stays unhealthy until its network works.
+6. The states travel down the [metadata tree](../docs/control-plane.md#distribution) when they change. A new controller leader continues from those that it has received.
+
+Two observations act on leadership at once, also without a controller leader. A node with a stalled or faulty disk hands over its leaders, and
+a leader avoids a successor whose link is delayed.

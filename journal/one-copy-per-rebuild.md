@@ -85,3 +85,22 @@ Only waiting helps, and it also keeps the mesh of links narrow, because whole co
 
 A drain without a successor took 9.9 s at the median, which is its bytes at the 250 MB/s that its receivers share while appends are delayed. By calculation, the aim of twice its largest replica needs at least twice that
 rate. [A drain of 1,000 MB/s raised the service time by half](background-transfers.md#the-signal), so the rate stays.
+
+## Details: One copy per rebuild
+
+A node *refills* from when it is a fifth below the mean replica count of its zone until its last incoming move closes. It first gets the replicas with the
+most traffic per byte. If another node is leaving meanwhile, the refilling node is its *successor*: it receives that node's replicas directly, up to its
+share. One of the same zone goes first, and others take what the zone spread allows.
+
+Earlier moves that this makes unnecessary are aborted, unless they have copied more than half. A replica leaves its old node only once the new
+one has caught up, so the successor may fail, and the drain may be canceled, at any time. To copy least, rebuild zone by zone, and start each drain as soon
+as the previous node has joined. Or set `refill-delay` to the time between two drains in one zone: a new node then waits that long for a drain before it takes
+replicas from staying nodes. It catches up that much later, and `status` is not balanced meanwhile.
+
+| Rebuild of every node, in a model | Copies per replica |
+| --- | --- |
+| 12 nodes in three zones, zone by zone | 1.11 |
+| The same, each refilled before the next drain | 2 |
+| 120 nodes, four at a time, zone by zone; zones in turn | 1.18; 1.32 |
+| The same, with 10 s between a join and the next drain | 1.42; 1.44 |
+| 120 nodes, zones in turn, one every 10 s: without and with a `refill-delay` of 30 s | 1.61; 1.11 |

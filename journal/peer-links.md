@@ -69,3 +69,48 @@ because it puts a system call and a checksum per peer on the one goroutine that 
 
 Each received frame has its own allocation. Raft entries alias their frame, so with a shared read buffer one retained
 entry would pin unrelated frames. Catch-up, which retains nothing, recycles its payloads: copying 512 MiB allocates 6-9 MB.
+
+## Details: Links
+
+A node sends one *messages* frame per peer and loop iteration, and starts another between two messages at 256 KiB.
+A partition's commit announcement and its response wait for the next message or heartbeat to the same peer. During a move, and for other groups, they wait up
+to 16 ms. So does the response to a read probe that arrived behind entries, which normally leaves with their acknowledgement.
+Nothing is retransmitted when a link is replaced. A call that was sent and has no response fails with `unknown_outcome`,
+and one that was never sent with `unavailable`.
+
+| Limit | Value | Effect |
+| --- | --- | --- |
+| Heartbeat interval | 200 ms | |
+| Silence | 5 intervals without a byte on the link, or 25 while a stream from the peer is active | The link is closed. A reset closes it at once. |
+| Unused by both sides | 3 s | The link and all state for the peer are dropped. |
+| Redial after a failure | 10 ms, doubling to 500 ms | |
+| Unanswered dial | 1 s | Another attempt starts beside the oldest one. |
+| Send queue | 32 MiB; 64 MiB | Messages are dropped; heartbeats and calls are dropped too. |
+| Unprocessed input per connection | 2 MiB plus one frame | The node stops reading the socket. |
+| Accepted connections, and again dialed ones | 8,192, or [fewer](../docs/deployment.md#open-files) | One that has sent no hello is closed, or else the new one. |
+
+## Details: Bypasses
+
+From cluster version 4, a node whose link is busy dials a second connection to that peer. *Busy* means a send queue of 256 KiB, or 512 KiB sent within a heartbeat interval.
+The node then sends its requests, responses, messages of the controller group and read probes there, in the frames of a link, so they wait behind no entries.
+A probe that shares a frame with entries stays on the link, and so does its response.
+
+The bypass also carries a copy of each heartbeat. The receiver takes only the sender's disk level and health from it, and answers with the single byte 3.
+The dialer closes a bypass after 1 s without an answer, or 10 s without load. Both sides close it with their link. Frames in transit are then lost, and their calls time out.
+
+## Details: Measurements
+
+On 2 cores of an AMD EPYC virtual machine with ext4, shared with other work. Both nodes are in one process, on loopback.
+Ranges cover three runs, and date from commit 1959f9e.
+
+    go test -run '^$' -bench . -cpu 2 -count 3 ./internal/core/peer/network
+    go test -run '^$' -bench . -cpu 2 -count 3 -benchtime 2x ./internal/core/data/catchup
+
+| Benchmark | Result |
+| --- | --- |
+| Round trip of a 1 KiB frame, loop to loop | 76-79 µs (bare socket: 19 µs) |
+| 1 KiB frames, 256 in flight | 470,000-515,000 per second |
+| 64 KiB frames | 700-790 MB/s |
+| Catch-up of one 512 MiB group, without the rate limit | 243-286 MB/s |
+| Catch-up of 32 groups of 16 MiB | 512-639 MB/s |
+| Catch-up of 400 groups of 16 KiB; of 400 empty groups | 0.59-0.85 s; 29-39 ms |

@@ -45,3 +45,36 @@ absolute thresholds do not apply, 1,400 load samples caused one change.
   1,000 nodes. Stopping after 512 postponed moves gives 28 ms.
 
 Adding a third zone to two still takes about 250 moves where 201 groups need one.
+
+## Details: Required moves
+
+Groups that the fewest further failures would stop go first, and then the largest. A drain spreads its bytes over ten nodes, or over its
+whole zone if each would otherwise get more than 2 GiB.
+
+A move is aborted when its target is draining, removing, over 92.5% full or unreachable for 30 s (or the dead-node
+timeout, if shorter), or has [failed](../docs/node-health.md#states) for 10 s. It is also aborted when its reason ends: the node is undrained or returns, or the replica count
+changes back.
+
+A target is *stalled* if it has open moves and for 30 s receives no byte of their copies, syncs no backlog from a log and completes no move, or goes down three times. Its moves are aborted, `status` names it,
+and it gets no move for 30 s. Catch-ups of its other replicas are no progress. The timeout grows by the time that 1 MiB takes at `transfer-rate`. A move does not count while its quorum needs a voter that is down, delayed or stalled.
+
+## Details: Balance
+
+Bytes, appends and leader load are balanced by exchanging a heavy group for a light one, until the node is within 10% of the mean or no exchange helps.
+
+A partition is *hot* from the highest of 1 MiB/s, 8 times the mean partition and two thirds of the mean leader load. If its leader's node exceeds the mean
+by 50%, the node gives up other leaderships, and takes them back once the rate has halved. Copies avoid that node. If it must receive 1 GiB or more, the
+command that opens the moves also moves the hot leadership.
+
+A node sends one frame per batch to each of its followers, so placement prefers nodes that already share groups: the
+[same followers](few-followers.md) for all partitions of a leader up to 17 nodes, and [at most 16 peers](copysets.md) above that.
+
+## Details: Measurements
+
+A plan reads every group. On a busy, shared AMD EPYC machine, that of a balanced cluster, a drain or a join takes 0.6 to 2.2 ms with 120 nodes and 400 groups, 16 to 37 ms with
+1,000 and 10,000, and 110 to 160 ms with 6 and 50,000. [The journal](cost-of-a-change.md) has the cost per move of real clusters.
+
+```sh
+go test -run '^$' -bench PlanChanges -benchtime 3x ./internal/core/control/placement
+go test -run '^$' -bench 'Campaign|TimedRebuilds' -benchtime 1x ./internal/core/control/placement  # copies per replica
+```

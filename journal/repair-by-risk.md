@@ -57,3 +57,14 @@ loss of a disk, and the internal groups already do the same. Growth that is fina
 remove the other), so the count may return to its first value until it has reached 3.
 
 Topics of earlier releases are left alone: their rows do not say whether a count of 1 was chosen, and growing one that was would triple its disk usage.
+
+## Details: Moves beside a down voter
+
+A joint configuration cannot be aborted. So a move that keeps a down voter, and removes none, must result in voters that tolerate one more failure.
+A group of five with one voter down satisfies that, and a group of three does not. Growth is judged by its final size.
+
+| Move that violates the rule | Response |
+| --- | --- |
+| It only improves the balance | It is not opened. |
+| It is required | After 10 s of downtime, the down voter is replaced or dropped first. A voter in maintenance is awaited, and an internal group keeps three live voters. |
+| It is open | The copy continues, but the leader enters no joint configuration. It is aborted after 30 s of downtime. |

@@ -32,3 +32,18 @@ still methods of `Log`. `segmentReader` is a value: as a pointer, escape analysi
 WAL damage can undo the checkpoint after which a replaced file was unlinked. The salvaged checkpoint then lists a missing file, as it could
 before for trimmed ones. The replica is recovering, reports the file as damaged, and gets the replacement from its peers; a sole replica has the
 copy of its newer checkpoint. The durability check accepts this only after WAL damage, and only for a file that a committed command has superseded.
+
+## Details: The segment list
+
+One replicated list holds the segments of a partition, with contiguous offsets. Remote segments precede local ones.
+
+| Edit | Effect |
+| --- | --- |
+| Append, roll | Extends or ends the last segment |
+| Trim | Raises the start offset, and drops the segments before it |
+| Rewrite | Builds one file beside adjacent rolled local segments, and then replaces them with it |
+| Upload | Makes the oldest local segment remote, if it is rolled |
+| Summarize, expand | Replaces remote entries with their [index object](../docs/remote-storage.md#how-it-works), or the reverse |
+
+A file that has left the list is unlinked after the next durable checkpoint. A read that loses its file is repeated with the
+current list. Copies, repairs and placement see only local files; retention counts every segment once.

@@ -32,3 +32,29 @@ A rate derived from the data size would finish in a fixed time, but its cost wou
 at 4 MiB/s instead: four reads a second, and by calculation 0.14% of a core at the measured 3 GB/s of verification. The
 cursor has a byte offset, so a node that restarts daily loses at most two minutes each time. Dropping pages before a read
 would test the medium, but would also evict what tailing readers need.
+
+## Details: Damaged segments
+
+A failed checksum, a short or missing file and any read error all count as damage. A client's
+read, a catch-up from this replica, `verify`, a checkpoint, a start or the scrub may find it. The node then repairs the file from
+other replicas, while its own replica keeps voting, replicating and leading.
+
+1. The node verifies the file in chunks of 256 KiB, from the index at its end to its header.
+2. For each chunk that fails, it asks the group's reachable members in turn. A member verifies the chunk before it answers.
+3. It overwrites the chunk in place and syncs it.
+4. If no member supplies the chunk, it rebuilds a damaged header or index from its own batches. It then fetches the members' unverified
+   bytes, and looks for a combination of 4 KiB pages that passes the checksums, in at most 64 attempts per block.
+5. It repeats these steps until the whole file verifies.
+
+Until then the cluster is not `healthy`, and a Fetch of the damaged batches gets `NOT_LEADER_OR_FOLLOWER`, which clients retry. The file that was reported
+last goes first, so one that a client waits for overtakes the scrub's findings.
+
+## Details: Scrub
+
+Each node reads all its segment files at the rate that takes 12 hours, but between 256 KiB/s and 4 MiB/s. A pass starts 24 hours after the start of
+the previous one, or at its end if that is later. The scrub halves its rate while appends are [delayed](../docs/placement.md#copy-rates). It waits for a minute after a start and then resumes from the file
+`scrub` in `--data-dir`, which it updates after every 240 reads of up to 1 MiB. Deleting that file before a start begins a new pass.
+
+The scrub's reads of under 256 KiB use the page cache. They find damage beneath a cached page only after that page's eviction.
+
+The [storage metrics](../docs/metrics.md#storage) count damaged files, repairs and the progress of the scrub.

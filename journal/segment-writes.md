@@ -84,3 +84,33 @@ together. On 12 eight-core machines, in cores per node, with one run each:
 | 60,000 | 1.04 | 0.99 | 0.98 | 0.98 |
 
 That is at most 5%, and near the noise.
+
+## Details: Node-wide resources
+
+| Resource | Rule |
+| --- | --- |
+| Writes | A partition's appends are written after 1 s or at 256 KiB. Above 12 MiB of unwritten appends times the [buffer scale](../docs/architecture.md#limits-that-follow-the-machine), the oldest go earlier |
+| Writeback | Starts for each complete 256 KiB of a file |
+| Syncs | Only for a checkpoint or catch-up: one per file that grew, and the directory if a file is new |
+| Buffers | References to the committed commands. For tailing readers, up to 1 MiB per file stays for 1 s after it is written. Above 64 MiB times that scale, the oldest go earlier |
+| Page cache | Written pages are freed after their writeback, or after the second checkpoint if clients read the replica |
+| Reads | No readahead, which would delay the WAL. A read of 256 KiB or more of checkpointed bytes bypasses the page cache, unless several consumers replay the partition. A node runs two such reads at a time |
+| Unlinks | The disk space of a deleted file is freed by 1 MiB per ms at most, so that discards do not delay the WAL |
+| Descriptors | Cached, up to 3/32 of the [limit on open files](../docs/deployment.md#open-files). An unused one is closed within 10 s, or 125 s if its writes are not synced. The next sync then reads those back, because Linux may forget a failed writeback of a closed file |
+| Decompression | 4 batches at a time |
+
+## Details: Measurements
+
+`GOMAXPROCS=2 go test -run '^$' -bench . ./internal/core/data/partition ./internal/core/storage/recordbatch` on an 8-core AMD EPYC virtual
+machine under other load. Ranges cover three runs, and date from commit 150d97c. A batch has one uncompressed 1 KiB record.
+
+| Operation | Time |
+| --- | --- |
+| Validate (one run) | 160 ns |
+| Apply, 1 partition | 260-280 ns |
+| Apply, 400 partitions in turn | 790-960 ns |
+| Snapshot, 16 producers | 1.4-2.2 µs |
+| Snapshot, 10,000 producers | 260-470 µs |
+| Tailing read of one batch | 300 ns |
+| Sequential read from the page cache | 2.9-3.3 GB/s |
+| Read at a random offset, from the page cache | 48-49 µs |

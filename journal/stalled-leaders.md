@@ -65,3 +65,15 @@ only from 31 to 25 ms, because each new stall lasts about a second before it is 
 
 At the clients, p50 was 13.4 ms on 120 machines, of which the leader had 2.6. franz-go sends to a leader when its oldest record for it has lingered 10 ms. With 16 producers, 120 leaders and
 Zipf keys, a calculation gives 64% of the records the whole 10 ms. The remaining 0.8 ms are about one round trip. Its limit of five requests in flight is far from reached, and no response shortens a linger.
+
+## Details: Stalls
+
+A quorum hides a slow follower, but not a slow leader. From 50 entries/s, a node measures how late a 10 ms timer of its loop fires, and announces the
+stalled fraction of the last 2 s and 15 s in its heartbeats (`churnlog_stalled_ratio`). No controller takes part.
+
+| Action | Condition |
+| --- | --- |
+| A leader hands over its busiest partitions | Its fraction exceeds 2.5 times a follower's by 5 points over 2 s, or by 1.5 points over 15 s. A stall counts for at most 40 ms. |
+| The successor | Of the best followers, the preferred leader or else the one that leads least. It receives no copy, and its loop is at most half busy. |
+| The preferred leader returns | Its fractions are within 1.5 times the leader's, plus 0.5 points. Meanwhile the cluster counts as balanced. |
+| Nothing moves | A client [without leader hints](../docs/handover.md) has used the partition within 30 to 60 s, the leader is pinned, rebalancing is off, the loop is over 75% busy, or the partition has had four changes beyond one per 15 s. After 256 handovers, a node makes 8 a second. |

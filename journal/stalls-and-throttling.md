@@ -31,3 +31,23 @@ there is no miss. Without a fix the test timed out after 2 minutes.
 | **The receiver asks when its gap stops shrinking** | Chosen. With 2 s of retention, the replica was current 20 s after the first request. |
 
 The floor stays at 1 MiB/s, so a copy that is slower than that, and than the producers, still never ends.
+
+## Details: Stalled disks
+
+A disk is stalled in these cases:
+
+- For 2 s, no pending WAL commit has completed, or appends have waited for a checkpoint.
+- For 2 s, no pending read of a segment has completed. The same holds for writes, for opening files, and for saves of the metadata while the WAL is idle.
+- One such operation, a sync or an unlink has lasted 10 s.
+
+The node checks once a second. It then hands over its leaderships and accepts none. It starts an election only if its WAL works and no other voter wins.
+Until the handover, a group commits without its leader's disk if the followers are a quorum.
+
+A hung read delays the lookups, forwarded reads, copies and repairs of other files by about 10 s. From its fifth second on, other reads of its bytes fail
+with a retriable error. After 10 s the scrub skips the rest of that file, and a full disk frees the expired blocks of other replicas. Each
+of the two pauses while 16 of its own reads hang.
+
+An exit abandons a background read after 10 s. If another operation hangs, the node exits with an error, as in a crash, 30 s after it has stopped serving.
+
+For 10 s after a stall, the node leads only groups that have no better voter, and `churnlog_disk_degraded` is 1. A stall that
+lasts makes the node [`disk-stalled`](../docs/node-health.md), so its replicas are rebuilt after `--dead-node-timeout`.

@@ -56,3 +56,22 @@ per partition, and delays one node's syncs. Each response must follow both nodes
 | The thread reports completion before `fdatasync` | The first record |
 | A follower treats an append as durable at once | The first record, which the delayed node follows |
 | A leader does | The second record, which the delayed node leads |
+
+## Details: Measurements
+
+Three runs on two cores of a shared AMD EPYC virtual machine with ext4, where a 4 KiB overwrite and `fdatasync` take
+0.15 to 0.17 ms at p50. The figures date from commit ac820b4.
+
+    go test -run '^$' -bench . -cpu 2 -count 3 ./internal/core/storage/wal ./internal/core/storage
+
+| 1 KiB records per commit | p50 | p99 | Throughput |
+| --- | --- | --- | --- |
+| 1 | 0.18-0.20 ms | 0.41-0.49 ms | 5 MB/s |
+| 16 | 0.21-0.23 ms | 0.46-0.50 ms | 66-71 MB/s |
+| 256 | 0.41-0.45 ms | 0.92-0.94 ms | 547-599 MB/s |
+| 4,096 | 6.4-6.8 ms | 11.7-12.6 ms | 588-633 MB/s |
+
+| Opening 10,000 replicas from the page cache | Time |
+| --- | --- |
+| No entries | 0.07-0.11 s |
+| 240,000 entries of 1 KiB | 0.8-1.3 s |

@@ -80,3 +80,24 @@ Append latency in ms as p50; p99, with TLS and 400 partitions of 5 on six proces
 Several syncs gain nothing, because a sync takes 0.2 ms and appends wait for cores, not for the previous sync. A disk with syncs of
 several ms might differ, and was not measured. `RWF_DSYNC` seemed to win the last row, but the host stole less time in its runs. In five more pairs in the
 opposite order it lost four, with a p50 of 2.8-4.0 ms against 2.2-3.4 ms.
+
+## Details: WAL
+
+The writer takes everything that is queued, writes it as one frame and syncs it, with no fixed delay. A frame is a
+52-byte little-endian header and a payload of any size. On Linux the writes bypass the page cache, if the file system allows it.
+
+The event loop encodes each frame and handles its completion, but never waits for the disk. On Linux a dedicated thread calls
+`pwrite` and `fdatasync`. A goroutine writes frames above 1 MiB, the first frame of a file, and all frames on other systems.
+
+Files have 256 KiB to 16 MiB. The next is four times larger if the current one is on course to fill within 4 s, and four
+times smaller if that takes over 32 s. A background queue prepares the next file, by recycling a released
+one or by writing zeros in synced steps of 1 MiB, or with `fallocate` above 32 MiB/s of appends. If it is not ready, the writer extends the current file. Recycling renames
+a file to a new salt, which invalidates its old frames.
+
+## Details: Salvage
+
+A node reads all intact frames of a damaged WAL, also released ones. Each replica keeps its last intact checkpoint, and the entries that
+provably follow it. It recovers the rest from its peers.
+
+If a copy of those entries does not fit, or exceeds both 16 MiB and half of the free space, the node moves them, and deletes each damaged file once its entries are durable. That needs space for the
+checkpoints and the largest WAL file, and resumes after a crash. Intact entries that follow a lost one stay in `wal.damaged/*.unsalvaged`.
