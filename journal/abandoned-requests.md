@@ -46,3 +46,9 @@ Linearizability lets an operation of unknown outcome take effect at any later ti
 to accept this. No client in the harness or the simulator gave up on a commit that was still in flight. With both changed, a
 harness run of 50 s (`rejoin`, `rebuild`, `delay`) reports 11 `late-commit` anomalies on the old binary, and without tickets
 simulator seeds 1 and 3 fail.
+
+## Details: Abandoned requests
+
+A change that is refused because of the state of its topic or user, such as the deletion of an absent topic, also revokes the earlier tickets.
+Its answer reflects every earlier change of that object. Reads, trims and malformed requests revoke nothing.
+The controller withholds a ticket for at most 2 s in favor of one with priority.

@@ -42,3 +42,13 @@ I expected the list of moves to cause the dials. With that change alone there we
 
 In the simulator, with a status every 5 s, 10 rebuilds cost the leader 12,457 frames and 70 dials at 120 nodes, and 13,033 and 65 at 360.
 When a tenth of the nodes leave and return, it has at most 30 links at 120 nodes and 43 at 360. Not measured on separate machines.
+
+## Details: Status
+
+For each status the controller leader polls all nodes, along the tree, for the groups that they lead, confirms its own leadership,
+and computes a plan. Nothing from before the request is used as evidence of health. Concurrent requests share a poll, and
+polls start at least 50 ms, 0.5 ms per node and 40 µs per group apart. If live nodes are missing, the poll is repeated up to twice, and each
+repetition dials four of them. The poll skips delayed nodes. Above 32 nodes or 1,024 moves, a list of moves and the preview of a drain use the last reports instead of calls.
+
+A command that waits for a drain, a join or a condition follows the view of the node that answers it. It asks for a status when that view says that the wait may be
+over, and otherwise at each multiple of 1 s, or of 5 s above 32 nodes, so that all waiting commands share one poll.

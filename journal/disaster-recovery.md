@@ -98,3 +98,41 @@ Each survey waits a second for silent nodes until they are declared lost.
 
 The full-disk procedure ran on volumes of 2 GiB that a producer had filled. Its test lowers `disk-limit` instead. `status` did not mention full disks, and now
 names them. `topic describe` has no sizes, so the page uses a drain's dry run to find the large replicas.
+
+## Details: What cannot be prevented
+
+A lost node redials the other members of its groups at least once a second. At a start it dials them 300 ms before its first election, unless it is
+a group's only voter. A lost controller leader also dials all members that it misses, and the `--join` addresses. So the window ends about a second after the
+network allows such a connection.
+
+## Details: Restarting a group
+
+One committed controller operation marks the lost nodes and gives each group its next *generation*: one or two voters, and the last and the committed
+position of the best log. All other replicas are retired.
+
+A generation is the upper 32 bits of the Raft term, and a replica drops the messages of any other. A survivor enters the new one if the best log
+includes all that it has committed. If it has that whole log, it appends the new configuration, which is the same entry on each survivor. An ordinary
+election follows. The group serves once both voters have that log, which can take a catch-up.
+
+A survivor that has committed more, because the old majority worked again after the survey, stays frozen. The group then elects no leader, and the next
+step of `apply` restarts it from that survivor.
+
+## Details: Restarting the controller
+
+1. The coordinator takes a 10 s lease on every survivor, so that only one proceeds.
+2. It derives a view from the newest one. That view starts a *history*: it skips the counters, marks the lost nodes, and makes the coordinator the only
+   controller voter. Each possible coordinator has its own range of IDs. Groups that were being created count as created.
+3. All survivors store the view. Only then does the operation above run, which also completes the history. Until then lost nodes are refused, but not told to stop.
+4. Each group reports its actual voters, as the outcome of a move that is aborted from the start. They differ from the view if a move was among the lost
+   changes. The controller adopts them, and removes any voter that it never knew. It deletes a topic that has a sealed partition.
+
+Two views have diverged if they belong to different recoveries, or if one has a version of the earlier history that the recovery did not include.
+
+## Details: Tests
+
+    go test ./internal/core/control/recovery                                            # named scenarios and 24 random runs
+    go test ./internal/core/control/recovery -run TestRandomDisaster -seed-count 3000   # a longer search
+    go test ./test/e2e -run 'DisasterRecovery|RunbookRecovers'             # real processes and Kafka clients
+
+A random run loses any number of 3 to 7 simulated nodes, once or twice, during moves and appends. They return, in contact or cut off, between recoveries that overlap
+and whose coordinators lose power. The [model](../docs/model.md) and the [simulator](../docs/testing.md) do not cover disaster recovery.

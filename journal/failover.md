@@ -89,3 +89,16 @@ Three more runs of the four rebuilds, with all these changes. No send failed.
 | Worst reader delay | 349, 286, 338 | 351, 250, 245 |
 
 The tuned client misses the goal of 100 ms. I did not trace its slowest appends. A reader still reconnects to every node once per set of leader changes.
+
+## Details: After a crash
+
+Clients refresh their metadata as soon as a connection breaks, and some not again for 1 to 5 s. Metadata therefore
+[waits for the election](../docs/kafka.md#metadata) instead of naming the dead leader. A client can see the crash before the node does,
+so the node first checks the leaders that it would name:
+
+| Leader | Check |
+| --- | --- |
+| Has a link to the node | The response waits until it answers a ping or the link fails, for at most 50 ms. |
+| Has no link | The response waits 20 ms for a suspicion, unless the cluster has changed within the last second. |
+
+On a producer's connection, and most consumers', the check ends after 10 ms, because other responses wait behind it.

@@ -113,3 +113,73 @@ At b7bcb65 the same 12 seeds passed, in 7,351 s together.
 | `terminate` | 242 |
 | `truncate-files` | 61 |
 | `wipe` | 61 |
+
+## Details: The fault harness
+
+It logs each fault to standard error, prints a JSON summary, and exits with status 1 after a violation. The summary counts
+faults, outcomes and anomalies. `make test` includes a run of one minute. At 2ecc6d4, twelve runs of five minutes with `--changing-topics 2` passed, with 1,008 faults
+and at least 12 of each kind. Two [earlier runs](checks-after-the-bug-fixes.md) timed out on an overloaded machine.
+
+## Details: Faults
+
+For the 10 s of a round, faults of the first four classes run concurrently. There is at most one disk fault, on a minority. A round
+with `wipe` or `remove-dead` has no `reboot`, because a rebooted majority would wait for the lost voter.
+
+| Class | Fault | Effect |
+| --- | --- | --- |
+| Churn | `rebuild` | Drains, removes, wipes and re-adds a node. |
+| | `restore-removed` | Removes a node, starts it on a disk from before that, and re-adds it after it has exited again. |
+| | `rejoin`, `cancel-drain` | Undrains a node after its drain, or during it. |
+| Network | `partition`, `one-way-partition`, `partial-partition` | Holds peer traffic for up to 5 s: between two sides, in one direction, or between random pairs. |
+| | `depose` | Pauses a node until its groups have new leaders, and resumes it in isolation. |
+| | `delay` | Delays what the churned node sends by 2 to 5 s, so gradually that its links stay up. |
+| | `peer-reset`, `client-reset` | Discards peer traffic or Kafka responses, and resets the connections. |
+| Process | `kill`, `kill-all`, `terminate`, `pause` | SIGKILL to a minority or to all; SIGTERM to any number; SIGSTOP to a minority. |
+| | `reboot` | Kills any number of nodes and deletes their runtime directories. |
+| Disk | `wipe`, `remove-dead` | Restarts nodes empty: at once, or after `node remove`. |
+| | `restore` | Restarts nodes on copies of their disks that are seconds or rounds old. |
+| | `restore-among-stale` | The same, while the only other running nodes also lack the latest records. |
+| | `flip-bits`, `truncate-files`, `delete-files` | Damages the WAL, segments or view of killed nodes. |
+| | `clone` | Starts a second process on a snapshot of a node that runs, is paused or restarts. Exactly one of the two must be refused. |
+| | `drill` | Starts snapshots of all nodes with a `--join` list of only each other, and appends to them, while some originals restart. |
+| Lasting | `lasting-partial-partition`, `lasting-delay` | Runs alone, after every fourth round. A node keeps one peer, or has 2 s of delay each way, until another node is drained, it is repaired and the cluster is healthy. That may take 60 s. |
+| Campaign | `campaign` | Runs alone, after every fourth round. Rebuilds four nodes, each as soon as the previous one has joined. One drain is canceled, and during two others the returned node is killed or wiped. Samples 20 ms apart must show no partition with fewer full copies, other than those on that node. |
+
+Nodes run with `--dead-node-timeout 3s`, so the longer faults also start repairs. After each round the cluster must be healthy
+and pass `verify` within 60 s, under load. At the end it must become balanced, every franz-go append must be acknowledged, and
+every consumer must reach the end of the log.
+
+## Details: Clients and anomalies
+
+Three idempotent franz-go producers and three tailing consumers connect through proxies: with default settings, with tuned
+ones, and pinned to protocol versions that nodes [forward](../docs/handover.md).
+Their silent recovery from sequence errors and from out-of-range offsets is turned off. Six more clients per node send it
+single Produce, Fetch and ListOffsets attempts, in new and old versions, whether or not it leads. Together they append about 700 unique records a second.
+Some are copied to a topic with 4 s of retention, which only `verify` checks. At the end a new consumer reads the final log.
+Two further clients per node commit and fetch unique offsets of four consumer groups, in single attempts.
+Two sequential committers have a group each: one abandons commits at random nodes within 100 ms, and one uses the retries of franz-go.
+Each of the `--changing-topics` has one client, which abandons a third of its admin requests within 20 ms and the others after 1 s. The run fails if such a
+topic loses a record that no trim covers, and that was appended after its last retention limit was removed.
+
+| Anomaly | Meaning |
+| --- | --- |
+| `lost-write`, `wrong-offset` | An acknowledged record is not in the final log, or not at its acknowledged offset. |
+| `duplicate`, `offset-gap` | A record is at two offsets, or a reader repeats or skips an offset. |
+| `reordering` | A record precedes an earlier one of its producer, or one that was committed before it was sent. |
+| `aborted-read` | A reader saw a record or a high watermark that the final log lacks, or a record beyond the high watermark. |
+| `stale-read` | A high watermark is below one that any client knew before the request was sent. |
+| `refused-write` | The final log has a record whose only attempt was definitely refused. |
+| `unknown-record` | No client sent these bytes to this partition. |
+| `stale-offset`, `unknown-offset` | A fetched offset had been replaced by another, or its commit was refused or had not started. |
+| `late-commit` | A commit took effect after one that started when its client had already given up. |
+| `client-error` | franz-go returned any error, or a single attempt got a code that is not documented for a fault. |
+
+Offsets fix the order of all operations, so these comparisons decide linearizability without a search.
+
+## Details: What it does not cover
+
+- The page cache survives `reboot`, so it cannot detect a missing sync, as [power losses](../docs/testing.md#power-losses) do. The simulator loses and tears unsynced writes, and also
+  covers full disks, failed syncs and address changes.
+- It injects no clock skew.
+- It limits the time to recover after a round, but not the delay of a request during one.
+- Its load is light, so it reaches neither backpressure nor long catch-ups.

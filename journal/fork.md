@@ -47,3 +47,16 @@ A node that joined during the backup seemed to hang. It had been retired, becaus
 errors. That suggested that such copies are valid, but they depend on the order and the speed of the copy. With `replicas/` copied
 15 s before the WAL, as on a larger disk, a checkpoint fell in between, and none of 2,000 acknowledged records could be read. The runbook
 therefore allows only stopped nodes and atomic snapshots.
+
+## Details: Forks
+
+[`fork`](../docs/cli.md#fork) replaces the first half of the `ClusterID` in a copy's identity file with a hash of the label and the second half, and deletes its
+shutdown record. Handshakes then keep the two clusters apart.
+
+1. A node whose stored view has another ID with the same second half removes all addresses, maintenances and controller replicas from that view, and raises it to
+   cluster version 2. The view keeps the ID from `init`, from which password salts derive.
+2. The copies find each other through `--join`. The node with the lowest ID waits until all members of the newest view answer, and logs the missing ones every 10 s.
+3. It [restarts the controller](../docs/disaster-recovery.md#restarting-the-controller) from that view, and declares no node lost. Until then each copy keeps the replicas of its own view.
+
+A node that was removed during the backup can connect until step 3. If the members lack a complete log of some group, step 2 also waits for each such node
+that a copy's view lists. One whose log is kept becomes a member in state `removing`. It exits once its replicas have moved, and the others exit at once.

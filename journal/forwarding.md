@@ -67,3 +67,17 @@ The first test of an idle long poll failed because the simulated network did not
 | Unsent responses per connection; reads that wait for the disk per node | 16 MiB; 1,024 | Reads are refused. |
 | Unsent responses per node | 96 MiB | Reads that return batches are refused. |
 | Batches per read | 1 MiB, and one batch of a reserved size | |
+
+## Details: Forwarded appends
+
+A request looks for the leader for 1 s plus ten round trips to the farthest member, at most 5 s, from the partition's first refusal. Later requests get one attempt, so a partition
+that stays without a leader delays the others on a connection only once.
+
+## Details: Forwarded reads
+
+The leader confirms every forwarded read with a quorum and supplies the high watermark, so the read is linearizable. The
+records come from the node's own replica if that has them, and otherwise from the leader, at most 1 MiB per request.
+A larger batch takes a second round trip. A node reserves at most 64 MiB for such requests.
+
+A forwarded long poll waits on the leader. When a record arrives it returns without it, and the client asks again. The
+client may have moved during the wait, and some would then deliver the record twice.

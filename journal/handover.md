@@ -72,3 +72,88 @@ waiting for the election changed neither figure: the stalls ended at multiples o
 slow-clients.md has the probable cause of what librdkafka 2.14 still waited for.
 franz-go asks on a separate connection, which gets no pause, so its consumers can still be told the dead leader and then wait 5 s.
 It follows a hint only after a running refresh, so a pause there would delay planned moves, which are far more frequent.
+
+## Details: Who is refused and who is forwarded
+
+The client's [profile](../docs/handover.md#who-is-refused-and-who-is-forwarded) and the protocol version of a request tell what a refusal would cost.
+
+| Request | Typical clients | Answer | The client moves |
+| --- | --- | --- | --- |
+| Produce 10-11 | Java, franz-go | NOT_LEADER_OR_FOLLOWER with the new leader | at once; franz-go lingers 10 ms again |
+| Produce 11, idempotent, after 50 ms without a request | franz-go | forwarded, unless the node [departs](../docs/handover.md#exit) | at its next metadata refresh |
+| Produce 10 | librdkafka 2.5+ | forwarded; the success names the leader | at once; without idempotence, once it has no later batch in flight |
+| Produce 9 | sarama | NOT_LEADER_OR_FOLLOWER | after 100 ms |
+| Produce 3-8 or `acks=0` | kafka-go, kafka-python, kafkajs, librdkafka 2.0 | forwarded | at its next metadata refresh, or when the node exits |
+| Fetch 16 | Java, librdkafka 2.5+ | NOT_LEADER_OR_FOLLOWER with the new leader | at once |
+| Fetch 16 with an outdated leader epoch | franz-go | within 1 s of the election, the leader as the preferred read replica | at once |
+| The same, later | franz-go | forwarded; every 100 ms, one partition is refused without its leader | at the metadata refresh that this causes |
+| Fetch 12-15 | sarama | forwarded, with the leader as the preferred read replica | after 100 ms |
+| Fetch 11 | kafkajs, librdkafka 2.0 | forwarded | at its next metadata refresh, or when the node exits |
+| Fetch 4-10; 12-15 with another software name than sarama's | kafka-go, kafka-python; older Java | NOT_LEADER_OR_FOLLOWER | within 100 ms |
+| ListOffsets, OffsetForLeaderEpoch, DeleteRecords | all | forwarded | |
+
+A franz-go consumer reconnects to every node when a hint or a refresh moves a partition, but not for a preferred read replica. For 2 s after an
+election, the new leader therefore ends its polls after half the time since then.
+
+A request is authorized by the node that receives it, before it is forwarded.
+
+librdkafka 2.10+ loses the leaders of its partitions for up to 1 s if one Metadata response both moves them and omits their old broker.
+So its producers and consumers still see a departed or dead broker for 6 minutes.
+
+## Details: Long polls
+
+A consumer can add a partition to its requests only when the poll in progress ends. It first looks up its offset there. So a poll that starts
+between 250 ms before and 50 ms after a ListOffsets or OffsetForLeaderEpoch response ends after 1 ms. That doubles for up to 8 polls in a row.
+The response must be on the same connection, or for franz-go on any connection of that library.
+
+For the other clients, these polls also last only 20 ms after a leader change:
+
+| Polls | On | For |
+| --- | --- | --- |
+| That name the topic without the partition | the new leader | 2 s; 8.25 s in Fetch 11 |
+| Of sarama, that name the topic | every node, because its metadata refresh waits for all of them | 2 s |
+
+Above 100 connections they last 0.2 ms per connection, which limits the added load to 5,000 requests per second.
+
+## Details: Exit
+
+A node does the same after SIGTERM, within `--shutdown-timeout`, and after its removal, within `--removal-grace`. After both, the earlier limit applies.
+
+1. It announces its departure and hands over its leadership. Once it leads no partition, all nodes omit it from Metadata. From then on, as
+   during a drain, its hint to an idempotent franz-go producer also gives its broker ID the address of a staying node, which moves all partitions.
+2. It serves for at least 250 ms, and until every connection is closed or idle, but at most 6.25 s longer. Idle means 750 ms without a
+   Produce or Fetch request. It also waits for [group members](../docs/consumer-groups.md), and for redirected producers that keep arriving, but not for librdkafka producers or Fetch 11.
+3. It waits up to 6.25 s more for kafka-go producers. Only their own timer of up to 6 s moves them, and one refresh may fail.
+4. It closes its listener, and then each producer's connection in a pause between requests. A throttle time creates that pause in
+   kafka-python 2.1+. Forwarded long polls end with the connection.
+
+Slow producers therefore delay the exit only if it follows the handover within seconds. One that never reaches the node meanwhile finds it gone,
+and refreshes its metadata. That costs franz-go 250 ms if it asks the same node, and up to 5 s if it has just refreshed.
+A node that starts at the same address holds their requests for up to 500 ms, until it has joined.
+
+A removed node still reaches the leaders, on [connections](../docs/peer-protocol.md#forwarding) that need no membership. It learns of
+leader changes and new nodes from their answers. It receives no more metadata, so it does not see new topics or users.
+It asks a member for added partitions before each Metadata response and for deleted users every 100 ms, and accepts no user after a restart.
+
+[Admin requests](../docs/kafka.md#admin-requests-during-an-exit) move to other nodes too.
+
+## Details: Broker IDs
+
+Before cluster version 4, a joining node takes the ID of the member that it replaces, or else the lowest one whose process has exited.
+The Java client keeps its connection to an ID whose address has changed. After its first 250 ms, a removed node therefore closes a connection
+once it has refused a Produce or Fetch request, unless the client is franz-go.
+
+## Details: Stranded clients
+
+Clients ask for metadata on the connections that they have. A node therefore closes a connection, after the requests in progress,
+once it has refused one partition for 2 s and another node may help:
+
+| Condition | Connections |
+| --- | --- |
+| Another live node leads the partition, so the client may have the old address of a broker ID | All, except those of franz-go and of forwarded producers |
+| The node has no controller contact. A Metadata response without a live leader then counts as a refusal. | All |
+
+A node is *isolated* if it reaches neither the controller nor a majority of the nodes. Its Metadata then omits no node for being unreachable.
+Without controller contact, a leader that has lost its quorum reports LEADER_NOT_AVAILABLE to clients that name their software.
+The other clients would keep asking that node. A node that reaches neither the controller nor a quorum of a group therefore gives them a random
+replica that it cannot reach as the leader. It answers FindCoordinator in the same way, for all clients.

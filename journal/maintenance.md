@@ -49,3 +49,12 @@ node. The runbook therefore writes a marker file between the erasure and the sta
 
 In an evenly balanced cluster, one transfer makes two nodes differ by two leaders, which is the threshold at which placement
 moves one back, possibly the same one. So a transferred leader is pinned, and placement moves another instead.
+
+## Details: Maintenance
+
+For a stop check, the controller leader asks the members of the node's groups which replicas are healthy. A maintenance is
+proposed with the version of the view from before that poll. The state machine refuses it if one of those groups, or a node that
+hosts one, has changed since. It likewise refuses a move that was planned before the maintenance of one of the group's voters.
+So concurrent requests and plans are checked in commit order, whichever leader proposed them.
+
+The expiry is a [cluster time](../docs/clocks.md) in the node's row. The controller leader checks it once a second.

@@ -82,3 +82,28 @@ Five 2-core machines per build, with `--secret-file`, 3,000 appends/s for 205 s 
 | As committed | 12; 6 | 615,000 | 22 s | All reread, and `verify` passes |
 | Without direct I/O | 12; 4 | 615,000 | 15 s | The same |
 | Without direct I/O and the WAL's sync, on two machines | 12; 6 | 11,327 | | Both nodes logged an error, and appends stopped for good. Its check did not finish. |
+
+## Details: Power losses
+
+Six 2-core virtual machines with `--secret-file` lose power every few seconds. Their volumes drop unsynced writes, and they restart
+without `--runtime-dir`. Meanwhile one node after another is rebuilt, topics are created and deleted, and a seventh machine runs:
+
+```sh
+churnlog bench --partitions 100 --replicas 5 --rate 2000 --producers 4 --readers 2 --duration 420s --timeout 60s --reread
+churnlog verify
+```
+
+| Build | Appends per second | Power losses of one node; two; all | Rebuilds | Acknowledged | Lost | Damage in `verify` or a log |
+| --- | --- | --- | --- | --- | --- | --- |
+| Unmodified | 2,000 | 17; 10; 21 | 68 | 850,000 | 0 | No |
+| Unmodified | 10,000 | 9; 4; 13 | 15 | 1,950,000 | 0 | No |
+| Without direct I/O | 2,000 | 0; 0; 15 | 28 | 240,000 | 0 | No |
+| Without the segments' fsync, as a control | 2,000 | 0; 0; 7 | 4 | 120,000 | 1,471 | Yes |
+
+These runs are of a3616a2 and 2757420. At f1363e6, an independent history of 96,324 events with power losses on one machine had no violation.
+The last three runs are shorter and add `--request-timeout 1s --dial-timeout 500ms`. These volumes keep direct writes without a sync, so
+only the build without direct I/O tests the WAL's sync. They never tear a 4 KiB block, and any fsync persists all creates and renames,
+so only the simulator tests torn writes and directory syncs.
+
+`make test-syncs` checks the WAL's sync with direct I/O. In the system calls of a real leader and follower, each response to a producer
+must follow both nodes' syncs of its record.

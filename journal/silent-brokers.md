@@ -35,3 +35,8 @@ Five nodes on a shared, busy 8-core machine. Each command started right after SI
 | `upgrade status` | Failed after 30 s |
 
 The last row was a fault of its own: the survey waited 20 s for every member. It now asks only live ones.
+
+## Details: After a silent failure
+
+`bench --dial-timeout` uses a `kgo.Dialer` that fails at once for 1 s after a timeout, so it spends that timeout only once. With
+`--request-timeout 1s --dial-timeout 500ms`, the worst delay is 1.6 to 1.7 s [on 120 machines](../docs/scaling.md#failures).

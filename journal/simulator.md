@@ -1,6 +1,6 @@
 # The whole-node simulator
 
-Each package had its own seeded tests, but nothing combined faults across packages. [docs/simulation.md](../docs/simulation.md)
+Each package had its own seeded tests, but nothing combined faults across packages. [docs/simulation.md](../docs/testing.md)
 lists the faults, the checks and how often each was reached. This entry has the decisions, the bugs and the mutations.
 
 ## Decisions

@@ -125,3 +125,23 @@ or four of five after an [orderly reboot](../docs/cli.md#reboots).
 [openraft]: https://github.com/databendlabs/openraft/blob/1988e622898d3b1cbc194893e8d8bc52ae29afff/openraft/src/replication/replication_session_id.rs
 [cockroach]: https://github.com/cockroachdb/cockroach/blob/03934a7adaf23a7e53818f22c2eabd26c95d3caf/pkg/kv/kvserver/store_create_replica.go
 [kraft]: https://github.com/apache/kafka/blob/30884080eb1add74c9e2df39211efd79732789f3/raft/src/main/java/org/apache/kafka/raft/VoterSet.java
+
+## Details: Stale acknowledgements
+
+```sh
+go run ./cmd/churnlog-faults --stale-rejoins 1000 --partitions 84
+```
+
+In each round one node rejoins its groups under the same load: it is drained and undrained, or killed and restarted empty under
+its name. A relay delays its Raft responses by 2 to 5 s, reorders them, and delivers them even on the link of its next process.
+A rejoin counts only if the leader receives an acknowledgement of the earlier replica in the same term, after it has added the
+new one. Each method supplies half of the rejoins. `make test` includes one round of each.
+
+| Requirement | Observed through | Result |
+| --- | --- | --- |
+| The race occurs. | The relay | 122,951 stale acknowledgements in 1,054 rejoins |
+| Each leader drops at least as many messages as it got stale acknowledgements. | `stale_message_count` | No violation |
+| No match index exceeds the replica's log, or rises from 0 after its process was killed. | `match_index` and `last_index`, every 200 ms | No violation in 143,282 samples |
+| A new replica rejects fewer than 10 appends. Its rejections of catch-up requests, one per second of copying, are counted separately. | The relay | Mean 2.6, maximum 4 |
+
+The run takes 10 minutes on 8 cores of an AMD EPYC. These results are of an earlier release.
