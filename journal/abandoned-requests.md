@@ -52,3 +52,26 @@ simulator seeds 1 and 3 fail.
 A change that is refused because of the state of its topic or user, such as the deletion of an absent topic, also revokes the earlier tickets.
 Its answer reflects every earlier change of that object. Reads, trims and malformed requests revoke nothing.
 The controller withholds a ticket for at most 2 s in favor of one with priority.
+
+## Details: Abandoned requests
+
+A client abandons a request when it gets an error or closes the connection, and then continues through another node. A node
+therefore forwards every change in three steps, which compare no clocks:
+
+1. It reserves a numbered ticket at the shard's leader.
+2. It checks that the client still waits, and still has its credentials.
+3. It sends the request with the ticket. Accepting it revokes the earlier tickets for the same partitions or member.
+
+A ticket also ends after 2 s, or with the leader's term. The node then starts again while its client waits. The second
+ticket has priority: later requests for the same partitions or member wait for it.
+
+A client counts as waiting while its socket is open, with three exceptions:
+
+- The change had arrived when an earlier request on its connection got NOT_COORDINATOR or timed out. Some clients then continue
+  elsewhere and keep the connection open.
+- The change is a commit, join, sync or leave, and one of these, a heartbeat or an OffsetFetch has ever failed on its connection
+  with NOT_COORDINATOR.
+- The node has neither read all input nor written anything for about 1 s, as in a pause, and 32 KiB have arrived. A full
+  receive buffer hides a close.
+
+Such a change gets a retriable error, and the node then closes the connection. Reads and appends are served until then.

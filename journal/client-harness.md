@@ -58,3 +58,59 @@ Six nodes on 8 cores, 100 records/s per client for 60 s, producers only, one run
 - kafka-go's `Stats().Rebalances` also counts leader changes. The driver reads the client's log instead.
 - One steady run had key 1173 before key 62. A producer of a killed harness had retried until a new cluster took the same
   ports. Drivers now get a parent-death signal.
+
+## Details: Delays
+
+Each cell is p99.9 / worst, in milliseconds, from the time when a record was due. The goal for a planned change is 250 ms.
+The tables are from the release with cluster version 2. confluent-kafka 2.14 no longer waits 100 ms in a planned change, or 1 s after a crash.
+
+To the acknowledgement:
+
+| Client | Steady | Rebuild | Restart | Crash |
+| --- | --- | --- | --- | --- |
+| franz-go | 22 / 34 | 68 / 92 | 29 / 39 | 160 / 295 |
+| sarama | 10 / 24 | 122 / 156 | 113 / 136 | 113 / 161 |
+| kafka-go | 1,005 / 1,005 | 1,010 / 1,016 | 1,008 / 1,014 | 7,932 / 8,413 |
+| kcat | 61 / 63 | 101 / 125 | 63 / 86 | 80 / 301 |
+| confluent-kafka-debian | 53 / 85 | 63 / 88 | 57 / 100 | 81 / 250 |
+| confluent-kafka | 47 / 67 | 133 / 150 | 125 / 143 | 1,263 / 1,602 |
+| kafka-python-debian | 64 / 79 | 84 / 104 | 86 / 123 | 65 / 140 |
+| kafka-python | 70 / 110 | 70 / 105 | 78 / 123 | 56 / 132 |
+| kafkajs | 73 / 113 | 362 / 382 | 349 / 369 | 804 / 937 |
+| sarama-idempotent | 17 / 35 | 203 / 237 | 197 / 203 | 201 / 205 |
+| kafka-go-acks | 17 / 43 | 51 / 87 | 27 / 48 | 6,662 / 7,764 |
+| confluent-kafka-idempotent | 78 / 146 | 133 / 162 | 128 / 138 | 1,548 / 1,986 |
+| kafka-python-debian-refresh | 56 / 96 | 76 / 85 | 85 / 110 | 84 / 184 |
+| kafka-python-idempotent | 63 / 139 | 73 / 116 | 75 / 112 | 71 / 131 |
+| kafkajs-idempotent | 73 / 114 | 321 / 356 | 306 / 363 | 151 / 389 |
+
+To the consumer:
+
+| Client | Steady | Rebuild | Restart | Crash |
+| --- | --- | --- | --- | --- |
+| franz-go | 22 / 40 | 73 / 92 | 32 / 38 | 4,762 / 5,152 |
+| sarama | 13 / 24 | 221 / 294 | 192 / 237 | 2,546 / 3,066 |
+| kafka-go | 1,010 / 1,013 | 1,162 / 1,261 | 1,939 / 2,170 | 7,943 / 8,416 |
+| kcat | 40 / 60 | 113 / 146 | 62 / 86 | 85 / 292 |
+| confluent-kafka-debian | 53 / 73 | 93 / 134 | 71 / 111 | 79 / 250 |
+| confluent-kafka | 45 / 67 | 133 / 150 | 126 / 140 | 1,263 / 1,602 |
+| kafka-python-debian | 67 / 87 | 226 / 344 | 188 / 288 | 123 / 223 |
+| kafka-python | 67 / 464 | 215 / 514 | 98 / 225 | 131 / 188 |
+| kafkajs | 54 / 88 | 9,752 / 9,946 | 8,346 / 8,466 | 39,962 / 40,145 |
+| sarama-idempotent | 15 / 49 | 257 / 400 | 232 / 315 | 2,733 / 3,505 |
+| kafka-go-acks | 17 / 43 | 146 / 238 | 97 / 170 | 6,668 / 7,764 |
+| confluent-kafka-idempotent | 69 / 114 | 134 / 165 | 134 / 138 | 1,548 / 1,988 |
+| kafka-python-debian-refresh | 64 / 84 | 130 / 205 | 102 / 150 | 145 / 204 |
+| kafka-python-idempotent | 66 / 116 | 230 / 346 | 122 / 315 | 75 / 133 |
+| kafkajs-idempotent | 60 / 120 | 343 / 473 | 307 / 377 | 38,054 / 39,115 |
+
+Five nodes and all 15 clients ran on one virtual machine with 8 AMD EPYC cores. Each client sent 50 records/s of 1 KiB to
+8 partitions of 3 replicas, and had 2 consumers. A run changes each node once. Each figure is the worse of two runs.
+
+    make build install-clients
+    go run ./test/clients/measure --nodes 5 --partitions 8 --rate 50 --scenarios steady,rebuild,restart --duration 1m
+    go run ./test/clients/measure --nodes 5 --partitions 8 --rate 50 --scenarios crash --pause 6s
+
+`--producers 100 --topics 24` runs a fleet of slow producers instead, with Java, franz-go or confluent-kafka as `--clients`.
+
+The last six rows have these settings:

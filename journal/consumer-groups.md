@@ -73,3 +73,31 @@ noisy upper bounds. A rebalance mostly waits for the next heartbeat, up to 3 s.
 The 400,000 offsets are 16 MB of the 251 MiB; the rest was not profiled. On a full shard, a snapshot takes 41 ns on the
 loop and 27 ms beside it, and a commit of 400 offsets 0.2 ms. Two steps do block the loop there: the expiry scan for 11 ms
 once a minute, and a restore for 92 ms. At 1,000 groups a shard is a fourteenth of that size.
+
+## Details: Structure
+
+| State | Where it is | After a change of leader |
+| --- | --- | --- |
+| Members, generation, assignment, progress of a rebalance, offsets | Replicated | Unchanged |
+| Session and rebalance timers | The shard's leader | Start again |
+| JoinGroup and SyncGroup requests that wait | The node that has the client's connection | Sent to the new leader |
+
+## Details: Measuring
+
+```sh
+go test -run '^$' -bench ConsumerGroups -benchtime 10x ./test/e2e
+go test -run '^$' -bench FullShard ./internal/core/service/coordinator
+```
+
+The first runs 100 and 1,000 groups, and one group of 50 and of 500 franz-go consumers, on 3 node processes and
+400 partitions. It reports the times to the first assignment, of a rebalance and of a commit by all members, and the CPU
+time and memory of a node. The second times a commit, a snapshot and a restore of a full shard.
+
+One run of the first on an idle 8-core AMD EPYC virtual machine:
+
+| Groups × members | First assignment | Rebalance | Commit by all | Added memory per node |
+| --- | --- | --- | --- | --- |
+| 100 × 1 | 1.1 s | 3.0 s | 77 ms | 46 MiB |
+| 1,000 × 1 | 1.9 s | 2.2 s | 583 ms | 250 MiB |
+| 1 × 50 | 1.1 s | 3.0 s | 4 ms | 4 MiB |
+| 1 × 500 | 1.5 s | 3.1 s | 19 ms | 18 MiB |

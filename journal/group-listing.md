@@ -28,3 +28,11 @@ With 40 groups on 6 nodes that were removed and added again in turn, one run of 
 
 One node now reads the 16 shards in turn, so a call takes longer. franz-go refreshed its metadata every 10 ms here. In a second
 run its 6 errors were all "unknown broker": it had dropped the removed node during the call.
+
+## Details: Listing
+
+Clients send ListGroups to every broker and combine the answers. The oldest active node that has a replica lists all groups,
+and newer nodes list none. A node also lists all groups if it cannot reach the controller, or if that node was down or
+departing within the last 10 minutes, and for 10 minutes after its own restart or rebuild. A Metadata response that omits that node names its sender.
+A group can then appear in several answers. Java and franz-go remove such duplicates.
+`consumer-group list` and the dashboard read every shard once.
