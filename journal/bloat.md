@@ -121,7 +121,7 @@ Both pass, in one run each. The heap grows by 6% and 6%, and resident memory by 
 [journal/bloat.md](bloat.md) has a run of 40,000 events.
 
 Those runs are of an earlier release. At 2ecc6d4, `bloat` passes with 10,000 events of each kind, on 8 shared cores. The heap grows by 6.6%,
-and resident memory by 17%. With a `GOMAXPROCS` far above 8, the heap [exceeds the limit](bug-soak-heap-exceeds-limit.md).
+and resident memory by 17%. With a `GOMAXPROCS` far above 8, the heap [exceeds the limit](bugs/soak-heap-exceeds-limit.md).
 
 | Quantity | 100 node events | 10,000 | 100 group changes | 10,000 |
 | --- | --- | --- | --- | --- |

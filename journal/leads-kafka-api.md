@@ -4,8 +4,8 @@ Code review and testers (all models) raised these without a reproduction. Those 
 
 | Lead | Result |
 | --- | --- |
-| `checkConflict` accepts other records under a used sequence after 5 s | True, and no loss. The batch is appended at its own offset and is never acknowledged as a duplicate (`TestProducerThatNeverRepeatsAConflictingBatchContinues`). bug-kafkajs-idempotent-loses-records.md has the reason and the duplicate that remains. |
-| `takeOrphan` evicts a live member | Only one that waits for its first assignment, just after an election. It gets UNKNOWN_MEMBER_ID and joins again (`TestNewMemberReplacesNoMemberWithAnAssignmentAndTheReplacedOneCanRejoin`). That is the cost in bug-coordinator-exit-adds-member.md. |
+| `checkConflict` accepts other records under a used sequence after 5 s | True, and no loss. The batch is appended at its own offset and is never acknowledged as a duplicate (`TestProducerThatNeverRepeatsAConflictingBatchContinues`). bugs/kafkajs-idempotent-loses-records.md has the reason and the duplicate that remains. |
+| `takeOrphan` evicts a live member | Only one that waits for its first assignment, just after an election. It gets UNKNOWN_MEMBER_ID and joins again (`TestNewMemberReplacesNoMemberWithAnAssignmentAndTheReplacedOneCanRejoin`). That is the cost in bugs/coordinator-exit-adds-member.md. |
 | The coordinator's ticket lasts 2 s at any distance | A commit succeeds at a round trip of 1 s, from which a link counts as faulty (`TestCommitSucceedsAtTheLongestRoundTripOfAHealthyLink`). Above 2 s it fails without effect, as documented. A longer ticket would outlast kafka-go's wait of 5 s. |
 | 6cc7af7 changed `mayOmitRetry` without saying so | The change is intended. 6539003 has its test and its measurements, and wrongly attributes it to c71902e. Both branches have a test: `TestIdempotentBatchThatCrossesADismissalIsNotAppended` and `...IsAppendedWithDigests`. |
 | CreateTopics checks settings before existence | True, from reading. Both refusals are correct. TOPIC_ALREADY_EXISTS would let a framework that asks for compaction continue without it. |

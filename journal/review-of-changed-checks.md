@@ -6,7 +6,7 @@ By an independent reviewer (a model), who wrote none of the reviewed changes.
 
 These verdicts come from the diffs and their commits.
 
-**Looser without justification.** The original `countNewMoves` of the restart storm [was wrong](bug-storm-check-blames-balancing.md), but its
+**Looser without justification.** The original `countNewMoves` of the restart storm [was wrong](bugs/storm-check-blames-balancing.md), but its
 replacement let one overfull source explain every move of its group. Each source now explains one move, and
 `TestEachSourceExplainsOnlyOneMoveOfItsGroup` failed before that. A single move cannot improve one balance and worsen the other, because a node's
 two counts differ by at most its controller replica. Neither version counts the abort of an open move.
@@ -19,12 +19,12 @@ two counts differ by at most its controller replica. Neither version counts the 
 | `TestSingleNodeClusterSurvivesAReboot` | A wait for a silent join address | The same |
 | Three deleted `TestDeletion…` tests | `TestDeletionWithoutAQuorumWaitsForARecovery` asserts the opposite. | The same |
 | Deleted `TestRetentionWorksWithoutController` | `TestRetentionPausesWithoutControllerAndStatusSaysSo` asserts the opposite. | It required deletions by an unconfirmed policy. |
-| Simulator, `checkRetirementNotice` | A repeated join gets its retired ID. The check trusts the system's own table of such joins. | It required [a bug](bug-removed-joiner-returns.md). |
-| `TestRefusedSettingIsNamedAndNothingChanges` | The reset of an unknown setting, also a misspelled one | It required [a bug](bug-mirror-keeps-old-retention.md). |
-| `TestChangingMinorityNeverAffectsAgreedTime`, `TestTimeOfFounderEndsWhenSecondNodeJoins` | One more round before an agreement. The safety assertions are unchanged. | They required [unconfirmed readings](bug-two-wrong-clocks.md) to count. |
-| `TestIdleLogHoldsNoBufferOrDescriptor` | A descriptor stays open longer for unsynced writes. | It required [a bug](bug-segment-closed-before-sync.md). |
+| Simulator, `checkRetirementNotice` | A repeated join gets its retired ID. The check trusts the system's own table of such joins. | It required [a bug](bugs/removed-joiner-returns.md). |
+| `TestRefusedSettingIsNamedAndNothingChanges` | The reset of an unknown setting, also a misspelled one | It required [a bug](bugs/mirror-keeps-old-retention.md). |
+| `TestChangingMinorityNeverAffectsAgreedTime`, `TestTimeOfFounderEndsWhenSecondNodeJoins` | One more round before an agreement. The safety assertions are unchanged. | They required [unconfirmed readings](bugs/two-wrong-clocks.md) to count. |
+| `TestIdleLogHoldsNoBufferOrDescriptor` | A descriptor stays open longer for unsynced writes. | It required [a bug](bugs/segment-closed-before-sync.md). |
 | `TestFirstStartWritesLittleAndIgnoresLostAndFound` | The bytes of the reserve | It required a start without a reserve. |
-| `TestStoreToMappingIsVisibleInFile` | No mapping on a disk. `TestOnlyAFileInMemoryIsMapped` covers a real mapping. | It required [a bug](bug-marker-on-stalled-disk.md). |
+| `TestStoreToMappingIsVisibleInFile` | No mapping on a disk. `TestOnlyAFileInMemoryIsMapped` covers a real mapping. | It required [a bug](bugs/marker-on-stalled-disk.md). |
 
 **Stricter.**
 
@@ -50,14 +50,14 @@ two counts differ by at most its controller replica. Neither version counts the 
 | Exemption | Was the original wrong? | State |
 | --- | --- | --- |
 | `canRestore`, `limitIsolation`, retirement without a seal | No | Removed with the fixes of their bugs. |
-| `mayHaveSmallGroups` | No | Removed. 329 seeds passed without it, 190 of them with more frequent copies, and 117 reached the excluded case. A rare seed may still show [the known issue](bug-copy-rolls-back-sole-replica.md). |
-| Small windows in `health` and `campaign` | No | Reduced from half of all scenarios to a ninth; see below. The rest is [a known issue](bug-slow-learner-never-finishes.md) with an expected failure. |
+| `mayHaveSmallGroups` | No | Removed. 329 seeds passed without it, 190 of them with more frequent copies, and 117 reached the excluded case. A rare seed may still show [the known issue](bugs/copy-rolls-back-sole-replica.md). |
+| Small windows in `health` and `campaign` | No | Reduced from half of all scenarios to a ninth; see below. The rest is [a known issue](bugs/slow-learner-never-finishes.md) with an expected failure. |
 | A small group on an isolated or delayed node | Yes: without a quorum no safe move exists, and chunks of 1 KiB at a round trip of seconds cannot meet the deadline. | Stays. `campaign` heals the network for any small group on that node, which could hide another blocked step. |
-| A production node that dials a drill, in `model/checks.txt` | No | [A known issue](bug-production-node-joins-drill.md). The model requires the violation, and a test is an expected failure. |
-| Lost, duplicated or failed sends in `test/clients/client.go` | Yes for a crash under a client that requests no acknowledgement or omits its retry. No for planned exits. | Stays, without a bound on the count, and was not rerun. [A known issue](bug-planned-exit-harms-default-clients.md) with an expected failure. |
+| A production node that dials a drill, in `model/checks.txt` | No | [A known issue](bugs/production-node-joins-drill.md). The model requires the violation, and a test is an expected failure. |
+| Lost, duplicated or failed sends in `test/clients/client.go` | Yes for a crash under a client that requests no acknowledgement or omits its retry. No for planned exits. | Stays, without a bound on the count, and was not rerun. [A known issue](bugs/planned-exit-harms-default-clients.md) with an expected failure. |
 | Refused dials in `test/clients/testbed.go` | Yes: the checker's own reader dialed killed nodes. | Stays. It still reads every record. |
 | Refused commits in the upgrade test | Only for reboots and earlier releases, which cannot redirect a client | Already removed for the step in which only this release exits. |
-| Resident memory in the soak test | No | [A known issue](bug-resident-memory-grows.md) with an expected failure. Not rerun. |
+| Resident memory in the soak test | No | [A known issue](bugs/resident-memory-grows.md) with an expected failure. Not rerun. |
 | Samples without load in the soak test | Yes: the last 10 s of load are no growth. | Stays. |
 | `TestTailingReaderIsServedFromMemory` | No | Restored. The original passes. |
 | The catch-up memory test | Yes, in assuming one stream. But its limits followed the implementation's constants. | It now has the documented limits as numbers. |

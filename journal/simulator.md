@@ -161,7 +161,7 @@ Backups include images from before a join and from a group's time with one or tw
 [waits](../docs/guarantees.md#backups-from-a-smaller-group) only for destroyed machines after the faults, the operator runs `recover trust-disk`.
 
 In about a ninth of the runs, the window is reduced and appends arrive faster than syncs. There, `health` and `campaign` tolerate a
-[learner that never catches up](bug-slow-learner-never-finishes.md) under load.
+[learner that never catches up](bugs/slow-learner-never-finishes.md) under load.
 
 ## Details: Checks
 
@@ -187,7 +187,7 @@ In about a ninth of the runs, the window is reduced and appends arrive faster th
 
 ## Details: Results
 
-At 2ecc6d4, 3,904 seeds from 30000000 passed, in 74 simulated hours. At f1363e6, [one of 2,092 failed](bug-orphaned-directory-is-never-moved.md), and its bug is fixed.
+At 2ecc6d4, 3,904 seeds from 30000000 passed, in 74 simulated hours. At f1363e6, [one of 2,092 failed](bugs/orphaned-directory-is-never-moved.md), and its bug is fixed.
 A seed takes about 1.5 s of one core.
 
 | Event | Count | Seeds |

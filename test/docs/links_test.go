@@ -36,7 +36,7 @@ func listAnchors(page string) (anchors []string) {
 }
 
 func TestEveryRelativeLinkHasATarget(t *testing.T) {
-	for _, path := range listFiles(t, "*.md", "docs/*.md", "docs/runbooks/*.md", "examples/*.md", "journal/*.md") {
+	for _, path := range listFiles(t, "*.md", "docs/*.md", "docs/runbooks/*.md", "examples/*.md", "journal/*.md", "journal/bugs/*.md") {
 		for _, link := range relativeLinkPattern.FindAllStringSubmatch(readText(t, path), -1) {
 			target, anchor := path, link[2]
 			if link[1] != "" {
