@@ -3,6 +3,7 @@ package kafka
 import (
 	"context"
 	"errors"
+	"io"
 	"net"
 	"time"
 
@@ -39,6 +40,8 @@ type connection struct {
 	silenceTimer *time.Timer // belongs to the writer; see disconnectAfterSilence
 	// suspendedTickNumber belongs to the monitorQueue. It is 0 unless the connection is suspended.
 	suspendedTickNumber int64
+	// hasClientFinished is set when the reader has reached the end of the input, which cancels the admin requests that wait.
+	hasClientFinished bool
 
 	// Only the reader uses these fields.
 	input         *wire.Reader
@@ -110,6 +113,7 @@ func (c *connection) runReader(*eventloop.Coroutine) {
 
 	err := c.readRequests()
 	c.reportClientFault(err)
+	c.hasClientFinished = errors.Is(err, io.EOF)
 	c.stopReading()
 	c.pipeline.close()
 	for !c.hasWriterEnded {

@@ -49,7 +49,7 @@ type tcpSocket interface {
 // selectCloseMode replaces the reset with an orderly close if cause means that the
 // client has finished, has nothing to retry, or is dismissed.
 func (c *connection) selectCloseMode(cause error) (isOrderly bool) {
-	isOrderly = errors.Is(cause, io.EOF) || errors.Is(cause, wire.ErrMalformed) || errors.Is(cause, errUnacknowledgedProduce) ||
+	isOrderly = c.hasClientFinished || errors.Is(cause, io.EOF) || errors.Is(cause, wire.ErrMalformed) || errors.Is(cause, errUnacknowledgedProduce) ||
 		errors.Is(cause, errAuthenticationFailed) || errors.Is(cause, errDismissed) || c.handover.Producer.IsDismissed()
 	if socket, isTCP := c.socket.(tcpSocket); isTCP && isOrderly && socket.SetLinger(-1) == nil {
 		_ = socket.CloseWrite() // the socket is closed whatever the result

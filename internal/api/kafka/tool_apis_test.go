@@ -1,16 +1,21 @@
 package kafka
 
 import (
+	"errors"
+	"io"
 	"math"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/churnlog/churnlog/internal/api/kafka/wire"
+	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/base/version"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
@@ -108,4 +113,18 @@ func TestElectionReportsWhetherThePreferredLeaderLeads(t *testing.T) {
 	requireCode(t, kerr.ElectionNotNeeded, client.callAPI(request).(*kmsg.ElectLeadersResponse).Topics[0].Partitions[0].ErrorCode)
 	request.ElectionType = uncleanElectionType
 	requireCode(t, kerr.ElectionNotNeeded, client.callAPI(request).(*kmsg.ElectLeadersResponse).Topics[0].Partitions[1].ErrorCode)
+}
+
+func TestClientThatClosesDuringAnAdminRequestGetsNoReset(t *testing.T) {
+	h := newHarness(t, Config{})
+	h.cluster.updateState(func(state *clusterState) { state.controllerErr = errcode.ErrUnavailable })
+	for range 1000 { // the writer and the reader race to close the socket
+		socket, err := net.Dial("tcp", h.address)
+		require.NoError(t, err)
+		require.NoError(t, socket.SetDeadline(time.Now().Add(testTimeout)))
+		_, err = socket.Write(encodeRequest(&kmsg.ListPartitionReassignmentsRequest{}, 0))
+		require.NoError(t, errors.Join(err, socket.(*net.TCPConn).CloseWrite()))
+		_, err = io.ReadAll(socket)
+		require.NoError(t, errors.Join(err, socket.Close()))
+	}
 }
